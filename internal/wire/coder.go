@@ -1,0 +1,153 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+)
+
+// ErrMalformed reports bytes that are not what they claim to be.
+var ErrMalformed = errors.New("malformed data")
+
+// A Coder writes fields or reads them, so that each layout is spelled out once for both.
+// Numbers are unsigned varints. Byte strings and lists follow their length.
+type Coder struct {
+	buf     []byte
+	reading bool
+	failed  bool
+}
+
+// A Layout lists its fields to a Coder. New fields go at the end: a reader ignores what it
+// does not know, and guards with More what an older writer may have left out.
+type Layout interface {
+	Code(*Coder)
+}
+
+// Marshal appends the encoding of v to dst.
+func Marshal(dst []byte, v Layout) []byte {
+	c := Coder{buf: dst}
+	v.Code(&c)
+	return c.buf
+}
+
+// Unmarshal fills v, whose byte strings then share memory with data.
+func Unmarshal(data []byte, v Layout) error {
+	c := Coder{buf: data, reading: true}
+	v.Code(&c)
+	if c.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// More reports whether a further field is there to be coded.
+func (c *Coder) More() bool { return !c.reading || len(c.buf) > 0 }
+
+// Require fails a read whose fields are out of range.
+func (c *Coder) Require(ok bool) {
+	if c.reading && !ok {
+		c.failed, c.buf = true, nil
+	}
+}
+
+func (c *Coder) take(n uint64) []byte {
+	c.Require(n <= uint64(len(c.buf)))
+	if c.failed || n == 0 {
+		return nil
+	}
+	taken := c.buf[:n:n]
+	c.buf = c.buf[n:]
+	return taken
+}
+
+// Uint codes a number.
+func (c *Coder) Uint(v *uint64) {
+	if !c.reading {
+		c.buf = binary.AppendUvarint(c.buf, *v)
+		return
+	}
+	value, n := binary.Uvarint(c.buf)
+	c.Require(n > 0)
+	if n > 0 {
+		*v, c.buf = value, c.buf[n:]
+	}
+}
+
+// Int codes a number from 0 to most.
+func Int[T ~int | ~int64 | ~uint8](c *Coder, v *T, most T) {
+	wide := uint64(*v)
+	c.Uint(&wide)
+	c.Require(wide <= uint64(most))
+	if c.reading && !c.failed {
+		*v = T(wide)
+	}
+}
+
+// Count codes a number that is not negative.
+func (c *Coder) Count(v *int64) { Int(c, v, math.MaxInt64) }
+
+// Flags codes booleans as the bits of one number, lowest first. Unknown bits are ignored.
+func (c *Coder) Flags(flags ...*bool) {
+	var bits uint64
+	for i, flag := range flags {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	c.Uint(&bits)
+	if c.reading {
+		for i, flag := range flags {
+			*flag = bits&(1<<i) != 0
+		}
+	}
+}
+
+// Fixed codes bytes whose length both ends know.
+func (c *Coder) Fixed(v []byte) {
+	if c.reading {
+		copy(v, c.take(uint64(len(v))))
+	} else {
+		c.buf = append(c.buf, v...)
+	}
+}
+
+// Bytes codes a byte string. An empty one reads as nil.
+func (c *Coder) Bytes(v *[]byte) {
+	n := uint64(len(*v))
+	c.Uint(&n)
+	if c.reading {
+		*v = c.take(n)
+	} else {
+		c.buf = append(c.buf, *v...)
+	}
+}
+
+// String codes text of at most the given length.
+func (c *Coder) String(v *string, most int) {
+	n := len(*v)
+	Int(c, &n, most)
+	if c.reading {
+		*v = string(c.take(uint64(n)))
+	} else {
+		c.buf = append(c.buf, *v...)
+	}
+}
+
+// Name codes the name of a device, relay or cell.
+func (c *Coder) Name(v *string) { c.String(v, maxName) }
+
+// List codes at most the given number of items.
+func List[T any](c *Coder, items *[]T, most int, code func(*T, *Coder)) {
+	n := len(*items)
+	Int(c, &n, most)
+	if c.reading {
+		c.Require(n <= len(c.buf))
+		if c.failed || n == 0 {
+			return
+		}
+		*items = make([]T, n)
+	}
+	for i := range *items {
+		code(&(*items)[i], c)
+	}
+}

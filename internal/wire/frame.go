@@ -1,0 +1,133 @@
+// Package wire defines the frames that devices, relays and operators exchange.
+//
+// A frame is a varint length, a type byte and the fields that its Code method lists. Readers
+// skip types that they do not know and ignore trailing fields, so a newer peer can add both.
+package wire
+
+import (
+	"encoding/binary"
+	"reflect"
+)
+
+// Protocol is the TLS application protocol, and the version of all that is in this package.
+const Protocol = "driftwood/1"
+
+// Caps on untrusted input.
+const (
+	MaxFrame = 1 << 20        // a roster with its key records is the largest
+	MaxPart  = 4096           // bytes of a body in one letter
+	MaxSeq   = 64             // letters in one conversation
+	MaxBack  = 4096           // letters that a sender may have unsaved ahead of one
+	MaxBatch = 512            // items in one frame's list
+	maxName  = 64             // bytes in a name
+	maxSeal  = MaxPart + 1024 // a part with its label and tag, and room for both to grow
+)
+
+// A Frame is a pointer to one of the types in the table below.
+type Frame interface{ Layout }
+
+// A frame's type byte is its place here. Zero is never used, and no number is ever reused.
+var frameTypes = [...]func() Frame{
+	1:  blank[Version],
+	2:  blank[Roster],
+	3:  blank[Hello],
+	4:  blank[Prefer],
+	5:  blank[Ping],
+	6:  blank[WordRequest],
+	7:  blank[Words],
+	8:  blank[Tunnel],
+	9:  blank[Spliced],
+	10: blank[Lookup],
+	11: blank[Cards],
+	12: blank[Unknown],
+	13: blank[Upload],
+	14: blank[Offer],
+	15: blank[Receipts],
+	16: blank[Want],
+	17: blank[Refusal],
+	18: blank[Deliver],
+	19: blank[Have],
+	20: blank[Ack],
+	21: blank[Forward],
+	22: blank[Return],
+	23: blank[Compare],
+	24: blank[Compared],
+	25: blank[Manifest],
+	26: blank[Holdings],
+	27: blank[Parcel],
+	28: blank[Finished],
+	29: blank[StatusRequest],
+	30: blank[Status],
+	31: blank[DevicesRequest],
+	32: blank[Devices],
+	33: blank[Desk],
+	34: blank[Welcome],
+	35: blank[Delivered],
+}
+
+func blank[T any, P interface {
+	*T
+	Frame
+}]() Frame {
+	return P(new(T))
+}
+
+var typeBytes = func() map[reflect.Type]byte {
+	numbers := make(map[reflect.Type]byte)
+	for number, blank := range frameTypes {
+		if blank != nil {
+			numbers[reflect.TypeOf(blank())] = byte(number)
+		}
+	}
+	return numbers
+}()
+
+// Append appends a frame, its length first.
+func Append(dst []byte, f Frame) []byte {
+	// Most frames are short, so write for a one-byte length and shift if it is longer.
+	start := len(dst)
+	dst = Marshal(append(dst, 0, typeBytes[reflect.TypeOf(f)]), f)
+	size := len(dst) - start - 1
+	var length [binary.MaxVarintLen32]byte
+	n := binary.PutUvarint(length[:], uint64(size))
+	if n > 1 {
+		dst = append(dst, length[1:n]...)
+		copy(dst[start+n:], dst[start+1:start+1+size])
+	}
+	copy(dst[start:], length[:n])
+	return dst
+}
+
+// Decode reads what follows a frame's length. The frame shares memory with data. It is nil,
+// with no error, for a type that this version does not know.
+func Decode(data []byte) (Frame, error) {
+	if len(data) == 0 || data[0] == 0 {
+		return nil, ErrMalformed
+	}
+	if int(data[0]) >= len(frameTypes) {
+		return nil, nil
+	}
+	f := frameTypes[data[0]]()
+	if err := Unmarshal(data[1:], f); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// enclosed codes a frame inside a Forward or a Return, which may not nest.
+func (c *Coder) enclosed(f *Frame) {
+	if !c.reading {
+		c.buf = Append(c.buf, *f)
+		return
+	}
+	var data []byte
+	c.Bytes(&data)
+	c.Require(len(data) > 0 && data[0] != forwardType && data[0] != returnType)
+	if !c.failed {
+		inner, err := Decode(data)
+		c.Require(err == nil)
+		*f = inner
+	}
+}
+
+const forwardType, returnType = 21, 22

@@ -1,0 +1,220 @@
+package wire
+
+import "math/bits"
+
+type (
+	// A ConvID names a conversation. It is a hash of the header, so it also proves one.
+	ConvID [16]byte
+	// A Token proves an acknowledgement: hashed once for each letter, it gives the anchor.
+	Token [16]byte
+	// A KeyID tells apart the devices that have borne one name.
+	KeyID [8]byte
+	// A Signature is Ed25519's.
+	Signature [64]byte
+)
+
+// Numbers is a set of a conversation's letters: bit n-1 stands for letter n.
+type Numbers uint64
+
+// UpTo is the set of the letters from 1 to seq.
+func UpTo(seq int) Numbers { return 1<<max(seq, 0) - 1 }
+
+// Only is the set of one letter.
+func Only(seq int) Numbers { return 1 << (seq - 1) }
+
+// Has reports whether the letter is in the set.
+func (n Numbers) Has(seq int) bool { return n&Only(seq) != 0 }
+
+// First is the lowest letter of a set that is not empty.
+func (n Numbers) First() int { return bits.TrailingZeros64(uint64(n)) + 1 }
+
+// Len counts the letters.
+func (n Numbers) Len() int { return bits.OnesCount64(uint64(n)) }
+
+// All visits the letters in order.
+func (n Numbers) All(visit func(int) bool) {
+	for ; n != 0 && visit(n.First()); n &= n - 1 {
+	}
+}
+
+// Numbers codes a set of letters.
+func (c *Coder) Numbers(n *Numbers) { c.Uint((*uint64)(n)) }
+
+// Seq codes a letter's number.
+func (c *Coder) Seq(seq *int) { Int(c, seq, MaxSeq); c.Require(*seq > 0) }
+
+// A Header opens a conversation. The sender's card goes with it.
+type Header struct {
+	To       string
+	ToKey    KeyID
+	Index    uint64 // above the previous conversation's, and near its start in Unix seconds
+	PrevLast int    // the letter of Prev that comes before this one's first; 0 if there is none
+	Prev     ConvID
+	Anchor   Token
+	Box      []byte // the conversation's secret, sealed to the recipient
+	Sig      Signature
+}
+
+func (h *Header) Code(c *Coder) {
+	c.Name(&h.To)
+	c.Fixed(h.ToKey[:])
+	c.Uint(&h.Index)
+	Int(c, &h.PrevLast, MaxSeq)
+	if h.PrevLast > 0 {
+		c.Fixed(h.Prev[:])
+	}
+	c.Fixed(h.Anchor[:])
+	c.Bytes(&h.Box)
+	c.Require(len(h.Box) <= 2048)
+	c.Fixed(h.Sig[:])
+}
+
+// An Opening is what a stranger to a conversation needs in order to check the rest.
+type Opening struct {
+	Header Header
+	Card   []byte // the sender's; empty in an Upload, where the link has shown it
+}
+
+func (o *Opening) Code(c *Coder) { o.Header.Code(c); c.Bytes(&o.Card) }
+
+// opening codes an optional Opening together with the frame's other flags.
+func (c *Coder) opening(o **Opening, flags ...*bool) {
+	present := *o != nil
+	var all [4]*bool
+	c.Flags(append(append(all[:0], &present), flags...)...)
+	if present {
+		if c.reading {
+			*o = new(Opening)
+		}
+		(*o).Code(c)
+	}
+}
+
+// A Letter is one numbered, sealed part of a message.
+type Letter struct {
+	Seq  int
+	Back int // how many letters just before this one the sender had not yet seen saved
+	Body []byte
+	Sig  Signature
+}
+
+func (l *Letter) Code(c *Coder) {
+	c.Seq(&l.Seq)
+	Int(c, &l.Back, MaxBack)
+	c.Bytes(&l.Body)
+	c.Require(len(l.Body) <= maxSeal)
+	c.Fixed(l.Sig[:])
+}
+
+// Upload takes a letter from its sender, through one relay, to the owners.
+type Upload struct {
+	To      string
+	Conv    ConvID
+	Opening *Opening
+	All     bool // pass on every receipt as it comes, not only the first two together
+	Letter  Letter
+}
+
+func (f *Upload) Code(c *Coder) {
+	c.Name(&f.To)
+	c.Fixed(f.Conv[:])
+	c.opening(&f.Opening, &f.All)
+	f.Letter.Code(c)
+}
+
+// A Mark is how far a conversation is acknowledged, with the proof.
+type Mark struct {
+	Conv  ConvID
+	Acked int
+	Token Token
+}
+
+func (m *Mark) Code(c *Coder) {
+	c.Fixed(m.Conv[:])
+	Int(c, &m.Acked, MaxSeq)
+	if m.Acked > 0 {
+		c.Fixed(m.Token[:])
+	}
+}
+
+// A Holding is all that one party knows of a conversation.
+type Holding struct {
+	Mark
+	Held Numbers // only above Acked
+}
+
+func (h *Holding) Code(c *Coder) { h.Mark.Code(c); c.Numbers(&h.Held) }
+
+// Covered is the letters that are held or acknowledged.
+func (h *Holding) Covered() Numbers { return h.Held | UpTo(h.Acked) }
+
+// Offer is a sender's second offer: numbers without bodies. Each owner answers with Delivered
+// if it knows a higher mark, Want for what it lacks, and Receipts for the letters in Unsaved.
+type Offer struct {
+	To string
+	Holding
+	Unsaved Numbers
+}
+
+func (f *Offer) Code(c *Coder) { c.Name(&f.To); f.Holding.Code(c); c.Numbers(&f.Unsaved) }
+
+// Receipts carries owners' proofs that a letter is on their disks.
+type Receipts struct {
+	Conv    ConvID
+	Seq     int
+	Vouches []Vouch
+}
+
+func (f *Receipts) Code(c *Coder) {
+	c.Fixed(f.Conv[:])
+	c.Seq(&f.Seq)
+	List(c, &f.Vouches, 3, (*Vouch).Code)
+}
+
+// Want asks for letters, and their opening: an owner of a sender, or a recipient of a relay.
+type Want struct {
+	Conv    ConvID
+	Letters Numbers
+}
+
+func (f *Want) Code(c *Coder) { c.Fixed(f.Conv[:]); c.Numbers(&f.Letters) }
+
+// Refusal tells a sender why an owner did not take a letter. It proves nothing, so the sender
+// only shows it, and tries again.
+type Refusal struct {
+	Conv   ConvID
+	Reason Reason
+}
+
+func (f *Refusal) Code(c *Coder) { c.Fixed(f.Conv[:]); f.Reason.code(c) }
+
+// Deliver takes a letter to its recipient, for whom the seal is proof enough.
+type Deliver struct {
+	Conv    ConvID
+	Opening *Opening
+	Seq     int
+	Body    []byte
+}
+
+func (f *Deliver) Code(c *Coder) {
+	c.Fixed(f.Conv[:])
+	c.opening(&f.Opening)
+	c.Seq(&f.Seq)
+	c.Bytes(&f.Body)
+	c.Require(len(f.Body) <= maxSeal)
+}
+
+// Have is a relay's notice to a recipient. From a recipient it says that it is stuck at this
+// mark, and the relay answers with a Have that has an opening if it knows a higher one.
+type Have struct {
+	Holding
+	Opening *Opening
+}
+
+func (f *Have) Code(c *Coder) { f.Holding.Code(c); c.opening(&f.Opening) }
+
+// Ack takes an acknowledgement from the recipient to an owner, and on to the other owners.
+type Ack struct{ Mark }
+
+// Delivered takes an acknowledgement to the sender.
+type Delivered struct{ Mark }

@@ -1,0 +1,74 @@
+package wire
+
+import "time"
+
+// StatusRequest asks for a Status, which comes once all that the link sent before is on disk.
+// Anyone may ask.
+type StatusRequest struct{}
+
+func (*StatusRequest) Code(*Coder) {}
+
+// Status is what a relay says of itself. It names no device.
+type Status struct {
+	Version     uint64
+	Ready       bool
+	Settled     bool // at Version
+	Removed     bool // it had a seat, and has none in its roster
+	Alarm       bool // it has seen two rosters under one version, or two key records under one number
+	Devices     int64
+	Queued      int64 // letters that wait for their recipients
+	QueuedBytes int64
+	Cards       int64
+	Room        int64    // bytes left on its disk
+	WaitingFor  []string // the relays that keep it from being settled
+	HandedOver  []string // the removed relays that have told it that they are settled
+	Clock       time.Time
+}
+
+func (f *Status) Code(c *Coder) {
+	c.Uint(&f.Version)
+	c.Flags(&f.Ready, &f.Settled, &f.Removed, &f.Alarm)
+	for _, count := range []*int64{&f.Devices, &f.Queued, &f.QueuedBytes, &f.Cards, &f.Room} {
+		c.Count(count)
+	}
+	for _, names := range []*[]string{&f.WaitingFor, &f.HandedOver} {
+		List(c, names, 4096, func(name *string, c *Coder) { c.Name(name) })
+	}
+	c.Time(&f.Clock)
+}
+
+// DevicesRequest asks for the enrolled devices of the relay's cell whose names come after
+// After. Only a link whose key is an enroller's is answered; any other is closed.
+type DevicesRequest struct{ After string }
+
+func (f *DevicesRequest) Code(c *Coder) { c.Name(&f.After) }
+
+// Devices answers a DevicesRequest, in order of name. An empty one is the last.
+type Devices struct{ Items []Sighting }
+
+func (f *Devices) Code(c *Coder) { List(c, &f.Items, MaxBatch, (*Sighting).Code) }
+
+// A Sighting is when a relay last heard from a device, and with which roster.
+type Sighting struct {
+	Name      string
+	Version   uint64    // 0 if it never has
+	Seen      time.Time // zero if it never has
+	Connected bool
+}
+
+func (s *Sighting) Code(c *Coder) {
+	c.Name(&s.Name)
+	c.Uint(&s.Version)
+	c.Time(&s.Seen)
+	c.Flags(&s.Connected)
+}
+
+// Desk passes an invitation's redemption between a stranger and an enroller, unread. An
+// enroller opens its desk with an empty one. A stranger's goes to every open desk under a
+// ticket, and an enroller's goes back by that ticket. With no desk open, the answer is empty.
+type Desk struct {
+	Ticket  uint64
+	Payload []byte
+}
+
+func (f *Desk) Code(c *Coder) { c.Uint(&f.Ticket); c.Bytes(&f.Payload) }

@@ -1,0 +1,97 @@
+package wire
+
+import "tideline.example/driftwood/roster"
+
+// Forward takes a device's Upload, Offer or WordRequest from its entry relay to another.
+type Forward struct {
+	Ticket uint64     // the entry relay's name for the device's link
+	Device roster.Key // as the entry relay claims
+	Frame  Frame      // nil if its type is unknown
+}
+
+func (f *Forward) Code(c *Coder) { c.Uint(&f.Ticket); c.Fixed(f.Device[:]); c.enclosed(&f.Frame) }
+
+// Return takes an answer back to the entry relay, for the device.
+type Return struct {
+	Ticket uint64
+	Frame  Frame // nil if its type is unknown
+}
+
+func (f *Return) Code(c *Coder) { c.Uint(&f.Ticket); c.enclosed(&f.Frame) }
+
+// Fanout is the number of groups in a table that relays compare, and of buckets in a group.
+const Fanout = 64
+
+// A Digest stands for the contents of a group or a bucket.
+type Digest [16]byte
+
+// A Table is one of the two things that relays compare.
+type Table uint8
+
+const (
+	MailTable Table = iota
+	CardTable
+)
+
+// Compare asks whether a peer holds the same in one group.
+type Compare struct {
+	Table  Table
+	Group  int
+	Digest Digest
+}
+
+func (f *Compare) Code(c *Coder) {
+	Int(c, &f.Table, CardTable)
+	Int(c, &f.Group, Fanout-1)
+	c.Fixed(f.Digest[:])
+}
+
+// Compared answers a Compare, in order, once what it describes is on disk.
+type Compared struct {
+	Version uint64
+	Buckets []Digest // empty if the group is the same
+}
+
+func (f *Compared) Code(c *Coder) {
+	c.Uint(&f.Version)
+	List(c, &f.Buckets, Fanout, func(d *Digest, c *Coder) { c.Fixed(d[:]) })
+	c.Require(len(f.Buckets) == 0 || len(f.Buckets) == Fanout)
+}
+
+// Manifest offers conversations to an owner.
+type Manifest struct{ Items []Holding }
+
+func (f *Manifest) Code(c *Coder) { List(c, &f.Items, MaxBatch, (*Holding).Code) }
+
+// Holdings answers a Manifest item for item, in order, once what it describes is on disk. It
+// is the receipt that relays give each other, and the link proves who gave it.
+type Holdings struct {
+	Version uint64
+	Items   []Holding
+}
+
+func (f *Holdings) Code(c *Coder) { c.Uint(&f.Version); List(c, &f.Items, MaxBatch, (*Holding).Code) }
+
+// A Packet is what an owner lacks of one conversation. It proves itself.
+type Packet struct {
+	Opening Opening
+	Mark    Mark
+	Letters []Letter
+}
+
+func (p *Packet) Code(c *Coder) {
+	p.Opening.Code(c)
+	p.Mark.Code(c)
+	List(c, &p.Letters, MaxSeq, (*Letter).Code)
+}
+
+// Parcel hands mail on. Holdings answers it, packet for packet.
+type Parcel struct{ Packets []Packet }
+
+func (f *Parcel) Code(c *Coder) { List(c, &f.Packets, MaxBatch, (*Packet).Code) }
+
+// Finished from a cellmate says that it has offered all that it holds. From a removed relay
+// it says that it is settled.
+type Finished struct{ Version uint64 }
+
+func (f *Finished) Code(c *Coder) { c.Uint(&f.Version) }

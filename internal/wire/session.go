@@ -1,0 +1,127 @@
+package wire
+
+import (
+	"time"
+
+	"tideline.example/driftwood/roster"
+)
+
+// Version says which roster its sender holds. Both ends of every link send it first, and
+// again at each change. The one that is ahead answers with a Roster.
+type Version struct {
+	Version uint64
+	Sum     [8]byte // the start of the roster's hash, to expose two rosters under one version
+	Whole   bool    // the last Roster could not be used: send one that stands alone
+}
+
+func (f *Version) Code(c *Coder) { c.Uint(&f.Version); c.Fixed(f.Sum[:]); c.Flags(&f.Whole) }
+
+// Roster carries a roster, with the key records that the peer lacks.
+type Roster struct{ Data []byte }
+
+func (f *Roster) Code(c *Coder) { c.Bytes(&f.Data) }
+
+// Hello shows a device's card to a relay.
+type Hello struct{ Card []byte }
+
+func (f *Hello) Code(c *Coder) { c.Bytes(&f.Card) }
+
+// Welcome answers a Hello, and comes again when the relay becomes ready.
+type Welcome struct {
+	Ready   bool      // the relay has caught up, and serves mailboxes
+	Refused Reason    // why the card is not good, if it is not
+	Clock   time.Time // to the second, and only for telling a user that a clock is wrong
+}
+
+func (f *Welcome) Code(c *Coder) { c.Flags(&f.Ready); f.Refused.code(c); c.Time(&f.Clock) }
+
+// Prefer asks a relay for the device's mail. Rank 0 pushes at once. Ranks 1 and 2 step in for
+// mail that stays unacknowledged for that many times Patience.
+type Prefer struct {
+	Rank     int
+	Patience time.Duration
+}
+
+func (f *Prefer) Code(c *Coder) {
+	Int(c, &f.Rank, 2)
+	millis := f.Patience.Milliseconds()
+	Int(c, &millis, MaxPatience.Milliseconds())
+	if c.reading {
+		f.Patience = time.Duration(millis) * time.Millisecond
+	}
+}
+
+// MaxPatience is the longest wait that a device may ask for.
+const MaxPatience = time.Minute
+
+// Ping keeps a link, and the address translators along it, alive. It has no answer.
+type Ping struct{}
+
+func (*Ping) Code(*Coder) {}
+
+// WordRequest asks, through any relay, which roster the relays of a cell hold.
+type WordRequest struct {
+	Cell  string
+	Nonce [12]byte
+	All   bool // pass on every answer as it comes, not only the first two together
+}
+
+func (f *WordRequest) Code(c *Coder) { c.Name(&f.Cell); c.Fixed(f.Nonce[:]); c.Flags(&f.All) }
+
+// Words answers the WordRequest whose nonce starts with Request.
+type Words struct {
+	Request [2]byte
+	Vouches []Vouch
+}
+
+func (f *Words) Code(c *Coder) { c.Fixed(f.Request[:]); List(c, &f.Vouches, 3, (*Vouch).Code) }
+
+// A Vouch is one relay's proof, for one device, of a word or a receipt.
+type Vouch struct {
+	Seat    int    // the relay's place in its cell
+	Version uint64 // of the relay's roster
+	Proof   []byte
+}
+
+func (v *Vouch) Code(c *Coder) { Int(c, &v.Seat, 2); c.Uint(&v.Version); c.Bytes(&v.Proof) }
+
+// Tunnel asks a relay to join this connection to another relay of the roster.
+type Tunnel struct {
+	Card []byte
+	To   roster.Key
+}
+
+func (f *Tunnel) Code(c *Coder) { c.Bytes(&f.Card); c.Fixed(f.To[:]) }
+
+// Spliced is the last frame before a tunnel's bytes.
+type Spliced struct{}
+
+func (*Spliced) Code(*Coder) {}
+
+// Lookup asks for a name's newest card. Cards or Unknown answers it. Only devices with a
+// card, and enrollers, may ask.
+type Lookup struct{ Name string }
+
+func (f *Lookup) Code(c *Coder) { c.Name(&f.Name) }
+
+// Cards carries cards: an answer, news, or an enroller's publication. The Status that answers
+// a later StatusRequest on the same link shows that they are on disk.
+type Cards struct{ Cards [][]byte }
+
+func (f *Cards) Code(c *Coder) {
+	List(c, &f.Cards, MaxBatch, func(card *[]byte, c *Coder) { c.Bytes(card) })
+}
+
+// Unknown says that the relay has no card for a name.
+type Unknown struct{ Name string }
+
+func (f *Unknown) Code(c *Coder) { c.Name(&f.Name) }
+
+// Time codes a time since 1970, to the second. The zero time is 0.
+func (c *Coder) Time(t *time.Time) {
+	seconds := max(t.Unix(), 0)
+	Int(c, &seconds, 1<<37)
+	if c.reading && seconds > 0 {
+		*t = time.Unix(seconds, 0).UTC()
+	}
+}
