@@ -1,0 +1,59 @@
+// Package browsertest starts a headless browser for tests of the local pages.
+package browsertest
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+)
+
+// Start returns the context of a fresh browser's tab. It skips the test if there is no browser.
+func Start(t testing.TB) context.Context {
+	t.Helper()
+	options := slices.Concat(chromedp.DefaultExecAllocatorOptions[:], []chromedp.ExecAllocatorOption{
+		chromedp.ExecPath(find(t)), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("disable-quic", true), chromedp.DisableGPU,
+	})
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	t.Cleanup(cancel)
+	ctx, cancel = chromedp.NewExecAllocator(ctx, options...)
+	t.Cleanup(cancel)
+	ctx, cancel = chromedp.NewContext(ctx)
+	t.Cleanup(cancel)
+	if err := chromedp.Do(ctx); err != nil {
+		t.Fatal(err)
+	}
+	return ctx
+}
+
+func find(t testing.TB) string {
+	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	t.Skip("this test needs chromium or google-chrome on PATH")
+	return ""
+}
+
+// Screenshot saves the page as NAME.png in the folder that DRIFTWOOD_SCREENSHOTS names, if any.
+func Screenshot(ctx context.Context, t testing.TB, name string) {
+	t.Helper()
+	dir := os.Getenv("DRIFTWOOD_SCREENSHOTS")
+	if dir == "" {
+		return
+	}
+	picture, err := chromedp.Run(ctx, chromedp.FullScreenshot(100))
+	if err == nil {
+		err = os.WriteFile(filepath.Join(dir, name+".png"), picture, 0o644)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
