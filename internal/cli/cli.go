@@ -1,0 +1,96 @@
+// Package cli is what the programs share: parsing a command line, exit statuses, reading the
+// files that people name, and writing for people and for scripts. It links no network code.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"tideline.example/driftwood/internal/text"
+)
+
+// Exit statuses.
+const (
+	Done      = 0
+	Failed    = 1
+	WrongCall = 2
+	Expired   = 3 // refused because the roster has expired
+	TimedOut  = 4 // with the work still queued
+)
+
+type exitError struct {
+	status int
+	error
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+// WithStatus makes an error end the program with a status other than Failed.
+func WithStatus(status int, err error) error {
+	if err == nil {
+		return nil
+	}
+	return exitError{status, err}
+}
+
+// Usagef reports a wrong call.
+func Usagef(format string, args ...any) error {
+	return WithStatus(WrongCall, fmt.Errorf(format, args...))
+}
+
+// Main runs the command that the process's arguments select in a kong grammar, and exits. A
+// command is a struct with a Run method, and a Help method that returns an Example. Run may
+// take a context.Context, which is never cancelled, and whatever the options bind.
+func Main(name, description string, grammar any, options ...kong.Option) {
+	os.Exit(Run(name, description, grammar, os.Args[1:], options...))
+}
+
+// Run is Main for given arguments, and returns the exit status.
+func Run(name, description string, grammar any, args []string, options ...kong.Option) int {
+	parser := kong.Must(grammar, append([]kong.Option{
+		kong.Name(name),
+		kong.Description(description),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, WrapUpperBound: 100}),
+		kong.BindTo(context.Background(), (*context.Context)(nil)),
+	}, options...)...)
+	command, err := parser.Parse(args)
+	if err != nil {
+		var parsing *kong.ParseError
+		called := name
+		if errors.As(err, &parsing) && parsing.Context.Selected() != nil {
+			called += " " + parsing.Context.Selected().Path()
+		}
+		err = Usagef("%w\nRun '%s --help' to see how to call it.", err, called)
+	} else if err = command.Run(); err == nil {
+		return Done
+	}
+	for line := range strings.SplitSeq(name+": "+err.Error(), "\n") {
+		fmt.Fprintln(os.Stderr, text.Safe(line))
+	}
+	exit := exitError{status: Failed}
+	errors.As(err, &exit)
+	return exit.status
+}
+
+// Example formats command lines for a Help method.
+func Example(lines ...string) string { return "Example:\n\n    " + strings.Join(lines, "\n    ") }
+
+// ReadFile reads a file that a person named, and refuses one of more than most bytes.
+func ReadFile(path string, most int) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, int64(most)+1))
+	if err == nil && len(data) > most {
+		return nil, fmt.Errorf("%s is larger than the limit of %d bytes: is it the right file?", path, most)
+	}
+	return data, err
+}

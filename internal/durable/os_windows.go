@@ -1,0 +1,25 @@
+package durable
+
+import (
+	"os"
+	"syscall"
+)
+
+// SyncDir does nothing on Windows, which cannot sync a directory that is opened for reading.
+func SyncDir(string) error { return nil }
+
+func lock(path string) (*os.File, error) {
+	const unshared, sharingViolation = 0, syscall.Errno(32)
+	name, err := syscall.UTF16PtrFromString(path)
+	if err != nil {
+		return nil, err
+	}
+	handle, err := syscall.CreateFile(name, syscall.GENERIC_WRITE, unshared, nil, syscall.OPEN_ALWAYS, syscall.FILE_ATTRIBUTE_NORMAL, 0)
+	if err == sharingViolation {
+		return nil, ErrLocked
+	}
+	if err != nil {
+		return nil, &os.PathError{Op: "lock", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(handle), path), nil
+}

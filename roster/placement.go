@@ -1,0 +1,58 @@
+package roster
+
+// index makes Home and Find fast. A roster that was never signed has none, and builds one at
+// each call.
+type index struct {
+	seeds []uint64 // of each cell's name
+	seats map[Key]int32
+}
+
+func (r *Roster) indexed() *index {
+	if r.index != nil {
+		return r.index
+	}
+	x := &index{seeds: make([]uint64, len(r.Cells)), seats: make(map[Key]int32, 3*len(r.Cells))}
+	for i, cell := range r.Cells {
+		x.seeds[i] = mix(fnv(cell.Name))
+		for seat, relay := range cell.Relays {
+			x.seats[relay.Key] = int32(3*i + seat)
+		}
+	}
+	return x
+}
+
+// Home returns the place in Cells of the cell that holds a name's mailbox. This is rendezvous
+// hashing over the cells' names, so replacing relays moves no mailbox, and adding or removing
+// a cell moves only that cell's share.
+func (r *Roster) Home(name string) int {
+	hash := fnv(name)
+	home, best := 0, uint64(0)
+	for i, seed := range r.indexed().seeds {
+		if score := mix(hash ^ seed); score > best {
+			home, best = i, score
+		}
+	}
+	return home
+}
+
+// Find returns the seat of the relay that has a key. Removed relays have none.
+func (r *Roster) Find(key Key) (cell, seat int, ok bool) {
+	place, ok := r.indexed().seats[key]
+	return int(place / 3), int(place % 3), ok
+}
+
+// fnv is the 64-bit FNV-1a hash.
+func fnv(s string) uint64 {
+	hash := uint64(14695981039346656037)
+	for i := range len(s) {
+		hash = (hash ^ uint64(s[i])) * 1099511628211
+	}
+	return hash
+}
+
+// mix is the finalizer of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

@@ -1,0 +1,170 @@
+// Package roster reads, verifies and signs the document that says which relays make up a
+// network, and maps each name to its home cell. It does no I/O and reads no clock.
+//
+// A [Roster] travels in a [Bundle] with the chain of key records that leads to its root. A
+// device calls [Parse] once, when it joins, and compares the bundle's fingerprint with one that
+// it trusts. From then on it calls only [Bundle.Advance], which never goes back.
+//
+// docs/rosters.md specifies the formats, and testdata/vectors has cases for other clients.
+package roster
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Relay is a server, as the roster and a .relay file name it.
+type Relay struct {
+	Name      string   `toml:"name" json:"name"`
+	Key       Key      `toml:"key" json:"key"`
+	Addresses []string `toml:"addresses" json:"addresses"`
+}
+
+// A Cell is three relays that hold the same mailboxes.
+type Cell struct {
+	Name   string   `json:"name"`
+	Relays [3]Relay `json:"relays"`
+}
+
+// Removed is a relay that lately lost its seat, and may still hand in what it holds.
+type Removed struct {
+	Relay
+	Cell    string    `json:"cell"`
+	Version uint64    `json:"version"` // of the first roster without it
+	At      time.Time `json:"at"`
+	Awaited bool      `json:"awaited"` // false if its cell's other two stayed
+}
+
+// A Roster is one version of the network. One that is in a Bundle must not be changed; to sign
+// the next, change a Clone.
+type Roster struct {
+	Network          string
+	Version          uint64
+	ClockEpoch       uint64    // raised to restart the devices' time floor, after a wrong date
+	Issued, Expires  time.Time // in whole seconds
+	Cells            []Cell
+	Removed          []Removed
+	Mirrors          []string
+	Enrollers        []Key
+	RetiredEnrollers []Key
+
+	index *index
+}
+
+// Clone returns a copy that shares nothing with r.
+func (r *Roster) Clone() Roster {
+	c := *r
+	c.index = nil
+	c.Cells, c.Removed, c.Mirrors = slices.Clone(r.Cells), slices.Clone(r.Removed), slices.Clone(r.Mirrors)
+	c.Enrollers, c.RetiredEnrollers = slices.Clone(r.Enrollers), slices.Clone(r.RetiredEnrollers)
+	for i := range c.Cells {
+		for seat := range c.Cells[i].Relays {
+			relay := &c.Cells[i].Relays[seat]
+			relay.Addresses = slices.Clone(relay.Addresses)
+		}
+	}
+	for i := range c.Removed {
+		c.Removed[i].Addresses = slices.Clone(c.Removed[i].Addresses)
+	}
+	return c
+}
+
+// Draft returns the roster's text under a key record, unchecked and unsigned.
+func (r *Roster) Draft(under *Record) *Note { return &Note{Text: r.text(under.sum)} }
+
+func (r *Roster) text(record [32]byte) []byte {
+	var l lines
+	l.add(rosterKind, format)
+	l.add("network", r.Network)
+	l.add("record", hex.EncodeToString(record[:]))
+	l.add("version", formatNumber(r.Version))
+	l.add("clock-epoch", formatNumber(r.ClockEpoch))
+	l.add("issued", formatTime(r.Issued))
+	l.add("expires", formatTime(r.Expires))
+	for _, mirror := range r.Mirrors {
+		l.add("mirror", mirror)
+	}
+	for _, key := range r.Enrollers {
+		l.add("enroller", key.String())
+	}
+	for _, key := range r.RetiredEnrollers {
+		l.add("retired-enroller", key.String())
+	}
+	for _, cell := range r.Cells {
+		l.add("cell", cell.Name)
+		for _, relay := range cell.Relays {
+			l.add("relay", relay.values())
+		}
+	}
+	for _, gone := range r.Removed {
+		l.add("removed", gone.Cell, formatNumber(gone.Version), formatTime(gone.At), awaitedWords[gone.Awaited], gone.values())
+	}
+	return l
+}
+
+var awaitedWords = map[bool]string{true: "awaited", false: "covered"}
+
+func (r Relay) values() string {
+	return r.Name + "," + r.Key.String() + "," + strings.Join(r.Addresses, ",")
+}
+
+func (v *values) relay() Relay {
+	return Relay{Name: v.word(), Key: v.checked("key"), Addresses: v.list()}
+}
+
+// readRoster reads a roster's fields and the Sum of the record that it names. It verifies nothing.
+func readRoster(text []byte) (r *Roster, record [32]byte, err error) {
+	r = new(Roster)
+	seat := 3
+	take := func(keyword string, v *values) bool {
+		switch keyword {
+		case "network":
+			r.Network = v.rest
+		case "record":
+			copy(record[:], read(v, hex.DecodeString))
+		case "version":
+			r.Version = v.number()
+		case "clock-epoch":
+			r.ClockEpoch = v.number()
+		case "issued":
+			r.Issued = v.time()
+		case "expires":
+			r.Expires = v.time()
+		case "mirror":
+			r.Mirrors = append(r.Mirrors, v.rest)
+		case "enroller":
+			r.Enrollers = append(r.Enrollers, v.checked("key"))
+		case "retired-enroller":
+			r.RetiredEnrollers = append(r.RetiredEnrollers, v.checked("key"))
+		case "cell":
+			if seat < 3 {
+				v.err = errSeats
+			}
+			r.Cells, seat = append(r.Cells, Cell{Name: v.rest}), 0
+		case "relay":
+			if seat == 3 {
+				v.err = errSeats
+				break
+			}
+			r.Cells[len(r.Cells)-1].Relays[seat] = v.relay()
+			seat++
+		case "removed":
+			r.Removed = append(r.Removed, Removed{
+				Cell: v.word(), Version: v.number(), At: v.time(), Awaited: v.word() == awaitedWords[true], Relay: v.relay(),
+			})
+		default:
+			return false
+		}
+		return true
+	}
+	if err := readLines(text, rosterKind, maxRosterText, take, func() []byte { return r.text(record) }); err != nil {
+		return nil, record, fmt.Errorf("the roster cannot be read: %w", err)
+	}
+	return r, record, nil
+}
+
+var errSeats = errors.New("a cell has three relays")
