@@ -1,0 +1,142 @@
+package adversary
+
+import (
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/wire"
+)
+
+// invent sends frames that the relay inside never wrote, to a few peers at each tick.
+func (a *liar) invent() {
+	a.tap.After(tick, a.invent)
+	// Each peer hears from it about once in two seconds, or less often if there are many.
+	for range min(len(a.tap.open), linksPerTick) {
+		if a.oneIn(8) {
+			a.pester(a.anyLink())
+		}
+	}
+	if a.has(flood) && len(a.tap.open) > 0 {
+		for range max(a.FloodRate*int(tick.Milliseconds())/1000, 1) {
+			if l := a.anyLink(); l.Backlog() < maxBacklog {
+				l.Link.Send(a.junk(l.class))
+			}
+		}
+	}
+}
+
+func (a *liar) anyLink() *tapped { return a.tap.open[a.IntN(len(a.tap.open))] }
+
+func (a *liar) pester(l *tapped) {
+	if l.Backlog() >= maxBacklog {
+		return
+	}
+	if a.has(rollback) {
+		a.offerOlder(l)
+	}
+	if a.has(forge) {
+		a.offerForged(l)
+	}
+	if a.has(replay) {
+		a.replayOne(l)
+	}
+	if mark, ok := a.marks.pick(a.Rand); ok && a.has(erase) {
+		a.claimDelivered(l, mark)
+	}
+}
+
+func (a *liar) sawUpload(from *tapped, upload *wire.Upload) {
+	mark := wire.Mark{Conv: upload.Conv, Acked: upload.Letter.Seq - 1}
+	if upload.Opening != nil {
+		mark.Token = upload.Opening.Header.Anchor
+	}
+	a.marks.add(mark)
+	if a.has(flood) {
+		a.uploads.add(clone(upload, nil).(*wire.Upload))
+	}
+	if a.has(erase) {
+		a.claimDelivered(from, mark)
+	}
+}
+
+func (a *liar) claimDelivered(l *tapped, mark wire.Mark) {
+	a.inflate(&mark)
+	switch toRelay := l.class == host.Relay; {
+	case toRelay && a.oneIn(2):
+		l.Link.Send(&wire.Ack{Mark: mark})
+	case toRelay:
+		l.Link.Send(&wire.Manifest{Items: []wire.Holding{{Mark: mark}}})
+	case a.oneIn(2):
+		l.Link.Send(&wire.Delivered{Mark: mark})
+	default:
+		l.Link.Send(&wire.Have{Holding: wire.Holding{Mark: mark}})
+	}
+}
+
+// overhear keeps what one relay said, to say it to another as the liar's own.
+func (a *liar) overhear(l *tapped, f wire.Frame) {
+	if a.has(replay) && l.class == host.Relay && whole(f) {
+		a.overheard[host.Relay].add(clone(f, nil))
+	}
+}
+
+func (a *liar) replayOne(l *tapped) {
+	if f, ok := a.overheard[l.class].pick(a.Rand); ok && !reassures(f) && l.Backlog() < maxBacklog {
+		if f = a.distort(l, clone(f, nil)); f != nil {
+			a.emit(l, f)
+		}
+	}
+}
+
+// junk is a well-formed frame that costs the peer a look-up, a signature check or memory.
+func (a *liar) junk(class host.Class) wire.Frame {
+	mark, known := a.marks.pick(a.Rand)
+	if !known || a.oneIn(2) {
+		a.fill(mark.Conv[:])
+	}
+	holding := wire.Holding{Mark: mark, Held: wire.Numbers(a.Uint64()) &^ wire.UpTo(mark.Acked)}
+	upload := a.junkUpload()
+	if class != host.Relay {
+		switch a.IntN(3) {
+		case 0:
+			return &wire.Have{Holding: holding}
+		case 1:
+			return &wire.Want{Conv: mark.Conv, Letters: holding.Held}
+		}
+		return &wire.Deliver{Conv: mark.Conv, Opening: upload.Opening, Seq: 1 + a.IntN(wire.MaxSeq), Body: upload.Letter.Body}
+	}
+	forward := &wire.Forward{Ticket: a.Uint64()}
+	a.fill(forward.Device[:])
+	switch a.IntN(6) {
+	case 0:
+		manifest := &wire.Manifest{Items: make([]wire.Holding, 1+a.IntN(32))}
+		for i := range manifest.Items {
+			manifest.Items[i] = holding
+			a.fill(holding.Conv[:])
+		}
+		return manifest
+	case 1:
+		return &wire.Compare{Table: wire.Table(a.IntN(2)), Group: a.IntN(wire.Fanout)}
+	case 2:
+		return &wire.Cards{Cards: [][]byte{a.fill(make([]byte, 145))}}
+	case 3:
+		forward.Frame = &wire.Offer{To: upload.To, Holding: holding, Unsaved: holding.Held}
+	case 4:
+		if upload.Opening != nil {
+			return &wire.Parcel{Packets: []wire.Packet{{Opening: *upload.Opening, Mark: wire.Mark{Conv: upload.Conv}, Letters: []wire.Letter{upload.Letter}}}}
+		}
+		fallthrough
+	default:
+		forward.Frame = upload
+	}
+	return forward
+}
+
+// junkUpload is a real upload with another letter in it, or else a wholly invented one.
+func (a *liar) junkUpload() *wire.Upload {
+	upload := wire.Upload{To: "nobody"}
+	if real, ok := a.uploads.pick(a.Rand); ok {
+		upload = *real
+	}
+	upload.Letter = wire.Letter{Seq: 1 + a.IntN(wire.MaxSeq), Body: a.fill(make([]byte, 32+a.IntN(256)))}
+	a.fill(upload.Letter.Sig[:32])
+	return &upload
+}
