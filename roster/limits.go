@@ -16,7 +16,7 @@ const (
 	MaxAddressBytes     = 256 // in all the addresses of one relay, and in one URL
 
 	maxRecordText = 4096
-	maxRosterText = 660_000
+	maxRosterText = 664_000
 	maxSignatures = 32 // on one note, known or not
 )
 

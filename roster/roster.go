@@ -26,8 +26,9 @@ type Relay struct {
 
 // A Cell is three relays that hold the same mailboxes.
 type Cell struct {
-	Name   string   `json:"name"`
-	Relays [3]Relay `json:"relays"`
+	Name   string    `json:"name"`
+	Relays [3]Relay  `json:"relays"`
+	Added  time.Time `json:"added,omitzero"` // when it joined a running network; zero for the first cells
 }
 
 // Removed is a relay that lately lost its seat, and may still hand in what it holds.
@@ -95,7 +96,11 @@ func (r *Roster) text(record [32]byte) []byte {
 		l.add("retired-enroller", key.String())
 	}
 	for _, cell := range r.Cells {
-		l.add("cell", cell.Name)
+		if cell.Added.IsZero() {
+			l.add("cell", cell.Name)
+		} else {
+			l.add("cell", cell.Name, formatTime(cell.Added))
+		}
 		for _, relay := range cell.Relays {
 			l.add("relay", relay.values())
 		}
@@ -144,7 +149,11 @@ func readRoster(text []byte) (r *Roster, record [32]byte, err error) {
 			if seat < 3 {
 				v.err = errSeats
 			}
-			r.Cells, seat = append(r.Cells, Cell{Name: v.rest}), 0
+			cell := Cell{Name: v.word()}
+			if v.rest != "" {
+				cell.Added = v.time()
+			}
+			r.Cells, seat = append(r.Cells, cell), 0
 		case "relay":
 			if seat == 3 {
 				v.err = errSeats

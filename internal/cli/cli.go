@@ -15,6 +15,9 @@ import (
 	"tideline.example/driftwood/internal/text"
 )
 
+// Version is set by the linker in a release.
+var Version = "development"
+
 // Exit statuses.
 const (
 	Done      = 0
@@ -57,6 +60,10 @@ func Run(name, description string, grammar any, args []string, options ...kong.O
 		kong.Name(name),
 		kong.Description(description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, WrapUpperBound: 100}),
+		kong.Vars{"version": name + " " + Version},
+		kong.Embed(new(struct {
+			Version kong.VersionFlag `help:"Print the program's version."`
+		})),
 		kong.BindTo(context.Background(), (*context.Context)(nil)),
 	}, options...)...)
 	command, err := parser.Parse(args)
