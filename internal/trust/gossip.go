@@ -1,0 +1,169 @@
+package trust
+
+import (
+	"errors"
+	"time"
+
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A link may bring a few rosters that turn out useless, and then one for each pause.
+const (
+	wasteBurst = 8
+	wastePause = 10 * time.Second
+)
+
+// gossip is the keeper's view of its links.
+type gossip struct {
+	peers   map[host.Link]*peer
+	order   []*peer                 // the same peers, in an order that a simulation can replay
+	updates map[uint64]*wire.Roster // of the held bundle, by the rank that they start from
+}
+
+type peer struct {
+	link  host.Link
+	place int           // in order
+	said  *wire.Version // nil until it has spoken
+
+	// Each of these happens at most once for each rank of ours, which they hold.
+	sent, sentWhole, askedWhole, late uint64
+
+	wastedUntil time.Duration
+}
+
+// VersionOf returns the frame that announces a bundle.
+func VersionOf(b *roster.Bundle) *wire.Version {
+	sum := b.Sum()
+	if b.Superseded() {
+		sum = b.Head().Sum()
+	}
+	return &wire.Version{Version: b.Rank(), Sum: [8]byte(sum[:])}
+}
+
+// Greet starts the exchange on a link that has just opened. Forget must follow its end.
+func (k *Keeper) Greet(l host.Link) {
+	if k.peers == nil {
+		k.peers = make(map[host.Link]*peer)
+	}
+	if k.peers[l] == nil {
+		p := &peer{link: l, place: len(k.order)}
+		k.peers[l], k.order = p, append(k.order, p)
+		l.Send(VersionOf(k.held.bundle))
+	}
+}
+
+// Forget drops a link, whoever closed it.
+func (k *Keeper) Forget(l host.Link) {
+	p := k.peers[l]
+	if p == nil {
+		return
+	}
+	last := len(k.order) - 1
+	k.order[last].place = p.place
+	k.order[p.place], k.order[last] = k.order[last], nil
+	k.order = k.order[:last]
+	delete(k.peers, l)
+}
+
+// PeerVersion returns the rank that a link's peer last claimed, or zero.
+func (k *Keeper) PeerVersion(l host.Link) uint64 {
+	if p := k.peers[l]; p != nil && p.said != nil {
+		return p.said.Version
+	}
+	return 0
+}
+
+// Handle takes a Version or a Roster, and reports whether the frame was one.
+func (k *Keeper) Handle(l host.Link, f wire.Frame) bool {
+	switch f := f.(type) {
+	case *wire.Version:
+		if p := k.peers[l]; p != nil {
+			p.said = f
+			k.supply(p)
+		}
+	case *wire.Roster:
+		if p := k.peers[l]; p != nil {
+			k.receive(p, f.Data)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (k *Keeper) receive(p *peer, data []byte) {
+	now := k.host.Now()
+	if p.wastedUntil-now > (wasteBurst-1)*wastePause {
+		return
+	}
+	err := k.take(data)
+	if err == nil {
+		return
+	}
+	if errors.Is(err, roster.ErrHeld) && p.late != k.newest.Rank() {
+		p.late = k.newest.Rank() // another link was quicker
+		return
+	}
+	p.wastedUntil = max(p.wastedUntil, now) + wastePause
+	rank := k.held.bundle.Rank()
+	if _, fork := errors.AsType[*roster.ForkError](err); fork {
+		k.sendWhole(p) // so that both ends have the evidence
+	} else if errors.Is(err, roster.ErrMissingBase) && p.askedWhole != rank {
+		p.askedWhole = rank
+		again := VersionOf(k.held.bundle)
+		again.Whole = true
+		p.link.Send(again)
+	}
+}
+
+// announce tells every link of a new bundle.
+func (k *Keeper) announce() {
+	k.updates = nil
+	version := VersionOf(k.held.bundle)
+	for _, p := range k.order {
+		p.link.Send(version)
+		k.supply(p)
+	}
+}
+
+// supply sends a peer what it lacks.
+func (k *Keeper) supply(p *peer) {
+	if p.said == nil {
+		return
+	}
+	switch ours := VersionOf(k.held.bundle); {
+	case p.said.Version > ours.Version:
+	case p.said.Version == ours.Version:
+		if p.said.Sum != ours.Sum {
+			k.sendWhole(p)
+		}
+	case p.said.Whole:
+		k.sendWhole(p)
+	case p.sent != ours.Version:
+		p.sent = ours.Version
+		p.link.Send(k.update(p.said.Version))
+	}
+}
+
+func (k *Keeper) sendWhole(p *peer) {
+	if rank := k.held.bundle.Rank(); p.sentWhole != rank {
+		p.sent, p.sentWhole = rank, rank
+		p.link.Send(k.update(0))
+	}
+}
+
+// update compresses once for all the peers that lack the same.
+func (k *Keeper) update(rank uint64) *wire.Roster {
+	if rank > 0 {
+		rank = rank/roster.Window*roster.Window + 1
+	}
+	if k.updates == nil {
+		k.updates = make(map[uint64]*wire.Roster)
+	}
+	if k.updates[rank] == nil {
+		k.updates[rank] = &wire.Roster{Data: k.held.bundle.Update(rank)}
+	}
+	return k.updates[rank]
+}
