@@ -1,0 +1,218 @@
+// Package boltkv keeps a device's store in one bbolt file.
+//
+// bbolt checks only its meta pages, so each value here follows two checksums, of its key and of
+// itself. bbolt answers other damage with a panic or a fault, which become errors.
+package boltkv
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+
+	"tideline.example/driftwood/internal/durable"
+	"tideline.example/driftwood/internal/kv"
+)
+
+// ErrInUse reports a store that another program has open.
+var ErrInUse = errors.New("the store is in use by another program")
+
+const (
+	lockTimeout = 200 * time.Millisecond
+	sumsSize    = 8
+)
+
+// The bucket's name is the version of the format.
+var bucketName = []byte("driftwood/1")
+
+// A DB is a kv.Backend.
+type DB struct {
+	bolt *bolt.DB
+	dir  string
+}
+
+// Open opens the file, which it creates if it is missing.
+func Open(path string) (_ *DB, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("%s: %w", path, err)
+		}
+	}()
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = create(path)
+	} else if err == nil && info.Size() == 0 { // bbolt would start afresh in it
+		err = kv.Damaged(errors.New("the file is empty"))
+	}
+	if err != nil {
+		return nil, err
+	}
+	db := &DB{dir: filepath.Dir(path)}
+	if db.bolt, err = openBolt(path); err != nil {
+		return nil, err
+	}
+	if err = db.view(func(*bolt.Bucket) error { return nil }); err != nil {
+		db.Close()
+		return nil, err
+	}
+	return db, nil
+}
+
+func openBolt(path string) (db *bolt.DB, err error) {
+	var file *os.File
+	options := &bolt.Options{Timeout: lockTimeout, NoStatistics: true}
+	options.OpenFile = func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
+		file, err = os.OpenFile(name, flag, mode)
+		return file, err
+	}
+	err = guard(func() (err error) {
+		db, err = bolt.Open(path, 0o600, options)
+		return err
+	})
+	switch {
+	case err == nil:
+		db.AllocSize = 1 << 20
+		return db, nil
+	case errors.Is(err, bolterrors.ErrTimeout):
+		return nil, ErrInUse
+	case errors.Is(err, kv.ErrDamaged):
+		file.Close()
+		return nil, err
+	case errors.As(err, new(syscall.Errno)):
+		return nil, err
+	}
+	return nil, kv.Damaged(err)
+}
+
+// create builds the file under another name, since a power cut can leave a new one unusable.
+func create(path string) error {
+	draft := path + ".new-" + rand.Text()
+	defer os.Remove(draft)
+	db, err := bolt.Open(draft, 0o600, nil)
+	if err != nil {
+		return err
+	}
+	err = db.Update(func(tx *bolt.Tx) error {
+		_, err := tx.CreateBucket(bucketName)
+		return err
+	})
+	if err = errors.Join(err, db.Close()); err != nil {
+		return err
+	}
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
+	if err := os.Rename(draft, path); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(path))
+}
+
+// guard turns bbolt's panics, and faults in its mapping, into damage.
+func guard(f func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if r := recover(); r != nil {
+			err = kv.Damaged(fmt.Errorf("%v", r))
+		}
+	}()
+	return f()
+}
+
+func inBucket(transact func(func(*bolt.Tx) error) error, f func(*bolt.Bucket) error) error {
+	return guard(func() error {
+		return transact(func(tx *bolt.Tx) error {
+			bucket := tx.Bucket(bucketName)
+			if bucket == nil {
+				return kv.Damaged(errors.New("its table is missing, or is that of a newer version"))
+			}
+			return f(bucket)
+		})
+	})
+}
+
+func (db *DB) view(f func(*bolt.Bucket) error) error { return inBucket(db.bolt.View, f) }
+
+var errChecksum = kv.Damaged(errors.New("a checksum is wrong"))
+
+func seal(key, value []byte) []byte {
+	sealed := make([]byte, 0, sumsSize+len(value))
+	sealed = binary.BigEndian.AppendUint32(sealed, crc32.ChecksumIEEE(key))
+	sealed = binary.BigEndian.AppendUint32(sealed, crc32.ChecksumIEEE(value))
+	return append(sealed, value...)
+}
+
+// soundKey also accepts the nil key that marks an end of the table.
+func soundKey(key, sealed []byte) bool {
+	return key == nil || len(sealed) > sumsSize && binary.BigEndian.Uint32(sealed) == crc32.ChecksumIEEE(key)
+}
+
+// Get implements kv.Backend.
+func (db *DB) Get(key []byte) (value []byte, err error) {
+	err = db.Scan(key, append(key[:len(key):len(key)], 0), func(_, found []byte) bool {
+		value = bytes.Clone(found)
+		return false
+	})
+	return value, err
+}
+
+// Scan implements kv.Backend. It checks the keys on both sides of the range too, since a damaged
+// key would otherwise look like an absent one.
+func (db *DB) Scan(from, limit []byte, visit func(key, value []byte) bool) error {
+	return db.view(func(bucket *bolt.Bucket) error {
+		c := bucket.Cursor()
+		c.Seek(from)
+		if !soundKey(c.Prev()) {
+			return errChecksum
+		}
+		for key, sealed := c.Seek(from); key != nil; key, sealed = c.Next() {
+			if !soundKey(key, sealed) {
+				return errChecksum
+			}
+			if limit != nil && bytes.Compare(key, limit) >= 0 {
+				break
+			}
+			if binary.BigEndian.Uint32(sealed[4:]) != crc32.ChecksumIEEE(sealed[sumsSize:]) {
+				return errChecksum
+			}
+			if !visit(key, sealed[sumsSize:]) {
+				break
+			}
+		}
+		return nil
+	})
+}
+
+// Commit implements kv.Backend.
+func (db *DB) Commit(writes []kv.Write) error {
+	return inBucket(db.bolt.Update, func(bucket *bolt.Bucket) (err error) {
+		for _, w := range writes {
+			if w.Value == nil {
+				err = bucket.Delete(w.Key)
+			} else {
+				err = bucket.Put(w.Key, seal(w.Key, w.Value))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Room implements kv.Backend.
+func (db *DB) Room() int64 { return freeSpace(db.dir) }
+
+// Close implements kv.Backend.
+func (db *DB) Close() error { return db.bolt.Close() }

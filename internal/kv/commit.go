@@ -1,0 +1,114 @@
+package kv
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// Writes that no Sync waits for are committed after this long, or when there are this many.
+	lazyDelay = 500 * time.Millisecond
+	lazyBytes = 1 << 20
+
+	firstRetry = 50 * time.Millisecond
+	lastRetry  = time.Second
+)
+
+// hurry asks for a commit.
+func (s *Store) hurry() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// commitAll is the store's goroutine.
+func (s *Store) commitAll() {
+	defer close(s.closed)
+	var writes []Write
+	for {
+		select {
+		case <-s.wake:
+		case <-s.closing:
+			return
+		}
+		if !s.loop.Do(s.seal) {
+			return
+		}
+		for retry := firstRetry; !s.sealed.empty(); {
+			writes = s.sealed.appendWrites(writes[:0])
+			err := s.commit(writes)
+			clear(writes)
+			if errors.Is(err, ErrDamaged) {
+				s.fail(err)
+			}
+			if !s.loop.Do(func() { s.settle(err) }) {
+				return
+			}
+			if err == nil {
+				retry = firstRetry
+				continue
+			}
+			select {
+			case <-time.After(retry):
+				retry = min(2*retry, lastRetry)
+			case <-s.closing:
+				return
+			}
+			if !s.loop.Do(s.seal) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Store) commit(writes []Write) error {
+	if s.broken.Load() {
+		return errors.New("the last writes were dropped, because the store could not be read")
+	}
+	return s.backend.Commit(writes)
+}
+
+// seal runs between callbacks, so none has its writes split over two commits.
+func (s *Store) seal() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.sealed.empty() {
+		s.sealed, s.open = s.open, s.sealed
+	} else {
+		s.sealed.absorb(s.open)
+	}
+	s.lazy.Stop()
+	select {
+	case <-s.wake:
+	default:
+	}
+}
+
+// settle takes a commit's outcome to the loop. This is where a write becomes saved: a crash
+// before the backend's sync returned has answered no Sync for it.
+func (s *Store) settle(err error) {
+	if s.failing = err; err != nil {
+		return
+	}
+	for _, done := range s.sealed.waiters {
+		s.loop.Later(done)
+	}
+	s.room -= int64(s.sealed.size)
+	s.mu.Lock()
+	s.sealed.reset()
+	s.mu.Unlock()
+}
+
+func (s *Store) finish() error {
+	close(s.closing)
+	<-s.closed
+	if !s.loop.Do(s.seal) {
+		s.seal()
+	}
+	var err error
+	if !s.sealed.empty() {
+		err = s.commit(s.sealed.appendWrites(nil))
+	}
+	return errors.Join(err, s.backend.Close())
+}

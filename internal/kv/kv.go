@@ -1,0 +1,168 @@
+// Package kv is the real host.Store: a write-behind table over a Backend.
+//
+// Writes go to a table in memory, where reads find them at once. One goroutine takes that table
+// between two turns of the loop, commits it with one sync, and answers the Syncs that waited for
+// it. Whatever is written meanwhile forms the next commit, so batches grow with the load.
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tideline.example/driftwood/internal/host"
+)
+
+// ErrDamaged marks a backend's contents as no longer what was written.
+var ErrDamaged = errors.New("the store is damaged")
+
+// Damaged marks err as damage.
+func Damaged(err error) error { return fmt.Errorf("%w: %w", ErrDamaged, err) }
+
+// A Backend is an ordered table on disk. Reads may run alongside each other and one Commit.
+type Backend interface {
+	// Get returns a value that the caller may keep, or nil.
+	Get(key []byte) ([]byte, error)
+	// Scan visits the keys from from up to limit, exclusive and nil for none, until visit returns
+	// false. Visit must not keep what it is given, nor call the backend.
+	Scan(from, limit []byte, visit func(key, value []byte) bool) error
+	// Commit applies all of the writes or none, and returns nil once they are synced. After an
+	// error it is called again with the same keys at least.
+	Commit(writes []Write) error
+	// Room is about how many more bytes the disk can take.
+	Room() int64
+	Close() error
+}
+
+// A Write sets a key, or deletes it if Value is nil. Those of a commit are in order of key.
+type Write struct{ Key, Value []byte }
+
+// A Loop is the part of a live.Host that a store needs.
+type Loop interface {
+	Do(func()) bool
+	Later(func())
+	Fail(error)
+}
+
+// A Store is a host.Store.
+type Store struct {
+	loop    Loop
+	backend Backend
+	direct  *memory // set if the backend has no disk to wait for
+
+	// The loop changes these under mu, which only readers off the loop need.
+	mu     sync.RWMutex
+	open   *batch // takes writes
+	sealed *batch // is being committed; empty between commits
+
+	// The loop's.
+	failing error
+	room    int64
+	roomAt  time.Time
+	lazy    *time.Timer // starts a commit that no Sync has asked for
+
+	wake    chan struct{}
+	closing chan struct{}
+	closed  chan struct{}
+	close   func() error
+	broken  atomic.Bool // a read has failed, so later writes may rest on a wrong answer
+}
+
+var _ host.Store = (*Store)(nil)
+
+// New returns a store that owns the backend.
+func New(loop Loop, backend Backend) *Store {
+	s := &Store{loop: loop, backend: backend, open: newBatch(), sealed: newBatch()}
+	if s.direct, _ = backend.(*memory); s.direct != nil {
+		s.close = backend.Close
+		return s
+	}
+	s.wake, s.closing, s.closed = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
+	s.close = sync.OnceValue(s.finish)
+	s.lazy = time.AfterFunc(lazyDelay, s.hurry)
+	go s.commitAll()
+	return s
+}
+
+// Close commits what is left and closes the backend. Stop the host first.
+func (s *Store) Close() error { return s.close() }
+
+func (s *Store) fail(err error) {
+	s.broken.Store(true)
+	s.loop.Fail(err)
+}
+
+// Get implements host.Store.
+func (s *Store) Get(key []byte) []byte {
+	s.mu.RLock()
+	_, value, found := s.open.table.Get(key)
+	if !found {
+		_, value, found = s.sealed.table.Get(key)
+	}
+	s.mu.RUnlock()
+	if found {
+		return value
+	}
+	value, err := s.backend.Get(key)
+	if err != nil {
+		s.fail(err)
+	}
+	return value
+}
+
+// Put implements host.Store.
+func (s *Store) Put(key, value []byte) {
+	if len(key) == 0 || len(value) == 0 {
+		panic("kv: empty key or value")
+	}
+	s.write(key, value)
+}
+
+// Delete implements host.Store.
+func (s *Store) Delete(key []byte) { s.write(bytes.Clone(key), nil) }
+
+func (s *Store) write(key, value []byte) {
+	if s.direct != nil {
+		s.direct.set(key, value)
+		return
+	}
+	if s.open.empty() {
+		s.lazy.Reset(lazyDelay)
+	}
+	s.mu.Lock()
+	s.open.set(key, value)
+	s.mu.Unlock()
+	if s.open.size > lazyBytes {
+		s.hurry()
+	}
+}
+
+// Sync implements host.Store.
+func (s *Store) Sync(done func()) {
+	switch {
+	case !s.open.empty():
+		s.open.waiters = append(s.open.waiters, done)
+		s.hurry()
+	case !s.sealed.empty():
+		s.sealed.waiters = append(s.sealed.waiters, done)
+	default:
+		s.loop.Later(done)
+	}
+}
+
+// Failing implements host.Store.
+func (s *Store) Failing() error { return s.failing }
+
+// Unsynced implements host.Store.
+func (s *Store) Unsynced() int { return s.open.size + s.sealed.size }
+
+// Room implements host.Store. It asks the disk at most ten times a second.
+func (s *Store) Room() int64 {
+	if time.Since(s.roomAt) > time.Second/10 {
+		s.room, s.roomAt = s.backend.Room(), time.Now()
+	}
+	return max(s.room-int64(s.Unsynced()), 0)
+}

@@ -1,0 +1,108 @@
+package live
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"tideline.example/driftwood/internal/wire"
+)
+
+const (
+	fetchTimeout   = 2 * time.Minute // a large roster at 30 kbit/s
+	maxHeaderBytes = 16 << 10
+	maxMirrors     = 256 // whose last answers are remembered
+)
+
+// mirrors is the loop's.
+type mirrors struct {
+	client *http.Client
+	seen   map[string]validators
+}
+
+// validators let a mirror say that nothing has changed.
+type validators struct{ tag, modified string }
+
+// Fetch implements host.Host.
+func (h *Host) Fetch(url string, done func(body []byte, err error)) {
+	m := &h.mirrors
+	if m.client == nil {
+		m.client, m.seen = mirrorClient(h.config.Dial), make(map[string]validators)
+	}
+	client, last := m.client, m.seen[url]
+	go func() {
+		body, next, err := fetch(h.ctx, client, url, last)
+		h.Do(func() {
+			if body != nil {
+				if len(m.seen) >= maxMirrors {
+					clear(m.seen)
+				}
+				m.seen[url] = next
+			}
+			done(body, err)
+		})
+	}()
+}
+
+func mirrorClient(dial DialFunc) *http.Client {
+	transport := &http.Transport{
+		DialContext:            dial,
+		DisableKeepAlives:      true,
+		TLSHandshakeTimeout:    dialTimeout,
+		ResponseHeaderTimeout:  dialTimeout,
+		MaxResponseHeaderBytes: maxHeaderBytes,
+	}
+	if dial == nil {
+		transport.DialContext, transport.Proxy = directDialer.DialContext, http.ProxyFromEnvironment
+	}
+	return &http.Client{Transport: transport, Timeout: fetchTimeout}
+}
+
+func fetch(ctx context.Context, client *http.Client, url string, last validators) (body []byte, next validators, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, next, err
+	}
+	// An empty agent sends none. No cache on the way may answer for the mirror.
+	request.Header = http.Header{"User-Agent": {""}, "Cache-Control": {"no-cache"}}
+	if last.tag != "" {
+		request.Header.Set("If-None-Match", last.tag)
+	} else if last.modified != "" {
+		request.Header.Set("If-Modified-Since", last.modified)
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, next, err
+	}
+	defer response.Body.Close()
+	switch status := response.StatusCode; {
+	case status == http.StatusNotModified && last != validators{}:
+		return nil, last, nil
+	case status != http.StatusOK:
+		return nil, next, fmt.Errorf("the mirror answered %d %s", status, http.StatusText(status))
+	}
+	body, err = io.ReadAll(io.LimitReader(response.Body, wire.MaxFrame+1))
+	switch {
+	case err != nil:
+		return nil, next, err
+	case len(body) == 0:
+		return nil, next, errors.New("the mirror's file is empty")
+	case len(body) > wire.MaxFrame:
+		return nil, next, errors.New("the mirror's file is too large to be a roster")
+	}
+	return body, validatorsOf(response.Header), nil
+}
+
+// validatorsOf keeps none for a file that is brand new. Web servers tell files apart by the
+// second of their last change, so they could miss another change within that second.
+func validatorsOf(header http.Header) validators {
+	modified, err := http.ParseTime(header.Get("Last-Modified"))
+	served, _ := http.ParseTime(header.Get("Date"))
+	if err == nil && served.Sub(modified) < 2*time.Second {
+		return validators{}
+	}
+	return validators{header.Get("ETag"), header.Get("Last-Modified")}
+}

@@ -1,0 +1,203 @@
+package live
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A link that is written to again this soon is busy, and worth batching for.
+const busyGap = 200 * time.Microsecond
+
+// A session is a connection whose peer has proved its key.
+type session struct {
+	socket *socket
+	tls    *tls.Conn
+	peer   roster.Key
+}
+
+type link struct {
+	host    *Host
+	session // set on the loop, before Opened
+	account *account
+	tunnel  atomic.Pointer[tunnel]
+
+	// The loop's.
+	class      host.Class
+	ended      bool // for the machine
+	silenced   bool // the machine closed it, so Closed must not follow
+	dirty      bool
+	meter      meter
+	place      *list.Element // among the strangers
+	cancelDial context.CancelFunc
+
+	mu        sync.Mutex
+	out       *buffer // frames that wait for the end of the turn
+	writing   bool    // someone has undertaken to write out
+	lastWrite time.Duration
+}
+
+// open hands a link to the machine. Its reader is a new goroutine, so that the stack that the
+// handshake grew is given back.
+func (h *Host) open(l *link, s session) {
+	l.session, l.account = s, s.socket.account
+	h.links[l] = struct{}{}
+	l.Allow(l.class)
+	h.machine.Opened(l)
+	go l.read()
+}
+
+func (l *link) Peer() roster.Key { return l.peer }
+
+func (l *link) Backlog() int {
+	if l.ended || l.socket == nil {
+		return 0
+	}
+	return int(l.account.queue(0))
+}
+
+func (l *link) Allow(class host.Class) {
+	if l.ended {
+		return
+	}
+	h := l.host
+	if class != l.class {
+		l.class, l.meter = class, 0
+	}
+	if l.socket == nil {
+		return
+	}
+	l.account.moveTo(&h.held[class])
+	h.strangers.leave(l.place)
+	l.place = nil
+	if class == host.Stranger {
+		place, oldest, full := h.strangers.join(l, maxStrangers)
+		if l.place = place; full {
+			h.stats.shed.Add(1)
+			oldest.fail(errCrowded)
+		}
+	}
+}
+
+func (l *link) Send(f wire.Frame) {
+	if l.ended || l.socket == nil {
+		return
+	}
+	l.mu.Lock()
+	if l.out == nil {
+		l.out = writeBuffers.get()
+	}
+	before := len(l.out.bytes)
+	l.out.bytes = wire.Append(l.out.bytes, f)
+	backlog := l.account.queue(len(l.out.bytes) - before)
+	l.mu.Unlock()
+	l.touch()
+	if backlog > allowances[l.class].backlog {
+		l.host.stats.shed.Add(1)
+		l.fail(errNotReading)
+	}
+}
+
+// touch has flush called after this turn.
+func (l *link) touch() {
+	if !l.dirty {
+		l.dirty = true
+		l.host.dirty = append(l.host.dirty, l)
+	}
+}
+
+func (l *link) Close() {
+	l.silenced = true
+	if l.end() && l.socket != nil {
+		l.socket.closed.Store(true)
+		l.touch()
+	}
+}
+
+// fail closes the link, and tells the machine unless it closes the link itself first.
+func (l *link) fail(err error) {
+	if l.ended {
+		return
+	}
+	l.Close()
+	l.silenced = false
+	l.host.Later(func() {
+		if !l.silenced {
+			l.host.machine.Closed(l, err)
+		}
+	})
+}
+
+// end takes the link away from the machine, and reports whether it still had it.
+func (l *link) end() bool {
+	if l.ended {
+		return false
+	}
+	l.ended = true
+	delete(l.host.links, l)
+	l.host.strangers.leave(l.place)
+	if l.cancelDial != nil {
+		l.cancelDial()
+	}
+	if l.socket != nil {
+		l.account.moveTo(nil)
+		l.mu.Lock()
+		l.out = nil
+		l.mu.Unlock()
+	}
+	return true
+}
+
+// flush writes what is queued, off the loop. A quiet link is written at once. A busy one is
+// written when all else that can run has, so that the frames of many turns share a system call.
+func (l *link) flush() {
+	if l.socket.closed.Load() {
+		l.socket.Close()
+		return
+	}
+	now := elapsed()
+	l.mu.Lock()
+	if l.writing || l.out == nil {
+		l.mu.Unlock()
+		return
+	}
+	busy := now-l.lastWrite < busyGap
+	l.writing, l.lastWrite = true, now
+	l.mu.Unlock()
+	if busy || l.write() {
+		go l.writeSoon()
+	}
+}
+
+func (l *link) writeSoon() {
+	for more := true; more; more = l.write() {
+		runtime.Gosched()
+	}
+}
+
+// write encrypts and sends what is queued, and reports whether more came meanwhile.
+func (l *link) write() bool {
+	l.mu.Lock()
+	out := l.out
+	l.out = nil
+	l.mu.Unlock()
+	if out != nil && !l.host.stopped.Load() {
+		if _, err := l.tls.Write(out.bytes); err != nil {
+			l.socket.Close() // the reader reports it
+		}
+		l.account.queue(-len(out.bytes))
+	}
+	writeBuffers.put(out)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.writing = l.out != nil
+	return l.writing
+}

@@ -1,0 +1,121 @@
+package live
+
+import "sync"
+
+const (
+	laterRounds = 64      // of calls that queue further calls, before the loop is let go
+	maxPosts    = 1 << 16 // queued at once
+	postsATurn  = 64
+)
+
+// enter begins a turn, unless the host has stopped.
+func (h *Host) enter() bool {
+	if !h.loop.TryLock() {
+		h.waiting.Add(1)
+		h.loop.Lock()
+		h.waiting.Add(-1)
+	}
+	if h.stopped.Load() {
+		h.loop.Unlock()
+		return false
+	}
+	return true
+}
+
+// leave ends a turn, and then writes what it queued.
+func (h *Host) leave() {
+	h.runLater()
+	h.trimBuffers()
+	var room [32]*link
+	dirty := append(room[:0], h.dirty...)
+	for _, l := range dirty {
+		l.dirty = false
+	}
+	clear(h.dirty)
+	h.dirty = h.dirty[:0]
+	h.loop.Unlock()
+	for _, l := range dirty {
+		l.flush()
+	}
+}
+
+// Do runs f on the loop and waits for it. It reports false, without running f, once the host has
+// stopped; no turn is in progress then, and none will be.
+func (h *Host) Do(f func()) bool {
+	if !h.enter() {
+		return false
+	}
+	f()
+	h.leave()
+	return true
+}
+
+// Later runs f when the present callback has returned, in call order. Call it on the loop.
+func (h *Host) Later(f func()) { h.later = append(h.later, f) }
+
+func (h *Host) runLater() {
+	for round := 0; len(h.later) > 0 && !h.stopped.Load(); round++ {
+		if round == laterRounds {
+			go h.Do(func() {})
+			return
+		}
+		n := len(h.later)
+		for i := 0; i < n && !h.stopped.Load(); i++ {
+			h.later[i]()
+		}
+		rest := copy(h.later, h.later[n:])
+		clear(h.later[rest:])
+		h.later = h.later[:rest]
+	}
+}
+
+type posts struct {
+	mu      sync.Mutex
+	room    sync.Cond
+	queue   []func()
+	running bool
+}
+
+// Post runs f on the loop, in call order, and waits only while very many calls are queued. It
+// reports false once the host has stopped. Calls that are still queued then never run.
+func (h *Host) Post(f func()) bool {
+	p := &h.posts
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(p.queue) >= maxPosts {
+		p.room.Wait()
+	}
+	if h.stopped.Load() {
+		return false
+	}
+	p.queue = append(p.queue, f)
+	if !p.running {
+		p.running = true
+		go h.runPosts()
+	}
+	return true
+}
+
+func (h *Host) runPosts() {
+	for batch := h.posts.take(); len(batch) > 0; batch = h.posts.take() {
+		h.Do(func() {
+			for _, f := range batch {
+				if !h.stopped.Load() {
+					f()
+				}
+			}
+		})
+	}
+}
+
+func (p *posts) take() []func() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	batch := p.queue[:min(len(p.queue), postsATurn)]
+	if p.queue = p.queue[len(batch):]; len(p.queue) == 0 {
+		p.queue = nil
+	}
+	p.running = len(batch) > 0
+	p.room.Broadcast()
+	return batch
+}

@@ -1,0 +1,240 @@
+package live
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	// Sent bytes that stay unacknowledged for this long end a connection.
+	silenceLimit = time.Minute
+	// An honest handshake takes under 1 KiB each way. TLS would keep far more for the link's life.
+	handshakeBytes = 8 << 10
+	idleReadSize   = 1 << 10
+	drainChunk     = 16 << 10
+)
+
+var (
+	// errEmpty counts as temporary, so TLS keeps a half-read record and can be called again.
+	errEmpty             = os.ErrDeadlineExceeded
+	errHandshakeTooLarge = errors.New("the peer's handshake is too large")
+)
+
+// A Wrapper is a connection that only watches another, such as one that counts bytes. A link
+// reads and writes the connection inside, which is faster, and reports what passed.
+type Wrapper interface {
+	Unwrap() *net.TCPConn
+	Passed(read, written int)
+}
+
+// A socket lies under a link's TLS. Its Write never blocks, and after the handshake nor does its
+// Read: the reader waits in fill, with a shallow stack and no buffer.
+type socket struct {
+	net.Conn
+	raw     syscall.RawConn // nil if the connection can only be used by waiting
+	wrapper Wrapper
+	stats   *counters
+	account *account
+	closed  atomic.Bool
+	dropped atomic.Bool // some of what was written never left
+	closing sync.Once
+	gone    chan struct{} // closed with the connection
+	onClose func()
+
+	// The reader's.
+	handshaking bool
+	budget      int // bytes that the handshake may still read
+	in          *buffer
+	unread      []byte
+	small       []byte // what a connection that is not raw waits on
+	busy        bool   // its last read was full
+	readErr     error
+	tryRead     func(uintptr) bool
+
+	mu       sync.Mutex
+	pending  []byte        // what the connection has not taken
+	drained  chan struct{} // set while a goroutine writes pending
+	offered  []byte
+	tryWrite func(uintptr) bool
+}
+
+func newSocket(conn net.Conn, stats *counters, account *account) *socket {
+	s := &socket{Conn: conn, stats: stats, account: account, gone: make(chan struct{}), handshaking: true, budget: handshakeBytes}
+	tcp, _ := conn.(*net.TCPConn)
+	if wrapper, ok := conn.(Wrapper); ok {
+		s.wrapper, tcp = wrapper, wrapper.Unwrap()
+	}
+	if tcp == nil {
+		return s
+	}
+	// The protocol has its own keep-alive, and TCP's would wake a phone's radio.
+	tcp.SetKeepAlive(false)
+	if raw, err := tcp.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) { limitSilence(fd, silenceLimit) })
+		if directIO {
+			s.raw, s.tryRead, s.tryWrite = raw, s.readRaw, s.writeRaw
+		}
+	}
+	return s
+}
+
+// fill waits until there is something to Read.
+func (s *socket) fill() error {
+	for len(s.unread) == 0 && s.readErr == nil {
+		if s.raw == nil {
+			s.readWaiting()
+		} else if err := s.raw.Read(s.tryRead); err != nil {
+			s.readErr = err
+		}
+		s.stats.received.Add(uint64(len(s.unread)))
+	}
+	if len(s.unread) > 0 {
+		return nil
+	}
+	return s.readErr
+}
+
+func (s *socket) readRaw(fd uintptr) bool {
+	in := readBuffers.get()
+	n, err := readNow(fd, in.spare())
+	if n == 0 {
+		readBuffers.put(in)
+		s.readErr = err
+		return err != nil
+	}
+	s.in, s.unread = in, in.spare()[:n]
+	if s.wrapper != nil {
+		s.wrapper.Passed(n, 0)
+	}
+	return true
+}
+
+func (s *socket) readWaiting() {
+	if s.small == nil {
+		s.small = make([]byte, idleReadSize)
+	}
+	p := s.small
+	if s.busy {
+		s.in = readBuffers.get()
+		p = s.in.spare()
+	}
+	var n int
+	n, s.readErr = s.Conn.Read(p)
+	s.unread, s.busy = p[:n], n >= idleReadSize
+}
+
+// shrink trades the borrowed buffer for one of the right size, ahead of a long wait.
+func (s *socket) shrink() {
+	s.unread = append([]byte(nil), s.unread...)
+	readBuffers.put(s.in)
+	s.in = nil
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.handshaking {
+		if s.budget <= 0 {
+			return 0, errHandshakeTooLarge
+		}
+		if err := s.fill(); err != nil {
+			return 0, err
+		}
+	}
+	if len(s.unread) == 0 {
+		return 0, errEmpty
+	}
+	n := copy(p, s.unread)
+	if s.unread = s.unread[n:]; len(s.unread) == 0 {
+		s.shrink()
+	}
+	if s.handshaking {
+		s.budget -= n
+	}
+	return n, nil
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed.Load() {
+		return 0, net.ErrClosed
+	}
+	s.stats.sent.Add(uint64(len(p)))
+	rest := p
+	if s.raw != nil && s.drained == nil {
+		s.offered = p
+		s.raw.Write(s.tryWrite)
+		rest, s.offered = s.offered, nil
+	}
+	if len(rest) > 0 {
+		s.pending = append(s.pending, rest...)
+		s.account.queue(len(rest))
+		if s.drained == nil {
+			s.drained = make(chan struct{})
+			go s.drain()
+		}
+	}
+	return len(p), nil
+}
+
+func (s *socket) writeRaw(fd uintptr) bool {
+	n := writeNow(fd, s.offered)
+	s.offered = s.offered[n:]
+	if s.wrapper != nil && n > 0 {
+		s.wrapper.Passed(0, n)
+	}
+	return true
+}
+
+// drain waits for the connection to take what is pending, in pieces, so that Backlog shows progress.
+func (s *socket) drain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.pending) > 0 && !s.closed.Load() {
+		chunk := s.pending[:min(len(s.pending), drainChunk)]
+		s.pending = s.pending[len(chunk):]
+		s.mu.Unlock()
+		_, err := s.Conn.Write(chunk)
+		s.account.queue(-len(chunk))
+		if err != nil {
+			s.dropped.Store(true)
+			s.Close() // the reader reports it
+		}
+		s.mu.Lock()
+	}
+	if len(s.pending) > 0 {
+		s.dropped.Store(true)
+	}
+	close(s.drained)
+	s.pending, s.drained = nil, nil
+}
+
+// awaitDrained waits until the connection has taken all that was written, or reports that it
+// closed first.
+func (s *socket) awaitDrained() bool {
+	s.mu.Lock()
+	drained := s.drained
+	s.mu.Unlock()
+	if drained != nil {
+		<-drained
+	}
+	return !s.dropped.Load()
+}
+
+// Close drops what is pending, and may be called again.
+func (s *socket) Close() error {
+	s.closed.Store(true)
+	err := net.ErrClosed
+	s.closing.Do(func() {
+		err = s.Conn.Close()
+		close(s.gone)
+		if s.onClose != nil {
+			s.onClose()
+		}
+	})
+	return err
+}

@@ -1,0 +1,22 @@
+package live
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Unlike Linux's clock of the same name, this one runs during sleep.
+const sleepCountingClock = unix.CLOCK_MONOTONIC_RAW
+
+func readBootID() string {
+	id, err := unix.Sysctl("kern.bootsessionuuid")
+	if err != nil {
+		return unknownBoot()
+	}
+	return id
+}
+
+func limitSilence(fd uintptr, limit time.Duration) {
+	unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(limit.Seconds()))
+}

@@ -1,0 +1,49 @@
+//go:build linux || darwin
+
+package live
+
+import (
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// directIO says whether sockets can be read and written without waiting.
+const directIO = true
+
+func uptime() time.Duration {
+	var t unix.Timespec
+	unix.ClockGettime(sleepCountingClock, &t)
+	return time.Duration(t.Nano())
+}
+
+func openFileLimit() int64 {
+	limit := unix.Rlimit{Cur: 1024}
+	unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	return int64(min(limit.Cur, 1<<20))
+}
+
+// readNow returns neither bytes nor an error if the socket is empty.
+func readNow(fd uintptr, p []byte) (int, error) {
+	for {
+		switch n, err := unix.Read(int(fd), p); {
+		case err == unix.EINTR:
+		case err == unix.EAGAIN:
+			return 0, nil
+		case err != nil:
+			return 0, os.NewSyscallError("read", err)
+		case n == 0:
+			return 0, io.EOF
+		default:
+			return n, nil
+		}
+	}
+}
+
+// writeNow writes what fits. An error is left for the waiting write that follows to find.
+func writeNow(fd uintptr, p []byte) int {
+	n, _ := unix.Write(int(fd), p)
+	return max(n, 0)
+}
