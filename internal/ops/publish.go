@@ -1,0 +1,92 @@
+package ops
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"tideline.example/driftwood/roster"
+)
+
+// ErrSuperseded reports a roster that is older than one that relays already hold.
+var ErrSuperseded = errors.New("a newer roster is already published")
+
+// A Publication says who took a roster.
+type Publication struct {
+	Relays  []Handover
+	Mirrors []Handover     // mirrors and recovery addresses
+	Newest  *roster.Bundle // the published one, unless a relay showed a newer
+	Assured bool           // two relays of one cell took it, so an honest one has it
+}
+
+// A Handover is one attempt to give somebody the roster.
+type Handover struct {
+	Name    string // of the relay, or the address that was given
+	Removed bool
+	Err     error
+}
+
+// Publish hands a roster to every relay that it lists, removed ones included, and to its mirrors.
+// With via, it goes to those addresses alone. The Publication is never nil.
+func (c Client) Publish(ctx context.Context, b *roster.Bundle, via ...string) (*Publication, error) {
+	p, rosters := new(Publication), newTracker(b)
+	var mirrors sync.WaitGroup
+	var targets []target
+	for _, address := range via {
+		targets = append(targets, target{Relay: roster.Relay{Name: address, Addresses: []string{address}}, cell: -1})
+	}
+	if len(via) == 0 {
+		targets = seatedAndRemoved(b.Roster)
+		mirrors.Go(func() { p.Mirrors = c.upload(ctx, b) })
+	}
+	errs := fanOut(ctx, targets, nil, func(ctx context.Context, i int) error {
+		return c.visit(ctx, rosters, targets[i].Relay, true, func(s *session) error {
+			if s.peer.Version == b.Roster.Version && !s.holds(b) {
+				// Its roster, if it comes before the status, is the proof.
+				s.status()
+				return fmt.Errorf("it says that it holds another roster under version %d", s.peer.Version)
+			}
+			return nil
+		})
+	})
+	mirrors.Wait()
+
+	var took []target
+	for i, t := range targets {
+		p.Relays = append(p.Relays, Handover{Name: t.Name, Removed: t.removed != nil, Err: errs[i]})
+		if errs[i] == nil && t.removed == nil {
+			took = append(took, t)
+		}
+	}
+	for _, count := range perCell(took) {
+		p.Assured = p.Assured || count >= quorum
+	}
+	p.Newest = rosters.newest()
+	switch {
+	case rosters.alarm() != nil:
+		return p, rosters.alarm()
+	case p.Newest != b:
+		return p, fmt.Errorf("%w: relays hold version %d, so version %d changes nothing", ErrSuperseded, p.Newest.Rank(), b.Roster.Version)
+	case len(took) == 0:
+		first := p.Relays[slices.IndexFunc(errs, func(err error) bool { return err != nil })]
+		return p, fmt.Errorf("no relay took the roster (%s: %w): check this machine's network, or carry the file to a mirror or a device", first.Name, first.Err)
+	}
+	return p, nil
+}
+
+// Newest returns the newest roster that the relays of b can show, which may be b.
+func (c Client) Newest(ctx context.Context, b *roster.Bundle) *roster.Bundle {
+	// A newer roster may list other relays, and those may know a newer one still.
+	for rosters := newTracker(b); ; b = rosters.newest() {
+		targets := seated(b.Roster)
+		most := func(succeeded []target) bool { return 2*len(succeeded) > len(targets) }
+		fanOut(ctx, targets, most, func(ctx context.Context, i int) error {
+			return c.visit(ctx, rosters, targets[i].Relay, false, func(*session) error { return nil })
+		})
+		if rosters.newest() == b {
+			return b
+		}
+	}
+}
