@@ -62,7 +62,8 @@ func Open(path string) (_ *DB, err error) {
 	if db.bolt, err = openBolt(path); err != nil {
 		return nil, err
 	}
-	if err = db.view(func(*bolt.Bucket) error { return nil }); err != nil {
+	// A program that was killed may have left a commit that is readable but not yet synced.
+	if err = errors.Join(db.view(func(*bolt.Bucket) error { return nil }), db.bolt.Sync()); err != nil {
 		db.Close()
 		return nil, err
 	}

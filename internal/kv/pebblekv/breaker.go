@@ -1,0 +1,146 @@
+package pebblekv
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A breaker stands between Pebble and the disk, since Pebble ends the process when it cannot
+// write its log or its manifest. The first failed write trips it. From then on nothing reaches
+// the disk, which stays as a crash at that moment would have left it, while Pebble is told that
+// all is well and so goes on serving reads. Commit asks the breaker for the truth.
+type breaker struct {
+	vfs.FS
+	tripped atomic.Pointer[error]
+	scratch *vfs.MemFS // the files created since, by their base names
+}
+
+func newBreaker(disk vfs.FS) *breaker { return &breaker{FS: disk, scratch: vfs.NewMem()} }
+
+func (b *breaker) err() error {
+	if err := b.tripped.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// change makes a change to the disk unless the breaker has tripped, and reports whether all is well.
+func (b *breaker) change(f func() error) bool {
+	if b.tripped.Load() != nil {
+		return false
+	}
+	if err := f(); err != nil {
+		b.trip(err)
+		return false
+	}
+	return true
+}
+
+func (b *breaker) trip(err error) { b.tripped.CompareAndSwap(nil, &err) }
+
+func (b *breaker) create(name string, category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
+	var file vfs.File
+	if b.change(func() (err error) { file, err = open(); return err }) {
+		return &breakerFile{File: file, breaker: b, table: strings.HasSuffix(name, ".sst")}, nil
+	}
+	if category == "pebble-compaction" {
+		// Compactions would copy the whole store to memory. Pebble tries a failed one again at once.
+		time.Sleep(time.Second / 10)
+		return nil, b.err()
+	}
+	return b.scratch.Create(b.PathBase(name), category)
+}
+
+func (b *breaker) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return b.create(name, category, func() (vfs.File, error) { return b.FS.Create(name, category) })
+}
+
+func (b *breaker) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return b.create(name, category, func() (vfs.File, error) { return b.FS.ReuseForWrite(old, name, category) })
+}
+
+func (b *breaker) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if file, err := b.scratch.Open(b.PathBase(name)); err == nil {
+		return file, nil
+	}
+	return b.FS.Open(name, options...)
+}
+
+func (b *breaker) Stat(name string) (vfs.FileInfo, error) {
+	if info, err := b.scratch.Stat(b.PathBase(name)); err == nil {
+		return info, nil
+	}
+	return b.FS.Stat(name)
+}
+
+func (b *breaker) OpenDir(name string) (vfs.File, error) {
+	dir, err := b.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &breakerFile{File: dir, breaker: b}, nil
+}
+
+func (b *breaker) Rename(old, name string) error {
+	b.change(func() error { return b.FS.Rename(old, name) })
+	return nil
+}
+
+func (b *breaker) Remove(name string) error {
+	b.scratch.Remove(b.PathBase(name))
+	b.change(func() error {
+		if err := b.FS.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
+	return nil
+}
+
+type breakerFile struct {
+	vfs.File
+	breaker *breaker
+	table   bool
+}
+
+// change hides a failure, except from a table, which Pebble would read back. It survives those.
+func (f *breakerFile) change(op func() error) error {
+	if !f.breaker.change(op) && f.table {
+		return f.breaker.err()
+	}
+	return nil
+}
+
+func (f *breakerFile) Write(p []byte) (int, error) {
+	if err := f.change(func() error { _, err := f.File.Write(p); return err }); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (f *breakerFile) Sync() error { return f.change(f.File.Sync) }
+
+func (f *breakerFile) SyncData() error { return f.change(f.File.SyncData) }
+
+func (f *breakerFile) SyncTo(length int64) (full bool, err error) {
+	err = f.change(func() (err error) { full, err = f.File.SyncTo(length); return err })
+	return full, err
+}
+
+// Preallocate is a hint, so it may fail.
+func (f *breakerFile) Preallocate(offset, length int64) error {
+	f.breaker.change(func() error { f.File.Preallocate(offset, length); return nil })
+	return nil
+}
+
+func (f *breakerFile) Close() error {
+	if err := f.File.Close(); err != nil {
+		return f.change(func() error { return err })
+	}
+	return nil
+}
