@@ -6,8 +6,6 @@ import (
 	"os"
 	"strings"
 
-	"golang.org/x/term"
-
 	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/text"
 )
@@ -51,12 +49,11 @@ func (f *Flags) AskNew(what string) (Passphrase, error) {
 }
 
 func prompt(question string) (Passphrase, error) {
-	stdin := int(os.Stdin.Fd())
-	if !term.IsTerminal(stdin) {
+	if !isTerminal() {
 		return Passphrase{}, cli.Usagef("there is no terminal to ask for the passphrase on: pass --passphrase-file")
 	}
 	fmt.Fprintf(os.Stderr, "%s: ", cli.Safe(question))
-	typed, err := term.ReadPassword(stdin)
+	typed, err := readHidden()
 	fmt.Fprintln(os.Stderr)
 	passphrase := Passphrase{Text: strings.TrimSpace(string(typed))}
 	if err == nil && passphrase.Text == "" {

@@ -31,6 +31,7 @@ type peer struct {
 	sent, sentWhole, askedWhole, late uint64
 
 	wastedUntil time.Duration
+	postponed   []byte // the last roster that came while the link had to wait
 }
 
 // VersionOf returns the frame that announces a bundle.
@@ -95,7 +96,8 @@ func (k *Keeper) Handle(l host.Link, f wire.Frame) bool {
 
 func (k *Keeper) receive(p *peer, data []byte) {
 	now := k.host.Now()
-	if p.wastedUntil-now > (wasteBurst-1)*wastePause {
+	if wait := p.wastedUntil - now - (wasteBurst-1)*wastePause; wait > 0 || p.postponed != nil {
+		k.postpone(p, data, wait)
 		return
 	}
 	err := k.take(data)
@@ -116,6 +118,19 @@ func (k *Keeper) receive(p *peer, data []byte) {
 		again.Whole = true
 		p.link.Send(again)
 	}
+}
+
+// postpone keeps a roster for later, because an honest peer does not send it twice.
+func (k *Keeper) postpone(p *peer, data []byte, wait time.Duration) {
+	if p.postponed == nil {
+		k.host.After(wait, func() {
+			data := p.postponed
+			if p.postponed = nil; k.peers[p.link] == p {
+				k.receive(p, data)
+			}
+		})
+	}
+	p.postponed = append([]byte{}, data...)
 }
 
 // announce tells every link of a new bundle.

@@ -28,7 +28,7 @@ func (s state) advanced(next *roster.Bundle, now host.Reading) state {
 		s.clock.adopt(s.bundle.Roster, next.Roster, now)
 	}
 	// A higher version heals two rosters under one. Only a ceremony answers two key records.
-	if s.alarm != nil && (!s.alarm.Record || len(next.Records) > len(s.bundle.Records)) {
+	if a := s.alarm; a != nil && (a.Record && next.Head().Generation > max(a.Number, s.bundle.Head().Generation) || !a.Record && next.Rank() > a.Number) {
 		s.alarm = nil
 	}
 	s.bundle = next

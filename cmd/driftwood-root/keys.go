@@ -1,0 +1,146 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"time"
+
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/keyfile"
+	"tideline.example/driftwood/internal/signer"
+	"tideline.example/driftwood/roster"
+)
+
+// workFactor is lowered by the tests alone.
+var workFactor = 0
+
+func newPassphrase(f *keyfile.Flags, what string) (keyfile.Passphrase, error) {
+	passphrase, err := f.AskNew(what)
+	passphrase.WorkFactor = workFactor
+	return passphrase, err
+}
+
+func loadSuccessor(f *keyfile.Flags, path string) (*signer.Successor, error) {
+	if _, err := os.Stat(path); err != nil {
+		return nil, err
+	}
+	passphrase, err := f.Ask(path)
+	if err != nil {
+		return nil, err
+	}
+	return signer.LoadSuccessor(path, passphrase)
+}
+
+type keygenCommand struct {
+	Out string `required:"" placeholder:"FILE" help:"The key file to make."`
+	keyfile.Flags
+}
+
+func (*keygenCommand) Help() string { return cli.Example("driftwood-root keygen --out s1.key") }
+
+func (c *keygenCommand) Run() error {
+	passphrase, err := newPassphrase(&c.Flags, "the new key")
+	if err != nil {
+		return err
+	}
+	successor, err := signer.Keygen(c.Out, passphrase)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Println(successor.Fingerprint())
+	return err
+}
+
+type charterFlags struct {
+	Successor []roster.Commitment `sep:"none" placeholder:"FINGERPRINT" help:"A key that may help to replace the new root, as keygen printed it. Repeat it; we recommend three."`
+	Threshold *int                `placeholder:"N" help:"How many successors must sign (default: the smallest majority)."`
+	Recovery  []string            `sep:"none" placeholder:"URL" help:"Where devices look for rosters whatever a stolen root says. Repeatable; a succession keeps the old ones unless given some."`
+	MaxLife   *time.Duration      `placeholder:"DURATION" help:"The longest that a roster may be valid (default: 720h, or as before a succession)."`
+}
+
+func (f *charterFlags) charter() (signer.Charter, error) {
+	c := signer.Charter{Successors: f.Successor, Recovery: f.Recovery}
+	if len(f.Successor) == 0 {
+		return c, cli.Usagef("name the new root's successors with --successor: 'driftwood-root keygen' makes one")
+	}
+	if f.Threshold != nil {
+		if c.Threshold = *f.Threshold; c.Threshold == 0 {
+			return c, cli.Usagef("--threshold must be a majority of the successors, not 0")
+		}
+	}
+	if f.MaxLife != nil {
+		if c.MaxLife = *f.MaxLife; c.MaxLife == 0 {
+			return c, cli.Usagef("--max-life must be at least 1s")
+		}
+	}
+	return c, nil
+}
+
+func showRecord(r *roster.Record) {
+	fmt.Fprint(os.Stderr, signer.DescribeRecord(r))
+	for _, warning := range signer.RecordWarnings(r) {
+		cli.Remarkf("Warning: %s", warning)
+	}
+}
+
+type initCommand struct {
+	folder
+	Network string `required:"" placeholder:"NAME" help:"The network's name."`
+	charterFlags
+	keyfile.Flags
+}
+
+func (*initCommand) Help() string {
+	return cli.Example(`driftwood-root init --dir root --network tideline --recovery https://example.org/tideline.roster \`,
+		"    --successor FP1 --successor FP2 --successor FP3")
+}
+
+func (c *initCommand) Run() error {
+	charter, err := c.charter()
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(cli.WithStatus(cli.WrongCall, charter.Check(c.Network)), signer.CheckUnused(c.Dir)); err != nil {
+		return err
+	}
+	passphrase, err := newPassphrase(&c.Flags, "the new root key")
+	if err != nil {
+		return err
+	}
+	record, err := signer.Init(c.Dir, c.Network, charter, passphrase)
+	if err != nil {
+		return err
+	}
+	showRecord(record)
+	_, err = fmt.Println(record.Fingerprint())
+	return err
+}
+
+type drillCommand struct {
+	Key    string `required:"" placeholder:"FILE" help:"The successor key, where it is stored."`
+	Roster string `required:"" placeholder:"FILE" help:"The newest roster."`
+	keyfile.Flags
+}
+
+func (*drillCommand) Help() string {
+	return cli.Example("driftwood-root drill --key s1.key --roster v49.roster")
+}
+
+func (c *drillCommand) Run() error {
+	bundle, err := cli.ReadRoster(c.Roster)
+	if err != nil {
+		return err
+	}
+	successor, err := loadSuccessor(&c.Flags, c.Key)
+	if err != nil {
+		return err
+	}
+	if err := successor.Drill(bundle.Records); err != nil {
+		return err
+	}
+	head := bundle.Head()
+	_, err = fmt.Printf("The key works. It is a successor under key record %d of %s, which needs %d of %d.\n",
+		head.Generation, head.Network, head.Threshold, len(head.Successors))
+	return err
+}

@@ -1,0 +1,36 @@
+// Command driftwood-root is the offline signer. It links no network code.
+package main
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/alecthomas/kong"
+
+	"tideline.example/driftwood/internal/cli"
+)
+
+type commands struct {
+	Keygen  keygenCommand  `cmd:"" help:"Make a successor key, and print its fingerprint."`
+	Init    initCommand    `cmd:"" help:"Start a network: make its root key, and print the network's fingerprint."`
+	Sign    signCommand    `cmd:"" help:"Sign the roster that a plan describes."`
+	Renew   renewCommand   `cmd:"" help:"Sign the last roster again, with a new expiry."`
+	Burn    burnCommand    `cmd:"" help:"Replace relays, or a whole cell."`
+	Show    showCommand    `cmd:"" help:"Verify a roster file and print what it says."`
+	CatchUp catchUpCommand `cmd:"" help:"Bring a signer that was restored from a backup up to the newest published roster."`
+	Succeed succeedCommand `cmd:"" help:"Replace a lost, stolen or old root key."`
+	Approve approveCommand `cmd:"" help:"Sign a proposed succession with one successor key."`
+	Drill   drillCommand   `cmd:"" help:"Prove that a stored successor key still works."`
+}
+
+type folder struct {
+	Dir string `default:"${dir}" placeholder:"DIR" help:"The signer's folder (default: ${dir})."`
+}
+
+func main() {
+	// Without a home, the default is a folder in the working directory.
+	config, _ := os.UserConfigDir()
+	description := "Signs the rosters of a Driftwood network. Run it on a machine that is offline.\n\n" +
+		cli.Example("driftwood-root burn --dir root c01-b --with c01-d.relay --out v48.roster")
+	cli.Main("driftwood-root", description, new(commands), kong.Vars{"dir": filepath.Join(config, "driftwood-root")})
+}

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/signer"
+	"tideline.example/driftwood/roster"
+)
+
+type showCommand struct {
+	Roster string `arg:"" help:"A roster file."`
+	JSON   bool   `name:"json" xor:"form" help:"Print one JSON object."`
+	Plan   bool   `xor:"form" help:"Print the plan, to change and give to 'sign'."`
+}
+
+func (*showCommand) Help() string {
+	return cli.Example("driftwood-root show v49.roster", "driftwood-root show v49.roster --plan > network.toml")
+}
+
+func (c *showCommand) Run() error {
+	b, err := cli.ReadRoster(c.Roster)
+	if err != nil {
+		return err
+	}
+	if b.Superseded() {
+		cli.Remarkf("Warning: key record %d has replaced the root that signed this roster.", b.Head().Generation)
+	}
+	switch {
+	case c.Plan:
+		_, err = fmt.Print(signer.PlanOf(b.Roster))
+		return err
+	case c.JSON:
+		return showJSON(b)
+	}
+	return showText(b)
+}
+
+func showJSON(b *roster.Bundle) error {
+	r, head := b.Roster, b.Head()
+	return cli.JSON(os.Stdout, map[string]any{
+		"network": r.Network, "fingerprint": b.Fingerprint(), "version": r.Version, "sum": fmt.Sprintf("%x", b.Sum()),
+		"issued": r.Issued, "expires": r.Expires, "clock_epoch": r.ClockEpoch,
+		"cells": r.Cells, "removed": list(r.Removed), "mirrors": list(r.Mirrors),
+		"enrollers": list(r.Enrollers), "retired_enrollers": list(r.RetiredEnrollers),
+		"generation": head.Generation, "root": head.Root, "threshold": head.Threshold, "successors": head.Successors,
+		"recovery": list(head.Recovery), "max_life_seconds": int64(head.MaxLife / time.Second),
+	})
+}
+
+// list makes an empty list print as one, not as null.
+func list[T any](items []T) []T { return append([]T{}, items...) }
+
+func showText(b *roster.Bundle) error {
+	r := b.Roster
+	left := "expired"
+	if wait := time.Until(r.Expires); wait > 0 {
+		left = "in " + wait.Round(time.Second).String()
+	}
+	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "Roster %d of %s\n  network fingerprint\t%s\n", r.Version, r.Network, b.Fingerprint())
+	fmt.Fprintf(w, "  issued\t%s\n  expires\t%s (%s)\n", r.Issued.Format(time.RFC3339), r.Expires.Format(time.RFC3339), left)
+	fmt.Fprintf(w, "  clock epoch\t%d\n", r.ClockEpoch)
+	for _, mirror := range r.Mirrors {
+		fmt.Fprintf(w, "  mirror\t%s\n", mirror)
+	}
+	for _, key := range r.Enrollers {
+		fmt.Fprintf(w, "  enroller\t%s\n", key)
+	}
+	for _, key := range r.RetiredEnrollers {
+		fmt.Fprintf(w, "  retired enroller\t%s\n", key)
+	}
+	fmt.Fprintln(w, "Cells")
+	for _, cell := range r.Cells {
+		for _, relay := range cell.Relays {
+			fmt.Fprintf(w, "  %s\t%s\t%s\t%s\n", cell.Name, relay.Name, relay.Key, strings.Join(relay.Addresses, " "))
+		}
+	}
+	if len(r.Removed) > 0 {
+		fmt.Fprintln(w, "Removed")
+	}
+	for _, gone := range r.Removed {
+		fmt.Fprintf(w, "  %s\t%s\t%s\tby version %d\n", gone.Cell, gone.Name, gone.Key, gone.Version)
+	}
+	fmt.Fprint(w, signer.DescribeRecord(b.Head()))
+	return w.Flush()
+}

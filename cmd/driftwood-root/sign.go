@@ -1,0 +1,217 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/durable"
+	"tideline.example/driftwood/internal/keyfile"
+	"tideline.example/driftwood/internal/signer"
+	"tideline.example/driftwood/roster"
+)
+
+type consent struct {
+	Yes bool `short:"y" help:"Go ahead without asking."`
+}
+
+func (c consent) ask(question string) error {
+	if c.Yes {
+		return nil
+	}
+	return cli.Confirm(question)
+}
+
+// signing holds the flags of every command that signs a roster.
+type signing struct {
+	folder
+	Out           string         `placeholder:"FILE" help:"Where to write the roster."`
+	ValidFor      *time.Duration `placeholder:"DURATION" help:"How long the roster is valid, such as 72h (default: 168h)."`
+	NewClockEpoch bool           `help:"Make devices forget the dates of earlier rosters, after one was signed with a date in the future."`
+	consent
+	keyfile.Flags
+}
+
+func (f *signing) terms() signer.Terms {
+	t := signer.Terms{NewClockEpoch: f.NewClockEpoch}
+	if f.ValidFor != nil {
+		t.ValidFor = *f.ValidFor
+	}
+	return t
+}
+
+func (f *signing) check() error {
+	if f.Out == "" {
+		return cli.Usagef("say where to write the roster with --out FILE")
+	}
+	if f.ValidFor != nil && *f.ValidFor <= 0 {
+		return cli.Usagef("--valid-for must be more than zero")
+	}
+	return checkOutput(f.Out)
+}
+
+// checkOutput finds a bad path before a signature is spent on it, and keeps a slip of the hand
+// from replacing a key or a plan.
+func checkOutput(path string) error {
+	old, err := cli.ReadFile(path, roster.MaxSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = os.Stat(filepath.Dir(path))
+		return err
+	}
+	if _, notOurs := roster.ReadNotes(old); err == nil && len(old) > 0 && notOurs != nil {
+		return fmt.Errorf("%s exists and is not a roster, so it is not overwritten: choose another name", path)
+	}
+	return err
+}
+
+func (f *signing) run(draft func(*signer.Signer) (*signer.Draft, error)) error {
+	if err := f.check(); err != nil {
+		return err
+	}
+	s, err := signer.Open(f.Dir)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	shown, err := draft(s)
+	if err != nil {
+		return err
+	}
+	fmt.Fprint(os.Stderr, shown)
+	if err := f.ask("Is the date right, and shall this be signed?"); err != nil {
+		return err
+	}
+	if err := f.unlock(s); err != nil {
+		return err
+	}
+	// Drafted again, so that the wait for an answer is not taken off the roster's life.
+	final, err := draft(s)
+	if err != nil {
+		return err
+	}
+	return f.release(s, final)
+}
+
+func (f *signing) unlock(s *signer.Signer) error {
+	passphrase, err := f.Ask("the root key")
+	if err != nil {
+		return err
+	}
+	return s.Unlock(passphrase)
+}
+
+func (f *signing) release(s *signer.Signer, d *signer.Draft) error {
+	bundle, err := s.Sign(d)
+	if err != nil {
+		return err
+	}
+	version := bundle.Roster.Version
+	if err := durable.WriteFile(f.Out, bundle.Bytes(), 0o644); err != nil {
+		return fmt.Errorf("%w\nVersion %d is signed all the same: copy it from %s", err, version, s.LogPath(version))
+	}
+	cli.Remarkf("Signed version %d. Publish it with: driftwood-ops publish %s", version, cli.Safe(f.Out))
+	return nil
+}
+
+// readAs reads a file that a person named, and names it in any error.
+func readAs[T any](path string, most int, parse func([]byte) (T, error)) (value T, err error) {
+	data, err := cli.ReadFile(path, most)
+	if err != nil {
+		return value, err
+	}
+	if value, err = parse(data); err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return value, err
+}
+
+type signCommand struct {
+	Plan string `required:"" placeholder:"FILE" help:"The cells, mirrors and enrollers, in TOML. 'show --plan' prints a roster's."`
+	signing
+}
+
+func (*signCommand) Help() string {
+	return cli.Example("driftwood-root sign --dir root --plan network.toml --out v1.roster")
+}
+
+func (c *signCommand) Run() error {
+	plan, err := readAs(c.Plan, signer.MaxPlan, signer.ParsePlan)
+	if err != nil {
+		return err
+	}
+	return c.run(func(s *signer.Signer) (*signer.Draft, error) { return s.Plan(plan, c.terms()) })
+}
+
+type renewCommand struct{ signing }
+
+func (*renewCommand) Help() string {
+	return cli.Example("driftwood-root renew --dir root --out v49.roster")
+}
+
+func (c *renewCommand) Run() error {
+	return c.run(func(s *signer.Signer) (*signer.Draft, error) { return s.Renew(c.terms()) })
+}
+
+type burnCommand struct {
+	Names []string `arg:"" name:"name" help:"A relay, or a cell for its three relays."`
+	With  []string `required:"" sep:"none" placeholder:"FILE" help:"A replacement, as 'driftwood-relay init' described it. Give one for each relay, in order."`
+	signing
+}
+
+func (*burnCommand) Help() string {
+	return cli.Example("driftwood-root burn --dir root c01-b --with c01-d.relay --out v48.roster",
+		"driftwood-root burn --dir root c02 --with d.relay --with e.relay --with f.relay --out v49.roster")
+}
+
+func (c *burnCommand) Run() error {
+	var with []roster.Relay
+	for _, path := range c.With {
+		relay, err := readAs(path, signer.MaxPlan, signer.ParseRelay)
+		if err != nil {
+			return err
+		}
+		with = append(with, relay)
+	}
+	return c.run(func(s *signer.Signer) (*signer.Draft, error) { return s.Burn(c.Names, with, c.terms()) })
+}
+
+type catchUpCommand struct {
+	Roster string `arg:"" help:"The newest published roster."`
+	folder
+	consent
+}
+
+func (*catchUpCommand) Help() string {
+	return cli.Example("driftwood-root catch-up --dir root v49.roster")
+}
+
+func (c *catchUpCommand) Run() error {
+	published, err := cli.ReadRoster(c.Roster)
+	if err != nil {
+		return err
+	}
+	s, err := signer.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	changes, apply, err := s.CatchUp(published)
+	if errors.Is(err, roster.ErrStale) {
+		cli.Remarkf("The signer is not behind version %d, so nothing changes.", published.Roster.Version)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	cli.Remarkf("Version %d, issued %s, becomes the last roster.", published.Roster.Version, published.Roster.Issued.Format(time.RFC3339))
+	for _, change := range changes {
+		cli.Remarkf("  %s", change)
+	}
+	if err := c.ask("Did your own operators sign it?"); err != nil {
+		return err
+	}
+	return apply()
+}

@@ -1,0 +1,29 @@
+package keyfile
+
+import (
+	"bufio"
+	"os"
+	"syscall"
+)
+
+// On Windows golang.org/x/term links package net, which the signer must not.
+var setConsoleMode = syscall.NewLazyDLL("kernel32.dll").NewProc("SetConsoleMode")
+
+func isTerminal() bool {
+	var mode uint32
+	return syscall.GetConsoleMode(syscall.Stdin, &mode) == nil
+}
+
+func readHidden() ([]byte, error) {
+	const processedInput, lineInput, echoInput = 1, 2, 4
+	var mode uint32
+	if err := syscall.GetConsoleMode(syscall.Stdin, &mode); err != nil {
+		return nil, err
+	}
+	if ok, _, err := setConsoleMode.Call(uintptr(syscall.Stdin), uintptr(mode&^echoInput|processedInput|lineInput)); ok == 0 {
+		return nil, err
+	}
+	defer setConsoleMode.Call(uintptr(syscall.Stdin), uintptr(mode))
+	// A console hands over one line at a time, so the reader takes nothing of the next.
+	return bufio.NewReader(os.Stdin).ReadBytes('\n')
+}

@@ -1,0 +1,74 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tideline.example/driftwood/roster"
+)
+
+const freshPlan = "Get today's plan with 'driftwood-root show NEWEST.roster --plan', and make your change there"
+
+// checkFresh refuses a plan that would undo what was signed after it was copied.
+func (d *drafter) checkFresh(plan Plan) error {
+	last := d.lastRoster()
+	if plan.BasedOn == 0 || plan.BasedOn == last.Version || d.last == nil {
+		return nil
+	}
+	if plan.BasedOn > last.Version {
+		return fmt.Errorf("the plan is based on version %d, but the newest known here is %d.\nIf the signer was restored from a backup, run 'driftwood-root catch-up' first", plan.BasedOn, last.Version)
+	}
+	if d.log != "" {
+		if base, err := d.log.read(plan.BasedOn); err == nil && slices.Equal(facts(base.Roster), facts(last)) {
+			return nil // only renewals lie between
+		}
+	}
+	return fmt.Errorf("the plan is stale: it is based on version %d, and the network has changed by version %d.\n%s", plan.BasedOn, last.Version, freshPlan)
+}
+
+// checkKeys refuses a key that comes back after it was removed, or that changes its role.
+func (d *drafter) checkKeys(next *roster.Roster) error {
+	last := d.lastRoster()
+	enrolled := slices.Concat(last.Enrollers, last.RetiredEnrollers)
+	if len(enrolled) > 0 && len(next.Enrollers)+len(next.RetiredEnrollers) == 0 {
+		return errors.New("the plan has no enrollers, which would void every device's card: add its 'enrollers' line, above the first [[cell]]")
+	}
+	var keys []roster.Key
+	var holders []string
+	for _, key := range next.Enrollers {
+		if slices.Contains(last.RetiredEnrollers, key) {
+			return fmt.Errorf("the plan is stale: enroller %s was retired, and cannot be active again.\n%s", key, freshPlan)
+		}
+	}
+	for _, key := range slices.Concat(next.Enrollers, next.RetiredEnrollers) {
+		if !slices.Contains(enrolled, key) {
+			keys, holders = append(keys, key), append(holders, "enroller "+key.String())
+		}
+	}
+	for _, cell := range next.Cells {
+		for _, relay := range cell.Relays {
+			if _, _, seated := last.Find(relay.Key); !seated {
+				keys, holders = append(keys, relay.Key), append(holders, "relay "+relay.Name)
+			}
+		}
+	}
+	listed, err := d.log.lastListed(keys)
+	if err != nil {
+		return err
+	}
+	const reused = "A removed key is never listed again: either the plan is stale, or a new key is needed"
+	for i, key := range keys {
+		if at := slices.IndexFunc(last.Removed, func(r roster.Removed) bool { return r.Key == key }); at >= 0 {
+			gone := last.Removed[at]
+			return fmt.Errorf("%s has the key of relay %s, which version %d removed.\n%s", holders[i], gone.Name, gone.Version, reused)
+		}
+		if version, ok := listed[key]; ok {
+			return fmt.Errorf("the key of %s was used before, last in version %d.\n%s", holders[i], version, reused)
+		}
+		if slices.Contains(d.head.Successors, key.Commitment()) {
+			return fmt.Errorf("%s has the key of a successor, which must stay offline", holders[i])
+		}
+	}
+	return nil
+}
