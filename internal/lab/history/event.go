@@ -15,7 +15,7 @@ type Kind string
 // The events that every history has.
 const (
 	Send      Kind = "send"      // ID, From, To, Due, Size, Sum
-	Accepted  Kind = "accepted"  // ID
+	Accepted  Kind = "accepted"  // ID; if known, Pos in the outbox
 	Refused   Kind = "refused"   // ID, Why
 	Saved     Kind = "saved"     // ID, Relays
 	Received  Kind = "received"  // ID, From, To, Sum, Pos

@@ -22,7 +22,11 @@ func Append(b []byte, e *Event) []byte {
 		l = l.message(e).number("due", e.Due).number("size", int64(e.Size))
 	case Received:
 		l = l.message(e).count("pos", e.Pos)
-	case Accepted, Delivered:
+	case Accepted:
+		if l = l.number("id", id); e.Pos != 0 {
+			l = l.count("pos", e.Pos)
+		}
+	case Delivered:
 		l = l.number("id", id)
 	case Refused:
 		l = l.number("id", id).text("why", e.Why)

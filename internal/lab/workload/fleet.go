@@ -1,0 +1,69 @@
+package workload
+
+// The workloads for a whole fleet.
+
+// onFleetLinks runs a workload with nine devices in ten on LTE, and the rest on 2G.
+func onFleetLinks(build func(*builder)) func(*builder) {
+	return func(b *builder) {
+		b.fleetLinks()
+		build(b)
+	}
+}
+
+func (b *builder) fleetLinks() {
+	b.links(linkClass{lte.rttMS, lte.kbit, 0.9}, linkClass{edge.rttMS, edge.kbit, 0.1})
+}
+
+func fleetBurnStorm(b *builder) {
+	b.fleetLinks()
+	b.talk()
+	for _, n := range b.traffic.Perm(b.people - b.dispatchers())[:b.portion(0.25)] {
+		b.StartOffline = append(b.StartOffline, b.dispatchers()+n)
+	}
+	b.to(0.25, Burn, b.relay(b.Cells-1, 0))
+	b.do(0.6, ReplaceCell, Args{Cell: &Cell{}})
+	b.do(0.6, Online, Args{Devices: list(b.StartOffline...)})
+}
+
+// machines fails what one machine would hold: one seat of up to four cells, or a tenth of the devices.
+func machines(b *builder) {
+	b.couriers(0.05, 0.3, 0.5, 0.845)
+	b.everyday()
+	machine := func(first, seat int) (relays []Relay) {
+		for i := range min(4, b.Cells) {
+			relays = append(relays, b.relay((first+i)%b.Cells, seat))
+		}
+		return relays
+	}
+	b.outage(0.1, 0.17, machine(0, 0)...)
+	b.episode(0.24, Pause, 0.31, Resume, machine(4, 1)...)
+	b.episode(0.38, Cut, 0.45, Heal, machine(8, 2)...)
+	for _, r := range machine(12, 0) {
+		b.to(0.52, Crash, r)
+		b.to(0.59, Burn, r)
+	}
+	tenths := deal(b.draw(0.2), 2)
+	b.do(0.66, CrashDevice, Args{Devices: list(tenths[0]...), DownMS: b.ms(0.04)})
+	b.do(0.74, Offline, Args{Devices: list(tenths[1]...)})
+	b.do(0.79, Online, Args{Devices: list(tenths[1]...)})
+	b.outage(0.85, 0.9, b.cell(b.Cells-1)...)
+}
+
+// backlog piles up three days' mail, times the scale, in the first 70% of the run.
+func backlog(b *builder) {
+	const threeDays = 650_000_000 / benchSize // messages
+	absent := b.reserve(b.portion(0.1))
+	b.StartOffline = absent
+	b.talk()
+	b.bench(0, 0.7, b.scale*threeDays/(0.7*b.Duration().Seconds()), func() (from, to int) {
+		i := b.traffic.IntN(len(absent))
+		return (i*teamSize + b.traffic.IntN(teamSize)) % b.people, absent[i]
+	})
+	b.to(0.78, Burn, b.relay(0, 0))
+	b.outage(0.94, 0.941, b.relay(0, 1))
+}
+
+func headroom(b *builder) {
+	b.talk()
+	b.to(0.5, Burn, b.relay(0, 0))
+}
