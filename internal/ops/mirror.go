@@ -14,8 +14,12 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// mirrorKeepAlive is how often a mirror checks that a quiet relay is still there.
-const mirrorKeepAlive = 10 * time.Second
+const (
+	// mirrorKeepAlive is how often a mirror checks that a quiet relay is still there.
+	mirrorKeepAlive = 10 * time.Second
+	// An upload holds one of a few places, so it may not take long.
+	uploadTime = 30 * time.Second
+)
 
 // A Mirror serves the newest roster over HTTP, at any path. Rosters prove themselves, so it takes
 // a newer one from anybody: that is how it learns of one that none of its relays will pass on.
@@ -66,6 +70,7 @@ func (m *Mirror) receive(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "Too many uploads at once. Try again.", http.StatusServiceUnavailable)
 		return
 	}
+	http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTime))
 	data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, roster.MaxSize))
 	if err == nil {
 		err = m.Offer(data)

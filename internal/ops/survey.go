@@ -186,3 +186,23 @@ func (s *Survey) Seats(cell int) []RelayState { return s.Relays[3*cell : 3*cell+
 
 // RemovedRelays are the relays that the roster lists as removed, in its order.
 func (s *Survey) RemovedRelays() []RelayState { return s.Relays[3*len(s.Bundle.Roster.Cells):] }
+
+// Unasked is the survey of a roster before any relay has answered.
+func Unasked(b *roster.Bundle) *Survey { return newSurvey(b, nil, nil) }
+
+// State is the relay's condition in a word or two.
+func (r RelayState) State() string {
+	switch {
+	case !r.Up && r.Err == nil:
+		return "not reached yet"
+	case !r.Up:
+		return "down"
+	case !r.Current:
+		return "behind"
+	case !r.Removed && !r.Status.Ready:
+		return "catching up"
+	case !r.Status.Settled:
+		return "settling"
+	}
+	return "settled"
+}

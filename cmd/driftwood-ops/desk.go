@@ -1,0 +1,153 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/desk"
+	"tideline.example/driftwood/internal/durable"
+	"tideline.example/driftwood/internal/keyfile"
+	"tideline.example/driftwood/internal/ops"
+	"tideline.example/driftwood/roster"
+)
+
+type dirFlag struct {
+	Dir string `default:"${desk}" placeholder:"DIR" help:"The enroller's folder (default: ${desk})."`
+}
+
+func (f dirFlag) empty() bool {
+	_, err := os.Stat(desk.KeyPath(f.Dir))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// keyFlags is for the commands that need the enroller's key.
+type keyFlags struct {
+	dirFlag
+	keyfile.Flags
+}
+
+func (f *keyFlags) unlock() (ed25519.PrivateKey, error) {
+	if f.empty() {
+		return nil, fmt.Errorf("there is no enroller in %s: give its folder with --dir, or create one with driftwood-ops enroller", f.Dir)
+	}
+	passphrase, err := f.Ask("the enroller's key")
+	if err != nil {
+		return nil, err
+	}
+	return keyfile.Load(desk.KeyPath(f.Dir), keyfile.Enroller, passphrase)
+}
+
+// deskFlags is for the commands in which an enroller talks to relays.
+type deskFlags struct {
+	keyFlags
+	rosterFlag
+	relayFlags
+}
+
+// An enroller is an open desk, with the newest roster, which lists it as active.
+type enroller struct {
+	*desk.Desk
+	bundle *roster.Bundle
+	client ops.Client
+}
+
+func (f *deskFlags) open(ctx context.Context) (*enroller, error) {
+	b, err := f.read()
+	if err != nil {
+		return nil, err
+	}
+	// The file may list a relay that has since been burned, which must not be told of any device.
+	newest := make(chan *roster.Bundle, 1)
+	go func() { newest <- f.client().Newest(ctx, b) }()
+	key, err := f.unlock()
+	if err != nil {
+		return nil, err
+	}
+	e := &enroller{bundle: <-newest, client: f.client()}
+	if e.bundle != b {
+		cli.Remarkf("Using roster %d, which relays hold.", e.bundle.Roster.Version)
+	}
+	e.client.Key = key
+	if e.Desk, err = desk.Open(f.Dir, key); err != nil {
+		return nil, err
+	}
+	return e, e.CheckActive(e.bundle.Roster)
+}
+
+func (e *enroller) reporting(doing string) ops.Client {
+	client := e.client
+	client.Progress = progress(doing)
+	return client
+}
+
+// lookUp brings the ledger up to date with what other enrollers have signed for these names. A
+// *ops.QuorumError means that it may have missed some.
+func (e *enroller) lookUp(ctx context.Context, names []string) error {
+	cards, missed := e.reporting("Looking up names").Cards(ctx, e.bundle, names)
+	if err := e.Learn(e.bundle, cards); err != nil {
+		return err
+	}
+	return missed
+}
+
+// lookUpIfPossible goes on without the relays, since the ledger knows this enroller's own cards.
+func (e *enroller) lookUpIfPossible(ctx context.Context, names []string) error {
+	err := e.lookUp(ctx, names)
+	if _, missed := errors.AsType[*ops.QuorumError](err); missed {
+		cli.Remarkf("Could not check what other enrollers have signed: %v.", err)
+		return nil
+	}
+	return err
+}
+
+func (e *enroller) publish(ctx context.Context, cards []*card.Card) error {
+	if err := e.reporting("Publishing cards").PublishCards(ctx, e.bundle, cards); err != nil {
+		return fmt.Errorf("the cards are in the ledger, but NOT published: %w\nwhen the relays can be reached, run driftwood-ops republish", err)
+	}
+	return nil
+}
+
+type enrollerCommand struct {
+	keyFlags
+	jsonFlag
+}
+
+func (*enrollerCommand) Help() string {
+	return "The public key goes in the plan's list of enrollers.\n\n" + cli.Example("driftwood-ops enroller --dir desk")
+}
+
+func (c *enrollerCommand) Run() error {
+	obtain := c.unlock
+	if c.empty() {
+		obtain = c.create
+	}
+	key, err := obtain()
+	if err != nil {
+		return err
+	}
+	if _, err := desk.Open(c.Dir, key); err != nil {
+		return err
+	}
+	return c.print(map[string]any{"key": roster.KeyOf(key)}, "%s", roster.KeyOf(key))
+}
+
+func (c *enrollerCommand) create() (ed25519.PrivateKey, error) {
+	passphrase, err := c.AskNew("the enroller's key")
+	if err != nil {
+		return nil, err
+	}
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := durable.MkdirAll(c.Dir); err != nil {
+		return nil, err
+	}
+	return key, keyfile.Create(desk.KeyPath(c.Dir), keyfile.Enroller, key, passphrase)
+}

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/ops"
+)
+
+type devicesCommand struct {
+	deskFlags
+	jsonFlag
+	Behind uint64 `placeholder:"VERSION" help:"List only the devices that have not been seen with this roster or a newer one."`
+}
+
+func (*devicesCommand) Help() string {
+	return "Relays name devices only to an active enroller, so this needs an enroller's folder.\n\n" +
+		cli.Example("driftwood-ops devices --dir desk --roster v48.roster --behind 48")
+}
+
+type deviceLine struct {
+	Name      string    `json:"name"`
+	Cell      string    `json:"cell"`
+	Version   uint64    `json:"version"`
+	Seen      time.Time `json:"seen,omitzero"`
+	Connected bool      `json:"connected"`
+	Witnesses int       `json:"witnesses"`
+}
+
+func (c *devicesCommand) Run(ctx context.Context) error {
+	e, err := c.open(ctx)
+	if err != nil {
+		return err
+	}
+	census, missed := e.reporting("Listing devices").Devices(ctx, e.bundle)
+	devices := census.Devices
+	if c.Behind > 0 {
+		devices = census.Behind(c.Behind)
+	}
+	out := newTable(c.JSON, "DEVICE", "CELL", "ROSTER", "LAST SEEN")
+	for _, d := range devices {
+		version, seen := fmt.Sprint(d.Version), moment(d.Seen)
+		if d.Version == 0 {
+			version, seen = "-", "unheard from"
+		} else if d.Connected {
+			seen = "connected"
+		}
+		out.row(deviceLine{d.Name, d.Cell, d.Version, d.Seen, d.Connected, d.Witnesses}, d.Name, d.Cell, version, seen)
+	}
+	err = out.flush()
+	remarkAdoption(census)
+	if missed != nil {
+		missed = fmt.Errorf("the list is incomplete: %w", missed)
+	}
+	return errors.Join(err, missed)
+}
+
+func remarkAdoption(census *ops.Census) {
+	for _, share := range census.Adoption() {
+		part := fmt.Sprintf("%d of %s", share.Devices, count(len(census.Devices), "device"))
+		if share.Version == 0 {
+			cli.Remarkf("Unheard from by their present relays: %s.", part)
+		} else {
+			cli.Remarkf("Roster %d: %s, %d connected now.", share.Version, part, share.Connected)
+		}
+	}
+	hearsay := 0
+	for _, d := range census.Devices {
+		if d.Witnesses == 1 && d.Version == census.Bundle.Roster.Version {
+			hearsay++
+		}
+	}
+	if hearsay > 0 {
+		cli.Remarkf("Only one relay says that it saw the newest roster on %s (\"witnesses\" in --json).", count(hearsay, "device"))
+	}
+}

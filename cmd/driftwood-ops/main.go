@@ -1,0 +1,91 @@
+// Command driftwood-ops publishes rosters, shows the network's state and enrols devices.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/ops"
+	"tideline.example/driftwood/roster"
+)
+
+type commands struct {
+	Publish publishCommand `cmd:"" group:"Network" help:"Hand a signed roster to the relays and mirrors."`
+	Status  statusCommand  `cmd:"" group:"Network" help:"Show each relay, and what is safe to burn or destroy."`
+	Devices devicesCommand `cmd:"" group:"Network" help:"Show which roster each device was last seen with."`
+	Console consoleCommand `cmd:"" group:"Network" help:"Watch the network on a local web page."`
+	Mirror  mirrorCommand  `cmd:"" group:"Network" help:"Serve the newest roster over HTTP."`
+
+	Enroller    enrollerCommand    `cmd:"" group:"Enrolment" help:"Create an enroller, or print its public key again."`
+	Enrol       enrolCommand       `cmd:"" group:"Enrolment" aliases:"enroll" help:"Answer devices' requests with passes."`
+	Invite      inviteCommand      `cmd:"" group:"Enrolment" help:"Make one-use invitations from a staff list."`
+	Redeem      redeemCommand      `cmd:"" group:"Enrolment" help:"Stay online and enrol the devices that present an invitation."`
+	Invitations invitationsCommand `cmd:"" group:"Enrolment" help:"Show which invitations have been used."`
+	Revoke      revokeCommand      `cmd:"" group:"Enrolment" help:"Cut off a lost device, or withdraw an invitation."`
+	Republish   republishCommand   `cmd:"" group:"Enrolment" help:"Give the relays every card in the enroller's ledger again."`
+	Adopt       adoptCommand       `cmd:"" group:"Enrolment" help:"Sign a retired enroller's cards again, without touching any device."`
+}
+
+func (commands) Help() string {
+	return cli.Example("driftwood-ops publish --wait v48.roster", "driftwood-ops status --roster v48.roster")
+}
+
+func main() {
+	cli.Main("driftwood-ops", "Operate a Driftwood network.", new(commands), kong.Vars{
+		"patience": ops.DefaultPatience.String(), "desk": defaultDir("driftwood-ops"), "mirror": defaultDir("driftwood-mirror"),
+	})
+}
+
+// defaultDir is in the working directory for a user without a home.
+func defaultDir(name string) string {
+	config, _ := os.UserConfigDir()
+	return filepath.Join(config, name)
+}
+
+// relayFlags is for every command that talks to relays.
+type relayFlags struct {
+	Patience time.Duration `default:"${patience}" help:"How long a relay may take over one exchange. Raise it on a slow link."`
+}
+
+func (f relayFlags) client() ops.Client { return ops.Client{Patience: max(f.Patience, 0)} }
+
+// rosterFlag is where a command starts from.
+type rosterFlag struct {
+	Roster string `required:"" placeholder:"FILE" help:"A roster of the network. If relays hold a newer one, that is used."`
+}
+
+func (f rosterFlag) read() (*roster.Bundle, error) { return cli.ReadRoster(f.Roster) }
+
+type jsonFlag struct {
+	JSON bool `help:"Print one JSON object a line."`
+}
+
+// print writes one result, as the object or as the line of text.
+func (f jsonFlag) print(object any, format string, args ...any) error {
+	if f.JSON {
+		return cli.JSON(os.Stdout, object)
+	}
+	_, err := fmt.Printf(format+"\n", args...)
+	return err
+}
+
+// untilStopped is for the commands that run until they are told to end.
+func untilStopped(ctx context.Context) (context.Context, context.CancelFunc) {
+	return signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+}
+
+// count writes "1 card" or "2 cards".
+func count(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(n, " ", noun)
+}

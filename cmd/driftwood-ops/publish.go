@@ -1,0 +1,143 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/ops"
+	"tideline.example/driftwood/roster"
+)
+
+type publishCommand struct {
+	relayFlags
+	writeOffFlag
+	jsonFlag
+	Via     []string      `placeholder:"ADDRESS" help:"Hand it to the relay at this address alone. May be repeated."`
+	Wait    bool          `help:"Wait until every cell is safe to burn again."`
+	Timeout time.Duration `default:"30m" help:"With --wait, give up after this long, with exit status 4."`
+	File    string        `arg:"" name:"roster" help:"The signed roster."`
+}
+
+func (*publishCommand) Help() string {
+	return "Publishing a roster again does no harm.\n\n" + cli.Example("driftwood-ops publish --wait v48.roster")
+}
+
+type publicationLine struct {
+	Version       uint64   `json:"version"`
+	Took          []string `json:"took"`
+	Missed        []string `json:"missed"`
+	Settled       bool     `json:"settled"`
+	SafeToDestroy []string `json:"safe_to_destroy,omitempty"`
+}
+
+func (c *publishCommand) Run(ctx context.Context) error {
+	for _, address := range c.Via {
+		if err := roster.CheckAddress(address); err != nil {
+			return cli.Usagef("--via: %w", err)
+		}
+	}
+	b, err := cli.ReadRoster(c.File)
+	if err != nil {
+		return err
+	}
+	if err := ops.Unasked(b).WriteOff(c.WriteOff); err != nil {
+		return cli.WithStatus(cli.WrongCall, err)
+	}
+	r := b.Roster
+	if warning := ops.ExpiryWarning(r.Version, r.Expires, time.Now()); warning != "" {
+		cli.Remarkf("Warning: %s.", warning)
+	}
+	p, err := c.client().Publish(ctx, b, c.Via...)
+	if err != nil {
+		return err
+	}
+	line := publicationLine{Version: r.Version, Took: []string{}, Missed: []string{}}
+	for _, h := range slices.Concat(p.Relays, p.Mirrors) {
+		if h.Err == nil {
+			line.Took = append(line.Took, h.Name)
+		} else if line.Missed = append(line.Missed, h.Name); !h.Removed {
+			cli.Remarkf("%s did not take it: %s.", h.Name, cli.Safe(h.Err.Error()))
+		}
+	}
+	if !p.Assured && len(c.Via) == 0 {
+		cli.Remarkf("Warning: no cell has two relays that took it, so it may have reached only liars. Publish it again when more relays answer.")
+	}
+	if !c.JSON {
+		fmt.Printf("Roster %d is published: %s.\n", r.Version, reach(p))
+	}
+	if c.Wait {
+		var s *ops.Survey
+		s, err = c.wait(ctx, b)
+		line.Settled = err == nil
+		for _, relay := range s.RemovedRelays() {
+			if relay.SafeToDestroy {
+				line.SafeToDestroy = append(line.SafeToDestroy, relay.Name)
+			}
+		}
+		return errors.Join(err, c.print(line, "%s", strings.Join(verdict(s), "\n")))
+	}
+	if c.JSON {
+		return c.print(line, "")
+	}
+	return nil
+}
+
+func reach(p *ops.Publication) string {
+	share := func(handovers []ops.Handover, noun string) string {
+		handovers = slices.DeleteFunc(slices.Clone(handovers), func(h ops.Handover) bool { return h.Removed })
+		all := count(len(handovers), noun)
+		return fmt.Sprintf("%d of %s", len(slices.DeleteFunc(handovers, func(h ops.Handover) bool { return h.Err != nil })), all)
+	}
+	if len(p.Mirrors) == 0 {
+		return share(p.Relays, "relay") + " took it"
+	}
+	return share(p.Relays, "relay") + " and " + share(p.Mirrors, "mirror") + " took it"
+}
+
+// removedGrace is how long a removed relay that is not waited for may still take, once the cells
+// are safe, so that an honest one is usually reported safe to destroy.
+const removedGrace = 3 * time.Second
+
+// wait returns the last survey, also with an error.
+func (c *publishCommand) wait(ctx context.Context, b *roster.Bundle) (*ops.Survey, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	var (
+		last                   = ops.Unasked(b)
+		reportedAt, unsafeLast = time.Now(), time.Now()
+		reported               string
+	)
+	c.client().Watch(ctx, b, len(c.Via) == 0, func(s *ops.Survey) bool {
+		last = s
+		s.WriteOff(c.WriteOff) // the names were checked, and a newer roster may have dropped them
+		if s.Settled() {
+			finishing := func(r ops.RelayState) bool { return r.Err == nil && !r.SafeToDestroy && !r.WrittenOff }
+			return slices.ContainsFunc(s.RemovedRelays(), finishing) && time.Since(unsafeLast) < removedGrace
+		}
+		unsafeLast = time.Now()
+		if time.Since(reportedAt) >= progressEvery {
+			if news := waitingFor(s); !slices.Equal(news, strings.Split(reported, "\n")) {
+				reported, reportedAt = strings.Join(news, "\n"), time.Now()
+				for _, line := range news {
+					cli.Remarkf("%s", line)
+				}
+			}
+		}
+		return true
+	})
+	if !last.Settled() {
+		return last, cli.WithStatus(cli.TimedOut, fmt.Errorf("not settled after %v: the relays go on by themselves, and driftwood-ops status shows how far they are", c.Timeout))
+	}
+	return last, nil
+}
+
+func waitingFor(s *ops.Survey) []string {
+	unsafe := slices.DeleteFunc(slices.Clone(s.Cells), func(c ops.CellState) bool { return c.Safe })
+	line := fmt.Sprintf("Waiting for %s of %d. In %s: %s.", count(len(unsafe), "cell"), len(s.Cells), unsafe[0].Name, unsafe[0].Holdups())
+	return append([]string{line}, losses(s)...)
+}

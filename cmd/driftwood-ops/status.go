@@ -1,0 +1,148 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/ops"
+)
+
+type writeOffFlag struct {
+	WriteOff []string `placeholder:"NAME" help:"Stop waiting for this removed relay, or for those of this cell. Mail that only they hold is given up."`
+}
+
+type statusCommand struct {
+	rosterFlag
+	relayFlags
+	writeOffFlag
+	jsonFlag
+	Check bool `help:"Fail if anything needs an operator: under three days to expiry, an alarm, a disk or a clock, or a cell that is not safe to burn."`
+}
+
+func (*statusCommand) Help() string {
+	return cli.Example("driftwood-ops status --roster v48.roster", "driftwood-ops status --roster v48.roster --check   # from a timer")
+}
+
+type relayLine struct {
+	Name          string       `json:"name"`
+	Cell          string       `json:"cell"`
+	Up            bool         `json:"up"`
+	Version       uint64       `json:"version"`
+	Ready         bool         `json:"ready"`
+	Settled       bool         `json:"settled"` // at the newest version
+	Removed       bool         `json:"removed"`
+	Devices       int64        `json:"devices"`
+	Queued        int64        `json:"queued"`
+	QueuedBytes   int64        `json:"queued_bytes"`
+	Cards         int64        `json:"cards"`
+	Room          int64        `json:"disk_free_bytes"`
+	Alarm         bool         `json:"alarm"`
+	WaitingFor    []string     `json:"waiting_for,omitempty"`
+	Awaited       bool         `json:"awaited"`
+	SafeToDestroy bool         `json:"safe_to_destroy"`
+	SafeToBurn    bool         `json:"cell_safe_to_burn"`
+	HeldUpBy      []ops.Holdup `json:"cell_held_up_by,omitempty"`
+	Newest        uint64       `json:"newest_version"`
+	Expires       time.Time    `json:"expires"`
+	Error         string       `json:"error,omitempty"`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	b, err := c.read()
+	if err != nil {
+		return err
+	}
+	s := c.client().Survey(ctx, b)
+	if err := s.WriteOff(c.WriteOff); err != nil {
+		return cli.WithStatus(cli.WrongCall, err)
+	}
+	if err := printRelays(s, c.JSON); err != nil {
+		return err
+	}
+	if !c.JSON {
+		r := s.Bundle.Roster
+		fmt.Printf("\nRoster %d of %s, valid until %s.\n%s\n", r.Version, r.Network, moment(r.Expires), strings.Join(verdict(s), "\n"))
+	}
+	warnings := s.Warnings()
+	for _, warning := range warnings {
+		cli.Remarkf("Warning: %s.", warning)
+	}
+	switch {
+	case c.Check && len(warnings) > 0:
+		return errors.New("the network needs attention: see the warnings above")
+	case c.Check && !s.Settled():
+		return errors.New("the network needs attention: not every cell can afford to lose a relay")
+	}
+	return nil
+}
+
+func printRelays(s *ops.Survey, json bool) error {
+	out := newTable(json, "RELAY", "CELL", "STATE", "VERSION", "DEVICES", "QUEUED", "DISK FREE")
+	for _, r := range s.Relays {
+		line := relayLine{
+			Name: r.Name, Cell: r.Cell, Up: r.Up, Version: r.Status.Version, Ready: r.Status.Ready,
+			Settled: r.Current && r.Status.Settled || r.SafeToDestroy, Removed: r.Removed,
+			Devices: r.Status.Devices, Queued: r.Status.Queued, QueuedBytes: r.Status.QueuedBytes,
+			Cards: r.Status.Cards, Room: r.Status.Room, Alarm: r.Status.Alarm, WaitingFor: r.Status.WaitingFor,
+			Awaited: r.Awaited, SafeToDestroy: r.SafeToDestroy, Newest: s.Bundle.Roster.Version, Expires: s.Bundle.Roster.Expires,
+		}
+		if cell := s.Cell(r.Cell); cell != nil {
+			line.SafeToBurn, line.HeldUpBy = cell.Safe, cell.HeldUpBy
+		}
+		state := r.State()
+		if r.Removed {
+			state = "removed, " + state
+		}
+		if r.Up {
+			out.row(line, r.Name, r.Cell, state, line.Version, line.Devices, line.Queued, ops.Size(line.Room))
+			continue
+		}
+		if r.Err != nil {
+			line.Error = r.Err.Error()
+		}
+		out.row(line, r.Name, r.Cell, state, "-", "-", "-", "-", line.Error)
+	}
+	return out.flush()
+}
+
+// verdict says, in sentences, what is safe to burn and to destroy.
+func verdict(s *ops.Survey) []string {
+	lines := holdups(s)
+	switch safe := len(s.Cells) - len(lines); {
+	case len(lines) == 0:
+		lines = append(lines, "Every cell is safe to burn.")
+	case safe > 0:
+		lines = append(lines, fmt.Sprintf("Safe to burn: the other %s.", count(safe, "cell")))
+	}
+	for _, relay := range s.RemovedRelays() {
+		lines = append(lines, fmt.Sprintf("Removed relay %s: %s.", relay.Name, relay.Fate()))
+	}
+	return append(lines, losses(s)...)
+}
+
+func holdups(s *ops.Survey) (lines []string) {
+	for _, cell := range s.Cells {
+		if !cell.Safe {
+			lines = append(lines, fmt.Sprintf("Cell %s is NOT safe to burn: %s.", cell.Name, cell.Holdups()))
+		}
+	}
+	return lines
+}
+
+// losses says what may be lost with the relays that are gone, and how to stop waiting for them.
+func losses(s *ops.Survey) []string {
+	var waitedFor []string
+	for _, relay := range s.RemovedRelays() {
+		if relay.Gone() && !relay.WrittenOff {
+			waitedFor = append(waitedFor, relay.Name)
+		}
+	}
+	if waitedFor == nil {
+		return s.Losses()
+	}
+	return append(s.Losses(), "If there is no getting back to them, stop waiting with --write-off "+strings.Join(waitedFor, ","))
+}
