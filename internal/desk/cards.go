@@ -191,7 +191,7 @@ func ReadCards(dir string, b *roster.Bundle) (cards []*card.Card, err error) {
 }
 
 // Adopt signs, as its own, the cards in the ledger whose enroller is retired, and those of vouched
-// whose names have no good card yet. It returns the new cards.
+// that are newer than any good card of their name. It returns the new cards.
 //
 // A new serial is only one above the old. If the old card had in truth been replaced or revoked,
 // and that was hidden from this desk, the replacement still wins.

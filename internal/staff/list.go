@@ -66,7 +66,7 @@ func Read(data []byte, column string) (*List, error) {
 		}
 	}
 	if list == nil {
-		return nil, fmt.Errorf("no column is headed %q: put that above the names, or give their heading with --column", strings.Join(headings, `" or "`))
+		return nil, fmt.Errorf(`no column is headed "%s": put that above the names, or give their heading with --column`, strings.Join(headings, `" or "`))
 	}
 	return list, list.readRows(rows)
 }
@@ -76,7 +76,7 @@ func findHeader(data []byte, separator rune, headings []string) (*List, *csv.Rea
 	rows.Comma, rows.FieldsPerRecord, rows.TrimLeadingSpace = separator, -1, separator != '\t'
 	for range maxTitleRows + 1 {
 		row, err := rows.Read()
-		if err != nil && !errors.Is(err, csv.ErrBareQuote) {
+		if err == io.EOF {
 			break
 		}
 		for _, heading := range headings {
@@ -166,6 +166,9 @@ func isFooter(name string) bool {
 	return first == "total" || first == "subtotal" || name == "grand-total"
 }
 
+// latin has the letters that Unicode does not take apart into a plain letter and an accent.
+var latin = strings.NewReplacer("ß", "ss", "æ", "ae", "œ", "oe", "ø", "o", "ł", "l", "đ", "d", "ð", "d", "þ", "th", "ı", "i")
+
 // DeviceName spells a person's name as a device's: "Zoë O'Neil" becomes "zoe-oneil". What it
 // cannot spell stays as it is, for roster.CheckName to refuse.
 func DeviceName(typed string) string {
@@ -181,7 +184,7 @@ func DeviceName(typed string) string {
 		}
 		return unicode.ToLower(r)
 	}, norm.NFKD.String(typed))
-	words := strings.Fields(plain)
+	words := strings.Fields(latin.Replace(plain))
 	for i := range words {
 		words[i] = strings.TrimRight(words[i], ".")
 	}
