@@ -71,6 +71,27 @@ type batch[T any] struct {
 	parsed  chan struct{}
 }
 
+// read adds the next line unless it is blank. It returns io.EOF with the last.
+func (b *batch[T]) read(in *bufio.Reader, number int) error {
+	start, err := len(b.text), bufio.ErrBufferFull
+	for err == bufio.ErrBufferFull {
+		var part []byte
+		part, err = in.ReadSlice('\n')
+		if b.text = append(b.text, part...); len(b.text)-start > MaxLine {
+			return fmt.Errorf("line %d is longer than %d MiB; the file must hold one JSON object a line", number, MaxLine>>20)
+		}
+	}
+	if err != nil && err != io.EOF {
+		return fmt.Errorf("line %d: %w", number, err)
+	}
+	if len(bytes.TrimSpace(b.text[start:])) == 0 {
+		b.text = b.text[:start]
+	} else {
+		b.ends, b.numbers = append(b.ends, len(b.text)), append(b.numbers, number)
+	}
+	return err
+}
+
 func (b *batch[T]) parse(parse func([]byte, *T) error) {
 	defer close(b.parsed)
 	b.values = make([]T, len(b.ends))
@@ -98,36 +119,26 @@ func (b *batch[T]) use(use func(*T) error) error {
 // every result, in order and on the caller's goroutine. It stops at the first
 // error and names its line. A byte order mark and CRLF line ends are accepted.
 func Scan[T any](r io.Reader, parse func(line []byte, into *T) error, use func(*T) error) error {
-	lines := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
-	lines.Buffer(make([]byte, batchBytes), MaxLine)
+	in := bufio.NewReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
 	var queue []*batch[T]
-	number := 0
-	for more := true; more; {
+	var stop error
+	for number := 0; stop == nil; {
 		b := &batch[T]{parsed: make(chan struct{})}
-		for len(b.text) < batchBytes {
-			if more = lines.Scan(); !more {
-				break
-			}
+		for stop == nil && len(b.text) < batchBytes {
 			number++
-			if line := bytes.TrimSpace(lines.Bytes()); len(line) > 0 {
-				b.text = append(b.text, line...)
-				b.ends, b.numbers = append(b.ends, len(b.text)), append(b.numbers, number)
-			}
+			stop = b.read(in, number)
 		}
 		go b.parse(parse)
 		queue = append(queue, b)
-		for len(queue) > 0 && (!more || len(queue) > runtime.GOMAXPROCS(0)) {
+		for len(queue) > 0 && (stop != nil || len(queue) > runtime.GOMAXPROCS(0)) {
 			if err := queue[0].use(use); err != nil {
 				return err
 			}
 			queue[0], queue = nil, queue[1:]
 		}
 	}
-	switch err := lines.Err(); {
-	case errors.Is(err, bufio.ErrTooLong):
-		return fmt.Errorf("line %d is longer than %d MiB; the file must hold one JSON object a line", number+1, MaxLine>>20)
-	case err != nil:
-		return fmt.Errorf("after line %d: %w", number, err)
+	if stop == io.EOF {
+		return nil
 	}
-	return nil
+	return stop
 }
