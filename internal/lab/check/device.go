@@ -60,6 +60,14 @@ type timed[T any] struct {
 // A series is a value that changes, in order of time.
 type series[T any] []timed[T]
 
+// add appends a value. The order of a device's events is true even if its machine's clock steps back.
+func (s *series[T]) add(at int64, value T) {
+	if n := len(*s); n > 0 {
+		at = max(at, (*s)[n-1].at)
+	}
+	*s = append(*s, timed[T]{at, value})
+}
+
 // upTo counts the changes at or before a time.
 func (s series[T]) upTo(t int64) int {
 	return sort.Search(len(s), func(i int) bool { return s[i].at > t })

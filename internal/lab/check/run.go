@@ -18,6 +18,7 @@ const (
 	millisecond int64 = 1000
 	second            = 1000 * millisecond
 	never       int64 = math.MaxInt64 / 2 // later than any time, with room to add to it
+	latestTime  int64 = 1 << 56           // in the year 4253
 )
 
 // A Run gathers the events of one run, from any number of processes.
@@ -109,6 +110,9 @@ func History(events []history.Event) *Verdict {
 func (r *Run) Add(e *history.Event) error {
 	if r.prepared {
 		return errors.New("the run has already been judged")
+	}
+	if e.At < 0 || max(e.At, e.Due, e.Expires) > latestTime {
+		return errors.New("a time is out of range; a history gives times in Unix microseconds")
 	}
 	r.events++
 	switch e.Kind {
@@ -210,17 +214,17 @@ func (r *Run) addToDevice(e *history.Event) error {
 	case history.Received:
 		d.reads = append(d.reads, read{at: e.At, id: e.ID, from: e.From, pos: e.Pos, sum: e.Sum})
 	case history.Roster:
-		d.reports = append(d.reports, timed[report]{e.At, report{e.Version, e.Sum}})
+		d.reports.add(e.At, report{e.Version, e.Sum})
 	case history.Wrote:
-		d.writes = append(d.writes, timed[string]{e.At, e.Relay})
+		d.writes.add(e.At, e.Relay)
 	case history.Up:
 		d.ups, r.extended = append(d.ups, e.At), true
 	case history.Destroyed:
 		d.destroyed = min(d.destroyed, e.At)
 	case history.Status:
-		d.statuses = append(d.statuses, timed[status]{e.At, status{e.CutOff, e.Connected}})
+		d.statuses.add(e.At, status{e.CutOff, e.Connected})
 	case history.Gap:
-		d.gaps = append(d.gaps, timed[int]{e.At, e.From})
+		d.gaps.add(e.At, e.From)
 	}
 	return nil
 }
