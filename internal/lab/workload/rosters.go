@@ -64,13 +64,24 @@ func pathNeighbours(b *builder) {
 	}
 }
 
+// hideMirror leaves every device all the relays but no mirror, which copies any roster that a relay has.
+func (b *builder) hideMirror(at float64) {
+	var relays []Relay
+	for cell := range b.Cells {
+		relays = append(relays, b.cell(cell)...)
+	}
+	b.do(at, Reach, Args{Devices: list(numbers(0, b.Devices)...), Relays: relays})
+}
+
 func viaRelay(b *builder) {
 	b.talk()
+	b.hideMirror(0.2)
 	b.do(0.3, Burn, Args{Relay: new(b.relay(0, 0)), Via: []Relay{b.relay(b.Cells-1, 1)}})
 }
 
 func viaDevices(b *builder) {
 	b.talk()
+	b.hideMirror(0.02)
 	only := HomeOf(0).Seat(b.seat)
 	b.do(0.03, Cut, Args{Relay: &only, CutFrom: "relays"})
 	b.do(0.07, Renew, Args{Via: []Relay{only}})
