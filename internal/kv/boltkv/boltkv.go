@@ -31,6 +31,7 @@ var ErrInUse = errors.New("the store is in use by another program")
 const (
 	lockTimeout = 200 * time.Millisecond
 	sumsSize    = 8
+	countedSize = 64 << 20 // counting the keys of a larger file would slow every start
 )
 
 // The bucket's name is the version of the format.
@@ -63,11 +64,32 @@ func Open(path string) (_ *DB, err error) {
 		return nil, err
 	}
 	// A program that was killed may have left a commit that is readable but not yet synced.
-	if err = errors.Join(db.view(func(*bolt.Bucket) error { return nil }), db.bolt.Sync()); err != nil {
-		db.Close()
+	// Closing gives back the memory that the count has touched.
+	if err = errors.Join(db.view(checkCount), db.bolt.Sync(), db.Close()); err != nil {
+		return nil, err
+	}
+	if db.bolt, err = openBolt(path); err != nil {
 		return nil, err
 	}
 	return db, nil
+}
+
+// checkCount finds keys that a damaged page hides. The bucket's sequence is the number of its keys.
+func checkCount(bucket *bolt.Bucket) error {
+	if bucket.Tx().Size() > countedSize {
+		return nil
+	}
+	var count uint64
+	var last []byte
+	c := bucket.Cursor()
+	for key, _ := c.First(); bytes.Compare(key, last) > 0; key, _ = c.Next() {
+		last = key
+		count++
+	}
+	if count != bucket.Sequence() {
+		return kv.Damaged(errors.New("some of its keys are missing"))
+	}
+	return nil
 }
 
 func openBolt(path string) (db *bolt.DB, err error) {
@@ -145,7 +167,7 @@ func inBucket(transact func(func(*bolt.Tx) error) error, f func(*bolt.Bucket) er
 
 func (db *DB) view(f func(*bolt.Bucket) error) error { return inBucket(db.bolt.View, f) }
 
-var errChecksum = kv.Damaged(errors.New("a checksum is wrong"))
+var errChecksum = kv.Damaged(errors.New("an entry is out of order or fails its checksum"))
 
 func seal(key, value []byte) []byte {
 	sealed := make([]byte, 0, sumsSize+len(value))
@@ -174,13 +196,15 @@ func (db *DB) Scan(from, limit []byte, visit func(key, value []byte) bool) error
 	return db.view(func(bucket *bolt.Bucket) error {
 		c := bucket.Cursor()
 		c.Seek(from)
-		if !soundKey(c.Prev()) {
+		if key, sealed := c.Prev(); !soundKey(key, sealed) || key != nil && bytes.Compare(key, from) >= 0 {
 			return errChecksum
 		}
+		var last []byte
 		for key, sealed := c.Seek(from); key != nil; key, sealed = c.Next() {
-			if !soundKey(key, sealed) {
+			if !soundKey(key, sealed) || bytes.Compare(key, from) < 0 || bytes.Compare(key, last) <= 0 {
 				return errChecksum
 			}
+			last = key
 			if limit != nil && bytes.Compare(key, limit) >= 0 {
 				break
 			}
@@ -198,17 +222,22 @@ func (db *DB) Scan(from, limit []byte, visit func(key, value []byte) bool) error
 // Commit implements kv.Backend.
 func (db *DB) Commit(writes []kv.Write) error {
 	return inBucket(db.bolt.Update, func(bucket *bolt.Bucket) (err error) {
+		count := bucket.Sequence()
 		for _, w := range writes {
+			if bucket.Get(w.Key) != nil {
+				count--
+			}
 			if w.Value == nil {
 				err = bucket.Delete(w.Key)
 			} else {
 				err = bucket.Put(w.Key, seal(w.Key, w.Value))
+				count++
 			}
 			if err != nil {
 				return err
 			}
 		}
-		return nil
+		return bucket.SetSequence(count)
 	})
 }
 

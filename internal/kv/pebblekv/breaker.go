@@ -1,14 +1,17 @@
 package pebblekv
 
 import (
+	"context"
 	"errors"
 	"io/fs"
-	"strings"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+const tableFile, logFile = ".sst", ".log"
 
 // A breaker stands between Pebble and the disk, since Pebble ends the process when it cannot
 // write its log or its manifest. The first failed write trips it. From then on nothing reaches
@@ -16,22 +19,23 @@ import (
 // all is well and so goes on serving reads. Commit asks the breaker for the truth.
 type breaker struct {
 	vfs.FS
-	tripped atomic.Pointer[error]
-	scratch *vfs.MemFS // the files created since, by their base names
+	intact  context.Context
+	trip    context.CancelCauseFunc
+	misled  atomic.Bool // Pebble believes in a manifest that is not on the disk
+	scratch *vfs.MemFS  // the files created since, by their base names
 }
 
-func newBreaker(disk vfs.FS) *breaker { return &breaker{FS: disk, scratch: vfs.NewMem()} }
-
-func (b *breaker) err() error {
-	if err := b.tripped.Load(); err != nil {
-		return *err
-	}
-	return nil
+func newBreaker(disk vfs.FS) *breaker {
+	b := &breaker{FS: disk, scratch: vfs.NewMem()}
+	b.intact, b.trip = context.WithCancelCause(context.Background())
+	return b
 }
+
+func (b *breaker) err() error { return context.Cause(b.intact) }
 
 // change makes a change to the disk unless the breaker has tripped, and reports whether all is well.
 func (b *breaker) change(f func() error) bool {
-	if b.tripped.Load() != nil {
+	if b.err() != nil {
 		return false
 	}
 	if err := f(); err != nil {
@@ -41,18 +45,24 @@ func (b *breaker) change(f func() error) bool {
 	return true
 }
 
-func (b *breaker) trip(err error) { b.tripped.CompareAndSwap(nil, &err) }
+// mislead notes that a failure on a file of some kind was hidden.
+func (b *breaker) mislead(kind string) {
+	if kind != logFile {
+		b.misled.Store(true)
+	}
+}
 
 func (b *breaker) create(name string, category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
 	if b.change(func() (err error) { file, err = open(); return err }) {
-		return &breakerFile{File: file, breaker: b, table: strings.HasSuffix(name, ".sst")}, nil
+		return &breakerFile{File: file, breaker: b, kind: filepath.Ext(name)}, nil
 	}
 	if category == "pebble-compaction" {
 		// Compactions would copy the whole store to memory. Pebble tries a failed one again at once.
 		time.Sleep(time.Second / 10)
 		return nil, b.err()
 	}
+	b.mislead(filepath.Ext(name))
 	return b.scratch.Create(b.PathBase(name), category)
 }
 
@@ -93,6 +103,9 @@ func (b *breaker) Rename(old, name string) error {
 
 func (b *breaker) Remove(name string) error {
 	b.scratch.Remove(b.PathBase(name))
+	if b.err() != nil && !b.misled.Load() && filepath.Ext(name) == tableFile {
+		b.FS.Remove(name) // what a failed compaction wrote may be what fills the disk
+	}
 	b.change(func() error {
 		if err := b.FS.Remove(name); !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -105,14 +118,18 @@ func (b *breaker) Remove(name string) error {
 type breakerFile struct {
 	vfs.File
 	breaker *breaker
-	table   bool
+	kind    string // the extension of its name
 }
 
 // change hides a failure, except from a table, which Pebble would read back. It survives those.
 func (f *breakerFile) change(op func() error) error {
-	if !f.breaker.change(op) && f.table {
+	if f.breaker.change(op) {
+		return nil
+	}
+	if f.kind == tableFile {
 		return f.breaker.err()
 	}
+	f.breaker.mislead(f.kind)
 	return nil
 }
 

@@ -251,6 +251,8 @@ func (db *DB) closePebble() error {
 	if db.pebble = nil; p == nil {
 		return nil
 	}
+	// Every commit is synced already, and this cuts a long compaction short.
+	db.breaker.Load().trip(pebble.ErrClosed)
 	return p.Close()
 }
 

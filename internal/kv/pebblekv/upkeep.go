@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	upkeepPeriod = 5 * time.Second
+	upkeepPeriod = 2 * time.Second
 	leastGarbage = 16 << 20 // that is worth a compaction
-	scrubBytes   = 4 << 20  // in each period
+	scrubBytes   = 2 << 20  // in each period
 	scrubRest    = time.Hour
 )
 
@@ -56,7 +56,7 @@ func (db *DB) reclaim(ctx context.Context) {
 			return nil
 		}
 		if garbage := metrics.Table.Garbage.PointDeletionsBytesEstimate; garbage > leastGarbage && garbage > size/3 {
-			p.Compact(ctx, []byte{0}, ownKeys, false) // damage is reported as an event
+			db.compact(ctx)
 		} else if db.deletions.Load() > 1000 && metrics.Flush.Count == db.flushes {
 			db.deletions.Store(0)
 			p.AsyncFlush() // deletions are counted only once they are in a table
@@ -64,6 +64,27 @@ func (db *DB) reclaim(ctx context.Context) {
 		db.flushes = metrics.Flush.Count
 		return nil
 	})
+}
+
+// compact goes one table of the lowest level at a time, so that it needs little room of its own
+// and lets Pebble's compactions in between. Damage that it meets is reported as an event.
+func (db *DB) compact(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(db.breaker.Load().intact, cancel)() // it could never finish
+	levels, err := db.pebble.SSTables()
+	if err != nil {
+		return
+	}
+	from := []byte{0}
+	for _, table := range levels[len(levels)-1] {
+		to := table.Largest.UserKey
+		if bytes.Compare(from, to) < 0 && db.pebble.Compact(ctx, from, to, false) != nil {
+			return
+		}
+		from = append(bytes.Clone(to), 0)
+	}
+	db.pebble.Compact(ctx, from, []byte("\xff\xff\xff\xff"), false)
 }
 
 // scrub reads on from a key, and returns where to go on, or nil at the end.

@@ -1,0 +1,242 @@
+package pebblekv
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tideline.example/driftwood/internal/kv"
+	"tideline.example/driftwood/internal/kv/kvtest"
+	"tideline.example/driftwood/internal/live"
+)
+
+var history = kvtest.History{Keys: 4, Size: 3000}
+
+func open(t *testing.T, dir string, disk vfs.FS) *DB {
+	t.Helper()
+	db, err := Open(dir, Options{FS: disk})
+	kvtest.Must(t, err)
+	return db
+}
+
+func applied(t *testing.T, db *DB) int {
+	t.Helper()
+	n, err := history.Applied(t, db)
+	kvtest.Must(t, err)
+	return n
+}
+
+// beforeWrites calls f ahead of every change to a disk, which fails if f does.
+func beforeWrites(disk vfs.FS, f func() error) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpLock || op.Kind == errorfs.OpMkdirAll || op.Kind == errorfs.OpFileClose {
+			return nil
+		}
+		return f()
+	}))
+}
+
+func TestAgreesWithAMap(t *testing.T) {
+	dir := t.TempDir()
+	kvtest.AgreesWithAMap(t, func() kv.Backend { return open(t, dir, nil) })
+}
+
+// The power is cut ahead of every write and sync, from creation through flushes, a compaction and
+// a reopening. Some cuts lose all that is unsynced, and others a random part.
+func TestAPowerCutAtAnyStepLosesNothingConfirmed(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	type cut struct {
+		disk      *vfs.MemFS
+		confirmed int
+	}
+	var mu sync.Mutex
+	var cuts []cut
+	var confirmed atomic.Int64
+	random := rand.New(rand.NewPCG(5, 6))
+	watched := beforeWrites(disk, func() error {
+		mu.Lock()
+		defer mu.Unlock()
+		n := int(confirmed.Load())
+		cuts = append(cuts, cut{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(2), RNG: random}), n})
+		return nil
+	})
+	for life := range 2 {
+		h, db := live.New(live.Config{}), open(t, "/data/store", watched)
+		store := kv.New(h, db)
+		for n := 20*life + 1; n <= 20*life+20; n++ {
+			synced := make(chan struct{})
+			h.Do(func() {
+				for _, w := range history.Commit(n) {
+					if w.Value == nil {
+						store.Delete(w.Key)
+					} else {
+						store.Put(w.Key, w.Value)
+					}
+				}
+			})
+			h.Do(func() { store.Sync(func() { confirmed.Store(int64(n)); close(synced) }) })
+			if n%3 != 0 {
+				<-synced
+			}
+			if n%8 == 0 {
+				db.pebble.AsyncFlush()
+			}
+		}
+		db.compact(t.Context())
+		h.Close()
+		kvtest.Must(t, store.Close())
+	}
+	for i, cut := range cuts {
+		db := open(t, "/data/store", cut.disk)
+		if n := applied(t, db); n < cut.confirmed {
+			t.Fatalf("cut %d of %d kept %d commits of %d confirmed", i, len(cuts), n, cut.confirmed)
+		}
+		kvtest.Must(t, db.Close())
+	}
+}
+
+// A process that is killed leaves writes that can be read but were never synced.
+func TestWhatIsReadableAfterARestartIsSynced(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	var killed atomic.Bool
+	db := open(t, "store", errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if killed.Load() && op.Kind == errorfs.OpFileSyncData {
+			return syscall.EINTR
+		}
+		return nil
+	})))
+	killed.Store(true)
+	if db.Commit(history.Commit(1)) == nil {
+		t.Fatal("a commit whose sync failed was confirmed")
+	}
+	db.Close()
+	db = open(t, "store", disk)
+	defer db.Close()
+	afterCut := open(t, "store", disk.CrashClone(vfs.CrashCloneCfg{}))
+	defer afterCut.Close()
+	if readable, synced := applied(t, db), applied(t, afterCut); readable != 1 || synced != 1 {
+		t.Fatalf("%d commits are readable, and %d synced", readable, synced)
+	}
+}
+
+func TestADiskThatFillsAtAnyStep(t *testing.T) {
+	t.Parallel()
+	for step, reached := int64(0), true; reached; step++ {
+		disk := vfs.NewCrashableMem()
+		var writes atomic.Int64
+		var freed atomic.Bool
+		filling := beforeWrites(disk, func() error {
+			if writes.Add(1) > step && !freed.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		db, err := Open("store", Options{FS: filling})
+		if errors.Is(err, syscall.ENOSPC) {
+			freed.Store(true)
+			db, err = Open("store", Options{FS: filling})
+		}
+		kvtest.Must(t, err)
+		const commits = 6
+		for n := 1; n <= commits; n++ {
+			if err := db.Commit(history.Commit(n)); err != nil {
+				if !errors.Is(err, syscall.ENOSPC) || db.Commit(history.Commit(n)) == nil || db.Room() != 0 {
+					t.Fatalf("step %d: a full disk gave %v, and then took a commit", step, err)
+				}
+				if applied(t, db) < n-1 {
+					t.Fatalf("step %d: commits cannot be read on a full disk", step)
+				}
+				if step%2 == 0 {
+					kvtest.Must(t, db.Close())
+					if db = open(t, "store", filling); applied(t, db) < n-1 {
+						t.Fatalf("step %d: a restart on a full disk lost commits", step)
+					}
+				}
+				freed.Store(true)
+				kvtest.Must(t, db.Commit(history.Commit(n)))
+			}
+			if n%2 == 0 {
+				kvtest.Must(t, db.pebble.Flush())
+			}
+			if n == 4 {
+				db.compact(t.Context())
+			}
+		}
+		reached = writes.Load() > step
+		afterCut := open(t, "store", disk.CrashClone(vfs.CrashCloneCfg{}))
+		if n := applied(t, afterCut); n != commits {
+			t.Fatalf("step %d: %d commits are on disk", step, n)
+		}
+		kvtest.Must(t, errors.Join(db.Close(), afterCut.Close()))
+	}
+}
+
+func TestDamageIsNoticed(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	db := open(t, dir, nil)
+	for n := 1; n <= 22; n++ {
+		kvtest.Must(t, db.Commit(history.Commit(n)))
+		if n%6 == 0 {
+			kvtest.Must(t, db.pebble.Flush())
+		}
+	}
+	kvtest.Must(t, db.Close())
+	history.DamageIsNoticed(t, dir, 200, func(dir string) (kv.Backend, error) { return Open(dir, Options{}) })
+}
+
+func TestAManifestThatLostItsEndIsDamage(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	db := open(t, "store", disk)
+	kvtest.Must(t, db.Commit(history.Commit(1)))
+	kvtest.Must(t, db.pebble.Flush())
+	earlier := disk.CrashClone(vfs.CrashCloneCfg{})
+	kvtest.Must(t, db.Commit(history.Commit(2)))
+	kvtest.Must(t, db.pebble.Flush())
+	kvtest.Must(t, db.Commit(history.Commit(3)))
+	kvtest.Must(t, db.pebble.Flush()) // the log of the second commit is reused by now
+	kvtest.Must(t, db.Commit(history.Commit(4)))
+	kvtest.Must(t, db.Close())
+	names, err := earlier.List("store")
+	kvtest.Must(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST") {
+			kvtest.Must(t, vfs.CopyAcrossFS(earlier, "store/"+name, disk, "store/"+name))
+		}
+	}
+	if _, err := Open("store", Options{FS: disk}); !errors.Is(err, kv.ErrDamaged) {
+		t.Fatal(err)
+	}
+}
+
+func TestSpaceComesBack(t *testing.T) {
+	t.Parallel()
+	db := open(t, "store", vfs.NewMem())
+	defer db.Close()
+	backlog := kvtest.History{Keys: 250, Size: 4000}
+	const commits = 40
+	for n := 1; n <= commits; n++ {
+		kvtest.Must(t, db.Commit(backlog.Commit(n)))
+	}
+	db.compact(t.Context())
+	for n := 1; n <= commits; n++ {
+		writes := backlog.Commit(n)
+		for i := range writes {
+			writes[i].Value = nil
+		}
+		kvtest.Must(t, db.Commit(writes))
+	}
+	for began := time.Now(); db.pebble.Metrics().Total().TablesSize > 1<<20; time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("%d bytes of tables remain", db.pebble.Metrics().Total().TablesSize)
+		}
+	}
+}
