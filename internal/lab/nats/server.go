@@ -4,6 +4,7 @@
 package nats
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -71,11 +72,12 @@ func (System) Prepare(_ context.Context, site system.Site) error {
 }
 
 // Command runs a server with a lazier collector than Go's default, which trades memory for waits.
+// NATS_GOGC=off shows its waits with no collections at all.
 func (System) Command(site system.Site, s system.Server) (system.Command, error) {
 	program, err := serverProgram()
 	return system.Command{
 		Args: []string{program, "--config", configPath(site, s)},
-		Env:  []string{"GOGC=400"},
+		Env:  []string{"GOGC=" + cmp.Or(os.Getenv("NATS_GOGC"), "400")},
 	}, err
 }
 

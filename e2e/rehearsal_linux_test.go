@@ -1,0 +1,138 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// An installation is where the programs and the relay's service files are.
+type installation struct{ programs, unit, settings string }
+
+// A rehearsal plays docs/runbooks.md on one computer. Each machine has a folder
+// for its home and system files; the working folder is the USB stick between them.
+type rehearsal struct {
+	*site
+	installation
+	runbooks map[string]string // by heading, until played
+	services map[string]*daemon
+}
+
+func newRehearsal(t *testing.T, in installation) *rehearsal {
+	r := &rehearsal{newSite(t, in.programs), in, map[string]string{}, map[string]*daemon{}}
+	for _, section := range strings.Split(r.contents("../docs/runbooks.md"), "\n## ")[1:] {
+		heading, text, _ := strings.Cut(section, "\n")
+		r.runbooks[heading] = text
+	}
+	return r
+}
+
+func (r *rehearsal) contents(path string) string {
+	data, err := os.ReadFile(path)
+	r.must(err)
+	return string(data)
+}
+
+var (
+	// The first line of a block names its machines. It is written for the first of them.
+	blockHeader = regexp.MustCompile(`^sh\n# On (?:the |each of )?([a-z0-9 -]+)(, .*)?\n`)
+	exampleHost = regexp.MustCompile(`[a-z0-9-]+\.example\.org(:\d+)?`)
+	anyAddress  = regexp.MustCompile(`(--listen |LISTEN=):\d+`)
+	systemPath  = regexp.MustCompile(`/etc/driftwood|/var/lib/driftwood-relay`)
+	execStart   = regexp.MustCompile(`(?m)^ExecStart=/usr/bin/(.*)$`)
+)
+
+// standIns do what the real commands would, without root, and leave the service to the test.
+const standIns = `
+sudo() { [[ $1 != -u ]] || shift 2; "$@"; }
+apt() {
+	[[ $* == "install ./driftwood_"*.deb ]]
+	mkdir -p /etc/driftwood /var/lib/driftwood-relay
+	[[ ! -e ~/enabled ]] || touch ~/restart
+}
+systemctl() {
+	[[ $* == "enable --now driftwood-relay" ]]
+	touch ~/enabled ~/restart
+}
+`
+
+// localise confines a script to a machine's folder, and to loopback addresses.
+func (r *rehearsal) localise(machine, script string) string {
+	home := r.dir + "/machines/" + machine
+	r.must(os.MkdirAll(home, 0o700))
+	script = exampleHost.ReplaceAllStringFunc(script, func(host string) string {
+		name, _, _ := strings.Cut(host, ".")
+		return r.address(name)
+	})
+	script = anyAddress.ReplaceAllString(script, "${1}"+r.address(machine))
+	script = strings.ReplaceAll(script, "METRICS=127.0.0.1", "METRICS="+r.ip(machine))
+	return fmt.Sprintf("export HOME=%q\n%s", home, systemPath.ReplaceAllString(script, home+"$0"))
+}
+
+// play carries out each block of a runbook.
+func (r *rehearsal) play(heading string) {
+	r.Helper()
+	parts := strings.Split(r.runbooks[heading], "```")
+	if len(parts) < 3 {
+		r.Fatalf("there is no runbook %q with commands", heading)
+	}
+	delete(r.runbooks, heading)
+	for i := 1; i < len(parts); i += 2 {
+		header := blockHeader.FindStringSubmatch(parts[i])
+		if header == nil {
+			r.Fatalf("this block does not say where it runs:\n%s", parts[i])
+		}
+		machines := strings.Fields(header[1])
+		for _, machine := range machines {
+			script := strings.ReplaceAll(parts[i][len(header[0]):], machines[0], machine)
+			if strings.Contains(header[2], "leave it running") {
+				r.leaveRunning(machine, script)
+			} else {
+				r.on(machine, script)
+			}
+		}
+	}
+}
+
+// on types a script on a machine, and returns what its terminal showed.
+func (r *rehearsal) on(machine, script string) string {
+	r.Helper()
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	screen, err := r.typeIn(ctx, r.localise(machine, standIns+script))()
+	if r.Logf("%s$ %s\n%s", machine, strings.TrimSpace(script), screen); err != nil {
+		r.Fatal(err)
+	}
+	if os.Remove(r.dir+"/machines/"+machine+"/restart") == nil {
+		r.restartService(machine)
+	}
+	return screen
+}
+
+func (r *rehearsal) leaveRunning(machine, script string) {
+	wait := r.typeIn(r.Context(), r.localise(machine, "exec "+script))
+	r.Cleanup(func() {
+		if screen, err := wait(); err == nil || err.Error() != "signal: killed" {
+			r.Errorf("on %s, %s ended by itself: %v\n%s", machine, script, err, screen)
+		} else if r.Failed() {
+			r.Logf("%s$ %s\n%s", machine, script, screen)
+		}
+	})
+	if anyAddress.MatchString(script) {
+		r.awaitListener(r.address(machine))
+	}
+}
+
+// restartService runs the service unit's command line with its settings.
+func (r *rehearsal) restartService(machine string) {
+	if old := r.services[machine]; old != nil {
+		old.stop()
+	}
+	command := execStart.FindStringSubmatch(r.contents(r.unit))[1]
+	r.write(machine+".sh", r.localise(machine, r.contents(r.settings)+"exec "+command))
+	r.services[machine] = r.start("bash -eu %s.sh", machine)
+	r.awaitListener(r.address(machine))
+}

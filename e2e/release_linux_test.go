@@ -1,0 +1,60 @@
+//go:build long
+
+package e2e
+
+import (
+	"debug/elf"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+)
+
+// clone copies the last commit, by way of a git URL.
+func clone(t *testing.T) string {
+	top, _ := filepath.Abs("..")
+	dir := t.TempDir()
+	inCheckout(t, nil, "git", "clone", "--quiet", "file://"+top, dir)
+	return dir
+}
+
+func TestReleaseInstallsFromAGitURL(t *testing.T) {
+	t.Parallel()
+	source, bin := clone(t), t.TempDir()
+	inCheckout(t, []string{"GOBIN=" + bin}, "go", "install", "-C", source, "./cmd/...")
+	os.RemoveAll(source)
+	mainJob(t, bin)
+}
+
+func TestReleaseIsReproducibleAndItsPackageWorks(t *testing.T) {
+	t.Parallel()
+	need(t, "dpkg-deb", "systemd-analyze")
+	build := func(umask string, env ...string) (out, sums string) {
+		source, out := clone(t), t.TempDir()
+		defer os.RemoveAll(source)
+		return out, inCheckout(t, env, "bash", "-c", `umask "$0"; chmod -R =rwX "$1"; "$1"/packaging/release.sh "$2" "$3"`,
+			umask, source, out, "linux/"+runtime.GOARCH)
+	}
+	out, sums := build("022")
+	if _, again := build("077", "GOCACHE="+t.TempDir(), "TZ=Asia/Kabul", "CGO_ENABLED=1"); sums != again || sums == "" {
+		t.Errorf("one build gave\n%s\nand the next\n%s", sums, again)
+	}
+
+	root := t.TempDir()
+	inCheckout(t, nil, "bash", "-c", `dpkg-deb --extract "$0"/driftwood_*.deb "$1"`, out, root)
+	in := installation{root + "/usr/bin", root + "/lib/systemd/system/driftwood-relay.service", root + "/etc/driftwood/relay.env"}
+	for _, program := range shipped {
+		file, err := elf.Open(filepath.Join(in.programs, program))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if file.Section(".interp") != nil {
+			t.Errorf("%s is not static", program)
+		}
+		file.Close()
+	}
+	// The threshold is an exposure of 2.0, on systemd's scale of 10.
+	inCheckout(t, nil, "systemd-analyze", "security", "--offline=true", "--threshold=20", in.unit)
+	mainJob(t, in.programs)
+	rehearse(t, in)
+}

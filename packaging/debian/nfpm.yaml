@@ -1,0 +1,36 @@
+# Read by packaging/release.sh, which sets the variables. Modes are spelt out,
+# or the builder's umask would end up in the package.
+name: driftwood
+version: ${VERSION}
+version_schema: none
+arch: ${ARCH}
+section: net
+priority: optional
+maintainer: Driftwood maintainers <driftwood@tideline.example>
+description: |-
+  messaging network whose relays can be burned and replaced
+  The relay with its service unit and alert rules, the device, the operator's
+  tool and the offline signer.
+depends:
+  - adduser
+scripts:
+  postinstall: packaging/debian/postinst.sh
+  preremove: packaging/debian/prerm.sh
+contents:
+  - src: ${PROGRAMS}/*
+    dst: /usr/bin/
+    expand: true
+    file_info: { mode: 0755 }
+  - src: packaging/debian/driftwood-relay.service
+    dst: /lib/systemd/system/driftwood-relay.service
+    file_info: { mode: 0644 }
+  - src: packaging/debian/relay.env
+    dst: /etc/driftwood/relay.env
+    type: config|noreplace
+    file_info: { mode: 0644 }
+  - src: packaging/prometheus/alerts.yml
+    dst: /usr/share/driftwood/alerts.yml
+    file_info: { mode: 0644 }
+  - src: docs/*.md
+    dst: /usr/share/doc/driftwood/
+    file_info: { mode: 0644 }

@@ -1,0 +1,58 @@
+# Run by: promtool test rules alerts_test.yml. Time starts at zero.
+rule_files: [alerts.yml]
+tests:
+  - name: the alarm comes three days ahead, whatever one relay claims
+    interval: 1m
+    input_series:
+      - { series: 'driftwood_roster_expiry_timestamp_seconds{instance="honest"}', values: 259800+0x20 }
+      - { series: 'driftwood_roster_expiry_timestamp_seconds{instance="liar"}', values: 9000000+0x20 }
+      - { series: 'driftwood_roster_expiry_timestamp_seconds{instance="burned"}', values: 0+0x20 }
+      - { series: 'driftwood_removed{instance="burned"}', values: 1+0x20 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 9m, exp_samples: [] }
+      - expr: sum by (alertname, alertstate) (ALERTS)
+        eval_time: 11m
+        exp_samples:
+          - { labels: '{alertname="DriftwoodRosterExpiresSoon", alertstate="firing"}', value: 1 }
+
+  - name: silence is an alarm
+    promql_expr_test:
+      - expr: sum by (alertname, alertstate) (ALERTS)
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="DriftwoodNotMonitored", alertstate="firing"}', value: 1 }
+
+  - name: each fault raises its own alert, and a well or burned relay none
+    interval: 1m
+    input_series:
+      - { series: 'up{job="driftwood-relay", instance="well"}', values: 1+0x40 }
+      - { series: 'driftwood_ready{job="driftwood-relay", instance="well"}', values: 1+0x40 }
+      - { series: 'driftwood_roster_expiry_timestamp_seconds{instance="well"}', values: 604800+0x40 }
+      - { series: 'driftwood_roster_version{instance="well"}', values: 48+0x40 }
+      - { series: 'driftwood_refusals_total{instance="well", reason="gap"}', values: 0+5x40 }
+      - { series: 'up{job="driftwood-relay", instance="burned"}', values: 1+0x40 }
+      - { series: 'driftwood_removed{job="driftwood-relay", instance="burned"}', values: 1+0x40 }
+      - { series: 'driftwood_settled{job="driftwood-relay", instance="burned"}', values: 0+0x40 }
+      - { series: 'up{job="driftwood-relay", instance="dead"}', values: 0+0x40 }
+      - { series: 'up{job="driftwood-relay", instance="sick"}', values: 1+0x40 }
+      - { series: 'driftwood_ready{job="driftwood-relay", instance="sick"}', values: 0+0x40 }
+      - { series: 'driftwood_fork_alarm{instance="sick"}', values: 1+0x40 }
+      - { series: 'driftwood_store_failing{instance="sick"}', values: 1+0x40 }
+      - { series: 'driftwood_roster_version{instance="sick"}', values: 47+0x40 }
+      - { series: 'driftwood_settled{instance="sick"}', values: 0+0x40 }
+      - { series: 'driftwood_disk_room_bytes{instance="sick"}', values: 1000+0x40 }
+      - { series: 'driftwood_damage_set_aside_total{instance="sick"}', values: 1+0x40 }
+      - { series: 'driftwood_refusals_total{instance="sick", reason="disk_full"}', values: 0+5x40 }
+    promql_expr_test:
+      - expr: sum by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - { labels: '{alertname="DriftwoodRelayDown", instance="dead"}', value: 1 }
+          - { labels: '{alertname="DriftwoodRelayDown", instance="sick"}', value: 1 }
+          - { labels: '{alertname="DriftwoodRosterFork", instance="sick"}', value: 1 }
+          - { labels: '{alertname="DriftwoodStoreFailing", instance="sick"}', value: 1 }
+          - { labels: '{alertname="DriftwoodRosterNotSpreading", instance="sick"}', value: 1 }
+          - { labels: '{alertname="DriftwoodRelayUnsettled", instance="sick"}', value: 1 }
+          - { labels: '{alertname="DriftwoodDiskLow", instance="sick"}', value: 1 }
+          - { labels: '{alertname="DriftwoodDamageFound", instance="sick"}', value: 1 }
+          - { labels: '{alertname="DriftwoodMailRefused", instance="sick"}', value: 1 }

@@ -1,0 +1,43 @@
+#!/usr/bin/env bash
+# Builds the shipped programs and the Debian packages into a folder. The same
+# commit and Go version give the same bytes on any machine.
+#
+#   packaging/release.sh                    every system, into dist/
+#   packaging/release.sh out linux/arm64    the named systems, into out/
+set -euo pipefail
+
+out=${1:-dist}
+targets=("${@:2}")
+((${#targets[@]})) || targets=(linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64)
+if [[ -n $(ls -A "$out" 2>/dev/null) ]]; then
+	echo "$out is not empty: remove it, or name another folder" >&2
+	exit 1
+fi
+mkdir -p "$out"
+out=$(cd "$out" && pwd)
+cd "$(dirname "$0")/.."
+
+# A commit tagged v1.2.3 is 1.2.3. Any other sorts by date, below every release.
+SOURCE_DATE_EPOCH=$(git log -1 --format=%ct)
+VERSION=$(git describe --tags --exact-match --match 'v[0-9]*' 2>/dev/null ||
+	TZ=UTC git log -1 --abbrev=12 --date=format-local:%Y%m%d%H%M%S --format='0~%cd.%h')
+VERSION=${VERSION#v}$([[ -z $(git status --porcelain --untracked-files=no) ]] || echo +modified)
+export SOURCE_DATE_EPOCH VERSION
+
+for target in "${targets[@]}"; do
+	echo "building $VERSION for $target" >&2
+	export ARCH=${target#*/} PROGRAMS=$out/${target/\//-}
+	# Every setting that a builder's environment could change is fixed here.
+	CGO_ENABLED=0 GOOS=${target%/*} GOARCH=$ARCH GOAMD64=v1 GOARM64=v8.0 GOFIPS140=off GOWORK=off GOFLAGS=-mod=readonly \
+		go build -trimpath -buildvcs=false -o "$PROGRAMS/" \
+		-ldflags "-s -w -X tideline.example/driftwood/internal/cli.Version=$VERSION" \
+		./cmd/driftwood ./cmd/driftwood-relay ./cmd/driftwood-root ./cmd/driftwood-ops
+	if [[ $target == linux/* ]]; then
+		go tool -modfile=.ci/tools.mod nfpm package --config packaging/debian/nfpm.yaml \
+			--target "$out/driftwood_${VERSION}_$ARCH.deb" >&2
+	fi
+done
+
+cd "$out"
+sums=$(find . -type f | cut -c3- | LC_ALL=C sort | xargs shasum -a 256)
+tee SHA256SUMS <<<"$sums"
