@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -79,6 +80,10 @@ func (b *Bundle) Advance(data []byte) (*Bundle, error) {
 	}
 	var offered *Bundle
 	if note != nil {
+		// Every relay of a device brings each roster, so the repeats must cost little.
+		if len(chain) == len(b.Records) && !b.Superseded() && bytes.Equal(note.Text, b.note.Text) && slices.Equal(note.Signatures, b.note.Signatures) {
+			return nil, ErrHeld
+		}
 		if offered, err = open(chain, note); err != nil {
 			return nil, err
 		}

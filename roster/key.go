@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 )
 
 // A Key is an Ed25519 public key.
@@ -46,10 +47,12 @@ func (k *Key) UnmarshalText(text []byte) (err error) {
 }
 
 // Check refuses bytes that are no point of the curve, a second spelling of a point, or a point
-// of small order, under which anyone can sign. It costs about a fifth of a Verify.
+// of small order, under which anyone can sign. It costs far less than a Verify.
 func (k Key) Check() error {
 	point, err := new(edwards25519.Point).SetBytes(k[:])
-	if err != nil || !bytes.Equal(point.Bytes(), k[:]) {
+	k[31] &= 0x7f // leaves the y coordinate, which must be reduced
+	y, _ := new(field.Element).SetBytes(k[:])
+	if err != nil || !bytes.Equal(y.Bytes(), k[:]) {
 		return errors.New("the key is not an Ed25519 public key")
 	}
 	if point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {

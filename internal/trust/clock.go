@@ -64,6 +64,22 @@ func (c *clock) adopt(old, next *roster.Roster, now host.Reading) {
 
 func (c *clock) expired(r *roster.Roster) bool { return !c.effective.Before(r.Expires) }
 
+// An expiry is stored this long beforehand, or a power cut just after it could undo it. No
+// reboot is quicker, so a clock that was stored in these last moments has expired by the next boot.
+const lastMoments = 2 * time.Second
+
+func (c *clock) left(r *roster.Roster) time.Duration { return r.Expires.Sub(c.effective) }
+
+func (c *clock) expiring(r *roster.Roster) bool { return c.left(r) <= lastMoments }
+
+// resume advances a clock that was stored.
+func (c *clock) resume(r *roster.Roster, now host.Reading) {
+	if now.Boot != c.boot && c.expiring(r) {
+		c.effective = later(c.effective, r.Expires)
+	}
+	c.advance(now)
+}
+
 // contradicts reports a wall time that is not to be believed: one before a signed date, one
 // that has come back from beyond the expiry, or one that is years ahead.
 func (c *clock) contradicts(wall time.Time, r *roster.Roster) bool {

@@ -28,7 +28,7 @@ type peer struct {
 	said  *wire.Version // nil until it has spoken
 
 	// Each of these happens at most once for each rank of ours, which they hold.
-	sent, sentWhole, askedWhole, late uint64
+	sent, sentWhole, late uint64
 
 	wastedUntil time.Duration
 	postponed   []byte // the last roster that came while the link had to wait
@@ -109,11 +109,9 @@ func (k *Keeper) receive(p *peer, data []byte) {
 		return
 	}
 	p.wastedUntil = max(p.wastedUntil, now) + wastePause
-	rank := k.held.bundle.Rank()
 	if _, fork := errors.AsType[*roster.ForkError](err); fork {
 		k.sendWhole(p) // so that both ends have the evidence
-	} else if errors.Is(err, roster.ErrMissingBase) && p.askedWhole != rank {
-		p.askedWhole = rank
+	} else if errors.Is(err, roster.ErrMissingBase) {
 		again := VersionOf(k.held.bundle)
 		again.Whole = true
 		p.link.Send(again)

@@ -59,6 +59,7 @@ func NewKeeper(h host.Host, v host.Vault, changed func(old *roster.Bundle)) (*Ke
 		return nil, err
 	}
 	k := &Keeper{host: h, vault: v, changed: changed, held: s, newest: s.bundle, saved: s.clock}
+	k.held.clock.resume(k.Roster(), h.Clock())
 	k.told = k.gate()
 	k.persist()
 	k.schedule()
@@ -168,7 +169,8 @@ func (k *Keeper) take(data []byte) error {
 func (k *Keeper) due() bool {
 	c, r := &k.held.clock, k.Roster()
 	return k.dirty || k.newest != k.held.bundle || c.boot != k.saved.boot || c.needsWord != k.saved.needsWord ||
-		c.expired(r) != k.saved.expired(r) || c.effective.Sub(k.saved.effective) >= saveEvery
+		c.expiring(r) != k.saved.expiring(r) || c.expired(r) != k.saved.expired(r) ||
+		c.effective.Sub(k.saved.effective) >= saveEvery
 }
 
 // persist starts a save if one is due and none is under way.
@@ -261,8 +263,10 @@ func (k *Keeper) schedule() {
 		wait = retryEvery
 	}
 	k.held.clock.advance(k.host.Clock())
-	if k.told.Accept {
-		wait = min(wait, max(k.Roster().Expires.Sub(k.held.clock.effective), time.Millisecond))
+	if left := k.held.clock.left(k.Roster()); left > lastMoments {
+		wait = min(wait, left-lastMoments)
+	} else if k.told.Accept {
+		wait = min(wait, max(left, time.Millisecond))
 	}
 	k.timer = k.host.After(wait, func() {
 		k.Gate()

@@ -23,7 +23,7 @@ type state struct {
 
 // advanced returns the state with a newer bundle.
 func (s state) advanced(next *roster.Bundle, now host.Reading) state {
-	s.clock.advance(now)
+	s.clock.resume(s.bundle.Roster, now)
 	if next.Roster != s.bundle.Roster {
 		s.clock.adopt(s.bundle.Roster, next.Roster, now)
 	}
