@@ -25,6 +25,8 @@ const (
 
 // A Keeper owns a vault. It runs on its host's loop.
 type Keeper struct {
+	polling map[string]bool // mirrors that are being asked
+
 	host    host.Host
 	vault   host.Vault
 	changed func(old *roster.Bundle)

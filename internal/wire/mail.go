@@ -28,6 +28,9 @@ func (n Numbers) Has(seq int) bool { return n&Only(seq) != 0 }
 // First is the lowest letter of a set that is not empty.
 func (n Numbers) First() int { return bits.TrailingZeros64(uint64(n)) + 1 }
 
+// Last is the highest letter, or 0 for an empty set.
+func (n Numbers) Last() int { return bits.Len64(uint64(n)) }
+
 // Len counts the letters.
 func (n Numbers) Len() int { return bits.OnesCount64(uint64(n)) }
 
@@ -72,7 +75,7 @@ func (h *Header) Code(c *Coder) {
 // An Opening is what a stranger to a conversation needs in order to check the rest.
 type Opening struct {
 	Header Header
-	Card   []byte // the sender's; empty in an Upload, where the link has shown it
+	Card   []byte // the sender's; empty on its own link, where Hello has shown it
 }
 
 func (o *Opening) Code(c *Coder) { o.Header.Code(c); c.Bytes(&o.Card) }
@@ -149,14 +152,21 @@ func (h *Holding) Code(c *Coder) { h.Mark.Code(c); c.Numbers(&h.Held) }
 func (h *Holding) Covered() Numbers { return h.Held | UpTo(h.Acked) }
 
 // Offer is a sender's second offer: numbers without bodies. Each owner answers with Delivered
-// if it knows a higher mark, Want for what it lacks, and Receipts for the letters in Unsaved.
+// if it knows a higher mark, Want for what it lacks, and a receipt for the last letter of
+// Unsaved that it holds.
 type Offer struct {
 	To string
 	Holding
 	Unsaved Numbers
+	Opening *Opening // only for owners that have lost the mark, and said so with an empty Want
 }
 
-func (f *Offer) Code(c *Coder) { c.Name(&f.To); f.Holding.Code(c); c.Numbers(&f.Unsaved) }
+func (f *Offer) Code(c *Coder) {
+	c.Name(&f.To)
+	f.Holding.Code(c)
+	c.Numbers(&f.Unsaved)
+	c.opening(&f.Opening)
+}
 
 // Receipts carries owners' proofs that a letter is on their disks.
 type Receipts struct {

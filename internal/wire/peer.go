@@ -33,6 +33,9 @@ const (
 	CardTable
 )
 
+// WholeTable, as a Compare's group, compares the table's groups and not a group's buckets.
+const WholeTable = Fanout
+
 // Compare asks whether a peer holds the same in one group.
 type Compare struct {
 	Table  Table
@@ -42,7 +45,7 @@ type Compare struct {
 
 func (f *Compare) Code(c *Coder) {
 	Int(c, &f.Table, CardTable)
-	Int(c, &f.Group, Fanout-1)
+	Int(c, &f.Group, WholeTable)
 	c.Fixed(f.Digest[:])
 }
 

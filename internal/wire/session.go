@@ -21,7 +21,7 @@ type Roster struct{ Data []byte }
 
 func (f *Roster) Code(c *Coder) { c.Bytes(&f.Data) }
 
-// Hello shows a device's card to a relay.
+// Hello shows a device's card to a relay. Later, an empty one asks whether the relay is there.
 type Hello struct{ Card []byte }
 
 func (f *Hello) Code(c *Coder) { c.Bytes(&f.Card) }

@@ -1,0 +1,63 @@
+// Package pace decides how much to have in flight on a link, and when it is late (rule 15).
+// A sender uses it for uploads and a relay for deliveries.
+package pace
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/wire"
+)
+
+// slack covers scheduling and disks, which a round trip on a fast link says nothing about.
+const slack = 14 * time.Millisecond
+
+// An Estimate learns how long a small exchange takes. It believes good news at once, so that
+// the slow first answers of a reconnection storm do not make a device patient for long.
+type Estimate struct {
+	typical, spread time.Duration
+}
+
+// Observe takes the time in which an exchange was answered.
+func (e *Estimate) Observe(delay time.Duration) {
+	switch excess := delay - e.typical; {
+	case e.typical == 0:
+		e.typical = max(delay, 1)
+	case excess < 0:
+		e.typical = max(e.typical+excess*3/4, 1)
+		e.spread -= e.spread / 4
+	default:
+		e.typical += excess / 8
+		e.spread += (excess - e.spread) / 4
+	}
+}
+
+// ObserveFlight takes the time in which a flight arrived. A large one says only that the link
+// is slower than we thought, never that it is faster.
+func (e *Estimate) ObserveFlight(f Flight, now time.Duration) {
+	delay := now - f.At
+	if bytes := f.Ahead + f.Size; bytes >= wire.MaxPart/2 {
+		if delay = delay * wire.MaxPart / time.Duration(wire.MaxPart+bytes); delay < e.typical {
+			return
+		}
+	}
+	e.Observe(delay)
+}
+
+// Known reports whether anything has been observed.
+func (e *Estimate) Known() bool { return e.typical != 0 }
+
+// Patience is how long a small exchange may take before another relay is tried.
+func (e *Estimate) Patience() time.Duration {
+	if e.typical == 0 {
+		return time.Second
+	}
+	return min(e.typical+e.typical/8+4*e.spread+slack, wire.MaxPatience)
+}
+
+// Backoff is start, doubled for each failure, but no more than most.
+func Backoff(start time.Duration, failures int, most time.Duration) time.Duration {
+	for ; failures > 0 && start < most; failures-- {
+		start *= 2
+	}
+	return min(start, most)
+}

@@ -1,0 +1,84 @@
+package pace
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/wire"
+)
+
+// A Flight is something sent and not yet confirmed.
+type Flight struct {
+	At    time.Duration
+	Size  int
+	Ahead int // bytes that were already on their way
+}
+
+// Due is when the flight is late, given when the link last confirmed anything. An honest
+// relay moves at least one part in each patience: so the flight is late if the link stands
+// still for that long, or if it has had time for twice what was ahead of it.
+func (f Flight) Due(patience, progressAt time.Duration) time.Duration {
+	allow := func(bytes int) time.Duration { return patience + patience/wire.MaxPart*time.Duration(bytes) }
+	still := max(f.At, progressAt) + allow(min(f.Size+f.Ahead, wire.MaxPart))
+	return min(still, f.At+allow(min(f.Size+2*f.Ahead, 1<<26)))
+}
+
+const (
+	leastWindow = 2 * wire.MaxPart
+	mostWindow  = 2 << 20
+	// Small is the size up to which a letter may pass a full window.
+	Small = 1024
+)
+
+// A Window keeps about one round trip of bytes in flight, so that the queue in front of a thin
+// link stays short and rosters, receipts and other conversations get through it.
+type Window struct {
+	extra      int // beyond leastWindow
+	flying     int
+	quickest   time.Duration
+	ProgressAt time.Duration
+}
+
+func (w *Window) open() bool { return w.flying < leastWindow+w.extra }
+
+func (w *Window) openToSmall() bool { return w.flying < 2*(leastWindow+w.extra) }
+
+// Launch counts a letter as sent.
+func (w *Window) Launch(size int, now time.Duration) Flight {
+	f := Flight{At: now, Size: size, Ahead: w.flying}
+	w.flying += size
+	return f
+}
+
+// Land counts a flight as confirmed, and learns from its delay.
+func (w *Window) Land(f Flight, now time.Duration) {
+	delay := now - f.At
+	if f.Ahead == 0 || delay < w.quickest || w.quickest == 0 {
+		w.quickest = delay
+	}
+	if delay > w.quickest*3/2+30*time.Millisecond {
+		w.extra = max(w.extra-f.Size/2, 0)
+	} else if 2*(f.Ahead+f.Size) >= leastWindow+w.extra {
+		w.extra = min(w.extra+f.Size, mostWindow)
+	}
+	w.flying -= f.Size
+	w.ProgressAt = now
+}
+
+// Abandon stops counting a flight that will not be confirmed.
+func (w *Window) Abandon(f Flight) { w.flying -= f.Size }
+
+// Flying is the bytes in flight.
+func (w *Window) Flying() int { return w.flying }
+
+// Shift drops the head of a queue. A queue that empties keeps its memory only if that is
+// small, which spares the usual case, one item at a time, any allocation.
+func Shift[T any](queue []T) []T {
+	clear(queue[:1])
+	switch {
+	case len(queue) > 1:
+		return queue[1:]
+	case cap(queue) > 8:
+		return nil
+	}
+	return queue[:0]
+}

@@ -1,0 +1,107 @@
+package proof
+
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/binary"
+	"hash"
+
+	"filippo.io/edwards25519"
+
+	"tideline.example/driftwood/internal/recent"
+	"tideline.example/driftwood/roster"
+)
+
+// tagSize is 96 bits, as in IPsec. A tag can only be guessed online, one try to a frame.
+const tagSize = 12
+
+// Pairs holds the keys that one party shares with others: a device with relays, or a relay
+// with devices. Each comes from X25519 on the two Ed25519 keys, so it takes no exchange.
+type Pairs struct {
+	key     ed25519.PrivateKey
+	private *ecdh.PrivateKey
+	known   *recent.Map[roster.Key, *Pair]
+}
+
+// NewPairs remembers about the given number of pairs.
+func NewPairs(key ed25519.PrivateKey, remember int) *Pairs {
+	scalar := sha512.Sum512(key.Seed())
+	private, err := ecdh.X25519().NewPrivateKey(scalar[:32])
+	if err != nil {
+		panic(err) // any 32 bytes will do
+	}
+	return &Pairs{key: key, private: private, known: recent.New[roster.Key, *Pair](remember)}
+}
+
+// With returns nil for a key that is not sound.
+func (p *Pairs) With(peer roster.Key) *Pair {
+	pair, ok := p.known.Get(peer)
+	if !ok {
+		pair = p.derive(peer)
+		p.known.Put(peer, pair)
+	}
+	return pair
+}
+
+func (p *Pairs) derive(peer roster.Key) *Pair {
+	point, err := new(edwards25519.Point).SetBytes(peer[:])
+	if err != nil {
+		return nil
+	}
+	public, err := ecdh.X25519().NewPublicKey(point.BytesMontgomery())
+	if err != nil {
+		return nil
+	}
+	shared, err := p.private.ECDH(public)
+	if err != nil {
+		return nil
+	}
+	own := roster.KeyOf(p.key)
+	first, second := string(own[:]), string(peer[:])
+	key, err := hkdf.Key(sha256.New, shared, nil, pairLabel+min(first, second)+max(first, second), 32)
+	if err != nil {
+		return nil
+	}
+	return &Pair{own: p.key, peer: peer, mac: hmac.New(sha256.New, key)}
+}
+
+// A Pair makes and checks the proofs that pass between one device and one relay.
+type Pair struct {
+	own  ed25519.PrivateKey
+	peer roster.Key
+	mac  hash.Hash
+}
+
+func (p *Pair) tag(text []byte) []byte {
+	p.mac.Reset()
+	p.mac.Write(text)
+	return p.mac.Sum(text[:0])[:tagSize]
+}
+
+func versioned(label string, subject []byte, version uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(append(make([]byte, 0, 64), label...), subject...), version)
+}
+
+// Receipt is an owner's proof that a letter is on its disk (rule 7).
+func (p *Pair) Receipt(content Content, version uint64) []byte {
+	return ed25519.Sign(p.own, versioned(receiptLabel, content[:], version))
+}
+
+// CheckReceipt is the sender's check of a Receipt.
+func (p *Pair) CheckReceipt(content Content, version uint64, proof []byte) bool {
+	return p.peer.Verify(versioned(receiptLabel, content[:], version), proof)
+}
+
+// Word binds a relay's roster version to a device's request (rule 6).
+func (p *Pair) Word(nonce [12]byte, version uint64) []byte {
+	return p.tag(versioned(wordLabel, nonce[:], version))
+}
+
+// CheckWord is the device's check of a Word.
+func (p *Pair) CheckWord(nonce [12]byte, version uint64, proof []byte) bool {
+	return hmac.Equal(p.Word(nonce, version), proof)
+}
