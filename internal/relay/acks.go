@@ -1,0 +1,87 @@
+package relay
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/proof"
+	"tideline.example/driftwood/internal/wire"
+)
+
+// recipientAcked takes an acknowledgement from the device itself, and passes it on.
+func (r *Relay) recipientAcked(s *session, mark wire.Mark) {
+	c := r.convFor(s, mark.Conv)
+	if c == nil || !r.acknowledge(c, mark) {
+		return
+	}
+	for _, p := range r.cells[r.cell] {
+		p.send(&wire.Ack{Mark: mark})
+	}
+	r.reply(c.origin, &wire.Delivered{Mark: mark})
+}
+
+// ownerAcked takes one from another owner. It may overtake the conversation's first letter.
+func (r *Relay) ownerAcked(mark wire.Mark) {
+	if c := r.convs[mark.Conv]; c != nil {
+		r.acknowledge(c, mark)
+	} else {
+		r.earlyAcks.Put(mark.Conv, mark)
+	}
+}
+
+// acknowledge is the only way in which an owner gives up a letter (rule 9). It reports
+// whether the mark was true and new.
+func (r *Relay) acknowledge(c *conv, mark wire.Mark) bool {
+	if !c.stored || !proof.Advances(c.Mark, mark) {
+		return false
+	}
+	first := c.Acked == 0
+	r.counters.Acked += uint64((c.Held & wire.UpTo(mark.Acked)).Len())
+	r.deleteLetters(c, c.Held&wire.UpTo(mark.Acked))
+	c.Acked, c.Token = mark.Acked, mark.Token
+	c.lane.reserved = 0
+	r.saveConv(c)
+	if first {
+		r.dropAncestors(c)
+	}
+	r.trim(c)
+	r.progressed(c)
+	return true
+}
+
+// dropAncestors uses that a recipient takes a conversation only after the one that it names.
+// One that goes on past the named letter, as after a sender's restore, has to stay.
+func (r *Relay) dropAncestors(c *conv) {
+	for prev := r.previous(c); prev != nil; c, prev = prev, r.previous(prev) {
+		if prev.Held&^wire.UpTo(c.prevLast) != 0 || r.awaited(prev) {
+			return
+		}
+		r.counters.Acked += uint64(prev.Held.Len())
+		r.drop(prev)
+	}
+}
+
+// awaited reports whether the first letter of another conversation waits for this one. A
+// restored recipient would need its mark.
+func (r *Relay) awaited(c *conv) bool {
+	return slices.ContainsFunc(c.lane.convs, func(next *conv) bool { return next.Acked == 0 && next.prev == c.Conv })
+}
+
+// trim bounds a pair's state (rule 13). Every owner keeps the same few finished conversations,
+// the latest. The one just touched stays a little longer: letters that need it may be next.
+func (r *Relay) trim(touched *conv) {
+	finished := 0
+	convs := touched.lane.convs
+	for i := len(convs) - 1; i >= 0; i-- {
+		c := convs[i]
+		c.spare = false
+		if len(convs) <= finishedConvs || c.Held != 0 || r.awaited(c) {
+			continue
+		}
+		if finished++; finished > finishedConvs {
+			if c.spare = true; c != touched {
+				r.drop(c)
+				convs = touched.lane.convs
+			}
+		}
+	}
+}

@@ -1,0 +1,341 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/pace"
+	"tideline.example/driftwood/internal/wire"
+)
+
+// A courier offers one peer all that it should have from this relay (rule 9). Repair, filling
+// a replacement and moving a mailbox are the same round: find conversations by comparing or by
+// listing, send a manifest of them, then parcels of what the peer lacks.
+type courier struct {
+	round     *round
+	awaiting  []func(wire.Frame) // answers come in order
+	deadline  host.Alarm
+	next      host.Alarm
+	flaws     int    // rounds in a row that left something lacking
+	confirmed uint64 // the version under which the peer had all that a round offered
+}
+
+type round struct {
+	version   uint64
+	startedAt time.Duration
+	steps     []func() // each starts when all before it is answered
+	busy      bool     // a survey or a read is under way
+
+	groups []wire.Compare
+	convs  []*conv
+	owed   []owed
+	cards  []*cardRow
+
+	lacking []*lane // that the peer did not take whole
+	behind  bool    // the peer answered under an older roster
+	ahead   bool    // or under a newer one
+	custody bool    // the round can confirm that the peer has this relay's mail
+}
+
+type owed struct {
+	conv    *conv
+	letters wire.Numbers
+}
+
+const (
+	requestsInFlight = 6
+	parcelBytes      = 128 << 10
+	manifestItems    = 256
+	manifestBytes    = 2 << 20
+	cardsAtOnce      = 256
+)
+
+func (c *courier) abandon() {
+	c.round, c.awaiting = nil, nil
+	c.deadline.Stop()
+	c.next.Stop()
+}
+
+// startRound begins again with a peer, for which any round under way is out of date.
+func (r *Relay) startRound(p *peer) {
+	p.round = nil
+	p.next.Stop()
+	if p.version == 0 {
+		return
+	}
+	rd := &round{version: r.roster.Version, startedAt: r.host.Now(), custody: true}
+	retry := func() { rd.retryLacking() }
+	switch {
+	case r.isMate(p):
+		rd.steps = []func(){func() { r.compare(p, rd, wire.MailTable) }, retry, retry, func() { r.tellFinished(p, rd) }}
+	case p.version == rd.version && r.handingOff(p.cell):
+		rd.steps = []func(){func() { rd.convs = r.convsBoundFor(p.cell) }, retry, retry}
+	default:
+		rd.custody = false
+	}
+	// A new cell gets its cards from its neighbour in the roster, or from the relays it replaces.
+	if r.isMate(p) || p.seat == r.seat && p.cell == (r.cell+1)%len(r.cells) && r.cell >= 0 || r.wasCellOf(p) {
+		rd.steps = append(rd.steps, func() { r.compare(p, rd, wire.CardTable) })
+	}
+	if rd.steps != nil {
+		p.round = rd
+		r.advance(p)
+	}
+}
+
+func (r *Relay) wasCellOf(p *peer) bool {
+	old := r.removed(r.key)
+	return old != nil && old.Awaited && old.Cell == r.roster.Cells[p.cell].Name
+}
+
+func (r *Relay) startCardRound(p *peer) {
+	if p.version != 0 && !p.next.IsSet() {
+		p.round = &round{version: r.roster.Version}
+		r.compare(p, p.round, wire.CardTable)
+	}
+}
+
+func (rd *round) retryLacking() {
+	seen := make(map[*lane]bool)
+	for _, l := range rd.lacking {
+		if !seen[l] {
+			seen[l] = true
+			rd.convs = l.appendOffered(rd.convs)
+		}
+	}
+	rd.lacking = nil
+}
+
+// tellFinished lets a cellmate be ready. One that refused some mail, for a full disk say, must
+// still serve the rest.
+func (r *Relay) tellFinished(p *peer, rd *round) {
+	if !rd.behind {
+		p.contact.link.Send(&wire.Finished{Version: rd.version})
+	}
+}
+
+func (r *Relay) advance(p *peer) {
+	for rd := p.round; rd != nil && p.round == rd && !rd.busy && len(p.awaiting) < requestsInFlight; {
+		switch {
+		case len(rd.owed) > 0:
+			r.sendParcel(p, rd)
+		case len(rd.convs) > 0:
+			r.sendManifest(p, rd)
+		case len(rd.cards) > 0:
+			r.sendCards(p, rd)
+		case len(rd.groups) > 0:
+			r.compareGroup(p, rd)
+		case len(p.awaiting) > 0:
+			return
+		case len(rd.steps) > 0:
+			step := rd.steps[0]
+			rd.steps = rd.steps[1:]
+			step()
+		default:
+			r.endRound(p, rd)
+		}
+	}
+}
+
+func (r *Relay) endRound(p *peer, rd *round) {
+	p.round = nil
+	if !rd.custody {
+		return
+	}
+	now, wait := r.host.Now(), compareEvery
+	if len(rd.lacking) == 0 && !rd.behind && !rd.ahead {
+		p.flaws, p.confirmed = 0, rd.version
+		r.checkSettled()
+	} else {
+		// A peer that never takes anything must not keep this relay busy for it.
+		wait = pace.Backoff(time.Second/2, p.flaws, compareEvery) + min(p.flawCost(now-rd.startedAt), time.Hour)
+		p.flaws++
+	}
+	if r.isMate(p) || r.handingOff(p.cell) && p.confirmed != rd.version {
+		p.next.Set(r.host, now+r.chance.Jitter(wait), func() { r.startRound(p) })
+	}
+}
+
+func (c *courier) flawCost(took time.Duration) time.Duration {
+	return took * time.Duration(min(c.flaws, 4))
+}
+
+// ask sends a request. Answers to a round that has been replaced are passed over.
+func (r *Relay) ask(p *peer, rd *round, request wire.Frame, take func(wire.Frame)) {
+	p.contact.link.Send(request)
+	p.awaiting = append(p.awaiting, func(answer wire.Frame) {
+		if p.round == rd {
+			take(answer)
+		}
+	})
+	if !p.deadline.IsSet() {
+		r.expectAnswer(p)
+	}
+}
+
+func (r *Relay) expectAnswer(p *peer) {
+	p.deadline.Set(r.host, r.host.Now()+silentPeer, func() { r.hangUp(p.contact) })
+}
+
+func (r *Relay) answered(p *peer, answer wire.Frame) {
+	if len(p.awaiting) == 0 {
+		return
+	}
+	take := p.awaiting[0]
+	p.awaiting = pace.Shift(p.awaiting)
+	if p.deadline.Stop(); len(p.awaiting) > 0 {
+		r.expectAnswer(p)
+	}
+	take(answer)
+	r.advance(p)
+}
+
+// noteVersion is why an old receipt cannot end custody: only the round's own version counts.
+func (rd *round) noteVersion(version uint64) {
+	rd.behind = rd.behind || version < rd.version
+	rd.ahead = rd.ahead || version > rd.version
+}
+
+// differing lists where a Compared answer differs from this relay's digests.
+func (rd *round) differing(answer wire.Frame, own []wire.Digest) (places []int) {
+	theirs, ok := answer.(*wire.Compared)
+	if !ok || theirs.Version == 0 {
+		rd.behind = true
+		return nil
+	}
+	rd.noteVersion(theirs.Version)
+	for i, digest := range theirs.Buckets {
+		if digest != own[i] && own[i] != (wire.Digest{}) {
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
+func (r *Relay) compare(p *peer, rd *round, which wire.Table) {
+	rd.busy = true
+	survey(r.host, r.table(which), nil, func(own []wire.Digest) {
+		if rd.busy = false; p.round != rd {
+			return
+		}
+		r.ask(p, rd, &wire.Compare{Table: which, Group: wire.WholeTable, Digest: digestOfAll(own)}, func(answer wire.Frame) {
+			for _, group := range rd.differing(answer, own) {
+				rd.groups = append(rd.groups, wire.Compare{Table: which, Group: group})
+			}
+			// A replacement's two cellmates fill it from opposite ends.
+			if r.seat == (p.seat+1)%3 {
+				slices.Reverse(rd.groups)
+			}
+		})
+	})
+}
+
+func (r *Relay) compareGroup(p *peer, rd *round) {
+	request := rd.groups[0]
+	rd.groups = rd.groups[1:]
+	digest, own, _ := r.table(request.Table).hash(request.Group)
+	request.Digest, own = digest, slices.Clone(own)
+	r.ask(p, rd, &request, func(answer wire.Frame) {
+		for _, bucket := range rd.differing(answer, own) {
+			if request.Table == wire.CardTable {
+				rd.cards = append(rd.cards, r.cards.table.bucket(request.Group, bucket)...)
+				continue
+			}
+			for _, l := range r.laneTable.bucket(request.Group, bucket) {
+				if l.shared {
+					rd.convs = l.appendOffered(rd.convs)
+				}
+			}
+		}
+	})
+}
+
+// sendCards follows the cards with an empty manifest, whose answer says that they are stored.
+func (r *Relay) sendCards(p *peer, rd *round) {
+	var frame wire.Cards
+	count := min(len(rd.cards), cardsAtOnce)
+	for _, row := range rd.cards[:count] {
+		frame.Cards = append(frame.Cards, row.card.Bytes())
+	}
+	rd.cards = rd.cards[count:]
+	p.contact.link.Send(&frame)
+	r.ask(p, rd, &wire.Manifest{}, func(wire.Frame) {})
+}
+
+func (r *Relay) sendManifest(p *peer, rd *round) {
+	var manifest wire.Manifest
+	var offered []owed
+	for size := int64(0); len(rd.convs) > 0 && len(offered) < manifestItems && size < manifestBytes; rd.convs = rd.convs[1:] {
+		if c := rd.convs[0]; c.stored {
+			manifest.Items = append(manifest.Items, c.Holding)
+			offered = append(offered, owed{c, c.Held})
+			size += c.bytes
+		}
+	}
+	r.ask(p, rd, &manifest, func(answer wire.Frame) {
+		rd.owed = append(rd.owed, r.stillOwed(rd, offered, manifest.Items, answer)...)
+	})
+}
+
+// stillOwed reads a peer's holdings against what it was offered.
+func (r *Relay) stillOwed(rd *round, offered []owed, marks []wire.Holding, answer wire.Frame) (rest []owed) {
+	theirs, ok := answer.(*wire.Holdings)
+	if !ok || len(theirs.Items) != len(offered) {
+		rd.behind = true
+		return nil
+	}
+	rd.noteVersion(theirs.Version)
+	for i, o := range offered {
+		has := theirs.Items[i]
+		r.acknowledge(o.conv, has.Mark)
+		// A mark that it cannot prove confirms nothing.
+		proven := min(has.Acked, o.conv.Acked)
+		o.letters &= o.conv.Held &^ has.Held
+		if o.conv.stored && (o.letters != 0 || proven < marks[i].Acked) {
+			rest = append(rest, o)
+		}
+	}
+	return rest
+}
+
+func (r *Relay) sendParcel(p *peer, rd *round) {
+	var parcel wire.Parcel
+	var offered []owed
+	var marks []wire.Holding
+	for size := 0; len(rd.owed) > 0 && len(offered) < manifestItems && size < parcelBytes; rd.owed = rd.owed[1:] {
+		o := rd.owed[0]
+		o.letters &= o.conv.Held
+		offered, marks = append(offered, o), append(marks, o.conv.Holding)
+		parcel.Packets = append(parcel.Packets, wire.Packet{Opening: wire.Opening{Card: o.conv.lane.from.card.Bytes()}, Mark: o.conv.Mark})
+		size += o.letters.Len() * o.conv.letterSize()
+		r.counters.HandedOn += uint64(o.letters.Len())
+	}
+	rd.busy = true
+	r.host.Background(func() {
+		for i := range parcel.Packets {
+			r.fill(&parcel.Packets[i], offered[i].letters)
+		}
+	}, func() {
+		if rd.busy = false; p.round != rd {
+			return
+		}
+		r.ask(p, rd, &parcel, func(answer wire.Frame) {
+			for _, o := range r.stillOwed(rd, offered, marks, answer) {
+				rd.lacking = append(rd.lacking, o.conv.lane)
+			}
+		})
+		r.advance(p)
+	})
+}
+
+// fill runs off the loop, and leaves out what has been acknowledged meanwhile.
+func (r *Relay) fill(packet *wire.Packet, letters wire.Numbers) {
+	r.readHeader(packet.Mark.Conv, &packet.Opening.Header)
+	for seq := range letters.All {
+		var l wire.Letter
+		if r.readLetter(packet.Mark.Conv, seq, &l) {
+			packet.Letters = append(packet.Letters, l)
+		}
+	}
+}

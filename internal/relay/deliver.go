@@ -1,0 +1,265 @@
+package relay
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/pace"
+	"tideline.example/driftwood/internal/wire"
+)
+
+// A feed takes a mailbox to its connected device. At rank 0 it pushes every letter, taking
+// the senders in turn. At other ranks it pushes only what is asked for or late (standby.go).
+type feed struct {
+	session *session
+	mailbox *mailbox
+	window  pace.Window
+	turns   pace.Turns[*lane] // that may have something to push
+	flights []flight
+	watches []watch
+	alarm   host.Alarm
+	rescued int // bytes pushed unasked since the last acknowledgement
+}
+
+type flight struct {
+	pace.Flight
+	conv *conv
+	seq  int
+}
+
+// shown is one feed's view of a conversation that has letters waiting.
+type shown struct {
+	feed    *feed
+	pushed  wire.Numbers
+	asked   wire.Numbers // to be pushed whatever the rank and the order
+	stalled bool         // the device could not use what it was sent
+	noticed bool
+	notices int
+}
+
+func (f *feed) view(c *conv) *shown {
+	if c.shown == nil || c.shown.feed != f {
+		c.shown = &shown{feed: f}
+	}
+	return c.shown
+}
+
+// reached is the letters that the device has, or is about to have.
+func (f *feed) reached(c *conv) wire.Numbers {
+	if c.shown == nil || c.shown.feed != f {
+		return wire.UpTo(c.Acked)
+	}
+	return wire.UpTo(c.Acked) | c.shown.pushed
+}
+
+func (f *feed) flying() int {
+	if f == nil {
+		return 0
+	}
+	return f.window.Flying()
+}
+
+func (m *mailbox) feed() *feed {
+	if m.session == nil {
+		return nil
+	}
+	return m.session.feed
+}
+
+func (r *Relay) prefer(s *session, f *wire.Prefer) {
+	promoted := s.feed != nil && f.Rank == 0 && s.prefer.Rank != 0
+	s.prefer = f
+	r.reviewSession(s)
+	if s.feed != nil {
+		if promoted {
+			for _, l := range s.feed.mailbox.lanes {
+				s.feed.enqueue(l)
+			}
+			r.pump(s.feed)
+		}
+		r.checkWatches(s.feed)
+	}
+}
+
+func (r *Relay) startFeed(s *session) {
+	if s.feed != nil {
+		return
+	}
+	m := r.mailboxAt(address{s.card.Name, s.card.KeyID()})
+	m.session, s.feed = s, &feed{session: s, mailbox: m}
+	for _, l := range m.lanes {
+		r.resumeLane(l)
+	}
+}
+
+// resumeLane starts on mail that was here before the feed could take it.
+func (r *Relay) resumeLane(l *lane) {
+	f := l.to.feed()
+	if f == nil {
+		return
+	}
+	for _, c := range l.convs {
+		if c.Held != 0 {
+			r.watch(f, c, c.Held, c.letterSize())
+		}
+	}
+	f.enqueue(l)
+	r.pump(f)
+}
+
+func (r *Relay) stopFeed(s *session) {
+	if f := s.feed; f != nil {
+		f.alarm.Stop()
+		f.turns, f.flights, f.watches = pace.Turns[*lane]{}, nil, nil
+		s.feed, f.mailbox.session = nil, nil
+		r.release(f.mailbox)
+	}
+}
+
+// convFor finds a conversation that the session's device receives.
+func (r *Relay) convFor(s *session, id wire.ConvID) *conv {
+	if c := r.convs[id]; c != nil && s.feed != nil && c.lane.to == s.feed.mailbox {
+		return c
+	}
+	return nil
+}
+
+// arrived pushes a letter before it is on this relay's disk: the recipient decides once,
+// whoever else has it.
+func (r *Relay) arrived(c *conv, seq, size int) {
+	if f := c.lane.to.feed(); f != nil && c.Held.Has(seq) {
+		r.watch(f, c, wire.Only(seq), size)
+		if f.session.prefer.Rank == 0 {
+			f.enqueue(c.lane)
+			r.pump(f)
+		}
+	}
+}
+
+// progressed follows an acknowledgement, whichever way it came.
+func (r *Relay) progressed(c *conv) {
+	if c.Held == 0 {
+		c.shown = nil
+	} else if c.shown != nil {
+		c.shown.stalled, c.shown.noticed, c.shown.notices = false, false, 0
+	}
+	f := c.lane.to.feed()
+	if f == nil {
+		return
+	}
+	now := r.host.Now()
+	f.window.ProgressAt, f.rescued = now, 0
+	for len(f.flights) > 0 && !f.flights[0].conv.Held.Has(f.flights[0].seq) {
+		f.window.Land(f.flights[0].Flight, now)
+		f.flights = pace.Shift(f.flights)
+	}
+	f.dropMetWatches()
+	if f.session.prefer.Rank == 0 && f.mailbox.letters > 0 {
+		f.enqueue(c.lane)
+	}
+	r.pump(f)
+}
+
+func (f *feed) enqueue(l *lane) {
+	if l.queuedIn != f && !l.from.void {
+		l.queuedIn = f
+		f.turns.Add(l)
+	}
+}
+
+// pump pushes one letter from each lane in turn, while the window has room.
+func (r *Relay) pump(f *feed) {
+	var c *conv
+	var seq int
+	f.turns.Serve(&f.window, func(l *lane) (has, small bool) {
+		if c, seq = r.nextLetter(f, l); c == nil {
+			l.queuedIn = nil
+			return false, false
+		}
+		return true, c.letterSize() <= pace.Small && f.view(c).pushed&c.Held == 0
+	}, func(*lane) { r.push(f, c, seq) })
+}
+
+// nextLetter is the first of a lane that the device can use, as far as this relay knows.
+func (r *Relay) nextLetter(f *feed, l *lane) (*conv, int) {
+	for _, c := range l.convs {
+		if c.Held == 0 {
+			continue
+		}
+		view := f.view(c)
+		unpushed := c.Held &^ view.pushed
+		switch {
+		case unpushed == 0 || view.stalled:
+		case unpushed&view.asked != 0:
+			return c, (unpushed & view.asked).First()
+		case f.session.prefer.Rank == 0 && r.follows(f, c, unpushed.First()):
+			return c, unpushed.First()
+		}
+	}
+	return nil, 0
+}
+
+func (r *Relay) follows(f *feed, c *conv, seq int) bool {
+	if seq > 1 {
+		return f.reached(c).Has(seq - 1)
+	}
+	prev := r.previous(c)
+	return prev == nil || f.reached(prev).Has(c.prevLast)
+}
+
+func (r *Relay) push(f *feed, c *conv, seq int) {
+	var l wire.Letter
+	r.readLetter(c.Conv, seq, &l)
+	frame := &wire.Deliver{Conv: c.Conv, Seq: seq, Body: l.Body}
+	if seq == 1 {
+		frame.Opening = r.readOpening(c)
+	}
+	f.session.link.Send(frame)
+	f.view(c).pushed |= wire.Only(seq)
+	f.flights = append(f.flights, flight{f.window.Launch(len(l.Body)+letterOverhead, r.host.Now()), c, seq})
+	r.counters.Pushed++
+}
+
+// recall forgets that a conversation's letters were pushed.
+func (f *feed) recall(c *conv, letters wire.Numbers) {
+	f.view(c).pushed &^= letters
+	f.flights = slices.DeleteFunc(f.flights, func(fl flight) bool {
+		recalled := fl.conv == c && letters.Has(fl.seq)
+		if recalled {
+			f.window.Abandon(fl.Flight)
+		}
+		return recalled
+	})
+}
+
+func (r *Relay) recipientWants(s *session, want *wire.Want) {
+	if c := r.convFor(s, want.Conv); c != nil && c.Held != 0 {
+		s.feed.recall(c, want.Letters)
+		r.pushAsked(s.feed, c, want.Letters)
+	}
+}
+
+func (r *Relay) pushAsked(f *feed, c *conv, letters wire.Numbers) {
+	view := f.view(c)
+	view.asked, view.stalled = letters&c.Held, false
+	f.enqueue(c.lane)
+	r.pump(f)
+}
+
+// recipientStuck hears that the device dropped the letters in Held, or with none that it
+// waits for this conversation. A device restored from a backup is shown its own later mark.
+func (r *Relay) recipientStuck(s *session, have *wire.Have) {
+	r.recipientAcked(s, have.Mark)
+	c := r.convFor(s, have.Conv)
+	if c == nil {
+		return
+	}
+	if c.Acked > have.Acked {
+		s.link.Send(&wire.Have{Holding: c.Holding, Opening: r.readOpening(c)})
+	}
+	if have.Held&c.Held != 0 {
+		s.feed.recall(c, c.Held)
+		s.feed.view(c).stalled = true
+		r.pump(s.feed)
+	}
+}

@@ -1,0 +1,230 @@
+package relay
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/pace"
+	"tideline.example/driftwood/internal/proof"
+	"tideline.example/driftwood/internal/wire"
+)
+
+// The intake does the chores that links bring: checking cards and parcels, and answering
+// couriers. It does one at a time, taking the links in turn, so that catching up never takes
+// more than one core from live mail and each link's answers stay in order.
+type intake struct {
+	waiting []*contact
+	busy    bool
+	running bool
+}
+
+type chore struct {
+	size int
+	run  func(done func())
+}
+
+const (
+	choreOverhead  = 1 << 10
+	strangerChores = 1 << 20
+	knownChores    = 32 << 20
+)
+
+func (r *Relay) enqueue(c *contact, size int, run func(done func())) {
+	most := knownChores
+	if c.role == stranger {
+		most = strangerChores
+	}
+	size += choreOverhead
+	if c.pending += size; c.pending > most {
+		r.hangUp(c)
+		return
+	}
+	if c.chores = append(c.chores, chore{size, run}); len(c.chores) == 1 {
+		r.intake.waiting = append(r.intake.waiting, c)
+	}
+	r.doChores()
+}
+
+func (r *Relay) doChores() {
+	in := &r.intake
+	if in.running {
+		return
+	}
+	in.running = true
+	for !in.busy && len(in.waiting) > 0 {
+		c := in.waiting[0]
+		if in.waiting = pace.Shift(in.waiting); c.closed {
+			continue
+		}
+		next := c.chores[0]
+		if c.chores = pace.Shift(c.chores); len(c.chores) > 0 {
+			in.waiting = append(in.waiting, c)
+		}
+		in.busy = true
+		next.run(func() {
+			c.pending -= next.size
+			in.busy = false
+			r.doChores()
+		})
+	}
+	in.running = false
+}
+
+// answerOnDisk sends an answer once all that it describes is synced.
+func (r *Relay) answerOnDisk(c *contact, answer wire.Frame) {
+	r.store.Sync(func() { c.link.Send(answer) })
+}
+
+// mayHandIn includes removed relays: what they bring proves itself.
+func (c *contact) mayHandIn() bool { return c.role == seatedRelay || c.role == removedRelay }
+
+// answerCompare, like the other answers, tells a stranger nothing but still comes, since the
+// stranger may be a relay with a newer roster.
+func (r *Relay) answerCompare(c *contact, f *wire.Compare) {
+	r.enqueue(c, 0, func(done func()) {
+		answer := new(wire.Compared)
+		version := r.roster.Version
+		finish := func(digests []wire.Digest) {
+			answer.Version = version
+			if digestOfAll(digests) != f.Digest {
+				answer.Buckets = slices.Clone(digests)
+			}
+			r.answerOnDisk(c, answer)
+			done()
+		}
+		switch {
+		case !c.mayHandIn():
+			r.answerOnDisk(c, answer)
+			done()
+		case f.Group == wire.WholeTable:
+			survey(r.host, r.table(f.Table), nil, finish)
+		default:
+			_, buckets, _ := r.table(f.Table).hash(f.Group)
+			finish(buckets)
+		}
+	})
+}
+
+func (r *Relay) answerManifest(c *contact, f *wire.Manifest) {
+	r.enqueue(c, len(f.Items)*64, func(done func()) {
+		answer := &wire.Holdings{Version: r.roster.Version}
+		for _, offered := range f.Items {
+			if known := r.convs[offered.Conv]; known != nil && c.mayHandIn() {
+				r.acknowledge(known, offered.Mark)
+			}
+			answer.Items = append(answer.Items, r.holding(c, offered.Conv))
+		}
+		r.answerHoldings(c, answer)
+		done()
+	})
+}
+
+func (r *Relay) answerHoldings(c *contact, answer *wire.Holdings) {
+	if !c.mayHandIn() {
+		answer = new(wire.Holdings)
+	}
+	r.answerOnDisk(c, answer)
+}
+
+// holding vouches only as an owner: what is set aside may be deleted.
+func (r *Relay) holding(asker *contact, id wire.ConvID) wire.Holding {
+	if c := r.convs[id]; c != nil && r.owns(c.lane.to) && asker.mayHandIn() {
+		return c.Holding
+	}
+	return wire.Holding{Mark: wire.Mark{Conv: id}}
+}
+
+// An unpacked packet is one on its way through the checks.
+type unpacked struct {
+	*wire.Packet
+	sender       *card.Card // nil once the packet is found useless
+	cardVerified bool
+	headerKnown  bool
+}
+
+func (r *Relay) takeParcel(c *contact, f *wire.Parcel) {
+	size := 0
+	for _, packet := range f.Packets {
+		size += len(packet.Opening.Card) + len(packet.Opening.Header.Box) + 256
+		for _, l := range packet.Letters {
+			size += len(l.Body) + letterOverhead
+		}
+	}
+	r.enqueue(c, size, func(done func()) {
+		var packets []unpacked
+		for i := 0; i < len(f.Packets) && c.mayHandIn(); i++ {
+			packets = append(packets, r.unpack(&f.Packets[i]))
+		}
+		current := r.roster
+		r.host.Background(func() {
+			for i := range packets {
+				p := &packets[i]
+				if p.sender != nil && !p.cardVerified && p.sender.Verify(current) != nil {
+					p.sender = nil
+				}
+				p.checkSignatures()
+			}
+		}, func() {
+			answer := &wire.Holdings{Version: r.roster.Version}
+			for _, p := range packets {
+				r.takePacket(p)
+				answer.Items = append(answer.Items, r.holding(c, p.Mark.Conv))
+			}
+			r.answerHoldings(c, answer)
+			done()
+		})
+	})
+}
+
+// unpack leaves out whatever need not be checked.
+func (r *Relay) unpack(packet *wire.Packet) unpacked {
+	p := unpacked{Packet: packet}
+	if c := r.convs[packet.Mark.Conv]; c != nil {
+		p.sender, p.cardVerified, p.headerKnown = c.lane.from.card, true, true
+		p.Letters = slices.DeleteFunc(p.Letters, func(l wire.Letter) bool { return c.Covered().Has(l.Seq) })
+	} else if r.roster.Home(packet.Opening.Header.To) == r.cell {
+		p.sender, p.cardVerified = r.parseCard(packet.Opening.Card)
+	}
+	return p
+}
+
+// checkSignatures runs off the loop, and keeps the letters before the first bad one.
+func (p *unpacked) checkSignatures() {
+	if p.sender == nil || !p.headerKnown && !proof.CheckHeader(p.Mark.Conv, &p.Opening.Header, p.sender) {
+		p.sender = nil
+		return
+	}
+	if bad := slices.IndexFunc(p.Letters, func(l wire.Letter) bool {
+		return !proof.CheckLetter(p.sender.Key, proof.ContentOf(p.Mark.Conv, &l), &l)
+	}); bad >= 0 {
+		p.Letters = p.Letters[:bad]
+	}
+}
+
+// takePacket does not ask whether the sender is revoked: that stops uploads, not saved mail.
+func (r *Relay) takePacket(p unpacked) {
+	if p.sender == nil {
+		return
+	}
+	c := r.convs[p.Mark.Conv]
+	if c == nil {
+		r.learn(p.sender)
+		from := r.senderFor(p.sender)
+		if from == nil || p.headerKnown {
+			return // it was dropped meanwhile, so this header was never checked
+		}
+		c = r.draft(p.Mark.Conv, &p.Opening.Header, from)
+		defer r.discard(c)
+	}
+	if !r.owns(c.lane.to) {
+		return
+	}
+	r.takeMark(c, &p.Opening, p.Mark)
+	for i := range p.Letters {
+		if l := &p.Letters[i]; !c.Covered().Has(l.Seq) {
+			if reason := r.add(c, &p.Opening, l, handOffFactor); reason != wire.None {
+				r.counters.Refused[reason]++
+			}
+		}
+	}
+}

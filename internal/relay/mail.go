@@ -1,0 +1,262 @@
+package relay
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/wire"
+)
+
+// Memory holds a summary of every conversation. Headers and letters stay in the store.
+
+// A sender is a device key that has mail here.
+type sender struct {
+	card  *card.Card // proves the key, even after the device is revoked
+	void  bool       // its enroller is disowned, so its mail can no longer prove itself
+	bytes int64
+	convs int64
+}
+
+// An address is one device that has borne a name.
+type address struct {
+	name string
+	key  wire.KeyID
+}
+
+// A mailbox is the mail for one device.
+type mailbox struct {
+	address
+	lanes   []*lane
+	letters int64
+	bytes   int64
+	home    int      // its cell in the roster
+	revoked bool     // the name's card is another device's
+	aside   *aside   // set once it is handed off, or revoked
+	session *session // if the device is connected and this relay serves it
+}
+
+// aside says since when, and under which key record, a mailbox has been kept only in case a
+// thief signed the roster or the card that took it away.
+type aside struct {
+	since      time.Time
+	generation uint64
+}
+
+type laneKey struct {
+	from *sender
+	to   *mailbox
+}
+
+// A lane is the conversations of one pair of devices, each after its predecessor.
+type lane struct {
+	laneKey
+	hash     uint64
+	convs    []*conv
+	shared   bool // the owners compare it
+	reserved int
+	queuedIn *feed
+}
+
+// A conv is a conversation. Its Token is the anchor until something is acknowledged.
+type conv struct {
+	wire.Holding
+	lane     *lane
+	index    uint64
+	prev     wire.ConvID
+	prevLast int
+	bytes    int64
+	stored   bool   // false for a draft, and again once it is dropped
+	spare    bool   // about to be dropped, and not offered to others
+	origin   origin // where the sender was last heard from
+	shown    *shown // what the recipient's session has been sent
+}
+
+func (l *lane) order() uint64 { return l.hash }
+
+func (l *lane) describe(text []byte) []byte {
+	for _, c := range l.convs {
+		if l.shared && !c.spare {
+			text = append(append(text, c.Conv[:]...), byte(c.Acked))
+			text = binary.BigEndian.AppendUint64(text, uint64(c.Held))
+		}
+	}
+	return text
+}
+
+// appendOffered lists the lane's conversations in the order in which to hand them on.
+func (l *lane) appendOffered(convs []*conv) []*conv {
+	for _, c := range l.convs {
+		if !c.spare {
+			convs = append(convs, c)
+		}
+	}
+	return convs
+}
+
+// letterSize is the average, since sizes are not kept.
+func (c *conv) letterSize() int { return int(c.bytes) / max(c.Held.Len(), 1) }
+
+func (r *Relay) owns(m *mailbox) bool { return m.home == r.cell }
+
+func (r *Relay) mailboxAt(a address) *mailbox {
+	m := r.mailboxes[a]
+	if m == nil {
+		m = &mailbox{address: a}
+		r.mailboxes[a] = m
+		r.locate(m)
+	}
+	return m
+}
+
+// senderFor takes a verified card. It returns nil if the key is known under another name.
+func (r *Relay) senderFor(c *card.Card) *sender {
+	s := r.senders[c.Key]
+	if s == nil {
+		s = &sender{card: c}
+		r.senders[c.Key] = s
+		r.saveSender(s)
+	}
+	if s.card.Name != c.Name {
+		return nil
+	}
+	return s
+}
+
+func (r *Relay) laneOf(from *sender, to *mailbox) *lane {
+	l := r.lanes[laneKey{from, to}]
+	if l == nil {
+		sum := sha256.Sum256(slices.Concat(from.card.Key[:], to.key[:], []byte(to.name)))
+		l = &lane{laneKey: laneKey{from, to}, hash: binary.BigEndian.Uint64(sum[:])}
+		l.shared = r.shares(l)
+	}
+	return l
+}
+
+func (r *Relay) shares(l *lane) bool { return r.owns(l.to) && !l.to.revoked && !l.from.void }
+
+// draft makes a conversation for a checked header. Unless keep follows, discard must.
+func (r *Relay) draft(id wire.ConvID, h *wire.Header, from *sender) *conv {
+	c := &conv{lane: r.laneOf(from, r.mailboxAt(address{h.To, h.ToKey})), index: h.Index, prev: h.Prev, prevLast: h.PrevLast}
+	c.Conv, c.Token = id, h.Anchor
+	return c
+}
+
+func (r *Relay) discard(c *conv) {
+	if !c.stored {
+		r.release(c.lane.to)
+	}
+}
+
+// keep stores a draft, with the header that made it.
+func (r *Relay) keep(c *conv, opening *wire.Opening) {
+	if !c.stored {
+		r.saveHeader(c, &opening.Header)
+		r.index(c)
+	}
+}
+
+func (r *Relay) index(c *conv) {
+	l := c.lane
+	if len(l.convs) == 0 {
+		r.lanes[l.laneKey] = l
+		l.to.lanes = append(l.to.lanes, l)
+		r.laneTable.add(l)
+	}
+	at, _ := slices.BinarySearchFunc(l.convs, c, func(a, b *conv) int {
+		return cmp.Or(cmp.Compare(a.index, b.index), bytes.Compare(a.Conv[:], b.Conv[:]))
+	})
+	l.convs = slices.Insert(l.convs, at, c)
+	l.from.convs++
+	c.stored = true
+	r.convs[c.Conv] = c
+}
+
+// drop deletes a conversation and whatever it still holds.
+func (r *Relay) drop(c *conv) {
+	l := c.lane
+	r.deleteLetters(c, c.Held)
+	r.deleteConv(c)
+	c.stored = false
+	delete(r.convs, c.Conv)
+	l.from.convs--
+	l.convs = slices.DeleteFunc(l.convs, func(other *conv) bool { return other == c })
+	r.laneTable.touch(l)
+	if len(l.convs) == 0 {
+		delete(r.lanes, l.laneKey)
+		r.laneTable.remove(l)
+		l.to.lanes = slices.DeleteFunc(l.to.lanes, func(other *lane) bool { return other == l })
+		r.release(l.to)
+	}
+}
+
+// release forgets a mailbox that has neither mail nor its device.
+func (r *Relay) release(m *mailbox) {
+	if len(m.lanes) == 0 && m.session == nil {
+		r.setAside(m, nil)
+		delete(r.mailboxes, m.address)
+	}
+}
+
+// charge counts letters and bytes, or takes them off.
+func (c *conv) charge(letters, bytes int64) {
+	c.bytes += bytes
+	c.lane.to.letters += letters
+	c.lane.to.bytes += bytes
+	if c.lane.to.aside == nil {
+		c.lane.from.bytes += bytes
+	}
+}
+
+// previous is the conversation that c follows, if this relay has it.
+func (r *Relay) previous(c *conv) *conv {
+	if c.prevLast > 0 {
+		if prev := r.convs[c.prev]; prev != nil && prev.lane == c.lane && prev.index < c.index {
+			return prev
+		}
+	}
+	return nil
+}
+
+// leavesNoGap is rule 8: every letter that the sender had not seen saved must be here or be
+// acknowledged. An acknowledgement covers earlier conversations too.
+func (r *Relay) leavesNoGap(c *conv, l *wire.Letter) bool {
+	for last, back := l.Seq-1, l.Back; c != nil; c, last = r.previous(c), c.prevLast {
+		needed := wire.UpTo(last) &^ wire.UpTo(last-back)
+		if needed&^c.Covered() != 0 {
+			return false
+		}
+		if back -= last; back <= 0 || c.Acked > 0 || c.prevLast == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// add takes a letter whose proof is checked and that the relay lacks. It is not yet on disk.
+func (r *Relay) add(c *conv, opening *wire.Opening, l *wire.Letter, factor int64) wire.Reason {
+	if !r.leavesNoGap(c, l) {
+		return wire.Gap
+	}
+	if reason := r.roomFor(c, l.Seq, factor); reason != wire.None {
+		return reason
+	}
+	r.keep(c, opening)
+	r.saveLetter(c, l)
+	size := len(l.Body) + letterOverhead
+	c.Held |= wire.Only(l.Seq)
+	c.spare = false
+	c.charge(1, int64(size))
+	r.saveConv(c)
+	r.counters.Stored++
+	if early, ok := r.earlyAcks.Get(c.Conv); ok {
+		r.earlyAcks.Delete(c.Conv)
+		r.acknowledge(c, early)
+	}
+	r.arrived(c, l.Seq, size)
+	return wire.None
+}

@@ -1,0 +1,90 @@
+package relay
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/record"
+	"tideline.example/driftwood/internal/wire"
+)
+
+// Status is what the relay tells anyone who asks.
+func (r *Relay) Status() wire.Status {
+	status := wire.Status{
+		Version:    r.roster.Version,
+		Ready:      r.ready,
+		Settled:    r.settled,
+		Removed:    r.cell < 0 && (r.removed(r.key) != nil || len(r.mailboxes) > 0),
+		Alarm:      r.keeper.Alarm() != nil,
+		Devices:    int64(len(r.sessions)),
+		Cards:      int64(len(r.cards.byName)),
+		Room:       max(r.store.Room(), 0),
+		WaitingFor: r.waitingFor(),
+		HandedOver: r.handedOver(),
+		Clock:      r.host.Clock().Wall,
+	}
+	for _, m := range r.mailboxes {
+		if m.aside == nil {
+			status.Queued += m.letters
+			status.QueuedBytes += m.bytes
+		}
+	}
+	return status
+}
+
+func (r *Relay) answerStatus(c *contact) {
+	r.enqueue(c, 0, func(done func()) {
+		status := r.Status()
+		r.answerOnDisk(c, &status)
+		done()
+	})
+}
+
+func (r *Relay) listDevices(c *contact, f *wire.DevicesRequest) {
+	if c.role != operator {
+		r.hangUp(c)
+		return
+	}
+	var answer wire.Devices
+	r.store.Scan([]byte{cardsTable}, record.Key(cardsTable, f.After), func(key, _ []byte) bool {
+		name := string(key[1:])
+		if row, ok := r.cards.current(name); ok && name != f.After && !row.card.Revoked && r.roster.Home(name) == r.cell {
+			answer.Items = append(answer.Items, wire.Sighting{Name: name})
+		}
+		return len(answer.Items) < wire.MaxBatch
+	})
+	for i := range answer.Items {
+		item := &answer.Items[i]
+		if s := r.sessions[item.Name]; s != nil {
+			*item = r.sighting(s)
+		} else {
+			record.Get(r.store, record.Key(sightingTable, item.Name), item)
+		}
+	}
+	c.link.Send(&answer)
+}
+
+// deskRequestBytes bounds what a stranger can make an enroller read.
+const deskRequestBytes = 4 << 10
+
+// passDesk carries a redemption that it can neither read nor answer.
+func (r *Relay) passDesk(c *contact, f *wire.Desk) {
+	switch {
+	case c.role != operator:
+		passed := false
+		for _, desk := range r.desks {
+			if desk.role == operator && len(f.Payload) <= deskRequestBytes && desk.link.Backlog() < forwardBacklog {
+				desk.link.Send(&wire.Desk{Ticket: r.ticketFor(c), Payload: f.Payload})
+				passed = true
+			}
+		}
+		if !passed {
+			c.link.Send(&wire.Desk{})
+		}
+	case f.Ticket != 0:
+		if to := r.tickets[f.Ticket]; to != nil {
+			to.link.Send(&wire.Desk{Payload: f.Payload})
+		}
+	case !slices.Contains(r.desks, c):
+		r.desks = append(r.desks, c)
+	}
+}

@@ -1,0 +1,165 @@
+package relay
+
+import (
+	"tideline.example/driftwood/internal/proof"
+	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// serve answers what a device sent through an entry relay, which may be lying about both.
+func (r *Relay) serve(from origin, device roster.Key, frame wire.Frame) {
+	switch f := frame.(type) {
+	case *wire.Upload:
+		r.refuse(from, f.Conv, r.takeUpload(from, device, f))
+	case *wire.Offer:
+		r.refuse(from, f.Conv, r.takeOffer(from, device, f))
+	case *wire.WordRequest:
+		r.giveWord(from, device, f)
+	}
+}
+
+func (r *Relay) refuse(to origin, id wire.ConvID, reason wire.Reason) {
+	if reason != wire.None {
+		r.counters.Refused[reason]++
+		r.reply(to, &wire.Refusal{Conv: id, Reason: reason})
+	}
+}
+
+// convFrom finds the conversation that a sender names, or drafts it from its opening.
+func (r *Relay) convFrom(device roster.Key, id wire.ConvID, opening *wire.Opening) (*conv, wire.Reason) {
+	if c := r.convs[id]; c != nil {
+		if c.lane.from.card.Key != device {
+			return nil, wire.BadProof
+		}
+		return c, wire.None
+	}
+	if opening == nil {
+		return nil, wire.Gap
+	}
+	shown := r.checkCard(opening.Card)
+	if shown == nil || shown.Key != device {
+		return nil, wire.BadCard
+	}
+	if !proof.CheckHeader(id, &opening.Header, shown) {
+		return nil, wire.BadProof
+	}
+	from := r.senderFor(shown)
+	if from == nil {
+		return nil, wire.BadCard
+	}
+	return r.draft(id, &opening.Header, from), wire.None
+}
+
+// serves says whether this relay is an owner for the conversation, and its recipient is
+// still there. If not, the sender is shown the card that says so.
+func (r *Relay) serves(from origin, c *conv) wire.Reason {
+	switch m := c.lane.to; {
+	case m.revoked:
+		r.reply(from, r.cardFrame(m.name))
+		return wire.RecipientRevoked
+	case !r.owns(m):
+		return wire.NotOwner
+	}
+	c.origin = from
+	return wire.None
+}
+
+func (r *Relay) takeUpload(from origin, device roster.Key, f *wire.Upload) wire.Reason {
+	c, reason := r.convFrom(device, f.Conv, f.Opening)
+	if c == nil {
+		return reason
+	}
+	defer r.discard(c)
+	if reason := r.serves(from, c); reason != wire.None {
+		return reason
+	}
+	if reason := r.mayUpload(c.lane.from.card); reason != wire.None {
+		return reason
+	}
+	switch l := &f.Letter; {
+	case l.Seq <= c.Acked:
+		r.reply(from, &wire.Delivered{Mark: c.Mark})
+	case c.Held.Has(l.Seq):
+		r.receiptForHeld(from, c, l.Seq)
+	default:
+		content := proof.ContentOf(c.Conv, l)
+		if !proof.CheckLetter(device, content, l) {
+			return wire.BadProof
+		}
+		if reason := r.add(c, f.Opening, l, 1); reason != wire.None {
+			return reason
+		}
+		r.giveReceipt(from, c, l.Seq, content)
+	}
+	return wire.None
+}
+
+func (r *Relay) takeOffer(from origin, device roster.Key, f *wire.Offer) wire.Reason {
+	if r.convs[f.Conv] == nil && f.Opening == nil {
+		if r.roster.Home(f.To) != r.cell {
+			return wire.NotOwner
+		}
+		r.reply(from, &wire.Want{Conv: f.Conv, Letters: f.Held})
+		return wire.None
+	}
+	c, reason := r.convFrom(device, f.Conv, f.Opening)
+	if c == nil {
+		return reason
+	}
+	defer r.discard(c)
+	if reason := r.serves(from, c); reason != wire.None {
+		return reason
+	}
+	r.takeMark(c, f.Opening, f.Mark)
+	if c.Acked > f.Acked {
+		r.reply(from, &wire.Delivered{Mark: c.Mark})
+	}
+	if lacking := f.Held &^ c.Covered(); lacking != 0 {
+		r.reply(from, &wire.Want{Conv: f.Conv, Letters: lacking})
+	}
+	if last := (f.Unsaved & c.Held).Last(); last > 0 {
+		r.receiptForHeld(from, c, last)
+	}
+	return wire.None
+}
+
+// takeMark is acknowledge for a conversation that may be only a draft.
+func (r *Relay) takeMark(c *conv, opening *wire.Opening, mark wire.Mark) {
+	if !c.stored && !c.crowded(handOffFactor) && proof.Advances(c.Mark, mark) {
+		r.keep(c, opening)
+	}
+	r.acknowledge(c, mark)
+}
+
+func (r *Relay) receiptForHeld(to origin, c *conv, seq int) {
+	var l wire.Letter
+	if r.readLetter(c.Conv, seq, &l) {
+		r.giveReceipt(to, c, seq, proof.ContentOf(c.Conv, &l))
+	}
+}
+
+// giveReceipt waits for the disk even for a letter that was here already: a write can be read
+// before it is synced. A crash before the callback leaves a letter that nobody was promised.
+func (r *Relay) giveReceipt(to origin, c *conv, seq int, content proof.Content) {
+	if !r.ready {
+		return
+	}
+	r.store.Sync(func() {
+		pair := r.pairs.With(c.lane.from.card.Key)
+		if pair != nil && r.ready && r.owns(c.lane.to) {
+			vouch := wire.Vouch{Seat: r.seat, Version: r.roster.Version, Proof: pair.Receipt(content, r.roster.Version)}
+			r.reply(to, &wire.Receipts{Conv: c.Conv, Seq: seq, Vouches: []wire.Vouch{vouch}})
+		}
+	})
+}
+
+// giveWord needs a relay that has caught up: one fresh from an old disk would vouch for the past.
+func (r *Relay) giveWord(to origin, device roster.Key, f *wire.WordRequest) {
+	if !r.ready || f.Cell != r.cellName() {
+		return
+	}
+	if pair := r.pairs.With(device); pair != nil {
+		vouch := wire.Vouch{Seat: r.seat, Version: r.roster.Version, Proof: pair.Word(f.Nonce, r.roster.Version)}
+		r.reply(to, &wire.Words{Request: [2]byte(f.Nonce[:]), Vouches: []wire.Vouch{vouch}})
+	}
+}

@@ -1,0 +1,132 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/pace"
+	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A peer is another seated relay. This relay keeps a link of its own to each, for its
+// requests and their answers, so neither side has to settle whose link to use.
+type peer struct {
+	roster.Relay
+	cell, seat int
+	contact    *contact // nil between dials
+	open       bool
+	failures   int
+	redial     host.Alarm
+	version    uint64 // of its roster, as it last said
+
+	courier
+	finished uint64 // the version under which it last offered all that it holds
+}
+
+// send passes on what can be lost: the sender's second offer, or a comparison, makes up for it.
+// A nil peer is this relay.
+func (p *peer) send(frame wire.Frame) {
+	if p != nil && p.open && p.contact.link.Backlog() < forwardBacklog {
+		p.contact.link.Send(frame)
+	}
+}
+
+func (r *Relay) peerOf(c *contact) *peer {
+	if cell, seat, ok := r.roster.Find(c.link.Peer()); ok {
+		return r.cells[cell][seat]
+	}
+	return nil
+}
+
+func (r *Relay) isMate(p *peer) bool { return p != nil && p.cell == r.cell }
+
+// meetPeers follows the roster's seats. A removed relay is sent nothing more, but it can call.
+func (r *Relay) meetPeers() {
+	known := make(map[roster.Key]*peer)
+	var gone []*peer
+	for _, p := range r.peers {
+		if _, _, seated := r.roster.Find(p.Key); seated {
+			known[p.Key] = p
+		} else {
+			gone = append(gone, p)
+		}
+	}
+	for _, p := range gone {
+		if p.contact != nil {
+			r.hangUp(p.contact)
+		}
+		p.redial.Stop()
+	}
+	r.peers, r.cells = nil, make([][3]*peer, len(r.roster.Cells))
+	for cell := range r.roster.Cells {
+		for seat, listed := range r.roster.Cells[cell].Relays {
+			if listed.Key == r.key {
+				continue
+			}
+			p := known[listed.Key]
+			if p == nil {
+				p = new(peer)
+			}
+			p.Relay, p.cell, p.seat = listed, cell, seat
+			r.peers, r.cells[cell][seat] = append(r.peers, p), p
+			r.dial(p)
+		}
+	}
+}
+
+func (r *Relay) dial(p *peer) {
+	if p.contact == nil {
+		p.redial.Stop()
+		p.contact = &contact{link: r.host.Dial(host.Route{Key: p.Key, Addresses: p.Addresses}), peer: p}
+		r.contacts[p.contact.link] = p.contact
+	}
+}
+
+func (r *Relay) peerOpened(p *peer) {
+	p.open = true
+	r.tellIfSettled(p)
+}
+
+// peerCalled follows a link from a peer, which has perhaps just started: any wait is over,
+// and a link to its former self should be found dead now.
+func (r *Relay) peerCalled(p *peer) {
+	if !p.open && p.contact != nil && p.failures > 0 {
+		r.hangUp(p.contact)
+	}
+	r.dial(p)
+	p.send(&wire.Ping{})
+}
+
+func (r *Relay) peerSaidVersion(p *peer) {
+	if version := r.keeper.PeerVersion(p.contact.link); version != p.version {
+		p.version, p.failures = version, 0
+		r.tellIfSettled(p)
+		r.startRound(p)
+	}
+}
+
+func (r *Relay) peerLost(p *peer) {
+	p.contact, p.open, p.version = nil, false, 0
+	p.courier.abandon()
+	wait := r.chance.Jitter(pace.Backoff(50*time.Millisecond, p.failures, 5*time.Second))
+	p.failures++
+	p.redial.Set(r.host, r.host.Now()+wait, func() { r.dial(p) })
+}
+
+// housekeep does all that is periodic.
+func (r *Relay) housekeep() {
+	r.host.After(r.chance.Jitter(compareEvery), r.housekeep)
+	for _, p := range r.peers {
+		p.send(&wire.Ping{})
+	}
+	// Cards spread between cells like a rumour.
+	if p := r.peers[r.chance.IntN(len(r.peers))]; p.round == nil && !r.isMate(p) {
+		r.startCardRound(p)
+	}
+	// A device that has a good word asks no mirror, so a roster put only there starts here.
+	r.keeper.Poll(slices.Concat(r.roster.Mirrors, r.Bundle().Head().Recovery))
+	r.dropSilentDevices()
+	r.purge()
+}

@@ -1,0 +1,98 @@
+package relay
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/pace"
+	"tideline.example/driftwood/internal/wire"
+)
+
+// Every owner watches for the acknowledgement of every letter of a connected device, so a
+// relay that stalls or withholds costs about one round trip.
+
+type watch struct {
+	pace.Flight
+	conv    *conv
+	letters wire.Numbers
+}
+
+const (
+	noticesAtOnce = 8       // one is enough to make the device turn here
+	rescueBytes   = 2 << 10 // pushed unasked to a device that shows no sign of life
+	mostWatches   = 1 << 16
+	slowestNotice = 10 * time.Minute
+)
+
+// patience is longest at rank 0, where a notice only repairs what the device has dropped.
+func (f *feed) patience() time.Duration {
+	prefer := f.session.prefer
+	return max(prefer.Patience, time.Millisecond) * [...]time.Duration{4, 1, 2}[prefer.Rank]
+}
+
+func (r *Relay) watch(f *feed, c *conv, letters wire.Numbers, size int) {
+	if c.lane.from.void || len(f.watches) >= mostWatches {
+		return
+	}
+	ahead := max(int(f.mailbox.bytes)-size, 0)
+	f.watches = append(f.watches, watch{pace.Flight{At: r.host.Now(), Size: size, Ahead: ahead}, c, letters})
+	if !f.alarm.IsSet() {
+		r.checkWatchesAt(f, f.watches[0].Due(f.patience(), f.window.ProgressAt))
+	}
+}
+
+func (r *Relay) checkWatchesAt(f *feed, at time.Duration) {
+	f.alarm.Set(r.host, at, func() { r.checkWatches(f) })
+}
+
+func (f *feed) dropMetWatches() {
+	for len(f.watches) > 0 && f.watches[0].letters&f.watches[0].conv.Held == 0 {
+		f.watches = pace.Shift(f.watches)
+	}
+	if len(f.watches) == 0 {
+		f.alarm.Stop()
+	}
+}
+
+func (r *Relay) checkWatches(f *feed) {
+	now := r.host.Now()
+	for notices := 0; ; {
+		if f.dropMetWatches(); len(f.watches) == 0 {
+			return
+		}
+		w := f.watches[0]
+		due := w.Due(f.patience(), f.window.ProgressAt)
+		if notices == noticesAtOnce {
+			due = now + f.patience()
+		}
+		if due > now {
+			r.checkWatchesAt(f, due)
+			return
+		}
+		f.watches = pace.Shift(f.watches)
+		if !f.view(w.conv).noticed {
+			r.stepIn(f, w)
+			notices++
+		}
+	}
+}
+
+// stepIn sends a notice, or the letters themselves if they are hardly larger and nothing at
+// all is being acknowledged: that saves the device a round trip.
+func (r *Relay) stepIn(f *feed, w watch) {
+	c, view := w.conv, f.view(w.conv)
+	if f.session.prefer.Rank == 1 && view.notices == 0 && f.window.ProgressAt <= w.At &&
+		f.rescued+int(c.bytes) <= rescueBytes && view.pushed&c.Held == 0 && r.follows(f, c, c.Held.First()) {
+		f.rescued += int(c.bytes)
+		r.pushAsked(f, c, c.Held)
+	} else {
+		f.session.link.Send(&wire.Have{Holding: c.Holding})
+	}
+	view.noticed = true
+	view.notices++
+	r.host.After(pace.Backoff(f.patience(), 2*view.notices-1, slowestNotice), func() {
+		if f.session.feed == f && c.shown == view && c.Held != 0 {
+			view.noticed = false
+			r.watch(f, c, c.Held, c.letterSize())
+		}
+	})
+}

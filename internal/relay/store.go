@@ -1,0 +1,138 @@
+package relay
+
+import (
+	"fmt"
+
+	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/record"
+	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
+)
+
+const storeFormat = 1
+
+// The store's tables, each with what names a row.
+const (
+	asideTable    = 'a' // key id and name of a mailbox
+	convTable     = 'c' // conversation
+	finishedTable = 'f' // key of a removed relay that has said that it is settled
+	cardsTable    = 'k' // name
+	letterTable   = 'l' // conversation and number; number 0 is the header
+	senderTable   = 's' // key
+	sightingTable = 'v' // name
+)
+
+// convRecord is a conv as stored.
+type convRecord struct {
+	from roster.Key
+	to   address
+	*conv
+}
+
+func (v *convRecord) Code(c *wire.Coder) {
+	c.Fixed(v.from[:])
+	c.Name(&v.to.name)
+	c.Fixed(v.to.key[:])
+	c.Uint(&v.index)
+	wire.Int(c, &v.prevLast, wire.MaxSeq)
+	if v.prevLast > 0 {
+		c.Fixed(v.prev[:])
+	}
+	wire.Int(c, &v.Acked, wire.MaxSeq)
+	c.Fixed(v.Token[:])
+	c.Numbers(&v.Held)
+	c.Count(&v.bytes)
+}
+
+func (a *aside) Code(c *wire.Coder) { c.Time(&a.since); c.Uint(&a.generation) }
+
+func letterKey(id wire.ConvID, seq int) []byte {
+	return append(record.Key(letterTable, id[:]), byte(seq))
+}
+
+func asideKey(m *mailbox) []byte { return append(record.Key(asideTable, m.key[:]), m.name...) }
+
+func (r *Relay) saveConv(c *conv) {
+	record.Put(r.store, record.Key(convTable, c.Conv[:]), &convRecord{c.lane.from.card.Key, c.lane.to.address, c})
+	r.laneTable.touch(c.lane)
+}
+
+func (r *Relay) deleteConv(c *conv) {
+	r.store.Delete(record.Key(convTable, c.Conv[:]))
+	r.store.Delete(letterKey(c.Conv, 0))
+}
+
+func (r *Relay) saveHeader(c *conv, h *wire.Header) {
+	r.store.Put(letterKey(c.Conv, 0), wire.Marshal(make([]byte, 0, 224), h))
+}
+
+func (r *Relay) saveLetter(c *conv, l *wire.Letter) {
+	r.store.Put(letterKey(c.Conv, l.Seq), wire.Marshal(make([]byte, 0, len(l.Body)+72), l))
+}
+
+func (r *Relay) deleteLetters(c *conv, letters wire.Numbers) {
+	if letters == 0 {
+		return
+	}
+	count := int64(letters.Len())
+	c.charge(-count, -c.bytes*count/int64(c.Held.Len()))
+	c.Held &^= letters
+	for seq := range letters.All {
+		r.store.Delete(letterKey(c.Conv, seq))
+	}
+}
+
+// readLetter and readHeader may run off the loop, where what they read may have just gone.
+func (r *Relay) readLetter(id wire.ConvID, seq int, l *wire.Letter) bool {
+	return record.Get(r.store, letterKey(id, seq), l)
+}
+
+func (r *Relay) readHeader(id wire.ConvID, h *wire.Header) bool {
+	return record.Get(r.store, letterKey(id, 0), h)
+}
+
+func (r *Relay) readOpening(c *conv) *wire.Opening {
+	opening := &wire.Opening{Card: c.lane.from.card.Bytes()}
+	r.readHeader(c.Conv, &opening.Header)
+	return opening
+}
+
+func (r *Relay) saveSender(s *sender) {
+	r.store.Put(record.Key(senderTable, s.card.Key[:]), s.card.Bytes())
+}
+
+func (r *Relay) load() error {
+	if err := record.Claim(r.store, storeFormat); err != nil {
+		return err
+	}
+	var failure error
+	eachCard := func(table byte, take func(*card.Card)) {
+		record.Each(r.store, table, func(_, value []byte) {
+			if c, err := card.Parse(value); err != nil {
+				failure = fmt.Errorf("reading a stored card: %w", err)
+			} else {
+				take(c)
+			}
+		})
+	}
+	eachCard(cardsTable, func(c *card.Card) { r.cards.put(c) })
+	eachCard(senderTable, func(c *card.Card) { r.senders[c.Key] = &sender{card: c} })
+	if failure != nil {
+		return failure
+	}
+	record.Each(r.store, asideTable, func(row, value []byte) {
+		m := r.mailboxAt(address{string(row[len(wire.KeyID{}):]), wire.KeyID(row)})
+		m.aside = new(aside)
+		record.Read(value, m.aside)
+	})
+	record.Each(r.store, convTable, func(row, value []byte) {
+		stored := convRecord{conv: new(conv)}
+		record.Read(value, &stored)
+		c, bytes := stored.conv, stored.bytes
+		c.Conv, c.bytes = wire.ConvID(row), 0
+		c.lane = r.laneOf(r.senders[stored.from], r.mailboxAt(stored.to))
+		r.index(c)
+		c.charge(int64(c.Held.Len()), bytes)
+	})
+	return nil
+}

@@ -1,0 +1,153 @@
+package relay
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/wire"
+)
+
+// A row is a lane or a card.
+type row interface {
+	comparable
+	order() uint64          // a hash that every relay agrees on
+	describe([]byte) []byte // appends the row's state, or nothing if it is not compared
+}
+
+// A table is a two-level hash tree, so that comparing costs what the difference does (rule
+// 11). A change only marks its bucket: hashing waits until someone asks.
+type table[T row] struct {
+	groups [wire.Fanout]*group[T]
+}
+
+type group[T row] struct {
+	rows    [wire.Fanout][]T
+	digests [wire.Fanout]wire.Digest
+	fresh   uint64 // a bit for each bucket whose digest is right
+	digest  wire.Digest
+}
+
+func (t *table[T]) locate(row T) (*group[T], int) {
+	g := &t.groups[row.order()>>58]
+	if *g == nil {
+		*g = new(group[T])
+	}
+	return *g, int(row.order() >> 52 % wire.Fanout)
+}
+
+func (t *table[T]) touch(row T) {
+	g, bucket := t.locate(row)
+	g.fresh &^= 1 << bucket
+}
+
+func (t *table[T]) touchAll() {
+	for _, g := range t.groups {
+		if g != nil {
+			g.fresh = 0
+		}
+	}
+}
+
+func (t *table[T]) add(row T) {
+	g, bucket := t.locate(row)
+	at, _ := slices.BinarySearchFunc(g.rows[bucket], row.order(), func(other T, order uint64) int { return cmp.Compare(other.order(), order) })
+	g.rows[bucket] = slices.Insert(g.rows[bucket], at, row)
+	t.touch(row)
+}
+
+func (t *table[T]) remove(row T) {
+	g, bucket := t.locate(row)
+	g.rows[bucket] = slices.DeleteFunc(g.rows[bucket], func(other T) bool { return other == row })
+	t.touch(row)
+}
+
+func (t *table[T]) bucket(group, bucket int) []T {
+	if t.groups[group] == nil {
+		return nil
+	}
+	return t.groups[group].rows[bucket]
+}
+
+// all visits every row, in the same order each time.
+func (t *table[T]) all(visit func(T) bool) {
+	for _, g := range t.groups {
+		for bucket := 0; g != nil && bucket < wire.Fanout; bucket++ {
+			for _, row := range g.rows[bucket] {
+				if !visit(row) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// hash brings a group's digests up to date, and says how many rows that took.
+func (t *table[T]) hash(index int) (digest wire.Digest, buckets []wire.Digest, work int) {
+	g := t.groups[index]
+	if g == nil {
+		return wire.Digest{}, noDigests[:], 0
+	}
+	if g.fresh != ^uint64(0) {
+		var text []byte
+		for bucket, rows := range g.rows {
+			if g.fresh&(1<<bucket) == 0 {
+				text = text[:0]
+				for _, row := range rows {
+					text = row.describe(text)
+				}
+				g.digests[bucket] = digestOf(text)
+				work += len(rows)
+			}
+		}
+		g.fresh, g.digest = ^uint64(0), digestOfAll(g.digests[:])
+	}
+	return g.digest, g.digests[:], work
+}
+
+var noDigests [wire.Fanout]wire.Digest
+
+// The digest of nothing is zero, at every level.
+func digestOf(text []byte) wire.Digest {
+	if len(text) == 0 {
+		return wire.Digest{}
+	}
+	sum := sha256.Sum256(text)
+	return wire.Digest(sum[:])
+}
+
+func digestOfAll(digests []wire.Digest) wire.Digest {
+	if slices.Equal(digests, noDigests[:]) {
+		return wire.Digest{}
+	}
+	text := make([]byte, 0, wire.Fanout*len(wire.Digest{}))
+	for _, digest := range digests {
+		text = append(text, digest[:]...)
+	}
+	return digestOf(text)
+}
+
+type hashable interface {
+	hash(group int) (wire.Digest, []wire.Digest, int)
+}
+
+func (r *Relay) table(which wire.Table) hashable {
+	if which == wire.CardTable {
+		return &r.cards.table
+	}
+	return &r.laneTable
+}
+
+// survey collects the digests of a table's groups, pausing so that mail is not held up.
+func survey(h host.Host, t hashable, digests []wire.Digest, done func([]wire.Digest)) {
+	for budget := 2000; len(digests) < wire.Fanout; {
+		if budget <= 0 {
+			h.After(breather, func() { survey(h, t, digests, done) })
+			return
+		}
+		digest, _, work := t.hash(len(digests))
+		digests, budget = append(digests, digest), budget-work
+	}
+	done(digests)
+}
