@@ -1,0 +1,203 @@
+package endpoint
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/pace"
+	"tideline.example/driftwood/internal/recent"
+	"tideline.example/driftwood/internal/record"
+	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// The directory has the newest card that this device has seen for each name.
+type directory struct {
+	cards     *recent.Map[string, *card.Card]
+	searches  map[string]*search
+	searching []*search
+}
+
+// A search asks one relay after another for a card, until there is one that can be used.
+type search struct {
+	name    string
+	tries   int
+	askedAt time.Duration
+	alarm   host.Alarm
+	deniers []roster.Key // the relays that know no such device
+	waiters []func(error)
+}
+
+// knownCard returns nil for a card that the roster's enrollers do not stand behind.
+func (e *Endpoint) knownCard(name string) *card.Card {
+	c, ok := e.cards.Get(name)
+	if !ok {
+		if data := e.store.Get(record.Key(cardTable, name)); data != nil {
+			c, _ = card.Parse(data)
+		}
+		if name == e.card.Name && c == nil {
+			c = e.card
+		}
+		e.cards.Put(name, c)
+	}
+	if c == nil || c.Standing(e.roster) == card.Void {
+		return nil
+	}
+	return c
+}
+
+// usableCard is the one to seal to.
+func (e *Endpoint) usableCard(name string) *card.Card {
+	if c := e.knownCard(name); c != nil && !c.Revoked {
+		return c
+	}
+	return nil
+}
+
+// checkCard verifies a card and learns it. It returns nil for a bad one. An older card is not
+// bad: it still proves what its device sent.
+func (e *Endpoint) checkCard(c *card.Card) *card.Card {
+	known := e.knownCard(c.Name)
+	if known != nil && known.Sig == c.Sig && bytes.Equal(known.Bytes(), c.Bytes()) {
+		return known
+	}
+	if c.Verify(e.roster) != nil {
+		return nil
+	}
+	if c.Supersedes(known) {
+		e.store.Put(record.Key(cardTable, c.Name), c.Bytes())
+		e.cards.Put(c.Name, c)
+		e.cardChanged(c.Name)
+	}
+	return c
+}
+
+func (e *Endpoint) cardChanged(name string) {
+	if name == e.identity.Name {
+		e.reviewOwnCard()
+		e.reportStatus()
+	}
+	if s := e.searches[name]; s != nil && e.usableCard(name) != nil {
+		e.endSearch(s, nil)
+	}
+	if t := e.threads[name]; t != nil && len(t.messages) > 0 {
+		e.address(t)
+		e.proceed(t)
+	}
+}
+
+func (e *Endpoint) reviewOwnCard() {
+	newest := e.knownCard(e.identity.Name)
+	e.revoked = newest != nil && (newest.Revoked || !e.identity.Owns(newest))
+	if newest != nil && !e.revoked {
+		e.card = newest
+	}
+}
+
+// takeCards ignores cards that nothing here needs, so that a relay cannot fill the disk.
+func (e *Endpoint) takeCards(f *wire.Cards) {
+	if len(f.Cards) != 1 {
+		return
+	}
+	c, err := card.Parse(f.Cards[0])
+	if err != nil || c.Name != e.identity.Name && e.searches[c.Name] == nil && e.threads[c.Name] == nil {
+		return
+	}
+	if s := e.searches[c.Name]; s != nil && s.tries == 1 {
+		e.estimate.Observe(min(e.host.Now()-s.askedAt, e.estimate.Patience()))
+	}
+	if c = e.checkCard(c); c != nil && c.Revoked {
+		if s := e.searches[c.Name]; s != nil {
+			e.denied(s)
+		}
+	}
+}
+
+// Lookup says whether a name can be sent to: ErrUnknownName once two relays say that it
+// cannot. It gives no answer while no relay can be asked.
+func (e *Endpoint) Lookup(name string, done func(error)) {
+	if err := roster.CheckName(name); err != nil || e.usableCard(name) != nil {
+		done(err)
+		return
+	}
+	s := e.search(name)
+	s.waiters = append(s.waiters, done)
+}
+
+func (e *Endpoint) search(name string) *search {
+	s := e.searches[name]
+	if s == nil {
+		if e.searches == nil {
+			e.searches = make(map[string]*search)
+		}
+		s = &search{name: name}
+		e.searches[name] = s
+		e.searching = append(e.searching, s)
+		e.askForCard(s)
+	}
+	return s
+}
+
+func (e *Endpoint) askForCard(s *search) {
+	if len(e.ranked) == 0 {
+		s.tries = 0
+		return
+	}
+	e.ranked[s.tries%len(e.ranked)].link.Send(&wire.Lookup{Name: s.name})
+	// The answers to a long list queue up behind each other.
+	patience := e.estimate.Patience() * time.Duration(1+len(e.searches)/16)
+	s.askedAt = e.host.Now()
+	e.after(&s.alarm, pace.Backoff(patience, s.tries, max(patience, slowestRetry)), func() { e.askForCard(s) })
+	s.tries++
+}
+
+func (e *Endpoint) resumeSearches() {
+	e.searching = slices.DeleteFunc(e.searching, func(s *search) bool { return e.searches[s.name] != s })
+	for _, s := range e.searching {
+		s.tries = 0
+		e.askForCard(s)
+	}
+}
+
+func (e *Endpoint) takeUnknown(p *path, name string) {
+	s := e.searches[name]
+	if s == nil || !p.ready || slices.Contains(s.deniers, p.relay.Key) {
+		return
+	}
+	if s.deniers = append(s.deniers, p.relay.Key); len(s.deniers) >= 2 {
+		e.denied(s)
+	} else {
+		e.askForCard(s)
+	}
+}
+
+// denied answers those who wait. Mail that is queued stays, since the name may yet be enrolled.
+func (e *Endpoint) denied(s *search) {
+	t := e.threads[s.name]
+	if t == nil || len(t.messages) == 0 {
+		e.endSearch(s, ErrUnknownName)
+		return
+	}
+	e.explain(t, ErrUnknownName.Error())
+	s.deniers = nil
+	s.answer(ErrUnknownName)
+}
+
+func (e *Endpoint) endSearch(s *search, err error) {
+	s.alarm.Stop()
+	if delete(e.searches, s.name); len(e.searches) == 0 {
+		e.searching = nil
+	}
+	s.answer(err)
+}
+
+func (s *search) answer(err error) {
+	waiters := s.waiters
+	s.waiters = nil
+	for _, done := range waiters {
+		done(err)
+	}
+}

@@ -1,0 +1,243 @@
+// Package endpoint is a device's protocol: a state machine on a host.Host.
+//
+// It numbers and stores what is sent (outbox.go), uploads it until it is saved (upload.go,
+// receipts.go), takes in what is delivered (receive.go), keeps its links (paths.go), and
+// makes sure that its roster is the newest (words.go, sweep.go).
+package endpoint
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/pace"
+	"tideline.example/driftwood/internal/proof"
+	"tideline.example/driftwood/internal/recent"
+	"tideline.example/driftwood/internal/trust"
+	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// Config is what an endpoint is made of.
+type Config struct {
+	Host     host.Host
+	Store    host.Store
+	Vault    host.Vault // already pinned
+	Identity *card.Identity
+	Card     *card.Card
+	Offline  bool        // it dials nobody
+	Notify   func(Event) // on the loop; it may read the endpoint, and must not change it
+	Log      *slog.Logger
+}
+
+// An Endpoint is a host.Machine. All its methods run on the loop.
+type Endpoint struct {
+	host     host.Host
+	store    host.Store
+	keeper   *trust.Keeper
+	identity *card.Identity
+	pairs    *proof.Pairs
+	chance   host.Chance
+	notify   func(Event)
+	log      *slog.Logger
+	offline  bool
+
+	roster   *roster.Roster
+	card     *card.Card // this device's
+	revoked  bool
+	estimate pace.Estimate
+	shown    Status // as last reported
+
+	counts, synced counts // as written, and as known to be on disk
+	secondOffers   uint64
+
+	directory
+	outbox
+	inbox
+	paths
+	words
+	sweep
+	neighbourhood
+}
+
+// New loads an endpoint from its store and starts dialling.
+func New(config Config) (*Endpoint, error) {
+	e := &Endpoint{
+		host:     config.Host,
+		store:    config.Store,
+		identity: config.Identity,
+		card:     config.Card,
+		pairs:    proof.NewPairs(config.Identity.Key, 256),
+		chance:   host.NewChance(config.Host),
+		notify:   config.Notify,
+		log:      config.Log,
+		offline:  config.Offline,
+	}
+	if e.notify == nil {
+		e.notify = func(Event) {}
+	}
+	if e.log == nil {
+		e.log = slog.New(slog.DiscardHandler)
+	}
+	e.cards = recent.New[string, *card.Card](4096)
+	e.incoming = recent.New[wire.ConvID, *inConv](2048)
+	e.blocked = recent.New[wire.ConvID, blocked](1024)
+	e.threads = make(map[string]*thread)
+	e.outgoing = make(map[wire.ConvID]*outConv)
+	e.byLink = make(map[host.Link]*path)
+
+	var err error
+	if e.keeper, err = trust.NewKeeper(e.host, config.Vault, e.trustChanged); err != nil {
+		return nil, err
+	}
+	e.roster = e.keeper.Roster()
+	if err := e.load(); err != nil {
+		return nil, err
+	}
+	if !e.offline {
+		e.startWords()
+		e.startSweep()
+		e.followRoster()
+	}
+	e.shown = e.Status()
+	return e, nil
+}
+
+// Bundle is the roster that the device holds.
+func (e *Endpoint) Bundle() *roster.Bundle { return e.keeper.Bundle() }
+
+// Import takes a roster from a file. Done gets nil only if the device now holds that very one.
+func (e *Endpoint) Import(data []byte, done func(error)) { e.keeper.Offer(data, done) }
+
+// Stop stores the time floor. The host is closed after it, and the store after that.
+func (e *Endpoint) Stop(done func()) { e.keeper.Stop(done) }
+
+func (e *Endpoint) trustChanged(*roster.Bundle) {
+	if old := e.roster; old.Version != e.keeper.Roster().Version {
+		e.roster = e.keeper.Roster()
+		e.log.Info("holding roster", "version", e.roster.Version)
+		if !e.offline {
+			e.followRoster()
+			e.doubtUpheaval(old)
+			e.askIfUnvouched()
+		}
+		e.notify(Event{Kind: RosterChanged})
+		e.reviewOwnCard()
+		e.reviewThreads(old)
+	}
+	e.pollRecoverySoon()
+	e.resume()
+	e.reportStatus()
+}
+
+// Status is cheap enough to call at every event.
+func (e *Endpoint) Status() Status {
+	gate := e.keeper.Gate()
+	status := Status{
+		Name:             e.identity.Name,
+		Network:          e.roster.Network,
+		Cell:             e.home().Name,
+		Version:          e.roster.Version,
+		Sum:              e.Bundle().Sum(),
+		Expires:          e.roster.Expires,
+		CanSend:          (gate.Upload || gate.Cause == trust.Storing) && !e.revoked,
+		Expired:          !gate.Accept,
+		ClockWrong:       gate.ClockWrong,
+		CutOff:           !e.offline && e.host.Now() >= e.cutOffAt,
+		Revoked:          e.revoked,
+		Alarm:            e.keeper.Alarm() != nil,
+		Unsaved:          e.unsaved,
+		Undelivered:      e.undelivered,
+		InboxPos:         e.synced.inbox,
+		OutboxPos:        e.synced.outbox,
+		ClockOffset:      e.clockOffset(),
+		SecondOfferBytes: e.secondOffers,
+	}
+	switch standing := e.card.Standing(e.roster); {
+	case e.revoked:
+		status.Cause = ErrRevoked.Error() + ": ask an operator to enrol it again"
+	case gate.Advice() != "" && gate.Cause != trust.Storing:
+		status.Cause = gate.Advice()
+	case standing != card.Active:
+		status.Cause = "this device's enroller is no longer active, so its messages wait: ask an operator to adopt or enrol it again"
+	case status.CutOff:
+		status.Cause = "this device may be cut off: no relays have lately vouched for its roster"
+	}
+	for _, p := range e.ranked {
+		if p.welcomed {
+			status.Connected = append(status.Connected, p.relay.Name)
+		}
+	}
+	return status
+}
+
+func (e *Endpoint) reportStatus() {
+	now, was := e.Status(), e.shown
+	flags := func(s Status) [6]bool {
+		return [...]bool{s.CanSend, s.Expired, s.ClockWrong, s.CutOff, s.Revoked, s.Alarm}
+	}
+	if flags(now) != flags(was) || now.Cause != was.Cause || !slices.Equal(now.Connected, was.Connected) {
+		e.shown = now
+		e.notify(Event{Kind: StatusChanged})
+	}
+}
+
+func (e *Endpoint) home() *roster.Cell { return e.cellOf(e.identity.Name) }
+
+func (e *Endpoint) cellOf(name string) *roster.Cell { return &e.roster.Cells[e.roster.Home(name)] }
+
+func (e *Endpoint) after(alarm *host.Alarm, wait time.Duration, f func()) {
+	alarm.Set(e.host, e.host.Now()+wait, f)
+}
+
+// Opened implements host.Machine.
+func (e *Endpoint) Opened(link host.Link) {
+	if p := e.byLink[link]; p != nil {
+		e.pathOpened(p)
+	} else {
+		e.neighbourOpened(link)
+	}
+}
+
+// Closed implements host.Machine.
+func (e *Endpoint) Closed(link host.Link, err error) {
+	if p := e.byLink[link]; p != nil {
+		e.log.Debug("lost a relay", "relay", p.relay.Name, "error", err)
+		e.fail(p)
+	} else {
+		e.neighbourClosed(link)
+	}
+}
+
+// Received implements host.Machine.
+func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
+	p := e.byLink[link]
+	if e.keeper.Handle(link, frame) || p == nil {
+		return
+	}
+	p.silence.Stop()
+	switch f := frame.(type) {
+	case *wire.Deliver:
+		e.takeLetter(p, f)
+	case *wire.Have:
+		e.takeNotice(p, f)
+	case *wire.Receipts:
+		e.takeReceipts(p, f)
+	case *wire.Delivered:
+		e.takeDelivered(p, f.Mark)
+	case *wire.Want:
+		e.takeWant(p, f)
+	case *wire.Refusal:
+		e.takeRefusal(f)
+	case *wire.Words:
+		e.takeWords(f)
+	case *wire.Welcome:
+		e.takeWelcome(p, f)
+	case *wire.Cards:
+		e.takeCards(f)
+	case *wire.Unknown:
+		e.takeUnknown(p, f.Name)
+	}
+}

@@ -1,0 +1,96 @@
+package endpoint
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/recent"
+	"tideline.example/driftwood/internal/record"
+	"tideline.example/driftwood/internal/wire"
+)
+
+type inbox struct {
+	incoming *recent.Map[wire.ConvID, *inConv]
+	blocked  *recent.Map[wire.ConvID, blocked] // by the conversation that each waits for
+
+	// What waits for the next sync.
+	acks       []owedAck
+	owes       map[owedAck]bool
+	events     []Event
+	committing bool
+	commitTime time.Duration
+}
+
+// takePart keeps a part, and with the last one adds the message to the inbox. So a large
+// message resumes after any break, from the part that it had reached.
+func (e *Endpoint) takePart(c *inConv, seq int, l *label) {
+	m := message{id: l.id, peer: c.from, sentMs: l.sent(c.index), body: l.data}
+	if !l.named {
+		m.id = c.key.MessageID(seq)
+	}
+	if l.split {
+		partKey := func(part int) []byte {
+			return record.Numbered(append(namePrefix(partTable, c.from), l.id[:]...), uint64(part))
+		}
+		if l.part < l.parts-1 {
+			if len(l.data) > 0 {
+				e.store.Put(partKey(l.part), l.data)
+			}
+			return
+		}
+		whole := true
+		m.body = nil
+		for part := range l.part {
+			data := e.store.Get(partKey(part))
+			whole = whole && data != nil
+			m.body = append(m.body, data...)
+			e.store.Delete(partKey(part))
+		}
+		if !whole {
+			e.reportGap(c.from)
+			return
+		}
+		m.body = append(m.body, l.data...)
+	}
+	e.counts.inbox++
+	e.store.Put(positionKey(inboxTable, e.counts.inbox), wire.Marshal(make([]byte, 0, len(m.body)+96), &m))
+	e.saveCounts()
+	e.events = append(e.events, Event{Kind: Received, Incoming: m.incoming(e.counts.inbox)})
+}
+
+func (e *Endpoint) reportGap(from string) {
+	gap := Gap{From: from, After: e.counts.inbox, At: e.host.Clock().Wall.Truncate(time.Second)}
+	e.counts.gaps++
+	record.Put(e.store, positionKey(gapTable, e.counts.gaps), gapRecord{&gap})
+	e.saveCounts()
+	e.events = append(e.events, Event{Kind: GapFound, Gap: gap})
+	e.commit()
+}
+
+// Inbox lists at most limit messages after a position. It shows only what is on disk, so a
+// position never changes its meaning.
+func (e *Endpoint) Inbox(after uint64, limit int) (received []Incoming) {
+	e.page(inboxTable, after, e.synced.inbox, limit, func(pos uint64, m *message) {
+		received = append(received, m.incoming(pos))
+	})
+	return received
+}
+
+// Delete takes a message out of the inbox. Its position is not used again.
+func (e *Endpoint) Delete(pos uint64, done func(found bool)) {
+	key := positionKey(inboxTable, pos)
+	found := pos <= e.synced.inbox && e.store.Get(key) != nil
+	if found {
+		e.store.Delete(key)
+	}
+	e.store.Sync(func() { done(found) })
+}
+
+// Gaps lists the gaps found so far.
+func (e *Endpoint) Gaps() (gaps []Gap) {
+	record.Each(e.store, gapTable, func(_, value []byte) {
+		var gap Gap
+		record.Read(value, gapRecord{&gap})
+		gaps = append(gaps, gap)
+	})
+	return gaps
+}

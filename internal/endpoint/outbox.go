@@ -1,0 +1,222 @@
+package endpoint
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"tideline.example/driftwood/internal/pace"
+	"tideline.example/driftwood/internal/record"
+	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
+)
+
+type outbox struct {
+	threads  map[string]*thread
+	outgoing map[wire.ConvID]*outConv
+	active   []*thread // with messages that are not delivered
+	turns    pace.Turns[*thread]
+	window   pace.Window
+	halted   bool // the gate or the links stopped an upload or an offer
+
+	unsaved, undelivered int
+}
+
+// sendKey remembers what was sent under a key.
+type sendKey struct {
+	pos uint64
+	sum [sha256.Size]byte
+}
+
+func (k *sendKey) Code(c *wire.Coder) { c.Uint(&k.pos); c.Fixed(k.sum[:]) }
+
+// Send queues a message, and calls done once it is on disk or refused. It keeps body. A key
+// that is not empty makes a repeated call send nothing new.
+func (e *Endpoint) Send(to string, body []byte, key string, done func(Outgoing, error)) {
+	var this, earlier sendKey
+	if key != "" {
+		this.sum = sha256.Sum256(slices.Concat([]byte(to), []byte{0}, body))
+		if record.Get(e.store, record.Key(sendKeysTable, key), &earlier) {
+			if earlier.sum != this.sum {
+				done(Outgoing{}, ErrKeyReused)
+				return
+			}
+			e.store.Sync(func() {
+				sent, _ := e.Outgoing(earlier.pos)
+				done(sent, nil)
+			})
+			return
+		}
+	}
+	if err := e.mayAccept(to, body, key); err != nil {
+		done(Outgoing{}, err)
+		return
+	}
+	t := e.threadTo(to)
+	m := e.enter(t, body)
+	if this.pos = m.pos; key != "" {
+		record.Put(e.store, record.Key(sendKeysTable, key), &this)
+	}
+	if t.card == nil || !t.convs[len(t.convs)-1].sealed {
+		e.address(t)
+	}
+	e.whenDurable(t, func() {
+		e.synced.outbox = m.pos
+		done(t.describe(&m), nil)
+	})
+}
+
+func (e *Endpoint) mayAccept(to string, body []byte, key string) error {
+	switch {
+	case len(body) > MaxBody:
+		return ErrTooLarge
+	case len(key) > MaxKey:
+		return fmt.Errorf("the id is longer than %d bytes", MaxKey)
+	case !e.keeper.Gate().Accept:
+		return ErrExpired
+	case e.revoked:
+		return ErrRevoked
+	case e.store.Failing() != nil:
+		return fmt.Errorf("this device's disk takes no writes: %w", e.store.Failing())
+	}
+	return roster.CheckName(to)
+}
+
+// enter numbers a message and stores it, in one turn of the loop and so in one transaction.
+func (e *Endpoint) enter(t *thread, body []byte) pending {
+	e.counts.outbox++
+	m := pending{e.counts.outbox, message{peer: t.to, sentMs: max(e.host.Clock().Wall.UnixMilli(), 0), size: len(body)}}
+	for part := range partsFor(len(body)) {
+		c, seq := e.number(t)
+		if part == 0 {
+			m.id = c.key.MessageID(seq)
+		}
+		if data := body[part*wire.MaxPart : min((part+1)*wire.MaxPart, len(body))]; len(data) > 0 {
+			e.store.Put(t.letterKey(t.numbered), data)
+		}
+	}
+	m.last = t.numbered
+	record.Put(e.store, positionKey(outboxTable, m.pos), &m.message)
+	e.store.Put(positionKey(pendingTable, m.pos), []byte{1})
+	e.saveThread(t)
+	e.saveCounts()
+	e.track(t, m)
+	return m
+}
+
+func (e *Endpoint) track(t *thread, m pending) {
+	if len(t.messages) == 0 {
+		t.place, e.active = len(e.active), append(e.active, t)
+	}
+	t.messages = append(t.messages, m)
+	e.undelivered++
+	if m.last > t.saved {
+		e.unsaved++
+	}
+}
+
+func (e *Endpoint) loadPending() {
+	var positions []uint64
+	record.Each(e.store, pendingTable, func(row, _ []byte) { positions = append(positions, record.Number(row)) })
+	for _, pos := range positions {
+		m := pending{pos: pos}
+		record.Get(e.store, positionKey(outboxTable, pos), &m.message)
+		e.track(e.threadTo(m.peer), m)
+	}
+	for _, t := range e.active {
+		e.address(t)
+	}
+	e.halted = true
+}
+
+// markSaved is where a message becomes saved for the user.
+func (e *Endpoint) markSaved(t *thread, upTo uint64, vouchers func(last uint64) []string) {
+	if upTo <= t.saved {
+		return
+	}
+	newly := t.messages[t.firstAfter(t.saved):t.firstAfter(upTo)]
+	t.saved = upTo
+	e.saveThread(t)
+	e.unsaved -= len(newly)
+	for _, m := range newly {
+		saved := m.outgoing(m.pos, Saved)
+		saved.Relays = vouchers(m.last)
+		e.notify(Event{Kind: Progressed, Outgoing: saved})
+	}
+}
+
+// markDelivered is the only way in which the sender gives up its copy (rule 14).
+func (e *Endpoint) markDelivered(t *thread, upTo uint64) {
+	e.markSaved(t, upTo, func(uint64) []string { return nil })
+	t.delivered = upTo
+	e.saveThread(t)
+	for len(t.convs) > 1 && t.convs[1].base < upTo {
+		e.forgetConv(t.convs[0])
+		t.convs = pace.Shift(t.convs)
+	}
+	for len(t.messages) > 0 && t.messages[0].last <= upTo {
+		m := t.messages[0]
+		t.messages = pace.Shift(t.messages)
+		for part := range uint64(partsFor(m.size)) {
+			e.store.Delete(t.letterKey(m.last - part))
+		}
+		e.store.Delete(positionKey(pendingTable, m.pos))
+		e.undelivered--
+		e.notify(Event{Kind: Progressed, Outgoing: m.outgoing(m.pos, Delivered)})
+	}
+	if len(t.messages) == 0 {
+		last := e.active[len(e.active)-1]
+		last.place, e.active[t.place] = t.place, last
+		e.active = e.active[:len(e.active)-1]
+		t.card = nil // it is looked at again with the next message
+	}
+}
+
+// explain tells the user why a thread's first waiting message waits.
+func (e *Endpoint) explain(t *thread, reason string) {
+	if reason == t.reason {
+		return
+	}
+	t.reason = reason
+	if at := t.firstAfter(t.saved); at < len(t.messages) && t.messages[at].pos <= e.synced.outbox {
+		e.notify(Event{Kind: Progressed, Outgoing: t.describe(&t.messages[at])})
+	}
+}
+
+func (t *thread) describe(m *pending) Outgoing {
+	described := m.outgoing(m.pos, Queued)
+	switch {
+	case m.last <= t.delivered:
+		described.State = Delivered
+		return described
+	case m.last <= t.saved:
+		described.State = Saved
+	}
+	described.Reason = t.reason
+	return described
+}
+
+// Outbox lists at most limit sent messages after a position.
+func (e *Endpoint) Outbox(after uint64, limit int) (sent []Outgoing) {
+	e.page(outboxTable, after, e.synced.outbox, limit, func(pos uint64, m *message) {
+		sent = append(sent, e.describe(pending{pos, *m}))
+	})
+	return sent
+}
+
+// Outgoing finds one sent message.
+func (e *Endpoint) Outgoing(pos uint64) (Outgoing, bool) {
+	m := pending{pos: pos}
+	if pos > e.synced.outbox || !record.Get(e.store, positionKey(outboxTable, pos), &m.message) {
+		return Outgoing{}, false
+	}
+	return e.describe(m), true
+}
+
+// describe uses that every thread with a message that is not delivered is in memory.
+func (e *Endpoint) describe(m pending) Outgoing {
+	if t := e.threads[m.peer]; t != nil {
+		return t.describe(&m)
+	}
+	return m.outgoing(m.pos, Delivered)
+}

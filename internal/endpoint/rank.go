@@ -1,0 +1,62 @@
+package endpoint
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/wire"
+)
+
+// shunning is how long a relay that has failed cannot win the lead back by being quick.
+const shunning = 10 * time.Second
+
+// mailLead is the home relay that pushes mail.
+func (e *Endpoint) mailLead() *path {
+	if at := slices.IndexFunc(e.ranked, func(p *path) bool { return p.seat != nil }); at >= 0 {
+		return e.ranked[at]
+	}
+	return nil
+}
+
+func (e *Endpoint) promote(p *path) {
+	if at := slices.Index(e.ranked, p); at > 0 {
+		e.ranked = slices.Insert(slices.Delete(e.ranked, at, at+1), 0, p)
+	}
+}
+
+func (e *Endpoint) demote(p *path) {
+	if at := slices.Index(e.ranked, p); at >= 0 {
+		e.ranked = append(slices.Delete(e.ranked, at, at+1), p)
+	}
+}
+
+// turnTo gives the lead, for sending and receiving, to a relay that did what another had not.
+// So a failing relay makes each device wait once.
+func (e *Endpoint) turnTo(p, failed *path) {
+	if failed == p || failed != e.ranked[0] && failed != e.mailLead() {
+		return
+	}
+	e.log.Debug("turning to another relay", "from", failed.relay.Name, "to", p.relay.Name)
+	failed.shunnedUntil = e.host.Now() + shunning
+	e.demote(failed)
+	e.promote(p)
+	e.probe(failed)
+	e.tellPreference()
+}
+
+// tellPreference tells each home relay its rank and the device's patience, if either has
+// changed enough to be worth the bytes.
+func (e *Endpoint) tellPreference() {
+	now := wire.Prefer{Patience: min(e.estimate.Patience()+2*e.commitTime, wire.MaxPatience)}
+	for _, p := range e.ranked {
+		if p.seat == nil {
+			continue
+		}
+		was := p.prefer
+		if was == nil || was.Rank != now.Rank || now.Patience > was.Patience*5/4 || now.Patience < was.Patience*2/3 {
+			p.prefer = new(now)
+			p.link.Send(p.prefer)
+		}
+		now.Rank = min(now.Rank+1, 2)
+	}
+}

@@ -1,0 +1,126 @@
+package endpoint
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/pace"
+	"tideline.example/driftwood/internal/proof"
+	"tideline.example/driftwood/internal/record"
+	"tideline.example/driftwood/internal/wire"
+)
+
+// suspicion is how long after a false receipt the device asks for all three, not the first two.
+const suspicion = time.Minute
+
+// takeReceipts is rule 7: only this roster's owners count, and only under a version that is
+// not newer than this one.
+func (e *Endpoint) takeReceipts(p *path, f *wire.Receipts) {
+	c := e.outgoing[f.Conv]
+	if c == nil {
+		return
+	}
+	t, n := c.thread, c.base+uint64(f.Seq)
+	if f.Seq > c.count || n > t.durable || n <= t.confirmed() {
+		return
+	}
+	content, owners, before := e.contentOf(t, n), e.cellOf(t.to), t.confirmed()
+	for _, v := range f.Vouches {
+		pair := e.pairs.With(owners.Relays[v.Seat].Key)
+		switch {
+		case v.Version > e.roster.Version:
+			t.heardOfNewer = true
+			e.suspiciousUntil = e.host.Now() + suspicion
+		case pair != nil && pair.CheckReceipt(content, v.Version, v.Proof):
+			t.vouched[v.Seat] = max(t.vouched[v.Seat], n)
+		default:
+			e.suspiciousUntil = e.host.Now() + suspicion
+		}
+	}
+	if t.confirmed() > before {
+		t.reason = ""
+		e.countReceipts(t)
+		e.moved(t, p)
+	}
+}
+
+func (e *Endpoint) contentOf(t *thread, n uint64) proof.Content {
+	if at, ok := slices.BinarySearchFunc(t.flights, n, func(f flight, n uint64) int { return cmp.Compare(f.n, n) }); ok {
+		return t.flights[at].content
+	}
+	c, letter := e.seal(t, n)
+	return proof.ContentOf(c.mark.Conv, &letter)
+}
+
+// countReceipts counts none without a good word: they could be from burned relays (rule 6).
+func (e *Endpoint) countReceipts(t *thread) {
+	if !e.vouchedFor() {
+		return
+	}
+	e.markSaved(t, t.confirmed(), func(last uint64) (names []string) {
+		for seat, owner := range e.cellOf(t.to).Relays {
+			if t.vouched[seat] >= last {
+				names = append(names, owner.Name)
+			}
+		}
+		return names
+	})
+}
+
+// takeDelivered needs no word and no owner: only the recipient can make a mark.
+func (e *Endpoint) takeDelivered(p *path, mark wire.Mark) {
+	c := e.outgoing[mark.Conv]
+	if c == nil || !proof.Advances(c.mark, mark) {
+		return
+	}
+	c.mark = mark
+	record.Put(e.store, c.storeKey(), c)
+	// A sender restored from a backup can be shown more than it remembers sending.
+	t, upTo := c.thread, c.base+uint64(min(mark.Acked, c.count))
+	if upTo <= t.delivered {
+		return
+	}
+	before := t.confirmed()
+	for seat := range t.vouched {
+		t.vouched[seat] = max(t.vouched[seat], upTo)
+	}
+	t.polls = 0
+	e.markDelivered(t, upTo)
+	if t.confirmed() > before {
+		t.reason = ""
+		e.moved(t, p)
+		return
+	}
+	// A mailbox that was full has room again.
+	if t.refused {
+		t.tries = 0
+	}
+	e.proceed(t)
+}
+
+// moved follows a rise in what is confirmed, which came through p.
+func (e *Endpoint) moved(t *thread, p *path) {
+	now, confirmed := e.host.Now(), t.confirmed()
+	if first := t.firstTry; t.tries > 0 && first.path != nil && first.n <= confirmed {
+		if p == first.path {
+			// The device was too quick to give up. A long outage must not make it slow, though.
+			e.estimate.ObserveFlight(first.Flight, min(now, first.At+8*e.estimate.Patience()))
+		} else if p == t.via {
+			e.turnTo(p, first.path)
+		}
+	}
+	for len(t.flights) > 0 && t.flights[0].n <= confirmed {
+		f := t.flights[0]
+		t.flights = pace.Shift(t.flights)
+		e.window.Land(f.Flight, now)
+		if f.n == confirmed && f.path == p && t.tries == 0 {
+			e.estimate.ObserveFlight(f.Flight, now)
+		}
+	}
+	t.next = max(t.next, confirmed+1)
+	t.tries, t.firstTry, t.refused, t.offeredAt = 0, flight{}, false, now
+	t.offering = t.offering && confirmed+1 < t.next
+	e.tellPreference()
+	e.proceed(t)
+}

@@ -1,0 +1,257 @@
+package endpoint
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/proof"
+	"tideline.example/driftwood/internal/record"
+	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// An inConv is a conversation as its recipient knows it, for good (rule 13).
+type inConv struct {
+	id       wire.ConvID
+	from     string
+	fromKey  roster.Key
+	secret   proof.Secret
+	index    uint64
+	prev     wire.ConvID
+	prevLast int
+	count    int
+
+	key    proof.Key
+	cipher *proof.Cipher
+}
+
+func (v *inConv) Code(c *wire.Coder) {
+	wire.Int(c, &v.count, wire.MaxSeq)
+	c.Name(&v.from)
+	c.Fixed(v.fromKey[:])
+	c.Fixed(v.secret[:])
+	c.Uint(&v.index)
+}
+
+func (c *inConv) mark() wire.Mark {
+	mark := wire.Mark{Conv: c.id, Acked: c.count}
+	if c.count > 0 {
+		mark.Token = c.secret.Token(c.count)
+	}
+	return mark
+}
+
+// blocked is a conversation that waits for its predecessor, and the relay that has it.
+type blocked struct {
+	conv *inConv
+	path *path
+}
+
+// convOf finds a conversation, or opens it. It is stored only once something is counted.
+func (e *Endpoint) convOf(id wire.ConvID, opening *wire.Opening) *inConv {
+	c, ok := e.incoming.Get(id)
+	if ok {
+		return c
+	}
+	c = &inConv{id: id}
+	if !record.Get(e.store, record.Key(inConvTable, id[:]), c) && !e.open(c, opening) {
+		return nil
+	}
+	e.incoming.Put(id, c)
+	return c
+}
+
+func (e *Endpoint) open(c *inConv, opening *wire.Opening) bool {
+	if opening == nil {
+		return false
+	}
+	h := &opening.Header
+	sender, err := card.Parse(opening.Card)
+	if err != nil || !proof.CheckHeader(c.id, h, sender) {
+		return false
+	}
+	if c.secret, err = proof.OpenHeader(c.id, h, e.identity); err != nil || e.checkCard(sender) == nil {
+		return false
+	}
+	c.from, c.fromKey, c.index, c.prev, c.prevLast = sender.Name, sender.Key, h.Index, h.Prev, h.PrevLast
+	return true
+}
+
+// predecessor is the conversation that c names, if this device has it from the same sender.
+func (e *Endpoint) predecessor(c *inConv) *inConv {
+	if c.prevLast > 0 {
+		if prev := e.convOf(c.prev, nil); prev != nil && prev.fromKey == c.fromKey {
+			return prev
+		}
+	}
+	return nil
+}
+
+// mayContinue is false while a conversation waits for its predecessor. Then the relay is
+// asked about that one, in case this device once had it and was restored.
+func (e *Endpoint) mayContinue(p *path, c *inConv) bool {
+	if c.count > 0 || c.prevLast == 0 {
+		return true
+	}
+	have := &wire.Have{Holding: wire.Holding{Mark: wire.Mark{Conv: c.prev}}}
+	if prev := e.predecessor(c); prev != nil {
+		if prev.count >= c.prevLast {
+			return true
+		}
+		have.Mark = prev.mark()
+	}
+	e.blocked.Put(c.prev, blocked{c, p})
+	// Only what is on disk may be acknowledged.
+	e.store.Sync(func() { p.link.Send(have) })
+	return false
+}
+
+// takeLetter decides once (rule 12).
+func (e *Endpoint) takeLetter(p *path, f *wire.Deliver) {
+	c := e.convOf(f.Conv, f.Opening)
+	if c != nil && f.Seq <= c.count {
+		e.needless(p, c, f)
+		return
+	}
+	if c == nil || f.Seq > c.count+1 || e.store.Failing() != nil || !e.mayContinue(p, c) {
+		e.dropLetter(p, c, f)
+		return
+	}
+	if c.cipher == nil {
+		c.key = c.secret.Key()
+		c.cipher = new(c.key.Cipher())
+	}
+	text, err := c.cipher.Open(f.Seq, f.Body)
+	if err != nil {
+		e.dropLetter(p, c, f)
+		return
+	}
+	// What its sender has garbled is counted all the same, or it would block what follows.
+	var l label
+	if wire.Unmarshal(text, &l) == nil {
+		e.takePart(c, f.Seq, &l)
+	}
+	e.count(c, f.Seq)
+	e.oweAck(p, c)
+	if lead := e.mailLead(); p != lead && p.seat != nil && e.host.Now() >= p.shunnedUntil {
+		e.turnTo(p, lead)
+	}
+}
+
+func (e *Endpoint) dropLetter(p *path, c *inConv, f *wire.Deliver) {
+	have := &wire.Have{Holding: wire.Holding{Mark: wire.Mark{Conv: f.Conv}, Held: wire.Only(f.Seq)}}
+	if c != nil {
+		have.Mark = c.mark()
+	}
+	if e.store.Failing() == nil {
+		e.store.Sync(func() { p.link.Send(have) })
+	}
+}
+
+func (e *Endpoint) count(c *inConv, upTo int) {
+	c.count = upTo
+	record.Put(e.store, record.Key(inConvTable, c.id[:]), c)
+	e.incoming.Put(c.id, c)
+	if next, ok := e.blocked.Get(c.id); ok && upTo >= next.conv.prevLast {
+		e.blocked.Delete(c.id)
+		want := &wire.Want{Conv: next.conv.id, Letters: wire.UpTo(wire.MaxSeq)}
+		// It must not overtake the word that the conversation was stuck.
+		e.store.Sync(func() { next.path.link.Send(want) })
+	}
+}
+
+// tooManyNeedless is how many repeats from a standby, between keep-alives, show that the
+// leading relay does not pass acknowledgements on.
+const tooManyNeedless = 32
+
+// needless answers a relay that offers what this device has.
+func (e *Endpoint) needless(p *path, c *inConv, frame wire.Frame) {
+	e.countSecondOffer(frame)
+	e.oweAck(p, c)
+	if lead := e.mailLead(); p != lead && p.seat != nil {
+		if p.needless++; p.needless >= tooManyNeedless && e.host.Now() >= p.shunnedUntil {
+			p.needless = 0
+			e.turnTo(p, lead)
+		}
+	}
+}
+
+func (e *Endpoint) takeNotice(p *path, f *wire.Have) {
+	c := e.convOf(f.Conv, f.Opening)
+	count := 0
+	if c != nil {
+		if f.Acked > c.count && f.Token == c.secret.Token(f.Acked) {
+			e.jump(c, f.Acked)
+		}
+		count = c.count
+	}
+	switch {
+	case count > f.Acked:
+		e.needless(p, c, f)
+	case count < f.Acked:
+		if c == nil && f.Opening == nil {
+			p.link.Send(&wire.Have{Holding: wire.Holding{Mark: wire.Mark{Conv: f.Conv}}})
+		}
+	case count < wire.MaxSeq && f.Held.Has(count+1) && (c == nil || e.mayContinue(p, c)):
+		e.countSecondOffer(f)
+		want := &wire.Want{Conv: f.Conv, Letters: f.Held}
+		if f.Opening == nil {
+			p.link.Send(want)
+		} else {
+			e.store.Sync(func() { p.link.Send(want) })
+		}
+	}
+}
+
+// jump believes this device's own acknowledgement, from before it was restored (rule 13).
+func (e *Endpoint) jump(c *inConv, to int) {
+	if prev := e.predecessor(c); prev != nil && prev.count < c.prevLast {
+		e.count(prev, c.prevLast)
+	}
+	e.count(c, to)
+	e.reportGap(c.from)
+}
+
+// oweAck acknowledges once what is counted so far is on disk.
+func (e *Endpoint) oweAck(p *path, c *inConv) {
+	owed := owedAck{p, c}
+	if !e.owes[owed] {
+		if e.owes == nil {
+			e.owes = make(map[owedAck]bool)
+		}
+		e.owes[owed] = true
+		e.acks = append(e.acks, owed)
+	}
+	e.commit()
+}
+
+type owedAck struct {
+	path *path
+	conv *inConv
+}
+
+// commit keeps one sync under way, and lets what comes meanwhile share the next.
+func (e *Endpoint) commit() {
+	if e.committing || len(e.acks) == 0 && len(e.events) == 0 {
+		return
+	}
+	acks, events, written, began := e.acks, e.events, e.counts, e.host.Now()
+	counts := make([]int, len(acks))
+	for i, owed := range acks {
+		counts[i] = owed.conv.count
+	}
+	e.committing, e.acks, e.events = true, nil, nil
+	clear(e.owes)
+	e.store.Sync(func() {
+		e.committing, e.synced.inbox, e.synced.gaps = false, written.inbox, written.gaps
+		e.commitTime += (min(e.host.Now()-began, time.Second) - e.commitTime) / 4
+		for i, owed := range acks {
+			owed.path.link.Send(&wire.Ack{Mark: wire.Mark{Conv: owed.conv.id, Acked: counts[i], Token: owed.conv.secret.Token(counts[i])}})
+		}
+		for _, event := range events {
+			e.notify(event)
+		}
+		e.tellPreference()
+		e.commit()
+	})
+}

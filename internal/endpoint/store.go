@@ -1,0 +1,147 @@
+package endpoint
+
+import (
+	"encoding/hex"
+	"math"
+	"time"
+
+	"tideline.example/driftwood/internal/proof"
+	"tideline.example/driftwood/internal/record"
+	"tideline.example/driftwood/internal/wire"
+)
+
+const storeFormat = 1
+
+// The store's tables, each with what names a row.
+const (
+	outConvTable  = 'c' // recipient, and the letters before the conversation
+	gapTable      = 'g' // count
+	inboxTable    = 'i' // position
+	cardTable     = 'k' // name
+	letterTable   = 'l' // recipient and number
+	countsTable   = 'm' // one row
+	outboxTable   = 'o' // position
+	pendingTable  = 'p' // position of a message that is not delivered
+	partTable     = 'q' // sender, message and part
+	inConvTable   = 'r' // conversation
+	threadTable   = 't' // recipient
+	sendKeysTable = 'y' // the key given to Send
+)
+
+func positionKey(table byte, pos uint64) []byte {
+	return record.Numbered(record.Key(table, ""), pos)
+}
+
+// namePrefix ends in a byte that no name has.
+func namePrefix(table byte, name string) []byte { return append(record.Key(table, name), 0) }
+
+type counts struct{ inbox, outbox, gaps uint64 }
+
+func (v *counts) Code(c *wire.Coder) { c.Uint(&v.inbox); c.Uint(&v.outbox); c.Uint(&v.gaps) }
+
+func (e *Endpoint) saveCounts() { record.Put(e.store, []byte{countsTable}, &e.counts) }
+
+// A message is the outbox's record, or with its body the inbox's.
+type message struct {
+	id     proof.MessageID
+	peer   string
+	sentMs int64
+	size   int
+	last   uint64 // in the outbox: its last letter's number in the thread
+	body   []byte
+}
+
+func (m *message) Code(c *wire.Coder) {
+	c.Fixed(m.id[:])
+	c.Name(&m.peer)
+	c.Count(&m.sentMs)
+	wire.Int(c, &m.size, math.MaxInt32)
+	c.Uint(&m.last)
+	c.Bytes(&m.body)
+}
+
+func (m *message) incoming(pos uint64) Incoming {
+	return Incoming{Pos: pos, ID: hex.EncodeToString(m.id[:]), From: m.peer, Sent: time.UnixMilli(m.sentMs), Body: m.body}
+}
+
+func (m *message) outgoing(pos uint64, state State) Outgoing {
+	return Outgoing{Pos: pos, ID: hex.EncodeToString(m.id[:]), To: m.peer, State: state, Sent: time.UnixMilli(m.sentMs), Size: m.size}
+}
+
+func partsFor(size int) int { return max((size+wire.MaxPart-1)/wire.MaxPart, 1) }
+
+// A label is the text that a letter seals: one part of a message.
+type label struct {
+	named  bool // the id is given; otherwise it follows from the conversation and the number
+	id     proof.MessageID
+	split  bool // the message has several parts
+	part   int
+	parts  int
+	early  bool  // offset is negative
+	offset int64 // of the time of sending, in milliseconds from the conversation's index
+	data   []byte
+}
+
+func (l *label) Code(c *wire.Coder) {
+	c.Flags(&l.named, &l.split, &l.early)
+	if l.named {
+		c.Fixed(l.id[:])
+	}
+	if l.split {
+		wire.Int(c, &l.parts, partsFor(MaxBody))
+		wire.Int(c, &l.part, l.parts)
+		c.Require(l.named && l.part < l.parts)
+	}
+	wire.Int(c, &l.offset, 1<<50)
+	c.Bytes(&l.data)
+	c.Require(len(l.data) <= wire.MaxPart)
+}
+
+func (l *label) setSent(ms int64, index uint64) {
+	offset := ms - int64(index)*1000
+	l.early, l.offset = offset < 0, max(offset, -offset)
+}
+
+func (l *label) sent(index uint64) int64 {
+	offset := l.offset
+	if l.early {
+		offset = -offset
+	}
+	// A sender's nonsense must not give a time that cannot be printed.
+	const lastMs = 253402300799000
+	return min(max(int64(min(index, 1<<40))*1000+offset, 0), lastMs)
+}
+
+func (g *Gap) code(c *wire.Coder) { c.Name(&g.From); c.Uint(&g.After); c.Time(&g.At) }
+
+type gapRecord struct{ *Gap }
+
+func (g gapRecord) Code(c *wire.Coder) { g.code(c) }
+
+func (e *Endpoint) load() error {
+	if err := record.Claim(e.store, storeFormat); err != nil {
+		return err
+	}
+	record.Get(e.store, []byte{countsTable}, &e.counts)
+	e.synced = e.counts
+	e.reviewOwnCard()
+	e.loadPending()
+	return nil
+}
+
+// page visits at most limit rows after a position, up to the last one that is on disk.
+func (e *Endpoint) page(table byte, after, last uint64, limit int, visit func(pos uint64, m *message)) {
+	if after >= last {
+		return
+	}
+	e.store.Scan([]byte{table}, positionKey(table, after+1), func(key, value []byte) bool {
+		pos := record.Number(key)
+		if limit--; pos > last || limit < 0 {
+			return false
+		}
+		var m message
+		record.Read(value, &m)
+		visit(pos, &m)
+		return limit > 0
+	})
+}

@@ -1,0 +1,170 @@
+package endpoint
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/trust"
+	"tideline.example/driftwood/roster"
+)
+
+// A sweep tries every other relay and every mirror, for a device that has no word or hardly
+// any home. Recovery addresses are also polled when all seems well, since a thief's relays
+// would say just that.
+type sweep struct {
+	foreign   []roster.Relay // left to try in this pass
+	pass      int
+	dialled   int // in this sweep
+	stepping  host.Alarm
+	polledAt  time.Duration
+	idling    bool
+	sweepSeed uint64
+
+	recovery   host.Alarm
+	upheavalAt time.Duration // when a roster last replaced most relays; 0 if none has
+}
+
+const (
+	firstPass = 11 * time.Second // with the keep-alive and two failed picks, within 45 s
+	laterPass = 45 * time.Second // a path that appears later is found within P3's minute
+	idlePass  = 10 * time.Minute // the device has a word, and only looks for a spare
+
+	mirrorEvery     = 30 * time.Second
+	slowestRecovery = 3 * time.Hour
+)
+
+func (e *Endpoint) startSweep() {
+	e.after(&e.recovery, 2*time.Second+time.Duration(e.chance.Int64N(int64(20*time.Second))), e.pollRecovery)
+}
+
+// adrift reports whether the device may be missing a roster.
+func (e *Endpoint) adrift() bool { return e.failures >= 2 || len(e.ranked) == 0 }
+
+func (e *Endpoint) wantsSweep() bool {
+	return e.adrift() || e.short && !slices.ContainsFunc(e.guests, func(p *path) bool { return p.open })
+}
+
+func (e *Endpoint) considerSweep() {
+	if !e.wantsSweep() {
+		e.stepping.Stop()
+		e.pass, e.dialled, e.foreign = 0, 0, nil
+		e.dismissGuests()
+		return
+	}
+	at := e.host.Now()
+	if e.failures < 2 && slices.ContainsFunc(e.seats, func(s *seat) bool { return !s.direct.isOpen() && s.direct.failures == 0 }) {
+		at = max(at, e.shortSince+2*time.Second+e.dialGrace())
+	}
+	if e.dialled == 0 {
+		e.stepping.NoLater(e.host, at, e.step)
+	} else if e.adrift() && e.idling {
+		e.pass, e.foreign = 0, nil
+		e.stepping.Set(e.host, at, e.step)
+	}
+}
+
+// dismissGuests keeps the one that is needed: for words, or as a way round a lone home relay.
+func (e *Endpoint) dismissGuests() {
+	keep := e.carrier
+	if keep == nil || keep.seat != nil || keep.closed {
+		keep = nil
+		if at := slices.IndexFunc(e.guests, func(p *path) bool { return p.open }); at >= 0 && (e.short || e.guests[at] == e.ranked[0]) {
+			keep = e.guests[at]
+		}
+	}
+	e.close(slices.DeleteFunc(slices.Clone(e.guests), func(p *path) bool { return p == keep })...)
+}
+
+func (e *Endpoint) step() {
+	now := e.host.Now()
+	if e.adrift() && (e.polledAt == 0 || now-e.polledAt >= mirrorEvery) {
+		e.polledAt = now
+		e.keeper.Poll(slices.Concat(e.roster.Mirrors, e.Bundle().Head().Recovery))
+	}
+	// A guest has had its chance once it could have brought a roster and a word.
+	chance := 4*time.Second + 4*e.estimate.Patience()
+	spare := slices.IndexFunc(e.ranked, func(p *path) bool { return p.seat == nil })
+	e.close(slices.DeleteFunc(slices.Clone(e.guests), func(p *path) bool {
+		return now-p.since < chance || e.short && spare >= 0 && p == e.ranked[spare]
+	})...)
+
+	relays := 3 * (len(e.roster.Cells) - 1)
+	if len(e.foreign) == 0 {
+		e.beginPass()
+	}
+	if len(e.foreign) > 0 {
+		relay := e.foreign[0]
+		if e.foreign = e.foreign[1:]; !slices.ContainsFunc(e.guests, func(p *path) bool { return p.relay.Key == relay.Key }) {
+			e.guests = append(e.guests, e.dial(relay, nil, nil))
+		}
+	}
+	length := laterPass
+	if e.idling = !e.adrift() && e.pass > 1; e.idling {
+		length = idlePass
+	} else if e.pass == 1 {
+		length = firstPass
+	}
+	gap := min(length/time.Duration(max(relays, 1)), mirrorEvery)
+	// Most sweeps end with the first relay, and many handshakes at once would choke a thin link.
+	if e.dialled++; e.dialled <= 2 {
+		gap = max(gap, min(e.dialGrace(), 4*time.Second))
+	}
+	e.after(&e.stepping, gap, e.step)
+}
+
+// beginPass keeps one order for a whole sweep, so that no relay waits for two passes.
+func (e *Endpoint) beginPass() {
+	if e.pass++; e.pass == 1 {
+		e.sweepSeed = e.chance.Uint64()
+	}
+	own := e.roster.Home(e.identity.Name)
+	for cell := range e.roster.Cells {
+		if cell != own {
+			e.foreign = append(e.foreign, e.roster.Cells[cell].Relays[:]...)
+		}
+	}
+	shuffle(e.foreign, e.sweepSeed)
+}
+
+// doubtUpheaval notes a roster that looks like a thief's.
+func (e *Endpoint) doubtUpheaval(old *roster.Roster) {
+	kept := 0
+	for _, cell := range old.Cells {
+		for _, relay := range cell.Relays {
+			if _, _, ok := e.roster.Find(relay.Key); ok {
+				kept++
+			}
+		}
+	}
+	if 2*kept < 3*len(old.Cells) {
+		e.upheavalAt = e.host.Now()
+	}
+}
+
+func (e *Endpoint) recoveryEvery() time.Duration {
+	cause := e.keeper.Gate().Cause
+	switch {
+	case cause == trust.Expired, cause == trust.AwaitingRoster, e.roster.Issued.Sub(e.host.Clock().Wall) > 24*time.Hour:
+		return mirrorEvery
+	case e.upheavalAt != 0:
+		return min(max((e.host.Now()-e.upheavalAt)/16, mirrorEvery), slowestRecovery)
+	}
+	return slowestRecovery
+}
+
+func (e *Endpoint) pollRecovery() {
+	e.keeper.Poll(e.Bundle().Head().Recovery)
+	e.pollRecoverySoon()
+}
+
+func (e *Endpoint) pollRecoverySoon() {
+	if !e.offline {
+		e.recovery.NoLater(e.host, e.host.Now()+e.chance.Jitter(e.recoveryEvery()), e.pollRecovery)
+	}
+}
+
+func shuffle(relays []roster.Relay, seed uint64) {
+	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
+}

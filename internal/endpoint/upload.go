@@ -1,0 +1,317 @@
+package endpoint
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/pace"
+	"tideline.example/driftwood/internal/proof"
+	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A transfer is how far a thread's letters have gone towards the owners. None of it is stored.
+type transfer struct {
+	next    uint64    // the letter to upload next
+	vouched [3]uint64 // by seat: a receipt covers every letter before it (rule 8)
+	flights []flight
+	alarm   host.Alarm
+	queued  bool
+
+	tries     int   // second offers since anything moved
+	via       *path // the relay of the latest one
+	firstTry  flight
+	offeredAt time.Duration
+	offering  bool   // uploads wait for the answer to an offer
+	rewindTo  uint64 // an answer may turn next back to below this
+	refused   bool   // one letter at a time will do to find out if there is room
+	polls     int    // offers of saved letters
+
+	heardOfNewer bool // a receipt named a roster that had not come
+}
+
+type flight struct {
+	pace.Flight
+	n       uint64
+	content proof.Content
+	path    *path
+}
+
+const (
+	// A second offer carries the letters themselves if they are no larger than this. Their
+	// numbers would save few bytes, and cost a round trip.
+	resendBytes = 2 << 10
+	// uploadOverhead is about what a letter costs on the link beyond its body.
+	uploadOverhead = 128
+
+	slowestRetry = 15 * time.Second
+	firstPoll    = 4 * time.Second
+	slowestPoll  = 6 * time.Hour
+)
+
+func (t *transfer) restart(from uint64) {
+	t.alarm.Stop()
+	*t = transfer{next: from + 1, vouched: [3]uint64{from, from, from}, queued: t.queued}
+}
+
+// confirmed is the last letter that two owners have vouched for.
+func (t *transfer) confirmed() uint64 {
+	a, b, c := t.vouched[0], t.vouched[1], t.vouched[2]
+	return max(min(a, b), min(max(a, b), c))
+}
+
+func (t *thread) hasUpload() bool {
+	return t.card != nil && t.next <= t.durable && !t.offering && t.next <= t.saved+wire.MaxBack && (!t.refused || len(t.flights) == 0)
+}
+
+// mayUpload is checked before every upload and offer (P4).
+func (e *Endpoint) mayUpload() bool {
+	may := len(e.ranked) > 0 && e.keeper.Gate().Upload && !e.revoked
+	e.halted = e.halted || !may
+	return may
+}
+
+// proceed does whatever a change to the thread calls for.
+func (e *Endpoint) proceed(t *thread) {
+	if t.hasUpload() && !t.queued {
+		t.queued = true
+		e.turns.Add(t)
+	}
+	e.pump()
+	e.expect(t)
+}
+
+// pump uploads one letter from each thread in turn, while the window has room.
+func (e *Endpoint) pump() {
+	if e.turns.Len() == 0 || !e.mayUpload() {
+		return
+	}
+	e.turns.Serve(&e.window, func(t *thread) (has, small bool) {
+		if t.queued = t.hasUpload(); !t.queued {
+			return false, false
+		}
+		return true, len(t.flights) == 0 && t.messageOf(t.next).size <= pace.Small
+	}, e.upload)
+}
+
+func (e *Endpoint) entry(t *thread) *path {
+	if t.tries > 0 && t.via != nil && !t.via.closed {
+		return t.via
+	}
+	return e.ranked[0]
+}
+
+func (e *Endpoint) upload(t *thread) {
+	n, p := t.next, e.entry(t)
+	t.next++
+	c, letter := e.seal(t, n)
+	letter.Back = int(n - 1 - min(t.saved, n-1))
+	content := proof.ContentOf(c.mark.Conv, &letter)
+	proof.SignLetter(e.identity.Key, content, &letter)
+	frame := &wire.Upload{To: t.to, Conv: c.mark.Conv, All: t.tries > 0 || e.host.Now() < e.suspiciousUntil, Letter: letter}
+	if !c.introduced {
+		c.introduced, frame.Opening = true, &wire.Opening{Header: c.header}
+	}
+	if p.link.Send(frame); t.tries > 0 {
+		e.countSecondOffer(frame)
+	}
+	t.flights = append(t.flights, flight{e.window.Launch(len(letter.Body)+uploadOverhead, e.host.Now()), n, content, p})
+	if len(t.flights) == 1 {
+		e.expect(t)
+	}
+}
+
+// countSecondOffer adds a frame, with the TLS record round it, to what Status reports.
+func (e *Endpoint) countSecondOffer(frame wire.Frame) {
+	e.secondOffers += uint64(len(wire.Append(nil, frame))) + 22
+}
+
+// due is when the thread next needs an offer, or 0 if it waits for something else.
+func (e *Endpoint) due(t *thread) time.Duration {
+	patience := e.estimate.Patience()
+	patience = pace.Backoff(patience, (t.tries+1)/2+max(t.tries-4, 0), max(patience, slowestRetry))
+	switch {
+	case len(t.messages) == 0 || t.card == nil:
+		return 0
+	case len(t.flights) > 0:
+		return t.flights[0].Due(patience, e.window.ProgressAt)
+	case t.confirmed()+1 < t.next:
+		return pace.Flight{At: t.offeredAt, Ahead: e.window.Flying()}.Due(patience, e.window.ProgressAt)
+	case t.delivered+1 < t.next:
+		// The acknowledgement comes by itself, unless a relay has failed on its way back.
+		return t.offeredAt + pace.Backoff(max(firstPoll, 4*patience), t.polls, slowestPoll)
+	}
+	return 0
+}
+
+func (e *Endpoint) expect(t *thread) {
+	due := e.due(t)
+	if due == 0 {
+		t.alarm.Stop()
+		return
+	}
+	t.alarm.NoLater(e.host, due, func() {
+		if due := e.due(t); due != 0 && due <= e.host.Now() {
+			e.offerAgain(t)
+		} else {
+			e.expect(t)
+		}
+	})
+}
+
+// offerAgain turns to the next relay with whatever has not been answered.
+func (e *Endpoint) offerAgain(t *thread) {
+	if !e.mayUpload() {
+		e.abandonFlights(t, 0)
+		return
+	}
+	if t.confirmed()+1 >= t.next {
+		t.polls++
+		e.offer(t, e.ranked[t.polls%len(e.ranked)], t.delivered)
+		return
+	}
+	failed := e.entry(t)
+	flying, whole := 0, t.tries == 0 && len(t.flights) > 0 && t.flights[0].n == t.confirmed()+1
+	if len(t.flights) > 0 {
+		if failed = t.flights[0].path; t.tries == 0 {
+			t.firstTry = t.flights[0]
+		}
+		for _, f := range t.flights {
+			flying += f.Size
+		}
+	}
+	e.probe(failed)
+	t.tries++
+	t.via = e.ranked[(slices.Index(e.ranked, failed)+1)%len(e.ranked)]
+	t.refused = t.reason != ""
+	if whole && flying <= resendBytes && !t.refused {
+		e.rewind(t, t.confirmed()+1)
+	} else {
+		e.abandonFlights(t, 0)
+		e.offer(t, t.via, t.confirmed())
+	}
+}
+
+// offer sends the numbers of the uploaded letters after from (rule 15).
+func (e *Endpoint) offer(t *thread, p *path, from uint64) {
+	for i, c := range t.convs {
+		frame := &wire.Offer{To: t.to, Unsaved: c.between(t.confirmed(), t.next-1)}
+		frame.Mark, frame.Held = c.mark, c.between(from, t.next-1)
+		// A restored recipient needs the mark of the conversation before the one that waits.
+		lastMark := i == 0 && t.polls > 0 && c.mark.Acked > 0
+		if c.wanted = false; frame.Held != 0 || lastMark {
+			p.link.Send(frame)
+			e.countSecondOffer(frame)
+		}
+	}
+	t.offeredAt, t.rewindTo = e.host.Now(), t.next
+	t.offering = len(t.flights) == 0 && t.confirmed()+1 < t.next
+	e.proceed(t)
+}
+
+// rewind uploads again from letter n.
+func (e *Endpoint) rewind(t *thread, n uint64) {
+	e.abandonFlights(t, n)
+	if n <= t.confirmed() {
+		for seat := range t.vouched {
+			t.vouched[seat] = min(t.vouched[seat], n-1)
+		}
+	}
+	t.next, t.rewindTo, t.offering = n, n, false
+	for _, c := range t.convs {
+		c.introduced = c.introduced && c.end() < n
+	}
+	e.proceed(t)
+}
+
+func (e *Endpoint) abandonFlights(t *thread, from uint64) {
+	for len(t.flights) > 0 && t.flights[len(t.flights)-1].n >= from {
+		e.window.Abandon(t.flights[len(t.flights)-1].Flight)
+		t.flights = t.flights[:len(t.flights)-1]
+	}
+}
+
+// takeWant answers an owner that lacks something. Saved letters go again only for two owners:
+// one alone is being repaired, or lying.
+func (e *Endpoint) takeWant(p *path, f *wire.Want) {
+	c := e.outgoing[f.Conv]
+	if c == nil || c.thread.rewindTo == 0 || len(c.thread.messages) == 0 || !e.mayUpload() {
+		return
+	}
+	t := c.thread
+	second := c.wanted
+	saved, unsaved := f.Letters&c.between(t.delivered, min(t.confirmed(), t.rewindTo-1)), f.Letters&c.between(t.confirmed(), t.rewindTo-1)
+	c.wanted = c.wanted || saved != 0 || f.Letters == 0
+	switch {
+	case saved != 0 && second:
+		e.rewind(t, c.base+uint64(saved.First()))
+	case unsaved != 0:
+		e.rewind(t, c.base+uint64(unsaved.First()))
+	case f.Letters == 0 && !second && c.mark.Acked > 0:
+		p.link.Send(&wire.Offer{To: t.to, Holding: wire.Holding{Mark: c.mark}, Opening: &wire.Opening{Header: c.header}})
+	}
+}
+
+func (e *Endpoint) takeRefusal(f *wire.Refusal) {
+	c := e.outgoing[f.Conv]
+	// A gap is mended by the next offer, and one owner's refusal of a first try matters to nobody.
+	if c != nil && f.Reason != wire.None && f.Reason != wire.Gap && c.thread.tries > 0 {
+		e.explain(c.thread, f.Reason.String())
+	}
+}
+
+// resume starts again after the links or the gate had stopped everything.
+func (e *Endpoint) resume() {
+	if !e.halted || !e.mayUpload() {
+		return
+	}
+	e.halted = false
+	for _, t := range e.active {
+		e.hurry(t)
+	}
+}
+
+// hurry offers at once what is unsaved, and soon what is only undelivered.
+func (e *Endpoint) hurry(t *thread) {
+	t.tries = 0
+	switch {
+	case t.card == nil || !e.mayUpload():
+	case len(t.flights) == 0 && t.confirmed()+1 < t.next:
+		e.offer(t, e.ranked[0], t.confirmed())
+	case t.delivered+1 < t.next && (t.offeredAt == 0 || e.host.Now()-t.offeredAt > time.Minute):
+		e.offer(t, e.ranked[0], t.delivered)
+	default:
+		e.proceed(t)
+	}
+}
+
+// pathLost does not wait for what was on its way through a relay to be late.
+func (e *Endpoint) pathLost(p *path) {
+	for _, t := range e.active {
+		if slices.ContainsFunc(t.flights, func(f flight) bool { return f.path == p }) {
+			e.offerAgain(t)
+		}
+	}
+}
+
+// reviewThreads follows a new roster. Receipts count only from its owners (rule 7), and new
+// owners are offered what the old ones had (rule 14).
+func (e *Endpoint) reviewThreads(old *roster.Roster) {
+	for _, t := range e.active {
+		before := &old.Cells[old.Home(t.to)]
+		for seat, owner := range e.cellOf(t.to).Relays {
+			if owner.Key != before.Relays[seat].Key {
+				t.vouched[seat] = min(t.vouched[seat], t.saved)
+				t.polls, t.offeredAt = 0, e.host.Now()
+			}
+		}
+		e.address(t)
+		// Receipts that named this roster before it came were not counted.
+		if t.heardOfNewer {
+			t.heardOfNewer = false
+			e.abandonFlights(t, 0)
+		}
+		e.hurry(t)
+	}
+}

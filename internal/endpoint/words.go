@@ -1,0 +1,189 @@
+package endpoint
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/pace"
+	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// words is rule 6: the device's keep-alive asks other cells which roster they hold.
+type words struct {
+	questions []*question
+	goodUntil time.Duration
+	cutOffAt  time.Duration
+	failures  int // picks that have failed since the last good word
+	rounds    int
+	pingedAt  time.Duration
+	vouched   int   // good words so far
+	carrier   *path // that brought the last one
+	asking    host.Alarm
+	lapse     host.Alarm
+
+	suspiciousUntil time.Duration // a relay has lately given a false proof
+}
+
+type question struct {
+	wire.WordRequest
+	at    time.Duration
+	path  *path
+	alone bool  // it was a first pick, so its cell's word is enough
+	seats uint8 // that have vouched
+}
+
+func (q *question) answered() bool { return bits.OnesCount8(q.seats) >= 2 }
+
+const (
+	wordLife = 45 * time.Second
+	// keepAlive leaves time to sweep within P3's minute, and keeps an idle day under 2 MB.
+	keepAlive     = 26 * time.Second
+	startingGrace = 15 * time.Second
+	openQuestions = 16
+)
+
+func (e *Endpoint) vouchedFor() bool { return e.host.Now() < e.goodUntil }
+
+func (e *Endpoint) startWords() {
+	e.cutOffAt = e.host.Now() + startingGrace
+	e.lapse.Set(e.host, e.cutOffAt, e.reportStatus)
+}
+
+// askThrough uses a new path at once if the device needs a word.
+func (e *Endpoint) askThrough(p *path) {
+	if e.failures > 0 || !e.asking.IsSet() {
+		e.ask(p)
+	}
+}
+
+func (e *Endpoint) askIfUnvouched() {
+	if e.failures > 0 && len(e.ranked) > 0 {
+		e.ask(e.ranked[0])
+	}
+}
+
+// askNext takes the paths in turn, so each is tried both ways now and then. The others get a
+// ping in the same moment, which costs the radio no further wake-up.
+func (e *Endpoint) askNext() {
+	if len(e.ranked) == 0 {
+		return
+	}
+	e.rounds++
+	p := e.ranked[e.rounds%len(e.ranked)]
+	if now := e.host.Now(); e.failures == 0 || now-e.pingedAt > keepAlive {
+		e.pingedAt = now
+		for _, other := range e.ranked {
+			if other.needless = 0; other != p {
+				other.link.Send(&wire.Ping{})
+			}
+		}
+		e.pingNeighbours()
+	}
+	e.ask(p)
+}
+
+func (e *Endpoint) ask(p *path) {
+	now := e.host.Now()
+	for _, cell := range e.pick() {
+		q := &question{at: now, path: p, alone: e.failures == 0 || len(e.roster.Cells) <= 2}
+		q.Cell, q.All = cell, e.failures > 0 || now < e.suspiciousUntil
+		e.host.Random(q.Nonce[:])
+		if e.questions = append(e.questions, q); len(e.questions) > openQuestions {
+			e.questions = pace.Shift(e.questions)
+		}
+		p.link.Send(&q.WordRequest)
+	}
+	patience := 400*time.Millisecond + 2*e.estimate.Patience()
+	e.after(&e.asking, pace.Backoff(patience, max(e.failures-3, 0), max(patience, 8*time.Second)), func() {
+		e.failures++
+		e.probe(p)
+		e.askNext()
+		e.considerSweep()
+	})
+}
+
+// pick chooses one other cell, or two once a pick has failed, so that neither a seized cell
+// nor a dead one decides. The device's own cell counts only where there are too few others.
+func (e *Endpoint) pick() (names []string) {
+	cells, own := e.roster.Cells, e.roster.Home(e.identity.Name)
+	if len(cells) <= 2 {
+		return []string{cells[own].Name}
+	}
+	for len(names) < min(e.failures+1, 2) {
+		cell := e.chance.IntN(len(cells))
+		if (cell != own || len(cells) == 3 && e.failures > 0) && !slices.Contains(names, cells[cell].Name) {
+			names = append(names, cells[cell].Name)
+		}
+	}
+	return names
+}
+
+func (e *Endpoint) takeWords(f *wire.Words) {
+	at := slices.IndexFunc(e.questions, func(q *question) bool { return [2]byte(q.Nonce[:]) == f.Request })
+	if at < 0 || e.questions[at].answered() {
+		return
+	}
+	q := e.questions[at]
+	cell := slices.IndexFunc(e.roster.Cells, func(cell roster.Cell) bool { return cell.Name == q.Cell })
+	if cell < 0 {
+		return
+	}
+	for _, v := range f.Vouches {
+		pair := e.pairs.With(e.roster.Cells[cell].Relays[v.Seat].Key)
+		if v.Version <= e.roster.Version && pair != nil && pair.CheckWord(q.Nonce, v.Version, v.Proof) {
+			q.seats |= 1 << v.Seat
+		} else {
+			e.suspiciousUntil = e.host.Now() + suspicion
+		}
+	}
+	if !q.answered() {
+		return
+	}
+	e.estimate.Observe(min(e.host.Now()-q.at, 5*time.Second+e.estimate.Patience()))
+	e.tellPreference()
+	if q.alone {
+		e.takeWord(q.at, q.path)
+		return
+	}
+	for _, other := range slices.Backward(e.questions) {
+		if other.answered() && other.Cell != q.Cell {
+			e.takeWord(min(q.at, other.at), q.path)
+			return
+		}
+	}
+}
+
+// takeWord counts a word's life from when it was asked for.
+func (e *Endpoint) takeWord(askedAt time.Duration, carrier *path) {
+	now := e.host.Now()
+	if askedAt+wordLife <= now {
+		return
+	}
+	had := e.vouchedFor()
+	e.goodUntil = max(e.goodUntil, askedAt+wordLife)
+	e.cutOffAt, e.questions, e.failures, e.carrier = e.goodUntil, nil, 0, carrier
+	e.lapse.Set(e.host, e.cutOffAt, e.reportStatus)
+	next := keepAlive - time.Duration(e.chance.Int64N(int64(time.Second)))
+	// The second word comes soon, to time the link once the rush of connecting is over. The
+	// third falls anywhere, so that devices that started together do not ask together.
+	switch e.vouched++; e.vouched {
+	case 1:
+		next = 2*time.Second + time.Duration(e.chance.Int64N(int64(3*time.Second)))
+	case 2:
+		next = time.Duration(e.chance.Int64N(int64(next)))
+	}
+	e.asking.Set(e.host, askedAt+next, e.askNext)
+	e.keeper.Heard()
+	if !had {
+		for _, t := range e.active {
+			e.countReceipts(t)
+			e.proceed(t)
+		}
+	}
+	e.considerSweep()
+	e.resume()
+	e.reportStatus()
+}
