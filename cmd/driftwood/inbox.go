@@ -1,0 +1,161 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/term"
+
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/localapi"
+	"tideline.example/driftwood/internal/share"
+)
+
+type inboxCommand struct {
+	folder
+	format
+	After  uint64 `placeholder:"POS" help:"Start after this position."`
+	Follow bool   `xor:"mode" help:"Connect, and go on printing messages as they arrive."`
+	Body   uint64 `xor:"mode" placeholder:"POS" help:"Write just this message's body, byte for byte."`
+
+	reported sync.Map // of gaps
+}
+
+func (*inboxCommand) Help() string {
+	return cli.Example("driftwood inbox --after 120 --follow", "driftwood inbox --body 121 > bridge.jpg")
+}
+
+func (c *inboxCommand) Run(ctx context.Context) error {
+	if c.Body > 0 {
+		return c.writeBody(ctx)
+	}
+	need, options, first := share.Disk, "", c.After
+	if c.Follow {
+		ctx, need, options = untilStopped(ctx), share.Network, "&follow"
+	}
+	out := bufio.NewWriter(os.Stdout)
+	err := c.use(ctx, need, func(client *localapi.Client) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if c.Follow {
+			go c.followGaps(ctx, client, first)
+		} else if err := c.listGaps(ctx, client, first); err != nil {
+			return err
+		}
+		path := fmt.Sprint("/v1/inbox?after=", c.After, options)
+		return localapi.Each(ctx, client, http.MethodGet, path, nil, func(m localapi.Incoming) error {
+			c.After = m.Pos
+			if err := c.printIncoming(out, m); err != nil || !c.Follow {
+				return err
+			}
+			return out.Flush()
+		})
+	})
+	if ctx.Err() != nil {
+		err = nil // a signal is how following ends
+	}
+	return errors.Join(err, out.Flush())
+}
+
+func (c *inboxCommand) printIncoming(w io.Writer, m localapi.Incoming) error {
+	if c.JSON {
+		return cli.JSON(w, m)
+	}
+	shown := fmt.Sprintf("(%d bytes that are not text: save them with --body %d)", m.Size, m.Pos)
+	if m.Text != nil {
+		// Further lines are indented, so that none can pass for another sender's message.
+		lines := strings.Split(strings.TrimRight(strings.ReplaceAll(*m.Text, "\r\n", "\n"), "\n"), "\n")
+		for i, line := range lines {
+			lines[i] = cli.Safe(line)
+		}
+		shown = strings.Join(lines, "\n    | ")
+	}
+	_, err := fmt.Fprintf(w, "%d  %s  %s: %s\n", m.Pos, localTime(m.Sent), cli.Safe(m.From), shown)
+	return err
+}
+
+func localTime(t time.Time) string { return t.Local().Format("2006-01-02 15:04") }
+
+func (c *inboxCommand) listGaps(ctx context.Context, client *localapi.Client, after uint64) error {
+	return localapi.Each(ctx, client, http.MethodGet, "/v1/gaps", nil, func(gap localapi.Gap) error {
+		if gap.After >= after {
+			c.reportGap(gap)
+		}
+		return nil
+	})
+}
+
+// followGaps ignores errors, because what breaks it breaks the stream of messages too.
+func (c *inboxCommand) followGaps(ctx context.Context, client *localapi.Client, after uint64) {
+	listed := false
+	localapi.Each(ctx, client, http.MethodGet, "/v1/events?max_body=0", nil, func(e localapi.Event) error {
+		if e.Gap != nil {
+			c.reportGap(*e.Gap)
+		}
+		if listed {
+			return nil
+		}
+		listed = true
+		return c.listGaps(ctx, client, after)
+	})
+}
+
+func (c *inboxCommand) reportGap(gap localapi.Gap) {
+	if _, again := c.reported.LoadOrStore(fmt.Sprint(gap.From, " ", gap.After), true); !again {
+		cli.Remarkf("Messages from %s are missing after position %d: they arrived before this device was restored from a backup. Ask for them again.",
+			cli.Safe(gap.From), gap.After)
+	}
+}
+
+func (c *inboxCommand) writeBody(ctx context.Context) error {
+	var m localapi.Incoming
+	err := c.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
+		m, err = localapi.One[localapi.Incoming](ctx, client, http.MethodGet, fmt.Sprint("/v1/inbox?limit=1&after=", c.Body-1), nil)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if m.Pos != c.Body {
+		return fmt.Errorf("the inbox has no message at position %d", c.Body)
+	}
+	if term.IsTerminal(int(os.Stdout.Fd())) {
+		return cli.Usagef("a body could take control of this terminal: send the output to a file, with > FILE")
+	}
+	_, err = os.Stdout.Write(m.Bytes())
+	return err
+}
+
+type deleteCommand struct {
+	folder
+	Positions []uint64 `arg:"" name:"pos" help:"Positions in the inbox. Other messages keep theirs."`
+}
+
+func (deleteCommand) Help() string { return cli.Example("driftwood delete 12 13") }
+
+func (c *deleteCommand) Run(ctx context.Context) error {
+	var absent []error
+	repeated := false // a call that broke may have deleted its message
+	err := c.use(ctx, share.Disk, func(client *localapi.Client) error {
+		for ; len(c.Positions) > 0; c.Positions = c.Positions[1:] {
+			err := client.Stream(ctx, http.MethodDelete, fmt.Sprint("/v1/inbox/", c.Positions[0]), nil, nil)
+			if localapi.CodeOf(err) == localapi.CodeNoMessage && !repeated {
+				absent = append(absent, fmt.Errorf("%d: %w", c.Positions[0], err))
+			} else if err != nil && localapi.CodeOf(err) != localapi.CodeNoMessage {
+				repeated = true
+				return err
+			}
+			repeated = false
+		}
+		return nil
+	})
+	return errors.Join(append(absent, err)...)
+}

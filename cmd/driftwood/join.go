@@ -1,0 +1,129 @@
+package main
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/durable"
+	"tideline.example/driftwood/internal/invite"
+	"tideline.example/driftwood/internal/text"
+	"tideline.example/driftwood/roster"
+)
+
+type initCommand struct {
+	folder
+	Name string `required:"" help:"The name that others write to."`
+	Out  string `type:"path" placeholder:"FILE" help:"Write the request here, not to standard output."`
+}
+
+func (initCommand) Help() string {
+	return cli.Example("driftwood init --name amina --out amina.request")
+}
+
+func (c *initCommand) Run() error {
+	if err := roster.CheckName(c.Name); err != nil {
+		return cli.Usagef("--name: %v", err)
+	}
+	dir, err := c.path()
+	if err != nil {
+		return err
+	}
+	request, err := device.Init(dir, c.Name)
+	if err != nil {
+		return err
+	}
+	if err := writeOut(c.Out, request); err != nil {
+		return err
+	}
+	cli.Remarkf("The keys are in %s. Give the request to your operator, then run 'driftwood join' with the pass that comes back.", dir)
+	return nil
+}
+
+// writeOut writes a public file, or standard output if none is named.
+func writeOut(path string, data []byte) error {
+	if path == "" {
+		_, err := os.Stdout.Write(data)
+		return err
+	}
+	return durable.WriteFile(path, data, 0o644)
+}
+
+type joinCommand struct {
+	folder
+	Pass    string        `arg:"" optional:"" type:"path" help:"The pass that the enroller made from this device's request."`
+	Invite  string        `placeholder:"TEXT" help:"An invitation, or a file that holds one. It needs no 'init'."`
+	Root    string        `placeholder:"FINGERPRINT" help:"Refuse any network but the one with this fingerprint."`
+	Timeout time.Duration `default:"2m" help:"How long to wait for an invitation's enroller."`
+}
+
+func (joinCommand) Help() string {
+	return cli.Example("driftwood join amina.pass --root FINGERPRINT", "driftwood join --invite amina.txt")
+}
+
+func (c *joinCommand) Run(ctx context.Context) error {
+	if (c.Pass == "") == (c.Invite == "") {
+		return cli.Usagef("give either a pass or --invite")
+	}
+	dir, err := c.path()
+	if err != nil {
+		return err
+	}
+	if c.Pass != "" {
+		err = c.joinByPass(dir)
+	} else {
+		err = c.joinByInvitation(ctx, dir)
+	}
+	if err != nil {
+		return err
+	}
+	return announce(dir)
+}
+
+func (c *joinCommand) joinByPass(dir string) error {
+	pass, err := cli.ReadFile(c.Pass, 4*roster.MaxSize)
+	if err != nil {
+		return err
+	}
+	return device.Join(dir, pass, c.Root)
+}
+
+func (c *joinCommand) joinByInvitation(ctx context.Context, dir string) error {
+	invitation := c.Invite
+	if _, err := os.Stat(invitation); err == nil {
+		file, err := cli.ReadFile(invitation, invite.MaxText)
+		if err != nil {
+			return err
+		}
+		invitation = string(text.Decode(file))
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	defer remarkIfSlow("Waiting for the enroller to answer, for up to %v.", c.Timeout)()
+	return device.JoinByInvitation(ctx, dir, invitation, c.Root)
+}
+
+// announce says what was joined, so that a user without --root can still compare it.
+func announce(dir string) error {
+	d, err := device.Open(dir, device.Options{Offline: true})
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	status, err := d.Status()
+	if err != nil {
+		return err
+	}
+	fingerprint, err := d.Fingerprint()
+	if err == nil {
+		cli.Remarkf("%s has joined %s, whose fingerprint is %s.\nRun 'driftwood run' to stay connected.", status.Name, status.Network, fingerprint)
+	}
+	return err
+}
+
+// remarkIfSlow explains a wait that lasts, unless it is stopped first.
+func remarkIfSlow(format string, args ...any) (stop func() bool) {
+	return time.AfterFunc(4*time.Second, func() { cli.Remarkf(format, args...) }).Stop
+}

@@ -1,0 +1,81 @@
+// Driftwood is a field device: the daemon, its commands and its chat page.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/durable"
+	"tideline.example/driftwood/internal/localapi"
+	"tideline.example/driftwood/internal/share"
+)
+
+type commands struct {
+	Init   initCommand   `cmd:"" help:"Make this device's keys, and a request for the enroller."`
+	Join   joinCommand   `cmd:"" help:"Join a network, with a pass or an invitation."`
+	Daemon runCommand    `cmd:"" name:"run" help:"Stay connected, and serve the local API and the chat page."`
+	Send   sendCommand   `cmd:"" help:"Send a message to one name, or to a list."`
+	Inbox  inboxCommand  `cmd:"" help:"Print the messages that have arrived."`
+	Delete deleteCommand `cmd:"" help:"Delete messages from the inbox."`
+	Outbox outboxCommand `cmd:"" help:"Print how far each sent message has come."`
+	Status statusCommand `cmd:"" help:"Print the device's roster and connections."`
+	Doctor doctorCommand `cmd:"" help:"Find out why messages do not move, and what to do."`
+	Roster rosterCommand `cmd:"" help:"Carry a roster by hand."`
+}
+
+func main() {
+	cli.Main("driftwood", "Sends and receives messages on a Driftwood network.\n\n"+
+		cli.Example(`driftwood send bilal "Road north is open"`, "driftwood inbox --follow"), new(commands))
+}
+
+// folder is the flag that every command takes.
+type folder struct {
+	Dir string `type:"path" env:"DRIFTWOOD_DIR" placeholder:"DIR" help:"The device's folder. The default is 'driftwood' in the user's configuration folder."`
+}
+
+func (f folder) path() (string, error) {
+	if f.Dir != "" {
+		return f.Dir, nil
+	}
+	config, err := os.UserConfigDir()
+	if err != nil {
+		return "", cli.Usagef("there is no default folder, so give --dir: %v", err)
+	}
+	return filepath.Join(config, "driftwood"), nil
+}
+
+// enter makes the folder the current directory, as package share needs. Flags of type "path"
+// are absolute by then.
+func (f folder) enter() error {
+	dir, err := f.path()
+	if err != nil {
+		return err
+	}
+	if err := durable.MkdirAll(dir); err != nil {
+		return err
+	}
+	return os.Chdir(dir)
+}
+
+// use runs work on the device, perhaps more than once.
+func (f folder) use(ctx context.Context, need share.Need, work func(*localapi.Client) error) error {
+	if err := f.enter(); err != nil {
+		return err
+	}
+	return share.Use(ctx, need, work)
+}
+
+type format struct {
+	JSON bool `help:"Print one JSON object a line."`
+}
+
+// untilStopped returns a context that ends at the first signal to stop. A second one kills.
+func untilStopped(ctx context.Context) context.Context {
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx
+}

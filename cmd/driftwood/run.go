@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/chat"
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/localweb"
+	"tideline.example/driftwood/internal/share"
+)
+
+type runCommand struct {
+	folder
+	Neighbour    []string `placeholder:"ADDRESS" help:"Another device to swap rosters with. Repeatable."`
+	GossipListen string   `placeholder:"ADDRESS" help:"Let other devices swap rosters with this one here."`
+	Discover     bool     `help:"Find neighbours by multicast DNS. This shows the local network that a Driftwood device is present."`
+	Chat         bool     `help:"Serve the chat page, and print its link."`
+	ChatListen   string   `default:"127.0.0.1:0" placeholder:"ADDRESS" help:"The loopback address of the chat page. The default is any free port."`
+}
+
+func (runCommand) Help() string {
+	return cli.Example("driftwood run --chat", "driftwood run --gossip-listen :7444 --neighbour 192.168.1.20:7444")
+}
+
+func (c *runCommand) Run(ctx context.Context) error {
+	// A device's protocol runs on one thread and its heap is small. The runtime's defaults
+	// would spend several times that on a cache for each core, and on garbage.
+	runtime.GOMAXPROCS(2)
+	debug.SetGCPercent(25)
+
+	if err := c.enter(); err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(untilStopped(ctx))
+	defer stop()
+	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	hold, err := share.Attach(ctx, share.Daemon, device.Options{
+		Neighbours: c.Neighbour, GossipListen: c.GossipListen, Discover: c.Discover, Log: log,
+	})
+	if err != nil {
+		return err
+	}
+	go func() { <-hold.Done(); stop() }()
+	socket, _ := filepath.Abs(share.Socket)
+	log.Info("running", "api", socket)
+	go logStatus(ctx, hold.Device, log)
+
+	if c.Chat {
+		err = c.serveChat(ctx, hold.Device, log)
+	} else {
+		<-ctx.Done()
+	}
+	return errors.Join(err, hold.Close())
+}
+
+func (c *runCommand) serveChat(ctx context.Context, d *device.Device, log *slog.Logger) error {
+	site, err := localweb.Listen(c.ChatListen)
+	if err != nil {
+		return err
+	}
+	cli.Remarkf("Open this link, and keep it to yourself:")
+	fmt.Println(site.URL())
+	return site.Serve(ctx, chat.Handler(d, "sent", log))
+}
+
+// logStatus logs the changes that the device's user should know of.
+func logStatus(ctx context.Context, d *device.Device, log *slog.Logger) {
+	type summary struct {
+		version   uint64
+		connected bool
+		warning   string
+	}
+	summarise := func(s device.Status) summary {
+		// Seen from long before the expiry, a warning does not count down.
+		return summary{s.Version, len(s.Connected) > 0, device.Warning(s, time.Time{})}
+	}
+	var last summary
+	for {
+		status, err := d.WaitStatus(ctx, func(s device.Status) bool { return summarise(s) != last })
+		if err != nil {
+			return
+		}
+		last = summarise(status)
+		log.Info("status", "name", status.Name, "roster", status.Version, "connected", last.connected)
+		if warning := device.Warning(status, time.Now()); warning != "" {
+			log.Warn(warning)
+		}
+	}
+}

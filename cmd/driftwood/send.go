@@ -1,0 +1,114 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"time"
+
+	"golang.org/x/term"
+
+	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/localapi"
+	"tideline.example/driftwood/internal/share"
+	"tideline.example/driftwood/roster"
+)
+
+type sendCommand struct {
+	folder
+	format
+	Words   []string      `arg:"" optional:"" name:"name-and-text" help:"The recipient's name, then the text in quotes. With --to-file, only the text. Without a text, the body is standard input."`
+	ToFile  string        `type:"path" placeholder:"FILE" help:"Send to every name in this file, one a line, and print each one's state."`
+	Wait    string        `enum:"queued,saved,delivered" default:"saved" help:"Return once the message is queued, saved or delivered."`
+	Timeout time.Duration `default:"1m" help:"Stop waiting after this long, with exit status 4. The message stays in the outbox."`
+	ID      string        `placeholder:"KEY" help:"Makes a repeated call send nothing new."`
+
+	key      string
+	deadline time.Time
+}
+
+func (sendCommand) Help() string {
+	return cli.Example(`driftwood send bilal "Road north is open"`, "driftwood send bilal --wait delivered < bridge.jpg",
+		`driftwood send --to-file team.txt --id flood-3 "Leave the valley now"`)
+}
+
+func (c *sendCommand) Run(ctx context.Context) error {
+	if len(c.ID) > localapi.MaxKey {
+		return cli.Usagef("--id may have at most %d bytes", localapi.MaxKey)
+	}
+	// Every send has a key, because a change of the folder's holder repeats the call.
+	c.key = cmp.Or(c.ID, rand.Text())
+	if c.ToFile != "" {
+		return c.alert(ctx)
+	}
+	if len(c.Words) == 0 {
+		return cli.Usagef("give the recipient's name, or --to-file")
+	}
+	to := c.Words[0]
+	if err := roster.CheckName(to); err != nil {
+		return cli.Usagef("%v", err)
+	}
+	body, err := readBody(c.Words[1:])
+	if err != nil {
+		return err
+	}
+	c.deadline = time.Now().Add(c.Timeout)
+	stopRemark := remarkIfSlow("Waiting until the message is %s, for up to %v.", c.Wait, c.Timeout)
+	var sent localapi.Outgoing
+	err = c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
+		sent, err = localapi.One[localapi.Outgoing](ctx, client, http.MethodPost, "/v1/send?to="+to+"&"+c.query(), body)
+		return err
+	})
+	stopRemark()
+	if err != nil {
+		return cli.WithStatus(exitStatus(localapi.CodeOf(err)), fmt.Errorf("to %s: %w", to, err))
+	}
+	if err := c.printOutgoing(os.Stdout, sent); err != nil || sent.Code == "" {
+		return err
+	}
+	return cli.WithStatus(cli.TimedOut, fmt.Errorf("the message is not %s yet. %s", c.Wait, stillQueued))
+}
+
+const stillQueued = "It stays in the outbox and goes on whenever the device is connected, as with 'driftwood run'. 'driftwood doctor' can say what holds it up."
+
+func (c *sendCommand) query() string {
+	return url.Values{"id": {c.key}, "wait": {c.Wait}, "timeout": {time.Until(c.deadline).String()}}.Encode()
+}
+
+func exitStatus(code string) int {
+	switch code {
+	case localapi.CodeExpired:
+		return cli.Expired
+	case localapi.CodeTimeout:
+		return cli.TimedOut
+	}
+	return cli.Failed
+}
+
+func readBody(words []string) ([]byte, error) {
+	switch {
+	case len(words) > 1:
+		return nil, cli.Usagef("put the text in quotes, so that it is one argument")
+	case len(words) == 1:
+		return []byte(words[0]), nil
+	case term.IsTerminal(int(os.Stdin.Fd())):
+		cli.Remarkf("Type the message, and end it with Ctrl-D (on Windows, Ctrl-Z and Enter).")
+	}
+	body, err := io.ReadAll(io.LimitReader(os.Stdin, device.MaxBody+1))
+	switch {
+	case err != nil:
+		return nil, err
+	case len(body) > device.MaxBody:
+		return nil, device.ErrTooLarge
+	case len(body) == 0:
+		return nil, errors.New("standard input was empty, so nothing was sent")
+	}
+	return body, nil
+}

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/localapi"
+	"tideline.example/driftwood/internal/share"
+)
+
+type statusCommand struct {
+	folder
+	format
+}
+
+func (statusCommand) Help() string { return cli.Example("driftwood status --json") }
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	var s localapi.Status
+	err := c.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
+		s, err = localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return cli.JSON(os.Stdout, s)
+	}
+	sending := "yes"
+	if !s.CanSend {
+		sending = "no: " + s.Cause
+	}
+	_, err = fmt.Printf("name       %s, on %s, in cell %s\nroster     version %d, expires %s\ncan send   %s\nconnected  %s\noutbox     %d undelivered, %d of them not saved yet\ninbox      up to position %d\n",
+		s.Name, s.Network, s.Cell, s.Version, s.Expires.Local().Format(time.RFC3339), sending,
+		cmp.Or(strings.Join(s.Connected, " "), "no ('driftwood run' connects, and 'driftwood doctor' says why it cannot)"),
+		s.Undelivered, s.Unsaved, s.InboxPos)
+	if s.Warning != "" {
+		fmt.Printf("\n%s\n", s.Warning)
+	}
+	return err
+}

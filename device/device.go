@@ -1,0 +1,223 @@
+// Package device is the library that an app embeds to be a Driftwood device.
+//
+// A device lives in a folder. [Init] makes its keys there, and [Join] adds the pass that an
+// enroller returns. From then on, [Open] runs it:
+//
+//	d, err := device.Open(dir, device.Options{})
+//	...
+//	defer d.Close()
+//	sent, err := d.Send(ctx, "bilal", []byte("Road north is open"), "")
+//	...
+//	for message, err := range d.Follow(ctx, lastPos) { ... }
+//
+// While it is open, the device keeps its connections and its roster fresh by itself. All
+// methods are safe for concurrent use.
+package device
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"tideline.example/driftwood/internal/devicedir"
+	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/kv"
+	"tideline.example/driftwood/internal/live"
+	"tideline.example/driftwood/internal/seam"
+	"tideline.example/driftwood/internal/trust"
+)
+
+// Options say how a device uses the network. The zero value suits most apps.
+type Options struct {
+	// Offline opens the folder without connecting to anything.
+	Offline bool
+
+	// Neighbours are the addresses of other devices to swap rosters with.
+	Neighbours []string
+	// GossipListen is the address on which neighbours may reach this device.
+	GossipListen string
+	// Discover finds neighbours on the local network by multicast DNS, which also shows that
+	// network that a Driftwood device is present.
+	Discover bool
+	// Discovery, if set, finds neighbours in place of multicast DNS.
+	Discovery Discovery
+
+	// Dial opens every outgoing connection. The default is TCP, honouring HTTPS_PROXY.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Log gets remarks, never a body or a key. The default is silence.
+	Log *slog.Logger
+}
+
+// A Device is an open device.
+type Device struct {
+	host    *live.Host
+	store   *kv.Store
+	opened  time.Time
+	offline bool
+
+	stopDiscovery func()
+	closeOnce     sync.Once
+
+	// The rest belongs to the host's loop.
+	core         *endpoint.Endpoint
+	notify       func(*endpoint.Endpoint, Event)
+	listeners    []*listener
+	waiters      map[uint64][]*listener // by outbox position
+	given, found []string               // neighbours
+}
+
+// Open runs the device in dir until Close. It does not wait for a connection. A folder can be
+// open once at a time: otherwise the error is ErrInUse.
+func Open(dir string, o Options) (*Device, error) { return OpenWith(dir, o, seam.Seams{}) }
+
+// OpenWith is Open for this module's lab and tests, which alone can name its last argument.
+func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+	if s.Clock == nil {
+		s.Clock = live.SystemClock
+	}
+	if err := checkNeighbours(o.Neighbours); err != nil {
+		return nil, err
+	}
+	parts, err := openParts(dir, s)
+	if err != nil {
+		return nil, err
+	}
+	d := &Device{opened: time.Now(), offline: o.Offline, stopDiscovery: func() {}, waiters: make(map[uint64][]*listener)}
+	d.host = live.New(live.Config{Key: parts.Identity.Key, Dial: o.Dial, Clock: s.Clock, Layer: s.Layer, Log: o.Log})
+	d.store = kv.New(d.host, parts.Backend)
+	err = d.host.Start(func(h host.Host) (host.Machine, error) {
+		core, err := endpoint.New(endpoint.Config{
+			Host: h, Store: d.store, Vault: parts.Vault, Identity: parts.Identity, Card: parts.Card,
+			Offline: o.Offline, Notify: d.dispatch, Log: o.Log,
+		})
+		if err != nil {
+			return nil, err
+		}
+		d.core, d.notify = core, s.Notify
+		d.dispatch(Event{Kind: RosterChanged})
+		return core, nil
+	})
+	if err == nil && !o.Offline {
+		err = d.meetNeighbours(o, s.Gossip)
+	}
+	if err != nil {
+		d.host.Close()
+		d.store.Close()
+		return nil, err
+	}
+	return d, nil
+}
+
+func openParts(dir string, s seam.Seams) (*devicedir.Parts, error) {
+	if s.Identity == nil {
+		return devicedir.Open(dir)
+	}
+	parts := &devicedir.Parts{Identity: s.Identity, Card: s.Pass.Card, Backend: s.Backend, Vault: s.Vault}
+	if parts.Backend == nil {
+		parts.Backend = kv.Memory()
+	}
+	if parts.Vault == nil {
+		parts.Vault = new(trust.MemoryVault)
+	}
+	return parts, trust.Pin(parts.Vault, s.Pass.Bundle, s.Clock())
+}
+
+// Close writes what is pending to disk, and frees the folder. Queued messages go on at the
+// next Open.
+func (d *Device) Close() (err error) {
+	d.closeOnce.Do(func() {
+		d.stopDiscovery()
+		// A full disk must not keep the app from quitting, and a crash loses nothing anyway.
+		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+		defer cancel()
+		d.await(ctx, func(done func(error)) { d.core.Stop(func() { done(nil) }) })
+		d.host.Close()
+		err = d.store.Close()
+	})
+	return err
+}
+
+// Done is closed when the device has stopped: after Close, or on finding its disk damaged.
+func (d *Device) Done() <-chan struct{} { return d.host.Done() }
+
+// Err is nil while the device runs, and then says why it stopped.
+func (d *Device) Err() error {
+	select {
+	case <-d.Done():
+		return d.stopped()
+	default:
+		return nil
+	}
+}
+
+func (d *Device) stopped() error {
+	if err := d.host.Err(); err != nil {
+		return err
+	}
+	return ErrClosed
+}
+
+// Status describes the device at this moment.
+func (d *Device) Status() (Status, error) { return read(d, d.core.Status) }
+
+// NetworkChanged makes the device try its connections again at once. Call it when the system
+// reports a new network.
+func (d *Device) NetworkChanged() { d.host.Do(d.core.NetworkChanged) }
+
+// ImportRoster offers the device a roster file. It succeeds only if the device then holds
+// this very roster.
+func (d *Device) ImportRoster(ctx context.Context, data []byte) error {
+	data = slices.Clone(data)
+	return d.await(ctx, func(done func(error)) { d.core.Import(data, done) })
+}
+
+// ExportRoster returns the device's roster as a file, which anyone may see.
+func (d *Device) ExportRoster() ([]byte, error) {
+	return read(d, func() []byte { return slices.Clone(d.core.Bundle().Bytes()) })
+}
+
+// read runs get on the loop.
+func read[T any](d *Device, get func() T) (value T, err error) {
+	if !d.host.Do(func() { value = get() }) {
+		return value, d.stopped()
+	}
+	return value, nil
+}
+
+// await runs start on the loop, and waits for the first call of its done.
+func (d *Device) await(ctx context.Context, start func(done func(error))) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	result := make(chan error, 1)
+	done := func(err error) {
+		select {
+		case result <- err:
+		default:
+		}
+	}
+	if !d.host.Do(func() { start(done) }) {
+		return d.stopped()
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		done(ctx.Err())
+	case <-d.Done():
+		done(d.stopped())
+	}
+	return <-result // an answer that came first wins
+}
+
+// Fingerprint identifies the device's network, for people to compare with their operator's.
+func (d *Device) Fingerprint() (string, error) {
+	return read(d, func() string { return d.core.Bundle().Fingerprint() })
+}

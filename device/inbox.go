@@ -1,0 +1,89 @@
+package device
+
+import (
+	"context"
+	"iter"
+)
+
+// Inbox returns up to limit messages, from the first whose position is above after. Positions
+// never change and are never used again. The bodies must not be modified.
+func (d *Device) Inbox(after uint64, limit int) ([]Incoming, error) {
+	return read(d, func() []Incoming { return d.core.Inbox(after, limit) })
+}
+
+// Messages yields the inbox from the first position above after to its end, holding only a few
+// bodies in memory. An error is the last thing that it yields.
+func (d *Device) Messages(after uint64) iter.Seq2[Incoming, error] {
+	return func(yield func(Incoming, error) bool) {
+		for pos := after; ; {
+			page, err := read(d, func() []Incoming { return d.page(pos) })
+			if err != nil {
+				yield(Incoming{}, err)
+			}
+			if len(page) == 0 {
+				return
+			}
+			for _, message := range page {
+				if pos = message.Pos; !yield(message, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// page reads as much of the inbox as is fair to the loop's other work. A message may have any
+// size, so it asks for a few at a time.
+func (d *Device) page(after uint64) (page []Incoming) {
+	const few, maxMessages, maxBytes = 4, 256, 1 << 20
+	for size := 0; size < maxBytes && len(page) < maxMessages; {
+		more := d.core.Inbox(after, few)
+		for _, message := range more {
+			after, size = message.Pos, size+len(message.Body)
+		}
+		if page = append(page, more...); len(more) < few {
+			break
+		}
+	}
+	return page
+}
+
+// Follow is like Messages, but at the end of the inbox it waits for more, until ctx ends or the
+// device stops. It reads from disk, so a slow reader misses nothing.
+func (d *Device) Follow(ctx context.Context, after uint64) iter.Seq2[Incoming, error] {
+	return func(yield func(Incoming, error) bool) {
+		arrived := make(chan struct{}, 1)
+		defer d.listen(func(e Event) {
+			if e.Kind == Received {
+				wake(arrived)
+			}
+		})()
+		for pos := after; ; {
+			for message, err := range d.Messages(pos) {
+				if pos = message.Pos; !yield(message, err) || err != nil {
+					return
+				}
+			}
+			if err := d.sleep(ctx, arrived); err != nil {
+				yield(Incoming{}, err)
+				return
+			}
+		}
+	}
+}
+
+// Delete removes a message from the inbox, and returns once that is on disk.
+func (d *Device) Delete(ctx context.Context, pos uint64) error {
+	return d.await(ctx, func(done func(error)) {
+		d.core.Delete(pos, func(found bool) {
+			if found {
+				done(nil)
+			} else {
+				done(ErrNoMessage)
+			}
+		})
+	})
+}
+
+// Gaps lists the places where mail is missing because the device was restored from a backup.
+func (d *Device) Gaps() ([]Gap, error) { return read(d, d.core.Gaps) }

@@ -1,0 +1,64 @@
+package device
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/devicedir"
+	"tideline.example/driftwood/internal/invite"
+)
+
+// Init makes a device's keys in dir, which they never leave, and returns the request to take
+// to an enroller. Calling it again with the same name returns a request for the same keys.
+func Init(dir, name string) (request []byte, err error) {
+	identity, err := devicedir.EnsureIdentity(dir, name)
+	if err != nil {
+		return nil, err
+	}
+	return identity.Request(), nil
+}
+
+// Join makes the device in dir a member of the network whose enroller made the pass. If
+// fingerprint is not empty, the pass must be of that network. A Join that a crash cut short
+// can simply be repeated.
+func Join(dir string, pass []byte, fingerprint string) error {
+	parsed, err := card.ParsePass(pass)
+	if err != nil {
+		return err
+	}
+	if err := checkFingerprint(parsed.Bundle.Fingerprint(), fingerprint); err != nil {
+		return err
+	}
+	return devicedir.Join(dir, parsed)
+}
+
+func checkFingerprint(got, want string) error {
+	if want != "" && !strings.EqualFold(strings.TrimSpace(want), got) {
+		return fmt.Errorf("this is for the network with fingerprint %s, not %s: do not use it, and tell your operator", got, want)
+	}
+	return nil
+}
+
+// JoinByInvitation makes a device's keys in dir and has an invitation's enroller sign them,
+// through the relays. It may be repeated with the same invitation. The fingerprint is as in Join.
+func JoinByInvitation(ctx context.Context, dir, invitation, fingerprint string) error {
+	parsed, err := invite.Parse(invitation)
+	if err != nil {
+		return err
+	}
+	if err := checkFingerprint(parsed.Fingerprint, fingerprint); err != nil {
+		return err
+	}
+	// The keys reach the disk first, because the enroller answers a second time only to them.
+	identity, err := devicedir.EnsureIdentity(dir, parsed.Name)
+	if err != nil {
+		return err
+	}
+	pass, err := invite.Redeem(ctx, parsed, identity)
+	if err != nil {
+		return err
+	}
+	return devicedir.Join(dir, pass)
+}

@@ -1,0 +1,143 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/roster"
+)
+
+// Send puts a message in the outbox and returns once it is on this device's disk, connected or
+// not. Messages to one recipient arrive once each, in the order sent.
+//
+// A key that is not empty makes the call safe to repeat: it sends nothing new and returns the
+// first message, or ErrKeyReused if that was another. If ctx ends first, the message may still
+// be sent; every other error but that of a stopped device means that nothing was stored.
+func (d *Device) Send(ctx context.Context, to string, body []byte, key string) (Outgoing, error) {
+	body, err := prepare(to, body)
+	if err != nil {
+		return Outgoing{}, err
+	}
+	var sent Outgoing
+	err = d.await(ctx, func(done func(error)) {
+		d.core.Send(to, body, key, func(o Outgoing, err error) { sent = o; done(err) })
+	})
+	if err != nil {
+		return Outgoing{}, err
+	}
+	return sent, nil
+}
+
+// Queue is Send for those who send many: it does not wait for the disk, so one write serves
+// many messages. The order of the calls is the order of the messages. The result goes to done,
+// which holds up the whole device while it runs, and must not call it. If the device stops
+// while the write is pending, done is not called.
+func (d *Device) Queue(to string, body []byte, key string, done func(Outgoing, error)) {
+	body, err := prepare(to, body)
+	if err != nil {
+		done(Outgoing{}, err)
+	} else if !d.host.Do(func() { d.core.Send(to, body, key, done) }) {
+		done(Outgoing{}, d.stopped())
+	}
+}
+
+// prepare does the part of a send that need not hold up the loop.
+func prepare(to string, body []byte) ([]byte, error) {
+	if len(body) > MaxBody {
+		return nil, ErrTooLarge
+	}
+	return slices.Clone(body), roster.CheckName(to)
+}
+
+// Wait returns once the message at an outbox position has come as far as state. If ctx ends
+// first, it returns the message as it stands, with ctx's error.
+func (d *Device) Wait(ctx context.Context, pos uint64, state State) (Outgoing, error) {
+	var waiter listener
+	waitErr := d.await(ctx, func(done func(error)) {
+		if o, ok := d.core.Outgoing(pos); !ok || o.State >= state {
+			done(nil)
+			return
+		}
+		waiter = func(e Event) {
+			if e.Outgoing.State >= state {
+				done(nil)
+			}
+		}
+		d.waiters[pos] = append(d.waiters[pos], &waiter)
+	})
+	d.host.Do(func() {
+		if d.waiters[pos] = without(d.waiters[pos], &waiter); len(d.waiters[pos]) == 0 {
+			delete(d.waiters, pos)
+		}
+	})
+	o, err := d.Outgoing(pos)
+	if err != nil || o.State >= state {
+		return o, err
+	}
+	return o, waitErr
+}
+
+// Outgoing returns the message at an outbox position.
+func (d *Device) Outgoing(pos uint64) (o Outgoing, err error) {
+	found, err := read(d, func() (ok bool) { o, ok = d.core.Outgoing(pos); return ok })
+	if err == nil && !found {
+		err = ErrNoMessage
+	}
+	return o, err
+}
+
+// Outbox returns up to limit sent messages, from the first whose position is above after.
+func (d *Device) Outbox(after uint64, limit int) ([]Outgoing, error) {
+	return read(d, func() []Outgoing { return d.core.Outbox(after, limit) })
+}
+
+// Lookup returns nil if a device has this name, and ErrUnknownName if two relays say that none
+// has. With no relay to ask, it waits until ctx ends.
+func (d *Device) Lookup(ctx context.Context, name string) error {
+	if err := roster.CheckName(name); err != nil {
+		return err
+	}
+	return d.await(ctx, func(done func(error)) { d.core.Lookup(name, done) })
+}
+
+const (
+	firstContact = 3 * time.Second // for a device that was just opened to reach a relay
+	lookupWait   = 5 * time.Second // for connected relays to answer about a name
+)
+
+// SendChecked is Send for a name that a person typed. If the relays can be asked and do not
+// know the name, it returns ErrUnknownName and stores nothing. If they cannot, the message is
+// queued. It takes up to patience, and never more than a few seconds, to find out.
+func (d *Device) SendChecked(ctx context.Context, to string, body []byte, key string, patience time.Duration) (Outgoing, error) {
+	if len(body) > MaxBody {
+		return Outgoing{}, ErrTooLarge
+	}
+	asking, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := d.ask(asking, to); errors.Is(err, ErrUnknownName) {
+		return Outgoing{}, err
+	}
+	return d.Send(ctx, to, body, key)
+}
+
+// ask looks a name up for as long as an answer is likely.
+func (d *Device) ask(ctx context.Context, name string) error {
+	if d.offline {
+		return nil
+	}
+	starting, cancel := context.WithDeadline(ctx, d.opened.Add(firstContact))
+	defer cancel()
+	// The first contact may also bring the roster that ends an expiry.
+	d.WaitStatus(starting, func(s Status) bool { return !s.Expired })
+	if err := d.Lookup(starting, name); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	if status, err := d.Status(); err != nil || len(status.Connected) == 0 {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(ctx, lookupWait)
+	defer cancel()
+	return d.Lookup(ctx, name)
+}

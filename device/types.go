@@ -1,0 +1,61 @@
+package device
+
+import (
+	"errors"
+
+	"tideline.example/driftwood/internal/devicedir"
+	"tideline.example/driftwood/internal/endpoint"
+)
+
+// MaxBody is the size of the largest message, in bytes.
+const MaxBody = endpoint.MaxBody
+
+type (
+	// Incoming is a message in the inbox: its position Pos, from 1; its ID, which is the same
+	// at both ends; From; Sent, by the sender's clock; and Body.
+	Incoming = endpoint.Incoming
+	// Outgoing is a message in the outbox: its Pos, ID, To, State, Sent and Size, the Relays
+	// whose receipts counted, and the Reason why it waits, if one is known.
+	Outgoing = endpoint.Outgoing
+	// State is how far an outgoing message has come.
+	State = endpoint.State
+	// Gap says that mail From someone was delivered before this device was restored from a
+	// backup, and is missing After that position of the inbox.
+	Gap = endpoint.Gap
+	// Status describes the device's roster and connections.
+	Status = endpoint.Status
+	// Event is something that happened. Its Kind says which of Incoming, Outgoing and Gap is set.
+	Event = endpoint.Event
+	// EventKind tells events apart.
+	EventKind = endpoint.EventKind
+)
+
+// The states of an outgoing message, in order.
+const (
+	Queued    = endpoint.Queued    // on this device's disk
+	Saved     = endpoint.Saved     // on the disks of two of the recipient's relays
+	Delivered = endpoint.Delivered // in the recipient's inbox
+)
+
+// The kinds of event.
+const (
+	Received      = endpoint.Received
+	Progressed    = endpoint.Progressed
+	RosterChanged = endpoint.RosterChanged
+	StatusChanged = endpoint.StatusChanged
+	GapFound      = endpoint.GapFound
+)
+
+// Errors that callers may want to tell apart, with errors.Is.
+var (
+	ErrExpired     = endpoint.ErrExpired
+	ErrTooLarge    = endpoint.ErrTooLarge
+	ErrKeyReused   = endpoint.ErrKeyReused
+	ErrRevoked     = endpoint.ErrRevoked
+	ErrUnknownName = endpoint.ErrUnknownName
+	ErrNotJoined   = devicedir.ErrNotJoined
+	ErrInUse       = devicedir.ErrInUse
+	ErrClosed      = errors.New("the device has been closed")
+	ErrNoMessage   = errors.New("there is no message at that position")
+	ErrLagged      = errors.New("events were not read fast enough: read the inbox and the outbox, and watch again")
+)

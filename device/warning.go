@@ -1,0 +1,39 @@
+package device
+
+import (
+	"fmt"
+	"time"
+)
+
+// expiryNotice is shorter than the operators' three days, so that users hear only of a renewal
+// that is overdue or has not reached them.
+const expiryNotice = 48 * time.Hour
+
+// Warning is the one thing that an app should tell its user about a status, in plain words.
+// It is empty if all is well.
+func Warning(s Status, now time.Time) string {
+	switch left := s.Expires.Sub(now); {
+	case s.Revoked:
+		return "This device has been revoked or replaced, and cannot send. Ask your operator to enrol it again."
+	case s.Alarm:
+		return "This device has seen two different rosters under one version: the network's key may be stolen. Tell your operator now, by another channel."
+	case s.ClockWrong:
+		return "This device's clock is wrong, which can stop it from sending. Set the date and time."
+	case s.Expired:
+		return "This device's roster has expired, so it cannot send. Try another network, or import a newer roster from a colleague."
+	case s.CutOff:
+		return "This device may be cut off from the network. Messages wait here until they show as saved. Try another network."
+	case !s.CanSend:
+		return "This device cannot send now: " + s.Cause + "."
+	case left < expiryNotice:
+		return fmt.Sprintf("This device's roster expires in %s, and then it cannot send. Stay connected to get a new one, or tell your operator.", roughly(left))
+	}
+	return ""
+}
+
+func roughly(d time.Duration) string {
+	if d < 2*time.Hour {
+		return fmt.Sprintf("under %d minutes", max(d/time.Minute, 1)+1)
+	}
+	return fmt.Sprintf("%d hours", d/time.Hour)
+}

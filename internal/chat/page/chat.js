@@ -1,0 +1,232 @@
+// The chat page: follows the device's events, and sends what the user writes.
+
+import { call, lines, maxBody } from "./api.js";
+import { Conversation } from "./conversations.js";
+import { shrink } from "./photo.js";
+import { bubble, person } from "./view.js";
+
+/** @import {DeviceEvent, Status} from "./api.js" */
+/** @import {Entry} from "./conversations.js" */
+
+/** How many positions of each box are loaded at a time. */
+const pageSize = 500;
+
+const byID = (/** @type {string} */ id) => /** @type {HTMLElement} */ (document.getElementById(id));
+const field = (/** @type {string} */ id) => /** @type {HTMLInputElement} */ (byID(id));
+
+/** @type {Map<string, Conversation>} */
+const conversations = new Map();
+/** @type {Map<string, ReturnType<typeof bubble>>} the bubbles of the open conversation */
+const bubbles = new Map();
+/** @type {Conversation | undefined} */
+let current;
+/** Positions up to these are not loaded yet. */
+const unloaded = { inbox: 0, outbox: 0 };
+let drawPending = false;
+/** Sends in progress. Their bubbles wait, because the copy to show is kept just before the answer. */
+let sending = 0;
+
+/** @param {string} name */
+function conversationWith(name) {
+  const conversation = conversations.get(name) ?? new Conversation(name);
+  conversations.set(name, conversation);
+  return conversation;
+}
+
+/** Draws soon, and once for a burst of events. */
+function redraw() {
+  if (drawPending) return;
+  drawPending = true;
+  setTimeout(() => {
+    drawPending = false;
+    drawPeople();
+    if (current) drawMessages(current);
+  }, 30);
+}
+
+function drawPeople() {
+  if (current && !document.hidden) current.unread = 0;
+  const latest = (/** @type {Conversation} */ c) => c.ordered().at(-1)?.at ?? 0;
+  const people = [...conversations.values()].filter((c) => c.entries.size).sort((a, b) => latest(b) - latest(a));
+  byID("people").replaceChildren(...people.map((c) => person(c, c === current)));
+  byID("nobody").hidden = people.length > 0;
+  byID("earlier").hidden = !unloaded.inbox && !unloaded.outbox;
+  const unread = people.reduce((sum, c) => sum + c.unread, 0);
+  document.title = unread ? `(${unread}) Driftwood` : "Driftwood";
+}
+
+/** @param {Conversation} conversation */
+function drawMessages(conversation) {
+  const list = byID("messages");
+  let next = list.firstElementChild;
+  for (const entry of conversation.ordered()) {
+    if (sending && entry.outgoing && !bubbles.has(entry.key)) continue;
+    const shown = bubbles.get(entry.key) ?? bubble(entry, () => erase(conversation, entry));
+    bubbles.set(entry.key, shown);
+    shown.update(entry);
+    if (shown.item === next) next = next.nextElementSibling;
+    else list.insertBefore(shown.item, next);
+  }
+}
+
+/**
+ * @param {string} id
+ * @param {string} [text] none hides the element
+ */
+function say(id, text = "") {
+  if (byID(id).textContent !== text) Object.assign(byID(id), { textContent: text, hidden: !text });
+}
+
+/** @param {Status} status */
+function showStatus({ name, connected, warning }) {
+  say("me", name);
+  say("link", connected.length ? "● Connected" : "○ Not connected");
+  say("banner", warning);
+}
+
+/**
+ * Runs something that the user asked for, and shows why if it fails.
+ * @param {string} failure
+ * @param {() => Promise<unknown>} work
+ */
+async function attempt(failure, work) {
+  say("problem");
+  try {
+    await work();
+    return true;
+  } catch (error) {
+    say("problem", `${failure}: ${error instanceof Error ? error.message : error}`);
+    return false;
+  } finally {
+    redraw();
+  }
+}
+
+/**
+ * @param {Conversation} conversation
+ * @param {Entry} entry
+ */
+async function erase(conversation, entry) {
+  const { outgoing } = entry;
+  if (!confirm(outgoing ? "Delete your copy? The message itself is not recalled." : "Delete this message from this device?")) return false;
+  return attempt("Not deleted", async () => {
+    await call(outgoing ? `sent/${encodeURIComponent(outgoing.id)}` : `v1/inbox/${entry.pos}`, { method: "DELETE" });
+    if (outgoing) return;
+    conversation.remove(entry);
+    bubbles.get(entry.key)?.item.remove();
+  });
+}
+
+/**
+ * @param {Conversation} conversation
+ * @param {() => Promise<Blob | string>} content
+ */
+function send(conversation, content) {
+  return attempt("Not sent", async () => {
+    field("send").disabled = ++sending > 0;
+    try {
+      const query = new URLSearchParams({ to: conversation.name, wait: "queued" });
+      const [outgoing] = await call(`v1/send?${query}`, { method: "POST", body: await content() });
+      conversation.addOutgoing(outgoing);
+      byID("scroll").scrollTop = 0;
+    } finally {
+      field("send").disabled = --sending > 0;
+    }
+  });
+}
+
+async function sendText() {
+  const conversation = current;
+  const text = field("text").value;
+  if (!conversation || !text.trim() || sending) return;
+  field("text").value = conversation.draft = "";
+  if (await send(conversation, async () => text)) return;
+  conversation.draft = text + conversation.draft;
+  if (current === conversation) field("text").value = conversation.draft;
+}
+
+function openFromAddress() {
+  const name = location.hash.slice(1);
+  current = name ? conversationWith(name) : undefined;
+  bubbles.clear();
+  byID("messages").replaceChildren();
+  byID("peer").textContent = name;
+  document.body.classList.toggle("open", Boolean(current));
+  field("text").value = current?.draft ?? "";
+  say("problem");
+  if (current) field("text").focus();
+  redraw();
+}
+
+/** @param {DeviceEvent} event */
+function take({ incoming, outgoing, gap }) {
+  if (incoming) conversationWith(incoming.from).addIncoming(incoming);
+  if (outgoing) conversationWith(outgoing.to).addOutgoing(outgoing);
+  if (gap) conversationWith(gap.from).addGap(gap);
+  redraw();
+}
+
+async function loadEarlier() {
+  for (const box of /** @type {const} */ (["inbox", "outbox"])) {
+    const after = Math.max(0, unloaded[box] - pageSize);
+    const query = `after=${after}&limit=${unloaded[box] - after}${box === "inbox" ? `&max_body=${maxBody}` : ""}`;
+    for await (const line of lines(`v1/${box}?${query}`)) take(box === "inbox" ? { incoming: line } : { outgoing: line });
+    unloaded[box] = after;
+  }
+  redraw();
+}
+
+/** Reads the newest messages, then the events since. It starts afresh whenever the stream breaks. */
+async function follow() {
+  let loaded = false;
+  try {
+    for await (const event of /** @type {AsyncGenerator<DeviceEvent>} */ (lines(`v1/events?max_body=${maxBody}`))) {
+      if (event.incoming) conversationWith(event.incoming.from).unread++;
+      if (event.status) showStatus(event.status);
+      take(event);
+      if (event.status && !loaded) {
+        loaded = true;
+        Object.assign(unloaded, { inbox: event.status.inbox_pos, outbox: event.status.outbox_pos });
+        await loadEarlier();
+        for (const gap of await call("v1/gaps")) take({ gap });
+      }
+    }
+  } catch {
+    // Only a stream that cannot even be opened means that the program is gone.
+  }
+  if (!loaded) {
+    say("link", "○ Stopped");
+    say("banner", "Driftwood has stopped, so nothing is sent or received. Start it again, and open the new link that it prints.");
+  }
+  setTimeout(follow, loaded ? 200 : 2000);
+}
+
+byID("start").onsubmit = (event) => {
+  event.preventDefault();
+  location.hash = field("name").value.trim().toLowerCase();
+  field("name").value = "";
+};
+byID("compose").onsubmit = (event) => {
+  event.preventDefault();
+  sendText();
+};
+byID("text").oninput = () => current && (current.draft = field("text").value);
+byID("text").onkeydown = (event) => {
+  if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+  event.preventDefault();
+  sendText();
+};
+byID("attach").onclick = () => field("photo").click();
+byID("photo").onchange = () => {
+  const file = field("photo").files?.[0];
+  if (file && current) send(current, () => shrink(file));
+  field("photo").value = "";
+};
+byID("earlier").onclick = () => attempt("Not loaded", loadEarlier);
+addEventListener("hashchange", openFromAddress);
+document.addEventListener("visibilitychange", redraw);
+// No event marks the approach of an expiry.
+setInterval(() => call("v1/status").then(([status]) => showStatus(status), () => {}), 60_000);
+
+openFromAddress();
+follow();

@@ -1,0 +1,63 @@
+// What the page knows of the inbox and the outbox, by correspondent.
+
+/** @import {Incoming, Outgoing, Gap} from "./api.js" */
+/** @typedef {{incoming?: Incoming, outgoing?: Outgoing, gap?: Gap, key: string, pos: number, at: number}} Entry */
+
+const states = ["queued", "saved", "delivered"];
+
+export class Conversation {
+  /** @type {Map<string, Entry>} */
+  entries = new Map();
+  unread = 0;
+  draft = "";
+  /** @type {Entry[] | undefined} */
+  #ordered;
+
+  /** @param {string} name */
+  constructor(name) {
+    this.name = name;
+  }
+
+  /** @param {Incoming} incoming */
+  addIncoming(incoming) {
+    this.#put({ incoming, key: `in${incoming.pos}`, pos: incoming.pos, at: Date.parse(incoming.sent) });
+  }
+
+  /** @param {Outgoing} outgoing */
+  addOutgoing(outgoing) {
+    const key = `out${outgoing.pos}`;
+    const known = this.entries.get(key)?.outgoing;
+    // A call's answer can arrive after a later event.
+    if (known && states.indexOf(known.state) > states.indexOf(outgoing.state)) return;
+    this.#put({ outgoing, key, pos: outgoing.pos, at: Date.parse(outgoing.sent) });
+  }
+
+  /** @param {Gap} gap */
+  addGap(gap) {
+    this.#put({ gap, key: `gap${gap.after}`, pos: gap.after + 0.5, at: Date.parse(gap.at) });
+  }
+
+  /** @param {Entry} entry */
+  #put(entry) {
+    this.entries.set(entry.key, entry);
+    this.#ordered = undefined;
+  }
+
+  /** @param {Entry} entry */
+  remove(entry) {
+    this.entries.delete(entry.key);
+    this.#ordered = undefined;
+  }
+
+  /** Each side keeps its own order whatever its clock says; times only interleave the two. */
+  ordered() {
+    if (this.#ordered) return this.#ordered;
+    const all = [...this.entries.values()].sort((a, b) => a.pos - b.pos);
+    const mine = all.filter((entry) => entry.outgoing);
+    const theirs = all.filter((entry) => !entry.outgoing);
+    let m = 0;
+    let t = 0;
+    const mineNext = () => t === theirs.length || (m < mine.length && mine[m].at <= theirs[t].at);
+    return (this.#ordered = all.map(() => (mineNext() ? mine[m++] : theirs[t++])));
+  }
+}

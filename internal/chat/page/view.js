@@ -1,0 +1,100 @@
+// Elements for messages and conversations. What people wrote only ever becomes a text node.
+
+/** @import {Conversation, Entry} from "./conversations.js" */
+
+const ticks = {
+  queued: ["○ Queued", "Only on this device so far"],
+  saved: ["✓ Saved", "Safe on two relays: it will arrive even if this device is lost"],
+  delivered: ["✓✓ Delivered", "On the recipient's device"],
+};
+const maxText = 256 * 1024;
+const clock = new Intl.DateTimeFormat([], { timeStyle: "short" });
+const calendar = new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "short" });
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
+ * @param {(Node | string)[]} children
+ */
+function element(tag, properties, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children);
+  return made;
+}
+
+/** @param {number} at */
+function when(at) {
+  if (Number.isNaN(at)) return "";
+  return (new Date(at).toDateString() === new Date().toDateString() ? clock : calendar).format(at);
+}
+
+/**
+ * @param {Conversation} conversation
+ * @param {boolean} current
+ */
+export function person(conversation, current) {
+  const last = conversation.ordered().at(-1);
+  const preview = last?.outgoing ? `You: ${last.outgoing.state}` : (last?.incoming?.body?.slice(0, 100) ?? "Photo or file");
+  const link = element("a", { href: `#${conversation.name}`, ariaCurrent: String(current) },
+    element("span", { className: "who" }, conversation.name),
+    element("span", { className: "when" }, when(last?.at ?? NaN)),
+    element("span", { className: "last", dir: "auto" }, last?.gap ? "Messages are missing" : preview),
+    element("span", { className: "unread", hidden: !conversation.unread }, `${conversation.unread} new`));
+  return element("li", {}, link);
+}
+
+/**
+ * Makes a message's bubble, and a function that brings its tick up to date.
+ * @param {Entry} entry
+ * @param {() => Promise<boolean>} erase deletes the message, and says whether it did
+ */
+export function bubble(entry, erase) {
+  const { incoming, outgoing } = entry;
+  const tick = element("span", {});
+  const update = (/** @type {Entry} */ { outgoing }) => {
+    if (!outgoing) return;
+    const [label, title] = ticks[outgoing.state];
+    const textContent = outgoing.reason ? `${label}: ${outgoing.reason}` : label;
+    if (tick.textContent !== textContent) Object.assign(tick, { className: `tick ${outgoing.state}`, title, textContent });
+  };
+  if (entry.gap) {
+    const text = "Messages are missing here: they reached this device before it was restored from a backup. Ask for them again.";
+    return { item: element("li", { className: "gap" }, text), update };
+  }
+
+  const body = element("div", { className: "body", dir: "auto" }, incoming?.body ?? "");
+  const load = () => showBody(body, incoming ? `v1/inbox/${incoming.pos}/body` : `sent/${encodeURIComponent(outgoing?.id ?? "")}`);
+  if (incoming?.body === undefined) load();
+  const remove = element("button", { className: "plain delete" }, "Delete");
+  remove.onclick = async () => (await erase()) && outgoing && load();
+  const meta = element("div", { className: "meta" }, remove, element("span", {}, when(entry.at)), tick);
+  return { item: element("li", { className: outgoing ? "mine" : "" }, body, meta), update };
+}
+
+/**
+ * @param {HTMLElement} body
+ * @param {string} url
+ */
+async function showBody(body, url) {
+  const head = await fetch(url, { method: "HEAD" }).catch(() => undefined);
+  const size = Number(head?.headers.get("Content-Length"));
+  body.classList.toggle("absent", head?.status !== 200);
+  if (head?.status !== 200) {
+    body.replaceChildren("No copy is kept here");
+  } else if (head.headers.get("Content-Type")?.startsWith("image/")) {
+    body.replaceChildren(element("a", { href: url, target: "_blank" }, element("img", { loading: "lazy", src: url, alt: "Photo" })));
+  } else {
+    const text = size <= maxText ? await readText(url) : undefined;
+    body.replaceChildren(text ?? element("a", { href: url, download: "message" }, `File, ${Math.ceil(size / 1024)} KiB`));
+  }
+}
+
+/** @param {string} url */
+async function readText(url) {
+  try {
+    return new TextDecoder("utf-8", { fatal: true }).decode(await (await fetch(url)).arrayBuffer());
+  } catch {
+    return undefined;
+  }
+}

@@ -1,0 +1,96 @@
+package localapi
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tideline.example/driftwood/device"
+)
+
+// A call is one request, and its answer as lines of JSON.
+type call struct {
+	*http.Request
+	w        http.ResponseWriter
+	query    url.Values
+	lines    *json.Encoder
+	answered bool
+}
+
+// route serves a call that takes the named query parameters. Others are refused, since a
+// mistyped "wait" would pass for success.
+func route(serve func(*call) error, parameters ...string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/x-ndjson")
+		c := &call{Request: r, w: w, lines: json.NewEncoder(w)}
+		c.lines.SetEscapeHTML(false)
+		err := c.parseQuery(parameters)
+		if err == nil {
+			err = serve(c)
+		}
+		if err != nil {
+			c.fail(err)
+		}
+	}
+}
+
+func (c *call) parseQuery(parameters []string) (err error) {
+	if c.query, err = url.ParseQuery(c.URL.RawQuery); err != nil {
+		return badRequest("%v: percent-encode the values", err)
+	}
+	for name := range c.query {
+		if !slices.Contains(parameters, name) {
+			return badRequest("%q is not a parameter of this call, which takes: %s", name, strings.Join(parameters, ", "))
+		}
+	}
+	return nil
+}
+
+// fail ends the answer with an error, which sets the HTTP status only if it is the first line.
+func (c *call) fail(err error) {
+	e := asError(err)
+	if !c.answered {
+		c.w.WriteHeader(e.status)
+	}
+	c.line(e)
+}
+
+func (c *call) line(object any) error {
+	c.answered = true
+	return c.lines.Encode(object)
+}
+
+// flush sends the lines so far.
+func (c *call) flush() error {
+	c.answered = true
+	return http.NewResponseController(c.w).Flush()
+}
+
+// number reads a parameter of the path or the query.
+func (c *call) number(name string, absent uint64) (uint64, error) {
+	text := c.PathValue(name) + c.query.Get(name)
+	if text == "" {
+		return absent, nil
+	}
+	n, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, badRequest("%s must be a whole number, not %q", name, text)
+	}
+	return n, nil
+}
+
+func (c *call) body(limit int64) ([]byte, error) {
+	if c.ContentLength > limit {
+		return nil, device.ErrTooLarge
+	}
+	data, err := io.ReadAll(http.MaxBytesReader(c.w, c.Body, limit))
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		err = device.ErrTooLarge
+	}
+	return data, err
+}

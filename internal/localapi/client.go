@@ -1,0 +1,97 @@
+package localapi
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+)
+
+// A Client calls the API on a Unix socket.
+type Client struct{ transport http.Transport }
+
+// NewClient returns a client for the socket at path. It connects anew for each call.
+func NewClient(path string) *Client {
+	return &Client{http.Transport{
+		DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", path)
+		},
+	}}
+}
+
+// Stopped reports whether a call failed because the program behind the socket is gone.
+func Stopped(err error) bool { return CodeOf(err) == CodeStopped }
+
+// CodeOf returns the code of an Error, or "".
+func CodeOf(err error) string {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	return ""
+}
+
+func broken(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return &Error{Message: err.Error(), Code: CodeStopped}
+}
+
+// Stream makes a call, and visits each line of its answer.
+func (c *Client) Stream(ctx context.Context, method, path string, body []byte, visit func(line []byte) error) error {
+	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return broken(ctx, err)
+	}
+	defer response.Body.Close()
+	for lines := bufio.NewReaderSize(response.Body, 32<<10); ; {
+		line, err := lines.ReadBytes('\n')
+		switch {
+		case err == io.EOF && len(line) == 0:
+			return nil
+		case err != nil:
+			return broken(ctx, err)
+		case bytes.HasPrefix(line, []byte(`{"error":`)):
+			refusal := new(Error)
+			return errors.Join(json.Unmarshal(line, refusal), refusal)
+		case response.StatusCode >= http.StatusBadRequest:
+			return errors.New("the running device does not know this call: restart it with this version")
+		case visit != nil:
+			if err := visit(line); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// Each makes a call, and visits each object of its answer.
+func Each[T any](ctx context.Context, c *Client, method, path string, body []byte, visit func(T) error) error {
+	return c.Stream(ctx, method, path, body, func(line []byte) error {
+		var object T
+		if err := json.Unmarshal(line, &object); err != nil {
+			return err
+		}
+		return visit(object)
+	})
+}
+
+// One makes a call whose answer is one object.
+func One[T any](ctx context.Context, c *Client, method, path string, body []byte) (object T, err error) {
+	err = Each(ctx, c, method, path, body, func(o T) error { object = o; return nil })
+	return object, err
+}
+
+// Roster returns the device's roster file.
+func (c *Client) Roster(ctx context.Context) (file []byte, err error) {
+	err = c.Stream(ctx, http.MethodGet, "/v1/roster", nil, func(line []byte) error { file = append(file, line...); return nil })
+	return file, err
+}

@@ -1,0 +1,59 @@
+package localapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"tideline.example/driftwood/device"
+)
+
+// An Error is the answer to a call that failed.
+type Error struct {
+	Message string `json:"error"`
+	Code    string `json:"code"`
+	status  int
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// The codes that the commands branch on.
+const (
+	CodeNoMessage = "no_message"
+	CodeExpired   = "expired"
+	CodeTimeout   = "timeout"
+	CodeStopped   = "stopped" // the program is going away: call again, once one is back
+)
+
+var knownErrors = []struct {
+	err    error
+	code   string
+	status int
+}{
+	{device.ErrExpired, CodeExpired, http.StatusConflict},
+	{device.ErrRevoked, "revoked", http.StatusConflict},
+	{device.ErrKeyReused, "id_reused", http.StatusConflict},
+	{device.ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
+	{device.ErrUnknownName, "unknown_name", http.StatusNotFound},
+	{device.ErrNoMessage, CodeNoMessage, http.StatusNotFound},
+	{device.ErrLagged, "lagged", http.StatusServiceUnavailable},
+	{device.ErrClosed, CodeStopped, http.StatusServiceUnavailable},
+	{context.Canceled, CodeStopped, http.StatusServiceUnavailable},
+}
+
+func asError(err error) *Error {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e
+	}
+	for _, known := range knownErrors {
+		if errors.Is(err, known.err) {
+			return &Error{err.Error(), known.code, known.status}
+		}
+	}
+	return &Error{err.Error(), "failed", http.StatusInternalServerError}
+}
+
+func badRequest(format string, args ...any) error {
+	return &Error{fmt.Sprintf(format, args...), "bad_request", http.StatusBadRequest}
+}

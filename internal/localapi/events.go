@@ -1,0 +1,45 @@
+package localapi
+
+import (
+	"tideline.example/driftwood/device"
+)
+
+// events streams what happens. Its first line is a status, so a caller that has read it can
+// list the inbox and the outbox and be sure to miss nothing.
+func (s *server) events(c *call) error {
+	maxBody, err := c.number("max_body", device.MaxBody)
+	if err != nil {
+		return err
+	}
+	events := s.device.Watch(c.Context())
+	if err := s.event(c, device.Event{Kind: device.StatusChanged}, maxBody); err != nil {
+		return err
+	}
+	for e, err := range events {
+		if err == nil {
+			err = s.event(c, e, maxBody)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *server) event(c *call, e device.Event, maxBody uint64) error {
+	switch e.Kind {
+	case device.Received:
+		c.line(Event{Event: "incoming", Incoming: new(incoming(e.Incoming, maxBody))})
+	case device.Progressed:
+		c.line(Event{Event: "outgoing", Outgoing: new(outgoing(e.Outgoing))})
+	case device.GapFound:
+		c.line(Event{Event: "gap", Gap: new(gap(e.Gap))})
+	case device.RosterChanged, device.StatusChanged:
+		status, err := s.device.Status()
+		if err != nil {
+			return err
+		}
+		c.line(Event{Event: "status", Status: new(StatusOf(status))})
+	}
+	return c.flush()
+}

@@ -1,0 +1,131 @@
+package localapi
+
+import (
+	"time"
+	"unicode/utf8"
+
+	"tideline.example/driftwood/device"
+)
+
+// Body is a message's content in JSON: text if it is UTF-8, and otherwise base64.
+type Body struct {
+	Text   *string `json:"body,omitempty"`
+	Base64 []byte  `json:"body_base64,omitempty"`
+}
+
+// BodyOf chooses the form for some bytes.
+func BodyOf(data []byte) Body {
+	if utf8.Valid(data) {
+		return Body{Text: new(string(data))}
+	}
+	return Body{Base64: data}
+}
+
+// Bytes returns the content, whichever form it has.
+func (b Body) Bytes() []byte {
+	if b.Text != nil {
+		return []byte(*b.Text)
+	}
+	return b.Base64
+}
+
+// Incoming is a message in the inbox.
+type Incoming struct {
+	Pos  uint64    `json:"pos"`
+	ID   string    `json:"id"`
+	From string    `json:"from"`
+	Sent time.Time `json:"sent"`
+	Size int       `json:"size"`
+	Body
+}
+
+// incoming leaves out a body that is larger than maxBody.
+func incoming(m device.Incoming, maxBody uint64) Incoming {
+	in := Incoming{Pos: m.Pos, ID: m.ID, From: m.From, Sent: m.Sent.UTC(), Size: len(m.Body)}
+	if uint64(len(m.Body)) <= maxBody {
+		in.Body = BodyOf(m.Body)
+	}
+	return in
+}
+
+// Outgoing is a message in the outbox, or one recipient's refusal.
+type Outgoing struct {
+	Pos    uint64    `json:"pos,omitempty"`
+	ID     string    `json:"id,omitempty"`
+	To     string    `json:"to"`
+	State  string    `json:"state"` // queued, saved, delivered or Refused
+	Sent   time.Time `json:"sent,omitzero"`
+	Size   int       `json:"size"`
+	Relays []string  `json:"relays,omitempty"`
+	Reason string    `json:"reason,omitempty"` // why it waits, or was refused
+	Code   string    `json:"code,omitempty"`   // of a refusal, or CodeTimeout
+}
+
+// Refused is the state of a recipient for whom nothing was stored.
+const Refused = "refused"
+
+func outgoing(o device.Outgoing) Outgoing {
+	return Outgoing{Pos: o.Pos, ID: o.ID, To: o.To, State: o.State.String(), Sent: o.Sent.UTC(), Size: o.Size, Relays: o.Relays, Reason: o.Reason}
+}
+
+// Gap is mail that a restored device lacks.
+type Gap struct {
+	From  string    `json:"from"`
+	After uint64    `json:"after"`
+	At    time.Time `json:"at"`
+}
+
+func gap(g device.Gap) Gap { return Gap{From: g.From, After: g.After, At: g.At.UTC()} }
+
+// Status describes the device.
+type Status struct {
+	Name          string    `json:"name"`
+	Network       string    `json:"network"`
+	Version       uint64    `json:"version"`
+	Expires       time.Time `json:"expires"`
+	CanSend       bool      `json:"can_send"`
+	Cause         string    `json:"cause,omitempty"`
+	Cell          string    `json:"cell"`
+	Connected     []string  `json:"connected"`
+	Expired       bool      `json:"expired"`
+	CutOff        bool      `json:"cut_off"`
+	ClockWrong    bool      `json:"clock_wrong"`
+	ClockOffsetMS int64     `json:"clock_offset_ms"`
+	Revoked       bool      `json:"revoked"`
+	Alarm         bool      `json:"alarm"`
+	Unsaved       int       `json:"unsaved"`
+	Undelivered   int       `json:"undelivered"`
+	InboxPos      uint64    `json:"inbox_pos"`
+	OutboxPos     uint64    `json:"outbox_pos"`
+	Warning       string    `json:"warning,omitempty"`
+}
+
+// StatusOf is the JSON form of a device's status.
+func StatusOf(s device.Status) Status {
+	status := Status{
+		Name: s.Name, Network: s.Network, Version: s.Version, Expires: s.Expires.UTC(), CanSend: s.CanSend,
+		Cell: s.Cell, Connected: append([]string{}, s.Connected...), Expired: s.Expired, CutOff: s.CutOff,
+		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,
+		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos,
+		Warning: device.Warning(s, time.Now()),
+	}
+	if !s.CanSend {
+		status.Cause = s.Cause
+	}
+	return status
+}
+
+// Event is one line of the event stream. The field that Event names is set.
+type Event struct {
+	Event    string    `json:"event"`
+	Status   *Status   `json:"status,omitempty"`
+	Incoming *Incoming `json:"incoming,omitempty"`
+	Outgoing *Outgoing `json:"outgoing,omitempty"`
+	Gap      *Gap      `json:"gap,omitempty"`
+}
+
+// Alert is one body for many recipients.
+type Alert struct {
+	To []string `json:"to"`
+	Body
+}

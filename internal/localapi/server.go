@@ -1,0 +1,163 @@
+// Package localapi is the HTTP interface of a running device, for the commands, the chat page
+// and scripts on the same machine. docs/local-api.md is its manual.
+//
+// The handler trusts every caller, so it is served only behind a guard: a socket in the
+// device's own folder, or package localweb.
+package localapi
+
+import (
+	"errors"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/roster"
+)
+
+type server struct {
+	device *device.Device
+	sent   func(device.Outgoing, []byte)
+}
+
+// Handler serves the paths under /v1/. If sent is not nil, it is told of each message that
+// /v1/send has stored, with its body.
+func Handler(d *device.Device, sent func(device.Outgoing, []byte)) http.Handler {
+	s := &server{device: d, sent: sent}
+	mux := http.NewServeMux()
+	mux.Handle("GET /v1/status", route(s.status))
+	mux.Handle("POST /v1/send", route(s.send, "to", "id", "wait", "timeout"))
+	mux.Handle("POST /v1/alert", route(s.alert, "id", "wait", "timeout"))
+	mux.Handle("GET /v1/outbox", route(s.outbox, "after", "limit"))
+	mux.Handle("GET /v1/inbox", route(s.inbox, "after", "limit", "max_body", "follow"))
+	mux.Handle("GET /v1/inbox/{pos}/body", route(s.inboxBody))
+	mux.Handle("DELETE /v1/inbox/{pos}", route(s.delete))
+	mux.Handle("GET /v1/gaps", route(s.gaps))
+	mux.Handle("GET /v1/events", route(s.events, "max_body"))
+	mux.Handle("GET /v1/roster", route(s.exportRoster))
+	mux.Handle("POST /v1/roster", route(s.importRoster))
+	mux.Handle("POST /v1/network-changed", route(func(*call) error { d.NetworkChanged(); return nil }))
+	return mux
+}
+
+func (s *server) status(c *call) error {
+	status, err := s.device.Status()
+	if err != nil {
+		return err
+	}
+	return c.line(StatusOf(status))
+}
+
+func (c *call) span() (after, limit uint64, err error) {
+	after, afterErr := c.number("after", 0)
+	limit, limitErr := c.number("limit", math.MaxUint64)
+	return after, limit, errors.Join(afterErr, limitErr)
+}
+
+func (s *server) outbox(c *call) error {
+	after, limit, err := c.span()
+	for err == nil && limit > 0 {
+		var page []device.Outgoing
+		if page, err = s.device.Outbox(after, int(min(limit, 256))); len(page) == 0 {
+			break
+		}
+		for _, o := range page {
+			after, limit, err = o.Pos, limit-1, c.line(outgoing(o))
+		}
+	}
+	return err
+}
+
+func (s *server) inbox(c *call) error {
+	after, limit, spanErr := c.span()
+	maxBody, err := c.number("max_body", device.MaxBody)
+	if err := errors.Join(spanErr, err); err != nil || limit == 0 {
+		return err
+	}
+	messages, follow := s.device.Messages(after), c.query.Has("follow")
+	if follow {
+		messages = s.device.Follow(c.Context(), after)
+		c.flush()
+	}
+	for message, err := range messages {
+		if err == nil {
+			err = c.line(incoming(message, maxBody))
+		}
+		if limit--; err != nil || limit == 0 {
+			return err
+		}
+		if follow {
+			c.flush()
+		}
+	}
+	return nil
+}
+
+func (s *server) inboxBody(c *call) error {
+	pos, err := c.number("pos", 0)
+	if err != nil {
+		return err
+	}
+	page, err := s.device.Inbox(max(pos, 1)-1, 1)
+	if err != nil {
+		return err
+	}
+	if len(page) == 0 || page[0].Pos != pos {
+		return device.ErrNoMessage
+	}
+	ServeBody(c.w, page[0].Body)
+	return nil
+}
+
+// ServeBody answers with a message's body. A browser may show it only if it is a plain
+// picture; anything else, which could hold a script, is a download.
+func ServeBody(w http.ResponseWriter, body []byte) {
+	kind := http.DetectContentType(body)
+	if !slices.Contains([]string{"image/jpeg", "image/png", "image/gif", "image/webp"}, kind) {
+		kind = "application/octet-stream"
+		w.Header().Set("Content-Disposition", "attachment")
+	}
+	w.Header().Set("Content-Type", kind)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.Write(body)
+}
+
+func (s *server) delete(c *call) error {
+	pos, err := c.number("pos", 0)
+	if err != nil {
+		return err
+	}
+	return s.device.Delete(c.Context(), pos)
+}
+
+func (s *server) gaps(c *call) error {
+	gaps, err := s.device.Gaps()
+	for _, g := range gaps {
+		c.line(gap(g))
+	}
+	return err
+}
+
+func (s *server) exportRoster(c *call) error {
+	data, err := s.device.ExportRoster()
+	if err == nil {
+		c.w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		_, err = c.w.Write(data)
+	}
+	return err
+}
+
+func (s *server) importRoster(c *call) error {
+	data, err := c.body(roster.MaxSize)
+	if err != nil {
+		return badRequest("that is too large to be a roster, or was cut short")
+	}
+	if err := s.device.ImportRoster(c.Context(), data); err != nil {
+		if refusal := asError(err); refusal.Code != CodeStopped {
+			return &Error{refusal.Message, "roster_refused", http.StatusUnprocessableEntity}
+		}
+		return err
+	}
+	return s.status(c)
+}

@@ -1,0 +1,32 @@
+// Package seam holds the parts of a device that the lab and tests may swap. It is internal so
+// that no app can give a device another clock or another trust store.
+package seam
+
+import (
+	"net"
+
+	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/kv"
+)
+
+// Seams are the swapped parts. The zero value is the real device.
+type Seams struct {
+	// With Identity and Pass the device lives in memory, and touches no folder. Backend and
+	// Vault, if given too, let it outlast Close.
+	Identity *card.Identity
+	Pass     *card.Pass
+	Backend  kv.Backend
+	Vault    host.Vault
+
+	Clock func() host.Reading
+	Layer host.Layer
+
+	// Gossip accepts the links of neighbours. The device closes it.
+	Gossip net.Listener
+
+	// Notify gets every event in order, the first being a RosterChanged. It runs on the
+	// device's loop, so it may read the endpoint but must not block or call the Device.
+	Notify func(*endpoint.Endpoint, endpoint.Event)
+}

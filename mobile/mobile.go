@@ -1,0 +1,177 @@
+// Package mobile is the device library in the types that gobind can carry to Java and Swift.
+// docs/embedding.md shows how to build and use it.
+//
+// Times are Unix milliseconds. Calls may block, so make them off the main thread.
+package mobile
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/device"
+)
+
+// MaxBody is the size of the largest message, in bytes.
+const MaxBody = int64(device.MaxBody)
+
+// CreateKeys makes a device's keys in dir, and returns the request to take to an enroller.
+func CreateKeys(dir, name string) ([]byte, error) { return device.Init(dir, name) }
+
+// Join stores a pass. A fingerprint that is not empty must be the network's.
+func Join(dir string, pass []byte, fingerprint string) error {
+	return device.Join(dir, pass, fingerprint)
+}
+
+// JoinByInvitation makes a device's keys and joins, with the text of an invitation's QR code.
+func JoinByInvitation(dir, invitation string, deadline int64) error {
+	ctx, cancel := until(deadline)
+	defer cancel()
+	return device.JoinByInvitation(ctx, dir, invitation, "")
+}
+
+func until(deadline int64) (context.Context, context.CancelFunc) {
+	return context.WithDeadline(context.Background(), time.UnixMilli(deadline))
+}
+
+// A Device is an open device. It is safe for concurrent use.
+type Device struct{ device *device.Device }
+
+// Open runs the device in dir until Close. If gossipListen is not empty, neighbours can swap
+// rosters with it on that address.
+func Open(dir, gossipListen string) (*Device, error) {
+	d, err := device.Open(dir, device.Options{GossipListen: gossipListen})
+	if err != nil {
+		return nil, err
+	}
+	return &Device{d}, nil
+}
+
+// Close stops the device. Queued messages go on at the next Open.
+func (d *Device) Close() error { return d.device.Close() }
+
+// NetworkChanged makes the device try its connections again at once.
+func (d *Device) NetworkChanged() { d.device.NetworkChanged() }
+
+// SetNeighbours takes the addresses (host:port), separated by spaces, that the system's own
+// service discovery has found.
+func (d *Device) SetNeighbours(addresses string) { d.device.SetNeighbours(strings.Fields(addresses)) }
+
+// SyncUntil is for the moments that the system gives an app in the background. It returns true
+// once the device is connected, all that it sent is saved and no mail has come for two seconds.
+// Otherwise it returns false at the deadline.
+func (d *Device) SyncUntil(deadline int64) (bool, error) {
+	const lull = 2 * time.Second
+	ctx, cancel := until(deadline)
+	defer cancel()
+	caughtUp := func(s device.Status) bool { return len(s.Connected) > 0 && !s.CutOff && s.Unsaved == 0 }
+	d.device.NetworkChanged() // the links may have died while the app was frozen
+	for {
+		before, err := d.device.WaitStatus(ctx, caughtUp)
+		if err == nil {
+			quiet, cancel := context.WithTimeout(ctx, lull)
+			_, err = d.device.WaitStatus(quiet, func(s device.Status) bool { return !caughtUp(s) || s.InboxPos != before.InboxPos })
+			cancel()
+		}
+		if errors.Is(err, context.DeadlineExceeded) {
+			return ctx.Err() == nil, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+}
+
+// Send returns once a message is on this device's disk, or says why it is refused. A key that
+// is not empty makes the call safe to repeat.
+func (d *Device) Send(to string, body []byte, key string) (*Outgoing, error) {
+	return outgoing(d.device.SendChecked(context.Background(), to, body, key, time.Minute))
+}
+
+// NextIncoming returns the first message whose position is above after, or nil.
+func (d *Device) NextIncoming(after int64) (*Incoming, error) {
+	page, err := d.device.Inbox(uint64(max(after, 0)), 1)
+	if len(page) == 0 {
+		return nil, err
+	}
+	return incoming(page[0]), nil
+}
+
+// NextOutgoing returns the first sent message whose position is above after, or nil.
+func (d *Device) NextOutgoing(after int64) (*Outgoing, error) {
+	page, err := d.device.Outbox(uint64(max(after, 0)), 1)
+	if len(page) == 0 {
+		return nil, err
+	}
+	return outgoing(page[0], nil)
+}
+
+// GapAt returns the gap with this index, from 0, or nil past the last.
+func (d *Device) GapAt(index int64) (*Gap, error) {
+	gaps, err := d.device.Gaps()
+	if index < 0 || index >= int64(len(gaps)) {
+		return nil, err
+	}
+	g := gaps[index]
+	return &Gap{From: g.From, After: int64(g.After), At: g.At.UnixMilli()}, nil
+}
+
+// DeleteIncoming removes a message from the inbox.
+func (d *Device) DeleteIncoming(pos int64) error {
+	return d.device.Delete(context.Background(), uint64(pos))
+}
+
+// Status describes the device at this moment.
+func (d *Device) Status() (*Status, error) { return status(d.device.Status()) }
+
+// ImportRoster succeeds only if the device then holds this very roster.
+func (d *Device) ImportRoster(data []byte) error {
+	return d.device.ImportRoster(context.Background(), data)
+}
+
+// ExportRoster returns the device's roster, which is public.
+func (d *Device) ExportRoster() ([]byte, error) { return d.device.ExportRoster() }
+
+// A Listener is told what happens, one call at a time, on a thread of the library's. It may
+// call the device.
+type Listener interface {
+	OnReceived(message *Incoming)
+	OnProgressed(message *Outgoing)
+	OnStatus(status *Status)
+	// OnRefresh asks the app to read the inbox, the outbox and the gaps again: a gap was
+	// found, or the listener was so slow that events were dropped.
+	OnRefresh()
+}
+
+// Listen tells a listener of all that happens from now until Close.
+func (d *Device) Listen(listener Listener) {
+	events := d.device.Watch(context.Background())
+	go func() {
+		for d.device.Err() == nil {
+			for e, err := range events {
+				if err == nil {
+					d.tell(listener, e)
+				} else if errors.Is(err, device.ErrLagged) {
+					events = d.device.Watch(context.Background())
+					listener.OnRefresh()
+				}
+			}
+		}
+	}()
+}
+
+func (d *Device) tell(listener Listener, e device.Event) {
+	switch e.Kind {
+	case device.Received:
+		listener.OnReceived(incoming(e.Incoming))
+	case device.Progressed:
+		message, _ := outgoing(e.Outgoing, nil)
+		listener.OnProgressed(message)
+	case device.GapFound:
+		listener.OnRefresh()
+	case device.RosterChanged, device.StatusChanged:
+		if status, err := d.Status(); err == nil {
+			listener.OnStatus(status)
+		}
+	}
+}

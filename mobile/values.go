@@ -1,0 +1,72 @@
+package mobile
+
+import (
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/device"
+)
+
+// Incoming is a message in the inbox.
+type Incoming struct {
+	Pos       int64
+	MessageID string // the same at both ends
+	From      string
+	Sent      int64 // by the sender's clock
+	Body      []byte
+}
+
+func incoming(m device.Incoming) *Incoming {
+	return &Incoming{Pos: int64(m.Pos), MessageID: m.ID, From: m.From, Sent: m.Sent.UnixMilli(), Body: m.Body}
+}
+
+// Outgoing is a message in the outbox.
+type Outgoing struct {
+	Pos       int64
+	MessageID string
+	To        string
+	State     string // queued, saved or delivered
+	Sent      int64
+	Size      int64
+	Reason    string // why it waits, if that is known
+}
+
+func outgoing(o device.Outgoing, err error) (*Outgoing, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &Outgoing{
+		Pos: int64(o.Pos), MessageID: o.ID, To: o.To, State: o.State.String(),
+		Sent: o.Sent.UnixMilli(), Size: int64(o.Size), Reason: o.Reason,
+	}, nil
+}
+
+// A Gap is mail that reached this device before it was restored from a backup.
+type Gap struct {
+	From  string
+	After int64 // the position in the inbox
+	At    int64
+}
+
+// Status describes a device.
+type Status struct {
+	Name, Network, Cell      string
+	Version, Expires         int64
+	CanSend, Expired, CutOff bool
+	Connected                string // names of relays, separated by spaces
+	Unsaved, Undelivered     int64
+	InboxPos, OutboxPos      int64
+	Warning                  string // for a banner; empty if all is well
+}
+
+func status(s device.Status, err error) (*Status, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &Status{
+		Name: s.Name, Network: s.Network, Cell: s.Cell, Version: int64(s.Version), Expires: s.Expires.UnixMilli(),
+		CanSend: s.CanSend, Expired: s.Expired, CutOff: s.CutOff, Connected: strings.Join(s.Connected, " "),
+		Unsaved: int64(s.Unsaved), Undelivered: int64(s.Undelivered), InboxPos: int64(s.InboxPos), OutboxPos: int64(s.OutboxPos),
+		Warning: device.Warning(s, time.Now()),
+	}, nil
+}
