@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"strconv"
@@ -49,9 +48,15 @@ func ParsePlan(data []byte) (Plan, error) {
 	if err := decodeTOML(data, &p); err != nil {
 		return Plan{}, err
 	}
+	if len(p.Cells) == 0 {
+		return Plan{}, errors.New("the plan has no [[cell]]")
+	}
 	trim(p.Mirrors)
 	for i, cell := range p.Cells {
 		p.Cells[i].Name = strings.TrimSpace(cell.Name)
+		if err := roster.CheckName(p.Cells[i].Name); err != nil {
+			return Plan{}, fmt.Errorf("[[cell]] number %d: %w", i+1, err)
+		}
 		for seat := range cell.Relays {
 			if err := tidy(&cell.Relays[seat]); err != nil {
 				return Plan{}, fmt.Errorf("cell %.64q, relay %d: %w", cell.Name, seat+1, err)
@@ -86,8 +91,12 @@ func trim(values []string) {
 	}
 }
 
+// Every value in a plan is ASCII, so what a word processor put in can have only one meaning.
+var plainText = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ", "“", `"`, "”", `"`)
+
 func decodeTOML(data []byte, into any) error {
-	err := toml.NewDecoder(bytes.NewReader(text.Decode(data))).DisallowUnknownFields().Decode(into)
+	plain := plainText.Replace(string(text.Decode(data)))
+	err := toml.NewDecoder(strings.NewReader(plain)).DisallowUnknownFields().Decode(into)
 	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := strict.Errors[0].Position()
 		return fmt.Errorf("line %d: there is no setting %.64q: check its spelling, and that it is not under the wrong heading", line, strings.Join(strict.Errors[0].Key(), "."))

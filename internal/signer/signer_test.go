@@ -274,7 +274,7 @@ func TestSuccessionGoesOnAfterABreak(t *testing.T) {
 
 func TestPlanAsEditorsSaveIt(t *testing.T) {
 	want := PlanOf(newOffice(t, 2).last.Roster).String()
-	for _, saved := range []string{want, "\ufeff" + strings.ReplaceAll(want, "\n", " \r\n"), strings.ReplaceAll(want, `= "`, `= " `)} {
+	for _, saved := range []string{want, "\ufeff" + strings.ReplaceAll(want, "\n", " \r\n"), strings.ReplaceAll(want, `= "`, "=\u00a0“ ")} {
 		if got, err := ParsePlan([]byte(saved)); err != nil || got.String() != want {
 			t.Errorf("%q gave %v, %v", saved, got, err)
 		}
