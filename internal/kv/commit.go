@@ -26,39 +26,39 @@ func (s *Store) hurry() {
 func (s *Store) commitAll() {
 	defer close(s.closed)
 	var writes []Write
-	for {
-		select {
-		case <-s.wake:
-		case <-s.closing:
-			return
+	rest, retry := time.NewTimer(0), firstRetry
+	defer rest.Stop()
+	for await(s, rest.C) && await(s, s.wake) && s.loop.Do(s.seal) {
+		if s.sealed.empty() {
+			rest.Reset(0)
+			continue
 		}
-		if !s.loop.Do(s.seal) {
-			return
+		began := time.Now()
+		writes = s.sealed.appendWrites(writes[:0])
+		err := s.commit(writes)
+		clear(writes)
+		if errors.Is(err, ErrDamaged) {
+			s.fail(err)
 		}
-		for retry := firstRetry; !s.sealed.empty(); {
-			writes = s.sealed.appendWrites(writes[:0])
-			err := s.commit(writes)
-			clear(writes)
-			if errors.Is(err, ErrDamaged) {
-				s.fail(err)
-			}
-			if !s.loop.Do(func() { s.settle(err) }) {
-				return
-			}
-			if err == nil {
-				retry = firstRetry
-				continue
-			}
-			select {
-			case <-time.After(retry):
-				retry = min(2*retry, lastRetry)
-			case <-s.closing:
-				return
-			}
-			if !s.loop.Do(s.seal) {
-				return
-			}
+		s.loop.Do(func() { s.settle(err) })
+		if err == nil {
+			rest.Reset(s.gap - time.Since(began))
+			retry = firstRetry
+		} else {
+			rest.Reset(retry)
+			retry = min(2*retry, lastRetry)
+			s.hurry()
 		}
+	}
+}
+
+// await reports false if the store is closed first.
+func await[T any](s *Store, c <-chan T) bool {
+	select {
+	case <-c:
+		return true
+	case <-s.closing:
+		return false
 	}
 }
 

@@ -51,6 +51,7 @@ type Loop interface {
 type Store struct {
 	loop    Loop
 	backend Backend
+	gap     time.Duration
 	direct  *memory // set if the backend has no disk to wait for
 
 	// The loop changes these under mu, which only readers off the loop need.
@@ -74,8 +75,13 @@ type Store struct {
 var _ host.Store = (*Store)(nil)
 
 // New returns a store that owns the backend.
-func New(loop Loop, backend Backend) *Store {
-	s := &Store{loop: loop, backend: backend, open: newBatch(), sealed: newBatch()}
+func New(loop Loop, backend Backend) *Store { return NewPaced(loop, backend, 0) }
+
+// NewPaced is New for a store whose commits start at least gap apart. A sync costs the same CPU
+// for one write as for hundreds, so a busy store saves a lot by waiting a little. A quiet one
+// does not wait.
+func NewPaced(loop Loop, backend Backend, gap time.Duration) *Store {
+	s := &Store{loop: loop, backend: backend, gap: gap, open: newBatch(), sealed: newBatch()}
 	if s.direct, _ = backend.(*memory); s.direct != nil {
 		s.close = backend.Close
 		return s

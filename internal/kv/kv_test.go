@@ -127,6 +127,29 @@ func TestAnUnaskedWriteIsCommittedWithinASecondAndOnlyOnce(t *testing.T) {
 	})
 }
 
+func TestAPacedStoreWaitsOnlyWhenItIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := live.New(live.Config{})
+		store := kv.NewPaced(h, struct{ kv.Backend }{kv.Memory()}, 3*time.Millisecond)
+		defer store.Close()
+		defer h.Close()
+		var waits []time.Duration
+		for _, pause := range []time.Duration{1, 1, 9, 1} {
+			began := time.Now()
+			h.Do(func() {
+				store.Put([]byte("k"), []byte("v"))
+				store.Sync(func() { waits = append(waits, time.Since(began)/time.Millisecond) })
+			})
+			time.Sleep(pause * time.Millisecond)
+		}
+		h.Do(func() {
+			if !slices.Equal(waits, []time.Duration{0, 2, 1, 0}) {
+				t.Errorf("waited %d ms", waits)
+			}
+		})
+	})
+}
+
 func TestAFailedCommitIsRetriedWithLaterWrites(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.turn(func() { r.put("a"); r.sync("a") })

@@ -57,7 +57,7 @@ func (s *Store) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
 		from = prefix
 	}
 	limit := prefixEnd(prefix)
-	if limit != nil && bytes.Compare(from, limit) >= 0 {
+	if limit != nil && bytes.Compare(from, limit) >= 0 || s.broken.Load() {
 		return
 	}
 	newestFirst := [...]cursor{

@@ -1,0 +1,228 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+)
+
+// fill gives every field a value that is not zero and is within every limit, so that a field
+// which Code leaves out shows as a difference.
+func fill(v reflect.Value, random *rand.Rand) {
+	switch target := v.Addr().Interface().(type) {
+	case *time.Time:
+		*target = time.Unix(1+random.Int64N(1<<33), 0).UTC()
+		return
+	case *time.Duration:
+		*target = time.Duration(1+random.IntN(5000)) * time.Millisecond
+		return
+	case *Frame:
+		*target = sample(typeBytes[reflect.TypeFor[*Upload]()], random)
+		return
+	case *[]Digest:
+		*target = make([]Digest, Fanout)
+	}
+	switch v.Kind() {
+	case reflect.Bool:
+		v.SetBool(true)
+	case reflect.Int:
+		v.SetInt(1 + random.Int64N(2))
+	case reflect.Int64:
+		v.SetInt(1 + random.Int64N(1<<40))
+	case reflect.Uint8:
+		v.SetUint(1)
+	case reflect.Uint64:
+		v.SetUint(1 | random.Uint64()>>random.IntN(64))
+	case reflect.String:
+		v.SetString("amina-bilal"[random.IntN(10):])
+	case reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem(), random)
+	case reflect.Struct:
+		for i := range v.NumField() {
+			fill(v.Field(i), random)
+		}
+	case reflect.Slice, reflect.Array:
+		isBytes := v.Type().Elem().Kind() == reflect.Uint8
+		if n := 1 + random.IntN(3); v.Len() == 0 {
+			if isBytes {
+				n += random.IntN(200)
+			}
+			v.Set(reflect.MakeSlice(v.Type(), n, n))
+		}
+		for i := range v.Len() {
+			if isBytes {
+				v.Index(i).SetUint(random.Uint64N(256))
+			} else {
+				fill(v.Index(i), random)
+			}
+		}
+	default:
+		panic("fill has no rule for " + v.Type().String())
+	}
+}
+
+func sample(number byte, random *rand.Rand) Frame {
+	f := frameTypes[number]()
+	fill(reflect.ValueOf(f).Elem(), random)
+	return f
+}
+
+func samples(each int) (frames []Frame) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for number, blank := range frameTypes {
+		for i := 0; blank != nil && i < each; i++ {
+			frames = append(frames, sample(byte(number), random))
+		}
+	}
+	return frames
+}
+
+// body is a frame's encoding after its length, which it checks.
+func body(t testing.TB, f Frame) []byte {
+	data := Append([]byte("before"), f)[len("before"):]
+	size, n := binary.Uvarint(data)
+	if int(size) != len(data)-n {
+		t.Fatalf("a %T of %d bytes says that it has %d", f, len(data)-n, size)
+	}
+	return data[n:]
+}
+
+func TestEveryFieldSurvivesAndLaterFieldsAreIgnored(t *testing.T) {
+	for _, f := range samples(20) {
+		for _, later := range []string{"", "\x05later"} {
+			if got, err := Decode(append(body(t, f), later...)); err != nil || !reflect.DeepEqual(got, f) {
+				t.Fatalf("%#v came back as %#v, %v", f, got, err)
+			}
+		}
+	}
+}
+
+func TestATruncatedFrameIsNeverTakenForTheWhole(t *testing.T) {
+	for _, f := range samples(2) {
+		data := body(t, f)
+		for n := range len(data) {
+			if got, err := Decode(data[:n]); !errors.Is(err, ErrMalformed) && reflect.DeepEqual(got, f) {
+				t.Fatalf("%d of the %d bytes of a %T were enough", n, len(data), f)
+			}
+		}
+	}
+}
+
+// Deployed devices depend on these bytes.
+func TestKnownEncodings(t *testing.T) {
+	for want, f := range map[string]Frame{
+		"0105":                       &Ping{},
+		"0c01ac02010200000000000001": &Version{Version: 300, Sum: [8]byte{1, 2}, Whole: true},
+		"070a05616d696e61":           &Lookup{Name: "amina"},
+		"040401fa01":                 &Prefer{Rank: 1, Patience: 250 * time.Millisecond},
+		"0416070105":                 &Return{Ticket: 7, Frame: &Ping{}},
+	} {
+		if got := hex.EncodeToString(Append(nil, f)); got != want {
+			t.Errorf("%#v is %s, not %s", f, got, want)
+		}
+	}
+}
+
+func TestLengthsOfEveryWidth(t *testing.T) {
+	for _, edge := range []int{1 << 7, 1 << 14, MaxFrame - 4} {
+		for size := edge - 5; size <= edge; size++ {
+			f := &Roster{Data: bytes.Repeat([]byte{byte(size), 1}, size)[:size]}
+			if got, err := Decode(body(t, f)); err != nil || !reflect.DeepEqual(got, f) {
+				t.Fatalf("%d bytes: %v", size, err)
+			}
+		}
+	}
+}
+
+func TestUnknownTypesAreSkipped(t *testing.T) {
+	if f, err := Decode([]byte{200, 1, 2, 3}); f != nil || err != nil {
+		t.Error(f, err)
+	}
+	if f, err := Decode([]byte{returnType, 7, 2, 200, 1}); err != nil || !reflect.DeepEqual(f, &Return{Ticket: 7}) {
+		t.Error(f, err)
+	}
+}
+
+func TestValuesOutOfRangeAreMalformed(t *testing.T) {
+	for name, f := range map[string]Frame{
+		"long name":      &Lookup{Name: string(make([]byte, maxName+1))},
+		"letter zero":    &Deliver{Seq: 0},
+		"letter 65":      &Deliver{Seq: MaxSeq + 1},
+		"negative":       &Ack{Mark{Acked: -1}},
+		"large body":     &Upload{Letter: Letter{Seq: 1, Body: make([]byte, maxSeal+1)}},
+		"fourth seat":    &Words{Vouches: []Vouch{{Seat: 3}}},
+		"long list":      &Manifest{Items: make([]Holding, MaxBatch+1)},
+		"few buckets":    &Compared{Buckets: make([]Digest, Fanout-1)},
+		"long patience":  &Prefer{Patience: MaxPatience + time.Second},
+		"nested forward": &Return{Frame: &Forward{Frame: &Ping{}}},
+		"nested return":  &Forward{Frame: &Return{Frame: &Ping{}}},
+	} {
+		if _, err := Decode(body(t, f)); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestNumbers(t *testing.T) {
+	set := UpTo(2) | Only(MaxSeq)
+	if got := slices.Collect(set.All); !slices.Equal(got, []int{1, 2, MaxSeq}) || set.Len() != 3 || set.Has(3) {
+		t.Error(got)
+	}
+	if UpTo(0) != 0 || UpTo(-1) != 0 || UpTo(MaxSeq).Len() != MaxSeq {
+		t.Error("an edge of UpTo is wrong")
+	}
+}
+
+func TestEveryReasonHasWords(t *testing.T) {
+	for reason := None + 1; reason <= Reasons; reason++ {
+		if reason.String() == "" {
+			t.Errorf("reason %d has none", reason)
+		}
+	}
+}
+
+// A short frame that announces long lists must not make its reader allocate them.
+func TestDecodingAllocatesInProportion(t *testing.T) {
+	for number := range frameTypes {
+		data := append([]byte{byte(number)}, bytes.Repeat([]byte{0x80, 0x04}, 8)...)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		Decode(data)
+		runtime.ReadMemStats(&after)
+		if n := after.TotalAlloc - before.TotalAlloc; n > 8<<10 {
+			t.Errorf("%d bytes of type %d took %d", len(data), number, n)
+		}
+	}
+}
+
+// Whatever decodes must encode to something that decodes to the same.
+func FuzzDecode(f *testing.F) {
+	for _, frame := range samples(2) {
+		f.Add(body(f, frame))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		original := bytes.Clone(data)
+		frame, err := Decode(data)
+		if !bytes.Equal(data, original) {
+			t.Fatal("decoding changed its input")
+		}
+		if err != nil || frame == nil {
+			return
+		}
+		if enclosed := reflect.ValueOf(frame).Elem().FieldByName("Frame"); enclosed.IsValid() && enclosed.IsNil() {
+			return // an unknown type is dropped, never passed on
+		}
+		again, err := Decode(body(t, frame))
+		if err != nil || !reflect.DeepEqual(again, frame) {
+			t.Fatalf("%#v came back as %#v, %v", frame, again, err)
+		}
+	})
+}
