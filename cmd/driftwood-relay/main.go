@@ -1,0 +1,126 @@
+// Driftwood-relay stores and forwards sealed messages as one seat of a cell.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+	"github.com/pelletier/go-toml/v2"
+
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/durable"
+	"tideline.example/driftwood/internal/relayd"
+	"tideline.example/driftwood/roster"
+)
+
+type commands struct {
+	Init initCommand `cmd:"" help:"Make a relay's folder and key, and print its public key."`
+	Run  runCommand  `cmd:"" help:"Run the relay until it is stopped."`
+}
+
+func (commands) Help() string { return initCommand{}.Help() }
+
+func main() {
+	base, _ := os.UserConfigDir()
+	cli.Main("driftwood-relay", "A Driftwood relay stores and forwards sealed messages.", new(commands),
+		kong.Vars{"dir": filepath.Join(base, "driftwood-relay")})
+}
+
+type folder struct {
+	Dir string `default:"${dir}" placeholder:"DIR" help:"The relay's folder (default: ${default})."`
+}
+
+type initCommand struct {
+	folder
+	Name    string   `required:"" placeholder:"NAME" help:"The relay's name in the roster, such as c01-a."`
+	Address []string `required:"" placeholder:"HOST:PORT" help:"Where devices and relays reach it. Repeat for more."`
+	Out     string   `placeholder:"FILE" help:"Write the name, key and addresses here, for driftwood-root."`
+	JSON    bool     `help:"Print the name, key and addresses as JSON."`
+}
+
+func (initCommand) Help() string {
+	return cli.Example("driftwood-relay init --dir r1 --name c01-a --address relay1.example.org:7443 --out c01-a.relay")
+}
+
+func (c *initCommand) Run() error {
+	problems := []error{roster.CheckName(c.Name)}
+	for _, address := range c.Address {
+		problems = append(problems, roster.CheckAddress(address))
+	}
+	if err := errors.Join(problems...); err != nil {
+		return cli.Usagef("%v", err)
+	}
+	_, keyErr := relayd.LoadKey(c.Dir)
+	entry, err := relayd.Init(c.Dir, c.Name, c.Address)
+	if err != nil {
+		return err
+	}
+	if !errors.Is(keyErr, fs.ErrNotExist) {
+		cli.Remarkf("%s has a key already, and keeps it. A replacement for a burned relay needs a new folder.", c.Dir)
+	}
+	if c.Out != "" {
+		data, err := toml.Marshal(entry)
+		if err == nil {
+			err = durable.WriteFile(c.Out, data, 0o644)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if c.JSON {
+		return cli.JSON(os.Stdout, entry)
+	}
+	_, err = fmt.Println(entry.Key)
+	return err
+}
+
+type runCommand struct {
+	folder
+	Listen  string `default:":7443" placeholder:"ADDRESS" help:"Where to accept devices and relays (default: ${default})."`
+	Roster  string `placeholder:"FILE" help:"A roster to start from. It is needed only the first time: the newest wins."`
+	Metrics string `placeholder:"ADDRESS" help:"Serve /metrics and /health here. Keep it off the public network."`
+	JSON    bool   `help:"Log one JSON object a line."`
+	Verbose bool   `help:"Log failed handshakes and other routine events too."`
+}
+
+func (runCommand) Help() string {
+	return cli.Example("driftwood-relay run --dir r1 --listen :7443 --roster v1.roster --metrics 127.0.0.1:9443")
+}
+
+func (c *runCommand) Run(ctx context.Context) (err error) {
+	config := relayd.Config{Dir: c.Dir, Metrics: c.Metrics, Log: c.logger()}
+	if c.Roster != "" {
+		bundle, err := cli.ReadRoster(c.Roster)
+		if err != nil {
+			return err
+		}
+		config.Roster = bundle.Bytes()
+	}
+	if config.Listener, err = net.Listen("tcp", c.Listen); err != nil {
+		return fmt.Errorf("%w: choose another address with --listen", err)
+	}
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	relayd.TuneRuntime()
+	return relayd.Run(ctx, config)
+}
+
+func (c *runCommand) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: slog.LevelInfo}
+	if c.Verbose {
+		options.Level = slog.LevelDebug
+	}
+	if c.JSON {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
