@@ -64,6 +64,8 @@ type Message struct {
 	ID   int
 	To   int
 	Body []byte
+	// MayRepeat says that the device may crash, and then be handed the same message again.
+	MayRepeat bool
 }
 
 // An Observer is told what a client's public interface reports, as soon as it does. Its methods

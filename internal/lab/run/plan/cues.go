@@ -39,6 +39,9 @@ const (
 	Settle     CueKind = "settle"     // links and clocks are restored
 )
 
+// beforeStart is the time of the cues that hold from a process's first moment.
+const beforeStart = -1
+
 // A cuer turns steps into cues.
 type cuer struct {
 	plan   *Plan
@@ -53,7 +56,7 @@ type cut struct{ relays, devices bool }
 
 func (p *Plan) planCues() {
 	c := &cuer{plan: p, packOf: p.PackOf(), cuts: map[*Relay]cut{}, listed: map[int][]int{}}
-	c.devices(p.StartOffline, Cue{At: -1, Kind: Offline, On: true})
+	c.devices(p.StartOffline, Cue{At: beforeStart, Kind: Offline, On: true})
 	for _, s := range p.Steps {
 		c.step(s)
 	}
@@ -83,6 +86,9 @@ func (c *cuer) step(s *Step) {
 		cue.Kind, cue.On = Offline, op == workload.Offline
 	case workload.Link:
 		cue.Kind, cue.Span, cue.Rate = Shape, milliseconds(args.RTTMS), args.Kbit*1000/8
+		if cue.At == 0 {
+			cue.At = beforeStart // so that even the first connections are made over this link
+		}
 	case workload.Clock:
 		cue.Kind, cue.Span = Skew, milliseconds(args.OffsetMS)
 	case workload.Reach:

@@ -3,13 +3,11 @@ package plan
 import (
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"tideline.example/driftwood/internal/text"
 )
 
 // A Role is something that a machine does in a run.
@@ -42,19 +40,10 @@ func OneMachine() Hosts {
 	return Hosts{{Address: address, Roles: []Role{Signer, Relays, Devices}}}
 }
 
-const maxHostsBytes = 1 << 20
-
-// ReadHosts reads lines of an address and its roles. A # starts a comment.
-func ReadHosts(r io.Reader) (Hosts, error) {
-	text, err := io.ReadAll(transform.NewReader(io.LimitReader(r, maxHostsBytes+1), unicode.BOMOverride(transform.Nop)))
-	if err != nil {
-		return nil, err
-	}
-	if len(text) > maxHostsBytes {
-		return nil, errors.New("a list of hosts is at most 1 MiB")
-	}
+// ParseHosts reads lines of an address and its roles. A # starts a comment.
+func ParseHosts(data []byte) (Hosts, error) {
 	var hosts Hosts
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range strings.Split(string(text.Decode(data)), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		words := strings.Fields(line)
 		if len(words) == 0 {

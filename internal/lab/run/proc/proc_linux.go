@@ -147,19 +147,6 @@ func kibibytes(text []byte, label string) (n int64) {
 	return n << 10
 }
 
-// Lock takes a folder for this process until the result is closed.
-func Lock(dir string) (*os.File, error) {
-	f, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		f.Close()
-		return nil, fmt.Errorf("another run is using %s; choose another folder: %w", dir, err)
-	}
-	return f, nil
-}
-
 // Map returns a file of the given size, created if need be, as memory that outlasts the process.
 func Map(path string, size int) ([]byte, error) {
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)

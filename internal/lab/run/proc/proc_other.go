@@ -17,7 +17,6 @@ func spawn(*exec.Cmd, []int) error                   { return errNeedsLinux }
 
 func Cores() ([]int, error)           { return nil, errNeedsLinux }
 func Confine([]int) error             { return errNeedsLinux }
-func Lock(string) (*os.File, error)   { return nil, errNeedsLinux }
 func Map(string, int) ([]byte, error) { return nil, errNeedsLinux }
 
 func (p *Process) Pause()       {}

@@ -46,6 +46,17 @@ func (l *Link) Set(c Conditions) {
 	}
 }
 
+// Sever ends the link for good, and closes its sockets as the death of their process would.
+func (l *Link) Sever() {
+	l.Set(Conditions{Blocked: func(string) bool { return true }})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for c := range l.conns {
+		l.countPackets(c)
+		c.Conn.Close()
+	}
+}
+
 func (l *Link) current() Conditions {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -1,0 +1,159 @@
+package child
+
+import (
+	"encoding/hex"
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	product "tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/lab/history"
+	"tideline.example/driftwood/internal/lab/run/plan"
+	"tideline.example/driftwood/internal/lab/system"
+	"tideline.example/driftwood/internal/lab/workload"
+	"tideline.example/driftwood/internal/live"
+	"tideline.example/driftwood/internal/seam"
+)
+
+// inboxPage is how many messages are read at once after a restart.
+const inboxPage = 64
+
+// driftwood is a Driftwood device as a system.Client. Its callbacks run on the device's loop.
+type driftwood struct {
+	*product.Device
+	lab      *device
+	caughtUp bool
+	status   history.Event // the last one recorded
+}
+
+func openDriftwood(d *device, with system.Device) (system.Client, error) {
+	c, job := &driftwood{lab: d}, d.pack.job
+	seams := seam.Seams{Notify: c.notify, Clock: func() host.Reading {
+		now := live.SystemClock()
+		now.Wall = now.Wall.Add(time.Duration(d.skew.Load()))
+		return now
+	}}
+	if slices.ContainsFunc(job.Cues, func(c plan.Cue) bool { return c.Kind == plan.Hold }) {
+		seams.Layer = d.hold.Layer
+	}
+	var err error
+	if job.Memory != nil {
+		seams.Pass = &card.Pass{Bundle: d.pack.bundle}
+		if seams.Pass.Card, err = card.Parse(job.Memory.Cards[d.index]); err != nil {
+			return nil, err
+		}
+		if seams.Identity, err = job.Memory.Seed.Identity(d.number); err != nil {
+			return nil, err
+		}
+	}
+	if address := job.Gossip[d.number]; address != "" {
+		listener, err := plan.Listen(address)
+		if err != nil {
+			return nil, err
+		}
+		seams.Gossip = d.link.Listener(listener)
+	}
+	c.Device, err = product.OpenWith(job.Folder(d.number), product.Options{Neighbours: d.neighbours, Dial: with.Dial, Log: with.Log}, seams)
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		if <-c.Done(); !d.gone.Load() {
+			fail(errors.Join(errors.New("device "+strconv.Itoa(d.number)+" stopped"), c.Err()))
+		}
+	}()
+	return c, nil
+}
+
+func (c *driftwood) Send(m system.Message) {
+	id, key := m.ID, ""
+	if m.MayRepeat {
+		key = strconv.Itoa(id)
+	}
+	c.Queue(plan.DeviceName(m.To), m.Body, key, func(o product.Outgoing, err error) {
+		switch {
+		case errors.Is(err, product.ErrExpired):
+			c.lab.Refused(id, history.WhyExpired)
+		case err != nil:
+			c.lab.Refused(id, err.Error())
+		default:
+			c.lab.Accepted(id, o.Pos)
+			c.lab.outbox[o.Pos] = outgoing{id: id}
+			c.progressed(o)
+		}
+	})
+}
+
+// RosterSum is how a history identifies a roster's signed text.
+func RosterSum(sum [32]byte) string { return hex.EncodeToString(sum[:8]) }
+
+func (c *driftwood) notify(e *endpoint.Endpoint, event endpoint.Event) {
+	switch event.Kind {
+	case endpoint.Received:
+		c.received(event.Incoming)
+	case endpoint.Progressed:
+		c.progressed(event.Outgoing)
+	case endpoint.GapFound:
+		c.lab.record(history.Event{Kind: history.Gap, From: plan.DeviceNumber(event.Gap.From)})
+	case endpoint.StatusChanged:
+		c.statusChanged(e.Status())
+	case endpoint.RosterChanged:
+		status := e.Status()
+		c.lab.record(history.Event{Kind: history.Roster, Version: status.Version, Sum: RosterSum(status.Sum)})
+		c.statusChanged(status)
+		if !c.caughtUp {
+			c.catchUp(e)
+		}
+	}
+}
+
+// catchUp records what the device stored before a crash, but the trace missed.
+func (c *driftwood) catchUp(e *endpoint.Endpoint) {
+	c.caughtUp = true
+	for page := e.Inbox(c.lab.read, inboxPage); len(page) > 0; page = e.Inbox(c.lab.read, inboxPage) {
+		for _, in := range page {
+			c.received(in)
+		}
+	}
+	for _, pos := range slices.Sorted(maps.Keys(c.lab.outbox)) {
+		if o, ok := e.Outgoing(pos); ok {
+			c.progressed(o)
+		}
+	}
+}
+
+func (c *driftwood) received(in endpoint.Incoming) {
+	c.lab.read = in.Pos
+	c.lab.Received(plan.DeviceNumber(in.From), in.Pos, in.Body)
+}
+
+func (c *driftwood) progressed(o endpoint.Outgoing) {
+	known, ok := c.lab.outbox[o.Pos]
+	if !ok || o.State == endpoint.Queued {
+		return
+	}
+	if !known.saved {
+		c.lab.outbox[o.Pos] = outgoing{id: known.id, saved: true}
+		c.lab.Saved(known.id, o.Relays)
+	}
+	if o.State == endpoint.Delivered {
+		delete(c.lab.outbox, o.Pos)
+		c.lab.record(history.Event{Kind: history.Delivered, ID: known.id})
+	}
+}
+
+func (c *driftwood) statusChanged(s endpoint.Status) {
+	last := c.status
+	c.status = history.Event{Kind: history.Status, CanSend: s.CanSend, CutOff: s.CutOff, Connected: len(s.Connected)}
+	if last.Kind == "" || last.CanSend != s.CanSend || last.CutOff != s.CutOff || last.Connected != len(s.Connected) {
+		c.lab.record(c.status)
+	}
+	if len(s.Connected) >= workload.Seats {
+		c.lab.Connected()
+	}
+}

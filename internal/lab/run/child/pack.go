@@ -1,0 +1,227 @@
+package child
+
+import (
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tideline.example/driftwood/internal/lab/history"
+	"tideline.example/driftwood/internal/lab/nats"
+	"tideline.example/driftwood/internal/lab/run/plan"
+	"tideline.example/driftwood/internal/lab/run/proc"
+	"tideline.example/driftwood/internal/lab/run/trace"
+	"tideline.example/driftwood/internal/lab/system"
+	"tideline.example/driftwood/internal/lab/workload"
+	"tideline.example/driftwood/roster"
+)
+
+// parallelOpens is how many devices of a pack start at once.
+const parallelOpens = 16
+
+// Peer is the system that runs instead of Driftwood when a job has a site.
+var Peer system.System = nats.System{}
+
+// A PackJob is the work of a process that holds devices.
+type PackJob struct {
+	Devices []int
+	Cues    []plan.Cue
+	Gossip  map[int]string `json:",omitempty"`
+	Files   string         // the start of the names of its schedule, trace and counters
+
+	// KeyedUntil is the time of the pack's last crash. A send before it carries an idempotency
+	// key, so that it can be handed over again if the crash hides whether the device took it.
+	KeyedUntil time.Duration
+
+	Disk   string       `json:",omitempty"` // holds a folder for each device
+	Memory *Enrolment   `json:",omitempty"` // set if devices keep no disk
+	Site   *system.Site `json:",omitempty"` // set if the system is the Peer
+}
+
+// An Enrolment is what devices without a disk start from.
+type Enrolment struct {
+	Seed   plan.Seed
+	Roster string   // a file
+	Cards  [][]byte // in the order of Devices
+}
+
+// Schedule is the file of the pack's sends.
+func (j *PackJob) Schedule() string { return j.Files + ".sends" }
+
+// Trace is the file of the pack's events.
+func (j *PackJob) Trace() string { return j.Files + ".trace" }
+
+// Folder is a device's disk.
+func (j *PackJob) Folder(device int) string { return filepath.Join(j.Disk, plan.DeviceName(device)) }
+
+type pack struct {
+	*lab
+	job     *PackJob
+	trace   *trace.File
+	alarm   *proc.Alarm
+	devices map[int]*device
+	bundle  *roster.Bundle // shared by devices without a disk
+
+	alive      atomic.Int64
+	connecting atomic.Int64
+	removed    atomic.Pointer[map[string]string] // relays' names by address
+
+	// These belong to the goroutine that plays the schedule.
+	cues     []plan.Cue   // those still to come
+	cut      []string     // the relays that no device reaches
+	nextSend int          // lower ids were handed over before this process started
+	inDoubt  map[int]bool // except these, which no device was seen to take
+}
+
+func (j *PackJob) run(l *lab) error {
+	p, err := newPack(j, l)
+	if err != nil {
+		return err
+	}
+	if err := p.open(); err != nil {
+		return err
+	}
+	go func() {
+		if err := p.play(); err != nil {
+			fail(err)
+		}
+	}()
+	<-l.finish
+	for _, d := range p.devices {
+		d.completeCounts()
+	}
+	return nil
+}
+
+func newPack(j *PackJob, l *lab) (*pack, error) {
+	p := &pack{lab: l, job: j, devices: map[int]*device{}, inDoubt: map[int]bool{}}
+	p.removed.Store(&map[string]string{})
+	counters, err := mapCounters(j.Files+".counters", len(j.Devices))
+	if err != nil {
+		return nil, err
+	}
+	for i, number := range j.Devices {
+		p.devices[number] = newDevice(p, i, &counters[i])
+	}
+	if p.alarm, err = proc.NewAlarm(); err != nil {
+		return nil, err
+	}
+	if p.trace, err = trace.Open(j.Trace()); err != nil {
+		return nil, err
+	}
+	if j.Memory != nil {
+		if p.bundle, err = readBundle(j.Memory.Roster); err != nil {
+			return nil, err
+		}
+	}
+	if err := p.recall(); err != nil {
+		return nil, err
+	}
+	// A doom keeps its turn, behind the sends that fell due while the pack was down.
+	now := l.elapsed()
+	for _, cue := range j.Cues {
+		if cue.At > now || cue.Kind == plan.Doom {
+			p.cues = append(p.cues, cue)
+		} else {
+			p.apply(cue)
+		}
+	}
+	return p, nil
+}
+
+func readBundle(path string) (*roster.Bundle, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return roster.Parse(data)
+}
+
+// open starts the devices. The pack is ready when those that are online are connected.
+func (p *pack) open() error {
+	p.connecting.Add(1)
+	var opens errgroup.Group
+	opens.SetLimit(parallelOpens)
+	for _, d := range p.devices {
+		if d.gone.Load() {
+			continue
+		}
+		p.alive.Add(1)
+		if !d.offline {
+			d.awaited.Store(true)
+			p.connecting.Add(1)
+		}
+		opens.Go(d.open)
+	}
+	if err := opens.Wait(); err != nil {
+		return err
+	}
+	p.connected()
+	return nil
+}
+
+func (p *pack) connected() {
+	if p.connecting.Add(-1) == 0 {
+		p.Ready()
+	}
+}
+
+// play goes through the sends and cues, each at its time and in the workload's order.
+func (p *pack) play() error {
+	fresh := p.elapsed() < 0
+	start := p.awaitStart()
+	if fresh {
+		if err := p.alarm.SleepUntil(start); err != nil {
+			return err
+		}
+		for _, d := range p.devices {
+			d.link.CountPackets()
+			d.counters.Reset()
+		}
+	}
+	err := eachSend(p.job.Schedule(), func(s plan.Send) error {
+		if int(s.ID) < p.nextSend && !p.inDoubt[int(s.ID)] {
+			return nil
+		}
+		err := p.playCues(func(c *plan.Cue) bool { return c.At < s.At || c.At == s.At && c.SendsBefore <= int(s.ID) })
+		if err == nil {
+			err = p.alarm.SleepUntil(start.Add(s.At))
+		}
+		if err == nil {
+			p.hand(s)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return p.playCues(func(*plan.Cue) bool { return true })
+}
+
+func (p *pack) playCues(while func(*plan.Cue) bool) error {
+	for ; len(p.cues) > 0 && while(&p.cues[0]); p.cues = p.cues[1:] {
+		if err := p.alarm.SleepUntil(p.start.Add(p.cues[0].At)); err != nil {
+			return err
+		}
+		p.apply(p.cues[0])
+	}
+	return nil
+}
+
+func (p *pack) hand(s plan.Send) {
+	d, id := p.devices[int(s.From)], int(s.ID)
+	if !d.take() {
+		return
+	}
+	m := system.Message{ID: id, To: int(s.To), Body: workload.Body(id, int(s.Size))}
+	if !p.inDoubt[id] {
+		d.record(history.Event{
+			Kind: history.Send, ID: id, From: d.number, To: m.To,
+			Due: p.start.Add(s.At).UnixMicro(), Size: len(m.Body), Sum: history.Sum(m.Body),
+		})
+	}
+	m.MayRepeat = s.At <= p.job.KeyedUntil
+	d.client.Send(m)
+}

@@ -1,0 +1,91 @@
+package child
+
+import (
+	"context"
+	"os"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/lab/adversary"
+	"tideline.example/driftwood/internal/lab/run/plan"
+	"tideline.example/driftwood/internal/lab/run/shape"
+	"tideline.example/driftwood/internal/relayd"
+)
+
+// A RelayJob is the work of a relay's process, until it is next killed.
+type RelayJob struct {
+	Dir, Address string
+	Roster       string // the file that it starts from
+	Cues         []plan.Cue
+
+	Modes []string // not nil if it is hostile
+	Known []string // the files of the rosters published so far
+}
+
+func (j *RelayJob) run(l *lab) (err error) {
+	var link shape.Link
+	config := relayd.Config{Dir: j.Dir, Dial: link.Dial, Log: newLog()}
+	if config.Roster, err = os.ReadFile(j.Roster); err != nil {
+		return err
+	}
+	if j.Modes != nil {
+		if err := j.subvert(&config); err != nil {
+			return err
+		}
+	}
+	var hold adversary.Hold
+	if slices.ContainsFunc(j.Cues, func(c plan.Cue) bool { return c.Kind == plan.Hold }) {
+		config.Layer = adversary.Stack(hold.Layer, config.Layer)
+	}
+	holds := 0
+	l.follow(j.Cues, func(cue plan.Cue) {
+		if cue.Kind == plan.Hold {
+			holds = nest(holds, cue)
+			hold.Set(holds > 0)
+		} else {
+			link.Set(Cut(cue))
+		}
+	})
+	if config.Listener, err = plan.Listen(j.Address); err != nil {
+		return err
+	}
+	l.Ready()
+	stopped := make(chan error, 1)
+	go func() { stopped <- relayd.Run(context.Background(), config) }()
+	select {
+	case err := <-stopped:
+		return err
+	case <-l.finish:
+		return nil
+	}
+}
+
+func (j *RelayJob) subvert(config *relayd.Config) error {
+	key, err := relayd.LoadKey(j.Dir)
+	if err != nil {
+		return err
+	}
+	var options adversary.Options
+	for _, path := range j.Known {
+		bundle, err := readBundle(path)
+		if err != nil {
+			return err
+		}
+		options.Known = append(options.Known, bundle)
+	}
+	config.Layer, err = adversary.Hostile(key, j.Modes, options)
+	return err
+}
+
+// follow applies the cues that are past before it returns, and the others when they fall due.
+func (l *lab) follow(cues []plan.Cue, apply func(plan.Cue)) {
+	for now := l.elapsed(); len(cues) > 0 && cues[0].At <= now; cues = cues[1:] {
+		apply(cues[0])
+	}
+	go func() {
+		for _, cue := range cues {
+			time.Sleep(time.Until(l.awaitStart().Add(cue.At)))
+			apply(cue)
+		}
+	}()
+}
