@@ -83,6 +83,22 @@ func (d *device) setLink() {
 	}})
 }
 
+// spared returns a shape.Link's Spared for a device, or for a relay if the number is negative.
+func spared(cues []plan.Cue, device int) func(address string) bool {
+	return func(address string) bool {
+		return !slices.ContainsFunc(cues, func(c plan.Cue) bool {
+			switch c.Kind {
+			case plan.Offline, plan.Shape, plan.Confine:
+				_, listed := slices.BinarySearch(c.Devices, device)
+				return listed
+			case plan.Cut:
+				return Cut(c).Blocked(address)
+			}
+			return false
+		})
+	}
+}
+
 // Cut returns the conditions of a relay's or an operator's link after a Cut or Settle cue.
 func Cut(cue plan.Cue) shape.Conditions {
 	return shape.Conditions{Blocked: func(address string) bool { return cue.On || slices.Contains(cue.Addresses, address) }}

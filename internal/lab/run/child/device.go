@@ -44,7 +44,7 @@ type outgoing struct {
 
 func newDevice(p *pack, index int, counters *Counters) *device {
 	d := &device{pack: p, index: index, number: p.job.Devices[index], counters: counters, outbox: map[uint64]outgoing{}}
-	d.link.Meter, d.link.Touch = &counters.Meter, d.touch
+	d.link.Meter, d.link.Touch, d.link.Spared = &counters.Meter, d.touch, spared(p.job.Cues, d.number)
 	return d
 }
 

@@ -15,7 +15,7 @@ type Cue struct {
 	At          time.Duration
 	SendsBefore int // orders it among sends of the same time
 	Kind        CueKind
-	Devices     []int         `json:",omitempty"` // those of the process that it is for
+	Devices     []int         `json:",omitempty"` // those of the process that it is for, in order
 	On          bool          `json:",omitempty"`
 	Span        time.Duration `json:",omitempty"`
 	Rate        float64       `json:",omitempty"` // bytes a second
@@ -56,7 +56,7 @@ type cut struct{ relays, devices bool }
 
 func (p *Plan) planCues() {
 	c := &cuer{plan: p, packOf: p.PackOf(), cuts: map[*Relay]cut{}, listed: map[int][]int{}}
-	c.devices(p.StartOffline, Cue{At: beforeStart, Kind: Offline, On: true})
+	c.devices(slices.Sorted(slices.Values(p.StartOffline)), Cue{At: beforeStart, Kind: Offline, On: true})
 	for _, s := range p.Steps {
 		c.step(s)
 	}

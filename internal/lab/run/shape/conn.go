@@ -329,6 +329,25 @@ func (c *conn) setDeadline(l *lane, inUse *atomic.Bool, onSocket func(time.Time)
 	return onSocket(t)
 }
 
+// Unwrap lets the user have the socket itself, if the link will never get in its way. The user
+// then reports its traffic to Passed.
+func (c *conn) Unwrap() *net.TCPConn {
+	if c.link.Spared == nil || !c.link.Spared(c.address) {
+		return nil
+	}
+	socket, _ := c.Conn.(*net.TCPConn)
+	return socket
+}
+
+// Passed counts traffic that did not go through Read or Write.
+func (c *conn) Passed(read, written int) {
+	if written > 0 {
+		c.link.touch(c.address)
+	}
+	c.link.Meter.read(read)
+	c.link.Meter.wrote(written)
+}
+
 // SyscallConn lets the user set socket options.
 func (c *conn) SyscallConn() (syscall.RawConn, error) {
 	socket, ok := c.Conn.(syscall.Conn)

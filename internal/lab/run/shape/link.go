@@ -28,6 +28,8 @@ type Link struct {
 	Meter *Meter
 	// Touch, if set, is called at each dial of an address and each write to it.
 	Touch func(address string)
+	// Spared, if set, promises that no conditions will ever affect traffic with an address.
+	Spared func(address string) bool
 
 	up, down bottleneck
 

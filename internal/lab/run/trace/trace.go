@@ -60,13 +60,16 @@ func (f *File) Write(e history.Event) error {
 // Close closes the file.
 func (f *File) Close() error { return f.file.Close() }
 
-// Add writes one event to a trace whose process is not running.
-func Add(path string, e history.Event) error {
+// Add writes events to a trace whose process is not running.
+func Add(path string, events ...history.Event) error {
 	f, err := Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Write(e), f.Close())
+	for _, e := range events {
+		err = errors.Join(err, f.Write(e))
+	}
+	return errors.Join(err, f.Close())
 }
 
 // Lines calls use with each whole line from an offset on, its line end included, and returns the

@@ -1,0 +1,209 @@
+package run
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/desk"
+	"tideline.example/driftwood/internal/devicedir"
+	"tideline.example/driftwood/internal/durable"
+	"tideline.example/driftwood/internal/lab/run/child"
+	"tideline.example/driftwood/internal/lab/run/plan"
+	"tideline.example/driftwood/internal/lab/run/shape"
+	"tideline.example/driftwood/internal/lab/system"
+	"tideline.example/driftwood/internal/ops"
+	"tideline.example/driftwood/internal/relayd"
+	"tideline.example/driftwood/roster"
+)
+
+// operatorPatience is longer than an operator's own, since a lab's machine is often overloaded.
+const operatorPatience = 20 * time.Second
+
+// driftwood is the service of Driftwood itself: relays, and the operator who looks after them.
+type driftwood struct {
+	*share
+	link    shape.Link // the operator's
+	client  ops.Client
+	mirror  *ops.Mirror   // on the signer's machine
+	signed  chan struct{} // tells the watch of a roster that the relays may not show it
+	rosters string        // the folder of those that this machine has seen
+
+	mu      sync.Mutex
+	newest  *roster.Bundle
+	survey  *ops.Survey // the latest
+	settled uint64      // the highest version that was seen settled
+}
+
+func newDriftwood(s *share) *driftwood {
+	d := &driftwood{share: s, signed: make(chan struct{}, 1), rosters: filepath.Join(s.disks, "rosters")}
+	d.client = ops.Client{Key: s.plan.Seed.EnrollerKey(), Patience: operatorPatience, Dial: d.link.Dial}
+	return d
+}
+
+func (d *driftwood) prepare(context.Context) error {
+	if err := durable.MkdirAll(d.rosters); err != nil {
+		return err
+	}
+	return each(d.relays, func(m *member) error {
+		_, err := relayd.InitWithKey(m.disk, m.name, []string{m.relay.Address}, d.plan.Seed.RelayKey(m.name))
+		return err
+	})
+}
+
+func (d *driftwood) data(disk string) string { return filepath.Join(disk, "data") }
+
+// command keeps a relay's first roster for all its restarts, as a server's settings would.
+func (d *driftwood) command(m *member, modes []string) (system.Command, error) {
+	job := &child.RelayJob{Dir: m.disk, Address: m.relay.Address, Roster: d.startingRoster(m.name), Cues: m.relay.Cues, Modes: modes}
+	if !exists(job.Roster) {
+		if err := durable.WriteFile(job.Roster, d.bundle().Bytes(), 0o600); err != nil {
+			return system.Command{}, err
+		}
+	}
+	if modes != nil {
+		job.Known = d.knownRosters()
+	}
+	return d.childCommand(m.name, child.Job{Relay: job, CPUProfile: m.profile()})
+}
+
+func (d *driftwood) startingRoster(name string) string {
+	return filepath.Join(d.rosters, name+".start")
+}
+
+func (d *driftwood) start(ctx context.Context) error {
+	// Cards come first, so that a roster with a short life is as fresh as it can be at t = 0.
+	cards, identities, err := d.issueCards()
+	if err != nil {
+		return err
+	}
+	if err := d.findRoster(ctx); err != nil {
+		return err
+	}
+	var relays []*member
+	for _, r := range d.plan.Rosters {
+		if r.Step == nil || r.Version <= d.bundle().Roster.Version {
+			if err := d.destroyFor(r); err != nil {
+				return err
+			}
+			relays = append(relays, d.local(r.Added)...)
+		}
+	}
+	if len(relays) > 0 {
+		d.say("starting %d relays", len(relays))
+	}
+	if err := each(relays, (*member).launch); err != nil {
+		return err
+	}
+	if d.has(plan.Signer) || len(d.relays) > 0 {
+		d.spawn(ctx, d.watch)
+	}
+	if len(d.packs) > 0 {
+		if err := d.enrol(ctx, cards, identities); err != nil {
+			return err
+		}
+	}
+	if d.Share != nil {
+		d.spawn(ctx, d.measureSkew)
+	}
+	return nil
+}
+
+func (d *driftwood) issueCards() (cards []*card.Card, identities []*card.Identity, err error) {
+	identities, requests := make([]*card.Identity, d.deviceCount()), make([]*card.Request, d.deviceCount())
+	err = d.eachPack(func(m *member, first int) (err error) {
+		for i, device := range m.pack.Devices {
+			if identities[first+i], err = d.plan.Seed.Identity(device); err != nil {
+				return err
+			}
+			requests[first+i] = identities[first+i].Public()
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return desk.IssueAll(plan.Network, d.plan.Seed.EnrollerKey(), requests), identities, nil
+}
+
+// eachPack runs a job for each pack, with the place of its first device among this machine's.
+func (d *driftwood) eachPack(job func(m *member, first int) error) error {
+	firsts, n := map[*member]int{}, 0
+	for _, m := range d.packs {
+		firsts[m], n = n, n+len(m.pack.Devices)
+	}
+	return each(d.packs, func(m *member) error { return job(m, firsts[m]) })
+}
+
+// enrol gives this machine's devices their passes, and the relays their cards.
+func (d *driftwood) enrol(ctx context.Context, cards []*card.Card, identities []*card.Identity) error {
+	bundle := d.bundle()
+	d.eachPack(func(m *member, first int) error {
+		if d.DeviceStore == Disk {
+			m.job.Disk = m.disk
+			return nil
+		}
+		m.job.Memory = &child.Enrolment{Seed: d.plan.Seed, Roster: d.rosterPath(bundle.Roster.Version)}
+		for _, c := range cards[first : first+len(m.pack.Devices)] {
+			m.job.Memory.Cards = append(m.job.Memory.Cards, c.Bytes())
+		}
+		return nil
+	})
+	return d.once("enrolled", func() error {
+		d.say("enrolling %d devices", len(cards))
+		if d.DeviceStore == Disk {
+			if err := d.createFolders(ctx, cards, identities, bundle); err != nil {
+				return err
+			}
+		}
+		if err := d.awaitRelays(ctx); err != nil {
+			return err
+		}
+		return d.client.PublishCards(ctx, bundle, cards)
+	})
+}
+
+func (d *driftwood) createFolders(ctx context.Context, cards []*card.Card, identities []*card.Identity, bundle *roster.Bundle) error {
+	type folder struct {
+		path  string
+		index int
+	}
+	var folders []folder
+	for _, m := range d.packs {
+		// An earlier start may have got halfway.
+		if err := os.RemoveAll(m.disk); err != nil {
+			return err
+		}
+		for _, device := range m.pack.Devices {
+			folders = append(folders, folder{m.job.Folder(device), len(folders)})
+		}
+	}
+	return each(folders, func(f folder) error {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		return devicedir.Create(f.path, identities[f.index], &card.Pass{Card: cards[f.index], Bundle: bundle})
+	})
+}
+
+// awaitRelays returns when the relays have found each other or, on several machines, at t = 0.
+func (d *driftwood) awaitRelays(ctx context.Context) error {
+	var last *ops.Survey
+	began := time.Now()
+	err := d.client.Watch(ctx, d.bundle(), false, func(s *ops.Survey) bool {
+		last = s
+		return !s.Settled() && d.elapsed() < 0 && (d.Share != nil || time.Since(began) < setUpPatience)
+	})
+	if err != nil {
+		return context.Cause(ctx)
+	}
+	if i := slices.IndexFunc(last.Cells, func(c ops.CellState) bool { return !c.Safe }); i >= 0 && d.Share == nil {
+		return fmt.Errorf("the relays did not become ready: %s; see the logs in %s", last.Cells[i].Holdups(), d.logs)
+	}
+	return nil
+}

@@ -1,0 +1,126 @@
+package run
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"tideline.example/driftwood/internal/lab/history"
+	"tideline.example/driftwood/internal/lab/run/plan"
+	"tideline.example/driftwood/internal/lab/run/trace"
+	"tideline.example/driftwood/internal/lab/workload"
+)
+
+// A ledger follows this machine's traces just far enough to tell when nothing is left to deliver.
+// It judges nothing: that is the checker's work.
+type ledger struct {
+	*share
+	offsets map[*member]*int64
+
+	mu       sync.Mutex
+	messages []progress // by id
+	devices  []deviceState
+	open     []int32 // the ids that were still owed at the last look
+
+	sent, saved, received int
+}
+
+type progress struct{ refused, saved, received, delivered bool }
+
+type deviceState struct {
+	local    bool
+	gone     bool
+	doomed   bool          // a step destroys it, sooner or later
+	restored time.Duration // when it last is, or negative
+	version  uint64
+}
+
+func newLedger(s *share) *ledger {
+	l := &ledger{share: s, offsets: map[*member]*int64{}, messages: make([]progress, len(s.plan.Sends)), devices: make([]deviceState, s.plan.Devices)}
+	for _, m := range s.packs {
+		l.offsets[m] = new(int64)
+	}
+	for device, pack := range s.plan.PackOf() {
+		l.devices[device] = deviceState{local: pack.Host == s.host, restored: plan.Last(pack.Actions, plan.Rewind)}
+	}
+	for _, step := range s.plan.Steps {
+		for _, device := range step.DeviceList {
+			l.devices[device].doomed = l.devices[device].doomed || step.Step.Op == workload.DestroyDevice
+		}
+	}
+	for _, send := range s.plan.Sends {
+		if l.devices[send.From].local || l.devices[send.To].local {
+			l.open = append(l.open, send.ID)
+		}
+	}
+	return l
+}
+
+// update reads what the traces have gained.
+func (l *ledger) update() error {
+	return each(l.packs, func(m *member) (err error) {
+		*l.offsets[m], err = trace.Read(m.job.Trace(), *l.offsets[m], l.add)
+		return err
+	})
+}
+
+func (l *ledger) add(e *history.Event) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch e.Kind {
+	case history.Roster:
+		l.devices[e.Device].version = e.Version
+	case history.Destroyed:
+		l.devices[e.Device].gone = true
+	}
+	if e.ID < 0 || e.ID >= len(l.messages) {
+		return
+	}
+	switch m := &l.messages[e.ID]; e.Kind {
+	case history.Send:
+		l.sent++
+	case history.Refused:
+		m.refused = true
+	case history.Saved:
+		m.saved = true
+		l.saved++
+	case history.Delivered:
+		m.delivered = true
+	case history.Received:
+		if !m.received {
+			m.received = true
+			l.received++
+		}
+	}
+}
+
+// owed counts the messages from or to this machine's devices that should still arrive.
+func (l *ledger) owed() int {
+	l.open = slices.DeleteFunc(l.open, func(id int32) bool { return !l.owes(l.plan.Sends[id]) })
+	return len(l.open)
+}
+
+func (l *ledger) owes(send plan.Send) bool {
+	m, from, to := l.messages[send.ID], l.devices[send.From], l.devices[send.To]
+	switch {
+	case m.refused, to.gone, to.doomed && !to.local:
+		return false
+	case !from.local:
+		return !m.received
+	case from.gone, send.At <= from.restored:
+		return m.saved && to.local && !m.received
+	case to.local:
+		return !m.saved || !m.received
+	}
+	return !m.delivered
+}
+
+// behind counts this machine's devices that lack a version.
+func (l *ledger) behind(version uint64) (n int) {
+	for _, d := range l.devices {
+		if d.local && !d.gone && d.version < version {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,159 @@
+package run
+
+import (
+	"encoding/json"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/lab/run/shape"
+)
+
+// reportFormat is raised when a field of a report changes its meaning.
+const reportFormat = 1
+
+// A Report is what a run cost. Times and traffic count from t = 0.
+type Report struct {
+	Format   int    `json:"format"`
+	Workload string `json:"workload"`
+	Flags    Flags  `json:"flags"`
+	Machines int    `json:"machines"`
+	Cores    int    `json:"cores"`
+
+	Devices         int     `json:"devices"`
+	DeviceProcesses int     `json:"device_processes"`
+	Relays          int     `json:"relays"` // replacements included
+	Sends           int     `json:"sends"`
+	SetUpSeconds    float64 `json:"set_up_seconds"`
+	Seconds         float64 `json:"seconds"`
+
+	GaveUp        bool     `json:"gave_up"`                  // something was still awaited after settling for 120 s
+	Resumed       bool     `json:"resumed,omitempty"`        // CPU and memory then count from the last start
+	LateProcesses int      `json:"late_processes,omitempty"` // their devices were not connected at t = 0
+	Casualties    []string `json:"casualties,omitempty"`     // processes that ended by themselves
+
+	RelayCPUSeconds   float64     `json:"relay_cpu_seconds"`
+	RelayPeakRSSBytes int64       `json:"relay_peak_rss_bytes"`
+	RelayIdleRSSBytes int64       `json:"relay_idle_rss_bytes"` // all relays, at t = 0
+	ByRelay           []RelayCost `json:"by_relay"`
+
+	DeviceCPUSeconds float64 `json:"device_cpu_seconds"`
+	DevicePSSBytes   int64   `json:"device_pss_bytes"` // the median, at the end
+
+	DeviceLinkBytes        uint64 `json:"device_link_bytes"`
+	DeviceUpBytes          uint64 `json:"device_up_bytes"`
+	DevicePackets          uint64 `json:"device_packets"`
+	DeviceWireBytes        uint64 `json:"device_wire_bytes"` // with TCP/IP headers
+	DeviceRadioWakeups     uint64 `json:"device_radio_wakeups"`
+	DeviceSecondOfferBytes uint64 `json:"device_second_offer_bytes"`
+}
+
+// A RelayCost is what one relay used, over all its restarts.
+type RelayCost struct {
+	Name         string  `json:"name"`
+	CPUSeconds   float64 `json:"cpu_seconds"`
+	PeakRSSBytes int64   `json:"peak_rss_bytes"`
+}
+
+// measure fills in what can be read only while the processes run.
+func (s *share) measure() {
+	var r Report
+	r.Seconds = s.elapsed().Seconds()
+	for _, m := range s.relays {
+		cpu := m.measure().Seconds()
+		r.add(&Report{
+			Relays: 1, RelayCPUSeconds: cpu, RelayPeakRSSBytes: m.peakRSS, RelayIdleRSSBytes: m.rssAtStart,
+			ByRelay: []RelayCost{{m.name, cpu, m.peakRSS}},
+		})
+	}
+	var memories []weighted
+	var cpu time.Duration
+	for _, m := range s.packs {
+		if cpu += m.measure(); m.pss > 0 {
+			memories = append(memories, weighted{m.pss / int64(len(m.pack.Devices)), len(m.pack.Devices)})
+		}
+	}
+	r.Machines, r.Cores, r.Devices, r.DeviceProcesses, r.DeviceCPUSeconds = 1, runtime.NumCPU(), s.deviceCount(), len(s.packs), cpu.Seconds()
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report.add(&r)
+	s.report.Format, s.report.Workload, s.report.Flags, s.report.Sends = reportFormat, s.plan.Name, s.Flags, len(s.plan.Sends)
+	s.report.DevicePSSBytes = median(memories)
+}
+
+// countTraffic adds the devices' counters, which are complete once their processes have ended.
+func (s *share) countTraffic() error {
+	r := &s.report
+	for _, m := range s.packs {
+		counters, err := m.job.Counters()
+		if err != nil {
+			return err
+		}
+		for i := range counters {
+			c := &counters[i]
+			r.DeviceLinkBytes += c.Up.Load() + c.Down.Load()
+			r.DeviceUpBytes += c.Up.Load()
+			r.DevicePackets += c.Packets.Load()
+			r.DeviceRadioWakeups += c.Wakeups.Load()
+			r.DeviceSecondOfferBytes += c.SecondOfferBytes.Load()
+		}
+	}
+	r.DeviceWireBytes = r.DeviceLinkBytes + shape.HeaderBytes*r.DevicePackets
+	return nil
+}
+
+// add takes in another part of the same run, all but its median.
+func (r *Report) add(part *Report) {
+	r.Machines += part.Machines
+	r.Cores += part.Cores
+	r.Devices += part.Devices
+	r.DeviceProcesses += part.DeviceProcesses
+	r.Relays += part.Relays
+	r.SetUpSeconds = max(r.SetUpSeconds, part.SetUpSeconds)
+	r.Seconds = max(r.Seconds, part.Seconds)
+	r.GaveUp = r.GaveUp || part.GaveUp
+	r.Resumed = r.Resumed || part.Resumed
+	r.LateProcesses += part.LateProcesses
+	r.Casualties = append(r.Casualties, part.Casualties...)
+	r.RelayCPUSeconds += part.RelayCPUSeconds
+	r.RelayPeakRSSBytes = max(r.RelayPeakRSSBytes, part.RelayPeakRSSBytes)
+	r.RelayIdleRSSBytes += part.RelayIdleRSSBytes
+	r.ByRelay = append(r.ByRelay, part.ByRelay...)
+	r.DeviceCPUSeconds += part.DeviceCPUSeconds
+	r.DeviceLinkBytes += part.DeviceLinkBytes
+	r.DeviceUpBytes += part.DeviceUpBytes
+	r.DevicePackets += part.DevicePackets
+	r.DeviceWireBytes += part.DeviceWireBytes
+	r.DeviceRadioWakeups += part.DeviceRadioWakeups
+	r.DeviceSecondOfferBytes += part.DeviceSecondOfferBytes
+}
+
+// weighted is a value that a number of devices have.
+type weighted struct {
+	value   int64
+	devices int
+}
+
+func median(values []weighted) int64 {
+	slices.SortFunc(values, func(a, b weighted) int { return int(a.value - b.value) })
+	rest := 0
+	for _, v := range values {
+		rest += v.devices
+	}
+	for _, v := range values {
+		if rest -= 2 * v.devices; rest < 0 {
+			return v.value
+		}
+	}
+	return 0
+}
+
+func (r *Report) write(path string) error {
+	data, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o644)
+}
