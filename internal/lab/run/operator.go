@@ -10,10 +10,8 @@ import (
 	"tideline.example/driftwood/internal/lab/run/child"
 	"tideline.example/driftwood/internal/lab/run/plan"
 	"tideline.example/driftwood/internal/ops"
+	"tideline.example/driftwood/internal/signer"
 )
-
-// renewedLife is the life of the roster that replaces an expired one when the run settles.
-const renewedLife = 7 * 24 * time.Hour
 
 func (d *driftwood) operate(ctx context.Context) error {
 	d.spawn(ctx, func(ctx context.Context) error {
@@ -114,6 +112,8 @@ func (d *driftwood) destroyFor(r *plan.Roster) error {
 	return err
 }
 
+// renewWhenExpired gives the last roster a successor with an ordinary life, so that a workload of
+// short-lived rosters can settle.
 func (d *driftwood) renewWhenExpired(ctx context.Context) error {
 	if err := d.sleepUntil(ctx, d.plan.SettleAt); err != nil {
 		return err
@@ -123,7 +123,7 @@ func (d *driftwood) renewWhenExpired(ctx context.Context) error {
 		return err
 	}
 	last := d.planned(b.Roster.Version)
-	renewal := &plan.Roster{Version: b.Roster.Version + 1, Life: renewedLife, Cells: last.Cells, Homes: last.Homes}
+	renewal := &plan.Roster{Version: b.Roster.Version + 1, Life: signer.DefaultValidFor, Cells: last.Cells, Homes: last.Homes}
 	d.say("renewing the expired roster")
 	b, err := d.sign(ctx, renewal)
 	if err != nil {

@@ -2,12 +2,15 @@ package run
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"tideline.example/driftwood/internal/lab/run/shape"
+	"tideline.example/driftwood/internal/text"
 )
 
 // reportFormat is raised when a field of a report changes its meaning.
@@ -148,6 +151,24 @@ func median(values []weighted) int64 {
 		}
 	}
 	return 0
+}
+
+// String gives the main figures for a person.
+func (r *Report) String() string {
+	const mebibyte = 1 << 20
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s on %s: %d devices in %d processes, %d relays, %d sends, %.1f s\n",
+		text.Safe(r.Workload), text.Safe(r.Flags.System), r.Devices, r.DeviceProcesses, r.Relays, r.Sends, r.Seconds)
+	fmt.Fprintf(&b, "relays:  %.2f CPU seconds in all, largest %.1f MiB\n", r.RelayCPUSeconds, float64(r.RelayPeakRSSBytes)/mebibyte)
+	fmt.Fprintf(&b, "devices: %.2f CPU seconds in all, median %.2f MiB, %d bytes on their links\n",
+		r.DeviceCPUSeconds, float64(r.DevicePSSBytes)/mebibyte, r.DeviceLinkBytes)
+	if sends := float64(r.Sends); sends > 0 {
+		fmt.Fprintf(&b, "a send:  %.0f µs of relay CPU, %.0f bytes on devices' links\n", r.RelayCPUSeconds*1e6/sends, float64(r.DeviceLinkBytes)/sends)
+	}
+	if r.GaveUp {
+		fmt.Fprintf(&b, "The run gave up waiting after %v of settling.\n", settleLimit)
+	}
+	return b.String()
 }
 
 func (r *Report) write(path string) error {

@@ -20,6 +20,7 @@ import (
 	"tideline.example/driftwood/internal/lab/run/proc"
 	"tideline.example/driftwood/internal/lab/workload"
 	"tideline.example/driftwood/internal/ops"
+	"tideline.example/driftwood/internal/signer"
 	"tideline.example/driftwood/roster"
 )
 
@@ -147,8 +148,8 @@ func (d *driftwood) serveMirror(ctx context.Context, b *roster.Bundle) error {
 func (d *driftwood) sign(ctx context.Context, r *plan.Roster) (*roster.Bundle, error) {
 	job := &child.SignerJob{
 		Dir: filepath.Join(d.disks, "signer"), Out: d.rosterPath(r.Version), Life: r.Life,
-		Enroller: roster.KeyOf(d.plan.Seed.EnrollerKey()), Mirror: url(d.plan.Mirror), Recovery: url(d.plan.Recovery),
-		LoseRoot: r.Step != nil && r.Step.Step.Op == workload.LoseRoot, LongestLife: renewedLife,
+		Plan:     signer.Plan{Mirrors: []string{url(d.plan.Mirror)}, Enrollers: []roster.Key{roster.KeyOf(d.plan.Seed.EnrollerKey())}},
+		LoseRoot: r.Step != nil && r.Step.Step.Op == workload.LoseRoot, Recovery: url(d.plan.Recovery),
 	}
 	if last := d.bundle(); last != nil {
 		job.Last = d.rosterPath(last.Roster.Version)
@@ -160,11 +161,12 @@ func (d *driftwood) sign(ctx context.Context, r *plan.Roster) (*roster.Bundle, e
 		if relays == nil {
 			continue
 		}
-		cell := roster.Cell{Name: plan.CellName(number)}
-		for seat, relay := range relays {
-			cell.Relays[seat] = roster.Relay{Name: relay.Name, Key: roster.KeyOf(d.plan.Seed.RelayKey(relay.Name)), Addresses: []string{relay.Address}}
+		cell := signer.PlanCell{Name: plan.CellName(number)}
+		for _, relay := range relays {
+			key := roster.KeyOf(d.plan.Seed.RelayKey(relay.Name))
+			cell.Relays = append(cell.Relays, roster.Relay{Name: relay.Name, Key: key, Addresses: []string{relay.Address}})
 		}
-		job.Cells = append(job.Cells, cell)
+		job.Plan.Cells = append(job.Plan.Cells, cell)
 	}
 	if err := d.runSigner(ctx, job); err != nil {
 		return nil, err

@@ -23,6 +23,7 @@ type RelayJob struct {
 }
 
 func (j *RelayJob) run(l *lab) (err error) {
+	relayd.TuneRuntime()
 	link := shape.Link{Spared: spared(j.Cues, -1)}
 	config := relayd.Config{Dir: j.Dir, Dial: link.Dial, Log: newLog()}
 	if config.Roster, err = os.ReadFile(j.Roster); err != nil {

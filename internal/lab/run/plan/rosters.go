@@ -87,7 +87,7 @@ type resolver struct {
 
 func newResolver(p *Plan) *resolver {
 	r := &resolver{plan: p, named: map[string]*Relay{}, byCell: map[int][]*Relay{}, load: make([]int, len(p.Hosts))}
-	r.current = &Roster{Version: 1, Life: p.RosterTTL()}
+	r.current = &Roster{Version: 1, Life: wholeSeconds(p.RosterTTL())}
 	for range p.Cells {
 		r.addCell(r.current)
 	}
@@ -95,6 +95,9 @@ func newResolver(p *Plan) *resolver {
 	p.Rosters = []*Roster{r.current}
 	return r
 }
+
+// wholeSeconds rounds a roster's life up to what a roster can say.
+func wholeSeconds(d time.Duration) time.Duration { return (d + time.Second - 1).Truncate(time.Second) }
 
 func homes(cells [][]*Relay, devices int) []int {
 	var shape roster.Roster
@@ -260,7 +263,7 @@ func (r *resolver) resolve(s *Step) error {
 func (r *resolver) publish(s *Step) error {
 	args, last := s.Step.Args, r.current
 	next := &Roster{
-		Step: s, Version: last.Version + 1, Life: cmp.Or(milliseconds(args.TTLMS), r.plan.RosterTTL()),
+		Step: s, Version: last.Version + 1, Life: wholeSeconds(cmp.Or(milliseconds(args.TTLMS), r.plan.RosterTTL())),
 		Cells: slices.Clone(last.Cells), Homes: last.Homes, MayWait: last.MayWait || args.After != "",
 	}
 	var err error

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/lab/run"
+	"tideline.example/driftwood/internal/lab/workload"
+)
+
+// runFlags are common to every command that sets up processes.
+type runFlags struct {
+	Workload          string `arg:"" help:"The workload file."`
+	Out               string `required:"" placeholder:"DIR" help:"The folder for the history, the report and the logs."`
+	Data              string `placeholder:"DIR" help:"Keep the disks of relays and devices here instead of under --out."`
+	DevicesPerProcess int    `default:"1" placeholder:"N" help:"Pack devices into fewer processes, for larger runs."`
+	RelayCores        int    `placeholder:"N" help:"Pin each relay to this many cores of its own."`
+	DeviceStore       string `enum:"disk,memory" default:"disk" help:"With memory, devices keep no disk. Relays always sync."`
+	CPUProfile        bool   `name:"cpu-profile" help:"Write a CPU profile of each relay and device process beside the logs."`
+	KeepDisks         bool   `help:"Don't delete the disks at the end."`
+}
+
+func (f *runFlags) read(system string, share *run.Share) (*workload.Workload, run.Options, error) {
+	options := run.Options{
+		Flags: run.Flags{
+			System: system, DevicesPerProcess: f.DevicesPerProcess, DeviceStore: f.DeviceStore,
+			RelayCores: f.RelayCores, CPUProfile: f.CPUProfile,
+		},
+		Out: f.Out, Data: f.Data, KeepDisks: f.KeepDisks, Progress: os.Stderr, Share: share,
+	}
+	w, err := workload.ReadFile(f.Workload)
+	if err != nil {
+		return nil, options, err
+	}
+	return w, options, cli.WithStatus(cli.WrongCall, options.Check(w))
+}
+
+type runCmd struct {
+	runFlags
+	System string `enum:"driftwood,nats" default:"driftwood" help:"With nats, run sends, crashes, pauses and links on NATS JetStream."`
+	JSON   bool   `name:"json" help:"Print the report as one line of JSON."`
+}
+
+func (runCmd) Help() string {
+	return cli.Example("driftwood-lab workload demo > w.jsonl", "driftwood-lab run w.jsonl --out result", "driftwood-lab check result/history.jsonl")
+}
+
+func (c *runCmd) Run(ctx context.Context) error {
+	w, options, err := c.read(c.System, nil)
+	if err != nil {
+		return err
+	}
+	report, err := run.Run(interruptible(ctx), w, options)
+	if err != nil {
+		return err
+	}
+	return printReport(report, c.Out, c.JSON)
+}
+
+func printReport(report *run.Report, out string, asJSON bool) error {
+	if asJSON {
+		return cli.JSON(os.Stdout, report)
+	}
+	if _, err := os.Stdout.WriteString(report.String()); err != nil {
+		return err
+	}
+	cli.Remarkf("For the verdict and the waits: driftwood-lab check %s", filepath.Join(out, run.HistoryFile))
+	return nil
+}

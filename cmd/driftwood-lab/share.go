@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/lab/run"
+	"tideline.example/driftwood/internal/lab/run/plan"
+	"tideline.example/driftwood/internal/lab/workload"
+)
+
+const (
+	maxHostsFile = 1 << 20
+	// farthestStart catches a time in the wrong unit.
+	farthestStart = 24 * time.Hour
+)
+
+type shareFlags struct {
+	runFlags
+	Hosts string `required:"" placeholder:"FILE" help:"A line for each machine: its address, then its roles (signer, relays, spares, devices)."`
+	Host  string `required:"" placeholder:"ADDRESS" help:"This machine's address in that file."`
+	Seed  uint64 `required:"" placeholder:"N" help:"The source of all test keys, the same on every machine."`
+}
+
+func (f *shareFlags) readShare(start time.Time) (*workload.Workload, run.Options, error) {
+	data, err := cli.ReadFile(f.Hosts, maxHostsFile)
+	if err != nil {
+		return nil, run.Options{}, err
+	}
+	hosts, err := plan.ParseHosts(data)
+	if err != nil {
+		return nil, run.Options{}, fmt.Errorf("%s: %w", f.Hosts, err)
+	}
+	return f.read(run.Driftwood, &run.Share{Hosts: hosts, Host: f.Host, Start: start, Seed: plan.Seed(f.Seed)})
+}
+
+type prepareCmd struct{ shareFlags }
+
+func (prepareCmd) Help() string {
+	return cli.Example("driftwood-lab prepare w.jsonl --hosts hosts.txt --host a.example.org --seed 4711 --out result")
+}
+
+func (c *prepareCmd) Run(ctx context.Context) error {
+	w, options, err := c.readShare(time.Time{})
+	if err != nil {
+		return err
+	}
+	p, err := run.Prepare(ctx, w, options)
+	if err != nil {
+		return err
+	}
+	work := make([][]string, len(p.Hosts))
+	devices := make([]int, len(p.Hosts))
+	for _, relay := range p.Relays {
+		work[relay.Host] = append(work[relay.Host], relay.Name)
+	}
+	for _, pack := range p.Packs {
+		devices[pack.Host] += len(pack.Devices)
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	for i, host := range p.Hosts {
+		if devices[i] > 0 {
+			work[i] = append(work[i], fmt.Sprintf("%d devices", devices[i]))
+		}
+		if host.Has(plan.Signer) {
+			work[i] = append(work[i], "signer", "mirror")
+		}
+		fmt.Fprintf(table, "%s\t%s\n", cli.Safe(host.Address), strings.Join(work[i], ", "))
+	}
+	return table.Flush()
+}
+
+type shareCmd struct {
+	shareFlags
+	Start string `required:"" placeholder:"TIME" help:"The time of t = 0, in Unix seconds or RFC 3339, the same on every machine."`
+}
+
+func (shareCmd) Help() string {
+	return "Run the same command again to go on after the machine has lost power.\n\n" +
+		cli.Example("driftwood-lab share w.jsonl --hosts hosts.txt --host a.example.org --seed 4711 --start 1799150400 --out result")
+}
+
+func (c *shareCmd) Run(ctx context.Context) error {
+	start, err := time.Parse(time.RFC3339, c.Start)
+	if seconds, notNumber := strconv.ParseInt(c.Start, 10, 64); notNumber == nil {
+		start, err = time.Unix(seconds, 0), nil
+	}
+	if err != nil || time.Until(start).Abs() > farthestStart {
+		return cli.Usagef("--start must be within a day of now, in Unix seconds (now: %d) or RFC 3339", time.Now().Unix())
+	}
+	w, options, err := c.readShare(start)
+	if err != nil {
+		return err
+	}
+	_, err = run.Run(interruptible(ctx), w, options)
+	return err
+}
+
+type mergeCmd struct {
+	Shares []string `arg:"" help:"The shares' output folders."`
+	Out    string   `required:"" placeholder:"DIR" help:"The folder for the whole run's history and report."`
+	JSON   bool     `name:"json" help:"Print the report as one line of JSON."`
+}
+
+func (mergeCmd) Help() string { return cli.Example("driftwood-lab merge fetched/* --out result") }
+
+func (c *mergeCmd) Run() error {
+	report, err := run.Merge(c.Out, c.Shares)
+	if err != nil {
+		return err
+	}
+	return printReport(report, c.Out, c.JSON)
+}
