@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 
 	"tideline.example/driftwood/internal/text"
+	"tideline.example/driftwood/roster"
 )
 
 // A Role is something that a machine does in a run.
@@ -63,6 +65,9 @@ func ParseHosts(data []byte) (Hosts, error) {
 
 func parseHost(words []string) (Host, error) {
 	host := Host{Address: words[0]}
+	if roster.CheckAddress(net.JoinHostPort(host.Address, "1")) != nil || strings.Count(host.Address, ":") == 1 {
+		return host, fmt.Errorf("%q is not a machine's name or IP address, without a port", host.Address)
+	}
 	if len(words) == 1 {
 		return host, fmt.Errorf("%q needs a role: signer, relays, spares or devices", host.Address)
 	}

@@ -1,0 +1,75 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/lab/history"
+)
+
+func TestSharesMakeOneRunThoughTheirMachinesLosePower(t *testing.T) {
+	t.Parallel()
+	steps := []string{`{"workload":"shares","devices":6,"cells":1,"duration_ms":6000,"roster_ttl_ms":600000}`}
+	const sends = 120
+	for n := range sends {
+		steps = append(steps, fmt.Sprintf(`{"t":%d,"op":"send","from":%d,"to":%d,"size":200}`, 50*n, n%6, (n+1+n/6%5)%6))
+		switch n {
+		case 10:
+			steps = append(steps, `{"t":500,"op":"burn","relay":[0,0]}`)
+		case 80:
+			steps = append(steps, `{"t":4000,"op":"burn","relay":[0,2],"after":"settled"}`)
+		}
+	}
+	path := writeLines(t, "w.jsonl", steps...)
+
+	network := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
+	var lines, outs []string
+	for n, roles := range []string{"signer", "relays", "relays", "relays", "spares", "devices", "devices"} {
+		lines, outs = append(lines, fmt.Sprint(network, n+1, " ", roles)), append(outs, filepath.Join(t.TempDir(), "out"))
+	}
+	hosts := writeLines(t, "hosts", lines...)
+	command := func(name string, n int, more ...string) *call {
+		return start(t, append([]string{name, path, "--hosts", hosts, "--host", fmt.Sprint(network, n+1), "--seed", "7", "--out", outs[n], "--devices-per-process", "3"}, more...)...)
+	}
+	if table := command("prepare", 1).expect(t, 0); !strings.Contains(table, network+"5  c00-a2") {
+		t.Errorf("prepare does not put the replacement on the spare machine:\n%s", table)
+	}
+	zero := time.Now().Add(4 * time.Second).Format(time.RFC3339)
+	var shares []*call
+	for n := range outs {
+		shares = append(shares, command("share", n, "--start", zero))
+	}
+
+	shares[0].awaitRemark(t, "roster 2 is settled")
+	for _, n := range []int{0, 2, 5} {
+		shares[n].awaitRemark(t, "running")
+		shares[n].Process.Kill()
+		shares[n].expect(t, -1)
+		eventually(t, "the share's children were gone", func() bool { return processesUsing(outs[n]) == nil })
+		shares[n] = command("share", n, "--start", zero)
+	}
+	for _, share := range shares {
+		share.expect(t, 0)
+	}
+
+	merged := t.TempDir()
+	start(t, append([]string{"merge", "--out", merged}, outs...)...).expect(t, 0)
+	r := resultIn(t, merged)
+	for kind, want := range map[history.Kind]int{history.Send: sends, history.Saved: sends, history.Received: sends, history.Published: 3, history.Start: 1, history.End: 1} {
+		if n := len(r.all(kind, nil)); n != want {
+			t.Errorf("%d %s events, want %d", n, kind, want)
+		}
+	}
+	if r.all(history.Skew, nil) == nil {
+		t.Error("no share compared its clock")
+	}
+	if report := r.report; report.Machines != len(outs) || report.Devices != 6 || report.Relays != 5 || !report.Resumed {
+		t.Errorf("the merged report is %+v", report)
+	}
+}
