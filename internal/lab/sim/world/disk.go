@@ -187,7 +187,7 @@ func (s *Store) commit() {
 			s.process.After(time.Second, s.commit)
 			return
 		}
-		s.disk.apply(s.pending[:writes])
+		s.persist(s.pending[:writes])
 		for _, w := range s.pending[:writes] {
 			s.unsynced -= len(w.key) + len(w.value)
 		}
@@ -203,11 +203,20 @@ func (s *Store) commit() {
 	})
 }
 
+func (s *Store) persist(writes []write) {
+	s.disk.apply(writes)
+	if stored := s.process.node.Stored; stored != nil {
+		for _, w := range writes {
+			stored(w.key, w.value)
+		}
+	}
+}
+
 // crash loses the unsynced writes, or only those after some callback.
 func (s *Store) crash() {
 	if w := s.process.world; len(s.sealed) > 0 && w.OneIn(3) {
 		if kept := s.pending[:s.sealed[w.IntN(len(s.sealed))]]; s.disk.takes(kept) {
-			s.disk.apply(kept)
+			s.persist(kept)
 		}
 	}
 }

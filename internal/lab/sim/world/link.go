@@ -11,10 +11,11 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
+// The timeouts are the real host's. Like it, a link sends no probes, so an idle one never notices
+// that its peer has vanished.
 const (
-	dialTimeout  = 10 * time.Second
-	stallTimeout = time.Minute     // a sender gives up on bytes that do not get through
-	idleTimeout  = 3 * time.Minute // keep-alive probes find a peer that has vanished
+	dialTimeout  = 30 * time.Second
+	stallTimeout = time.Minute // a sender gives up on bytes that do not get through
 	retransmit   = time.Second
 	socketBuffer = 64 << 10
 )
@@ -35,6 +36,7 @@ type link struct {
 	through *host.Route // set while the dialler waits for its tunnel
 	opened  bool
 	closed  bool
+	lost    bool // the path has forgotten it
 
 	out      []packet
 	bytes    int           // in out
@@ -63,25 +65,30 @@ func (p *Process) newLink() *link {
 	return l
 }
 
-// locate finds the process that answers at one of the addresses, and how long it takes to learn that.
-func (p *Process) locate(addresses []string, key roster.Key) (*Process, time.Duration, error) {
-	took, err := dialTimeout, errTimeout
-	for _, address := range addresses {
-		n := p.world.nodes[address]
-		if n == nil || p.world.cut(p.node, n) || n.Paused() {
-			continue
-		}
-		trip := 2 * (p.node.Delay + n.Delay)
-		switch {
-		case !n.Up():
-			took, err = trip, errRefused
-		case key != roster.Key{} && key != n.Key:
-			took, err = 2*trip, errWrongKey
-		default:
-			return n.process, p.world.Between(2*trip, 3*trip), nil
-		}
+// connect shakes hands with the node at the first address. While nothing answers it tries again,
+// ever less often, as a kernel does.
+func (p *Process) connect(addresses []string, key roster.Key, waited time.Duration, done func(*Process, error)) {
+	w, n := p.world, p.world.find(addresses[0])
+	if waited >= dialTimeout {
+		done(nil, errTimeout)
+		return
 	}
-	return nil, took, err
+	if n == nil || w.cut(p.node, n) || n.Paused() {
+		wait := min(waited+retransmit, dialTimeout-waited)
+		p.After(wait, func() { p.connect(addresses, key, waited+wait, done) })
+		return
+	}
+	far, trip := n.process, 2*(p.node.Delay+n.Delay)
+	p.After(w.Between(2*trip, 3*trip), func() {
+		switch {
+		case far == nil || !far.alive():
+			done(nil, errRefused)
+		case key != roster.Key{} && key != n.Key:
+			done(nil, errWrongKey)
+		default:
+			done(far, nil)
+		}
+	})
 }
 
 func (p *Process) Dial(route host.Route) host.Link {
@@ -94,11 +101,7 @@ func (p *Process) Dial(route host.Route) host.Link {
 			}
 		})
 	}
-	far, took, err := p.locate(first.Addresses, first.Key)
-	p.After(took, func() {
-		if err == nil && !far.alive() {
-			err = errReset
-		}
+	p.connect(first.Addresses, first.Key, 0, func(far *Process, err error) {
 		if err != nil {
 			l.fail(err)
 		} else if !l.closed {
@@ -134,18 +137,18 @@ func (l *link) Splice(addresses []string) {
 		return
 	}
 	l.leave()
-	far, took, err := p.locate(addresses, dialler.through.Key)
-	p.world.After(took+4*(p.node.Delay+dialler.process.node.Delay), func() {
-		if dialler.closed {
-			return
-		}
-		if err != nil || !p.alive() || !far.alive() {
-			dialler.process.After(0, func() { dialler.fail(errReset) })
-			return
-		}
-		dialler.through, dialler.carrier = nil, p
-		dialler.join(far)
-		p.carried = append(slices.DeleteFunc(p.carried, func(l *link) bool { return l.closed }), dialler, dialler.far)
+	p.connect(addresses, dialler.through.Key, 0, func(far *Process, err error) {
+		p.After(4*(p.node.Delay+dialler.process.node.Delay), func() {
+			switch {
+			case dialler.closed || p.world.cut(p.node, dialler.process.node):
+			case err != nil || !far.alive():
+				dialler.process.After(0, func() { dialler.fail(errReset) })
+			default:
+				dialler.through, dialler.carrier = nil, p
+				dialler.join(far)
+				p.carried = append(slices.DeleteFunc(p.carried, func(l *link) bool { return l.closed }), dialler, dialler.far)
+			}
+		})
 	})
 }
 
@@ -187,6 +190,9 @@ func (l *link) enqueue(data []byte) {
 
 func (l *link) blocked() bool {
 	w, from, to := l.process.world, l.process.node, l.far.process.node
+	if l.lost {
+		return true
+	}
 	if c := l.carrier; c != nil {
 		return !c.alive() || c.paused || w.cut(from, c.node) || w.cut(c.node, to)
 	}
@@ -305,13 +311,10 @@ func (l *link) end(tell bool) {
 	if l.busy = now; tell {
 		l.enqueue(nil)
 	}
-	far.process.After(idleTimeout, func() { far.fail(errTimeout) })
 }
 
 func (l *link) loseCarrier(tell bool) {
-	wait := idleTimeout
 	if tell && !l.process.world.cut(l.carrier.node, l.process.node) {
-		wait = l.process.node.Delay
+		l.process.After(l.process.node.Delay, func() { l.fail(errReset) })
 	}
-	l.process.After(wait, func() { l.fail(errReset) })
 }

@@ -5,13 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tideline.example/driftwood/internal/host"
 	"tideline.example/driftwood/roster"
 )
 
-// A Node is a computer: what outlasts the program that runs on it. Its name is its address.
+// A Node is a computer: what outlasts the program that runs on it. Its name is the first label of
+// its address.
 type Node struct {
 	Name string
 	Key  roster.Key
@@ -23,6 +25,9 @@ type Node struct {
 	Skew  time.Duration // of its wall clock
 	Work  time.Duration // how long a background job usually takes
 	Page  []byte        // what it serves as a mirror
+
+	// Stored, if set, sees each write as it reaches the disk. A nil value is a deletion.
+	Stored func(key string, value []byte)
 
 	world   *World
 	process *Process
@@ -37,7 +42,16 @@ func (w *World) Add(name string, key roster.Key) *Node {
 	return w.nodes[name]
 }
 
+// find resolves an address or a URL.
+func (w *World) find(address string) *Node {
+	name, _, _ := strings.Cut(strings.TrimPrefix(address, "https://"), ".")
+	return w.nodes[name]
+}
+
 func (n *Node) String() string { return n.Name }
+
+// Base lets the types that embed a node stand for it.
+func (n *Node) Base() *Node { return n }
 
 // Up reports whether a program is there, paused or not.
 func (n *Node) Up() bool { return n.process != nil }
@@ -68,17 +82,18 @@ func (n *Node) Do(f func()) {
 }
 
 // Kill ends the program without warning. Its unsynced writes may be lost, and its peers are told.
-func (n *Node) Kill() { n.end(false) }
+func (n *Node) Kill() { n.end(false, "is killed") }
 
 // CutPower is Kill with nobody told, and a reboot at the next start.
-func (n *Node) CutPower() { n.end(true) }
+func (n *Node) CutPower() { n.end(true, "loses power") }
 
-func (n *Node) end(dark bool) {
+func (n *Node) end(dark bool, how string) {
 	n.dark = n.dark || dark
 	p := n.process
 	if p == nil {
 		return
 	}
+	n.world.Logf("%s %s", n, how)
 	n.process = nil
 	p.Store.crash()
 	for _, l := range slices.Clone(p.links) {
@@ -89,9 +104,20 @@ func (n *Node) end(dark bool) {
 	}
 }
 
+// ForgetFlows makes the node's open links carry nothing more, as after a change of address.
+func (n *Node) ForgetFlows() {
+	n.world.Logf("the links of %s die silently", n)
+	for i := 0; n.Up() && i < len(n.process.links); i++ {
+		if l := n.process.links[i]; l.far != nil {
+			l.lost, l.far.lost = true, true
+		}
+	}
+}
+
 // Pause freezes the program, or puts the machine to sleep, with its links open.
 func (n *Node) Pause() {
 	if n.Up() {
+		n.world.Logf("%s is paused", n)
 		n.process.paused = true
 	}
 }
@@ -102,6 +128,7 @@ func (n *Node) Resume() {
 		return
 	}
 	p := n.process
+	n.world.Logf("%s is woken", n)
 	overdue := p.overdue
 	p.paused, p.overdue = false, nil
 	for _, e := range overdue {
@@ -159,9 +186,9 @@ func (p *Process) Random(b []byte) { _, _ = p.world.Read(b) }
 
 var errNoMirror = errors.New("the mirror did not answer")
 
-// Fetch reads the Page of the node whose name is the URL.
+// Fetch reads the Page of the node at the URL.
 func (p *Process) Fetch(url string, done func([]byte, error)) {
-	w, mirror := p.world, p.world.nodes[url]
+	w, mirror := p.world, p.world.find(url)
 	if mirror == nil || mirror.Page == nil || w.cut(p.node, mirror) {
 		p.After(dialTimeout, func() { done(nil, errNoMirror) })
 		return

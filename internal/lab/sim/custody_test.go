@@ -1,0 +1,279 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/lab/sim/world"
+)
+
+func TestAPowerCutOfAWholeCellAtAnyMomentLosesNothingSaved(t *testing.T) {
+	saved := 0
+	for after := time.Duration(0); after < 400*time.Millisecond; after += 25 * time.Millisecond {
+		n, from, to := start(t, Config{Cells: 2})
+		n.AwaitReceived(soon, from.Send(to, 100))
+		n.Confine(to)
+		for i := range time.Duration(20) {
+			n.After(i*10*time.Millisecond, func() { from.Send(to, 100) })
+		}
+		n.Run(after)
+		for _, r := range to.Home() {
+			r.CutPower()
+		}
+		n.Run(second) // receipts that were on their way still count
+		from.Destroy()
+		saved += len(slices.DeleteFunc(slices.Clone(n.Messages[1:]), func(m *Message) bool { return !m.Saved }))
+		n.Settle()
+	}
+	if saved == 0 {
+		t.Error("no cut came after a message was saved")
+	}
+}
+
+// Rule 8: an owner that missed a letter must not vouch for the next, or the sender could see the
+// next saved while the first is only on a relay that is then lost.
+func TestNoReceiptLeavesAGapBehindIt(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		n, from, to := start(t, Config{Cells: 2})
+		n.AwaitReceived(soon, from.Send(to, 100))
+		n.Run(second)
+		n.Confine(to)
+		a, b, c := to.Home()[0], to.Home()[1], to.Home()[2]
+		b.Kill()
+		c.Kill()
+		first := from.Send(to, 100)
+		n.Await("one copy", soon, func() bool { return a.Holds(first) })
+		a.Destroy()
+		n.Run(20 * second) // the sender's retries grow rare
+		b.Start()
+		c.Start()
+		if restart {
+			from.Kill()
+			from.Start()
+		}
+		next := from.Send(to, 100)
+		n.AwaitSaved(2*minute, next)
+		from.Destroy()
+		n.Burn(a)
+		n.Publish()
+		n.Settle()
+		n.AwaitReceived(0, first, next)
+	}
+}
+
+// saveOnTwo leaves messages on the first two of the recipient's relays alone, with the third cut off.
+func saveOnTwo(n *Network, from, to *Device) (messages []*Message, third *Cut) {
+	n.Confine(to)
+	c := to.Home()[2]
+	c.Kill()
+	messages = saveAndVanish(n, from, to, 3)
+	third = n.Confine(c)
+	c.Start()
+	return messages, third
+}
+
+func TestAReplacementIsNotSettledWhileTheOnlyCopyIsPaused(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	a, b, c := to.Home()[0], to.Home()[1], to.Home()[2]
+	messages, third := saveOnTwo(n, from, to)
+	b.Pause()
+	a.Destroy()
+	third.Heal()
+	d := n.Burn(a)
+	n.Publish()
+	n.Never("the handover was called done", 2*minute, func() bool { return d.Status().Settled || c.Status().Settled && c.Status().Version > 1 })
+	b.Resume()
+	awaitSettled(n)
+	if !c.Holds(messages[2]) || !d.Holds(messages[2]) {
+		t.Error("settled, but not filled")
+	}
+	b.Destroy()
+	n.Settle()
+}
+
+// Rule 11: the first cellmate to finish may be empty, or lying.
+func TestARelayThatLostItsDiskIsNotSettledBeforeBothCellmatesHaveFilledIt(t *testing.T) {
+	for _, disk := range []string{"empty", "old"} {
+		t.Run(disk, func(t *testing.T) {
+			n, from, to := start(t, Config{Cells: 2})
+			a, b := to.Home()[0], to.Home()[1]
+			old := a.Disk.Clone()
+			messages, third := saveOnTwo(n, from, to)
+			apart := n.Confine(b)
+			if a.Restore(old); disk == "empty" {
+				a.LoseDisk()
+			}
+			alone := n.Sever(a, Parties(to.Home())...)
+			a.Start()
+			third.Heal()
+			probe := bystander(n, from, to).Send(to, 100)
+			n.Never("the relay was ready with no cellmate", minute, func() bool { return a.Status().Ready || probe.Saved })
+			alone.Heal()
+			n.Await("the relay to be ready", minute, func() bool { return a.Status().Ready })
+			n.Never("the relay was settled after one cellmate", minute, func() bool { return a.Status().Settled })
+			apart.Heal()
+			awaitSettled(n)
+			if !a.Holds(messages[2]) || !b.Holds(messages[2]) {
+				t.Error("the empty relay was not filled, or its cellmate followed it")
+			}
+			b.LoseDisk()
+			n.Settle()
+		})
+	}
+}
+
+func TestDifferentSubsetsReadInEveryOrderArriveInSendOrder(t *testing.T) {
+	for _, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		n, from, to := start(t, Config{Cells: 2})
+		home, away := to.Home(), n.Confine(to)
+		mates := n.Block(func(a, b *world.Node) bool {
+			return slices.Contains(nodesOf(home), a) && slices.Contains(nodesOf(home), b)
+		})
+		for _, absent := range home {
+			cut := n.Confine(absent)
+			n.AwaitSaved(2*minute, sendSome(from, to, 2, 100)...)
+			n.Run(70 * second) // until what waited on its links is lost
+			cut.Heal()
+		}
+		from.Destroy()
+		for i := range order {
+			away.Heal()
+			away = n.Confine(to, home[order[i]], home[order[max(i-1, 0)]], home[order[0]])
+			to.NetworkChanged()
+			n.Run(40 * second)
+		}
+		n.AwaitReceived(minute, n.Messages...)
+		mates.Heal()
+	}
+}
+
+func TestMailFollowsItsMailbox(t *testing.T) {
+	for name, move := range map[string]func(*Network, *Device){
+		"to a replaced cell":  func(n *Network, d *Device) { n.ReplaceCell(d.Home()[0].Cell) },
+		"from a retired cell": func(n *Network, d *Device) { n.RetireCell(d.Home()[0].Cell) },
+		"to an added cell":    func(n *Network, d *Device) { addHomeFor(n, d) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := start(t, Config{Cells: 2})
+			old := to.Home()
+			old[0].Turn("drop")
+			_, third := saveOnTwo(n, from, to)
+			third.Heal()
+			move(n, to)
+
+			// One of the new owners lies and one is away, so only one honest copy can be made.
+			to.Home()[0].Turn("drop", "delete")
+			absent := []*Cut{n.Confine(to.Home()[1]), n.Confine(to.Home()[2])}
+			n.Publish()
+			n.Never("custody ended on one receipt", minute, func() bool { s := old[1].Status(); return s.Settled && s.Version > 1 })
+			absent[0].Heal()
+			n.Await("custody to end", minute, func() bool { return !old[1].Seated() && old[1].Status().Settled || old[1].Status().Queued == 0 })
+			if !old[1].Seated() {
+				destroyAll(old)
+			}
+			n.Settle()
+		})
+	}
+}
+
+// Rule 9: owners that have not heard that a mailbox came back to them can't take custody of it.
+func TestAMailboxMovesAwayAndBack(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	home := to.Home()
+	n.Confine(to)
+	n.AwaitSaved(soon, from.Send(to, 100))
+	for _, r := range home {
+		r.Hold.Set(true)
+	}
+	interim := n.Cell(addHomeFor(n, to))
+	n.Publish()
+	awaitRoster(n, minute, from)
+	second := from.Send(to, 100)
+	n.Await("the new cell to have it", minute, func() bool { return interim[0].Holds(second) && interim[1].Holds(second) })
+	from.Destroy()
+
+	// The old home now learns that the mailbox left, and not that it is back.
+	away := n.Bundle
+	n.RetireCell(interim[0].Cell)
+	for _, r := range home {
+		r.Do(func() { r.machine.Offer(away.Bytes(), nil) })
+	}
+	n.Publish()
+	n.Never("custody ended on receipts for another version", minute, func() bool {
+		s := interim[0].Status()
+		return s.Settled && s.Version == n.Bundle.Roster.Version
+	})
+	for _, r := range home {
+		r.Hold.Set(false)
+	}
+	awaitSettled(n)
+	destroyAll(interim)
+	n.Settle()
+	n.AwaitReceived(0, n.Messages...)
+}
+
+func TestMixedVersionsStrandNothing(t *testing.T) {
+	for behind := range 3 {
+		t.Run(fmt.Sprint("third ", behind), func(t *testing.T) {
+			n, _, to := start(t, Config{Cells: 3})
+			for i, d := range n.Devices {
+				d.Hold.Set(i%3 == behind)
+			}
+			for i, r := range n.Relays {
+				r.Hold.Set(i%4 == behind)
+			}
+			changes := []func(){
+				func() { old := to.Home()[0]; n.Burn(old); old.Destroy() },
+				func() { n.AddCell("") },
+				func() { n.RetireCell(n.Devices[0].Home()[0].Cell) },
+			}
+			for _, change := range changes {
+				change()
+				n.Publish()
+				for range 20 {
+					n.Devices[n.IntN(6)].Send(n.Devices[n.IntN(6)], 100)
+					n.Run(3 * second)
+				}
+			}
+			n.Settle()
+			awaitSettled(n)
+		})
+	}
+}
+
+func TestARelayDestroyedBeforeItsBurnIsNotNeededOrDialled(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	gone := to.Home()[0]
+	gone.Destroy()
+	n.AwaitReceived(soon, from.Send(to, 100))
+	n.Burn(gone)
+	n.Publish()
+	awaitSettled(n)
+	awaitRoster(n, soon, n.Devices...)
+
+	// Whoever has its key and address now hears from no device: the ledger would say so.
+	gone.Destroyed, gone.Disk = false, n.pinned(n.bundles[0])
+	gone.Turn("freeze")
+	n.Run(5 * minute)
+	n.AwaitReceived(soon, from.Send(to, 100))
+}
+
+// Rule 14.
+func TestLosingAWholeCellCostsOnlyTimeIfTheSenderReturns(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	n.AwaitReceived(soon, from.Send(to, 100))
+	n.Confine(to)
+	messages := sendSome(from, to, 70, 100)
+	n.AwaitSaved(soon, messages...)
+	from.Kill()
+	n.Lossy = true
+	seized := to.Home()
+	destroyAll(seized)
+	n.ReplaceCell(seized[0].Cell)
+	n.Publish()
+	n.Never("a cell whose mail is lost was called safe", minute, n.Settled)
+	n.Settle()
+	n.AwaitReceived(0, messages...)
+}

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/wire"
+)
+
+func TestRevokingASenderStopsUploadsButNotWhatWasSaved(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 3})
+	away := n.Confine(to)
+	saved := sendSome(from, to, 3, 100)
+	n.AwaitSaved(soon, saved...)
+	n.PublishCardsVia(n.Relays[:1], from.Revoke())
+	n.Await("the phone to hear of it", soon, func() bool { return from.Status().Revoked })
+	stolen := from.Send(to, 100)
+
+	// Saved mail even moves on, to relays that only ever knew the sender as revoked.
+	old := to.Home()
+	n.ReplaceCell(old[0].Cell)
+	n.Publish()
+	awaitSettled(n)
+	destroyAll(old)
+	away.Heal()
+	n.AwaitReceived(minute, saved...)
+	n.Never("a revoked phone sent mail", 2*minute, func() bool { return stolen.Saved || stolen.Received })
+}
+
+func TestMailForALostPhoneIsSealedAgainForItsReplacement(t *testing.T) {
+	for _, revokeFirst := range []bool{true, false} {
+		n, from, lost := start(t, Config{Cells: 2})
+		awaitDelivered(n, from.Send(lost, 100))
+		away := n.Confine(lost)
+		waiting := []*Message{from.Send(lost, 100), from.Send(lost, 300_000), from.Send(lost, 100)}
+		n.AwaitSaved(minute, waiting...)
+		if revokeFirst {
+			n.PublishCards(lost.Revoke())
+			n.Run(soon)
+			waiting = append(waiting, from.Send(lost, 100))
+			n.Run(soon)
+		}
+		next := lost.Replace()
+		n.PublishCards(next.Card)
+		n.Run(second)
+		away.Heal()
+		n.AwaitReceived(2*minute, append(waiting, next.Send(from, 100))...)
+		if n.Run(minute); len(lost.inbox) != 1 || len(next.inbox) != len(waiting) {
+			t.Errorf("the lost phone has %v, and its replacement %v", lost.inbox, next.inbox)
+		}
+		n.Settle()
+	}
+}
+
+func TestARetiredEnrollersDevicesReceiveAndSendAgainOnceReissued(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	away := n.Confine(to)
+	saved := saveAndVanish(n, bystander(n, from, to), to, 2)
+	n.ChangeEnroller(true)
+	n.Publish()
+	awaitSettled(n)
+	waiting := from.Send(to, 100)
+	awaitReason(n, wire.EnrollerRetired, waiting)
+	away.Heal()
+	n.AwaitReceived(minute, saved...)
+	if waiting.Saved {
+		t.Error("a retired enroller's device uploaded")
+	}
+	n.PublishCards(from.Reissue())
+	n.AwaitReceived(minute, waiting)
+}
+
+func TestADisownedEnrollersCardsAreVoidUntilReissued(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	awaitDelivered(n, from.Send(to, 100))
+	away := n.Confine(to)
+	saved := from.Send(to, 100)
+	n.AwaitSaved(soon, saved)
+
+	// The thief of the enroller takes over a name, under a serial that the operator's won't pass.
+	victim := bystander(n, from, to)
+	impostor := victim.Replace()
+	n.AwaitSaved(minute, impostor.Send(to, 100))
+	n.ChangeEnroller(false)
+	n.Publish()
+	n.Lossy = true // until their senders' cards are good again, letters prove nothing
+	awaitRoster(n, minute, from, impostor)
+	n.Run(soon)
+	impostor.Revoked, victim.Revoked, n.bearers[victim.Identity.Name] = true, false, victim
+	void := []*Message{impostor.Send(to, 100), from.Send(to, 100)}
+	n.Never("a void card uploaded", minute, func() bool { return void[0].Saved || void[1].Saved })
+
+	n.PublishCards(from.Reissue(), to.Reissue(), victim.Reissue())
+	away.Heal()
+	n.AwaitReceived(2*minute, saved, void[1])
+	n.Await("the victim to have its name back", 2*minute, func() bool { return !victim.Status().Revoked })
+	n.AwaitReceived(2*minute, victim.Send(to, 100), to.Send(victim, 100))
+	n.Never("the impostor's mail arrived", minute, func() bool { return void[0].Received })
+}

@@ -1,0 +1,253 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/lab/sim/world"
+	"tideline.example/driftwood/internal/proof"
+	"tideline.example/driftwood/internal/wire"
+)
+
+// The ledger follows each letter from the wire to the relays' disks. It reads letters with the
+// recipients' keys, and takes nothing from what the relays believe of themselves.
+type ledger struct {
+	bearers map[string]*Device // the newest device of each name
+	convs   map[wire.ConvID]*conversation
+	byTag   map[tag]*letter
+
+	// Lossy is for scripts that go beyond the fault model: relays may then lose saved mail.
+	Lossy bool
+}
+
+func newLedger() ledger {
+	return ledger{bearers: make(map[string]*Device), convs: make(map[wire.ConvID]*conversation), byTag: make(map[tag]*letter)}
+}
+
+type conversation struct {
+	header  wire.Header
+	to      *Device
+	cipher  proof.Cipher
+	first   *conversation // of its chain; mail that is sealed again starts another
+	acked   int           // the highest that its recipient ever sent
+	letters [wire.MaxSeq + 1]*letter
+}
+
+// A tag is the end of a sealed body, and tells it from any other.
+type tag [16]byte
+
+func tagOf(body []byte) (t tag) {
+	copy(t[:], body[max(len(body)-len(t), 0):])
+	return t
+}
+
+type letter struct {
+	conv    *conversation
+	seq     int
+	tag     tag
+	content proof.Content
+	message *Message
+	saved   bool
+	on      []*Relay // on whose synced disks it is
+	ever    []*Relay // or has been
+}
+
+func (l *letter) String() string { return fmt.Sprintf("letter %d of %s", l.seq, l.message) }
+
+func (l *letter) acknowledged() bool { return l.seq <= l.conv.acked }
+
+// owed reports whether P2 still depends on a relay keeping the letter.
+func (l *letter) owed() bool { return !l.acknowledged() && !l.message.Received && !l.conv.to.Revoked }
+
+// watch sees every frame as it is sent.
+func (n *Network) watch(from, to *world.Node, f wire.Frame) {
+	switch sender := from.Role.(type) {
+	case *Device:
+		n.watchDevice(sender, to, f)
+	case *Relay:
+		if mate, ok := to.Role.(*Relay); ok && mate.Cell == sender.Cell {
+			_, finished := f.(*wire.Finished)
+			mate.caughtUp = mate.caughtUp || finished
+		}
+		if sender.Honest() {
+			n.watchRelay(sender, f)
+		}
+	}
+}
+
+func (n *Network) watchDevice(d *Device, to *world.Node, f wire.Frame) {
+	if _, isRelay := to.Role.(*Relay); isRelay && d.endpoint != nil {
+		for _, gone := range d.endpoint.Bundle().Roster.Removed {
+			if gone.Key == to.Key {
+				n.Failf("P3: %s wrote a %T to %s, which its own roster has removed", d, f, to)
+			}
+		}
+	}
+	switch f := f.(type) {
+	case *wire.Upload:
+		if d.pastExpiry() {
+			n.Failf("P4: %s uploaded under an expired roster", d)
+		}
+		n.enter(d, f)
+	case *wire.Ack:
+		n.acknowledge(f.Mark)
+	case *wire.Have:
+		n.acknowledge(f.Mark)
+	}
+}
+
+func (n *Network) acknowledge(mark wire.Mark) {
+	for c, upTo := n.convs[mark.Conv], mark.Acked; c != nil && upTo > c.acked; c, upTo = n.convs[c.header.Prev], c.header.PrevLast {
+		c.acked = upTo
+	}
+}
+
+// enter notes a letter as it leaves its sender.
+func (n *Network) enter(from *Device, f *wire.Upload) {
+	c := n.convs[f.Conv]
+	if c == nil {
+		if f.Opening == nil {
+			n.Failf("%s began a conversation without its header", from)
+		}
+		c = &conversation{header: f.Opening.Header}
+		c.to = n.Devices[slices.IndexFunc(n.Devices, func(d *Device) bool { return d.Card.KeyID() == c.header.ToKey })]
+		secret, err := proof.OpenHeader(f.Conv, &c.header, c.to.Identity)
+		n.must(err)
+		c.cipher, c.first, n.convs[f.Conv] = secret.Key().Cipher(), c, c
+		if prev := n.convs[c.header.Prev]; prev != nil {
+			c.first = prev.first
+		}
+	}
+	seq := f.Letter.Seq
+	if known := c.letters[seq]; known != nil {
+		if known.tag != tagOf(f.Letter.Body) {
+			n.Failf("rule 13: %s used the number of %s for another text", from, known)
+		}
+		return
+	}
+	text, err := c.cipher.Open(seq, f.Letter.Body)
+	n.must(err)
+	l := &letter{conv: c, seq: seq, tag: tagOf(f.Letter.Body), content: proof.ContentOf(f.Conv, &f.Letter), message: n.marked(text)}
+	if l.message == nil { // a last part that is too short to tell
+		before := c.letters[seq-1]
+		if seq == 1 {
+			before = n.convs[c.header.Prev].letters[c.header.PrevLast]
+		}
+		l.message = before.message
+	}
+	c.letters[seq], n.byTag[l.tag], l.message.letters = l, l, append(l.message.letters, l)
+}
+
+// stored follows a relay's synced writes.
+func (r *Relay) stored(key string, value []byte) {
+	if l := r.rows[key]; l != nil {
+		l.on = slices.DeleteFunc(l.on, func(other *Relay) bool { return other == r })
+		delete(r.rows, key)
+	}
+	var read wire.Letter
+	if wire.Unmarshal(value, &read) != nil {
+		return
+	}
+	if l := r.net.byTag[tagOf(read.Body)]; l != nil {
+		r.rows[key], l.on = l, append(l.on, r)
+		if !slices.Contains(l.ever, r) {
+			l.ever = append(l.ever, r)
+		}
+	}
+}
+
+// watchRelay checks that an honest relay promises only what it has synced.
+func (n *Network) watchRelay(r *Relay, f wire.Frame) {
+	switch f := f.(type) {
+	case *wire.Return:
+		n.watchRelay(r, f.Frame)
+	case *wire.Receipts:
+		c := n.convs[f.Conv]
+		if c == nil || c.letters[f.Seq] == nil {
+			return
+		}
+		l := c.letters[f.Seq]
+		if synced := l.acknowledged() || slices.Contains(l.ever, r); !synced && r.gave(l, f.Vouches) {
+			n.Failf("rule 7: %s gave a receipt for %s before it was on its disk", r, l)
+		} else if !r.caughtUp && r.gave(l, f.Vouches) {
+			n.Failf("rule 11: %s gave a receipt for %s before a cellmate had finished with it", r, l)
+		}
+	case *wire.Holdings:
+		for _, item := range f.Items {
+			for seq := range item.Held.All {
+				if l := n.convs[item.Conv].letters[seq]; !l.acknowledged() && !slices.Contains(l.ever, r) {
+					n.Failf("rule 9: %s vouched for %s before it was on its disk", r, l)
+				}
+			}
+		}
+	}
+}
+
+// gave reports whether one of the receipts is the relay's own, and not one that it passes on.
+func (r *Relay) gave(l *letter, vouches []wire.Vouch) bool {
+	held := r.machine.Bundle().Roster
+	cell, seat, seated := held.Find(r.Key)
+	return seated && cell == held.Home(l.message.To) && slices.ContainsFunc(vouches, func(v wire.Vouch) bool {
+		return v.Seat == seat && slices.Equal(v.Proof, proof.NewPairs(r.key, 1).With(l.message.From.Key).Receipt(l.content, v.Version))
+	})
+}
+
+// checkSaved is rule 7 at the moment when a sender is told.
+func (n *Network) checkSaved(m *Message, names []string) {
+	if len(m.letters) == 0 {
+		n.Failf("rule 7: %s is called saved, and never left its sender", m)
+	}
+	last := m.letters[len(m.letters)-1]
+	for _, l := range m.letters {
+		l.saved = l.saved || l.conv.first == last.conv.first
+	}
+	if !last.owed() {
+		return
+	}
+	held, counted := m.From.endpoint.Bundle().Roster, 0
+	for _, seat := range held.Cells[held.Home(m.To)].Relays {
+		if r := n.byKey[seat.Key]; slices.Contains(names, r.Name) && (!r.Honest() || slices.Contains(last.ever, r)) {
+			counted++
+		}
+	}
+	if counted < 2 {
+		n.Failf("rule 7: %s is called saved by %v, of whom %d are owners that have had it (%v have)", m, names, counted, last.ever)
+	}
+}
+
+const auditEvery = 500 * time.Millisecond
+
+// audit checks, from now on, that no saved letter is lost, and that "safe to burn" is true.
+func (n *Network) audit() {
+	n.After(auditEvery, n.audit)
+	var safe func(cell int) bool
+	for _, m := range n.Messages {
+		if !m.Saved || m.Received || n.Lossy {
+			continue
+		}
+		if safe == nil {
+			survey := n.Survey()
+			safe = func(cell int) bool { return survey.Cells[cell].Safe }
+		}
+		for _, l := range m.letters {
+			if l.saved && l.owed() {
+				n.auditLetter(l, safe)
+			}
+		}
+	}
+}
+
+func (n *Network) auditLetter(l *letter, safe func(cell int) bool) {
+	if !slices.ContainsFunc(l.on, (*Relay).Honest) {
+		n.Failf("P2: %s is saved, and on no honest disk (%v have had it)", l, l.ever)
+	}
+	if !safe(n.Bundle.Roster.Home(l.message.To)) {
+		return
+	}
+	// A liar has spent the cell's one fault, so it may stand for the second copy.
+	owners := slices.DeleteFunc(l.conv.to.Home(), func(r *Relay) bool { return r.Honest() && !slices.Contains(l.on, r) })
+	if len(owners) < 2 {
+		n.Failf("the cell of %s is called safe to burn, and only %v of its relays hold it (it is on %v, and was on %v)\n%s", l, owners, l.on, l.ever, n.describe())
+	}
+}

@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/lab/adversary"
+	"tideline.example/driftwood/internal/lab/sim/world"
+	"tideline.example/driftwood/internal/wire"
+)
+
+func TestALiarInEveryCellStopsNoConversation(t *testing.T) {
+	cases := [][]string{adversary.Modes}
+	for _, mode := range adversary.Modes {
+		cases = append(cases, []string{mode})
+	}
+	for _, modes := range cases {
+		t.Run(strings.Join(modes, "+"), func(t *testing.T) {
+			n, _, _ := start(t, Config{Cells: 3})
+			for i, cell := range n.Bundle.Roster.Cells {
+				n.Cell(cell.Name)[i].Turn(modes...)
+			}
+			for round := range 4 {
+				if round == 2 {
+					n.Renew()
+					n.Publish()
+				}
+				var messages []*Message
+				for i, d := range n.Devices {
+					messages = append(messages, d.Send(n.Devices[(i+1+round)%6], 100), d.Send(n.Devices[(i+1)%6], 6000))
+				}
+				n.AwaitReceived(soon, messages...)
+			}
+			n.Settle()
+		})
+	}
+}
+
+// count adds up the bytes of the frames that a device sends and is sent, from now on.
+func count(n *Network, d *Device) *int {
+	bytes, watch := new(int), n.Watch
+	n.Watch = func(from, to *world.Node, f wire.Frame) {
+		if watch(from, to, f); from == d.Node || to == d.Node {
+			*bytes += len(wire.Append(nil, f))
+		}
+	}
+	return bytes
+}
+
+func thin(d *Device) { d.Delay, d.Rate = 400*time.Millisecond, 30_000/8 }
+
+// Rule 15.
+func TestALargeBodyOnAThinLinkHoldsUpNothingAndResumes(t *testing.T) {
+	const size = 600_000
+	for _, end := range []string{"sender", "recipient"} {
+		t.Run(end, func(t *testing.T) {
+			n, from, to := start(t, Config{Cells: 2})
+			d, other := from, bystander(n, from, to)
+			if end == "recipient" {
+				d = to
+			}
+			thin(d)
+			n.Run(minute)
+			bytes := count(n, d)
+			large := from.Send(to, size)
+			n.Run(30 * second)
+			n.AwaitReceived(soon, d.Send(other, 100), other.Send(d, 100))
+			n.Burn(d.Home()[0])
+			n.Publish()
+			awaitRoster(n, soon, d)
+			n.Run(30 * second)
+			d.CutPower()
+			d.Start()
+			n.AwaitReceived(3*minute, large)
+			if *bytes > size*5/4 {
+				t.Errorf("%d bytes took %d on the link", size, *bytes)
+			}
+		})
+	}
+}
+
+func TestTheLargestBodyArrives(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 1})
+	n.AwaitReceived(minute, from.Send(to, 8<<20), from.Send(to, 16))
+}
+
+// Rule 15: a second offer is numbers, not bodies.
+func TestSavedMailIsNotUploadedAgain(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	n.Confine(to)
+	n.AwaitSaved(minute, from.Send(to, 200_000))
+	bytes := count(n, from)
+	n.Burn(to.Home()[0])
+	n.Publish()
+	n.Run(minute)
+	from.Kill()
+	from.Start()
+	if n.Run(minute); *bytes > 20_000 {
+		t.Errorf("a burn and a restart cost the sender %d bytes", *bytes)
+	}
+}
+
+func TestAnIdleDeviceCostsLittle(t *testing.T) {
+	n, d, _ := start(t, Config{Cells: 3, Devices: 1})
+	thin(d)
+	bytes := count(n, d)
+	if n.Run(90 * minute); *bytes > 40_000 || d.Status().CutOff {
+		t.Errorf("90 idle minutes took %d bytes of frames, and end in %+v", *bytes, d.Status())
+	}
+}
+
+func TestALongOutageDoesNotDelayTheRoster(t *testing.T) {
+	n, d, to := start(t, Config{Cells: 2})
+	away := n.Confine(d)
+	m := d.Send(to, 100)
+	n.Run(2 * time.Hour)
+	n.Burn(d.Home()[0])
+	n.Publish()
+	n.Run(n.Between(0, minute))
+	away.Heal()
+	awaitRoster(n, minute, d)
+	n.AwaitReceived(minute, m)
+}
+
+// A carrier that forgets a flow, or a change of address, leaves both ends believing in it.
+func TestLinksThatDieSilentlyAreReplacedInTimeForABurn(t *testing.T) {
+	for wait := time.Duration(0); wait < 30*second; wait += 4 * second {
+		n, d, other := start(t, Config{Cells: 3})
+		n.Run(minute + wait)
+		d.ForgetFlows()
+		n.Burn(d.Home()[0])
+		n.Publish()
+		m := other.Send(d, 100)
+		awaitRoster(n, minute, d)
+		n.AwaitReceived(minute, m)
+	}
+}

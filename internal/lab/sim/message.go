@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint"
+)
+
+// A Message is one send, and what the users at both ends have seen of it.
+type Message struct {
+	Number int
+	From   *Device
+	To     string
+	Size   int
+
+	Err                                  error // why the sender refused it
+	Accepted, Saved, Delivered, Received bool  // at any time, in any life of the devices
+
+	handed  bool
+	after   *Message // the one before it from the same device to the same name
+	letters []*letter
+}
+
+func (m *Message) String() string { return fmt.Sprintf("m%d(%s>%s)", m.Number, m.From, m.To) }
+
+// A body is its message's mark over and over, so that any part of it tells whose it is.
+const markStart = "\xd7\x1f"
+
+func (m *Message) body() []byte {
+	mark := binary.BigEndian.AppendUint32([]byte(markStart), uint32(m.Number))
+	return bytes.Repeat(mark, m.Size/len(mark)+1)[:m.Size]
+}
+
+// marked finds the message that some text is part of.
+func (n *Network) marked(text []byte) *Message {
+	const size = len(markStart) + 4
+	// Text starts with a label, whose bytes could be anything, so this looks from the end.
+	for at := len(text) - 2*size; at >= 0; at-- {
+		if mark := text[at : at+size]; bytes.HasPrefix(mark, []byte(markStart)) && bytes.HasPrefix(text[at+size:], mark) {
+			if number := int(binary.BigEndian.Uint32(mark[len(markStart):])); number < len(n.Messages) {
+				return n.Messages[number]
+			}
+		}
+	}
+	return nil
+}
+
+// notify checks each thing that a device tells its user.
+func (d *Device) notify(e endpoint.Event) {
+	switch e.Kind {
+	case endpoint.Received:
+		d.read(e.Incoming)
+	case endpoint.Progressed:
+		if int(e.Outgoing.Pos) <= len(d.outbox) {
+			d.progressed(d.outbox[e.Outgoing.Pos-1], e.Outgoing)
+		}
+	case endpoint.RosterChanged:
+		d.sawRoster()
+	case endpoint.GapFound:
+		if d.net.Logf("%s reports a gap from %s", d, e.Gap.From); !d.restored {
+			d.net.Failf("%s reports a gap from %s, and was never restored", d, e.Gap.From)
+		}
+	}
+}
+
+// sawRoster checks P1.
+func (d *Device) sawRoster() {
+	b := d.endpoint.Bundle()
+	switch version := b.Roster.Version; {
+	case !d.net.signed[b.Sum()]:
+		d.net.Failf("P1: %s holds a version %d that the root did not sign", d, version)
+	case version < d.version:
+		d.net.Failf("P1: %s went back from version %d to %d", d, d.version, version)
+	case version > d.version:
+		d.net.Logf("%s holds roster %d", d, version)
+		d.version, d.lagging = version, d.Skew < 0
+	}
+}
+
+// reread compares what a device has on starting with what its user saw before.
+func (d *Device) reread() {
+	inbox, outbox := d.endpoint.Inbox(0, len(d.net.Messages)+1), d.endpoint.Outbox(0, len(d.outbox))
+	if len(inbox) < len(d.inbox) || len(outbox) < len(d.outbox) {
+		d.net.Failf("rule 12: %s showed %d messages in and %d out, and now has %d and %d", d, len(d.inbox), len(d.outbox), len(inbox), len(outbox))
+	}
+	for i, in := range inbox {
+		if i >= len(d.inbox) {
+			d.read(in)
+		} else if !bytes.Equal(in.Body, d.inbox[i].body()) {
+			d.net.Failf("P2: place %d of %s's inbox no longer holds %s", in.Pos, d, d.inbox[i])
+		}
+	}
+	for i, m := range d.outbox {
+		d.progressed(m, outbox[i])
+	}
+}
+
+// read checks P2 at the recipient: intact, once and in order.
+func (d *Device) read(in endpoint.Incoming) {
+	n, m := d.net, d.net.marked(in.Body)
+	switch {
+	case m == nil || !bytes.Equal(in.Body, m.body()) || in.From != m.From.Identity.Name || m.To != d.Identity.Name:
+		n.Failf("P2: %s received %d bytes from %s that were never sent to it (%v)", d, len(in.Body), in.From, m)
+	case int(in.Pos) != len(d.inbox)+1:
+		n.Failf("P2: %s put %s in place %d of an inbox of %d", d, m, in.Pos, len(d.inbox))
+	case slices.Contains(d.inbox, m):
+		n.Failf("P2: %s received %s twice", d, m)
+	}
+	for _, earlier := range d.inbox {
+		if earlier.follows(m) {
+			n.Failf("P2: %s received %s after %s", d, m, earlier)
+		}
+	}
+	if before := m.after; before != nil && !slices.Contains(d.inbox, before) {
+		d.checkSkipped(before, m)
+	}
+	n.Logf("%s is received", m)
+	d.inbox, m.Received = append(d.inbox, m), true
+}
+
+// checkSkipped allows a message to be missing only if the recipient had it, or had begun to take
+// it, before it was restored or replaced. A restored one must say so.
+func (d *Device) checkSkipped(missing, next *Message) {
+	n := d.net
+	switch {
+	case missing.Received && n.replaced(d):
+	case !d.restored || !missing.begun():
+		n.Failf("P2: %s received %s without %s", d, next, missing)
+	case !slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == next.From.Identity.Name }):
+		n.Failf("rule 13: %s skipped %s and reports no gap", d, missing)
+	}
+}
+
+// replaced reports whether another device bore the name before d.
+func (n *Network) replaced(d *Device) bool { return d.Card.Serial > 1 }
+
+func (m *Message) follows(other *Message) bool {
+	for m != nil && m.Number > other.Number {
+		m = m.after
+	}
+	return m == other
+}
+
+func (m *Message) begun() bool {
+	return m.Received || slices.ContainsFunc(m.letters, (*letter).acknowledged)
+}
+
+func (d *Device) accepted(m *Message, out endpoint.Outgoing) {
+	if int(out.Pos) != len(d.outbox)+1 {
+		d.net.Failf("%s put %s in place %d of an outbox of %d", d, m, out.Pos, len(d.outbox))
+	}
+	m.Accepted, m.after, d.lastTo[m.To] = true, d.lastTo[m.To], m
+	d.outbox = append(d.outbox, m)
+	d.progressed(m, out)
+}
+
+// progressed checks what the sender is told.
+func (d *Device) progressed(m *Message, out endpoint.Outgoing) {
+	n := d.net
+	switch {
+	case out.State == endpoint.Delivered && !m.Delivered:
+		if !m.Received && (!n.bearers[m.To].restored || !m.begun()) {
+			n.Failf("%s is called delivered, and its recipient never had it", m)
+		}
+		n.Logf("%s is seen delivered", m)
+		m.Saved, m.Delivered = true, true
+	case out.State == endpoint.Saved && out.Relays != nil:
+		n.Logf("%s is seen saved by %v", m, out.Relays)
+		m.Saved = true
+		n.checkSaved(m, out.Relays)
+	case out.State == endpoint.Saved && !m.Saved && !m.begun():
+		n.Failf("rule 7: %s is called saved on nobody's word", m)
+	}
+	d.meetDoom()
+}

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"sync"
+	"testing"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seeds     = flag.Uint64("seeds", 150, "how many seeds to run")
+	workers   = flag.Int("workers", 1, "how many processes share the seeds")
+	story     = flag.Bool("story", false, "print what happens")
+	frames    = flag.Bool("frames", false, "print what happens, and every frame")
+)
+
+func traced(config Config) Config {
+	if *story || *frames {
+		config.Trace, config.Frames = os.Stdout, *frames
+	}
+	return config
+}
+
+func TestRandom(t *testing.T) {
+	if *workers > 1 {
+		shareSeeds(t)
+		return
+	}
+	debug.SetGCPercent(800)
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			defer func() {
+				if cause := recover(); cause != nil {
+					t.Errorf("seed %d: panic: %v\n%s", seed, cause, debug.Stack())
+				}
+				if t.Failed() {
+					t.Logf("replay: go test ./internal/lab/sim -run Random -seed %d -seeds 1 -story", seed)
+				}
+			}()
+			Random(t, traced(Config{Seed: seed}))
+		})
+	}
+}
+
+// shareSeeds uses processes, because a replay needs the process's source of randomness to itself.
+func shareSeeds(t *testing.T) {
+	const most = 250
+	batch := max(min(most, *seeds/uint64(*workers)), 1)
+	starts, end := make(chan uint64), *firstSeed+*seeds
+	var running sync.WaitGroup
+	for range *workers {
+		running.Go(func() {
+			for start := range starts {
+				worker := exec.Command(os.Args[0], "-test.run=^TestRandom$", fmt.Sprint("-seed=", start), fmt.Sprint("-seeds=", min(batch, end-start)))
+				worker.Env = append(os.Environ(), "GOMAXPROCS=1")
+				if output, err := worker.CombinedOutput(); err != nil {
+					t.Errorf("seeds from %d: %v\n%s", start, err, output)
+				}
+			}
+		})
+	}
+	for start := *firstSeed; start < end; start += batch {
+		starts <- start
+	}
+	close(starts)
+	running.Wait()
+	t.Logf("ran seeds %d to %d", *firstSeed, end-1)
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	digests := make(map[uint64]bool)
+	for seed := range uint64(12) {
+		var first, second bytes.Buffer
+		digest := Random(t, Config{Seed: seed, Trace: &first}).Digest()
+		if Random(t, Config{Seed: seed, Trace: &second}).Digest() != digest || !bytes.Equal(first.Bytes(), second.Bytes()) {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+		digests[digest] = true
+	}
+	if len(digests) != 12 {
+		t.Error("different seeds gave the same run")
+	}
+}

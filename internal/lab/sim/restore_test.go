@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// Rule 12.
+func TestARecipientThatLosesPowerAtAnyMomentDecidesOnce(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	to.Disk.Latency = 100 * time.Millisecond
+	for after := time.Duration(0); after < 400*time.Millisecond; after += 10 * time.Millisecond {
+		messages := []*Message{from.Send(to, 100), from.Send(to, 9000)}
+		n.Run(after)
+		to.CutPower()
+		to.Start()
+		n.AwaitReceived(minute, messages...)
+	}
+	n.Settle()
+}
+
+// Rule 13.
+func TestARestoredSenderUsesNoNumberTwice(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	n.AwaitReceived(soon, sendSome(from, to, 2, 100)...)
+	away := n.Confine(from)
+	queued := from.Send(to, 100)
+	n.Run(second)
+	backup := from.Backup()
+	away.Heal()
+	n.AwaitReceived(minute, append(sendSome(from, to, 2, 100), queued)...)
+	n.Skip(6 * day)
+	n.Burn(from.Home()[0])
+	n.Publish()
+	awaitRoster(n, minute, from)
+
+	n.Confine(to)
+	waiting := from.Send(to, 100)
+	n.AwaitSaved(minute, waiting)
+	for range 2 {
+		from.Restore(backup)
+		n.AwaitSaved(minute, sendSome(from, to, 3, 100)...)
+	}
+	n.Settle()
+	n.AwaitReceived(0, n.Messages...)
+}
+
+func TestARestoredRecipientJumpsAndReportsTheGap(t *testing.T) {
+	for name, meanwhile := range map[string]func(n *Network, from, to *Device){
+		"within a conversation": func(n *Network, from, to *Device) { n.AwaitReceived(soon, sendSome(from, to, 3, 100)...) },
+		"many conversations on": func(n *Network, from, to *Device) {
+			for range 12 {
+				from.Kill()
+				from.Start()
+				n.AwaitReceived(minute, from.Send(to, 100))
+			}
+		},
+		"after its cell was replaced": func(n *Network, from, to *Device) {
+			n.AwaitReceived(soon, sendSome(from, to, 3, 100)...)
+			old := to.Home()
+			n.ReplaceCell(old[0].Cell)
+			n.Publish()
+			awaitSettled(n)
+			destroyAll(old)
+		},
+		"after its cell was lost": func(n *Network, from, to *Device) {
+			awaitDelivered(n, sendSome(from, to, 3, 100)[2])
+			old := to.Home()
+			destroyAll(old)
+			n.ReplaceCell(old[0].Cell)
+			n.Publish()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := start(t, Config{Cells: 2})
+			n.AwaitReceived(soon, from.Send(to, 100))
+			backup := to.Backup()
+			meanwhile(n, from, to)
+			n.Run(soon)
+			to.Restore(backup)
+			n.AwaitReceived(2*minute, sendSome(from, to, 2, 100)...)
+			if gaps := to.Gaps(); len(gaps) == 0 || gaps[0].From != from.Identity.Name || gaps[0].After != 1 {
+				t.Errorf("the gaps are %+v", gaps)
+			}
+			n.Settle()
+		})
+	}
+}
+
+func TestBothEndsAreRestored(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	awaitDelivered(n, from.Send(to, 100))
+	backups := []Backup{from.Backup(), to.Backup()}
+	for range 10 {
+		from.Kill()
+		from.Start()
+		n.AwaitReceived(minute, from.Send(to, 100))
+	}
+	from.Restore(backups[0])
+	to.Restore(backups[1])
+	n.AwaitReceived(minute, from.Send(to, 100), to.Send(from, 100))
+}
+
+func TestARelaysStateForAPairStaysBounded(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		n, from, to := start(t, Config{Cells: 1})
+		awaitDelivered(n, from.Send(to, 100))
+		backup := from.Backup()
+		rowsAfter := func(restarts int) (rows int) {
+			for range restarts {
+				if from.Kill(); restored {
+					from.Restore(backup)
+				}
+				from.Start()
+				awaitDelivered(n, from.Send(to, 100))
+			}
+			n.Run(minute)
+			for _, r := range to.Home() {
+				rows = max(rows, len(r.Disk.Table()))
+			}
+			return rows
+		}
+		if early, late := rowsAfter(20), rowsAfter(60); late > early {
+			t.Errorf("restored=%v: a relay has %d rows after 20 restarts, and %d after 80", restored, early, late)
+		}
+	}
+}

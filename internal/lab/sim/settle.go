@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/lab/sim/world"
+)
+
+const (
+	rosterBound = 60 * time.Second // P3
+	settleBound = 120 * time.Second
+)
+
+// Heal ends every fault but the liars: cuts, holds, crashes, pauses, bad disks and wrong clocks.
+func (n *Network) Heal() {
+	n.Logf("all faults heal")
+	n.cuts = nil
+	for _, node := range n.nodes() {
+		fresh := world.NewDisk()
+		node.Disk.Failing, node.Disk.Capacity, node.Disk.Latency = false, fresh.Capacity, fresh.Latency
+		node.Skew, node.Rate, node.Delay = 0, 0, min(node.Delay, 40*time.Millisecond)
+		node.Resume()
+	}
+	for _, r := range n.Relays {
+		r.Hold.Set(false)
+		r.Start()
+	}
+	for _, d := range n.Devices {
+		d.Hold.Set(false)
+		d.Start()
+	}
+}
+
+// Settle heals the network and demands progress: the roster everywhere, every message that is
+// owed received, and its sender told.
+func (n *Network) Settle() {
+	n.t.Helper()
+	n.Heal()
+	began := n.Elapsed()
+	if !n.Time().Add(settleBound+rosterBound).Before(n.Bundle.Roster.Expires) || slices.ContainsFunc(n.living(), (*Device).expired) {
+		n.Config.Life = max(n.Config.Life, time.Hour)
+		n.Renew()
+		n.Publish()
+	} else if !slices.ContainsFunc(n.Seated(), func(r *Relay) bool { return r.Honest() && r.Status().Version == n.Bundle.Roster.Version }) {
+		n.Publish()
+	}
+	n.Await("P3: the roster to reach every device", rosterBound, func() bool {
+		return !slices.ContainsFunc(n.living(), func(d *Device) bool { return !d.Current() })
+	})
+	if !n.Within(settleBound-(n.Elapsed()-began), func() bool { return len(n.outstanding()) == 0 }) {
+		n.Failf("P2: %v after all faults healed:\n  %s\n%s", settleBound, strings.Join(n.outstanding(), "\n  "), n.describe())
+	}
+}
+
+func (d *Device) expired() bool { return d.Status().Expired }
+
+func (n *Network) living() []*Device {
+	return slices.DeleteFunc(slices.Clone(n.Devices), func(d *Device) bool { return d.Destroyed || d.Revoked })
+}
+
+// outstanding lists what the network still owes.
+func (n *Network) outstanding() (debts []string) {
+	for _, m := range n.Messages {
+		to, from := n.bearers[m.To], m.From
+		if to.Destroyed || to.Revoked {
+			continue
+		}
+		sending := !from.Destroyed && !from.Revoked
+		kept := sending && slices.Contains(from.outbox, m)
+		saved := !n.Lossy && slices.ContainsFunc(m.letters, func(l *letter) bool { return l.saved && l.conv.to == to })
+		switch {
+		case sending && slices.Contains(from.pending, m):
+			debts = append(debts, fmt.Sprint(m, " is not answered"))
+		case (kept || saved) && !m.Received && (!to.restored || !m.begun()):
+			debts = append(debts, fmt.Sprintf("%s is not received (saved: %v, reason: %q, %s)", m, m.Saved, m.Outgoing().Reason, m.whereabouts()))
+		case kept && m.Outgoing().State != endpoint.Delivered:
+			debts = append(debts, fmt.Sprintf("%s is received, and its sender does not know (reason: %q)", m, m.Outgoing().Reason))
+		}
+	}
+	return debts
+}
+
+// Outgoing is how the sender shows the message just now.
+func (m *Message) Outgoing() endpoint.Outgoing {
+	out, _ := m.From.endpoint.Outgoing(uint64(slices.Index(m.From.outbox, m) + 1))
+	return out
+}
+
+func (m *Message) whereabouts() string {
+	if i := slices.IndexFunc(m.letters, (*letter).owed); i >= 0 {
+		return fmt.Sprintf("letter %d is on %v", m.letters[i].seq, m.letters[i].on)
+	}
+	return fmt.Sprint(len(m.letters), " letters were sent")
+}
+
+// AwaitSaved waits for the senders to see the messages saved.
+func (n *Network) AwaitSaved(limit time.Duration, messages ...*Message) {
+	n.t.Helper()
+	n.Await(fmt.Sprint(messages, " to be saved"), limit, func() bool {
+		return !slices.ContainsFunc(messages, func(m *Message) bool { return !m.Saved })
+	})
+}
+
+// AwaitReceived waits for the messages to be in their recipients' inboxes.
+func (n *Network) AwaitReceived(limit time.Duration, messages ...*Message) {
+	n.t.Helper()
+	n.Await(fmt.Sprint(messages, " to be received"), limit, func() bool {
+		return !slices.ContainsFunc(messages, func(m *Message) bool { return !slices.Contains(n.bearers[m.To].inbox, m) })
+	})
+}
+
+// Holds reports whether all of a message is on the relay's synced disk.
+func (r *Relay) Holds(m *Message) bool {
+	return len(m.letters) > 0 && !slices.ContainsFunc(m.letters, func(l *letter) bool { return !slices.Contains(l.on, r) })
+}

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint"
+)
+
+// Rule 6: the home cell is wholly captured, answers every keep-alive, and says that nothing is new.
+func TestARosterFindsAnyHonestPath(t *testing.T) {
+	paths := map[string]func(n *Network, d *Device) []Party{
+		"one relay of another cell": func(n *Network, d *Device) []Party {
+			return []Party{n.Relays[slices.IndexFunc(n.Relays, func(r *Relay) bool { return r.Honest() })]}
+		},
+		"a mirror":           func(n *Network, _ *Device) []Party { return []Party{n.Mirror} },
+		"a recovery address": func(n *Network, _ *Device) []Party { return []Party{n.Recovery} },
+		"a chain of four neighbours": func(n *Network, d *Device) []Party {
+			chain := append([]*Device{d}, slices.DeleteFunc(slices.Clone(n.Devices), func(other *Device) bool { return other == d })[:4]...)
+			for i, link := range chain[:4] {
+				if link.Meet(chain[i+1]); i > 0 {
+					n.Confine(link, chain[i-1], chain[i+1])
+				}
+			}
+			return []Party{chain[1]}
+		},
+	}
+	for name, path := range paths {
+		t.Run(name, func(t *testing.T) {
+			n, d, _ := start(t, Config{Cells: 4})
+			captured := d.Home()
+			for _, r := range captured {
+				r.Turn("freeze")
+			}
+			n.Confine(d, append(path(n, d), Parties(captured)...)...)
+			n.Run(2 * minute)
+			n.ReplaceCell(captured[0].Cell)
+			n.Publish()
+			awaitRoster(n, 45*second, d)
+		})
+	}
+}
+
+// Rules 6 and 7, and P4: a relay that freezes a device can't also show it "saved".
+func TestAFrozenDeviceKnowsItAndStopsAtExpiry(t *testing.T) {
+	n, d, to := start(t, Config{Cells: 3, Life: 10 * minute})
+	liar := d.Home()[0]
+	liar.Turn("freeze", "drop", "rollback")
+	cut := n.Confine(d, liar)
+	n.Run(minute)
+	expires := n.Bundle.Roster.Expires
+	n.Config.Life = day
+	n.Burn(liar)
+	n.Publish()
+	n.Run(second)
+
+	kept := []*Message{d.Send(to, 100), d.Send(d, 100)}
+	n.Await("the device to say that it may be cut off", minute, func() bool { return d.Status().CutOff })
+	n.Never("mail was called saved on a liar's word", expires.Sub(n.Time()), func() bool { return kept[0].Saved || kept[1].Saved })
+
+	for _, mishap := range []func(){func() {}, d.Kill, func() { d.Skew = -day }, d.CutPower} {
+		mishap()
+		d.Start()
+		late := d.Send(to, 100)
+		if n.Run(5 * second); !errors.Is(late.Err, endpoint.ErrExpired) || !d.Status().Expired {
+			t.Fatalf("past the expiry a send gave %v, with the status %+v", late.Err, d.Status())
+		}
+	}
+
+	peer := bystander(n, d, to)
+	cut.Heal()
+	n.Confine(d, liar, peer)
+	d.Meet(peer)
+	awaitRoster(n, minute, d)
+	n.Settle()
+	n.AwaitReceived(0, kept...)
+}
+
+// Rule 7: keys that were burned one after another prove nothing to a device that missed the news.
+func TestTwoBurnedKeysCannotShowSaved(t *testing.T) {
+	n, d, _ := start(t, Config{Cells: 3})
+	burned := d.Home()[:2]
+	away := n.Confine(d)
+	for _, r := range burned {
+		r.Turn("freeze", "drop")
+		n.Burn(r)
+		n.Publish()
+		awaitSettled(n)
+	}
+	n.Run(minute)
+	away.Heal()
+	n.Confine(d, Parties(burned)...)
+	d.NetworkChanged()
+	m := d.Send(d, 100)
+	n.Never("two burned relays showed mail saved", 3*minute, func() bool { return m.Saved })
+	n.Settle()
+}
+
+// Rule 7: a receipt under a roster that the sender lacks does not count until it has it.
+func TestAReceiptFromTheFutureWaitsForItsRoster(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 3})
+	n.Confine(to)
+	from.Hold.Set(true)
+	n.Renew()
+	n.Publish()
+	awaitSettled(n)
+	m := from.Send(to, 100)
+	n.Never("a receipt for another roster counted", minute, func() bool { return m.Saved })
+	from.Hold.Set(false)
+	n.AwaitSaved(soon, m)
+}
+
+func TestADeviceWorksThroughAnotherCellsRelay(t *testing.T) {
+	n, d, other := start(t, Config{Cells: 3})
+	n.Confine(d, other.Home()[0])
+	n.AwaitReceived(2*minute, d.Send(other, 100), other.Send(d, 100))
+	n.AwaitReceived(soon, d.Send(other, 50_000), other.Send(d, 50_000))
+}
