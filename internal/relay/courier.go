@@ -108,10 +108,10 @@ func (rd *round) retryLacking() {
 }
 
 // tellFinished lets a cellmate be ready. One that refused some mail, for a full disk say, must
-// still serve the rest.
+// still serve the rest, but is not settled.
 func (r *Relay) tellFinished(p *peer, rd *round) {
 	if !rd.behind {
-		p.contact.link.Send(&wire.Finished{Version: rd.version})
+		p.contact.link.Send(&wire.Finished{Version: rd.version, Lacking: len(rd.lacking) > 0})
 	}
 }
 

@@ -137,16 +137,18 @@ func (r *Relay) tellIfSettled(p *peer) {
 	}
 }
 
-func (r *Relay) peerFinished(c *contact, version uint64) {
+func (r *Relay) peerFinished(c *contact, f *wire.Finished) {
 	key := c.link.Peer()
-	if old := r.removed(key); old != nil && version >= old.Version {
+	if old := r.removed(key); old != nil && f.Version >= old.Version {
 		r.store.Put(record.Key(finishedTable, key[:]), []byte{1})
 	}
 	p := r.peerOf(c)
 	if !r.isMate(p) {
 		return
 	}
-	p.finished = version
+	if !f.Lacking {
+		p.finished = f.Version
+	}
 	if !r.ready {
 		r.ready = true
 		r.log.Info("ready", "caught_up_with", p.Name)

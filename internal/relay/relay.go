@@ -341,7 +341,7 @@ func (r *Relay) fromRelay(c *contact, frame wire.Frame) {
 	case *wire.Parcel:
 		r.takeParcel(c, f)
 	case *wire.Finished:
-		r.peerFinished(c, f.Version)
+		r.peerFinished(c, f)
 	}
 }
 

@@ -95,6 +95,9 @@ func (f *Parcel) Code(c *Coder) { List(c, &f.Packets, MaxBatch, (*Packet).Code) 
 
 // Finished from a cellmate says that it has offered all that it holds. From a removed relay
 // it says that it is settled.
-type Finished struct{ Version uint64 }
+type Finished struct {
+	Version uint64
+	Lacking bool // the cellmate was offered mail that it did not take
+}
 
-func (f *Finished) Code(c *Coder) { c.Uint(&f.Version) }
+func (f *Finished) Code(c *Coder) { c.Uint(&f.Version); c.Flags(&f.Lacking) }
