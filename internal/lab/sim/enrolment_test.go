@@ -31,6 +31,7 @@ func TestMailForALostPhoneIsSealedAgainForItsReplacement(t *testing.T) {
 		n, from, lost := start(t, Config{Cells: 2})
 		awaitDelivered(n, from.Send(lost, 100))
 		away := n.Confine(lost)
+		lost.ForgetFlows()
 		waiting := []*Message{from.Send(lost, 100), from.Send(lost, 300_000), from.Send(lost, 100)}
 		n.AwaitSaved(minute, waiting...)
 		if revokeFirst {

@@ -45,7 +45,7 @@ func (n *Network) Settle() {
 		n.Config.Life = max(n.Config.Life, time.Hour)
 		n.Renew()
 		n.Publish()
-	} else if !slices.ContainsFunc(n.Seated(), func(r *Relay) bool { return r.Honest() && r.Status().Version == n.Bundle.Roster.Version }) {
+	} else if !slices.ContainsFunc(n.Seated(), (*Relay).spreadsNewest) || slices.ContainsFunc(n.living(), (*Device).stranded) {
 		n.Publish()
 	}
 	n.Await("P3: the roster to reach every device", rosterBound, func() bool {
@@ -54,6 +54,18 @@ func (n *Network) Settle() {
 	if !n.Within(settleBound-(n.Elapsed()-began), func() bool { return len(n.outstanding()) == 0 }) {
 		n.Failf("P2: %v after all faults healed:\n  %s\n%s", settleBound, strings.Join(n.outstanding(), "\n  "), n.describe())
 	}
+}
+
+func (r *Relay) spreadsNewest() bool {
+	return r.Honest() && r.Status().Version == r.net.Bundle.Roster.Version
+}
+
+// stranded reports whether the device knows no honest relay that is still seated, and so needs a mirror.
+func (d *Device) stranded() bool {
+	return !slices.ContainsFunc(d.net.Seated(), func(r *Relay) bool {
+		_, _, known := d.endpoint.Bundle().Roster.Find(r.Key)
+		return known && r.Honest()
+	})
 }
 
 func (d *Device) expired() bool { return d.Status().Expired }

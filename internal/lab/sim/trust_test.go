@@ -71,8 +71,10 @@ func TestADeviceSleepsThroughThreeSuccessionsAndEveryRelayItKnew(t *testing.T) {
 		n.ReplaceCell(old[0].Cell)
 		n.Publish()
 		n.Await("the old relays to hand over", 2*minute, n.Settled)
-		n.Run(second)
-		destroyAll(old)
+		for _, r := range old {
+			r.Destroy()
+			n.WriteOff(r)
+		}
 	}
 	away.Heal()
 	d.Resume()
