@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -33,7 +35,13 @@ func (db *DB) extendChain(batch *pebble.Batch) {
 	batch.Set(marker(db.commits), nil, nil)
 }
 
-func (db *DB) checkChain() error {
+// hasTables is asked before Pebble opens, since it removes those that its manifest does not name.
+func (db *DB) hasTables() bool {
+	names, _ := db.fs.List(db.dir)
+	return slices.ContainsFunc(names, func(name string) bool { return filepath.Ext(name) == tableFile })
+}
+
+func (db *DB) checkChain(hadTables bool) error {
 	var found []byte
 	var markers []uint64
 	err := scan(db.pebble, ownKeys, nil, func(key, value []byte) bool {
@@ -47,7 +55,7 @@ func (db *DB) checkChain() error {
 	switch {
 	case err != nil:
 		return err
-	case found == nil && len(markers) == 0:
+	case found == nil && len(markers) == 0 && !hadTables:
 		db.commits = 0
 	case found != nil && !bytes.Equal(found, format):
 		return errNewerFormat

@@ -105,10 +105,11 @@ func (db *DB) open() (err error) {
 		level.BlockSize = 8 << 10
 		level.Compression = func() *sstable.CompressionProfile { return sstable.NoCompression } // mail is sealed
 	}
+	hadTables := db.hasTables()
 	if db.pebble, err = pebble.Open(db.dir, options); err != nil {
 		return err
 	}
-	return db.checkChain()
+	return db.checkChain(hadTables)
 }
 
 // classify tells damage, which it remembers, from trouble that leaves the files as they are, such

@@ -34,16 +34,6 @@ func applied(t *testing.T, db *DB) int {
 	return n
 }
 
-// beforeWrites calls f ahead of every change to a disk, which fails if f does.
-func beforeWrites(disk vfs.FS, f func() error) vfs.FS {
-	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpLock || op.Kind == errorfs.OpMkdirAll || op.Kind == errorfs.OpFileClose {
-			return nil
-		}
-		return f()
-	}))
-}
-
 func TestAgreesWithAMap(t *testing.T) {
 	dir := t.TempDir()
 	kvtest.AgreesWithAMap(t, func() kv.Backend { return open(t, dir, nil) })
@@ -61,7 +51,7 @@ func TestAPowerCutAtAnyStepLosesNothingConfirmed(t *testing.T) {
 	var cuts []cut
 	var confirmed atomic.Int64
 	random := rand.New(rand.NewPCG(5, 6))
-	watched := beforeWrites(disk, func() error {
+	watched := kvtest.BeforeWrites(disk, func() error {
 		mu.Lock()
 		defer mu.Unlock()
 		n := int(confirmed.Load())
@@ -133,7 +123,7 @@ func TestADiskThatFillsAtAnyStep(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		var writes atomic.Int64
 		var freed atomic.Bool
-		filling := beforeWrites(disk, func() error {
+		filling := kvtest.BeforeWrites(disk, func() error {
 			if writes.Add(1) > step && !freed.Load() {
 				return syscall.ENOSPC
 			}
