@@ -94,9 +94,7 @@ func (l *link) Splice(addresses []string) {
 		defer h.stats.tunnels.Add(-1)
 		defer t.idle.Stop()
 		defer t.close()
-		if err := t.run(l, addresses); err != nil {
-			h.config.Log.Debug("tunnel ended", "error", err)
-		}
+		h.config.Log.Debug("tunnel ended", "cause", t.run(l, addresses))
 	}()
 }
 

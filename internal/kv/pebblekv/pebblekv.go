@@ -161,6 +161,9 @@ func (db *DB) Scan(from, limit []byte, visit func(key, value []byte) bool) error
 	if limit == nil || bytes.Compare(limit, ownKeys) > 0 {
 		limit = ownKeys
 	}
+	if len(from) == 0 {
+		from = []byte{0} // Pebble takes no empty bound
+	}
 	if bytes.Compare(from, limit) >= 0 {
 		return nil
 	}
