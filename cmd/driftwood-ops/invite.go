@@ -9,13 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/desk"
 	"tideline.example/driftwood/internal/durable"
 	"tideline.example/driftwood/internal/invite"
 	"tideline.example/driftwood/internal/staff"
-	"tideline.example/driftwood/roster"
 )
 
 type inviteCommand struct {
@@ -129,23 +127,13 @@ func (c *redeemCommand) Run(ctx context.Context) error {
 	ctx, stop := untilStopped(ctx)
 	defer stop()
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	return e.client.ServeDesk(ctx, e.bundle, func(b *roster.Bundle, calls [][]byte) (answers [][]byte, cards []*card.Card, err error) {
-		redemptions, err := e.Redeem(b, calls)
-		answers = make([][]byte, len(redemptions))
-		for i, r := range redemptions {
-			if r == nil {
-				continue
-			}
-			if answers[i] = r.Answer; r.Card == nil {
-				log.Warn("refused an invitation", "name", r.Name, "told", r.Refusal.Error())
-				continue
-			}
-			if cards = append(cards, r.Card); !r.Again && err == nil {
-				err = c.print(cardLine{Name: r.Name, Serial: r.Card.Serial}, "%s is enrolled", r.Name)
-			}
+	return e.client.ServeDesk(ctx, e.bundle, e.Clerk(func(r *desk.Redemption) {
+		if r.Card == nil {
+			log.Warn("refused an invitation", "name", r.Name, "told", r.Refusal.Error())
+		} else if !r.Again {
+			c.print(cardLine{Name: r.Name, Serial: r.Card.Serial}, "%s is enrolled", r.Name) // the ledger has it, should this fail
 		}
-		return answers, cards, err
-	}, log)
+	}), log)
 }
 
 type invitationsCommand struct {

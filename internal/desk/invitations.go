@@ -222,3 +222,20 @@ func (d *Desk) redeem(l *ledger, record *Invited, text []byte) *Redemption {
 	}
 	return &Redemption{Name: record.Name, Card: c, Again: again}
 }
+
+// Clerk is Redeem in the form that ops.Client.ServeDesk takes. It reports each redemption.
+func (d *Desk) Clerk(report func(*Redemption)) func(*roster.Bundle, [][]byte) ([][]byte, []*card.Card, error) {
+	return func(b *roster.Bundle, calls [][]byte) (answers [][]byte, cards []*card.Card, err error) {
+		redemptions, err := d.Redeem(b, calls)
+		answers = make([][]byte, len(redemptions))
+		for i, r := range redemptions {
+			if r != nil {
+				report(r)
+				if answers[i] = r.Answer; r.Card != nil {
+					cards = append(cards, r.Card)
+				}
+			}
+		}
+		return answers, cards, err
+	}
+}

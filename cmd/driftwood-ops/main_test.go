@@ -1,0 +1,136 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/desk"
+	"tideline.example/driftwood/internal/invite"
+	"tideline.example/driftwood/internal/keyfile"
+	"tideline.example/driftwood/internal/ops"
+	"tideline.example/driftwood/internal/ops/opstest"
+	"tideline.example/driftwood/roster"
+	"tideline.example/driftwood/roster/rostertest"
+)
+
+func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"driftwood-ops": main}) }
+
+// Each script gets a running network of two cells, its v1.roster, and its enroller in desk.
+func TestScripts(t *testing.T) {
+	scripts, _ := filepath.Glob("testdata/*.txtar")
+	for _, script := range scripts {
+		t.Run(strings.TrimSuffix(filepath.Base(script), ".txtar"), func(t *testing.T) {
+			t.Parallel()
+			n := opstest.New(t, 2)
+			second := rostertest.NewKey(rand.Reader)
+			testscript.Run(t, testscript.Params{Files: []string{script}, Cmds: scriptCommands(t, n, second), Setup: func(env *testscript.Env) error {
+				env.Setenv("XDG_CONFIG_HOME", filepath.Join(env.WorkDir, "config"))
+				env.Setenv("GORACE", "atexit_sleep_ms=0")
+				for dir, key := range map[string]ed25519.PrivateKey{"desk": n.Enroller, "desk2": second} {
+					dir = filepath.Join(env.WorkDir, dir)
+					if err := os.Mkdir(dir, 0o700); err != nil {
+						return err
+					}
+					if err := keyfile.Create(desk.KeyPath(dir), keyfile.Enroller, key, keyfile.Passphrase{Text: "open sesame", WorkFactor: 2}); err != nil {
+						return err
+					}
+				}
+				if err := os.WriteFile(filepath.Join(env.WorkDir, "pw"), []byte("open sesame\n"), 0o600); err != nil {
+					return err
+				}
+				return os.WriteFile(filepath.Join(env.WorkDir, "v1.roster"), n.Bundle.Bytes(), 0o600)
+			}})
+		})
+	}
+}
+
+func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey) map[string]func(*testscript.TestScript, bool, []string) {
+	write := func(ts *testscript.TestScript, path string, data []byte) {
+		ts.Check(os.WriteFile(ts.MkAbs(path), data, 0o600))
+	}
+	devices := make(map[string]*card.Identity)
+	device := func(label, name string) *card.Identity {
+		if devices[label] == nil {
+			devices[label] = opstest.Identity(name)
+		}
+		return devices[label]
+	}
+	changes := map[string]func(*roster.Roster){
+		"short-lived": func(r *roster.Roster) { r.Expires = r.Issued.Add(48 * time.Hour) },
+		"add-desk2":   func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(second)) },
+		"retire-desk": func(r *roster.Roster) { r.RetiredEnrollers, r.Enrollers = r.Enrollers[:1], r.Enrollers[1:] },
+		"disown-desk": func(r *roster.Roster) { r.Enrollers = []roster.Key{roster.KeyOf(second)} },
+	}
+	return map[string]func(*testscript.TestScript, bool, []string){
+		// sign FILE [CHANGE]
+		"sign": func(ts *testscript.TestScript, _ bool, args []string) {
+			write(ts, args[0], n.Sign(changes[strings.Join(args[1:], "")]).Bytes())
+		},
+		// burn FILE RELAY...
+		"burn": func(ts *testscript.TestScript, _ bool, args []string) {
+			write(ts, args[0], n.Burn(args[1:]...).Bytes())
+		},
+		// halt RELAY...
+		"halt": func(_ *testscript.TestScript, _ bool, names []string) {
+			for _, name := range names {
+				n.Relays[name].Stop()
+			}
+		},
+		// request LABEL NAME writes LABEL.request.
+		"request": func(ts *testscript.TestScript, _ bool, args []string) {
+			write(ts, args[0]+".request", device(args[0], args[1]).Request())
+		},
+		// appear LABEL PASS
+		"appear": func(ts *testscript.TestScript, _ bool, args []string) {
+			pass, err := card.ParsePass([]byte(ts.ReadFile(args[1])))
+			ts.Check(err)
+			n.Appear(devices[args[0]], pass.Card, pass.Bundle)
+		},
+		// join LABEL INVITATION
+		"join": func(ts *testscript.TestScript, refused bool, args []string) {
+			inv, err := invite.Parse(ts.ReadFile(args[1]))
+			ts.Check(err)
+			for start := time.Now(); time.Since(start) < opstest.Patience; {
+				if _, err = invite.Redeem(t.Context(), inv, device(args[0], inv.Name)); err != invite.ErrNoDesk {
+					break
+				}
+			}
+			if _, refusal := err.(invite.Refusal); refused != refusal || !refused && err != nil {
+				ts.Fatalf("joining: %v", err)
+			}
+		},
+		// published LABEL active|revoked checks the relays' card for the device's name.
+		"published": func(ts *testscript.TestScript, _ bool, args []string) {
+			id := devices[args[0]]
+			key := n.Enroller
+			if !slices.Contains(n.Bundle.Roster.Enrollers, roster.KeyOf(key)) {
+				key = second
+			}
+			cards, err := ops.Client{Key: key, Patience: opstest.Patience}.Cards(t.Context(), n.Bundle, []string{id.Name})
+			ts.Check(err)
+			if c := cards[id.Name]; c == nil || !id.Owns(c) || c.Standing(n.Bundle.Roster) != card.Active || c.Revoked != (args[1] == "revoked") {
+				ts.Fatalf("the relays have %+v", c)
+			}
+		},
+		// await PATTERN FILE waits until a file that matches has the same content.
+		"await": func(ts *testscript.TestScript, _ bool, args []string) {
+			for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+				paths, _ := filepath.Glob(ts.MkAbs(args[0]))
+				if len(paths) > 0 && ts.ReadFile(paths[0]) == ts.ReadFile(args[1]) {
+					return
+				} else if time.Since(start) > opstest.Patience {
+					ts.Fatalf("%s never became %s", args[0], args[1])
+				}
+			}
+		},
+	}
+}
