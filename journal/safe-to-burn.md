@@ -1,0 +1,23 @@
+# Judging "safe to burn" from outside
+
+**Problem.** Each relay knows only whether it is settled itself. The operator needs a verdict on a cell, from relays of
+which some are dead, lying or already destroyed. Relays keep no shared state, so the verdict is computed by the tool.
+
+**Which relays may still hand mail to a cell?** Its own, the ones that it replaced, those of a retired cell, and, if
+the cell is new, all the others. The roster did not say which cells are new.
+
+1. *Assume that any relay may.* Safe, but one dead relay makes all 20 cells unsafe, and an alarm that is always on is ignored.
+2. *Infer it from whom each relay says that it waits for.* A relay that is down, or still on the old roster, says nothing,
+   and those are the ones that matter.
+3. *Record in the roster when a cell was added.* One field. We chose this. A cell counts as new for a roster's longest life.
+
+**A destroyed relay cannot repeat that it was settled.** Remembering it on the operator's machine would give two operators
+two verdicts. So a removed relay tells the others, and two witnesses of one cell, of whom one is honest, stand in for it.
+Two witnesses from different cells do not: there may be a liar in each.
+
+**A seized cell never hands over.** A timeout would turn possible loss into a green light without anyone deciding. The
+tool says what may be lost and waits until it is given `--write-off`. The flag is not stored, which is a nuisance for a timer
+that runs `status --check`: it must carry the flag until the roster forgets those relays.
+
+**Slow liars.** A deadline for each exchange stops a silent relay, but not one that answers just in time for ever. Once enough
+relays have finished, the rest get as long again as that took, and at least a second.
