@@ -73,6 +73,7 @@ func (f *deskFlags) open(ctx context.Context) (*enroller, error) {
 	if e.bundle != b {
 		cli.Remarkf("Using roster %d, which relays hold.", e.bundle.Roster.Version)
 	}
+	warnOfExpiry(e.bundle.Roster)
 	e.client.Key = key
 	if e.Desk, err = desk.Open(f.Dir, key); err != nil {
 		return nil, err

@@ -49,9 +49,7 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		return cli.WithStatus(cli.WrongCall, err)
 	}
 	r := b.Roster
-	if warning := ops.ExpiryWarning(r.Version, r.Expires, time.Now()); warning != "" {
-		cli.Remarkf("Warning: %s.", warning)
-	}
+	warnOfExpiry(r)
 	p, err := c.client().Publish(ctx, b, c.Via...)
 	if err != nil {
 		return err
@@ -85,6 +83,12 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		return c.print(line, "")
 	}
 	return nil
+}
+
+func warnOfExpiry(r *roster.Roster) {
+	if warning := ops.ExpiryWarning(r.Version, r.Expires, time.Now()); warning != "" {
+		cli.Remarkf("Warning: %s.", warning)
+	}
 }
 
 func reach(p *ops.Publication) string {

@@ -85,7 +85,7 @@ func fanOut(ctx context.Context, targets []target, enough func(succeeded []targe
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if succeeded = append(succeeded, t); grace == nil && enough != nil && enough(succeeded) {
+			if succeeded = append(succeeded, t); grace == nil && enough(succeeded) {
 				grace = time.AfterFunc(max(leastGrace, time.Since(start)), func() { cancel(errStraggler) })
 			}
 		})
@@ -120,6 +120,21 @@ func quorumInEachCell(targets []target) func([]target) bool {
 		}
 		return true
 	}
+}
+
+// allThatMatter is an "enough" for fanOut. A relay that was burned and is not waited for stays in
+// the roster for weeks, and its address has often become a black hole.
+func allThatMatter(targets []target) func([]target) bool {
+	matter := func(some []target) (n int) {
+		for _, t := range some {
+			if t.removed == nil || t.removed.Awaited {
+				n++
+			}
+		}
+		return n
+	}
+	all := matter(targets)
+	return func(succeeded []target) bool { return matter(succeeded) == all }
 }
 
 // homeRelays are the seated relays of the cells where the names live.

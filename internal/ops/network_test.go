@@ -182,6 +182,16 @@ func TestASilentRelayHoldsNothingUp(t *testing.T) {
 	}
 }
 
+func TestABurnedRelaysSilenceIsNotWaitedOut(t *testing.T) {
+	n, c := start(t, 1)
+	c = diverted(c, n.Relays["c01-a"], opstest.Listen(t))
+	c.Patience = time.Hour
+	publish(t, c, n.Burn("c01-a"))
+	if old := c.Survey(t.Context(), n.Bundle).Relay("c01-a"); old.Up {
+		t.Errorf("the silent relay: %+v", old)
+	}
+}
+
 func TestALiarCannotForgeOrStall(t *testing.T) {
 	n, c := start(t, 1)
 	cards, names := issue(n, 1)

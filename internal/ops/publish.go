@@ -41,7 +41,7 @@ func (c Client) Publish(ctx context.Context, b *roster.Bundle, via ...string) (*
 		targets = seatedAndRemoved(b.Roster)
 		mirrors.Go(func() { p.Mirrors = c.upload(ctx, b) })
 	}
-	errs := fanOut(ctx, targets, nil, func(ctx context.Context, i int) error {
+	errs := fanOut(ctx, targets, allThatMatter(targets), func(ctx context.Context, i int) error {
 		return c.visit(ctx, rosters, targets[i].Relay, true, func(s *session) error {
 			if s.peer.Version == b.Roster.Version && !s.holds(b) {
 				// Its roster, if it comes before the status, is the proof.
