@@ -90,19 +90,15 @@ func (e *Endpoint) takeDelivered(p *path, mark wire.Mark) {
 	if t.confirmed() > before {
 		t.reason = ""
 		e.moved(t, p)
-		return
 	}
-	// A mailbox that was full has room again.
-	if t.refused {
-		t.tries = 0
-	}
+	e.useRoom(t)
 	e.proceed(t)
 }
 
 // moved follows a rise in what is confirmed, which came through p.
 func (e *Endpoint) moved(t *thread, p *path) {
 	now, confirmed := e.host.Now(), t.confirmed()
-	if first := t.firstTry; t.tries > 0 && first.path != nil && first.n <= confirmed {
+	if first := t.firstTry; t.tries > 0 && !t.noRoom && first.path != nil && first.n <= confirmed {
 		if p == first.path {
 			// The device was too quick to give up. A long outage must not make it slow, though.
 			e.estimate.ObserveFlight(first.Flight, min(now, first.At+8*e.estimate.Patience()))
@@ -119,7 +115,7 @@ func (e *Endpoint) moved(t *thread, p *path) {
 		}
 	}
 	t.next = max(t.next, confirmed+1)
-	t.tries, t.firstTry, t.refused, t.offeredAt = 0, flight{}, false, now
+	t.tries, t.firstTry, t.cramped, t.offeredAt = 0, flight{}, max(t.cramped-1, 0), now
 	t.offering = t.offering && confirmed+1 < t.next
 	e.tellPreference()
 	e.proceed(t)

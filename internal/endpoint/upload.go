@@ -25,8 +25,11 @@ type transfer struct {
 	offeredAt time.Duration
 	offering  bool   // uploads wait for the answer to an offer
 	rewindTo  uint64 // an answer may turn next back to below this
-	refused   bool   // one letter at a time will do to find out if there is room
 	polls     int    // offers of saved letters
+
+	cramped    int    // after a refusal, this many letters go one at a time
+	noRoom     bool   // the one in flight was refused for want of room
+	launchedAt uint64 // what was delivered when it left
 
 	heardOfNewer bool // a receipt named a roster that had not come
 }
@@ -45,6 +48,9 @@ const (
 	// uploadOverhead is about what a letter costs on the link beyond its body.
 	uploadOverhead = 128
 
+	// crampedLetters must be taken in a row before a thread that met a quota speeds up again.
+	crampedLetters = 8
+
 	slowestRetry = 15 * time.Second
 	firstPoll    = 4 * time.Second
 	slowestPoll  = 6 * time.Hour
@@ -62,7 +68,7 @@ func (t *transfer) confirmed() uint64 {
 }
 
 func (t *thread) hasUpload() bool {
-	return t.card != nil && t.next <= t.durable && !t.offering && t.next <= t.saved+wire.MaxBack && (!t.refused || len(t.flights) == 0)
+	return t.card != nil && t.next <= t.durable && !t.offering && t.next <= t.saved+wire.MaxBack && (t.cramped == 0 || len(t.flights) == 0)
 }
 
 // mayUpload is checked before every upload and offer (P4).
@@ -104,7 +110,7 @@ func (e *Endpoint) entry(t *thread) *path {
 
 func (e *Endpoint) upload(t *thread) {
 	n, p := t.next, e.entry(t)
-	t.next++
+	t.next, t.noRoom, t.launchedAt = n+1, false, t.delivered
 	c, letter := e.seal(t, n)
 	letter.Back = int(n - 1 - min(t.saved, n-1))
 	content := proof.ContentOf(c.mark.Conv, &letter)
@@ -184,8 +190,10 @@ func (e *Endpoint) offerAgain(t *thread) {
 	e.probe(failed)
 	t.tries++
 	t.via = e.ranked[(slices.Index(e.ranked, failed)+1)%len(e.ranked)]
-	t.refused = t.reason != ""
-	if whole && flying <= resendBytes && !t.refused {
+	if t.reason != "" {
+		t.cramped = max(t.cramped, 1)
+	}
+	if whole && flying <= resendBytes && t.cramped == 0 {
 		e.rewind(t, t.confirmed()+1)
 	} else {
 		e.abandonFlights(t, 0)
@@ -256,8 +264,26 @@ func (e *Endpoint) takeWant(p *path, f *wire.Want) {
 func (e *Endpoint) takeRefusal(f *wire.Refusal) {
 	c := e.outgoing[f.Conv]
 	// A gap is mended by the next offer, and one owner's refusal of a first try matters to nobody.
-	if c != nil && f.Reason != wire.None && f.Reason != wire.Gap && c.thread.tries > 0 {
-		e.explain(c.thread, f.Reason.String())
+	if c == nil || f.Reason == wire.None || f.Reason == wire.Gap {
+		return
+	}
+	t := c.thread
+	if t.tries > 0 {
+		e.explain(t, f.Reason.String())
+	}
+	full := f.Reason == wire.SenderQuota || f.Reason == wire.MailboxFull || f.Reason == wire.DiskFull
+	if full && (t.tries > 0 || t.cramped > 0) {
+		t.cramped, t.noRoom = crampedLetters, true
+		e.useRoom(t)
+	}
+}
+
+// useRoom sends a refused letter again as soon as a delivery has made room for it, so that a
+// full mailbox drains at the pace of its recipient and not of the sender's retries.
+func (e *Endpoint) useRoom(t *thread) {
+	if t.noRoom && t.delivered > t.launchedAt && t.confirmed()+1 < t.next {
+		t.noRoom, t.tries = false, 0
+		e.rewind(t, t.confirmed()+1)
 	}
 }
 
