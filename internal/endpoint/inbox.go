@@ -27,6 +27,15 @@ func (e *Endpoint) takePart(c *inConv, seq int, l *label) {
 	if !l.named {
 		m.id = c.key.MessageID(seq)
 	}
+	// A sender that is restored may seal a message for a replacement device a second time, in
+	// another conversation. Only then do counts fail to tell a repeat, so only then are ids kept.
+	var seenKey []byte
+	if l.named || e.card.Serial > 1 {
+		seenKey = append(record.Key(seenTable, c.fromKey[:]), m.id[:]...)
+		if e.store.Get(seenKey) != nil {
+			return
+		}
+	}
 	if l.split {
 		partKey := func(part int) []byte {
 			return record.Numbered(append(namePrefix(partTable, c.from), l.id[:]...), uint64(part))
@@ -50,6 +59,9 @@ func (e *Endpoint) takePart(c *inConv, seq int, l *label) {
 			return
 		}
 		m.body = append(m.body, l.data...)
+	}
+	if seenKey != nil {
+		e.store.Put(seenKey, []byte{1})
 	}
 	e.counts.inbox++
 	e.store.Put(positionKey(inboxTable, e.counts.inbox), wire.Marshal(make([]byte, 0, len(m.body)+96), &m))

@@ -24,6 +24,7 @@ const (
 	pendingTable  = 'p' // position of a message that is not delivered
 	partTable     = 'q' // sender, message and part
 	inConvTable   = 'r' // conversation
+	seenTable     = 's' // sender's key and message id, of mail that may come twice
 	threadTable   = 't' // recipient
 	sendKeysTable = 'y' // the key given to Send
 )
