@@ -110,7 +110,8 @@ func (d *Device) read(in endpoint.Incoming) {
 		n.Failf("P2: %s received %s twice", d, m)
 	}
 	for _, earlier := range d.inbox {
-		if earlier.follows(m) {
+		// A restored device can't tell old mail that lies in a gap from new, and takes it late.
+		if earlier.follows(m) && (!d.restored || !m.begun()) {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}
