@@ -60,6 +60,7 @@ func start(t *testing.T, args ...string) *call {
 	// The race detector otherwise sleeps a second at each exit, and lets a racing child go on.
 	c.Env = append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0 halt_on_error=1")
 	c.Stdout, c.Stderr = &c.stdout, &c.stderr
+	c.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} // in case the tests time out
 	if err := c.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -233,7 +234,7 @@ func TestWrongCallsSayWhy(t *testing.T) {
 		{2, "within a day", append(share[:8:8], "--host", "127.0.0.2", "--start", "60")},
 		{2, "not in the list", append(share[:8:8], "--host", "127.0.0.9", "--start", time.Now().Format(time.RFC3339))},
 		{1, "not the output folder of a share", []string{"merge", t.TempDir(), "--out", out}},
-		{1, "history", []string{"check", crash}},
+		{1, "crash.jsonl: line 1", []string{"check", crash}},
 	} {
 		lab := start(t, c.args...)
 		if lab.expect(t, c.status); !strings.Contains(lab.stderr.String(), c.complaint) {

@@ -187,7 +187,7 @@ func TestShortFormsOfNamedWorkloads(t *testing.T) {
 	for _, name := range []string{"burn-at-peak", "burn-in-turn", "hostile"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := runNamed(t, name, []string{"--devices=16", "--cells=1", "--rate=30", "--duration=6s"}, "--devices-per-process", "16")
+			r := runNamed(t, name, []string{"--devices=20", "--cells=1", "--rate=30", "--duration=6s"}, "--devices-per-process", "20")
 			if r.all(history.Received, nil) == nil {
 				t.Error("nothing was delivered")
 			}

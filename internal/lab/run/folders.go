@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"tideline.example/driftwood/internal/durable"
 )
@@ -62,7 +63,10 @@ func (f *folders) empty() error {
 			return err
 		}
 		for _, entry := range entries {
-			paths = append(paths, filepath.Join(dir, entry.Name()))
+			path := filepath.Join(dir, entry.Name())
+			if !slices.ContainsFunc(f.locks, func(lock *os.File) bool { return lock.Name() == path }) {
+				paths = append(paths, path)
+			}
 		}
 	}
 	return each(paths, os.RemoveAll)
