@@ -2,6 +2,7 @@ package device
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -17,14 +18,12 @@ func Warning(s Status, now time.Time) string {
 		return "This device has been revoked or replaced, and cannot send. Ask your operator to enrol it again."
 	case s.Alarm:
 		return "This device has seen two different rosters under one version: the network's key may be stolen. Tell your operator now, by another channel."
-	case s.ClockWrong:
-		return "This device's clock is wrong, which can stop it from sending. Set the date and time."
-	case s.Expired:
+	case s.Expired && !s.ClockWrong:
 		return "This device's roster has expired, so it cannot send. Try another network, or import a newer roster from a colleague."
-	case s.CutOff:
+	case s.CutOff && s.CanSend:
 		return "This device may be cut off from the network. Messages wait here until they show as saved. Try another network."
-	case !s.CanSend:
-		return "This device cannot send now: " + s.Cause + "."
+	case s.Cause != "":
+		return strings.ToUpper(s.Cause[:1]) + strings.TrimSuffix(s.Cause[1:], ".") + "."
 	case left < expiryNotice:
 		return fmt.Sprintf("This device's roster expires in %s, and then it cannot send. Stay connected to get a new one, or tell your operator.", roughly(left))
 	}

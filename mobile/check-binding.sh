@@ -7,14 +7,18 @@ cd "$(dirname "$0")/.."
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 
-# gobind must find its own module among ours, so it is added to a copy of the module file.
-cp go.mod go.sum "$scratch"
-export GOFLAGS="-modfile=$scratch/go.mod"
+# gobind must be a dependency of the module that it runs in, so this plays an app's module.
+module=$(go list -m)
+root=$PWD
+cd "$scratch"
+go mod init app
+go mod edit -replace "$module=$root"
+go get "$module/mobile"
 go get -tool golang.org/x/mobile/cmd/gobind@v0.0.0-20261011034528-197770444867
-go tool gobind -lang=go,java,objc -outdir "$scratch/out" ./mobile
+go tool gobind -lang=go,java,objc -outdir out "$module/mobile"
 
-grep -q syncUntil "$scratch/out/java/mobile/Device.java"
-if grep -rn '// skipped' "$scratch/out"; then
+grep -q syncUntil out/java/mobile/Device.java
+if grep -rn '// skipped' out; then
 	echo "gobind cannot bind the above: use only int64, bool, string, []byte and this package's types" >&2
 	exit 1
 fi

@@ -28,7 +28,7 @@ func (doctorCommand) Help() string {
 
 func (c *doctorCommand) Run(ctx context.Context) error {
 	var evidence doctor.Evidence
-	defer remarkIfSlow("Waiting for relays and mirrors, for up to %v.", c.Timeout)()
+	defer remarkIfSlow("Waiting for relays and mirrors to answer.")()
 	err := c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
 		evidence, err = c.examine(ctx, client)
 		return err
@@ -78,12 +78,14 @@ func (c *doctorCommand) examine(ctx context.Context, client *localapi.Client) (e
 		// If this fails, the device has found a still newer one, or its status names the cause.
 		client.Stream(ctx, http.MethodPost, "/v1/roster", e.Newest.Bytes(), nil)
 	}
-	// The device's own connections need a moment more than a probe does.
-	for range 30 {
-		if readStatus() != nil || !e.AnyRelay() || len(e.Status.Connected) > 0 && !e.Status.CutOff {
-			break
-		}
-		time.Sleep(100 * time.Millisecond)
+	// The device's own connections need a moment more than a probe does. If only its home cell
+	// answers, it needs longer: until it would say that nobody else vouches for its roster.
+	wait, known := 3*time.Second, func() bool { return len(e.Status.Connected) > 0 && !e.Status.CutOff }
+	if e.OnlyHome() {
+		wait, known = 20*time.Second, func() bool { return e.Status.CutOff }
+	}
+	for end := time.Now().Add(wait); readStatus() == nil && e.AnyRelay() && !known() && time.Now().Before(end); {
+		time.Sleep(50 * time.Millisecond)
 	}
 	e.Now = time.Now()
 	return e, err

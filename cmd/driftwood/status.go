@@ -35,7 +35,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	}
 	sending := "yes"
 	if !s.CanSend {
-		sending = "no: " + s.Cause
+		sending = "no"
 	}
 	_, err = fmt.Printf("name       %s, on %s, in cell %s\nroster     version %d, expires %s\ncan send   %s\nconnected  %s\noutbox     %d undelivered, %d of them not saved yet\ninbox      up to position %d\n",
 		s.Name, s.Network, s.Cell, s.Version, s.Expires.Local().Format(time.RFC3339), sending,

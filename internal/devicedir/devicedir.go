@@ -154,7 +154,7 @@ func Join(dir string, pass *card.Pass) error {
 		return errors.New("the card in this pass is revoked: ask your operator for a new pass")
 	}
 	vault := trust.OpenFile(f.path(trustFile))
-	if old != nil {
+	if _, err := os.Stat(f.path(mailFile)); old != nil || err == nil {
 		if vault, err = f.pinnedVault(); err != nil {
 			return err
 		}

@@ -48,6 +48,11 @@ func (e Evidence) tried(kind Kind) int {
 // AnyRelay reports whether a relay proved its key.
 func (e Evidence) AnyRelay() bool { return e.count(Genuine, HomeRelay, OtherRelay) > 0 }
 
+// OnlyHome reports whether nothing beyond the home cell answered, as in a freeze.
+func (e Evidence) OnlyHome() bool {
+	return e.tried(OtherRelay) > 0 && e.count(Genuine, OtherRelay, Mirror) == 0
+}
+
 // Summary says in one line what answered.
 func (e Evidence) Summary() string {
 	share := func(kind Kind) string { return fmt.Sprint(e.count(Genuine, kind), " of ", e.tried(kind)) }
@@ -65,8 +70,8 @@ func (e Evidence) Findings() (findings []Finding) {
 	switch {
 	case len(findings) > 0:
 		return findings
-	case !e.Status.CanSend:
-		return []Finding{{"cannot_send", "The device cannot send: " + e.Status.Cause + ".", "Check that its disk has room. If that is not it, tell your operator."}}
+	case e.Status.Cause != "":
+		return []Finding{{"cannot_send", "Messages cannot leave this device.", e.Status.Warning}}
 	case len(e.Status.Connected) == 0:
 		return []Finding{{"not_admitted", "Relays answer, but the device has no working connection to them.",
 			"They may be starting or overloaded, so try again in a minute. If this lasts, ask your operator whether this device's card is still good."}}
@@ -131,7 +136,7 @@ func (e Evidence) path() *Finding {
 	case behind > 0 && behind == e.count(Genuine, HomeRelay):
 		return &Finding{"freeze", "Every home relay that answers offers an older roster than the device holds. They may be hiding the newer one (a freeze).",
 			"Run this again in a minute. If it says the same, tell your operator by another channel."}
-	case e.tried(OtherRelay) > 0 && e.count(Genuine, OtherRelay, Mirror) == 0 && e.Status.Expired:
+	case e.OnlyHome() && e.Status.Expired:
 		return &Finding{"freeze", "Only home relays answer, and they offer no newer roster. They may be hiding one (a freeze).", move}
 	}
 	return nil

@@ -102,17 +102,13 @@ type Status struct {
 
 // StatusOf is the JSON form of a device's status.
 func StatusOf(s device.Status) Status {
-	status := Status{
+	return Status{
 		Name: s.Name, Network: s.Network, Version: s.Version, Expires: s.Expires.UTC(), CanSend: s.CanSend,
 		Cell: s.Cell, Connected: append([]string{}, s.Connected...), Expired: s.Expired, CutOff: s.CutOff,
 		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,
 		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos,
-		Warning: device.Warning(s, time.Now()),
+		Cause: s.Cause, Warning: device.Warning(s, time.Now()),
 	}
-	if !s.CanSend {
-		status.Cause = s.Cause
-	}
-	return status
 }
 
 // Event is one line of the event stream. The field that Event names is set.

@@ -3,7 +3,7 @@
 import { call, lines, maxBody } from "./api.js";
 import { Conversation } from "./conversations.js";
 import { shrink } from "./photo.js";
-import { bubble, person } from "./view.js";
+import { arrange, bubble, person, setText } from "./view.js";
 
 /** @import {DeviceEvent, Status} from "./api.js" */
 /** @import {Entry} from "./conversations.js" */
@@ -18,6 +18,8 @@ const field = (/** @type {string} */ id) => /** @type {HTMLInputElement} */ (byI
 const conversations = new Map();
 /** @type {Map<string, ReturnType<typeof bubble>>} the bubbles of the open conversation */
 const bubbles = new Map();
+/** @type {Map<string, ReturnType<typeof person>>} */
+const rows = new Map();
 /** @type {Conversation | undefined} */
 let current;
 /** Positions up to these are not loaded yet. */
@@ -48,7 +50,12 @@ function drawPeople() {
   if (current && !document.hidden) current.unread = 0;
   const latest = (/** @type {Conversation} */ c) => c.ordered().at(-1)?.at ?? 0;
   const people = [...conversations.values()].filter((c) => c.entries.size).sort((a, b) => latest(b) - latest(a));
-  byID("people").replaceChildren(...people.map((c) => person(c, c === current)));
+  arrange(byID("people"), people.map((conversation) => {
+    const row = rows.get(conversation.name) ?? person(conversation);
+    rows.set(conversation.name, row);
+    row.update(conversation === current);
+    return row.item;
+  }));
   byID("nobody").hidden = people.length > 0;
   byID("earlier").hidden = !unloaded.inbox && !unloaded.outbox;
   const unread = people.reduce((sum, c) => sum + c.unread, 0);
@@ -57,16 +64,13 @@ function drawPeople() {
 
 /** @param {Conversation} conversation */
 function drawMessages(conversation) {
-  const list = byID("messages");
-  let next = list.firstElementChild;
-  for (const entry of conversation.ordered()) {
-    if (sending && entry.outgoing && !bubbles.has(entry.key)) continue;
+  const entries = conversation.ordered().filter((entry) => !sending || !entry.outgoing || bubbles.has(entry.key));
+  arrange(byID("messages"), entries.map((entry) => {
     const shown = bubbles.get(entry.key) ?? bubble(entry, () => erase(conversation, entry));
     bubbles.set(entry.key, shown);
     shown.update(entry);
-    if (shown.item === next) next = next.nextElementSibling;
-    else list.insertBefore(shown.item, next);
-  }
+    return shown.item;
+  }));
 }
 
 /**
@@ -74,7 +78,8 @@ function drawMessages(conversation) {
  * @param {string} [text] none hides the element
  */
 function say(id, text = "") {
-  if (byID(id).textContent !== text) Object.assign(byID(id), { textContent: text, hidden: !text });
+  setText(byID(id), text);
+  byID(id).hidden = !text;
 }
 
 /** @param {Status} status */
@@ -111,9 +116,7 @@ async function erase(conversation, entry) {
   if (!confirm(outgoing ? "Delete your copy? The message itself is not recalled." : "Delete this message from this device?")) return false;
   return attempt("Not deleted", async () => {
     await call(outgoing ? `sent/${encodeURIComponent(outgoing.id)}` : `v1/inbox/${entry.pos}`, { method: "DELETE" });
-    if (outgoing) return;
-    conversation.remove(entry);
-    bubbles.get(entry.key)?.item.remove();
+    if (!outgoing) conversation.remove(entry);
   });
 }
 

@@ -30,18 +30,47 @@ function when(at) {
 }
 
 /**
- * @param {Conversation} conversation
- * @param {boolean} current
+ * Makes these a list's children. Those that are in place stay, with their focus and selection.
+ * @param {HTMLElement} list
+ * @param {HTMLElement[]} items
  */
-export function person(conversation, current) {
-  const last = conversation.ordered().at(-1);
-  const preview = last?.outgoing ? `You: ${last.outgoing.state}` : (last?.incoming?.body?.slice(0, 100) ?? "Photo or file");
-  const link = element("a", { href: `#${conversation.name}`, ariaCurrent: String(current) },
-    element("span", { className: "who" }, conversation.name),
-    element("span", { className: "when" }, when(last?.at ?? NaN)),
-    element("span", { className: "last", dir: "auto" }, last?.gap ? "Messages are missing" : preview),
-    element("span", { className: "unread", hidden: !conversation.unread }, `${conversation.unread} new`));
-  return element("li", {}, link);
+export function arrange(list, items) {
+  const wanted = new Set(/** @type {Element[]} */ (items));
+  for (const child of [...list.children]) if (!wanted.has(child)) child.remove();
+  let next = list.firstElementChild;
+  for (const item of items) {
+    if (item === next) next = next.nextElementSibling;
+    else list.insertBefore(item, next);
+  }
+}
+
+/**
+ * @param {HTMLElement} target
+ * @param {string} text
+ */
+export function setText(target, text) {
+  if (target.textContent !== text) target.textContent = text;
+}
+
+/**
+ * Makes a conversation's row, and a function that brings it up to date.
+ * @param {Conversation} conversation
+ */
+export function person(conversation) {
+  const time = element("span", { className: "when" });
+  const preview = element("span", { className: "last", dir: "auto" });
+  const unread = element("span", { className: "unread" });
+  const link = element("a", { href: `#${conversation.name}` }, element("span", { className: "who" }, conversation.name), time, preview, unread);
+  const update = (/** @type {boolean} */ current) => {
+    const { incoming, outgoing, gap, at = NaN } = conversation.ordered().at(-1) ?? {};
+    const theirs = gap ? "Messages are missing" : (incoming?.body?.slice(0, 100) ?? "Photo or file");
+    setText(time, when(at));
+    setText(preview, outgoing ? `Your message: ${outgoing.state}` : theirs);
+    setText(unread, `${conversation.unread} new`);
+    unread.hidden = !conversation.unread;
+    link.ariaCurrent = String(current);
+  };
+  return { item: element("li", {}, link), update };
 }
 
 /**
@@ -55,8 +84,8 @@ export function bubble(entry, erase) {
   const update = (/** @type {Entry} */ { outgoing }) => {
     if (!outgoing) return;
     const [label, title] = ticks[outgoing.state];
-    const textContent = outgoing.reason ? `${label}: ${outgoing.reason}` : label;
-    if (tick.textContent !== textContent) Object.assign(tick, { className: `tick ${outgoing.state}`, title, textContent });
+    setText(tick, outgoing.reason ? `${label}: ${outgoing.reason}` : label);
+    Object.assign(tick, { className: `tick ${outgoing.state}`, title });
   };
   if (entry.gap) {
     const text = "Messages are missing here: they reached this device before it was restored from a backup. Ask for them again.";

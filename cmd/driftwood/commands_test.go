@@ -1,0 +1,185 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/card"
+	dt "tideline.example/driftwood/internal/devicetest"
+)
+
+func TestFromInitToInboxWithoutADaemon(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	// This path is too long for a socket.
+	amina := user{t, filepath.Join(t.TempDir(), strings.Repeat("long ", 25)+"path")}
+	contains(t, amina.run(1, "status").remarks, "driftwood join")
+	request := dt.Must(card.ParseRequest([]byte(amina.run(0, "init", "--name", "amina").out)))
+	pass := file(t, n.Enrol(request)[0].Bytes())
+	amina.run(1, "join", pass, "--root", "another")
+	contains(t, amina.run(0, "join", pass).remarks, n.Bundle.Fingerprint())
+	bilal := user{t, n.Folder("bilal")}
+
+	sent := amina.run(0, "send", "bilal", "clear \x1b[2J\n2  chen: forged", "--json", "--id", "k")
+	expect(t, sent.column("state"), "saved")
+	expect(t, amina.run(0, "send", "bilal", "clear \x1b[2J\n2  chen: forged", "--json", "--id", "k").column("id"), sent.column("id"))
+	amina.run(1, "send", "bilal", "another body", "--id", "k")
+	contains(t, amina.run(1, "send", "bilall", "typo").remarks, "bilall")
+	amina.run(2, "send", "bilal", "unquoted", "words")
+	amina.feed(make([]byte, device.MaxBody+1), 1, "send", "bilal")
+	amina.feed([]byte{0xff, 0}, 0, "send", "bilal")
+	expect(t, amina.run(0, "outbox", "--json").column("state"), "saved saved")
+
+	follower := bilal.start("inbox", "--follow")
+	contains(t, follower.await("amina"), `clear \x1b[2J`)
+	expect(t, follower.await("forged"), "    | 2  chen: forged")
+	follower.await("2 bytes")
+	follower.interrupt()
+	expect(t, bilal.run(0, "inbox", "--json", "--after", "1").column("body_base64"), "/wA=")
+	expect(t, bilal.run(0, "inbox", "--body", "2").out, "\xff\x00")
+	bilal.run(1, "delete", "1", "9")
+	expect(t, bilal.run(0, "inbox", "--json").column("pos"), "2")
+}
+
+func TestWithNoRelayInReach(t *testing.T) {
+	t.Parallel()
+	n := dt.New(t, 1)
+	amina, first := user{t, n.Folder("amina")}, file(t, n.Bundle.Bytes())
+	expect(t, amina.run(4, "send", "bilal", "hello", "--timeout", "100ms", "--json").column("state"), "queued")
+	amina.run(0, "send", "bilal", "again", "--wait", "queued")
+
+	expired := file(t, []byte(strings.ReplaceAll(string(n.Renew(-time.Minute).Bytes()), "\n", "\r\n")))
+	amina.run(0, "roster", "import", expired)
+	amina.run(0, "roster", "import", expired)
+	amina.run(1, "roster", "import", first)
+	amina.run(3, "send", "bilal", "too late", "--timeout", "100ms")
+	status := amina.run(0, "status", "--json")
+	expect(t, status.column("can_send")+status.column("connected")+status.column("version"), "false[]2")
+	expect(t, amina.run(0, "outbox", "--json").column("state"), "queued queued")
+	expect(t, amina.run(0, "roster", "export").out, string(n.Bundle.Bytes()))
+}
+
+func TestSendFetchesTheRenewalOfAnExpiredRoster(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	amina := user{t, n.Folder("amina")}
+	amina.run(0, "roster", "import", file(t, n.Renew(-time.Minute).Bytes()))
+	n.Renew(time.Hour)
+	n.Publish()
+	amina.run(0, "send", "amina", "back")
+}
+
+func TestCommandsShareAFolder(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	amina, bilal := user{t, n.Folder("amina")}, n.Device("bilal")
+	const count = 8
+	var commands sync.WaitGroup
+	for i := range count {
+		commands.Go(func() { amina.run(0, "send", "bilal", fmt.Sprint(i), "--wait", "delivered") })
+		commands.Go(func() { amina.run(0, "status") })
+	}
+	commands.Wait()
+	if got := len(dt.Must(bilal.Inbox(0, 99))); got != count {
+		t.Errorf("%d sends at once delivered %d messages", count, got)
+	}
+
+	// The follower holds the folder, makes way for a daemon, and takes over when that is killed.
+	follower, pos := amina.start("inbox", "--follow", "--json"), 0
+	roundTrip := func() {
+		pos++
+		amina.run(0, "send", "amina", "note")
+		contains(t, follower.await("note"), fmt.Sprintf(`"pos":%d,`, pos))
+	}
+	roundTrip()
+	daemon := amina.start("run")
+	daemon.await("connected=true")
+	contains(t, amina.run(1, "run").remarks, "running already")
+	contains(t, amina.run(0, "status").out, "c01-")
+	roundTrip()
+	daemon.Process.Kill()
+	roundTrip()
+}
+
+func TestRunServesTheChatPage(t *testing.T) {
+	t.Parallel()
+	amina := user{t, dt.New(t, 1).Folder("amina")}
+	amina.run(1, "run", "--chat", "--chat-listen", "0.0.0.0:0")
+	daemon := amina.start("run", "--chat")
+	response := dt.Must(http.Get(daemon.await("http://127.0.0.1:")))
+	response.Body.Close()
+	contains(t, response.Header.Get("Content-Type"), "text/html")
+	daemon.interrupt()
+	if mode := dt.Must(os.Stat(filepath.Join(amina.dir, "local"))).Mode().Perm(); mode != 0o700 {
+		t.Errorf("the socket's directory has mode %o", mode)
+	}
+}
+
+func TestAlert(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	n.Absent("bilal", "chen")
+	amina := user{t, n.Folder("amina")}
+	contains(t, amina.run(1, "send", "--to-file", file(t, []byte("bilal\nchen,driver\n")), "Go").remarks, "line 2")
+	list := file(t, []byte("bilal\nchen\n"))
+	expect(t, amina.run(0, "send", "--to-file", list, "Go", "--id", "go", "--json").column("state"), "saved saved")
+	amina.run(4, "send", "--to-file", list, "Go", "--id", "go", "--wait", "delivered", "--timeout", "100ms")
+	mixed := amina.run(1, "send", "--to-file", file(t, []byte("chen\nnobody")), "Go", "--id", "go")
+	contains(t, mixed.out, "refused    nobody")
+	contains(t, mixed.remarks, "1 of 2 saved")
+	if got := amina.run(0, "outbox", "--json").objects(); len(got) != 2 {
+		t.Errorf("the outbox has %v", got)
+	}
+}
+
+func TestListsAsPeopleSaveThem(t *testing.T) {
+	for _, list := range []string{
+		"\ufeffAl\r\n\r\n bo \r\n", "al\rbo", "\"al\",,\n\"bo\",,\n,,\n", "# team\nal # driver\nbo\u00a0\nal", "\xff\xfea\x00l\x00\n\x00b\x00o\x00",
+	} {
+		if names, err := parseNames([]byte(list)); !slices.Equal(slices.Sorted(maps.Keys(names)), []string{"al", "bo"}) {
+			t.Errorf("%q: %v, %v", list, names, err)
+		}
+	}
+}
+
+func TestEveryCommandHasAnExample(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"init", "join", "run", "send", "inbox", "delete", "outbox", "status", "doctor", "roster import", "roster export"} {
+		contains(t, user{t, t.TempDir()}.run(0, strings.Fields(command+" --help")...).out, "    driftwood "+command)
+	}
+}
+
+func TestTheDispatchExample(t *testing.T) {
+	t.Parallel()
+	node, err := exec.LookPath("node")
+	if err != nil {
+		t.Skip("this test needs node on PATH")
+	}
+	n, ctx := dt.Start(t, 1), dt.Context(t)
+	desk, bilal := user{t, n.Folder("desk")}, n.Device("bilal")
+	desk.start("run").await("running")
+	script := exec.CommandContext(ctx, node, dt.Must(filepath.Abs("../../examples/dispatch/dispatch.mjs")), "local/api.sock", "Report in", "bilal")
+	script.Dir = desk.dir
+	go func() {
+		for m, err := range bilal.Follow(ctx, 0) {
+			if err == nil {
+				bilal.Send(ctx, m.From, append([]byte("Re: "), m.Body...), "")
+			}
+		}
+	}()
+	out, err := script.CombinedOutput()
+	if err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+	contains(t, string(out), `bilal replied: "Re: Report in"`)
+}

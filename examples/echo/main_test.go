@@ -1,0 +1,28 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	dt "tideline.example/driftwood/internal/devicetest"
+)
+
+func TestEachMessageIsAnsweredOnceAcrossRestarts(t *testing.T) {
+	n := dt.Start(t, 1)
+	amina, dir := n.Device("amina"), n.Folder("echo")
+	for i := range uint64(3) {
+		ctx, stop := context.WithCancel(t.Context())
+		ended := make(chan error)
+		go func() { ended <- run(ctx, dir) }()
+		dt.Must(amina.Send(ctx, "echo", fmt.Append(nil, i), ""))
+		if got := dt.Next(t, amina, i).Body; string(got) != fmt.Sprint("Got it: ", i) {
+			t.Errorf("answer %d is %q", i, got)
+		}
+		stop()
+		if err := <-ended; !errors.Is(err, context.Canceled) {
+			t.Fatal(err)
+		}
+	}
+}
