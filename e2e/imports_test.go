@@ -9,10 +9,10 @@ import (
 // core lists the protocol's packages from the bottom up. Each may import only those on earlier
 // lines, so none can reach a real socket, a store, a command or the lab.
 var core = [][]string{
-	{"internal/text", "internal/durable", "internal/pace", "internal/recent"},
+	{"internal/text", "internal/durable", "internal/recent"},
 	{"roster"},
 	{"internal/wire"},
-	{"internal/host", "internal/card"},
+	{"internal/host", "internal/card", "internal/pace"},
 	{"internal/trust", "internal/proof", "internal/record"},
 	{"internal/relay", "internal/endpoint"},
 }

@@ -23,6 +23,7 @@ func TestBadInputIsRefusedAndNothingIsLost(t *testing.T) {
 	n.refusesDamagedRosters()
 	n.run("driftwood-ops publish v2.roster --wait")
 
+	n.refuse(1, "bilal", "driftwood join --dir amina passes/bilal.pass")
 	n.refusesWrongSends() // with no daemon
 	gossip := n.ip("amina") + ":7444"
 	n.start("driftwood run --dir amina --gossip-listen %s", gossip)
@@ -33,14 +34,13 @@ func TestBadInputIsRefusedAndNothingIsLost(t *testing.T) {
 	}
 
 	n.refuse(1, "c01-a", "driftwood-relay run --dir c01-a --listen "+n.ip("spare")+":7443") // in use
-	n.refuse(1, "bilal", "driftwood join --dir amina passes/bilal.pass")
 	n.run("driftwood init --dir other --name amina --out other.request")
 	n.refuse(1, "--replace", "driftwood-ops enrol --dir desk --roster v2.roster --out passes other.request"+unlocked)
 
 	for _, relay := range n.relays {
 		relay.kill()
 	}
-	n.refuse(4, "queued", "driftwood send --dir amina bilal 'queued in the dark' --timeout 1s")
+	n.refuse(4, "stays in the outbox", "driftwood send --dir amina bilal 'queued in the dark' --timeout 1s")
 	for _, name := range n.running() {
 		n.startRelay(name)
 	}
@@ -53,7 +53,7 @@ func (n *network) refusesWrongPlans() {
 	lines := strings.SplitAfter(plan, "\n")
 	third := lines[len(lines)-3]
 	for cause, wrong := range map[string]string{
-		"three":    strings.Replace(plan, third, "", 1),
+		"3 relays": strings.Replace(plan, third, "", 1),
 		"adresses": strings.Replace(plan, "addresses", "adresses", 1),
 		"c01-c":    strings.Replace(plan, `"c01-a"`, `"c01-c"`, 1),
 		"key":      strings.Replace(plan, `key = "`, `key = "x`, 1),
@@ -99,7 +99,7 @@ func (n *network) refusesWrongSends() {
 	n.refuse(2, "../bilal", "driftwood send --dir amina ../bilal hello")
 	n.refuse(1, "8 MiB", "driftwood send --dir amina bilal </dev/zero")
 	n.refuse(1, "8 MiB", "head -c $((8 * 1024 * 1024 + 1)) /dev/zero >large; driftwood send --dir amina bilal <large")
-	n.refuse(1, "first", "driftwood send --dir amina bilal 'another body' --id first")
+	n.refuse(1, "id was used before", "driftwood send --dir amina bilal 'another body' --id first")
 	n.run("driftwood send --dir amina bilal 'saved before' --id first")
 	if outbox := n.outbox("amina"); len(outbox) != 1 {
 		n.Errorf("refused and repeated sends left an outbox of %+v", outbox)
