@@ -27,6 +27,7 @@ type transfer struct {
 	rewindTo  uint64 // an answer may turn next back to below this
 	polls     int    // offers of saved letters
 
+	metQuota   bool   // a timeout has borne out a refusal, so the next is believed at once
 	cramped    int    // after a refusal, this many letters go one at a time
 	noRoom     bool   // the one in flight was refused for want of room
 	launchedAt uint64 // what was delivered when it left
@@ -272,8 +273,8 @@ func (e *Endpoint) takeRefusal(f *wire.Refusal) {
 		e.explain(t, f.Reason.String())
 	}
 	full := f.Reason == wire.SenderQuota || f.Reason == wire.MailboxFull || f.Reason == wire.DiskFull
-	if full && (t.tries > 0 || t.cramped > 0) {
-		t.cramped, t.noRoom = crampedLetters, true
+	if full && (t.tries > 0 || t.metQuota) {
+		t.metQuota, t.cramped, t.noRoom = true, crampedLetters, true
 		e.useRoom(t)
 	}
 }
