@@ -1,12 +1,13 @@
 package relayd
 
 import (
-	"errors"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tideline.example/driftwood/internal/kv/pebblekv"
 )
 
 // Older damage is removed, or a failing disk would fill itself.
@@ -36,13 +37,5 @@ func (d *daemon) setAside(disk vfs.FS, part string, cause error) error {
 	}
 	d.setAsides.Add(1)
 	d.Log.Error("damage found and set aside: the relay will refill itself, but check its disk", "moved_to", to, "error", cause)
-	return syncDir(disk, data)
-}
-
-func syncDir(disk vfs.FS, path string) error {
-	dir, err := disk.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return pebblekv.SyncDir(disk, data)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -67,7 +68,21 @@ func (b *breaker) create(name string, category vfs.DiskWriteCategory, open func(
 }
 
 func (b *breaker) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble syncs the folder once for a new manifest and the marker that names it, so a power cut
+	// could keep the marker alone.
+	if strings.HasPrefix(b.PathBase(name), "marker.") {
+		b.change(func() error { return SyncDir(b.FS, b.PathDir(name)) })
+	}
 	return b.create(name, category, func() (vfs.File, error) { return b.FS.Create(name, category) })
+}
+
+// SyncDir makes the names in a folder durable.
+func SyncDir(disk vfs.FS, path string) error {
+	dir, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (b *breaker) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
