@@ -35,6 +35,9 @@ unknown signatures anyway. A test opens our notes with `golang.org/x/mod/sumdb/n
 **One valid form.** The reader writes what it has read back out and compares. That one check stands
 for all the rules on missing, repeated and misplaced lines, and on spellings of numbers and times.
 
+As a check on the manual, a throwaway client in JavaScript that follows it, with Node's own Ed25519
+and DEFLATE, gave the stated result for every vector. It shares an author with the Go code.
+
 **Checksums on keys.** A mistyped successor fingerprint would show only on the day that it is
 needed. Three bytes of checksum on every key cost about 180 bytes in a roster of 60 relays.
 
