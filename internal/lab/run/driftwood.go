@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -202,8 +201,8 @@ func (d *driftwood) awaitRelays(ctx context.Context) error {
 	if err != nil {
 		return context.Cause(ctx)
 	}
-	if i := slices.IndexFunc(last.Cells, func(c ops.CellState) bool { return !c.Safe }); i >= 0 && d.Share == nil {
-		return fmt.Errorf("the relays did not become ready: %s; see the logs in %s", last.Cells[i].Holdups(), d.logs)
+	if !last.Settled() && d.Share == nil {
+		return fmt.Errorf("the relays did not become ready: %s; see the logs in %s", holdups(last), d.logs)
 	}
 	return nil
 }

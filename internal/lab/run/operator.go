@@ -225,6 +225,9 @@ func (d *driftwood) state() serviceState {
 		version: r.Version, settled: d.settled == r.Version, devices: -1,
 		published: r.Version >= last.Version && r.Expires.After(time.Now()),
 	}
+	if d.survey != nil {
+		state.holdups = holdups(d.survey)
+	}
 	var answers, devices int
 	seated := slices.Concat(d.planned(r.Version).Cells...)
 	for _, relay := range seated {
@@ -240,4 +243,12 @@ func (d *driftwood) state() serviceState {
 		state.devices = devices
 	}
 	return state
+}
+
+// holdups says why the first cell that is not safe to burn is not.
+func holdups(s *ops.Survey) string {
+	if i := slices.IndexFunc(s.Cells, func(c ops.CellState) bool { return !c.Safe }); i >= 0 {
+		return s.Cells[i].Holdups()
+	}
+	return ""
 }

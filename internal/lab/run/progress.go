@@ -85,7 +85,7 @@ func describeWait(gaveUp bool, owed, behind int, state serviceState) string {
 		what = append(what, "a roster to be published")
 	}
 	if !state.settled {
-		what = append(what, fmt.Sprintf("roster %d to be settled", state.version))
+		what = append(what, fmt.Sprintf("roster %d to be settled (%s)", state.version, state.holdups))
 	}
 	if gaveUp {
 		return "gave up waiting for " + strings.Join(what, ", ")

@@ -55,6 +55,7 @@ type serviceState struct {
 	version   uint64 // of the newest roster
 	published bool   // no roster is still to come
 	settled   bool   // or it cannot be expected to
+	holdups   string // who keeps it from being settled
 	devices   int    // connected to honest relays; negative if too few relays answer to tell
 }
 
