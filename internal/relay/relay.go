@@ -64,6 +64,7 @@ type Relay struct {
 	lastTicket uint64
 	sessions   map[string]*session // by device name
 	desks      []*contact
+	reminded   *contact // a removed relay that is being shown the roster
 	gathering  *recent.Map[gatherKey, *gather]
 	intake     intake
 
