@@ -97,3 +97,15 @@ func TestADisownedEnrollersCardsAreVoidUntilReissued(t *testing.T) {
 	n.AwaitReceived(2*minute, victim.Send(to, 100), to.Send(victim, 100))
 	n.Never("the impostor's mail arrived", minute, func() bool { return void[0].Received })
 }
+
+func TestMailSealedTwiceForAReplacementArrivesOnce(t *testing.T) {
+	n, from, lost := start(t, Config{Cells: 2})
+	n.Confine(lost)
+	waiting := []*Message{from.Send(lost, 100), from.Send(lost, 9000)}
+	n.AwaitSaved(soon, waiting...)
+	backup := from.Backup()
+	next := lost.Replace()
+	n.AwaitReceived(2*minute, waiting...)
+	from.Restore(backup)
+	n.AwaitReceived(2*minute, from.Send(next, 100))
+}

@@ -106,3 +106,8 @@ func TestARelayWithNoRoomToRefillIsNotSettled(t *testing.T) {
 	n.Never("a cell with one copy was called safe", 2*minute, n.Settled)
 	n.Settle()
 }
+
+func TestATinyQuotaDrainsAtThePaceOfItsRecipient(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2, Limits: relay.Limits{SenderBytes: 200}})
+	n.AwaitReceived(minute, from.Send(to, 300_000))
+}

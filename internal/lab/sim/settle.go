@@ -13,6 +13,9 @@ import (
 const (
 	rosterBound = 60 * time.Second // P3
 	settleBound = 120 * time.Second
+	// A sender whose acknowledgement went astray asks for it at doubling intervals, through each
+	// relay in turn, so it may learn of a delivery some multiples of the message's age later.
+	toldBound = 20 * time.Minute
 )
 
 // Heal ends every fault but the liars: cuts, holds, crashes, pauses, bad disks and wrong clocks.
@@ -41,7 +44,7 @@ func (n *Network) Settle() {
 	n.t.Helper()
 	n.Heal()
 	began := n.Elapsed()
-	if !n.Time().Add(settleBound+rosterBound).Before(n.Bundle.Roster.Expires) || slices.ContainsFunc(n.living(), (*Device).expired) {
+	if !n.Time().Add(toldBound).Before(n.Bundle.Roster.Expires) || slices.ContainsFunc(n.living(), (*Device).expired) {
 		n.Config.Life = max(n.Config.Life, time.Hour)
 		n.Renew()
 		n.Publish()
@@ -51,8 +54,13 @@ func (n *Network) Settle() {
 	n.Await("P3: the roster to reach every device", rosterBound, func() bool {
 		return !slices.ContainsFunc(n.living(), func(d *Device) bool { return !d.Current() })
 	})
-	if !n.Within(settleBound-(n.Elapsed()-began), func() bool { return len(n.outstanding()) == 0 }) {
-		n.Failf("P2: %v after all faults healed:\n  %s\n%s", settleBound, strings.Join(n.outstanding(), "\n  "), n.describe())
+	for _, demand := range []struct {
+		bound time.Duration
+		told  bool
+	}{{settleBound, false}, {toldBound, true}} {
+		if !n.Within(demand.bound-(n.Elapsed()-began), func() bool { return len(n.outstanding(demand.told)) == 0 }) {
+			n.Failf("P2: %v after all faults healed:\n  %s\n%s", demand.bound, strings.Join(n.outstanding(demand.told), "\n  "), n.describe())
+		}
 	}
 }
 
@@ -74,8 +82,8 @@ func (n *Network) living() []*Device {
 	return slices.DeleteFunc(slices.Clone(n.Devices), func(d *Device) bool { return d.Destroyed || d.Revoked })
 }
 
-// outstanding lists what the network still owes.
-func (n *Network) outstanding() (debts []string) {
+// outstanding lists what the network still owes: deliveries and, with told, word of them to their senders.
+func (n *Network) outstanding(told bool) (debts []string) {
 	for _, m := range n.Messages {
 		to, from := n.bearers[m.To], m.From
 		if to.Destroyed || to.Revoked {
@@ -89,7 +97,7 @@ func (n *Network) outstanding() (debts []string) {
 			debts = append(debts, fmt.Sprint(m, " is not answered"))
 		case (kept || saved) && !m.Received && (!to.restored || !m.begun()):
 			debts = append(debts, fmt.Sprintf("%s is not received (saved: %v, reason: %q, %s)", m, m.Saved, m.Outgoing().Reason, m.whereabouts()))
-		case kept && m.Outgoing().State != endpoint.Delivered:
+		case told && kept && m.Outgoing().State != endpoint.Delivered:
 			debts = append(debts, fmt.Sprintf("%s is received, and its sender does not know (reason: %q)", m, m.Outgoing().Reason))
 		}
 	}

@@ -169,3 +169,14 @@ func TestADeviceThatCannotStoreARosterSendsUnderNeither(t *testing.T) {
 	d.Disk.Failing = false
 	n.AwaitReceived(minute, m)
 }
+
+func TestAReplacedNetworkLearnsOfItFromItsReplacements(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 1})
+	away := n.Confine(to)
+	saved := saveAndVanish(n, from, to, 2)
+	n.ReplaceCell("c1")
+	n.Publish(n.Seated()[0])
+	awaitSettled(n)
+	away.Heal()
+	n.AwaitReceived(minute, saved...)
+}
