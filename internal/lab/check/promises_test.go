@@ -362,6 +362,10 @@ func TestRosterArrivesInTime(t *testing.T) {
 			cutOff(s, 69)
 			wrote(s, 200)
 		}},
+		{"a frozen device takes its warning back", SilentFreeze, "", func(s *script) {
+			cutOff(s, 30)
+			s.add(100, history.Event{Kind: history.Status})
+		}},
 		{"a frozen device warns late", SilentFreeze, "", func(s *script) { cutOff(s, 71) }},
 	})
 }

@@ -111,7 +111,7 @@ func (f Figures) writeWaits(t table) {
 }
 
 func (f Figures) writeFaults(t table) {
-	if len(f.Faults) > 0 {
+	if slices.ContainsFunc(f.Faults, func(f Fault) bool { return f.Waits.Count > 0 }) {
 		t.heading("Waits in the 10 s after")
 	}
 	for _, fault := range worst(f.Faults, func(f Fault) Millis { return f.Waits.P99 }) {

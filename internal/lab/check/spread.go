@@ -21,9 +21,9 @@ type spread struct {
 // A pursuit is a device that does not yet hold a roster for good.
 type pursuit struct {
 	*device
-	holds          int64
-	path, frozen   int64 // since when, or never
-	late, measured bool
+	holds                  int64
+	path, frozen           int64 // since when, or never
+	late, measured, warned bool
 }
 
 // spreads checks P3. It replays the steps and, wherever the paths change,
@@ -126,17 +126,20 @@ func (j *judge) pathEnds(s *spread, p *pursuit, now int64) (since int64) {
 	return since
 }
 
-// freezeEnds judges a stretch in which a device reached only liars while a newer roster was abroad.
+// freezeEnds judges a stretch in which a device reached only liars while a newer
+// roster was abroad. From 60 s on it must say so, and go on saying so.
 func (j *judge) freezeEnds(s *spread, p *pursuit, now int64) {
 	if p.statuses == nil {
 		return
 	}
 	for _, part := range p.running(span{p.frozen, now}) {
 		due := part.from + rosterDeadline + j.skew()
-		during := p.statuses.during(part.from, min(due, part.to))
-		if i := slices.IndexFunc(during, func(s timed[status]) bool { return s.value.cutOff }); i >= 0 {
+		during := p.statuses.during(part.from, part.to)
+		if i := slices.IndexFunc(during, func(s timed[status]) bool { return s.value.cutOff }); i >= 0 && !p.warned {
+			p.warned = true
 			s.warned = append(s.warned, max(during[i].at-part.from, 0))
-		} else if due < part.to {
+		}
+		if due < part.to && slices.ContainsFunc(p.statuses.during(due, part.to-reportDelay), func(s timed[status]) bool { return !s.value.cutOff }) {
 			j.violate(SilentFreeze, "device %d had no path to version %d from %s", p.number, s.version, j.when(part.from))
 		}
 	}
