@@ -101,8 +101,8 @@ func (d *Device) Watch(ctx context.Context) iter.Seq2[Event, error] {
 	}
 }
 
-// WaitStatus returns the first status that satisfies ok. If ctx ends first, it returns the
-// last one, with ctx's error.
+// WaitStatus returns the first status that satisfies ok, which it asks now and after events.
+// If ctx ends first, it returns the last status, with ctx's error.
 func (d *Device) WaitStatus(ctx context.Context, ok func(Status) bool) (Status, error) {
 	if status, err := d.Status(); err != nil || ok(status) {
 		return status, err

@@ -2,7 +2,10 @@ package device
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
+	"slices"
 )
 
 // Inbox returns up to limit messages, from the first whose position is above after. Positions
@@ -72,17 +75,49 @@ func (d *Device) Follow(ctx context.Context, after uint64) iter.Seq2[Incoming, e
 	}
 }
 
-// Delete removes a message from the inbox, and returns once that is on disk.
-func (d *Device) Delete(ctx context.Context, pos uint64) error {
+// Delete removes messages from the inbox, and returns once that is on disk. If some were not
+// there, it still removes the others, and the error is ErrNoMessage.
+func (d *Device) Delete(ctx context.Context, positions ...uint64) error {
+	if len(positions) == 0 {
+		return nil
+	}
 	return d.await(ctx, func(done func(error)) {
-		d.core.Delete(pos, func(found bool) {
-			if found {
-				done(nil)
-			} else {
-				done(ErrNoMessage)
-			}
-		})
+		var absent []uint64
+		left := len(positions)
+		for _, pos := range positions {
+			d.core.Delete(pos, func(found bool) {
+				if !found {
+					absent = append(absent, pos)
+				}
+				if left--; left == 0 && absent == nil {
+					done(nil)
+				} else if left == 0 {
+					done(fmt.Errorf("%w: %v", ErrNoMessage, absent))
+				}
+			})
+		}
 	})
+}
+
+// DeleteThrough removes every message up to a position, that one included.
+func (d *Device) DeleteThrough(ctx context.Context, last uint64) error {
+	const batch = 4096
+	var positions []uint64
+	for message, err := range d.Messages(0) {
+		if err != nil {
+			return err
+		}
+		if message.Pos > last {
+			break
+		}
+		positions = append(positions, message.Pos)
+	}
+	for some := range slices.Chunk(positions, batch) {
+		if err := d.Delete(ctx, some...); err != nil && !errors.Is(err, ErrNoMessage) {
+			return err
+		}
+	}
+	return nil
 }
 
 // Gaps lists the places where mail is missing because the device was restored from a backup.

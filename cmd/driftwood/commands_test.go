@@ -49,6 +49,10 @@ func TestFromInitToInboxWithoutADaemon(t *testing.T) {
 	expect(t, bilal.run(0, "inbox", "--body", "2").out, "\xff\x00")
 	bilal.run(1, "delete", "1", "9")
 	expect(t, bilal.run(0, "inbox", "--json").column("pos"), "2")
+	bilal.run(0, "delete", "--through", "1")
+	expect(t, bilal.run(0, "inbox", "--json").column("pos"), "2")
+	bilal.run(0, "delete", "--through", "2")
+	expect(t, bilal.run(0, "inbox").out, "")
 }
 
 func TestWithNoRelayInReach(t *testing.T) {

@@ -133,29 +133,3 @@ func (c *inboxCommand) writeBody(ctx context.Context) error {
 	_, err = os.Stdout.Write(m.Bytes())
 	return err
 }
-
-type deleteCommand struct {
-	folder
-	Positions []uint64 `arg:"" name:"pos" help:"Positions in the inbox. Other messages keep theirs."`
-}
-
-func (deleteCommand) Help() string { return cli.Example("driftwood delete 12 13") }
-
-func (c *deleteCommand) Run(ctx context.Context) error {
-	var absent []error
-	repeated := false // a call that broke may have deleted its message
-	err := c.use(ctx, share.Disk, func(client *localapi.Client) error {
-		for ; len(c.Positions) > 0; c.Positions = c.Positions[1:] {
-			err := client.Stream(ctx, http.MethodDelete, fmt.Sprint("/v1/inbox/", c.Positions[0]), nil, nil)
-			if localapi.CodeOf(err) == localapi.CodeNoMessage && !repeated {
-				absent = append(absent, fmt.Errorf("%d: %w", c.Positions[0], err))
-			} else if err != nil && localapi.CodeOf(err) != localapi.CodeNoMessage {
-				repeated = true
-				return err
-			}
-			repeated = false
-		}
-		return nil
-	})
-	return errors.Join(append(absent, err)...)
-}

@@ -7,8 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"time"
 
 	"tideline.example/driftwood/device"
@@ -32,11 +30,7 @@ func (runCommand) Help() string {
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
-	// A device's protocol runs on one thread and its heap is small. The runtime's defaults
-	// would spend several times that on a cache for each core, and on garbage.
-	runtime.GOMAXPROCS(2)
-	debug.SetGCPercent(25)
-
+	stayThin()
 	if err := c.enter(); err != nil {
 		return err
 	}
@@ -53,6 +47,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	socket, _ := filepath.Abs(share.Socket)
 	log.Info("running", "api", socket)
 	go logStatus(ctx, hold.Device, log)
+	go trimWhenIdle(ctx, hold.Device)
 
 	if c.Chat {
 		err = c.serveChat(ctx, hold.Device, log)

@@ -47,6 +47,9 @@ func lock(dir string) (*folder, error) {
 		return nil, err
 	}
 	file, err := durable.Lock(dir)
+	if errors.Is(err, ErrInUse) {
+		err = fmt.Errorf("%s: %w: stop 'driftwood run', or the app that has this device open", dir, ErrInUse)
+	}
 	return &folder{dir, file}, err
 }
 

@@ -6,6 +6,7 @@
 package localapi
 
 import (
+	"encoding/json"
 	"errors"
 	"math"
 	"net/http"
@@ -32,7 +33,8 @@ func Handler(d *device.Device, sent func(device.Outgoing, []byte)) http.Handler 
 	mux.Handle("GET /v1/outbox", route(s.outbox, "after", "limit"))
 	mux.Handle("GET /v1/inbox", route(s.inbox, "after", "limit", "max_body", "follow"))
 	mux.Handle("GET /v1/inbox/{pos}/body", route(s.inboxBody))
-	mux.Handle("DELETE /v1/inbox/{pos}", route(s.delete))
+	mux.Handle("DELETE /v1/inbox/{positions}", route(s.delete))
+	mux.Handle("DELETE /v1/inbox", route(s.deleteThrough, "through"))
 	mux.Handle("GET /v1/gaps", route(s.gaps))
 	mux.Handle("GET /v1/events", route(s.events, "max_body"))
 	mux.Handle("GET /v1/roster", route(s.exportRoster))
@@ -124,11 +126,19 @@ func ServeBody(w http.ResponseWriter, body []byte) {
 }
 
 func (s *server) delete(c *call) error {
-	pos, err := c.number("pos", 0)
-	if err != nil {
-		return err
+	var positions []uint64
+	if json.Unmarshal([]byte("["+c.PathValue("positions")+"]"), &positions) != nil {
+		return badRequest("give positions with commas between them, such as 12,13")
 	}
-	return s.device.Delete(c.Context(), pos)
+	return s.device.Delete(c.Context(), positions...)
+}
+
+func (s *server) deleteThrough(c *call) error {
+	last, err := c.number("through", 0)
+	if err != nil || last == 0 {
+		return badRequest("through must be the last position to delete")
+	}
+	return s.device.DeleteThrough(c.Context(), last)
 }
 
 func (s *server) gaps(c *call) error {
