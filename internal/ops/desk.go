@@ -34,6 +34,7 @@ type openDesk struct {
 
 	mu       sync.Mutex
 	outboxes map[chan<- wire.Frame]bool
+	warned   bool // that there are none
 }
 
 // ServeDesk opens a desk at every relay of the newest roster, until ctx ends or the clerk fails.
@@ -44,7 +45,9 @@ func (c Client) ServeDesk(ctx context.Context, b *roster.Bundle, clerk Clerk, lo
 	ctx, cancel := context.WithCancel(ctx)
 	defer follower.Wait()
 	defer cancel()
-	follower.Go(func() { c.follow(ctx, rosters, following{targets: seated, hand: true, work: desk.attend}) })
+	follower.Go(func() {
+		c.follow(ctx, rosters, following{targets: seated, hand: true, work: desk.attend, failed: desk.failed})
+	})
 
 	for {
 		batch, payloads := desk.nextBatch(ctx)
@@ -78,8 +81,8 @@ func (d *openDesk) attend(_ target, s *session) error {
 		return err
 	}
 	outbox := make(chan wire.Frame, deskOutbox)
-	d.setOpen(s.ctx, outbox, true)
-	defer d.setOpen(s.ctx, outbox, false)
+	d.setOpen(outbox, true)
+	defer d.setOpen(outbox, false)
 	return s.listen(deskKeepAlive, outbox, func(frame wire.Frame) {
 		if f, ok := frame.(*wire.Desk); ok && len(f.Payload) > 0 && len(f.Payload) <= maxCall {
 			// Waiting here takes turns with the other relays, so one that floods starves nobody.
@@ -91,15 +94,24 @@ func (d *openDesk) attend(_ target, s *session) error {
 	})
 }
 
-func (d *openDesk) setOpen(ctx context.Context, outbox chan<- wire.Frame, open bool) {
+func (d *openDesk) setOpen(outbox chan<- wire.Frame, open bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if open {
-		if d.outboxes[outbox] = true; len(d.outboxes) == 1 {
+		if d.outboxes[outbox], d.warned = true, false; len(d.outboxes) == 1 {
 			d.log.Info("the desk is open")
 		}
-	} else if delete(d.outboxes, outbox); len(d.outboxes) == 0 && context.Cause(ctx) != context.Canceled {
-		d.log.Warn("the desk has lost every relay, and keeps trying")
+	} else {
+		delete(d.outboxes, outbox)
+	}
+}
+
+func (d *openDesk) failed(t target, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.outboxes) == 0 && !d.warned {
+		d.warned = true
+		d.log.Warn("the desk is not open at any relay yet, and keeps trying", "relay", t.Name, "error", err)
 	}
 }
 

@@ -49,7 +49,7 @@ func inert(fields []string, more ...string) []string {
 }
 
 const (
-	modulePixels = 8 // a byte of a one-bit image
+	modulePixels = 4 // about 300 pixels a side; the time to encode grows with the area
 	quietModules = 4 // the margin that scanners need
 )
 

@@ -3,6 +3,7 @@ package staff
 import (
 	"bytes"
 	"image/png"
+	"slices"
 	"strings"
 	"testing"
 
@@ -106,4 +107,12 @@ func FuzzRead(f *testing.F) {
 			seen[person.Name] = true
 		}
 	})
+}
+
+func BenchmarkQR(b *testing.B) {
+	typical := *invitation
+	typical.Addresses = slices.Repeat(typical.Addresses, invite.MaxAddresses)
+	for b.Loop() {
+		QR(&typical)
+	}
 }
