@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"tideline.example/driftwood/internal/card"
@@ -216,7 +217,8 @@ func (c *adoptCommand) Run(ctx context.Context) error {
 			names = append(names, old.Name)
 		}
 	}
-	if err := e.lookUp(ctx, names); err != nil {
+	slices.Sort(names)
+	if err := e.lookUp(ctx, slices.Compact(names)); err != nil {
 		return err
 	}
 	cards, err := e.Adopt(e.bundle, vouched)

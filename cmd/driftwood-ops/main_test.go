@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"os"
@@ -12,12 +13,14 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/desk"
 	"tideline.example/driftwood/internal/invite"
 	"tideline.example/driftwood/internal/keyfile"
 	"tideline.example/driftwood/internal/ops"
 	"tideline.example/driftwood/internal/ops/opstest"
+	"tideline.example/driftwood/internal/seam"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
 )
@@ -57,8 +60,8 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 	write := func(ts *testscript.TestScript, path string, data []byte) {
 		ts.Check(os.WriteFile(ts.MkAbs(path), data, 0o600))
 	}
-	devices := make(map[string]*card.Identity)
-	device := func(label, name string) *card.Identity {
+	devices, running := make(map[string]*card.Identity), make(map[string]*device.Device)
+	identity := func(label, name string) *card.Identity {
 		if devices[label] == nil {
 			devices[label] = opstest.Identity(name)
 		}
@@ -67,8 +70,12 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 	changes := map[string]func(*roster.Roster){
 		"short-lived": func(r *roster.Roster) { r.Expires = r.Issued.Add(48 * time.Hour) },
 		"add-desk2":   func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(second)) },
-		"retire-desk": func(r *roster.Roster) { r.RetiredEnrollers, r.Enrollers = r.Enrollers[:1], r.Enrollers[1:] },
-		"disown-desk": func(r *roster.Roster) { r.Enrollers = []roster.Key{roster.KeyOf(second)} },
+		"swap-desks": func(r *roster.Roster) {
+			r.RetiredEnrollers, r.Enrollers = r.Enrollers, []roster.Key{roster.KeyOf(second)}
+		},
+		"retire-desk":    func(r *roster.Roster) { r.RetiredEnrollers, r.Enrollers = r.Enrollers[:1], r.Enrollers[1:] },
+		"forget-retired": func(r *roster.Roster) { r.RetiredEnrollers = nil },
+		"disown-desk":    func(r *roster.Roster) { r.Enrollers = []roster.Key{roster.KeyOf(second)} },
 	}
 	return map[string]func(*testscript.TestScript, bool, []string){
 		// sign FILE [CHANGE]
@@ -87,7 +94,7 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 		},
 		// request LABEL NAME writes LABEL.request.
 		"request": func(ts *testscript.TestScript, _ bool, args []string) {
-			write(ts, args[0]+".request", device(args[0], args[1]).Request())
+			write(ts, args[0]+".request", identity(args[0], args[1]).Request())
 		},
 		// appear LABEL PASS
 		"appear": func(ts *testscript.TestScript, _ bool, args []string) {
@@ -95,12 +102,32 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 			ts.Check(err)
 			n.Appear(devices[args[0]], pass.Card, pass.Bundle)
 		},
+		// run NAME starts a real device from NAME.pass.
+		"run": func(ts *testscript.TestScript, _ bool, args []string) {
+			pass, err := card.ParsePass([]byte(ts.ReadFile(args[0] + ".pass")))
+			ts.Check(err)
+			d, err := device.OpenWith("", device.Options{}, seam.Seams{Identity: devices[args[0]], Pass: pass})
+			ts.Check(err)
+			ts.Defer(func() { d.Close() })
+			running[args[0]] = d
+		},
+		// deliver FROM TO
+		"deliver": func(ts *testscript.TestScript, _ bool, args []string) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*opstest.Patience)
+			defer cancel()
+			sent, err := running[args[0]].Send(ctx, args[1], []byte("Road north is open"), "")
+			ts.Check(err)
+			if _, err := running[args[0]].Wait(ctx, sent.Pos, device.Delivered); err != nil {
+				sent, _ = running[args[0]].Outgoing(sent.Pos)
+				ts.Fatalf("%v: %+v", err, sent)
+			}
+		},
 		// join LABEL INVITATION
 		"join": func(ts *testscript.TestScript, refused bool, args []string) {
 			inv, err := invite.Parse(ts.ReadFile(args[1]))
 			ts.Check(err)
 			for start := time.Now(); time.Since(start) < opstest.Patience; {
-				if _, err = invite.Redeem(t.Context(), inv, device(args[0], inv.Name)); err != invite.ErrNoDesk {
+				if _, err = invite.Redeem(t.Context(), inv, identity(args[0], inv.Name)); err != invite.ErrNoDesk {
 					break
 				}
 			}
