@@ -14,8 +14,11 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A link that is written to again this soon is busy, and worth batching for.
-const busyGap = 200 * time.Microsecond
+const (
+	// A link that is written to again this soon is busy, and worth batching for.
+	busyGap    = 200 * time.Microsecond
+	lingerTime = 8 * time.Millisecond
+)
 
 // A session is a connection whose peer has proved its key.
 type session struct {
@@ -35,6 +38,7 @@ type link struct {
 	ended      bool // for the machine
 	silenced   bool // the machine closed it, so Closed must not follow
 	dirty      bool
+	lingers    bool
 	meter      meter
 	place      *list.Element // among the strangers
 	cancelDial context.CancelFunc
@@ -99,7 +103,11 @@ func (l *link) Send(f wire.Frame) {
 	l.out.bytes = wire.Append(l.out.bytes, f)
 	backlog := l.account.queue(len(l.out.bytes) - before)
 	l.mu.Unlock()
-	l.touch()
+	if unhurried := l.host.config.Unhurried; unhurried != nil && unhurried(f) {
+		l.linger()
+	} else {
+		l.touch()
+	}
 	if backlog > allowances[l.class].backlog {
 		l.host.stats.shed.Add(1)
 		l.fail(errNotReading)
@@ -112,6 +120,28 @@ func (l *link) touch() {
 		l.dirty = true
 		l.host.dirty = append(l.host.dirty, l)
 	}
+}
+
+// linger has flush called soon, in case nothing else is sent.
+func (l *link) linger() {
+	h := l.host
+	if l.dirty || l.lingers {
+		return
+	}
+	if len(h.lingering) == 0 {
+		h.After(lingerTime, h.endLingering)
+	}
+	l.lingers, h.lingering = true, append(h.lingering, l)
+}
+
+func (h *Host) endLingering() {
+	for _, l := range h.lingering {
+		if l.lingers = false; !l.ended {
+			l.touch()
+		}
+	}
+	clear(h.lingering)
+	h.lingering = h.lingering[:0]
 }
 
 func (l *link) Close() {

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 
 	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/wire"
 )
 
 // ErrStopped reports a host that has been closed.
@@ -35,6 +36,9 @@ type Config struct {
 	Clock func() host.Reading // nil: SystemClock
 	Layer host.Layer
 	Log   *slog.Logger
+
+	// Unhurried, if set, picks the frames that may wait a few milliseconds to share another's write.
+	Unhurried func(wire.Frame) bool
 }
 
 // A Host is a host.Host. Its own methods may be called from any goroutine, but those that wait
@@ -60,6 +64,7 @@ type Host struct {
 	strangers     crowd[*link]
 	strangerMeter meter
 	dirty         []*link // links that this turn has written to or closed
+	lingering     []*link // links that hold only unhurried frames
 	later         []func()
 	timers        timers
 	clock         steadyClock
@@ -143,7 +148,7 @@ func (h *Host) release() {
 		l.flush()
 	}
 	h.timers.stop()
-	h.dirty, h.later, h.jobs.queue = nil, nil, nil
+	h.dirty, h.lingering, h.later, h.jobs.queue = nil, nil, nil, nil
 }
 
 // Clock implements host.Host.

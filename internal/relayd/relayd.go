@@ -30,9 +30,6 @@ import (
 const (
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = 5 * time.Second
-
-	// A letter is pushed to its recipient before it is synced, so this delays only receipts.
-	commitGap = 4 * time.Millisecond
 )
 
 // Config says where and how a relay runs. Only Dir and Listener are required.
@@ -141,7 +138,7 @@ func (d *daemon) start() (*instance, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
-	in := &instance{host: live.New(live.Config{Key: d.key, Dial: d.Dial, Clock: d.Clock, Layer: d.Layer, Log: d.Log})}
+	in := &instance{host: live.New(live.Config{Key: d.key, Dial: d.Dial, Clock: d.Clock, Layer: d.Layer, Log: d.Log, Unhurried: unhurried})}
 	in.store = kv.NewPaced(in.host, backend, commitGap)
 	err = in.host.Start(func(h host.Host) (_ host.Machine, err error) {
 		in.relay, err = relay.New(relay.Config{Host: h, Store: in.store, Vault: vault, Key: d.key, Limits: d.Limits, Log: d.Log})

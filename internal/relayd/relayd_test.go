@@ -309,3 +309,15 @@ func TestEveryReasonHasALabel(t *testing.T) {
 		t.Errorf("%q has none", wire.Reason(i+1))
 	}
 }
+
+func TestTheHeapGrowsWithTheLoadAndStaysBounded(t *testing.T) {
+	const mb = 1 << 20
+	for _, c := range [][3]uint64{{20 * mb, mb, 20}, {40 * mb, 30 * mb, 75}, {40 * mb, 500 * mb, 200}, {300 * mb, 500 * mb, 32}, {0, 0, 20}} {
+		if got := gcPercent(c[0], c[1]); got != int(c[2]) {
+			t.Errorf("%d MB live at %d MB/s: %d%%", c[0]/mb, c[1]/mb, got)
+		}
+	}
+	if heap := readHeap(); heap.allocated == 0 || heap.held < heap.live {
+		t.Errorf("%+v", heap)
+	}
+}
