@@ -11,13 +11,23 @@ the cell is new, all the others. The roster did not say which cells are new.
    and those are the ones that matter.
 3. *Record in the roster when a cell was added.* One field. We chose this. A cell counts as new for a roster's longest life.
 
-**A destroyed relay cannot repeat that it was settled.** Remembering it on the operator's machine would give two operators
+**A destroyed relay cannot repeat that it was settled.** Remembering it only on the operator's machine would give two operators
 two verdicts. So a removed relay tells the others, and two witnesses of one cell, of whom one is honest, stand in for it.
 Two witnesses from different cells do not: there may be a liar in each.
 
 **A seized cell never hands over.** A timeout would turn possible loss into a green light without anyone deciding. The
-tool says what may be lost and waits until it is given `--write-off`. The flag is not stored, which is a nuisance for a timer
-that runs `status --check`: it must carry the flag until the roster forgets those relays.
+tool says what may be lost and waits until it is given `--write-off`.
+
+**A wrong guess: that the tool could keep no state.** Two runs showed otherwise. In the runbook test, every renewal after a
+seized cell waited again for the relays that had been written off. In a lab run with one cell, the witnesses of a handover
+were themselves retired, and the cell was never safe again. The options for the second:
+
+1. *Count a relay as handed over once a later removed relay of its cell is.* Unsound: a relay is settled without waiting for
+   the ones that it replaced.
+2. *Let new relays inherit the testimony of two removed ones.* Relays are often removed because they are captured, and two
+   such could then have an honest relay destroyed early.
+3. *Note both facts in the operator's folder.* Neither ever stops being true, so an old note is never wrong. An operator
+   without the notes errs towards waiting, and can write the relay off. We chose this, and kept the witnesses.
 
 **Slow liars.** A deadline for each exchange stops a silent relay, but not one that answers just in time for ever. Once enough
 relays have finished, the rest get as long again as that took, and at least a second.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/cli"
@@ -18,12 +19,18 @@ import (
 )
 
 type dirFlag struct {
-	Dir string `default:"${desk}" placeholder:"DIR" help:"The enroller's folder (default: ${desk})."`
+	Dir string `default:"${desk}" placeholder:"DIR" help:"The operator's folder, with the enroller's key and notes on removed relays (default: ${desk})."`
 }
 
 func (f dirFlag) empty() bool {
 	_, err := os.Stat(desk.KeyPath(f.Dir))
 	return errors.Is(err, fs.ErrNotExist)
+}
+
+func (f dirFlag) memory() *ops.Memory {
+	return &ops.Memory{Dir: filepath.Join(f.Dir, "removed"), Failed: func(err error) {
+		cli.Remarkf("Cannot keep a note on a removed relay for next time (%v): give a folder with --dir.", err)
+	}}
 }
 
 // keyFlags is for the commands that need the enroller's key.

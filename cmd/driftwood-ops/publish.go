@@ -45,15 +45,19 @@ func (c *publishCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := ops.Unasked(b).WriteOff(c.WriteOff); err != nil {
+	unasked := ops.Unasked(b)
+	if err := unasked.WriteOff(c.WriteOff); err != nil {
 		return cli.WithStatus(cli.WrongCall, err)
 	}
 	r := b.Roster
 	warnOfExpiry(r)
-	p, err := c.client().Publish(ctx, b, c.Via...)
+	client := c.client()
+	p, err := client.Publish(ctx, b, c.Via...)
 	if err != nil {
 		return err
 	}
+	client.Memory = c.memory()
+	client.Memory.Reconcile(unasked)
 	line := publicationLine{Version: r.Version, Took: []string{}, Missed: []string{}}
 	for _, h := range slices.Concat(p.Relays, p.Mirrors) {
 		if h.Err == nil {
@@ -70,7 +74,7 @@ func (c *publishCommand) Run(ctx context.Context) error {
 	}
 	if c.Wait {
 		var s *ops.Survey
-		s, err = c.wait(ctx, b)
+		s, err = c.wait(ctx, client, unasked)
 		line.Settled = err == nil
 		for _, relay := range s.RemovedRelays() {
 			if relay.SafeToDestroy {
@@ -108,29 +112,28 @@ func reach(p *ops.Publication) string {
 const removedGrace = 3 * time.Second
 
 // wait returns the last survey, also with an error.
-func (c *publishCommand) wait(ctx context.Context, b *roster.Bundle) (*ops.Survey, error) {
+func (c *publishCommand) wait(ctx context.Context, client ops.Client, last *ops.Survey) (*ops.Survey, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	var (
-		last                   = ops.Unasked(b)
 		reportedAt, unsafeLast = time.Now(), time.Now()
-		reported               string
+		reported               []string
 	)
-	c.client().Watch(ctx, b, len(c.Via) == 0, func(s *ops.Survey) bool {
+	client.Watch(ctx, last.Bundle, len(c.Via) == 0, func(s *ops.Survey) bool {
 		last = s
-		s.WriteOff(c.WriteOff) // the names were checked, and a newer roster may have dropped them
 		if s.Settled() {
 			finishing := func(r ops.RelayState) bool { return r.Err == nil && !r.SafeToDestroy && !r.WrittenOff }
 			return slices.ContainsFunc(s.RemovedRelays(), finishing) && time.Since(unsafeLast) < removedGrace
 		}
 		unsafeLast = time.Now()
 		if time.Since(reportedAt) >= progressEvery {
-			if news := waitingFor(s); !slices.Equal(news, strings.Split(reported, "\n")) {
-				reported, reportedAt = strings.Join(news, "\n"), time.Now()
-				for _, line := range news {
+			lines := waitingFor(s)
+			for _, line := range lines {
+				if !slices.Contains(reported, line) {
 					cli.Remarkf("%s", line)
 				}
 			}
+			reported, reportedAt = lines, time.Now()
 		}
 		return true
 	})

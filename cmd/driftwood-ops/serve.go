@@ -25,7 +25,6 @@ import (
 
 type consoleCommand struct {
 	deskFlags
-	writeOffFlag
 	Listen string `default:"127.0.0.1:0" placeholder:"ADDRESS" help:"A port of this machine alone (default: any free one)."`
 }
 
@@ -53,7 +52,8 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 	}
 	ctx, stop := untilStopped(ctx)
 	defer stop()
-	page := console.New(client, c.WriteOff)
+	client.Memory = c.memory()
+	page := console.New(client)
 	go page.Watch(ctx, b)
 	fmt.Println(site.URL())
 	return site.Serve(ctx, page)

@@ -12,7 +12,8 @@ import (
 )
 
 type writeOffFlag struct {
-	WriteOff []string `placeholder:"NAME" help:"Stop waiting for this removed relay, or for those of this cell. Mail that only they hold is given up."`
+	dirFlag
+	WriteOff []string `placeholder:"NAME" help:"Stop waiting, from now on, for this removed relay or for those of this cell. Mail that only they hold is given up."`
 }
 
 type statusCommand struct {
@@ -60,6 +61,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err := s.WriteOff(c.WriteOff); err != nil {
 		return cli.WithStatus(cli.WrongCall, err)
 	}
+	c.memory().Reconcile(s)
 	if err := printRelays(s, c.JSON); err != nil {
 		return err
 	}
@@ -137,12 +139,12 @@ func holdups(s *ops.Survey) (lines []string) {
 func losses(s *ops.Survey) []string {
 	var waitedFor []string
 	for _, relay := range s.RemovedRelays() {
-		if relay.Gone() && !relay.WrittenOff {
+		if relay.Gone() {
 			waitedFor = append(waitedFor, relay.Name)
 		}
 	}
 	if waitedFor == nil {
-		return s.Losses()
+		return nil
 	}
 	return append(s.Losses(), "If there is no getting back to them, stop waiting with --write-off "+strings.Join(waitedFor, ","))
 }

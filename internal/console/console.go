@@ -30,9 +30,8 @@ var page = template.Must(template.New("page.html").Funcs(template.FuncMap{"size"
 
 // A Console watches a network and shows it.
 type Console struct {
-	client   ops.Client
-	writeOff []string
-	mux      http.ServeMux
+	client ops.Client
+	mux    http.ServeMux
 
 	mu        sync.Mutex
 	survey    *ops.Survey // never changed once it is here
@@ -43,8 +42,8 @@ type Console struct {
 
 // New returns a console. It shows devices if the client has an enroller's key. It has no guard of
 // its own: serve it through localweb.
-func New(client ops.Client, writeOff []string) *Console {
-	c := &Console{client: client, writeOff: writeOff, lastRead: time.Now()}
+func New(client ops.Client) *Console {
+	c := &Console{client: client, lastRead: time.Now()}
 	c.mux.HandleFunc("GET /{$}", c.servePage)
 	c.mux.HandleFunc("GET /style.css", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, files, "style.css") })
 	return c
@@ -60,9 +59,6 @@ func (c *Console) Watch(ctx context.Context, b *roster.Bundle) {
 		censuses.Go(func() { c.countDevices(ctx) })
 	}
 	c.client.Watch(ctx, b, false, func(s *ops.Survey) bool {
-		for _, name := range c.writeOff {
-			s.WriteOff([]string{name}) // a name that a later roster has dropped needs no writing off
-		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.survey = s

@@ -33,7 +33,7 @@ func TestABurnAsTheOperatorSeesIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	console := New(client, nil)
+	console := New(client)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { console.Watch(t.Context(), first) })
@@ -85,7 +85,7 @@ func TestABurnAsTheOperatorSeesIt(t *testing.T) {
 
 func TestThePageIsReadOnlyAndEscapesErrors(t *testing.T) {
 	n := opstest.New(t, 1)
-	console := New(ops.Client{}, nil)
+	console := New(ops.Client{})
 	serve := func(method string) *httptest.ResponseRecorder {
 		w := httptest.NewRecorder()
 		console.ServeHTTP(w, httptest.NewRequest(method, "/", nil))

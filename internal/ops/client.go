@@ -32,6 +32,7 @@ type Client struct {
 	Key      ed25519.PrivateKey    // an active enroller's, for cards, devices and invitations
 	Dial     live.DialFunc         // nil dials TCP, honouring HTTPS_PROXY
 	Patience time.Duration         // zero means DefaultPatience
+	Memory   *Memory               // if set, surveys are reconciled with it
 	Progress func(done, total int) // if set, told of long work, one call at a time
 }
 

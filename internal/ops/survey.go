@@ -77,7 +77,9 @@ func (c Client) Survey(ctx context.Context, b *roster.Bundle) *Survey {
 			answers[i].err = errs[i]
 			reports[t.Key] = answers[i]
 		}
-		return newSurvey(b, reports, rosters.alarm())
+		s := newSurvey(b, reports, rosters.alarm())
+		c.Memory.Reconcile(s)
+		return s
 	}
 }
 
@@ -126,7 +128,8 @@ func (c Client) Watch(ctx context.Context, b *roster.Bundle, hand bool, show fun
 		mu.Lock()
 		latest := maps.Clone(reports)
 		mu.Unlock()
-		if !show(newSurvey(rosters.newest(), latest, rosters.alarm())) {
+		s := newSurvey(rosters.newest(), latest, rosters.alarm())
+		if c.Memory.Reconcile(s); !show(s) {
 			return nil
 		}
 	}

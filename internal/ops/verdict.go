@@ -65,7 +65,7 @@ func (s *Survey) judge() {
 	for i := range removed {
 		relay := &removed[i]
 		saysSo := relay.Up && relay.Status.Settled && relay.Status.Version >= r.Removed[i].Version
-		relay.SafeToDestroy = saysSo || s.witnessed(relay.Name)
+		relay.SafeToDestroy = relay.SafeToDestroy || saysSo || s.witnessed(relay.Name)
 	}
 	exists := make(map[string]bool)
 	for _, cell := range r.Cells {
@@ -129,8 +129,10 @@ func (r RelayState) unsettled() string {
 	return "is still handing mail on"
 }
 
-// Gone reports an awaited relay that does not answer, and never said that it was settled.
-func (r RelayState) Gone() bool { return r.Awaited && r.Err != nil && !r.SafeToDestroy }
+// Gone reports a relay that is still waited for, and does not answer.
+func (r RelayState) Gone() bool {
+	return r.Awaited && r.Err != nil && !r.SafeToDestroy && !r.WrittenOff
+}
 
 // Fate says in words what may be done with a removed relay.
 func (r RelayState) Fate() string {
@@ -138,7 +140,7 @@ func (r RelayState) Fate() string {
 	case r.SafeToDestroy:
 		return "safe to destroy"
 	case r.WrittenOff:
-		return "written off"
+		return "written off, so mail that only it held may be lost"
 	case !r.Awaited && !r.Up:
 		return "does not answer, and is not waited for, because its cell's other two relays stayed"
 	case !r.Awaited:

@@ -118,8 +118,23 @@ func TestWritingOffASeizedCell(t *testing.T) {
 	if s.WriteOff([]string{"c02-a"}) == nil {
 		t.Error("a seated relay was written off")
 	}
-	if err := s.WriteOff([]string{"c01"}); err != nil || !s.Settled() || s.Relay("c01-a").SafeToDestroy || len(s.Losses()) != 1 {
+	if err := s.WriteOff([]string{"c01"}); err != nil || !s.Settled() || s.Relay("c01-a").SafeToDestroy || !strings.Contains(s.Relay("c01-a").Fate(), "may be lost") {
 		t.Errorf("after the write-off: %v, %+v", err, s.Cells)
+	}
+}
+
+func TestAHandoverAndAWriteOffAreRemembered(t *testing.T) {
+	b, dir := secondRoster(func(r *roster.Roster) { burnSeats(r, 0, 1, 2) }), t.TempDir()
+	look := func(says words, writeOff ...string) *Survey {
+		s := surveyOf(b, says)
+		s.WriteOff(writeOff)
+		(&Memory{Dir: dir, Failed: func(err error) { t.Error(err) }}).Reconcile(s)
+		return s
+	}
+	look(words{"c01-b": down, "c01-c": unsettled}, "c01-b")
+	s := look(words{"c01-a": down, "c01-b": down, "c01-c": down})
+	if held := s.Cell("c01").Holdups(); held != "c01-c does not answer" || !s.Relay("c01-a").SafeToDestroy || s.Relay("c01-b").SafeToDestroy {
+		t.Errorf("held up by %q; removed: %+v", held, s.RemovedRelays())
 	}
 }
 

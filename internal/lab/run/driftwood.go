@@ -41,7 +41,7 @@ type driftwood struct {
 
 func newDriftwood(s *share) *driftwood {
 	d := &driftwood{share: s, signed: make(chan struct{}, 1), rosters: filepath.Join(s.disks, "rosters")}
-	d.client = ops.Client{Key: s.plan.Seed.EnrollerKey(), Patience: operatorPatience, Dial: d.link.Dial}
+	d.client = ops.Client{Key: s.plan.Seed.EnrollerKey(), Patience: operatorPatience, Dial: d.link.Dial, Memory: new(ops.Memory)}
 	return d
 }
 
