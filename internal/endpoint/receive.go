@@ -19,6 +19,7 @@ type inConv struct {
 	index    uint64
 	prev     wire.ConvID
 	prevLast int
+	prevDone bool
 	count    int
 
 	key    proof.Key
@@ -74,6 +75,7 @@ func (e *Endpoint) open(c *inConv, opening *wire.Opening) bool {
 		return false
 	}
 	c.from, c.fromKey, c.index, c.prev, c.prevLast = sender.Name, sender.Key, h.Index, h.Prev, h.PrevLast
+	c.prevDone = h.PrevDone
 	return true
 }
 
@@ -94,10 +96,14 @@ func (e *Endpoint) mayContinue(p *path, c *inConv) bool {
 		return true
 	}
 	have := &wire.Have{Holding: wire.Holding{Mark: wire.Mark{Conv: c.prev}}}
-	if prev := e.predecessor(c); prev != nil {
-		if prev.count >= c.prevLast {
-			return true
-		}
+	switch prev := e.predecessor(c); {
+	case prev != nil && prev.count >= c.prevLast:
+		return true
+	case c.prevDone:
+		// The sender's word will do, and must: relays keep only a pair's latest marks.
+		e.jump(c, 0)
+		return true
+	case prev != nil:
 		have.Mark = prev.mark()
 	}
 	e.blocked.Put(c.prev, blocked{c, p})
@@ -203,12 +209,15 @@ func (e *Endpoint) takeNotice(p *path, f *wire.Have) {
 	}
 }
 
-// jump believes this device's own acknowledgement, from before it was restored (rule 13).
+// jump passes over what this device acknowledged before it was restored (rule 13): all that
+// comes before the conversation, and its letters up to a number.
 func (e *Endpoint) jump(c *inConv, to int) {
 	if prev := e.predecessor(c); prev != nil && prev.count < c.prevLast {
 		e.count(prev, c.prevLast)
 	}
-	e.count(c, to)
+	if c.prevLast = 0; to > 0 {
+		e.count(c, to)
+	}
 	e.reportGap(c.from)
 }
 

@@ -171,6 +171,7 @@ func (e *Endpoint) address(t *thread) {
 		c := t.convs[i]
 		if i > 0 {
 			c.header.Prev, c.header.PrevLast = t.convs[i-1].mark.Conv, t.convs[i-1].count
+			c.header.PrevDone = t.delivered >= c.base
 		}
 		id, err := proof.SealHeader(&c.header, e.identity, t.card, c.secret)
 		if err != nil {

@@ -207,8 +207,12 @@ func (e *Endpoint) offer(t *thread, p *path, from uint64) {
 	for i, c := range t.convs {
 		frame := &wire.Offer{To: t.to, Unsaved: c.between(t.confirmed(), t.next-1)}
 		frame.Mark, frame.Held = c.mark, c.between(from, t.next-1)
+		// A mailbox may be full only because the letters at its head are missing.
+		if i < 2 && t.metQuota {
+			frame.Held = c.between(t.delivered, t.next-1)
+		}
 		// A restored recipient needs the mark of the conversation before the one that waits.
-		lastMark := i == 0 && t.polls > 0 && c.mark.Acked > 0
+		lastMark := i == 0 && (t.polls > 0 || t.metQuota) && c.mark.Acked > 0
 		if c.wanted = false; frame.Held != 0 || lastMark {
 			p.link.Send(frame)
 			e.countSecondOffer(frame)

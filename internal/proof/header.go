@@ -26,8 +26,8 @@ const (
 	pairLabel    = "driftwood/1 pair\x00"
 )
 
-// ConvID names the conversation that a device opens with a header. It leaves out the box,
-// which is sealed afresh if a device restored from a backup makes the header again.
+// ConvID names the conversation that a device opens with a header. It leaves out the box and
+// PrevDone, which may differ if a device restored from a backup makes the header again.
 func ConvID(from string, key roster.Key, h *wire.Header) wire.ConvID {
 	text := append(make([]byte, 0, 256), convLabel...)
 	text = append(append(text, byte(len(from))), from...)
@@ -41,7 +41,11 @@ func ConvID(from string, key roster.Key, h *wire.Header) wire.ConvID {
 }
 
 func headerText(id wire.ConvID, h *wire.Header) []byte {
-	return append(append([]byte(headerLabel), id[:]...), h.Box...)
+	text := append(append([]byte(headerLabel), id[:]...), 0)
+	if h.PrevDone {
+		text[len(text)-1] = 1
+	}
+	return append(text, h.Box...)
 }
 
 func boxInfo(id wire.ConvID) []byte { return append([]byte(convLabel), id[:]...) }

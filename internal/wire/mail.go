@@ -53,6 +53,7 @@ type Header struct {
 	Index    uint64 // above the previous conversation's, and near its start in Unix seconds
 	PrevLast int    // the letter of Prev that comes before this one's first; 0 if there is none
 	Prev     ConvID
+	PrevDone bool // the sender has seen Prev acknowledged that far
 	Anchor   Token
 	Box      []byte // the conversation's secret, sealed to the recipient
 	Sig      Signature
@@ -65,6 +66,7 @@ func (h *Header) Code(c *Coder) {
 	Int(c, &h.PrevLast, MaxSeq)
 	if h.PrevLast > 0 {
 		c.Fixed(h.Prev[:])
+		c.Flags(&h.PrevDone)
 	}
 	c.Fixed(h.Anchor[:])
 	c.Bytes(&h.Box)
