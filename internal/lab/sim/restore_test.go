@@ -89,8 +89,10 @@ func TestARestoredRecipientJumpsAndReportsTheGap(t *testing.T) {
 
 func TestBothEndsAreRestored(t *testing.T) {
 	n, from, to := start(t, Config{Cells: 2})
+	backups := []Backup{1: to.Backup()}
 	awaitDelivered(n, from.Send(to, 100))
-	backups := []Backup{from.Backup(), to.Backup()}
+	n.Run(2 * second)
+	backups[0] = from.Backup()
 	for range 10 {
 		from.Kill()
 		from.Start()
@@ -98,7 +100,12 @@ func TestBothEndsAreRestored(t *testing.T) {
 	}
 	from.Restore(backups[0])
 	to.Restore(backups[1])
-	n.AwaitReceived(minute, from.Send(to, 100), to.Send(from, 100))
+	n.Confine(to)
+	messages := saveAndVanish(n, from, to, 2)
+	n.Settle()
+	if n.AwaitReceived(0, messages...); len(to.Gaps()) != 1 {
+		t.Errorf("the gaps are %+v", to.Gaps())
+	}
 }
 
 func TestARelaysStateForAPairStaysBounded(t *testing.T) {
