@@ -37,6 +37,7 @@ func TestScripts(t *testing.T) {
 			second := rostertest.NewKey(rand.Reader)
 			testscript.Run(t, testscript.Params{Files: []string{script}, Cmds: scriptCommands(t, n, second), Setup: func(env *testscript.Env) error {
 				env.Setenv("XDG_CONFIG_HOME", filepath.Join(env.WorkDir, "config"))
+				env.Setenv("DRIFTWOOD_PATIENCE", opstest.Patience.String())
 				env.Setenv("GORACE", "atexit_sleep_ms=0")
 				for dir, key := range map[string]ed25519.PrivateKey{"desk": n.Enroller, "desk2": second} {
 					dir = filepath.Join(env.WorkDir, dir)
