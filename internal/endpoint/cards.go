@@ -98,7 +98,7 @@ func (e *Endpoint) reviewOwnCard() {
 }
 
 // takeCards ignores cards that nothing here needs, so that a relay cannot fill the disk.
-func (e *Endpoint) takeCards(f *wire.Cards) {
+func (e *Endpoint) takeCards(p *path, f *wire.Cards) {
 	if len(f.Cards) != 1 {
 		return
 	}
@@ -106,13 +106,15 @@ func (e *Endpoint) takeCards(f *wire.Cards) {
 	if err != nil || c.Name != e.identity.Name && e.searches[c.Name] == nil && e.threads[c.Name] == nil {
 		return
 	}
-	if s := e.searches[c.Name]; s != nil && s.tries == 1 {
+	s := e.searches[c.Name]
+	if s != nil && s.tries == 1 {
 		e.estimate.Observe(min(e.host.Now()-s.askedAt, e.estimate.Patience()))
+	} else if s != nil && s.tries == 2 && len(s.deniers) == 0 && e.host.Now() >= p.shunnedUntil {
+		// The upload that follows should not wait for the same relay again.
+		e.turnTo(p, e.ranked[0])
 	}
-	if c = e.checkCard(c); c != nil && c.Revoked {
-		if s := e.searches[c.Name]; s != nil {
-			e.denied(s)
-		}
+	if c = e.checkCard(c); c != nil && c.Revoked && s != nil {
+		e.denied(s)
 	}
 }
 

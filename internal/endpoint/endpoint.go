@@ -236,7 +236,7 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	case *wire.Welcome:
 		e.takeWelcome(p, f)
 	case *wire.Cards:
-		e.takeCards(f)
+		e.takeCards(p, f)
 	case *wire.Unknown:
 		e.takeUnknown(p, f.Name)
 	}

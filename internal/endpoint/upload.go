@@ -120,6 +120,11 @@ func (e *Endpoint) upload(t *thread) {
 	if !c.introduced {
 		c.introduced, frame.Opening = true, &wire.Opening{Header: c.header}
 	}
+	for seat, owner := range e.cellOf(t.to).Relays {
+		if pair := e.pairs.With(owner.Key); pair != nil {
+			frame.Tags[seat] = pair.Upload(content, frame)
+		}
+	}
 	if p.link.Send(frame); t.tries > 0 {
 		e.countSecondOffer(frame)
 	}

@@ -21,6 +21,7 @@ const (
 	contentLabel = "driftwood/1 content\x00"
 	letterLabel  = "driftwood/1 letter\x00"
 	chainLabel   = "driftwood/1 chain\x00"
+	uploadLabel  = "driftwood/1 upload\x00"
 	receiptLabel = "driftwood/1 receipt\x00"
 	wordLabel    = "driftwood/1 word\x00"
 	pairLabel    = "driftwood/1 pair\x00"

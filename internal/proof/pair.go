@@ -13,11 +13,9 @@ import (
 	"filippo.io/edwards25519"
 
 	"tideline.example/driftwood/internal/recent"
+	"tideline.example/driftwood/internal/wire"
 	"tideline.example/driftwood/roster"
 )
-
-// tagSize is 96 bits, as in IPsec. A tag can only be guessed online, one try to a frame.
-const tagSize = 12
 
 // Pairs holds the keys that one party shares with others: a device with relays, or a relay
 // with devices. Each comes from X25519 on the two Ed25519 keys, so it takes no exchange.
@@ -66,34 +64,49 @@ func (p *Pairs) derive(peer roster.Key) *Pair {
 	if err != nil {
 		return nil
 	}
-	return &Pair{own: p.key, peer: peer, mac: hmac.New(sha256.New, key)}
+	return &Pair{mac: hmac.New(sha256.New, key)}
 }
 
 // A Pair makes and checks the proofs that pass between one device and one relay.
 type Pair struct {
-	own  ed25519.PrivateKey
-	peer roster.Key
-	mac  hash.Hash
+	mac hash.Hash
 }
 
 func (p *Pair) tag(text []byte) []byte {
 	p.mac.Reset()
 	p.mac.Write(text)
-	return p.mac.Sum(text[:0])[:tagSize]
+	return p.mac.Sum(text[:0])[:len(wire.Tag{})]
 }
 
 func versioned(label string, subject []byte, version uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(append(make([]byte, 0, 64), label...), subject...), version)
 }
 
+// Upload is the sender's tag on a letter, for one owner. It covers the signatures too, so an
+// owner that later finds one false knows that no relay is to blame.
+func (p *Pair) Upload(content Content, up *wire.Upload) wire.Tag {
+	text := append(append(make([]byte, 0, 256), uploadLabel...), content[:]...)
+	text = append(binary.BigEndian.AppendUint16(text, uint16(up.Letter.Back)), up.Letter.Sig[:]...)
+	if o := up.Opening; o != nil {
+		text = append(append(text, o.Header.Sig[:]...), o.Header.Box...)
+	}
+	return wire.Tag(p.tag(text))
+}
+
+// CheckUpload is the check of the owner in the given seat.
+func (p *Pair) CheckUpload(content Content, up *wire.Upload, seat int) bool {
+	want := p.Upload(content, up)
+	return hmac.Equal(want[:], up.Tags[seat][:])
+}
+
 // Receipt is an owner's proof that a letter is on its disk (rule 7).
 func (p *Pair) Receipt(content Content, version uint64) []byte {
-	return ed25519.Sign(p.own, versioned(receiptLabel, content[:], version))
+	return p.tag(versioned(receiptLabel, content[:], version))
 }
 
 // CheckReceipt is the sender's check of a Receipt.
 func (p *Pair) CheckReceipt(content Content, version uint64, proof []byte) bool {
-	return p.peer.Verify(versioned(receiptLabel, content[:], version), proof)
+	return hmac.Equal(p.Receipt(content, version), proof)
 }
 
 // Word binds a relay's roster version to a device's request (rule 6).

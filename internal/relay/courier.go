@@ -32,10 +32,11 @@ type round struct {
 	owed   []owed
 	cards  []*cardRow
 
-	lacking []*lane // that the peer did not take whole
-	behind  bool    // the peer answered under an older roster
-	ahead   bool    // or under a newer one
-	custody bool    // the round can confirm that the peer has this relay's mail
+	lacking  []*lane // that the peer did not take whole
+	retrying bool    // so what is sent has been refused once
+	behind   bool    // the peer answered under an older roster
+	ahead    bool    // or under a newer one
+	custody  bool    // the round can confirm that the peer has this relay's mail
 }
 
 type owed struct {
@@ -104,7 +105,7 @@ func (rd *round) retryLacking() {
 			rd.convs = l.appendOffered(rd.convs)
 		}
 	}
-	rd.lacking = nil
+	rd.lacking, rd.retrying = nil, true
 }
 
 // tellFinished lets a cellmate be ready. One that refused some mail, for a full disk say, must
@@ -303,11 +304,15 @@ func (r *Relay) sendParcel(p *peer, rd *round) {
 	var parcel wire.Parcel
 	var offered []owed
 	var marks []wire.Holding
+	var audits []audit
 	for size := 0; len(rd.owed) > 0 && len(offered) < manifestItems && size < parcelBytes; rd.owed = rd.owed[1:] {
 		o := rd.owed[0]
 		o.letters &= o.conv.Held
 		offered, marks = append(offered, o), append(marks, o.conv.Holding)
 		parcel.Packets = append(parcel.Packets, wire.Packet{Opening: wire.Opening{Card: o.conv.lane.from.card.Bytes()}, Mark: o.conv.Mark})
+		if rd.retrying {
+			audits = append(audits, audit{conv: o.conv, sender: o.conv.lane.from.card})
+		}
 		size += o.letters.Len() * o.conv.letterSize()
 		r.counters.HandedOn += uint64(o.letters.Len())
 	}
@@ -316,7 +321,13 @@ func (r *Relay) sendParcel(p *peer, rd *round) {
 		for i := range parcel.Packets {
 			r.fill(&parcel.Packets[i], offered[i].letters)
 		}
+		for i := range audits {
+			audits[i].check(&parcel.Packets[i])
+		}
 	}, func() {
+		for i, a := range audits {
+			r.dropForged(a, &parcel.Packets[i])
+		}
 		if rd.busy = false; p.round != rd {
 			return
 		}

@@ -58,6 +58,7 @@ type lane struct {
 	hash     uint64
 	convs    []*conv
 	shared   bool // the owners compare it
+	forged   bool // its sender has tagged a false signature
 	reserved int
 	queuedIn *feed
 }

@@ -25,8 +25,9 @@ func (r *Relay) refuse(to origin, id wire.ConvID, reason wire.Reason) {
 	}
 }
 
-// convFrom finds the conversation that a sender names, or drafts it from its opening.
-func (r *Relay) convFrom(device roster.Key, id wire.ConvID, opening *wire.Opening) (*conv, wire.Reason) {
+// convFrom finds the conversation that a sender names, or drafts it from its opening. Tagged
+// says that the sender's tag covers the opening, whose signature can then wait (audit.go).
+func (r *Relay) convFrom(device roster.Key, id wire.ConvID, opening *wire.Opening, tagged bool) (*conv, wire.Reason) {
 	if c := r.convs[id]; c != nil {
 		if c.lane.from.card.Key != device {
 			return nil, wire.BadProof
@@ -40,7 +41,10 @@ func (r *Relay) convFrom(device roster.Key, id wire.ConvID, opening *wire.Openin
 	if shown == nil || shown.Key != device {
 		return nil, wire.BadCard
 	}
-	if !proof.CheckHeader(id, &opening.Header, shown) {
+	if !tagged && !r.maySpendOnSignature() {
+		return nil, wire.Busy
+	}
+	if proof.ConvID(shown.Name, device, &opening.Header) != id || !tagged && !proof.CheckHeader(id, &opening.Header, shown) {
 		return nil, wire.BadProof
 	}
 	from := r.senderFor(shown)
@@ -65,7 +69,10 @@ func (r *Relay) serves(from origin, c *conv) wire.Reason {
 }
 
 func (r *Relay) takeUpload(from origin, device roster.Key, f *wire.Upload) wire.Reason {
-	c, reason := r.convFrom(device, f.Conv, f.Opening)
+	content := proof.ContentOf(f.Conv, &f.Letter)
+	pair := r.pairs.With(device)
+	tagged := pair != nil && pair.CheckUpload(content, f, r.seat)
+	c, reason := r.convFrom(device, f.Conv, f.Opening, tagged)
 	if c == nil {
 		return reason
 	}
@@ -81,11 +88,11 @@ func (r *Relay) takeUpload(from origin, device roster.Key, f *wire.Upload) wire.
 		r.reply(from, &wire.Delivered{Mark: c.Mark})
 	case c.Held.Has(l.Seq):
 		r.receiptForHeld(from, c, l.Seq)
+	case !tagged && !r.maySpendOnSignature():
+		return wire.Busy
+	case !tagged && !proof.CheckLetter(device, content, l):
+		return wire.BadProof
 	default:
-		content := proof.ContentOf(c.Conv, l)
-		if !proof.CheckLetter(device, content, l) {
-			return wire.BadProof
-		}
 		if reason := r.add(c, f.Opening, l, 1); reason != wire.None {
 			return reason
 		}
@@ -102,7 +109,7 @@ func (r *Relay) takeOffer(from origin, device roster.Key, f *wire.Offer) wire.Re
 		r.reply(from, &wire.Want{Conv: f.Conv, Letters: f.Held})
 		return wire.None
 	}
-	c, reason := r.convFrom(device, f.Conv, f.Opening)
+	c, reason := r.convFrom(device, f.Conv, f.Opening, false)
 	if c == nil {
 		return reason
 	}

@@ -10,6 +10,7 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/host"
 	"tideline.example/driftwood/internal/proof"
@@ -49,6 +50,8 @@ type Relay struct {
 	log      *slog.Logger
 	chance   host.Chance
 	counters Counters
+
+	signaturesUntil time.Duration // see maySpendOnSignature
 
 	roster   *roster.Roster
 	cell     int // -1 without a seat

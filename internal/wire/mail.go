@@ -9,6 +9,9 @@ type (
 	Token [16]byte
 	// A KeyID tells apart the devices that have borne one name.
 	KeyID [8]byte
+	// A Tag is a MAC between one device and one relay. It has 96 bits, as in IPsec, and can
+	// only be guessed online.
+	Tag [12]byte
 	// A Signature is Ed25519's.
 	Signature [64]byte
 )
@@ -118,6 +121,7 @@ type Upload struct {
 	Opening *Opening
 	All     bool // pass on every receipt as it comes, not only the first two together
 	Letter  Letter
+	Tags    [3]Tag // by seat: each spares its owner the checking of signatures
 }
 
 func (f *Upload) Code(c *Coder) {
@@ -125,6 +129,9 @@ func (f *Upload) Code(c *Coder) {
 	c.Fixed(f.Conv[:])
 	c.opening(&f.Opening, &f.All)
 	f.Letter.Code(c)
+	for seat := range f.Tags {
+		c.Fixed(f.Tags[seat][:])
+	}
 }
 
 // A Mark is how far a conversation is acknowledged, with the proof.
