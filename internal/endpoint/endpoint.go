@@ -86,6 +86,7 @@ func New(config Config) (*Endpoint, error) {
 	e.blocked = recent.New[wire.ConvID, blocked](1024)
 	e.threads = make(map[string]*thread)
 	e.outgoing = make(map[wire.ConvID]*outConv)
+	e.silentCells = make(map[string]bool)
 	e.byLink = make(map[host.Link]*path)
 
 	var err error

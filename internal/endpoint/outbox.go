@@ -19,6 +19,8 @@ type outbox struct {
 	window   pace.Window
 	halted   bool // the gate or the links stopped an upload or an offer
 
+	silentCells map[string]bool
+
 	unsaved, undelivered int
 }
 

@@ -164,7 +164,8 @@ func (e *Endpoint) pathOpened(p *path) {
 	e.awaitAnswer(p)
 	e.tellPreference()
 	if first {
-		e.redial(func(old *path) bool { return now-old.since > e.dialGrace()+(now-dialled) })
+		// A dial begun while the device had no link may be many seconds from its next try.
+		e.redial(func(old *path) bool { return now-old.since > 3*e.estimate.Patience()+100*time.Millisecond })
 		e.resumeSearches()
 	}
 	e.askThrough(p)

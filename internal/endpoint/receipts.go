@@ -119,4 +119,7 @@ func (e *Endpoint) moved(t *thread, p *path) {
 	t.offering = t.offering && confirmed+1 < t.next
 	e.tellPreference()
 	e.proceed(t)
+	if cell := e.cellOf(t.to).Name; e.silentCells[cell] {
+		e.wake(cell)
+	}
 }

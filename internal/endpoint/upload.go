@@ -52,7 +52,7 @@ const (
 	// crampedLetters must be taken in a row before a thread that met a quota speeds up again.
 	crampedLetters = 8
 
-	slowestRetry = 15 * time.Second
+	slowestRetry = 8 * time.Second
 	firstPoll    = 4 * time.Second
 	slowestPoll  = 6 * time.Hour
 )
@@ -194,7 +194,9 @@ func (e *Endpoint) offerAgain(t *thread) {
 		}
 	}
 	e.probe(failed)
-	t.tries++
+	if t.tries++; t.tries == len(t.vouched) {
+		e.silentCells[e.cellOf(t.to).Name] = true
+	}
 	t.via = e.ranked[(slices.Index(e.ranked, failed)+1)%len(e.ranked)]
 	if t.reason != "" {
 		t.cramped = max(t.cramped, 1)
@@ -319,6 +321,16 @@ func (e *Endpoint) hurry(t *thread) {
 		e.offer(t, e.ranked[0], t.delivered)
 	default:
 		e.proceed(t)
+	}
+}
+
+// wake ends the waits for a cell that answered through no relay, now that it has answered.
+func (e *Endpoint) wake(cell string) {
+	delete(e.silentCells, cell)
+	for _, t := range e.active {
+		if t.tries >= len(t.vouched) && t.reason == "" && t.card != nil && e.cellOf(t.to).Name == cell {
+			e.offerAgain(t)
+		}
 	}
 }
 
