@@ -159,7 +159,7 @@ func (e *Endpoint) pathOpened(p *path) {
 	e.keeper.Greet(p.link)
 	p.link.Send(&wire.Hello{Card: e.card.Bytes()})
 	if !e.estimate.Known() {
-		e.estimate.Observe((now - dialled) / 2)
+		e.estimate.Observe(min((now-dialled)/2, time.Second))
 	}
 	e.awaitAnswer(p)
 	e.tellPreference()
