@@ -19,7 +19,7 @@ type device struct {
 
 	sent, addressed []*message
 	outages         []span // from a kill to the next start
-	absences        []span // down, offline, confined or held back
+	absences        []span // down, offline or confined by a reach step
 	restores        []restore
 	clock           series[int64]
 	links           series[Link]

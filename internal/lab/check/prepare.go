@@ -80,8 +80,6 @@ func (r *Run) applyDeviceSteps() {
 				set(d, workload.Offline, s.at, s.Op == workload.Offline)
 			case workload.Reach:
 				set(d, workload.Reach, s.at, !s.ReachesAll())
-			case workload.HoldRoster:
-				d.absences = append(d.absences, span{s.at, s.at + s.ForMS*millisecond})
 			case workload.Link:
 				d.links = append(d.links, timed[Link]{s.at, Link{s.RTTMS, s.Kbit}})
 			case workload.Clock:
