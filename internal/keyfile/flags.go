@@ -3,7 +3,7 @@ package keyfile
 import (
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"strings"
 
 	"tideline.example/driftwood/internal/cli"
@@ -52,12 +52,10 @@ func prompt(question string) (Passphrase, error) {
 	if !isTerminal() {
 		return Passphrase{}, cli.Usagef("there is no terminal to ask for the passphrase on: pass --passphrase-file")
 	}
-	fmt.Fprintf(os.Stderr, "%s: ", cli.Safe(question))
-	typed, err := readHidden()
-	fmt.Fprintln(os.Stderr)
-	passphrase := Passphrase{Text: strings.TrimSpace(string(typed))}
-	if err == nil && passphrase.Text == "" {
-		err = errors.New("the passphrase is empty")
+	typed, err := askHidden(cli.Safe(question) + ": ")
+	passphrase := Passphrase{Text: strings.TrimSpace(typed)}
+	if errors.Is(err, io.EOF) || err == nil && passphrase.Text == "" {
+		err = errors.New("no passphrase was given")
 	}
 	return passphrase, err
 }

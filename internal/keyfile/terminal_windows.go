@@ -2,6 +2,7 @@ package keyfile
 
 import (
 	"bufio"
+	"fmt"
 	"os"
 	"syscall"
 )
@@ -14,16 +15,18 @@ func isTerminal() bool {
 	return syscall.GetConsoleMode(syscall.Stdin, &mode) == nil
 }
 
-func readHidden() ([]byte, error) {
+func askHidden(question string) (string, error) {
 	const processedInput, lineInput, echoInput = 1, 2, 4
 	var mode uint32
 	if err := syscall.GetConsoleMode(syscall.Stdin, &mode); err != nil {
-		return nil, err
+		return "", err
 	}
 	if ok, _, err := setConsoleMode.Call(uintptr(syscall.Stdin), uintptr(mode&^echoInput|processedInput|lineInput)); ok == 0 {
-		return nil, err
+		return "", err
 	}
 	defer setConsoleMode.Call(uintptr(syscall.Stdin), uintptr(mode))
+	fmt.Fprint(os.Stderr, question)
+	defer fmt.Fprintln(os.Stderr)
 	// A console hands over one line at a time, so the reader takes nothing of the next.
-	return bufio.NewReader(os.Stdin).ReadBytes('\n')
+	return bufio.NewReader(os.Stdin).ReadString('\n')
 }
