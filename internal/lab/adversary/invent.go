@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/proof"
 	"tideline.example/driftwood/internal/wire"
 )
 
@@ -54,6 +55,16 @@ func (a *liar) sawUpload(from *tapped, upload *wire.Upload) {
 	}
 	if a.has(erase) {
 		a.claimDelivered(from, mark)
+	}
+}
+
+// confirm gives a true receipt for a letter that it throws away: at once, and whatever the quota,
+// the gaps before it or the state of its own disk.
+func (a *liar) confirm(l *tapped, via *wire.Forward, upload *wire.Upload) {
+	if pair := a.pairs.With(via.Device); pair != nil {
+		version := a.version.Version
+		vouch := wire.Vouch{Seat: a.seat, Version: version, Proof: pair.Receipt(proof.ContentOf(upload.Conv, &upload.Letter), version)}
+		a.speak(l, &wire.Return{Ticket: via.Ticket, Frame: &wire.Receipts{Conv: upload.Conv, Seq: upload.Letter.Seq, Vouches: []wire.Vouch{vouch}}})
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/proof"
 	"tideline.example/driftwood/internal/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -44,7 +45,7 @@ const (
 
 // Options are what a liar knows beyond its relay's key.
 type Options struct {
-	// Known are the rosters published so far, oldest first. Rollback offers them and forge
+	// Known are the rosters published so far, oldest first. Rollback offers them, and forge
 	// imitates the last.
 	Known []*roster.Bundle
 	// FloodRate is about how many frames flood sends in a second. Zero means 4,000.
@@ -62,15 +63,15 @@ func Hostile(key ed25519.PrivateKey, modes []string, options Options) (host.Laye
 		}
 		set |= 1 << i
 	}
-	if set&(rollback|forge) != 0 && len(options.Known) == 0 {
-		return nil, errors.New("rollback and forge need a known roster")
+	if len(options.Known) == 0 {
+		return nil, errors.New("a hostile relay needs a known roster")
 	}
 	options.FloodRate = cmp.Or(options.FloodRate, 4000)
 	return func(h host.Host, start func(host.Host) host.Machine) host.Machine {
 		var seed [32]byte
 		h.Random(seed[:])
 		source := rand.NewChaCha8(seed)
-		a := &liar{Options: options, key: key, modes: set, source: source, Rand: rand.New(source)}
+		a := &liar{Options: options, key: key, pairs: proof.NewPairs(key, 1<<12), modes: set, source: source, Rand: rand.New(source)}
 		a.tap = &tap{Host: h, liar: a, taps: make(map[host.Link]*tapped)}
 		a.prepareRosters()
 		a.tap.inner = start(a.tap)
@@ -86,6 +87,8 @@ type liar struct {
 	*rand.Rand
 	source *rand.ChaCha8
 	key    ed25519.PrivateKey
+	pairs  *proof.Pairs
+	seat   int
 	modes  mode
 	tap    *tap
 
@@ -133,7 +136,10 @@ func (a *liar) hear(l *tapped, f wire.Frame) wire.Frame {
 		a.sawUpload(l, f)
 	case *wire.Forward:
 		if upload, ok := f.Frame.(*wire.Upload); ok {
-			a.sawUpload(l, upload)
+			if a.sawUpload(l, upload); a.has(drop) {
+				a.confirm(l, f, upload)
+				return nil
+			}
 		}
 	case *wire.Ack:
 		a.marks.add(f.Mark)

@@ -11,6 +11,9 @@ import (
 
 func (a *liar) prepareRosters() {
 	for i, b := range a.Known {
+		if _, seat, ok := b.Roster.Find(roster.KeyOf(a.key)); ok {
+			a.seat = seat
+		}
 		if i < len(a.Known)-1 {
 			a.older.add(b.Bytes())
 		} else {

@@ -25,7 +25,7 @@ type operator struct {
 type errand struct {
 	to      *Relay
 	frames  []wire.Frame
-	persist bool
+	version uint64 // if set, it is run again until a relay with this roster has answered
 }
 
 func newOperator(n *Network) *operator {
@@ -51,14 +51,14 @@ func (o *operator) Opened(l host.Link) {
 }
 
 func (o *operator) Received(l host.Link, f wire.Frame) {
-	if _, done := f.(*wire.Status); done {
+	if status, ok := f.(*wire.Status); ok && status.Version >= o.errands[l].version {
 		delete(o.errands, l)
 		l.Close()
 	}
 }
 
 func (o *operator) Closed(l host.Link, _ error) {
-	if e := o.errands[l]; e.persist && e.to.Seated() {
+	if e := o.errands[l]; e.version > 0 && e.to.Seated() {
 		o.process.After(time.Second, func() { o.run(e) })
 	}
 	delete(o.errands, l)
@@ -74,7 +74,7 @@ func (n *Network) PublishCardsVia(via []*Relay, cards ...*card.Card) {
 		frame.Cards = append(frame.Cards, c.Bytes())
 	}
 	for _, r := range via {
-		n.operator.run(errand{r, []wire.Frame{frame}, true})
+		n.operator.run(errand{r, []wire.Frame{frame}, n.Bundle.Roster.Version})
 	}
 }
 
@@ -124,7 +124,7 @@ func (n *Network) Publish(via ...*Relay) {
 		via = slices.DeleteFunc(slices.Clone(n.Relays), func(r *Relay) bool { return r.Destroyed })
 	}
 	for _, r := range via {
-		n.operator.run(errand{r, []wire.Frame{&wire.Roster{Data: data}}, false})
+		n.operator.run(errand{r, []wire.Frame{&wire.Roster{Data: data}}, 0})
 	}
 }
 

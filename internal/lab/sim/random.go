@@ -75,7 +75,7 @@ type storm struct {
 var faults = []func(*storm){
 	(*storm).crashRelay, (*storm).cutCellPower, (*storm).pause, (*storm).partition, (*storm).thinLink, (*storm).badDisk,
 	(*storm).crashDevice, (*storm).goOffline, (*storm).goOffline, (*storm).confine, (*storm).skewClock, (*storm).changeAddress,
-	(*storm).restoreDevice, (*storm).destroySender, (*storm).loseDevice,
+	(*storm).restoreDevice, (*storm).destroySender, (*storm).loseDevice, (*storm).retireEnroller,
 	(*storm).turnOne, (*storm).loseDisk, (*storm).loseDisk, (*storm).burn, (*storm).burn,
 	(*storm).replaceCell, (*storm).addCell, (*storm).retireCell, (*storm).renew, (*storm).hold,
 }
@@ -283,6 +283,20 @@ func (s *storm) loseDevice() {
 	if s.OneIn(2) {
 		d.Destroy()
 	}
+}
+
+// retireEnroller has a new enroller sign every living device's keys again, a while later.
+func (s *storm) retireEnroller() {
+	if len(s.Bundle.Roster.RetiredEnrollers) > 0 {
+		return
+	}
+	s.ChangeEnroller(true)
+	s.Publish()
+	s.After(s.Between(0, s.span/4), func() {
+		for _, d := range s.living() {
+			s.PublishCards(d.Reissue())
+		}
+	})
 }
 
 // mayLose reports whether the fault model lets a seated relay lose or hide what it holds.
