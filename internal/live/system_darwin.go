@@ -20,3 +20,7 @@ func readBootID() string {
 func limitSilence(fd uintptr, limit time.Duration) {
 	unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(limit.Seconds()))
 }
+
+func sysRead(fd uintptr, p []byte) (int, error) { return unix.Read(int(fd), p) }
+
+func sysWrite(fd uintptr, p []byte) (int, error) { return unix.Write(int(fd), p) }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,4 +21,18 @@ func readBootID() string {
 
 func limitSilence(fd uintptr, limit time.Duration) {
 	unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
+}
+
+func sysRead(fd uintptr, p []byte) (int, error) { return transfer(unix.SYS_READ, fd, p) }
+
+func sysWrite(fd uintptr, p []byte) (int, error) { return transfer(unix.SYS_WRITE, fd, p) }
+
+// transfer does not tell the runtime of the call, which cannot block. Telling it wakes its monitor
+// thread, and on a lightly loaded host that happens for nearly every frame.
+func transfer(call, fd uintptr, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }

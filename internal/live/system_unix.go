@@ -28,7 +28,7 @@ func openFileLimit() int64 {
 // readNow returns neither bytes nor an error if the socket is empty.
 func readNow(fd uintptr, p []byte) (int, error) {
 	for {
-		switch n, err := unix.Read(int(fd), p); {
+		switch n, err := sysRead(fd, p); {
 		case err == unix.EINTR:
 		case err == unix.EAGAIN:
 			return 0, nil
@@ -44,6 +44,6 @@ func readNow(fd uintptr, p []byte) (int, error) {
 
 // writeNow writes what fits. An error is left for the waiting write that follows to find.
 func writeNow(fd uintptr, p []byte) int {
-	n, _ := unix.Write(int(fd), p)
+	n, _ := sysWrite(fd, p)
 	return max(n, 0)
 }
