@@ -17,5 +17,8 @@ and gives up one place a round when full, so that a crowd does not settle into c
 It is off by default. Any answer tells the local network that a Driftwood device is there, and for
 some users that is the greater danger.
 
+The tests ask by unicast on loopback. Real multicast was tried by hand between two network
+namespaces: the later device found the earlier at once, and the earlier found it at its next round.
+
 **Not done.** IPv6, and announcements or address records for general service browsers. A phone that
 uses its system's discovery may therefore not see a laptop. We have not tried either direction.

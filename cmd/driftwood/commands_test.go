@@ -36,6 +36,7 @@ func TestFromInitToInboxWithoutADaemon(t *testing.T) {
 	amina.run(1, "send", "bilal", "another body", "--id", "k")
 	contains(t, amina.run(1, "send", "bilall", "typo").remarks, "bilall")
 	amina.run(2, "send", "bilal", "unquoted", "words")
+	amina.run(2, "send", "bilal", "caf\xe9 in Latin-1")
 	amina.feed(make([]byte, device.MaxBody+1), 1, "send", "bilal")
 	amina.feed([]byte{0xff, 0}, 0, "send", "bilal")
 	expect(t, amina.run(0, "outbox", "--json").column("state"), "saved saved")

@@ -10,7 +10,9 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/term"
 
@@ -24,7 +26,7 @@ import (
 type sendCommand struct {
 	folder
 	format
-	Words   []string      `arg:"" optional:"" name:"name-and-text" help:"The recipient's name, then the text in quotes. With --to-file, only the text. Without a text, the body is standard input."`
+	Words   []string      `arg:"" optional:"" name:"name-and-text" help:"The recipient's name, then the text in quotes (after --, if it starts with a dash). With --to-file, only the text. Without a text, the body is standard input."`
 	ToFile  string        `type:"path" placeholder:"FILE" help:"Send to every name in this file, one a line, and print each one's state."`
 	Wait    string        `enum:"queued,saved,delivered" default:"saved" help:"Return once the message is queued, saved or delivered."`
 	Timeout time.Duration `default:"1m" help:"Stop waiting after this long, with exit status 4. The message stays in the outbox."`
@@ -67,8 +69,10 @@ func (c *sendCommand) Run(ctx context.Context) error {
 		return err
 	})
 	stopRemark()
-	if err != nil {
-		return cli.WithStatus(exitStatus(localapi.CodeOf(err)), fmt.Errorf("to %s: %w", to, err))
+	if localapi.CodeOf(err) == localapi.CodeExpired {
+		return cli.WithStatus(cli.Expired, fmt.Errorf("%w: 'driftwood doctor' looks for one", err))
+	} else if err != nil {
+		return fmt.Errorf("to %s: %w", to, err)
 	}
 	if err := c.printOutgoing(os.Stdout, sent); err != nil || sent.Code == "" {
 		return err
@@ -82,20 +86,13 @@ func (c *sendCommand) query() string {
 	return url.Values{"id": {c.key}, "wait": {c.Wait}, "timeout": {time.Until(c.deadline).String()}}.Encode()
 }
 
-func exitStatus(code string) int {
-	switch code {
-	case localapi.CodeExpired:
-		return cli.Expired
-	case localapi.CodeTimeout:
-		return cli.TimedOut
-	}
-	return cli.Failed
-}
-
 func readBody(words []string) ([]byte, error) {
 	switch {
 	case len(words) > 1:
 		return nil, cli.Usagef("put the text in quotes, so that it is one argument")
+	case len(words) == 1 && !utf8.ValidString(strings.Join(os.Args, "")):
+		// The parser has already replaced the bytes that it could not read.
+		return nil, cli.Usagef("the text is not UTF-8: set the terminal to UTF-8, or give the body on standard input")
 	case len(words) == 1:
 		return []byte(words[0]), nil
 	case term.IsTerminal(int(os.Stdin.Fd())):

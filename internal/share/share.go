@@ -138,18 +138,22 @@ func Attach(ctx context.Context, need Need, options device.Options) (*Hold, erro
 
 // Use calls work with a client of the device, and again whenever a change of holder breaks it.
 func Use(ctx context.Context, need Need, work func(*localapi.Client) error) error {
-	for {
+	for steady := time.Now(); ; {
 		h, err := Attach(ctx, need, device.Options{})
 		if err != nil {
 			return err
 		}
-		err = work(localapi.NewClient(Socket))
+		began := time.Now()
+		if err = work(localapi.NewClient(Socket)); time.Since(began) > time.Second {
+			steady = time.Now()
+		}
 		if h != nil {
 			if failure := h.Close(); failure != nil {
 				return failure
 			}
 		}
-		if !localapi.Stopped(err) {
+		// Calls that keep breaking at once are a fault, not a change of holder.
+		if !localapi.Stopped(err) || time.Since(steady) > 4*patience {
 			return err
 		}
 		if h != nil {
