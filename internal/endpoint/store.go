@@ -109,7 +109,7 @@ func (l *label) sent(index uint64) int64 {
 		offset = -offset
 	}
 	// A sender's nonsense must not give a time that cannot be printed.
-	const lastMs = 253402300799000
+	const lastMs = 253370764800000 // the start of 9999
 	return min(max(int64(min(index, 1<<40))*1000+offset, 0), lastMs)
 }
 

@@ -55,10 +55,13 @@ func (w *Window) Land(f Flight, now time.Duration) {
 	if f.Ahead == 0 || delay < w.quickest || w.quickest == 0 {
 		w.quickest = delay
 	}
-	if delay > w.quickest*3/2+30*time.Millisecond {
-		w.extra = max(w.extra-f.Size/2, 0)
-	} else if 2*(f.Ahead+f.Size) >= leastWindow+w.extra {
-		w.extra = min(w.extra+f.Size, mostWindow)
+	// This many bytes in flight would have taken just as long as is tolerable.
+	tolerable := w.quickest*3/2 + 30*time.Millisecond
+	fitting := int(min(float64(f.Ahead+f.Size)*float64(tolerable)/float64(delay+1), mostWindow)) - leastWindow
+	if delay > tolerable {
+		w.extra = max(w.extra-f.Size, min(w.extra, fitting), 0)
+	} else if fitting > w.extra && 2*(f.Ahead+f.Size) >= leastWindow+w.extra {
+		w.extra = min(w.extra+f.Size, fitting)
 	}
 	w.flying -= f.Size
 	w.ProgressAt = now

@@ -85,10 +85,10 @@ func versioned(label string, subject []byte, version uint64) []byte {
 // Upload is the sender's tag on a letter, for one owner. It covers the signatures too, so an
 // owner that later finds one false knows that no relay is to blame.
 func (p *Pair) Upload(content Content, up *wire.Upload) wire.Tag {
-	text := append(append(make([]byte, 0, 256), uploadLabel...), content[:]...)
+	text := append(append(make([]byte, 0, 384), uploadLabel...), content[:]...)
 	text = append(binary.BigEndian.AppendUint16(text, uint16(up.Letter.Back)), up.Letter.Sig[:]...)
 	if o := up.Opening; o != nil {
-		text = append(append(text, o.Header.Sig[:]...), o.Header.Box...)
+		text = wire.Marshal(text, &o.Header)
 	}
 	return wire.Tag(p.tag(text))
 }

@@ -1,0 +1,92 @@
+package pace
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/wire"
+)
+
+func TestPatienceForgetsAStormAndFollowsASlowerLink(t *testing.T) {
+	var e Estimate
+	e.Observe(time.Second)
+	for range 5 {
+		e.Observe(2 * time.Millisecond)
+	}
+	if got := e.Patience(); got > 25*time.Millisecond {
+		t.Errorf("still %v after five quick answers", got)
+	}
+	if e.Observe(2 * time.Second); e.Patience() < 2*time.Second {
+		t.Errorf("only %v after a slow one", e.Patience())
+	}
+}
+
+func TestAFlightIsLateForLackOfProgressNotForTime(t *testing.T) {
+	const patience = time.Second
+	behindAPhoto := Flight{Size: wire.MaxPart, Ahead: 100 * wire.MaxPart}
+	if due := behindAPhoto.Due(patience, 0); due > 2*patience {
+		t.Errorf("a link that stands still is given %v", due)
+	}
+	if due := behindAPhoto.Due(patience, time.Minute); due <= time.Minute {
+		t.Errorf("a link that moves is given only %v", due)
+	}
+	if due := (Flight{Size: 300}).Due(patience, time.Hour); due > 2*patience {
+		t.Errorf("progress in other conversations hides a withheld letter for %v", due)
+	}
+}
+
+// carry sends parts through a link for a minute, and returns the bytes that arrived and the
+// longest that a part queued near the end.
+func carry(roundTrip time.Duration, bytesASecond int) (arrived int, queued time.Duration) {
+	var w Window
+	var flights []Flight
+	var lands []time.Duration
+	var now, free time.Duration
+	for now < time.Minute {
+		for w.open() {
+			if now > time.Minute/2 {
+				queued = max(queued, free-now)
+			}
+			free = max(free, now) + wire.MaxPart*time.Second/time.Duration(bytesASecond)
+			flights, lands = append(flights, w.Launch(wire.MaxPart, now)), append(lands, free+roundTrip)
+		}
+		now = lands[0]
+		w.Land(flights[0], now)
+		flights, lands, arrived = flights[1:], lands[1:], arrived+wire.MaxPart
+	}
+	return arrived, queued
+}
+
+func TestTheWindowFillsALinkWithoutALongQueue(t *testing.T) {
+	for _, link := range []struct {
+		roundTrip time.Duration
+		rate      int
+	}{{60 * time.Millisecond, 1_250_000}, {300 * time.Millisecond, 48_000}, {2 * time.Second, 3750}} {
+		arrived, queued := carry(link.roundTrip, link.rate)
+		if arrived < link.rate*60*8/10 || queued > 2*link.roundTrip {
+			t.Errorf("%+v: %d bytes in a minute, queued for %v", link, arrived, queued)
+		}
+	}
+}
+
+func TestASmallLetterPassesAFullWindow(t *testing.T) {
+	var w Window
+	var turns Turns[string]
+	var sent []string
+	left := map[string]int{"photo": 100, "text": 1}
+	serve := func() {
+		turns.Serve(&w, func(name string) (bool, bool) { return left[name] > 0, name == "text" }, func(name string) {
+			left[name]--
+			sent = append(sent, name)
+			w.Launch(wire.MaxPart, 0)
+		})
+	}
+	turns.Add("photo")
+	serve()
+	turns.Add("text")
+	serve()
+	if !slices.Equal(sent, []string{"photo", "photo", "text"}) {
+		t.Errorf("sent %v", sent)
+	}
+}
