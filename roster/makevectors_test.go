@@ -252,6 +252,16 @@ func (m *maker) transfers() {
 	next := m.sign(49)
 	m.accepted("compressed.update", next.Update(48), next)
 	m.accepted("compressed-whole.update", next.Update(0), next).Held = ""
+	r := m.draft(49)
+	spare, _ := rostertest.NewRelay(m.rand, "c02-d")
+	rostertest.Burn(&r, 49, 1, 0, spare)
+	burn := m.Sign(r)
+	difference := burn.Difference(m.held.Base())
+	m.accepted("difference.update", difference, burn)
+	m.add("difference-late.update", difference, "stale", "").Held = "next.roster"
+	m.refused("difference-other-base.update", difference, "not held").Held = "roster-fork.roster"
+	m.refused("difference-alone.update", difference, "not held").Held = ""
+	m.refused("difference-truncated.update", difference[:len(difference)-9], "damaged")
 	m.refused("compressed-truncated.update", next.Update(48)[:100], "damaged")
 	m.refused("compressed-bomb.update", bomb(), "at most")
 }

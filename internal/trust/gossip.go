@@ -2,6 +2,7 @@ package trust
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/host"
@@ -18,8 +19,17 @@ const (
 // gossip is the keeper's view of its links.
 type gossip struct {
 	peers   map[host.Link]*peer
-	order   []*peer                 // the same peers, in an order that a simulation can replay
-	updates map[uint64]*wire.Roster // of the held bundle, by the rank that they start from
+	order   []*peer                // the same peers, in an order that a simulation can replay
+	bases   []roster.Base          // the last few bundles before the one held
+	updates map[start]*wire.Roster // to the one held
+}
+
+const maxBases = 16
+
+// A start is what an update builds on.
+type start struct {
+	rank       uint64
+	difference bool
 }
 
 type peer struct {
@@ -104,7 +114,7 @@ func (k *Keeper) receive(p *peer, data []byte) {
 	if err == nil {
 		return
 	}
-	if errors.Is(err, roster.ErrHeld) && p.late != k.newest.Rank() {
+	if errors.Is(err, roster.ErrStale) && p.late != k.newest.Rank() {
 		p.late = k.newest.Rank() // another link was quicker
 		return
 	}
@@ -132,8 +142,14 @@ func (k *Keeper) postpone(p *peer, data []byte, wait time.Duration) {
 }
 
 // announce tells every link of a new bundle.
-func (k *Keeper) announce() {
+func (k *Keeper) announce(old *roster.Bundle) {
 	k.updates = nil
+	if !old.Superseded() {
+		// A relay serves devices that have been away for a while. A device has few links, and
+		// is spared the memory.
+		keep := min(1+len(k.order)/4, maxBases)
+		k.bases = append(slices.Delete(k.bases, 0, max(len(k.bases)+1-keep, 0)), old.Base())
+	}
 	version := VersionOf(k.held.bundle)
 	for _, p := range k.order {
 		p.link.Send(version)
@@ -155,28 +171,39 @@ func (k *Keeper) supply(p *peer) {
 	case p.said.Whole:
 		k.sendWhole(p)
 	case p.sent != ours.Version:
+		p.link.Send(k.updateFor(p))
 		p.sent = ours.Version
-		p.link.Send(k.update(p.said.Version))
 	}
 }
 
 func (k *Keeper) sendWhole(p *peer) {
 	if rank := k.held.bundle.Rank(); p.sentWhole != rank {
 		p.sent, p.sentWhole = rank, rank
-		p.link.Send(k.update(0))
+		p.link.Send(k.update(start{}, func() []byte { return k.held.bundle.Update(0) }))
 	}
 }
 
+// updateFor returns the least that brings a peer up to date.
+func (k *Keeper) updateFor(p *peer) *wire.Roster {
+	// What we last sent will have arrived first, even if the peer has not said so yet.
+	rank := max(p.said.Version, p.sent)
+	for _, base := range k.bases {
+		if base.Rank == rank && (rank > p.said.Version || [8]byte(base.Sum[:]) == p.said.Sum) {
+			return k.update(start{rank, true}, func() []byte { return k.held.bundle.Difference(base) })
+		}
+	}
+	// Only the peer's generation matters, which bounds how many updates there can be.
+	rank = min(p.said.Version, p.said.Version/roster.Window*roster.Window+1)
+	return k.update(start{rank: rank}, func() []byte { return k.held.bundle.Update(rank) })
+}
+
 // update compresses once for all the peers that lack the same.
-func (k *Keeper) update(rank uint64) *wire.Roster {
-	if rank > 0 {
-		rank = rank/roster.Window*roster.Window + 1
-	}
+func (k *Keeper) update(from start, encode func() []byte) *wire.Roster {
 	if k.updates == nil {
-		k.updates = make(map[uint64]*wire.Roster)
+		k.updates = make(map[start]*wire.Roster)
 	}
-	if k.updates[rank] == nil {
-		k.updates[rank] = &wire.Roster{Data: k.held.bundle.Update(rank)}
+	if k.updates[from] == nil {
+		k.updates[from] = &wire.Roster{Data: encode()}
 	}
-	return k.updates[rank]
+	return k.updates[from]
 }

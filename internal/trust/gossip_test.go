@@ -130,11 +130,55 @@ func TestJunkDelaysOnlyItsOwnLink(t *testing.T) {
 	}
 }
 
+func TestThreeRelaysPushOnlyDifferences(t *testing.T) {
+	w := newWorld(t)
+	device := w.node()
+	var ends []*end
+	for range 3 {
+		atRelay, _ := connect(w.node(), device)
+		ends = append(ends, atRelay)
+	}
+	w.run(time.Second)
+	// Each roster leaves the relays before the device has answered the one before.
+	const rosters = 2 * wasteBurst
+	for range rosters {
+		next := w.next()
+		for _, e := range ends {
+			e.owner.Offer(next.Bytes(), nil)
+		}
+		w.run(2 * diskDelay)
+	}
+	if w.run(time.Second); device.Roster().Version != 1+rosters {
+		t.Fatalf("the device holds version %d", device.Roster().Version)
+	}
+	for _, e := range ends {
+		for _, data := range e.rosters() {
+			if len(data) > 200 {
+				t.Fatalf("a renewal took %d bytes", len(data))
+			}
+		}
+	}
+}
+
+func TestWholeRosterFollowsAUselessDifference(t *testing.T) {
+	w := newWorld(t)
+	relay, device := w.node(), w.node()
+	v2, v3 := w.next(), w.next()
+	atRelay, _ := connect(relay, device)
+	w.run(time.Second)
+	relay.Offer(v3.Bytes(), nil)
+	device.Offer(v2.Bytes(), nil) // by another path, while the difference from version 1 is on its way
+	if w.run(time.Second); device.Roster().Version != 3 || len(atRelay.rosters()) != 2 {
+		t.Errorf("version %d after %d frames", device.Roster().Version, len(atRelay.rosters()))
+	}
+}
+
 func FuzzGossip(f *testing.F) {
 	w := newWorld(f)
 	next := w.next()
 	f.Add(frameBody(VersionOf(next)), frameBody(&wire.Roster{Data: next.Update(1)}))
 	f.Add(frameBody(&wire.Version{Whole: true}), frameBody(&wire.Roster{Data: next.Bytes()}))
+	f.Add(frameBody(VersionOf(w.first)), frameBody(&wire.Roster{Data: next.Difference(w.first.Base())}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		w := newWorld(t)
 		n := w.node()

@@ -216,7 +216,7 @@ func (k *Keeper) act(next state) {
 	if !k.stopped {
 		// The owner closes its links to burned relays before another byte is written to them.
 		k.changed(old)
-		k.announce()
+		k.announce(old)
 	}
 	waiting := k.offers
 	k.offers = nil
