@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"runtime/pprof"
 	"strconv"
 	"sync"
@@ -55,6 +56,7 @@ func Main() {
 	if len(os.Args) < 3 || os.Args[1] != marker {
 		return
 	}
+	runtime.MemProfileRate = 0 // as in a program that does not link the profiler
 	if err := run(os.Args[2], os.Args[3:]); err != nil {
 		fail(err)
 	}

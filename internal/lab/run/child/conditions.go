@@ -35,6 +35,7 @@ func (p *pack) apply(cue plan.Cue) {
 }
 
 func (d *device) apply(cue plan.Cue) {
+	d.due.handing.Wait() // sends that come earlier in the workload must not see the change
 	switch cue.Kind {
 	case plan.Offline:
 		d.offline = cue.On

@@ -27,6 +27,9 @@ type device struct {
 
 	conditions // belong to the goroutine that plays the schedule
 
+	due      dueSends
+	nextSend int // lower ids were handed over before this process started
+
 	// These are recalled from the trace, and then belong to the client.
 	read   uint64              // the last inbox position that is recorded
 	outbox map[uint64]outgoing // by position, until delivered

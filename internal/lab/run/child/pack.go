@@ -8,13 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tideline.example/driftwood/internal/lab/history"
 	"tideline.example/driftwood/internal/lab/nats"
 	"tideline.example/driftwood/internal/lab/run/plan"
 	"tideline.example/driftwood/internal/lab/run/proc"
 	"tideline.example/driftwood/internal/lab/run/trace"
 	"tideline.example/driftwood/internal/lab/system"
-	"tideline.example/driftwood/internal/lab/workload"
 	"tideline.example/driftwood/roster"
 )
 
@@ -68,11 +66,11 @@ type pack struct {
 	connecting atomic.Int64
 	removed    atomic.Pointer[map[string]string] // relays' names by address
 
+	inDoubt map[int]bool // sends that were handed over before a crash, and got no answer
+
 	// These belong to the goroutine that plays the schedule.
-	cues     []plan.Cue   // those still to come
-	cut      []string     // the relays that no device reaches
-	nextSend int          // lower ids were handed over before this process started
-	inDoubt  map[int]bool // except these, which no device was seen to take
+	cues []plan.Cue // those still to come
+	cut  []string   // the relays that no device reaches
 }
 
 func (j *PackJob) run(l *lab) error {
@@ -182,7 +180,8 @@ func (p *pack) play() error {
 		}
 	}
 	err := eachSend(p.job.Schedule(), func(s plan.Send) error {
-		if int(s.ID) < p.nextSend && !p.inDoubt[int(s.ID)] {
+		d := p.devices[int(s.From)]
+		if int(s.ID) < d.nextSend && !p.inDoubt[int(s.ID)] {
 			return nil
 		}
 		err := p.playCues(func(c *plan.Cue) bool { return c.At < s.At || c.At == s.At && c.SendsBefore <= int(s.ID) })
@@ -190,7 +189,7 @@ func (p *pack) play() error {
 			err = p.alarm.SleepUntil(start.Add(s.At))
 		}
 		if err == nil {
-			p.hand(s)
+			d.post(s)
 		}
 		return err
 	})
@@ -208,20 +207,4 @@ func (p *pack) playCues(while func(*plan.Cue) bool) error {
 		p.apply(p.cues[0])
 	}
 	return nil
-}
-
-func (p *pack) hand(s plan.Send) {
-	d, id := p.devices[int(s.From)], int(s.ID)
-	if !d.take() {
-		return
-	}
-	m := system.Message{ID: id, To: int(s.To), Body: workload.Body(id, int(s.Size))}
-	if !p.inDoubt[id] {
-		d.record(history.Event{
-			Kind: history.Send, ID: id, From: d.number, To: m.To,
-			Due: p.start.Add(s.At).UnixMicro(), Size: len(m.Body), Sum: history.Sum(m.Body),
-		})
-	}
-	m.MayRepeat = s.At <= p.job.KeyedUntil
-	d.client.Send(m)
 }

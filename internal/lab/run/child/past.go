@@ -13,7 +13,8 @@ func (p *pack) recall() error {
 		sender := senders[e.ID]
 		switch e.Kind {
 		case history.Send:
-			senders[e.ID], p.inDoubt[e.ID], p.nextSend = p.devices[e.From], true, e.ID+1
+			senders[e.ID], p.inDoubt[e.ID] = p.devices[e.From], true
+			senders[e.ID].nextSend = e.ID + 1
 		case history.Received:
 			p.devices[e.To].read = e.Pos
 		case history.Destroyed:

@@ -1,0 +1,59 @@
+package child
+
+import (
+	"sync"
+
+	"tideline.example/driftwood/internal/lab/history"
+	"tideline.example/driftwood/internal/lab/run/plan"
+	"tideline.example/driftwood/internal/lab/system"
+	"tideline.example/driftwood/internal/lab/workload"
+)
+
+// dueSends are a device's sends that have fallen due. Each device takes them at its own pace, so
+// that a busy one delays no other in its pack.
+type dueSends struct {
+	mu      sync.Mutex
+	queue   []plan.Send
+	running bool
+	handing sync.WaitGroup
+}
+
+func (d *device) post(s plan.Send) {
+	d.due.mu.Lock()
+	defer d.due.mu.Unlock()
+	d.due.queue = append(d.due.queue, s)
+	if !d.due.running {
+		d.due.running = true
+		d.due.handing.Go(d.handAll)
+	}
+}
+
+func (d *device) handAll() {
+	for {
+		d.due.mu.Lock()
+		sends := d.due.queue
+		d.due.queue, d.due.running = nil, len(sends) > 0
+		d.due.mu.Unlock()
+		if len(sends) == 0 {
+			return
+		}
+		for _, s := range sends {
+			d.hand(s)
+		}
+	}
+}
+
+func (d *device) hand(s plan.Send) {
+	if !d.take() {
+		return
+	}
+	p, id := d.pack, int(s.ID)
+	m := system.Message{ID: id, To: int(s.To), Body: workload.Body(id, int(s.Size)), MayRepeat: s.At <= p.job.KeyedUntil}
+	if !p.inDoubt[id] {
+		d.record(history.Event{
+			Kind: history.Send, ID: id, From: d.number, To: m.To,
+			Due: p.start.Add(s.At).UnixMicro(), Size: len(m.Body), Sum: history.Sum(m.Body),
+		})
+	}
+	d.client.Send(m)
+}
