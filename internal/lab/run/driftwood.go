@@ -30,7 +30,7 @@ type driftwood struct {
 	link    shape.Link // the operator's
 	client  ops.Client
 	mirror  *ops.Mirror   // on the signer's machine
-	signed  chan struct{} // tells the watch of a roster that the relays may not show it
+	adopted chan struct{} // tells the watch of a roster that the relays may not show it
 	rosters string        // the folder of those that this machine has seen
 
 	mu      sync.Mutex
@@ -40,7 +40,7 @@ type driftwood struct {
 }
 
 func newDriftwood(s *share) *driftwood {
-	d := &driftwood{share: s, signed: make(chan struct{}, 1), rosters: filepath.Join(s.disks, "rosters")}
+	d := &driftwood{share: s, adopted: make(chan struct{}, 1), rosters: filepath.Join(s.disks, "rosters")}
 	d.client = ops.Client{Key: s.plan.Seed.EnrollerKey(), Patience: operatorPatience, Dial: d.link.Dial, Memory: new(ops.Memory)}
 	return d
 }

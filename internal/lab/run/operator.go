@@ -134,11 +134,14 @@ func (d *driftwood) renewWhenExpired(ctx context.Context) error {
 
 // watch follows the relays as an operator's console does.
 func (d *driftwood) watch(ctx context.Context) (err error) {
+	if !d.has(plan.Signer) {
+		d.spawn(ctx, d.followMirror)
+	}
 	for err == nil && ctx.Err() == nil {
 		era, end := context.WithCancel(ctx)
 		go func() {
 			select {
-			case <-d.signed:
+			case <-d.adopted:
 				end()
 			case <-era.Done():
 			}

@@ -24,7 +24,10 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-const mirrorPoll = 200 * time.Millisecond
+const mirrorPoll = time.Second
+
+// mirrorClient uses no proxy, since the mirror is one of the lab's own machines.
+var mirrorClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: ops.DefaultPatience}
 
 func url(address string) string { return "http://" + address + "/" + plan.Network + ".roster" }
 
@@ -63,6 +66,16 @@ func (d *driftwood) learn(b *roster.Bundle) error {
 	return nil
 }
 
+// adopt learns a roster that did not come from the relays, and has the watch turn to it.
+func (d *driftwood) adopt(b *roster.Bundle) error {
+	err := d.learn(b)
+	select {
+	case d.adopted <- struct{}{}:
+	default:
+	}
+	return err
+}
+
 // findRoster gets the roster to start from: off this machine's disk, from the signer if it is
 // here, or else from the mirror.
 func (d *driftwood) findRoster(ctx context.Context) error {
@@ -76,7 +89,7 @@ func (d *driftwood) findRoster(ctx context.Context) error {
 		b, err = d.sign(ctx, d.plan.Rosters[0])
 	default:
 		d.say("waiting for the first roster at %s", url(d.plan.Mirror))
-		b, err = d.fetchRoster(ctx)
+		b, err = d.awaitMirror(ctx)
 	}
 	if err != nil {
 		return err
@@ -106,26 +119,44 @@ func (d *driftwood) planned(version uint64) *plan.Roster {
 	return d.plan.Rosters[0]
 }
 
-func (d *driftwood) fetchRoster(ctx context.Context) (b *roster.Bundle, err error) {
+func (d *driftwood) awaitMirror(ctx context.Context) (b *roster.Bundle, err error) {
 	ctx, cancel := context.WithDeadline(ctx, d.startTime().Add(d.plan.SettleAt))
 	defer cancel()
-	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: ops.DefaultPatience}
-	fetch := func() (*roster.Bundle, error) {
-		response, err := client.Get(url(d.plan.Mirror))
-		if err != nil {
-			return nil, err
-		}
-		defer response.Body.Close()
-		data, err := io.ReadAll(io.LimitReader(response.Body, roster.MaxSize))
-		if err != nil {
-			return nil, err
-		}
-		return roster.Parse(data)
-	}
-	if stopped := until(ctx, mirrorPoll, func() bool { b, err = fetch(); return err == nil }); stopped != nil {
+	if stopped := until(ctx, mirrorPoll, func() bool { b, err = d.fetch(ctx, roster.Parse); return err == nil }); stopped != nil {
 		return nil, fmt.Errorf("no roster came from the signer's share; is it running? (%w): %w", stopped, err)
 	}
 	return b, nil
+}
+
+// followMirror finds the newest roster even when every relay of the last one seen is gone.
+func (d *driftwood) followMirror(ctx context.Context) error {
+	for {
+		if b, err := d.fetch(ctx, d.bundle().Advance); err == nil {
+			if err := d.adopt(b); err != nil {
+				return err
+			}
+		}
+		if err := sleepUntil(ctx, time.Now().Add(mirrorPoll)); err != nil {
+			return err
+		}
+	}
+}
+
+func (d *driftwood) fetch(ctx context.Context, verify func([]byte) (*roster.Bundle, error)) (*roster.Bundle, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url(d.plan.Mirror), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := mirrorClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(response.Body, roster.MaxSize))
+	if err != nil {
+		return nil, err
+	}
+	return verify(data)
 }
 
 // serveMirror serves the mirror and the recovery address. They are given the rosters that relays
@@ -221,7 +252,7 @@ func (d *driftwood) announce(r *plan.Roster, b *roster.Bundle) error {
 
 // publish hands a roster over without waiting, since some relays may never answer.
 func (d *driftwood) publish(ctx context.Context, r *plan.Roster, b *roster.Bundle) error {
-	if err := errors.Join(d.announce(r, b), d.learn(b)); err != nil {
+	if err := errors.Join(d.announce(r, b), d.adopt(b)); err != nil {
 		return err
 	}
 	if r.Via == nil || len(r.Via) > 0 {
@@ -230,10 +261,6 @@ func (d *driftwood) publish(ctx context.Context, r *plan.Roster, b *roster.Bundl
 				d.say("publishing roster %d: %v", b.Roster.Version, err)
 			}
 		})
-	}
-	select {
-	case d.signed <- struct{}{}:
-	default:
 	}
 	return nil
 }
