@@ -53,7 +53,7 @@ func TestScripts(t *testing.T) {
 func writeNetwork(env *testscript.Env) error {
 	files := map[string]string{"pw": "correct horse\n"}
 	enroller := roster.KeyOf(rostertest.NewKey(rand.Reader))
-	env.Setenv("ENROLLER", enroller.String())
+	env.Setenv("GORACE", "atexit_sleep_ms=0") // or every command sleeps a second under -race
 	plan := fmt.Sprintf("enrollers = [%q]\n\n[[cell]]\nname = \"c01\"\nrelays = [\n", enroller)
 	for i, name := range strings.Split("abcdefg", "") {
 		relay, _ := rostertest.NewRelay(rand.Reader, name)
