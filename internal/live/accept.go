@@ -18,9 +18,10 @@ import (
 const (
 	// A handshake takes about 0.25 ms, so these leave three quarters of each core to messages.
 	handshakesPerCore = 800 // a second
-	handshakeBurst    = 8
-	// A peer that would have to queue for longer is closed at once, and tries again.
-	longestQueue     = 4 * time.Second
+	// Accepting is cheaper, but thousands in a row would hold up every message meanwhile.
+	acceptsPerCore = 4000 // a second
+	acceptBurst    = 16
+
 	handshakeTimeout = 30 * time.Second
 	maxHandshakes    = 8192 // begun and not finished
 )
@@ -29,7 +30,8 @@ const (
 type door struct {
 	once           sync.Once
 	config         *tls.Config
-	pace           *rate.Limiter
+	accepts        *rate.Limiter
+	queue          *queue
 	maxConnections int64
 
 	mu         sync.Mutex
@@ -41,7 +43,8 @@ func (d *door) prepare(h *Host) {
 		d.config = tlsConfig(roster.Key{})
 		d.config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return h.dialer.certificate() }
 		cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU(), 8)
-		d.pace = rate.NewLimiter(rate.Limit(handshakesPerCore*cores), handshakeBurst)
+		d.accepts = rate.NewLimiter(rate.Limit(acceptsPerCore*cores), acceptBurst)
+		d.queue = newQueue(handshakesPerCore * cores)
 		// The rest is for the store's files and for links to other relays.
 		limit := openFileLimit()
 		d.maxConnections = limit - min(limit/4, 2048)
@@ -53,7 +56,7 @@ func (h *Host) Serve(listener net.Listener) {
 	h.door.prepare(h)
 	context.AfterFunc(h.ctx, func() { listener.Close() })
 	h.running.Go(func() {
-		for h.ctx.Err() == nil {
+		for h.door.accepts.Wait(h.ctx) == nil {
 			conn, err := listener.Accept()
 			switch {
 			case err == nil:
@@ -74,21 +77,21 @@ func (h *Host) accept(conn net.Conn) {
 	s.onClose = func() { h.stats.connections.Add(-1) }
 	spare := d.maxConnections - h.stats.connections.Add(1) - h.stats.tunnels.Load()
 
-	// With no descriptor to spare, the newcomer takes that of the oldest unfinished handshake.
+	// With no descriptor to spare, the newcomer takes that of an unfinished handshake.
 	d.mu.Lock()
 	most := maxHandshakes
 	if spare < 0 {
-		most = d.handshakes.members.Len()
+		most = d.handshakes.places.Len()
 	}
 	if most == 0 {
 		d.mu.Unlock()
 		h.shed(s)
 		return
 	}
-	place, oldest, full := d.handshakes.join(s, most)
+	place, displaced := d.handshakes.join(s, sourceOf(conn), most)
 	d.mu.Unlock()
-	if full {
-		h.shed(oldest)
+	if displaced != nil {
+		h.shed(displaced.member)
 	}
 
 	go func() {
@@ -122,9 +125,7 @@ func (h *Host) admit(s *socket) (session, bool) {
 		return session{}, false
 	}
 	s.shrink()
-	queue, cancel := context.WithTimeout(ctx, longestQueue)
-	defer cancel()
-	if h.door.pace.Wait(queue) != nil { // at once, if the wait would be too long
+	if !h.door.queue.wait(ctx, sourceOf(s)) {
 		h.shed(s)
 		return session{}, false
 	}

@@ -1,7 +1,6 @@
 package live
 
 import (
-	"container/list"
 	"errors"
 	"time"
 
@@ -86,22 +85,5 @@ func (h *Host) trimBuffers() {
 			greediest.fail(errCrowded)
 			h.runLater()
 		}
-	}
-}
-
-// A crowd is a set of bounded size in which a newcomer displaces the oldest member, so that
-// idlers cannot keep anyone out.
-type crowd[T any] struct{ members list.List }
-
-func (c *crowd[T]) join(member T, most int) (place *list.Element, displaced T, full bool) {
-	if full = c.members.Len() >= most; full {
-		displaced = c.members.Remove(c.members.Front()).(T)
-	}
-	return c.members.PushBack(member), displaced, full
-}
-
-func (c *crowd[T]) leave(place *list.Element) {
-	if place != nil {
-		c.members.Remove(place)
 	}
 }

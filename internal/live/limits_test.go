@@ -1,14 +1,18 @@
 package live
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tideline.example/driftwood/internal/host"
@@ -158,6 +162,56 @@ func TestSilentConnectionsGiveUpTheirDescriptors(t *testing.T) {
 	for _, conn := range conns {
 		checkEcho(t, conn)
 	}
+}
+
+var flooder, elsewhere = netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+
+func TestAFloodDisplacesOnlyItself(t *testing.T) {
+	var c crowd[int]
+	c.join(-1, elsewhere, 10)
+	for i := range 100 {
+		_, displaced := c.join(i, flooder, 10)
+		if (displaced != nil) != (i >= 9) || displaced != nil && displaced.member != i-9 {
+			t.Fatalf("newcomer %d displaced %+v", i, displaced)
+		}
+	}
+}
+
+func TestAFloodOfHandshakesIsShedAndDelaysNobodyElse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perSecond = 100
+		q, began := newQueue(perSecond), time.Now()
+		var admitted, refusedAtOnce atomic.Int64
+		var flood sync.WaitGroup
+		for range 1000 {
+			flood.Go(func() {
+				if q.wait(t.Context(), flooder) {
+					admitted.Add(1)
+				} else if time.Since(began) == 0 {
+					refusedAtOnce.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		if !q.wait(t.Context(), elsewhere) || time.Since(began) > (handshakeBurst+2)*time.Second/perSecond {
+			t.Errorf("the bystander waited %v", time.Since(began))
+		}
+		flood.Wait()
+		if n := admitted.Load(); n < 390 || n > 400+handshakeBurst || refusedAtOnce.Load() < 580 || len(q.lines) > 0 {
+			t.Errorf("%d admitted, %d refused at once, %d lines left", n, refusedAtOnce.Load(), len(q.lines))
+		}
+	})
+}
+
+func TestOnePeerCannotTakeEveryTunnel(t *testing.T) {
+	_, route := carrier(t, start(t, Config{}, echo).route)
+	_, key, _ := ed25519.GenerateKey(nil)
+	for i := range tunnelsAPeer + 1 {
+		if _, err := Connect(t.Context(), key, route); (err == nil) != (i < tunnelsAPeer) {
+			t.Fatalf("tunnel %d: %v", i, err)
+		}
+	}
+	checkEcho(t, connect(t, route))
 }
 
 func TestAMeterHoldsASpenderToItsShare(t *testing.T) {

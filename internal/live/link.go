@@ -1,7 +1,6 @@
 package live
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"runtime"
@@ -40,7 +39,7 @@ type link struct {
 	dirty      bool
 	lingers    bool
 	meter      meter
-	place      *list.Element // among the strangers
+	place      *place[*link] // among the strangers
 	cancelDial context.CancelFunc
 
 	mu        sync.Mutex
@@ -83,10 +82,10 @@ func (l *link) Allow(class host.Class) {
 	h.strangers.leave(l.place)
 	l.place = nil
 	if class == host.Stranger {
-		place, oldest, full := h.strangers.join(l, maxStrangers)
-		if l.place = place; full {
+		var displaced *place[*link]
+		if l.place, displaced = h.strangers.join(l, sourceOf(l.socket), maxStrangers); displaced != nil {
 			h.stats.shed.Add(1)
-			oldest.fail(errCrowded)
+			displaced.member.fail(errCrowded)
 		}
 	}
 }

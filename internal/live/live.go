@@ -21,6 +21,7 @@ import (
 
 	"tideline.example/driftwood/internal/host"
 	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // ErrStopped reports a host that has been closed.
@@ -61,6 +62,7 @@ type Host struct {
 	loop          sync.Mutex   // guards the fields below, and the machine
 	machine       host.Machine
 	links         map[*link]struct{}
+	tunnels       map[roster.Key]int // how many each peer has
 	strangers     crowd[*link]
 	strangerMeter meter
 	dirty         []*link // links that this turn has written to or closed
@@ -86,8 +88,9 @@ func New(config Config) *Host {
 		dialer: dialer{dial: config.Dial, certificate: sync.OnceValues(func() (*tls.Certificate, error) {
 			return selfSigned(config.Key)
 		})},
-		links: make(map[*link]struct{}),
-		clock: newSteadyClock(),
+		links:   make(map[*link]struct{}),
+		tunnels: make(map[roster.Key]int),
+		clock:   newSteadyClock(),
 	}
 	h.ctx, h.stop = context.WithCancelCause(context.Background())
 	h.posts.room.L = &h.posts.mu

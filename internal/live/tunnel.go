@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	maxTunnels = 4096
-	tunnelIdle = 5 * time.Minute
-	tunnelRate = 8 << 20 // bytes a second towards the far relay, which sees to the rest itself
+	maxTunnels   = 4096
+	tunnelsAPeer = 16
+	tunnelIdle   = 5 * time.Minute
+	tunnelRate   = 8 << 20 // bytes a second towards the far relay, which sees to the rest itself
 )
 
 var errEarlyBytes = errors.New("bytes came before the tunnel was open")
@@ -77,7 +78,7 @@ type tunnel struct {
 
 func (l *link) Splice(addresses []string) {
 	h := l.host
-	if l.socket == nil || h.stats.tunnels.Load() >= maxTunnels {
+	if l.socket == nil || h.stats.tunnels.Load() >= maxTunnels || h.tunnels[l.peer] >= tunnelsAPeer {
 		l.Close()
 		return
 	}
@@ -88,13 +89,19 @@ func (l *link) Splice(addresses []string) {
 	t.ctx, t.close = context.WithCancel(h.ctx)
 	t.idle = time.AfterFunc(tunnelIdle, t.close)
 	l.tunnel.Store(t)
+	h.tunnels[l.peer]++
 	h.stats.tunnels.Add(1)
 	context.AfterFunc(t.ctx, func() { l.socket.Close() })
 	go func() {
-		defer h.stats.tunnels.Add(-1)
-		defer t.idle.Stop()
-		defer t.close()
 		h.config.Log.Debug("tunnel ended", "cause", t.run(l, addresses))
+		t.close()
+		t.idle.Stop()
+		h.Do(func() {
+			if h.tunnels[l.peer]--; h.tunnels[l.peer] == 0 {
+				delete(h.tunnels, l.peer)
+			}
+		})
+		h.stats.tunnels.Add(-1)
 	}()
 }
 

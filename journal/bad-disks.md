@@ -1,0 +1,30 @@
+# A store outlasts a full disk, and notices damage
+
+**Problem.** Pebble ends the process when it cannot write its log or its manifest. Under a supervisor, a full disk would
+become a crash loop, and the relay could not even deliver the mail whose deletion would free the space.
+
+**Options.** These were weighed by reading Pebble's source, and only the third was built.
+
+1. *Catch the fatal call.* It comes from Pebble's own goroutines, with its locks held, so the store could not be closed.
+2. *Retry the write beneath Pebble.* That is sound for a write, but not for a sync: after a failed one the kernel may
+   have dropped the pages, and the next reports success.
+3. *A breaker beneath Pebble.* After the first failure nothing more reaches the disk, which stays as a crash would have
+   left it. Pebble is told that all is well and goes on serving reads, while commits fail. Once the disk takes writes,
+   the store is reopened from its files. A 64 MiB ballast is released to make room for that.
+
+**What the tests found.** They cut the power, or fill the disk, ahead of every write and sync, and flip bits in every file.
+
+- A cut that keeps a random part of what is unsynced kept the marker of a new manifest and lost the manifest. Pebble
+  syncs the folder once for both. The breaker now syncs it before the marker too.
+- With a bit flipped near the start of the manifest, Pebble opened an empty store without an error: it takes damage for
+  a torn write. Tables on disk with no commit in the store now count as damage. Each commit also replaces a marker key,
+  so that a run missing from the middle shows. Commits missing from the end do not show. That is an old disk, which
+  rule 11 repairs.
+- On a full disk a manual compaction never returned, because failing automatic ones kept its turn. It held the lock that
+  reopening needs. It is now cancelled when the breaker trips.
+- Checksums on bbolt's values were thought to be enough. In 9 of 600 damaged copies a key was silently absent. Reads now
+  check the order of the keys around them, and opening a file of up to 64 MiB counts its keys. That leaves 0 of 600.
+
+**Limits that remain, all in bbolt.** A damaged newest meta page looks like a torn write, and loses the last commit. In
+a file over 64 MiB, a damaged page can still hide keys. Nothing guards against a branch page that damage has made point
+at itself: bbolt would follow it until the program runs out of stack or memory.
