@@ -51,7 +51,7 @@ func (a *liar) sawUpload(from *tapped, upload *wire.Upload) {
 	}
 	a.marks.add(mark)
 	if a.has(flood) {
-		a.uploads.add(clone(upload, nil).(*wire.Upload))
+		a.uploads.add(clone(upload).(*wire.Upload))
 	}
 	if a.has(erase) {
 		a.claimDelivered(from, mark)
@@ -62,10 +62,25 @@ func (a *liar) sawUpload(from *tapped, upload *wire.Upload) {
 // the gaps before it or the state of its own disk.
 func (a *liar) confirm(l *tapped, via *wire.Forward, upload *wire.Upload) {
 	if pair := a.pairs.With(via.Device); pair != nil {
-		version := a.version.Version
-		vouch := wire.Vouch{Seat: a.seat, Version: version, Proof: pair.Receipt(proof.ContentOf(upload.Conv, &upload.Letter), version)}
+		vouch := a.vouch(pair, a.seat, upload)
 		a.speak(l, &wire.Return{Ticket: via.Ticket, Frame: &wire.Receipts{Conv: upload.Conv, Seq: upload.Letter.Seq, Vouches: []wire.Vouch{vouch}}})
 	}
+}
+
+// confirmForAll answers a sender in the name of all three owners, with the one key that it has.
+func (a *liar) confirmForAll(l *tapped, upload *wire.Upload) {
+	if pair := a.pairs.With(l.Peer()); pair != nil {
+		receipts := &wire.Receipts{Conv: upload.Conv, Seq: upload.Letter.Seq}
+		for seat := range 3 {
+			receipts.Vouches = append(receipts.Vouches, a.vouch(pair, seat, upload))
+		}
+		a.speak(l, receipts)
+	}
+}
+
+func (a *liar) vouch(pair *proof.Pair, seat int, upload *wire.Upload) wire.Vouch {
+	version := a.version.Version
+	return wire.Vouch{Seat: seat, Version: version, Proof: pair.Receipt(proof.ContentOf(upload.Conv, &upload.Letter), version)}
 }
 
 func (a *liar) claimDelivered(l *tapped, mark wire.Mark) {
@@ -85,13 +100,13 @@ func (a *liar) claimDelivered(l *tapped, mark wire.Mark) {
 // overhear keeps what one relay said, to say it to another as the liar's own.
 func (a *liar) overhear(l *tapped, f wire.Frame) {
 	if a.has(replay) && l.class == host.Relay && whole(f) {
-		a.overheard[host.Relay].add(clone(f, nil))
+		a.overheard[host.Relay].add(clone(f))
 	}
 }
 
 func (a *liar) replayOne(l *tapped) {
 	if f, ok := a.overheard[l.class].pick(a.Rand); ok && !reassures(f) && l.Backlog() < maxBacklog {
-		if f = a.distort(l, clone(f, nil)); f != nil {
+		if f = a.distort(l, clone(f)); f != nil {
 			a.emit(l, f)
 		}
 	}

@@ -133,7 +133,13 @@ func (a *liar) hear(l *tapped, f wire.Frame) wire.Frame {
 			return nil
 		}
 	case *wire.Upload:
-		a.sawUpload(l, f)
+		if a.has(drop) {
+			a.confirmForAll(l, f)
+		}
+		// A change made here reaches all three owners alike, so that none can mend the others.
+		if a.sawUpload(l, f); a.has(tamper) && a.oneIn(3) {
+			return a.tamperWith(f)
+		}
 	case *wire.Forward:
 		if upload, ok := f.Frame.(*wire.Upload); ok {
 			if a.sawUpload(l, upload); a.has(drop) {
@@ -152,16 +158,16 @@ func (a *liar) speak(l *tapped, f wire.Frame) {
 	if version, ok := f.(*wire.Version); ok {
 		a.version = *version
 	}
-	f = clone(f, nil) // the relay may use its own again
+	f = clone(f) // the relay may use its own again
 	if a.has(replay) {
 		a.overheard[l.class].add(f)
-		f = clone(f, nil)
+		f = clone(f)
 	}
 	if f = a.distort(l, f); f == nil {
 		return
 	}
 	if a.has(tamper) && !reassures(f) && a.oneIn(2) {
-		if f = clone(f, a.flipBit); f == nil {
+		if f = a.tamperWith(f); f == nil {
 			return
 		}
 	}
@@ -180,14 +186,10 @@ func reassures(f wire.Frame) bool {
 	return false
 }
 
-// clone copies a frame by way of its bytes, which edit may change. It is nil if they no longer
-// make a frame.
-func clone(f wire.Frame, edit func(fields []byte)) wire.Frame {
+// clone copies a frame by way of its bytes. It is nil if a field is out of range.
+func clone(f wire.Frame) wire.Frame {
 	data := wire.Append(nil, f)
 	_, n := binary.Uvarint(data)
-	if edit != nil && len(data) > n+1 {
-		edit(data[n+1:])
-	}
 	if copied, _ := wire.Decode(data[n:]); whole(copied) {
 		return copied
 	}
@@ -204,8 +206,6 @@ func whole(f wire.Frame) bool {
 	}
 	return f != nil
 }
-
-func (a *liar) flipBit(data []byte) { data[a.IntN(len(data))] ^= 1 << a.IntN(8) }
 
 // A ring keeps the latest items.
 type ring[T any] struct {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/lab/sim/world"
+	"tideline.example/driftwood/internal/wire"
 )
 
 func TestAPowerCutOfAWholeCellAtAnyMomentLosesNothingSaved(t *testing.T) {
@@ -32,34 +33,26 @@ func TestAPowerCutOfAWholeCellAtAnyMomentLosesNothingSaved(t *testing.T) {
 	}
 }
 
-// Rule 8: an owner that missed a letter must not vouch for the next, or the sender could see the
-// next saved while the first is only on a relay that is then lost.
+// Rule 8: an entry relay spoils one letter and passes on the next. If owners vouched for that, the
+// sender could be gone with mail saved that waits for ever.
 func TestNoReceiptLeavesAGapBehindIt(t *testing.T) {
-	for _, restart := range []bool{false, true} {
+	for _, missing := range []int{2, wire.MaxSeq} { // the second ends a conversation
 		n, from, to := start(t, Config{Cells: 2})
-		n.AwaitReceived(soon, from.Send(to, 100))
-		n.Run(second)
 		n.Confine(to)
-		a, b, c := to.Home()[0], to.Home()[1], to.Home()[2]
-		b.Kill()
-		c.Kill()
-		first := from.Send(to, 100)
-		n.Await("one copy", soon, func() bool { return a.Holds(first) })
-		a.Destroy()
-		n.Run(20 * second) // the sender's retries grow rare
-		b.Start()
-		c.Start()
-		if restart {
-			from.Kill()
-			from.Start()
+		n.AwaitSaved(soon, sendSome(from, to, missing-1, 100)...)
+		var spoiled *wire.Upload
+		watch := n.Watch
+		n.Watch = func(a, b *world.Node, f wire.Frame) {
+			if forward, ok := f.(*wire.Forward); ok && spoiled == nil {
+				if spoiled, _ = forward.Frame.(*wire.Upload); spoiled != nil {
+					spoiled.Letter.Sig[0]++
+				}
+			}
+			watch(a, b, f)
 		}
-		next := from.Send(to, 100)
-		n.AwaitSaved(2*minute, next)
-		from.Destroy()
-		n.Burn(a)
-		n.Publish()
+		saveAndVanish(n, from, to, 2)
 		n.Settle()
-		n.AwaitReceived(0, first, next)
+		n.AwaitReceived(0, n.Messages...)
 	}
 }
 
@@ -194,17 +187,17 @@ func TestAMailboxMovesAwayAndBack(t *testing.T) {
 	n.Await("the new cell to have it", minute, func() bool { return interim[0].Holds(second) && interim[1].Holds(second) })
 	from.Destroy()
 
-	// The old home now learns that the mailbox left, and not that it is back.
 	away := n.Bundle
 	n.RetireCell(interim[0].Cell)
+	n.Publish()
+	ended := func() bool { s := interim[0].Status(); return s.Settled && s.Version == n.Bundle.Roster.Version }
+	n.Never("custody ended on receipts for the first version", minute, ended)
+
+	// The old home now learns that the mailbox left, and not that it is back.
 	for _, r := range home {
 		r.Do(func() { r.machine.Offer(away.Bytes(), nil) })
 	}
-	n.Publish()
-	n.Never("custody ended on receipts for another version", minute, func() bool {
-		s := interim[0].Status()
-		return s.Settled && s.Version == n.Bundle.Roster.Version
-	})
+	n.Never("custody ended on receipts for the second version", minute, ended)
 	for _, r := range home {
 		r.Hold.Set(false)
 	}
@@ -212,6 +205,28 @@ func TestAMailboxMovesAwayAndBack(t *testing.T) {
 	destroyAll(interim)
 	n.Settle()
 	n.AwaitReceived(0, n.Messages...)
+}
+
+// Rule 9: what a cell confirmed under one roster says nothing of the next.
+func TestASecondHandOffToTheSameCellNeedsNewReceipts(t *testing.T) {
+	n, from, _ := start(t, Config{Cells: 1, Devices: 8})
+	for _, d := range n.Devices[1:] {
+		n.Confine(d)
+		n.AwaitSaved(soon, from.Send(d, 100))
+	}
+	from.Destroy()
+	old := n.Seated()
+	addHomeFor(n, n.Devices[1])
+	n.Publish()
+	awaitSettled(n)
+	if old[0].Status().Queued == 0 {
+		t.Fatal("the first hand-off left nothing for the second")
+	}
+	n.RetireCell(old[0].Cell)
+	n.Publish()
+	awaitSettled(n)
+	destroyAll(old)
+	n.Settle()
 }
 
 func TestMixedVersionsStrandNothing(t *testing.T) {

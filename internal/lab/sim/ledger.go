@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/lab/sim/world"
 	"tideline.example/driftwood/internal/proof"
 	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // The ledger follows each letter from the wire to the relays' disks. It reads letters with the
@@ -49,8 +50,9 @@ type letter struct {
 	content proof.Content
 	message *Message
 	saved   bool
-	on      []*Relay // on whose synced disks it is
-	ever    []*Relay // or has been
+	on      []*Relay          // on whose synced disks it is
+	ever    []*Relay          // or has been
+	since   map[*Relay]uint64 // the lowest roster version under which each has had it
 }
 
 func (l *letter) String() string { return fmt.Sprintf("letter %d of %s", l.seq, l.message) }
@@ -129,6 +131,7 @@ func (n *Network) enter(from *Device, f *wire.Upload) {
 	text, err := c.cipher.Open(seq, f.Letter.Body)
 	n.must(err)
 	l := &letter{conv: c, seq: seq, tag: tagOf(f.Letter.Body), content: proof.ContentOf(f.Conv, &f.Letter), message: n.marked(text)}
+	l.since = make(map[*Relay]uint64, 3)
 	if l.message == nil { // a last part that is too short to tell
 		before := c.letters[seq-1]
 		if seq == 1 {
@@ -152,8 +155,9 @@ func (r *Relay) stored(key string, value []byte) {
 	if l := r.net.byTag[tagOf(read.Body)]; l != nil {
 		r.rows[key], l.on = l, append(l.on, r)
 		if !slices.Contains(l.ever, r) {
-			l.ever = append(l.ever, r)
+			l.ever, l.since[r] = append(l.ever, r), r.machine.Bundle().Roster.Version
 		}
+		l.since[r] = min(l.since[r], r.machine.Bundle().Roster.Version)
 	}
 }
 
@@ -186,9 +190,8 @@ func (n *Network) watchRelay(r *Relay, f wire.Frame) {
 
 // gave reports whether one of the receipts is the relay's own, and not one that it passes on.
 func (r *Relay) gave(l *letter, vouches []wire.Vouch) bool {
-	held := r.machine.Bundle().Roster
-	cell, seat, seated := held.Find(r.Key)
-	return seated && cell == held.Home(l.message.To) && slices.ContainsFunc(vouches, func(v wire.Vouch) bool {
+	_, seat, _ := r.machine.Bundle().Roster.Find(r.Key)
+	return r.owns(l, r.machine.Bundle()) && slices.ContainsFunc(vouches, func(v wire.Vouch) bool {
 		return v.Seat == seat && slices.Equal(v.Proof, proof.NewPairs(r.key, 1).With(l.message.From.Key).Receipt(l.content, v.Version))
 	})
 }
@@ -202,17 +205,20 @@ func (n *Network) checkSaved(m *Message, names []string) {
 	for _, l := range m.letters {
 		l.saved = l.saved || l.conv.first == last.conv.first
 	}
+	if m.From.Status().CutOff {
+		n.Failf("rule 7: %s is called saved without a good word", m)
+	}
 	if !last.owed() {
 		return
 	}
 	held, counted := m.From.endpoint.Bundle().Roster, 0
 	for _, seat := range held.Cells[held.Home(m.To)].Relays {
-		if r := n.byKey[seat.Key]; slices.Contains(names, r.Name) && (!r.Honest() || slices.Contains(last.ever, r)) {
+		if r := n.byKey[seat.Key]; slices.Contains(names, r.Name) && (!r.Honest() || slices.Contains(last.ever, r) && last.since[r] <= held.Version) {
 			counted++
 		}
 	}
 	if counted < 2 {
-		n.Failf("rule 7: %s is called saved by %v, of whom %d are owners that have had it (%v have)", m, names, counted, last.ever)
+		n.Failf("rule 7: %s is called saved by %v, of whom %d are owners that have had it under version %d (%v have had it)", m, names, counted, held.Version, last.ever)
 	}
 }
 
@@ -238,9 +244,33 @@ func (n *Network) audit() {
 	}
 }
 
+func (r *Relay) owns(l *letter, b *roster.Bundle) bool {
+	cell, _, seated := b.Roster.Find(r.Key)
+	return seated && cell == b.Roster.Home(l.message.To)
+}
+
+// handedOff reports whether two owners, under some roster since the relay took a letter, have
+// had it or lie.
+func (n *Network) handedOff(l *letter, from *Relay) bool {
+	return slices.ContainsFunc(n.bundles, func(b *roster.Bundle) bool {
+		takers := 0
+		for _, seat := range b.Roster.Cells[b.Roster.Home(l.message.To)].Relays {
+			if r := n.byKey[seat.Key]; !r.Honest() || slices.Contains(l.ever, r) {
+				takers++
+			}
+		}
+		return takers >= 2 && b.Roster.Version > l.since[from] && !from.owns(l, b)
+	})
+}
+
 func (n *Network) auditLetter(l *letter, safe func(cell int) bool) {
 	if !slices.ContainsFunc(l.on, (*Relay).Honest) {
 		n.Failf("P2: %s is saved, and on no honest disk (%v have had it)", l, l.ever)
+	}
+	for _, r := range l.on {
+		if r.Honest() && r.Up() && !r.owns(l, r.machine.Bundle()) && r.Status().Settled && !n.handedOff(l, r) {
+			n.Failf("rule 9: %s has ended its custody of %s, which only %v have had", r, l, l.ever)
+		}
 	}
 	if !safe(n.Bundle.Roster.Home(l.message.To)) {
 		return

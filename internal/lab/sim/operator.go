@@ -237,7 +237,7 @@ func (n *Network) Steal() (*roster.Bundle, []*Relay) {
 		Cells: []roster.Cell{n.newCell("thief")}, Mirrors: []string{"https://thief.test/roster"}, Enrollers: n.Bundle.Roster.Enrollers,
 	})
 	n.Logf("a thief signs roster %d", b.Roster.Version)
-	n.signed[b.Sum()] = true
+	n.bundles, n.signed[b.Sum()] = append(n.bundles, b), true
 	for _, r := range n.Relays[first:] {
 		r.born, r.Disk = true, n.pinned(b)
 		r.Turn("freeze", "drop")

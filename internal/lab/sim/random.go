@@ -42,6 +42,9 @@ func Random(t *testing.T, config Config) *Network {
 			s.turn(pick(s, s.Cell(cell.Name)))
 		}
 	}
+	if s.OneIn(2) { // mail that waits is the mail that can be lost
+		s.Confine(s.anyDevice())
+	}
 	for range 4 + s.IntN(16) {
 		s.after(s.Between(0, length), s.talk)
 	}
@@ -121,6 +124,9 @@ func (s *storm) crammed() bool {
 }
 
 func (s *storm) anyRelay() *Relay {
+	if s.OneIn(2) {
+		return s.busyRelay()
+	}
 	return pick(s, slices.DeleteFunc(slices.Clone(s.Relays), func(r *Relay) bool { return r.Destroyed }))
 }
 
@@ -366,6 +372,9 @@ func (s *storm) burn() {
 }
 
 func (s *storm) publish() {
+	for s.OneIn(3) { // hand-offs are quick, so faults would seldom meet one by chance
+		pick(s, []func(){s.partition, s.pause, s.crashRelay, s.badDisk})()
+	}
 	if s.OneIn(3) {
 		s.hold()
 	}

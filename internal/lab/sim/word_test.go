@@ -77,16 +77,17 @@ func TestAFrozenDeviceKnowsItAndStopsAtExpiry(t *testing.T) {
 	n.AwaitReceived(0, kept...)
 }
 
-// Rule 7: keys that were burned one after another prove nothing to a device that missed the news.
+// Rule 7: two burned keys of one cell prove nothing to a device that missed the news.
 func TestTwoBurnedKeysCannotShowSaved(t *testing.T) {
 	n, d, _ := start(t, Config{Cells: 3})
 	burned := d.Home()[:2]
 	away := n.Confine(d)
 	for _, r := range burned {
 		r.Turn("freeze", "drop")
+	}
+	for _, r := range burned {
 		n.Burn(r)
 		n.Publish()
-		awaitSettled(n)
 	}
 	n.Run(minute)
 	away.Heal()
@@ -116,4 +117,51 @@ func TestADeviceWorksThroughAnotherCellsRelay(t *testing.T) {
 	n.Confine(d, other.Home()[0])
 	n.AwaitReceived(2*minute, d.Send(other, 100), other.Send(d, 100))
 	n.AwaitReceived(soon, d.Send(other, 50_000), other.Send(d, 50_000))
+}
+
+// loneReceipt leaves the sender with one receipt, from the first owner, and the others stopped.
+func loneReceipt(n *Network, from, to *Device) *Message {
+	n.AwaitReceived(soon, from.Send(to, 100))
+	n.Confine(to)
+	to.Home()[1].Kill()
+	to.Home()[2].Kill()
+	m := from.Send(to, 100)
+	n.Never("one receipt was enough", soon, func() bool { return m.Saved })
+	return m
+}
+
+// Rule 7: only the owners of the sender's current roster count.
+func TestAReceiptDiesWithItsRelaysSeat(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 3})
+	a, b := to.Home()[0], to.Home()[1]
+	m := loneReceipt(n, from, to)
+	a.Destroy()
+	fresh := n.Burn(a)
+	n.Publish()
+	awaitRoster(n, soon, from)
+	n.Sever(fresh, from, from.Home()[0], from.Home()[1], from.Home()[2])
+	b.Start()
+	n.Never("a burned relay's receipt counted", minute, func() bool { return m.Saved })
+	n.Settle()
+}
+
+// A relay that lost its disk makes its cell safe again by refilling, which does not bring back a
+// letter that only it had.
+func TestALoneReceiptDoesNotOutliveALostDisk(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 3})
+	a, b, c := to.Home()[0], to.Home()[1], to.Home()[2]
+	m := loneReceipt(n, from, to)
+	away := n.Confine(from)
+	a.LoseDisk()
+	for _, r := range to.Home() {
+		r.Start()
+	}
+	awaitSettled(n)
+	n.Run(2 * minute)
+	n.Sever(b, a, c)
+	n.Sever(a, Parties(from.Home())...)
+	n.Sever(c, Parties(from.Home())...)
+	away.Heal()
+	n.Never("a receipt from the lost disk counted", 2*minute, func() bool { return m.Saved })
+	n.Settle()
 }

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/lab/sim/world"
+	"tideline.example/driftwood/internal/proof"
+	"tideline.example/driftwood/internal/wire"
+)
+
+// Whatever an entry relay changes in an upload, the owners either refuse it or can hand it on.
+func TestNoChangeToAnUploadSpoilsSavedMail(t *testing.T) {
+	for name, change := range map[string]func(*wire.Upload){
+		"PrevDone":  func(f *wire.Upload) { f.Opening.Header.PrevDone = true },
+		"PrevLast":  func(f *wire.Upload) { f.Opening.Header.PrevLast++ },
+		"Box":       func(f *wire.Upload) { f.Opening.Header.Box = []byte("box") },
+		"header":    func(f *wire.Upload) { f.Opening.Header.Sig[0]++ },
+		"Back":      func(f *wire.Upload) { f.Letter.Back++ },
+		"signature": func(f *wire.Upload) { f.Letter.Sig[0]++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := start(t, Config{Cells: 2})
+			n.Confine(to)
+			n.AwaitSaved(soon, from.Send(to, 100))
+			n.Run(2 * second)
+			from.Kill()
+			from.Start()
+			var changed *wire.Upload
+			watch := n.Watch
+			n.Watch = func(a, b *world.Node, f wire.Frame) {
+				watch(a, b, f)
+				if forward, ok := f.(*wire.Forward); ok && changed == nil {
+					if changed, _ = forward.Frame.(*wire.Upload); changed != nil {
+						change(changed)
+					}
+				}
+			}
+			saveAndVanish(n, from, to, 1)
+			n.ReplaceCell(to.Home()[0].Cell)
+			n.Publish()
+			awaitSettled(n)
+			n.Settle()
+		})
+	}
+}
+
+// Owners take an upload on its tag, so a sender can store what no relay can hand on.
+func TestASenderThatTagsAFalseSignatureHarmsOnlyItself(t *testing.T) {
+	for name, spoil := range map[string]func(*wire.Upload){
+		"letter": func(f *wire.Upload) { f.Letter.Sig[0]++ },
+		"header": func(f *wire.Upload) { f.Opening.Header.Sig[0]++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, thief, to := start(t, Config{Cells: 2})
+			away := n.Confine(to)
+			owed := append(sendSome(thief, to, 2, 100), bystander(n, thief, to).Send(to, 100))
+			n.AwaitSaved(soon, owed...)
+			if n.Run(2 * second); name == "header" {
+				thief.Kill()
+				thief.Start()
+			}
+
+			spoiled, watch := false, n.Watch
+			n.Watch = func(a, b *world.Node, f wire.Frame) {
+				if watch(a, b, f); a != thief.Node || spoiled {
+					return
+				}
+				if upload, ok := f.(*wire.Upload); ok {
+					spoiled = true
+					spoil(upload)
+					for seat, owner := range to.Home() {
+						pair := proof.NewPairs(thief.Identity.Key, 1).With(owner.Key)
+						upload.Tags[seat] = pair.Upload(proof.ContentOf(upload.Conv, &upload.Letter), upload)
+					}
+				}
+			}
+			n.Lossy = true
+			saveAndVanish(n, thief, to, 70)
+
+			n.Burn(to.Home()[0])
+			n.Publish()
+			awaitSettled(n)
+			old := to.Home()
+			n.ReplaceCell(old[0].Cell)
+			n.Publish()
+			awaitSettled(n)
+			destroyAll(old)
+			away.Heal()
+			n.AwaitReceived(minute, owed...)
+		})
+	}
+}
