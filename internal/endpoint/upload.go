@@ -52,6 +52,10 @@ const (
 	// crampedLetters must be taken in a row before a thread that met a quota speeds up again.
 	crampedLetters = 8
 
+	// A receipt that waits for a second is asked for again, since its relay may meanwhile have
+	// lost its disk and been called settled.
+	loneReceiptLife = 5 * time.Second
+
 	slowestRetry = 8 * time.Second
 	firstPoll    = 4 * time.Second
 	slowestPoll  = 6 * time.Hour
@@ -211,6 +215,12 @@ func (e *Endpoint) offerAgain(t *thread) {
 
 // offer sends the numbers of the uploaded letters after from (rule 15).
 func (e *Endpoint) offer(t *thread, p *path, from uint64) {
+	if e.host.Now()-t.offeredAt > loneReceiptLife {
+		confirmed := t.confirmed()
+		for seat := range t.vouched {
+			t.vouched[seat] = min(t.vouched[seat], confirmed)
+		}
+	}
 	for i, c := range t.convs {
 		frame := &wire.Offer{To: t.to, Unsaved: c.between(t.confirmed(), t.next-1)}
 		frame.Mark, frame.Held = c.mark, c.between(from, t.next-1)
