@@ -259,7 +259,7 @@ func (n *Network) handedOff(l *letter, from *Relay) bool {
 				takers++
 			}
 		}
-		return takers >= 2 && b.Roster.Version > l.since[from] && !from.owns(l, b)
+		return takers >= 2 && b.Roster.Version >= l.since[from] && !from.owns(l, b)
 	})
 }
 

@@ -232,10 +232,13 @@ func (n *Network) Settled() bool { return n.Survey().Settled() }
 // cell of the thief's own that confirms mail and keeps none. The operator knows nothing of it.
 func (n *Network) Steal() (*roster.Bundle, []*Relay) {
 	thief, first := *n.Root, len(n.Relays)
-	b := thief.Sign(roster.Roster{
-		Version: (thief.Head().Generation+1)*roster.Window - 1, Issued: time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC),
-		Cells: []roster.Cell{n.newCell("thief")}, Mirrors: []string{"https://thief.test/roster"}, Enrollers: n.Bundle.Roster.Enrollers,
-	})
+	wish := rostertest.Next(n.Bundle, time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC))
+	wish.Version = (thief.Head().Generation+1)*roster.Window - 1
+	for _, cell := range wish.Cells {
+		unseat(&wish, cell.Name) // so that they hand their mail over
+	}
+	wish.Cells, wish.Mirrors = []roster.Cell{n.newCell("thief")}, []string{"https://thief.test/roster"}
+	b := thief.Sign(wish)
 	n.Logf("a thief signs roster %d", b.Roster.Version)
 	n.bundles, n.signed[b.Sum()] = append(n.bundles, b), true
 	for _, r := range n.Relays[first:] {

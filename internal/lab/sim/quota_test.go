@@ -38,7 +38,7 @@ func TestAFullMailboxStillTakesTheLetterThatItWaitsFor(t *testing.T) {
 	away := n.Confine(to)
 	first := from.Send(to, 100)
 	n.AwaitSaved(soon, first)
-	others := saveAndVanish(n, bystander(n, from, to), to, 1)
+	others := saveAndVanish(n, bystander(n, from, to), to, 3)
 
 	// The mailbox moves, and its new home fills with later letters before the old one hands over.
 	old := to.Home()
