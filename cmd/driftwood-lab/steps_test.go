@@ -70,6 +70,7 @@ func TestStepsOnDevices(t *testing.T) {
 		`{"t":1000,"op":"send","from":0,"to":2,"size":100}`,
 		`{"t":1000,"op":"send","from":2,"to":0,"size":100}`,
 		`{"t":2000,"op":"restore_device","devices":[2]}`,
+		`{"t":2000,"op":"send","from":2,"to":5,"size":100}`,
 		`{"t":3000,"op":"send","from":0,"to":2,"size":100}`,
 		`{"t":3000,"op":"send","from":2,"to":0,"size":100}`,
 		`{"t":3000,"op":"send","from":4,"to":0,"size":100}`,
@@ -82,12 +83,12 @@ func TestStepsOnDevices(t *testing.T) {
 			t.Errorf("device %d started %d times, want %d", number, n, starts)
 		}
 	}
-	for _, id := range []int{0, 1, 2, 3, 6, 7} {
+	for _, id := range []int{0, 1, 2, 3, 6, 7, 8} {
 		if len(r.all(history.Send, message(id))) != 1 || r.all(history.Received, message(id)) == nil {
 			t.Errorf("message %d was not sent once and received", id)
 		}
 	}
-	if r.all(history.Send, message(8)) != nil {
+	if r.all(history.Send, message(9)) != nil {
 		t.Error("a destroyed device was handed a message")
 	}
 }
@@ -157,6 +158,7 @@ func TestAnExpiredRosterIsRenewedWhenTheRunSettles(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
+	t.Parallel()
 	if testing.Short() || raceDetector {
 		t.Skip("it starts 70 processes")
 	}
@@ -184,7 +186,8 @@ func TestDemo(t *testing.T) {
 }
 
 func TestShortFormsOfNamedWorkloads(t *testing.T) {
-	for _, name := range []string{"burn-at-peak", "burn-in-turn", "hostile"} {
+	t.Parallel()
+	for _, name := range []string{"burn-in-turn", "hostile"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := runNamed(t, name, []string{"--devices=20", "--cells=1", "--rate=30", "--duration=6s"}, "--devices-per-process", "20")

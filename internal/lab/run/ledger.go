@@ -3,7 +3,6 @@ package run
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"tideline.example/driftwood/internal/lab/history"
 	"tideline.example/driftwood/internal/lab/run/plan"
@@ -30,8 +29,8 @@ type progress struct{ refused, saved, received, delivered bool }
 type deviceState struct {
 	local    bool
 	gone     bool
-	doomed   bool          // a step destroys it, sooner or later
-	restored time.Duration // when it last is, or negative
+	doomed   bool // a step destroys it, sooner or later
+	restored int  // the sends below this id came before its last restore
 	version  uint64
 }
 
@@ -41,11 +40,16 @@ func newLedger(s *share) *ledger {
 		l.offsets[m] = new(int64)
 	}
 	for device, pack := range s.plan.PackOf() {
-		l.devices[device] = deviceState{local: pack.Host == s.host, restored: plan.Last(pack.Actions, plan.Rewind)}
+		l.devices[device].local = pack.Host == s.host
 	}
 	for _, step := range s.plan.Steps {
 		for _, device := range step.DeviceList {
-			l.devices[device].doomed = l.devices[device].doomed || step.Step.Op == workload.DestroyDevice
+			switch step.Step.Op {
+			case workload.DestroyDevice:
+				l.devices[device].doomed = true
+			case workload.RestoreDevice:
+				l.devices[device].restored = step.SendsBefore
+			}
 		}
 	}
 	for _, send := range s.plan.Sends {
@@ -107,7 +111,7 @@ func (l *ledger) owes(send plan.Send) bool {
 		return false
 	case !from.local:
 		return !m.received
-	case from.gone, send.At <= from.restored:
+	case from.gone, int(send.ID) < from.restored:
 		return m.saved && to.local && !m.received
 	case to.local:
 		return !m.saved || !m.received

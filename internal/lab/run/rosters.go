@@ -27,7 +27,7 @@ import (
 const mirrorPoll = time.Second
 
 // mirrorClient uses no proxy, since the mirror is one of the lab's own machines.
-var mirrorClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: ops.DefaultPatience}
+var mirrorClient = &http.Client{Transport: new(http.Transport), Timeout: ops.DefaultPatience}
 
 func url(address string) string { return "http://" + address + "/" + plan.Network + ".roster" }
 
@@ -143,7 +143,15 @@ func (d *driftwood) followMirror(ctx context.Context) error {
 }
 
 func (d *driftwood) fetch(ctx context.Context, verify func([]byte) (*roster.Bundle, error)) (*roster.Bundle, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url(d.plan.Mirror), nil)
+	data, err := get(ctx, url(d.plan.Mirror))
+	if err != nil {
+		return nil, err
+	}
+	return verify(data)
+}
+
+func get(ctx context.Context, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -152,18 +160,17 @@ func (d *driftwood) fetch(ctx context.Context, verify func([]byte) (*roster.Bund
 		return nil, err
 	}
 	defer response.Body.Close()
-	data, err := io.ReadAll(io.LimitReader(response.Body, roster.MaxSize))
-	if err != nil {
-		return nil, err
-	}
-	return verify(data)
+	return io.ReadAll(io.LimitReader(response.Body, roster.MaxSize))
 }
 
 // serveMirror serves the mirror and the recovery address. They are given the rosters that relays
 // hold, but hand none to a relay, so that a roster published "via" one has to spread by itself.
 func (d *driftwood) serveMirror(ctx context.Context, b *roster.Bundle) error {
 	d.mirror = ops.NewMirror(b)
-	server := &http.Server{Handler: d.mirror, ReadHeaderTimeout: time.Minute, IdleTimeout: time.Minute}
+	paths := http.NewServeMux()
+	paths.Handle("/", d.mirror)
+	paths.HandleFunc(clockPath, serveClock)
+	server := &http.Server{Handler: paths, ReadHeaderTimeout: time.Minute, IdleTimeout: time.Minute}
 	for _, address := range []string{d.plan.Mirror, d.plan.Recovery} {
 		listener, err := plan.Listen(address)
 		if err != nil {

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -44,7 +43,9 @@ func (s *share) addMembers() {
 		m.pack = pack
 		m.job = &child.PackJob{
 			Devices: pack.Devices, Cues: pack.Cues, Gossip: pack.Gossip,
-			Files: filepath.Join(s.work, pack.Name), KeyedUntil: s.keyedUntil(pack),
+			Files: filepath.Join(s.work, pack.Name),
+			// Any of several machines may lose power at any time.
+			MayCrash: plan.Includes(pack.Actions, plan.Kill) || s.Share != nil && s.DeviceStore == Disk,
 		}
 		m.command = func([]string) (system.Command, error) { return s.packCommand(m) }
 		s.packs = append(s.packs, m)
@@ -55,21 +56,8 @@ func (s *share) newMember(name, log string, actions []plan.Action) *member {
 	return &member{share: s, name: name, actions: actions, disk: filepath.Join(s.disks, name), log: filepath.Join(s.logs, log+".log")}
 }
 
-// keyedUntil is the latest time at which a send can be caught by a crash of its pack.
-func (s *share) keyedUntil(pack *plan.Pack) time.Duration {
-	// On one machine the pack is started again only after a Kill, which may come a little late.
-	// Any of several machines may lose power at any time.
-	const lateness = 5 * time.Second
-	switch last := plan.Last(pack.Actions, plan.Kill); {
-	case s.Share != nil && s.DeviceStore == Disk:
-		return math.MaxInt64
-	case last >= 0:
-		return last + lateness
-	}
-	return -1
-}
-
 func (s *share) packCommand(m *member) (system.Command, error) {
+	m.job.End = plan.First(m.actions[m.next:], plan.Kill, plan.Rewind, plan.Destroy)
 	command, err := s.childCommand(m.name, child.Job{Pack: m.job, CPUProfile: m.profile()})
 	// Twice a fair share of the cores, since packs are not equally busy.
 	cores := min(len(m.pack.Devices), runtime.GOMAXPROCS(0), max(2, 2*runtime.GOMAXPROCS(0)/len(s.packs)))

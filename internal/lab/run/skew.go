@@ -2,79 +2,41 @@ package run
 
 import (
 	"context"
-	"slices"
-	"sync"
+	"fmt"
+	"net/http"
+	"strconv"
 	"time"
 
-	"tideline.example/driftwood/internal/host"
 	"tideline.example/driftwood/internal/lab/history"
-	"tideline.example/driftwood/internal/live"
-	"tideline.example/driftwood/internal/ops"
-	"tideline.example/driftwood/internal/wire"
-	"tideline.example/driftwood/roster"
 )
 
 const (
-	// skewLead is how long before t = 0 the clocks are compared: the relays are up by then, and idle.
+	// clockPath is where the mirror tells the time, since relays tell it only to the second.
+	clockPath = "/clock"
+	// skewLead is how long before t = 0 the clocks are compared, when the machines are idle.
 	skewLead    = 2 * time.Second
-	skewSamples = 5
-	skewRelays  = 60
+	skewSamples = 8
 )
 
-// measureSkew records how far this machine's clock is ahead of the median relay's.
+func serveClock(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, time.Now().UnixMicro()) }
+
+// measureSkew records how far this machine's clock is ahead of the signer's. It believes the
+// answer that came quickest, and records nothing if none comes.
 func (d *driftwood) measureSkew(ctx context.Context) error {
 	if err := d.sleepUntil(ctx, -skewLead); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, ops.DefaultPatience)
-	defer cancel()
-	var (
-		mu      sync.Mutex
-		offsets []time.Duration
-		relays  []roster.Relay
-	)
-	for _, cell := range d.bundle().Roster.Cells {
-		relays = append(relays, cell.Relays[:]...)
-	}
-	each(relays[:min(skewRelays, len(relays))], func(relay roster.Relay) error {
-		if offset, err := clockOffset(ctx, relay); err == nil {
-			mu.Lock()
-			defer mu.Unlock()
-			offsets = append(offsets, offset)
+	var offset, quickest time.Duration
+	for range skewSamples {
+		asked := time.Now()
+		body, _ := get(ctx, "http://"+d.plan.Mirror+clockPath)
+		took := time.Since(asked)
+		if micros, err := strconv.ParseInt(string(body), 10, 64); err == nil && (quickest == 0 || took < quickest) {
+			quickest, offset = took, asked.Add(took/2).Sub(time.UnixMicro(micros))
 		}
-		return nil
-	})
-	if len(offsets) > 0 {
-		slices.Sort(offsets)
-		d.record(history.Event{Kind: history.Skew, Host: d.Share.Host, Offset: offsets[len(offsets)/2].Microseconds()})
+	}
+	if quickest > 0 {
+		d.record(history.Event{Kind: history.Skew, Host: d.Share.Host, Offset: offset.Microseconds()})
 	}
 	return nil
-}
-
-// clockOffset asks a relay for the time, and believes the answer that came quickest.
-func clockOffset(ctx context.Context, relay roster.Relay) (offset time.Duration, err error) {
-	conn, err := live.Connect(ctx, nil, host.Route{Key: relay.Key, Addresses: relay.Addresses})
-	if err != nil {
-		return 0, err
-	}
-	defer conn.Close()
-	var quickest time.Duration
-	for i := range skewSamples {
-		asked := time.Now()
-		if err := conn.Send(&wire.StatusRequest{}); err != nil {
-			return 0, err
-		}
-		var status *wire.Status
-		for status == nil {
-			frame, err := conn.Receive()
-			if err != nil {
-				return 0, err
-			}
-			status, _ = frame.(*wire.Status)
-		}
-		if took := time.Since(asked); i == 0 || took < quickest {
-			quickest, offset = took, asked.Add(took/2).Sub(status.Clock)
-		}
-	}
-	return offset, nil
 }

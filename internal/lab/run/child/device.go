@@ -85,7 +85,7 @@ func (d *device) Connected() {
 }
 
 func (d *device) Accepted(id int, pos uint64) {
-	if d.pack.job.KeyedUntil < 0 {
+	if !d.pack.job.MayCrash {
 		pos = 0 // only a restart needs it, and histories are large enough
 	}
 	d.record(history.Event{Kind: history.Accepted, ID: id, Pos: pos})

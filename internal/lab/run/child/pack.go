@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,9 +28,12 @@ type PackJob struct {
 	Gossip  map[int]string `json:",omitempty"`
 	Files   string         // the start of the names of its schedule, trace and counters
 
-	// KeyedUntil is the time of the pack's last crash. A send before it carries an idempotency
-	// key, so that it can be handed over again if the crash hides whether the device took it.
-	KeyedUntil time.Duration
+	// MayCrash gives each send an idempotency key, so that it can be handed over again if a
+	// crash hides whether the device took it.
+	MayCrash bool
+	// End, if set, is the action that will kill this process. What the workload puts after it is
+	// left to the next process, even if the kill comes late.
+	End *plan.Action `json:",omitempty"`
 
 	Disk   string       `json:",omitempty"` // holds a folder for each device
 	Memory *Enrolment   `json:",omitempty"` // set if devices keep no disk
@@ -120,6 +122,9 @@ func newPack(j *PackJob, l *lab) (*pack, error) {
 	// A doom keeps its turn, behind the sends that fell due while the pack was down.
 	now := l.elapsed()
 	for _, cue := range j.Cues {
+		if j.End != nil && (cue.At > j.End.At || cue.SendsBefore > j.End.SendsBefore) {
+			continue
+		}
 		if cue.At > now || cue.Kind == plan.Doom {
 			p.cues = append(p.cues, cue)
 		} else {
@@ -181,7 +186,7 @@ func (p *pack) play() error {
 	}
 	err := eachSend(p.job.Schedule(), func(s plan.Send) error {
 		d := p.devices[int(s.From)]
-		if int(s.ID) < d.nextSend && !p.inDoubt[int(s.ID)] {
+		if int(s.ID) < d.nextSend && !p.inDoubt[int(s.ID)] || p.job.End != nil && int(s.ID) >= p.job.End.SendsBefore {
 			return nil
 		}
 		err := p.playCues(func(c *plan.Cue) bool { return c.At < s.At || c.At == s.At && c.SendsBefore <= int(s.ID) })

@@ -48,7 +48,7 @@ func (d *device) hand(s plan.Send) {
 		return
 	}
 	p, id := d.pack, int(s.ID)
-	m := system.Message{ID: id, To: int(s.To), Body: workload.Body(id, int(s.Size)), MayRepeat: s.At <= p.job.KeyedUntil}
+	m := system.Message{ID: id, To: int(s.To), Body: workload.Body(id, int(s.Size)), MayRepeat: p.job.MayCrash}
 	if !p.inDoubt[id] {
 		d.record(history.Event{
 			Kind: history.Send, ID: id, From: d.number, To: m.To,

@@ -11,9 +11,10 @@ import (
 
 // An Action is done to a process or its disk, from outside.
 type Action struct {
-	At    time.Duration
-	Verb  Verb
-	Modes []string // of Subvert
+	At          time.Duration
+	SendsBefore int // orders it among a pack's sends
+	Verb        Verb
+	Modes       []string // of Subvert
 }
 
 // A Verb is a kind of action.
@@ -55,7 +56,7 @@ func (p *Plan) planRelayActions() error {
 			if verb == Rewind && !Includes(s.relay.Actions, Snapshot) {
 				return fmt.Errorf(`line %d: "disk":"old" needs an earlier snapshot of that relay`, s.Line)
 			}
-			s.relay.Actions = append(s.relay.Actions, Action{s.At(), verb, s.Step.Modes})
+			s.relay.Actions = append(s.relay.Actions, Action{At: s.At(), Verb: verb, Modes: s.Step.Modes})
 		}
 	}
 	return nil
@@ -65,7 +66,9 @@ func (p *Plan) planPackActions() error {
 	for _, pack := range p.Packs {
 		start := -1 // the index of the last Start, which a crash that comes before it puts off
 		for _, s := range pack.fate {
-			add := func(at time.Duration, verb Verb) { pack.Actions = append(pack.Actions, Action{At: at, Verb: verb}) }
+			add := func(at time.Duration, verb Verb) {
+				pack.Actions = append(pack.Actions, Action{At: at, SendsBefore: s.SendsBefore, Verb: verb})
+			}
 			switch s.Step.Op {
 			case workload.CrashDevice:
 				up := min(s.At()+milliseconds(s.Step.DownMS), p.SettleAt)
@@ -93,14 +96,12 @@ func (p *Plan) planPackActions() error {
 }
 
 // Includes reports whether any of the actions has the verb.
-func Includes(actions []Action, verb Verb) bool { return Last(actions, verb) >= 0 }
+func Includes(actions []Action, verb Verb) bool { return First(actions, verb) != nil }
 
-// Last is the time of the last action with the verb, or negative.
-func Last(actions []Action, verb Verb) time.Duration {
-	for _, a := range slices.Backward(actions) {
-		if a.Verb == verb {
-			return a.At
-		}
+// First returns the first action that has one of the verbs, or nil.
+func First(actions []Action, verbs ...Verb) *Action {
+	if i := slices.IndexFunc(actions, func(a Action) bool { return slices.Contains(verbs, a.Verb) }); i >= 0 {
+		return &actions[i]
 	}
-	return -1
+	return nil
 }
