@@ -152,6 +152,7 @@ func TestMailFollowsItsMailbox(t *testing.T) {
 			n, from, to := start(t, Config{Cells: 2})
 			old := to.Home()
 			old[0].Turn("drop")
+			n.Run(soon)
 			_, third := saveOnTwo(n, from, to)
 			third.Heal()
 			move(n, to)

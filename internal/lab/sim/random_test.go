@@ -76,8 +76,8 @@ func TestASeedReplaysExactly(t *testing.T) {
 	digests := make(map[uint64]bool)
 	for seed := range uint64(12) {
 		var first, second bytes.Buffer
-		digest := Random(t, Config{Seed: seed, Trace: &first}).Digest()
-		if Random(t, Config{Seed: seed, Trace: &second}).Digest() != digest || !bytes.Equal(first.Bytes(), second.Bytes()) {
+		digest := Random(t, Config{Seed: seed, Trace: &first, Frames: seed < 2}).Digest()
+		if Random(t, Config{Seed: seed, Trace: &second, Frames: seed < 2}).Digest() != digest || !bytes.Equal(first.Bytes(), second.Bytes()) {
 			t.Errorf("seed %d ran differently the second time", seed)
 		}
 		digests[digest] = true

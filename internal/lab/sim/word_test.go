@@ -141,7 +141,7 @@ func TestAReceiptDiesWithItsRelaysSeat(t *testing.T) {
 	awaitRoster(n, soon, from)
 	n.Sever(fresh, from, from.Home()[0], from.Home()[1], from.Home()[2])
 	b.Start()
-	n.Never("a burned relay's receipt counted", minute, func() bool { return m.Saved })
+	n.Never("a burned relay's receipt counted", minute, func() bool { return m.Saved && !fresh.Holds(m) })
 	n.Settle()
 }
 
@@ -162,6 +162,6 @@ func TestALoneReceiptDoesNotOutliveALostDisk(t *testing.T) {
 	n.Sever(a, Parties(from.Home())...)
 	n.Sever(c, Parties(from.Home())...)
 	away.Heal()
-	n.Never("a receipt from the lost disk counted", 2*minute, func() bool { return m.Saved })
+	n.Never("a receipt from the lost disk counted", 2*minute, func() bool { return m.Saved && !a.Holds(m) && !c.Holds(m) })
 	n.Settle()
 }

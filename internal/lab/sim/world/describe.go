@@ -3,13 +3,16 @@ package world
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
 	"tideline.example/driftwood/internal/wire"
 )
 
-// describe writes a frame on one line, without its zero fields and with its bytes cut short.
+var proofs = []string{"Sig", "Proof", "Tags"}
+
+// describe writes a frame on one line, without its proofs and zero fields, and with its bytes cut short.
 func describe(f wire.Frame, data []byte) string {
 	if f == nil {
 		return fmt.Sprintf("%.16x", data)
@@ -32,9 +35,10 @@ func brief(v reflect.Value) string {
 		return v.Elem().Type().Elem().Name() + brief(v.Elem())
 	case reflect.Pointer:
 		return brief(v.Elem())
-	case reflect.Array:
-		return fmt.Sprintf("%02x%02x", v.Index(0).Uint(), v.Index(1).Uint())
-	case reflect.Slice:
+	case reflect.Array, reflect.Slice:
+		if v.Type().Elem().Kind() == reflect.Uint8 {
+			return fmt.Sprintf("%02x%02x", v.Index(0).Uint(), v.Index(1).Uint())
+		}
 		for i := range min(v.Len(), 4) {
 			parts = append(parts, brief(v.Index(i)))
 		}
@@ -44,7 +48,7 @@ func brief(v reflect.Value) string {
 		return "[" + strings.Join(parts, " ") + "]"
 	case reflect.Struct:
 		for field, value := range v.Fields() {
-			if field.IsExported() && !value.IsZero() && field.Name != "Sig" && field.Name != "Proof" {
+			if field.IsExported() && !value.IsZero() && !slices.Contains(proofs, field.Name) {
 				parts = append(parts, field.Name+":"+brief(value))
 			}
 		}
