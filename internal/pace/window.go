@@ -56,7 +56,7 @@ func (w *Window) Land(f Flight, now time.Duration) {
 		w.quickest = delay
 	}
 	// This many bytes in flight would have taken just as long as is tolerable.
-	tolerable := w.quickest*3/2 + 30*time.Millisecond
+	tolerable := max(w.quickest*3/2+30*time.Millisecond, 120*time.Millisecond)
 	fitting := int(min(float64(f.Ahead+f.Size)*float64(tolerable)/float64(delay+1), mostWindow)) - leastWindow
 	if delay > tolerable {
 		w.extra = max(w.extra-f.Size, min(w.extra, fitting), 0)
