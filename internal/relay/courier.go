@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/host"
 	"tideline.example/driftwood/internal/pace"
 	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // A courier offers one peer all that it should have from this relay (rule 9). Repair, filling
@@ -76,7 +77,7 @@ func (r *Relay) startRound(p *peer) {
 		rd.custody = false
 	}
 	// A new cell gets its cards from its neighbour in the roster, or from the relays it replaces.
-	if r.isMate(p) || p.seat == r.seat && p.cell == (r.cell+1)%len(r.cells) && r.cell >= 0 || r.wasCellOf(p) {
+	if r.isMate(p) || p.seat == r.seat && p.cell == (r.cell+1)%len(r.cells) && r.cell >= 0 || p.cell == r.heir() {
 		rd.steps = append(rd.steps, func() { r.compare(p, rd, wire.CardTable) })
 	}
 	if rd.steps != nil {
@@ -85,9 +86,17 @@ func (r *Relay) startRound(p *peer) {
 	}
 }
 
-func (r *Relay) wasCellOf(p *peer) bool {
+// heir is the cell that must have this removed relay's cards before it is settled, or -1. Every
+// other relay that knows of a revocation may be leaving too.
+func (r *Relay) heir() int {
 	old := r.removed(r.key)
-	return old != nil && old.Awaited && old.Cell == r.roster.Cells[p.cell].Name
+	if old == nil || !old.Awaited {
+		return -1
+	}
+	if cell := slices.IndexFunc(r.roster.Cells, func(c roster.Cell) bool { return c.Name == old.Cell }); cell >= 0 {
+		return cell
+	}
+	return r.roster.Home(old.Cell)
 }
 
 func (r *Relay) startCardRound(p *peer) {

@@ -65,6 +65,9 @@ func (r *Relay) mustHandOff(m *mailbox) bool { return !r.owns(m) && m.aside == n
 func (r *Relay) restartCustody() {
 	r.settled = false
 	r.handOffs = make([]bool, len(r.cells))
+	if cell := r.heir(); cell >= 0 {
+		r.handOffs[cell] = true
+	}
 	for _, m := range r.mailboxes {
 		if r.mustHandOff(m) {
 			r.handOffs[m.home] = true
