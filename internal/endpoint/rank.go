@@ -44,6 +44,15 @@ func (e *Endpoint) turnTo(p, failed *path) {
 	e.tellPreference()
 }
 
+// leaveIfSluggish gives the next relay a turn when a flight took far longer than words do. The
+// estimate can't judge that: a relay that always answers just in time keeps raising it.
+func (e *Endpoint) leaveIfSluggish(f flight) {
+	now := e.host.Now()
+	if len(e.ranked) > 1 && now >= e.ranked[1].shunnedUntil && now > f.Due(time.Second+4*min(e.trips[0], e.trips[1]), now) {
+		e.turnTo(e.ranked[1], f.path)
+	}
+}
+
 // tellPreference tells each home relay its rank and the device's patience, if either has
 // changed enough to be worth the bytes.
 func (e *Endpoint) tellPreference() {

@@ -112,6 +112,7 @@ func (e *Endpoint) moved(t *thread, p *path) {
 		e.window.Land(f.Flight, now)
 		if f.n == confirmed && f.path == p && t.tries == 0 {
 			e.estimate.ObserveFlight(f.Flight, now)
+			e.leaveIfSluggish(f)
 		}
 	}
 	t.next = max(t.next, confirmed+1)

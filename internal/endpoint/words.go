@@ -19,8 +19,9 @@ type words struct {
 	failures  int // picks that have failed since the last good word
 	rounds    int
 	pingedAt  time.Duration
-	vouched   int   // good words so far
-	carrier   *path // that brought the last one
+	vouched   int              // good words so far
+	carrier   *path            // that brought the last one
+	trips     [2]time.Duration // that the last two words took
 	asking    host.Alarm
 	lapse     host.Alarm
 
@@ -142,6 +143,7 @@ func (e *Endpoint) takeWords(f *wire.Words) {
 	if !q.answered() {
 		return
 	}
+	e.trips = [2]time.Duration{e.host.Now() - q.at, e.trips[0]}
 	e.estimate.Observe(min(e.host.Now()-q.at, 5*time.Second+e.estimate.Patience()))
 	e.tellPreference()
 	if q.alone {
