@@ -109,3 +109,34 @@ func TestMailSealedTwiceForAReplacementArrivesOnce(t *testing.T) {
 	from.Restore(backup)
 	n.AwaitReceived(2*minute, from.Send(next, 100))
 }
+
+func TestARevocationOutlivesEveryRelayThatHeardIt(t *testing.T) {
+	for name, move := range map[string]func(*Network){
+		"replaced": func(n *Network) { n.ReplaceCell("c1") },
+		"retired":  func(n *Network) { n.AddCell(""); n.RetireCell("c1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, stolen, to := start(t, Config{Cells: 1})
+			away := n.Confine(stolen)
+			stolen.ForgetFlows()
+			n.PublishCards(stolen.Revoke())
+			n.Run(soon)
+			old := n.Seated()
+			move(n)
+			var apart []*Cut
+			for _, r := range old {
+				apart = append(apart, n.Sever(r, Parties(n.Seated())...))
+			}
+			n.Publish()
+			n.Never("relays with the only copies of cards were called safe to destroy", minute, n.Settled)
+			for _, cut := range apart {
+				cut.Heal()
+			}
+			awaitSettled(n)
+			destroyAll(old)
+			away.Heal()
+			m := stolen.Send(to, 100)
+			n.Never("a revoked phone sent mail", 3*minute, func() bool { return m.Received })
+		})
+	}
+}

@@ -37,6 +37,26 @@ func TestALiarInEveryCellStopsNoConversation(t *testing.T) {
 	}
 }
 
+// A relay that answers just in time teaches the device to wait ever longer.
+func TestASlowRelayDoesNotKeepTheLead(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	liar := from.Home()[0]
+	liar.Turn("slow")
+	only := n.Confine(from, liar)
+	talk := func(count int) {
+		for range count {
+			n.AwaitSaved(2*minute, from.Send(to, 4000))
+		}
+	}
+	talk(10)
+	only.Heal()
+	n.Await("the other relays", minute, func() bool { return len(from.Status().Connected) == 3 })
+	began := n.Elapsed()
+	if talk(30); n.Elapsed()-began > minute {
+		t.Errorf("30 messages in a row took %v", n.Elapsed()-began)
+	}
+}
+
 // count adds up the bytes of the frames that a device sends and is sent, from now on.
 func count(n *Network, d *Device) *int {
 	bytes, watch := new(int), n.Watch

@@ -111,7 +111,8 @@ func (d *Device) read(in endpoint.Incoming) {
 	}
 	for _, earlier := range d.inbox {
 		// A restored device can't tell old mail that lies in a gap from new, and takes it late.
-		if earlier.follows(m) && (!d.restored || !m.begun()) {
+		// Nor can a replacement tell what a restored sender had given to the device before it.
+		if late := m.begun() && (d.restored || m.From.restored && n.replaced(d)); earlier.follows(m) && !late {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}
@@ -163,7 +164,8 @@ func (d *Device) progressed(m *Message, out endpoint.Outgoing) {
 	n := d.net
 	switch {
 	case out.State == endpoint.Delivered && !m.Delivered:
-		if !m.Received && (!n.bearers[m.To].restored || !m.begun()) {
+		// A notice can carry an acknowledgement, which is on disk, ahead of the user's event.
+		if !m.begun() {
 			n.Failf("%s is called delivered, and its recipient never had it", m)
 		}
 		n.Logf("%s is seen delivered", m)
