@@ -19,6 +19,7 @@ func Catalogue() []Entry {
 		{"burn-in-turn", "every seat of every cell is burned in turn while mail waits whose senders are gone", 100, 2, 100, 30 * s, nil, 1, burnInTurn},
 
 		{"freeze", "3% of devices reach only a burned, hostile relay, past expiry, with restarts and clocks turned back", 200, 4, 100, 110 * s, nil, 1, freeze},
+		{"seized-cell", "a cell's devices reach only its three burned, hostile relays, which go on giving receipts", 100, 3, 50, 85 * s, nil, 2, seizedCell},
 		{"path-relay", "all three home relays lie; the only honest path is one relay of another cell", 200, 20, 50, 75 * s, nil, 2, pathRelay},
 		{"path-mirror", "all three home relays lie; the only honest path is the mirror", 100, 4, 50, 75 * s, nil, 2, pathMirror},
 		{"path-neighbours", "all three home relays lie; the only honest path is a chain of four neighbours", 100, 4, 50, 75 * s, nil, 2, pathNeighbours},

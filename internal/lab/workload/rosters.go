@@ -42,6 +42,16 @@ func (b *builder) seize(cell Cell) (liars []Relay) {
 	return liars
 }
 
+// seizedCell has devices write to absent ones of their own cell, for whom only receipts of burned relays could show "saved".
+func seizedCell(b *builder) {
+	b.StartOffline = b.reserve(b.portion(0.4))
+	b.poisson(0, 1, b.rate, func(at float64) {
+		from := b.traffic.IntN(b.people)
+		b.send(at, from, b.other(from, 0, b.Devices), b.textSize())
+	})
+	b.do(0.05, Reach, Args{Devices: Devices{Cell: &Cell{}}, Relays: b.seize(Cell{})})
+}
+
 func pathRelay(b *builder) {
 	b.talk()
 	honest := b.relay(1+b.chance.IntN(b.Cells-1), b.chance.IntN(Seats))
