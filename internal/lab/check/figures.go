@@ -91,6 +91,7 @@ type Return struct {
 	Devices   int    `json:"devices"`
 	Connected Times  `json:"connected"` // until a relay was connected, for those that had none
 	Served    Times  `json:"served"`    // until the first of their waiting mail moved, for those that had some
+	Drained   Times  `json:"drained"`   // until all of it had
 }
 
 // since returns a time as the workload counts it.
@@ -255,7 +256,7 @@ func (r *Run) fault(group []step, present flow) Fault {
 }
 
 func (r *Run) comeback(group []step) Return {
-	var connected, served []int64
+	var connected, served, drained []int64
 	devices := 0
 	for _, s := range group {
 		for _, n := range s.DeviceList {
@@ -268,28 +269,27 @@ func (r *Run) comeback(group []step) Return {
 				}
 				connected = append(connected, at-s.at)
 			}
-			if at, waiting := d.firstMoves(s.at); waiting {
-				served = append(served, at-s.at)
+			if moves := d.moves(s.at); len(moves) > 0 {
+				served, drained = append(served, slices.Min(moves)-s.at), append(drained, slices.Max(moves)-s.at)
 			}
 		}
 	}
-	return Return{r.since(group[0].at), devices, summarise(connected), summarise(served)}
+	return Return{r.since(group[0].at), devices, summarise(connected), summarise(served), summarise(drained)}
 }
 
-// firstMoves returns when the first of the mail that waits for the device, or in it, at a time moves.
-func (d *device) firstMoves(t int64) (at int64, waiting bool) {
-	at = never
+// moves returns, for the mail that waits for the device or in it at a time, when it is received or saved.
+func (d *device) moves(t int64) (times []int64) {
 	for _, m := range d.addressed {
 		if m.saved < t && m.received > t {
-			at, waiting = min(at, m.received), true
+			times = append(times, m.received)
 		}
 	}
 	for _, m := range d.sent {
 		if moved := min(m.saved, m.delivered); m.accepted < t && moved > t {
-			at, waiting = min(at, moved), true
+			times = append(times, moved)
 		}
 	}
-	return at, waiting
+	return times
 }
 
 func (r *Run) spreadFigures(s *spread) Spread {

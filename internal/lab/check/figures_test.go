@@ -45,6 +45,7 @@ func TestFigures(t *testing.T) {
 	s.device(30, workload.Online, 5, args{})
 	s.holds(30.2, 5, 2)
 	s.read(30.4, s.save(2, 1, 5), 1)
+	s.read(30.9, s.save(3, 1, 5), 2)
 	v := s.run(t).Verdict()
 	if !v.OK() {
 		t.Fatal(v)
@@ -62,6 +63,7 @@ func TestFigures(t *testing.T) {
 	near(t, "the roster after coming back", f.Rosters[0].Rejoined.Max, 200)
 	near(t, "the time to settled", f.Rosters[0].Settled, 3000)
 	near(t, "the time to be served again", f.Returns[0].Served.Max, 400)
+	near(t, "the time to drain", f.Returns[0].Drained.Max, 900)
 	if f.Faults[0].Waits.Count != 200 || f.Rosters[0].Prompt.Count != 5 || f.SustainedRate != 20 {
 		t.Errorf("wrong counts: %+v", f)
 	}

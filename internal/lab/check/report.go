@@ -155,6 +155,7 @@ func (f Figures) writeReturns(t table) {
 			t.heading("Back online at %.1f s", r.At/1000)
 			t.times("until connected", r.Connected)
 			t.times("until waiting mail moved", r.Served)
+			t.times("until all of it had", r.Drained)
 		}
 	}
 }

@@ -47,7 +47,7 @@ func Catalogue() []Entry {
 		{"idle", "connected devices with nothing to say", 60, 3, 0, 180 * s, nil, 1, func(*builder) {}},
 		{"blocked", "devices that reach no relay and no mirror", 20, 20, 0, 180 * s, nil, 1, blocked},
 		{"broadcast", "one device sends a notice to all the others at once", 2001, 3, 0, 5 * s, nil, 1, broadcast},
-		{"drain", "a device on a 1 Mbit/s link returns to 10,000 waiting messages", 100, 1, 1000, 20 * s, nil, 1, drain},
+		{"drain", "a device on a 1 Mbit/s link returns to 10,000 waiting messages", 100, 1, 1000, 50 * s, nil, 1, drain},
 
 		{"fleet-burn-storm", "a burn; then a cell is replaced as a quarter of the fleet regains its links", 40000, 20, 2000, 70 * s, nil, 1, fleetBurnStorm},
 		{"fleet-mixed-window", "mixed-window on the fleet's links", 40000, 20, 2000, 200 * s, nil, 2, onFleetLinks(mixedWindow)},

@@ -85,6 +85,10 @@ func broadcast(b *builder) {
 func drain(b *builder) {
 	b.StartOffline = []int{0}
 	b.link(thirdGen, 0)
-	b.bench(0, 0.5, b.rate, func() (from, to int) { return b.other(0, 0, b.Devices), 0 })
-	b.do(0.6, Online, Args{Devices: list(0)})
+	const filling = 0.2 // the rest is for the drain, since settling lifts the link's limit
+	waiting := b.rate * filling * b.Duration().Seconds()
+	for i := range int(waiting) {
+		b.send(filling*float64(i)/waiting, b.other(0, 0, b.Devices), 0, benchSize)
+	}
+	b.do(filling+0.04, Online, Args{Devices: list(0)})
 }
