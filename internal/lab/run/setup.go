@@ -62,9 +62,6 @@ func (s *share) packCommand(m *member) (system.Command, error) {
 	// Twice a fair share of the cores, since packs are not equally busy.
 	cores := min(len(m.pack.Devices), runtime.GOMAXPROCS(0), max(2, 2*runtime.GOMAXPROCS(0)/len(s.packs)))
 	command.Env = []string{fmt.Sprint("GOMAXPROCS=", cores)}
-	if len(m.pack.Devices) == 1 {
-		command.Env = append(command.Env, "GOGC=25") // as "driftwood run" sets it
-	}
 	return command, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"time"
@@ -28,11 +29,15 @@ type driftwood struct {
 	*product.Device
 	lab      *device
 	caughtUp bool
+	active   func()        // called at each event
 	status   history.Event // the last one recorded
 }
 
 func openDriftwood(d *device, with system.Device) (system.Client, error) {
-	c, job := &driftwood{lab: d}, d.pack.job
+	c, job := &driftwood{lab: d, active: func() {}}, d.pack.job
+	if len(job.Devices) == 1 {
+		c.active = manageMemoryAsTheDaemonDoes()
+	}
 	seams := seam.Seams{Notify: c.notify, Clock: func() host.Reading {
 		now := live.SystemClock()
 		now.Wall = now.Wall.Add(time.Duration(d.skew.Load()))
@@ -70,6 +75,15 @@ func openDriftwood(d *device, with system.Device) (system.Client, error) {
 	return c, nil
 }
 
+// manageMemoryAsTheDaemonDoes gives a process with one device the settings of "driftwood run",
+// whose memory it stands for.
+func manageMemoryAsTheDaemonDoes() (active func()) {
+	const lull = 5 * time.Second
+	debug.SetGCPercent(50)
+	trim := time.AfterFunc(lull, debug.FreeOSMemory)
+	return func() { trim.Reset(lull) }
+}
+
 func (c *driftwood) Send(m system.Message) {
 	id, key := m.ID, ""
 	if m.MayRepeat {
@@ -93,6 +107,7 @@ func (c *driftwood) Send(m system.Message) {
 func RosterSum(sum [32]byte) string { return hex.EncodeToString(sum[:8]) }
 
 func (c *driftwood) notify(e *endpoint.Endpoint, event endpoint.Event) {
+	c.active()
 	switch event.Kind {
 	case endpoint.Received:
 		c.received(event.Incoming)
