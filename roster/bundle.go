@@ -56,7 +56,7 @@ func Parse(data []byte) (*Bundle, error) {
 	if note == nil {
 		return nil, errors.New("the file has key records but no roster: it may be cut short")
 	}
-	return open(chain, note)
+	return open(chain, note, nil)
 }
 
 // Sign signs a roster under the last record of a chain. The result has been through Parse.
@@ -84,7 +84,7 @@ func (b *Bundle) Advance(data []byte) (*Bundle, error) {
 		if len(chain) == len(b.Records) && !b.Superseded() && bytes.Equal(note.Text, b.note.Text) && slices.Equal(note.Signatures, b.note.Signatures) {
 			return nil, ErrHeld
 		}
-		if offered, err = open(chain, note); err != nil {
+		if offered, err = open(chain, note, b.Roster); err != nil {
 			return nil, err
 		}
 	}
@@ -147,7 +147,7 @@ func (b *Bundle) follow(data []byte) (chain []*Record, roster *Note, err error) 
 }
 
 // open verifies a roster under the record that it names.
-func open(chain []*Record, note *Note) (*Bundle, error) {
+func open(chain []*Record, note *Note, held *Roster) (*Bundle, error) {
 	r, recordSum, err := readRoster(note.Text)
 	if err != nil {
 		return nil, err
@@ -160,7 +160,7 @@ func open(chain []*Record, note *Note) (*Bundle, error) {
 	if !ok {
 		return nil, errors.New("the roster is not signed by the network's root: it was changed, damaged or forged")
 	}
-	if err := r.Check(chain[at]); err != nil {
+	if err := r.check(chain[at], held); err != nil {
 		return nil, err
 	}
 	r.index = r.indexed()

@@ -3,12 +3,17 @@ package roster
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
 
 // Check applies every rule that a roster must keep under its key record, but for the signature.
-func (r *Roster) Check(under *Record) error {
+func (r *Roster) Check(under *Record) error { return r.check(under, nil) }
+
+// check takes the soundness of a key from a checked roster that lists it, if there is one.
+// Testing each on the curve again would cost far more than the signature does.
+func (r *Roster) check(under *Record, checked *Roster) error {
 	first := under.Generation*Window + 1
 	switch life := r.Expires.Sub(r.Issued); {
 	case r.Network != under.Network:
@@ -28,7 +33,7 @@ func (r *Roster) Check(under *Record) error {
 		checkCount("enrollers", len(r.Enrollers), MaxEnrollers),
 		checkCount("retired enrollers", len(r.RetiredEnrollers), MaxRetiredEnrollers),
 		checkURLs("mirrors", r.Mirrors, MaxMirrors),
-		r.checkMembers(under),
+		r.checkMembers(under, checked),
 	)
 }
 
@@ -40,7 +45,7 @@ func checkCount(what string, n, most int) error {
 }
 
 // checkMembers makes sure that each name and key is sound, and stands for one party alone.
-func (r *Roster) checkMembers(under *Record) error {
+func (r *Roster) checkMembers(under *Record, checked *Roster) error {
 	var err error
 	holders := map[Key]string{under.Root: "the root"}
 	holds := func(holder string, key Key, sound error) {
@@ -74,21 +79,27 @@ func (r *Roster) checkMembers(under *Record) error {
 				return fmt.Errorf("a relay of cell %s: %w", cell.Name, err)
 			}
 			once("relay " + relay.Name)
-			holds("relay "+relay.Name, relay.Key, relay.Check())
+			holds("relay "+relay.Name, relay.Key, relay.check(checked))
 		}
 	}
 	for _, gone := range r.Removed {
 		if err := cmp.Or(CheckName(gone.Name), CheckName(gone.Cell)); err != nil {
 			return fmt.Errorf("a removed relay: %w", err)
 		}
-		holds("removed relay "+gone.Name, gone.Key, gone.Check())
+		holds("removed relay "+gone.Name, gone.Key, gone.check(checked))
 	}
 	return err
 }
 
 // Check reports whether a roster could list the relay.
-func (r Relay) Check() error {
-	if err := cmp.Or(CheckName(r.Name), r.Key.Check()); err != nil {
+func (r Relay) Check() error { return r.check(nil) }
+
+func (r Relay) check(checked *Roster) error {
+	err := CheckName(r.Name)
+	if err == nil && !checked.lists(r.Key) {
+		err = r.Key.Check()
+	}
+	if err != nil {
 		return err
 	}
 	if len(r.Addresses) < 1 || len(r.Addresses) > MaxAddresses || len(strings.Join(r.Addresses, ",")) > MaxAddressBytes {
@@ -100,4 +111,12 @@ func (r Relay) Check() error {
 		}
 	}
 	return nil
+}
+
+func (r *Roster) lists(key Key) bool {
+	if r == nil {
+		return false
+	}
+	_, _, seated := r.Find(key)
+	return seated || slices.ContainsFunc(r.Removed, func(gone Removed) bool { return gone.Key == key })
 }
