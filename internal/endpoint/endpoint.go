@@ -93,6 +93,7 @@ func New(config Config) (*Endpoint, error) {
 	if e.keeper, err = trust.NewKeeper(e.host, config.Vault, e.trustChanged); err != nil {
 		return nil, err
 	}
+	e.keeper.HoldBack(time.Second)
 	e.roster = e.keeper.Roster()
 	if err := e.load(); err != nil {
 		return nil, err

@@ -22,6 +22,9 @@ type gossip struct {
 	order   []*peer                // the same peers, in an order that a simulation can replay
 	bases   []roster.Base          // the last few bundles before the one held
 	updates map[start]*wire.Roster // to the one held
+
+	reticence time.Duration
+	reticent  host.Alarm // set while a new bundle is told of but not yet sent
 }
 
 const maxBases = 16
@@ -52,6 +55,10 @@ func VersionOf(b *roster.Bundle) *wire.Version {
 	}
 	return &wire.Version{Version: b.Rank(), Sum: [8]byte(sum[:])}
 }
+
+// HoldBack makes the keeper wait before it sends each new roster on. A device's relays nearly
+// always have it a moment later, and packing it for them costs more than taking it in did.
+func (k *Keeper) HoldBack(d time.Duration) { k.reticence = d }
 
 // Greet starts the exchange on a link that has just opened. Forget must follow its end.
 func (k *Keeper) Greet(l host.Link) {
@@ -150,6 +157,13 @@ func (k *Keeper) announce(old *roster.Bundle) {
 		keep := min(1+len(k.order)/4, maxBases)
 		k.bases = append(slices.Delete(k.bases, 0, max(len(k.bases)+1-keep, 0)), old.Base())
 	}
+	if k.reticence > 0 && !k.reticent.IsSet() {
+		k.reticent.Set(k.host, k.host.Now()+k.reticence, func() {
+			for _, p := range k.order {
+				k.supply(p)
+			}
+		})
+	}
 	version := VersionOf(k.held.bundle)
 	for _, p := range k.order {
 		p.link.Send(version)
@@ -159,7 +173,7 @@ func (k *Keeper) announce(old *roster.Bundle) {
 
 // supply sends a peer what it lacks.
 func (k *Keeper) supply(p *peer) {
-	if p.said == nil {
+	if p.said == nil || k.reticent.IsSet() {
 		return
 	}
 	switch ours := VersionOf(k.held.bundle); {
