@@ -14,7 +14,7 @@ type origin struct {
 	ticket uint64
 }
 
-// gatherKey names a letter, or with Seq 0 a word request, of one session.
+// gatherKey names a letter, or with Seq 0 a word request or a look-up, of one session.
 type gatherKey struct {
 	ticket  uint64
 	subject wire.ConvID
@@ -100,6 +100,8 @@ func (r *Relay) passBack(from *peer, ticket uint64, frame wire.Frame) {
 		pass = all || r.pairUp(gatherKey{c.ticket, f.Conv, f.Seq}, from, &f.Vouches)
 	case *wire.Words:
 		pass = all || r.pairUp(wordKey(c.ticket, f.Request), from, &f.Vouches)
+	case *wire.Unknown:
+		pass = r.pairUp(lookupKey(c.ticket, f.Name), from, &[]wire.Vouch{{}})
 	case *wire.Cards:
 		pass = len(f.Cards) == 1
 	case *wire.Delivered, *wire.Want, *wire.Refusal:

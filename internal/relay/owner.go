@@ -15,6 +15,8 @@ func (r *Relay) serve(from origin, device roster.Key, frame wire.Frame) {
 		r.refuse(from, f.Conv, r.takeOffer(from, device, f))
 	case *wire.WordRequest:
 		r.giveWord(from, device, f)
+	case *wire.Lookup:
+		r.reply(from, r.cardFrame(f.Name))
 	}
 }
 

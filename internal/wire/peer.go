@@ -2,7 +2,7 @@ package wire
 
 import "tideline.example/driftwood/roster"
 
-// Forward takes a device's Upload, Offer or WordRequest from its entry relay to another.
+// Forward takes a device's Upload, Offer, WordRequest or Lookup from its entry relay to another.
 type Forward struct {
 	Ticket uint64     // the entry relay's name for the device's link
 	Device roster.Key // as the entry relay claims
