@@ -28,8 +28,9 @@ type Device struct {
 	net      *Network
 	endpoint *endpoint.Endpoint
 	memory
-	pending  []*Message // handed over and not yet answered; they are handed over again after a crash
-	doomed   bool       // to be destroyed once all that it sent is saved
+	pending  []*Message                  // handed over and not yet answered; they are handed over again after a crash
+	states   map[*Message]endpoint.State // as shown in this run
+	doomed   bool                        // to be destroyed once all that it sent is saved
 	restored bool
 	lagging  bool // its clock was behind when it last had to trust it, which the threat model excuses
 }
@@ -86,6 +87,7 @@ func (d *Device) Start() {
 	}
 	n := d.net
 	n.Logf("%s starts", d)
+	d.states = make(map[*Message]endpoint.State)
 	d.Node.Start(func(p *world.Process) host.Machine {
 		return d.Hold.Layer(p, func(h host.Host) host.Machine {
 			var err error

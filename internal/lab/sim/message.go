@@ -162,6 +162,10 @@ func (d *Device) accepted(m *Message, out endpoint.Outgoing) {
 // progressed checks what the sender is told.
 func (d *Device) progressed(m *Message, out endpoint.Outgoing) {
 	n := d.net
+	if out.State < d.states[m] && !n.replaced(n.bearers[m.To]) {
+		n.Failf("%s went back from %v to %v", m, d.states[m], out.State)
+	}
+	d.states[m] = out.State
 	switch {
 	case out.State == endpoint.Delivered && !m.Delivered:
 		// A notice can carry an acknowledgement, which is on disk, ahead of the user's event.

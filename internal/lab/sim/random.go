@@ -77,7 +77,7 @@ type storm struct {
 
 var faults = []func(*storm){
 	(*storm).crashRelay, (*storm).cutCellPower, (*storm).pause, (*storm).partition, (*storm).thinLink, (*storm).badDisk,
-	(*storm).crashDevice, (*storm).goOffline, (*storm).goOffline, (*storm).confine, (*storm).skewClock, (*storm).changeAddress,
+	(*storm).crashDevice, (*storm).goOffline, (*storm).goOffline, (*storm).confine, (*storm).skewClock, (*storm).changeAddress, (*storm).meet,
 	(*storm).restoreDevice, (*storm).destroySender, (*storm).loseDevice, (*storm).retireEnroller,
 	(*storm).turnOne, (*storm).loseDisk, (*storm).loseDisk, (*storm).burn, (*storm).burn,
 	(*storm).replaceCell, (*storm).addCell, (*storm).retireCell, (*storm).renew, (*storm).hold,
@@ -215,7 +215,14 @@ func (s *storm) goOffline() { s.after(s.Between(s.span/2, 2*s.span), s.Confine(s
 
 func (s *storm) confine() { s.later(s.Confine(s.anyDevice(), s.anyRelay()).Heal) }
 
-func (s *storm) changeAddress() { s.anyDevice().ForgetFlows() }
+func (s *storm) changeAddress() {
+	d := s.anyDevice()
+	if d.ForgetFlows(); s.OneIn(2) {
+		d.NetworkChanged()
+	}
+}
+
+func (s *storm) meet() { s.anyDevice().Meet(s.anyDevice(), s.anyDevice()) }
 
 func (s *storm) thinLink() {
 	d := s.anyDevice()
@@ -378,9 +385,12 @@ func (s *storm) publish() {
 	if s.OneIn(3) {
 		s.hold()
 	}
-	if s.OneIn(3) {
+	switch s.IntN(6) {
+	case 0:
+		s.anyDevice().Import(s.Bundle)
+	case 1, 2:
 		s.Publish(s.anyRelay())
-	} else {
+	default:
 		s.Publish()
 	}
 }

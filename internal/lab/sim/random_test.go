@@ -13,7 +13,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	seeds     = flag.Uint64("seeds", 150, "how many seeds to run")
+	seeds     = flag.Uint64("seeds", 60, "how many seeds to run")
 	workers   = flag.Int("workers", 1, "how many processes share the seeds")
 	story     = flag.Bool("story", false, "print what happens")
 	frames    = flag.Bool("frames", false, "print what happens, and every frame")

@@ -75,9 +75,6 @@ func (r *Relay) Status() (s wire.Status) {
 	return s
 }
 
-// Counters are those of the relay's latest run.
-func (r *Relay) Counters() relay.Counters { return r.machine.Counters() }
-
 // Start runs the relay from its disk, unless it is running or destroyed.
 func (r *Relay) Start() {
 	if r.Up() || r.Destroyed {

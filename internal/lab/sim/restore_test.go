@@ -87,6 +87,19 @@ func TestARestoredRecipientJumpsAndReportsTheGap(t *testing.T) {
 	}
 }
 
+func TestARecipientRestoredInTheMiddleOfALargeBodyShowsNoHalfOfIt(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	backup := to.Backup()
+	thin(to)
+	large := from.Send(to, 200_000)
+	n.Await("a part to be acknowledged", minute, large.begun)
+	n.Run(5 * second)
+	to.Restore(backup)
+	if n.AwaitReceived(3*minute, from.Send(to, 100)); large.Received || len(to.Gaps()) == 0 {
+		t.Errorf("the large body is received: %v; the gaps are %v", large.Received, to.Gaps())
+	}
+}
+
 func TestBothEndsAreRestored(t *testing.T) {
 	n, from, to := start(t, Config{Cells: 2})
 	backups := []Backup{1: to.Backup()}
