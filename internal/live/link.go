@@ -6,17 +6,10 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tideline.example/driftwood/internal/host"
 	"tideline.example/driftwood/internal/wire"
 	"tideline.example/driftwood/roster"
-)
-
-const (
-	// A link that is written to again this soon is busy, and worth batching for.
-	busyGap    = 200 * time.Microsecond
-	lingerTime = 8 * time.Millisecond
 )
 
 // A session is a connection whose peer has proved its key.
@@ -37,15 +30,14 @@ type link struct {
 	ended      bool // for the machine
 	silenced   bool // the machine closed it, so Closed must not follow
 	dirty      bool
-	lingers    bool
+	waits      [holdUps]bool
 	meter      meter
 	place      *place[*link] // among the strangers
 	cancelDial context.CancelFunc
 
-	mu        sync.Mutex
-	out       *buffer // frames that wait for the end of the turn
-	writing   bool    // someone has undertaken to write out
-	lastWrite time.Duration
+	mu      sync.Mutex
+	out     *buffer // frames that wait for the end of the turn
+	writing bool    // someone has undertaken to write out
 }
 
 // open hands a link to the machine. Its reader is a new goroutine, so that the stack that the
@@ -102,11 +94,7 @@ func (l *link) Send(f wire.Frame) {
 	l.out.bytes = wire.Append(l.out.bytes, f)
 	backlog := l.account.queue(len(l.out.bytes) - before)
 	l.mu.Unlock()
-	if unhurried := l.host.config.Unhurried; unhurried != nil && unhurried(f) {
-		l.linger()
-	} else {
-		l.touch()
-	}
+	l.schedule(f)
 	if backlog > allowances[l.class].backlog {
 		l.host.stats.shed.Add(1)
 		l.fail(errNotReading)
@@ -119,28 +107,6 @@ func (l *link) touch() {
 		l.dirty = true
 		l.host.dirty = append(l.host.dirty, l)
 	}
-}
-
-// linger has flush called soon, in case nothing else is sent.
-func (l *link) linger() {
-	h := l.host
-	if l.dirty || l.lingers {
-		return
-	}
-	if len(h.lingering) == 0 {
-		h.After(lingerTime, h.endLingering)
-	}
-	l.lingers, h.lingering = true, append(h.lingering, l)
-}
-
-func (h *Host) endLingering() {
-	for _, l := range h.lingering {
-		if l.lingers = false; !l.ended {
-			l.touch()
-		}
-	}
-	clear(h.lingering)
-	h.lingering = h.lingering[:0]
 }
 
 func (l *link) Close() {
@@ -185,30 +151,22 @@ func (l *link) end() bool {
 	return true
 }
 
-// flush writes what is queued, off the loop. A quiet link is written at once. A busy one is
-// written when all else that can run has, so that the frames of many turns share a system call.
+// flush writes what is queued, off the loop.
 func (l *link) flush() {
 	if l.socket.closed.Load() {
 		l.socket.Close()
 		return
 	}
-	now := elapsed()
 	l.mu.Lock()
-	if l.writing || l.out == nil {
-		l.mu.Unlock()
-		return
-	}
-	busy := now-l.lastWrite < busyGap
-	l.writing, l.lastWrite = true, now
+	idle := !l.writing && l.out != nil
+	l.writing = l.writing || idle
 	l.mu.Unlock()
-	if busy || l.write() {
-		go l.writeSoon()
-	}
-}
-
-func (l *link) writeSoon() {
-	for more := true; more; more = l.write() {
-		runtime.Gosched()
+	if idle && l.write() {
+		go func() {
+			for l.write() {
+				runtime.Gosched()
+			}
+		}()
 	}
 }
 

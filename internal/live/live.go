@@ -66,7 +66,7 @@ type Host struct {
 	strangers     crowd[*link]
 	strangerMeter meter
 	dirty         []*link // links that this turn has written to or closed
-	lingering     []*link // links that hold only unhurried frames
+	writes        writes
 	later         []func()
 	timers        timers
 	clock         steadyClock
@@ -151,7 +151,7 @@ func (h *Host) release() {
 		l.flush()
 	}
 	h.timers.stop()
-	h.dirty, h.lingering, h.later, h.jobs.queue = nil, nil, nil, nil
+	h.dirty, h.writes, h.later, h.jobs.queue = nil, writes{}, nil, nil
 }
 
 // Clock implements host.Host.
