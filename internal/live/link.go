@@ -24,6 +24,7 @@ type link struct {
 	session // set on the loop, before Opened
 	account *account
 	tunnel  atomic.Pointer[tunnel]
+	isRelay atomic.Bool
 
 	// The loop's.
 	class      host.Class
@@ -64,6 +65,7 @@ func (l *link) Allow(class host.Class) {
 		return
 	}
 	h := l.host
+	l.isRelay.Store(class == host.Relay)
 	if class != l.class {
 		l.class, l.meter = class, 0
 	}

@@ -58,6 +58,7 @@ type Host struct {
 	stopped atomic.Bool
 	running sync.WaitGroup // Background workers and accept loops
 
+	lobby         sync.Mutex   // before the loop, for all links but relays'
 	waiting       atomic.Int32 // goroutines that are queueing for the loop
 	loop          sync.Mutex   // guards the fields below, and the machine
 	machine       host.Machine

@@ -127,7 +127,7 @@ func (l *link) deliver(d *decoder, plain *buffer, began time.Duration) error {
 	// Bytes that make no frame are charged for too.
 	cost := elapsed() - began
 	for rest, first := frames, true; first || len(rest) > 0; first, cost = false, 0 {
-		if !h.enter() {
+		if !l.enter() {
 			return ErrStopped
 		}
 		handled, pause := l.turn(rest, cost)
@@ -140,6 +140,17 @@ func (l *link) deliver(d *decoder, plain *buffer, began time.Duration) error {
 		}
 	}
 	return err
+}
+
+// enter lets only one device or stranger at a time queue for the loop. Otherwise thousands of
+// them bring new work faster than the few links between relays can finish it, and an overloaded
+// cell spends its time on second offers.
+func (l *link) enter() bool {
+	if !l.isRelay.Load() {
+		l.host.lobby.Lock()
+		defer l.host.lobby.Unlock()
+	}
+	return l.host.enter()
 }
 
 // turn runs on the loop. It returns how many frames it is done with, and how long to pause.

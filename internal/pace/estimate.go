@@ -11,6 +11,10 @@ import (
 // slack covers scheduling and disks, which a round trip on a fast link says nothing about.
 const slack = 14 * time.Millisecond
 
+// mostPatience is well above any link's round trip. Longer delays come from overload, and must
+// not keep a device waiting once that has passed.
+const mostPatience = 8 * time.Second
+
 // An Estimate learns how long a small exchange takes. It believes good news at once, so that
 // the slow first answers of a reconnection storm do not make a device patient for long.
 type Estimate struct {
@@ -19,6 +23,7 @@ type Estimate struct {
 
 // Observe takes the time in which an exchange was answered.
 func (e *Estimate) Observe(delay time.Duration) {
+	delay = min(delay, mostPatience)
 	switch excess := delay - e.typical; {
 	case e.typical == 0:
 		e.typical = max(delay, 1)
@@ -51,7 +56,7 @@ func (e *Estimate) Patience() time.Duration {
 	if e.typical == 0 {
 		return time.Second
 	}
-	return min(e.typical+e.typical/8+4*e.spread+slack, wire.MaxPatience)
+	return min(e.typical+e.typical/8+4*e.spread+slack, mostPatience)
 }
 
 // Backoff is start, doubled for each failure, but no more than most.
