@@ -209,12 +209,10 @@ func (e *Endpoint) takeNotice(p *path, f *wire.Have) {
 	}
 }
 
-// jump passes over what this device acknowledged before it was restored (rule 13): all that
-// comes before the conversation, and its letters up to a number.
+// jump passes over what this device acknowledged before it was restored (rule 13): the
+// conversation waits no longer, and goes on after a number. The count of its predecessor stays,
+// or a phone's thief could recall saved mail this way.
 func (e *Endpoint) jump(c *inConv, to int) {
-	if prev := e.predecessor(c); prev != nil && prev.count < c.prevLast {
-		e.count(prev, c.prevLast)
-	}
 	if c.prevLast = 0; to > 0 {
 		e.count(c, to)
 	}

@@ -48,14 +48,10 @@ func (r *Relay) acknowledge(c *conv, mark wire.Mark) bool {
 	return true
 }
 
-// dropAncestors uses that a recipient takes a conversation only after the one that it names.
-// One that goes on past the named letter, as after a sender's restore, has to stay.
+// dropAncestors forgets the marks that a later one has made needless. A conversation that still
+// holds letters waits for a mark of its own: a phone's thief could acknowledge its successor.
 func (r *Relay) dropAncestors(c *conv) {
-	for prev := r.previous(c); prev != nil; c, prev = prev, r.previous(prev) {
-		if prev.Held&^wire.UpTo(c.prevLast) != 0 || r.awaited(prev) {
-			return
-		}
-		r.counters.Acked += uint64(prev.Held.Len())
+	for prev := r.previous(c); prev != nil && prev.Held == 0 && !r.awaited(prev); prev = r.previous(prev) {
 		r.drop(prev)
 	}
 }

@@ -179,8 +179,12 @@ func (n *Network) watchRelay(r *Relay, f wire.Frame) {
 		}
 	case *wire.Holdings:
 		for _, item := range f.Items {
+			c := n.convs[item.Conv]
+			if c == nil { // a script made it up
+				continue
+			}
 			for seq := range item.Held.All {
-				if l := n.convs[item.Conv].letters[seq]; !l.acknowledged() && !slices.Contains(l.ever, r) {
+				if l := c.letters[seq]; !l.acknowledged() && !slices.Contains(l.ever, r) {
 					n.Failf("rule 9: %s vouched for %s before it was on its disk", r, l)
 				}
 			}

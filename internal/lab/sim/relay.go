@@ -24,7 +24,8 @@ type Relay struct {
 	*world.Node
 	Cell      string
 	Hold      adversary.Hold
-	Modes     []string // in which it lies; nil if it is honest
+	Modes     []string   // in which it lies; nil if it is honest
+	Layer     host.Layer // a script's own lies
 	Destroyed bool
 
 	net      *Network
@@ -83,7 +84,7 @@ func (r *Relay) Start() {
 	n := r.net
 	n.Logf("%s starts", r)
 	r.caughtUp = false
-	layer := host.Layer(r.Hold.Layer)
+	layer := adversary.Stack(r.Hold.Layer, r.Layer)
 	if !r.Honest() {
 		liar, err := adversary.Hostile(r.key, r.Modes, adversary.Options{Known: n.bundles, FloodRate: floodRate})
 		n.must(err)

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"fmt"
+
+	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/lab/sim/world"
+	"tideline.example/driftwood/internal/proof"
+	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A rogue is a link to a relay on which a script says whatever it likes.
+type rogue struct {
+	*world.Node
+	net    *Network
+	link   host.Link
+	closed bool
+	heard  []wire.Frame
+}
+
+func dialAs(n *Network, key roster.Key, to *Relay) *rogue {
+	r := &rogue{Node: n.Add(fmt.Sprint("rogue", n.Uint32()), key), net: n}
+	r.Start(func(p *world.Process) host.Machine {
+		p.Dial(host.Route{Key: to.Key, Addresses: to.entry.Addresses})
+		return r
+	})
+	n.Await("a link", soon, func() bool { return r.link != nil })
+	return r
+}
+
+func (r *rogue) Opened(l host.Link)                 { r.link = l }
+func (r *rogue) Received(_ host.Link, f wire.Frame) { r.heard = append(r.heard, f) }
+func (r *rogue) Closed(host.Link, error)            { r.closed = true }
+
+// say returns once the frames have had time to take effect.
+func (r *rogue) say(frames ...wire.Frame) {
+	for _, f := range frames {
+		r.link.Send(f)
+	}
+	r.net.Run(second / 2)
+}
+
+// A thief has a device's keys, and keeps the secrets of the conversations that it opens.
+type thief struct {
+	*rogue
+	device *Device
+}
+
+func steal(n *Network, d *Device) thief {
+	d.Destroy()
+	t := thief{dialAs(n, d.Key, d.Home()[0]), d}
+	t.say(&wire.Hello{Card: d.Card.Bytes()})
+	return t
+}
+
+type forgedConv struct {
+	id     wire.ConvID
+	header wire.Header
+	secret proof.Secret
+	key    ed25519.PrivateKey
+	to     *Device
+}
+
+func (t thief) open(to *Device, header wire.Header) *forgedConv {
+	c := &forgedConv{header: header, key: t.device.Identity.Key, to: to}
+	_, _ = t.net.Read(c.secret[:])
+	var err error
+	c.id, err = proof.SealHeader(&c.header, t.device.Identity, to.Card, c.secret)
+	t.net.must(err)
+	return c
+}
+
+// upload is soundly signed, and tagged for every owner.
+func (c *forgedConv) upload(seq, back int, text []byte) *wire.Upload {
+	f := &wire.Upload{To: c.header.To, Conv: c.id, Opening: &wire.Opening{Header: c.header}}
+	f.Letter = wire.Letter{Seq: seq, Back: back, Body: c.secret.Key().Cipher().Seal(seq, text)}
+	content := proof.ContentOf(c.id, &f.Letter)
+	proof.SignLetter(c.key, content, &f.Letter)
+	for seat, owner := range c.to.Home() {
+		f.Tags[seat] = proof.NewPairs(c.key, 1).With(owner.Key).Upload(content, f)
+	}
+	return f
+}
+
+// ack is the sender's own acknowledgement.
+func (c *forgedConv) ack(seq int) *wire.Offer {
+	f := &wire.Offer{To: c.header.To, Opening: &wire.Opening{Header: c.header}}
+	f.Mark = wire.Mark{Conv: c.id, Acked: seq, Token: c.secret.Token(seq)}
+	return f
+}
+
+// meddle restarts a relay as a liar whose every frame goes to speak, in place of the link.
+func meddle(r *Relay, speak func(l host.Link, f wire.Frame)) {
+	r.Kill()
+	r.Modes = []string{}
+	r.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
+		m := &meddler{Host: h, speak: speak}
+		m.inner = start(m)
+		return m
+	}
+	r.Start()
+	r.net.Run(5 * second)
+}
+
+type meddler struct {
+	host.Host
+	inner host.Machine
+	speak func(host.Link, wire.Frame)
+}
+
+type meddledLink struct {
+	host.Link
+	by *meddler
+}
+
+func (l meddledLink) Send(f wire.Frame) { l.by.speak(l.Link, f) }
+
+func (m *meddler) Dial(route host.Route) host.Link    { return meddledLink{m.Host.Dial(route), m} }
+func (m *meddler) Opened(l host.Link)                 { m.inner.Opened(meddledLink{l, m}) }
+func (m *meddler) Received(l host.Link, f wire.Frame) { m.inner.Received(meddledLink{l, m}, f) }
+func (m *meddler) Closed(l host.Link, err error)      { m.inner.Closed(meddledLink{l, m}, err) }
+
+// tally adds up what measure says of each frame from now on.
+func tally(n *Network, measure func(from, to *world.Node, f wire.Frame) int) *int {
+	total, watch := new(int), n.Watch
+	n.Watch = func(from, to *world.Node, f wire.Frame) {
+		watch(from, to, f)
+		*total += measure(from, to, f)
+	}
+	return total
+}

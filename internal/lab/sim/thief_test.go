@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/wire"
+)
+
+// A thief can open a conversation that follows the phone's last, and acknowledge it itself.
+func TestAThiefCannotRecallSavedMail(t *testing.T) {
+	for name, recall := range map[string]func(thief, *Device, *Message){
+		"by acknowledging a successor": func(th thief, to *Device, m *Message) {
+			c := th.open(to, successor(th.net, m, false))
+			th.say(c.upload(1, 0, nil), c.upload(2, 0, nil), c.ack(1))
+		},
+		"by calling it delivered": func(th thief, to *Device, m *Message) {
+			header := successor(th.net, m, true)
+			header.Index = 1 // so that it is pushed first
+			th.say(th.open(to, header).upload(1, 0, nil))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := start(t, Config{Cells: 2})
+			n.AwaitReceived(soon, from.Send(to, 100))
+			n.Run(second)
+			to.Kill()
+			saved := sendSome(from, to, 3, 100)
+			n.AwaitSaved(soon, saved...)
+			recall(steal(n, from), to, saved[2])
+			to.restored = true // it can't tell this from a gap
+			to.Start()
+			n.AwaitReceived(minute, saved...)
+		})
+	}
+}
+
+func successor(n *Network, m *Message, done bool) wire.Header {
+	last := m.letters[len(m.letters)-1]
+	header := wire.Header{Index: last.conv.header.Index + 1, PrevLast: last.seq, PrevDone: done}
+	for id, c := range n.convs {
+		if c == last.conv {
+			header.Prev = id
+		}
+	}
+	return header
+}
