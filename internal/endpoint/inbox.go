@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"tideline.example/driftwood/internal/recent"
@@ -32,6 +33,10 @@ func (e *Endpoint) takePart(c *inConv, seq int, l *label) {
 	var seenKey []byte
 	if l.named || e.card.Serial > 1 {
 		seenKey = append(record.Key(seenTable, c.fromKey[:]), m.id[:]...)
+		if !l.split { // the sender's thief knows the id too
+			sum := sha256.Sum256(l.data)
+			seenKey = append(seenKey, sum[:16]...)
+		}
 		if e.store.Get(seenKey) != nil {
 			return
 		}

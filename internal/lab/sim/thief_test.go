@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"encoding/hex"
+	"slices"
 	"testing"
 
 	"tideline.example/driftwood/internal/wire"
@@ -43,4 +45,25 @@ func successor(n *Network, m *Message, done bool) wire.Header {
 		}
 	}
 	return header
+}
+
+// A replacement remembers the ids of messages, which the thief of their sender knows.
+func TestAThiefCannotUseUpAMessagesID(t *testing.T) {
+	n, from, old := start(t, Config{Cells: 2})
+	old.Destroy()
+	to := old.Replace()
+	n.PublishCards(to.Card)
+	n.Run(soon)
+	to.Kill()
+	m := from.Send(to, 100)
+	n.AwaitSaved(soon, m)
+	id, err := hex.DecodeString(m.Outgoing().ID)
+	n.must(err)
+
+	decoy := &Message{Number: len(n.Messages), From: from, To: m.To, Size: 100}
+	n.Messages = append(n.Messages, decoy)
+	th := steal(n, from)
+	th.say(th.open(to, wire.Header{Index: 1}).upload(1, 0, slices.Concat([]byte{1}, id, []byte{0, 100}, decoy.body())))
+	to.Start()
+	n.AwaitReceived(minute, decoy, m)
 }
