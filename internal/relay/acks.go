@@ -38,7 +38,6 @@ func (r *Relay) acknowledge(c *conv, mark wire.Mark) bool {
 	r.counters.Acked += uint64((c.Held & wire.UpTo(mark.Acked)).Len())
 	r.deleteLetters(c, c.Held&wire.UpTo(mark.Acked))
 	c.Acked, c.Token = mark.Acked, mark.Token
-	c.lane.reserved = 0
 	r.saveConv(c)
 	if first {
 		r.dropAncestors(c)

@@ -59,7 +59,7 @@ type lane struct {
 	convs    []*conv
 	shared   bool // the owners compare it
 	forged   bool // its sender has tagged a false signature
-	reserved int
+	reserved int  // letters taken past the quotas, less those that have gone since
 	queuedIn *feed
 }
 

@@ -77,6 +77,7 @@ func (r *Relay) deleteLetters(c *conv, letters wire.Numbers) {
 	count := int64(letters.Len())
 	c.charge(-count, -c.bytes*count/int64(c.Held.Len()))
 	c.Held &^= letters
+	c.lane.reserved = max(c.lane.reserved-letters.Len(), 0)
 	for seq := range letters.All {
 		r.store.Delete(letterKey(c.Conv, seq))
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/wire"
 )
 
@@ -66,4 +67,20 @@ func TestAThiefCannotUseUpAMessagesID(t *testing.T) {
 	th.say(th.open(to, wire.Header{Index: 1}).upload(1, 0, slices.Concat([]byte{1}, id, []byte{0, 100}, decoy.body())))
 	to.Start()
 	n.AwaitReceived(minute, decoy, m)
+}
+
+// Rule 10: an acknowledgement gives back only as much of the reserve as it has freed.
+func TestTheReserveIsNoWayRoundAQuota(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2, Limits: relay.Limits{SenderBytes: 1000}})
+	n.Confine(to)
+	th := steal(n, from)
+	for i := range uint64(100) {
+		c := th.open(to, wire.Header{Index: i})
+		if th.say(c.upload(1, 0, make([]byte, 1000))); i%3 == 0 {
+			th.say(c.ack(1))
+		}
+	}
+	if queued := to.Home()[0].Status().Queued; queued > 8 {
+		t.Errorf("%d letters of 1,000 bytes wait under a quota of 1,000 bytes", queued)
+	}
 }
