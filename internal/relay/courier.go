@@ -323,13 +323,16 @@ func (r *Relay) sendParcel(p *peer, rd *round) {
 			audits = append(audits, audit{conv: o.conv, sender: o.conv.lane.from.card})
 		}
 		size += o.letters.Len() * o.conv.letterSize()
-		r.counters.HandedOn += uint64(o.letters.Len())
 	}
 	rd.busy = true
 	r.host.Background(func() {
-		for i := range parcel.Packets {
-			r.fill(&parcel.Packets[i], offered[i].letters)
+		// Sizes in memory are only averages, and a frame that is too large closes the link.
+		filled := 0
+		for size := 0; filled < len(offered) && size < 2*parcelBytes; filled++ {
+			r.fill(&parcel.Packets[filled], offered[filled].letters)
+			size += packetSize(&parcel.Packets[filled])
 		}
+		parcel.Packets, audits = parcel.Packets[:filled], audits[:min(filled, len(audits))]
 		for i := range audits {
 			audits[i].check(&parcel.Packets[i])
 		}
@@ -339,6 +342,12 @@ func (r *Relay) sendParcel(p *peer, rd *round) {
 		}
 		if rd.busy = false; p.round != rd {
 			return
+		}
+		if filled := len(parcel.Packets); filled < len(offered) {
+			offered, rd.owed = offered[:filled], slices.Concat(offered[filled:], rd.owed)
+		}
+		for _, packet := range parcel.Packets {
+			r.counters.HandedOn += uint64(len(packet.Letters))
 		}
 		r.ask(p, rd, &parcel, func(answer wire.Frame) {
 			for _, o := range r.stillOwed(rd, offered, marks, answer) {

@@ -142,13 +142,18 @@ type unpacked struct {
 	headerKnown  bool
 }
 
+func packetSize(packet *wire.Packet) int {
+	size := len(packet.Opening.Card) + len(packet.Opening.Header.Box) + 256
+	for _, l := range packet.Letters {
+		size += len(l.Body) + letterOverhead
+	}
+	return size
+}
+
 func (r *Relay) takeParcel(c *contact, f *wire.Parcel) {
 	size := 0
-	for _, packet := range f.Packets {
-		size += len(packet.Opening.Card) + len(packet.Opening.Header.Box) + 256
-		for _, l := range packet.Letters {
-			size += len(l.Body) + letterOverhead
-		}
+	for i := range f.Packets {
+		size += packetSize(&f.Packets[i])
 	}
 	r.enqueue(c, size, func(done func()) {
 		var packets []unpacked

@@ -84,3 +84,23 @@ func TestTheReserveIsNoWayRoundAQuota(t *testing.T) {
 		t.Errorf("%d letters of 1,000 bytes wait under a quota of 1,000 bytes", queued)
 	}
 }
+
+// A relay knows only the average size of a conversation's letters, and of those that it once had.
+func TestMailThatIsLargerThanItSeemsIsHandedOn(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	n.Confine(to)
+	th := steal(n, from)
+	for i := range uint64(256) {
+		c := th.open(to, wire.Header{Index: i})
+		for seq := 1; seq < 20; seq++ {
+			th.link.Send(c.upload(seq, 0, nil))
+		}
+		th.say(c.upload(20, 0, make([]byte, 5000)), c.ack(19))
+	}
+	n.Burn(to.Home()[0])
+	n.Publish()
+	awaitSettled(n)
+	if queued := to.Home()[0].Status().Queued; queued != 256 {
+		t.Errorf("the replacement has %d letters of 256", queued)
+	}
+}
