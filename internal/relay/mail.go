@@ -158,6 +158,9 @@ func (r *Relay) keep(c *conv, opening *wire.Opening) {
 	if !c.stored {
 		r.saveHeader(c, &opening.Header)
 		r.index(c)
+		if prev := r.previous(c); prev != nil {
+			prev.spare = false // a peer may need its mark to take this one's letters
+		}
 	}
 }
 

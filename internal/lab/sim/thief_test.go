@@ -104,3 +104,21 @@ func TestMailThatIsLargerThanItSeemsIsHandedOn(t *testing.T) {
 		t.Errorf("the replacement has %d letters of 256", queued)
 	}
 }
+
+// The fifth finished conversation of a pair is about to be dropped, unless a letter needs it.
+func TestALetterIsHandedOnWithTheOldMarkThatItNeeds(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	n.Confine(to)
+	th := steal(n, from)
+	for i := range uint64(4) {
+		th.say(th.open(to, wire.Header{Index: 10 + i}).ack(1))
+	}
+	old := th.open(to, wire.Header{Index: 1})
+	th.say(old.ack(1), th.open(to, wire.Header{Index: 2, Prev: old.id, PrevLast: 1}).upload(1, 1, nil))
+	n.Burn(to.Home()[0])
+	n.Publish()
+	awaitSettled(n)
+	if queued := to.Home()[0].Status().Queued; queued != 1 {
+		t.Errorf("the replacement has %d letters, not one", queued)
+	}
+}
