@@ -82,7 +82,7 @@ func (r *Relay) parseCard(data []byte) (c *card.Card, verified bool) {
 	if row, ok := r.cards.current(c.Name); ok && same(row.card) {
 		return row.card, true
 	}
-	if s := r.senders[c.Key]; s != nil && same(s.card) {
+	if s := r.senders[senderOn(c)]; s != nil && same(s.card) {
 		return s.card, true
 	}
 	return c, false
@@ -113,7 +113,7 @@ func (r *Relay) learn(c *card.Card) bool {
 	r.store.Put(record.Key(cardsTable, c.Name), c.Bytes())
 
 	// A card signed anew keeps the sender's saved mail provable if the old enroller goes.
-	if s := r.senders[c.Key]; s != nil && s.card.Name == c.Name && !c.Revoked {
+	if s := r.senders[senderOn(c)]; s != nil && !c.Revoked {
 		wasVoid := s.void
 		s.card, s.void = c, false
 		r.saveSender(s)

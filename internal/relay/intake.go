@@ -213,12 +213,11 @@ func (r *Relay) takePacket(p unpacked) {
 	}
 	c := r.convs[p.Mark.Conv]
 	if c == nil {
-		r.learn(p.sender)
-		from := r.senderFor(p.sender)
-		if from == nil || p.headerKnown {
+		if p.headerKnown {
 			return // it was dropped meanwhile, so this header was never checked
 		}
-		c = r.draft(p.Mark.Conv, &p.Opening.Header, from)
+		r.learn(p.sender)
+		c = r.draft(p.Mark.Conv, &p.Opening.Header, r.senderFor(p.sender))
 		defer r.discard(c)
 	}
 	if !r.owns(c.lane.to) {

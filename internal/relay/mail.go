@@ -10,6 +10,7 @@ import (
 
 	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // Memory holds a summary of every conversation. Headers and letters stay in the store.
@@ -21,6 +22,14 @@ type sender struct {
 	bytes int64
 	convs int64
 }
+
+// A senderKey has the name too, since a device can have its key enrolled under two.
+type senderKey struct {
+	name string
+	key  roster.Key
+}
+
+func senderOn(c *card.Card) senderKey { return senderKey{c.Name, c.Key} }
 
 // An address is one device that has borne a name.
 type address struct {
@@ -114,16 +123,13 @@ func (r *Relay) mailboxAt(a address) *mailbox {
 	return m
 }
 
-// senderFor takes a verified card. It returns nil if the key is known under another name.
+// senderFor takes a verified card.
 func (r *Relay) senderFor(c *card.Card) *sender {
-	s := r.senders[c.Key]
+	s := r.senders[senderOn(c)]
 	if s == nil {
 		s = &sender{card: c}
-		r.senders[c.Key] = s
+		r.senders[senderOn(c)] = s
 		r.saveSender(s)
-	}
-	if s.card.Name != c.Name {
-		return nil
 	}
 	return s
 }
@@ -131,7 +137,7 @@ func (r *Relay) senderFor(c *card.Card) *sender {
 func (r *Relay) laneOf(from *sender, to *mailbox) *lane {
 	l := r.lanes[laneKey{from, to}]
 	if l == nil {
-		sum := sha256.Sum256(slices.Concat(from.card.Key[:], to.key[:], []byte(to.name)))
+		sum := sha256.Sum256(slices.Concat(from.card.Key[:], to.key[:], []byte(from.card.Name+" "+to.name)))
 		l = &lane{laneKey: laneKey{from, to}, hash: binary.BigEndian.Uint64(sum[:])}
 		l.shared = r.shares(l)
 	}

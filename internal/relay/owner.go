@@ -49,11 +49,7 @@ func (r *Relay) convFrom(device roster.Key, id wire.ConvID, opening *wire.Openin
 	if proof.ConvID(shown.Name, device, &opening.Header) != id || !tagged && !proof.CheckHeader(id, &opening.Header, shown) {
 		return nil, wire.BadProof
 	}
-	from := r.senderFor(shown)
-	if from == nil {
-		return nil, wire.BadCard
-	}
-	return r.draft(id, &opening.Header, from), wire.None
+	return r.draft(id, &opening.Header, r.senderFor(shown)), wire.None
 }
 
 // serves says whether this relay is an owner for the conversation, and its recipient is

@@ -72,7 +72,7 @@ type Relay struct {
 	intake     intake
 
 	cards     cardTable
-	senders   map[roster.Key]*sender
+	senders   map[senderKey]*sender
 	mailboxes map[address]*mailbox
 	lanes     map[laneKey]*lane
 	laneTable table[*lane]
@@ -118,7 +118,7 @@ func New(config Config) (*Relay, error) {
 		sessions:  make(map[string]*session),
 		gathering: recent.New[gatherKey, *gather](rememberedUploads),
 		cards:     cardTable{byName: make(map[string]*cardRow)},
-		senders:   make(map[roster.Key]*sender),
+		senders:   make(map[senderKey]*sender),
 		mailboxes: make(map[address]*mailbox),
 		lanes:     make(map[laneKey]*lane),
 		convs:     make(map[wire.ConvID]*conv),

@@ -6,7 +6,6 @@ import (
 	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/record"
 	"tideline.example/driftwood/internal/wire"
-	"tideline.example/driftwood/roster"
 )
 
 const storeFormat = 1
@@ -18,19 +17,20 @@ const (
 	finishedTable = 'f' // key of a removed relay that has said that it is settled
 	cardsTable    = 'k' // name
 	letterTable   = 'l' // conversation and number; number 0 is the header
-	senderTable   = 's' // key
+	senderTable   = 's' // key and name
 	sightingTable = 'v' // name
 )
 
 // convRecord is a conv as stored.
 type convRecord struct {
-	from roster.Key
+	from senderKey
 	to   address
 	*conv
 }
 
 func (v *convRecord) Code(c *wire.Coder) {
-	c.Fixed(v.from[:])
+	c.Name(&v.from.name)
+	c.Fixed(v.from.key[:])
 	c.Name(&v.to.name)
 	c.Fixed(v.to.key[:])
 	c.Uint(&v.index)
@@ -53,7 +53,7 @@ func letterKey(id wire.ConvID, seq int) []byte {
 func asideKey(m *mailbox) []byte { return append(record.Key(asideTable, m.key[:]), m.name...) }
 
 func (r *Relay) saveConv(c *conv) {
-	record.Put(r.store, record.Key(convTable, c.Conv[:]), &convRecord{c.lane.from.card.Key, c.lane.to.address, c})
+	record.Put(r.store, record.Key(convTable, c.Conv[:]), &convRecord{senderOn(c.lane.from.card), c.lane.to.address, c})
 	r.laneTable.touch(c.lane)
 }
 
@@ -99,7 +99,7 @@ func (r *Relay) readOpening(c *conv) *wire.Opening {
 }
 
 func (r *Relay) saveSender(s *sender) {
-	r.store.Put(record.Key(senderTable, s.card.Key[:]), s.card.Bytes())
+	r.store.Put(append(record.Key(senderTable, s.card.Key[:]), s.card.Name...), s.card.Bytes())
 }
 
 func (r *Relay) load() error {
@@ -117,7 +117,7 @@ func (r *Relay) load() error {
 		})
 	}
 	eachCard(cardsTable, func(c *card.Card) { r.cards.put(c) })
-	eachCard(senderTable, func(c *card.Card) { r.senders[c.Key] = &sender{card: c} })
+	eachCard(senderTable, func(c *card.Card) { r.senders[senderOn(c)] = &sender{card: c} })
 	if failure != nil {
 		return failure
 	}

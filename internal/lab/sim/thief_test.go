@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/wire"
 )
@@ -120,5 +121,31 @@ func TestALetterIsHandedOnWithTheOldMarkThatItNeeds(t *testing.T) {
 	awaitSettled(n)
 	if queued := to.Home()[0].Status().Queued; queued != 1 {
 		t.Errorf("the replacement has %d letters, not one", queued)
+	}
+}
+
+// Nothing stops a device from redeeming two invitations with one key.
+func TestOneKeyUnderTwoNamesDoesNotHoldUpAHandOff(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	other := n.Devices[slices.IndexFunc(n.Devices, func(d *Device) bool { return d != from && d.Home()[0] == from.Home()[0] })]
+	n.Confine(to)
+	n.Confine(other)
+	n.AwaitSaved(soon, from.Send(to, 100))
+
+	identity := *from.Identity
+	identity.Name = "twin"
+	from.Identity, from.Card = &identity, card.Issue(networkName, n.Enroller, identity.Public(), 1)
+	th := steal(n, from)
+	th.say(th.open(other, wire.Header{Index: 1}).upload(1, 0, nil))
+	n.RetireCell(to.Home()[0].Cell)
+	n.Publish()
+	awaitSettled(n)
+	for _, r := range to.Home() {
+		r.Kill()
+		r.Start()
+	}
+	awaitSettled(n)
+	if queued := to.Home()[0].Status().Queued; queued != 2 {
+		t.Errorf("%d letters wait, not two", queued)
 	}
 }
