@@ -127,6 +127,10 @@ func (r *Relay) mailboxAt(a address) *mailbox {
 func (r *Relay) senderFor(c *card.Card) *sender {
 	s := r.senders[senderOn(c)]
 	if s == nil {
+		// The card that came with the mail may be one whose enroller is on its way out.
+		if row, ok := r.cards.current(c.Name); ok && row.card.Key == c.Key && !row.card.Revoked {
+			c = row.card
+		}
 		s = &sender{card: c}
 		r.senders[senderOn(c)] = s
 		r.saveSender(s)
