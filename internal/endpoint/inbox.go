@@ -21,8 +21,7 @@ type inbox struct {
 	commitTime time.Duration
 }
 
-// takePart keeps a part, and with the last one adds the message to the inbox. So a large
-// message resumes after any break, from the part that it had reached.
+// takePart adds a message to the inbox with its last part.
 func (e *Endpoint) takePart(c *inConv, seq int, l *label) {
 	m := message{id: l.id, peer: c.from, sentMs: l.sent(c.index), body: l.data}
 	if !l.named {
@@ -42,28 +41,10 @@ func (e *Endpoint) takePart(c *inConv, seq int, l *label) {
 		}
 	}
 	if l.split {
-		partKey := func(part int) []byte {
-			return record.Numbered(append(namePrefix(partTable, c.from), l.id[:]...), uint64(part))
-		}
-		if l.part < l.parts-1 {
-			if len(l.data) > 0 {
-				e.store.Put(partKey(l.part), l.data)
-			}
+		var whole bool
+		if m.body, whole = e.assemble(c, l); !whole {
 			return
 		}
-		whole := true
-		m.body = nil
-		for part := range l.part {
-			data := e.store.Get(partKey(part))
-			whole = whole && data != nil
-			m.body = append(m.body, data...)
-			e.store.Delete(partKey(part))
-		}
-		if !whole {
-			e.reportGap(c.from)
-			return
-		}
-		m.body = append(m.body, l.data...)
 	}
 	if seenKey != nil {
 		e.store.Put(seenKey, []byte{1})

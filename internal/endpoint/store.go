@@ -14,19 +14,20 @@ const storeFormat = 1
 
 // The store's tables, each with what names a row.
 const (
-	outConvTable  = 'c' // recipient, and the letters before the conversation
-	gapTable      = 'g' // count
-	inboxTable    = 'i' // position
-	cardTable     = 'k' // name
-	letterTable   = 'l' // recipient and number
-	countsTable   = 'm' // one row
-	outboxTable   = 'o' // position
-	pendingTable  = 'p' // position of a message that is not delivered
-	partTable     = 'q' // sender, message and part
-	inConvTable   = 'r' // conversation
-	seenTable     = 's' // sender's key and message id, of mail that may come twice
-	threadTable   = 't' // recipient
-	sendKeysTable = 'y' // the key given to Send
+	outConvTable    = 'c' // recipient, and the letters before the conversation
+	gapTable        = 'g' // count
+	inboxTable      = 'i' // position
+	cardTable       = 'k' // name
+	letterTable     = 'l' // recipient and number
+	countsTable     = 'm' // one row
+	outboxTable     = 'o' // position
+	pendingTable    = 'p' // position of a message that is not delivered
+	partTable       = 'q' // sender's key, message and part
+	inConvTable     = 'r' // conversation
+	seenTable       = 's' // sender's key and message id, of mail that may come twice
+	threadTable     = 't' // recipient
+	unfinishedTable = 'u' // sender's key
+	sendKeysTable   = 'y' // the key given to Send
 )
 
 func positionKey(table byte, pos uint64) []byte {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"slices"
 	"testing"
@@ -121,6 +122,22 @@ func TestALetterIsHandedOnWithTheOldMarkThatItNeeds(t *testing.T) {
 	awaitSettled(n)
 	if queued := to.Home()[0].Status().Queued; queued != 1 {
 		t.Errorf("the replacement has %d letters, not one", queued)
+	}
+}
+
+// Parts are acknowledged as they come, so no quota counts them, and no user sees them.
+func TestMessagesThatNeverEndDoNotFillTheirRecipient(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	th := steal(n, from)
+	for i := range uint64(4) {
+		c := th.open(to, wire.Header{Index: i})
+		for seq := 1; seq <= wire.MaxSeq; seq++ {
+			label := binary.BigEndian.AppendUint64([]byte{3}, i<<8|uint64(seq))
+			th.say(c.upload(seq, 0, slices.Concat(label, []byte{2, 0, 0, 0x80, 0x20}, make([]byte, wire.MaxPart))))
+		}
+	}
+	if n.Run(soon); to.Home()[0].Status().Queued > 0 || to.Disk.Used() > 100<<10 {
+		t.Errorf("%d letters wait, and the recipient's disk has %d bytes", to.Home()[0].Status().Queued, to.Disk.Used())
 	}
 }
 
