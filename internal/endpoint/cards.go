@@ -113,8 +113,9 @@ func (e *Endpoint) takeCards(p *path, f *wire.Cards) {
 		// The upload that follows should not wait for the same relay again.
 		e.turnTo(p, e.ranked[0])
 	}
-	if c = e.checkCard(c); c != nil && c.Revoked && s != nil {
-		e.denied(s)
+	// The name may have a new device since, so a revocation counts as one relay's denial.
+	if c = e.checkCard(c); c != nil && c.Revoked {
+		e.takeUnknown(p, c.Name)
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"tideline.example/driftwood/internal/lab/sim/world"
@@ -33,4 +34,25 @@ func TestAnOldCardOnAnUploadDoesNotStrandItsSendersMail(t *testing.T) {
 	n.Publish()
 	n.Run(soon)
 	n.Settle()
+}
+
+func TestOneRelayCannotDenyANameWithItsOldRevocation(t *testing.T) {
+	n, from, lost := start(t, Config{Cells: 2})
+	revocation := lost.Revoke()
+	n.PublishCards(revocation, lost.Replace().Card)
+	lead := from.Status().Connected[0]
+	lookups := 0
+	tally(n, func(sender, to *world.Node, f wire.Frame) int {
+		if cards, ok := f.(*wire.Cards); ok && sender.Name == lead && to == from.Node {
+			cards.Cards = [][]byte{revocation.Bytes()}
+			lookups++
+		}
+		return 0
+	})
+	n.Run(soon)
+	var answers []error
+	from.Do(func() { from.endpoint.Lookup(lost.Identity.Name, func(err error) { answers = append(answers, err) }) })
+	if n.Run(soon); lookups == 0 || !slices.Equal(answers, []error{nil}) {
+		t.Errorf("after %d lies the look-up gave %v", lookups, answers)
+	}
 }
