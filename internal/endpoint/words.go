@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -41,7 +42,10 @@ func (q *question) answered() bool { return bits.OnesCount8(q.seats) >= 2 }
 const (
 	wordLife = 45 * time.Second
 	// keepAlive leaves time to sweep within P3's minute, and keeps an idle day under 2 MB.
-	keepAlive     = 26 * time.Second
+	keepAlive = 26 * time.Second
+	// slowestPick keeps two failed picks within that minute, however patient a captured cell
+	// has taught the device to be. A later answer still counts.
+	slowestPick   = 6 * time.Second
 	startingGrace = 15 * time.Second
 	openQuestions = 16
 )
@@ -97,8 +101,8 @@ func (e *Endpoint) ask(p *path) {
 		}
 		p.link.Send(&q.WordRequest)
 	}
-	patience := 400*time.Millisecond + 2*e.estimate.Patience()
-	e.after(&e.asking, pace.Backoff(patience, max(e.failures-3, 0), max(patience, 8*time.Second)), func() {
+	patience := min(400*time.Millisecond+2*e.estimate.Patience(), slowestPick)
+	e.after(&e.asking, pace.Backoff(patience, max(e.failures-3, 0), slowestRetry), func() {
 		e.failures++
 		e.probe(p)
 		e.askNext()
@@ -143,8 +147,10 @@ func (e *Endpoint) takeWords(f *wire.Words) {
 	if !q.answered() {
 		return
 	}
-	e.trips = [2]time.Duration{e.host.Now() - q.at, e.trips[0]}
-	e.estimate.Observe(min(e.host.Now()-q.at, 5*time.Second+e.estimate.Patience()))
+	// Words take the paths in turn, so one relay cannot slow two in a row.
+	trip := e.host.Now() - q.at
+	e.trips = [2]time.Duration{trip, cmp.Or(e.trips[0], trip)}
+	e.estimate.Observe(min(e.trips[0], e.trips[1], 5*time.Second+e.estimate.Patience()))
 	e.tellPreference()
 	if q.alone {
 		e.takeWord(q.at, q.path)

@@ -3,7 +3,9 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"tideline.example/driftwood/internal/host"
 	"tideline.example/driftwood/internal/lab/sim/world"
 	"tideline.example/driftwood/internal/wire"
 	"tideline.example/driftwood/roster"
@@ -55,4 +57,57 @@ func TestOneRelayCannotDenyANameWithItsOldRevocation(t *testing.T) {
 	if n.Run(soon); lookups == 0 || !slices.Equal(answers, []error{nil}) {
 		t.Errorf("after %d lies the look-up gave %v", lookups, answers)
 	}
+}
+
+// P3: a captured cell passes words on ever later, so that the device learns to wait, and then stops.
+func TestLateWordsDoNotPutOffTheSweep(t *testing.T) {
+	n, d, _ := start(t, Config{Cells: 4})
+	captured, frozen := d.Home(), false
+	patience := patienceOf(n, d)
+	for _, r := range captured {
+		meddle(r, func(l host.Link, f wire.Frame) {
+			switch f.(type) {
+			case *wire.Words:
+				if !frozen {
+					n.After(min(*patience, 17*second), func() { l.Send(f) })
+				}
+			case *wire.Version, *wire.Roster:
+			default:
+				l.Send(f)
+			}
+		})
+	}
+	n.Run(30 * minute)
+	frozen = true
+	n.ReplaceCell(captured[0].Cell)
+	n.Publish()
+	for _, r := range captured {
+		r.Hold.Set(true)
+	}
+	awaitRoster(n, minute, d)
+}
+
+func TestOneRelaysLateWordsDoNotMakeADevicePatient(t *testing.T) {
+	n, d, _ := start(t, Config{Cells: 4})
+	patience := patienceOf(n, d)
+	meddle(d.Home()[0], func(l host.Link, f wire.Frame) {
+		if _, ok := f.(*wire.Words); ok {
+			n.After(300*time.Millisecond+*patience, func() { l.Send(f) })
+		} else {
+			l.Send(f)
+		}
+	})
+	n.Never("the device would wait a second for a relay", 30*minute, func() bool { return *patience > second })
+}
+
+// patienceOf follows what a device tells its relays.
+func patienceOf(n *Network, d *Device) *time.Duration {
+	patience := new(time.Duration)
+	tally(n, func(from, _ *world.Node, f wire.Frame) int {
+		if prefer, ok := f.(*wire.Prefer); ok && from == d.Node {
+			*patience = prefer.Patience
+		}
+		return 0
+	})
+	return patience
 }
