@@ -61,8 +61,9 @@ type Relay struct {
 	handOffs []bool // by cell: this relay holds mail that now belongs there
 
 	contacts   map[host.Link]*contact
-	peers      []*peer    // every other seated relay
-	cells      [][3]*peer // by the roster's cells and seats; nil for this relay
+	peers      []*peer                 // every other seated relay
+	cells      [][3]*peer              // by the roster's cells and seats; nil for this relay
+	callers    map[roster.Key]*contact // the links that relays have dialled
 	tickets    map[uint64]*contact
 	lastTicket uint64
 	sessions   map[string]*session // by device name
@@ -114,6 +115,7 @@ func New(config Config) (*Relay, error) {
 		chance:    host.NewChance(config.Host),
 		cell:      -1,
 		contacts:  make(map[host.Link]*contact),
+		callers:   make(map[roster.Key]*contact),
 		tickets:   make(map[uint64]*contact),
 		sessions:  make(map[string]*session),
 		gathering: recent.New[gatherKey, *gather](rememberedUploads),
@@ -223,7 +225,18 @@ func (r *Relay) Opened(link host.Link) {
 	r.keeper.Greet(link)
 	if c.peer != nil {
 		r.peerOpened(c.peer)
-	} else if p := r.peerOf(c); p != nil {
+	} else if c.mayHandIn() && c != r.reminded {
+		r.relayCalled(c)
+	}
+}
+
+// relayCalled keeps one link from each relay, since each may cost a lot of memory and time.
+func (r *Relay) relayCalled(c *contact) {
+	if old := r.callers[c.link.Peer()]; old != nil {
+		r.hangUp(old)
+	}
+	r.callers[c.link.Peer()] = c
+	if p := r.peerOf(c); p != nil {
 		r.peerCalled(p)
 	}
 }
@@ -251,6 +264,9 @@ func (r *Relay) forget(c *contact) {
 	r.keeper.Forget(c.link)
 	delete(r.contacts, c.link)
 	delete(r.tickets, c.ticket)
+	if key := c.link.Peer(); r.callers[key] == c {
+		delete(r.callers, key)
+	}
 	r.desks = slices.DeleteFunc(r.desks, func(desk *contact) bool { return desk == c })
 	if c.peer != nil {
 		r.peerLost(c.peer)

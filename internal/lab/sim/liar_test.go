@@ -111,3 +111,21 @@ func patienceOf(n *Network, d *Device) *time.Duration {
 	})
 	return patience
 }
+
+// Each link of a relay may cost a lot of memory and time, and a burned relay still has its key.
+func TestARelaysKeyIsGoodForOneLink(t *testing.T) {
+	n, d, _ := start(t, Config{Cells: 2})
+	burned, target := d.Home()[0], d.Home()[1]
+	burned.Destroy()
+	n.Burn(burned)
+	n.Publish()
+	awaitSettled(n)
+	var links []*rogue
+	for range 10 {
+		links = append(links, dialAs(n, burned.Key, target))
+	}
+	n.Run(second)
+	if open := slices.DeleteFunc(links, func(r *rogue) bool { return r.closed }); len(open) != 1 {
+		t.Errorf("%d links are open", len(open))
+	}
+}
