@@ -24,6 +24,7 @@ type chore struct {
 }
 
 const (
+	choresATurn    = 16 // those that had to wait are charged to no link
 	choreOverhead  = 1 << 10
 	strangerChores = 1 << 20
 	knownChores    = 32 << 20
@@ -51,7 +52,12 @@ func (r *Relay) doChores() {
 		return
 	}
 	in.running = true
-	for !in.busy && len(in.waiting) > 0 {
+	for budget := choresATurn; !in.busy && len(in.waiting) > 0; budget-- {
+		if budget == 0 {
+			in.busy = true
+			r.host.After(breather, func() { in.busy = false; r.doChores() })
+			break
+		}
 		c := in.waiting[0]
 		if in.waiting = pace.Shift(in.waiting); c.closed {
 			continue

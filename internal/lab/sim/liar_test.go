@@ -129,3 +129,26 @@ func TestARelaysKeyIsGoodForOneLink(t *testing.T) {
 		t.Errorf("%d links are open", len(open))
 	}
 }
+
+// What waits behind a check is charged to no link, so it must not all be done in one turn.
+func TestAStrangersQueuedRequestsDoNotHoldTheLoop(t *testing.T) {
+	n, d, _ := start(t, Config{Cells: 1})
+	target := d.Home()[0]
+	target.Work = 100 * time.Millisecond
+	stranger := dialAs(n, roster.Key{1}, target)
+	turns := make(map[time.Duration]int)
+	answers := tally(n, func(_, to *world.Node, f wire.Frame) int {
+		if _, ok := f.(*wire.Status); !ok || to != stranger.Node {
+			return 0
+		}
+		turns[n.Elapsed()]++
+		return 1
+	})
+	forged := *d.Card
+	forged.Serial++
+	stranger.link.Send(&wire.Cards{Cards: [][]byte{forged.Bytes()}})
+	stranger.say(slices.Repeat([]wire.Frame{&wire.StatusRequest{}}, 400)...)
+	if n.Run(soon); *answers != 400 || len(turns) < 5 {
+		t.Errorf("%d requests of 400 were answered, in %d turns", *answers, len(turns))
+	}
+}
