@@ -68,7 +68,10 @@ func (r *Relay) fanOut(s *session, cell int, frame wire.Frame, all bool) {
 		forward.Ticket |= 1
 	}
 	for _, p := range r.cells[cell] {
-		p.send(forward)
+		if p != nil {
+			s.expect(p, frame)
+			p.send(forward)
+		}
 	}
 	if cell == r.cell {
 		r.serve(origin{ticket: forward.Ticket}, forward.Device, frame)
@@ -94,16 +97,19 @@ func (r *Relay) passBack(from *peer, ticket uint64, frame wire.Frame) {
 	if c == nil || c.session == nil || c.link.Backlog() > returnBacklog+c.session.feed.flying() {
 		return
 	}
+	if from != nil && !c.session.expected(from, frame) {
+		return
+	}
 	pass := true
 	switch f := frame.(type) {
 	case *wire.Receipts:
-		pass = all || r.pairUp(gatherKey{c.ticket, f.Conv, f.Seq}, from, &f.Vouches)
+		pass = oneVouch(f.Vouches) && (all || r.pairUp(gatherKey{c.ticket, f.Conv, f.Seq}, from, &f.Vouches))
 	case *wire.Words:
-		pass = all || r.pairUp(wordKey(c.ticket, f.Request), from, &f.Vouches)
+		pass = oneVouch(f.Vouches) && (all || r.pairUp(wordKey(c.ticket, f.Request), from, &f.Vouches))
 	case *wire.Unknown:
 		pass = r.pairUp(lookupKey(c.ticket, f.Name), from, &[]wire.Vouch{{}})
 	case *wire.Cards:
-		pass = len(f.Cards) == 1
+		pass = len(f.Cards) == 1 && r.checkCard(f.Cards[0]) != nil
 	case *wire.Delivered, *wire.Want, *wire.Refusal:
 	default:
 		pass = false
@@ -113,11 +119,15 @@ func (r *Relay) passBack(from *peer, ticket uint64, frame wire.Frame) {
 	}
 }
 
+func oneVouch(vouches []wire.Vouch) bool {
+	return len(vouches) == 1 && len(vouches[0].Proof) <= len(wire.Signature{})
+}
+
 // pairUp reports whether these are the second answer, and then adds the first to them.
 func (r *Relay) pairUp(key gatherKey, from *peer, vouches *[]wire.Vouch) bool {
 	g, ok := r.gathering.Get(key)
 	switch {
-	case !ok || len(*vouches) != 1 || len((*vouches)[0].Proof) > len(wire.Signature{}):
+	case !ok:
 		return false
 	case g.first == nil:
 		g.from, g.first = from, *vouches

@@ -15,6 +15,7 @@ type session struct {
 	*contact
 	card    *card.Card
 	heardAt time.Duration
+	credits map[*peer]credit
 	prefer  *wire.Prefer // nil until the device asks for its mail
 	feed    *feed        // nil unless this relay serves its mailbox
 }
@@ -72,7 +73,7 @@ func (r *Relay) hello(c *contact, f *wire.Hello) {
 	if old := r.sessions[device.Name]; old != nil {
 		r.hangUp(old.contact)
 	}
-	c.session = &session{contact: c, card: device, heardAt: r.host.Now()}
+	c.session = &session{contact: c, card: device, heardAt: r.host.Now(), credits: make(map[*peer]credit)}
 	r.sessions[device.Name] = c.session
 	r.ticketFor(c)
 	r.classify(c)

@@ -11,6 +11,37 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
+// Any relay learns a device's tickets from its word requests, and could fill all of its links.
+func TestALiarCannotFloodADeviceThroughHonestRelays(t *testing.T) {
+	for name, junk := range map[string]wire.Frame{
+		"small frames": &wire.Refusal{Reason: wire.Busy},
+		"a card":       &wire.Cards{Cards: [][]byte{make([]byte, 200_000)}},
+		"a proof":      &wire.Receipts{Seq: 1, Vouches: []wire.Vouch{{Proof: make([]byte, 200_000)}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, d, other := start(t, Config{Cells: 3})
+			meddle(other.Home()[0], func(l host.Link, f wire.Frame) {
+				if answer, ok := f.(*wire.Return); ok {
+					for range 1 + 20_000/len(wire.Append(nil, junk)) {
+						l.Send(&wire.Return{Ticket: answer.Ticket | 1, Frame: junk})
+					}
+				}
+				l.Send(f)
+			})
+			sent := tally(n, func(_, to *world.Node, f wire.Frame) int {
+				if to != d.Node {
+					return 0
+				}
+				return len(wire.Append(nil, f))
+			})
+			n.AwaitReceived(soon, sendSome(d, other, 3, 100)...)
+			if n.Run(minute); *sent > 3000 {
+				t.Errorf("the device was sent %d bytes for three messages and a minute of words", *sent)
+			}
+		})
+	}
+}
+
 // An entry relay chooses which of the sender's cards the owners see.
 func TestAnOldCardOnAnUploadDoesNotStrandItsSendersMail(t *testing.T) {
 	n, from, to := start(t, Config{Cells: 2})
