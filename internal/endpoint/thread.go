@@ -51,7 +51,9 @@ type outConv struct {
 
 	cipher     *proof.Cipher
 	introduced bool // an upload has carried its opening
-	wanted     bool // an owner has asked for saved letters since the last offer
+	// Since the last offer:
+	wanted    [3]wire.Numbers // by seat, the saved letters that owners have proved that they lack
+	markShown bool
 }
 
 func (v *outConv) Code(c *wire.Coder) {

@@ -25,6 +25,7 @@ type transfer struct {
 	offeredAt time.Duration
 	offering  bool   // uploads wait for the answer to an offer
 	rewindTo  uint64 // an answer may turn next back to below this
+	nonce     uint64 // of the latest offer
 	polls     int    // offers of saved letters
 
 	metQuota   bool   // a timeout has borne out a refusal, so the next is believed at once
@@ -221,6 +222,7 @@ func (e *Endpoint) offer(t *thread, p *path, from uint64) {
 			t.vouched[seat] = min(t.vouched[seat], confirmed)
 		}
 	}
+	t.nonce = 1 + e.chance.Uint64N(1<<28-1) // four bytes, and too many for a relay to have asked for
 	for i, c := range t.convs {
 		frame := &wire.Offer{To: t.to, Unsaved: c.between(t.confirmed(), t.next-1)}
 		frame.Mark, frame.Held = c.mark, c.between(from, t.next-1)
@@ -230,7 +232,10 @@ func (e *Endpoint) offer(t *thread, p *path, from uint64) {
 		}
 		// A restored recipient needs the mark of the conversation before the one that waits.
 		lastMark := i == 0 && (t.polls > 0 || t.metQuota) && c.mark.Acked > 0
-		if c.wanted = false; frame.Held != 0 || lastMark {
+		if frame.Held&^frame.Unsaved != 0 {
+			frame.Nonce = t.nonce
+		}
+		if c.wanted, c.markShown = [3]wire.Numbers{}, false; frame.Held != 0 || lastMark {
 			p.link.Send(frame)
 			e.countSecondOffer(frame)
 		}
@@ -270,15 +275,21 @@ func (e *Endpoint) takeWant(p *path, f *wire.Want) {
 		return
 	}
 	t := c.thread
-	second := c.wanted
-	saved, unsaved := f.Letters&c.between(t.delivered, min(t.confirmed(), t.rewindTo-1)), f.Letters&c.between(t.confirmed(), t.rewindTo-1)
-	c.wanted = c.wanted || saved != 0 || f.Letters == 0
+	for _, v := range f.Vouches {
+		pair := e.pairs.With(e.cellOf(t.to).Relays[v.Seat].Key)
+		if c.wanted[v.Seat] == 0 && pair != nil && pair.CheckWant(f, t.nonce, v.Proof) {
+			c.wanted[v.Seat] = f.Letters
+		}
+	}
+	byTwo := c.wanted[0]&c.wanted[1] | c.wanted[2]&(c.wanted[0]|c.wanted[1])
+	saved, unsaved := byTwo&c.between(t.delivered, min(t.confirmed(), t.rewindTo-1)), f.Letters&c.between(t.confirmed(), t.rewindTo-1)
 	switch {
-	case saved != 0 && second:
+	case saved != 0:
 		e.rewind(t, c.base+uint64(saved.First()))
 	case unsaved != 0:
 		e.rewind(t, c.base+uint64(unsaved.First()))
-	case f.Letters == 0 && !second && c.mark.Acked > 0:
+	case f.Letters == 0 && !c.markShown && c.mark.Acked > 0:
+		c.markShown = true
 		p.link.Send(&wire.Offer{To: t.to, Holding: wire.Holding{Mark: c.mark}, Opening: &wire.Opening{Header: c.header}})
 	}
 }

@@ -23,6 +23,7 @@ const (
 	chainLabel   = "driftwood/1 chain\x00"
 	uploadLabel  = "driftwood/1 upload\x00"
 	receiptLabel = "driftwood/1 receipt\x00"
+	wantLabel    = "driftwood/1 want\x00"
 	wordLabel    = "driftwood/1 word\x00"
 	pairLabel    = "driftwood/1 pair\x00"
 )

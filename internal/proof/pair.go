@@ -109,6 +109,16 @@ func (p *Pair) CheckReceipt(content Content, version uint64, proof []byte) bool 
 	return hmac.Equal(p.Receipt(content, version), proof)
 }
 
+// Want is an owner's proof that it lacked letters when an offer came.
+func (p *Pair) Want(want *wire.Want, nonce uint64) []byte {
+	return p.tag(binary.BigEndian.AppendUint64(versioned(wantLabel, want.Conv[:], nonce), uint64(want.Letters)))
+}
+
+// CheckWant is the sender's check of a Want.
+func (p *Pair) CheckWant(want *wire.Want, nonce uint64, proof []byte) bool {
+	return hmac.Equal(p.Want(want, nonce), proof)
+}
+
 // Word binds a relay's roster version to a device's request (rule 6).
 func (p *Pair) Word(nonce [12]byte, version uint64) []byte {
 	return p.tag(versioned(wordLabel, nonce[:], version))

@@ -110,7 +110,9 @@ func (r *Relay) passBack(from *peer, ticket uint64, frame wire.Frame) {
 		pass = r.pairUp(lookupKey(c.ticket, f.Name), from, &[]wire.Vouch{{}})
 	case *wire.Cards:
 		pass = len(f.Cards) == 1 && r.checkCard(f.Cards[0]) != nil
-	case *wire.Delivered, *wire.Want, *wire.Refusal:
+	case *wire.Want:
+		pass = len(f.Vouches) == 0 || oneVouch(f.Vouches)
+	case *wire.Delivered, *wire.Refusal:
 	default:
 		pass = false
 	}

@@ -104,7 +104,7 @@ func (r *Relay) takeOffer(from origin, device roster.Key, f *wire.Offer) wire.Re
 		if r.roster.Home(f.To) != r.cell {
 			return wire.NotOwner
 		}
-		r.reply(from, &wire.Want{Conv: f.Conv, Letters: f.Held})
+		r.want(from, device, f, f.Held)
 		return wire.None
 	}
 	c, reason := r.convFrom(device, f.Conv, f.Opening, false)
@@ -120,12 +120,20 @@ func (r *Relay) takeOffer(from origin, device roster.Key, f *wire.Offer) wire.Re
 		r.reply(from, &wire.Delivered{Mark: c.Mark})
 	}
 	if lacking := f.Held &^ c.Covered(); lacking != 0 {
-		r.reply(from, &wire.Want{Conv: f.Conv, Letters: lacking})
+		r.want(from, device, f, lacking)
 	}
 	if last := (f.Unsaved & c.Held).Last(); last > 0 {
 		r.receiptForHeld(from, c, last)
 	}
 	return wire.None
+}
+
+func (r *Relay) want(to origin, device roster.Key, offer *wire.Offer, letters wire.Numbers) {
+	want := &wire.Want{Conv: offer.Conv, Letters: letters}
+	if pair := r.pairs.With(device); pair != nil && offer.Nonce != 0 {
+		want.Vouches = []wire.Vouch{{Seat: r.seat, Proof: pair.Want(want, offer.Nonce)}}
+	}
+	r.reply(to, want)
 }
 
 // takeMark is acknowledge for a conversation that may be only a draft.

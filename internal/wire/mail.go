@@ -168,6 +168,7 @@ type Offer struct {
 	Holding
 	Unsaved Numbers
 	Opening *Opening // only for owners that have lost the mark, and said so with an empty Want
+	Nonce   uint64   // if not 0, an owner proves its Want: saved letters are among those offered
 }
 
 func (f *Offer) Code(c *Coder) {
@@ -175,6 +176,7 @@ func (f *Offer) Code(c *Coder) {
 	f.Holding.Code(c)
 	c.Numbers(&f.Unsaved)
 	c.opening(&f.Opening)
+	c.Uint(&f.Nonce)
 }
 
 // Receipts carries owners' proofs that a letter is on their disks.
@@ -194,9 +196,14 @@ func (f *Receipts) Code(c *Coder) {
 type Want struct {
 	Conv    ConvID
 	Letters Numbers
+	Vouches []Vouch // the owner's own, in answer to an Offer with a nonce
 }
 
-func (f *Want) Code(c *Coder) { c.Fixed(f.Conv[:]); c.Numbers(&f.Letters) }
+func (f *Want) Code(c *Coder) {
+	c.Fixed(f.Conv[:])
+	c.Numbers(&f.Letters)
+	List(c, &f.Vouches, 3, (*Vouch).Code)
+}
 
 // Refusal tells a sender why an owner did not take a letter. It proves nothing, so the sender
 // only shows it, and tries again.

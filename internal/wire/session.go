@@ -76,7 +76,7 @@ type Words struct {
 
 func (f *Words) Code(c *Coder) { c.Fixed(f.Request[:]); List(c, &f.Vouches, 3, (*Vouch).Code) }
 
-// A Vouch is one relay's proof, for one device, of a word or a receipt.
+// A Vouch is one relay's proof, for one device, of a word, a receipt or a want.
 type Vouch struct {
 	Seat    int    // the relay's place in its cell
 	Version uint64 // of the relay's roster

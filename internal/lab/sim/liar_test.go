@@ -42,6 +42,48 @@ func TestALiarCannotFloodADeviceThroughHonestRelays(t *testing.T) {
 	}
 }
 
+// Rule 15: saved letters go again only if two owners lack them.
+func TestALiarCannotMakeASenderUploadSavedMailAgain(t *testing.T) {
+	for _, part := range []string{"owner", "entry"} {
+		t.Run(part, func(t *testing.T) {
+			n, from, to := start(t, Config{Cells: 2})
+			liar := to.Home()[0]
+			if part == "entry" {
+				liar = from.Home()[0]
+			}
+			var answer func(wire.Frame)
+			meddle(liar, func(l host.Link, f wire.Frame) {
+				if back, ok := f.(*wire.Return); ok && n.byKey[l.Peer()].Cell != liar.Cell {
+					if _, ok := back.Frame.(*wire.Receipts); ok {
+						answer = func(f wire.Frame) { l.Send(&wire.Return{Ticket: back.Ticket, Frame: f}) }
+					}
+				} else if l.Peer() == from.Key {
+					answer = l.Send
+				}
+				l.Send(f)
+			})
+			n.Confine(to)
+			m := from.Send(to, 100_000)
+			n.AwaitSaved(soon, m)
+
+			uploads := tally(n, func(sender, _ *world.Node, f wire.Frame) int {
+				switch f := f.(type) {
+				case *wire.Offer:
+					for range 2 {
+						n.After(second/4, func() { answer(&wire.Want{Conv: f.Conv, Letters: f.Held}) })
+					}
+				case *wire.Upload:
+					return 1
+				}
+				return 0
+			})
+			if n.Run(5 * minute); *uploads > 0 {
+				t.Errorf("the %d letters of a saved message were uploaded %d more times", len(m.letters), *uploads)
+			}
+		})
+	}
+}
+
 // An entry relay chooses which of the sender's cards the owners see.
 func TestAnOldCardOnAnUploadDoesNotStrandItsSendersMail(t *testing.T) {
 	n, from, to := start(t, Config{Cells: 2})
