@@ -224,9 +224,40 @@ func TestASecondHandOffToTheSameCellNeedsNewReceipts(t *testing.T) {
 		t.Fatal("the first hand-off left nothing for the second")
 	}
 	n.RetireCell(old[0].Cell)
+	awaitHeldOwners(n, old, n.Seated())
+}
+
+// Rule 9: an owner that is behind may yet be told to give the mailbox up.
+func TestOwnersUnderAnOlderRosterCannotTakeCustody(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	n.Confine(to)
+	saveAndVanish(n, from, to, 2)
+	old := to.Home()
+	for _, r := range old {
+		r.Hold.Set(true)
+	}
+	n.RetireCell(old[0].Cell)
 	n.Publish()
+	n.Run(soon)
+	n.Renew()
+	awaitHeldOwners(n, old, to.Home())
+}
+
+// awaitHeldOwners gives the newest roster to removed relays a minute before the owners get it.
+func awaitHeldOwners(n *Network, removed, owners []*Relay) {
+	for _, r := range owners {
+		r.Hold.Set(true)
+	}
+	for _, r := range removed {
+		r.Do(func() { r.machine.Offer(n.Bundle.Bytes(), nil) })
+	}
+	n.Run(second)
+	n.Never("custody ended without receipts for the newest roster", minute, func() bool { return removed[0].Status().Settled })
+	for _, r := range owners {
+		r.Hold.Set(false)
+	}
 	awaitSettled(n)
-	destroyAll(old)
+	destroyAll(removed)
 	n.Settle()
 }
 
