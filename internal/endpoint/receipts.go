@@ -103,7 +103,9 @@ func (e *Endpoint) moved(t *thread, p *path) {
 			// The device was too quick to give up. A long outage must not make it slow, though.
 			e.estimate.ObserveFlight(first.Flight, min(now, first.At+8*e.estimate.Patience()))
 		} else if p == t.via {
-			e.turnTo(p, first.path)
+			if e.turnTo(p, first.path); now >= p.shunnedUntil {
+				defer e.pathLost(first.path)
+			}
 		}
 	}
 	for len(t.flights) > 0 && t.flights[0].n <= confirmed {

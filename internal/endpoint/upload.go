@@ -168,13 +168,22 @@ func (e *Endpoint) expect(t *thread) {
 		t.alarm.Stop()
 		return
 	}
-	t.alarm.NoLater(e.host, due, func() {
-		if due := e.due(t); due != 0 && due <= e.host.Now() {
-			e.offerAgain(t)
-		} else {
-			e.expect(t)
-		}
-	})
+	t.alarm.NoLater(e.host, due, func() { e.checkLate(t) })
+}
+
+// checkLate rations first retries. If a relay has failed, one of them shows it and the rest
+// follow. If all are overloaded, the rest would only make that worse.
+func (e *Endpoint) checkLate(t *thread) {
+	const burst = 4
+	now, patience := e.host.Now(), e.estimate.Patience()
+	switch due := e.due(t); {
+	case due == 0 || due > now:
+		e.expect(t)
+	case t.tries == 0 && len(t.flights) > 0 && !e.retries.Take(now, patience/burst, burst):
+		t.alarm.Set(e.host, now+patience, func() { e.checkLate(t) })
+	default:
+		e.offerAgain(t)
+	}
 }
 
 // offerAgain turns to the next relay with whatever has not been answered.
@@ -355,10 +364,10 @@ func (e *Endpoint) wake(cell string) {
 	}
 }
 
-// pathLost does not wait for what was on its way through a relay to be late.
+// pathLost does not wait for what was on its way through a failed relay to be late.
 func (e *Endpoint) pathLost(p *path) {
 	for _, t := range e.active {
-		if slices.ContainsFunc(t.flights, func(f flight) bool { return f.path == p }) {
+		if (t.tries == 0 || p.closed) && slices.ContainsFunc(t.flights, func(f flight) bool { return f.path == p }) {
 			e.offerAgain(t)
 		}
 	}

@@ -18,6 +18,7 @@ type feed struct {
 	flights []flight
 	watches []watch
 	alarm   host.Alarm
+	stepIns pace.Ration
 	rescued int // bytes pushed unasked since the last acknowledgement
 }
 

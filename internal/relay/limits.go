@@ -46,13 +46,7 @@ const (
 // maySpendOnSignature rations the slow check, which an upload needs only if its sender has
 // other owners in its roster than this relay has. A flood of bad tags gets no more than this.
 func (r *Relay) maySpendOnSignature() bool {
-	const each, burst = time.Second / 2000, time.Second / 8
-	now := r.host.Now()
-	if r.signaturesUntil > now+burst {
-		return false
-	}
-	r.signaturesUntil = max(r.signaturesUntil, now) + each
-	return true
+	return r.signatures.Take(r.host.Now(), time.Second/2000, 250)
 }
 
 // roomFor says whether a letter fits (rule 10). Factor is 1 for an upload.

@@ -10,9 +10,9 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"slices"
-	"time"
 
 	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/pace"
 	"tideline.example/driftwood/internal/proof"
 	"tideline.example/driftwood/internal/recent"
 	"tideline.example/driftwood/internal/trust"
@@ -51,7 +51,7 @@ type Relay struct {
 	chance   host.Chance
 	counters Counters
 
-	signaturesUntil time.Duration // see maySpendOnSignature
+	signatures, stepIns pace.Ration
 
 	roster   *roster.Roster
 	cell     int // -1 without a seat

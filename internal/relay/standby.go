@@ -61,7 +61,7 @@ func (r *Relay) checkWatches(f *feed) {
 		}
 		w := f.watches[0]
 		due := w.Due(f.patience(), f.window.ProgressAt)
-		if notices == noticesAtOnce {
+		if notices == noticesAtOnce || due <= now && !f.view(w.conv).noticed && !r.mayStepIn(f) {
 			due = now + f.patience()
 		}
 		if due > now {
@@ -74,6 +74,14 @@ func (r *Relay) checkWatches(f *feed) {
 			notices++
 		}
 	}
+}
+
+// mayStepIn rations what follows a first step. A failed relay needs one for each device, but
+// overload makes every letter late, and then stepping in only adds to it. A device's first is
+// free, so that no relay can use up the ration and then withhold.
+func (r *Relay) mayStepIn(f *feed) bool {
+	now := r.host.Now()
+	return f.stepIns.Take(now, time.Second, 2) || r.stepIns.Take(now, time.Second/200, 500)
 }
 
 // stepIn sends a notice, or the letters themselves if they are hardly larger and nothing at

@@ -1,0 +1,49 @@
+# What a cell does past its limit
+
+## The problem
+
+We went looking for CPU, and found something worse. One cell of 2-core relays was offered 15,000 to
+20,000 messages a second, more than it could take on a machine that was busy with other work. No
+promise broke. But it then moved only 3,000 to 7,000 a second, and after 16 s of load the last
+messages took until 130 s, with the relays idle. In another run 336 were still waiting at 140 s.
+
+The runs below shared their machine with other load, so only the shapes can be trusted.
+
+## Why
+
+Sending again by another relay is the cure for a failed relay, and poison for an overloaded one.
+
+1. **New work came first.** Two thousand device links and four relay links took equal turns at the
+   loop, so uploads came in faster than forwards, receipts and marks were finished.
+2. **A timeout made room.** A late letter left the window, so each timeout let more in. A busy
+   sender has hundreds of conversations, and each timed out by itself.
+3. **Standbys joined in**, with a notice for every late conversation, and devices changed their lead.
+4. **Patience rose to a minute**, and whatever had been dropped then sat that out.
+
+## What we changed
+
+| Change | 20,000 a second for 8 s: second offers | Last message |
+| --- | --- | --- |
+| Patience is at most 8 s | 35 MB | 92 s |
+| Only one device at a time queues for the loop, beside the relays | 30 MB | 42 s |
+| A device makes four first retries in a patience; a standby's steps are rationed | 17 MB | 36 s |
+
+A failed relay still costs one patience: the first retry that works gives the lead to another relay,
+and all that was in flight follows at once.
+
+Two more changes serve the rate itself. A host that wants ten writes a millisecond writes once a
+millisecond. And a fast link's window now shrinks only past 120 ms of delay: at 35 ms it had held a
+dispatcher to about 400 messages a second whenever a relay collected garbage.
+
+## What we did not do
+
+The profile near the limit is flat: sockets 30%, the relay's own logic 27%, Pebble 15%, memory 15%.
+A log in front of Pebble, so that letters that are acknowledged within a second never reach its
+tables, would save at most half of Pebble's share. We did not build it.
+
+## Wrong guesses
+
+We expected signatures to be the whole story, and that with MACs 40,000 a second would follow. With
+few, long conversations the cell carried 25,000 a second at 193 µs each. But under Zipf traffic a
+third of the messages open a conversation, and that costs the two devices five public-key
+operations and the owners a header each. The devices of the benchmark then use twice the relays' CPU.
