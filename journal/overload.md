@@ -24,16 +24,16 @@ Sending again by another relay is the cure for a failed relay, and poison for an
 
 | Change | 20,000 a second for 8 s: second offers | Last message |
 | --- | --- | --- |
-| Patience is at most 8 s | 35 MB | 92 s |
-| Only one device at a time queues for the loop, beside the relays | 30 MB | 42 s |
+| Before | 35 MB | 92 s |
+| Only one device at a time queues for the loop, beside the relays; patience is at most 8 s | 30 MB | 42 s |
 | A device makes four first retries in a patience; a standby's steps are rationed | 17 MB | 36 s |
 
 A failed relay still costs one patience: the first retry that works gives the lead to another relay,
 and all that was in flight follows at once.
 
 Two more changes serve the rate itself. A host that wants ten writes a millisecond writes once a
-millisecond. And a fast link's window now shrinks only past 120 ms of delay: at 35 ms it had held a
-dispatcher to about 400 messages a second whenever a relay collected garbage.
+millisecond. And a fast link's window now shrinks only past 120 ms of delay: at 35 ms it fell to its
+least whenever a relay collected garbage, which at 50 ms a round is 400 messages a second.
 
 ## What we did not do
 
@@ -45,5 +45,5 @@ tables, would save at most half of Pebble's share. We did not build it.
 
 We expected signatures to be the whole story, and that with MACs 40,000 a second would follow. With
 few, long conversations the cell carried 25,000 a second at 193 µs each. But under Zipf traffic a
-third of the messages open a conversation, and that costs the two devices five public-key
+third of the messages open a conversation, and that costs the two devices six public-key
 operations and the owners a header each. The devices of the benchmark then use twice the relays' CPU.
