@@ -116,7 +116,8 @@ func (l *ledger) owes(send plan.Send) bool {
 	case to.local:
 		return !m.saved || !m.received
 	}
-	return !m.delivered
+	// News of a delivery may take minutes if its way back broke. The recipient's share waits too.
+	return !m.delivered && (!m.saved || l.settling() < newsLimit)
 }
 
 // behind counts this machine's devices that lack a version.

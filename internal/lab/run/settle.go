@@ -13,7 +13,9 @@ const (
 	settleLimit = 120 * time.Second
 	// settledLimit is how long it also waits for the system to call every cell safe again.
 	settledLimit = 30 * time.Second
-	settlePoll   = 250 * time.Millisecond
+	// newsLimit is how long a sender stays to hear that its saved mail reached another machine.
+	newsLimit  = 15 * time.Second
+	settlePoll = 250 * time.Millisecond
 	// linger lets other machines hear this one's last words before it goes.
 	linger = 3 * time.Second
 )
