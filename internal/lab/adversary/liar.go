@@ -50,6 +50,8 @@ type Options struct {
 	Known []*roster.Bundle
 	// FloodRate is about how many frames flood sends in a second. Zero means 4,000.
 	FloodRate int
+	// Dormant, if set, says whether the relay is to be honest for now.
+	Dormant func() bool
 }
 
 // Hostile returns a layer that makes the relay inside it lie in each of the modes. Whatever the
@@ -75,7 +77,7 @@ func Hostile(key ed25519.PrivateKey, modes []string, options Options) (host.Laye
 		a.tap = &tap{Host: h, liar: a, taps: make(map[host.Link]*tapped)}
 		a.prepareRosters()
 		a.tap.inner = start(a.tap)
-		if a.has(rollback | forge | replay | erase | flood) {
+		if set&(rollback|forge|replay|erase|flood) != 0 {
 			h.After(tick, a.invent)
 		}
 		return a.tap
@@ -102,7 +104,9 @@ type liar struct {
 	delayed   int                              // frames that reorder and slow are sitting on
 }
 
-func (a *liar) has(modes mode) bool { return a.modes&modes != 0 }
+func (a *liar) has(modes mode) bool {
+	return a.modes&modes != 0 && (a.Dormant == nil || !a.Dormant())
+}
 
 func (a *liar) oneIn(n int) bool { return a.IntN(n) == 0 }
 

@@ -8,7 +8,7 @@ func (b *builder) strike(at float64, r Relay) {
 	if op, ok := ops[b.fault]; ok {
 		b.to(at, op, r)
 	} else if b.fault != "none" {
-		b.do(at, Hostile, Args{Relay: &r, Modes: []string{b.fault}})
+		b.do(at, Hostile, Args{Relay: &r, Modes: []string{b.fault}, KeepLinks: true})
 	}
 }
 

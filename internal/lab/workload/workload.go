@@ -105,6 +105,7 @@ type Args struct {
 	Disk       string   `json:"disk,omitzero"` // "", "kept", "empty" or "old"
 	CutFrom    string   `json:"from,omitzero"` // "", "all", "relays" or "devices"
 	Modes      []string `json:"modes,omitzero"`
+	KeepLinks  bool     `json:"keep_links,omitzero"`
 	Destroy    *bool    `json:"destroy,omitzero"`
 	ForMS      int64    `json:"for_ms,omitzero"`
 	TTLMS      int64    `json:"ttl_ms,omitzero"`

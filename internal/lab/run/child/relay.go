@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tideline.example/driftwood/internal/lab/adversary"
@@ -29,8 +30,13 @@ func (j *RelayJob) run(l *lab) (err error) {
 	if config.Roster, err = os.ReadFile(j.Roster); err != nil {
 		return err
 	}
+	var dormant atomic.Bool
+	if turn := slices.IndexFunc(j.Cues, func(c plan.Cue) bool { return c.Kind == plan.Turn }); turn >= 0 && j.Modes == nil {
+		j.Modes, j.Known = j.Cues[turn].Modes, []string{j.Roster}
+		dormant.Store(true)
+	}
 	if j.Modes != nil {
-		if err := j.subvert(&config); err != nil {
+		if err := j.subvert(&config, dormant.Load); err != nil {
 			return err
 		}
 	}
@@ -40,10 +46,13 @@ func (j *RelayJob) run(l *lab) (err error) {
 	}
 	holds := 0
 	l.follow(j.Cues, func(cue plan.Cue) {
-		if cue.Kind == plan.Hold {
+		switch cue.Kind {
+		case plan.Hold:
 			holds = nest(holds, cue)
 			hold.Set(holds > 0)
-		} else {
+		case plan.Turn:
+			dormant.Store(false)
+		default:
 			link.Set(Cut(cue))
 		}
 	})
@@ -61,12 +70,12 @@ func (j *RelayJob) run(l *lab) (err error) {
 	}
 }
 
-func (j *RelayJob) subvert(config *relayd.Config) error {
+func (j *RelayJob) subvert(config *relayd.Config, dormant func() bool) error {
 	key, err := relayd.LoadKey(j.Dir)
 	if err != nil {
 		return err
 	}
-	var options adversary.Options
+	options := adversary.Options{Dormant: dormant}
 	for _, path := range j.Known {
 		bundle, err := readBundle(path)
 		if err != nil {

@@ -50,7 +50,9 @@ func (p *Plan) planRelayActions() error {
 		case workload.Resume:
 			verbs = []Verb{Resume}
 		case workload.Hostile:
-			verbs = []Verb{Subvert, Start}
+			if !s.Step.KeepLinks {
+				verbs = []Verb{Subvert, Start}
+			}
 		}
 		for _, verb := range verbs {
 			if verb == Rewind && !Includes(s.relay.Actions, Snapshot) {

@@ -21,6 +21,7 @@ type Cue struct {
 	Rate        float64       `json:",omitempty"` // bytes a second
 	Addresses   []string      `json:",omitempty"`
 	Name        string        `json:",omitempty"`
+	Modes       []string      `json:",omitempty"`
 }
 
 // A CueKind says what a cue does, and which of its fields are in use.
@@ -35,6 +36,7 @@ const (
 	Hold       CueKind = "hold"       // Devices, On; holds nest
 	Doom       CueKind = "doom"       // Devices: destroyed once all that they have sent is saved
 	Cut        CueKind = "cut"        // Addresses (all that the process cannot reach), On (it reaches nothing)
+	Turn       CueKind = "turn"       // Modes: the relay becomes hostile as it runs
 	Watch      CueKind = "watch"      // Name, Addresses: a relay is removed, so writes to it are logged
 	Settle     CueKind = "settle"     // links and clocks are restored
 )
@@ -109,6 +111,12 @@ func (c *cuer) step(s *Step) {
 			for _, relay := range s.relays {
 				relay.Cues = append(relay.Cues, cue)
 			}
+		}
+		return
+	case workload.Hostile:
+		if args.KeepLinks {
+			cue.Kind, cue.Modes = Turn, args.Modes
+			s.relay.Cues = append(s.relay.Cues, cue)
 		}
 		return
 	case workload.Cut, workload.Heal:
