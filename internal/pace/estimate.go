@@ -27,6 +27,9 @@ func (e *Estimate) Observe(delay time.Duration) {
 	switch excess := delay - e.typical; {
 	case e.typical == 0:
 		e.typical = max(delay, 1)
+	case e.typical > 4*delay+slack:
+		// Not the jitter of one link, but the end of a storm or of a slower link.
+		e.typical, e.spread = max(2*delay, 1), min(e.spread, delay)
 	case excess < 0:
 		e.typical = max(e.typical+excess*3/4, 1)
 		e.spread -= e.spread / 4
