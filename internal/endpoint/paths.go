@@ -69,6 +69,7 @@ func (e *Endpoint) followRoster() {
 		s.relay, s.direct.retryAt, s.tunnel.retryAt = relay, 0, 0
 		e.seats = append(e.seats, s)
 	}
+	e.staggerReplacement(old)
 	for _, p := range e.allPaths(old) {
 		atHome := slices.ContainsFunc(e.seats, func(s *seat) bool { return s.relay.Key == p.relay.Key })
 		switch {
@@ -79,6 +80,17 @@ func (e *Endpoint) followRoster() {
 	e.close(doomed...)
 	e.foreign = nil
 	e.tend()
+}
+
+// replacementSpan spreads out the handshakes of a cell's devices with a new relay.
+const replacementSpan = 3 * time.Second
+
+// staggerReplacement puts off the dial to a new home relay if the other two are connected.
+func (e *Endpoint) staggerReplacement(old []*seat) {
+	unlinked := slices.DeleteFunc(slices.Clone(e.seats), func(s *seat) bool { return s.direct.isOpen() })
+	if len(unlinked) == 1 && !slices.Contains(old, unlinked[0]) {
+		unlinked[0].direct.retryAt = e.host.Now() + time.Duration(e.chance.Int64N(int64(replacementSpan)))
+	}
 }
 
 func (e *Endpoint) allPaths(seats []*seat) []*path {

@@ -16,10 +16,20 @@ const (
 	wastePause = 10 * time.Second
 )
 
+// Thousands of links that are told at once all answer at once, and mail waits behind them. So
+// the quiet ones are told in batches, within half a second.
+const (
+	leastBatch  = 32
+	mostBatches = 50
+	batchGap    = 10 * time.Millisecond
+)
+
 // gossip is the keeper's view of its links.
 type gossip struct {
 	peers   map[host.Link]*peer
-	order   []*peer                // the same peers, in an order that a simulation can replay
+	order   []*peer // the same peers, in an order that a simulation can replay
+	untold  []*peer // that may not have been sent the version held
+	telling host.Alarm
 	bases   []roster.Base          // the last few bundles before the one held
 	updates map[start]*wire.Roster // to the one held
 
@@ -39,6 +49,7 @@ type peer struct {
 	link  host.Link
 	place int           // in order
 	said  *wire.Version // nil until it has spoken
+	owed  bool          // the version held
 
 	// Each of these happens at most once for each rank of ours, which they hold.
 	sent, sentWhole, late uint64
@@ -83,6 +94,7 @@ func (k *Keeper) Forget(l host.Link) {
 	k.order[p.place], k.order[last] = k.order[last], nil
 	k.order = k.order[:last]
 	delete(k.peers, l)
+	p.owed = false
 }
 
 // PeerVersion returns the rank that a link's peer last claimed, or zero.
@@ -99,6 +111,7 @@ func (k *Keeper) Handle(l host.Link, f wire.Frame) bool {
 	case *wire.Version:
 		if p := k.peers[l]; p != nil {
 			p.said = f
+			k.tell(p)
 			k.supply(p)
 		}
 	case *wire.Roster:
@@ -106,6 +119,10 @@ func (k *Keeper) Handle(l host.Link, f wire.Frame) bool {
 			k.receive(p, f.Data)
 		}
 	default:
+		// The answer to this frame may name the new version.
+		if len(k.untold) > 0 && k.peers[l] != nil {
+			k.tell(k.peers[l])
+		}
 		return false
 	}
 	return true
@@ -164,9 +181,29 @@ func (k *Keeper) announce(old *roster.Bundle) {
 			}
 		})
 	}
-	version := VersionOf(k.held.bundle)
-	for _, p := range k.order {
-		p.link.Send(version)
+	k.untold = slices.Clone(k.order)
+	for _, p := range k.untold {
+		p.owed = true
+	}
+	k.tellBatch(max(leastBatch, len(k.untold)/mostBatches+1))
+}
+
+func (k *Keeper) tellBatch(size int) {
+	batch := k.untold[:min(size, len(k.untold))]
+	for _, p := range batch {
+		k.tell(p)
+	}
+	if k.untold = k.untold[len(batch):]; len(k.untold) == 0 {
+		k.untold = nil
+		return
+	}
+	k.telling.Set(k.host, k.host.Now()+batchGap, func() { k.tellBatch(size) })
+}
+
+func (k *Keeper) tell(p *peer) {
+	if p.owed {
+		p.owed = false
+		p.link.Send(VersionOf(k.held.bundle))
 		k.supply(p)
 	}
 }
