@@ -104,10 +104,6 @@ func (r *Relay) learn(c *card.Card) bool {
 	if standing == card.Void || !r.cards.isNews(c) {
 		return false
 	}
-	var oldKey wire.KeyID
-	if old := r.cards.byName[c.Name]; old != nil {
-		oldKey = old.keyID
-	}
 	row := r.cards.put(c)
 	row.standing = standing
 	r.store.Put(record.Key(cardsTable, c.Name), c.Bytes())
@@ -121,12 +117,10 @@ func (r *Relay) learn(c *card.Card) bool {
 			r.reviveSender(s)
 		}
 	}
-	for _, key := range []wire.KeyID{oldKey, row.keyID} {
-		if m := r.mailboxes[address{c.Name, key}]; m != nil {
-			wasRevoked := m.revoked
-			if r.place(m); wasRevoked && r.mustHandOff(m) {
-				r.restartCustody()
-			}
+	for _, m := range r.namesakes[c.Name] {
+		wasRevoked := m.revoked
+		if r.place(m); wasRevoked && r.mustHandOff(m) {
+			r.restartCustody()
 		}
 	}
 	if s := r.sessions[c.Name]; s != nil {

@@ -117,7 +117,7 @@ func (r *Relay) mailboxAt(a address) *mailbox {
 	m := r.mailboxes[a]
 	if m == nil {
 		m = &mailbox{address: a}
-		r.mailboxes[a] = m
+		r.mailboxes[a], r.namesakes[a.name] = m, append(r.namesakes[a.name], m)
 		r.locate(m)
 	}
 	return m
@@ -213,6 +213,10 @@ func (r *Relay) release(m *mailbox) {
 	if len(m.lanes) == 0 && m.session == nil {
 		r.setAside(m, nil)
 		delete(r.mailboxes, m.address)
+		others := slices.DeleteFunc(slices.Clone(r.namesakes[m.name]), func(other *mailbox) bool { return other == m })
+		if r.namesakes[m.name] = others; len(others) == 0 {
+			delete(r.namesakes, m.name)
+		}
 	}
 }
 

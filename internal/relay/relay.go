@@ -75,6 +75,7 @@ type Relay struct {
 	cards     cardTable
 	senders   map[senderKey]*sender
 	mailboxes map[address]*mailbox
+	namesakes map[string][]*mailbox // also of devices whose cards this relay never saw
 	lanes     map[laneKey]*lane
 	laneTable table[*lane]
 	convs     map[wire.ConvID]*conv
@@ -122,6 +123,7 @@ func New(config Config) (*Relay, error) {
 		cards:     cardTable{byName: make(map[string]*cardRow)},
 		senders:   make(map[senderKey]*sender),
 		mailboxes: make(map[address]*mailbox),
+		namesakes: make(map[string][]*mailbox),
 		lanes:     make(map[laneKey]*lane),
 		convs:     make(map[wire.ConvID]*conv),
 		earlyAcks: recent.New[wire.ConvID, wire.Mark](rememberedAcks),
