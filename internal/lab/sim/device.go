@@ -30,6 +30,7 @@ type Device struct {
 	memory
 	pending  []*Message                  // handed over and not yet answered; they are handed over again after a crash
 	states   map[*Message]endpoint.State // as shown in this run
+	early    []endpoint.Outgoing         // news of messages that the user has not yet seen accepted
 	doomed   bool                        // to be destroyed once all that it sent is saved
 	restored bool
 	lagging  bool // its clock was behind when it last had to trust it, which the threat model excuses

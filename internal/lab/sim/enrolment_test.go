@@ -140,3 +140,16 @@ func TestARevocationOutlivesEveryRelayThatHeardIt(t *testing.T) {
 		})
 	}
 }
+
+func TestOwnersThatNeverSawALostPhonesCardStillRedirectItsMail(t *testing.T) {
+	n, from, lost := start(t, Config{Cells: 1})
+	awaitDelivered(n, from.Send(lost, 100))
+	lost.Destroy()
+	destroyAll(n.Seated())
+	n.ReplaceCell("c1")
+	n.Publish()
+	m := from.Send(lost, 100)
+	n.AwaitSaved(2*minute, m)
+	lost.Replace()
+	n.AwaitReceived(2*minute, m)
+}

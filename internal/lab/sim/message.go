@@ -56,6 +56,8 @@ func (d *Device) notify(e endpoint.Event) {
 	case endpoint.Progressed:
 		if int(e.Outgoing.Pos) <= len(d.outbox) {
 			d.progressed(d.outbox[e.Outgoing.Pos-1], e.Outgoing)
+		} else { // a send that was handed over again is under way, and not yet answered
+			d.early = append(d.early, e.Outgoing)
 		}
 	case endpoint.RosterChanged:
 		d.sawRoster()
@@ -156,6 +158,11 @@ func (d *Device) accepted(m *Message, out endpoint.Outgoing) {
 	}
 	m.Accepted, m.after, d.lastTo[m.To] = true, d.lastTo[m.To], m
 	d.outbox = append(d.outbox, m)
+	for _, seen := range d.early {
+		if seen.Pos == out.Pos && seen.Relays != nil {
+			m.Saved = true
+		}
+	}
 	d.progressed(m, out)
 }
 
