@@ -21,7 +21,9 @@ type Device struct {
 	Identity   *card.Identity
 	Card       *card.Card
 	Hold       adversary.Hold
-	Neighbours []*Device // given to it at each start
+	Neighbours []*Device  // given to it at each start
+	Layer      host.Layer // a script's own
+	Unwatched  bool       // a script makes up its mail, so what it shows is not checked
 	Destroyed  bool
 	Revoked    bool
 
@@ -90,7 +92,7 @@ func (d *Device) Start() {
 	n.Logf("%s starts", d)
 	d.states = make(map[*Message]endpoint.State)
 	d.Node.Start(func(p *world.Process) host.Machine {
-		return d.Hold.Layer(p, func(h host.Host) host.Machine {
+		return adversary.Stack(d.Hold.Layer, d.Layer)(p, func(h host.Host) host.Machine {
 			var err error
 			d.endpoint, err = endpoint.New(endpoint.Config{
 				Host: h, Store: p.Store, Vault: d.Disk, Identity: d.Identity, Card: d.Card, Notify: d.notify, Log: n.logger(d.Node),

@@ -50,6 +50,9 @@ func (n *Network) marked(text []byte) *Message {
 
 // notify checks each thing that a device tells its user.
 func (d *Device) notify(e endpoint.Event) {
+	if d.Unwatched {
+		return
+	}
 	switch e.Kind {
 	case endpoint.Received:
 		d.read(e.Incoming)

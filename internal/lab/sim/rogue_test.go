@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 
 	"tideline.example/driftwood/internal/host"
 	"tideline.example/driftwood/internal/lab/sim/world"
@@ -46,11 +47,12 @@ func (r *rogue) say(frames ...wire.Frame) {
 type thief struct {
 	*rogue
 	device *Device
+	pairs  *proof.Pairs
 }
 
 func steal(n *Network, d *Device) thief {
 	d.Destroy()
-	t := thief{dialAs(n, d.Key, d.Home()[0]), d}
+	t := thief{dialAs(n, d.Key, d.Home()[0]), d, proof.NewPairs(d.Identity.Key, 16)}
 	t.say(&wire.Hello{Card: d.Card.Bytes()})
 	return t
 }
@@ -60,11 +62,12 @@ type forgedConv struct {
 	header wire.Header
 	secret proof.Secret
 	key    ed25519.PrivateKey
+	pairs  *proof.Pairs
 	to     *Device
 }
 
 func (t thief) open(to *Device, header wire.Header) *forgedConv {
-	c := &forgedConv{header: header, key: t.device.Identity.Key, to: to}
+	c := &forgedConv{header: header, key: t.device.Identity.Key, pairs: t.pairs, to: to}
 	_, _ = t.net.Read(c.secret[:])
 	var err error
 	c.id, err = proof.SealHeader(&c.header, t.device.Identity, to.Card, c.secret)
@@ -76,12 +79,15 @@ func (t thief) open(to *Device, header wire.Header) *forgedConv {
 func (c *forgedConv) upload(seq, back int, text []byte) *wire.Upload {
 	f := &wire.Upload{To: c.header.To, Conv: c.id, Opening: &wire.Opening{Header: c.header}}
 	f.Letter = wire.Letter{Seq: seq, Back: back, Body: c.secret.Key().Cipher().Seal(seq, text)}
-	content := proof.ContentOf(c.id, &f.Letter)
-	proof.SignLetter(c.key, content, &f.Letter)
-	for seat, owner := range c.to.Home() {
-		f.Tags[seat] = proof.NewPairs(c.key, 1).With(owner.Key).Upload(content, f)
-	}
+	proof.SignLetter(c.key, proof.ContentOf(c.id, &f.Letter), &f.Letter)
+	c.tag(f)
 	return f
+}
+
+func (c *forgedConv) tag(f *wire.Upload) {
+	for seat, owner := range c.to.Home() {
+		f.Tags[seat] = c.pairs.With(owner.Key).Upload(proof.ContentOf(c.id, &f.Letter), f)
+	}
 }
 
 // ack is the sender's own acknowledgement.
@@ -95,19 +101,37 @@ func (c *forgedConv) ack(seq int) *wire.Offer {
 func meddle(r *Relay, speak func(l host.Link, f wire.Frame)) {
 	r.Kill()
 	r.Modes = []string{}
-	r.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
-		m := &meddler{Host: h, speak: speak}
-		m.inner = start(m)
-		return m
-	}
+	r.Layer = (&meddler{speak: speak}).layer
 	r.Start()
 	r.net.Run(5 * second)
 }
 
+// A meddler stands between a machine and its links.
 type meddler struct {
 	host.Host
 	inner host.Machine
+	open  []meddledLink
 	speak func(host.Link, wire.Frame)
+}
+
+func (m *meddler) layer(h host.Host, start func(host.Host) host.Machine) host.Machine {
+	m.Host, m.open = h, nil
+	m.inner = start(m)
+	return m
+}
+
+func (m *meddler) Dial(route host.Route) host.Link { return meddledLink{m.Host.Dial(route), m} }
+
+func (m *meddler) Opened(l host.Link) {
+	m.open = append(m.open, meddledLink{l, m})
+	m.inner.Opened(meddledLink{l, m})
+}
+
+func (m *meddler) Received(l host.Link, f wire.Frame) { m.inner.Received(meddledLink{l, m}, f) }
+
+func (m *meddler) Closed(l host.Link, err error) {
+	meddledLink{l, m}.forget()
+	m.inner.Closed(meddledLink{l, m}, err)
 }
 
 type meddledLink struct {
@@ -115,12 +139,13 @@ type meddledLink struct {
 	by *meddler
 }
 
-func (l meddledLink) Send(f wire.Frame) { l.by.speak(l.Link, f) }
+func (l meddledLink) forget() {
+	l.by.open = slices.DeleteFunc(l.by.open, func(other meddledLink) bool { return other == l })
+}
 
-func (m *meddler) Dial(route host.Route) host.Link    { return meddledLink{m.Host.Dial(route), m} }
-func (m *meddler) Opened(l host.Link)                 { m.inner.Opened(meddledLink{l, m}) }
-func (m *meddler) Received(l host.Link, f wire.Frame) { m.inner.Received(meddledLink{l, m}, f) }
-func (m *meddler) Closed(l host.Link, err error)      { m.inner.Closed(meddledLink{l, m}, err) }
+func (l meddledLink) Send(f wire.Frame)         { l.by.speak(l.Link, f) }
+func (l meddledLink) Close()                    { l.forget(); l.Link.Close() }
+func (l meddledLink) Splice(addresses []string) { l.forget(); l.Link.Splice(addresses) }
 
 // tally adds up what measure says of each frame from now on.
 func tally(n *Network, measure func(from, to *world.Node, f wire.Frame) int) *int {
