@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/hdevalence/ed25519consensus"
+
 	"tideline.example/driftwood/internal/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -32,7 +34,28 @@ func SignLetter(key ed25519.PrivateKey, content Content, l *wire.Letter) {
 	l.Sig = wire.Signature(ed25519.Sign(key, letterText(content, l)))
 }
 
-// CheckLetter reports whether the sender signed the letter.
+// CheckLetter reports whether the sender signed the letter. It follows ZIP 215, under which a
+// signature that passes in a batch also passes alone.
 func CheckLetter(sender roster.Key, content Content, l *wire.Letter) bool {
-	return sender.Verify(letterText(content, l), l.Sig[:])
+	return ed25519consensus.Verify(sender[:], letterText(content, l), l.Sig[:])
+}
+
+// GoodLetters returns the letters before the first that the sender did not sign.
+func GoodLetters(sender roster.Key, id wire.ConvID, letters []wire.Letter) []wire.Letter {
+	if len(letters) > 1 {
+		batch := ed25519consensus.NewPreallocatedBatchVerifier(len(letters))
+		for i := range letters {
+			l := &letters[i]
+			batch.Add(sender[:], letterText(ContentOf(id, l), l), l.Sig[:])
+		}
+		if batch.Verify() {
+			return letters
+		}
+	}
+	for i := range letters {
+		if l := &letters[i]; !CheckLetter(sender, ContentOf(id, l), l) {
+			return letters[:i]
+		}
+	}
+	return letters
 }

@@ -1,7 +1,10 @@
 package relay
 
 import (
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/pace"
@@ -11,7 +14,7 @@ import (
 
 // The intake does the chores that links bring: checking cards and parcels, and answering
 // couriers. It does one at a time, taking the links in turn, so that catching up never takes
-// more than one core from live mail and each link's answers stay in order.
+// more than half the cores from live mail and each link's answers stay in order.
 type intake struct {
 	waiting []*contact
 	busy    bool
@@ -168,13 +171,13 @@ func (r *Relay) takeParcel(c *contact, f *wire.Parcel) {
 		}
 		current := r.roster
 		r.host.Background(func() {
-			for i := range packets {
+			onHalfTheCores(len(packets), func(i int) {
 				p := &packets[i]
 				if p.sender != nil && !p.cardVerified && p.sender.Verify(current) != nil {
 					p.sender = nil
 				}
 				p.checkSignatures()
-			}
+			})
 		}, func() {
 			answer := &wire.Holdings{Version: r.roster.Version}
 			for _, p := range packets {
@@ -205,11 +208,17 @@ func (p *unpacked) checkSignatures() {
 		p.sender = nil
 		return
 	}
-	if bad := slices.IndexFunc(p.Letters, func(l wire.Letter) bool {
-		return !proof.CheckLetter(p.sender.Key, proof.ContentOf(p.Mark.Conv, &l), &l)
-	}); bad >= 0 {
-		p.Letters = p.Letters[:bad]
+	p.Letters = proof.GoodLetters(p.sender.Key, p.Mark.Conv, p.Letters)
+}
+
+// onHalfTheCores shares out checks that touch nothing in common. It runs off the loop.
+func onHalfTheCores(count int, check func(i int)) {
+	var checks errgroup.Group
+	checks.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
+	for i := range count {
+		checks.Go(func() error { check(i); return nil })
 	}
+	checks.Wait()
 }
 
 // takePacket does not ask whether the sender is revoked: that stops uploads, not saved mail.
