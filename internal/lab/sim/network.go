@@ -1,5 +1,11 @@
 // Package sim runs the real relay and device code in a simulated world, and checks the network's
 // promises at every step. A test scripts what happens, or lets a seed draw it with [Random].
+//
+//	go test ./internal/lab/sim -run Random -seeds 100000 -workers 12 -timeout 0
+//	go test ./internal/lab/sim -run Random -seed 4711 -seeds 1 -story -v
+//
+// The second replays one seed and prints what happens; -frames adds every frame. Scripts take
+// -seed, -story and -frames too.
 package sim
 
 import (

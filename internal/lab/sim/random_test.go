@@ -39,7 +39,7 @@ func TestRandom(t *testing.T) {
 					t.Errorf("seed %d: panic: %v\n%s", seed, cause, debug.Stack())
 				}
 				if t.Failed() {
-					t.Logf("replay: go test ./internal/lab/sim -run Random -seed %d -seeds 1 -story", seed)
+					t.Logf("replay: go test ./internal/lab/sim -run Random -seed %d -seeds 1 -story -v", seed)
 				}
 			}()
 			Random(t, traced(Config{Seed: seed}))

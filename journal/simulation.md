@@ -1,0 +1,111 @@
+# Testing the protocol in a simulation
+
+**Problem.** A lost message needs several rare things at once: a liar, a moved mailbox, a crash between two writes. A
+run with real processes takes a minute and can't be repeated exactly. We wanted 100,000 such runs, of the code that ships.
+
+## How it is built
+
+`internal/lab/sim/world` is a second `host.Host`: one event queue, virtual time, links that behave as TCP does, and disks
+that lose unsynced writes. `internal/lab/sim` runs the real relay and endpoint on it. The liars are the same layers that
+the lab puts round real relays.
+
+| Option | Why not, or why |
+| --- | --- |
+| `testing/synctest` round the real host | It does not fix the order of goroutines, so a seed would not replay. Not built. |
+| A model of the protocol | It checks the design, and most of the bugs below were in what the design leaves out. Not built. |
+| Fake signatures, for speed | Ed25519 checks were 16% of a profile, and a liar's forgeries would prove nothing. Not built. |
+| One event queue under the real code | Chosen. A seed takes 0.1 to 0.15 s of one core. |
+
+The standard library's HPKE takes its randomness from the process, not from the host. So a run seeds the whole process
+with `testing/cryptotest`, and seeds run in parallel as processes.
+
+**The checks do not ask the relays.** A ledger opens each letter with its recipient's key and follows it from the wire to
+every synced disk. So a receipt before a sync fails at once, without a crash at the right moment, and a lost copy fails
+though the sender could have offered it again. "Safe to burn" comes from the operator's own code, and is checked against the disks.
+
+**The fault model.** Crashes, power cuts, pauses, partitions, bad disks, wrong clocks and roster changes come at any time. A
+liar, a burn or a lost disk comes to a cell only when it has no liar and the system calls it safe. After the faults heal, every
+device must hold the newest roster within 60 s, and every message that is owed must arrive within 120 s.
+
+## Bugs that it found
+
+All are fixed, and each has a script.
+
+| # | What went wrong | Found by | Fix |
+| --- | --- | --- | --- |
+| 1 | A relay with an empty and full disk refused its refill, and still said that it was settled. | A script, written after reading the code | `Finished` says whether mail was refused. |
+| 2 | Behind a full quota each letter cost a timeout: 66 letters took over two minutes to an online recipient. | Seeds, 11 in 3,000 | A delivery sends the refused letter again. |
+| 3 | A restored sender sealed mail for a replacement phone a second time, and it arrived twice. | Seeds, 4 in 5,500 | The recipient remembers the ids of such mail. |
+| 4 | One roster replaced every relay and was handed only to the new ones. The old ones never heard of it, and kept their mail. | A seed | New relays call the removed ones that they wait for. |
+| 5 | With both ends restored, saved mail waited for ever for a mark that the relays had dropped. | Seeds, 4 in 6,000 | A header says when its predecessor was delivered. |
+| 6 | A sender kept one receipt for any length of time. Its relay lost its disk and settled, and the message was then "saved" with one copy. | A script, written while thinking through the fault model | An old lone receipt is asked for again. |
+| 7 | A removed relay with no mail was safe to destroy before anyone had its cards, so a revocation could be lost. | A seed | It waits until two successors have them. |
+| 8 | A slow relay that always answered just in time raised the device's patience to 27 s and kept the lead: 30 messages took four minutes. | A seed | The device leaves a relay whose uploads take far longer than words. |
+| 9 | Fresh owners took mail for a lost phone before they had any card of that name, and never told the sender of its replacement. | A seed, 1 in 10,000 | A new card places every mailbox of the name. |
+
+## Breaking the rules on purpose
+
+Each row is one temporary edit to the relay or the endpoint, run against the scripts and 200 seeds.
+
+| Rule | The break | Scripts that fail | Seeds that fail |
+| --- | --- | --- | --- |
+| 7 | One receipt is enough | 16 | 146 |
+| 7 | Receipts are not checked | 1 | 7 |
+| 7 | A receipt is given before the sync | 50 | 200 |
+| 7 | The same, only for a letter that is already readable | 5 | 54 |
+| 7 | A receipt for a newer roster counts at once | 3 | 14 |
+| 7 | Receipts count without a word (a) | 4 | 12 |
+| 7 | A burned owner's receipt still counts | 2 | 0 |
+| 8 | Owners take a letter behind a gap | 1 | 24 |
+| 8 | They ignore the tail of an earlier conversation | 1 | 3 |
+| 9 | Custody ends on one owner's receipt | 1 | 9 |
+| 9 | A confirmation under an earlier roster still counts (a) | 1 | 1 |
+| 9 | Owners under an older roster can take custody (a) | 1 | 0 |
+| 9 | Acknowledgements are not checked | 2 | 36 |
+| 9 | Holdings are answered before the sync | 17 | 95 |
+| 9 | A removed relay may not hand in | 12 | 43 |
+| 9 | What is handed off is deleted at once (a) | 1 | 0 |
+| 10 | A full quota drops the oldest letter | 2 | 30 |
+| 10 | No room in reserve | 1 | 0 |
+| 10 | No allowance for hand-offs (a) | 1 | 0 |
+| 10 | Revoking a sender stops its saved mail | 1 | 7 |
+| 10 | Mail is not sealed again for a replacement | 2 | 28 |
+| 11 | A relay is ready as it starts | 2 | 51 |
+| 11 | It is settled without having been filled | 1 | 0 |
+| 11 | It is settled as soon as it is ready | 5 | 9 |
+| 12 | The recipient acknowledges before the sync | 3 | 7 |
+| 12 | It counts in a later transaction | 3 | 1 |
+| 13 | A sender continues its conversation after a start | 3 | 3 |
+| 13 | The recipient ignores the predecessor | 2 | 1 |
+| 13 | It does not jump | 2 | 4 |
+| 13 | It jumps and reports no gap | 2 | 5 |
+| 13 | Relays never trim a pair's state | 1 | 0 |
+
+(a) At first nothing caught it, and a check or a script was added.
+
+**A wrong guess: that passing seeds meant strong checks.** 99 of the first 100 seeds passed on code that had never run. The
+breaks then showed five rules that nothing tested, and a script for rule 8 that passed without the rule. Hand-offs finish in
+milliseconds, so random faults seldom met one, and scenarios now start faults together with a roster change. Flipping a random
+bit of a frame nearly always hits a body or a signature, so `tamper` now picks a field first.
+
+## What it excuses, and what it leaves out
+
+Each of these began as a failing seed that we chose not to fix.
+
+- A restored recipient may get mail late that lies in a gap. It can't tell that mail from new mail, and late is better than swallowed.
+- A restored sender may give a replacement phone, late, what it had already delivered to the phone before.
+- With both ends restored, and the sender then lost before its second offer, mail can wait for ever.
+- A sender whose acknowledgement went astray asks at doubling intervals, so it gets 20 minutes, not 120 s, to show "delivered".
+
+Bug 6 is narrowed, not closed: a disk that is lost and refilled within one of the sender's retries can still leave one copy.
+
+A simulated loop takes no time and links have no TLS, so overload, memory, damaged files and the real stores are for the lab's
+workloads and the tests of those packages. Networks have 1 to 7 cells and a handful of devices.
+
+## Running it
+
+```sh
+go test ./internal/lab/sim                                               # scripts and 60 seeds
+go test ./internal/lab/sim -run Random -seeds 100000 -workers 12 -timeout 0
+go test ./internal/lab/sim -run Random -seed 4711 -seeds 1 -story -v     # replay; -frames adds every frame
+```
