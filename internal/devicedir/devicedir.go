@@ -219,6 +219,8 @@ func (f *folder) openMail() (mail *boltkv.DB, err error) {
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, kv.ErrDamaged) {
 		err = fmt.Errorf("%w\nTo go on with an empty inbox and outbox, move %s away and join with the same pass again", err, mailFile)
+	} else if errors.Is(err, boltkv.ErrFellBack) {
+		err = fmt.Errorf("%w\nStart again, and check that the last message that you sent is in the outbox. This disk may be failing", err)
 	}
 	return mail, err
 }

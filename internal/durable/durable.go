@@ -18,13 +18,20 @@ func WriteFile(path string, data []byte, perm fs.FileMode) error {
 	// Some removable disks have no modes, and the file then stays as private as they allow.
 	_ = f.Chmod(perm)
 	if err = fill(f, data); err == nil {
-		err = os.Rename(f.Name(), path)
+		err = Rename(f.Name(), path)
 	}
 	if err != nil {
 		os.Remove(f.Name())
+	}
+	return err
+}
+
+// Rename gives a file that is on disk another name in its directory.
+func Rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	return SyncDir(filepath.Dir(path))
+	return syncName(to)
 }
 
 // CreateFile writes a file that must not exist yet, such as a key. If it does, the error is

@@ -8,6 +8,16 @@ import (
 // SyncDir does nothing on Windows, which cannot sync a directory that is opened for reading.
 func SyncDir(string) error { return nil }
 
+// syncName flushes the file itself, which on Windows includes its metadata. os.Rename does not
+// ask to be written through.
+func syncName(path string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return fill(f, nil)
+}
+
 func lock(path string) (*os.File, error) {
 	const unshared, sharingViolation = 0, syscall.Errno(32)
 	name, err := syscall.UTF16PtrFromString(path)

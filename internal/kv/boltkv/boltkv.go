@@ -1,4 +1,4 @@
-// Package boltkv keeps a device's store in one bbolt file.
+// Package boltkv keeps a device's store, or an enroller's ledger, in one bbolt file.
 //
 // bbolt checks only its meta pages, so each value here follows two checksums, of its key and of
 // itself. bbolt answers other damage with a panic or a fault, which become errors.
@@ -43,7 +43,7 @@ type DB struct {
 	dir  string
 }
 
-// Open opens the file, which it creates if it is missing.
+// Open opens the file, which it creates if it is missing. After ErrFellBack it opens again.
 func Open(path string) (_ *DB, err error) {
 	defer func() {
 		if err != nil {
@@ -65,7 +65,10 @@ func Open(path string) (_ *DB, err error) {
 	}
 	// A program that was killed may have left a commit that is readable but not yet synced.
 	// Closing gives back the memory that the count has touched.
-	if err = errors.Join(db.view(checkCount), db.bolt.Sync(), db.Close()); err != nil {
+	if err = db.view(checkCount); err == nil {
+		err = db.checkMetas(path)
+	}
+	if err = errors.Join(err, db.bolt.Sync(), db.Close()); err != nil {
 		return nil, err
 	}
 	if db.bolt, err = openBolt(path); err != nil {
@@ -110,7 +113,7 @@ func openBolt(path string) (db *bolt.DB, err error) {
 	case errors.Is(err, bolterrors.ErrTimeout):
 		return nil, ErrInUse
 	case errors.Is(err, kv.ErrDamaged):
-		file.Close()
+		abandon(file)
 		return nil, err
 	case errors.As(err, new(syscall.Errno)):
 		return nil, err
@@ -136,10 +139,7 @@ func create(path string) error {
 	if _, err := os.Stat(path); err == nil {
 		return nil
 	}
-	if err := os.Rename(draft, path); err != nil {
-		return err
-	}
-	return durable.SyncDir(filepath.Dir(path))
+	return durable.Rename(draft, path)
 }
 
 // guard turns bbolt's panics, and faults in its mapping, into damage.

@@ -3,6 +3,7 @@ package boltkv
 import (
 	"bytes"
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -10,7 +11,7 @@ import (
 	"tideline.example/driftwood/internal/kv/kvtest"
 )
 
-func open(t *testing.T, dir string) *DB {
+func open(t testing.TB, dir string) *DB {
 	db, err := Open(filepath.Join(dir, "store"))
 	kvtest.Must(t, err)
 	return db
@@ -46,5 +47,75 @@ func TestDamageIsNoticed(t *testing.T) {
 		kvtest.Must(t, db.Commit(history.Commit(n+1)))
 	}
 	kvtest.Must(t, db.Close())
-	history.DamageIsNoticed(t, dir, 600, func(dir string) (kv.Backend, error) { return Open(filepath.Join(dir, "store")) })
+	history.DamageIsNoticed(t, dir, 600, func(dir string) (kv.Backend, error) {
+		db, err := Open(filepath.Join(dir, "store"))
+		if errors.Is(err, ErrFellBack) {
+			return Open(filepath.Join(dir, "store"))
+		} else if err != nil {
+			return nil, err
+		}
+		if n, err := history.Applied(t, db); err == nil && n != 30 {
+			t.Errorf("the store went back to commit %d without a word", n)
+		}
+		return db, nil
+	})
+}
+
+// written returns the file that some commits leave.
+func written(t testing.TB, history kvtest.History, commits int) []byte {
+	dir := t.TempDir()
+	db := open(t, dir)
+	for n := range commits {
+		kvtest.Must(t, db.Commit(history.Commit(n+1)))
+	}
+	kvtest.Must(t, db.Close())
+	file, err := os.ReadFile(filepath.Join(dir, "store"))
+	kvtest.Must(t, err)
+	return file
+}
+
+func TestADamagedMetaPageIsReportedOnce(t *testing.T) {
+	history, kept := kvtest.History{Keys: 3, Size: 10}, 0
+	for page := range 2 {
+		file, dir := written(t, history, 5), t.TempDir()
+		file[page*os.Getpagesize()+metaSum-1] ^= 1
+		kvtest.Must(t, os.WriteFile(filepath.Join(dir, "store"), file, 0o600))
+		if _, err := Open(filepath.Join(dir, "store")); !errors.Is(err, ErrFellBack) {
+			t.Fatalf("damage to page %d gave %v", page, err)
+		}
+		db := open(t, dir)
+		n, err := history.Applied(t, db)
+		kvtest.Must(t, errors.Join(err, db.Close()))
+		kept += n
+	}
+	if kept != 4+5 {
+		t.Errorf("the two stores kept %d commits", kept)
+	}
+}
+
+// Whatever is written over a part of the file, it holds all of its commits or says that it doesn't.
+func FuzzDamage(f *testing.F) {
+	const commits = 6
+	history := kvtest.History{Keys: 10, Size: 100}
+	file, path := written(f, history, commits), filepath.Join(f.TempDir(), "store")
+	pages := len(bytes.TrimRight(file, "\x00"))/os.Getpagesize() + 1
+	for page := range pages {
+		f.Add(uint8(page), uint16(10), []byte{1})
+	}
+	f.Fuzz(func(t *testing.T, page uint8, offset uint16, noise []byte) {
+		damaged := bytes.Clone(file)
+		copy(damaged[int(page)%pages*os.Getpagesize()+int(offset)%os.Getpagesize():], noise)
+		kvtest.Must(t, os.WriteFile(path, damaged, 0o600))
+		db, err := Open(path)
+		if err == nil {
+			defer db.Close()
+			var n int
+			if n, err = history.Applied(t, db); err == nil && n != commits {
+				t.Errorf("the store holds %d commits", n)
+			}
+		}
+		if err != nil && !errors.Is(err, kv.ErrDamaged) && !errors.Is(err, ErrFellBack) {
+			t.Error(err)
+		}
+	})
 }

@@ -1,6 +1,10 @@
 package boltkv
 
-import "golang.org/x/sys/windows"
+import (
+	"os"
+
+	"golang.org/x/sys/windows"
+)
 
 func freeSpace(dir string) int64 {
 	var free uint64
@@ -9,3 +13,6 @@ func freeSpace(dir string) int64 {
 	}
 	return int64(free)
 }
+
+// abandon closes a file on which bbolt has panicked.
+func abandon(file *os.File) { file.Close() }
