@@ -20,7 +20,7 @@ import (
 
 // An office has two desks, and a clock that stands still unless a test moves it.
 type office struct {
-	*testing.T
+	testing.TB
 	authority     *rostertest.Authority
 	bundle        *roster.Bundle
 	first, second *Desk
@@ -34,8 +34,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newOffice(t *testing.T) *office {
-	o := &office{T: t, authority: rostertest.New(rand.Reader, "tideline"), now: rostertest.Epoch}
+func newOffice(t testing.TB) *office {
+	o := &office{TB: t, authority: rostertest.New(rand.Reader, "tideline"), now: rostertest.Epoch}
 	for _, d := range []**Desk{&o.first, &o.second} {
 		*d = must(Open(t.TempDir(), rostertest.NewKey(rand.Reader)))
 		(*d).Now = func() time.Time { return o.now }

@@ -11,6 +11,7 @@ import (
 
 	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/invite"
+	"tideline.example/driftwood/internal/kv"
 	"tideline.example/driftwood/internal/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -59,7 +60,7 @@ func (l *ledger) invitation(name string) *Invited {
 	}
 	record := new(Invited)
 	if err := wire.Unmarshal(data, record); err != nil {
-		l.damage = fmt.Errorf("the invitation of %q: %w", name, err)
+		l.failure = kv.Damaged(fmt.Errorf("the invitation of %q: %w", name, err))
 		return nil
 	}
 	return record

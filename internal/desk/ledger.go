@@ -2,6 +2,7 @@ package desk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,15 +12,15 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/bbolt"
-
 	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/durable"
+	"tideline.example/driftwood/internal/kv"
+	"tideline.example/driftwood/internal/kv/boltkv"
 	"tideline.example/driftwood/internal/wire"
 	"tideline.example/driftwood/roster"
 )
 
-// The ledger is one bbolt bucket, whose keys start with one of these.
+// The ledger is one table, whose keys start with one of these.
 const (
 	formatKey        = "format"
 	networkKey       = "network"     // the fingerprint of the one network that the desk serves
@@ -34,99 +35,91 @@ const (
 	lockPatience = time.Minute
 )
 
-var bucketName = []byte("ledger")
-
 func ledgerPath(dir string) string { return filepath.Join(dir, "ledger.db") }
 
-// createLedger builds the file under another name, because bbolt's own creation is not atomic.
-func createLedger(dir string) error {
-	path := ledgerPath(dir)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	scratch, err := os.MkdirTemp(dir, "new-ledger-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(scratch)
-	db, err := bbolt.Open(ledgerPath(scratch), 0o600, nil)
-	if err != nil {
-		return err
-	}
-	err = db.Update(func(tx *bbolt.Tx) error {
-		bucket, err := tx.CreateBucket(bucketName)
-		if err != nil {
-			return err
+// lockFolder waits for other programs' transactions.
+func lockFolder(dir string) (*os.File, error) {
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		lock, err := durable.Lock(dir)
+		if !errors.Is(err, durable.ErrLocked) || time.Since(began) > lockPatience {
+			return lock, err
 		}
-		return bucket.Put([]byte(formatKey), []byte(ledgerFormat))
-	})
-	if err := errors.Join(err, db.Close()); err != nil {
-		return err
 	}
-	empty, err := os.ReadFile(ledgerPath(scratch))
+}
+
+// withStore has the file open only while use runs, so that a desk that redeems invitations all
+// day does not lock out a revocation. It creates a file that is missing.
+func withStore(dir string, use func(kv.Backend) error) error {
+	lock, err := lockFolder(dir)
 	if err != nil {
 		return err
 	}
-	if err := durable.CreateFile(path, empty, 0o600); !errors.Is(err, fs.ErrExist) {
+	defer lock.Close()
+	store, err := boltkv.Open(ledgerPath(dir))
+	if err == nil {
+		if err = use(store); errors.Is(err, kv.ErrDamaged) {
+			err = fmt.Errorf("%s: %w", ledgerPath(dir), err)
+		}
+		store.Close()
+	}
+	switch {
+	case errors.Is(err, kv.ErrDamaged):
+		return fmt.Errorf("%w\nRestore it from a backup, or move it away, since the relays have every card", err)
+	case errors.Is(err, boltkv.ErrFellBack):
+		return fmt.Errorf("%w\nRepeat the last command that enrolled, invited or revoked, and then this one", err)
+	}
+	return err
+}
+
+func createLedger(dir string) error {
+	if _, err := os.Stat(ledgerPath(dir)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return nil
+	return withStore(dir, func(kv.Backend) error { return nil })
 }
 
 // A ledger is one transaction. Damage that a read finds fails the whole of it.
 type ledger struct {
 	roster  *roster.Roster
-	bucket  *bbolt.Bucket
+	store   kv.Backend
 	written map[string][]byte // nil deletes
-	damage  error
+	failure error
 }
 
-// transact runs work on the ledger in dir, and stores its writes if it succeeds. The file is open
-// only meanwhile, so that a desk that redeems invitations all day does not lock out a revocation.
-func transact(dir string, b *roster.Bundle, work func(*ledger) error) (err error) {
-	path := ledgerPath(dir)
-	if _, err := os.Stat(path); err != nil {
+// transact runs work on the ledger in dir, and stores its writes if it succeeds.
+func transact(dir string, b *roster.Bundle, work func(*ledger) error) error {
+	if _, err := os.Stat(ledgerPath(dir)); err != nil {
 		return fmt.Errorf("%s is not an enroller's folder: %w", dir, err)
 	}
-	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockPatience})
-	if err != nil {
-		return fmt.Errorf("cannot open %s: %w", path, err)
-	}
-	defer db.Close()
-	tx, err := db.Begin(true)
-	if err != nil {
-		return err
-	}
-	defer tx.Rollback()
-
-	l := &ledger{roster: b.Roster, bucket: tx.Bucket(bucketName), written: make(map[string][]byte)}
-	if l.bucket == nil || string(l.get(formatKey)) != ledgerFormat {
-		return fmt.Errorf("%s is damaged, or a newer program wrote it", path)
-	}
-	if network := l.get(networkKey); network == nil {
-		l.written[networkKey] = []byte(b.Fingerprint())
-	} else if string(network) != b.Fingerprint() {
-		return fmt.Errorf("the enroller in %s serves the network %s, and this roster belongs to %s", dir, network, b.Fingerprint())
-	}
-	err = work(l)
-	if l.damage != nil {
-		return fmt.Errorf("%s is damaged (%w): restore it from a backup, or move it away, since the relays have every card", path, l.damage)
-	}
-	if err != nil || len(l.written) == 0 {
-		return err
-	}
-	// Within one transaction, bbolt takes quadratic time for keys that come out of order.
-	for _, key := range slices.Sorted(maps.Keys(l.written)) {
-		if value := l.written[key]; value != nil {
-			err = l.bucket.Put([]byte(key), value)
-		} else {
-			err = l.bucket.Delete([]byte(key))
+	return withStore(dir, func(store kv.Backend) error {
+		l := &ledger{roster: b.Roster, store: store, written: make(map[string][]byte)}
+		err := l.claim(dir, b.Fingerprint())
+		if err == nil {
+			err = work(l)
 		}
-		if err != nil {
+		if err = cmp.Or(l.failure, err); err != nil || len(l.written) == 0 {
 			return err
 		}
+		// Within one commit, bbolt takes quadratic time for keys that come out of order.
+		var writes []kv.Write
+		for _, key := range slices.Sorted(maps.Keys(l.written)) {
+			writes = append(writes, kv.Write{Key: []byte(key), Value: l.written[key]})
+		}
+		return store.Commit(writes)
+	})
+}
+
+// claim gives a new ledger its format and its network, and refuses any others.
+func (l *ledger) claim(dir, fingerprint string) error {
+	switch format, network := l.get(formatKey), l.get(networkKey); {
+	case format == nil:
+		l.written[formatKey], l.written[networkKey] = []byte(ledgerFormat), []byte(fingerprint)
+	case string(format) != ledgerFormat:
+		return fmt.Errorf("a newer Driftwood wrote %s: use that version", ledgerPath(dir))
+	case string(network) != fingerprint:
+		return fmt.Errorf("the enroller in %s serves the network %s, and this roster belongs to %s", dir, network, fingerprint)
 	}
-	return tx.Commit()
+	return nil
 }
 
 // transact is for work that signs, which only an active enroller may do.
@@ -141,15 +134,20 @@ func (l *ledger) get(key string) []byte {
 	if value, ok := l.written[key]; ok {
 		return value
 	}
-	return l.bucket.Get([]byte(key))
+	value, err := l.store.Get([]byte(key))
+	l.failure = cmp.Or(l.failure, err)
+	return value
 }
 
 // names lists what was stored under a prefix when the transaction began.
 func (l *ledger) names(prefix string) (names []string) {
-	cursor := l.bucket.Cursor()
-	for key, _ := cursor.Seek([]byte(prefix)); bytes.HasPrefix(key, []byte(prefix)); key, _ = cursor.Next() {
-		names = append(names, string(key[len(prefix):]))
-	}
+	l.failure = cmp.Or(l.failure, l.store.Scan([]byte(prefix), nil, func(key, _ []byte) bool {
+		name, ok := bytes.CutPrefix(key, []byte(prefix))
+		if ok {
+			names = append(names, string(name))
+		}
+		return ok
+	}))
 	return names
 }
 
@@ -161,7 +159,7 @@ func (l *ledger) anyCard(name string) *card.Card {
 	}
 	c, err := card.Parse(data)
 	if err != nil {
-		l.damage = fmt.Errorf("the card of %q: %w", name, err)
+		l.failure = kv.Damaged(fmt.Errorf("the card of %q: %w", name, err))
 	}
 	return c
 }
