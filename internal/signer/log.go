@@ -52,6 +52,9 @@ func (l log) newest() (*roster.Bundle, error) {
 
 func (l log) read(version uint64) (*roster.Bundle, error) {
 	b, err := cli.ReadRoster(l.path(version))
+	if err == nil && b.Roster.Version != version { // or the signer would count on from the wrong one
+		err = fmt.Errorf("%s holds version %d", l.path(version), b.Roster.Version)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w\nPut the published file of version %d in its place", err, version)
 	}

@@ -303,3 +303,30 @@ func FuzzFiles(f *testing.F) {
 		}
 	})
 }
+
+// Whatever stands in a folder's files, the signer does not go back to a version that it has used.
+func FuzzFolder(f *testing.F) {
+	o := newOffice(f, 1)
+	first := o.last
+	o.burn(first.Roster.Cells[0].Relays[0].Name)
+	o.Close()
+	recordsPath := filepath.Join(o.dir, recordsName)
+	records := must(os.ReadFile(recordsPath))
+	f.Add(records, o.last.Bytes())
+	f.Add(records, first.Bytes())
+	f.Fuzz(func(t *testing.T, records, newest []byte) {
+		if err := errors.Join(os.WriteFile(recordsPath, records, 0o600), os.WriteFile(o.LogPath(2), newest, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		o.log.lastListed(first.Roster.Enrollers)
+		s, err := Open(o.dir)
+		if err != nil {
+			return
+		}
+		defer s.Close()
+		if s.nextVersion() <= 2 {
+			t.Fatalf("version %d would be signed again", s.nextVersion())
+		}
+		s.Renew(o.terms)
+	})
+}
