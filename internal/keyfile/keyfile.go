@@ -80,6 +80,10 @@ func Load(path string, kind Kind, passphrase Passphrase) (ed25519.PrivateKey, er
 	if err != nil {
 		return nil, err
 	}
+	return open(path, file, kind, identity)
+}
+
+func open(path string, file []byte, kind Kind, identity age.Identity) (ed25519.PrivateKey, error) {
 	var plain []byte
 	opened, err := age.Decrypt(armor.NewReader(bytes.NewReader(text.Decode(file))), identity)
 	if err == nil {
@@ -90,8 +94,12 @@ func Load(path string, kind Kind, passphrase Passphrase) (ed25519.PrivateKey, er
 	} else if err != nil {
 		return nil, fmt.Errorf("%s is damaged, or is not a key file: %w", path, err)
 	}
+	return parse(path, plain, kind)
+}
+
+func parse(path string, plain []byte, kind Kind) (ed25519.PrivateKey, error) {
 	var found, encoded string
-	_, err = fmt.Sscanf(string(plain), contents, &found, &encoded)
+	_, err := fmt.Sscanf(string(plain), contents, &found, &encoded)
 	seed, _ := hex.DecodeString(encoded)
 	if err != nil || len(seed) != ed25519.SeedSize {
 		return nil, fmt.Errorf("%s holds no key that this version can read", path)

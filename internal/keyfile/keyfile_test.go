@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"filippo.io/age"
 )
 
 func TestKeyFile(t *testing.T) {
@@ -48,4 +51,25 @@ func TestKeyFile(t *testing.T) {
 	if _, err := (&Flags{PassphraseFile: write("empty", []byte("\n"))}).AskNew("the key"); err == nil {
 		t.Error("an empty passphrase is accepted")
 	}
+}
+
+func FuzzKeyFile(f *testing.F) {
+	key, path := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), filepath.Join(f.TempDir(), "key")
+	created := Create(path, Root, key, Passphrase{Text: "secret", WorkFactor: 1})
+	file, read := os.ReadFile(path)
+	identity, err := age.NewScryptIdentity("secret")
+	if err := errors.Join(created, read, err); err != nil {
+		f.Fatal(err)
+	}
+	identity.SetMaxWorkFactor(2) // or one changed digit takes seconds
+	f.Add(file)
+	f.Add(fmt.Appendf(nil, "driftwood-key 1 root %x\n", key.Seed()))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if got, err := open("key", data, Root, identity); err == nil && !got.Equal(key) {
+			t.Error("a changed file opens to another key")
+		}
+		if got, err := parse("key", data, Root); err == nil && !bytes.Contains(bytes.ToLower(data), fmt.Appendf(nil, "%x", got.Seed())) {
+			t.Error("the key is not the one in the text")
+		}
+	})
 }

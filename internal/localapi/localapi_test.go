@@ -2,17 +2,23 @@ package localapi_test
 
 import (
 	"bytes"
+	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/card"
 	dt "tideline.example/driftwood/internal/devicetest"
 	"tideline.example/driftwood/internal/localapi"
+	"tideline.example/driftwood/internal/seam"
 )
 
 type api struct {
@@ -135,4 +141,34 @@ func TestBadCallsStoreNothing(t *testing.T) {
 	if o := lines[localapi.Outgoing](response)[0]; response.StatusCode != http.StatusAccepted || o.State != "queued" || o.Code != "timeout" {
 		t.Errorf("a send that timed out: %d %+v", response.StatusCode, o)
 	}
+}
+
+// No call stops the device, and one that is refused as a bad request stores nothing.
+func FuzzCalls(f *testing.F) {
+	n, identity := dt.New(f, 1), dt.Must(card.NewIdentity("amina", rand.Reader))
+	inMemory := seam.Seams{Identity: identity, Pass: n.Enrol(identity.Public())[0]}
+	f.Add("POST /v1/send?to=bilal&id=a&wait=queued&timeout=1s", []byte("Road north is open"))
+	f.Add("POST /v1/alert?id=b&wait=queued", []byte(`{"to":["bilal","chen"],"body_base64":"AAE="}`))
+	f.Add("POST /v1/roster", n.Renew(time.Hour).Bytes())
+	for _, line := range []string{"GET /v1/inbox?after=1&limit=2&max_body=3&follow", "GET /v1/inbox/1/body", "GET /v1/outbox?after=1&limit=2",
+		"DELETE /v1/inbox/1,2", "DELETE /v1/inbox?through=3", "GET /v1/events?max_body=1", "GET /v1/status", "GET /v1/gaps", "GET /v1/roster"} {
+		f.Add(line, []byte{})
+	}
+	f.Fuzz(func(t *testing.T, line string, body []byte) {
+		method, target, _ := strings.Cut(line, " ")
+		address, err := url.ParseRequestURI(target)
+		if err != nil {
+			return
+		}
+		d := dt.Must(device.OpenWith("", device.Options{Offline: true}, inMemory))
+		defer d.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Millisecond) // some calls wait for ever
+		defer cancel()
+		request, answer := httptest.NewRequestWithContext(ctx, "GET", "/", bytes.NewReader(body)), httptest.NewRecorder()
+		request.Method, request.URL = method, address
+		localapi.Handler(d, nil).ServeHTTP(answer, request)
+		if status, err := d.Status(); err != nil || answer.Code == http.StatusBadRequest && status.Unsaved > 0 {
+			t.Fatalf("after %d %s: %+v, %v", answer.Code, answer.Body, status, err)
+		}
+	})
 }

@@ -163,3 +163,16 @@ func TestHostsFiles(t *testing.T) {
 		}
 	}
 }
+
+func FuzzParseHosts(f *testing.F) {
+	f.Add([]byte("a.test signer devices # the first\r\nb.test relays spares\n10.0.0.3 relays\n::1 relays\n"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		hosts, err := ParseHosts(data)
+		if err != nil {
+			return
+		}
+		if _, err := planOf(t, hosts, 1); err != nil {
+			t.Errorf("%v were accepted, and cannot run two cells: %v", hosts, err)
+		}
+	})
+}
