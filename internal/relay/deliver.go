@@ -139,6 +139,7 @@ func (r *Relay) arrived(c *conv, seq, size int) {
 
 // progressed follows an acknowledgement, whichever way it came.
 func (r *Relay) progressed(c *conv) {
+	c.rejected, c.lane.rejections = false, 0
 	if c.Held == 0 {
 		c.shown = nil
 	} else if c.shown != nil {
@@ -193,11 +194,18 @@ func (r *Relay) nextLetter(f *feed, l *lane) (*conv, int) {
 		case unpushed == 0 || view.stalled:
 		case unpushed&view.asked != 0:
 			return c, (unpushed & view.asked).First()
-		case f.session.prefer.Rank == 0 && r.follows(f, c, unpushed.First()):
+		case f.session.prefer.Rank == 0 && !r.shelved(c) && r.follows(f, c, unpushed.First()):
 			return c, unpushed.First()
 		}
 	}
 	return nil, 0
+}
+
+// shelved rations the repeats of what a recipient keeps rejecting. Mail that its sender has
+// garbled can never be acknowledged, and would otherwise use up the recipient's link for good.
+func (r *Relay) shelved(c *conv) bool {
+	const freeRejections = 256
+	return c.rejected && c.lane.rejections > freeRejections && r.host.Now() < c.lane.rejectedAt+slowestNotice
 }
 
 func (r *Relay) follows(f *feed, c *conv, seq int) bool {
@@ -260,7 +268,8 @@ func (r *Relay) recipientStuck(s *session, have *wire.Have) {
 	}
 	if have.Held&c.Held != 0 {
 		s.feed.recall(c, c.Held)
-		s.feed.view(c).stalled = true
+		s.feed.view(c).stalled, c.rejected = true, true
+		c.lane.rejections, c.lane.rejectedAt = c.lane.rejections+1, r.host.Now()
 		r.pump(s.feed)
 	}
 }

@@ -70,6 +70,9 @@ type lane struct {
 	forged   bool // its sender has tagged a false signature
 	reserved int  // letters taken past the quotas, less those that have gone since
 	queuedIn *feed
+
+	rejections int // by the recipient, since it last acknowledged anything
+	rejectedAt time.Duration
 }
 
 // A conv is a conversation. Its Token is the anchor until something is acknowledged.
@@ -82,6 +85,7 @@ type conv struct {
 	bytes    int64
 	stored   bool   // false for a draft, and again once it is dropped
 	spare    bool   // about to be dropped, and not offered to others
+	rejected bool   // the recipient could not use it as it is now
 	origin   origin // where the sender was last heard from
 	shown    *shown // what the recipient's session has been sent
 }
@@ -267,7 +271,7 @@ func (r *Relay) add(c *conv, opening *wire.Opening, l *wire.Letter, factor int64
 	r.saveLetter(c, l)
 	size := len(l.Body) + letterOverhead
 	c.Held |= wire.Only(l.Seq)
-	c.spare = false
+	c.spare, c.rejected = false, false
 	c.charge(1, int64(size))
 	r.saveConv(c)
 	r.counters.Stored++

@@ -61,7 +61,8 @@ func (r *Relay) checkWatches(f *feed) {
 		}
 		w := f.watches[0]
 		due := w.Due(f.patience(), f.window.ProgressAt)
-		if notices == noticesAtOnce || due <= now && !f.view(w.conv).noticed && !r.mayStepIn(f) {
+		noticed, shelved := f.view(w.conv).noticed, r.shelved(w.conv)
+		if notices == noticesAtOnce || due <= now && !noticed && !shelved && !r.mayStepIn(f) {
 			due = now + f.patience()
 		}
 		if due > now {
@@ -69,10 +70,14 @@ func (r *Relay) checkWatches(f *feed) {
 			return
 		}
 		f.watches = pace.Shift(f.watches)
-		if !f.view(w.conv).noticed {
+		if noticed {
+			continue
+		}
+		if !shelved {
 			r.stepIn(f, w)
 			notices++
 		}
+		r.watchLater(f, w.conv)
 	}
 }
 
@@ -95,6 +100,11 @@ func (r *Relay) stepIn(f *feed, w watch) {
 	} else {
 		f.session.link.Send(&wire.Have{Holding: c.Holding})
 	}
+}
+
+// watchLater waits ever longer before a conversation's next notice.
+func (r *Relay) watchLater(f *feed, c *conv) {
+	view := f.view(c)
 	view.noticed = true
 	view.notices++
 	r.host.After(pace.Backoff(f.patience(), 2*view.notices-1, slowestNotice), func() {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/lab/sim/world"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/wire"
 )
@@ -164,5 +165,29 @@ func TestOneKeyUnderTwoNamesDoesNotHoldUpAHandOff(t *testing.T) {
 	awaitSettled(n)
 	if queued := to.Home()[0].Status().Queued; queued != 2 {
 		t.Errorf("%d letters wait, not two", queued)
+	}
+}
+
+// Mail that its recipient cannot open is never acknowledged, and outlasts its sender's revocation.
+func TestMailThatCannotBeOpenedCostsLittleToKeepRefusing(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	th := steal(n, from)
+	for i := range uint64(200) {
+		c := th.open(to, wire.Header{Index: i})
+		c.secret[0]++
+		th.say(c.upload(1, 0, make([]byte, wire.MaxPart)))
+	}
+	n.PublishCards(from.Revoke())
+	n.Run(10 * minute)
+	pushed := tally(n, func(_, receiver *world.Node, f wire.Frame) int {
+		if letter, ok := f.(*wire.Deliver); ok && receiver == to.Node {
+			return len(letter.Body)
+		}
+		return 0
+	})
+	to.NetworkChanged()
+	n.AwaitReceived(soon, bystander(n, from, to).Send(to, 100))
+	if n.Run(30 * minute); *pushed > 100<<10 {
+		t.Errorf("%d bytes were pushed in half an hour", *pushed)
 	}
 }
