@@ -64,19 +64,25 @@ func (r *Relay) awaited(c *conv) bool {
 // trim bounds a pair's state (rule 13). Every owner keeps the same few finished conversations,
 // the latest. The one just touched stays a little longer: letters that need it may be next.
 func (r *Relay) trim(touched *conv) {
-	finished := 0
-	convs := touched.lane.convs
-	for i := len(convs) - 1; i >= 0; i-- {
-		c := convs[i]
-		c.spare = false
-		if len(convs) <= finishedConvs || c.Held != 0 || r.awaited(c) {
-			continue
+	finished := make([]*conv, 0, 2*finishedConvs)
+	for _, c := range touched.lane.convs {
+		if c.spare = false; c.Held == 0 {
+			finished = append(finished, c)
 		}
-		if finished++; finished > finishedConvs {
-			if c.spare = true; c != touched {
-				r.drop(c)
-				convs = touched.lane.convs
-			}
+	}
+	if len(finished) <= finishedConvs {
+		return
+	}
+	awaited := make(map[wire.ConvID]bool)
+	for _, c := range touched.lane.convs {
+		if c.Acked == 0 {
+			awaited[c.prev] = true
+		}
+	}
+	finished = slices.DeleteFunc(finished, func(c *conv) bool { return awaited[c.Conv] })
+	for _, c := range finished[:max(len(finished)-finishedConvs, 0)] {
+		if c.spare = true; c != touched {
+			r.drop(c)
 		}
 	}
 }
