@@ -114,11 +114,9 @@ func (l *label) sent(index uint64) int64 {
 	return min(max(int64(min(index, 1<<40))*1000+offset, 0), lastMs)
 }
 
-func (g *Gap) code(c *wire.Coder) { c.Name(&g.From); c.Uint(&g.After); c.Time(&g.At) }
-
 type gapRecord struct{ *Gap }
 
-func (g gapRecord) Code(c *wire.Coder) { g.code(c) }
+func (g gapRecord) Code(c *wire.Coder) { c.Name(&g.From); c.Uint(&g.After); c.Time(&g.At) }
 
 func (e *Endpoint) load() error {
 	if err := record.Claim(e.store, storeFormat); err != nil {

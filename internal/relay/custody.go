@@ -5,6 +5,7 @@ import (
 
 	"tideline.example/driftwood/internal/record"
 	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // locate works out where a mailbox lives, and whether its device still bears the name.
@@ -33,7 +34,7 @@ func (r *Relay) place(m *mailbox) {
 }
 
 // generation is that of the key record whose root signed the roster.
-func (r *Relay) generation() uint64 { return r.roster.Version / 1_000_000_000 }
+func (r *Relay) generation() uint64 { return r.roster.Version / roster.Window }
 
 func (r *Relay) putAside(m *mailbox) {
 	r.setAside(m, &aside{since: r.host.Clock().Wall, generation: r.generation()})

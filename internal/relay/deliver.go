@@ -149,12 +149,7 @@ func (r *Relay) progressed(c *conv) {
 	if f == nil {
 		return
 	}
-	now := r.host.Now()
-	f.window.ProgressAt, f.rescued = now, 0
-	for len(f.flights) > 0 && !f.flights[0].conv.Held.Has(f.flights[0].seq) {
-		f.window.Land(f.flights[0].Flight, now)
-		f.flights = pace.Shift(f.flights)
-	}
+	f.window.ProgressAt, f.rescued = r.host.Now(), 0
 	f.dropMetWatches()
 	if f.session.prefer.Rank == 0 && f.mailbox.letters > 0 {
 		f.enqueue(c.lane)
@@ -171,6 +166,10 @@ func (f *feed) enqueue(l *lane) {
 
 // pump pushes one letter from each lane in turn, while the window has room.
 func (r *Relay) pump(f *feed) {
+	for len(f.flights) > 0 && !f.flights[0].conv.Held.Has(f.flights[0].seq) {
+		f.window.Land(f.flights[0].Flight, r.host.Now())
+		f.flights = pace.Shift(f.flights)
+	}
 	var c *conv
 	var seq int
 	f.turns.Serve(&f.window, func(l *lane) (has, small bool) {
