@@ -93,6 +93,9 @@ func (r *Relay) mayStepIn(f *feed) bool {
 // all is being acknowledged: that saves the device a round trip.
 func (r *Relay) stepIn(f *feed, w watch) {
 	c, view := w.conv, f.view(w.conv)
+	if c.rejected {
+		c.lane.rejectedAt = r.host.Now() // the rest stay shelved while this one is tried
+	}
 	if f.session.prefer.Rank == 1 && view.notices == 0 && f.window.ProgressAt <= w.At &&
 		f.rescued+int(c.bytes) <= rescueBytes && view.pushed&c.Held == 0 && r.follows(f, c, c.Held.First()) {
 		f.rescued += int(c.bytes)
