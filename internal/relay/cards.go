@@ -122,11 +122,22 @@ func (r *Relay) learn(c *card.Card) bool {
 		if r.place(m); wasRevoked && r.mustHandOff(m) {
 			r.restartCustody()
 		}
+		r.tellSenders(m)
 	}
 	if s := r.sessions[c.Name]; s != nil {
 		r.reviewSession(s)
 	}
 	return true
+}
+
+// tellSenders shows a lost phone's new card to those who have mail waiting for it. Their next
+// offer would find out too, but that may be hours away.
+func (r *Relay) tellSenders(m *mailbox) {
+	for _, l := range m.lanes {
+		if last := l.convs[len(l.convs)-1]; m.revoked && last.Held != 0 {
+			r.reply(last.origin, r.cardFrame(m.name))
+		}
+	}
 }
 
 func (r *Relay) reviveSender(s *sender) {
