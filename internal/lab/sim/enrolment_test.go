@@ -153,3 +153,14 @@ func TestOwnersThatNeverSawALostPhonesCardStillRedirectItsMail(t *testing.T) {
 	lost.Replace()
 	n.AwaitReceived(2*minute, m)
 }
+
+func TestASenderHearsOfAReplacementWithoutAsking(t *testing.T) {
+	n, from, lost := start(t, Config{Cells: 2})
+	lost.Destroy()
+	m := from.Send(lost, 100)
+	n.Run(20 * minute)
+	n.PublishCards(lost.Revoke())
+	n.Run(second)
+	n.PublishCards(lost.Replace().Card)
+	n.AwaitReceived(soon, m)
+}

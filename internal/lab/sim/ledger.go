@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tideline.example/driftwood/internal/lab/sim/world"
@@ -16,17 +17,18 @@ import (
 type ledger struct {
 	bearers map[string]*Device // the newest device of each name
 	convs   map[wire.ConvID]*conversation
-	byTag   map[tag]*letter
+	byTag   map[tag][]*letter
 
 	// Lossy is for scripts that go beyond the fault model: relays may then lose saved mail.
 	Lossy bool
 }
 
 func newLedger() ledger {
-	return ledger{bearers: make(map[string]*Device), convs: make(map[wire.ConvID]*conversation), byTag: make(map[tag]*letter)}
+	return ledger{bearers: make(map[string]*Device), convs: make(map[wire.ConvID]*conversation), byTag: make(map[tag][]*letter)}
 }
 
 type conversation struct {
+	id      wire.ConvID
 	header  wire.Header
 	to      *Device
 	cipher  proof.Cipher
@@ -112,7 +114,7 @@ func (n *Network) enter(from *Device, f *wire.Upload) {
 		if f.Opening == nil {
 			n.Failf("%s began a conversation without its header", from)
 		}
-		c = &conversation{header: f.Opening.Header}
+		c = &conversation{id: f.Conv, header: f.Opening.Header}
 		c.to = n.Devices[slices.IndexFunc(n.Devices, func(d *Device) bool { return d.Card.KeyID() == c.header.ToKey })]
 		secret, err := proof.OpenHeader(f.Conv, &c.header, c.to.Identity)
 		n.must(err)
@@ -139,7 +141,7 @@ func (n *Network) enter(from *Device, f *wire.Upload) {
 		}
 		l.message = before.message
 	}
-	c.letters[seq], n.byTag[l.tag], l.message.letters = l, l, append(l.message.letters, l)
+	c.letters[seq], n.byTag[l.tag], l.message.letters = l, append(n.byTag[l.tag], l), append(l.message.letters, l)
 }
 
 // stored follows a relay's synced writes.
@@ -152,7 +154,11 @@ func (r *Relay) stored(key string, value []byte) {
 	if wire.Unmarshal(value, &read) != nil {
 		return
 	}
-	if l := r.net.byTag[tagOf(read.Body)]; l != nil {
+	for _, l := range r.net.byTag[tagOf(read.Body)] {
+		// A sender that crashed before its header was on disk may seal the same letter to a replacement.
+		if !strings.Contains(key, string(l.conv.id[:])) {
+			continue
+		}
 		r.rows[key], l.on = l, append(l.on, r)
 		if !slices.Contains(l.ever, r) {
 			l.ever, l.since[r] = append(l.ever, r), r.machine.Bundle().Roster.Version

@@ -133,7 +133,7 @@ func (d *Device) read(in endpoint.Incoming) {
 func (d *Device) checkSkipped(missing, next *Message) {
 	n := d.net
 	switch {
-	case missing.Received && n.replaced(d):
+	case n.replaced(d) && (missing.Received || missing.lostToRestore()):
 	case !d.restored || !missing.begun():
 		n.Failf("P2: %s received %s without %s", d, next, missing)
 	case !slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == next.From.Identity.Name }):

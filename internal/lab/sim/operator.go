@@ -58,10 +58,21 @@ func (o *operator) Received(l host.Link, f wire.Frame) {
 }
 
 func (o *operator) Closed(l host.Link, _ error) {
-	if e := o.errands[l]; e.version > 0 && e.to.Seated() {
-		o.process.After(time.Second, func() { o.run(e) })
+	if e := o.errands[l]; e.version > 0 {
+		o.process.After(time.Second, func() { o.retry(e) })
 	}
 	delete(o.errands, l)
+}
+
+// retry turns to the present relays once the one that it was for has lost its seat.
+func (o *operator) retry(e errand) {
+	targets := []*Relay{e.to}
+	if !e.to.Seated() {
+		targets = e.to.net.Seated()
+	}
+	for _, e.to = range targets {
+		o.run(e)
+	}
 }
 
 // PublishCards gives cards to the relays, or to all that are seated, trying until each has them.

@@ -14,7 +14,8 @@ const (
 	rosterBound = 60 * time.Second // P3
 	settleBound = 120 * time.Second
 	// A sender whose acknowledgement went astray asks for it at doubling intervals, through each
-	// relay in turn, so it may learn of a delivery some multiples of the message's age later.
+	// relay in turn, so it may learn of a delivery, or of a replacement, some
+	// multiples of the message's age later.
 	toldBound = 20 * time.Minute
 )
 
@@ -94,15 +95,25 @@ func (n *Network) outstanding(told bool) (debts []string) {
 		saved := !n.Lossy && slices.ContainsFunc(m.letters, func(l *letter) bool { return l.saved && l.conv.to == to })
 		switch {
 		case !kept && from.restored && to.restored && m.awaitsForgotten():
+		case !told && n.replaced(to) && !m.sealedTo(to) && len(m.letters) > 0: // its sender has yet to hear
 		case sending && slices.Contains(from.pending, m):
 			debts = append(debts, fmt.Sprint(m, " is not answered"))
-		case (kept || saved) && !m.Received && (!to.restored || !m.begun()):
+		case (kept || saved) && !m.Received && !m.lostToRestore():
 			debts = append(debts, fmt.Sprintf("%s is not received (saved: %v, reason: %q, %s)", m, m.Saved, m.Outgoing().Reason, m.whereabouts()))
 		case told && kept && m.Outgoing().State != endpoint.Delivered:
 			debts = append(debts, fmt.Sprintf("%s is received, and its sender does not know (reason: %q)", m, m.Outgoing().Reason))
 		}
 	}
 	return debts
+}
+
+func (m *Message) sealedTo(d *Device) bool {
+	return slices.ContainsFunc(m.letters, func(l *letter) bool { return l.conv.to == d })
+}
+
+// lostToRestore reports whether a device acknowledged a part of the message, and then forgot it.
+func (m *Message) lostToRestore() bool {
+	return slices.ContainsFunc(m.letters, func(l *letter) bool { return l.acknowledged() && l.conv.to.restored })
 }
 
 // awaitsForgotten is the one limit of rule 13. With both ends restored, a conversation may follow
