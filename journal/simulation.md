@@ -42,6 +42,7 @@ All are fixed, and each has a script.
 | 7 | A removed relay with no mail was safe to destroy before anyone had its cards, so a revocation could be lost. | A seed | It waits until two successors have them. |
 | 8 | A slow relay that always answered just in time raised the device's patience to 27 s and kept the lead: 30 messages took four minutes. | A seed | The device leaves a relay whose uploads take far longer than words. |
 | 9 | Fresh owners took mail for a lost phone before they had any card of that name, and never told the sender of its replacement. | A seed, 1 in 10,000 | A new card places every mailbox of the name. |
+| 10 | Mail for a lost phone was sealed again only when its sender next asked, which for old mail is hours away. | A seed, 1 in 30,000 | Owners send the new card to the senders. |
 
 ## Breaking the rules on purpose
 
@@ -96,8 +97,13 @@ Each of these began as a failing seed that we chose not to fix.
 - A restored sender may give a replacement phone, late, what it had already delivered to the phone before.
 - With both ends restored, and the sender then lost before its second offer, mail can wait for ever.
 - A sender whose acknowledgement went astray asks at doubling intervals, so it gets 20 minutes, not 120 s, to show "delivered".
+  The same holds for hearing of a replacement, when the owners' word of it is lost.
 
 Bug 6 is narrowed, not closed: a disk that is lost and refilled within one of the sender's retries can still leave one copy.
+
+One more hole showed as a false alarm of the ledger, and is open. A sender that crashes, or is restored, before a sealed header is on
+its disk seals the same secret again. If the recipient was replaced meanwhile, the lost phone knows that conversation's secret. It
+learns no text that was not already sealed to it, but with a lying relay it could acknowledge those letters in its replacement's place.
 
 A simulated loop takes no time and links have no TLS, so overload, memory, damaged files and the real stores are for the lab's
 workloads and the tests of those packages. Networks have 1 to 7 cells and a handful of devices.
