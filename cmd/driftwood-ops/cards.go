@@ -41,14 +41,11 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	e, err := c.open(ctx)
+	e, err := c.openFor(ctx, names)
 	if err != nil {
 		return err
 	}
 	if err := durable.MkdirAll(c.Out); err != nil {
-		return err
-	}
-	if err := e.lookUpIfPossible(ctx, names); err != nil {
 		return err
 	}
 	cards, err := e.Enrol(e.bundle, requests, c.Replace)
@@ -93,15 +90,11 @@ func readRequests(args []string) (requests []*card.Request, names []string, err 
 	}
 	requests, names = make([]*card.Request, len(paths)), make([]string, len(paths))
 	return requests, names, forEach("Reading requests", len(paths), func(i int) error {
-		text, err := cli.ReadFile(paths[i], card.MaxRequestSize)
-		if err != nil {
-			return err
+		request, err := cli.ReadAs(paths[i], card.MaxRequestSize, card.ParseRequest)
+		if err == nil {
+			requests[i], names[i] = request, request.Name
 		}
-		if requests[i], err = card.ParseRequest(text); err != nil {
-			return fmt.Errorf("%s: %w", paths[i], err)
-		}
-		names[i] = requests[i].Name
-		return nil
+		return err
 	})
 }
 
@@ -122,11 +115,8 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 			return cli.WithStatus(cli.WrongCall, err)
 		}
 	}
-	e, err := c.open(ctx)
+	e, err := c.openFor(ctx, c.Names)
 	if err != nil {
-		return err
-	}
-	if err := e.lookUpIfPossible(ctx, c.Names); err != nil {
 		return err
 	}
 	cards, err := e.Revoke(e.bundle, c.Names)

@@ -88,6 +88,21 @@ func (f *deskFlags) open(ctx context.Context) (*enroller, error) {
 	return e, e.CheckActive(e.bundle.Roster)
 }
 
+// openFor opens the desk to decide on some names. It goes on without the relays' word on them,
+// since the ledger knows this enroller's own cards.
+func (f *deskFlags) openFor(ctx context.Context, names []string) (*enroller, error) {
+	e, err := f.open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = e.lookUp(ctx, names)
+	if _, missed := errors.AsType[*ops.QuorumError](err); missed {
+		cli.Remarkf("Could not check what other enrollers have signed: %v.", err)
+		return e, nil
+	}
+	return e, err
+}
+
 func (e *enroller) reporting(doing string) ops.Client {
 	client := e.client
 	client.Progress = progress(doing)
@@ -102,16 +117,6 @@ func (e *enroller) lookUp(ctx context.Context, names []string) error {
 		return err
 	}
 	return missed
-}
-
-// lookUpIfPossible goes on without the relays, since the ledger knows this enroller's own cards.
-func (e *enroller) lookUpIfPossible(ctx context.Context, names []string) error {
-	err := e.lookUp(ctx, names)
-	if _, missed := errors.AsType[*ops.QuorumError](err); missed {
-		cli.Remarkf("Could not check what other enrollers have signed: %v.", err)
-		return nil
-	}
-	return err
 }
 
 func (e *enroller) publish(ctx context.Context, cards []*card.Card) error {

@@ -21,7 +21,7 @@ type inviteCommand struct {
 	jsonFlag
 	Out      string        `default:"invitations" placeholder:"DIR" help:"Write invitations.csv, and each NAME.txt and NAME.png, here."`
 	Column   string        `placeholder:"HEADING" help:"The column with the names (default: the one headed device, username or name)."`
-	ValidFor time.Duration `default:"336h" help:"How long the invitations last."`
+	ValidFor time.Duration `default:"14d" help:"How long the invitations last."`
 	Replace  bool          `help:"Invite enrolled names too. An old device is cut off when its invitation is used."`
 	DryRun   bool          `help:"Only read the list, and print the names that it would invite."`
 	List     string        `arg:"" help:"The staff list, as CSV."`
@@ -42,7 +42,7 @@ type invitationLine struct {
 
 func (c *inviteCommand) Run(ctx context.Context) error {
 	if c.ValidFor < time.Second {
-		return cli.Usagef("--valid-for must be a second or more, such as 336h")
+		return cli.Usagef("--valid-for must be a second or more, such as 14d")
 	}
 	data, err := cli.ReadFile(c.List, staff.MaxSize)
 	if err != nil {
@@ -62,14 +62,11 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 		}
 		return err
 	}
-	e, err := c.open(ctx)
+	e, err := c.openFor(ctx, names)
 	if err != nil {
 		return err
 	}
 	if err := durable.MkdirAll(c.Out); err != nil {
-		return err
-	}
-	if err := e.lookUpIfPossible(ctx, names); err != nil {
 		return err
 	}
 	invitations, err := e.Invite(e.bundle, names, c.ValidFor, c.Replace)
@@ -124,8 +121,7 @@ func (c *redeemCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, stop := untilStopped(ctx)
-	defer stop()
+	ctx = cli.UntilStopped(ctx)
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	return e.client.ServeDesk(ctx, e.bundle, e.Clerk(func(r *desk.Redemption) {
 		if r.Card == nil {

@@ -2,12 +2,8 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
-	"os/signal"
-	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -40,14 +36,8 @@ func (commands) Help() string {
 
 func main() {
 	cli.Main("driftwood-ops", "Operate a Driftwood network.", new(commands), kong.Vars{
-		"patience": ops.DefaultPatience.String(), "desk": defaultDir("driftwood-ops"), "mirror": defaultDir("driftwood-mirror"),
+		"patience": ops.DefaultPatience.String(), "desk": cli.DefaultDir("driftwood-ops"), "mirror": cli.DefaultDir("driftwood-mirror"),
 	})
-}
-
-// defaultDir is in the working directory for a user without a home.
-func defaultDir(name string) string {
-	config, _ := os.UserConfigDir()
-	return filepath.Join(config, name)
 }
 
 // relayFlags is for every command that talks to relays.
@@ -75,11 +65,6 @@ func (f jsonFlag) print(object any, format string, args ...any) error {
 	}
 	_, err := fmt.Printf(format+"\n", args...)
 	return err
-}
-
-// untilStopped is for the commands that run until they are told to end.
-func untilStopped(ctx context.Context) (context.Context, context.CancelFunc) {
-	return signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 }
 
 // count writes "1 card" or "2 cards".

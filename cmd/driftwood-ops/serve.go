@@ -39,7 +39,7 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 		return err
 	}
 	client := c.client()
-	if !c.empty() || c.Dir != defaultDir("driftwood-ops") {
+	if !c.empty() || c.Dir != cli.DefaultDir("driftwood-ops") {
 		e, err := c.open(ctx)
 		if err != nil {
 			return err
@@ -50,8 +50,7 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, stop := untilStopped(ctx)
-	defer stop()
+	ctx = cli.UntilStopped(ctx)
 	client.Memory = c.memory()
 	page := console.New(client)
 	go page.Watch(ctx, b)
@@ -99,8 +98,7 @@ func (c *mirrorCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("http://%s/\n", listener.Addr())
 
-	ctx, stop := untilStopped(ctx)
-	defer stop()
+	ctx = cli.UntilStopped(ctx)
 	parts, ctx := errgroup.WithContext(ctx)
 	parts.Go(func() error { mirror.Follow(ctx, c.client()); return nil })
 	parts.Go(func() error { keepNewest(ctx, mirror, path); return nil })

@@ -9,9 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"os/signal"
-	"path/filepath"
-	"syscall"
 
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
@@ -30,9 +27,8 @@ type commands struct {
 func (commands) Help() string { return initCommand{}.Help() }
 
 func main() {
-	base, _ := os.UserConfigDir()
 	cli.Main("driftwood-relay", "A Driftwood relay stores and forwards sealed messages.", new(commands),
-		kong.Vars{"dir": filepath.Join(base, "driftwood-relay")})
+		kong.Vars{"dir": cli.DefaultDir("driftwood-relay")})
 }
 
 type folder struct {
@@ -108,10 +104,8 @@ func (c *runCommand) Run(ctx context.Context) (err error) {
 	if config.Listener, err = net.Listen("tcp", c.Listen); err != nil {
 		return fmt.Errorf("%w: choose another address with --listen", err)
 	}
-	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	relayd.TuneRuntime()
-	return relayd.Run(ctx, config)
+	return relayd.Run(cli.UntilStopped(ctx), config)
 }
 
 func (c *runCommand) logger() *slog.Logger {

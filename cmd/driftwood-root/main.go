@@ -2,9 +2,6 @@
 package main
 
 import (
-	"os"
-	"path/filepath"
-
 	"github.com/alecthomas/kong"
 
 	"tideline.example/driftwood/internal/cli"
@@ -28,9 +25,7 @@ type folder struct {
 }
 
 func main() {
-	// Without a home, the default is a folder in the working directory.
-	config, _ := os.UserConfigDir()
 	description := "Signs the rosters of a Driftwood network. Run it on a machine that is offline.\n\n" +
 		cli.Example("driftwood-root burn --dir root c01-b --with c01-d.relay --out v48.roster")
-	cli.Main("driftwood-root", description, new(commands), kong.Vars{"dir": filepath.Join(config, "driftwood-root")})
+	cli.Main("driftwood-root", description, new(commands), kong.Vars{"dir": cli.DefaultDir("driftwood-root")})
 }

@@ -117,18 +117,6 @@ func (f *signing) release(s *signer.Signer, d *signer.Draft) error {
 	return nil
 }
 
-// readAs reads a file that a person named, and names it in any error.
-func readAs[T any](path string, most int, parse func([]byte) (T, error)) (value T, err error) {
-	data, err := cli.ReadFile(path, most)
-	if err != nil {
-		return value, err
-	}
-	if value, err = parse(data); err != nil {
-		err = fmt.Errorf("%s: %w", path, err)
-	}
-	return value, err
-}
-
 type signCommand struct {
 	Plan string `required:"" placeholder:"FILE" help:"The cells, mirrors and enrollers, in TOML. 'show --plan' prints a roster's."`
 	signing
@@ -139,7 +127,7 @@ func (*signCommand) Help() string {
 }
 
 func (c *signCommand) Run() error {
-	plan, err := readAs(c.Plan, signer.MaxPlan, signer.ParsePlan)
+	plan, err := cli.ReadAs(c.Plan, signer.MaxPlan, signer.ParsePlan)
 	if err != nil {
 		return err
 	}
@@ -170,7 +158,7 @@ func (*burnCommand) Help() string {
 func (c *burnCommand) Run() error {
 	var with []roster.Relay
 	for _, path := range c.With {
-		relay, err := readAs(path, signer.MaxPlan, signer.ParseRelay)
+		relay, err := cli.ReadAs(path, signer.MaxPlan, signer.ParseRelay)
 		if err != nil {
 			return err
 		}

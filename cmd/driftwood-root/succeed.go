@@ -48,7 +48,7 @@ func (c *succeedCommand) Run() error {
 	}
 	plan := signer.PlanOf(p.From.Roster)
 	if c.Plan != "" {
-		if plan, err = readAs(c.Plan, signer.MaxPlan, signer.ParsePlan); err != nil {
+		if plan, err = cli.ReadAs(c.Plan, signer.MaxPlan, signer.ParsePlan); err != nil {
 			return err
 		}
 	}
@@ -150,7 +150,7 @@ func (c *succeedCommand) quorum(p *signer.Proposal) (keys []*signer.Successor, e
 		return nil, cli.Usagef("give one --key-passphrase-file for each --key, or none")
 	}
 	for _, path := range c.Approval {
-		if _, err := readAs(path, roster.MaxSize, func(data []byte) (any, error) { return nil, p.Add(data) }); err != nil {
+		if _, err := cli.ReadAs(path, roster.MaxSize, func(data []byte) (any, error) { return nil, p.Add(data) }); err != nil {
 			return nil, err
 		}
 	}
@@ -210,7 +210,7 @@ func (*approveCommand) Help() string {
 }
 
 func (c *approveCommand) Run() error {
-	p, err := readAs(c.Proposal, roster.MaxSize, signer.ParseProposal)
+	p, err := cli.ReadAs(c.Proposal, roster.MaxSize, signer.ParseProposal)
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ func (c *inboxCommand) Run(ctx context.Context) error {
 	}
 	need, options, first := share.Disk, "", c.After
 	if c.Follow {
-		ctx, need, options = untilStopped(ctx), share.Network, "&follow"
+		ctx, need, options = cli.UntilStopped(ctx), share.Network, "&follow"
 	}
 	out := bufio.NewWriter(os.Stdout)
 	err := c.use(ctx, need, func(client *localapi.Client) error {

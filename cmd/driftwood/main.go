@@ -4,9 +4,7 @@ package main
 import (
 	"context"
 	"os"
-	"os/signal"
 	"path/filepath"
-	"syscall"
 
 	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/durable"
@@ -71,11 +69,4 @@ func (f folder) use(ctx context.Context, need share.Need, work func(*localapi.Cl
 
 type format struct {
 	JSON bool `help:"Print one JSON object a line."`
-}
-
-// untilStopped returns a context that ends at the first signal to stop. A second one kills.
-func untilStopped(ctx context.Context) context.Context {
-	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
-	return ctx
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"tideline.example/driftwood/device"
@@ -14,6 +15,7 @@ import (
 	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/localweb"
 	"tideline.example/driftwood/internal/share"
+	"tideline.example/driftwood/internal/thin"
 )
 
 type runCommand struct {
@@ -30,11 +32,12 @@ func (runCommand) Help() string {
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
-	stayThin()
+	runtime.GOMAXPROCS(2) // the protocol runs on one thread, and each core would have its own caches
+	busy := thin.Heap()
 	if err := c.enter(); err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(untilStopped(ctx))
+	ctx, stop := context.WithCancel(cli.UntilStopped(ctx))
 	defer stop()
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	hold, err := share.Attach(ctx, share.Daemon, device.Options{
@@ -47,7 +50,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	socket, _ := filepath.Abs(share.Socket)
 	log.Info("running", "api", socket)
 	go logStatus(ctx, hold.Device, log)
-	go trimWhenIdle(ctx, hold.Device)
+	go hold.Device.WaitStatus(ctx, func(device.Status) bool { busy(); return false })
 
 	if c.Chat {
 		err = c.serveChat(ctx, hold.Device, log)

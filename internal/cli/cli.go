@@ -6,9 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/alecthomas/kong"
 
@@ -64,6 +65,7 @@ func Run(name, description string, grammar any, args []string, options ...kong.O
 		kong.Embed(new(struct {
 			Version kong.VersionFlag `help:"Print the program's version."`
 		})),
+		durationsInDays,
 		kong.BindTo(context.Background(), (*context.Context)(nil)),
 	}, options...)...)
 	command, err := parser.Parse(args)
@@ -72,6 +74,10 @@ func Run(name, description string, grammar any, args []string, options ...kong.O
 		called := name
 		if errors.As(err, &parsing) && parsing.Context.Selected() != nil {
 			called += " " + parsing.Context.Selected().Path()
+		} else if parsing != nil && len(args) == 0 {
+			parser.Stdout = os.Stderr
+			parsing.Context.PrintUsage(false)
+			return WrongCall
 		}
 		err = Usagef("%w\nRun '%s --help' to see how to call it.", err, called)
 	} else if err = command.Run(); err == nil {
@@ -88,16 +94,9 @@ func Run(name, description string, grammar any, args []string, options ...kong.O
 // Example formats command lines for a Help method.
 func Example(lines ...string) string { return "Example:\n\n    " + strings.Join(lines, "\n    ") }
 
-// ReadFile reads a file that a person named, and refuses one of more than most bytes.
-func ReadFile(path string, most int) ([]byte, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	data, err := io.ReadAll(io.LimitReader(f, int64(most)+1))
-	if err == nil && len(data) > most {
-		return nil, fmt.Errorf("%s is larger than the limit of %d bytes: is it the right file?", path, most)
-	}
-	return data, err
+// UntilStopped returns a context that ends at the first signal to stop. A second one kills.
+func UntilStopped(ctx context.Context) context.Context {
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx
 }

@@ -152,8 +152,8 @@ func (d *Desk) Revoke(b *roster.Bundle, names []string) (cards []*card.Card, err
 					wrong.add(name, err)
 					continue
 				}
-				c.Revoked, c.Serial = true, serial
-				d.sign(l, c)
+				c = card.Revoke(l.roster.Network, d.key, c, serial)
+				l.putCard(c)
 				cards = append(cards, c)
 			}
 		}

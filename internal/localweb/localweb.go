@@ -39,9 +39,6 @@ func Listen(address string) (*Site, error) {
 // URL is the link to give to the user. It ends in a slash, and whoever has it gets in.
 func (s *Site) URL() string { return "http://" + s.listener.Addr().String() + "/" + s.secret + "/" }
 
-// Close frees the port of a site that will not be served after all.
-func (s *Site) Close() error { return s.listener.Close() }
-
 // Serve answers until ctx ends. The handler sees paths without the secret, so its pages must
 // use relative links.
 func (s *Site) Serve(ctx context.Context, handler http.Handler) error {

@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"maps"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"tideline.example/driftwood/internal/lab/workload"
 	"tideline.example/driftwood/internal/live"
 	"tideline.example/driftwood/internal/seam"
+	"tideline.example/driftwood/internal/thin"
 )
 
 // inboxPage is how many messages are read at once after a restart.
@@ -36,7 +36,7 @@ type driftwood struct {
 func openDriftwood(d *device, with system.Device) (system.Client, error) {
 	c, job := &driftwood{lab: d, active: func() {}}, d.pack.job
 	if len(job.Devices) == 1 {
-		c.active = manageMemoryAsTheDaemonDoes()
+		c.active = thin.Heap() // as "driftwood run", whose memory this process stands for
 	}
 	seams := seam.Seams{Notify: c.notify, Clock: func() host.Reading {
 		now := live.SystemClock()
@@ -73,15 +73,6 @@ func openDriftwood(d *device, with system.Device) (system.Client, error) {
 		}
 	}()
 	return c, nil
-}
-
-// manageMemoryAsTheDaemonDoes gives a process with one device the settings of "driftwood run",
-// whose memory it stands for.
-func manageMemoryAsTheDaemonDoes() (active func()) {
-	const lull = 5 * time.Second
-	debug.SetGCPercent(50)
-	trim := time.AfterFunc(lull, debug.FreeOSMemory)
-	return func() { trim.Reset(lull) }
 }
 
 func (c *driftwood) Send(m system.Message) {
