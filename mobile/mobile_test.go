@@ -1,9 +1,12 @@
 package mobile
 
 import (
+	"bytes"
+	"net"
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/card"
 	dt "tideline.example/driftwood/internal/devicetest"
 )
 
@@ -40,4 +43,37 @@ func TestABackgroundSync(t *testing.T) {
 	if dt.Must(phone.SyncUntil(in(3 * time.Second))) {
 		t.Error("a sync with no relays reported success")
 	}
+}
+
+func TestAPhoneJoinsCarriesARosterAndDeletesMail(t *testing.T) {
+	n, dir := dt.Start(t, 1), t.TempDir()
+	if err := JoinByInvitation(dir, "DRIFTWOOD:AAAA", in(time.Second)); err == nil {
+		t.Error("a damaged invitation was taken")
+	}
+	pass := n.Enrol(dt.Must(card.ParseRequest(dt.Must(CreateKeys(dir, "amina")))))[0].Bytes()
+	if Join(dir, pass, "another") == nil {
+		t.Error("joined a network with another fingerprint")
+	}
+	dt.Check(Join(dir, pass, n.Bundle.Fingerprint()))
+	phone, heard := dt.Must(Open(dir, "")), make(recorder, 1)
+	defer phone.Close()
+	phone.Listen(heard)
+	phone.NetworkChanged()
+	dt.Must(n.Device("bilal").Send(dt.Context(t), "amina", []byte("ping"), ""))
+	dt.Check(phone.DeleteIncoming((<-heard).Pos))
+	if m, gap := dt.Must(phone.NextIncoming(0)), dt.Must(phone.GapAt(0)); m != nil || gap != nil {
+		t.Errorf("a deleted message left %+v and the gap %+v", m, gap)
+	}
+
+	n.StopRelays()
+	neighbour := dt.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer neighbour.Close()
+	phone.SetNeighbours(" " + neighbour.Addr().String() + " ")
+	renewed := n.Renew(time.Hour).Bytes()
+	dt.Check(phone.ImportRoster(renewed))
+	if !bytes.Equal(dt.Must(phone.ExportRoster()), renewed) {
+		t.Error("the exported roster is not the imported one")
+	}
+	dt.Check(neighbour.(*net.TCPListener).SetDeadline(time.Now().Add(dt.Patience)))
+	dt.Must(neighbour.Accept()).Close()
 }

@@ -31,7 +31,7 @@ type publicationLine struct {
 	Version       uint64   `json:"version"`
 	Took          []string `json:"took"`
 	Missed        []string `json:"missed"`
-	Settled       bool     `json:"settled"`
+	Settled       *bool    `json:"settled,omitempty"` // known only after a wait
 	SafeToDestroy []string `json:"safe_to_destroy,omitempty"`
 }
 
@@ -75,7 +75,7 @@ func (c *publishCommand) Run(ctx context.Context) error {
 	if c.Wait {
 		var s *ops.Survey
 		s, err = c.wait(ctx, client, unasked)
-		line.Settled = err == nil
+		line.Settled = new(err == nil)
 		for _, relay := range s.RemovedRelays() {
 			if relay.SafeToDestroy {
 				line.SafeToDestroy = append(line.SafeToDestroy, relay.Name)

@@ -40,6 +40,9 @@ type keygenCommand struct {
 func (*keygenCommand) Help() string { return cli.Example("driftwood-root keygen --out s1.key") }
 
 func (c *keygenCommand) Run() error {
+	if _, err := os.Stat(c.Out); err == nil {
+		return keyfile.Exists(c.Out)
+	}
 	passphrase, err := newPassphrase(&c.Flags, "the new key")
 	if err != nil {
 		return err
@@ -56,7 +59,7 @@ type charterFlags struct {
 	Successor []roster.Commitment `sep:"none" placeholder:"FINGERPRINT" help:"A key that may help to replace the new root, as keygen printed it. Repeat it; we recommend three."`
 	Threshold *int                `placeholder:"N" help:"How many successors must sign (default: the smallest majority)."`
 	Recovery  []string            `sep:"none" placeholder:"URL" help:"Where devices look for rosters whatever a stolen root says. Repeatable; a succession keeps the old ones unless given some."`
-	MaxLife   *time.Duration      `placeholder:"DURATION" help:"The longest that a roster may be valid (default: 720h, or as before a succession)."`
+	MaxLife   *time.Duration      `placeholder:"DURATION" help:"The longest that a roster may be valid (default: 30d, or as before a succession)."`
 }
 
 func (f *charterFlags) charter() (signer.Charter, error) {

@@ -30,8 +30,9 @@ func (c consent) ask(question string) error {
 type signing struct {
 	folder
 	Out           string         `placeholder:"FILE" help:"Where to write the roster."`
-	ValidFor      *time.Duration `placeholder:"DURATION" help:"How long the roster is valid, such as 72h (default: 168h)."`
+	ValidFor      *time.Duration `placeholder:"DURATION" help:"How long the roster is valid, such as 72h (default: 7d)."`
 	NewClockEpoch bool           `help:"Make devices forget the dates of earlier rosters, after one was signed with a date in the future."`
+	JSON          bool           `help:"Print the signed roster, as 'show --json' does."`
 	consent
 	keyfile.Flags
 }
@@ -59,8 +60,10 @@ func (f *signing) check() error {
 func checkOutput(path string) error {
 	old, err := cli.ReadFile(path, roster.MaxSize)
 	if errors.Is(err, fs.ErrNotExist) {
-		_, err = os.Stat(filepath.Dir(path))
-		return err
+		if _, err = os.Stat(filepath.Dir(path)); err != nil {
+			return fmt.Errorf("--out %s: %w: is the drive there?", path, err)
+		}
+		return nil
 	}
 	if _, notOurs := roster.ReadNotes(old); err == nil && len(old) > 0 && notOurs != nil {
 		return fmt.Errorf("%s exists and is not a roster, so it is not overwritten: choose another name", path)
@@ -114,6 +117,9 @@ func (f *signing) release(s *signer.Signer, d *signer.Draft) error {
 		return fmt.Errorf("%w\nVersion %d is signed all the same: copy it from %s", err, version, s.LogPath(version))
 	}
 	cli.Remarkf("Signed version %d. Publish it with: driftwood-ops publish %s", version, cli.Safe(f.Out))
+	if f.JSON {
+		return showJSON(bundle)
+	}
 	return nil
 }
 

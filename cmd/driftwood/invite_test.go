@@ -27,6 +27,13 @@ func TestJoinByInvitation(t *testing.T) {
 	})
 	amina.run(0, "join", "--invite", file(t, []byte("\ufeffHello Amina,\r\n\r\n"+invitation+"\r\n")))
 	amina.run(0, "join", "--invite", invitation)
+	amina.run(0, "join", invitation)
+	amina.run(0, "join", file(t, []byte(invitation)))
 	other.run(1, "join", "--invite", invitation)
+	contains(t, other.run(1, "init", "--name", "chen").remarks, "if that name was a mistake")
+	contains(t, amina.run(1, "init", "--name", "chen").remarks, "a folder of its own")
+	contains(t, other.run(1, "join", "--invite", "amnia.txt").remarks, "open amnia.txt")
+	contains(t, other.run(1, "join", "--invite", "amina.png").remarks, "camera")
+	contains(t, other.run(1, "join", "--invite", invitation[:60]).remarks, "cut short")
 	user{t, n.Folder("bilal")}.run(0, "send", "amina", "Welcome")
 }

@@ -1,8 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"tideline.example/driftwood/device"
@@ -53,7 +57,7 @@ func writeOut(path string, data []byte) error {
 
 type joinCommand struct {
 	folder
-	Pass    string        `arg:"" optional:"" type:"path" help:"The pass that the enroller made from this device's request."`
+	Pass    string        `arg:"" optional:"" help:"The pass that the enroller made from this device's request. An invitation will do too."`
 	Invite  string        `placeholder:"TEXT" help:"An invitation, or a file that holds one. It needs no 'init'."`
 	Root    string        `placeholder:"FINGERPRINT" help:"Refuse any network but the one with this fingerprint."`
 	Timeout time.Duration `default:"2m" help:"How long to wait for an invitation's enroller."`
@@ -71,34 +75,34 @@ func (c *joinCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Pass != "" {
-		err = c.joinByPass(dir)
-	} else {
-		err = c.joinByInvitation(ctx, dir)
-	}
-	if err != nil {
+	if err := c.join(ctx, dir); err != nil {
 		return err
 	}
 	return announce(dir)
 }
 
-func (c *joinCommand) joinByPass(dir string) error {
-	pass, err := cli.ReadFile(c.Pass, 4*roster.MaxSize)
+// join takes an invitation in a pass's place too, since to a person both are just the thing that
+// the operator sent.
+func (c *joinCommand) join(ctx context.Context, dir string) error {
+	given := cmp.Or(c.Pass, c.Invite)
+	if _, err := os.Stat(given); err != nil && invite.Appears(given) {
+		return c.redeem(ctx, dir, given)
+	}
+	if strings.EqualFold(filepath.Ext(given), ".png") {
+		return errors.New("give the invitation's text, or its .txt file: the picture is for a phone's camera")
+	}
+	file, err := cli.ReadFile(given, 4*roster.MaxSize)
 	if err != nil {
 		return err
 	}
-	return device.Join(dir, pass, c.Root)
+	written := string(text.Decode(file))
+	if _, notOne := invite.Parse(written); notOne == nil || c.Invite != "" {
+		return c.redeem(ctx, dir, written)
+	}
+	return device.Join(dir, file, c.Root)
 }
 
-func (c *joinCommand) joinByInvitation(ctx context.Context, dir string) error {
-	invitation := c.Invite
-	if _, err := os.Stat(invitation); err == nil {
-		file, err := cli.ReadFile(invitation, invite.MaxText)
-		if err != nil {
-			return err
-		}
-		invitation = string(text.Decode(file))
-	}
+func (c *joinCommand) redeem(ctx context.Context, dir, invitation string) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	defer remarkIfSlow("Waiting for the enroller to answer, for up to %v.", c.Timeout)()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"time"
 
 	"tideline.example/driftwood/internal/cli"
@@ -23,6 +24,7 @@ func (rosterCommand) Help() string {
 
 type importCommand struct {
 	folder
+	format
 	File string `arg:"" type:"path" help:"A roster, from anyone: it proves itself."`
 }
 
@@ -37,6 +39,9 @@ func (c *importCommand) Run(ctx context.Context) error {
 		s, err := localapi.One[localapi.Status](ctx, client, http.MethodPost, "/v1/roster", data)
 		if err != nil {
 			return fmt.Errorf("%s: %w", c.File, err)
+		}
+		if c.JSON {
+			return cli.JSON(os.Stdout, s)
 		}
 		fmt.Printf("The device holds roster %d, which expires %s.\n", s.Version, s.Expires.Local().Format(time.RFC3339))
 		if s.Warning != "" {

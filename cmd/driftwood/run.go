@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ type runCommand struct {
 	GossipListen string   `placeholder:"ADDRESS" help:"Let other devices swap rosters with this one here."`
 	Discover     bool     `help:"Find neighbours by multicast DNS. This shows the local network that a Driftwood device is present."`
 	Chat         bool     `help:"Serve the chat page, and print its link."`
-	ChatListen   string   `default:"127.0.0.1:0" placeholder:"ADDRESS" help:"The loopback address of the chat page. The default is any free port."`
+	ChatListen   string   `placeholder:"ADDRESS" help:"Serve the chat page on this loopback address, not on any free port."`
 }
 
 func (runCommand) Help() string {
@@ -52,7 +53,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	go logStatus(ctx, hold.Device, log)
 	go hold.Device.WaitStatus(ctx, func(device.Status) bool { busy(); return false })
 
-	if c.Chat {
+	if c.Chat || c.ChatListen != "" {
 		err = c.serveChat(ctx, hold.Device, log)
 	} else {
 		<-ctx.Done()
@@ -61,7 +62,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 }
 
 func (c *runCommand) serveChat(ctx context.Context, d *device.Device, log *slog.Logger) error {
-	site, err := localweb.Listen(c.ChatListen)
+	site, err := localweb.Listen(cmp.Or(c.ChatListen, "127.0.0.1:0"))
 	if err != nil {
 		return err
 	}

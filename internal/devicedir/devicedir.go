@@ -110,10 +110,12 @@ func EnsureIdentity(dir, name string) (*card.Identity, error) {
 		return nil, err
 	}
 	defer f.lock.Close()
-	identity, _, err := f.credentials()
+	identity, own, err := f.credentials()
 	switch {
 	case err != nil:
 		return nil, err
+	case identity != nil && identity.Name != name && own == nil:
+		return nil, fmt.Errorf("%s has keys for %s, who has not joined: if that name was a mistake, delete %s and try again", dir, identity.Name, f.path(identityFile))
 	case identity != nil && identity.Name != name:
 		return nil, fmt.Errorf("%s already holds the device %s: give %s a folder of its own", dir, identity.Name, name)
 	case identity != nil:

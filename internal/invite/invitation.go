@@ -91,6 +91,9 @@ func Parse(message string) (*Invitation, error) {
 	return found, nil
 }
 
+// Appears reports whether a text has the start of an invitation, however damaged the rest.
+func Appears(message string) bool { return strings.Contains(strings.ToUpper(message), prefix) }
+
 // decode reads the invitation at the start of piece. Its own fields say where it ends.
 func decode(piece string) *Invitation {
 	letters := strings.Map(func(r rune) rune {

@@ -65,9 +65,14 @@ func Create(path string, kind Kind, key ed25519.PrivateKey, passphrase Passphras
 	}
 	err = durable.CreateFile(path, file.Bytes(), 0o600)
 	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s: %w, and a key is never overwritten", path, fs.ErrExist)
+		return Exists(path)
 	}
 	return err
+}
+
+// Exists is Create's refusal, for a caller that looks before it asks for a passphrase.
+func Exists(path string) error {
+	return fmt.Errorf("%s: %w, and a key is never overwritten", path, fs.ErrExist)
 }
 
 // Load opens a key file.

@@ -22,13 +22,18 @@ type call struct {
 	answered bool
 }
 
+func newCall(w http.ResponseWriter, r *http.Request) *call {
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	c := &call{Request: r, w: w, lines: json.NewEncoder(w)}
+	c.lines.SetEscapeHTML(false)
+	return c
+}
+
 // route serves a call that takes the named query parameters. Others are refused, since a
 // mistyped "wait" would pass for success.
 func route(serve func(*call) error, parameters ...string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Type", "application/x-ndjson")
-		c := &call{Request: r, w: w, lines: json.NewEncoder(w)}
-		c.lines.SetEscapeHTML(false)
+		c := newCall(w, r)
 		err := c.parseQuery(parameters)
 		if err == nil {
 			err = serve(c)
@@ -82,6 +87,19 @@ func (c *call) number(name string, absent uint64) (uint64, error) {
 		return 0, badRequest("%s must be a whole number, not %q", name, text)
 	}
 	return n, nil
+}
+
+// flag reads a parameter that is on if it stands alone.
+func (c *call) flag(name string) (bool, error) {
+	text := c.query.Get(name)
+	if text == "" {
+		return c.query.Has(name), nil
+	}
+	on, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, badRequest("%s must be true or false, not %q", name, text)
+	}
+	return on, nil
 }
 
 func (c *call) body(limit int64) ([]byte, error) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -64,7 +65,7 @@ func (c *Client) Stream(ctx context.Context, method, path string, body []byte, v
 			refusal := new(Error)
 			return errors.Join(json.Unmarshal(line, refusal), refusal)
 		case response.StatusCode >= http.StatusBadRequest:
-			return errors.New("the running device does not know this call: restart it with this version")
+			return fmt.Errorf("the running device answered %s: restart it with this version", response.Status)
 		case visit != nil:
 			if err := visit(line); err != nil {
 				return err

@@ -78,7 +78,7 @@ func TestSendReadAndDelete(t *testing.T) {
 		}
 	}
 	bilal.call("DELETE /v1/inbox/1", "")
-	if page := lines[localapi.Incoming](bilal.call("GET /v1/inbox?max_body=1", "")); len(page) != 2 || page[0].Pos != 2 || page[0].Base64 != nil {
+	if page := lines[localapi.Incoming](bilal.call("GET /v1/inbox?max_body=1&follow=false", "")); len(page) != 2 || page[0].Pos != 2 || page[0].Base64 != nil {
 		t.Errorf("after a deletion: %+v", page)
 	}
 	if status := bilal.call("GET /v1/inbox/1/body", "").StatusCode; status != http.StatusNotFound {
@@ -126,6 +126,9 @@ func TestBadCallsStoreNothing(t *testing.T) {
 		{"POST /v1/alert", `{"to":[],"body":"x"}`, "bad_request"},
 		{"POST /v1/alert", `{"to":["bilal","Not A Name"],"body":"x"}`, "bad_request"},
 		{"GET /v1/inbox?after=-1", "", "bad_request"},
+		{"GET /v1/inbox?follow=maybe", "", "bad_request"},
+		{"GET /v1/send?to=bilal", "", "unknown_call"},
+		{"POST /v1/sned", "x", "unknown_call"},
 		{"DELETE /v1/inbox/7", "", "no_message"},
 		{"POST /v1/roster", "garbage", "roster_refused"},
 	} {

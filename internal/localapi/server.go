@@ -8,6 +8,7 @@ package localapi
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -40,6 +41,9 @@ func Handler(d *device.Device, sent func(device.Outgoing, []byte)) http.Handler 
 	mux.Handle("GET /v1/roster", route(s.exportRoster))
 	mux.Handle("POST /v1/roster", route(s.importRoster))
 	mux.Handle("POST /v1/network-changed", route(func(*call) error { d.NetworkChanged(); return nil }))
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		newCall(w, r).fail(&Error{fmt.Sprintf("this device has no call %s %s: check the method and the path, or restart it after an upgrade", r.Method, r.URL.Path), "unknown_call", http.StatusNotFound})
+	})
 	return mux
 }
 
@@ -73,11 +77,12 @@ func (s *server) outbox(c *call) error {
 
 func (s *server) inbox(c *call) error {
 	after, limit, spanErr := c.span()
+	follow, followErr := c.flag("follow")
 	maxBody, err := c.number("max_body", device.MaxBody)
-	if err := errors.Join(spanErr, err); err != nil || limit == 0 {
+	if err := errors.Join(spanErr, followErr, err); err != nil || limit == 0 {
 		return err
 	}
-	messages, follow := s.device.Messages(after), c.query.Has("follow")
+	messages := s.device.Messages(after)
 	if follow {
 		messages = s.device.Follow(c.Context(), after)
 		c.flush()

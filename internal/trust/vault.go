@@ -98,7 +98,7 @@ func (v *fileVault) Load() ([]byte, error) {
 		good = 1
 	}
 	if sequences[good] == 0 && missing < 2 {
-		return nil, fmt.Errorf("%w, in both %s and %s: get the newest roster from a source that you trust, remove both files, and start again from it", ErrDamaged, v.paths[0], v.paths[1])
+		return nil, fmt.Errorf("%w, in both %s and %s", ErrDamaged, v.paths[0], v.paths[1])
 	}
 	v.sequence, v.first = sequences[good], 1-good
 	if sequences[0] != sequences[1] {
