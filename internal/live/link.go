@@ -3,6 +3,7 @@ package live
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,7 @@ type link struct {
 	account *account
 	tunnel  atomic.Pointer[tunnel]
 	isRelay atomic.Bool
+	thin    atomic.Bool // a device is at one end, and letters pass
 
 	// The loop's.
 	class      host.Class
@@ -87,6 +89,10 @@ func (l *link) Allow(class host.Class) {
 func (l *link) Send(f wire.Frame) {
 	if l.ended || l.socket == nil {
 		return
+	}
+	switch f.(type) {
+	case *wire.Upload, *wire.Deliver:
+		l.thin.Store(true)
 	}
 	l.mu.Lock()
 	if l.out == nil {
@@ -172,6 +178,20 @@ func (l *link) flush() {
 	}
 }
 
+// recordEnd is where the first TLS record of these frames should end. None of a record can be
+// read until all of it has come, which for a few letters on a thin link takes seconds.
+func recordEnd(frames []byte) (end int) {
+	for end < len(frames) {
+		size, n := binary.Uvarint(frames[end:])
+		next := end + n + int(size)
+		if end > 0 && next > wire.MaxPart {
+			break
+		}
+		end = next
+	}
+	return end
+}
+
 // write encrypts and sends what is queued, and reports whether more came meanwhile.
 func (l *link) write() bool {
 	l.mu.Lock()
@@ -179,8 +199,16 @@ func (l *link) write() bool {
 	l.out = nil
 	l.mu.Unlock()
 	if out != nil && !l.host.stopped.Load() {
-		if _, err := l.tls.Write(out.bytes); err != nil {
-			l.socket.Close() // the reader reports it
+		for rest := out.bytes; len(rest) > 0; {
+			n := len(rest)
+			if l.thin.Load() {
+				n = recordEnd(rest)
+			}
+			if _, err := l.tls.Write(rest[:n]); err != nil {
+				l.socket.Close() // the reader reports it
+				break
+			}
+			rest = rest[n:]
 		}
 		l.account.queue(-len(out.bytes))
 	}
