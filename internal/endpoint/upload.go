@@ -103,7 +103,7 @@ func (e *Endpoint) pump() {
 		if t.queued = t.hasUpload(); !t.queued {
 			return false, false
 		}
-		return true, len(t.flights) == 0 && t.messageOf(t.next).size <= pace.Small
+		return true, len(t.flights) < pace.SmallAtOnce && t.messageOf(t.next).size <= pace.Small
 	}, e.upload)
 }
 

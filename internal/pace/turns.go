@@ -10,7 +10,7 @@ func (t *Turns[T]) Add(item T) { t.queue = append(t.queue, item) }
 func (t *Turns[T]) Len() int { return len(t.queue) }
 
 // Serve calls send for each item in turn while the window has room. Peek says whether an item
-// has a letter, and whether that is small and the only one. An item with none leaves.
+// has a letter, and whether that may pass a full window. An item with none leaves.
 func (t *Turns[T]) Serve(w *Window, peek func(T) (has, small bool), send func(T)) {
 	for passed := 0; passed < len(t.queue) && w.openToSmall(); {
 		item := t.queue[0]

@@ -23,10 +23,13 @@ func (f Flight) Due(patience, progressAt time.Duration) time.Duration {
 }
 
 const (
-	leastWindow = 2 * wire.MaxPart
-	mostWindow  = 2 << 20
+	leastWindow  = 2 * wire.MaxPart
+	mostWindow   = 2 << 20
+	longestQueue = 300 * time.Millisecond // that the window grows into
 	// Small is the size up to which a letter may pass a full window.
 	Small = 1024
+	// SmallAtOnce is how many of one conversation's letters may, so that a backlog does not.
+	SmallAtOnce = 4
 )
 
 // A Window keeps about one round trip of bytes in flight, so that the queue in front of a thin
@@ -34,7 +37,7 @@ const (
 type Window struct {
 	extra      int // beyond leastWindow
 	flying     int
-	quickest   time.Duration
+	quickest   [2]time.Duration // of short and of long letters, which a thin link carries slower
 	ProgressAt time.Duration
 }
 
@@ -51,12 +54,14 @@ func (w *Window) Launch(size int, now time.Duration) Flight {
 
 // Land counts a flight as confirmed, and learns from its delay.
 func (w *Window) Land(f Flight, now time.Duration) {
-	delay := now - f.At
-	if f.Ahead == 0 || delay < w.quickest || w.quickest == 0 {
-		w.quickest = delay
+	delay, quickest := now-f.At, &w.quickest[min(f.Size/(wire.MaxPart/2), 1)]
+	if delay < *quickest || *quickest == 0 {
+		*quickest = delay
+	} else if f.Ahead == 0 {
+		*quickest = min(delay, 2**quickest) // it may have sat out a break
 	}
 	// This many bytes in flight would have taken just as long as is tolerable.
-	tolerable := max(w.quickest*3/2+30*time.Millisecond, 120*time.Millisecond)
+	tolerable := max(*quickest+min(*quickest/2+30*time.Millisecond, longestQueue), 120*time.Millisecond)
 	fitting := int(min(float64(f.Ahead+f.Size)*float64(tolerable)/float64(delay+1), mostWindow)) - leastWindow
 	if delay > tolerable {
 		w.extra = max(w.extra-f.Size, min(w.extra, fitting), 0)

@@ -177,7 +177,7 @@ func (r *Relay) pump(f *feed) {
 			l.queuedIn = nil
 			return false, false
 		}
-		return true, c.letterSize() <= pace.Small && f.view(c).pushed&c.Held == 0
+		return true, c.letterSize() <= pace.Small && (f.view(c).pushed&c.Held).Len() < pace.SmallAtOnce
 	}, func(*lane) { r.push(f, c, seq) })
 }
 
