@@ -55,14 +55,17 @@ func (e *Endpoint) leaveIfSluggish(f flight) {
 
 // tellPreference tells each home relay its rank and the device's patience, if either has
 // changed enough to be worth the bytes.
-func (e *Endpoint) tellPreference() {
+func (e *Endpoint) tellPreference() { e.tellPreferenceBelow(1.0 / 2) }
+
+// tellPreferenceBelow counts a fall in patience as a change only past a share of what was told.
+func (e *Endpoint) tellPreferenceBelow(share float64) {
 	now := wire.Prefer{Patience: min(e.estimate.Patience()+2*e.commitTime, wire.MaxPatience)}
 	for _, p := range e.ranked {
 		if p.seat == nil {
 			continue
 		}
 		was := p.prefer
-		if was == nil || was.Rank != now.Rank || now.Patience > was.Patience*5/4 || now.Patience < was.Patience*2/3 {
+		if was == nil || was.Rank != now.Rank || now.Patience > was.Patience*5/4 || now.Patience.Seconds() < was.Patience.Seconds()*share {
 			p.prefer = new(now)
 			p.link.Send(p.prefer)
 		}

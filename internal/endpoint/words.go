@@ -150,8 +150,8 @@ func (e *Endpoint) takeWords(f *wire.Words) {
 	// Words take the paths in turn, so one relay cannot slow two in a row.
 	trip := e.host.Now() - q.at
 	e.trips = [2]time.Duration{trip, cmp.Or(e.trips[0], trip)}
-	e.estimate.Observe(min(e.trips[0], e.trips[1], 5*time.Second+e.estimate.Patience()))
-	e.tellPreference()
+	e.estimate.ObserveKeepAlives(e.trips[0], e.trips[1])
+	e.tellPreferenceBelow(4.0 / 5)
 	if q.alone {
 		e.takeWord(q.at, q.path)
 		return

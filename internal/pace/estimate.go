@@ -19,6 +19,7 @@ const mostPatience = 8 * time.Second
 // the slow first answers of a reconnection storm do not make a device patient for long.
 type Estimate struct {
 	typical, spread time.Duration
+	inUse           bool // a flight has been observed since the last keep-alive
 }
 
 // Observe takes the time in which an exchange was answered.
@@ -39,10 +40,23 @@ func (e *Estimate) Observe(delay time.Duration) {
 	}
 }
 
+// ObserveKeepAlives takes the times of the last two, and believes the quicker. For a device that
+// sends nothing they replace the estimate: answers come too seldom to average a bad one away.
+func (e *Estimate) ObserveKeepAlives(a, b time.Duration) {
+	quicker := min(a, b, mostPatience)
+	if e.inUse {
+		e.Observe(quicker)
+	} else {
+		e.typical, e.spread = max(quicker, 1), min(max(a, b)-quicker, quicker/8)
+	}
+	e.inUse = false
+}
+
 // ObserveFlight takes the time in which a flight arrived. A large one says only that the link
 // is slower than we thought, never that it is faster.
 func (e *Estimate) ObserveFlight(f Flight, now time.Duration) {
 	delay := now - f.At
+	e.inUse = true
 	if bytes := f.Ahead + f.Size; bytes >= wire.MaxPart/2 {
 		if delay = delay * wire.MaxPart / time.Duration(wire.MaxPart+bytes); delay < e.typical {
 			return

@@ -90,3 +90,20 @@ func TestASmallLetterPassesAFullWindow(t *testing.T) {
 		t.Errorf("sent %v", sent)
 	}
 }
+
+func TestKeepAlivesAloneDecideAQuietDevicesPatience(t *testing.T) {
+	const trip = 60 * time.Millisecond
+	var quiet Estimate
+	quiet.Observe(trip)
+	quiet.Observe(4 * trip)
+	busy := quiet
+	busy.ObserveFlight(Flight{Size: 300}, 4*trip)
+	quiet.ObserveKeepAlives(trip, 4*trip)
+	busy.ObserveKeepAlives(trip, trip)
+	if got := quiet.Patience(); got <= trip || got > 2*trip {
+		t.Errorf("a quiet device waits %v", got)
+	}
+	if got := busy.Patience(); got < 3*trip {
+		t.Errorf("a device whose uploads were slow waits only %v", got)
+	}
+}
