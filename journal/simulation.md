@@ -101,9 +101,9 @@ Each of these began as a failing seed that we chose not to fix.
 
 Bug 6 is narrowed, not closed: a disk that is lost and refilled within one of the sender's retries can still leave one copy.
 
-One more hole showed as a false alarm of the ledger, and is open. A sender that crashes, or is restored, before a sealed header is on
-its disk seals the same secret again. If the recipient was replaced meanwhile, the lost phone knows that conversation's secret. It
-learns no text that was not already sealed to it, but with a lying relay it could acknowledge those letters in its replacement's place.
+One more hole showed as a false alarm of the ledger. A sender that crashed, or was restored, before a sealed header was on its disk
+sealed the same secret again. If the recipient was replaced meanwhile, the lost phone knew that conversation's secret, and with a
+lying relay could have acknowledged letters in its replacement's place. The secret is now derived for each recipient's key.
 
 A simulated loop takes no time and links have no TLS, so overload, memory, damaged files and the real stores are for the lab's
 workloads and the tests of those packages. Networks have 1 to 7 cells and a handful of devices.

@@ -60,9 +60,6 @@ func (e *Endpoint) Send(to string, body []byte, key string, done func(Outgoing, 
 	if this.pos = m.pos; key != "" {
 		record.Put(e.store, record.Key(sendKeysTable, key), &this)
 	}
-	if t.card == nil || !t.convs[len(t.convs)-1].sealed {
-		e.address(t)
-	}
 	e.whenDurable(t, func() {
 		e.synced.outbox = m.pos
 		done(t.describe(&m), nil)
@@ -90,20 +87,24 @@ func (e *Endpoint) enter(t *thread, body []byte) pending {
 	e.counts.outbox++
 	m := pending{e.counts.outbox, message{peer: t.to, sentMs: max(e.host.Clock().Wall.UnixMilli(), 0), size: len(body)}}
 	for part := range partsFor(len(body)) {
-		c, seq := e.number(t)
-		if part == 0 {
-			m.id = c.key.MessageID(seq)
-		}
+		e.number(t)
 		if data := body[part*wire.MaxPart : min((part+1)*wire.MaxPart, len(body))]; len(data) > 0 {
 			e.store.Put(t.letterKey(t.numbered), data)
 		}
 	}
 	m.last = t.numbered
+	if e.track(t, m); t.card == nil || !t.convs[len(t.convs)-1].sealed {
+		e.address(t)
+	}
+	// Once its conversation is sealed, the id follows from the key and need not be sent.
+	first := m.last - uint64(partsFor(m.size)) + 1
+	c := t.convOf(first)
+	m.id = c.key.MessageID(int(first - c.base))
+	t.messages[len(t.messages)-1] = m
 	record.Put(e.store, positionKey(outboxTable, m.pos), &m.message)
 	e.store.Put(positionKey(pendingTable, m.pos), []byte{1})
 	e.saveThread(t)
 	e.saveCounts()
-	e.track(t, m)
 	return m
 }
 

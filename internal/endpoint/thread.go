@@ -43,9 +43,9 @@ type outConv struct {
 	count  int
 	open   bool // begun in this run: one from the disk may be from a backup (rule 13)
 
-	key    proof.Key
+	key    proof.Key // until it is sealed, only for naming messages
 	sealed bool
-	secret proof.Secret // until it is sealed
+	secret proof.Secret // a draft, until it is sealed
 	header wire.Header  // only Index until then
 	mark   wire.Mark
 
@@ -131,7 +131,7 @@ func (e *Endpoint) threadTo(name string) *thread {
 }
 
 // number gives the thread's next letter its place.
-func (e *Endpoint) number(t *thread) (*outConv, int) {
+func (e *Endpoint) number(t *thread) {
 	var c *outConv
 	if len(t.convs) > 0 {
 		c = t.convs[len(t.convs)-1]
@@ -149,7 +149,6 @@ func (e *Endpoint) number(t *thread) (*outConv, int) {
 	}
 	c.count++
 	t.numbered++
-	return c, c.count
 }
 
 // address follows the recipient's card: it seals what is not sealed, seals everything again
@@ -175,14 +174,15 @@ func (e *Endpoint) address(t *thread) {
 			c.header.Prev, c.header.PrevLast = t.convs[i-1].mark.Conv, t.convs[i-1].count
 			c.header.PrevDone = t.delivered >= c.base
 		}
-		id, err := proof.SealHeader(&c.header, e.identity, t.card, c.secret)
+		secret := c.secret.For(t.card.KeyID())
+		id, err := proof.SealHeader(&c.header, e.identity, t.card, secret)
 		if err != nil {
 			t.card = nil
 			e.explain(t, "the recipient's card needs a newer Driftwood: "+err.Error())
 			return
 		}
 		c.sealed, c.secret, c.mark = true, proof.Secret{}, wire.Mark{Conv: id, Token: c.header.Anchor}
-		e.outgoing[id] = c
+		c.key, e.outgoing[id] = secret.Key(), c
 		// This write need not be waited for: made again, the header has the same id.
 		record.Put(e.store, c.storeKey(), c)
 	}

@@ -27,6 +27,12 @@ func expand(secret []byte, purpose string, length int) []byte {
 	return out
 }
 
+// For makes a sender's draft into the secret for one device. A sender that is restored may seal
+// one draft for a phone and again for its replacement, and the two must share nothing.
+func (s Secret) For(to wire.KeyID) Secret {
+	return Secret(expand(s[:], "for "+string(to[:]), len(s)))
+}
+
 // Key derives the key of the letters.
 func (s Secret) Key() Key { return Key(expand(s[:], "key", len(Key{}))) }
 

@@ -1,0 +1,27 @@
+package sim
+
+import "testing"
+
+// A lost phone that knew its replacement's secret could acknowledge mail in its place.
+func TestAReplacementNeverSharesASecretWithTheLostPhone(t *testing.T) {
+	n, from, lost := start(t, Config{Cells: 2})
+	n.Confine(lost)
+	offline := n.Confine(from)
+	waiting := from.Send(lost, 100) // numbered, and not sealed for want of a card
+	n.Run(second)
+	backup := from.Backup()
+	offline.Heal()
+	n.AwaitSaved(minute, waiting)
+
+	next := lost.Replace()
+	n.PublishCards(next.Card)
+	from.Restore(backup)
+	n.AwaitReceived(2*minute, waiting)
+	sealedTo := make(map[any]*Device)
+	for _, c := range n.convs {
+		if other := sealedTo[c.header.Anchor]; other != nil && other != c.to {
+			t.Error("both phones can make the marks of one conversation")
+		}
+		sealedTo[c.header.Anchor] = c.to
+	}
+}
