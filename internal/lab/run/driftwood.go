@@ -99,9 +99,7 @@ func (d *driftwood) start(ctx context.Context) error {
 	if err := each(relays, (*member).launch); err != nil {
 		return err
 	}
-	if d.has(plan.Signer) || len(d.relays) > 0 {
-		d.spawn(ctx, d.watch)
-	}
+	d.spawn(ctx, d.watch)
 	if len(d.packs) > 0 {
 		if err := d.enrol(ctx, cards, identities); err != nil {
 			return err

@@ -24,11 +24,7 @@ func (d *driftwood) operate(ctx context.Context) error {
 		return nil
 	})
 	if !d.has(plan.Signer) && len(d.relays) == 0 {
-		// A machine with only devices needs to know the relays' state just to tell when to end.
-		if err := d.sleepUntil(ctx, d.plan.SettleAt); err != nil {
-			return err
-		}
-		return d.watch(ctx)
+		return nil
 	}
 	for _, r := range d.plan.Rosters[1:] {
 		if err := d.sleepUntil(ctx, r.Step.At()); err != nil {
@@ -135,7 +131,9 @@ func (d *driftwood) renewWhenExpired(ctx context.Context) error {
 // watch follows the relays as an operator's console does.
 func (d *driftwood) watch(ctx context.Context) (err error) {
 	if !d.has(plan.Signer) {
-		d.spawn(ctx, d.followMirror)
+		if err := d.awaitNeedToWatch(ctx); err != nil {
+			return err
+		}
 	}
 	for err == nil && ctx.Err() == nil {
 		era, end := context.WithCancel(ctx)
@@ -153,6 +151,20 @@ func (d *driftwood) watch(ctx context.Context) (err error) {
 		end()
 	}
 	return err
+}
+
+// awaitNeedToWatch follows the mirror alone for as long as it can, since every machine asking
+// every relay would be a load that no real network has. Most need the relays' state only to
+// tell when to end.
+func (d *driftwood) awaitNeedToWatch(ctx context.Context) error {
+	d.spawn(ctx, d.followMirror)
+	from := d.plan.SettleAt
+	for _, r := range d.plan.Rosters {
+		if len(d.local(r.Retired())) > 0 {
+			from = min(from, r.Step.At())
+		}
+	}
+	return d.sleepUntil(ctx, from)
 }
 
 func (d *driftwood) observe(s *ops.Survey) error {
