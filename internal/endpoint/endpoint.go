@@ -53,9 +53,6 @@ type Endpoint struct {
 	counts, synced counts // as written, and as known to be on disk
 	secondOffers   uint64
 
-	owners    map[roster.Key]*ownerLink
-	ownerKeys map[host.Link]roster.Key
-
 	directory
 	outbox
 	inbox
@@ -90,7 +87,6 @@ func New(config Config) (*Endpoint, error) {
 	e.threads = make(map[string]*thread)
 	e.outgoing = make(map[wire.ConvID]*outConv)
 	e.silentCells = make(map[string]bool)
-	e.owners, e.ownerKeys = make(map[roster.Key]*ownerLink), make(map[host.Link]roster.Key)
 	e.byLink = make(map[host.Link]*path)
 
 	var err error
@@ -202,8 +198,6 @@ func (e *Endpoint) after(alarm *host.Alarm, wait time.Duration, f func()) {
 func (e *Endpoint) Opened(link host.Link) {
 	if p := e.byLink[link]; p != nil {
 		e.pathOpened(p)
-	} else if key, ok := e.ownerKeys[link]; ok {
-		e.ownerOpened(e.owners[key])
 	} else {
 		e.neighbourOpened(link)
 	}
@@ -214,9 +208,6 @@ func (e *Endpoint) Closed(link host.Link, err error) {
 	if p := e.byLink[link]; p != nil {
 		e.log.Debug("lost a relay", "relay", p.relay.Name, "error", err)
 		e.fail(p)
-	} else if key, ok := e.ownerKeys[link]; ok {
-		delete(e.owners, key)
-		delete(e.ownerKeys, link)
 	} else {
 		e.neighbourClosed(link)
 	}
@@ -225,12 +216,6 @@ func (e *Endpoint) Closed(link host.Link, err error) {
 // Received implements host.Machine.
 func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	p := e.byLink[link]
-	if _, ok := e.ownerKeys[link]; ok && len(e.ranked) > 0 {
-		switch frame.(type) {
-		case *wire.Receipts, *wire.Delivered, *wire.Refusal:
-			p = e.ranked[0]
-		}
-	}
 	if e.keeper.Handle(link, frame) || p == nil {
 		return
 	}

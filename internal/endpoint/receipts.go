@@ -111,8 +111,8 @@ func (e *Endpoint) moved(t *thread, p *path) {
 	for len(t.flights) > 0 && t.flights[0].n <= confirmed {
 		f := t.flights[0]
 		t.flights = pace.Shift(t.flights)
-		e.window.Land(f.Flight, max(now, f.At+e.trips[0]))
-		if f.n == confirmed && f.At < now && t.tries == 0 {
+		e.window.Land(f.Flight, now)
+		if f.n == confirmed && f.path == p && t.tries == 0 {
 			e.estimate.ObserveFlight(f.Flight, now)
 			e.leaveIfSluggish(f)
 		}

@@ -130,16 +130,10 @@ func (e *Endpoint) upload(t *thread) {
 			frame.Tags[seat] = pair.Upload(content, frame)
 		}
 	}
-	size, at := len(letter.Body)+uploadOverhead, e.host.Now()
-	if t.tries > 0 {
-		p.link.Send(frame)
+	if p.link.Send(frame); t.tries > 0 {
 		e.countSecondOffer(frame)
-	} else {
-		e.sendToOwners(t.to, frame)
-		size *= 3
-		at += time.Duration(e.handshakesAhead(t.to)) * e.estimate.Patience()
 	}
-	t.flights = append(t.flights, flight{e.window.Launch(size, at), n, content, p})
+	t.flights = append(t.flights, flight{e.window.Launch(len(letter.Body)+uploadOverhead, e.host.Now()), n, content, p})
 	if len(t.flights) == 1 {
 		e.expect(t)
 	}

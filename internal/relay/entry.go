@@ -29,11 +29,6 @@ type gather struct {
 }
 
 func (r *Relay) enterUpload(s *session, f *wire.Upload) {
-	if f.Direct {
-		s.attachCard(f.Opening)
-		r.serve(origin{ticket: s.ticket<<1 | 1}, s.card.Key, f)
-		return
-	}
 	if !f.All {
 		r.gathering.Put(gatherKey{s.ticket, f.Conv, f.Letter.Seq}, new(gather))
 	}

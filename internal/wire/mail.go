@@ -120,7 +120,6 @@ type Upload struct {
 	Conv    ConvID
 	Opening *Opening
 	All     bool // pass on every receipt as it comes, not only the first two together
-	Direct  bool // the sender gives it to each owner itself
 	Letter  Letter
 	Tags    [3]Tag // by seat: each spares its owner the checking of signatures
 }
@@ -128,7 +127,7 @@ type Upload struct {
 func (f *Upload) Code(c *Coder) {
 	c.Name(&f.To)
 	c.Fixed(f.Conv[:])
-	c.opening(&f.Opening, &f.All, &f.Direct)
+	c.opening(&f.Opening, &f.All)
 	f.Letter.Code(c)
 	for seat := range f.Tags {
 		c.Fixed(f.Tags[seat][:])
