@@ -69,5 +69,6 @@ func (e *Endpoint) tellPreferenceBelow(share float64) {
 			p.prefer = new(now)
 			p.link.Send(p.prefer)
 		}
+		now.Rank = min(now.Rank+1, 2)
 	}
 }

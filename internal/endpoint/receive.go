@@ -116,7 +116,8 @@ func (e *Endpoint) mayContinue(p *path, c *inConv) bool {
 func (e *Endpoint) takeLetter(p *path, f *wire.Deliver) {
 	c := e.convOf(f.Conv, f.Opening)
 	if c != nil && f.Seq <= c.count {
-		return // the first copy was acknowledged, and a notice follows if that was lost
+		e.needless(p, c, f)
+		return
 	}
 	if c == nil || f.Seq > c.count+1 || e.store.Failing() != nil || !e.mayContinue(p, c) {
 		e.dropLetter(p, c, f)
@@ -138,6 +139,9 @@ func (e *Endpoint) takeLetter(p *path, f *wire.Deliver) {
 	}
 	e.count(c, f.Seq)
 	e.oweAck(p, c)
+	if lead := e.mailLead(); p != lead && p.seat != nil && e.host.Now() >= p.shunnedUntil {
+		e.turnTo(p, lead)
+	}
 }
 
 func (e *Endpoint) dropLetter(p *path, c *inConv, f *wire.Deliver) {
