@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -22,6 +23,9 @@ import (
 const (
 	memTableSize = 8 << 20
 	cacheSize    = 48 << 20 // the memory tables are taken out of it
+
+	// Pebble upgrades a store to this for good, so a newer library must not raise it by itself.
+	pebbleFormat = pebble.FormatValueSeparation
 )
 
 // Options may be left zero.
@@ -86,7 +90,7 @@ func (db *DB) open() (err error) {
 	db.breaker.Store(breaker)
 	options := &pebble.Options{
 		FS:                          breaker,
-		FormatMajorVersion:          pebble.FormatNewest,
+		FormatMajorVersion:          pebbleFormat,
 		CacheSize:                   cacheSize,
 		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: 4,
@@ -107,6 +111,10 @@ func (db *DB) open() (err error) {
 	}
 	hadTables := db.hasTables()
 	if db.pebble, err = pebble.Open(db.dir, options); err != nil {
+		// Pebble has no value for this error, and it must not pass for damage and cost the mail.
+		if strings.Contains(err.Error(), "unknown format major version") {
+			return errNewerFormat
+		}
 		return err
 	}
 	return db.checkChain(hadTables)

@@ -3,6 +3,8 @@ package pebblekv
 import (
 	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -228,5 +230,14 @@ func TestSpaceComesBack(t *testing.T) {
 		if time.Since(began) > time.Minute {
 			t.Fatalf("%d bytes of tables remain", db.pebble.Metrics().Total().TablesSize)
 		}
+	}
+}
+
+func TestANewerPebbleFormatIsNotDamage(t *testing.T) {
+	dir := t.TempDir()
+	kvtest.Must(t, open(t, dir, nil).Close())
+	kvtest.Must(t, os.WriteFile(filepath.Join(dir, "marker.format-version.000900.900"), nil, 0o600))
+	if _, err := Open(dir, Options{}); err != errNewerFormat {
+		t.Fatal(err)
 	}
 }
