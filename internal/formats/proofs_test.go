@@ -1,0 +1,91 @@
+package formats
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"testing"
+
+	"tideline.example/driftwood/internal/card"
+	dt "tideline.example/driftwood/internal/devicetest"
+	"tideline.example/driftwood/internal/invite"
+	"tideline.example/driftwood/internal/proof"
+	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// The inputs of proofs.txt, which never change.
+var (
+	sender        = dt.Must(card.NewIdentity("amina", bytes.NewReader(run(0x00, 64))))
+	recipient     = dt.Must(card.NewIdentity("bilal", bytes.NewReader(run(0x40, 64))))
+	enrollerKey   = ed25519.NewKeyFromSeed(run(0x80, 32))
+	relayKey      = ed25519.NewKeyFromSeed(run(0xa0, 32))
+	secret        = proof.Secret(run(0xc0, 16))
+	senderCard    = card.Issue("formats", enrollerKey, sender.Public(), 1)
+	recipientCard = card.Issue("formats", enrollerKey, recipient.Public(), 2)
+)
+
+// sealedHeader differs at every call, since HPKE is random. So a set's header is an input too.
+func sealedHeader() *wire.Header {
+	h := &wire.Header{Index: 1_800_000_000, PrevLast: 64, Prev: wire.ConvID(run(0xd0, 16)), PrevDone: true}
+	dt.Must(proof.SealHeader(h, sender, recipientCard, secret))
+	return h
+}
+
+func proofVectors(h *wire.Header) vectors {
+	id, key := proof.ConvID(sender.Name, senderCard.Key, h), secret.Key()
+	letter := wire.Letter{Seq: 2, Back: 1, Body: key.Cipher().Seal(2, []byte(received))}
+	content := proof.ContentOf(id, &letter)
+	proof.SignLetter(sender.Key, content, &letter)
+	pair := proof.NewPairs(sender.Key, 2).With(roster.KeyOf(relayKey))
+	v := vectors{
+		"identity":        sender.Marshal(),
+		"request":         sender.Request(),
+		"card":            senderCard.Bytes(),
+		"card.revoked":    card.Revoke("formats", enrollerKey, senderCard, 3).Bytes(),
+		"key-id":          new(recipientCard.KeyID())[:],
+		"header":          wire.Marshal(nil, h),
+		"conversation-id": id[:],
+		"letter":          wire.Marshal(nil, &letter),
+		"letter.content":  content[:],
+		"letter.key":      key[:],
+		"message-id":      new(key.MessageID(2))[:],
+		"tag":             new(pair.Upload(content, &wire.Upload{Letter: letter}))[:],
+		"tag.with-header": new(pair.Upload(content, &wire.Upload{Letter: letter, Opening: &wire.Opening{Header: *h}}))[:],
+		"receipt":         pair.Receipt(content, 7),
+		"want":            pair.Want(&wire.Want{Conv: id, Letters: 0b110}, 99),
+		"word":            pair.Word([12]byte(run(0xe0, 12)), 7),
+		"invitation-id":   new(invite.Secret(run(0xf0, 16)).ID())[:],
+		"protocol":        []byte(wire.Protocol),
+	}
+	for _, seq := range []int{0, 1, 2, wire.MaxSeq} {
+		v[fmt.Sprint("mark.", seq)] = new(secret.Token(seq))[:]
+	}
+	v["reasons"] = []byte{byte(wire.NotOwner), byte(wire.Gap), byte(wire.BadProof), byte(wire.SenderQuota), byte(wire.MailboxFull), byte(wire.DiskFull),
+		byte(wire.Busy), byte(wire.SenderRevoked), byte(wire.RecipientRevoked), byte(wire.EnrollerRetired), byte(wire.BadCard)}
+	var twenty roster.Roster
+	for i := range 20 {
+		twenty.Cells = append(twenty.Cells, roster.Cell{Name: fmt.Sprintf("c%02d", i+1)})
+	}
+	for i := range 32 {
+		v["homes"] = append(v["homes"], byte(twenty.Home(fmt.Sprint("device", i))))
+	}
+	return v
+}
+
+func TestProofsAreWhatTheyWere(t *testing.T) {
+	eachSet(t, func(t *testing.T, set string) {
+		old, h := readVectors(set, proofsName), new(wire.Header)
+		dt.Check(wire.Unmarshal(old["header"], h))
+		id := wire.ConvID(old["conversation-id"])
+		if opened, err := proof.OpenHeader(id, h, recipient); err != nil || opened != secret || !proof.CheckHeader(id, h, senderCard) {
+			t.Errorf("the header no longer proves itself, or opens: %v", err)
+		}
+		today := proofVectors(h)
+		for name, want := range old {
+			if !bytes.Equal(today[name], want) {
+				t.Errorf("%s is now %x, and was %x", name, today[name], want)
+			}
+		}
+	})
+}
