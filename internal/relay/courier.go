@@ -77,7 +77,7 @@ func (r *Relay) startRound(p *peer) {
 		rd.custody = false
 	}
 	// A new cell gets its cards from its neighbour in the roster, or from the relays it replaces.
-	if r.isMate(p) || p.seat == r.seat && p.cell == (r.cell+1)%len(r.cells) && r.cell >= 0 || p.cell == r.heir() {
+	if r.isMate(p) || p.seat == r.seat && p.cell == (r.cell+1)%len(r.cells) && r.cell >= 0 || p.cell == r.heir(r.removed(r.key)) {
 		rd.steps = append(rd.steps, func() { r.compare(p, rd, wire.CardTable) })
 	}
 	if rd.steps != nil {
@@ -86,10 +86,9 @@ func (r *Relay) startRound(p *peer) {
 	}
 }
 
-// heir is the cell that must have this removed relay's cards before it is settled, or -1. Every
+// heir is the cell that must have a removed relay's cards before it is settled, or -1. Every
 // other relay that knows of a revocation may be leaving too.
-func (r *Relay) heir() int {
-	old := r.removed(r.key)
+func (r *Relay) heir(old *roster.Removed) int {
 	if old == nil || !old.Awaited {
 		return -1
 	}

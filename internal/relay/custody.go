@@ -66,7 +66,7 @@ func (r *Relay) mustHandOff(m *mailbox) bool { return !r.owns(m) && m.aside == n
 func (r *Relay) restartCustody() {
 	r.settled = false
 	r.handOffs = make([]bool, len(r.cells))
-	if cell := r.heir(); cell >= 0 {
+	if cell := r.heir(r.removed(r.key)); cell >= 0 {
 		r.handOffs[cell] = true
 	}
 	for _, m := range r.mailboxes {

@@ -140,7 +140,7 @@ func (r *Relay) remind() {
 	}
 	done := r.handedOver()
 	awaited := slices.DeleteFunc(slices.Clone(r.roster.Removed), func(old roster.Removed) bool {
-		return !old.Awaited || old.Cell != r.cellName() || slices.Contains(done, old.Name)
+		return r.cell < 0 || r.heir(&old) != r.cell || slices.Contains(done, old.Name)
 	})
 	if r.reminded = nil; len(awaited) > 0 {
 		old := awaited[r.chance.IntN(len(awaited))]

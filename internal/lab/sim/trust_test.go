@@ -8,6 +8,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
 )
 
 func TestARosterFromOnePlaceReachesEveryone(t *testing.T) {
@@ -171,12 +172,17 @@ func TestADeviceThatCannotStoreARosterSendsUnderNeither(t *testing.T) {
 }
 
 func TestAReplacedNetworkLearnsOfItFromItsReplacements(t *testing.T) {
-	n, from, to := start(t, Config{Cells: 1})
-	away := n.Confine(to)
-	saved := saveAndVanish(n, from, to, 2)
-	n.ReplaceCell("c1")
-	n.Publish(n.Seated()[0])
-	awaitSettled(n)
-	away.Heal()
-	n.AwaitReceived(minute, saved...)
+	for _, retire := range []bool{false, true} {
+		n, from, to := start(t, Config{Cells: 1})
+		away := n.Confine(to)
+		saved := saveAndVanish(n, from, to, 2)
+		n.Sign(func(r *roster.Roster) {
+			name := map[bool]string{false: "c1", true: "c2"}[retire]
+			r.Cells[unseat(r, "c1")] = n.newCell(name)
+		})
+		n.Publish(n.Seated()[0])
+		awaitSettled(n)
+		away.Heal()
+		n.AwaitReceived(minute, saved...)
+	}
 }
