@@ -95,7 +95,7 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 	err = d.host.Start(func(h host.Host) (host.Machine, error) {
 		core, err := endpoint.New(endpoint.Config{
 			Host: h, Store: d.store, Vault: parts.Vault, Identity: parts.Identity, Card: parts.Card,
-			Offline: o.Offline, Notify: d.dispatch, Log: o.Log,
+			Verifier: s.Verifier, Offline: o.Offline, Notify: d.dispatch, Log: o.Log,
 		})
 		if err != nil {
 			return nil, err

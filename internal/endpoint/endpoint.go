@@ -24,7 +24,8 @@ import (
 type Config struct {
 	Host     host.Host
 	Store    host.Store
-	Vault    host.Vault // already pinned
+	Vault    host.Vault     // already pinned
+	Verifier trust.Verifier // nil but in the lab
 	Identity *card.Identity
 	Card     *card.Card
 	Offline  bool        // it dials nobody
@@ -94,6 +95,9 @@ func New(config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	e.keeper.HoldBack(time.Second)
+	if config.Verifier != nil {
+		e.keeper.Verifier = config.Verifier
+	}
 	e.roster = e.keeper.Roster()
 	if err := e.load(); err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/host"
 	"tideline.example/driftwood/internal/kv"
+	"tideline.example/driftwood/internal/trust"
 )
 
 // Seams are the swapped parts. The zero value is the real device.
@@ -22,6 +23,9 @@ type Seams struct {
 
 	Clock func() host.Reading
 	Layer host.Layer
+
+	// Verifier lets the devices of one process share the work of reading a roster.
+	Verifier trust.Verifier
 
 	// Gossip accepts the links of neighbours. The device closes it.
 	Gossip net.Listener

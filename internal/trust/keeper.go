@@ -23,8 +23,13 @@ const (
 	maxOffers  = 64 // waiting for the disk
 )
 
+// A Verifier answers as roster.Bundle.Advance does.
+type Verifier func(held *roster.Bundle, data []byte) (*roster.Bundle, error)
+
 // A Keeper owns a vault. It runs on its host's loop.
 type Keeper struct {
+	Verifier Verifier
+
 	polling map[string]bool // mirrors that are being asked
 
 	host    host.Host
@@ -60,7 +65,7 @@ func NewKeeper(h host.Host, v host.Vault, changed func(old *roster.Bundle)) (*Ke
 	if err != nil {
 		return nil, err
 	}
-	k := &Keeper{host: h, vault: v, changed: changed, held: s, newest: s.bundle, saved: s.clock}
+	k := &Keeper{Verifier: (*roster.Bundle).Advance, host: h, vault: v, changed: changed, held: s, newest: s.bundle, saved: s.clock}
 	k.held.clock.resume(k.Roster(), h.Clock())
 	k.told = k.gate()
 	k.persist()
@@ -153,7 +158,7 @@ func (k *Keeper) take(data []byte) error {
 	if k.stopped {
 		return errors.New("the program is stopping")
 	}
-	next, err := k.newest.Advance(data)
+	next, err := k.Verifier(k.newest, data)
 	if fork, ok := errors.AsType[*roster.ForkError](err); ok && (k.held.alarm == nil || fork.Record && !k.held.alarm.Record) {
 		k.held.alarm, k.dirty = fork, true
 		k.report()

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tideline.example/driftwood/internal/lab/run/child"
 	"tideline.example/driftwood/internal/lab/run/plan"
 	"tideline.example/driftwood/internal/lab/run/proc"
@@ -20,6 +22,8 @@ import (
 const (
 	// setUpPatience is how long a run on one machine waits for a stage that shows no progress.
 	setUpPatience = 2 * time.Minute
+	// startsPerSecond paces a share's devices before t = 0, so that setting up is no storm of its own.
+	startsPerSecond = 200
 	// startNotice is the time between choosing t = 0 and t = 0, for each child to be told.
 	startNotice         = 100 * time.Millisecond
 	startNoticePerChild = 200 * time.Microsecond
@@ -152,7 +156,15 @@ func (s *share) startDevices(ctx context.Context) error {
 		return nil
 	}
 	s.say("starting %d devices in %d processes", s.deviceCount(), len(s.packs))
-	err := each(s.packs, func(m *member) error { return errors.Join(context.Cause(ctx), m.launch()) })
+	pace := rate.NewLimiter(startsPerSecond, s.DevicesPerProcess)
+	err := each(s.packs, func(m *member) error {
+		if s.Share != nil && s.elapsed() < 0 {
+			if err := pace.WaitN(ctx, len(m.pack.Devices)); err != nil {
+				return errors.Join(context.Cause(ctx), err)
+			}
+		}
+		return errors.Join(context.Cause(ctx), m.launch())
+	})
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func openDriftwood(d *device, with system.Device) (system.Client, error) {
 	}
 	var err error
 	if job.Memory != nil {
-		seams.Pass = &card.Pass{Bundle: d.pack.bundle}
+		seams.Pass, seams.Verifier = &card.Pass{Bundle: d.pack.bundle}, d.pack.rosters.advance
 		if seams.Pass.Card, err = card.Parse(job.Memory.Cards[d.index]); err != nil {
 			return nil, err
 		}

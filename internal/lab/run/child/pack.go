@@ -63,6 +63,7 @@ type pack struct {
 	alarm   *proc.Alarm
 	devices map[int]*device
 	bundle  *roster.Bundle // shared by devices without a disk
+	rosters verdicts       // and so are these
 
 	alive      atomic.Int64
 	connecting atomic.Int64
