@@ -3,6 +3,7 @@ package run
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"tideline.example/driftwood/internal/lab/history"
 	"tideline.example/driftwood/internal/lab/run/plan"
@@ -110,7 +111,7 @@ func (l *ledger) owes(send plan.Send) bool {
 	case m.refused, to.gone, to.doomed && !to.local:
 		return false
 	case !from.local:
-		return !m.received
+		return !m.received && (l.settling() < settledLimit || !l.mayBeRefused(send))
 	case from.gone, int(send.ID) < from.restored:
 		return m.saved && to.local && !m.received
 	case to.local:
@@ -118,6 +119,14 @@ func (l *ledger) owes(send plan.Send) bool {
 	}
 	// News of a delivery may take minutes if its way back broke. The recipient's share waits too.
 	return !m.delivered && (!m.saved || l.settling() < newsLimit)
+}
+
+// mayBeRefused reports whether a send falls due after some roster has run out. Only its
+// sender's machine sees a refusal.
+func (l *ledger) mayBeRefused(send plan.Send) bool {
+	return slices.ContainsFunc(l.plan.Rosters, func(r *plan.Roster) bool {
+		return r.Step != nil && send.At > r.Step.At()+r.Life-time.Second
+	})
 }
 
 // behind counts this machine's devices that lack a version.
