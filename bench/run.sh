@@ -107,14 +107,26 @@ field() {
 	done
 }
 
+# Half an hour, so that the first minute's exchanges do not count for a whole day.
 idle() {
-	play idle idle -- "${packed[@]}"
+	play idle idle --duration 30m -- "${packed[@]}"
 	show idle '\(quiet)'
 }
 
 blocked() {
 	play blocked blocked -- "${packed[@]}"
 	show blocked '\(quiet)'
+}
+
+# photo: the two photos' waits are the longest. Texts that meet the break are left out.
+photo() {
+	play photo photo -- "${packed[@]}"
+	show photo '\(.by_link[-1] | "p50 \(.p50_ms | ms) p90 \(.p90_ms | ms) max \(.max_ms | ms)")'
+}
+
+drain() {
+	play drain drain -- --devices-per-process 250
+	show drain '\(.returns[0] | .drained.max_ms - .served.max_ms | ms) ms from first to last'
 }
 
 broadcast() {
@@ -142,14 +154,16 @@ everything() {
 			cell driftwood "$fault" $seat
 		done
 	done
-	ramp nats none 20000
-	ramp driftwood none 80000
-	ramp driftwood kill 80000
+	ramp nats none 5000
+	ramp driftwood none 20000
+	ramp driftwood kill 20000
 	disks none
 	disks pause
 	field
 	idle
 	blocked
+	photo
+	drain
 	broadcast
 	peak
 }
