@@ -47,7 +47,7 @@ type owed struct {
 
 const (
 	requestsInFlight = 6
-	parcelBytes      = 128 << 10
+	parcelBytes      = 256 << 10
 	manifestItems    = 256
 	manifestBytes    = 2 << 20
 	cardsAtOnce      = 256

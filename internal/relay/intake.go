@@ -14,7 +14,7 @@ import (
 
 // The intake does the chores that links bring: checking cards and parcels, and answering
 // couriers. It does one at a time, taking the links in turn, so that catching up never takes
-// more than half the cores from live mail and each link's answers stay in order.
+// more than three cores in four from live mail and each link's answers stay in order.
 type intake struct {
 	waiting []*contact
 	busy    bool
@@ -171,7 +171,7 @@ func (r *Relay) takeParcel(c *contact, f *wire.Parcel) {
 		}
 		current := r.roster
 		r.host.Background(func() {
-			onHalfTheCores(len(packets), func(i int) {
+			onMostCores(len(packets), func(i int) {
 				p := &packets[i]
 				if p.sender != nil && !p.cardVerified && p.sender.Verify(current) != nil {
 					p.sender = nil
@@ -211,10 +211,10 @@ func (p *unpacked) checkSignatures() {
 	p.Letters = proof.GoodLetters(p.sender.Key, p.Mark.Conv, p.Letters)
 }
 
-// onHalfTheCores shares out checks that touch nothing in common. It runs off the loop.
-func onHalfTheCores(count int, check func(i int)) {
+// onMostCores shares out checks that touch nothing in common. It runs off the loop.
+func onMostCores(count int, check func(i int)) {
 	var checks errgroup.Group
-	checks.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
+	checks.SetLimit(max(runtime.GOMAXPROCS(0)*3/4, 1))
 	for i := range count {
 		checks.Go(func() error { check(i); return nil })
 	}
