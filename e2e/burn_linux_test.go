@@ -94,7 +94,14 @@ func TestSavedMailOutlivesItsSenderAndAllThreeRelays(t *testing.T) {
 			t.Fatalf("sent %+v, want it saved", sent)
 		}
 	}
+	if open := n.run("find amina -type f -perm /077"); open != "" {
+		t.Errorf("other users can read %s", open)
+	}
 	n.run("rm -r amina")
+	// Relays see who writes, which shows that this search can find something, and never what.
+	if seen := n.run("grep -rahoE 'amina|and two lines' c01-?/data | sort -u"); seen != "amina" {
+		t.Errorf("the relays' disks show %q, want only the sender's name", seen)
+	}
 
 	// Bilal knows only the first three relays, so the news must reach him as a file.
 	for i, old := range n.running() {

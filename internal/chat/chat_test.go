@@ -109,6 +109,19 @@ func TestAConversation(t *testing.T) {
 		t.Errorf("the photo arrived %d pixels wide", got.Width)
 	}
 	p.until(`document.querySelector(".mine img")?.naturalWidth === 1600`)
+
+	// A JPEG that needs no reducing loses its metadata too.
+	const place = "Exif\x00\x00taken at the safe house"
+	var plain bytes.Buffer
+	dt.Check(jpeg.Encode(&plain, image.NewGray(image.Rect(0, 0, 64, 48)), nil))
+	tagged := append([]byte{0xff, 0xd8, 0xff, 0xe1, 0, byte(2 + len(place))}, place...)
+	photo = filepath.Join(t.TempDir(), "house.jpg")
+	dt.Check(os.WriteFile(photo, append(tagged, plain.Bytes()[2:]...), 0o600))
+	p.do(chromedp.SetUploadFiles(chromedp.ID("photo"), []string{photo}))
+	if got := dt.Next(t, bilal, 2).Body; dt.Must(jpeg.DecodeConfig(bytes.NewReader(got))).Width != 64 || bytes.Contains(got, []byte("safe house")) {
+		t.Errorf("the small photo arrived as %.100q", got)
+	}
+
 	dt.Must(n.Device("chen").Send(ctx, "amina", []byte("Two trucks leave at six"), ""))
 	p.shows(".unread", "1 new")
 	browsertest.Screenshot(tab, t, "chat-laptop")
