@@ -1,0 +1,148 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/lab/jsonl"
+)
+
+type checkCmd struct {
+	Records []string `arg:"" type:"existingfile" help:"Each machine's records.jsonl, which may be gzipped."`
+}
+
+func (c *checkCmd) Run() error {
+	var all []record
+	for _, path := range c.Records {
+		file, err := jsonl.Open(path)
+		if err != nil {
+			return err
+		}
+		some, err := readRecords(file)
+		if file.Close(); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		all = append(all, some...)
+	}
+	v := judge(all)
+	if v.print(os.Stdout); len(v.breaches) > 0 {
+		return errors.New("a promise is broken")
+	}
+	return nil
+}
+
+type promise string
+
+const (
+	onlySigned   promise = "P1 only signed rosters"
+	onlyUp       promise = "P1 versions only rise"
+	savedArrives promise = "P2 saved mail arrives"
+	onceIntact   promise = "P2 once, and unchanged"
+	inOrder      promise = "P2 in order, with no gap"
+	savedProven  promise = "P2 saved rests on two owners"
+	rosterInTime promise = "P3 the roster within 60 s"
+	burnedLeft   promise = "P3 burned relays are left"
+	stopsExpired promise = "P4 no send after expiry"
+	refusalClean promise = "P4 a refusal has cause, and stores nothing"
+	allDelivered promise = "a living sender's mail is delivered"
+	trueStates   promise = "delivered is true"
+	durable      promise = "inbox and outbox outlast crashes"
+	repeatable   promise = "a repeated id sends nothing new"
+	secret       promise = "no body is on a relay's disk"
+	wholeRun     promise = "nothing fails by itself, and cells settle"
+)
+
+var promises = []promise{onlySigned, onlyUp, savedArrives, onceIntact, inOrder, savedProven, rosterInTime, burnedLeft,
+	stopsExpired, refusalClean, allDelivered, trueStates, durable, repeatable, secret, wholeRun}
+
+// A verdict counts the cases that it judged, so that a promise which was never tried doesn't look kept.
+type verdict struct {
+	cases    map[promise]int
+	breaches map[promise][]string
+	counts   map[string]int
+	longest  map[string]time.Duration
+}
+
+func (v *verdict) expect(p promise, kept bool, format string, args ...any) {
+	if v.cases[p]++; !kept {
+		v.breaches[p] = append(v.breaches[p], fmt.Sprintf(format, args...))
+	}
+}
+
+func (v *verdict) print(w io.Writer) {
+	for _, p := range promises {
+		switch broken := v.breaches[p]; {
+		case len(broken) > 0:
+			fmt.Fprintf(w, "BROKEN     %s: %d of %d cases\n", p, len(broken), v.cases[p])
+			for _, evidence := range broken[:min(5, len(broken))] {
+				fmt.Fprintf(w, "           %s\n", cli.Safe(evidence))
+			}
+		case v.cases[p] == 0:
+			fmt.Fprintf(w, "not tried  %s\n", p)
+		default:
+			fmt.Fprintf(w, "kept       %s: %d cases\n", p, v.cases[p])
+		}
+	}
+	fmt.Fprintln(w)
+	for _, what := range slices.Sorted(maps.Keys(v.counts)) {
+		fmt.Fprintf(w, "%9d  %s\n", v.counts[what], cli.Safe(what))
+	}
+	for _, what := range slices.Sorted(maps.Keys(v.longest)) {
+		fmt.Fprintf(w, "%7.1f s  longest %s\n", v.longest[what].Seconds(), what)
+	}
+}
+
+// A story is all that was written down about one device or relay, by kind and in order.
+type story map[string][]record
+
+type judgement struct {
+	verdict
+	stories map[string]story
+	rosters []record // by version
+}
+
+func judge(all []record) *verdict {
+	j := &judgement{stories: map[string]story{},
+		verdict: verdict{map[promise]int{}, map[promise][]string{}, map[string]int{}, map[string]time.Duration{}}}
+	var devices []string
+	for _, r := range all {
+		if j.stories[r.Who] == nil {
+			j.stories[r.Who] = story{}
+		}
+		j.stories[r.Who][r.Kind] = append(j.stories[r.Who][r.Kind], r)
+		switch r.Kind {
+		case begun:
+			devices = r.Devices
+			j.counts["starts of a machine"]++
+		case down:
+			j.counts["processes hit by a "+r.Text]++
+		case trouble:
+			j.expect(wholeRun, false, "%s: %s", r.Who, r.Text)
+		case searched:
+			j.expect(secret, r.Text == "", "%s has a body in %s", r.Who, r.Text)
+		}
+	}
+	j.rosters = slices.SortedFunc(slices.Values(j.stories[""][published]), func(a, b record) int { return cmp.Compare(a.Version, b.Version) })
+	j.counts["devices"], j.counts["rosters"] = len(devices), len(j.rosters)
+	j.expect(wholeRun, len(j.stories[""][healthy]) > 0, "the operator did not find every cell safe to burn at the end")
+	if len(devices) == 0 || len(j.rosters) == 0 {
+		j.expect(wholeRun, false, "the records have no devices or no roster")
+		return &j.verdict
+	}
+	for _, name := range devices {
+		s := j.stories[name]
+		j.expect(wholeRun, len(s[up]) > 0 && len(s[finished])+len(s[destroyed]) > 0, "%s's record is incomplete", name)
+		j.judgeRosters(name, s)
+	}
+	j.judgeMail(devices)
+	return &j.verdict
+}

@@ -1,0 +1,62 @@
+//go:build linux && long
+
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// The addresses are filled in with free ports.
+const shortScenario = `
+load = 6
+settle = 20
+rate = 40
+devices = 8
+operator = "127.0.0.1"
+device_hosts = ["127.0.0.1"]
+cells = [[%q, %q, %q]]
+spares = [%q]
+steps = [{ at = 1, do = "destroy", relay = "c1-b" }, { at = 2, do = "burn", relay = "c1-b" }]
+`
+
+func TestTheShippedProgramsPassAShortAudit(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir, err := os.MkdirTemp("", "audit") // shorter than t.TempDir, for the sockets
+	must(err)
+	defer os.RemoveAll(dir)
+	build := exec.Command("go", "build", "-o", dir, "./driftwood", "./driftwood-relay", "./driftwood-root", "./driftwood-ops")
+	build.Dir, build.Stderr = "../../../cmd", os.Stderr
+	must(build.Run())
+
+	var addresses []any
+	for _, r := range new(preparation).onLoopback(make([]relay, 4)) {
+		addresses = append(addresses, r.address)
+	}
+	path, place := filepath.Join(dir, "short.toml"), site{dir, filepath.Join(dir, "site")}
+	must(os.WriteFile(path, fmt.Appendf(nil, shortScenario, addresses...), 0o600))
+	must((&prepareCmd{path, place}).Run(t.Context()))
+	must((&playCmd{place, "127.0.0.1", 1, time.Now().Unix() + 5, dir}).Run(t.Context()))
+
+	file, err := os.Open(filepath.Join(dir, "records.jsonl"))
+	must(err)
+	defer file.Close()
+	records, err := readRecords(file)
+	must(err)
+	v := judge(records)
+	if len(v.breaches) > 0 || v.cases[savedArrives] == 0 || v.cases[burnedLeft] == 0 || v.cases[secret] != 3 {
+		var report strings.Builder
+		v.print(&report)
+		t.Error(&report)
+	}
+}

@@ -1,0 +1,121 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+)
+
+type prepareCmd struct {
+	Scenario string `arg:"" type:"existingfile" help:"What runs where, in TOML."`
+	site
+}
+
+// A preparation keeps its first error, and does nothing after it.
+type preparation struct {
+	site
+	*scenario
+	ctx context.Context
+	err error
+}
+
+func (p *preparation) do(format string, args ...any) (out string) {
+	if p.err == nil {
+		out, p.err = p.run(p.ctx, format, args...)
+	}
+	return out
+}
+
+func (p *preparation) note(err error) { p.err = errors.Join(p.err, err) }
+
+func (c *prepareCmd) Run(ctx context.Context) error {
+	s, err := readScenario(c.Scenario)
+	if err != nil {
+		return err
+	}
+	text, err := os.ReadFile(c.Scenario)
+	if err = errors.Join(err, os.Mkdir(c.Dir, 0o700)); err != nil {
+		return err
+	}
+	p := &preparation{site: c.site, scenario: s, ctx: ctx}
+	p.note(p.write("scenario.toml", string(text)))
+	p.note(p.write("passphrase", "these keys serve one test\n"))
+	successor := p.do("driftwood-root keygen --out successor.key" + unlocked)
+	fingerprint := p.do("driftwood-root init --dir root --network audit --successor %s"+unlocked, successor)
+	enroller := p.do("driftwood-ops enroller --dir desk" + unlocked)
+	keys := map[string]string{}
+	for _, r := range s.relays() {
+		keys[r.name] = p.do("driftwood-relay init --dir %[1]s --name %[1]s --address %s --out %[1]s.relay", r.name, r.address)
+	}
+	sign := func(version uint64, seated []relay) {
+		plan := fmt.Sprintf("enrollers = [%q]\n", enroller)
+		for i, r := range seated {
+			if i%3 == 0 {
+				plan += fmt.Sprintf("[[cell]]\nname = %q\n", r.cell)
+			}
+			plan += fmt.Sprintf("[[cell.relays]]\nname = %q\nkey = %q\naddresses = [%q]\n", r.name, keys[r.name], r.address)
+		}
+		p.note(p.write("plan.toml", plan))
+		p.do("driftwood-root sign --dir root --plan plan.toml --out %s"+unattended, rosterFile(version))
+	}
+
+	seated := s.relays()[:3*len(s.Cells)]
+	local := p.onLoopback(seated)
+	sign(1, local)
+	p.enrol(local)
+	sign(firstVersion, seated)
+	for _, d := range s.devices() {
+		p.do("driftwood join --dir %[1]s passes/%[1]s.pass --root %s", d.name, fingerprint)
+		p.do("driftwood roster import --dir %s %s", d.name, rosterFile(firstVersion))
+	}
+	return p.err
+}
+
+func (p *preparation) onLoopback(relays []relay) (moved []relay) {
+	for _, r := range relays {
+		free, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			p.note(err)
+			return nil
+		}
+		defer free.Close()
+		moved = append(moved, relay{r.name, r.cell, free.Addr().String()})
+	}
+	return moved
+}
+
+// enrol needs running relays. It leaves them empty, so that the site is small.
+func (p *preparation) enrol(relays []relay) {
+	for _, r := range relays {
+		cmd := p.command(p.ctx, "driftwood-relay run --dir %s --listen %s --roster v1.roster", r.name, r.address)
+		if p.note(cmd.Start()); p.err != nil {
+			return
+		}
+		defer func() {
+			cmd.Process.Kill()
+			cmd.Wait()
+			p.note(os.RemoveAll(p.path(r.name, "data")))
+		}()
+	}
+	p.note(os.Mkdir(p.path("requests"), 0o700))
+	for _, d := range p.devices() {
+		p.do("driftwood init --dir %[1]s --name %[1]s --out requests/%[1]s.request", d.name)
+	}
+	p.note(p.awaitRelays(p.ctx, 1, time.Minute))
+	p.do("driftwood-ops enrol --dir desk --roster v1.roster --out passes requests" + unlocked)
+}
+
+// awaitRelays waits until the operator's own check finds nothing wrong.
+func (s site) awaitRelays(ctx context.Context, version uint64, limit time.Duration) error {
+	for deadline := time.Now().Add(limit); ; time.Sleep(300 * time.Millisecond) {
+		_, err := s.run(ctx, "driftwood-ops status --dir desk --roster %s --check", rosterFile(version))
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}

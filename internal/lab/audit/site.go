@@ -1,0 +1,54 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+// What a script adds to a command that a person would be asked about.
+const (
+	unlocked   = " --passphrase-file passphrase"
+	unattended = unlocked + " --yes"
+)
+
+// A site is the folder of a whole network. Each machine has a copy, and uses its own part.
+type site struct {
+	Programs string `required:"" type:"existingdir" placeholder:"DIR" help:"The folder with the four shipped programs."`
+	Dir      string `name:"site" required:"" type:"path" placeholder:"DIR" help:"The network's folder. Keep its path short, for the sake of Unix sockets."`
+}
+
+func (s site) path(parts ...string) string { return filepath.Join(s.Dir, filepath.Join(parts...)) }
+
+// command makes a shipped program that runs in the site and cannot outlive this one.
+func (s site) command(ctx context.Context, format string, args ...any) *exec.Cmd {
+	words := strings.Fields(fmt.Sprintf(format, args...))
+	cmd := exec.CommandContext(ctx, filepath.Join(s.Programs, words[0]), words[1:]...)
+	cmd.Dir, cmd.SysProcAttr = s.Dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+// run returns what a command prints.
+func (s site) run(ctx context.Context, format string, args ...any) (string, error) {
+	var remarks strings.Builder
+	cmd := s.command(ctx, format, args...)
+	cmd.Stderr = &remarks
+	out, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("%s: %w: %s%s", strings.Join(cmd.Args, " "), err, out, &remarks)
+	}
+	return strings.TrimSpace(string(out)), err
+}
+
+func (s site) write(name, text string) error { return os.WriteFile(s.path(name), []byte(text), 0o600) }
+
+// A run starts at version 2. Version 1 has the loopback addresses at which devices were enrolled.
+const firstVersion = 2
+
+func rosterFile(version uint64) string { return fmt.Sprintf("v%d.roster", version) }
