@@ -80,7 +80,7 @@ func (c *doctorCommand) examine(ctx context.Context, client *localapi.Client) (e
 	}
 	// The device's own connections need a moment more than a probe does. If only its home cell
 	// answers, it needs longer: until it would say that nobody else vouches for its roster.
-	wait, known := 3*time.Second, func() bool { return len(e.Status.Connected) > 0 && !e.Status.CutOff }
+	wait, known := 3*time.Second, func() bool { return len(e.Status.Connected) > 0 && !e.Status.CutOff && !e.HomeDown() }
 	if e.OnlyHome() {
 		wait, known = 20*time.Second, func() bool { return e.Status.CutOff }
 	}

@@ -53,6 +53,18 @@ func (e Evidence) OnlyHome() bool {
 	return e.tried(OtherRelay) > 0 && e.count(Genuine, OtherRelay, Mirror) == 0
 }
 
+// HomeDown reports whether two home relays answer neither a probe nor the device, which also
+// tries them through other relays.
+func (e Evidence) HomeDown() bool {
+	down := 0
+	for _, p := range e.Probes {
+		if p.Kind == HomeRelay && p.Outcome != Genuine && !slices.Contains(e.Status.Connected, p.Name) {
+			down++
+		}
+	}
+	return down >= 2
+}
+
 // Summary says in one line what answered.
 func (e Evidence) Summary() string {
 	share := func(kind Kind) string { return fmt.Sprint(e.count(Genuine, kind), " of ", e.tried(kind)) }
@@ -75,6 +87,9 @@ func (e Evidence) Findings() (findings []Finding) {
 	case len(e.Status.Connected) == 0:
 		return []Finding{{"not_admitted", "Relays answer, but the device has no working connection to them.",
 			"They may be starting or overloaded, so try again in a minute. If this lasts, ask your operator whether this device's card is still good."}}
+	case e.HomeDown():
+		return []Finding{{"home_relays_down", "Two or more of this device's three home relays do not answer. Mail to it may wait on its senders' devices.",
+			"Stay connected, and tell your operator if this lasts."}}
 	}
 	return []Finding{{Healthy, "Nothing is wrong with this device or its connection.", "If a message waits, 'driftwood outbox --undelivered' says why."}}
 }

@@ -18,6 +18,10 @@ func TestFindings(t *testing.T) {
 	}{
 		{"all is well", "healthy", func(*Evidence) {}},
 		{"one home relay is down", "healthy", func(e *Evidence) { e.Probes[0].Outcome = Silent }},
+		{"two home relays are down", "home_relays_down", func(e *Evidence) { e.Probes[0].Outcome, e.Probes[1].Outcome = Silent, Silent }},
+		{"two home relays are reached by tunnel", "healthy", func(e *Evidence) {
+			e.Probes[0].Outcome, e.Probes[1].Outcome, e.Status.Connected = Silent, Silent, []string{"c01-a", "c01-b", "c01-c"}
+		}},
 		{"one home relay is behind", "healthy", func(e *Evidence) { e.Probes[0].Version = 6 }},
 		{"no word comes", "freeze", func(e *Evidence) { e.Status.CutOff = true }},
 		{"every home relay is behind", "freeze", func(e *Evidence) { e.Probes[0].Version, e.Probes[1].Version = 6, 6 }},
@@ -28,7 +32,7 @@ func TestFindings(t *testing.T) {
 		{"revoked", "revoked", func(e *Evidence) { e.Status.Revoked = true }},
 	} {
 		e := Evidence{
-			Probes: []Probe{{Kind: HomeRelay}, {Kind: HomeRelay}, {Kind: OtherRelay}},
+			Probes: []Probe{{Kind: HomeRelay, Name: "c01-b"}, {Kind: HomeRelay, Name: "c01-c"}, {Kind: OtherRelay}},
 			Newest: &roster.Bundle{Roster: &roster.Roster{Issued: now}}, Now: now,
 			Status: localapi.Status{Version: 7, CanSend: true, Connected: []string{"c01-a"}},
 		}
