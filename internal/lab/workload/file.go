@@ -20,11 +20,27 @@ func (s Step) MarshalJSON() ([]byte, error) {
 		t := strconv.FormatFloat(s.T, 'f', -1, 64)
 		return fmt.Appendf(nil, `{"t":%s,"op":"send","from":%d,"to":%d,"size":%d}`, t, s.From, s.To, s.Size), nil
 	}
-	return json.Marshal(struct {
+	out := struct {
 		T  float64 `json:"t"`
 		Op Op      `json:"op"`
 		*Args
-	}{s.T, s.Op, s.Args})
+		// A reader may count on the number that an op is about, even if it is zero.
+		RTTMS    *float64 `json:"rtt_ms,omitzero"`
+		DownMS   *int64   `json:"down_ms,omitzero"`
+		OffsetMS *int64   `json:"offset_ms,omitzero"`
+		ForMS    *int64   `json:"for_ms,omitzero"`
+	}{T: s.T, Op: s.Op, Args: s.Args}
+	switch s.Op {
+	case Link:
+		out.RTTMS = &s.RTTMS
+	case CrashDevice:
+		out.DownMS = &s.DownMS
+	case Clock:
+		out.OffsetMS = &s.OffsetMS
+	case HoldRoster:
+		out.ForMS = &s.ForMS
+	}
+	return json.Marshal(out)
 }
 
 // UnmarshalJSON parses a line of a workload. It does not validate it.

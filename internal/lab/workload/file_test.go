@@ -136,3 +136,20 @@ func TestBodies(t *testing.T) {
 		t.Error("a short body has an id")
 	}
 }
+
+func TestAStepKeepsItsZeroes(t *testing.T) {
+	for _, line := range []string{
+		`{"t":1,"op":"clock","devices":[0],"offset_ms":0}`,
+		`{"t":1,"op":"crash_device","devices":[0],"down_ms":0}`,
+		`{"t":1,"op":"hold_roster","devices":[0],"for_ms":0}`,
+		`{"t":1,"op":"link","devices":[0],"kbit":30,"rtt_ms":0}`,
+	} {
+		var s Step
+		if err := s.UnmarshalJSON([]byte(line)); err != nil {
+			t.Fatal(err)
+		}
+		if again, err := s.MarshalJSON(); string(again) != line {
+			t.Errorf("%s became %s, %v", line, again, err)
+		}
+	}
+}
