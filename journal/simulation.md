@@ -36,7 +36,7 @@ All are fixed, and each has a script.
 | 1 | A relay with an empty and full disk refused its refill, and still said that it was settled. | A script, written after reading the code | `Finished` says whether mail was refused. |
 | 2 | Behind a full quota each letter cost a timeout: 66 letters took over two minutes to an online recipient. | Seeds, 11 in 3,000 | A delivery sends the refused letter again. |
 | 3 | A restored sender sealed mail for a replacement phone a second time, and it arrived twice. | Seeds, 4 in 5,500 | The recipient remembers the ids of such mail. |
-| 4 | One roster replaced every relay and was handed only to the new ones. The old ones never heard of it, and kept their mail. | A seed | New relays call the removed ones that they wait for. |
+| 4 | One roster replaced every relay and was handed only to the new ones. The old ones never heard of it, and kept their mail. | A seed; for a retired cell, 1 more in 100,000 | New relays call the removed ones that they wait for. |
 | 5 | With both ends restored, saved mail waited for ever for a mark that the relays had dropped. | Seeds, 4 in 6,000 | A header says when its predecessor was delivered. |
 | 6 | A sender kept one receipt for any length of time. Its relay lost its disk and settled, and the message was then "saved" with one copy. | A script, written while thinking through the fault model | An old lone receipt is asked for again. |
 | 7 | A removed relay with no mail was safe to destroy before anyone had its cards, so a revocation could be lost. | A seed | It waits until two successors have them. |
@@ -109,6 +109,9 @@ A simulated loop takes no time and links have no TLS, so overload, memory, damag
 workloads and the tests of those packages. Networks have 1 to 7 cells and a handful of devices.
 
 ## Running it
+
+Seeds 1 to 100,000 took 17.5 minutes on 12 cores of a busy machine, at commit 430c35c. All but one passed. Seed 49816 was the second
+case of bug 4, and passes since that was fixed. A change to the protocol gives each seed other timings, so run them again for a release.
 
 ```sh
 go test ./internal/lab/sim                                               # scripts and 60 seeds
