@@ -43,6 +43,7 @@ func proofVectors(h *wire.Header) vectors {
 		"request":         sender.Request(),
 		"card":            senderCard.Bytes(),
 		"card.revoked":    card.Revoke("formats", enrollerKey, senderCard, 3).Bytes(),
+		"secret.for":      new(secret.For(recipientCard.KeyID()))[:],
 		"key-id":          new(recipientCard.KeyID())[:],
 		"header":          wire.Marshal(nil, h),
 		"conversation-id": id[:],

@@ -31,7 +31,7 @@ var ErrInUse = errors.New("the store is in use by another program")
 const (
 	lockTimeout = 200 * time.Millisecond
 	sumsSize    = 8
-	countedSize = 64 << 20 // counting the keys of a larger file would slow every start
+	checkedSize = 64 << 20 // going through a larger file would slow every start
 )
 
 // The bucket's name is the version of the format.
@@ -64,35 +64,14 @@ func Open(path string) (_ *DB, err error) {
 		return nil, err
 	}
 	// A program that was killed may have left a commit that is readable but not yet synced.
-	// Closing gives back the memory that the count has touched.
-	if err = db.view(checkCount); err == nil {
-		err = db.checkMetas(path)
-	}
-	if err = errors.Join(err, db.bolt.Sync(), db.Close()); err != nil {
+	// Closing gives back the memory that the check has touched.
+	if err = errors.Join(db.check(path), db.bolt.Sync(), db.Close()); err != nil {
 		return nil, err
 	}
 	if db.bolt, err = openBolt(path); err != nil {
 		return nil, err
 	}
 	return db, nil
-}
-
-// checkCount finds keys that a damaged page hides. The bucket's sequence is the number of its keys.
-func checkCount(bucket *bolt.Bucket) error {
-	if bucket.Tx().Size() > countedSize {
-		return nil
-	}
-	var count uint64
-	var last []byte
-	c := bucket.Cursor()
-	for key, _ := c.First(); bytes.Compare(key, last) > 0; key, _ = c.Next() {
-		last = key
-		count++
-	}
-	if count != bucket.Sequence() {
-		return kv.Damaged(errors.New("some of its keys are missing"))
-	}
-	return nil
 }
 
 func openBolt(path string) (db *bolt.DB, err error) {
@@ -130,8 +109,11 @@ func create(path string) error {
 		return err
 	}
 	err = db.Update(func(tx *bolt.Tx) error {
-		_, err := tx.CreateBucket(bucketName)
-		return err
+		bucket, err := tx.CreateBucket(bucketName)
+		if err != nil {
+			return err
+		}
+		return bucket.SetSequence(uint64(tx.ID()))
 	})
 	if err = errors.Join(err, db.Close()); err != nil {
 		return err
@@ -153,12 +135,14 @@ func guard(f func() error) (err error) {
 	return f()
 }
 
+var errNoTable = kv.Damaged(errors.New("its table is missing, or is that of a newer version"))
+
 func inBucket(transact func(func(*bolt.Tx) error) error, f func(*bolt.Bucket) error) error {
 	return guard(func() error {
 		return transact(func(tx *bolt.Tx) error {
 			bucket := tx.Bucket(bucketName)
 			if bucket == nil {
-				return kv.Damaged(errors.New("its table is missing, or is that of a newer version"))
+				return errNoTable
 			}
 			return f(bucket)
 		})
@@ -222,22 +206,23 @@ func (db *DB) Scan(from, limit []byte, visit func(key, value []byte) bool) error
 // Commit implements kv.Backend.
 func (db *DB) Commit(writes []kv.Write) error {
 	return inBucket(db.bolt.Update, func(bucket *bolt.Bucket) (err error) {
-		count := bucket.Sequence()
+		total := bucket.Sequence() + 1
 		for _, w := range writes {
-			if bucket.Get(w.Key) != nil {
-				count--
+			if old := bucket.Get(w.Key); old != nil {
+				total -= binary.BigEndian.Uint64(old)
 			}
 			if w.Value == nil {
 				err = bucket.Delete(w.Key)
 			} else {
-				err = bucket.Put(w.Key, seal(w.Key, w.Value))
-				count++
+				sealed := seal(w.Key, w.Value)
+				err = bucket.Put(w.Key, sealed)
+				total += binary.BigEndian.Uint64(sealed)
 			}
 			if err != nil {
 				return err
 			}
 		}
-		return bucket.SetSequence(count)
+		return bucket.SetSequence(total)
 	})
 }
 

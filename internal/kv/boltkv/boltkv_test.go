@@ -93,9 +93,40 @@ func TestADamagedMetaPageIsReportedOnce(t *testing.T) {
 	}
 }
 
+// The pages of earlier commits stay in the file, with good checksums.
+func TestAnOldPageInPlaceOfANewOneIsNoticed(t *testing.T) {
+	history, size, path := kvtest.History{Keys: 10, Size: 100}, os.Getpagesize(), filepath.Join(t.TempDir(), "store")
+	file := written(t, history, commits)
+	pages := len(bytes.TrimRight(file, "\x00"))/size + 1
+	for to := 2; to < pages; to++ {
+		for from := 2; from < pages; from++ {
+			const number = 8 // bytes at the start of a page, which bbolt checks
+			damaged := bytes.Clone(file)
+			copy(damaged[to*size+number:], file[from*size+number:(from+1)*size])
+			wholeOrRefused(t, history, path, damaged)
+		}
+	}
+}
+
+const commits = 6
+
+func wholeOrRefused(t *testing.T, history kvtest.History, path string, file []byte) {
+	kvtest.Must(t, os.WriteFile(path, file, 0o600))
+	db, err := Open(path)
+	if err == nil {
+		defer db.Close()
+		var n int
+		if n, err = history.Applied(t, db); err == nil && n != commits {
+			t.Errorf("the store holds %d commits", n)
+		}
+	}
+	if err != nil && !errors.Is(err, kv.ErrDamaged) && !errors.Is(err, ErrFellBack) {
+		t.Error(err)
+	}
+}
+
 // Whatever is written over a part of the file, it holds all of its commits or says that it doesn't.
 func FuzzDamage(f *testing.F) {
-	const commits = 6
 	history := kvtest.History{Keys: 10, Size: 100}
 	file, path := written(f, history, commits), filepath.Join(f.TempDir(), "store")
 	pages := len(bytes.TrimRight(file, "\x00"))/os.Getpagesize() + 1
@@ -105,17 +136,6 @@ func FuzzDamage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, page uint8, offset uint16, noise []byte) {
 		damaged := bytes.Clone(file)
 		copy(damaged[int(page)%pages*os.Getpagesize()+int(offset)%os.Getpagesize():], noise)
-		kvtest.Must(t, os.WriteFile(path, damaged, 0o600))
-		db, err := Open(path)
-		if err == nil {
-			defer db.Close()
-			var n int
-			if n, err = history.Applied(t, db); err == nil && n != commits {
-				t.Errorf("the store holds %d commits", n)
-			}
-		}
-		if err != nil && !errors.Is(err, kv.ErrDamaged) && !errors.Is(err, ErrFellBack) {
-			t.Error(err)
-		}
+		wholeOrRefused(t, history, path, damaged)
 	})
 }
