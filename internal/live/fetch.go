@@ -2,6 +2,7 @@ package live
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -50,6 +51,7 @@ func (h *Host) Fetch(url string, done func(body []byte, err error)) {
 func mirrorClient(dial DialFunc) *http.Client {
 	transport := &http.Transport{
 		DialContext:            dial,
+		TLSClientConfig:        new(tls.Config),
 		DisableKeepAlives:      true,
 		TLSHandshakeTimeout:    dialTimeout,
 		ResponseHeaderTimeout:  dialTimeout,
@@ -73,7 +75,7 @@ func fetch(ctx context.Context, client *http.Client, url string, last validators
 	} else if last.modified != "" {
 		request.Header.Set("If-Modified-Since", last.modified)
 	}
-	response, err := client.Do(request)
+	response, err := doAtAnyDate(client, request)
 	if err != nil {
 		return nil, next, err
 	}
@@ -94,6 +96,24 @@ func fetch(ctx context.Context, client *http.Client, url string, last validators
 		return nil, next, errors.New("the mirror's file is too large to be a roster")
 	}
 	return body, validatorsOf(response.Header), nil
+}
+
+// doAtAnyDate checks a certificate that our clock refuses at a date of its own, since a wrong
+// clock must not keep a roster away (rule 4). Its chain and its name still count.
+func doAtAnyDate(client *http.Client, request *http.Request) (*http.Response, error) {
+	response, err := client.Do(request)
+	refused, ok := errors.AsType[*tls.CertificateVerificationError](err)
+	if !ok {
+		return response, err
+	}
+	leaf, now := refused.UnverifiedCertificates[0], time.Now()
+	if now.After(leaf.NotBefore) && now.Before(leaf.NotAfter) {
+		return nil, err
+	}
+	again, transport := *client, client.Transport.(*http.Transport).Clone()
+	transport.TLSClientConfig.Time = func() time.Time { return leaf.NotBefore.Add(leaf.NotAfter.Sub(leaf.NotBefore) / 2) }
+	again.Transport = transport
+	return again.Do(request)
 }
 
 // validatorsOf keeps none for a file that is brand new. Web servers tell files apart by the

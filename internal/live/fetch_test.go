@@ -1,0 +1,46 @@
+package live
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+)
+
+func TestAWrongClockDoesNotHideAMirrorOnHTTPS(t *testing.T) {
+	for _, c := range []struct {
+		years         int // by which the mirror's certificate is ahead of our clock
+		name          string
+		trusted, want bool
+	}{
+		{0, "127.0.0.1", true, true}, {5, "127.0.0.1", true, true}, {-5, "127.0.0.1", true, true},
+		{5, "127.0.0.2", true, false}, {5, "127.0.0.1", false, false},
+	} {
+		public, private, _ := ed25519.GenerateKey(nil)
+		template := &x509.Certificate{NotBefore: time.Now().AddDate(c.years, -1, 0), NotAfter: time.Now().AddDate(c.years, 1, 0), IPAddresses: []net.IP{net.ParseIP(c.name)}}
+		der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+		must(t, err)
+		certificate, err := x509.ParseCertificate(der)
+		must(t, err)
+		mirror := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "roster") }))
+		mirror.TLS = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}}
+		mirror.Config.ErrorLog = log.New(io.Discard, "", 0)
+		mirror.StartTLS()
+		defer mirror.Close()
+
+		client, roots := mirrorClient(nil), x509.NewCertPool()
+		if client.Transport.(*http.Transport).TLSClientConfig.RootCAs = roots; c.trusted {
+			roots.AddCert(certificate)
+		}
+		if body, _, err := fetch(t.Context(), client, mirror.URL, validators{}); (string(body) == "roster") != c.want {
+			t.Errorf("%+v: got %q, %v", c, body, err)
+		}
+	}
+}
