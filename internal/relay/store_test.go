@@ -8,11 +8,10 @@ import (
 )
 
 func FuzzRows(f *testing.F) {
-	wiretest.Fuzz(f,
-		func() wire.Layout { return new(aside) },
-		func() wire.Layout { return &convRecord{conv: new(conv)} },
-		func() wire.Layout { return new(wire.Header) },
-		func() wire.Layout { return new(wire.Letter) },
-		func() wire.Layout { return new(wire.Sighting) },
-	)
+	f.Add(wiretest.Ones)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		wiretest.RoundTrip(t, data, func() []wire.Layout {
+			return []wire.Layout{new(aside), &convRecord{conv: new(conv)}, new(wire.Header), new(wire.Letter), new(wire.Sighting)}
+		})
+	})
 }

@@ -8,22 +8,20 @@ import (
 	"tideline.example/driftwood/internal/wire"
 )
 
-// Fuzz checks that what a layout reads, it writes in a form that reads back as the same. Each
-// function returns a blank value.
-func Fuzz(f *testing.F, layouts ...func() wire.Layout) {
-	for i, blank := range layouts {
-		f.Add(uint8(i), wire.Marshal(nil, blank()))
-		f.Add(uint8(i), bytes.Repeat([]byte{1}, 256))
-	}
-	f.Fuzz(func(t *testing.T, which uint8, data []byte) {
-		blank := layouts[int(which)%len(layouts)]
-		first, second := blank(), blank()
+// Ones is a seed that most layouts can read.
+var Ones = bytes.Repeat([]byte{1}, 256)
+
+// RoundTrip checks that what a layout reads from data, it writes in a form that reads back as the
+// same. Each call of blanks returns new values of the layouts to try.
+func RoundTrip(t *testing.T, data []byte, blanks func() []wire.Layout) {
+	seconds := blanks()
+	for i, first := range blanks() {
 		if wire.Unmarshal(data, first) != nil {
-			return
+			continue
 		}
 		written := wire.Marshal(nil, first)
-		if err := wire.Unmarshal(written, second); err != nil || !bytes.Equal(wire.Marshal(nil, second), written) {
-			t.Fatalf("%+v came back as %+v, %v", first, second, err)
+		if err := wire.Unmarshal(written, seconds[i]); err != nil || !bytes.Equal(wire.Marshal(nil, seconds[i]), written) {
+			t.Fatalf("%+v came back as %+v, %v", first, seconds[i], err)
 		}
-	})
+	}
 }
