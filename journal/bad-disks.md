@@ -25,6 +25,18 @@ become a crash loop, and the relay could not even deliver the mail whose deletio
 - Checksums on bbolt's values were thought to be enough. In 9 of 600 damaged copies a key was silently absent. Reads now
   check the order of the keys around them, and opening a file of up to 64 MiB counts its keys. That leaves 0 of 600.
 
-**Limits that remain, all in bbolt.** A damaged newest meta page looks like a torn write, and loses the last commit. In
-a file over 64 MiB, a damaged page can still hide keys. Nothing guards against a branch page that damage has made point
-at itself: bbolt would follow it until the program runs out of stack or memory.
+- Counting was not enough either. Fuzzing changed one page's count of entries, bbolt read past that page into one of an
+  earlier commit, and the store opened a commit back with every checksum good. The count became a sum of all entries'
+  checksums and the commit's number.
+- A test that copied each page over each other one never returned: a branch pointed at itself, and bbolt followed it
+  without end. Opening now walks the branches first.
+- On a real tmpfs of 420 MiB that another program filled, a relay with 7,816 letters stored a new roster. Killed and
+  started again, it gave up its ballast, delivered all 8 of its whole messages with both cellmates stopped, and made
+  the ballast again once there was room.
+
+**A damaged meta page.** bbolt then uses the other one, which may be a commit older, and says nothing. Committing
+everything twice would double a phone's syncs. Refusing to open would cost the whole inbox for the sake of one commit.
+So `Open` fails once, says what may be lost, and mends the page. It cannot tell which of the two pages was the newer.
+
+**Limits that remain.** In a bbolt file over 64 MiB, or one that is damaged while it is open, the walk and the sum do
+not help: a damaged page can hide keys, show old ones, or send bbolt round a loop.
