@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/hpke"
+	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"strings"
@@ -193,8 +194,12 @@ func FuzzParsePass(f *testing.F) {
 }
 
 func FuzzParseIdentity(f *testing.F) {
-	f.Add(newFixture(f).id.Marshal())
-	f.Fuzz(func(t *testing.T, data []byte) {
+	stored := newFixture(f).id.Marshal()
+	f.Add(stored[:len(stored)-sha256.Size])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		ParseIdentity(body)
+		sum := sha256.Sum256(body) // or no change would get past the checksum
+		data := append(bytes.Clone(body), sum[:]...)
 		if id, err := ParseIdentity(data); err == nil && !bytes.Equal(id.Marshal(), data) {
 			t.Error("an identity has two encodings")
 		}
