@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -38,7 +39,7 @@ const (
 func ledgerPath(dir string) string { return filepath.Join(dir, "ledger.db") }
 
 // lockFolder waits for other programs' transactions.
-func lockFolder(dir string) (*os.File, error) {
+func lockFolder(dir string) (io.Closer, error) {
 	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
 		lock, err := durable.Lock(dir)
 		if !errors.Is(err, durable.ErrLocked) || time.Since(began) > lockPatience {

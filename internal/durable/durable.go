@@ -3,6 +3,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -72,10 +73,13 @@ func MkdirAll(dir string) error {
 // ErrLocked reports a directory that another program is using.
 var ErrLocked = errors.New("another program is using it")
 
+// LockFile is what Lock leaves in a directory.
+const LockFile = "lock"
+
 // Lock takes a directory for the caller alone, until it closes the result or its process ends.
 // It does not wait: the error is ErrLocked if the directory is taken.
-func Lock(dir string) (*os.File, error) {
-	f, err := lock(filepath.Join(dir, "lock"))
+func Lock(dir string) (io.Closer, error) {
+	f, err := lock(filepath.Join(dir, LockFile))
 	if errors.Is(err, ErrLocked) {
 		return nil, &fs.PathError{Op: "lock", Path: dir, Err: err}
 	}

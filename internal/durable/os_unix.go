@@ -4,6 +4,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -20,7 +21,15 @@ func SyncDir(dir string) error {
 
 func syncName(path string) error { return SyncDir(filepath.Dir(path)) }
 
-func lock(path string) (*os.File, error) {
+type flock struct{ *os.File }
+
+// Close unlocks first. A child that is being started holds a copy of the file until it has
+// begun its own program, and would keep the lock until then.
+func (f flock) Close() error {
+	return errors.Join(syscall.Flock(int(f.Fd()), syscall.LOCK_UN), f.File.Close())
+}
+
+func lock(path string) (io.Closer, error) {
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -32,5 +41,5 @@ func lock(path string) (*os.File, error) {
 		}
 		return nil, &os.PathError{Op: "lock", Path: path, Err: err}
 	}
-	return f, nil
+	return flock{f}, nil
 }

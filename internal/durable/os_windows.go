@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"io"
 	"os"
 	"syscall"
 )
@@ -18,7 +19,7 @@ func syncName(path string) error {
 	return fill(f, nil)
 }
 
-func lock(path string) (*os.File, error) {
+func lock(path string) (io.Closer, error) {
 	const unshared, sharingViolation = 0, syscall.Errno(32)
 	name, err := syscall.UTF16PtrFromString(path)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -139,7 +140,7 @@ type Signer struct {
 	dir   string
 	chain []*roster.Record
 	root  ed25519.PrivateKey
-	lock  *os.File
+	lock  io.Closer
 }
 
 // Open opens a signer's folder. Its key stays sealed until Unlock.

@@ -3,10 +3,10 @@ package run
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"tideline.example/driftwood/internal/durable"
 )
@@ -17,7 +17,7 @@ type folders struct {
 	logs  string // what children print
 	work  string // jobs, schedules, traces and notes of what is done
 	disks string // what the system under test stores
-	locks []*os.File
+	locks []io.Closer
 }
 
 func openFolders(out, data string) (*folders, error) {
@@ -63,9 +63,8 @@ func (f *folders) empty() error {
 			return err
 		}
 		for _, entry := range entries {
-			path := filepath.Join(dir, entry.Name())
-			if !slices.ContainsFunc(f.locks, func(lock *os.File) bool { return lock.Name() == path }) {
-				paths = append(paths, path)
+			if entry.Name() != durable.LockFile {
+				paths = append(paths, filepath.Join(dir, entry.Name()))
 			}
 		}
 	}
