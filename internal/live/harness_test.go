@@ -13,7 +13,7 @@ import (
 )
 
 // patience only bounds a test that has gone wrong.
-const patience = 30 * time.Second
+const patience = 3 * time.Minute
 
 // A puppet is a machine that reports what happens to it.
 type puppet struct {

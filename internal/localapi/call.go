@@ -104,6 +104,8 @@ func (c *call) flag(name string) (bool, error) {
 
 func (c *call) body(limit int64) ([]byte, error) {
 	if c.ContentLength > limit {
+		// A client that is still writing would see a broken pipe, and not the reason.
+		io.CopyN(io.Discard, c.Body, 8*limit)
 		return nil, device.ErrTooLarge
 	}
 	data, err := io.ReadAll(http.MaxBytesReader(c.w, c.Body, limit))
