@@ -6,7 +6,7 @@ the lab cannot lean on the network that it is breaking.
 
 **Options.** We built only the second.
 
-1. A coordinator sends each step to an agent on each machine. Steps can then refer to the true state
+1. A coordinator sends each step to a daemon on each machine. Steps can then refer to the true state
    of the network. But a partition stops the steps, and a cue races the sends of the same instant.
 2. Every machine works out the same plan from the workload and a seed, and every process gets its
    own schedule. A restart replays the past cues, so a crashed device and a share that lost power

@@ -2,8 +2,8 @@
 
 ## The problem
 
-The design asks for bodies of 8 MiB that resume after a break and hold up nothing else; for marks
-that any relay can check and hand on; and for a relay's state for a pair to stay bounded. Done one
+We needed bodies of 8 MiB that resume after a break and hold up nothing else, marks that any
+relay can check and hand on, and a bound on a relay's state for a pair. Done one
 by one, each needs machinery of its own on every hop: upload, forward, hand-on and delivery.
 
 ## Large bodies

@@ -48,6 +48,9 @@ average was between 2 and 9.
 
 ## The row that did not match
 
+The pings cost about 55 bytes a second for each device. At 2,000 messages a second NATS needs four of
+its six cores.
+
 With `GODEBUG=gctrace=1`, every 2 s window with a p99 above 100 ms lay at a server's collection, or
 just before one. Each took 290 to 480 ms, and they came 26 to 28 s apart; the first fell within about
 a second of the first send. With the collector off, the best window had a p50 of 3.6 ms and a p99 of
