@@ -96,8 +96,10 @@ Each of these began as a failing seed that we chose not to fix.
 - A restored recipient may get mail late that lies in a gap. It can't tell that mail from new mail, and late is better than swallowed.
 - A restored sender may give a replacement phone, late, what it had already delivered to the phone before.
 - With both ends restored, and the sender then lost before its second offer, mail can wait for ever.
-- A sender whose acknowledgement went astray asks at doubling intervals, so it gets 20 minutes, not 120 s, to show "delivered".
-  The same holds for hearing of a replacement, when the owners' word of it is lost.
+
+For a while there was a fourth. A sender whose acknowledgement went astray asked only at doubling intervals, seeds failed, and we
+gave "delivered" 20 minutes in place of 120 s. That was the wrong end to fix. The bound is 120 s again, and a sender now also asks
+with each keep-alive while its mail is new.
 
 Bug 6 is narrowed, not closed: a disk that is lost and refilled within one of the sender's retries can still leave one copy.
 

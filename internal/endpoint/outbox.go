@@ -17,6 +17,7 @@ type outbox struct {
 	active   []*thread // with messages that are not delivered
 	turns    pace.Turns[*thread]
 	window   pace.Window
+	pollTurn int
 	retries  pace.Ration
 	halted   bool // the gate or the links stopped an upload or an offer
 

@@ -85,7 +85,7 @@ func (e *Endpoint) takeDelivered(p *path, mark wire.Mark) {
 	for seat := range t.vouched {
 		t.vouched[seat] = max(t.vouched[seat], upTo)
 	}
-	t.polls = 0
+	t.polls, t.eagerPolls = 0, 0
 	e.markDelivered(t, upTo)
 	if t.confirmed() > before {
 		t.reason = ""
@@ -117,7 +117,7 @@ func (e *Endpoint) moved(t *thread, p *path) {
 			e.leaveIfSluggish(f)
 		}
 	}
-	t.next = max(t.next, confirmed+1)
+	t.next, t.eagerPolls = max(t.next, confirmed+1), 0
 	t.tries, t.firstTry, t.cramped, t.offeredAt = 0, flight{}, max(t.cramped-1, 0), now
 	t.offering = t.offering && confirmed+1 < t.next
 	e.tellPreference()

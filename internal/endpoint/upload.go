@@ -19,14 +19,15 @@ type transfer struct {
 	alarm   host.Alarm
 	queued  bool
 
-	tries     int   // second offers since anything moved
-	via       *path // the relay of the latest one
-	firstTry  flight
-	offeredAt time.Duration
-	offering  bool   // uploads wait for the answer to an offer
-	rewindTo  uint64 // an answer may turn next back to below this
-	nonce     uint64 // of the latest offer
-	polls     int    // offers of saved letters
+	tries      int   // second offers since anything moved
+	via        *path // the relay of the latest one
+	firstTry   flight
+	offeredAt  time.Duration
+	offering   bool   // uploads wait for the answer to an offer
+	rewindTo   uint64 // an answer may turn next back to below this
+	nonce      uint64 // of the latest offer
+	polls      int    // offers of saved letters
+	eagerPolls int
 
 	metQuota   bool   // a timeout has borne out a refusal, so the next is believed at once
 	cramped    int    // after a refusal, this many letters go one at a time
@@ -58,8 +59,6 @@ const (
 	loneReceiptLife = 5 * time.Second
 
 	slowestRetry = 8 * time.Second
-	firstPoll    = 4 * time.Second
-	slowestPoll  = 6 * time.Hour
 )
 
 func (t *transfer) restart(from uint64) {
@@ -156,7 +155,6 @@ func (e *Endpoint) due(t *thread) time.Duration {
 	case t.confirmed()+1 < t.next:
 		return pace.Flight{At: t.offeredAt, Ahead: e.window.Flying()}.Due(patience, e.window.ProgressAt)
 	case t.delivered+1 < t.next:
-		// The acknowledgement comes by itself, unless a relay has failed on its way back.
 		return t.offeredAt + pace.Backoff(max(firstPoll, 4*patience), t.polls, slowestPoll)
 	}
 	return 0
@@ -381,7 +379,7 @@ func (e *Endpoint) reviewThreads(old *roster.Roster) {
 		for seat, owner := range e.cellOf(t.to).Relays {
 			if owner.Key != before.Relays[seat].Key {
 				t.vouched[seat] = min(t.vouched[seat], t.saved)
-				t.polls, t.offeredAt = 0, e.host.Now()
+				t.polls, t.eagerPolls, t.offeredAt = 0, 0, e.host.Now()
 			}
 		}
 		e.address(t)

@@ -86,6 +86,7 @@ func (e *Endpoint) askNext() {
 			}
 		}
 		e.pingNeighbours()
+		e.pollEagerly(p)
 	}
 	e.ask(p)
 }

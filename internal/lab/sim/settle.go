@@ -13,10 +13,7 @@ import (
 const (
 	rosterBound = 60 * time.Second // P3
 	settleBound = 120 * time.Second
-	// A sender whose acknowledgement went astray asks for it at doubling intervals, through each
-	// relay in turn, so it may learn of a delivery, or of a replacement, some
-	// multiples of the message's age later.
-	toldBound = 20 * time.Minute
+	renewWithin = 20 * time.Minute
 )
 
 // Heal ends every fault but the liars: cuts, holds, crashes, pauses, bad disks and wrong clocks.
@@ -45,7 +42,7 @@ func (n *Network) Settle() {
 	n.t.Helper()
 	n.Heal()
 	began := n.Elapsed()
-	if !n.Time().Add(toldBound).Before(n.Bundle.Roster.Expires) || slices.ContainsFunc(n.living(), (*Device).expired) {
+	if !n.Time().Add(renewWithin).Before(n.Bundle.Roster.Expires) || slices.ContainsFunc(n.living(), (*Device).expired) {
 		n.Config.Life = max(n.Config.Life, time.Hour)
 		n.Renew()
 		n.Publish()
@@ -55,13 +52,8 @@ func (n *Network) Settle() {
 	n.Await("P3: the roster to reach every device", rosterBound, func() bool {
 		return !slices.ContainsFunc(n.living(), func(d *Device) bool { return !d.Current() })
 	})
-	for _, demand := range []struct {
-		bound time.Duration
-		told  bool
-	}{{settleBound, false}, {toldBound, true}} {
-		if !n.Within(demand.bound-(n.Elapsed()-began), func() bool { return len(n.outstanding(demand.told)) == 0 }) {
-			n.Failf("P2: %v after all faults healed:\n  %s\n%s", demand.bound, strings.Join(n.outstanding(demand.told), "\n  "), n.describe())
-		}
+	if !n.Within(settleBound-(n.Elapsed()-began), func() bool { return len(n.outstanding()) == 0 }) {
+		n.Failf("P2: %v after all faults healed:\n  %s\n%s", settleBound, strings.Join(n.outstanding(), "\n  "), n.describe())
 	}
 }
 
@@ -83,8 +75,8 @@ func (n *Network) living() []*Device {
 	return slices.DeleteFunc(slices.Clone(n.Devices), func(d *Device) bool { return d.Destroyed || d.Revoked })
 }
 
-// outstanding lists what the network still owes: deliveries and, with told, word of them to their senders.
-func (n *Network) outstanding(told bool) (debts []string) {
+// outstanding lists what the network still owes: deliveries, and word of them to their senders.
+func (n *Network) outstanding() (debts []string) {
 	for _, m := range n.Messages {
 		to, from := n.bearers[m.To], m.From
 		if to.Destroyed || to.Revoked {
@@ -95,20 +87,15 @@ func (n *Network) outstanding(told bool) (debts []string) {
 		saved := !n.Lossy && slices.ContainsFunc(m.letters, func(l *letter) bool { return l.saved && l.conv.to == to })
 		switch {
 		case !kept && from.restored && to.restored && m.awaitsForgotten():
-		case !told && n.replaced(to) && !m.sealedTo(to) && len(m.letters) > 0: // its sender has yet to hear
 		case sending && slices.Contains(from.pending, m):
 			debts = append(debts, fmt.Sprint(m, " is not answered"))
 		case (kept || saved) && !m.Received && !m.lostToRestore():
 			debts = append(debts, fmt.Sprintf("%s is not received (saved: %v, reason: %q, %s)", m, m.Saved, m.Outgoing().Reason, m.whereabouts()))
-		case told && kept && m.Outgoing().State != endpoint.Delivered:
+		case kept && m.Outgoing().State != endpoint.Delivered:
 			debts = append(debts, fmt.Sprintf("%s is received, and its sender does not know (reason: %q)", m, m.Outgoing().Reason))
 		}
 	}
 	return debts
-}
-
-func (m *Message) sealedTo(d *Device) bool {
-	return slices.ContainsFunc(m.letters, func(l *letter) bool { return l.conv.to == d })
 }
 
 // lostToRestore reports whether a device acknowledged a part of the message, and then forgot it.
