@@ -2,6 +2,7 @@ package main
 
 import (
 	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,7 +19,12 @@ func TestJoinByInvitation(t *testing.T) {
 	invitation := dt.Must(enroller.Invite(n.Bundle, []string{"amina"}, time.Hour, false))[0].Text()
 	amina, other := user{t, t.TempDir()}, user{t, t.TempDir()}
 	amina.run(1, "join", "--invite", invitation, "--root", "another")
-	contains(t, amina.run(1, "join", "--invite", invitation, "--timeout", "1s").remarks, "enroller")
+	// Only a wait that outlasts a relay's answer can tell that the enroller is missing.
+	remarks := "no relay answered"
+	for wait := time.Second; strings.Contains(remarks, "no relay answered") && wait < dt.Patience; wait *= 2 {
+		remarks = amina.run(1, "join", "--invite", invitation, "--timeout", wait.String()).remarks
+	}
+	contains(t, remarks, "enroller")
 
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
