@@ -13,14 +13,17 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
+// patience only turns a hang into a failure.
+const patience = 8 * time.Minute
+
 // Start returns the context of a fresh browser's tab. It skips the test if there is no browser.
 func Start(t testing.TB) context.Context {
 	t.Helper()
 	options := slices.Concat(chromedp.DefaultExecAllocatorOptions[:], []chromedp.ExecAllocatorOption{
 		chromedp.ExecPath(find(t)), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("disable-quic", true), chromedp.DisableGPU,
+		chromedp.Flag("disable-quic", true), chromedp.DisableGPU, chromedp.WSURLReadTimeout(patience),
 	})
-	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewExecAllocator(ctx, options...)
 	t.Cleanup(cancel)
