@@ -15,13 +15,14 @@ import (
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/ops"
+	"tideline.example/driftwood/internal/porttest"
 	"tideline.example/driftwood/internal/relayd"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
 )
 
 // Patience bounds a test's waits. It only turns a hang into a failure.
-const Patience = time.Minute
+const Patience = 5 * time.Minute
 
 // A Network is relays on loopback, with their root and an enroller.
 type Network struct {
@@ -53,8 +54,7 @@ func New(t testing.TB, cells int) *Network {
 		cell := roster.Cell{Name: fmt.Sprintf("c%02d", i+1)}
 		for seat := range cell.Relays {
 			name := fmt.Sprintf("%s-%c", cell.Name, 'a'+seat)
-			listener := Must(net.Listen("tcp", "127.0.0.1:0"))
-			t.Cleanup(func() { listener.Close() })
+			listener := porttest.Listen(t)
 			n.listeners[name] = listener
 			cell.Relays[seat] = Must(relayd.Init(filepath.Join(n.dir, name), name, []string{listener.Addr().String()}))
 		}

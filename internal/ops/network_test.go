@@ -23,6 +23,7 @@ import (
 	"tideline.example/driftwood/internal/live"
 	"tideline.example/driftwood/internal/ops"
 	"tideline.example/driftwood/internal/ops/opstest"
+	"tideline.example/driftwood/internal/porttest"
 	"tideline.example/driftwood/internal/trust"
 	"tideline.example/driftwood/internal/wire"
 	"tideline.example/driftwood/roster"
@@ -80,7 +81,7 @@ func (l liar) Received(link host.Link, f wire.Frame) {
 }
 
 func (l liar) replace(t *testing.T, c ops.Client, relay *opstest.Relay) ops.Client {
-	h, listener := live.New(live.Config{Key: relay.Private}), opstest.Listen(t)
+	h, listener := live.New(live.Config{Key: relay.Private}), porttest.Listen(t)
 	t.Cleanup(h.Close)
 	if err := h.Start(func(host.Host) (host.Machine, error) { return l, nil }); err != nil {
 		t.Fatal(err)
@@ -158,7 +159,7 @@ func TestNewestCrossesASuccession(t *testing.T) {
 
 func TestASilentRelayHoldsNothingUp(t *testing.T) {
 	n, c := start(t, 1)
-	c = diverted(c, n.Relays["c01-a"], opstest.Listen(t))
+	c = diverted(c, n.Relays["c01-a"], porttest.Listen(t))
 	c.Patience = time.Hour // so that only not waiting can end the test
 
 	cards, names := issue(n, 3)
@@ -184,7 +185,7 @@ func TestASilentRelayHoldsNothingUp(t *testing.T) {
 
 func TestABurnedRelaysSilenceIsNotWaitedOut(t *testing.T) {
 	n, c := start(t, 1)
-	c = diverted(c, n.Relays["c01-a"], opstest.Listen(t))
+	c = diverted(c, n.Relays["c01-a"], porttest.Listen(t))
 	c.Patience = time.Hour
 	publish(t, c, n.Burn("c01-a"))
 	if old := c.Survey(t.Context(), n.Bundle).Relay("c01-a"); old.Up {

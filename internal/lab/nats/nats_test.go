@@ -16,6 +16,7 @@ import (
 
 	"tideline.example/driftwood/internal/lab/system"
 	"tideline.example/driftwood/internal/lab/workload"
+	"tideline.example/driftwood/internal/porttest"
 )
 
 // A cluster is three real servers.
@@ -30,11 +31,9 @@ func startCluster(t *testing.T, devices int) *cluster {
 		t.Skip(err)
 	}
 	c := &cluster{T: t, site: system.Site{Dir: t.TempDir(), Devices: devices}}
-	var held []net.Listener
 	address := func() string {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		c.must(err)
-		held = append(held, l)
+		l := porttest.Listen(t)
+		l.Close()
 		return l.Addr().String()
 	}
 	for seat := range replicas {
@@ -42,9 +41,6 @@ func startCluster(t *testing.T, devices int) *cluster {
 			Name: fmt.Sprint("s", seat), Seat: seat, Address: address(), PeerAddress: address(), Dir: t.TempDir()})
 	}
 	c.must(System{}.Prepare(t.Context(), c.site))
-	for _, l := range held {
-		l.Close()
-	}
 	for seat := range replicas {
 		c.start(seat)
 		t.Cleanup(func() { c.kill(seat) })

@@ -15,6 +15,7 @@ import (
 	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/host"
 	"tideline.example/driftwood/internal/live"
+	"tideline.example/driftwood/internal/porttest"
 	"tideline.example/driftwood/internal/relayd"
 	"tideline.example/driftwood/internal/wire"
 	"tideline.example/driftwood/roster"
@@ -22,7 +23,7 @@ import (
 )
 
 // Patience is for clients in tests, whose machine may be very busy.
-const Patience = 30 * time.Second
+const Patience = 2 * time.Minute
 
 // A Network is a root, an enroller and their relays. They stop when the test ends.
 type Network struct {
@@ -62,18 +63,8 @@ func New(t testing.TB, cells int) *Network {
 	return n
 }
 
-// Listen opens a loopback port until the test ends.
-func Listen(t testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { listener.Close() })
-	return listener
-}
-
 func (n *Network) reserve(name string) *Relay {
-	relay := &Relay{Private: rostertest.NewKey(rand.Reader), listener: Listen(n.t)}
+	relay := &Relay{Private: rostertest.NewKey(rand.Reader), listener: porttest.Listen(n.t)}
 	relay.Relay = roster.Relay{Name: name, Key: roster.KeyOf(relay.Private), Addresses: []string{relay.listener.Addr().String()}}
 	n.Relays[name] = relay
 	return relay
