@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"runtime/debug"
 	"sync"
 	"testing"
@@ -56,9 +55,8 @@ func shareSeeds(t *testing.T) {
 	for range *workers {
 		running.Go(func() {
 			for start := range starts {
-				worker := exec.Command(os.Args[0], "-test.run=^TestRandom$", fmt.Sprint("-seed=", start), fmt.Sprint("-seeds=", min(batch, end-start)))
-				worker.Env = append(os.Environ(), "GOMAXPROCS=1")
-				if output, err := worker.CombinedOutput(); err != nil {
+				share := worker("-test.run=^TestRandom$", fmt.Sprint("-seed=", start), fmt.Sprint("-seeds=", min(batch, end-start)))
+				if output, err := share.CombinedOutput(); err != nil {
 					t.Errorf("seeds from %d: %v\n%s", start, err, output)
 				}
 			}

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// A simulation needs its process's source of randomness to itself, so no test here can be
+// parallel. When all are asked for, each gets a process instead.
+func TestMain(m *testing.M) {
+	flag.Parse()
+	narrowed := testing.CoverMode() != ""
+	var passOn []string
+	flag.Visit(func(f *flag.Flag) {
+		switch f.Name {
+		case "test.timeout", "test.count", "test.short", "test.v", "seed", "seeds":
+			passOn = append(passOn, fmt.Sprintf("-%s=%s", f.Name, f.Value))
+		case "test.paniconexit0", "test.testlogfile":
+		default:
+			narrowed = true
+		}
+	})
+	if narrowed {
+		m.Run()
+	} else if !eachInAProcess(passOn) {
+		os.Exit(1)
+	}
+}
+
+func eachInAProcess(flags []string) (passed bool) {
+	list, err := worker("-test.list=^(Test|Fuzz|Example)").Output()
+	names := strings.Fields(string(list))
+	if err != nil || !slices.Contains(names, "TestRandom") {
+		fmt.Printf("listing the tests gave %q, %v\n", list, err)
+		return false
+	}
+	var failed atomic.Bool
+	var running sync.WaitGroup
+	slots := make(chan struct{}, min(runtime.GOMAXPROCS(0), 8))
+	flags = append(flags, fmt.Sprint("-workers=", cap(slots)))
+	for _, name := range names {
+		slots <- struct{}{}
+		running.Go(func() {
+			defer func() { <-slots }()
+			output, err := worker(append([]string{"-test.run=^" + name + "$"}, flags...)...).CombinedOutput()
+			if err != nil {
+				failed.Store(true)
+				fmt.Printf("%s%s: %v\n", output, name, err)
+			} else if testing.Verbose() {
+				os.Stdout.Write(output)
+			}
+		})
+	}
+	running.Wait()
+	return !failed.Load()
+}
+
+// worker is this program, on one core.
+func worker(args ...string) *exec.Cmd {
+	cmd := exec.Command(os.Args[0], args...)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0")
+	return cmd
+}
