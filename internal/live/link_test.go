@@ -128,15 +128,16 @@ func TestAnUnhurriedFrameSharesTheNextWriteOrGoesAlone(t *testing.T) {
 
 func TestCloseAndFailDropWhatTheTurnQueued(t *testing.T) {
 	for _, fail := range []bool{false, true} {
-		var server *puppet
-		server = start(t, Config{}, func(l host.Link, f wire.Frame) {
+		server := start(t, Config{}, nil)
+		react := func(l host.Link, f wire.Frame) {
 			l.Send(f)
 			if fail {
 				server.Fail(io.ErrNoProgress)
 			} else {
 				l.Close()
 			}
-		})
+		}
+		server.Do(func() { server.react = react })
 		conn := connect(t, server.route)
 		must(t, conn.Send(&wire.Ping{}, &wire.Ping{}))
 		if f, err := conn.Receive(); err == nil {
