@@ -184,7 +184,11 @@ func (e *Endpoint) denied(s *search) {
 		e.endSearch(s, ErrUnknownName)
 		return
 	}
-	e.explain(t, ErrUnknownName.Error())
+	if e.knownCard(s.name) == nil {
+		e.explain(t, ErrUnknownName.Error())
+	} else {
+		e.explain(t, wire.RecipientRevoked.String())
+	}
 	s.deniers = nil
 	s.answer(ErrUnknownName)
 }

@@ -1,7 +1,7 @@
 // Package endpoint is a device's protocol: a state machine on a host.Host.
 //
 // It numbers and stores what is sent (outbox.go), uploads it until it is saved (upload.go,
-// receipts.go), takes in what is delivered (receive.go), keeps its links (paths.go), and
+// offer.go, receipts.go), takes in what is delivered (receive.go), keeps its links (paths.go), and
 // makes sure that its roster is the newest (words.go, sweep.go).
 package endpoint
 

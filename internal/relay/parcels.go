@@ -1,0 +1,117 @@
+package relay
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/wire"
+)
+
+// What a round sends, once it knows where the peer differs.
+
+// sendCards follows the cards with an empty manifest, whose answer says that they are stored.
+func (r *Relay) sendCards(p *peer, rd *round) {
+	var frame wire.Cards
+	count := min(len(rd.cards), cardsAtOnce)
+	for _, row := range rd.cards[:count] {
+		frame.Cards = append(frame.Cards, row.card.Bytes())
+	}
+	rd.cards = rd.cards[count:]
+	p.contact.link.Send(&frame)
+	r.ask(p, rd, &wire.Manifest{}, func(wire.Frame) {})
+}
+
+func (r *Relay) sendManifest(p *peer, rd *round) {
+	var manifest wire.Manifest
+	var offered []owed
+	for size := int64(0); len(rd.convs) > 0 && len(offered) < manifestItems && size < manifestBytes; rd.convs = rd.convs[1:] {
+		if c := rd.convs[0]; c.stored {
+			manifest.Items = append(manifest.Items, c.Holding)
+			offered = append(offered, owed{c, c.Held})
+			size += c.bytes
+		}
+	}
+	r.ask(p, rd, &manifest, func(answer wire.Frame) {
+		rd.owed = append(rd.owed, r.stillOwed(rd, offered, manifest.Items, answer)...)
+	})
+}
+
+// stillOwed reads a peer's holdings against what it was offered.
+func (r *Relay) stillOwed(rd *round, offered []owed, marks []wire.Holding, answer wire.Frame) (rest []owed) {
+	theirs, ok := answer.(*wire.Holdings)
+	if !ok || len(theirs.Items) != len(offered) {
+		rd.behind = true
+		return nil
+	}
+	rd.noteVersion(theirs.Version)
+	for i, o := range offered {
+		has := theirs.Items[i]
+		r.acknowledge(o.conv, has.Mark)
+		// A mark that it cannot prove confirms nothing.
+		proven := min(has.Acked, o.conv.Acked)
+		o.letters &= o.conv.Held &^ has.Held
+		if o.conv.stored && (o.letters != 0 || proven < marks[i].Acked) {
+			rest = append(rest, o)
+		}
+	}
+	return rest
+}
+
+func (r *Relay) sendParcel(p *peer, rd *round) {
+	var parcel wire.Parcel
+	var offered []owed
+	var marks []wire.Holding
+	var audits []audit
+	for size := 0; len(rd.owed) > 0 && len(offered) < manifestItems && size < parcelBytes; rd.owed = rd.owed[1:] {
+		o := rd.owed[0]
+		o.letters &= o.conv.Held
+		offered, marks = append(offered, o), append(marks, o.conv.Holding)
+		parcel.Packets = append(parcel.Packets, wire.Packet{Opening: wire.Opening{Card: o.conv.lane.from.card.Bytes()}, Mark: o.conv.Mark})
+		if rd.retrying {
+			audits = append(audits, audit{conv: o.conv, sender: o.conv.lane.from.card})
+		}
+		size += o.letters.Len() * o.conv.letterSize()
+	}
+	rd.busy = true
+	r.host.Background(func() {
+		// Sizes in memory are only averages, and a frame that is too large closes the link.
+		filled := 0
+		for size := 0; filled < len(offered) && size < 2*parcelBytes; filled++ {
+			r.fill(&parcel.Packets[filled], offered[filled].letters)
+			size += packetSize(&parcel.Packets[filled])
+		}
+		parcel.Packets, audits = parcel.Packets[:filled], audits[:min(filled, len(audits))]
+		for i := range audits {
+			audits[i].check(&parcel.Packets[i])
+		}
+	}, func() {
+		for i, a := range audits {
+			r.dropForged(a, &parcel.Packets[i])
+		}
+		if rd.busy = false; p.round != rd {
+			return
+		}
+		if filled := len(parcel.Packets); filled < len(offered) {
+			offered, rd.owed = offered[:filled], slices.Concat(offered[filled:], rd.owed)
+		}
+		for _, packet := range parcel.Packets {
+			r.counters.HandedOn += uint64(len(packet.Letters))
+		}
+		r.ask(p, rd, &parcel, func(answer wire.Frame) {
+			for _, o := range r.stillOwed(rd, offered, marks, answer) {
+				rd.lacking = append(rd.lacking, o.conv.lane)
+			}
+		})
+		r.advance(p)
+	})
+}
+
+// fill runs off the loop, and leaves out what has been acknowledged meanwhile.
+func (r *Relay) fill(packet *wire.Packet, letters wire.Numbers) {
+	r.readHeader(packet.Mark.Conv, &packet.Opening.Header)
+	for seq := range letters.All {
+		var l wire.Letter
+		if r.readLetter(packet.Mark.Conv, seq, &l) {
+			packet.Letters = append(packet.Letters, l)
+		}
+	}
+}
