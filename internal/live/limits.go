@@ -59,7 +59,9 @@ func (m *meter) charge(s share, now, cost time.Duration) time.Duration {
 // charge bills a link for a turn, and returns how long its reader must pause.
 func (h *Host) charge(l *link, frames int, cost time.Duration) time.Duration {
 	a, now := &allowances[l.class], elapsed()
-	cost += time.Duration(frames) * a.perFrame
+	// A turn that outlasts the burst was held up, by a stall of the machine for instance. At a
+	// stranger's share, one second of that would silence it for a hundred.
+	cost = min(cost, a.share.burst) + time.Duration(frames)*a.perFrame
 	pause := l.meter.charge(a.share, now, cost)
 	if l.class == host.Stranger && pause > 0 {
 		pause = max(pause, h.strangerMeter.charge(allStrangers, now, cost))

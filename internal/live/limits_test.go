@@ -231,6 +231,16 @@ func TestAMeterHoldsASpenderToItsShare(t *testing.T) {
 	}
 }
 
+func TestAStallOfTheHostIsNotBilledToAStranger(t *testing.T) {
+	h, l := new(Host), &link{class: host.Stranger}
+	if pause := h.charge(l, 1, time.Minute); pause > time.Second {
+		t.Errorf("after one stall it is paused for %v", pause)
+	}
+	if pause := h.charge(l, 1, time.Minute); pause == 0 {
+		t.Error("slow turns are free")
+	}
+}
+
 func TestAFloodingStrangerIsReadSlowly(t *testing.T) {
 	frames := 0
 	server := start(t, Config{}, func(host.Link, wire.Frame) { frames++ })
