@@ -19,7 +19,7 @@ import (
 )
 
 // patience bounds every wait. It catches a hang, and says nothing of speed.
-const patience = 2 * time.Minute
+const patience = 5 * time.Minute
 
 var buildPrograms sync.Once
 

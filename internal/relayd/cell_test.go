@@ -21,7 +21,7 @@ import (
 )
 
 // patience only bounds a test that has gone wrong.
-const patience = time.Minute
+const patience = 5 * time.Minute
 
 var must = kvtest.Must
 

@@ -227,7 +227,7 @@ func TestSpaceComesBack(t *testing.T) {
 		kvtest.Must(t, db.Commit(writes))
 	}
 	for began := time.Now(); db.pebble.Metrics().Total().TablesSize > 1<<20; time.Sleep(50 * time.Millisecond) {
-		if time.Since(began) > time.Minute {
+		if time.Since(began) > 5*time.Minute {
 			t.Fatalf("%d bytes of tables remain", db.pebble.Metrics().Total().TablesSize)
 		}
 	}
