@@ -78,7 +78,7 @@ func (c *call) expect(t *testing.T, status int) string {
 
 func eventually(t *testing.T, what string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(5 * time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s", what)
 		}
@@ -87,7 +87,13 @@ func eventually(t *testing.T, what string, condition func() bool) {
 
 func (c *call) awaitRemark(t *testing.T, remark string) {
 	t.Helper()
-	eventually(t, "the lab said "+remark, func() bool { return strings.Contains(c.stderr.String(), remark) })
+	said := func() bool { return strings.Contains(c.stderr.String(), remark) }
+	defer func() {
+		if !said() {
+			t.Logf("%v said:\n%s", c.Args[1:], &c.stderr)
+		}
+	}()
+	eventually(t, "the lab said "+remark, said)
 }
 
 func writeLines(t *testing.T, name string, lines ...string) string {

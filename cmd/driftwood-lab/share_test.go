@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,18 +41,41 @@ func TestSharesMakeOneRunThoughTheirMachinesLosePower(t *testing.T) {
 	if table := command("prepare", 1).expect(t, 0); !strings.Contains(table, network+"5  c00-a2") {
 		t.Errorf("prepare does not put the replacement on the spare machine:\n%s", table)
 	}
-	zero := time.Now().Add(4 * time.Second).Format(time.RFC3339)
-	var shares []*call
-	for n := range outs {
-		shares = append(shares, command("share", n, "--start", zero))
+	var zero string
+	shares := make([]*call, len(outs))
+	cutPower := func(n int) {
+		shares[n].Process.Kill()
+		shares[n].Wait()
+		eventually(t, "the share's children were gone", func() bool { return processesUsing(outs[n]) == nil })
+	}
+	// As a person would, choose a later start if the machines were not all ready for this one.
+	for notice := 4 * time.Second; ; notice *= 2 {
+		at, ready := time.Now().Add(notice).Truncate(time.Second), false
+		zero = at.Format(time.RFC3339)
+		for n := range shares {
+			shares[n] = command("share", n, "--start", zero)
+		}
+		eventually(t, "the shares were ready, or late", func() bool {
+			ready = !slices.ContainsFunc(shares, func(c *call) bool { return !strings.Contains(c.stderr.String(), "set-up  ready") })
+			return ready || time.Now().After(at)
+		})
+		if ready {
+			break
+		}
+		for n := range shares {
+			cutPower(n)
+			t.Logf("with %v of notice, share %d said:\n%s", notice, n, &shares[n].stderr)
+		}
+		if notice > time.Minute {
+			t.Fatal("the shares were never ready")
+		}
 	}
 
 	shares[0].awaitRemark(t, "roster 2 is settled")
 	for _, n := range []int{0, 2, 5} {
 		shares[n].awaitRemark(t, "running")
-		shares[n].Process.Kill()
+		cutPower(n)
 		shares[n].expect(t, -1)
-		eventually(t, "the share's children were gone", func() bool { return processesUsing(outs[n]) == nil })
 		shares[n] = command("share", n, "--start", zero)
 	}
 	for _, share := range shares {
