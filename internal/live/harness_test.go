@@ -13,7 +13,7 @@ import (
 )
 
 // patience only bounds a test that has gone wrong.
-const patience = 3 * time.Minute
+const patience = 30 * time.Second
 
 // A puppet is a machine that reports what happens to it.
 type puppet struct {
@@ -67,7 +67,7 @@ func (p *puppet) dial(t testing.TB, route host.Route) host.Link {
 
 func connect(t testing.TB, route host.Route) *Conn {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
+	ctx, cancel := context.WithTimeout(context.Background(), 10*patience) // the connection's whole life
 	t.Cleanup(cancel)
 	conn, err := Connect(ctx, nil, route)
 	must(t, err)
