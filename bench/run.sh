@@ -132,6 +132,8 @@ drain() {
 broadcast() {
 	play broadcast broadcast -- --devices-per-process 250
 	show broadcast 'saved \(.to_saved | waits), received \(.waits | waits)'
+	jq -rs '(map(select(.ev == "accepted").at) | max) - (map(select(.ev == "send").due) | min) |
+		"broadcast: all accepted in \(. / 1000 | round)"' "$OUT/broadcast/history.jsonl"
 }
 
 # peak: the whole network through a burn, with every device a process.
