@@ -32,6 +32,7 @@ type path struct {
 	open, welcomed, ready, closed bool
 
 	since        time.Duration // when it was dialled, and then when it opened
+	keptAt       time.Duration // when it last carried a keep-alive
 	silence      host.Alarm
 	prefer       *wire.Prefer // as last sent
 	shunnedUntil time.Duration

@@ -70,8 +70,8 @@ func (e *Endpoint) askIfUnvouched() {
 	}
 }
 
-// askNext takes the paths in turn, so each is tried both ways now and then. The others get a
-// ping in the same moment, which costs the radio no further wake-up.
+// askNext takes the paths in turn, so each is tried both ways now and then. One that has been
+// passed over twice gets a ping in the same moment, which costs the radio no further wake-up.
 func (e *Endpoint) askNext() {
 	if len(e.ranked) == 0 {
 		return
@@ -81,7 +81,10 @@ func (e *Endpoint) askNext() {
 	if now := e.host.Now(); e.failures == 0 || now-e.pingedAt > keepAlive {
 		e.pingedAt = now
 		for _, other := range e.ranked {
-			if other.needless = 0; other != p {
+			if other.needless = 0; other == p {
+				other.keptAt = now
+			} else if now-max(other.since, other.keptAt) > keepAlive*5/4 {
+				other.keptAt = now
 				other.link.Send(&wire.Ping{})
 			}
 		}
