@@ -47,3 +47,17 @@ We expected signatures to be the whole story, and that with MACs 40,000 a second
 few, long conversations the cell carried 25,000 a second at 193 µs each. But under Zipf traffic a
 third of the messages open a conversation, and that costs the two devices six public-key
 operations and the owners a header each. The devices of the benchmark then use twice the relays' CPU.
+
+## On an idle machine
+
+One run each, with the rate rising by 5,000 every 3 s to 30,000 a second.
+
+| | Before (e74fb5d) | After |
+| --- | --- | --- |
+| p99 at 10,000 and 15,000 a second | 19, 123 ms | 37, 115 ms |
+| Most delivered in a second | 15,000 | 16,000 |
+| After the load ended | stopped, unfinished, 25 s later | all delivered in 4 s |
+| Relay CPU a message | 382 µs | 284 µs |
+
+So the changes do not raise the limit, and they do end the collapse past it. A tick of 4 ms with
+commits 10 ms apart did not raise it either.

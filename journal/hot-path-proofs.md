@@ -1,0 +1,42 @@
+# MACs on the hot path, signatures at hand-on
+
+## The problem
+
+At `baseline` (7a9ece8) each of three owners verified a letter's signature and signed a receipt, and
+the sender verified two receipts. That was most of what an owner did.
+
+## The options
+
+| | Ed25519 throughout (`baseline`) | **Pairwise MACs** (9ed35fd) |
+| --- | --- | --- |
+| An owner's check of one letter (`BenchmarkOwner`) | 82 µs, and then a signature | 1.4 µs, receipt included |
+| Relay CPU a message at 2,000 a second | 1,586 µs | 980 µs |
+| p50, p99 | 2.8, 15.5 ms | 2.0, 6.0 ms |
+| p99 until saved | 21 ms | 9.8 ms |
+| Link bytes a message | 1,487 | 1,415 |
+
+The last four rows are one run each on the same machine. The MAC side was taken a few commits after
+9ed35fd, and also has a cheaper way of calling the kernel, so not all of that gain is the MACs'.
+
+We did not build one signature for a batch. At a real cell's load, a hundred messages a second, a
+batch would hold one letter.
+
+## Why it is safe
+
+A receipt has one reader, the sender, and nobody hands it on. So a MAC proves as much as a signature
+did, in 12 bytes and not 64.
+
+A letter is handed on, so it stays signed. But nearly every letter is acknowledged within
+milliseconds and never is. The sender adds a tag for each owner, and the signature is checked only by
+a relay that gets the letter from another relay.
+
+That opens one hole. A sender can tag a false signature, and its letter could then never be handed
+on, so its cell would never be settled. A relay therefore audits what a peer has refused, and drops a
+false letter with those that depend on it (`relay/audit.go`). Only that sender's mail is affected.
+
+Marks were never signatures: [they are a hash chain](letters-and-conversations.md).
+
+## What it did not buy
+
+A letter still carries its 64 bytes of signature, and now 36 of tags. That is most of why a running
+conversation takes more bytes than on NATS.
