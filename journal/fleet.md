@@ -41,7 +41,7 @@ run moved on. At that pace they needed about 140 s.
 | Option | |
 | --- | --- |
 | Batches, on half the cores | 35.6 s on 8 cores; the checkers were idle a third of the time |
-| The same on three cores in four, with parcels of 256 KiB | Kept, since it follows from the profile, but not shown to help: its one run, on a shared machine at a load of 140, took 52 s |
+| The same on three cores in four, with parcels of 256 KiB | Kept, since it follows from the profile, but not shown to help: its one run, on a shared machine at a load of 140, took 51 s |
 | One signature for a chain of letters | Up to 64 times fewer checks, but more bytes in every letter. Not built. |
 | Take unchecked what both cellmates hold alike | Hashing only, but new frames, and no help when a whole cell is replaced. Not built. |
 
