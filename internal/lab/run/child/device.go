@@ -34,9 +34,12 @@ type device struct {
 	read   uint64              // the last inbox position that is recorded
 	outbox map[uint64]outgoing // by position, until delivered
 
-	mu        sync.Mutex
-	unsaved   int
-	doomed    bool
+	mu      sync.Mutex
+	unsaved int
+	doomed  bool
+
+	// A write that is under way cannot take mu: whoever severs the link holds it, and waits for that write.
+	writing   sync.Mutex
 	lastWrote map[string]time.Time
 }
 
@@ -68,6 +71,7 @@ func (d *device) record(e history.Event) {
 	d.recordLocked(e)
 }
 
+// recordLocked needs mu or writing.
 func (d *device) recordLocked(e history.Event) {
 	if d.gone.Load() {
 		return
@@ -134,6 +138,8 @@ func (d *device) destroyIfDueLocked() {
 		return
 	}
 	d.link.Sever()
+	d.writing.Lock()
+	defer d.writing.Unlock()
 	d.recordLocked(history.Event{Kind: history.Destroyed})
 	d.gone.Store(true)
 	go func() {
@@ -155,8 +161,8 @@ func (d *device) touch(address string) {
 	if name == "" {
 		return
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.writing.Lock()
+	defer d.writing.Unlock()
 	if time.Since(d.lastWrote[name]) < time.Second {
 		return
 	}
