@@ -108,6 +108,10 @@ func (e *Endpoint) offer(t *thread, p *path, from uint64) {
 		// A mailbox may be full only because the letters at its head are missing.
 		if i < 2 && t.metQuota {
 			frame.Held = c.between(t.delivered, t.next-1)
+			// Owners that have lost the mark cannot tell which letter may use the reserve.
+			if c.mark.Acked > 0 {
+				frame.Opening = &wire.Opening{Header: c.header}
+			}
 		}
 		// A restored recipient needs the mark of the conversation before the one that waits.
 		lastMark := i == 0 && (t.polls > 0 || t.metQuota) && c.mark.Acked > 0

@@ -79,7 +79,7 @@ func (e *Endpoint) followRoster() {
 		}
 	}
 	e.close(doomed...)
-	e.foreign = nil
+	e.continuePass()
 	e.tend()
 }
 

@@ -128,6 +128,25 @@ func (e *Endpoint) beginPass() {
 	shuffle(e.foreign, e.sweepSeed)
 }
 
+// continuePass follows a new roster at the first pass's speed, with the relays that were still
+// to be tried in front. Starting over would let liars delay it with each roster that they dole out.
+func (e *Endpoint) continuePass() {
+	if e.dialled == 0 {
+		return
+	}
+	untried := e.foreign
+	e.pass, e.foreign = 0, nil
+	e.beginPass()
+	place := func(relay roster.Relay) int {
+		if at := slices.IndexFunc(untried, func(old roster.Relay) bool { return old.Key == relay.Key }); at >= 0 {
+			return at
+		}
+		return len(untried)
+	}
+	slices.SortStableFunc(e.foreign, func(a, b roster.Relay) int { return place(a) - place(b) })
+	e.stepping.NoLater(e.host, e.host.Now()+e.dialGrace(), e.step)
+}
+
 // doubtUpheaval notes a roster that looks like a thief's.
 func (e *Endpoint) doubtUpheaval(old *roster.Roster) {
 	kept := 0
