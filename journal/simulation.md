@@ -29,7 +29,7 @@ device must hold the newest roster within 60 s, and every message that is owed m
 
 ## Bugs that it found
 
-All are fixed, and each has a script.
+All are fixed. Each has a script, except 11 and 12.
 
 | # | What went wrong | Found by | Fix |
 | --- | --- | --- | --- |
@@ -43,6 +43,9 @@ All are fixed, and each has a script.
 | 8 | A slow relay that always answered just in time raised the device's patience to 27 s and kept the lead: 30 messages took four minutes. | A seed | The device leaves a relay whose uploads take far longer than words. |
 | 9 | Fresh owners took mail for a lost phone before they had any card of that name, and never told the sender of its replacement. | A seed, 1 in 10,000 | A new card places every mailbox of the name. |
 | 10 | Mail for a lost phone was sealed again only when its sender next asked, which for old mail is hours away. | A seed, 1 in 30,000 | Owners send the new card to the senders. |
+| 11 | Liars doled out old rosters one by one. Each restarted a device's sweep, and it missed P3's minute. | A seed, 1 in 100,000 | A sweep keeps its place, and speeds up. |
+| 12 | Owners that had lost a conversation did not know which letter was next, so a sender past its quota was refused for good. | A seed, 1 in 100,000 | Its offer carries the header with the mark. |
+| 13 | Relays dropped a mark as soon as the next conversation had one. With both ends restored, old mail came again behind new. | The `restore` workload, on real processes | They keep the last four. Further back it can still happen. |
 
 ## Breaking the rules on purpose
 

@@ -34,35 +34,18 @@ func (r *Relay) acknowledge(c *conv, mark wire.Mark) bool {
 	if !c.stored || !proof.Advances(c.Mark, mark) {
 		return false
 	}
-	first := c.Acked == 0
 	r.counters.Acked += uint64((c.Held & wire.UpTo(mark.Acked)).Len())
 	r.deleteLetters(c, c.Held&wire.UpTo(mark.Acked))
 	c.Acked, c.Token = mark.Acked, mark.Token
 	r.saveConv(c)
-	if first {
-		r.dropAncestors(c)
-	}
 	r.trim(c)
 	r.progressed(c)
 	return true
 }
 
-// dropAncestors forgets the marks that a later one has made needless. A conversation that still
-// holds letters waits for a mark of its own: a phone's thief could acknowledge its successor.
-func (r *Relay) dropAncestors(c *conv) {
-	for prev := r.previous(c); prev != nil && prev.Held == 0 && !r.awaited(prev); prev = r.previous(prev) {
-		r.drop(prev)
-	}
-}
-
-// awaited reports whether the first letter of another conversation waits for this one. A
-// restored recipient would need its mark.
-func (r *Relay) awaited(c *conv) bool {
-	return slices.ContainsFunc(c.lane.convs, func(next *conv) bool { return next.Acked == 0 && next.prev == c.Conv })
-}
-
 // trim bounds a pair's state (rule 13). Every owner keeps the same few finished conversations,
-// the latest. The one just touched stays a little longer: letters that need it may be next.
+// the latest, and any that a first letter waits for: a restored device needs their marks.
+// The one just touched stays a little longer: letters that need it may be next.
 func (r *Relay) trim(touched *conv) {
 	finished := make([]*conv, 0, 2*finishedConvs)
 	for _, c := range touched.lane.convs {
