@@ -4,7 +4,7 @@
 work on speed. It signs and verifies every letter and receipt with Ed25519.
 
 Both columns are from `bench/run.sh`, on 32-core AMD EPYC (Zen 3) virtual machines that ran nothing
-else. The later one is 0cac92c or 169e855. A list gives every run.
+else. The later one is of 0cac92c to 0dc8189. A list gives every run.
 
 | One cell, 2,000 devices | `baseline` | Later |
 | --- | --- | --- |
@@ -16,7 +16,7 @@ else. The later one is 0cac92c or 169e855. A list gives every run.
 | Relay CPU a message, µs | 1,365, 1,586 | 686, 706, 717, 727 |
 | Link bytes a message | 1,482, 1,487 | 1,422 to 1,424 |
 | Relay memory a device, KiB | 118 | 120 |
-| Highest rate with a p99 under 100 ms | 3,000 | 12,000 |
+| Highest rate with a p99 under 100 ms | 3,000 | 10,000, 11,900, 12,000, 12,000 |
 
 | `burn-at-peak`: 60 relays and 2,000 device processes, one run | `baseline` | Later |
 | --- | --- | --- |

@@ -53,4 +53,5 @@ it turns while they still trust it, and the p99 is 8 to 25 ms.
 ## Pings
 
 An idle device used 2.2 MB a day, seven tenths of it TCP/IP headers. Each keep-alive asked on one
-link and pinged both others. It now pings one, so a link is silent for 52 s at most.
+link and pinged both others. It now pings one, so a link is silent for 52 s at most,
+and the day takes 1.6 MB.
