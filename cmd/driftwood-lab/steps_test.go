@@ -129,13 +129,14 @@ func TestStepsOnRosters(t *testing.T) {
 		`{"t":300,"op":"add_cell","after":"settled"}`,
 		`{"t":400,"op":"lose_root"}`,
 		`{"t":500,"op":"retire_cell","cell":0,"after":"settled"}`,
+		`{"t":600,"op":"renew","after":"settled"}`, // so that a run that is late still sees the retirement through
 		`{"t":1500,"op":"send","from":1,"to":2,"size":100}`,
 	), "--devices-per-process", "4")
 	var versions []uint64
 	for _, e := range r.all(history.Published, nil) {
 		versions = append(versions, e.Version)
 	}
-	if want := []uint64{1, 2, 3, 4, 1e9 + 1, 1e9 + 2}; !slices.Equal(versions, want) {
+	if want := []uint64{1, 2, 3, 4, 1e9 + 1, 1e9 + 2, 1e9 + 3}; !slices.Equal(versions, want) {
 		t.Errorf("published %v, want %v", versions, want)
 	}
 	version := func(v uint64) func(history.Event) bool {
