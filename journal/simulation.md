@@ -113,6 +113,17 @@ lying relay could have acknowledged letters in its replacement's place. The secr
 A simulated loop takes no time and links have no TLS, so overload, memory, damaged files and the real stores are for the lab's
 workloads and the tests of those packages. Networks have 1 to 7 cells and a handful of devices.
 
+## The 100,000 seeds
+
+| Commit | Seeds 1 to 100,000 |
+| --- | --- |
+| 430c35c | 49816 failed: a case of bug 4 in a retired cell |
+| 0dc8189 | 36608 and 80135 failed: bugs 11 and 12 |
+| 2d898b1 | All passed, in 3.5 core-hours |
+
+A change to the protocol shifts every seed's timing, so each run met new cases. At one or two bugs in 100,000, fresh seeds
+are likely to find more.
+
 ## Running it
 
 Seeds 1 to 100,000 took 17.5 minutes on 12 cores of a busy machine, at commit 430c35c. All but one passed. Seed 49816 was the second
