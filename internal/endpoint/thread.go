@@ -163,6 +163,7 @@ func (e *Endpoint) number(t *thread) {
 // for a replacement (rule 10), or starts looking for a card.
 func (e *Endpoint) address(t *thread) {
 	if t.card = e.usableCard(t.to); t.card == nil {
+		e.abandonFlights(t, 0) // nothing would end them, and they would fill the window for good
 		if e.knownCard(t.to) != nil {
 			e.explain(t, wire.RecipientRevoked.String())
 		}
