@@ -34,16 +34,14 @@ func (e *Endpoint) takePart(c *inConv, seq int, l *label) {
 			return
 		}
 	}
-	// A sender that is restored may seal a message for a replacement device a second time, in
-	// another conversation. Only then do counts fail to tell a repeat, so only then are ids kept.
-	if l.named || e.card.Serial > 1 {
-		sum := sha256.Sum256(m.body) // the sender's thief knows the id too
-		seenKey := slices.Concat(record.Key(seenTable, c.fromKey[:]), m.id[:], sum[:16])
-		if e.store.Get(seenKey) != nil {
-			return
-		}
-		e.store.Put(seenKey, []byte{1})
+	// Counts miss a message that is sealed again in another conversation: by a restored sender for
+	// a replacement, or by any sender after an impostor has borne this name.
+	sum := sha256.Sum256(m.body) // the sender's thief knows the id too
+	seenKey := slices.Concat(record.Key(seenTable, c.fromKey[:]), m.id[:], sum[:16])
+	if e.store.Get(seenKey) != nil {
+		return
 	}
+	e.store.Put(seenKey, []byte{1})
 	e.counts.inbox++
 	e.store.Put(positionKey(inboxTable, e.counts.inbox), wire.Marshal(make([]byte, 0, len(m.body)+96), &m))
 	e.saveCounts()

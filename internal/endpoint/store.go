@@ -25,7 +25,7 @@ const (
 	pendingTable    = 'p' // position of a message that is not delivered
 	partTable       = 'q' // a message's first conversation, its id and the part
 	inConvTable     = 'r' // conversation
-	seenTable       = 's' // sender's key and message id, of mail that may come twice
+	seenTable       = 's' // sender's key and message id, and a hash of the body
 	threadTable     = 't' // recipient
 	unfinishedTable = 'u' // sender's key
 	sendKeysTable   = 'y' // the key given to Send
