@@ -87,12 +87,22 @@ func (r *Relay) tellSenders(m *mailbox) {
 	}
 }
 
+// reviveSender also hands off what stayed behind when its mailbox moved, as nobody could check it.
 func (r *Relay) reviveSender(s *sender) {
+	leftBehind := false
 	for l := range r.laneTable.all {
-		if l.from == s {
-			r.place(l.to)
-			r.resumeLane(l)
+		if l.from != s {
+			continue
 		}
+		if !r.owns(l.to) && !l.to.lost() {
+			r.setAside(l.to, nil)
+			leftBehind = true
+		}
+		r.place(l.to)
+		r.resumeLane(l)
+	}
+	if leftBehind {
+		r.restartCustody()
 	}
 }
 
