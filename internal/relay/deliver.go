@@ -193,7 +193,7 @@ func (r *Relay) nextLetter(f *feed, l *lane) (*conv, int) {
 		case unpushed == 0 || view.stalled:
 		case unpushed&view.asked != 0:
 			return c, (unpushed & view.asked).First()
-		case f.session.prefer.Rank == 0 && !r.shelved(c) && r.follows(f, c, unpushed.First()):
+		case f.session.prefer.Rank == 0 && !r.shelved(f, c) && r.follows(f, c, unpushed.First()):
 			return c, unpushed.First()
 		}
 	}
@@ -202,9 +202,12 @@ func (r *Relay) nextLetter(f *feed, l *lane) (*conv, int) {
 
 // shelved rations the repeats of what a recipient keeps rejecting. Mail that its sender has
 // garbled can never be acknowledged, and would otherwise use up the recipient's link for good.
-func (r *Relay) shelved(c *conv) bool {
+// A newer roster earns one more try: it may name the enroller of the sender's card.
+func (r *Relay) shelved(f *feed, c *conv) bool {
 	const freeRejections = 256
-	return c.rejected && c.lane.rejections > freeRejections && r.host.Now() < c.lane.rejectedAt+slowestNotice
+	l := c.lane
+	return c.rejected && l.rejections > freeRejections && r.host.Now() < l.rejectedAt+slowestNotice &&
+		l.rejectedUnder == r.keeper.PeerVersion(f.session.link)
 }
 
 func (r *Relay) follows(f *feed, c *conv, seq int) bool {
@@ -261,7 +264,7 @@ func (r *Relay) pushAsked(f *feed, c *conv, letters wire.Numbers) {
 // yet to. A header can make the device pass over that mail, and a phone's thief may have made it.
 func (r *Relay) askForEarlier(f *feed, c *conv) (unpushed bool) {
 	for _, earlier := range c.lane.convs[:slices.Index(c.lane.convs, c)] {
-		if earlier.Held == 0 || r.shelved(earlier) {
+		if earlier.Held == 0 || r.shelved(f, earlier) {
 			continue
 		}
 		if view := f.view(earlier); earlier.Held&^view.pushed != 0 && !view.stalled {
@@ -293,6 +296,7 @@ func (r *Relay) recipientStuck(s *session, have *wire.Have) {
 		s.feed.recall(c, c.Held)
 		s.feed.view(c).stalled, c.rejected = true, true
 		c.lane.rejections, c.lane.rejectedAt = c.lane.rejections+1, r.host.Now()
+		c.lane.rejectedUnder = r.keeper.PeerVersion(s.link)
 		r.pump(s.feed)
 	}
 }

@@ -73,8 +73,9 @@ type lane struct {
 	reserved int  // letters taken past the quotas, less those that have gone since
 	queuedIn *feed
 
-	rejections int // by the recipient, since it last acknowledged anything
-	rejectedAt time.Duration
+	rejections    int // by the recipient, since it last acknowledged anything
+	rejectedAt    time.Duration
+	rejectedUnder uint64 // the recipient's roster version
 
 	// Most lanes only ever have one conversation. With it they are one object for the collector,
 	// whose work on them is a busy relay's longest hiccup.

@@ -61,7 +61,7 @@ func (r *Relay) checkWatches(f *feed) {
 		}
 		w := f.watches[0]
 		due := w.Due(f.patience(), f.window.ProgressAt)
-		noticed, shelved := f.view(w.conv).noticed, r.shelved(w.conv)
+		noticed, shelved := f.view(w.conv).noticed, r.shelved(f, w.conv)
 		if notices == noticesAtOnce || due <= now && !noticed && !shelved && !r.mayStepIn(f) {
 			due = now + f.patience()
 		}
