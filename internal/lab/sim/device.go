@@ -35,6 +35,7 @@ type Device struct {
 	early    []endpoint.Outgoing         // news of messages that the user has not yet seen accepted
 	doomed   bool                        // to be destroyed once all that it sent is saved
 	restored bool
+	reissues uint64
 	lagging  bool // its clock was behind when it last had to trust it, which the threat model excuses
 }
 
@@ -196,9 +197,15 @@ type Backup struct {
 // Backup copies the device's disk. It restarts the device first, as the lab does, so that the
 // user has seen all that the copy holds.
 func (d *Device) Backup() Backup {
-	d.net.Logf("%s is backed up", d)
 	d.Kill()
 	d.Start()
+	return d.Snapshot()
+}
+
+// Snapshot copies the disk of a device that runs on, and so goes on with the conversations that
+// the copy holds. No send may be waiting for its answer.
+func (d *Device) Snapshot() Backup {
+	d.net.Logf("%s is backed up", d)
 	return Backup{d.Disk.Clone(), d.memory.clone()}
 }
 
@@ -232,5 +239,6 @@ func (d *Device) Replace() *Device {
 
 // Reissue has the current enroller sign the device's keys again. The caller publishes the card.
 func (d *Device) Reissue() *card.Card {
-	return card.Reissue(networkName, d.net.Enroller, d.Card, d.Card.Serial+1)
+	d.reissues++
+	return card.Reissue(networkName, d.net.Enroller, d.Card, d.Card.Serial+d.reissues)
 }

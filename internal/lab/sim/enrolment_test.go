@@ -209,3 +209,71 @@ func TestCardsThatCameBeforeTheirEnrollerAreShownAgainWithItsRoster(t *testing.T
 	n.AwaitReceived(10*second, m)
 	n.Await("the recipient to have its new card", 10*second, func() bool { return to.Status().Cause == "" })
 }
+
+func TestLettersOnTheirWayToARevokedPhoneHoldUpNoOtherMail(t *testing.T) {
+	n, from, lost := start(t, Config{Cells: 2})
+	awaitDelivered(n, from.Send(lost, 100))
+	n.PublishCards(lost.Revoke())
+	n.Run(second)
+	photo := from.Send(lost, 100_000)
+	awaitReason(n, wire.RecipientRevoked, photo)
+	n.AwaitReceived(soon, from.Send(bystander(n, from, lost), 100_000))
+}
+
+// The new owners can't check such mail, so the old ones settle without handing it on.
+func TestMailUnderAVoidCardFollowsItsMailboxOnceTheCardIsAdopted(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	to.Kill()
+	saved := saveAndVanish(n, from, to, 2)
+	n.Lossy = true
+	n.ChangeEnroller(false)
+	addHomeFor(n, to)
+	n.Publish()
+	awaitSettled(n)
+	n.PublishCards(from.Reissue(), to.Reissue())
+	to.Start()
+	n.AwaitReceived(minute, saved...)
+}
+
+func TestMailSealedForAnImpostorAndThenForTheTrueDeviceAgainArrivesOnce(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	awaitDelivered(n, from.Send(to, 100))
+	tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if news, ok := f.(*wire.Delivered); ok && !to.Revoked && n.Bundle.Roster.Version == 1 {
+			news.Mark.Token[0]++
+		}
+		return 0
+	})
+	m := from.Send(to, 100)
+	n.AwaitReceived(soon, m)
+
+	impostor := to.Replace()
+	impostor.Destroy()
+	n.PublishCards(impostor.Card)
+	n.Await("the mail to be sealed for the impostor", minute, func() bool { return len(m.letters) == 2 })
+	n.Lossy, to.Revoked, n.bearers[m.To] = true, false, to
+	n.ChangeEnroller(false)
+	n.Publish()
+	n.PublishCards(from.Reissue(), to.Reissue())
+	n.Await("the sender to see it delivered", 2*minute, func() bool { return m.Delivered })
+	if n.Run(second); len(m.letters) != 3 || len(to.inbox) != 2 {
+		t.Errorf("it was sealed %d times, and the inbox has %v", len(m.letters), to.inbox)
+	}
+}
+
+// To an owner, mail under a card that the recipient cannot check yet looks like garbled mail.
+func TestMailThatWasRejectedUnderAnOldRosterIsNotShelvedUnderTheNew(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	to.Hold.Set(true)
+	n.ChangeEnroller(true)
+	n.Publish()
+	awaitSettled(n)
+	n.PublishCards(from.Reissue())
+	n.Run(second)
+	messages := sendSome(from, to, 5*wire.MaxSeq, 100)
+	n.AwaitSaved(minute, messages...)
+	n.Run(2 * minute)
+	to.Hold.Set(false)
+	awaitRoster(n, minute, to)
+	n.AwaitReceived(soon, messages...)
+}

@@ -18,6 +18,7 @@ import (
 type ledger struct {
 	bearers map[string]*Device // the newest device of each name
 	convs   map[wire.ConvID]*conversation
+	stolen  map[uint64]bool // the versions that a thief signed
 	byTag   map[tag][]*letter
 
 	// Lossy is for scripts that go beyond the fault model: relays may then lose saved mail.
@@ -25,7 +26,10 @@ type ledger struct {
 }
 
 func newLedger() ledger {
-	return ledger{bearers: make(map[string]*Device), convs: make(map[wire.ConvID]*conversation), byTag: make(map[tag][]*letter)}
+	return ledger{
+		bearers: make(map[string]*Device), convs: make(map[wire.ConvID]*conversation),
+		stolen: make(map[uint64]bool), byTag: make(map[tag][]*letter),
+	}
 }
 
 type conversation struct {
@@ -214,6 +218,9 @@ func (r *Relay) gave(l *letter, vouches []wire.Vouch) bool {
 
 // checkSaved is rule 7 at the moment when a sender is told.
 func (n *Network) checkSaved(m *Message, names []string) {
+	if n.stolen[m.From.version] { // a thief's relays may say anything
+		return
+	}
 	if len(m.letters) == 0 {
 		n.Failf("rule 7: %s is called saved, and never left its sender", m)
 	}

@@ -58,6 +58,7 @@ type Network struct {
 	t          *testing.T
 	operator   *operator
 	bundles    []*roster.Bundle
+	published  []*card.Card
 	signed     map[[32]byte]bool
 	byKey      map[roster.Key]*Relay
 	cuts       []*Cut

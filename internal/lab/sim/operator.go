@@ -80,6 +80,7 @@ func (n *Network) PublishCards(cards ...*card.Card) { n.PublishCardsVia(n.Seated
 
 // PublishCardsVia gives cards to some relays only.
 func (n *Network) PublishCardsVia(via []*Relay, cards ...*card.Card) {
+	n.published = append(n.published, cards...)
 	frame := new(wire.Cards)
 	for _, c := range cards {
 		frame.Cards = append(frame.Cards, c.Bytes())
@@ -251,7 +252,7 @@ func (n *Network) Steal() (*roster.Bundle, []*Relay) {
 	wish.Cells, wish.Mirrors = []roster.Cell{n.newCell("thief")}, []string{"https://thief.test/roster"}
 	b := thief.Sign(wish)
 	n.Logf("a thief signs roster %d", b.Roster.Version)
-	n.bundles, n.signed[b.Sum()] = append(n.bundles, b), true
+	n.bundles, n.signed[b.Sum()], n.stolen[b.Roster.Version] = append(n.bundles, b), true, true
 	for _, r := range n.Relays[first:] {
 		r.born, r.Disk = true, n.pinned(b)
 		r.Turn("freeze", "drop")

@@ -17,6 +17,13 @@ import (
 // Faults that destroy nothing may come at any time. Those that can lose mail (a liar, a burn, a
 // lost disk) come to a cell one at a time, the next only when the system calls that safe.
 func Random(t *testing.T, config Config) *Network {
+	s := newStorm(t, config)
+	s.rage(s.some(faults))
+	s.calm()
+	return s.Network
+}
+
+func newStorm(t *testing.T, config Config) *storm {
 	dice := world.New(^config.Seed)
 	config.Cells, config.Devices = []int{1, 2, 2, 3, 3, 3, 4}[dice.IntN(7)], 2+dice.IntN(4)
 	if dice.OneIn(6) {
@@ -27,15 +34,21 @@ func Random(t *testing.T, config Config) *Network {
 	}
 	s := &storm{Network: New(t, config), backups: make(map[*Device]Backup), disks: make(map[*Relay]*world.Disk)}
 	s.Spares = s.OneIn(2)
+	return s
+}
 
-	// Each seed leaves most kinds of fault out, so that the rest meet each other more often.
-	var chosen []func(*storm)
-	for _, f := range faults {
+// some leaves most kinds of fault out, so that the rest meet each other more often.
+func (s *storm) some(kinds []func(*storm)) (chosen []func(*storm)) {
+	for _, f := range kinds {
 		if s.OneIn(3) {
 			chosen = append(chosen, f)
 		}
 	}
-	length := s.Between(5*time.Second, 80*time.Second)
+	return chosen
+}
+
+func (s *storm) rage(chosen []func(*storm)) {
+	length := s.Between(5*time.Second, 80*time.Second) << s.stretch
 	s.span = length / time.Duration(1+s.IntN(4))
 	if s.OneIn(3) {
 		for _, cell := range s.Bundle.Roster.Cells {
@@ -59,11 +72,13 @@ func Random(t *testing.T, config Config) *Network {
 	s.tidy()
 	s.Run(length + s.Between(0, 2*time.Second))
 	s.over = true
+}
+
+func (s *storm) calm() {
 	s.Settle()
-	if !slices.ContainsFunc(s.Relays, func(r *Relay) bool { return !r.Honest() && !r.Destroyed }) && !s.crammed() {
+	if !slices.ContainsFunc(s.Relays, func(r *Relay) bool { return !r.Honest() && (r.Seated() || !r.Destroyed) }) && !s.crammed() {
 		s.Await("every cell to be safe to burn", settleBound, s.Settled)
 	}
-	return s.Network
 }
 
 type storm struct {
@@ -73,6 +88,7 @@ type storm struct {
 	backups map[*Device]Backup
 	disks   map[*Relay]*world.Disk
 	retired []string
+	twists
 }
 
 var faults = []func(*storm){
@@ -149,7 +165,7 @@ func (s *storm) burst(from, to *Device) {
 		return
 	}
 	size, count := 16+s.IntN(300), 1+s.IntN(3)
-	switch s.IntN(100) {
+	switch s.IntN(100) >> s.bulk {
 	case 0: // past the end of a conversation
 		count = wire.MaxSeq + s.IntN(8)
 	case 1:
@@ -247,8 +263,9 @@ func (s *storm) badDisk() {
 	}
 }
 
-func (s *storm) skewClock() {
-	node := s.anyNode()
+func (s *storm) skewClock() { s.skew(s.anyNode()) }
+
+func (s *storm) skew(node *world.Node) {
 	node.Skew = pick(s, []time.Duration{time.Minute, time.Hour, 60 * 24 * time.Hour, 50 * 365 * 24 * time.Hour}) * time.Duration(1-2*s.IntN(2))
 	s.Logf("the clock of %s is off by %v", node, node.Skew)
 	s.later(func() { s.Logf("the clock of %s is right", node); node.Skew = 0 })
@@ -257,7 +274,7 @@ func (s *storm) skewClock() {
 func (s *storm) restoreDevice() {
 	d := s.anyDevice()
 	if _, has := s.backups[d]; !has && len(d.pending) == 0 {
-		s.backups[d] = d.Backup()
+		s.backups[d] = s.backUp(d)
 	}
 	s.later(func() {
 		if backup, has := s.backups[d]; has && !d.Destroyed {
@@ -289,7 +306,7 @@ func (s *storm) restorePair() {
 	}
 	eachEnd(func(d *Device) {
 		if len(d.pending) == 0 {
-			s.backups[d] = d.Backup()
+			s.backups[d] = s.backUp(d)
 		}
 	})
 	for range s.IntN(4) {
@@ -325,9 +342,10 @@ func (s *storm) destroySender() {
 	}
 }
 
-// loseDevice revokes a phone, which may keep running, and enrols another under its name.
-func (s *storm) loseDevice() {
-	d := s.anyDevice()
+func (s *storm) loseDevice() { s.lose(s.anyDevice()) }
+
+// lose revokes a phone, which may keep running, and enrols another under its name.
+func (s *storm) lose(d *Device) {
 	if s.OneIn(2) {
 		s.PublishCards(d.Revoke())
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"testing"
 )
@@ -25,7 +26,12 @@ func traced(config Config) Config {
 	return config
 }
 
-func TestRandom(t *testing.T) {
+func TestRandom(t *testing.T) { runSeeds(t, Random) }
+
+func TestHarsh(t *testing.T) { runSeeds(t, Harsh) }
+
+func runSeeds(t *testing.T, scenario func(*testing.T, Config) *Network) {
+	name := strings.TrimPrefix(t.Name(), "Test")
 	if *workers > 1 {
 		shareSeeds(t)
 		return
@@ -38,10 +44,10 @@ func TestRandom(t *testing.T) {
 					t.Errorf("seed %d: panic: %v\n%s", seed, cause, debug.Stack())
 				}
 				if t.Failed() {
-					t.Logf("replay: go test ./internal/lab/sim -run Random -seed %d -seeds 1 -story -v", seed)
+					t.Logf("replay: go test ./internal/lab/sim -run %s -seed %d -seeds 1 -story -v", name, seed)
 				}
 			}()
-			Random(t, traced(Config{Seed: seed}))
+			scenario(t, traced(Config{Seed: seed}))
 		})
 	}
 }
@@ -55,7 +61,7 @@ func shareSeeds(t *testing.T) {
 	for range *workers {
 		running.Go(func() {
 			for start := range starts {
-				share := worker("-test.run=^TestRandom$", "-test.timeout=15m", fmt.Sprint("-seed=", start), fmt.Sprint("-seeds=", min(batch, end-start)))
+				share := worker("-test.run=^"+t.Name()+"$", "-test.timeout=15m", fmt.Sprint("-seed=", start), fmt.Sprint("-seeds=", min(batch, end-start)))
 				if output, err := share.CombinedOutput(); err != nil {
 					t.Errorf("seeds from %d: %v\n%s", start, err, output)
 				}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/lab/sim/world"
+	"tideline.example/driftwood/internal/wire"
 )
 
 // Rule 7: the user hears "saved" after the sender's own sync, and a burn may come in between.
@@ -60,4 +62,44 @@ func TestDeliveredMailIsNotShownSavedByARelayKnownToBeBurned(t *testing.T) {
 		t.Fatal("the sender told before the burn")
 	}
 	n.Await("the sender to tell", 20*minute, func() bool { return m.Delivered })
+}
+
+// Rule 8: a receipt counts for the letters before it, so those must include any that a burn can
+// still take back.
+func TestALaterReceiptDoesNotCoverMailWhoseSavingWasTakenBack(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 3})
+	a, b, c := to.Home()[0], to.Home()[1], to.Home()[2]
+	awaitDelivered(n, from.Send(to, 100))
+	n.Confine(to)
+	n.Run(second)
+	n.Sever(c, a, b)
+
+	// The first is saved without c and not yet shown. Only then does the second get through.
+	quick, room, garbled := from.Disk.Latency, c.Disk.Capacity, true
+	c.Disk.Capacity = c.Disk.Used()
+	tally(n, func(sender, _ *world.Node, f wire.Frame) int {
+		if upload, ok := f.(*wire.Upload); ok && sender == from.Node && upload.Letter.Seq == 3 && garbled {
+			upload.Letter.Body[0]++
+			from.Disk.Latency = 10 * minute
+		}
+		return 0
+	})
+	first, later := from.Send(to, 100), from.Send(to, 100)
+	n.AwaitSaved(soon, first)
+	a.Destroy()
+	c.Disk.Capacity, garbled = room, false
+	n.Await("the second to reach an owner", soon, func() bool { return b.Holds(later) })
+	n.Run(second)
+	if from.states[first] != endpoint.Queued || c.Holds(first) {
+		t.Fatal("the first was shown, or reached c, before the burn")
+	}
+
+	n.Confine(n.Burn(a))
+	n.Publish()
+	awaitRoster(n, soon, from)
+	from.Disk.Latency = quick
+	n.Await("both to be shown as saved", 30*minute, func() bool { return from.states[later] == endpoint.Saved })
+	if !c.Holds(first) {
+		t.Error("the first is shown as saved, and only one owner has it")
+	}
 }
