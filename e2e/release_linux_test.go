@@ -3,10 +3,14 @@
 package e2e
 
 import (
+	"debug/buildinfo"
 	"debug/elf"
+	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"slices"
 	"testing"
 )
 
@@ -53,8 +57,34 @@ func TestReleaseIsReproducibleAndItsPackageWorks(t *testing.T) {
 		}
 		file.Close()
 	}
+	checkNotices(t, in.programs, root+"/usr/share/doc/driftwood/copyright", filepath.Join(out, "linux-"+runtime.GOARCH, "THIRD-PARTY-NOTICES.txt"))
 	// The threshold is an exposure of 2.0, on systemd's scale of 10.
 	inCheckout(t, nil, "systemd-analyze", "security", "--offline=true", "--threshold=20", in.unit)
 	mainJob(t, in.programs)
 	rehearse(t, in)
+}
+
+// checkNotices compares each file with what the linker recorded in the programs.
+func checkNotices(t *testing.T, programs string, files ...string) {
+	linked := map[string]bool{}
+	for _, program := range shipped {
+		build, err := buildinfo.ReadFile(filepath.Join(programs, program))
+		if err != nil {
+			t.Fatal(err)
+		}
+		linked["Go "+build.GoVersion] = true
+		for _, module := range build.Deps {
+			linked[module.Path+" "+module.Version] = true
+		}
+	}
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		named := map[string]bool{}
+		for _, heading := range regexp.MustCompile(`(?m)^======== (.*): `).FindAllSubmatch(text, -1) {
+			named[string(heading[1])] = true
+		}
+		if err != nil || !maps.Equal(named, linked) {
+			t.Errorf("%s names %q (%v), and the programs link %q", file, slices.Sorted(maps.Keys(named)), err, slices.Sorted(maps.Keys(linked)))
+		}
+	}
 }

@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Builds the shipped programs and the Debian packages into a folder. The same
-# commit and Go version give the same bytes on any machine.
+# Builds the shipped programs, their licence notices and the Debian packages into
+# a folder. The same commit and Go version give the same bytes on any machine.
 #
 #   packaging/release.sh                    every system, into dist/
 #   packaging/release.sh out linux/arm64    the named systems, into out/
 set -euo pipefail
 
+shipped=(./cmd/driftwood ./cmd/driftwood-relay ./cmd/driftwood-root ./cmd/driftwood-ops)
 out=${1:-dist}
 targets=("${@:2}")
 ((${#targets[@]})) || targets=(linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64)
@@ -28,10 +29,12 @@ for target in "${targets[@]}"; do
 	echo "building $VERSION for $target" >&2
 	export ARCH=${target#*/} PROGRAMS=$out/${target/\//-}
 	# Every setting that a builder's environment could change is fixed here.
-	CGO_ENABLED=0 GOOS=${target%/*} GOARCH=$ARCH GOAMD64=v1 GOARM64=v8.0 GOFIPS140=off GOWORK=off GOFLAGS=-mod=readonly \
-		go build -trimpath -buildvcs=false -o "$PROGRAMS/" \
-		-ldflags "-s -w -X tideline.example/driftwood/internal/cli.Version=$VERSION" \
-		./cmd/driftwood ./cmd/driftwood-relay ./cmd/driftwood-root ./cmd/driftwood-ops
+	settings=(CGO_ENABLED=0 "GOOS=${target%/*}" "GOARCH=$ARCH" GOAMD64=v1 GOARM64=v8.0 GOFIPS140=off GOWORK=off GOFLAGS=-mod=readonly)
+	# The notices come first, so that no program is left without them.
+	notices=$(env "${settings[@]}" packaging/notices.sh "${shipped[@]}")
+	env "${settings[@]}" go build -trimpath -buildvcs=false -o "$PROGRAMS/" \
+		-ldflags "-s -w -X tideline.example/driftwood/internal/cli.Version=$VERSION" "${shipped[@]}"
+	cat >"$PROGRAMS/THIRD-PARTY-NOTICES.txt" <<<"$notices"
 	if [[ $target == linux/* ]]; then
 		go tool -modfile=.ci/tools.mod nfpm package --config packaging/debian/nfpm.yaml \
 			--target "$out/driftwood_${VERSION}_$ARCH.deb" >&2

@@ -17,7 +17,7 @@ scripts:
   postinstall: packaging/debian/postinst.sh
   preremove: packaging/debian/prerm.sh
 contents:
-  - src: ${PROGRAMS}/*
+  - src: ${PROGRAMS}/driftwood*
     dst: /usr/bin/
     expand: true
     file_info: { mode: 0755 }
@@ -33,4 +33,9 @@ contents:
     file_info: { mode: 0644 }
   - src: docs/*
     dst: /usr/share/doc/driftwood/
+    file_info: { mode: 0644 }
+  # Systems that leave out documentation still keep a file of this name.
+  - src: ${PROGRAMS}/THIRD-PARTY-NOTICES.txt
+    dst: /usr/share/doc/driftwood/copyright
+    expand: true
     file_info: { mode: 0644 }
