@@ -5,11 +5,8 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"slices"
-
-	"tideline.example/driftwood/internal/text"
 )
 
 // The keyword of a note's first line says what it is, and the value is the format's version.
@@ -76,102 +73,3 @@ func (n *Note) Bytes() []byte {
 
 // IsRecord tells a key record from a roster.
 func (n *Note) IsRecord() bool { return bytes.HasPrefix(n.Text, []byte(recordKind+" ")) }
-
-// ReadNotes finds the notes in a file. Every signed line is two words and every signature line
-// three, so the signed text can be rebuilt from the words alone, however an editor or a mail
-// program has wrapped, indented or quoted them. Whatever surrounds the notes is ignored.
-func ReadNotes(data []byte) ([]*Note, error) {
-	if len(data) > MaxSize {
-		return nil, fmt.Errorf("a roster file has at most %d bytes, and this is larger", MaxSize)
-	}
-	w := words{rest: text.Decode(data)}
-	var notes []*Note
-	for len(w.rest) > 0 {
-		if !w.atNote() {
-			w.next()
-			continue
-		}
-		if len(notes) > MaxRecords {
-			return nil, fmt.Errorf("there are more than %d key records", MaxRecords)
-		}
-		note, err := w.note()
-		if err != nil {
-			return nil, err
-		}
-		notes = append(notes, note)
-	}
-	if len(notes) == 0 {
-		return nil, errors.New("this is not a roster file")
-	}
-	return notes, nil
-}
-
-// words is a cursor, which is copied to look ahead.
-type words struct{ rest []byte }
-
-// next returns the next word without any quoting marks before it, or nothing at the end.
-func (w *words) next() []byte {
-	const blanks = " \t\r\n\f\u00a0"
-	w.rest = bytes.TrimLeft(w.rest, blanks+">")
-	end := 0
-	for end < len(w.rest) && w.rest[end] > ' ' && !bytes.HasPrefix(w.rest[end:], []byte("\u00a0")) {
-		end++
-	}
-	if end == 0 && len(w.rest) > 0 {
-		end = 1 // a control character
-	}
-	word := w.rest[:end]
-	w.rest = w.rest[end:]
-	return word
-}
-
-func (w words) atNote() bool {
-	if kind := w.next(); string(kind) != recordKind && string(kind) != rosterKind {
-		return false
-	}
-	version := w.next()
-	return len(version) > 0 && '0' <= version[0] && version[0] <= '9'
-}
-
-func (w words) atKeyword() bool {
-	word := w.next()
-	return len(word) > 0 && ('a' <= word[0] && word[0] <= 'z' || word[0] == '!')
-}
-
-func (w *words) note() (*Note, error) {
-	n := new(Note)
-	for w.atKeyword() {
-		keyword, value := w.next(), w.next()
-		n.Text = append(append(append(append(n.Text, keyword...), ' '), value...), '\n')
-	}
-	for {
-		s, ok := w.signature()
-		if !ok {
-			break
-		}
-		if n.Signatures = append(n.Signatures, s); len(n.Signatures) > maxSignatures {
-			return nil, fmt.Errorf("a note has more than %d signatures", maxSignatures)
-		}
-	}
-	if len(n.Signatures) == 0 {
-		return nil, errors.New("the roster file is cut short or damaged, for a signature is missing: copy it again")
-	}
-	return n, nil
-}
-
-// signature reads a signature line if one is next. Any word will do for its dash, which is
-// the one character that an old code page can spoil.
-func (w *words) signature() (s Signature, ok bool) {
-	ahead := *w
-	_, name, encoded := ahead.next(), ahead.next(), ahead.next()
-	if w.atKeyword() || len(encoded) != base64.StdEncoding.EncodedLen(len(s.Value)) {
-		return s, false
-	}
-	value, err := base64.StdEncoding.DecodeString(string(encoded))
-	if err != nil || len(value) != len(s.Value) {
-		return s, false
-	}
-	*w, s.Name = ahead, string(name)
-	copy(s.Value[:], value)
-	return s, true
-}

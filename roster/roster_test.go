@@ -320,3 +320,16 @@ func BenchmarkAdvance(b *testing.B) {
 		must(held.Advance(update))
 	}
 }
+
+func TestARosterSurvivesPasting(t *testing.T) {
+	b := newNetwork(1, 1).sign(1)
+	file := string(b.Bytes())
+	for how, pasted := range map[string]string{
+		"in quotes":             "“" + strings.TrimSpace(file) + "”\n",
+		"in right-to-left mail": "\u200e" + strings.ReplaceAll(file, "\n", "\u200f\r\n\u200e"),
+	} {
+		if got, err := roster.Parse([]byte(pasted)); err != nil || got.Sum() != b.Sum() {
+			t.Errorf("%s: %v", how, err)
+		}
+	}
+}

@@ -89,8 +89,13 @@ func Load(path string, kind Kind, passphrase Passphrase) (ed25519.PrivateKey, er
 }
 
 func open(path string, file []byte, kind Kind, identity age.Identity) (ed25519.PrivateKey, error) {
+	// A key that was kept in a password manager, or on paper, comes back with other lines.
+	sealed, err := text.Unarmor(file, "AGE ENCRYPTED FILE", "key file")
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	var plain []byte
-	opened, err := age.Decrypt(armor.NewReader(bytes.NewReader(text.Decode(file))), identity)
+	opened, err := age.Decrypt(bytes.NewReader(sealed), identity)
 	if err == nil {
 		plain, err = io.ReadAll(opened)
 	}

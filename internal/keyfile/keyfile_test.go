@@ -38,6 +38,10 @@ func TestKeyFile(t *testing.T) {
 	if got, err := Load(edited, Root, passphrase); err != nil || !got.Equal(key) {
 		t.Errorf("loading gave %v", err)
 	}
+	pasted := write("pasted", bytes.ReplaceAll(file, []byte("\n"), []byte("  ")))
+	if got, err := Load(pasted, Root, passphrase); err != nil || !got.Equal(key) {
+		t.Errorf("loading a key on one line gave %v", err)
+	}
 
 	if _, err := Load(path, Root, Passphrase{Text: "other"}); !errors.Is(err, ErrPassphrase) {
 		t.Errorf("a wrong passphrase gave %v", err)

@@ -70,7 +70,7 @@ func ParsePlan(data []byte) (Plan, error) {
 func ParseRelay(data []byte) (roster.Relay, error) {
 	var relay roster.Relay
 	if err := decodeTOML(data, &relay); err != nil {
-		return relay, err
+		return relay, fmt.Errorf("this is not a file from 'driftwood-relay init --out': %w", err)
 	}
 	err := tidy(&relay)
 	return relay, err
@@ -91,12 +91,8 @@ func trim(values []string) {
 	}
 }
 
-// Every value in a plan is ASCII, so what a word processor put in can have only one meaning.
-var plainText = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ", "“", `"`, "”", `"`)
-
 func decodeTOML(data []byte, into any) error {
-	plain := plainText.Replace(string(text.Decode(data)))
-	err := toml.NewDecoder(strings.NewReader(plain)).DisallowUnknownFields().Decode(into)
+	err := toml.NewDecoder(strings.NewReader(text.Plain(data))).DisallowUnknownFields().Decode(into)
 	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := strict.Errors[0].Position()
 		return fmt.Errorf("line %d: there is no setting %.64q: check its spelling, and that it is not under the wrong heading", line, strings.Join(strict.Errors[0].Key(), "."))

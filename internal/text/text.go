@@ -2,40 +2,45 @@
 package text
 
 import (
-	"strconv"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	encoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
-// Decode drops a byte-order mark, and turns the UTF-16 that one announces into UTF-8.
+// Decode drops a byte-order mark, and turns UTF-16 into UTF-8. Without a mark, UTF-16 is known by
+// the zeros in its first two letters.
 func Decode(data []byte) []byte {
+	var unmarked transform.Transformer = transform.Nop
+	if len(data) >= 4 && data[0] != 0 && data[1] == 0 && data[2] != 0 && data[3] == 0 {
+		unmarked = encoding.UTF16(encoding.LittleEndian, encoding.IgnoreBOM).NewDecoder()
+	}
 	// The decoders replace what they cannot read, so there is no error.
-	decoded, _, _ := transform.Bytes(encoding.BOMOverride(transform.Nop), data)
+	decoded, _, _ := transform.Bytes(encoding.BOMOverride(unmarked), data)
 	return decoded
 }
 
-// Safe escapes whatever could move a terminal's cursor, start a line or reverse the direction
-// of what follows.
-func Safe(s string) string {
-	var safe strings.Builder
-	for len(s) > 0 {
-		r, size := utf8.DecodeRuneInString(s)
-		if r == utf8.RuneError && size == 1 || unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp) || overridesDirection(r) {
-			quoted := strconv.QuoteToASCII(s[:size])
-			safe.WriteString(quoted[1 : len(quoted)-1])
-		} else {
-			safe.WriteString(s[:size])
+// Plain is Decode for a file that was written in ASCII. It undoes what editors and mail programs
+// put in: other line ends, no-break spaces, curled quotes, and invisible marks of direction.
+func Plain(data []byte) string {
+	return strings.Map(func(r rune) rune {
+		switch {
+		case r == '\r':
+			return '\n'
+		case r <= unicode.MaxASCII:
+		case r == '“' || r == '”' || r == '„':
+			return '"'
+		case r == '‘' || r == '’':
+			return '\''
+		case unicode.Is(unicode.Zs, r):
+			return ' '
+		case unicode.Is(unicode.Cf, r):
+			return -1
 		}
-		s = s[size:]
-	}
-	return safe.String()
+		return r
+	}, strings.ReplaceAll(string(Decode(data)), "\r\n", "\n"))
 }
 
-// The plain direction marks stay, because Arabic and Hebrew text needs them.
-func overridesDirection(r rune) bool {
-	return '\u202a' <= r && r <= '\u202e' || '\u2066' <= r && r <= '\u2069'
-}
+// Name returns the name that a person meant, whatever its case and the blanks around it.
+func Name(typed string) string { return strings.ToLower(strings.TrimSpace(Plain([]byte(typed)))) }
