@@ -4,16 +4,14 @@ package staff
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
-
-	"golang.org/x/text/unicode/norm"
 
 	"tideline.example/driftwood/internal/text"
 	"tideline.example/driftwood/roster"
@@ -36,6 +34,7 @@ type List struct {
 	Column    int // where the names came from
 	Separator rune
 	People    []Person
+	Guessed   string // the first name that was not UTF-8, as it was read
 }
 
 // A Person is one row.
@@ -89,7 +88,7 @@ func findHeader(data []byte, separator rune, headings []string) (*List, *csv.Rea
 }
 
 func headed(heading string) func(string) bool {
-	fold := func(s string) string { return strings.ReplaceAll(DeviceName(s), "_", "-") }
+	fold := func(s string) string { return strings.ReplaceAll(DeviceName(western(s)), "_", "-") }
 	heading = fold(heading)
 	return func(field string) bool { return fold(field) == heading }
 }
@@ -149,7 +148,10 @@ func (l *List) name(row []string) (string, error) {
 	}
 	typed := row[l.Column]
 	if !utf8.ValidString(typed) {
-		return "", fmt.Errorf(`%q is not UTF-8: save the sheet as "CSV UTF-8"`, typed)
+		if typed = western(typed); !utf8.ValidString(typed) {
+			return "", fmt.Errorf(`%q is in a code page that cannot be told from its letters: save the sheet as "CSV UTF-8"`, typed)
+		}
+		l.Guessed = cmp.Or(l.Guessed, typed)
 	}
 	name := DeviceName(typed)
 	if strings.HasPrefix(typed, "#") || isFooter(name) {
@@ -164,29 +166,4 @@ func (l *List) name(row []string) (string, error) {
 func isFooter(name string) bool {
 	first, _, _ := strings.Cut(name, "-")
 	return first == "total" || first == "subtotal" || name == "grand-total"
-}
-
-// latin has the letters that Unicode does not take apart into a plain letter and an accent.
-var latin = strings.NewReplacer("ß", "ss", "æ", "ae", "œ", "oe", "ø", "o", "ł", "l", "đ", "d", "ð", "d", "þ", "th", "ı", "i")
-
-// DeviceName spells a person's name as a device's: "Zoë O'Neil" becomes "zoe-oneil". What it
-// cannot spell stays as it is, for roster.CheckName to refuse.
-func DeviceName(typed string) string {
-	if roster.CheckName(strings.ToLower(typed)) == nil {
-		return strings.ToLower(typed)
-	}
-	plain := strings.Map(func(r rune) rune {
-		switch {
-		case unicode.In(r, unicode.Mn, unicode.Cf) || strings.ContainsRune("'’`", r):
-			return -1
-		case r == ',' || unicode.Is(unicode.Dash, r):
-			return ' '
-		}
-		return unicode.ToLower(r)
-	}, norm.NFKD.String(typed))
-	words := strings.Fields(latin.Replace(plain))
-	for i := range words {
-		words[i] = strings.TrimRight(words[i], ".")
-	}
-	return strings.Join(words, "-")
 }
