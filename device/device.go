@@ -183,40 +183,6 @@ func (d *Device) ExportRoster() ([]byte, error) {
 	return read(d, func() []byte { return slices.Clone(d.core.Bundle().Bytes()) })
 }
 
-// read runs get on the loop.
-func read[T any](d *Device, get func() T) (value T, err error) {
-	if !d.host.Do(func() { value = get() }) {
-		return value, d.stopped()
-	}
-	return value, nil
-}
-
-// await runs start on the loop, and waits for the first call of its done.
-func (d *Device) await(ctx context.Context, start func(done func(error))) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	result := make(chan error, 1)
-	done := func(err error) {
-		select {
-		case result <- err:
-		default:
-		}
-	}
-	if !d.host.Do(func() { start(done) }) {
-		return d.stopped()
-	}
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		done(ctx.Err())
-	case <-d.Done():
-		done(d.stopped())
-	}
-	return <-result // an answer that came first wins
-}
-
 // Fingerprint identifies the device's network, for people to compare with their operator's.
 func (d *Device) Fingerprint() (string, error) {
 	return read(d, func() string { return d.core.Bundle().Fingerprint() })

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"tideline.example/driftwood/internal/card"
 	dt "tideline.example/driftwood/internal/devicetest"
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/kv"
 	"tideline.example/driftwood/internal/seam"
 )
 
@@ -252,5 +255,40 @@ func TestADeviceInMemory(t *testing.T) {
 	dt.Must(amina.Send(ctx, "amina", []byte("note to self"), ""))
 	if m := dt.Next(t, amina, 0); string(m.Body) != "note to self" {
 		t.Errorf("got %+v", m)
+	}
+}
+
+type fullDisk struct {
+	kv.Backend
+	full atomic.Bool
+}
+
+func (d *fullDisk) Commit(writes []kv.Write) error {
+	if d.full.Load() {
+		return syscall.ENOSPC
+	}
+	return d.Backend.Commit(writes)
+}
+
+func TestAFullDiskEndsASendAndIsNamed(t *testing.T) {
+	t.Parallel()
+	n, ctx := dt.New(t, 1), dt.Context(t)
+	identity, disk := dt.Must(card.NewIdentity("amina", rand.Reader)), &fullDisk{Backend: kv.Memory()}
+	amina := dt.Must(device.OpenWith("", device.Options{Offline: true}, seam.Seams{Identity: identity, Pass: n.Enrol(identity.Public())[0], Backend: disk}))
+	defer amina.Close()
+	disk.full.Store(true)
+	if _, err := amina.Send(ctx, "bilal", []byte("hello"), "key"); !errors.Is(err, device.ErrUnwritten) || !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("the send ended with %v", err)
+	}
+	if status := dt.Must(amina.Status()); status.CanSend || !strings.Contains(device.Warning(status, time.Now()), "free some space") {
+		t.Errorf("the status is %+v", status)
+	}
+	disk.full.Store(false)
+	sent, err := amina.Send(ctx, "bilal", []byte("hello"), "key")
+	for errors.Is(err, device.ErrUnwritten) { // until the store tries again
+		sent, err = amina.Send(ctx, "bilal", []byte("hello"), "key")
+	}
+	if outbox := dt.Must(amina.Outbox(0, 9)); err != nil || sent.Pos != 1 || len(outbox) != 1 {
+		t.Errorf("the repeat gave %+v, %v, and the outbox is %+v", sent, err, outbox)
 	}
 }

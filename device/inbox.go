@@ -81,7 +81,7 @@ func (d *Device) Delete(ctx context.Context, positions ...uint64) error {
 	if len(positions) == 0 {
 		return nil
 	}
-	return d.await(ctx, func(done func(error)) {
+	return d.awaitDisk(ctx, func(done func(error)) {
 		var absent []uint64
 		left := len(positions)
 		for _, pos := range positions {

@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/devicedir"
 	"tideline.example/driftwood/internal/invite"
+	"tideline.example/driftwood/internal/text"
 )
 
 // Init makes a device's keys in dir, which they never leave, and returns the request to take
@@ -35,7 +36,7 @@ func Join(dir string, pass []byte, fingerprint string) error {
 }
 
 func checkFingerprint(got, want string) error {
-	if want != "" && !strings.EqualFold(strings.TrimSpace(want), got) {
+	if want != "" && strings.Join(strings.Fields(text.Name(want)), "") != got {
 		return fmt.Errorf("this is for the network with fingerprint %s, not %s: do not use it, and tell your operator", got, want)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/text"
 	"tideline.example/driftwood/roster"
 )
 
@@ -14,14 +15,15 @@ import (
 //
 // A key that is not empty makes the call safe to repeat: it sends nothing new and returns the
 // first message, or ErrKeyReused if that was another. If ctx ends first, the message may still
-// be sent; every other error but that of a stopped device means that nothing was stored.
+// be sent, as it may after ErrUnwritten or if the device stops. Any other error means that nothing
+// was stored.
 func (d *Device) Send(ctx context.Context, to string, body []byte, key string) (Outgoing, error) {
 	body, err := prepare(to, body)
 	if err != nil {
 		return Outgoing{}, err
 	}
 	var sent Outgoing
-	err = d.await(ctx, func(done func(error)) {
+	err = d.awaitDisk(ctx, func(done func(error)) {
 		d.core.Send(to, body, key, func(o Outgoing, err error) { sent = o; done(err) })
 	})
 	if err != nil {
@@ -107,13 +109,14 @@ const (
 	lookupWait   = 5 * time.Second // for connected relays to answer about a name
 )
 
-// SendChecked is Send for a name that a person typed. If the relays can be asked and do not
-// know the name, it returns ErrUnknownName and stores nothing. If they cannot, the message is
+// SendChecked is Send for a name that a person typed, in any case. If the relays can be asked and
+// do not know the name, it returns ErrUnknownName and stores nothing. If they cannot, the message is
 // queued. It takes up to patience, and never more than a few seconds, to find out.
 func (d *Device) SendChecked(ctx context.Context, to string, body []byte, key string, patience time.Duration) (Outgoing, error) {
 	if len(body) > MaxBody {
 		return Outgoing{}, ErrTooLarge
 	}
+	to = text.Name(to)
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if err := d.ask(asking, to); errors.Is(err, ErrUnknownName) {

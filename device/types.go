@@ -56,6 +56,7 @@ var (
 	ErrNotJoined   = devicedir.ErrNotJoined
 	ErrInUse       = devicedir.ErrInUse
 	ErrClosed      = errors.New("the device has been closed")
+	ErrUnwritten   = errors.New("the disk takes no writes, so this is done only if room is made while the device runs")
 	ErrNoMessage   = errors.New("there is no message at that position")
 	ErrLagged      = errors.New("events were not read fast enough: read the inbox and the outbox, and watch again")
 )

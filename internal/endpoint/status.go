@@ -35,6 +35,8 @@ func (e *Endpoint) Status() Status {
 		status.Cause = ErrRevoked.Error() + ": ask an operator to enrol it again"
 	case gate.Advice() != "" && gate.Cause != trust.Storing:
 		status.Cause = gate.Advice()
+	case e.store.Failing() != nil:
+		status.CanSend, status.Cause = false, "this device's disk takes no writes, so it can neither send nor receive: free some space"
 	case standing != card.Active:
 		status.Cause = "this device's enroller is no longer active, so its messages wait: ask an operator to adopt or enrol it again"
 	case status.CutOff:

@@ -48,9 +48,14 @@ func (c *call) parseQuery(parameters []string) (err error) {
 	if c.query, err = url.ParseQuery(c.URL.RawQuery); err != nil {
 		return badRequest("%v: percent-encode the values", err)
 	}
-	for name := range c.query {
-		if !slices.Contains(parameters, name) {
+	for name, values := range c.query {
+		switch {
+		case !slices.Contains(parameters, name):
 			return badRequest("%q is not a parameter of this call, which takes: %s", name, strings.Join(parameters, ", "))
+		case len(values) > 1:
+			return badRequest("%s is given more than once", name)
+		case values[0] == "" && name != "follow":
+			return badRequest("the value of %s is empty", name)
 		}
 	}
 	return nil

@@ -37,6 +37,7 @@ var knownErrors = []struct {
 	{device.ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{device.ErrUnknownName, "unknown_name", http.StatusNotFound},
 	{device.ErrNoMessage, CodeNoMessage, http.StatusNotFound},
+	{device.ErrUnwritten, "unwritten", http.StatusInsufficientStorage},
 	{device.ErrLagged, "lagged", http.StatusServiceUnavailable},
 	{device.ErrClosed, CodeStopped, http.StatusServiceUnavailable},
 	{context.Canceled, CodeStopped, http.StatusServiceUnavailable},

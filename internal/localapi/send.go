@@ -9,8 +9,10 @@ import (
 	"net/http"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/text"
 	"tideline.example/driftwood/roster"
 )
 
@@ -131,6 +133,9 @@ func (c *call) readAlert() (names []string, body []byte, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if data = text.Decode(data); !utf8.Valid(data) {
+		return nil, nil, badRequest("the JSON is not UTF-8, so letters of the message would be lost")
+	}
 	var alert Alert
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
@@ -139,6 +144,8 @@ func (c *call) readAlert() (names []string, body []byte, err error) {
 	}
 	names, body = slices.Compact(slices.Sorted(slices.Values(alert.To))), alert.Bytes()
 	switch {
+	case decoder.More():
+		return nil, nil, badRequest("a call sends one alert, and there is more after it")
 	case (alert.Text == nil) == (alert.Base64 == nil):
 		return nil, nil, badRequest("give either body or body_base64")
 	case len(body) > device.MaxBody:

@@ -1,0 +1,61 @@
+package device
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tideline.example/driftwood/internal/host"
+)
+
+// read runs get on the loop.
+func read[T any](d *Device, get func() T) (value T, err error) {
+	if !d.host.Do(func() { value = get() }) {
+		return value, d.stopped()
+	}
+	return value, nil
+}
+
+// await runs start on the loop, and waits for the first call of its done.
+func (d *Device) await(ctx context.Context, start func(done func(error))) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	result := make(chan error, 1)
+	done := func(err error) {
+		select {
+		case result <- err:
+		default:
+		}
+	}
+	if !d.host.Do(func() { start(done) }) {
+		return d.stopped()
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		done(ctx.Err())
+	case <-d.Done():
+		done(d.stopped())
+	}
+	return <-result // an answer that came first wins
+}
+
+// awaitDisk is await for a write. The store tries a failing disk for ever, and no caller can wait so long.
+func (d *Device) awaitDisk(ctx context.Context, start func(done func(error))) error {
+	const lookEvery = time.Second
+	return d.await(ctx, func(done func(error)) {
+		var timer host.Timer
+		var look func()
+		look = func() {
+			if err := d.store.Failing(); err != nil {
+				done(fmt.Errorf("%w: %w", ErrUnwritten, err))
+			} else {
+				timer = d.host.After(lookEvery, look)
+			}
+		}
+		timer = d.host.After(lookEvery, look)
+		start(func(err error) { timer.Stop(); done(err) })
+	})
+}
