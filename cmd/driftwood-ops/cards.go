@@ -12,6 +12,7 @@ import (
 	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/desk"
 	"tideline.example/driftwood/internal/durable"
+	"tideline.example/driftwood/internal/text"
 	"tideline.example/driftwood/roster"
 )
 
@@ -41,7 +42,7 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	e, err := c.openFor(ctx, names)
+	e, err := c.openFor(ctx, names, c.Replace)
 	if err != nil {
 		return err
 	}
@@ -80,7 +81,7 @@ func readRequests(args []string) (requests []*card.Request, names []string, err 
 		}
 		before := len(paths)
 		for _, entry := range entries {
-			if strings.HasSuffix(entry.Name(), ".request") {
+			if strings.EqualFold(filepath.Ext(entry.Name()), ".request") && !strings.HasPrefix(entry.Name(), ".") { // a Mac leaves ._NAME on a stick
 				paths = append(paths, filepath.Join(arg, entry.Name()))
 			}
 		}
@@ -110,12 +111,13 @@ func (*revokeCommand) Help() string {
 }
 
 func (c *revokeCommand) Run(ctx context.Context) error {
-	for _, name := range c.Names {
-		if err := roster.CheckName(name); err != nil {
+	for i, typed := range c.Names {
+		c.Names[i] = text.Name(typed)
+		if err := roster.CheckName(c.Names[i]); err != nil {
 			return cli.WithStatus(cli.WrongCall, err)
 		}
 	}
-	e, err := c.openFor(ctx, c.Names)
+	e, err := c.openFor(ctx, c.Names, true)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/cli"
@@ -57,6 +58,22 @@ type deskFlags struct {
 	relayFlags
 }
 
+// lockFlag is for the commands that hold the enroller's key for as long as they run. Whoever takes
+// the machine meanwhile can sign cards, and only the end of the process wipes a key for certain.
+type lockFlag struct {
+	LockAfter time.Duration `default:"12h" placeholder:"DURATION" help:"Stop, and so lock the enroller's key, ${since} (default: ${default})."`
+}
+
+// untilLocked returns a context that ends when the time is up, and a function that restarts that time.
+func (f lockFlag) untilLocked(ctx context.Context) (_ context.Context, extend func()) {
+	ctx, stop := context.WithCancel(ctx)
+	timer := time.AfterFunc(f.LockAfter, func() {
+		cli.Remarkf("Stopping after %s, so that the enroller's key is not left unlocked. Start again when it is needed.", ops.Span(f.LockAfter))
+		stop()
+	})
+	return ctx, func() { timer.Reset(f.LockAfter) }
+}
+
 // An enroller is an open desk, with the newest roster, which lists it as active.
 type enroller struct {
 	*desk.Desk
@@ -88,19 +105,23 @@ func (f *deskFlags) open(ctx context.Context) (*enroller, error) {
 	return e, e.CheckActive(e.bundle.Roster)
 }
 
-// openFor opens the desk to decide on some names. It goes on without the relays' word on them,
-// since the ledger knows this enroller's own cards.
-func (f *deskFlags) openFor(ctx context.Context, names []string) (*enroller, error) {
+// openFor opens the desk to decide on some names. Only the relays know whether another enroller has
+// given one out, and a new card would cut that device off. So their word is needed, unless there is
+// no other enroller or cutting off is meant.
+func (f *deskFlags) openFor(ctx context.Context, names []string, cutOff bool) (*enroller, error) {
 	e, err := f.open(ctx)
 	if err != nil {
 		return nil, err
 	}
 	err = e.lookUp(ctx, names)
-	if _, missed := errors.AsType[*ops.QuorumError](err); missed {
-		cli.Remarkf("Could not check what other enrollers have signed: %v.", err)
-		return e, nil
+	if _, missed := errors.AsType[*ops.QuorumError](err); !missed {
+		return e, err
 	}
-	return e, err
+	if r := e.bundle.Roster; !cutOff && len(r.Enrollers)+len(r.RetiredEnrollers) > 1 {
+		return nil, fmt.Errorf("nothing was done, because another enroller may have given out one of these names: %w\nTry again when the relays answer", err)
+	}
+	cli.Remarkf("Going by the ledger alone, because %v.", err)
+	return e, nil
 }
 
 func (e *enroller) reporting(doing string) ops.Client {

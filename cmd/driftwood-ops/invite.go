@@ -52,6 +52,9 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nobody was invited from %s:\n%w", c.List, err)
 	}
+	if list.Guessed != "" {
+		cli.Remarkf("The list is not UTF-8, and was read as Windows-1252, which gives %q.", list.Guessed)
+	}
 	var names []string
 	for _, person := range list.People {
 		names = append(names, person.Name)
@@ -62,7 +65,11 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 		}
 		return err
 	}
-	e, err := c.openFor(ctx, names)
+	sheet := filepath.Join(c.Out, "invitations.csv")
+	if sameFile(sheet, c.List) {
+		return cli.Usagef("%s would be overwritten with the invitations: give another folder with --out", c.List)
+	}
+	e, err := c.openFor(ctx, names, c.Replace)
 	if err != nil {
 		return err
 	}
@@ -73,7 +80,6 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	sheet := filepath.Join(c.Out, "invitations.csv")
 	if err := durable.WriteFile(sheet, list.Sheet(invitations), 0o600); err != nil {
 		return err
 	}
@@ -95,6 +101,12 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	return err
 }
 
+func sameFile(a, b string) bool {
+	first, _ := os.Stat(a)
+	second, _ := os.Stat(b)
+	return os.SameFile(first, second)
+}
+
 func (c *inviteCommand) write(inv *invite.Invitation) error {
 	picture, err := staff.QR(inv)
 	if err != nil {
@@ -108,6 +120,7 @@ func (c *inviteCommand) write(inv *invite.Invitation) error {
 
 type redeemCommand struct {
 	deskFlags
+	lockFlag `embed:"" set:"since=once nobody has joined for this long"`
 	jsonFlag
 }
 
@@ -121,12 +134,13 @@ func (c *redeemCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx = cli.UntilStopped(ctx)
+	ctx, extend := c.untilLocked(cli.UntilStopped(ctx))
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	return e.client.ServeDesk(ctx, e.bundle, e.Clerk(func(r *desk.Redemption) {
 		if r.Card == nil {
 			log.Warn("refused an invitation", "name", r.Name, "told", r.Refusal.Error())
 		} else if !r.Again {
+			extend()
 			c.print(cardLine{Name: r.Name, Serial: r.Card.Serial}, "%s is enrolled", r.Name) // the ledger has it, should this fail
 		}
 	}), log)

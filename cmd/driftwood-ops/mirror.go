@@ -16,47 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tideline.example/driftwood/internal/cli"
-	"tideline.example/driftwood/internal/console"
 	"tideline.example/driftwood/internal/durable"
 	"tideline.example/driftwood/internal/localweb"
 	"tideline.example/driftwood/internal/ops"
 	"tideline.example/driftwood/roster"
 )
-
-type consoleCommand struct {
-	deskFlags
-	Listen string `default:"127.0.0.1:0" placeholder:"ADDRESS" help:"A port of this machine alone (default: any free one)."`
-}
-
-func (*consoleCommand) Help() string {
-	return "Open the link that it prints, which is for you alone. With --dir and an enroller's folder it shows devices too.\n\n" +
-		cli.Example("driftwood-ops console --dir desk --roster v48.roster")
-}
-
-func (c *consoleCommand) Run(ctx context.Context) error {
-	b, err := c.read()
-	if err != nil {
-		return err
-	}
-	client := c.client()
-	if !c.empty() || c.Dir != cli.DefaultDir("driftwood-ops") {
-		e, err := c.open(ctx)
-		if err != nil {
-			return err
-		}
-		client, b = e.client, e.bundle
-	}
-	site, err := localweb.Listen(c.Listen)
-	if err != nil {
-		return err
-	}
-	ctx = cli.UntilStopped(ctx)
-	client.Memory = c.memory()
-	page := console.New(client)
-	go page.Watch(ctx, b)
-	fmt.Println(site.URL())
-	return site.Serve(ctx, page)
-}
 
 const (
 	mirrorConnections = 8192

@@ -14,7 +14,6 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"tideline.example/driftwood/internal/cli"
-	"tideline.example/driftwood/internal/durable"
 	"tideline.example/driftwood/internal/relayd"
 	"tideline.example/driftwood/roster"
 )
@@ -66,7 +65,7 @@ func (c *initCommand) Run() error {
 	if c.Out != "" {
 		data, err := toml.Marshal(entry)
 		if err == nil {
-			err = durable.WriteFile(c.Out, data, 0o644)
+			err = cli.Output{Path: c.Out, Kind: "relay's entry", Is: isEntry}.Write(data)
 		}
 		if err != nil {
 			return err
@@ -79,11 +78,16 @@ func (c *initCommand) Run() error {
 	return err
 }
 
+func isEntry(file []byte) bool {
+	var entry roster.Relay
+	return toml.Unmarshal(file, &entry) == nil && entry.Check() == nil
+}
+
 type runCommand struct {
 	folder
 	Listen  string `default:":7443" placeholder:"ADDRESS" help:"Where to accept devices and relays (default: ${default})."`
-	Roster  string `placeholder:"FILE" help:"A roster to start from. It is needed only the first time: the newest wins."`
-	Metrics string `placeholder:"ADDRESS" help:"Serve /metrics and /health here. Keep it off the public network."`
+	Roster  string `blank:"" placeholder:"FILE" help:"A roster to start from. It is needed only the first time: the newest wins."`
+	Metrics string `blank:"" placeholder:"ADDRESS" help:"Serve /metrics and /health here. Keep it off the public network."`
 	JSON    bool   `help:"Log one JSON object a line."`
 	Verbose bool   `help:"Log failed handshakes and other routine events too."`
 }

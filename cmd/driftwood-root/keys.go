@@ -80,9 +80,8 @@ func (f *charterFlags) charter() (signer.Charter, error) {
 	return c, nil
 }
 
-func showRecord(r *roster.Record) {
-	fmt.Fprint(os.Stderr, signer.DescribeRecord(r))
-	for _, warning := range signer.RecordWarnings(r) {
+func warn(warnings []string) {
+	for _, warning := range warnings {
 		cli.Remarkf("Warning: %s", warning)
 	}
 }
@@ -105,12 +104,12 @@ func (c *initCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(cli.WithStatus(cli.WrongCall, charter.Check(c.Network)), signer.CheckUnused(c.Dir)); err != nil {
+	warnings, err := charter.Check(c.Network)
+	if err := cmp.Or(cli.WithStatus(cli.WrongCall, err), signer.CheckUnused(c.Dir)); err != nil {
 		return err
 	}
-	if len(charter.Recovery) == 0 && cli.Attended() {
-		cli.Remarkf("There is no --recovery URL. Devices need one to find their way back from a stolen root, and adding it later takes the successors' keys.")
-		if err := c.ask("Start a network without one?"); err != nil {
+	if warn(warnings); len(warnings) > 0 && cli.Attended() {
+		if err := c.ask("Changing that later takes the successors' keys. Start the network all the same?"); err != nil {
 			return err
 		}
 	}
@@ -122,7 +121,7 @@ func (c *initCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	showRecord(record)
+	fmt.Fprint(os.Stderr, signer.DescribeRecord(record))
 	_, err = fmt.Println(record.Fingerprint())
 	return err
 }

@@ -3,15 +3,13 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"tideline.example/driftwood/internal/cli"
-	"tideline.example/driftwood/internal/durable"
 	"tideline.example/driftwood/internal/keyfile"
 	"tideline.example/driftwood/internal/signer"
+	"tideline.example/driftwood/internal/text"
 	"tideline.example/driftwood/roster"
 )
 
@@ -52,23 +50,7 @@ func (f *signing) check() error {
 	if f.ValidFor != nil && *f.ValidFor <= 0 {
 		return cli.Usagef("--valid-for must be more than zero")
 	}
-	return checkOutput(f.Out)
-}
-
-// checkOutput finds a bad path before a signature is spent on it, and keeps a slip of the hand
-// from replacing a key or a plan.
-func checkOutput(path string) error {
-	old, err := cli.ReadFile(path, roster.MaxSize)
-	if errors.Is(err, fs.ErrNotExist) {
-		if _, err = os.Stat(filepath.Dir(path)); err != nil {
-			return fmt.Errorf("--out %s: %w: is the drive there?", path, err)
-		}
-		return nil
-	}
-	if _, notOurs := roster.ReadNotes(old); err == nil && len(old) > 0 && notOurs != nil {
-		return fmt.Errorf("%s exists and is not a roster, so it is not overwritten: choose another name", path)
-	}
-	return err
+	return cli.RosterOutput(f.Out).Check()
 }
 
 func (f *signing) run(draft func(*signer.Signer) (*signer.Draft, error)) error {
@@ -113,7 +95,7 @@ func (f *signing) release(s *signer.Signer, d *signer.Draft) error {
 		return err
 	}
 	version := bundle.Roster.Version
-	if err := durable.WriteFile(f.Out, bundle.Bytes(), 0o644); err != nil {
+	if err := cli.RosterOutput(f.Out).Write(bundle.Bytes()); err != nil {
 		return fmt.Errorf("%w\nVersion %d is signed all the same: copy it from %s", err, version, s.LogPath(version))
 	}
 	cli.Remarkf("Signed version %d. Publish it with: driftwood-ops publish %s", version, cli.Safe(f.Out))
@@ -162,6 +144,9 @@ func (*burnCommand) Help() string {
 }
 
 func (c *burnCommand) Run() error {
+	for i, typed := range c.Names {
+		c.Names[i] = text.Name(typed)
+	}
 	var with []roster.Relay
 	for _, path := range c.With {
 		relay, err := cli.ReadAs(path, signer.MaxPlan, signer.ParseRelay)

@@ -7,7 +7,6 @@ import (
 	"os"
 
 	"tideline.example/driftwood/internal/cli"
-	"tideline.example/driftwood/internal/durable"
 	"tideline.example/driftwood/internal/keyfile"
 	"tideline.example/driftwood/internal/signer"
 	"tideline.example/driftwood/roster"
@@ -117,7 +116,7 @@ func (c *succeedCommand) propose() error {
 	if c.Key != nil || c.Approval != nil || c.Out != "" || c.Plan != "" {
 		return cli.Usagef("--propose signs nothing yet: give --key, --approval, --plan and --out when the approvals are back")
 	}
-	if err := checkOutput(c.Propose); err != nil {
+	if err := cli.RosterOutput(c.Propose).Check(); err != nil {
 		return err
 	}
 	p, saved, err := c.proposal()
@@ -127,7 +126,7 @@ func (c *succeedCommand) propose() error {
 	if err != nil {
 		return err
 	}
-	if err := durable.WriteFile(c.Propose, p.Bytes(), 0o644); err != nil {
+	if err := cli.RosterOutput(c.Propose).Write(p.Bytes()); err != nil {
 		return err
 	}
 	showProposal(p)
@@ -194,7 +193,8 @@ func (c *succeedCommand) complete(p *signer.Proposal, saved bool, keys []*signer
 
 func showProposal(p *signer.Proposal) {
 	cli.Remarkf("Network %s, fingerprint %s", p.Record.Network, p.From.Fingerprint())
-	showRecord(p.Record)
+	fmt.Fprint(os.Stderr, signer.DescribeRecord(p.Record))
+	warn(signer.RecordWarnings(p.Record))
 }
 
 type approveCommand struct {
@@ -214,7 +214,7 @@ func (c *approveCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := checkOutput(c.Out); err != nil {
+	if err := cli.RosterOutput(c.Out).Check(); err != nil {
 		return err
 	}
 	showProposal(p)
@@ -229,5 +229,5 @@ func (c *approveCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(c.Out, approval, 0o644)
+	return cli.RosterOutput(c.Out).Write(approval)
 }

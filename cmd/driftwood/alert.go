@@ -10,33 +10,26 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/localapi"
-	"tideline.example/driftwood/internal/share"
 	"tideline.example/driftwood/internal/text"
 	"tideline.example/driftwood/roster"
 )
 
 // alert sends one body to a list, and prints each recipient's state as soon as it is final.
 func (c *sendCommand) alert(ctx context.Context) error {
-	file, err := cli.ReadFile(c.ToFile, 8<<20)
+	unreported, err := cli.ReadAs(c.ToFile, 8<<20, parseNames)
 	if err != nil {
-		return err
-	}
-	unreported, err := parseNames(file)
-	if err != nil {
-		return fmt.Errorf("nothing was sent: %s: %w", c.ToFile, err)
+		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	body, err := readBody(c.Words)
 	if err != nil {
 		return err
 	}
 	total, codes := len(unreported), make(map[string]int)
-	c.deadline = time.Now().Add(c.Timeout)
 	defer remarkIfSlow("Waiting until all %d messages are %s, for up to %v.", total, c.Wait, c.Timeout)()
-	err = c.use(ctx, share.Network, func(client *localapi.Client) error {
+	err = c.attempt(ctx, func(ctx context.Context, client *localapi.Client) error {
 		request, err := json.Marshal(localapi.Alert{To: slices.Collect(maps.Keys(unreported)), Body: localapi.BodyOf(body)})
 		if err != nil || len(unreported) == 0 {
 			return err
@@ -67,10 +60,9 @@ func (c *sendCommand) alert(ctx context.Context) error {
 // parseNames reads a name a line, as an editor or one column of a spreadsheet saves them.
 func parseNames(file []byte) (map[string]bool, error) {
 	names := make(map[string]bool)
-	lines := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text.Decode(file)))
-	for i, line := range strings.Split(lines, "\n") {
+	for i, line := range strings.Split(text.Plain(file), "\n") {
 		line, _, _ = strings.Cut(line, "#")
-		name := strings.ToLower(strings.Trim(line, " \t\u00a0\u200b\"',;"))
+		name := text.Name(strings.Trim(line, " \t\"',;"))
 		if name == "" {
 			continue
 		}

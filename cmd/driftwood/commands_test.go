@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +28,7 @@ func TestFromInitToInboxWithoutADaemon(t *testing.T) {
 	request := dt.Must(card.ParseRequest([]byte(amina.run(0, "init", "--name", "amina").out)))
 	pass := file(t, n.Enrol(request)[0].Bytes())
 	amina.run(1, "join", pass, "--root", "another")
+	amina.run(2, "join", pass, "--root", "")
 	contains(t, amina.run(0, "join", pass).remarks, n.Bundle.Fingerprint())
 	bilal := user{t, n.Folder("bilal")}
 
@@ -72,6 +74,48 @@ func TestWithNoRelayInReach(t *testing.T) {
 	expect(t, status.column("can_send")+status.column("connected")+status.column("version"), "false[]2")
 	expect(t, amina.run(0, "outbox", "--json").column("state"), "queued queued")
 	expect(t, amina.run(0, "roster", "export").out, string(n.Bundle.Bytes()))
+}
+
+func TestSendAsPeopleTypeIt(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	amina, bilal := user{t, n.Folder("amina")}, n.Device("bilal")
+	amina.run(0, "send", "bilal", "--wait", "delivered", "first")
+	amina.run(0, "send", "\u200fBilal ", "--wait", "delivered", "--", "-5 degrees")
+	amina.run(2, "send", "bilal", "never", "--id", "")
+	var bodies []string
+	for _, m := range dt.Must(bilal.Inbox(0, 9)) {
+		bodies = append(bodies, string(m.Body))
+	}
+	expect(t, strings.Join(bodies, "|"), "first|-5 degrees")
+}
+
+func TestAnInterruptedSendSaysThatItIsNotRecalled(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows has no signal for this")
+	}
+	amina := user{t, dt.New(t, 1).Folder("amina")}
+	send := amina.start("send", "bilal", "hello")
+	for amina.run(0, "outbox").out == "" && !t.Failed() {
+		time.Sleep(100 * time.Millisecond)
+	}
+	send.Process.Signal(os.Interrupt)
+	send.await("recalls nothing")
+	expect(t, amina.run(0, "outbox", "--json").column("state"), "queued")
+}
+
+func TestNoOutputReplacesAKey(t *testing.T) {
+	t.Parallel()
+	amina := user{t, dt.New(t, 1).Folder("amina")}
+	key := filepath.Join(amina.dir, "identity")
+	contains(t, amina.run(1, "roster", "export", "--out", key).remarks, "not overwritten")
+	contains(t, amina.run(1, "init", "--name", "amina", "--out", key).remarks, "not overwritten")
+	out := t.TempDir()
+	for range 2 {
+		amina.run(0, "roster", "export", "--out", filepath.Join(out, "roster"))
+		amina.run(0, "init", "--name", "amina", "--out", filepath.Join(out, "request"))
+	}
 }
 
 func TestSendFetchesTheRenewalOfAnExpiredRoster(t *testing.T) {
@@ -149,7 +193,7 @@ func TestAlert(t *testing.T) {
 
 func TestListsAsPeopleSaveThem(t *testing.T) {
 	for _, list := range []string{
-		"\ufeffAl\r\n\r\n bo \r\n", "al\rbo", "\"al\",,\n\"bo\",,\n,,\n", "# team\nal # driver\nbo\u00a0\nal", "\xff\xfea\x00l\x00\n\x00b\x00o\x00",
+		"\ufeffAl\r\n\r\n bo \r\n", "al\rbo", "\u200fal\u200e\n“bo”", "\"al\",,\n\"bo\",,\n,,\n", "# team\nal # driver\nbo\u00a0\nal", "\xff\xfea\x00l\x00\n\x00b\x00o\x00",
 	} {
 		if names, err := parseNames([]byte(list)); !slices.Equal(slices.Sorted(maps.Keys(names)), []string{"al", "bo"}) {
 			t.Errorf("%q: %v, %v", list, names, err)

@@ -12,8 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/term"
-
 	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/localapi"
 	"tideline.example/driftwood/internal/share"
@@ -22,9 +20,9 @@ import (
 type inboxCommand struct {
 	folder
 	format
-	After  uint64 `placeholder:"POS" help:"Start after this position."`
-	Follow bool   `xor:"mode" help:"Connect, and go on printing messages as they arrive."`
-	Body   uint64 `xor:"mode" placeholder:"POS" help:"Write just this message's body, byte for byte."`
+	After  uint64  `placeholder:"POS" help:"Start after this position."`
+	Follow bool    `xor:"mode" help:"Connect, and go on printing messages as they arrive."`
+	Body   *uint64 `xor:"mode" placeholder:"POS" help:"Write just this message's body, byte for byte."`
 
 	reported sync.Map // of gaps
 }
@@ -34,8 +32,8 @@ func (*inboxCommand) Help() string {
 }
 
 func (c *inboxCommand) Run(ctx context.Context) error {
-	if c.Body > 0 {
-		return c.writeBody(ctx)
+	if c.Body != nil {
+		return c.writeBody(ctx, *c.Body)
 	}
 	need, options, first := share.Disk, "", c.After
 	if c.Follow {
@@ -74,7 +72,7 @@ func (c *inboxCommand) printIncoming(w io.Writer, m localapi.Incoming) error {
 		// Further lines are indented, so that none can pass for another sender's message.
 		lines := strings.Split(strings.TrimRight(strings.ReplaceAll(*m.Text, "\r\n", "\n"), "\n"), "\n")
 		for i, line := range lines {
-			lines[i] = cli.Safe(line)
+			lines[i] = cli.Safe(strings.ReplaceAll(line, "\t", "    "))
 		}
 		shown = strings.Join(lines, "\n    | ")
 	}
@@ -115,19 +113,19 @@ func (c *inboxCommand) reportGap(gap localapi.Gap) {
 	}
 }
 
-func (c *inboxCommand) writeBody(ctx context.Context) error {
+func (c *inboxCommand) writeBody(ctx context.Context, pos uint64) error {
 	var m localapi.Incoming
 	err := c.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
-		m, err = localapi.One[localapi.Incoming](ctx, client, http.MethodGet, fmt.Sprint("/v1/inbox?limit=1&after=", c.Body-1), nil)
+		m, err = localapi.One[localapi.Incoming](ctx, client, http.MethodGet, fmt.Sprint("/v1/inbox?limit=1&after=", max(pos, 1)-1), nil)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if m.Pos != c.Body {
-		return fmt.Errorf("the inbox has no message at position %d", c.Body)
+	if m.Pos != pos || pos == 0 {
+		return fmt.Errorf("the inbox has no message at position %d", pos)
 	}
-	if term.IsTerminal(int(os.Stdout.Fd())) {
+	if cli.IsTerminal(os.Stdout) {
 		return cli.Usagef("a body could take control of this terminal: send the output to a file, with > FILE")
 	}
 	_, err = os.Stdout.Write(m.Bytes())

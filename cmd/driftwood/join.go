@@ -12,49 +12,10 @@ import (
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/cli"
-	"tideline.example/driftwood/internal/durable"
 	"tideline.example/driftwood/internal/invite"
 	"tideline.example/driftwood/internal/text"
 	"tideline.example/driftwood/roster"
 )
-
-type initCommand struct {
-	folder
-	Name string `required:"" help:"The name that others write to."`
-	Out  string `type:"path" placeholder:"FILE" help:"Write the request here, not to standard output."`
-}
-
-func (initCommand) Help() string {
-	return cli.Example("driftwood init --name amina --out amina.request")
-}
-
-func (c *initCommand) Run() error {
-	if err := roster.CheckName(c.Name); err != nil {
-		return cli.Usagef("--name: %v", err)
-	}
-	dir, err := c.path()
-	if err != nil {
-		return err
-	}
-	request, err := device.Init(dir, c.Name)
-	if err != nil {
-		return err
-	}
-	if err := writeOut(c.Out, request); err != nil {
-		return err
-	}
-	cli.Remarkf("The keys are in %s. Give the request to your operator, then run 'driftwood join' with the pass that comes back.", dir)
-	return nil
-}
-
-// writeOut writes a public file, or standard output if none is named.
-func writeOut(path string, data []byte) error {
-	if path == "" {
-		_, err := os.Stdout.Write(data)
-		return err
-	}
-	return durable.WriteFile(path, data, 0o644)
-}
 
 type joinCommand struct {
 	folder
@@ -100,8 +61,12 @@ func (c *joinCommand) join(ctx context.Context, dir string) error {
 	if _, notOne := invite.Parse(written); notOne == nil || c.Invite != "" {
 		return c.redeem(ctx, dir, written)
 	}
+	pass, err := card.ParsePass(file)
+	if err != nil {
+		return cli.Blame(given, file, err)
+	}
 	if c.Root == "" && cli.Attended() {
-		if err := confirmNetwork(file); err != nil {
+		if err := confirmNetwork(pass); err != nil {
 			return err
 		}
 	}
@@ -110,11 +75,7 @@ func (c *joinCommand) join(ctx context.Context, dir string) error {
 
 // confirmNetwork asks before a network is pinned for good: anyone who has seen a device's request
 // can make it a pass for a network of their own.
-func confirmNetwork(file []byte) error {
-	pass, err := card.ParsePass(file)
-	if err != nil {
-		return err
-	}
+func confirmNetwork(pass *card.Pass) error {
 	cli.Remarkf("This pass is for %s, whose fingerprint is %s.", pass.Bundle.Roster.Network, pass.Bundle.Fingerprint())
 	return cli.Confirm("Did your operator give you this fingerprint, by another way than the pass?")
 }
@@ -142,9 +103,4 @@ func announce(dir string) error {
 		cli.Remarkf("%s has joined %s, whose fingerprint is %s.\nRun 'driftwood run' to stay connected.", status.Name, status.Network, fingerprint)
 	}
 	return err
-}
-
-// remarkIfSlow explains a wait that lasts, unless it is stopped first.
-func remarkIfSlow(format string, args ...any) (stop func() bool) {
-	return time.AfterFunc(4*time.Second, func() { cli.Remarkf(format, args...) }).Stop
 }

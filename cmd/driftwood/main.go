@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"time"
 
 	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/durable"
@@ -69,4 +70,9 @@ func (f folder) use(ctx context.Context, need share.Need, work func(*localapi.Cl
 
 type format struct {
 	JSON bool `help:"Print one JSON object a line."`
+}
+
+// remarkIfSlow explains a wait that lasts, unless it is stopped first.
+func remarkIfSlow(format string, args ...any) (stop func() bool) {
+	return time.AfterFunc(4*time.Second, func() { cli.Remarkf(format, args...) }).Stop
 }

@@ -32,8 +32,8 @@ type user struct {
 }
 
 func (u user) command(args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(dt.Context(u.t), dt.Must(os.Executable()), append(args, "--dir", u.dir)...)
-	cmd.Env = append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0")
+	cmd := exec.CommandContext(dt.Context(u.t), dt.Must(os.Executable()), args...)
+	cmd.Env = append(os.Environ(), "DRIFTWOOD_DIR="+u.dir, asProgram+"=1", "GORACE=atexit_sleep_ms=0")
 	return cmd
 }
 

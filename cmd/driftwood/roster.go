@@ -38,7 +38,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 	return c.use(ctx, share.Disk, func(client *localapi.Client) error {
 		s, err := localapi.One[localapi.Status](ctx, client, http.MethodPost, "/v1/roster", data)
 		if err != nil {
-			return fmt.Errorf("%s: %w", c.File, err)
+			return cli.Blame(c.File, data, err)
 		}
 		if c.JSON {
 			return cli.JSON(os.Stdout, s)
@@ -64,6 +64,6 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return writeOut(c.Out, data)
+		return cli.RosterOutput(c.Out).Write(data)
 	})
 }

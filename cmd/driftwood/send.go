@@ -14,12 +14,11 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"golang.org/x/term"
-
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/localapi"
 	"tideline.example/driftwood/internal/share"
+	"tideline.example/driftwood/internal/text"
 	"tideline.example/driftwood/roster"
 )
 
@@ -53,7 +52,7 @@ func (c *sendCommand) Run(ctx context.Context) error {
 	if len(c.Words) == 0 {
 		return cli.Usagef("give the recipient's name, or --to-file")
 	}
-	to := c.Words[0]
+	to := text.Name(c.Words[0])
 	if err := roster.CheckName(to); err != nil {
 		return cli.Usagef("%v", err)
 	}
@@ -61,10 +60,9 @@ func (c *sendCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.deadline = time.Now().Add(c.Timeout)
 	stopRemark := remarkIfSlow("Waiting until the message is %s, for up to %v.", c.Wait, c.Timeout)
 	var sent localapi.Outgoing
-	err = c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
+	err = c.attempt(ctx, func(ctx context.Context, client *localapi.Client) (err error) {
 		sent, err = localapi.One[localapi.Outgoing](ctx, client, http.MethodPost, "/v1/send?to="+to+"&"+c.query(), body)
 		return err
 	})
@@ -78,6 +76,16 @@ func (c *sendCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return cli.WithStatus(cli.TimedOut, fmt.Errorf("the message is not %s yet. %s", c.Wait, stillQueued))
+}
+
+// attempt does the sending. People take Ctrl-C for a recall, and would then send the message twice.
+func (c *sendCommand) attempt(ctx context.Context, send func(context.Context, *localapi.Client) error) error {
+	ctx, c.deadline = cli.UntilStopped(ctx), time.Now().Add(c.Timeout)
+	err := c.use(ctx, share.Network, func(client *localapi.Client) error { return send(ctx, client) })
+	if err != nil && ctx.Err() != nil {
+		return errors.New("stopped waiting, which recalls nothing: whatever 'driftwood outbox' lists is still sent")
+	}
+	return err
 }
 
 const stillQueued = "It stays in the outbox and goes on whenever the device is connected, as with 'driftwood run'. 'driftwood doctor' can say what holds it up."
@@ -95,7 +103,7 @@ func readBody(words []string) ([]byte, error) {
 		return nil, cli.Usagef("the text is not UTF-8: set the terminal to UTF-8, or give the body on standard input")
 	case len(words) == 1:
 		return []byte(words[0]), nil
-	case term.IsTerminal(int(os.Stdin.Fd())):
+	case cli.IsTerminal(os.Stdin):
 		cli.Remarkf("Type the message, and end it with Ctrl-D (on Windows, Ctrl-Z and Enter).")
 	}
 	body, err := io.ReadAll(io.LimitReader(os.Stdin, device.MaxBody+1))

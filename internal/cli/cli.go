@@ -68,7 +68,11 @@ func Run(name, description string, grammar any, args []string, options ...kong.O
 		durationsInDays,
 		kong.BindTo(context.Background(), (*context.Context)(nil)),
 	}, options...)...)
-	command, err := parser.Parse(args)
+	var command *kong.Context
+	args, err := gather(parser.Model.Node, args)
+	if err == nil {
+		command, err = parser.Parse(args)
+	}
 	if err != nil {
 		var parsing *kong.ParseError
 		called := name

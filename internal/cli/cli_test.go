@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -23,5 +25,36 @@ func TestDurationsMayBeInDays(t *testing.T) {
 		if status := Run("wait", "", new(waitCommand), []string{"--for=" + typed}); status != WrongCall {
 			t.Errorf("%q gave status %d", typed, status)
 		}
+	}
+}
+
+type burnCommand struct {
+	Names   []string `arg:""`
+	With    []string
+	Yes     bool   `short:"y"`
+	Metrics string `blank:""`
+}
+
+func (burnCommand) Run() error { return nil }
+
+func TestArgumentsMayStandBetweenFlags(t *testing.T) {
+	var program struct {
+		Burn burnCommand `cmd:""`
+	}
+	status := Run("root", "", &program, []string{"burn", "a", "--with", "d", "b", "-y", "--with=e", "-", "--metrics", "", "--", "-5", "--with"})
+	if got := fmt.Sprint(status, program.Burn); got != "0 {[a b - -5 --with] [d e] true }" {
+		t.Errorf("got %s", got)
+	}
+	for _, wrong := range [][]string{{"burn", "a", "--with", ""}, {"burn", "a", "--with= "}, {"burn", "a", "--with"}, {"burn", "a", "--wiht", "d"}, {"brun", "a"}} {
+		if status := Run("root", "", &program, wrong); status != WrongCall {
+			t.Errorf("%q gave status %d", wrong, status)
+		}
+	}
+}
+
+func TestJSONCannotControlATerminal(t *testing.T) {
+	var out strings.Builder
+	if err := JSON(&out, "é<\x1b\x7f\u009b\u202e\n"); err != nil || out.String() != `"é<\u001b\u007f\u009b\u202e\n"`+"\n" {
+		t.Errorf("got %q, %v", &out, err)
 	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -37,9 +38,19 @@ func ReadAs[T any](path string, most int, parse func([]byte) (T, error)) (value 
 		return value, err
 	}
 	if value, err = parse(data); err != nil {
-		err = fmt.Errorf("%s: %w", path, err)
+		err = Blame(path, data, err)
 	}
 	return value, err
+}
+
+// Blame names the file whose data was refused, and the likelier cause if it is not text at all.
+func Blame(path string, data []byte, err error) error {
+	for _, magic := range []string{`{\rtf`, "PK\x03\x04", "%PDF", "\xd0\xcf\x11\xe0"} {
+		if bytes.HasPrefix(data, []byte(magic)) {
+			return fmt.Errorf("%s is a word processor's document or an archive: use the file as it was made, or save it as plain text", path)
+		}
+	}
+	return fmt.Errorf("%s: %w", path, err)
 }
 
 // ReadRoster reads a roster file and verifies it against its own first key record.

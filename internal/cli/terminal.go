@@ -1,24 +1,40 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"tideline.example/driftwood/internal/text"
 )
 
-// JSON writes a value as one line.
+// JSON writes a value as one line, which is safe to show on a terminal.
 func JSON(w io.Writer, value any) error {
-	encoder := json.NewEncoder(w)
+	var line bytes.Buffer
+	encoder := json.NewEncoder(&line)
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
+	if err := encoder.Encode(value); err != nil {
+		return err
+	}
+	var safe []byte
+	for _, r := range line.String() {
+		if r >= unicode.MaxASCII && text.Controls(r) { // the encoder has escaped the lower ones
+			safe = fmt.Appendf(safe, `\u%04x`, r)
+		} else {
+			safe = utf8.AppendRune(safe, r)
+		}
+	}
+	_, err := w.Write(safe)
+	return err
 }
 
-// Safe returns text from elsewhere as one line that cannot control a terminal.
+// Safe is text.Safe.
 func Safe(s string) string { return text.Safe(s) }
 
 // Remarkf writes a line to standard error.

@@ -71,10 +71,11 @@ func (c Charter) fields(network string, chain []*roster.Record, root roster.Key)
 	return r
 }
 
-// Check finds what Init would refuse in a charter, before anyone has typed a passphrase.
-func (c Charter) Check(network string) error {
-	_, _, err := c.record(network, nil)
-	return err
+// Check finds what Init would refuse in a charter, and its weak points, before anyone has typed
+// a passphrase.
+func (c Charter) Check(network string) (warnings []string, err error) {
+	_, _, err = c.record(network, nil)
+	return RecordWarnings(c.fields(network, nil, roster.Key{})), err
 }
 
 // Init starts a network with a new root key, and returns its first record.
