@@ -11,8 +11,10 @@ type bufferPool struct {
 	pool sync.Pool
 }
 
+const readSize = 32 << 10
+
 var (
-	readBuffers  = bufferPool{size: 32 << 10}
+	readBuffers  = bufferPool{size: readSize}
 	writeBuffers = bufferPool{size: 512} // thousands are out at once when a roster spreads
 )
 

@@ -11,16 +11,20 @@ import (
 
 // A relay that stops reading before its burn must not collect letters after it.
 func TestLettersThatHaveNotLeftAreDroppedWithTheLink(t *testing.T) {
-	for _, way := range []string{"tcp", "tunnel"} {
+	for _, way := range []string{"tcp", "tunnel", "proxy"} {
 		t.Run(way, func(t *testing.T) {
 			stalled := make(chan struct{})
 			goOn := sync.OnceFunc(func() { close(stalled) })
 			defer goOn()
 			relay := start(t, Config{}, func(l host.Link, _ wire.Frame) { <-stalled; l.Allow(host.Relay) })
-			device, route := start(t, Config{}, echo), relay.route
-			if way == "tunnel" {
+			config, route := Config{}, relay.route
+			switch way {
+			case "tunnel":
 				_, route = carrier(t, route)
+			case "proxy":
+				config.Dial = throughTLSProxy(t, route.Addresses[0])
 			}
+			device := start(t, config, echo)
 			l := device.dial(t, route)
 			letter := &wire.Upload{To: "amina", Letter: wire.Letter{Seq: 1, Body: make([]byte, wire.MaxPart)}}
 			var handedOver uint64 // to the kernel

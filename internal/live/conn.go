@@ -97,7 +97,7 @@ type stream struct {
 
 func (s stream) Read(p []byte) (int, error) {
 	for {
-		n, err := s.tls.Read(p)
+		n, err := s.readText(s.tls, p)
 		switch {
 		case err != errEmpty:
 			return n, err

@@ -3,6 +3,7 @@ package live
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -93,10 +94,10 @@ func TestFetchSkipsWhatIsHeld(t *testing.T) {
 	}
 }
 
-func TestLinksPassThroughAProxy(t *testing.T) {
-	server := start(t, Config{}, echo)
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method != http.MethodConnect || r.Host != server.route.Addresses[0] || r.Header.Get("Proxy-Authorization") != "Basic YTpi" {
+// proxyTo is a proxy that lets user a, with password b, reach one address.
+func proxyTo(t *testing.T, address string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodConnect || r.Host != address || r.Header.Get("Proxy-Authorization") != "Basic YTpi" {
 			w.WriteHeader(http.StatusProxyAuthRequired)
 			return
 		}
@@ -109,7 +110,24 @@ func TestLinksPassThroughAProxy(t *testing.T) {
 		io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n")
 		go func() { io.Copy(far, near); far.Close() }()
 		go func() { io.Copy(near, far); near.Close() }()
-	}))
+	}
+}
+
+func throughTLSProxy(t *testing.T, address string) DialFunc {
+	proxy := httptest.NewTLSServer(proxyTo(t, address))
+	t.Cleanup(proxy.Close)
+	return func(_ context.Context, network, to string) (net.Conn, error) {
+		conn, err := tls.Dial(network, proxy.Listener.Addr().String(), proxy.Client().Transport.(*http.Transport).TLSClientConfig)
+		if err != nil {
+			return nil, err
+		}
+		return overTLS(conn), askToConnect(conn, url.UserPassword("a", "b"), to)
+	}
+}
+
+func TestLinksPassThroughAProxy(t *testing.T) {
+	server := start(t, Config{}, echo)
+	proxy := httptest.NewServer(proxyTo(t, server.route.Addresses[0]))
 	defer proxy.Close()
 	address, err := url.Parse(proxy.URL)
 	must(t, err)

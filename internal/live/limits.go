@@ -24,12 +24,13 @@ type allowance struct {
 	share       share         // of one link in the loop's time
 	perFrame    time.Duration // charged on top of the time taken, for work that a frame leaves behind
 	framesATurn int
+	bytesAStep  int // decoded at once: frames that wait are in no account, and may be 24 times their bytes
 }
 
 var allowances = [classes]allowance{
-	host.Stranger: {2 * wire.MaxFrame, 16 << 20, share{1, 20 * time.Millisecond}, 50 * time.Microsecond, 8},
-	host.Device:   {8 << 20, 96 << 20, share{50, 200 * time.Millisecond}, 0, 256},
-	host.Relay:    {32 << 20, 128 << 20, share{80, time.Second}, 0, 1024},
+	host.Stranger: {2 * wire.MaxFrame, 16 << 20, share{1, 20 * time.Millisecond}, 50 * time.Microsecond, 8, 1 << 10},
+	host.Device:   {8 << 20, 96 << 20, share{50, 200 * time.Millisecond}, 0, 256, readSize},
+	host.Relay:    {32 << 20, 128 << 20, share{80, time.Second}, 0, 1024, readSize},
 }
 
 // Strangers who have used up their own burst also draw on this, together.

@@ -24,10 +24,10 @@ type link struct {
 	decoder decoder
 	tunnel  atomic.Pointer[tunnel]
 	cause   atomic.Pointer[error] // the first that finish was given
-	isRelay atomic.Bool
-	thin    atomic.Bool // a device is at one end, and letters pass
+	thin    atomic.Bool           // a device is at one end, and letters pass
 
-	in inflow
+	sharedClass atomic.Int32 // class, for the reader
+	in          inflow
 
 	// The loop's.
 	class      host.Class
@@ -59,6 +59,8 @@ func (h *Host) open(l *link, s session) {
 
 func (l *link) Peer() roster.Key { return l.peer }
 
+func (l *link) isRelay() bool { return host.Class(l.sharedClass.Load()) == host.Relay }
+
 func (l *link) Backlog() int {
 	if l.ended || l.socket == nil {
 		return 0
@@ -71,7 +73,7 @@ func (l *link) Allow(class host.Class) {
 		return
 	}
 	h := l.host
-	l.isRelay.Store(class == host.Relay)
+	l.sharedClass.Store(int32(class))
 	if class != l.class {
 		l.class, l.meter = class, 0
 	}

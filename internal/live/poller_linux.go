@@ -174,7 +174,7 @@ func (p *poller) note(l *polled, events uint32) {
 func (p *poller) queue(l *polled) {
 	switch l.taken = l.buffered || l.readable; {
 	case !l.taken:
-	case l.isRelay.Load():
+	case l.isRelay():
 		p.relays = append(p.relays, l)
 	default:
 		p.devices = append(p.devices, l)
@@ -195,7 +195,7 @@ func (p *poller) turn(l *polled) {
 	s := l.socket
 	if !l.buffered {
 		l.descriptor.use(func(fd uintptr) bool { s.readRaw(fd); return true })
-		l.readable = len(s.unread) == readBuffers.size || l.hungUp && len(s.unread) > 0
+		l.readable = len(s.unread) == readSize || l.hungUp && len(s.unread) > 0
 	}
 	if l.tunnel.Load() != nil {
 		go l.read() // a tunnel waits for its far end

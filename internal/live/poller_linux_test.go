@@ -32,6 +32,8 @@ func TestPolled(t *testing.T) {
 		"storm":       TestAStormGetsInAndIdleStrangersMakeWay,
 		"descriptors": TestSilentConnectionsGiveUpTheirDescriptors,
 		"flood":       TestAFloodingStrangerIsReadSlowly,
+		"few frames":  TestAStrangersFramesAreDecodedAFewAtATime,
+		"no text":     TestRecordsThatBringNoTextEndALink,
 		"pause":       TestAPausedLinkGoesOnByItself,
 	} {
 		t.Run(name, test)

@@ -33,7 +33,7 @@ func dialThrough(ctx context.Context, proxy *url.URL, address string) (net.Conn,
 	switch proxy.Scheme {
 	case "http":
 	case "https":
-		dial, port = (&tls.Dialer{NetDialer: &directDialer}).DialContext, "443"
+		dial, port = dialTLS, "443"
 	default:
 		return nil, fmt.Errorf("HTTPS_PROXY names a %s proxy: give an http:// or https:// one", proxy.Scheme)
 	}
@@ -51,6 +51,25 @@ func dialThrough(ctx context.Context, proxy *url.URL, address string) (net.Conn,
 	}
 	return nil, fmt.Errorf("proxy %s: %w", proxy.Host, err)
 }
+
+// A proxied is a connection to a proxy that speaks TLS.
+type proxied struct {
+	net.Conn
+	tcp *net.TCPConn
+}
+
+// Close skips TLS's farewell, which would wait for five seconds on a full socket.
+func (p proxied) Close() error { return p.tcp.Close() }
+
+func dialTLS(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&tls.Dialer{NetDialer: &directDialer}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return overTLS(conn.(*tls.Conn)), nil
+}
+
+func overTLS(conn *tls.Conn) proxied { return proxied{conn, conn.NetConn().(*net.TCPConn)} }
 
 func askToConnect(conn net.Conn, user *url.Userinfo, address string) error {
 	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: address}, Host: address, Header: http.Header{}}

@@ -48,12 +48,12 @@ func (l *link) finish(err error) {
 	l.host.Do(func() { l.fail(*l.cause.Load()) })
 }
 
-// decrypt fills a buffer from what the socket has read. With errEmpty, that was all.
-func (l *link) decrypt() (plain *buffer, err error) {
+// decrypt takes up to a bufferful from what the socket has read. With errEmpty, that was all.
+func (l *link) decrypt(most int) (plain *buffer, err error) {
 	plain = readBuffers.get()
-	for err == nil && len(plain.spare()) > 0 {
+	for err == nil && len(plain.bytes) < most {
 		var n int
-		n, err = l.tls.Read(plain.spare())
+		n, err = l.socket.readText(l.tls, plain.bytes[len(plain.bytes):most])
 		plain.extend(n)
 	}
 	if l.account.queue(0) > allowances[classes-1].backlog {
@@ -87,7 +87,7 @@ func (l *link) step() (pause time.Duration, err error) {
 
 func (l *link) decodeMore() {
 	in := &l.in
-	plain, err := l.decrypt()
+	plain, err := l.decrypt(allowances[l.sharedClass.Load()].bytesAStep)
 	in.list = frameLists.Get().(*[]wire.Frame)
 	if *in.list, in.after = l.decoder.decode((*in.list)[:0], plain.bytes); in.after == nil {
 		in.after = err
@@ -103,7 +103,7 @@ func (l *link) decodeMore() {
 // them bring new work faster than the few links between relays can finish it, and an overloaded
 // cell spends its time on second offers.
 func (l *link) enter() bool {
-	if !l.isRelay.Load() {
+	if !l.isRelay() {
 		l.host.lobby.Lock()
 		defer l.host.lobby.Unlock()
 	}

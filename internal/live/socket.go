@@ -1,6 +1,7 @@
 package live
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"os"
@@ -15,14 +16,17 @@ const (
 	silenceLimit = time.Minute
 	// An honest handshake takes under 1 KiB each way. TLS would keep far more for the link's life.
 	handshakeBytes = 8 << 10
-	idleReadSize   = 1 << 10
-	drainChunk     = 16 << 10
+	// After it, every record brings text. TLS would gather 256 KiB of a further handshake message.
+	recordBytes = 17 << 10
+
+	idleReadSize = 1 << 10
+	drainChunk   = 16 << 10
 )
 
 var (
 	// errEmpty counts as temporary, so TLS keeps a half-read record and can be called again.
-	errEmpty             = os.ErrDeadlineExceeded
-	errHandshakeTooLarge = errors.New("the peer's handshake is too large")
+	errEmpty  = os.ErrDeadlineExceeded
+	errNoText = errors.New("the peer sent too much TLS with no text in it")
 )
 
 // A Wrapper is a connection that only watches another, such as one that counts bytes. A link
@@ -50,7 +54,7 @@ type socket struct {
 
 	// The reader's.
 	handshaking bool
-	budget      int           // bytes that the handshake may still read
+	budget      int           // bytes that TLS may still read before it yields text
 	waited      time.Duration // by the handshake, for the peer
 	in          *buffer
 	unread      []byte
@@ -68,18 +72,23 @@ type socket struct {
 
 func newSocket(conn net.Conn, stats *counters, account *account) *socket {
 	s := &socket{Conn: conn, stats: stats, account: account, gone: make(chan struct{}), handshaking: true, budget: handshakeBytes}
-	tcp, _ := conn.(*net.TCPConn)
-	if wrapper, ok := conn.(Wrapper); ok {
-		s.wrapper, tcp = wrapper, wrapper.Unwrap()
+	direct := directIO
+	switch conn := conn.(type) {
+	case *net.TCPConn:
+		s.tcp = conn
+	case Wrapper:
+		s.tcp, s.wrapper = conn.Unwrap(), conn
+	case proxied:
+		s.tcp, direct = conn.tcp, false
 	}
-	if s.tcp = tcp; tcp == nil {
+	if s.tcp == nil {
 		return s
 	}
 	// The protocol has its own keep-alive, and TCP's would wake a phone's radio.
-	tcp.SetKeepAlive(false)
-	if raw, err := tcp.SyscallConn(); err == nil {
+	s.tcp.SetKeepAlive(false)
+	if raw, err := s.tcp.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) { limitSilence(fd, silenceLimit) })
-		if directIO {
+		if direct {
 			s.raw, s.tryRead, s.tryWrite = raw, s.readRaw, s.writeRaw
 		}
 	}
@@ -140,10 +149,10 @@ func (s *socket) shrink() {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
+	if s.budget <= 0 {
+		return 0, errNoText
+	}
 	if s.handshaking {
-		if s.budget <= 0 {
-			return 0, errHandshakeTooLarge
-		}
 		began := elapsed()
 		err := s.fill()
 		if s.waited += elapsed() - began; err != nil {
@@ -157,10 +166,17 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.unread = s.unread[n:]; len(s.unread) == 0 {
 		s.shrink()
 	}
-	if s.handshaking {
-		s.budget -= n
-	}
+	s.budget -= n
 	return n, nil
+}
+
+// readText reads from the TLS that lies on the socket.
+func (s *socket) readText(conn *tls.Conn, p []byte) (int, error) {
+	n, err := conn.Read(p)
+	if n > 0 {
+		s.budget = recordBytes
+	}
+	return n, err
 }
 
 func (s *socket) Write(p []byte) (int, error) {

@@ -65,6 +65,6 @@ func handshake(ctx context.Context, s *socket, conn *tls.Conn) (session, error) 
 		s.Close()
 		return session{}, err
 	}
-	s.handshaking = false
+	s.handshaking, s.budget = false, recordBytes
 	return session{s, conn, peerKey(conn.ConnectionState())}, nil
 }

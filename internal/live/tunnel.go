@@ -146,7 +146,7 @@ func (l *link) awaitWriter() {
 
 // carry forwards a bufferful of what the link has read.
 func (t *tunnel) carry(l *link) error {
-	plain, err := l.decrypt()
+	plain, err := l.decrypt(readSize)
 	defer readBuffers.put(plain)
 	return cmp.Or(t.forward(plain.bytes), err)
 }
