@@ -11,12 +11,15 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
 )
 
 const (
 	fetchTimeout   = 2 * time.Minute // a large roster at 30 kbit/s
 	maxHeaderBytes = 16 << 10
 	maxMirrors     = 256 // whose last answers are remembered
+	// Whoever is on the path once can forge validators under which every later roster looks unchanged.
+	maxUnchanged = 20
 )
 
 // mirrors is the loop's.
@@ -26,7 +29,10 @@ type mirrors struct {
 }
 
 // validators let a mirror say that nothing has changed.
-type validators struct{ tag, modified string }
+type validators struct {
+	tag, modified string
+	uses          int // answers that nothing has changed, since they were given
+}
 
 // Fetch implements host.Host.
 func (h *Host) Fetch(url, held string, done func(body []byte, err error)) {
@@ -43,14 +49,29 @@ func (h *Host) Fetch(url, held string, done func(body []byte, err error)) {
 		body, next, err := fetch(h.ctx, client, url, last)
 		h.Do(func() {
 			if body != nil {
-				if len(m.seen) >= maxMirrors {
-					clear(m.seen)
-				}
-				m.seen[url] = next
+				m.remember(url, next)
+			} else if err == nil {
+				m.countUse(url)
 			}
 			done(body, err)
 		})
 	}()
+}
+
+func (m *mirrors) remember(url string, v validators) {
+	if len(m.seen) >= maxMirrors {
+		clear(m.seen)
+	}
+	m.seen[url] = v
+}
+
+func (m *mirrors) countUse(url string) {
+	v, ok := m.seen[url]
+	if v.uses++; ok && v.uses < maxUnchanged {
+		m.seen[url] = v
+	} else {
+		delete(m.seen, url)
+	}
 }
 
 func mirrorClient(dial DialFunc) *http.Client {
@@ -100,7 +121,11 @@ func fetch(ctx context.Context, client *http.Client, url string, last validators
 	case len(body) > wire.MaxFrame:
 		return nil, next, errors.New("the mirror's file is too large to be a roster")
 	}
-	return body, validatorsOf(response.Header), nil
+	// The date of a portal's page would hide every roster that was published before it.
+	if _, err := roster.ReadNotes(body); err == nil {
+		next = validatorsOf(response.Header)
+	}
+	return body, next, nil
 }
 
 // doAtAnyDate checks a certificate that our clock refuses at a date of its own, since a wrong
@@ -129,5 +154,5 @@ func validatorsOf(header http.Header) validators {
 	if err == nil && served.Sub(modified) < 2*time.Second {
 		return validators{}
 	}
-	return validators{header.Get("ETag"), header.Get("Last-Modified")}
+	return validators{tag: header.Get("ETag"), modified: header.Get("Last-Modified")}
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
 )
 
 func TestFetch(t *testing.T) {
@@ -45,15 +46,15 @@ func TestFetch(t *testing.T) {
 		next(t, done)
 	}
 	expect(nil, "404")
-	publish([]byte("one"), time.Now().Add(-time.Hour))
-	expect([]byte("one"), "")
+	publish(note("one"), time.Now().Add(-time.Hour))
+	expect(note("one"), "")
 	expect(nil, "")
 
 	sameSecond := time.Now().Add(time.Minute)
-	publish([]byte("two"), sameSecond)
-	expect([]byte("two"), "")
-	publish([]byte("three"), sameSecond)
-	expect([]byte("three"), "")
+	publish(note("two"), sameSecond)
+	expect(note("two"), "")
+	publish(note("three"), sameSecond)
+	expect(note("three"), "")
 
 	publish(make([]byte, wire.MaxFrame+1), sameSecond)
 	expect(nil, "too large")
@@ -66,7 +67,7 @@ func TestFetchSkipsWhatIsHeld(t *testing.T) {
 	mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		text := served.Load().(string)
 		w.Header().Set("ETag", strconv.Quote(text))
-		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(text))
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(note(text)))
 	}))
 	defer mirror.Close()
 	h := New(Config{})
@@ -79,19 +80,56 @@ func TestFetchSkipsWhatIsHeld(t *testing.T) {
 		{"four", "three", "four"},
 	} {
 		served.Store(step.served)
-		got := make(chan string, 1)
-		h.Do(func() {
-			h.Fetch(mirror.URL, strconv.Quote(step.held), func(body []byte, err error) {
-				if err != nil {
-					t.Error(err)
-				}
-				got <- string(body)
-			})
-		})
-		if body := next(t, got); body != step.want {
+		body := fetched(t, h, mirror.URL, strconv.Quote(step.held))
+		if (body == nil) != (step.want == "") || body != nil && !bytes.Equal(body, note(step.want)) {
 			t.Errorf("%+v: got %q", step, body)
 		}
 	}
+}
+
+func TestOneFalseAnswerDoesNotHideAMirror(t *testing.T) {
+	for _, c := range []struct {
+		first []byte
+		polls int
+	}{{[]byte("<h1>Sign in to the hotel's network</h1>"), 1}, {note("old"), maxUnchanged + 1}} {
+		var answers atomic.Int32
+		mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, modified := note("new"), time.Now().Add(-time.Hour)
+			if answers.Add(1) == 1 {
+				body, modified = c.first, time.Now().Add(-time.Minute)
+			}
+			http.ServeContent(w, r, "", modified, bytes.NewReader(body))
+		}))
+		defer mirror.Close()
+		h := New(Config{})
+		defer h.Close()
+		var body []byte
+		for range 1 + c.polls {
+			body = fetched(t, h, mirror.URL, `"held"`)
+		}
+		if !bytes.Equal(body, note("new")) {
+			t.Errorf("%d polls after %q, the mirror gave %q", c.polls, c.first, body)
+		}
+	}
+}
+
+// note has a roster's shape.
+func note(name string) []byte {
+	n := roster.Note{Text: []byte("driftwood-roster 1\nnetwork " + name + "\n"), Signatures: []roster.Signature{{Name: "root"}}}
+	return n.Bytes()
+}
+
+func fetched(t *testing.T, h *Host, url, held string) []byte {
+	got := make(chan []byte, 1)
+	h.Do(func() {
+		h.Fetch(url, held, func(body []byte, err error) {
+			if err != nil {
+				t.Error(err)
+			}
+			got <- body
+		})
+	})
+	return next(t, got)
 }
 
 // proxyTo is a proxy that lets user a, with password b, reach one address.
