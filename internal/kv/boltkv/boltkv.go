@@ -39,8 +39,10 @@ var bucketName = []byte("driftwood/1")
 
 // A DB is a kv.Backend.
 type DB struct {
-	bolt *bolt.DB
-	dir  string
+	bolt     *bolt.DB
+	file     *os.File // bbolt's
+	pageSize int
+	doubted  []byte // the meta pages as a failed commit left them
 }
 
 // Open opens the file, which it creates if it is missing. After ErrFellBack it opens again.
@@ -59,40 +61,37 @@ func Open(path string) (_ *DB, err error) {
 	if err != nil {
 		return nil, err
 	}
-	db := &DB{dir: filepath.Dir(path)}
-	if db.bolt, err = openBolt(path); err != nil {
+	db, err := openBolt(path)
+	if err != nil {
 		return nil, err
 	}
 	// A program that was killed may have left a commit that is readable but not yet synced.
 	// Closing gives back the memory that the check has touched.
-	if err = errors.Join(db.check(path), db.bolt.Sync(), db.Close()); err != nil {
+	if err = errors.Join(db.check(), db.bolt.Sync(), db.Close()); err != nil {
 		return nil, err
 	}
-	if db.bolt, err = openBolt(path); err != nil {
-		return nil, err
-	}
-	return db, nil
+	return openBolt(path)
 }
 
-func openBolt(path string) (db *bolt.DB, err error) {
-	var file *os.File
+func openBolt(path string) (*DB, error) {
+	db := new(DB)
 	options := &bolt.Options{Timeout: lockTimeout, NoStatistics: true}
 	options.OpenFile = func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
-		file, err = os.OpenFile(name, flag, mode)
-		return file, err
+		db.file, err = os.OpenFile(name, flag, mode)
+		return db.file, err
 	}
-	err = guard(func() (err error) {
-		db, err = bolt.Open(path, 0o600, options)
+	err := guard(func() (err error) {
+		db.bolt, err = bolt.Open(path, 0o600, options)
 		return err
 	})
 	switch {
 	case err == nil:
-		db.AllocSize = 1 << 20
+		db.bolt.AllocSize, db.pageSize = 1<<20, db.bolt.Info().PageSize
 		return db, nil
 	case errors.Is(err, bolterrors.ErrTimeout):
 		return nil, ErrInUse
 	case errors.Is(err, kv.ErrDamaged):
-		abandon(file)
+		abandon(db.file)
 		return nil, err
 	case errors.As(err, new(syscall.Errno)):
 		return nil, err
@@ -204,7 +203,28 @@ func (db *DB) Scan(from, limit []byte, visit func(key, value []byte) bool) error
 }
 
 // Commit implements kv.Backend.
+//
+// If the sync of a meta page fails, bbolt goes on from that page all the same, and reuses the pages
+// of the commit before. The kernel never writes it again, so a power cut or a want of memory would
+// bring back a commit that has been written over. So the next commit first syncs that page anew.
 func (db *DB) Commit(writes []kv.Write) error {
+	if db.doubted != nil {
+		_, err := db.file.WriteAt(db.doubted, 0)
+		if err = errors.Join(err, db.bolt.Sync()); err != nil {
+			return err
+		}
+		db.doubted = nil
+	}
+	err := db.update(writes)
+	if err != nil {
+		var unread error
+		db.doubted, unread = db.pages().read(0, 2*db.pageSize)
+		err = errors.Join(err, unread)
+	}
+	return err
+}
+
+func (db *DB) update(writes []kv.Write) error {
 	writes = kv.Sorted(writes) // bbolt takes quadratic time for keys that come out of order
 	return inBucket(db.bolt.Update, func(bucket *bolt.Bucket) (err error) {
 		total := bucket.Sequence() + 1
@@ -228,7 +248,7 @@ func (db *DB) Commit(writes []kv.Write) error {
 }
 
 // Room implements kv.Backend.
-func (db *DB) Room() int64 { return freeSpace(db.dir) }
+func (db *DB) Room() int64 { return freeSpace(filepath.Dir(db.file.Name())) }
 
 // Close implements kv.Backend.
 func (db *DB) Close() error { return db.bolt.Close() }

@@ -61,6 +61,29 @@ func TestDamageIsNoticed(t *testing.T) {
 	})
 }
 
+// After a failed sync the kernel may drop the meta page that bbolt goes on from.
+func TestACommitDoesNotBuildOnAMetaPageThatWasNeverSynced(t *testing.T) {
+	dir, history := t.TempDir(), kvtest.History{Keys: 10, Size: 100}
+	db := open(t, dir)
+	for n := 1; n <= 3; n++ {
+		kvtest.Must(t, db.Commit(history.Commit(n)))
+	}
+	onDisk := make([]byte, 2*os.Getpagesize())
+	_, err := db.file.ReadAt(onDisk, 0)
+	kvtest.Must(t, errors.Join(err, db.Commit(history.Commit(4))))
+	if db.Commit([]kv.Write{{Value: []byte("stands in for a failure of the last sync")}}) == nil {
+		t.Fatal("a row with no key was taken")
+	}
+	_, err = db.file.WriteAt(onDisk, 0)
+	kvtest.Must(t, errors.Join(err, db.Commit(history.Commit(5)), db.Close()))
+
+	db = open(t, dir)
+	defer db.Close()
+	if n, err := history.Applied(t, db); n != 5 || err != nil {
+		t.Errorf("the store holds %d commits: %v", n, err)
+	}
+}
+
 // written returns the file that some commits leave.
 func written(t testing.TB, history kvtest.History, commits int) []byte {
 	dir := t.TempDir()

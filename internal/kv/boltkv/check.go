@@ -24,14 +24,9 @@ const (
 )
 
 // check looks for the damage that bbolt would pass over, or never return from.
-func (db *DB) check(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	p := pages{file, int64(db.bolt.Info().PageSize), make(map[uint64]bool)}
-	err = guard(func() error { return db.bolt.View(p.checkTable) })
+func (db *DB) check() error {
+	p := db.pages()
+	err := guard(func() error { return db.bolt.View(p.checkTable) })
 	if err == nil {
 		err = p.checkMetas()
 	}
@@ -46,6 +41,8 @@ type pages struct {
 	size int64
 	seen map[uint64]bool
 }
+
+func (db *DB) pages() pages { return pages{db.file, int64(db.pageSize), make(map[uint64]bool)} }
 
 func (p pages) read(page uint64, length int) ([]byte, error) {
 	data := make([]byte, length)
