@@ -22,10 +22,10 @@ type ballast struct {
 
 func (b *ballast) path() string { return b.fs.PathJoin(b.dir, "ballast") }
 
-// free is ample on a file system that cannot say, such as one in memory.
+// free is ample on a file system that cannot say, such as ramfs and some on FUSE.
 func (b *ballast) free() int64 {
 	usage, err := b.fs.GetDiskUsage(b.dir)
-	if err != nil {
+	if err != nil || usage.TotalBytes == 0 {
 		return 1 << 40
 	}
 	return int64(usage.AvailBytes)
@@ -44,8 +44,21 @@ func (b *ballast) restore() {
 		return
 	}
 	if file, err := b.fs.Create(b.path(), vfs.WriteCategoryUnspecified); err == nil {
-		b.held.Store(errors.Join(file.Preallocate(0, ballastSize), file.Close()) == nil)
+		b.held.Store(errors.Join(takeRoom(file), file.Close()) == nil)
 	}
+}
+
+// takeRoom writes zeros where space cannot be allocated without them, as on ext3 and NFS 3.
+func takeRoom(file vfs.File) error {
+	err := file.Preallocate(0, ballastSize)
+	if errors.Is(err, errors.ErrUnsupported) {
+		zeros := make([]byte, 1<<20)
+		err = nil
+		for written := 0; written < ballastSize && err == nil; written += len(zeros) {
+			_, err = file.Write(zeros)
+		}
+	}
+	return err
 }
 
 func (b *ballast) release() {
