@@ -28,8 +28,10 @@ func (s *Store) commitAll() {
 	var writes []Write
 	rest, retry := time.NewTimer(0), firstRetry
 	defer rest.Stop()
-	for await(s, rest.C) && await(s, s.wake) && s.loop.Do(s.seal) {
-		if s.sealed.empty() {
+	var idle bool
+	seal := func() { s.seal(); idle = s.sealed.empty() } // the loop may add waiters at any time after
+	for await(s, rest.C) && await(s, s.wake) && s.loop.Do(seal) {
+		if idle {
 			rest.Reset(0)
 			continue
 		}

@@ -2,6 +2,7 @@ package kv_test
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -180,6 +181,25 @@ func TestWritesThatCancelOutStillAnswerTheirSyncs(t *testing.T) {
 			r.Error(r.disk.commits)
 		}
 	})
+}
+
+// The loop adds Syncs to a batch that is being committed. Run this with -race.
+func TestSyncsMayJoinACommitOfNothing(t *testing.T) {
+	h := live.New(live.Config{})
+	store := kv.New(h, struct{ kv.Backend }{kv.Memory()})
+	defer store.Close()
+	defer h.Close()
+	for range 300 {
+		key, answered := []byte("k"), false
+		h.Do(func() {
+			store.Insert(key, key)
+			store.Sync(func() { answered = true })
+			store.Delete(key)
+		})
+		for done := false; !done; runtime.Gosched() {
+			h.Do(func() { done = answered; store.Sync(func() {}) })
+		}
+	}
 }
 
 func TestAnInsertWhoseCommitFailedIsDeletedAllTheSame(t *testing.T) {
