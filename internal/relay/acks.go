@@ -20,13 +20,20 @@ func (r *Relay) recipientAcked(s *session, mark wire.Mark) {
 
 // ownerAcked takes one from another owner. It may overtake the conversation's first letter.
 func (r *Relay) ownerAcked(from *contact, mark wire.Mark) {
-	c := r.convs[mark.Conv]
+	c := r.conv(mark.Conv)
 	if c == nil {
 		if r.earlyAcks.Put(mark.Conv, mark); from.link.Backlog() < forwardBacklog {
 			from.link.Send(&wire.Want{Conv: mark.Conv})
 		}
 	} else if r.acknowledge(c, mark) && c.Held == 0 {
 		r.unlist(c)
+	}
+}
+
+// compareMark takes one that a round has turned up, and that is seldom new.
+func (r *Relay) compareMark(id wire.ConvID, mark wire.Mark) {
+	if own, stored := r.glimpse(id); stored && mark.Acked > own.Acked {
+		r.acknowledge(r.conv(id), mark)
 	}
 }
 
@@ -42,6 +49,7 @@ func (r *Relay) acknowledge(c *conv, mark wire.Mark) bool {
 	r.saveConv(c)
 	r.trim(c)
 	r.progressed(c)
+	r.restSoon(c.lane)
 	return true
 }
 

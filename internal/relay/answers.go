@@ -37,9 +37,9 @@ func (r *Relay) answerCompare(c *contact, f *wire.Compare) {
 			r.answerOnDisk(c, answer)
 			done()
 		case f.Group == wire.WholeTable:
-			survey(r.host, r.table(f.Table), nil, finish)
+			r.survey(f.Table, nil, finish)
 		default:
-			_, buckets, _ := r.table(f.Table).hash(f.Group)
+			_, buckets, _ := r.hashGroup(f.Table, f.Group)
 			finish(buckets)
 		}
 	})
@@ -49,10 +49,10 @@ func (r *Relay) answerManifest(c *contact, f *wire.Manifest) {
 	r.enqueue(c, len(f.Items)*64, func(done func()) {
 		answer := &wire.Holdings{Version: r.roster.Version}
 		for _, offered := range f.Items {
-			if known := r.convs[offered.Conv]; known != nil && c.mayHandIn() {
-				r.acknowledge(known, offered.Mark)
+			if c.mayHandIn() {
+				r.compareMark(offered.Conv, offered.Mark)
 			}
-			answer.Items = append(answer.Items, r.holding(c, offered.Conv))
+			answer.Items = append(answer.Items, r.holding(offered.Conv))
 		}
 		r.answerHoldings(c, answer)
 		done()
@@ -67,9 +67,9 @@ func (r *Relay) answerHoldings(c *contact, answer *wire.Holdings) {
 }
 
 // holding vouches only as an owner: what is set aside may be deleted.
-func (r *Relay) holding(asker *contact, id wire.ConvID) wire.Holding {
-	if c := r.convs[id]; c != nil && r.owns(c.lane.to) && asker.mayHandIn() {
-		return c.Holding
+func (r *Relay) holding(id wire.ConvID) wire.Holding {
+	if g, stored := r.glimpse(id); stored && r.owns(g.to) {
+		return g.Holding
 	}
 	return wire.Holding{Mark: wire.Mark{Conv: id}}
 }
@@ -113,7 +113,7 @@ func (r *Relay) takeParcel(c *contact, f *wire.Parcel) {
 			answer := &wire.Holdings{Version: r.roster.Version}
 			for _, p := range packets {
 				r.takePacket(p)
-				answer.Items = append(answer.Items, r.holding(c, p.Mark.Conv))
+				answer.Items = append(answer.Items, r.holding(p.Mark.Conv))
 			}
 			r.answerHoldings(c, answer)
 			done()
@@ -124,7 +124,7 @@ func (r *Relay) takeParcel(c *contact, f *wire.Parcel) {
 // unpack leaves out whatever need not be checked.
 func (r *Relay) unpack(packet *wire.Packet) unpacked {
 	p := unpacked{Packet: packet}
-	if c := r.convs[packet.Mark.Conv]; c != nil {
+	if c := r.conv(packet.Mark.Conv); c != nil {
 		p.sender, p.cardVerified, p.headerKnown = c.lane.from.card, true, true
 		p.Letters = slices.DeleteFunc(p.Letters, func(l wire.Letter) bool { return c.Covered().Has(l.Seq) })
 	} else if r.roster.Home(packet.Opening.Header.To) == r.cell {
@@ -167,7 +167,7 @@ func (r *Relay) takePacket(p unpacked) {
 	if p.sender == nil {
 		return
 	}
-	c := r.convs[p.Mark.Conv]
+	c := r.conv(p.Mark.Conv)
 	if c == nil {
 		if p.headerKnown {
 			return // it was dropped meanwhile, so this header was never checked

@@ -14,6 +14,7 @@ func (r *Relay) reviewCards() {
 		for _, s := range r.senders {
 			s.void = s.card.Standing(r.roster) == card.Void
 		}
+		r.sharingChanged()
 	}
 }
 
@@ -89,17 +90,19 @@ func (r *Relay) tellSenders(m *mailbox) {
 
 // reviveSender also hands off what stayed behind when its mailbox moved, as nobody could check it.
 func (r *Relay) reviveSender(s *sender) {
+	r.sharingChanged()
 	leftBehind := false
-	for l := range r.laneTable.all {
-		if l.from != s {
+	for row := range r.laneTable.all {
+		if row.id.from != s.number {
 			continue
 		}
-		if !r.owns(l.to) && !l.to.lost() {
-			r.setAside(l.to, nil)
+		if m := r.keyOf(row.id).to; !r.owns(m) && !m.lost() {
+			r.setAside(m, nil)
 			leftBehind = true
 		}
-		r.place(l.to)
-		r.resumeLane(l)
+		if l := r.lanes[row.id]; l != nil {
+			r.resumeLane(l)
+		}
 	}
 	if leftBehind {
 		r.restartCustody()

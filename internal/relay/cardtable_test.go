@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"testing"
 
@@ -8,7 +9,7 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-var enroller = roster.Key{1}
+var enroller = roster.KeyOf(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 
 func unsignedCard(name string, serial uint64) *card.Card {
 	c := &card.Card{Name: name, Serial: serial, Enroller: [4]byte(enroller[:])}

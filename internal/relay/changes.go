@@ -11,41 +11,41 @@ import (
 // While their link lasts the cellmate has not restarted, so it still has all that it confirmed.
 // Mail that is delivered before the next round leaves the list again, and costs the round nothing.
 type changes struct {
-	convs map[*conv]int // with the order in which they last changed; nil while no list is kept
+	convs map[wire.ConvID]int // with the order in which they last changed; nil while no list is kept
 	count int
 }
 
 // begin starts a list, just before the whole table is compared.
-func (ch *changes) begin() { *ch = changes{convs: make(map[*conv]int)} }
+func (ch *changes) begin() { *ch = changes{convs: make(map[wire.ConvID]int)} }
 
 // end gives up the list, so the next round compares the whole table.
 func (ch *changes) end() { ch.convs = nil }
 
 func (ch *changes) kept() bool { return ch.convs != nil }
 
-func (ch *changes) note(c *conv) {
-	if ch.kept() && c.stored {
+func (ch *changes) note(id wire.ConvID) {
+	if ch.kept() {
 		ch.count++
-		ch.convs[c] = ch.count
+		ch.convs[id] = ch.count
 	}
 }
 
-func (ch *changes) forget(c *conv) { delete(ch.convs, c) }
+func (ch *changes) forget(c *conv) { delete(ch.convs, c.Conv) }
 
-// take empties the list, and returns what is to be offered.
-func (ch *changes) take() (convs []*conv) {
+// takeChanges empties the list, and returns what is to be offered.
+func (r *Relay) takeChanges(ch *changes) (convs []wire.ConvID) {
 	type change struct {
-		conv  *conv
+		conv  wire.ConvID
 		order int
 	}
 	listed := make([]change, 0, len(ch.convs))
-	for c, order := range ch.convs {
-		listed = append(listed, change{c, order})
+	for id, order := range ch.convs {
+		listed = append(listed, change{id, order})
 	}
 	slices.SortFunc(listed, func(a, b change) int { return cmp.Compare(a.order, b.order) })
 	for _, change := range listed {
-		if c := change.conv; !c.spare && c.lane.shared {
-			convs = append(convs, c)
+		if g, stored := r.glimpse(change.conv); stored && !g.spare && g.shared() {
+			convs = append(convs, change.conv)
 		}
 	}
 	ch.begin()
@@ -54,9 +54,18 @@ func (ch *changes) take() (convs []*conv) {
 
 // changed follows every change to what this relay would offer of a conversation.
 func (r *Relay) changed(c *conv) {
-	r.laneTable.touch(c.lane)
+	r.laneTable.touch(c.lane.row())
 	for p := range r.mates {
-		p.changes.note(c)
+		p.changes.note(c.Conv)
+	}
+}
+
+// sharingChanged follows a change in which lanes the owners compare. That is rare, and resting
+// lanes are not listed by sender or by mailbox, so the next round compares the whole table.
+func (r *Relay) sharingChanged() {
+	r.laneTable.touchAll()
+	for p := range r.mates {
+		p.changes.end()
 	}
 }
 
@@ -79,7 +88,7 @@ func (r *Relay) spreadMark(c *conv) {
 }
 
 func (r *Relay) mateLacks(p *peer, id wire.ConvID) {
-	if c := r.convs[id]; c != nil {
-		p.changes.note(c)
+	if _, stored := r.glimpse(id); stored {
+		p.changes.note(id)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 func (r *Relay) compare(p *peer, rd *round, which wire.Table) {
 	rd.busy = true
-	survey(r.host, r.table(which), nil, func(own []wire.Digest) {
+	r.survey(which, nil, func(own []wire.Digest) {
 		if rd.busy = false; p.round != rd {
 			return
 		}
@@ -29,7 +29,7 @@ func (r *Relay) compare(p *peer, rd *round, which wire.Table) {
 func (r *Relay) compareGroup(p *peer, rd *round) {
 	request := rd.groups[0]
 	rd.groups = rd.groups[1:]
-	digest, own, _ := r.table(request.Table).hash(request.Group)
+	digest, own, _ := r.hashGroup(request.Table, request.Group)
 	request.Digest, own = digest, slices.Clone(own)
 	r.ask(p, rd, &request, func(answer wire.Frame) {
 		for _, bucket := range rd.differing(answer, own) {
@@ -37,9 +37,9 @@ func (r *Relay) compareGroup(p *peer, rd *round) {
 				rd.cards = append(rd.cards, r.cards.table.bucket(request.Group, bucket)...)
 				continue
 			}
-			for _, l := range r.laneTable.bucket(request.Group, bucket) {
-				if l.shared {
-					rd.convs = l.appendOffered(rd.convs)
+			for _, row := range r.laneTable.bucket(request.Group, bucket) {
+				if r.keyOf(row.id).shared() {
+					rd.convs = r.appendOffered(rd.convs, row.id)
 				}
 			}
 		}

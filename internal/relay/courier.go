@@ -30,19 +30,19 @@ type round struct {
 	busy      bool     // a survey or a read is under way
 
 	groups []wire.Compare
-	convs  []*conv
+	convs  []wire.ConvID
 	owed   []owed
 	cards  []packedCard
 
-	lacking  []*lane // that the peer did not take whole
-	retrying bool    // so what is sent has been refused once
-	behind   bool    // the peer answered under an older roster
-	ahead    bool    // or under a newer one
-	custody  bool    // the round can confirm that the peer has this relay's mail
+	lacking  []wire.ConvID // that the peer did not take whole
+	retrying bool          // so what is sent has been refused once
+	behind   bool          // the peer answered under an older roster
+	ahead    bool          // or under a newer one
+	custody  bool          // the round can confirm that the peer has this relay's mail
 }
 
 type owed struct {
-	conv    *conv
+	conv    wire.ConvID
 	letters wire.Numbers
 }
 
@@ -79,7 +79,7 @@ func (r *Relay) nextRound(p *peer) {
 		return
 	}
 	rd := &round{version: r.roster.Version, startedAt: r.host.Now(), custody: true}
-	retry := rd.retryLacking
+	retry := func() { rd.convs, rd.lacking, rd.retrying = r.lackingLanes(rd), nil, true }
 	switch {
 	case r.isMate(p):
 		rd.steps = []func(){func() { r.findMail(p, rd) }, retry, retry, func() { r.tellFinished(p, rd) }}
@@ -101,7 +101,7 @@ func (r *Relay) nextRound(p *peer) {
 // findMail finds the conversations that a cellmate may lack.
 func (r *Relay) findMail(p *peer, rd *round) {
 	if p.changes.kept() && rd.startedAt < p.comparedAt+compareAllEvery {
-		rd.convs = p.changes.take()
+		rd.convs = r.takeChanges(&p.changes)
 		return
 	}
 	p.changes.begin()
@@ -116,15 +116,13 @@ func (r *Relay) startCardRound(p *peer) {
 	}
 }
 
-func (rd *round) retryLacking() { rd.convs, rd.lacking, rd.retrying = rd.lackingConvs(), nil, true }
-
-// lackingConvs lists whole lanes, since a letter is refused for want of those before it.
-func (rd *round) lackingConvs() (convs []*conv) {
-	seen := make(map[*lane]bool)
-	for _, l := range rd.lacking {
-		if !seen[l] {
-			seen[l] = true
-			convs = l.appendOffered(convs)
+// lackingLanes lists whole lanes, since a letter is refused for want of those before it.
+func (r *Relay) lackingLanes(rd *round) (convs []wire.ConvID) {
+	seen := make(map[laneID]bool)
+	for _, id := range rd.lacking {
+		if g, stored := r.glimpse(id); stored && !seen[g.id()] {
+			seen[g.id()] = true
+			convs = r.appendOffered(convs, g.id())
 		}
 	}
 	return convs
@@ -171,8 +169,8 @@ func (r *Relay) endRound(p *peer, rd *round) {
 	if rd.behind || rd.ahead {
 		p.changes.end()
 	}
-	for _, c := range rd.lackingConvs() {
-		p.changes.note(c)
+	for _, id := range r.lackingLanes(rd) {
+		p.changes.note(id)
 	}
 	now, wait := r.host.Now(), compareEvery
 	if len(rd.lacking) == 0 && !rd.behind && !rd.ahead {

@@ -37,12 +37,9 @@ func (r *Relay) place(m *mailbox) {
 	case m.aside != nil && !m.lost() && (r.owns(m) || wasLost || m.aside.generation != r.generation()):
 		r.setAside(m, nil)
 	}
-	for _, l := range m.lanes {
-		if shared := r.shares(l); shared != l.shared {
-			l.shared = shared
-			for _, c := range l.convs {
-				r.changed(c)
-			}
+	if shared := r.shares(m); shared != m.shared {
+		if m.shared = shared; m.pairs > 0 {
+			r.sharingChanged()
 		}
 	}
 }
@@ -73,7 +70,7 @@ func (r *Relay) setAside(m *mailbox, a *aside) {
 	}
 }
 
-func (r *Relay) mustHandOff(m *mailbox) bool { return !r.owns(m) && m.aside == nil && len(m.lanes) > 0 }
+func (r *Relay) mustHandOff(m *mailbox) bool { return !r.owns(m) && m.aside == nil && m.pairs > 0 }
 
 // restartCustody notes the cells for which this relay holds mail, and offers everything anew.
 // It takes no new mail for other cells, so that list only shrinks until the next roster.
@@ -97,10 +94,10 @@ func (r *Relay) restartCustody() {
 
 func (r *Relay) handingOff(cell int) bool { return r.handOffs[cell] }
 
-func (r *Relay) convsBoundFor(cell int) (convs []*conv) {
-	for l := range r.laneTable.all {
-		if l.to.home == cell && r.mustHandOff(l.to) && !l.from.void {
-			convs = l.appendOffered(convs)
+func (r *Relay) convsBoundFor(cell int) (convs []wire.ConvID) {
+	for row := range r.laneTable.all {
+		if k := r.keyOf(row.id); k.to.home == cell && r.mustHandOff(k.to) && !k.from.void {
+			convs = r.appendOffered(convs, row.id)
 		}
 	}
 	return convs
@@ -187,6 +184,16 @@ func (r *Relay) handedOver() (names []string) {
 	return names
 }
 
+// countDownDoubts is for housekeeping alone, whose period makes the count a time.
+func (r *Relay) countDownDoubts() {
+	for _, m := range r.mailboxes {
+		if m.revoked && m.aside == nil {
+			m.doubts = max(m.doubts, 1) - 1
+			r.place(m)
+		}
+	}
+}
+
 // purge deletes what has been set aside for a roster's longest life, or sooner for room.
 func (r *Relay) purge() {
 	oldest := r.host.Clock().Wall.Add(-r.Bundle().Head().MaxLife)
@@ -194,19 +201,15 @@ func (r *Relay) purge() {
 	due := func(m *mailbox) bool { return m.aside != nil && (cramped || m.aside.since.Before(oldest)) }
 	anyDue := false
 	for _, m := range r.mailboxes {
-		if m.revoked && m.aside == nil {
-			m.doubts = max(m.doubts-1, 0)
-			r.place(m)
-		}
 		anyDue = anyDue || due(m)
 	}
 	if !anyDue {
 		return
 	}
 	var doomed []*conv
-	for l := range r.laneTable.all {
-		if due(l.to) {
-			if doomed = append(doomed, l.convs...); len(doomed) >= manifestItems {
+	for row := range r.laneTable.all {
+		if due(r.keyOf(row.id).to) {
+			if doomed = append(doomed, r.lane(row.id).convs...); len(doomed) >= manifestItems {
 				r.host.After(10*breather, r.purge)
 				break
 			}

@@ -119,7 +119,7 @@ func (r *Relay) stopFeed(s *session) {
 
 // convFor finds a conversation that the session's device receives.
 func (r *Relay) convFor(s *session, id wire.ConvID) *conv {
-	if c := r.convs[id]; c != nil && s.feed != nil && c.lane.to == s.feed.mailbox {
+	if c := r.conv(id); c != nil && s.feed != nil && c.lane.to == s.feed.mailbox {
 		return c
 	}
 	return nil

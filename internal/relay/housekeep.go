@@ -22,6 +22,7 @@ func (r *Relay) housekeep() {
 	r.keeper.Poll(slices.Concat(r.roster.Mirrors, r.Bundle().Head().Recovery))
 	r.remind()
 	r.dropSilentDevices()
+	r.countDownDoubts()
 	r.purge()
 }
 

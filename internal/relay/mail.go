@@ -17,10 +17,11 @@ import (
 
 // A sender is a device key that has mail here.
 type sender struct {
-	card  *card.Card // proves the key, even after the device is revoked
-	void  bool       // its enroller is disowned, so its mail can no longer prove itself
-	bytes int64
-	convs int64
+	number uint32
+	card   *card.Card // proves the key, even after the device is revoked
+	void   bool       // its enroller is disowned, so its mail can no longer prove itself
+	bytes  int64
+	convs  int64
 }
 
 // A senderKey has the name too, since a device can have its key enrolled under two.
@@ -40,12 +41,15 @@ type address struct {
 // A mailbox is the mail for one device.
 type mailbox struct {
 	address
-	lanes   []*lane
+	number  uint32
+	pairs   int     // its lanes
+	lanes   []*lane // those of them that are awake
 	letters int64
 	bytes   int64
 	home    int      // its cell in the roster
 	revoked bool     // the name's card is another device's
 	doubts  uint8    // left before that is believed
+	shared  bool     // the owners compare its mail
 	aside   *aside   // set once it is handed off, or lost
 	session *session // if the device is connected and this relay serves it
 }
@@ -68,7 +72,8 @@ type lane struct {
 	hash     uint64
 	convs    []*conv
 	letters  int64
-	shared   bool // the owners compare it
+	place    int  // in its mailbox's lanes
+	drowsy   bool // it is queued to rest
 	forged   bool // its sender has tagged a false signature
 	reserved int  // letters taken past the quotas, less those that have gone since
 	queuedIn *feed
@@ -77,8 +82,7 @@ type lane struct {
 	rejectedAt    time.Duration
 	rejectedUnder uint64 // the recipient's roster version
 
-	// Most lanes only ever have one conversation. With it they are one object for the collector,
-	// whose work on them is a busy relay's longest hiccup.
+	// Most lanes only ever have one conversation. With it they are one object for the collector.
 	first conv
 	alone [1]*conv
 }
@@ -88,34 +92,42 @@ type conv struct {
 	wire.Holding
 	lane     *lane
 	index    uint64
-	prev     wire.ConvID
+	prev     wire.ConvID // this and prevLast matter only until something is acknowledged
 	prevLast int
 	bytes    int64
-	stored   bool   // false for a draft, and again once it is dropped
+	stored   bool   // false for a draft, and again once it is dropped or rests
 	spare    bool   // about to be dropped, and not offered to others
 	rejected bool   // the recipient could not use it as it is now
 	origin   origin // where the sender was last heard from
 	shown    *shown // what the recipient's session has been sent
 }
 
-func (l *lane) order() uint64 { return l.hash }
+// A laneRow is a lane in the table that owners compare.
+type laneRow struct {
+	hash uint64
+	id   laneID
+}
 
-func (l *lane) describe(text []byte) []byte {
-	for _, c := range l.convs {
-		if l.shared && !c.spare {
-			text = append(append(text, c.Conv[:]...), byte(c.Acked))
-			text = binary.BigEndian.AppendUint64(text, uint64(c.Held))
+func (l *lane) row() laneRow { return laneRow{l.hash, l.id()} }
+
+func (row laneRow) order() uint64 { return row.hash }
+
+// shared reports whether the owners compare the lane.
+func (k laneKey) shared() bool { return k.to.shared && !k.from.void }
+
+func (r *Relay) describeLane(row laneRow, text []byte) []byte {
+	if r.keyOf(row.id).shared() {
+		for h := range r.offered(row.id) {
+			text = append(append(text, h.Conv[:]...), byte(h.Acked))
+			text = binary.BigEndian.AppendUint64(text, uint64(h.Held))
 		}
 	}
 	return text
 }
 
-// appendOffered lists the lane's conversations in the order in which to hand them on.
-func (l *lane) appendOffered(convs []*conv) []*conv {
-	for _, c := range l.convs {
-		if !c.spare {
-			convs = append(convs, c)
-		}
+func (r *Relay) appendOffered(convs []wire.ConvID, id laneID) []wire.ConvID {
+	for h := range r.offered(id) {
+		convs = append(convs, h.Conv)
 	}
 	return convs
 }
@@ -125,12 +137,15 @@ func (c *conv) letterSize() int { return int(c.bytes) / max(c.Held.Len(), 1) }
 
 func (r *Relay) owns(m *mailbox) bool { return m.home == r.cell }
 
+func (r *Relay) shares(m *mailbox) bool { return r.owns(m) && !m.lost() }
+
 func (r *Relay) mailboxAt(a address) *mailbox {
 	m := r.mailboxes[a]
 	if m == nil {
 		m = &mailbox{address: a, doubts: cardDoubts}
 		r.mailboxes[a], r.namesakes[a.name] = m, append(r.namesakes[a.name], m)
 		r.locate(m)
+		m.number, m.shared = r.mailboxNumbers.add(m), r.shares(m)
 	}
 	return m
 }
@@ -143,24 +158,33 @@ func (r *Relay) senderFor(c *card.Card) *sender {
 		if row, ok := r.cards.current(c.Name); ok && row.card.Key == c.Key && !row.card.Revoked {
 			c = row.card
 		}
-		s = &sender{card: c}
-		r.senders[senderOn(c)] = s
+		s = r.addSender(c)
 		r.saveSender(s)
 	}
 	return s
 }
 
-func (r *Relay) laneOf(from *sender, to *mailbox) *lane {
-	l := r.lanes[laneKey{from, to}]
-	if l == nil {
-		sum := sha256.Sum256(slices.Concat(from.card.Key[:], to.key[:], []byte(from.card.Name+" "+to.name)))
-		l = &lane{laneKey: laneKey{from, to}, hash: binary.BigEndian.Uint64(sum[:])}
-		l.shared, l.convs = r.shares(l), l.alone[:0]
-	}
-	return l
+func (r *Relay) addSender(c *card.Card) *sender {
+	s := &sender{card: c, void: c.Standing(r.roster) == card.Void}
+	r.senders[senderOn(c)], s.number = s, r.senderNumbers.add(s)
+	return s
 }
 
-func (r *Relay) shares(l *lane) bool { return r.owns(l.to) && !l.to.lost() && !l.from.void }
+// laneOf makes a lane if the pair has none. It is kept once a conversation is.
+func (r *Relay) laneOf(from *sender, to *mailbox) *lane {
+	key := laneKey{from, to}
+	if l := r.lane(key.id()); l != nil {
+		return l
+	}
+	return newLane(key)
+}
+
+func newLane(k laneKey) *lane {
+	sum := sha256.Sum256(slices.Concat(k.from.card.Key[:], k.to.key[:], []byte(k.from.card.Name+" "+k.to.name)))
+	l := &lane{laneKey: k, hash: binary.BigEndian.Uint64(sum[:])}
+	l.convs = l.alone[:0]
+	return l
+}
 
 // draft makes a conversation for a checked header. Unless keep follows, discard must.
 func (r *Relay) draft(id wire.ConvID, h *wire.Header, from *sender) *conv {
@@ -194,20 +218,15 @@ func (r *Relay) keep(c *conv, opening *wire.Opening) {
 	}
 }
 
+// index counts a conversation among those stored.
 func (r *Relay) index(c *conv) {
 	l := c.lane
 	if len(l.convs) == 0 {
-		r.lanes[l.laneKey] = l
-		l.to.lanes = append(l.to.lanes, l)
-		r.laneTable.add(l)
+		l.to.pairs++
+		r.laneTable.add(l.row())
 	}
-	at, _ := slices.BinarySearchFunc(l.convs, c, func(a, b *conv) int {
-		return cmp.Or(cmp.Compare(a.index, b.index), bytes.Compare(a.Conv[:], b.Conv[:]))
-	})
-	l.convs = slices.Insert(l.convs, at, c)
 	l.from.convs++
-	c.stored = true
-	r.convs[c.Conv] = c
+	r.link(c)
 }
 
 // drop deletes a conversation and whatever it still holds.
@@ -215,25 +234,52 @@ func (r *Relay) drop(c *conv) {
 	l := c.lane
 	r.deleteLetters(c, c.Held)
 	r.deleteConv(c)
+	r.unlist(c)
+	r.unlink(c)
+	l.from.convs--
+	if len(l.convs) > 0 {
+		r.laneTable.touch(l.row())
+		r.restSoon(l)
+		return
+	}
+	l.to.pairs--
+	r.laneTable.remove(l.row())
+	r.release(l.to)
+}
+
+// link puts a conversation, and with the first its lane, among those that are awake.
+func (r *Relay) link(c *conv) {
+	l := c.lane
+	if len(l.convs) == 0 {
+		r.lanes[l.id()] = l
+		l.place, l.to.lanes = len(l.to.lanes), append(l.to.lanes, l)
+	}
+	at, _ := slices.BinarySearchFunc(l.convs, c, func(a, b *conv) int {
+		return cmp.Or(cmp.Compare(a.index, b.index), bytes.Compare(a.Conv[:], b.Conv[:]))
+	})
+	l.convs = slices.Insert(l.convs, at, c)
+	r.convs[c.Conv], c.stored = c, true
+}
+
+func (r *Relay) unlink(c *conv) {
+	l, m := c.lane, c.lane.to
 	c.stored = false
 	delete(r.convs, c.Conv)
-	r.unlist(c)
-	l.from.convs--
-	l.convs = slices.DeleteFunc(l.convs, func(other *conv) bool { return other == c })
-	r.laneTable.touch(l)
-	if len(l.convs) == 0 {
-		delete(r.lanes, l.laneKey)
-		r.laneTable.remove(l)
-		l.to.lanes = slices.DeleteFunc(l.to.lanes, func(other *lane) bool { return other == l })
-		r.release(l.to)
+	if l.convs = slices.DeleteFunc(l.convs, func(other *conv) bool { return other == c }); len(l.convs) == 0 {
+		delete(r.lanes, l.id())
+		last := len(m.lanes) - 1
+		moved := m.lanes[last]
+		m.lanes[l.place], moved.place = moved, l.place
+		m.lanes = slices.Delete(m.lanes, last, last+1)
 	}
 }
 
 // release forgets a mailbox that has neither mail nor its device.
 func (r *Relay) release(m *mailbox) {
-	if len(m.lanes) == 0 && m.session == nil {
+	if m.pairs == 0 && m.session == nil && r.mailboxes[m.address] == m {
 		r.setAside(m, nil)
 		delete(r.mailboxes, m.address)
+		r.mailboxNumbers.remove(m.number)
 		others := slices.DeleteFunc(slices.Clone(r.namesakes[m.name]), func(other *mailbox) bool { return other == m })
 		if r.namesakes[m.name] = others; len(others) == 0 {
 			delete(r.namesakes, m.name)

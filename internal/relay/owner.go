@@ -30,7 +30,7 @@ func (r *Relay) refuse(to origin, id wire.ConvID, reason wire.Reason) {
 // convFrom finds the conversation that a sender names, or drafts it from its opening. Tagged
 // says that the sender's tag covers the opening, whose witness can then wait (audit.go).
 func (r *Relay) convFrom(device roster.Key, id wire.ConvID, opening *wire.Opening, tagged bool) (*conv, wire.Reason) {
-	if c := r.convs[id]; c != nil {
+	if c := r.conv(id); c != nil {
 		if c.lane.from.card.Key != device {
 			return nil, wire.BadProof
 		}
@@ -105,7 +105,7 @@ func (r *Relay) takeUpload(from origin, device roster.Key, f *wire.Upload) wire.
 }
 
 func (r *Relay) takeOffer(from origin, device roster.Key, f *wire.Offer) wire.Reason {
-	if r.convs[f.Conv] == nil && f.Opening == nil {
+	if f.Opening == nil && r.conv(f.Conv) == nil {
 		if r.roster.Home(f.To) != r.cell {
 			return wire.NotOwner
 		}

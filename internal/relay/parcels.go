@@ -25,10 +25,10 @@ func (r *Relay) sendManifest(p *peer, rd *round) {
 	var manifest wire.Manifest
 	var offered []owed
 	for size := int64(0); len(rd.convs) > 0 && len(offered) < manifestItems && size < manifestBytes; rd.convs = rd.convs[1:] {
-		if c := rd.convs[0]; c.stored {
-			manifest.Items = append(manifest.Items, c.Holding)
-			offered = append(offered, owed{c, c.Held})
-			size += c.bytes
+		if g, stored := r.glimpse(rd.convs[0]); stored {
+			manifest.Items = append(manifest.Items, g.Holding)
+			offered = append(offered, owed{g.Conv, g.Held})
+			size += g.bytes
 		}
 	}
 	r.ask(p, rd, &manifest, func(answer wire.Frame) {
@@ -46,11 +46,12 @@ func (r *Relay) stillOwed(rd *round, offered []owed, marks []wire.Holding, answe
 	rd.noteVersion(theirs.Version)
 	for i, o := range offered {
 		has := theirs.Items[i]
-		r.acknowledge(o.conv, has.Mark)
+		r.compareMark(o.conv, has.Mark)
+		own, stored := r.glimpse(o.conv)
 		// A mark that it cannot prove confirms nothing.
-		proven := min(has.Acked, o.conv.Acked)
-		o.letters &= o.conv.Held &^ has.Held
-		if o.conv.stored && (o.letters != 0 || proven < marks[i].Acked) {
+		proven := min(has.Acked, own.Acked)
+		o.letters &= own.Held &^ has.Held
+		if stored && (o.letters != 0 || proven < marks[i].Acked) {
 			rest = append(rest, o)
 		}
 	}
@@ -61,23 +62,28 @@ func (r *Relay) sendParcel(p *peer, rd *round) {
 	var parcel wire.Parcel
 	var offered []owed
 	var marks []wire.Holding
+	var convs []*conv
 	var audits []audit
 	for size := 0; len(rd.owed) > 0 && len(offered) < manifestItems && size < parcelBytes; rd.owed = rd.owed[1:] {
 		o := rd.owed[0]
-		o.letters &= o.conv.Held
-		offered, marks = append(offered, o), append(marks, o.conv.Holding)
-		parcel.Packets = append(parcel.Packets, wire.Packet{Opening: wire.Opening{Card: o.conv.lane.from.card.Bytes()}, Mark: o.conv.Mark})
-		if rd.retrying {
-			audits = append(audits, audit{conv: o.conv, sender: o.conv.lane.from.card})
+		c := r.conv(o.conv)
+		if c == nil {
+			continue
 		}
-		size += o.letters.Len() * o.conv.letterSize()
+		o.letters &= c.Held
+		offered, marks, convs = append(offered, o), append(marks, c.Holding), append(convs, c)
+		parcel.Packets = append(parcel.Packets, wire.Packet{Opening: wire.Opening{Card: c.lane.from.card.Bytes()}, Mark: c.Mark})
+		if rd.retrying {
+			audits = append(audits, audit{conv: c, sender: c.lane.from.card})
+		}
+		size += o.letters.Len() * c.letterSize()
 	}
 	rd.busy = true
 	r.host.Background(func() {
 		// Sizes in memory are only averages, and a frame that is too large closes the link.
 		filled := 0
 		for size := 0; filled < len(offered) && size < 2*parcelBytes; filled++ {
-			r.fill(&parcel.Packets[filled], offered[filled])
+			r.fill(&parcel.Packets[filled], convs[filled], offered[filled].letters)
 			size += packetSize(&parcel.Packets[filled])
 		}
 		parcel.Packets, audits = parcel.Packets[:filled], audits[:min(filled, len(audits))]
@@ -99,7 +105,7 @@ func (r *Relay) sendParcel(p *peer, rd *round) {
 		}
 		r.ask(p, rd, &parcel, func(answer wire.Frame) {
 			for _, o := range r.stillOwed(rd, offered, marks, answer) {
-				rd.lacking = append(rd.lacking, o.conv.lane)
+				rd.lacking = append(rd.lacking, o.conv)
 			}
 		})
 		// Flat out, reading and its garbage would take both cores of a small relay from live mail.
@@ -109,11 +115,11 @@ func (r *Relay) sendParcel(p *peer, rd *round) {
 }
 
 // fill runs off the loop, and leaves out what has been acknowledged meanwhile.
-func (r *Relay) fill(packet *wire.Packet, o owed) {
-	r.readHeader(o.conv, &packet.Opening.Header)
-	keys := make([][]byte, 0, o.letters.Len())
-	for seq := range o.letters.All {
-		keys = append(keys, letterKey(o.conv, seq))
+func (r *Relay) fill(packet *wire.Packet, c *conv, wanted wire.Numbers) {
+	r.readHeader(c, &packet.Opening.Header)
+	keys := make([][]byte, 0, wanted.Len())
+	for seq := range wanted.All {
+		keys = append(keys, letterKey(c, seq))
 	}
 	letters := slices.DeleteFunc(r.store.GetRun(keys), func(value []byte) bool { return value == nil })
 	packet.Letters = make([]wire.Letter, len(letters))

@@ -78,10 +78,14 @@ type Relay struct {
 	senders   map[senderKey]*sender
 	mailboxes map[address]*mailbox
 	namesakes map[string][]*mailbox // also of devices whose cards this relay never saw
-	lanes     map[laneKey]*lane
-	laneTable table[*lane]
-	convs     map[wire.ConvID]*conv
+	laneTable table[laneRow]        // every lane
+	lanes     map[laneID]*lane      // those that are awake
+	convs     map[wire.ConvID]*conv // of those lanes
+	resting   resting
 	earlyAcks *recent.Map[wire.ConvID, wire.Mark]
+
+	senderNumbers  numbering[sender]
+	mailboxNumbers numbering[mailbox]
 }
 
 // New loads a relay from its store and starts dialling.
@@ -104,8 +108,9 @@ func New(config Config) (*Relay, error) {
 		senders:   make(map[senderKey]*sender),
 		mailboxes: make(map[address]*mailbox),
 		namesakes: make(map[string][]*mailbox),
-		lanes:     make(map[laneKey]*lane),
+		lanes:     make(map[laneID]*lane),
 		convs:     make(map[wire.ConvID]*conv),
+		resting:   resting{lanes: make(map[laneID]restingLane), convs: make(map[wire.ConvID]laneID)},
 		earlyAcks: recent.New[wire.ConvID, wire.Mark](rememberedAcks),
 	}
 	if r.log == nil {
@@ -164,7 +169,7 @@ func (r *Relay) adopt() {
 	for _, c := range r.contacts {
 		r.classify(c)
 	}
-	r.reviewSessions()
+	r.eachSession(r.reviewSession)
 	r.meetPeers()
 	r.restartCustody()
 }

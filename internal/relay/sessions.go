@@ -112,8 +112,6 @@ func (r *Relay) reviewSession(s *session) {
 	}
 }
 
-func (r *Relay) reviewSessions() { r.eachSession(r.reviewSession) }
-
 func (r *Relay) eachSession(visit func(*session)) {
 	for _, name := range slices.Sorted(maps.Keys(r.sessions)) {
 		visit(r.sessions[name])

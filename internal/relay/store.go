@@ -122,7 +122,7 @@ func (r *Relay) load() error {
 	}
 	r.cards.follow(r.roster)
 	eachCard(cardsTable, r.cards.put)
-	eachCard(senderTable, func(c *card.Card) { r.senders[senderOn(c)] = &sender{card: c, void: c.Standing(r.roster) == card.Void} })
+	eachCard(senderTable, func(c *card.Card) { r.addSender(c) })
 	if failure != nil {
 		return failure
 	}
@@ -141,6 +141,7 @@ func (r *Relay) load() error {
 		c := r.laneOf(r.senders[stored.from], r.mailboxAt(stored.to)).newConv(*stored.conv)
 		r.index(c)
 		c.charge(int64(c.Held.Len()), bytes)
+		r.restIfIdle(c.lane)
 	})
 	return nil
 }

@@ -5,15 +5,13 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"tideline.example/driftwood/internal/host"
 	"tideline.example/driftwood/internal/wire"
 )
 
 // A row is a lane or a card.
 type row interface {
 	comparable
-	order() uint64          // a hash that every relay agrees on
-	describe([]byte) []byte // appends the row's state, or nothing if it is not compared
+	order() uint64 // a hash that every relay agrees on
 }
 
 // A table is a two-level hash tree, so that comparing costs what the difference does (rule
@@ -45,6 +43,14 @@ func (t *table[T]) locate(row T) (*group[T], int) {
 func (t *table[T]) touch(row T) {
 	g, bucket := t.locate(row)
 	g.fresh &^= 1 << bucket
+}
+
+func (t *table[T]) touchAll() {
+	for _, g := range t.groups {
+		if g != nil {
+			g.fresh = 0
+		}
+	}
 }
 
 func (t *table[T]) add(row T) {
@@ -83,7 +89,8 @@ func (t *table[T]) all(visit func(T) bool) {
 }
 
 // hash brings a group's digests up to date, and says about how many rows' work that took.
-func (t *table[T]) hash(index int) (digest wire.Digest, buckets []wire.Digest, work int) {
+// Describe appends a row's state, or nothing if it is not compared.
+func (t *table[T]) hash(index int, describe func(T, []byte) []byte) (digest wire.Digest, buckets []wire.Digest, work int) {
 	g := t.groups[index]
 	if g == nil {
 		return wire.Digest{}, noDigests[:], 0
@@ -95,7 +102,7 @@ func (t *table[T]) hash(index int) (digest wire.Digest, buckets []wire.Digest, w
 				slices.SortFunc(rows, func(a, b T) int { return cmp.Compare(a.order(), b.order()) })
 				text = text[:0]
 				for _, row := range rows {
-					text = row.describe(text)
+					text = describe(row, text)
 				}
 				g.digests[bucket] = digestOf(text)
 				work += len(rows) + len(text)/64 // a lane may have thousands of conversations
@@ -128,25 +135,21 @@ func digestOfAll(digests []wire.Digest) wire.Digest {
 	return digestOf(text)
 }
 
-type hashable interface {
-	hash(group int) (wire.Digest, []wire.Digest, int)
-}
-
-func (r *Relay) table(which wire.Table) hashable {
+func (r *Relay) hashGroup(which wire.Table, group int) (digest wire.Digest, buckets []wire.Digest, work int) {
 	if which == wire.CardTable {
-		return &r.cards.table
+		return r.cards.table.hash(group, packedCard.describe)
 	}
-	return &r.laneTable
+	return r.laneTable.hash(group, r.describeLane)
 }
 
 // survey collects the digests of a table's groups, pausing so that mail is not held up.
-func survey(h host.Host, t hashable, digests []wire.Digest, done func([]wire.Digest)) {
+func (r *Relay) survey(which wire.Table, digests []wire.Digest, done func([]wire.Digest)) {
 	for budget := 2000; len(digests) < wire.Fanout; {
 		if budget <= 0 {
-			h.After(breather, func() { survey(h, t, digests, done) })
+			r.host.After(breather, func() { r.survey(which, digests, done) })
 			return
 		}
-		digest, _, work := t.hash(len(digests))
+		digest, _, work := r.hashGroup(which, len(digests))
 		digests, budget = append(digests, digest), budget-work
 	}
 	done(digests)
