@@ -93,14 +93,14 @@ func (r *Relay) reviveSender(s *sender) {
 	r.sharingChanged()
 	leftBehind := false
 	for row := range r.laneTable.all {
-		if row.id.from != s.number {
+		if row.sender != s.number {
 			continue
 		}
-		if m := r.keyOf(row.id).to; !r.owns(m) && !m.lost() {
+		if m := r.keyAt(row.berth).to; !r.owns(m) && !m.lost() {
 			r.setAside(m, nil)
 			leftBehind = true
 		}
-		if l := r.lanes[row.id]; l != nil {
+		if l := r.lanes[row.berth]; l != nil {
 			r.resumeLane(l)
 		}
 	}

@@ -38,8 +38,8 @@ func (r *Relay) compareGroup(p *peer, rd *round) {
 				continue
 			}
 			for _, row := range r.laneTable.bucket(request.Group, bucket) {
-				if r.keyOf(row.id).shared() {
-					rd.convs = r.appendOffered(rd.convs, row.id)
+				if r.keyAt(row.berth).shared() {
+					rd.convs = r.appendOffered(rd.convs, row.berth)
 				}
 			}
 		}

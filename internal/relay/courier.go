@@ -118,11 +118,11 @@ func (r *Relay) startCardRound(p *peer) {
 
 // lackingLanes lists whole lanes, since a letter is refused for want of those before it.
 func (r *Relay) lackingLanes(rd *round) (convs []wire.ConvID) {
-	seen := make(map[laneID]bool)
+	seen := make(map[uint32]bool)
 	for _, id := range rd.lacking {
-		if g, stored := r.glimpse(id); stored && !seen[g.id()] {
-			seen[g.id()] = true
-			convs = r.appendOffered(convs, g.id())
+		if g, stored := r.glimpse(id); stored && !seen[g.berth] {
+			seen[g.berth] = true
+			convs = r.appendOffered(convs, g.berth)
 		}
 	}
 	return convs

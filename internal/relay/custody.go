@@ -96,8 +96,8 @@ func (r *Relay) handingOff(cell int) bool { return r.handOffs[cell] }
 
 func (r *Relay) convsBoundFor(cell int) (convs []wire.ConvID) {
 	for row := range r.laneTable.all {
-		if k := r.keyOf(row.id); k.to.home == cell && r.mustHandOff(k.to) && !k.from.void {
-			convs = r.appendOffered(convs, row.id)
+		if k := r.keyAt(row.berth); k.to.home == cell && r.mustHandOff(k.to) && !k.from.void {
+			convs = r.appendOffered(convs, row.berth)
 		}
 	}
 	return convs
@@ -208,8 +208,8 @@ func (r *Relay) purge() {
 	}
 	var doomed []*conv
 	for row := range r.laneTable.all {
-		if due(r.keyOf(row.id).to) {
-			if doomed = append(doomed, r.lane(row.id).convs...); len(doomed) >= manifestItems {
+		if due(r.keyAt(row.berth).to) {
+			if doomed = append(doomed, r.laneAt(row.berth).convs...); len(doomed) >= manifestItems {
 				r.host.After(10*breather, r.purge)
 				break
 			}

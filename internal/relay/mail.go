@@ -70,6 +70,7 @@ type laneKey struct {
 type lane struct {
 	laneKey
 	hash     uint64
+	berth    uint32 // once it is stored
 	convs    []*conv
 	letters  int64
 	place    int  // in its mailbox's lanes
@@ -104,11 +105,12 @@ type conv struct {
 
 // A laneRow is a lane in the table that owners compare.
 type laneRow struct {
-	hash uint64
-	id   laneID
+	hash   uint64
+	berth  uint32
+	sender uint32 // its number
 }
 
-func (l *lane) row() laneRow { return laneRow{l.hash, l.id()} }
+func (l *lane) row() laneRow { return laneRow{l.hash, l.berth, l.from.number} }
 
 func (row laneRow) order() uint64 { return row.hash }
 
@@ -116,19 +118,17 @@ func (row laneRow) order() uint64 { return row.hash }
 func (k laneKey) shared() bool { return k.to.shared && !k.from.void }
 
 func (r *Relay) describeLane(row laneRow, text []byte) []byte {
-	if r.keyOf(row.id).shared() {
-		for h := range r.offered(row.id) {
+	if r.keyAt(row.berth).shared() {
+		r.offered(row.berth, func(h wire.Holding) {
 			text = append(append(text, h.Conv[:]...), byte(h.Acked))
 			text = binary.BigEndian.AppendUint64(text, uint64(h.Held))
-		}
+		})
 	}
 	return text
 }
 
-func (r *Relay) appendOffered(convs []wire.ConvID, id laneID) []wire.ConvID {
-	for h := range r.offered(id) {
-		convs = append(convs, h.Conv)
-	}
+func (r *Relay) appendOffered(convs []wire.ConvID, berth uint32) []wire.ConvID {
+	r.offered(berth, func(h wire.Holding) { convs = append(convs, h.Conv) })
 	return convs
 }
 
@@ -173,8 +173,8 @@ func (r *Relay) addSender(c *card.Card) *sender {
 // laneOf makes a lane if the pair has none. It is kept once a conversation is.
 func (r *Relay) laneOf(from *sender, to *mailbox) *lane {
 	key := laneKey{from, to}
-	if l := r.lane(key.id()); l != nil {
-		return l
+	if number, ok := r.dorm.lanes[key.id()]; ok {
+		return r.laneAt(number)
 	}
 	return newLane(key)
 }
@@ -222,6 +222,8 @@ func (r *Relay) keep(c *conv, opening *wire.Opening) {
 func (r *Relay) index(c *conv) {
 	l := c.lane
 	if len(l.convs) == 0 {
+		l.berth = r.dorm.berths.add(berth{id: l.id()})
+		r.dorm.lanes[l.id()] = l.berth
 		l.to.pairs++
 		r.laneTable.add(l.row())
 	}
@@ -242,6 +244,8 @@ func (r *Relay) drop(c *conv) {
 		r.restSoon(l)
 		return
 	}
+	r.dorm.berths.remove(l.berth)
+	delete(r.dorm.lanes, l.id())
 	l.to.pairs--
 	r.laneTable.remove(l.row())
 	r.release(l.to)
@@ -251,7 +255,7 @@ func (r *Relay) drop(c *conv) {
 func (r *Relay) link(c *conv) {
 	l := c.lane
 	if len(l.convs) == 0 {
-		r.lanes[l.id()] = l
+		r.lanes[l.berth] = l
 		l.place, l.to.lanes = len(l.to.lanes), append(l.to.lanes, l)
 	}
 	at, _ := slices.BinarySearchFunc(l.convs, c, func(a, b *conv) int {
@@ -266,7 +270,7 @@ func (r *Relay) unlink(c *conv) {
 	c.stored = false
 	delete(r.convs, c.Conv)
 	if l.convs = slices.DeleteFunc(l.convs, func(other *conv) bool { return other == c }); len(l.convs) == 0 {
-		delete(r.lanes, l.id())
+		delete(r.lanes, l.berth)
 		last := len(m.lanes) - 1
 		moved := m.lanes[last]
 		m.lanes[l.place], moved.place = moved, l.place

@@ -79,13 +79,13 @@ type Relay struct {
 	mailboxes map[address]*mailbox
 	namesakes map[string][]*mailbox // also of devices whose cards this relay never saw
 	laneTable table[laneRow]        // every lane
-	lanes     map[laneID]*lane      // those that are awake
+	lanes     map[uint32]*lane      // those that are awake, by their berths
 	convs     map[wire.ConvID]*conv // of those lanes
-	resting   resting
+	dorm      dormitory
 	earlyAcks *recent.Map[wire.ConvID, wire.Mark]
 
-	senderNumbers  numbering[sender]
-	mailboxNumbers numbering[mailbox]
+	senderNumbers  numbering[*sender]
+	mailboxNumbers numbering[*mailbox]
 }
 
 // New loads a relay from its store and starts dialling.
@@ -108,9 +108,9 @@ func New(config Config) (*Relay, error) {
 		senders:   make(map[senderKey]*sender),
 		mailboxes: make(map[address]*mailbox),
 		namesakes: make(map[string][]*mailbox),
-		lanes:     make(map[laneID]*lane),
+		lanes:     make(map[uint32]*lane),
 		convs:     make(map[wire.ConvID]*conv),
-		resting:   resting{lanes: make(map[laneID]restingLane), convs: make(map[wire.ConvID]laneID)},
+		dorm:      dormitory{lanes: make(map[laneID]uint32), convs: make(map[wire.ConvID]uint32)},
 		earlyAcks: recent.New[wire.ConvID, wire.Mark](rememberedAcks),
 	}
 	if r.log == nil {

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"iter"
 	"time"
 
 	"tideline.example/driftwood/internal/host"
@@ -24,18 +23,22 @@ const (
 // A laneID names a lane by the numbers of its sender and its mailbox.
 type laneID struct{ from, to uint32 }
 
-// A restingLane is its one conversation. Which that follows no longer matters, since its first
-// letter is acknowledged.
-type restingLane struct {
-	mark  wire.Mark
+// A berth is kept for every stored lane, and holds its one conversation while it rests. Which that
+// follows no longer matters, since its first letter is acknowledged.
+type berth struct {
+	id    laneID
+	mark  wire.Mark // zero while the lane is awake
 	index uint64
 }
 
-type resting struct {
-	lanes map[laneID]restingLane
-	convs map[wire.ConvID]laneID
-	queue []drowsy
-	alarm host.Alarm
+func (b *berth) resting() bool { return b.mark.Acked > 0 }
+
+type dormitory struct {
+	berths numbering[berth]
+	lanes  map[laneID]uint32      // every lane's berth
+	convs  map[wire.ConvID]uint32 // a resting conversation's
+	queue  []drowsy
+	alarm  host.Alarm
 }
 
 type drowsy struct {
@@ -45,11 +48,12 @@ type drowsy struct {
 
 func (k laneKey) id() laneID { return laneID{k.from.number, k.to.number} }
 
-func (r *Relay) keyOf(id laneID) laneKey {
-	return laneKey{r.senderNumbers.items[id.from], r.mailboxNumbers.items[id.to]}
+func (r *Relay) keyAt(number uint32) laneKey {
+	id := r.dorm.berths.at(number).id
+	return laneKey{*r.senderNumbers.at(id.from), *r.mailboxNumbers.at(id.to)}
 }
 
-// idle reports whether a restingLane can say all that there is to say.
+// idle reports whether a berth can say all that there is to say.
 func (l *lane) idle() bool {
 	return l.letters == 0 && len(l.convs) == 1 && l.convs[0].Acked > 0 && !l.convs[0].spare && !l.forged
 }
@@ -59,51 +63,48 @@ func (r *Relay) restSoon(l *lane) {
 	if l.idle() && !l.drowsy {
 		l.drowsy = true
 		restAt := r.host.Now() + restAfter
-		if r.resting.queue = append(r.resting.queue, drowsy{l, restAt}); !r.resting.alarm.IsSet() {
-			r.resting.alarm.Set(r.host, restAt, r.restDrowsy)
+		if r.dorm.queue = append(r.dorm.queue, drowsy{l, restAt}); !r.dorm.alarm.IsSet() {
+			r.dorm.alarm.Set(r.host, restAt, r.restDrowsy)
 		}
 	}
 }
 
 func (r *Relay) restDrowsy() {
-	rs, now := &r.resting, r.host.Now()
-	for budget := restsATurn; len(rs.queue) > 0; budget-- {
-		next := rs.queue[0]
+	d, now := &r.dorm, r.host.Now()
+	for budget := restsATurn; len(d.queue) > 0; budget-- {
+		next := d.queue[0]
 		if next.restAt > now || budget == 0 {
 			wait := breather
 			if next.restAt > now {
 				wait = restAfter / 4
 			}
-			rs.alarm.Set(r.host, now+wait, r.restDrowsy)
+			d.alarm.Set(r.host, now+wait, r.restDrowsy)
 			return
 		}
-		rs.queue, next.lane.drowsy = pace.Shift(rs.queue), false
+		d.queue, next.lane.drowsy = pace.Shift(d.queue), false
 		r.restIfIdle(next.lane)
 	}
 }
 
 func (r *Relay) restIfIdle(l *lane) {
-	if !l.idle() {
-		return
+	if l.idle() {
+		c := l.convs[0]
+		*r.dorm.berths.at(l.berth), r.dorm.convs[c.Conv] = berth{l.id(), c.Mark, c.index}, l.berth
+		r.unlink(c)
 	}
-	c := l.convs[0]
-	r.resting.lanes[l.id()], r.resting.convs[c.Conv] = restingLane{c.Mark, c.index}, l.id()
-	r.unlink(c)
 }
 
-// lane returns nil if the pair has none, and wakes one that rests.
-func (r *Relay) lane(id laneID) *lane {
-	if l := r.lanes[id]; l != nil {
-		return l
+// laneAt wakes the lane if it rests.
+func (r *Relay) laneAt(number uint32) *lane {
+	b := r.dorm.berths.at(number)
+	if !b.resting() {
+		return r.lanes[number]
 	}
-	rested, ok := r.resting.lanes[id]
-	if !ok {
-		return nil
-	}
-	delete(r.resting.lanes, id)
-	delete(r.resting.convs, rested.mark.Conv)
-	l := newLane(r.keyOf(id))
-	r.link(l.newConv(conv{Holding: wire.Holding{Mark: rested.mark}, index: rested.index}))
+	l := newLane(r.keyAt(number))
+	l.berth = number
+	r.link(l.newConv(conv{Holding: wire.Holding{Mark: b.mark}, index: b.index}))
+	delete(r.dorm.convs, b.mark.Conv)
+	*b = berth{id: b.id}
 	r.restSoon(l)
 	return l
 }
@@ -113,8 +114,8 @@ func (r *Relay) conv(id wire.ConvID) *conv {
 	if c := r.convs[id]; c != nil {
 		return c
 	}
-	if lane, ok := r.resting.convs[id]; ok {
-		return r.lane(lane).convs[0]
+	if number, ok := r.dorm.convs[id]; ok {
+		return r.laneAt(number).convs[0]
 	}
 	return nil
 }
@@ -124,51 +125,30 @@ func (r *Relay) conv(id wire.ConvID) *conv {
 type glimpse struct {
 	wire.Holding
 	laneKey
+	berth uint32
 	bytes int64
 	spare bool
 }
 
 func (r *Relay) glimpse(id wire.ConvID) (g glimpse, stored bool) {
 	if c := r.convs[id]; c != nil {
-		return glimpse{c.Holding, c.lane.laneKey, c.bytes, c.spare}, true
+		return glimpse{c.Holding, c.lane.laneKey, c.lane.berth, c.bytes, c.spare}, true
 	}
-	lane, stored := r.resting.convs[id]
-	if stored {
-		g.Mark, g.laneKey = r.resting.lanes[lane].mark, r.keyOf(lane)
+	if g.berth, stored = r.dorm.convs[id]; stored {
+		g.Mark, g.laneKey = r.dorm.berths.at(g.berth).mark, r.keyAt(g.berth)
 	}
 	return g, stored
 }
 
-// offered visits a stored lane's conversations in the order in which to hand them on.
-func (r *Relay) offered(id laneID) iter.Seq[wire.Holding] {
-	return func(visit func(wire.Holding) bool) {
-		if rested, ok := r.resting.lanes[id]; ok {
-			visit(wire.Holding{Mark: rested.mark})
-			return
-		}
-		for _, c := range r.lanes[id].convs {
-			if !c.spare && !visit(c.Holding) {
-				return
-			}
+// offered visits a lane's conversations in the order in which to hand them on.
+func (r *Relay) offered(number uint32, visit func(wire.Holding)) {
+	if b := r.dorm.berths.at(number); b.resting() {
+		visit(wire.Holding{Mark: b.mark})
+		return
+	}
+	for _, c := range r.lanes[number].convs {
+		if !c.spare {
+			visit(c.Holding)
 		}
 	}
 }
-
-// A numbering lets what has no pointers refer to items. A number is used again once it is free.
-type numbering[T any] struct {
-	items []*T
-	free  []uint32
-}
-
-func (n *numbering[T]) add(item *T) (number uint32) {
-	last := len(n.free) - 1
-	if last < 0 {
-		n.items = append(n.items, item)
-		return uint32(len(n.items) - 1)
-	}
-	number, n.free = n.free[last], n.free[:last]
-	n.items[number] = item
-	return number
-}
-
-func (n *numbering[T]) remove(number uint32) { n.items[number], n.free = nil, append(n.free, number) }

@@ -23,9 +23,9 @@ func (l *lone) expectLanes(awake, resting int) {
 	for _, m := range l.mailboxes {
 		listed += len(m.lanes)
 	}
-	if len(l.lanes) != awake || listed != awake || len(l.resting.lanes) != resting || len(l.resting.convs) != resting {
+	if len(l.lanes) != awake || listed != awake || len(l.dorm.lanes) != awake+resting || len(l.dorm.convs) != resting {
 		l.t.Fatalf("%d lanes are awake, %d are in mailboxes and %d rest; want %d awake and %d at rest",
-			len(l.lanes), listed, len(l.resting.lanes), awake, resting)
+			len(l.lanes), listed, len(l.dorm.convs), awake, resting)
 	}
 }
 
@@ -102,7 +102,7 @@ func TestRestingLanesGoWithTheirMailbox(t *testing.T) {
 
 	next := l.deliver(1, 4, 1) // its mailbox takes the free number
 	l.world.Run(2 * restAfter)
-	if l.conv(lost) != nil || l.conv(next).lane.to.name != "device4" || len(l.mailboxNumbers.items) != 2 {
+	if l.conv(lost) != nil || l.conv(next).lane.to.name != "device4" || l.mailboxNumbers.count != 2 {
 		t.Error("the mailbox was not forgotten")
 	}
 }

@@ -1,0 +1,28 @@
+package relay
+
+const pageItems = 256
+
+// A numbering lets what has no pointers refer to items. A number is used again once it is free.
+// It grows by pages, so that the loop never waits for a large copy.
+type numbering[T any] struct {
+	pages []*[pageItems]T
+	count uint32
+	free  []uint32
+}
+
+func (n *numbering[T]) at(number uint32) *T { return &n.pages[number/pageItems][number%pageItems] }
+
+func (n *numbering[T]) add(item T) (number uint32) {
+	if last := len(n.free) - 1; last >= 0 {
+		number, n.free = n.free[last], n.free[:last]
+	} else if number, n.count = n.count, n.count+1; number%pageItems == 0 {
+		n.pages = append(n.pages, new([pageItems]T))
+	}
+	*n.at(number) = item
+	return number
+}
+
+func (n *numbering[T]) remove(number uint32) {
+	var none T
+	*n.at(number), n.free = none, append(n.free, number)
+}
