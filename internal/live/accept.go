@@ -124,7 +124,7 @@ func (h *Host) admit(s *socket) (session, bool) {
 		return session{}, false
 	}
 	s.shrink()
-	if !h.door.queue.wait(ctx, sourceOf(s)) {
+	if !h.door.queue.wait(ctx, sourceOf(s), s.abandoned) {
 		h.shed(s)
 		return session{}, false
 	}

@@ -179,6 +179,8 @@ func TestAFloodDisplacesOnlyItself(t *testing.T) {
 	}
 }
 
+func stillThere() bool { return false }
+
 func TestAFloodOfHandshakesIsShedAndDelaysNobodyElse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const perSecond = 100
@@ -187,7 +189,7 @@ func TestAFloodOfHandshakesIsShedAndDelaysNobodyElse(t *testing.T) {
 		var flood sync.WaitGroup
 		for range 1000 {
 			flood.Go(func() {
-				if q.wait(t.Context(), flooder) {
+				if q.wait(t.Context(), flooder, stillThere) {
 					admitted.Add(1)
 				} else if time.Since(began) == 0 {
 					refusedAtOnce.Add(1)
@@ -195,7 +197,7 @@ func TestAFloodOfHandshakesIsShedAndDelaysNobodyElse(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		if !q.wait(t.Context(), elsewhere) || time.Since(began) > (handshakeBurst+2)*time.Second/perSecond {
+		if !q.wait(t.Context(), elsewhere, stillThere) || time.Since(began) > (handshakeBurst+2)*time.Second/perSecond {
 			t.Errorf("the bystander waited %v", time.Since(began))
 		}
 		flood.Wait()
@@ -203,6 +205,53 @@ func TestAFloodOfHandshakesIsShedAndDelaysNobodyElse(t *testing.T) {
 			t.Errorf("%d admitted, %d refused at once, %d lines left", n, refusedAtOnce.Load(), len(q.lines))
 		}
 	})
+}
+
+func TestCallersThatHaveHungUpHoldNobodyUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perSecond, callers = 100, 1000
+		q, began := newQueue(perSecond), time.Now()
+		var admitted, refusedAtOnce atomic.Int64
+		var storm sync.WaitGroup
+		for i := range callers {
+			storm.Go(func() {
+				gone := func() bool { return i%4 != 0 && time.Since(began) > 0 }
+				if q.wait(t.Context(), netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), gone) {
+					admitted.Add(1)
+				} else if time.Since(began) == 0 {
+					refusedAtOnce.Add(1)
+				}
+			})
+			synctest.Wait()
+		}
+		storm.Wait()
+		if took := time.Since(began); admitted.Load() < 100 || refusedAtOnce.Load() < 580 || took > 1200*time.Millisecond {
+			t.Errorf("%d admitted in %v, and %d refused at once", admitted.Load(), took, refusedAtOnce.Load())
+		}
+	})
+}
+
+func TestASocketKnowsThatItsCallerHasHungUp(t *testing.T) {
+	if !directIO {
+		t.Skip("sockets can only be read by waiting")
+	}
+	listener := listen(t)
+	defer listener.Close()
+	caller, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	conn, err := listener.Accept()
+	must(t, err)
+	s := newSocket(conn, new(counters), new(account))
+	defer s.Close()
+	if s.abandoned() {
+		t.Error("a silent caller is taken for gone")
+	}
+	caller.Write([]byte("hello"))
+	caller.Close()
+	if s.abandoned() || s.fill() != nil || string(s.unread) != "hello" {
+		t.Errorf("asking lost something: %q is left", s.unread)
+	}
+	eventually(t, "the socket to see its end", s.abandoned)
 }
 
 func TestThePaceFollowsWhatHandshakesCost(t *testing.T) {

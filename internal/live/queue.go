@@ -3,6 +3,7 @@ package live
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,11 +21,12 @@ const (
 	longestWork = 8 * nominalWork
 )
 
-// A queue paces handshakes. Only a few from each source wait for the pace itself, and the rest
+// A queue paces handshakes. Only a few from each source stand in the common line, and the rest
 // wait behind those, so sources take turns and a flood delays only its own.
 type queue struct {
-	pace *rate.Limiter
-	full rate.Limit
+	pace   *rate.Limiter
+	full   rate.Limit
+	common *line
 
 	mu    sync.Mutex
 	work  time.Duration // of a recent handshake
@@ -33,12 +35,14 @@ type queue struct {
 
 type line struct {
 	front   chan struct{}
-	waiting int
+	waiting atomic.Int64
 }
+
+func newLine() *line { return &line{front: make(chan struct{}, handshakeBurst)} }
 
 func newQueue(perSecond int) *queue {
 	full := rate.Limit(perSecond)
-	return &queue{pace: rate.NewLimiter(full, handshakeBurst), full: full, work: nominalWork, lines: make(map[source]*line)}
+	return &queue{pace: rate.NewLimiter(full, handshakeBurst), full: full, common: newLine(), work: nominalWork, lines: make(map[source]*line)}
 }
 
 // took fits the pace to what a handshake costs on this machine, at its present load.
@@ -49,34 +53,48 @@ func (q *queue) took(work time.Duration) {
 	q.pace.SetLimit(q.full * rate.Limit(nominalWork) / rate.Limit(max(q.work, nominalWork)))
 }
 
-// wait reports whether the handshake may begin. It refuses at once what it could not get to.
-func (q *queue) wait(ctx context.Context, from source) bool {
-	l, waiting := q.count(from, 1)
-	defer q.count(from, -1)
-	if float64(waiting) > float64(q.pace.Limit())*longestQueue.Seconds() {
-		return false
-	}
+// wait reports whether the handshake may begin. A device that has found another relay meanwhile
+// hangs up, so in a storm half of those in line may be gone. They use up none of the pace.
+func (q *queue) wait(ctx context.Context, from source, gone func() bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, longestQueue)
 	defer cancel()
+	own := q.join(from)
+	defer q.leave(from)
+	return q.atFront(ctx, own, func() bool {
+		q.common.waiting.Add(1)
+		defer q.common.waiting.Add(-1)
+		return q.atFront(ctx, q.common, func() bool { return !gone() && q.pace.Wait(ctx) == nil })
+	})
+}
+
+// atFront calls try from the front of a line. It refuses at once what it could not get to.
+func (q *queue) atFront(ctx context.Context, l *line, try func() bool) bool {
+	if float64(l.waiting.Load()) > float64(q.pace.Limit())*longestQueue.Seconds() {
+		return false
+	}
 	select {
 	case l.front <- struct{}{}:
 		defer func() { <-l.front }()
-		return q.pace.Wait(ctx) == nil
+		return try()
 	case <-ctx.Done():
 		return false
 	}
 }
 
-func (q *queue) count(from source, change int) (*line, int) {
+func (q *queue) join(from source) *line {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	l := q.lines[from]
-	if l == nil {
-		l = &line{front: make(chan struct{}, handshakeBurst)}
-		q.lines[from] = l
+	if q.lines[from] == nil {
+		q.lines[from] = newLine()
 	}
-	if l.waiting += change; l.waiting == 0 {
+	q.lines[from].waiting.Add(1)
+	return q.lines[from]
+}
+
+func (q *queue) leave(from source) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.lines[from].waiting.Add(-1) == 0 {
 		delete(q.lines, from)
 	}
-	return l, l.waiting
 }

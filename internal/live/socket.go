@@ -148,6 +148,11 @@ func (s *socket) shrink() {
 	s.in = nil
 }
 
+// abandoned reports whether the connection is known to have ended after what has been read.
+func (s *socket) abandoned() (ended bool) {
+	return s.raw != nil && (s.raw.Control(func(fd uintptr) { ended = atEnd(fd) }) != nil || ended)
+}
+
 func (s *socket) Read(p []byte) (int, error) {
 	if s.budget <= 0 {
 		return 0, errNoText

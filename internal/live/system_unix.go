@@ -42,6 +42,11 @@ func readNow(fd uintptr, p []byte) (int, error) {
 	}
 }
 
+func atEnd(fd uintptr) bool {
+	n, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK)
+	return n <= 0 && err != unix.EAGAIN && err != unix.EINTR
+}
+
 // writeNow writes what fits. An error is left for the waiting write that follows to find.
 func writeNow(fd uintptr, p []byte) int {
 	n, _ := sysWrite(fd, p)

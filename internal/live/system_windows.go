@@ -35,4 +35,6 @@ func openFileLimit() int64 { return 1 << 20 }
 
 func readNow(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
 
+func atEnd(uintptr) bool { return false }
+
 func writeNow(uintptr, []byte) int { return 0 }
