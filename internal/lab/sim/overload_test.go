@@ -72,6 +72,40 @@ func TestAnOverloadedFleetRecovers(t *testing.T) {
 	}
 }
 
+// P3, and rule 6: when every device sweeps at once, the relays turn most away, and each that gets
+// in stops sweeping. A handshake is priced at 2.5 ms for each device that one here stands for.
+func TestAFleetComesBackFromABlackout(t *testing.T) {
+	const cells, devices, handshake = 8, 160, 2500 * time.Microsecond
+	for _, c := range []struct {
+		perCell   time.Duration
+		connected time.Duration
+	}{{2000, 20 * second}, {12_500, 2 * minute}} {
+		n, from, to := start(t, Config{Cells: cells, Devices: devices})
+		n.Handshake = func(from *world.Node) time.Duration {
+			if _, isDevice := from.Role.(*Device); isDevice {
+				return handshake * c.perCell * cells / devices
+			}
+			return handshake
+		}
+		n.Block(func(_, to *world.Node) bool { return to == n.Mirror || to == n.Recovery })
+		blackout := n.Block(func(from, _ *world.Node) bool { _, isDevice := from.Role.(*Device); return isDevice })
+		n.Run(2 * minute)
+		m := from.Send(to, 100)
+		n.Burn(to.Home()[0])
+		n.Publish()
+		n.Run(10 * second)
+		blackout.Heal()
+		end := n.Elapsed() + c.connected
+		awaitRoster(n, minute, n.Devices...)
+		n.Await("every device to be home", end-n.Elapsed(), func() bool {
+			return m.Delivered && !slices.ContainsFunc(n.Devices, func(d *Device) bool {
+				status := d.Status()
+				return status.CutOff || slices.ContainsFunc(d.Home(), func(r *Relay) bool { return !slices.Contains(status.Connected, r.Name) })
+			})
+		})
+	}
+}
+
 func TestWordsThatStayLateStartNoRush(t *testing.T) {
 	n, _, _ := start(t, Config{Cells: 20})
 	for by := second; by <= 14*second; by += second {

@@ -50,6 +50,7 @@ func Catalogue() []Entry {
 		{"drain", "a device on a 1 Mbit/s link returns to 10,000 waiting messages", 100, 1, 1000, 50 * s, nil, 1, drain},
 
 		{"fleet-burn-storm", "a burn; then a cell is replaced as a quarter of the fleet regains its links", 40000, 20, 2000, 70 * s, nil, 1, fleetBurnStorm},
+		{"fleet-blackout", "every device is cut off for a minute, through a burn, and all return in one moment", 40000, 20, 2000, 130 * s, nil, 1, fleetBlackout},
 		{"fleet-mixed-window", "mixed-window on the fleet's links", 40000, 20, 2000, 200 * s, nil, 2, onFleetLinks(mixedWindow)},
 		{"fleet-freeze", "freeze on the fleet's links", 40000, 20, 2000, 110 * s, nil, 1, onFleetLinks(freeze)},
 		{"fleet-machines", "machines of relays and of devices crash, pause, are cut off and are lost; a whole cell crashes", 40000, 20, 2000, 150 * s, nil, 1, onFleetLinks(machines)},

@@ -25,6 +25,16 @@ func fleetBurnStorm(b *builder) {
 	b.do(0.6, Online, Args{Devices: list(b.StartOffline...)})
 }
 
+// fleetBlackout lasts until every device is sweeping, and goes on for P3's minute afterwards.
+func fleetBlackout(b *builder) {
+	b.fleetLinks()
+	b.talk()
+	everyone := Args{Devices: list(b.draw(1)...)}
+	b.do(0.05, Offline, everyone)
+	b.to(0.3, Burn, b.relay(0, 0))
+	b.do(0.5, Online, everyone)
+}
+
 // machines fails what one machine would hold: one seat of up to four cells, or a tenth of the devices.
 func machines(b *builder) {
 	b.couriers(0.05, 0.3, 0.5, 0.845)

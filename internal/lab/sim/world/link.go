@@ -69,7 +69,7 @@ func (p *Process) newLink() *link {
 
 // connect shakes hands with the node at the first address. While nothing answers it tries again,
 // ever less often, as a kernel does.
-func (p *Process) connect(addresses []string, key roster.Key, waited time.Duration, done func(*Process, error)) {
+func (p *Process) connect(dialler *link, addresses []string, key roster.Key, waited time.Duration, done func(*Process, error)) {
 	w, n := p.world, p.world.find(addresses[0])
 	if waited >= dialTimeout {
 		done(nil, errTimeout)
@@ -77,19 +77,21 @@ func (p *Process) connect(addresses []string, key roster.Key, waited time.Durati
 	}
 	if n == nil || w.cut(p.node, n) || n.Paused() {
 		wait := min(waited+retransmit, dialTimeout-waited)
-		p.After(wait, func() { p.connect(addresses, key, waited+wait, done) })
+		p.After(wait, func() { p.connect(dialler, addresses, key, waited+wait, done) })
 		return
 	}
 	far, trip := n.process, 2*(p.node.Delay+n.Delay)
-	p.After(w.Between(2*trip, 3*trip), func() {
-		switch {
-		case far == nil || !far.alive():
-			done(nil, errRefused)
-		case key != roster.Key{} && key != n.Key:
-			done(nil, errWrongKey)
-		default:
-			done(far, nil)
-		}
+	far.queue(dialler, func(admitted bool) {
+		p.After(w.Between(2*trip, 3*trip), func() {
+			switch {
+			case !admitted || !far.alive():
+				done(nil, errRefused)
+			case key != roster.Key{} && key != n.Key:
+				done(nil, errWrongKey)
+			default:
+				done(far, nil)
+			}
+		})
 	})
 }
 
@@ -103,7 +105,7 @@ func (p *Process) Dial(route host.Route) host.Link {
 			}
 		})
 	}
-	p.connect(first.Addresses, first.Key, 0, func(far *Process, err error) {
+	p.connect(l, first.Addresses, first.Key, 0, func(far *Process, err error) {
 		if err != nil {
 			l.fail(err)
 		} else if !l.closed {
@@ -139,7 +141,7 @@ func (l *link) Splice(addresses []string) {
 		return
 	}
 	l.leave()
-	p.connect(addresses, dialler.through.Key, 0, func(far *Process, err error) {
+	p.connect(dialler, addresses, dialler.through.Key, 0, func(far *Process, err error) {
 		p.After(4*(p.node.Delay+dialler.process.node.Delay), func() {
 			switch {
 			case dialler.closed || p.world.cut(p.node, dialler.process.node):

@@ -146,6 +146,7 @@ type Process struct {
 	began   time.Duration
 	paused  bool
 	overdue []*event
+	door    door
 	links   []*link
 	carried []*link           // ends of the tunnels that pass through it
 	fetched map[string][]byte // what each mirror last said

@@ -26,6 +26,8 @@ type World struct {
 	Blocked func(from, to *Node) bool
 	// Watch sees each frame as a machine hands it to its host.
 	Watch func(from, to *Node, f wire.Frame)
+	// Handshake, if set, is how long a call from a node keeps the caller behind it waiting.
+	Handshake func(from *Node) time.Duration
 	// Trace, if set, gets a line for each thing that happens, and with Frames for each frame.
 	Trace  io.Writer
 	Frames bool
