@@ -31,3 +31,8 @@ were themselves retired, and the cell was never safe again. The options for the 
 
 **Slow liars.** A deadline for each exchange stops a silent relay, but not one that answers just in time for ever. Once enough
 relays have finished, the rest get as long again as that took, and at least a second.
+
+**A hole found before the release: witnesses give names.** An operator who rebuilds a server tends to keep its name. When the second
+`c01-a` was removed, what the witnesses had heard from the first made it "safe to destroy" at once, and the folder noted that for good.
+Giving keys would have changed the status frame, and refusing a used name would have put an obstacle in front of a burn. A witness
+now has to give the name once for each removed relay that bears it. If the first never handed over, the second has only its own word.

@@ -121,7 +121,7 @@ func verdict(s *ops.Survey) []string {
 		lines = append(lines, fmt.Sprintf("Safe to burn: the other %s.", count(safe, "cell")))
 	}
 	for _, relay := range s.RemovedRelays() {
-		lines = append(lines, fmt.Sprintf("Removed relay %s: %s.", relay.Name, relay.Fate()))
+		lines = append(lines, fmt.Sprintf("Removed relay %s: %s.", relay.Title, relay.Fate()))
 	}
 	return append(lines, losses(s)...)
 }

@@ -2,6 +2,7 @@ package ops
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -30,6 +31,7 @@ type Survey struct {
 // A RelayState is one relay's word, and the verdict on it.
 type RelayState struct {
 	Name, Cell string
+	Title      string // the name, and what tells a removed relay from another that has it
 	Up         bool
 	Err        error // why it is not up; nil if it has not been reached yet
 	// Status is what it says, zero unless it is up. WaitingFor and HandedOver keep only the
@@ -138,26 +140,29 @@ func (c Client) Watch(ctx context.Context, b *roster.Bundle, hand bool, show fun
 func newSurvey(b *roster.Bundle, reports map[roster.Key]report, fork error) *Survey {
 	s := &Survey{Bundle: b, Taken: time.Now(), Fork: fork}
 	targets, newest := seatedAndRemoved(b.Roster), trust.VersionOf(b)
-	listed := make(map[string]bool)
+	listed := make(map[string]int)
 	for _, t := range targets {
-		listed[t.Name] = true
+		listed[t.Name]++
 	}
 	onlyListed := func(names []string) []string {
-		kept := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !listed[name] })
+		kept := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return listed[name] == 0 })
 		slices.Sort(kept)
-		return slices.Compact(kept)
+		return kept
 	}
 	for _, t := range targets {
 		r := reports[t.Key]
-		state := RelayState{Name: t.Name, Err: r.err, Up: r.err == nil && r.status != nil}
+		state := RelayState{Name: t.Name, Title: t.Name, Err: r.err, Up: r.err == nil && r.status != nil}
 		if t.removed != nil {
 			state.Cell, state.Removed, state.Awaited = t.removed.Cell, true, t.removed.Awaited
+			if listed[t.Name] > 1 {
+				state.Title += fmt.Sprintf(" (the one that version %d removed, at %s)", t.removed.Version, t.Addresses[0])
+			}
 		} else {
 			state.Cell = b.Roster.Cells[t.cell].Name
 		}
 		if state.Up {
 			state.Status, state.Skew = *r.status, r.status.Clock.Sub(r.at).Round(time.Second)
-			state.Status.WaitingFor = onlyListed(r.status.WaitingFor)
+			state.Status.WaitingFor = slices.Compact(onlyListed(r.status.WaitingFor))
 			state.Status.HandedOver = onlyListed(r.status.HandedOver)
 			forked := r.holds.Version == newest.Version && r.holds.Sum != newest.Sum
 			state.Current = r.status.Version == newest.Version && !forked

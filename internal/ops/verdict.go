@@ -93,11 +93,20 @@ func (s *Survey) judge() {
 
 // witnessed reports whether two relays of one cell, and so an honest one, heard a removed relay
 // say that it was settled. The verdict thus outlives the relay.
+//
+// Witnesses give names, and a replacement may take the name of the relay before it. So a witness
+// must hold this roster, and give the name once for each removed relay that has it.
 func (s *Survey) witnessed(name string) bool {
+	bearers := 0
+	for _, relay := range s.RemovedRelays() {
+		if relay.Name == name {
+			bearers++
+		}
+	}
 	for cell := range s.Bundle.Roster.Cells {
 		witnesses := 0
 		for _, relay := range s.Seats(cell) {
-			if slices.Contains(relay.Status.HandedOver, name) {
+			if relay.Current && occurrences(relay.Status.HandedOver, name) >= bearers {
 				witnesses++
 			}
 		}
@@ -106,6 +115,15 @@ func (s *Survey) witnessed(name string) bool {
 		}
 	}
 	return false
+}
+
+func occurrences(names []string, name string) (n int) {
+	for _, other := range names {
+		if other == name {
+			n++
+		}
+	}
+	return n
 }
 
 // unsettled says why the relay holds up the cells that it may hand mail to, if it does.

@@ -181,3 +181,21 @@ func TestOneLiarCannotInventDevicesOrVersions(t *testing.T) {
 		t.Errorf("got %+v", census.Devices)
 	}
 }
+
+func TestAHandOverIsNotCreditedToANamesake(t *testing.T) {
+	b := secondRoster(func(r *roster.Roster) {
+		burnSeats(r, 0, 1, 2)
+		earlier, _ := rostertest.NewRelay(rand.Reader, "c01-a")
+		r.Removed = slices.Insert(r.Removed, 0, roster.Removed{Relay: earlier, Cell: "c01", Version: 1, At: r.Issued})
+	})
+	lagging := func(r *report) { saw("c01-a", "c01-a")(r); behind(r) }
+	for _, c := range []struct {
+		witness func(*report)
+		safe    bool
+	}{{saw("c01-a"), false}, {lagging, false}, {saw("c01-a", "c01-a"), true}} {
+		s := surveyOf(b, words{"c01-a": unsettled, "c02-a": c.witness, "c02-b": c.witness})
+		if later := s.RemovedRelays()[1]; later.SafeToDestroy != c.safe || !strings.Contains(later.Title, "version 2 removed") {
+			t.Errorf("with the witness %+v, the verdict is %+v", s.Relay("c02-a").Status, later)
+		}
+	}
+}
