@@ -13,6 +13,7 @@ import (
 	"tideline.example/driftwood/internal/lab/run"
 	"tideline.example/driftwood/internal/lab/run/plan"
 	"tideline.example/driftwood/internal/lab/workload"
+	"tideline.example/driftwood/internal/text"
 )
 
 const (
@@ -71,7 +72,7 @@ func (c *prepareCmd) Run(ctx context.Context) error {
 		if host.Has(plan.Signer) {
 			work[i] = append(work[i], "signer", "mirror")
 		}
-		fmt.Fprintf(table, "%s\t%s\n", cli.Safe(host.Address), strings.Join(work[i], ", "))
+		fmt.Fprintf(table, "%s\t%s\n", text.Safe(host.Address), strings.Join(work[i], ", "))
 	}
 	return table.Flush()
 }

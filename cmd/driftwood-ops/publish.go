@@ -10,6 +10,7 @@ import (
 
 	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/ops"
+	"tideline.example/driftwood/internal/text"
 	"tideline.example/driftwood/roster"
 )
 
@@ -66,7 +67,7 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		if h.Err == nil {
 			line.Took = append(line.Took, h.Name)
 		} else if line.Missed = append(line.Missed, h.Name); !h.Removed {
-			cli.Remarkf("%s did not take it: %s.", h.Name, cli.Safe(h.Err.Error()))
+			cli.Remarkf("%s did not take it: %s.", h.Name, text.Safe(h.Err.Error()))
 		}
 	}
 	if !p.Assured && len(c.Via) == 0 {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/cli"
+	"tideline.example/driftwood/internal/text"
 )
 
 // A table prints rows in columns for people, or as JSON lines.
@@ -37,7 +38,7 @@ func (t *table) row(object any, cells ...any) {
 	}
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		texts[i] = cli.Safe(fmt.Sprint(cell))
+		texts[i] = text.Safe(fmt.Sprint(cell))
 	}
 	fmt.Fprintln(t.columns, strings.Join(texts, "\t"))
 }

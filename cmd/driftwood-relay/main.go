@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 
 	"github.com/alecthomas/kong"
@@ -50,6 +51,9 @@ func (c *initCommand) Run() error {
 	problems := []error{roster.CheckName(c.Name)}
 	for _, address := range c.Address {
 		problems = append(problems, roster.CheckAddress(address))
+		if ip, err := netip.ParseAddrPort(address); err == nil && ip.Addr().IsUnspecified() {
+			problems = append(problems, fmt.Errorf("%s is a place to listen, and nobody can reach the relay there: give the server's public name or address", address))
+		}
 	}
 	if err := errors.Join(problems...); err != nil {
 		return cli.Usagef("%v", err)

@@ -98,7 +98,7 @@ func (f *signing) release(s *signer.Signer, d *signer.Draft) error {
 	if err := cli.RosterOutput(f.Out).Write(bundle.Bytes()); err != nil {
 		return fmt.Errorf("%w\nVersion %d is signed all the same: copy it from %s", err, version, s.LogPath(version))
 	}
-	cli.Remarkf("Signed version %d. Publish it with: driftwood-ops publish %s", version, cli.Safe(f.Out))
+	cli.Remarkf("Signed version %d. Publish it with: driftwood-ops publish %s", version, text.Safe(f.Out))
 	if f.JSON {
 		return showJSON(bundle)
 	}

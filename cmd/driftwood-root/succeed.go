@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/keyfile"
 	"tideline.example/driftwood/internal/signer"
+	"tideline.example/driftwood/internal/text"
 	"tideline.example/driftwood/roster"
 )
 
@@ -130,7 +131,7 @@ func (c *succeedCommand) propose() error {
 		return err
 	}
 	showProposal(p)
-	cli.Remarkf("Send %s to the holders, and read them the record's fingerprint by another channel.", cli.Safe(c.Propose))
+	cli.Remarkf("Send %s to the holders, and read them the record's fingerprint by another channel.", text.Safe(c.Propose))
 	_, err = fmt.Println(p.Record.Fingerprint())
 	return err
 }

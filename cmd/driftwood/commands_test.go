@@ -105,6 +105,13 @@ func TestAnInterruptedSendSaysThatItIsNotRecalled(t *testing.T) {
 	expect(t, amina.run(0, "outbox", "--json").column("state"), "queued")
 }
 
+func TestAnEmptyVariableMeansTheUsualFolder(t *testing.T) {
+	t.Parallel()
+	home, cmd := t.TempDir(), user{t, ""}.command("init", "--name", "amina")
+	cmd.Dir, cmd.Env = t.TempDir(), append(cmd.Env, "HOME="+home, "XDG_CONFIG_HOME="+home, "AppData="+home)
+	contains(t, string(dt.Must(cmd.CombinedOutput())), "The keys are in "+home)
+}
+
 func TestNoOutputReplacesAKey(t *testing.T) {
 	t.Parallel()
 	amina := user{t, dt.New(t, 1).Folder("amina")}

@@ -12,6 +12,7 @@ import (
 	"tideline.example/driftwood/internal/doctor"
 	"tideline.example/driftwood/internal/localapi"
 	"tideline.example/driftwood/internal/share"
+	"tideline.example/driftwood/internal/text"
 	"tideline.example/driftwood/roster"
 )
 
@@ -44,7 +45,7 @@ func (c *doctorCommand) Run(ctx context.Context) error {
 		if c.JSON {
 			cli.JSON(os.Stdout, finding)
 		} else {
-			fmt.Printf("\n%s\n%s\n", cli.Safe(finding.Problem), finding.Advice)
+			fmt.Printf("\n%s\n%s\n", text.Safe(finding.Problem), finding.Advice)
 		}
 	}
 	switch {

@@ -15,6 +15,7 @@ import (
 	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/localapi"
 	"tideline.example/driftwood/internal/share"
+	"tideline.example/driftwood/internal/text"
 )
 
 type inboxCommand struct {
@@ -72,11 +73,11 @@ func (c *inboxCommand) printIncoming(w io.Writer, m localapi.Incoming) error {
 		// Further lines are indented, so that none can pass for another sender's message.
 		lines := strings.Split(strings.TrimRight(strings.ReplaceAll(*m.Text, "\r\n", "\n"), "\n"), "\n")
 		for i, line := range lines {
-			lines[i] = cli.Safe(strings.ReplaceAll(line, "\t", "    "))
+			lines[i] = text.Safe(strings.ReplaceAll(line, "\t", "    "))
 		}
 		shown = strings.Join(lines, "\n    | ")
 	}
-	_, err := fmt.Fprintf(w, "%d  %s  %s: %s\n", m.Pos, localTime(m.Sent), cli.Safe(m.From), shown)
+	_, err := fmt.Fprintf(w, "%d  %s  %s: %s\n", m.Pos, localTime(m.Sent), text.Safe(m.From), shown)
 	return err
 }
 
@@ -109,7 +110,7 @@ func (c *inboxCommand) followGaps(ctx context.Context, client *localapi.Client, 
 func (c *inboxCommand) reportGap(gap localapi.Gap) {
 	if _, again := c.reported.LoadOrStore(fmt.Sprint(gap.From, " ", gap.After), true); !again {
 		cli.Remarkf("Messages from %s are missing after position %d: they arrived before this device was restored from a backup. Ask for them again.",
-			cli.Safe(gap.From), gap.After)
+			text.Safe(gap.From), gap.After)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/durable"
 	"tideline.example/driftwood/internal/localapi"
@@ -33,12 +35,12 @@ func main() {
 
 // folder is the flag that every command takes.
 type folder struct {
-	Dir string `type:"path" env:"DRIFTWOOD_DIR" placeholder:"DIR" help:"The device's folder. The default is 'driftwood' in the user's configuration folder."`
+	Dir string `env:"DRIFTWOOD_DIR" placeholder:"DIR" help:"The device's folder. The default is 'driftwood' in the user's configuration folder."`
 }
 
 func (f folder) path() (string, error) {
 	if f.Dir != "" {
-		return f.Dir, nil
+		return kong.ExpandPath(f.Dir), nil
 	}
 	config, err := os.UserConfigDir()
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/localapi"
 	"tideline.example/driftwood/internal/share"
+	"tideline.example/driftwood/internal/text"
 )
 
 type outboxCommand struct {
@@ -48,6 +49,6 @@ func (f format) printOutgoing(w io.Writer, o localapi.Outgoing) error {
 	if o.Reason != "" {
 		line += ": " + o.Reason
 	}
-	_, err := fmt.Fprintln(w, cli.Safe(line))
+	_, err := fmt.Fprintln(w, text.Safe(line))
 	return err
 }

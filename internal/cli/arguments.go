@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/alecthomas/kong"
 )
@@ -19,7 +20,7 @@ func gather(command *kong.Node, args []string) ([]string, error) {
 		switch arg := args[i]; {
 		case arg == "--":
 			words, i = append(words, args[i+1:]...), len(args)
-		case strings.HasPrefix(arg, "-") && arg != "-":
+		case isFlag(arg):
 			ahead = append(ahead, arg)
 			name, value, joined := strings.Cut(arg, "=")
 			flag := flagNamed(command, name)
@@ -49,6 +50,12 @@ func gather(command *kong.Node, args []string) ([]string, error) {
 		return ahead, nil
 	}
 	return slices.Concat(ahead, []string{"--"}, words), nil
+}
+
+// isFlag tells "-y" and "--id=two words" from "-" and "-5 degrees".
+func isFlag(arg string) bool {
+	name, _, _ := strings.Cut(arg, "=")
+	return len(name) > 1 && name[0] == '-' && !strings.ContainsFunc(name, unicode.IsSpace)
 }
 
 func flagNamed(command *kong.Node, name string) *kong.Flag {

@@ -41,8 +41,8 @@ func TestArgumentsMayStandBetweenFlags(t *testing.T) {
 	var program struct {
 		Burn burnCommand `cmd:""`
 	}
-	status := Run("root", "", &program, []string{"burn", "a", "--with", "d", "b", "-y", "--with=e", "-", "--metrics", "", "--", "-5", "--with"})
-	if got := fmt.Sprint(status, program.Burn); got != "0 {[a b - -5 --with] [d e] true }" {
+	status := Run("root", "", &program, []string{"burn", "a", "--with", "d", "b", "-y", "--with=e", "-", "- x", "--metrics", "", "--", "-5", "--with"})
+	if got := fmt.Sprint(status, program.Burn); got != "0 {[a b - - x -5 --with] [d e] true }" {
 		t.Errorf("got %s", got)
 	}
 	for _, wrong := range [][]string{{"burn", "a", "--with", ""}, {"burn", "a", "--with= "}, {"burn", "a", "--with"}, {"burn", "a", "--wiht", "d"}, {"brun", "a"}} {

@@ -206,7 +206,7 @@ async function follow() {
 
 byID("start").onsubmit = (event) => {
   event.preventDefault();
-  location.hash = field("name").value.trim().toLowerCase();
+  location.hash = field("name").value.replace(/\p{Cf}/gu, "").trim().toLowerCase();
   field("name").value = "";
 };
 byID("compose").onsubmit = (event) => {
