@@ -13,7 +13,7 @@ leave the device and relays that cannot enrol anybody.
    and they agree on nothing. Every card would also grow by a key and a signature, 96 bytes on about 145.
 3. *The invitation holds a secret that the enroller redeems,* through any relay. Use is recorded in one place, and
    cards stay as they are. The price is that `driftwood-ops redeem` must run, with its key unlocked, while
-   people join.
+   people join. [It stops by itself](asking-first.md) when they do not.
 
 **Details that follow.**
 
