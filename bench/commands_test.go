@@ -23,6 +23,7 @@ import (
 	"tideline.example/driftwood/internal/host"
 	"tideline.example/driftwood/internal/keyfile"
 	"tideline.example/driftwood/internal/kv"
+	"tideline.example/driftwood/internal/lab/diskless"
 	"tideline.example/driftwood/internal/live"
 	"tideline.example/driftwood/internal/localapi"
 	"tideline.example/driftwood/internal/relay"
@@ -125,7 +126,7 @@ func lonelyRelays(b *testing.B, count int) *roster.Bundle {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}})
-			vault, store := new(trust.MemoryVault), kv.New(loop, kv.Memory())
+			vault, store := new(diskless.Vault), kv.New(loop, new(diskless.Backend))
 			b.Cleanup(func() { loop.Close(); store.Close() })
 			dt.Check(trust.Pin(vault, bundle, live.SystemClock()))
 			dt.Check(loop.Start(func(h host.Host) (host.Machine, error) {

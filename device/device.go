@@ -25,10 +25,8 @@ import (
 	"tideline.example/driftwood/internal/devicedir"
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/host"
-	"tideline.example/driftwood/internal/kv"
 	"tideline.example/driftwood/internal/live"
 	"tideline.example/driftwood/internal/seam"
-	"tideline.example/driftwood/internal/trust"
 )
 
 // Options say how a device uses the network. The zero value suits most apps.
@@ -55,7 +53,7 @@ type Options struct {
 // A Device is an open device.
 type Device struct {
 	host    *live.Host
-	store   *kv.Store
+	store   devicedir.Store
 	opened  time.Time
 	offline bool
 
@@ -91,7 +89,7 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 	}
 	d := &Device{opened: time.Now(), offline: o.Offline, stopDiscovery: func() {}, waiters: make(map[uint64][]*listener)}
 	d.host = live.New(live.Config{Key: parts.Identity.Key, Dial: o.Dial, Clock: s.Clock, Layer: s.Layer, Log: o.Log})
-	d.store = kv.New(d.host, parts.Backend)
+	d.store = parts.OpenStore(d.host)
 	err = d.host.Start(func(h host.Host) (host.Machine, error) {
 		core, err := endpoint.New(endpoint.Config{
 			Host: h, Store: d.store, Vault: parts.Vault, Identity: parts.Identity, Card: parts.Card,
@@ -116,17 +114,10 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 }
 
 func openParts(dir string, s seam.Seams) (*devicedir.Parts, error) {
-	if s.Identity == nil {
-		return devicedir.Open(dir)
+	if s.Parts != nil {
+		return s.Parts, nil
 	}
-	parts := &devicedir.Parts{Identity: s.Identity, Card: s.Pass.Card, Backend: s.Backend, Vault: s.Vault}
-	if parts.Backend == nil {
-		parts.Backend = kv.Memory()
-	}
-	if parts.Vault == nil {
-		parts.Vault = new(trust.MemoryVault)
-	}
-	return parts, trust.Pin(parts.Vault, s.Pass.Bundle, s.Clock())
+	return devicedir.Open(dir)
 }
 
 // Close writes what is pending to disk, and frees the folder. Queued messages go on at the

@@ -17,9 +17,12 @@ import (
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/devicedir"
 	dt "tideline.example/driftwood/internal/devicetest"
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/kv"
+	"tideline.example/driftwood/internal/lab/diskless"
+	"tideline.example/driftwood/internal/live"
 	"tideline.example/driftwood/internal/seam"
 )
 
@@ -245,7 +248,7 @@ func TestADeviceInMemory(t *testing.T) {
 	n, ctx := dt.Start(t, 1), dt.Context(t)
 	identity, events := dt.Must(card.NewIdentity("amina", rand.Reader)), make(chan device.Event, 1000)
 	amina := dt.Must(device.OpenWith("", device.Options{}, seam.Seams{
-		Identity: identity, Pass: n.Enrol(identity.Public())[0], Gossip: dt.Must(net.Listen("tcp", "127.0.0.1:0")),
+		Parts: dt.Must(diskless.Parts(identity, n.Enrol(identity.Public())[0], live.SystemClock())), Gossip: dt.Must(net.Listen("tcp", "127.0.0.1:0")),
 		Notify: func(_ *endpoint.Endpoint, e device.Event) { events <- e },
 	}))
 	defer amina.Close()
@@ -273,8 +276,10 @@ func (d *fullDisk) Commit(writes []kv.Write) error {
 func TestAFullDiskEndsASendAndIsNamed(t *testing.T) {
 	t.Parallel()
 	n, ctx := dt.New(t, 1), dt.Context(t)
-	identity, disk := dt.Must(card.NewIdentity("amina", rand.Reader)), &fullDisk{Backend: kv.Memory()}
-	amina := dt.Must(device.OpenWith("", device.Options{Offline: true}, seam.Seams{Identity: identity, Pass: n.Enrol(identity.Public())[0], Backend: disk}))
+	identity, disk := dt.Must(card.NewIdentity("amina", rand.Reader)), &fullDisk{Backend: new(diskless.Backend)}
+	parts := dt.Must(diskless.Parts(identity, n.Enrol(identity.Public())[0], live.SystemClock()))
+	parts.OpenStore = func(loop kv.Loop) devicedir.Store { return kv.New(loop, disk) }
+	amina := dt.Must(device.OpenWith("", device.Options{Offline: true}, seam.Seams{Parts: parts}))
 	defer amina.Close()
 	disk.full.Store(true)
 	if _, err := amina.Send(ctx, "bilal", []byte("hello"), "key"); !errors.Is(err, device.ErrUnwritten) || !errors.Is(err, syscall.ENOSPC) {

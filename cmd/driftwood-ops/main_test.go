@@ -18,6 +18,8 @@ import (
 	"tideline.example/driftwood/internal/desk"
 	"tideline.example/driftwood/internal/invite"
 	"tideline.example/driftwood/internal/keyfile"
+	"tideline.example/driftwood/internal/lab/diskless"
+	"tideline.example/driftwood/internal/live"
 	"tideline.example/driftwood/internal/ops"
 	"tideline.example/driftwood/internal/ops/opstest"
 	"tideline.example/driftwood/internal/seam"
@@ -111,7 +113,9 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 		"run": func(ts *testscript.TestScript, _ bool, args []string) {
 			pass, err := card.ParsePass([]byte(ts.ReadFile(args[0] + ".pass")))
 			ts.Check(err)
-			d, err := device.OpenWith("", device.Options{}, seam.Seams{Identity: devices[args[0]], Pass: pass})
+			parts, err := diskless.Parts(devices[args[0]], pass, live.SystemClock())
+			ts.Check(err)
+			d, err := device.OpenWith("", device.Options{}, seam.Seams{Parts: parts})
 			ts.Check(err)
 			ts.Defer(func() { d.Close() })
 			running[args[0]] = d

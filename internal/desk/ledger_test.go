@@ -9,6 +9,7 @@ import (
 
 	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/kv"
+	"tideline.example/driftwood/internal/lab/diskless"
 )
 
 func TestADamagedLedgerSaysWhatToDo(t *testing.T) {
@@ -47,7 +48,7 @@ func FuzzLedgerRows(f *testing.F) {
 	}
 	request := phone("amina").Request()
 	f.Fuzz(func(t *testing.T, cardRow, invitationRow, idRow []byte) {
-		l := &ledger{roster: o.bundle.Roster, store: kv.Memory(), written: map[string][]byte{keys[0]: cardRow, keys[1]: invitationRow, keys[2]: idRow}}
+		l := &ledger{roster: o.bundle.Roster, store: new(diskless.Backend), written: map[string][]byte{keys[0]: cardRow, keys[1]: invitationRow, keys[2]: idRow}}
 		c, invited := l.anyCard("amina"), l.invitation("amina")
 		if (c == nil && cardRow != nil || invited == nil && invitationRow != nil) && l.failure == nil {
 			t.Fatal("a damaged row passes for an absent one")

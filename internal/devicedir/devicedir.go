@@ -179,10 +179,16 @@ func Join(dir string, pass *card.Pass) error {
 
 // Parts are what a device is made of.
 type Parts struct {
-	Identity *card.Identity
-	Card     *card.Card
-	Vault    host.Vault
-	Backend  kv.Backend // closing it frees the folder
+	Identity  *card.Identity
+	Card      *card.Card
+	Vault     host.Vault
+	OpenStore func(kv.Loop) Store // to be called once
+}
+
+// A Store holds a device's mail. Closing it frees the folder.
+type Store interface {
+	host.Store
+	io.Closer
 }
 
 // Open takes the folder of a device that has joined.
@@ -210,7 +216,7 @@ func Open(dir string) (_ *Parts, err error) {
 	if err != nil {
 		return nil, err
 	}
-	p.Backend = lockedBackend{mail, f.lock}
+	p.OpenStore = func(loop kv.Loop) Store { return kv.New(loop, lockedBackend{mail, f.lock}) }
 	return &p, nil
 }
 

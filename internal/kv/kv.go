@@ -55,7 +55,6 @@ type Store struct {
 	loop    Loop
 	backend Backend
 	gap     time.Duration
-	direct  *memory // set if the backend has no disk to wait for
 
 	// The loop changes and scans these under mu, which only readers off the loop need.
 	mu     sync.RWMutex
@@ -85,10 +84,6 @@ func New(loop Loop, backend Backend) *Store { return NewPaced(loop, backend, 0) 
 // does not wait.
 func NewPaced(loop Loop, backend Backend, gap time.Duration) *Store {
 	s := &Store{loop: loop, backend: backend, gap: gap, open: new(batch), sealed: new(batch)}
-	if s.direct, _ = backend.(*memory); s.direct != nil {
-		s.close = backend.Close
-		return s
-	}
 	s.wake, s.closing, s.closed = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
 	s.close = sync.OnceValue(s.finish)
 	s.lazy = time.AfterFunc(lazyDelay, s.hurry)
@@ -142,10 +137,6 @@ func (s *Store) put(w Write) {
 func (s *Store) Delete(key []byte) { s.write(Write{Key: bytes.Clone(key)}) }
 
 func (s *Store) write(w Write) {
-	if s.direct != nil {
-		s.direct.set(w)
-		return
-	}
 	if s.open.empty() {
 		s.lazy.Reset(lazyDelay)
 	}

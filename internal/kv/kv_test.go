@@ -12,16 +12,12 @@ import (
 
 	"tideline.example/driftwood/internal/kv"
 	"tideline.example/driftwood/internal/kv/kvtest"
+	"tideline.example/driftwood/internal/lab/diskless"
 	"tideline.example/driftwood/internal/live"
 )
 
-func TestMemoryAgreesWithAMap(t *testing.T) {
-	backend := kv.Memory()
-	kvtest.AgreesWithAMap(t, func() kv.Backend { return backend })
-}
-
 func TestWriteBehindAgreesWithAMap(t *testing.T) {
-	backend := struct{ kv.Backend }{kv.Memory()}
+	backend := new(diskless.Backend)
 	kvtest.AgreesWithAMap(t, func() kv.Backend { return backend })
 }
 
@@ -61,7 +57,7 @@ type rig struct {
 
 func withRig(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{T: t, host: live.New(live.Config{}), disk: &heldDisk{Backend: kv.Memory(), outcomes: make(chan error)}}
+		r := &rig{T: t, host: live.New(live.Config{}), disk: &heldDisk{Backend: new(diskless.Backend), outcomes: make(chan error)}}
 		r.Store = kv.New(r.host, r.disk)
 		defer r.Close()
 		defer r.host.Close()
@@ -131,7 +127,7 @@ func TestAnUnaskedWriteIsCommittedWithinASecondAndOnlyOnce(t *testing.T) {
 func TestAPacedStoreWaitsOnlyWhenItIsBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := live.New(live.Config{})
-		store := kv.NewPaced(h, struct{ kv.Backend }{kv.Memory()}, 3*time.Millisecond)
+		store := kv.NewPaced(h, new(diskless.Backend), 3*time.Millisecond)
 		defer store.Close()
 		defer h.Close()
 		var waits []time.Duration
@@ -186,7 +182,7 @@ func TestWritesThatCancelOutStillAnswerTheirSyncs(t *testing.T) {
 // The loop adds Syncs to a batch that is being committed. Run this with -race.
 func TestSyncsMayJoinACommitOfNothing(t *testing.T) {
 	h := live.New(live.Config{})
-	store := kv.New(h, struct{ kv.Backend }{kv.Memory()})
+	store := kv.New(h, new(diskless.Backend))
 	defer store.Close()
 	defer h.Close()
 	for range 300 {

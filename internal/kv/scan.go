@@ -96,9 +96,6 @@ func (s *Store) copyBackend(from, limit []byte, visit func(key, value []byte) bo
 
 func (s *Store) scanBackend(from, limit []byte, visit func(key, value []byte) bool) error {
 	c := cursor{source: s.copyBackend, from: from, limit: limit}
-	if s.direct != nil {
-		c.source = s.direct.Scan
-	}
 	for c.more() {
 		if row := c.take(); !visit(row.Key, row.Value) {
 			break

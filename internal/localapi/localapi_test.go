@@ -17,6 +17,8 @@ import (
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/card"
 	dt "tideline.example/driftwood/internal/devicetest"
+	"tideline.example/driftwood/internal/lab/diskless"
+	"tideline.example/driftwood/internal/live"
 	"tideline.example/driftwood/internal/localapi"
 	"tideline.example/driftwood/internal/seam"
 )
@@ -153,7 +155,7 @@ func TestBadCallsStoreNothing(t *testing.T) {
 // No call stops the device, and one that is refused as a bad request stores nothing.
 func FuzzCalls(f *testing.F) {
 	n, identity := dt.New(f, 1), dt.Must(card.NewIdentity("amina", rand.Reader))
-	inMemory := seam.Seams{Identity: identity, Pass: n.Enrol(identity.Public())[0]}
+	pass := n.Enrol(identity.Public())[0]
 	f.Add("POST /v1/send?to=bilal&id=a&wait=queued&timeout=1s", []byte("Road north is open"))
 	f.Add("POST /v1/alert?id=b&wait=queued", []byte(`{"to":["bilal","chen"],"body_base64":"AAE="}`))
 	f.Add("POST /v1/roster", n.Renew(time.Hour).Bytes())
@@ -167,7 +169,7 @@ func FuzzCalls(f *testing.F) {
 		if err != nil {
 			return
 		}
-		d := dt.Must(device.OpenWith("", device.Options{Offline: true}, inMemory))
+		d := dt.Must(device.OpenWith("", device.Options{Offline: true}, seam.Seams{Parts: dt.Must(diskless.Parts(identity, pass, live.SystemClock()))}))
 		defer d.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Millisecond) // some calls wait for ever
 		defer cancel()

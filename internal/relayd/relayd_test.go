@@ -27,6 +27,7 @@ import (
 	"tideline.example/driftwood/internal/kv"
 	"tideline.example/driftwood/internal/kv/kvtest"
 	"tideline.example/driftwood/internal/kv/pebblekv"
+	"tideline.example/driftwood/internal/lab/diskless"
 	"tideline.example/driftwood/internal/live"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/trust"
@@ -39,7 +40,7 @@ func (c *cell) lettersOn(s *seat, disk vfs.FS) (letters int64) {
 	backend, err := pebblekv.Open(filepath.Join(s.config.Dir, dataDir, storeDir), pebblekv.Options{FS: disk})
 	must(c.t, err)
 	h := live.New(live.Config{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("alone") }})
-	store, vault := kv.New(h, backend), new(trust.MemoryVault)
+	store, vault := kv.New(h, backend), new(diskless.Vault)
 	defer store.Close()
 	defer h.Close()
 	must(c.t, trust.Pin(vault, c.bundle, live.SystemClock()))

@@ -5,21 +5,16 @@ package seam
 import (
 	"net"
 
-	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/devicedir"
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/host"
-	"tideline.example/driftwood/internal/kv"
 	"tideline.example/driftwood/internal/trust"
 )
 
 // Seams are the swapped parts. The zero value is the real device.
 type Seams struct {
-	// With Identity and Pass the device lives in memory, and touches no folder. Backend and
-	// Vault, if given too, let it outlast Close.
-	Identity *card.Identity
-	Pass     *card.Pass
-	Backend  kv.Backend
-	Vault    host.Vault
+	// Parts stand in for the folder.
+	Parts *devicedir.Parts
 
 	Clock func() host.Reading
 	Layer host.Layer

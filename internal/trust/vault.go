@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
 
 	"tideline.example/driftwood/internal/durable"
 	"tideline.example/driftwood/internal/host"
@@ -165,25 +164,4 @@ func (osDisk) overwrite(path string, data []byte) error {
 	}
 	_, err = f.Write(data)
 	return errors.Join(err, f.Sync(), f.Close())
-}
-
-// A MemoryVault is for a device that keeps no disk. Its zero value is empty and ready.
-type MemoryVault struct {
-	mu    sync.Mutex
-	value []byte
-}
-
-// Load implements host.Vault.
-func (v *MemoryVault) Load() ([]byte, error) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return bytes.Clone(v.value), nil
-}
-
-// Save implements host.Vault.
-func (v *MemoryVault) Save(value []byte) error {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.value = bytes.Clone(value)
-	return nil
 }

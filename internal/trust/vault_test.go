@@ -177,8 +177,14 @@ func FuzzStoredState(f *testing.F) {
 		if sequence, value := openCopy(data); sequence > 0 && !bytes.HasPrefix(data, sealCopy(sequence, value)) {
 			t.Fatal("a copy opened to something else")
 		}
-		if s, err := load(&MemoryVault{value: data}); err == nil && s.bundle.Sum() != n.Bundle().Sum() {
+		if s, err := load(heldValue(data)); err == nil && s.bundle.Sum() != n.Bundle().Sum() {
 			t.Fatal("a changed roster was loaded")
 		}
 	})
 }
+
+// A heldValue is a vault that can only be read.
+type heldValue []byte
+
+func (v heldValue) Load() ([]byte, error) { return v, nil }
+func (heldValue) Save([]byte) error       { return errors.ErrUnsupported }

@@ -10,8 +10,10 @@ import (
 
 	product "tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/card"
+	"tideline.example/driftwood/internal/devicedir"
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/host"
+	"tideline.example/driftwood/internal/lab/diskless"
 	"tideline.example/driftwood/internal/lab/history"
 	"tideline.example/driftwood/internal/lab/run/plan"
 	"tideline.example/driftwood/internal/lab/system"
@@ -48,11 +50,8 @@ func openDriftwood(d *device, with system.Device) (system.Client, error) {
 	}
 	var err error
 	if job.Memory != nil {
-		seams.Pass, seams.Verifier = &card.Pass{Bundle: d.pack.bundle}, d.pack.rosters.advance
-		if seams.Pass.Card, err = card.Parse(job.Memory.Cards[d.index]); err != nil {
-			return nil, err
-		}
-		if seams.Identity, err = job.Memory.Seed.Identity(d.number); err != nil {
+		seams.Verifier = d.pack.rosters.advance
+		if seams.Parts, err = d.disklessParts(seams.Clock()); err != nil {
 			return nil, err
 		}
 	}
@@ -73,6 +72,19 @@ func openDriftwood(d *device, with system.Device) (system.Client, error) {
 		}
 	}()
 	return c, nil
+}
+
+func (d *device) disklessParts(now host.Reading) (*devicedir.Parts, error) {
+	memory := d.pack.job.Memory
+	own, err := card.Parse(memory.Cards[d.index])
+	if err != nil {
+		return nil, err
+	}
+	identity, err := memory.Seed.Identity(d.number)
+	if err != nil {
+		return nil, err
+	}
+	return diskless.Parts(identity, &card.Pass{Card: own, Bundle: d.pack.bundle}, now)
 }
 
 func (c *driftwood) Send(m system.Message) {
