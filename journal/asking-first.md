@@ -23,5 +23,6 @@ question, since it holds the fingerprint and is the only thing handed over.
 | The manual said to stop `redeem` when nobody is joining, because it holds the enroller's key unlocked. The console holds it too, and nothing said so. | A short-lived delegate key, which changes every card. Stopping when no invitation is open, which a list of thousands never reaches before its 14 days are up. Wiping the key in place, which Go cannot promise. | The process ends after 12 hours: from the last join for `redeem`, from its start for the console. The price is that someone who joins late must ask for it to be started. |
 | With the relays out of reach, `enrol` warned and went on. Its new card could cut off a device that another enroller had given the name. | Always refusing, which stops the many networks with one enroller for nothing. | It refuses if the roster lists another enroller. `revoke` and `--replace` go on, since cutting off is their purpose. |
 | `join --root "$(cat FILE)"`, the runbook's own line, checked nothing if the file was missing. `--id ""` and `--dir ""` failed as quietly. | A check in each command, which the next flag would lack. | Any flag with an empty value is a wrong call. The two that the service unit may leave blank say so in a tag. |
+| `devices --behind` left out a device on one relay's word, and remarked that this one might be lying. | Showing only the version that two relays saw, which calls a device unheard from although one relay knows it. | It is listed until two relays have seen it with the roster, and the line says whose word the version is. |
 | Only the signer looked before it overwrote. `driftwood roster export --out identity` destroyed the device's key, with exit status 0. | Refusing any file that exists, which breaks every script that renews into one name. | An output replaces only a file of its own kind. |
 | A staff list in Windows-1252 was refused with advice, though it is what Excel saves by default in much of the world. | Reading every such byte as Windows-1252, which makes `yylmaz` of Yılmaz. An option for the code page, which few could answer. | It is read as Windows-1252 unless a name has a byte that is rare there and common in another page. A short Czech list can still be misread, so the first such name is printed. |

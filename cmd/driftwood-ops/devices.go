@@ -13,7 +13,7 @@ import (
 type devicesCommand struct {
 	deskFlags
 	jsonFlag
-	Behind uint64 `placeholder:"VERSION" help:"List only the devices that have not been seen with this roster or a newer one."`
+	Behind uint64 `placeholder:"VERSION" help:"List only the devices that two relays have not seen with this roster or a newer one."`
 }
 
 func (*devicesCommand) Help() string {
@@ -48,6 +48,9 @@ func (c *devicesCommand) Run(ctx context.Context) error {
 		} else if d.Connected {
 			seen = "connected"
 		}
+		if d.Witnesses == 1 {
+			version += ", says one relay"
+		}
 		out.row(deviceLine{d.Name, d.Cell, d.Version, d.Seen, d.Connected, d.Witnesses}, d.Name, d.Cell, version, seen)
 	}
 	err = out.flush()
@@ -66,14 +69,5 @@ func remarkAdoption(census *ops.Census) {
 		} else {
 			cli.Remarkf("Roster %d: %s, %d connected now.", share.Version, part, share.Connected)
 		}
-	}
-	hearsay := 0
-	for _, d := range census.Devices {
-		if d.Witnesses == 1 && d.Version == census.Bundle.Roster.Version {
-			hearsay++
-		}
-	}
-	if hearsay > 0 {
-		cli.Remarkf("Only one relay says that it saw the newest roster on %s (\"witnesses\" in --json).", count(hearsay, "device"))
 	}
 }

@@ -21,6 +21,7 @@ type Device struct {
 	Name, Cell string
 	Version    uint64    // the newest roster that it was seen with; 0 if it is unheard from
 	Witnesses  int       // how many relays saw it with that roster
+	Confirmed  uint64    // the newest that two relays, and so an honest one, saw it reach
 	Seen       time.Time // zero if it is unheard from
 	Connected  bool
 }
@@ -97,7 +98,7 @@ func (c *Census) add(cell int, answers [][]wire.Sighting, newest uint64) {
 		d := devices[sighting.Name]
 		d.Name, d.Cell = sighting.Name, r.Cells[cell].Name
 		if sighting.Version > 0 && sighting.Version <= newest {
-			if sighting.Version > d.Version {
+			if d.Confirmed = max(d.Confirmed, min(d.Version, sighting.Version)); sighting.Version > d.Version {
 				d.Version, d.Witnesses = sighting.Version, 0
 			}
 			if sighting.Version == d.Version {
@@ -120,9 +121,10 @@ func (c *Census) add(cell int, answers [][]wire.Sighting, newest uint64) {
 	}
 }
 
-// Behind lists the devices that have not been seen with this version or a newer one.
+// Behind lists the devices that two relays have not seen with this version or a newer one. One
+// relay's word is not enough, since a liar would hide the devices that it keeps frozen.
 func (c *Census) Behind(version uint64) []Device {
-	return slices.DeleteFunc(slices.Clone(c.Devices), func(d Device) bool { return d.Version >= version })
+	return slices.DeleteFunc(slices.Clone(c.Devices), func(d Device) bool { return d.Confirmed >= version })
 }
 
 // A Share is how many devices were last seen with one version. Version 0 is the unheard from.

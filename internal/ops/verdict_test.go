@@ -176,8 +176,8 @@ func TestOneLiarCannotInventDevicesOrVersions(t *testing.T) {
 	census := &Census{Bundle: b, Taken: now}
 	census.add(0, [][]wire.Sighting{honest, liar, honest}, 2)
 	slices.SortFunc(census.Devices, func(a, b Device) int { return strings.Compare(a.Name, b.Name) })
-	want := []Device{{"amina", "c01", 1, 2, now.Add(-time.Hour), false}, {"bilal", "c01", 2, 1, time.Time{}, false}, {Name: "chen", Cell: "c01"}}
-	if !slices.Equal(census.Devices, want) || len(census.Behind(2)) != 2 || !slices.Equal(census.Adoption(), []Share{{2, 1, 0}, {1, 1, 0}, {0, 1, 0}}) {
+	want := []Device{{"amina", "c01", 1, 2, 1, now.Add(-time.Hour), false}, {"bilal", "c01", 2, 1, 1, time.Time{}, false}, {Name: "chen", Cell: "c01"}}
+	if !slices.Equal(census.Devices, want) || len(census.Behind(2)) != 3 || len(census.Behind(1)) != 1 || !slices.Equal(census.Adoption(), []Share{{2, 1, 0}, {1, 1, 0}, {0, 1, 0}}) {
 		t.Errorf("got %+v", census.Devices)
 	}
 }
