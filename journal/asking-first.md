@@ -25,4 +25,8 @@ question, since it holds the fingerprint and is the only thing handed over.
 | `join --root "$(cat FILE)"`, the runbook's own line, checked nothing if the file was missing. `--id ""` and `--dir ""` failed as quietly. | A check in each command, which the next flag would lack. | Any flag with an empty value is a wrong call. The two that the service unit may leave blank say so in a tag. |
 | `devices --behind` left out a device on one relay's word, and remarked that this one might be lying. | Showing only the version that two relays saw, which calls a device unheard from although one relay knows it. | It is listed until two relays have seen it with the roster, and the line says whose word the version is. |
 | Only the signer looked before it overwrote. `driftwood roster export --out identity` destroyed the device's key, with exit status 0. | Refusing any file that exists, which breaks every script that renews into one name. | An output replaces only a file of its own kind. |
-| A staff list in Windows-1252 was refused with advice, though it is what Excel saves by default in much of the world. | Reading every such byte as Windows-1252, which makes `yylmaz` of Yılmaz. An option for the code page, which few could answer. | It is read as Windows-1252 unless a name has a byte that is rare there and common in another page. A short Czech list can still be misread, so the first such name is printed. |
+
+**Built and removed: guessing a staff list's code page** (b7666b9). Excel's plain "CSV" is Windows-1252 in much of the world, and a name
+with an accent is refused. Reading it as Windows-1252 would make `yylmaz` of Yılmaz. A rule about telltale bytes caught Turkish, Polish and
+Cyrillic, and would still have misread a short Czech list, so it needed a warning of its own. A device keeps its name for good, and saving
+the sheet again takes seconds. The refusal stays, and says what to do.

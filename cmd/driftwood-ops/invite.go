@@ -52,9 +52,6 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nobody was invited from %s:\n%w", c.List, err)
 	}
-	if list.Guessed != "" {
-		cli.Remarkf("The list is not UTF-8, and was read as Windows-1252, which gives %q.", list.Guessed)
-	}
 	var names []string
 	for _, person := range list.People {
 		names = append(names, person.Name)

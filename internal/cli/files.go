@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"tideline.example/driftwood/internal/text"
 	"tideline.example/driftwood/roster"
 )
 
@@ -49,6 +50,9 @@ func Blame(path string, data []byte, err error) error {
 		if bytes.HasPrefix(data, []byte(magic)) {
 			return fmt.Errorf("%s is a word processor's document or an archive: use the file as it was made, or save it as plain text", path)
 		}
+	}
+	if bytes.IndexByte(text.Decode(data), 0) >= 0 {
+		return fmt.Errorf("%s has zero bytes, so it is not text, or is UTF-16 without a byte-order mark: save it as UTF-8", path)
 	}
 	return fmt.Errorf("%s: %w", path, err)
 }

@@ -34,8 +34,10 @@ func TestAnOutputReplacesOnlyItsOwnKind(t *testing.T) {
 	}
 }
 
-func TestADocumentIsNamedAsTheCause(t *testing.T) {
-	if err := Blame("v2.roster", []byte(`{\rtf1\ansi driftwood-record 1\par`), errors.New("cut short")); !strings.Contains(err.Error(), "plain text") {
-		t.Error(err)
+func TestAFileThatIsNotTextIsNamedAsTheCause(t *testing.T) {
+	for data, cause := range map[string]string{`{\rtf1\ansi driftwood`: "plain text", "d\x00r\x00": "UTF-16", "\xff\xfed\x00r\x00": "cut short"} {
+		if err := Blame("v2.roster", []byte(data), errors.New("cut short")); !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q: %v", data, err)
+		}
 	}
 }

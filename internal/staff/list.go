@@ -4,7 +4,6 @@ package staff
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -34,7 +33,6 @@ type List struct {
 	Column    int // where the names came from
 	Separator rune
 	People    []Person
-	Guessed   string // the first name that was not UTF-8, as it was read
 }
 
 // A Person is one row.
@@ -88,7 +86,7 @@ func findHeader(data []byte, separator rune, headings []string) (*List, *csv.Rea
 }
 
 func headed(heading string) func(string) bool {
-	fold := func(s string) string { return strings.ReplaceAll(DeviceName(western(s)), "_", "-") }
+	fold := func(s string) string { return strings.ReplaceAll(DeviceName(s), "_", "-") }
 	heading = fold(heading)
 	return func(field string) bool { return fold(field) == heading }
 }
@@ -148,10 +146,7 @@ func (l *List) name(row []string) (string, error) {
 	}
 	typed := row[l.Column]
 	if !utf8.ValidString(typed) {
-		if typed = western(typed); !utf8.ValidString(typed) {
-			return "", fmt.Errorf(`%q is in a code page that cannot be told from its letters: save the sheet as "CSV UTF-8"`, typed)
-		}
-		l.Guessed = cmp.Or(l.Guessed, typed)
+		return "", fmt.Errorf(`%q is not UTF-8, and the file does not say which code page it is in: save the sheet as "CSV UTF-8"`, typed)
 	}
 	name := DeviceName(typed)
 	if strings.HasPrefix(typed, "#") || isFooter(name) {

@@ -3,7 +3,6 @@ package staff
 import (
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -33,21 +32,4 @@ func DeviceName(typed string) string {
 		words[i] = strings.TrimRight(words[i], ".")
 	}
 	return strings.Join(words, "-")
-}
-
-// western reads a field that is not UTF-8 as Windows-1252, which is what Excel's plain "CSV" is in
-// Western Europe, the Americas and much of Africa. It leaves alone one that looks like another code
-// page: without a plain letter, or with a byte that is rare there and common elsewhere.
-func western(field string) string {
-	if utf8.ValidString(field) || !strings.ContainsAny(strings.ToLower(field), "abcdefghijklmnopqrstuvwxyz") {
-		return field
-	}
-	var letters []rune
-	for _, b := range []byte(field) {
-		if b > unicode.MaxASCII && b < 'À' || strings.ContainsRune("ÐÝÞðýþ", rune(b)) {
-			return field
-		}
-		letters = append(letters, rune(b))
-	}
-	return string(letters)
 }

@@ -28,7 +28,6 @@ func TestListsAsSpreadsheetsSaveThem(t *testing.T) {
 		"semicolons":          "sep=;\nName;Team;\n Amina  Yusuf ;north, west;\nZoe\u0308\u00a0O'Neil;south;\n",
 		"tabs, an old Mac":    "team\tFull name\r\tAMıNA YUSUF\rsouth\tZoe ONeil",
 		"titles":              "Staff, \"field\" teams\n,,\n\n,name,team\n,Amina Yusuf,north\n,name,team\n,Zoe Oneil\n",
-		"Windows-1252":        "name;\xc9quipe\r\nAm\xefna Y\xfasuf;S\xfcd\r\nZo\xeb O'Neil;\r\n",
 		"one column":          "name\nAmina, Yusuf\nzoe-oneil\n",
 		"a device column":     "name,Device_Name\nأمينة,amina-yusuf\nZo\xeb,zoe-oneil\n",
 		"blanks after commas": "team, name\nnorth, \"Amina Yusuf\"\nsouth, Zoe Oneil\n",
@@ -52,10 +51,7 @@ func TestDoubtfulListsAreRefused(t *testing.T) {
 		"name,team\n,north\n":                "line 2: the column \"name\" is empty",
 		"name,team\nYusuf, Amina,north\n":    "line 2: it has 3 fields",
 		"name,team\n\"amina,x\nbilal,y\n":    "mend the quotes",
-		"name\nY\xfdlmaz\n":                  "CSV UTF-8", // Turkish
-		"name\nPawe\xb3\n":                   "CSV UTF-8", // Polish
-		"name\n\xc0\xeb\xe8\n":               "CSV UTF-8", // Cyrillic
-		"name\nJos\x8e\n":                    "CSV UTF-8", // an old Mac
+		"name,team\nZo\xeb,x\n":              "CSV UTF-8",
 		"name\nأمينة\n":                      "line 2",
 		"name\n../../etc\n":                  "not a valid name",
 		"device\n1.23E+11\n":                 "not a valid name",

@@ -9,15 +9,10 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// Decode drops a byte-order mark, and turns UTF-16 into UTF-8. Without a mark, UTF-16 is known by
-// the zeros in its first two letters.
+// Decode drops a byte-order mark, and turns the UTF-16 that one announces into UTF-8.
 func Decode(data []byte) []byte {
-	var unmarked transform.Transformer = transform.Nop
-	if len(data) >= 4 && data[0] != 0 && data[1] == 0 && data[2] != 0 && data[3] == 0 {
-		unmarked = encoding.UTF16(encoding.LittleEndian, encoding.IgnoreBOM).NewDecoder()
-	}
 	// The decoders replace what they cannot read, so there is no error.
-	decoded, _, _ := transform.Bytes(encoding.BOMOverride(unmarked), data)
+	decoded, _, _ := transform.Bytes(encoding.BOMOverride(transform.Nop), data)
 	return decoded
 }
 
