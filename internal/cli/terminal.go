@@ -34,9 +34,6 @@ func JSON(w io.Writer, value any) error {
 	return err
 }
 
-// Safe is text.Safe.
-func Safe(s string) string { return text.Safe(s) }
-
 // Remarkf writes a line to standard error.
 func Remarkf(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }
 

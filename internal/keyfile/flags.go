@@ -53,7 +53,7 @@ func prompt(question string) (Passphrase, error) {
 	if !cli.IsTerminal(os.Stdin) {
 		return Passphrase{}, cli.Usagef("there is no terminal to ask for the passphrase on: pass --passphrase-file")
 	}
-	typed, err := askHidden(cli.Safe(question) + ": ")
+	typed, err := askHidden(text.Safe(question) + ": ")
 	passphrase := Passphrase{Text: strings.TrimSpace(typed)}
 	if errors.Is(err, io.EOF) || err == nil && passphrase.Text == "" {
 		err = errors.New("no passphrase was given")

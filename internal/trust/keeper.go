@@ -1,6 +1,9 @@
 // Package trust holds the roster that a relay or a device acts on. Whichever path brings a
 // newer one, it is verified, then stored, and only then used (rule 3). The package also keeps
 // the time that gates sending (rule 4), and spreads rosters on every link.
+//
+// What is trusted is decided in keeper.go, state.go, clock.go and vault.go. The rest only brings
+// rosters to Keeper.take and passes on what has been stored.
 package trust
 
 import (
@@ -30,8 +33,6 @@ type Verifier func(held *roster.Bundle, data []byte) (*roster.Bundle, error)
 type Keeper struct {
 	Verifier Verifier
 
-	polling map[string]bool // the mirrors being asked, and whether a poll has come meanwhile
-
 	host    host.Host
 	vault   host.Vault
 	changed func(old *roster.Bundle)
@@ -50,6 +51,7 @@ type Keeper struct {
 	onStop  []func()
 
 	gossip
+	polling map[string]bool // the mirrors being asked, and whether a poll has come meanwhile
 }
 
 type offer struct {

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
-	"tideline.example/driftwood/internal/cli"
 	"tideline.example/driftwood/internal/lab/jsonl"
+	"tideline.example/driftwood/internal/text"
 )
 
 type checkCmd struct {
@@ -86,7 +86,7 @@ func (v *verdict) print(w io.Writer) {
 		case len(broken) > 0:
 			fmt.Fprintf(w, "BROKEN     %s: %d of %d cases\n", p, len(broken), v.cases[p])
 			for _, evidence := range broken[:min(5, len(broken))] {
-				fmt.Fprintf(w, "           %s\n", cli.Safe(evidence))
+				fmt.Fprintf(w, "           %s\n", text.Safe(evidence))
 			}
 		case v.cases[p] == 0:
 			fmt.Fprintf(w, "not tried  %s\n", p)
@@ -96,7 +96,7 @@ func (v *verdict) print(w io.Writer) {
 	}
 	fmt.Fprintln(w)
 	for _, what := range slices.Sorted(maps.Keys(v.counts)) {
-		fmt.Fprintf(w, "%9d  %s\n", v.counts[what], cli.Safe(what))
+		fmt.Fprintf(w, "%9d  %s\n", v.counts[what], text.Safe(what))
 	}
 	for _, what := range slices.Sorted(maps.Keys(v.longest)) {
 		fmt.Fprintf(w, "%7.1f s  longest %s\n", v.longest[what].Seconds(), what)
