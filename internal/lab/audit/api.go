@@ -10,7 +10,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"time"
 )
 
 // A line is any object of the local API, as its manual describes them.
@@ -68,18 +67,6 @@ func (a *api) one(ctx context.Context, call string, body []byte) (l line, err er
 		err = json.Unmarshal(data, &l)
 	}
 	return l, err
-}
-
-// insist repeats a call until the daemon is there to answer it.
-func (a *api) insist(ctx context.Context, call string, body []byte) (line, bool) {
-	for {
-		if l, err := a.one(ctx, call, body); err == nil && l.Code != "stopped" {
-			return l, true
-		}
-		if !sleep(ctx, 100*time.Millisecond) {
-			return line{}, false
-		}
-	}
 }
 
 func (a *api) each(ctx context.Context, call string, use func(line)) error {

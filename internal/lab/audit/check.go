@@ -127,6 +127,8 @@ func judge(all []record) *verdict {
 			j.counts["starts of a machine"]++
 		case down:
 			j.counts["processes hit by a "+r.Text]++
+		case noRoom:
+			j.counts["sends repeated because the disk was full"]++
 		case trouble:
 			j.expect(wholeRun, false, "%s: %s", r.Who, r.Text)
 		case searched:

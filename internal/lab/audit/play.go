@@ -13,6 +13,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -36,6 +38,7 @@ type machine struct {
 	fail    context.CancelCauseFunc
 	mu      sync.Mutex
 	records *os.File
+	fullAt  atomic.Int64 // when the disk was last seen full, in Unix milliseconds
 	listing struct {
 		sync.Mutex
 		at    time.Time
@@ -71,6 +74,11 @@ func (c *playCmd) Run(ctx context.Context) error {
 	defer m.fail(nil)
 	m.note(record{Kind: begun, Who: c.Host, Devices: names})
 
+	go func() {
+		for sleep(ctx, 100*time.Millisecond) {
+			m.diskWasFull()
+		}
+	}()
 	var parts []func()
 	for _, r := range s.relays() {
 		if r.host() == c.Host {
@@ -114,6 +122,15 @@ func (m *machine) report(who string, err error) {
 	if err != nil {
 		m.note(record{Kind: trouble, Who: who, Text: err.Error()})
 	}
+}
+
+// diskWasFull looks at the site's disk. It remembers for 3 s, since a device tries a full disk only now and then.
+func (m *machine) diskWasFull() bool {
+	var disk syscall.Statfs_t
+	if syscall.Statfs(m.Dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < 16<<20 {
+		m.fullAt.Store(time.Now().UnixMilli())
+	}
+	return time.Since(time.UnixMilli(m.fullAt.Load())) < 3*time.Second
 }
 
 func (m *machine) time(offset time.Duration) time.Time { return time.Unix(m.Start, 0).Add(offset) }

@@ -22,6 +22,7 @@ const (
 
 	sending  = "sending"  // before the call. Peer, Seq, Sum, Size
 	answered = "answered" // Seq, Version, and either ID and Pos or Code
+	noRoom   = "no_room"  // the call failed on a full disk, and is made again. Text
 	repeated = "repeated" // the same call again. Seq, ID, Pos, Code
 	misused  = "misused"  // the same id with another body. Seq, Code
 	progress = "progress" // an outbox entry changed. ID, State, Relays

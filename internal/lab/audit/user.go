@@ -64,19 +64,35 @@ func (u *user) send(ctx context.Context, done int) {
 		text := body(u.Seed, u.name, seq, m.size)
 		call := fmt.Sprintf("send?to=%s&id=m%d&wait=queued", m.to, seq)
 		u.note(record{Kind: sending, Who: u.name, Peer: m.to, Seq: seq, Sum: sum(text), Size: m.size})
-		answer, ok := u.api.insist(ctx, call, text)
+		answer, ok := u.insist(ctx, call, text)
 		if !ok {
 			return
 		}
 		after, _ := u.api.one(ctx, "status", nil) // the send was decided under no later roster than this
 		u.note(record{Kind: answered, Who: u.name, Seq: seq, ID: answer.ID, Pos: answer.Pos, Code: answer.Code, Text: answer.Error, Version: after.Version})
 		if seq%16 == 0 && answer.Code == "" {
-			if again, ok := u.api.insist(ctx, call, text); ok {
+			if again, ok := u.insist(ctx, call, text); ok {
 				u.note(record{Kind: repeated, Who: u.name, Seq: seq, ID: again.ID, Pos: again.Pos, Code: again.Code})
 			}
-			if other, ok := u.api.insist(ctx, call, append(text, '!')); ok {
+			if other, ok := u.insist(ctx, call, append(text, '!')); ok {
 				u.note(record{Kind: misused, Who: u.name, Seq: seq, Code: other.Code})
 			}
+		}
+	}
+}
+
+// insist repeats a send until the daemon is there to answer it. It takes a failure for no answer only
+// if the kernel agrees that the disk was full.
+func (u *user) insist(ctx context.Context, call string, text []byte) (line, bool) {
+	for {
+		answer, err := u.api.one(ctx, call, text)
+		if answer.Code == "failed" && u.diskWasFull() {
+			u.note(record{Kind: noRoom, Who: u.name, Text: answer.Error})
+		} else if err == nil && answer.Code != "stopped" {
+			return answer, true
+		}
+		if !sleep(ctx, 100*time.Millisecond) {
+			return line{}, false
 		}
 	}
 }
