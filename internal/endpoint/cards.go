@@ -101,12 +101,16 @@ func (e *Endpoint) cardChanged(name string) {
 		e.reviewOwnCard()
 		e.reportStatus()
 	}
-	if s := e.searches[name]; s != nil && e.usableCard(name) != nil {
-		e.endSearch(s, nil)
-	}
+	e.endSearchIfFound(name)
 	if t := e.threads[name]; t != nil && len(t.messages) > 0 {
 		e.address(t)
 		e.proceed(t)
+	}
+}
+
+func (e *Endpoint) endSearchIfFound(name string) {
+	if s := e.searches[name]; s != nil && e.usableCard(name) != nil {
+		e.endSearch(s, nil)
 	}
 }
 
@@ -141,8 +145,12 @@ func (e *Endpoint) takeCards(p *path, f *wire.Cards) {
 
 // found counts a revocation as one relay's denial, as the name may have a new device since.
 func (e *Endpoint) found(p *path, c *card.Card) {
-	if c != nil && c.Revoked {
+	switch {
+	case c == nil:
+	case c.Revoked:
 		e.takeUnknown(p, c.Name)
+	default:
+		e.endSearchIfFound(c.Name) // it may be no news, but a card that a roster has made good again
 	}
 }
 

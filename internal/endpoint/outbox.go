@@ -224,7 +224,7 @@ func (e *Endpoint) markDelivered(t *thread, upTo uint64) {
 		last := e.active[len(e.active)-1]
 		last.place, e.active[t.place] = t.place, last
 		e.active = e.active[:len(e.active)-1]
-		t.metQuota, t.cramped = false, 0
+		t.metQuota, t.cramped, t.reason = false, 0, ""
 		t.card = nil // it is looked at again with the next message
 	}
 }

@@ -38,7 +38,7 @@ func (e *Endpoint) Status() Status {
 	case e.store.Failing() != nil:
 		status.CanSend, status.Cause = false, "this device's disk takes no writes, so it can neither send nor receive: free some space"
 	case standing != card.Active:
-		status.Cause = "this device's enroller is no longer active, so its messages wait: ask an operator to adopt or enrol it again"
+		status.CanSend, status.Cause = false, "this device's enroller is no longer active, so its messages wait: ask an operator to adopt or enrol it again"
 	case status.CutOff:
 		status.Cause = "this device may be cut off: no relays have lately vouched for its roster"
 	}
