@@ -5,6 +5,7 @@ import (
 
 	"tideline.example/driftwood/internal/lab/sim/world"
 	"tideline.example/driftwood/internal/wire"
+	"tideline.example/driftwood/roster"
 )
 
 func TestRevokingASenderStopsUploadsButNotWhatWasSaved(t *testing.T) {
@@ -58,6 +59,9 @@ func TestARetiredEnrollersDevicesReceiveAndSendAgainOnceReissued(t *testing.T) {
 	awaitSettled(n)
 	waiting := from.Send(to, 100)
 	awaitReason(n, wire.EnrollerRetired, waiting)
+	if from.Status().CanSend {
+		t.Error("a retired enroller's device says that it can send")
+	}
 	away.Heal()
 	n.AwaitReceived(minute, saved...)
 	if waiting.Saved {
@@ -276,4 +280,26 @@ func TestMailThatWasRejectedUnderAnOldRosterIsNotShelvedUnderTheNew(t *testing.T
 	to.Hold.Set(false)
 	awaitRoster(n, minute, to)
 	n.AwaitReceived(soon, messages...)
+}
+
+// A thief's roster can void a card, and its successors' bring it back.
+func TestACardThatIsGoodAgainEndsItsSearchAndItsReason(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 2})
+	n.Lossy = true
+	to.Kill()
+	m := from.Send(to, 100)
+	n.AwaitSaved(soon, m)
+	first := n.ChangeEnroller(false)
+	n.Publish()
+	n.PublishCards(from.Reissue())
+	n.Await("the sender to miss the card", minute, func() bool { return m.Outgoing().Reason != "" })
+	n.Sign(func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(first)) })
+	n.Publish()
+	n.Settle()
+	n.AwaitRest()
+	n.Confine(from)
+	next := from.Send(to, 100)
+	if n.Run(second); next.Outgoing().Reason != "" {
+		t.Errorf("new mail is said to wait because %q", next.Outgoing().Reason)
+	}
 }

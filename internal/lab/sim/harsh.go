@@ -17,8 +17,10 @@ import (
 func Harsh(t *testing.T, config Config) *Network {
 	s := newStorm(t, config)
 	s.hot = !s.OneIn(4)
-	if s.Config.Limits == (relay.Limits{}) { // a tiny quota passes one letter in each round trip
-		s.bulk = s.IntN(2) * s.IntN(6)
+	// A tiny quota passes one letter in each round trip, and of saved mail that was lost, in each poll.
+	rare := rareFaults
+	if s.Config.Limits == (relay.Limits{}) {
+		s.bulk, rare = s.IntN(2)*s.IntN(6), slices.Concat(rare, disasters)
 	}
 	if s.OneIn(12) {
 		s.stretch = 3
@@ -28,10 +30,7 @@ func Harsh(t *testing.T, config Config) *Network {
 		chosen = s.some(chosen)
 	}
 	for range 1 + s.IntN(3) {
-		rare := pick(s, rareFaults)
-		for range 1 + len(chosen)/4 {
-			chosen = append(chosen, rare)
-		}
+		chosen = append(chosen, slices.Repeat([]func(*storm){pick(s, rare)}, 1+len(chosen)/4)...)
 	}
 	s.rage(chosen)
 	for _, mend := range s.mends {
@@ -44,6 +43,7 @@ func Harsh(t *testing.T, config Config) *Network {
 		s.exile()
 	}
 	s.calm()
+	s.AwaitRest()
 	return s.Network
 }
 
@@ -60,8 +60,11 @@ type twists struct {
 var rareFaults = []func(*storm){
 	(*storm).restorePair, (*storm).restoreOften, (*storm).restartOften, (*storm).slowWork,
 	(*storm).revoke, (*storm).replaceOften, (*storm).replaceDuringMove, (*storm).enrolLate, (*storm).disownEnroller,
-	(*storm).die, (*storm).loseCell, (*storm).stealRoot,
+	(*storm).die,
 }
+
+// disasters lose saved mail.
+var disasters = []func(*storm){(*storm).loseCell, (*storm).stealRoot}
 
 func (s *storm) backUp(d *Device) Backup {
 	if s.hot {
@@ -205,7 +208,6 @@ func (s *storm) die() {
 	})
 }
 
-// loseCell goes beyond the fault model.
 func (s *storm) loseCell() {
 	s.Lossy = true
 	s.cardsLost = true
@@ -230,7 +232,7 @@ func (s *storm) stealRoot() {
 	if len(s.Relays) >= mostRelays {
 		return
 	}
-	s.Lossy = true
+	s.Lossy, s.cardsLost = true, true // under its roster, relays turn down a newer enroller's cards
 	stolen, thieves := s.Steal()
 	s.anyDevice().Import(stolen)
 	s.mend(func() {

@@ -8,11 +8,13 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/lab/sim/world"
+	"tideline.example/driftwood/internal/wire"
 )
 
 const (
 	rosterBound = 60 * time.Second // P3
 	settleBound = 120 * time.Second
+	restSpan    = 20 * time.Second // longer than any retry takes
 	renewWithin = 20 * time.Minute
 )
 
@@ -134,4 +136,44 @@ func (n *Network) AwaitReceived(limit time.Duration, messages ...*Message) {
 // Holds reports whether all of a message is on the relay's synced disk.
 func (r *Relay) Holds(m *Message) bool {
 	return len(m.letters) > 0 && !slices.ContainsFunc(m.letters, func(l *letter) bool { return !slices.Contains(l.on, r) })
+}
+
+// AwaitRest follows Settle. Each device must count its outbox rightly and, unless a liar stirs them
+// up, those that have nothing left to send must go back to keep-alives alone.
+func (n *Network) AwaitRest() {
+	n.t.Helper()
+	n.Await("each device's counts to match its outbox", settleBound, func() bool {
+		return !slices.ContainsFunc(n.living(), (*Device).miscounts)
+	})
+	if slices.ContainsFunc(n.Relays, func(r *Relay) bool { return !r.Honest() && r.Up() }) {
+		return
+	}
+	var last string
+	lastAt, watch := n.Elapsed(), n.Watch
+	defer func() { n.Watch = watch }()
+	n.Watch = func(from, to *world.Node, f wire.Frame) {
+		watch(from, to, f)
+		switch f.(type) {
+		case *wire.Lookup, *wire.Upload, *wire.Offer, *wire.Want, *wire.Have, *wire.Ack:
+			if d, ok := from.Role.(*Device); ok && !d.Revoked && d.Status().Undelivered == 0 {
+				last, lastAt = fmt.Sprintf("%s sent a %T", d, f), n.Elapsed()
+			}
+		}
+	}
+	if !n.Within(settleBound, func() bool { return n.Elapsed() > lastAt+restSpan }) {
+		n.Failf("the devices do not come to rest: %s at %v\n%s", last, lastAt, n.describe())
+	}
+}
+
+func (d *Device) miscounts() bool {
+	status := d.Status()
+	for _, out := range d.endpoint.Outbox(0, len(d.outbox)) {
+		if out.State < endpoint.Saved {
+			status.Unsaved--
+		}
+		if out.State < endpoint.Delivered {
+			status.Undelivered--
+		}
+	}
+	return status.Unsaved != 0 || status.Undelivered != 0
 }
