@@ -117,11 +117,16 @@ func (f *deskFlags) openFor(ctx context.Context, names []string, cutOff bool) (*
 	if _, missed := errors.AsType[*ops.QuorumError](err); !missed {
 		return e, err
 	}
-	if r := e.bundle.Roster; !cutOff && len(r.Enrollers)+len(r.RetiredEnrollers) > 1 {
+	if !cutOff && !e.alone() {
 		return nil, fmt.Errorf("nothing was done, because another enroller may have given out one of these names: %w\nTry again when the relays answer", err)
 	}
 	cli.Remarkf("Going by the ledger alone, because %v.", err)
 	return e, nil
+}
+
+// alone reports whether no other enroller's cards count, so that the ledger knows them all.
+func (e *enroller) alone() bool {
+	return len(e.bundle.Roster.Enrollers)+len(e.bundle.Roster.RetiredEnrollers) == 1
 }
 
 func (e *enroller) reporting(doing string) ops.Client {

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -113,34 +112,6 @@ func (c *inviteCommand) write(inv *invite.Invitation) error {
 		return err
 	}
 	return os.WriteFile(filepath.Join(c.Out, inv.Name+".txt"), []byte(inv.Text()+"\n"), 0o600)
-}
-
-type redeemCommand struct {
-	deskFlags
-	lockFlag `embed:"" set:"since=once nobody has joined for this long"`
-	jsonFlag
-}
-
-func (*redeemCommand) Help() string {
-	return "It connects out to the relays, so this machine needs no open port. Other commands can use the folder meanwhile.\n\n" +
-		cli.Example("driftwood-ops redeem --dir desk --roster v1.roster")
-}
-
-func (c *redeemCommand) Run(ctx context.Context) error {
-	e, err := c.open(ctx)
-	if err != nil {
-		return err
-	}
-	ctx, extend := c.untilLocked(cli.UntilStopped(ctx))
-	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	return e.client.ServeDesk(ctx, e.bundle, e.Clerk(func(r *desk.Redemption) {
-		if r.Card == nil {
-			log.Warn("refused an invitation", "name", r.Name, "told", r.Refusal.Error())
-		} else if !r.Again {
-			extend()
-			c.print(cardLine{Name: r.Name, Serial: r.Card.Serial}, "%s is enrolled", r.Name) // the ledger has it, should this fail
-		}
-	}), log)
 }
 
 type invitationsCommand struct {
