@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io/fs"
 	"maps"
 	"net/http"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/card"
 	dt "tideline.example/driftwood/internal/devicetest"
+	"tideline.example/driftwood/internal/ops"
 )
 
 func TestFromInitToInboxWithoutADaemon(t *testing.T) {
@@ -110,6 +112,44 @@ func TestAnEmptyVariableMeansTheUsualFolder(t *testing.T) {
 	home, cmd := t.TempDir(), user{t, ""}.command("init", "--name", "amina")
 	cmd.Dir, cmd.Env = t.TempDir(), append(cmd.Env, "HOME="+home, "XDG_CONFIG_HOME="+home, "AppData="+home)
 	contains(t, string(dt.Must(cmd.CombinedOutput())), "The keys are in "+home)
+}
+
+func TestOnlyTheOwnerCanReadTheFolder(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS == "windows" {
+		t.Skip("files there have the permissions of their folder")
+	}
+	n, amina := dt.New(t, 1), user{t, filepath.Join(t.TempDir(), "new")}
+	request := dt.Must(card.ParseRequest([]byte(amina.run(0, "init", "--name", "amina").out)))
+	amina.run(0, "join", file(t, n.Enrol(request)[0].Bytes()))
+	amina.run(0, "send", "bilal", "hello", "--wait", "queued", "--timeout", "0")
+	dt.Check(filepath.WalkDir(amina.dir, func(path string, entry fs.DirEntry, err error) error {
+		if mode := dt.Must(entry.Info()).Mode(); mode.Perm()&0o077 != 0 {
+			t.Errorf("%s has mode %v", path, mode)
+		}
+		return err
+	}))
+}
+
+func TestInboxNamesWhatARestoreLost(t *testing.T) {
+	t.Parallel()
+	n, ctx := dt.Start(t, 1), dt.Context(t)
+	amina, bilal, restored := n.Device("amina"), user{t, n.Folder("bilal")}, user{t, t.TempDir()}
+	dt.Check(os.CopyFS(restored.dir, os.DirFS(bilal.dir)))
+	follower := bilal.start("inbox", "--follow")
+	dt.Must(amina.Wait(ctx, dt.Must(amina.Send(ctx, "bilal", []byte("lost"), "")).Pos, device.Delivered))
+	// A relay that has not seen the acknowledgement would fill the gap.
+	dt.Check(ops.Client{}.Watch(ctx, n.Bundle, false, func(s *ops.Survey) bool {
+		return slices.ContainsFunc(s.Relays, func(r ops.RelayState) bool { return !r.Up || r.Status.Queued > 0 })
+	}))
+	follower.interrupt()
+
+	follower = restored.start("inbox", "--follow")
+	dt.Must(amina.Wait(ctx, dt.Must(amina.Send(ctx, "bilal", []byte("kept"), "")).Pos, device.Delivered))
+	follower.await("Messages from amina are missing after position 0")
+	inbox := restored.run(0, "inbox", "--json")
+	contains(t, inbox.remarks, "Messages from amina are missing after position 0")
+	expect(t, inbox.column("body"), "kept")
 }
 
 func TestNoOutputReplacesAKey(t *testing.T) {

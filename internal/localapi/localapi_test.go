@@ -116,7 +116,16 @@ func TestBadCallsStoreNothing(t *testing.T) {
 	t.Parallel()
 	d := dt.Open(t, dt.New(t, 1).Folder("amina"), device.Options{Offline: true})
 	amina := serve(t, d)
+	alert := func(names, size int) string {
+		a := localapi.Alert{Body: localapi.BodyOf(bytes.Repeat([]byte("x"), size))}
+		for i := range names {
+			a.To = append(a.To, fmt.Sprint("staff", i))
+		}
+		return string(dt.Must(json.Marshal(a)))
+	}
 	for _, c := range []struct{ call, body, code string }{
+		{"POST /v1/alert", alert(localapi.MaxRecipients+1, 1), "bad_request"},
+		{"POST /v1/alert", alert(257, 1<<20), "bad_request"},
 		{"POST /v1/send", "x", "bad_request"},
 		{"POST /v1/send?to=../x", "x", "bad_request"},
 		{"POST /v1/send?to=bilal&wiat=delivered", "x", "bad_request"},
