@@ -86,7 +86,7 @@ func (u *user) send(ctx context.Context, done int) {
 func (u *user) insist(ctx context.Context, call string, text []byte) (line, bool) {
 	for {
 		answer, err := u.api.one(ctx, call, text)
-		if answer.Code == "failed" && u.diskWasFull() {
+		if (answer.Code == "unwritten" || answer.Code == "failed") && u.diskWasFull() {
 			u.note(record{Kind: noRoom, Who: u.name, Text: answer.Error})
 		} else if err == nil && answer.Code != "stopped" {
 			return answer, true
