@@ -55,4 +55,5 @@ It costs a device whose home is blocked up to 43 s to find one relay among many,
 more than 30 s of handshakes, which was then a starting device's deadline. The devices' machines, at
 1,500 to a core, were saturated by their own dials too. The deadline is now 43 s and a relay paces
 handshakes by their measured cost, but that start was not tried again. An overload that outlasts the
-deadline still ends in a rush, because P3 demands one.
+deadline still ends in a rush, because P3 demands one. [A later look](blackout.md) found that relays bear it, and that
+the "never" above comes from a model that turns no handshake away.
