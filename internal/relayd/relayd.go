@@ -71,7 +71,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	d := &daemon{Config: config, porch: newPorch(config.Listener)}
 	defer d.porch.Close()
 	d.Log = cmp.Or(d.Log, slog.New(slog.DiscardHandler))
-	d.FS = cmp.Or(d.FS, realDisk)
+	d.FS = cmp.Or(d.FS, vfs.Default)
 	if d.Clock == nil {
 		d.Clock = live.SystemClock
 	}
