@@ -34,6 +34,9 @@ var epolls atomic.Int32 // open in this process
 func newEpoll() (_ *epoll, err error) {
 	e := &epoll{processors: runtime.GOMAXPROCS(0)}
 	e.runnable[0].Name = "/sched/goroutines/runnable:goroutines"
+	if metrics.Read(e.runnable[:]); e.runnable[0].Value.Kind() != metrics.KindUint64 {
+		return nil, errors.New("this version of Go does not count runnable goroutines") // any metric may be withdrawn
+	}
 	if e.fd, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
 )
 
@@ -25,7 +26,7 @@ const (
 //
 // Handshakes earn no room: their links last, and would keep a grown heap full of holes.
 func (d *daemon) sizeHeap(ctx context.Context) {
-	if os.Getenv("GOGC") != "" {
+	if os.Getenv("GOGC") != "" || readHeap() == (heap{}) {
 		return
 	}
 	debug.SetGCPercent(leastPercent)
@@ -62,6 +63,7 @@ func gcPercent(live, rate uint64) int {
 
 type heap struct{ allocated, live, held uint64 }
 
+// readHeap returns zeros under a version of Go that has withdrawn one of these metrics.
 func readHeap() heap {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"},
@@ -70,6 +72,9 @@ func readHeap() heap {
 		{Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
+	if slices.ContainsFunc(samples, func(s metrics.Sample) bool { return s.Value.Kind() != metrics.KindUint64 }) {
+		return heap{}
+	}
 	value := func(i int) uint64 { return samples[i].Value.Uint64() }
 	return heap{value(0), value(1), value(2) - value(3)}
 }
