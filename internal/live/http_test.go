@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -178,4 +179,22 @@ func TestLinksPassThroughAProxy(t *testing.T) {
 	conn, err := ConnectWith(t.Context(), dial, nil, server.route)
 	must(t, err)
 	checkEcho(t, conn)
+}
+
+// Package http reads the environment once, so this takes a process of its own.
+func TestTheEnvironmentChoosesTheProxy(t *testing.T) {
+	const proxy = "http://proxy.test:3128"
+	if os.Getenv("HTTPS_PROXY") != proxy {
+		child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), "HTTPS_PROXY="+proxy, "NO_PROXY=near.test")
+		if out, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	for address, want := range map[string]bool{"far.test:7443": true, "near.test:7443": false, "127.0.0.1:7443": false, "[::1]:7443": false, "localhost:7443": false} {
+		if got, err := proxyFor(address); err != nil || (got != nil) != want || want && got.String() != proxy {
+			t.Errorf("%s goes through %v, %v", address, got, err)
+		}
+	}
 }

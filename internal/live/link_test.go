@@ -204,6 +204,23 @@ func TestATunnelEndsWithEitherEnd(t *testing.T) {
 	}
 }
 
+func TestAnIdleTunnelIsClosed(t *testing.T) {
+	server := start(t, Config{}, echo)
+	middle, route := carrier(t, server.route)
+	conn := connect(t, route)
+	checkEcho(t, conn)
+	idle := next(t, middle.opened).(*link).tunnel.Load().idle
+	idle.Stop()
+	checkEcho(t, conn)
+	if !idle.Reset(0) {
+		t.Error("traffic did not start the wait afresh")
+	}
+	next(t, server.closed)
+	if _, err := conn.Receive(); err == nil {
+		t.Error("the near end is still open")
+	}
+}
+
 func TestAddressesAreRaced(t *testing.T) {
 	server, impostor := start(t, Config{}, echo), start(t, Config{}, echo)
 	silent, address := listen(t).Addr().String(), server.route.Addresses[0]

@@ -18,7 +18,7 @@ var directDialer = net.Dialer{KeepAlive: -1}
 // DialTCP is the default way to connect: through the proxy that HTTPS_PROXY names, unless
 // NO_PROXY exempts the address or it is a loopback one.
 func DialTCP(ctx context.Context, network, address string) (net.Conn, error) {
-	proxy, err := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: address}})
+	proxy, err := proxyFor(address)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("HTTPS_PROXY: %w", err)
@@ -26,6 +26,10 @@ func DialTCP(ctx context.Context, network, address string) (net.Conn, error) {
 		return directDialer.DialContext(ctx, network, address)
 	}
 	return dialThrough(ctx, proxy, address)
+}
+
+func proxyFor(address string) (*url.URL, error) {
+	return http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: address}})
 }
 
 func dialThrough(ctx context.Context, proxy *url.URL, address string) (net.Conn, error) {
