@@ -16,7 +16,7 @@ import (
 // fault model, after which the senders' own copies must do (rule 14).
 func Harsh(t *testing.T, config Config) *Network {
 	s := newStorm(t, config)
-	s.hot = !s.OneIn(4)
+	s.hot, s.sly = !s.OneIn(4), s.OneIn(3)
 	// A tiny quota passes one letter in each round trip, and of saved mail that was lost, in each poll.
 	rare := rareFaults
 	if s.Config.Limits == (relay.Limits{}) {
@@ -51,6 +51,7 @@ func Harsh(t *testing.T, config Config) *Network {
 type twists struct {
 	bulk      int  // large mail is 2^bulk times as likely
 	stretch   int  // the storm is 2^stretch times as long
+	sly       bool // liars are sly ones
 	hot       bool // devices are backed up while they run
 	disowned  int  // enrollers
 	cardsLost bool
@@ -60,7 +61,7 @@ type twists struct {
 var rareFaults = []func(*storm){
 	(*storm).restorePair, (*storm).restoreOften, (*storm).restartOften, (*storm).slowWork,
 	(*storm).revoke, (*storm).replaceOften, (*storm).replaceDuringMove, (*storm).enrolLate, (*storm).disownEnroller,
-	(*storm).die,
+	(*storm).die, (*storm).notice,
 }
 
 // disasters lose saved mail.
@@ -172,6 +173,22 @@ func (s *storm) enrolLate() {
 	from, d := s.anyDevice(), s.newDevice(fmt.Sprint("d", len(s.Devices)), 1)
 	s.often(func() { s.burst(from, d) })
 	s.later(d.Start)
+}
+
+// notice writes to so many new names that their cards are checked off the loop.
+func (s *storm) notice() {
+	if len(s.Devices) >= 8 {
+		return
+	}
+	from := s.anyDevice()
+	from.Work = s.Between(time.Millisecond, 300*time.Millisecond)
+	for range 18 {
+		d := s.newDevice(fmt.Sprint("d", len(s.Devices)), 1)
+		s.PublishCards(d.Card)
+		s.after(time.Second, func() { from.Send(d, 100) })
+		s.later(d.Start)
+	}
+	s.after(time.Second+s.Between(0, time.Second), pick(s, []func(){s.loseDevice, s.renew, func() { s.crash(from.Node); from.Start() }}))
 }
 
 // disownEnroller voids every card for a while. The new enroller then adopts them all.

@@ -54,6 +54,7 @@ type letter struct {
 	conv    *conversation
 	seq     int
 	tag     tag
+	sent    wire.Letter // as it first left
 	content proof.Content
 	message *Message
 	saved   bool
@@ -139,7 +140,7 @@ func (n *Network) enter(from *Device, f *wire.Upload) {
 	text, err := c.cipher.Open(seq, f.Letter.Body)
 	n.must(err)
 	l := &letter{conv: c, seq: seq, tag: tagOf(f.Letter.Body), content: proof.ContentOf(f.Conv, &f.Letter), message: n.marked(text)}
-	l.since = make(map[*Relay]uint64, 3)
+	l.since, l.sent = make(map[*Relay]uint64, 3), f.Letter
 	if l.message == nil { // a last part that is too short to tell
 		before := c.letters[seq-1]
 		if seq == 1 {

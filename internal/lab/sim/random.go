@@ -50,7 +50,7 @@ func (s *storm) some(kinds []func(*storm)) (chosen []func(*storm)) {
 func (s *storm) rage(chosen []func(*storm)) {
 	length := s.Between(5*time.Second, 80*time.Second) << s.stretch
 	s.span = length / time.Duration(1+s.IntN(4))
-	if s.OneIn(3) {
+	if s.OneIn(3) || s.sly {
 		for _, cell := range s.Bundle.Roster.Cells {
 			s.turn(pick(s, s.Cell(cell.Name)))
 		}
@@ -391,6 +391,10 @@ func (s *storm) whenSafe(r *Relay, strike func(*Relay)) {
 func (s *storm) turnOne() { s.whenSafe(s.busyRelay(), s.turn) }
 
 func (s *storm) turn(r *Relay) {
+	if s.sly {
+		s.turnSly(r)
+		return
+	}
 	modes := []string{pick(s, adversary.Modes)}
 	for _, mode := range adversary.Modes {
 		if mode != modes[0] && s.OneIn(6) {
