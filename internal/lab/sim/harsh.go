@@ -9,6 +9,8 @@ import (
 	"tideline.example/driftwood/internal/card"
 	"tideline.example/driftwood/internal/lab/sim/world"
 	"tideline.example/driftwood/internal/relay"
+	"tideline.example/driftwood/roster"
+	"tideline.example/driftwood/roster/rostertest"
 )
 
 // Harsh is [Random] with what that never does, or too seldom: large mail, backups of running
@@ -61,7 +63,7 @@ type twists struct {
 var rareFaults = []func(*storm){
 	(*storm).restorePair, (*storm).restoreOften, (*storm).restartOften, (*storm).slowWork,
 	(*storm).revoke, (*storm).replaceOften, (*storm).replaceDuringMove, (*storm).enrolLate, (*storm).disownEnroller,
-	(*storm).die, (*storm).notice,
+	(*storm).die, (*storm).notice, (*storm).replaceTwo,
 }
 
 // disasters lose saved mail.
@@ -210,6 +212,23 @@ func (s *storm) disownEnroller() {
 		}
 		s.PublishCards(adopted...)
 	})
+}
+
+// replaceTwo keeps one relay of a cell, which may be its liar. The two that leave are waited for.
+func (s *storm) replaceTwo() {
+	if len(s.Relays) >= mostRelays {
+		return
+	}
+	stays := s.busyRelay()
+	cell, kept, _ := s.Bundle.Roster.Find(stays.Key)
+	s.Logf("the cellmates of %s are replaced", stays)
+	s.Sign(func(r *roster.Roster) {
+		for _, seat := range []int{(kept + 1) % 3, (kept + 2) % 3} {
+			rostertest.Burn(r, r.Version, cell, seat, s.newRelay(stays.Cell).entry)
+			r.Removed[len(r.Removed)-1].Awaited = true
+		}
+	})
+	s.publish()
 }
 
 // die spends a cell's one fault on a relay that never comes back, and that nobody need burn.

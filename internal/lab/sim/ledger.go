@@ -226,6 +226,10 @@ func (n *Network) checkSaved(m *Message, names []string) {
 		n.Failf("rule 7: %s is called saved, and never left its sender", m)
 	}
 	last := m.letters[len(m.letters)-1]
+	proofs := []*letter{last}
+	if last.saved && m.From.restored {
+		proofs = append(proofs, n.lettersThatCallSaved(last)...)
+	}
 	for _, l := range m.letters {
 		l.saved = l.saved || l.conv.first == last.conv.first
 	}
@@ -237,13 +241,28 @@ func (n *Network) checkSaved(m *Message, names []string) {
 	}
 	held, counted := m.From.endpoint.Bundle().Roster, 0
 	for _, seat := range held.Cells[held.Home(m.To)].Relays {
-		if r := n.byKey[seat.Key]; slices.Contains(names, r.Name) && (!r.Honest() || slices.Contains(last.ever, r) && last.since[r] <= held.Version) {
+		r := n.byKey[seat.Key]
+		had := func(l *letter) bool { return slices.Contains(l.ever, r) && l.since[r] <= held.Version }
+		if slices.Contains(names, r.Name) && (!r.Honest() || slices.ContainsFunc(proofs, had)) {
 			counted++
 		}
 	}
 	if counted < 2 {
 		n.Failf("rule 7: %s is called saved by %v, of whom %d are owners that have had it under version %d (%v have had it)", m, names, counted, held.Version, last.ever)
 	}
+}
+
+// lettersThatCallSaved are the later ones of l's chain. A restored sender has forgotten that it saw
+// l saved, and signed so into those, whose receipts prove it to this sender again (rule 8).
+func (n *Network) lettersThatCallSaved(l *letter) (later []*letter) {
+	for _, m := range n.Messages[l.message.Number+1:] {
+		for _, other := range m.letters {
+			if other.conv.first == l.conv.first && m.follows(l.message) {
+				later = append(later, other)
+			}
+		}
+	}
+	return later
 }
 
 const auditEvery = 500 * time.Millisecond
