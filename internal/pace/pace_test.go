@@ -157,3 +157,25 @@ func TestAnOvertakenFlightGetsNoTimeForWhatWasAhead(t *testing.T) {
 		t.Errorf("%d retries were allowed, not %d", retries, want)
 	}
 }
+
+func TestSmallLettersThatKeepTheWindowFullLeaveALargeOneItsShare(t *testing.T) {
+	var w Window
+	var turns Turns[int]
+	var flights []Flight
+	sent := make(map[int]int)
+	turns.Add(wire.MaxPart)
+	turns.Add(400)
+	for range 2000 {
+		turns.Serve(&w, func(size int) (bool, bool) { return true, size <= Small }, func(size int) {
+			flights, sent[size] = append(flights, w.Launch(size, 0)), sent[size]+size
+		})
+		if w.Flying() > 2*leastWindow+wire.MaxPart {
+			t.Fatalf("%d bytes are in flight", w.Flying())
+		}
+		w.Abandon(flights[0])
+		flights = flights[1:]
+	}
+	if large, small := sent[wire.MaxPart], sent[400]; large < small*2/3 || small < large*2/3 {
+		t.Errorf("%d bytes went in large letters, and %d in small ones", large, small)
+	}
+}

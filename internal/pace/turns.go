@@ -1,7 +1,14 @@
 package pace
 
+import "tideline.example/driftwood/internal/wire"
+
 // Turns shares a Window among conversations, a letter each, so a photo holds up no other.
-type Turns[T any] struct{ queue []T }
+type Turns[T any] struct {
+	queue []T
+	// owed counts the bytes of small letters that have passed a full window. Enough of them would
+	// keep it full for good, so a part's worth lets another letter pass too.
+	owed int
+}
 
 // Add gives an item the last turn.
 func (t *Turns[T]) Add(item T) { t.queue = append(t.queue, item) }
@@ -20,9 +27,16 @@ func (t *Turns[T]) Serve(w *Window, peek func(T) (has, small bool), send func(T)
 			continue
 		}
 		t.Add(item)
-		if passed++; small || w.open() {
-			send(item)
-			passed = 0
+		open, before := w.open(), w.flying
+		if passed++; !open && !small && t.owed < wire.MaxPart {
+			continue
+		}
+		send(item)
+		passed = 0
+		if size := w.flying - before; !small {
+			t.owed = max(t.owed-size, 0)
+		} else if !open {
+			t.owed = min(t.owed+size, wire.MaxPart)
 		}
 	}
 }

@@ -156,3 +156,17 @@ func TestLinksThatDieSilentlyAreReplacedInTimeForABurn(t *testing.T) {
 		n.AwaitReceived(minute, m)
 	}
 }
+
+// Rule 15 lets texts pass a photo. They must not hold it up for good.
+func TestAStreamOfTextsThatFillsALinkStarvesNoLargerMessage(t *testing.T) {
+	n, hub, to := start(t, Config{Cells: 1, Devices: 20})
+	hub.Delay, hub.Rate = 50*time.Millisecond, 12_000
+	var stream func()
+	stream = func() {
+		n.After(25*time.Millisecond, stream)
+		hub.Send(n.Devices[2+n.IntN(len(n.Devices)-2)], 400)
+	}
+	stream()
+	n.Run(10 * second)
+	n.AwaitReceived(20*second, hub.Send(to, 12_000))
+}
