@@ -26,7 +26,7 @@ device must hold the newest roster within 60 s, and every message that is owed m
 
 ## Bugs that it found
 
-All are fixed, and each has a script, except 19.
+All are fixed, and each has a script.
 
 | # | What went wrong | Found by | Fix |
 | --- | --- | --- | --- |
@@ -49,6 +49,19 @@ All are fixed, and each has a script, except 19.
 | 17 | "Saved" is shown after the sender's sync, and could name a relay that the device had meanwhile learned was burned. | The checker, on real machines: the simulation judged only the earlier decision | It is taken back, or names nobody if the mail is delivered. The simulation checks both moments. |
 | 18 | A poll that fell while a dead request was pending was skipped, and a device with only a mirror missed P3's minute. | Seeds 397451 and 531110 | The poll is made up when that request fails. |
 | 19 | After a "saved" was taken back, a later letter's receipt was counted for it, from an owner that lacked it. | Seed 377619 | `Back` reaches to what has been shown as saved. |
+| 20 | Letters in flight to a recipient that turned out to be revoked stayed in the sender's window. One photo to a lost phone stopped all of that sender's other mail until it reconnected. | Reading; then harsh seeds, about 6 in 1,000 | They are given up with the card. |
+| 21 | Mail under a disowned enroller's card stayed behind when its mailbox moved, and adopting the card moved nothing. | Reading; then harsh seeds, 9 in 1,000 | Adoption hands it off. |
+| 22 | A recipient that lacked a roster rejected over 256 good letters. Owners took them for garbled, and held them back for ten minutes after the roster came. | Harsh seed 2003218, 1 in 4,000 | A newer roster earns another try. |
+| 23 | Small letters may pass a full window, so a stream of them kept it full. A letter over 1 KiB waited for as long as the link was busy. | The audit, where a pair waited two minutes | Each 4 KiB that passes lets a large letter pass too. |
+| 24 | Mail that was sealed for an impostor, and then for the true device again, arrived twice. We had listed this as a limit. | Reading | Every recipient remembers ids. |
+| 25 | A search for a card never ended if a roster made that card good again, and asked every 8 s. | Reading | It ends at the next answer. |
+
+**Bug 24 was in the lab alone.** Only a device whose card had serial 1 kept no ids, and desks take serials from the clock. So real
+devices already paid for a hash and a row with each message, while the lab's, and so the benchmarks', did not.
+
+**A wrong guess about bug 23:** that second offers lost to fresh mail, since the pairs that starved had met a fault. With no fault
+at all, five letters of 3,000 bytes behind 40 texts a second on a 12 kB/s link were still unsaved after 60 s. They now take 5.5 s.
+The price is paid only on an overloaded link: where one message in ten was large, five texts went from 1.6 s to 4.5 s (one seed each).
 
 **The simulation had hidden bug 16.** Its blocked links tried again every second, and saved within 8 s. With a kernel's doubling
 waits it showed the delay at once. What is left is the sender's slowest retry, 8 s, and the recipient's keep-alive: an idle device
@@ -140,6 +153,37 @@ weighted towards restores. They found bugs 15, 18 and 19, and the third way of 1
 A change to the protocol shifts every seed's timing, so each run met new cases. At one or two bugs in 100,000, fresh seeds
 are likely to find more.
 
+## A second scenario
+
+More seeds of one scenario find less and less: about 15,000 fresh ones found nothing. So we listed what `Random` never does, and wrote
+`Harsh` from that list. Its first 1,000 seeds met bugs 20 and 21, which 1,100,000 random ones could not have.
+
+| `Random` | `Harsh` adds |
+| --- | --- |
+| replaces every phone that it revokes | revocation for good, many replacements in a row, one during a move, names that are enrolled late |
+| restarts a device to back it up, and restores one backup | backups of a running device; any of many, with any clock |
+| sends large mail 8 times in 100 | up to always; and a notice to 18 new names |
+| heals every fault within 80 s | storms of up to 11 minutes; a relay that stays dead; a device left with one relay of any cell |
+| retires an enroller | disowns it |
+| keeps to the fault model | loses whole cells, and has the root stolen. Only order, exactly-once and the senders' own copies are then checked. |
+| has liars that drop all frames of a kind, or replay the last 64 | ones that choose by peer, keep everything, and hand in any letter that was ever uploaded |
+| ends when mail is delivered | also checks the counts in each device's status, and that devices come to rest |
+
+We expected most from backups of running devices and from the sly liars. Neither found a bug.
+
+**A false alarm.** In seed 2043676 a restored sender called a letter saved on the receipt of an owner that had only a later one. That
+is sound: the sender's earlier life had seen the letter saved, and signed so into the later one. The ledger now accepts such a receipt,
+only from a restored sender and for a letter that it has already seen truly saved. Owners could have withheld it, but only within one
+conversation, and the answer was true.
+
+**Left as it is.** If a cell loses saved mail, and later mail fills the quota there, the sender uploads its whole backlog at each poll and
+gets one letter through, every 4 s (seed 2013401). Receipts for the later letters hide the refusals. It takes a loss beyond the fault model
+and a full quota, and loses nothing, so `Harsh` does not combine the two. Nor does it send bulk through a tiny quota, which passes one
+letter in each round trip and so misses the 120 s.
+
+A conversation could end early so that a message under 256 KiB never runs into the next, which would keep a phone's thief from spoiling
+it. That narrows a limit without closing it, and we did not build it.
+
 ## Running it
 
 Seeds 1 to 100,000 took 17.5 minutes on 12 cores of a busy machine, at commit 430c35c. All but one passed. Seed 49816 was the second
@@ -149,4 +193,5 @@ case of bug 4, and passes since that was fixed. A change to the protocol gives e
 go test ./internal/lab/sim                                               # scripts and 60 seeds
 go test ./internal/lab/sim -run Random -seeds 100000 -workers 12 -timeout 0
 go test ./internal/lab/sim -run Random -seed 4711 -seeds 1 -story -v     # replay; -frames adds every frame
+go test ./internal/lab/sim -run Harsh -seeds 10000 -workers 12 -timeout 0   # the second scenario
 ```

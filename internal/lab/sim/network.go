@@ -1,5 +1,6 @@
 // Package sim runs the real relay and device code in a simulated world, and checks the network's
-// promises at every step. A test scripts what happens, or lets a seed draw it with [Random].
+// promises at every step. A test scripts what happens, or lets a seed draw it with [Random]
+// or [Harsh].
 //
 //	go test ./internal/lab/sim -run Random -seeds 100000 -workers 12 -timeout 0
 //	go test ./internal/lab/sim -run Random -seed 4711 -seeds 1 -story -v
