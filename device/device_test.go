@@ -107,6 +107,19 @@ func TestQueuedMailOutlastsARestart(t *testing.T) {
 	}
 }
 
+func TestARepeatReportsTheFirstMessageEvenToAnUnknownName(t *testing.T) {
+	t.Parallel()
+	n, ctx := dt.Start(t, 1), dt.Context(t)
+	amina := n.Device("amina")
+	first := dt.Must(amina.Send(ctx, "nobody", []byte("hello"), "key"))
+	if err := amina.Lookup(ctx, "nobody"); !errors.Is(err, device.ErrUnknownName) {
+		t.Fatal(err)
+	}
+	if again, err := amina.SendChecked(ctx, "nobody", []byte("hello"), "key", dt.Patience); err != nil || again.ID != first.ID {
+		t.Errorf("the repeat gave %+v, %v", again, err)
+	}
+}
+
 func TestARestoredDeviceReportsItsGap(t *testing.T) {
 	t.Parallel()
 	n, ctx := dt.Start(t, 1), dt.Context(t)

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -120,7 +121,10 @@ func (d *Device) SendChecked(ctx context.Context, to string, body []byte, key st
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if err := d.ask(asking, to); errors.Is(err, ErrUnknownName) {
-		return Outgoing{}, err
+		// A repeat reports the first message, which may have been queued when nobody could be asked.
+		if repeat, stopped := read(d, func() bool { return d.core.SentUnder(key) }); !repeat {
+			return Outgoing{}, cmp.Or(stopped, err)
+		}
 	}
 	return d.Send(ctx, to, body, key)
 }

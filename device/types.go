@@ -15,7 +15,8 @@ type (
 	// at both ends; From; Sent, by the sender's clock; and Body.
 	Incoming = endpoint.Incoming
 	// Outgoing is a message in the outbox: its Pos, ID, To, State, Sent and Size, the Relays
-	// whose receipts counted, and the Reason why it waits, if one is known.
+	// whose receipts counted (only in the event that reports Saved), and the Reason why it
+	// waits, if one is known.
 	Outgoing = endpoint.Outgoing
 	// State is how far an outgoing message has come.
 	State = endpoint.State

@@ -67,6 +67,11 @@ func (e *Endpoint) Send(to string, body []byte, key string, done func(Outgoing, 
 	})
 }
 
+// SentUnder reports whether a message was sent under the key.
+func (e *Endpoint) SentUnder(key string) bool {
+	return key != "" && e.store.Get(record.Key(sendKeysTable, key)) != nil
+}
+
 func (e *Endpoint) mayAccept(to string, body []byte, key string) error {
 	switch {
 	case len(body) > MaxBody:
