@@ -165,7 +165,7 @@ More seeds of one scenario find less and less: about 15,000 fresh ones found not
 | sends large mail 8 times in 100 | up to always; and a notice to 18 new names |
 | heals every fault within 80 s | storms of up to 11 minutes; a relay that stays dead; a device left with one relay of any cell |
 | retires an enroller | disowns it |
-| keeps to the fault model | loses whole cells, and has the root stolen. Only order, exactly-once and the senders' own copies are then checked. |
+| keeps to the fault model | loses whole cells, and has the root stolen. The relays' disks are then not audited, and only mail whose sender still has it is owed. |
 | has liars that drop all frames of a kind, or replay the last 64 | ones that choose by peer, keep everything, and hand in any letter that was ever uploaded |
 | ends when mail is delivered | also checks the counts in each device's status, and that devices come to rest |
 

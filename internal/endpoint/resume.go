@@ -73,4 +73,5 @@ func (e *Endpoint) reviewThreads(old *roster.Roster) {
 		}
 		e.hurry(t)
 	}
+	e.pump() // a card that is now void has left room in the window
 }

@@ -303,3 +303,29 @@ func TestACardThatIsGoodAgainEndsItsSearchAndItsReason(t *testing.T) {
 		t.Errorf("new mail is said to wait because %q", next.Outgoing().Reason)
 	}
 }
+
+func TestARosterThatVoidsARecipientsCardLetsOtherMailGoOn(t *testing.T) {
+	n, from, to := start(t, Config{Cells: 1})
+	void := bystander(n, from, to)
+	n.ChangeEnroller(true)
+	n.Publish()
+	n.PublishCards(from.Reissue(), to.Reissue())
+	n.Run(soon)
+	awaitDelivered(n, from.Send(void, 100))
+	awaitDelivered(n, from.Send(to, 100))
+	to.Kill()
+	n.AwaitSaved(soon, from.Send(to, 100))
+	n.Run(20 * minute) // so that its next poll is far off
+
+	// The first photo fills the window, on a link so slow that nothing is late.
+	from.Delay = 2 * second
+	n.Run(3 * minute)
+	from.Send(void, 100_000)
+	photo := from.Send(to, 10_000)
+	n.Run(second / 2)
+	from.Import(n.Sign(func(r *roster.Roster) { r.RetiredEnrollers = nil }))
+	n.Run(second / 2)
+	if len(photo.letters) == 0 {
+		t.Error("the second photo has not begun to leave")
+	}
+}
