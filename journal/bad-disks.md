@@ -38,5 +38,16 @@ become a crash loop, and the relay could not even deliver the mail whose deletio
 everything twice would double a phone's syncs. Refusing to open would cost the whole inbox for the sake of one commit.
 So `Open` fails once, says what may be lost, and mends the page. It cannot tell which of the two pages was the newer.
 
+**A failed sync in bbolt.** If the sync of a meta page fails, bbolt's rollback reads its list of free pages from that very
+page, so the retry may overwrite the commit before. Linux never writes the page again. A test that puts the older page
+back, as the kernel may, ended in "page 2 already freed". Reopening would mend it too, but lets go of the file's lock and
+of its readers. Instead the next commit first writes and syncs both meta pages as the failure left them. A restart in
+between forgets that.
+
+**Other file systems.** We ran the `demo` workload, cut to one cell, on ext4 (4 KiB sectors, and `data=journal`), ext3,
+XFS (4 and 16 KiB sectors), btrfs, overlayfs, tmpfs and ramfs. The log's fall-back from `O_DIRECT` needed no change. Reading
+for those runs found two faults, which were fixed first: a file system that reports no blocks passed for full, and one
+without `fallocate` never got a ballast. These runs cut no power. ZFS and NFS were not at hand.
+
 **Limits that remain.** In a bbolt file over 64 MiB, or one that is damaged while it is open, the walk and the sum do
 not help: a damaged page can hide keys, show old ones, or send bbolt round a loop.

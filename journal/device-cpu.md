@@ -21,6 +21,27 @@ In a real run the gain is smaller, since each operation starts with cold caches:
 took 80 to 95 µs, against about 110. Expanding the enroller's key would save 6 µs of the 51, and we
 left that.
 
+### Why voi stays
+
+Before the first release we looked for a better-kept library of nearly the same speed. Medians of three, in µs:
+
+| | curve25519-voi | Best of the standard library, circl and filippo.io/edwards25519 |
+| --- | ---: | ---: |
+| Sign | 18 | 36 |
+| Verify | 50 | 82 |
+| Verify, for each of 64 in a batch | 15 | none has batches |
+| The same, of 512 | 12 | |
+| An X25519 public key | 11 | 17 |
+
+Batches are what let a relay [refill](refilling.md) and [take in a fleet's cards](cards-at-scale.md) on two cores. Building
+them on filippo.io/edwards25519 would mean a verifier of our own, which is worse than an old one.
+
+So tests hold it instead. They used to compare only honest keys and signatures, with one bit flipped.
+`FuzzVerifyIsZIP215` now signs with points outside the prime-order group, and compares single and batch checks with ZIP 215's
+equation on filippo.io/edwards25519. Whatever the standard library accepts must pass too. The tests pass with voi's
+assembly, with its portable code on 64 and 32 bits, and on Go 1.27 and 1.28rc1. Its signatures are the standard library's
+byte for byte, and only `internal/curve` imports it, so it can be replaced with no change on the wire.
+
 ## The rest
 
 | Change | What it had cost a message |

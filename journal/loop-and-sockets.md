@@ -34,6 +34,17 @@ before the storm.
 smaller frame limit for strangers would break P3. Each class has a budget for unfinished frames and unsent bytes, and
 its greediest link is closed when that is spent.
 
+That budget missed two places, which we found by reading `crypto/tls` and our own reader, and then showed in tests.
+
+- After the handshake TLS still gathers a "certificate" message of up to 256 KiB before it refuses it. A link now ends if
+  17 KiB, more than any one record, bring no text.
+- A reader decoded 32 KiB at once, and then handed a stranger's frames over eight at a time. Decoded, they can be 24 times
+  their size. Charging each link for the worst case would have closed busy honest ones, so a stranger's bytes are now
+  decoded 1 KiB at a time.
+
+For 2,048 strangers the two came to 0.5 and 1.5 GiB, by arithmetic, where the budget is 16 MiB. TLS's own buffers and one
+read, about 100 KiB a link at worst, are still outside it.
+
 ## Closing is not the end of sending
 
 After `close` the kernel goes on sending what it holds. In a test, a relay that had stopped reading collected 4 MB of
@@ -41,4 +52,15 @@ letters after the device had closed the link, as it does at a burn. The simulati
 of writes sees nothing wrong, so neither showed it. A link that has carried uploads now ends with a reset.
 
 Other links close as before, and so do all when the host stops, so that a command's last acknowledgement still leaves.
-What a relay has already taken into a tunnel still reaches the far end.
+What a relay has already taken into a tunnel still reaches the far end. A link through a proxy that speaks TLS was
+missed at first, since its socket lay one layer further down.
+
+## A mirror that says "unchanged"
+
+To save bytes a host sends back the `ETag` or the date of a mirror's last answer. It kept those of any answer. So one page
+from a hotel's portal, dated today, made a stock web server call yesterday's new roster unchanged, until the next was
+published. Someone on the path could have done the same on purpose, with a date years ahead.
+
+Keeping them only for the roster that the device holds would download a stale mirror's file at every poll. A time limit
+would download the recovery addresses' every three hours. So they are kept only for a body that has a roster's shape, and
+for twenty answers. A portal now costs nothing, and a forger of plain HTTP ten minutes of a sweep after leaving the path.

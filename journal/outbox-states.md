@@ -28,4 +28,5 @@ loopback six in ten already arrive within 0.1 ms of each other, and on field lin
 trip apart.
 
 Rule 7 is still judged at the moment of the decision, since a new roster may arrive during the sync.
-The endpoint marks that moment with `Vouched`, an event that apps never see.
+The endpoint marks that moment with `Vouched`, an event that apps never see. It stays in the shipped code, since the
+simulation could otherwise check the owners' disks only a sync later, by when a false "saved" may have become true.

@@ -47,8 +47,24 @@ The third processor came first, and we missed its price for a while. A log of th
 nearly every collection: two idle mark workers and the poller shared two cores, in the kernel's time slices. Locking the
 poller to a thread did not help, nor did a short slice for that thread.
 
-We chose the hint, though it needs `runtime.entersyscallblock` through a link name. Go has promised to keep that.
-Wider gaps work only while each is longer than the monitor takes to back off, which a slow disk or a heavy load undoes.
+We first chose the hint (6101a9c), though it needs `runtime.entersyscallblock` through a link name. We expected a heavy
+load to undo what wider gaps gain. Commits later moved to 8 ms apart for [another reason](commit-log.md), and we
+measured again, alternating the two builds in runs of 10 to 12 s. CPU µs a message, median and range:
+
+| Messages a second, and cores a relay | Runs of each | With the hint | Without |
+| --- | ---: | ---: | ---: |
+| 200, two | 4 | 2,635 (2,050 to 2,767) | 2,768 (2,693 to 2,938) |
+| 2,000, two | 4 | 572 (551 to 610) | 575 (476 to 585) |
+| 2,000, one | 3 | 513 (510 to 556) | 534 (482 to 590) |
+| 10,000, two | 4 | 240 (182 to 259) | 232 (222 to 239) |
+
+The machine was too busy to show less than about 5%, so we also read the monitor's own time from the kernel. At 2,000 a
+second it took 5 to 7 ms of each second with the hint and 11 to 12 without, of the relay's 330 to 380. At 10,000 it took
+7 and 8. So the guess about load was wrong, and the hint is gone (439200e). We did not measure a slow disk.
+
+The name is still there in Go 1.27 and 1.28rc1, marked as not to be removed. But nothing promises what may run between it
+and `exitsyscall`, and a mistake there would corrupt memory. A timer slack of 250 µs, which needs no such trick, gave
+520 to 599 µs, and was not kept either.
 
 ## Memory
 
