@@ -243,7 +243,7 @@ func TestMailSealedForAnImpostorAndThenForTheTrueDeviceAgainArrivesOnce(t *testi
 	n, from, to := start(t, Config{Cells: 2})
 	awaitDelivered(n, from.Send(to, 100))
 	tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if news, ok := f.(*wire.Delivered); ok && !to.Revoked && n.Bundle.Roster.Version == 1 {
+		if news, ok := f.(*wire.Delivered); ok && n.Bundle.Roster.Version == 1 {
 			news.Mark.Token[0]++
 		}
 		return 0
