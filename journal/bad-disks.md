@@ -49,5 +49,8 @@ XFS (4 and 16 KiB sectors), btrfs, overlayfs, tmpfs and ramfs. The log's fall-ba
 for those runs found two faults, which were fixed first: a file system that reports no blocks passed for full, and one
 without `fallocate` never got a ballast. These runs cut no power. ZFS and NFS were not at hand.
 
+We also failed the disk beneath the file system, by filling the tmpfs that held a sparse image of ext4, XFS or btrfs. Both
+stores refused commits, took them again once there was room, and after a remount held exactly those that they had confirmed.
+
 **Limits that remain.** In a bbolt file over 64 MiB, or one that is damaged while it is open, the walk and the sum do
 not help: a damaged page can hide keys, show old ones, or send bbolt round a loop.
