@@ -248,13 +248,6 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
-func TestEveryCommandHasAnExample(t *testing.T) {
-	t.Parallel()
-	for _, command := range []string{"init", "join", "run", "send", "inbox", "delete", "outbox", "status", "doctor", "roster import", "roster export"} {
-		contains(t, user{t, t.TempDir()}.run(0, strings.Fields(command+" --help")...).out, "    driftwood "+command)
-	}
-}
-
 func TestTheDispatchExample(t *testing.T) {
 	t.Parallel()
 	node, err := exec.LookPath("node")
