@@ -11,8 +11,6 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tideline.example/driftwood/internal/browsertest"
-	"tideline.example/driftwood/internal/card"
-	"tideline.example/driftwood/internal/desk"
 	"tideline.example/driftwood/internal/localweb"
 	"tideline.example/driftwood/internal/ops"
 	"tideline.example/driftwood/internal/ops/opstest"
@@ -23,7 +21,7 @@ func TestABurnAsTheOperatorSeesIt(t *testing.T) {
 	n := opstest.New(t, 3)
 	first, client := n.Bundle, ops.Client{Key: n.Enroller, Patience: opstest.Patience}
 	amina, bilal := opstest.Identity("amina"), opstest.Identity("bilal")
-	cards := desk.IssueAll("tideline", n.Enroller, []*card.Request{amina.Public(), bilal.Public(), opstest.Identity("chen").Public()})
+	cards := n.Issue(amina, bilal, opstest.Identity("chen"))
 	if err := client.PublishCards(t.Context(), first, cards); err != nil {
 		t.Fatal(err)
 	}

@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math"
@@ -49,13 +48,6 @@ func serialAfter(old *card.Card, now time.Time) (uint64, error) {
 		return 0, errSerial
 	}
 	return max(serial, old.Serial+1), nil
-}
-
-// IssueAll signs a first card for each request, on all cores, and records nothing.
-func IssueAll(network string, enroller ed25519.PrivateKey, requests []*card.Request) []*card.Card {
-	cards := make([]*card.Card, len(requests))
-	inParallel(len(cards), func(i int) { cards[i] = card.Issue(network, enroller, requests[i], 1) })
-	return cards
 }
 
 // sign signs drafts in place and records them.

@@ -91,12 +91,11 @@ func (l liar) replace(t *testing.T, c ops.Client, relay *opstest.Relay) ops.Clie
 }
 
 func issue(n *opstest.Network, count int) (cards []*card.Card, names []string) {
-	var requests []*card.Request
 	for i := range count {
 		names = append(names, fmt.Sprintf("device-%04d", i))
-		requests = append(requests, opstest.Identity(names[i]).Public())
+		cards = append(cards, n.Issue(opstest.Identity(names[i]))...)
 	}
-	return desk.IssueAll("tideline", n.Enroller, requests), names
+	return cards, names
 }
 
 func TestTheVerdictOnAReplacedCellOutlivesItsRelays(t *testing.T) {
@@ -256,7 +255,7 @@ func TestCardsNeedTwoHomeRelays(t *testing.T) {
 func TestDevicesAreNamedOnlyToAnEnroller(t *testing.T) {
 	n, c := start(t, 1)
 	first, frozen, fresh := n.Bundle, opstest.Identity("frozen"), opstest.Identity("fresh")
-	cards := desk.IssueAll("tideline", n.Enroller, []*card.Request{frozen.Public(), fresh.Public(), opstest.Identity("unheard").Public()})
+	cards := n.Issue(frozen, fresh, opstest.Identity("unheard"))
 	if err := c.PublishCards(t.Context(), n.Sign(nil), cards); err != nil {
 		t.Fatal(err)
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/card"
-	"tideline.example/driftwood/internal/desk"
 	"tideline.example/driftwood/internal/devicedir"
 	"tideline.example/driftwood/internal/durable"
 	"tideline.example/driftwood/internal/lab/run/child"
@@ -116,20 +115,18 @@ func (d *driftwood) start(ctx context.Context) error {
 }
 
 func (d *driftwood) issueCards() (cards []*card.Card, identities []*card.Identity, err error) {
-	identities, requests := make([]*card.Identity, d.deviceCount()), make([]*card.Request, d.deviceCount())
+	cards, identities = make([]*card.Card, d.deviceCount()), make([]*card.Identity, d.deviceCount())
+	enroller := d.plan.Seed.EnrollerKey()
 	err = d.eachPack(func(m *member, first int) (err error) {
 		for i, device := range m.pack.Devices {
 			if identities[first+i], err = d.plan.Seed.Identity(device); err != nil {
 				return err
 			}
-			requests[first+i] = identities[first+i].Public()
+			cards[first+i] = card.Issue(plan.Network, enroller, identities[first+i].Public(), 1)
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	return desk.IssueAll(plan.Network, d.plan.Seed.EnrollerKey(), requests), identities, nil
+	return cards, identities, err
 }
 
 // eachPack runs a job for each pack, with the place of its first device among this machine's.

@@ -121,6 +121,14 @@ func Identity(name string) *card.Identity {
 	return id
 }
 
+// Issue signs a first card for each device, and publishes none.
+func (n *Network) Issue(devices ...*card.Identity) (cards []*card.Card) {
+	for _, id := range devices {
+		cards = append(cards, card.Issue(n.Bundle.Roster.Network, n.Enroller, id.Public(), 1))
+	}
+	return cards
+}
+
 // Appear connects a device to its home relays under roster b. It then takes no newer roster, as
 // if it were frozen, and stays until the test ends.
 func (n *Network) Appear(id *card.Identity, c *card.Card, b *roster.Bundle) {
