@@ -134,6 +134,7 @@ func BenchmarkYear(b *testing.B) {
 		return float64(stats.HeapAlloc)
 	}
 
+	empty := heap()
 	pairs := func() (pairs int) {
 		r, h, stop := start()
 		defer stop()
@@ -156,7 +157,6 @@ func BenchmarkYear(b *testing.B) {
 		var r *Relay
 		var h *live.Host
 		var stop func()
-		empty := heap()
 		timed("start-ms", func() { r, h, stop = start() })
 		b.ReportMetric((heap()-empty)/float64(pairs), "B/pair")
 		timed("collect-ms", runtime.GC)
