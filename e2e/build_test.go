@@ -12,8 +12,6 @@ import (
 
 const module = "tideline.example/driftwood"
 
-var shipped = []string{"driftwood", "driftwood-relay", "driftwood-root", "driftwood-ops"}
-
 // scratch holds what is built once for all the tests.
 var scratch string
 
@@ -49,14 +47,4 @@ func inCheckout(t *testing.T, env []string, args ...string) string {
 		t.Fatalf("%s: %v\n%s%s", args, err, out, &remarks)
 	}
 	return string(out)
-}
-
-// need skips a test whose tool is missing, except in CI, which installs them all.
-func need(t *testing.T, tools ...string) {
-	t.Helper()
-	for _, tool := range tools {
-		if _, err := exec.LookPath(tool); err != nil && os.Getenv("CI") == "" {
-			t.Skip(err)
-		}
-	}
 }

@@ -27,15 +27,11 @@ type network struct {
 // newNetwork starts three relays, and enrols devices without starting them.
 func newNetwork(t *testing.T, programs string, devices ...string) *network {
 	n := &network{site: newSite(t, programs), version: 1, relays: map[string]*daemon{}}
-	n.write("passphrase", "a rehearsal's passphrase\n")
-	var successors string
-	for _, key := range []string{"s1", "s2", "s3"} {
-		successors += " --successor " + n.run("driftwood-root keygen --out %s.key"+unlocked, key)
-	}
-	n.fingerprint = n.run("driftwood-root init --dir root --network tideline%s"+unlocked, successors)
+	n.copyKeys(programs)
+	n.fingerprint = strings.TrimSpace(n.read("fingerprint"))
 
 	seated := []string{"c01-a", "c01-b", "c01-c"}
-	plan := fmt.Sprintf("enrollers = [%q]\n\n[[cell]]\nname = \"c01\"\nrelays = [\n", n.run("driftwood-ops enroller --dir desk"+unlocked))
+	plan := fmt.Sprintf("enrollers = [%q]\n\n[[cell]]\nname = \"c01\"\nrelays = [\n", strings.TrimSpace(n.read("enroller")))
 	for _, name := range seated {
 		plan += fmt.Sprintf("  { name = %q, key = %q, addresses = [%q] },\n", name, n.initRelay(name), n.address(name))
 	}

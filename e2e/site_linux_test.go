@@ -21,6 +21,18 @@ import (
 // patience bounds every wait. It catches a hang, and says nothing of speed.
 const patience = 5 * time.Minute
 
+var shipped = []string{"driftwood", "driftwood-relay", "driftwood-root", "driftwood-ops"}
+
+// need skips a test whose tool is missing, except in CI, which installs them all.
+func need(t *testing.T, tools ...string) {
+	t.Helper()
+	for _, tool := range tools {
+		if _, err := exec.LookPath(tool); err != nil && os.Getenv("CI") == "" {
+			t.Skip(err)
+		}
+	}
+}
+
 var buildPrograms sync.Once
 
 // programs returns a folder with the shipped programs. Under the race

@@ -75,8 +75,6 @@ func (n *network) succeed(dir, flags string, version int) {
 // steal signs the last version of a root's range, dated 2100, and runs the relays that it lists.
 func (n *network) steal(dir string) (relays []string) {
 	n.Helper()
-	passphrase, err := (&keyfile.Flags{PassphraseFile: filepath.Join(n.dir, "passphrase")}).Ask("the root key")
-	n.must(err)
 	root, err := keyfile.Load(filepath.Join(n.dir, dir, "root.key"), keyfile.Root, passphrase)
 	n.must(err)
 	good, err := roster.Parse([]byte(n.read(n.roster())))

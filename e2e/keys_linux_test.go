@@ -1,0 +1,49 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+
+	"tideline.example/driftwood/internal/keyfile"
+)
+
+var passphrase = keyfile.Passphrase{Text: "a rehearsal's passphrase", WorkFactor: 2}
+
+// madeKeys holds a folder of keys for each folder of programs.
+var madeKeys = struct {
+	sync.Mutex
+	by map[string]string
+}{by: map[string]string{}}
+
+// copyKeys gives the site successors, a root and an enroller. Each use of a key file costs a second
+// of scrypt, so the programs make them once, and they are locked again with less. The runbooks'
+// test pays in full.
+func (s *site) copyKeys(programs string) {
+	madeKeys.Lock()
+	defer madeKeys.Unlock()
+	if dir := madeKeys.by[programs]; dir != "" {
+		s.run("cp -a %q/. .", dir)
+		return
+	}
+
+	s.write("passphrase", passphrase.Text+"\n")
+	var successors string
+	for _, name := range []string{"s1.key", "s2.key", "s3.key"} {
+		successors += " --successor " + s.run("driftwood-root keygen --out %s"+unlocked, name)
+		s.lockCheaply(name, keyfile.Successor)
+	}
+	s.run("driftwood-root init --dir root --network tideline%s >fingerprint"+unlocked, successors)
+	s.lockCheaply("root/root.key", keyfile.Root)
+	s.run("driftwood-ops enroller --dir desk >enroller" + unlocked)
+	s.lockCheaply("desk/enroller.key", keyfile.Enroller)
+	madeKeys.by[programs] = s.run(`kept=$(mktemp -dp %q); cp -a . "$kept"; echo "$kept"`, scratch)
+}
+
+func (s *site) lockCheaply(name string, kind keyfile.Kind) {
+	path := filepath.Join(s.dir, name)
+	key, err := keyfile.Load(path, kind, passphrase)
+	s.must(err)
+	s.must(os.Remove(path))
+	s.must(keyfile.Create(path, kind, key, passphrase))
+}
