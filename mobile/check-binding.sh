@@ -14,7 +14,7 @@ cd "$scratch"
 go mod init app
 go mod edit -require "$module@v0.0.0" -replace "$module=$root"
 cp "$root/go.sum" .
-export GOFLAGS=-mod=mod
+export GOFLAGS="${GOFLAGS:-} -mod=mod"
 go get -tool golang.org/x/mobile/cmd/gobind@v0.0.0-20261011034528-197770444867
 go tool gobind -lang=go,java,objc -outdir out "$module/mobile"
 

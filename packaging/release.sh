@@ -36,7 +36,7 @@ for target in "${targets[@]}"; do
 		-ldflags "-s -w -X tideline.example/driftwood/internal/cli.Version=$VERSION" "${shipped[@]}"
 	cat >"$PROGRAMS/THIRD-PARTY-NOTICES.txt" <<<"$notices"
 	if [[ $target == linux/* ]]; then
-		go tool -modfile=.ci/tools.mod nfpm package --config packaging/debian/nfpm.yaml \
+		CGO_ENABLED=0 GOFLAGS=-trimpath go tool -modfile=.ci/tools.mod nfpm package --config packaging/debian/nfpm.yaml \
 			--target "$out/driftwood_${VERSION}_$ARCH.deb" >&2
 	fi
 done
