@@ -40,7 +40,7 @@ func mainJob(t *testing.T, programs string) {
 
 	// The burned relay keeps running, as a seized one would.
 	n.write("chatter.sh", `for ((i = 1; ; i++)); do
-		[[ -e enough ]] && { echo $((i - 1)) >count.new; mv count.new count; sleep 1d; }
+		[[ -e enough ]] && { echo $((i - 1)) >count.new; mv count.new count; exec sleep 1d; }
 		driftwood send --dir amina bilal "report $i"
 	done`)
 	n.start("bash -e chatter.sh")

@@ -59,6 +59,7 @@ func TestSuccessionWinsBackDevicesFromAThief(t *testing.T) {
 		n.start("driftwood-relay run --dir %s --listen %s", name, n.address(name))
 	}
 	n.start("driftwood run --dir chen --gossip-listen %s", n.address("chen"))
+	n.awaitConnections("chen", honest...) // or bilal may hand it the thief's roster first, and nobody has the news
 	n.start("driftwood run --dir bilal --neighbour %s", n.address("chen"))
 	backAndSending("bilal")
 	n.awaitInbox("chen", "from amina", "from bilal")
