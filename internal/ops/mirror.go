@@ -49,6 +49,7 @@ func (m *Mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 		w.Header().Set("Cache-Control", "no-cache")
 		w.Header().Set("ETag", b.ETag())
+		r.Header.Del("Range") // a part of a roster is of no use, and thousands of parts are costly to serve
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(b.Bytes()))
 	case http.MethodPut:
 		m.receive(w, r)

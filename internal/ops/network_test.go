@@ -345,6 +345,17 @@ func TestAMirrorShowsANewKeyRecordToThoseWhoHoldItsRoster(t *testing.T) {
 	}
 }
 
+func TestAMirrorServesOnlyWholeRosters(t *testing.T) {
+	cells, _ := rostertest.Cells(rand.Reader, 1)
+	held := rostertest.New(rand.Reader, "tideline").Sign(roster.Roster{Cells: cells, Version: 1})
+	ask, answer := httptest.NewRequest("GET", "/", nil), httptest.NewRecorder()
+	ask.Header.Set("Range", "bytes=0-0,2-2,4-4")
+	ops.NewMirror(held).ServeHTTP(answer, ask)
+	if answer.Code != http.StatusOK || !bytes.Equal(answer.Body.Bytes(), held.Bytes()) {
+		t.Errorf("status %d, with %q", answer.Code, answer.Body)
+	}
+}
+
 func TestInvitationsAreRedeemedThroughRelays(t *testing.T) {
 	n, c := start(t, 2)
 	d, err := desk.Open(t.TempDir(), n.Enroller)
