@@ -31,3 +31,35 @@ was installed, installed again and purged in a fresh Debian 12 root.
 
 The expiry alert takes the earliest date among seated relays. The latest would spare a false alarm
 from a lagging relay, but would let one seized relay silence it.
+
+## Licence notices
+
+| Option | Why not |
+| --- | --- |
+| Copies in the repository | They go stale at each update, and differ by system: only Linux links `prometheus/procfs`. |
+| The top licence of each module in `go.mod` | It names what only the tests and the lab use, and misses six licences that Pebble, `klauspost/compress` and others keep beside borrowed code. |
+| **The files in and above each linked package's folder** | Chosen. A test compares the modules named with those that the linker recorded. |
+
+Licence files are not the whole story. A search of the 1,377 linked source files found three, all of
+`cockroachdb/logtags`, that name the Business Source License under a top licence of Apache 2.0. Their
+change date has passed, and the newest version has the same headers.
+
+## The time that CI takes on two cores
+
+The aim was ten minutes. With empty caches a run took 29.5 minutes, on a host whose other cores were
+saturated. The guess was that stages wasted it by compiling the same code under different settings, and
+that the end-to-end tests wasted it on scrypt. Both were cut, and staticcheck for macOS and Windows was added.
+
+| Stage | Before | After |
+| --- | ---: | ---: |
+| install | 69 s | 63 s |
+| lint | 207 s | 179 s |
+| cross | 321 s | 270 s |
+| test | 241 s | 197 s |
+| race | 604 s | 707 s |
+| release | 326 s | 276 s |
+
+That is one run each, under different load and with more tests in the second, and it came to 28.2 minutes.
+The two cores were 88% busy, so running stages side by side would gain little. Six full compilations
+remain: this system, the race detector, three other systems, and the release's second build from an
+empty cache. Ten minutes would need fewer checks.
