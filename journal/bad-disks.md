@@ -30,6 +30,9 @@ become a crash loop, and the relay could not even deliver the mail whose deletio
   checksums and the commit's number.
 - A test that copied each page over each other one never returned: a branch pointed at itself, and bbolt followed it
   without end. Opening now walks the branches first.
+- Fuzzing later changed the length of bbolt's list of free pages. bbolt tried to allocate an exabyte as it opened, which
+  ends the process past any recovery. The file is now checked through a reader, which loads no such list, and no page
+  may be both listed and in use.
 - On a real tmpfs of 420 MiB that another program filled, a relay with 7,816 letters stored a new roster. Killed and
   started again, it gave up its ballast, delivered all 8 of its whole messages with both cellmates stopped, and made
   the ballast again once there was room.

@@ -61,21 +61,28 @@ func Open(path string) (_ *DB, err error) {
 	if err != nil {
 		return nil, err
 	}
-	db, err := openBolt(path)
+	found := check(path)
+	if found != nil && found != ErrFellBack {
+		return nil, found
+	}
+	db, err := openBolt(path, false)
 	if err != nil {
 		return nil, err
 	}
-	// A program that was killed may have left a commit that is readable but not yet synced.
-	// Closing gives back the memory that the check has touched.
-	if err = errors.Join(db.check(), db.bolt.Sync(), db.Close()); err != nil {
-		return nil, err
+	if found == ErrFellBack {
+		err = errors.Join(found, db.Commit(nil)) // which writes over the meta page that is not in use
+	} else {
+		err = db.bolt.Sync() // a program that was killed may have left a commit readable but not synced
 	}
-	return openBolt(path)
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
 }
 
-func openBolt(path string) (*DB, error) {
+func openBolt(path string, readOnly bool) (*DB, error) {
 	db := new(DB)
-	options := &bolt.Options{Timeout: lockTimeout, NoStatistics: true}
+	options := &bolt.Options{Timeout: lockTimeout, NoStatistics: true, ReadOnly: readOnly}
 	options.OpenFile = func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
 		db.file, err = os.OpenFile(name, flag, mode)
 		return db.file, err
@@ -107,20 +114,21 @@ func create(path string) error {
 	if err != nil {
 		return err
 	}
-	err = db.Update(func(tx *bolt.Tx) error {
-		bucket, err := tx.CreateBucket(bucketName)
-		if err != nil {
-			return err
-		}
-		return bucket.SetSequence(uint64(tx.ID()))
-	})
-	if err = errors.Join(err, db.Close()); err != nil {
+	if err = errors.Join(db.Update(startTable), db.Close()); err != nil {
 		return err
 	}
 	if _, err := os.Stat(path); err == nil {
 		return nil
 	}
 	return durable.Rename(draft, path)
+}
+
+func startTable(tx *bolt.Tx) error {
+	bucket, err := tx.CreateBucket(bucketName)
+	if err != nil {
+		return err
+	}
+	return bucket.SetSequence(uint64(tx.ID()))
 }
 
 // guard turns bbolt's panics, and faults in its mapping, into damage.

@@ -2,10 +2,13 @@ package boltkv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+
+	bolt "go.etcd.io/bbolt"
 
 	"tideline.example/driftwood/internal/kv"
 	"tideline.example/driftwood/internal/kv/kvtest"
@@ -131,6 +134,38 @@ func TestAnOldPageInPlaceOfANewOneIsNoticed(t *testing.T) {
 	}
 }
 
+// A list of free pages has no checksum, and the next commit would write wherever it says.
+func TestAPageInUseThatIsListedAsFreeIsNoticed(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "store")
+	kvtest.Must(t, os.WriteFile(path, written(t, kvtest.History{Keys: 10, Size: 100}, commits), 0o600))
+	db := open(t, dir)
+	kvtest.Must(t, db.bolt.View(func(tx *bolt.Tx) error {
+		meta, err := db.pages().read(uint64(tx.ID()%2), metaEnd)
+		kvtest.Must(t, err)
+		firstFree := int64(binary.NativeEndian.Uint64(meta[freeListAt:]))*int64(db.pageSize) + headerSize
+		_, err = db.file.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(tx.Bucket(bucketName).Root())), firstFree)
+		return err
+	}))
+	kvtest.Must(t, db.Close())
+	if _, err := Open(path); !errors.Is(err, errTangled) {
+		t.Error(err)
+	}
+}
+
+// From 65,535 on, bbolt writes the length of that list in another way.
+func TestAStoreWithManyFreePagesOpens(t *testing.T) {
+	dir, key := t.TempDir(), []byte("k")
+	path := filepath.Join(dir, "store")
+	small, err := bolt.Open(path, 0o600, &bolt.Options{PageSize: 1024})
+	kvtest.Must(t, err)
+	kvtest.Must(t, errors.Join(small.Update(startTable), small.Close()))
+	db := open(t, dir)
+	kvtest.Must(t, db.Commit([]kv.Write{{Key: key, Value: make([]byte, (longCount+10)*1024)}}))
+	kvtest.Must(t, errors.Join(db.Commit([]kv.Write{{Key: key}}), db.Close()))
+	kvtest.Must(t, open(t, dir).Close())
+}
+
 const commits = 6
 
 func wholeOrRefused(t *testing.T, history kvtest.History, path string, file []byte) {
@@ -155,6 +190,7 @@ func FuzzDamage(f *testing.F) {
 	pages := len(bytes.TrimRight(file, "\x00"))/os.Getpagesize() + 1
 	for page := range pages {
 		f.Add(uint8(page), uint16(10), []byte{1})
+		f.Add(uint8(page), uint16(10), []byte("\xff\xff\x00\x00\x00\x00\x00\x00\x00\x00\x00\x10")) // a list of 2^44 free pages
 	}
 	f.Fuzz(func(t *testing.T, page uint8, offset uint16, noise []byte) {
 		damaged := bytes.Clone(file)

@@ -17,32 +17,48 @@ var ErrFellBack = errors.New("the file was damaged and has been mended, but its 
 
 // What this file needs of version 2 of bbolt's format.
 const (
-	headerSize, flagsAt, countAt = 16, 8, 10
-	branchFlag, leafFlag         = 1, 2
-	elementSize, childAt         = 16, 8
-	metaSum, metaEnd             = 72, 80 // the checksum follows the fields
+	headerSize, flagsAt, countAt   = 16, 8, 10
+	overflowAt                     = 12
+	branchFlag, leafFlag, freeFlag = 1, 2, 16
+	longCount                      = 0xffff // the list of free pages starts with its length
+	freeListAt                     = 48     // in a meta page
+	elementSize, childAt           = 16, 8
+	metaSum, metaEnd               = 72, 80 // the checksum follows the fields
 )
 
-// check looks for the damage that bbolt would pass over, or never return from.
-func (db *DB) check() error {
+// check looks for the damage that bbolt would pass over, or never return from. Only a reader can,
+// since a writer loads the list of free pages as it opens. Closing gives back the memory touched.
+func check(path string) error {
+	db, err := openBolt(path, true)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
 	p := db.pages()
-	err := guard(func() error { return db.bolt.View(p.checkTable) })
-	if err == nil {
-		err = p.checkMetas()
-	}
-	if err == ErrFellBack {
-		return errors.Join(err, db.Commit(nil)) // which writes over the meta page that is not in use
-	}
-	return err
+	return guard(func() error {
+		return db.bolt.View(func(tx *bolt.Tx) error {
+			p.end = uint64(tx.Size() / p.size)
+			if err := p.checkTable(tx); err != nil {
+				return err
+			}
+			if err := p.checkFreeList(uint64(tx.ID())); err != nil {
+				return err
+			}
+			return p.checkMetas()
+		})
+	})
 }
 
 type pages struct {
 	file *os.File
 	size int64
+	end  uint64 // the first page that has never been used
 	seen map[uint64]bool
 }
 
-func (db *DB) pages() pages { return pages{db.file, int64(db.pageSize), make(map[uint64]bool)} }
+func (db *DB) pages() pages {
+	return pages{file: db.file, size: int64(db.pageSize), seen: make(map[uint64]bool)}
+}
 
 func (p pages) read(page uint64, length int) ([]byte, error) {
 	data := make([]byte, length)
@@ -50,6 +66,66 @@ func (p pages) read(page uint64, length int) ([]byte, error) {
 		return nil, kv.Damaged(err)
 	}
 	return data, nil
+}
+
+var errTangled = kv.Damaged(errors.New("its pages do not form a tree and a list of free ones"))
+
+// claim reports whether a page, and so many after it, exist and have no other use.
+func (p pages) claim(first, more uint64) bool {
+	if first < 2 || first >= p.end || more >= p.end-first {
+		return false
+	}
+	for page := first; page <= first+more; page++ {
+		if p.seen[page] {
+			return false
+		}
+		p.seen[page] = true
+	}
+	return true
+}
+
+// header claims a page with its overflow, and tells their length in bytes.
+func (p pages) header(page uint64) (flags uint16, count, length int, err error) {
+	header, err := p.read(page, headerSize)
+	if err != nil {
+		return 0, 0, 0, err
+	}
+	overflow := uint64(binary.NativeEndian.Uint32(header[overflowAt:]))
+	if !p.claim(page, overflow) {
+		return 0, 0, 0, errTangled
+	}
+	return binary.NativeEndian.Uint16(header[flagsAt:]), int(binary.NativeEndian.Uint16(header[countAt:])), int(1+overflow) * int(p.size), nil
+}
+
+// checkFreeList finds a length that bbolt would end the process in trying to allocate, and pages
+// that it would write over while they are in use.
+func (p pages) checkFreeList(commit uint64) error {
+	meta, err := p.read(commit%2, metaEnd)
+	if err != nil {
+		return err
+	}
+	page := binary.NativeEndian.Uint64(meta[freeListAt:])
+	flags, short, length, err := p.header(page)
+	if err != nil {
+		return err
+	}
+	list, err := p.read(page, length)
+	if err != nil {
+		return err
+	}
+	list, count := list[headerSize:], uint64(short)
+	if count == longCount {
+		list, count = list[8:], binary.NativeEndian.Uint64(list)
+	}
+	if flags != freeFlag || count > uint64(len(list)/8) {
+		return errTangled
+	}
+	for i := range count {
+		if !p.claim(binary.NativeEndian.Uint64(list[8*i:]), 0) {
+			return errTangled
+		}
+	}
+	return nil
 }
 
 func (p pages) checkTable(tx *bolt.Tx) error {
@@ -73,16 +149,12 @@ func (p pages) checkTable(tx *bolt.Tx) error {
 
 // checkTree finds a branch that leads back to itself, which bbolt follows until memory runs out.
 func (p pages) checkTree(page uint64) error {
-	header, err := p.read(page, headerSize)
-	if err != nil {
+	flags, count, _, err := p.header(page)
+	switch {
+	case err != nil || flags == leafFlag:
 		return err
-	}
-	flags, count := binary.NativeEndian.Uint16(header[flagsAt:]), int(binary.NativeEndian.Uint16(header[countAt:]))
-	if p.seen[page] || flags != leafFlag && (flags != branchFlag || count == 0) {
-		return kv.Damaged(errors.New("its pages do not form a tree"))
-	}
-	if p.seen[page] = true; flags == leafFlag {
-		return nil
+	case flags != branchFlag || count == 0:
+		return errTangled
 	}
 	branch, err := p.read(page, headerSize+count*elementSize)
 	for i := 0; err == nil && i < count; i++ {
