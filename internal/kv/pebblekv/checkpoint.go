@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	chance "math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,12 +22,13 @@ import (
 )
 
 const (
-	// A checkpoint starts at either of these.
+	// A checkpoint starts at either of these, or up to a quarter sooner.
 	mostLogged = 32 << 20
 	mostYoung  = 16 << 20
 
 	leastDense    = 512 << 10 // that is worth a table of its own
 	easySublevels = 16        // in Pebble's level 0, where a read may have to ask each one
+	rowsATurn     = 256
 	draftName     = "checkpoint" + tableFile
 )
 
@@ -75,6 +78,13 @@ func (db *DB) readState() error {
 	return nil
 }
 
+// checkpointDue leaves the exact moment to chance. Cellmates write the same rows, so they would
+// otherwise all slow down at once, and a device would have no quick relay to turn to.
+func (db *DB) checkpointDue() bool {
+	memory, _ := db.young.weigh()
+	return max(float64(memory)/mostYoung, float64(db.commits.logged())/mostLogged) > db.dueAt
+}
+
 // startCheckpoint moves the young rows into Pebble while commits go on. It waits for the last
 // checkpoint, which slows a load that the disk cannot keep up with. The caller holds db.writing.
 func (db *DB) startCheckpoint() {
@@ -84,6 +94,7 @@ func (db *DB) startCheckpoint() {
 		return
 	}
 	db.young.freeze()
+	db.dueAt = 1 - chance.Float64()/4
 	db.commits.turn()
 	state := binary.BigEndian.AppendUint64(slices.Concat(format, db.commits.salt), db.commits.last)
 	db.checkpointing.Go(func() {
@@ -149,6 +160,9 @@ func (db *DB) writeTable(breaker *breaker, path string, rows []kv.Write) error {
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: db.options.BytesPerSync})
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), db.options.MakeWriterOptions(0, db.pebble.TableFormat()))
 	for i := 0; i < len(rows) && err == nil; i++ {
+		if i%rowsATurn == 0 {
+			runtime.Gosched() // on two cores, a commit would wait out this goroutine's whole time slice
+		}
 		if row := rows[i]; row.Value == nil {
 			err = table.Delete(row.Key)
 		} else {

@@ -40,3 +40,22 @@ func TestAFillInOrderGoesStraightToTheLowestLevel(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSameWritesReachACheckpointAtDifferentMoments(t *testing.T) {
+	const limit = 256 // rows
+	db, value := open(t, "store", vfs.NewMem()), make([]byte, mostYoung/limit)
+	seen := make(map[int]bool)
+	for range 8 {
+		rows := 0
+		for memory := 1; memory > 0; memory, _ = db.young.weigh() {
+			rows++
+			kvtest.Must(t, db.Commit([]kv.Write{{Key: []byte{1, byte(rows)}, Value: value}}))
+		}
+		if seen[rows] = true; rows > limit {
+			t.Errorf("a checkpoint came after %d rows, and the limit is %d", rows, limit)
+		}
+	}
+	if len(seen) == 1 {
+		t.Errorf("every checkpoint came at the same row: %v", seen)
+	}
+}

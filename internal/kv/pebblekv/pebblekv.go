@@ -52,6 +52,7 @@ type DB struct {
 	commits       commitLog
 	young         young
 	checkpointing sync.WaitGroup
+	dueAt         float64 // the share of its limits at which the next checkpoint starts
 
 	mu      sync.RWMutex // held exclusively only to reopen
 	pebble  *pebble.DB   // nil after a failed reopening
@@ -62,7 +63,7 @@ type DB struct {
 // Open opens the store in dir, or starts one. Damage is a kv.ErrDamaged. On a full disk the
 // store opens and can be read, and commits fail until there is room.
 func Open(dir string, options Options) (*DB, error) {
-	db := &DB{dir: dir, fs: options.FS, log: options.Log}
+	db := &DB{dir: dir, fs: options.FS, log: options.Log, dueAt: 1}
 	if db.fs == nil {
 		db.fs = vfs.Default
 	}
@@ -157,7 +158,7 @@ func (db *DB) Commit(writes []kv.Write) error {
 		return breaker.err()
 	}
 	db.young.add(writes...)
-	if memory, _ := db.young.weigh(); memory > mostYoung || db.commits.logged() > mostLogged {
+	if db.checkpointDue() {
 		db.startCheckpoint()
 	}
 	return nil
