@@ -55,6 +55,7 @@ All are fixed, and each has a script.
 | 23 | Small letters may pass a full window, so a stream of them kept it full. A letter over 1 KiB waited for as long as the link was busy. | The audit, where a pair waited two minutes | Each 4 KiB that passes lets a large letter pass too. |
 | 24 | Mail that was sealed for an impostor, and then for the true device again, arrived twice. We had listed this as a limit. | Reading | Every recipient remembers ids. |
 | 25 | A search for a card never ended if a roster made that card good again, and asked every 8 s. | Reading | It ends at the next answer. |
+| 26 | A recipient whose disk was full dropped letters without a word. Those of a later conversation filled each relay's window, and all its mail stood still until it reconnected. | A harsh seed, 1 in 9,000 that were weighted towards restarts and restores | It reconnects when the disk works again. |
 
 **Bug 24 was in the lab alone.** Only a device whose card had serial 1 kept no ids, and desks take serials from the clock. So real
 devices already paid for a hash and a row with each message, while the lab's, and so the benchmarks', did not.

@@ -83,6 +83,11 @@ func (e *Endpoint) followEnrollers(old *roster.Roster) {
 		return
 	}
 	e.metUnknownEnroller = false
+	e.reconnectHome()
+}
+
+// reconnectHome has the home relays forget what they have sent, and their waits.
+func (e *Endpoint) reconnectHome() {
 	e.close(slices.DeleteFunc(e.allPaths(e.seats), func(p *path) bool { return p.seat == nil || !p.open })...)
 	e.tend()
 }

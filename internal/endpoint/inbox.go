@@ -20,6 +20,8 @@ type inbox struct {
 	events     []Event
 	committing bool
 	commitTime time.Duration
+
+	droppedUntold bool // a letter, since the disk last took a write
 }
 
 // takePart adds a message to the inbox with its last part.

@@ -157,6 +157,8 @@ func (e *Endpoint) takeLetter(p *path, f *wire.Deliver) {
 	}
 }
 
+// dropLetter tells the relay, which would otherwise keep the letter in its window for good. While
+// the disk takes no writes the device can tell nothing, so it starts afresh once that is over.
 func (e *Endpoint) dropLetter(p *path, c *inConv, f *wire.Deliver) {
 	have := &wire.Have{Holding: wire.Holding{Mark: wire.Mark{Conv: f.Conv}, Held: wire.Only(f.Seq)}}
 	if c != nil {
@@ -164,6 +166,12 @@ func (e *Endpoint) dropLetter(p *path, c *inConv, f *wire.Deliver) {
 	}
 	if e.store.Failing() == nil {
 		e.store.Sync(func() { p.link.Send(have) })
+	} else if !e.droppedUntold {
+		e.droppedUntold = true
+		e.store.Sync(func() {
+			e.droppedUntold = false
+			e.reconnectHome()
+		})
 	}
 }
 

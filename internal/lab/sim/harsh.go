@@ -100,6 +100,9 @@ func (s *storm) often(step func()) {
 
 func (s *storm) restartOften() {
 	from, to, r := s.anyDevice(), s.anyDevice(), s.busyRelay()
+	if s.OneIn(2) {
+		s.spoilDisk(pick(s, []*world.Node{from.Node, to.Node, r.Node}))
+	}
 	s.often(func() {
 		switch s.burst(from, to); s.IntN(4) {
 		case 0:

@@ -3,7 +3,9 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"tideline.example/driftwood/internal/host"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/wire"
 )
@@ -110,4 +112,33 @@ func TestARelayWithNoRoomToRefillIsNotSettled(t *testing.T) {
 func TestATinyQuotaDrainsAtThePaceOfItsRecipient(t *testing.T) {
 	n, from, to := start(t, Config{Cells: 2, Limits: relay.Limits{SenderBytes: 200}})
 	n.AwaitReceived(minute, from.Send(to, 300_000))
+}
+
+// A device whose disk takes no writes drops letters without a word, so its relays take them to be
+// on their way. Those of a later conversation filled the window, and nobody asked for them again.
+func TestMailGoesOnAsSoonAsItsRecipientsDiskWorksAgain(t *testing.T) {
+	for _, outage := range []time.Duration{5 * second, 30 * minute} {
+		n, from, to := start(t, Config{Cells: 3})
+		lead := slices.IndexFunc(to.Home(), func(r *Relay) bool { return r.Name == to.Status().Connected[0] })
+		for _, standby := range slices.Delete(to.Home(), lead, lead+1) {
+			standby.Layer = (&meddler{speak: func(l host.Link, f wire.Frame) {
+				if _, notice := f.(*wire.Have); !notice { // as if its window had filled too
+					l.Send(f)
+				}
+			}}).layer
+			standby.Kill()
+			standby.Start()
+			n.Run(5 * second)
+		}
+		to.Disk.Failing = true
+		for _, size := range []int{100, 3000, 100_000} {
+			from.Kill()
+			from.Start()
+			n.AwaitSaved(soon, from.Send(to, size))
+			n.Run(second)
+		}
+		n.Run(outage)
+		to.Disk.Failing = false
+		n.AwaitReceived(soon, n.Messages...)
+	}
 }

@@ -246,8 +246,9 @@ func (s *storm) thinLink() {
 	s.Logf("%s has a delay of %v and %d bytes a second", d, d.Delay, d.Rate)
 }
 
-func (s *storm) badDisk() {
-	node := s.anyNode()
+func (s *storm) badDisk() { s.spoilDisk(s.anyNode()) }
+
+func (s *storm) spoilDisk(node *world.Node) {
 	switch disk, sound := node.Disk, world.NewDisk(); s.IntN(3) {
 	case 0:
 		s.Logf("the disk of %s fails", node)
