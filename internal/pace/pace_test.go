@@ -79,7 +79,7 @@ func TestASmallLetterPassesAFullWindow(t *testing.T) {
 		turns.Serve(&w, func(name string) (bool, bool) { return left[name] > 0, name == "text" }, func(name string) {
 			left[name]--
 			sent = append(sent, name)
-			w.Launch(wire.MaxPart, 0)
+			w.Launch(map[string]int{"photo": wire.MaxPart, "text": 300}[name], 0)
 		})
 	}
 	turns.Add("photo")
