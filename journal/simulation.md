@@ -156,8 +156,8 @@ are likely to find more.
 
 ## A second scenario
 
-More seeds of one scenario find less and less: about 15,000 fresh ones found nothing. So we listed what `Random` never does, and wrote
-`Harsh` from that list. Its first 1,000 seeds met bugs 20 and 21, which 1,100,000 random ones could not have.
+More seeds of one scenario find less and less. So we listed what `Random` never does, and wrote `Harsh` from that list. Its first
+1,000 seeds met bugs 20 and 21, which all the random ones had not.
 
 | `Random` | `Harsh` adds |
 | --- | --- |
@@ -170,7 +170,11 @@ More seeds of one scenario find less and less: about 15,000 fresh ones found not
 | has liars that drop all frames of a kind, or replay the last 64 | ones that choose by peer, keep everything, and hand in any letter that was ever uploaded |
 | ends when mail is delivered | also checks the counts in each device's status, and that devices come to rest |
 
-We expected most from backups of running devices and from the sly liars. Neither found a bug.
+We expected most from backups of running devices and from the sly liars. Neither found a bug. Three of the seven (20, 23 and 26) were
+a window that stayed full, which none of the rules speaks of.
+
+About 57,000 harsh seeds ran, from 2,000,000 up, while the scenario and the code were changing. So the seed numbers here do not replay
+today; the scripts do. At 5dc96d9, with every fix, 6,800 harsh seeds and 3,000 random ones passed. Bug 26 came after 40,000, so more may remain.
 
 **A false alarm.** In seed 2043676 a restored sender called a letter saved on the receipt of an owner that had only a later one. That
 is sound: the sender's earlier life had seen the letter saved, and signed so into the later one. The ledger now accepts such a receipt,
