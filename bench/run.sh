@@ -158,7 +158,7 @@ everything() {
 	done
 	ramp nats none 4000
 	ramp driftwood none 40000
-	ramp driftwood kill 25000
+	ramp driftwood kill 40000
 	disks none
 	disks pause
 	field

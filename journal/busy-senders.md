@@ -54,7 +54,7 @@ the larger of the two.
 The 5 ms is a run in which the paused relay led few devices. The wait after a fault matters more than
 the rate, so we kept the shorter patience.
 
-## What limits the rate now
+## What limited the rate then
 
 Each wait over 100 ms that we traced began while one relay collected garbage or wrote a checkpoint.
 Marking 110 MB takes 100 to 300 ms of one of its two cores, and near 24,000 a second it needs both.
@@ -67,7 +67,7 @@ Marking 110 MB takes 100 to 300 ms of one of its two cores, and near 24,000 a se
 | A heap of 1.6 GB | 66 and 97 at first, then seconds |
 
 None was clearly better. About half of that heap is the last marks of pairs that have nothing waiting.
-Keeping those without pointers, or only on disk, is the next thing to try.
+[They have since lost their pointers](idle-pairs.md).
 
 We did not let an owner answer with the mark in place of a receipt, or hold back the third copy. Both
 pay only where a recipient answers faster than a disk, which is on loopback.
