@@ -3,7 +3,7 @@
 ## The problem
 
 A relay keeps the last mark of every pair of devices that has ever written (rule 13). Each was an object with a dozen
-pointers to it or in it. In the benchmark they were half of the heap, and the long waits began during collections.
+pointers to it or in it. In the benchmark they were half of the heap, and the long waits began during collections or checkpoints.
 In the field they grow for as long as the network lives.
 
 `BenchmarkYear` gives 2,000 home devices 50 to 500 correspondents each: 549,000 pairs. A collection of that heap took
@@ -36,6 +36,11 @@ buckets searched or kept in order, and a sender can choose recipients' names so 
 
 **What it costs.** Hashing is a third slower, every ten minutes. A pair with mail waiting takes 490 bytes, where it took
 390. Three relays spend 4 to 5 µs each on a pair that wakes.
+
+At 2,000 a second that is lost in the noise, or nearly. Four runs in turn gave 524, 624, 546 and 505 µs a message just
+before the change, and 626, 495, 503 and 543 just after; the host was short of CPU during both figures over 600. On a
+quieter machine 9bbfd8c took 500 to 509 µs against e9b4989's 485 to 492. Other changes lie between those two, and we
+do not know which of them cost the 3%.
 
 **What keeps it safe.** A pointer to a conversation can now go stale, though only once no letter is left. Delivery cares
 only for letters, so it keeps its pointers. A round also owes marks, and one that passed over a stale pointer would
