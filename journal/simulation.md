@@ -56,6 +56,7 @@ All are fixed, and each has a script.
 | 24 | Mail that was sealed for an impostor, and then for the true device again, arrived twice. We had listed this as a limit. | Reading | Every recipient remembers ids. |
 | 25 | A search for a card never ended if a roster made that card good again, and asked every 8 s. | Reading | It ends at the next answer. |
 | 26 | A recipient whose disk was full dropped letters without a word. Those of a later conversation filled each relay's window, and all its mail stood still until it reconnected. | A harsh seed, 1 in 9,000 that were weighted towards restarts and restores | It reconnects when the disk works again. |
+| 27 | A recipient turned down letters that lay behind lost ones. When the sender brought those again, the owners still waited for their next notice, up to 10 minutes away. | Harsh seed 6018314, 1 in 20,000 | An owner tries afresh once the missing letter comes, or the conversation before is finished. |
 
 **Bug 24 was in the lab alone.** Only a device whose card had serial 1 kept no ids, and desks take serials from the clock. So real
 devices already paid for a hash and a row with each message, while the lab's, and so the benchmarks', did not.

@@ -129,6 +129,9 @@ func (r *Relay) convFor(s *session, id wire.ConvID) *conv {
 // whoever else has it.
 func (r *Relay) arrived(c *conv, seq, size int) {
 	if f := c.lane.to.feed(); f != nil && c.Held.Has(seq) {
+		if seq == c.Acked+1 {
+			c.tryAfresh()
+		}
 		r.watch(f, c, wire.Only(seq), size)
 		if f.session.prefer.Rank == 0 {
 			f.enqueue(c.lane)
@@ -142,12 +145,14 @@ func (r *Relay) progressed(c *conv) {
 	c.rejected, c.lane.rejections = false, 0
 	if c.Held == 0 {
 		c.shown = nil
-	} else if c.shown != nil {
-		c.shown.stalled, c.shown.noticed, c.shown.notices = false, false, 0
 	}
+	c.tryAfresh()
 	f := c.lane.to.feed()
 	if f == nil {
 		return
+	}
+	if next := c.lane.firstWaiting(); next != nil && next.prev == c.Conv && c.Acked >= next.prevLast && next.tryAfresh() {
+		r.watch(f, next, next.Held, next.letterSize())
 	}
 	f.window.ProgressAt, f.rescued = r.host.Now(), 0
 	f.dropMetWatches()
@@ -155,6 +160,23 @@ func (r *Relay) progressed(c *conv) {
 		f.enqueue(c.lane)
 	}
 	r.pump(f)
+}
+
+// tryAfresh follows the coming of what the device lacked for a conversation. After a long wait the
+// next notice would be minutes away. It reports whether anything had been given up.
+func (c *conv) tryAfresh() (waited bool) {
+	if view := c.shown; view != nil {
+		waited = view.stalled || view.noticed
+		view.stalled, view.noticed, view.notices = false, false, 0
+	}
+	return waited
+}
+
+func (l *lane) firstWaiting() *conv {
+	if at := slices.IndexFunc(l.convs, func(c *conv) bool { return c.Held != 0 }); at >= 0 {
+		return l.convs[at]
+	}
+	return nil
 }
 
 func (f *feed) enqueue(l *lane) {

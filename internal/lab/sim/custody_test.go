@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/host"
 	"tideline.example/driftwood/internal/lab/sim/world"
 	"tideline.example/driftwood/internal/wire"
 )
@@ -308,6 +309,40 @@ func TestARelayDestroyedBeforeItsBurnIsNotNeededOrDialled(t *testing.T) {
 }
 
 // Rule 14.
+// Rule 14: the recipient has long been turning down the later letters when the lost ones come again.
+func TestMailBehindLostLettersMovesAsSoonAsTheyComeAgain(t *testing.T) {
+	for _, c := range []struct{ lost, down int }{{7, 0}, {7, 1}, {7, 2}, {wire.MaxSeq, 0}, {wire.MaxSeq, 1}, {wire.MaxSeq, 2}} {
+		n, from, to := start(t, Config{Cells: 2})
+		offersSaved := false
+		from.Kill()
+		from.Layer = (&meddler{speak: func(l host.Link, f wire.Frame) {
+			if offer, ok := f.(*wire.Offer); !ok || offer.Held == offer.Unsaved || offersSaved {
+				l.Send(f)
+			}
+		}}).layer
+		from.Start()
+		to.Kill()
+		messages := sendSome(from, to, c.lost, 100)
+		n.AwaitSaved(soon, messages...)
+		n.Lossy = true
+		for _, r := range to.Home() {
+			r.LoseDisk()
+		}
+		for _, r := range to.Home() {
+			r.Start()
+		}
+		n.Run(minute)
+		messages = append(messages, sendSome(from, to, 70, 100)...)
+		n.AwaitSaved(minute, messages...)
+		to.Start()
+		n.Run(20 * minute)
+		to.Home()[c.down].Kill()
+		offersSaved = true
+		n.Await("the lost letters to come again", 20*minute, func() bool { return len(messages[0].letters[0].on) > 0 || messages[0].Received })
+		n.AwaitReceived(2*second, messages...)
+	}
+}
+
 func TestLosingAWholeCellCostsOnlyTimeIfTheSenderReturns(t *testing.T) {
 	n, from, to := start(t, Config{Cells: 2})
 	n.AwaitReceived(soon, from.Send(to, 100))
