@@ -48,11 +48,14 @@ func (d *Device) awaitDisk(ctx context.Context, start func(done func(error))) er
 	return d.await(ctx, func(done func(error)) {
 		var timer host.Timer
 		var look func()
+		lookedAt := d.host.Now()
 		look = func() {
-			if err := d.store.Failing(); err != nil {
+			// After a sleep the store's last failure is old news, and it has yet to try again.
+			slept := d.host.Now()-lookedAt > lookEvery*3/2
+			if err := d.store.Failing(); err != nil && !slept {
 				done(fmt.Errorf("%w: %w", ErrUnwritten, err))
 			} else {
-				timer = d.host.After(lookEvery, look)
+				lookedAt, timer = d.host.Now(), d.host.After(lookEvery, look)
 			}
 		}
 		timer = d.host.After(lookEvery, look)
