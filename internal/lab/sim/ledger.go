@@ -61,6 +61,7 @@ type letter struct {
 	on      []*Relay          // on whose synced disks it is
 	ever    []*Relay          // or has been
 	since   map[*Relay]uint64 // the lowest roster version under which each has had it
+	taken   map[*Relay]uint64 // the same, as they wrote it: a hand-off need not wait for the sync
 }
 
 func (l *letter) String() string { return fmt.Sprintf("letter %d of %s", l.seq, l.message) }
@@ -140,7 +141,7 @@ func (n *Network) enter(from *Device, f *wire.Upload) {
 	text, err := c.cipher.Open(seq, f.Letter.Body)
 	n.must(err)
 	l := &letter{conv: c, seq: seq, tag: tagOf(f.Letter.Body), content: proof.ContentOf(f.Conv, &f.Letter), message: n.marked(text)}
-	l.since, l.sent = make(map[*Relay]uint64, 3), f.Letter
+	l.since, l.taken, l.sent = make(map[*Relay]uint64, 3), make(map[*Relay]uint64, 3), f.Letter
 	if l.message == nil { // a last part that is too short to tell
 		before := c.letters[seq-1]
 		if seq == 1 {
@@ -149,6 +150,12 @@ func (n *Network) enter(from *Device, f *wire.Upload) {
 		l.message = before.message
 	}
 	c.letters[seq], n.byTag[l.tag], l.message.letters = l, append(n.byTag[l.tag], l), append(l.message.letters, l)
+}
+
+func (r *Relay) put(key string) {
+	if r.machine != nil {
+		r.putUnder[key] = r.machine.Bundle().Roster.Version
+	}
 }
 
 // stored follows a relay's synced writes.
@@ -168,8 +175,9 @@ func (r *Relay) stored(key string, value []byte) {
 		}
 		r.rows[key], l.on = l, append(l.on, r)
 		if !slices.Contains(l.ever, r) {
-			l.ever, l.since[r] = append(l.ever, r), r.machine.Bundle().Roster.Version
+			l.ever, l.since[r], l.taken[r] = append(l.ever, r), r.machine.Bundle().Roster.Version, r.putUnder[key]
 		}
+		l.taken[r] = min(l.taken[r], r.putUnder[key])
 		l.since[r] = min(l.since[r], r.machine.Bundle().Roster.Version)
 	}
 }
@@ -219,7 +227,10 @@ func (r *Relay) gave(l *letter, vouches []wire.Vouch) bool {
 
 // checkSaved is rule 7 at the moment when a sender is told.
 func (n *Network) checkSaved(m *Message, names []string) {
-	if n.stolen[m.From.version] { // a thief's relays may say anything
+	if m.From.Status().CutOff {
+		n.Failf("rule 7: %s is called saved without a good word", m)
+	}
+	if n.stolen[m.From.version] { // a thief's relays may vouch even for earlier letters that never left
 		return
 	}
 	if len(m.letters) == 0 {
@@ -232,9 +243,6 @@ func (n *Network) checkSaved(m *Message, names []string) {
 	}
 	for _, l := range m.letters {
 		l.saved = l.saved || l.conv.first == last.conv.first
-	}
-	if m.From.Status().CutOff {
-		n.Failf("rule 7: %s is called saved without a good word", m)
 	}
 	if !last.owed() {
 		return
@@ -302,7 +310,7 @@ func (n *Network) handedOff(l *letter, from *Relay) bool {
 				takers++
 			}
 		}
-		return takers >= 2 && b.Roster.Version >= l.since[from] && !from.owns(l, b)
+		return takers >= 2 && b.Roster.Version >= l.taken[from] && !from.owns(l, b)
 	})
 }
 

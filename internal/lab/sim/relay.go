@@ -35,11 +35,13 @@ type Relay struct {
 	born     bool
 	caughtUp bool               // a cellmate has told it since it started that it has offered everything
 	rows     map[string]*letter // of its synced disk, those that hold a letter
+	putUnder map[string]uint64  // the roster that it held when it last wrote each row
 }
 
 func (n *Network) newRelay(cell string) *Relay {
 	entry, key := rostertest.NewRelay(n, fmt.Sprintf("%s-r%d", cell, len(n.Relays)))
 	r := &Relay{Node: n.Add(entry.Name, entry.Key), Cell: cell, net: n, key: key, entry: entry, rows: make(map[string]*letter)}
+	r.Put, r.putUnder = r.put, make(map[string]uint64)
 	r.Role, r.Stored, r.Delay = r, r.stored, n.Between(200*time.Microsecond, 10*time.Millisecond)
 	n.Relays, n.byKey[entry.Key] = append(n.Relays, r), r
 	return r

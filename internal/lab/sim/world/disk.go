@@ -133,6 +133,9 @@ func (s *Store) Put(key, value []byte) {
 	if len(key) == 0 || len(value) == 0 {
 		panic("world: Put of an empty key or value")
 	}
+	if put := s.process.node.Put; put != nil {
+		put(string(key))
+	}
 	s.write(write{string(key), slices.Clip(value)})
 }
 

@@ -26,6 +26,8 @@ type Node struct {
 	Work  time.Duration // how long a background job usually takes
 	Page  []byte        // what it serves as a mirror
 
+	// Put, if set, sees each key as the program writes it.
+	Put func(key string)
 	// Stored, if set, sees each write as it reaches the disk. A nil value is a deletion.
 	Stored func(key string, value []byte)
 
