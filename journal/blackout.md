@@ -48,7 +48,7 @@ device's 2 s of yielding. Here 7,500 devices return to 15 relays of one core, af
 
 We weighed two more on paper. A dial could name its roster version in the clear, and be refused if the relay has nothing newer. But the
 relay refuses the excess anyway, and a device with no link needs one for its mail too. And a device could sweep more slowly when it is refused.
-But a censor refuses in just the same way, and P3 would then be his to break.
+But a censor refuses in just the same way, and P3 would then be the censor's to break.
 
 ## What is left
 
