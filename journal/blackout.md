@@ -50,8 +50,13 @@ We weighed two more on paper. A dial could name its roster version in the clear,
 relay refuses the excess anyway, and a device with no link needs one for its mail too. And a device could sweep more slowly when it is refused.
 But a censor refuses in just the same way, and P3 would then be the censor's to break.
 
+## On many machines
+
+[Both runs passed](../docs/fleet.md#everyone-at-once). The model had 40,000 devices connected 7 s after a blackout, and the machines needed 17.5:
+the model has no 2G, and no minute of queued mail. We meant to start 200,000 devices within 16 s, as in the run that failed, but their machines took 25.
+
 ## What is left
 
 Until it gets in, each device still dials every relay once in 45 s. So the dials at one relay grow with the whole fleet, not with its cell:
 11,000 a second for 500,000 devices, and more for a few seconds. The model refuses for free. A real relay accepts 4,000 a second for each core, and its
-kernel drops the rest, but whatever lies in front of it must carry those packets. That, and the devices' own machines, is what the first runs ran out of.
+kernel drops the rest, but whatever lies in front of it must carry those packets. That, and the devices' own machines, is probably what the first runs ran out of.

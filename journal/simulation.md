@@ -142,8 +142,13 @@ workloads and the tests of those packages. Networks have 1 to 7 cells and a hand
 | 2d898b1 | All passed, in 3.5 core-hours |
 | d05ae86 | Run as 1,000,001 to 1,100,000. One failed, 1022130. |
 | be31999 | The same seeds, with that fixed. All passed. |
+| cac0fd3 | Run as 5,000,001 to 5,100,000. One failed, 5067263, and the ledger was at fault. Of 20,000 harsh seeds, one met bug 27. |
+| bdf5704 | The same seeds, and 30,000 harsh ones from 6,000,001. All passed. |
 
-In that seed a device was kept from a roster that named a new enroller, so it could not check a sender's new card and dropped the
+In 5067263 a relay took a letter under one roster, handed it off under the next, and synced it only under a third. The ledger dated
+its custody from the sync, and so missed the hand-off. It now dates it from the write.
+
+In 1022130 a device was kept from a roster that named a new enroller, so it could not check a sender's new card and dropped the
 letter. The owners' notices had backed off to minutes when the roster came, and nothing restarts them. The mail arrived 125 s after
 the faults healed, against a bound of 120. The device had also dropped its own new card, and went on saying that its enroller was
 retired. An owner could look again at each session that says a newer version, but that is every session at every roster. Now only a
