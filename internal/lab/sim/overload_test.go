@@ -77,13 +77,13 @@ func TestAnOverloadedFleetRecovers(t *testing.T) {
 func TestAFleetComesBackFromABlackout(t *testing.T) {
 	const cells, devices, handshake = 8, 160, 2500 * time.Microsecond
 	for _, c := range []struct {
-		perCell   time.Duration
+		perCell   int
 		connected time.Duration
 	}{{2000, 20 * second}, {12_500, 2 * minute}} {
 		n, from, to := start(t, Config{Cells: cells, Devices: devices})
 		n.Handshake = func(from *world.Node) time.Duration {
 			if _, isDevice := from.Role.(*Device); isDevice {
-				return handshake * c.perCell * cells / devices
+				return handshake * time.Duration(c.perCell) * cells / devices
 			}
 			return handshake
 		}
@@ -96,7 +96,7 @@ func TestAFleetComesBackFromABlackout(t *testing.T) {
 		n.Run(10 * second)
 		blackout.Heal()
 		end := n.Elapsed() + c.connected
-		awaitRoster(n, minute, n.Devices...)
+		awaitRoster(n, min(minute, c.connected), n.Devices...)
 		n.Await("every device to be home", end-n.Elapsed(), func() bool {
 			return m.Delivered && !slices.ContainsFunc(n.Devices, func(d *Device) bool {
 				status := d.Status()
