@@ -36,3 +36,14 @@ relays have finished, the rest get as long again as that took, and at least a se
 `c01-a` was removed, what the witnesses had heard from the first made it "safe to destroy" at once, and the folder noted that for good.
 Giving keys would have changed the status frame, and refusing a used name would have put an obstacle in front of a burn. A witness
 now has to give the name once for each removed relay that bears it. If the first never handed over, the second has only its own word.
+
+## Mail under a disowned enroller's cards
+
+No peer takes such mail until its cards are adopted, so a relay that holds some cannot hand it on. It is settled all the same, and
+destroying it before `adopt` can lose that mail if the sender is gone too. These were weighed on paper.
+
+| Option | Why not, or why |
+| --- | --- |
+| Not settled while it holds any | A relay cannot tell a true device from the thief's. One letter to an absent device in each cell would keep all from being safe to burn, for good. |
+| Relays take it from each other unproven | A liar could then fill the allowance for hand-offs with mail of its own making. Not tried. |
+| **Adopt right after disowning** | Kept. Those devices can neither send nor receive until then, so the window is short. It is a stated limit, and no cure. |

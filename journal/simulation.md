@@ -147,6 +147,8 @@ workloads and the tests of those packages. Networks have 1 to 7 cells and a hand
 
 In 5067263 a relay took a letter under one roster, handed it off under the next, and synced it only under a third. The ledger dated
 its custody from the sync, and so missed the hand-off. It now dates it from the write.
+We also tried to keep the check that saved mail has left its sender while that holds a thief's roster. Harsh seed 8000414 showed why not:
+the thief's receipt for a later letter vouches for the earlier ones.
 
 In 1022130 a device was kept from a roster that named a new enroller, so it could not check a sender's new card and dropped the
 letter. The owners' notices had backed off to minutes when the roster came, and nothing restarts them. The mail arrived 125 s after
