@@ -208,8 +208,8 @@ func TestMailThatExpiredWhileTheDeviceWasOffIsNeverShown(t *testing.T) {
 		t.Errorf("the first expires in %v", left)
 	}
 	dt.Check(d.Close())
-	// Its wall clock is turned back meanwhile, so it goes by the time that it has run since its roster was issued.
-	off := time.Since(n.Bundle.Roster.Issued) + 2*time.Hour
+	// Its wall clock is turned back meanwhile, so it goes by the time that the machine has run.
+	const off = 2 * time.Hour
 	d = openOn(t, nil, dir, func() host.Reading {
 		now := live.SystemClock()
 		return host.Reading{Wall: now.Wall.Add(-time.Hour), Uptime: now.Uptime + off, Boot: now.Boot}

@@ -15,23 +15,61 @@ import (
 // A commit erases no more than this many, so that it fits on a disk that is nearly full.
 const mostAtOnce = 64
 
-// A Schedule is the stored times at which messages expire.
+// With less room than this, the clock is not stored: the last of it is for deleting.
+const clockRoom = 64 << 10
+
+// A Schedule is the stored times at which messages expire. They are times on its own clock.
 type Schedule struct {
 	env   *env.Env
 	erase func(table byte, pos uint64)
 	alarm host.Alarm
+	clock clock
 }
+
+var clockRow = []byte{rows.LifeClockTable}
 
 // New returns a schedule that calls erase with a message's table and position.
 func New(env *env.Env, erase func(table byte, pos uint64)) *Schedule {
-	return &Schedule{env: env, erase: erase}
+	s := &Schedule{env: env, erase: erase}
+	if !record.Get(env.Store, clockRow, &s.clock) {
+		r, standing := s.read()
+		s.clock = clock{now: env.Keeper.Now().Round(0), uptime: r.Uptime, boot: r.Boot}
+		s.clock.note(r, standing)
+	}
+	return s
+}
+
+func (s *Schedule) read() (host.Reading, standing) {
+	r := s.env.Host.Clock()
+	return r, standingOf(r.Wall, s.env.Keeper.Now())
+}
+
+func (s *Schedule) now() time.Time {
+	s.clock.advance(s.read())
+	return s.clock.now
+}
+
+// Begin returns the end of a life that starts now, for Add.
+func (s *Schedule) Begin(life time.Duration) (ms int64) {
+	end := s.now().Add(life)
+	s.clock.note(s.read()) // time that is owed from before this life must not come out of it
+	record.Put(s.env.Store, clockRow, &s.clock)
+	return end.UnixMilli()
+}
+
+// OnWall turns the end of a life, unless it is zero, into what the wall clock will then show.
+func (s *Schedule) OnWall(end time.Time) time.Time {
+	if end.IsZero() {
+		return end
+	}
+	return end.Add(s.env.Host.Clock().Wall.Sub(s.now()).Round(time.Second))
 }
 
 func key(ms int64, table byte, pos uint64) []byte {
 	return record.Numbered(append(record.Numbered([]byte{rows.ExpiryTable}, uint64(ms)), table), pos)
 }
 
-// Add stores when a message expires, in Unix milliseconds.
+// Add stores when a message expires.
 func (s *Schedule) Add(ms int64, table byte, pos uint64) {
 	s.env.Store.Put(key(ms, table, pos), []byte{1})
 	s.lookAt(ms)
@@ -47,7 +85,7 @@ func (s *Schedule) Start() {
 }
 
 func (s *Schedule) lookAt(ms int64) {
-	wait := min(time.UnixMilli(ms).Sub(s.env.Keeper.Now()), timers.ExpiryLook)
+	wait := min(time.UnixMilli(ms).Sub(s.now()), timers.ExpiryLook)
 	s.alarm.NoLater(s.env.Host, s.env.Now()+max(wait, time.Millisecond), s.look)
 }
 
@@ -60,9 +98,10 @@ func (s *Schedule) look() {
 // eraseDue reports whether more may be due.
 func (s *Schedule) eraseDue() (more bool) {
 	var due [][]byte
+	now, waiting := s.now().UnixMilli(), false
 	s.env.Store.Scan([]byte{rows.ExpiryTable}, nil, func(key, _ []byte) bool {
 		ms := int64(binary.BigEndian.Uint64(key[1:]))
-		if ms > s.env.Keeper.Now().UnixMilli() {
+		if waiting = ms > now; waiting {
 			s.lookAt(ms)
 			return false
 		}
@@ -72,6 +111,10 @@ func (s *Schedule) eraseDue() (more bool) {
 	for _, key := range due {
 		s.env.Store.Delete(key)
 		s.erase(key[9], record.Number(key))
+	}
+	// A reboot ends the uptime, so what it has measured must be on disk by then.
+	if waiting && s.env.Store.Room() > clockRoom {
+		record.Put(s.env.Store, clockRow, &s.clock)
 	}
 	return len(due) == mostAtOnce
 }

@@ -48,7 +48,7 @@ func (f *Fetcher) Counted(l Letter, blobs []wire.Blob) {
 func (f *Fetcher) owe(claim owedAck, b wire.Blob, asker *links.Path) {
 	switch w := f.wants[b]; {
 	case w == nil:
-		f.acknowledge(claim, false, asker)
+		f.acknowledge(claim, f.gaveUp(b), asker)
 	case len(w.claims) < mostClaims && !slices.Contains(w.claims, claim):
 		w.claims = append(w.claims, claim)
 		f.save(w)

@@ -25,6 +25,7 @@ import (
 // Hooks connect a Fetcher to the inbox.
 type Hooks struct {
 	Changed   func(pos uint64) // a message's attachments have another state, or more bytes
+	Awaited   func(pos uint64) // Awaits has another answer for one of them; it may write
 	Restored  func() bool      // the device has lately gone back to a backup
 	BodyMoved func(b wire.Blob, whole bool)
 	Commit    func(then func()) // syncs, and tells the user of all that is in the inbox
@@ -52,6 +53,7 @@ type want struct {
 	bodyFrom  roster.Key // the sender of a letter that waits for it as its body, or zero
 	since     time.Time
 	urged     bool // the user has asked for it, whatever the limit
+	lapsed    bool // it was shown as lost, and none of it has come since
 
 	wait      wait
 	inherited bool // it is from the disk, and has not moved since
@@ -83,7 +85,7 @@ func (w *want) Code(c *wire.Coder) {
 	wire.List(c, &w.positions, 1<<24, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
 	c.Fixed(w.bodyFrom[:])
 	c.Time(&w.since)
-	c.Flags(&w.urged)
+	c.Flags(&w.urged, &w.lapsed)
 }
 
 func (w *want) key() []byte { return wire.Marshal([]byte{rows.FetchTable}, &w.blob) }
@@ -152,9 +154,19 @@ func (f *Fetcher) Release(b wire.Blob, pos uint64) {
 		if at := slices.Index(w.positions, pos); at >= 0 {
 			w.positions = slices.Delete(w.positions, at, at+1)
 		}
+		rows.PutTrace(f.env.Store, rows.GivenUpKey(b), nil, f.env.Keeper.Now(), func(*rows.Trace) bool { return false })
 		f.settle(w)
 	}
 	f.shelf.Release(b)
+}
+
+// gaveUp reports whether a blob that is no longer wanted never came whole. Its sender must not hear that it did.
+func (f *Fetcher) gaveUp(b wire.Blob) bool { return f.env.Store.Get(rows.GivenUpKey(b)) != nil }
+
+// Awaits reports whether an attachment is still to come: it is neither whole, nor given up, nor lost.
+func (f *Fetcher) Awaits(b wire.Blob) bool {
+	w := f.wants[b]
+	return w != nil && len(w.positions) > 0 && !w.lapsed
 }
 
 // Urge fetches an attachment that was put off, or seemed lost.
@@ -177,7 +189,7 @@ func (f *Fetcher) settle(w *want) {
 	delete(f.wants, w.blob)
 	f.order = slices.DeleteFunc(f.order, func(other *want) bool { return other == w })
 	for _, claim := range w.claims {
-		f.acknowledge(claim, false, nil)
+		f.acknowledge(claim, f.gaveUp(w.blob), nil)
 	}
 }
 
@@ -212,6 +224,20 @@ func (f *Fetcher) setWait(w *want, why wait) {
 	}
 }
 
+func (f *Fetcher) setLapsed(w *want, lapsed bool) {
+	if w.lapsed != lapsed {
+		w.lapsed = lapsed
+		f.save(w)
+		f.tellAwaited(w.positions)
+	}
+}
+
+func (f *Fetcher) tellAwaited(positions []uint64) {
+	for _, pos := range positions {
+		f.hooks.Awaited(pos)
+	}
+}
+
 func (f *Fetcher) show(w *want) {
 	w.shownAt = f.env.Now()
 	positions := slices.Clone(w.positions)
@@ -228,13 +254,19 @@ func (f *Fetcher) moved(b wire.Blob) {
 		return
 	}
 	w.inherited = false
+	f.setLapsed(w, false)
 	switch {
 	case f.downloads.Fetched(b) == b.Size:
 		f.unsynced[b] = true
 		f.env.Store.Sync(func() { delete(f.unsynced, b) })
 		f.show(w)
+		positions := w.positions
 		w.positions = nil
+		if f.gaveUp(b) {
+			f.env.Store.Delete(rows.GivenUpKey(b))
+		}
 		f.settle(w)
+		f.tellAwaited(positions)
 		if w.isBody() {
 			f.hooks.BodyMoved(b, true)
 		}
@@ -266,6 +298,7 @@ func (f *Fetcher) lacking(b wire.Blob) {
 		})
 		return
 	}
+	f.setLapsed(w, true)
 	f.setWait(w, lost)
 }
 

@@ -33,7 +33,9 @@ type waitingLetter struct {
 func (in *Inbox) UseShelf(s *shelf.Shelf) {
 	b := &Blobs{inbox: in, waiting: make(map[wire.Blob]waitingLetter)}
 	restored := func() bool { return in.hooks.RestoredWithin(timers.HistoryNotice) }
-	b.Fetcher, in.blobs = fetch.New(in.env, in.links, s, fetch.Hooks{Changed: b.changed, Restored: restored, BodyMoved: b.bodyMoved, Commit: b.commit}), b
+	b.Fetcher, in.blobs = fetch.New(in.env, in.links, s, fetch.Hooks{
+		Changed: b.changed, Awaited: in.reviewLife, Restored: restored, BodyMoved: b.bodyMoved, Commit: b.commit,
+	}), b
 }
 
 // Blobs returns that part of the inbox.
@@ -115,6 +117,16 @@ func (b *Blobs) release(pos uint64, m *rows.Message) {
 	}
 }
 
+// awaited reports whether any of a message's attachments is still to come.
+func (b *Blobs) awaited(m *rows.Message) bool {
+	for i, a := range m.Fields.Attachments() {
+		if !m.Skips(i) && b.Awaits(a.Blob) {
+			return true
+		}
+	}
+	return false
+}
+
 // describe lists a message's attachments as they stand.
 func (b *Blobs) describe(m *rows.Message) []report.Attachment {
 	if m.Fate != label.Readable {
@@ -172,6 +184,7 @@ func (b *Blobs) Decline(pos uint64, index int) error {
 	m.Fields = m.Fields.WithoutKey(index)
 	record.Put(b.inbox.env.Store, rows.PositionKey(rows.InboxTable, pos), &m)
 	b.Release(a.Blob, pos)
+	b.inbox.reviewLife(pos)
 	b.inbox.env.Store.Sync(func() { b.changed(pos) })
 	return nil
 }

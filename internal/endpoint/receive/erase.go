@@ -3,7 +3,6 @@ package receive
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -44,28 +43,40 @@ func (in *Inbox) find(pos uint64, m *rows.Message) bool {
 	return record.Get(in.env.Store, rows.PositionKey(rows.InboxTable, pos), m)
 }
 
-// planExpiry starts a new message's life. A device whose clock was reset would otherwise erase it as
-// soon as that is put right, so the life starts no earlier than the sending, as far as that is plausible.
+// planExpiry starts a message's life, unless some of its attachments are still to come.
 func (in *Inbox) planExpiry(pos uint64, m *rows.Message) {
 	life := m.Fields.Life()
-	if life == 0 {
+	if life == 0 || in.blobs.awaited(m) {
+		m.ExpiresMs = 0
 		return
 	}
 	if m.ExpiresMs == 0 {
-		sent := min(m.SentMs, in.env.Roster().Expires.UnixMilli())
-		m.ExpiresMs = in.env.Keeper.Now().UnixMilli()
-		if in.env.Keeper.Gate().ClockWrong {
-			m.ExpiresMs = max(m.ExpiresMs, sent)
-		}
-		m.ExpiresMs += int64(life / time.Millisecond)
+		m.ExpiresMs = in.expiry.Begin(life)
 	}
 	in.expiry.Add(m.ExpiresMs, rows.InboxTable, pos)
 }
 
-// Expire erases a message whose time is up.
+// reviewLife follows an attachment that has ceased to be awaited, or is awaited again.
+func (in *Inbox) reviewLife(pos uint64) {
+	var m rows.Message
+	if !in.find(pos, &m) || m.Fields.Life() == 0 {
+		return
+	}
+	if m.ExpiresMs != 0 {
+		in.expiry.Remove(m.ExpiresMs, rows.InboxTable, pos)
+	}
+	in.planExpiry(pos, &m)
+	record.Put(in.env.Store, rows.PositionKey(rows.InboxTable, pos), &m)
+}
+
+// Expire erases a message whose time is up. Release 2.0.0 started a life without waiting for attachments.
 func (in *Inbox) Expire(pos uint64) {
 	var m rows.Message
-	if in.find(pos, &m) {
+	switch {
+	case !in.find(pos, &m):
+	case in.blobs.awaited(&m):
+		in.reviewLife(pos)
+	default:
 		in.remove(pos, &m)
 		in.env.Store.Sync(func() {
 			in.env.Notify(report.Event{Kind: report.Expired, Incoming: report.Incoming{Pos: pos, ID: m.Incoming(pos).ID, From: m.Peer}})

@@ -190,7 +190,7 @@ func (in *Inbox) Find(pos uint64) (report.Incoming, bool) {
 
 func (in *Inbox) describe(pos uint64, m *rows.Message) report.Incoming {
 	described := m.Incoming(pos)
-	described.Attachments = in.blobs.describe(m)
+	described.Attachments, described.Expires = in.blobs.describe(m), in.expiry.OnWall(described.Expires)
 	in.hooks.Annotate(&described)
 	return described
 }

@@ -25,9 +25,9 @@ type AttachmentState uint8
 
 const (
 	Pending  AttachmentState = iota // it is on its way, or waits for the Reason
-	Complete                        // it is on the recipient's disk; a sender also sees this if it was declined
+	Complete                        // it is on the recipient's disk
 	Declined                        // the user does not want it
-	Lost                            // it was never saved and its upload has expired, or the recipient was restored and missed it
+	Lost                            // it was never saved and its upload has expired, or the recipient missed it; a sender also sees this if it was declined
 )
 
 func (s AttachmentState) String() string {
@@ -35,7 +35,7 @@ func (s AttachmentState) String() string {
 }
 
 // MissedReason is the Reason of a sent attachment that is Lost.
-const MissedReason = "the recipient's device was restored from a backup, and missed it: send it again"
+const MissedReason = "the recipient does not have it: they declined or deleted it before it had come, or their device was restored from a backup"
 
 // An Attachment describes a file that goes with a message.
 type Attachment struct {

@@ -54,3 +54,8 @@ func (m *Message) sentAttachments(state report.State) []report.Attachment {
 	}
 	return list
 }
+
+// GivenUpKey names the trace of a blob that was declined or deleted before it had all come.
+func GivenUpKey(b wire.Blob) []byte {
+	return traceKey(NamedTable, wire.Marshal([]byte("given up"), &b))
+}

@@ -64,6 +64,7 @@ const (
 	InSegmentTable    = 'r' // segment
 	StreamTable       = 't' // recipient
 	UnfinishedTable   = 'u' // sender's key
+	LifeClockTable    = 'x' // one row
 )
 
 // PositionKey names a row of a table that is ordered by position.
@@ -143,7 +144,7 @@ type Message struct {
 	Body   []byte
 	Fields label.Fields
 
-	ExpiresMs int64  // once it is delivered, if its fields give it a life
+	ExpiresMs int64  // on the clock of package expiry, once all of it is delivered, if its fields give it a life
 	Order     uint64 // in its conversation; see package index
 
 	PostID label.PostID // zero unless it is a post to a team; see ShownID

@@ -3,7 +3,6 @@ package send
 import (
 	"bytes"
 	"crypto/sha256"
-	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -104,10 +103,15 @@ func (o *Outbox) remove(m pending) {
 // planExpiry starts the life of a message that has been delivered or cancelled.
 func (o *Outbox) planExpiry(m *pending) {
 	if life := m.Fields.Life(); life > 0 {
-		m.ExpiresMs = o.env.Keeper.Now().UnixMilli() + int64(life/time.Millisecond)
+		m.ExpiresMs = o.expiry.Begin(life)
 		record.Put(o.env.Store, rows.PositionKey(rows.OutboxTable, m.pos), &m.Message)
 		o.expiry.Add(m.ExpiresMs, rows.OutboxTable, m.pos)
 	}
+}
+
+func (o *Outbox) onWall(sent report.Outgoing) report.Outgoing {
+	sent.Expires = o.expiry.OnWall(sent.Expires)
+	return sent
 }
 
 // Expire erases a message whose time is up.
@@ -116,7 +120,7 @@ func (o *Outbox) Expire(pos uint64) {
 	if record.Get(o.env.Store, rows.PositionKey(rows.OutboxTable, pos), &m.Message) {
 		o.remove(m)
 		o.env.Store.Sync(func() {
-			o.env.Notify(report.Event{Kind: report.Expired, Outgoing: m.Outgoing(pos, report.Delivered)})
+			o.env.Notify(report.Event{Kind: report.Expired, Outgoing: o.onWall(m.Outgoing(pos, report.Delivered))})
 		})
 	}
 }

@@ -248,7 +248,7 @@ func (o *Outbox) describe(m pending) report.Outgoing {
 	if s := o.streams[m.Peer]; s != nil && !m.Cancelled {
 		sent := s.describe(&m)
 		o.blobs.describe(&sent, &m)
-		return o.withFate(sent, &m)
+		return o.onWall(o.withFate(sent, &m))
 	}
-	return o.withFate(m.Outgoing(m.pos, report.Delivered), &m)
+	return o.onWall(o.withFate(m.Outgoing(m.pos, report.Delivered), &m))
 }

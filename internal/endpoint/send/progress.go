@@ -100,7 +100,7 @@ func (o *Outbox) markDelivered(s *stream, upTo uint64) {
 		if !enclosed {
 			o.finish(&m)
 		}
-		news = append(news, progress{m.Last, enclosed, m.Outgoing(m.pos, report.Delivered)})
+		news = append(news, progress{m.Last, enclosed, o.onWall(m.Outgoing(m.pos, report.Delivered))})
 	}
 	for len(s.segments) > 1 && s.segments[1].base < upTo {
 		o.chains.forget(s.segments[0])

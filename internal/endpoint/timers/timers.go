@@ -148,8 +148,9 @@ const NeighbourRedial = 8 * time.Second
 const NeighbourOffer = 5 * time.Second
 
 const (
-	// ExpiryLook is the longest wait for a message's expiry, since the clock may be put forward meanwhile.
-	ExpiryLook = 10 * time.Minute
+	// ExpiryLook is the longest wait for a message's expiry, since the machine may sleep meanwhile. It is also
+	// how often the clock of lives is stored while any runs.
+	ExpiryLook = time.Minute
 	// RoomLook is how often a device whose mail waits for room looks for some.
 	RoomLook = 2 * time.Second
 )

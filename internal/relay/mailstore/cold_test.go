@@ -2,7 +2,6 @@ package mailstore_test
 
 import (
 	"testing"
-	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailstore"
@@ -77,8 +76,9 @@ func TestColdStreamsGoWithTheirMailbox(t *testing.T) {
 	if relaytest.Digest(l.Mail) != alone || both == alone {
 		t.Error("a lost phone's acks are still compared")
 	}
-	l.Machine.Skew = l.Node.Keeper.Bundle().Head().MaxLife + time.Hour
-	l.World.Run(2 * timers.Housekeeping)
+	l.Mail.SetDiskReserve(2 * l.Machine.Disk.Capacity) // so that what is set aside is purged
+	l.World.Run(timers.CardDoubt + 2*timers.Housekeeping)
+	l.Mail.SetDiskReserve(0)
 	expectStreams(t, l, 0, 1)
 
 	next := l.Deliver(1, 4, 1) // its mailbox takes the free number

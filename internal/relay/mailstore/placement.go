@@ -83,7 +83,7 @@ func (m *Mailbox) place() {
 func (s *Store) generation() uint64 { return s.node.Version() / roster.Window }
 
 func (m *Mailbox) putAside() {
-	m.setAside(&aside{since: m.store.node.Host.Clock().Wall, generation: m.store.generation()})
+	m.setAside(&aside{since: m.store.node.Keeper.Now(), generation: m.store.generation()})
 }
 
 // setAside also moves the mail to its senders' accounts for what is set aside, or with nil back.
@@ -156,9 +156,8 @@ const purgedATurn = 256
 
 // purge deletes what has been set aside for a roster's longest life, or sooner for room.
 func (s *Store) purge() {
-	oldest := s.node.Host.Clock().Wall.Add(-s.node.Keeper.Bundle().Head().MaxLife)
 	cramped := s.node.Store.Room() < s.limits.DiskReserve
-	due := func(m *Mailbox) bool { return m.aside != nil && (cramped || m.aside.since.Before(oldest)) }
+	due := func(m *Mailbox) bool { return m.aside != nil && (cramped || s.node.Outlived(m.aside.since)) }
 	anyDue := false
 	for _, m := range s.mailboxes {
 		anyDue = anyDue || due(m)

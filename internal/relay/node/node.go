@@ -92,6 +92,13 @@ func (n *Node) Removed(key roster.Key) *roster.Removed {
 	return &n.roster.Removed[i]
 }
 
+// Outlived reports whether a roster's longest life has passed since a time. Both the wall clock and the
+// roster's date must say so, since either may be wrong.
+func (n *Node) Outlived(since time.Time) bool {
+	end := since.Add(n.Keeper.Bundle().Head().MaxLife)
+	return n.roster.Issued.After(end) && n.Host.Clock().Wall.After(end)
+}
+
 // NoteOverload says that this relay's cell has more work than it can do, until some time at least.
 func (n *Node) NoteOverload(until time.Duration) { n.overloadedUntil = until }
 

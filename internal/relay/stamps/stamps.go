@@ -221,8 +221,7 @@ func (w *Watch) LastNote() Note {
 
 // forgetOldLoss gives a lost store up when a removed relay would be. A wrong clock alone can't.
 func (w *Watch) forgetOldLoss() {
-	end := w.loss.since.Add(w.node.Keeper.Bundle().Head().MaxLife)
-	if w.Lost() && w.node.Roster().Issued.After(end) && w.node.Host.Clock().Wall.After(end) {
+	if w.Lost() && w.node.Outlived(w.loss.since) {
 		w.loss = loss{}
 		w.node.Store.Delete(lossRow)
 	}

@@ -18,8 +18,17 @@ import (
 type File struct {
 	Size int
 
-	name   string
-	sealed endpoint.File // as its sender last stored it
+	name    string
+	sealed  endpoint.File // as its sender last stored it
+	wholeAt []*Device     // when they declined it, or since
+}
+
+func (f *File) cameTo(d *Device) bool {
+	return slices.Contains(f.wholeAt, d) || d.Endpoint.Attachments().Shelf().Whole(f.sealed.Blob)
+}
+
+func (m *Message) declined(d *Device, index int) bool {
+	return slices.Contains(m.filesDeclined, fileAt{d, index})
 }
 
 func (f *File) contents() []byte {
@@ -80,6 +89,10 @@ func (d *Device) Decline(m *Message, index int) {
 	d.Do(func() {
 		if at := slices.Index(d.Inbox, m); at >= 0 {
 			m.noteFile(d, index)
+			m.filesDeclined = append(m.filesDeclined, fileAt{d, index})
+			if in, err := d.Endpoint.Attachments().Received(d.Places[at], index); err == nil && d.Endpoint.Attachments().Shelf().Whole(in.Blob) {
+				m.Files[index].wholeAt = append(m.Files[index].wholeAt, d)
+			}
 			d.Net.Must(d.Endpoint.Attachments().Decline(d.Places[at], index))
 		}
 	})
@@ -108,6 +121,7 @@ func (d *Device) checkFiles(m *Message, in endpoint.Incoming) {
 	if len(in.Attachments) != len(m.Files) {
 		n.Failf("P2: %s shows %s with %d attachments", d, m, len(in.Attachments))
 	}
+	d.checkLife(m, in)
 	for i, a := range in.Attachments {
 		if f := m.Files[i]; a.Name != f.name || a.Size != int64(f.Size) {
 			n.Failf("P2: %s shows file %d of %s as %+v", d, i, m, a)
@@ -138,7 +152,7 @@ func (d *Device) checkFilesDelivered(m *Message, out endpoint.Outgoing) {
 		for i, a := range out.Attachments {
 			// Its user may not have been told yet, but its ack shows what is on its disk.
 			acked := slices.ContainsFunc(d.Net.claimsOf(m), func(c *claim) bool { return c.letter.Segment.To == phone && c.file == i && c.acked })
-			if a.Size > 0 && !acked || a.State == report.Lost && !phone.Restored {
+			if a.Size > 0 && !acked || a.State == report.Lost && !phone.Restored && !m.declined(phone, i) {
 				return false
 			}
 		}

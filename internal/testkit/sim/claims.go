@@ -129,13 +129,15 @@ func (c *claim) share(other *claim, id wire.ClaimID) {
 }
 
 // checkClaimAck is rule 20: a phone acknowledges only what it has on disk or has declined, and says that
-// it missed something only if it was restored.
+// it missed something exactly if it has not had it.
 func (n *Network) checkClaimAck(d *Device, c *claim, ack *wire.ClaimAck) {
 	m := c.letter.Message
 	switch {
 	case d.Unwatched || c.acked || !slices.Contains(n.Devices, d) || m.From.stolen:
-	case ack.Missed && !d.Restored:
-		n.Failf("rule 20: %s says that it missed %s, and was never restored", d, c)
+	case ack.Missed && !d.Restored && !m.declined(d, c.file):
+		n.Failf("rule 20: %s says that it missed %s, and has neither declined it nor been restored", d, c)
+	case !ack.Missed && !d.Restored && m.declined(d, c.file) && !m.Files[c.file].cameTo(d):
+		n.Failf("rule 20: %s says that it has %s, which it declined before it had come", d, c)
 	case ack.Missed || c.file < 0 || slices.Contains(m.filesHad, fileAt{d, c.file}):
 	case !d.Endpoint.Attachments().Shelf().Whole(c.blob) && !d.Restored:
 		n.Failf("rule 20: %s acknowledged %s, which it neither has nor has declined", d, c)

@@ -42,6 +42,8 @@ type Device struct {
 	reissues uint64
 	lagging  bool // its clock was behind when it last had to trust it, which the threat model excuses
 
+	lives lifeWatch
+
 	// See repeats.go.
 	restoredAt time.Duration
 	lost       map[*Message]*witness
@@ -101,6 +103,7 @@ func (d *Device) Start() {
 	n := d.Net
 	n.Logf("%s starts", d)
 	d.Node.Start(func(p *world.Process) host.Machine {
+		d.lives.started(p.Clock().Boot)
 		return adversary.Stack(d.Hold.Layer, d.Layer)(p, func(h host.Host) host.Machine {
 			var err error
 			d.Endpoint, err = endpoint.New(endpoint.Config{
@@ -148,6 +151,9 @@ func (d *Device) Send(to *Device, size int) *Message { return d.send(to, size, n
 func (d *Device) send(to *Device, size int, files []*File) *Message {
 	n := d.Net
 	m := &Message{Number: len(n.Messages), From: d, To: to.Identity.Name, Size: size, Files: files, sentAt: n.Elapsed()}
+	if n.Life != nil {
+		m.Life = n.Life(m)
+	}
 	n.Logf("%s is sent, %d bytes and %d files", m, size, len(files))
 	n.Messages, d.pending = append(n.Messages, m), append(d.pending, m)
 	d.handOver(m)
@@ -162,7 +168,7 @@ func (d *Device) handOver(m *Message) {
 		for _, draft := range drafts {
 			defer draft.Close()
 		}
-		d.Endpoint.SendWith(m.To, m.Body(), endpoint.Terms{Key: fmt.Sprint(m.Number), Attachments: files}, func(out endpoint.Outgoing, err error) {
+		d.Endpoint.SendWith(m.To, m.Body(), endpoint.Terms{Key: fmt.Sprint(m.Number), Attachments: files, ExpiresIn: m.Life}, func(out endpoint.Outgoing, err error) {
 			d.pending = slices.DeleteFunc(d.pending, func(other *Message) bool { return other == m })
 			m.Err = err
 			switch {

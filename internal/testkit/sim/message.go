@@ -18,6 +18,7 @@ type Message struct {
 	To     string
 	Size   int
 	Files  []*File
+	Life   time.Duration // after which it disappears; zero for never
 
 	Err                                  error // why the sender refused it
 	Accepted, Saved, Delivered, Received bool  // at any time, in any life of the devices
@@ -33,6 +34,7 @@ type Message struct {
 	savedIn, finalIn   *keeping // when it was seen saved, and when its recipient was replaced after having it
 	finalAt            *Device
 	filesHad           []fileAt // that were shown complete, or declined
+	filesDeclined      []fileAt
 	cancelled          bool
 	handled            bool // by its recipient's script
 }

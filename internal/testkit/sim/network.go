@@ -54,8 +54,9 @@ type Network struct {
 	Relays           []*Relay // all that there have been
 	Devices          []*Device
 	Messages         []*Message
-	Spares           bool // fresh relays start on the roster before the one that seats them
-	ByCommand        bool // a restored device is told that it was, as by the restore command
+	Spares           bool                         // fresh relays start on the roster before the one that seats them
+	ByCommand        bool                         // a restored device is told that it was, as by the restore command
+	Life             func(*Message) time.Duration // if set, after how long each new message disappears
 
 	T          *testing.T
 	Operator   *operator

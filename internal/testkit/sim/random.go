@@ -33,6 +33,7 @@ func newStorm(t *testing.T, config Config) *storm {
 		config.Limits = relay.Limits{SenderBytes: 200 << dice.IntN(8), MailboxBytes: 200 << dice.IntN(8)}
 	}
 	s := &storm{Network: New(t, config), backups: make(map[*Device]Backup), disks: make(map[*Relay]*world.Disk)}
+	s.Life = everyThirdIsTimed
 	s.Spares, s.ByCommand = s.OneIn(2), config.Seed%2 == 0
 	return s
 }
@@ -270,6 +271,9 @@ func (s *storm) skewClock() { s.skew(s.anyNode()) }
 
 func (s *storm) skew(node *world.Node) {
 	node.Skew = pick(s, []time.Duration{time.Minute, time.Hour, 60 * 24 * time.Hour, 50 * 365 * 24 * time.Hour}) * time.Duration(1-2*s.IntN(2))
+	if d, isDevice := node.Role.(*Device); isDevice {
+		d.lives.everSkewed = true
+	}
 	s.Logf("the clock of %s is off by %v", node, node.Skew)
 	s.later(func() { s.Logf("the clock of %s is right", node); node.Skew = 0 })
 }

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/label"
+)
+
+// Disappearing messages. Their lives outlast any storm, so one that goes breaks rule 12, and what is
+// left of each life is checked whenever the message is shown.
+
+func everyThirdIsTimed(m *Message) time.Duration {
+	if m.Number%3 != 0 {
+		return 0
+	}
+	return label.LongestLife
+}
+
+// A lifeWatch knows whether a device can tell how long it was off. Only its wall clock says so.
+type lifeWatch struct {
+	everSkewed, misled bool
+	boot               string
+}
+
+func (w *lifeWatch) started(boot string) {
+	w.misled = w.misled || w.everSkewed && w.boot != boot
+	w.boot = boot
+}
+
+func (d *Device) checkLife(m *Message, in endpoint.Incoming) {
+	if m.Life == 0 {
+		return
+	}
+	in = d.Endpoint.Inbox(in.Pos-1, 1)[0] // an event may be from before the wall clock jumped
+	pending := slices.ContainsFunc(in.Attachments, func(a endpoint.Attachment) bool { return a.State == report.Pending && a.Bytes < a.Size })
+	had := !slices.ContainsFunc(in.Attachments, func(a endpoint.Attachment) bool { return a.State == report.Pending })
+	left, most := in.Expires.Sub(d.Wall()), d.Net.Elapsed()-m.sentAt
+	switch {
+	case in.Expires.IsZero():
+		if had {
+			d.Net.Failf("%s has all that is to come of %s, whose life has not begun", d, m)
+		}
+	case pending && !d.Restored:
+		d.Net.Failf("the life of %s has begun at %s before its files have come", m, d)
+	case left > m.Life+time.Second || left < m.Life-most-time.Second && !d.lives.misled:
+		d.Net.Failf("%s has lived for at most %v, and %s shows %v of its life gone", m, most, d, m.Life-left)
+	}
+}
