@@ -1,32 +1,48 @@
 package live
 
-import "runtime"
+import (
+	"runtime"
+
+	"tideline.example/driftwood/internal/protocol/host"
+)
 
 // Past this many waiting jobs, a link whose frames add more is read more slowly.
 const crowdedJobs = 4096
 
-// One more than can compute at once, and at least two, so that a job that waits for the disk
-// holds up no other.
-var maxWorkers = min(runtime.GOMAXPROCS(0), 16) + 1
+var maxWorkers = [host.Lanes]int{
+	// One more than can compute at once, and at least two, so that a job that waits for the disk
+	// holds up no other.
+	host.CommonLane: min(runtime.GOMAXPROCS(0), 16) + 1,
+	// A roster's check, its save, and a check of records.
+	host.TrustLane: 3,
+	host.FileLane:  8,
+}
 
 type job struct{ work, done func() }
 
+// jobs are those of one lane.
 type jobs struct {
 	queue   []job
 	workers int
 }
 
-// Background implements host.Host. Workers exist only while there is work.
-func (h *Host) Background(work, done func()) {
-	if h.jobs.workers == maxWorkers {
-		h.jobs.queue = append(h.jobs.queue, job{work, done})
+// Background implements host.Host.
+func (h *Host) Background(work, done func()) { h.InLane(host.CommonLane, work, done) }
+
+// InLane implements host.Host. Workers exist only while there is work.
+func (h *Host) InLane(lane host.Lane, work, done func()) {
+	jobs := &h.jobs[lane]
+	if jobs.workers == maxWorkers[lane] {
+		jobs.queue = append(jobs.queue, job{work, done})
 		return
 	}
-	h.jobs.workers++
-	h.running.Go(func() { h.work(job{work, done}) })
+	jobs.workers++
+	h.running.Go(func() { h.work(jobs, job{work, done}) })
 }
 
-func (h *Host) work(j job) {
+func (h *Host) waitingJobs() int { return len(h.jobs[host.CommonLane].queue) }
+
+func (h *Host) work(jobs *jobs, j job) {
 	for more := true; more; {
 		j.work()
 		if !h.enter() {
@@ -35,12 +51,12 @@ func (h *Host) work(j job) {
 		if j.done != nil {
 			j.done()
 		}
-		more = len(h.jobs.queue) > 0
+		more = len(jobs.queue) > 0
 		if more {
-			j, h.jobs.queue[0] = h.jobs.queue[0], job{}
-			h.jobs.queue = h.jobs.queue[1:]
+			j, jobs.queue[0] = jobs.queue[0], job{}
+			jobs.queue = jobs.queue[1:]
 		} else {
-			h.jobs.workers--
+			jobs.workers--
 		}
 		h.leave()
 	}

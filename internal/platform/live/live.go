@@ -96,7 +96,7 @@ type Host struct {
 	later         []func()
 	timers        timers
 	clock         steadyClock
-	jobs          jobs
+	jobs          [host.Lanes]jobs
 }
 
 var _ host.Host = (*Host)(nil)
@@ -186,7 +186,7 @@ func (h *Host) release() {
 	}
 	h.mirrors.hangUp()
 	h.timers.stop()
-	h.dirty, h.writes, h.later, h.jobs.queue = nil, writes{}, nil, nil
+	h.dirty, h.writes, h.later, h.jobs = nil, writes{}, nil, [host.Lanes]jobs{}
 }
 
 // WatchNetwork has changed called, off the loop, whenever the machine has moved to another network.

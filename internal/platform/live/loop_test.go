@@ -98,7 +98,7 @@ func TestBackgroundWorkIsBoundedAndLeavesTheLoopFree(t *testing.T) {
 		})
 		synctest.Wait()
 		h.Do(func() {
-			if n := started.Load(); n != int64(maxWorkers) {
+			if n := started.Load(); n != int64(maxWorkers[host.CommonLane]) {
 				t.Errorf("%d jobs run at once", n)
 			}
 		})

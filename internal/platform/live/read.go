@@ -120,7 +120,7 @@ func (l *link) enter() bool {
 // turn runs on the loop. It returns how many frames it is done with, and how long to pause.
 func (l *link) turn(frames []wire.Frame, cost time.Duration) (handled int, pause time.Duration) {
 	h := l.host
-	began, jobs := elapsed(), len(h.jobs.queue)
+	began, jobs := elapsed(), h.waitingJobs()
 	if h.poller != nil {
 		h.clock.stop(h.Now())
 		defer h.clock.resume()
@@ -136,7 +136,7 @@ func (l *link) turn(frames []wire.Frame, cost time.Duration) (handled int, pause
 		return len(frames), 0
 	}
 	pause = h.charge(l, handled, cost+elapsed()-began)
-	if len(h.jobs.queue) > max(jobs, crowdedJobs) {
+	if h.waitingJobs() > max(jobs, crowdedJobs) {
 		pause = max(pause, 10*time.Millisecond)
 	}
 	return handled, pause

@@ -34,6 +34,8 @@ type Host interface {
 	After(d time.Duration, f func()) Timer
 	// Background runs work off the loop, then done on it. Jobs may finish in any order.
 	Background(work, done func())
+	// InLane is Background for work that waits for no job of another lane, and holds none up.
+	InLane(lane Lane, work, done func())
 	// Random fills p with bytes that are fit for keys.
 	Random(p []byte)
 	// Dial starts a link. Opened or Closed follows, and nothing may be sent before Opened.
@@ -52,6 +54,16 @@ type Host interface {
 	// AnswerProbes has answer reply to the datagrams that come to a relay's port. Nil is no reply.
 	AnswerProbes(answer func(datagram []byte) []byte)
 }
+
+// A Lane is a queue of background work, with workers of its own.
+type Lane int
+
+const (
+	CommonLane Lane = iota // that of Background
+	TrustLane              // rosters and records, each one job at a time, so that none ever waits
+	FileLane               // calls to Files, which a bad disk may hold for ever
+	Lanes
+)
 
 // A Reading is the machine's clocks at one moment.
 type Reading struct {

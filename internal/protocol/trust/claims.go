@@ -92,7 +92,7 @@ func (k *Keeper) verify(c *claim) {
 	q.checking = true
 	var next *roster.Bundle
 	var err error
-	k.host.Background(func() { next, err = verifier(base, c.data) }, func() {
+	k.host.InLane(host.TrustLane, func() { next, err = verifier(base, c.data) }, func() {
 		if k.newest != base && !k.stopped {
 			k.verify(c) // the answer is about a roster that has been replaced meanwhile
 			return

@@ -155,6 +155,8 @@ func (n *node) Background(work, done func()) {
 	n.After(diskDelay, func() { work(); n.After(0, done) })
 }
 
+func (n *node) InLane(_ host.Lane, work, done func()) { n.Background(work, done) }
+
 // offer imports a file, and waits for the answer.
 func (n *node) offer(data []byte) error {
 	n.w.t.Helper()

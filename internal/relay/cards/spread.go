@@ -2,6 +2,7 @@ package cards
 
 import (
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 )
@@ -32,7 +33,7 @@ func (d *Directory) Take(links *mesh.Mesh, from *mesh.Contact, f *wire.Cards) {
 			return
 		}
 		wide := d.wide
-		d.node.Host.Background(func() { news = card.Good(news, wide) }, func() {
+		d.node.Host.InLane(host.TrustLane, func() { news = card.Good(news, wide) }, func() {
 			d.spread(links, from, news)
 			done()
 		})

@@ -197,6 +197,8 @@ func (p *Process) Background(work, done func()) {
 	})
 }
 
+func (p *Process) InLane(_ host.Lane, work, done func()) { p.Background(work, done) }
+
 func (p *Process) Random(b []byte) { _, _ = p.world.Read(b) }
 
 var errNoMirror = errors.New("the mirror did not answer")
