@@ -22,7 +22,8 @@ type (
 	// an Incoming or an Outgoing, whichever has a Pos, and its Body. One that this device sent to a team
 	// has the tally of its Post, and a reply has a Quote if the conversation still has what it answers.
 	Message = report.Message
-	// Draft is the Text that the user has begun, and the id of the message that it is a ReplyTo.
+	// Draft is the Text that the user has begun, the id of the message that it is a ReplyTo, and how many
+	// of its parts, such as files, are Unkept by the device.
 	Draft = report.Draft
 )
 
@@ -159,7 +160,7 @@ func (c Conversations) MarkRead(ctx context.Context, id string, through uint64) 
 	})
 }
 
-// SetDraft stores a draft, or erases it if it is empty. Sending a message leaves it as it is.
+// SetDraft stores a draft, or erases it if it is empty. Sending a message leaves it as it is, unless it EndsDraft.
 func (c Conversations) SetDraft(ctx context.Context, id string, draft Draft) (Conversation, error) {
 	changed, err := c.write(ctx, id, func(x *index.Index, id string) error { return x.SetDraft(id, draft) })
 	if err == nil && draft == (Draft{}) {

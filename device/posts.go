@@ -12,8 +12,8 @@ import (
 )
 
 type (
-	// Post is the tally of one send to a team or a list: its ID, and how many Recipients are still in the
-	// outbox, of whom so many are Queued, Saved, Delivered and Cancelled.
+	// Post is the tally of one send to a team or a list: its ID, and how many Recipients it
+	// has, of whom so many are Queued, Saved, Delivered and Cancelled.
 	Post = report.Post
 	// Filter chooses the sent messages that are in one of some States, To a name, or of a Post. What is
 	// left empty chooses all.

@@ -36,6 +36,7 @@ var (
 	ErrAmbiguousTeam = report.ErrAmbiguousTeam
 	ErrNotMember     = report.ErrNotMember
 	ErrNotManager    = report.ErrNotManager
+	ErrTeamChanged   = report.ErrTeamChanged
 	ErrBadTeam       = report.ErrBadTeam
 )
 
@@ -61,6 +62,18 @@ func (t Teams) Find(name string) (found Team, err error) {
 // member. Those who were removed are told so. With no members, it ends the team.
 func (t Teams) Set(ctx context.Context, name string, members []Member) (Team, error) {
 	return change(ctx, t.d, func() (Team, error) { return t.d.core.Teams().Set(name, members) })
+}
+
+// Edit is Set for members that were chosen from a version of the team's list. If the team has another
+// by now, it fails with ErrTeamChanged, since it would undo that change unseen.
+func (t Teams) Edit(ctx context.Context, name string, version uint64, members []Member) (Team, error) {
+	return change(ctx, t.d, func() (Team, error) {
+		found, err := t.d.core.Teams().Find(name)
+		if err != nil || found.Version != version {
+			return Team{}, cmp.Or(err, ErrTeamChanged)
+		}
+		return t.d.core.Teams().Set(found.ID, members)
+	})
 }
 
 // Accept makes a team's members contacts.

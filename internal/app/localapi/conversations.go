@@ -36,6 +36,7 @@ type Conversation struct {
 type Draft struct {
 	Text    string `json:"body"`
 	ReplyTo string `json:"reply_to,omitempty"`
+	Unkept  int    `json:"unkept,omitempty"`
 }
 
 // Message is an entry of a conversation. It has an Incoming or an Outgoing.
@@ -108,7 +109,7 @@ func (s *server) routeConversations(mux *http.ServeMux) {
 		return c.messages(func(before uint64) iter.Seq2[device.Message, error] { return all.Messages(id, before) })
 	}, "before", "after", "limit", "max_body"))
 	mux.Handle("POST /v1/conversations/{id}/read", about(s.markRead, "through"))
-	mux.Handle("PUT /v1/conversations/{id}/draft", about(s.setDraft, "reply_to"))
+	mux.Handle("PUT /v1/conversations/{id}/draft", about(s.setDraft, "reply_to", "unkept"))
 	mux.Handle("PUT /v1/conversations/{id}/timer", about(s.setTimer, "expires_in"))
 	mux.Handle("GET /v1/search", route(s.search, "q", "conversation", "before", "limit", "max_body"))
 }
@@ -206,5 +207,10 @@ func (s *server) setDraft(c *call, id string) error {
 	case !utf8.Valid(typed):
 		return badRequest("a draft must be UTF-8 text")
 	}
-	return c.conversation(s.device.Conversations().SetDraft(c.Context(), id, device.Draft{Text: string(typed), ReplyTo: c.query.Get("reply_to")}))
+	unkept, err := c.number("unkept", 0)
+	if err != nil {
+		return err
+	}
+	draft := device.Draft{Text: string(typed), ReplyTo: c.query.Get("reply_to"), Unkept: int(min(unkept, math.MaxInt32))}
+	return c.conversation(s.device.Conversations().SetDraft(c.Context(), id, draft))
 }

@@ -59,6 +59,7 @@ var knownErrors = []struct {
 	{device.ErrAmbiguousTeam, "ambiguous_team", http.StatusConflict},
 	{device.ErrNotMember, "not_member", http.StatusConflict},
 	{device.ErrNotManager, "not_manager", http.StatusForbidden},
+	{device.ErrTeamChanged, "team_changed", http.StatusConflict},
 	{device.ErrNoCopy, "no_copy", http.StatusNotFound},
 	{device.ErrLongDraft, "too_large", http.StatusRequestEntityTooLarge},
 	{device.ErrBadTeam, "bad_request", http.StatusBadRequest},

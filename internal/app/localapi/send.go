@@ -60,6 +60,9 @@ func (c *call) terms() (terms, error) {
 			return t, err
 		}
 	}
+	if t.EndsDraft, err = c.flag("ends_draft"); err != nil {
+		return t, err
+	}
 	t.wait, t.deadline = states[i], time.Now().Add(timeout)
 	t.lookup, err = c.flag("lookup")
 	t.lookup = t.lookup || !c.query.Has("lookup")

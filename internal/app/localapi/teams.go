@@ -22,6 +22,8 @@ type Team struct {
 	Version uint64   `json:"version"`
 	Size    int      `json:"size"`
 	Members []Member `json:"members,omitzero"` // left out of a conversation
+
+	UnlistedManager bool `json:"unlisted_manager,omitempty"` // who belongs to it all the same
 }
 
 // Member is one of a team.
@@ -36,7 +38,9 @@ type Members struct {
 }
 
 func briefTeam(t device.Team) Team {
-	return Team{ID: t.ID, Name: t.Name, Manager: t.Manager, State: t.State.String(), Version: t.Version, Size: len(t.Members)}
+	brief := Team{ID: t.ID, Name: t.Name, Manager: t.Manager, State: t.State.String(), Version: t.Version, Size: len(t.Members)}
+	brief.UnlistedManager = brief.Size > 0 && !slices.ContainsFunc(t.Members, func(m device.Member) bool { return m.Name == t.Manager })
+	return brief
 }
 
 func wholeTeam(t device.Team) Team {
@@ -74,7 +78,7 @@ func (s *server) routeTeams(mux *http.ServeMux) {
 	}
 	mux.Handle("GET /v1/teams", route(s.teams))
 	mux.Handle("GET /v1/teams/{team}", one(func(_ *call, name string) (device.Team, error) { return teams.Find(name) }))
-	mux.Handle("PUT /v1/teams/{team}", one(s.setTeam, "format", "column"))
+	mux.Handle("PUT /v1/teams/{team}", one(s.setTeam, "format", "column", "version"))
 	mux.Handle("DELETE /v1/teams/{team}", one(func(c *call, name string) (device.Team, error) { return teams.Set(c.Context(), name, nil) }))
 	mux.Handle("POST /v1/teams/{team}/accept", one(func(c *call, name string) (device.Team, error) { return teams.Accept(c.Context(), name) }))
 	mux.Handle("POST /v1/teams/{team}/leave", one(func(c *call, name string) (device.Team, error) { return teams.Leave(c.Context(), name) }))
@@ -96,7 +100,14 @@ func (s *server) setTeam(c *call, name string) (device.Team, error) {
 	if len(members) == 0 {
 		return device.Team{}, badRequest("a team needs a member: to end it, use DELETE")
 	}
-	return s.device.Teams().Set(c.Context(), name, members)
+	if !c.query.Has("version") {
+		return s.device.Teams().Set(c.Context(), name, members)
+	}
+	version, err := c.number("version", 0)
+	if err != nil {
+		return device.Team{}, err
+	}
+	return s.device.Teams().Edit(c.Context(), name, version, members)
 }
 
 func (c *call) readMembers(team string) (members []device.Member, err error) {

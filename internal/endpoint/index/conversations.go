@@ -29,7 +29,15 @@ func (s *summary) Code(c *wire.Coder) {
 
 type draft report.Draft
 
-func (d *draft) Code(c *wire.Coder) { c.String(&d.Text, report.MaxDraft); c.Name(&d.ReplyTo) }
+func (d *draft) Code(c *wire.Coder) {
+	c.String(&d.Text, report.MaxDraft)
+	c.Name(&d.ReplyTo)
+	if c.More() {
+		wire.Int(c, &d.Unkept, mostUnkept)
+	}
+}
+
+const mostUnkept = 1 << 16
 
 func draftKey(id string) []byte { return record.Key(rows.DraftTable, id) }
 
@@ -173,6 +181,7 @@ func (x *Index) SetDraft(id string, d report.Draft) error {
 	if _, err := rows.ParseShownID(d.ReplyTo); err != nil && d.ReplyTo != "" {
 		return err
 	}
+	d.Unkept = min(max(d.Unkept, 0), mostUnkept)
 	if d == (report.Draft{}) {
 		if x.store.Get(draftKey(id)) != nil {
 			x.Tidy(id)

@@ -20,7 +20,8 @@ type post struct {
 	first, last uint64 // positions
 	order       uint64
 	left        int64 // of its messages, still in the outbox
-	cancelled   int64 // of those
+	erased      int64 // and no longer
+	cancelled   int64 // of both
 }
 
 func (p *post) Code(c *wire.Coder) {
@@ -29,6 +30,9 @@ func (p *post) Code(c *wire.Coder) {
 	c.Uint(&p.order)
 	c.Count(&p.left)
 	c.Count(&p.cancelled)
+	if c.More() {
+		c.Count(&p.erased)
+	}
 }
 
 func postKey(id proof.MessageID) []byte { return record.Key(rows.PostTable, id[:]) }
@@ -78,9 +82,9 @@ func (x *Index) removeSent(e *entry) (last bool) {
 	p, found := x.post(e.post)
 	if e.cancelled {
 		x.store.Delete(rows.PositionKey(rows.CancelledTable, e.pos))
-		p.cancelled = max(p.cancelled-1, 0)
 	}
 	p.left--
+	p.erased++
 	if p.left > 0 {
 		record.Put(x.store, postKey(e.post), &p)
 		return false
@@ -173,7 +177,7 @@ func (x *Index) Post(id proof.MessageID) (tally report.Post, found bool) {
 	if !found {
 		return tally, false
 	}
-	tally = report.Post{ID: hex.EncodeToString(id[:]), Recipients: int(p.left), Cancelled: int(p.cancelled)}
+	tally = report.Post{ID: hex.EncodeToString(id[:]), Recipients: int(p.left + p.erased), Cancelled: int(p.cancelled)}
 	x.undelivered(p.first-1, func(pos uint64) bool {
 		switch sent, onDisk := x.hooks.Outgoing(pos); {
 		case pos > p.last, onDisk && sent.Post != tally.ID:

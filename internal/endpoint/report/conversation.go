@@ -32,6 +32,7 @@ type Conversation struct {
 type Draft struct {
 	Text    string
 	ReplyTo string // a message's id
+	Unkept  int    // how many more parts it has, such as files, that only the app which wrote it holds
 }
 
 // A Message is an entry of a conversation.

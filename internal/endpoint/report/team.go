@@ -12,6 +12,7 @@ var (
 	ErrAmbiguousTeam = errors.New("several teams have that name")
 	ErrNotMember     = errors.New("this device is not in that team, or has yet to get its list")
 	ErrNotManager    = errors.New("only its manager can change a team")
+	ErrTeamChanged   = errors.New("the team has been changed since that version")
 	ErrBadTeam       = errors.New("the team was not set")
 )
 
@@ -40,7 +41,7 @@ type Team struct {
 	Members []team.Member // in order of name; none once it is Left or Removed; must not be changed
 }
 
-// A Post is how far a message to many has come. It counts those that are still in the outbox.
+// A Post is how far a message to many has come. It counts those that have been erased too, as they ended.
 type Post struct {
 	ID                                              string
 	Recipients, Queued, Saved, Delivered, Cancelled int

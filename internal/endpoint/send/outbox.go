@@ -137,6 +137,7 @@ func (o *Outbox) Send(post proof.MessageID, to string, body []byte, terms report
 	if terms.Key != "" {
 		o.rememberKey(terms.Key, m.pos, o.sumOf(to, body, terms))
 	}
+	o.endDraft(to, terms)
 	o.releases.release(s, func() {
 		o.synced = m.pos
 		done(s.describe(&m), nil)

@@ -49,6 +49,12 @@ func (o *Outbox) keepCopy(id proof.MessageID, body []byte) {
 	}
 }
 
+func (o *Outbox) endDraft(conversation string, terms report.Terms) {
+	if terms.EndsDraft {
+		o.index.Tidy(conversation)
+	}
+}
+
 // Post queues one message, under one id, for each of a team's members, all in one transaction. It calls
 // done with the first once they are on disk.
 func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms, done func(report.Outgoing, error)) {
@@ -73,6 +79,7 @@ func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms
 	if terms.Key != "" {
 		o.rememberKey(terms.Key, first, o.sumOf(ref.String(), body, terms))
 	}
+	o.endDraft(ref.String(), terms)
 	o.env.Store.Sync(func() {
 		sent, _ := o.Find(first)
 		done(sent, nil)

@@ -1,11 +1,11 @@
 // What the user can do with a message.
 
-import { download, erase, mailOf, mailPath, post, textOf } from "./api.js";
+import { call, download, erase, mailOf, mailPath, post, textOf } from "./api.js";
 import { element } from "./dom.js";
 import { coordinates, fill, moment } from "./format.js";
 import { picker } from "./people.js";
 import { go } from "./route.js";
-import { attempt, choices, confirmSheet, sheet } from "./sheet.js";
+import { attempt, choices, closeWith, confirmSheet, sheet } from "./sheet.js";
 import { openPost } from "./teams.js";
 import { words } from "./words.js";
 
@@ -13,7 +13,7 @@ import { words } from "./words.js";
 /** @import {Sender, Unsent} from "./sender.js" */
 /**
  * @typedef {{sender: Sender, reply: (message: Message) => void, edit: (unsent: Unsent) => void,
- *   nameOf: (name: string) => string}} Context
+ *   discard: (unsent: Unsent) => void, nameOf: (name: string) => string}} Context
  */
 
 /** @param {Message} message */
@@ -32,7 +32,7 @@ export const cancel = (message) => attempt(() => post(`${pathOf(message)}/cancel
 export function openActions(message, context) {
   const { expires, size, location } = mailOf(message);
   const unsent = !message.post && (canCancel(message) || message.outgoing?.state === "cancelled");
-  sheet(words.message,
+  const { dialog } = sheet(words.message,
     expires && element("p", { className: "hint" }, fill(words.disappears, { when: moment(Date.parse(expires)) })),
     choices(
       ["reply", words.reply, () => context.reply(message)],
@@ -42,6 +42,7 @@ export function openActions(message, context) {
       unsent && ["forward", words.readdress, () => readdress(message, context)],
       ["delete", words.delete, () => confirmSheet(words.delete, words.deleteMessage, () => remove(message))],
     ));
+  closeWith(dialog, document.querySelector(`#messages [data-order="${message.order}"]`));
 }
 
 /** @param {Message} message */
@@ -53,7 +54,11 @@ async function copy(message) {
 
 /** @param {Message} message */
 async function remove(message) {
-  if (canCancel(message)) await post(`${pathOf(message)}/cancel`);
+  // A post goes whole or not at all, since its text stays as long as any copy must.
+  const [tally] = message.post ? await call(pathOf(message)) : [];
+  if (tally?.saved) throw new Error(words.errors.undelivered);
+  const [cancelled] = (tally ? tally.queued : canCancel(message)) ? await post(`${pathOf(message)}/cancel`) : [];
+  if (cancelled?.queued || cancelled?.saved) throw new Error(words.partlyCancelled);
   await erase(pathOf(message));
 }
 

@@ -50,12 +50,27 @@ const refreshStatus = paced(async () => {
     await readStatus();
     showStatus();
     sender.resume();
+    if (mailHidden) list.refresh();
+    mailHidden = false;
   } catch (error) {
     if (isLocked(error)) return forgetAll();
     showLink(false);
     showBanner(words.stopped, false);
+    if (!mailHidden) hideMail();
   }
 });
+
+let mailHidden = false;
+
+/** A tab that has lost the program would not hear of an erasure or of the lock. It keeps only what the user is writing. */
+function hideMail() {
+  mailHidden = true;
+  closeSheet();
+  search.clear();
+  list.hide();
+  pane?.thread.hide();
+  showUnread();
+}
 
 function showStatus() {
   showLink(status.connected.length > 0);

@@ -2,27 +2,40 @@
 
 import { address, call, conversationPath, mailOf } from "./api.js";
 import { arrange, box, button, element, fileInput, icon, iconButton, text } from "./dom.js";
-import { DraftWriter } from "./draft.js";
-import { author, duration, fill, gist, size } from "./format.js";
+import { DraftWriter, inTurn } from "./draft.js";
+import { author, count, duration, fill, gist, size } from "./format.js";
 import { shrink } from "./photo.js";
-import { attempt, choices, field, formSheet, sheet } from "./sheet.js";
-import { words } from "./words.js";
+import { attempt, choices, field, formSheet, sheet, toast } from "./sheet.js";
+import { explain, words } from "./words.js";
 
 /** @import {Draft, Message} from "./api.js" */
 /** @import {Child, Part} from "./dom.js" */
 /** @import {Choice} from "./sheet.js" */
-/** @import {Upload, Written} from "./sender.js" */
+/** @import {Sender, Unsent, Upload} from "./sender.js" */
 
 /** The choices for the timer, as expires_in takes them. */
 const timers = ["300s", "3600s", "86400s", "604800s", "2419200s"];
 
 /** @typedef {Upload & {id: string}} Staged */
 
-/** @type {Map<string, {uploads: Staged[], location: string}>} what was left unsent in other conversations */
-const leftBehind = new Map();
+/** @type {Map<string, Composer>} */
+const composers = new Map();
 
-/** A Composer lasts while its conversation is open. */
-export class Composer {
+/** Photos are reduced one at a time, since each takes much memory. */
+let reducing = Promise.resolve();
+
+/**
+ * @param {string} id of a conversation
+ * @param {Sender} sender
+ */
+export function composerFor(id, sender) {
+  const composer = composers.get(id) ?? new Composer(id, sender);
+  composers.set(id, composer);
+  return composer;
+}
+
+/** A Composer lasts as long as the page, since only it has a draft's files. */
+class Composer {
   #text = element("textarea", { id: "text", rows: 1, dir: "auto", placeholder: words.message, ariaLabel: words.message });
   #extras = element("div", { id: "extras" });
   #photos = fileInput({ id: "photos", accept: "image/*", multiple: true }, (files) => this.attach(files, true));
@@ -36,21 +49,22 @@ export class Composer {
   #uploads = [];
   #location = "";
   #replyTo = "";
+  /** How many parts of the draft are in another tab, or went with one. */
+  #missing = 0;
   timer = "";
-  /** Resolves once the conversation has been read, since a send must know its timer. */
-  loaded = Promise.resolve();
-  /** @type {Promise<unknown>} what is being attached or set, which a send waits for */
-  #preparing = Promise.resolve();
+  /** Until the device's draft has been read, nothing may be written over it. */
+  #loaded = false;
+  #editedEarly = false;
+  /** @type {{shown: () => Message[], newest: () => number, sent: () => void}} */
+  #pane = { shown: () => [], newest: () => 0, sent: () => {} };
 
   /**
    * @param {string} id
-   * @param {() => Message[]} shown
-   * @param {(written: Omit<Written, "after">) => void} send
+   * @param {Sender} sender
    */
-  constructor(id, shown, send) {
+  constructor(id, sender) {
     this.id = id;
-    this.shown = shown;
-    this.send = send;
+    this.sender = sender;
     this.draft = new DraftWriter(id);
     this.view.onsubmit = (event) => {
       event.preventDefault();
@@ -69,24 +83,44 @@ export class Composer {
       event.preventDefault();
       this.attach([...event.clipboardData.files]);
     };
-    this.#uploads = leftBehind.get(id)?.uploads ?? [];
-    this.#location = leftBehind.get(id)?.location ?? "";
+  }
+
+  /** @param {{shown: () => Message[], newest: () => number, sent: () => void}} pane */
+  open(pane) {
+    this.#pane = pane;
+    this.#loaded = false;
     this.draw();
   }
 
-  close() {
-    this.draft.flush();
-    leftBehind.set(this.id, { uploads: this.#uploads, location: this.#location });
-  }
-
-  /** @param {Written} refused goes ahead of whatever has been typed since */
-  takeBack({ body, files, location = "", reply_to = "" }) {
+  /** @param {Unsent} refused goes ahead of whatever has been typed since */
+  takeBack({ body, files, location = "", reply_to = "", lostFiles = 0 }) {
+    const usable = files.filter(({ failure }) => !failure);
     this.#text.value = [body, this.#typed].filter(Boolean).join("\n");
-    this.#uploads.push(...files.map((upload) => ({ ...upload, id: crypto.randomUUID() })));
+    this.#uploads.push(...usable.map((upload) => Object.assign(upload, { id: crypto.randomUUID() })));
+    this.#missing += lostFiles + files.length - usable.length;
     this.#location ||= location;
     this.#replyTo ||= reply_to;
     this.#edited();
     this.focus();
+  }
+
+  /** @param {Unsent} refused */
+  discard(refused) {
+    if (refused.isDraft) this.#edited();
+    this.sender.forget(refused);
+  }
+
+  /** Follows the deletion of the conversation. */
+  forget() {
+    this.#empty();
+    this.#edited();
+    this.sender.forgetRefused(this.id);
+  }
+
+  #empty() {
+    this.#text.value = this.#location = this.#replyTo = "";
+    this.#uploads = [];
+    this.#missing = 0;
   }
 
   focus() {
@@ -94,9 +128,21 @@ export class Composer {
   }
 
   /** @param {Draft} [draft] as the device has it, perhaps from another tab */
-  adopt({ body, reply_to = "" } = { body: "" }) {
-    if (this.#typed !== body) this.#text.value = body;
-    this.#replyTo = reply_to;
+  adopt(draft) {
+    const [isNews, unsent, editedEarly] = [this.draft.isNews(draft), this.sender.drafted(this.id), this.#editedEarly];
+    this.#loaded = true;
+    this.#editedEarly = false;
+    const standsForUnsent = unsent && (!unsent.draftSaved || !draft || !isNews || draft.body === unsent.body);
+    if (isNews && !standsForUnsent) {
+      this.sender.releaseDraft(this.id);
+      if (!draft && !editedEarly) this.#empty();
+      const { body = "", reply_to = "", unkept = 0 } = draft ?? {};
+      const typed = editedEarly ? [body, this.#typed].filter(Boolean).join("\n") : body;
+      if (this.#typed !== typed) this.#text.value = typed;
+      this.#replyTo = (editedEarly && this.#replyTo) || reply_to;
+      this.#missing = editedEarly ? unkept : Math.max(unkept - this.#held, 0);
+    }
+    if (editedEarly) this.#edited();
   }
 
   /** @param {Message} message */
@@ -112,41 +158,75 @@ export class Composer {
    */
   attach(files, asPhotos) {
     for (const file of files) {
-      this.#preparing = this.#preparing.then(async () => {
-        const isPhoto = asPhotos ?? /^image\/(jpeg|png|webp)$/.test(file.type);
-        await attempt(async () => this.#uploads.push({ ...(isPhoto ? await shrink(file) : { file }), id: crypto.randomUUID() }));
-        this.draw();
-      });
+      /** @type {Staged} */
+      const upload = { file, id: crypto.randomUUID() };
+      if (asPhotos ?? /^image\/(jpeg|png|webp)$/.test(file.type)) upload.ready = reducing = reducing.then(() => this.#reduce(upload));
+      this.#uploads.push(upload);
     }
+    this.#missing = Math.max(this.#missing - files.length, 0);
+    this.#edited();
+  }
+
+  /** @param {Staged} upload which may be sent, and leave the composer, meanwhile */
+  async #reduce(upload) {
+    try {
+      Object.assign(upload, await shrink(upload.file));
+      this.draw();
+    } catch (error) {
+      upload.failure = explain(error);
+      toast(upload.failure);
+      if (this.#uploads.includes(upload)) this.#drop(upload.id);
+    }
+  }
+
+  /** @param {string} id */
+  #drop(id) {
+    this.#uploads = this.#uploads.filter((upload) => upload.id !== id);
+    this.#edited();
   }
 
   /** @param {string} timer or none, to turn it off */
   #setTimer(timer) {
-    const saving = attempt(async () => {
-      await call(address(`${conversationPath(this.id)}/timer`, { expires_in: timer }), { method: "PUT" });
-      this.timer = timer;
-    });
-    this.#preparing = this.#preparing.then(() => saving);
+    this.timer = timer; // for a message that is sent before the device has answered
+    attempt(() => inTurn(() => call(address(`${conversationPath(this.id)}/timer`, { expires_in: timer }), { method: "PUT" })));
   }
 
   get #typed() {
     return this.#text.value.trim() ? this.#text.value : "";
   }
 
+  /** How many parts of the draft only this tab has. */
+  get #held() {
+    return this.#uploads.length + Number(!!this.#location);
+  }
+
   #edited() {
-    this.draft.edit({ body: this.#typed, reply_to: this.#replyTo });
+    const replacesUnsent = this.sender.drafted(this.id);
+    this.#record();
+    if (replacesUnsent) this.draft.flush(); // or that message could be stored, and still be the draft
     this.draw();
   }
 
-  async #submit() {
-    await Promise.all([this.#preparing, this.loaded]);
+  #record() {
+    this.#editedEarly = !this.#loaded;
+    if (this.#editedEarly) return;
+    this.sender.releaseDraft(this.id);
+    this.draft.edit({ body: this.#typed, reply_to: this.#replyTo, unkept: this.#held + this.#missing });
+  }
+
+  #submit() {
     const body = this.#typed;
-    if (!body && !this.#uploads.length && !this.#location) return;
-    this.send({ to: this.id, body, files: this.#uploads, location: this.#location, reply_to: this.#replyTo, expires_in: this.timer });
-    this.#text.value = this.#location = this.#replyTo = "";
-    this.#uploads = [];
-    this.#edited();
-    this.draft.flush();
+    if (this.#missing) return toast(count(words.missing, this.#missing));
+    if (!body && !this.#held) return;
+    this.#record();
+    this.sender.add({
+      to: this.id, body, files: this.#uploads, location: this.#location, reply_to: this.#replyTo, expires_in: this.timer,
+      after: this.#pane.newest(), isDraft: this.#loaded,
+    }, this.draft.handOver());
+    this.#empty();
+    this.#editedEarly = false;
+    this.draw();
+    this.#pane.sent();
     this.focus();
   }
 
@@ -178,31 +258,32 @@ export class Composer {
     };
     const take = async () => {
       this.#location = input.value.trim();
-      this.draw();
+      this.#edited();
     };
     formSheet(words.location, words.attach, take, field(words.coordinates, input), button(words.myPosition, locate), note);
   }
 
   draw() {
-    const answered = this.shown().find((message) => mailOf(message).id === this.#replyTo);
+    const answered = this.#pane.shown().find((message) => mailOf(message).id === this.#replyTo);
     const replying = answered ? fill(words.replying, { name: author(answered) }) : words.replyingEarlier;
-    const dropReply = () => {
-      this.#replyTo = "";
+    const editing = (/** @type {() => unknown} */ change) => () => {
+      change();
       this.#edited();
     };
     arrange(this.#extras, [
       this.timer && this.#chip(["timer", this.timer], () => this.#setTimer(""), () => icon("timer"), fill(words.timerSet, { duration: duration(this.timer) })),
-      this.#replyTo && this.#chip(["reply", this.#replyTo, replying], dropReply, () => icon("reply"), replying, answered && gist(answered)),
-      this.#location && this.#chip(["location", this.#location], () => (this.#location = ""), () => icon("location"), words.location, this.#location),
+      this.#replyTo && this.#chip(["reply", this.#replyTo, replying], editing(() => (this.#replyTo = "")), () => icon("reply"), replying, answered && gist(answered)),
+      this.#location && this.#chip(["location", this.#location], editing(() => (this.#location = "")), () => icon("location"), words.location, this.#location),
+      this.#missing > 0 && this.#chip(["missing", this.#missing], editing(() => (this.#missing = 0)), () => icon("file"), count(words.missing, this.#missing), words.missingNote),
       ...this.#uploads.map(({ id, file, preview }) => this.#chip(
-        [id], () => (this.#uploads = this.#uploads.filter((upload) => upload.id !== id)),
+        [id, file.size, preview ?? ""], () => this.#drop(id),
         () => (preview ? thumbnail(file) : icon("file")), file.name, size(file.size),
       )),
     ]);
   }
 
   /**
-   * @param {string[]} key
+   * @param {unknown[]} key
    * @param {() => unknown} drop
    * @param {() => Child} symbol
    * @param {string} title

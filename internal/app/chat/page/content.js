@@ -4,7 +4,7 @@ import { download, erase, post, textOf } from "./api.js";
 import { arrange, box, button, element, icon, iconButton, setChildren, text } from "./dom.js";
 import { amount, coordinates, fill, size } from "./format.js";
 import { drawPreview } from "./photo.js";
-import { attempt, confirmSheet, sheet } from "./sheet.js";
+import { attempt, closeWith, confirmSheet, sheet } from "./sheet.js";
 import { fromDevice, words } from "./words.js";
 
 /** @import {Attachment, Place} from "./api.js" */
@@ -12,13 +12,15 @@ import { fromDevice, words } from "./words.js";
 
 /** How many characters of a text are shown at first, and with each "Read more". */
 const [firstChars, moreChars] = [1500, 50_000];
+const characters = new Intl.Segmenter();
 const pictureTypes = ["image/jpeg", "image/png", "image/gif", "image/webp"];
 
 /** @param {string} content */
 export function textBody(content) {
   const made = box("body");
   const show = (/** @type {number} */ chars) => {
-    setChildren(made, element("p", {}, content.slice(0, chars)), content.length > chars && button(words.readMore, () => show(chars + moreChars)));
+    const end = characters.segment(content).containing(chars)?.index || chars;
+    setChildren(made, element("p", {}, content.slice(0, end)), content.length > chars && button(words.readMore, () => show(chars + moreChars)));
   };
   show(firstChars);
   return made;
@@ -57,6 +59,7 @@ function picture(url, name, preview) {
   const enlarge = () => {
     const { dialog } = sheet(name, element("img", { src: url, alt: name }), element("a", { className: "solid", href: url, download: name }, words.save));
     dialog.classList.add("viewer");
+    closeWith(dialog, made);
   };
   const made = element("button", { className: "picture", onclick: enlarge }, image);
   image.onerror = () => setChildren(made, box("card", icon("file"), text("who", name)));

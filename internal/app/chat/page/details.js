@@ -2,7 +2,7 @@
 
 import { address, call, conversationPath, erase, post, teamPath } from "./api.js";
 import { box, button, element, text } from "./dom.js";
-import { count, fill } from "./format.js";
+import { fill, headcount } from "./format.js";
 import { personRow } from "./people.js";
 import { go } from "./route.js";
 import { attempt, choices, confirmSheet, field, formSheet, sheet } from "./sheet.js";
@@ -45,9 +45,10 @@ const leave = (id) => confirmSheet(words.leave, words.leaveNote, () => post(`${t
 
 /**
  * @param {Conversation} conversation
+ * @param {() => void} deleted
  * @param {Choice[]} more
  */
-export async function openDetails(conversation, ...more) {
+export async function openDetails(conversation, deleted, ...more) {
   const { id } = conversation;
   /** @type {Team[]} */
   const [team] = conversation.team && canWrite(conversation) ? await call(teamPath(id)) : [];
@@ -59,10 +60,10 @@ export async function openDetails(conversation, ...more) {
       managing && ["team", words.editTeam, () => editTeam(team)],
       managing && ["close", words.disband, () => confirmSheet(words.disband, words.disbandNote, () => erase(teamPath(id)))],
       team && !managing && ["close", words.leave, () => leave(id)],
-      ["delete", words.deleteConversation, () => confirmSheet(words.delete, words.deleteConversationNote, () => erase(conversationPath(id)).then(() => go("")))],
+      ["delete", words.deleteConversation, () => confirmSheet(words.delete, words.deleteConversationNote, () => erase(conversationPath(id)).then(deleted).then(() => go("")))],
     ),
     team && box("members",
-      element("h3", {}, `${count(words.members, team.size)} · ${fill(words.managedBy, { name: team.manager })}`),
+      element("h3", {}, `${headcount(team)} · ${fill(words.managedBy, { name: team.manager })}`),
       ...(team.members ?? []).map(({ name, display_name }) => personRow({ id: name, name: display_name, note: name }, () => go(name)))));
   if (conversation.team || conversation.key_changed) return;
   /** @type {Contact[]} */

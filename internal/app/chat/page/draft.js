@@ -10,12 +10,27 @@ import { explain, words } from "./words.js";
 const pauseMs = 300;
 /** A browser finishes a request after its page has closed only if the body is under 64 KiB. */
 const keepaliveChars = 16_000;
+const maxDraftBytes = 64 << 10;
 
-/** Writes go one at a time, so that an old text never lands on a newer one. */
+/** @type {Promise<unknown>} */
 let writes = Promise.resolve();
+
+/**
+ * Runs calls that touch drafts or timers one at a time, so that an old one never lands on a newer.
+ * @template T
+ * @param {() => Promise<T>} work
+ */
+export function inTurn(work) {
+  const done = writes.then(work);
+  writes = done.catch(() => {});
+  return done;
+}
 
 /** Resolves once the device has answered every write so far. */
 export const draftsWritten = () => writes;
+
+/** @param {Draft} [draft] */
+const fingerprint = ({ body, reply_to = "", unkept = 0 } = { body: "" }) => JSON.stringify([body, reply_to, unkept]);
 
 export class DraftWriter {
   /** @type {Draft | undefined} */
@@ -24,6 +39,9 @@ export class DraftWriter {
   #timer;
   #edits = 0;
   #saved = 0;
+  /** What the device was last known to have. */
+  #known = fingerprint();
+  #tooLong = false;
 
   /** @param {string} id */
   constructor(id) {
@@ -32,27 +50,52 @@ export class DraftWriter {
 
   /** @param {Draft} draft */
   edit(draft) {
-    this.#unsaved = draft;
+    // A text that the device can't keep counts as a missing part, so that no older one stands for it.
+    const tooLong = new Blob([draft.body]).size > maxDraftBytes;
+    if (tooLong && !this.#tooLong) toast(words.draftTooLong);
+    this.#tooLong = tooLong;
+    this.#unsaved = tooLong ? { ...draft, body: "", unkept: (draft.unkept ?? 0) + 1 } : draft;
     this.#edits++;
     this.#timer ??= setTimeout(() => this.flush(), pauseMs);
   }
 
-  flush() {
+  async flush() {
+    await this.#write().catch((error) => toast(fill(words.draftNotSaved, { reason: explain(error) })));
+  }
+
+  /** Writes the draft of a message that is being sent, which from now on stands for it. Resolves to whether the device has it. */
+  async handOver() {
+    const edits = this.#edits;
+    const written = await this.#write().then(() => true, () => false);
+    this.#saved = Math.max(this.#saved, edits);
+    return written;
+  }
+
+  async #write() {
     const [draft, edits] = [this.#unsaved, this.#edits];
     clearTimeout(this.#timer);
     this.#unsaved = this.#timer = undefined;
     if (!draft) return writes;
-    const url = address(`${conversationPath(this.id)}/draft`, { reply_to: draft.reply_to });
-    writes = writes.then(() => call(url, { method: "PUT", body: draft.body, keepalive: draft.body.length < keepaliveChars })).then(
-      () => void (this.#saved = edits),
-      (error) => toast(fill(words.draftNotSaved, { reason: explain(error) })),
-    );
-    return writes;
+    const url = address(`${conversationPath(this.id)}/draft`, { reply_to: draft.reply_to, unkept: draft.unkept || undefined });
+    return inTurn(async () => {
+      await call(url, { method: "PUT", body: draft.body, keepalive: draft.body.length < keepaliveChars });
+      [this.#saved, this.#known] = [edits, fingerprint(draft)];
+    });
   }
 
   /** Call this before reading the device's draft. The result says whether what was read is still the newest. */
   watch() {
     const saved = this.#saved;
     return () => saved === this.#edits;
+  }
+
+  /**
+   * Notes the device's draft, and says whether something other than this writer has changed it.
+   * @param {Draft} [draft]
+   */
+  isNews(draft) {
+    const before = this.#known;
+    this.#known = fingerprint(draft);
+    return this.#known !== before;
   }
 }

@@ -94,3 +94,9 @@ export function gist(message) {
 
 /** @param {Message} message */
 export const author = (message) => (message.incoming ? message.display_name || message.incoming.from : words.you);
+
+/**
+ * A manager belongs to the team, listed or not.
+ * @param {import("./api.js").Team} team
+ */
+export const headcount = ({ size, unlisted_manager }) => count(words.members, size + Number(!!unlisted_manager));

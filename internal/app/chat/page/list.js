@@ -2,7 +2,7 @@
 
 import { address, call } from "./api.js";
 import { arrange, avatar, box, element, icon, text } from "./dom.js";
-import { author, briefly, count, fill, gist, number, timeOf } from "./format.js";
+import { author, briefly, count, fill, gist, headcount, number, timeOf } from "./format.js";
 import { stateOf } from "./message.js";
 import { paced } from "./pace.js";
 import { linkTo, route } from "./route.js";
@@ -17,11 +17,13 @@ export class List {
   conversations = [];
   view = element("div", { id: "conversations" });
   #limit = pageSize;
+  #isRead = false;
 
   /** @param {() => void} drawn */
   constructor(drawn) {
     this.refresh = paced(async () => {
       this.conversations = await call(address("v1/conversations", { limit: this.#limit }), {}, this.#limit);
+      this.#isRead = true;
       this.draw();
       drawn();
     });
@@ -34,10 +36,17 @@ export class List {
     };
   }
 
+  /** Takes the mail off the page until it is read again. */
+  hide() {
+    this.conversations = [];
+    this.#isRead = false;
+    this.draw();
+  }
+
   draw() {
     const open = route().id;
     arrange(this.view, [
-      !this.conversations.length && { key: [], make: () => element("p", { className: "hint" }, words.noConversations) },
+      this.#isRead && !this.conversations.length && { key: [], make: () => element("p", { className: "hint" }, words.noConversations) },
       ...this.conversations.map((conversation) => ({
         key: [conversation.id],
         make: () => element("a", { className: "row", href: linkTo(conversation.id) }),
@@ -58,7 +67,7 @@ function summary({ display_name, team, last, draft, unread }) {
   const drafted = !unread && draft?.body;
   const speaker = drafted ? words.draft : last && team && author(last);
   const state = !drafted && last && stateOf(last);
-  const line = drafted || (last ? gist(last) : team && count(words.members, team.size));
+  const line = drafted || (last ? gist(last) : team && headcount(team));
   return box("lines",
     box("line", text("who", display_name), last && text("when", briefly(timeOf(last)))),
     box("line",

@@ -6,6 +6,7 @@ import { attachmentPart, fetchedBody, locationCard, textBody } from "./content.j
 import { arrange, box, button, element, icon, iconButton, text, tinted } from "./dom.js";
 import { author, clock, fill, moment, timeOf } from "./format.js";
 import { go } from "./route.js";
+import { attempt } from "./sheet.js";
 import { status } from "./status.js";
 import { openPost } from "./teams.js";
 import { fromDevice, words } from "./words.js";
@@ -133,16 +134,17 @@ function meta(message, context) {
  * @param {Context} context
  * @returns {Part}
  */
-export function unsentPart(unsent, { sender, edit }) {
-  const { refusal, files, location, body } = unsent;
+export function unsentPart(unsent, { sender, edit, discard }) {
+  const { refusal, stalled, files, location, body } = unsent;
   const make = () => element("li", { className: "mine unsent" }, box("bubble",
     ...files.map(({ file }) => box("card", icon("file"), text("who", file.name))),
     location && box("card", icon("location"), text("who", location)),
     body && textBody(body),
-    refusal
-      ? box("stuck", box("reason refused", fill(words.notSent, { reason: refusal.reason })),
-        box("buttons",
-          button(words.tryAgain, () => sender.retry(unsent)), button(words.edit, () => edit(unsent)), button(words.delete, () => sender.forget(unsent))))
-      : box("meta", element("span", { className: "tick" }, icon("queued"), words.sending))));
-  return { key: [unsent.id, refusal], make };
+    refusal && box("stuck", box("reason refused", fill(words.notSent, { reason: refusal.reason })),
+      box("buttons",
+        !unsent.lostFiles && button(words.tryAgain, () => sender.retry(unsent)), button(words.edit, () => edit(unsent)), button(words.delete, () => discard(unsent)))),
+    !refusal && stalled && box("stuck", box("reason refused", fill(words.notSent, { reason: stalled })),
+      body && box("buttons", button(words.copy, () => attempt(() => navigator.clipboard.writeText(body))))),
+    !refusal && !stalled && box("meta", element("span", { className: "tick" }, icon("queued"), words.sending))));
+  return { key: [unsent.id, refusal, stalled], make };
 }

@@ -1,14 +1,15 @@
 // The open conversation: its heading, its messages and the message field.
 
-import { Composer } from "./composer.js";
+import { composerFor } from "./composer.js";
 import { canWrite, notice, openDetails } from "./details.js";
 import { arrange, avatar, box, element, icon, iconButton, text } from "./dom.js";
 import { draftsWritten } from "./draft.js";
-import { count, number } from "./format.js";
+import { headcount, number } from "./format.js";
 import { attempt } from "./sheet.js";
 import { Thread } from "./thread.js";
 import { words } from "./words.js";
 
+/** @import {Context} from "./actions.js" */
 /** @import {Conversation} from "./api.js" */
 /** @import {Sender, Unsent} from "./sender.js" */
 
@@ -27,9 +28,11 @@ export class Pane {
     this.id = id;
     this.sender = sender;
     this.search = search;
-    this.composer = new Composer(id, () => this.thread?.timeline.messages ?? [], (written) => {
-      sender.add({ ...written, after: this.thread.timeline.conversation?.last?.order ?? 0 });
-      this.thread.toEnd();
+    this.composer = composerFor(id, sender);
+    this.composer.open({
+      shown: () => this.thread?.timeline.messages ?? [],
+      newest: () => (this.thread.timeline.conversation ? this.thread.timeline.conversation.last?.order ?? 0 : Number.MAX_SAFE_INTEGER),
+      sent: () => this.thread.toEnd(),
     });
     /** @type {Thread} */
     this.thread = this.#newThread(order);
@@ -53,14 +56,16 @@ export class Pane {
       this.composer.takeBack(unsent);
       this.sender.forget(unsent);
     };
-    const thread = new Thread(this.id, order, { sender: this.sender, nameOf, edit, reply: (message) => this.composer.reply(message) }, async (read) => {
+    /** @type {Context} */
+    const context = { sender: this.sender, nameOf, edit, discard: (unsent) => this.composer.discard(unsent), reply: (message) => this.composer.reply(message) };
+    const thread = new Thread(this.id, order, context, async (read) => {
       await draftsWritten();
       const isNewest = this.composer.draft.watch();
       const conversation = await read();
       if (conversation && isNewest()) this.composer.adopt(conversation.draft);
       if (conversation) this.#draw(conversation);
     });
-    this.composer.loaded = thread.refresh();
+    thread.refresh();
     return thread;
   }
 
@@ -73,7 +78,7 @@ export class Pane {
   }
 
   close() {
-    this.composer.close();
+    this.composer.draft.flush();
     this.thread.close();
     this.view.remove();
   }
@@ -87,7 +92,7 @@ export class Pane {
   /** @param {Conversation} conversation */
   #draw(conversation) {
     const { id, display_name: name, team, key_changed } = conversation;
-    const note = team ? count(words.members, team.size) : id !== name && id;
+    const note = team ? headcount(team) : id !== name && id;
     arrange(this.#heading, [
       { key: [name], make: () => avatar(id, name) },
       { key: [name, note], make: () => box("lines", element("h2", { className: "who" }, text("", name)), note && text("last", note)) },
@@ -101,7 +106,7 @@ export class Pane {
   #openDetails() {
     const { conversation } = this.thread.timeline;
     if (!conversation) return;
-    attempt(() => openDetails(conversation,
+    attempt(() => openDetails(conversation, () => this.composer.forget(),
       ["search", words.searchHere, () => this.search(conversation)],
       ["timer", words.timer, () => this.composer.askTimer()]));
   }

@@ -2,7 +2,7 @@
 
 import { address, call } from "./api.js";
 import { avatar, box, element, setChildren, text } from "./dom.js";
-import { count, fill } from "./format.js";
+import { fill, headcount } from "./format.js";
 import { explain, words } from "./words.js";
 
 /** @import {Contact, Team} from "./api.js" */
@@ -28,7 +28,7 @@ export async function findPeople(typed, signal, withTeams) {
     withTeams ? call("v1/teams", { signal }) : [],
   ]);
   const found = [
-    ...teams.filter((team) => team.name.includes(name)).map((team) => ({ id: team.id, name: team.name, note: count(words.members, team.size) })),
+    ...teams.filter((team) => team.name.includes(name)).map((team) => ({ id: team.id, name: team.name, note: headcount(team) })),
     ...contacts.map((c) => ({ id: c.name, name: c.display_name, note: [c.display_name !== c.name && c.name, ...c.teams].filter(Boolean).join(" · ") })),
   ];
   const isNew = /^[a-z0-9][a-z0-9._-]{0,63}$/.test(name) && !found.some(({ id }) => id === name);

@@ -31,14 +31,14 @@ export class Search {
     this.#input.oninput = () => this.#run();
     this.#input.onkeydown = (event) => {
       if (event.key === "Enter" && !event.isComposing && !this.#within) attempt(() => this.#openTyped());
-      if (event.key === "Escape") this.#clear();
+      if (event.key === "Escape") this.clear();
     };
   }
 
   /** @param {Conversation} conversation */
   within(conversation) {
     this.#within = conversation;
-    setChildren(this.#scope, box("lines", fill(words.searchingIn, { name: conversation.display_name })), iconButton("close", words.close, () => this.#clear()));
+    setChildren(this.#scope, box("lines", fill(words.searchingIn, { name: conversation.display_name })), iconButton("close", words.close, () => this.clear()));
     this.#run();
     this.#input.focus();
   }
@@ -48,7 +48,7 @@ export class Search {
     for (const row of this.#messages.querySelectorAll("button")) if (removed.has(row.value)) row.remove();
   }
 
-  #clear() {
+  clear() {
     this.#input.value = "";
     this.#within = undefined;
     this.#scope.replaceChildren();
@@ -57,7 +57,7 @@ export class Search {
 
   /** @param {string} id */
   #open(id) {
-    this.#clear();
+    this.clear();
     go(id);
   }
 

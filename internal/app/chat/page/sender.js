@@ -1,26 +1,33 @@
 // Hands what the user writes to the device. Each message has an id, so the call can be repeated
 // until the device answers, even after a reload, and the message is still sent once.
+//
+// Until it is stored, a message is also its conversation's draft, unless the user has begun another.
+// The device erases that draft as it stores the message, so it has exactly one of the two.
 
-import { Refusal, address, erase, isTeam, post } from "./api.js";
+import { Refusal, address, call, conversationPath, erase, isTeam, post } from "./api.js";
+import { inTurn } from "./draft.js";
+import { fill } from "./format.js";
 import { sleep } from "./pace.js";
 import { status } from "./status.js";
-import { explain } from "./words.js";
+import { explain, words } from "./words.js";
 
-/** @import {Message} from "./api.js" */
+/** @import {Conversation, Message} from "./api.js" */
 /**
- * @typedef {{file: File, preview?: string}} Upload
+ * @typedef {{file: File, preview?: string, ready?: Promise<unknown>, failure?: string}} Upload ready ends its reduction
  * @typedef {{to: string, body: string, files: Upload[], location?: string, reply_to?: string, expires_in?: string,
- *   after: number}} Written after is the order of the conversation's newest message at the time
- * @typedef {Written & {id: string, stored?: boolean, refusal?: {code: string, reason: string}}} Unsent
+ *   after: number, isDraft?: boolean}} Written after is the order of the conversation's newest message at the time
+ * @typedef {Written & {id: string, stored?: boolean, draftSaved?: boolean, lostFiles?: number, stalled?: string,
+ *   refusal?: {code: string, reason: string}}} Unsent stalled says why a message that is still being tried has not gone
  */
 
 const retryMs = 1000;
+/** How often a message may fail, while the device answers other calls, before it makes way. */
+const mostFailures = 3;
+/** A tab's storage takes only a little text. */
+const mostRemembered = 200_000;
 
-/**
- * A tab's storage takes only a little text.
- * @param {Unsent} message
- */
-const outlastsReload = ({ files, body }) => !files.length && body.length < 200_000;
+/** @param {Unsent} message */
+const outlastsReload = ({ files, body }) => !files.length && body.length < mostRemembered;
 
 export class Sender {
   #storageKey = `unsent ${status.key}`;
@@ -31,6 +38,7 @@ export class Sender {
   /** @param {() => Promise<void>} changed resolves once the page shows what the device has */
   constructor(changed) {
     this.changed = changed;
+    for (const message of this.#unsent) if (message.lostFiles) message.refusal = { code: "files_lost", reason: words.filesLost };
     addEventListener("beforeunload", (event) => {
       if (this.#unsent.some((message) => !message.stored && !outlastsReload(message))) event.preventDefault();
     });
@@ -43,13 +51,36 @@ export class Sender {
    */
   waiting(to, shown) {
     const isShown = (/** @type {Unsent} */ { after, body }) => shown.some(({ order, outgoing }) => order > after && outgoing && (outgoing.body ?? body) === body);
+    for (const message of this.#unsent) if (message.to === to && message.lostFiles && isShown(message)) this.#drop(message);
     return this.#unsent.filter((message) => message.to === to && (message.refusal || !isShown(message)));
   }
 
-  /** @param {Written} written */
-  add(written) {
-    this.#unsent.push({ ...written, id: crypto.randomUUID() });
+  /**
+   * @param {Written} written
+   * @param {Promise<boolean>} [draftSaved]
+   */
+  add(written, draftSaved) {
+    /** @type {Unsent} */
+    const message = { ...written, id: crypto.randomUUID(), stalled: this.#unsent.find(({ stalled }) => stalled) && words.notStored };
+    draftSaved?.then((saved) => (message.draftSaved = saved));
+    this.#unsent.push(message);
     this.resume();
+  }
+
+  /**
+   * Returns the unsent message that a conversation's draft stands for.
+   * @param {string} to
+   */
+  drafted(to) {
+    return this.#unsent.find((message) => message.to === to && message.isDraft);
+  }
+
+  /** @param {string} to a conversation whose draft has become something else */
+  releaseDraft(to) {
+    const message = this.drafted(to);
+    if (!message) return;
+    message.isDraft = false;
+    this.#remember();
   }
 
   /** @param {Unsent} message */
@@ -60,9 +91,19 @@ export class Sender {
 
   /** @param {Unsent} message */
   forget(message) {
+    this.#drop(message);
+    this.changed();
+  }
+
+  /** @param {Unsent} message */
+  #drop(message) {
     this.#unsent = this.#unsent.filter((other) => other !== message);
     this.#remember();
-    this.changed();
+  }
+
+  /** @param {string} to a conversation that has been deleted */
+  forgetRefused(to) {
+    for (const message of this.#unsent) if (message.to === to && message.refusal) this.forget(message);
   }
 
   /** Sends what can go. A refusal for an expired roster ends with the expiry. */
@@ -85,37 +126,87 @@ export class Sender {
 
   /** @param {Unsent} message */
   async #sendOne(message) {
-    try {
-      await submit(message);
-      message.stored = true;
-      this.changed().then(() => this.forget(message));
-    } catch (error) {
-      if (!(error instanceof Refusal && error.final)) return sleep(retryMs);
-      message.refusal = { code: error.code, reason: explain(error) };
-      this.changed();
+    for (let failures = 0; !message.stored && !message.refusal; ) {
+      try {
+        await submit(message);
+        message.stored = true;
+      } catch (error) {
+        const refusal = await refusalOf(message, error);
+        const deviceAnswers = refusal || (!(error instanceof Refusal) && (await call("v1/status").then(() => true, () => false)));
+        if (refusal || (deviceAnswers && ++failures >= mostFailures)) message.refusal = refusal ?? { code: "failed", reason: words.sendFailed };
+        else await this.#stall(error, !deviceAnswers);
+      }
     }
+    for (const other of this.#unsent) other.stalled = undefined;
+    const shown = this.changed();
+    if (message.stored) shown.then(() => this.forget(message));
   }
 
-  #remember() {
-    const texts = this.#unsent.filter((message) => !message.stored && outlastsReload(message));
-    sessionStorage.setItem(this.#storageKey, JSON.stringify(texts));
+  /**
+   * @param {unknown} error
+   * @param {boolean} holdsUpAll
+   */
+  async #stall(error, holdsUpAll) {
+    if (holdsUpAll) for (const message of this.#unsent) message.stalled = error instanceof Refusal && error.code === "unwritten" ? explain(error) : words.notStored;
+    this.changed();
+    await sleep(retryMs);
   }
+
+  /** A reload loses files, so their message comes back as not sent. */
+  #remember() {
+    const kept = this.#unsent.filter((message) => !message.stored && message.body.length < mostRemembered);
+    const records = kept.map((message) => ({ ...message, files: [], lostFiles: message.lostFiles ?? message.files.length, stalled: undefined }));
+    sessionStorage.setItem(this.#storageKey, JSON.stringify(records));
+  }
+}
+
+/**
+ * Says why trying again would not help, if that is so.
+ * @param {Unsent} message
+ * @param {unknown} error
+ */
+async function refusalOf({ files }, error) {
+  if (error instanceof Refusal) return error.final ? { code: error.code, reason: explain(error) } : undefined;
+  for (const { file, failure } of files) {
+    // A browser reads a file only as it was when it was chosen.
+    const reason = failure ?? (await file.slice(0, 1).arrayBuffer().then(() => "", () => fill(words.fileChanged, { name: file.name })));
+    if (reason) return { code: "unreadable", reason };
+  }
+  return undefined;
+}
+
+/**
+ * A message disappears by the timer that it was written under, or by its conversation's if that is shorter.
+ * @param {Unsent} message
+ */
+async function lifeOf({ to, expires_in }) {
+  /** @type {Conversation[]} */
+  const [{ timer }] = await call(conversationPath(to));
+  return [expires_in, timer].filter((life) => !!life).sort((a = "", b = "") => parseInt(a) - parseInt(b))[0];
 }
 
 /**
  * Resolves once the device has stored a message.
  * @param {Unsent} message
  */
-async function submit({ id, to, body, files, location, reply_to, expires_in }) {
+async function submit(message) {
+  const { id, to, body, files, location, reply_to } = message;
+  /** @type {string[]} */
   const tokens = [];
   try {
-    for (const { file, preview } of files) {
+    for (const upload of files) {
+      await upload.ready;
+      if (upload.failure) throw new Error(upload.failure);
+      const { file, preview } = upload;
       const [{ token }] = await post(address("v1/attachments", { name: file.name, type: file.type, preview }), file);
       tokens.push(token);
     }
-    const terms = { id, attach: tokens.join(","), location, reply_to, expires_in, wait: "queued", lookup: "false" };
-    const answer = await post(address("v1/send", { [isTeam(to) ? "team" : "to"]: to, ...terms }), body);
-    if (!answer.length) throw new Error("the answer was cut short");
+    const ends_draft = String(!!message.isDraft); // any later draft is written after this turn
+    await inTurn(async () => {
+      const terms = { id, attach: tokens.join(","), location, reply_to, expires_in: await lifeOf(message), wait: "queued", lookup: "false" };
+      const answer = await post(address("v1/send", { [isTeam(to) ? "team" : "to"]: to, ...terms, ends_draft }), body);
+      if (!answer.length) throw new Error("the answer was cut short");
+    });
   } catch (error) {
     await Promise.allSettled(tokens.map((token) => erase(`v1/attachments/${token}`)));
     // Only an earlier try can have used the id. Its files were sealed under other keys.

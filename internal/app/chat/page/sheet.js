@@ -41,6 +41,19 @@ export function closeSheet() {
   for (const dialog of document.querySelectorAll("dialog")) close(dialog);
 }
 
+/**
+ * Closes a dialog when what it is about leaves the page, so that it shows nothing that has been erased.
+ * @param {HTMLDialogElement} dialog
+ * @param {Element | null} subject
+ */
+export function closeWith(dialog, subject) {
+  const watcher = new MutationObserver(() => {
+    if (!subject?.isConnected) close(dialog);
+    if (!dialog.isConnected) watcher.disconnect();
+  });
+  watcher.observe(document.body, { childList: true, subtree: true });
+}
+
 /** @param {HTMLDialogElement} dialog */
 function close(dialog) {
   if (!dialog.isConnected) return;

@@ -4,13 +4,14 @@ import { address, call, teamPath } from "./api.js";
 import { arrange, avatar, box, button, element, fileInput, icon, iconButton, text } from "./dom.js";
 import { fill } from "./format.js";
 import { paced } from "./pace.js";
-import { asName, picker } from "./people.js";
+import { asName, findExactly, picker } from "./people.js";
 import { go } from "./route.js";
 import { field, formSheet, sheet } from "./sheet.js";
 import { status } from "./status.js";
 import { fromDevice, words } from "./words.js";
 
 /** @import {Member, Message, Outgoing, Team} from "./api.js" */
+/** @import {Person} from "./people.js" */
 
 /** @param {Team} [team] with its members, or none for a new one */
 export function editTeam(team) {
@@ -28,15 +29,24 @@ export function editTeam(team) {
     const others = team ? [] : await call("v1/teams");
     const isTaken = others.some((other) => other.id === `${asName(name.value)}@${status.name}` && other.state === "accepted");
     if (isTaken) throw new Error(words.teamExists);
-    const [saved] = await call(address(teamPath(team?.id ?? name.value.trim()), { format }), { method: "PUT", body });
+    const [saved] = await call(address(teamPath(team?.id ?? name.value.trim()), { format, version: team?.version }), { method: "PUT", body });
     if (!team) go(saved.id);
   };
   const staffList = fileInput({ id: "staff-list" }, ([file]) => attempt(() => put(file, "csv")));
-  const add = picker(words.addMember, (person) => {
+  const addPerson = (/** @type {Person} */ person) => {
     if (!members.has(person.id)) members.set(person.id, { name: person.id, display_name: person.name });
     draw();
-  });
-  const { attempt } = formSheet(team ? words.editTeam : words.newTeam, words.save, () => put(JSON.stringify({ members: [...members.values()] }), "json"),
+  };
+  const add = picker(words.addMember, addPerson);
+  const save = async () => {
+    const typed = add.querySelector("input")?.value.trim();
+    const person = typed ? await findExactly(typed, false) : undefined;
+    if (typed && !person) throw new Error(fill(words.pickOrClear, { name: typed }));
+    if (person) addPerson(person);
+    if (!members.size) throw new Error(words.needsMember);
+    await put(JSON.stringify({ members: [...members.values()] }), "json");
+  };
+  const { attempt } = formSheet(team ? words.editTeam : words.newTeam, words.save, save,
     field(words.teamName, name), add, list, button(words.fromStaffList, () => staffList.click()), staffList);
   draw();
 }

@@ -29,8 +29,10 @@ export class Thread {
   #target;
   #following = true;
   #lastTop = 0;
-  /** The read mark and the number of unread messages when the conversation was opened. */
-  #opened = { read: 0, unread: 0 };
+  /** The read mark, the number of unread messages and the last order when the conversation was opened. */
+  #opened = { read: 0, unread: 0, last: 0 };
+  /** Why the conversation could not be read. */
+  #problem = "";
 
   /**
    * @param {string} id
@@ -55,6 +57,14 @@ export class Thread {
     this.#resizes.disconnect();
   }
 
+  /** Takes the mail off the page until it is read again. */
+  hide() {
+    this.timeline.messages = [];
+    this.timeline.gaps = [];
+    this.#problem = words.stopped;
+    this.draw();
+  }
+
   toEnd() {
     this.#following = true;
     this.#opened.unread = 0;
@@ -65,8 +75,8 @@ export class Thread {
 
   /** @param {number} order */
   async #open(order) {
-    const { read, unread } = await this.timeline.readConversation();
-    this.#opened = { read, unread };
+    const { read, unread, last } = await this.timeline.readConversation();
+    this.#opened = { read, unread, last: last?.order ?? 0 };
     if (!order && !unread) return;
     await this.timeline.around(order || read);
     this.#target = order ? `[data-order="${order}"]` : ".divider";
@@ -78,9 +88,11 @@ export class Thread {
       await move?.();
       await this.timeline.read();
     } catch (error) {
-      if (!this.timeline.messages.length) this.#list.replaceChildren(element("li", { className: "note" }, explain(error)));
+      this.#problem = explain(error);
+      this.draw();
       throw error;
     }
+    this.#problem = "";
     if (this.#move === move) this.#move = undefined;
     this.draw();
     return this.timeline.conversation;
@@ -88,10 +100,9 @@ export class Thread {
 
   /** Draws, and keeps in place what the user is reading. */
   draw() {
-    if (!this.timeline.conversation) return;
     this.#noteScroll();
     const anchors = this.#visible().map((item) => ({ item, top: item.getBoundingClientRect().top }));
-    arrange(this.#list, this.#parts(this.timeline.conversation));
+    arrange(this.#list, this.#parts());
     const target = this.#target && this.#list.querySelector(this.#target);
     const anchor = anchors.find(({ item }) => item.isConnected);
     if (target) {
@@ -154,11 +165,12 @@ export class Thread {
     if (through > conversation.read) await post(address(`${conversationPath(id)}/read`, { through }));
   }
 
-  /** @param {Conversation} conversation */
-  #parts(conversation) {
-    const { messages, hasNewer, hasOlder } = this.timeline;
-    const { read, unread } = this.#opened;
-    const firstUnread = unread > 0 && messages.find((message) => message.incoming && message.order > read);
+  #parts() {
+    const { id, conversation, messages, hasNewer, hasOlder } = this.timeline;
+    const { read, last } = this.#opened;
+    const wereUnread = this.#opened.unread ? messages.filter(({ incoming, order }) => incoming && order > read && order <= last) : [];
+    // Some may have been deleted since. Those beyond the page can't be counted again.
+    const [firstUnread, unread] = [wereUnread[0], hasNewer ? this.#opened.unread : wereUnread.length];
     const gapsBefore = this.#placeGaps();
     /** @type {(Part | false | undefined)[]} */
     const parts = messages.flatMap((message, i) => {
@@ -174,8 +186,9 @@ export class Thread {
     });
     if (hasNewer) return parts;
     parts.push(gapNote(gapsBefore.get(undefined), 0));
-    parts.push(...this.context.sender.waiting(conversation.id, messages).map((unsent) => unsentPart(unsent, this.context)));
-    return parts.some(Boolean) ? parts : [note("empty", words.emptyConversation, 0)];
+    parts.push(...this.context.sender.waiting(id, messages).map((unsent) => unsentPart(unsent, this.context)));
+    if (parts.some(Boolean)) return parts;
+    return [this.#problem ? note("failed", this.#problem, 0) : conversation && note("empty", words.emptyConversation, 0)];
   }
 
   /** @returns {Map<Message | undefined, Gap>} the gaps, by the message that follows each, or undefined for the end */
