@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -87,7 +88,7 @@ func (f *deskFlags) open(ctx context.Context) (*enroller, error) {
 	if err != nil {
 		return nil, err
 	}
-	b, err := f.own(given)
+	last, err := f.seen().Last(given)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +96,7 @@ func (f *deskFlags) open(ctx context.Context) (*enroller, error) {
 	client.Memory = f.memory()
 	// The file may list a relay that has since been burned, which must not be told of any device.
 	newest := make(chan *roster.Bundle, 1)
-	go func() { newest <- client.Newest(ctx, b) }()
+	go func() { newest <- client.Live(ctx, ops.Own(last, given), last) }()
 	key, err := f.unlock()
 	if err != nil {
 		return nil, err
@@ -103,6 +104,10 @@ func (f *deskFlags) open(ctx context.Context) (*enroller, error) {
 	e := &enroller{bundle: <-newest, client: client}
 	if e.bundle.Sum() != given.Sum() {
 		cli.Remarkf("Using roster %d, which relays hold.", e.bundle.Roster.Version)
+		if given.Rank() >= e.bundle.Rank() {
+			cli.Remarkf("Warning: %s is NOT published. Only driftwood-ops publish does that.", f.Roster)
+			given = cmp.Or(last, e.bundle)
+		}
 	}
 	if err := f.warnOfUnseen(given, e.bundle); err != nil {
 		return nil, err

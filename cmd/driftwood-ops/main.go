@@ -57,7 +57,7 @@ func (f relayFlags) client() ops.Client { return ops.Client{Patience: max(f.Pati
 
 // rosterFlag is where a command starts from.
 type rosterFlag struct {
-	Roster string `required:"" placeholder:"FILE" help:"A roster of the network. If relays hold a newer one, that is used."`
+	Roster string `required:"" placeholder:"FILE" help:"A roster of the network. If relays hold another one, that is used."`
 }
 
 func (f rosterFlag) read() (*roster.Bundle, error) { return cli.ReadRoster(f.Roster) }

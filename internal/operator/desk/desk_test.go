@@ -47,6 +47,11 @@ func newOffice(t testing.TB) *office {
 	return o
 }
 
+// Sign also publishes.
+func (o *office) Sign(change func(*roster.Roster)) {
+	must(ops.Client{Patience: opstest.Patience}.Publish(o.Context(), o.Network.Sign(change)))
+}
+
 func (o *office) newDesk() *Desk {
 	key := rostertest.NewKey(rand.Reader)
 	d := must(Open(o.TempDir(), key, ops.Client{Key: key, Patience: opstest.Patience}))

@@ -165,6 +165,8 @@ func (v *visit) shareHistory(relay roster.Key) error {
 	if shared {
 		return nil
 	}
+	// The ledger may have a roster that was never published, which a relay could then publish.
+	lacking = slices.DeleteFunc(lacking, func(own *roster.Bundle) bool { return own.Rank() >= v.bundle.Rank() })
 	for n, count := 1, 1; n <= count; n++ {
 		answer, err := v.request(nil, &wire.RecordsRequest{PastRoster: n})
 		if err != nil {

@@ -27,7 +27,6 @@ func TestALedgerNeverTakesAThiefsTwinForAnEnroller(t *testing.T) {
 	o.enrol(o.first, amina, false, nil)
 
 	list(twin)
-	o.enrol(o.first, phone("bilal"), false, nil) // the relays get the roster
 	forged := card.Issue(o.Bundle.Roster.Network, twin, thief.Public(), 9)
 	must(0, o.first.relays.PublishCards(t.Context(), o.Bundle, []*card.Card{forged}))
 	o.enrol(o.first, thief, false, nil)

@@ -69,7 +69,7 @@ func (c Client) PublishCards(ctx context.Context, b *roster.Bundle, cards []*car
 	enough := func(succeeded []target) bool { return 2*len(succeeded) > len(targets) && published(succeeded) }
 	step := c.counter(len(frames) * len(targets))
 	errs := c.fanOut(ctx, targets, enough, func(ctx context.Context, i int) error {
-		return c.visit(ctx, rosters, targets[i].Relay, true, func(s *session) error {
+		return c.visitUnder(ctx, rosters, b, targets[i].Relay, func(s *session) error {
 			for _, frame := range frames {
 				if _, err := s.status(frame); err != nil {
 					return err
@@ -104,7 +104,7 @@ func (c Client) Visit(ctx context.Context, b *roster.Bundle, relays []roster.Rel
 		targets[i] = target{Relay: relay, cell: cell}
 	}
 	return c.fanOut(ctx, targets, quorumInEachCell(targets), func(ctx context.Context, i int) error {
-		return c.visit(ctx, rosters, relays[i], true, func(s *session) error { return talk(i, s.records) })
+		return c.visitUnder(ctx, rosters, b, relays[i], func(s *session) error { return talk(i, s.records) })
 	})
 }
 

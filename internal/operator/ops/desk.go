@@ -46,7 +46,7 @@ func (c Client) ServeDesk(ctx context.Context, b *roster.Bundle, clerk Clerk, lo
 	defer follower.Wait()
 	defer cancel()
 	follower.Go(func() {
-		c.follow(ctx, rosters, following{targets: seated, hand: true, work: desk.attend, failed: desk.failed})
+		c.follow(ctx, rosters, following{targets: seated, work: desk.attend, failed: desk.failed})
 	})
 
 	for {
@@ -69,6 +69,9 @@ func (c Client) ServeDesk(ctx context.Context, b *roster.Bundle, clerk Clerk, lo
 }
 
 func (d *openDesk) attend(_ target, s *session) error {
+	if err := s.awaitRoster(s.rosters.newest()); err != nil {
+		return err
+	}
 	if _, err := s.status(&wire.Desk{}); err != nil {
 		return err
 	}

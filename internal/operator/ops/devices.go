@@ -43,7 +43,7 @@ func (c Client) Devices(ctx context.Context, b *roster.Bundle) (*Census, error) 
 	step := c.counter(len(targets))
 	errs := c.fanOut(ctx, targets, quorumInEachCell(targets), func(ctx context.Context, i int) error {
 		defer step(1)
-		return c.visit(ctx, rosters, targets[i].Relay, true, func(s *session) (err error) {
+		return c.visitUnder(ctx, rosters, b, targets[i].Relay, func(s *session) (err error) {
 			lists[i], err = s.sightings()
 			return err
 		})

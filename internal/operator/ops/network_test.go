@@ -273,7 +273,8 @@ func TestDevicesAreNamedOnlyToAnEnroller(t *testing.T) {
 	n, c := start(t, 1)
 	first, frozen, fresh := n.Bundle, opstest.Identity("frozen"), opstest.Identity("fresh")
 	cards := n.Issue(frozen, fresh, opstest.Identity("unheard"))
-	if err := c.PublishCards(t.Context(), n.Sign(nil), cards); err != nil {
+	publish(t, c, n.Sign(nil))
+	if err := c.PublishCards(t.Context(), n.Bundle, cards); err != nil {
 		t.Fatal(err)
 	}
 	n.Appear(frozen, cards[0], first)

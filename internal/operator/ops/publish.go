@@ -74,18 +74,3 @@ func (c Client) Publish(ctx context.Context, b *roster.Bundle, via ...string) (*
 	}
 	return p, nil
 }
-
-// Newest returns the newest roster that the relays of b can show, which may be b.
-func (c Client) Newest(ctx context.Context, b *roster.Bundle) *roster.Bundle {
-	// A newer roster may list other relays, and those may know a newer one still.
-	for rosters := newTracker(b); ; b = rosters.newest() {
-		targets := seated(b.Roster)
-		most := func(succeeded []target) bool { return 2*len(succeeded) > len(targets) }
-		c.fanOut(ctx, targets, most, func(ctx context.Context, i int) error {
-			return c.visit(ctx, rosters, targets[i].Relay, false, func(*session) error { return nil })
-		})
-		if rosters.newest() == b {
-			return b
-		}
-	}
-}

@@ -1,6 +1,7 @@
 package ops
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,11 +31,11 @@ type session struct {
 	greeted    bool
 	askedWhole bool
 	proven     bool           // it has shown a roster of this network
-	shown      *roster.Bundle // that roster, if it is older than ours
+	shown      *roster.Bundle // that roster, if it is older than ours or a rival of it
 }
 
 // visit connects, exchanges versions, and runs work. With hand, a relay that is behind is given
-// the roster first.
+// the roster first. That publishes it for good, so only publish and a mirror may ask for it.
 func (c Client) visit(ctx context.Context, rosters *tracker, relay roster.Relay, hand bool, work func(*session) error) error {
 	if c.Memory.shuns(relay.Key) {
 		return errWrittenOff
@@ -56,6 +57,30 @@ func (c Client) visit(ctx context.Context, rosters *tracker, relay roster.Relay,
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// visitUnder is visit for work that needs the relay to hold b, or a newer roster.
+func (c Client) visitUnder(ctx context.Context, rosters *tracker, b *roster.Bundle, relay roster.Relay, work func(*session) error) error {
+	var behind error
+	err := c.visit(ctx, rosters, relay, false, func(s *session) error {
+		if behind = s.awaitRoster(b); behind != nil {
+			return behind
+		}
+		return work(s)
+	})
+	return cmp.Or(behind, err)
+}
+
+// awaitRoster gives a relay that is behind the time to get a published roster from its peers.
+func (s *session) awaitRoster(b *roster.Bundle) error {
+	if s.receiveUntil(func() bool { return s.peer.Version >= b.Rank() }) != nil {
+		return fmt.Errorf("it holds roster %d, and has not been given %d by driftwood-ops publish", s.peer.Version, b.Roster.Version)
+	}
+	if s.peer.Version == b.Rank() && !s.holds(b) {
+		return fmt.Errorf("it holds another roster under version %d", s.peer.Version)
+	}
+	s.progressed()
+	return nil
 }
 
 func (c Client) connect(ctx context.Context, relay roster.Relay) (*live.Conn, error) {
@@ -103,8 +128,10 @@ func (s *session) takeRoster(data []byte) error {
 	err := s.rosters.offer(data)
 	_, forked := errors.AsType[*roster.ForkError](err)
 	switch {
-	case err == nil || forked:
+	case err == nil:
 		s.proven = true
+	case forked:
+		s.proven, s.shown = true, s.rosters.parseOlder(data)
 	case errors.Is(err, roster.ErrStale):
 		if !s.proven {
 			s.shown = s.rosters.parseOlder(data)
