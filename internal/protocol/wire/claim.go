@@ -1,6 +1,10 @@
 package wire
 
-import "tideline.example/driftwood/roster"
+import (
+	"time"
+
+	"tideline.example/driftwood/roster"
+)
 
 // A ClaimID is a hash of a claim's terms, which the recipient can work out from the letter alone.
 type ClaimID [16]byte
@@ -155,3 +159,17 @@ func (f *ClaimHoldings) Code(c *Coder) {
 		}
 	})
 }
+
+// KeptClaimAcks gives a name's present owners the acks that a relay counts. It has no answer.
+type KeptClaimAcks struct{ Items []KeptClaimAck }
+
+// A KeptClaimAck is an ack, with the claim that proves it.
+type KeptClaimAck struct {
+	Claim Claim
+	Ack   ClaimAck
+	At    time.Time // when an owner first took it
+}
+
+func (v *KeptClaimAck) Code(c *Coder) { v.Claim.Code(c); v.Ack.Code(c); c.Time(&v.At) }
+
+func (f *KeptClaimAcks) Code(c *Coder) { List(c, &f.Items, MaxBatch, (*KeptClaimAck).Code) }

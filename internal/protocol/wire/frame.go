@@ -93,6 +93,7 @@ var frameTypes = [...]func() Frame{
 	80: blank[Unstage],
 	81: blank[Fetch],
 	82: blank[Chunks],
+	90: blank[KeptClaimAcks],
 }
 
 func blank[T any, P interface {
