@@ -41,6 +41,9 @@ type Options struct {
 
 	// Offline opens the folder without connecting to anything.
 	Offline bool
+	// Brief is for a program that closes the device as soon as its work is done. The device then searches for a
+	// newer roster at once, and shows no mail as saved before that. Close it only when Status.Searching is false.
+	Brief bool
 
 	// FetchLimit is where Attachments.SetFetchLimit starts.
 	FetchLimit int64
@@ -125,7 +128,7 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 	err = d.host.Start(func(h host.Host) (host.Machine, error) {
 		core, err := endpoint.New(endpoint.Config{
 			Host: h, Store: d.store, Vault: parts.Vault, Identity: parts.Identity, Card: parts.Card,
-			Verifier: s.Verifier, Offline: o.Offline, Notify: d.dispatch, Log: o.Log, FetchLimit: o.FetchLimit,
+			Verifier: s.Verifier, Offline: o.Offline, Brief: o.Brief, Notify: d.dispatch, Log: o.Log, FetchLimit: o.FetchLimit,
 		})
 		if err != nil {
 			return nil, err

@@ -122,8 +122,7 @@ func (l *listSend) sendChecked(ctx context.Context, names []string) (unchecked [
 	d := l.d
 	starting, cancel := context.WithDeadline(ctx, d.opened.Add(firstContact))
 	defer cancel()
-	// The first contact may also bring the roster that ends an expiry.
-	d.WaitStatus(starting, func(s Status) bool { return !s.Expired })
+	d.awaitWord(ctx)
 	deadline := time.Now().Add(lookupWait + max(time.Until(d.opened.Add(firstContact)), 0))
 
 	asked, known := make(map[string]bool), []string(nil) // the loop's

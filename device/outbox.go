@@ -162,7 +162,8 @@ const (
 
 // SendChecked is Send for a name that a person typed, in any case. If the relays can be asked and
 // do not know the name, it returns ErrUnknownName and stores nothing. If they cannot, the message is
-// queued. It takes up to patience, and never more than a few seconds, to find out.
+// queued. It takes up to patience to find out: a few seconds at most, unless the device has just started
+// on a slow link and must hear whether its roster has expired.
 func (d *Device) SendChecked(ctx context.Context, to string, body []byte, key string, patience time.Duration) (Outgoing, error) {
 	return d.SendCheckedWith(ctx, to, body, Terms{Key: key}, patience)
 }
@@ -184,6 +185,14 @@ func (d *Device) SendCheckedWith(ctx context.Context, to string, body []byte, te
 	return d.SendWith(ctx, to, body, terms)
 }
 
+// awaitWord lets a device that has just started hear of a renewal, or of an expiry that its clock has missed.
+func (d *Device) awaitWord(ctx context.Context) {
+	d.WaitStatus(ctx, func(Status) bool {
+		awaits, _ := read(d, d.core.AwaitsWord)
+		return !awaits
+	})
+}
+
 // ask looks a name up for as long as an answer is likely.
 func (d *Device) ask(ctx context.Context, name string) error {
 	if d.offline {
@@ -191,8 +200,7 @@ func (d *Device) ask(ctx context.Context, name string) error {
 	}
 	starting, cancel := context.WithDeadline(ctx, d.opened.Add(firstContact))
 	defer cancel()
-	// The first contact may also bring the roster that ends an expiry.
-	d.WaitStatus(starting, func(s Status) bool { return !s.Expired })
+	d.awaitWord(ctx)
 	if err := d.Lookup(starting, name); !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}

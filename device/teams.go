@@ -97,6 +97,7 @@ func (t Teams) Post(ctx context.Context, name string, body []byte, terms Terms) 
 	if err != nil {
 		return Outgoing{}, err
 	}
+	t.d.awaitWord(ctx)
 	var first Outgoing
 	err = t.d.awaitDisk(ctx, func(done func(error)) {
 		t.d.core.Teams().Post(name, body, terms, func(o Outgoing, err error) { first = o; done(err) })

@@ -53,6 +53,7 @@ type Config struct {
 	Identity *card.Identity
 	Card     *card.Card
 	Offline  bool        // it dials nobody
+	Brief    bool        // it stops as soon as its work is done and Status.Searching is false
 	Notify   func(Event) // on the loop; it may read the endpoint, and must not change it
 	Log      *slog.Logger
 
@@ -128,7 +129,7 @@ func New(config Config) (*Endpoint, error) {
 	if !e.offline {
 		e.history.Start()
 		e.history.SkipIfRewound()
-		e.fresh.Start()
+		e.fresh.Start(config.Brief)
 		e.links.FollowRoster()
 		e.links.Tend()
 		e.teams.Start()

@@ -27,6 +27,7 @@ type Status struct {
 	Restored   bool   // it has found, within the last day, that its folder went back
 	Copied     bool   // its folder is in use on another machine too, or was within the last day
 	Checked    bool   // relays vouch for its roster, and no poll of a mirror or a recovery address is due
+	Searching  bool   // it has just started, and may be about to learn of a newer roster, or that its own has expired
 	Holding    bool   // a message waits, for up to a minute, for earlier ones from its sender
 	Cause      string // what is wrong and the way back; empty if all is well
 
@@ -71,6 +72,7 @@ func (e *Endpoint) Status() Status {
 		Restored:         e.history.Restored(),
 		Copied:           e.history.Copied(),
 		Checked:          !e.offline && e.fresh.Checked(),
+		Searching:        !e.offline && e.fresh.Searching(),
 		Holding:          e.inbox.Holding(),
 		Unsaved:          unsaved,
 		Undelivered:      undelivered,
@@ -89,6 +91,8 @@ func (e *Endpoint) Status() Status {
 		status.CanSend, status.Cause = false, "this device's disk takes no writes, so it can neither send nor receive: free some space"
 	case standing != card.Active:
 		status.CanSend, status.Cause = false, "this device's enroller is no longer active, so its messages wait: ask an operator to adopt or enrol it again"
+	case status.CutOff && e.fresh.AwaitsTime():
+		status.CanSend, status.Cause = false, "this device may be cut off, and its clock may have stood still while it was off: its messages wait until two relays confirm the roster"
 	case status.CutOff:
 		status.Cause = "this device may be cut off: no relays have lately vouched for its roster"
 	case status.RoomWanted > 0:
@@ -104,11 +108,16 @@ func (e *Endpoint) Status() Status {
 
 func (e *Endpoint) reportStatus() {
 	now, was := e.Status(), e.shown
-	flags := func(s Status) [10]bool {
-		return [...]bool{s.CanSend, s.Expired, s.ClockWrong, s.CutOff, s.Revoked, s.Wiped, s.Alarm, s.Restored, s.Copied, s.Checked}
+	flags := func(s Status) [11]bool {
+		return [...]bool{s.CanSend, s.Expired, s.ClockWrong, s.CutOff, s.Revoked, s.Wiped, s.Alarm, s.Restored, s.Copied, s.Checked, s.Searching}
 	}
 	if flags(now) != flags(was) || now.Cause != was.Cause || !slices.Equal(now.Connected, was.Connected) {
 		e.shown = now
 		e.env.Notify(Event{Kind: StatusChanged})
 	}
+}
+
+// AwaitsWord reports whether the device has just started, and relays may be about to change whether it takes messages.
+func (e *Endpoint) AwaitsWord() bool {
+	return !e.offline && e.fresh.Searching() && (!e.env.Keeper.Gate().Accept || e.fresh.AwaitsTime())
 }

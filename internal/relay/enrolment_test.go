@@ -259,6 +259,8 @@ func TestMailSealedForAnImpostorAndThenForTheTrueDeviceAgainArrivesOnce(t *testi
 	impostor.Destroy()
 	n.PublishCards(impostor.Card)
 	n.Await("the mail to be sealed for the impostor", minute, func() bool { return len(m.Letters) == 2 })
+	n.Run(second)
+	delete(from.States, m) // it is saved for the impostor, and rightly stops being so
 	n.Lossy, to.Revoked, n.Bearers[m.To] = true, false, to
 	n.ChangeEnroller(false)
 	n.Publish()

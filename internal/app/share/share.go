@@ -67,7 +67,7 @@ func hold(need Need, options device.Options) (*Hold, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.Offline = need == Disk
+	options.Offline, options.Brief = need == Disk, need == Network
 	d, err := device.Open(dir, options)
 	if err != nil {
 		return nil, err
@@ -184,6 +184,8 @@ func Use(ctx context.Context, need Need, options device.Options, work func(*loca
 			steady = time.Now()
 		}
 		if h != nil {
+			// A device that only ever runs short commands has no other time to find a newer roster.
+			h.Device.WaitStatus(ctx, func(s device.Status) bool { return !s.Searching })
 			if failure := h.Close(); failure != nil {
 				return failure
 			}

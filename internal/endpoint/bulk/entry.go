@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -132,6 +133,12 @@ func (x *Uploader) slow(u *upload) bool {
 		}
 	}
 	share := x.links.Budget().Rate() / sharing
-	_, slow := u.audit.review(x.env.Now(), x.window.Timeout(x.links.Budget().RetryTimeout()), u.acked, share)
+	period, moved := x.env.Now()-u.audit.at, (u.acked-u.audit.chunks+1)*wire.ChunkSize
+	due, slow := u.audit.review(x.env.Now(), x.window.Timeout(x.links.Budget().RetryTimeout()), u.acked, share)
+	// Handshakes show only the least that a fast link carries, and its rate may be a hundred times that. So an entry
+	// that falls short even of that is compared with another now and then.
+	if due && !slow && !x.window.Crowded() && pace.Transfer(moved, share) < period*2/3 {
+		slow = x.comparisons.Take(x.env.Now(), slowestAudit, 2)
+	}
 	return slow && len(x.links.Ranked()) > 1
 }

@@ -42,6 +42,8 @@ type Uploader struct {
 	pumping    bool
 	unheld     host.Alarm
 	sentAt     time.Duration // of the last chunks
+
+	comparisons pace.Ration // see slow
 }
 
 type upload struct {

@@ -2,25 +2,29 @@ package fresh
 
 import (
 	"math/bits"
+	"time"
 
+	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/trust"
 )
 
-// expiry is the state of a question about the time that has been put to the home cell.
+// expiry is what proofs have said of the roster's expiry.
 type expiry struct {
-	deciding  host.Alarm
-	undecided bool // no two relays agreed in time
+	currentUntil time.Duration // the end of the last word that the roster is current
+	deciding     host.Alarm
 }
 
 // MayUpload reports whether the roster and the time allow letters to leave.
 //
-// After a reboot the wall clock may have stood still while the roster expired, so uploads wait for
-// the relays' answer. A device that can get none, or only a split one, has just its clock to go by.
-func (m *Monitor) MayUpload() bool {
-	gate := m.env.Keeper.Gate()
-	return gate.Upload && (!gate.Rebooted || m.failures >= unansweredPicks || m.undecided)
+// After a reboot the wall clock may have stood still while the roster expired. So until two home relays
+// have agreed on the time, letters leave only while relays call the roster current.
+func (m *Monitor) MayUpload() bool { return m.env.Keeper.Gate().Upload && !m.AwaitsTime() }
+
+// AwaitsTime reports whether uploads wait for relays to say that the roster has not expired unseen.
+func (m *Monitor) AwaitsTime() bool {
+	return m.env.Keeper.Gate().Rebooted && m.env.Now() >= m.currentUntil
 }
 
 // doubtsClock reports whether the device needs a proof that calls the roster current. It then hears
@@ -30,31 +34,45 @@ func (m *Monitor) doubtsClock() bool {
 	return gate.Cause == trust.TimeUnknown || gate.Cause == trust.Expired && gate.ClockWrong
 }
 
-// unansweredPicks has tried each home relay.
-const unansweredPicks = 3
-
 // judgeExpiry acts on what the relays of one cell have said of the time. Two that call the roster
 // current are believed. Otherwise the home cell is asked, and only two of its relays can call it
 // expired. So a wrong clock in each cell blocks nothing, and nor does a whole other cell that lies.
 func (m *Monitor) judgeExpiry(q *question) {
 	gate := m.env.Keeper.Gate()
-	atHome := q.Cell == m.env.Home().Name
+	atHome, callsExpired := q.Cell == m.env.Home().Name, bits.OnesCount8(q.expired) >= 2
 	switch {
-	case q.callsCurrent() && q.good:
+	case q.callsCurrent() && m.hasProof():
 		m.env.Keeper.Heard(m.env.Now() - q.at)
+		m.takeCurrent(q)
 	case q.callsCurrent():
 		m.env.Keeper.HeardOfExpiry(false)
-	case atHome && bits.OnesCount8(q.expired) >= 2:
-		m.undecided = false
+		m.takeCurrent(q)
+	case atHome && callsExpired:
+		m.deciding.Stop()
+		m.currentUntil = 0
 		m.env.Keeper.HeardOfExpiry(true)
+	case q.onlyTime && q.current != 0 && q.expired != 0:
+		// If the third relay does not speak, the device's own clock decides between these two.
+		m.deciding.NoLater(m.env.Host, m.env.Now()+max(m.pickTimeout(), timers.SlowProof), func() { m.takeCurrent(q) })
 	case q.onlyTime || q.referred || q.expired == 0 && !gate.Rebooted:
-	case gate.Cause == trust.Expired && bits.OnesCount8(q.expired) >= 2 && !gate.ClockWrong:
+	case gate.Cause == trust.Expired && callsExpired && !gate.ClockWrong:
 	default:
+		if callsExpired {
+			m.env.Keeper.HeardRumourOfExpiry()
+		}
 		q.referred = true
-		m.send(&question{path: q.path, onlyTime: true}, m.env.Home().Name, true)
-		m.deciding.NoLater(m.env.Host, m.env.Now()+max(m.pickTimeout(), timers.SlowProof), func() {
-			m.undecided = m.env.Keeper.Gate().Rebooted
-			m.hooks.MayResume()
-		})
+		m.askHomeTheTime(q.path)
 	}
+}
+
+func (m *Monitor) takeCurrent(q *question) {
+	m.deciding.Stop()
+	m.currentUntil = max(m.currentUntil, q.at+timers.ProofLife)
+	m.reviewSearch()
+	m.hooks.MayResume()
+	m.hooks.Changed()
+}
+
+func (m *Monitor) askHomeTheTime(p *links.Path) {
+	m.send(&question{path: p, onlyTime: true}, m.env.Home().Name, true)
 }

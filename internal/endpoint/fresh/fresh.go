@@ -4,7 +4,7 @@
 // roster has expired (expiry.go). It also calls the roll of all relays (roll.go), and the device visits
 // those that are missing (sweep.go). Without a proof it looks for another way into the network
 // (guests.go). It watches the mirrors in any case (mirrors.go), and with two cells one can stand in
-// for the other cell (twocells.go).
+// for the other cell (twocells.go). A device that runs only briefly hurries all that (opening.go).
 package fresh
 
 import (
@@ -32,6 +32,7 @@ type Monitor struct {
 
 	proofs
 	expiry
+	opening   opening
 	homeProof homeProof
 	roll      *roll
 	sweep     *sweep
@@ -56,20 +57,22 @@ func New(env *env.Env, set *links.Set, hooks Hooks) *Monitor {
 	return m
 }
 
-// Start begins the waits that count from the device's start.
-func (m *Monitor) Start() {
+// Start begins the waits that count from the device's start. Brief says that it will stop as soon as it can.
+func (m *Monitor) Start(brief bool) {
+	m.open(brief)
 	m.startProofs()
 	m.roll.round = m.env.Now()
 	m.sweep.followRoster()
 	m.env.Keeper.Polled = m.polled
 	m.mirrors.start()
+	m.reviewSearch()
 }
 
 // CutOff reports whether the device should say that its roster may be out of date.
 func (m *Monitor) CutOff() bool { return m.env.Now() >= max(m.cutOffAt, m.homeProof.until) }
 
 // Checked reports whether the device has a good proof, and has lately asked every mirror.
-func (m *Monitor) Checked() bool { return m.proved() && m.mirrors.checked() }
+func (m *Monitor) Checked() bool { return m.proved() && m.mirrors.checked() && !m.Searching() }
 
 // ConsiderSweep makes the visits that are due, after a change to the links or the proofs.
 func (m *Monitor) ConsiderSweep() {
@@ -85,7 +88,7 @@ func (m *Monitor) ConsiderSweep() {
 	m.sweep.wake()
 	m.sweep.hearLinks()
 	if len(m.roll.calls) > 0 {
-		m.sweep.awaitFirstRoll(m.roll.calls[0].at)
+		m.sweep.awaitFirstRoll(m.roll.calls[0])
 	}
 	m.roll.standIn(&m.proofs)
 	m.guests.review()
@@ -93,6 +96,7 @@ func (m *Monitor) ConsiderSweep() {
 	m.sweep.step()
 	m.roll.schedule()
 	m.mirrors.schedule()
+	m.reviewSearch()
 }
 
 // RestartPass has the sweep try every silent relay afresh, after a change of network.

@@ -18,6 +18,7 @@ type mirrors struct {
 	links  *links.Set
 	adrift func() bool
 
+	hurried   bool // the first polls do not wait for a keep-alive
 	askedAt   map[string]time.Duration
 	startedAt time.Duration
 	polling   host.Alarm
@@ -56,8 +57,11 @@ func (w *mirrors) dueAt(url string) time.Duration {
 	if at, asked := w.askedAt[url]; asked {
 		return at + w.period()
 	}
-	if w.adrift() && !w.links.HomeUntried() {
+	switch {
+	case w.adrift() && !w.links.HomeUntried(), w.hurried && !w.adrift():
 		return w.startedAt
+	case w.hurried && !w.links.Budget().Measured():
+		return w.startedAt + timers.HomeFirst
 	}
 	return w.startedAt + timers.FirstMirrorPoll
 }
@@ -82,9 +86,14 @@ func (w *mirrors) schedule() {
 	}
 }
 
-func (w *mirrors) checked() bool {
-	return !w.env.Keeper.Polling() && !slices.ContainsFunc(w.urls(), func(url string) bool {
+func (w *mirrors) askedAll() bool {
+	return !slices.ContainsFunc(w.urls(), func(url string) bool {
 		_, asked := w.askedAt[url]
-		return !asked || w.dueAt(url) < w.env.Now()
+		return !asked
 	})
+}
+
+func (w *mirrors) checked() bool {
+	overdue := func(url string) bool { return w.dueAt(url) < w.env.Now() }
+	return !w.env.Keeper.Polling() && w.askedAll() && !slices.ContainsFunc(w.urls(), overdue)
 }

@@ -86,7 +86,8 @@ func (m *Monitor) AskThrough(p *links.Path) {
 
 // FollowRoster asks again at once, if the last request failed or the time is in doubt.
 func (m *Monitor) FollowRoster() {
-	m.behindAt = 0
+	m.behindAt, m.currentUntil = 0, 0
+	m.deciding.Stop()
 	for _, q := range m.questions {
 		q.current, q.expired, q.newer = 0, 0, 0
 	}
@@ -116,12 +117,14 @@ func (m *Monitor) ask(p *links.Path) {
 		m.send(q, cell, m.failures > 0 && !m.links.Budget().Thin() || m.links.Suspicious() || m.doubtsClock())
 	}
 	m.askHome(p)
+	if m.failures%2 == 1 && m.env.Keeper.Gate().Rebooted && m.currentUntil < m.env.Now()+timers.KeepAlive {
+		m.askHomeTheTime(p)
+	}
 	m.env.After(&m.asking, m.pickTimeout(), func() {
 		m.failures++
 		m.links.Probe(p)
 		m.askNext()
 		m.ConsiderSweep()
-		m.hooks.MayResume()
 	})
 }
 
@@ -195,13 +198,16 @@ func (m *Monitor) takeAnswer(q *question, vouches []wire.Vouch) {
 	}
 	if q.besideMirror {
 		m.takeHomeAnswer(q)
-		return
 	}
 	if !answered && q.counts() {
 		m.timeLink(q)
 		m.seekProof(q)
 	}
 	m.judgeExpiry(q)
+	if q.good {
+		m.hooks.MayResume()
+		m.hooks.Changed()
+	}
 }
 
 // check notes the seats whose vouches are true.
@@ -297,6 +303,4 @@ func (m *Monitor) takeProof(askedAt time.Duration, last *question) {
 		m.hooks.Regained()
 	}
 	m.ConsiderSweep()
-	m.hooks.MayResume()
-	m.hooks.Changed()
 }

@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/probe"
 	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/envtest"
 	"tideline.example/driftwood/roster"
@@ -65,7 +66,7 @@ func start(t *testing.T, cells int, trip time.Duration) *rig {
 		r.set.Tend()
 		r.FollowRoster()
 	}
-	r.Start()
+	r.Start(false)
 	r.set.FollowRoster()
 	r.set.Tend()
 	return r
@@ -168,7 +169,10 @@ func (r *rig) takeFrame(l *envtest.Link, f wire.Frame) {
 		if len(f.Card) > 0 {
 			trip = r.handshakeTrip()
 		}
-		r.reply(l, trip, func(p *links.Path) { r.set.TakeWelcome(p, &wire.Welcome{Ready: true}) })
+		r.reply(l, trip, func(p *links.Path) {
+			r.Keeper.Handle(l, trust.VersionOf(r.Keeper.Bundle()))
+			r.set.TakeWelcome(p, &wire.Welcome{Ready: true, Clock: r.Host.Clock().Wall})
+		})
 	case *wire.FreshnessRequest:
 		if r.proves(l.Key) {
 			r.reply(l, r.trip, func(*links.Path) { r.TakeProofs(r.proofsFor(f)) })

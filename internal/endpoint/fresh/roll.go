@@ -114,9 +114,9 @@ func (r *roll) schedule() {
 }
 
 // nextRound is at once on a thin link that has just come up. Its answer would otherwise come behind
-// the second handshake, and too late to spare it a sweep.
+// the second handshake, and too late to spare it a sweep. A device in a hurry does not wait either.
 func (r *roll) nextRound() time.Duration {
-	if len(r.calls) == 0 && r.links.Budget().Thin() {
+	if len(r.calls) == 0 && (r.links.Budget().Thin() || r.sweep.hurried) {
 		return r.round
 	}
 	return r.round + r.links.KeepAlive()

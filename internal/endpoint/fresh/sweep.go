@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ type sweep struct {
 	search  probe.Search
 	targets []*target // in the roster's order
 	version uint64    // of that roster
+	hurried bool      // see opening
 
 	askedAt, dialledAt time.Duration // of the last visits
 	trip, timedAt      time.Duration // of a datagram
@@ -106,11 +108,44 @@ func (s *sweep) pause() { s.pausedUntil = s.env.Now() + timers.SweepPause + s.li
 
 // awaitFirstRoll gives the first roll time for two paths. A device that has just started cannot tell how
 // much of P3's minute is left, so it then asks the relays that are missing. Their dials keep the usual
-// time, since a fleet may have started together.
-func (s *sweep) awaitFirstRoll(calledAt time.Duration) {
-	if s.firstRollDue == 0 {
-		s.firstRollDue = calledAt + timers.RollRetry + s.links.Budget().RetryTimeout() + wire.RollWait + s.answerWait()
+// time, since a fleet may have started together. One in a hurry waits for one answer, and no more.
+func (s *sweep) awaitFirstRoll(first *call) {
+	switch due := first.at + wire.RollWait + s.answerWait(); {
+	case s.hurried && first.answers > 0:
+		s.firstRollDue = min(cmp.Or(s.firstRollDue, due), s.env.Now())
+	case s.hurried:
+		s.firstRollDue = due
+	case s.firstRollDue == 0:
+		s.firstRollDue = due + timers.RollRetry + s.links.Budget().RetryTimeout()
 	}
+}
+
+// firstVisitsDue is when relays that have not been heard since the start are asked, or zero for no sooner than others.
+func (s *sweep) firstVisitsDue(t *target) time.Duration {
+	switch {
+	case !s.hurried && s.links.Budget().Thin(): // it has no time for a pass that a late roll would have spared it
+		return 0
+	case !s.hurried || s.firstRollDue != 0:
+		return s.firstRollDue
+	case s.links.Budget().Measured():
+		return t.clearAt + timers.HomeFirst + 2*s.links.DialGrace()
+	}
+	return t.clearAt + timers.HomeFirst
+}
+
+// triedAll reports whether every relay of another cell has been heard since the start, or has failed a dial. A
+// home relay must have been heard, or have failed one too.
+func (s *sweep) triedAll() bool {
+	return !s.links.HomeUntried() && !slices.ContainsFunc(s.targets, func(t *target) bool {
+		return !t.home && t.unheard && (t.dials == 0 || t.guest != nil)
+	})
+}
+
+// overdue reports whether a restart would put off the dial to a relay that has not been heard lately.
+func (s *sweep) overdue() bool {
+	return slices.ContainsFunc(s.targets, func(t *target) bool {
+		return !t.home && (t.dials == 0 || t.dials == 1 && t.guest != nil) && (t.unheard || s.env.Now() > t.clearAt+timers.Overdue)
+	})
 }
 
 // missedSince reports whether a relay that was lately on the roll has not been since some time.
@@ -215,9 +250,8 @@ func (s *sweep) nextAsk(owed []*target) visit {
 		switch {
 		case t.asks == 0:
 			first = append(first, visit{t, t.clearAt + timers.SweepDue})
-			// A thin link has no time for a pass that a late roll would have spared it.
-			if t.unheard && s.firstRollDue != 0 && !s.links.Budget().Thin() {
-				quick = append(quick, visit{t, s.firstRollDue})
+			if due := s.firstVisitsDue(t); t.unheard && due != 0 {
+				quick = append(quick, visit{t, due})
 			}
 		case s.repeats(t) && s.links.Queued():
 			quick = append(quick, visit{t, s.env.Now() + time.Second})
@@ -265,7 +299,7 @@ func (s *sweep) asked(relay roster.Relay) {
 		if s.working() || s.dialGap() <= timers.RushGap {
 			t.silentAt += s.answerWait()
 		}
-		if t.unheard {
+		if t.unheard && !s.hurried {
 			t.silentAt = max(t.silentAt, s.rollDue(t))
 		}
 	}

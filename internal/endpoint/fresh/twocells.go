@@ -1,7 +1,6 @@
 package fresh
 
 import (
-	"math/bits"
 	"strings"
 	"time"
 
@@ -20,8 +19,13 @@ type homeProof struct {
 	lapse    host.Alarm
 }
 
-// Vouched reports whether the device holds a good proof, or what stands in for one.
-func (m *Monitor) Vouched() bool { return m.proved() || m.env.Now() < m.homeProof.until }
+// Vouched reports whether receipts may count: the device holds a good proof, or what stands in for one, and
+// will not stop before it has searched.
+func (m *Monitor) Vouched() bool {
+	return m.hasProof() && (!m.opening.brief || m.opening.over)
+}
+
+func (m *Monitor) hasProof() bool { return m.proved() || m.env.Now() < m.homeProof.until }
 
 // mirrorVouchedAt counts only HTTPS, since anyone on the way could answer for another mirror.
 func (m *Monitor) mirrorVouchedAt() (at time.Duration, lately bool) {
@@ -39,7 +43,7 @@ func (m *Monitor) askHome(p *links.Path) {
 		return
 	}
 	if at, lately := m.mirrorVouchedAt(); lately && (at > m.homeProof.mirrorAt || m.homeProof.until == 0) {
-		m.send(&question{path: p, besideMirror: true}, m.env.Home().Name, false)
+		m.send(&question{path: p, besideMirror: true}, m.env.Home().Name, m.doubtsClock())
 	}
 }
 
@@ -47,14 +51,11 @@ func (m *Monitor) polled() {
 	if m.links.Connected() {
 		m.askHome(m.links.Lead())
 	}
+	m.reviewSearch()
 	m.hooks.Changed()
 }
 
 func (m *Monitor) takeHomeAnswer(q *question) {
-	if bits.OnesCount8(q.expired) >= 2 {
-		m.judgeExpiry(q)
-		return
-	}
 	mirrorAt, lately := m.mirrorVouchedAt()
 	until := min(q.at, mirrorAt) + timers.ProofLife
 	if !lately || until <= m.homeProof.until {

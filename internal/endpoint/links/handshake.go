@@ -18,6 +18,9 @@ func (l *Set) connected(p *Path, proceed func()) {
 	}
 	trip, wasThin := l.env.Now()-p.since, l.budget.Thin()
 	l.gauge.observeTrip(p, trip)
+	if p.AtHome() && p.direct() {
+		p.seat.connectTime = trip
+	}
 	p.state, p.proceed = waiting, proceed
 	if !wasThin && l.budget.Thin() && trip > time.Second && !l.Connected() {
 		defer l.timeAfresh()
@@ -76,4 +79,13 @@ func (p *Path) observeWelcome() {
 func (p *Path) inRush() bool {
 	overlaps := func(other *Path) bool { return other != p && (other.state == shakingHands || other.state == greeting) }
 	return !p.AtHome() && p.trip <= timers.LongestTrip && slices.ContainsFunc(p.set.guests, overlaps)
+}
+
+// ConnectTime is the longest that a home relay's latest connection took to open. Unlike a round trip it includes a
+// proxy, a name server, and the head starts of addresses that are blocked.
+func (l *Set) ConnectTime() (longest time.Duration) {
+	for _, s := range l.seats {
+		longest = max(longest, s.connectTime)
+	}
+	return min(longest, timers.PresumedQueue)
 }

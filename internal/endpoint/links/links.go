@@ -151,7 +151,8 @@ func (l *Set) TakeWelcome(p *Path, f *wire.Welcome) {
 		return
 	}
 	becameReady, unchanged := f.Ready && !first && !p.Ready(), !first && f.Ready == p.Ready()
-	p.state, p.clockOffset = catchingUp, f.Clock.Sub(l.env.Host.Clock().Wall).Round(time.Second)
+	p.state = catchingUp
+	l.takeClock(p, f.Clock)
 	if f.Ready {
 		p.state = serving
 	}
@@ -182,21 +183,6 @@ func (l *Set) TakeWelcome(p *Path, f *wire.Welcome) {
 	}
 	l.TellPreference()
 	l.hooks.Changed()
-}
-
-// ClockOffset is the middle one of the relays' opinions, for diagnosis only.
-func (l *Set) ClockOffset() time.Duration {
-	var offsets []time.Duration
-	for _, p := range l.ranked {
-		if p.Welcomed() {
-			offsets = append(offsets, p.clockOffset)
-		}
-	}
-	slices.Sort(offsets)
-	if len(offsets) == 0 {
-		return 0
-	}
-	return offsets[len(offsets)/2]
 }
 
 // Close ends all the paths before anything is sent on in their place.

@@ -39,8 +39,8 @@ type Path struct {
 
 	standing
 	grant
-	prefer      *wire.Prefer // as last sent
-	clockOffset time.Duration
+	prefer *wire.Prefer // as last sent
+	clock  clock
 }
 
 // state is how far a path has come.
@@ -94,8 +94,9 @@ func (p *Path) Since() time.Duration { return p.since }
 type seat struct {
 	relay          roster.Relay
 	direct, tunnel attempt
-	leadWhenReady  bool // so that a replacement takes its share of devices
-	overruns       int  // of its grant
+	connectTime    time.Duration // of its latest direct dial that connected
+	leadWhenReady  bool          // so that a replacement takes its share of devices
+	overruns       int           // of its grant
 	bannedUntil    time.Duration
 	spareUntil     time.Duration // it is not dialled before then, unless the device is short of relays
 }

@@ -19,77 +19,104 @@ type clock struct {
 	// effective is the floor, raised by every wall time seen under the current roster. Once it
 	// has passed the expiry, the roster stays expired unless relays say otherwise.
 	effective time.Time
+	// beforeJump is what effective would be, but for a wall time that jumped past the expiry. It is zero if none has.
+	beforeJump time.Time
+	// told is the time by the home relays' clocks, which a slow clock here cannot put back. It is zero until they say.
+	told time.Time
+	// expires is the current roster's, and is not stored.
+	expires time.Time
 
-	// Both were last moved at this reading.
+	// All were last moved at this reading.
 	uptime time.Duration
 	boot   string
 
 	// A machine cannot measure how long it was switched off. Relays' answers clear these (time.go).
-	rebooted    bool // and no relays have since said whether the roster has expired
+	rebooted    bool // or is new, and no two home relays have since agreed on the time
 	behind      bool // the reboot found the wall clock behind, so it tells nothing
 	toldExpired bool // relays say that the roster has expired, whatever the clocks here say
 }
 
 func startClock(r *roster.Roster, now host.Reading) clock {
-	c := clock{floor: r.Issued, effective: r.Issued, uptime: now.Uptime, boot: now.Boot}
+	c := clock{floor: r.Issued, effective: r.Issued, expires: r.Expires, uptime: now.Uptime, boot: now.Boot, rebooted: true}
 	c.advance(now)
 	return c
 }
 
 func (c *clock) advance(now host.Reading) {
 	if now.Boot == c.boot && now.Uptime >= c.uptime {
-		elapsed := now.Uptime - c.uptime
-		c.floor, c.effective = c.floor.Add(elapsed), c.effective.Add(elapsed)
+		for _, t := range []*time.Time{&c.floor, &c.effective, &c.beforeJump, &c.told} {
+			if !t.IsZero() {
+				*t = t.Add(now.Uptime - c.uptime)
+			}
+		}
 	} else {
 		// The new uptime is not added: the state may come from another machine, or a backup.
 		c.rebooted = true
 		c.behind = c.behind || now.Wall.Before(c.effective.Add(-slack))
 	}
 	c.uptime, c.boot = now.Uptime, now.Boot
+	if c.effective.Before(c.expires) && !now.Wall.Before(c.expires) {
+		c.beforeJump = c.effective
+	}
 	// Round(0) drops Go's monotonic reading, which would hide a change of the wall clock.
 	c.effective = later(c.effective, now.Wall.Round(0))
 }
 
 // adopt moves an advanced clock on to the next roster.
 func (c *clock) adopt(old, next *roster.Roster, now host.Reading) {
-	if next.Version/roster.Window != old.Version/roster.Window || next.ClockEpoch != old.ClockEpoch {
+	if newEpoch(old, next) {
 		c.floor, c.effective = next.Issued, next.Issued
 	}
+	c.expires, c.beforeJump = next.Expires, time.Time{}
 	c.floor = later(c.floor, next.Issued)
 	// The floor lags by the moments that a roster takes to arrive. A lead that small is kept, so
 	// that a clock which was turned back gains nothing. A larger one may be a glitch, and goes.
 	if lead := c.effective.Sub(c.floor); lead < 0 || lead > min(slack, next.Expires.Sub(next.Issued)/4) {
 		c.effective = c.floor
 	}
-	c.doubtAs(*c)
+	c.hearAs(*c, newEpoch(old, next))
 	c.advance(now)
 }
 
-// doubtAs carries the doubts of a clock over to the next roster, which may have expired too.
-func (c *clock) doubtAs(old clock) {
-	c.rebooted, c.behind, c.toldExpired = old.rebooted || old.toldExpired, old.behind, false
+// newEpoch reports whether a roster disowns the dates of those before it.
+func newEpoch(old, next *roster.Roster) bool {
+	return next.Version/roster.Window != old.Version/roster.Window || next.ClockEpoch != old.ClockEpoch
+}
+
+// hearAs carries what relays have said over to the next roster, which may have expired too. Their time
+// rests on the rosters' dates, so it ends with an epoch.
+func (c *clock) hearAs(old clock, newEpoch bool) {
+	c.rebooted, c.behind, c.toldExpired = old.rebooted || old.toldExpired || newEpoch, old.behind, false
+	c.told = old.told.Add(c.uptime - old.uptime)
+	if newEpoch || old.told.IsZero() {
+		c.told = time.Time{}
+	}
 }
 
 func (c *clock) expired(r *roster.Roster) bool {
-	return c.toldExpired || !c.effective.Before(r.Expires)
+	return c.toldExpired || c.left(r) <= 0
 }
 
-// takeBackGlitch undoes an expiry that only a wall time caused, once relays call the roster current.
-// They must have been asked well after that expiry. Otherwise a delayed answer and a clock that was
-// turned back could undo a true one.
+// takeBackGlitch undoes an expiry that only a wrong clock caused, here or at the home relays, once relays call
+// the roster current. They must have been asked well after that expiry. Otherwise a delayed answer and a clock
+// that was turned back could undo a true one.
 func (c *clock) takeBackGlitch(r *roster.Roster, wall time.Time, age time.Duration) {
+	askedAfterExpiry := func(t time.Time) bool { return t.Add(-age - slack).After(r.Expires) }
+	if askedAfterExpiry(c.told) {
+		c.told, c.rebooted = time.Time{}, true
+	}
 	// The floor is behind the true time by however long the roster took to arrive. A wall clock that is well
-	// behind even the floor is wrong, and can't say how long that was, so nothing is undone. One that is only
-	// a little behind may be right, if the signer's clock was fast.
-	if wall.Before(c.floor.Add(-slack)) {
+	// behind even the floor can't say how long that was, so the home relays must have said it.
+	if wall.Before(c.floor.Add(-slack)) && (c.rebooted || c.beforeJump.IsZero()) {
 		return
 	}
 	believed := wall.Round(0)
 	if believed.Before(c.floor) {
-		believed = c.floor.Add(slack)
+		believed = c.floor.Add(slack) // the clock may be right, if the signer's was fast
 	}
-	if c.effective.Add(-age-slack).After(r.Expires) && believed.Before(r.Expires) {
-		c.effective = believed
+	believed = later(believed, c.beforeJump)
+	if askedAfterExpiry(c.effective) && believed.Before(r.Expires) {
+		c.effective, c.beforeJump = believed, time.Time{}
 	}
 }
 
@@ -97,14 +124,19 @@ func (c *clock) takeBackGlitch(r *roster.Roster, wall time.Time, age time.Durati
 // reboot is quicker, so a clock that was stored in these last moments has expired by the next boot.
 const lastMoments = 2 * time.Second
 
-func (c *clock) left(r *roster.Roster) time.Duration { return r.Expires.Sub(c.effective) }
+func (c *clock) left(r *roster.Roster) time.Duration {
+	return r.Expires.Sub(later(c.effective, c.told))
+}
 
 func (c *clock) expiring(r *roster.Roster) bool { return c.left(r) <= lastMoments }
 
 // resume advances a clock that was stored.
 func (c *clock) resume(r *roster.Roster, now host.Reading) {
-	if now.Boot != c.boot && c.expiring(r) {
-		c.effective = later(c.effective, r.Expires)
+	c.expires = r.Expires
+	for _, t := range []*time.Time{&c.effective, &c.beforeJump, &c.told} {
+		if now.Boot != c.boot && r.Expires.Sub(*t) <= lastMoments {
+			*t = later(*t, r.Expires)
+		}
 	}
 	c.advance(now)
 }
@@ -136,5 +168,7 @@ func (c *clock) Code(coder *wire.Coder) {
 func codeInstant(c *wire.Coder, t *time.Time) {
 	micros := max(t.UnixMicro(), 0)
 	c.Count(&micros)
-	*t = time.UnixMicro(micros)
+	if micros > 0 {
+		*t = time.UnixMicro(micros)
+	}
 }

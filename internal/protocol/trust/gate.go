@@ -6,7 +6,7 @@ type Gate struct {
 	Upload     bool  // messages may leave it
 	Cause      Cause // why they may not
 	ClockWrong bool  // the wall clock disagrees with signed dates, or with its own past
-	Rebooted   bool  // so the roster may have expired unseen, and relays have not yet said
+	Rebooted   bool  // so the roster may have expired unseen, and the home relays have not yet said the time
 }
 
 // A Cause is what holds a gate shut.
@@ -27,7 +27,7 @@ var causes = [...]struct{ name, advice string }{
 	AwaitingRoster: {"awaiting roster", "The network's root key was replaced. Connect to get its roster, or import it from a file."},
 	Storing:        {"storing roster", "A newer roster is being stored."},
 	StoreFailing:   {"cannot store roster", "A newer roster cannot be written to the disk. Free some space; sending then resumes by itself."},
-	TimeUnknown:    {"time unknown", "The clock was behind after a restart. Messages wait until two relays confirm the roster."},
+	TimeUnknown:    {"time unknown", "The clock may be behind after a restart. Messages wait until two relays confirm the roster."},
 }
 
 func (c Cause) String() string { return causes[c].name }

@@ -21,7 +21,7 @@ const (
 	lookEvery = time.Minute
 	// saveEvery bounds the running time that a power cut takes off the floor. A crash without a
 	// reboot takes none.
-	saveEvery  = time.Hour
+	saveEvery  = 5 * time.Minute
 	retryEvery = 2 * time.Second
 	maxOffers  = 64 // waiting for the disk
 )
@@ -71,6 +71,9 @@ func NewKeeper(h host.Host, v host.Vault, changed func(old *roster.Bundle)) (*Ke
 		return nil, err
 	}
 	k := &Keeper{Verifier: (*roster.Bundle).Advance, host: h, vault: v, changed: changed, held: s, newest: s.bundle, saved: s.clock}
+	if s.clock.boot != h.Clock().Boot {
+		k.held.search.at = 0
+	}
 	k.held.clock.resume(k.Roster(), h.Clock())
 	k.told = k.gate()
 	h.MeetStrays(&strays{keeper: k})
@@ -197,7 +200,7 @@ func (k *Keeper) persist() {
 	}
 	k.saving, k.dirty = true, false
 	var err error
-	k.host.Background(func() { err = next.save(k.vault) }, func() {
+	k.host.InLane(host.TrustLane, func() { err = next.save(k.vault) }, func() {
 		k.saving, k.failure = false, err
 		if err != nil {
 			k.failed()
@@ -206,7 +209,8 @@ func (k *Keeper) persist() {
 		k.saved = next.clock
 		if next.bundle != k.held.bundle {
 			// What happened during the write is kept.
-			next.clock.doubtAs(k.held.clock)
+			next.clock.hearAs(k.held.clock, newEpoch(k.Roster(), next.bundle.Roster))
+			next.search = k.held.search
 			if k.held.alarm != alarm {
 				next.alarm = k.held.alarm
 			}

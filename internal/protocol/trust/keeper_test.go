@@ -216,7 +216,7 @@ func TestIdleKeeperWritesRarely(t *testing.T) {
 	n := w.node()
 	before := n.disk.writes
 	w.run(day)
-	if saves := (n.disk.writes - before) / 2; saves < 20 || saves > 24 || n.reports != 0 {
+	if saves := (n.disk.writes - before) / 2; saves < 240 || saves > 288 || n.reports != 0 {
 		t.Errorf("%d saves and %d reports in an idle day", saves, n.reports)
 	}
 }

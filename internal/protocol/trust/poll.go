@@ -61,4 +61,7 @@ func (k *Keeper) NothingNewerAt(url string) (askedAt time.Duration, answered boo
 }
 
 // Polling reports whether a mirror has yet to answer, or the roster that one gave has yet to be stored.
-func (k *Keeper) Polling() bool { return len(k.polling) > 0 || k.newest != k.held.bundle }
+func (k *Keeper) Polling() bool { return len(k.polling) > 0 || k.Storing() }
+
+// Storing reports whether a newer roster is on its way to a disk that has not refused it.
+func (k *Keeper) Storing() bool { return k.newest != k.held.bundle && k.failure == nil }

@@ -19,6 +19,7 @@ type state struct {
 	bundle *roster.Bundle
 	clock  clock
 	alarm  *roster.ForkError
+	search search
 }
 
 // advanced returns the state with a newer bundle.
@@ -41,6 +42,7 @@ type stored struct {
 	bundle []byte
 	clock  clock
 	alarm  roster.ForkError
+	search search
 }
 
 func (s *stored) Code(c *wire.Coder) {
@@ -54,10 +56,17 @@ func (s *stored) Code(c *wire.Coder) {
 	c.Uint(&s.alarm.Number)
 	c.Bytes(&s.alarm.Held)
 	c.Bytes(&s.alarm.Offered)
+	if !c.More() {
+		s.clock.rebooted = true // no relay has told it the time
+		return
+	}
+	codeInstant(c, &s.clock.beforeJump)
+	codeInstant(c, &s.clock.told)
+	s.search.Code(c)
 }
 
 func (s state) save(v host.Vault) error {
-	layout := stored{format: stateFormat, bundle: s.bundle.Bytes(), clock: s.clock}
+	layout := stored{format: stateFormat, bundle: s.bundle.Bytes(), clock: s.clock, search: s.search}
 	if s.alarm != nil {
 		layout.alarm = *s.alarm
 	}
@@ -79,7 +88,7 @@ func load(v host.Vault) (state, error) {
 	if layout.format != stateFormat {
 		return state{}, fmt.Errorf("the stored roster is in format %d, which this version cannot read: upgrade", layout.format)
 	}
-	s := state{clock: layout.clock}
+	s := state{clock: layout.clock, search: layout.search}
 	if s.bundle, err = roster.Parse(layout.bundle); err != nil {
 		return state{}, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}

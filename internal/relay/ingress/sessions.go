@@ -105,7 +105,7 @@ func (in *Ingress) newestCard(c *mesh.Contact, shown *card.Card) (*card.Card, wi
 }
 
 func (in *Ingress) welcome(c *mesh.Contact, refused wire.Reason) {
-	c.Send(&wire.Welcome{Ready: in.ready() && refused == wire.None, Refused: refused, Clock: in.node.Host.Clock().Wall})
+	c.Send(&wire.Welcome{Ready: in.ready() && refused == wire.None, Refused: refused, Clock: in.node.Keeper.Time()})
 }
 
 // Receive implements mesh.Session.

@@ -9,6 +9,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/lab/adversary"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
@@ -25,6 +26,7 @@ type Device struct {
 	Neighbours []*Device  // given to it at each start
 	Layer      host.Layer // a script's own
 	Unwatched  bool       // a script makes up its mail, so what it shows is not checked
+	Brief      bool       // it runs for one short command
 	Destroyed  bool
 	Revoked    bool
 
@@ -40,7 +42,7 @@ type Device struct {
 	copies   int  // of its folder that have run elsewhere
 	skewed   bool // it has written with a wrong clock
 	reissues uint64
-	lagging  bool // its clock was behind when it last had to trust it, which the threat model excuses
+	lagging  bool // its clock was behind when it last had to trust it, so it cannot know of an expiry before relays say so
 
 	lives lifeWatch
 
@@ -107,7 +109,7 @@ func (d *Device) Start() {
 		return adversary.Stack(d.Hold.Layer, d.Layer)(p, func(h host.Host) host.Machine {
 			var err error
 			d.Endpoint, err = endpoint.New(endpoint.Config{
-				Host: h, Store: p.Store, Vault: d.Disk, Identity: d.Identity, Card: d.Card, Notify: d.notify, Log: n.logger(d.Node),
+				Host: h, Store: p.Store, Vault: d.Disk, Identity: d.Identity, Card: d.Card, Brief: d.Brief, Notify: d.notify, Log: n.logger(d.Node),
 			})
 			n.Must(err)
 			return d.Endpoint
@@ -189,6 +191,12 @@ func (d *Device) handOver(m *Message) {
 // pastExpiry reports whether P4 forbids the device to send.
 func (d *Device) pastExpiry() bool {
 	return !d.lagging && !d.Net.Time().Before(d.Endpoint.Bundle().Roster.Expires)
+}
+
+// longPastExpiry reports whether P4 forbids it to upload whatever its own clock says. A proof that calls the
+// roster current is good for a while.
+func (d *Device) longPastExpiry() bool {
+	return !d.Net.slowRelays && d.Net.Time().Sub(d.Endpoint.Bundle().Roster.Expires) > timers.ProofLife
 }
 
 // Destroy kills the device for good.

@@ -26,6 +26,7 @@ type ledger struct {
 	audits   int
 
 	copyDiedAt time.Duration // the last copy of a device, whose links then look alive
+	slowRelays bool          // one has spoken while its clock was behind
 
 	// Lossy is for scripts that go beyond the fault model: relays may then lose saved mail.
 	Lossy bool
@@ -90,6 +91,7 @@ func (n *Network) watch(from, to *world.Node, f wire.Frame) {
 	case *Device:
 		n.watchDevice(sender, to, f)
 	case *Relay:
+		n.slowRelays = n.slowRelays || sender.Skew < 0
 		if mate, ok := to.Role.(*Relay); ok && mate.Cell == sender.Cell {
 			_, finished := f.(*wire.Finished)
 			mate.caughtUp = mate.caughtUp || finished
@@ -110,7 +112,7 @@ func (n *Network) watchDevice(d *Device, to *world.Node, f wire.Frame) {
 	}
 	switch f := f.(type) {
 	case *wire.Upload:
-		if d.pastExpiry() {
+		if d.pastExpiry() || d.longPastExpiry() {
 			n.Failf("P4: %s uploaded under an expired roster", d)
 		}
 		n.enter(d, f)

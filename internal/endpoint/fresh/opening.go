@@ -1,0 +1,91 @@
+package fresh
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
+)
+
+// A device that runs on makes each visit as late as P3 allows, and one that keeps stopping would never make any.
+// So it hurries its first search if the last run left one unfinished, or if this run is to be brief.
+type opening struct {
+	startedAt  time.Duration
+	welcomedAt time.Duration // by the first relay
+	brief      bool          // it stops once its work is done, so the search must be over before mail counts as saved
+	whole      bool          // the first search is of every relay and mirror, and does not wait for its usual time
+	over       bool
+	ending     host.Alarm
+}
+
+const (
+	searchBytes = 8 << 10  // an HTTPS mirror's first answer, and a roll
+	rosterBytes = 32 << 10 // a long one
+)
+
+func (m *Monitor) open(brief bool) {
+	keeper := m.env.Keeper
+	whole := keeper.SearchUnfinished()
+	if brief {
+		whole = !keeper.SearchedWithin(timers.SearchLife) || !keeper.Gate().Accept
+	}
+	m.opening = opening{startedAt: m.env.Now(), brief: brief, whole: whole}
+	m.sweep.hurried, m.mirrors.hurried = whole, whole
+}
+
+// Searching reports whether the first search since the start may still bring a roster, or the time.
+func (m *Monitor) Searching() bool { return !m.opening.over && m.env.Now() < m.searchEnd() }
+
+// searchEnd is when the device stops waiting for what its first search lacks. It is zero if that is nothing.
+func (m *Monitor) searchEnd() time.Duration {
+	o, keeper := &m.opening, m.env.Keeper
+	bytes := searchBytes
+	switch {
+	case keeper.Storing() || m.sweep.search.Fetching() || slices.ContainsFunc(m.links.Ranked(), m.links.Ahead):
+		bytes += rosterBytes // and no more, since the claim may be false
+	case m.welcomed() && !m.AwaitsTime() && (!o.whole || m.mirrors.checked() && m.sweep.triedAll()):
+		return 0
+	}
+	patience := timers.SearchPatience
+	if !keeper.Gate().Accept {
+		patience = timers.RenewalPatience
+	}
+	if budget := m.links.Budget(); budget.Measured() {
+		patience += 10*budget.RoundTrip() + 3*m.links.ConnectTime() + linkTime(m.links, bytes)
+	}
+	return max(o.startedAt, o.welcomedAt) + min(patience, timers.LongestSearch)
+}
+
+func (m *Monitor) welcomed() bool {
+	return slices.ContainsFunc(m.links.Ranked(), (*links.Path).Welcomed)
+}
+
+// reviewSearch notes how far the search has come, for this run and the next.
+func (m *Monitor) reviewSearch() {
+	o := &m.opening
+	if !o.brief {
+		m.env.Keeper.NoteUnfinished(m.sweep.overdue() || !m.mirrors.askedAll())
+	}
+	if o.welcomedAt == 0 && m.welcomed() {
+		o.welcomedAt = m.env.Now()
+	}
+	switch {
+	case o.over:
+	case m.Searching():
+		o.ending.Set(m.env.Host, m.searchEnd(), m.reviewSearch)
+	case m.welcomed():
+		o.over = true
+		o.ending.Stop()
+		if o.whole {
+			m.env.Keeper.NoteSearched(m.env.Now() - o.startedAt)
+		}
+		if o.brief && m.Vouched() {
+			m.hooks.Regained()
+		}
+		fallthrough
+	default:
+		m.hooks.Changed()
+	}
+}

@@ -1,0 +1,42 @@
+package links
+
+import (
+	"slices"
+	"time"
+)
+
+// A clock is a relay's, as of its latest Welcome.
+type clock struct {
+	time    time.Time
+	at      time.Duration
+	version uint64        // of the relay's roster, whose date may have moved it
+	offset  time.Duration // from this device's
+}
+
+// takeClock tells the keeper the time by each home relay (rule 4).
+func (l *Set) takeClock(from *Path, said time.Time) {
+	now := l.env.Now()
+	from.clock = clock{said, now, l.env.Keeper.PeerVersion(from.link), said.Sub(l.env.Host.Clock().Wall).Round(time.Second)}
+	var times []time.Time
+	for _, p := range l.ranked {
+		if c := p.clock; p.AtHome() && !c.time.IsZero() && c.version >= l.env.Roster().Version {
+			times = append(times, c.time.Add(now-c.at))
+		}
+	}
+	l.env.Keeper.HeardClocks(times)
+}
+
+// ClockOffset is the middle one of the relays' opinions, for diagnosis.
+func (l *Set) ClockOffset() time.Duration {
+	var offsets []time.Duration
+	for _, p := range l.ranked {
+		if p.Welcomed() {
+			offsets = append(offsets, p.clock.offset)
+		}
+	}
+	slices.Sort(offsets)
+	if len(offsets) == 0 {
+		return 0
+	}
+	return offsets[len(offsets)/2]
+}

@@ -1,0 +1,96 @@
+package endpoint_test
+
+import (
+	"slices"
+	"testing"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// P3: no run lasts until its first dial would be due.
+func TestADeviceThatKeepsRestartingFindsAHiddenRosterWithoutDatagrams(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		s.from.NoDatagrams = true
+		s.hideRoster(s.from)
+		for range 3 {
+			s.from.Kill()
+			s.from.Start()
+			s.Run(19 * second)
+		}
+		s.Await("the roster", 3*second, s.from.Current)
+	})
+}
+
+// runBriefly is one short command: it ends as soon as its message is saved and its search is over.
+func (s *stage) runBriefly(d *sim.Device) (savedUnder uint64) {
+	d.Kill()
+	d.Brief = true
+	d.Start()
+	m := d.Send(s.to, 100)
+	for began := s.Elapsed(); !m.Saved && s.Elapsed() < began+20*second; {
+		s.Run(milli)
+		if m.Saved && !m.Received {
+			savedUnder = d.Version()
+		}
+	}
+	s.Await("the search to end", 20*second, func() bool { return !d.Status().Searching })
+	d.Do(func() { d.Endpoint.Stop(func() {}) })
+	s.Run(second / 2)
+	d.Kill()
+	return savedUnder
+}
+
+func TestOneShortCommandFindsTheRosterAndShowsNothingSavedBeforeIt(t *testing.T) {
+	for name, hide := range map[string]func(*stage){
+		"at one relay":         func(s *stage) { s.publishToOne(s.from, s.foreign(s.from)[4]) },
+		"at one relay, by TCP": func(s *stage) { s.from.NoDatagrams = true; s.publishToOne(s.from, s.foreign(s.from)[4]) },
+		"at a recovery address": func(s *stage) {
+			s.Lossy = true
+			seized := s.Seated()
+			for _, r := range seized {
+				r.Turn("freeze")
+			}
+			s.Confine(s.from, append(sim.Parties(seized), s.Recovery)...)
+			s.Burn(s.from.Home()[0])
+			s.Publish()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Config{Cells: 4}, func(s *stage) {
+				old := s.Bundle.Roster.Version
+				hide(s)
+				s.from.Kill()
+				s.to.Kill()
+				s.Run(2 * minute)
+				if s.runBriefly(s.from) == old || !s.from.Current() {
+					t.Errorf("it holds version %d, or showed mail as saved under the old one", s.from.Version())
+				}
+			})
+		})
+	}
+}
+
+func TestShortCommandsInARowShareOneSearch(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		rolls := count[*wire.RollRequest](s, s.from, nil)
+		for range 10 {
+			s.runBriefly(s.from)
+		}
+		if *rolls != 1 {
+			t.Errorf("they called the roll %d times", *rolls)
+		}
+	})
+}
+
+func TestADeadRelayAndADeadMirrorHoldUpAShortCommandForSecondsOnly(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		dead := s.foreign(s.from)[4]
+		s.Confine(s.from, sim.Parties(slices.DeleteFunc(s.Seated(), func(r *sim.Relay) bool { return r == dead }))...)
+		s.to.Kill()
+		began := s.Elapsed()
+		if s.runBriefly(s.from) == 0 || s.Elapsed() > began+7*second {
+			t.Errorf("it took %v", s.Elapsed()-began)
+		}
+	})
+}

@@ -1,0 +1,18 @@
+package timers
+
+import "time"
+
+// The first search for a newer roster, after a start.
+const (
+	// SearchLife is how long a whole search spares the short runs that follow it. With their own search, that is in P3's minute.
+	SearchLife = 30 * time.Second
+	// HomeFirst is how long a device in a hurry leaves its link to the home relays, if none has answered.
+	HomeFirst = 2 * time.Second
+	// SearchPatience, and the link's own time, is how long a short run waits for those who do not answer. Under an
+	// expired roster it can do nothing else, and waits for RenewalPatience.
+	SearchPatience, RenewalPatience = 3 * time.Second, 8 * time.Second
+	// LongestSearch bounds that on the thinnest links.
+	LongestSearch = time.Minute
+	// Overdue is how long after a relay was last heard from the next run would be late, if it began afresh.
+	Overdue = KeepAlive + 4*time.Second
+)

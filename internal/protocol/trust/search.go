@@ -1,0 +1,40 @@
+package trust
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// search is what a device remembers of its search for a newer roster, so that a run of short lives adds up to one.
+type search struct {
+	unfinished bool
+	at         time.Duration // the uptime at which the last whole search began, or zero
+}
+
+func (s *search) Code(c *wire.Coder) {
+	c.Flags(&s.unfinished)
+	c.Count((*int64)(&s.at))
+}
+
+// SearchUnfinished is what was last given to NoteUnfinished, in this run or an earlier one.
+func (k *Keeper) SearchUnfinished() bool { return k.held.search.unfinished }
+
+// NoteUnfinished stores whether some relay is overdue for a visit, for the next run to know.
+func (k *Keeper) NoteUnfinished(unfinished bool) {
+	if k.held.search.unfinished != unfinished {
+		k.held.search.unfinished, k.dirty = unfinished, true
+		k.persist()
+	}
+}
+
+// NoteSearched records a whole search that began so long ago.
+func (k *Keeper) NoteSearched(age time.Duration) {
+	k.held.search.at = max(k.host.Clock().Uptime-age, 0)
+}
+
+// SearchedWithin reports whether such a search began no longer ago than span.
+func (k *Keeper) SearchedWithin(span time.Duration) bool {
+	age := k.host.Clock().Uptime - k.held.search.at
+	return k.held.search.at != 0 && age >= 0 && age < span
+}
