@@ -1,0 +1,22 @@
+# A device that ran only briefly never got the roster
+
+Covers `roster-send-never-fetches-the-renewal`, `roster-sends-alone-never-ask-the-mirror`,
+`roster-restarts-never-search-for-the-roster` and K23.
+
+**Who found it.** An independent test of the 60 seconds, on real packets.
+
+**How it showed.** 109 sends in two minutes were all `saved` on burned relays, while the mirror had the burn. On a satellite link
+every send was refused as expired, though the relays had the renewal.
+
+**Cause.** Each visit of the search is as late as the minute allows, counted from the start of the process. `send` gave a renewal 3 s on any link.
+
+**Fix.** The trust state now holds when the last whole search began, and whether one is unfinished. A command searches at once unless
+one did in the last 30 s, counts no receipt before that, and does not exit before it. Any device hurries if its last run left a search unfinished. The wait
+for a renewal follows the link.
+
+**Cost.** The first command in 30 s takes about a second longer, and 3 s plus some round trips if a relay or a mirror is silent. Two small writes at a start.
+
+**Dropped.** Hurrying at every start: a fleet that boots together would dial whichever relay is too busy for the roll. Searching before the message
+is taken: on a thin link that holds an urgent message for half a minute.
+
+**Tests.** `shortruns_test.go` in `internal/endpoint`.
