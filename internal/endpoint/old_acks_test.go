@@ -175,8 +175,11 @@ func TestMailIsNotSavedBehindAnAckThatAForkHasPushedOut(t *testing.T) {
 		restartAndSend(n, from, to, 1)
 		from.Skew = -day
 		from.Restore(sender)
+		refused := false // the owners have made the sender ask for that ack
 		sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-			if delivered, ok := f.(*wire.Delivered); ok {
+			if _, ok := f.(*wire.Refusal); ok && len(n.Messages) > 2+before {
+				refused = true
+			} else if delivered, ok := f.(*wire.Delivered); ok && !refused {
 				delivered.Token[0]++
 			} else if want, ok := f.(*wire.Want); ok && len(n.Messages) == 2+before {
 				want.Vouches = nil

@@ -1,9 +1,11 @@
 package endpoint_test
 
 import (
+	"maps"
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -141,7 +143,10 @@ func TestARelaysStateForAPairStaysBounded(t *testing.T) {
 			}
 			n.Run(minute)
 			for _, r := range to.Home() {
-				rows = max(rows, len(r.Disk.Table()))
+				table := maps.Clone(r.Disk.Table())
+				// Kept acks have bounds of their own, which package keptacks tests.
+				maps.DeleteFunc(table, func(key string, _ []byte) bool { return key[0] == node.KeptAckTable || key[0] == node.AckOrderTable })
+				rows = max(rows, len(table))
 			}
 			return rows
 		}

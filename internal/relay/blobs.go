@@ -29,6 +29,10 @@ func (r *Relay) aboutBlobs(c *mesh.Contact, frame wire.Frame) bool {
 		if !isDevice {
 			r.claims.TakeManifest(c, f)
 		}
+	case *wire.KeptClaimAcks:
+		if !isDevice {
+			r.claims.TakeKeptAcks(c, f)
+		}
 	case *wire.ClaimHoldings:
 		r.claims.TakeHoldings(c.Peer(), f)
 	default:

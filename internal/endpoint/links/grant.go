@@ -34,6 +34,9 @@ const (
 // allow pays for what a relay has sent, or will send.
 func (g *grant) allow(bytes int) { g.spent = max(g.spent-bytes, -2*wire.MaxPart) }
 
+// Allow pays for what a relay has sent, or will send.
+func (g *grant) Allow(bytes int) { g.allow(bytes) }
+
 // Excuse pays for true mail that the device could not take yet.
 func (p *Path) Excuse(frame wire.Frame) { p.allow(Cost(frame)) }
 

@@ -22,6 +22,7 @@ import (
 //
 // An ack counts here only if two owners have it. Otherwise the phone's thief and one liar could keep
 // mail from the replacement, since honest owners count no ack that came after they knew the key ended.
+// So a recount waits for two owners however long that takes, as the saving of the new mail would.
 
 // A recount finds out how much of a stream was delivered to a key that has ended.
 type recount struct {
@@ -29,11 +30,13 @@ type recount struct {
 	tries     int
 	alarm     host.Alarm
 	path      *links.Path   // of the latest answer
-	deadline  time.Duration // set by the first owner that answers
-	heard     bool
+	deadline  time.Duration // set once two owners have answered everything
 	done      bool
 	abandoned bool
 	asking    bool // it has one of the queue's turns
+
+	asked  map[question]bool
+	window []question // the latest that were asked, until their time is up
 
 	acks   map[wire.SegmentID]wire.Ack
 	wants  map[roster.Key]map[wire.SegmentID]wire.Numbers // by owner
@@ -67,13 +70,17 @@ type queuedRecount struct {
 	*recount
 }
 
-const recountsAtOnce = 4
+const (
+	recountsAtOnce = 4
+	// recountBytes is what one owner's answer about a segment may cost, with a later segment's header.
+	recountBytes = 1024
+)
 
 func (q *Recounter) enqueue(s *stream) {
-	if s.recount.deadline == 0 {
+	if len(s.recount.wants) == 0 && s.recount.deadline == 0 {
 		q.waiting = append(q.waiting, queuedRecount{s, s.recount})
 	} else {
-		q.waiting = slices.Insert(q.waiting, 0, queuedRecount{s, s.recount}) // its time is running
+		q.waiting = slices.Insert(q.waiting, 0, queuedRecount{s, s.recount}) // one that is being answered goes on first
 	}
 	q.serve()
 }
@@ -116,7 +123,7 @@ func (q *Recounter) recounted(s *stream) bool {
 	s.recount = &recount{
 		nonce: 1 + q.env.Chance.Uint64N(1<<28-1),
 		acks:  make(map[wire.SegmentID]wire.Ack), wants: make(map[roster.Key]map[wire.SegmentID]wire.Numbers),
-		claims: claims, passed: make(map[roster.Key]uint64),
+		asked: make(map[question]bool), claims: claims, passed: make(map[roster.Key]uint64),
 	}
 	q.streams[s.to] = s
 	q.watchClaims(s.recount)
@@ -143,18 +150,11 @@ func (s *stream) doubtful() []*outSegment {
 func (q *Recounter) askOwners(s *stream) {
 	r := s.recount
 	if q.transmitter.mayUpload() {
-		ask := func(frame wire.Frame) {
-			q.links.Budget().Charge(budget.Retries, q.transmitter.repeat(q.links.Nth(r.tries), frame))
+		for _, next := range q.nextQuestions(s) {
+			q.links.Budget().Charge(budget.Retries, q.transmitter.repeat(q.links.Nth(r.tries), next.frame(s)))
 		}
-		for _, seg := range s.doubtful() {
-			ask(&wire.Offer{To: s.to, Holding: wire.Holding{Ack: seg.ack, Held: seg.between(s.delivered, s.left)}, Nonce: r.nonce})
-		}
-		for _, d := range r.claims {
-			if len(d.votes) < 3 || d.ack == nil {
-				ask(&wire.OfferClaim{Claim: d.terms, Nonce: r.nonce})
-			}
-		}
-		r.tries++
+	} else {
+		r.deadline = 0 // the third owner's silence counts only while it can be asked
 	}
 	retryTimeout := q.links.Budget().RetryTimeout()
 	q.env.After(&r.alarm, pace.Backoff(retryTimeout, r.tries/3, max(retryTimeout, timers.SlowestRetry)), func() {
@@ -164,6 +164,8 @@ func (q *Recounter) askOwners(s *stream) {
 		case len(s.messages)+len(s.enclosures) == 0:
 			q.forget(s) // a key whose card was only void has acknowledged it all, and no owner will vote
 		case !q.review(s):
+			r.tries++
+			r.window = nil
 			q.enqueue(s)
 		}
 	})
@@ -178,7 +180,7 @@ func (q *Recounter) TakeDelivered(ack wire.Ack) (taken bool) {
 	r := seg.stream.recount
 	if !r.done && ack.Acked > r.acks[ack.Segment].Acked && proof.Advances(seg.ack, ack) {
 		r.acks[ack.Segment] = ack
-		q.review(seg.stream)
+		q.answered(seg.stream)
 	}
 	return true
 }
@@ -201,23 +203,44 @@ func (q *Recounter) TakeWant(p *links.Path, f *wire.Want) (taken bool) {
 		if r.wants[owner] == nil {
 			r.wants[owner] = make(map[wire.SegmentID]wire.Numbers)
 		}
-		r.wants[owner][f.Segment], r.path, r.heard = f.Letters, p, true
+		if _, again := r.wants[owner][f.Segment]; !again {
+			p.Allow(recountBytes)
+		}
+		r.wants[owner][f.Segment], r.path = f.Letters, p
 	}
-	q.review(s)
+	q.answered(s)
 	return true
 }
 
-// review ends a recount once two owners agree, all three have answered, or time is up.
+// answered asks the next questions as soon as two owners have answered the last.
+func (q *Recounter) answered(s *stream) {
+	r := s.recount
+	if q.review(s) || !r.asking || !q.windowAnswered(s) {
+		return
+	}
+	r.alarm.Stop()
+	q.endTurn(r)
+	q.enqueue(s)
+}
+
+// review ends a recount once two owners agree, all three have answered, or the third has had its time.
 func (q *Recounter) review(s *stream) (ended bool) {
 	r, segments := s.recount, s.doubtful()
 	var counts []uint64
 	var owners []roster.Key
+	heard := 0
 	for _, owner := range q.env.CellOf(s.to).Relays {
-		if count, ok := r.countAt(owner.Key, s, segments); ok && r.answeredClaims(owner.Key) {
-			counts, owners = append(counts, max(count, r.passed[owner.Key])), append(owners, owner.Key)
+		count, open := r.countAt(owner.Key, s, segments)
+		if len(open) == 0 {
+			counts, owners = append(counts, count), append(owners, owner.Key)
+		}
+		if !slices.ContainsFunc(open, func(v question) bool { return !r.answeredBy(owner.Key, v) }) {
+			heard++
 		}
 	}
-	if r.heard && r.deadline == 0 {
+	if heard < 2 {
+		r.deadline = 0
+	} else if r.deadline == 0 {
 		r.deadline = q.env.Now() + timers.LongestRecount
 	}
 	agreed := len(counts) == 3 || len(counts) == 2 && counts[0] == counts[1] && r.agreeOnClaims(owners[0], owners[1])
@@ -234,26 +257,6 @@ func (q *Recounter) review(s *stream) (ended bool) {
 	q.deliverClaims(s)
 	q.ended(s.to)
 	return true
-}
-
-// countAt is the last letter that an owner says was acknowledged. It is false until the owner has
-// answered for every segment, and the ack that proves it has come.
-func (r *recount) countAt(owner roster.Key, s *stream, segments []*outSegment) (count uint64, ok bool) {
-	wants := r.wants[owner]
-	if len(wants) < len(segments) {
-		return 0, false
-	}
-	count, ok = s.delivered, true
-	for _, seg := range segments {
-		want, answered := wants[seg.ack.Segment]
-		if !answered {
-			return 0, false
-		}
-		if last := (seg.between(s.delivered, s.left) &^ want).Last(); last > 0 {
-			count, ok = seg.base+uint64(last), r.acks[seg.ack.Segment].Acked >= last
-		}
-	}
-	return count, ok
 }
 
 func (q *Recounter) deliverUpTo(s *stream, n uint64) {

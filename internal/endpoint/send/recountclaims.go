@@ -67,7 +67,7 @@ func (q *Recounter) TakeClaimStatus(f *wire.ClaimStatus) (taken bool) {
 	q.eachDoubtful(f.Claim, func(d *doubtfulClaim) {
 		owner := q.env.CellOf(d.terms.To).Relays[f.Vouch.Seat].Key
 		if pair := q.env.Pairs.With(owner); pair != nil && pair.CheckLacks(f, d.stream.recount.nonce) {
-			d.votes[owner], d.stream.recount.heard = f.State == wire.ClaimAcked, true
+			d.votes[owner] = f.State == wire.ClaimAcked
 		}
 	})
 	return f.State == wire.ClaimAcked
@@ -86,17 +86,9 @@ func (q *Recounter) eachDoubtful(id wire.ClaimID, take func(*doubtfulClaim)) {
 	for _, d := range q.claims[id] {
 		if r := d.stream.recount; r != nil && !r.done {
 			take(d)
-			q.review(d.stream)
+			q.answered(d.stream)
 		}
 	}
-}
-
-// answeredClaims reports whether an owner has answered for every claim, and each ack that it names has come.
-func (r *recount) answeredClaims(owner roster.Key) bool {
-	return !slices.ContainsFunc(r.claims, func(d *doubtfulClaim) bool {
-		acked, answered := d.votes[owner]
-		return !answered || acked && d.ack == nil
-	})
 }
 
 func (r *recount) agreeOnClaims(a, b roster.Key) bool {

@@ -19,6 +19,10 @@ const (
 	crampedLetters = 8
 	// pollBytes is about what a poll of one segment costs.
 	pollBytes = 120
+	// pollSegments are offered at a time, so that a long wait for one recipient keeps to the polls' share of the link.
+	pollSegments = 4
+	// wantBytes is what an owner's Want, and the acks that go before it, may cost.
+	wantBytes = 256
 )
 
 // retry sends or offers again the letters that have left and are not confirmed.
@@ -85,13 +89,31 @@ func (x *Transmitter) suspectCell(s *stream) {
 
 // poll asks the owners what has become of saved letters. An ack comes by itself, unless a relay
 // fails on its way back, and the owners may have lost the letters (rule 14).
+//
+// It goes through the segments a few at a time. The newest is asked about first, since its ack covers the rest.
 func (x *Transmitter) poll(s *stream) {
-	ways := x.ways(s)
 	if !s.hurried {
 		s.polls++
 	}
-	s.triedAt, s.hurried, s.polled = x.env.Now(), false, true
-	x.links.Budget().Charge(budget.Background, x.offer(s, ways[s.polls%len(ways)], s.delivered))
+	ways := x.ways(s)
+	way, rest, cost := ways[s.polls%len(ways)], s.segments, budget.PacketOverhead
+	if s.polledUpTo == 0 {
+		x.beginOffer(s)
+		if newest := s.segmentOf(s.next - 1); slices.Index(rest, newest) >= pollSegments {
+			cost += x.offerSegment(s, way, slices.Index(rest, newest), s.delivered)
+		}
+	}
+	first := slices.IndexFunc(rest, func(seg *outSegment) bool { return seg.base >= s.polledUpTo })
+	s.triedAt, s.hurried, s.polled, s.polledUpTo = x.env.Now(), false, true, 0
+	for i := max(first, 0); i < len(rest) && rest[i].base+1 < s.next; i++ {
+		if i == max(first, 0)+pollSegments {
+			s.polledUpTo, s.hurried = rest[i].base, true
+			break
+		}
+		cost += x.offerSegment(s, way, i, s.delivered)
+	}
+	x.endOffer(s, way)
+	x.links.Budget().Charge(budget.Background, cost)
 }
 
 // rewardPoll lets a poll that brought news pay for two more. So polls are quick while they are of
@@ -105,26 +127,42 @@ func (x *Transmitter) rewardPoll(s *stream) {
 
 // offer sends the numbers of the uploaded letters after from (rule 15).
 func (x *Transmitter) offer(s *stream, p *links.Path, from uint64) (cost int) {
-	s.nonce = 1 + x.env.Chance.Uint64N(1<<28-1) // four bytes, and too many for a relay to have asked for
-	for i, seg := range s.segments {
-		frame := &wire.Offer{To: s.to, Unsaved: seg.between(s.confirmed(), s.next-1)}
-		frame.Ack, frame.Held = seg.ack, seg.between(from, s.next-1)
-		// A mailbox may be full, or have a gap, because saved letters are missing.
-		if i < 2 && s.cramped > 0 || s.metGap {
-			frame.Held = seg.between(s.delivered, s.next-1)
-		}
-		ackNeeded := seg.ack.Acked > 0 && i+1 < len(s.segments) && s.segments[i+1].needsAckBefore()
-		if frame.Held&^frame.Unsaved != 0 {
-			frame.Nonce = s.nonce
-		}
-		seg.wanted, seg.ackShown = [3]wire.Numbers{}, false
-		if frame.Held != 0 || ackNeeded {
-			cost += x.repeat(p, frame)
-		}
+	x.beginOffer(s)
+	for i := range s.segments {
+		cost += x.offerSegment(s, p, i, from)
 	}
+	x.endOffer(s, p)
+	return cost + budget.PacketOverhead
+}
+
+func (x *Transmitter) beginOffer(s *stream) {
+	s.nonce = 1 + x.env.Chance.Uint64N(1<<28-1) // four bytes, and too many for a relay to have asked for
+}
+
+func (x *Transmitter) offerSegment(s *stream, p *links.Path, i int, from uint64) (cost int) {
+	seg := s.segments[i]
+	frame := &wire.Offer{To: s.to, Unsaved: seg.between(s.confirmed(), s.next-1)}
+	frame.Ack, frame.Held = seg.ack, seg.between(from, s.next-1)
+	// A mailbox may be full, or have a gap, because saved letters are missing.
+	if i < 2 && s.cramped > 0 || s.metGap {
+		frame.Held = seg.between(s.delivered, s.next-1)
+	}
+	ackNeeded := seg.ack.Acked > 0 && i+1 < len(s.segments) && s.segments[i+1].needsAckBefore()
+	if frame.Held&^frame.Unsaved != 0 {
+		frame.Nonce = s.nonce
+	}
+	// An ack that comes in answer is one that the owners have.
+	seg.wanted, seg.ackShown = [3]wire.Numbers{}, seg.ack.Acked == 0
+	if frame.Held == 0 && !ackNeeded {
+		return 0
+	}
+	seg.wantsDue = len(seg.wanted)
+	return x.repeat(p, frame)
+}
+
+func (x *Transmitter) endOffer(s *stream, p *links.Path) {
 	s.via, s.rewindTo = p, s.next
 	s.offering = len(s.flights) == 0 && s.confirmed()+1 < s.next
-	return cost + budget.PacketOverhead
 }
 
 // rewind uploads again from letter n.
@@ -145,6 +183,10 @@ func (x *Transmitter) rewind(s *stream, n uint64) {
 // one alone is being repaired, or lying.
 func (x *Transmitter) TakeWant(p *links.Path, f *wire.Want) {
 	seg := x.chains.find(f.Segment)
+	if seg != nil && seg.wantsDue > 0 {
+		seg.wantsDue--
+		p.Allow(wantBytes)
+	}
 	if seg == nil || seg.stream.rewindTo == 0 || len(seg.stream.messages) == 0 || !x.mayUpload() {
 		return
 	}

@@ -80,6 +80,7 @@ type outSegment struct {
 	link       wire.Link // to that letter
 	// Since the last offer:
 	wanted   [3]wire.Numbers // by seat, the saved letters that owners have proved that they lack
+	wantsDue int
 	ackShown bool
 }
 

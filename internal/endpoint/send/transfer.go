@@ -40,6 +40,7 @@ type wait struct {
 	tries      int           // retries; they end with a receipt
 	polls      int           // they end with an ack
 	polled     bool          // the latest poll has brought no news yet
+	polledUpTo uint64        // the letter after which a poll that is under way goes on, or zero
 	hurried    bool          // an event has made it pointless to wait any longer
 	offering   bool          // uploads wait for the answer to an offer
 	refused    bool          // an owner has refused the latest try

@@ -163,7 +163,7 @@ const (
 	// HoldGrace, and a few retry timeouts, is how long it waits for the third owner's answer.
 	HoldGrace = 3 * time.Second
 
-	// LongestRecount is how long a sender waits for owners to agree on what a lost phone had.
+	// LongestRecount is how long a sender waits for the third owner, when two differ on what a lost phone had.
 	LongestRecount = 30 * time.Second
 
 	// SecondWitness is how long a replacement that one relay offers mail waits for another's word.

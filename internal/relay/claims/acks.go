@@ -5,37 +5,11 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/proof"
-	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailstore"
 	"tideline.example/driftwood/internal/relay/mesh"
-	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/timers"
 )
-
-// An ack is kept for a while, for a sender that was away and against replays. Losing one costs only a
-// second upload, so a sender's acks share a fixed number of rows, and the newer overwrites the older.
-
-type keptAck struct {
-	wire.ClaimAck
-	at time.Time
-}
-
-func (a *keptAck) Code(c *wire.Coder) { a.ClaimAck.Code(c); c.Time(&a.at) }
-
-func ackKey(c *wire.Claim, id wire.ClaimID) []byte {
-	return append(record.Key(node.ClaimAckTable, c.From[:8]), id[:2]...)
-}
-
-// ackOf returns nil unless the claim is known to be acknowledged.
-func (t *Table) ackOf(c *wire.Claim) *wire.ClaimAck {
-	var kept keptAck
-	id := proof.ClaimID(c)
-	if t.claims[id] != nil || !record.Get(t.Node.Store, ackKey(c, id), &kept) || kept.Claim != id {
-		return nil
-	}
-	return &kept.ClaimAck
-}
 
 // TakeAck takes an ack from the recipient, and passes it on to the other owners and the sender. It
 // also takes one that another owner passes on.
@@ -70,7 +44,7 @@ func (t *Table) acknowledge(c *claim, ack *wire.ClaimAck) bool {
 	if t.Cards.View(c.To).Gone(c.ToKey) || !proof.CheckClaimAck(&c.Claim, ack) {
 		return false
 	}
-	record.Put(t.Node.Store, ackKey(&c.Claim, c.id), &keptAck{*ack, t.Node.Host.Clock().Wall})
+	t.keepAck(c.From, &keptAck{KeptClaimAck: wire.KeptClaimAck{Claim: c.Claim, Ack: *ack, At: t.Node.Host.Clock().Wall}, counts: true})
 	t.acknowledgeLetter(&c.Claim, ack)
 	if t.claims[c.id] == c {
 		t.drop(c)
@@ -84,28 +58,6 @@ func (t *Table) acknowledgeLetter(c *wire.Claim, ack *wire.ClaimAck) {
 		seg.Acknowledge(ack.Of(c))
 	} else {
 		t.Mail.RememberAck(ack.Of(c))
-	}
-}
-
-func (t *Table) sweepAcks() {
-	const aTurn = 512
-	var old [][]byte
-	now, from, looked := t.Node.Host.Clock().Wall, t.acksSwept, 0
-	t.acksSwept = nil
-	t.Node.Store.Scan([]byte{node.ClaimAckTable}, from, func(key, value []byte) bool {
-		var kept keptAck
-		record.Read(value, &kept)
-		if now.Sub(kept.at) > timers.ClaimAckLife {
-			old = append(old, key)
-		}
-		looked++
-		if looked == aTurn {
-			t.acksSwept = key
-		}
-		return looked < aTurn
-	})
-	for _, key := range old {
-		t.Node.Store.Delete(key)
 	}
 }
 

@@ -2,7 +2,8 @@
 //
 // A claim is admitted when its blob fits the quotas (quota.go), and held once the whole blob is synced
 // and the relay has the claim's letter or that letter's ack. Only a held claim earns a receipt
-// (offers.go) or is handed on (custody.go). It ends with its recipient's ack (acks.go).
+// (offers.go) or is handed on (custody.go). It ends with its recipient's ack (acks.go), which is
+// kept (keptacks.go) and handed on (handacks.go).
 //
 // A claim pins its letter's segment. So it is owned, moved, set aside and purged with that mailbox.
 package claims
@@ -59,7 +60,8 @@ type Table struct {
 	couriers   map[*mesh.Peer]*courier
 	recipients map[roster.Key]*recipient
 	refused    *recent.Map[wire.ClaimID, *claim] // whose acks may still come
-	acksSwept  []byte                            // the row at which the sweep of old acks goes on
+	acks       ackPost
+	acksSwept  []byte // the row at which the sweep of old acks goes on
 
 	startedShort bool
 }
@@ -110,6 +112,7 @@ func Load(config Config) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
+	t.loadAckNames()
 	record.Each(t.Node.Store, node.ClaimTable, func(_, value []byte) {
 		c := new(claim)
 		record.Read(value, c)

@@ -84,7 +84,7 @@ func (st *Stream) trim(touched *Segment) {
 			continue
 		}
 		if seg != touched {
-			seg.drop()
+			seg.retire()
 			continue
 		}
 		seg.state = spare

@@ -27,6 +27,7 @@ type Summary struct {
 	Bytes  int64
 	Owned  bool // its mailbox's home is this relay's cell
 	Shared bool // the owners compare it
+	Lost   bool // its recipient has lost the name
 	slot   uint32
 }
 
@@ -38,10 +39,10 @@ func (s *Store) Peek(id wire.SegmentID) (Summary, bool) {
 	}
 	if st := s.awakeAt(number); st != nil {
 		seg := st.find(id)
-		return Summary{seg.holding, seg.bytes, st.to.Owned(), st.shared() && seg.state != spare, number}, true
+		return Summary{seg.holding, seg.bytes, st.to.Owned(), st.shared() && seg.state != spare, st.to.lost(), number}, true
 	}
 	p := s.pairAt(number)
-	return Summary{wire.Holding{Ack: s.cold.slots.at(number).ack()}, 0, p.to.Owned(), p.shared(), number}, true
+	return Summary{wire.Holding{Ack: s.cold.slots.at(number).ack()}, 0, p.to.Owned(), p.shared(), p.to.lost(), number}, true
 }
 
 // Hash implements hashtree.Table.

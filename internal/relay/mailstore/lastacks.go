@@ -37,10 +37,11 @@ func (s *Store) LastAcked(to Address, name string) (acked []*Segment) {
 	return acked
 }
 
-// LastAckedByLost finds, for each lost phone of a name, the last segment that it acknowledged of a key's mail.
-func (s *Store) LastAckedByLost(name string, from roster.Key) (last []*Segment) {
+// LastAckedFrom finds the last segment of a key's mail that a name's phone has acknowledged: for each of
+// its lost phones, or else for the one that it has now.
+func (s *Store) LastAckedFrom(from roster.Key, name string, lost bool) (last []*Segment) {
 	for _, m := range s.namesakes[name] {
-		if !m.revoked {
+		if m.revoked != lost {
 			continue
 		}
 		for number, slot := range m.slots {
@@ -48,7 +49,7 @@ func (s *Store) LastAckedByLost(name string, from roster.Key) (last []*Segment) 
 				continue
 			}
 			for _, seg := range slices.Backward(s.streamAt(slot).segments) {
-				if seg.TrustedAck().Acked > 0 {
+				if seg.Acked() > 0 && (!lost || seg.TrustedAck().Acked > 0) {
 					last = append(last, seg)
 					break
 				}

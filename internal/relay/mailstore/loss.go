@@ -4,12 +4,26 @@ import (
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/keptacks"
 	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/roster"
 )
 
-// An ack that comes after its key has lost the name may be a thief's, passed on by a liar. Owners
-// still take it, or they could never agree. But they tell the sender only of the ack that they had
-// before, so that the rest goes to the replacement.
+// Owners take every true ack, or they could never agree. But of a lost phone's they tell the sender
+// only what counts (see keptacks), so that the rest goes to the replacement.
+
+// A counted is stored for a segment whose ack has risen since its recipient lost the name.
+type counted struct {
+	acked int
+	words keptacks.Words
+}
+
+func (v *counted) Code(c *wire.Coder) {
+	wire.Int(c, &v.acked, wire.MaxSeq)
+	if c.More() {
+		v.words.Code(c)
+	}
+}
 
 func trustedAckKey(id wire.SegmentID) []byte { return record.Key(node.TrustedAckTable, id[:]) }
 
@@ -17,17 +31,31 @@ func (seg *Segment) trustedAckKey() []byte { return trustedAckKey(seg.ID()) }
 
 // noteAckAfterLoss comes before a segment takes a new ack.
 func (seg *Segment) noteAckAfterLoss() {
-	if seg.stream.to.lost() && seg.holding.Held != 0 && seg.disk().Get(seg.trustedAckKey()) == nil {
-		seg.disk().Put(seg.trustedAckKey(), []byte{byte(seg.holding.Acked)})
+	if seg.stream.to.lost() && seg.disk().Get(seg.trustedAckKey()) == nil {
+		record.Put(seg.disk(), seg.trustedAckKey(), &counted{acked: max(seg.holding.Acked, seg.store().keptAcked(seg.ID()))})
 	}
 }
 
-// TrustedAck is the segment's ack as it was when its recipient lost the name.
+// TakeWord follows an ack that another relay has offered, and so counts. This relay must have taken it first.
+func (s *Store) TakeWord(relay roster.Key, ack wire.Ack) {
+	var before counted
+	own, stored := s.Peek(ack.Segment)
+	if !stored || !own.Lost || !record.Get(s.node.Store, trustedAckKey(ack.Segment), &before) || min(ack.Acked, own.Acked) <= before.acked {
+		return
+	}
+	if agreed, isNew := before.words.Add(s.node, relay, min(ack.Acked, own.Acked)); isNew {
+		before.acked = max(before.acked, agreed)
+		record.Put(s.node.Store, trustedAckKey(ack.Segment), &before)
+	}
+}
+
+// TrustedAck is as much of the segment's ack as counts, if its recipient has lost the name.
 func (seg *Segment) TrustedAck() wire.Ack { return seg.store().beforeLoss(seg.holding.Ack) }
 
 func (s *Store) beforeLoss(ack wire.Ack) wire.Ack {
-	if before := s.node.Store.Get(trustedAckKey(ack.Segment)); before != nil {
-		ack.Acked, ack.Token = int(before[0]), proof.Rewind(ack.Token, ack.Acked, int(before[0]))
+	var before counted
+	if record.Get(s.node.Store, trustedAckKey(ack.Segment), &before) && before.acked < ack.Acked {
+		ack.Acked, ack.Token = before.acked, proof.Rewind(ack.Token, ack.Acked, before.acked)
 	}
 	return ack
 }

@@ -13,6 +13,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/hashtree"
+	"tideline.example/driftwood/internal/relay/keptacks"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/timers"
 )
@@ -47,6 +48,7 @@ type Store struct {
 	tree         hashtree.Tree[streamRow]    // every stream
 	cold         coldStreams
 	earlyAcks    *recent.Map[wire.SegmentID, wire.Ack]
+	keptAcks     *keptacks.Book
 	census       census
 
 	senderNumbers  numbering[*sender]
@@ -68,6 +70,7 @@ func New(n *node.Node, directory *cards.Directory, limits Limits) *Store {
 		namesakes:    make(map[string][]*Mailbox),
 		slotOf:       make(map[wire.SegmentID]uint32),
 		later:        make(map[wire.SegmentID]*Segment),
+		keptAcks:     keptacks.New(n),
 		earlyAcks:    recent.New[wire.SegmentID, wire.Ack](rememberedAcks),
 	}
 }

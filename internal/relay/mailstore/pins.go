@@ -33,7 +33,7 @@ func (seg *Segment) dropSpare() {
 		seg.state = stored
 		s.tree.Touch(seg.stream.row())
 	default:
-		seg.drop()
+		seg.retire()
 	}
 }
 

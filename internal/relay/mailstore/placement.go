@@ -55,6 +55,9 @@ func (m *Mailbox) locate() {
 // lost reports whether the mailbox's device is surely gone, so that its mail is owed to nobody.
 func (m *Mailbox) lost() bool { return m.revoked && m.doubts == 0 }
 
+// Lost is lost, for the rounds. What they offer counts as this relay's word (see keptacks).
+func (m *Mailbox) Lost() bool { return m.lost() }
+
 func (m *Mailbox) shouldShare() bool { return m.Owned() && !m.lost() }
 
 func (m *Mailbox) mustHandOff() bool { return !m.Owned() && m.aside == nil && len(m.slots) > 0 }
@@ -150,6 +153,7 @@ func (s *Store) Housekeep() {
 		}
 	}
 	s.purge()
+	s.keptAcks.Sweep()
 }
 
 const purgedATurn = 256

@@ -213,6 +213,7 @@ func (seg *Segment) Add(opening *wire.Opening, l *wire.Letter) wire.Reason {
 // the quotas for hand-offs.
 func (seg *Segment) AddPacket(p *wire.Packet, leeway int64) {
 	allowed := allowance{leeway * forHandOffs.quotas, forHandOffs.disk}
+	seg.Recall(&p.Opening)
 	seg.takeAck(&p.Opening, p.Ack, allowed)
 	had := seg.Covered()
 	for i := range p.Letters {

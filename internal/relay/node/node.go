@@ -92,6 +92,18 @@ func (n *Node) Removed(key roster.Key) *roster.Removed {
 	return &n.roster.Removed[i]
 }
 
+// WitnessCell is the cell for which a relay speaks, or empty if its word does not count. A relay that was
+// burned alone has no say, since each of several may be a liar.
+func (n *Node) WitnessCell(key roster.Key) string {
+	if cell, _, seated := n.roster.Find(key); seated {
+		return n.roster.Cells[cell].Name
+	}
+	if old := n.Removed(key); old != nil && old.Awaited {
+		return old.Cell
+	}
+	return ""
+}
+
 // Outlived reports whether a roster's longest life has passed since a time. Both the wall clock and the
 // roster's date must say so, since either may be wrong.
 func (n *Node) Outlived(since time.Time) bool {

@@ -13,7 +13,10 @@ const (
 	NetworkTable     = 'N' // stamps: its one row is the network's fingerprint
 	PeerStampTable   = 'P' // stamps: key of another relay
 	ClaimTable       = 'b' // claims: claim
-	ClaimAckTable    = 'm' // claims: the starts of a sender's key and of a claim
+	FormerAckTable   = 'm' // claims: the starts of a sender's key and of a claim; only 2.0.0 wrote it
+	ClaimAckTable    = 'n' // claims: recipient's name, and claim
+	KeptAckTable     = 'e' // mailstore: segment that has been trimmed
+	AckOrderTable    = 'o' // keptacks: account, serial, and the key of a row in those two tables
 	StageTable       = 't' // blobstore: sender's key, and blob
 	SegmentTable     = 'c' // mailstore: segment
 	DeviceStampTable = 'd' // devicestamps: name

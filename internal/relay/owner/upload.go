@@ -72,6 +72,7 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload) 
 	if reason := o.cards.MayUpload(seg.Stream().Sender()); reason != wire.None {
 		return reason
 	}
+	seg.Recall(f.Opening)
 	switch l := &f.Letter; {
 	case l.Seq <= seg.Acked():
 		o.reply(from, &wire.Delivered{Ack: seg.Ack()})
@@ -104,12 +105,7 @@ func (o *Owner) takeOffer(from node.Origin, device roster.Key, f *wire.Offer) wi
 		if !o.node.Owns(f.To) {
 			return wire.NotOwner
 		}
-		o.showForgotten(from, device, f)
-		lacking := f.Held
-		if f.Nonce != 0 {
-			lacking = ^wire.Numbers(0) // it may be for a recount
-		}
-		o.want(from, device, f, lacking)
+		o.answerForAbsent(from, device, f)
 		return wire.None
 	}
 	seg, reason := o.segmentFrom(device, f.Segment, f.Opening, false)
@@ -136,6 +132,31 @@ func (o *Owner) takeOffer(from node.Origin, device roster.Key, f *wire.Offer) wi
 		o.hurryRepair(seg)
 	}
 	return wire.None
+}
+
+// answerForAbsent answers the offer of a segment that is not stored. Any ack goes before the Want, or the sender
+// would upload delivered mail again.
+func (o *Owner) answerForAbsent(to node.Origin, device roster.Key, offer *wire.Offer) {
+	kept, lacking := o.mail.KeptAck(offer.Segment), offer.Held
+	if offer.Nonce != 0 {
+		lacking = ^wire.Numbers(0) // it may be for a recount
+	}
+	if kept.Acked > 0 && offer.Nonce != 0 && o.cards.View(offer.To).Excludes(kept.ToKey) {
+		o.reply(to, o.cards.Answer(offer.To)) // as in recount
+		lacking &^= wire.UpTo(kept.Acked)
+	}
+	if kept.Acked > offer.Acked {
+		o.reply(to, &wire.Delivered{Ack: kept.Ack})
+	} else {
+		o.showForgotten(to, device, offer)
+	}
+	// The pair's last ack tells the sender of all before it, and is the only one that a new owner has.
+	if offer.Nonce != 0 {
+		for _, seg := range o.mail.LastAckedFrom(device, offer.To, false) {
+			o.reply(to, &wire.Delivered{Ack: seg.Ack()})
+		}
+	}
+	o.want(to, device, offer, lacking)
 }
 
 // hurryRepair is called when a sender retries, and starts to repair the cellmates at once. It does not in
@@ -169,7 +190,7 @@ func (o *Owner) showForgotten(to node.Origin, device roster.Key, offer *wire.Off
 	if pair == nil || offer.Nonce == 0 {
 		return
 	}
-	for _, seg := range o.mail.LastAckedByLost(offer.To, device) {
+	for _, seg := range o.mail.LastAckedFrom(device, offer.To, true) {
 		f := &wire.Delivered{Ack: seg.TrustedAck(), Opening: &wire.Opening{Header: seg.ReadOpening().Header}}
 		f.Vouch = wire.Vouch{Seat: o.node.Seat(), Proof: pair.Want(f.Rest(), offer.Nonce)}
 		o.reply(to, f)

@@ -49,8 +49,9 @@ func (r *Replicator) AnswerManifest(c *mesh.Contact, f *wire.Manifest) {
 		for _, offered := range f.Items {
 			if c.MayHandIn() {
 				r.mail.CompareAck(offered.Segment, offered.Ack)
+				r.mail.TakeWord(c.Link().Peer(), offered.Ack)
 			}
-			answer.Items = append(answer.Items, r.holding(offered.Segment))
+			answer.Items = append(answer.Items, r.holding(offered.Ack))
 		}
 		r.answerHoldings(c, answer)
 		done()
@@ -65,12 +66,17 @@ func (r *Replicator) answerHoldings(c *mesh.Contact, answer *wire.Holdings) {
 	r.mesh.AnswerOnDisk(c, answer)
 }
 
-// holding confirms only mail that this relay owns, since what is set aside may be deleted.
-func (r *Replicator) holding(id wire.SegmentID) wire.Holding {
-	if summary, ok := r.mail.Peek(id); ok && summary.Owned {
+// holding confirms only mail that this relay owns, since what is set aside may be deleted. A trimmed segment's
+// ack is shown only to a peer that is behind. One that has it may need to hand the segment back, for the
+// sake of the letters that follow.
+func (r *Replicator) holding(offered wire.Ack) wire.Holding {
+	if summary, ok := r.mail.Peek(offered.Segment); ok && summary.Owned {
 		return summary.Holding
 	}
-	return wire.Holding{Ack: wire.Ack{Segment: id}}
+	if kept := r.mail.KeptAck(offered.Segment); kept.Acked > offered.Acked {
+		return wire.Holding{Ack: kept.Ack}
+	}
+	return wire.Holding{Ack: wire.Ack{Segment: offered.Segment}}
 }
 
 // An unpacked packet is one on its way through the checks.
@@ -114,7 +120,8 @@ func (r *Replicator) TakeParcel(c *mesh.Contact, f *wire.Parcel) {
 			leeway := r.Leeway(c)
 			for _, p := range packets {
 				r.takePacket(p, leeway)
-				answer.Items = append(answer.Items, r.holding(p.Ack.Segment))
+				r.mail.TakeWord(c.Link().Peer(), p.Ack)
+				answer.Items = append(answer.Items, r.holding(p.Ack))
 			}
 			r.answerHoldings(c, answer)
 			done()

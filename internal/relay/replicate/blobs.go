@@ -13,6 +13,8 @@ type Custodian interface {
 	Restart(*mesh.Peer)
 	// Owes reports whether the peer has yet to confirm some of that.
 	Owes(*mesh.Peer) bool
+	// HandOnAcks sends a peer the acks that its cell should have: all, or those of lost phones.
+	HandOnAcks(p *mesh.Peer, lostOnly bool)
 	// StartedShort reports whether a blob that the relay had promised was gone when it started.
 	StartedShort() bool
 }

@@ -106,8 +106,8 @@ func (c *courier) restart() {
 	c.changes.end()
 	c.pastSent, c.cardsOffered = 0, cardComparison{}
 	c.owner.blobs.Restart(c.peer)
-	c.restartLostAcks()
 	c.startRound()
+	c.restartAcks(false)
 }
 
 func (c *courier) startRound() {
@@ -149,6 +149,7 @@ func (c *courier) findMail(rd *round) {
 	}
 	c.changes.begin()
 	c.comparedAt = rd.startedAt
+	c.restartAcks(true)
 	c.compare(rd, wire.MailTable)
 }
 

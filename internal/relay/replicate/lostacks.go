@@ -8,7 +8,8 @@ import (
 
 // Mail for a lost phone is owed to nobody, so rounds leave it out. But a sender that was away still
 // needs that phone's acks, or it would send the replacement everything again. So they go to the name's
-// present owners, beside the rounds. No verdict waits for them.
+// present owners, beside the rounds: on each link, under each roster, and whenever cellmates compare all
+// their mail, as they do once a phone is lost. No verdict waits for them.
 
 // lostAcks is the segments whose acks a peer has yet to be offered, on this link and under this roster.
 type lostAcks struct {
@@ -22,8 +23,10 @@ func (l *lostAcks) stop() {
 	*l = lostAcks{}
 }
 
-func (c *courier) restartLostAcks() {
+// restartAcks offers the peer lost phones' acks anew and, unless lostOnly, every claim's.
+func (c *courier) restartAcks(lostOnly bool) {
 	if c.peer.Version() == c.node.Version() {
+		c.owner.blobs.HandOnAcks(c.peer, lostOnly)
 		c.lost.segments = c.mail.LostSegments(c.peer.Cell())
 		c.offerLostAcks()
 	}

@@ -113,9 +113,9 @@ func (r *Replicator) Mended() (mended []wire.Removal) {
 }
 
 // learnMended believes what two relays of one cell say, so that these facts outlive every relay
-// that saw them. A relay that was burned alone has no say: each of several may be a liar.
+// that saw them.
 func (r *Replicator) learnMended(key roster.Key, said []wire.Removal) {
-	cell := r.witnessCell(key)
+	cell := r.node.WitnessCell(key)
 	if cell == "" {
 		return
 	}
@@ -126,21 +126,10 @@ func (r *Replicator) learnMended(key roster.Key, said []wire.Removal) {
 			continue
 		}
 		for other, too := range r.saidMended {
-			if other != key && slices.Contains(too, removal) && r.witnessCell(other) == cell {
+			if other != key && slices.Contains(too, removal) && r.node.WitnessCell(other) == cell {
 				r.noteMended(removal)
 				break
 			}
 		}
 	}
-}
-
-// witnessCell is empty for a relay whose word does not count.
-func (r *Replicator) witnessCell(key roster.Key) string {
-	if cell, _, seated := r.node.Roster().Find(key); seated {
-		return r.node.Roster().Cells[cell].Name
-	}
-	if old := r.node.Removed(key); old != nil && old.Awaited {
-		return old.Cell
-	}
-	return ""
 }

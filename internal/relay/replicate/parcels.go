@@ -16,7 +16,7 @@ func (c *courier) sendManifest(rd *round) {
 	var manifest wire.Manifest
 	var offered []owed
 	for size := int64(0); len(rd.segments) > 0 && len(offered) < manifestItems && size < manifestBytes; rd.segments = rd.segments[1:] {
-		if summary, ok := c.mail.Peek(rd.segments[0]); ok && (summary.Shared || !rd.listed || rd.retrying) {
+		if summary, ok := c.mail.Peek(rd.segments[0]); ok && !summary.Lost && (summary.Shared || !rd.listed || rd.retrying) {
 			manifest.Items = append(manifest.Items, summary.Holding)
 			offered = append(offered, owed{summary.Segment, summary.Held})
 			size += summary.Bytes
@@ -62,7 +62,7 @@ func (c *courier) sendParcel(rd *round) {
 	for size := 0; len(rd.owed) > 0 && len(offered) < manifestItems && size < parcelBytes; rd.owed = rd.owed[1:] {
 		o := rd.owed[0]
 		seg := c.mail.Segment(o.segment)
-		if seg == nil {
+		if seg == nil || seg.Stream().Mailbox().Lost() {
 			continue
 		}
 		o.letters &= seg.Held()

@@ -1,0 +1,201 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"testing"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
+)
+
+// Delivered mail must not come again, whatever becomes of the owners that took its acks.
+
+// shortSends saves each text from a start of its own, and so in a segment of its own.
+func shortSends(n *sim.Network, from, to *sim.Device, count int) (texts []*sim.Message) {
+	for range count {
+		from.Kill()
+		from.Start()
+		texts = append(texts, from.Send(to, 100))
+		n.AwaitSaved(minute, texts[len(texts)-1])
+	}
+	return texts
+}
+
+// takeWhileAway has a phone take some mail while its sender is off.
+func takeWhileAway(n *sim.Network, from, to *sim.Device, mail ...*sim.Message) {
+	n.AwaitSaved(5*minute, mail...)
+	from.Kill()
+	to.Start()
+	n.AwaitReceived(5*minute, mail...)
+	sim.AwaitFiles(n, 5*minute, mail...)
+	n.Run(minute)
+}
+
+func replace(n *sim.Network, d *sim.Device) *sim.Device {
+	next := breaks["replaced"](d, sim.Backup{})
+	n.Run(minute)
+	return next
+}
+
+func burnOwners(n *sim.Network, d *sim.Device, count int) {
+	for _, r := range d.Home()[:count] {
+		n.Burn(r)
+		r.Destroy()
+		n.Publish()
+		sim.AwaitSettled(n)
+	}
+}
+
+func uploads(n *sim.Network, d *sim.Device) *int {
+	return sim.Tally(n, func(from, _ *world.Node, f wire.Frame) int {
+		if _, ok := f.(*wire.Upload); ok && from == d.Node {
+			return 1
+		}
+		return 0
+	})
+}
+
+func TestALostPhonesFileDoesNotComeAgainAfterItsOwnersChange(t *testing.T) {
+	changes := map[string]func(*sim.Network, *sim.Device){
+		"one burn":    func(n *sim.Network, d *sim.Device) { burnOwners(n, d, 1) },
+		"three burns": func(n *sim.Network, d *sim.Device) { burnOwners(n, d, 3) },
+		"a new cell":  sim.ReplaceHome,
+		"a move": func(n *sim.Network, d *sim.Device) {
+			sim.AddHomeFor(n, d)
+			n.Publish()
+			sim.AwaitSettled(n)
+		},
+	}
+	for name, change := range changes {
+		for _, replacedFirst := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, " ", replacedFirst), func(t *testing.T) {
+				n, from, to := sim.Script(t, sim.Config{Cells: 2})
+				to.Kill()
+				takeWhileAway(n, from, to, from.Send(to, 100), from.SendFile(to, 200_000), from.Send(to, 10_000))
+				if replacedFirst {
+					to = replace(n, to)
+				}
+				change(n, to)
+				if !replacedFirst {
+					to = replace(n, to)
+				}
+				n.Settle()
+				sim.WantInbox(t, to)
+			})
+		}
+	}
+}
+
+// Two bytes of a claim's id once named its row, so a few of 900 acks were overwritten.
+func TestNoFilesAckMakesWayForAnother(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Kill()
+	var files []*sim.Message
+	for range 900 {
+		files = append(files, from.SendFile(to, 100))
+	}
+	takeWhileAway(n, from, to, files...)
+	next := replace(n, to)
+	n.Settle()
+	sim.WantInbox(t, next)
+}
+
+func TestAnOwnerThatMissedTheAcksLearnsThemFromTheOtherTwo(t *testing.T) {
+	faults := map[string]func(n *sim.Network, missing *sim.Relay) (heal func()){
+		"down": func(_ *sim.Network, missing *sim.Relay) func() { missing.Kill(); return missing.Start },
+		// It hears that the key has ended before it hears of the acks.
+		"cut off": func(n *sim.Network, missing *sim.Relay) func() { return n.Confine(missing, n.Operator).Heal },
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 1})
+			owners := to.Home()
+			to.Kill()
+			mail := append(sim.SendSome(from, to, 10, 100), from.SendFile(to, 20_000))
+			n.AwaitSaved(minute, mail...)
+			n.Run(second)
+			heal := fault(n, owners[0])
+			takeWhileAway(n, from, to, mail...)
+			next := replace(n, to)
+			heal()
+			n.Run(2 * minute)
+			owners[1].Kill()
+			from.Start()
+			text := from.Send(next, 100)
+			n.AwaitReceived(2*minute, text)
+			sim.WantInbox(t, next, text)
+		})
+	}
+}
+
+func TestARecountOfManySegmentsRepeatsNothingOnASlowLink(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Kill()
+	takeWhileAway(n, from, to, shortSends(n, from, to, 300)...)
+	next := replace(n, to)
+	sim.Thin(from)
+	from.Start()
+	text := from.Send(next, 100)
+	n.AwaitReceived(minute, text)
+	sim.WantInbox(t, next, text)
+}
+
+func TestARecountWaitsForASecondOwner(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Kill()
+	takeWhileAway(n, from, to, sim.SendSome(from, to, 3, 100)...)
+	next := replace(n, to)
+	to.Home()[0].Kill()
+	to.Home()[1].Kill()
+	from.Start()
+	n.Run(3 * minute)
+	n.Settle()
+	sim.WantInbox(t, next)
+}
+
+func TestASenderThatWasAwayUploadsNoDeliveredMail(t *testing.T) {
+	for _, burns := range []int{0, 3} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2})
+		to.Kill()
+		takeWhileAway(n, from, to, shortSends(n, from, to, 100)...)
+		burnOwners(n, to, burns)
+		again := uploads(n, from)
+		n.Settle()
+		if *again > 0 {
+			t.Errorf("after %d burns the sender made %d uploads of delivered mail", burns, *again)
+		}
+	}
+}
+
+func TestARestoredSenderUploadsNoDeliveredMail(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Kill()
+	texts := shortSends(n, from, to, 100)
+	backup := sim.BackUpAndRestart(from)
+	takeWhileAway(n, from, to, append(texts, shortSends(n, from, to, 80)...)...)
+	again := uploads(n, from)
+	from.Restore(backup)
+	n.Settle()
+	if *again > 0 {
+		t.Errorf("the sender made %d uploads of delivered mail", *again)
+	}
+}
+
+func TestARelayThatWasDownHandsBackNoDeliveredMail(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Kill()
+	texts := shortSends(n, from, to, 100)
+	n.Run(second)
+	down := to.Home()[0]
+	down.Kill()
+	takeWhileAway(n, from, to, texts...)
+	to.Kill()
+	down.Start()
+	n.Run(minute)
+	for _, r := range to.Home() {
+		if queued := r.Status().Queued; queued > 0 {
+			t.Errorf("%s holds %d delivered letters", r, queued)
+		}
+	}
+}
