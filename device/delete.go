@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Delete removes messages from the inbox, and returns once nothing of them can be had from the
@@ -32,10 +33,8 @@ func (d *Device) DeleteSent(ctx context.Context, positions ...uint64) error {
 func (d *Device) erase(ctx context.Context, positions []uint64, remove func(pos uint64, done func(error))) error {
 	var refusal error
 	var refused []uint64
-	for len(positions) > 0 {
-		var some []uint64
+	for some := range slices.Chunk(positions, deletionsAtOnce) {
 		err := d.awaitDisk(ctx, func(done func(error)) {
-			some = positions[:min(len(positions), d.deletionsAtOnce())]
 			left := len(some)
 			for _, pos := range some {
 				remove(pos, func(err error) {
@@ -53,18 +52,23 @@ func (d *Device) erase(ctx context.Context, positions []uint64, remove func(pos 
 		if err != nil {
 			return err
 		}
-		positions = positions[len(some):]
 	}
-	if err := d.scrub(); err != nil || refusal == nil {
+	if err := d.scrubAll(ctx); err != nil || refusal == nil {
 		return err
 	}
 	return fmt.Errorf("%w: %v", refusal, refused)
 }
 
-// deletionsAtOnce keeps a commit within the room that is left, since deleting takes some at first.
-func (d *Device) deletionsAtOnce() int {
-	const roomForOne, most = 32 << 10, 4096
-	return int(min(max(d.store.Room()/roomForOne, 1), most))
+// deletionsAtOnce keeps the loop from standing still for long, and a commit small enough for a full disk.
+const deletionsAtOnce = 256
+
+// scrubAll is scrub for a call that may have written nothing, because an earlier try has already taken the
+// messages out of sight, and has yet to reach the disk.
+func (d *Device) scrubAll(ctx context.Context) error {
+	if err := d.awaitDisk(ctx, func(done func(error)) { d.store.Sync(func() { done(nil) }) }); err != nil {
+		return err
+	}
+	return d.scrub()
 }
 
 func (d *Device) scrub() error {

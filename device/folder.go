@@ -80,17 +80,37 @@ func (f Folder) CheckSecret(secret Secret) error {
 }
 
 // Wipe destroys the keys in dir, so that nothing there can ever be read, and then removes the
-// device's files. It needs no secret. A program that has the folder open stops at its next write.
+// device's files. It needs no secret. A program that has the folder open stops at its next call or write.
 func Wipe(dir string) error { return devicedir.Folder{Dir: dir}.Wipe() }
 
-// Wipe stops the device, whose Err is then ErrWiped, and wipes its folder.
+// Wipe destroys the device's keys, stops it, and removes its files. Its Err is then ErrWiped.
 func (d *Device) Wipe() error {
-	d.host.Fail(ErrWiped)
+	d.stopWiped(d.destroyKeys())
 	err := d.Close()
-	if d.files != nil && !errors.Is(d.Err(), ErrWiped) { // it had stopped already
+	if d.files != nil && !errors.Is(d.Err(), ErrWiped) { // it had stopped already, or the keys are still there
 		return d.files.Wipe()
 	}
 	return err
+}
+
+// destroyKeys returns ErrWiped if it has succeeded, since an app may end as soon as it sees that.
+func (d *Device) destroyKeys() error {
+	if d.files == nil {
+		return ErrWiped
+	}
+	if err := d.files.DestroyKeys(); err != nil {
+		return fmt.Errorf("this device was to be wiped, and its keys could not be destroyed: %w", err)
+	}
+	return ErrWiped
+}
+
+// stopWiped does not wait, so it may run on the loop.
+func (d *Device) stopWiped(cause error) {
+	d.host.Fail(cause)
+	go func() {
+		<-d.started
+		d.Close()
+	}()
 }
 
 // Backup writes the device as it is at one moment, while it goes on running. If next is the zero
@@ -155,11 +175,7 @@ func (f Folder) describe(s *Status) {
 
 // obeyWipe runs on the loop. The order is one that an enroller has signed.
 func (d *Device) obeyWipe() {
-	if d.core.Status().Wiped {
-		d.host.Fail(ErrWiped)
-		go func() {
-			<-d.started
-			d.Close()
-		}()
+	if d.core.Status().Wiped && d.host.Err() == nil {
+		d.stopWiped(d.destroyKeys())
 	}
 }

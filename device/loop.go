@@ -8,10 +8,19 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 )
 
-// read runs get on the loop.
+// turn runs f on the loop, unless the device has stopped or its folder has been wiped.
+func (d *Device) turn(f func()) bool {
+	if d.files != nil && d.Err() == nil && d.files.Wiped() {
+		d.stopWiped(ErrWiped)
+	}
+	return d.host.Do(f)
+}
+
+// read runs get on the loop. A store that cannot be read stops the host and gives nothing, so what get
+// has found then is no answer.
 func read[T any](d *Device, get func() T) (value T, err error) {
-	if !d.host.Do(func() { value = get() }) {
-		return value, d.stopped()
+	if !d.turn(func() { value, err = get(), d.host.Err() }) || err != nil {
+		return *new(T), d.stopped()
 	}
 	return value, nil
 }
@@ -23,12 +32,15 @@ func (d *Device) await(ctx context.Context, start func(done func(error))) error 
 	}
 	result := make(chan error, 1)
 	done := func(err error) {
+		if d.host.Err() != nil { // as in read
+			err = d.stopped()
+		}
 		select {
 		case result <- err:
 		default:
 		}
 	}
-	if !d.host.Do(func() { start(done) }) {
+	if !d.turn(func() { start(done) }) {
 		return d.stopped()
 	}
 	select {

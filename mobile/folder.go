@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/devicedir"
 )
 
 // A Folder is where a device lives, with the secret that protects it.
@@ -91,15 +92,11 @@ func (d *Device) Protect(present, next *Folder) error {
 
 // Backup writes the running device to a new file, under a passphrase. Present has the folder's secret.
 func (d *Device) Backup(path string, present *Folder, passphrase string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
+	if _, err := os.Lstat(path); err == nil {
+		return &os.PathError{Op: "write", Path: path, Err: os.ErrExist}
 	}
-	err = d.device.Folder().Backup(file, present.secret, device.Secret{Passphrase: passphrase})
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		os.Remove(path)
-	}
-	return err
+	next := device.Secret{Passphrase: passphrase}
+	return devicedir.SaveBackup(path, next, func(draft *os.File) error { return d.device.Folder().Backup(draft, present.secret, next) })
 }
 
 // SendExpiring is Send for a message that both devices erase so many milliseconds after its delivery.

@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/devicedir"
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/app/share"
 	"tideline.example/driftwood/internal/platform/cli"
-	"tideline.example/driftwood/internal/platform/durable"
 )
 
 type backupCommand struct {
@@ -45,27 +44,18 @@ func (c *backupCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	draft, err := os.CreateTemp(filepath.Dir(c.Out), "."+filepath.Base(c.Out)+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(draft.Name())
-	err = c.use(ctx, share.Disk, func(client *localapi.Client) error {
-		if err := draft.Truncate(0); err != nil {
-			return err
-		}
-		return client.Backup(ctx, localapi.SecretsOf(present, next), io.NewOffsetWriter(draft, 0))
+	err = devicedir.SaveBackup(c.Out, next, func(draft *os.File) error {
+		return c.use(ctx, share.Disk, func(client *localapi.Client) error {
+			if err := draft.Truncate(0); err != nil {
+				return err
+			}
+			return client.Backup(ctx, localapi.SecretsOf(present, next), io.NewOffsetWriter(draft, 0))
+		})
 	})
-	if err = errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	if err := device.WithBackup(draft.Name(), (*device.Backup).Check); err != nil {
-		return err
-	}
-	if lock.Protection == device.Unprotected && next.Passphrase == "" {
+	if err == nil && lock.Protection == device.Unprotected && next.Passphrase == "" {
 		cli.Remarkf("This backup has no passphrase, so whoever has it can be this device. --new-passphrase-file gives it one.")
 	}
-	return durable.Rename(draft.Name(), c.Out)
+	return err
 }
 
 type restoreCommand struct {
@@ -85,9 +75,29 @@ func (c *restoreCommand) Run() error {
 		if err == nil {
 			err = device.Restore(dir, backup, secret)
 		}
-		if err == nil {
-			cli.Remarkf("The device is restored. Make sure that the one that was backed up never runs again, and then run 'driftwood run'.")
+		if err != nil {
+			return err
 		}
-		return err
+		if backup.Check() != nil {
+			cli.Remarkf("The backup is damaged. What is sound has been restored, and 'driftwood inbox' names what is lost.")
+		}
+		waiting, err := undelivered(dir, secret)
+		if err != nil {
+			return fmt.Errorf("the device is restored, but does not start: %w", err)
+		}
+		if waiting > 0 {
+			cli.Remarkf("Messages that were not delivered when the backup was made: %d. They go when this device connects, even any that were cancelled since. 'driftwood outbox --undelivered' lists them.", waiting)
+		}
+		cli.Remarkf("The device is restored. Make sure that the one that was backed up never runs again, and then run 'driftwood run'.")
+		return nil
 	})
+}
+
+func undelivered(dir string, secret device.Secret) (int, error) {
+	d, err := device.Open(dir, device.Options{Secret: secret, Offline: true})
+	if err != nil {
+		return 0, err
+	}
+	status, err := d.Status()
+	return status.Undelivered, errors.Join(err, d.Close())
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -78,5 +79,6 @@ func newPassphrase(file, what string) (device.Secret, error) {
 		return device.Secret{}, cli.Usagef("there is no terminal to ask for the new passphrase on: pass --new-passphrase-file")
 	}
 	passphrase, err := (&keyfile.Flags{PassphraseFile: file}).AskNew(what)
-	return device.Secret{Passphrase: passphrase.Text}, err
+	secret := device.Secret{Passphrase: passphrase.Text}
+	return secret, cmp.Or(err, secret.Check())
 }

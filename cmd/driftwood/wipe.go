@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"os"
+	"path/filepath"
 	"time"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/devicedir"
 	"tideline.example/driftwood/internal/app/share"
 	"tideline.example/driftwood/internal/platform/cli"
 )
@@ -29,18 +32,30 @@ func (c *wipeCommand) Run(ctx context.Context) error {
 		}
 	}
 	lock, _ := device.LockOf(dir)
+	dir, err = filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
 	// The keys go first, since a program that has the device open may be slow to answer.
 	err = device.Wipe(dir)
-	if os.Chdir(dir) == nil {
-		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-		defer cancel()
-		if share.Client().Stream(ctx, http.MethodPost, "/v1/wipe?yes=true", nil, nil) == nil {
-			err = nil // it has removed the files that it had open
-		}
+	if stopped := stopHolder(ctx, dir); !stopped && errors.Is(err, devicedir.ErrNothingToWipe) {
+		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, wipePatience)
+	defer cancel()
+	err = devicedir.Folder{Dir: dir}.FinishWipe(ctx)
 	forgetKey(lock)
 	if err == nil {
 		cli.Remarkf("The device is wiped. Ask your operator to revoke it.")
 	}
 	return err
+}
+
+const wipePatience = 5 * time.Second
+
+// stopHolder reports whether a program had the folder open, and has wiped it too.
+func stopHolder(ctx context.Context, dir string) bool {
+	ctx, cancel := context.WithTimeout(ctx, wipePatience)
+	defer cancel()
+	return os.Chdir(dir) == nil && share.Client().Stream(ctx, http.MethodPost, "/v1/wipe?yes=true", nil, nil) == nil
 }

@@ -3,6 +3,7 @@ package devicedir
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/trust"
@@ -35,6 +37,9 @@ func (f *Files) Backup(w io.Writer, present, next Secret) (err error) {
 			return err
 		}
 	}
+	if err := f.verify(); err != nil {
+		return err
+	}
 	archive := zip.NewWriter(w)
 	add := func(name string, contents io.Reader) error {
 		entry, err := archive.CreateHeader(&zip.FileHeader{Name: filepath.ToSlash(name), Method: zip.Store})
@@ -51,18 +56,77 @@ func (f *Files) Backup(w io.Writer, present, next Secret) (err error) {
 		return err
 	}
 	// The roster is read after the mail, so that it is no older than any that the mail has met.
-	state, stateErr := f.vault.Load()
-	own, cardErr := os.ReadFile(f.held.path(cardFile))
-	identity, identityErr := os.ReadFile(f.held.path(identityFile))
-	if err := errors.Join(stateErr, cardErr, identityErr); err != nil {
-		return err
+	state, err := f.vault.Load()
+	if state == nil {
+		return f.held.lost(trustFile, cmp.Or(err, fs.ErrNotExist))
 	}
-	for name, contents := range map[string][]byte{keyFile: record.bytes(), trustFile: f.held.seal(trustFile, state), cardFile: own, identityFile: identity} {
+	small := map[string][]byte{keyFile: record.bytes()}
+	for name, contents := range map[string][]byte{trustFile: state, cardFile: f.card, identityFile: f.identity} {
+		small[name] = f.held.seal(name, contents)
+	}
+	for name, contents := range small {
 		if err := add(name, bytes.NewReader(contents)); err != nil {
 			return err
 		}
 	}
 	return errors.Join(archive.SetComment(backupComment), archive.Close())
+}
+
+// verify keeps damage that nobody has met yet from passing into a backup unseen. A disk that could not take
+// a repair is copied as it is, since that copy may be its last, and Restore deals with the damage.
+func (f *Files) verify() error {
+	if !f.mail.CanRepair() {
+		return nil
+	}
+	before := f.mail.Damage()
+	if err := f.mail.Verify(); err != nil {
+		return err
+	}
+	if after := f.mail.Damage(); len(after.Lost) > len(before.Lost) || after.Unnamed && !before.Unnamed {
+		return errors.New("the disk has damaged some mail, which an earlier backup may still have: put that aside, and then back up again")
+	}
+	for name, contents := range map[string][]byte{cardFile: f.card, identityFile: f.identity} {
+		sealed, _ := os.ReadFile(f.held.path(name))
+		if _, err := f.held.unseal(name, sealed); err != nil && f.held.has(keyFile) {
+			f.held.write(name, contents) // or the next start would fail
+		}
+	}
+	return nil
+}
+
+// SaveBackup has write fill a draft, and puts that at path only once it is on disk and reads back. The
+// secret is the backup's, if the caller knows it. A link at path is followed.
+func SaveBackup(path string, secret Secret, write func(draft *os.File) error) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	draft, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	if err = write(draft); err == nil {
+		err = cmp.Or(draft.Sync(), readBack(draft, secret))
+	}
+	if err = errors.Join(err, draft.Close()); err != nil {
+		return err
+	}
+	return durable.Rename(draft.Name(), path)
+}
+
+func readBack(file *os.File, secret Secret) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	b, err := ReadBackup(file, info.Size())
+	if err != nil {
+		return err
+	}
+	if secret.protection() != Unprotected || b.record.Protection == Unprotected {
+		_, _, err = b.unlock(secret)
+	}
+	return cmp.Or(err, b.Check())
 }
 
 // A Backup is a file that Files.Backup wrote.
@@ -110,6 +174,23 @@ func (b *Backup) small(name string) ([]byte, error) {
 	return data, nil
 }
 
+// unlock returns the folder's key, and the small files, still sealed, once each of them has opened.
+func (b *Backup) unlock(secret Secret) (key box.Key, sealed map[string][]byte, err error) {
+	if key, err = b.record.open(secret); err != nil {
+		return key, nil, err
+	}
+	sealed = make(map[string][]byte)
+	for _, name := range []string{trustFile, cardFile, identityFile} {
+		if sealed[name], err = b.small(name); err != nil {
+			return key, nil, err
+		}
+		if _, err := (&held{key: key}).unseal(name, sealed[name]); err != nil {
+			return key, nil, badBackup(fmt.Errorf("its %s: %w", name, err))
+		}
+	}
+	return key, sealed, nil
+}
+
 // Check reads all of a backup, and compares its checksums.
 func (b *Backup) Check() error {
 	for _, entry := range b.archive.File {
@@ -136,14 +217,8 @@ func copyEntry(w io.Writer, entry *zip.File) error {
 // Restore makes the device of a backup in a folder that has none. The folder's secret is the
 // backup's. What a restore leaves when it is cut short is wiped by the next program, so it can be repeated.
 func (f Folder) Restore(b *Backup) error {
-	key, err := b.record.open(f.Secret)
+	key, sealed, err := b.unlock(f.Secret)
 	if err != nil {
-		return err
-	}
-	state, stateErr := b.small(trustFile)
-	own, cardErr := b.small(cardFile)
-	identity, identityErr := b.small(identityFile)
-	if err := errors.Join(stateErr, cardErr, identityErr); err != nil {
 		return err
 	}
 	h, err := f.hold()
@@ -161,20 +236,19 @@ func (f Folder) Restore(b *Backup) error {
 	if err := h.restoreMail(b); err != nil {
 		return err
 	}
-	if err := errors.Join(h.saveKey(b.record), trust.OpenFileOn(f.disk(), f.path(trustFile)).Save(state)); err != nil {
+	if err := errors.Join(h.saveKey(b.record), trust.OpenFileOn(f.disk(), f.path(trustFile)).Save(sealed[trustFile])); err != nil {
 		return err
 	}
-	if err := durable.Replace(f.disk(), f.path(cardFile), own); err != nil {
-		return err
-	}
-	if err := durable.Replace(f.disk(), f.path(identityFile), identity); err != nil {
-		return err
+	for _, name := range []string{cardFile, identityFile} {
+		if err := durable.Replace(f.disk(), f.path(name), sealed[name]); err != nil {
+			return err
+		}
 	}
 	return errors.Join(f.disk().Remove(f.path(wipingFile)), f.disk().SyncDir(f.Dir))
 }
 
 func (h *held) restoreMail(b *Backup) error {
-	if err := durable.EnsureDir(h.disk(), h.path(bulkDir)); err != nil {
+	if err := cmp.Or(h.removeStores(), durable.EnsureDir(h.disk(), h.path(bulkDir))); err != nil {
 		return err
 	}
 	for _, entry := range b.archive.File {
@@ -197,11 +271,20 @@ func (h *held) restoreMail(b *Backup) error {
 	if err := errors.Join(h.disk().SyncDir(h.path(bulkDir)), h.disk().SyncDir(h.Dir)); err != nil {
 		return err
 	}
+	err := h.checkRestored()
+	if errors.Is(err, sqlitekv.ErrRestart) {
+		err = h.checkRestored()
+	}
+	return err
+}
+
+// checkRestored finds any damage now, so that the device reports it from its first start.
+func (h *held) checkRestored() error {
 	mail, err := sqlitekv.Open(h.path(mailFile), h.mailOptions())
 	if errors.Is(err, fs.ErrNotExist) {
 		return badBackup(err)
 	} else if err != nil {
 		return err
 	}
-	return errors.Join(markRewound(mail, rows.Restored), mail.Close())
+	return cmp.Or(mail.Verify(), markRewound(mail, rows.Restored), mail.Close())
 }

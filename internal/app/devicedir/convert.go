@@ -9,14 +9,18 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/index"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/boltfile"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/trust"
 )
@@ -35,6 +39,16 @@ func (f Folder) isFirstRelease() bool {
 	return err == nil
 }
 
+// convertAgain is for the first release's files that were put back over their converted selves. A secret
+// must not come to vouch for plain files, which anyone could have put there.
+func (h *held) convertAgain() error {
+	if h.record.Protection != Unprotected {
+		return fmt.Errorf("%s has the files of release 1.0.0, beside the key of an earlier upgrade. If you put them back yourself, delete %s and %s, and they are upgraded again",
+			h.Dir, h.path(keyFile), h.path(keyFile+spareSuffix))
+	}
+	return h.makeKey(true)
+}
+
 func (h *held) convert() error {
 	// The mail goes first. If there is no room for that, the first release can still use the folder.
 	for _, step := range []func() error{
@@ -45,7 +59,7 @@ func (h *held) convert() error {
 		h.shredLeftovers,
 	} {
 		if err := step(); durable.Full(err) || durable.ReadOnly(err) {
-			return fmt.Errorf("%s must be encrypted before this version can use it, which needs a disk that takes writes, with room for a second copy of its mail: %w", h.Dir, err)
+			return fmt.Errorf("%s must be encrypted before this version can use it, which needs a disk that takes writes, with room for a second copy of its mail, which with its index may be five times as large: %w", h.Dir, err)
 		} else if err != nil {
 			return adviseOnMail(err)
 		}
@@ -92,8 +106,8 @@ func (h *held) convertFile(from, to string) error {
 }
 
 func (h *held) convertMail(from, to string) error {
-	// An earlier try may have left large values, whose room this one needs.
-	if err := h.emptyDir(bulkDir, h.disk().Remove); err != nil {
+	// An earlier try may have left a log, and large values whose room this one needs.
+	if err := h.removeStores(); err != nil {
 		return err
 	}
 	err := sqlitekv.Create(to, h.mailOptions(), func(mail *sqlitekv.DB) error {
@@ -107,7 +121,18 @@ func (h *held) convertMail(from, to string) error {
 		if losses.Unnamed || slices.ContainsFunc(losses.Keys, func(key []byte) bool { return !rows.Expendable(key) }) {
 			err = markRewound(mail, rows.Salvaged)
 		}
-		return cmp.Or(err, h.copySent(mail))
+		if err := cmp.Or(err, h.copySent(mail)); err != nil {
+			return err
+		}
+		// The first start must find nothing left to build, since there is then no way back.
+		err = withStore(mail, func(store host.Store) {
+			index.New(&env.Env{Store: store}, rows.LoadCounts(store), index.Hooks{}).Build(false)
+		})
+		const forNewMail = 512 << 10
+		if err == nil && mail.Room() < forNewMail {
+			return syscall.ENOSPC
+		}
+		return err
 	})
 	if err != nil {
 		h.emptyDir(bulkDir, h.disk().Remove)
@@ -129,7 +154,10 @@ func (u upgrading) Commit(writes []kv.Write) error {
 
 // copySent reads files that are named by a message's id, in hexadecimal twice over.
 func (h *held) copySent(mail kv.Backend) error {
-	entries, _ := os.ReadDir(h.path(sentDir))
+	entries, err := os.ReadDir(h.path(sentDir))
+	if unlessAbsent(err) != nil {
+		return err
+	}
 	var batch []kv.Write
 	size := 0
 	for _, entry := range entries {
@@ -203,11 +231,12 @@ func (f Folder) emptyDir(name string, remove func(path string) error) error {
 		return nil
 	}
 	entries, err := os.ReadDir(f.path(name))
+	err = unlessAbsent(err) // another program may be wiping too
 	for _, entry := range entries {
-		err = errors.Join(err, remove(filepath.Join(f.path(name), entry.Name())))
+		err = errors.Join(err, unlessAbsent(remove(filepath.Join(f.path(name), entry.Name()))))
 	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.disk().Remove(f.path(name)), f.disk().SyncDir(f.Dir))
+	return errors.Join(unlessAbsent(f.disk().Remove(f.path(name))), f.disk().SyncDir(f.Dir))
 }

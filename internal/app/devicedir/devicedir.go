@@ -15,6 +15,7 @@ import (
 
 	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
+	"tideline.example/driftwood/internal/platform/kv/boltfile"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 )
@@ -29,6 +30,7 @@ const (
 
 	bulkDir     = "mail.bulk"
 	reserveFile = "mail.reserve"
+	agesFile    = "mail.db-ages"
 	addressFile = "addresses"
 
 	spareSuffix = ".copy" // of the key and trust files
@@ -114,6 +116,8 @@ func (f Folder) unlocked(absent error) (_ *held, err error) {
 		return nil, err
 	}
 	switch {
+	case h.record != nil && !h.record.Converting && f.isFirstRelease() && boltfile.Is(f.path(mailFile)):
+		err = h.convertAgain()
 	case h.record != nil:
 		h.key, err = h.record.open(f.Secret)
 	case f.isFirstRelease():

@@ -9,12 +9,16 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/crypto/argon2"
 	"golang.org/x/text/unicode/norm"
 
 	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
+	"tideline.example/driftwood/internal/platform/text"
 	"tideline.example/driftwood/internal/protocol/trust"
 )
 
@@ -59,7 +63,26 @@ func (s Secret) Check() error {
 	if len(s.Key) > 0 && (s.Passphrase != "" || len(s.Key) < leastKey) {
 		return fmt.Errorf("give either a passphrase or a key of at least %d random bytes", leastKey)
 	}
+	switch spelled := s.spellings()[0]; {
+	case s.Passphrase == "":
+	case strings.ContainsRune(s.Passphrase, utf8.RuneError): // which also finds bytes that are not UTF-8
+		return errors.New("the new passphrase is not UTF-8 text, so it could not be typed again: save its file as UTF-8")
+	case spelled == "":
+		return errors.New("the new passphrase has nothing but blanks")
+	case strings.Contains(spelled, "\n"):
+		return errors.New("the new passphrase has more than one line, so it could not be typed again")
+	}
 	return nil
+}
+
+// spellings is the only place where a passphrase becomes bytes. A new record takes the first, which is the same
+// from any keyboard, file or program. Release 2.0.0 took the second, and the third when JSON had carried it.
+func (s Secret) spellings() []string {
+	return slices.Compact([]string{
+		strings.TrimSpace(norm.NFKC.String(text.Passphrase(s.Passphrase))),
+		norm.NFKC.String(s.Passphrase),
+		norm.NFKC.String(string([]rune(s.Passphrase))),
+	})
 }
 
 // KeyID is the Lock.ID of a folder that has this key.
@@ -100,19 +123,18 @@ func newKeyRecord(key box.Key, secret Secret) (*keyRecord, error) {
 	if r.Protection == ByKey {
 		r.Salt = secret.keyID()
 	}
-	outer := r.outerKey(secret)
+	outer := r.outerKey(secret.spellings()[0], secret.Key)
 	outer.Seal(r.Sealed[:0], key[:], nil)
 	return r, nil
 }
 
-func (r *keyRecord) outerKey(secret Secret) box.Key {
+func (r *keyRecord) outerKey(passphrase string, key []byte) box.Key {
 	var material []byte
 	switch r.Protection {
 	case ByPassphrase:
-		// Keyboards differ in how they spell the same accented letter.
-		material = argon2.IDKey([]byte(norm.NFKC.String(secret.Passphrase)), r.Salt[:], r.Passes, r.KiB, 1, 32)
+		material = argon2.IDKey([]byte(passphrase), r.Salt[:], r.Passes, r.KiB, 1, 32)
 	case ByKey:
-		material = secret.Key
+		material = key
 	}
 	return box.Derive(append(r.Salt[:], material...), "folder key")
 }
@@ -121,12 +143,13 @@ func (r *keyRecord) open(secret Secret) (box.Key, error) {
 	if r.Protection != Unprotected && secret.protection() == Unprotected {
 		return box.Key{}, fmt.Errorf("%w: it needs its %s", ErrLocked, r.Protection)
 	}
-	outer := r.outerKey(secret)
-	key, _, err := outer.Open(nil, r.Sealed[:], nil)
-	if err != nil {
-		return box.Key{}, ErrWrongSecret
+	for _, spelling := range secret.spellings() {
+		outer := r.outerKey(spelling, secret.Key)
+		if key, _, err := outer.Open(nil, r.Sealed[:], nil); err == nil {
+			return box.Key(key), nil
+		}
 	}
-	return box.Key(key), nil
+	return box.Key{}, ErrWrongSecret
 }
 
 func (r *keyRecord) bytes() []byte {
@@ -180,7 +203,24 @@ func (h *held) protect(secret Secret) error {
 	if err != nil {
 		return err
 	}
-	return h.saveKey(r)
+	return h.replaceKey(r)
+}
+
+// replaceKey is saveKey for a change of secret. A write that fails may take effect all the same, so it
+// puts the old record back, and says what opens the folder if even that fails.
+func (h *held) replaceKey(next *keyRecord) error {
+	err := h.saveKey(next)
+	if err == nil {
+		return nil
+	}
+	if h.saveKey(h.record) == nil {
+		return fmt.Errorf("the folder's protection is as it was: %w", err)
+	}
+	inForce := "the old passphrase or key"
+	if found, _ := h.loadKey(untouched{}); found != nil && *found == *next {
+		h.record, inForce = next, "the new passphrase or key"
+	}
+	return fmt.Errorf("%w\nFor now %s opens the folder, but the disk has not confirmed that. Keep both until a change succeeds", err, inForce)
 }
 
 // adoptSecret protects a folder that has no protection yet.

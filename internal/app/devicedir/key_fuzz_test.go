@@ -15,7 +15,7 @@ func FuzzKeyRecord(f *testing.F) {
 			return
 		}
 		if r.KiB <= 64 { // more would only be slow
-			key := r.outerKey(Secret{Passphrase: "a guess"})
+			key := r.outerKey("a guess", nil)
 			if _, _, err := key.Open(nil, bytes.Clone(r.Sealed[:]), nil); err == nil {
 				t.Fatal("a made-up record opens")
 			}

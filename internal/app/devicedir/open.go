@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"sync"
 
-	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/platform/box"
+	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -57,7 +55,7 @@ func (f Folder) Open() (_ *Parts, err error) {
 		}
 	}
 	h.Secret = Secret{}
-	files := &Files{held: h}
+	files := &Files{held: h, identity: p.Identity.Marshal(), card: p.Card.Bytes()}
 	if files.vault, err = h.pinnedVault(); err != nil {
 		return nil, err
 	}
@@ -69,38 +67,12 @@ func (f Folder) Open() (_ *Parts, err error) {
 	return &p, nil
 }
 
-func (h *held) mailOptions() sqlitekv.Options {
-	return sqlitekv.Options{
-		Key: box.Derive(h.key[:], "mail"), Disk: h.Disk, BulkDir: h.path(bulkDir), ReservePath: h.path(reserveFile),
-		Expendable: rows.Expendable,
-		Repair:     func(salvaged kv.Backend, _ [][]byte) error { return markRewound(salvaged, rows.Salvaged) },
-	}
-}
-
-// markRewound tells the device's next start that the store is not as its last run left it.
-func markRewound(mail kv.Backend, how rows.Rewind) error {
-	return mail.Commit([]kv.Write{{Key: how.Key(), Value: []byte{1}}})
-}
-
-// openMail never makes an empty store, which would pass for an outbox with nothing left to do.
-func (h *held) openMail() (*sqlitekv.DB, error) {
-	mail, err := sqlitekv.Open(h.path(mailFile), h.mailOptions())
-	return mail, adviseOnMail(err)
-}
-
-func adviseOnMail(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, kv.ErrDamaged) {
-		return fmt.Errorf("%w\nTo go on with an empty inbox and outbox, move %s away and join with the same pass again", err, mailFile)
-	}
-	return err
-}
-
 type lockedBackend struct {
-	kv.Backend
+	*sqlitekv.DB
 	lock io.Closer
 }
 
-func (b lockedBackend) Close() error { return errors.Join(b.Backend.Close(), b.lock.Close()) }
+func (b lockedBackend) Close() error { return errors.Join(b.DB.Close(), b.lock.Close()) }
 
 // A sealedVault is the trust state, sealed.
 type sealedVault struct {
@@ -148,6 +120,8 @@ type Files struct {
 	mail  *sqlitekv.DB
 	vault *sealedVault
 
+	identity, card []byte // as they were read, since their files may have gone bad
+
 	mu   sync.Mutex // for the key record
 	held *held
 }
@@ -192,11 +166,21 @@ func (f *Files) Protect(present, next Secret) error {
 	if !f.held.has(identityFile) {
 		return ErrWiped
 	}
-	return f.held.saveKey(record)
+	return f.held.replaceKey(record)
 }
 
 // Wipe is Folder.Wipe, and can be repeated.
 func (f *Files) Wipe() error { return f.held.wipe() }
+
+// DestroyKeys is the start of Wipe. After it nothing can be read from the folder, and the next program
+// removes the files if this one does not.
+func (f *Files) DestroyKeys() error { return f.held.destroyKeys() }
+
+// Wiped reports whether the folder has been wiped under the device.
+func (f *Files) Wiped() bool {
+	h := f.held
+	return !h.has(keyFile) && !h.has(keyFile+spareSuffix) && h.has(durable.LockFile) && (h.has(wipingFile) || !h.has(identityFile) && !h.has(mailFile))
+}
 
 // AddressFile holds hints for reaching relays, and may be deleted.
 func (f *Files) AddressFile() string { return f.held.path(addressFile) }

@@ -6,6 +6,7 @@
 package box
 
 import (
+	"bytes"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/rand"
@@ -59,6 +60,30 @@ func (k *Key) cipher() cipher.AEAD {
 func (k *Key) Seal(dst, contents, label []byte) []byte {
 	var nonce [nonceSize]byte
 	rand.Read(nonce[:])
+	return k.seal(dst, contents, label, nonce)
+}
+
+// numbered starts the nonce of a box that bears a number. The number follows, and 14 random bytes.
+const numbered = "number"
+
+// SealNumbered is Seal for a box that bears a number, which is not secret and cannot be changed.
+func (k *Key) SealNumbered(dst, contents, label []byte, number uint32) []byte {
+	var nonce [nonceSize]byte
+	rand.Read(nonce[:])
+	binary.BigEndian.PutUint32(nonce[copy(nonce[:], numbered):], number)
+	return k.seal(dst, contents, label, nonce)
+}
+
+// Number is the number of a box that has been opened, or zero if it bears none.
+func Number(box []byte) uint32 {
+	rest, bears := bytes.CutPrefix(box[len(box)-sumSize-nonceSize:], []byte(numbered))
+	if !bears {
+		return 0
+	}
+	return binary.BigEndian.Uint32(rest)
+}
+
+func (k *Key) seal(dst, contents, label []byte, nonce [nonceSize]byte) []byte {
 	start := len(dst)
 	dst = append(k.cipher().Seal(dst, nonce[:], contents, label), nonce[:]...)
 	return binary.BigEndian.AppendUint32(dst, crc32.ChecksumIEEE(dst[start:]))

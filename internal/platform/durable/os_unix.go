@@ -3,6 +3,7 @@
 package durable
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -25,21 +26,38 @@ func SyncDir(dir string) error {
 
 func syncName(path string) error { return SyncDir(filepath.Dir(path)) }
 
-type flock struct{ *os.File }
+type flocks []*os.File
 
 // Close unlocks first. A child that is being started holds a copy of the file until it has
 // begun its own program, and would keep the lock until then.
-func (f flock) Close() error {
-	return errors.Join(syscall.Flock(int(f.Fd()), syscall.LOCK_UN), f.File.Close())
+func (files flocks) Close() (err error) {
+	for _, f := range files {
+		err = errors.Join(err, syscall.Flock(int(f.Fd()), syscall.LOCK_UN), f.Close())
+	}
+	return err
 }
 
+// lock takes the directory as well as the file. Anyone may tidy away the file, and a second program would
+// then make one of its own. Release 2.0.0 knows only the file, and NFS can lock nothing else.
 func lock(path string) (io.Closer, error) {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	dir, dirErr := take(filepath.Dir(path), os.O_RDONLY)
+	if dirErr == ErrLocked {
+		return nil, dirErr
+	}
+	file, err := take(path, os.O_RDWR|os.O_CREATE)
 	if ReadOnly(err) { // the folder can still be read, and a lock needs no right to write
-		if f, err = os.Open(path); errors.Is(err, fs.ErrNotExist) {
-			f, err = os.Open(filepath.Dir(path))
+		if file, err = take(path, os.O_RDONLY); errors.Is(err, fs.ErrNotExist) {
+			return dir, dirErr
 		}
 	}
+	if err != nil {
+		return nil, cmp.Or(err, dir.Close())
+	}
+	return append(file, dir...), nil
+}
+
+func take(path string, flag int) (flocks, error) {
+	f, err := os.OpenFile(path, flag, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -50,5 +68,5 @@ func lock(path string) (io.Closer, error) {
 		}
 		return nil, &os.PathError{Op: "lock", Path: path, Err: err}
 	}
-	return flock{f}, nil
+	return flocks{f}, nil
 }

@@ -13,7 +13,7 @@ func TestALockEndsThoughAChildHoldsACopyOfItsFile(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	inherited, err := syscall.Dup(int(first.(flock).Fd()))
+	inherited, err := syscall.Dup(int(first.(flocks)[0].Fd()))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,12 +11,9 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"strings"
-	"unicode"
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
-	"golang.org/x/text/unicode/norm"
 
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/durable"
@@ -38,17 +35,6 @@ type Passphrase struct {
 	// WorkFactor is the base-2 logarithm of scrypt's cost for a new file. Zero is age's own
 	// choice, about a second. Only tests and the lab lower it.
 	WorkFactor int
-}
-
-// normal undoes what differs between keyboards and editors, and cannot be seen: how accents are
-// stored, and the kinds of spaces, quotes and dashes.
-func (p Passphrase) normal() string {
-	return strings.Map(func(r rune) rune {
-		if unicode.Is(unicode.Pd, r) {
-			return '-'
-		}
-		return r
-	}, norm.NFC.String(text.Plain([]byte(p.Text))))
 }
 
 // ErrPassphrase reports a passphrase that does not open a file.
@@ -82,7 +68,7 @@ func Replace(path string, kind Kind, key ed25519.PrivateKey, passphrase Passphra
 }
 
 func seal(kind Kind, key ed25519.PrivateKey, passphrase Passphrase) ([]byte, error) {
-	recipient, err := age.NewScryptRecipient(passphrase.normal())
+	recipient, err := age.NewScryptRecipient(text.Passphrase(passphrase.Text))
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +99,7 @@ func Load(path string, kind Kind, passphrase Passphrase) (ed25519.PrivateKey, er
 	}
 	var identities []age.Identity
 	// The first release sealed files under the passphrase just as it was typed.
-	for _, spelling := range slices.Compact([]string{passphrase.normal(), passphrase.Text}) {
+	for _, spelling := range slices.Compact([]string{text.Passphrase(passphrase.Text), passphrase.Text}) {
 		identity, err := age.NewScryptIdentity(spelling)
 		if err != nil {
 			return nil, err

@@ -7,6 +7,7 @@ const usualRows = 2048
 type batch struct {
 	Table
 	waiters []func()
+	cost    int64 // by the backend, if it is a Holder
 }
 
 // A batch whose writes have cancelled out may still have waiters.
@@ -20,12 +21,12 @@ func (b *batch) absorb(later *batch) {
 	for _, w := range writes {
 		b.Set(Write{Key: w.Key, Value: w.Value})
 	}
-	b.waiters = append(b.waiters, later.waiters...)
+	b.waiters, b.cost = append(b.waiters, later.waiters...), b.cost+later.cost
 	later.reset()
 }
 
 func (b *batch) reset() {
 	b.Clear(usualRows)
 	clear(b.waiters)
-	b.waiters = b.waiters[:0]
+	b.waiters, b.cost = b.waiters[:0], 0
 }

@@ -108,6 +108,10 @@ func (s *Store) settle(err error) {
 	s.mu.Lock()
 	s.sealed.reset()
 	s.mu.Unlock()
+	if s.holder != nil {
+		s.roomAt = time.Time{}
+		s.holder.Hold(s.owed())
+	}
 }
 
 func (s *Store) finish() error {
@@ -119,6 +123,9 @@ func (s *Store) finish() error {
 	var err error
 	if !s.sealed.empty() {
 		err = s.commit(s.sealed.AppendRows(nil))
+	}
+	if durable.ReadOnly(err) || durable.Full(err) {
+		err = nil // none of it was confirmed, and what only read the store has not failed
 	}
 	return errors.Join(err, s.backend.Close())
 }

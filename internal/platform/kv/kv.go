@@ -38,6 +38,14 @@ type Backend interface {
 	Close() error
 }
 
+// A Holder is a Backend that takes room from the disk ahead of its commits, so that no other program can.
+type Holder interface {
+	// Cost is about the most room that a write takes.
+	Cost(Write) int64
+	// Hold keeps so many bytes in all for the commits to come, and reports whether it has them.
+	Hold(bytes int64) bool
+}
+
 // A Write sets a key, or deletes it if Value is nil. Those of a commit have distinct keys, in any order.
 type Write struct {
 	Key, Value []byte
@@ -55,6 +63,7 @@ type Loop interface {
 type Store struct {
 	loop    Loop
 	backend Backend
+	holder  Holder // the backend, or nil
 	gap     time.Duration
 
 	// The loop changes and scans these under mu, which only readers off the loop need.
@@ -85,6 +94,7 @@ func New(loop Loop, backend Backend) *Store { return NewPaced(loop, backend, 0) 
 // does not wait.
 func NewPaced(loop Loop, backend Backend, gap time.Duration) *Store {
 	s := &Store{loop: loop, backend: backend, gap: gap, open: new(batch), sealed: new(batch)}
+	s.holder, _ = backend.(Holder)
 	s.wake, s.closing, s.closed = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
 	s.close = sync.OnceValue(s.finish)
 	s.lazy = time.AfterFunc(lazyDelay, s.hurry)
@@ -145,6 +155,9 @@ func (s *Store) write(w Write) {
 	s.mu.Lock()
 	s.open.Set(w)
 	s.mu.Unlock()
+	if s.holder != nil {
+		s.open.cost += s.holder.Cost(w)
+	}
 	if s.open.size > lazyBytes {
 		s.hurry()
 	}
@@ -174,5 +187,20 @@ func (s *Store) Room() int64 {
 	if time.Since(s.roomAt) > time.Second/10 {
 		s.room, s.roomAt = s.backend.Room(), time.Now()
 	}
-	return max(s.room-int64(s.Unsynced()), 0)
+	return max(s.room-s.owed(), 0)
+}
+
+// owed is the room that is needed by what is not on disk yet.
+func (s *Store) owed() int64 { return max(s.open.cost+s.sealed.cost, int64(s.Unsynced())) }
+
+// Take implements host.Store.
+func (s *Store) Take(bytes int64) bool {
+	if s.Room() < bytes {
+		return false
+	}
+	if s.holder == nil || s.holder.Hold(s.owed()+bytes) {
+		return true
+	}
+	s.roomAt = time.Time{}
+	return false
 }

@@ -14,6 +14,8 @@ import (
 	"regexp"
 	"strings"
 	"unicode"
+
+	"tideline.example/driftwood/internal/platform/durable"
 )
 
 // mostBytes leaves room for a number within what every file system takes.
@@ -49,32 +51,55 @@ func Name(given string) string {
 	return cmp.Or(name, "attachment")
 }
 
-// Write copies contents to a new file in a folder, which it makes if need be, and returns the path. If the
-// name is taken, a number is added. A failure leaves no file.
+// Write copies contents to a new file in a folder, which it makes if need be, and returns the path once it
+// is on disk. If the name is taken, a number is added. The file gets its name only when it is whole.
 func Write(dir, givenName string, contents io.Reader) (string, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir); err != nil {
 		return "", err
 	}
-	file, err := create(dir, Name(givenName))
+	draft, err := os.CreateTemp(dir, ".*.part")
 	if err != nil {
 		return "", err
 	}
-	_, err = io.Copy(file, contents)
-	if err = cmp.Or(err, file.Sync(), file.Close()); err != nil {
-		os.Remove(file.Name())
+	var named string
+	_, err = io.Copy(draft, contents)
+	if err = cmp.Or(err, draft.Sync(), draft.Close()); err == nil {
+		named, err = giveName(draft.Name(), Name(givenName))
+	}
+	os.Remove(draft.Name())
+	if err != nil {
 		return "", err
 	}
-	return file.Name(), nil
+	if err := durable.SyncDir(dir); err != nil {
+		os.Remove(named)
+		return "", err
+	}
+	return named, nil
 }
 
-func create(dir, name string) (*os.File, error) {
+func giveName(draft, name string) (string, error) {
 	extension := path.Ext(name)
 	for number, tried := 2, name; ; number++ {
-		// O_EXCL also refuses to follow a link.
-		file, err := os.OpenFile(filepath.Join(dir, tried), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if !errors.Is(err, fs.ErrExist) {
-			return file, err
+		named := filepath.Join(filepath.Dir(draft), tried)
+		if err := nameAnew(draft, named); !errors.Is(err, fs.ErrExist) {
+			return named, err
 		}
 		tried = fmt.Sprintf("%s (%d)%s", strings.TrimSuffix(name, extension), number, extension)
 	}
+}
+
+// nameAnew never replaces a file or follows a link. A stick has no hard links, so there an empty file
+// holds the name for a moment.
+func nameAnew(draft, named string) error {
+	if err := os.Link(draft, named); err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	holder, err := os.OpenFile(named, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = cmp.Or(holder.Close(), os.Rename(draft, named)); err != nil {
+		os.Remove(named)
+	}
+	return err
 }

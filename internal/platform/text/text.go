@@ -7,6 +7,7 @@ import (
 
 	encoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 )
 
 // Decode drops a byte-order mark, and turns the UTF-16 that one announces into UTF-8.
@@ -39,3 +40,14 @@ func Plain(data []byte) string {
 
 // Name returns the name that a person meant, whatever its case and the blanks around it.
 func Name(typed string) string { return strings.ToLower(strings.TrimSpace(Plain([]byte(typed)))) }
+
+// Passphrase undoes what differs between keyboards and editors, and cannot be seen: how accents are
+// stored, and the kinds of spaces, quotes and dashes. Keys are sealed under its result, so that must never change.
+func Passphrase(typed string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.Is(unicode.Pd, r) {
+			return '-'
+		}
+		return r
+	}, norm.NFC.String(Plain([]byte(typed))))
+}

@@ -1,6 +1,7 @@
 package sqlitekv
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/binary"
@@ -9,6 +10,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
@@ -28,15 +31,29 @@ const (
 type locator struct {
 	Key          box.Key
 	At, Length   int64
-	CopyDistance int64 // to a second copy in the same file, or zero
+	CopyDistance int64 // zero for no second copy; or inTwin; or how much further on it is, in release 2.0.0
 }
+
+// A second copy lies at the same place of a second file, so that one lost file costs nothing.
+const (
+	inTwin     = -1
+	twinSuffix = ".copy"
+)
+
+// A lostValue is damage that has cost one row's value, and left the pages sound.
+type lostValue struct {
+	key []byte
+	error
+}
+
+func (l *lostValue) Unwrap() error { return l.error }
 
 func (db *DB) bulkPath(file []byte) string {
 	return filepath.Join(db.BulkDir, hex.EncodeToString(file))
 }
 
 // writeBulk turns writes, which are in order, into rows. It returns the files that it has made.
-func (db *DB) writeBulk(writes []kv.Write) (rows []row, files [][]byte, err error) {
+func (db *DB) writeBulk(writes []kv.Write, leaving int64) (rows []row, files [][]byte, err error) {
 	rows = make([]row, len(writes), len(writes)+1)
 	var groups [][]*row
 	var shared []*row
@@ -74,52 +91,70 @@ func (db *DB) writeBulk(writes []kv.Write) (rows []row, files [][]byte, err erro
 		file := make([]byte, 12)
 		rand.Read(file)
 		files = append(files, file)
-		if err := durable.Put(db.Disk, db.bulkPath(file), db.pack(group, file)); err != nil {
+		contents, paths := db.pack(group, file)
+		if err := db.mayGrow(int64(len(contents)*len(paths)), leaving); err != nil {
 			return nil, files, err
+		}
+		for _, path := range paths {
+			if err := durable.Put(db.Disk, path, contents); err != nil {
+				return nil, files, err
+			}
 		}
 	}
 	return rows, files, db.Disk.SyncDir(db.BulkDir)
 }
 
-// pack returns a file's contents, and points the rows at it.
-func (db *DB) pack(group []*row, file []byte) []byte {
-	size, copies := 0, 1
-	for _, r := range group {
-		size += len(r.value) + box.Overhead
-		if !db.expendable(r.key) {
-			copies = 2
-		}
+// pack returns a file's contents and where they go, and points the rows at them.
+func (db *DB) pack(group []*row, file []byte) (contents []byte, paths []string) {
+	paths = []string{db.bulkPath(file)}
+	var second int64
+	if slices.ContainsFunc(group, func(r *row) bool { return !db.expendable(r.key) && !isIntent(r.key) }) {
+		paths, second = append(paths, paths[0]+twinSuffix), inTwin
 	}
-	contents := make([]byte, 0, copies*size)
 	for _, r := range group {
-		where := locator{Key: box.NewKey(), At: int64(len(contents)), Length: int64(len(r.value)), CopyDistance: int64((copies - 1) * size)}
+		where := locator{Key: box.NewKey(), At: int64(len(contents)), Length: int64(len(r.value)), CopyDistance: second}
 		contents = where.Key.Seal(contents, r.value, nil)
 		r.value, _ = binary.Append(nil, binary.BigEndian, where)
 		r.file = file
 	}
-	return append(contents, contents[:(copies-1)*size]...)
+	return contents, paths
 }
 
-func (db *DB) readBulk(name, located []byte) ([]byte, error) {
+// readBulk returns the value of a row that has a file.
+func (db *DB) readBulk(r row) ([]byte, error) {
 	var where locator
-	if _, err := binary.Decode(located, binary.BigEndian, &where); err != nil {
+	if _, err := binary.Decode(r.value, binary.BigEndian, &where); err != nil {
 		return nil, kv.Damaged(err)
 	}
-	file, err := db.Disk.Open(db.bulkPath(name), os.O_RDONLY)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, cmp.Or(db.checkAnchors(), kv.Damaged(err))
+	path, value := db.bulkPath(r.file), make([]byte, where.Length)
+	err := db.readBox(path, &where.Key, where.At, value)
+	if errors.Is(err, kv.ErrDamaged) && where.CopyDistance != 0 {
+		if where.CopyDistance == inTwin {
+			err = db.readBox(path+twinSuffix, &where.Key, where.At, value)
+		} else {
+			err = db.readBox(path, &where.Key, where.At+where.CopyDistance, value)
+		}
+		db.damage.noteMended()
+	}
+	if errors.Is(err, kv.ErrDamaged) {
+		return nil, &lostValue{bytes.Clone(r.key), err}
 	} else if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	sealed := sealedFile{File: file, key: &where.Key, mended: db.damage.noteMended, failed: db.noteUnread(db.bulkPath(name))}
-	value := make([]byte, where.Length)
-	err = sealed.read(value, where.At)
-	if errors.Is(err, kv.ErrDamaged) && where.CopyDistance > 0 {
-		err = sealed.read(value, where.At+where.CopyDistance)
-		db.damage.noteMended()
+	return value, nil
+}
+
+func (db *DB) readBox(path string, key *box.Key, at int64, value []byte) error {
+	file, err := db.Disk.Open(path, os.O_RDONLY)
+	if errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(db.checkAnchors(), kv.Damaged(err))
+	} else if err != nil {
+		return err
 	}
-	return value, err
+	defer file.Close()
+	sealed := sealedFile{File: file, key: key, mended: db.damage.noteMended, failed: db.noteUnread(path)}
+	_, err = sealed.read(value, at)
+	return err
 }
 
 func (db *DB) names(file []byte) (bool, error) {
@@ -130,8 +165,10 @@ func (db *DB) names(file []byte) (bool, error) {
 // removeBulk need not be durable: without their rows the files cannot be read.
 func (db *DB) removeBulk(files [][]byte) {
 	for _, file := range files {
-		if db.snapshots > 0 || db.Disk.Remove(db.bulkPath(file)) != nil {
-			db.swept = false
+		for _, path := range []string{db.bulkPath(file), db.bulkPath(file) + twinSuffix} {
+			if _, err := os.Lstat(path); err == nil && (db.snapshots > 0 || db.Disk.Remove(path) != nil) {
+				db.swept = false
+			}
 		}
 	}
 }
@@ -144,7 +181,7 @@ func (db *DB) sweep() {
 	db.swept = true
 	entries, _ := os.ReadDir(db.BulkDir)
 	for _, entry := range entries {
-		file, err := hex.DecodeString(entry.Name())
+		file, err := hex.DecodeString(strings.TrimSuffix(entry.Name(), twinSuffix))
 		named := true
 		if err == nil {
 			err = db.use(func() (err error) { named, err = db.names(file); return err })

@@ -17,29 +17,56 @@ type row struct{ key, value, file []byte }
 func (db *DB) Commit(writes []kv.Write) error {
 	db.writing.Lock()
 	defer db.writing.Unlock()
-	if db.readOnly != nil {
-		return db.readOnly
+	if err := db.becomeWritable(); err != nil {
+		return err
 	}
 	defer db.planUpkeep()
-	writes = kv.Sorted(writes)
-	commit := func() error { return db.commitWrites(writes) }
-	err := db.salvaging(commit)
-	if durable.Full(err) && db.makeRoom() {
-		err = db.salvaging(commit)
-	}
+	err := db.commitSomehow(kv.Sorted(writes))
 	if err != nil && db.main != nil {
 		return cmp.Or(db.checkAnchors(), err)
 	}
 	return err
 }
 
-func (db *DB) commitWrites(writes []kv.Write) error {
+// commitSomehow takes the slower ways only on a full disk.
+func (db *DB) commitSomehow(writes []kv.Write) error {
+	err := db.drain(false)
+	if err == nil {
+		err = db.commitWhole(writes, false)
+	}
+	if !durable.Full(err) || db.main == nil {
+		return err
+	}
+	return db.withReserve(func() error {
+		err := db.drain(true)
+		if err == nil {
+			err = db.commitWhole(writes, true)
+		}
+		if durable.Full(err) && db.main != nil && db.snapshots == 0 && len(writes) > 0 {
+			err = db.commitInSteps(writes)
+		}
+		return err
+	})
+}
+
+// commitWhole is one transaction. If room is tight it has the log to itself.
+func (db *DB) commitWhole(writes []kv.Write, tight bool) error {
+	if tight && db.snapshots == 0 {
+		if err := db.salvaging(db.checkpoint); err != nil {
+			return err
+		}
+	}
+	return db.salvaging(func() error { return db.commitWrites(writes, workingRoom) })
+}
+
+// commitWrites fails if it would grow the store and leave less than some room.
+func (db *DB) commitWrites(writes []kv.Write, leaving int64) error {
 	if db.main == nil {
 		return errClosed
 	}
-	rows, made, err := db.writeBulk(writes)
+	rows, made, err := db.writeBulk(writes, leaving)
 	if err == nil {
-		err = db.commit(rows)
+		err = db.commit(rows, leaving)
 	}
 	if err != nil && !db.untrimmed {
 		db.removeBulk(made)
@@ -50,7 +77,7 @@ func (db *DB) commitWrites(writes []kv.Write) error {
 }
 
 // commit returns once the rows are on disk. If it fails, the store is as it was.
-func (db *DB) commit(rows []row) error {
+func (db *DB) commit(rows []row, leaving int64) error {
 	if err := db.trimLog(); err != nil {
 		return err
 	}
@@ -60,7 +87,7 @@ func (db *DB) commit(rows []row) error {
 	}
 	var unnamed [][]byte
 	err := db.use(func() (err error) {
-		unnamed, err = db.apply(rows)
+		unnamed, err = db.apply(rows, leaving)
 		return cmp.Or(err, db.log.flush())
 	})
 	if err == nil {
@@ -71,6 +98,7 @@ func (db *DB) commit(rows []row) error {
 	}
 	db.log.synced = db.log.size
 	db.logged.Store(db.log.size)
+	db.main.ages.noteLogged(db.log.size)
 	db.damage.saved(version)
 	db.removeBulk(unnamed)
 	return db.checkAnchors()
@@ -97,7 +125,7 @@ func (db *DB) trimLog() error {
 }
 
 // apply runs one transaction, and returns the bulk files that it has left without a row.
-func (db *DB) apply(rows []row) (unnamed [][]byte, err error) {
+func (db *DB) apply(rows []row, leaving int64) (unnamed [][]byte, err error) {
 	if err := db.conn.run("BEGIN"); err != nil {
 		return nil, err
 	}
@@ -122,6 +150,9 @@ func (db *DB) apply(rows []row) (unnamed [][]byte, err error) {
 		if !named {
 			unnamed = append(unnamed, []byte(file))
 		}
+	}
+	if err := db.takePages(leaving); err != nil {
+		return nil, err
 	}
 	return unnamed, db.conn.run("COMMIT")
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/ncruces/go-sqlite3"
 )
 
-// A report lists no more lost keys than this.
-const mostReported = 1000
+// MostReported is how many lost keys a report lists.
+const MostReported = 1000
 
 var damageKey = append(slices.Clip(ownKeys), "damage"...)
 
@@ -60,8 +60,8 @@ func (d *Damage) add(more Damage) {
 	d.Lost = slices.Concat(d.Lost, more.Lost)
 	slices.SortFunc(d.Lost, slices.Compare)
 	d.Lost = slices.CompactFunc(d.Lost, slices.Equal)
-	d.Unnamed = d.Unnamed || more.Unnamed || len(d.Lost) > mostReported
-	d.Lost = d.Lost[:min(len(d.Lost), mostReported)]
+	d.Unnamed = d.Unnamed || more.Unnamed || len(d.Lost) > MostReported
+	d.Lost = d.Lost[:min(len(d.Lost), MostReported)]
 }
 
 // unsaved returns the report as a row's value, or nil if the store has it.

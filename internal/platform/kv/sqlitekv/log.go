@@ -20,6 +20,10 @@ const (
 // A logFile is the write-ahead log on disk. It only grows, until a checkpoint empties it.
 type logFile struct {
 	sealedFile
+	ages   *ages
+	age    uint32 // of its header, and so of every frame
+	headed bool   // it has a sound header
+
 	size   int64 // as SQLite sees it
 	synced int64 // the size after the last commit that is on disk
 
@@ -44,7 +48,7 @@ func (l *logFile) flush() error {
 		return nil
 	}
 	l.unwritten = false
-	return l.write(l.contents(), onDisk(l.frameAt))
+	return l.write(l.contents(), onDisk(l.frameAt), l.age)
 }
 
 // seek makes l.frame the frame that holds an offset, and returns it from there on.
@@ -54,7 +58,7 @@ func (l *logFile) seek(at int64) ([]byte, error) {
 		err := l.flush()
 		l.frameAt = -1
 		if err == nil && start < l.size {
-			err = l.read(l.contents(), onDisk(start))
+			err = l.readFrame(start)
 		}
 		if err != nil {
 			return nil, err
@@ -64,13 +68,21 @@ func (l *logFile) seek(at int64) ([]byte, error) {
 	return l.frame[at-start:], nil
 }
 
+func (l *logFile) readFrame(at int64) error {
+	age, err := l.read(l.contents(), onDisk(at))
+	if err == nil && age != l.age && l.headed {
+		return kv.Damaged(errOtherAge)
+	}
+	return err
+}
+
 func (l *logFile) readAt(p []byte, at int64) error {
 	if at >= l.size {
 		return io.EOF
 	}
 	if at < logHeaderSize {
 		var header [logHeaderSize]byte
-		err := l.read(header[:], 0)
+		_, err := l.read(header[:], 0)
 		copy(p, header[at:])
 		return err
 	}
@@ -81,8 +93,8 @@ func (l *logFile) readAt(p []byte, at int64) error {
 
 func (l *logFile) writeAt(p []byte, at int64) error {
 	if at == 0 {
-		l.size = logHeaderSize
-		return l.write(p, 0)
+		l.size, l.age, l.headed = logHeaderSize, l.ages.now, true
+		return l.write(p, 0, l.age)
 	}
 	frame, err := l.seek(at)
 	if err != nil {
@@ -98,6 +110,9 @@ func (l *logFile) rewind() { l.size, l.frameAt, l.unwritten = l.synced, -1, fals
 
 // trim cuts the file to its size, durably, so that no old frame can mix with new ones.
 func (l *logFile) trim() error {
+	if err := l.ages.noteTrim(l.size); err != nil {
+		return err
+	}
 	if err := l.Truncate(onDisk(l.size)); err != nil {
 		return err
 	}
@@ -116,11 +131,11 @@ func (l *logFile) measure() (wentBack bool, err error) {
 	}
 	l.size, l.synced, l.frameAt = info.Size()-box.Overhead, 0, -1
 	defer l.rewind()
-	err = l.readAt(make([]byte, logHeaderSize), 0)
-	if err != nil && err != io.EOF && !errors.Is(err, kv.ErrDamaged) {
+	l.age, err = l.read(make([]byte, logHeaderSize), 0)
+	if l.headed = err == nil; err != nil && !errors.Is(err, kv.ErrDamaged) {
 		return false, err
 	}
-	whole, commitsLost := err == nil, 0
+	whole, commitsLost := l.headed, 0
 	for at := int64(logHeaderSize); at+frameSize <= l.size; at += frameSize {
 		_, err := l.seek(at)
 		switch {
@@ -151,5 +166,5 @@ func (l *logFile) copyInto(main *mainFile) error {
 			return err
 		}
 	}
-	return main.Sync()
+	return main.sync()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"syscall"
 
 	"tideline.example/driftwood/internal/platform/box"
@@ -35,14 +36,13 @@ func (f *sealedFile) label(at int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{f.kind}, uint64(at))
 }
 
-// read fills contents from the box at an offset. Anything but a sound box is damage.
-func (f *sealedFile) read(contents []byte, at int64) error {
+// read fills contents from the box at an offset, and returns its age. Anything but a sound box is damage.
+func (f *sealedFile) read(contents []byte, at int64) (age uint32, err error) {
 	size := len(contents) + box.Overhead
 	if cap(f.buffer) < size {
 		f.buffer = make([]byte, size)
 	}
 	sealed := f.buffer[:size]
-	var err error
 	for range 2 { // the wrong bytes may have come from the way to the disk
 		if _, err = durable.ReadAt(f.File, sealed, at); err != nil {
 			break
@@ -55,19 +55,19 @@ func (f *sealedFile) read(contents []byte, at int64) error {
 			f.WriteAt(sealed, at) // these are the bytes that it had, so a torn or failed write does no harm
 			f.mended()
 		}
-		return nil
+		return box.Number(sealed), nil
 	}
 	if errors.Is(err, syscall.EIO) {
 		f.failed(at, size)
 	}
 	if err == box.ErrForged || err == io.EOF || errors.Is(err, syscall.EIO) {
-		return kv.Damaged(fmt.Errorf("at byte %d: %w", at, err))
+		return 0, kv.Damaged(fmt.Errorf("at byte %d: %w", at, err))
 	}
-	return err
+	return 0, err
 }
 
-func (f *sealedFile) write(contents []byte, at int64) error {
-	f.buffer = f.key.Seal(f.buffer[:0], contents, f.label(at))
+func (f *sealedFile) write(contents []byte, at int64, age uint32) error {
+	f.buffer = f.key.SealNumbered(f.buffer[:0], contents, f.label(at), age)
 	_, err := f.WriteAt(f.buffer, at)
 	return err
 }
@@ -80,23 +80,61 @@ type pages interface {
 	keepPages(count int64) error
 }
 
-// A mainFile is the pages on disk.
+// A mainFile is the pages on disk. Zeros may follow them, which hold the room for those in the log.
 type mainFile struct {
 	sealedFile
-	count int64
-	clean [pageRoom]byte
+	ages   *ages
+	count  int64
+	length int64 // in pages, with the zeros
+	clean  [pageRoom]byte
+}
+
+func (f *mainFile) measure() error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	f.length = info.Size() / pageSize
+	page := make([]byte, pageSize)
+	for f.count = f.length; f.count > 0; f.count-- {
+		if _, err := f.ReadAt(page, (f.count-1)*pageSize); err != nil || slices.Max(page) > 0 {
+			break
+		}
+	}
+	return nil
 }
 
 func (f *mainFile) readPage(number int64, page []byte) error {
+	age, err := f.readAnyAge(number, page)
+	if err != nil {
+		return err
+	}
+	return f.ages.check(number, age)
+}
+
+func (f *mainFile) readAnyAge(number int64, page []byte) (age uint32, err error) {
 	return f.read(page, (number-1)*pageSize)
+}
+
+// readAges finds out the ages of some pages. Those past the end have none.
+func (f *mainFile) readAges(first int64, count int) []uint32 {
+	found, page := make([]uint32, count), make([]byte, pageRoom)
+	for i := 0; i < count && first+int64(i) <= f.count; i++ {
+		var err error
+		if found[i], err = f.readAnyAge(first+int64(i), page); err != nil {
+			found[i] = anyAge
+		}
+	}
+	return found
 }
 
 func (f *mainFile) writePage(number int64, page []byte) error {
 	copy(f.clean[:], page)
 	clear(unusedMiddle(number, f.clean[:]))
-	err := f.write(f.clean[:], (number-1)*pageSize)
+	f.ages.renew(number)
+	err := f.write(f.clean[:], (number-1)*pageSize, f.ages.now)
 	if err == nil {
-		f.count = max(f.count, number)
+		f.count, f.length = max(f.count, number), max(f.length, number)
 	}
 	return err
 }
@@ -104,11 +142,32 @@ func (f *mainFile) writePage(number int64, page []byte) error {
 func (f *mainFile) pageCount() int64 { return f.count }
 
 func (f *mainFile) keepPages(count int64) error {
+	if count == f.count && count == f.length {
+		return nil
+	}
 	err := f.Truncate(count * pageSize)
 	if err == nil {
-		f.count = count
+		f.count, f.length = count, count
 	}
 	return err
+}
+
+// lengthen takes the room for so many pages in all, or none of it.
+func (f *mainFile) lengthen(length int64) error {
+	if err := fillWithZeros(f, f.length*pageSize, length*pageSize); err != nil {
+		f.Truncate(f.length * pageSize)
+		return err
+	}
+	f.length = length
+	return nil
+}
+
+// sync makes a checkpoint's pages durable, and then their ages.
+func (f *mainFile) sync() error {
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	return f.ages.savePages(f.count)
 }
 
 // What this package needs of SQLite's file format, which is fixed for good.

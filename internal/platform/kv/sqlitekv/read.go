@@ -16,17 +16,24 @@ var ownKeys = []byte("\xff\xff\xff")
 // Get implements kv.Backend.
 func (db *DB) Get(key []byte) (value []byte, err error) {
 	err = db.read(func() error {
+		var behind bool
+		if value, behind = db.backlog.Get(key); behind {
+			return nil
+		}
 		var unread error
-		err := db.conn.query("SELECT value, file FROM rows WHERE key = ?", func(row *sqlite3.Stmt) bool {
-			value = row.ColumnBlob(0, nil)
-			if row.ColumnType(1) != sqlite3.NULL {
-				value, unread = db.readBulk(row.ColumnRawBlob(1), value)
+		err := db.conn.query("SELECT value, file FROM rows WHERE key = ?", func(s *sqlite3.Stmt) bool {
+			value = s.ColumnBlob(0, nil)
+			if s.ColumnType(1) != sqlite3.NULL {
+				value, unread = db.readBulk(row{key, value, s.ColumnRawBlob(1)})
 			}
 			return false
 		}, key)
 		return cmp.Or(err, unread)
 	})
-	return value, err
+	if err != nil {
+		return nil, err
+	}
+	return value, nil
 }
 
 // Scan implements kv.Backend.
@@ -34,22 +41,28 @@ func (db *DB) Scan(from, limit []byte, visit func(key, value []byte) bool) error
 	if limit == nil || bytes.Compare(limit, ownKeys) > 0 {
 		limit = ownKeys
 	}
-	from = append(make([]byte, 0, len(from)+1), from...)
+	next := append([]byte{}, from...) // where to go on after a salvage
 	return db.read(func() error {
-		var unread error
-		err := db.conn.query("SELECT key, value, file FROM rows WHERE key >= ? AND key < ? ORDER BY key", func(row *sqlite3.Stmt) bool {
-			key, value := row.ColumnRawBlob(0), row.ColumnRawBlob(1)
-			if row.ColumnType(2) != sqlite3.NULL {
-				value, unread = db.readBulk(row.ColumnRawBlob(2), value)
-				if unread != nil {
-					return false
-				}
-			}
-			from = append(append(from[:0], key...), 0) // where to go on after a salvage
+		return kv.Source(db.scanPages).Under(db.backlog.Scan)(bytes.Clone(next), limit, func(key, value []byte) bool {
+			next = append(append(next[:0], key...), 0)
 			return visit(key, value)
-		}, from, limit)
-		return cmp.Or(err, unread)
+		})
 	})
+}
+
+// scanPages leaves out the values that the backlog hides, which may be lost.
+func (db *DB) scanPages(from, limit []byte, visit func(key, value []byte) bool) error {
+	var unread error
+	err := db.conn.query("SELECT key, value, file FROM rows WHERE key >= ? AND key < ? ORDER BY key", func(s *sqlite3.Stmt) bool {
+		key, value := s.ColumnRawBlob(0), s.ColumnRawBlob(1)
+		if _, hidden := db.backlog.Get(key); !hidden && s.ColumnType(2) != sqlite3.NULL {
+			if value, unread = db.readBulk(row{key, value, s.ColumnRawBlob(2)}); unread != nil {
+				return false
+			}
+		}
+		return visit(key, value)
+	}, from, limit)
+	return cmp.Or(err, unread)
 }
 
 // read runs f on the connection, and again after a salvage if it meets damage.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
 )
 
@@ -18,10 +19,10 @@ var ErrRestart = errors.New("the store was damaged and has been repaired: start 
 
 // salvaging runs f, and again after a salvage if it meets damage. The caller holds db.writing.
 func (db *DB) salvaging(f func() error) error {
-	err := f()
+	err := db.skippingLost(f)
 	if errors.Is(err, kv.ErrDamaged) && db.snapshots > 0 {
 		db.awaitSnapshots()
-		err = f()
+		err = db.skippingLost(f)
 	}
 	if !errors.Is(err, kv.ErrDamaged) || db.main == nil {
 		return err
@@ -38,7 +39,31 @@ func (db *DB) salvaging(f func() error) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", db.path, err)
 	}
-	return f()
+	return db.skippingLost(f)
+}
+
+// skippingLost gives up the expendable rows whose files f finds damaged. That takes no room, and no writes.
+func (db *DB) skippingLost(f func() error) error {
+	for recoveries := 0; ; {
+		err := f()
+		lost, only := errors.AsType[*lostValue](err)
+		if !only || !db.expendable(lost.key) {
+			return err
+		}
+		err = db.use(func() error {
+			if err := db.confirmUnread(); err != nil {
+				return err
+			}
+			db.backlog.Set(kv.Write{Key: lost.key})
+			db.damage.noteLost([][]byte{lost.key}, false)
+			return nil
+		})
+		if err == errRecovered && recoveries < mostSalvages {
+			recoveries++
+		} else if err != nil {
+			return fmt.Errorf("%v: %w", lost, err)
+		}
+	}
 }
 
 // salvage builds a new store from every row that can still be read, and puts it in this one's
@@ -52,10 +77,11 @@ func (db *DB) salvage(cause error) (changed bool, err error) {
 	}
 	db.salvaged++
 	db.disconnect()
-	if changed, err = db.emptyLog(); err != nil {
+	if err = db.emptyLog(); err != nil {
 		return false, err
 	}
-	wreck := &wreck{store: db}
+	changed = db.wentBack
+	wreck := &wreck{store: db, older: make(map[string]bool)}
 	if err := wreck.survey(); err != nil {
 		return false, err
 	}
@@ -72,6 +98,8 @@ func (db *DB) salvage(cause error) (changed bool, err error) {
 		return changed, db.open()
 	} else if errors.Is(err, errUnrepairable) {
 		return false, cause
+	} else if durable.Full(err) {
+		return false, fmt.Errorf("%v, and repairing it needs about %d MiB free for a copy of what is sound: %w", cause, db.main.count*pageSize>>20+2, err)
 	} else if err != nil {
 		return false, fmt.Errorf("%v, and copying what is sound failed: %w", cause, err)
 	}
@@ -79,31 +107,35 @@ func (db *DB) salvage(cause error) (changed bool, err error) {
 	if err := db.Disk.Rename(db.draftPath(), db.path); err != nil {
 		return false, err
 	}
-	db.swept = false
+	db.swept, db.wentBack = false, false
+	if err := db.forgetAges(); err != nil {
+		return false, err
+	}
 	return changed, db.open()
 }
 
 // A disk that spoils each new copy as well is given up after this many.
 const mostSalvages = 20
 
-// emptyLog moves the log's commits into the main file, and reports whether some were lost.
-func (db *DB) emptyLog() (wentBack bool, err error) {
-	before := db.log.synced
-	if _, err := db.measureLogSurely(); err != nil {
-		return false, err
-	}
-	db.log.synced = min(db.log.synced, before)
-	wentBack = db.log.synced < before
-	if wentBack {
-		db.damage.noteLost(nil, true)
+// emptyLog moves the log's commits into the main file.
+func (db *DB) emptyLog() error {
+	if before := db.log.synced; before > 0 {
+		if _, err := db.measureLogSurely(); err != nil {
+			return err
+		}
+		db.log.synced = min(db.log.synced, before)
+		if db.log.synced < before {
+			db.wentBack = true
+			db.damage.noteLost(nil, true)
+		}
 	}
 	if err := db.log.copyInto(db.main); err != nil {
-		return false, err
+		return err
 	}
 	db.log.synced = 0
 	db.log.rewind()
 	db.logged.Store(0)
-	return wentBack, db.log.trim()
+	return db.log.trim()
 }
 
 var errUnrepairable = errors.New("rows that cannot be done without are lost")
@@ -112,16 +144,23 @@ var errUnrepairable = errors.New("rows that cannot be done without are lost")
 // itself, so SQLite is shown one after the other.
 type wreck struct {
 	store      *DB
-	leaves     []int64
+	leaves     []leaf
 	sound, bad int64
 	count      int64
+	mixed      bool            // its pages are of different moments
+	older      map[string]bool // the keys whose newest copy is in a page that has gone back
+}
+
+type leaf struct {
+	number int64
+	age    uint32
 }
 
 func (w *wreck) survey() error {
 	page := make([]byte, pageRoom)
 	w.count = w.store.main.count
 	for number := int64(1); number <= w.count; number++ {
-		err := w.store.main.readPage(number, page)
+		age, err := w.store.main.readAnyAge(number, page)
 		switch {
 		case errors.Is(err, kv.ErrDamaged):
 			w.bad++
@@ -131,10 +170,13 @@ func (w *wreck) survey() error {
 		case number == 1:
 			w.count = max(w.count, int64(binary.BigEndian.Uint32(page[pageCountAt:]))) // the file may be cut short
 		case kindOf(number, page) == tableLeaf:
-			w.leaves = append(w.leaves, number)
+			w.leaves = append(w.leaves, leaf{number, age})
 		}
 		w.sound++
+		w.mixed = w.mixed || w.store.main.ages.check(number, age) != nil
 	}
+	// Where two pages have a row, the newer is copied last.
+	slices.SortStableFunc(w.leaves, func(a, b leaf) int { return cmp.Compare(a.age, b.age) })
 	return nil
 }
 
@@ -144,6 +186,9 @@ func (w *wreck) rescue(draft *DB) (repaired bool, err error) {
 		return false, err
 	}
 	lost, listed, err := w.lostKeys(draft)
+	if err == nil && listed && w.mixed {
+		err = w.dropDeleted(draft)
+	}
 	if err != nil {
 		return false, err
 	}
@@ -154,16 +199,17 @@ func (w *wreck) rescue(draft *DB) (repaired bool, err error) {
 	// If the index is damaged, it takes a second bad page to lose a row, and a third to lose a spare.
 	unnamed := !listed && w.bad != 1
 	repaired = !listed && w.bad > 2 || slices.ContainsFunc(lost, func(key []byte) bool { return !draft.expendable(key) })
-	if repaired && draft.Repair == nil {
+	if repaired = repaired || w.mixed; repaired && draft.Repair == nil {
 		return false, errUnrepairable
 	}
+	repaired = repaired || w.store.wentBack && draft.Repair != nil
 	if err := draft.use(draft.loadDamage); err != nil {
 		return false, err
 	}
 	draft.damage.change(func(d *Damage) { d.add(w.store.Damage()) })
 	draft.damage.noteLost(lost, unnamed || repaired)
 	if repaired {
-		err = draft.Repair(draft, lost)
+		err = draft.Repair(draft)
 	}
 	return repaired, err
 }
@@ -185,11 +231,19 @@ func (w *wreck) copyRows(draft *DB) error {
 	for leaves := range slices.Chunk(w.leaves, 128) {
 		var rows []row
 		for _, leaf := range leaves {
-			if err := cmp.Or(w.store.main.readPage(leaf, view.own[2]), c.sql.ReleaseMemory()); err != nil {
+			_, err := w.store.main.readAnyAge(leaf.number, view.own[2])
+			if err := cmp.Or(err, c.sql.ReleaseMemory()); err != nil {
 				return err
 			}
+			before := len(rows)
 			if rows, err = w.appendRows(rows, c); err != nil {
 				return err
+			}
+			due := w.store.main.ages.of(leaf.number)
+			for _, r := range rows[before:] {
+				if delete(w.older, string(r.key)); due != anyAge && leaf.age < due {
+					w.older[string(r.key)] = true
+				}
 			}
 		}
 		if err := draft.commitSalvaged(rows); err != nil {
@@ -202,7 +256,7 @@ func (w *wreck) copyRows(draft *DB) error {
 func (db *DB) commitSalvaged(rows []row) error {
 	db.writing.Lock()
 	defer db.writing.Unlock()
-	if err := db.commit(rows); err != nil {
+	if err := db.commit(rows, 0); err != nil {
 		return err
 	}
 	return db.checkpoint()
@@ -219,7 +273,7 @@ func (w *wreck) appendRows(rows []row, c *connection) ([]row, error) {
 			return false
 		}, id)
 		if err == nil && r.file != nil {
-			_, err = w.store.readBulk(r.file, r.value)
+			_, err = w.store.readBulk(r)
 		}
 		if err == nil {
 			rows = append(rows, r)
@@ -230,28 +284,46 @@ func (w *wreck) appendRows(rows []row, c *connection) ([]row, error) {
 	return rows, err
 }
 
-// lostKeys lists what the wreck's index has and the draft lacks, and reports whether it could read
-// all of the index.
-func (w *wreck) lostKeys(draft *DB) (lost [][]byte, listed bool, err error) {
+// eachListed visits the keys of the wreck's index, and reports whether it could read all of that.
+func (w *wreck) eachListed(visit func(key []byte) bool) (listed bool) {
 	first := make([]byte, pageRoom)
 	if w.store.main.readPage(1, first) != nil {
-		return nil, false, nil
+		return false
 	}
 	first[journalModeAt], first[journalModeAt+1] = 1, 1 // no log
 	c, unread := connect(&view{main: w.store.main, count: w.count, own: map[int64][]byte{1: first}}, nil, "")
 	if unread != nil {
-		return nil, false, nil
+		return false
 	}
 	defer c.close()
-	unread = c.query("SELECT key FROM rows INDEXED BY keys ORDER BY key", func(s *sqlite3.Stmt) bool {
-		key, id := s.ColumnRawBlob(0), int64(0)
+	return c.query("SELECT key FROM rows INDEXED BY keys ORDER BY key", func(s *sqlite3.Stmt) bool { return visit(s.ColumnRawBlob(0)) }) == nil
+}
+
+// lostKeys lists what the wreck's index has and the draft lacks, and reports whether it could read
+// all of the index.
+func (w *wreck) lostKeys(draft *DB) (lost [][]byte, listed bool, err error) {
+	listed = w.eachListed(func(key []byte) bool {
+		var id int64
 		err = draft.use(func() (err error) { id, err = draft.number("SELECT id FROM rows WHERE key = ?", key); return err })
 		if id == 0 && !bytes.Equal(key, damageKey) {
 			lost = append(lost, bytes.Clone(key))
 		}
 		return err == nil
 	})
-	return lost, unread == nil, err
+	return lost, listed, err
+}
+
+// dropDeleted takes out the rows that an older page has brought back, and the index no longer has.
+func (w *wreck) dropDeleted(draft *DB) error {
+	listed := w.eachListed(func(key []byte) bool { delete(w.older, string(key)); return true })
+	if !listed {
+		return nil
+	}
+	var gone []row
+	for key := range w.older {
+		gone = append(gone, row{key: []byte(key)})
+	}
+	return draft.commitSalvaged(gone)
 }
 
 // Two fields of the first page.

@@ -144,7 +144,7 @@ func TestWorseDamageIsRepairedOrRefused(t *testing.T) {
 	if _, err := opened(options); !errors.Is(err, kv.ErrDamaged) {
 		t.Fatalf("with no way to repair it: %v", err)
 	}
-	options.Repair = func(salvaged kv.Backend, _ [][]byte) error {
+	options.Repair = func(salvaged *DB) error {
 		return salvaged.Commit([]kv.Write{{Key: []byte("repaired"), Value: []byte{1}}})
 	}
 	db, err := opened(options)

@@ -1,9 +1,13 @@
 package sqlitekv
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/ncruces/go-sqlite3"
 )
 
 // Snapshot gives visit the files that make up the store at one moment, by their paths. Commits go
@@ -25,7 +29,48 @@ func (db *DB) Snapshot(visit func(path string, contents io.Reader) error) error 
 			return err
 		}
 	}
-	return nil
+	// Once the store is closed, another may have been writing to those files.
+	return db.use(db.checkAnchors)
+}
+
+// Verify reads every page and every large value, so that any damage is dealt with and reported.
+func (db *DB) Verify() error {
+	if err := db.Erase(); err != nil {
+		return err
+	}
+	page := make([]byte, pageRoom)
+	for number, more := int64(1), true; more; number++ {
+		err := db.read(func() error {
+			if more = number <= db.main.count; !more {
+				return nil
+			}
+			return db.main.readPage(number, page)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	var keys [][]byte
+	err := db.read(func() error {
+		keys = nil
+		return db.conn.query("SELECT key FROM rows WHERE file IS NOT NULL", func(s *sqlite3.Stmt) bool {
+			keys = append(keys, s.ColumnBlob(0, nil))
+			return true
+		})
+	})
+	for i := 0; err == nil && i < len(keys); i++ {
+		_, err = db.Get(keys[i])
+	}
+	return err
+}
+
+// CanRepair reports whether the disk would take the second copy that a damaged page calls for.
+func (db *DB) CanRepair() (can bool) {
+	db.use(func() error {
+		can = db.readOnly == nil && db.mayGrow(db.main.length*pageSize, reserveSize) == nil
+		return nil
+	})
+	return can
 }
 
 func (db *DB) freeze() (paths []string, err error) {
@@ -44,7 +89,10 @@ func (db *DB) freeze() (paths []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	entries, _ := os.ReadDir(db.BulkDir)
+	entries, err := os.ReadDir(db.BulkDir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	for _, entry := range entries {
 		paths = append(paths, filepath.Join(db.BulkDir, entry.Name()))
 	}

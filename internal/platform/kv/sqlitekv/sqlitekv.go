@@ -4,7 +4,8 @@
 // A deleted row is overwritten in its page, and the file shrinks. Its last trace is in the
 // write-ahead log, which Erase empties, as does the store itself within seconds. Large values lie in
 // other files, under keys that only their rows hold (bulk.go). Rows that the caller cannot do
-// without are kept twice, so that a damaged page costs none of them (salvage.go).
+// without are kept twice, so that a damaged page costs none of them (salvage.go). A page from another
+// moment is damage too (ages.go). Deleting works on a full disk (room.go).
 package sqlitekv
 
 import (
@@ -28,13 +29,14 @@ type Options struct {
 	Disk durable.Disk // nil: the real one
 
 	// BulkDir is where large values go. ReservePath is a file that holds room for a full disk.
-	BulkDir, ReservePath string
+	// AgesPath is a file by which a page that has gone back is told.
+	BulkDir, ReservePath, AgesPath string
 
 	// Expendable reports the rows that the caller can go on without, which are kept once.
 	Expendable func(key []byte) bool
 	// Repair makes what was salvaged consistent, when damage may have cost other rows. Without
 	// it such a store is left as it is, and does not open.
-	Repair func(salvaged kv.Backend, lost [][]byte) error
+	Repair func(salvaged *DB) error
 }
 
 // LogSuffix makes the name of a store's log from its own.
@@ -83,13 +85,19 @@ type DB struct {
 	snapshots int          // being read, so the main file and the bulk files must stay as they are
 	unfrozen  *sync.Cond   // on writing, when a snapshot ends
 	logged    atomic.Int64 // the log's size
-	reserved  atomic.Bool
+	wentBack  bool         // the log has lost commits, and Repair has yet to run
+
+	reserve     reserve
+	backlogCost atomic.Int64
 
 	// mu is held to use the connection, and never over a sync.
 	mu   sync.Mutex
 	conn *connection // nil once closed
 	main *mainFile
 	log  *logFile
+
+	backlog kv.Table // writes that reads must see, and that are not in their pages yet
+	intents [][]byte // the rows that hold them meanwhile
 
 	unread []unread
 
@@ -125,15 +133,36 @@ func Create(path string, options Options, fill func(*DB) error) error {
 	if err := durable.Put(db.Disk, path+LogSuffix, nil); err != nil {
 		return err
 	}
+	if err := db.forgetAges(); err != nil {
+		return err
+	}
 	return db.Disk.Rename(db.draftPath(), path)
 }
 
 func (db *DB) draftPath() string { return db.path + ".new" }
 
+// dropDraft removes what a salvage has left that was cut short. It is a copy of all the mail.
+func (db *DB) dropDraft() error {
+	dropped := false
+	for _, path := range []string{db.draftPath(), db.draftPath() + LogSuffix} {
+		if _, err := os.Lstat(path); err != nil {
+			continue
+		}
+		if err := db.Disk.Remove(path); err != nil {
+			return err
+		}
+		dropped = true
+	}
+	if !dropped {
+		return nil
+	}
+	return db.Disk.SyncDir(db.dir())
+}
+
 // draft builds a store beside this one, and leaves nothing if it fails.
 func (db *DB) draft(fill func(*DB) error) (err error) {
 	options := db.Options
-	options.ReservePath = ""
+	options.ReservePath, options.AgesPath = "", ""
 	draft := newDB(db.draftPath(), options)
 	draft.salvaged = mostSalvages
 	draft.swept = true // the bulk files are also those of the store that it will replace
@@ -161,12 +190,17 @@ func (db *DB) draft(fill func(*DB) error) (err error) {
 // Open opens a store, and salvages it if it must. One on a disk that takes no writes can be read.
 func Open(path string, options Options) (*DB, error) {
 	db := newDB(path, options)
-	db.writing.Lock()
-	defer db.writing.Unlock()
+	db.dropDraft() // Erase tries again
 	err := db.open()
 	if errors.Is(err, kv.ErrDamaged) && db.main != nil {
 		_, err = db.salvage(err)
 	}
+	if err == nil && db.wentBack && db.Repair != nil && db.readOnly == nil {
+		db.wentBack = false
+		err = db.Repair(db)
+	}
+	db.writing.Lock()
+	defer db.writing.Unlock()
 	if err != nil {
 		db.closeFiles()
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -188,7 +222,10 @@ func (db *DB) open() error {
 	if err := db.reconnect(); err != nil {
 		return err
 	}
-	return db.loadDamage()
+	if err := db.loadDamage(); err != nil {
+		return err
+	}
+	return db.loadBacklog()
 }
 
 func (db *DB) openFiles(flag int) error {
@@ -200,22 +237,19 @@ func (db *DB) openFiles(flag int) error {
 	if err != nil {
 		return err
 	}
-	info, err := main.Stat()
-	if err != nil {
-		return errors.Join(err, main.Close())
-	}
 	log, err := db.openLog(flag)
 	if err != nil {
 		return errors.Join(err, main.Close())
 	}
-	db.main = &mainFile{sealedFile: sealedFile{File: main, key: &db.Key, kind: 'p', mended: db.damage.noteMended, failed: db.noteUnread(db.path)}, count: info.Size() / pageSize}
-	db.log = &logFile{sealedFile: sealedFile{File: log, key: &db.Key, kind: 'l', mended: db.damage.noteMended, failed: db.noteUnread(db.path + LogSuffix)}, frameAt: -1}
+	ages := &ages{disk: db.Disk, path: db.AgesPath}
+	db.main = &mainFile{sealedFile: sealedFile{File: main, key: &db.Key, kind: 'p', mended: db.damage.noteMended, failed: db.noteUnread(db.path)}, ages: ages}
+	db.log = &logFile{sealedFile: sealedFile{File: log, key: &db.Key, kind: 'l', mended: db.damage.noteMended, failed: db.noteUnread(db.path + LogSuffix)}, ages: ages, frameAt: -1}
 	for i, path := range []string{db.path, db.path + LogSuffix} {
 		if db.anchors[i], err = durable.NewAnchor(path); err != nil && db.readOnly == nil {
 			return err
 		}
 	}
-	return nil
+	return db.main.measure()
 }
 
 func (db *DB) openLog(flag int) (durable.File, error) {
@@ -234,25 +268,54 @@ func (db *DB) openLog(flag int) (durable.File, error) {
 	return db.Disk.Open(path, os.O_RDWR|flag)
 }
 
+// becomeWritable opens the files again, once a disk that took no writes does. The caller holds db.writing.
+func (db *DB) becomeWritable() error {
+	if db.readOnly == nil || db.main == nil || db.snapshots > 0 {
+		return db.readOnly
+	}
+	for _, path := range []string{db.path, db.path + LogSuffix} {
+		if file, err := db.Disk.Open(path, os.O_RDWR); err == nil {
+			file.Close()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return db.readOnly
+		}
+	}
+	if err := db.checkAnchors(); err != nil {
+		return err
+	}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.closeFiles()
+	db.readOnly = nil
+	if err := db.open(); err != nil || db.wentBack {
+		db.closeFiles()
+		return kv.Damaged(cmp.Or(err, ErrRestart))
+	}
+	return db.readOnly
+}
+
 // measureLog also syncs it, since a program that was killed may have left a commit in the cache alone.
 func (db *DB) measureLog() error {
-	info, err := db.log.Stat()
+	db.untrimmed = true // even an empty file may not be so on the disk yet
+	wentBack, err := db.measureLogSurely()
 	if err != nil {
 		return err
 	}
-	db.untrimmed = true // even an empty file may not be so on the disk yet
-	if info.Size() == 0 {
-		db.log.synced = 0
+	consumed, ahead := db.main.ages.load(db.main, db.log)
+	if consumed {
+		wentBack, db.log.synced = false, 0
 		db.log.rewind()
-		return nil
-	}
-	wentBack, err := db.measureLogSurely()
-	if wentBack {
-		db.damage.noteLost(nil, true)
 	}
 	db.logged.Store(db.log.size)
-	if err != nil || db.readOnly != nil {
-		return err
+	if wentBack || ahead || db.log.size < db.main.ages.logged {
+		db.wentBack = true
+		db.damage.noteLost(nil, true)
+	}
+	if ahead {
+		return kv.Damaged(fmt.Errorf("its log: %w", errOtherAge))
+	}
+	if db.readOnly != nil || db.log.size == 0 {
+		return nil
 	}
 	return db.log.Sync()
 }
@@ -283,7 +346,7 @@ func (db *DB) closeFiles() error {
 	if db.main == nil {
 		return nil
 	}
-	err := errors.Join(db.main.Close(), db.log.Close())
+	err := errors.Join(db.main.Close(), db.log.Close(), db.main.ages.close())
 	db.main, db.log = nil, nil
 	return err
 }
@@ -300,6 +363,10 @@ func (db *DB) Close() error {
 	}
 	if db.conn != nil && db.snapshots == 0 {
 		db.settle() // every commit is safe without it
+		if db.readOnly == nil && db.checkAnchors() == nil {
+			db.Hold(0)
+			db.restoreReserve()
+		}
 	}
 	db.mu.Lock()
 	defer db.mu.Unlock()

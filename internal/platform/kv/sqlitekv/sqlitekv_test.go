@@ -29,7 +29,7 @@ var (
 // Rows that start with "i" stand for the inbox.
 func optionsIn(dir string, disk durable.Disk) Options {
 	return Options{
-		Key: testKey, Disk: disk, BulkDir: filepath.Join(dir, "bulk"), ReservePath: filepath.Join(dir, "reserve"),
+		Key: testKey, Disk: disk, BulkDir: filepath.Join(dir, "bulk"), ReservePath: filepath.Join(dir, "reserve"), AgesPath: filepath.Join(dir, "ages"),
 		Expendable: func(key []byte) bool { return key[0] == 'i' },
 	}
 }
@@ -235,7 +235,9 @@ func TestTheSpaceComesBack(t *testing.T) {
 	t.Parallel()
 	dir := create(t)
 	disk := durabletest.New(t, dir)
-	db, empty := open(t, dir, disk), disk.Used()
+	db := open(t, dir, disk)
+	must(t, errors.Join(db.Commit([]kv.Write{{Key: []byte("first"), Value: []byte{1}}}), db.Erase()))
+	empty := disk.Used()
 	for _, size := range []int{200, 4000, 100_000} {
 		var puts, deletions []kv.Write
 		for i := range 1_000_000 / size {
@@ -289,7 +291,7 @@ func TestASnapshotIsOfOneMomentWhileCommitsGoOn(t *testing.T) {
 		t.Errorf("the snapshot has %d commits, %v", got, err)
 	}
 	db.keepUp()
-	if files, _ := os.ReadDir(db.BulkDir); len(files) != n+1 {
+	if files, _ := os.ReadDir(db.BulkDir); len(files) != 2*(n+1) { // each value has a second copy
 		t.Errorf("%d files are left for %d rows", len(files), n+1)
 	}
 }

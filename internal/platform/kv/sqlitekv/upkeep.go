@@ -2,8 +2,6 @@ package sqlitekv
 
 import (
 	"cmp"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
@@ -15,10 +13,6 @@ const (
 	// A checkpoint follows a commit within this time, or at once when the log is this long.
 	checkpointAfter = 3 * time.Second
 	longLog         = 2 << 20
-
-	// Even deleting takes room. The reserve is given up when something else fills the disk, and
-	// Room never counts the last half of it.
-	reserveSize = 512 << 10
 )
 
 // planUpkeep leaves an idle store with no timer. The caller holds db.writing.
@@ -58,7 +52,13 @@ func (db *DB) Erase() error {
 	if db.main == nil {
 		return errClosed
 	}
-	return db.settle()
+	if err := db.settle(); err != nil {
+		return err
+	}
+	if len(db.intents) > 0 {
+		return db.full()
+	}
+	return db.dropDraft()
 }
 
 // settle leaves all that the store knows in its main file, and the log empty.
@@ -66,20 +66,28 @@ func (db *DB) settle() error {
 	if db.readOnly != nil {
 		return db.readOnly
 	}
-	if report, _ := db.damage.unsaved(); report != nil {
-		db.commit(nil) // it is tried again with every commit
+	if report, _ := db.damage.unsaved(); report != nil || db.behind() {
+		if err := db.commitSomehow(nil); db.main == nil { // otherwise it is tried again with every commit
+			return err
+		}
 	}
 	err := db.salvaging(db.checkpoint)
-	if durable.Full(err) && db.releaseReserve() {
-		err = db.salvaging(db.checkpoint)
+	if durable.Full(err) { // on a file system that never writes in place
+		err = db.withReserve(func() error { return db.salvaging(db.checkpoint) })
 	}
 	return err
 }
 
 // checkpoint empties the log only once its pages are on disk in the main file.
 func (db *DB) checkpoint() error {
+	if db.main == nil {
+		return errClosed
+	}
 	if db.log.size == 0 {
-		if info, err := db.log.Stat(); err != nil || info.Size() == 0 {
+		if err := db.use(func() error { return cmp.Or(db.main.keepPages(db.main.count), db.main.ages.savePages(db.main.count)) }); err != nil {
+			return err
+		}
+		if info, err := db.log.Stat(); err != nil || info.Size() == 0 && db.main.ages.logged == 0 {
 			return err
 		}
 		return db.trimLog()
@@ -93,7 +101,7 @@ func (db *DB) checkpoint() error {
 	}
 	err := run(sqlite3.CHECKPOINT_PASSIVE)
 	if err == nil {
-		err = db.main.Sync()
+		err = db.main.sync()
 	}
 	if err == nil {
 		err = run(sqlite3.CHECKPOINT_TRUNCATE)
@@ -104,44 +112,4 @@ func (db *DB) checkpoint() error {
 	db.logged.Store(0)
 	db.untrimmed = true
 	return db.trimLog()
-}
-
-// makeRoom follows a commit that met a full disk, and reports whether another try is worth it.
-func (db *DB) makeRoom() bool {
-	released := db.releaseReserve()
-	if db.snapshots > 0 || db.log.size == 0 {
-		return released
-	}
-	return db.checkpoint() == nil || released
-}
-
-func (db *DB) releaseReserve() bool {
-	db.reserved.Store(false)
-	return db.ReservePath != "" && db.Disk.Remove(db.ReservePath) == nil
-}
-
-func (db *DB) restoreReserve() {
-	if db.ReservePath == "" || db.holdsReserve() || db.free() < 2*reserveSize {
-		return
-	}
-	db.reserved.Store(durable.Put(db.Disk, db.ReservePath, make([]byte, reserveSize)) == nil)
-}
-
-func (db *DB) holdsReserve() bool {
-	if !db.reserved.Load() {
-		info, err := os.Stat(db.ReservePath)
-		db.reserved.Store(err == nil && info.Size() == reserveSize)
-	}
-	return db.reserved.Load()
-}
-
-func (db *DB) free() int64 { return db.Disk.Free(filepath.Dir(db.path)) }
-
-// Room implements kv.Backend.
-func (db *DB) Room() int64 {
-	room := db.free() - reserveSize/2
-	if db.holdsReserve() {
-		room += reserveSize
-	}
-	return max(room, 0)
 }

@@ -170,9 +170,6 @@ func (f *pagesAsFile) WriteAt(p []byte, at int64) (int, error) {
 func (f *pagesAsFile) Size() (int64, error) { return f.c.pages.pageCount() * pageSize, nil }
 
 func (f *pagesAsFile) Truncate(size int64) error {
-	if size == f.c.pages.pageCount()*pageSize {
-		return nil
-	}
 	_, err := f.c.note(0, f.c.pages.keepPages(size/pageSize))
 	return err
 }

@@ -1,0 +1,98 @@
+package devicedir
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/platform/box"
+	"tideline.example/driftwood/internal/platform/kv"
+	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
+	"tideline.example/driftwood/internal/protocol/host"
+)
+
+func (h *held) mailOptions() sqlitekv.Options {
+	return sqlitekv.Options{
+		Key: box.Derive(h.key[:], "mail"), Disk: h.Disk, BulkDir: h.path(bulkDir), ReservePath: h.path(reserveFile),
+		AgesPath: h.path(agesFile), Expendable: rows.Expendable, Repair: repair,
+	}
+}
+
+// markRewound tells the device's next start that the store is not as its last run left it.
+func markRewound(mail kv.Backend, how rows.Rewind) error {
+	return mail.Commit([]kv.Write{{Key: how.Key(), Value: []byte{1}}})
+}
+
+// openMail never makes an empty store, which would pass for an outbox with nothing left to do.
+func (h *held) openMail() (*sqlitekv.DB, error) {
+	mail, err := sqlitekv.Open(h.path(mailFile), h.mailOptions())
+	return mail, adviseOnMail(err)
+}
+
+func adviseOnMail(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, kv.ErrDamaged) {
+		return fmt.Errorf("%w\nTo go on with an empty inbox and outbox, move %s away and join with the same pass again", err, mailFile)
+	}
+	return err
+}
+
+// repair follows damage that may have cost any row.
+func repair(salvaged *sqlitekv.DB) error {
+	err := withStore(salvaged, func(store host.Store) { salvaged.NoteLost(rows.Missing(store, sqlitekv.MostReported), true) })
+	return cmp.Or(err, markRewound(salvaged, rows.Salvaged))
+}
+
+// removeStores removes all of the store, and of any draft of one, but for mailFile itself.
+func (f Folder) removeStores() (err error) {
+	names := []string{mailFile + sqlitekv.LogSuffix, agesFile, reserveFile}
+	for _, draft := range []string{mailFile + draftSuffix, mailFile + sealedSuffix, mailFile + sealedSuffix + draftSuffix} {
+		names = append(names, draft, draft+sqlitekv.LogSuffix)
+	}
+	for _, name := range names {
+		if f.has(name) {
+			err = errors.Join(err, unlessAbsent(f.disk().Remove(f.path(name))))
+		}
+	}
+	return errors.Join(err, f.emptyDir(bulkDir, f.disk().Remove), f.disk().SyncDir(f.Dir))
+}
+
+func unlessAbsent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// withStore runs some of a device's own code on a store that no device has open, and commits what it writes.
+func withStore(mail kv.Backend, use func(host.Store)) error {
+	lent := &lentStore{Backend: mail}
+	store := kv.New(lent, lent)
+	lent.Do(func() { use(store) })
+	return cmp.Or(store.Close(), lent.unread, lent.unwritten)
+}
+
+// A lentStore is the loop and the backend of withStore.
+type lentStore struct {
+	kv.Backend
+	loop              sync.Mutex
+	unread, unwritten error
+}
+
+func (l *lentStore) Do(f func()) bool {
+	l.loop.Lock()
+	defer l.loop.Unlock()
+	f()
+	return true
+}
+
+func (l *lentStore) Commit(writes []kv.Write) error {
+	l.unwritten = l.Backend.Commit(writes)
+	return l.unwritten
+}
+
+func (l *lentStore) Later(f func()) { f() }
+func (l *lentStore) Fail(err error) { l.unread = err }
+func (l *lentStore) Close() error   { return nil }

@@ -1,0 +1,218 @@
+package sqlitekv
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tideline.example/driftwood/internal/platform/durable"
+	"tideline.example/driftwood/internal/platform/kv"
+)
+
+// A write that the disk loses, or a copy that is made while the store changes, leaves pages that are each
+// sound, but of different moments. So the logs are numbered, and every frame and page bears the number
+// of its log as its age. A file beside the store lists the age that each page should have.
+//
+// That file is sectors of numbers, each with a checksum. The first has the present log's age and length,
+// and the others have the pages. It holds no secret, and what it lacks is read from the pages again.
+const (
+	sectorSize    = 512
+	agesPerSector = sectorSize/4 - 1
+	anyAge        = math.MaxUint32 // of a page that could not be read
+)
+
+var errOtherAge = errors.New("it is from another moment than the rest of the store")
+
+type ages struct {
+	disk durable.Disk
+	path string // empty if no ages are kept, and all are zero
+	file durable.File
+
+	now    uint32 // of the present log
+	used   bool   // a page has that age already, so the next log needs another
+	logged int64  // the log was this long after a sync, so less is damage and not a torn write
+	unsure bool   // the file may not have those, and no log may grow until it has
+
+	pages   []uint32
+	unsaved map[int]bool // sectors of pages
+}
+
+func parseSector(data []byte, number int) []uint32 {
+	if len(data) < (number+1)*sectorSize {
+		return nil
+	}
+	data = data[number*sectorSize:][:sectorSize]
+	values := make([]uint32, agesPerSector+1)
+	binary.Decode(data, binary.BigEndian, values)
+	if values[agesPerSector] != sectorSum(data[:sectorSize-4], number) {
+		return nil
+	}
+	return values[:agesPerSector]
+}
+
+func sectorSum(data []byte, number int) uint32 {
+	return crc32.Update(uint32(number), crc32.IEEETable, data)
+}
+
+func (a *ages) writeSector(number int, values []uint32) (err error) {
+	if a.file == nil {
+		if a.file, err = a.disk.Open(a.path, os.O_WRONLY|os.O_CREATE); err != nil {
+			return err
+		}
+		a.disk.SyncDir(filepath.Dir(a.path)) // without its name the file is only made again
+	}
+	data := make([]byte, sectorSize-4, sectorSize)
+	binary.Encode(data, binary.BigEndian, values)
+	_, err = a.file.WriteAt(binary.BigEndian.AppendUint32(data, sectorSum(data, number)), int64(number)*sectorSize)
+	return err
+}
+
+// load reads the file, and fills in what that lacks from the main file and the log's header. It reports
+// whether the log has been checkpointed already, and whether it is newer than the file.
+func (a *ages) load(main *mainFile, log *logFile) (consumed, ahead bool) {
+	if a.path == "" {
+		return false, false
+	}
+	data, _ := os.ReadFile(a.path)
+	if log.headed && log.age == 0 {
+		data = nil // an earlier release has had the store since
+	}
+	a.unsaved, a.unsure = make(map[int]bool), true
+	newest := uint32(0)
+	for sector := 1; int64(len(a.pages)) < main.count; sector++ {
+		values := parseSector(data, sector)
+		if values == nil {
+			values, a.unsaved[sector] = main.readAges(int64(len(a.pages))+1, agesPerSector), true
+		}
+		a.pages = append(a.pages, values...)
+	}
+	for _, age := range a.pages {
+		if age != anyAge {
+			newest = max(newest, age)
+		}
+	}
+	head := parseSector(data, 0)
+	switch {
+	case head == nil && log.age > 0:
+		a.now = log.age
+	case head == nil:
+		a.now = newest + 1
+	case log.age > head[0]:
+		a.now, ahead = log.age, true
+	default:
+		a.now, a.logged, a.unsure = head[0], int64(head[1])<<32|int64(head[2]), false
+		consumed = log.headed && log.age < a.now
+	}
+	a.used = newest >= a.now || log.age == a.now
+	return consumed, ahead
+}
+
+// of is the age that a page should have.
+func (a *ages) of(page int64) uint32 {
+	if page > int64(len(a.pages)) {
+		return anyAge
+	}
+	return a.pages[page-1]
+}
+
+func (a *ages) check(page int64, age uint32) error {
+	if want := a.of(page); want != anyAge && want != age {
+		return kv.Damaged(fmt.Errorf("page %d: %w", page, errOtherAge))
+	}
+	return nil
+}
+
+// renew notes that a page is being written.
+func (a *ages) renew(page int64) {
+	if a.path == "" {
+		return
+	}
+	for int64(len(a.pages)) < page {
+		a.pages = append(a.pages, make([]uint32, agesPerSector)...)
+	}
+	a.pages[page-1], a.used = a.now, true
+	a.unsaved[int((page-1)/agesPerSector)+1] = true
+}
+
+// savePages comes after the main file's sync, and before the log is emptied.
+func (a *ages) savePages(count int64) error {
+	if len(a.unsaved) == 0 {
+		return nil
+	}
+	sectors := int((count + agesPerSector - 1) / agesPerSector)
+	for _, sector := range slices.Sorted(maps.Keys(a.unsaved)) {
+		if sector > sectors {
+			break
+		}
+		if err := a.writeSector(sector, a.pages[(sector-1)*agesPerSector:][:agesPerSector]); err != nil {
+			return err
+		}
+	}
+	if a.file == nil {
+		return nil
+	}
+	if err := errors.Join(a.file.Truncate(int64(sectors+1)*sectorSize), a.file.Sync()); err != nil {
+		return err
+	}
+	clear(a.unsaved)
+	return nil
+}
+
+func (a *ages) writeHead() error {
+	return a.writeSector(0, []uint32{a.now, uint32(a.logged >> 32), uint32(a.logged)})
+}
+
+// noteLogged follows a commit. It needs no sync, since an earlier length is no lie.
+func (a *ages) noteLogged(size int64) {
+	if a.path != "" {
+		a.logged = size
+		a.writeHead()
+	}
+}
+
+// noteTrim comes before the log is cut to a size.
+func (a *ages) noteTrim(size int64) error {
+	if a.path == "" {
+		return nil
+	}
+	if size == 0 && a.used {
+		a.now, a.used, a.unsure = a.now+1, false, true
+	}
+	if size < a.logged {
+		a.logged, a.unsure = size, true
+	}
+	if !a.unsure {
+		return nil
+	}
+	err := a.writeHead()
+	if err == nil {
+		err = a.file.Sync()
+	}
+	a.unsure = err != nil
+	return err
+}
+
+func (a *ages) close() error {
+	if a.file == nil {
+		return nil
+	}
+	return a.file.Close()
+}
+
+// forgetAges is for a main file that takes another's place.
+func (db *DB) forgetAges() error {
+	if db.AgesPath == "" {
+		return nil
+	}
+	if err := db.Disk.Remove(db.AgesPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return db.Disk.SyncDir(db.dir())
+}
