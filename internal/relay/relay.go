@@ -149,14 +149,11 @@ func New(config Config) (*Relay, error) {
 	if err := r.mail.Load(); err != nil {
 		return nil, err
 	}
-	r.claims, err = claims.Load(claims.Config{
-		Node: r.node, Mesh: r.mesh, Cards: r.cards, Mail: r.mail, Files: config.Files, Key: config.Key,
-		Ready: r.replicator.Ready, Serving: r.ingress.Serving, Reply: r.owner.Reply, Confirmed: r.replicator.BlobsConfirmed,
+	r.claims = claims.Load(claims.Config{
+		Node: r.node, Mesh: r.mesh, Cards: r.cards, Mail: r.mail, Stamps: r.stamps, Files: config.Files, Key: config.Key,
+		Ready: r.replicator.Ready, Settled: r.replicator.Settled, Serving: r.ingress.Serving, Reply: r.owner.Reply, Confirmed: r.replicator.BlobsConfirmed,
 		OfferLetter: r.replicator.OfferAgain, Leeway: r.replicator.Leeway,
 	})
-	if err != nil {
-		return nil, err
-	}
 	r.replicator.Include(r.claims)
 	r.adopt()
 	r.housekeepLater()

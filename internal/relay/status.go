@@ -20,13 +20,13 @@ func (r *Relay) Status() wire.Status {
 		QueuedBytes:   bytes,
 		CopiedDevices: int64(r.deviceStamps.Copies()),
 		Cards:         int64(r.cards.Count()),
-		Room:          max(n.Store.Room(), 0),
+		Room:          max(min(n.Store.Room(), r.claims.Blobs().Room()), 0),
 		WaitingFor:    r.replicator.WaitingFor(),
 		OnLostStores:  r.replicator.OnLostStores(),
 		Unreachable:   r.mesh.Unreachable(),
 		HandedOver:    r.replicator.HandedOver(),
 		Mended:        r.replicator.Mended(),
-		LostStore:     r.stamps.LostSince(),
+		LostStore:     r.stamps.LastLoss(),
 		Copied:        r.stamps.Copied(),
 		LacksRecords:  n.Seated() && !r.cards.CompleteOnDisk(),
 		Spares:        r.countSpares(),
@@ -34,15 +34,27 @@ func (r *Relay) Status() wire.Status {
 	}
 }
 
+// LookedStatus is Status once the relay has looked whether its files are still there.
+func (r *Relay) LookedStatus(done func(wire.Status)) {
+	r.claims.Blobs().Look(func() { done(r.Status()) })
+}
+
+// MayLackAVolume reports whether the relay has started without its store, or without files that it had.
+func (r *Relay) MayLackAVolume() bool { return r.stamps.StoreLost() || r.claims.StartedWithoutFiles() }
+
 // answerStatus answers once all that the link sent before is on disk.
 func (r *Relay) answerStatus(c *mesh.Contact) {
 	r.mesh.Enqueue(c, 0, func(done func()) {
-		// The operator's desk keeps stamps too, for when a whole cell goes back together.
-		if current, ok := r.stamps.Current(); ok {
-			c.Send(&wire.OwnStamp{Stamp: current})
-		}
-		status := r.Status()
-		r.mesh.AnswerOnDisk(c, &status)
-		done()
+		r.LookedStatus(func(status wire.Status) {
+			// The operator's desk keeps stamps too, for when a whole cell goes back together.
+			if current, ok := r.stamps.Current(); ok {
+				c.Send(&wire.OwnStamp{Stamp: current})
+			}
+			r.mesh.AnswerOnDisk(c, &status)
+			done()
+		})
 	})
 }
+
+// BlobTrouble says why the relay cannot take blobs, or is nil.
+func (r *Relay) BlobTrouble() error { return r.claims.Blobs().Trouble() }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -83,7 +84,18 @@ func syncAndClose(file vfs.File, err error) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(file.Sync(), file.Close())
+	defer file.Close()
+	defer dropCache(file)
+	return file.Sync()
+}
+
+// Room implements host.Files. It is ample until the folder is made, and on a file system that cannot say.
+func (d Dir) Room() int64 {
+	usage, err := d.FS.GetDiskUsage(d.Path)
+	if err != nil || usage.TotalBytes == 0 {
+		return math.MaxInt64
+	}
+	return int64(usage.AvailBytes)
 }
 
 // Remove implements host.Files.

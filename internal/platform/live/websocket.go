@@ -25,7 +25,7 @@ const maxHeaderBytes = 16 << 10
 // dialWebSocket returns the socket of a WebSocket that it opens on an HTTPS session.
 func dialWebSocket(ctx context.Context, web session, address string) (*socket, error) {
 	client := &http.Client{
-		Transport:     oneExchange{stream{web.socket, web.tls}},
+		Transport:     oneExchange{&frameGuard{Conn: stream{web.socket, web.tls}}},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	ws, _, err := websocket.Dial(ctx, "https://"+strings.TrimSuffix(address, ":443")+"/", &websocket.DialOptions{HTTPClient: client})
@@ -39,18 +39,22 @@ func inside(ws *websocket.Conn, carrier *socket) *socket {
 	conn := egress.Carried{Conn: websocket.NetConn(context.Background(), ws, websocket.MessageBinary), Carrier: carrier}
 	s := newSocket(conn, new(counters), new(account)) // the carrier counts the bytes
 	s.source = carrier.source
+	go func() {
+		<-carrier.gone
+		ws.CloseNow() // or its memory is never freed
+	}()
 	return s
 }
 
 // oneExchange is an http.RoundTripper on a connection that is already open.
-type oneExchange struct{ conn net.Conn }
+type oneExchange struct{ conn *frameGuard }
 
 func (e oneExchange) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err := request.Write(e.conn); err != nil {
 		return nil, err
 	}
 	// We speak first inside the WebSocket, so the buffer swallows nothing.
-	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(e.conn, maxHeaderBytes)), request)
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(e.conn.Conn, maxHeaderBytes)), request)
 	if err != nil {
 		return nil, err
 	}
@@ -77,8 +81,9 @@ func acceptWebSocket(conn net.Conn, carrier *socket) (*socket, http.Header, erro
 	if err != nil {
 		return nil, nil, err
 	}
-	w := &upgrade{conn: conn, header: make(http.Header), buffers: bufio.NewReadWriter(in, bufio.NewWriter(conn))}
-	if !strings.EqualFold(request.Header.Get("Upgrade"), "websocket") {
+	w := &upgrade{conn: &frameGuard{Conn: conn}, header: make(http.Header), buffers: bufio.NewReadWriter(in, bufio.NewWriter(conn))}
+	// A caller must wait for the answer, and frames that came sooner would pass the guard.
+	if !strings.EqualFold(request.Header.Get("Upgrade"), "websocket") || in.Buffered() > 0 {
 		w.WriteHeader(http.StatusNotFound)
 		return nil, nil, errNoWebSocket
 	}

@@ -3,12 +3,12 @@
 //
 // A Copy lives while it has users: claims, and senders that stage it (stage.go). It is filled by its
 // sender or from other relays (sources.go), and read by whoever names it (readers.go). Every chunk is
-// checked on its way in and on its way out, so nobody has to be trusted with one.
+// checked on its way in and on its way out, so nobody has to be trusted with one. A file that fails is kept
+// (doubt.go), and so is one that no row names, until the store is known to be whole.
 package blobstore
 
 import (
-	"encoding/hex"
-	"fmt"
+	"container/list"
 	"maps"
 	"slices"
 
@@ -18,6 +18,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
 
@@ -25,8 +26,12 @@ import (
 type Observer interface {
 	// BlobSynced says that a whole blob is on disk.
 	BlobSynced(wire.Blob)
-	// BlobDamaged says that it no longer is.
-	BlobDamaged(wire.Blob)
+	// BlobFailed says that it may no longer be.
+	BlobFailed(wire.Blob)
+	// ListingChanged follows a change in Unlisted.
+	ListingChanged()
+	// GiveUpRoom asks for the release of blobs that are owed to nobody, and returns their size.
+	GiveUpRoom(bytes int64) int64
 }
 
 // A Store is all of a relay's copies.
@@ -38,56 +43,82 @@ type Store struct {
 	reserve  int64 // of the disk, for letters
 
 	copies     map[wire.Blob]*Copy
-	bytes      int64 // in their files
-	found      map[string]int64
+	bytes      int64               // in their files
+	strays     map[wire.Blob]int64 // the files that were found at the start, and not known to be whole
+	jobs       list.List           // when each that is on the disk, or waits for it, was begun
 	readers    map[wire.Blob][]*reader
 	links      map[*mesh.Contact]*link
 	sources    map[uint64]*source // by handle
 	lastHandle uint64
 	stages     map[roster.Key][]*stage // by sender, the oldest first
 	ration     pace.Account            // see shed.go
-	rounds     int                     // of housekeeping
+	started    bool
+	turns
+	rooms
+	patrol
 }
 
 // A link is the transfers that the other end of a link has opened, by its handles.
 type link struct {
 	readers map[uint64]*reader
 	uploads map[uint64]*upload
+	line
 }
 
-// Open lists the files. The caller must Use every copy that it needs, and then call Sweep.
-func Open(n *node.Node, links *mesh.Mesh, files host.Files, reserve int64, observer Observer) (*Store, error) {
-	found, err := files.Sizes()
+// Open lists the files. The caller must Use every copy that it needs, and then call Start. A folder that
+// cannot be listed passes for empty: each promised file is then tried until it can be read.
+func Open(n *node.Node, links *mesh.Mesh, files host.Files, reserve int64, observer Observer) *Store {
+	found, err := listBlobs(files)
 	if err != nil {
-		return nil, fmt.Errorf("listing the blobs: %w", err)
+		n.Log.Error("the folder of attachments cannot be read", "error", err)
 	}
-	return &Store{
-		node: n, mesh: links, files: files, observer: observer, reserve: reserve, found: found,
+	s := &Store{
+		node: n, mesh: links, files: files, observer: observer, reserve: reserve, strays: found,
 		copies: make(map[wire.Blob]*Copy), readers: make(map[wire.Blob][]*reader), links: make(map[*mesh.Contact]*link),
 		sources: make(map[uint64]*source), stages: make(map[roster.Key][]*stage),
-	}, nil
+	}
+	s.scrubAt = n.Host.Now() + timers.ScrubRest/12
+	s.unlisted = err != nil
+	return s
 }
 
-// Sweep ends the start. It checks the files that were still being written, and removes those that
-// nothing needs.
-func (s *Store) Sweep() {
+// Start checks the files that are not known to be whole.
+func (s *Store) Start() {
 	s.loadStages()
 	for _, c := range s.inOrder() {
-		if size, exists := s.found[c.name]; exists && !c.synced {
-			c.recover(size)
+		if !c.synced && (c.promised || c.isStray()) {
+			c.checkNow()
 		}
-		delete(s.found, c.name)
 	}
-	for _, name := range slices.Sorted(maps.Keys(s.found)) {
-		s.files.Remove(name) // the next start tries again
+	s.started = true
+}
+
+// Sweep removes the files that nothing names. The caller must know that the store is whole: one that is new,
+// or went back, does not name all that the relay has promised.
+func (s *Store) Sweep() {
+	const aTurn = 1024
+	strays := slices.SortedFunc(maps.Keys(s.strays), compareBlobs)
+	for _, b := range strays[:min(len(strays), aTurn)] {
+		delete(s.strays, b)
+		s.Use(b).Release()
 	}
-	s.found = nil
+}
+
+// offLoop runs work on the files.
+func (s *Store) offLoop(work, done func()) {
+	job := s.jobs.PushBack(s.node.Host.Now())
+	s.node.Host.InLane(host.FileLane, work, func() {
+		s.jobs.Remove(job)
+		done()
+	})
 }
 
 // inOrder lists the copies so that a simulation replays exactly.
 func (s *Store) inOrder() []*Copy {
-	return slices.SortedFunc(maps.Values(s.copies), func(a, b *Copy) int { return compareBlobs(a.cursor.Blob, b.cursor.Blob) })
+	return slices.SortedFunc(maps.Values(s.copies), compareCopies)
 }
+
+func compareCopies(a, b *Copy) int { return compareBlobs(a.cursor.Blob, b.cursor.Blob) }
 
 func compareBlobs(a, b wire.Blob) int {
 	if order := slices.Compare(a.ID[:], b.ID[:]); order != 0 {
@@ -96,15 +127,15 @@ func compareBlobs(a, b wire.Blob) int {
 	return int(a.Size - b.Size)
 }
 
-// FileName has the size in it, or a claim that lies about that could spoil the true blob.
-func FileName(b wire.Blob) string { return fmt.Sprintf("%s-%d", hex.EncodeToString(b.ID[:]), b.Size) }
-
 // Use returns a blob's copy, which may be empty. Release must follow.
 func (s *Store) Use(b wire.Blob) *Copy {
 	c := s.copies[b]
 	if c == nil {
 		c = &Copy{store: s, name: FileName(b), cursor: blob.Cursor{Blob: b}}
 		s.copies[b] = c
+		if s.started && c.isStray() {
+			c.checkNow()
+		}
 	}
 	c.users++
 	return c
@@ -113,21 +144,10 @@ func (s *Store) Use(b wire.Blob) *Copy {
 // Usage counts the copies and their bytes.
 func (s *Store) Usage() (copies int, bytes int64) { return len(s.copies), s.bytes }
 
-// RoomFor says whether the disk can take one more blob, and still leave letters their room.
-func (s *Store) RoomFor(b wire.Blob) wire.Reason {
-	disk := s.node.Store
-	if disk.Failing() != nil || s.copies[b] == nil && disk.Room() < 2*s.reserve+b.Size {
-		return wire.DiskFull
-	}
-	return wire.None
-}
-
-func (s *Store) mayWrite() bool { return s.node.Store.Room() >= s.reserve*3/2 }
-
 func (s *Store) linkOf(c *mesh.Contact) *link {
 	l := s.links[c]
 	if l == nil {
-		l = &link{readers: make(map[uint64]*reader), uploads: make(map[uint64]*upload)}
+		l = &link{readers: make(map[uint64]*reader), uploads: make(map[uint64]*upload), line: line{contact: c}}
 		s.links[c] = l
 	}
 	return l
@@ -142,7 +162,7 @@ func (s *Store) TakeChunks(from *mesh.Contact, f *wire.Chunks) {
 	}
 }
 
-// Housekeep forgets closed links and old stages, and now and then looks for files that have gone.
+// Housekeep forgets closed links and old stages, and looks for files that are gone or damaged.
 func (s *Store) Housekeep() {
 	for c, l := range s.links {
 		if c.Closed() {
@@ -156,22 +176,7 @@ func (s *Store) Housekeep() {
 		}
 	}
 	s.expireStages()
-	const lookEvery = 6
-	s.rounds++
-	if s.rounds%lookEvery == 0 && len(s.copies) > 0 {
-		s.lookForLosses()
-	}
-}
-
-func (s *Store) lookForLosses() {
-	synced := slices.DeleteFunc(s.inOrder(), func(c *Copy) bool { return !c.synced })
-	var sizes map[string]int64
-	var err error
-	s.node.Host.Background(func() { sizes, err = s.files.Sizes() }, func() {
-		for _, c := range synced {
-			if err == nil && c.synced && sizes[c.name] < fileSize(c.cursor.Blob) {
-				c.discard(errMissing)
-			}
-		}
-	})
+	s.endIdleBookings()
+	s.Look(func() {})
+	s.scrub()
 }

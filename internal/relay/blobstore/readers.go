@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"container/list"
 	"maps"
 	"slices"
 	"time"
@@ -17,8 +18,6 @@ import (
 const (
 	deviceReaders = 512
 	relayReaders  = 1 << 14
-	// mostBacklog keeps the queue short that letters and receipts find on the same link.
-	mostBacklog = 128 << 10
 )
 
 // A reader is one transfer from this relay.
@@ -28,10 +27,11 @@ type reader struct {
 	blob        wire.Blob
 	next, until int
 	run         int
-	answered    bool // since it was opened
-	toldOf      int  // the most chunks that it has been told are here
-	waitedUntil int  // it was granted the chunks before this one while they were not here
-	busy        bool
+	answered    bool          // since it was opened
+	toldOf      int           // the most chunks that it has been told are here
+	waitedUntil int           // it was granted the chunks before this one while they were not here
+	busy        bool          // its chunks are being read
+	place       *list.Element // in its link's line, while it waits for that
 	stopped     bool
 	dueAt       time.Duration // by when it must ask again, since it has been sent or offered chunks; or zero
 }
@@ -65,7 +65,9 @@ func (s *Store) Fetch(from *mesh.Contact, f *wire.Fetch) {
 
 func (s *Store) stopReader(r *reader) {
 	r.stopped = true
-	delete(s.links[r.contact].readers, r.handle)
+	l := s.links[r.contact]
+	l.leave(r)
+	delete(l.readers, r.handle)
 	s.readers[r.blob] = slices.DeleteFunc(s.readers[r.blob], func(other *reader) bool { return other == r })
 	if len(s.readers[r.blob]) == 0 {
 		delete(s.readers, r.blob)
@@ -80,15 +82,20 @@ func (s *Store) AskedOn(b wire.Blob, link *mesh.Contact) bool {
 	})
 }
 
-// serve sends a reader what it has granted, or tells it why not.
+// readable is how many chunks of a blob can be read.
+func (s *Store) readable(b wire.Blob) int {
+	if c := s.copies[b]; c != nil {
+		return c.written
+	}
+	return 0
+}
+
+// serve puts a reader in line for what it has granted, or tells it why not.
 func (s *Store) serve(r *reader) {
 	if r.busy || r.stopped || r.contact.Closed() {
 		return
 	}
-	c, have := s.copies[r.blob], 0
-	if c != nil {
-		have = c.written
-	}
+	have := s.readable(r.blob)
 	if r.next >= have {
 		r.waitedUntil = r.until
 	} else if r.dueAt == 0 {
@@ -102,32 +109,25 @@ func (s *Store) serve(r *reader) {
 		s.node.Counters.Refused[wire.Busy]++
 		r.until, r.answered = r.next, false
 	}
-	switch until := min(r.until, have, r.next+readChunks); {
-	case until <= r.next:
-		if !r.answered || have > r.next && r.toldOf <= r.next {
-			r.answered, r.toldOf = true, have
-			r.contact.Send(&wire.Chunks{Handle: r.handle, Have: have, Wait: wait})
-		}
-	case r.contact.Link().Backlog() > mostBacklog:
-		r.busy = true
-		s.node.Host.After(timers.CrowdedLink, func() {
-			r.busy = false
-			s.serve(r)
-		})
-	default:
-		s.read(r, c, until)
+	if min(r.until, have) > r.next {
+		s.joinLine(r)
+	} else if !r.answered || have > r.next && r.toldOf <= r.next {
+		r.answered, r.toldOf = true, have
+		r.contact.Send(&wire.Chunks{Handle: r.handle, Have: have, Wait: wait})
 	}
 }
 
-func (s *Store) read(r *reader, c *Copy, until int) {
+// read sends a reader its next chunks, of which there must be some.
+func (s *Store) read(r *reader, done func()) {
 	var run blob.Run
 	var err error
-	from, era := r.next, c.era
+	c := s.copies[r.blob]
+	from, until, era := r.next, min(r.until, c.written, r.next+readChunks), c.era
 	r.busy = true
-	s.node.Host.Background(func() { run, err = readRun(s.files, c.name, r.blob, from, until) }, func() {
+	s.offLoop(func() { run, err = readRun(s.files, r.blob, from, until) }, func() {
 		r.busy = false
 		if err != nil && c.era == era {
-			c.discard(err)
+			c.doubt(err)
 		}
 		for err == nil && !r.stopped && r.next < min(until, r.until) {
 			f := run.Frame(r.handle, r.next, min(r.next+r.run, until, r.until))
@@ -139,5 +139,6 @@ func (s *Store) read(r *reader, c *Copy, until int) {
 			r.contact.Send(f)
 		}
 		s.serve(r)
+		done()
 	})
 }

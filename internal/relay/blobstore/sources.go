@@ -183,7 +183,7 @@ func (c *Copy) reviewSources() {
 		return
 	}
 	for _, src := range c.sources {
-		if (gained == 0 || gained < briskGain && src.whole) && c.store.mayWrite() && c.ask(src) {
+		if (gained == 0 || gained < briskGain && src.whole) && !src.open() && c.mayWrite() && c.ask(src) {
 			break
 		}
 	}

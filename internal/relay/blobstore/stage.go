@@ -134,7 +134,7 @@ func (s *Store) Unstage(from *mesh.Contact, f *wire.Unstage) {
 }
 
 func (s *Store) expireStages() {
-	now, cramped := s.node.Host.Clock().Wall, !s.mayWrite()
+	now, cramped := s.node.Host.Clock().Wall, s.spare(s.reserve*3/2) < 0
 	for _, sender := range slices.SortedFunc(maps.Keys(s.stages), func(a, b roster.Key) int { return bytes.Compare(a[:], b[:]) }) {
 		for _, st := range slices.Clone(s.stages[sender]) {
 			life := timers.StagedPart
@@ -172,7 +172,7 @@ func (s *Store) takeUpload(from *mesh.Contact, f *wire.Chunks) {
 	taken := c.add(f)
 	if !taken && !u.rewound {
 		answer := &wire.Staged{Handle: u.handle, Have: c.cursor.Have, Rewind: true}
-		if !s.mayWrite() {
+		if !c.mayWrite() {
 			answer.Refused = wire.DiskFull
 		}
 		from.Send(answer)

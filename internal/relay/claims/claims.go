@@ -2,8 +2,8 @@
 //
 // A claim is admitted when its blob fits the quotas (quota.go), and held once the whole blob is synced
 // and the relay has the claim's letter or that letter's ack. Only a held claim earns a receipt
-// (offers.go) or is handed on (custody.go). It ends with its recipient's ack (acks.go), which is
-// kept (keptacks.go) and handed on (handacks.go).
+// (offers.go) or is handed on (custody.go). It ends with its recipient's ack (acks.go), even if its
+// file fails (short.go). The ack is kept (keptacks.go) and handed on (handacks.go).
 //
 // A claim pins its letter's segment. So it is owned, moved, set aside and purged with that mailbox.
 package claims
@@ -24,23 +24,26 @@ import (
 	"tideline.example/driftwood/internal/relay/mailstore"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/internal/relay/stamps"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
 
 // Config is what a Table works with.
 type Config struct {
-	Node  *node.Node
-	Mesh  *mesh.Mesh
-	Cards *cards.Directory
-	Mail  *mailstore.Store
-	Files host.Files
-	Key   ed25519.PrivateKey
+	Node   *node.Node
+	Mesh   *mesh.Mesh
+	Cards  *cards.Directory
+	Mail   *mailstore.Store
+	Stamps *stamps.Watch
+	Files  host.Files
+	Key    ed25519.PrivateKey
 
 	Ready       func() bool                      // the relay has caught up (rule 11)
 	Serving     func(name string) *mesh.Contact  // the link on which a name is given its mail, or nil
 	Reply       func(node.Origin, wire.Frame)    // sends an answer towards a device
 	Confirmed   func(*mesh.Peer)                 // a peer has all that it was owed when its courier restarted
+	Settled     func() bool                      // others have confirmed what the relay holds, and so have checked its stamp
 	OfferLetter func(*mesh.Peer, wire.SegmentID) // a peer lacks a claim's letter, which it may have had before
 	Leeway      func(*mesh.Contact) int64        // multiplies the room for what a link hands in
 }
@@ -63,13 +66,16 @@ type Table struct {
 	acks       ackPost
 	acksSwept  []byte // the row at which the sweep of old acks goes on
 
-	startedShort bool
+	promised int // claims that are held or short
+	everHeld uint64
+	shortfall
 }
 
 type claim struct {
 	wire.Claim
 	held      bool
-	offeredAt time.Time
+	short     bool      // it was held, and its file has failed
+	offeredAt time.Time // or when it fell short
 
 	id      wire.ClaimID
 	order   uint64
@@ -85,9 +91,12 @@ type claim struct {
 
 func (c *claim) Code(coder *wire.Coder) {
 	c.Claim.Code(coder)
-	coder.Flags(&c.held)
+	coder.Flags(&c.held, &c.short)
 	coder.Time(&c.offeredAt)
 }
+
+// promised reports whether the relay may have given a receipt for the claim.
+func (c *claim) promised() bool { return c.held || c.short }
 
 type index[K comparable] map[K][]*claim
 
@@ -101,17 +110,14 @@ func (x index[K]) remove(key K, c *claim) {
 }
 
 // Load reads the claims, and opens their blobs. The mail must be loaded first.
-func Load(config Config) (*Table, error) {
+func Load(config Config) *Table {
 	t := &Table{
 		Config: config, pairs: proof.NewPairs(config.Key, 1<<10), quotas: newQuotas(config.Mail.Limits()),
 		claims: make(map[wire.ClaimID]*claim), byBlob: make(index[wire.Blob]), bySegment: make(index[wire.SegmentID]), byRecipient: make(index[roster.Key]),
 		couriers: make(map[*mesh.Peer]*courier), recipients: make(map[roster.Key]*recipient), refused: recent.New[wire.ClaimID, *claim](1 << 10),
 	}
-	var err error
-	t.blobs, err = blobstore.Open(t.Node, t.Mesh, t.Files, t.limits.DiskReserve, t)
-	if err != nil {
-		return nil, err
-	}
+	t.short = make(map[*claim]bool)
+	t.blobs = blobstore.Open(t.Node, t.Mesh, t.Files, t.limits.DiskReserve, t)
 	t.loadAckNames()
 	record.Each(t.Node.Store, node.ClaimTable, func(_, value []byte) {
 		c := new(claim)
@@ -119,22 +125,34 @@ func Load(config Config) (*Table, error) {
 		t.enter(c)
 		t.charge(c, true)
 	})
-	for _, c := range t.inOrder() {
-		if c.held && !c.copy.WasSynced() {
-			t.startedShort = true
-			t.unhold(c)
+	promised := slices.DeleteFunc(t.inOrder(), func(c *claim) bool { return !c.promised() })
+	for _, c := range promised {
+		c.copy.Promised(c.held)
+	}
+	for _, c := range promised {
+		t.startedWithoutFiles = t.startedWithoutFiles || c.copy.Absent()
+		if c.short {
+			t.short[c] = true
+		} else if !c.copy.Synced() {
+			t.fallShort(c)
 		}
 	}
-	t.blobs.Sweep()
+	t.promised = len(promised)
+	t.blobs.Start()
 	for _, c := range t.inOrder() {
 		t.tryToHold(c)
 	}
+	t.followShortfall()
 	t.Mail.Pin(t)
-	return t, nil
+	t.Stamps.Include(t)
+	return t
 }
 
 // Blobs is the store of the claims' blobs.
 func (t *Table) Blobs() *blobstore.Store { return t.blobs }
+
+// Promised implements stamps.Claims.
+func (t *Table) Promised() (now int, ever uint64) { return t.promised, t.everHeld }
 
 func (t *Table) inOrder() []*claim {
 	return slices.SortedFunc(maps.Values(t.claims), func(a, b *claim) int { return int(a.order) - int(b.order) })
@@ -158,6 +176,10 @@ func (t *Table) drop(c *claim) {
 	t.byRecipient.remove(c.Recipient, c)
 	t.charge(c, false)
 	t.endLoan(c)
+	if c.promised() {
+		t.promised--
+	}
+	t.endShort(c)
 	c.notice.Stop()
 	t.Node.Store.Delete(record.Key(node.ClaimTable, c.id[:]))
 	c.copy.Release()
@@ -171,25 +193,23 @@ func (t *Table) letterOf(c *wire.Claim) mailstore.LetterState {
 
 // tryToHold checks and holds in one turn of the loop, and so in one transaction.
 func (t *Table) tryToHold(c *claim) {
-	if c.held || !t.Node.Owns(c.To) || c.lent && !t.endLoanIfRoom(c) {
+	if c.held || !c.short && !t.Node.Owns(c.To) || c.lent && !t.endLoanIfRoom(c) {
 		return
 	}
 	c.copy.Sync()
 	if !c.copy.Synced() || t.letterOf(&c.Claim) == mailstore.LetterAbsent {
 		return
 	}
+	if !c.short {
+		t.promised++
+	}
+	t.endShort(c)
 	c.held = true
+	t.everHeld++
 	t.save(c)
 	t.owe(c, t.Mail.OwedTo(c.Segment))
 	t.giveReceipt(c)
 	t.noticeLater(c)
-}
-
-// unhold follows the loss of a blob, which the other owners can make good.
-func (t *Table) unhold(c *claim) {
-	c.held, c.offeredAt = false, t.Node.Host.Clock().Wall
-	t.save(c)
-	t.owe(c, -1)
 }
 
 func (t *Table) state(c *claim) wire.ClaimState {
@@ -209,12 +229,21 @@ func (t *Table) BlobSynced(b wire.Blob) {
 	}
 }
 
-// BlobDamaged implements blobstore.Observer.
-func (t *Table) BlobDamaged(b wire.Blob) {
-	for _, c := range t.byBlob[b] {
-		t.unhold(c)
-		t.fetchFromCell(c, t.Node.Roster().Home(c.To))
+// GiveUpRoom implements blobstore.Observer. What is set aside goes sooner for room, as letters do.
+func (t *Table) GiveUpRoom(bytes int64) (freed int64) {
+	for _, c := range t.inOrder() {
+		if freed >= bytes {
+			break
+		}
+		sharers := t.byBlob[c.Blob]
+		if len(sharers) > 0 && sharers[0] == c && !slices.ContainsFunc(sharers, func(c *claim) bool { return !t.Mail.SetAside(c.Segment) }) {
+			freed += c.Blob.Size
+			for _, sharer := range slices.Clone(sharers) {
+				t.drop(sharer)
+			}
+		}
 	}
+	return freed
 }
 
 func (t *Table) fetchFromCell(c *claim, cell int) {
@@ -246,7 +275,7 @@ func (t *Table) Housekeep() {
 			continue
 		}
 		t.tryToHold(c)
-		if c.held {
+		if c.promised() {
 			t.charge(c, !t.Mail.SetAside(c.Segment))
 			t.owe(c, t.Mail.OwedTo(c.Segment))
 		}
@@ -254,14 +283,18 @@ func (t *Table) Housekeep() {
 	maps.DeleteFunc(t.recipients, func(_ roster.Key, r *recipient) bool { return r.Closed() && t.Serving(r.name) == nil })
 	t.sweepAcks()
 	t.offerAgain()
+	t.followShortfall()
 	t.blobs.Housekeep()
+	if t.Settled() && !t.Stamps.Lost() {
+		t.blobs.Sweep()
+	}
 }
 
 // expired is true of a held claim only once its letter was purged, or dropped as forged.
 func (t *Table) expired(c *claim, now time.Time) bool {
 	switch idle := now.Sub(c.offeredAt).Abs(); {
-	case c.held:
-		return t.letterOf(&c.Claim) == mailstore.LetterAbsent
+	case c.promised():
+		return t.letterOf(&c.Claim) == mailstore.LetterAbsent || c.short && t.Node.Outlived(c.offeredAt)
 	case c.lent && idle > timers.LentLife:
 		return true
 	default:

@@ -17,6 +17,9 @@ import (
 // Rule 9 for claims. Each held claim is owed to the relays of one cell: this relay's, or the one to
 // which its mailbox has moved. A courier offers a peer what it is owed until the peer holds it, and the
 // peer fetches the blobs. A relay is ready without them, but not settled.
+//
+// A short claim is offered too, to learn of its ack or of a whole copy. It holds up nothing here, since the
+// relay says that it lacks mail.
 
 const manifestItems = 256
 
@@ -50,19 +53,18 @@ func (t *Table) Restart(p *mesh.Peer) {
 	}
 	t.couriers[p] = x
 	for _, c := range t.claims {
-		if c.held && t.Mail.OwedTo(c.Segment) == p.Cell() {
-			x.debts[c] = &debt{blocking: true, since: -timers.Round}
+		if c.promised() && t.Mail.OwedTo(c.Segment) == p.Cell() {
+			x.debts[c] = &debt{blocking: c.held, since: -timers.Round}
+			if c.held {
+				x.blocking++
+			}
 		}
 	}
-	x.blocking = len(x.debts)
 	x.startPass()
 }
 
 // Owes implements replicate.Custodian.
 func (t *Table) Owes(p *mesh.Peer) bool { return t.couriers[p] == nil || t.couriers[p].blocking > 0 }
-
-// StartedShort implements replicate.Custodian.
-func (t *Table) StartedShort() bool { return t.startedShort }
 
 // owe follows a change in the cell that must have a claim, which is -1 for none.
 func (t *Table) owe(c *claim, cell int) {
@@ -175,6 +177,8 @@ func (t *Table) TakeHoldings(p *mesh.Peer, f *wire.ClaimHoldings) {
 		case x.debts[c] == nil:
 		case item.State == wire.ClaimAcked:
 			t.acknowledge(c, &item.Ack)
+		case item.State == wire.ClaimHeld && c.short:
+			c.copy.Offered(p.Contact())
 		case item.State == wire.ClaimHeld && f.Version == t.Node.Version():
 			x.settle(c)
 		default:

@@ -1,15 +1,12 @@
 package claims
 
-import (
-	"tideline.example/driftwood/internal/protocol/record"
-	"tideline.example/driftwood/internal/protocol/wire"
-)
+import "tideline.example/driftwood/internal/protocol/record"
 
-// HeldBlob reads a stored claim, which may be nil, for a relay that joins two stores.
-func HeldBlob(row []byte) (b wire.Blob, held bool) {
+// Promises reports whether a stored claim, which may be nil, has been held. It is for a relay that joins two stores.
+func Promises(row []byte) bool {
 	var c claim
 	if row != nil {
 		record.Read(row, &c)
 	}
-	return c.Blob, c.held
+	return c.promised()
 }

@@ -66,6 +66,10 @@ func (t *Table) admit(from node.Origin, terms *wire.Claim, senderCard []byte) (c
 	}
 	if c != nil {
 		t.renew(c)
+		if refused := t.blobs.RoomFor(terms.Blob); refused != wire.None && !c.held {
+			c.origin, c.heard = from, true
+			return nil, 0, refused
+		}
 		return c, home, wire.None
 	}
 	if refused := t.blobs.RoomFor(terms.Blob); refused != wire.None {
@@ -112,7 +116,7 @@ func (t *Table) add(terms *wire.Claim) *claim {
 
 // renew puts off the expiry of a claim that is offered again.
 func (t *Table) renew(c *claim) {
-	if now := t.Node.Host.Clock().Wall; !c.held && !c.lent && now.Sub(c.offeredAt) > time.Hour {
+	if now := t.Node.Host.Clock().Wall; !c.promised() && !c.lent && now.Sub(c.offeredAt) > time.Hour {
 		c.offeredAt = now
 		t.save(c)
 	}

@@ -26,6 +26,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/relay"
+	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
 
@@ -79,6 +80,8 @@ type instance struct {
 	disk  *pebblekv.DB
 	store *kv.Store
 	relay *relay.Relay
+
+	syncAskedAt time.Time // the loop's; zero unless watchDisk waits for the store
 }
 
 // Run runs a relay until the context ends, and then returns nil. It returns an error for what
@@ -241,9 +244,9 @@ func (d *daemon) serve(ctx context.Context, in *instance) error {
 			}
 			d.makeRoom(in.disk.Room())
 			var failing error
-			in.host.Do(func() { failing = in.store.Failing() })
+			in.host.Do(func() { in.watchDisk(); failing = in.failing() })
 			if failing != nil && !wasFailing {
-				d.Log.Error("the store cannot be written, so no mail is taken: free some disk space, and the relay resumes", "error", failing)
+				d.Log.Error("the store cannot be written, so no mail is saved: free some space or mend the disk, and the relay resumes", "error", failing)
 			} else if failing == nil && wasFailing {
 				d.Log.Info("the store can be written again")
 			}
@@ -257,6 +260,24 @@ func (d *daemon) serve(ctx context.Context, in *instance) error {
 		closeErr := in.close()
 		return cmp.Or(in.host.Err(), closeErr)
 	}
+}
+
+var errDiskHangs = errors.New("the disk does not answer")
+
+// watchDisk times the store's commits, since one that hangs returns no error. It runs on the loop.
+func (in *instance) watchDisk() {
+	if in.syncAskedAt.IsZero() {
+		in.syncAskedAt = time.Now()
+		in.store.Sync(func() { in.syncAskedAt = time.Time{} })
+	}
+}
+
+// failing says why the store takes no writes, or is nil. It runs on the loop.
+func (in *instance) failing() error {
+	if in.store.Failing() == nil && !in.syncAskedAt.IsZero() && time.Since(in.syncAskedAt) > timers.HungDisk {
+		return errDiskHangs
+	}
+	return in.store.Failing()
 }
 
 func (in *instance) close() error {

@@ -25,6 +25,7 @@ const (
 	asideDir  = "damaged"
 
 	standInDir = "stand-in" // has the same parts as data
+	mergeDir   = "merge"    // and so has this, which is taken in at the next start
 	probeDir   = ".probe"
 	spentDir   = "merged"
 )

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
 
 	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -21,26 +22,36 @@ type snapshot struct {
 	wire.Status
 	relay.Counters
 	live.Stats
-	expires    time.Time
-	failing    error
-	unsynced   int
-	blobs      int
-	blobBytes  int64
-	name, cell string // empty for a spare
+	expires     time.Time
+	failing     error
+	blobTrouble error
+	unsynced    int
+	blobs       int
+	blobBytes   int64
+	name, cell  string // empty for a spare
 }
 
 // snapshot reports false while the relay is between two instances.
 func (d *daemon) snapshot() (s snapshot, up bool) {
-	in := d.current.Load()
-	up = in != nil && in.host.Do(func() {
-		s = snapshot{
-			in.relay.Status(), in.relay.Counters(), in.host.Stats(),
-			in.relay.Bundle().Roster.Expires, in.store.Failing(), in.store.Unsynced(), 0, 0, "", "",
+	in, taken := d.current.Load(), make(chan snapshot, 1)
+	take := func(status wire.Status) {
+		s := snapshot{
+			Status: status, Counters: in.relay.Counters(), Stats: in.host.Stats(), expires: in.relay.Bundle().Roster.Expires,
+			failing: in.failing(), blobTrouble: in.relay.BlobTrouble(), unsynced: in.store.Unsynced(),
 		}
 		s.blobs, s.blobBytes = in.relay.Blobs()
 		s.name, s.cell = listedAs(in.relay.Bundle().Roster, roster.KeyOf(d.key))
-	})
-	return s, up
+		taken <- s
+	}
+	if in == nil || !in.host.Do(func() { in.relay.LookedStatus(take) }) {
+		return s, false
+	}
+	select {
+	case s = <-taken:
+		return s, true
+	case <-in.host.Done():
+		return s, false
+	}
 }
 
 func listedAs(r *roster.Roster, key roster.Key) (name, cell string) {
@@ -55,6 +66,9 @@ func listedAs(r *roster.Roster, key roster.Key) (name, cell string) {
 	return "", ""
 }
 
+// metricsConnections keeps callers from taking the open files that the store and the blobs need.
+const metricsConnections = 16
+
 func (d *daemon) serveMetrics() (stop func() error, err error) {
 	listener, err := net.Listen("tcp", d.Metrics)
 	if err != nil {
@@ -65,8 +79,9 @@ func (d *daemon) serveMetrics() (stop func() error, err error) {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /health", d.health)
-	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
-	go server.Serve(listener)
+	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
+	server.SetKeepAlivesEnabled(false)
+	go server.Serve(netutil.LimitListener(listener, metricsConnections))
 	d.Log.Info("serving /metrics and /health", "address", listener.Addr().String())
 	return server.Close, nil
 }
@@ -81,7 +96,9 @@ func (d *daemon) health(w http.ResponseWriter, _ *http.Request) {
 	case s.Copied:
 		problem = "its key runs on another machine too"
 	case !s.LostStore.IsZero():
-		problem = "it lost its store, and may lack saved mail"
+		problem = "it lost its store or files of attachments, and may lack saved mail"
+	case s.blobTrouble != nil:
+		problem = "it takes no attachments, since their disk is full or failing"
 	case s.Removed:
 		problem = "removed from the roster"
 	case !s.Ready:
@@ -129,11 +146,11 @@ func (d *daemon) Collect(out chan<- prometheus.Metric) {
 	flag("settled", "Whether the relay is settled at its roster version.", s.Settled)
 	flag("removed", "Whether the relay has lost its seat.", s.Removed)
 	flag("fork_alarm", "Whether it has seen two rosters under one version, or two key records under one number.", s.Alarm)
-	flag("store_lost", "Whether the store was emptied or went back, and may lack saved mail.", !s.LostStore.IsZero())
+	flag("store_lost", "Whether the store was emptied, went back or lacks attachments, so that saved mail may be missing.", !s.LostStore.IsZero())
 	flag("copied", "Whether the relay's key runs on another machine too.", s.Copied)
 	emit(prometheus.GaugeValue, "relay_info", "The relay's name and cell, as its roster has them.", 1, prometheus.Labels{"relay": s.name, "cell": s.cell})
 	gauge("unreachable_relays", "Seated relays to which it has had no link for a while.", int64(len(s.Unreachable)))
-	flag("store_failing", "Whether the last commit failed.", s.failing != nil)
+	flag("store_failing", "Whether commits fail or hang, or attachments cannot be stored.", s.failing != nil || s.blobTrouble != nil)
 	gauge("roster_version", "The version of the roster held.", int64(s.Version))
 	gauge("roster_expiry_timestamp_seconds", "When the roster held expires.", s.expires.Unix())
 	gauge("waiting_for_relays", "Relays that keep this one from being settled.", int64(len(s.WaitingFor)))

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"errors"
+	"log/slog"
 	"path/filepath"
 	"testing"
 
@@ -21,25 +22,18 @@ func (d crashingDisk) Rename(from, to string) error {
 }
 
 func TestAStoreKeepsItsBlobsThroughACrashOnTheWayToTheStandIn(t *testing.T) {
-	d := &daemon{Config: Config{Dir: t.TempDir(), FS: crashingDisk{vfs.Default}}}
-	expectBlob := func(when, place string) {
-		sizes, err := d.filesIn(place).Sizes()
-		must(t, err)
-		if sizes["saved"] != 5 {
-			t.Errorf("%s, the store has the blobs %v", when, sizes)
-		}
-	}
-	must(t, d.FS.MkdirAll(filepath.Join(d.dataPath(), storeDir), 0o700))
-	must(t, d.filesIn(d.dataPath()).WriteAt("saved", []byte("photo"), 0))
+	d := &daemon{Config: Config{Dir: t.TempDir(), FS: crashingDisk{vfs.Default}, Log: slog.New(slog.DiscardHandler)}}
+	makeStore(t, d.dataPath())
+	saved := writeBlob(t, d.filesIn(d.dataPath()), "photo")
 	if err := d.moveToStandIn(); !errors.Is(err, errCrashed) {
 		t.Fatalf("the move was not cut short: %v", err)
 	}
 
 	d.FS = vfs.Default
 	must(t, d.findStore(t.Context()))
-	expectBlob("after the crash", d.place)
+	expectBlobs(t, "after the crash", d.filesIn(d.place), saved)
 
-	must(t, d.filesIn(d.place).WriteAt("later", []byte("map"), 0))
+	later := writeBlob(t, d.filesIn(d.place), "map")
 	must(t, d.moveToStandIn())
-	expectBlob("after the next move", d.standInPath())
+	expectBlobs(t, "after the next move", d.filesIn(d.standInPath()), saved, later)
 }

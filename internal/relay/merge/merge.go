@@ -34,14 +34,12 @@ type Merge struct {
 
 	passes []pass
 	next   []byte // the key at which the first pass goes on
-
-	intoSizes, fromSizes map[string]int64
 }
 
 // A pass visits the source's rows that have a prefix.
 type pass struct {
 	prefix []byte
-	take   func(key, value []byte) error
+	take   func(key, value []byte)
 }
 
 const (
@@ -49,7 +47,7 @@ const (
 	bytesAStep = 4 << 20
 )
 
-// New refuses disks of two networks or formats. The note is the relay's last.
+// New refuses disks of two networks or formats, and merges the files. The note is the relay's last.
 func New(into, from Disk, note stamps.Note) (*Merge, error) {
 	differ := func(key byte) bool {
 		one, other := into.Store.Get([]byte{key}), from.Store.Get([]byte{key})
@@ -64,19 +62,16 @@ func New(into, from Disk, note stamps.Note) (*Merge, error) {
 	m := &Merge{into: into, from: from, note: note, fromIsNew: stamps.RanLater(from.Store, into.Store)}
 	// A segment needs its sender's card, and a claim its segment.
 	m.passes = []pass{{nil, m.takePlainRow}, {[]byte{node.HeaderTable}, m.takeSegment}, {[]byte{node.ClaimTable}, m.takeClaim}}
-	var intoErr, fromErr error
-	m.intoSizes, intoErr = into.Files.Sizes()
-	m.fromSizes, fromErr = from.Files.Sizes()
-	return m, errors.Join(intoErr, fromErr)
+	return m, blobstore.MergeFiles(into.Files, from.Files)
 }
 
 // Step writes a few megabytes at most, and the caller should sync between two. Once it reports that
 // it is done, and that is synced, the source can go.
-func (m *Merge) Step() (done bool, err error) {
+func (m *Merge) Step() (done bool) {
 	if len(m.passes) == 0 {
 		cards.MergeFilling(m.into.Store, m.from.Store)
 		stamps.Merge(m.into.Store, m.from.Store, m.note)
-		return true, nil
+		return true
 	}
 	pass, start, rows := m.passes[0], m.next, 0
 	m.next = nil
@@ -87,13 +82,13 @@ func (m *Merge) Step() (done bool, err error) {
 			return false
 		}
 		rows++
-		err = pass.take(key, value)
-		return err == nil
+		pass.take(key, value)
+		return true
 	})
 	if m.next == nil {
 		m.passes = m.passes[1:]
 	}
-	return false, err
+	return false
 }
 
 const formatRow = 0
@@ -105,49 +100,19 @@ var ownRules = []byte{
 	node.ClaimTable, node.StageTable, node.StartTable, node.LossTable, node.FillingTable,
 }
 
-func (m *Merge) takePlainRow(key, value []byte) error {
+func (m *Merge) takePlainRow(key, value []byte) {
 	if !slices.Contains(ownRules, key[0]) && (m.fromIsNew || m.into.Store.Get(key) == nil) {
 		m.into.Store.Put(key, value)
 	}
-	return nil
 }
 
-func (m *Merge) takeSegment(headerKey, header []byte) error {
+func (m *Merge) takeSegment(headerKey, header []byte) {
 	mailstore.MergeSegment(m.into.Store, m.from.Store, headerKey, header)
-	return nil
 }
 
-// takeClaim leaves out a claim that is only admitted, since its sender offers that again.
-func (m *Merge) takeClaim(key, row []byte) error {
-	b, held := claims.HeldBlob(row)
-	name := blobstore.FileName(b)
-	size, present := m.fromSizes[name]
-	if !held {
-		return nil
+// takeClaim keeps the relay's word from either store. Whether the file is whole is found out at the start.
+func (m *Merge) takeClaim(key, row []byte) {
+	if ours := m.into.Store.Get(key); ours == nil || claims.Promises(row) && !claims.Promises(ours) {
+		m.into.Store.Put(key, row)
 	}
-	_, heldAlready := claims.HeldBlob(m.into.Store.Get(key))
-	if present && (!heldAlready || m.intoSizes[name] < size) {
-		if err := m.copyFile(name, size); err != nil {
-			return fmt.Errorf("copying a blob: %w", err)
-		}
-	}
-	m.into.Store.Put(key, row)
-	return nil
-}
-
-// copyFile copies a blob once, however many claims name it. It writes over a file that is there,
-// which a crash thus leaves no worse than it was.
-func (m *Merge) copyFile(name string, size int64) error {
-	buffer := make([]byte, min(size, bytesAStep))
-	for at := int64(0); at < size; at += int64(len(buffer)) {
-		piece := buffer[:min(int64(len(buffer)), size-at)]
-		if err := m.from.Files.ReadAt(name, piece, at); err != nil {
-			return err
-		}
-		if err := m.into.Files.WriteAt(name, piece, at); err != nil {
-			return err
-		}
-	}
-	delete(m.fromSizes, name)
-	return m.into.Files.Sync(name)
 }

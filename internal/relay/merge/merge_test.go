@@ -52,7 +52,7 @@ func run(t *testing.T, into, from *world.Disk, steps int) {
 		from.Edit(func(source *world.Store) {
 			job, err := merge.New(merge.Disk{Store: target, Files: into.Files()}, merge.Disk{Store: source, Files: from.Files()}, stamps.Note{})
 			for done := false; !done && err == nil && steps > 0; steps-- {
-				done, err = job.Step()
+				done = job.Step()
 			}
 			if err != nil {
 				t.Fatal(err)

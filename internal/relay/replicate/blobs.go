@@ -15,17 +15,12 @@ type Custodian interface {
 	Owes(*mesh.Peer) bool
 	// HandOnAcks sends a peer the acks that its cell should have: all, or those of lost phones.
 	HandOnAcks(p *mesh.Peer, lostOnly bool)
-	// StartedShort reports whether a blob that the relay had promised was gone when it started.
-	StartedShort() bool
+	// ShortFor reports whether the relay lacks a blob that it owes to a cell.
+	ShortFor(cell int) bool
 }
 
 // Include must be called before FollowRoster.
-func (r *Replicator) Include(blobs Custodian) {
-	r.blobs = blobs
-	if blobs.StartedShort() {
-		r.stamps.LoseBlobs()
-	}
-}
+func (r *Replicator) Include(blobs Custodian) { r.blobs = blobs }
 
 // BlobsConfirmed follows the custodian's last confirmation from a peer.
 func (r *Replicator) BlobsConfirmed(p *mesh.Peer) {

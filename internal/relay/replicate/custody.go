@@ -106,10 +106,10 @@ func (r *Replicator) OnLostStores() bool {
 }
 
 // checkSettled ends custody of the mail that two of its new owners have confirmed, at least one
-// from a sound store.
+// from a sound store. A blob that cannot be read now may be readable later, and must be handed off then.
 func (r *Replicator) checkSettled() {
 	for cell, handingOff := range r.handOffs {
-		if handingOff && len(r.unconfirmed(cell)) <= 1 && !r.onlyOnLostStores(cell) {
+		if handingOff && len(r.unconfirmed(cell)) <= 1 && !r.onlyOnLostStores(cell) && !r.blobs.ShortFor(cell) {
 			r.handOffs[cell] = false
 			r.mail.HandedOff(cell)
 		}

@@ -52,7 +52,7 @@ func (r *Replicator) checkMended() {
 	last, removed := r.lastRemoval()
 	// Saved mail was on two relays, so one of the cellmates has it, unless the other was a relay that
 	// has since been removed.
-	if r.stamps.Lost() && matesSound && matesChecked && (!removed || r.isMended(last) || r.allHandedOver(last)) {
+	if r.stamps.StoreLost() && matesSound && matesChecked && (!removed || r.isMended(last) || r.allHandedOver(last)) {
 		r.stamps.Refilled(func() {
 			r.checkSettled()
 			r.tellMatesAgain()

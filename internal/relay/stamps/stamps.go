@@ -50,14 +50,17 @@ type Config struct {
 
 // A Watch is a relay's stamps, its own and its peers'.
 type Watch struct {
-	config Config
-	node   *node.Node
-	book   *stamp.Book
-	note   Note
-	loss   loss
-	copied bool
+	config   Config
+	node     *node.Node
+	book     *stamp.Book
+	note     Note
+	claims   Claims
+	loss     loss
+	blobLoss loss
+	copied   bool
 
-	stored      uint64 // letters, when the last stamp was made
+	stored      uint64 // letters and claims, when the last stamp was made
+	latestLoss  int64  // in Unix time
 	strangers   pace.Ration
 	shownBefore bool
 	renewal     host.Alarm
@@ -75,6 +78,7 @@ func Open(config Config) *Watch {
 	n := config.Node
 	w := &Watch{config: config, node: n, note: config.Note}
 	record.Get(n.Store, lossRow, &w.loss)
+	record.Get(n.Store, blobLossRow, &w.blobLoss)
 	w.book = stamp.Open(n.Store, node.StartTable, config.Key, n.Host.Random, w.show)
 	w.compareWithNote()
 	if config.Emptied {
@@ -106,8 +110,19 @@ func (w *Watch) compareWithNote() {
 // LostSince is when the store was found to be emptied or rewound. It is zero if nothing can be missing.
 func (w *Watch) LostSince() time.Time { return w.loss.since }
 
-// Lost reports whether the relay may lack mail that it once confirmed.
-func (w *Watch) Lost() bool { return !w.loss.since.IsZero() }
+// StoreLost reports whether there is such a time.
+func (w *Watch) StoreLost() bool { return !w.loss.since.IsZero() }
+
+// Lost reports whether the relay may lack mail that it once confirmed, in its store or in its files.
+func (w *Watch) Lost() bool { return w.StoreLost() || w.LacksBlobs() }
+
+// LastLoss is the time of the later of those two losses, or zero.
+func (w *Watch) LastLoss() time.Time {
+	if w.blobLoss.since.After(w.loss.since) {
+		return w.blobLoss.since
+	}
+	return w.loss.since
+}
 
 // Copied reports whether the relay has found, since it started, that its key runs elsewhere too.
 func (w *Watch) Copied() bool { return w.copied }
@@ -115,13 +130,14 @@ func (w *Watch) Copied() bool { return w.copied }
 // Current is false until the first stamp is on disk. Until then no peer can check this store.
 func (w *Watch) Current() (wire.Stamp, bool) { return w.book.Current() }
 
+// newLoss has a time of its own, since an operator writes a loss off by that.
+func (w *Watch) newLoss() loss {
+	w.latestLoss = max(w.node.Host.Clock().Wall.Unix(), w.LastLoss().Unix()+1, w.latestLoss+1)
+	return loss{time.Unix(w.latestLoss, 0).UTC()}
+}
+
 func (w *Watch) lose() {
-	// An operator writes a loss off by its time, so each needs one of its own.
-	since := w.node.Host.Clock().Wall.Truncate(time.Second)
-	if next := w.loss.since.Add(time.Second); since.Before(next) {
-		since = next
-	}
-	w.loss.since = time.Unix(max(since.Unix(), 1), 0).UTC()
+	w.loss = w.newLoss()
 	record.Put(w.node.Store, lossRow, &w.loss)
 	w.node.Log.Error("the store is empty or older than one that this relay has had, so it may lack saved mail: check that its disk is mounted. Its cellmates refill it meanwhile")
 }
@@ -132,7 +148,7 @@ func (w *Watch) Refilled(ended func()) {
 	since := w.loss.since
 	w.node.Store.Delete(lossRow)
 	w.node.Store.Sync(func() {
-		if w.Lost() && w.loss.since.Equal(since) {
+		if w.StoreLost() && w.loss.since.Equal(since) {
 			w.loss, w.note.Missing, w.note.Holding = loss{}, wire.Stamp{}, false
 			w.book.Renew() // which keeps the note
 			w.node.Log.Info("the lost store is made good")
@@ -173,7 +189,7 @@ func (w *Watch) isListed() bool { return w.node.Seated() || w.node.Removed(w.nod
 
 func (w *Watch) renewLater() {
 	wait := timers.Stamp
-	if w.Lost() {
+	if w.StoreLost() {
 		wait = timers.StandInStamp
 	}
 	w.node.Host.After(wait, func() {
@@ -185,16 +201,22 @@ func (w *Watch) renewLater() {
 
 // renewIfChanged makes a stamp after new mail, so that a copy taken before it is found out.
 func (w *Watch) renewIfChanged() {
-	holding := false
-	if w.note.Missing.Number > 0 {
-		letters, _ := w.config.Mail.Queued()
-		holding = letters > 0
-	}
-	stored := w.node.Counters.Stored
+	_, held := w.claims.Promised()
+	stored, holding := w.node.Counters.Stored+held, w.holding()
 	if w.node.Store.Failing() == nil && (stored != w.stored || holding != w.note.Holding) {
 		w.stored, w.note.Holding = stored, holding
 		w.book.Renew()
 	}
+}
+
+// holding reports whether this store stands in for another, and has mail that the other may lack.
+func (w *Watch) holding() bool {
+	if w.note.Missing.Number == 0 {
+		return false
+	}
+	letters, _ := w.config.Mail.Queued()
+	claims, _ := w.claims.Promised()
+	return letters > 0 || claims > 0
 }
 
 // RenewSoon makes a stamp after a revocation, so that a copy taken before it is found out at once.
@@ -213,15 +235,14 @@ func (w *Watch) FollowRoster() {
 
 // LastNote is the note to keep as the relay stops.
 func (w *Watch) LastNote() Note {
-	letters, _ := w.config.Mail.Queued()
 	note := w.note
-	note.Holding = note.Missing.Number > 0 && letters > 0
+	note.Holding = w.holding()
 	return note
 }
 
 // forgetOldLoss gives a lost store up when a removed relay would be. A wrong clock alone can't.
 func (w *Watch) forgetOldLoss() {
-	if w.Lost() && w.node.Outlived(w.loss.since) {
+	if w.StoreLost() && w.node.Outlived(w.loss.since) {
 		w.loss = loss{}
 		w.node.Store.Delete(lossRow)
 	}

@@ -20,6 +20,7 @@ import (
 type claimLedger struct {
 	claims   map[wire.ClaimID][]*claim // several messages may share one that has moved
 	byLetter map[*letter][]*claim
+	rotten   *Relay // the one whose files have been spoilt or removed, which it takes a while to find out
 }
 
 type claim struct {
@@ -150,10 +151,10 @@ func (r *Relay) hasSynced(b wire.Blob) bool {
 
 type claimRow struct {
 	wire.Claim
-	held bool
+	held, short bool
 }
 
-func (row *claimRow) Code(c *wire.Coder) { row.Claim.Code(c); c.Flags(&row.held) }
+func (row *claimRow) Code(c *wire.Coder) { row.Claim.Code(c); c.Flags(&row.held, &row.short) }
 
 // storedAll shows a relay's synced writes to the ledger of letters, and then to this one.
 func (r *Relay) storedAll(key string, value []byte) {
@@ -173,10 +174,10 @@ func (r *Relay) storedClaim(c *claim, id wire.ClaimID, value []byte) {
 		c.on = slices.DeleteFunc(c.on, func(other *Relay) bool { return other == r })
 	}
 	var row claimRow
-	if wire.Unmarshal(value, &row) != nil || !row.held {
+	if wire.Unmarshal(value, &row) != nil || !row.held && !row.short {
 		return
 	}
-	if r.Honest() && !c.acked && !r.hasSynced(c.blob) && !r.Net.Lossy {
+	if r.Honest() && !c.acked && !r.hasSynced(c.blob) && !r.Net.Lossy && row.held && r != r.Net.rotten {
 		r.Net.Failf("rule 19: %s holds %s, and has not synced all of it", r, c)
 	}
 	if r.Honest() && !c.letter.acknowledged() && !slices.Contains(c.letter.ever, r) && !c.letter.Message.From.stolen && r.Machine != nil && !r.hasRowOf(c.letter) {
@@ -284,4 +285,12 @@ func (r *Relay) BlobBytes() (total int64) {
 		total += size
 	}
 	return total
+}
+
+// Blobs are those that the message's letters have named so far.
+func (m *Message) Blobs() (blobs []wire.Blob) {
+	for _, c := range m.From.Net.claimsOf(m) {
+		blobs = append(blobs, c.blob)
+	}
+	return blobs
 }

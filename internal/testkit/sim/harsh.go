@@ -77,7 +77,7 @@ type twists struct {
 var rareFaults = []func(*storm){
 	(*storm).restorePair, (*storm).restoreOften, (*storm).restartOften, (*storm).slowWork,
 	(*storm).revoke, (*storm).replaceOften, (*storm).replaceDuringMove, (*storm).enrolLate, (*storm).disownEnroller,
-	(*storm).die, (*storm).notice, (*storm).replaceTwo,
+	(*storm).die, (*storm).notice, (*storm).replaceTwo, (*storm).failFiles, (*storm).failFiles, (*storm).rotFiles,
 }
 
 // disasters lose saved mail.

@@ -40,11 +40,14 @@ func (r *Relay) Remount() {
 	n, volume := r.Net, r.volume.Disk
 	r.Kill()
 	volume.Failing, volume.Capacity = false, world.NewDisk().Capacity // or the relay would wait for room
+	for _, disk := range []*world.Disk{volume, r.Disk} {
+		disk.FilesUnreadable, disk.FilesUnwritable = false, false
+	}
 	volume.Edit(func(into *world.Store) {
 		r.Disk.Edit(func(from *world.Store) {
 			job, err := merge.New(merge.Disk{Store: into, Files: volume.Files()}, merge.Disk{Store: from, Files: r.Disk.Files()}, r.Note)
 			for done := false; !done && err == nil; {
-				done, err = job.Step()
+				done = job.Step()
 			}
 			n.Must(err)
 		})

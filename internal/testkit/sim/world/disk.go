@@ -18,6 +18,8 @@ type Disk struct {
 	Capacity int64
 	Failing  bool // commits and saves fail
 
+	FilesUnreadable, FilesUnwritable bool // faults of a relay's folder of blobs alone
+
 	table map[string][]byte
 	files map[string]file
 	used  int64
@@ -32,6 +34,7 @@ func NewDisk() *Disk {
 // Clone returns a backup.
 func (d *Disk) Clone() *Disk {
 	backup := *d
+	backup.FilesUnreadable, backup.FilesUnwritable = false, false
 	backup.table, backup.files = maps.Clone(d.table), d.cloneFiles()
 	return &backup
 }

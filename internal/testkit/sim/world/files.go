@@ -1,7 +1,9 @@
 package world
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"maps"
 	"slices"
 )
@@ -10,9 +12,14 @@ import (
 type file struct {
 	data   []byte
 	synced bool
+	safe   []byte // what was last synced, which later writes over it cannot lose
+	spoilt int    // one more than the place of a false byte, or zero
 }
 
-var errNoFile = errors.New("no such file, or it is too short")
+var (
+	errNoFile     = errors.New("no such file")
+	errUnreadable = errors.New("the disk could not be read")
+)
 
 // Files is a host.Files on a Disk.
 type Files struct{ disk *Disk }
@@ -31,13 +38,16 @@ func (d *Disk) putFile(name string, f file) {
 	}
 }
 
-// Synced lists the files that a crash would leave whole.
+// Synced lists the files that a crash would leave whole, and that are not spoilt.
 func (f Files) Synced() (names []string) {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.disk.files)), func(name string) bool { return !f.disk.files[name].synced })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.disk.files)), func(name string) bool { return !f.disk.files[name].synced || f.disk.files[name].spoilt > 0 })
 }
 
 // Sizes implements host.Files.
 func (f Files) Sizes() (map[string]int64, error) {
+	if f.disk.FilesUnreadable {
+		return nil, errUnreadable
+	}
 	sizes := make(map[string]int64)
 	for name, file := range f.disk.files {
 		sizes[name] = int64(len(file.data))
@@ -48,8 +58,13 @@ func (f Files) Sizes() (map[string]int64, error) {
 // ReadAt implements host.Files.
 func (f Files) ReadAt(name string, p []byte, offset int64) error {
 	data := f.disk.files[name].data
-	if int(offset)+len(p) > len(data) {
+	switch {
+	case f.disk.FilesUnreadable:
+		return errUnreadable
+	case data == nil:
 		return errNoFile
+	case int(offset)+len(p) > len(data):
+		return io.EOF
 	}
 	copy(p, data[offset:])
 	return nil
@@ -58,18 +73,23 @@ func (f Files) ReadAt(name string, p []byte, offset int64) error {
 // WriteAt implements host.Files.
 func (f Files) WriteAt(name string, p []byte, offset int64) error {
 	d := f.disk
-	data := d.files[name].data
+	data, safe, spoilt := d.files[name].data, d.files[name].safe, d.files[name].spoilt
 	switch end := int(offset) + len(p); {
-	case d.Failing || d.used+int64(len(p)) > d.Capacity:
+	case d.Failing || d.FilesUnwritable || d.used+int64(len(p)) > d.Capacity:
 		return ErrDisk
 	case int(offset) > len(data):
 		return errNoFile
 	case int(offset) == len(data):
 		data = append(data, p...)
+	case end <= len(data) && bytes.Equal(p, data[offset:end]):
+		return nil
 	default:
 		data = slices.Concat(data[:offset], p, data[min(end, len(data)):])
 	}
-	d.putFile(name, file{data: data})
+	if int(offset) < spoilt && spoilt <= int(offset)+len(p) {
+		spoilt = 0
+	}
+	d.putFile(name, file{data: data, safe: safe, spoilt: spoilt})
 	return nil
 }
 
@@ -79,10 +99,10 @@ func (f Files) Sync(name string) error {
 	if !found {
 		return errNoFile
 	}
-	if f.disk.Failing {
+	if f.disk.Failing || f.disk.FilesUnwritable {
 		return ErrDisk
 	}
-	file.synced = true
+	file.synced, file.safe = true, slices.Clip(file.data)
 	f.disk.putFile(name, file)
 	return nil
 }
@@ -93,11 +113,17 @@ func (f Files) Remove(name string) error {
 	return nil
 }
 
+// Room implements host.Files.
+func (f Files) Room() int64 { return max(f.disk.Capacity-f.disk.used, 0) }
+
 // Spoil flips one bit of a file.
 func (f Files) Spoil(name string, at int) {
 	spoilt := f.disk.files[name]
 	spoilt.data = slices.Clone(spoilt.data)
 	spoilt.data[at] ^= 1
+	if spoilt.spoilt = at + 1; spoilt.synced {
+		spoilt.safe = spoilt.data
+	}
 	f.disk.putFile(name, spoilt)
 }
 
@@ -119,7 +145,9 @@ func (d *Disk) tearFiles(w *World) {
 			if w.OneIn(2) {
 				f.data = append(f.data, make([]byte, size-len(f.data))...)
 			}
-			if len(f.data) == 0 {
+			if f.safe != nil {
+				f.data = f.safe
+			} else if len(f.data) == 0 {
 				f.data = nil
 			}
 			d.putFile(name, f)

@@ -1,0 +1,89 @@
+package blobstore
+
+import (
+	"container/list"
+
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/internal/relay/timers"
+)
+
+// Readers wait for the disk, and no work is queued for them. Links take turns, each with one read at a
+// time. So however much a link asks for, it costs the others one turn, and a request that is withdrawn costs nothing.
+
+const (
+	mostReads = 4 // at a time, which leaves workers for the writes
+	// mostBacklog keeps the queue short that letters and receipts find on the same link.
+	mostBacklog = 128 << 10
+)
+
+type turns struct {
+	waiting []*line
+	reads   int
+}
+
+// A line is the readers of one link that wait for the disk.
+type line struct {
+	contact *mesh.Contact
+	queue   list.List
+	active  bool // it waits for its turn, has it, or rests
+}
+
+func (l *line) leave(r *reader) {
+	if r.place != nil {
+		l.queue.Remove(r.place)
+		r.place = nil
+	}
+}
+
+func (s *Store) joinLine(r *reader) {
+	l := &s.links[r.contact].line
+	if r.place == nil {
+		r.place = l.queue.PushBack(r)
+	}
+	if !l.active {
+		s.awaitTurn(l)
+	}
+}
+
+func (s *Store) awaitTurn(l *line) {
+	l.active = true
+	s.waiting = append(s.waiting, l)
+	s.giveTurns()
+}
+
+func (s *Store) giveTurns() {
+	for s.reads < mostReads && len(s.waiting) > 0 {
+		l := s.waiting[0]
+		s.waiting = pace.Shift(s.waiting)
+		s.takeTurn(l)
+	}
+}
+
+func (s *Store) takeTurn(l *line) {
+	for l.queue.Len() > 0 && !l.contact.Closed() {
+		if l.contact.Link().Backlog() > mostBacklog {
+			s.node.Host.After(timers.CrowdedLink, func() { s.awaitTurn(l) })
+			return
+		}
+		r := l.queue.Front().Value.(*reader)
+		l.leave(r)
+		if min(r.until, s.readable(r.blob)) <= r.next {
+			s.serve(r)
+			continue
+		}
+		s.reads++
+		s.read(r, func() {
+			s.reads--
+			if !r.stopped {
+				s.awaitTurn(l)
+				return
+			}
+			// Nothing was sent, so no backlog would hold back a link that does this again and again.
+			s.node.Host.After(timers.WastedRead, func() { s.awaitTurn(l) })
+			s.giveTurns()
+		})
+		return
+	}
+	l.active = false
+}

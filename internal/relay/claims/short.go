@@ -1,0 +1,103 @@
+package claims
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/timers"
+)
+
+// A held claim whose file fails is short. The relay has given its word for it, so it keeps the claim and
+// the file, and says that it may lack saved mail. That ends when the blob is whole again or acknowledged,
+// or after a roster's longest life.
+
+type shortfall struct {
+	short    map[*claim]bool
+	worsened bool // since the last review
+	review   host.Alarm
+	reviewAt time.Duration // the earliest for the next
+
+	startedWithoutFiles bool
+}
+
+// StartedWithoutFiles reports whether a promised blob had no file at the start, as when a volume is not mounted.
+func (t *Table) StartedWithoutFiles() bool { return t.startedWithoutFiles }
+
+// BlobFailed implements blobstore.Observer.
+func (t *Table) BlobFailed(b wire.Blob) {
+	for _, c := range t.byBlob[b] {
+		if c.held {
+			t.fallShort(c)
+		}
+		t.fetchFromCell(c, t.Node.Roster().Home(c.To))
+	}
+}
+
+// ListingChanged implements blobstore.Observer.
+func (t *Table) ListingChanged() { t.followShortfall() }
+
+func (t *Table) fallShort(c *claim) {
+	c.held, c.short, c.offeredAt = false, true, t.Node.Keeper.Now()
+	t.short[c] = true
+	t.save(c)
+	if !t.Mail.SetAside(c.Segment) {
+		t.worsen()
+	}
+}
+
+func (t *Table) endShort(c *claim) {
+	if c.short {
+		c.short = false
+		delete(t.short, c)
+		t.reviewSoon()
+	}
+}
+
+func (t *Table) worsen() {
+	if !t.worsened {
+		t.worsened = true
+		t.Stamps.LoseBlobs()
+	}
+	t.reviewSoon()
+}
+
+// lacksBlobs leaves out what is set aside, which is owed to nobody.
+func (t *Table) lacksBlobs() bool {
+	for c := range t.short {
+		if !t.Mail.SetAside(c.Segment) {
+			return true
+		}
+	}
+	return t.blobs.Unlisted() && t.promised > 0
+}
+
+// followShortfall catches up with mailboxes that were set aside or came back.
+func (t *Table) followShortfall() {
+	switch lacks := t.lacksBlobs(); {
+	case lacks == t.Stamps.LacksBlobs():
+	case lacks:
+		t.worsen()
+	default:
+		t.reviewSoon()
+	}
+}
+
+// reviewSoon has everything offered anew, so that a blob which is back is confirmed before the relay is settled.
+func (t *Table) reviewSoon() {
+	h := t.Node.Host
+	t.review.NoLater(h, max(h.Now(), t.reviewAt), func() {
+		t.worsened, t.reviewAt = false, h.Now()+timers.ShortfallReview
+		t.Stamps.FollowBlobs(t.lacksBlobs())
+	})
+}
+
+// ShortFor implements replicate.Custodian.
+func (t *Table) ShortFor(cell int) bool {
+	for c := range t.short {
+		if t.Mail.OwedTo(c.Segment) == cell {
+			return true
+		}
+	}
+	return false
+}
