@@ -60,7 +60,7 @@ func (c *publishCommand) Run(ctx context.Context) error {
 	client := c.client()
 	client.Memory = c.memory()
 	client.Memory.Shun(unasked)
-	if err := c.review(ctx, client, b); err != nil {
+	if err := c.review(ctx, &client, b); err != nil {
 		return err
 	}
 	p, err := client.Publish(ctx, b, c.Via...)
@@ -78,6 +78,11 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		line.Missed = append(line.Missed, h.Name)
 		if !h.Removed {
 			cli.Remarkf("%s did not take it: %s.", h.Name, text.Safe(h.Err.Error()))
+		}
+	}
+	for _, h := range p.Former {
+		if h.Err != nil {
+			cli.Remarkf("Warning: devices with an older roster still look at %s, which did not take this one: %s.", h.Name, text.Safe(h.Err.Error()))
 		}
 	}
 	if !p.Assured && len(c.Via) == 0 {

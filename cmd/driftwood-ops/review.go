@@ -17,7 +17,7 @@ import (
 )
 
 // review stops a roster that would undo the live one, and asks before one that may cost mail.
-func (c *publishCommand) review(ctx context.Context, client ops.Client, next *roster.Bundle) error {
+func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *roster.Bundle) error {
 	own, err := c.seen().Last(next)
 	if err != nil {
 		return err
@@ -27,6 +27,11 @@ func (c *publishCommand) review(ctx context.Context, client ops.Client, next *ro
 		return err
 	}
 	live := review.Live
+	for _, former := range []*roster.Bundle{own, live} {
+		if former != nil {
+			client.FormerMirrors = append(client.FormerMirrors, former.Roster.Mirrors...)
+		}
+	}
 	if own != nil && live != nil {
 		if warning := unseenWarning(own, live); warning != "" {
 			cli.Remarkf("Warning: %s.", warning)
@@ -36,7 +41,7 @@ func (c *publishCommand) review(ctx context.Context, client ops.Client, next *ro
 		return c.explainStale(next, missed, own, live)
 	}
 	if before := review.Before(c.Override); before != nil {
-		if err := desk.CheckEnrollers(ctx, client, before, next.Roster); c.Override && errors.Is(err, desk.ErrUnanswered) {
+		if err := desk.CheckEnrollers(ctx, *client, before, next.Roster); c.Override && errors.Is(err, desk.ErrUnanswered) {
 			cli.Remarkf("Warning: a retired enroller is dropped without every relay's word. Run driftwood-ops republish when they all answer.")
 		} else if err != nil {
 			return fmt.Errorf("nothing was published, because %w", err)

@@ -18,7 +18,7 @@ import (
 type doctorCommand struct {
 	folder
 	format
-	Timeout time.Duration `default:"15s" help:"How long to wait for relays and mirrors."`
+	Timeout time.Duration `default:"15s" help:"How long to wait for relays and mirrors. On a thin link a few are then tried again in turn, each for three times as long."`
 }
 
 func (doctorCommand) Help() string {

@@ -82,7 +82,7 @@ func TestTheHomeCellAndAMirrorEndAnUnknownTime(t *testing.T) {
 	d.CutPower()
 	d.Skew = -day
 	d.Start()
-	n.AwaitSaved(minute, d.Send(d, 100))
+	n.AwaitReceived(minute, d.Send(d, 100))
 }
 
 // P4: the clock ends up just where the floor is, which lags by the time that the roster took to arrive.

@@ -7,27 +7,28 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// Rule 6: with two cells, a mirror stands in for the other one.
-func TestMailIsSavedWhileTheOtherOfTwoCellsIsDown(t *testing.T) {
+// Rule 7: a device cannot tell that from a seized cell and a mirror that has missed the burn.
+func TestMailIsDeliveredButNotSavedWhileTheOtherOfTwoCellsIsDown(t *testing.T) {
 	n, d, other := sim.Script(t, sim.Config{Cells: 2})
-	n.Run(minute)
 	for _, r := range other.Home() {
 		r.Kill()
 	}
-	for range 40 {
-		n.AwaitSaved(2*second, d.Send(d, 100))
-		n.Never("the device said that it may be cut off", 7*second, func() bool { return d.Status().CutOff })
+	n.Await("the device to say that it may be cut off", minute, func() bool { return d.Status().CutOff })
+	for range 20 {
+		n.AwaitReceived(2*second, d.Send(d, 100))
+		n.Run(7 * second)
 	}
-	d.Kill()
+	d.CutPower()
 	d.Start()
-	n.AwaitSaved(minute, d.Send(d, 100))
+	n.AwaitReceived(sim.Soon, d.Send(d, 100))
 }
 
-func TestASeizedCellOfTwoShowsNothingSavedWithoutAMirrorsWord(t *testing.T) {
+func TestASeizedCellOfTwoShowsNothingSaved(t *testing.T) {
 	for name, c := range map[string]struct {
 		mirror string
 		page   func(n *sim.Network) []byte
 	}{
+		"the mirror is stale":        {sim.MirrorURL, func(n *sim.Network) []byte { return n.Bundle.Bytes() }},
 		"the mirror is blocked":      {sim.MirrorURL, nil},
 		"it serves something else":   {sim.MirrorURL, func(*sim.Network) []byte { return []byte("<h1>Blocked</h1>") }},
 		"anyone could answer for it": {"http://mirror.test/roster", func(n *sim.Network) []byte { return n.Bundle.Bytes() }},

@@ -40,10 +40,13 @@ func New(rand io.Reader, network string, recovery ...string) *Authority {
 }
 
 // Succeed replaces the root and its successors. The next Sign starts the new root's versions.
-func (a *Authority) Succeed() {
+func (a *Authority) Succeed() { a.SucceedAt(a.Head().Recovery...) }
+
+// SucceedAt is Succeed with other recovery addresses.
+func (a *Authority) SucceedAt(recovery ...string) {
 	head := a.Head()
 	a.add(roster.Record{
-		Network: head.Network, Generation: head.Generation + 1, Previous: head.Sum(), Recovery: head.Recovery, MaxLife: head.MaxLife,
+		Network: head.Network, Generation: head.Generation + 1, Previous: head.Sum(), Recovery: recovery, MaxLife: head.MaxLife,
 	})
 }
 

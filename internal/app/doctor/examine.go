@@ -19,7 +19,7 @@ type Patient struct {
 	Import         func(roster []byte) // if this fails, the device has a newer one, or its status names the cause
 }
 
-// Examine probes the network for up to timeout, and hands the device any newer roster that it finds.
+// Examine probes the network for up to timeout, or longer on a link that proves thin, and hands the device any newer roster that it finds.
 func Examine(ctx context.Context, p Patient, timeout time.Duration) (e Evidence, err error) {
 	readStatus := func() error {
 		e.Status, err = p.Status()
@@ -36,9 +36,7 @@ func Examine(ctx context.Context, p Patient, timeout time.Duration) (e Evidence,
 	if p.Proxy != (egress.Config{}).ChosenProxy() {
 		out = egress.New(egress.Config{Proxy: p.Proxy})
 	}
-	limited, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	e.Probes, e.Newest = ProbeAll(limited, out, bundle, e.Status.Name)
+	e.Probes, e.Newest = ProbeAll(ctx, out, bundle, e.Status.Name, timeout)
 	if e.Newest != bundle {
 		p.Import(e.Newest.Bytes())
 	}

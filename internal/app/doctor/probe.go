@@ -5,8 +5,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,6 +15,7 @@ import (
 
 	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/platform/mirror"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -49,51 +50,42 @@ type Probe struct {
 	Version uint64     // of a Genuine place's roster
 	Clock   time.Time  // a mirror's, if it gave one
 	key     roster.Key // that a relay proved
+	stalled bool       // its connection opened, and its time ran out
 	Err     error      // why it could not be reached
 }
 
 // otherRelays is how many relays of other cells are probed: few enough for a thin link.
 const otherRelays = 12
 
-// ProbeAll tries the home relays of a name, a sample of the others, and every mirror. It also
+// A place is a probe that is yet to be made. It returns any newer roster that it finds.
+type place func(context.Context, *Probe) []byte
+
+// ProbeAll tries the home relays of a name, a sample of the others, and every mirror, for so long. It also
 // returns the newest roster that any of them proved, or held if none has a newer.
-func ProbeAll(ctx context.Context, out *egress.Dialer, held *roster.Bundle, name string) ([]Probe, *roster.Bundle) {
-	var (
-		running sync.WaitGroup
-		mu      sync.Mutex
-		probes  []Probe
-		newest  = held
-	)
-	start := func(kind Kind, name string, try func(*Probe) []byte) {
-		running.Go(func() {
-			p := Probe{Kind: kind, Name: name}
-			offered := try(&p)
-			mu.Lock()
-			defer mu.Unlock()
-			probes = append(probes, p)
-			if newer, err := newest.Advance(offered); err == nil {
-				newest = newer
-			}
-		})
+func ProbeAll(ctx context.Context, out *egress.Dialer, held *roster.Bundle, name string, timeout time.Duration) ([]Probe, *roster.Bundle) {
+	probes, places := placesOf(out, held, name)
+	offered := make([][]byte, len(probes))
+	try := func(i int, timeout time.Duration) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		probes[i].Err = nil
+		offered[i] = places[i](ctx, &probes[i])
+		probes[i].stalled = probes[i].Outcome == Silent && ctx.Err() != nil && !neverConnected(probes[i].Err)
 	}
-	var others []roster.Relay
-	for i, cell := range held.Roster.Cells {
-		if i != held.Roster.Home(name) {
-			others = append(others, cell.Relays[:]...)
-			continue
-		}
-		for _, relay := range cell.Relays {
-			start(HomeRelay, relay.Name, func(p *Probe) []byte { return p.relay(ctx, out, relay, held) })
-		}
-	}
-	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	for _, relay := range others[:min(len(others), otherRelays)] {
-		start(OtherRelay, relay.Name, func(p *Probe) []byte { return p.relay(ctx, out, relay, held) })
-	}
-	for _, url := range slices.Concat(held.Roster.Mirrors, held.Head().Recovery) {
-		start(Mirror, url, func(p *Probe) []byte { return p.mirror(ctx, out, url, held) })
+	var running sync.WaitGroup
+	for i := range probes {
+		running.Go(func() { try(i, timeout) })
 	}
 	running.Wait()
+	if slices.ContainsFunc(probes, func(p Probe) bool { return p.stalled }) {
+		tryInTurn(probes, func(i int) { try(i, 3*timeout) })
+	}
+	newest := held
+	for _, data := range offered {
+		if newer, err := newest.Advance(data); err == nil {
+			newest = newer
+		}
+	}
 	// Whether a stray belongs there is for the newer roster to say.
 	for i, p := range probes {
 		if _, _, seated := newest.Roster.Find(p.key); p.Outcome == Stray && seated {
@@ -102,6 +94,53 @@ func ProbeAll(ctx context.Context, out *egress.Dialer, held *roster.Bundle, name
 	}
 	slices.SortFunc(probes, func(a, b Probe) int { return strings.Compare(a.Name, b.Name) })
 	return probes, newest
+}
+
+func placesOf(out *egress.Dialer, held *roster.Bundle, name string) (probes []Probe, places []place) {
+	add := func(kind Kind, relays []roster.Relay) {
+		for _, relay := range relays {
+			probes = append(probes, Probe{Kind: kind, Name: relay.Name})
+			places = append(places, func(ctx context.Context, p *Probe) []byte { return p.relay(ctx, out, relay, held) })
+		}
+	}
+	var others []roster.Relay
+	for i, cell := range held.Roster.Cells {
+		if i == held.Roster.Home(name) {
+			add(HomeRelay, cell.Relays[:])
+		} else {
+			others = append(others, cell.Relays[:]...)
+		}
+	}
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	add(OtherRelay, others[:min(len(others), otherRelays)])
+	for _, url := range slices.Concat(held.Roster.Mirrors, held.Head().Recovery) {
+		probes = append(probes, Probe{Kind: Mirror, Name: url})
+		places = append(places, func(ctx context.Context, p *Probe) []byte { return p.mirror(ctx, out, url, held) })
+	}
+	return probes, places
+}
+
+func neverConnected(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "dial" || errors.As(err, new(*net.DNSError))
+}
+
+// tryInTurn follows connections that opened and ran out of time, as all do when they share a thin link. Silent
+// places then have the link alone, until the findings have the answers that they need, or as many have failed.
+func tryInTurn(probes []Probe, try func(int)) {
+	failures := make(map[Kind]int)
+	for i := range probes {
+		e, needed := Evidence{Probes: probes}, 1
+		if probes[i].Kind == HomeRelay {
+			needed = 2
+		}
+		if probes[i].Outcome != Silent || e.count(Genuine, probes[i].Kind) >= needed || failures[probes[i].Kind] == needed {
+			continue
+		}
+		if try(i); probes[i].Outcome == Silent {
+			failures[probes[i].Kind]++
+		}
+	}
 }
 
 // relay returns the roster of a relay that is ahead, whatever its key.
@@ -139,36 +178,23 @@ func (p *Probe) relay(ctx context.Context, out *egress.Dialer, relay roster.Rela
 	}
 }
 
-// mirror returns what a mirror serves. It follows no redirect, since that is a portal's doing
-// as often as a mirror's, and would lead to an address that the roster does not name.
+// mirror returns what a mirror serves.
 func (p *Probe) mirror(ctx context.Context, out *egress.Dialer, url string, held *roster.Bundle) []byte {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil
-	}
-	request.Close = true
-	response, err := out.Transport().RoundTrip(request)
-	if err != nil {
-		p.Err = err
-		if errors.As(err, new(tls.RecordHeaderError)) || errors.As(err, new(*tls.CertificateVerificationError)) {
-			p.Outcome = Impostor
-		}
-		return nil
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, roster.MaxSize))
-	if err != nil {
-		return nil
-	}
-	served, err := roster.Parse(body)
+	server := mirror.New(out, url)
+	defer server.HangUp()
+	answer, err := server.Get(ctx, "")
+	served, _ := roster.Parse(answer.Body)
 	switch {
-	case err == nil && served.Fingerprint() == held.Fingerprint():
-		p.Outcome, p.Version = Genuine, served.Rank()
-		p.Clock, _ = http.ParseTime(response.Header.Get("Date"))
-	case response.TLS == nil && (response.StatusCode < http.StatusBadRequest || response.StatusCode == http.StatusNetworkAuthenticationRequired):
+	case served != nil && served.Fingerprint() == held.Fingerprint():
+		p.Outcome, p.Version, p.Clock = Genuine, served.Rank(), answer.Date
+	case errors.As(err, new(tls.RecordHeaderError)) || errors.As(err, new(*tls.CertificateVerificationError)):
+		p.Outcome, p.Err = Impostor, err
+	case answer.Status == 0 || answer.Status == http.StatusOK && err != nil && ctx.Err() != nil:
+		p.Err = err
+	case answer.Plain && (answer.Status < http.StatusBadRequest || answer.Status == http.StatusNetworkAuthenticationRequired):
 		p.Outcome = Impostor
 	default:
 		p.Outcome = Faulty
 	}
-	return body
+	return answer.Body
 }

@@ -2,6 +2,8 @@ package fresh
 
 import (
 	"math/bits"
+	"slices"
+	"strings"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/links"
@@ -41,7 +43,7 @@ func (m *Monitor) judgeExpiry(q *question) {
 	gate := m.env.Keeper.Gate()
 	atHome, callsExpired := q.Cell == m.env.Home().Name, bits.OnesCount8(q.expired) >= 2
 	switch {
-	case q.callsCurrent() && m.hasProof():
+	case q.callsCurrent() && (m.proved() || m.mirrorStandsIn()):
 		m.env.Keeper.Heard(m.env.Now() - q.at)
 		m.takeCurrent(q)
 	case q.callsCurrent():
@@ -75,4 +77,14 @@ func (m *Monitor) takeCurrent(q *question) {
 
 func (m *Monitor) askHomeTheTime(p *links.Path) {
 	m.send(&question{path: p, onlyTime: true}, m.env.Home().Name, true)
+}
+
+// mirrorStandsIn reports whether, with two cells, a mirror has lately had nothing newer. The home cell's word on the
+// time is then believed though the other cell is silent. Receipts still don't count: the home cell may be seized,
+// and the mirror may have missed its burn. Only HTTPS will do, since anyone on the way could answer for another mirror.
+func (m *Monitor) mirrorStandsIn() bool {
+	return len(m.env.Roster().Cells) == 2 && slices.ContainsFunc(m.env.Roster().Mirrors, func(url string) bool {
+		asked, answered := m.env.Keeper.NothingNewerAt(url)
+		return answered && strings.HasPrefix(url, "https:") && m.env.Now() < asked+timers.ProofLife
+	})
 }

@@ -3,8 +3,8 @@
 // Each keep-alive asks another cell for a freshness proof (proofs.go), which also says whether the
 // roster has expired (expiry.go). It also calls the roll of all relays (roll.go), and the device visits
 // those that are missing (sweep.go). Without a proof it looks for another way into the network
-// (guests.go). It watches the mirrors in any case (mirrors.go), and with two cells one can stand in
-// for the other cell (twocells.go). A device that runs only briefly hurries all that (opening.go).
+// (guests.go). It watches the mirrors in any case (mirrors.go). A device that runs only
+// briefly hurries all that (opening.go).
 package fresh
 
 import (
@@ -32,12 +32,11 @@ type Monitor struct {
 
 	proofs
 	expiry
-	opening   opening
-	homeProof homeProof
-	roll      *roll
-	sweep     *sweep
-	guests    *guests
-	mirrors   *mirrors
+	opening opening
+	roll    *roll
+	sweep   *sweep
+	guests  *guests
+	mirrors *mirrors
 
 	considering bool
 }
@@ -68,8 +67,19 @@ func (m *Monitor) Start(brief bool) {
 	m.reviewSearch()
 }
 
+func (m *Monitor) polled() {
+	if m.doubtsClock() && m.mirrorStandsIn() && m.links.Connected() {
+		m.askHomeTheTime(m.links.Lead())
+	}
+	m.reviewSearch()
+	m.hooks.Changed()
+}
+
 // CutOff reports whether the device should say that its roster may be out of date.
-func (m *Monitor) CutOff() bool { return m.env.Now() >= max(m.cutOffAt, m.homeProof.until) }
+func (m *Monitor) CutOff() bool { return m.env.Now() >= m.cutOffAt }
+
+// Vouched reports whether receipts may count: the device holds a good proof, and will not stop before it has searched.
+func (m *Monitor) Vouched() bool { return m.proved() && (!m.opening.brief || m.opening.over) }
 
 // Checked reports whether the device has a good proof, and has lately asked every mirror.
 func (m *Monitor) Checked() bool { return m.proved() && m.mirrors.checked() && !m.Searching() }

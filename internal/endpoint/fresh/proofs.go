@@ -41,8 +41,6 @@ type question struct {
 	good     bool // its answer has completed a proof
 	referred bool // its doubt about the expiry has been put to the home cell
 
-	besideMirror bool // see homeProof
-
 	// Sets of seats: all that have vouched, and those that called this very roster current or expired.
 	seats, current, expired uint8
 	newer                   uint8 // and those that have proved a newer roster
@@ -52,7 +50,7 @@ func (q *question) answered() bool { return bits.OnesCount8(q.seats) >= 2 }
 
 func (q *question) callsCurrent() bool { return bits.OnesCount8(q.current) >= 2 }
 
-func (q *question) counts() bool { return q.answered() && !q.good && !q.onlyTime && !q.besideMirror }
+func (q *question) counts() bool { return q.answered() && !q.good && !q.onlyTime }
 
 const (
 	// timedEvery is how often a keep-alive times the link. The others may wait for a shared packet.
@@ -116,7 +114,6 @@ func (m *Monitor) ask(p *links.Path) {
 		q := &question{path: p, alone: m.failures == 0 || len(m.env.Roster().Cells) <= 2}
 		m.send(q, cell, m.failures > 0 && !m.links.Budget().Thin() || m.links.Suspicious() || m.doubtsClock())
 	}
-	m.askHome(p)
 	if m.failures%2 == 1 && m.env.Keeper.Gate().Rebooted && m.currentUntil < m.env.Now()+timers.KeepAlive {
 		m.askHomeTheTime(p)
 	}
@@ -131,7 +128,7 @@ func (m *Monitor) ask(p *links.Path) {
 // send asks for the first two answers, or for all three.
 func (m *Monitor) send(q *question, cell string, all bool) {
 	q.at, q.Cell, q.All = m.env.Now(), cell, all
-	q.Untimed = !all && !q.besideMirror && m.proved() && m.vouched > 2 && !m.retime && m.rounds%timedEvery != 0
+	q.Untimed = !all && m.proved() && m.vouched > 2 && !m.retime && m.rounds%timedEvery != 0
 	m.env.Host.Random(q.Nonce[:])
 	m.questions = append(m.questions, q)
 	if len(m.questions) > openQuestions {
@@ -195,9 +192,6 @@ func (m *Monitor) takeAnswer(q *question, vouches []wire.Vouch) {
 	m.check(q, vouches)
 	if q.seats == seats || !q.answered() {
 		return
-	}
-	if q.besideMirror {
-		m.takeHomeAnswer(q)
 	}
 	if !answered && q.counts() {
 		m.timeLink(q)

@@ -36,6 +36,8 @@ type Client struct {
 	Patience time.Duration         // zero means DefaultPatience
 	Memory   *Memory               // if set, surveys are reconciled with it, and what it writes off is not dialled
 	Progress func(done, total int) // if set, told of long work, one call at a time
+
+	FormerMirrors []string // that the live roster names; Publish hands the next one to them too
 }
 
 func (c Client) patience() time.Duration { return cmp.Or(c.Patience, DefaultPatience) }

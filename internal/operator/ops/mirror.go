@@ -17,15 +17,14 @@ import (
 const (
 	// mirrorKeepAlive is how often a mirror checks that a quiet relay is still there.
 	mirrorKeepAlive = 10 * time.Second
-	// An upload holds one of a few places, so it may not take long.
-	uploadTime = 30 * time.Second
+	uploadTime      = 30 * time.Second
 )
 
 // A Mirror serves the newest roster over HTTP, at any path. Rosters prove themselves, so it takes
 // a newer one from anybody: that is how it learns of one that none of its relays will pass on.
 type Mirror struct {
 	rosters *tracker
-	uploads chan struct{} // bounds the memory that uploads take
+	uploads uploads
 
 	mu   sync.Mutex
 	page *page
@@ -33,7 +32,7 @@ type Mirror struct {
 
 // NewMirror returns a mirror that starts with b.
 func NewMirror(b *roster.Bundle) *Mirror {
-	return &Mirror{rosters: newTracker(b), uploads: make(chan struct{}, 16)}
+	return &Mirror{rosters: newTracker(b)}
 }
 
 // Current returns the roster that is served, and a channel that is closed when it is replaced.
@@ -103,15 +102,15 @@ func (m *Mirror) currentPage() *page {
 }
 
 func (m *Mirror) receive(w http.ResponseWriter, r *http.Request) {
-	select {
-	case m.uploads <- struct{}{}:
-		defer func() { <-m.uploads }()
-	default:
+	control := http.NewResponseController(w)
+	control.SetReadDeadline(time.Now().Add(uploadTime))
+	u := m.uploads.begin(http.MaxBytesReader(w, r.Body, roster.MaxSize), func() { control.SetReadDeadline(time.Now()) })
+	defer u.end()
+	data, err := io.ReadAll(u)
+	if u.displaced() {
 		http.Error(w, "Too many uploads at once. Try again.", http.StatusServiceUnavailable)
 		return
 	}
-	http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTime))
-	data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, roster.MaxSize))
 	if err == nil {
 		err = m.Offer(data)
 	}

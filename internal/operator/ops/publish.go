@@ -21,6 +21,7 @@ func superseded(newest, b *roster.Bundle) error {
 type Publication struct {
 	Relays  []Handover
 	Mirrors []Handover     // mirrors and recovery addresses
+	Former  []Handover     // those of older rosters
 	Newest  *roster.Bundle // the published one, unless a relay showed a newer
 	Assured bool           // two relays of one cell took it, so an honest one has it
 }
@@ -40,7 +41,8 @@ func (c Client) Publish(ctx context.Context, b *roster.Bundle, via ...string) (*
 	targets := viaTargets(via)
 	if len(via) == 0 {
 		targets = seatedAndRemoved(b.Roster)
-		mirrors.Go(func() { p.Mirrors = c.upload(ctx, b) })
+		mirrors.Go(func() { p.Mirrors = c.upload(ctx, b, webAddresses(b)) })
+		mirrors.Go(func() { p.Former = c.upload(ctx, b, c.formerAddresses(b)) })
 	}
 	errs := c.fanOut(ctx, targets, c.allThatMatter(targets), func(ctx context.Context, i int) error {
 		return c.visit(ctx, rosters, targets[i].Relay, true, func(s *session) error {

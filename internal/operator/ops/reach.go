@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
-	"slices"
 	"sync"
 	"syscall"
 
+	"tideline.example/driftwood/internal/platform/egress"
+	"tideline.example/driftwood/internal/platform/mirror"
 	"tideline.example/driftwood/roster"
 )
 
@@ -21,7 +21,7 @@ type MirrorState struct {
 
 // Mirrors fetches from each of the roster's mirrors and recovery addresses.
 func (c Client) Mirrors(ctx context.Context, b *roster.Bundle) []MirrorState {
-	urls := slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.Roster.Mirrors, b.Head().Recovery))))
+	urls := webAddresses(b)
 	states := make([]MirrorState, len(urls))
 	var fetches sync.WaitGroup
 	for i, url := range urls {
@@ -37,11 +37,13 @@ func (c Client) Mirrors(ctx context.Context, b *roster.Bundle) []MirrorState {
 func (c Client) fetch(ctx context.Context, url string, b *roster.Bundle) (*roster.Bundle, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.patience())
 	defer cancel()
-	body, err := exchange(ctx, http.MethodGet, url, nil)
+	server := mirror.New(egress.Default(), url)
+	defer server.HangUp()
+	answer, err := server.Get(ctx, "")
 	if err != nil {
 		return nil, err
 	}
-	served, err := roster.Parse(body)
+	served, err := roster.Parse(answer.Body)
 	if err == nil && served.Fingerprint() != b.Fingerprint() {
 		return nil, roster.ErrOtherNetwork
 	}

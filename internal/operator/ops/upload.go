@@ -1,26 +1,41 @@
 package ops
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"slices"
 	"sync"
 
 	"tideline.example/driftwood/internal/platform/egress"
+	"tideline.example/driftwood/internal/platform/mirror"
 	"tideline.example/driftwood/roster"
 )
 
-// ErrStaticMirror reports a web server that takes no uploads and does not serve the roster yet.
-var ErrStaticMirror = errors.New("it does not serve this roster and takes no upload: copy the file there")
+var (
+	// ErrStaticMirror reports a web server that takes no uploads and does not serve the roster yet.
+	ErrStaticMirror = errors.New("it does not serve this roster and takes no upload: copy the file there")
+	errBusyMirror   = errors.New("it is too busy for an upload: publish again")
+)
 
-// upload offers the roster to its mirrors and recovery addresses.
-func (c Client) upload(ctx context.Context, b *roster.Bundle) []Handover {
-	urls := slices.Concat(b.Roster.Mirrors, b.Head().Recovery)
+// webAddresses lists a bundle's mirrors and recovery addresses.
+func webAddresses(b *roster.Bundle) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.Roster.Mirrors, b.Head().Recovery))))
+}
+
+// formerAddresses lists those that only older rosters name. A device asks the ones that it knows, so those
+// who need this roster most are looking there.
+func (c Client) formerAddresses(b *roster.Bundle) []string {
+	urls, current := slices.Clone(c.FormerMirrors), webAddresses(b)
+	for _, record := range b.Records {
+		urls = append(urls, record.Recovery...)
+	}
 	slices.Sort(urls)
-	urls = slices.Compact(urls)
+	return slices.DeleteFunc(slices.Compact(urls), func(url string) bool { return slices.Contains(current, url) })
+}
+
+// upload offers the roster to some web addresses.
+func (c Client) upload(ctx context.Context, b *roster.Bundle, urls []string) []Handover {
 	handovers := make([]Handover, len(urls))
 	var uploads sync.WaitGroup
 	for i, url := range urls {
@@ -30,33 +45,25 @@ func (c Client) upload(ctx context.Context, b *roster.Bundle) []Handover {
 	return handovers
 }
 
-// uploadTo believes only what the server then serves, since some answer any PUT with success.
+// uploadTo believes only what the server then serves to a device.
 func (c Client) uploadTo(ctx context.Context, b *roster.Bundle, url string) error {
 	ctx, cancel := context.WithTimeout(ctx, c.patience())
 	defer cancel()
-	if _, err := exchange(ctx, http.MethodPut, url, b.Bytes()); err != nil {
-		return err
-	}
-	body, err := exchange(ctx, http.MethodGet, url, nil)
+	server := mirror.New(egress.Default(), url)
+	defer server.HangUp()
+	status, err := server.Put(ctx, b.Bytes())
 	if err != nil {
 		return err
 	}
-	if served, err := roster.Parse(body); err != nil || served.Rank() != b.Rank() || served.Sum() != b.Sum() {
-		return ErrStaticMirror
+	answer, err := server.Get(ctx, "")
+	served, _ := roster.Parse(answer.Body)
+	switch {
+	case served != nil && served.Rank() == b.Rank() && served.Sum() == b.Sum():
+		return nil
+	case err != nil && answer.Status != http.StatusNotFound:
+		return err
+	case status == http.StatusServiceUnavailable:
+		return errBusyMirror
 	}
-	return nil
-}
-
-func exchange(ctx context.Context, method, url string, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	request.Close = true
-	response, err := (&http.Client{Transport: egress.Default().Transport()}).Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	return io.ReadAll(io.LimitReader(response.Body, roster.MaxSize))
+	return ErrStaticMirror
 }

@@ -24,8 +24,7 @@ type entry struct {
 	IP     netip.AddrPort `json:"ip,omitzero"` // where the name last proved good
 	Ticket []byte         `json:"ticket,omitempty"`
 
-	failed    []netip.AddrPort // see Judge
-	stalls    int              // see Stalled
+	stalls    int // see Stalled
 	stalledAt time.Time
 }
 

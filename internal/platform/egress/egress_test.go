@@ -98,28 +98,6 @@ func TestANameIsFoundWhateverItsServerSaysLater(t *testing.T) {
 	reach("the file is damaged", relay, relay)
 }
 
-func TestPlainHTTPKeepsAGoodAddressAndTurnsFromABadOne(t *testing.T) {
-	direct(t)
-	good := serve(t, "127.0.0.1:0", stalls)
-	port := ":" + strconv.Itoa(int(good.Port()))
-	bad := serve(t, "127.0.0.2"+port, stalls)
-	d := resolving(New(Config{}), bad, good)
-	var reached []netip.AddrPort
-	for i := range 3 {
-		if i == 2 {
-			resolving(d)
-		}
-		conn, err := d.dialHTTP(t.Context(), "tcp", "mirror.test"+port)
-		must(t, err)
-		d.Judge("mirror.test"+port, conn, remoteOf(conn) == good)
-		conn.Close()
-		reached = append(reached, remoteOf(conn))
-	}
-	if !slices.Equal(reached, []netip.AddrPort{bad, good, good}) {
-		t.Errorf("it reached %v", reached)
-	}
-}
-
 func TestASlowLinkGetsOneHandshakeAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := New(Config{Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {

@@ -87,7 +87,7 @@ func TestEveryConnectionTakesTheProxy(t *testing.T) {
 		io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n")
 		link, _ := io.ReadAll(conn)
 		conn.Close()
-		response, err := (&http.Client{Transport: d.Transport()}).Get("http://mirror.test/r")
+		response, err := (&http.Client{Transport: d.Web()}).Get("http://mirror.test/r")
 		must(t, err)
 		page, _ := io.ReadAll(response.Body)
 		if got := strings.TrimPrefix(string(link), "HTTP/1.0 200 OK\r\n\r\n") + ", " + string(page); got != c.want {
@@ -122,7 +122,7 @@ func TestABadProxyIsNamedAndNotBypassed(t *testing.T) {
 		}
 	}
 	setEnvironment(t, map[string]string{"ALL_PROXY": "sock5://127.0.0.1:9050"})
-	if _, err := (&http.Client{Transport: New(Config{}).Transport()}).Get("http://" + server); err == nil || !strings.Contains(err.Error(), "ALL_PROXY") {
+	if _, err := (&http.Client{Transport: New(Config{}).Web()}).Get("http://" + server); err == nil || !strings.Contains(err.Error(), "ALL_PROXY") {
 		t.Errorf("a mistyped variable: %v", err)
 	}
 }

@@ -18,7 +18,8 @@ import (
 const (
 	// A satellite link may queue packets for 30 s each way.
 	connectTimeout = 65 * time.Second
-	// The system repeats its SYN ever more rarely, so it would be slow to find a link that returns.
+	// A try that hangs gets another beside it this often. The system repeats its SYN ever more rarely, and a peer
+	// that has taken our hello and was then restarted never says so.
 	connectAgain = 30 * time.Second
 
 	// A handshake may wait for its turn here, and then in the peer's queue.
@@ -34,8 +35,11 @@ type target struct {
 	address string // as the caller gave it
 	ip      netip.AddrPort
 	proxy   *url.URL
-	err     error     // why it can't be tried
-	until   time.Time // set for a second try, which ends with the first
+	err     error // why it can't be tried
+
+	// For a try beside one that hangs: the end of that one's wait, and whether it was for the handshake.
+	beside context.Context
+	hung   bool
 }
 
 func (d *Dialer) targets(addresses []string) (all []target) {
@@ -151,6 +155,9 @@ func (c *contest[T]) run(ctx context.Context, t target) {
 }
 
 func (c *contest[T]) try(ctx context.Context, t target) (none T, _ error) {
+	if t.hung {
+		ctx = t.beside
+	}
 	began := time.Now()
 	conn, err := c.connect(ctx, t)
 	if err != nil {
@@ -173,12 +180,15 @@ func (c *contest[T]) try(ctx context.Context, t target) (none T, _ error) {
 	late := time.AfterFunc(min(leastHeadStart+6*took, 2*mostHeadStart), giveBack)
 	defer late.Stop()
 	// The handshake's own packets may be too large for the path, and it would take a minute to fail.
-	if t.ip.IsValid() && t.until.IsZero() && c.dialer.segmentSize(t) != smallestSegment {
+	if t.ip.IsValid() && t.beside == nil && c.dialer.segmentSize(t) != smallestSegment {
 		narrower := time.AfterFunc(handshakeOverdue+10*took, func() {
 			c.dialer.Stalled(t.address)
 			c.tryAgain(t)
 		})
 		defer narrower.Stop()
+	}
+	if !t.hung {
+		defer c.repeat(ctx, t, connectAgain+10*took, true)()
 	}
 	value, err := c.greet(ctx, conn, t.address)
 	if err != nil {
@@ -195,16 +205,34 @@ func (c *contest[T]) tryAgain(t target) {
 	}
 }
 
+// repeat starts another try of a target in each period, until stop is called. Those that have come no further than
+// the first then end with it.
+func (c *contest[T]) repeat(ctx context.Context, t target, period time.Duration, hung bool) (stop func()) {
+	t.beside, stop = context.WithCancel(ctx)
+	t.hung = hung
+	go func() {
+		for {
+			select {
+			case <-time.After(period):
+				c.tryAgain(t)
+			case <-t.beside.Done():
+				return
+			}
+		}
+	}()
+	return stop
+}
+
 func (c *contest[T]) connect(ctx context.Context, t target) (net.Conn, error) {
 	if t.proxy != nil {
-		return c.dialer.through(ctx, t.proxy, t.address)
+		return c.dialer.through(ctx, t.proxy, t.address) // which is a race of its own
 	}
-	if t.until.IsZero() {
-		t.until = time.Now().Add(connectTimeout)
-		again := time.AfterFunc(connectAgain, func() { c.tryAgain(t) })
-		defer again.Stop()
+	if t.beside == nil {
+		defer c.repeat(ctx, t, connectAgain, false)()
+	} else {
+		ctx = t.beside
 	}
-	ctx, cancel := context.WithDeadline(ctx, t.until)
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	began := time.Now()
 	conn, err := c.dialer.open(ctx, t)

@@ -43,7 +43,7 @@ func (d *Dialer) Moved() {
 	d.book.mu.Lock()
 	defer d.book.mu.Unlock()
 	for address, e := range d.book.entries {
-		e.stalls, e.failed = 0, nil
+		e.stalls = 0
 		d.book.entries[address] = e
 	}
 }

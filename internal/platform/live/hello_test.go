@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -186,7 +187,13 @@ func TestAHandshakeLastsAsLongAsItProgresses(t *testing.T) {
 			server.door.prepare()
 			server.accept(far, roster.KeyOf(key), serverTLS(server.dialer.certificate))
 
-			dial := func(context.Context, string, string) (net.Conn, error) { return near, nil }
+			var taken atomic.Bool
+			dial := func(context.Context, string, string) (net.Conn, error) {
+				if taken.Swap(true) {
+					return nil, net.ErrClosed // so the first try must succeed by itself
+				}
+				return near, nil
+			}
 			conn, err := ConnectWith(t.Context(), dial, nil, host.Route{Key: roster.KeyOf(key), Addresses: []string{"relay.test:443"}})
 			if (err == nil) != c.works {
 				t.Fatalf("%+v: %v", c, err)

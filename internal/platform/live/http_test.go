@@ -2,6 +2,7 @@ package live
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/x509"
 	"io"
 	"net"
@@ -9,14 +10,13 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
+	"tideline.example/driftwood/roster/rostertest"
 )
 
 func TestFetch(t *testing.T) {
@@ -46,7 +46,8 @@ func TestFetch(t *testing.T) {
 	expect(nil, "404")
 	publish(note("one"), time.Now().Add(-time.Hour))
 	expect(note("one"), "")
-	expect(nil, "")
+	publish(note("older"), time.Now().Add(-3*time.Hour))
+	expect(note("older"), "")
 
 	sameSecond := time.Now().Add(time.Minute)
 	publish(note("two"), sameSecond)
@@ -54,42 +55,54 @@ func TestFetch(t *testing.T) {
 	publish(note("three"), sameSecond)
 	expect(note("three"), "")
 
-	publish(make([]byte, wire.MaxFrame+1), sameSecond)
+	publish(make([]byte, roster.MaxSize+1), sameSecond)
 	expect(nil, "too large")
 	publish(nil, sameSecond)
 	expect(nil, "empty")
 }
 
 func TestFetchSkipsWhatIsHeld(t *testing.T) {
-	var served atomic.Value
+	var served atomic.Pointer[roster.Bundle]
 	mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		text := served.Load().(string)
-		w.Header().Set("ETag", strconv.Quote(text))
-		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(note(text)))
+		w.Header().Set("ETag", served.Load().ETag())
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(served.Load().Bytes()))
 	}))
 	defer mirror.Close()
 	h := New(Config{})
 	defer h.Close()
-	for _, step := range []struct{ served, held, want string }{
-		{"one", "one", ""},
-		{"two", "one", "two"},
-		{"two", "one", ""},     // it was fetched, and not taken
-		{"three", "three", ""}, // it came by another way
-		{"four", "three", "four"},
+	versions := rosters(5)
+	for _, step := range []struct {
+		served, held int
+		comes        bool
+	}{
+		{1, 1, false},
+		{2, 1, true},
+		{2, 1, false}, // it was fetched, and not taken
+		{3, 3, false}, // it came by another way
+		{4, 3, true},
 	} {
-		served.Store(step.served)
-		body := fetched(t, h, mirror.URL, strconv.Quote(step.held))
-		if (body == nil) != (step.want == "") || body != nil && !bytes.Equal(body, note(step.want)) {
+		served.Store(versions[step.served])
+		body := fetched(t, h, mirror.URL, versions[step.held].ETag())
+		if (body != nil) != step.comes || body != nil && !bytes.Equal(body, served.Load().Bytes()) {
 			t.Errorf("%+v: got %q", step, body)
 		}
 	}
+}
+
+func rosters(count int) (versions []*roster.Bundle) {
+	root := rostertest.New(rand.Reader, "tideline")
+	cells, _ := rostertest.Cells(rand.Reader, 2)
+	for i := range count {
+		versions = append(versions, root.Sign(roster.Roster{Version: uint64(i + 1), Cells: cells}))
+	}
+	return versions
 }
 
 func TestOneFalseAnswerDoesNotHideAMirror(t *testing.T) {
 	for _, c := range []struct {
 		first []byte
 		polls int
-	}{{[]byte("<h1>Sign in to the hotel's network</h1>"), 1}, {note("old"), maxUnchanged + 1}} {
+	}{{[]byte("<h1>Sign in to the hotel's network</h1>"), 1}, {note("old"), 1}, {rosters(1)[0].Bytes(), 1}} {
 		var answers atomic.Int32
 		mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, modified := note("new"), time.Now().Add(-time.Hour)

@@ -10,11 +10,15 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"tideline.example/driftwood/roster"
 )
+
+var staticRoster = rosters(1)[0].Bytes()
 
 func staticFile(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("ETag", `"65f0c2a1-1b58"`)
-	http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(note("one")))
+	http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(staticRoster))
 }
 
 func TestPollsShareOneConnection(t *testing.T) {
@@ -45,7 +49,7 @@ func TestPollsShareOneConnection(t *testing.T) {
 		}
 		each := (size() - before) / 10
 		t.Logf("%s: %d bytes for the first two polls, and then %d each", protocol, before, each)
-		if len(taps) > 0 || each > 300 {
+		if len(taps) > 0 || each > 700 {
 			t.Errorf("%s: %d further connections, and %d bytes a poll", protocol, len(taps), each)
 		}
 	}
@@ -85,18 +89,51 @@ func TestAPollOnADeadConnectionIsMadeAgainOnANewOne(t *testing.T) {
 	}
 }
 
-func TestAStaticMirrorIsDoubtedLessAsItProvesTrue(t *testing.T) {
-	mirror := httptest.NewServer(http.HandlerFunc(staticFile))
+func TestAStaticMirrorSendsEachRosterOnceWhateverItsDatesAndTagsSay(t *testing.T) {
+	var served atomic.Pointer[roster.Bundle]
+	mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"always"`)
+		http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(served.Load().Bytes()))
+	}))
 	defer mirror.Close()
 	h := New(Config{})
 	defer h.Close()
-	var whole []int
-	for i := range 200 {
-		if fetched(t, h, mirror.URL, `"held"`) != nil {
-			whole = append(whole, i)
+	for _, b := range rosters(3) {
+		served.Store(b)
+		for poll := range 30 {
+			if body := fetched(t, h, mirror.URL, `"held"`); bytes.Equal(body, b.Bytes()) != (poll == 0) {
+				t.Fatalf("poll %d of version %d brought %d bytes", poll, b.Rank(), len(body))
+			}
 		}
 	}
-	if !slices.Equal(whole, []int{0, 21, 62, 143}) {
-		t.Errorf("the file came at polls %v", whole)
+}
+
+func TestAPollPassesCachesAndFirewalls(t *testing.T) {
+	mirror := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Cache-Control") != "no-cache" || r.UserAgent() == "" {
+			t.Errorf("it sent %v", r.Header)
+		}
+		staticFile(w, r)
+	}))
+	defer mirror.Close()
+	h := New(Config{roots: trusting(mirror)})
+	defer h.Close()
+	fetched(t, h, mirror.URL, "")
+}
+
+func TestRedirectsInACircleEndThePoll(t *testing.T) {
+	var asked atomic.Int32
+	mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if asked.Add(1) > 100 {
+			staticFile(w, r)
+		} else {
+			http.Redirect(w, r, "/again", http.StatusFound)
+		}
+	}))
+	defer mirror.Close()
+	h := New(Config{})
+	defer h.Close()
+	if _, err := tryFetch(t, h, mirror.URL, ""); err == nil || asked.Load() > 20 {
+		t.Errorf("%v after %d requests", err, asked.Load())
 	}
 }

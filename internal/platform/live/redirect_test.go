@@ -28,7 +28,7 @@ func TestAnAnswerThatLeftHTTPSBringsItsRosterWithAnError(t *testing.T) {
 		ended := make(chan error, 1)
 		var got []byte
 		h.Do(func() { h.Fetch(mirror.URL, "", func(body []byte, err error) { got = body; ended <- err }) })
-		if err := next(t, ended); (err == nil) != c.sound || !bytes.Equal(got, note("one")) {
+		if err := next(t, ended); (err == nil) != c.sound || !bytes.Equal(got, staticRoster) {
 			t.Errorf("from %s to %s: %q, %v", mirror.URL, c.to, got, err)
 		}
 	}

@@ -1,0 +1,34 @@
+package egress
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"time"
+)
+
+// Curves leaves out the post-quantum key share, which would double a handshake's size.
+var Curves = []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521}
+
+// webTLS checks a server against the system's authorities. A certificate that our clock refuses is
+// checked at a date of its own, since a wrong clock must not keep a roster away (rule 4).
+func (d *Dialer) webTLS(name string) *tls.Config {
+	return &tls.Config{
+		ServerName:         name,
+		CurvePreferences:   Curves,
+		InsecureSkipVerify: true, // in favour of the check below
+		VerifyConnection: func(state tls.ConnectionState) error {
+			leaf := state.PeerCertificates[0]
+			options := x509.VerifyOptions{DNSName: name, Roots: d.config.Roots, Intermediates: x509.NewCertPool(), CurrentTime: time.Now()}
+			if options.CurrentTime.Before(leaf.NotBefore) || options.CurrentTime.After(leaf.NotAfter) {
+				options.CurrentTime = leaf.NotBefore.Add(leaf.NotAfter.Sub(leaf.NotBefore) / 2)
+			}
+			for _, certificate := range state.PeerCertificates[1:] {
+				options.Intermediates.AddCert(certificate)
+			}
+			if _, err := leaf.Verify(options); err != nil {
+				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+			}
+			return nil
+		},
+	}
+}
