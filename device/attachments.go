@@ -103,17 +103,29 @@ func (a About) check() error {
 
 // Store reads a file to its end, holding little of it in memory, and readies it for sending.
 func (a Attachments) Store(ctx context.Context, about About, contents io.Reader) (*StoredFile, error) {
+	return a.StoreFor(ctx, "", about, contents)
+}
+
+// StoreFor is Store for the send to one name or team that has a key. If that will be a repeat, the file is
+// only readied to be compared, which takes no room.
+func (a Attachments) StoreFor(ctx context.Context, sendKey string, about About, contents io.Reader) (*StoredFile, error) {
 	if err := about.check(); err != nil {
 		return nil, err
 	}
+	repeat, _ := read(a.d, func() bool { return a.d.core.KeyUsed(sendKey) })
 	stored, err := read(a.d, func() *shelf.Draft { return a.d.core.Attachments().Shelf().NewDraft() })
 	if err != nil {
 		return nil, err
 	}
 	draft := &StoredFile{device: a.d, draft: stored}
 	about.Type = cmp.Or(about.Type, mime.TypeByExtension(path.Ext(about.Name)))
-	sealed, sniffed, err := a.seal(ctx, stored, contents)
-	if err == nil {
+	sealed, sniffed, err := a.seal(contents, func(page []byte) error {
+		if repeat {
+			return nil
+		}
+		return a.storePage(ctx, stored, page)
+	})
+	if err == nil && !repeat {
 		_, err = read(a.d, func() bool { stored.Finish(sealed); return true })
 	}
 	if err != nil {
@@ -125,7 +137,7 @@ func (a Attachments) Store(ctx context.Context, about About, contents io.Reader)
 	return draft, nil
 }
 
-func (a Attachments) seal(ctx context.Context, draft *shelf.Draft, contents io.Reader) (sealed blob.Sealed, sniffed string, err error) {
+func (a Attachments) seal(contents io.Reader, keep func(page []byte) error) (sealed blob.Sealed, sniffed string, err error) {
 	var key blob.Key
 	rand.Read(key[:])
 	sealer := blob.NewSealer(key)
@@ -140,7 +152,7 @@ func (a Attachments) seal(ctx context.Context, draft *shelf.Draft, contents io.R
 			return sealed, "", ErrAttachmentTooLarge
 		case len(page) > 0:
 			sealer.Seal(page)
-			if err := a.storePage(ctx, draft, page); err != nil {
+			if err := keep(page); err != nil {
 				return sealed, "", err
 			}
 		}

@@ -3,6 +3,7 @@ package device
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"time"
 
@@ -132,12 +133,24 @@ func (c Conversations) search(ctx context.Context, words, id string) (search *in
 	if id != "" {
 		id, err = ConversationID(id)
 	}
+	if id != "" && err == nil {
+		mistaken, stopped := read(c.d, func() error { return c.mistakenTeam(id) })
+		err = cmp.Or(stopped, mistaken)
+	}
 	search = c.d.core.Index().Search(words, id)
 	for done := false; !done && err == nil; {
 		done, err = read(c.d, search.Step)
 		err = cmp.Or(err, ctx.Err())
 	}
 	return search, err
+}
+
+// mistakenTeam is an error if an id is no conversation's, and is the name of a team.
+func (c Conversations) mistakenTeam(id string) error {
+	if found, err := c.d.core.Teams().Find(id); err == nil && found.ID != id && c.d.core.Conversation(id).Order == 0 {
+		return fmt.Errorf("there is no conversation with %s, and the team's id is %s: %w", id, found.ID, ErrNoMessage)
+	}
+	return nil
 }
 
 // write changes a conversation, and returns it once that is on disk.
@@ -182,10 +195,14 @@ func (c Conversations) SetTimer(ctx context.Context, id string, timer time.Durat
 }
 
 // Delete erases a conversation's draft, timer and messages, but for those that are still to be delivered.
+// If there was nothing to erase, the error is ErrNoMessage.
 func (c Conversations) Delete(ctx context.Context, id string) error {
 	var inbox, outbox []uint64
 	_, err := c.write(ctx, id, func(x *index.Index, id string) error {
 		inbox, outbox = x.Positions(id)
+		if found := x.Conversation(id); len(inbox)+len(outbox) == 0 && found.Order == 0 && found.Timer == 0 {
+			return cmp.Or(c.mistakenTeam(id), fmt.Errorf("there is no conversation with %s: %w", id, ErrNoMessage))
+		}
 		x.SetTimer(id, 0)
 		x.Tidy(id)
 		return nil

@@ -39,8 +39,13 @@ func (d *Device) SendToList(ctx context.Context, names []string, body []byte, te
 	}
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	return d.track(ctx, state, func(t *tracker) {
-		post, _ := read(d, d.core.NewPost)
-		l := &listSend{tracker: t, post: post, body: body, terms: terms, slots: make(chan struct{}, partsAtOnce)}
+		l := &listSend{tracker: t, body: body, terms: terms, slots: make(chan struct{}, partsAtOnce)}
+		if reused, _ := read(d, func() (err error) { l.post, err = d.core.PostFor(body, terms); return err }); reused != nil {
+			for _, name := range names {
+				l.refuse(name, reused)
+			}
+			return
+		}
 		defer l.storing.Wait()
 		if check && !d.offline {
 			names = l.sendChecked(ctx, names)
@@ -70,14 +75,6 @@ type listSend struct {
 	storing sync.WaitGroup
 }
 
-func (l *listSend) termsFor(name string) Terms {
-	terms := l.terms
-	if terms.Key != "" {
-		terms.Key += "\x00" + name
-	}
-	return terms
-}
-
 func (l *listSend) refuse(name string, err error) {
 	l.report(Result{Outgoing: Outgoing{To: name, Size: len(l.body)}, Err: err})
 }
@@ -97,7 +94,7 @@ func (l *listSend) write(names []string) {
 		for _, name := range names {
 			unanswered[name] = true
 		}
-		l.d.core.SendListed(l.post, names, l.body, l.termsFor, func(name string, sent Outgoing, err error) {
+		l.d.core.SendListed(l.post, names, l.body, l.terms, func(name string, sent Outgoing, err error) {
 			switch {
 			case !unanswered[name]:
 			case err != nil:
@@ -132,7 +129,7 @@ func (l *listSend) sendChecked(ctx context.Context, names []string) (unchecked [
 		d.core.Lookup(name, func(err error) {
 			switch {
 			case !asked[name]:
-			case err == nil || d.core.SentUnder(l.termsFor(name).Key): // a repeat reports the first message
+			case err == nil || d.core.SentUnder(l.terms.Key, name, true): // a repeat reports the first message
 				known = append(known, name)
 			default:
 				l.refuse(name, err)

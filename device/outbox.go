@@ -16,7 +16,7 @@ import (
 // not. Messages to one recipient arrive once each, in the order sent.
 //
 // A key that is not empty makes the call safe to repeat: it sends nothing new and returns the
-// first message, or ErrKeyReused if that was another. If ctx ends first, the message may still
+// first message, or ErrKeyReused if that was another. One that is Erased can be compared only in part. If ctx ends first, the message may still
 // be sent, as it may after ErrUnwritten or if the device stops. Any other error means that nothing
 // was stored.
 func (d *Device) Send(ctx context.Context, to string, body []byte, key string) (Outgoing, error) {
@@ -60,8 +60,12 @@ func (d *Device) QueueToList(names []string, body []byte, terms Terms, done func
 		return err
 	}
 	return d.awaitDisk(context.Background(), func(stored func(error)) {
-		list := listSend{terms: terms}
-		d.core.SendListed(d.core.NewPost(), names, body, list.termsFor, done, func() { stored(nil) })
+		post, err := d.core.PostFor(body, terms)
+		if err != nil {
+			stored(err)
+			return
+		}
+		d.core.SendListed(post, names, body, terms, done, func() { stored(nil) })
 	})
 }
 
@@ -178,7 +182,7 @@ func (d *Device) SendCheckedWith(ctx context.Context, to string, body []byte, te
 	defer cancel()
 	if err := d.ask(asking, to); errors.Is(err, ErrUnknownName) {
 		// A repeat reports the first message, which may have been queued when nobody could be asked.
-		if repeat, stopped := read(d, func() bool { return d.core.SentUnder(terms.Key) }); !repeat {
+		if repeat, stopped := read(d, func() bool { return d.core.SentUnder(terms.Key, to, false) }); !repeat {
 			return Outgoing{}, cmp.Or(stopped, err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"math"
 
@@ -24,8 +25,10 @@ type (
 // be read once, and an error is the last thing that it yields.
 func (d *Device) Sent(f Filter, after uint64) iter.Seq2[Outgoing, error] {
 	const atOnce = 256
-	if _, err := rows.ParseID(f.Post); err != nil && f.Post != "" {
-		return failing[Outgoing](err)
+	if f.Post != "" { // an empty list would read as "nobody lacks it"
+		if _, err := d.Posts().Find(f.Post); err != nil {
+			return failing[Outgoing](fmt.Errorf("post %s: %w", f.Post, err))
+		}
 	}
 	return paged(d, func() []Outgoing {
 		page := d.core.Index().Sent(f, after, atOnce)
@@ -72,15 +75,25 @@ func (p Posts) Find(id string) (Post, error) {
 }
 
 // Wait yields each of a post's messages as it comes as far as state. When ctx ends, it yields the rest
-// as they stand.
+// as they stand. One result stands for all that were cancelled and then erased.
 func (p Posts) Wait(ctx context.Context, id string, state State) iter.Seq2[Result, error] {
-	if _, err := rows.ParseID(id); err != nil {
+	parsed, err := rows.ParseID(id)
+	if err != nil {
 		return failing[Result](err)
 	}
 	return p.d.track(ctx, state, func(t *tracker) {
 		p.d.host.Do(func() {
-			for _, sent := range p.d.core.Index().Sent(Filter{Post: id}, 0, math.MaxInt) {
+			tally, _ := p.d.core.Index().Post(parsed)
+			held := p.d.core.Index().Sent(Filter{Post: id}, 0, math.MaxInt)
+			for _, sent := range held {
 				t.add(sent)
+				if sent.State == Cancelled {
+					tally.Cancelled--
+				}
+			}
+			if len(held) > 0 && tally.Cancelled > 0 {
+				reason := fmt.Sprintf("%d more were cancelled, and have been erased", tally.Cancelled)
+				t.report(Result{Outgoing: Outgoing{To: held[0].Team, State: Cancelled, Post: id, Erased: true, Reason: reason}, Err: ErrCancelled})
 			}
 		})
 	})

@@ -3,6 +3,8 @@ package device
 import (
 	"cmp"
 	"context"
+	"errors"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/team"
@@ -37,6 +39,7 @@ var (
 	ErrNotMember     = report.ErrNotMember
 	ErrNotManager    = report.ErrNotManager
 	ErrTeamChanged   = report.ErrTeamChanged
+	ErrOldList       = report.ErrOldList
 	ErrBadTeam       = report.ErrBadTeam
 )
 
@@ -91,22 +94,40 @@ func (t Teams) Leave(ctx context.Context, name string) (Team, error) {
 }
 
 // Post is SendWith for every other member, and accepts an invitation. All get one id. It returns the
-// first member's message, whose Post names them all to [Posts].
+// first member's message, whose Post names them all to [Posts]. After a restore it waits a little for a
+// member's list, and otherwise fails with ErrOldList.
 func (t Teams) Post(ctx context.Context, name string, body []byte, terms Terms) (Outgoing, error) {
 	body, err := ownCopy(body)
 	if err != nil {
 		return Outgoing{}, err
 	}
 	t.d.awaitWord(ctx)
-	var first Outgoing
-	err = t.d.awaitDisk(ctx, func(done func(error)) {
-		t.d.core.Teams().Post(name, body, terms, func(o Outgoing, err error) { first = o; done(err) })
-	})
-	if err != nil {
-		return Outgoing{}, err
+	patient, cancel := context.WithTimeout(ctx, listWait)
+	defer cancel()
+	changed := make(chan struct{}, 1)
+	defer t.d.listen(func(e Event) {
+		if e.Kind == report.TeamChanged {
+			wake(changed)
+		}
+	})()
+	for {
+		var first Outgoing
+		err = t.d.awaitDisk(ctx, func(done func(error)) {
+			t.d.core.Teams().Post(name, body, terms, func(o Outgoing, err error) { first = o; done(err) })
+		})
+		if err == nil {
+			return first, nil
+		}
+		if !errors.Is(err, ErrOldList) || t.d.offline || patient.Err() != nil {
+			return Outgoing{}, err
+		}
+		t.d.host.Do(t.d.core.Teams().Ask)
+		t.d.sleep(patient, changed)
 	}
-	return first, nil
 }
+
+// listWait is how long a restored device's post waits for a member's list.
+const listWait = 20 * time.Second
 
 // change runs write on the loop, and returns once what it wrote is on disk.
 func change[T any](ctx context.Context, d *Device, write func() (T, error)) (zero T, err error) {

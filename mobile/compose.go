@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"strings"
 	"time"
@@ -53,9 +54,13 @@ func (d *Device) SendToList(names string, c *Composition) (*OutgoingList, error)
 		if err != nil {
 			return nil, err
 		}
-		if r.Err != nil {
-			sent = &Outgoing{To: r.To, State: localapi.Refused, Reason: r.Err.Error(), Code: ErrorCode(r.Err)}
+		switch {
+		case errors.Is(r.Err, device.ErrUnwritten), errors.Is(r.Err, device.ErrClosed):
+			return nil, r.Err // no refusal: the message may well be stored
+		case r.Err != nil && r.Pos == 0:
+			sent = &Outgoing{To: r.To, State: localapi.Refused, Reason: r.Err.Error()}
 		}
+		sent.Code = ErrorCode(r.Err)
 		list.items = append(list.items, sent)
 	}
 	return list, nil

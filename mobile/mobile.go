@@ -65,6 +65,12 @@ func (d *Device) SyncUntil(deadline int64) (bool, error) {
 			_, err = d.device.WaitStatus(quiet, func(s device.Status) bool { return !d.caughtUp(s) || s.InboxPos != before.InboxPos })
 			cancel()
 		}
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			// Not every change of the outbox is a change of the status.
+			if now, stopped := d.device.Status(); stopped == nil && !d.caughtUp(now) {
+				continue
+			}
+		}
 		if errors.Is(err, context.DeadlineExceeded) {
 			return ctx.Err() == nil, nil
 		} else if err != nil {

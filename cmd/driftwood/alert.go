@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -70,7 +71,6 @@ func (c *sendCommand) post(ctx context.Context) error {
 	defer remarkIfSlow("Waiting until every member's message is %s, for up to %v.", c.Wait, c.Timeout)()
 	codes, reported := make(map[string]int), make(map[string]bool)
 	err = c.attempt(ctx, func(ctx context.Context, client *localapi.Client) error {
-		defer warnIfRestored(ctx, client)
 		return localapi.Each(ctx, client, http.MethodPost, "/v1/send?"+c.query(), body, func(o localapi.Outgoing) error {
 			if reported[o.To] {
 				return nil
@@ -89,6 +89,7 @@ func (c *sendCommand) post(ctx context.Context) error {
 
 func (c *sendCommand) report(o localapi.Outgoing, codes map[string]int) error {
 	codes[o.Code]++
+	c.postID = cmp.Or(c.postID, o.Post)
 	warnOfNewKey(o)
 	return c.printOutgoing(os.Stdout, o)
 }
@@ -99,8 +100,14 @@ func (c *sendCommand) sumUp(codes map[string]int) error {
 	for _, count := range codes {
 		total += count
 	}
-	done, late := codes[""], codes[localapi.CodeTimeout]
-	summary := fmt.Errorf("%d of %d %s, %d still waiting in the outbox, %d refused", done, total, c.Wait, late, total-done-late)
+	done, late, cancelled := codes[""], codes[localapi.CodeTimeout], codes[localapi.CodeCancelled]
+	summary := fmt.Errorf("%d of %d %s, %d still waiting in the outbox, %d refused", done, total, c.Wait, late, total-done-late-cancelled)
+	if cancelled > 0 {
+		summary = fmt.Errorf("%w, %d cancelled", summary, cancelled)
+	}
+	if c.ToFile != "" && c.postID != "" {
+		summary = fmt.Errorf("%w; 'driftwood outbox --post %s' lists them", summary, c.postID)
+	}
 	switch {
 	case codes[localapi.CodeExpired] > 0:
 		return cli.WithStatus(cli.Expired, summary)

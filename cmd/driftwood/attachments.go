@@ -41,21 +41,20 @@ func checkAttachments(paths []string) error {
 }
 
 // attachAll gives the device some files, and returns the value of the parameter that sends them.
-func attachAll(ctx context.Context, client *localapi.Client, paths []string) (string, error) {
-	var tokens []string
+func attachAll(ctx context.Context, client *localapi.Client, key string, paths []string) (tokens []string, err error) {
 	for _, path := range paths {
 		file, err := os.Open(path)
 		if err != nil {
-			return "", err
+			return tokens, err
 		}
-		draft, err := client.Attach(ctx, strings.ToValidUTF8(filepath.Base(path), "_"), file)
+		draft, err := client.Attach(ctx, key, strings.ToValidUTF8(filepath.Base(path), "_"), file)
 		file.Close()
 		if err != nil {
-			return "", fmt.Errorf("%s: %w", text.Safe(path), err)
+			return tokens, fmt.Errorf("%s: %w", text.Safe(path), err)
 		}
 		tokens = append(tokens, draft.Token)
 	}
-	return strings.Join(tokens, ","), nil
+	return tokens, nil
 }
 
 // describeAttachments starts a line for each. Only these lines of a listing start with a plus.

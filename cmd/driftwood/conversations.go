@@ -108,6 +108,11 @@ func (c *readCommand) Run(ctx context.Context) error {
 		return cli.Usagef("give one name, or --team")
 	}
 	messages, err := listAll[localapi.Message](ctx, &c.folder, conversationPath(id)+"/messages"+c.query())
+	if err == nil && len(messages) == 0 && !strings.Contains(id, "@") {
+		if teams, _ := listAll[localapi.Team](ctx, &c.folder, "/v1/teams/"+url.PathEscape(id)); len(teams) > 0 {
+			return cli.Usagef("there is no conversation with %s: for that team, use --team", id)
+		}
+	}
 	if err != nil || len(messages) == 0 {
 		return err
 	}

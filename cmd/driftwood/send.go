@@ -40,8 +40,9 @@ type sendCommand struct {
 	Location string   `placeholder:"LAT,LON" help:"A place, in degrees north and east, and perhaps ,METRES of accuracy. Write --location=-1.28,36.82 for one in the south. The text may then be left out."`
 
 	key      string
-	drafts   string // of the attachments, as the device names them
+	drafts   []string // of the attachments, as the device names them
 	deadline time.Time
+	postID   string
 }
 
 func (sendCommand) Help() string {
@@ -107,7 +108,12 @@ func (c *sendCommand) Run(ctx context.Context) error {
 func (c *sendCommand) attempt(ctx context.Context, send func(context.Context, *localapi.Client) error) error {
 	ctx, c.deadline = cli.UntilStopped(ctx), time.Now().Add(c.Timeout)
 	err := c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
-		c.drafts, err = attachAll(ctx, client, c.Attach)
+		key := c.key
+		if c.ToFile != "" {
+			key = "" // a repeat may have new names, who need the files
+		}
+		c.drafts, err = attachAll(ctx, client, key, c.Attach)
+		defer client.Detach(context.WithoutCancel(ctx), c.drafts)
 		if err != nil {
 			return err
 		}
@@ -126,7 +132,7 @@ func (c *sendCommand) query() string {
 	if c.ExpiresIn != nil {
 		query.Set("expires_in", c.ExpiresIn.String())
 	}
-	for name, value := range map[string]string{"team": c.Team, "reply_to": c.ReplyTo, "location": c.Location, "attach": c.drafts} {
+	for name, value := range map[string]string{"team": c.Team, "reply_to": c.ReplyTo, "location": c.Location, "attach": strings.Join(c.drafts, ",")} {
 		if value != "" {
 			query.Set(name, value)
 		}
@@ -134,12 +140,22 @@ func (c *sendCommand) query() string {
 	return query.Encode()
 }
 
-// body reads standard input only for a message that would otherwise say nothing.
+var errEmptyInput = errors.New("standard input was empty, so nothing was sent")
+
+// body may be empty beside a file or a location, and then nobody is asked to type one.
 func (c *sendCommand) body(words []string) ([]byte, error) {
-	if len(words) == 0 && (c.Location != "" || len(c.Attach) > 0) {
+	if len(words) > 0 || c.Location == "" && len(c.Attach) == 0 {
+		return readBody(words)
+	}
+	if cli.IsTerminal(os.Stdin) {
 		return nil, nil
 	}
-	return readBody(words)
+	defer remarkIfSlow(`Waiting for the text on standard input. For none, give "" as the text.`)()
+	body, err := readBody(nil)
+	if errors.Is(err, errEmptyInput) {
+		return nil, nil
+	}
+	return body, err
 }
 
 func readBody(words []string) ([]byte, error) {
@@ -161,7 +177,7 @@ func readBody(words []string) ([]byte, error) {
 	case len(body) > device.MaxBody:
 		return nil, device.ErrTooLarge
 	case len(body) == 0:
-		return nil, errors.New("standard input was empty, so nothing was sent")
+		return nil, errEmptyInput
 	case mayBeOtherText(body):
 		cli.Remarkf("Standard input is not UTF-8 text, so it goes as a file, which the recipient's inbox cannot show. If it is a text, save it as UTF-8 and send it again.")
 	}

@@ -40,12 +40,6 @@ func (f format) printTeam(w io.Writer, t localapi.Team) error {
 	return err
 }
 
-func warnIfRestored(ctx context.Context, client *localapi.Client) {
-	if status, _ := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil); status.Restored {
-		cli.Remarkf("Warning: this device was lately restored from a backup, so the team's list may be old until a member has sent the newest. Check it with 'driftwood team list NAME'.")
-	}
-}
-
 // teamChange is the flags of the commands that send a list.
 type teamChange struct {
 	folder

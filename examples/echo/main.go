@@ -42,12 +42,20 @@ func run(ctx context.Context, dir string) error {
 		if message.Unreadable != device.Readable {
 			continue // it comes again, at a new position, once an upgrade can read it
 		}
-		if err := answer(ctx, d, message); err != nil {
+		if err := handle(ctx, d, message); err != nil {
 			return err
 		}
-		if err := d.Delete(ctx, message.Pos); err != nil {
-			return err
-		}
+	}
+	return nil
+}
+
+func handle(ctx context.Context, d *device.Device, message device.Incoming) error {
+	if err := answer(ctx, d, message); err != nil {
+		return err
+	}
+	// A disappearing message may have gone by itself.
+	if err := d.Delete(ctx, message.Pos); !errors.Is(err, device.ErrNoMessage) {
+		return err
 	}
 	return nil
 }

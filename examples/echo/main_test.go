@@ -26,3 +26,14 @@ func TestEachMessageIsAnsweredOnceAcrossRestarts(t *testing.T) {
 		}
 	}
 }
+
+func TestAMessageThatHasDisappearedEndsNothing(t *testing.T) {
+	n, ctx := dt.Start(t, 1), dt.Context(t)
+	amina, echo := n.Device("amina"), n.Device("echo")
+	dt.Must(amina.Send(ctx, "echo", []byte("Brief"), ""))
+	message := dt.Next(t, echo, 0)
+	dt.Check(echo.Delete(ctx, message.Pos)) // as its timer would
+	if err := handle(ctx, echo, message); err != nil {
+		t.Error(err)
+	}
+}

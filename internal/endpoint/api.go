@@ -35,8 +35,13 @@ func (e *Endpoint) Cancel(pos uint64, done func(Outgoing, error)) { e.outbox.Can
 // Saving reports whether any message is not saved yet, and has no known reason to wait.
 func (e *Endpoint) Saving() bool { return e.outbox.Saving() }
 
-// SentUnder reports whether a message was sent under the key.
-func (e *Endpoint) SentUnder(key string) bool { return e.outbox.SentUnder(key) }
+// SentUnder reports whether a send to a name, alone or in a list, would store nothing because its key has been used.
+func (e *Endpoint) SentUnder(key, to string, listed bool) bool {
+	return e.outbox.SentUnder(key, to, listed)
+}
+
+// KeyUsed reports whether a message to one name or team was sent under the key.
+func (e *Endpoint) KeyUsed(key string) bool { return e.outbox.KeyUsed(key) }
 
 // Outbox lists at most limit sent messages after a position.
 func (e *Endpoint) Outbox(after uint64, limit int) []Outgoing { return e.outbox.List(after, limit) }

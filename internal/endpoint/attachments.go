@@ -54,7 +54,11 @@ func (a Attachments) whole(table byte, pos uint64, index int) (label.Attachment,
 		return label.Attachment{}, report.ErrNoMessage
 	}
 	found, err := m.Attachment(index)
-	if err == nil && (table == rows.InboxTable && m.Skips(index) || !a.e.shelf.Whole(found.Blob)) {
+	switch {
+	case err != nil:
+	case table == rows.InboxTable && m.Skips(index):
+		err = report.ErrDeclined
+	case !a.e.shelf.Whole(found.Blob):
 		err = report.ErrIncomplete
 	}
 	return found, err

@@ -29,14 +29,16 @@ func (e *Endpoint) Conversation(id string) report.Conversation {
 	return c
 }
 
-// NewPost returns an id for SendListed.
-func (e *Endpoint) NewPost() proof.MessageID { return e.outbox.NewPost() }
+// PostFor returns the id for SendListed, or ErrKeyReused.
+func (e *Endpoint) PostFor(body []byte, terms Terms) (proof.MessageID, error) {
+	return e.outbox.PostFor(body, terms)
+}
 
 // SendListed is SendWith for some of the recipients of a list, who share the sender's copy of the body.
 // It answers for each, and then calls done.
-func (e *Endpoint) SendListed(post proof.MessageID, names []string, body []byte, terms func(name string) Terms, answer func(name string, sent Outgoing, err error), done func()) {
+func (e *Endpoint) SendListed(post proof.MessageID, names []string, body []byte, terms Terms, answer func(name string, sent Outgoing, err error), done func()) {
 	e.outbox.SealAhead(names, func(name string) {
-		e.outbox.Send(post, name, body, terms(name), func(sent Outgoing, err error) { answer(name, sent, err) })
+		e.outbox.Send(post, name, body, terms, func(sent Outgoing, err error) { answer(name, sent, err) })
 	}, func() { e.Sync(done) })
 }
 

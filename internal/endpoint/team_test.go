@@ -195,8 +195,9 @@ func TestAnyMemberSuppliesTheListToOneWhoLacksIt(t *testing.T) {
 				w.b = w.replace(w.b)
 			}
 			w.post(w.outsider, "I am new")
-			if in := w.awaitPost("I am new", w.b); !in.Unlisted {
-				t.Errorf("without the list, the post is %+v", in)
+			// A restored member has asked already, so it may have the list by now.
+			if in := w.awaitPost("I am new", w.b); in.Unlisted != (w.team(w.b).Version != w.team(w.a).Version) {
+				t.Errorf("with the list %+v, the post is %+v", w.team(w.b), in)
 			}
 			w.b.Kill() // the wish to ask outlasts a run
 			w.b.Start()

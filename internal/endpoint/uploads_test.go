@@ -91,9 +91,10 @@ func TestALongTextToManyGoesUpOnce(t *testing.T) {
 	body := make([]byte, size)
 	body[size-1] = 1
 	n.On(from, func() {
-		terms := func(string) endpoint.Terms { return endpoint.Terms{} }
+		post, err := from.Endpoint.PostFor(body, endpoint.Terms{})
+		n.Must(err)
 		answer := func(_ string, _ endpoint.Outgoing, err error) { n.Must(err) }
-		from.Endpoint.SendListed(from.Endpoint.NewPost(), names, body, terms, answer, func() {})
+		from.Endpoint.SendListed(post, names, body, endpoint.Terms{}, answer, func() {})
 	})
 	n.Await("its delivery", sim.Soon, func() bool { return from.Status().Undelivered == 0 })
 	for _, d := range n.Devices[1:] {

@@ -108,7 +108,7 @@ func TestASeizedFolderGivesAwayNothingDeletedOrExpired(t *testing.T) {
 			t.Errorf("%s gives away plain text", f.Dir)
 		}
 	}
-	if again := dt.Must(amina.Send(ctx, "bilal", []byte(bodies[0]), "key 0")); again.Pos != 1 || again.State != device.Delivered {
+	if again := dt.Must(amina.Send(ctx, "bilal", []byte(bodies[3]), "key 3")); again.Pos != 4 || again.State != device.Delivered {
 		t.Errorf("the repeat of a deleted send gave %+v", again)
 	}
 }

@@ -48,17 +48,27 @@ type StoredFile struct {
 // draftLife is how long a file that no send has taken is kept.
 const draftLife = time.Hour
 
-// drafts are the files that wait, by token.
+// drafts are the files that wait, by token. One that a call is using is not among them.
 type drafts struct{ sync.Map }
 
+type draft struct {
+	*device.StoredFile
+	until time.Time
+}
+
+func (d *drafts) keep(token string, file draft) {
+	d.Store(token, file)
+	time.AfterFunc(time.Until(file.until), func() { d.drop(token) })
+}
+
 func (d *drafts) drop(token string) {
-	if draft, found := d.LoadAndDelete(token); found {
-		draft.(*device.StoredFile).Close()
+	if file, found := d.LoadAndDelete(token); found {
+		file.(draft).Close()
 	}
 }
 
 func (s *server) routeAttachments(mux *http.ServeMux) {
-	mux.Handle("POST /v1/attachments", route(s.attach, "name", "type", "preview"))
+	mux.Handle("POST /v1/attachments", route(s.attach, "name", "type", "preview", "id"))
 	mux.Handle("DELETE /v1/attachments/{token}", route(func(c *call) error { s.drafts.drop(c.PathValue("token")); return nil }))
 	mux.Handle("GET /v1/inbox/{pos}/attachments/{index}", route(s.receivedAttachment))
 	mux.Handle("GET /v1/outbox/{pos}/attachments/{index}", route(s.sentAttachment))
@@ -75,35 +85,38 @@ func (s *server) attach(c *call) error {
 	if c.ContentLength > device.MaxAttachment {
 		return device.ErrAttachmentTooLarge
 	}
-	draft, err := s.device.Attachments().Store(c.Context(), device.About{Name: c.query.Get("name"), Type: c.query.Get("type"), Preview: preview}, c.Body)
+	stored, err := s.device.Attachments().StoreFor(c.Context(), c.query.Get("id"), device.About{Name: c.query.Get("name"), Type: c.query.Get("type"), Preview: preview}, c.Body)
 	if err != nil {
 		io.CopyN(io.Discard, c.Body, device.MaxAttachment) // a client that is still writing would miss the reason
 		return err
 	}
 	token := rand.Text()
-	s.drafts.Store(token, draft)
-	time.AfterFunc(draftLife, func() { s.drafts.drop(token) })
-	return c.line(StoredFile{token, draft.File.Name, draft.File.Type, draft.File.Blob.Size})
+	s.drafts.keep(token, draft{stored, time.Now().Add(draftLife)})
+	return c.line(StoredFile{token, stored.File.Name, stored.File.Type, stored.File.Blob.Size})
 }
 
 // attaching serves a call that sends, and may name drafts. They are used up unless the call is refused.
 func (s *server) attaching(send func(*call) error) func(*call) error {
-	return func(c *call) error {
-		tokens := strings.FieldsFunc(c.query.Get("attach"), func(r rune) bool { return r == ',' })
-		for _, token := range tokens {
-			draft, found := s.drafts.Load(token)
-			if !found {
+	return func(c *call) (err error) {
+		taken := make(map[string]draft)
+		defer func() {
+			for token, file := range taken {
+				if err == nil {
+					file.Close()
+				} else {
+					s.drafts.keep(token, file)
+				}
+			}
+		}()
+		for token := range strings.FieldsFuncSeq(c.query.Get("attach"), func(r rune) bool { return r == ',' }) {
+			if file, found := s.drafts.LoadAndDelete(token); found {
+				taken[token] = file.(draft)
+			} else if _, again := taken[token]; !again {
 				return &Error{"a file to attach was sent already, or is from before a restart: post it again", CodeNoDraft, http.StatusNotFound}
 			}
-			c.files = append(c.files, draft.(*device.StoredFile).File)
+			c.files = append(c.files, taken[token].File)
 		}
-		if err := send(c); err != nil {
-			return err
-		}
-		for _, token := range tokens {
-			s.drafts.drop(token)
-		}
-		return nil
+		return send(c)
 	}
 }
 
@@ -158,7 +171,35 @@ func (c *call) serveFile(name string, contents *io.SectionReader) {
 	}
 	c.w.Header().Set("Content-Type", kind)
 	c.w.Header().Set("Content-Disposition", mime.FormatMediaType(disposition, map[string]string{"filename": device.SafeFileName(name)}))
-	http.ServeContent(c.w, c.Request, "", time.Time{}, contents)
+	http.ServeContent(&fileWriter{ResponseWriter: c.w, call: c}, c.Request, "", time.Time{}, contents)
+}
+
+// A fileWriter makes a line of JSON of what http.ServeContent refuses, such as a range beyond the end.
+type fileWriter struct {
+	http.ResponseWriter
+	call    *call
+	refused bool
+}
+
+func (w *fileWriter) WriteHeader(status int) {
+	if w.refused = status >= http.StatusBadRequest; !w.refused {
+		w.ResponseWriter.WriteHeader(status)
+		return
+	}
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	w.Header().Del("Content-Disposition")
+	code := "bad_request"
+	if status >= http.StatusInternalServerError {
+		code = "failed"
+	}
+	w.call.fail(&Error{strings.ToLower(http.StatusText(status)), code, status})
+}
+
+func (w *fileWriter) Write(data []byte) (int, error) {
+	if w.refused {
+		return len(data), nil
+	}
+	return w.ResponseWriter.Write(data)
 }
 
 func (s *server) decline(c *call) error {
@@ -194,13 +235,24 @@ func transfer(e device.Event) Event {
 	return Event{Event: "transfer", Outgoing: new(outgoing(e.Outgoing))}
 }
 
-// Attach gives the device a file, for the next send.
-func (c *Client) Attach(ctx context.Context, name string, contents io.Reader) (draft StoredFile, err error) {
-	response, err := c.callWith(ctx, http.MethodPost, "/v1/attachments?name="+url.QueryEscape(name), contents)
+// Attach gives the device a file, for the next send. The key is that send's id, or empty for a send to a list.
+func (c *Client) Attach(ctx context.Context, key, name string, contents io.Reader) (draft StoredFile, err error) {
+	query := url.Values{"name": {name}}
+	if key != "" {
+		query.Set("id", key)
+	}
+	response, err := c.callWith(ctx, http.MethodPost, "/v1/attachments?"+query.Encode(), contents)
 	if err != nil {
 		return draft, err
 	}
 	defer response.Body.Close()
 	err = readLines(ctx, response, func(line []byte) error { return json.Unmarshal(line, &draft) })
 	return draft, err
+}
+
+// Detach erases the files that no send has taken. One that it misses goes within the hour.
+func (c *Client) Detach(ctx context.Context, tokens []string) {
+	for _, token := range tokens {
+		c.Stream(ctx, http.MethodDelete, "/v1/attachments/"+token, nil, nil)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,6 +45,14 @@ func route(serve func(*call) error, parameters ...string) http.HandlerFunc {
 			c.fail(err)
 		}
 	}
+}
+
+// checkPath refuses what a mux would answer with a redirect, which a caller could take for success.
+func checkPath(u *url.URL) error {
+	if escaped := u.EscapedPath(); escaped != "/" && path.Clean(escaped) != strings.TrimSuffix(escaped, "/") {
+		return badRequest("a name or an id in %s is empty, or only dots", u.Path)
+	}
+	return nil
 }
 
 func (c *call) parseQuery(parameters []string) (err error) {

@@ -67,6 +67,9 @@ func (c *Client) callWith(ctx context.Context, method, path string, body io.Read
 	if err != nil {
 		return nil, err
 	}
+	if err := checkPath(request.URL); err != nil {
+		return nil, err
+	}
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return nil, broken(ctx, err)
@@ -108,14 +111,14 @@ func readLines(ctx context.Context, response *http.Response, visit func(line []b
 	for lines := bufio.NewReaderSize(response.Body, 32<<10); ; {
 		line, err := lines.ReadBytes('\n')
 		switch {
-		case err == io.EOF && len(line) == 0:
+		case err == io.EOF && len(line) == 0 && response.StatusCode < http.StatusMultipleChoices:
 			return nil
-		case err != nil:
+		case err != nil && (err != io.EOF || response.StatusCode < http.StatusMultipleChoices):
 			return broken(ctx, err)
 		case bytes.HasPrefix(line, []byte(`{"error":`)):
 			refusal := new(Error)
 			return errors.Join(json.Unmarshal(line, refusal), refusal)
-		case response.StatusCode >= http.StatusBadRequest:
+		case response.StatusCode >= http.StatusMultipleChoices:
 			return fmt.Errorf("the running device answered %s: restart it with this version", response.Status)
 		case visit != nil:
 			if err := visit(line); err != nil {

@@ -2,6 +2,7 @@ package localapi
 
 import (
 	"cmp"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -36,7 +37,15 @@ func content(peer, teamID string, order uint64, replyTo string, location *device
 func ParseLocation(typed string) (*device.Location, error) {
 	numbers, isLink := strings.CutPrefix(strings.ToLower(strings.TrimSpace(typed)), "geo:")
 	if isLink {
-		numbers, _, _ = strings.Cut(numbers, "?")
+		var query string
+		numbers, query, _ = strings.Cut(numbers, "?")
+		// Android puts a pin in the query, and the link's own place is then 0,0 or only the middle of the map.
+		if asked, _ := url.ParseQuery(query); asked.Has("q") {
+			numbers, _, _ = strings.Cut(asked.Get("q"), "(")
+			if strings.Count(numbers, ",") != 1 {
+				numbers = ""
+			}
+		}
 		place, parameters, _ := strings.Cut(numbers, ";")
 		parts := strings.Split(place, ",")
 		numbers = strings.Join(parts[:min(len(parts), 2)], ",") // a third is the altitude

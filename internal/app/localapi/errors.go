@@ -25,6 +25,7 @@ const (
 	CodeUndelivered  = "undelivered"
 	CodeNoDraft      = "no_draft"
 	CodeExpired      = "expired"
+	CodeCancelled    = "cancelled"
 	CodeTimeout      = "timeout"
 	CodeStopped      = "stopped" // the program is going away: call again, once one is back
 )
@@ -39,7 +40,7 @@ var knownErrors = []struct {
 	{device.ErrKeyReused, "id_reused", http.StatusConflict},
 	{device.ErrVoidPosition, CodeVoidPosition, http.StatusConflict},
 	{device.ErrLeft, "left", http.StatusConflict},
-	{device.ErrCancelled, "cancelled", http.StatusConflict},
+	{device.ErrCancelled, CodeCancelled, http.StatusConflict},
 	{device.ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{device.ErrAttachmentTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{device.ErrTooManyAttachments, "too_large", http.StatusRequestEntityTooLarge},
@@ -60,6 +61,7 @@ var knownErrors = []struct {
 	{device.ErrNotMember, "not_member", http.StatusConflict},
 	{device.ErrNotManager, "not_manager", http.StatusForbidden},
 	{device.ErrTeamChanged, "team_changed", http.StatusConflict},
+	{device.ErrOldList, "old_list", http.StatusConflict},
 	{device.ErrNoCopy, "no_copy", http.StatusNotFound},
 	{device.ErrLongDraft, "too_large", http.StatusRequestEntityTooLarge},
 	{device.ErrBadTeam, "bad_request", http.StatusBadRequest},

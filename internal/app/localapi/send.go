@@ -161,35 +161,41 @@ func (s *server) post(c *call, t terms) error {
 	if err != nil {
 		return err
 	}
-	if first.Post == "" { // a repeat of one that has been deleted
-		return c.line(outgoing(first))
+	if first.Erased {
+		line := outgoing(first)
+		if first.State == device.Cancelled {
+			line.Code = CodeCancelled
+		}
+		return c.line(line)
 	}
 	ctx, cancel := context.WithDeadline(c.Context(), t.deadline)
 	defer cancel()
 	return c.results(s.device.Posts().Wait(ctx, first.Post, t.wait))
 }
 
-func (c *call) results(results iter.Seq2[device.Result, error]) error {
+// results ends with an error if any message's fate is unknown, since it may well be stored.
+func (c *call) results(results iter.Seq2[device.Result, error]) (unknown error) {
 	for r, err := range results {
 		if err != nil {
 			return err
 		}
 		line := outgoing(r.Outgoing)
-		line.KeyChanged = r.KeyChanged
-		if errors.Is(r.Err, context.DeadlineExceeded) {
-			line.Code = CodeTimeout
-		} else if r.Err != nil {
-			line = Outgoing{To: r.To, State: Refused, Size: r.Size, Reason: r.Err.Error(), Code: asError(r.Err).Code}
-		}
-		if line.Code == CodeStopped {
-			return device.ErrClosed // no refusal: the message may well be stored
+		line.KeyChanged, line.Code = r.KeyChanged, CodeFor(r.Err)
+		switch {
+		case line.Code == CodeStopped:
+			return device.ErrClosed
+		case errors.Is(r.Err, device.ErrUnwritten):
+			unknown = r.Err
+			continue
+		case r.Err != nil && r.State != device.Cancelled && r.Pos == 0:
+			line = Outgoing{To: r.To, State: Refused, Size: r.Size, Reason: r.Err.Error(), Code: line.Code}
 		}
 		c.line(line)
 		if !r.More {
 			c.flush()
 		}
 	}
-	return nil
+	return unknown
 }
 
 func (c *call) jsonText(limit int64) ([]byte, error) {

@@ -59,7 +59,13 @@ func Handler(d *device.Device) http.Handler {
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		newCall(w, r).fail(&Error{fmt.Sprintf("this device has no call %s %s: check the method and the path, or restart it after an upgrade", r.Method, r.URL.Path), "unknown_call", http.StatusNotFound})
 	})
-	return mux
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := checkPath(r.URL); err != nil {
+			newCall(w, r).fail(err)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
 }
 
 func (s *server) status(c *call) error {

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"slices"
 	"strings"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -12,14 +11,14 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// mostKeysMet bounds a row. Mail from a key that has dropped out is flagged again, which is safe.
+// mostKeysMet is how many a row of release 2.0.0 may list.
 const mostKeysMet = 8
 
 // An acquaintance is which keys the user has known a name by. An enroller can give any name to
 // any key, so a change is something for the user to check.
 type acquaintance struct {
 	last    roster.Key   // that held the name when the device last looked
-	met     []roster.Key // the first that it knew, and those that mail has come from
+	met     []roster.Key // ends with that of the last message or, before any, of the first card
 	changed bool         // the name has passed to another key, and the user has not checked that
 }
 
@@ -41,21 +40,17 @@ func (d *Directory) followHolder(name string, e *entry) {
 	}
 }
 
-// Heard notes that a message from a key enters the inbox. It reports whether that is the first
-// from this key, and the user has known the name by another.
+// Heard notes that a message from a key enters the inbox. It reports whether the user last knew the name by another.
 func (d *Directory) Heard(name string, key roster.Key) (keyChanged bool) {
 	e := d.entry(name)
-	if slices.Contains(e.met, key) {
+	keyChanged = len(e.met) > 0
+	if keyChanged && e.met[len(e.met)-1] == key {
 		return false
 	}
-	keyChanged = e.met != nil
 	if !keyChanged {
 		e.last = key
-	} else if key != e.last && len(e.met) == 1 && e.met[0] == e.last {
-		// The device met the present key first, perhaps only by its card. Mail that follows this from that key is a change too.
-		e.met = nil
 	}
-	e.met = append(e.met[max(len(e.met)-mostKeysMet+1, 0):], key)
+	e.met = []roster.Key{key}
 	d.save(name, e)
 	return keyChanged
 }

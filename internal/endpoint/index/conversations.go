@@ -84,10 +84,10 @@ func (x *Index) noteMessage(e *entry) bool {
 	return true
 }
 
-func (x *Index) noteRemoval(e *entry) (found bool) {
+func (x *Index) noteRemoval(e *entry) {
 	s, found := x.summary(e.conversation)
 	if !found {
-		return false
+		return
 	}
 	if !e.sent() && e.order > s.read {
 		s.unread = max(s.unread-1, 0)
@@ -100,7 +100,6 @@ func (x *Index) noteRemoval(e *entry) (found bool) {
 		}
 	}
 	x.save(e.conversation, s, rank)
-	return true
 }
 
 // Raise puts a conversation at the top of the list, even if it has no message.

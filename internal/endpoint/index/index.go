@@ -103,9 +103,8 @@ func (x *Index) Remove(table byte, pos uint64, m *rows.Message) {
 		return
 	}
 	x.store.Delete(timelineKey(e.conversation, e.order))
-	if x.noteRemoval(&e) {
-		x.tell(e.conversation, e.order)
-	}
+	x.noteRemoval(&e)
+	x.tell(e.conversation, e.order)
 }
 
 // Changed reports a change to a conversation that is not in the index, such as its contact's key.

@@ -7,6 +7,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
@@ -102,6 +103,29 @@ func (x *Index) HasPost(id proof.MessageID) bool {
 	return found
 }
 
+// FirstOfPost is the position of a post's first message that is still in the outbox, or zero.
+func (x *Index) FirstOfPost(id proof.MessageID) (first uint64) {
+	x.eachOfPost(id, 0, func(pos uint64) bool {
+		first = pos
+		return false
+	})
+	return first
+}
+
+// NextOfPost is FirstOfPost for the post to a team whose first message was at a position.
+func (x *Index) NextOfPost(first uint64) (next uint64) {
+	var m rows.Message
+	x.store.Scan([]byte{rows.OutboxTable}, rows.PositionKey(rows.OutboxTable, first), func(key, value []byte) bool {
+		record.Read(value, &m)
+		next = record.Number(key)
+		return false
+	})
+	if p, found := x.post(m.Post); !found || p.first != first || !m.Fields.Has(label.Post) {
+		return 0
+	}
+	return next
+}
+
 // Body is a sent message's text. It is nil for most of those that the first release sent.
 func (x *Index) Body(sent report.Outgoing) []byte {
 	id, err := rows.ParseID(cmp.Or(sent.Post, sent.ID))
@@ -138,8 +162,8 @@ func (x *Index) positions(prefix []byte, after uint64, visit func(pos uint64) bo
 	x.store.Scan(prefix, record.Numbered(slices.Clip(prefix), after+1), func(key, _ []byte) bool { return visit(record.Number(key)) })
 }
 
-// Delivered notes that a message has been. It is shown so only once that is on disk.
-func (x *Index) Delivered(pos uint64) {
+// Ended notes that a message has been delivered or cancelled. It is shown so only once that is on disk.
+func (x *Index) Ended(pos uint64) {
 	x.settling = append(x.settling, pos)
 	x.store.Sync(func() { x.settling = pace.Shift(x.settling) })
 }
@@ -183,6 +207,9 @@ func (x *Index) Post(id proof.MessageID) (tally report.Post, found bool) {
 		case pos > p.last, onDisk && sent.Post != tally.ID:
 		case sent.State == report.Queued:
 			tally.Queued++
+			if x.store.Get(rows.PositionKey(rows.CancelledTable, pos)) != nil {
+				tally.Cancelled--
+			}
 		case sent.State == report.Saved:
 			tally.Saved++
 		}
@@ -223,6 +250,7 @@ func (x *Index) Sent(f report.Filter, after uint64, limit int) (page []report.Ou
 			x.positions([]byte{rows.CancelledTable}, after, visit)
 		}
 		slices.SortFunc(page, func(a, b report.Outgoing) int { return cmp.Compare(a.Pos, b.Pos) })
+		page = slices.CompactFunc(page, func(a, b report.Outgoing) bool { return a.Pos == b.Pos })
 	default:
 		x.positions([]byte{rows.OutboxTable}, after, visit)
 	}

@@ -8,7 +8,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/text"
-	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 )
@@ -18,16 +17,16 @@ import (
 
 const stepRows = 1024
 
-// A Search finds the messages that have some words in their text, or in a file's name.
+// A Search finds the messages that have some words, each in their text or in a file's name.
 type Search struct {
 	index        *Index
 	query        text.Query
 	conversation string // or empty for all
 
-	tables []byte // that are still to be read
-	from   []byte // the next key in the first of those
-	texts  map[proof.MessageID]bool
-	posts  map[proof.MessageID]bool // that have been found, so that each is found once
+	tables []byte                         // that are still to be read
+	from   []byte                         // the next key in the first of those
+	texts  map[proof.MessageID]text.Query // what each sent text lacks, if it has any of the words
+	posts  map[proof.MessageID]bool       // that have been found, so that each is found once
 	hits   []hit
 
 	lastLarge proof.MessageID // the last sent text that was read from its blob
@@ -44,7 +43,7 @@ func (x *Index) Search(words, conversation string) *Search {
 	return &Search{
 		index: x, query: text.NewQuery(words), conversation: conversation,
 		tables: []byte{rows.InboxTable, rows.CopyTable, rows.OutboxTable},
-		texts:  make(map[proof.MessageID]bool), posts: make(map[proof.MessageID]bool),
+		texts:  make(map[proof.MessageID]text.Query), posts: make(map[proof.MessageID]bool),
 	}
 }
 
@@ -69,20 +68,34 @@ func (s *Search) Step() (done bool) {
 	return true
 }
 
-func (s *Search) matches(body []byte) bool {
-	return len(body) > 0 && utf8.Valid(body) && s.query.Matches(string(body))
+func (s *Search) lacking(body []byte) text.Query {
+	if !utf8.Valid(body) {
+		return s.query
+	}
+	return s.query.Lacking(string(body))
 }
 
-func (s *Search) namesFile(m *rows.Message) bool {
-	return !m.Kept() && slices.ContainsFunc(m.Fields.Attachments(), func(a label.Attachment) bool { return s.query.Matches(a.Name) })
+func (s *Search) noteText(id proof.MessageID, body []byte) {
+	if lacking := s.lacking(body); len(lacking) < len(s.query) {
+		s.texts[id] = lacking
+	}
+}
+
+func (s *Search) matches(table byte, m *rows.Message) bool {
+	lacking, noted := s.texts[cmp.Or(m.Post, m.ID)]
+	if table == rows.InboxTable || !noted {
+		lacking = s.lacking(m.Body)
+	}
+	for _, a := range m.Fields.Attachments() {
+		lacking = lacking.Lacking(a.Name)
+	}
+	return len(lacking) == 0 && !m.Kept() && !m.Fields.Automatic()
 }
 
 // look returns how many bytes it has read besides the row.
 func (s *Search) look(table byte, key, value []byte) (read int) {
 	if table == rows.CopyTable {
-		if s.matches(value) {
-			s.texts[proof.MessageID(key[1:])] = true
-		}
+		s.noteText(proof.MessageID(key[1:]), value)
 		return 0
 	}
 	var m rows.Message
@@ -92,10 +105,10 @@ func (s *Search) look(table byte, key, value []byte) (read int) {
 	}
 	text := cmp.Or(m.Post, m.ID)
 	if body, large := m.Fields.LargeBody(); large && table == rows.OutboxTable && !m.Fields.Automatic() && s.lastLarge != text {
-		s.lastLarge, s.texts[text], read = text, s.matches(s.index.hooks.LargeBody(body)), m.Size
+		s.lastLarge, read = text, m.Size
+		s.noteText(text, s.index.hooks.LargeBody(body))
 	}
-	found := table == rows.InboxTable && !m.Kept() && s.matches(m.Body) || table == rows.OutboxTable && s.texts[text]
-	if !found && !s.namesFile(&m) || table == rows.OutboxTable && s.posts[text] {
+	if !s.matches(table, &m) || table == rows.OutboxTable && s.posts[text] {
 		return read
 	}
 	if table == rows.OutboxTable && m.Post != noPost {

@@ -49,9 +49,9 @@ func (in *Inbox) CheckPosition(pos uint64, id string) error {
 	if own != nil && !strings.EqualFold(id, hex.EncodeToString(own)) {
 		return fmt.Errorf("the message at %d has another id: %w", pos, report.ErrVoidPosition)
 	}
-	// The program's message was in a store that is lost. Whether it saw the ones here is unknown.
-	if first := in.List(0, 1); own == nil && len(first) > 0 && first[0].Pos < pos {
-		return fmt.Errorf("the inbox never had the message at %d, and has earlier ones: %w", pos, report.ErrVoidPosition)
+	// The program's message may have been in a store that is lost. Whether it saw the ones here is unknown.
+	if first := in.List(0, 1); own == nil && in.counts.MayHaveSkipped(pos) && len(first) > 0 && first[0].Pos < pos {
+		return fmt.Errorf("the inbox has no trace of the message at %d, and has earlier ones: %w", pos, report.ErrVoidPosition)
 	}
 	return nil
 }
@@ -66,7 +66,7 @@ func (in *Inbox) isVoid(pos uint64) (void bool) {
 	return void
 }
 
-// idAt is nil for a position that was skipped.
+// idAt is nil for a position that was skipped, or whose message was deleted long ago.
 func (in *Inbox) idAt(pos uint64) []byte {
 	var m rows.Message
 	if record.Get(in.env.Store, rows.PositionKey(rows.InboxTable, pos), &m) {

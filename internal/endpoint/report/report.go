@@ -85,6 +85,7 @@ type Outgoing struct {
 	Size   int
 	Relays []string // whose receipts counted; only in the event that reports Saved
 	Reason string   // why it waits or was not read, if anything is known
+	Erased bool     // it answers a repeat, and is no longer there to be compared with that
 
 	ExpiresIn time.Duration // as it was sent with
 	Expires   time.Time     // when it is erased; zero for never, and until it is delivered

@@ -13,6 +13,7 @@ var (
 	ErrNotMember     = errors.New("this device is not in that team, or has yet to get its list")
 	ErrNotManager    = errors.New("only its manager can change a team")
 	ErrTeamChanged   = errors.New("the team has been changed since that version")
+	ErrOldList       = errors.New("the team's list may be old, since this device was restored or the manager's was lost: wait for the present one, or check the members and accept the team again")
 	ErrBadTeam       = errors.New("the team was not set")
 )
 

@@ -80,6 +80,7 @@ type Counts struct {
 	store               host.Store
 	inbox, outbox, gaps uint64
 	skipped             uint64 // positions at the inbox's end that no message has had
+	lastSkip            uint64 // the inbox has given out every position above this itself
 }
 
 // LoadCounts reads the row, which a new store lacks.
@@ -95,6 +96,11 @@ func (v *Counts) Code(c *wire.Coder) {
 	c.Uint(&v.gaps)
 	if c.More() {
 		c.Uint(&v.skipped)
+	}
+	if c.More() {
+		c.Uint(&v.lastSkip)
+	} else {
+		v.lastSkip = v.inbox
 	}
 }
 
@@ -116,9 +122,12 @@ func (v *Counts) NextInbox() uint64 {
 // LastMessage is the position that the inbox last gave to a message.
 func (v *Counts) LastMessage() uint64 { return v.inbox - v.skipped }
 
+// MayHaveSkipped reports whether a position of the inbox may be one that a lost store used.
+func (v *Counts) MayHaveSkipped(pos uint64) bool { return pos <= v.lastSkip }
+
 // SkipInbox leaves the inbox's positions up to last unused.
 func (v *Counts) SkipInbox(last uint64) {
-	v.inbox, v.skipped = last, last-v.LastMessage()
+	v.inbox, v.skipped, v.lastSkip = last, last-v.LastMessage(), last
 	record.Put(v.store, []byte{CountsTable}, v)
 }
 

@@ -17,6 +17,7 @@ import (
 type Trace struct {
 	Day       uint64   // since 1970, when it was made
 	Positions []uint64 // of the messages
+	Note      []byte   // whatever else its table keeps
 }
 
 const (
@@ -29,6 +30,9 @@ const (
 func (t *Trace) Code(c *wire.Coder) {
 	c.Uint(&t.Day)
 	wire.List(c, &t.Positions, MostTraced, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
+	if c.More() {
+		c.Bytes(&t.Note)
+	}
 }
 
 func traceKey(table byte, of []byte) []byte {
@@ -46,12 +50,18 @@ func SendKey(key string) []byte { return traceKey(SendKeysTable, []byte(key)) }
 
 func dayOf(t time.Time) uint64 { return uint64(max(t.Unix(), 0) / (24 * 60 * 60)) }
 
-// PutTrace stores a trace. One in so many also drops the old ones that follow it, unless keep says
+// PutTrace is Put for a trace with no note.
+func PutTrace(store host.Store, key []byte, positions []uint64, now time.Time, keep func(*Trace) bool) {
+	Trace{Positions: positions}.Put(store, key, now, keep)
+}
+
+// Put stores a trace as made now. One in so many also drops the old ones that follow it, unless keep says
 // otherwise. Keys are hashes, so that sweeps the whole table, four times as fast as it grows. A sweep
 // whose first few are all young ends there, which spares a burst of new traces most of the reading.
-func PutTrace(store host.Store, key []byte, positions []uint64, now time.Time, keep func(*Trace) bool) {
+func (t Trace) Put(store host.Store, key []byte, now time.Time, keep func(*Trace) bool) {
 	const oneIn, few, sweep = 16, 10, 64
-	record.Put(store, key, &Trace{dayOf(now), positions})
+	t.Day = dayOf(now)
+	record.Put(store, key, &t)
 	if key[len(key)-1]%oneIn != 0 {
 		return
 	}
@@ -83,7 +93,7 @@ func Upgrade(key, value []byte, now time.Time, put func(key, value []byte)) {
 	case key[0] == firstSendKeysTable:
 		var first firstSendKey
 		if wire.Unmarshal(value, &first) == nil {
-			put(SendKey(string(key[1:])), wire.Marshal(nil, &Trace{dayOf(now), []uint64{first.pos}}))
+			put(SendKey(string(key[1:])), wire.Marshal(nil, &Trace{Day: dayOf(now), Positions: []uint64{first.pos}}))
 			put(PositionKey(SentSumTable, first.pos), first.sum[:])
 		}
 	default:

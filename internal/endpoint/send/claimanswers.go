@@ -77,7 +77,7 @@ func (x *Claimer) takeLack(p *links.Path, c *claim, seat int, state wire.ClaimSt
 	c.lacking[seat], c.vouched[seat] = true, false
 	if c.secure && trues(c.lacking) == 2 || !c.secure && trues(c.lacking) == 1 {
 		if c.secure {
-			c.vouched, c.tries, c.since = [3]bool{}, 0, x.env.Now()
+			c.vouched, c.current, c.tries, c.since = [3]bool{}, false, 0, x.env.Now()
 		}
 		x.setSecure(c, false)
 		x.uploads.Again(c.blob, p)
@@ -112,6 +112,11 @@ func (x *Claimer) countReceipts(c *claim) {
 	if !paired || !x.letters.fresh.Vouched() {
 		return
 	}
+	c.current = true
+	if !c.enclosure.vouched {
+		c.enclosure.relays = names
+		defer x.book.vouch(c.enclosure)
+	}
 	if c.doubted {
 		c.doubted = false
 		x.letters.countReceipts(c.enclosure.stream)
@@ -126,7 +131,7 @@ func (x *Claimer) countReceipts(c *claim) {
 	x.review(c)
 	if !c.saved {
 		c.saved = true
-		x.book.claimMoved(c, names)
+		x.book.claimMoved(c)
 	}
 }
 
@@ -171,7 +176,7 @@ func (x *Claimer) acknowledged(c *claim, f *wire.ClaimAck) {
 	c.saved, c.acked, c.missed, c.reason = true, true, f.Missed, ""
 	x.setSecure(c, true)
 	x.review(c)
-	x.book.claimMoved(c, nil)
+	x.book.claimMoved(c)
 }
 
 // offerNextRefused follows the delivery of a blob that was never saved. It went through lent room, which

@@ -58,6 +58,9 @@ type claim struct {
 	// doubted marks a large body that is saved, but whose receipts are from before a start or a change of owners.
 	doubted bool
 
+	// current marks one whose receipts were counted in this run, from its present owners.
+	current bool
+
 	place   int  // in its shipment
 	secure  bool // two owners are believed to hold it, or it is acknowledged
 	needing bool
@@ -158,7 +161,7 @@ func (x *Claimer) stop(c *claim) {
 func (x *Claimer) reset(c *claim) {
 	x.stop(c)
 	c.era++
-	c.saved, c.acked, c.missed, c.doubted, c.shown = false, false, false, false, report.Queued
+	c.saved, c.acked, c.missed, c.doubted, c.current, c.shown = false, false, false, false, false, report.Queued
 	x.setSecure(c, false)
 }
 
@@ -299,7 +302,7 @@ func (x *Claimer) explain(c *claim, reason string) {
 func (x *Claimer) saving() bool {
 	return slices.ContainsFunc(x.order, func(sh *shipment) bool {
 		return slices.ContainsFunc(sh.claims, func(c *claim) bool {
-			return c.shown < report.Saved && x.reason(c) == "" && c.enclosure.stream.reason == ""
+			return (c.shown < report.Saved || !c.enclosure.vouched && !c.current && !c.acked) && x.reason(c) == "" && c.enclosure.stream.reason == ""
 		})
 	})
 }

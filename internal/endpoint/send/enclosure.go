@@ -34,7 +34,10 @@ type enclosure struct {
 	header *wire.Header // of the ack's segment, which may be a later one
 	text   []byte
 
-	relays []string // whose receipts last counted, for the letter or a claim
+	relays []string // whose receipts last counted for a claim
+	// All its parts have met rule 7 under one set of owners; and that is on disk.
+	vouched, firm bool
+	retractions   int // so that callbacks from before one can tell
 
 	told  report.State
 	ahead [report.Delivered + 1]bool // the letter is shown in this state, and the claims are not
@@ -57,6 +60,11 @@ func (e *enclosure) Code(c *wire.Coder) {
 		c.Bytes(&e.text)
 	}
 	wire.List(c, &e.relays, len(roster.Cell{}.Relays), func(name *string, c *wire.Coder) { c.Name(name) })
+	if c.More() {
+		c.Flags(&e.vouched)
+	} else {
+		e.vouched = !slices.ContainsFunc(e.claims, func(c *claim) bool { return !c.saved })
+	}
 }
 
 func (e *enclosure) key() []byte { return rows.PositionKey(rows.EnclosureTable, e.pos) }
@@ -108,6 +116,7 @@ func (b *enclosures) track(s *stream, m *pending) *enclosure {
 		e.claims = append(e.claims, &claim{enclosure: e, blob: blob})
 	}
 	record.Get(b.outbox.env.Store, e.key(), e)
+	e.firm = e.vouched
 	s.enclosures = append(s.enclosures, e)
 	if m.Fields.Has(label.LargeBody) {
 		e.body = e.claims[0]
@@ -172,6 +181,7 @@ func (b *enclosures) unbind(e *enclosure) {
 		b.claims.reset(c)
 	}
 	e.last, e.header, e.text, e.relays, e.told = 0, nil, nil, nil, report.Queued
+	e.retract()
 	b.count(e)
 	b.save(e)
 }
@@ -205,14 +215,10 @@ func (b *enclosures) holdsBack(s *stream, n uint64) bool {
 }
 
 // letterSaved may be the first sign that a letter has left, on a device that was restored.
-func (b *enclosures) letterSaved(e *enclosure, n uint64, relays []string) {
+func (b *enclosures) letterSaved(e *enclosure, n uint64) {
 	b.bind(e, n)
-	if relays != nil {
-		e.relays = relays
-		b.save(e)
-	}
 	b.claims.start(e)
-	b.vouch(e, relays)
+	b.vouch(e)
 }
 
 // letterDelivered keeps what the stream is about to forget, and reports whether the message has claims.
@@ -256,6 +262,10 @@ func (b *enclosures) store(e *enclosure) {
 			m.Skipped |= 1 << i
 			record.Put(o.env.Store, rows.PositionKey(rows.OutboxTable, m.pos), &m.Message)
 		}
+	}
+	if m.Fields.Has(label.TeamNews) { // it leaves the outbox before show could tell of it
+		news := m.Outgoing(m.pos, report.Delivered)
+		o.env.Store.Sync(func() { o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: news}) })
 	}
 	o.finish(&m)
 	o.env.Store.Delete(e.key())

@@ -5,37 +5,73 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/roster"
 )
 
 // A message with blobs is reported at the earliest state among its letter and its claims.
 
 // claimMoved stores a claim's new state, and tells the user once that is on disk.
-func (b *enclosures) claimMoved(c *claim, relays []string) {
+func (b *enclosures) claimMoved(c *claim) {
 	e, state, era := c.enclosure, c.state(), c.era
-	if relays != nil {
-		e.relays = relays
-	}
 	b.store(e)
-	b.vouch(e, relays)
 	b.outbox.env.Store.Sync(func() {
 		if c.era == era {
 			c.shown = max(c.shown, state)
-			b.show(e, relays)
+			b.show(e)
 			b.outbox.transmitter.proceed(e.stream)
+		}
+	})
+	b.vouch(e)
+}
+
+// vouch makes a message saved once its letter is, and the present owners have given receipts for every claim
+// that is not acknowledged. Those of former owners don't add up with theirs (rule 7). With every claim
+// acknowledged there is nobody to name, and the message waits to be delivered.
+func (b *enclosures) vouch(e *enclosure) {
+	open := slices.DeleteFunc(slices.Clone(e.claims), func(c *claim) bool { return c.acked })
+	if e.vouched || len(open) == 0 || slices.ContainsFunc(open, func(c *claim) bool { return !c.current }) ||
+		e.last == 0 || e.last > e.stream.saved || !b.outbox.transmitter.fresh.Vouched() {
+		return
+	}
+	e.vouched = true
+	b.save(e)
+	m, _ := b.message(e.pos)
+	saved := m.Outgoing(m.pos, report.Saved)
+	saved.Relays = e.relays
+	b.outbox.env.Notify(report.Event{Kind: report.Vouched, Outgoing: saved})
+	retractions := e.retractions
+	b.outbox.env.Store.Sync(func() {
+		if e.retractions == retractions && e.stream.enclosureAt(e.pos) == e {
+			e.firm = true
+			b.show(e)
 		}
 	})
 }
 
-// vouch reports a message as soon as its letter and its claims all meet rule 7.
-func (b *enclosures) vouch(e *enclosure, relays []string) {
-	unsaved := func(c *claim) bool { return !c.saved }
-	if relays == nil || e.last == 0 || e.last > e.stream.saved || slices.ContainsFunc(e.claims, unsaved) {
-		return
+// followRoster takes back what the user has yet to be told, where a message's owners have changed.
+func (b *enclosures) followRoster(old *roster.Roster) {
+	sameKey := func(a, b roster.Relay) bool { return a.Key == b.Key }
+	for _, sh := range b.claims.order {
+		for _, c := range sh.claims {
+			e, to := c.enclosure, c.enclosure.stream.to
+			if slices.EqualFunc(old.Cells[old.Home(to)].Relays[:], b.outbox.env.CellOf(to).Relays[:], sameKey) {
+				continue
+			}
+			c.current = false
+			if e.vouched && e.told < report.Saved {
+				e.retract()
+				b.count(e)
+				if !e.delivered() {
+					b.save(e)
+				}
+			}
+		}
 	}
-	m, _ := b.message(e.pos)
-	saved := m.Outgoing(m.pos, report.Saved)
-	saved.Relays = relays
-	b.outbox.env.Notify(report.Event{Kind: report.Vouched, Outgoing: saved})
+}
+
+func (e *enclosure) retract() {
+	e.vouched, e.firm = false, false
+	e.retractions++
 }
 
 // count updates the totals, and returns the message's state as it is on disk.
@@ -43,6 +79,9 @@ func (b *enclosures) count(e *enclosure) report.State {
 	claims, whole := report.Delivered, report.Queued
 	for _, c := range e.claims {
 		claims = min(claims, c.shown)
+	}
+	if !e.firm && (claims < report.Delivered || e.last > e.stream.shown[report.Delivered]) {
+		claims = report.Queued
 	}
 	for state := report.Saved; state <= report.Delivered; state++ {
 		letter := e.last != 0 && e.last <= e.stream.shown[state]
@@ -61,15 +100,12 @@ func (b *enclosures) count(e *enclosure) report.State {
 }
 
 // show follows a change, on disk, of the letter or a claim.
-func (b *enclosures) show(e *enclosure, relays []string) {
-	if relays != nil {
-		e.relays = relays
-	}
+func (b *enclosures) show(e *enclosure) {
 	for whole := b.count(e); e.told < whole; {
 		e.told++
 		m, _ := b.message(e.pos)
 		news := b.outbox.describe(m)
-		if e.told == report.Saved && b.outbox.allOwn(e.relays, m.Peer) {
+		if e.told == report.Saved && e.firm {
 			news.Relays = e.relays
 		}
 		if e.told == report.Delivered {
@@ -77,16 +113,6 @@ func (b *enclosures) show(e *enclosure, relays []string) {
 		}
 		b.outbox.env.Notify(report.Event{Kind: report.Progressed, Outgoing: news})
 	}
-}
-
-func (o *Outbox) allOwn(relays []string, name string) bool {
-	found := 0
-	for _, owner := range o.env.CellOf(name).Relays {
-		if slices.Contains(relays, owner.Name) {
-			found++
-		}
-	}
-	return found == len(relays)
 }
 
 // describe holds a message back to the state of its claims, and adds their progress.

@@ -1,76 +1,10 @@
 package send
 
 import (
-	"bytes"
-	"crypto/sha256"
-
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/record"
-	"tideline.example/driftwood/internal/protocol/wire"
 )
-
-// A send's key leaves a trace, which outlasts its message. The hash that tells a repeat from another
-// message under the same key goes with the message, since a guess could be tested against it.
-
-// cancelledSum takes the hash's place when a cancelled message is deleted.
-var cancelledSum = []byte{0}
-
-// sumOf reads a large body only once, however many names it goes to.
-func (o *Outbox) sumOf(to string, body []byte, terms report.Terms) []byte {
-	if len(body) > wire.MaxPart {
-		return plainSum(to+"\x01", o.blobs.digest(body), terms)
-	}
-	return plainSum(to, body, terms)
-}
-
-// plainSum is also what the first release stored, for a body of any size.
-func plainSum(to string, body []byte, terms report.Terms) []byte {
-	sum := sha256.New()
-	sum.Write(append([]byte(to), 0))
-	sum.Write(body)
-	if terms.Location != nil {
-		sum.Write(terms.Location.Field().Value)
-	}
-	for _, file := range terms.Attachments {
-		sum.Write(append(file.Sum[:], file.Name...))
-	}
-	return sum.Sum(nil)
-}
-
-func (o *Outbox) rememberKey(key string, pos uint64, sum []byte) {
-	o.env.Store.Put(rows.PositionKey(rows.SentSumTable, pos), sum)
-	rows.PutTrace(o.env.Store, rows.SendKey(key), []uint64{pos}, o.env.Keeper.Now(), func(old *rows.Trace) bool {
-		return o.env.Store.Get(rows.PositionKey(rows.SentSumTable, old.Positions[0])) != nil
-	})
-}
-
-// SentUnder reports whether a message was sent under the key.
-func (o *Outbox) SentUnder(key string) bool {
-	return key != "" && o.env.Store.Get(rows.SendKey(key)) != nil
-}
-
-// repeat answers a send whose key is known.
-func (o *Outbox) repeat(to string, body []byte, terms report.Terms, done func(report.Outgoing, error)) {
-	var earlier rows.Trace
-	record.Get(o.env.Store, rows.SendKey(terms.Key), &earlier)
-	pos := earlier.Positions[0]
-	sum := o.env.Store.Get(rows.PositionKey(rows.SentSumTable, pos))
-	if len(sum) == sha256.Size && !bytes.Equal(sum, o.sumOf(to, body, terms)) && !bytes.Equal(sum, plainSum(to, body, terms)) {
-		done(report.Outgoing{}, report.ErrKeyReused)
-		return
-	}
-	o.env.Store.Sync(func() {
-		sent, found := o.Find(pos)
-		if !found {
-			sent = report.Outgoing{Pos: pos, To: to, State: report.Delivered, Size: len(body)}
-			if sum != nil { // only a message that was delivered takes its hash along
-				sent.State = report.Cancelled
-			}
-		}
-		done(sent, nil)
-	})
-}
 
 // Delete takes a message that is delivered or cancelled out of the outbox. A Sync must follow.
 func (o *Outbox) Delete(pos uint64) error {
@@ -90,10 +24,10 @@ func (o *Outbox) remove(m pending) {
 	o.env.Store.Delete(fateKey(m.Peer, m.ID))
 	o.blobs.discard(&m)
 	o.index.Remove(rows.OutboxTable, m.pos, &m.Message)
-	if sumKey := rows.PositionKey(rows.SentSumTable, m.pos); m.Cancelled && o.env.Store.Get(sumKey) != nil {
-		o.env.Store.Put(sumKey, cancelledSum)
+	if m.Cancelled && o.env.Store.Get(sumKey(m.pos)) != nil {
+		o.env.Store.Put(sumKey(m.pos), cancelledSum)
 	} else {
-		o.env.Store.Delete(sumKey)
+		o.env.Store.Delete(sumKey(m.pos))
 	}
 	if m.ExpiresMs != 0 {
 		o.expiry.Remove(m.ExpiresMs, rows.OutboxTable, m.pos)

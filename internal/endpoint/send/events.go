@@ -78,6 +78,7 @@ func (x *Transmitter) reroute(s *stream) {
 // FollowRoster follows a new roster. Receipts count only from its owners (rule 7), and new
 // owners are offered what the old ones had (rule 14).
 func (x *Transmitter) FollowRoster(old *roster.Roster) {
+	x.outbox.blobs.followRoster(old)
 	for _, s := range x.outbox.active {
 		before := &old.Cells[old.Home(s.to)]
 		for seat, owner := range x.env.CellOf(s.to).Relays {

@@ -54,6 +54,8 @@ type Outbox struct {
 	streams map[string]*stream
 	active  []*stream // with messages that are not delivered
 
+	cancelling map[uint64]bool // by position, until that is on disk
+
 	unsaved, undelivered int
 }
 
@@ -65,6 +67,8 @@ func New(env *env.Env, links *links.Set, cards *directory.Directory, counts *row
 		synced:  counts.Outbox(),
 		streams: make(map[string]*stream),
 		chains:  newChains(env),
+
+		cancelling: make(map[uint64]bool),
 	}
 	o.transmitter = &Transmitter{env: env, links: links, cards: cards, outbox: o, chains: o.chains, fresh: fresh, halted: true, silentCells: make(map[string]bool)}
 	o.releases = &releaser{env: env, links: links, proceed: o.transmitter.proceed}
@@ -109,21 +113,29 @@ func (o *Outbox) Waiting() (unsaved, undelivered int) {
 	return o.unsaved + o.blobs.ahead[report.Saved], o.undelivered + o.blobs.ahead[report.Delivered]
 }
 
+// Owes reports whether any message to a name is not delivered.
+func (o *Outbox) Owes(name string) bool {
+	return o.streams[name] != nil && len(o.streams[name].messages) > 0
+}
+
 // Saving reports whether any message is not saved yet, and has no known reason to wait.
 func (o *Outbox) Saving() bool {
-	return o.blobs.claims.saving() || o.unsaved > 0 && slices.ContainsFunc(o.active, func(s *stream) bool {
-		return s.reason == "" && s.shown[report.Saved] < s.numbered
+	return o.blobs.claims.saving() || slices.ContainsFunc(o.active, func(s *stream) bool {
+		// A recount may find that what was saved is owed to a replacement phone.
+		return s.reason == "" && (s.shown[report.Saved] < s.numbered || s.recount != nil)
 	})
 }
 
 // Send queues a message, and calls done once it is on disk or refused. It keeps body. Messages that are
 // given the same post, unless that is zero, must have the same body.
 func (o *Outbox) Send(post proof.MessageID, to string, body []byte, terms report.Terms, done func(report.Outgoing, error)) {
-	if o.SentUnder(terms.Key) {
-		o.repeat(to, body, terms, done)
+	listed := post != proof.MessageID{}
+	if use, found := o.useFor(terms.Key, to, listed); found {
+		o.repeat(use, to, body, terms, done)
 		return
 	}
-	if err := cmp.Or(o.mayAccept(body, terms, 1), roster.CheckName(to)); err != nil {
+	keys, err := o.keysFor(to, listed, body, terms)
+	if err := cmp.Or(err, o.mayAccept(body, terms, 1), roster.CheckName(to)); err != nil {
 		done(report.Outgoing{}, err)
 		return
 	}
@@ -135,11 +147,14 @@ func (o *Outbox) Send(post proof.MessageID, to string, body []byte, terms report
 		o.keepCopy(cmp.Or(post, m.ID), body)
 	}
 	if terms.Key != "" {
-		o.rememberKey(terms.Key, m.pos, o.sumOf(to, body, terms))
+		o.remember(&m, to, body, terms, keys...)
 	}
 	o.endDraft(to, terms)
 	o.releases.release(s, func() {
 		o.synced = m.pos
+		if listed { // it may have no conversation to tell of it
+			o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: o.describe(m)})
+		}
 		done(s.describe(&m), nil)
 	})
 }
@@ -246,6 +261,10 @@ func (o *Outbox) Find(pos uint64) (report.Outgoing, bool) {
 
 // describe relies on this: every stream with a message that is not delivered is in memory.
 func (o *Outbox) describe(m pending) report.Outgoing {
+	if o.cancelling[m.pos] {
+		m.Cancelled, m.Lost, m.ExpiresMs = false, false, 0
+		return m.Outgoing(m.pos, report.Queued)
+	}
 	if s := o.streams[m.Peer]; s != nil && !m.Cancelled {
 		sent := s.describe(&m)
 		o.blobs.describe(&sent, &m)

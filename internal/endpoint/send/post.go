@@ -1,6 +1,8 @@
 package send
 
 import (
+	"cmp"
+
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
@@ -36,8 +38,7 @@ func parcelOf(body []byte, terms report.Terms) parcel {
 	return p
 }
 
-// NewPost returns an id for SendListed.
-func (o *Outbox) NewPost() (id proof.MessageID) {
+func (o *Outbox) newPost() (id proof.MessageID) {
 	o.env.Host.Random(id[:])
 	return id
 }
@@ -58,16 +59,17 @@ func (o *Outbox) endDraft(conversation string, terms report.Terms) {
 // Post queues one message, under one id, for each of a team's members, all in one transaction. It calls
 // done with the first once they are on disk.
 func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms, done func(report.Outgoing, error)) {
-	if o.SentUnder(terms.Key) {
-		o.repeat(ref.String(), body, terms, done)
+	if use, found := o.useFor(terms.Key, ref.String(), false); found {
+		o.repeat(use, ref.String(), body, terms, done)
 		return
 	}
-	if err := o.mayAccept(body, terms, len(to)); err != nil {
+	keys, err := o.keysFor(ref.String(), false, body, terms)
+	if err := cmp.Or(err, o.mayAccept(body, terms, len(to))); err != nil {
 		done(report.Outgoing{}, err)
 		return
 	}
 	p := parcelOf(body, terms)
-	p.id = o.NewPost()
+	p.id = o.newPost()
 	p.fields = append(p.fields, label.TeamField(label.Post, ref))
 	p.postID = label.NamePost(o.env.Identity.Name, p.id, p.fields, body)
 	p.post = p.postID.Short()
@@ -77,7 +79,8 @@ func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms
 		o.keepCopy(p.post, body)
 	}
 	if terms.Key != "" {
-		o.rememberKey(terms.Key, first, o.sumOf(ref.String(), body, terms))
+		m, _ := o.blobs.message(first)
+		o.remember(&m, ref.String(), body, terms, keys...)
 	}
 	o.endDraft(ref.String(), terms)
 	o.env.Store.Sync(func() {

@@ -18,10 +18,11 @@ func (o *Outbox) markSaved(s *stream, upTo uint64, vouchers func(last uint64) []
 		saved.Relays = vouchers(m.Last)
 		news = append(news, progress{m.Last, s.enclosureAt(m.pos) != nil, saved})
 	}
+	s.lastReason = s.reason
 	s.saved, s.released, s.left = upTo, max(s.released, upTo), max(s.left, upTo)
 	for _, m := range news {
 		if e := s.enclosureAt(m.Pos); e != nil {
-			o.blobs.letterSaved(e, m.last, m.Relays)
+			o.blobs.letterSaved(e, m.last)
 		} else {
 			o.env.Notify(report.Event{Kind: report.Vouched, Outgoing: m.Outgoing})
 		}
@@ -59,7 +60,7 @@ func (o *Outbox) show(s *stream, state report.State, upTo uint64, news []progres
 				m.Relays = nil // they may be burned by now, and the recipient's ack is proof enough
 			}
 			if e := s.enclosureAt(m.Pos); e != nil {
-				o.blobs.show(e, m.Relays)
+				o.blobs.show(e)
 			} else if m.last <= upTo && !m.enclosed {
 				o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: m.Outgoing})
 			}
@@ -87,7 +88,7 @@ func (o *Outbox) retractSaved(s *stream) {
 // markDelivered is the only way in which the sender gives up its copy (rule 14).
 func (o *Outbox) markDelivered(s *stream, upTo uint64) {
 	o.markSaved(s, upTo, func(uint64) []string { return nil })
-	s.delivered = upTo
+	s.delivered, s.lastReason = upTo, s.reason
 	var news []progress
 	for len(s.messages) > 0 && s.messages[0].Last <= upTo {
 		m := s.messages[0]
@@ -114,7 +115,7 @@ func (o *Outbox) markDelivered(s *stream, upTo uint64) {
 
 // finish follows the delivery of all of a message.
 func (o *Outbox) finish(m *pending) {
-	o.index.Delivered(m.pos)
+	o.index.Ended(m.pos)
 	o.planExpiry(m)
 	if m.Fields.Has(label.TeamNews) {
 		o.remove(*m)
@@ -128,6 +129,7 @@ func (o *Outbox) deactivate(s *stream) {
 	o.active = o.active[:len(o.active)-1]
 	s.rest()
 	s.reason = ""
+	o.keepReason(s)
 	s.addressed = false // it is looked at again with the next message
 }
 
@@ -137,9 +139,27 @@ func (o *Outbox) explain(s *stream, reason string) {
 		return
 	}
 	s.reason = reason
+	o.keepReason(s)
 	if at := s.firstAfter(s.saved); at < len(s.messages) && s.messages[at].pos <= o.synced {
 		o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: s.describe(&s.messages[at])})
 	}
+}
+
+// keepReason lets a later run, which may not connect, show why the stream waits.
+func (o *Outbox) keepReason(s *stream) {
+	if s.lastReason != s.reason {
+		s.lastReason = s.reason
+		s.save(o.env.Store)
+	}
+}
+
+// announceRequeued tells of a message that was saved, and is owed to a replacement phone.
+func (o *Outbox) announceRequeued(pos uint64) {
+	o.env.Store.Sync(func() {
+		if sent, found := o.Find(pos); found && sent.State == report.Queued {
+			o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: sent})
+		}
+	})
 }
 
 func (s *stream) describe(m *pending) report.Outgoing {
@@ -151,6 +171,6 @@ func (s *stream) describe(m *pending) report.Outgoing {
 		state = report.Saved
 	}
 	described := m.Outgoing(m.pos, state)
-	described.Reason = s.reason
+	described.Reason = s.lastReason
 	return described
 }

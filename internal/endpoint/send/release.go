@@ -73,7 +73,8 @@ func (o *Outbox) Stop() { o.releases.stop(o.active) }
 // WentBack follows the news that the store was restored: what it holds may have left since the backup.
 func (o *Outbox) WentBack() {
 	for _, s := range o.active {
-		s.left = max(s.left, s.loaded)
+		s.left, s.backedUp = max(s.left, s.loaded), max(s.backedUp, s.loaded)
+		s.save(o.env.Store)
 	}
 }
 
@@ -96,17 +97,26 @@ func (o *Outbox) Cancel(pos uint64, done func(report.Outgoing, error)) {
 	}
 	o.blobs.withdraw(&m)
 	o.withdraw(s, cut)
-	m.Cancelled = true
-	o.index.Cancelled(pos, m.Post)
-	o.planExpiry(&m)
-	record.Put(o.env.Store, rows.PositionKey(rows.OutboxTable, pos), &m.Message)
 	o.env.Store.Delete(rows.PositionKey(rows.PendingTable, pos))
-	o.releases.release(s, func() {
+	o.markCancelled(s, &m, func() {
 		o.unsaved--
 		o.undelivered--
-		o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: o.describe(m)})
-		done(o.describe(m), nil)
 	})
+	o.env.Store.Sync(func() { done(o.describe(m), nil) })
+}
+
+// markCancelled stores that a message has left its stream, and shows it once that is on disk.
+func (o *Outbox) markCancelled(s *stream, m *pending, stored func()) {
+	m.Cancelled, o.cancelling[m.pos] = true, true
+	o.index.Cancelled(m.pos, m.Post)
+	o.planExpiry(m)
+	record.Put(o.env.Store, rows.PositionKey(rows.OutboxTable, m.pos), &m.Message)
+	o.releases.release(s, func() {
+		delete(o.cancelling, m.pos)
+		stored()
+		o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: o.describe(*m)})
+	})
+	o.index.Ended(m.pos)
 }
 
 // withdraw takes the message that follows letter cut out of its stream. The later ones move up, into

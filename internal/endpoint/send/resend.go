@@ -3,7 +3,6 @@ package send
 import (
 	"slices"
 
-	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/record"
 )
@@ -26,6 +25,7 @@ func (b *enclosures) revive(s *stream) {
 			o.env.Store.Put(rows.PositionKey(rows.PendingTable, m.pos), []byte{1})
 			o.unsaved++
 			o.undelivered++
+			o.announceRequeued(m.pos)
 		}
 		b.unbind(e)
 	}
@@ -49,6 +49,7 @@ func (o *Outbox) takeOut(s *stream) []pending {
 		}
 		if m.Last <= s.saved {
 			o.unsaved++
+			o.announceRequeued(m.pos)
 		}
 	}
 	s.messages = nil
@@ -101,9 +102,6 @@ func (b *enclosures) abandon(e *enclosure) {
 			o.address(s)
 		}
 	}
-	m.Cancelled, m.Lost = true, true
-	o.index.Cancelled(m.pos, m.Post)
-	o.planExpiry(&m)
-	record.Put(o.env.Store, rows.PositionKey(rows.OutboxTable, m.pos), &m.Message)
-	o.releases.release(s, func() { o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: o.describe(m)}) })
+	m.Lost = true
+	o.markCancelled(s, &m, func() {})
 }

@@ -22,6 +22,7 @@ type stream struct {
 	released  uint64 // see release.go
 	durable   uint64 // released, and on disk: only these may leave, or a number could come to mean two things
 	left      uint64 // no later letter has ever left
+	backedUp  uint64 // what was numbered in a backup that the store went back to, and may have left since
 	loaded    uint64 // what was numbered when the stream was read from the disk
 	breaks    uint64 // those of the device that a message in the stream has been marked for
 	saved     uint64
@@ -36,7 +37,8 @@ type stream struct {
 	resealed   int          // how often, so that callbacks from before can tell
 	recount    *recount     // set while the segments are sealed to a key that has ended
 	reason     string
-	place      int // in outbox.active, while it has messages
+	lastReason string // of this run or, until that has learnt anything, of an earlier one
+	place      int    // in outbox.active, while it has messages
 
 	transfer
 }
@@ -51,6 +53,10 @@ func (s *stream) Code(c *wire.Coder) {
 	}
 	c.Uint(&s.released)
 	c.Uint(&s.breaks)
+	if c.More() {
+		c.Uint(&s.backedUp)
+		c.String(&s.lastReason, 1024)
+	}
 }
 
 // A pending message is one that is not delivered yet.
@@ -160,7 +166,7 @@ func (o *Outbox) streamTo(name string) *stream {
 	if s.firstUnsealed() == 0 {
 		s.released = min(s.released, s.saved) // the first release stored no count, and these never had a card
 	}
-	s.durable, s.left, s.loaded = s.released, s.released, s.numbered
+	s.durable, s.left, s.loaded = s.released, max(s.released, min(s.backedUp, s.numbered)), s.numbered
 	s.shown[report.Saved], s.shown[report.Delivered] = s.saved, s.delivered
 	s.inherit()
 	s.next = min(s.next, max(s.released, s.saved)+1)
@@ -176,6 +182,7 @@ func (o *Outbox) renumber(s *stream) {
 	for _, m := range s.messages {
 		if m.Last <= s.saved {
 			o.unsaved++
+			o.announceRequeued(m.pos)
 		}
 	}
 	o.transmitter.abandonFlights(s, 0)

@@ -7,21 +7,48 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// A want is a newer list that someone claims to hold. It is stored, because a command may not run for
-// as long as it has to wait.
+// A want is a newer list that someone claims to hold. It lasts until it is met, since a question or its
+// answer may be dropped. It is stored, because a command may not run for as long as it has to wait.
 type want struct {
 	ref   team.Ref
 	from  string
 	dueMs int64
+	asked uint64 // how often
 }
 
-func (w *want) Code(c *wire.Coder) { w.ref.Code(c); c.Name(&w.from); c.Count(&w.dueMs) }
+func (w *want) Code(c *wire.Coder) {
+	w.ref.Code(c)
+	c.Name(&w.from)
+	c.Count(&w.dueMs)
+	if c.More() {
+		c.Uint(&w.asked)
+	}
+}
+
+// anyList is the stamp of a want that whatever list a member holds will meet.
+var anyList = team.Stamp{Serial: math.MaxUint64}
+
+// patience is the longest that the want waits before it is next asked for.
+func (w *want) patience() time.Duration {
+	if w.asked == 0 {
+		return 3 * askAfter
+	}
+	return min(askAfter<<min(w.asked, 16), longestAsk)
+}
+
+func (s *Set) met(w *want, h *held) bool {
+	if w.ref.Stamp == anyList {
+		return !h.unsure && (h.list != nil || h.state != report.Accepted)
+	}
+	return !s.behind(h, w.ref.Stamp)
+}
 
 func (w *want) key() []byte {
 	return append(rows.NamePrefix(rows.WantTable, w.from), w.ref.String()...)
@@ -34,7 +61,9 @@ func (s *Set) WentBack() {
 			continue
 		}
 		others := h.list.Others(s.self())
-		newest := team.Ref{ID: h.ref.ID, Stamp: team.Stamp{Serial: math.MaxUint64}}
+		newest := team.Ref{ID: h.ref.ID, Stamp: anyList}
+		h.unsure = len(others) > 0
+		s.store(h)
 		for i := range min(len(others), 1+hinters) {
 			if others[i] != h.ref.Manager { // who comes first
 				pick := i + int(s.env.Chance.Uint64N(uint64(len(others)-i)))
@@ -57,15 +86,35 @@ func (s *Set) wants() (all []want) {
 // want notes whom to ask. Each claimant has a row, so one who lies about its list delays no other.
 func (s *Set) want(ref team.Ref, from string, wait time.Duration) {
 	w := want{ref: ref, from: from, dueMs: s.nowMs() + wait.Milliseconds()}
-	if s.env.Store.Get(w.key()) != nil {
-		return
-	}
-	all := s.wants()
-	if len(all) >= mostWants || len(slices.DeleteFunc(all, func(other want) bool { return other.from != from })) >= mostWantsOfOne {
+	var earlier want
+	if record.Get(s.env.Store, w.key(), &earlier) {
+		if earlier.asked == 0 && ref.Stamp != anyList {
+			return
+		}
+	} else if ref.Stamp != anyList && !s.mayWant(from) {
 		return
 	}
 	record.Put(s.env.Store, w.key(), &w)
 	s.nextAsk.NoLater(s.env.Host, s.env.Now()+wait, s.askIfDue)
+}
+
+// mayWant bounds what others can make the device store. If need be, the claim that has been asked for most often makes way.
+func (s *Set) mayWant(from string) bool {
+	rivals := slices.DeleteFunc(s.wants(), func(w want) bool { return w.ref.Stamp == anyList })
+	if own := slices.DeleteFunc(slices.Clone(rivals), func(w want) bool { return w.from != from }); len(own) >= mostWantsOfOne {
+		rivals = own
+	} else if len(rivals) < mostWants {
+		return true
+	}
+	stalest := slices.MaxFunc(rivals, func(a, b want) int { return cmp.Compare(a.asked, b.asked) })
+	if stalest.asked > 0 {
+		s.env.Store.Delete(stalest.key())
+	}
+	return stalest.asked > 0
+}
+
+func (s *Set) isWanted(id team.ID, from string) bool {
+	return s.env.Store.Get((&want{ref: team.Ref{ID: id}, from: from}).key()) != nil
 }
 
 func (s *Set) nowMs() int64 { return max(s.env.Keeper.Now().UnixMilli(), 0) }
@@ -87,27 +136,36 @@ func (s *Set) askIfDue() {
 		h := s.get(w.ref.ID)
 		wait := time.Duration(w.dueMs-now) * time.Millisecond
 		switch {
-		case !s.behind(h, w.ref.Stamp):
+		case s.met(&w, h):
 			s.env.Store.Delete(w.key())
-		case s.env.Now() < s.awaited[w.ref.ID]:
+		case s.env.Now() < s.awaited[w.ref.ID] && !h.unsure: // posts wait for that answer
 			s.nextAsk.NoLater(s.env.Host, s.awaited[w.ref.ID], s.askIfDue)
-		case wait > 0 && wait <= 3*askAfter: // a longer one is from a clock that was wrong
+		case wait > 0 && wait <= w.patience(): // a longer one is from a clock that was wrong
 			s.nextAsk.NoLater(s.env.Host, s.env.Now()+wait, s.askIfDue)
+		case s.outbox.MayAccept(0, 1) != nil:
+			s.nextAsk.NoLater(s.env.Host, s.env.Now()+askRetry, s.askIfDue)
 		default:
-			s.env.Store.Delete(w.key())
-			s.ask(h, w.from)
+			s.ask(h, &w)
 		}
 	}
 }
 
-func (s *Set) ask(h *held, from string) {
+func (s *Set) ask(h *held, w *want) {
 	ref := h.ref
-	if s.unproven(h) {
+	if s.unproven(h) || h.unsure {
 		ref.Stamp = team.Stamp{}
 	}
-	if s.maySay(saying{to: from, ref: ref}) {
-		s.tell([]string{from}, ref, nil)
+	// A question that is still on its way needs no second.
+	if (w.asked == 0 || !s.outbox.Owes(w.from)) && s.maySay(saying{to: w.from, ref: ref}) {
+		s.tell([]string{w.from}, ref, nil)
 		maps.DeleteFunc(s.awaited, func(_ team.ID, until time.Duration) bool { return until <= s.env.Now() })
 		s.awaited[ref.ID] = s.env.Now() + askAfter
 	}
+	w.asked++
+	w.dueMs = s.nowMs() + w.patience().Milliseconds()
+	record.Put(s.env.Store, w.key(), w)
+	s.nextAsk.NoLater(s.env.Host, s.env.Now()+w.patience(), s.askIfDue)
 }
+
+// Ask is for a caller that waits for a list, when the device may just have become able to send.
+func (s *Set) Ask() { s.askIfDue() }

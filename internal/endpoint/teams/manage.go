@@ -26,30 +26,64 @@ func (s *Set) Set(name string, members []team.Member) (report.Team, error) {
 	if len(members) == 0 && before.state == report.UnknownTeam {
 		return report.Team{}, fmt.Errorf("%w: %s", report.ErrNoTeam, id)
 	}
-	if s.alreadySet(before, members) {
-		return before.describe(), nil
+	if full := s.fullMember(id, members); full != "" {
+		return report.Team{}, fmt.Errorf("%w: %s is in %d of your teams, which is the most: end one", report.ErrBadTeam, full, mostTeamsOfOne)
 	}
-	list := s.sign(&team.List{Ref: team.Ref{ID: id, Stamp: s.nextStamp(before)}, Members: members})
-	packed, recipients := list.Bytes(), list.Others(s.self())
-	if err := s.outbox.MayAccept(len(packed), len(recipients)); err != nil {
+	// A list that says nothing new goes too: the one held may be from a backup, and a member may have a new phone.
+	h, err := s.publish(before, members, s.nextStamp(before))
+	if err != nil {
 		return report.Team{}, err
 	}
-	s.tell(recipients, list.Ref, packed)
-	if before.list != nil {
-		s.sayFarewell(list.Ref, slices.DeleteFunc(before.list.Others(s.self()), list.Has))
+	if before.unsure || before.overrules {
+		h.overrules = true
+		s.store(h)
 	}
-	if len(members) == 0 {
-		return s.save(list.Ref, report.Removed, nil).describe(), nil
-	}
-	return s.save(list.Ref, report.Accepted, list).describe(), nil
+	return h.describe(), nil
 }
 
-// alreadySet spares the link a list that says nothing new, unless another card signed the last.
-func (s *Set) alreadySet(h *held, members []team.Member) bool {
-	if h.list == nil {
-		return len(members) == 0 && h.state == report.Removed
+// publish signs the list that follows another, and sends it to the members of both.
+func (s *Set) publish(before *held, members []team.Member, stamp team.Stamp) (*held, error) {
+	list := s.sign(&team.List{Ref: team.Ref{ID: before.ref.ID, Stamp: stamp}, Members: members})
+	packed, recipients := list.Bytes(), list.Others(s.self())
+	var removed []string
+	if before.list != nil {
+		removed = slices.DeleteFunc(before.list.Others(s.self()), list.Has)
 	}
-	return h.state == report.Accepted && h.list.Card.Sig == s.cards.Own().Sig && slices.Equal(h.list.Members, members)
+	if err := s.outbox.MayAccept(len(packed), len(recipients)+len(removed)); err != nil {
+		return nil, err
+	}
+	s.tell(recipients, list.Ref, packed)
+	s.sayFarewell(list.Ref, removed)
+	if len(members) == 0 {
+		return s.save(list.Ref, report.Removed, nil), nil
+	}
+	return s.save(list.Ref, report.Accepted, list), nil
+}
+
+// overrule signs what the manager last set again, above a list that its lost store had signed.
+func (s *Set) overrule(h *held, lost *team.List) {
+	theirs := &held{ref: lost.Ref, list: lost}
+	if _, err := s.publish(theirs, h.describe().Members, s.nextStamp(theirs)); err != nil {
+		s.env.Log.Warn("could not send a team's list again", "error", err)
+	}
+}
+
+// fullMember names one who would have no room for another team of this manager's.
+func (s *Set) fullMember(id team.ID, members []team.Member) string {
+	teams := make(map[string]int)
+	for other, h := range s.load() {
+		if other != id && other.Manager == s.self() && h.list != nil {
+			for _, name := range h.list.Others(s.self()) {
+				teams[name]++
+			}
+		}
+	}
+	for _, m := range members {
+		if teams[m.Name] >= mostTeamsOfOne {
+			return m.Name
+		}
+	}
+	return ""
 }
 
 // nextStamp takes its version from the clock, so that a manager who was restored from a backup still
@@ -80,6 +114,7 @@ func (s *Set) tell(to []string, ref team.Ref, packed []byte) {
 }
 
 // Accept makes a team's members contacts. A team that was left asks its manager for the list again.
+// After a restore, it says that the list which the device holds will do.
 // A Sync must follow.
 func (s *Set) Accept(typed string) (report.Team, error) {
 	h, err := s.find(typed)
@@ -88,10 +123,11 @@ func (s *Set) Accept(typed string) (report.Team, error) {
 		return report.Team{}, err
 	case h.state == report.Removed:
 		return report.Team{}, report.ErrNotMember
-	case h.state == report.Left:
+	case h.list == nil:
 		h = s.save(team.Ref{ID: h.ref.ID}, report.Accepted, nil)
-		s.tell([]string{h.ref.Manager}, h.ref, nil)
-	case h.state == report.Invited:
+		s.want(team.Ref{ID: h.ref.ID, Stamp: anyList}, h.ref.Manager, 0)
+		s.askIfDue()
+	case h.state == report.Invited || h.unsure:
 		h = s.save(h.ref, report.Accepted, h.list)
 	}
 	return h.describe(), nil
@@ -124,7 +160,12 @@ func (s *Set) Post(typed string, body []byte, terms report.Terms, done func(repo
 	if h.list != nil {
 		recipients = h.list.Others(s.self())
 	}
-	if len(recipients) == 0 && !s.outbox.SentUnder(terms.Key) {
+	repeat := s.outbox.SentUnder(terms.Key, h.ref.String(), false)
+	if h.unsure && !repeat {
+		done(report.Outgoing{}, report.ErrOldList)
+		return
+	}
+	if len(recipients) == 0 && !repeat {
 		done(report.Outgoing{}, fmt.Errorf("%w, or is alone in it: %s is %s", report.ErrNotMember, h.ref.ID, h.state))
 		return
 	}

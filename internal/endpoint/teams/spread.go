@@ -24,17 +24,20 @@ const (
 	// A device says the same to the same member this many times at once, and as many in each period.
 	mostRepeats = 3
 	period      = time.Hour
-	// A device supplies this many lists at once, and as many in each period. Those that it leaves
-	// out ask the sender of the next post.
-	mostSupplied = 16
+	// It asks again after twice as long each time, up to this; and this soon if it can't send just now.
+	longestAsk, askRetry = 6 * time.Hour, 5 * time.Second
+	// A device supplies this many bytes of lists at once, and as many in each period. Those that it leaves
+	// out ask again.
+	mostSupplied = 4 << 20
 	// See mayHint.
 	hinters = 3
 
 	// Bounds on what others can make a device store.
 	mostWants, mostWantsOfOne = 256, 64
-	mostTeams, mostTeamsOfOne = 256, 64
-	mostCheckedOfOne          = 8
-	mostInvitationsOfOne      = 16
+	mostInvitations           = 256
+	mostTeamsOfOne            = 64 // that have not ended
+	mostEndedOfOne            = 256
+	mostCheckedOfOne          = 8 // besides the lists that were asked for
 )
 
 type spreading struct {
@@ -125,7 +128,8 @@ func (s *Set) dismiss(h *held, name string, theirs team.Stamp) {
 }
 
 func (s *Set) supply(h *held, to string) {
-	if !s.maySay(saying{to, h.ref, true}) || !s.supplied.Take(s.env.Now(), period/mostSupplied, mostSupplied) {
+	share := mostSupplied / len(h.packed)
+	if !s.maySay(saying{to, h.ref, true}) || !s.supplied.Take(s.env.Now(), period/time.Duration(share), share) {
 		return
 	}
 	list := *h.list

@@ -43,12 +43,21 @@ type held struct {
 	state  report.TeamState
 	packed []byte     // the list, unless the team is left or removed
 	list   *team.List // read from that
+
+	// unsure marks a list that may have members who were removed, as after a restore. No post goes until
+	// a newer list or a member confirms it, or the user does.
+	unsure bool
+	// overrules marks a list that the manager set while unsure. It also stands against a later one of the lost store.
+	overrules bool
 }
 
 func (h *held) Code(c *wire.Coder) {
 	h.ref.Code(c)
 	wire.Int(c, &h.state, report.Removed)
 	c.Bytes(&h.packed)
+	if c.More() {
+		c.Flags(&h.unsure, &h.overrules)
+	}
 }
 
 func (h *held) has(name string) bool { return h.list != nil && h.list.Has(name) }
@@ -107,7 +116,7 @@ func (s *Set) save(ref team.Ref, state report.TeamState, list *team.List) *held 
 	if list != nil {
 		h.packed = list.Bytes()
 	}
-	record.Put(s.env.Store, record.Key(rows.TeamTable, ref.String()), h)
+	s.store(h)
 	s.teams[ref.ID], s.people = h, nil
 	if before.list == nil && list != nil {
 		s.hooks.Joined(ref.String())
@@ -115,6 +124,10 @@ func (s *Set) save(ref team.Ref, state report.TeamState, list *team.List) *held 
 	s.prefetch()
 	s.env.Store.Sync(func() { s.env.Notify(report.Event{Kind: report.TeamChanged, Conversation: ref.String()}) })
 	return h
+}
+
+func (s *Set) store(h *held) {
+	record.Put(s.env.Store, record.Key(rows.TeamTable, h.ref.String()), h)
 }
 
 // List returns the teams in order of id.

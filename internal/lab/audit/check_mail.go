@@ -223,10 +223,5 @@ func (j *judgement) judgeOvertaken(s story, m *mail, i int) {
 		slices.ContainsFunc(later, func(r record) bool {
 			return r.ID == shown.ID && r.Peer == shown.Peer && r.State == "delivered" && r.At.Before(polls[2].At)
 		})
-	// An ack can be the last thing that such a message needed, long after its other parts' receipts.
-	if !follows && len(m.call.Files) > 0 && j.ownersChanged(m.call.Peer, j.stories[m.call.Who].heldBefore(m.call.At), polls[0].Version) {
-		j.counts["messages with attachments that were saved in part by former owners"]++
-		return
-	}
 	j.expect(savedProven, follows && (m.arrival != nil || j.erasedUnread(m)), "%s was saved on nobody's word, and not delivered", m)
 }

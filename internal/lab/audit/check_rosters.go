@@ -3,7 +3,6 @@
 package main
 
 import (
-	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -121,17 +120,6 @@ func (j *judgement) judgeReceipts(s story, m *mail, shown record) {
 		return len(slices.DeleteFunc(slices.Clone(relays), func(relay string) bool { return roster.Seats[relay] != home })) >= 2
 	})
 	j.expect(savedProven, proven, "%s was saved on the word of %v", m, shown.Relays)
-}
-
-// ownersChanged reports whether a name's relays differ between any two of the rosters from one version to another.
-func (j *judgement) ownersChanged(name string, low, high uint64) bool {
-	owners := func(roster record) map[string]string {
-		home, seats := j.homeUnder(roster, name), maps.Clone(roster.Seats)
-		maps.DeleteFunc(seats, func(_, cell string) bool { return cell != home })
-		return seats
-	}
-	held := j.between(low, high)
-	return slices.ContainsFunc(held, func(roster record) bool { return !maps.Equal(owners(roster), owners(held[0])) })
 }
 
 // homeUnder is a name's cell: its first, or the last that it showed once a cell has come or gone.

@@ -163,7 +163,7 @@ func TestASoundRunTriesAndKeepsEveryPromise(t *testing.T) {
 	}
 }
 
-func TestOnlyChangedOwnersExcuseAnAttachmentSavedByNobody(t *testing.T) {
+func TestNoChangeOfOwnersExcusesAnAttachmentSavedByNobody(t *testing.T) {
 	for _, home := range []string{"c1", "c2"} { // the burn is in c1
 		tale := newTale()
 		tale.records["begun"].Seats["bo"] = home
@@ -171,8 +171,8 @@ func TestOnlyChangedOwnersExcuseAnAttachmentSavedByNobody(t *testing.T) {
 		tale.add("restart", 1.5, "ann", up, record{})
 		tale.records["ann1 sending"].At = at(1.2)
 		excused := !slices.ContainsFunc(tale.judge().breaches[savedProven], func(b string) bool { return strings.Contains(b, "nobody's word") })
-		if excused != (home == "c1") {
-			t.Errorf("for a recipient in %s, excused is %v", home, excused)
+		if excused {
+			t.Errorf("for a recipient in %s, it is excused", home)
 		}
 	}
 }

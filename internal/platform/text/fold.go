@@ -1,6 +1,7 @@
 package text
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -15,17 +16,12 @@ type Query []string
 func NewQuery(typed string) Query { return strings.Fields(fold(typed)) }
 
 // Matches reports whether a text has every word in it, whatever their case and accents.
-func (q Query) Matches(text string) bool {
-	if len(q) == 0 {
-		return true
-	}
+func (q Query) Matches(text string) bool { return len(q) == 0 || len(q.Lacking(text)) == 0 }
+
+// Lacking returns the words of a query that a text does not have.
+func (q Query) Lacking(text string) Query {
 	folded := fold(text)
-	for _, word := range q {
-		if !strings.Contains(folded, word) {
-			return false
-		}
-	}
-	return true
+	return slices.DeleteFunc(slices.Clone(q), func(word string) bool { return strings.Contains(folded, word) })
 }
 
 // optional are the marks that people leave out when they type: accents, and the vowels of Hebrew and

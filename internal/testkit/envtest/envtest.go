@@ -122,7 +122,7 @@ func New(t *testing.T, cells int) *Rig {
 		keeper, err := trust.NewKeeper(h, node.Disk, r.trustChanged)
 		r.must(err)
 		r.Env = &env.Env{
-			Host: h, Keeper: keeper, Identity: identity, Pairs: proof.NewPairs(identity.Key, 256), Chance: host.NewChance(h),
+			Host: h, Store: p.Store, Keeper: keeper, Identity: identity, Pairs: proof.NewPairs(identity.Key, 256), Chance: host.NewChance(h),
 			Notify: func(report.Event) {}, Log: slog.New(slog.DiscardHandler),
 		}
 		r.Adopt()

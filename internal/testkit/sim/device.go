@@ -23,10 +23,11 @@ type Device struct {
 	Identity   *card.Identity
 	Card       *card.Card
 	Hold       adversary.Hold
-	Neighbours []*Device  // given to it at each start
-	Layer      host.Layer // a script's own
-	Unwatched  bool       // a script makes up its mail, so what it shows is not checked
-	Brief      bool       // it runs for one short command
+	Neighbours []*Device            // given to it at each start
+	Layer      host.Layer           // a script's own
+	Hear       func(endpoint.Event) // if set, gets every event
+	Unwatched  bool                 // a script makes up its mail, so what it shows is not checked
+	Brief      bool                 // it runs for one short command
 	Destroyed  bool
 	Revoked    bool
 

@@ -65,6 +65,9 @@ func (n *Network) Marked(text []byte) *Message {
 
 // notify checks each thing that a device tells its user.
 func (d *Device) notify(e endpoint.Event) {
+	if d.Hear != nil {
+		d.Hear(e)
+	}
 	if d.Unwatched || e.Outgoing.Automatic {
 		return
 	}

@@ -40,6 +40,9 @@ function checkKey({ id, display_name: name }) {
     element("p", {}, fill(words.checkKeyNote, { name })), field(words.key, key));
 }
 
+/** @param {string} id of one that may have only what this tab holds */
+const eraseConversation = (id) => erase(conversationPath(id)).catch((error) => error.code === "no_message" || Promise.reject(error));
+
 /** @param {string} id */
 const leave = (id) => confirmSheet(words.leave, words.leaveNote, () => post(`${teamPath(id)}/leave`));
 
@@ -60,7 +63,7 @@ export async function openDetails(conversation, deleted, ...more) {
       managing && ["team", words.editTeam, () => editTeam(team)],
       managing && ["close", words.disband, () => confirmSheet(words.disband, words.disbandNote, () => erase(teamPath(id)))],
       team && !managing && ["close", words.leave, () => leave(id)],
-      ["delete", words.deleteConversation, () => confirmSheet(words.delete, words.deleteConversationNote, () => erase(conversationPath(id)).then(deleted).then(() => go("")))],
+      ["delete", words.deleteConversation, () => confirmSheet(words.delete, words.deleteConversationNote, () => eraseConversation(id).then(deleted).then(() => go("")))],
     ),
     team && box("members",
       element("h3", {}, `${headcount(team)} · ${fill(words.managedBy, { name: team.manager })}`),

@@ -1,0 +1,158 @@
+package endpoint_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+func cancelAt(n *sim.Network, d *sim.Device, pos uint64) (err error) {
+	n.On(d, func() { d.Endpoint.Cancel(pos, func(_ endpoint.Outgoing, refusal error) { err = refusal }) })
+	return err
+}
+
+// offline restarts a device with no link, so that what it sends does not leave.
+func offline(n *sim.Network, d *sim.Device) *sim.Cut {
+	cut := n.Confine(d)
+	d.Kill()
+	d.Start()
+	return cut
+}
+
+func TestNoRestartLetsARestoredDeviceCancelWhatMayHaveLeft(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.ByCommand = true
+	cut := offline(n, from)
+	m := from.Send(to, 100)
+	backup := sim.BackUpAndRestart(from)
+	cut.Heal()
+	n.AwaitReceived(minute, m)
+	n.Confine(from)
+	from.Restore(backup)
+	n.Run(2 * second)
+	from.Kill()
+	from.Start()
+	if err := cancelAt(n, from, 1); !errors.Is(err, report.ErrLeft) {
+		t.Errorf("cancelling a message that has arrived gave %v", err)
+	}
+}
+
+func TestACancelIsShownOnlyOnceItIsOnDisk(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	offline(n, from)
+	m := from.Send(to, 100)
+	n.Run(2 * second)
+	from.Disk.Failing = true
+	from.Do(func() { from.Endpoint.Cancel(1, func(endpoint.Outgoing, error) {}) })
+	n.Never("a state that a crash would take back", sim.Soon, func() bool { return m.Outgoing().State != report.Queued })
+	from.Disk.Failing = false
+	n.Await("the cancel", minute, func() bool { return m.Outgoing().State == report.Cancelled })
+}
+
+func TestARepeatThatMeetsADeletionIsNotCalledCancelled(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	m := from.Send(to, 100)
+	sim.AwaitDelivered(n, m)
+	from.Unwatched = true
+	var again endpoint.Outgoing
+	n.On(from, func() {
+		from.Endpoint.Send(m.To, m.Body(), fmt.Sprint(m.Number), func(sent endpoint.Outgoing, err error) { again = sent; n.Must(err) })
+		from.Endpoint.DeleteSent(1, n.Must)
+	})
+	if again.State != report.Delivered {
+		t.Errorf("the repeat is %v", again.State)
+	}
+}
+
+func TestAMessageWithFilesIsSavedOnlyByItsPresentOwners(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	sim.Radio(from, 64, 100*milli)
+	to.SetFetchLimit(1000)
+	m := from.SendFiles([]int{5000, 4 << 20}, to)[0]
+	n.AwaitReceived(minute, m)
+	n.Run(sim.Soon) // the small file is saved, and the large one is far from it
+	for range 2 {
+		old := to.Home()[0]
+		if slices.ContainsFunc(n.Relays, func(r *sim.Relay) bool { return r.Destroyed }) {
+			old = to.Home()[1]
+		}
+		n.Burn(old)
+		n.Publish()
+		sim.AwaitSettled(n)
+		old.Destroy()
+	}
+	sim.AwaitRoster(n, minute, from)
+	to.Decline(m, 1)
+	n.Await("the message to be shown as saved", 2*minute, func() bool { return from.States[m] >= report.Saved })
+	if len(m.Vouchers) < 2 {
+		t.Errorf("it is saved by %v", m.Vouchers)
+	}
+}
+
+func TestMailThatIsOwedToAReplacementIsAnnouncedAsQueued(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Destroy()
+	m := from.Send(to, 100)
+	n.AwaitSaved(minute, m)
+	n.Await("saved to be shown", sim.Soon, func() bool { return from.States[m] == report.Saved })
+	sim.Radio(from, 30, second)
+	next := to.Replace()
+	next.Kill()
+	n.PublishCards(next.Card)
+	n.Await("the event", 10*minute, func() bool { return from.States[m] == report.Queued })
+}
+
+func TestALaterRunShowsWhyMailWaits(t *testing.T) {
+	n, from, _ := sim.Script(t, sim.Config{Cells: 1})
+	from.Unwatched = true
+	n.On(from, func() {
+		from.Endpoint.Send("nobody", []byte("Leave"), "", func(_ endpoint.Outgoing, err error) { n.Must(err) })
+	})
+	reason := func() string { return from.Endpoint.Outbox(0, 1)[0].Reason }
+	n.Await("a reason", minute, func() bool { return reason() != "" })
+	n.Run(2 * second)
+	offline(n, from)
+	if reason() == "" {
+		t.Error("the reason is forgotten")
+	}
+}
+
+func TestAPositionStaysGoodHoweverManyLaterMessagesGo(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.AwaitReceived(minute, sim.SendSome(from, to, 1030, 20)...)
+	to.Unwatched = true
+	handled := to.Endpoint.Inbox(1, 1)[0]
+	n.On(to, func() {
+		for pos := range uint64(1029) {
+			to.Endpoint.Delete(pos+2, func(bool) {})
+		}
+	})
+	if err := to.Endpoint.CheckPosition(handled.Pos, handled.ID); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAListThatTravelsAsABlobIsAnnouncedAsDelivered(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	from.Unwatched, to.Unwatched = true, true
+	members := []team.Member{{Name: to.Identity.Name}}
+	for i := range 100 {
+		members = append(members, team.Member{Name: fmt.Sprint("absent", i), DisplayName: fmt.Sprintf("%x", []byte(strings.Repeat(fmt.Sprint(n.Uint64()), 2)))})
+	}
+	delivered := false
+	from.Hear = func(e endpoint.Event) {
+		delivered = delivered || e.Kind == endpoint.Progressed && e.Outgoing.To == to.Identity.Name && e.Outgoing.State == report.Delivered
+	}
+	n.On(from, func() {
+		_, err := from.Endpoint.Teams().Set("north", members)
+		n.Must(err)
+	})
+	n.Await("the event", minute, func() bool { return delivered })
+}

@@ -1,0 +1,20 @@
+# Teams' lists were dropped, or outlived a removal
+
+**Who found it.** Independent tests of teams, of restores and of wrong clocks.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| `trust-restored-manager-removal-undone`, `wrong-team-set-again-misses-a-new-phone` | A list equal to the one held was not sent. | Every list is. One that is set after a restore also overrules the lost store's, whatever the clocks were (K37). |
+| `trust-old-backup-never-asks-for-team-list`, `wrong-team-accept-lost-under-expiry`, `wrong-many-replaced-members-get-no-list`, `wrong-replaced-member-of-many-teams-loses-lists` | A want was erased when it was asked, though the question or its answer could be dropped. | A want lasts until it is met. Lists are rationed by bytes, and one that was asked for is not turned away. |
+| A restored device posted to the backup's list (K12). | It only warned. | Its posts wait for a member's list, or for the user's word. |
+| `wrong-ended-teams-use-up-the-room` | Ended teams counted, and the limit was the member's secret. | Only open teams count, and the manager refuses the one that would not fit. |
+| A saved removal was lost with the manager's phone. | Every list of an ended key was ignored. | That phone's own mail may still remove members. |
+| A manager's new phone told nobody whom it left off. | It never knew them. | A few members show it the former list. |
+| `trust-second-key-unmarked` | A key met by its card counted as heard. | A message is marked if the last one had another key. |
+
+**Cost.** `team set` with no change sends the whole list. A restored device that reaches no member can't post until its user accepts the team again.
+
+**What can't be fixed.** A member that has heard nothing of a removal still posts to whoever was removed (K37). Holding posts on a
+member's mere claim of a newer list would let any member silence another.
+
+**Tests.** `internal/endpoint/team_wants_test.go` and `TestEachKeyThatFollowsAnotherIsMarkedWhicheverCardWasMetFirst`.
