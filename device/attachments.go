@@ -88,6 +88,14 @@ func (f *StoredFile) Close() error {
 	return nil
 }
 
+// Discard is Close, and returns once a file that no message has is gone from the folder.
+func (f *StoredFile) Discard(ctx context.Context) error {
+	if _, err := change(ctx, f.device, func() (any, error) { f.draft.Close(); return nil, nil }); err != nil {
+		return err
+	}
+	return f.device.scrub()
+}
+
 func (a About) check() error {
 	_, _, badType := mime.ParseMediaType(a.Type)
 	switch {

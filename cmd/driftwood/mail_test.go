@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
@@ -59,6 +60,6 @@ func TestSendSaysWhenItsInputIsNotUTF8Text(t *testing.T) {
 		"\xc9vacuez\r\n":               true,
 	} {
 		remarks := amina.feed([]byte(input), 0, "send", "bilal", "--wait", "queued", "--timeout", "100ms").remarks
-		expect(t, fmt.Sprintf("%q %v", input, remarks != ""), fmt.Sprintf("%q %v", input, told))
+		expect(t, fmt.Sprintf("%q %v", input, strings.Contains(remarks, "not UTF-8")), fmt.Sprintf("%q %v", input, told))
 	}
 }

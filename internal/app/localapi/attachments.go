@@ -69,7 +69,7 @@ func (d *drafts) drop(token string) {
 
 func (s *server) routeAttachments(mux *http.ServeMux) {
 	mux.Handle("POST /v1/attachments", route(s.attach, "name", "type", "preview", "id"))
-	mux.Handle("DELETE /v1/attachments/{token}", route(func(c *call) error { s.drafts.drop(c.PathValue("token")); return nil }))
+	mux.Handle("DELETE /v1/attachments/{token}", route(s.detach))
 	mux.Handle("GET /v1/inbox/{pos}/attachments/{index}", route(s.receivedAttachment))
 	mux.Handle("GET /v1/outbox/{pos}/attachments/{index}", route(s.sentAttachment))
 	mux.Handle("DELETE /v1/inbox/{pos}/attachments/{index}", route(s.decline))
@@ -93,6 +93,13 @@ func (s *server) attach(c *call) error {
 	token := rand.Text()
 	s.drafts.keep(token, draft{stored, time.Now().Add(draftLife)})
 	return c.line(StoredFile{token, stored.File.Name, stored.File.Type, stored.File.Blob.Size})
+}
+
+func (s *server) detach(c *call) error {
+	if file, found := s.drafts.LoadAndDelete(c.PathValue("token")); found {
+		return file.(draft).Discard(c.Context())
+	}
+	return nil
 }
 
 // attaching serves a call that sends, and may name drafts. They are used up unless the call is refused.
