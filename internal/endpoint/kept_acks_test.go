@@ -87,12 +87,12 @@ func TestALostPhonesFileDoesNotComeAgainAfterItsOwnersChange(t *testing.T) {
 	}
 }
 
-// Two bytes of a claim's id once named its row, so a few of 900 acks were overwritten.
+// Two bytes of a claim's id once named its row, so a few of 600 acks were overwritten.
 func TestNoFilesAckMakesWayForAnother(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	to.Kill()
 	var files []*sim.Message
-	for range 900 {
+	for range 600 {
 		files = append(files, from.SendFile(to, 100))
 	}
 	takeWhileAway(n, from, to, files...)

@@ -21,6 +21,7 @@ func TestMailThatWasRejectedInManyShortRunsIsSoonTriedAgain(t *testing.T) {
 	to.Kill()
 	messages := sim.SaveAndVanish(n, from, to, 5*wire.MaxSeq)
 	unusable := true
+	n.Garbling = true
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
 		if letter, ok := f.(*wire.Deliver); ok && unusable {
 			letter.Body = make([]byte, len(letter.Body))

@@ -113,7 +113,7 @@ func (l *Set) Tend() {
 		if l.short {
 			s.spareUntil = 0
 		}
-		if due(&s.direct, max(s.spareUntil, s.bannedUntil, turn, l.connectingUntil())) {
+		if due(&s.direct, max(s.spareUntil, l.banEnd(s), turn, l.connectingUntil())) {
 			s.direct.path = l.dial(s.relay, s, nil, 0)
 			l.limitIfBlocked(s)
 		}
@@ -121,7 +121,7 @@ func (l *Set) Tend() {
 			l.Close(p) // its carrier is out of reach, and the dial would take a minute to fail
 		}
 		// With two home relays a device loses nothing, so a dead third is not chased.
-		if l.short && len(carriers) > 0 && !l.Queued() && s.direct.isStuck() && due(&s.tunnel, max(carriers[0].since+l.DialGrace(), s.bannedUntil, turn)) {
+		if l.short && len(carriers) > 0 && !l.Queued() && s.direct.isStuck() && due(&s.tunnel, max(carriers[0].since+l.DialGrace(), l.banEnd(s), turn)) {
 			s.tunnel.path = l.dial(s.relay, s, carriers[s.tunnel.failures%len(carriers)], 0)
 		}
 	}

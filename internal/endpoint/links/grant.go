@@ -1,6 +1,7 @@
 package links
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -9,18 +10,34 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// A relay may send as much new mail as it has, and answers to the device's requests. It may also
-// repeat what another relay has brought. Beyond that it is granted a little of the downlink, for rosters
-// and notices. A relay that overruns its grant is keeping mail and rosters from the device, and its path
-// is closed.
+// A relay may send as much new mail as it has, and answers to the device's requests. It may also send what it
+// could not know to be useless. Beyond that it is granted a little of the downlink, for rosters and notices. A
+// relay that overruns its grant is keeping mail and rosters from the device, and its path is closed.
+//
+// It is banned only if the excess must be its own doing. And no ban keeps a device from its last way in for
+// longer than the link needs to recover.
 
 type grant struct {
-	read    int64 // of the link's bytes, as last seen
-	readAt  time.Duration
-	latest  int           // bytes in the last read
-	spent   int           // bytes that nothing has paid for yet
-	timeout time.Duration // the retry timeout from before those bytes, since a flood lengthens it
+	read     int64 // of the link's bytes, as last seen
+	readAt   time.Duration
+	latest   int           // bytes in the last read
+	spent    int           // bytes that nothing has paid for yet
+	doubtful int           // useless bytes for which an honest relay may not be to blame
+	repeats  int           // bytes that were excused, since the relay was last penalised for them
+	timeout  time.Duration // the retry timeout from before those bytes, since a flood lengthens it
+
+	fetching      map[uint64]int // by handle: the bytes of chunks that were last asked for
+	unwanted      int            // those of downloads that have stopped
+	unwantedUntil time.Duration
+
 	overrun host.Alarm
+}
+
+// A ban keeps a home relay from being dialled.
+type ban struct {
+	overruns    int // in a row
+	bannedUntil time.Duration
+	restUntil   time.Duration // stands in for bannedUntil while no other home relay serves the device
 }
 
 const (
@@ -29,16 +46,77 @@ const (
 	slowGrant = 1000
 	// answersBytes is the most that honest answers to one request come to, but for a name's records.
 	answersBytes = 512
+	// carriedBytes is the most that an entry relay passes on from one owner for one request (relay/ingress/credit.go).
+	carriedBytes = 3 << 10
+	// leastOverrun is what any relay may send unpaid.
+	leastOverrun = 3 * wire.MaxPart
 )
 
-// allow pays for what a relay has sent, or will send.
-func (g *grant) allow(bytes int) { g.spent = max(g.spent-bytes, -2*wire.MaxPart) }
-
 // Allow pays for what a relay has sent, or will send.
-func (g *grant) Allow(bytes int) { g.allow(bytes) }
+func (g *grant) Allow(bytes int) { g.spent = max(g.spent-bytes, -2*wire.MaxPart) }
+
+// noteSent allows for a request's answers.
+func (p *Path) noteSent(frame wire.Frame) {
+	switch f := frame.(type) {
+	case *wire.Upload, *wire.Offer, *wire.OfferClaim, *wire.Lookup:
+		p.addDoubtful(carriedBytes)
+		p.Allow(answersBytes)
+	case *wire.FreshnessRequest, *wire.RollRequest:
+		p.Allow(answersBytes)
+	case *wire.Fetch:
+		p.noteFetch(f)
+	}
+}
+
+// noteFetch allows for the chunks that may be on their way when a download stops, or starts afresh.
+func (p *Path) noteFetch(f *wire.Fetch) {
+	if now := p.set.env.Now(); f.Stop || f.Blob != nil {
+		if now > p.unwantedUntil {
+			p.unwanted = 0
+		}
+		p.unwanted, p.unwantedUntil = p.unwanted+p.fetching[f.Handle], now+timers.LongestQueue
+	}
+	if p.fetching == nil {
+		p.fetching = make(map[uint64]int)
+	}
+	p.fetching[f.Handle] = max(f.Until-f.From, 0) * wire.ChunkSize * 9 / 8
+	if f.Stop {
+		delete(p.fetching, f.Handle)
+	}
+}
+
+// excusable leaves out any padding.
+func excusable(frame wire.Frame) int { return min(Cost(frame), 2*wire.MaxPart) }
 
 // Excuse pays for true mail that the device could not take yet.
-func (p *Path) Excuse(frame wire.Frame) { p.allow(Cost(frame)) }
+func (p *Path) Excuse(frame wire.Frame) { p.Allow(excusable(frame)) }
+
+// Doubt is for a letter whose sender's card the device can't check. A relay that holds another roster may be right
+// to push it. But anyone can make up a card, so the letter is not paid for.
+func (p *Path) Doubt(f *wire.Deliver) {
+	if env := p.set.env; env.Keeper.PeerVersion(p.link) != env.Roster().Version {
+		p.addDoubtful(excusable(f))
+	}
+}
+
+func (g *grant) addDoubtful(bytes int) { g.doubtful = min(g.doubtful+bytes, 1<<30) }
+
+// OwesForRepeat reports whether a letter that the device has already is worth an ExcuseRepeat. Only the lead
+// has been asked to push all that it holds.
+func (l *Set) OwesForRepeat(p *Path) bool { return p.spent > 0 && p == l.mailLead() }
+
+// ExcuseRepeat pays for such a letter, and for the standbys' copies. A lead that has many loses its place, so a
+// liar can't fill the link with old mail.
+func (l *Set) ExcuseRepeat(p *Path, f *wire.Deliver) {
+	cost := excusable(f)
+	for _, each := range l.ranked {
+		each.Allow(cost)
+	}
+	if p.repeats += cost; p.repeats >= leastOverrun {
+		p.repeats = 0
+		l.Missed(p)
+	}
+}
 
 // meter charges a path for what it has brought since it was last heard.
 func (p *Path) meter() {
@@ -52,18 +130,24 @@ func (p *Path) meter() {
 	}
 	p.latest = int(read - p.read)
 	p.spent, p.read, p.readAt = p.spent+p.latest, read, now
+	if now <= p.unwantedUntil && p.spent > leastOverrun/2 {
+		paid := min(p.unwanted, p.spent)
+		p.spent, p.unwanted = p.spent-paid, p.unwanted-paid
+	}
 	// The frames that these bytes hold may still turn out to be new mail.
 	if p.overruns() && !p.overrun.IsSet() {
 		l.env.After(&p.overrun, p.timeout, func() { p.enforceGrant() })
 	}
 }
 
-// overruns reports whether the relay has sent more than its grant. It allows for one window of repeats,
-// which a relay that has just lost the lead had in flight. Each recent ban halves that allowance, since a
-// flood drives up the estimates from which the window is worked out.
-func (p *Path) overruns() bool {
+func (p *Path) overruns() bool { return p.excess() > 0 }
+
+// excess is what the relay has sent beyond its grant. It allows for one window of repeats, which a relay
+// that has just lost the lead had in flight. Each recent ban halves that allowance, since a flood drives up
+// the estimates from which the window is worked out.
+func (p *Path) excess() int {
 	window := int(2 * p.timeout.Seconds() * float64(p.set.budget.BestRate()))
-	return p.spent > 3*wire.MaxPart+window>>p.recentBans()
+	return p.spent - leastOverrun - window>>p.recentBans()
 }
 
 func (p *Path) recentBans() int {
@@ -74,17 +158,36 @@ func (p *Path) recentBans() int {
 }
 
 func (p *Path) enforceGrant() {
-	l := p.set
+	l, now := p.set, p.set.env.Now()
 	if !p.overruns() {
 		return
 	}
-	l.env.Log.Warn("a relay sends far more than it was asked for", "relay", p.relay.Name)
+	// What an owner has saved up ends with the link, so a new one is all that an honest relay needs.
+	blamed := p.excess() > p.doubtful
+	if blamed {
+		l.env.Log.Warn("a relay sends far more than it was asked for", "relay", p.relay.Name)
+	} else {
+		l.env.Log.Info("a relay passes on much that is of no use", "relay", p.relay.Name)
+	}
 	if s := p.seat; s != nil {
-		// The first time may be chance, such as a long roster that three relays sent at once.
+		rest := min(timers.RestPerFlood*pace.Transfer(p.spent, l.budget.BestRate()), timers.LongestBan)
 		bans := p.recentBans()
-		s.bannedUntil, s.overruns = l.env.Now()+pace.Backoff(timers.FirstBan, 2*bans, timers.LongestBan), bans+1
+		s.ban = ban{overruns: bans, bannedUntil: now + rest}
+		if blamed {
+			// The first time may be chance, such as a long roster that three relays sent at once.
+			length := pace.Backoff(timers.FirstBan, 2*bans, timers.LongestBan)
+			s.ban = ban{overruns: bans + 1, bannedUntil: now + length, restUntil: now + min(max(rest, timers.FirstBan), length)}
+		}
 	}
 	l.Fail(p)
+}
+
+// banEnd is when a home relay may be dialled again.
+func (l *Set) banEnd(s *seat) time.Duration {
+	if slices.ContainsFunc(l.ranked, (*Path).AtHome) {
+		return s.bannedUntil
+	}
+	return s.restUntil
 }
 
 // Earned notes that a relay has brought something new, which pays for all that it has sent, and for
@@ -93,7 +196,7 @@ func (p *Path) Earned() {
 	earned := max(p.spent, p.latest)
 	for _, other := range p.set.ranked {
 		if other != p {
-			other.allow(earned)
+			other.Allow(earned)
 		}
 	}
 	p.spent, p.latest = min(p.spent, 0), 0

@@ -46,7 +46,7 @@ func (l *Set) timeAfresh() {
 		if p != nil && p.Dialling() && l.env.Now()-p.since > time.Second {
 			l.Close(p)
 		}
-		if s.direct.path == nil && l.env.Now() >= s.bannedUntil {
+		if s.direct.path == nil && l.env.Now() >= l.banEnd(s) {
 			s.direct.path = l.dial(s.relay, s, nil, 0)
 		}
 	}

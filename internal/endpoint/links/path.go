@@ -57,10 +57,7 @@ const (
 
 // Send queues a frame. It does nothing once the path is closed.
 func (p *Path) Send(frame wire.Frame) {
-	switch frame.(type) {
-	case *wire.Upload, *wire.Offer, *wire.OfferClaim, *wire.Lookup, *wire.FreshnessRequest, *wire.RollRequest:
-		p.allow(answersBytes)
-	}
+	p.noteSent(frame)
 	p.link.Send(frame)
 }
 
@@ -96,9 +93,8 @@ type seat struct {
 	direct, tunnel attempt
 	connectTime    time.Duration // of its latest direct dial that connected
 	leadWhenReady  bool          // so that a replacement takes its share of devices
-	overruns       int           // of its grant
-	bannedUntil    time.Duration
 	spareUntil     time.Duration // it is not dialled before then, unless the device is short of relays
+	ban
 }
 
 type attempt struct {

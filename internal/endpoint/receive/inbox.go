@@ -57,6 +57,7 @@ type Inbox struct {
 	incoming *recent.Map[wire.SegmentID, *inSegment]
 	blocked  *recent.Map[wire.SegmentID, blocked]    // by the segment that each waits for
 	unopened *recent.Map[wire.SegmentID, *inSegment] // signed by their senders, with headers that do not open
+	wanted   *recent.Map[wanted, time.Duration]      // when each was sent
 
 	// What waits for the next sync.
 	acks       []owedAck
@@ -75,6 +76,7 @@ func New(env *env.Env, links *links.Set, cards *directory.Directory, counts *row
 		synced:   counts.Inbox(),
 		incoming: recent.New[wire.SegmentID, *inSegment](2048),
 		unopened: recent.New[wire.SegmentID, *inSegment](2048),
+		wanted:   recent.New[wanted, time.Duration](256),
 		blocked:  recent.New[wire.SegmentID, blocked](1024),
 	}
 	in.holds = &holds{

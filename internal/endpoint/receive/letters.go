@@ -1,8 +1,6 @@
 package receive
 
 import (
-	"maps"
-
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
@@ -19,12 +17,16 @@ func (in *Inbox) TakeLetter(p *links.Path, f *wire.Deliver) {
 	if f.Opening != nil {
 		f.Opening.Header.HeaderSignature = signed
 	}
+	in.wanted.Delete(wanted{p, f.Segment})
 	in.rewinds.afterInquiry(in.segmentOf(f.Segment, f.Opening), func() { in.takeLetter(p, f, content, signed) })
 }
 
 func (in *Inbox) takeLetter(p *links.Path, f *wire.Deliver, content proof.Content, signed wire.HeaderSignature) {
 	letter, seg := f.Letter(), in.segmentOf(f.Segment, f.Opening)
 	if seg != nil && f.Seq <= seg.count {
+		if in.links.OwesForRepeat(p) && seg.excuses(p, f) {
+			in.links.ExcuseRepeat(p, f)
+		}
 		in.takeRepeat(p, seg, f)
 		return
 	}
@@ -80,7 +82,11 @@ func (in *Inbox) dropLetter(p *links.Path, seg *inSegment, f *wire.Deliver) {
 	if seg != nil {
 		have.Ack = seg.ack()
 	}
-	if known := in.evenUnopened(seg, f.Segment); known != nil && known.excuses(p, f) {
+	switch known := in.evenUnopened(seg, f.Segment); {
+	case known == nil || !known.excuses(p, f):
+	case known.unchecked:
+		p.Doubt(f)
+	default:
 		p.Excuse(f)
 	}
 	if in.env.Store.Failing() == nil {
@@ -117,6 +123,9 @@ func (in *Inbox) takeNotice(p *links.Path, f *wire.Have) {
 	}
 	switch {
 	case count > f.Acked:
+		if seg.excusesNotice(p) {
+			p.Allow(noticeBytes)
+		}
 		in.takeRepeat(p, seg, f)
 	case count < f.Acked:
 		if seg == nil && f.Opening == nil {
@@ -124,6 +133,9 @@ func (in *Inbox) takeNotice(p *links.Path, f *wire.Have) {
 		}
 	case count < wire.MaxSeq && f.Held.Has(count+1) && !in.blobs.awaits(f.Segment, count+1) && (seg == nil || !in.holds.heldBack(seg) && in.mayContinue(p, seg)):
 		in.countRepeat(f)
+		if !in.mayWant(p, f) {
+			return
+		}
 		in.evenUnopened(seg, f.Segment).askAgain(p)
 		want := &wire.Want{Segment: f.Segment, Letters: f.Held}
 		if f.Opening == nil {
@@ -140,27 +152,4 @@ func (in *Inbox) evenUnopened(seg *inSegment, id wire.SegmentID) *inSegment {
 		seg, _ = in.unopened.Get(id)
 	}
 	return seg
-}
-
-// excuses reports whether a relay was right to push a letter that has to be dropped: the sender signed
-// it, and the relay has not pushed it since it was last asked to. The relay can't know what the device
-// waits for, and must not be taken for a flood.
-func (seg *inSegment) excuses(p *links.Path, f *wire.Deliver) bool {
-	letter := f.Letter()
-	if seg.dropped[p].Has(f.Seq) || !proof.CheckLetter(seg.fromKey, seg.id, proof.ContentOf(seg.id, &letter), &letter) {
-		return false
-	}
-	maps.DeleteFunc(seg.dropped, func(old *links.Path, _ wire.Numbers) bool { return old.Closed() })
-	if seg.dropped == nil {
-		seg.dropped = make(map[*links.Path]wire.Numbers)
-	}
-	seg.dropped[p] |= wire.Only(f.Seq)
-	return true
-}
-
-// askAgain goes with each Want. The segment may be nil.
-func (seg *inSegment) askAgain(p *links.Path) {
-	if seg != nil {
-		delete(seg.dropped, p)
-	}
 }

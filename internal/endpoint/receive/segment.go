@@ -27,10 +27,11 @@ type inSegment struct {
 	start    wire.Run
 	count    int
 
-	key      proof.Key
-	openedBy wire.HeaderSignature         // not stored
-	dropped  map[*links.Path]wire.Numbers // see excuses
-	chain    *proof.Chain
+	key       proof.Key
+	openedBy  wire.HeaderSignature  // not stored
+	told      map[*links.Path]*told // see excuses.go
+	unchecked bool                  // it is unopened, since this roster has no enroller for its sender's card
+	chain     *proof.Chain
 }
 
 func (v *inSegment) Code(c *wire.Coder) {
@@ -90,12 +91,12 @@ func (in *Inbox) open(seg *inSegment, opening *wire.Opening) bool {
 		return false
 	}
 	seg.secret, err = proof.OpenHeader(seg.id, *h, sender, in.env.Identity)
-	if errors.Is(err, proof.ErrUnsigned) || in.cards.Check(sender) == nil {
+	if errors.Is(err, proof.ErrUnsigned) {
 		return false
 	}
-	if err != nil {
-		if _, known := in.unopened.Get(seg.id); !known {
-			in.unopened.Put(seg.id, &inSegment{id: seg.id, fromKey: sender.Key})
+	if unchecked := in.cards.Check(sender) == nil; unchecked || err != nil {
+		if known, _ := in.unopened.Get(seg.id); known == nil || known.unchecked && !unchecked {
+			in.unopened.Put(seg.id, &inSegment{id: seg.id, fromKey: sender.Key, unchecked: unchecked})
 		}
 		return false
 	}

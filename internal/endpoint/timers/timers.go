@@ -41,6 +41,8 @@ const (
 	// A home relay that overruns its grant is not dialled for FirstBan, and four times as long each time.
 	FirstBan   = 5 * time.Second
 	LongestBan = 10 * time.Minute
+	// RestPerFlood, times the time for which a flood took the link, is the longest ban of a device's last way in.
+	RestPerFlood = 4
 	// ShortLink is the round trip below which texts take one way.
 	ShortLink = 45 * time.Millisecond
 	// LongestTrip is the round trip of the slowest link. What a trip takes beyond it is a queue.

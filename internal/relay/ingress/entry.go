@@ -99,11 +99,16 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 		pass = in.pairUp(lookupKey(s.ticket, f.Name), from, &[]wire.Vouch{{}})
 	case *wire.Cards:
 		pass = in.cards.CheckAnswer(f) && s.isNews(f)
+		if pass {
+			s.payForRecords(from, f)
+		}
 	case *wire.Want:
 		pass = len(f.Vouches) == 0 || oneVouch(f.Vouches)
 	case *wire.ClaimAck:
 		pass = s.isFirst(f)
-	case *wire.Delivered, *wire.Refusal, *wire.ClaimStatus:
+	case *wire.Delivered:
+		pass = isPlain(f)
+	case *wire.Refusal, *wire.ClaimStatus:
 	default:
 		pass = false
 	}

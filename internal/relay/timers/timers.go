@@ -33,6 +33,8 @@ const (
 	FullComparison = 10 * time.Minute
 	// SameRecords is how long an entry relay passes a device no second copy of the records of a name.
 	SameRecords = 5 * time.Second
+	// SpareAcks is how often an owner may send a device a segment's worth of acks that no request has earned.
+	SpareAcks = time.Minute
 	// RoutineCards and SlowestRoutineCards bound the pause between two frames of cards that a peer can do without for now.
 	RoutineCards        = 50 * time.Millisecond
 	SlowestRoutineCards = time.Second

@@ -56,6 +56,7 @@ type Network struct {
 	Messages         []*Message
 	Spares           bool                         // fresh relays start on the roster before the one that seats them
 	ByCommand        bool                         // a restored device is told that it was, as by the restore command
+	Garbling         bool                         // a script spoils frames on their way, so honest relays may be banned
 	Life             func(*Message) time.Duration // if set, after how long each new message disappears
 
 	T          *testing.T

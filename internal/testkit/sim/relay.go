@@ -117,9 +117,9 @@ func (n *Network) Must(err error) {
 
 func (n *Network) logger(node *world.Node) *slog.Logger {
 	if n.Trace == nil {
-		return slog.New(slog.DiscardHandler)
+		return slog.New(banWatch{slog.DiscardHandler, n, node})
 	}
-	return slog.New(slog.NewTextHandler(logLines{n, node}, &slog.HandlerOptions{
+	return slog.New(banWatch{slog.NewTextHandler(logLines{n, node}, &slog.HandlerOptions{
 		Level: slog.LevelDebug,
 		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey || a.Key == slog.LevelKey {
@@ -127,7 +127,7 @@ func (n *Network) logger(node *world.Node) *slog.Logger {
 			}
 			return a
 		},
-	}))
+	}), n, node})
 }
 
 type logLines struct {
