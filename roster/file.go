@@ -52,15 +52,36 @@ func (n *Note) repeats(other *Note) bool {
 }
 
 // words is a cursor, which is copied to look ahead.
-type words struct{ rest string }
+type words struct {
+	rest  string
+	exact bool // no word was broken at a hyphen
+}
 
 const (
 	blanks = " \t\n\f>" // with the mark that quotes a line
-	markup = "`*_~\"'"  // what a chat puts around a text
+	// longestWord is above a removed relay with all its addresses.
+	longestWord = 1024
+	markup      = "`*_~\"'" // what a chat puts around a text
 )
 
-// next returns the next word without any quoting marks before it, or nothing at the end.
+// next returns the next word without any quoting marks before it, or nothing at the end. It mends one that was
+// broken after a hyphen. A URL may end in a hyphen too, but a keyword then follows.
 func (w *words) next() string {
+	word := w.piece()
+	for !w.exact && len(word) > 1 && len(word) < longestWord && strings.HasSuffix(word, "-") && w.atLineEnd() {
+		ahead := *w
+		rest := ahead.piece()
+		if rest == "" || strings.HasSuffix(word, "--") || strings.HasPrefix(rest, "driftwood-") || strings.Contains(word, "://") && slices.Contains(keywords, rest) {
+			break
+		}
+		word, *w = word+rest, ahead
+	}
+	return word
+}
+
+func (w words) atLineEnd() bool { return strings.HasPrefix(strings.TrimLeft(w.rest, " \t"), "\n") }
+
+func (w *words) piece() string {
 	w.rest = strings.TrimLeft(w.rest, blanks)
 	end := 0
 	for end < len(w.rest) && w.rest[end] > ' ' {
@@ -90,6 +111,11 @@ func (w words) atKeyword() bool {
 // note reads a note as it was written or, if that cannot be, as one whose long words were broken.
 func (w *words) note() (*Note, error) {
 	w.rest = strings.TrimLeft(w.rest, blanks+markup)
+	exact := words{rest: w.rest, exact: true}
+	if n, _ := exact.wholeWords(); exact.signatures(n) == nil && strings.HasPrefix(w.rest, string(n.Text)) {
+		w.rest = exact.rest
+		return n, nil
+	}
 	broken := *w
 	n, plausible := w.wholeWords()
 	err := w.signatures(n)
@@ -140,8 +166,7 @@ func (w words) atPiece() bool {
 		return false
 	}
 	word := w.next()
-	after := strings.TrimLeft(w.rest, " \t")
-	return word != "" && !slices.Contains(keywords, word) && strings.HasPrefix(after, "\n")
+	return word != "" && !slices.Contains(keywords, word) && w.atLineEnd()
 }
 
 func (w *words) signatures(n *Note) error {

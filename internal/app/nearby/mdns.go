@@ -27,7 +27,9 @@ import (
 const (
 	askEvery      = 15 * time.Second // so that a roster crosses a new link well inside a minute
 	missedRounds  = 3                // before a silent neighbour is forgotten
-	maxNeighbours = 8
+	maxNeighbours = 8                // that have a link at one time
+	maxKnown      = 128
+	allTurns      = 32 * time.Second // in which each of those gets its link
 	maxPacket     = 9000
 )
 
@@ -111,10 +113,12 @@ func (m MDNS) Run(ctx context.Context, port int, found func(addresses []string))
 		readers.Go(func() { receive(ctx, conn, arrivals) })
 	}
 	f.beginRound()
-	for rounds := time.Tick(m.every); ; {
+	for rounds, turn := time.Tick(m.every), time.After(f.known.endTurn()); ; {
 		select {
 		case a := <-arrivals:
 			f.handle(a)
+		case <-turn:
+			turn = time.After(f.known.endTurn())
 		case <-rounds:
 			f.known.endRound()
 			f.beginRound()

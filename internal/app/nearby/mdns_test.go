@@ -58,16 +58,26 @@ func TestFindsAndForgetsANeighbour(t *testing.T) {
 	}
 }
 
-func TestACrowdIsBoundedAndRotates(t *testing.T) {
-	var last []string
-	known := neighbours{silent: make(map[string]int), report: func(a []string) { last = a }}
-	for i := range 100 {
-		known.heard(fmt.Sprint("10.0.0.1:", i))
-	}
-	known.endRound()
-	known.heard("10.0.0.2:1")
-	if len(last) != maxNeighbours || !slices.Contains(last, "10.0.0.2:1") {
-		t.Errorf("reported %q", last)
+func TestEveryoneInACrowdHasATurnWithinTheMinute(t *testing.T) {
+	for _, crowd := range []int{9, 25, maxKnown, 3 * maxKnown} {
+		reported := make(map[string]bool)
+		known := neighbours{silent: make(map[string]int), report: func(turn []string) {
+			if len(turn) > maxNeighbours {
+				t.Errorf("reported %q", turn)
+			}
+			for _, address := range turn {
+				reported[address] = true
+			}
+		}}
+		for i := range crowd {
+			known.heard(fmt.Sprint("10.0.0.1:", i))
+		}
+		for passed := time.Duration(0); passed <= time.Minute-askEvery; {
+			passed += known.endTurn()
+		}
+		if len(reported) != min(crowd, maxKnown) || !reported[fmt.Sprint("10.0.0.1:", crowd-1)] {
+			t.Errorf("%d of %d had a turn", len(reported), crowd)
+		}
 	}
 }
 

@@ -40,11 +40,10 @@ type neighbour struct {
 	offering
 }
 
-const mostNeighbours = 32
+const mostVisitors = 64
 
 // Replace sets the addresses that the device keeps a link to.
 func (s *Set) Replace(addresses []string) {
-	addresses = addresses[:min(len(addresses), mostNeighbours)]
 	s.neighbours = slices.DeleteFunc(s.neighbours, func(n *neighbour) bool {
 		gone := !slices.Contains(addresses, n.address)
 		if gone {
@@ -130,7 +129,7 @@ func (s *Set) Opened(link host.Link) {
 		return
 	}
 	s.visitors = append(s.visitors, link)
-	if len(s.visitors) > 2*mostNeighbours {
+	if len(s.visitors) > mostVisitors {
 		oldest := s.visitors[0]
 		oldest.Close()
 		s.Closed(oldest)

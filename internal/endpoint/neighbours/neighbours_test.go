@@ -1,6 +1,7 @@
 package neighbours
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -48,7 +49,7 @@ func TestTheFailureOfAnOldDialLeavesTheNewOneAlone(t *testing.T) {
 func TestTheOldestOfTooManyVisitorsGoes(t *testing.T) {
 	r, s := start(t)
 	var visitors []*envtest.Link
-	for range 2*mostNeighbours + 1 {
+	for range mostVisitors + 1 {
 		visitors = append(visitors, new(envtest.Link))
 		s.Opened(visitors[len(visitors)-1])
 	}
@@ -97,4 +98,14 @@ func TestAFloodOfOffersCostsFewChecks(t *testing.T) {
 		}
 	}
 	r.Expect(answered == offerBurst, "%d were checked", answered)
+}
+
+func TestEveryNeighbourThatIsNamedIsDialled(t *testing.T) {
+	r := envtest.New(t, 1)
+	var addresses []string
+	for i := range 100 {
+		addresses = append(addresses, fmt.Sprintf("laptop%d.test:7444", i))
+	}
+	New(r.Env).Replace(addresses)
+	r.Expect(len(r.Dials) == len(addresses), "%d dials", len(r.Dials))
 }

@@ -16,7 +16,7 @@ const (
 	offerTries = 8
 	// Anyone nearby who has the roster can send offers, and each costs a signature's check.
 	offerEvery = 100 * time.Millisecond
-	offerBurst = mostNeighbours
+	offerBurst = 32
 )
 
 // offering is an offer to one neighbour.

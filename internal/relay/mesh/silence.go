@@ -91,7 +91,7 @@ func (m *Mesh) dialDetour(p *Peer) {
 		return
 	}
 	via := carriers[n.Chance.IntN(len(carriers))].route()
-	p.detour = m.Dial(host.Route{Key: p.listed.Key, Via: &via, Tunnel: &wire.Tunnel{To: p.listed.Key}})
+	p.detour = m.Dial(host.Route{Key: p.listed.Key, Addresses: p.listed.Addresses, Via: &via, Tunnel: &wire.Tunnel{To: p.listed.Key}})
 	p.detour.peer = p
 }
 

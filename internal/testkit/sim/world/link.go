@@ -107,6 +107,9 @@ func (p *Process) connect(dialler *link, addresses []string, key roster.Key, hoo
 
 func (p *Process) Dial(route host.Route) host.Link {
 	l, first := p.newLink(), route
+	if route.Via != nil && len(route.Addresses) == 0 {
+		panic("world: a tunnel has no address, so a reverse proxy could not tell whom it is for")
+	}
 	if route.Via != nil {
 		l.through, first = &route, *route.Via
 		p.After(2*dialTimeout, func() {

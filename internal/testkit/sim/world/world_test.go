@@ -113,7 +113,7 @@ func TestATunnelLastsAsLongAsItsCarrier(t *testing.T) {
 	c := startParrot(w.Add("c", roster.Key{'c'}))
 	w.Blocked = func(from, to *Node) bool { return from == a.node && to == c.node }
 	via := routeTo("b")
-	l := a.Dial(host.Route{Key: c.node.Key, Via: &via, Tunnel: new(wire.Tunnel)})
+	l := a.Dial(host.Route{Key: c.node.Key, Addresses: []string{"c.test:7443"}, Via: &via, Tunnel: new(wire.Tunnel)})
 	w.Run(time.Second)
 	l.Send(&wire.Desk{Ticket: 7})
 	w.Run(time.Second)
