@@ -12,7 +12,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/testkit/sim/world"
-	"tideline.example/driftwood/roster"
 )
 
 // The ledger of rules 19 and 20. It works out each claim from its letter, and follows it to the relays' disks.
@@ -191,8 +190,8 @@ func (r *Relay) hasRowOf(l *letter) bool {
 	return r.Disk.Table()[string(node.SegmentTable)+string(l.Segment.ID[:])] != nil
 }
 
-// checkSavedWithBlobs is rule 7 for a message with claims, whose parts may be saved under different rosters.
-func (n *Network) checkSavedWithBlobs(m *Message) (hasBlobs bool) {
+// checkSavedWithBlobs is rule 7 for a message with claims. All its parts must be with the sender's present owners.
+func (n *Network) checkSavedWithBlobs(m *Message, named []string) (hasBlobs bool) {
 	claims := n.claimsOf(m)
 	if len(claims) == 0 {
 		return false
@@ -202,6 +201,12 @@ func (n *Network) checkSavedWithBlobs(m *Message) (hasBlobs bool) {
 	}
 	if n.stolen[m.From.version] {
 		return true
+	}
+	owners := n.ownersAsHeld(m)
+	if len(named) < 2 || slices.ContainsFunc(named, func(name string) bool {
+		return !slices.ContainsFunc(owners, func(r *Relay) bool { return r.Name == name })
+	}) {
+		n.Failf("rule 7: %s is called saved by %v, and its owners are %v", m, named, owners)
 	}
 	last := claims[0].letter
 	for _, c := range claims {
@@ -222,17 +227,18 @@ func (n *Network) checkSavedWithBlobs(m *Message) (hasBlobs bool) {
 	return true
 }
 
-// twoOwnersAmong reports whether, in a roster that the sender has held, two owners are liars or among some relays.
+// ownersAsHeld lists a message's owners in its sender's roster.
+func (n *Network) ownersAsHeld(m *Message) (owners []*Relay) {
+	held := m.From.Endpoint.Bundle().Roster
+	for _, seat := range held.Cells[held.Home(m.To)].Relays {
+		owners = append(owners, n.ByKey[seat.Key])
+	}
+	return owners
+}
+
+// twoOwnersAmong reports whether two of those owners are liars or among some relays.
 func (n *Network) twoOwnersAmong(m *Message, relays []*Relay) bool {
-	return slices.ContainsFunc(n.Bundles, func(b *roster.Bundle) bool {
-		count := 0
-		for _, seat := range b.Roster.Cells[b.Roster.Home(m.To)].Relays {
-			if r := n.ByKey[seat.Key]; !r.Honest() || slices.Contains(relays, r) {
-				count++
-			}
-		}
-		return count >= 2 && b.Roster.Version <= m.From.Endpoint.Bundle().Roster.Version
-	})
+	return len(slices.DeleteFunc(n.ownersAsHeld(m), func(r *Relay) bool { return r.Honest() && !slices.Contains(relays, r) })) >= 2
 }
 
 // auditClaims checks, from now on, that no saved blob is lost, and that the verdicts allow for blobs.

@@ -253,7 +253,7 @@ func (d *Device) vouched(m *Message, relays []string) {
 	if relays != nil {
 		d.Net.Logf("%s is seen saved by %v", m, relays)
 		m.Saved, m.savedIn = true, d.Net.keepingFor(m.To)
-		if !d.Net.checkSavedWithBlobs(m) {
+		if !d.Net.checkSavedWithBlobs(m, relays) {
 			d.Net.checkSaved(m, relays)
 		}
 		d.meetDoom()
