@@ -172,7 +172,7 @@ func (a Attachments) seal(contents io.Reader, keep func(page []byte) error) (sea
 func (a Attachments) storePage(ctx context.Context, draft *shelf.Draft, page []byte) error {
 	const mostUnsynced, forTexts = 2 << 20, 512 << 10
 	return a.d.awaitDisk(ctx, func(done func(error)) {
-		if a.d.store.Room() < int64(len(page)+forTexts) {
+		if !a.d.store.Take(shelf.RoomToMake(len(page)) + forTexts) {
 			done(ErrNoRoom)
 			return
 		}

@@ -52,6 +52,16 @@ func ConversationID(typed string) (string, error) {
 	return text.Name(typed), roster.CheckName(text.Name(typed))
 }
 
+// storedID is ConversationID, as this device has it spelled.
+func (c Conversations) storedID(typed string) (string, error) {
+	id, err := ConversationID(typed)
+	teamID, isTeam := team.ParseID(id)
+	if err != nil || !isTeam {
+		return id, err
+	}
+	return read(c.d, func() string { return c.d.core.Teams().Spelled(teamID).String() })
+}
+
 // How many entries are read in one turn of the loop.
 const conversationsAtOnce, messagesAtOnce = 16, 32
 
@@ -93,7 +103,7 @@ func (c Conversations) List(before uint64) iter.Seq2[Conversation, error] {
 
 // Find returns one. Its Order is 0 if it is not in the list.
 func (c Conversations) Find(id string) (Conversation, error) {
-	id, err := ConversationID(id)
+	id, err := c.storedID(id)
 	if err != nil {
 		return Conversation{}, err
 	}
@@ -103,7 +113,7 @@ func (c Conversations) Find(id string) (Conversation, error) {
 // Messages yields a conversation, both directions merged, and can be read once. The bodies must not be
 // modified.
 func (c Conversations) Messages(id string, before uint64) iter.Seq2[Message, error] {
-	id, err := ConversationID(id)
+	id, err := c.storedID(id)
 	if err != nil {
 		return failing[Message](err)
 	}
@@ -131,7 +141,7 @@ func (c Conversations) Search(ctx context.Context, words, id string, before uint
 
 func (c Conversations) search(ctx context.Context, words, id string) (search *index.Search, err error) {
 	if id != "" {
-		id, err = ConversationID(id)
+		id, err = c.storedID(id)
 	}
 	if id != "" && err == nil {
 		mistaken, stopped := read(c.d, func() error { return c.mistakenTeam(id) })
@@ -155,7 +165,7 @@ func (c Conversations) mistakenTeam(id string) error {
 
 // write changes a conversation, and returns it once that is on disk.
 func (c Conversations) write(ctx context.Context, id string, write func(x *index.Index, id string) error) (Conversation, error) {
-	id, err := ConversationID(id)
+	id, err := c.storedID(id)
 	if err != nil {
 		return Conversation{}, err
 	}
@@ -209,6 +219,9 @@ func (c Conversations) Delete(ctx context.Context, id string) error {
 	})
 	if err == nil {
 		err = unlessGone(c.d.Delete(ctx, inbox...))
+	}
+	if err == nil {
+		_, err = c.write(ctx, id, func(x *index.Index, id string) error { x.ForgetLost(id); return nil })
 	}
 	if err == nil {
 		err = unlessNeeded(c.d.DeleteSent(ctx, outbox...))

@@ -83,6 +83,7 @@ type Device struct {
 
 	// The rest belongs to the host's loop.
 	core      *endpoint.Endpoint
+	damagedAt time.Time // of the last damage that the core was told of
 	notify    func(*endpoint.Endpoint, Event)
 	listeners []*listener
 	waiters   map[uint64][]*listener // by outbox position
@@ -148,6 +149,7 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 		d.store.Close()
 		return nil, err
 	}
+	openDevices.Store(d, nil)
 	return d, nil
 }
 
@@ -162,6 +164,7 @@ func openParts(dir string, o Options, s seam.Seams) (*devicedir.Parts, error) {
 // next Open.
 func (d *Device) Close() error {
 	d.closeOnce.Do(func() {
+		openDevices.Delete(d)
 		d.neighbours.stopDiscovery()
 		// A full disk must not keep the app from quitting, and a crash loses nothing anyway.
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)

@@ -115,3 +115,31 @@ func TestAnOpenDeviceReadsNothingOnceItsFolderIsWiped(t *testing.T) {
 		t.Errorf("it gives %q and %v", m.Body, err)
 	}
 }
+
+func TestAWipeStopsADeviceThatThisProgramHasOpen(t *testing.T) {
+	t.Parallel()
+	dir := dt.New(t, 1).Folder("amina")
+	d := offlineOn(t, nil, dir)
+	if err := device.Wipe(dir); err != nil || !errors.Is(d.Err(), device.ErrWiped) {
+		t.Errorf("it gave %v, and the device says %v", err, d.Err())
+	}
+}
+
+func TestACancelThatCannotFitIsRefusedAndStopsNothing(t *testing.T) {
+	t.Parallel()
+	dir, ctx := dt.New(t, 1).Folder("amina"), dt.Context(t)
+	disk := durabletest.New(t, dir)
+	d := offlineOn(t, disk, dir)
+	var last device.Outgoing
+	for range 400 {
+		last = dt.Must(d.Send(ctx, "bilal", noise(4000), ""))
+	}
+	dt.Check(d.Close())
+	disk.Leave(0)
+	d = offlineOn(t, disk, dir)
+	if _, err := d.Cancel(ctx, 1); !errors.Is(err, device.ErrNoRoom) {
+		t.Errorf("cancelling the oldest gave %v", err)
+	}
+	dt.Must(d.Cancel(ctx, last.Pos))
+	dt.Check(d.DeleteSent(ctx, last.Pos))
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"tideline.example/driftwood/internal/app/devicedir"
@@ -80,8 +81,20 @@ func (f Folder) CheckSecret(secret Secret) error {
 }
 
 // Wipe destroys the keys in dir, so that nothing there can ever be read, and then removes the
-// device's files. It needs no secret. A program that has the folder open stops at its next call or write.
-func Wipe(dir string) error { return devicedir.Folder{Dir: dir}.Wipe() }
+// device's files. It needs no secret. A program that has the folder open stops at its next call or write,
+// and this one at once.
+func Wipe(dir string) error {
+	err := devicedir.Folder{Dir: dir}.Wipe()
+	for open := range openDevices.Range {
+		if d := open.(*Device); d.files != nil && d.files.Wiped() {
+			err = d.Wipe()
+		}
+	}
+	return err
+}
+
+// openDevices has each open Device as a key.
+var openDevices sync.Map
 
 // Wipe destroys the device's keys, stops it, and removes its files. Its Err is then ErrWiped.
 func (d *Device) Wipe() error {
@@ -148,6 +161,17 @@ func Restore(dir string, backup *Backup, secret Secret) error {
 
 // A device tells its user of damage for this long.
 const damageNotice = 7 * 24 * time.Hour
+
+// passOnDamage runs on the loop.
+func (d *Device) passOnDamage() {
+	if d.files == nil {
+		return
+	}
+	if damage := d.files.Damage(); !damage.At.Equal(d.damagedAt) {
+		d.damagedAt = damage.At
+		d.core.Attachments().Shelf().NoteLost(damage.Lost)
+	}
+}
 
 // describe adds what the protocol's part of a device does not know.
 func (f Folder) describe(s *Status) {

@@ -13,7 +13,7 @@ func (d *Device) turn(f func()) bool {
 	if d.files != nil && d.Err() == nil && d.files.Wiped() {
 		d.stopWiped(ErrWiped)
 	}
-	return d.host.Do(f)
+	return d.host.Do(func() { d.passOnDamage(); f() })
 }
 
 // read runs get on the loop. A store that cannot be read stops the host and gives nothing, so what get

@@ -44,6 +44,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	ctx = cli.UntilStopped(ctx) // so that the draft is removed
 	err = devicedir.SaveBackup(c.Out, next, func(draft *os.File) error {
 		return c.use(ctx, share.Disk, func(client *localapi.Client) error {
 			if err := draft.Truncate(0); err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/localapi"
+	"tideline.example/driftwood/internal/app/share"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/text"
 )
@@ -108,6 +109,9 @@ func (c *readCommand) Run(ctx context.Context) error {
 		return cli.Usagef("give one name, or --team")
 	}
 	messages, err := listAll[localapi.Message](ctx, &c.folder, conversationPath(id)+"/messages"+c.query())
+	if err == nil {
+		err = c.use(ctx, share.Disk, func(client *localapi.Client) error { reportDamage(ctx, client, 0); return nil })
+	}
 	if err == nil && len(messages) == 0 && !strings.Contains(id, "@") {
 		if teams, _ := listAll[localapi.Team](ctx, &c.folder, "/v1/teams/"+url.PathEscape(id)); len(teams) > 0 {
 			return cli.Usagef("there is no conversation with %s: for that team, use --team", id)

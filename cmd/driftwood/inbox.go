@@ -46,7 +46,7 @@ func (c *inboxCommand) Run(ctx context.Context) error {
 		return c.writeBody(ctx, *c.Body)
 	}
 	if c.Save != nil {
-		return c.save(ctx, *c.Save)
+		return c.save(cli.UntilStopped(ctx), *c.Save) // so that half a file is removed
 	}
 	if c.Decline != nil {
 		return c.decline(ctx, *c.Decline)
@@ -87,6 +87,9 @@ func reportDamage(ctx context.Context, client *localapi.Client, after uint64) {
 	status, _ := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
 	if lost := slices.DeleteFunc(status.Damage.Inbox, func(pos uint64) bool { return pos <= after }); len(lost) > 0 {
 		cli.Remarkf("This device's disk has damaged the messages at these positions, which are lost: %v", lost)
+	}
+	if status.Damage.Other {
+		cli.Remarkf("This device's disk has damaged its store, so mail may be missing here.")
 	}
 }
 

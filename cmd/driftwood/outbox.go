@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 
@@ -44,6 +45,7 @@ func (c *outboxCommand) Run(ctx context.Context) error {
 	filter := idParameter("state", c.State) + idParameter("to", c.To) + idParameter("post", c.Post)
 	out := bufio.NewWriter(os.Stdout)
 	err := c.use(ctx, share.Disk, func(client *localapi.Client) error {
+		defer reportDamage(ctx, client, math.MaxUint64)
 		return localapi.Each(ctx, client, http.MethodGet, fmt.Sprint("/v1/outbox?after=", c.After, filter), nil, func(o localapi.Outgoing) error {
 			c.After = o.Pos
 			return c.printOutgoing(out, o)

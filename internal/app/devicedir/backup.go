@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/box"
@@ -100,7 +101,15 @@ func SaveBackup(path string, secret Secret, write func(draft *os.File) error) er
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	draft, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	// A draft has the keys and the mail. One that a crash leaves is in plain sight, and goes at the next backup.
+	dir, prefix := filepath.Dir(path), filepath.Base(path)+".unfinished-"
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) {
+			os.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
+	draft, err := os.CreateTemp(dir, prefix+"*")
 	if err != nil {
 		return err
 	}

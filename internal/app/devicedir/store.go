@@ -9,6 +9,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/box"
+	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/host"
@@ -33,7 +34,7 @@ func (h *held) openMail() (*sqlitekv.DB, error) {
 }
 
 func adviseOnMail(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, kv.ErrDamaged) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, kv.ErrDamaged) && !durable.Full(err) && !durable.ReadOnly(err) {
 		return fmt.Errorf("%w\nTo go on with an empty inbox and outbox, move %s away and join with the same pass again", err, mailFile)
 	}
 	return err

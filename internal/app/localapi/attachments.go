@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tideline.example/driftwood/device"
@@ -144,8 +145,7 @@ func (s *server) receivedAttachment(c *call) error {
 	if err := cmp.Or(missing, err); err != nil {
 		return err
 	}
-	c.serveFile(message.Attachments[index].Name, contents)
-	return nil
+	return c.serveFile(message.Attachments[index].Name, contents)
 }
 
 func (s *server) sentAttachment(c *call) error {
@@ -158,8 +158,7 @@ func (s *server) sentAttachment(c *call) error {
 	if err := cmp.Or(missing, err); err != nil {
 		return err
 	}
-	c.serveFile(message.Attachments[index].Name, contents)
-	return nil
+	return c.serveFile(message.Attachments[index].Name, contents)
 }
 
 // playable are the types that a browser may show or play. None can hold a script.
@@ -169,7 +168,13 @@ var playable = []string{
 }
 
 // serveFile goes by the contents, and never by the type that the sender gave.
-func (c *call) serveFile(name string, contents *io.SectionReader) {
+func (c *call) serveFile(name string, contents *io.SectionReader) error {
+	// Once the answer has begun, damage could only break it off.
+	if c.Header.Get("Range") == "" {
+		if _, err := io.Copy(io.Discard, io.NewSectionReader(contents, 0, contents.Size())); err != nil {
+			return err
+		}
+	}
 	head := make([]byte, 512)
 	n, _ := contents.ReadAt(head, 0)
 	kind, disposition := http.DetectContentType(head[:n]), "inline"
@@ -179,6 +184,7 @@ func (c *call) serveFile(name string, contents *io.SectionReader) {
 	c.w.Header().Set("Content-Type", kind)
 	c.w.Header().Set("Content-Disposition", mime.FormatMediaType(disposition, map[string]string{"filename": device.SafeFileName(name)}))
 	http.ServeContent(&fileWriter{ResponseWriter: c.w, call: c}, c.Request, "", time.Time{}, contents)
+	return nil
 }
 
 // A fileWriter makes a line of JSON of what http.ServeContent refuses, such as a range beyond the end.
@@ -248,13 +254,30 @@ func (c *Client) Attach(ctx context.Context, key, name string, contents io.Reade
 	if key != "" {
 		query.Set("id", key)
 	}
-	response, err := c.callWith(ctx, http.MethodPost, "/v1/attachments?"+query.Encode(), contents)
-	if err != nil {
+	source := &watchedReader{Reader: contents}
+	response, err := c.callWith(ctx, http.MethodPost, "/v1/attachments?"+query.Encode(), source)
+	if unread := source.failure.Load(); err != nil && unread != nil {
+		return draft, *unread // the device has not stopped, and another try would fail as well
+	} else if err != nil {
 		return draft, err
 	}
 	defer response.Body.Close()
 	err = readLines(ctx, response, func(line []byte) error { return json.Unmarshal(line, &draft) })
 	return draft, err
+}
+
+// A watchedReader remembers its error, which package http would not tell from the connection's.
+type watchedReader struct {
+	io.Reader
+	failure atomic.Pointer[error]
+}
+
+func (r *watchedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if err != nil && err != io.EOF {
+		r.failure.Store(&err)
+	}
+	return n, err
 }
 
 // Detach erases the files that no send has taken. One that it misses goes within the hour.

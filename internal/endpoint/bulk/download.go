@@ -123,6 +123,9 @@ func (x *Downloader) Fetched(b wire.Blob) int64 {
 	return x.shelf.Stored(b)
 }
 
+// Started reports whether a blob is being fetched, or is parked.
+func (x *Downloader) Started(b wire.Blob) bool { return x.downloads[b] != nil }
+
 // Stranded reports whether a blob is parked, and two owners say that they have no more of it.
 func (x *Downloader) Stranded(b wire.Blob) bool {
 	d := x.downloads[b]

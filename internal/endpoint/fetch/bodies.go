@@ -16,8 +16,8 @@ import (
 const mostBodies = 8
 
 // Body returns a letter's body, or starts to fetch it and returns nil. BodyMoved follows.
-func (f *Fetcher) Body(from roster.Key, body blob.Secret) []byte {
-	b := body.Blob
+func (f *Fetcher) Body(l Letter, body blob.Secret) []byte {
+	b, from := body.Blob, l.From
 	if f.shelf.Whole(b) {
 		if plain := f.shelf.Read(body); plain != nil {
 			return plain
@@ -29,7 +29,7 @@ func (f *Fetcher) Body(from roster.Key, body blob.Secret) []byte {
 		f.shelf.Hold(b)
 	}
 	w := f.wantFor(b)
-	w.bodyFrom, w.since = from, f.env.Keeper.Now()
+	w.bodyFrom, w.bodyIn, w.since = from, l.Ack, f.env.Keeper.Now()
 	f.save(w)
 	f.review(w)
 	return nil
@@ -42,6 +42,16 @@ func (f *Fetcher) BodyUsed(b wire.Blob) {
 		f.settle(w)
 		f.shelf.Release(b)
 	}
+}
+
+// BodyPassed lets go of a body if a segment's count has jumped over the letter that waited for it.
+func (f *Fetcher) BodyPassed(b wire.Blob, segment wire.SegmentID, count int) bool {
+	w := f.wants[b]
+	passed := w != nil && w.bodyIn.Segment == segment && w.bodyIn.Acked <= count
+	if passed {
+		f.BodyUsed(b)
+	}
+	return passed
 }
 
 // dropStaleBodies also makes room for one more from a sender. The newest makes way, since relays deliver

@@ -16,6 +16,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -51,6 +52,7 @@ type want struct {
 	claims    []owedAck
 	positions []uint64   // of the messages that have it as an attachment
 	bodyFrom  roster.Key // the sender of a letter that waits for it as its body, or zero
+	bodyIn    wire.Ack   // that letter's segment and number
 	since     time.Time
 	urged     bool // the user has asked for it, whatever the limit
 	lapsed    bool // it was shown as lost, and none of it has come since
@@ -86,6 +88,10 @@ func (w *want) Code(c *wire.Coder) {
 	c.Fixed(w.bodyFrom[:])
 	c.Time(&w.since)
 	c.Flags(&w.urged, &w.lapsed)
+	if c.More() {
+		c.Fixed(w.bodyIn.Segment[:])
+		wire.Int(c, &w.bodyIn.Acked, wire.MaxSeq)
+	}
 }
 
 func (w *want) key() []byte { return wire.Marshal([]byte{rows.FetchTable}, &w.blob) }
@@ -196,13 +202,17 @@ func (f *Fetcher) settle(w *want) {
 // roomFor leaves room for texts, since a write that the disk refuses holds up every later one.
 func (f *Fetcher) roomFor(w *want) bool {
 	const forTexts = 512 << 10
-	return f.env.Store.Room() >= (w.blob.Size-f.downloads.Fetched(w.blob))*9/8+forTexts
+	left := w.blob.Size - f.downloads.Fetched(w.blob)
+	return f.env.Store.Room() >= left*9/8+forTexts && f.env.Store.Take(min(w.blob.Size, blob.PageSize))
 }
 
 // review starts or stops the download.
 func (f *Fetcher) review(w *want) {
 	switch {
 	case f.shelf.Whole(w.blob):
+		if len(w.positions) > 0 { // this device has made the same tiny blob itself
+			f.env.Host.After(0, func() { f.moved(w.blob) })
+		}
 	case f.limit > 0 && w.blob.Size > f.limit && !w.urged && !w.isBody():
 		f.setWait(w, putOff)
 	case !f.roomFor(w):
@@ -256,7 +266,7 @@ func (f *Fetcher) moved(b wire.Blob) {
 	w.inherited = false
 	f.setLapsed(w, false)
 	switch {
-	case f.downloads.Fetched(b) == b.Size:
+	case f.downloads.Fetched(b) == b.Size && f.shelf.Sound(b): // its ack will erase every other copy
 		f.unsynced[b] = true
 		f.env.Store.Sync(func() { delete(f.unsynced, b) })
 		f.show(w)
@@ -270,8 +280,8 @@ func (f *Fetcher) moved(b wire.Blob) {
 		if w.isBody() {
 			f.hooks.BodyMoved(b, true)
 		}
-	case !f.roomFor(w):
-		f.review(w)
+	case !f.roomFor(w) || !f.downloads.Started(b):
+		f.review(w) // what has come was not all stored, or damage has cost some
 	case w.isBody():
 		f.hooks.BodyMoved(b, false)
 	case f.env.Now()-w.shownAt >= timers.ShowProgress:
@@ -309,8 +319,8 @@ func (f *Fetcher) Describe(b wire.Blob, a *report.Attachment) {
 	case f.unsynced[b]:
 	case a.Bytes == b.Size:
 		a.State = report.Complete
-	case w == nil: // damage has cost a row
-		a.State, a.Reason = report.Lost, waitReasons[lost]
+	case w == nil:
+		a.State, a.Reason = report.Lost, "this device's disk has damaged it: ask its sender for it again"
 	case w.wait == lost:
 		a.State, a.Reason = report.Lost, waitReasons[lost]
 	default:

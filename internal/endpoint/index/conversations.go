@@ -187,7 +187,7 @@ func (x *Index) SetDraft(id string, d report.Draft) error {
 		}
 		return nil
 	}
-	if x.store.Room() < 4*report.MaxDraft { // a write that the disk refuses holds up every later one
+	if !x.store.Take(4 * report.MaxDraft) {
 		return report.ErrNoRoom
 	}
 	record.Put(x.store, draftKey(id), (*draft)(&d))
@@ -215,6 +215,22 @@ func (x *Index) Tidy(id string) {
 	if s, found := x.summary(id); found {
 		x.save(id, s, s.last)
 		x.tell(id)
+	}
+}
+
+// ForgetLost erases what a conversation still has of received messages that damage has cost.
+func (x *Index) ForgetLost(id string) {
+	var lost []entry
+	x.walk(id, 0, func(order uint64, p place) bool {
+		if p.table == rows.InboxTable && x.store.Get(rows.PositionKey(p.table, p.pos)) == nil {
+			lost = append(lost, entry{table: p.table, pos: p.pos, order: order, conversation: id})
+		}
+		return true
+	})
+	for _, e := range lost {
+		x.store.Delete(timelineKey(id, e.order))
+		x.noteRemoval(&e)
+		x.tell(id, e.order)
 	}
 }
 

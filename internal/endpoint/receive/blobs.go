@@ -51,7 +51,7 @@ func (b *Blobs) fillBody(p *links.Path, seg *inSegment, f *wire.Deliver, l *labe
 	if !large || l.Parts > 1 {
 		return true
 	}
-	l.Data = b.Body(seg.fromKey, body)
+	l.Data = b.Body(letterOf(seg, f.Seq), body)
 	if l.Data == nil {
 		b.waiting[body.Blob] = waitingLetter{seg, p, f}
 	}
@@ -206,9 +206,8 @@ func (b *Blobs) TakeNotice(p *links.Path, f *wire.ClaimNotice) {
 	in := b.inbox
 	seg := in.segmentOf(f.Segment, nil)
 	if seg != nil && seg.count >= f.Seq {
-		if w, found := b.waiting[f.Blob]; !found || w.segment.count >= w.frame.Seq {
+		if b.BodyPassed(f.Blob, seg.id, seg.count) {
 			delete(b.waiting, f.Blob)
-			b.BodyUsed(f.Blob) // the count has jumped over the letter that waited for it
 		}
 		b.Fetcher.TakeNotice(p, letterOf(seg, f.Seq), f.Blob)
 		return

@@ -11,9 +11,6 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// The ids of so many deleted messages are kept, for CheckPosition.
-const rememberedIDs = 1024
-
 // isRepeat reports whether the message has come before, and otherwise notes that it has now.
 //
 // A segment's count can't catch a message that is sealed again in another segment. A restored sender
@@ -91,7 +88,7 @@ func (in *Inbox) forget(pos uint64, m *rows.Message) {
 	if m.ExpiresMs != 0 {
 		in.expiry.Remove(m.ExpiresMs, rows.InboxTable, pos)
 	}
-	if pos > rememberedIDs {
-		in.env.Store.Delete(rows.PositionKey(rows.DeletedTable, pos-rememberedIDs))
+	if pos > rows.RememberedIDs {
+		in.env.Store.Delete(rows.PositionKey(rows.DeletedTable, pos-rows.RememberedIDs))
 	}
 }

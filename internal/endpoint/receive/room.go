@@ -39,7 +39,7 @@ func roomFor(l *label.Label, fetched func(wire.Blob) int64) int64 {
 
 // fits reports whether a segment has the room that it needs, and otherwise looks for some from now on.
 func (r *room) fits(id wire.SegmentID, need int64) bool {
-	if r.env.Store.Room() >= need {
+	if r.env.Store.Take(need) {
 		return true
 	}
 	r.needs[id] = need
@@ -53,7 +53,7 @@ func (r *room) fits(id wire.SegmentID, need int64) bool {
 // look starts afresh with the relays once something fits, since they have stopped offering it.
 func (r *room) look() {
 	for _, need := range r.needs {
-		if r.env.Store.Room() >= need {
+		if r.env.Store.Take(need) {
 			clear(r.needs)
 			r.links.ReconnectHome()
 			r.changed()

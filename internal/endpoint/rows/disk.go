@@ -4,7 +4,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
-	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // Expendable reports whether a running device can go on when damage has cost this row. The store
@@ -56,16 +55,11 @@ func (v *Counts) Recount() {
 	record.Put(v.store, []byte{CountsTable}, v)
 }
 
-// A skip is a run of inbox positions that were left unused. It is stored beside the counts, under its last.
-type skip struct{ first uint64 }
-
-func (s *skip) Code(c *wire.Coder) { c.Uint(&s.first) }
-
-// RememberedIDs is how far a deletion reaches back, to drop the id that an earlier one has left.
+// RememberedIDs is how many deleted messages leave their ids. A deletion drops the id that lies so far back.
 const RememberedIDs = 1024
 
 // Missing lists the keys of up to so many messages that the inbox has had, and that are neither there nor
-// deleted. It is for a salvage that cannot tell what it has lost.
+// deleted. It is for a salvage that cannot tell what it has lost, and goes back only to the last skip.
 func Missing(store host.Store, most int) (keys [][]byte) {
 	counts := LoadCounts(store)
 	last := counts.LastMessage()
@@ -75,19 +69,9 @@ func Missing(store host.Store, most int) (keys [][]byte) {
 			set[record.Number(row)], last = true, max(last, record.Number(row))
 		})
 	}
-	skips := make(map[uint64]skip)
-	record.Each(store, CountsTable, func(row, value []byte) {
-		if len(row) > 0 {
-			var s skip
-			record.Read(value, &s)
-			skips[record.Number(row)] = s
-		}
-	})
-	for pos := last; pos > 0 && len(keys) < most; pos-- {
-		switch s, skipped := skips[pos]; {
+	for pos := last; !counts.MayHaveSkipped(pos) && len(keys) < most; pos-- {
+		switch {
 		case present[pos]:
-		case skipped:
-			pos = s.first
 		case deleted[pos] || deleted[pos+RememberedIDs]:
 			deleted[pos] = true
 		default:

@@ -98,7 +98,7 @@ func (b *enclosures) message(pos uint64) (m pending, found bool) {
 // enclose holds the blobs of a new message.
 func (b *enclosures) enclose(s *stream, m *pending) {
 	for _, blob := range m.Fields.Blobs() {
-		b.shelf.Hold(blob)
+		b.shelf.HoldToSend(blob)
 	}
 	if e := b.track(s, m); e != nil {
 		b.save(e)
@@ -267,8 +267,20 @@ func (b *enclosures) store(e *enclosure) {
 		news := m.Outgoing(m.pos, report.Delivered)
 		o.env.Store.Sync(func() { o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: news}) })
 	}
+	b.erase(e)
 	o.finish(&m)
-	o.env.Store.Delete(e.key())
+}
+
+// erase takes a message's claims off the disk. Its blobs need no spares on its account any more.
+func (b *enclosures) erase(e *enclosure) {
+	store := b.outbox.env.Store
+	if store.Get(e.key()) == nil {
+		return
+	}
+	store.Delete(e.key())
+	for _, c := range e.claims {
+		b.shelf.Sent(c.blob)
+	}
 }
 
 func (e *enclosure) delivered() bool {
@@ -298,7 +310,7 @@ func (b *enclosures) forget(e *enclosure) {
 // withdraw ends the claims of a message that is cancelled or deleted.
 func (b *enclosures) withdraw(m *pending) {
 	if s := b.outbox.streams[m.Peer]; s != nil && s.enclosureAt(m.pos) != nil {
-		b.outbox.env.Store.Delete(s.enclosureAt(m.pos).key())
+		b.erase(s.enclosureAt(m.pos))
 		b.forget(s.enclosureAt(m.pos))
 	}
 }

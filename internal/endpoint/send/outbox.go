@@ -189,9 +189,9 @@ func (o *Outbox) MayAccept(size, recipients int) error {
 	const rowsOfOne = 1024
 	text := 3 * int64(size) * int64(recipients)
 	if size > wire.MaxPart {
-		text = int64(size) * 9 / 8 // a blob is stored once
+		text = shelf.RoomToMake(size) // for all of them
 	}
-	room := text + 3*int64(rowsOfOne*(recipients-1)+o.env.Store.Unsynced()) + 1
+	room := text + 3*rowsOfOne*int64(recipients-1) + 1
 
 	switch {
 	case !o.env.Keeper.Gate().Accept:
@@ -200,7 +200,7 @@ func (o *Outbox) MayAccept(size, recipients int) error {
 		return report.ErrRevoked
 	case o.env.Store.Failing() != nil:
 		return fmt.Errorf("%w (it takes no writes: %w)", report.ErrNoRoom, o.env.Store.Failing())
-	case o.env.Store.Room() < room:
+	case !o.env.Store.Take(room):
 		return report.ErrNoRoom
 	}
 	return nil

@@ -1,6 +1,7 @@
 package send
 
 import (
+	"fmt"
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/env"
@@ -95,6 +96,10 @@ func (o *Outbox) Cancel(pos uint64, done func(report.Outgoing, error)) {
 		done(o.describe(m), report.ErrLeft)
 		return
 	}
+	if !o.roomToWithdraw(s, cut) {
+		done(o.describe(m), fmt.Errorf("%w (or cancel the later messages to %s first)", report.ErrNoRoom, m.Peer))
+		return
+	}
 	o.blobs.withdraw(&m)
 	o.withdraw(s, cut)
 	o.env.Store.Delete(rows.PositionKey(rows.PendingTable, pos))
@@ -117,6 +122,16 @@ func (o *Outbox) markCancelled(s *stream, m *pending, stored func()) {
 		o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: o.describe(*m)})
 	})
 	o.index.Ended(m.pos)
+}
+
+// roomToWithdraw reports whether the later messages can be written again. A few always can.
+func (o *Outbox) roomToWithdraw(s *stream, cut uint64) bool {
+	const rowOfOne, few = 200, 32 << 10
+	var moved int64
+	for _, m := range s.messages[s.firstAfter(cut)+1:] {
+		moved += int64(m.TextSize() + rowOfOne)
+	}
+	return moved <= few || o.env.Store.Take(moved)
 }
 
 // withdraw takes the message that follows letter cut out of its stream. The later ones move up, into

@@ -31,6 +31,7 @@ func (s *Shelf) NewDraft() *Draft {
 // Add stores the next page that a blob.Sealer has sealed, and keeps it.
 func (d *Draft) Add(page []byte) {
 	d.shelf.env.Store.Put(d.place.pageKey(d.pages), page)
+	d.shelf.env.Store.Put(d.place.spareKey(d.pages, len(page)), page)
 	d.pages++
 	d.save()
 }
@@ -45,7 +46,13 @@ func (d *Draft) Finish(sealed blob.Sealed) {
 		links = append(links, link[:]...)
 	}
 	d.shelf.env.Store.Put(d.place.key(linksRow), links)
-	d.shelf.save(&entry{place: d.place, holders: 1, Cursor: blob.Cursor{Blob: sealed.Blob, Have: sealed.Blob.Chunks()}})
+	// A file of a byte or two may encrypt to the same blob as another, which its own key reads as well as ever.
+	same, shared := d.shelf.find(sealed.Blob)
+	if shared {
+		d.shelf.erase(same.place, same.pages())
+		d.shelf.eraseSpares(same.place, same.pages())
+	}
+	d.shelf.save(&entry{place: d.place, holders: same.holders + 1, senders: same.senders + 1, Cursor: blob.Cursor{Blob: sealed.Blob, Have: sealed.Blob.Chunks()}})
 	d.blob = sealed.Blob
 	d.save()
 }
@@ -58,9 +65,11 @@ func (d *Draft) Close() {
 	d.closed = true
 	d.shelf.env.Store.Delete(d.place.key(draftRow))
 	if d.blob.Size > 0 {
+		d.shelf.Sent(d.blob)
 		d.shelf.Release(d.blob)
 	} else {
 		d.shelf.erase(d.place, d.pages)
+		d.shelf.eraseSpares(d.place, d.pages)
 	}
 }
 

@@ -15,7 +15,10 @@ import (
 )
 
 // A Shelf is all of a device's blobs.
-type Shelf struct{ env *env.Env }
+type Shelf struct {
+	env     *env.Env
+	spoiled map[wire.Blob]bool // a page is missing, and the entry does not say so yet
+}
 
 // A place names a blob's pages, since a sender knows the id only after the last.
 type place [8]byte
@@ -25,12 +28,15 @@ const (
 	draftRow = iota // place
 	entryRow        // blob
 	linksRow        // place; only for a blob that this device made
+	tailRow         // place; see spareKey
 )
 
 type entry struct {
 	place   place
 	holders uint64
 	blob.Cursor
+	senders uint64 // the holders that have yet to deliver it, for whom each page has a spare
+	reached int    // the pages that it had before damage set it back
 }
 
 func (e *entry) Code(c *wire.Coder) {
@@ -38,7 +44,13 @@ func (e *entry) Code(c *wire.Coder) {
 	c.Uint(&e.holders)
 	wire.Int(c, &e.Have, wire.MaxBlob/wire.ChunkSize)
 	c.Fixed(e.Next[:])
+	if c.More() {
+		c.Uint(&e.senders)
+		wire.Int(c, &e.reached, wire.MaxBlob/blob.PageSize+1)
+	}
 }
+
+func (e *entry) pages() int { return max(e.reached, pagesFor(e.Have)) }
 
 func entryKey(b wire.Blob) []byte { return wire.Marshal([]byte{rows.BlobTable, entryRow}, &b) }
 
@@ -52,7 +64,7 @@ func pagesFor(chunks int) int { return (chunks + blob.PageChunks - 1) / blob.Pag
 
 // Open drops the drafts that the last run left.
 func Open(env *env.Env) *Shelf {
-	s := &Shelf{env}
+	s := &Shelf{env, make(map[wire.Blob]bool)}
 	var left []*Draft
 	env.Store.Scan([]byte{rows.BlobTable, draftRow}, nil, func(key, value []byte) bool {
 		d := &Draft{shelf: s, place: place(key[2:])}
@@ -68,10 +80,17 @@ func Open(env *env.Env) *Shelf {
 
 func (s *Shelf) find(b wire.Blob) (e entry, found bool) {
 	e.Blob = b
-	return e, record.Get(s.env.Store, entryKey(b), &e)
+	found = record.Get(s.env.Store, entryKey(b), &e)
+	if s.spoiled[b] {
+		e.reached, e.Cursor = e.pages(), blob.Cursor{Blob: b}
+	}
+	return e, found
 }
 
-func (s *Shelf) save(e *entry) { record.Put(s.env.Store, entryKey(e.Blob), e) }
+func (s *Shelf) save(e *entry) {
+	delete(s.spoiled, e.Blob)
+	record.Put(s.env.Store, entryKey(e.Blob), e)
+}
 
 // Hold keeps a blob, or makes a place for it, until Release.
 func (s *Shelf) Hold(b wire.Blob) {
@@ -91,8 +110,12 @@ func (s *Shelf) Release(b wire.Blob) {
 		e.holders--
 		s.save(&e)
 	default:
+		delete(s.spoiled, b)
 		s.env.Store.Delete(entryKey(b))
-		s.erase(e.place, pagesFor(e.Have))
+		s.erase(e.place, e.pages())
+		if e.senders > 0 {
+			s.eraseSpares(e.place, e.pages())
+		}
 	}
 }
 
@@ -113,13 +136,17 @@ func (s *Shelf) Stored(b wire.Blob) int64 {
 func (s *Shelf) Whole(b wire.Blob) bool { return s.Stored(b) == b.Size }
 
 // Page returns one page of a whole blob, still encrypted, which must not be changed. It is nil if the
-// blob is not here, or if damage has cost the page.
+// blob is not here, or if damage has cost the page, after which the blob is no longer whole.
 func (s *Shelf) Page(b wire.Blob, page int) []byte {
 	e, found := s.find(b)
 	if !found || !e.Whole() {
 		return nil
 	}
-	return s.env.Store.Get(e.place.pageKey(page))
+	data := s.env.Store.Get(e.place.pageKey(page))
+	if data == nil && page < e.pages() {
+		data = s.spare(&e, page)
+	}
+	return data
 }
 
 // Read returns all of a blob, decrypted, or nil if any of it is missing.
@@ -152,6 +179,7 @@ type Filling struct {
 	shelf   *Shelf
 	tail    []byte // of the page that is not full
 	savedAt time.Duration
+	cramped bool // a page had no room, so none after it is stored
 }
 
 // saveEvery bounds what a crash costs a thin link.
@@ -195,7 +223,7 @@ func (f *Filling) Save() {
 
 func (f *Filling) save(have int, next wire.ChunkLink) {
 	e, held := f.shelf.find(f.Blob)
-	if !held {
+	if f.cramped = f.cramped || !f.shelf.env.Store.Take(int64(len(f.tail))); !held || f.cramped || e.Whole() {
 		return
 	}
 	e.Have, e.Next, f.savedAt = have, next, f.shelf.env.Now()

@@ -17,7 +17,7 @@ func (s *Set) Set(name string, members []team.Member) (report.Team, error) {
 	if hasManager && id.Manager != s.self() {
 		return report.Team{}, report.ErrNotManager
 	}
-	id.Manager = s.self()
+	id = s.Spelled(team.ID{Name: id.Name, Manager: s.self()})
 	members, err := team.Tidy(members)
 	if err = cmp.Or(team.CheckName(id.Name), err); err != nil {
 		return report.Team{}, fmt.Errorf("%w: %w", report.ErrBadTeam, err)

@@ -150,6 +150,19 @@ func (s *Set) Find(typed string) (report.Team, error) {
 	return h.describe(), nil
 }
 
+// Spelled returns the id under which a team is held. Release 2.0.0 left some letters of a name decomposed.
+func (s *Set) Spelled(id team.ID) team.ID {
+	if s.load()[id] != nil {
+		return id
+	}
+	for _, h := range s.all() {
+		if h.ref.Manager == id.Manager && team.Name(h.ref.Name) == id.Name {
+			return h.ref.ID
+		}
+	}
+	return id
+}
+
 // find takes a bare name for an invitation only if no other team has it. So a stranger's list can't
 // take the name of a team that the user is in, or was in.
 func (s *Set) find(typed string) (*held, error) {
@@ -158,7 +171,7 @@ func (s *Set) find(typed string) (*held, error) {
 	var best []*held
 	for _, h := range s.all() {
 		switch {
-		case h.ref.Name != name && h.ref.String() != name:
+		case team.Name(h.ref.Name) != name && team.Name(h.ref.String()) != name:
 		case best == nil || closeness[h.state] > closeness[best[0].state]:
 			best = []*held{h}
 		case closeness[h.state] == closeness[best[0].state]:

@@ -8,7 +8,8 @@ import (
 )
 
 func (l *link) Send(f wire.Frame) {
-	if l.ended || l.socket == nil {
+	// A store that cannot be read stops the host in mid-turn, and what follows may rest on a wrong answer.
+	if l.ended || l.socket == nil || l.host.stopped.Load() {
 		return
 	}
 	switch f.(type) {

@@ -159,6 +159,9 @@ type Store interface {
 	Failing() error
 	// Room is about how many more bytes the disk can take.
 	Room() int64
+	// Take reports whether there is room for so many bytes more, and keeps it for this callback's writes.
+	// A write that the disk refuses holds up every later one, so any that can wait or be refused asks first.
+	Take(bytes int64) bool
 	// Unsynced is how many written bytes are not on disk yet.
 	Unsynced() int
 }

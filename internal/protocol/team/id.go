@@ -67,8 +67,9 @@ type Ref struct {
 // Code lists the reference's fields.
 func (r *Ref) Code(c *wire.Coder) { r.ID.Code(c); r.Stamp.Code(c) }
 
-// Name returns the team's name that a person meant, whatever its case and spacing.
-func Name(typed string) string { return strings.ToLower(DisplayName(typed)) }
+// Name returns the team's name that a person meant, whatever its case and spacing. A small letter may
+// have a composed form that its capital lacks.
+func Name(typed string) string { return norm.NFC.String(strings.ToLower(DisplayName(typed))) }
 
 // DisplayName tidies a person's name: it has single spaces, and nothing that could reorder or hide
 // the text around it.

@@ -131,7 +131,7 @@ func (a *ages) check(page int64, age uint32) error {
 
 // renew notes that a page is being written.
 func (a *ages) renew(page int64) {
-	if a.path == "" {
+	if a.unsaved == nil {
 		return
 	}
 	for int64(len(a.pages)) < page {
@@ -143,7 +143,7 @@ func (a *ages) renew(page int64) {
 
 // savePages comes after the main file's sync, and before the log is emptied.
 func (a *ages) savePages(count int64) error {
-	if len(a.unsaved) == 0 {
+	if len(a.unsaved) == 0 || a.path == "" {
 		return nil
 	}
 	sectors := int((count + agesPerSector - 1) / agesPerSector)

@@ -9,7 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"tideline.example/driftwood/internal/platform/durable"
@@ -211,5 +213,63 @@ func TestAStoreThatWasOpenedReadOnlyWritesOnceItCan(t *testing.T) {
 	must(t, db.Commit(write))
 	if got := contents(t, open(t, disk.Cut(nil), nil)); len(got) != len(rows)+1 {
 		t.Errorf("it has %d of %d rows", len(got), len(rows)+1)
+	}
+}
+
+func TestADamagedPageThatCannotBeRepairedLeavesTheRestReadable(t *testing.T) {
+	t.Parallel()
+	start, rows := filled(t, 2)
+	for _, fault := range []error{syscall.ENOSPC, os.ErrPermission} {
+		hit := 0
+		for page := 3; page < 40; page += 4 {
+			dir := spoiled(t, start, "store", func(data []byte) []byte { clear(data[page*pageSize:][:512]); return data })
+			disk := durabletest.New(t, dir)
+			var mended atomic.Bool
+			disk.Before(func(op, path string) error {
+				if mended.Load() || op == "look" || op == "read" || fault == syscall.ENOSPC && !strings.Contains(path, ".new") {
+					return nil
+				}
+				return fault
+			})
+			db := open(t, dir, disk)
+			got := contents(t, db)
+			if len(got)+len(db.Damage().Lost) != len(rows) {
+				t.Fatalf("with %v it has %d of %d rows, and names %d", fault, len(got), len(rows), len(db.Damage().Lost))
+			}
+			if db.inMemory {
+				hit++
+				mended.Store(true)
+				if err := db.Commit([]kv.Write{{Key: []byte("count")}}); !errors.Is(err, ErrRestart) {
+					t.Errorf("once the disk is well, a commit gives %v", err)
+				}
+			}
+			must(t, db.Close())
+			if after, _ := repaired(t, dir); !maps.Equal(after, got) {
+				t.Errorf("the real repair leaves %d of %d rows", len(after), len(got))
+			}
+		}
+		if hit == 0 {
+			t.Errorf("with %v no page was missed", fault)
+		}
+	}
+}
+
+func TestACommitThatMeetsDamageWithNoRoomIsNeverConfirmedFromMemory(t *testing.T) {
+	t.Parallel()
+	start, rows := filled(t, 0)
+	var writes []kv.Write
+	for key := range rows {
+		writes = append(writes, kv.Write{Key: []byte(key)})
+	}
+	dir := spoiled(t, start, "store", func(data []byte) []byte { clear(data[len(data)/2:][:512]); return data })
+	disk := durabletest.New(t, dir)
+	disk.Before(func(_, path string) error {
+		if strings.Contains(path, ".new") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	if db := open(t, dir, disk); db.Commit(writes) == nil || db.Erase() == nil {
+		t.Error("it has confirmed a deletion")
 	}
 }

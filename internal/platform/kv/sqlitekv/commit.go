@@ -64,6 +64,9 @@ func (db *DB) commitWrites(writes []kv.Write, leaving int64) error {
 	if db.main == nil {
 		return errClosed
 	}
+	if db.readOnly != nil { // a salvage has just left it in memory
+		return db.readOnly
+	}
 	rows, made, err := db.writeBulk(writes, leaving)
 	if err == nil {
 		err = db.commit(rows, leaving)

@@ -72,10 +72,21 @@ func (db *DB) salvage(cause error) (changed bool, err error) {
 	if err := db.checkAnchors(); err != nil {
 		return false, err
 	}
-	if db.readOnly != nil || db.main.count == 0 || db.salvaged == mostSalvages {
+	if db.main.count == 0 || db.salvaged == mostSalvages {
 		return false, cause
 	}
 	db.salvaged++
+	if db.readOnly == nil {
+		err = db.withReserve(func() (err error) { changed, err = db.salvageOnDisk(cause); return err })
+		if !durable.Full(err) || db.main == nil {
+			return changed, err
+		}
+	}
+	return false, db.salvageInMemory(fmt.Errorf("%v; repairing it needs a disk that takes writes, with %d MiB free: %w",
+		cause, db.main.count*pageSize>>20+2, cmp.Or(db.readOnly, err)))
+}
+
+func (db *DB) salvageOnDisk(cause error) (changed bool, err error) {
 	db.disconnect()
 	if err = db.emptyLog(); err != nil {
 		return false, err
@@ -99,7 +110,7 @@ func (db *DB) salvage(cause error) (changed bool, err error) {
 	} else if errors.Is(err, errUnrepairable) {
 		return false, cause
 	} else if durable.Full(err) {
-		return false, fmt.Errorf("%v, and repairing it needs about %d MiB free for a copy of what is sound: %w", cause, db.main.count*pageSize>>20+2, err)
+		return false, err
 	} else if err != nil {
 		return false, fmt.Errorf("%v, and copying what is sound failed: %w", cause, err)
 	}

@@ -83,7 +83,7 @@ func (db *DB) freeze() (paths []string, err error) {
 	paths = []string{db.path}
 	if db.readOnly == nil {
 		err = db.settle()
-	} else if db.log.size > 0 {
+	} else if _, missing := os.Stat(db.path + LogSuffix); db.log.size > 0 || db.inMemory && missing == nil {
 		paths = append(paths, db.path+LogSuffix)
 	}
 	if err != nil {

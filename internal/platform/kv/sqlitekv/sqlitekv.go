@@ -77,6 +77,7 @@ type DB struct {
 	writing   sync.Mutex
 	readOnly  error // why, if it is
 	anchors   [2]durable.Anchor
+	inMemory  bool // the pages are a copy; see memory.go
 	untrimmed bool // the log's file may be longer than the log
 	salvaged  int
 	upkeep    *time.Timer
@@ -164,7 +165,7 @@ func (db *DB) draft(fill func(*DB) error) (err error) {
 	options := db.Options
 	options.ReservePath, options.AgesPath = "", ""
 	draft := newDB(db.draftPath(), options)
-	draft.salvaged = mostSalvages
+	draft.salvaged, draft.inMemory = mostSalvages, db.inMemory
 	draft.swept = true // the bulk files are also those of the store that it will replace
 	defer func() {
 		db.Disk.Remove(draft.path + LogSuffix)
@@ -245,7 +246,7 @@ func (db *DB) openFiles(flag int) error {
 	db.main = &mainFile{sealedFile: sealedFile{File: main, key: &db.Key, kind: 'p', mended: db.damage.noteMended, failed: db.noteUnread(db.path)}, ages: ages}
 	db.log = &logFile{sealedFile: sealedFile{File: log, key: &db.Key, kind: 'l', mended: db.damage.noteMended, failed: db.noteUnread(db.path + LogSuffix)}, ages: ages, frameAt: -1}
 	for i, path := range []string{db.path, db.path + LogSuffix} {
-		if db.anchors[i], err = durable.NewAnchor(path); err != nil && db.readOnly == nil {
+		if db.anchors[i], err = durable.NewAnchor(path); err != nil && db.readOnly == nil && !db.inMemory {
 			return err
 		}
 	}
@@ -282,6 +283,12 @@ func (db *DB) becomeWritable() error {
 	}
 	if err := db.checkAnchors(); err != nil {
 		return err
+	}
+	if db.inMemory {
+		if err := db.mayGrow(db.main.length*pageSize, reserveSize); err != nil {
+			return db.readOnly
+		}
+		return kv.Damaged(ErrRestart) // its rows are not those of the files
 	}
 	db.mu.Lock()
 	defer db.mu.Unlock()

@@ -75,7 +75,7 @@ func (db *DB) settle() error {
 	if durable.Full(err) { // on a file system that never writes in place
 		err = db.withReserve(func() error { return db.salvaging(db.checkpoint) })
 	}
-	return err
+	return cmp.Or(err, db.readOnly)
 }
 
 // checkpoint empties the log only once its pages are on disk in the main file.

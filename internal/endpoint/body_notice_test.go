@@ -1,0 +1,50 @@
+package endpoint_test
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// The notice names a letter that was delivered long ago, and comes before the body's own letter has come again.
+func TestAFalseNoticeErasesNoHalfFetchedBody(t *testing.T) {
+	const size = 4 * sim.PhotoSize
+	n, from, to, _ := sim.StartOnRadio(t, sim.Config{Cells: 2}, "recipient")
+	var notice wire.ClaimNotice
+	lying := false
+	sim.Meddle(to.Home()[0], func(l host.Link, f wire.Frame) {
+		l.Send(f)
+		if _, ok := f.(*wire.Welcome); ok && lying {
+			l.Send(&notice)
+		}
+	})
+	n.Run(10 * second)
+	count(&stage{Network: n}, to, func(f *wire.Deliver) bool {
+		if notice.Seq == 0 {
+			notice.Segment, notice.Seq = f.Segment, f.Seq
+		}
+		return false
+	})
+	first := from.Send(to, 20)
+	n.Await("the first text", minute, func() bool { return first.Received })
+	count(&stage{Network: n}, to, func(f *wire.Fetch) bool {
+		if f.Blob != nil {
+			notice.Blob = *f.Blob
+		}
+		return false
+	})
+	moved, long := sim.ChunkBytes(n, to), from.Send(to, size)
+	n.Await("most of it to pass", 5*minute, func() bool { return *moved > size*3/4 })
+	to.Kill()
+	lying = true
+	to.Home()[1].Pause()
+	to.Start()
+	n.Run(5 * second)
+	to.Home()[1].Resume()
+	n.Await("the long text", 5*minute, func() bool { return long.Received })
+	if *moved > size*3/2 {
+		t.Errorf("%d bytes of %d crossed the link", *moved, size)
+	}
+}
