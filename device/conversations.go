@@ -210,10 +210,11 @@ func (c Conversations) Delete(ctx context.Context, id string) error {
 	var inbox, outbox []uint64
 	_, err := c.write(ctx, id, func(x *index.Index, id string) error {
 		inbox, outbox = x.Positions(id)
-		if found := x.Conversation(id); len(inbox)+len(outbox) == 0 && found.Order == 0 && found.Timer == 0 {
+		if found := x.Conversation(id); len(inbox)+len(outbox) == 0 && found.Order == 0 && found.Timer == 0 && !x.Wrote(id) {
 			return cmp.Or(c.mistakenTeam(id), fmt.Errorf("there is no conversation with %s: %w", id, ErrNoMessage))
 		}
 		x.SetTimer(id, 0)
+		x.Disown(id)
 		x.Tidy(id)
 		return nil
 	})

@@ -1,10 +1,12 @@
 package endpoint_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/roster"
@@ -125,4 +127,30 @@ func TestTheTimeThatAPhoneWasOffCountsOnceItsResetClockIsPutRight(t *testing.T) 
 	n.Run(2 * minute)
 	to.Skew = 0
 	n.Await("the message to go", minute+sim.Soon, func() bool { return len(to.Endpoint.Inbox(0, 9)) == 0 })
+}
+
+func TestARosterFromTheFutureMakesNoDeviceForgetItsKeys(t *testing.T) {
+	const texts = 200
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	from.Unwatched, to.Unwatched = true, true
+	send := func(prefix string) {
+		n.On(from, func() {
+			for i := range texts {
+				from.Endpoint.Send(to.Identity.Name, []byte("Stock report"), fmt.Sprint(prefix, i), func(_ endpoint.Outgoing, err error) { n.Must(err) })
+			}
+		})
+		n.Await("the delivery", minute, func() bool { return from.Status().Undelivered == 0 })
+	}
+	send("old")
+	n.On(from, func() {
+		for pos := range uint64(texts) {
+			from.Endpoint.DeleteSent(pos+1, n.Must)
+		}
+	})
+	renewAhead(n, 365*day)
+	send("new")
+	send("old")
+	if got := len(to.Endpoint.Inbox(0, 3*texts)); got != 2*texts {
+		t.Errorf("%d repeats were sent again", got-2*texts)
+	}
 }

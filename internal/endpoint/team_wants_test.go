@@ -188,3 +188,16 @@ func TestAManagersNewPhoneTellsThoseWhomItLeavesOff(t *testing.T) {
 	w.set(w.manager, w.a)
 	w.Await("the farewells", spread, func() bool { return w.team(w.b).State == report.Removed && w.team(w.c).State == report.Removed })
 }
+
+func TestAManagerIsNoStrangerBecauseTheMailToHerHasGone(t *testing.T) {
+	w := startCrew(t)
+	w.On(w.outsider, func() {
+		w.outsider.Endpoint.Send(w.manager.Identity.Name, []byte("Ready"), "", func(_ endpoint.Outgoing, err error) { w.Must(err) })
+	})
+	w.Await("the delivery", minute, func() bool { return w.outsider.Status().Undelivered == 0 })
+	w.On(w.outsider, func() { w.outsider.Endpoint.DeleteSent(1, w.Must) }) // as its timer would
+	w.set(w.manager, w.outsider)
+	if state := w.team(w.outsider).State; state != report.Accepted {
+		t.Errorf("the team is %v", state)
+	}
+}

@@ -10,6 +10,7 @@
 | `wrong-ended-teams-use-up-the-room` | Ended teams counted, and the limit was the member's secret. | Only open teams count, and the manager refuses the one that would not fit. |
 | A saved removal was lost with the manager's phone. | Every list of an ended key was ignored. | That phone's own mail may still remove members. |
 | A manager's new phone told nobody whom it left off. | It never knew them. | A few members show it the former list. |
+| A manager became a stranger when the mail to her expired. | That the user had written went with the last message. | It stays until the conversation is deleted. |
 | `trust-second-key-unmarked` | A key met by its card counted as heard. | A message is marked if the last one had another key. |
 
 **Cost.** `team set` with no change sends the whole list. A restored device that reaches no member can't post until its user accepts the team again.

@@ -7,7 +7,7 @@ Covers `mail-expiry-takes-unfetched-file`, `mail-future-dated-renewal-erases-unr
 **Who found it.** Independent tests of the clients, of the device's folder and of wrong clocks.
 
 **How it showed.** A disappearing message went while its file was coming, and its sender saw `complete`. One roster dated two days
-ahead erased every unread message with less life left, and mail that came under it outlived its timer by as much. A relay whose
+ahead erased every unread message with less life left, and mail that came under it outlived its timer by as much. So did a change of the device's own clock. A relay whose
 clock was a month ahead for a minute purged the mail that it had set aside.
 
 **Cause.** A life began with the letter. Lives were measured on the clock that gates sending, which a roster's date pushes
@@ -17,7 +17,8 @@ forward on purpose. One ack stood for "fetched" and "given up". The purge truste
 - A life begins when no attachment is awaited, and nothing is erased while one is.
 - Lives have a clock of their own (`endpoint/expiry/clock.go`), which runs with the uptime.
 - A file that was given up before it had come is acknowledged as missed.
-- A relay purges only when its clock and its roster's date both say that the time is over.
+- A relay purges only when its clock and its roster's date both say that the time is over. A device forgets the ids that
+  keep a message from being sent or shown twice by the same two witnesses.
 
 **Cost.** One small write a minute while a device holds timed mail. A timed message whose file is put off stays until the user
 fetches or declines it. A sender can't tell a declined file from one that a restore lost: relays check the ack's signature, which

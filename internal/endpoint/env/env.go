@@ -3,9 +3,11 @@ package env
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/proof"
@@ -45,4 +47,10 @@ func (e *Env) Now() time.Duration { return e.Host.Now() }
 // After sets an alarm to run f after a wait, in place of whatever it was set to.
 func (e *Env) After(alarm *host.Alarm, wait time.Duration, f func()) {
 	alarm.Set(e.Host, e.Host.Now()+wait, f)
+}
+
+// PutTrace stores a trace. Old ones go only when the clock and the roster's date both say so, since either may be wrong.
+func (e *Env) PutTrace(key []byte, t rows.Trace, keep func(*rows.Trace) bool) {
+	passed := slices.MinFunc([]time.Time{e.Host.Clock().Wall, e.roster.Issued}, time.Time.Compare)
+	t.Put(e.Store, key, e.Keeper.Now(), passed, keep)
 }

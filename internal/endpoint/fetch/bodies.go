@@ -62,7 +62,7 @@ func (f *Fetcher) dropStaleBodies(from roster.Key) {
 		if w.isBody() && w.bodyFrom == from {
 			count++
 		}
-		if w.isBody() && (f.env.Keeper.Now().Sub(w.since) > timers.UnclaimedBody || w.bodyFrom == from && count >= mostBodies) {
+		if w.isBody() && (f.age(w) > timers.UnclaimedBody || w.bodyFrom == from && count >= mostBodies) {
 			f.BodyUsed(w.blob)
 		}
 	}

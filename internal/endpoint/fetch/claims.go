@@ -39,7 +39,7 @@ func (f *Fetcher) claimOn(l Letter, b wire.Blob) owedAck {
 // Counted takes the claims of a letter, after its message has held what it wants of the blobs.
 func (f *Fetcher) Counted(l Letter, blobs []wire.Blob) {
 	for _, b := range blobs {
-		rows.PutTrace(f.env.Store, rows.BlobKey(l.From, b), nil, f.env.Keeper.Now(), func(*rows.Trace) bool { return false })
+		f.env.PutTrace(rows.BlobKey(l.From, b), rows.Trace{}, nil)
 		f.owe(f.claimOn(l, b), b, nil)
 	}
 }

@@ -138,6 +138,9 @@ func (f *Fetcher) wantFor(b wire.Blob) *want {
 	return w
 }
 
+// age goes by the wall clock alone, since a roster's date may be ahead.
+func (f *Fetcher) age(w *want) time.Duration { return max(f.env.Host.Clock().Wall.Sub(w.since), 0) }
+
 func (f *Fetcher) save(w *want) { record.Put(f.env.Store, w.key(), w) }
 
 // Hold keeps, and if need be fetches, an attachment of the message at a position.
@@ -160,7 +163,7 @@ func (f *Fetcher) Release(b wire.Blob, pos uint64) {
 		if at := slices.Index(w.positions, pos); at >= 0 {
 			w.positions = slices.Delete(w.positions, at, at+1)
 		}
-		rows.PutTrace(f.env.Store, rows.GivenUpKey(b), nil, f.env.Keeper.Now(), func(*rows.Trace) bool { return false })
+		f.env.PutTrace(rows.GivenUpKey(b), rows.Trace{}, nil)
 		f.settle(w)
 	}
 	f.shelf.Release(b)
@@ -179,6 +182,7 @@ func (f *Fetcher) Awaits(b wire.Blob) bool {
 func (f *Fetcher) Urge(b wire.Blob) {
 	if w := f.wants[b]; w != nil {
 		w.urged = true
+		f.setLapsed(w, false)
 		f.save(w)
 		f.review(w)
 	}
@@ -300,7 +304,7 @@ func (f *Fetcher) lacking(b wire.Blob) {
 	if w == nil || w.isBody() {
 		return
 	}
-	if wait := w.since.Add(timers.LostAfter).Sub(f.env.Keeper.Now()); wait > 0 && !(w.inherited && f.hooks.Restored()) {
+	if wait := timers.LostAfter - f.age(w); wait > 0 && !(w.inherited && f.hooks.Restored()) {
 		w.lostLook.Set(f.env.Host, f.env.Now()+wait+time.Second, func() {
 			if f.wants[b] == w && w.wait == fetching {
 				f.review(w)
@@ -321,7 +325,7 @@ func (f *Fetcher) Describe(b wire.Blob, a *report.Attachment) {
 		a.State = report.Complete
 	case w == nil:
 		a.State, a.Reason = report.Lost, "this device's disk has damaged it: ask its sender for it again"
-	case w.wait == lost:
+	case w.lapsed:
 		a.State, a.Reason = report.Lost, waitReasons[lost]
 	default:
 		a.Reason = waitReasons[w.wait]

@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -49,14 +50,18 @@ func rankKey(rank uint64, id string) []byte {
 }
 
 func (x *Index) summary(id string) (s summary, found bool) {
-	found = record.Get(x.store, record.Key(rows.ConversationTable, id), &s)
-	return s, found
+	record.Get(x.store, record.Key(rows.ConversationTable, id), &s)
+	return s, s.rank != 0
 }
 
-// save moves a conversation to a rank. Rank 0 erases it.
+// save moves a conversation to a rank. Rank 0 erases it, all but that the user has written to a name.
 func (x *Index) save(id string, s summary, rank uint64) {
 	if rank != s.rank && s.rank != 0 {
 		x.store.Delete(rankKey(s.rank, id))
+	}
+	if _, isTeam := team.ParseID(id); rank == 0 && s.wrote && !isTeam {
+		record.Put(x.store, record.Key(rows.ConversationTable, id), &summary{wrote: true})
+		return
 	}
 	if rank == 0 {
 		x.store.Delete(record.Key(rows.ConversationTable, id))
@@ -114,6 +119,14 @@ func (x *Index) Raise(id string) {
 func (x *Index) Wrote(id string) bool {
 	s, _ := x.summary(id)
 	return s.wrote
+}
+
+// Disown makes Wrote false, for a conversation that the user deletes.
+func (x *Index) Disown(id string) {
+	if s, _ := x.summary(id); s.wrote {
+		s.wrote = false
+		x.save(id, s, s.rank)
+	}
 }
 
 // List returns the ids of the conversations below a rank, the newest first. It goes past limit only

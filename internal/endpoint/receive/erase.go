@@ -32,7 +32,7 @@ func (in *Inbox) isRepeat(from roster.Key, m *rows.Message) bool {
 	if m.Fields.Automatic() && readable(m) {
 		positions = nil // it takes none
 	}
-	rows.PutTrace(in.env.Store, key, positions, in.env.Keeper.Now(), func(*rows.Trace) bool { return false })
+	in.env.PutTrace(key, rows.Trace{Positions: positions}, nil)
 	return false
 }
 

@@ -50,15 +50,11 @@ func SendKey(key string) []byte { return traceKey(SendKeysTable, []byte(key)) }
 
 func dayOf(t time.Time) uint64 { return uint64(max(t.Unix(), 0) / (24 * 60 * 60)) }
 
-// PutTrace is Put for a trace with no note.
-func PutTrace(store host.Store, key []byte, positions []uint64, now time.Time, keep func(*Trace) bool) {
-	Trace{Positions: positions}.Put(store, key, now, keep)
-}
-
-// Put stores a trace as made now. One in so many also drops the old ones that follow it, unless keep says
-// otherwise. Keys are hashes, so that sweeps the whole table, four times as fast as it grows. A sweep
+// Put stores a trace as made now. One in so many also drops those that follow it and were old at a time that has
+// surely passed, unless keep says otherwise.
+// Keys are hashes, so that sweeps the whole table, four times as fast as it grows. A sweep
 // whose first few are all young ends there, which spares a burst of new traces most of the reading.
-func (t Trace) Put(store host.Store, key []byte, now time.Time, keep func(*Trace) bool) {
+func (t Trace) Put(store host.Store, key []byte, now, passed time.Time, keep func(*Trace) bool) {
 	const oneIn, few, sweep = 16, 10, 64
 	t.Day = dayOf(now)
 	record.Put(store, key, &t)
@@ -70,7 +66,7 @@ func (t Trace) Put(store host.Store, key []byte, now time.Time, keep func(*Trace
 	store.Scan(key[:1], key, func(key, value []byte) bool {
 		var t Trace
 		record.Read(value, &t)
-		if t.Day+traceDays < dayOf(now) && !keep(&t) {
+		if t.Day+traceDays < dayOf(passed) && (keep == nil || !keep(&t)) {
 			old = append(old, key)
 		}
 		looked++

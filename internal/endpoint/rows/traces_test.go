@@ -20,7 +20,8 @@ func TestTracesLevelOffAndOutlastHalfAYear(t *testing.T) {
 	for day := range days {
 		loop.Do(func() {
 			for i := range daily {
-				rows.PutTrace(store, keyOf(day, i), nil, time.Unix(0, 0).AddDate(50, 0, day), func(*rows.Trace) bool { return false })
+				now := time.Unix(0, 0).AddDate(50, 0, day)
+				rows.Trace{}.Put(store, keyOf(day, i), now, now, nil)
 				if day >= traceDays && store.Get(keyOf(day-traceDays, i)) == nil {
 					t.Errorf("on day %d a trace has gone early", day)
 				}

@@ -94,7 +94,7 @@ func (o *Outbox) remember(first *pending, to string, body []byte, terms report.T
 	}
 	for _, key := range keys {
 		trace := rows.Trace{Positions: []uint64{first.pos}, Note: wire.Marshal(nil, &use)}
-		trace.Put(o.env.Store, rows.SendKey(key), o.env.Keeper.Now(), func(old *rows.Trace) bool {
+		o.env.PutTrace(rows.SendKey(key), trace, func(old *rows.Trace) bool {
 			return o.env.Store.Get(sumKey(old.Positions[0])) != nil || o.index.HasPost(useOf(old).post)
 		})
 	}
