@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"time"
 )
 
 // CheckPosition returns ErrVoidPosition if going on from an inbox position could skip mail, as it
@@ -116,3 +117,24 @@ func (d *Device) follow(ctx context.Context, after uint64) iter.Seq2[Incoming, e
 
 // Gaps lists the places where mail is missing because the device was restored from a backup.
 func (d *Device) Gaps() ([]Gap, error) { return read(d, d.core.Gaps) }
+
+// Receiving reports whether mail, or an attachment, is on its way to the device. It asks a relay, so it takes
+// a round trip and the time of whatever is ahead on the link.
+func (d *Device) Receiving(ctx context.Context) (bool, error) {
+	watch, err := read(d, d.core.WatchArrivals)
+	look := time.NewTicker(20 * time.Millisecond)
+	defer look.Stop()
+	for err == nil {
+		var known, arriving bool
+		known, err = read(d, func() (known bool) { known, arriving = watch(); return known })
+		if known {
+			return arriving, err
+		}
+		select {
+		case <-look.C:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return false, err
+}

@@ -51,8 +51,8 @@ func (d *Device) SetNeighbours(addresses string) { d.device.SetNeighbours(string
 
 // SyncUntil is for the moments that the system gives an app in the background. It returns true
 // once relays have vouched for the device's roster, every poll that was due has been made, all the
-// mail that can be saved is, and none has come for two seconds. Otherwise it returns false at the
-// deadline. A message that has a reason to wait, such as an unknown name, does not hold it up.
+// mail that can be saved is, none has come for two seconds, and none is on its way. Otherwise it
+// returns false at the deadline. A message that has a reason to wait, such as an unknown name, does not hold it up.
 func (d *Device) SyncUntil(deadline int64) (bool, error) {
 	const lull = 2 * time.Second
 	ctx, cancel := until(deadline)
@@ -66,8 +66,10 @@ func (d *Device) SyncUntil(deadline int64) (bool, error) {
 			cancel()
 		}
 		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			// One letter can take a slow link longer than the lull.
+			receiving, _ := d.device.Receiving(ctx)
 			// Not every change of the outbox is a change of the status.
-			if now, stopped := d.device.Status(); stopped == nil && !d.caughtUp(now) {
+			if now, stopped := d.device.Status(); stopped == nil && (receiving || !d.caughtUp(now)) {
 				continue
 			}
 		}

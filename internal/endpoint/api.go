@@ -35,6 +35,16 @@ func (e *Endpoint) Cancel(pos uint64, done func(Outgoing, error)) { e.outbox.Can
 // Saving reports whether any message is not saved yet, and has no known reason to wait.
 func (e *Endpoint) Saving() bool { return e.outbox.Saving() }
 
+// WatchArrivals asks whether mail is on its way. The result says whether that is known yet, and whether some
+// has come since or is still being fetched.
+func (e *Endpoint) WatchArrivals() func() (known, arriving bool) {
+	answered, last := e.links.AskLead(), e.inbox.Taken()
+	return func() (bool, bool) {
+		arriving := e.inbox.Taken() != last || e.inbox.Blobs().Downloads().Busy()
+		return arriving || answered(), arriving
+	}
+}
+
 // SentUnder reports whether a send to a name, alone or in a list, would store nothing because its key has been used.
 func (e *Endpoint) SentUnder(key, to string, listed bool) bool {
 	return e.outbox.SentUnder(key, to, listed)

@@ -49,7 +49,7 @@ func (seg *inSegment) excusesNotice(p *links.Path) (first bool) {
 	return first
 }
 
-// askAgain goes with each Want. The segment may be nil.
+// askAgain goes with each Want, and each letter that is counted. The segment may be nil.
 func (seg *inSegment) askAgain(p *links.Path) {
 	if seg != nil {
 		delete(seg.told, p)

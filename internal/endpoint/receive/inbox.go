@@ -67,6 +67,7 @@ type Inbox struct {
 
 	droppedUntold bool   // a letter was dropped while the disk took no writes, and no relay knows
 	repeatBytes   uint64 // that relays spent on offering mail again
+	taken         uint64 // letters, in this run
 }
 
 // New opens the inbox.

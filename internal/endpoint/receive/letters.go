@@ -56,6 +56,8 @@ func (in *Inbox) takeLetter(p *links.Path, f *wire.Deliver, content proof.Conten
 	}
 	in.takePart(seg, f.Seq, &l, m)
 	in.count(seg, f.Seq)
+	in.taken++
+	seg.askAgain(p) // the ack has the relay push again what was dropped behind this letter
 	in.blobs.counted(seg, f.Seq, l.Fields)
 	in.oweAck(p, seg)
 	in.links.Pushed(p, len(f.Body) <= pace.SmallSealed)
@@ -153,3 +155,6 @@ func (in *Inbox) evenUnopened(seg *inSegment, id wire.SegmentID) *inSegment {
 	}
 	return seg
 }
+
+// Taken counts the letters that this run has taken, whether or not they are on disk.
+func (in *Inbox) Taken() uint64 { return in.taken }

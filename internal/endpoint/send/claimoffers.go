@@ -50,12 +50,13 @@ func (x *Claimer) review(c *claim) {
 }
 
 func (x *Claimer) enqueue(c *claim) {
+	poll := c.secure && !c.holdsUpSaving()
 	switch {
-	case c.queued || !c.started || c.acked:
-	case c.secure && !c.holdsUpSaving():
-		c.queued, x.polls = true, append(x.polls, c)
+	case c.queued && (poll || !c.polling) || !c.started || c.acked:
+	case poll:
+		c.queued, c.polling, x.polls = true, true, append(x.polls, c)
 	default:
-		c.queued, x.retries = true, append(x.retries, c)
+		c.queued, c.polling, x.retries = true, false, append(x.retries, c)
 	}
 }
 
@@ -179,6 +180,8 @@ func (x *Claimer) followRoster(old *roster.Roster) {
 		}
 		if moved {
 			c.since = x.env.Now()
+		}
+		if moved && trues(c.vouched) < 2 {
 			c.doubt()
 		}
 		return moved || !c.secure

@@ -57,6 +57,7 @@ type claim struct {
 
 	// doubted marks a large body that is saved, but whose receipts are from before a start or a change of owners.
 	doubted bool
+	urged   bool // it is doubted, and has been put ahead of the polls
 
 	// current marks one whose receipts were counted in this run, from its present owners.
 	current bool
@@ -72,6 +73,7 @@ type offering struct {
 	terms   *wire.Claim // nil until it can be offered
 	started bool
 	queued  bool
+	polling bool // it is queued among the polls
 	alarm   host.Alarm
 	reason  string
 
@@ -98,7 +100,7 @@ func (c *claim) state() report.State {
 	return report.Queued
 }
 
-func (c *claim) doubt() { c.doubted = c.saved && c.enclosure.body == c }
+func (c *claim) doubt() { c.doubted, c.urged = c.saved && c.enclosure.body == c, false }
 
 // holdsUpSaving reports whether later letters have their receipts, and wait for the owners to vouch for
 // this body again. Its recipient could take none of them if the body were lost with its former owners.
@@ -211,15 +213,23 @@ func (x *Claimer) start(e *enclosure) {
 	}
 }
 
-// savable is the last of a stream's letters that may be called saved. It asks about a body that is in the way.
+// savable is the last of a stream's letters that may be called saved. It asks at once about all the bodies
+// that are in the way, since new mail must not wait for the polls' share of the link.
 func (x *Claimer) savable(s *stream) uint64 {
+	last := s.confirmed()
 	for _, e := range s.enclosures {
-		if e.body != nil && e.body.holdsUpSaving() {
-			x.review(e.body)
-			return e.last
+		c := e.body
+		if c == nil || !c.holdsUpSaving() {
+			continue
+		}
+		last = min(last, e.last)
+		if !c.urged {
+			c.urged, c.tries, c.since = true, 0, x.env.Now()
+			x.enqueue(c)
+			x.nextFlush.NoLater(x.env.Host, x.env.Now(), x.flush)
 		}
 	}
-	return s.confirmed()
+	return last
 }
 
 // stageEarly uploads the blobs of a message whose letter may not leave yet.

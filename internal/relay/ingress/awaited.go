@@ -1,36 +1,43 @@
 package ingress
 
-import "slices"
+import (
+	"hash/crc32"
+	"slices"
+
+	"tideline.example/driftwood/internal/platform/recent"
+)
 
 // A device that is told that a name has no device asks again only hours later. So the relay remembers
 // the question for as long as the session lasts, and answers it again when the name's card changes.
+// Each session has its own list, so that no device's questions push out another's.
 
-const (
-	mostAwaitedNames = 1 << 15 // at least; past it the oldest are forgotten
-	mostAwaitedEach  = 4096    // by one session
-)
+// mostAwaited is more than the longest list of recipients. Past it a session's oldest names are forgotten.
+const mostAwaited = 1 << 16
+
+// awaitedName is short, since two names that share one cost only a needless answer.
+func awaitedName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
 
 // await remembers a session's look-up of a name that has no device.
 func (s *session) await(name string) {
-	tickets, _ := s.in.awaited.Get(name)
-	if s.awaits == mostAwaitedEach || slices.Contains(tickets, s.ticket) {
-		return
+	if s.awaited == nil {
+		s.awaited = recent.New[uint32, struct{}](mostAwaited)
+		s.in.awaiting = append(s.in.awaiting, s)
 	}
-	s.awaits++
-	tickets = slices.DeleteFunc(tickets, func(ticket uint64) bool { return s.in.mesh.ByTicket(ticket) == nil })
-	s.in.awaited.Put(name, append(tickets, s.ticket))
+	s.awaited.Put(awaitedName(name), struct{}{})
+}
+
+func (s *session) stopAwaiting() {
+	if s.awaited != nil {
+		s.awaited, s.in.awaiting = nil, slices.DeleteFunc(slices.Clone(s.in.awaiting), func(other *session) bool { return other == s })
+	}
 }
 
 // answerAwaited follows a change to a name's card. The question stays open, since a relay that is
 // catching up may learn of a revoked card before it learns of the revocation.
 func (in *Ingress) answerAwaited(name string) {
-	tickets, ok := in.awaited.Get(name)
-	if !ok || in.cards.View(name).Holder == nil {
-		return
-	}
-	for _, ticket := range tickets {
-		if c := in.mesh.ByTicket(ticket); c != nil && sessionOn(c) != nil {
-			c.Send(in.cards.Answer(name))
+	for _, s := range in.awaiting {
+		if _, asked := s.awaited.Get(awaitedName(name)); asked && in.cards.View(name).Holder != nil {
+			s.contact.Send(in.cards.Answer(name))
 		}
 	}
 }

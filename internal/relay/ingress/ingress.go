@@ -50,9 +50,9 @@ type Ingress struct {
 	ready  func() bool
 	serves func(string, *mesh.Contact)
 
-	sessions      map[string]*session           // by sessionKey
-	extraSessions int                           // those that are not in their name's first place
-	awaited       *recent.Map[string, []uint64] // tickets, by the name that they looked up
+	sessions      map[string]*session // by sessionKey
+	extraSessions int                 // those that are not in their name's first place
+	awaiting      []*session          // that have looked up a name with no device
 	claimAcks     *recent.Map[passedAck, time.Duration]
 	gathering     *recent.Map[gatherKey, *gather]
 	shown         *recent.Map[showing, time.Duration] // when
@@ -66,7 +66,6 @@ func New(c Config) *Ingress {
 		node: c.Node, mesh: c.Mesh, gate: c.Gate, cards: c.Cards, owner: c.Owner, feeds: c.Feeds, ready: c.Ready, serves: c.Serves,
 		mail: c.Mail, stamps: c.Stamps, roll: c.Roll,
 		sessions:  make(map[string]*session),
-		awaited:   recent.New[string, []uint64](mostAwaitedNames),
 		claimAcks: recent.New[passedAck, time.Duration](rememberedClaimAcks),
 		gathering: recent.New[gatherKey, *gather](rememberedRequests),
 		shown:     recent.New[showing, time.Duration](rememberedRequests),

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -28,8 +29,8 @@ type session struct {
 	rolling               // see roll.go
 	heardAt   time.Duration
 	heartbeat host.Alarm
-	beatAt    time.Duration // from which it counts
-	awaits    int           // names, see await
+	beatAt    time.Duration                 // from which it counts
+	awaited   *recent.Map[uint32, struct{}] // see awaited.go
 	credits   map[*mesh.Peer]credit
 	prefer    *wire.Prefer  // nil until the device asks for its mail
 	feed      *deliver.Feed // nil unless this relay serves its mailbox
@@ -188,6 +189,7 @@ func (s *session) End() {
 	s.heartbeat.Stop()
 	s.saveSighting()
 	s.sender.Leave()
+	s.stopAwaiting()
 	s.stopFeed()
 	s.in.unseat(s)
 	s.in.mesh.SetSession(s.contact, nil)
