@@ -260,7 +260,10 @@ func (e *Endpoint) Closed(link host.Link, err error) {
 // Received implements host.Machine.
 func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	p := e.links.Find(link)
-	if e.env.Keeper.Handle(link, frame) || p == nil {
+	if ofRoster := e.env.Keeper.Handle(link, frame); p == nil {
+		return
+	} else if ofRoster {
+		e.links.HeardOfRoster(p, frame)
 		return
 	}
 	e.links.Heard(p)

@@ -130,3 +130,26 @@ func TestTwoHomeRelaysWhoseClocksArePutRightLeaveNoExpiryBehind(t *testing.T) {
 	n.Await("the device to send again", minute, func() bool { return d.Status().CanSend })
 	n.AwaitSaved(minute, d.Send(to, 100))
 }
+
+// P4: the roster was long on its way, so the floor is far behind. The device saw the expiry by a right clock.
+func TestAnotherCellAndAClockTurnedBackUndoNoTrueExpiry(t *testing.T) {
+	n, d, other := sim.Script(t, sim.Config{Cells: 2, Life: 20 * minute})
+	n.Renew()
+	n.Run(10 * minute)
+	n.Publish()
+	n.Run(12 * minute)
+	d.Skew = -9 * minute
+	for _, r := range other.Home() {
+		r.Skew = -9 * minute
+	}
+	n.Never("the device could send again", 3*minute, func() bool { return d.Status().CanSend })
+}
+
+func TestAJumpThatStopsShortOfTheExpiryIsTakenBack(t *testing.T) {
+	n, d, to := sim.Script(t, sim.Config{Cells: 2, Life: 60 * minute})
+	d.Skew = 55 * minute
+	n.Run(2 * minute)
+	d.Skew = 0
+	n.Run(6 * minute)
+	n.AwaitSaved(sim.Soon, d.Send(to, 100))
+}

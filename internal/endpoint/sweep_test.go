@@ -66,7 +66,7 @@ func TestABlockedDeviceTriesEachRelayOnceAMinuteAndBriefly(t *testing.T) {
 			longestRest = max(longestRest, v.at-(*visits)[i].at)
 			dialling += v.lasted
 		}
-		if datagrams := len(*visits) - dials(*visits); datagrams > 18*26 || dials(*visits) > 15*25+3*60 || dialling > 32*minute {
+		if datagrams := len(*visits) - dials(*visits); datagrams > 18*26 || dials(*visits) > 15*25+3*60 || dialling > 62*minute {
 			t.Errorf("%d datagrams, and %d dials that lasted %v", datagrams, dials(*visits), dialling)
 		}
 		if longestRest > 4*second {

@@ -46,11 +46,12 @@ type pipe struct {
 	unread  []byte
 }
 
-func (p *pipe) Peer() roster.Key { return p.peer }
-func (p *pipe) Backlog() int     { return 0 }
-func (p *pipe) BytesRead() int64 { return 0 }
-func (p *pipe) Allow(host.Class) {}
-func (p *pipe) Close()           {}
+func (p *pipe) Peer() roster.Key    { return p.peer }
+func (p *pipe) Backlog() int        { return 0 }
+func (p *pipe) BytesRead() int64    { return 0 }
+func (p *pipe) BytesArrived() int64 { return 0 }
+func (p *pipe) Allow(host.Class)    {}
+func (p *pipe) Close()              {}
 
 func (p *pipe) Send(f wire.Frame) { p.far.expect(); p.far.unread = wire.Append(p.far.unread, f) }
 

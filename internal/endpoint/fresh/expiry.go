@@ -44,8 +44,12 @@ func (m *Monitor) judgeExpiry(q *question) {
 	atHome, callsExpired := q.Cell == m.env.Home().Name, bits.OnesCount8(q.expired) >= 2
 	switch {
 	case q.callsCurrent() && (m.proved() || m.mirrorStandsIn()):
-		m.env.Keeper.Heard(m.env.Now() - q.at)
+		m.env.Keeper.Heard(m.env.Now()-q.at, atHome)
 		m.takeCurrent(q)
+		if !atHome && !q.referred && !m.env.Keeper.Gate().Accept {
+			q.referred = true
+			m.askHomeTheTime(q.path)
+		}
 	case q.callsCurrent():
 		m.env.Keeper.HeardOfExpiry(false)
 		m.takeCurrent(q)

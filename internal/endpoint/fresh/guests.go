@@ -40,7 +40,7 @@ func (g *guests) review() {
 	chance := 4*time.Second + timers.SweepYield + 4*g.links.Budget().RetryTimeout() + linkTime(g.links, 4*handshakeBytes)
 	var done []*links.Path
 	for _, t := range g.sweep.targets {
-		if t.guest != nil && g.judge(t, t.guest.Since()+chance) {
+		if t.guest != nil && g.judge(t, g.chanceEnds(t.guest, chance)) {
 			t.guest = nil
 		}
 	}
@@ -49,13 +49,21 @@ func (g *guests) review() {
 		visiting := t != nil && t.guest == p && t.asks > 0
 		switch {
 		case p == keep:
-		case g.env.Now() >= p.Since()+chance || !wanted && !visiting:
+		case g.env.Now() >= g.chanceEnds(p, chance) || !wanted && !visiting:
 			done = append(done, p)
 		default:
-			g.sweep.wakeAt(p.Since() + chance)
+			g.sweep.wakeAt(g.chanceEnds(p, chance))
 		}
 	}
 	g.links.Close(done...)
+}
+
+// chanceEnds leaves a guest that has not connected to the host, which alone knows of proxies and other addresses.
+func (g *guests) chanceEnds(p *links.Path, chance time.Duration) time.Duration {
+	if p.Dialling() {
+		return g.env.Now() + chance
+	}
+	return p.MovedAt() + chance
 }
 
 // judge reports whether the visit to a target is over: its guest link has closed, has shown that the relay

@@ -35,6 +35,7 @@ type rig struct {
 	claims           []byte                // what datagrams are told that the device lacks
 	ahead            uint64                // of the device's roster, the proofs' version
 	revoked          bool
+	proxied          bool // so no dial has a limit
 
 	dials, datagrams int // that have been taken up
 	read             map[*envtest.Link]int
@@ -138,6 +139,13 @@ func (r *rig) handshakeTrip() time.Duration {
 }
 
 func (r *rig) takeDial(l *envtest.Link) {
+	if l.Limit != 0 && !r.proxied {
+		r.Host.After(l.Limit, func() {
+			if p := r.set.Find(l); p != nil && p.Dialling() {
+				r.set.Fail(p)
+			}
+		})
+	}
 	var beat func(*links.Path)
 	beat = func(*links.Path) { r.reply(l, 20*second, beat) }
 	r.after(l, r.trip, func(*links.Path) {

@@ -377,13 +377,6 @@ func (s *sweep) dial(t *target) {
 		yield = timers.SweepYield
 	}
 	t.guest = s.links.DialGuest(*t.relay, yield)
-	switch {
-	case t.guest == nil || t.asks == 0 && !s.links.Budget().Thin():
-	case t.dials == 0:
-		s.links.LimitDial(t.guest, 0)
-	default:
-		s.links.LimitDial(t.guest, t.dials+int(t.lot%64))
-	}
 	t.dialledAt, s.dialledAt = s.env.Now(), s.env.Now()
 	if t.asks > 0 {
 		t.dials++

@@ -109,7 +109,7 @@ func TestARevokedDeviceSeldomDialsASilentRelay(t *testing.T) {
 	r.Expect(dials <= 3, "%d dials", dials)
 }
 
-func TestARelaysFirstDialIsPatientAndItsLaterOnesAreBriefAndYield(t *testing.T) {
+func TestEachDialOutlastsLostPacketsAndTheLaterOnesYield(t *testing.T) {
 	r, began := hidden(t, 2, quick)
 	r.answers, r.accepts = none, only(r.home()...)
 	for _, t := range r.sweep.targets {
@@ -127,15 +127,15 @@ func TestARelaysFirstDialIsPatientAndItsLaterOnesAreBriefAndYield(t *testing.T) 
 		return first, r.Now() - first.At
 	}
 	dial, life := lasts()
-	r.Expect(life > 2*second && life < 3*second && dial.Yield == 0, "the first lasted %v", life)
+	r.Expect(life > 4*second && life < 5*second && dial.Yield == 0, "the first lasted %v", life)
 	r.run(began + 50*second - r.Now())
 	dial, life = lasts()
-	r.Expect(life < second && dial.Yield > 0, "the second lasted %v", life)
+	r.Expect(life > 4*second && life < 5*second && dial.Yield > 0, "the second lasted %v", life)
 }
 
 func TestADialForAWayInIsLeftTimeForASlowProxy(t *testing.T) {
 	r := settled(t, 4, quick)
-	r.proves, r.accepts = none, only(r.home()...)
+	r.proves, r.accepts, r.proxied = none, only(r.home()...), true
 	began := r.Now()
 	for len(r.guestDials(began)) == 0 {
 		r.run(10 * milli)

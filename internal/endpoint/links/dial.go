@@ -71,6 +71,12 @@ func (l *Set) hasPathTo(relay roster.Relay) bool {
 func (l *Set) dial(relay roster.Relay, s *seat, via *Path, yield time.Duration) *Path {
 	p := &Path{set: l, relay: relay, seat: s, since: l.env.Now()}
 	route := host.Route{Key: relay.Key, Addresses: relay.Addresses, Yield: yield}
+	if s != nil && via == nil {
+		route.Limit = l.limitIfBlocked(s)
+	} else if s == nil {
+		route.Limit = l.dialLimit()
+	}
+	p.brief = route.Limit != 0
 	route.Connected = func(proceed func()) { l.connected(p, proceed) }
 	route.Queued = func(span time.Duration) { p.queued = span }
 	if via != nil {
@@ -115,7 +121,6 @@ func (l *Set) Tend() {
 		}
 		if due(&s.direct, max(s.spareUntil, l.banEnd(s), turn, l.connectingUntil())) {
 			s.direct.path = l.dial(s.relay, s, nil, 0)
-			l.limitIfBlocked(s)
 		}
 		if p := s.tunnel.path; p != nil && !p.Opened() && !slices.ContainsFunc(carriers, func(c *Path) bool { return c.relay.Key == p.via }) {
 			l.Close(p) // its carrier is out of reach, and the dial would take a minute to fail

@@ -17,10 +17,15 @@ func (l *Set) connected(p *Path, proceed func()) {
 		return
 	}
 	trip, wasThin := l.env.Now()-p.since, l.budget.Thin()
-	l.gauge.observeTrip(p, trip)
 	if p.AtHome() && p.direct() {
 		p.seat.connectTime = trip
 	}
+	// A dial that a later one has overtaken has lost a packet or sat out a break, and says nothing of the link.
+	if p.since >= l.newest.dialledAt {
+		l.newest.dialledAt, l.newest.trip = p.since, trip
+	}
+	trip = l.newest.trip
+	l.gauge.observeTrip(p, trip)
 	p.state, p.proceed = waiting, proceed
 	if !wasThin && l.budget.Thin() && trip > time.Second && !l.Connected() {
 		defer l.timeAfresh()

@@ -48,6 +48,8 @@ type Set struct {
 	preferences *preferences
 	overload    *Overload
 
+	newest struct{ dialledAt, trip time.Duration } // of the dials that have connected
+
 	lateAt          time.Duration // when a relay last spoke after its heartbeat was due
 	proofAskedAt    time.Duration // for the last good proof, or when the device started
 	replacedAt      time.Duration // when a silent path was last replaced
@@ -124,7 +126,7 @@ func (l *Set) Opened(p *Path) {
 		return
 	}
 	// The link works, so the paths that are silent are dead.
-	replaced := slices.DeleteFunc(slices.Clone(l.ranked), func(other *Path) bool { return !other.overdue })
+	replaced := slices.DeleteFunc(slices.Clone(l.ranked), func(other *Path) bool { return !other.overdue || other.receivingUntil() > l.env.Now() })
 	if p.AtHome() && p.direct() {
 		replaced = append(replaced, p.seat.tunnel.path)
 	}
@@ -195,6 +197,7 @@ func (l *Set) Close(doomed ...*Path) {
 		p.overtaken.Stop()
 		p.overrun.Stop()
 		p.heartbeat.Stop()
+		p.looking.Stop()
 		l.turns.end(p)
 		l.env.Keeper.Forget(p.link)
 		delete(l.byLink, p.link)

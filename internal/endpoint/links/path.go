@@ -21,7 +21,7 @@ type Path struct {
 	refused bool          // the relay turned down the device's card
 	patient bool          // the relay may put its dial off
 	queued  time.Duration // how long the relay says that its handshake stood in line
-	brief   bool          // see LimitDial
+	brief   bool          // see dialLimit
 	closed  bool          // its state then stays as it was
 	since   time.Duration // when it was dialled, then when its handshake began, then when it opened
 	proceed func()        // begins the handshake
@@ -38,6 +38,7 @@ type Path struct {
 	slowUntil time.Duration // it has said that it is overloaded
 
 	standing
+	transfer
 	grant
 	prefer *wire.Prefer // as last sent
 	clock  clock
@@ -86,6 +87,14 @@ func (p *Path) Closed() bool { return p.closed }
 
 // Since is when the path opened, or until then when it was dialled or began its handshake.
 func (p *Path) Since() time.Duration { return p.since }
+
+// MovedAt is when the path last came a step further: it connected, began or ended its handshake, or brought part of a roster.
+func (p *Path) MovedAt() time.Duration {
+	if p.state == waiting {
+		return p.timedAt
+	}
+	return max(p.since, p.receivingUntil())
+}
 
 // A seat is a relay of the home cell.
 type seat struct {

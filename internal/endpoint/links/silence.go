@@ -65,7 +65,7 @@ func (p *Path) closeIfAllSilent() {
 			heardAt = max(heardAt, other.heardAt)
 		}
 	}
-	if due := heardAt + timers.DeadLink; due > l.env.Now() {
+	if due := max(heardAt+timers.DeadLink, p.receivingUntil()); due > l.env.Now() {
 		p.heartbeat.Set(l.env.Host, due, p.closeIfAllSilent)
 	} else {
 		l.Fail(p)
@@ -88,7 +88,7 @@ func (p *Path) slowAnswer() time.Duration {
 // Alive reports whether any open path has been heard within a heartbeat.
 func (l *Set) Alive() bool {
 	return slices.ContainsFunc(l.ranked, func(p *Path) bool {
-		return l.env.Now() < max(p.heardAt, p.since)+wire.Heartbeat+timers.PromptAnswer
+		return l.env.Now() < max(p.heardAt, p.since, p.flowedAt)+wire.Heartbeat+timers.PromptAnswer
 	})
 }
 
@@ -132,6 +132,8 @@ func (p *Path) unanswered(asked, usual time.Duration, excused bool) {
 		}
 	}
 	switch {
+	case p.receivingUntil() > now:
+		p.silence.Set(l.env.Host, p.receivingUntil(), func() { p.unanswered(asked, usual, excused) })
 	case excuse > 0 && !excused:
 		l.env.After(&p.silence, excuse+l.budget.RetryTimeout(), func() { p.unanswered(asked, usual, true) })
 	case heard || now > l.replacedAt+timers.SlowAnswer:

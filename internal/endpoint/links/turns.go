@@ -16,18 +16,21 @@ type turns struct {
 	ranked    *ranking
 	homeHolds func(version uint64) bool // see Set.HomeHolds
 
-	waiting  []*Path // that are connected, the oldest first
-	latest   *Path   // to have had its turn
-	nextTurn host.Alarm
+	waiting   []*Path // that are connected, the oldest first
+	latest    *Path   // to have had its turn
+	nextTurn  host.Alarm
+	heldUntil time.Duration // for a roster that is on its way
 }
 
 // at is when the next handshake with a home relay, or with a guest, may begin.
 func (t *turns) at(atHome bool) time.Duration {
 	if atHome {
-		return t.budget.HomeTurn(t.ranked.connected(), t.homeHolds(t.env.Keeper.Bundle().Rank()+1))
+		return max(t.heldUntil, t.budget.HomeTurn(t.ranked.connected(), t.homeHolds(t.env.Keeper.Bundle().Rank()+1)))
 	}
-	return t.budget.GuestTurn()
+	return max(t.heldUntil, t.budget.GuestTurn())
 }
+
+func (t *turns) holdUntil(at time.Duration) { t.heldUntil = max(t.heldUntil, at) }
 
 func (t *turns) guestWait() time.Duration {
 	return max(t.at(false)-t.env.Now(), 0) + time.Duration(len(t.waiting))*t.budget.TurnLength()

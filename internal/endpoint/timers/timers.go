@@ -132,10 +132,14 @@ const (
 
 	SweepYield = 2 * time.Second // see host.Route.Yield
 
-	// A dial that has failed before ends just short of the kernel's next repeat of its first packet.
-	BeforeRepeat = 50 * time.Millisecond
-	LaterDial    = 3*time.Second - BeforeRepeat // on the slowest link
-	RadioWake    = 300 * time.Millisecond       // is added to a known round trip
+	// A dial that will be made again ends just short of the kernel's next repeat of its first packet.
+	LaterDial = 2950 * time.Millisecond // on a link that is or may be thin
+	LossyDial = 4950 * time.Millisecond // on others, where five tries outlast a loss of one packet in ten
+
+	// A roster that is on its way is looked at every TransferLook, for up to LongestTransfer.
+	TransferLook, LongestTransfer = time.Second, 5 * time.Minute
+	// LongestHoldUp is how long it keeps other handshakes waiting. If it is false, P3 needs the rest of the minute.
+	LongestHoldUp = 20 * time.Second
 
 	// RosterDue is P3's minute, less a margin. A mirror is polled in time to fetch a roster by then.
 	RosterDue       = 57 * time.Second

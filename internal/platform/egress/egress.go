@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A DialFunc opens a connection, as net.Dialer.DialContext does.
@@ -67,7 +68,17 @@ type Greeting[T io.Closer] func(ctx context.Context, conn net.Conn, address stri
 // Connect returns the first connection, to any of a peer's addresses, on which greet succeeds.
 // Greet must check who answers, because the place where it succeeds is tried first from then on.
 func Connect[T io.Closer](ctx context.Context, d *Dialer, addresses []string, greet Greeting[T]) (T, error) {
-	won, err := race(ctx, d, d.targets(addresses), greet)
+	return ConnectWithin(ctx, d, addresses, 0, greet)
+}
+
+// ConnectWithin is Connect with a limit, unless that is zero, on how long the system repeats its first packet to
+// any one IP address. A proxy, a name server and the other addresses' turns take none of that time.
+func ConnectWithin[T io.Closer](ctx context.Context, d *Dialer, addresses []string, limit time.Duration, greet Greeting[T]) (T, error) {
+	targets := d.targets(addresses)
+	for i := range targets {
+		targets[i].limit = limit
+	}
+	won, err := race(ctx, d, targets, greet)
 	if err == nil {
 		d.book.found(won.target)
 	}

@@ -35,7 +35,8 @@ type target struct {
 	address string // as the caller gave it
 	ip      netip.AddrPort
 	proxy   *url.URL
-	err     error // why it can't be tried
+	err     error         // why it can't be tried
+	limit   time.Duration // see ConnectWithin
 
 	// For a try beside one that hangs: the end of that one's wait, and whether it was for the handshake.
 	beside context.Context
@@ -141,6 +142,9 @@ func (c *contest[T]) run(ctx context.Context, t target) {
 		o.err = t.err
 	case t.proxy == nil && !t.ip.IsValid() && c.dialer.config.Dial == nil:
 		o.found, o.err = c.dialer.resolve(ctx, t.address)
+		for i := range o.found {
+			o.found[i].limit = t.limit
+		}
 	default:
 		o.value, o.err = c.try(ctx, t)
 		o.won = o.err == nil
@@ -257,7 +261,7 @@ func (d *Dialer) open(ctx context.Context, t target) (net.Conn, error) {
 	}
 	d.routes.note(t.ip)
 	// The protocols have their own keep-alives, and TCP's would wake a phone's radio.
-	system := net.Dialer{KeepAlive: -1, Control: limitSegments(d.segmentSize(t))}
+	system := net.Dialer{KeepAlive: -1, Timeout: t.limit, Control: limitSegments(d.segmentSize(t))}
 	return system.DialContext(ctx, "tcp", t.ip.String())
 }
 

@@ -122,3 +122,17 @@ func TestAPeerOrAProxyThatHungIsTriedAfreshEveryHalfMinute(t *testing.T) {
 		})
 	}
 }
+
+func TestALimitOnConnectingLeavesASlowProxyItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := func(conn net.Conn) {
+			http.ReadRequest(bufio.NewReader(conn))
+			time.Sleep(9 * time.Second)
+			io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n")
+			says("relay")(conn)
+		}
+		d := New(Config{Proxy: "http://proxy.test", Dial: pipes(func() func(net.Conn) { return slow })})
+		_, err := ConnectWithin(t.Context(), d, []string{"relay.test:443"}, time.Second, expectRelay)
+		must(t, err)
+	})
+}

@@ -161,7 +161,7 @@ func (d *dialer) connect(ctx context.Context, route host.Route, stats *counters,
 		}
 		return c.greet(ctx, newSocket(conn, stats, new(account)), namedAddress(route.Addresses))
 	}
-	return egress.Connect(ctx, d.out, route.Addresses, func(ctx context.Context, conn net.Conn, address string) (session, error) {
+	return egress.ConnectWithin(ctx, d.out, route.Addresses, route.Limit, func(ctx context.Context, conn net.Conn, address string) (session, error) {
 		if hooks.connected != nil && !hooks.connected(ctx) || !d.yield(ctx, route.Yield) {
 			return session{}, errors.Join(ctx.Err(), conn.Close())
 		}

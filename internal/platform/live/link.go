@@ -87,6 +87,14 @@ func (l *link) Backlog() int {
 
 func (l *link) BytesRead() int64 { return l.decoder.read.Load() }
 
+func (l *link) BytesArrived() int64 {
+	outermost := l.socket
+	for outermost.carrier != nil {
+		outermost = outermost.carrier
+	}
+	return outermost.arrived.Load()
+}
+
 func (l *link) Allow(class host.Class) {
 	if l.ended {
 		return

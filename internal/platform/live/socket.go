@@ -64,6 +64,7 @@ type socket struct {
 
 	// As elapsed.
 	heardAt atomic.Int64 // when bytes last came
+	arrived atomic.Int64 // how many have
 	askedAt atomic.Int64 // of the first write since bytes last came, or 0
 
 	// The reader's.
@@ -140,6 +141,7 @@ func (s *socket) heard(n int, err error) {
 		return
 	}
 	s.stats.received.Add(uint64(n))
+	s.arrived.Add(int64(n))
 	s.askedAt.Store(0)
 	s.heardAt.Store(int64(elapsed()))
 }

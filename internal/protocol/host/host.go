@@ -81,11 +81,15 @@ type Timer interface {
 // A Route says whom to dial.
 type Route struct {
 	Key       roster.Key // the key that the peer must prove; zero accepts any, and shows it a throwaway
-	Addresses []string   // raced; unused with Via
+	Addresses []string   // raced; with Via they only name the peer, for a reverse proxy
 
 	// Yield marks one of many dials of which one may be enough. When it connects, others that do so
 	// within this time wait out the rest of it before they cost anyone a handshake.
 	Yield time.Duration
+
+	// Limit, if set, gives up an address that has not accepted the connection in this time. It marks a dial that
+	// will be made again. The time of a proxy, a name server or the other addresses does not count.
+	Limit time.Duration
 
 	// PutOff, if set, marks a dial that can wait, which a busy relay may turn away. It then runs on the
 	// loop before Closed, with the time until the relay expects room. With Via, only the carrier may.
@@ -115,6 +119,8 @@ type Link interface {
 	Backlog() int
 	// BytesRead is how many bytes have come so far, those of frames that were skipped included.
 	BytesRead() int64
+	// BytesArrived also counts those that can't be decrypted yet, so it grows while a long frame is on its way.
+	BytesArrived() int64
 	// Allow sets what the peer may cost. An accepted link starts as a Stranger, and a
 	// dialled one as a Relay.
 	Allow(Class)

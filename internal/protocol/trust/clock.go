@@ -99,10 +99,13 @@ func (c *clock) expired(r *roster.Roster) bool {
 
 // takeBackGlitch undoes an expiry that only a wrong clock caused, here or at the home relays, once relays call
 // the roster current. They must have been asked well after that expiry. Otherwise a delayed answer and a clock
-// that was turned back could undo a true one.
-func (c *clock) takeBackGlitch(r *roster.Roster, wall time.Time, age time.Duration) {
+// that was turned back could undo a true one. Another cell can undo only a jump past the expiry.
+func (c *clock) takeBackGlitch(r *roster.Roster, wall time.Time, age time.Duration, atHome bool) {
+	if !atHome && c.beforeJump.IsZero() {
+		return
+	}
 	askedAfterExpiry := func(t time.Time) bool { return t.Add(-age - slack).After(r.Expires) }
-	if askedAfterExpiry(c.told) {
+	if atHome && askedAfterExpiry(c.told) {
 		c.told, c.rebooted = time.Time{}, true
 	}
 	// The floor is behind the true time by however long the roster took to arrive. A wall clock that is well

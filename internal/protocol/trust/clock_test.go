@@ -123,7 +123,7 @@ func TestRebootWithTheClockBehindNeedsAFreshnessProof(t *testing.T) {
 	n.accept(w.next())
 	n.want(TimeUnknown)
 	reports := n.reports
-	n.Heard(0)
+	n.Heard(0, false)
 	w.run(time.Second)
 	if n.reports != reports+1 {
 		t.Error("the open gate was not reported")

@@ -33,12 +33,12 @@ func (k *Keeper) HeardClocks(times []time.Time) {
 }
 
 // Heard records that two relays call the roster current while the device has a good freshness proof (rule 6).
-// They were asked so long ago.
-func (k *Keeper) Heard(age time.Duration) {
+// They were asked so long ago, and may be of the home cell.
+func (k *Keeper) Heard(age time.Duration, atHome bool) {
 	c, now := &k.held.clock, k.host.Clock()
 	c.advance(now)
 	c.behind = false
-	c.takeBackGlitch(k.Roster(), now.Wall, age)
+	c.takeBackGlitch(k.Roster(), now.Wall, age, atHome)
 	k.HeardOfExpiry(false)
 }
 

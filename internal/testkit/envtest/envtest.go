@@ -48,11 +48,12 @@ type Link struct {
 	Closed bool
 }
 
-func (l *Link) Peer() roster.Key  { return l.Key }
-func (l *Link) Send(f wire.Frame) { l.Sent = append(l.Sent, f) }
-func (l *Link) BytesRead() int64  { return l.Read }
-func (l *Link) Allow(host.Class)  {}
-func (l *Link) Close()            { l.Closed = true }
+func (l *Link) Peer() roster.Key    { return l.Key }
+func (l *Link) Send(f wire.Frame)   { l.Sent = append(l.Sent, f) }
+func (l *Link) BytesRead() int64    { return l.Read }
+func (l *Link) BytesArrived() int64 { return l.Read }
+func (l *Link) Allow(host.Class)    {}
+func (l *Link) Close()              { l.Closed = true }
 
 // Sent lists the frames of one type that were sent on a link.
 func Sent[F wire.Frame](l *Link) (frames []F) {

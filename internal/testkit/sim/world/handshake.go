@@ -35,7 +35,16 @@ func (p *Process) shakeHands(dialler *link, far *Process, n *Node, hooks host.Ro
 			})
 		})
 	}
+	answered := false
+	if hooks.Limit != 0 {
+		p.After(hooks.Limit, func() {
+			if !answered {
+				dialler.fail(errTimeout)
+			}
+		})
+	}
 	exchange(synBytes, synBytes, func() {
+		answered = true
 		switch {
 		case far == nil:
 			done(errRefused)

@@ -32,6 +32,7 @@ var (
 // A link is one end of a connection. Like TCP it loses nothing and reorders nothing: frames wait
 // while the path is blocked, until the connection breaks.
 type link struct {
+	arrived  int64 // by radio, parts of frames included
 	process  *Process
 	far      *link
 	carrier  *Process    // the relay that splices this link, if it is a tunnel
@@ -75,15 +76,18 @@ func (p *Process) newLink() *link {
 }
 
 // connect shakes hands with the node at the first address. While nothing answers it tries again,
-// ever less often, as a kernel does. Of hooks it uses PutOff, Connected and Queued.
+// ever less often, as a kernel does. Of hooks it uses Limit, PutOff, Connected and Queued.
 func (p *Process) connect(dialler *link, addresses []string, key roster.Key, hooks host.Route, waited time.Duration, done func(*Process, error)) {
 	w, n := p.world, p.world.find(addresses[0])
-	if waited >= dialTimeout {
+	if waited >= dialTimeout || hooks.Limit != 0 && waited >= hooks.Limit {
 		done(nil, errTimeout)
 		return
 	}
 	if n == nil || w.cut(p.node, n) || n.Paused() {
 		wait := min(waited%dialAfresh+retransmit, dialAfresh-waited%dialAfresh, dialTimeout-waited)
+		if hooks.Limit != 0 { // its first few repeats come each second
+			wait = min(time.Second, hooks.Limit-waited)
+		}
 		p.After(wait, func() { p.connect(dialler, addresses, key, hooks, waited+wait, done) })
 		return
 	}
@@ -324,6 +328,8 @@ func (l *link) receive(from *link, data []byte) {
 }
 
 func (l *link) BytesRead() int64 { return l.read }
+
+func (l *link) BytesArrived() int64 { return max(l.read, l.arrived) }
 
 func (l *link) Backlog() int {
 	waiting := l.sending.bytes

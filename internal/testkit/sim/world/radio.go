@@ -67,6 +67,9 @@ func (l *link) feedRadios() {
 		q.buffered += size
 		w.After(q.last-w.now, func() {
 			q.buffered -= size
+			if !q.broken && !l.blocked() {
+				l.far.arrived += int64(n)
+			}
 			if whole && !q.broken {
 				l.launch(frame, w.now)
 			}

@@ -1,0 +1,73 @@
+package links
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A long roster is one frame, which can take a thin link for a minute, and all else from its relay waits behind it.
+// So while a relay that has claimed a roster keeps bytes coming, its path is alive. While they fill the link, no
+// other handshake begins, since that relay would send the same again.
+
+type transfer struct {
+	claimedAt    time.Duration
+	from, looked int64 // of the link's bytes, at the claim and at the last look
+	flowedAt     time.Duration
+	looking      host.Alarm
+	paidFor      uint64 // the rank that the device held when a roster was last paid for
+}
+
+// mostRosterBytes is what a relay may send unpaid for one claim.
+const mostRosterBytes = 64 << 10
+
+// HeardOfRoster follows a Version or a Roster, once the keeper has had it.
+func (l *Set) HeardOfRoster(p *Path, frame wire.Frame) {
+	if f, brought := frame.(*wire.Roster); brought && p.paidFor != l.env.Roster().Version {
+		p.paidFor = l.env.Roster().Version
+		p.meter()
+		p.Allow(min(len(f.Data), mostRosterBytes))
+	}
+	if l.Ahead(p) && p.claimedAt == 0 {
+		p.claimedAt, p.from = l.env.Now(), p.link.BytesArrived()
+		p.looked = p.from
+		l.env.After(&p.looking, timers.TransferLook, p.lookAtTransfer)
+	}
+}
+
+func (p *Path) lookAtTransfer() {
+	l, now := p.set, p.set.env.Now()
+	if !l.Ahead(p) {
+		p.claimedAt = 0
+		return
+	}
+	if now > p.claimedAt+timers.LongestTransfer {
+		return
+	}
+	l.env.After(&p.looking, timers.TransferLook, p.lookAtTransfer)
+	arrived := p.link.BytesArrived()
+	if arrived == p.looked {
+		return
+	}
+	p.looked, p.flowedAt = arrived, now
+	// A relay that sends less than half of the link's rate holds nobody up, and none does so for long.
+	busy := min(2*pace.Transfer(int(min(arrived-p.from, mostRosterBytes)), l.budget.DownRate()), timers.LongestHoldUp)
+	l.turns.holdUntil(min(p.claimedAt+busy, now+p.segmentTime()))
+}
+
+// segmentTime is the longest that an honest transfer goes without a byte, unless a packet is lost.
+func (p *Path) segmentTime() time.Duration {
+	return timers.TransferLook + p.set.budget.RetryTimeout() + pace.Transfer(1500, p.set.budget.DownRate())
+}
+
+// receivingUntil is how long the path may be silent for a roster that is on its way, or zero. A thin link's
+// buffer drops part of each flight, and TCP then waits for several timeouts.
+func (p *Path) receivingUntil() time.Duration {
+	if p.flowedAt == 0 || !p.set.Ahead(p) {
+		return 0
+	}
+	return p.flowedAt + p.slowAnswer() + 2*p.segmentTime()
+}
