@@ -121,7 +121,7 @@ func (h *held) convertMail(from, to string) error {
 		if losses.Unnamed || slices.ContainsFunc(losses.Keys, func(key []byte) bool { return !rows.Expendable(key) }) {
 			err = markRewound(mail, rows.Salvaged)
 		}
-		if err := cmp.Or(err, h.copySent(mail)); err != nil {
+		if err := cmp.Or(err, markRewound(mail, rows.Converted), h.copySent(mail)); err != nil {
 			return err
 		}
 		// The first start must find nothing left to build, since there is then no way back.

@@ -3,6 +3,7 @@ package expiry
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/env"
@@ -80,8 +81,8 @@ func (s *Schedule) Remove(ms int64, table byte, pos uint64) { s.env.Store.Delete
 
 // Start erases all that expired while the device was off, before anything can be read.
 func (s *Schedule) Start() {
-	for s.eraseDue() {
-	}
+	// In one pass, since each scan would have to step over all that is erased and not yet on disk.
+	s.eraseDue(math.MaxInt)
 }
 
 func (s *Schedule) lookAt(ms int64) {
@@ -90,13 +91,13 @@ func (s *Schedule) lookAt(ms int64) {
 }
 
 func (s *Schedule) look() {
-	if s.eraseDue() {
+	if s.eraseDue(mostAtOnce) {
 		s.env.Store.Sync(s.look)
 	}
 }
 
 // eraseDue reports whether more may be due.
-func (s *Schedule) eraseDue() (more bool) {
+func (s *Schedule) eraseDue(most int) (more bool) {
 	var due [][]byte
 	now, waiting := s.now().UnixMilli(), false
 	s.env.Store.Scan([]byte{rows.ExpiryTable}, nil, func(key, _ []byte) bool {
@@ -106,7 +107,7 @@ func (s *Schedule) eraseDue() (more bool) {
 			return false
 		}
 		due = append(due, key)
-		return len(due) < mostAtOnce
+		return len(due) < most
 	})
 	for _, key := range due {
 		s.env.Store.Delete(key)
@@ -116,5 +117,5 @@ func (s *Schedule) eraseDue() (more bool) {
 	if waiting && s.env.Store.Room() > clockRoom {
 		record.Put(s.env.Store, clockRow, &s.clock)
 	}
-	return len(due) == mostAtOnce
+	return len(due) == most
 }

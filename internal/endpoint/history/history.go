@@ -49,6 +49,7 @@ type row struct {
 	restoredWhen time.Time
 	copiedWhen   time.Time
 	backupHome   []roster.Key // the owners in a restored backup's roster, until a later stamp or a message comes
+	unstamped    bool         // the store is from the first release, which left no bound on a later copy's positions
 }
 
 func (r *row) Code(c *wire.Coder) {
@@ -61,13 +62,16 @@ func (r *row) Code(c *wire.Coder) {
 	if c.More() {
 		wire.List(c, &r.backupHome, len(roster.Cell{}.Relays), func(key *roster.Key, c *wire.Coder) { c.Fixed(key[:]) })
 	}
+	if c.More() {
+		c.Flags(&r.unstamped)
+	}
 }
 
 // New loads the history of the device with the given card.
 func New(env *env.Env, links *links.Set, counts *rows.Counts, own *card.Card, hooks Hooks) *History {
 	h := &History{env: env, links: links, counts: counts, hooks: hooks, serial: own.Serial}
 	if !record.Get(env.Store, []byte{rows.HistoryTable}, &h.row) {
-		h.firm = counts.Inbox()
+		h.firm, h.unstamped = counts.Inbox(), env.Store.Get(rows.Converted.Key()) != nil
 		if unused := counts.Inbox() == 0 && counts.Outbox() == 0; unused && own.Serial > 1 {
 			h.breaks = 1 // a replacement may write before it has heard from any relay
 			h.save()
@@ -181,7 +185,13 @@ func (h *History) TakePredecessor(f *wire.DeviceStamps) {
 
 // FoundGap follows the only sign of a backup that was taken after the device's last stamp.
 func (h *History) FoundGap() {
-	if !h.skipped && h.book != nil {
+	switch {
+	case h.skipped || h.book == nil:
+	case h.unstamped:
+		h.unstamped, h.restoredWhen = false, h.env.Host.Clock().Wall
+		h.skip(h.counts.Inbox()+unshownLeap, true)
+		h.hooks.Changed()
+	default:
 		h.skip(h.book.Bound(), true)
 	}
 }

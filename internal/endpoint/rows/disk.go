@@ -24,7 +24,9 @@ const (
 	Restored Rewind = 'r' // from a backup
 	Salvaged Rewind = 's' // from damaged files, so any row may be missing
 
-	Unskipped Rewind = 'u' // either has been dealt with, but for the inbox's positions
+	Converted Rewind = 'c' // from the first release, whose backups nothing else tells from the latest folder
+
+	Unskipped Rewind = 'u' // a restore or a salvage has been dealt with, but for the inbox's positions
 )
 
 // Key names the row that marks a rewind.

@@ -1,0 +1,32 @@
+package expiry
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/testkit/envtest"
+)
+
+type countedScans struct {
+	host.Store
+	scans int
+}
+
+func (s *countedScans) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
+	s.scans++
+	s.Store.Scan(prefix, from, visit)
+}
+
+func TestAStartErasesAllThatIsDueInOnePass(t *testing.T) {
+	const count = 1000
+	rig, erased := envtest.New(t, 1), 0
+	store := &countedScans{Store: rig.Store}
+	rig.Store = store
+	s := New(rig.Env, func(byte, uint64) { erased++ })
+	for pos := range uint64(count) {
+		s.Add(1, rows.InboxTable, pos)
+	}
+	s.Start()
+	rig.Expect(erased == count && store.scans == 1, "it has erased %d in %d scans", erased, store.scans)
+}

@@ -1,0 +1,20 @@
+package history
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/testkit/envtest"
+)
+
+func TestAGapInAFolderOfTheFirstReleaseIsARestoreWithNoBound(t *testing.T) {
+	rig := envtest.New(t, 1)
+	rig.Store.Put(rows.Converted.Key(), []byte{1})
+	counts := rows.LoadCounts(rig.Store)
+	counts.NextInbox()
+	h := New(rig.Env, new(links.Set), counts, rig.Card, Hooks{Skip: func(bound uint64, _ bool) { counts.SkipInbox(bound) }, Changed: func() {}})
+	h.Start()
+	h.FoundGap()
+	rig.Expect(h.Restored() && counts.Inbox() > unshownLeap, "it goes on after %d, and warns: %v", counts.Inbox(), h.Restored())
+}
