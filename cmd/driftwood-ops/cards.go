@@ -13,6 +13,7 @@ import (
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/durable"
+	"tideline.example/driftwood/internal/platform/text"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -144,6 +145,7 @@ func readRequests(args []string) (requests []*card.Request, err error) {
 type republishCommand struct {
 	deskFlags
 	jsonFlag
+	Keep []string `placeholder:"NAME" help:"This name's present device, which a noted revocation did not know, is the right one. May be repeated."`
 }
 
 func (*republishCommand) Help() string {
@@ -152,22 +154,50 @@ func (*republishCommand) Help() string {
 }
 
 func (c *republishCommand) Run(ctx context.Context) error {
-	e, err := c.open(ctx)
+	e, err := c.openAny(ctx)
 	if err != nil {
 		return err
 	}
-	outcomes, err := e.Republish(ctx, e.bundle)
+	if e.Retired(e.bundle.Roster) {
+		return c.handIn(ctx, e)
+	}
+	for i, typed := range c.Keep {
+		c.Keep[i] = text.Name(typed)
+	}
+	standsIn := false
+	e.Own, e.Awaited = e.own, func(ctx context.Context) (names []string) {
+		for _, relay := range e.client.Survey(ctx, e.bundle).RemovedRelays() {
+			if relay.Awaited && !relay.SafeToDestroy && !relay.WrittenOff {
+				names = append(names, relay.Name)
+			}
+		}
+		standsIn = names == nil
+		return names
+	}
+	outcomes, err := e.Republish(ctx, e.bundle, c.Keep...)
 	if err != nil {
 		return err
+	}
+	if standsIn && len(e.bundle.Roster.Enrollers) > 1 {
+		cli.Remarkf("Warning: the relays had lost their records, and now know only the revocations that this desk does. Run republish at every other desk, at once.")
 	}
 	for _, o := range outcomes {
-		if o.Card != nil && o.Err == nil {
+		if o.Revoked && o.Err == nil {
 			cli.Remarkf("%s is revoked.", o.Name)
 		}
 	}
 	remarkMissing(outcomes)
 	if err := desk.Failures(outcomes); err != nil {
-		return fmt.Errorf("some names are NOT published:\n%w", err)
+		return fmt.Errorf("some names are NOT done:\n%w", err)
 	}
+	return c.print(map[string]int{"published": len(outcomes)}, "Published %s.", count(len(outcomes), "card"))
+}
+
+func (c *republishCommand) handIn(ctx context.Context, e *enroller) error {
+	outcomes, err := e.HandIn(ctx, e.bundle)
+	if err = errors.Join(err, desk.Failures(outcomes)); err != nil {
+		return err
+	}
+	cli.Remarkf("This enroller is retired, so it has published only the ends of old keys that it still owed. Run driftwood-ops adopt at an active desk.")
 	return c.print(map[string]int{"published": len(outcomes)}, "Published %s.", count(len(outcomes), "card"))
 }

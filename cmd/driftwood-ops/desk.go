@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tideline.example/driftwood/internal/operator/desk"
@@ -68,22 +69,54 @@ type lockFlag struct {
 
 // untilLocked returns a context that ends when the time is up, and a function that restarts that time.
 func (f lockFlag) untilLocked(ctx context.Context) (_ context.Context, extend func()) {
-	ctx, stop := context.WithCancel(ctx)
-	timer := time.AfterFunc(f.LockAfter, func() {
-		cli.Remarkf("Stopping after %s, so that the enroller's key is not left unlocked. Start again when it is needed.", ops.Span(f.LockAfter))
-		stop()
-	})
-	return ctx, func() { timer.Reset(f.LockAfter) }
+	return f.untilLockedBy(ctx, func() time.Time { return time.Now().Round(0) })
 }
 
-// An enroller is an open desk, with the newest roster, which lists it as active.
+// untilLockedBy also watches the wall clock, since a timer stands still while a laptop sleeps.
+func (f lockFlag) untilLockedBy(ctx context.Context, wall func() time.Time) (_ context.Context, extend func()) {
+	ctx, stop := context.WithCancel(ctx)
+	var since atomic.Pointer[time.Time]
+	timer := time.NewTimer(f.LockAfter)
+	extend = func() {
+		since.Store(new(wall()))
+		timer.Reset(f.LockAfter)
+	}
+	extend()
+	go func() {
+		defer stop()
+		for due := false; !due; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-timer.C:
+				due = true
+			case <-time.After(time.Second):
+				due = wall().Sub(*since.Load()) >= f.LockAfter
+			}
+		}
+		cli.Remarkf("Stopping after %s, so that the enroller's key is not left unlocked. Start again when it is needed.", ops.Span(f.LockAfter))
+	}()
+	return ctx, extend
+}
+
+// An enroller is an open desk, with the live roster.
 type enroller struct {
 	*desk.Desk
 	bundle *roster.Bundle
+	own    *roster.Roster // the last that the operator knows for hers, which a command that ends something goes by
 	client ops.Client
 }
 
 func (f *deskFlags) open(ctx context.Context) (*enroller, error) {
+	e, err := f.openAny(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return e, e.CheckActive(e.bundle.Roster)
+}
+
+// openAny does not ask whether the enroller is active.
+func (f *deskFlags) openAny(ctx context.Context) (*enroller, error) {
 	given, err := f.read()
 	if err != nil {
 		return nil, err
@@ -106,22 +139,31 @@ func (f *deskFlags) open(ctx context.Context) (*enroller, error) {
 		cli.Remarkf("Using roster %d, which relays hold.", e.bundle.Roster.Version)
 		if given.Rank() >= e.bundle.Rank() {
 			cli.Remarkf("Warning: %s is NOT published. Only driftwood-ops publish does that.", f.Roster)
-			given = cmp.Or(last, e.bundle)
+			given = cmp.Or(last, knownBy(given, e.bundle))
 		}
 	}
 	if err := f.warnOfUnseen(given, e.bundle); err != nil {
 		return nil, err
 	}
+	e.own = ops.Own(last, given).Roster
 	warnOfExpiry(e.bundle.Roster)
 	e.client.Key = key
 	if e.Desk, err = desk.Open(f.Dir, key, e.client); err != nil {
 		return nil, err
 	}
-	if err := e.CheckActive(e.bundle.Roster); err != nil {
-		return nil, err
-	}
 	e.Progress = progress("Talking to relays")
+	if given.Rank() > e.bundle.Rank() || e.CheckActive(e.bundle.Roster) != nil {
+		return e, nil
+	}
 	return e, e.Remember(given)
+}
+
+// knownBy returns the live roster if an unpublished file of the operator's follows from it, and otherwise the file.
+func knownBy(file, live *roster.Bundle) *roster.Bundle {
+	if len(file.Roster.Undoes(live.Roster)) > 0 {
+		return file
+	}
+	return live
 }
 
 // openToSign first publishes what only a ledger of the first release knew.

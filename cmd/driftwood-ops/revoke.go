@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/operator/desk"
-	"tideline.example/driftwood/internal/operator/staff"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/text"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -56,6 +55,7 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 func (e *enroller) revoke(ctx context.Context, out jsonFlag, names []string, wipe bool) error {
 	// Nothing may delay a revocation, and the relays keep the mail all the same.
 	defer e.remarkWaiting(ctx, names)
+	e.Own = e.own
 	outcomes, err := e.Revoke(ctx, e.bundle, names, wipe)
 	if err != nil {
 		return fmt.Errorf("nobody was revoked:\n%w", err)
@@ -96,6 +96,7 @@ func (c *withdrawCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	e.Own = e.own
 	outcomes, err := e.Withdraw(ctx, e.bundle, c.Names)
 	if err != nil {
 		return fmt.Errorf("nothing was withdrawn: %w", err)
@@ -165,79 +166,4 @@ func (c *revocationsCommand) Run(ctx context.Context) error {
 		out.row(line, end.Name, what, moment(end.At), strings.Join(by, ", then "), strings.Join(line.Keys, " "))
 	}
 	return out.flush()
-}
-
-type leaversCommand struct {
-	deskFlags
-	jsonFlag
-	Column string   `placeholder:"HEADING" help:"The column with the names, as for invite."`
-	Keep   []string `placeholder:"NAME" help:"Leave this name alone although the list lacks it, as for a dispatcher's laptop. May be repeated."`
-	Revoke bool     `help:"Revoke them, after listing them."`
-	Wipe   bool     `help:"With --revoke, also tell their devices to erase themselves."`
-	Yes    bool     `help:"With --revoke, do not ask."`
-	List   string   `arg:"" help:"The whole staff list, as CSV."`
-}
-
-func (*leaversCommand) Help() string {
-	return cli.Example("driftwood-ops leavers --dir desk --roster v48.roster staff.csv", "driftwood-ops leavers --dir desk --roster v48.roster --revoke --keep dispatch staff.csv")
-}
-
-func (c *leaversCommand) Run(ctx context.Context) error {
-	if c.Wipe && !c.Revoke {
-		return cli.Usagef("--wipe needs --revoke")
-	}
-	data, err := cli.ReadFile(c.List, staff.MaxSize)
-	if err != nil {
-		return err
-	}
-	list, err := staff.Read(data, c.Column)
-	if err != nil {
-		return fmt.Errorf("%s cannot be used:\n%w", c.List, err)
-	}
-	stays := make(map[string]bool)
-	for _, person := range list.People {
-		stays[person.Name] = true
-	}
-	for _, typed := range c.Keep {
-		stays[text.Name(typed)] = true
-	}
-	e, err := c.openToSign(ctx)
-	if err != nil {
-		return err
-	}
-	register, err := e.Register(ctx, e.bundle)
-	if err != nil {
-		return err
-	}
-	invited, err := desk.Invitations(desk.Dir(c.Dir), e.bundle)
-	if err != nil {
-		return err
-	}
-	names := slices.Clone(register.Holders)
-	for _, r := range invited {
-		if r.State(time.Now()) == "open" {
-			names = append(names, r.Name)
-		}
-	}
-	slices.Sort(names)
-	names = slices.Compact(names)
-	all := len(names)
-	names = slices.DeleteFunc(names, func(name string) bool { return stays[name] })
-	for i := 0; err == nil && i < len(names); i++ {
-		if c.Revoke {
-			cli.Remarkf("%s", names[i])
-		} else {
-			err = c.print(cardLine{Name: names[i]}, "%s", names[i])
-		}
-	}
-	cli.Remarkf("The list lacks %d of the %s that are enrolled or invited.", len(names), count(all, "name"))
-	if err != nil || !c.Revoke || len(names) == 0 {
-		return err
-	}
-	if !c.Yes {
-		if err := cli.Confirm(fmt.Sprintf("Revoke %s? A revoked device can never be used again without new keys.", count(len(names), "name"))); err != nil {
-			return err
-		}
-	}
-	return e.revoke(ctx, c.jsonFlag, names, c.Wipe)
 }

@@ -95,8 +95,12 @@ func (f dirFlag) rosterWarnings(s *ops.Survey, own *roster.Bundle) []string {
 // outsideWarnings are those of the ledger, the mirrors and the relays' several addresses.
 func (f dirFlag) outsideWarnings(ctx context.Context, client ops.Client, s *ops.Survey) (warnings []string) {
 	if folder := desk.Dir(f.Dir); folder.HasLedger() {
+		live := s.Bundle
+		if !slices.ContainsFunc(s.Relays, func(r ops.RelayState) bool { return r.Current }) {
+			live = client.Live(ctx, live, nil)
+		}
 		var err error
-		if warnings, err = desk.Outstanding(ctx, folder, s.Bundle, client); err != nil {
+		if warnings, err = desk.Outstanding(ctx, folder, live, client); err != nil {
 			warnings = append(warnings, "the ledger cannot say what is left to revoke: "+err.Error())
 		}
 	}

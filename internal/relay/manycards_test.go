@@ -11,7 +11,8 @@ import (
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
-func TestAReplacementWaitsForNoOtherCellsFirstCards(t *testing.T) {
+// A new relay may be the one from which a new cell gets its own names.
+func TestANewRelayVouchesOnlyWithEveryCard(t *testing.T) {
 	const names = 600
 	n, from, _ := sim.Script(t, sim.Config{Cells: 4})
 	var cards []*card.Card
@@ -21,41 +22,26 @@ func TestAReplacementWaitsForNoOtherCellsFirstCards(t *testing.T) {
 	for batch := range slices.Chunk(cards, wire.MaxBatch) {
 		n.PublishCards(batch...)
 	}
-	stolen := sim.Bystander(n, from)
-	revocation := stolen.Revoke()
-	n.PublishCards(revocation)
 	n.Run(minute)
 
-	cell := n.Bundle.Roster.Home(from.Identity.Name)
-	burned := from.Home()[0]
-	fresh := n.Burn(burned)
-	needed := map[string]bool{string(revocation.Bytes()): true}
-	for _, c := range cards {
-		if n.Bundle.Roster.Home(c.Name) == cell {
-			needed[string(c.Bytes())] = true
-		}
-	}
-	wanted, sent, finished := len(needed), map[*world.Node]int{}, map[*world.Node]bool{}
-	sim.Tally(n, func(mate, to *world.Node, f wire.Frame) int {
-		if to != fresh.Node || finished[mate] {
-			return 0
-		}
-		switch f := f.(type) {
-		case *wire.Cards:
-			sent[mate] += len(f.Cards)
-			for _, data := range f.Cards {
-				delete(needed, string(data))
-			}
-		case *wire.Finished:
-			finished[mate] = true
-			if len(needed) > 0 || sent[mate] > wanted+len(n.Devices) {
-				t.Errorf("%s finished after %d cards, with %d of %d still needed", mate.Name, sent[mate], len(needed), wanted)
-			}
+	all, vouched := from.Home()[0].Status().Cards, 0
+	sim.Tally(n, func(source, _ *world.Node, f wire.Frame) int {
+		if offered, ok := f.(*wire.RecordsOffered); ok && offered.Complete && slices.Index(n.Relays, n.ByKey[source.Key]) >= 12 {
+			vouched++
+			n.After(0, func() {
+				if has := n.ByKey[source.Key].Status().Cards; has != all {
+					n.Failf("%s vouches with %d of %d cards", source.Name, has, all)
+				}
+			})
 		}
 		return 0
 	})
-	burned.Destroy()
+	n.Burn(from.Home()[0])
+	n.AddCell("")
+	n.AddCell("")
 	n.Publish()
 	sim.AwaitSettled(n)
-	n.Await("all the cards in the end", sim.Soon, func() bool { return fresh.Status().Cards == from.Home()[1].Status().Cards })
+	if vouched == 0 {
+		t.Error("no new relay vouched")
+	}
 }

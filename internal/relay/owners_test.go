@@ -39,7 +39,9 @@ func TestADeskDoesNotGoByARelayThatHasNotCaughtUp(t *testing.T) {
 	stale, image := d.Copy("stale copy"), rewound.Disk.Clone()
 	stolen.Kill()
 	keepRelaysApart(n)
-	n.Must(sim.RevokeAt(t, d, stolen, avoiding(missed)).Err)
+	if err := sim.RevokeAt(t, d, stolen, avoiding(missed)).Err; !errors.Is(err, desk.ErrServed) {
+		t.Fatalf("revoke gave %v", err)
+	}
 	rewound.Restore(image)
 	rewound.Start()
 	if err := enrolAt(t, stale, n.Bundle, stolen, avoiding(knowing)).Err; !errors.Is(err, desk.ErrNoOwners) {

@@ -116,7 +116,7 @@ func (r Refusal) Error() string {
 	case BadRequest:
 		return "the invitation is for another name than this device's: join in an empty folder"
 	case OldKeys:
-		return "this device's keys were revoked or replaced: join in an empty folder"
+		return "this device's keys were revoked or replaced, or are the ones that the invitation is to replace: join in an empty folder"
 	}
 	return "the enroller refused the invitation: ask the operator why"
 }

@@ -21,6 +21,8 @@ const (
 	attemptTime = time.Minute
 	// An attempt at each relay is made this many times, a second apart: a desk may be reconnecting.
 	rounds = 3
+	// A call is repeated this often, since a desk that loses its link loses the calls on it.
+	repeatEvery = 10 * time.Second
 )
 
 // Why an invitation could not be redeemed for now. It stays good.
@@ -31,7 +33,8 @@ var (
 
 // Redeem gets the device its pass, and checks that the pass is for its keys and from the network
 // that the invitation names. Store the identity first: the invitation is then spent on these keys,
-// and a second call with them gets the same card. The enroller's no is a Refusal.
+// and a second call with them gets the same card. The enroller's no is a Refusal. It goes round the
+// relays until the context's deadline or, if there is none, once.
 func Redeem(ctx context.Context, inv *Invitation, id *card.Identity) (*card.Pass, error) {
 	return RedeemBy(ctx, egress.Default(), inv, id)
 }
@@ -41,6 +44,35 @@ func RedeemBy(ctx context.Context, out *egress.Dialer, inv *Invitation, id *card
 	if id.Name != inv.Name {
 		return nil, BadRequest
 	}
+	call := NewCall(inv.Secret, id.Request())
+	_, keepsTrying := ctx.Deadline()
+	for failure := error(nil); ; {
+		answer, failures := goRound(ctx, out, inv, call)
+		if failures == nil {
+			return accept(inv, id, answer)
+		}
+		// A round that the deadline cut short has learned less than the one before.
+		if failure == nil || ctx.Err() == nil {
+			failure = explain(ctx, failures)
+		}
+		if !keepsTrying || !pause(ctx, stagger) {
+			return nil, failure
+		}
+	}
+}
+
+// pause reports whether the context has outlasted it.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// goRound returns the first answer, or why each relay gave none.
+func goRound(ctx context.Context, out *egress.Dialer, inv *Invitation, call *Call) (_ Answer, failures []error) {
 	var attempts sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	defer attempts.Wait()
@@ -50,10 +82,9 @@ func RedeemBy(ctx context.Context, out *egress.Dialer, inv *Invitation, id *card
 		answer Answer
 		err    error
 	}
-	call, results := NewCall(inv.Secret, id.Request()), make(chan result, len(inv.Addresses))
+	results := make(chan result, len(inv.Addresses))
 	next := time.NewTimer(0)
 	defer next.Stop()
-	var failures []error
 	for started := 0; len(failures) < len(inv.Addresses); {
 		select {
 		case <-next.C:
@@ -68,13 +99,13 @@ func RedeemBy(ctx context.Context, out *egress.Dialer, inv *Invitation, id *card
 			}
 		case r := <-results:
 			if r.err == nil {
-				return accept(inv, id, r.answer)
+				return r.answer, nil
 			}
 			failures = append(failures, r.err)
 			next.Reset(0)
 		}
 	}
-	return nil, explain(ctx, failures)
+	return Answer{}, failures
 }
 
 // ask tries one relay. It does not matter whose key that proves: the answer proves itself.
@@ -85,6 +116,10 @@ func ask(ctx context.Context, out *egress.Dialer, secret Secret, call *Call, add
 	if err != nil {
 		return Answer{}, err
 	}
+	go func() {
+		for pause(ctx, repeatEvery) && conn.Send(&wire.Desk{Payload: call.Bytes()}) == nil {
+		}
+	}()
 	for round := 1; ; round++ {
 		payload, err := roundTrip(conn, call.Bytes())
 		switch {
@@ -95,9 +130,7 @@ func ask(ctx context.Context, out *egress.Dialer, secret Secret, call *Call, add
 		case round == rounds:
 			return Answer{}, ErrNoDesk
 		}
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
+		if !pause(ctx, time.Second) {
 			return Answer{}, ErrNoDesk
 		}
 	}

@@ -21,12 +21,22 @@ func ReadBackup(folder Folder, b *roster.Bundle) (map[string]holder.Backup, erro
 		l.expect(len(names))
 		for _, name := range names {
 			e := l.entry(name)
-			vouched := holder.Backup{Holder: e.holder, Ended: e.ended, Records: e.records}
+			vouched := holder.Backup{Holder: e.holder, Ended: e.ended, Records: e.tried(), Untried: e.untried(), Owing: e.note != nil}
+			if u := vouched.Untried; u != nil && e.holder != nil && e.holder.Sig == u.Sig {
+				// An earlier release vouched for it, and for what it ends, though it may never have been published.
+				before := holder.Read(name, vouched.Records, b.Roster)
+				vouched.Holder, vouched.Ended = nil, slices.DeleteFunc(e.ended, func(id wire.KeyID) bool { return !before.Gone(id) && !before.Void.Gone(id) })
+			}
+			for _, record := range e.records {
+				if record.Terms().Wipe {
+					vouched.Wiped = append(vouched.Wiped, holder.Ends(record)...)
+				}
+			}
 			if e.note != nil {
 				vouched.Ended = append(vouched.Ended, e.note.keys...)
 			}
-			if e.trial != nil && !e.trial.record.Revoked {
-				vouched.Holder = nil // its device got no pass, and it may have had a rival
+			if e.note != nil && e.note.wipe {
+				vouched.Wiped = append(vouched.Wiped, e.note.keys...)
 			}
 			backup[name] = vouched
 		}
@@ -51,8 +61,8 @@ func (d *Desk) Adopt(ctx context.Context, b *roster.Bundle, backup map[string]ho
 		return nil, nil, err
 	}
 	for name, vouched := range backup {
-		for _, record := range vouched.Records {
-			if record.Standing(c.roster) == card.Void && !c.met[record.Sig] {
+		for _, record := range append(slices.Clip(vouched.Records), vouched.Untried) {
+			if record != nil && record.Standing(c.roster) == card.Void && !c.met[record.Sig] {
 				c.learned[name] = append(c.learned[name], record)
 			}
 		}
@@ -60,9 +70,16 @@ func (d *Desk) Adopt(ctx context.Context, b *roster.Bundle, backup map[string]ho
 	names := slices.AppendSeq(c.everyName(), maps.Keys(backup))
 	slices.Sort(names)
 	c.admit(slices.Compact(names))
+	if err := c.resume(false); err != nil {
+		return nil, nil, err
+	}
+	if err := c.unread(); err != nil {
+		return nil, nil, err
+	}
 
 	var changed []string
-	err = c.decide(func(*ledger) error {
+	overruled := make(map[string]bool)
+	err = c.transact(func(*ledger) error {
 		var wrong problems
 		var drafts []*card.Card
 		unseen := maps.Clone(trust.Holders)
@@ -83,10 +100,15 @@ func (d *Desk) Adopt(ctx context.Context, b *roster.Bundle, backup map[string]ho
 			if a.Doubts != nil {
 				conflicts = append(conflicts, Conflict{Name: name, Backup: backup[name].Holder, Records: a.Doubts})
 			}
-			if a.Claim != nil {
-				c.results[name].Card, c.results[name].CutOff = a.Claim, n.Holder != nil
+			c.results[name].Card = a.Claim
+			c.results[name].CutOff = n.Holder != nil && slices.ContainsFunc(a.Drafts, func(draft *card.Card) bool {
+				return slices.Contains(holder.Ends(draft), n.Holder.KeyID())
+			})
+			if backup[name].Owing && e.note == nil && len(e.records) > 0 {
+				e.note = &note{at: c.Now(), signed: true} // the drafts end the keys that the backup knew
 			}
-			if len(a.Drafts) > 0 || e.unconfirmed || c.partlyCarried(e) {
+			overruled[name] = a.Overruled
+			if len(a.Drafts) > 0 || a.Overruled || e.open() || c.resumed[name] || c.partlyCarried(e) {
 				changed = append(changed, name)
 			}
 			drafts = append(drafts, a.Drafts...)
@@ -110,8 +132,14 @@ func (d *Desk) Adopt(ctx context.Context, b *roster.Bundle, backup map[string]ho
 	}
 	for _, name := range changed {
 		result, v := c.results[name], holder.Judge(c.entries[name].records, c.roster)
-		if result.Err == nil && result.Card != nil && !v.Holds(result.Card.KeyID()) {
+		switch {
+		case result.Err != nil:
+		case result.Card != nil && !v.Holds(result.Card.KeyID()):
 			result.Err = fmt.Errorf("another desk gave out or revoked this name at the same moment: revoke it, or enrol the right device with --replace")
+		case overruled[name] && v.Holder != nil:
+			result.Err = fmt.Errorf("the backup has revoked or replaced the key %s, which was given the name since. If that device is lost, revoke it. If not, add --trust %[1]s", card.FormatKeyID(v.Holder.KeyID()))
+		case c.entries[name].note != nil:
+			result.Err = c.newDevice(c.entries[name])
 		}
 	}
 	return c.outcomes(changed), conflicts, nil

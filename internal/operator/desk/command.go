@@ -12,23 +12,12 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// Which owners' answers a command can go by.
-type witnesses bool
-
-const (
-	// caughtUp is for giving a name out: a relay that is new may lack the record that forbids it.
-	caughtUp witnesses = true
-	// anyOwner is for taking a name away, which is safe whatever the desk has missed.
-	anyOwner witnesses = false
-)
-
 // A command is one run of read, decide and publish, for some names under one roster.
 type command struct {
 	*Desk
-	ctx       context.Context
-	bundle    *roster.Bundle
-	roster    *roster.Roster
-	witnesses witnesses
+	ctx    context.Context
+	bundle *roster.Bundle
+	roster *roster.Roster
 
 	names   []string            // those whose owners have answered
 	entries map[string]*entry   // as of the last transaction
@@ -36,6 +25,8 @@ type command struct {
 	last    *sight
 	signed  []*card.Card // and not yet spread
 	spreads bool
+	insists bool            // it waits for an owner that is slower than the other two
+	resumed map[string]bool // the names for which it has taken up an earlier command's work
 
 	mu          sync.Mutex // guards the rest, which visits share
 	history     *holder.History
@@ -46,12 +37,12 @@ type command struct {
 	done, total int
 }
 
-func (d *Desk) begin(ctx context.Context, b *roster.Bundle, w witnesses, known func(*ledger) []string) (*command, error) {
+func (d *Desk) begin(ctx context.Context, b *roster.Bundle, known func(*ledger) []string) (*command, error) {
 	if err := d.CheckActive(b.Roster); err != nil {
 		return nil, err
 	}
 	c := &command{
-		Desk: d, ctx: ctx, bundle: b, roster: b.Roster, witnesses: w,
+		Desk: d, ctx: ctx, bundle: b, roster: b.Roster, resumed: make(map[string]bool),
 		entries: make(map[string]*entry), results: make(map[string]*Outcome),
 		sharedWith: make(map[roster.Key]bool), met: make(map[wire.Signature]bool), learned: make(map[string][]*card.Card),
 	}
@@ -77,16 +68,6 @@ func (c *command) everyName() []string {
 	return slices.Compact(names)
 }
 
-// view is of all that the command knows of a name, with no transaction.
-func (c *command) view(name string) *holder.Name {
-	e := entry{name: name}
-	if known := c.entries[name]; known != nil {
-		e.add(known.records...)
-	}
-	e.add(c.learned[name]...)
-	return e.read(c.roster)
-}
-
 // transact gives work the entries afresh, since other programs share the folder, with all that
 // the owners have shown.
 func (c *command) transact(work func(*ledger) error) error {
@@ -107,17 +88,6 @@ func (c *command) transact(work func(*ledger) error) error {
 			l.putEntry(c.entries[name])
 		}
 		return nil
-	})
-}
-
-// decide is the transaction after the read. It first deals with what earlier commands left open.
-func (c *command) decide(work func(*ledger) error) error {
-	return c.transact(func(l *ledger) error {
-		for _, name := range c.names {
-			c.bequeath(c.entries[name])
-			c.resume(c.entries[name])
-		}
-		return work(l)
 	})
 }
 
@@ -144,60 +114,6 @@ func (c *command) keep(e *entry, records []*card.Card) {
 	for _, record := range records {
 		c.met[record.Sig] = true
 	}
-}
-
-// resume takes up a trial that an earlier command left. If no owner has its record and the name
-// has moved on, the record is taken back, since it would now cut off whoever came after it. The
-// keys that it was to end are ended all the same, and so is a card's own, in case a liar kept it.
-func (c *command) resume(e *entry) {
-	t := e.trial
-	if t == nil {
-		return
-	}
-	if c.shownAtHome(t.record) != 0 {
-		t.invited = false // it got there first, whatever has been withdrawn since
-		return
-	}
-	rest := slices.DeleteFunc(slices.Clone(e.records), func(record *card.Card) bool { return record.Sig == t.record.Sig })
-	without := holder.Judge(rest, c.roster)
-	if !movedOn(&without, t.record) && (!t.invited || without.Admits(t.made)) {
-		return
-	}
-	e.records, e.trial = rest, nil
-	terms := t.record.Terms()
-	if t.record.Revoked {
-		e.note = &note{at: terms.Signed, wipe: terms.Wipe, serial: t.record.Serial - 1, keys: holder.Ends(t.record)}
-	} else if without.Holds(t.record.KeyID()) {
-		terms.Ends = nil
-	} else {
-		terms.Ends = []wire.KeyID{t.record.KeyID()}
-	}
-	c.sign(e, holder.End(e.name, terms)...)
-}
-
-// movedOn takes a record that reached no relay, and reports whether the name's other records have overtaken
-// it: by a serial as high, or by a key that it does not know of. Serials alone do not tell, since this
-// record may have counted on from another that reached no relay.
-func movedOn(others *holder.View, record *card.Card) bool {
-	known := append(holder.Ends(record), record.KeyID())
-	isNew := func(id wire.KeyID) bool { return !others.Ended(id) && !slices.Contains(known, id) }
-	return others.Serial >= record.Serial || slices.ContainsFunc(others.Keys(), isNew)
-}
-
-// yield ends the key of a card on trial that has met a rival, and reports whether it did. Two
-// cards with one serial serve nobody, and the rival's desk may have handed out its pass.
-func (c *command) yield(e *entry) bool {
-	t := e.trial
-	if t == nil || t.record.Revoked {
-		return false
-	}
-	v, id := holder.Judge(e.records, c.roster), t.record.KeyID()
-	if v.Holds(id) && (!t.invited || v.Withdrawal <= t.made.Withdrawal) {
-		return false
-	}
-	e.trial = nil
-	c.sign(e, holder.End(e.name, card.Terms{Ends: []wire.KeyID{id}, Signed: c.Now()})...)
-	return true
 }
 
 func (c *command) outcomes(names []string) (outcomes []Outcome) {

@@ -43,6 +43,10 @@ type Desk struct {
 	Progress func(done, total int) // if set, told of long work, one call at a time
 	// Meanwhile runs work that a command need not wait for. A caller that lets it go on must wait before it exits.
 	Meanwhile func(work func())
+	// Own, if set, is the last roster that the operator knows for hers. Only relays that it seats count.
+	Own *roster.Roster
+	// Awaited, if set, names the removed relays that may have records which no seated one has.
+	Awaited func(context.Context) []string
 
 	folder Folder
 	key    ed25519.PrivateKey
@@ -71,13 +75,21 @@ func (d *Desk) CheckActive(r *roster.Roster) error {
 	return fmt.Errorf("roster %d does not list the enroller in %s: add %q to the plan's enrollers, then sign and publish it", r.Version, d.folder, key)
 }
 
+// Retired reports whether the roster lists the desk's enroller as retired.
+func (d *Desk) Retired(r *roster.Roster) bool {
+	return slices.Contains(r.RetiredEnrollers, roster.KeyOf(d.key))
+}
+
 // An Outcome is what a command came to for one name.
 type Outcome struct {
 	Name    string
 	Card    *card.Card // that gives the name to a device, or that revokes it
 	CutOff  bool       // a working device lost the name
+	Revoked bool       // a revocation was finished
 	Missing []string   // the relays that have yet to confirm an end: until they do, the ended key may be served
 	Err     error      // why it did not take effect, or may not have
+
+	serving []string // the owners among Missing that may be running
 }
 
 // problems gathers what is wrong with a long list, and keeps the first few.

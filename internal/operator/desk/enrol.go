@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
@@ -13,6 +14,13 @@ import (
 
 // ErrLost reports a request whose name was given out or revoked at the same moment.
 var ErrLost = errors.New("another desk gave out or revoked this name at the same moment, so this device gets no pass and its keys are ended: find out who should have the name, and enrol a new request with --replace")
+
+// ErrSameKeys reports a replacement that would end nothing.
+var ErrSameKeys = errors.New("these are the keys that have the name already, so nothing would be replaced, and any copy of them would go on working: " +
+	"run driftwood init in an empty folder. To write their pass again, leave out --replace")
+
+// rerunTime is for how long the same replacement again is taken for a command that was cut off.
+const rerunTime = time.Hour
 
 // Leave is what the operator allows an enrolment.
 type Leave struct {
@@ -47,18 +55,21 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 			wrong.add(request.Name, errors.New("two devices ask for this name: enrol the right one"))
 		}
 	}
-	c, err := d.read(ctx, b, names, caughtUp)
+	c, err := d.read(ctx, b, names)
 	if err != nil {
 		return nil, err
 	}
 	if err := c.unread(); err != nil {
 		return nil, fmt.Errorf("%w\nOnly the relays know who has a name, so try again when they answer", err)
 	}
-	err = c.decide(func(*ledger) error {
+	err = c.transact(func(*ledger) error {
 		var all []*card.Card
 		for _, name := range names {
-			id := byName[name].KeyID()
-			drafts, err := c.enrol(c.entries[name], byName[name], holder.Leave{Replace: leave.Replace, Trust: leave.Trusted[id]})
+			e, id := c.entries[name], byName[name].KeyID()
+			drafts, err := c.enrol(e, byName[name], holder.Leave{Replace: leave.Replace, Trust: leave.Trusted[id]})
+			if err == nil && leave.Replace {
+				err = c.noteReplacement(e, id)
+			}
 			if err != nil {
 				wrong.add(name, advise(err, id))
 			}
@@ -90,6 +101,17 @@ func (c *command) enrol(e *entry, request *card.Request, leave holder.Leave) ([]
 		e.trial, c.results[e.name].CutOff = &trial{record: drafts[0]}, n.Holder != nil
 	}
 	return drafts, err
+}
+
+// noteReplacement follows enrol, and refuses a key that held the name before the operator asked to replace it.
+func (c *command) noteReplacement(e *entry, id wire.KeyID) error {
+	switch last := e.replaced; {
+	case !e.read(c.roster).Holds(id):
+		e.replaced = &replacement{by: id, at: c.Now()}
+	case last == nil || last.by != id || c.Now().Sub(last.at).Abs() > rerunTime:
+		return ErrSameKeys
+	}
+	return nil
 }
 
 // verdict is the card for a request's pass, after publish.

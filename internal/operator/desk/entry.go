@@ -27,6 +27,14 @@ type entry struct {
 	note        *note
 	unconfirmed bool      // an owner has yet to confirm the records
 	inherited   *heritage // from a ledger of the first format
+
+	replaced *replacement // the last that Enrol was asked for
+}
+
+// A replacement tells a command that is run again from one that brings the old device's own keys.
+type replacement struct {
+	by wire.KeyID
+	at time.Time
 }
 
 // A trial is a card or a revocation that this desk has signed, until two owners have shown that
@@ -35,14 +43,6 @@ type trial struct {
 	record  *card.Card
 	invited bool          // an invitation asked for it
 	made    holder.Moment // when that was made
-}
-
-// A note is a revocation that the desk could not sign, for want of relays.
-type note struct {
-	at     time.Time
-	wipe   bool
-	serial uint64       // the highest that the desk knew
-	keys   []wire.KeyID // all that it knew
 }
 
 func (e *entry) Code(c *wire.Coder) {
@@ -65,6 +65,12 @@ func (e *entry) Code(c *wire.Coder) {
 		codeKeys(c, &h.ended)
 		c.Flags(&h.withdrawn)
 	})
+	if e.note != nil && c.More() {
+		c.Flags(&e.note.signed)
+	}
+	if c.More() {
+		optional(c, &e.replaced, func(r *replacement, c *wire.Coder) { c.Fixed(r.by[:]); c.Time(&r.at) })
+	}
 }
 
 func optional[T any](c *wire.Coder, v **T, code func(*T, *wire.Coder)) {
@@ -106,9 +112,30 @@ func (e *entry) add(records ...*card.Card) {
 	}
 }
 
+// without is the entry's records but one.
+func (e *entry) without(record *card.Card) []*card.Card {
+	return slices.DeleteFunc(slices.Clone(e.records), func(c *card.Card) bool { return c.Sig == record.Sig })
+}
+
+// untried is the card on trial, or nil.
+func (e *entry) untried() *card.Card {
+	if e.trial == nil || e.trial.record.Revoked {
+		return nil
+	}
+	return e.trial.record
+}
+
+// tried leaves out a card on trial, which may yet be taken back.
+func (e *entry) tried() []*card.Card {
+	if c := e.untried(); c != nil {
+		return e.without(c)
+	}
+	return e.records
+}
+
 // judge brings holder and ended up to date.
 func (e *entry) judge(r *roster.Roster) {
-	v := holder.Judge(e.records, r)
+	v := holder.Judge(e.tried(), r)
 	e.holder, e.ended = v.Holder, slices.DeleteFunc(v.Keys(), func(id wire.KeyID) bool { return !v.Gone(id) })
 	if e.inherited != nil {
 		e.ended = append(e.ended, e.inherited.ended...)

@@ -68,6 +68,14 @@ func (i *Invited) follow(n *holder.Name) {
 	}
 }
 
+// isToReplace reports whether a key had the name when the invitation was made. Granting it would end no copy of that key.
+func (i *Invited) isToReplace(n *holder.Name, id wire.KeyID) bool {
+	if !i.dated {
+		return id == i.replaces
+	}
+	return n.Holds(id) && n.Holder.Serial <= i.made.Serial
+}
+
 func (l *ledger) invitation(name string) *Invited {
 	record := new(Invited)
 	if !l.decode(invitationPrefix+name, record) {
@@ -108,7 +116,7 @@ type Taken struct {
 // those too, and otherwise returns nil for them. An invitation that is still open keeps its secret,
 // so a list can be run twice.
 func (d *Desk) Invite(ctx context.Context, b *roster.Bundle, names []string, life time.Duration, replace func(Taken) (bool, error)) ([]*invite.Invitation, error) {
-	c, err := d.read(ctx, b, names, caughtUp)
+	c, err := d.read(ctx, b, names)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +126,7 @@ func (d *Desk) Invite(ctx context.Context, b *roster.Bundle, names []string, lif
 	// The operator is asked outside any transaction, and the invitations are for what she was shown.
 	var taken Taken
 	views := make(map[string]*holder.Name)
-	err = c.decide(func(*ledger) error {
+	err = c.transact(func(*ledger) error {
 		for _, name := range names {
 			n := c.entries[name].read(c.roster)
 			views[name] = n
@@ -171,7 +179,10 @@ func (d *Desk) invite(l *ledger, name string, n *holder.Name, life time.Duration
 		record = &Invited{Name: name}
 		rand.Read(record.salt[:])
 	}
-	record.dated, record.made, record.Expires = true, n.Moment(), now.Add(life).UTC().Truncate(time.Second)
+	record.dated, record.made = true, n.Moment()
+	if expires := now.Add(life).UTC().Truncate(time.Second); expires.After(record.Expires) {
+		record.Expires = expires
+	}
 	l.putInvitation(record)
 	l.set(idKey(d.secret(record).ID()), append(record.salt[:], name...))
 	return record
@@ -194,13 +205,24 @@ func someAddresses(r *roster.Roster, name string) (addresses []string) {
 // Invitations returns the latest invitation of each name in the desk's ledger.
 func Invitations(folder Folder, b *roster.Bundle) (records []*Invited, err error) {
 	err = inspect(folder, b, func(l *ledger) error {
+		left := l.enrollerHasLeft()
 		for _, name := range l.names(invitationPrefix) {
 			if record := l.invitation(name); record != nil {
 				record.follow(l.entry(name).read(b.Roster))
+				record.overtaken = record.overtaken || left
 				records = append(records, record)
 			}
 		}
 		return nil
 	})
 	return records, err
+}
+
+// enrollerHasLeft reports whether the desk is retired or dropped, and so can redeem nothing.
+func (l *ledger) enrollerHasLeft() bool {
+	var key roster.Key
+	if copy(key[:], l.get(enrollerKey)) == 0 || slices.Contains(l.roster.Enrollers, key) {
+		return false
+	}
+	return slices.Contains(l.roster.RetiredEnrollers, key) || slices.Contains(l.roster.FormerEnrollers, key.Start())
 }

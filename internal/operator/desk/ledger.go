@@ -18,6 +18,7 @@ import (
 const (
 	formatKey        = "format"
 	networkKey       = "network"     // the fingerprint of the one network that the desk serves
+	enrollerKey      = "enroller"    // the desk's public key
 	entryPrefix      = "name/"       // name: its entry
 	openPrefix       = "open/"       // name: there is work left in its entry
 	invitationPrefix = "invitation/" // name: its latest invitation
@@ -183,6 +184,8 @@ func (l *ledger) putRoster(b *roster.Bundle) {
 // saw it can then be shown how to check that enroller's records.
 func (d *Desk) Remember(b *roster.Bundle) error {
 	return transact(d.folder, b, func(l *ledger) error {
+		key := roster.KeyOf(d.key)
+		l.set(enrollerKey, key[:])
 		if l.history().Add(b) {
 			l.putRoster(b)
 		}

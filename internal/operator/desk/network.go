@@ -1,8 +1,11 @@
 package desk
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"tideline.example/driftwood/internal/protocol/card"
 )
@@ -47,10 +50,12 @@ func (c *command) confirmEverywhere(ending map[string][]*card.Card) error {
 	})
 }
 
+var errNoWitness = errors.New("no cell that answers has caught up with the revocations")
+
 // refillNetwork makes the desk the witness that new stores need, if no cell has two relays whose records
-// are complete. The ledger may be stale, so the desk adds whatever the relays still have, and refills only
-// cells whose three relays all answered.
-func (c *command) refillNetwork() {
+// are complete. The ledger may be stale, so it is the last resort: it waits for any cell or removed relay that may know
+// more, adds whatever the relays still have, and refills only cells whose three relays all answered.
+func (c *command) refillNetwork() error {
 	everywhere := func(e errand) map[int]*errand {
 		errands := make(map[int]*errand)
 		for cell := range c.roster.Cells {
@@ -60,7 +65,21 @@ func (c *command) refillNetwork() {
 	}
 	states := c.visit(everywhere(errand{names: []string{}}))
 	if slices.ContainsFunc(slices.Collect(maps.Values(states.complete)), seats.quorate) {
-		return
+		return nil
+	}
+	if !slices.ContainsFunc(slices.Collect(maps.Values(states.answered)), seats.quorate) {
+		return nil
+	}
+	for cell, seated := range c.roster.Cells {
+		if !states.answered[cell].quorate() {
+			return fmt.Errorf("%w, and cell %s may know of some that this desk does not: bring it back, or replace it if it is gone", errNoWitness, seated.Name)
+		}
+	}
+	if c.Awaited != nil {
+		if awaited := c.Awaited(c.ctx); len(awaited) > 0 {
+			return fmt.Errorf("%w, and the removed %s may know of some that this desk does not: let the new relays reach them or, if they are seized or gone, run driftwood-ops status --write-off %s",
+				errNoWitness, Some(awaited), strings.Join(awaited, ","))
+		}
 	}
 	read := c.visit(everywhere(errand{}))
 	var records []*card.Card
@@ -76,4 +95,5 @@ func (c *command) refillNetwork() {
 	refills := everywhere(errand{give: records, names: []string{}, all: true})
 	maps.DeleteFunc(refills, func(cell int, _ *errand) bool { return read.answered[cell] != allSeats })
 	c.visit(refills)
+	return nil
 }

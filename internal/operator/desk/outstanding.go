@@ -14,19 +14,24 @@ import (
 
 // Outstanding says, in a sentence for each kind, what a desk's commands have left undone. It needs
 // no key. A relay that was down copies a revocation from its cellmates by itself, and once all
-// have shown it twice it is struck off here.
+// have shown it twice it is struck off here. The owners are still asked for it ever after, since
+// they may have been replaced by relays that never had it.
 func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Relays) (warnings []string, err error) {
 	var noted, unpublished []string
-	owed := make(map[string][]*card.Card)
+	owed, done := make(map[string][]*card.Card), make(map[string][]*card.Card)
 	err = inspect(folder, b, func(l *ledger) error {
-		for _, name := range l.names(openPrefix) {
+		names := l.names(entryPrefix)
+		l.expect(len(names))
+		for _, name := range names {
 			switch e := l.entry(name); {
 			case e.note != nil:
 				noted = append(noted, name)
-			case e.trial != nil && e.trial.record.Standing(b.Roster) != card.Void:
+			case e.inherited != nil, e.trial != nil && e.trial.record.Standing(b.Roster) != card.Void:
 				unpublished = append(unpublished, name)
-			default:
+			case e.open():
 				owed[name] = e.read(b.Roster).Records()
+			case slices.ContainsFunc(e.records, endsSomething):
+				done[name] = onlyEnds(e.read(b.Roster).Records())
 			}
 		}
 		return nil
@@ -36,36 +41,49 @@ func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Re
 	}
 	warn := func(names []string, format string) {
 		if len(names) > 0 {
-			warnings = append(warnings, fmt.Sprintf(format, Some(names)))
+			warnings = append(warnings, fmt.Sprintf(format, Some(slices.Compact(slices.Sorted(slices.Values(names))))))
 		}
 	}
-	warn(noted, "%s could NOT be revoked for want of relays: run driftwood-ops republish")
+	warn(noted, "%s could NOT be revoked: run driftwood-ops republish or, if this enroller is no longer active, driftwood-ops adopt --from this folder at one that is")
 	warn(unpublished, "what was signed for %s is NOT published: run driftwood-ops republish")
-	if len(owed) == 0 {
-		return warnings, nil
-	}
-	missing := probe(ctx, b, relays, owed)
-	for relay, names := range probe(ctx, b, relays, owed) {
-		missing[relay] = append(missing[relay], names...)
+	lost, _ := probe(ctx, b, relays, done, false)
+	missing := make(map[string][]string)
+	for range 2 {
+		lacking, unknown := probe(ctx, b, relays, owed, true)
+		for _, byRelay := range []map[string][]string{lacking, unknown} {
+			for relay, names := range byRelay {
+				missing[relay] = append(missing[relay], names...)
+			}
+		}
 	}
 	for _, cell := range b.Roster.Cells {
 		for _, relay := range cell.Relays {
-			names := slices.Compact(slices.Sorted(slices.Values(missing[relay.Name])))
-			warn(names, relay.Name+" has not confirmed what was signed for %s, and may serve an old device until it has: bring it back or burn it, and if it is up, run driftwood-ops republish")
-			for _, name := range names {
+			warn(lost[relay.Name], relay.Name+" lacks the revocation or replacement of %s, and may serve an old device: run driftwood-ops republish")
+			warn(missing[relay.Name], relay.Name+" has not confirmed what was signed for %s, and may serve an old device until it has: bring it back or burn it, and if it is up, run driftwood-ops republish")
+			for _, name := range missing[relay.Name] {
 				delete(owed, name)
 			}
 		}
 	}
+	if len(owed) == 0 {
+		return warnings, nil
+	}
 	return warnings, transact(folder, b, func(l *ledger) error {
 		for name, records := range owed {
 			if e := l.entry(name); len(e.read(b.Roster).Records()) == len(records) {
-				e.unconfirmed, e.trial = false, nil
+				e.unconfirmed = false
+				if e.trial != nil && e.trial.record.Standing(b.Roster) == card.Void {
+					e.trial = nil
+				}
 				l.putEntry(e)
 			}
 		}
 		return nil
 	})
+}
+
+func onlyEnds(records []*card.Card) []*card.Card {
+	return slices.DeleteFunc(slices.Clone(records), func(c *card.Card) bool { return !endsSomething(c) })
 }
 
 // Some lists the first few of many names.
@@ -77,18 +95,18 @@ func Some(names []string) string {
 	return strings.Join(names, ", ")
 }
 
-// probe returns, for each relay, the names whose records it lacks. An owner must show all of a name's
-// records, and any other relay those that end a key.
-func probe(ctx context.Context, b *roster.Bundle, relays Relays, owed map[string][]*card.Card) map[string][]string {
+// probe returns, for each relay, the names whose records it lacks, and those that it could not answer for. An owner
+// must show all of a name's records. With everywhere, any other relay must show those that end a key.
+func probe(ctx context.Context, b *roster.Bundle, relays Relays, owed map[string][]*card.Card, everywhere bool) (lacking, unknown map[string][]string) {
 	var owners []roster.Relay
 	var asked [][]*card.Card
 	byCell := make([][]*card.Card, len(b.Roster.Cells))
 	for name, records := range owed {
-		home, ends := b.Roster.Home(name), slices.DeleteFunc(slices.Clone(records), func(c *card.Card) bool { return !endsSomething(c) })
+		home, ends := b.Roster.Home(name), onlyEnds(records)
 		for cell := range byCell {
 			if cell == home {
 				byCell[cell] = append(byCell[cell], records...)
-			} else {
+			} else if everywhere {
 				byCell[cell] = append(byCell[cell], ends...)
 			}
 		}
@@ -102,7 +120,7 @@ func probe(ctx context.Context, b *roster.Bundle, relays Relays, owed map[string
 		}
 	}
 	shown := make([]map[string]bool, len(owners))
-	relays.Visit(ctx, b, owners, func(i int, ask Ask) error {
+	errs := relays.Visit(ctx, b, owners, func(i int, ask Ask) error {
 		shown[i] = make(map[string]bool)
 		for batch := range slices.Chunk(asked[i], wire.MaxProbe) {
 			request := new(wire.RecordsRequest)
@@ -119,13 +137,17 @@ func probe(ctx context.Context, b *roster.Bundle, relays Relays, owed map[string
 		}
 		return nil
 	})
-	missing := make(map[string][]string)
+	lacking, unknown = make(map[string][]string), make(map[string][]string)
 	for i, owner := range owners {
+		missing := lacking
+		if errs[i] != nil {
+			missing = unknown
+		}
 		for _, record := range asked[i] {
 			if !shown[i][string(record.Bytes())] {
 				missing[owner.Name] = append(missing[owner.Name], record.Name)
 			}
 		}
 	}
-	return missing
+	return lacking, unknown
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"syscall"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
@@ -25,7 +26,9 @@ const (
 // ErrNoOwners reports a cell of which fewer than two relays answered.
 var ErrNoOwners = errors.New("fewer than two relays answered")
 
-var errCatchingUp = errors.New("it is still copying the records of other relays. If no relay has them, run driftwood-ops republish")
+var errCatchingUp = errors.New("it is still copying the records of other relays. If the network has no relay that has them, run driftwood-ops republish")
+
+var errStranger = errors.New("your own last roster does not seat it, so its word does not count. If your officers signed the live roster, accept it with driftwood-ops status --accept")
 
 // seats has a bit for each relay of a cell.
 type seats uint8
@@ -39,6 +42,7 @@ type sight struct {
 	shown    map[int]map[wire.Signature]seats // by cell
 	answered map[int]seats
 	complete map[int]seats // of those, the ones that had caught up
+	stopped  map[int]seats // the ones whose machines said that nothing listens
 	failure  map[int]error // of one relay
 }
 
@@ -61,16 +65,40 @@ type errand struct {
 // visit runs errands, by cell. It adds each good record that it is shown to c.learned.
 func (c *command) visit(errands map[int]*errand) *sight {
 	s := &sight{shown: make(map[int]map[wire.Signature]seats), answered: make(map[int]seats), complete: make(map[int]seats), failure: make(map[int]error)}
-	cells := slices.Sorted(maps.Keys(errands))
-	var relays []roster.Relay
 	c.done, c.total = 0, 0
-	for _, cell := range cells {
-		relays = append(relays, c.roster.Cells[cell].Relays[:]...)
-		s.shown[cell] = make(map[wire.Signature]seats, len(errands[cell].names))
-		c.total += 3 * (len(errands[cell].give) + len(errands[cell].names))
+	for cell, e := range errands {
+		s.shown[cell] = make(map[wire.Signature]seats, len(e.names))
+		c.total += 3 * (len(e.give) + len(e.names))
+	}
+	s.stopped = c.visitSeats(s, errands, func(int) seats { return allSeats })
+	return s
+}
+
+// insist asks again the one owner of a cell that was slower than the other two. Alone, it gets all the patience.
+func (c *command) insist(s *sight, errands map[int]*errand) {
+	c.visitSeats(s, errands, func(cell int) seats {
+		if !s.answered[cell].quorate() {
+			return 0
+		}
+		return allSeats &^ s.answered[cell] &^ s.stopped[cell]
+	})
+}
+
+func (c *command) visitSeats(s *sight, errands map[int]*errand, which func(cell int) seats) (stopped map[int]seats) {
+	var relays []roster.Relay
+	for _, cell := range slices.Sorted(maps.Keys(errands)) {
+		for seat, relay := range c.roster.Cells[cell].Relays {
+			if which(cell)&(1<<seat) != 0 {
+				relays = append(relays, relay)
+			}
+		}
+	}
+	place := func(i int) (int, seats) {
+		cell, seat, _ := c.roster.Find(relays[i].Key)
+		return cell, 1 << seat
 	}
 	errs := c.relays.Visit(c.ctx, c.bundle, relays, func(i int, ask Ask) error {
-		cell, seat := cells[i/3], seats(1)<<(i%3)
+		cell, seat := place(i)
 		v := &visit{command: c, ask: ask, complete: true}
 		if err := v.run(relays[i].Key, errands[cell]); err != nil {
 			return err
@@ -85,14 +113,33 @@ func (c *command) visit(errands map[int]*errand) *sight {
 			return errCatchingUp
 		}
 		s.complete[cell] |= seat
+		if c.strangers(cell)&seat != 0 {
+			return errStranger
+		}
 		return nil
 	})
+	stopped = make(map[int]seats)
 	for i, err := range errs {
-		if cell := cells[i/3]; err != nil {
+		cell, seat := place(i)
+		if err != nil {
 			s.failure[cell] = fmt.Errorf("%w in %s (%s: %v)", ErrNoOwners, c.roster.Cells[cell].Name, relays[i].Name, err)
 		}
+		if refused(err) {
+			stopped[cell] |= seat
+		}
 	}
-	return s
+	return stopped
+}
+
+// refused reports whether every attempt behind an error found nothing listening.
+func refused(err error) bool {
+	switch wrapper := err.(type) {
+	case interface{ Unwrap() []error }:
+		return !slices.ContainsFunc(wrapper.Unwrap(), func(part error) bool { return !refused(part) })
+	case interface{ Unwrap() error }:
+		return refused(wrapper.Unwrap())
+	}
+	return err == syscall.ECONNREFUSED
 }
 
 // A visit is one talk with one relay.

@@ -29,6 +29,7 @@ var errOutrun = errors.New("another desk keeps signing for this name: find out w
 // The other cells must then show them too: see confirmEverywhere.
 func (c *command) publish(revise func(*entry) bool) error {
 	stored, confirmed, ending := make(map[string]bool), make(map[string]int), make(map[string][]*card.Card)
+	have := make(map[string]seats)
 	for names, round := c.names, 1; len(names) > 0; round++ {
 		errands, owed := c.errands(names), make(map[string][]*card.Card)
 		for _, name := range names {
@@ -43,6 +44,9 @@ func (c *command) publish(revise func(*entry) bool) error {
 			}
 		}
 		c.last = c.visit(errands)
+		if c.insists {
+			c.insist(c.last, errands)
+		}
 		if c.spreads {
 			c.spreadStored()
 		}
@@ -51,7 +55,7 @@ func (c *command) publish(revise func(*entry) bool) error {
 			for _, name := range names {
 				e, result, cell := c.entries[name], c.results[name], c.roster.Home(name)
 				if c.yield(e) || revise != nil && revise(e) {
-					stored[name], confirmed[name], result.Err = false, 0, errOutrun
+					stored[name], confirmed[name], have[name], result.Err = false, 0, 0, errOutrun
 					delete(ending, name)
 					again = append(again, name)
 					continue
@@ -62,14 +66,14 @@ func (c *command) publish(revise func(*entry) bool) error {
 					result.Err = notStored(c.last.failure[cell])
 					continue
 				}
-				if e.trial != nil && c.shownAtHome(e.trial.record) != 0 {
-					e.trial = nil
-				}
+				c.settle(e)
 				result.Err, result.Missing, e.unconfirmed = nil, nil, false
 				if !slices.ContainsFunc(owed[name], endsSomething) {
 					continue
 				}
 				result.Missing = absent(c.roster.Cells[cell], showing&c.last.complete[cell])
+				have[name] |= showing
+				result.serving = absent(c.roster.Cells[cell], have[name]|c.last.stopped[cell])
 				confirmed[name]++
 				e.unconfirmed = len(result.Missing) > 0 || confirmed[name] < 2
 				if e.unconfirmed && len(result.Missing) == 0 {

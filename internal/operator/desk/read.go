@@ -19,10 +19,18 @@ const (
 )
 
 // read starts a command by asking the owners of some names. A name whose owners do not answer is
-// left out of c.names, with the reason in its result.
-func (d *Desk) read(ctx context.Context, b *roster.Bundle, names []string, w witnesses) (*command, error) {
+// left out of c.names, with the reason in its result. It then resumes what was left open for them.
+func (d *Desk) read(ctx context.Context, b *roster.Bundle, names []string) (*command, error) {
+	c, err := d.readOnly(ctx, b, names)
+	if err != nil {
+		return nil, err
+	}
+	return c, c.resume(false)
+}
+
+func (d *Desk) readOnly(ctx context.Context, b *roster.Bundle, names []string) (*command, error) {
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
-	c, err := d.begin(ctx, b, w, func(*ledger) []string { return names })
+	c, err := d.begin(ctx, b, func(*ledger) []string { return names })
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +41,7 @@ func (d *Desk) read(ctx context.Context, b *roster.Bundle, names []string, w wit
 
 // readAll starts a command by asking every cell for all its names.
 func (d *Desk) readAll(ctx context.Context, b *roster.Bundle) (*command, error) {
-	c, err := d.begin(ctx, b, caughtUp, func(l *ledger) []string { return l.names(entryPrefix) })
+	c, err := d.begin(ctx, b, func(l *ledger) []string { return l.names(entryPrefix) })
 	if err != nil {
 		return nil, err
 	}
@@ -62,12 +70,20 @@ func (c *command) errands(names []string) map[int]*errand {
 	return errands
 }
 
-// heard is the owners of a cell whose answers count.
-func (c *command) heard(s *sight, cell int) seats {
-	if c.witnesses == caughtUp {
-		return s.complete[cell]
+// heard is the owners of a cell whose answers count. One that has not caught up may lack the record that
+// decides a name, and one that the operator does not know may be a thief's.
+func (c *command) heard(s *sight, cell int) seats { return s.complete[cell] &^ c.strangers(cell) }
+
+func (c *command) strangers(cell int) (unknown seats) {
+	if c.Own == nil {
+		return 0
 	}
-	return s.answered[cell]
+	for seat, relay := range c.roster.Cells[cell].Relays {
+		if _, _, known := c.Own.Find(relay.Key); !known {
+			unknown |= 1 << seat
+		}
+	}
+	return unknown
 }
 
 // shownAtHome is the owners that showed a record at the last visit.
@@ -81,7 +97,7 @@ func (c *command) look(errands map[int]*errand) {
 		c.last = c.visit(errands)
 		waiting := false
 		for cell := range errands {
-			waiting = waiting || c.last.answered[cell].quorate() && !c.heard(c.last, cell).quorate()
+			waiting = waiting || c.last.answered[cell].quorate() && !c.last.complete[cell].quorate()
 		}
 		if !waiting || try == catchUpTries || c.ctx.Err() != nil {
 			return

@@ -65,11 +65,11 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 	if err != nil || len(names) == 0 {
 		return redemptions, nil, cmp.Or(err, d.CheckActive(b.Roster))
 	}
-	c, err := d.read(ctx, b, names, caughtUp)
+	c, err := d.read(ctx, b, names)
 	if err != nil {
 		return nil, nil, err
 	}
-	err = c.decide(func(l *ledger) error {
+	err = c.transact(func(l *ledger) error {
 		for i, r := range redemptions {
 			if r == nil {
 				continue
@@ -147,9 +147,11 @@ func (c *command) redeem(l *ledger, from *caller) (_ invite.Refusal, again bool)
 		return invite.Expired, false
 	case !again && n.Gone(id):
 		return invite.OldKeys, false
+	case !used && record.isToReplace(n, id):
+		return invite.OldKeys, false
 	case !again && (used || record.overtaken):
 		return invite.Withdrawn, false
-	case again && !used && record.dated && !n.Admits(holder.Moment{Serial: record.made.Serial + 1, Withdrawal: record.made.Withdrawal}):
+	case again && !used && record.dated && !n.Admits(holder.Moment{Serial: holder.After(record.made.Serial), Withdrawal: record.made.Withdrawal}):
 		// A copy of this desk may have answered this device, but then nothing has been signed since.
 		return invite.Withdrawn, false
 	}
@@ -167,7 +169,7 @@ func (c *command) redeem(l *ledger, from *caller) (_ invite.Refusal, again bool)
 		record.Used, record.usedBy = now, id
 		l.putInvitation(record)
 	}
-	return invite.Granted, again && e.trial == nil
+	return invite.Granted, again && e.trial == nil && !c.resumed[record.Name]
 }
 
 // Clerk is Redeem in the form that ops.Client.ServeDesk takes. It reports each redemption.

@@ -11,9 +11,10 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A Register is what the relays and the ledger have of every name.
+// A Register is what the relays have of every name.
 type Register struct {
 	Holders []string // the names that have a device, in order
+	Unsure  []string // the others that may have one, or whose revocation is not done
 	Endings []Ending // by name, and then as they were signed
 }
 
@@ -28,7 +29,7 @@ type Ending struct {
 	Void     bool         // none of them is listed
 }
 
-// Register reads every name from its owners.
+// Register reads every name from its owners. What only the ledger has is not published, and does not count.
 func (d *Desk) Register(ctx context.Context, b *roster.Bundle) (*Register, error) {
 	c, err := d.readAll(ctx, b)
 	if err != nil {
@@ -36,13 +37,26 @@ func (d *Desk) Register(ctx context.Context, b *roster.Bundle) (*Register, error
 	}
 	register, wide := new(Register), c.history.Widen(c.roster)
 	for _, name := range c.everyName() {
-		n := c.view(name)
-		if n.Holder != nil {
+		e := c.entries[name]
+		if e == nil {
+			e = &entry{name: name}
+		}
+		e.add(c.learned[name]...)
+		n := holder.Read(name, slices.DeleteFunc(slices.Clone(e.records), c.unshown), c.roster)
+		stored := slices.DeleteFunc(slices.Clone(e.records), func(record *card.Card) bool { return !c.shownAtHome(record).quorate() })
+		switch {
+		case n.Holder != nil:
 			register.Holders = append(register.Holders, name)
+		case e.open() && len(e.records) > 0, len(n.Live()) > 0, len(holder.Read(name, stored, c.roster).Live()) > 0:
+			register.Unsure = append(register.Unsure, name)
 		}
 		register.Endings = append(register.Endings, endings(n.Void.Records(), n.Records(), wide)...)
+		if slices.ContainsFunc(c.learned[name], endsSomething) {
+			c.names = append(c.names, name)
+		}
 	}
-	return register, nil
+	// The ledger keeps each end that it is shown, for the day when the relays have lost theirs.
+	return register, c.transact(func(*ledger) error { return nil })
 }
 
 func endings(void, live []*card.Card, wide *roster.Roster) (list []Ending) {

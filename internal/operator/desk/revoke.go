@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
-	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -16,33 +16,43 @@ import (
 var (
 	ErrUnknown   = errors.New("no device of that name is enrolled, or invited at this desk: check the spelling")
 	ErrNoted     = errors.New("it is NOT revoked")
-	ErrNewDevice = errors.New("it is NOT revoked, because it has a device that this desk did not know when it was asked to: if that is the lost one, run revoke again")
+	ErrNewDevice = errors.New("it is NOT revoked, because it has a device that this desk did not know when it was asked to")
+	ErrServed    = errors.New("two of its relays have the revocation, but the device may still work")
 	ErrUsed      = errors.New("the name was given out or revoked meanwhile, so its invitation may have been used: if that device is not the right one, revoke it")
 )
 
 // Revoke ends every device of these names, and their invitations. If one is unknown it does
-// nothing. A name whose owners do not answer is only noted, for Republish.
+// nothing. For a name whose owners do not answer, it ends the keys that it knows, and keeps a note.
 func (d *Desk) Revoke(ctx context.Context, b *roster.Bundle, names []string, wipe bool) ([]Outcome, error) {
-	c, err := d.read(ctx, b, names, anyOwner)
+	c, err := d.readOnly(ctx, b, names)
+	if err == nil {
+		err = c.resume(true)
+	}
 	if err != nil {
 		return nil, err
 	}
 	r := &revoker{command: c, attempts: make(map[string]int)}
-	err = c.decide(func(l *ledger) error {
+	var unread []*card.Card
+	err = c.transact(func(l *ledger) error {
 		var wrong problems
 		for _, name := range c.names {
-			e, invited := c.entries[name], l.withdrawInvitation(name)
-			if len(e.records) == 0 && !invited {
+			e := c.entries[name]
+			l.withdrawInvitation(name)
+			if l.neverMet(e) {
 				wrong.add(name, ErrUnknown)
 			} else if err := r.revoke(e, wipe); err != nil {
 				wrong.add(name, err)
 			}
 		}
-		for name, result := range c.results {
-			if result.Err != nil {
+		for _, name := range slices.Sorted(maps.Keys(c.results)) {
+			if result := c.results[name]; result.Err != nil {
+				e := l.entry(name)
 				l.withdrawInvitation(name)
-				c.note(l, name, wipe)
-				result.Err = fmt.Errorf("%w: %w", ErrNoted, result.Err)
+				e.add(c.learned[name]...)
+				c.note(e, wipe)
+				c.endNotedKeys(e)
+				l.putEntry(e)
+				unread, result.Err = append(unread, e.keyEnds(c.roster)...), fmt.Errorf("%w: %w", ErrNoted, result.Err)
 			}
 		}
 		return wrong.err()
@@ -50,17 +60,31 @@ func (d *Desk) Revoke(ctx context.Context, b *roster.Bundle, names []string, wip
 	if err != nil {
 		return nil, err
 	}
+	c.insists = true
 	if err := c.finish(r.revise); err != nil {
 		return nil, err
 	}
+	if len(unread) > 0 {
+		_ = c.relays.PublishCards(ctx, b, unread) // any relay that takes them passes them on, and the note stays all the same
+	}
+	c.doubtRevoked()
 	return c.outcomes(names), nil
 }
 
-func (c *command) note(l *ledger, name string, wipe bool) {
-	e := l.entry(name)
-	n := e.read(c.roster)
-	e.note = &note{at: c.Now(), wipe: wipe || e.note != nil && e.note.wipe, serial: n.Serial, keys: append(n.Keys(), n.Void.Keys()...)}
-	l.putEntry(e)
+// keyEnds is the entry's records that end keys and do nothing else.
+func (e *entry) keyEnds(r *roster.Roster) []*card.Card {
+	return slices.DeleteFunc(e.read(r).Records(), func(c *card.Card) bool { return c.Serial > 0 || len(holder.Ends(c)) == 0 })
+}
+
+// doubtRevoked fails each revocation that an owner lacks which may be serving the device now. One that is stopped
+// serves nobody, and copies the records of a cellmate before it does.
+func (c *command) doubtRevoked() {
+	for _, result := range c.results {
+		if result.Revoked && result.Err == nil && len(result.serving) > 0 {
+			result.Err = fmt.Errorf("%w, since %s does not confirm it. That relay gets it as soon as it reaches a cellmate, "+
+				"and driftwood-ops status --check fails until then. If it stays silent, burn it", ErrServed, result.serving[0])
+		}
+	}
 }
 
 // A revoker signs revocations until each is the highest record of its name, and ends every key.
@@ -71,13 +95,14 @@ type revoker struct {
 
 func (r *revoker) revoke(e *entry, wipe bool) error {
 	n := e.read(r.roster)
-	drafts, err := n.Revoke(wipe || e.note != nil && e.note.wipe, r.Now())
+	r.note(e, wipe)
+	drafts, err := n.Revoke(e.note.wipe, r.Now())
 	if err != nil {
 		return err
 	}
 	result := r.results[e.name]
 	result.Card, result.CutOff = r.sign(e, drafts...)[0], result.CutOff || n.Holder != nil
-	e.trial, e.note = &trial{record: result.Card}, nil
+	e.trial, e.note.signed = &trial{record: result.Card}, true
 	r.attempts[e.name]++
 	return nil
 }
@@ -100,7 +125,10 @@ func (r *revoker) revise(e *entry) bool {
 
 // Withdraw kills the invitations of these names, at every desk, and leaves their devices alone.
 func (d *Desk) Withdraw(ctx context.Context, b *roster.Bundle, names []string) ([]Outcome, error) {
-	c, err := d.read(ctx, b, names, anyOwner)
+	c, err := d.readOnly(ctx, b, names)
+	if err == nil {
+		err = c.resume(true)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +144,7 @@ func (d *Desk) Withdraw(ctx context.Context, b *roster.Bundle, names []string) (
 		}
 		return err
 	}
-	err = c.decide(func(l *ledger) error {
+	err = c.transact(func(l *ledger) error {
 		var wrong problems
 		for _, name := range c.names {
 			l.withdrawInvitation(name)
@@ -148,72 +176,4 @@ func (d *Desk) Withdraw(ctx context.Context, b *roster.Bundle, names []string) (
 		}
 	}
 	return c.outcomes(names), err
-}
-
-// Republish finishes all that earlier commands left open, noted revocations included, and gives
-// the relays every record in the ledger again. It has an outcome for each name.
-func (d *Desk) Republish(ctx context.Context, b *roster.Bundle) ([]Outcome, error) {
-	c, err := d.begin(ctx, b, caughtUp, func(l *ledger) []string { return l.names(entryPrefix) })
-	if err != nil {
-		return nil, err
-	}
-	names := c.everyName()
-	c.refillNetwork()
-	c.look(c.errands(names))
-	c.admit(names)
-	r, refused := &revoker{command: c, attempts: make(map[string]int)}, make(map[string]error)
-	err = c.decide(func(*ledger) error {
-		for _, name := range c.names {
-			refused[name] = r.followNote(c.entries[name])
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	read := c.names
-	c.names = slices.DeleteFunc(slices.Clone(read), c.hasNothingToPublish)
-	if err := c.publish(r.revise); err != nil {
-		return nil, err
-	}
-	var records []*card.Card
-	for _, name := range read {
-		if c.results[name].Err == nil {
-			records = append(records, c.entries[name].records...)
-			c.results[name].Err = refused[name]
-		}
-	}
-	c.spread(records)
-	return c.outcomes(names), nil
-}
-
-// hasNothingToPublish reports whether all three owners have just shown a name's records. A name with a
-// record that ends a key is always published again.
-func (c *command) hasNothingToPublish(name string) bool {
-	e := c.entries[name]
-	return !e.open() && !slices.ContainsFunc(e.records, endsSomething) && c.last.showing(c.roster.Home(name), e.records) == allSeats
-}
-
-// followNote revokes what the desk knew of when it made the note. A device that it did not know
-// may be the lost one or its replacement, and only the operator can tell.
-func (r *revoker) followNote(e *entry) error {
-	noted := e.note
-	if noted == nil {
-		return nil
-	}
-	e.note = nil
-	n := e.read(r.roster)
-	live := n.Holder
-	if !n.Given() {
-		live = n.Void.Holder
-	}
-	if live != nil && slices.Contains(noted.keys, live.KeyID()) || live == nil && n.Serial <= noted.serial {
-		return r.revoke(e, noted.wipe)
-	}
-	unsaid := slices.DeleteFunc(noted.keys, func(id wire.KeyID) bool { return n.Ended(id) && (!noted.wipe || n.Wipes(id)) })
-	r.sign(e, holder.End(e.name, card.Terms{Ends: unsaid, Wipe: noted.wipe, Signed: r.Now()})...)
-	if live != nil {
-		return ErrNewDevice
-	}
-	return nil
 }

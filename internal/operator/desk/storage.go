@@ -71,7 +71,8 @@ func withStore(dir string, use func(kv.Backend) error) error {
 		store.Close()
 	}
 	if errors.Is(err, kv.ErrDamaged) {
-		return fmt.Errorf("%w\nRestore it from a backup, or move it away, since the relays have every card", err)
+		return fmt.Errorf("%w\nRestore it from a backup, or move it away: the relays have every card. "+
+			"Then revoke again any name whose revocation had failed here, since only the ledger had a note of it", err)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package desk
 import (
 	"context"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
@@ -45,12 +46,25 @@ func (l *ledger) upgrade() {
 		l.written[endedPrefix+id] = nil
 	}
 	for _, name := range l.names(invitationPrefix) {
-		if e, invited := l.entry(name), l.invitation(name); invited != nil && invited.Withdrawn && len(e.records) == 0 {
+		e, invited := l.entry(name), l.invitation(name)
+		switch {
+		case invited == nil:
+		case invited.Withdrawn && len(e.records) == 0:
 			e.inherited = &heritage{withdrawn: true}
 			l.putEntry(e)
+		case len(e.records) == 1 && invited.followed(e.records[0]):
+			invited.dated, invited.made = true, holder.Moment{Serial: e.records[0].Serial}
+			l.putInvitation(invited)
 		}
 	}
 	l.written[formatKey] = []byte(ledgerFormat)
+}
+
+// followed reports whether an invitation of the first release was surely made after a revocation that its ledger
+// has. Any other revocation kills it. It does not say when it was made, so it is taken to have had the usual life.
+func (i *Invited) followed(record *card.Card) bool {
+	const usualLife = 14 * 24 * time.Hour
+	return record.Revoked && record.KeyID() == i.replaces && SignedAt(record).Before(i.Expires.Add(-usualLife))
 }
 
 // bequeath signs an entry's heritage, so that it outlasts this folder.
@@ -58,6 +72,7 @@ func (c *command) bequeath(e *entry) {
 	if e.inherited == nil {
 		return
 	}
+	c.resumed[e.name] = true
 	n := e.read(c.roster)
 	c.sign(e, holder.End(e.name, card.Terms{Ends: slices.DeleteFunc(slices.Clone(e.inherited.ended), n.Ended)})...)
 	if e.inherited.withdrawn && n.Moment() == (holder.Moment{}) {
@@ -78,13 +93,9 @@ func (d *Desk) Upgrade(ctx context.Context, b *roster.Bundle) ([]Outcome, error)
 	if err != nil || len(names) == 0 {
 		return nil, err
 	}
-	c, err := d.read(ctx, b, names, anyOwner)
+	c, err := d.read(ctx, b, names)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.decide(func(*ledger) error { return nil }); err != nil {
-		return nil, err
-	}
-	err = c.publish(nil)
-	return c.outcomes(names), err
+	return c.outcomes(names), nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/keyfile"
@@ -106,13 +107,19 @@ func (p *Proposal) Matches(from *roster.Bundle, c Charter) bool {
 // Add takes in a successor's approval.
 func (p *Proposal) Add(approval []byte) error {
 	notes, err := roster.ReadNotes(approval)
-	if err != nil || len(notes) != 1 {
+	if err != nil || len(notes) == 0 {
 		return errors.New("this is not a whole approval: 'driftwood-root approve' writes one")
 	}
-	if !bytes.Equal(notes[0].Text, p.note.Text) {
+	// A reply may quote the proposal, which has the record too, and the roster that it starts from.
+	notes = slices.DeleteFunc(notes, func(n *roster.Note) bool { return !bytes.Equal(n.Text, p.note.Text) })
+	if len(notes) == 0 {
 		return errors.New("it approves another record than this folder's proposal")
 	}
-	good := p.From.Head().Approvals(notes[0])
+	copies := *notes[0]
+	for _, n := range notes[1:] {
+		copies.Signatures = slices.Concat(copies.Signatures, n.Signatures)
+	}
+	good := p.From.Head().Approvals(&copies)
 	if len(good) == 0 {
 		return errors.New("it is not signed by a current successor")
 	}

@@ -4,6 +4,7 @@ package staff
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -44,6 +45,8 @@ type List struct {
 
 	sources []source // a row takes its name from the first that it has filled in
 	people  bool     // so advice may speak of a column headed "device"
+	column  string   // the heading that was asked for, if any
+	titles  []Person // the rows above the header, which have no names
 }
 
 // Source says, in quotes, where the names came from.
@@ -63,6 +66,8 @@ func (l *List) Source() string {
 type Person struct {
 	Name   string // of the device
 	Fields []string
+
+	line int
 }
 
 // Read parses a list. The names come from the column with the given heading or, if that is empty,
@@ -79,16 +84,12 @@ func read(data []byte, column string, people bool) (*List, error) {
 		return nil, errors.New(`this is not a CSV file: save the sheet as "CSV UTF-8"`)
 	}
 	data = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(bytes.TrimSuffix(data, []byte("\x1a")))))
-	headings := nameColumns
-	if column != "" {
-		headings = []string{column}
-	}
 	// The right separator is the one that cuts the header into the most columns. A tab comes
 	// first, so that a list of one column may have commas in it.
 	var list *List
 	var rows *csv.Reader
 	for _, separator := range "\t,;|" {
-		if l, r := findHeader(data, separator, headings, column == ""); l != nil && (list == nil || len(l.Header) > len(list.Header)) {
+		if l, r := findHeader(data, separator, column); l != nil && (list == nil || len(l.Header) > len(list.Header)) {
 			list, rows = l, r
 		}
 	}
@@ -96,34 +97,50 @@ func read(data []byte, column string, people bool) (*List, error) {
 		return nil, fmt.Errorf("no column is headed %q: put that above the names", column)
 	}
 	if list == nil {
-		return nil, fmt.Errorf(`no column is headed "%s": put that above the names, or give their heading with --column`, strings.Join(headings, `" or "`))
+		return nil, fmt.Errorf(`no column is headed "%s": put that above the names, or give their heading with --column`, strings.Join(headings(column), `" or "`))
 	}
 	list.people = people
 	return list, list.readRows(rows)
 }
 
-func findHeader(data []byte, separator rune, headings []string, usual bool) (*List, *csv.Reader) {
+func headings(column string) []string {
+	if column != "" {
+		return []string{column}
+	}
+	return nameColumns
+}
+
+func findHeader(data []byte, separator rune, column string) (*List, *csv.Reader) {
 	rows := csv.NewReader(bytes.NewReader(data))
 	rows.Comma, rows.FieldsPerRecord, rows.TrimLeadingSpace = separator, -1, separator != '\t'
+	var titles []Person
 	for range maxTitleRows + 1 {
 		row, err := rows.Read()
 		if err == io.EOF {
 			break
 		}
-		var sources []source
-		for _, heading := range headings {
-			if i := findColumn(row, heading); i >= 0 {
-				sources = append(sources, source{i})
-			}
+		if sources := sourcesIn(row, column); sources != nil && err == nil {
+			return &List{Header: trimmed(row), Separator: separator, sources: sources, column: column, titles: titles}, rows
 		}
-		if first, last := findColumn(row, firstNameColumns...), findColumn(row, lastNameColumns...); usual && first >= 0 && last >= 0 {
-			sources = append(sources, source{first, last})
-		}
-		if sources != nil && err == nil {
-			return &List{Header: trimmed(row), Separator: separator, sources: sources}, rows
+		if len(row) > 0 {
+			line, _ := rows.FieldPos(0)
+			titles = append(titles, Person{Fields: row, line: line})
 		}
 	}
 	return nil, nil
+}
+
+// sourcesIn is nil for a row that is no header.
+func sourcesIn(row []string, column string) (sources []source) {
+	for _, heading := range headings(column) {
+		if i := findColumn(row, heading); i >= 0 {
+			sources = append(sources, source{i})
+		}
+	}
+	if first, last := findColumn(row, firstNameColumns...), findColumn(row, lastNameColumns...); column == "" && first >= 0 && last >= 0 {
+		sources = append(sources, source{first, last})
+	}
+	return sources
 }
 
 // findColumn returns the place of the first of the headings that the row has, or -1.
@@ -138,10 +155,11 @@ func findColumn(row []string, headings ...string) int {
 
 // headed never picks a blank field, which the header may drop.
 func headed(heading string) func(string) bool {
-	fold := func(s string) string { return strings.ReplaceAll(DeviceName(s), "_", "-") }
 	heading = fold(heading)
 	return func(field string) bool { return strings.TrimSpace(field) != "" && fold(field) == heading }
 }
+
+func fold(heading string) string { return strings.ReplaceAll(DeviceName(heading), "_", "-") }
 
 // trimmed drops the blanks round each field, and the empty fields at the end.
 func trimmed(row []string) []string {
@@ -163,7 +181,7 @@ func (l *List) readRows(rows *csv.Reader) error {
 	}
 	l.sources = slices.DeleteFunc(l.sources, ambiguous)
 	var problems []error
-	lines := make(map[string]int)
+	lines, headers := make(map[string]int), l.newHeaderSpotter()
 	for {
 		row, err := rows.Read()
 		if err == io.EOF {
@@ -172,11 +190,14 @@ func (l *List) readRows(rows *csv.Reader) error {
 			return fmt.Errorf("%w: mend the quotes, or save the sheet again as CSV", err)
 		}
 		line, _ := rows.FieldPos(0)
+		dittos, short := l.checkDittos(row), len(row) < len(l.Header)
 		row = trimmed(row)
-		if len(row) == 0 || slices.Equal(row, l.Header) {
+		repeated, header := headers.check(row)
+		if dittos == nil && (len(row) == 0 || repeated) {
 			continue
 		}
 		name, err := l.name(row)
+		err = cmp.Or(dittos, header, l.checkSeparators(row, short), err)
 		if earlier := lines[name]; err == nil && earlier > 0 {
 			err = fmt.Errorf("the name %q is also that of line %d", name, earlier)
 			if l.people {
@@ -188,7 +209,7 @@ func (l *List) readRows(rows *csv.Reader) error {
 			continue
 		}
 		lines[name] = line
-		l.People = append(l.People, Person{name, append(row, make([]string, len(l.Header)-len(row))...)})
+		l.People = append(l.People, Person{name, append(row, make([]string, len(l.Header)-len(row))...), line})
 	}
 	if len(problems) == 0 && len(l.People) == 0 {
 		return errors.New("the list has a header and nobody below it")

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"tideline.example/driftwood/internal/protocol/team"
@@ -17,13 +18,16 @@ var (
 )
 
 // Team returns the people whose team has this name, or everyone if the list has no column for that. A
-// field may name several teams, with semicolons or commas between them.
+// field may name several teams, with semicolons, commas or line breaks between them.
 func (l *List) Team(name string) (members []team.Member, err error) {
 	name = team.Name(name)
-	column := findColumn(l.Header, teamColumns...)
+	columns, err := l.teamColumns(name)
+	if err != nil {
+		return nil, err
+	}
 	seen := make(map[string]bool)
 	for _, p := range l.People {
-		if column >= 0 && !inTeam(p.Fields[column], name, seen) {
+		if columns != nil && !slices.ContainsFunc(columns, func(column int) bool { return inTeam(p.Fields[column], name, seen) }) {
 			continue
 		}
 		display := l.displayName(p)
@@ -35,13 +39,33 @@ func (l *List) Team(name string) (members []team.Member, err error) {
 	if members == nil {
 		const mostShown = 20
 		others := slices.Sorted(maps.Keys(seen))
-		return nil, fmt.Errorf("no row has %q in the column %q, which has %q", name, l.Header[column], others[:min(len(others), mostShown)])
+		return nil, fmt.Errorf("no row has %q in the column %q, which has %q", name, l.Header[columns[0]], others[:min(len(others), mostShown)])
 	}
 	return members, nil
 }
 
+// teamColumns is nil for a list that is all one team. It refuses one that only may be, or everybody would get the team's posts.
+func (l *List) teamColumns(name string) (columns []int, err error) {
+	words := func(column int) []string {
+		return strings.FieldsFunc(strings.ReplaceAll(fold(l.Header[column]), "(s)", ""), func(r rune) bool { return !unicode.IsLetter(r) })
+	}
+	for column := range l.Header {
+		if slices.Contains(teamColumns, strings.Join(words(column), " ")) {
+			columns = append(columns, column)
+		}
+	}
+	for column := 0; columns == nil && column < len(l.Header); column++ {
+		in := func(p Person) bool { return inTeam(p.Fields[column], name, make(map[string]bool)) }
+		divides := slices.ContainsFunc(l.People, in) && slices.ContainsFunc(l.People, func(p Person) bool { return !in(p) })
+		if divides || slices.Contains(words(column), "team") || slices.Contains(words(column), "teams") {
+			return nil, fmt.Errorf(`the column %q may say who is in the team: if so, head it "team", and if not, delete it`, l.Header[column])
+		}
+	}
+	return columns, nil
+}
+
 func inTeam(field, name string, seen map[string]bool) bool {
-	for _, part := range strings.FieldsFunc(field, func(r rune) bool { return strings.ContainsRune(";,|،", r) }) {
+	for _, part := range strings.FieldsFunc(field, func(r rune) bool { return strings.ContainsRune(";,|،؛、，；\n", r) }) {
 		if team.Name(part) == name {
 			return true
 		}

@@ -12,7 +12,10 @@ import (
 type Backup struct {
 	Holder  *card.Card   // as that desk last judged; nil for nobody
 	Ended   []wire.KeyID // the keys that it knew to be out
-	Records []*card.Card // all that it had seen, void or not
+	Wiped   []wire.KeyID // those of them that were to erase themselves
+	Records []*card.Card // all that it had seen, void or not, but for Untried
+	Untried *card.Card   // a card that it had signed, and did not know the fate of
+	Owing   bool         // it had yet to finish revoking the name
 }
 
 // Trust is the operator's word on keys that only void records speak of.
@@ -29,7 +32,9 @@ type Adoption struct {
 	// Doubts are the void records that the backup lacks, if they keep the name from being given.
 	// Only the operator can tell a thief's from true ones.
 	Doubts []*card.Card
-	Err    error // why a key that the operator named cannot hold the name
+	// Overruled says that the backup has ended the key to which the operator has given the name since.
+	Overruled bool
+	Err       error // why a key that the operator named cannot hold the name
 }
 
 // Adopt signs again what retired enrollers signed, and restores a name whose records are void. It
@@ -45,6 +50,9 @@ func (n *Name) Adopt(backup Backup, trust Trust, now time.Time) Adoption {
 	case len(named) == 1 && n.Holds(named[0].KeyID()):
 	case len(named) == 1:
 		given, a.Err = n.Enrol(requestOf(named[0]), Leave{Replace: true, Trust: true}, now)
+		if a.Err == nil && len(given[0].Extra) == 0 {
+			given[0].SetTerms(card.Terms{Signed: now}) // see onOperatorsWord
+		}
 	case n.Given():
 	case len(doubts) > 0:
 		a.Doubts = doubts
@@ -53,6 +61,9 @@ func (n *Name) Adopt(backup Backup, trust Trust, now time.Time) Adoption {
 	}
 	if len(given) > 0 {
 		a.Claim = given[0]
+	}
+	if n.onOperatorsWord() && slices.Contains(backup.Ended, n.holds) {
+		a.Overruled, named = len(named) == 0, append(named, n.Holder)
 	}
 	a.Drafts = slices.Concat(a.Drafts, given, n.backupEnds(backup, named), n.mailProofs(backup, trust, a.Claim))
 	return a
@@ -99,13 +110,26 @@ func (n *Name) doubts(backup Backup) (records []*card.Card) {
 	return records
 }
 
-// backupEnds makes the ends that the backup knew count again, but for a key that holds the name
-// by the operator's word.
+// onOperatorsWord reports whether the holder was given the name although void records end its key. A
+// card that was only restored from some backup has no terms.
+func (n *Name) onOperatorsWord() bool {
+	return n.Holder != nil && len(n.Holder.Extra) > 0 && n.Void.Gone(n.holds)
+}
+
+// backupEnds makes the ends that the backup knew count again, but for the keys that the operator
+// has named. They beat a card from another backup, so the order of the backups makes no difference.
 func (n *Name) backupEnds(backup Backup, named []*card.Card) []*card.Card {
-	ends := slices.DeleteFunc(slices.Clone(backup.Ended), func(id wire.KeyID) bool {
-		return n.Ended(id) || n.Holds(id) || slices.ContainsFunc(named, func(c *card.Card) bool { return c.KeyID() == id })
-	})
-	return End(n.name, card.Terms{Ends: sortedSet(ends)})
+	var ends, wipes []wire.KeyID
+	for _, id := range sortedSet(slices.Clone(backup.Ended)) {
+		switch {
+		case slices.ContainsFunc(named, func(c *card.Card) bool { return c.KeyID() == id }):
+		case slices.Contains(backup.Wiped, id) && !n.Wipes(id):
+			wipes = append(wipes, id)
+		case !n.Ended(id):
+			ends = append(ends, id)
+		}
+	}
+	return append(End(n.name, card.Terms{Ends: ends}), End(n.name, card.Terms{Ends: wipes, Wipe: true})...)
 }
 
 // mailProofs are cards with serial 0, for true keys that get no other. Mail that such a key saved

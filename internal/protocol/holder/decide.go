@@ -81,7 +81,7 @@ func (n *Name) next(draft *card.Card, terms card.Terms) ([]*card.Card, error) {
 	if n.Serial == math.MaxUint64 {
 		return nil, ErrSerial
 	}
-	draft.Serial = n.Serial + 1
+	draft.Serial = After(n.Serial)
 	ends := n.everyKey()
 	if !draft.Revoked {
 		ends = slices.DeleteFunc(ends, func(id wire.KeyID) bool { return id == draft.KeyID() })
@@ -93,6 +93,25 @@ func (n *Name) next(draft *card.Card, terms card.Terms) ([]*card.Card, error) {
 	}
 	terms.Ends = ends[fit:]
 	return append([]*card.Card{draft}, End(n.name, terms)...), nil
+}
+
+// After is the serial that follows another. The first release took its serials from the clock, and signed
+// without relays, so a desk or a phone may have one that nobody was shown. One step passes them all. It is
+// the same at every desk, so rivals still tie.
+func After(serial uint64) uint64 {
+	if firstDated < serial && serial < pastDated {
+		return pastDated
+	}
+	return serial + 1
+}
+
+// Live lists the keys that hold the name, or may yet: one whose rival gives way, or whose void card is adopted.
+func (n *Name) Live() []wire.KeyID {
+	live := slices.DeleteFunc(n.Keys(), func(id wire.KeyID) bool { return !n.claimedBy(id) || n.Gone(id) })
+	if old := n.Void.Holder; old != nil && !n.Given() && !n.Ended(old.KeyID()) {
+		live = append(live, old.KeyID())
+	}
+	return live
 }
 
 func (n *Name) everyKey() []wire.KeyID { return sortedSet(append(n.Keys(), n.Void.Keys()...)) }
@@ -147,8 +166,8 @@ func (v *View) Admits(made Moment) bool {
 }
 
 // AdmitsUndated is Admits for an invitation of the first release, which knows only the key that it
-// may replace, if any. That release signed no terms, so a record that has them came later.
+// may replace, if any. That release signed no terms, so a record that has them came later. So may a revocation.
 func (v *View) AdmitsUndated(replaces wire.KeyID) bool {
-	later := func(e entry) bool { return e.id != replaces || len(e.Extra) > 0 }
+	later := func(e entry) bool { return e.id != replaces || len(e.Extra) > 0 || e.Revoked }
 	return v.Withdrawal == 0 && !slices.ContainsFunc(v.top(), later)
 }

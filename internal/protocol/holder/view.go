@@ -113,7 +113,11 @@ func (v *View) winner() entry {
 
 // Dated reports whether the first release signed a record. Its serials were the Unix time, and it
 // had no terms.
-func Dated(c *card.Card) bool { return len(c.Extra) == 0 && c.Serial > 1<<30 && c.Serial < 1<<33 }
+func Dated(c *card.Card) bool {
+	return len(c.Extra) == 0 && firstDated < c.Serial && c.Serial < pastDated
+}
+
+const firstDated, pastDated uint64 = 1 << 30, 1 << 33
 
 // lostOldTie keeps the first release's verdict on two cards that it signed in one second: the
 // greater key won, and that phone must go on working.
@@ -133,6 +137,10 @@ func (v *View) EndedKeys() []wire.KeyID { return slices.Clone(v.ended) }
 
 // Holds reports whether the key holds the name.
 func (v *View) Holds(id wire.KeyID) bool { return v.Holder != nil && v.holds == id }
+
+func (v *View) claimedBy(id wire.KeyID) bool {
+	return slices.ContainsFunc(v.records, func(e entry) bool { return e.claims() && e.id == id })
+}
 
 // Given reports whether the name has been given to a device, whatever became of that.
 func (v *View) Given() bool {

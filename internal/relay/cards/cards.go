@@ -93,6 +93,12 @@ func (d *Directory) HasOnlyItsFirstCard(name string) bool {
 	return len(rows) == 1 && isFirstCard(rows[0].parse())
 }
 
+// CanAnswer reports whether the relay's Answer is worth having. Only an owner that has caught up may say that a name has never
+// had a device: any other relay may be the last to get its card. Ready is as for AnswerRequest.
+func (d *Directory) CanAnswer(name string, ready bool) bool {
+	return d.View(name).Known() || ready && d.Complete() && d.node.Owns(name)
+}
+
 // Answer is the frame that shows a name's deciding records, or says that it has never had a device.
 func (d *Directory) Answer(name string) wire.Frame { return d.AnswerFor(name, wire.KeyID{}) }
 
@@ -226,25 +232,14 @@ func (d *Directory) Hash(group int) hashtree.Hashes {
 	return d.table.tree.Hash(group, d.table.describe)
 }
 
-// Bucket lists the encoded records in one bucket of the hash tree. The routine ones are first cards
-// that stand alone, of names that live outside a cell. That cell can work without them: a sender shows
-// its own card, and a look-up can be passed on.
-func (d *Directory) Bucket(group, bucket, cell int) (needed, routine []string) {
-	rows := d.table.tree.Bucket(group, bucket)
-	records := make(map[uint64]int, len(rows)) // by the name's half of the order
-	for _, p := range rows {
-		records[p.order>>32]++
-	}
-	for _, p := range rows {
-		switch {
-		case !d.table.provable(p.enroller):
-		case p.first && records[p.order>>32] == 1 && d.node.Roster().Home(card.NameIn(p.data)) != cell:
-			routine = append(routine, p.data)
-		default:
-			needed = append(needed, p.data)
+// Bucket lists the encoded records in one bucket of the hash tree.
+func (d *Directory) Bucket(group, bucket int) (records []string) {
+	for _, p := range d.table.tree.Bucket(group, bucket) {
+		if d.table.provable(p.enroller) {
+			records = append(records, p.data)
 		}
 	}
-	return needed, routine
+	return records
 }
 
 func isFirstCard(c *card.Card) bool { return c.Serial == 1 && !c.Revoked && len(c.Terms().Ends) == 0 }

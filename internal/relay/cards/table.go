@@ -51,7 +51,6 @@ type packedRecord struct {
 	order    uint64
 	data     string
 	enroller [4]byte
-	first    bool // it is a name's first card, and ends no key
 }
 
 type openedName struct {
@@ -70,7 +69,7 @@ func hashOf(text string) uint64 {
 
 func pack(c *card.Card) packedRecord {
 	data := string(c.Bytes())
-	return packedRecord{hashOf(c.Name)>>32<<32 | hashOf(data)>>32, data, c.Enroller, isFirstCard(c)}
+	return packedRecord{hashOf(c.Name)>>32<<32 | hashOf(data)>>32, data, c.Enroller}
 }
 
 // parse cannot fail, since only a parsed record is packed.

@@ -2,7 +2,6 @@ package ingress
 
 import (
 	"crypto/sha256"
-	"slices"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
@@ -12,37 +11,24 @@ import (
 func (in *Ingress) Lookup(c *mesh.Contact, f *wire.Lookup) {
 	if s := sessionOn(c); s != nil {
 		s.sender.Lookup(f)
-	} else if c.Role() == mesh.Operator {
+	} else if c.Role() == mesh.Operator && in.cards.CanAnswer(f.Name, in.ready()) {
 		c.Send(in.cards.Answer(f.Name))
 	}
 }
 
+// enterLookup passes to the name's owners what this relay can't answer. If they can't either, the device
+// hears nothing, and keeps its mail queued.
 func (s *session) enterLookup(f *wire.Lookup) {
-	view := s.in.cards.View(f.Name)
-	if view.Holder == nil {
+	in := s.in
+	if in.cards.View(f.Name).Holder == nil {
 		s.await(f.Name)
 	}
-	if view.Known() || !s.askElsewhere(f) {
-		s.contact.Send(s.in.cards.Answer(f.Name))
+	if in.cards.CanAnswer(f.Name, in.ready()) {
+		s.contact.Send(in.cards.Answer(f.Name))
+		return
 	}
-}
-
-// askElsewhere passes a look-up to another cell, if one can be reached. A new relay serves
-// devices long before it has checked every card, and in a new cell its cellmates know no more.
-func (s *session) askElsewhere(f *wire.Lookup) bool {
-	in := s.in
-	cells := len(in.node.Roster().Cells)
-	first := in.node.Chance.IntN(cells)
-	for i := range cells {
-		cell := (first + i) % cells
-		peers := in.mesh.Cell(cell)
-		if cell != in.node.Cell() && !slices.ContainsFunc(peers[:], func(p *mesh.Peer) bool { return !p.Open() }) {
-			in.gathering.Put(lookupKey(s.ticket, f.Name), new(gather))
-			s.fanOut(cell, f, false)
-			return true
-		}
-	}
-	return false
+	in.gathering.Put(lookupKey(s.ticket, f.Name), new(gather))
+	s.fanOut(in.node.Roster().Home(f.Name), f, false)
 }
 
 func lookupKey(ticket uint64, name string) gatherKey {

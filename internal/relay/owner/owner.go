@@ -69,7 +69,9 @@ func (o *Owner) Serve(from node.Origin, device roster.Key, frame wire.Frame) {
 	case *wire.FreshnessRequest:
 		o.proveFreshness(from, device, f)
 	case *wire.Lookup:
-		o.reply(from, o.cards.Answer(f.Name))
+		if o.cards.CanAnswer(f.Name, o.replicator.Ready()) {
+			o.reply(from, o.cards.Answer(f.Name))
+		}
 	}
 }
 

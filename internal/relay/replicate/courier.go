@@ -36,7 +36,6 @@ type courier struct {
 	told  *wire.Finished // the last that it was sent on this link
 
 	cardsOffered cardComparison // by the last round on this link, and under this roster
-	trickle      trickle
 	lost         lostAcks
 	changes      changes
 	comparedAt   time.Duration // when all the mail was last compared
@@ -96,7 +95,6 @@ func (c *courier) abandon() {
 	c.round, c.awaiting, c.told = nil, nil, nil
 	c.deadline.Stop()
 	c.next.Stop()
-	c.trickle.stop()
 	c.lost.stop()
 	c.changes.end()
 }

@@ -52,7 +52,7 @@ func (c *courier) offerLostAcks() {
 			c.sendLostAcks(manifest.Items, theirs.Items)
 		}
 		l.asking = false
-		l.pause.Set(c.node.Host, c.node.Host.Now()+timers.RoutineCards, c.offerLostAcks)
+		l.pause.Set(c.node.Host, c.node.Host.Now()+timers.LostAcks, c.offerLostAcks)
 	})
 }
 

@@ -35,9 +35,8 @@ const (
 	SameRecords = 5 * time.Second
 	// SpareAcks is how often an owner may send a device a segment's worth of acks that no request has earned.
 	SpareAcks = time.Minute
-	// RoutineCards and SlowestRoutineCards bound the pause between two frames of cards that a peer can do without for now.
-	RoutineCards        = 50 * time.Millisecond
-	SlowestRoutineCards = time.Second
+	// LostAcks is the pause between two batches of the acks that a peer may have lost.
+	LostAcks = 50 * time.Millisecond
 	// Breather is the pause between slices of long work, in which live mail is served.
 	Breather = time.Millisecond
 )

@@ -30,7 +30,12 @@ var clauses = []struct{ name, file, old, new string }{
 	{"two owners make a record stored", "operator/desk/publish.go", "(showing & c.heard(c.last, cell)).quorate()", "showing != 0"},
 	{"all three make it done", "operator/desk/publish.go", "absent(c.roster.Cells[cell], showing&c.last.complete[cell])", "nil"},
 	{"when they have shown it again", "operator/desk/publish.go", "confirmed[name] < 2", "false"},
-	{"a record that reached nobody is taken back", "operator/desk/command.go", "if !movedOn(&without, t.record) && (", "if true || ("},
+	{"a record that reached nobody is taken back", "operator/desk/resume.go", "if !movedOn(&without, t.record) && (", "if true || ("},
+	{"and so is one that no trial covers", "operator/desk/resume.go", "if c.unshown(record) && record.Serial >= shown.Serial &&", "if false &&"},
+	{"a note stays while a key can hold the name", "operator/desk/note.go", " && len(e.read(c.roster).Live()) == 0", ""},
+	{"revoke fails while a running owner lacks it", "operator/desk/revoke.go", "len(result.serving) > 0", "false"},
+	{"the operator's roster seats the owners", "operator/desk/read.go", "s.complete[cell] &^ c.strangers(cell)", "s.complete[cell]"},
+	{"a serial passes all of the first release's", "protocol/holder/decide.go", "return pastDated", "return serial + 1"},
 	{"an invitation dies when its name's serial rises", "protocol/holder/decide.go", "v.Serial <= made.Serial && ", ""},
 	{"or when it is withdrawn", "protocol/holder/decide.go", " && v.Withdrawal <= made.Withdrawal", ""},
 	{"invite gives the owners what it read", "operator/desk/invitations.go", "return !e.unconfirmed &&", "return true || !e.unconfirmed &&"},
@@ -65,7 +70,7 @@ var clauses = []struct{ name, file, old, new string }{
 var judges = [][]string{
 	{".", "-run=^TestOffice$", "-seeds=500"},
 	{"../../relay", "../../endpoint", "-run=Revo|Replacement|Disown|Invitation|Enroller|Desk|NewCell|Store"},
-	{"../../protocol/holder", "../../operator/signer"},
+	{"../../protocol/holder", "../../operator/signer", "../../operator/desk"},
 }
 
 // TestEachClauseIsMissedIfTakenOut builds the tests once for each clause, with that clause gone.

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"tideline.example/driftwood/internal/operator/desk"
@@ -219,12 +220,16 @@ func (j *Job) Visit(_ context.Context, b *roster.Bundle, relays []roster.Relay, 
 	for _, i := range j.net.Perm(len(relays)) {
 		r := j.net.ByKey[relays[i].Key]
 		errs[i] = errUnreachable
-		if j.reaches(r) {
+		reached := j.reaches(r)
+		if reached {
 			errs[i] = j.connect(r, b, func(l host.Link) error {
 				return talk(i, func(give []wire.Frame, request *wire.RecordsRequest) (*wire.Records, error) {
 					return j.ask(r, l, give, request)
 				})
 			})
+		}
+		if errs[i] == errUnreachable && reached && !r.Up() {
+			errs[i] = syscall.ECONNREFUSED
 		}
 		if errs[i] != nil {
 			j.Missed = append(j.Missed, r)

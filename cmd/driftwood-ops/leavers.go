@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/operator/desk"
+	"tideline.example/driftwood/internal/operator/staff"
+	"tideline.example/driftwood/internal/platform/cli"
+)
+
+type leaversCommand struct {
+	deskFlags
+	jsonFlag
+	Column string   `placeholder:"HEADING" help:"The column with the names, as for invite."`
+	Keep   []string `placeholder:"NAME" help:"Leave this name alone although the list lacks it, as for a dispatcher's laptop. May be repeated."`
+	Revoke bool     `help:"Revoke them, after listing them."`
+	Wipe   bool     `help:"With --revoke, also tell their devices to erase themselves."`
+	Yes    bool     `help:"With --revoke, do not ask."`
+	List   string   `arg:"" help:"The whole staff list, as CSV."`
+}
+
+func (*leaversCommand) Help() string {
+	return "Only the desk that made an invitation knows of it, so run this at every desk that invites.\n\n" +
+		cli.Example("driftwood-ops leavers --dir desk --roster v48.roster staff.csv", "driftwood-ops leavers --dir desk --roster v48.roster --revoke --keep dispatch staff.csv")
+}
+
+func (c *leaversCommand) Run(ctx context.Context) error {
+	if c.Wipe && !c.Revoke {
+		return cli.Usagef("--wipe needs --revoke")
+	}
+	data, err := cli.ReadFile(c.List, staff.MaxSize)
+	if err != nil {
+		return err
+	}
+	list, err := staff.Read(data, c.Column)
+	if err != nil {
+		return fmt.Errorf("%s cannot be used:\n%w", c.List, err)
+	}
+	e, err := c.openToSign(ctx)
+	if err != nil {
+		return err
+	}
+	e.Own = e.own
+	present, err := c.everyone(ctx, e)
+	if err != nil {
+		return err
+	}
+	names, err := c.lacking(list, present)
+	if err != nil {
+		return err
+	}
+	for i := 0; err == nil && i < len(names); i++ {
+		if c.Revoke {
+			cli.Remarkf("%s", names[i])
+		} else {
+			err = c.print(cardLine{Name: names[i]}, "%s", names[i])
+		}
+	}
+	all := 0
+	for _, there := range present {
+		if there {
+			all++
+		}
+	}
+	cli.Remarkf("The list lacks %d of the %s that are enrolled or invited.", len(names), count(all, "name"))
+	if others := len(e.bundle.Roster.Enrollers) - 1; others > 0 {
+		cli.Remarkf("Warning: this desk cannot see the invitations of the %s, and a leaver can still use one. Run this there too.", count(others, "other desk"))
+	}
+	if err != nil || !c.Revoke || len(names) == 0 {
+		return err
+	}
+	if !c.Yes {
+		if err := cli.Confirm(fmt.Sprintf("Revoke %s? A revoked device can never be used again without new keys.", count(len(names), "name"))); err != nil {
+			return err
+		}
+	}
+	return e.revoke(ctx, c.jsonFlag, names, c.Wipe)
+}
+
+// everyone has each name that was ever enrolled or invited, and says whether it still may have a device or an invitation.
+func (c *leaversCommand) everyone(ctx context.Context, e *enroller) (map[string]bool, error) {
+	register, err := e.Register(ctx, e.bundle)
+	if err != nil {
+		return nil, err
+	}
+	invited, err := desk.Invitations(desk.Dir(c.Dir), e.bundle)
+	present := make(map[string]bool)
+	for _, end := range register.Endings {
+		present[end.Name] = false
+	}
+	for _, r := range invited {
+		present[r.Name] = r.State(time.Now()) == "open"
+	}
+	for _, name := range slices.Concat(register.Holders, register.Unsure) {
+		present[name] = true
+	}
+	return present, err
+}
+
+// lacking refuses to name anybody if the list, or --keep, may have meant somebody whom it would name.
+func (c *leaversCommand) lacking(list *staff.List, present map[string]bool) ([]string, error) {
+	stays := make(map[string]bool)
+	for _, person := range list.People {
+		stays[person.Name] = true
+	}
+	for _, typed := range c.Keep {
+		name := staff.DeviceName(typed)
+		if _, met := present[name]; !met {
+			return nil, cli.Usagef("--keep: nobody called %q was ever enrolled, or invited at this desk: check the spelling", name)
+		}
+		stays[name] = true
+	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(present)), func(name string) bool { return stays[name] || !present[name] })
+	var doubts []error
+	spelled := list.Spelled(names, func(name string) bool { return present[name] })
+	for _, name := range slices.Sorted(maps.Keys(spelled)) {
+		doubts = append(doubts, fmt.Errorf("line %d has %s, but not as its name", spelled[name], name))
+	}
+	if doubts != nil {
+		return nil, fmt.Errorf("%s cannot be used:\n%w\nGive each a row of their own if they stay. If they have left, take them out, or revoke them by name", c.List, errors.Join(doubts...))
+	}
+	return names, nil
+}

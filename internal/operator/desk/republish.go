@@ -1,0 +1,82 @@
+package desk
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/roster"
+)
+
+var errNothingOwed = errors.New("this desk owes no revocation of that name, so there is nothing to keep: check the spelling")
+
+// Republish finishes all that earlier commands left open, noted revocations included, and gives
+// the relays every record in the ledger again. It has an outcome for each name. Keep is the names
+// whose devices the operator has found to be the right ones, after ErrNewDevice.
+func (d *Desk) Republish(ctx context.Context, b *roster.Bundle, keep ...string) ([]Outcome, error) {
+	var wrong problems
+	c, err := d.begin(ctx, b, func(l *ledger) []string {
+		for _, name := range keep {
+			if l.entry(name).note == nil {
+				wrong.add(name, errNothingOwed)
+			}
+		}
+		return l.names(entryPrefix)
+	})
+	if err = errors.Join(err, wrong.err()); err != nil {
+		return nil, err
+	}
+	names := c.everyName()
+	if err := c.refillNetwork(); err != nil {
+		return nil, err
+	}
+	c.look(c.errands(names))
+	c.admit(names)
+	c.insists = true
+	if err := c.resume(false); err != nil {
+		return nil, err
+	}
+	c.insists = false
+	c.doubtRevoked()
+	refused := make(map[string]error)
+	err = c.transact(func(l *ledger) error {
+		for _, name := range c.names {
+			switch e := c.entries[name]; {
+			case e.note == nil:
+				refused[name] = c.results[name].Err
+			case l.neverMet(e):
+				e.note, refused[name] = nil, ErrUnknown
+			case e.note.signed && slices.Contains(keep, name):
+				e.note = nil
+			default:
+				refused[name] = c.newDevice(e)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	read := c.names
+	c.names = slices.DeleteFunc(slices.Clone(read), c.hasNothingToPublish)
+	if err := c.publish(nil); err != nil {
+		return nil, err
+	}
+	var records []*card.Card
+	for _, name := range read {
+		if c.results[name].Err == nil {
+			records = append(records, c.entries[name].records...)
+			c.results[name].Err = refused[name]
+		}
+	}
+	c.spread(records)
+	return c.outcomes(names), nil
+}
+
+// hasNothingToPublish reports whether all three owners have just shown a name's records. A name with a
+// record that ends a key is always published again.
+func (c *command) hasNothingToPublish(name string) bool {
+	e := c.entries[name]
+	return !e.open() && !slices.ContainsFunc(e.records, endsSomething) && c.last.showing(c.roster.Home(name), e.records) == allSeats
+}

@@ -1,0 +1,18 @@
+# A replacement in the old folder replaced nothing
+
+Covers `trust-replace-in-the-same-folder-keeps-the-thief`.
+
+**Who found it.** An independent test of the clients.
+
+**How it showed.** A laptop's folder had been copied. It was "replaced" by invitation or by request, in its usual folder. All exited 0, and the copy read on.
+
+**Cause.** The folder's keys were used again, and the desk took the holder's own key for a repeated request.
+
+**Fix.** An unused invitation refuses the key that held the name when it was made, and stays good. `enrol --replace` refuses the holder's key, unless this
+desk gave it the name with `--replace` within the hour, which is a command that is run again.
+
+**Cost.** A list that mixes old requests with a replacement must be split.
+
+**What is left.** Within that hour the desk can't tell a rerun from a second theft.
+
+**Test.** `TestAKeyDoesNotReplaceItself`.

@@ -1,0 +1,31 @@
+# "Revoked" was said too soon, and the desk forgot what it owed
+
+Covers `trust-revoke-at-a-new-cell-misses-the-phone`, `trust-withdraw-at-a-new-cell-misses-the-invitation`,
+`trust-leavers-run-again-revokes-nobody`, `trust-leavers-before-adopt-misses-the-leaver`, `trust-revocation-lost-with-a-thiefs-roster`,
+`trust-seized-cell-forgets-the-other-desks-revocation`, `trust-republish-trusts-a-stale-desk-over-a-sound-cell`,
+`trust-republish-revokes-a-mistyped-name`, `wrong-republish-suspects-the-desks-own-replacement` and K15.
+
+**Who found it.** Independent tests of the operator's tools and of the desks. K15 was a stated limit.
+
+**How it showed.** `revoke`, `withdraw`, `leavers` or `republish` exited 0, `status --check` passed, and the phone or the invitation worked.
+
+**Cause.** Taking a name away was thought safe on any relay's word. But a serial is only as good as what was read. A note was
+dropped when it was first tried, and a revocation was forgotten once any three relays had shown it. `leavers` judged by the ledger's own
+unpublished records. `republish` took "no complete cell answers" for "there is none".
+
+**Fix.**
+- Every command counts only owners that have caught up. One that ends something counts only those that the operator's own roster seats.
+- Every revocation has a note, which stays until two such owners show that no key can hold the name, or the operator says `--keep`.
+- `revoke` fails while an owner that may be running lacks the record. A slow one is asked again, alone, with all the patience.
+- `status` asks the owners for every end in the ledger, for ever, and `revocations` keeps the ends that it is shown.
+- A desk stands in as a witness only if every cell answers, and no removed relay is awaited.
+
+**Cost.** `revoke` waits up to 30 s for a new cell, and one more patience for a silent owner. `status` makes a round trip for
+every 16 ends that a cell has. An unaccepted roster that replaces two owners makes `revoke` fail, though the ends go out.
+
+**What is left.** `revoke` still exits 0 if the third owner's machine refuses connections, since a stopped relay copies a cellmate's records before it
+serves. A firewall that rejects the desk alone, while the relay is also cut off from both cellmates, looks the same. The warning and
+`status --check` then still name it. After a one-cell network is lost, the first desk's `republish` lets in a phone that only another desk
+knows to be revoked, until that desk has run it too. Waiting for every desk was not chosen: one that is out of reach would stop all mail.
+
+**Tests.** `internal/operator/desk/owed_test.go` and `word_test.go`, `cmd/driftwood-ops/testdata/foreign.txtar`, and the `Office` sequences.
