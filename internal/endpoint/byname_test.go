@@ -267,9 +267,10 @@ func TestMailThatComesAfterTheWaitIsShownAsLate(t *testing.T) {
 	from = breaks["replaced"](from, sim.Backup{})
 	text := from.Send(to, 100)
 	n.AwaitSaved(minute, text)
-	sim.Thin(to)
+	mend := garble(n, photo)
 	to.Start()
 	n.AwaitReceived(minute+sim.Soon, text)
+	mend()
 	n.AwaitReceived(5*minute, photo)
 	if inbox := to.Endpoint.Inbox(0, 2); inbox[0].Late || !inbox[1].Late {
 		t.Errorf("the text is late: %v, and the photo: %v", inbox[0].Late, inbox[1].Late)

@@ -200,16 +200,17 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 		Changed: e.reportStatus,
 	})
 	e.inbox = receive.New(e.env, e.links, e.cards, counts, e.expiry, e.index, receive.Hooks{
-		Cramped:        e.reportStatus,
-		Advancing:      e.history.BeforePosition,
-		Advanced:       e.history.KeepAhead,
-		FoundGap:       e.history.FoundGap,
-		RestoredWithin: e.history.RestoredWithin,
-		Report:         e.outbox.Report,
-		Reported:       e.outbox.TakeReport,
-		Post:           e.teams.TakePost,
-		TeamNews:       e.teams.TakeNews,
-		Annotate:       e.teams.Annotate,
+		Cramped:           e.reportStatus,
+		Advancing:         e.history.BeforePosition,
+		Advanced:          e.history.KeepAhead,
+		AwaitsPredecessor: e.history.AwaitsPredecessor,
+		FoundGap:          e.history.FoundGap,
+		RestoredWithin:    e.history.RestoredWithin,
+		Report:            e.outbox.Report,
+		Reported:          e.outbox.TakeReport,
+		Post:              e.teams.TakePost,
+		TeamNews:          e.teams.TakeNews,
+		Annotate:          e.teams.Annotate,
 	})
 	e.inbox.UseShelf(e.shelf)
 }
@@ -269,9 +270,7 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	e.links.Heard(p)
 	switch f := frame.(type) {
 	case *wire.Deliver:
-		if !e.history.AwaitsPredecessor() {
-			e.inbox.TakeLetter(p, f)
-		}
+		e.inbox.TakeLetter(p, f)
 	case *wire.Have:
 		e.inbox.TakeNotice(p, f)
 	case *wire.Receipts:

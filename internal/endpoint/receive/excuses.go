@@ -2,6 +2,7 @@ package receive
 
 import (
 	"maps"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/protocol/proof"
@@ -56,19 +57,44 @@ func (seg *inSegment) askAgain(p *links.Path) {
 	}
 }
 
-// A wanted names a Want that has brought no letter yet.
-type wanted struct {
+// excuseRepeat pays for a letter that the device has already, if the relay was asked for it.
+func (in *Inbox) excuseRepeat(p *links.Path, seg *inSegment, f *wire.Deliver) {
+	switch asked, _ := in.wants.Get(wantKey{p, seg.id}); {
+	case in.links.OwesForRepeat(p) && seg.excuses(p, f):
+		in.links.ExcuseRepeat(p, f)
+	case asked.letters.Has(f.Seq) && seg.excuses(p, f):
+		p.Excuse(f)
+	}
+}
+
+type wantKey struct {
 	path    *links.Path
 	segment wire.SegmentID
 }
 
-// mayWant is false for a notice that has crossed such a Want. A relay sends several in a row, and would push
-// the letters once for each answer.
-func (in *Inbox) mayWant(p *links.Path, f *wire.Have) bool {
-	key, now := wanted{p, f.Segment}, in.env.Now()
-	if at, asked := in.wanted.Get(key); asked && now-at < in.links.Budget().RetryTimeout() {
-		return false
+// A want is the last that was sent for a segment, on one path.
+type want struct {
+	letters  wire.Numbers
+	at       time.Duration
+	answered bool // a letter has come since
+}
+
+// noteWant returns the frame that asks a relay for letters.
+func (in *Inbox) noteWant(p *links.Path, id wire.SegmentID, letters wire.Numbers) *wire.Want {
+	in.wants.Put(wantKey{p, id}, want{letters: letters, at: in.env.Now()})
+	return &wire.Want{Segment: id, Letters: letters}
+}
+
+func (in *Inbox) noteWantAnswered(p *links.Path, id wire.SegmentID) {
+	if last, asked := in.wants.Get(wantKey{p, id}); asked && !last.answered {
+		last.answered = true
+		in.wants.Put(wantKey{p, id}, last)
 	}
-	in.wanted.Put(key, now)
-	return true
+}
+
+// crossedWant reports whether a notice was sent before the relay heard the last Want. A relay sends several in a
+// row, and would push the letters once for each answer.
+func (in *Inbox) crossedWant(p *links.Path, f *wire.Have) bool {
+	last, asked := in.wants.Get(wantKey{p, f.Segment})
+	return asked && !last.answered && in.env.Now()-last.at < in.links.Budget().RetryTimeout()
 }

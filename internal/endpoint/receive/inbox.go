@@ -25,13 +25,14 @@ import (
 
 // Hooks connect an Inbox to the rest of the endpoint.
 type Hooks struct {
-	Advancing      func() // a message may be about to take the next position
-	Advanced       func() // the last position has risen
-	FoundGap       func()
-	RestoredWithin func(time.Duration) bool          // the device has found that it went back
-	Cramped        func()                            // mail has begun or ceased to wait for room
-	Report         func(to string, r label.Report)   // tell a sender what became of its message
-	Reported       func(from string, r label.Report) // a recipient has told this device
+	Advancing         func()      // a message may be about to take the next position
+	Advanced          func()      // the last position has risen
+	AwaitsPredecessor func() bool // a replacement may take no mail yet
+	FoundGap          func()
+	RestoredWithin    func(time.Duration) bool          // the device has found that it went back
+	Cramped           func()                            // mail has begun or ceased to wait for room
+	Report            func(to string, r label.Report)   // tell a sender what became of its message
+	Reported          func(from string, r label.Report) // a recipient has told this device
 
 	Post     func(from string, ref team.Ref) (unlisted bool)
 	TeamNews func(from string, ref team.Ref, list []byte)
@@ -57,7 +58,7 @@ type Inbox struct {
 	incoming *recent.Map[wire.SegmentID, *inSegment]
 	blocked  *recent.Map[wire.SegmentID, blocked]    // by the segment that each waits for
 	unopened *recent.Map[wire.SegmentID, *inSegment] // signed by their senders, with headers that do not open
-	wanted   *recent.Map[wanted, time.Duration]      // when each was sent
+	wants    *recent.Map[wantKey, want]
 
 	// What waits for the next sync.
 	acks       []owedAck
@@ -77,12 +78,13 @@ func New(env *env.Env, links *links.Set, cards *directory.Directory, counts *row
 		synced:   counts.Inbox(),
 		incoming: recent.New[wire.SegmentID, *inSegment](2048),
 		unopened: recent.New[wire.SegmentID, *inSegment](2048),
-		wanted:   recent.New[wanted, time.Duration](256),
+		wants:    recent.New[wantKey, want](256),
 		blocked:  recent.New[wire.SegmentID, blocked](1024),
 	}
 	in.holds = &holds{
 		env: env, links: links, retake: in.TakeLetter, acknowledge: in.oweAckAtHome,
 		stranded:  func(from string) []wire.SegmentID { return in.blobs.stranded(from) },
+		cramped:   in.waitsForRoom,
 		bySegment: make(map[wire.SegmentID]*hold),
 	}
 	in.room = &room{env: env, links: links, changed: hooks.Cramped, needs: make(map[wire.SegmentID]int64)}
@@ -102,6 +104,15 @@ func (in *Inbox) Holding() bool { return in.holds.any() || in.rewinds.inquiring(
 
 // RoomWanted is the most free space that a waiting message needs, or zero.
 func (in *Inbox) RoomWanted() int64 { return in.room.wanted() }
+
+func (in *Inbox) waitsForRoom(from string) bool {
+	for id := range in.room.needs {
+		if seg, _ := in.incoming.Get(id); seg != nil && seg.from == from && !in.holds.heldBack(seg) {
+			return true
+		}
+	}
+	return false
+}
 
 // WentBack follows the news that another store has run under the device's key.
 func (in *Inbox) WentBack() { in.rewinds.wentBack() }

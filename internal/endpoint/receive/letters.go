@@ -17,16 +17,21 @@ func (in *Inbox) TakeLetter(p *links.Path, f *wire.Deliver) {
 	if f.Opening != nil {
 		f.Opening.Header.HeaderSignature = signed
 	}
-	in.wanted.Delete(wanted{p, f.Segment})
-	in.rewinds.afterInquiry(in.segmentOf(f.Segment, f.Opening), func() { in.takeLetter(p, f, content, signed) })
+	in.noteWantAnswered(p, f.Segment)
+	seg := in.segmentOf(f.Segment, f.Opening)
+	waits := in.hooks.AwaitsPredecessor() // the relay offers the letter again
+	if !waits {
+		waits = in.rewinds.afterInquiry(seg, func() { in.takeLetter(p, f, content, signed) })
+	}
+	if waits && seg != nil && seg.excuses(p, f) {
+		p.Excuse(f)
+	}
 }
 
 func (in *Inbox) takeLetter(p *links.Path, f *wire.Deliver, content proof.Content, signed wire.HeaderSignature) {
 	letter, seg := f.Letter(), in.segmentOf(f.Segment, f.Opening)
 	if seg != nil && f.Seq <= seg.count {
-		if in.links.OwesForRepeat(p) && seg.excuses(p, f) {
-			in.links.ExcuseRepeat(p, f)
-		}
+		in.excuseRepeat(p, seg, f)
 		in.takeRepeat(p, seg, f)
 		return
 	}
@@ -135,11 +140,11 @@ func (in *Inbox) takeNotice(p *links.Path, f *wire.Have) {
 		}
 	case count < wire.MaxSeq && f.Held.Has(count+1) && !in.blobs.awaits(f.Segment, count+1) && (seg == nil || !in.holds.heldBack(seg) && in.mayContinue(p, seg)):
 		in.countRepeat(f)
-		if !in.mayWant(p, f) {
+		if in.crossedWant(p, f) {
 			return
 		}
 		in.evenUnopened(seg, f.Segment).askAgain(p)
-		want := &wire.Want{Segment: f.Segment, Letters: f.Held}
+		want := in.noteWant(p, f.Segment, f.Held)
 		if f.Opening == nil {
 			p.Send(want)
 		} else {

@@ -3,18 +3,14 @@ package receive
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
-	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
-	"tideline.example/driftwood/internal/protocol/pace"
-	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -24,14 +20,14 @@ import (
 // that sees both chains says so too. That message is held back until the owners
 // say that they have no earlier mail under the name. Every saved letter is on two owners, so one
 // liar cannot hide it. A hold ends after timers.LongestHold whatever they say, so nobody can block
-// the sender with it. Only the time in which the same key's earlier mail is arriving does not count:
-// that is the ordinary wait of a text behind a photo.
+// the sender with it. But the time in which the name's earlier mail is arriving does not count (holdclock.go).
 
 // holds keeps the letters that are held back, and asks the owners about them.
 type holds struct {
 	env         *env.Env
 	links       *links.Set
 	stranded    func(from string) []wire.SegmentID // those of a name's segments that nothing need wait for
+	cramped     func(from string) bool             // some of a name's mail waits for room on the disk
 	retake      func(*links.Path, *wire.Deliver)   // a letter whose hold has ended
 	acknowledge func(wire.SegmentID)               // at every owner
 
@@ -47,33 +43,12 @@ type hold struct {
 	sentMs  int64
 	marked  bool // by its sender; otherwise there is only a relay's word for the break
 
-	spent       time.Duration       // while connected
-	answers     map[roster.Key]bool // by owner: it has earlier mail
-	quorumAt    time.Duration       // when only one more answer was needed; or -1
-	movingUntil time.Duration       // other mail from the key has lately arrived
-	released    bool
-	barredJump  bool
-	alarm       host.Alarm
-}
-
-// A waited is how long one key's mail has been held. Holds in a row share it, so that they can't add up
-// to more than one. It is stored, because a phone may never run for long.
-type waited struct {
-	spent time.Duration
-	ended time.Time // zero while a hold is on
-}
-
-func (w *waited) Code(c *wire.Coder) { wire.Int(c, &w.spent, math.MaxInt64); c.Time(&w.ended) }
-
-func waitedKey(seg *inSegment) []byte { return record.Key(rows.HoldTable, seg.fromKey[:]) }
-
-func (hs *holds) waitedFor(seg *inSegment) time.Duration {
-	var w waited
-	record.Get(hs.env.Store, waitedKey(seg), &w)
-	if !w.ended.IsZero() && hs.env.Host.Clock().Wall.Sub(w.ended).Abs() > 2*timers.LongestHold {
-		return 0
-	}
-	return w.spent
+	clock
+	answers    map[roster.Key]bool // by owner: it has earlier mail
+	quorumAt   time.Duration       // when only one more answer was needed; or -1
+	released   bool
+	barredJump bool
+	alarm      host.Alarm
 }
 
 // any reports whether some letter is held back.
@@ -130,10 +105,6 @@ func (hs *holds) holdBack(p *links.Path, seg *inSegment, f *wire.Deliver, marked
 		h.path = p
 		return !h.released
 	}
-	spent := hs.waitedFor(seg)
-	if spent >= timers.LongestHold {
-		return false
-	}
 	chain, barredJump := map[wire.SegmentID]*inSegment{seg.id: seg}, false
 	if h != nil {
 		h.alarm.Stop()
@@ -141,7 +112,7 @@ func (hs *holds) holdBack(p *links.Path, seg *inSegment, f *wire.Deliver, marked
 	}
 	h = &hold{
 		segment: seg, path: p, letter: f, marked: marked, chain: chain, barredJump: barredJump,
-		spent: spent, answers: make(map[roster.Key]bool), quorumAt: -1,
+		clock: hs.startClock(seg, f.Seq), answers: make(map[roster.Key]bool), quorumAt: -1,
 	}
 	text, _ := seg.key.Cipher().Open(f.Seq, f.Body)
 	l, _ := label.Parse(text)
@@ -166,16 +137,10 @@ func (hs *holds) askOwners(h *hold) {
 			p.Send(question)
 		}
 	}
-	wait := min(max(timers.HoldPoll, hs.links.Budget().RetryTimeout()), timers.LongestHold-h.spent)
-	counts := asked && hs.env.Now() >= h.movingUntil
-	if counts {
-		// The wait is stored before it is spent, or runs that are all short would never add up.
-		record.Put(hs.env.Store, waitedKey(seg), &waited{spent: h.spent + wait})
-	}
+	wait := max(timers.HoldPoll, hs.links.Budget().RetryTimeout())
+	hs.wind(h, wait, asked)
 	hs.env.After(&h.alarm, wait, func() {
-		if counts {
-			h.spent += wait
-		}
+		h.spent += h.running
 		if !hs.review(h) {
 			hs.askOwners(h)
 		}
@@ -187,8 +152,7 @@ func (hs *holds) askOwners(h *hold) {
 func (hs *holds) heldAfter(h *hold) (later []wire.SegmentID) {
 	byID := func(a, b wire.SegmentID) int { return bytes.Compare(a[:], b[:]) }
 	for id, other := range hs.bySegment {
-		sentLater := cmp.Or(cmp.Compare(other.sentMs, h.sentMs), byID(id, h.segment.id)) > 0
-		if other.segment.fromKey == h.segment.fromKey && !other.released && sentLater {
+		if other.segment.fromKey == h.segment.fromKey && !other.released && other.compare(h) > 0 {
 			later = append(later, id)
 		}
 	}
@@ -203,15 +167,6 @@ func (hs *holds) heldAfter(h *hold) (later []wire.SegmentID) {
 	return later[:min(len(later), wire.MaxLater)]
 }
 
-// noteProgress follows each letter that is counted.
-func (hs *holds) noteProgress(seg *inSegment) {
-	for _, h := range hs.bySegment {
-		if h.segment.fromKey == seg.fromKey {
-			h.movingUntil = hs.env.Now() + timers.HoldPoll + 2*(hs.links.Budget().RetryTimeout()+pace.Transfer(wire.MaxPart, hs.links.Budget().DownRate()))
-		}
-	}
-}
-
 // takeAnswer takes an owner's answer.
 func (hs *holds) takeAnswer(p *links.Path, f *wire.Earlier) {
 	if h := hs.bySegment[f.Segment]; h != nil && !h.released && p.AtHome() {
@@ -224,15 +179,7 @@ func (hs *holds) takeAnswer(p *links.Path, f *wire.Earlier) {
 // has probably failed, and is waited for only briefly. A letter that its sender did not mark needs one
 // owner fewer, or a liar could hold back any first letter.
 func (hs *holds) review(h *hold) (ended bool) {
-	none, some := 0, 0
-	for _, owner := range hs.env.Home().Relays {
-		switch waiting, answered := h.answers[owner.Key]; {
-		case waiting:
-			some++
-		case answered:
-			none++
-		}
-	}
+	none, some := hs.votes(h)
 	enough := 2
 	if h.marked {
 		enough = 3
@@ -241,16 +188,51 @@ func (hs *holds) review(h *hold) (ended bool) {
 		h.quorumAt = hs.env.Now()
 	}
 	restSilent := none == enough-1 && some == 0 && hs.env.Now()-h.quorumAt >= timers.HoldGrace+2*hs.links.Budget().RetryTimeout()
-	if none < enough && !restSilent && h.spent < timers.LongestHold {
-		return false
+	switch {
+	case none >= enough || restSilent:
+		hs.release(h)
+	case h.spent >= timers.LongestHold && !hs.paused(h):
+		hs.release(hs.earliest(h.segment.from)) // its mail then pauses the later ones
 	}
-	hs.release(h)
-	return true
+	return h.released
+}
+
+// votes counts the owners that have said that they have no earlier mail, and that they have some.
+func (hs *holds) votes(h *hold) (none, some int) {
+	for _, owner := range hs.env.Home().Relays {
+		switch waiting, answered := h.answers[owner.Key]; {
+		case waiting:
+			some++
+		case answered:
+			none++
+		}
+	}
+	return none, some
+}
+
+// earliest is the first, in the order of sending, of a name's letters that are held back.
+func (hs *holds) earliest(from string) (first *hold) {
+	for _, h := range hs.bySegment {
+		if h.segment.from == from && !h.released && (first == nil || h.compare(first) < 0) {
+			first = h
+		}
+	}
+	return first
+}
+
+func (h *hold) compare(other *hold) int {
+	a, b := h.segment, other.segment
+	byKey := 0
+	if a.fromKey != b.fromKey {
+		byKey = cmp.Or(cmp.Compare(a.serial, b.serial), bytes.Compare(a.fromKey[:], b.fromKey[:]))
+	}
+	return cmp.Or(byKey, cmp.Compare(h.sentMs, other.sentMs), bytes.Compare(a.id[:], b.id[:]))
 }
 
 func (hs *holds) release(h *hold) {
 	h.released = true
 	h.alarm.Stop()
+	hs.noteProgress(h.segment)
 	hs.retake(h.path, h.letter)
 	hs.env.After(&h.alarm, timers.HoldGrace+2*hs.links.Budget().RetryTimeout(), func() {
 		delete(hs.bySegment, h.segment.id)
@@ -258,7 +240,6 @@ func (hs *holds) release(h *hold) {
 			hs.links.ReconnectHome() // the relays' next notices of that mail may be minutes away
 		}
 	})
-	record.Put(hs.env.Store, waitedKey(h.segment), &waited{h.spent, hs.env.Host.Clock().Wall})
 	// Every owner that pushed the letter was told that it was dropped, and waits for news.
 	hs.acknowledge(h.segment.id)
 }

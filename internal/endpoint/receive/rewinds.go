@@ -79,10 +79,10 @@ func (r *rewinds) wentBack() {
 }
 
 // afterInquiry calls take now, or once the owners have answered for the segment's sender.
-func (r *rewinds) afterInquiry(seg *inSegment, take func()) {
+func (r *rewinds) afterInquiry(seg *inSegment, take func()) (waits bool) {
 	if r.count == 0 || seg == nil || r.resumptionOf(seg.from).asked {
 		take()
-		return
+		return false
 	}
 	q := r.inquiries[seg.from]
 	if q == nil {
@@ -93,6 +93,7 @@ func (r *rewinds) afterInquiry(seg *inSegment, take func()) {
 	if r.frames < mostWaitingFrames {
 		r.frames, q.waiting = r.frames+1, append(q.waiting, take)
 	}
+	return true
 }
 
 // inquire asks the owners that have not answered, again and again.

@@ -147,11 +147,11 @@ func (in *Inbox) count(seg *inSegment, upTo int) {
 	seg.count, seg.runs = upTo, nil
 	record.Put(in.env.Store, record.Key(rows.InSegmentTable, seg.id[:]), seg)
 	in.incoming.Put(seg.id, seg)
-	in.holds.noteProgress(seg)
+	in.holds.counted(seg)
 	if next, ok := in.blocked.Get(seg.id); ok && upTo >= next.segment.prevLast {
 		in.blocked.Delete(seg.id)
 		next.segment.askAgain(next.path)
-		want := &wire.Want{Segment: next.segment.id, Letters: wire.UpTo(wire.MaxSeq)}
+		want := in.noteWant(next.path, next.segment.id, wire.UpTo(wire.MaxSeq))
 		// It must not overtake the Have that said that the segment was stuck.
 		in.env.Store.Sync(func() { next.path.Send(want) })
 	}

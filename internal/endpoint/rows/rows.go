@@ -34,7 +34,7 @@ const (
 	TimelineTable     = 'L' // conversation, and order downwards
 	CancelledTable    = 'M' // position
 	WantTable         = 'N' // name of a member, and id of a team whose newer list it holds
-	HoldTable         = 'O' // sender's key
+	HoldTable         = 'O' // segment
 	PostTable         = 'P' // id
 	RankTable         = 'R' // rank downwards, and id of a conversation
 	SeenTable         = 'S' // hash of a sender's key and a message's id; see Trace

@@ -20,7 +20,7 @@ func (seg *Segment) Behind() bool {
 		return true
 	}
 	// Once the recipient has gone on to this key, waiting again would gain nothing.
-	return at == 0 && st.to.waitsFromFormerKey(st.from.card.Name, [8]byte(st.from.card.Key[:]), st.from.card.Serial)
+	return at == 0 && st.to.waitsFromFormerKey(st.from.card.Name, [8]byte(st.from.card.Key[:]), st.from.card.Serial, nil)
 }
 
 func (seg *Segment) forksFromWaiting() bool {
@@ -61,9 +61,9 @@ func (st *Stream) beginnings() map[*Segment]uint64 {
 }
 
 // chainFrom is some segments, and all that follow from them.
-func (st *Stream) chainFrom(first wire.SegmentID, others ...wire.SegmentID) map[wire.SegmentID]bool {
-	chain := map[wire.SegmentID]bool{first: true}
-	for _, id := range others {
+func (st *Stream) chainFrom(firsts ...wire.SegmentID) map[wire.SegmentID]bool {
+	chain := make(map[wire.SegmentID]bool)
+	for _, id := range firsts {
 		chain[id] = true
 	}
 	for _, seg := range st.segments {
@@ -85,7 +85,7 @@ func (s *Store) HoldsEarlier(to Address, q *wire.AskEarlier) bool {
 			return true
 		}
 	}
-	return m.waitsFromFormerKey(q.From, q.FromKey, q.Serial)
+	return m.waitsFromFormerKey(q.From, q.FromKey, q.Serial, q.Later)
 }
 
 // LastFromFormerKeys finds the last segment from each other key that has borne the name in question,
@@ -108,7 +108,7 @@ func (s *Store) LastFromFormerKeys(to Address, q *wire.AskEarlier) (last []*Segm
 }
 
 func (st *Stream) waitsBefore(q *wire.AskEarlier) bool {
-	began, own, when := st.beginnings(), st.chainFrom(q.Segment, q.Later...), q.Index
+	began, own, when := st.beginnings(), st.chainFrom(append(slices.Clip(q.Later), q.Segment)...), q.Index
 	for _, seg := range st.segments {
 		if seg.ID() == q.Segment {
 			when = began[seg]
@@ -127,10 +127,11 @@ func (st *Stream) waitsBefore(q *wire.AskEarlier) bool {
 }
 
 // waitsFromFormerKey reports whether mail waits from a key that bore the name before the given one.
-// The key that holds the name now is the last. Others go by their cards' serials.
-func (m *Mailbox) waitsFromFormerKey(name string, key [8]byte, serial uint64) bool {
+// The key that holds the name now is the last. Others go by their cards' serials. Chains that the
+// recipient will take later do not count.
+func (m *Mailbox) waitsFromFormerKey(name string, key [8]byte, serial uint64, later []wire.SegmentID) bool {
 	return slices.ContainsFunc(m.store.namedSenders[name], func(from *sender) bool {
-		if [8]byte(from.card.Key[:]) == key || m.holdingFrom(from) == nil {
+		if [8]byte(from.card.Key[:]) == key || !m.holdingFrom(from).waitsBesides(later) {
 			return false
 		}
 		if from.void { // it may yet be adopted, unless it took the name from this very key, as a thief's does
@@ -142,6 +143,15 @@ func (m *Mailbox) waitsFromFormerKey(name string, key [8]byte, serial uint64) bo
 		}
 		return current != nil && [8]byte(current.Key[:]) == key || from.card.Serial < serial
 	})
+}
+
+// waitsBesides reports whether a stream, which may be nil, has letters outside some chains.
+func (st *Stream) waitsBesides(firsts []wire.SegmentID) bool {
+	if st == nil || len(firsts) == 0 {
+		return st != nil
+	}
+	chains := st.chainFrom(firsts...)
+	return slices.ContainsFunc(st.segments, func(seg *Segment) bool { return seg.Held() != 0 && !chains[seg.ID()] })
 }
 
 // holdingFrom returns nil unless the sender has mail here. Void mail counts: a recipient that is a

@@ -59,7 +59,7 @@ func (d *Device) checkOrderByName(m *Message, in endpoint.Incoming) {
 		if m.From.skewed || later.From.skewed || m.From.copies > 0 || later.From.Revoked || m.Begun() && (d.Restored || n.replaced(d)) {
 			continue
 		}
-		waitedOut := max(later.receivedAt-later.sentAt, n.heldFor(d, later)) >= timers.LongestHold
+		waitedOut := later.receivedAt-later.sentAt >= timers.LongestHold
 		if resealed := m.Letters[0].Segment.To != d; later.AfterBreak && !waitedOut && !resealed && m.savedIn.intact(n, m.To) && m.savedIn.onlyHome(n, m.To) {
 			n.Failf("P2: %s received %s after %s, which was sent under the same name once that was saved", d, m, later)
 		}
@@ -67,31 +67,6 @@ func (d *Device) checkOrderByName(m *Message, in endpoint.Incoming) {
 			n.Failf("P2: %s received %s after %s, and does not show it as late", d, m, later)
 		}
 	}
-}
-
-// A holding is one device's waits for the earlier mail of one key.
-type holding struct {
-	device *Device
-	from   [8]byte
-}
-
-// heldFor is how long a device had kept asking about a message's key when it took that message. A key's
-// holds in a row share one limit, so the wait can run out sooner than the message's own age says.
-func (n *Network) heldFor(d *Device, m *Message) (total time.Duration) {
-	var last time.Duration
-	for i, at := range n.asked[holding{d, [8]byte(m.From.Key[:])}] {
-		switch gap := at - last; {
-		case at > m.receivedAt:
-		case i == 0 || gap > 2*timers.LongestHold:
-			total, last = 0, at
-		default:
-			total, last = total+min(gap, 2*timers.HoldPoll), at
-		}
-	}
-	if m.receivedAt-last > 2*timers.HoldPoll {
-		return 0 // those holds had ended
-	}
-	return total
 }
 
 // checkLate fails if a message is shown as late though its sender has had one folder and one key, and

@@ -21,8 +21,7 @@ type ledger struct {
 	Segments map[wire.SegmentID]*Segment
 	stolen   map[uint64]bool // the versions that a thief signed
 	byTag    map[tag][]*letter
-	cursors  map[string]*cursor          // by name
-	asked    map[holding][]time.Duration // when a device asked its owners for earlier mail
+	cursors  map[string]*cursor // by name
 	audits   int
 
 	copyDiedAt time.Duration // the last copy of a device, whose links then look alive
@@ -36,7 +35,6 @@ func newLedger() ledger {
 	return ledger{
 		Bearers: make(map[string]*Device), Segments: make(map[wire.SegmentID]*Segment),
 		stolen: make(map[uint64]bool), byTag: make(map[tag][]*letter), cursors: make(map[string]*cursor),
-		asked: make(map[holding][]time.Duration),
 	}
 }
 
@@ -120,9 +118,6 @@ func (n *Network) watchDevice(d *Device, to *world.Node, f wire.Frame) {
 		n.acknowledge(f.Ack)
 	case *wire.Have:
 		n.acknowledge(f.Ack)
-	case *wire.AskEarlier:
-		h := holding{d, f.FromKey}
-		n.asked[h] = append(n.asked[h], n.Elapsed())
 	}
 }
 

@@ -1,0 +1,122 @@
+package endpoint_test
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
+)
+
+// loseAndReplace gives a name a new phone, which saves some texts.
+func loseAndReplace(n *sim.Network, lost, to *sim.Device, count int) (next *sim.Device, texts []*sim.Message) {
+	lost.Destroy()
+	next = replace(n, lost)
+	texts = sim.SendSome(next, to, count, 100)
+	n.AwaitSaved(minute, texts...)
+	return next, texts
+}
+
+// garble keeps a device from taking a message, for which the owners then say that it must wait.
+func garble(n *sim.Network, m *sim.Message) (mend func()) {
+	mended := false
+	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if letter, ok := f.(*wire.Deliver); ok && !mended && letter.Segment == m.Letters[0].Segment.ID {
+			letter.Body = make([]byte, len(letter.Body))
+		}
+		return 0
+	})
+	return func() { mended = true }
+}
+
+func TestAReplacementsTextWaitsForASlowBodyFromTheOldPhone(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Kill()
+	body := from.Send(to, 900_000)
+	n.AwaitSaved(minute, body)
+	_, texts := loseAndReplace(n, from, to, 1)
+	sim.Radio(to, 64, 300*milli)
+	to.Start()
+	n.AwaitReceived(5*minute, body, texts[0])
+	sim.WantInbox(t, to, body, texts[0])
+}
+
+func TestAReplacementsTextWaitsForEarlierMailThatTakesTurnsInABacklog(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1, Devices: 16})
+	to.Kill()
+	var all []*sim.Message
+	for _, d := range n.Devices {
+		if d != to {
+			all = append(all, sim.SendSome(d, to, 12, 4000)...)
+		}
+	}
+	n.AwaitSaved(minute, all...)
+	_, texts := loseAndReplace(n, from, to, 1)
+	sim.Radio(to, 24, 300*milli)
+	to.Start()
+	n.AwaitReceived(10*minute, texts...)
+	for _, m := range all {
+		if m.From == from && !m.Received {
+			t.Fatalf("%s has overtaken %s", texts[0], m)
+		}
+	}
+}
+
+func TestABodyThatWasNeverSavedHoldsUpNoLaterPhone(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Kill()
+	sim.Thin(from)
+	from.Send(to, 900_000)
+	n.Run(5 * second)
+	second, early := loseAndReplace(n, from, to, 3)
+	_, late := loseAndReplace(n, second, to, 1)
+	to.Start()
+	n.AwaitReceived(timers.LongestHold/2, late...)
+	sim.WantInbox(t, to, append(early, late...)...)
+}
+
+func TestHoldsThatRunOutEndInSendingOrder(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Kill()
+	stuck := from.Send(to, 100)
+	n.AwaitSaved(minute, stuck)
+	garble(n, stuck)
+	var want []*sim.Message
+	for range 4 {
+		var texts []*sim.Message
+		from, texts = loseAndReplace(n, from, to, 3)
+		want = append(want, texts...)
+	}
+	to.Start()
+	n.AwaitReceived(2*timers.LongestHold, want...)
+	sim.WantInbox(t, to, want...)
+}
+
+func TestAHoldThatRanOutInShortRunsLeavesTheNextItsWait(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Kill()
+	stuck := from.Send(to, 100)
+	n.AwaitSaved(minute, stuck)
+	garble(n, stuck)
+	from, texts := loseAndReplace(n, from, to, 1)
+	for runs := 0; !texts[0].Received; runs++ {
+		if runs > 100 {
+			t.Fatal("short runs do not add up")
+		}
+		to.Start()
+		n.Run(800 * milli)
+		to.Kill()
+	}
+	backup := sim.BackUpAndRestart(from)
+	body := from.Send(to, 100_000)
+	n.AwaitSaved(minute, body)
+	n.Run(3 * minute)
+	from.Restore(backup)
+	n.Run(5 * second)
+	text := from.Send(to, 100)
+	n.AwaitSaved(minute, text)
+	to.Start()
+	n.AwaitReceived(2*minute, body, text)
+	sim.WantInbox(t, to, texts[0], body, text)
+}
