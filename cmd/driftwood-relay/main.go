@@ -112,7 +112,7 @@ func (c *runCommand) Run(ctx context.Context) (err error) {
 	}
 	// The service names a file that a server from a first-boot script never gets.
 	_, missing := os.Stat(c.Roster)
-	if c.Roster != "" && !(errors.Is(missing, fs.ErrNotExist) && daemon.HasTicket(c.Dir)) {
+	if c.Roster != "" && !(errors.Is(missing, fs.ErrNotExist) && daemon.NeedsNoRoster(c.Dir)) {
 		bundle, err := cli.ReadRoster(c.Roster)
 		if err != nil {
 			return err

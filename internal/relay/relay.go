@@ -177,6 +177,7 @@ func (r *Relay) trustChanged(*roster.Bundle) {
 	if r.node.Keeper.Roster().Version != r.node.Version() {
 		r.adopt()
 	}
+	r.mesh.Shun()
 }
 
 func (r *Relay) stampsChanged() {
@@ -256,6 +257,7 @@ func (r *Relay) housekeepLater() {
 // housekeep does all that is periodic.
 func (r *Relay) housekeep() {
 	r.housekeepLater()
+	r.mesh.Shun()
 	r.mesh.Housekeep()
 	r.replicator.GossipCards()
 	// A device with a good freshness proof asks no mirror, so a roster that is put only there starts here.

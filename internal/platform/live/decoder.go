@@ -24,6 +24,9 @@ func splitFrame(data []byte) (body []byte, taken int, err error) {
 	return data[n : n+int(size)], n + int(size), nil
 }
 
+// mostPadding is how many bytes that it does not use a frame may keep in memory.
+const mostPadding = 512
+
 // A decoder turns a stream into frames.
 type decoder struct {
 	shorthand wire.Shorthand // the writer uses it too
@@ -61,6 +64,11 @@ func (d *decoder) decode(frames []wire.Frame, data []byte) ([]wire.Frame, error)
 			return frames, nil
 		}
 		frame, err := d.shorthand.Decode(bytes.Clone(body))
+		if frame != nil && len(body) > mostPadding {
+			// Its fields point into the body, so they would keep all that follows them, in nobody's account.
+			body, _, _ = splitFrame(wire.Append(nil, frame))
+			frame, err = wire.Decode(body)
+		}
 		if err != nil {
 			return frames, err
 		}

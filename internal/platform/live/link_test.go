@@ -115,6 +115,10 @@ func TestAnUnhurriedFrameSharesTheNextWriteOrGoesAlone(t *testing.T) {
 	server := start(t, Config{}, func(_ host.Link, f wire.Frame) { got <- f })
 	client := start(t, Config{Unhurried: func(f wire.Frame) bool { _, ok := f.(*wire.Acknowledge); return ok }}, echo)
 	l := client.dial(t, server.route)
+	eventually(t, "the handshake's end is written", func() (clean bool) { // a poller's round may still hold it
+		client.Do(func() { clean = len(client.dirty) == 0 })
+		return clean
+	})
 	client.Do(func() {
 		l.Send(&wire.Acknowledge{})
 		if len(client.dirty) > 0 {

@@ -154,6 +154,9 @@ func (k *Keeper) Offer(data []byte, done func(error)) {
 	k.persist()
 }
 
+// Newest is the newest bundle that has been verified. It may not be stored yet, so it can only be a reason to hold back.
+func (k *Keeper) Newest() *roster.Bundle { return k.newest }
+
 // NewestRank is that of the newest bundle that has been verified, though it may not be stored yet.
 func (k *Keeper) NewestRank() uint64 { return k.newest.Rank() }
 

@@ -23,7 +23,7 @@ const (
 	allQueued    = 32 << 20
 	leastQueued  = 8 << 10
 
-	requestOverhead = 384 // bytes of memory beyond a letter's body
+	requestOverhead = 256 // bytes of memory beyond a frame's
 	bytesAUnit      = 1024
 )
 
@@ -62,10 +62,11 @@ type request struct {
 	segment wire.SegmentID
 	seq     int // 0 unless it is an upload
 	size    int // of the letter's body
+	bytes   int // of the whole frame, if it has to wait
 	at      time.Duration
 }
 
-func (r *request) memory() int { return requestOverhead + r.size }
+func (r *request) memory() int { return requestOverhead + r.bytes }
 
 // forwarded reports whether the request goes to owners. A look-up is answered here, but waits its
 // turn too, since it leads to new work.
@@ -161,10 +162,13 @@ func (s *Sender) Warn() { s.gate.lineFor(request{}).warn(s) }
 func (s *Sender) submit(r request) {
 	g, l := s.gate, s.gate.lineFor(r)
 	l.warn(s)
-	switch {
-	case len(l.queues) == 0 && l.open():
+	if len(l.queues) == 0 && l.open() {
 		l.admit(s, r)
-	case s.queued > senderQueued || s.queued > leastQueued && g.queued > allQueued:
+		return
+	}
+	r.bytes = len(wire.Append(nil, r.frame))
+	switch {
+	case s.queued > senderQueued || s.queued+r.bytes > leastQueued && g.queued > allQueued:
 		g.node.Counters.Refused[wire.Busy]++
 		if r.forwarded() {
 			s.device.Tell(&wire.Refusal{Segment: r.segment, Reason: wire.Busy})

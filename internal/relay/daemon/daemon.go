@@ -26,6 +26,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/relay"
+	"tideline.example/driftwood/internal/relay/stamps"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
@@ -180,7 +181,9 @@ func (d *daemon) supervise(ctx context.Context) error {
 
 func (d *daemon) storePath() string { return filepath.Join(d.place, storeDir) }
 
-func (d *daemon) storeOptions() pebblekv.Options { return pebblekv.Options{FS: d.FS, Log: d.Log} }
+func (d *daemon) storeOptions() pebblekv.Options {
+	return pebblekv.Options{FS: d.FS, Log: d.Log, LossRow: stamps.LostCommitsRow}
+}
 
 func (d *daemon) start(ctx context.Context) (*instance, error) {
 	if err := d.findStore(ctx); err != nil {

@@ -26,28 +26,57 @@ const (
 // setAside moves a part of the data out of the way, so that the relay starts it afresh and
 // refills it from its cellmates.
 func (d *daemon) setAside(disk vfs.FS, part string, cause error) error {
-	data := d.place
-	aside := filepath.Join(data, asideDir)
-	if err := disk.MkdirAll(aside, 0o700); err != nil {
-		return err
+	from := filepath.Join(d.place, part)
+	to, err := newAside(disk, d.place, part)
+	if err == nil {
+		err = disk.Rename(from, to)
 	}
-	earlier, err := disk.List(aside)
+	if errors.Is(err, syscall.EBUSY) || errors.Is(err, durable.ErrOtherVolume) {
+		to, err = setAsideWithin(disk, from)
+	}
 	if err != nil {
-		return err
-	}
-	slices.Sort(earlier)
-	for _, name := range earlier[:max(len(earlier)+1-keptAside, 0)] {
-		if err := disk.RemoveAll(filepath.Join(aside, name)); err != nil {
-			return err
-		}
-	}
-	to := filepath.Join(aside, time.Now().UTC().Format("20060102T150405.000Z-")+part)
-	if err := disk.Rename(filepath.Join(data, part), to); err != nil {
 		return err
 	}
 	d.setAsides.Add(1)
 	d.Log.Error("damage found and set aside: the relay will refill itself, but check its disk", "moved_to", to, "error", cause)
-	return pebblekv.SyncDir(disk, data)
+	return pebblekv.SyncDir(disk, d.place)
+}
+
+// newAside returns a free name among what a folder has set aside.
+func newAside(disk vfs.FS, folder, part string) (string, error) {
+	aside := filepath.Join(folder, asideDir)
+	if err := disk.MkdirAll(aside, 0o700); err != nil {
+		return "", err
+	}
+	earlier, err := disk.List(aside)
+	slices.Sort(earlier)
+	for _, name := range earlier[:max(len(earlier)+1-keptAside, 0)] {
+		err = cmp.Or(err, disk.RemoveAll(filepath.Join(aside, name)))
+	}
+	return filepath.Join(aside, time.Now().UTC().Format("20060102T150405.000Z-")+part), err
+}
+
+// setAsideWithin is for a mount point, which cannot be moved. A store's log goes last, so what a crash leaves
+// is still taken for damage.
+func setAsideWithin(disk vfs.FS, volume string) (to string, err error) {
+	names, err := disk.List(volume)
+	if err != nil {
+		return "", err
+	}
+	if to, err = newAside(disk, volume, filepath.Base(volume)); err != nil {
+		return "", err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name == asideDir || name == "lost+found" })
+	if at := slices.Index(names, pebblekv.FirstLog); at >= 0 {
+		names = append(slices.Delete(names, at, at+1), pebblekv.FirstLog)
+	}
+	err = disk.MkdirAll(to, 0o700)
+	for _, name := range names {
+		if err == nil {
+			err = cmp.Or(disk.Rename(filepath.Join(volume, name), filepath.Join(to, name)), pebblekv.SyncDir(disk, volume))
+		}
+	}
+	return to, err
 }
 
 // judgeStore follows a sign of damage to the store. The sign may be a passing fault of the disk,
@@ -89,14 +118,16 @@ func (d *daemon) makeRoom(room int64) {
 	if room > 2*d.reserve() {
 		return
 	}
-	aside := filepath.Join(d.place, asideDir)
-	names, _ := d.FS.List(aside)
-	if len(names) == 0 {
-		return
-	}
-	oldest := filepath.Join(aside, slices.Min(names))
-	if err := d.FS.RemoveAll(oldest); err == nil {
-		d.Log.Warn("the disk is nearly full, so damaged data that was set aside has been removed", "removed", oldest)
+	for _, folder := range []string{d.place, d.storePath()} {
+		aside := filepath.Join(folder, asideDir)
+		names, _ := d.FS.List(aside)
+		if len(names) == 0 {
+			continue
+		}
+		oldest := filepath.Join(aside, slices.Min(names))
+		if err := d.FS.RemoveAll(oldest); err == nil {
+			d.Log.Warn("the disk is nearly full, so damaged data that was set aside has been removed", "removed", oldest)
+		}
 	}
 }
 

@@ -33,8 +33,19 @@ const (
 	lastAnswer = 500 * time.Millisecond
 )
 
-// HasTicket reports whether a relay gets its first roster by itself.
-func HasTicket(dir string) bool { return exists(filepath.Join(dir, firstboot.File)) }
+// NeedsNoRoster reports whether a relay has a roster of its own, or gets its first by itself.
+func NeedsNoRoster(dir string) bool {
+	return exists(filepath.Join(dir, firstboot.File)) || hasRoster(dir)
+}
+
+func hasRoster(dir string) bool {
+	for _, place := range []string{dataDir, standInDir} {
+		if held, _ := trust.Stored(vaultIn(filepath.Join(dir, place))); held != nil {
+			return true
+		}
+	}
+	return exists(filepath.Join(dir, startFile))
+}
 
 func exists(path string) bool {
 	_, err := os.Stat(path)
@@ -45,7 +56,7 @@ func exists(path string) bool {
 func readTicket(dir string) (*firstboot.Ticket, error) {
 	path := filepath.Join(dir, firstboot.File)
 	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) || exists(filepath.Join(dir, startFile)) {
+	if errors.Is(err, fs.ErrNotExist) || hasRoster(dir) {
 		return nil, nil
 	}
 	ticket := new(firstboot.Ticket)

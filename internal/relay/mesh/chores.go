@@ -12,74 +12,81 @@ import (
 // rounds. It does one chore at a time and takes the links in turn. So catching up leaves room for
 // live mail, and each link's answers stay in order.
 type choreQueue struct {
-	waiting       []*Contact
-	strangerBytes int  // at least what waits in all strangers' chores
-	busy          bool // a chore, or a pause, is under way
-	running       bool // doChores is on the stack
+	waiting  []*Contact
+	bytes    [pools]int // what waits in each
+	unbilled wire.Frame // the one that is being handled, until a chore is charged for it
+	busy     bool       // a chore, or a pause, is under way
+	running  bool       // doChores is on the stack
 }
 
 type chore struct {
-	size     int
-	stranger bool // it counts in strangerBytes
-	run      func(done func())
+	size int
+	pool pool
+	run  func(done func())
 }
 
+// A pool is the memory that the chores of one kind of link share.
+type pool int
+
 const (
-	choresATurn        = 16 // the host charges a chore that had to wait to no link, so pause often
-	choreOverhead      = 1 << 10
-	strangerChoreBytes = 1 << 20
-	allStrangersBytes  = 4 << 20
-	knownChoreBytes    = 32 << 20
+	strangersPool pool = iota
+	knownPool
+	pools
 )
 
-// Enqueue runs a chore after the link's earlier ones. Size is the memory that it holds meanwhile.
-// A link with too much waiting is closed.
+const (
+	choresATurn   = 16 // the host charges a chore that had to wait to no link, so pause often
+	choreOverhead = 1 << 10
+)
+
+// poolBytes bound what waits for one link, and for all. A link that keeps to its modest part is never closed for
+// the others, since every relay of a large network may be handing mail to one cell.
+var poolBytes = [pools]struct{ link, all, modest int }{
+	strangersPool: {1 << 20, 4 << 20, 0},
+	knownPool:     {32 << 20, 64 << 20, 4 << 20},
+}
+
+// Enqueue runs a chore after the link's earlier ones. Size is the memory that it holds meanwhile, and counts as
+// no less than the frame that brought it. A link with too much waiting is closed.
 func (m *Mesh) Enqueue(c *Contact, size int, run func(done func())) {
-	most := knownChoreBytes
+	q, pool := &m.chores, knownPool
+	if c.closed {
+		return
+	}
 	if c.role == Stranger {
-		most = strangerChoreBytes
+		pool = strangersPool
+	}
+	if q.unbilled != nil {
+		size, q.unbilled = max(size, len(wire.Append(nil, q.unbilled))), nil
 	}
 	size += choreOverhead
 	c.choreBytes += size
-	if c.choreBytes > most {
+	if c.choreBytes > poolBytes[pool].link {
 		m.HangUp(c)
 		return
 	}
-	c.chores = append(c.chores, chore{size, c.role == Stranger, run})
-	if c.role == Stranger {
-		m.chores.strangerBytes += size
-	}
+	c.chores = append(c.chores, chore{size, pool, run})
+	c.pooled[pool] += size
+	q.bytes[pool] += size
 	if len(c.chores) == 1 {
-		m.chores.waiting = append(m.chores.waiting, c)
+		q.waiting = append(q.waiting, c)
 	}
-	if m.chores.strangerBytes > allStrangersBytes {
-		m.trimStrangers()
+	for q.bytes[pool] > poolBytes[pool].all {
+		greediest := slices.MaxFunc(q.waiting, func(a, b *Contact) int { return a.pooled[pool] - b.pooled[pool] })
+		if greediest.pooled[pool] <= poolBytes[pool].modest {
+			break
+		}
+		m.HangUp(greediest)
 	}
 	m.doChores()
 }
 
-// trimStrangers hangs up on the strangers with the most waiting, until the rest fit.
-func (m *Mesh) trimStrangers() {
-	q := &m.chores
-	q.strangerBytes = 0 // links that have closed may still be counted
-	for _, c := range q.waiting {
-		q.strangerBytes += c.strangerChores()
+// dropChores follows the end of a link.
+func (m *Mesh) dropChores(c *Contact) {
+	for pool := range pools {
+		m.chores.bytes[pool] -= c.pooled[pool]
 	}
-	for q.strangerBytes > allStrangersBytes {
-		greediest := slices.MaxFunc(q.waiting, func(a, b *Contact) int { return a.strangerChores() - b.strangerChores() })
-		q.strangerBytes -= greediest.strangerChores()
-		m.HangUp(greediest)
-	}
-}
-
-// strangerChores is the size of the chores that wait for a link, from when it was a stranger's.
-func (c *Contact) strangerChores() (bytes int) {
-	for _, waiting := range c.chores {
-		if waiting.stranger {
-			bytes += waiting.size
-		}
-	}
-	return bytes
+	c.chores, c.pooled = nil, [pools]int{}
 }
 
 // AnswerOnDisk sends an answer once all that it describes is synced.
@@ -106,9 +113,8 @@ func (m *Mesh) doChores() {
 		}
 		next := c.chores[0]
 		c.chores = pace.Shift(c.chores)
-		if next.stranger {
-			q.strangerBytes -= next.size
-		}
+		q.bytes[next.pool] -= next.size
+		c.pooled[next.pool] -= next.size
 		if len(c.chores) > 0 {
 			q.waiting = append(q.waiting, c)
 		}

@@ -40,7 +40,8 @@ type Contact struct {
 	closed   bool
 
 	chores     []chore
-	choreBytes int
+	choreBytes int // with the one under way
+	pooled     [pools]int
 }
 
 // Link is the contact's link.
@@ -113,6 +114,10 @@ func (m *Mesh) Opened(link host.Link) {
 		c = &Contact{link: link}
 		m.contacts[link] = c
 	}
+	if m.shuns(link.Peer()) {
+		m.HangUp(c)
+		return
+	}
 	m.classify(c)
 	m.node.Keeper.Greet(link)
 	if c.peer != nil {
@@ -150,7 +155,7 @@ func (m *Mesh) Heard(link host.Link, frame wire.Frame) *Contact {
 	if c == nil {
 		return nil
 	}
-	c.heard = true
+	c.heard, m.chores.unbilled = true, frame
 	if _, tunnel := frame.(*wire.Tunnel); c.arriving && !tunnel {
 		m.relayCalled(c)
 	}
@@ -181,7 +186,8 @@ func (m *Mesh) Forget(c *Contact) {
 	if c.closed {
 		return
 	}
-	c.closed, c.chores = true, nil
+	c.closed = true
+	m.dropChores(c)
 	if c.session != nil {
 		c.session.End()
 	}

@@ -39,6 +39,9 @@ type Peer struct {
 // Name is the peer's name in the roster.
 func (p *Peer) Name() string { return p.listed.Name }
 
+// Key is the key that the peer proves.
+func (p *Peer) Key() roster.Key { return p.listed.Key }
+
 // Cell is the index of the peer's cell.
 func (p *Peer) Cell() int { return p.cell }
 
@@ -146,7 +149,7 @@ func (m *Mesh) MeetPeers() {
 }
 
 func (m *Mesh) dialPeer(p *Peer) {
-	if p.direct == nil {
+	if p.direct == nil && !m.shuns(p.listed.Key) {
 		p.redial.Stop()
 		p.direct = m.Dial(p.route())
 		p.direct.peer = p

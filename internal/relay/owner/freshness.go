@@ -8,8 +8,9 @@ import (
 
 // proveFreshness tells a device which roster this relay holds, and whether it has expired (rule 6).
 // The relay must have caught up, since one that has just started from an old disk would vouch for the past.
+// So would one that knows of a roster which it has yet to store.
 func (o *Owner) proveFreshness(to node.Origin, device roster.Key, f *wire.FreshnessRequest) {
-	if !o.replicator.Ready() || f.Cell != o.node.CellName() {
+	if !o.replicator.Ready() || f.Cell != o.node.CellName() || o.node.Keeper.NewestRank() > o.node.Version() {
 		return
 	}
 	pair := o.pairs.With(device)

@@ -32,6 +32,8 @@ type courier struct {
 	onLostStore bool   // and it kept some of that in a store that may be a stand-in
 	finished    uint64 // the version under which the peer last offered all that it holds
 
+	sawStamp bool // see witness.go
+
 	heard wire.Finished  // the peer's last
 	told  *wire.Finished // the last that it was sent on this link
 
@@ -103,6 +105,7 @@ func (c *courier) abandon() {
 func (c *courier) restart() {
 	c.changes.end()
 	c.pastSent, c.cardsOffered = 0, cardComparison{}
+	c.askToWitness()
 	c.owner.blobs.Restart(c.peer)
 	c.startRound()
 	c.restartAcks(false)

@@ -92,6 +92,9 @@ func (r *Replicator) WaitingFor() (names []string) {
 			names = append(names, r.unconfirmed(cell)...)
 		}
 	}
+	if len(names) == 0 {
+		return r.awaitedWitnesses()
+	}
 	return names
 }
 
@@ -102,7 +105,7 @@ func (r *Replicator) OnLostStores() bool {
 			return false
 		}
 	}
-	return !r.node.Seated() && slices.Contains(r.handOffs, true)
+	return !r.node.Seated() && slices.Contains(r.handOffs, true) && len(r.awaitedWitnesses()) == 0
 }
 
 // checkSettled ends custody of the mail that two of its new owners have confirmed, at least one

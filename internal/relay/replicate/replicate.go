@@ -35,6 +35,7 @@ type Replicator struct {
 	reminded *mesh.Contact // a removed relay that is being shown the roster
 
 	checked       bool // both cellmates have seen this relay's stamp, and answered since
+	witnessed     bool // and so has another cell
 	unsyncedMends int
 	saidMended    map[roster.Key][]wire.Removal // what each relay last said
 }

@@ -30,5 +30,8 @@ func Merge(into, from host.Store, note Note) {
 	} else {
 		record.Put(into, lossRow, &ours)
 	}
+	if lost := from.Get(LostCommitsRow); lost != nil {
+		into.Put(LostCommitsRow, lost)
+	}
 	bookIn(into).Absorb(bookIn(from))
 }

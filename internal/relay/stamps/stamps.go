@@ -57,6 +57,7 @@ type Watch struct {
 	claims   Claims
 	loss     loss
 	blobLoss loss
+	met      map[roster.Key]bool // before this start
 	copied   bool
 
 	stored      uint64 // letters and claims, when the last stamp was made
@@ -73,15 +74,20 @@ func (l *loss) Code(c *wire.Coder) { c.Time(&l.since) }
 
 var lossRow = []byte{node.LossTable}
 
+// LostCommitsRow is for the store itself to set, when it finds that its last commits are gone. No stamp need cover those.
+var LostCommitsRow = []byte{node.LossTable, 'c'}
+
 // Open notes a new start, and compares the store with the note.
 func Open(config Config) *Watch {
 	n := config.Node
-	w := &Watch{config: config, node: n, note: config.Note}
+	w := &Watch{config: config, node: n, note: config.Note, met: make(map[roster.Key]bool)}
+	record.Each(n.Store, node.PeerStampTable, func(key, _ []byte) { w.met[roster.Key(key)] = true })
 	record.Get(n.Store, lossRow, &w.loss)
 	record.Get(n.Store, blobLossRow, &w.blobLoss)
 	w.book = stamp.Open(n.Store, node.StartTable, config.Key, n.Host.Random, w.show)
 	w.compareWithNote()
-	if config.Emptied {
+	if config.Emptied || n.Store.Get(LostCommitsRow) != nil {
+		n.Store.Delete(LostCommitsRow)
 		w.lose()
 	}
 	w.renewLater()
@@ -123,6 +129,9 @@ func (w *Watch) LastLoss() time.Time {
 	}
 	return w.loss.since
 }
+
+// MetBefore reports whether the store had a stamp of a relay at this start. That relay then has one of this store.
+func (w *Watch) MetBefore(key roster.Key) bool { return w.met[key] }
 
 // Copied reports whether the relay has found, since it started, that its key runs elsewhere too.
 func (w *Watch) Copied() bool { return w.copied }
@@ -188,11 +197,7 @@ func (w *Watch) show(current wire.Stamp) {
 func (w *Watch) isListed() bool { return w.node.Seated() || w.node.Removed(w.node.Key) != nil }
 
 func (w *Watch) renewLater() {
-	wait := timers.Stamp
-	if w.StoreLost() {
-		wait = timers.StandInStamp
-	}
-	w.node.Host.After(wait, func() {
+	w.node.Host.After(timers.Stamp, func() {
 		w.renewLater()
 		w.renewIfChanged()
 		w.forgetOldLoss()

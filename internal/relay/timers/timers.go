@@ -44,9 +44,7 @@ const (
 // Stamps and evidence.
 const (
 	// Stamp is the least time between two stamps of a relay that is storing mail.
-	Stamp = 5 * time.Second
-	// StandInStamp is the same while its store is lost, and the true one may be put back.
-	StandInStamp = time.Second
+	Stamp = time.Second
 	// StrangersStamp is the average gap between checks of stamps that strangers show.
 	StrangersStamp = time.Second / 20
 	// CopyRedial is the wait before a peer is dialled again by a relay that runs twice, and

@@ -53,6 +53,13 @@ func (db *DB) resume() error {
 	if err := db.commits.replay(db.fs, db.dir, func(w kv.Write) { db.young.add(w) }); err != nil {
 		return err
 	}
+	wentBack, err := db.commits.lacksItsEnd(db.fs, db.dir)
+	if err != nil {
+		return err
+	}
+	if db.wentBack = wentBack; wentBack && db.lossRow != nil {
+		db.young.add(kv.Write{Key: db.lossRow, Value: []byte{1}})
+	}
 	db.commits.last++ // a torn record may have this number
 	db.startCheckpoint()
 	db.checkpointing.Wait()

@@ -26,8 +26,13 @@ const (
 	headerSize = numberAt + 8
 )
 
+// FirstLog is the file by which a folder counts as having had a store.
+const FirstLog = "commits-a"
+
 var (
-	logNames   = [2]string{"commits-a", "commits-b"}
+	logNames = [2]string{FirstLog, "commits-b"}
+	// endName is a file with one empty record, which has the number of the last commit that was confirmed.
+	endName    = "commits-end"
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 	errMissingCommits = errors.New("some of its commits are missing")
@@ -40,6 +45,7 @@ type commitLog struct {
 	last    uint64 // the number of the last commit
 	files   [2]logFile
 	current int
+	end     logFile
 }
 
 // open must wait for a checkpoint of all that the files hold.
@@ -49,6 +55,9 @@ func (l *commitLog) open(disk vfs.FS, dir string) error {
 			return err
 		}
 	}
+	if err := l.end.open(disk, disk.PathJoin(dir, endName)); err != nil {
+		return err
+	}
 	return SyncDir(disk, dir)
 }
 
@@ -56,6 +65,7 @@ func (l *commitLog) close() {
 	for i := range l.files {
 		l.files[i].close()
 	}
+	l.end.close()
 }
 
 // logged is how much has been written since the last turn.
@@ -67,13 +77,32 @@ func (l *commitLog) turn() {
 	l.files[l.current].offset = 0
 }
 
+// append syncs twice. A last record that does not read back may be torn or damaged, and only a note
+// that was made after its sync can tell which.
 func (l *commitLog) append(writes []kv.Write) error {
 	l.last++
+	if err := l.write(&l.files[l.current], writes); err != nil {
+		return err
+	}
+	l.end.offset = 0
+	return l.write(&l.end, nil)
+}
+
+// lacksItsEnd reports, after the replay, whether a later commit was confirmed.
+func (l *commitLog) lacksItsEnd(disk vfs.FS, dir string) (bool, error) {
+	data, err := readFile(disk, disk.PathJoin(dir, endName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return len(l.appendSound(nil, data)) > 0, err
+}
+
+func (l *commitLog) write(to *logFile, writes []kv.Write) error {
 	most := headerSize
 	for _, w := range writes {
 		most += len(w.Key) + len(w.Value) + 2*binary.MaxVarintLen32
 	}
-	return l.files[l.current].append(most, func(record []byte) []byte {
+	return to.append(most, func(record []byte) []byte {
 		record = append(record, l.salt...)[:headerSize]
 		for _, w := range writes {
 			record = append(binary.AppendUvarint(record, uint64(len(w.Key))), w.Key...)
@@ -93,7 +122,7 @@ type record struct {
 
 // replay applies the commits after l.last. Each was synced before the next was written, so only the
 // very last can be torn: any other that is missing is damage, to the log or to Pebble's manifest.
-// A missing end leaves a store that is merely old, which the protocol repairs.
+// A missing end leaves a store that is merely old, which lacksItsEnd finds and the protocol repairs.
 func (l *commitLog) replay(disk vfs.FS, dir string, apply func(kv.Write)) error {
 	var records []record
 	for _, name := range logNames {

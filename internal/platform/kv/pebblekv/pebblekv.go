@@ -35,15 +35,19 @@ const (
 type Options struct {
 	FS  vfs.FS // nil: the real disk
 	Log *slog.Logger
+	// LossRow is a key that the store sets if it finds that it has lost its last commits, and is otherwise sound.
+	LossRow []byte
 }
 
 // A DB is a kv.Backend. Keys from "\xff\xff\xff" on are its own.
 type DB struct {
-	dir     string
-	fs      vfs.FS
-	log     *slog.Logger
-	ballast ballast
-	damage  atomic.Pointer[error] // the first that was found
+	dir      string
+	fs       vfs.FS
+	log      *slog.Logger
+	lossRow  []byte
+	wentBack bool // as it was last opened
+	ballast  ballast
+	damage   atomic.Pointer[error] // the first that was found
 
 	stopUpkeep  context.CancelFunc
 	upkeep      sync.WaitGroup
@@ -65,7 +69,7 @@ type DB struct {
 // Open opens the store in dir, or starts one. Damage is a kv.ErrDamaged. On a full disk the
 // store opens and can be read, and commits fail until there is room.
 func Open(dir string, options Options) (*DB, error) {
-	db := &DB{dir: dir, fs: options.FS, log: options.Log, dueAt: 1}
+	db := &DB{dir: dir, fs: options.FS, log: options.Log, lossRow: options.LossRow, dueAt: 1}
 	if db.fs == nil {
 		db.fs = vfs.Default
 	}
@@ -188,6 +192,9 @@ func (db *DB) reopenIfTripped() error {
 	db.closePebble()
 	if err := db.open(); err != nil {
 		return err
+	}
+	if db.wentBack { // and its user believes in what is gone
+		return db.classify(fmt.Errorf("the end of the log: %w", durable.ErrGone))
 	}
 	return db.breaker.Load().err()
 }

@@ -14,6 +14,7 @@ const (
 	leastYoung     = 1 << 20  // that is worth a checkpoint
 	leastDeletions = 1000
 	idleShare      = 32      // an idle store bothers with this much less garbage, and fewer deletions
+	tightRoom      = 1 << 30 // below this, any garbage that is worth a compaction gets one
 	scrubBytes     = 2 << 20 // in each period
 	scrubRest      = time.Hour
 )
@@ -70,8 +71,8 @@ func (db *DB) tidy(idle bool) {
 	}
 }
 
-// reclaim compacts once a third of the store has been deleted. Pebble compacts to make room for
-// writes, so it would leave a delivered backlog on the disk of a quiet relay.
+// reclaim compacts once a third of the store has been deleted, or sooner for room. Pebble compacts to make
+// room for writes, so it would leave a delivered backlog on the disk of a quiet relay.
 func (db *DB) reclaim(ctx context.Context, idle bool) {
 	db.use(func(p *pebble.DB) error {
 		metrics := p.Metrics()
@@ -81,7 +82,8 @@ func (db *DB) reclaim(ctx context.Context, idle bool) {
 			garbage += uint64(metrics.Levels[0].TablesSize)
 		}
 		db.checkpoints = metrics.Ingest.Count
-		if worth := uint64(least(leastGarbage, idle)); size > worth && garbage > max(worth, size/3) {
+		worth := uint64(least(leastGarbage, idle))
+		if size > worth && garbage > worth && (garbage > size/3 || db.ballast.room() < tightRoom) {
 			db.compact(ctx)
 		}
 		return nil
