@@ -94,6 +94,7 @@ var frameTypes = [...]func() Frame{
 	81: blank[Fetch],
 	82: blank[Chunks],
 	90: blank[KeptClaimAcks],
+	95: blank[Senders],
 }
 
 func blank[T any, P interface {

@@ -11,3 +11,37 @@ type LastAcks struct {
 const MaxLastAcks = 8
 
 func (f *LastAcks) Code(c *Coder) { c.Name(&f.From); List(c, &f.Acks, MaxLastAcks, (*Have).Code) }
+
+// Senders is a device's question to an owner: whose mail may it have missed? The owner answers with the
+// same frame, and lists the next few names after After, in order. The list is empty when none is left.
+type Senders struct {
+	// Stranded asks about mail that waits for the name's lost phones, and that nobody has sent again.
+	// Otherwise a restored device asks how far it had acknowledged each name's mail.
+	Stranded bool
+	After    string
+	Items    []Sender
+}
+
+// A Sender is one key of a name, with the last segment that was acknowledged of its mail.
+type Sender struct {
+	From    string
+	Key     [8]byte // the start of it
+	Segment SegmentID
+	Acked   int // zero, and without a segment, for stranded mail
+}
+
+// MaxSenders is the most items in an answer.
+const MaxSenders = 32
+
+func (f *Senders) Code(c *Coder) {
+	c.Flags(&f.Stranded)
+	c.Name(&f.After)
+	List(c, &f.Items, MaxSenders, func(s *Sender, c *Coder) {
+		c.Name(&s.From)
+		c.Fixed(s.Key[:])
+		Int(c, &s.Acked, MaxSeq)
+		if s.Acked > 0 {
+			c.Fixed(s.Segment[:])
+		}
+	})
+}

@@ -123,6 +123,7 @@ func frames() map[string]wire.Frame {
 		"Fetch":            &wire.Fetch{Handle: 5, Blob: &blob, From: 6, Until: 70, Run: 8},
 		"Fetch.stop":       &wire.Fetch{Handle: 5, Stop: true},
 		"KeptClaimAcks":    &wire.KeptClaimAcks{Items: []wire.KeptClaimAck{{Claim: claim, Ack: claimAck, At: time.Unix(1_700_000_000, 0).UTC()}}},
+		"Senders":          &wire.Senders{Stranded: true, After: "amina", Items: []wire.Sender{{From: "bilal", Key: [8]byte{1}, Segment: segment, Acked: 3}}},
 		"Chunks":           &wire.Chunks{Handle: 5, First: 6, Data: []byte("a chunk"), Next: wire.ChunkLink(run(1, 32)), Have: 70, Waited: true, Wait: time.Second},
 	}
 }
