@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -64,7 +65,9 @@ func newSmallDisk(t *testing.T, seed uint64) *smallDisk {
 		if filepath.Base(path) == "mail.reserve" {
 			spent.Store(op == "remove")
 		}
-		if op == "sync" && strings.HasSuffix(path, "-wal") && !spent.Load() && s.fillIn.Add(-1) == 0 {
+		log, _ := os.Stat(path)
+		committing := op == "sync" && strings.HasSuffix(path, "-wal") && log.Size() > 0
+		if committing && !spent.Load() && s.fillIn.Add(-1) == 0 {
 			s.disk.Leave(0)
 		}
 		return nil
@@ -150,4 +153,32 @@ func (s *smallDisk) mailMoves() {
 			}
 		}
 	}
+}
+
+func TestTheCardsOfALongListWaitForRoom(t *testing.T) {
+	t.Parallel()
+	n, ctx := dt.Start(t, 1), dt.Context(t)
+	names := make([]string, 1500)
+	for i := range names {
+		names[i] = fmt.Sprint("absent", i)
+	}
+	n.Absent(names...)
+	dir := n.Folder("hq")
+	disk := durabletest.New(t, dir)
+	hq := offlineOn(t, disk, dir)
+	dt.Check(hq.QueueToList(names, []byte("Leave the valley"), device.Terms{}, func(_ string, _ device.Outgoing, err error) { dt.Check(err) }))
+	dt.Check(hq.Close())
+	disk.Leave(0)
+	hq = openOn(t, disk, dir, nil)
+	// It goes as far as the reserve lets it, and must take writes all the while.
+	for unsaved := -1; ; time.Sleep(time.Second) {
+		dt.Must(hq.Conversations().SetTimer(ctx, "amina", time.Duration(unsaved+2)*time.Hour))
+		status := dt.Must(hq.Status())
+		if status.Unsaved == unsaved && unsaved < len(names) {
+			break
+		}
+		unsaved = status.Unsaved
+	}
+	disk.Leave(1 << 30)
+	dt.Must(hq.WaitStatus(ctx, func(s device.Status) bool { return s.Unsaved == 0 }))
 }

@@ -89,7 +89,7 @@ var (
 	ErrNoRoom       = endpoint.ErrNoRoom
 	ErrBadLife      = endpoint.ErrBadLife
 	ErrBadLocation  = label.ErrBadLocation
-	ErrNoCopy       = errors.New("this device has no copy of that message's body, since an older version sent it")
+	ErrNoCopy       = errors.New("this device has no copy of that message's body, since an older version sent it or the disk has damaged it")
 	ErrUndelivered  = endpoint.ErrUndelivered
 	ErrNotJoined    = devicedir.ErrNotJoined
 	ErrInUse        = devicedir.ErrInUse

@@ -80,6 +80,11 @@ func (d *Directory) ask() {
 		if s.step != queued {
 			continue
 		}
+		if !d.roomForCard(s.name) {
+			s.step = stopped
+			d.env.After(&s.alarm, timers.RoomLook, func() { d.askForCard(s) })
+			continue
+		}
 		if s.tries == 0 {
 			s.since = d.env.Now()
 		}
@@ -94,6 +99,12 @@ func (d *Directory) ask() {
 			d.await(s)
 		}
 	}
+}
+
+// roomForCard keeps the answers for a long list of new names from filling the disk.
+func (d *Directory) roomForCard(name string) bool {
+	const roomForOne = 4 << 10 // with the segment that is sealed to it
+	return d.env.Store.Take(int64(d.window.Flying()/answerBytes+1)*roomForOne) || name == d.env.Identity.Name || d.Known(name)
 }
 
 func (s *search) question(p *links.Path) {

@@ -22,7 +22,8 @@ type room struct {
 	alarm host.Alarm
 }
 
-const forTexts = 512 << 10
+// Large messages leave room for texts, and texts for the user's own.
+const forTexts, forSending = 512 << 10, 64 << 10
 
 // roomFor allows for the parts to come, for the whole that they make, and for writing over them.
 // Fetched says how much of a large body is here already.
@@ -32,7 +33,7 @@ func roomFor(l *label.Label, fetched func(wire.Blob) int64) int64 {
 		return (2*body.Blob.Size-fetched(body.Blob))*9/8 + forTexts
 	}
 	if l.Parts <= 1 {
-		return int64(len(l.Data)) + 1
+		return int64(len(l.Data)) + forSending
 	}
 	return int64(l.Parts-l.Part)*wire.MaxPart*5/4 + int64(l.Parts)*wire.MaxPart*9/4 + forTexts
 }

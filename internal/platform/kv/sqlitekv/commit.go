@@ -45,6 +45,9 @@ func (db *DB) commitSomehow(writes []kv.Write) error {
 		if durable.Full(err) && db.main != nil && db.snapshots == 0 && len(writes) > 0 {
 			err = db.commitInSteps(writes)
 		}
+		if err == nil && db.snapshots == 0 {
+			db.checkpoint() // so that the reserve gets all of its room back at once
+		}
 		return err
 	})
 }
