@@ -68,9 +68,9 @@ func (p *Path) noteSent(frame wire.Frame) {
 	}
 }
 
-// noteFetch allows for the chunks that may be on their way when a download stops, or starts afresh.
+// noteFetch allows for the chunks that may be on their way when a download stops, turns away or starts afresh.
 func (p *Path) noteFetch(f *wire.Fetch) {
-	if now := p.set.env.Now(); f.Stop || f.Blob != nil {
+	if now := p.set.env.Now(); f.Stop || f.Blob != nil || f.Until <= f.From {
 		if now > p.unwantedUntil {
 			p.unwanted = 0
 		}
