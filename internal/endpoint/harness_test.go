@@ -49,8 +49,9 @@ func TestMain(m *testing.M) { sim.Main(m) }
 func play(t *testing.T, config sim.Config, scenario func(*stage)) {
 	t.Helper()
 	config = sim.Traced(config)
+	first := config.Seed + *sim.FirstSeed
 	for seed := range *seeds {
-		config.Seed, config.Devices = seed+1, max(config.Devices, 6)
+		config.Seed, config.Devices = first+seed, max(config.Devices, 6)
 		s := &stage{Network: sim.New(t, config), t: t, taps: make(map[*sim.Relay]*sim.Tap)}
 		for _, r := range s.Relays {
 			r.Delay = milli
@@ -60,7 +61,11 @@ func play(t *testing.T, config sim.Config, scenario func(*stage)) {
 		s.to = s.Devices[1+max(slices.IndexFunc(s.Devices[1:], func(d *sim.Device) bool { return d.Home()[0] != s.from.Home()[0] }), 0)]
 		s.Await("the relays to settle again", minute, s.Settled)
 		s.awaitHome(s.Devices...)
+		failed := t.Failed()
 		scenario(s)
+		if t.Failed() && !failed {
+			t.Logf("replay with -seed %d", *sim.FirstSeed+seed)
+		}
 	}
 }
 

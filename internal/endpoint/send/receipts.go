@@ -31,7 +31,8 @@ func (x *Transmitter) TakeReceipts(p *links.Path, f *wire.Receipts) {
 		x.links.Suspect()
 	}
 	if s.confirmed() > before {
-		if s.refused && s.tries == 0 {
+		// The refusal may be of the try before, if the letter has gone up again.
+		if s.refused && s.tries == 0 && s.rewoundTo != before+1 {
 			s.cramped = 0 // two owners took what was refused, so the refusal was one relay's alone
 		}
 		x.countReceipts(s)

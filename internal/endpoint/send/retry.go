@@ -173,7 +173,7 @@ func (x *Transmitter) rewind(s *stream, n uint64) {
 			s.vouched[seat] = min(s.vouched[seat], n-1)
 		}
 	}
-	s.next, s.rewindTo, s.offering, s.refused = n, n, false, false
+	s.next, s.rewindTo, s.rewoundTo, s.offering, s.refused = n, n, n, false, false
 	for _, seg := range s.segments {
 		seg.introduced = seg.introduced && seg.end() < n
 	}

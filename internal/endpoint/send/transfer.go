@@ -24,6 +24,7 @@ type transfer struct {
 	wait
 	via        *links.Path // of the latest upload or offer
 	rewindTo   uint64      // an answer to the latest offer may turn next back to below this
+	rewoundTo  uint64      // where next was last turned back to
 	nonce      uint64      // of the latest offer
 	cramped    int         // after a refusal, this many letters go one at a time
 	launchedAt uint64      // what was delivered when the latest letter left
