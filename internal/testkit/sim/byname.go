@@ -30,7 +30,7 @@ func (n *Network) keepingFor(name string) *keeping {
 // intact reports whether the cell is still the name's, with the same disks and no liar.
 func (k *keeping) intact(n *Network, name string) bool {
 	now := n.keepingFor(name)
-	return !n.Lossy && slices.Equal(k.owners, now.owners) && slices.Equal(k.disks, now.disks) &&
+	return !n.Lossy && !n.hadDisaster() && slices.Equal(k.owners, now.owners) && slices.Equal(k.disks, now.disks) &&
 		!slices.ContainsFunc(k.owners, func(r *Relay) bool { return !r.Honest() })
 }
 

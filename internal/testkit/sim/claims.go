@@ -19,8 +19,11 @@ import (
 type claimLedger struct {
 	claims   map[wire.ClaimID][]*claim // several messages may share one that has moved
 	byLetter map[*letter][]*claim
-	rotten   *Relay // the one whose files have been spoilt or removed, which it takes a while to find out
+	rotten   *Relay   // the one whose files have been spoilt or removed, which it takes a while to find out
+	rotted   []string // those files
 }
+
+func (r *Relay) lostToRot(b wire.Blob) bool { return r == r.Net.rotten && namesBlob(r.Net.rotted, b) }
 
 type claim struct {
 	letter *letter
@@ -30,6 +33,7 @@ type claim struct {
 	acked  bool     // its recipient has sent an ack
 	on     []*Relay // whose synced stores say that they hold it
 	ever   []*Relay
+	short  []*Relay  // that have ever found its file to have failed
 	rows   []heldRow // a claim that has moved is held under two ids
 }
 
@@ -144,8 +148,10 @@ func (n *Network) checkClaimAck(d *Device, c *claim, ack *wire.ClaimAck) {
 	}
 }
 
-func (r *Relay) hasSynced(b wire.Blob) bool {
-	return slices.ContainsFunc(r.Disk.Files().Synced(), func(name string) bool { return strings.HasPrefix(name, hex.EncodeToString(b.ID[:])) })
+func (r *Relay) hasSynced(b wire.Blob) bool { return namesBlob(r.Disk.Files().Synced(), b) }
+
+func namesBlob(files []string, b wire.Blob) bool {
+	return slices.ContainsFunc(files, func(name string) bool { return strings.HasPrefix(name, hex.EncodeToString(b.ID[:])) })
 }
 
 type claimRow struct {
@@ -176,13 +182,18 @@ func (r *Relay) storedClaim(c *claim, id wire.ClaimID, value []byte) {
 	if wire.Unmarshal(value, &row) != nil || !row.held && !row.short {
 		return
 	}
-	if r.Honest() && !c.acked && !r.hasSynced(c.blob) && !r.Net.Lossy && row.held && r != r.Net.rotten {
+	if r.Honest() && !c.acked && !r.hasSynced(c.blob) && !r.Net.mayBeLost(c.letter.Message) && row.held && !r.lostToRot(c.blob) {
 		r.Net.Failf("rule 19: %s holds %s, and has not synced all of it", r, c)
 	}
 	if r.Honest() && !c.letter.acknowledged() && !slices.Contains(c.letter.ever, r) && !c.letter.Message.From.stolen && r.Machine != nil && !r.hasRowOf(c.letter) {
 		r.Net.Failf("rule 19: %s holds %s without its letter", r, c)
 	}
-	c.on, c.ever, c.rows = append(c.on, r), append(c.ever, r), append(c.rows, heldRow{r, id})
+	c.on, c.rows = append(c.on, r), append(c.rows, heldRow{r, id})
+	if row.held {
+		c.ever = append(c.ever, r)
+	} else {
+		c.short = append(c.short, r)
+	}
 }
 
 // hasRowOf is for a letter whose write the ledger may be about to see.
@@ -215,12 +226,17 @@ func (n *Network) checkSavedWithBlobs(m *Message, named []string) (hasBlobs bool
 		}
 	}
 	last.saved = true
-	if last.owed() && !n.twoOwnersAmong(m, last.ever) {
+	if last.owed() && !twoAmong(owners, last.ever) {
 		n.Failf("rule 7: %s is called saved, and only %v have had its letter", m, last.ever)
+	}
+	// Each blob may be with another pair of owners, so the names can be those of one blob only.
+	vouchers := slices.DeleteFunc(slices.Clone(owners), func(r *Relay) bool { return !slices.Contains(named, r.Name) })
+	if !slices.ContainsFunc(n.byLetter[last], func(c *claim) bool { return !c.owed() || twoAmong(vouchers, c.ever) }) {
+		n.Failf("rule 7: %s is called saved by %v, who have not both held any of its blobs", m, named)
 	}
 	for _, c := range n.byLetter[last] {
 		c.saved = true
-		if c.owed() && !n.twoOwnersAmong(m, c.ever) {
+		if c.owed() && !twoAmong(owners, c.ever) {
 			n.Failf("rule 20: %s is called saved, and only %v have held %s", m, c.ever, c)
 		}
 	}
@@ -236,9 +252,9 @@ func (n *Network) ownersAsHeld(m *Message) (owners []*Relay) {
 	return owners
 }
 
-// twoOwnersAmong reports whether two of those owners are liars or among some relays.
-func (n *Network) twoOwnersAmong(m *Message, relays []*Relay) bool {
-	return len(slices.DeleteFunc(n.ownersAsHeld(m), func(r *Relay) bool { return r.Honest() && !slices.Contains(relays, r) })) >= 2
+// twoAmong reports whether two of the owners are liars or among some relays.
+func twoAmong(owners, relays []*Relay) bool {
+	return len(slices.DeleteFunc(slices.Clone(owners), func(r *Relay) bool { return r.Honest() && !slices.Contains(relays, r) })) >= 2
 }
 
 // auditClaims checks, from now on, that no saved blob is lost, and that the verdicts allow for blobs.
@@ -246,9 +262,9 @@ func (n *Network) auditClaims() {
 	n.After(auditEvery, n.auditClaims)
 	var owed []*claim
 	for _, m := range n.Messages {
-		owed = append(owed, slices.DeleteFunc(n.claimsOf(m), func(c *claim) bool { return !c.saved || !c.owed() })...)
+		owed = append(owed, slices.DeleteFunc(n.claimsOf(m), func(c *claim) bool { return !c.saved || !c.owed() || n.mayBeLost(m) })...)
 	}
-	if len(owed) == 0 || n.Lossy {
+	if len(owed) == 0 {
 		return
 	}
 	survey := n.Survey()
@@ -263,7 +279,11 @@ func (n *Network) auditClaims() {
 		if !slices.ContainsFunc(c.on, func(r *Relay) bool { return holds(r) && !slices.Contains(destroyable, r) }) {
 			n.Failf("P2: %s is saved, and on no honest disk that is to stay (it is on %v, and was on %v)", c, c.on, c.ever)
 		}
-		owners := slices.DeleteFunc(c.letter.Segment.To.Home(), func(r *Relay) bool { return r.Honest() && !holds(r) })
+		// Rot that its relay has not yet found has spent the cell's one fault, as a liar has.
+		unaware := func(r *Relay) bool {
+			return r.lostToRot(c.blob) && slices.Contains(c.on, r) && !slices.Contains(c.short, r)
+		}
+		owners := slices.DeleteFunc(c.letter.Segment.To.Home(), func(r *Relay) bool { return r.Honest() && !holds(r) && !unaware(r) })
 		if survey.Cells[n.Bundle.Roster.Home(c.letter.Message.To)].Safe && len(owners) < 2 {
 			n.Failf("the cell of %s is called safe to burn, and only %v of its relays hold it (it was on %v)\n%s", c, owners, c.ever, n.describe())
 		}
@@ -275,7 +295,7 @@ func (n *Network) auditClaims() {
 func (n *Network) owesFiles(m *Message, to *Device, kept bool) bool {
 	for i, a := range to.Attachments(m) {
 		claims := slices.DeleteFunc(n.claimsOf(m), func(c *claim) bool { return c.file != i || c.letter.Segment.To != to })
-		saved := !n.Lossy && slices.ContainsFunc(claims, func(c *claim) bool { return c.saved })
+		saved := !n.mayBeLost(m) && slices.ContainsFunc(claims, func(c *claim) bool { return c.saved })
 		forgotten := to.Restored && slices.ContainsFunc(claims, func(c *claim) bool { return c.acked })
 		if a.State != report.Complete && a.State != report.Declined && (kept || saved) && !forgotten {
 			return true

@@ -45,7 +45,8 @@ type Device struct {
 	reissues uint64
 	lagging  bool // its clock was behind when it last had to trust it, so it cannot know of an expiry before relays say so
 
-	lives lifeWatch
+	lives      lifeWatch
+	copyDiedAt time.Duration // its last copy, whose links then look alive
 
 	// See repeats.go.
 	restoredAt time.Duration
@@ -153,7 +154,7 @@ func (d *Device) Send(to *Device, size int) *Message { return d.send(to, size, n
 
 func (d *Device) send(to *Device, size int, files []*File) *Message {
 	n := d.Net
-	m := &Message{Number: len(n.Messages), From: d, To: to.Identity.Name, Size: size, Files: files, sentAt: n.Elapsed()}
+	m := &Message{Number: len(n.Messages), From: d, To: to.Identity.Name, Size: size, Files: files, sentAt: n.Elapsed(), sentUnder: d.Version()}
 	if n.Life != nil {
 		m.Life = n.Life(m)
 	}

@@ -44,7 +44,7 @@ func (s *storm) copyDevice() {
 	s.burst(s.anyDevice(), d)
 	s.After(s.Between(0, s.span), func() { // perhaps after all else has healed
 		twin.Destroy()
-		s.copyDiedAt = s.Elapsed()
+		d.copyDiedAt = s.Elapsed()
 	})
 }
 

@@ -38,7 +38,7 @@ func Harsh(t *testing.T, config Config) *Network {
 	for i := 0; i < len(s.mends); i++ { // one may add another
 		s.mends[i]()
 	}
-	if s.storesLost || s.Lossy {
+	if s.storesLost || s.hadDisaster() {
 		s.WriteOffLosses()
 	}
 	if s.cardsLost { // the enroller has them all
@@ -265,9 +265,8 @@ func (s *storm) die() {
 }
 
 func (s *storm) loseCell() {
-	s.Lossy = true
-	s.cardsLost = true
 	cell := s.Cell(s.busyRelay().Cell)
+	s.lostCells, s.cardsLost = append(s.lostCells, cell[0].Cell), true
 	if s.OneIn(2) && len(s.Relays) < mostRelays {
 		for _, r := range cell {
 			r.Destroy()
@@ -288,8 +287,9 @@ func (s *storm) stealRoot() {
 	if len(s.Relays) >= mostRelays {
 		return
 	}
-	s.Lossy, s.cardsLost = true, true // under its roster, relays turn down a newer enroller's cards
+	s.cardsLost = true // under its roster, relays turn down a newer enroller's cards
 	stolen, thieves := s.Steal()
+	s.robbedTo = stolen.Roster.Version
 	s.anyDevice().Import(stolen)
 	s.mend(func() {
 		s.Succeed()
@@ -307,8 +307,6 @@ func (s *storm) exile() {
 	if d.Paused() {
 		d.Resume()
 	}
-	// A thief's roster may still be on its way, and lists no honest relay. Only a recovery address helps then.
-	robbed := slices.ContainsFunc(s.Bundles, func(b *roster.Bundle) bool { return s.stolen[b.Roster.Version] && b.Roster.Version > d.Version() })
 	gate := pick(s, slices.DeleteFunc(s.Seated(), func(r *Relay) bool {
 		_, _, known := d.Endpoint.Bundle().Roster.Find(r.Key)
 		return !known || !r.Honest()
@@ -317,7 +315,8 @@ func (s *storm) exile() {
 		return
 	}
 	s.Logf("%s reaches only %s, for good", d, gate)
-	open := func(node *world.Node) bool { return node == gate.Node || robbed && node == s.Recovery }
+	// A thief's roster may still be on its way, and lists no honest relay. Only a recovery address helps while it is held.
+	open := func(node *world.Node) bool { return node == gate.Node || node == s.Recovery && s.stolen[d.Version()] }
 	s.Blocked = func(from, to *world.Node) bool {
 		return from == d.Node && !open(to) || to == d.Node && !open(from)
 	}

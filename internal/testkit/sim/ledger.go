@@ -24,11 +24,11 @@ type ledger struct {
 	cursors  map[string]*cursor // by name
 	audits   int
 
-	copyDiedAt time.Duration // the last copy of a device, whose links then look alive
-	slowRelays bool          // one has spoken while its clock was behind
+	slowRelays bool // one has spoken while its clock was behind
 
 	// Lossy is for scripts that go beyond the fault model: relays may then lose saved mail.
 	Lossy bool
+	losses
 }
 
 func newLedger() ledger {
@@ -310,7 +310,7 @@ func (n *Network) audit() {
 	var safe func(cell int) bool
 	var destroyable []*Relay
 	for _, m := range n.Messages {
-		if !m.Saved || m.Received || n.Lossy {
+		if !m.Saved || m.Received || n.mayBeLost(m) {
 			continue
 		}
 		if safe == nil {

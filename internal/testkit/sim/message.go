@@ -30,6 +30,7 @@ type Message struct {
 	Letters []*letter
 
 	sentAt, receivedAt time.Duration
+	sentUnder          uint64   // the version that its sender held
 	AfterBreak         bool     // its sender marked it
 	savedIn, finalIn   *keeping // when it was seen saved, and when its recipient was replaced after having it
 	finalAt            *Device
@@ -143,7 +144,7 @@ func (d *Device) read(in endpoint.Incoming) {
 	if len(d.Places) > 0 {
 		last = d.Places[len(d.Places)-1]
 	}
-	maySkip := d.Restored || n.namesakes(d) > 1 || d.hasGarbledMail()
+	maySkip := d.Restored || n.namesakes(d) > 1 || d.onlyGarbledBetween(last, in.Pos)
 	switch {
 	case n.garbledByThief(in):
 		return
@@ -190,6 +191,17 @@ func (n *Network) garbledByThief(in endpoint.Incoming) bool {
 func (d *Device) hasGarbledMail() bool {
 	return slices.ContainsFunc(d.Net.Devices, func(d *Device) bool { return d.stolen }) &&
 		slices.ContainsFunc(d.Endpoint.Inbox(0, math.MaxInt), d.Net.garbledByThief)
+}
+
+// onlyGarbledBetween reports whether a thief's garbled mail fills every place between two.
+func (d *Device) onlyGarbledBetween(last, next uint64) bool {
+	if next <= last+1 {
+		return false
+	}
+	between := slices.DeleteFunc(d.Endpoint.Inbox(last, math.MaxInt), func(in endpoint.Incoming) bool {
+		return in.Pos >= next || !d.Net.garbledByThief(in)
+	})
+	return uint64(len(between)) == next-last-1
 }
 
 // diedUnseen reports whether a phone stored and acknowledged the message, and was destroyed before it told its user.

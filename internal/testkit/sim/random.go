@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -372,12 +373,14 @@ func (s *storm) retireEnroller() {
 	}
 	s.ChangeEnroller(true)
 	s.Publish()
-	// This may come after the storm, so it must leave time to settle even after a long one.
-	s.After(s.Between(0, s.span>>s.stretch/4), func() {
+	reissue := sync.OnceFunc(func() {
 		for _, d := range s.living() {
 			s.PublishCards(d.Reissue())
 		}
 	})
+	s.After(s.Between(0, s.span/4), reissue)
+	// Mail waits for the cards, so a long storm may not hold them back for longer after its end than a short one.
+	s.mends = append(s.mends, func() { s.After(s.span>>s.stretch/4, reissue) })
 }
 
 // mayLose reports whether the fault model lets a seated relay lose or hide what it holds.

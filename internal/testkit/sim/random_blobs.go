@@ -61,8 +61,8 @@ func (s *storm) rotFiles() {
 				return
 			}
 			s.Logf("the files of %s rot", r)
-			s.rotten = r
-			for _, name := range r.Disk.Files().Synced() {
+			s.rotten, s.rotted = r, r.Disk.Files().Synced()
+			for _, name := range s.rotted {
 				if s.OneIn(2) {
 					r.Disk.Files().Spoil(name, s.IntN(32))
 				} else {

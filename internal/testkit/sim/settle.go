@@ -56,14 +56,16 @@ func (n *Network) Settle() {
 	n.Await("P3: the roster to reach every device", RosterBound, func() bool {
 		return !slices.ContainsFunc(n.living(), func(d *Device) bool { return !d.Current() })
 	})
-	paid := func() bool { return len(n.outstanding()) == 0 }
-	// The bound counts from the last fault, and a copy of a device may die during the wait.
-	for !n.Within(settleBound-(n.Elapsed()-began), paid) {
-		if n.copyDiedAt > began {
-			began = n.copyDiedAt
-			continue
+	// A copy of a device may die during the wait. That fault restarts the bound for its own mail alone.
+	due := func(m *Message) time.Duration {
+		return max(began, m.From.copyDiedAt, n.Bearers[m.To].copyDiedAt) + settleBound
+	}
+	for next := began + settleBound; !n.Within(next-n.Elapsed(), func() bool { return n.outstanding(n.Messages) == nil }); {
+		overdue := slices.DeleteFunc(slices.Clone(n.Messages), func(m *Message) bool { return due(m) > n.Elapsed() })
+		if debts := n.outstanding(overdue); debts != nil {
+			n.Failf("P2: %v after all faults healed:\n  %s\n%s", settleBound, strings.Join(debts, "\n  "), n.describe())
 		}
-		n.Failf("P2: %v after all faults healed:\n  %s\n%s", settleBound, strings.Join(n.outstanding(), "\n  "), n.describe())
+		next = n.Elapsed() + auditEvery
 	}
 }
 
@@ -86,15 +88,15 @@ func (n *Network) living() []*Device {
 }
 
 // outstanding lists what the network still owes: deliveries, and word of them to their senders.
-func (n *Network) outstanding() (debts []string) {
-	for _, m := range n.Messages {
+func (n *Network) outstanding(messages []*Message) (debts []string) {
+	for _, m := range messages {
 		to, from := n.Bearers[m.To], m.From
 		if to.Destroyed || to.Revoked {
 			continue
 		}
 		sending := !from.Destroyed && !from.Revoked
 		kept := sending && slices.Contains(from.outbox, m)
-		saved := !n.Lossy && slices.ContainsFunc(m.Letters, func(l *letter) bool { return l.saved && l.Segment.To == to })
+		saved := !n.mayBeLost(m) && slices.ContainsFunc(m.Letters, func(l *letter) bool { return l.saved && l.Segment.To == to })
 		switch {
 		case sending && slices.Contains(from.pending, m):
 			debts = append(debts, fmt.Sprint(m, " is not answered"))

@@ -145,8 +145,8 @@ func (d *Disk) tearFiles(w *World) {
 			if w.OneIn(2) {
 				f.data = append(f.data, make([]byte, size-len(f.data))...)
 			}
-			if f.safe != nil {
-				f.data = f.safe
+			if f.safe != nil { // what was appended since is torn like any other write
+				f.data = slices.Concat(f.safe, f.data[min(len(f.safe), len(f.data)):])
 			} else if len(f.data) == 0 {
 				f.data = nil
 			}
