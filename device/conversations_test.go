@@ -152,8 +152,8 @@ func TestAListIsSentOnceToEachNameAndCanBeFiltered(t *testing.T) {
 	}
 	// A name whose look-up is late is queued unchecked, so this one is not put behind hundreds of others.
 	dt.Must(amina.WaitStatus(ctx, func(s device.Status) bool { return len(s.Connected) == 3 }))
-	if got := outcomes(ctx, []string{"aa-nobody"}, device.Queued); got[device.ErrUnknownName] != 1 {
-		t.Fatalf("an unknown name gave %v", got)
+	if got := outcomes(ctx, []string{"staff0", "aa-nobody", "bilal"}, device.Saved); got[nil] != 2 || got[device.ErrUnknownName] != 1 {
+		t.Fatalf("a list with an unknown name gave %v", got)
 	}
 	if got := outcomes(ctx, append(names[:700:700], "bilal"), device.Saved); got[nil] != 700 || len(got) != 1 {
 		t.Errorf("the first list gave %v", got)

@@ -146,7 +146,8 @@ func (s *site) awaitInbox(device string, want ...string) {
 	var got []string
 	inbox, first := s.inbox(device), 1
 	if len(inbox) > 0 && strings.Contains(device, "-new") { // a replacement goes on above the old phone
-		first = max(inbox[0].Pos, 2)
+		old := s.inbox(strings.Replace(device, "-new", "", 1))
+		first = max(inbox[0].Pos, old[len(old)-1].Pos+1)
 	}
 	for i, m := range inbox {
 		got = append(got, m.Body+string(m.Binary))

@@ -172,8 +172,13 @@ func TestALoneReceiptDoesNotOutliveALostDisk(t *testing.T) {
 
 // The upload reaches the second owner late, when the first has lost its disk and been refilled.
 func TestAReceiptFromBeforeALostDiskPairsWithNoneFromAfter(t *testing.T) {
+	t.Run("two cells", func(t *testing.T) { loseADiskBetweenReceipts(t, 2) })
 	// A third cell keeps giving freshness proofs, and the sender has no way round its home relays.
-	n, from, to := sim.Script(t, sim.Config{Cells: 3})
+	t.Run("three cells", func(t *testing.T) { loseADiskBetweenReceipts(t, 3) })
+}
+
+func loseADiskBetweenReceipts(t *testing.T, cells int) {
+	n, from, to := sim.Script(t, sim.Config{Cells: cells})
 	a, b, c := to.Home()[0], to.Home()[1], to.Home()[2]
 	sim.AwaitDelivered(n, from.Send(to, 100))
 	n.Confine(from, sim.Parties(from.Home())...)

@@ -194,11 +194,12 @@ func TestAnyMemberSuppliesTheListToOneWhoLacksIt(t *testing.T) {
 				w.b.Destroy()
 				w.b = w.replace(w.b)
 			}
+			away := w.Confine(w.a) // or a restored member, which asks at once, could have the list before the post
 			w.post(w.outsider, "I am new")
-			// A restored member has asked already, so it may have the list by now.
-			if in := w.awaitPost("I am new", w.b); in.Unlisted != (w.team(w.b).Version != w.team(w.a).Version) {
-				t.Errorf("with the list %+v, the post is %+v", w.team(w.b), in)
+			if in := w.awaitPost("I am new", w.b); !in.Unlisted {
+				t.Errorf("without the list, the post is %+v", in)
 			}
+			away.Heal()
 			w.b.Kill() // the wish to ask outlasts a run
 			w.b.Start()
 			w.awaitList(w.a, w.b)

@@ -108,7 +108,10 @@ func TestALaterReceiptDoesNotCoverMailWhoseSavingWasTakenBack(t *testing.T) {
 	sim.AwaitRoster(n, sim.Soon, from)
 	from.Disk.Latency = quick
 	// The commit under way ends first, and the simulated disk now and then takes twenty times its latency.
-	n.Await("both to be shown as saved", 20*slow+minute, func() bool { return from.States[later] == endpoint.Saved })
+	committed, stored := false, from.Stored
+	from.Stored = func(string, []byte) { committed, from.Stored = true, stored }
+	n.Await("the slow commit", 20*slow, func() bool { return committed })
+	n.Await("both to be shown as saved", minute, func() bool { return from.States[later] == endpoint.Saved })
 	if !c.Holds(first) {
 		t.Error("the first is shown as saved, and only one owner has it")
 	}

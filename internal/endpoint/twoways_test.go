@@ -44,21 +44,38 @@ func TestAFailingLeadCostsALookUpNoRoundTrip(t *testing.T) {
 }
 
 func TestCopiesInACalmNetworkMoveNoLeadAndOvertakeNothing(t *testing.T) {
+	t.Run("usual disks", func(t *testing.T) { talkCalmly(t, func(*stage) {}) })
+	// A usual disk stalls now and then. An ack is then overdue, which rightly brings the third way in.
+	t.Run("disks that never stall for long", func(t *testing.T) { talkCalmly(t, (*stage).quicken) })
+}
+
+func talkCalmly(t *testing.T, prepare func(*stage)) {
 	play(t, sim.Config{Cells: 2}, func(s *stage) {
+		prepare(s)
 		s.put(link{150 * milli, 1000}, s.from, s.to)
 		s.wait(s.from.Send(s.to, 100))
 		leads := [2]*sim.Relay{s.lead(s.from), s.lead(s.to)}
 		copies := count(s, s.from, func(f *wire.Upload) bool { return f.Copy })
 		refusals, pushes := count[*wire.Refusal](s, s.from, nil), count[*wire.Deliver](s, s.to, nil)
+		lastWay := s.ranked(s.to, 2)
+		lastPushes := sim.Tally(s.Network, func(from, _ *world.Node, f wire.Frame) int {
+			if _, ok := f.(*wire.Deliver); ok && from == lastWay.Node {
+				return 1
+			}
+			return 0
+		})
 		// A link's first 40 texts take a third way too. After that it has proved clean, and none may.
 		for _, thirdWays := range []int{40, 0} {
-			*copies, *pushes = 0, 0
+			*copies, *pushes, *lastPushes = 0, 0, 0
 			for range 30 {
 				s.AwaitReceived(10*second, sim.SendSome(s.from, s.to, 3, 100)...)
 				s.Run(second)
 			}
 			if *copies < 80+thirdWays || *pushes < 170+thirdWays || *pushes > 180+thirdWays || *refusals > 0 {
 				t.Errorf("90 texts, of which %d may take a third way, had %d copies, %d pushes and %d refusals", thirdWays, *copies, *pushes, *refusals)
+			}
+			if *lastPushes > thirdWays {
+				t.Errorf("%d pushes took the third way, and %d may", *lastPushes, thirdWays)
 			}
 		}
 		if leads != [2]*sim.Relay{s.lead(s.from), s.lead(s.to)} {

@@ -108,6 +108,12 @@ func TestASeizedFolderGivesAwayNothingDeletedOrExpired(t *testing.T) {
 			t.Errorf("%s gives away plain text", f.Dir)
 		}
 	}
+	file := dt.Must(amina.Attachments().Store(ctx, device.About{Name: "photo"}, strings.NewReader(fileOf(0))))
+	defer file.Close()
+	withFile := device.Terms{Key: "key 0", Attachments: []device.File{file.File}}
+	if again := dt.Must(amina.SendWith(ctx, "bilal", []byte(bodies[0]), withFile)); again.Pos != 1 || again.State != device.Delivered {
+		t.Errorf("the repeat of a deleted send with a file gave %+v", again)
+	}
 	if again := dt.Must(amina.Send(ctx, "bilal", []byte(bodies[3]), "key 3")); again.Pos != 4 || again.State != device.Delivered {
 		t.Errorf("the repeat of a deleted send gave %+v", again)
 	}

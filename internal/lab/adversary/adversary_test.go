@@ -21,10 +21,11 @@ type record struct {
 	waiting []*sim.Message
 	said    []wire.Frame
 	seqs    []int         // of the receipts for the waiting mail that it gave another relay
+	uploads int           // of that mail and its copies, through the other relays
 	took    time.Duration // from the send to the first of them
 }
 
-func observe(t *testing.T, modes ...string) *record {
+func observe(t *testing.T, size int, modes ...string) *record {
 	n := sim.New(t, sim.Config{Seed: 1, Cells: 1, Devices: 2})
 	r := &record{Network: n, liar: n.Relays[0]}
 	if modes != nil {
@@ -42,6 +43,9 @@ func observe(t *testing.T, modes ...string) *record {
 	watch, began := n.Watch, n.Elapsed()
 	n.Watch = func(a, b *world.Node, f wire.Frame) {
 		watch(a, b, f)
+		if _, ok := f.(*wire.Upload); ok && a == from.Node && direct != nil {
+			r.uploads++
+		}
 		if a != r.liar.Node {
 			return
 		}
@@ -57,7 +61,7 @@ func observe(t *testing.T, modes ...string) *record {
 		r.said = append(r.said, f)
 	}
 	for range 20 {
-		r.waiting = append(r.waiting, from.Send(to, 1100)) // too long to have a copy, which earns a second receipt
+		r.waiting = append(r.waiting, from.Send(to, size))
 	}
 	n.Run(20 * time.Second)
 	direct.Heal()
@@ -80,6 +84,11 @@ func (r *record) offered(stale bool) bool {
 
 // A test that passes against a liar who does nothing would show nothing.
 func TestEachModeShowsAndAnHonestRelayShowsNone(t *testing.T) {
+	t.Run("long texts", func(t *testing.T) { checkSigns(t, 1100) })
+	t.Run("short texts, whose copies earn receipts too", func(t *testing.T) { checkSigns(t, 100) })
+}
+
+func checkSigns(t *testing.T, size int) {
 	signs := map[string]func(*record) bool{
 		"freeze":   func(r *record) bool { return r.liar.Status().Version == 1 },
 		"rollback": func(r *record) bool { return r.offered(true) },
@@ -89,18 +98,18 @@ func TestEachModeShowsAndAnHonestRelayShowsNone(t *testing.T) {
 		"tamper": func(r *record) bool {
 			return said(r, func(f *wire.Receipts) bool { return f.Vouches[0].Seat != 0 || f.Vouches[0].Version != 2 })
 		},
-		"replay":  func(r *record) bool { return len(r.seqs) > 20 },
+		"replay":  func(r *record) bool { return len(r.seqs) > max(20, r.uploads) },
 		"reorder": func(r *record) bool { return !slices.IsSorted(r.seqs) },
 		"delete":  func(r *record) bool { return said(r, func(f *wire.Acknowledge) bool { return f.Acked > 0 }) },
 		"slow":    func(r *record) bool { return r.took > 2*time.Second },
 		"flood":   func(r *record) bool { return said(r, func(*wire.Parcel) bool { return true }) },
 	}
-	honest := observe(t)
+	honest := observe(t, size)
 	for _, mode := range adversary.Modes {
 		if signs[mode](honest) {
 			t.Errorf("an honest relay shows the sign of %s", mode)
 		}
-		lying := observe(t, mode)
+		lying := observe(t, size, mode)
 		if !signs[mode](lying) {
 			t.Errorf("%s does not show", mode)
 		}

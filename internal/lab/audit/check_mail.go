@@ -10,9 +10,10 @@ import (
 
 // A mail is one send to one recipient, and what became of it.
 type mail struct {
-	call            record  // the first attempt
-	answer, arrival *record // nil if there was none. The arrival is the first, in any of the name's folders.
-	saved           bool    // as its sender was shown
+	call            record   // the first attempt
+	answer, arrival *record  // nil if there was none. The arrival is the first, in any of the name's folders.
+	saved           bool     // as its sender was shown
+	savedBy         []string // the relays that it last named
 	delivered       time.Time
 	cancel          string // how far a call to cancel it came
 	final           string // its state in the last listing
@@ -86,13 +87,15 @@ func (j *judgement) judgeCalls(folder string, s story, sent []*mail, byID map[ad
 }
 
 func (j *judgement) judgeOutbox(folder string, s story, byID map[address]*mail) {
-	j.judgeStates(folder, s)
-	// Only the event that first reports saved names the relays. A later one may give a new reason.
-	savedAt := map[address]time.Time{}
-	for _, r := range slices.Concat(s[progress], s[relisted]) {
-		if at, known := savedAt[address{r.ID, r.Peer}]; r.State == "saved" && (!known || r.At.Before(at)) {
-			savedAt[address{r.ID, r.Peer}] = r.At
+	j.judgeStates(folder, s, byID)
+	// Each event that makes a message saved names the relays. One that leaves it so may only give a new reason.
+	savedAt, shown := map[address][]time.Time{}, map[address]string{}
+	for _, r := range s.states() {
+		at := address{r.ID, r.Peer}
+		if r.State == "saved" && shown[at] != "saved" {
+			savedAt[at] = append(savedAt[at], r.At)
 		}
+		shown[at] = r.State
 	}
 	for i, r := range s[progress] {
 		m := byID[address{r.ID, r.Peer}]
@@ -104,7 +107,7 @@ func (j *judgement) judgeOutbox(folder string, s story, byID map[address]*mail) 
 		case r.State != "saved":
 		case len(r.Relays) > 0:
 			j.judgeReceipts(j.stories[m.call.Who], m, r)
-		case r.At.Equal(savedAt[address{r.ID, r.Peer}]):
+		case slices.ContainsFunc(savedAt[address{r.ID, r.Peer}], r.At.Equal):
 			j.judgeOvertaken(s, m, i)
 		}
 	}
@@ -132,20 +135,29 @@ func (j *judgement) judgeOutbox(folder string, s story, byID map[address]*mail) 
 
 func (m *mail) show(r record) {
 	m.saved = m.saved || r.State == "saved" || r.State == "delivered"
+	if len(r.Relays) > 0 {
+		m.savedBy = r.Relays
+	}
 	if r.State == "delivered" && (m.delivered.IsZero() || r.At.Before(m.delivered)) {
 		m.delivered = r.At
 	}
 }
 
-// judgeStates relies on one reader having noted the events and the listings in turn.
-func (j *judgement) judgeStates(folder string, s story) {
-	order, shown := []string{"queued", "saved", "delivered"}, map[address]string{}
+// states relies on one reader having noted the events and the listings in turn.
+func (s story) states() []record {
 	all := slices.Concat(s[progress], s[relisted])
 	slices.SortStableFunc(all, func(a, b record) int { return a.At.Compare(b.At) })
-	for _, r := range all {
+	return all
+}
+
+func (j *judgement) judgeStates(folder string, s story, byID map[address]*mail) {
+	order, shown := []string{"queued", "saved", "delivered"}, map[address]string{}
+	for _, r := range s.states() {
 		if before, ok := shown[address{r.ID, r.Peer}]; ok {
 			forward := r.State == before || before == "queued" || before != "cancelled" && slices.Index(order, r.State) > slices.Index(order, before)
-			resent := before == "saved" && r.State == "queued" && j.stories[r.Peer].revokingBy(r.At) // for the replacement
+			// Mail that was saved for a phone before its revocation took hold waits again, for the replacement.
+			m, peer := byID[address{r.ID, r.Peer}], j.stories[r.Peer]
+			resent := before == "saved" && r.State == "queued" && peer.revokingBy(r.At) && (m == nil || !peer.outBy(m.call.At))
 			j.expect(statesStay, forward || resent, "%s showed %s to %s as %s, and at %s as %s", folder, r.ID, r.Peer, before, clock(r.At), r.State)
 		}
 		shown[address{r.ID, r.Peer}] = r.State

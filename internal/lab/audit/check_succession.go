@@ -92,8 +92,14 @@ func (j *judgement) judgeSuccession(folder string) {
 	}
 }
 
-// writtenOff reports whether a message was sent to a cell that is given up, before its sender had the roster that says so.
+// writtenOff reports whether a message was sent to a cell that is given up, before its sender had the roster that says so,
+// and was not saved by the replacements after all.
 func (j *judgement) writtenOff(m *mail) bool {
 	held := j.stories[m.call.Who].heldBefore(m.call.At)
-	return slices.ContainsFunc(j.stories[""][givenUp], func(r record) bool { return r.Cell == j.homes[m.call.Peer] && held < r.Version })
+	return slices.ContainsFunc(j.stories[""][givenUp], func(r record) bool {
+		replaces := func(relay string) bool {
+			return slices.ContainsFunc(j.between(r.Version, 0), func(roster record) bool { return roster.Seats[relay] != "" })
+		}
+		return r.Cell == j.homes[m.call.Peer] && held < r.Version && !slices.ContainsFunc(m.savedBy, replaces)
+	})
 }

@@ -258,6 +258,21 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"a repeat sends again", repeatable, func(_ *tale, r labelled) { r["repeat"].Pos = 3 }},
 		{"an id serves two bodies", repeatable, func(_ *tale, r labelled) { r["misuse"].Code = "" }},
 		{"saved mail is queued again", statesStay, func(_ *tale, r labelled) { r["relisted"].State = "queued" }},
+		{"so is mail for a new phone", statesStay, func(t *tale, _ labelled) {
+			t.add("sent", 30, "ann", sending, record{Peer: "ed", Seq: 20, Sum: "next"})
+			t.add("taken", 30, "ann", answered, record{Peer: "ed", Seq: 20, ID: "next", Version: 3})
+			t.add("saved", 31, "ann", relisted, record{Peer: "ed", ID: "next", State: "saved"})
+			t.add("queued", 32, "ann", relisted, record{Peer: "ed", ID: "next", State: "queued"})
+		}},
+		{"mail is saved anew on nobody's word", savedProven, func(t *tale, _ labelled) {
+			t.add("queued", 3, "ann", progress, record{Peer: "bo", ID: "ann1", State: "queued"})
+			t.add("saved", 4, "ann", progress, record{Peer: "bo", ID: "ann1", State: "saved"})
+		}},
+		{"a lost cell's replacements lose mail", savedArrives, func(t *tale, r labelled) {
+			t.add("given up", 20, "", givenUp, record{Cell: "c1", Version: 3})
+			r["cy2 saved"].Relays = []string{"c", "d"}
+			t.drop("cy2 received", "cy2 kept")
+		}},
 		{"a store is set aside", undamaged, func(_ *tale, r labelled) { r["disk"].Code = "store" }},
 		{"a body in the clear", secret, func(_ *tale, r labelled) { r["disk"].Text = "data/store" }},
 		{"a crash", wholeRun, func(t *tale, _ labelled) { t.add("extra", 9, "a", trouble, record{}) }},

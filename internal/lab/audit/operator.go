@@ -207,9 +207,10 @@ func (o *operator) publish(ctx context.Context, flags string) error {
 	}
 	o.note(record{Kind: published, Version: o.signed, Sum: sum(data), Expires: shown.Expires, Seats: seats})
 	o.live.Store(o.signed)
-	for { // every relay may be without power just now
+	// Every relay may be without power just now. The minute of P3 runs meanwhile.
+	for began := time.Now(); ; {
 		_, err = o.run(ctx, "driftwood-ops publish --dir desk %s %s", flags, file)
-		if err == nil || !strings.Contains(err.Error(), "no relay took the roster") || !sleep(ctx, time.Second) {
+		if err == nil || !strings.Contains(err.Error(), "no relay took the roster") || time.Since(began) > rosterLimit || !sleep(ctx, time.Second) {
 			return err
 		}
 	}

@@ -31,7 +31,7 @@ func (m *machine) playRelay(ctx context.Context, r relay) {
 		}
 		return "driftwood-relay run " + flags
 	}
-	together(func() { p.awaitVerdict(ctx) }, func() { p.keep(ctx) })
+	together(func() { p.awaitVerdict(ctx, r.cell) }, func() { p.keep(ctx) })
 	if m.has(r.name, destroyed, "") {
 		return
 	}
@@ -59,13 +59,13 @@ func (p *process) moveVolume(how string) error {
 }
 
 // awaitVerdict is a second operator, with a folder of their own, who takes a verdict at its word.
-func (p *process) awaitVerdict(ctx context.Context) {
+func (p *process) awaitVerdict(ctx context.Context, cell string) {
 	at := slices.IndexFunc(p.outages, func(o outage) bool { return o.how == destroyWhenSafe })
 	if at < 0 || !sleep(ctx, time.Until(p.time(p.outages[at].from))) {
 		return
 	}
 	// Every relay of a retired cell must hand over, so none may go a moment before that roster.
-	mayGoSeated := !slices.ContainsFunc(p.Steps, func(st step) bool { return st.Do == retire })
+	mayGoSeated := !slices.ContainsFunc(p.Steps, func(st step) bool { return st.Do == retire && strings.HasPrefix(st.Relay, cell+"-") })
 	for sleep(ctx, 100*time.Millisecond) {
 		for _, row := range p.relayStatus(ctx, "desk-"+p.name, firstVersion) {
 			if row.Name == p.name && (row.SafeToDestroy || mayGoSeated && !row.Removed && row.CellSafe) {

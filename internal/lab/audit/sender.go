@@ -81,6 +81,8 @@ func (u *user) insist(ctx context.Context, seq int, m message, text []byte) []li
 			switch last := answers[len(answers)-1]; {
 			case slices.ContainsFunc(answers, unstored) && u.diskWasFull():
 				u.note(record{Kind: noRoom, Who: u.name, Text: last.Problem})
+				// The repeat must give the same answer for each recipient whose message was stored.
+				u.noteAnswers(record{Kind: repeated, Seq: seq}, m, slices.DeleteFunc(answers, func(l line) bool { return l.Code != "" || l.ID == "" }))
 			case !last.stopping() && last.Code != "no_draft":
 				return answers
 			}

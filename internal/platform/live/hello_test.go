@@ -166,11 +166,11 @@ func trickle(to, from net.Conn, delay, perByte time.Duration) {
 func TestAHandshakeLastsAsLongAsItProgresses(t *testing.T) {
 	for _, c := range []struct {
 		delay, perByte time.Duration
-		works          bool
+		want           error
 	}{
-		{31 * time.Second, 4 * time.Millisecond, true}, // 2 kbit/s, with a full buffer each way
-		{time.Second, 50 * time.Millisecond, true},
-		{2 * handshakeStall, 0, false},
+		{31 * time.Second, 4 * time.Millisecond, nil}, // 2 kbit/s, with a full buffer each way
+		{time.Second, 50 * time.Millisecond, nil},
+		{2 * handshakeStall, 0, errStalled},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			_, key, _ := ed25519.GenerateKey(nil)
@@ -185,7 +185,11 @@ func TestAHandshakeLastsAsLongAsItProgresses(t *testing.T) {
 			machine := &puppet{opened: make(chan host.Link, 1), closed: make(chan closure, 1)}
 			must(t, server.Start(func(host.Host) (host.Machine, error) { return machine, nil }))
 			server.door.prepare()
-			server.accept(far, roster.KeyOf(key), serverTLS(server.dialer.certificate))
+			if c.want != nil { // or both ends would give up at the same moment
+				time.AfterFunc(time.Second, func() { server.accept(far, roster.KeyOf(key), serverTLS(server.dialer.certificate)) })
+			} else {
+				server.accept(far, roster.KeyOf(key), serverTLS(server.dialer.certificate))
+			}
 
 			var taken atomic.Bool
 			dial := func(context.Context, string, string) (net.Conn, error) {
@@ -195,7 +199,7 @@ func TestAHandshakeLastsAsLongAsItProgresses(t *testing.T) {
 				return near, nil
 			}
 			conn, err := ConnectWith(t.Context(), dial, nil, host.Route{Key: roster.KeyOf(key), Addresses: []string{"relay.test:443"}})
-			if (err == nil) != c.works {
+			if !errors.Is(err, c.want) {
 				t.Fatalf("%+v: %v", c, err)
 			}
 			if err == nil {
