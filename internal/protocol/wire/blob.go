@@ -13,6 +13,10 @@ const (
 	// MaxRun is the most chunks in one frame.
 	MaxRun = 64
 
+	// MaxStages and MaxStagedBytes are what a relay stages for one sender. Past them its oldest stages go.
+	MaxStages      = 1024
+	MaxStagedBytes = 256 << 20
+
 	maxChunks = MaxBlob / ChunkSize
 )
 
