@@ -210,7 +210,20 @@ func (f *Have) Code(c *Coder) {
 }
 
 // Acknowledge takes an acknowledgement from the recipient to an owner, and on to the other owners.
-type Acknowledge struct{ Ack }
+type Acknowledge struct {
+	Ack
+	Stamp *Stamp // the recipient's, made with the mail's commit, if it has not yet shown that to all its owners
+}
+
+func (f *Acknowledge) Code(c *Coder) {
+	f.Ack.Code(c)
+	if c.reading && c.More() {
+		f.Stamp = new(Stamp)
+	}
+	if f.Stamp != nil {
+		f.Stamp.Code(c)
+	}
+}
 
 // Delivered takes an acknowledgement to the sender.
 type Delivered struct {

@@ -47,7 +47,7 @@ func about(kind, segment int) Frame {
 	mark := Ack{Segment: id, Acked: 1, Token: Token{1}}
 	frames := []Frame{
 		upload(segment), &Upload{To: fmt.Sprint("d", kind), Segment: id, Letter: Letter{Seq: 2}}, &Deliver{Segment: id, Seq: 1},
-		receipts(segment), &Acknowledge{mark}, &Delivered{Ack: mark}, &Offer{To: "chen", Holding: Holding{Ack: mark}},
+		receipts(segment), &Acknowledge{Ack: mark}, &Delivered{Ack: mark}, &Offer{To: "chen", Holding: Holding{Ack: mark}},
 		&Have{Holding: Holding{Ack: mark}}, &Want{Segment: id}, &Refusal{Segment: id}, &Return{Frame: receipts(segment)},
 	}
 	return frames[kind%len(frames)]
@@ -154,7 +154,7 @@ func TestBadPrefixesAreMalformed(t *testing.T) {
 	if f, err := relay.Decode([]byte{byte(inWriters), 100, 1, 2}); f != nil || err != nil {
 		t.Error(f, err)
 	}
-	if f, err := relay.Decode([]byte{byte(inWriters), ack, 0, 5, 5}); err != nil || f.(*Acknowledge).Segment != (SegmentID{1}) {
+	if f, err := relay.Decode([]byte{byte(inWriters), typeBytes[reflect.TypeFor[*Refusal]()], 0, 5, 5}); err != nil || f.(*Refusal).Segment != (SegmentID{1}) {
 		t.Error(f, err)
 	}
 }

@@ -176,7 +176,7 @@ func TestValuesOutOfRangeAreMalformed(t *testing.T) {
 		"long name":      &Lookup{Name: string(make([]byte, maxName+1))},
 		"letter zero":    &Deliver{Seq: 0},
 		"letter 65":      &Deliver{Seq: MaxSeq + 1},
-		"negative":       &Acknowledge{Ack{Acked: -1}},
+		"negative":       &Acknowledge{Ack: Ack{Acked: -1}},
 		"large body":     &Upload{Letter: Letter{Seq: 1, Body: make([]byte, maxSeal+1)}},
 		"fourth seat":    &FreshnessProofs{Vouches: []Vouch{{Seat: 3}}},
 		"long list":      &Manifest{Items: make([]Holding, MaxBatch+1)},
