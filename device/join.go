@@ -75,6 +75,10 @@ func JoinByInvitationWith(ctx context.Context, dir, invitation, fingerprint stri
 	if err != nil {
 		return err
 	}
+	// The invitation would be spent on keys that can't use its pass.
+	if err := o.folder(dir).CheckNetwork(parsed.Fingerprint); err != nil {
+		return err
+	}
 	pass, err := invite.RedeemBy(ctx, egress.New(egress.Config{Proxy: o.Proxy, Dial: o.Dial}), parsed, identity)
 	if err != nil {
 		return err

@@ -165,12 +165,8 @@ func (c *republishCommand) Run(ctx context.Context) error {
 		c.Keep[i] = text.Name(typed)
 	}
 	standsIn := false
-	e.Own, e.Awaited = e.own, func(ctx context.Context) (names []string) {
-		for _, relay := range e.client.Survey(ctx, e.bundle).RemovedRelays() {
-			if relay.Awaited && !relay.SafeToDestroy && !relay.WrittenOff {
-				names = append(names, relay.Name)
-			}
-		}
+	e.Own, e.Awaited = e.own, func(ctx context.Context) []string {
+		names := e.client.Survey(ctx, e.bundle).StillAwaited()
 		standsIn = names == nil
 		return names
 	}

@@ -25,8 +25,7 @@ type leaversCommand struct {
 }
 
 func (*leaversCommand) Help() string {
-	return "Only the desk that made an invitation knows of it, so run this at every desk that invites.\n\n" +
-		cli.Example("driftwood-ops leavers --dir desk --roster v48.roster staff.csv", "driftwood-ops leavers --dir desk --roster v48.roster --revoke --keep dispatch staff.csv")
+	return cli.Example("driftwood-ops leavers --dir desk --roster v48.roster staff.csv", "driftwood-ops leavers --dir desk --roster v48.roster --revoke --keep dispatch staff.csv")
 }
 
 func (c *leaversCommand) Run(ctx context.Context) error {
@@ -68,9 +67,6 @@ func (c *leaversCommand) Run(ctx context.Context) error {
 		}
 	}
 	cli.Remarkf("The list lacks %d of the %s that are enrolled or invited.", len(names), count(all, "name"))
-	if others := len(e.bundle.Roster.Enrollers) - 1; others > 0 {
-		cli.Remarkf("Warning: this desk cannot see the invitations of the %s, and a leaver can still use one. Run this there too.", count(others, "other desk"))
-	}
 	if err != nil || !c.Revoke || len(names) == 0 {
 		return err
 	}
@@ -111,7 +107,7 @@ func (c *leaversCommand) lacking(list *staff.List, present map[string]bool) ([]s
 	for _, typed := range c.Keep {
 		name := staff.DeviceName(typed)
 		if _, met := present[name]; !met {
-			return nil, cli.Usagef("--keep: nobody called %q was ever enrolled, or invited at this desk: check the spelling", name)
+			return nil, cli.Usagef("--keep: nobody called %q was ever enrolled or invited: check the spelling", name)
 		}
 		stays[name] = true
 	}

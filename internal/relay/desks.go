@@ -2,7 +2,10 @@ package relay
 
 import (
 	"slices"
+	"time"
 
+	"tideline.example/driftwood/internal/platform/recent"
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 )
@@ -12,16 +15,24 @@ import (
 type desks struct {
 	mesh *mesh.Mesh
 	open []*mesh.Contact
+
+	callers *recent.Map[uint64, *pace.Ration] // by ticket
 }
 
-// deskRequestBytes bounds what a stranger can make an enroller read.
-const deskRequestBytes = 4 << 10
+// Anyone may call, and a desk's link may be thin. These bound what strangers can make it read.
+const (
+	deskRequestBytes = 4 << 10
+	deskBacklog      = 64 << 10 // past it callers are turned away, and ask again
+	// One link may call once in callEvery, after a burst.
+	callEvery, callBurst = 2 * time.Second, 4
+	rememberedCallers    = 1 << 14
+)
 
-func (d *desks) pass(c *mesh.Contact, f *wire.Desk) {
+func (d *desks) pass(c *mesh.Contact, f *wire.Desk, now time.Duration) {
 	d.open = slices.DeleteFunc(d.open, (*mesh.Contact).Closed)
 	switch {
 	case c.Role() != mesh.Operator:
-		d.passRequest(c, f.Payload)
+		d.passRequest(c, f.Payload, now)
 	case f.Ticket != 0:
 		if to := d.mesh.ByTicket(f.Ticket); to != nil {
 			to.Send(&wire.Desk{Payload: f.Payload})
@@ -31,10 +42,18 @@ func (d *desks) pass(c *mesh.Contact, f *wire.Desk) {
 	}
 }
 
-func (d *desks) passRequest(from *mesh.Contact, payload []byte) {
-	passed := false
+func (d *desks) passRequest(from *mesh.Contact, payload []byte, now time.Duration) {
+	if d.callers == nil {
+		d.callers = recent.New[uint64, *pace.Ration](rememberedCallers)
+	}
+	ration, known := d.callers.Get(d.mesh.Ticket(from))
+	if !known {
+		ration = new(pace.Ration)
+		d.callers.Put(d.mesh.Ticket(from), ration)
+	}
+	allowed, passed := len(payload) <= deskRequestBytes && ration.Take(now, callEvery, callBurst), false
 	for _, desk := range d.open {
-		if desk.Role() == mesh.Operator && len(payload) <= deskRequestBytes && desk.Link().Backlog() < mesh.MostBacklog {
+		if allowed && desk.Role() == mesh.Operator && desk.Link().Backlog() < deskBacklog {
 			desk.Send(&wire.Desk{Ticket: d.mesh.Ticket(from), Payload: payload})
 			passed = true
 		}

@@ -74,7 +74,7 @@ func (r *Relay) fromAnyone(c *mesh.Contact, frame wire.Frame) bool {
 	case *wire.DevicesRequest:
 		r.ingress.ListDevices(c, f)
 	case *wire.Desk:
-		r.desks.pass(c, f)
+		r.desks.pass(c, f, r.node.Host.Now())
 	default:
 		return false
 	}

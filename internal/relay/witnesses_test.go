@@ -290,3 +290,24 @@ func TestANetworkThatFirstStartsAfterABurnServes(t *testing.T) {
 		n.AwaitReceived(2*minute, from.Send(to, 100))
 	}
 }
+
+func TestTwoReplacementsDoNotGoByTheOneRelayThatStays(t *testing.T) {
+	n, working, stolen := sim.Script(t, sim.Config{Cells: 1})
+	d := sim.OpenDesk(t, n)
+	stolen.Kill()
+	hideRecords(n, n.Relays[2])
+	n.Must(sim.RevokeAt(t, d, stolen, sim.Online).Err)
+	var fresh []*sim.Relay
+	for _, old := range n.Relays[:2] {
+		old.Destroy()
+		fresh = append(fresh, n.Burn(old))
+	}
+	n.Publish()
+	neverServed(n, stolen, fresh...)
+	d.Do(func(j *sim.Job) {
+		_, err := j.Desk.Republish(t.Context(), n.Bundle)
+		n.Must(err)
+	})
+	awaitServed(n, working, fresh...)
+	neverServed(n, stolen, fresh...)
+}

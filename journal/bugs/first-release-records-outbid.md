@@ -14,7 +14,8 @@ the key that it replaces, which a revocation bears too. Only an active desk coul
 **Fix.** After such a serial comes 2³³, which is above them all. An old invitation dies under any revocation, unless its ledger had that
 revocation and it is older than the invitation. A retired desk's `republish` signs and hands in the ends that it owes, and `status` warns until then.
 
-**Not chosen.** Signing the present time. Two desks would then not tie, and both would hand out a pass.
+**Not chosen.** Signing the present time. Two desks would then not tie, and both would hand out a pass. The model of names finds that in 4,914 states, and
+finds the constant safe in 12 million. The first draft did not take the step for a noted revocation, and the model breaks that too.
 
 **Cost.** Nothing in bytes. An old invitation with less than the usual life, made soon after a revocation, must be made again.
 

@@ -14,6 +14,9 @@ same transaction as the new work, so a refusal undid it. A note was turned into 
 with a serial. A note becomes only records of serial 0, which end the keys that were known and kill invitations. A record that no owner has, and that
 would cut off a holder whom it does not name, is taken back even without a trial, for the sake of older ledgers.
 
+The model of names finds such a revocation safe, as long as the desk looks for a key that is left. A noted order to wipe also spread to the keys of a
+later `revoke` without `--wipe`, and no longer does.
+
 **Not chosen.** A list of trials. It would not have covered ledgers that exist, and each would need its own moment.
 
 **Cost.** One more round with the owners when something was open. A late revocation also kills an invitation that another desk made since.

@@ -28,4 +28,8 @@ serves. A firewall that rejects the desk alone, while the relay is also cut off 
 `status --check` then still name it. After a one-cell network is lost, the first desk's `republish` lets in a phone that only another desk
 knows to be revoked, until that desk has run it too. Waiting for every desk was not chosen: one that is out of reach would stop all mail.
 
+**The sequences.** `Office` now also has commands that die at any use of the ledger and are run again, a cell that can't catch up, a thief's roster,
+an unpublished one, and a late desk of 1.0.0. It checks every exit of 0, a silent `status`, and every wipe. Its commands run without `ops.Client`, so that no
+session hands over a roster is checked there only for the ledger's past rosters.
+
 **Tests.** `internal/operator/desk/owed_test.go` and `word_test.go`, `cmd/driftwood-ops/testdata/foreign.txtar`, and the `Office` sequences.

@@ -44,6 +44,14 @@ groups:
           summary: '{{ or $labels.relay $labels.instance }} of cell {{ $labels.cell }} serves no mailboxes, so its cell cannot spare another.'
           action: Read its log. If the server is out of your hands, follow "Burn" in runbooks.md.
 
+      - alert: DriftwoodRelayNotDelivering
+        expr: (driftwood_lacks_records == 1) * on (instance) group_left (relay, cell) driftwood:named
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ or $labels.relay $labels.instance }} of cell {{ $labels.cell }} saves mail and delivers none, since it does not know who is revoked.'
+          action: Bring back or burn the relays that are down. If no cell has two that know, run driftwood-ops republish at every desk.
+
       - alert: DriftwoodStoreFailing
         expr: (driftwood_store_failing == 1) * on (instance) group_left (relay, cell) driftwood:named
         for: 1m

@@ -39,6 +39,8 @@ tests:
       - { series: 'driftwood_outside_look_timestamp_seconds', values: 0+60x40 }
       - { series: 'up{job="driftwood-relay", instance="sick"}', values: 1+0x40 }
       - { series: 'driftwood_ready{job="driftwood-relay", instance="sick"}', values: 0+0x40 }
+      - { series: 'driftwood_lacks_records{instance="sick"}', values: 1+0x40 }
+      - { series: 'driftwood_lacks_records{instance="well"}', values: 0+0x40 }
       - { series: 'driftwood_fork_alarm{instance="sick"}', values: 1+0x40 }
       - { series: 'driftwood_store_failing{instance="sick"}', values: 1+0x40 }
       - { series: 'driftwood_roster_version{instance="sick"}', values: 47+0x40 }
@@ -54,6 +56,7 @@ tests:
           - { labels: '{alertname="DriftwoodRelayDown", instance="sick"}', value: 1 }
           - { labels: '{alertname="DriftwoodRosterFork", instance="sick"}', value: 1 }
           - { labels: '{alertname="DriftwoodStoreFailing", instance="sick"}', value: 1 }
+          - { labels: '{alertname="DriftwoodRelayNotDelivering", instance="sick"}', value: 1 }
           - { labels: '{alertname="DriftwoodRosterNotSpreading", instance="sick"}', value: 1 }
           - { labels: '{alertname="DriftwoodRelayUnsettled", instance="sick"}', value: 1 }
           - { labels: '{alertname="DriftwoodDiskLow", instance="sick"}', value: 1 }

@@ -42,6 +42,20 @@ func (f Folder) EnsureIdentity(name string) (*card.Identity, error) {
 	return identity, h.write(identityFile, identity.Marshal())
 }
 
+// CheckNetwork refuses a folder that has joined another network than the one with this fingerprint.
+func (f Folder) CheckNetwork(fingerprint string) error {
+	h, err := f.unlocked(nil)
+	if err != nil {
+		return err
+	}
+	defer h.lock.Close()
+	// A folder that has no roster, or a damaged one, is for Join to judge.
+	if pinned, err := trust.Stored(h.vault()); err == nil && pinned.Fingerprint() != fingerprint {
+		return fmt.Errorf("%s has joined another network, with the fingerprint %s: join in an empty folder", f.Dir, pinned.Fingerprint())
+	}
+	return nil
+}
+
 // Create makes a joined, unprotected device in an empty folder, from keys that were made elsewhere.
 func Create(dir string, identity *card.Identity, pass *card.Pass) error {
 	h, err := Folder{Dir: dir}.unlocked(nil)

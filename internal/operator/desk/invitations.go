@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/app/invite"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -142,6 +143,19 @@ func (d *Desk) Invite(ctx context.Context, b *roster.Bundle, names []string, lif
 	if err == nil && len(taken.Working)+len(taken.Revoked) > 0 {
 		replacing, err = replace(taken)
 	}
+	if err != nil {
+		return nil, err
+	}
+	err = c.transact(func(*ledger) error {
+		var notices []*card.Card
+		for _, name := range c.names {
+			if notice := views[name].Notice(); notice != nil && (replacing || !views[name].Taken()) {
+				notices = append(notices, notice)
+			}
+		}
+		c.signAll(notices)
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}

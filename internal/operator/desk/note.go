@@ -21,45 +21,44 @@ type note struct {
 	signed bool         // the ledger has what ends those keys, and the name's invitations
 }
 
-// note follows the operator's order to revoke a name, as the desk knows it now.
+// note follows the operator's order to revoke a name, as the desk knows it now. An earlier note is signed first, so
+// that its order to wipe is kept, and goes no further than its own keys.
 func (c *command) note(e *entry, wipe bool) {
+	c.endNotedKeys(e)
 	n := e.read(c.roster)
-	e.addNote(note{at: c.Now(), wipe: wipe, serial: n.Serial, keys: append(n.Keys(), n.Void.Keys()...)})
+	e.note = &note{at: c.Now(), wipe: wipe, serial: n.Serial, keys: append(n.Keys(), n.Void.Keys()...)}
 }
 
 // owe notes what a revocation was to do.
 func (e *entry) owe(revocation *card.Card, signed bool) {
-	e.addNote(note{at: SignedAt(revocation), wipe: revocation.Terms().Wipe, serial: revocation.Serial, keys: holder.Ends(revocation), signed: signed})
-}
-
-func (e *entry) addNote(next note) {
-	if old := e.note; old != nil {
-		next.wipe = next.wipe || old.wipe
-		next.keys = append(slices.DeleteFunc(next.keys, func(id wire.KeyID) bool { return slices.Contains(old.keys, id) }), old.keys...)
-	}
-	e.note = &next
+	e.note = &note{at: SignedAt(revocation), wipe: revocation.Terms().Wipe, serial: revocation.Serial, keys: holder.Ends(revocation), signed: signed}
 }
 
 // endNotedKeys signs what is safe at any time, however little the desk knows: it has no serial, and so
 // can touch no other key.
-func (c *command) endNotedKeys(e *entry) []*card.Card {
-	n, noted := e.read(c.roster), e.note
-	unsaid := slices.DeleteFunc(slices.Clone(noted.keys), func(id wire.KeyID) bool { return n.Ended(id) && (!noted.wipe || n.Wipes(id)) })
-	return c.sign(e, holder.End(e.name, card.Terms{Ends: unsaid, Wipe: noted.wipe, Signed: c.Now()})...)
-}
-
-// followNote signs for a note once the owners have been read. A name that turns out to be nobody's keeps its note
-// unsigned, for Republish to report.
-func (c *command) followNote(l *ledger, e *entry) {
-	if e.note == nil || l.neverMet(e) {
+func (c *command) endNotedKeys(e *entry) {
+	if e.note == nil {
 		return
 	}
-	c.endNotedKeys(e)
-	if !e.note.signed {
-		if withdrawal, err := e.read(c.roster).Withdraw(c.Now()); err == nil {
-			c.sign(e, withdrawal)
-			e.note.signed = true
-		}
+	n, noted := e.read(c.roster), e.note
+	unsaid := slices.DeleteFunc(slices.Clone(noted.keys), func(id wire.KeyID) bool { return n.Ended(id) && (!noted.wipe || n.Wipes(id)) })
+	c.sign(e, holder.End(e.name, card.Terms{Ends: unsaid, Wipe: noted.wipe, Signed: c.Now()})...)
+}
+
+// followNote kills a noted name's invitations, once its keys are ended and its owners have been read. A name that turns out to be nobody's
+// keeps its note unsigned, for Republish to report.
+func (c *command) followNote(l *ledger, e *entry) {
+	if e.note == nil || e.note.signed || l.neverMet(e) {
+		return
+	}
+	n := e.read(c.roster)
+	// Ends alone would lose to a card of the first release that nobody has been shown.
+	if holder.After(n.Serial) != n.Serial+1 && len(n.Live()) == 0 {
+		drafts, _ := n.Revoke(false, c.Now()) // such a serial is not the last
+		e.trial, e.note.signed = &trial{record: c.sign(e, drafts...)[0]}, true
+	} else if withdrawal, err := n.Withdraw(c.Now()); err == nil {
+		c.sign(e, withdrawal)
+		e.note.signed = true
 	}
 }
 
@@ -88,6 +87,10 @@ func (c *command) newDevice(e *entry) error {
 	for _, id := range e.read(c.roster).Live() {
 		keys = append(keys, card.FormatKeyID(id))
 	}
-	return fmt.Errorf("%w, with the key %s. If that is the lost one, run revoke again. If it is the right one, run driftwood-ops republish --keep %s",
-		ErrNewDevice, strings.Join(keys, " or "), e.name)
+	command := "revoke"
+	if e.note.wipe {
+		command += " --wipe"
+	}
+	return fmt.Errorf("%w, with the key %s. If that is the lost one, run %s again. If it is the right one, run driftwood-ops republish --keep %s",
+		ErrNewDevice, strings.Join(keys, " or "), command, e.name)
 }

@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/app/invite"
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -155,13 +156,21 @@ func TestAdoptTakesOverANoteThatDoesNotKnowThePhone(t *testing.T) {
 }
 
 func TestARevocationBeatsACardOfTheFirstReleaseThatNoRelayHasSeen(t *testing.T) {
-	s := newScene(t, 1)
-	s.PublishCards(s.dated(0).Card)
-	s.Run(sim.Soon)
-	stolen := s.dated(100)
-	s.Must(s.revoke(s.here, sim.Online, false))
-	s.Must(s.republish(s.firstRelease(stolen.Card)))
-	s.wantServed(stolen, false)
+	for _, noted := range []bool{false, true} {
+		s := newScene(t, 1)
+		s.PublishCards(s.dated(0).Card)
+		s.Run(sim.Soon)
+		stolen := s.dated(100)
+		if noted {
+			s.Must(s.republish(s.here)) // so that it knows the phone
+			s.want(s.revoke(s.here, offline, false), desk.ErrNoted)
+			s.Must(s.republish(s.here))
+		} else {
+			s.Must(s.revoke(s.here, sim.Online, false))
+		}
+		s.Must(s.republish(s.firstRelease(stolen.Card)))
+		s.wantServed(stolen, false)
+	}
 }
 
 func TestALateRevocationOfTheFirstReleaseSparesTheNextPhone(t *testing.T) {
@@ -256,5 +265,21 @@ func TestInvitingAgainDoesNotShortenAnInvitation(t *testing.T) {
 	s := newScene(t, 1)
 	if long, again := s.invite(s.here, 48*time.Hour), s.invite(s.here, time.Hour); !again.Expires.Equal(long.Expires) {
 		t.Errorf("it was to last until %v, and now ends at %v", long.Expires, again.Expires)
+	}
+}
+
+func TestANotedOrderToWipeGoesNoFurtherThanItsOwnKeys(t *testing.T) {
+	s := newScene(t, 1)
+	s.want(s.revoke(s.here, offline, true), desk.ErrNoted)
+	next := s.replaced(s.there)
+	s.Must(s.revoke(s.here, sim.Online, false))
+	var wiped []wire.KeyID
+	for _, end := range s.register(s.there).Endings {
+		if end.Wipe {
+			wiped = append(wiped, end.Keys...)
+		}
+	}
+	if !slices.Contains(wiped, s.first.Identity.KeyID()) || slices.Contains(wiped, next.Identity.KeyID()) {
+		t.Errorf("the keys %x are wiped", wiped)
 	}
 }

@@ -96,7 +96,9 @@ func (c *command) publish(revise func(*entry) bool) error {
 	return c.confirmEverywhere(ending)
 }
 
-func endsSomething(record *card.Card) bool { return record.Revoked || len(holder.Ends(record)) > 0 }
+func endsSomething(record *card.Card) bool {
+	return record.Revoked && !holder.IsNotice(record) || len(holder.Ends(record)) > 0
+}
 
 func notStored(cause error) error {
 	if cause == nil {

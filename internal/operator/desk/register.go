@@ -14,7 +14,7 @@ import (
 // A Register is what the relays have of every name.
 type Register struct {
 	Holders []string // the names that have a device, in order
-	Unsure  []string // the others that may have one, or whose revocation is not done
+	Unsure  []string // the others that may have one or an invitation, or whose revocation is not done
 	Endings []Ending // by name, and then as they were signed
 }
 
@@ -47,7 +47,7 @@ func (d *Desk) Register(ctx context.Context, b *roster.Bundle) (*Register, error
 		switch {
 		case n.Holder != nil:
 			register.Holders = append(register.Holders, name)
-		case e.open() && len(e.records) > 0, len(n.Live()) > 0, len(holder.Read(name, stored, c.roster).Live()) > 0:
+		case e.open() && len(e.records) > 0, n.MayBeInvited(), len(n.Live()) > 0, len(holder.Read(name, stored, c.roster).Live()) > 0:
 			register.Unsure = append(register.Unsure, name)
 		}
 		register.Endings = append(register.Endings, endings(n.Void.Records(), n.Records(), wide)...)

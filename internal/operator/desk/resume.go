@@ -27,8 +27,9 @@ func (c *command) resume(withdrawing bool) error {
 				c.bequeath(e)
 				c.reviewTrial(e, withdrawing)
 				c.dropStale(e)
-				c.followNote(l, e)
+				c.endNotedKeys(e)
 				c.yield(e)
+				c.followNote(l, e)
 				c.resumed[name] = c.resumed[name] || len(c.signed) > before || e.trial != nil || e.note != nil
 			}
 			return nil
@@ -99,6 +100,7 @@ func (c *command) takeBack(e *entry, record *card.Card) {
 		e.trial = nil
 	}
 	if record.Revoked {
+		c.endNotedKeys(e)
 		e.owe(record, false)
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 // Why a name is not revoked.
 var (
-	ErrUnknown   = errors.New("no device of that name is enrolled, or invited at this desk: check the spelling")
+	ErrUnknown   = errors.New("no device of that name is enrolled or invited: check the spelling")
 	ErrNoted     = errors.New("it is NOT revoked")
 	ErrNewDevice = errors.New("it is NOT revoked, because it has a device that this desk did not know when it was asked to")
 	ErrServed    = errors.New("two of its relays have the revocation, but the device may still work")

@@ -94,3 +94,18 @@ func TestTheInvitationsOfARetiredDeskAreNotOpen(t *testing.T) {
 		t.Errorf("the desk has %+v, %v", invited[0], err)
 	}
 }
+
+func TestAnotherDesksInvitationIsInTheRegisterUntilItIsDead(t *testing.T) {
+	s := newScene(t, 1)
+	s.name = "newcomer"
+	for _, kill := range []func() error{func() error { return s.withdraw(s.here) }, func() error { return s.revoke(s.here, sim.Online, false) }} {
+		made := s.invite(s.there, time.Hour)
+		if !slices.Contains(s.register(s.here).Unsure, s.name) {
+			t.Error("the invited name is missing")
+		}
+		s.Must(kill())
+		if slices.Contains(s.register(s.here).Unsure, s.name) || s.redeem(s.there, sim.Online, made, s.newPhone()).Card != nil {
+			t.Error("the invitation lives on")
+		}
+	}
+}

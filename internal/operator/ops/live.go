@@ -50,3 +50,13 @@ func (c Client) newest(ctx context.Context, b *roster.Bundle) (newest, instead *
 	}
 	return b, slices.MaxFunc(shown, func(x, y *roster.Bundle) int { return cmp.Compare(x.Rank(), y.Rank()) })
 }
+
+// StillAwaited names the removed relays that may hold what no seated one does, and are not written off.
+func (s *Survey) StillAwaited() (names []string) {
+	for _, relay := range s.RemovedRelays() {
+		if relay.Awaited && !relay.SafeToDestroy && !relay.WrittenOff {
+			names = append(names, relay.Name)
+		}
+	}
+	return names
+}

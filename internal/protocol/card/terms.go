@@ -20,14 +20,19 @@ type Terms struct {
 	Wipe       bool         // the devices that have those keys are to erase themselves
 	Withdrawal uint64       // invitations that were made under a lower number are dead
 	Signed     time.Time    // by the desk's clock, and only for people to read
+	Invites    uint64       // in a notice of an invitation, the serial that its card will have
 }
 
 // Code lists the fields.
 func (t *Terms) Code(c *wire.Coder) {
 	wire.List(c, &t.Ends, MaxEnds, func(id *wire.KeyID, c *wire.Coder) { c.Fixed(id[:]) })
-	c.Flags(&t.Wipe)
+	notice := t.Invites != 0
+	c.Flags(&t.Wipe, &notice)
 	c.Uint(&t.Withdrawal)
 	c.Time(&t.Signed)
+	if notice {
+		c.Uint(&t.Invites)
+	}
 }
 
 // Terms are empty for a record whose Extra is empty or is something else.

@@ -165,6 +165,27 @@ func (v *View) Admits(made Moment) bool {
 	return v.Serial <= made.Serial && v.Withdrawal <= made.Withdrawal
 }
 
+// Notice returns what tells other desks that a name is invited now, or nil if they can tell that it is in use. It decides nothing.
+func (n *Name) Notice() *card.Card {
+	if n.Holder != nil || n.MayBeInvited() {
+		return nil
+	}
+	draft := &card.Card{Name: n.name, Revoked: true}
+	draft.SetTerms(card.Terms{Withdrawal: n.Withdrawal, Invites: After(n.Serial)})
+	return draft
+}
+
+// IsNotice reports whether a record is one that Notice drafted.
+func IsNotice(c *card.Card) bool { return c.Terms().Invites != 0 }
+
+// MayBeInvited reports whether some desk has invited the name, and nothing has been signed for it since.
+func (v *View) MayBeInvited() bool {
+	return slices.ContainsFunc(v.records, func(e entry) bool {
+		terms := e.Terms()
+		return terms.Invites > v.Serial && terms.Withdrawal == v.Withdrawal
+	})
+}
+
 // AdmitsUndated is Admits for an invitation of the first release, which knows only the key that it
 // may replace, if any. That release signed no terms, so a record that has them came later. So may a revocation.
 func (v *View) AdmitsUndated(replaces wire.KeyID) bool {

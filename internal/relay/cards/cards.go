@@ -89,8 +89,15 @@ func (d *Directory) View(name string) *holder.View { return &d.table.open(name).
 // HasOnlyItsFirstCard reports whether nothing has befallen a name. Unlike View it leaves the name
 // packed, which matters when a whole staff is enrolled.
 func (d *Directory) HasOnlyItsFirstCard(name string) bool {
-	rows := d.table.rows(name)
-	return len(rows) == 1 && isFirstCard(rows[0].parse())
+	firsts := 0
+	for _, row := range d.table.rows(name) {
+		if c := row.parse(); isFirstCard(c) {
+			firsts++
+		} else if !holder.IsNotice(c) {
+			return false
+		}
+	}
+	return firsts <= 1
 }
 
 // CanAnswer reports whether the relay's Answer is worth having. Only an owner that has caught up may say that a name has never

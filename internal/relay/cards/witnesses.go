@@ -15,8 +15,8 @@ import (
 //
 //   - Two relays of one cell vouch. The relay that was just replaced still counts in its cell, so a burn
 //     goes through while a cellmate is down, even if there is no other cell.
-//   - Both cellmates have offered, and one of them has lost its records too. The other may be all that is
-//     left.
+//   - It has lost its store, both cellmates have offered, one of them has lost its records too, and there is no
+//     other cell. The third is all that is left. A replacement never goes by that alone: its operator can republish.
 //   - No seated relay can know, and relays that left earlier vouch.
 //   - A desk has offered. It does so only if no cell can vouch, and adds all that the cell's relays still
 //     have.
@@ -84,7 +84,7 @@ func (w *witnesses) suffice(r *roster.Roster, home int, lost bool) bool {
 	case !lost && (ownCellVouches(mates, own) || slices.ContainsFunc(departures, leftSince)):
 		return true
 	case !allNew && !allBlank:
-		return mates.offered == 2
+		return mates.offered == 2 && lost && len(r.Cells) == 1
 	}
 	return earlierWillDo(seated, departures)
 }
@@ -147,7 +147,7 @@ func (w *witnesses) bySeat(r *roster.Roster) []tally {
 
 // byDeparture tallies the removed relays by the roster and cell that they left, oldest first.
 func (w *witnesses) byDeparture(r *roster.Roster) (departures []departure) {
-	for _, old := range r.Removed {
+	for _, old := range unbroken(r) {
 		i := slices.IndexFunc(departures, func(d departure) bool { return d.Cell == old.Cell && d.Version == old.Version })
 		if i < 0 {
 			i, departures = len(departures), append(departures, departure{Removed: old})
@@ -155,4 +155,14 @@ func (w *witnesses) byDeparture(r *roster.Roster) (departures []departure) {
 		departures[i].add(w, old.Key)
 	}
 	return departures
+}
+
+// unbroken is the end of the list of removed relays, from where none can be missing. Awaited relays are dropped last,
+// so others that left after them, and heard of more, may be gone from the list.
+func unbroken(r *roster.Roster) []roster.Removed {
+	if len(r.FormerRelays) == 0 || len(r.Removed) == 0 {
+		return r.Removed
+	}
+	latest := r.Removed[len(r.Removed)-1].Version
+	return r.Removed[slices.IndexFunc(r.Removed, func(old roster.Removed) bool { return !old.Awaited || old.Version == latest }):]
 }

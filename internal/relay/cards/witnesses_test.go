@@ -32,6 +32,11 @@ func TestOneCellmateCannotFillAStoreWhosePredecessorIsNoLongerListed(t *testing.
 	newCell.Cells = slices.Clone(cells)
 	newCell.Cells[0].Added = leftAt
 
+	alone, gapped := *later, newCell
+	alone.Cells = cells[:1]
+	gapped.Removed = append(slices.Clone(newCell.Removed), roster.Removed{Relay: predecessor, Cell: cells[1].Name, Version: 9, At: leftAt})
+	gapped.Removed[0].Awaited, gapped.Removed[1].Awaited = true, true
+
 	type offers = map[roster.Key]wire.RecordsOffered
 	mate, otherMate, outsiders := cells[0].Relays[1].Key, cells[0].Relays[2].Key, cells[1].Relays
 	vouches, blank := wire.RecordsOffered{Complete: true}, wire.RecordsOffered{}
@@ -46,7 +51,9 @@ func TestOneCellmateCannotFillAStoreWhosePredecessorIsNoLongerListed(t *testing.
 		{"one cellmate says that it is new", later, witnesses{offers: offers{mate: blank}}, false},
 		{"both cellmates are new", later, witnesses{offers: offers{mate: blank, otherMate: blank}}, false},
 		{"both cellmates vouch", later, witnesses{offers: offers{mate: vouches, otherMate: vouches}}, true},
-		{"one vouches and one is new", later, witnesses{offers: offers{mate: vouches, otherMate: blank}}, true},
+		{"one vouches and one is new", later, witnesses{offers: offers{mate: vouches, otherMate: blank}}, false},
+		{"and there is no other cell", &alone, witnesses{offers: offers{mate: vouches, otherMate: blank}}, false},
+		{"awaited relays vouch, and those that left after them may be dropped", &gapped, witnesses{offers: offers{leavers[0].Key: vouches, leavers[1].Key: vouches}}, false},
 		{"another cell vouches", later, witnesses{offers: offers{outsiders[0].Key: vouches, outsiders[1].Key: vouches}}, true},
 		{"relays vouch that may have left sooner", &withLeavers, witnesses{offers: offers{leavers[0].Key: vouches, leavers[1].Key: vouches}}, false},
 		{"relays vouch that left as the cell was added", &newCell, witnesses{offers: offers{leavers[0].Key: vouches, leavers[1].Key: vouches}}, true},
@@ -55,5 +62,9 @@ func TestOneCellmateCannotFillAStoreWhosePredecessorIsNoLongerListed(t *testing.
 		if got := c.heard.suffice(c.roster, 0, false); got != c.want {
 			t.Errorf("%s: the store counts as complete: %v, want %v", c.name, got, c.want)
 		}
+	}
+	survivor := witnesses{offers: offers{mate: vouches, otherMate: blank}}
+	if !survivor.suffice(&alone, 0, true) || survivor.suffice(later, 0, true) {
+		t.Error("two lost stores must go by the third if, and only if, there is no other cell")
 	}
 }

@@ -86,6 +86,8 @@ type Job struct {
 	Intercept func(r *Relay, give []wire.Frame, request *wire.RecordsRequest) *wire.Records
 	// Gave, if set, sees each record that leaves.
 	Gave func(*card.Card)
+	// Using, if set, is called before each use of the ledger.
+	Using func()
 	// Crashed ends the job where it stands: it reaches nobody, and writes nothing more.
 	Crashed bool
 	// Missed is the relays that it tried in vain.
@@ -145,6 +147,9 @@ func (n *Network) Finish(jobs ...*Job) {
 
 // Use implements desk.Folder.
 func (j *Job) Use(work func(kv.Backend) error) error {
+	if j.Using != nil {
+		j.Using()
+	}
 	if j.Crashed {
 		return errors.New("the machine has crashed")
 	}
@@ -192,7 +197,7 @@ func exchange[F wire.Frame](j *Job, l host.Link, frames ...wire.Frame) (F, error
 	return answer, nil
 }
 
-// connect dials a relay, and hands it the roster if it is behind. B may be nil.
+// connect dials a relay, and waits for it to get the roster if it is behind. B may be nil.
 func (j *Job) connect(r *Relay, b *roster.Bundle, work func(host.Link) error) error {
 	l := j.process.Dial(host.Route{Key: r.Key, Addresses: r.Entry.Addresses})
 	j.inboxes[l] = []wire.Frame{}
@@ -202,8 +207,8 @@ func (j *Job) connect(r *Relay, b *roster.Bundle, work func(host.Link) error) er
 	}
 	if b != nil {
 		theirs, err := exchange[*wire.Version](j, l, trust.VersionOf(b))
-		for give := []wire.Frame{&wire.Roster{Data: b.Bytes()}}; err == nil && theirs.Version < b.Rank(); give = nil {
-			theirs, err = exchange[*wire.Version](j, l, give...)
+		for err == nil && theirs.Version < b.Rank() {
+			theirs, err = exchange[*wire.Version](j, l)
 		}
 		if err != nil {
 			return err

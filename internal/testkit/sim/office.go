@@ -21,7 +21,7 @@ import (
 
 // An office is operators at work on a few names: at several desks and copies of them, together and
 // apart, online and off, with every slip that the commands allow. What must hold is in
-// office_model.go, what goes wrong meanwhile in office_faults.go, and the way of a roster in office_signer.go.
+// office_model.go and office_owed.go, what goes wrong meanwhile in office_faults.go, and the way of a roster in office_signer.go.
 type office struct {
 	*Network
 	ctx context.Context
@@ -83,9 +83,13 @@ func (o *office) draw(kind string, usual ...int) int {
 }
 
 func (o *office) step() {
-	switch name := choose(o, o.names...); o.draw("step", 44, 14, 8, 10, 3, 16, 10) {
+	switch name := choose(o, o.names...); o.draw("step", 44, 14, 8, 10, 3, 16, 10, 8, 5, 3, 3) {
 	case 0:
-		o.run(o.command(o.anyDesk(), name))
+		t := o.command(o.anyDesk(), name)
+		for o.run(t); t.err != nil && o.OneIn(2); o.run(t) {
+			o.checkEnds()
+			t = t.again()
+		}
 	case 1:
 		o.run(o.command(o.anyDesk(), name), o.command(o.anyDesk(), name))
 	case 2:
@@ -96,8 +100,16 @@ func (o *office) step() {
 		o.sender.Send(&Device{Identity: &card.Identity{Name: name}}, 100)
 	case 5:
 		o.fault()
-	default:
+	case 6:
 		o.atTheSigner()
+	case 7:
+		o.checkStatus(choose(o, o.activeDesks()...))
+	case 8:
+		o.workAtANewCell(name)
+	case 9:
+		o.workUnderAThief(name)
+	default:
+		o.workUnderAnUnpublishedRoster(name)
 	}
 }
 
@@ -136,13 +148,15 @@ type task struct {
 	err         error
 	first       []*card.Card // the records that it was the first to show to a relay
 	beneficiary *phone       // that it enrols
+	under       *roster.Bundle
+	again       func() *task // the same command at the same desk
 }
 
 func (o *office) task(d *Desk, name, what string, work func(t *task, b *roster.Bundle) error) *task {
-	t := &task{name: name, began: o.Elapsed()}
+	t := &task{name: name, began: o.Elapsed(), under: o.rosterAt(d), again: func() *task { return o.task(d, name, what, work) }}
 	t.Job = d.Job(func(*Job) {
 		o.Logf("%s at desk %s: %s %s", t.Job.Node, d, what, name)
-		t.err = work(t, o.rosterAt(d))
+		t.err = work(t, t.under)
 		o.Logf("%s ends: %v", t.Job.Node, t.err)
 		o.ended(t)
 	})
@@ -151,6 +165,7 @@ func (o *office) task(d *Desk, name, what string, work func(t *task, b *roster.B
 			t.first = append(t.first, record)
 		}
 	}
+	t.Desk.Awaited = func(context.Context) []string { return o.Survey().StillAwaited() }
 	o.lieTo(t.Job)
 	return t
 }
@@ -215,9 +230,11 @@ func (o *office) enrol(d *Desk, p *phone, replace bool) *task {
 func (o *office) revoke(d *Desk, name string) *task {
 	return o.task(d, name, "revoke", func(t *task, b *roster.Bundle) error {
 		t.deliberate = true
-		outcome, err := Only(t.Desk.Revoke(o.ctx, b, []string{name}, o.OneIn(4)))
+		wipe := o.OneIn(4)
+		outcome, err := Only(t.Desk.Revoke(o.ctx, b, []string{name}, wipe))
+		o.ordered(t, d, wipe, outcome)
 		if err == nil {
-			o.revoked(t, nil, len(outcome.Missing) == 0)
+			o.revoked(t, nil, o.binds(len(outcome.Missing) == 0))
 		}
 		return err
 	})
@@ -236,6 +253,7 @@ func (o *office) withdraw(d *Desk, name string) *task {
 func (o *office) republish(d *Desk) *task {
 	return o.task(d, "", "republish", func(t *task, b *roster.Bundle) error {
 		outcomes, err := t.Desk.Republish(o.ctx, b)
+		o.finished(t, outcomes)
 		return errors.Join(err, desk.Failures(outcomes))
 	})
 }
@@ -367,7 +385,7 @@ func (o *office) disown() {
 	for range 2 {
 		t := o.adopt(next, backup, trust, &conflicts)
 		o.Finish(t.Job)
-		if t.err != nil && !o.anyLoose() {
+		if t.err != nil && !o.anyLoose() && !errors.Is(t.err, desk.ErrNewDevice) {
 			o.Failf("adopt failed with every relay up: %v", t.err)
 		}
 		trust = holder.Trust{Holders: make(map[wire.KeyID]bool)}
@@ -418,4 +436,23 @@ func (o *office) inherit() {
 		o.Must(err)
 	})
 	old.targeted, old.silent, old.out, next.passedAt = true, true, mark(o.Elapsed()), o.Elapsed()
+	if o.OneIn(2) {
+		o.inheritUnpublished(next)
+	}
+}
+
+// inheritUnpublished adds a desk that the first release left with a later record, which it signed with no link.
+func (o *office) inheritUnpublished(current *phone) {
+	d := o.desks[0].Copy("late")
+	record := card.Revoke(NetworkName, d.Key, current.pass, current.pass.Serial+100)
+	if o.OneIn(2) {
+		p := o.newPhone(current.name())
+		record = card.Issue(NetworkName, d.Key, p.Identity.Public(), record.Serial)
+		p.pass, p.passedAt, p.targeted, p.silent, p.unseen = record, o.Elapsed(), true, true, true
+	}
+	d.Ledger = Ledger{
+		"format": []byte("1"), "network": []byte(o.Bundle.Fingerprint()),
+		"card/" + current.name(): record.Bytes(), "card/" + o.sender.Identity.Name: o.sender.Card.Bytes(),
+	}
+	current.targeted, o.desks = true, append(o.desks, d)
 }

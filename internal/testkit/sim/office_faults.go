@@ -65,7 +65,7 @@ func (o *office) lieTo(j *Job) {
 // another may stall at any request.
 func (o *office) hamper(j *Job, racing bool) {
 	requests, turn, shunned := 0, o.IntN(22), o.anyRelay()
-	line := o.draw("line", 10, 1, 2, 1, 1, 1, 1)
+	line := o.draw("line", 10, 1, 2, 1, 1, 1, 1, 2)
 	stalls := racing && o.OneIn(2)
 	j.Reaches = func(r *Relay) bool {
 		requests++
@@ -73,8 +73,13 @@ func (o *office) hamper(j *Job, racing bool) {
 			j.Sleep(time.Second)
 		}
 		early := requests <= turn
-		j.Crashed = line == 6 && !early
-		return [...]bool{true, false, r != shunned, early, r != shunned || !early, r == shunned || early, true}[line]
+		j.Crashed = j.Crashed || line == 6 && !early
+		return [...]bool{true, false, r != shunned, early, r != shunned || !early, r == shunned || early, true, true}[line]
+	}
+	uses := o.IntN(6)
+	j.Using = func() {
+		uses--
+		j.Crashed = j.Crashed || line == 7 && uses < 0
 	}
 }
 
@@ -149,16 +154,20 @@ func (o *office) move() {
 		return
 	}
 	o.mend()
-	if o.OneIn(2) {
-		o.addCell()
-	} else {
-		o.burn(o.Cell(o.anyRelay().Cell)...)
-	}
+	o.seatNewRelays()
 	for range 4 {
 		o.Run(o.Between(0, 100*time.Millisecond))
 		o.checkEnds()
 	}
 	o.mend()
+}
+
+func (o *office) seatNewRelays() {
+	if o.OneIn(2) {
+		o.addCell()
+	} else {
+		o.burn(o.Cell(o.anyRelay().Cell)...)
+	}
 }
 
 // mend ends every fault but the liar, and waits until the relays have compared their records.

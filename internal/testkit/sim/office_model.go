@@ -55,6 +55,8 @@ type phone struct {
 	targeted  bool // an operator has tried to take the name since this phone was made
 	replacing bool // an operator has allowed it to take the name from another
 	silent    bool // it shows its card to no relay before the end
+	unseen    bool // its pass is from a desk that told no relay
+	wipeable  bool // an operator has ordered a wipe of the name since this phone was made
 	thiefs    bool
 	stored    mark // its end
 	out       mark // its end is done
@@ -81,7 +83,7 @@ func (o *office) newPhone(name string) *phone {
 
 // anyPhone is one whose old request an operator may come across.
 func (o *office) anyPhone(name string) *phone {
-	known := slices.DeleteFunc(slices.Clone(o.phones), func(p *phone) bool { return p.name() != name || p.thiefs })
+	known := slices.DeleteFunc(slices.Clone(o.phones), func(p *phone) bool { return p.name() != name || p.thiefs || p.unseen })
 	if len(known) == 0 {
 		return o.newPhone(name)
 	}
@@ -106,7 +108,8 @@ func (o *office) ended(t *task) {
 	lost := errors.Is(t.err, desk.ErrLost)
 	unsure := t.Crashed || missedHonest && (o.liar != nil || t.err != nil) || t.err != nil && !lost && !errors.Is(t.err, desk.ErrNewDevice)
 	for _, name := range o.names {
-		if (t.name == name || t.name == "") && len(t.first) > 0 && unsure {
+		// Only a record with a serial can touch a key that it does not name.
+		if unsure && slices.ContainsFunc(t.first, func(c *card.Card) bool { return c.Name == name && c.Serial > 0 }) {
 			o.loose[name] = true
 		}
 	}
@@ -257,6 +260,7 @@ func (o *office) checkInTheEnd() {
 		o.Finish(o.republish(d).Job)
 	}
 	o.Finish(o.adopt(choose(o, o.activeDesks()...), nil, holder.Trust{}, new([]desk.Conflict)).Job)
+	o.checkWipes()
 	o.replay(o.Seated()...)
 	o.Run(time.Second)
 	shutOut := func(p *phone) bool { return p.out != 0 || p.stored != 0 && (o.liar == nil || p.thiefs) }

@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/operator/desk"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/holder"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim/world"
+	"tideline.example/driftwood/roster"
+	"tideline.example/driftwood/roster/rostertest"
+)
+
+// What a desk says must be true, also where it can't know:
+//
+//   - Once republish says that a name is revoked, no honest owner serves its phones.
+//   - After a revocation that failed, that desk's status warns for as long as one may.
+//   - No phone is wiped that was made after the last order to wipe its name.
+//   - No relay is given a roster that is not published, and nothing is done under one.
+
+// owedKey marks a phone in a desk's ledger, so that the mark follows its backups and copies.
+func owedKey(p *phone) string { return fmt.Sprintf("model/%x", p.Key[:]) }
+
+// ordered follows a revoke, however it ended.
+func (o *office) ordered(t *task, d *Desk, wipe bool, outcome desk.Outcome) {
+	for _, p := range o.phones {
+		if p.name() != t.name {
+			continue
+		}
+		p.wipeable = p.wipeable || wipe
+		if outcome.Name != "" && p.pass != nil && p.passedAt <= t.began && !p.thiefs {
+			d.Ledger[owedKey(p)] = []byte{1}
+		}
+	}
+}
+
+// finished follows a republish.
+func (o *office) finished(t *task, outcomes []desk.Outcome) {
+	for _, outcome := range outcomes {
+		for _, p := range o.phones {
+			if outcome.Revoked && outcome.Err == nil && o.liar == nil && p.name() == outcome.Name && p.pass != nil && p.passedAt <= t.began && !p.thiefs {
+				p.out.set(o.Elapsed())
+			}
+		}
+	}
+}
+
+func (o *office) checkStatus(d *Desk) {
+	var warnings []string
+	o.Finish(o.NewJob(roster.Key{1}, func(j *Job) {
+		var err error
+		warnings, err = desk.Outstanding(o.ctx, d, o.Bundle, j)
+		o.Must(err)
+	}))
+	o.Logf("status at desk %s warns of %q", d, warnings)
+	if len(warnings) == 0 && o.liar == nil {
+		o.refuse(func(p *phone) bool { return d.Ledger[owedKey(p)] != nil && !p.silent })
+	}
+}
+
+func (o *office) checkWipes() {
+	for _, record := range o.shown {
+		for _, p := range o.phones {
+			if record.Terms().Wipe && slices.Contains(holder.Ends(record), p.Identity.KeyID()) && !p.wipeable {
+				o.Failf("%s is wiped, and nobody asked for that", p)
+			}
+		}
+	}
+}
+
+// workAtANewCell runs commands while relays that are all new cannot reach the others.
+func (o *office) workAtANewCell(name string) {
+	if o.liar != nil || len(o.Relays) > 12 {
+		return
+	}
+	o.mend()
+	old := slices.Clone(o.Relays)
+	o.Logf("the next relays are cut from the others")
+	o.apart = append(o.apart, o.Block(func(from, to *world.Node) bool {
+		a, b := o.ByKey[from.Key], o.ByKey[to.Key]
+		return a != nil && b != nil && slices.Contains(old, a) != slices.Contains(old, b)
+	}))
+	o.seatNewRelays()
+	for range 1 + o.IntN(2) {
+		o.run(o.command(o.anyDesk(), name))
+		o.checkEnds()
+	}
+	o.mend()
+}
+
+// thiefsRelays confirm whatever they are given, and pass on nothing.
+type thiefsRelays struct {
+	version uint64
+	records []*card.Card
+}
+
+func (r *thiefsRelays) Visit(_ context.Context, _ *roster.Bundle, relays []roster.Relay, talk func(int, desk.Ask) error) []error {
+	errs := make([]error, len(relays))
+	for i := range relays {
+		errs[i] = talk(i, func(give []wire.Frame, request *wire.RecordsRequest) (*wire.Records, error) {
+			r.records = append(r.records, RecordsIn(give...)...)
+			asked := slices.DeleteFunc(slices.Clone(r.records), func(c *card.Card) bool { return !slices.Contains(request.Names, c.Name) })
+			return &wire.Records{Version: r.version, Complete: true, Cards: CardsFrame(asked...).Cards}, nil
+		})
+	}
+	return errs
+}
+
+func (*thiefsRelays) PublishCards(context.Context, *roster.Bundle, []*card.Card) error { return nil }
+
+// workUnderAThief runs a command at a desk that finds a stolen root's roster live. The operator's own relays hear nothing of it.
+func (o *office) workUnderAThief(name string) {
+	wish := rostertest.Next(o.Bundle, o.Time().Truncate(time.Second))
+	wish.Cells, _ = rostertest.Cells(o, 1)
+	wish.Version, wish.Removed = (o.Root.Head().Generation+1)*roster.Window-1, nil
+	d := choose(o, o.activeDesks()...)
+	t := []func() *task{func() *task { return o.revoke(d, name) }, func() *task { return o.withdraw(d, name) }, func() *task { return o.republish(d) }}[o.draw("thief", 2, 1, 1)]()
+	o.Logf("desk %s finds a thief's roster", d)
+	t.under, t.Desk = o.sign(wish), desk.New(t.Job, d.Key, &thiefsRelays{wish.Version, slices.Clone(o.shown)})
+	t.Desk.Own, t.Desk.Now, t.Desk.Sleep = o.Bundle.Roster, o.Time, t.Sleep
+	o.Finish(t.Job)
+}
+
+// workUnderAnUnpublishedRoster gives a desk a roster, with a new enroller, that is signed and never published. It runs one
+// command under that, as if a liar had said that it holds it, and one under the live roster.
+func (o *office) workUnderAnUnpublishedRoster(name string) {
+	draft := rostertest.Next(o.Bundle, o.Time().Truncate(time.Second))
+	draft.Version, draft.Enrollers = (o.Root.Head().Generation+1)*roster.Window-1, append(slices.Clone(draft.Enrollers), roster.KeyOf(rostertest.NewKey(o)))
+	unpublished, d := o.sign(draft), choose(o, o.activeDesks()...)
+	o.Logf("desk %s is given a roster that is not published", d)
+	watch := o.Watch
+	defer func() { o.Watch = watch }()
+	o.Watch = func(from, to *world.Node, f wire.Frame) {
+		watch(from, to, f)
+		if past, ok := f.(*wire.PastRoster); ok && bytes.Equal(past.Data, unpublished.Bytes()) {
+			o.Failf("%s is given a roster that is not published", to)
+		}
+	}
+	scratch := d.Copy(d.Name) // the next root's rosters outrank this one, which is then harmless to show
+	scratch.Do(func(j *Job) { o.Must(j.Desk.Remember(unpublished)) })
+	t := o.revoke(scratch, name)
+	t.under = unpublished
+	if o.Finish(t.Job); !errors.Is(t.err, desk.ErrNoted) {
+		o.Failf("revoke under a roster that no relay holds gave %v", t.err)
+	}
+	o.run(o.command(scratch, name))
+	for _, r := range o.Seated() {
+		if r.Up() && r.Status().Version > o.Bundle.Roster.Version {
+			o.Failf("%s holds a roster that is not published", r)
+		}
+	}
+}
