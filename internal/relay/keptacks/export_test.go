@@ -1,0 +1,3 @@
+package keptacks
+
+func (b *Book) LimitTo(rows uint64) { b.most = rows }
