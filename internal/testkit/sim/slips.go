@@ -187,8 +187,8 @@ func (s *storm) signStale() {
 
 // unmount boots some of a cell's relays without their volumes. One alone may stay without.
 //
-// In a third of the seeds they run on new volumes, which are taken away again. Senders are kept from two
-// or three such relays: what they saved there would go too, as the relays then say.
+// In two seeds of three they run on new volumes, which are taken away again. What was saved on two or three
+// such volumes goes too, as the relays then say. So in one of those seeds senders are kept from them, and nothing is excused.
 func (s *storm) unmount() {
 	s.whenSafe(s.busyRelay(), func(first *Relay) {
 		cell := s.Cell(first.Cell)[s.IntN(3):]
@@ -199,6 +199,8 @@ func (s *storm) unmount() {
 		if s.Config.Seed%3 == 0 && len(cell) > 1 && len(s.Bundle.Roster.Cells) > 1 {
 			apart := s.Block(func(from, _ *world.Node) bool { _, isDevice := from.Role.(*Device); return isDevice })
 			giveBack, heal = (*Relay).SwapBack, apart.Heal
+		} else if s.Config.Seed%3 == 1 && len(cell) > 1 {
+			giveBack = (*Relay).swapAway
 		}
 		for _, r := range cell {
 			r.Unmount()
