@@ -28,6 +28,15 @@ func buildShipped(t *testing.T, source string, flags ...string) string {
 	return dir
 }
 
+func buildRelease(t *testing.T, commit string) string {
+	if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
+		t.Skipf("this checkout's history does not go back to %s", commit)
+	}
+	source := t.TempDir()
+	inCheckout(t, nil, "bash", "-c", `set -o pipefail; git archive "$0" | tar -xC "$1"`, commit, source)
+	return buildShipped(t, source)
+}
+
 // startFleet starts a network whose programs can be swapped.
 func startFleet(t *testing.T, programs string, devices ...string) *fleet {
 	need(t, "curl")
@@ -97,12 +106,7 @@ func (f *fleet) leaveMailAtEveryStage() {
 
 func TestReleaseUpgradesTheLastOneUnderLoad(t *testing.T) {
 	t.Parallel()
-	if exec.Command("git", "cat-file", "-e", *lastRelease).Run() != nil {
-		t.Skipf("this checkout's history does not go back to %s", *lastRelease)
-	}
-	source := t.TempDir()
-	inCheckout(t, nil, "bash", "-c", `set -o pipefail; git archive "$0" | tar -xC "$1"`, *lastRelease, source)
-	old, today := buildShipped(t, source), programs(t)
+	old, today := buildRelease(t, *lastRelease), programs(t)
 	early, late := []string{"amina", "bilal", "chen", "dara"}, []string{"laggard", "halfway", "uploader", "asleep", "unaware", "reader"}
 	f := startFleet(t, old, slices.Concat(early, late, []string{"gone", "stolen", "swapped"})...)
 	for _, name := range []string{"stolen-new", "swapped-new", "invited"} {
