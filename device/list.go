@@ -40,7 +40,7 @@ func (d *Device) SendToList(ctx context.Context, names []string, body []byte, te
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	return d.track(ctx, state, func(t *tracker) {
 		l := &listSend{tracker: t, body: body, terms: terms, slots: make(chan struct{}, partsAtOnce)}
-		if reused, _ := read(d, func() (err error) { l.post, err = d.core.PostFor(body, terms); return err }); reused != nil {
+		if reused, _ := read(d, func() (err error) { l.post, err = d.core.PostFor(names, body, terms); return err }); reused != nil {
 			for _, name := range names {
 				l.refuse(name, reused)
 			}

@@ -60,7 +60,7 @@ func (d *Device) QueueToList(names []string, body []byte, terms Terms, done func
 		return err
 	}
 	return d.awaitDisk(context.Background(), func(stored func(error)) {
-		post, err := d.core.PostFor(body, terms)
+		post, err := d.core.PostFor(names, body, terms)
 		if err != nil {
 			stored(err)
 			return

@@ -2,6 +2,8 @@ package device_test
 
 import (
 	"errors"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -146,5 +148,31 @@ func TestAPostThatIsNotThereIsNotListedAsEmpty(t *testing.T) {
 	}
 	if !errors.Is(refusal, device.ErrNoMessage) {
 		t.Errorf("a message's id, given for its post's, gave %v", refusal)
+	}
+}
+
+func TestAFolderThatWasPutBackPostsToNobodyWhoWasRemoved(t *testing.T) {
+	t.Parallel()
+	n, ctx := dt.Start(t, 1), dt.Context(t)
+	dir, copied := n.Folder("amina"), t.TempDir()
+	n.Device("bilal")
+	n.Device("chen")
+	set := func(members ...device.Member) {
+		amina := dt.Open(t, dir, device.Options{})
+		dt.Must(amina.Teams().Set(ctx, "north", members))
+		dt.Must(amina.WaitStatus(ctx, func(s device.Status) bool { return s.Undelivered == 0 && len(s.Connected) == 3 }))
+		dt.Check(amina.Close())
+	}
+	set(device.Member{Name: "bilal"}, device.Member{Name: "chen"})
+	dt.Check(os.CopyFS(copied, os.DirFS(dir)))
+	set(device.Member{Name: "bilal"})
+
+	// On a slow machine the post may give up waiting, which takes seconds.
+	began := time.Now()
+	amina := dt.Open(t, copied, device.Options{})
+	_, err := amina.Teams().Post(ctx, "north", []byte("Gate code"), device.Terms{})
+	leaked := slices.ContainsFunc(all(amina.Sent(device.Filter{To: "chen"}, 0)), func(o device.Outgoing) bool { return !o.Automatic })
+	if leaked && time.Since(began) < 2*time.Second {
+		t.Errorf("the post went to chen without waiting for the relays (%v)", err)
 	}
 }

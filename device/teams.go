@@ -102,6 +102,7 @@ func (t Teams) Post(ctx context.Context, name string, body []byte, terms Terms) 
 		return Outgoing{}, err
 	}
 	t.d.awaitWord(ctx)
+	t.d.awaitHome(ctx)
 	patient, cancel := context.WithTimeout(ctx, listWait)
 	defer cancel()
 	changed := make(chan struct{}, 1)
@@ -123,6 +124,18 @@ func (t Teams) Post(ctx context.Context, name string, body []byte, terms Terms) 
 		}
 		t.d.host.Do(t.d.core.Teams().Ask)
 		t.d.sleep(patient, changed)
+	}
+}
+
+// awaitHome lets a device that has just started hear from its home relays whether its folder went back.
+func (d *Device) awaitHome(ctx context.Context) {
+	for needed, patience := range []time.Duration{firstContact, firstContact + lookupWait} {
+		starting, cancel := context.WithDeadline(ctx, d.opened.Add(patience))
+		_, err := d.WaitStatus(starting, func(s Status) bool { return d.offline || len(s.Connected) > needed })
+		cancel()
+		if err != nil {
+			return
+		}
 	}
 }
 

@@ -4,10 +4,10 @@ package e2e
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -23,7 +23,12 @@ func (a attached) send(f *fleet, from, to string, size int, wait string) {
 		a[to] = make(map[string]string)
 	}
 	a[to][name] = string(contents)
-	f.send(from, to, 0, "--attach "+name+" --wait "+wait)
+	// 2.0.0 takes no text from standard input beside a file.
+	p := f.phones[from]
+	p.Lock()
+	defer p.Unlock()
+	f.run("%s/driftwood send --dir %s %s %s --attach %[4]s --wait %s", p.programs, from, to, name, wait)
+	f.expect(from, to, digest(name))
 }
 
 func (a attached) check(f *fleet) {
@@ -65,6 +70,15 @@ func TestReleaseRollsOnFromTheSecondUnderLoad(t *testing.T) {
 	once := "driftwood send --dir amina --id once --json --wait delivered chen 'said once'"
 	first := objects[outgoing](f.site, "%s", once)
 	f.sent["chen"] = map[string][]string{"amina": {digest("said once")}}
+	alert := func(text string, status int) {
+		if r := f.try(fmt.Sprintf("driftwood send --dir amina --id alert --to-file names.txt --wait queued %q", text)); r.status != status {
+			t.Errorf("the alert %q gave %+v", text, r)
+		}
+	}
+	f.write("names.txt", "chen\n")
+	alert("to all", 0)
+	f.write("names.txt", "chen\nbilal\n") // bilal must not get another text under that id
+	f.sent["chen"]["amina"] = append(f.sent["chen"]["amina"], digest("to all"))
 	stopLoad := f.load(ring...)
 
 	// Each relay and each device goes by itself, so every mix of the two releases carries mail.
@@ -83,14 +97,16 @@ func TestReleaseRollsOnFromTheSecondUnderLoad(t *testing.T) {
 		t.Errorf("a repeat gave %v, and the first send %v", again, first)
 	}
 
-	for _, burn := range []string{"c01-a c01-d", "c01-b c01-e", "c01-c c01-f"} {
-		burned, spare, _ := strings.Cut(burn, " ")
-		f.destroy(burned)
-		f.burn(burned, spare)
-	}
+	f.destroy("c01-a")
+	f.burn("c01-a", "c01-d")
+	f.destroy("c01-b")
+	f.burn("c01-b", "c01-e")
 	files.send(f, "laggard", "amina", 100<<10, "delivered") // it has followed rosters that this release signed
 	f.upgrade(today, resting...)
 	f.upgrade(today, "laggard")
+	alert("another text", 1)
+	f.destroy("c01-c")
+	f.burn("c01-c", "c01-f")
 	stopLoad()
 
 	living := slices.Concat(ring, resting)

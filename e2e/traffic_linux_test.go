@@ -98,6 +98,10 @@ func (f *fleet) send(from, to string, size int, flags string) {
 	if r.status != 0 {
 		f.Errorf("%s could not send to %s: %+v", from, to, r)
 	}
+	f.expect(from, to, sum)
+}
+
+func (f *fleet) expect(from, to, sum string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.sent[to] == nil {

@@ -154,3 +154,26 @@ func TestARosterFromTheFutureMakesNoDeviceForgetItsKeys(t *testing.T) {
 		t.Errorf("%d repeats were sent again", got-2*texts)
 	}
 }
+
+func TestARosterFromTheFutureKeepsNoMessageOverAReboot(t *testing.T) {
+	for name, c := range map[string]struct {
+		restarted bool // so that it has never seen its clock agree with a roster
+		off       time.Duration
+	}{"a device that saw the roster come": {false, 4 * time.Hour}, "one that started under it": {true, 7 * time.Hour}} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := timed(t, 3*time.Hour)
+			renewAhead(n, 3*time.Hour)
+			if c.restarted {
+				to.Kill()
+				to.Start()
+			}
+			deliverTimed(n, from, to)
+			to.CutPower()
+			n.Skip(c.off)
+			to.Start()
+			if left := len(to.Endpoint.Inbox(0, 9)); left != 0 {
+				t.Error("the message is there at the next start")
+			}
+		})
+	}
+}

@@ -30,8 +30,8 @@ func (e *Endpoint) Conversation(id string) report.Conversation {
 }
 
 // PostFor returns the id for SendListed, or ErrKeyReused.
-func (e *Endpoint) PostFor(body []byte, terms Terms) (proof.MessageID, error) {
-	return e.outbox.PostFor(body, terms)
+func (e *Endpoint) PostFor(names []string, body []byte, terms Terms) (proof.MessageID, error) {
+	return e.outbox.PostFor(names, body, terms)
 }
 
 // SendListed is SendWith for some of the recipients of a list, who share the sender's copy of the body.

@@ -201,3 +201,21 @@ func TestAManagerIsNoStrangerBecauseTheMailToHerHasGone(t *testing.T) {
 		t.Errorf("the team is %v", state)
 	}
 }
+
+func TestASecondRestoreOverrulesNothingByItself(t *testing.T) {
+	w := startCrew(t)
+	w.ByCommand = true
+	first := sim.BackUpAndRestart(w.manager)
+	away := w.Confine(w.manager)
+	w.manager.Restore(first)
+	w.Must(w.setNamed("north", w.a, w.b, w.c))
+	away.Heal()
+	w.Run(spread)
+	second := sim.BackUpAndRestart(w.manager)
+	w.set(w.manager, w.a, w.b)
+	w.manager.Restore(second)
+	w.Run(spread)
+	if w.lists(w.manager, w.c) || w.lists(w.a, w.c) {
+		t.Errorf("the manager has %v, and a member %v", w.team(w.manager).Members, w.team(w.a).Members)
+	}
+}

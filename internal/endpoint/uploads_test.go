@@ -91,7 +91,7 @@ func TestALongTextToManyGoesUpOnce(t *testing.T) {
 	body := make([]byte, size)
 	body[size-1] = 1
 	n.On(from, func() {
-		post, err := from.Endpoint.PostFor(body, endpoint.Terms{})
+		post, err := from.Endpoint.PostFor(names, body, endpoint.Terms{})
 		n.Must(err)
 		answer := func(_ string, _ endpoint.Outgoing, err error) { n.Must(err) }
 		from.Endpoint.SendListed(post, names, body, endpoint.Terms{}, answer, func() {})

@@ -15,55 +15,54 @@ type clock struct {
 	uptime time.Duration
 	boot   string
 
-	// wall is the wall clock as last seen, and standing how that compared with the roster's time.
-	wall     time.Time
-	standing standing
+	// wall is the wall clock as last seen, and lag how far that was behind the roster's time, if it can't be trusted.
+	wall time.Time
+	lag  time.Duration
 	// owed is set from a reboot until the time that the machine was off is counted, or given up.
 	owed bool
 }
 
-type standing uint8
-
-const (
-	plausible standing = iota
-	behind
-	ahead
-)
-
 // tolerance is how far a wall clock may be from another time before that means anything.
 const tolerance = 5 * time.Minute
 
-func standingOf(wall, rosterTime time.Time) standing {
-	switch gap := wall.Sub(rosterTime); {
-	case gap < -tolerance:
-		return behind
-	case gap > tolerance:
-		return ahead
-	}
-	return plausible
-}
+// longestOff is the most that a wall clock which is not trusted may count for one reboot.
+const longestOff = 31 * 24 * time.Hour
 
-func (c *clock) advance(r host.Reading, s standing) {
+func (c *clock) advance(r host.Reading, rosterTime time.Time) {
 	if r.Boot == c.boot && r.Uptime >= c.uptime {
 		c.now, c.wall = c.now.Add(r.Uptime-c.uptime), c.wall.Add(r.Uptime-c.uptime)
 	} else {
 		c.owed = true
 	}
 	c.uptime, c.boot = r.Uptime, r.Boot
-	if c.owed && s != plausible && c.standing == plausible {
+	lag := c.lagOf(r.Wall, rosterTime)
+	switch {
+	case !c.owed:
+	case lag != 0 && c.lag == 0:
 		return // the reboot reset the wall clock, which may yet be put right
-	}
-	// Two readings that differ in their standing differ by more than the time between them.
-	if c.owed && s == c.standing {
+	case lag == 0:
+		// If the wall clock was off, it may have been put right meanwhile, by as much.
+		c.now = c.now.Add(max(r.Wall.Sub(c.wall.Add(c.lag)), 0))
+	case r.Wall.Sub(c.wall) < longestOff:
 		c.now = c.now.Add(max(r.Wall.Sub(c.wall), 0))
 	}
-	c.note(r, s)
+	c.note(r, rosterTime)
+}
+
+// lagOf trusts a wall clock that agrees with the roster's time, or that was trusted and has not gone back since:
+// then it is the roster's date that is wrong.
+func (c *clock) lagOf(wall, rosterTime time.Time) time.Duration {
+	lag := rosterTime.Sub(wall)
+	if lag.Abs() < tolerance || lag > 0 && c.lag == 0 && c.wall.Sub(wall) < tolerance && !c.wall.IsZero() {
+		return 0
+	}
+	return lag
 }
 
 // note takes the wall clock as it is, and gives up any time that is owed.
-func (c *clock) note(r host.Reading, s standing) {
+func (c *clock) note(r host.Reading, rosterTime time.Time) {
 	// Round(0) drops Go's monotonic reading, which would hide a change of the wall clock.
-	c.wall, c.standing, c.owed = r.Wall.Round(0), s, false
+	c.wall, c.lag, c.owed = r.Wall.Round(0), c.lagOf(r.Wall, rosterTime), false
 }
 
 func (c *clock) Code(coder *wire.Coder) {
@@ -74,6 +73,10 @@ func (c *clock) Code(coder *wire.Coder) {
 	}
 	coder.Count((*int64)(&c.uptime))
 	coder.String(&c.boot, 1024)
-	wire.Int(coder, &c.standing, ahead)
-	coder.Flags(&c.owed)
+	ahead, lag := c.lag < 0, int64(c.lag.Abs())
+	coder.Count(&lag)
+	coder.Flags(&c.owed, &ahead)
+	if c.lag = time.Duration(lag); ahead {
+		c.lag = -c.lag
+	}
 }

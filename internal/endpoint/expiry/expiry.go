@@ -33,17 +33,14 @@ var clockRow = []byte{rows.LifeClockTable}
 func New(env *env.Env, erase func(table byte, pos uint64)) *Schedule {
 	s := &Schedule{env: env, erase: erase}
 	if !record.Get(env.Store, clockRow, &s.clock) {
-		r, standing := s.read()
+		r, rosterTime := s.read()
 		s.clock = clock{now: env.Keeper.Now().Round(0), uptime: r.Uptime, boot: r.Boot}
-		s.clock.note(r, standing)
+		s.clock.note(r, rosterTime)
 	}
 	return s
 }
 
-func (s *Schedule) read() (host.Reading, standing) {
-	r := s.env.Host.Clock()
-	return r, standingOf(r.Wall, s.env.Keeper.Now())
-}
+func (s *Schedule) read() (host.Reading, time.Time) { return s.env.Host.Clock(), s.env.Keeper.Latest() }
 
 func (s *Schedule) now() time.Time {
 	s.clock.advance(s.read())

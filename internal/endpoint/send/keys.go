@@ -177,11 +177,19 @@ func (o *Outbox) mayServe(use keyUse, body []byte, terms report.Terms) bool {
 
 // PostFor returns the id for the messages of a send to a list. A key keeps its post, so that a list may
 // be sent again with more names.
-func (o *Outbox) PostFor(body []byte, terms report.Terms) (proof.MessageID, error) {
+func (o *Outbox) PostFor(names []string, body []byte, terms report.Terms) (proof.MessageID, error) {
 	if terms.Key == "" {
 		return o.newPost(), nil
 	}
 	list, repeated := o.use(listKey(terms.Key))
+	// Release 2.0.0 left a trace only for each name.
+	for i := 0; i < len(names) && !repeated; i++ {
+		if use, found := o.use(namedKey(terms.Key, names[i])); found {
+			m, held := o.survivor(use)
+			use.post = m.Post
+			list, repeated = use, held
+		}
+	}
 	single, sent := o.use(terms.Key)
 	switch {
 	case repeated && !o.mayServe(list, body, terms), sent && !o.mayServe(single, body, terms):

@@ -62,7 +62,7 @@ func (s *Set) WentBack() {
 		}
 		others := h.list.Others(s.self())
 		newest := team.Ref{ID: h.ref.ID, Stamp: anyList}
-		h.unsure = len(others) > 0
+		h.unsure, h.overrules = len(others) > 0, false
 		s.store(h)
 		for i := range min(len(others), 1+hinters) {
 			if others[i] != h.ref.Manager { // who comes first

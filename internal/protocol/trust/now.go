@@ -12,3 +12,9 @@ func (k *Keeper) Now() time.Time {
 	}
 	return later(k.held.clock.floor, now.Wall)
 }
+
+// Latest is Now, or the time by the home relays' clocks if that is later.
+func (k *Keeper) Latest() time.Time {
+	now := k.Now()
+	return later(now, k.held.clock.told)
+}
