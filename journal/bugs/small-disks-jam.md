@@ -1,0 +1,41 @@
+# A device with little room jammed for good
+
+Covers jam-backlog-jams-a-small-disk, jam-many-photos-jam-a-small-disk, jam-upgrade-jams-with-the-stated-room, jam-expiry-jams-a-full-disk,
+jam-large-delete-on-a-full-disk, jam-cancel-on-a-tight-disk-stops-the-device, jam-repair-needs-a-second-copy,
+jam-read-only-folder-with-expired-mail, jam-started-read-only-never-writes-again, jam-unreadable-attachment-fills-the-disk and K27.
+
+**Who found it.** Independent tests of the folder and the commands, on small file systems.
+
+**How it showed.** The device could not send, receive or delete, even after a restart.
+
+**Cause.** The log took the room that emptying it needed. Room was looked at and not taken. One transaction's log has every page that
+it touches, so a large deletion outgrew the reserve. And a commit that fails holds up every later one.
+
+**Fix.**
+- A commit first takes its new pages in the main file, and never grows into the last 256 KiB.
+- `Store.Take` grows the reserve for what it promises, so another program can't take that.
+- A commit whose log does not fit is stored as one compressed intent, and applied in steps, deletions first. It stays atomic.
+- A damaged large value costs its row in place. A store that can't be repaired on its disk is read from memory.
+- The upgrade builds the index before it gives up the old files. A store that opened read-only writes once it can, and closes without failing.
+- A file that can't be read fails its send. Expiry at a start is one pass, and was quadratic.
+
+| Write | Why it fits |
+| --- | --- |
+| A received letter, with its index rows, traces and a team's list | takes room, and leaves 64 KiB for sending |
+| A fetched page; a file to send; a send, a post, an automatic message; a draft | takes room |
+| A cancel that moves later messages; the card of a new name | takes room |
+| Deleting, declining, expiring; acks and receipts; sealing again; building the index again | hardly grows the store, so it goes in steps |
+| Stamps, history, segments' headers, read marks, timers, known names' records | a few rows, from the 512 KiB that is never promised |
+| The roster and the key | overwritten in place, with a reserve of their own |
+
+**Cost.** The reserve is 1 MiB, and was half that. New pages are written as zeros first. On a full disk each commit gives up the reserve and writes it again.
+
+**Dropped.** Splitting each large operation into steps in the core: acks, cancels and salvages would each need a state to resume from.
+
+**Open.** A damaged page of `mail.db` still needs room for a second copy before anything can be deleted (`TestKnownADamagedStoreOnAFullDiskCanBeDeletedFrom`).
+Moving the sound pages from the file's end was designed and not built: long rows span pages anywhere in it.
+
+**Left.** A program that takes each free byte at once can take the reserve as it is given up. A folder that 2.0.0 has jammed needs its log's size freed once.
+
+**Tests.** `smalldisk_test.go` in `device` (seeded; 260 seeds passed), `faults_test.go` beside it, `sqlitekv/room_test.go`,
+`TestAConversionLeavesADeviceThatWorksOrIsRefused`, `localapi/unreadable_test.go` and `expiry/start_test.go`.
