@@ -13,9 +13,14 @@ func TestAPersonIsAskedBeforeARiskyStep(t *testing.T) {
 	successor := n.run("driftwood-root keygen --out s4.key" + unlocked)
 	n.renew("--valid-for 1h")
 
+	screen, err := n.typeIn(t.Context(), "driftwood-root init --yes --dir other --network other --successor "+successor+unlocked, "y")()
+	if err == nil || !strings.Contains(screen, "--no-recovery") {
+		t.Errorf("a network without a recovery address was started unasked: %v\n%s", err, screen)
+	}
+
 	for _, step := range []struct{ command, shown, done string }{
 		{"driftwood join --dir bilal passes/bilal.pass", n.fingerprint, "driftwood status --dir bilal" + unlocked + " | grep 'by a passphrase'"},
-		{"driftwood-root init --dir other --network other --successor " + successor + unlocked, "--recovery", "test -e other/root.key"},
+		{"driftwood-root init --dir other --network other --no-recovery --successor " + successor + unlocked, "--recovery", "test -e other/root.key"},
 		{"driftwood-ops publish v2.roster", "expires in", `driftwood-ops status --roster v1.roster --json | grep '"version":2'`},
 	} {
 		for _, answer := range []string{"n", "y"} {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/operator/signer"
 	"tideline.example/driftwood/internal/platform/keyfile"
 	"tideline.example/driftwood/roster"
@@ -31,8 +32,11 @@ func TestSuccessionWinsBackDevicesFromAThief(t *testing.T) {
 	thieves := n.steal("root1")
 	n.run("driftwood roster import --dir amina %s", n.roster())
 	n.run("driftwood roster import --dir bilal %s", n.roster())
-	for _, name := range honest {
-		n.run("driftwood-ops publish %s --via %s --dir thief --override", n.roster(), n.address(name))
+	stolen, err := roster.Parse([]byte(n.read(n.roster())))
+	n.must(err)
+	for _, name := range honest { // the command would refuse the date, and a thief need not use it
+		_, err := ops.Client{Patience: time.Minute}.Publish(t.Context(), stolen, n.address(name))
+		n.must(err)
 	}
 	n.awaitConnections("amina", thieves...)
 	n.awaitConnections("bilal", thieves...)

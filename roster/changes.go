@@ -53,9 +53,16 @@ func (r *Roster) facts() (facts []string) {
 }
 
 // Undoes lists, for people, the signs that the roster was not signed after the live one, but
-// after an older one: each relay or enroller that would come back, or go with no word of it.
+// after an older one. The lineage tells that of any change. Keys tell it too, and say what is at stake.
 func (r *Roster) Undoes(live *Roster) []string {
-	return slices.Concat(r.BringsBack(live), r.forgets(live))
+	found := slices.Concat(r.BringsBack(live), r.forgets(live))
+	if r.ClockEpoch < live.ClockEpoch && r.Version/Window == live.Version/Window {
+		found = append(found, fmt.Sprintf("the clock epoch would go back from %d to %d, so a wrong date would count again", live.ClockEpoch, r.ClockEpoch))
+	}
+	if follows, known := r.Follows(live); known && !follows && found == nil {
+		found = append([]string{fmt.Sprintf("its signer never saw version %d", live.LastChange().Version)}, r.Changes(live)...)
+	}
+	return found
 }
 
 // BringsBack lists, for people, the keys that regain what an earlier roster says that they lost.

@@ -50,6 +50,9 @@ func (r *Roster) NoteFormer(last *Roster) {
 	for _, relay := range r.AllRelays() {
 		listed[relay.Key] = true
 	}
+	for _, gone := range r.Removed { // a wrong date may have dropped it too soon
+		r.FormerRelays = slices.DeleteFunc(r.FormerRelays, func(start KeyStart) bool { return start == gone.Key.Start() })
+	}
 	for _, relay := range last.AllRelays() {
 		if !listed[relay.Key] {
 			r.FormerRelays = append(r.FormerRelays, relay.Key.Start())

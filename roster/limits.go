@@ -1,5 +1,7 @@
 package roster
 
+import "time"
+
 // Caps on untrusted input. A bundle with every list full still fits in MaxSize, so no burn can
 // be refused for its size.
 const (
@@ -14,6 +16,7 @@ const (
 	MaxRetiredEnrollers = 64
 	MaxFormerEnrollers  = 64
 	MaxFormerRelays     = 128
+	MaxLineage          = 16
 	MaxAddresses        = 8   // of one relay
 	MaxAddressBytes     = 256 // in all the addresses of one relay, and in one URL
 
@@ -25,3 +28,6 @@ const (
 // Window is the size of each root's share of the versions. The root of record g may sign from
 // g*Window+1 to (g+1)*Window-1.
 const Window = 1_000_000_000
+
+// ClockSlack is how far an offline signer's clock may be off before it counts as wrong.
+const ClockSlack = time.Hour

@@ -19,6 +19,7 @@ import (
 	"tideline.example/driftwood/internal/app/seam"
 	"tideline.example/driftwood/internal/lab/diskless"
 	"tideline.example/driftwood/internal/operator/desk"
+	"tideline.example/driftwood/internal/operator/inventory"
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/operator/ops/opstest"
 	"tideline.example/driftwood/internal/platform/keyfile"
@@ -78,8 +79,12 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 			r.Issued = r.Issued.Add(-5 * 24 * time.Hour)
 			r.Expires = r.Issued.Add(7 * 24 * time.Hour)
 		},
-		"dead-mirror": func(r *roster.Roster) { r.Mirrors = []string{"http://" + n.Relays["c01-a"].Addresses[0] + "/roster"} },
-		"add-desk2":   func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(second)) },
+		"dated-ahead": func(r *roster.Roster) {
+			r.Issued, r.Expires = r.Issued.AddDate(0, 0, 10).Add(-time.Minute), r.Issued.AddDate(0, 0, 17)
+		},
+		"dated-behind": func(r *roster.Roster) { r.Issued, r.Expires = r.Issued.AddDate(0, 0, -2), r.Issued.AddDate(0, 0, 5) },
+		"dead-mirror":  func(r *roster.Roster) { r.Mirrors = []string{"http://" + n.Relays["c01-a"].Addresses[0] + "/roster"} },
+		"add-desk2":    func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(second)) },
 		"swap-desks": func(r *roster.Roster) {
 			r.RetiredEnrollers, r.Enrollers = r.Enrollers, []roster.Key{roster.KeyOf(second)}
 		},
@@ -108,6 +113,17 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 			same := n.Bundle.Roster.Clone()
 			same.Version = version
 			write(ts, args[0], rostertest.New(rand.Reader, same.Network).Sign(same).Bytes())
+		},
+		// fingerprint VARIABLE
+		"fingerprint": func(ts *testscript.TestScript, _ bool, args []string) { ts.Setenv(args[0], n.Bundle.Fingerprint()) },
+		// rebuilt SERVER INVENTORY notes a key for the server, and lists it where another answers.
+		"rebuilt": func(ts *testscript.TestScript, _ bool, args []string) {
+			folder := inventory.Folder(filepath.Join(ts.Getenv("XDG_CONFIG_HOME"), "driftwood-ops", "servers"))
+			entry, err := folder.Entry(args[0])
+			ts.Check(err)
+			entry.Key = new(roster.KeyOf(second))
+			ts.Check(folder.Save(args[0], entry))
+			write(ts, args[1], []byte("name,cell,address\n"+args[0]+",spare,"+n.Relays["c01-a"].Addresses[0]+"\n"))
 		},
 		// burn FILE RELAY...
 		"burn": func(ts *testscript.TestScript, _ bool, args []string) {

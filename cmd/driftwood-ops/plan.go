@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/operator/inventory"
+	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/operator/planfile"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/text"
@@ -49,6 +50,7 @@ func (c *planCommand) Run(ctx context.Context) error {
 	if err := c.fetchKeys(ctx, servers); err != nil {
 		return err
 	}
+	servers = slices.DeleteFunc(servers, func(s inventory.Server) bool { return s.Key == roster.Key{} })
 	plan := planfile.Of(live)
 	plan.Enrollers, plan.Mirrors = addNew(plan.Enrollers, c.Enroller), addNew(plan.Mirrors, c.Mirror)
 	for _, cell := range inventory.Cells(servers) {
@@ -124,7 +126,8 @@ func (c *planCommand) fetchKeys(ctx context.Context, servers []inventory.Server)
 	return nil
 }
 
-// fetchKey tries until the server has booted, and keeps its key in the operator's folder.
+// fetchKey tries until the server has booted, and keeps its key in the operator's folder. A key that
+// was fetched before must still answer. An earlier plan's spare that does not is left without one.
 func (c *planCommand) fetchKey(ctx context.Context, s *inventory.Server) error {
 	entry, err := c.folder().Entry(s.Name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -132,13 +135,18 @@ func (c *planCommand) fetchKey(ctx context.Context, s *inventory.Server) error {
 	} else if err != nil {
 		return err
 	}
-	for tries := 0; entry.Key == nil; tries++ {
-		key, err := c.client().FetchKey(context.WithoutCancel(ctx), s.Addresses, entry.Ticket)
-		if err == nil {
-			entry.Key = &key
-			break
-		}
-		if tries == 2 {
+	for tries := 0; ; tries++ {
+		key, err := c.client().FetchKey(context.WithoutCancel(ctx), s.Addresses, entry.Ticket, entry.Key)
+		switch {
+		case err == nil:
+			s.Key, entry.Key = key, &key
+			return c.folder().Save(s.Name, entry)
+		case errors.Is(err, ops.ErrOtherKey):
+			return fmt.Errorf("%w. If you built it again, remove the line 'key' from %s. If not, take its row out of the inventory", err, c.folder().Path(s.Name))
+		case tries == 2 && entry.Key != nil && s.Cell == "":
+			cli.Remarkf("Warning: the spare %s is left out (%s). If it is gone, run driftwood-root spare --forget %[1]s.", s.Name, text.Safe(err.Error()))
+			return nil
+		case tries == 2:
 			cli.Remarkf("Waiting for %s: %s.", s.Name, text.Safe(err.Error()))
 		}
 		select {
@@ -147,8 +155,6 @@ func (c *planCommand) fetchKey(ctx context.Context, s *inventory.Server) error {
 			return err
 		}
 	}
-	s.Key = *entry.Key
-	return c.folder().Save(s.Name, entry)
 }
 
 func addNew[T comparable](list, more []T) []T {

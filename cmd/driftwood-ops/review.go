@@ -40,6 +40,17 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 	if missed := review.Missed(c.Override); missed != nil {
 		return c.explainStale(next, missed, own, live)
 	}
+	if err := review.Misdated(c.Override); err != nil {
+		return fmt.Errorf("nothing was published, because %w.\nIf this machine's clock is right, set the signer's, "+
+			"destroy this file, run 'driftwood-root catch-up --discard' on the live roster, and sign again", err)
+	}
+	if review.Unchecked != nil {
+		if !c.Unchecked {
+			return fmt.Errorf("nothing was published, because %w.\nCheck this machine's network and clock, and try again. "+
+				"If you know that the signer's clock is right and that it has every published roster, pass --unchecked", review.Unchecked)
+		}
+		cli.Remarkf("Warning: %v.", review.Unchecked)
+	}
 	if before := review.Before(c.Override); before != nil {
 		if err := desk.CheckEnrollers(ctx, *client, before, next.Roster); c.Override && errors.Is(err, desk.ErrUnanswered) {
 			cli.Remarkf("Warning: a retired enroller is dropped without every relay's word. Run driftwood-ops republish when they all answer.")
@@ -66,7 +77,7 @@ func (c *publishCommand) explainStale(next, missed, own, live *roster.Bundle) er
 	case live == nil:
 		return fmt.Errorf("relays already hold roster %d, and it was NOT signed after your own version %d:%s\n%s Publish that with --override",
 			version, missed.Roster.Version, undone, advice)
-	case missed == own && len(next.Roster.BringsBack(own.Roster)) > 0:
+	case missed == own:
 		return fmt.Errorf("nothing was published, because roster %d was not signed after your own version %d:%s\n%s", version, missed.Roster.Version, undone, advice)
 	}
 	return fmt.Errorf("nothing was published, because roster %d was not signed after the live one, version %d:%s\n%s\nIf version %[2]d is a thief's, pass --override",

@@ -60,8 +60,12 @@ func (c *serversCommand) Run() error {
 	if err := durable.MkdirAll(c.Out); err != nil {
 		return err
 	}
+	own, err := c.seen().LastOf(network)
+	if err != nil {
+		return err
+	}
 	for _, s := range servers {
-		entry, err := c.folder().Issue(s.Name, network, peersOf(s, servers))
+		entry, err := c.folder().Issue(s.Name, network, peersOf(s, servers, own))
 		if err != nil {
 			return err
 		}
@@ -82,15 +86,22 @@ func (c *serversCommand) Run() error {
 }
 
 // peersOf picks relays that a spare can ask for a roster. A seated one is handed it by publish.
-func peersOf(s inventory.Server, servers []inventory.Server) (addresses []string) {
+// Once there is a roster the inventory is not asked, since its servers may have been seized.
+func peersOf(s inventory.Server, servers []inventory.Server, own *roster.Bundle) (addresses []string) {
 	const most = 6
 	if s.Cell != "" {
 		return nil
 	}
 	cells := inventory.Cells(servers)
 	for seat := range 3 {
-		for _, cell := range cells {
-			addresses = append(addresses, cell[seat].Addresses[0])
+		if own == nil {
+			for _, cell := range cells {
+				addresses = append(addresses, cell[seat].Addresses[0])
+			}
+			continue
+		}
+		for _, cell := range own.Roster.Cells {
+			addresses = append(addresses, cell.Relays[seat].Addresses[0])
 		}
 	}
 	return slices.Clip(addresses[:min(len(addresses), most)])

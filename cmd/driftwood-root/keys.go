@@ -92,6 +92,7 @@ type initCommand struct {
 	folder
 	Network string `required:"" placeholder:"NAME" help:"The network's name."`
 	charterFlags
+	NoRecovery bool `help:"Start without a --recovery URL, although a thief of the root could then keep devices for good."`
 	consent
 	keyfile.Flags
 }
@@ -109,6 +110,9 @@ func (c *initCommand) Run() error {
 	warnings, err := charter.Check(c.Network)
 	if err := cmp.Or(cli.WithStatus(cli.WrongCall, err), signer.CheckUnused(c.Dir)); err != nil {
 		return err
+	}
+	if len(c.Recovery) == 0 && !c.NoRecovery && cli.Attended() {
+		return cli.Usagef("without --recovery URL, a thief of the root can keep a device for good, and adding one later takes the successors' keys: give one, or pass --no-recovery")
 	}
 	warn(warnings)
 	if len(warnings) > 0 && cli.Attended() {

@@ -24,19 +24,20 @@ type Entry struct {
 	Key *roster.Key `toml:"key,omitempty"`
 }
 
-func (f Folder) path(name string) string { return filepath.Join(string(f), name+".toml") }
+// Path names a server's file.
+func (f Folder) Path(name string) string { return filepath.Join(string(f), name+".toml") }
 
 // Entry fails with fs.ErrNotExist for a server that has had no script.
 func (f Folder) Entry(name string) (e Entry, err error) {
-	data, err := os.ReadFile(f.path(name))
+	data, err := os.ReadFile(f.Path(name))
 	if err != nil {
 		return e, err
 	}
 	if err := toml.Unmarshal(data, &e); err != nil {
-		return e, fmt.Errorf("%s: %w", f.path(name), err)
+		return e, fmt.Errorf("%s: %w", f.Path(name), err)
 	}
 	if e.Secret == "" { // anyone could then prove a key for the server
-		return e, fmt.Errorf("%s lacks its secret: remove it, and give the server a new script", f.path(name))
+		return e, fmt.Errorf("%s lacks its secret: remove it, and give the server a new script", f.Path(name))
 	}
 	return e, nil
 }
@@ -50,7 +51,7 @@ func (f Folder) Save(name string, e Entry) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(f.path(name), data, 0o600)
+	return durable.WriteFile(f.Path(name), data, 0o600)
 }
 
 // Issue returns a server's entry, with the secret that it was given before if there is one.
@@ -62,7 +63,7 @@ func (f Folder) Issue(name, network string, peers []string) (Entry, error) {
 	case err != nil:
 		return e, err
 	case e.Network != network:
-		return e, fmt.Errorf("%s is a server of another network: give each network a folder of its own with --dir", f.path(name))
+		return e, fmt.Errorf("%s is a server of another network: give each network a folder of its own with --dir", f.Path(name))
 	}
 	e.Peers = peers
 	return e, f.Save(name, e)

@@ -11,7 +11,7 @@ func FuzzEntry(f *testing.F) {
 	f.Add([]byte("network = 'n'\n"))
 	folder := Folder(f.TempDir())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if err := os.WriteFile(folder.path("a"), data, 0o600); err != nil {
+		if err := os.WriteFile(folder.Path("a"), data, 0o600); err != nil {
 			t.Fatal(err)
 		}
 		if e, err := folder.Entry("a"); err == nil && e.Secret == "" {

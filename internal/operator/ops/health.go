@@ -90,6 +90,10 @@ func (s *Survey) Alarms() []string {
 	if warning := ExpiryWarning(r.Version, r.Expires, s.Taken); warning != "" {
 		warnings = append(warnings, warning)
 	}
+	if lead := s.DatedAhead(); lead > 0 {
+		warnings = append(warnings, fmt.Sprintf("roster %d is dated %s in the future, so devices will refuse to send before it says: "+
+			"set the signer's clock, sign the next with driftwood-root renew --new-clock-epoch, and publish it", r.Version, Span(lead)))
+	}
 	warnings = slices.Concat(warnings, s.LostStores(), s.Undelivering())
 	if copied := s.CopiedDevices(); copied > 0 {
 		warnings = append(warnings, fmt.Sprintf("devices that run on two machines, so that each copy misses mail: %d. driftwood-ops devices names them: give each name to one new device", copied))

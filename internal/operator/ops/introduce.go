@@ -12,8 +12,12 @@ import (
 
 var errNoTicket = errors.New("what answers there did not boot from this folder's script for it")
 
+// ErrOtherKey reports a server that has lost the key which it proved before.
+var ErrOtherKey = errors.New("it answers with another key than it did before")
+
 // FetchKey returns the key of the new server at some addresses, which proves it with its ticket.
-func (c Client) FetchKey(ctx context.Context, addresses []string, ticket firstboot.Ticket) (roster.Key, error) {
+// One that has proved a key before need only have it still.
+func (c Client) FetchKey(ctx context.Context, addresses []string, ticket firstboot.Ticket, proved *roster.Key) (roster.Key, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*c.patience())
 	defer cancel()
 	conn, err := c.connect(ctx, roster.Relay{Addresses: addresses})
@@ -22,6 +26,11 @@ func (c Client) FetchKey(ctx context.Context, addresses []string, ticket firstbo
 	}
 	defer conn.Close()
 	key := conn.Peer()
+	if proved != nil && key != *proved {
+		return roster.Key{}, ErrOtherKey
+	} else if proved != nil {
+		return key, nil
+	}
 	err = conn.Send(&wire.Desk{Payload: ticket.Challenge(key)})
 	for err == nil {
 		var frame wire.Frame

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"tideline.example/driftwood/roster"
 )
@@ -18,8 +19,12 @@ type Review struct {
 	Live     *roster.Bundle
 	Undone   []string // what would come back or vanish, because it was not signed after Live
 	Cautions []string // what is allowed, but may cost mail
+	// Unchecked is set if the network could not bear the roster out: too few showed the live one, or
+	// the relays' clocks have not reached its date.
+	Unchecked error
 
 	next, own *roster.Bundle
+	now       time.Time
 }
 
 // Review compares a roster with the live one, and hands it to nobody. Own is the operator's last
@@ -30,26 +35,51 @@ func (c Client) Review(ctx context.Context, next, own *roster.Bundle, via ...str
 		targets = reviewTargets(next, own)
 	}
 	rosters := newTracker(next)
-	reports, shown := c.askForRosters(ctx, rosters, targets, own, len(via) == 0)
-	review, err := compare(rosters, next, own, shown)
+	reports, shown, vouched := c.askForRosters(ctx, rosters, targets, own, len(via) > 0)
 	asNext := newSurvey(next, reports, nil)
+	review, err := compare(rosters, next, own, shown, asNext.Taken)
 	switch {
 	case err != nil:
 		return nil, err
 	case asNext.OtherNetwork() != nil:
 		return nil, asNext.OtherNetwork()
-	case review.Live == nil || asNext.witnessed(func(r RelayState) bool { return r.Current }):
-		return &Review{next: next, own: own}, nil
+	case asNext.witnessed(func(r RelayState) bool { return r.Current }):
+		return &Review{next: next, own: own, now: review.now}, nil
+	case own != nil && own.Sum() == next.Sum():
+		vouched = true // it was published from here before
 	}
-	if len(via) == 0 {
+	holdsOne := func(r RelayState) bool { return r.Status.Version > 0 }
+	vouched = vouched || asNext.witnessed(holdsOne) || review.isFirst(asNext)
+	if review.Live != nil && len(via) == 0 {
 		asLive := newSurvey(review.Live, reports, nil)
 		c.Memory.Reconcile(asLive)
-		review.Cautions = slices.Concat(review.Cautions, absentNewcomers(review.Live.Roster, asNext), spentFaults(asLive, next.Roster))
-		if !asLive.witnessed(func(r RelayState) bool { return r.Up }) {
-			review.Cautions = append(review.Cautions, fmt.Sprintf("no cell has two relays that answer, so a roster after version %d may be live, and this one would undo it", review.Live.Roster.Version))
-		}
+		review.Cautions = slices.Concat(review.Cautions, absentNewcomers(review.Live.Roster, asNext), spentFaults(asLive, next.Roster), givenUp(asLive, next.Roster))
+		vouched = vouched || asLive.witnessed(holdsOne)
+	}
+	if !vouched {
+		review.Unchecked = errors.New("no mirror, and no two relays of a cell, show which roster is live, so this one might undo it")
+	} else if lead := asNext.DatedAhead(); lead > 0 {
+		review.Unchecked = fmt.Errorf("roster %d is dated %s ahead of the relays' clocks", next.Roster.Version, Span(lead))
 	}
 	return review, nil
+}
+
+// isFirst reports whether the network has had no roster yet, so that there is nothing to undo.
+func (r *Review) isFirst(asNext *Survey) bool {
+	unused := r.Live == nil && len(r.next.Roster.Removed) == 0 && asNext.witnessed(func(relay RelayState) bool { return relay.Up })
+	return r.next.Rank() == 1 || unused
+}
+
+// givenUp names the relays that are still waited for, and that the next roster lists no more.
+func givenUp(asLive *Survey, next *roster.Roster) (cautions []string) {
+	for _, gone := range droppedFrom(asLive.Bundle.Roster, next) {
+		for _, relay := range asLive.RemovedRelays() {
+			if relay.Key == gone.Key && relay.unsettled() != "" {
+				cautions = append(cautions, fmt.Sprintf("it gives up the removed relay %s, which has not handed over its mail", relay.Title))
+			}
+		}
+	}
+	return cautions
 }
 
 // reviewTargets includes the relays of the operator's own roster, since a stale one may list
@@ -68,14 +98,15 @@ func reviewTargets(next, own *roster.Bundle) []target {
 }
 
 // askForRosters returns what the relays say, and the older rosters that they and the mirrors hold.
+// Vouched means that a mirror, or a relay that the operator chose, has some roster of the network.
 // A burn must not wait for the dead: most relays are enough, with all that may be new.
-func (c Client) askForRosters(ctx context.Context, rosters *tracker, targets []target, own *roster.Bundle, mirrorsToo bool) (map[roster.Key]report, []*roster.Bundle) {
+func (c Client) askForRosters(ctx context.Context, rosters *tracker, targets []target, own *roster.Bundle, chosen bool) (reports map[roster.Key]report, shown []*roster.Bundle, vouched bool) {
 	next := rosters.newest()
 	var mirrors []MirrorState
 	var fetching sync.WaitGroup
 	fetchCtx, stopFetching := context.WithCancel(ctx)
 	defer stopFetching()
-	if mirrorsToo {
+	if !chosen {
 		fetching.Go(func() { mirrors = c.Mirrors(fetchCtx, next) })
 	}
 	answers, shown := make([]report, len(targets)), make([]*roster.Bundle, len(targets))
@@ -89,13 +120,14 @@ func (c Client) askForRosters(ctx context.Context, rosters *tracker, targets []t
 			return err
 		})
 	})
-	reports := make(map[roster.Key]report)
+	reports = make(map[roster.Key]report)
 	var answered []target
 	for i, t := range targets {
 		answers[i].err = errs[i]
 		reports[t.Key] = answers[i]
 		if errs[i] == nil {
 			answered = append(answered, t)
+			vouched = vouched || chosen && answers[i].status.Version > 0
 		}
 	}
 	if enough(answered) {
@@ -103,9 +135,9 @@ func (c Client) askForRosters(ctx context.Context, rosters *tracker, targets []t
 	}
 	fetching.Wait()
 	for _, mirror := range mirrors {
-		shown = append(shown, mirror.Serves)
+		shown, vouched = append(shown, mirror.Serves), vouched || mirror.Serves != nil
 	}
-	return reports, shown
+	return reports, shown, vouched
 }
 
 // newcomers counts the seated targets that had no seat in the operator's own roster.

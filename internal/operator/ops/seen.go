@@ -18,13 +18,18 @@ import (
 type Seen string
 
 // Path names the file for the network of a roster.
-func (dir Seen) Path(b *roster.Bundle) string {
-	return filepath.Join(string(dir), b.Fingerprint()+".roster")
+func (dir Seen) Path(b *roster.Bundle) string { return dir.path(b.Fingerprint()) }
+
+func (dir Seen) path(fingerprint string) string {
+	return filepath.Join(string(dir), fingerprint+".roster")
 }
 
 // Last returns the roster of b's network, or nil if there is none.
-func (dir Seen) Last(b *roster.Bundle) (*roster.Bundle, error) {
-	data, err := os.ReadFile(dir.Path(b))
+func (dir Seen) Last(b *roster.Bundle) (*roster.Bundle, error) { return dir.LastOf(b.Fingerprint()) }
+
+// LastOf is Last for a network's fingerprint.
+func (dir Seen) LastOf(fingerprint string) (*roster.Bundle, error) {
+	data, err := os.ReadFile(dir.path(fingerprint))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -32,11 +37,11 @@ func (dir Seen) Last(b *roster.Bundle) (*roster.Bundle, error) {
 	if err == nil {
 		last, err = roster.Parse(data)
 	}
-	if err == nil && last.Fingerprint() != b.Fingerprint() {
+	if err == nil && last.Fingerprint() != fingerprint {
 		err = roster.ErrOtherNetwork
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w: put the newest of your own rosters in its place", dir.Path(b), err)
+		return nil, fmt.Errorf("%s: %w: put the newest of your own rosters in its place", dir.path(fingerprint), err)
 	}
 	return last, nil
 }
@@ -82,6 +87,9 @@ func Unseen(own, live *roster.Bundle) []string {
 		if _, _, seated := old.Find(gone.Key); !seated && !old.Unseated(gone.Key) {
 			changes = append(changes, fmt.Sprintf("relay %s had a seat in cell %s until version %d", gone.Name, gone.Cell, gone.Version))
 		}
+	}
+	if change := r.LastChange(); changes == nil && len(r.Lineage) > 1 && change.Version > old.Version {
+		changes = append(changes, fmt.Sprintf("something was changed, and version %d put it back", change.Version))
 	}
 	return changes
 }

@@ -3,18 +3,20 @@ package ops
 import (
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"tideline.example/driftwood/roster"
 )
 
 // Compare is a Review of the rosters that relays and mirrors have shown, with no cautions about
 // relays. It does no I/O.
-func Compare(next, own *roster.Bundle, shown []*roster.Bundle) (*Review, error) {
-	return compare(newTracker(next), next, own, shown)
+func Compare(next, own *roster.Bundle, shown []*roster.Bundle, now time.Time) (*Review, error) {
+	return compare(newTracker(next), next, own, shown, now)
 }
 
-func compare(rosters *tracker, next, own *roster.Bundle, shown []*roster.Bundle) (*Review, error) {
-	review := &Review{next: next, own: own}
+func compare(rosters *tracker, next, own *roster.Bundle, shown []*roster.Bundle, now time.Time) (*Review, error) {
+	review := &Review{next: next, own: own, now: now}
 	for _, b := range append(slices.Clip(shown), own) {
 		if b == nil {
 			continue
@@ -38,21 +40,42 @@ func compare(rosters *tracker, next, own *roster.Bundle, shown []*roster.Bundle)
 	if next.Roster.Expires.Before(live.Expires) {
 		review.Cautions = append(review.Cautions, fmt.Sprintf("it expires %s sooner than the live roster", Span(live.Expires.Sub(next.Roster.Expires))))
 	}
+	if _, known := next.Roster.Follows(live); !known {
+		if changes := addressChanges(live, next.Roster); len(changes) > 0 {
+			review.Cautions = append(review.Cautions, "it does not say whether its signer saw the live roster, so check that these are not old addresses: "+strings.Join(changes, ", "))
+		}
+	}
 	return review, nil
 }
 
+// addressChanges lists the mirrors that a roster adds, and the relays that it moves. Only a lineage
+// can tell those from what a restored signer brings back.
+func addressChanges(live, next *roster.Roster) []string {
+	changes := slices.DeleteFunc(slices.Clone(next.Mirrors), func(mirror string) bool { return slices.Contains(live.Mirrors, mirror) })
+	for _, t := range seated(next) {
+		if cell, seat, stays := live.Find(t.Key); stays && !slices.Equal(live.Cells[cell].Relays[seat].Addresses, t.Addresses) {
+			changes = append(changes, t.Name+" at "+strings.Join(t.Addresses, " "))
+		}
+	}
+	return changes
+}
+
+// Misdated is an error if the roster's signer had a wrong clock.
+func (r *Review) Misdated(override bool) error { return misdated(r.next, r.Before(override), r.now) }
+
 // Missed returns the roster that the reviewed one would undo, because its signer never saw it, or nil.
-// Override is the operator's word that the live roster is a thief's. Even so, nothing comes back
-// that she removed herself.
+// Override is the operator's word that the live roster is a thief's. Even so, none of her own
+// changes is undone.
 func (r *Review) Missed(override bool) *roster.Bundle {
+	missesOwn := r.own != nil && r.own.Rank() < r.next.Rank() && len(r.next.Roster.Undoes(r.own.Roster)) > 0
 	switch {
-	case r.own != nil && r.Live != nil && len(r.next.Roster.BringsBack(r.own.Roster)) > 0:
+	case missesOwn && r.Live != nil:
 		return r.own
 	case override:
 		return nil
 	case len(r.Undone) > 0:
 		return r.Live
-	case r.Live == nil && r.own != nil && r.own.Rank() < r.next.Rank() && len(r.next.Roster.Undoes(r.own.Roster)) > 0:
+	case missesOwn:
 		return r.own // relays hold it already, as when a replacement was started with it
 	}
 	return nil

@@ -4,6 +4,8 @@ package planfile
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -100,6 +102,13 @@ func trim(values []string) {
 }
 
 func decodeTOML(data []byte, into any) error {
+	// The decoder ignores case, and lets a second spelling of a setting replace the first.
+	var tables map[string]any
+	if toml.Unmarshal([]byte(text.Plain(data)), &tables) == nil {
+		if err := checkOneSpelling(tables); err != nil {
+			return err
+		}
+	}
 	err := toml.NewDecoder(strings.NewReader(text.Plain(data))).DisallowUnknownFields().Decode(into)
 	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := strict.Errors[0].Position()
@@ -114,6 +123,29 @@ func decodeTOML(data []byte, into any) error {
 		return fmt.Errorf("line %d: %s", line, cause)
 	}
 	return err
+}
+
+func checkOneSpelling(value any) error {
+	switch v := value.(type) {
+	case []any:
+		for _, item := range v {
+			if err := checkOneSpelling(item); err != nil {
+				return err
+			}
+		}
+	case map[string]any:
+		spelled := make(map[string]string)
+		for _, key := range slices.Sorted(maps.Keys(v)) {
+			if other, twice := spelled[strings.ToLower(key)]; twice {
+				return fmt.Errorf("%.64q is also spelled %.64q: write each setting and heading in lower case", key, other)
+			}
+			spelled[strings.ToLower(key)] = key
+			if err := checkOneSpelling(v[key]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // String returns the plan as a file, with one relay on a line.

@@ -70,7 +70,12 @@ func cautions(old, next *roster.Roster) (warnings []string) {
 			warn("Cell %s loses %d of its 3 relays. Mail that only they hold is lost unless they keep running until 'driftwood-ops status' calls them safe to destroy.", cell.Name, left)
 		}
 	}
-	if next.Expires.Before(old.Expires) && !old.Issued.After(next.Issued.Add(clockSlack)) {
+	for _, gone := range old.Removed {
+		if gone.Awaited && !slices.ContainsFunc(next.Removed, func(kept roster.Removed) bool { return kept.Key == gone.Key }) {
+			warn("Relay %s, removed on %s, is listed no more. If it has not handed over its mail, it never can.", gone.Name, date(gone.At))
+		}
+	}
+	if next.Expires.Before(old.Expires) && !old.Issued.After(next.Issued.Add(roster.ClockSlack)) {
 		warn("This roster expires sooner than version %d, which runs until %s.", old.Version, date(old.Expires))
 	}
 	users := make(map[string]string)

@@ -13,9 +13,6 @@ import (
 // DefaultValidFor is a roster's life unless Terms say otherwise, or the key record allows less.
 const DefaultValidFor = 7 * 24 * time.Hour
 
-// clockSlack is how far a signer's clock may be behind the last roster's date.
-const clockSlack = time.Hour
-
 // Terms date a roster.
 type Terms struct {
 	Now      time.Time     // zero: the system's clock
@@ -36,9 +33,10 @@ type Draft struct {
 
 // A drafter makes the roster that follows the last one.
 type drafter struct {
-	head *roster.Record
-	last *roster.Bundle // nil before the first
-	log  log            // empty in a succession that has no folder yet
+	head  *roster.Record
+	last  *roster.Bundle // nil before the first
+	log   log            // empty in a succession that has no folder yet
+	notes *Signer        // has the notes of spares; nil in a succession
 
 	abandoned uint64 // the highest version that was signed here on a stale base
 }
@@ -131,8 +129,9 @@ func (d *drafter) Plan(plan Plan, t Terms) (*Draft, error) {
 	if err := d.date(draft, t); err != nil {
 		return nil, err
 	}
+	redated := d.redated(next.Issued)
 	for _, planned := range plan.Cells {
-		cell, err := seat(planned, last, next.Issued)
+		cell, err := seat(planned, redated, next.Issued)
 		if err != nil {
 			return nil, err
 		}
@@ -141,15 +140,16 @@ func (d *drafter) Plan(plan Plan, t Terms) (*Draft, error) {
 	if err := cmp.Or(d.checkFresh(plan), d.checkKeys(next), next.Check(d.head), checkEnrollersApart(last, next)); err != nil {
 		return nil, err
 	}
-	next.Removed = removed(last, next, d.head.MaxLife)
+	next.Removed = removed(redated, next, d.head.MaxLife)
 	next.NoteFormer(last)
 	d.noteLoggedKeys(next)
+	next.NoteLineage(last)
 	if err := d.checkSpares(next, plan.Spares); err != nil {
 		return nil, err
 	}
-	draft.Changes, draft.spares = next.Changes(last), plan.Spares
-	for _, spare := range plan.Spares {
-		draft.Changes = append(draft.Changes, "spare, not in the roster: "+describeRelay(spare))
+	draft.Changes = next.Changes(last)
+	if err := d.planSpares(draft, plan.Spares); err != nil {
+		return nil, err
 	}
 	draft.Warnings = append(draft.Warnings, cautions(last, next)...)
 	return draft, nil
@@ -168,17 +168,16 @@ func (d *drafter) date(draft *Draft, t Terms) error {
 	next.Expires = next.Issued.Add(life).Add(time.Second - 1).Truncate(time.Second)
 	// A burn must not cut short a roster that was signed to last through a holiday. The end of one
 	// that was dated in the future means nothing.
-	if t.ValidFor == 0 && last.Expires.After(next.Expires) && !last.Issued.After(next.Issued.Add(clockSlack)) {
+	if t.ValidFor == 0 && last.Expires.After(next.Expires) && !last.Issued.After(next.Issued.Add(roster.ClockSlack)) {
 		next.Expires = notAfter(last.Expires, next.Issued.Add(d.head.MaxLife))
 	}
-	floorRestarts := t.NewClockEpoch || last.Version/roster.Window != d.head.Generation
 	if t.NewClockEpoch {
 		next.ClockEpoch++
 	}
 	switch gap := next.Issued.Sub(last.Issued); {
 	case d.last == nil:
-	case gap < -clockSlack && !floorRestarts:
-		return fmt.Errorf("this machine says that it is %s, but version %d is dated %s.\nSet the clock or, if that roster's date was the wrong one, add --new-clock-epoch",
+	case gap < -roster.ClockSlack && !t.NewClockEpoch:
+		return fmt.Errorf("this machine says that it is %s, but version %d is dated %s.\nSet the clock. If that roster's date was the wrong one, discard it with 'driftwood-root catch-up --discard' or, if it was published, add --new-clock-epoch",
 			date(next.Issued), last.Version, date(last.Issued))
 	case gap < 0:
 		draft.Warnings = append(draft.Warnings, fmt.Sprintf("Today's date is before that of version %d, %s. Check the clock.", last.Version, date(last.Issued)))
@@ -197,7 +196,7 @@ func seat(planned PlanCell, last *roster.Roster, now time.Time) (roster.Cell, er
 		return cell, fmt.Errorf("cell %.64q must have 3 relays, and has %d", planned.Name, len(planned.Relays))
 	}
 	if old := cellNamed(last, cell.Name); old != nil {
-		cell.Added = notAfter(old.Added, now)
+		cell.Added = old.Added
 	} else if len(last.Cells) > 0 {
 		cell.Added = now
 	}
@@ -224,14 +223,6 @@ func cellNamed(r *roster.Roster, name string) *roster.Cell {
 	return nil
 }
 
-// notAfter repairs a time that was carried over from a roster with a wrong date.
-func notAfter(t, now time.Time) time.Time {
-	if t.After(now) {
-		return now
-	}
-	return t
-}
-
 // leavers returns the relays of a cell that have no seat in the next roster.
 func leavers(cell roster.Cell, next *roster.Roster) []roster.Relay {
 	gone := slices.Clone(cell.Relays[:])
@@ -251,7 +242,6 @@ func removed(last, next *roster.Roster, maxLife time.Duration) []roster.Removed 
 	// listed, since one that is off the list cannot hand in its mail.
 	doubted := next.Issued.Sub(last.Issued) > maxLife
 	for _, gone := range last.Removed {
-		gone.At = notAfter(gone.At, next.Issued)
 		if doubted || next.Issued.Sub(gone.At) <= maxLife {
 			list = append(list, gone)
 		}

@@ -32,30 +32,47 @@ func (l log) versions() ([]uint64, error) { return l.numbered(".roster") }
 // version stays spent, and nothing is built on it.
 const abandonedSuffix = ".abandoned"
 
-// abandonFor marks the rosters that this signer signed without knowing of the live one, so that the keys in
-// them can be used after all. Those are every version from the live one's on, and each lower version that
-// was signed later than the live roster and that the live roster undoes. It goes newest first, so that a
-// crash leaves a log that can be caught up again.
-func (l log) abandonFor(live *roster.Roster) error {
+// abandonFor marks the rosters that do not lead to the live one, so that the keys in them can be used
+// after all. It goes newest first, so that a crash leaves a log that can be caught up again.
+func (l log) abandonFor(live *roster.Bundle) error {
 	versions, err := l.versions()
 	if err != nil {
 		return err
 	}
 	for _, version := range slices.Backward(versions) {
-		if version < live.Version {
-			b, err := l.read(version)
-			if err != nil || b.Roster.Issued.Before(live.Issued) {
-				return nil // a file that cannot be read must not stop a catch-up
-			}
-			if len(live.Undoes(b.Roster)) == 0 {
-				continue
-			}
+		b, err := l.read(version)
+		if err == nil && b.Sum() == live.Sum() {
+			return nil
+		}
+		if version < live.Roster.Version && (err != nil || !signedInVain(b.Roster, live.Roster)) {
+			return nil // a file that cannot be read must not stop a catch-up
 		}
 		if err := durable.Rename(l.path(version), strings.TrimSuffix(l.path(version), ".roster")+abandonedSuffix); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// signedInVain reports whether a roster with a lower version is no forerunner of the live one.
+// Without a lineage the date must say so too, since 1.0.0 listed no former keys.
+func signedInVain(r, live *roster.Roster) bool {
+	if follows, known := live.Follows(r); known {
+		return !follows
+	}
+	return !r.Issued.Before(live.Issued) && len(live.Undoes(r)) > 0
+}
+
+// before returns up to n rosters below a version, oldest first. One bad file must not stop a renewal.
+func (l log) before(version uint64, n int) (rosters []*roster.Roster) {
+	versions, _ := l.versions()
+	below, _ := slices.BinarySearch(versions, version)
+	for _, earlier := range versions[max(below-n, 0):below] {
+		if b, err := l.read(earlier); err == nil {
+			rosters = append(rosters, b.Roster)
+		}
+	}
+	return rosters
 }
 
 // lastAbandoned is zero if no version was.

@@ -18,7 +18,7 @@ func CheckNotOwn(path, dir string) error {
 	folder := resolve(dir)
 	for at, depth := resolve(path), 0; depth < 2; at, depth = filepath.Dir(at), depth+1 {
 		parent := filepath.Dir(at)
-		isSigners := dir != "" && parent == folder || CheckUnused(parent) != nil
+		isSigners := dir != "" && parent == folder || has(parent, keyName)
 		if isSigners && slices.Contains(own, strings.ToLower(filepath.Base(at))) { // a stick ignores case
 			return refusal
 		}

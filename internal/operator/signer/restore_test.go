@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/roster"
 )
@@ -13,7 +14,7 @@ import (
 // change signs some change, and reports whether it was more than a renewal.
 func (o *office) change(dice *rand.Rand) bool {
 	name, r := fmt.Sprint("n", dice.Uint32()), o.last.Roster
-	switch dice.IntN(7) {
+	switch dice.IntN(10) {
 	case 0, 1:
 		o.sign(o.Burn([]string{r.Cells[0].Relays[dice.IntN(3)].Name}, []roster.Relay{newRelay(name)}, o.terms))
 	case 2:
@@ -27,6 +28,12 @@ func (o *office) change(dice *rand.Rand) bool {
 		o.sign(o.plan(func(p *Plan) {
 			p.Enrollers, p.RetiredEnrollers = []roster.Key{newRelay("e").Key}, slices.Concat(p.RetiredEnrollers, p.Enrollers)
 		}))
+	case 5:
+		o.sign(o.plan(func(p *Plan) { p.Mirrors = []string{"https://mirror.example.org/roster"}[len(p.Mirrors):] }))
+	case 6:
+		o.sign(o.plan(func(p *Plan) { p.Cells[0].Relays[0].Addresses = []string{name + ".example.org:443"} }))
+	case 7:
+		o.sign(o.Renew(Terms{Now: o.terms.Now, NewClockEpoch: true}))
 	default:
 		o.sign(o.Renew(o.terms))
 		return false
@@ -66,7 +73,7 @@ func TestARosterUndoesTheLiveOneJustIfItsSignerMissedAChange(t *testing.T) {
 		advance()
 		stale := o.restore()
 		missed, live := advance(), o.last
-		stale.terms = o.terms
+		stale.terms.Now = o.terms.Now.Add(time.Second) // or both could sign the very same roster
 		if dice.IntN(2) == 0 {
 			stale = stale.succeed()
 			stale.change(dice)

@@ -24,7 +24,7 @@ import (
 // What a signer's folder holds.
 const (
 	keyName      = "root.key"
-	recordsName  = "records"  // the chain that ends with this root; written last
+	recordsName  = "records"  // the chain that ends with this root
 	proposalName = "proposal" // only in a folder that a succession made
 	logName      = "log"
 	sparesName   = "spares"
@@ -89,25 +89,7 @@ func Init(dir, network string, c Charter, passphrase keyfile.Passphrase) (*roste
 	if err != nil {
 		return nil, err
 	}
-	if err := createRoot(dir, root, passphrase); err != nil {
-		return nil, err
-	}
-	return chain[0], writeRecords(dir, chain)
-}
-
-// CheckUnused refuses a folder that already has a root key.
-func CheckUnused(dir string) error {
-	if _, err := os.Stat(filepath.Join(dir, keyName)); err == nil {
-		return fmt.Errorf("%s already holds a root key: give a new folder with --dir", dir)
-	}
-	return nil
-}
-
-func createRoot(dir string, root ed25519.PrivateKey, passphrase keyfile.Passphrase) error {
-	if err := cmp.Or(CheckUnused(dir), durable.MkdirAll(filepath.Join(dir, logName))); err != nil {
-		return err
-	}
-	return keyfile.Create(filepath.Join(dir, keyName), keyfile.Root, root, passphrase)
+	return chain[0], createRoot(dir, root, passphrase, func() error { return writeRecords(dir, chain) })
 }
 
 func writeRecords(dir string, chain []*roster.Record) error {
@@ -121,7 +103,7 @@ func writeRecords(dir string, chain []*roster.Record) error {
 func readRecords(dir string) (chain []*roster.Record, err error) {
 	path := filepath.Join(dir, recordsName)
 	file, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || brokeOff(dir) {
 		return nil, fmt.Errorf("%s is not a signer's folder: check --dir, or make one with 'driftwood-root init' or 'succeed'", dir)
 	} else if err != nil {
 		return nil, err
@@ -152,6 +134,7 @@ func Open(dir string) (*Signer, error) {
 		return nil, err
 	}
 	s := &Signer{dir: dir, chain: chain, drafter: drafter{head: chain[len(chain)-1], log: log(filepath.Join(dir, logName))}}
+	s.notes = s
 	if s.lock, err = durable.Lock(dir); err != nil {
 		return nil, err
 	}
@@ -199,7 +182,10 @@ func (s *Signer) Sign(d *Draft) (*roster.Bundle, error) {
 	if err != nil {
 		return nil, fmt.Errorf("devices would refuse this roster, so it was not released: %w", err)
 	}
-	if err := s.writeSpares(d.spares); err != nil {
+	if err := s.dropPlannedSpares(); err != nil {
+		return nil, err
+	}
+	if err := writeSpares(s.plannedDir(signed.Roster.Version), d.spares); err != nil {
 		return nil, err
 	}
 	if err := s.log.add(signed); err != nil {
@@ -211,50 +197,3 @@ func (s *Signer) Sign(d *Draft) (*roster.Bundle, error) {
 
 // LogPath returns the file in which the log keeps a version.
 func (s *Signer) LogPath(version uint64) string { return s.log.path(version) }
-
-// CatchUp returns a function that brings a restored folder up to a published roster, and what
-// that would change. The error is roster.ErrStale if the folder is not behind. With discard, a
-// folder that is ahead goes back to that roster too, though its later versions stay spent.
-func (s *Signer) CatchUp(published *roster.Bundle, discard bool) (changes []string, apply func() error, err error) {
-	head := published.Head()
-	switch {
-	case published.Fingerprint() != s.chain[0].Fingerprint():
-		return nil, nil, roster.ErrOtherNetwork
-	case head.Generation > s.head.Generation:
-		return nil, nil, fmt.Errorf("this root was replaced by key record %d: sign with the folder that the succession made", head.Generation)
-	case head.Generation+1 == s.head.Generation && head.Sum() == s.head.Previous && !published.Superseded() && s.strayedFrom(published):
-		// The succession started from an old roster.
-	case head.Generation < s.head.Generation || published.Superseded():
-		return nil, nil, fmt.Errorf("%w: an earlier root signed it", roster.ErrStale)
-	case head.Sum() != s.head.Sum():
-		return nil, nil, fmt.Errorf("the roster is from another root of generation %d, so the key records have forked", head.Generation)
-	}
-	if s.last != nil && !discard && !s.strayedFrom(published) {
-		if _, err := s.last.Advance(published.Bytes()); err != nil {
-			return nil, nil, err
-		}
-	}
-	return published.Roster.Changes(s.lastRoster()), func() (err error) {
-		if err := s.log.abandonFor(published.Roster); err != nil {
-			return err
-		}
-		if s.abandoned, err = s.log.lastAbandoned(); err != nil {
-			return err
-		}
-		if err := s.log.add(published); err != nil {
-			return err
-		}
-		s.last = published
-		return nil
-	}, nil
-}
-
-// strayedFrom reports whether the folder signed on while it knew nothing of a published roster.
-func (s *Signer) strayedFrom(published *roster.Bundle) bool {
-	if s.last == nil {
-		return false
-	}
-	logged, err := s.log.read(published.Roster.Version)
-	known := err == nil && logged.Sum() == published.Sum()
-	return !known && len(s.last.Roster.Undoes(published.Roster)) > 0
-}

@@ -1,17 +1,10 @@
 package signer
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-
-	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/roster"
 )
@@ -19,32 +12,23 @@ import (
 // A spare is a server that runs without a seat. The signer keeps its .relay file, and no roster
 // names it, so whoever blocks the listed relays does not know its address.
 
-func (s *Signer) sparePath(name string) string {
-	return filepath.Join(s.dir, sparesName, name+".relay")
-}
-
 // Spares returns the noted servers that no roster has listed yet, in order of name.
 func (s *Signer) Spares() ([]roster.Relay, error) {
-	entries, err := os.ReadDir(filepath.Join(s.dir, sparesName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	spares, err := s.noted()
+	if err != nil {
 		return nil, err
 	}
-	var spares []roster.Relay
-	var keys []roster.Key
-	for _, entry := range entries {
-		name, isRelay := strings.CutSuffix(entry.Name(), ".relay")
-		if !isRelay || strings.HasPrefix(name, ".") {
-			continue
-		}
-		spare, err := cli.ReadAs(s.sparePath(name), MaxPlan, ParseRelay)
-		if err != nil {
-			return nil, err
-		}
-		spares, keys = append(spares, spare), append(keys, spare.Key)
+	listed, err := s.log.lastListed(keysOf(spares))
+	return slices.DeleteFunc(spares, func(spare roster.Relay) bool {
+		return listed[spare.Key] != 0 || s.lastRoster().Unseated(spare.Key) || s.forgot(spare.Key)
+	}), err
+}
+
+func keysOf(relays []roster.Relay) (keys []roster.Key) {
+	for _, relay := range relays {
+		keys = append(keys, relay.Key)
 	}
-	listed, err := s.log.lastListed(keys)
-	used := func(spare roster.Relay) bool { return listed[spare.Key] != 0 || s.lastRoster().Unseated(spare.Key) }
-	return slices.DeleteFunc(spares, used), err
+	return keys
 }
 
 // NoteSpares notes servers, all or none. One takes the place of an earlier spare of its name.
@@ -58,46 +42,66 @@ func (s *Signer) NoteSpares(spares []roster.Relay) error {
 	if err := s.checkSpares(s.lastRoster(), slices.Concat(noted, spares)); err != nil {
 		return err
 	}
-	return s.writeSpares(spares)
-}
-
-func (s *Signer) writeSpares(spares []roster.Relay) error {
+	dirs, err := s.noteDirs()
+	if err == nil {
+		err = writeSpares(dirs[0], spares)
+	}
 	for _, spare := range spares {
-		file, err := toml.Marshal(spare)
 		if err == nil {
-			err = durable.MkdirAll(filepath.Join(s.dir, sparesName))
+			err = removeNotes(dirs[1:], spare.Name)
 		}
 		if err == nil {
-			err = durable.WriteFile(s.sparePath(spare.Name), file, 0o600)
-		}
-		if err != nil {
-			return err
+			err = removeIfAny(s.forgottenPath(spare.Key))
 		}
 	}
-	return nil
+	return err
 }
 
-// ForgetSpare drops a spare that is gone or suspect.
+// ForgetSpare drops a spare that is gone or suspect. Only NoteSpares can bring its key back.
 func (s *Signer) ForgetSpare(name string) error {
 	spares, err := s.Spares()
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(spares, named(name)) {
+	at := slices.IndexFunc(spares, named(name))
+	if at < 0 {
 		return fmt.Errorf("no spare is named %.64q: 'driftwood-root spare' lists them", name)
 	}
-	if err := os.Remove(s.sparePath(name)); err != nil {
+	dirs, err := s.noteDirs()
+	if err != nil {
 		return err
 	}
-	return durable.SyncDir(filepath.Join(s.dir, sparesName))
+	if err := durable.WriteFile(s.forgottenPath(spares[at].Key), []byte(name+"\n"), 0o600); err != nil {
+		return err
+	}
+	return removeNotes(dirs, name)
+}
+
+// planSpares gives a draft the spares of its plan, and says what becomes of each.
+func (d *drafter) planSpares(draft *Draft, spares []roster.Relay) (err error) {
+	var noted []roster.Relay
+	if d.notes != nil && len(spares) > 0 {
+		if noted, err = d.notes.Spares(); err != nil {
+			return err
+		}
+	}
+	for _, spare := range spares {
+		if d.notes != nil && d.notes.forgot(spare.Key) {
+			draft.Warnings = append(draft.Warnings, fmt.Sprintf("Spare %s was forgotten as gone or suspect, so it is not noted again. Take its row out of the inventory.", spare.Name))
+			continue
+		}
+		if at := slices.IndexFunc(noted, named(spare.Name)); at >= 0 && describeRelay(noted[at]) != describeRelay(spare) {
+			draft.Warnings = append(draft.Warnings, fmt.Sprintf("The plan's spare takes the place of %s.", describeRelay(noted[at])))
+		}
+		draft.Changes = append(draft.Changes, "spare, not in the roster: "+describeRelay(spare))
+		draft.spares = append(draft.spares, spare)
+	}
+	return nil
 }
 
 // checkSpares finds today what would stop a burn at night.
 func (d *drafter) checkSpares(r *roster.Roster, spares []roster.Relay) error {
-	var keys []roster.Key
-	for _, spare := range spares {
-		keys = append(keys, spare.Key)
-	}
+	keys := keysOf(spares)
 	listed, err := d.log.lastListed(keys)
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,18 +70,20 @@ func ParseProposal(data []byte) (*Proposal, error) {
 
 // Save makes the new root's folder, which cannot sign until Complete.
 func (p *Proposal) Save(dir string, passphrase keyfile.Passphrase) error {
-	if err := createRoot(dir, p.root, passphrase); err != nil {
-		return err
-	}
-	if err := log(filepath.Join(dir, logName)).add(p.From); err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(dir, proposalName), p.Bytes(), 0o600)
+	return createRoot(dir, p.root, passphrase, func() error {
+		if err := log(filepath.Join(dir, logName)).add(p.From); err != nil {
+			return err
+		}
+		return durable.WriteFile(filepath.Join(dir, proposalName), p.Bytes(), 0o600)
+	})
 }
 
 // Resume reads the proposal that was saved in a folder. The error is fs.ErrNotExist if there
 // is none.
 func Resume(dir string) (*Proposal, error) {
+	if brokeOff(dir) {
+		return nil, fs.ErrNotExist
+	}
 	data, err := os.ReadFile(filepath.Join(dir, proposalName))
 	if err != nil {
 		return nil, err

@@ -64,16 +64,22 @@ func (s *Successor) Drill(chain []*roster.Record) error {
 }
 
 // Keys have no memory, and two records of one generation would split the network for good. So
-// a file beside the key has a line for each record that the key has signed.
-func (s *Successor) logPath() string { return s.path + ".signed" }
+// a file beside the key itself, not a link to it, has a line for each record that the key has signed.
+func (s *Successor) logPath() string { return resolve(s.path) + ".signed" }
 
 // logWith returns the key's log with a line for a proposal, or refuses a second record.
 func (s *Successor) logWith(p *Proposal) (string, error) {
-	file, err := os.ReadFile(s.logPath())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
+	var logged string
+	// Earlier releases wrote it beside a link to the key.
+	for _, path := range []string{s.logPath(), s.path + ".signed"} {
+		file, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		}
+		if lines := string(text.Decode(file)); !strings.Contains(logged, lines) {
+			logged += lines
+		}
 	}
-	logged := string(text.Decode(file))
 	slot := fmt.Sprintf("driftwood-signed 1 network %s generation %d record ", p.From.Fingerprint(), p.Record.Generation)
 	switch line := slot + p.Record.Fingerprint(); {
 	case strings.Contains(logged, line):

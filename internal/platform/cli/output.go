@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 
 	"tideline.example/driftwood/internal/platform/durable"
+	"tideline.example/driftwood/internal/platform/text"
 	"tideline.example/driftwood/roster"
 )
 
@@ -21,7 +23,24 @@ type Output struct {
 
 // RosterOutput is the Output for a roster, a proposal or an approval.
 func RosterOutput(path string) Output {
-	return Output{path, "roster", func(old []byte) bool { _, err := roster.ReadNotes(old); return err == nil }}
+	return Output{path, "roster", onlyNotes}
+}
+
+// onlyNotes counts words, because a reader of notes skips all other text.
+func onlyNotes(old []byte) bool {
+	notes, err := roster.ReadNotes(old)
+	others := len(bytes.Fields(text.Decode(old)))
+	for _, note := range notes {
+		others -= len(bytes.Fields(note.Bytes()))
+	}
+	return err == nil && others <= 0
+}
+
+// mayHoldKeys reports an archive, or a text with a sealed key in it. Either may also hold a file of
+// the kind that is written, and so pass for one.
+func mayHoldKeys(old []byte) bool {
+	plain := text.Decode(old)
+	return bytes.ContainsRune(plain, 0) || bytes.Contains(plain, []byte("AGE ENCRYPTED FILE"))
 }
 
 // Check finds what Write would refuse, before any work is spent on it.
@@ -43,7 +62,7 @@ func (o Output) Check() error {
 		return nil
 	}
 	old, err := ReadFile(o.Path, roster.MaxSize)
-	if err == nil && !o.Is(old) {
+	if err == nil && (!o.Is(old) || mayHoldKeys(old)) {
 		return fmt.Errorf("%s exists and is not a %s, so it is not overwritten: choose another name", o.Path, o.Kind)
 	}
 	return err

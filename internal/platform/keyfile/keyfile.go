@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"filippo.io/age"
@@ -59,9 +61,15 @@ func Create(path string, kind Kind, key ed25519.PrivateKey, passphrase Passphras
 }
 
 // Replace writes a key over its file, under a new passphrase. A crash leaves the old file or the new.
+// A link stays one, so that no copy of the key is left where the link is.
 func Replace(path string, kind Kind, key ed25519.PrivateKey, passphrase Passphrase) error {
 	file, err := seal(kind, key, passphrase)
 	if err != nil {
+		return err
+	}
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	} else if _, absent := os.Lstat(path); absent == nil {
 		return err
 	}
 	return durable.WriteFile(path, file, 0o600)

@@ -27,13 +27,13 @@ func TestANewServerProvesItsKeyAndTakesOnlyItsOwnNetworksRoster(t *testing.T) {
 		return err == nil
 	}
 
-	if _, err := client.FetchKey(t.Context(), s.Addresses, firstboot.Ticket{Network: ticket.Network, Secret: "another server's"}); err == nil {
+	if _, err := client.FetchKey(t.Context(), s.Addresses, firstboot.Ticket{Network: ticket.Network, Secret: "another server's"}, nil); err == nil {
 		t.Error("a key was fetched with the wrong secret")
 	}
 	if taken(c.bundle) {
 		t.Error("it took a roster before the operator had its key")
 	}
-	if key, err := client.FetchKey(t.Context(), s.Addresses, ticket); err != nil || key != s.Key {
+	if key, err := client.FetchKey(t.Context(), s.Addresses, ticket, nil); err != nil || key != s.Key {
 		t.Errorf("fetched %s: %v", key, err)
 	}
 	s.stop()

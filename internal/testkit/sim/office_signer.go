@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/operator/ops"
@@ -13,10 +14,13 @@ import (
 )
 
 // Every roster of an office comes from the real signer, in a real folder, and has to pass publish's
-// comparison. The signer is backed up, put back, succeeded from old rosters, and given old plans.
+// comparison. The signer is backed up, put back, succeeded from old rosters, and given old plans
+// and wrong clocks.
 type signers struct {
-	signerDir string
-	backups   []string // of this root's folder
+	signerDir  string
+	backups    []string      // of this root's folder
+	clockError time.Duration // of the signer's machine
+	newEpoch   bool          // the operator passes --new-clock-epoch
 }
 
 var signersPassphrase = keyfile.Passphrase{Text: "sim", WorkFactor: 1}
@@ -61,7 +65,7 @@ func (o *office) backUpSigner() { o.backups = append(o.backups, o.copyOf(o.signe
 
 // atTheSigner is a step of its own.
 func (o *office) atTheSigner() {
-	switch o.draw("signer", 3, 4, 2, 1, 3) {
+	switch o.draw("signer", 3, 4, 2, 1, 3, 3) {
 	case 0:
 		o.backUpSigner()
 	case 1:
@@ -75,6 +79,8 @@ func (o *office) atTheSigner() {
 		o.Root.Succeed()
 		o.openSigner()
 		o.mustChange("renew", func(*signer.Plan) {})
+	case 4:
+		o.signWithWrongClock()
 	default:
 		o.loseRecords(o.anyRelay())
 	}
@@ -89,6 +95,36 @@ func (o *office) signUntilAhead() {
 	}
 	if next != nil {
 		o.publish(next)
+	}
+}
+
+// signWithWrongClock signs a few renewals, of which publish may take none that is misdated. The operator
+// then sets the clock and signs again, with or without discarding them.
+func (o *office) signWithWrongClock() {
+	const day = 24 * time.Hour
+	o.clockError, o.newEpoch = choose(o, -400*day, -20*day, -5*day, 3*time.Hour, 25*day, 31*day, 400*day), o.OneIn(2)
+	o.Logf("the signer's clock is off by %v", o.clockError)
+	for range 1 + o.IntN(3) {
+		next := o.signPlan("renew", func(*signer.Plan) {})
+		if next != nil && next.Roster.Expires.Sub(o.Time()) >= ops.ExpiryMargin {
+			o.publish(next)
+		}
+	}
+	o.clockError, o.newEpoch = 0, o.OneIn(2)
+	o.mustChange("renew", func(*signer.Plan) {})
+	o.newEpoch = false
+}
+
+// checkDates fails if a roster that is being published shows a signer's wrong clock.
+func (o *office) checkDates(next *roster.Bundle) {
+	if next.Roster.Issued.After(o.Time().Add(roster.ClockSlack)) {
+		o.Failf("roster %d is dated in the future", next.Roster.Version)
+	}
+	for _, gone := range o.Bundle.Roster.Removed {
+		at := slices.IndexFunc(next.Roster.Removed, func(kept roster.Removed) bool { return kept.Key == gone.Key })
+		if at < 0 && o.Time().Sub(gone.At) < next.Head().MaxLife || at >= 0 && next.Roster.Removed[at].At.Before(gone.At) {
+			o.Failf("roster %d cuts short the time for which %s is listed as removed", next.Roster.Version, gone.Name)
+		}
 	}
 }
 
@@ -129,7 +165,7 @@ func (o *office) signPlan(what string, edit func(*signer.Plan)) (next *roster.Bu
 	o.withSigner(func(s *signer.Signer) {
 		plan := signer.PlanOf(s.Last().Roster)
 		edit(&plan)
-		draft, err := s.Plan(plan, signer.Terms{Now: o.Time()})
+		draft, err := s.Plan(plan, signer.Terms{Now: o.Time().Add(o.clockError), NewClockEpoch: o.newEpoch})
 		o.Logf("after version %d, a plan that would %s: %v", s.Last().Roster.Version, what, err)
 		if err == nil {
 			next, err = s.Sign(draft)
@@ -197,9 +233,12 @@ func (o *office) publish(next *roster.Bundle) (published bool) {
 	if usual := slices.IndexFunc(o.desks, func(d *Desk) bool { return d.Seen == o.Bundle }); usual >= 0 && o.OneIn(2) {
 		d = o.desks[usual]
 	}
-	review, err := ops.Compare(next, d.Seen, o.rostersShown(next, d.Seen))
+	review, err := ops.Compare(next, d.Seen, o.rostersShown(next, d.Seen), o.Time())
 	// An operator may pass --override in error. That brings back nothing that she removed herself.
 	override := d.Seen == o.Bundle && o.returning(next.Roster) != "" && o.OneIn(2)
+	if err == nil {
+		err = review.Misdated(override)
+	}
 	if err != nil || review.Missed(override) != nil {
 		o.Logf("desk %s refuses roster %d as stale: %v", d, next.Roster.Version, err)
 		return false
@@ -221,6 +260,7 @@ func (o *office) publish(next *roster.Bundle) (published bool) {
 			o.Failf("roster %d forgets the enroller %s", next.Roster.Version, key)
 		}
 	}
+	o.checkDates(next)
 	d.Seen = next
 	o.release(next)
 	o.Publish()
