@@ -167,12 +167,9 @@ func TestAFolderThatWasPutBackPostsToNobodyWhoWasRemoved(t *testing.T) {
 	dt.Check(os.CopyFS(copied, os.DirFS(dir)))
 	set(device.Member{Name: "bilal"})
 
-	// On a slow machine the post may give up waiting, which takes seconds.
-	began := time.Now()
 	amina := dt.Open(t, copied, device.Options{})
 	_, err := amina.Teams().Post(ctx, "north", []byte("Gate code"), device.Terms{})
-	leaked := slices.ContainsFunc(all(amina.Sent(device.Filter{To: "chen"}, 0)), func(o device.Outgoing) bool { return !o.Automatic })
-	if leaked && time.Since(began) < 2*time.Second {
-		t.Errorf("the post went to chen without waiting for the relays (%v)", err)
+	if slices.ContainsFunc(all(amina.Sent(device.Filter{To: "chen"}, 0)), func(o device.Outgoing) bool { return !o.Automatic }) {
+		t.Errorf("the post went to chen (%v)", err)
 	}
 }

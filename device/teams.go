@@ -129,17 +129,12 @@ func (t Teams) Post(ctx context.Context, name string, body []byte, terms Terms) 
 
 // awaitHome lets a device that has just started hear from its home relays whether its folder went back.
 func (d *Device) awaitHome(ctx context.Context) {
-	for needed, patience := range []time.Duration{firstContact, firstContact + lookupWait} {
-		starting, cancel := context.WithDeadline(ctx, d.opened.Add(patience))
-		_, err := d.WaitStatus(starting, func(s Status) bool { return d.offline || len(s.Connected) > needed })
-		cancel()
-		if err != nil {
-			return
-		}
-	}
+	starting, cancel := context.WithDeadline(ctx, d.opened.Add(listWait))
+	defer cancel()
+	d.WaitStatus(starting, func(s Status) bool { return d.offline || len(s.Connected) >= 2 || s.CutOff })
 }
 
-// listWait is how long a restored device's post waits for a member's list.
+// listWait is how long a post waits for that, and a restored device's for a member's list.
 const listWait = 20 * time.Second
 
 // change runs write on the loop, and returns once what it wrote is on disk.

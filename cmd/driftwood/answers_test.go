@@ -10,15 +10,16 @@ import (
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
-func TestAPipedTextGoesWithAFileOrALocation(t *testing.T) {
+func TestAPipedTextIsNotDroppedBesideAFileOrALocation(t *testing.T) {
 	t.Parallel()
 	amina := user{t, dt.Start(t, 1).Folder("amina")}
 	path := filepath.Join(t.TempDir(), "map.txt")
 	dt.Check(os.WriteFile(path, []byte("a map"), 0o600))
-	amina.feed([]byte("one"), 0, "send", "amina", "--attach", path, "--wait", "delivered")
-	amina.feed([]byte("two"), 0, "send", "amina", "--location", "33.5,36.2", "--wait", "delivered")
+	contains(t, amina.feed([]byte("one"), 2, "send", "amina", "--attach", path).remarks, "standard input")
+	contains(t, amina.feed([]byte("two"), 2, "send", "amina", "--location", "33.5,36.2").remarks, "standard input")
+	amina.feed([]byte("bilal\n"), 0, "send", "amina", "", "--attach", path, "--wait", "delivered")
 	amina.run(0, "send", "amina", "--attach", path, "--wait", "delivered")
-	expect(t, amina.run(0, "inbox", "--json").column("body"), "one two ")
+	expect(t, amina.run(0, "inbox", "--json").column("size"), "0 0")
 }
 
 func TestDotsAreNoTeamOrPost(t *testing.T) {

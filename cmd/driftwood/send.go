@@ -26,7 +26,7 @@ import (
 type sendCommand struct {
 	folder
 	format
-	Words   []string      `arg:"" optional:"" name:"name-and-text" help:"The recipient's name, then the text in quotes (after --, if it starts with a dash). With --team or --to-file, only the text. Without a text, the body is standard input."`
+	Words   []string      `arg:"" optional:"" name:"name-and-text" help:"The recipient's name, then the text in quotes (after --, if it starts with a dash). With --team or --to-file, only the text. Without a text, a file or a location, the body is standard input."`
 	Team    string        `xor:"to" placeholder:"TEAM" help:"Post to every other member of this team, and print each one's state."`
 	ToFile  string        `xor:"to" type:"path" placeholder:"FILE" help:"Send to every name in this file, one a line, and print each one's state. Case, blank lines, # comments, quotes and repeated names are ignored. A line with anything else stops the command before it sends."`
 	Wait    string        `enum:"queued,saved,delivered" default:"saved" help:"Return once the message is queued, saved or delivered."`
@@ -140,22 +140,20 @@ func (c *sendCommand) query() string {
 	return query.Encode()
 }
 
-var errEmptyInput = errors.New("standard input was empty, so nothing was sent")
-
-// body may be empty beside a file or a location, and then nobody is asked to type one.
+// body may be left out beside a file or a location. Input is then either a text or some other reader's, such as a
+// loop's list of names, so it is neither sent nor dropped.
 func (c *sendCommand) body(words []string) ([]byte, error) {
 	if len(words) > 0 || c.Location == "" && len(c.Attach) == 0 {
 		return readBody(words)
 	}
-	if cli.IsTerminal(os.Stdin) {
+	if readAlready, _ := os.Stdin.Seek(0, io.SeekCurrent); readAlready > 0 || cli.IsTerminal(os.Stdin) {
 		return nil, nil
 	}
-	defer remarkIfSlow(`Waiting for the text on standard input. For none, give "" as the text.`)()
-	body, err := readBody(nil)
-	if errors.Is(err, errEmptyInput) {
-		return nil, nil
+	defer remarkIfSlow(`Waiting for standard input to end. To send no text, give "" as the text.`)()
+	if size, _ := io.CopyN(io.Discard, os.Stdin, device.MaxBody); size > 0 {
+		return nil, cli.Usagef(`standard input is not the text beside --attach or --location, so nothing was sent: give the text as an argument, or "" for none`)
 	}
-	return body, err
+	return nil, nil
 }
 
 func readBody(words []string) ([]byte, error) {
@@ -177,7 +175,7 @@ func readBody(words []string) ([]byte, error) {
 	case len(body) > device.MaxBody:
 		return nil, device.ErrTooLarge
 	case len(body) == 0:
-		return nil, errEmptyInput
+		return nil, errors.New("standard input was empty, so nothing was sent")
 	case mayBeOtherText(body):
 		cli.Remarkf("Standard input is not UTF-8 text, so it goes as a file, which the recipient's inbox cannot show. If it is a text, save it as UTF-8 and send it again.")
 	}

@@ -219,3 +219,17 @@ func TestASecondRestoreOverrulesNothingByItself(t *testing.T) {
 		t.Errorf("the manager has %v, and a member %v", w.team(w.manager).Members, w.team(w.a).Members)
 	}
 }
+
+func TestTwoRestoredMembersConfirmNoListToEachOther(t *testing.T) {
+	w := startCrew(t)
+	w.ByCommand = true
+	backups := []sim.Backup{sim.BackUpAndRestart(w.a), sim.BackUpAndRestart(w.b)}
+	w.set(w.manager, w.a, w.b)
+	w.manager.Kill()
+	w.a.Restore(backups[0])
+	w.b.Restore(backups[1])
+	w.Run(spread)
+	if err := w.tryPost(w.a); !errors.Is(err, report.ErrOldList) {
+		t.Errorf("a post to %v gave %v", w.team(w.a).Members, err)
+	}
+}

@@ -14,11 +14,14 @@
 | `mail-refused-alert-is-sent-anyway` | Any error of a recipient was called a refusal. | Only one for which nothing was stored is. |
 | `mail-sync-says-true-with-mail-queued` | Going back to `queued` made no event, and a recount did not count as work. | Both do, and `SyncUntil` looks once more. |
 | `mail-saved-names-no-relays-after-a-burn`, K13 | Receipts of former and present owners were added up. | A message is saved when the present owners have vouched for every open claim. |
-| `mail-piped-text-dropped-beside-a-file` | Standard input was not read. | It is, unless it is a terminal. |
+| `mail-piped-text-dropped-beside-a-file` | Standard input was not read. | If it has anything, the send is refused. |
 | A repeat with a file, on a tight disk, said "no room". | The file was stored before the key was looked at. | A repeat's file is only hashed. |
 
 **Cost.** A key's trace grows by about 35 bytes. After a burn, or a restart, a message with files that was not yet shown as saved waits
 for one more round of receipts. A script that leaves `send --attach` an open pipe and no text now waits for it, and must give `""`.
+
+**Wrong guess.** The first fix sent piped input as the text. An independent attack showed a loop over a list of names then sending
+the rest of the list to its first name.
 
 **What can't be fixed.** Another text of the same size, name and terms under the id of an erased message is still taken for a repeat, and
 the answer says that it could not compare. Even a few bits of a hash would let whoever seizes the phone test guesses of a gate code.

@@ -15,7 +15,7 @@
 
 **Cost.** `team set` with no change sends the whole list. A restored device that reaches no member can't post until its user accepts the team again.
 
-**Wrong guesses.** An independent attack broke the first fix twice. The mark that overrules a lost store was itself backed up, so a second
+**Wrong guesses.** An independent attack broke the first fix three times. Two restored members confirmed an old list to each other. The mark that overrules a lost store was itself backed up, so a second
 restore signed a removed member back in. And a folder that was put back by hand posted before its relays could tell it so.
 
 **What can't be fixed.** A member that has heard nothing of a removal still posts to whoever was removed (K37). Holding posts on a

@@ -45,7 +45,7 @@ func (w *want) patience() time.Duration {
 
 func (s *Set) met(w *want, h *held) bool {
 	if w.ref.Stamp == anyList {
-		return !h.unsure && (h.list != nil || h.state != report.Accepted)
+		return !h.unsure && !h.overrules && (h.list != nil || h.state != report.Accepted)
 	}
 	return !s.behind(h, w.ref.Stamp)
 }
@@ -62,7 +62,9 @@ func (s *Set) WentBack() {
 		}
 		others := h.list.Others(s.self())
 		newest := team.Ref{ID: h.ref.ID, Stamp: anyList}
-		h.unsure, h.overrules = len(others) > 0, false
+		// News that comes before the start is the mark of a backup, and what was set in that overrules nothing.
+		h.overrules = h.overrules && s.started
+		h.unsure = len(others) > 0 && !h.overrules
 		s.store(h)
 		for i := range min(len(others), 1+hinters) {
 			if others[i] != h.ref.Manager { // who comes first
@@ -152,7 +154,7 @@ func (s *Set) askIfDue() {
 
 func (s *Set) ask(h *held, w *want) {
 	ref := h.ref
-	if s.unproven(h) || h.unsure {
+	if s.unproven(h) || h.unsure || h.overrules {
 		ref.Stamp = team.Stamp{}
 	}
 	// A question that is still on its way needs no second.

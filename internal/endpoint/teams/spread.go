@@ -93,7 +93,7 @@ func (s *Set) TakeNews(from string, ref team.Ref, packed []byte) {
 		}
 	case !h.has(from):
 		s.dismiss(h, from, ref.Stamp)
-	case h.ref.Stamp.After(ref.Stamp):
+	case h.ref.Stamp.After(ref.Stamp) && !h.unsure: // or two restored members would confirm each other
 		s.supply(h, from)
 	}
 }

@@ -17,8 +17,8 @@ func (s *Set) takeList(from string, packed []byte) {
 		return
 	}
 	h := s.get(list.ID)
-	if h.unsure && list.Stamp == h.ref.Stamp && h.has(from) {
-		s.save(h.ref, h.state, h.list) // the list in the backup still stands
+	if (h.unsure || h.overrules) && list.Stamp == h.ref.Stamp && h.has(from) {
+		s.save(h.ref, h.state, h.list) // no later list is about
 	}
 	if list.Manager == s.self() && h.state == report.Accepted && h.has(from) && list.Stamp.Serial < h.ref.Stamp.Serial && list.Verify(s.env.Roster()) == nil {
 		for _, name := range list.Others(s.self()) {

@@ -32,8 +32,9 @@ type Set struct {
 	outbox *send.Outbox
 	hooks  Hooks
 
-	teams  map[team.ID]*held // nil until one is needed
-	people *people           // nil after a change
+	teams   map[team.ID]*held // nil until one is needed
+	people  *people           // nil after a change
+	started bool
 	spreading
 }
 
@@ -47,7 +48,8 @@ type held struct {
 	// unsure marks a list that may have members who were removed, as after a restore. No post goes until
 	// a newer list or a member confirms it, or the user does.
 	unsure bool
-	// overrules marks a list that the manager set while unsure. It also stands against a later one of the lost store.
+	// overrules marks a list that the manager set while unsure. Until a member has shown that it holds
+	// that list, it also stands against a later one of the lost store.
 	overrules bool
 }
 
@@ -77,6 +79,7 @@ func New(env *env.Env, cards *directory.Directory, outbox *send.Outbox, hooks Ho
 
 // Start goes on with the work that needs a link.
 func (s *Set) Start() {
+	s.started = true
 	s.prefetch()
 	s.askIfDue()
 }
