@@ -25,6 +25,8 @@ type port struct {
 	have     int           // as the relay last said
 	until    int           // of a download: what it has been granted
 	got      int           // and has sent
+	doubted  bool          // it said that it had more, and has sent none of that
+	most     int           // of an upload: the most that it has said, since the last rewind
 	rewinds  int           // of an upload
 	refused  bool          // it will not stage the blob
 

@@ -73,6 +73,8 @@ func NewDownloader(env *env.Env, links *links.Set, shelf *shelf.Shelf, hooks Dow
 
 func (d *download) dry() bool { return d.source != nil && d.source.answered && d.source.have <= d.Have }
 
+func (d *download) doubted() bool { return d.source != nil && d.source.doubted }
+
 func (d *download) left() int { return d.Blob.Chunks() - d.Have }
 
 // Start fetches a blob that is held and not whole. One that is parked is asked for again.
@@ -183,7 +185,8 @@ func (x *Downloader) open(d *download, path *links.Path, chunks int) {
 	path.Send(&wire.Fetch{Handle: p.handle, Blob: &d.Blob, From: d.Have, Until: p.until, Run: x.window.Run()})
 }
 
-// pump grants what the window allows. A dry blob's grant takes nothing from the others.
+// pump grants what the window allows. A dry blob's grant takes nothing from the others, and nor does the
+// one run that a doubted source gets.
 func (x *Downloader) pump() {
 	owners := x.owners()
 	if len(x.running) == 0 || len(owners) == 0 || x.waitsForDisk() {
@@ -194,16 +197,23 @@ func (x *Downloader) pump() {
 	x.makeWay()
 	flying := 0
 	for _, d := range x.running {
-		if !d.dry() {
+		if !d.dry() && !d.doubted() {
 			flying += bytesOf(d.flights)
 		}
 	}
-	for _, d := range x.running[:min(len(x.running), mostAtOnce)] {
+	places := mostAtOnce
+	for _, d := range x.running {
+		if !d.doubted() {
+			places--
+		}
+		if places < 0 {
+			break
+		}
 		switch until := postponed(d.ports); {
 		case until > x.env.Now():
 			d.audit.at, d.audit.chunks = until, d.Have
 			pause(x.env, until, &x.unheld, x.pump)
-		case d.dry():
+		case d.dry() || d.doubted():
 			x.grant(d, owners, bytesOf(d.flights))
 		default:
 			flying = x.grant(d, owners, flying)
@@ -230,7 +240,7 @@ func (x *Downloader) grant(d *download, owners []*links.Path, flying int) int {
 		granted = d.flights[len(d.flights)-1].end
 	}
 	until := granted
-	for until < d.Blob.Chunks() && x.window.Room(flying, now) > 0 {
+	for until < d.Blob.Chunks() && x.window.Room(flying, now) > 0 && !(d.doubted() && len(d.flights) > 0) {
 		end := min(until+x.window.Run(), d.Blob.Chunks())
 		size := int(d.Blob.Bytes(end) - d.Blob.Bytes(until))
 		d.flights = append(d.flights, flight{x.window.Launch(size, flying, now), end})
@@ -279,6 +289,7 @@ func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
 	fresh := 0
 	if len(f.Data) > 0 && x.env.Store.Failing() == nil {
 		fresh, _ = d.Add(f) // a false run counts as silence
+		p.doubted = p.doubted && fresh == 0
 		x.links.Budget().NoteBulk()
 	}
 	switch parked := slices.Contains(x.parked, d); {
@@ -296,6 +307,7 @@ func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
 	case p.have > d.Have:
 		x.turn(d, p)
 	case d.source != nil:
+		d.source.doubted = d.source.doubted || !d.dry()
 		d.source.have = d.Have // its sender may have withdrawn the blob, so it counts as dry
 	}
 	// One overloaded relay holds nothing up, so a second is asked.

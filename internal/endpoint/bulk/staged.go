@@ -47,9 +47,10 @@ func (x *Uploader) TakeStaged(from *links.Path, f *wire.Staged) {
 	}
 	p, now := u.ports[at], x.env.Now()
 	first := !p.answered
-	if first || p == u.stall.probe || f.Have > p.have {
+	if first || p == u.stall.probe || f.Have > p.most {
 		from.Earned()
 	}
+	p.most = max(p.most, f.Have)
 	p.answered, p.have, p.refused, p.busyUntil = true, f.Have, f.Refused != wire.None, now+f.Wait
 	// The entry said that it had more, before this relay was asked, than this relay has now. So it is keeping
 	// chunks to itself, however the link behaves.
@@ -85,6 +86,9 @@ func (x *Uploader) rewind(u *upload, to int) {
 		return
 	}
 	u.acked, u.next, u.flights = to, to, nil
+	for _, p := range u.ports {
+		p.most = min(p.most, to)
+	}
 	u.stall.end(x.env.Now())
 	u.audit.chunks = to
 	if u.whole() {
@@ -131,6 +135,7 @@ func (x *Uploader) advance(u *upload, have int, timed bool) {
 	}
 	switch {
 	case u.whole():
+		u.wholeAt, u.neededAt = cmp.Or(u.wholeAt, now), now
 		x.retire(u)
 	case x.slow(u):
 		u.audit.turns++

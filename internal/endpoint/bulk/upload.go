@@ -58,6 +58,8 @@ type upload struct {
 	stuck       bool
 
 	beganAt     time.Duration // when it first had an entry
+	wholeAt     time.Duration // when it was first staged whole
+	neededAt    time.Duration // and last, which follows each owner's word that it lacks it
 	stall       stall
 	probed      *links.Path   // the last that was asked in a stall
 	saidAtProbe int           // how much the entry had said by then that it had
@@ -202,7 +204,12 @@ func (x *Uploader) Resume() {
 }
 
 func (x *Uploader) mostUrgent() (first *upload) {
+	staged := x.stagedLoad()
 	for _, u := range x.waiting {
+		if u.ports == nil && !staged.takes(u.blob) {
+			pause(x.env, x.env.Now()+stagesReview, &x.unheld, x.Resume)
+			continue
+		}
 		if until := postponed(u.ports); until > x.env.Now() {
 			u.audit.at, u.audit.chunks = until, u.acked
 			pause(x.env, until, &x.unheld, x.Resume)

@@ -3,10 +3,12 @@ package send
 import (
 	"crypto/sha256"
 	"slices"
+	"weak"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/blob"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
 )
 
@@ -20,38 +22,54 @@ const (
 	mostRepeated = 16 << 10
 )
 
-// A sealedBody is the last long body. Given the same slice again, the outbox uses the same blob, so a
-// body for many names is stored and uploaded once.
+// A sealedBody is a long body that was sent lately. Given the same slice again, the outbox uses the same blob,
+// so a body for many names is stored and uploaded once, whatever else is sent meanwhile.
 type sealedBody struct {
-	plain    []byte
 	secret   blob.Secret // zero until it is sealed
 	repeated int         // bytes of it that have gone in letters
 	digest   []byte      // nil until it is needed
+	forget   host.Alarm
 }
 
-func (s *sealedBody) is(body []byte) bool {
-	return len(body) > 0 && len(s.plain) == len(body) && &s.plain[0] == &body[0]
+// A bodyID names a slice, and does not keep it in memory.
+type bodyID struct {
+	start weak.Pointer[byte]
+	size  int
 }
 
-// remember makes a body the last.
-func (b *enclosures) remember(body []byte) {
-	if !b.body.is(body) {
-		b.body = sealedBody{plain: body}
+func idOf(body []byte) bodyID {
+	if len(body) == 0 {
+		return bodyID{}
 	}
-	b.outbox.env.After(&b.forgetBody, timers.SameBody, func() { b.body = sealedBody{} })
+	return bodyID{weak.Make(&body[0]), len(body)}
+}
+
+func (b *enclosures) remember(body []byte) *sealedBody {
+	id := idOf(body)
+	known := b.bodies[id]
+	if known == nil {
+		known = new(sealedBody)
+		if b.bodies == nil {
+			b.bodies = make(map[bodyID]*sealedBody)
+		}
+		b.bodies[id] = known
+	}
+	b.outbox.env.After(&known.forget, timers.SameBody, func() { delete(b.bodies, id) })
+	return known
 }
 
 func (b *enclosures) digest(body []byte) []byte {
-	b.remember(body)
-	if b.body.digest == nil {
-		b.body.digest = new(sha256.Sum256(body))[:]
+	known := b.remember(body)
+	if known.digest == nil {
+		known.digest = new(sha256.Sum256(body))[:]
 	}
-	return b.body.digest
+	return known.digest
 }
 
 // isSealed reports whether a body's blob is on the shelf already.
 func (b *enclosures) isSealed(body []byte) bool {
-	return b.body.is(body) && b.body.secret.Blob.Size > 0 && b.shelf.Whole(b.body.secret.Blob)
+	known := b.bodies[idOf(body)]
+	return known != nil && known.secret.Blob.Size > 0 && b.shelf.Whole(known.secret.Blob)
 }
 
 // split returns what a message's letter carries. Done must follow once the message holds its blobs.
@@ -61,16 +79,16 @@ func (b *enclosures) split(body []byte, fields label.Fields) (text []byte, all l
 	if fits && len(body) < leastShared {
 		return body, fields, done
 	}
-	b.remember(body)
-	if fits && b.body.repeated < mostRepeated {
-		b.body.repeated += len(body)
+	known := b.remember(body)
+	if fits && known.repeated < mostRepeated {
+		known.repeated += len(body)
 		return body, fields, done
 	}
 	if !b.isSealed(body) {
 		sealed, draft := b.shelf.Seal(body)
-		b.body.secret, done = sealed.Secret, draft.Close
+		known.secret, done = sealed.Secret, draft.Close
 	}
-	return nil, append(slices.Clip(fields), label.BodyIn(b.body.secret)), done
+	return nil, append(slices.Clip(fields), label.BodyIn(known.secret)), done
 }
 
 // attach returns the field for some files, or none.

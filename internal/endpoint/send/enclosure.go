@@ -7,7 +7,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
-	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -83,9 +82,8 @@ type enclosures struct {
 	shelf  *shelf.Shelf
 	claims *Claimer
 
-	ahead      [report.Delivered + 1]int // how many messages wait for their claims alone
-	body       sealedBody
-	forgetBody host.Alarm
+	ahead  [report.Delivered + 1]int // how many messages wait for their claims alone
+	bodies map[bodyID]*sealedBody
 }
 
 func (b *enclosures) save(e *enclosure) { record.Put(b.outbox.env.Store, e.key(), e) }

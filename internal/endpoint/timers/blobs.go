@@ -10,7 +10,7 @@ const (
 	LostAfter = 72 * time.Hour
 	// UnclaimedBody is how long part of a body is kept after its letter was last delivered.
 	UnclaimedBody = 14 * 24 * time.Hour
-	// SameBody is how long a large body stays in memory, in case it is sent to another name.
+	// SameBody is how long a large body's blob is remembered, in case it is sent to another name.
 	SameBody = 10 * time.Second
 	// OwnersFetch is how long owners may take to fetch and sync a staged blob, beyond its bytes' time.
 	OwnersFetch = 500 * time.Millisecond

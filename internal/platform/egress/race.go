@@ -184,12 +184,14 @@ func (c *contest[T]) try(ctx context.Context, t target) (none T, _ error) {
 	late := time.AfterFunc(min(leastHeadStart+6*took, 2*mostHeadStart), giveBack)
 	defer late.Stop()
 	// The handshake's own packets may be too large for the path, and it would take a minute to fail.
-	if t.ip.IsValid() && t.beside == nil && c.dialer.segmentSize(t) != smallestSegment {
+	if size := c.dialer.segmentSize(t); t.ip.IsValid() && t.beside == nil && (size == 0 || size > smallestSegment) {
 		narrower := time.AfterFunc(handshakeOverdue+10*took, func() {
 			c.dialer.Stalled(t.address)
 			c.tryAgain(t)
 		})
 		defer narrower.Stop()
+	} else if t.ip.IsValid() && size == smallestSegment {
+		defer time.AfterFunc(hungHandshake+10*took, func() { c.dialer.hungAtSmallest(t.address) }).Stop()
 	}
 	if !t.hung {
 		defer c.repeat(ctx, t, connectAgain+10*took, true)()

@@ -15,7 +15,12 @@ var segmentSizes = []int{0, 1024, smallestSegment}
 
 const (
 	smallestSegment = 536
-	stallsCount     = time.Hour
+	// Some radios and tunnels pass even less. Headers then take a fifth of a link, so this size is
+	// only for an address where a handshake has hung at the smallest of the others.
+	lastResortSegment = 216
+	lastResortStalls  = 1000
+	hungHandshake     = 45 * time.Second
+	stallsCount       = time.Hour
 )
 
 // Stalled reports that a new connection to an address opened and then fell silent. That is what a
@@ -27,6 +32,10 @@ func (d *Dialer) Stalled(address string) {
 	d.book.update(address, func(e *entry) { e.stalls, e.stalledAt = e.recentStalls()+1, time.Now() })
 }
 
+func (d *Dialer) hungAtSmallest(address string) {
+	d.book.update(address, func(e *entry) { e.stalls, e.stalledAt = lastResortStalls, time.Now() })
+}
+
 func (e entry) recentStalls() int {
 	if time.Since(e.stalledAt) > stallsCount {
 		return 0
@@ -36,6 +45,9 @@ func (e entry) recentStalls() int {
 
 func (d *Dialer) segmentSize(t target) int {
 	step := d.book.entry(t.address).recentStalls()
+	if step >= lastResortStalls {
+		return lastResortSegment
+	}
 	if !d.config.Wired && !t.ip.Addr().IsLoopback() {
 		step++
 	}

@@ -95,6 +95,9 @@ func (s *Store) RoomFor(b wire.Blob) wire.Reason {
 	return wire.None
 }
 
+// Growing reports whether chunks have come lately, and more are due.
+func (c *Copy) Growing() bool { return c.booked > 0 }
+
 func (c *Copy) rest() int64 { return c.cursor.Blob.Size - c.cursor.Blob.Bytes(c.written) }
 
 func (c *Copy) mayWrite() bool {

@@ -21,11 +21,6 @@ import (
 //
 // A stage promises nothing. It is charged to no quota: a sender's newer ones push out its older.
 
-const (
-	mostStages      = 32
-	mostStagedBytes = 2 * wire.MaxBlob
-)
-
 // A stage is one sender's use of a copy.
 type stage struct {
 	sender  roster.Key
@@ -100,7 +95,7 @@ func (s *Store) stageFor(sender roster.Key, b wire.Blob) *stage {
 	total := int64(0)
 	for i, other := range slices.Backward(slices.Clone(s.stages[sender])) {
 		total += other.blob.Size
-		if total > mostStagedBytes || len(s.stages[sender])-i > mostStages {
+		if total > wire.MaxStagedBytes || len(s.stages[sender])-i > wire.MaxStages {
 			s.dropStage(other)
 		}
 	}

@@ -9,6 +9,7 @@
 package claims
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"maps"
 	"slices"
@@ -155,8 +156,10 @@ func (t *Table) Blobs() *blobstore.Store { return t.blobs }
 func (t *Table) Promised() (now int, ever uint64) { return t.promised, t.everHeld }
 
 func (t *Table) inOrder() []*claim {
-	return slices.SortedFunc(maps.Values(t.claims), func(a, b *claim) int { return int(a.order) - int(b.order) })
+	return slices.SortedFunc(maps.Values(t.claims), byOrder)
 }
+
+func byOrder(a, b *claim) int { return cmp.Compare(a.order, b.order) }
 
 func (t *Table) enter(c *claim) {
 	t.count++

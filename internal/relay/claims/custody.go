@@ -136,7 +136,7 @@ func (x *courier) startPass() {
 			x.queue = append(x.queue, c)
 		}
 	}
-	slices.SortFunc(x.queue, func(a, b *claim) int { return int(a.order) - int(b.order) })
+	slices.SortFunc(x.queue, byOrder)
 	x.sendManifest()
 }
 

@@ -76,6 +76,9 @@ func (t *Table) admit(from node.Origin, terms *wire.Claim, senderCard []byte) (c
 		t.askRecipient(&claim{Claim: *terms, origin: from, heard: true})
 		return nil, 0, refused
 	}
+	if t.roomFor(terms, 1) != wire.None {
+		t.weed(terms)
+	}
 	overQuota := t.roomFor(terms, 1)
 	if overQuota != wire.None && !t.mayLend(terms) {
 		t.askRecipient(&claim{Claim: *terms, origin: from, heard: true})

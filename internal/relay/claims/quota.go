@@ -1,13 +1,18 @@
 package claims
 
 import (
+	"slices"
+	"time"
+
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
 
 // Blobs have quotas of the same size as letters', and apart from them, so no photo keeps a text out.
-// A claim is charged in full when it is admitted, and fits while a quota is not yet reached.
+// A claim is charged in full when it is admitted, and fits while a quota is not yet reached. Past that,
+// as for letters, each pair still has an equal share. So mail for people who never return locks nobody out.
 
 const (
 	senderClaims = 1 << 14
@@ -17,10 +22,11 @@ const (
 )
 
 type quotas struct {
-	limits    mailstore.Limits
-	senders   map[roster.Key]*account
-	mailboxes map[mailstore.Address]int64
-	shares    map[pair]int64
+	limits     mailstore.Limits
+	senders    map[roster.Key]*account
+	mailboxes  map[mailstore.Address]int64
+	shares     map[pair]int64
+	pairClaims map[pair]int64
 }
 
 // An account is one sender's. It pays for a blob once, however many claims name it.
@@ -30,6 +36,7 @@ type account struct {
 	blobs     map[wire.Blob]int
 	lent      int // claims
 	lentBlobs map[wire.Blob]int
+	weedAt    time.Duration // the earliest for the next weeding
 }
 
 type pair struct {
@@ -38,7 +45,7 @@ type pair struct {
 }
 
 func newQuotas(limits mailstore.Limits) quotas {
-	return quotas{limits, make(map[roster.Key]*account), make(map[mailstore.Address]int64), make(map[pair]int64)}
+	return quotas{limits, make(map[roster.Key]*account), make(map[mailstore.Address]int64), make(map[pair]int64), make(map[pair]int64)}
 }
 
 func pairOf(c *wire.Claim) pair { return pair{c.From, mailstore.Address{Name: c.To, Key: c.ToKey}} }
@@ -58,16 +65,42 @@ func (q *quotas) tidy(sender roster.Key) {
 	}
 }
 
-func (q *quotas) roomFor(c *wire.Claim, factor int64) wire.Reason {
-	a, p := q.accountOf(c.From), pairOf(c)
-	defer q.tidy(c.From)
+func (t *Table) roomFor(c *wire.Claim, factor int64) wire.Reason {
+	a, p := t.accountOf(c.From), pairOf(c)
+	defer t.tidy(c.From)
+	// A key that no card bears has no share, since anyone can make up any number of those.
+	enrolled, names := t.Cards.View(c.To).Holds(c.ToKey), int64(max(t.Cards.Count(), 1))
+	inCell := max(names/int64(len(t.Node.Roster().Cells)), 1)
+	withinShare := func(share int64) bool { return enrolled && (t.shares[p]+max(c.Blob.Size, leastCharge))/factor <= share }
 	switch {
-	case a.blobs[c.Blob] == 0 && a.bytes/factor >= q.limits.SenderBytes, int64(a.claims)/factor >= senderClaims:
+	case a.blobs[c.Blob] == 0 && a.bytes/factor >= t.limits.SenderBytes && !withinShare(t.limits.SenderBytes/inCell),
+		int64(a.claims)/factor >= senderClaims && !(enrolled && t.pairClaims[p]/factor < max(senderClaims/inCell, 1)):
 		return wire.SenderQuota
-	case q.mailboxes[p.to]/factor >= q.limits.MailboxBytes, q.shares[p]/factor >= q.limits.MailboxBytes/4:
+	case t.mailboxes[p.to]/factor >= t.limits.MailboxBytes && !withinShare(t.limits.MailboxBytes/names),
+		t.shares[p]/factor >= t.limits.MailboxBytes/4:
 		return wire.MailboxFull
 	}
 	return wire.None
+}
+
+// weed makes room for a claim whose letter is here. It drops its sender's claims that have neither a letter nor
+// a blob that is coming. A liar can replay those for mail that was delivered, and no ack would ever end them.
+func (t *Table) weed(c *wire.Claim) {
+	a, now := t.senders[c.From], t.Node.Host.Now()
+	if a == nil || now < a.weedAt || t.letterOf(c) == mailstore.LetterAbsent {
+		return
+	}
+	a.weedAt = now + timers.Clearing
+	var weeds []*claim
+	for _, old := range t.claims {
+		if old.From == c.From && old.charged && !old.promised() && !old.copy.Growing() && t.letterOf(&old.Claim) == mailstore.LetterAbsent {
+			weeds = append(weeds, old)
+		}
+	}
+	slices.SortFunc(weeds, byOrder)
+	for _, old := range weeds {
+		t.drop(old)
+	}
 }
 
 // charge counts a claim, or stops counting it.
@@ -89,6 +122,7 @@ func (q *quotas) charge(c *claim, counted bool) {
 	}
 	addTo(q.mailboxes, p.to, bytes)
 	addTo(q.shares, p, bytes)
+	addTo(q.pairClaims, p, int64(sign))
 	q.tidy(c.From)
 }
 

@@ -19,10 +19,9 @@ import (
 func Harsh(t *testing.T, config Config) *Network {
 	s := newStorm(t, config)
 	s.hot, s.sly = !s.OneIn(4), s.OneIn(3)
-	// A tiny quota passes one letter in each round trip, and of saved mail that was lost, in each poll.
-	rare := slices.Concat(rareFaults, slips)
-	if s.Config.Limits == (relay.Limits{}) {
-		s.bulk, rare = s.IntN(2)*s.IntN(6), slices.Concat(rare, disasters)
+	rare := slices.Concat(rareFaults, slips, disasters)
+	if s.Config.Limits == (relay.Limits{}) { // a tiny quota passes one letter in each round trip
+		s.bulk = s.IntN(2) * s.IntN(6)
 	}
 	if s.OneIn(12) {
 		s.stretch = 3

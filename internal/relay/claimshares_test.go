@@ -1,0 +1,41 @@
+package relay_test
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+func TestFilesForTheAbsentDoNotLockTheirSenderOut(t *testing.T) {
+	const quota = 600_000
+	n, from, absent := sim.Script(t, sim.Config{Cells: 1, Limits: relay.Limits{SenderBytes: quota}})
+	asleep := sim.Bystander(n, from, absent)
+	absent.Kill()
+	asleep.Kill()
+	n.AwaitSaved(sim.Soon, from.SendFile(absent, quota))
+	sim.AwaitReason(n, wire.SenderQuota, from.SendFile(absent, 10_000))
+	n.AwaitSaved(sim.Soon, from.SendFile(asleep, 50_000), from.Send(asleep, 5000), from.Send(asleep, 100))
+	sim.AwaitReason(n, wire.SenderQuota, from.SendFile(asleep, quota/2))
+}
+
+// The owners know neither the letters nor the acks of these claims, as when the mail was delivered long ago.
+func TestReplayedClaimsGiveWayToTheirSendersNewMail(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Kill()
+	liar := from.Home()[0]
+	liar.Destroy()
+	for _, owner := range to.Home() {
+		rogue := sim.DialAs(n, liar.Key, owner)
+		for i := range byte(11) {
+			old := wire.Claim{From: from.Key, To: to.Card.Name, ToKey: to.Card.KeyID(), Recipient: to.Key}
+			old.Subject = wire.Subject{Blob: wire.Blob{ID: [32]byte{i}, Size: wire.MaxBlob}, Segment: wire.SegmentID{i}, Seq: 1}
+			proof.SignClaim(from.Identity.Key, &old)
+			rogue.Say(&wire.Forward{Ticket: 1, Device: from.Key, Frame: &wire.OfferClaim{Claim: old, Card: from.Card.Bytes()}})
+		}
+	}
+	n.Run(sim.Soon)
+	n.AwaitSaved(minute, from.SendFile(to, sim.PhotoSize))
+}

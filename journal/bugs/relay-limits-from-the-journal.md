@@ -1,0 +1,23 @@
+# Limits of a relay that the journal had listed
+
+Covers K31, K34, K44 and K46. Parts of them are **open**.
+
+**Who found it.** Earlier simulations and fleet runs, as the journal records.
+
+**K31, an upload storm after lost mail at a full quota.** `Harsh` now draws its disasters with tiny quotas too. Some 1,300 such seeds, with disasters made more likely, showed no
+storm. The changes to acks and claims came first, so we can't say which ended it.
+
+**K31, mail that can't be opened: open.** No fix was built. A discard needs a new kind of signed ack in every round, and takes nothing from a thief, who
+can tie up the same quota with a letter whose predecessor never comes. `TestKnownMailThatCannotBeOpenedGivesUpItsRoom` shows it.
+
+**K34 and K44, memory: open.** What waits in queues is now [charged in full](queued-frames-were-undercharged.md), and a refill no longer floods its links. But each pair's last mark
+stays in memory, since a restored recipient's gap is found by it. Keeping marks only on disk was measured [earlier](../idle-pairs.md), and not built.
+`TestKnownPairsThatNoLongerWriteTakeNoMemory` shows it. Strangers' TLS buffers are bounded by their count. A flood behind a proxy that names no callers cannot be told from new callers.
+
+**K44, paths under 576 bytes.** The smallest segment was 536 bytes. An address where a handshake hangs for 45 s at that size now gets 216. On a silent path of 400 bytes the first
+text crosses after 62 s. Other stalls never lead there, since headers then take a fifth of a thin link. Test: `TestOnlyAHandshakeThatHangsAtTheSmallestSizeGetsASmallerOne`.
+
+**K46, a removed relay hands in delivered mail.** Owners now keep trimmed acks for 30 days, which ended it. Test: `TestARemovedRelayCannotHandInDeliveredMailAgain`.
+
+**K46, copies that feed an overload on long links.** Not reproduced, and not tried on real links. Relays drop copies once a request has waited 20 ms, and
+`TestSlowRelaysAreNotSentACopyOfEveryText` holds the devices' side.
