@@ -23,7 +23,10 @@ type claimLedger struct {
 	rotted   []string // those files
 }
 
-func (r *Relay) lostToRot(b wire.Blob) bool { return r == r.Net.rotten && namesBlob(r.Net.rotted, b) }
+func (r *Relay) lostToRot(b wire.Blob) bool {
+	rotten := r.Net.rotten
+	return rotten != nil && (r == rotten || r == rotten.volume) && namesBlob(r.Net.rotted, b)
+}
 
 type claim struct {
 	letter *letter
