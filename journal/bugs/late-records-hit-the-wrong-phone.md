@@ -19,6 +19,9 @@ later `revoke` without `--wipe`, and no longer does.
 
 **Not chosen.** A list of trials. It would not have covered ledgers that exist, and each would need its own moment.
 
+**A fault in the fix.** It first judged every such record against the relays' holder. After a refill from a very old ledger, that made a desk drop its true
+newest card. Records are now weighed oldest first (`TestADeskKeepsItsNewerRecordsWhenRelaysShowAPhoneFromLongAgo`).
+
 **Cost.** One more round with the owners when something was open. A late revocation also kills an invitation that another desk made since.
 
 **What is left.** A revocation that reached only a relay that then went down is out of the desk's hands. If another desk enrols the name with

@@ -283,3 +283,22 @@ func TestANotedOrderToWipeGoesNoFurtherThanItsOwnKeys(t *testing.T) {
 		t.Errorf("the keys %x are wiped", wiped)
 	}
 }
+
+// The relays are refilled from a ledger whose card is older than any that the other desk has seen.
+func TestADeskKeepsItsNewerRecordsWhenRelaysShowAPhoneFromLongAgo(t *testing.T) {
+	s := newScene(t, 1)
+	oldest, stolen := s.dated(0), s.dated(100)
+	s.PublishCards(stolen.Card)
+	s.Run(sim.Soon)
+	current := s.replaced(s.here)
+	for _, r := range s.Seated() {
+		r.Destroy()
+	}
+	s.ReplaceCell(s.home()[0].Cell)
+	s.Publish()
+	s.Run(sim.Soon)
+	s.Must(s.republish(s.firstRelease(oldest.Card)))
+	s.Must(s.republish(s.here))
+	s.wantServed(stolen, false)
+	s.wantServed(current, true)
+}

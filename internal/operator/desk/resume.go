@@ -79,18 +79,30 @@ func movedOn(others *holder.View, record *card.Card) bool {
 
 // dropStale takes back any record that no owner has, and that would cut off a device which its signer
 // did not know. Earlier releases left such records without a trial, and so may relays that lost theirs.
+// The keys that it does name stay ended.
 func (c *command) dropStale(e *entry) {
-	shown := holder.Judge(slices.DeleteFunc(slices.Clone(e.records), c.unshown), c.roster)
-	if shown.Holder == nil {
-		return
-	}
-	for _, record := range e.read(c.roster).Records() {
-		knew := record.KeyID() == shown.Holder.KeyID() || slices.Contains(holder.Ends(record), shown.Holder.KeyID())
-		byTheClock := holder.Dated(record) && holder.Dated(shown.Holder)
-		if c.unshown(record) && record.Serial >= shown.Serial && !knew && !byTheClock {
-			c.takeBack(e, record)
+	kept := slices.DeleteFunc(slices.Clone(e.records), c.unshown)
+	for _, record := range slices.Backward(e.read(c.roster).Records()) {
+		if !c.unshown(record) {
+			continue
+		}
+		// The relays' holder may be one that an earlier record of the ledger has replaced.
+		if v := holder.Judge(kept, c.roster); v.Holder == nil || !hitsAStranger(record, v.Holder) {
+			kept = append(kept, record)
+			continue
+		}
+		c.takeBack(e, record)
+		if !record.Revoked {
+			c.sign(e, holder.End(e.name, card.Terms{Ends: slices.DeleteFunc(holder.Ends(record), e.read(c.roster).Ended), Signed: c.Now()})...)
 		}
 	}
+}
+
+// hitsAStranger reports whether a record would take the name from a card that it does not know of. Two records
+// of the first release name no keys, and the later one rightly wins.
+func hitsAStranger(record, held *card.Card) bool {
+	knew := record.KeyID() == held.KeyID() || slices.Contains(holder.Ends(record), held.KeyID())
+	return record.Serial >= held.Serial && !knew && !(holder.Dated(record) && holder.Dated(held))
 }
 
 // takeBack forgets a record. What a revocation was to end is still owed.
