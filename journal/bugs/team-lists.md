@@ -13,7 +13,7 @@
 | A manager became a stranger when the mail to her expired. | That the user had written went with the last message. | It stays until the conversation is deleted. |
 | `trust-second-key-unmarked` | A key met by its card counted as heard. | A message is marked if the last one had another key. |
 
-**Cost.** `team set` with no change sends the whole list. A restored device that reaches no member can't post until its user accepts the team again.
+**Cost.** `team set` with no change sends the whole list. With no signal, a post waits up to 20 s after a start before it is queued. A restored device that reaches no member can't post until its user accepts the team again.
 
 **Wrong guesses.** An independent attack broke the first fix three times. Two restored members confirmed an old list to each other. The mark that overrules a lost store was itself backed up, so a second
 restore signed a removed member back in. And a folder that was put back by hand posted before its relays could tell it so.
