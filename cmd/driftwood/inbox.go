@@ -143,7 +143,7 @@ func (c *inboxCommand) followGaps(ctx context.Context, client *localapi.Client, 
 func (c *inboxCommand) reportGap(gap localapi.Gap) {
 	remark := "Messages from %s are missing after position %d: they arrived before this device was restored from a backup. Ask for them again."
 	if gap.Unsure {
-		remark = "Messages from %s may be missing after position %d: this device was restored from a backup, and theirs was restored or replaced. Ask them."
+		remark = "Messages from %s may be missing after position %d: this device was restored or replaced, and theirs has been too, or is away. Ask them."
 	}
 	if _, again := c.reported.LoadOrStore(fmt.Sprint(gap.From, " ", gap.After), true); !again {
 		cli.Remarkf(remark, text.Safe(gap.From), gap.After)

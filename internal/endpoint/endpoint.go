@@ -204,6 +204,8 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 		Advancing:         e.history.BeforePosition,
 		Advanced:          e.history.KeepAhead,
 		AwaitsPredecessor: e.history.AwaitsPredecessor,
+		Committing:        e.history.Renew,
+		Stamp:             e.history.Unshown,
 		FoundGap:          e.history.FoundGap,
 		RestoredWithin:    e.history.RestoredWithin,
 		Report:            e.outbox.Report,
@@ -309,12 +311,15 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	case *wire.Welcome:
 		e.links.TakeWelcome(p, f)
 		e.history.TakeWelcome(p)
+		e.inbox.Survey()
 	case *wire.KeptStamp:
 		e.history.TakeKept(f.Stamp)
 	case *wire.DeviceStamps:
 		e.history.TakePredecessor(f)
 	case *wire.LastAcks:
 		e.inbox.TakeLastAcks(p, f)
+	case *wire.Senders:
+		e.inbox.TakeSenders(p, f)
 	case *wire.Earlier:
 		e.inbox.TakeEarlier(p, f)
 	case *wire.Cards:

@@ -11,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/stamp"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -38,7 +39,12 @@ type History struct {
 	book      *stamp.Book   // nil while the device is offline
 	witnesses []roster.Key  // the home relays that have seen this start's stamp
 	skipped   bool          // in this start
+	leapt     bool          // over a copy, in this start
 	waitEnds  time.Duration // see AwaitsPredecessor
+
+	// See renewal.go.
+	newest  wire.Stamp
+	showing host.Alarm
 }
 
 type row struct {
@@ -88,13 +94,7 @@ func (h *History) Start() {
 		h.firm, h.witnessed = h.counts.Inbox(), false
 	}
 	h.save()
-	h.book = stamp.Open(h.env.Store, rows.StampTable, h.env.Identity.Key, h.env.Host.Random, func(s wire.Stamp) {
-		for _, p := range h.links.Ranked() {
-			if p.AtHome() {
-				p.Send(&wire.OwnStamp{Stamp: s})
-			}
-		}
-	})
+	h.book = stamp.Open(h.env.Store, rows.StampTable, h.env.Identity.Key, h.env.Host.Random, h.show)
 	h.KeepAhead()
 }
 
@@ -159,8 +159,9 @@ func (h *History) TakeKept(kept wire.Stamp) {
 		h.hooks.WentBack()
 	}
 	h.backupHome = nil
-	// Two live copies would otherwise leap over each other for ever.
-	if !h.book.Copied() {
+	// The other store may be lost by now. But two live copies must not leap over each other for ever.
+	if !h.book.Copied() || !h.leapt {
+		h.leapt = h.book.Copied()
 		h.goOnAbove(kept.Bound)
 	}
 	h.save()
@@ -183,7 +184,7 @@ func (h *History) TakePredecessor(f *wire.DeviceStamps) {
 	}
 }
 
-// FoundGap follows the only sign of a backup that was taken after the device's last stamp.
+// FoundGap follows the only sign of a restore, if no owner has shown a stamp that the store lacks.
 func (h *History) FoundGap() {
 	switch {
 	case h.skipped || h.book == nil:

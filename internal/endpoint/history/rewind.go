@@ -5,8 +5,8 @@ import (
 	"tideline.example/driftwood/internal/protocol/stamp"
 )
 
-// A backup of a running device has that run's stamp, so relays cannot tell that it went back. Nor
-// can they when damage has cost it rows. The store is marked in their place.
+// Relays cannot tell that a store went back if it has had no mail since its backup, or if damage has cost it
+// rows. The store is marked in their place.
 
 // Rewound follows such a mark. The inbox skips at the next start that connects, with SkipIfRewound.
 func (h *History) Rewound(restored bool) {
@@ -22,7 +22,11 @@ func (h *History) Rewound(restored bool) {
 // SkipIfRewound goes on above every position that the lost store may have used under its last stamp,
 // or the next. No relay shows that next one: this start makes two stamps, and so seems to follow it.
 func (h *History) SkipIfRewound() {
-	if rows.Unskipped.Take(h.env.Store) && h.book.Bound() > h.counts.Inbox() {
+	if !rows.Unskipped.Take(h.env.Store) {
+		return
+	}
+	h.book.ForgetRivals()
+	if h.book.Bound() > h.counts.Inbox() {
 		h.skip(h.book.Bound()+stamp.Headroom, false)
 	}
 }

@@ -46,11 +46,20 @@ func (in *Inbox) commit() {
 	}
 	in.committing, in.acks, in.events = true, nil, nil
 	clear(in.owes)
+	if in.taken != in.stamped {
+		in.stamped = in.taken
+		in.hooks.Committing()
+	}
 	in.env.Store.Sync(func() {
 		in.committing, in.synced = false, written
 		in.links.Budget().ObserveCommit(in.env.Now() - began)
+		var stamped []*links.Path
 		for i, owed := range acks {
-			owed.path.Send(&wire.Acknowledge{Ack: wire.Ack{Segment: owed.segment.id, Acked: counts[i], Token: owed.segment.token(counts[i])}})
+			frame := &wire.Acknowledge{Ack: wire.Ack{Segment: owed.segment.id, Acked: counts[i], Token: owed.segment.token(counts[i])}}
+			if !slices.Contains(stamped, owed.path) {
+				frame.Stamp, stamped = in.hooks.Stamp(), append(stamped, owed.path)
+			}
+			owed.path.Send(frame)
 		}
 		for _, event := range events {
 			in.env.Notify(event)

@@ -18,6 +18,7 @@ const noticeBytes = 128
 // told is what the device has answered of one segment, on one path.
 type told struct {
 	letters wire.Numbers // dropped, or had already
+	twice   wire.Numbers // those that have come once more
 	ack     bool         // in answer to a notice
 }
 
@@ -33,13 +34,17 @@ func (seg *inSegment) toldOn(p *links.Path) *told {
 }
 
 // excuses reports whether a relay was right to push a letter: the sender signed it, and the relay has not
-// pushed it since it was last asked to.
-func (seg *inSegment) excuses(p *links.Path, f *wire.Deliver) bool {
+// pushed it since it was last asked to. After a Want it may come twice, since one push may have crossed that.
+func (in *Inbox) excuses(p *links.Path, seg *inSegment, f *wire.Deliver) bool {
 	letter, told := f.Letter(), seg.toldOn(p)
-	if told.letters.Has(f.Seq) || !proof.CheckLetter(seg.fromKey, seg.id, proof.ContentOf(seg.id, &letter), &letter) {
+	times := &told.letters
+	if asked, _ := in.wants.Get(wantKey{p, seg.id}); asked.letters.Has(f.Seq) && times.Has(f.Seq) {
+		times = &told.twice
+	}
+	if times.Has(f.Seq) || !proof.CheckLetter(seg.fromKey, seg.id, proof.ContentOf(seg.id, &letter), &letter) {
 		return false
 	}
-	told.letters |= wire.Only(f.Seq)
+	*times |= wire.Only(f.Seq)
 	return true
 }
 
@@ -60,9 +65,9 @@ func (seg *inSegment) askAgain(p *links.Path) {
 // excuseRepeat pays for a letter that the device has already, if the relay was asked for it.
 func (in *Inbox) excuseRepeat(p *links.Path, seg *inSegment, f *wire.Deliver) {
 	switch asked, _ := in.wants.Get(wantKey{p, seg.id}); {
-	case in.links.OwesForRepeat(p) && seg.excuses(p, f):
+	case in.links.OwesForRepeat(p) && in.excuses(p, seg, f):
 		in.links.ExcuseRepeat(p, f)
-	case asked.letters.Has(f.Seq) && seg.excuses(p, f):
+	case asked.letters.Has(f.Seq) && in.excuses(p, seg, f):
 		p.Excuse(f)
 	}
 }

@@ -1,6 +1,6 @@
 // Package receive takes in what relays deliver. It counts each segment's letters once and in order
 // (letters.go), joins them into messages (parts.go), and acknowledges what is on disk (acks.go).
-// rewinds.go, gaps.go and positions.go are for a device that was restored or replaced, order.go for a sender
+// rewinds.go, survey.go, gaps.go and positions.go are for a device that was restored or replaced, order.go for a sender
 // that was, and unreadable.go for one with a newer version. room.go is for a full disk, and erase.go
 // for what a deleted message may leave. blobs.go is for attachments and large bodies.
 package receive
@@ -25,9 +25,11 @@ import (
 
 // Hooks connect an Inbox to the rest of the endpoint.
 type Hooks struct {
-	Advancing         func()      // a message may be about to take the next position
-	Advanced          func()      // the last position has risen
-	AwaitsPredecessor func() bool // a replacement may take no mail yet
+	Advancing         func()             // a message may be about to take the next position
+	Advanced          func()             // the last position has risen
+	AwaitsPredecessor func() bool        // a replacement may take no mail yet
+	Committing        func()             // new mail is about to be synced
+	Stamp             func() *wire.Stamp // for its ack, or nil
 	FoundGap          func()
 	RestoredWithin    func(time.Duration) bool          // the device has found that it went back
 	Cramped           func()                            // mail has begun or ceased to wait for room
@@ -54,6 +56,8 @@ type Inbox struct {
 	room    *room
 	rewinds *rewinds
 
+	missed, stranded *survey
+
 	synced   uint64 // the last position that is on disk
 	incoming *recent.Map[wire.SegmentID, *inSegment]
 	blocked  *recent.Map[wire.SegmentID, blocked]    // by the segment that each waits for
@@ -69,6 +73,7 @@ type Inbox struct {
 	droppedUntold bool   // a letter was dropped while the disk took no writes, and no relay knows
 	repeatBytes   uint64 // that relays spent on offering mail again
 	taken         uint64 // letters, in this run
+	stamped       uint64 // those of them that a stamp has followed
 }
 
 // New opens the inbox.
@@ -93,6 +98,8 @@ func New(env *env.Env, links *links.Set, cards *directory.Directory, counts *row
 		inquiries: make(map[string]*inquiry), askedAt: make(map[roster.Key]time.Duration),
 	}
 	record.Get(env.Store, []byte{rows.ResumptionTable}, in.rewinds)
+	in.missed, in.stranded = &survey{in: in}, &survey{in: in, stranded: true}
+	record.Get(env.Store, []byte{rows.SurveyTable}, in.missed)
 	return in
 }
 
@@ -115,7 +122,10 @@ func (in *Inbox) waitsForRoom(from string) bool {
 }
 
 // WentBack follows the news that another store has run under the device's key.
-func (in *Inbox) WentBack() { in.rewinds.wentBack() }
+func (in *Inbox) WentBack() {
+	in.rewinds.wentBack()
+	in.Survey()
+}
 
 // TakeEarlier takes an owner's answer about a letter that is held back.
 func (in *Inbox) TakeEarlier(p *links.Path, f *wire.Earlier) { in.holds.takeAnswer(p, f) }

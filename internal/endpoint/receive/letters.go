@@ -23,7 +23,7 @@ func (in *Inbox) TakeLetter(p *links.Path, f *wire.Deliver) {
 	if !waits {
 		waits = in.rewinds.afterInquiry(seg, func() { in.takeLetter(p, f, content, signed) })
 	}
-	if waits && seg != nil && seg.excuses(p, f) {
+	if waits && seg != nil && in.excuses(p, seg, f) {
 		p.Excuse(f)
 	}
 }
@@ -90,7 +90,7 @@ func (in *Inbox) dropLetter(p *links.Path, seg *inSegment, f *wire.Deliver) {
 		have.Ack = seg.ack()
 	}
 	switch known := in.evenUnopened(seg, f.Segment); {
-	case known == nil || !known.excuses(p, f):
+	case known == nil || !in.excuses(p, known, f):
 	case known.unchecked:
 		p.Doubt(f)
 	default:

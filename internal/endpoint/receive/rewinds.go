@@ -41,7 +41,7 @@ type rewinds struct {
 func (r *rewinds) Code(c *wire.Coder) { c.Uint(&r.count) }
 
 // inquiring reports whether some name's mail waits for the owners' answers.
-func (r *rewinds) inquiring() bool { return len(r.inquiries) > 0 }
+func (r *rewinds) inquiring() bool { return r.frames > 0 }
 
 // An inquiry is the question about one name.
 type inquiry struct {
@@ -80,20 +80,32 @@ func (r *rewinds) wentBack() {
 
 // afterInquiry calls take now, or once the owners have answered for the segment's sender.
 func (r *rewinds) afterInquiry(seg *inSegment, take func()) (waits bool) {
-	if r.count == 0 || seg == nil || r.resumptionOf(seg.from).asked {
+	var q *inquiry
+	if seg != nil {
+		q = r.inquiryFor(seg.from)
+	}
+	if q == nil {
 		take()
 		return false
-	}
-	q := r.inquiries[seg.from]
-	if q == nil {
-		q = &inquiry{name: seg.from}
-		r.inquiries[q.name] = q
-		r.inquire(q)
 	}
 	if r.frames < mostWaitingFrames {
 		r.frames, q.waiting = r.frames+1, append(q.waiting, take)
 	}
 	return true
+}
+
+// inquiryFor starts an inquiry if need be. It returns nil if the name needs none.
+func (r *rewinds) inquiryFor(name string) *inquiry {
+	if r.count == 0 || r.resumptionOf(name).asked {
+		return nil
+	}
+	q := r.inquiries[name]
+	if q == nil {
+		q = &inquiry{name: name}
+		r.inquiries[name] = q
+		r.inquire(q)
+	}
+	return q
 }
 
 // inquire asks the owners that have not answered, again and again.
@@ -142,12 +154,13 @@ func (r *rewinds) takeAnswer(p *links.Path, f *wire.LastAcks) {
 }
 
 // reviewInquiry ends an inquiry once each owner has answered, or has been silent for long. Soon after
-// a restore an ack may still be at one owner alone. Later two will do, since one of them is honest.
+// a restore an ack may still be at one owner alone. Later two will do, since one of them is honest. Silence
+// ends it only if mail waits.
 func (r *rewinds) reviewInquiry(q *inquiry) (ended bool) {
 	owners := r.env.Home().Relays
 	awaited := slices.ContainsFunc(owners[:], func(owner roster.Relay) bool {
 		askedAt, silent := r.askedAt[owner.Key]
-		return !slices.Contains(q.answered, owner.Key) && (!silent || r.env.Now()-askedAt < timers.SecondWitness)
+		return !slices.Contains(q.answered, owner.Key) && (len(q.waiting) == 0 || !silent || r.env.Now()-askedAt < timers.SecondWitness)
 	})
 	if awaited && (len(q.answered) < 2 || r.restoredWithin(timers.AcksSpread)) {
 		return false

@@ -138,6 +138,7 @@ type Gap struct {
 	After uint64 // the inbox's last position when it was found
 	At    time.Time
 	// Unsure says that mail may be missing. The sender was restored or replaced too, and no relay remembers.
+	// Or this device replaces one that never took the sender's saved mail, which nobody has sent again.
 	Unsure bool
 }
 

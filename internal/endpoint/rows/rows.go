@@ -64,6 +64,7 @@ const (
 	InSegmentTable    = 'r' // segment
 	StreamTable       = 't' // recipient
 	UnfinishedTable   = 'u' // sender's key
+	SurveyTable       = 'v' // name and key of a sender whose stranded mail was reported, and one row for a restore
 	LifeClockTable    = 'x' // one row
 )
 

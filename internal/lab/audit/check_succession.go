@@ -3,6 +3,7 @@
 package main
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -61,6 +62,8 @@ func (j *judgement) judgeSuccession(folder string) {
 	}
 	restored := folder != name && len(first[revoking]) == 0
 	if !restored {
+		// A replacement is told of a revoked sender's mail that its predecessor never took.
+		maps.DeleteFunc(told, func(peer string, _ bool) bool { return folder != name && len(j.stories[peer][revoking]) > 0 })
 		j.expect(gapsTold, len(told) == 0, "%s reports %d gaps, and was never restored", folder, len(s[gap]))
 	}
 	if folder == name || len(s[up]) == 0 {

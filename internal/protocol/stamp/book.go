@@ -39,10 +39,11 @@ type Book struct {
 }
 
 type head struct {
-	number   uint64
-	start    wire.StartID
-	bound    uint64
-	reported uint64 // the highest number among the foreign stamps that were reported
+	number     uint64
+	start      wire.StartID
+	bound      uint64
+	reported   uint64 // the highest number among the foreign stamps that were reported
+	restoredAt uint64 // the number at which the store was last known to be restored
 }
 
 func (h *head) Code(c *wire.Coder) {
@@ -50,6 +51,9 @@ func (h *head) Code(c *wire.Coder) {
 	c.Fixed(h.start[:])
 	c.Uint(&h.bound)
 	c.Uint(&h.reported)
+	if c.More() {
+		c.Uint(&h.restoredAt)
+	}
 }
 
 // A startRow is what the book notes of one start.
@@ -148,7 +152,15 @@ const maxNumber = 1 << 62
 // had itself met a rival. Naming any other earlier start proves nothing: two restores in a row, the
 // second from a later backup, look like that.
 func (b *Book) answersThisStore(foreign wire.Stamp) bool {
-	return b.namesThisProcess(foreign) || b.startOf(foreign.Rival).rivalled
+	named := b.startOf(foreign.Rival)
+	return b.namesThisProcess(foreign) || named.rivalled && named.number >= b.head.restoredAt
+}
+
+// ForgetRivals is for a store that knows that it has just been restored. An earlier restore of the same backup names
+// the backup's last start too, and is no copy of this one.
+func (b *Book) ForgetRivals() {
+	b.head.restoredAt = b.head.number
+	record.Put(b.store, []byte{b.table}, &b.head)
 }
 
 // namesThisProcess reports whether a foreign stamp was made after the book was opened.

@@ -6,16 +6,19 @@ package devicestamps
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/stamp"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
 
@@ -30,11 +33,15 @@ type Table struct {
 	cells  []string              // of the roster
 	homes  []bool                // by cell: some name here is at home there
 	told   map[*mesh.Peer]*mesh.Contact
+
+	news    map[string]wire.DeviceStamp // by name: those that the cellmates have yet to be sent
+	frames  pace.Ration
+	telling host.Alarm
 }
 
 // New opens the table. It calls changed when another relay has brought a name's newer stamp.
 func New(n *node.Node, links *mesh.Mesh, directory *cards.Directory, changed func(name string)) *Table {
-	t := &Table{node: n, mesh: links, cards: directory, changed: changed, copied: make(map[string]roster.Key)}
+	t := &Table{node: n, mesh: links, cards: directory, changed: changed, copied: make(map[string]roster.Key), news: make(map[string]wire.DeviceStamp)}
 	record.Each(n.Store, node.DeviceStampTable, func(name, value []byte) {
 		var r row
 		record.Read(value, &r)
@@ -44,6 +51,8 @@ func New(n *node.Node, links *mesh.Mesh, directory *cards.Directory, changed fun
 	})
 	return t
 }
+
+const newsAFrame = 64
 
 // mostKeys is a name's present key, and the two former ones with the highest bounds.
 const mostKeys = 3
@@ -91,13 +100,32 @@ func (t *Table) holds(name string, key roster.Key) bool {
 	return current != nil && current.Key == key
 }
 
-// Take keeps the stamp that a device shows, and passes it to the cellmates.
-func (t *Table) Take(c *card.Card, s wire.Stamp) {
+// Take keeps the stamp that a device shows, and passes it to the cellmates. A renewal comes with each ack, so
+// on a busy relay those go together.
+func (t *Table) Take(c *card.Card, s wire.Stamp, renewal bool) {
 	if !t.isNews(c, s) || !stamp.Verify(c.Key, s) {
 		return
 	}
 	t.keep(c, s)
-	news := &wire.DeviceStamps{Items: []wire.DeviceStamp{{Card: c.Bytes(), Stamp: s}}}
+	t.news[c.Name] = wire.DeviceStamp{Card: c.Bytes(), Stamp: s}
+	switch h := t.node.Host; {
+	case !renewal || len(t.news) == newsAFrame || t.frames.Take(h.Now(), timers.BusyStamps, 4):
+		t.tellMates()
+	case !t.telling.IsSet():
+		t.telling.Set(h, h.Now()+timers.BusyStamps, t.tellMates)
+	}
+}
+
+func (t *Table) tellMates() {
+	news := new(wire.DeviceStamps)
+	for _, name := range slices.Sorted(maps.Keys(t.news)) {
+		news.Items = append(news.Items, t.news[name])
+	}
+	clear(t.news)
+	t.telling.Stop()
+	if !t.node.Seated() {
+		return // the stamps go to the new owners with all the rest
+	}
 	for _, p := range t.mesh.Cell(t.node.Cell()) {
 		if p != nil {
 			p.Send(news)

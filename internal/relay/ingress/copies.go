@@ -149,8 +149,9 @@ func (s *session) passOn(copies []*session) {
 // exchangeStamps keeps a device's stamp, if it has shown one, and shows it what that does not account for.
 func (s *session) exchangeStamps(shown *wire.Stamp) {
 	if shown != nil {
+		renewal := s.stamp != nil && s.stamp.Start == shown.Start && s.stamp.Rival == shown.Rival && s.stamp.Bound == shown.Bound
 		s.stamp = shown
-		s.in.stamps.Take(s.card, *shown)
+		s.in.stamps.Take(s.card, *shown, renewal)
 	}
 	s.in.ShowStamps(s.card.Name)
 }

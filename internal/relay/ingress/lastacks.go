@@ -1,6 +1,9 @@
 package ingress
 
-import "tideline.example/driftwood/internal/protocol/wire"
+import (
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/timers"
+)
 
 // showLastAcks tells a restored device how far it had acknowledged a name's mail.
 func (s *session) showLastAcks(name string) {
@@ -10,4 +13,11 @@ func (s *session) showLastAcks(name string) {
 		answer.Acks = append(answer.Acks, wire.Have{Holding: wire.Holding{Ack: seg.Ack()}, Opening: seg.ReadOpening()})
 	}
 	s.contact.Send(answer)
+}
+
+// showSenders is rationed, since it sorts all of a mailbox's senders. The device asks again.
+func (s *session) showSenders(f *wire.Senders) {
+	if s.surveys.Take(s.in.node.Host.Now(), timers.SendersPage, 4) {
+		s.contact.Send(&wire.Senders{Stranded: f.Stranded, After: f.After, Items: s.in.mail.Senders(addressOf(s.card), f)})
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/admit"
 	"tideline.example/driftwood/internal/relay/deliver"
@@ -31,6 +32,7 @@ type session struct {
 	heartbeat host.Alarm
 	beatAt    time.Duration                 // from which it counts
 	awaited   *recent.Map[uint32, struct{}] // see awaited.go
+	surveys   pace.Ration
 	credits   map[*mesh.Peer]credit
 	prefer    *wire.Prefer  // nil until the device asks for its mail
 	feed      *deliver.Feed // nil unless this relay serves its mailbox
@@ -165,12 +167,17 @@ func (s *session) Tell(frame wire.Frame) {
 func (s *session) fromRecipient(frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Acknowledge:
+		if f.Stamp != nil {
+			s.exchangeStamps(f.Stamp)
+		}
 		s.takeAck(f.Ack)
 	case *wire.Have:
 		s.takeAck(f.Ack)
 		s.feed.Stuck(f)
 	case *wire.LastAcks:
 		s.showLastAcks(f.From)
+	case *wire.Senders:
+		s.showSenders(f)
 	case *wire.AskEarlier:
 		s.answerEarlier(f)
 	case *wire.Want:

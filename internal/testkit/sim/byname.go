@@ -101,6 +101,16 @@ func (d *Device) checkOnceByName(m *Message) {
 	}
 }
 
+// mayLackMailFrom reports whether a name, or its thief, has sealed mail to a phone that bore the device's name before.
+func (d *Device) mayLackMailFrom(name string) bool {
+	n := d.Net
+	elsewhere := func(l *letter) bool { return l.Segment.To != d }
+	return n.namesakes(d) > 1 && (slices.ContainsFunc(n.Devices, func(from *Device) bool { return from.stolen && from.Identity.Name == name }) ||
+		slices.ContainsFunc(n.Messages, func(m *Message) bool {
+			return m.To == d.Identity.Name && m.From.Identity.Name == name && slices.ContainsFunc(m.Letters, elsewhere)
+		}))
+}
+
 // A cursor is a script that follows one name's inbox by the manual's recipe. It runs only now and
 // then, so that much can happen between two of its runs.
 type cursor struct {
@@ -120,10 +130,8 @@ func (d *Device) runScript() {
 		}
 		c.pos = 0
 	}
-	// In an unnoticed restore, the script's last message can come again at the very same position.
-	sameAgain := slices.Contains(c.new, c.at)
 	for _, m := range c.new {
-		if at := slices.Index(d.Inbox, m); at >= 0 && d.Places[at] <= c.pos && !m.handled && !sameAgain {
+		if at := slices.Index(d.Inbox, m); at >= 0 && d.Places[at] <= c.pos && !m.handled {
 			n.Failf("rule 22: the script of %s is at %d, and skips %s at %d", d, c.pos, m, d.Places[at])
 		}
 	}

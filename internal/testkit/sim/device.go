@@ -248,9 +248,8 @@ func (d *Device) Restore(b Backup) {
 	d.Net.Logf("%s is restored", d)
 	d.CutPower()
 	disk := b.Disk.Clone()
-	d.lost = nil
+	d.noteLost(b)
 	if d.Net.ByCommand && len(disk.Table()) > 0 {
-		d.noteLost(b)
 		disk.Table()[string(rows.Restored.Key())] = []byte{1}
 	}
 	d.Disk, d.memory, d.pending, d.Restored = disk, b.memory.clone(), nil, true

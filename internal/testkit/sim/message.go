@@ -94,7 +94,7 @@ func (d *Device) notify(e endpoint.Event) {
 		d.sawRoster()
 	case endpoint.GapFound:
 		d.Net.Logf("%s reports a gap from %s", d, e.Gap.From)
-		if !d.Restored {
+		if !d.Restored && !(e.Gap.Unsure && d.mayLackMailFrom(e.Gap.From)) {
 			d.Net.Failf("%s reports a gap from %s, and was never restored", d, e.Gap.From)
 		}
 	}

@@ -25,7 +25,7 @@ func (n *Network) noteWitness(r *Relay, ack wire.Ack) {
 	}
 }
 
-// noteLost follows a restore that the device is told of. It notes the mail that must not come again.
+// noteLost follows a restore. It notes the mail that must not come again.
 // A running device's backup can hold mail that its user has not seen yet, which is not lost either.
 func (d *Device) noteLost(b Backup) {
 	d.restoredAt, d.lost = d.Net.Elapsed(), make(map[*Message]*witness)
@@ -38,10 +38,10 @@ func (d *Device) noteLost(b Backup) {
 }
 
 // checkOnceAcrossRestore fails if the device takes such mail before it has waited for the witness.
-// A restored sender's fork may have displaced the ack.
+// A restored sender's fork may have displaced the ack. A device that was not told must first have found out.
 func (d *Device) checkOnceAcrossRestore(m *Message) {
 	w := d.lost[m]
-	if w == nil || m.From.Restored || d.Net.Elapsed()-d.restoredAt >= timers.SecondWitness {
+	if w == nil || m.From.Restored || !d.Status().Restored || d.Net.Elapsed()-d.restoredAt >= timers.SecondWitness {
 		return
 	}
 	if r := w.relay; r.Machine == w.machine && r.Honest() && r.owns(m.Letters[0], d.Endpoint.Bundle()) && r.owns(m.Letters[0], r.Machine.Bundle()) {

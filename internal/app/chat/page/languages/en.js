@@ -98,7 +98,7 @@ export default {
   late: "Late: sent before their messages above",
   unlisted: "The sender is not on this team's list",
   gap: "Messages are missing here: they reached this device before it was restored from a backup. Ask for them again.",
-  unsureGap: "Messages may be missing here: this device was restored from a backup, and the sender's was restored or replaced. Ask them.",
+  unsureGap: "Messages may be missing here: this device was restored or replaced, and the sender's has been too, or is away. Ask them.",
   unreadable: {
     kept: "This version of Driftwood cannot read this message. It is kept, and comes again after an upgrade.",
     dropped: "This version of Driftwood cannot read this message, and had no room to keep it. Upgrade, and ask for it again.",
