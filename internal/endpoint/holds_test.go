@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -119,4 +120,24 @@ func TestAHoldThatRanOutInShortRunsLeavesTheNextItsWait(t *testing.T) {
 	to.Start()
 	n.AwaitReceived(2*minute, body, text)
 	sim.WantInbox(t, to, texts[0], body, text)
+}
+
+func TestALiarCannotMakeASendersHoldsAddUp(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.ByCommand = true
+	sim.Meddle(to.Home()[0], func(l host.Link, f wire.Frame) {
+		if answer, ok := f.(*wire.Earlier); ok {
+			answer.Waiting = true
+		}
+		l.Send(f)
+	})
+	to.Kill()
+	var texts []*sim.Message
+	for range 4 {
+		from.Restore(sim.BackUpAndRestart(from))
+		texts = append(texts, from.Send(to, 100))
+		n.AwaitSaved(minute, texts...)
+	}
+	to.Start()
+	n.AwaitReceived(timers.LongestHold+2*sim.Soon, texts...)
 }

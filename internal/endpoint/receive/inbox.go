@@ -90,6 +90,7 @@ func New(env *env.Env, links *links.Set, cards *directory.Directory, counts *row
 		env: env, links: links, retake: in.TakeLetter, acknowledge: in.oweAckAtHome,
 		stranded:  func(from string) []wire.SegmentID { return in.blobs.stranded(from) },
 		cramped:   in.waitsForRoom,
+		ranOut:    recent.New[string, time.Duration](64),
 		bySegment: make(map[wire.SegmentID]*hold),
 	}
 	in.room = &room{env: env, links: links, changed: hooks.Cramped, needs: make(map[wire.SegmentID]int64)}

@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -32,6 +33,7 @@ type holds struct {
 	acknowledge func(wire.SegmentID)               // at every owner
 
 	bySegment map[wire.SegmentID]*hold
+	ranOut    *recent.Map[string, time.Duration] // by name: when one of its holds last did
 }
 
 // A hold is one letter that waits for earlier mail.
@@ -112,11 +114,12 @@ func (hs *holds) holdBack(p *links.Path, seg *inSegment, f *wire.Deliver, marked
 	}
 	h = &hold{
 		segment: seg, path: p, letter: f, marked: marked, chain: chain, barredJump: barredJump,
-		clock: hs.startClock(seg, f.Seq), answers: make(map[roster.Key]bool), quorumAt: -1,
+		answers: make(map[roster.Key]bool), quorumAt: -1,
 	}
 	text, _ := seg.key.Cipher().Open(f.Seq, f.Body)
 	l, _ := label.Parse(text)
 	h.sentMs, hs.bySegment[seg.id] = l.Sent(seg.index), h
+	h.clock = hs.startClock(seg, f.Seq, h.sentMs)
 	hs.askOwners(h)
 	return true
 }
@@ -192,6 +195,7 @@ func (hs *holds) review(h *hold) (ended bool) {
 	case none >= enough || restSilent:
 		hs.release(h)
 	case h.spent >= timers.LongestHold && !hs.paused(h):
+		hs.ranOut.Put(h.segment.from, hs.env.Now())
 		hs.release(hs.earliest(h.segment.from)) // its mail then pauses the later ones
 	}
 	return h.released
