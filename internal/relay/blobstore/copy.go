@@ -165,6 +165,9 @@ func (c *Copy) run(job func() error, done func()) {
 		case c.era != era:
 		case err != nil:
 			c.store.writeFailed(err)
+			for _, u := range c.uploads { // their senders may have nothing more to send until they hear
+				u.contact.Send(&wire.Staged{Handle: u.handle, Have: c.written, Rewind: true, Refused: wire.DiskFull})
+			}
 			c.doubt(err)
 		default:
 			done()
