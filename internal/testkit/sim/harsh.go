@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -43,12 +44,13 @@ func Harsh(t *testing.T, config Config) *Network {
 	if s.cardsLost { // the enroller has them all
 		s.Republish()
 	}
-	// After lost stores she does it only if status says so. Relays must otherwise copy the records by themselves.
-	if s.cardsLost || s.storesLost {
+	// After lost stores she does it once, and only if status says so and no other cell can know the records.
+	if (s.cardsLost || s.storesLost) && len(s.Bundle.Roster.Cells) == 1 {
+		republish := sync.OnceFunc(s.Republish)
 		for _, wait := range []time.Duration{0, 10 * time.Second, 30 * time.Second} { // a loss may be found late
 			s.After(wait, func() {
 				if s.Survey().Undelivering() != nil {
-					s.Republish()
+					republish()
 				}
 			})
 		}
