@@ -24,9 +24,17 @@ func (a *Adopted) Code(c *Coder) {
 
 // Adoptions passes on to a cellmate when the cell's devices took their rosters, so that this
 // evidence outlives the relays that saw it.
-type Adoptions struct{ Items []Adopted }
+type Adoptions struct {
+	Items []Adopted
+	Keys  []KeyID // of each item's device, or zero if its name has had no other; none from 2.0.0
+}
 
-func (f *Adoptions) Code(c *Coder) { List(c, &f.Items, MaxBatch, (*Adopted).Code) }
+func (f *Adoptions) Code(c *Coder) {
+	List(c, &f.Items, MaxBatch, (*Adopted).Code)
+	if c.More() {
+		List(c, &f.Keys, MaxBatch, func(id *KeyID, c *Coder) { c.Fixed(id[:]) })
+	}
+}
 
 // MailboxesRequest asks about some names of the relay's cell. Only a link whose key is an
 // enroller's is answered; any other is closed.

@@ -37,6 +37,8 @@ type Status struct {
 	OnLostStores bool
 	// LacksRecords says that it has a seat, and delivers nothing until it has been offered every revocation.
 	LacksRecords bool
+	// HandOvers is HandedOver by key, since a replacement may take the name of the relay before it.
+	HandOvers []HandOver
 }
 
 func (f *Status) Code(c *Coder) {
@@ -58,6 +60,9 @@ func (f *Status) Code(c *Coder) {
 	if c.More() {
 		c.Flags(&f.OnLostStores, &f.LacksRecords)
 	}
+	if c.More() {
+		codeHandOvers(c, &f.HandOvers)
+	}
 }
 
 // A Removal is the loss of one or more of a cell's relays to one roster.
@@ -70,16 +75,58 @@ func codeRemovals(c *Coder, removals *[]Removal) {
 	List(c, removals, MaxBatch, func(r *Removal, c *Coder) { c.Name(&r.Cell); c.Uint(&r.Version) })
 }
 
+// A HandOver says that a relay settled after the roster of that version had removed it.
+type HandOver struct {
+	Relay   [32]byte
+	Version uint64
+}
+
+func codeHandOvers(c *Coder, handOvers *[]HandOver) {
+	List(c, handOvers, MaxBatch, func(h *HandOver, c *Coder) { c.Fixed(h.Relay[:]); c.Uint(&h.Version) })
+}
+
 // DevicesRequest asks for the enrolled devices of the relay's cell whose names come after
 // After. Only a link whose key is an enroller's is answered; any other is closed.
-type DevicesRequest struct{ After string }
+type DevicesRequest struct {
+	After string
+	All   bool // also the names that have no device now
+}
 
-func (f *DevicesRequest) Code(c *Coder) { c.Name(&f.After) }
+func (f *DevicesRequest) Code(c *Coder) {
+	c.Name(&f.After)
+	if c.More() {
+		c.Flags(&f.All)
+	}
+}
 
 // Devices answers a DevicesRequest, in order of name. An empty one is the last.
-type Devices struct{ Items []Sighting }
+type Devices struct {
+	Items      []Sighting
+	Enrolments []Enrolment // one for each item; none from 2.0.0, which lists only the enrolled
+}
 
-func (f *Devices) Code(c *Coder) { List(c, &f.Items, MaxBatch, (*Sighting).Code) }
+func (f *Devices) Code(c *Coder) {
+	List(c, &f.Items, MaxBatch, (*Sighting).Code)
+	if c.More() {
+		List(c, &f.Enrolments, MaxBatch, func(e *Enrolment, c *Coder) { Int(c, &e.Standing, 255); c.Uint(&e.Since) })
+	}
+}
+
+// An Enrolment is what a relay's records say of a name.
+type Enrolment struct {
+	Standing Standing
+	Since    uint64 // the roster that the relay held when it first had the name; 0 for the first, or if it kept no note
+}
+
+// A Standing says whether a name has a device.
+type Standing uint8
+
+const (
+	Enrolled  Standing = iota
+	Unadopted          // its device has only a card of a disowned enroller
+	Revoked
+	Disputed // two devices were given it at once, so neither has it
+)
 
 // A Sighting is when a relay last heard from a device, and with which roster.
 type Sighting struct {

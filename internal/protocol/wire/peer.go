@@ -105,16 +105,20 @@ func (f *Parcel) Code(c *Coder) { List(c, &f.Packets, MaxBatch, (*Packet).Code) 
 // it says that it is settled.
 type Finished struct {
 	Version   uint64
-	Lacking   bool      // the cellmate was offered mail that it did not take
-	LostStore bool      // the sender may lack mail that it once confirmed
-	Unchecked bool      // a cellmate has yet to check the sender's stamp, so it may not know that
-	Mended    []Removal // as in its Status, so that these facts outlive it
+	Lacking   bool       // the cellmate was offered mail that it did not take
+	LostStore bool       // the sender may lack mail that it once confirmed
+	Unchecked bool       // a cellmate has yet to check the sender's stamp, so it may not know that
+	Mended    []Removal  // as in its Status, so that these facts outlive it
+	HandOvers []HandOver // likewise
 }
 
 func (f *Finished) Code(c *Coder) {
 	c.Uint(&f.Version)
 	c.Flags(&f.Lacking, &f.LostStore, &f.Unchecked)
 	codeRemovals(c, &f.Mended)
+	if c.More() {
+		codeHandOvers(c, &f.HandOvers)
+	}
 }
 
 // Incarnation says which run of a relay this is, by a number that it draws as it starts. The relay that

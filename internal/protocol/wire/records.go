@@ -40,6 +40,7 @@ type Records struct {
 	PastRosters int       // how many it has that list an enroller that its own roster does not
 	PastRoster  []byte    // the one that was asked for
 	Uncarried   [][4]byte // the retired enrollers with a record that no active one has signed again
+	Unadopted   int64     // the names whose devices have only cards of disowned enrollers
 }
 
 func (f *Records) Code(c *Coder) {
@@ -50,6 +51,9 @@ func (f *Records) Code(c *Coder) {
 	Int(c, &f.PastRosters, MaxPastRosters)
 	c.Bytes(&f.PastRoster)
 	List(c, &f.Uncarried, MaxBatch, func(enroller *[4]byte, c *Coder) { c.Fixed(enroller[:]) })
+	if c.More() {
+		c.Count(&f.Unadopted)
+	}
 }
 
 // PastRoster gives a relay an older roster, by which it can check what a former enroller signed.
