@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/localweb"
+	"tideline.example/driftwood/roster"
 )
 
 type consoleCommand struct {
@@ -28,6 +29,7 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 		return err
 	}
 	given, client := b, c.client()
+	client.Memory = c.memory()
 	if !c.empty() {
 		e, err := c.open(ctx)
 		if err != nil {
@@ -35,17 +37,24 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 		}
 		client, b = e.client, e.bundle
 		ctx, _ = c.untilLocked(ctx)
-	} else if b, err = c.own(given); err != nil {
-		return err
+	} else {
+		last, err := c.seen().Last(given)
+		if err != nil {
+			return err
+		}
+		b = client.Live(ctx, ops.Own(last, given), last)
 	}
 	site, err := localweb.Listen(c.Listen)
 	if err != nil {
 		return err
 	}
 	ctx = cli.UntilStopped(ctx)
-	client.Memory = c.memory()
 	page := console.New(client)
 	page.Flags = fmt.Sprintf("--dir %q --roster %q", c.Dir, c.Roster)
+	page.Published = func() *roster.Bundle {
+		last, _ := c.seen().Last(given) // the lookout reports a failure
+		return last
+	}
 	page.Lookout = func(ctx context.Context, s *ops.Survey) []string {
 		own, err := c.own(given)
 		if err != nil {

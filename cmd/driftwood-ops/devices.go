@@ -10,6 +10,7 @@ import (
 
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/platform/cli"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 type devicesCommand struct {
@@ -31,6 +32,7 @@ type deviceLine struct {
 	Connected bool      `json:"connected"`
 	Witnesses int       `json:"witnesses"`
 	Copied    bool      `json:"copied,omitzero"`
+	Unadopted bool      `json:"unadopted,omitzero"`
 }
 
 func (c *devicesCommand) Run(ctx context.Context) error {
@@ -49,13 +51,16 @@ func (c *devicesCommand) Run(ctx context.Context) error {
 		if d.Version == 0 {
 			version, seen = "-", "unheard from"
 		} else if d.Connected {
-			seen = "connected"
+			seen = "connected, heard " + seen
 		}
 		if d.Witnesses == 1 {
 			version += ", says one relay"
 		}
+		if d.Standing != wire.Enrolled {
+			seen += "; " + d.StandingInWords()
+		}
 		_, copied := slices.BinarySearch(census.Copied, d.Name)
-		out.row(deviceLine{d.Name, d.Cell, d.Version, d.Seen, d.Connected, d.Witnesses, copied}, d.Name, d.Cell, version, seen)
+		out.row(deviceLine{d.Name, d.Cell, d.Version, d.Seen, d.Connected, d.Witnesses, copied, d.Standing == wire.Unadopted}, d.Name, d.Cell, version, seen)
 	}
 	err = out.flush()
 	remarkAdoption(census)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/text"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 type evidenceCommand struct {
@@ -24,14 +26,17 @@ func (*evidenceCommand) Help() string {
 }
 
 type evidenceLine struct {
-	Name    string    `json:"name"`
-	Cell    string    `json:"cell"`
-	Burn    uint64    `json:"burn_version"`
-	Held    bool      `json:"held"`
-	HeldBy  time.Time `json:"held_by,omitzero"`
-	Exposed bool      `json:"mailbox_exposed"`
-	Seen    time.Time `json:"seen,omitzero"`
+	Name     string    `json:"name"`
+	Cell     string    `json:"cell"`
+	Burn     uint64    `json:"burn_version"`
+	Held     bool      `json:"held"`
+	HeldBy   time.Time `json:"held_by,omitzero"`
+	Exposed  *bool     `json:"mailbox_exposed"` // null if it is not known
+	Seen     time.Time `json:"seen,omitzero"`
+	Standing string    `json:"standing,omitempty"`
 }
+
+var exposureWords = map[ops.Exposure]string{ops.NotExposed: "no", ops.Exposed: "yes", ops.ExposedIfEnrolled: "yes, if enrolled then", ops.MaybeExposed: "unknown"}
 
 func (c *evidenceCommand) Run(ctx context.Context) error {
 	e, err := c.open(ctx)
@@ -46,15 +51,15 @@ func (c *evidenceCommand) Run(ctx context.Context) error {
 	burn := removed[0]
 	out := newTable(c.JSON, "DEVICE", "CELL", fmt.Sprintf("HELD ROSTER %d BY", burn.Version), "MAILBOX EXPOSED", "LAST SEEN")
 	for _, d := range evidence.Devices {
-		line := evidenceLine{d.Name, d.Cell, burn.Version, !d.HeldBy.IsZero(), d.HeldBy, d.Exposed, d.Seen}
-		held, exposed := "not yet", "no"
+		line := evidenceLine{d.Name, d.Cell, burn.Version, !d.HeldBy.IsZero(), d.HeldBy, nil, d.Seen, d.StandingInWords()}
+		if d.Exposure != ops.MaybeExposed {
+			line.Exposed = new(d.Exposure != ops.NotExposed)
+		}
+		held := cmp.Or(line.Standing, "not yet")
 		if line.Held {
 			held = moment(d.HeldBy)
 		}
-		if d.Exposed {
-			exposed = "yes"
-		}
-		out.row(line, d.Name, d.Cell, held, exposed, moment(d.Seen))
+		out.row(line, d.Name, d.Cell, held, exposureWords[d.Exposure], moment(d.Seen))
 	}
 	err = out.flush()
 	remarkEvidence(evidence)
@@ -69,11 +74,13 @@ func remarkEvidence(e *ops.Evidence) {
 	for _, old := range e.Removed {
 		names = append(names, old.Name)
 	}
-	var held, exposed int
+	var devices, held int
+	exposures := make(map[ops.Exposure]int)
 	var last time.Time
 	for _, d := range e.Devices {
-		if d.Exposed {
-			exposed++
+		exposures[d.Exposure]++
+		if d.Standing <= wire.Unadopted {
+			devices++
 		}
 		if !d.HeldBy.IsZero() {
 			held++
@@ -83,9 +90,13 @@ func remarkEvidence(e *ops.Evidence) {
 		}
 	}
 	burn := e.Removed[0]
-	cli.Remarkf("Roster %d, signed at %s, removed %s, which held the mailboxes of %s.", burn.Version, moment(burn.At), strings.Join(names, ", "), count(exposed, "device"))
-	if held > 0 {
-		cli.Remarkf("%d of %s held it by %s.", held, count(len(e.Devices), "device"), moment(last))
+	exposed := count(exposures[ops.Exposed], "device")
+	if doubtful := exposures[ops.ExposedIfEnrolled] + exposures[ops.MaybeExposed]; doubtful > 0 {
+		exposed += fmt.Sprintf(" for certain, and perhaps of %d more", doubtful)
 	}
-	cli.Remarkf("Not yet seen with it by two of their relays: %s.", count(len(e.Devices)-held, "device"))
+	cli.Remarkf("Roster %d, signed at %s, removed %s, which held the mailboxes of %s.", burn.Version, moment(burn.At), strings.Join(names, ", "), exposed)
+	if held > 0 {
+		cli.Remarkf("%d of %s held it by %s.", held, count(devices, "device"), moment(last))
+	}
+	cli.Remarkf("Not yet seen with it by two of their relays: %s.", count(devices-held, "device"))
 }

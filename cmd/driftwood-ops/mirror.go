@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,7 +47,8 @@ func (c *mirrorCommand) Run(ctx context.Context) error {
 		err = mirror.Offer(kept)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, roster.ErrStale) {
-		return fmt.Errorf("%s: %w: move it away to start from %s", path, err, c.Roster)
+		mirror.Withhold()
+		cli.Remarkf("Warning: %s: %v. Nothing is served until a relay shows a roster after %s, or driftwood-ops publish brings the live one.", path, err, c.Roster)
 	}
 	var certificate *ops.Certificate
 	scheme := "http"
@@ -76,11 +78,17 @@ func keepNewest(ctx context.Context, mirror *ops.Mirror, path string) {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	for ctx.Err() == nil {
 		b, changed := mirror.Current()
-		if err := durable.WriteFile(path, b.Bytes(), 0o644); err != nil {
-			log.Error("cannot keep the roster for the next start", "error", err)
+		var again <-chan time.Time
+		if mirror.Withholding() {
+			again = time.After(time.Second) // publish may bring the very roster that it has
+		} else {
+			if err := durable.WriteFile(path, b.Bytes(), 0o644); err != nil {
+				log.Error("cannot keep the roster for the next start", "error", err)
+			}
+			log.Info("serving", "version", b.Roster.Version, "expires", b.Roster.Expires)
 		}
-		log.Info("serving", "version", b.Roster.Version, "expires", b.Roster.Expires)
 		select {
+		case <-again:
 		case <-changed:
 		case <-ctx.Done():
 		}

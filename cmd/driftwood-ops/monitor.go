@@ -50,9 +50,15 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	go func() {
 		for newest := own; ctx.Err() == nil; time.Sleep(max(c.Every, time.Second)) {
 			s := client.Survey(ctx, newest)
-			newest = s.Bundle
-			if accepted, err := c.own(given); err == nil {
-				own = accepted
+			last, err := c.seen().Last(given)
+			if err != nil {
+				cli.Remarkf("Warning: %v.", err)
+			} else {
+				own = ops.Own(last, given)
+			}
+			if newest = client.Onward(ctx, s, last); newest.Sum() != s.Bundle.Sum() {
+				s = client.Survey(ctx, newest)
+				newest = s.Bundle
 			}
 			view.last.Store(&look{s, client.LookOut(ctx, s), len(ops.Unseen(own, newest)) > 0})
 		}
@@ -86,6 +92,7 @@ func (v *outsideView) Collect(out chan<- prometheus.Metric) {
 	oneIf := map[bool]float64{true: 1}
 	gauge("look_timestamp_seconds", "When the network was last looked at.", float64(l.Taken.Unix()), nil)
 	gauge("roster_unseen", "Whether the live roster has changes that this folder has not accepted.", oneIf[l.unseen], nil)
+	gauge("roster_dated_ahead", "Whether the live roster is dated in the future.", oneIf[l.DatedAhead() > 0], nil)
 	gauge("spares", "Servers that run without a seat.", float64(l.Spares()), nil)
 	for i, cell := range l.Cells {
 		gauge("cell_safe", "Whether the cell is safe to burn.", oneIf[cell.Safe], prometheus.Labels{"cell": cell.Name})

@@ -128,6 +128,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	r := s.Bundle.Roster
 	if c.Accept == r.Version {
 		own = s.Bundle
+		if err := c.seen().Note(own); err != nil {
+			return fmt.Errorf("roster %d is NOT accepted: %w", r.Version, err)
+		}
 	} else if c.Accept != 0 {
 		return fmt.Errorf("the live roster is version %d, not %d: read its changes before you accept it", r.Version, c.Accept)
 	}

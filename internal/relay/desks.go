@@ -1,13 +1,16 @@
 package relay
 
 import (
+	"crypto/hmac"
 	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/platform/recent"
+	"tideline.example/driftwood/internal/protocol/firstboot"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/roster"
 )
 
 // desks carries invitations' redemptions between strangers and enrollers. The relay can neither
@@ -17,6 +20,9 @@ type desks struct {
 	open []*mesh.Contact
 
 	callers *recent.Map[uint64, *pace.Ration] // by ticket
+
+	ticket *firstboot.Ticket // may be nil
+	key    roster.Key
 }
 
 // Anyone may call, and a desk's link may be thin. These bound what strangers can make it read.
@@ -31,6 +37,9 @@ const (
 func (d *desks) pass(c *mesh.Contact, f *wire.Desk, now time.Duration) {
 	d.open = slices.DeleteFunc(d.open, (*mesh.Contact).Closed)
 	switch {
+	case d.ticket != nil && hmac.Equal(f.Payload, d.ticket.Challenge(d.key)):
+		// The operator may have lost the answer that this server gave before its first roster.
+		c.Send(&wire.Desk{Payload: d.ticket.Proof(d.key)})
 	case c.Role() != mesh.Operator:
 		d.passRequest(c, f.Payload, now)
 	case f.Ticket != 0:

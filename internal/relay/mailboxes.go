@@ -7,8 +7,8 @@ import (
 
 // noteAdoption follows any frame that may have shown which roster a device holds.
 func (r *Relay) noteAdoption(c *mesh.Contact) {
-	if name, isDevice := r.ingress.NameAt(c); isDevice {
-		r.adoptions.Saw(name, r.node.Keeper.PeerVersion(c.Link()))
+	if device, found := r.ingress.Sight(c); found {
+		r.adoptions.Saw(device, r.node.Keeper.PeerVersion(c.Link()))
 	}
 }
 
@@ -22,7 +22,11 @@ func (r *Relay) answerMailboxes(c *mesh.Contact, f *wire.MailboxesRequest) {
 		answer := new(wire.Mailboxes)
 		for _, name := range f.Names {
 			letters, bytes := r.mail.Waiting(name)
-			answer.Items = append(answer.Items, wire.Mailbox{Adopted: r.adoptions.Of(name), Letters: letters, Bytes: bytes})
+			mailbox := wire.Mailbox{Adopted: wire.Adopted{Name: name}, Letters: letters, Bytes: bytes}
+			if device, has := r.cards.PresentDevice(name); has {
+				mailbox.Adopted = r.adoptions.Of(device)
+			}
+			answer.Items = append(answer.Items, mailbox)
 		}
 		c.Send(answer)
 		done()

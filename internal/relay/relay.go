@@ -30,6 +30,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/firstboot"
 	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/probe"
@@ -67,6 +68,8 @@ type Config struct {
 	Note     Note       // the last that KeepNote was given
 	KeepNote func(Note) // keeps a note outside the store, without blocking; may be nil
 	Emptied  bool       // there is no note, but other signs that the relay has had a store
+
+	Ticket *firstboot.Ticket // the server's, if it still has one
 }
 
 type (
@@ -145,7 +148,7 @@ func New(config Config) (*Relay, error) {
 		Mail: r.mail, Stamps: r.deviceStamps, Roll: r.roll,
 		Serves: func(name string, device *mesh.Contact) { r.claims.RecipientAsked(name, device) },
 	})
-	r.desks = desks{mesh: r.mesh}
+	r.desks = desks{mesh: r.mesh, ticket: config.Ticket, key: r.node.Key}
 	if err := r.mail.Load(); err != nil {
 		return nil, err
 	}

@@ -25,6 +25,7 @@ func (r *Relay) Status() wire.Status {
 		OnLostStores:  r.replicator.OnLostStores(),
 		Unreachable:   r.mesh.Unreachable(),
 		HandedOver:    r.replicator.HandedOver(),
+		HandOvers:     r.replicator.HandOvers(),
 		Mended:        r.replicator.Mended(),
 		LostStore:     r.stamps.LastLoss(),
 		Copied:        r.stamps.Copied(),

@@ -144,7 +144,16 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: 'The live roster has changes that the monitor has not been told are yours.'
-          action: Read them with driftwood-ops status. Accept them, or follow "Lost root" in runbooks.md.
+          action: >-
+            Read them with sudo -u driftwood driftwood-ops status --dir /var/lib/driftwood-monitor --roster /etc/driftwood/start.roster.
+            Add --accept VERSION if they are yours, or follow "Lost root" in runbooks.md.
+
+      - alert: DriftwoodRosterDatedAhead
+        expr: driftwood_outside_roster_dated_ahead == 1
+        labels: { severity: critical }
+        annotations:
+          summary: 'The live roster is dated in the future, so devices will stop sending before it says.'
+          action: Set the signer's clock, and renew with --new-clock-epoch.
 
       - alert: DriftwoodNotWatchedFromOutside
         expr: absent(time() - driftwood_outside_look_timestamp_seconds < 600)

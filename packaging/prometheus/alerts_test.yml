@@ -96,6 +96,7 @@ tests:
       - { series: 'driftwood_outside_relay_reachable{relay="c02-a", cell="c02"}', values: 1+0x10 }
       - { series: 'driftwood_outside_mirror_current{url="https://mirror.test/"}', values: 0+0x10 }
       - { series: 'driftwood_outside_roster_unseen', values: 1+0x10 }
+      - { series: 'driftwood_outside_roster_dated_ahead', values: 1+0x10 }
     promql_expr_test:
       - expr: sum by (alertname, relay, url) (ALERTS{alertstate="firing"})
         eval_time: 8m
@@ -104,3 +105,4 @@ tests:
           - { labels: '{alertname="DriftwoodRelayCutOff", relay="c02-a"}', value: 1 }
           - { labels: '{alertname="DriftwoodMirrorUnusable", url="https://mirror.test/"}', value: 1 }
           - { labels: '{alertname="DriftwoodRosterUnseen"}', value: 1 }
+          - { labels: '{alertname="DriftwoodRosterDatedAhead"}', value: 1 }

@@ -8,7 +8,9 @@ import (
 	"embed"
 	"html/template"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tideline.example/driftwood/internal/operator/ops"
@@ -21,7 +23,9 @@ const (
 	censusPause = 2 * time.Second
 	// lookoutPause is the same for the checks that dial mirrors and relays afresh.
 	lookoutPause = 10 * time.Second
-	// Without a reader for this long, no more of either are made.
+	// onwardPause is the same for the search for a roster that the watched relays do not show.
+	onwardPause = 3 * time.Second
+	// Without a reader for this long, no more of these are made.
 	readerPatience = 30 * time.Second
 	// mailPatience is how long a search waits to hear what mail its people have.
 	mailPatience = 3 * time.Second
@@ -36,6 +40,8 @@ var page = template.Must(template.New("page.html").Funcs(template.FuncMap{"size"
 type Console struct {
 	// Lookout, if set, is asked now and then for the warnings that a survey alone does not show.
 	Lookout func(context.Context, *ops.Survey) []string
+	// Published, if set, returns the last roster that the operator has published, or nil.
+	Published func() *roster.Bundle
 	// Flags are those that the commands which the page suggests need, such as --roster FILE.
 	Flags string
 
@@ -77,10 +83,34 @@ func (c *Console) Watch(ctx context.Context, b *roster.Bundle) {
 	if c.Lookout != nil {
 		chores.Go(func() { c.repeat(ctx, lookoutPause, c.lookOut) })
 	}
-	c.client.Watch(ctx, b, false, func(s *ops.Survey) bool {
-		c.update(func(f *findings) { f.survey = s })
-		return true
+	var onward atomic.Pointer[roster.Bundle]
+	chores.Go(func() {
+		c.repeat(ctx, onwardPause, func(ctx context.Context, known findings) { onward.Store(c.otherRoster(ctx, known.survey)) })
 	})
+	for ctx.Err() == nil {
+		c.client.Watch(ctx, b, false, func(s *ops.Survey) bool {
+			c.update(func(f *findings) { f.survey = s })
+			b = onward.Swap(nil)
+			return b == nil
+		})
+	}
+}
+
+// otherRoster is nil if the survey is of the live roster, as far as anything tells.
+func (c *Console) otherRoster(ctx context.Context, s *ops.Survey) *roster.Bundle {
+	var published *roster.Bundle
+	if c.Published != nil {
+		published = c.Published()
+	}
+	if b := c.client.Onward(ctx, s, published); b.Rank() != s.Bundle.Rank() || b.Sum() != s.Bundle.Sum() {
+		return b
+	}
+	return nil
+}
+
+// retired reports whether relays have stopped naming devices to the console's enroller.
+func (c *Console) retired(s *ops.Survey) bool {
+	return c.client.Key != nil && s != nil && !slices.Contains(s.Bundle.Roster.Enrollers, roster.KeyOf(c.client.Key))
 }
 
 func (c *Console) update(change func(*findings)) {
@@ -111,6 +141,9 @@ func (c *Console) repeat(ctx context.Context, least time.Duration, chore func(co
 }
 
 func (c *Console) countDevices(ctx context.Context, known findings) {
+	if c.retired(known.survey) {
+		return
+	}
 	census, _ := c.client.Devices(ctx, known.survey.Bundle) // it names the cells that did not answer
 	census.FillFrom(known.census)
 	c.update(func(f *findings) { f.census = census })
@@ -127,8 +160,12 @@ func (c *Console) servePage(w http.ResponseWriter, r *http.Request) {
 	c.lastRead = time.Now()
 	c.mu.Unlock()
 
+	retired := c.retired(known.survey)
+	if retired {
+		known.census = nil
+	}
 	v := newView(known, time.Now())
-	v.SeesDevices, v.Flags = c.client.Key != nil, c.Flags
+	v.SeesDevices, v.Retired, v.Flags = c.client.Key != nil, retired, c.Flags
 	v.find(r.URL.Query().Get("find"))
 	c.addMail(r.Context(), v)
 	var html bytes.Buffer

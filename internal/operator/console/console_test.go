@@ -72,7 +72,7 @@ func TestABurnAsTheOperatorSeesIt(t *testing.T) {
 	if err := chromedp.Do(browser, chromedp.SendKeys("#find", "Bilal")); err != nil {
 		t.Fatal(err)
 	}
-	shows("#found", "online 2 none")
+	shows("#found", "s ago 2 none")
 
 	n.Relays["c02-c"].Stop()
 	shows("#cell-c02", "not safe to burn c02-c does not answer")
@@ -97,7 +97,7 @@ func TestABurnAsTheOperatorSeesIt(t *testing.T) {
 	shows("#alarms", "No relay answers")
 	shows("#devices", "Unknown: the devices of c01, c02, c03")
 	shows("#found", "unknown; last seen")
-	shows("#behind", "amina")
+	shows("#unknown", "amina")
 	shows("#adopted", "at least 1")
 
 	stopServing()

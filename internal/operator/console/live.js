@@ -9,7 +9,7 @@ const silence = /** @type {HTMLElement} */ (document.getElementById("silence"));
 const find = /** @type {HTMLInputElement | null} */ (document.getElementById("find"));
 
 let heardAt = Date.now();
-let asking = new AbortController();
+let searching = new AbortController();
 
 /**
  * Changes a node until it equals another.
@@ -36,16 +36,25 @@ function morph(node, wanted) {
   while (node.childNodes.length > children.length) node.lastChild?.remove();
 }
 
+/**
+ * Fetches the console's rendering.
+ * @param {string} query
+ * @param {AbortSignal} signal
+ */
+async function render(query, signal) {
+  const response = await fetch(`./?${new URLSearchParams(query ? { find: query } : {})}`, { signal });
+  if (!response.ok) throw new Error(response.statusText);
+  return new DOMParser().parseFromString(await response.text(), "text/html");
+}
+
+// The page and the search are fetched apart, since a search waits for relays and typing starts it again.
 async function refresh() {
-  asking.abort();
-  asking = new AbortController();
-  const signal = AbortSignal.any([asking.signal, AbortSignal.timeout(staleMs)]);
-  const query = new URLSearchParams(find?.value ? { find: find.value } : {});
   try {
-    const response = await fetch(`./?${query}`, { signal });
-    const page = new DOMParser().parseFromString(await response.text(), "text/html");
+    const page = await render("", AbortSignal.timeout(staleMs));
     const rendering = page.getElementById("live");
-    if (!response.ok || !rendering) return;
+    if (!rendering) return;
+    const found = document.getElementById("found");
+    if (found) page.getElementById("found")?.replaceWith(found.cloneNode(true));
     morph(live, rendering);
     document.title = page.title;
     heardAt = Date.now();
@@ -53,6 +62,20 @@ async function refresh() {
     // showSilence tells the operator once this has lasted.
   } finally {
     showSilence();
+  }
+}
+
+async function search() {
+  searching.abort();
+  const { signal } = (searching = new AbortController());
+  document.getElementById("found")?.replaceChildren(find?.value ? "Searching…" : "");
+  while (find?.value && !signal.aborted) {
+    const page = await render(find.value, AbortSignal.any([signal, AbortSignal.timeout(staleMs)])).catch(() => null);
+    const found = document.getElementById("found");
+    const wanted = page?.getElementById("found");
+    if (signal.aborted) return;
+    if (found && wanted) morph(found, wanted);
+    await new Promise((resolve) => setTimeout(resolve, pollMs));
   }
 }
 
@@ -72,6 +95,7 @@ async function poll() {
   setTimeout(poll, pollMs);
 }
 
-find?.addEventListener("input", refresh);
+find?.addEventListener("input", search);
 setInterval(showSilence, 1000);
 poll();
+search();

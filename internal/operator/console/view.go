@@ -9,6 +9,7 @@ import (
 
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/operator/staff"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -22,6 +23,7 @@ const (
 // A view is what the page shows.
 type view struct {
 	SeesDevices bool
+	Retired     bool // its enroller is, or is disowned
 	Flags       string
 	Now         time.Time
 	Stale       bool
@@ -36,16 +38,22 @@ type view struct {
 
 	Seats, Up, Current, SafeCells int
 
-	Census      *ops.Census
-	Counted     uint64 // the roster under which the census was taken
-	Adoption    []ops.Share
-	Adopted     int
-	Behind      []ops.Device // the first few
-	BehindCount int
+	Census   *ops.Census
+	Counted  uint64 // the roster under which the census was taken
+	Adoption []ops.Share
+	Adopted  int
+	Groups   []group // of the others
 
 	Query      string
 	Found      []person // the first few
 	FoundCount int
+}
+
+// A group is devices that are not known to hold the roster, for one reason.
+type group struct {
+	ID, Title string
+	Devices   []ops.Device // the first few
+	Count     int
 }
 
 type cellView struct {
@@ -119,7 +127,18 @@ func (v *view) addCensus(census *ops.Census) {
 	behind := census.Behind(v.Counted)
 	// A device that is heard from and still behind may be frozen, so those come first.
 	slices.SortStableFunc(behind, func(a, b ops.Device) int { return b.Seen.Compare(a.Seen) })
-	v.Behind, v.BehindCount = behind[:min(len(behind), listedBehind)], len(behind)
+	v.Groups = []group{{ID: "behind", Title: "behind"}, {ID: "unconfirmed", Title: "unheard from, or seen with it by one relay"}, {ID: "unknown", Title: "unknown"}}
+	for _, d := range behind {
+		g := &v.Groups[0]
+		if !census.Knows(d.Cell) {
+			g = &v.Groups[2]
+		} else if d.Version == 0 || d.Version >= v.Counted {
+			g = &v.Groups[1]
+		}
+		if g.Count++; g.Count <= listedBehind {
+			g.Devices = append(g.Devices, d)
+		}
+	}
 	v.Adoption, v.Adopted = census.Adoption(), len(census.Devices)-len(behind)
 }
 
@@ -131,7 +150,7 @@ func (v *view) find(query string) {
 	}
 	wanted := staff.DeviceName(v.Query)
 	var found []person
-	for _, d := range v.Census.Devices {
+	for _, d := range v.Census.Everyone() {
 		switch {
 		case d.Name == wanted:
 			found = slices.Insert(found, 0, person{Device: d})
@@ -152,12 +171,16 @@ func (v *view) Presence(d ops.Device) string {
 		seen = ops.Span(v.Ago(d.Seen)) + " ago"
 	}
 	switch {
+	case d.Standing != wire.Enrolled && v.Census.Knows(d.Cell):
+		return d.StandingInWords()
+	case d.Standing != wire.Enrolled:
+		return "unknown; was " + d.StandingInWords()
 	case slices.Contains(v.Census.Copied, d.Name):
 		return "on two machines"
-	case slices.Contains(v.Census.Unknown, d.Cell) && !d.Connected:
+	case !v.Census.Knows(d.Cell):
 		return "unknown; last seen " + seen
 	case d.Connected:
-		return "online"
+		return "connected; last heard " + seen
 	case d.Seen.IsZero():
 		return "unheard from"
 	}

@@ -24,6 +24,12 @@ type Device struct {
 	Confirmed  uint64    // the newest that two relays, and so an honest one, saw it reach
 	Seen       time.Time // zero if it is unheard from
 	Connected  bool
+	Standing   wire.Standing
+}
+
+// StandingInWords is empty for a device that is enrolled.
+func (d Device) StandingInWords() string {
+	return map[wire.Standing]string{wire.Unadopted: "cut off until it is adopted", wire.Revoked: "revoked", wire.Disputed: "given to two devices, so neither works"}[d.Standing]
 }
 
 // A Census lists the enrolled devices.
@@ -31,15 +37,35 @@ type Census struct {
 	Bundle  *roster.Bundle
 	Taken   time.Time
 	Copied  []string // the devices that, two relays say, run on two machines
-	Devices []Device // in order of name
-	Unknown []string // the cells of which fewer than two relays answered
+	Devices []Device // in order of name, with those that wait to be adopted
+	Former  []Device // the names that have no device now, in order
+	Unknown []string // the cells of which fewer than two relays could answer
+
+	arrivals map[string][]arrival
+}
+
+// An arrival is the roster under which one relay first had a name.
+type arrival struct {
+	relay int
+	since uint64
+}
+
+// A listing is what one relay says of one name.
+type listing struct {
+	wire.Sighting
+	wire.Enrolment
+}
+
+// Everyone lists Devices and Former together, in order of name.
+func (c *Census) Everyone() []Device {
+	return slices.SortedFunc(slices.Values(slices.Concat(c.Devices, c.Former)), byName)
 }
 
 // Devices asks every relay about the devices of its cell. With a *QuorumError it returns what it
 // did learn.
 func (c Client) Devices(ctx context.Context, b *roster.Bundle) (*Census, error) {
 	rosters, targets := newTracker(b), seated(b.Roster)
-	lists := make([][]wire.Sighting, len(targets))
+	lists := make([][]listing, len(targets))
 	step := c.counter(len(targets))
 	errs := c.fanOut(ctx, targets, quorumInEachCell(targets), func(ctx context.Context, i int) error {
 		defer step(1)
@@ -48,12 +74,17 @@ func (c Client) Devices(ctx context.Context, b *roster.Bundle) (*Census, error) 
 			return err
 		})
 	})
-	census := &Census{Bundle: b, Taken: time.Now()}
+	census := &Census{Bundle: b, Taken: time.Now(), arrivals: make(map[string][]arrival)}
 	for cell := range b.Roster.Cells {
-		var answers [][]wire.Sighting
+		var answers [][]listing
 		for i := 3 * cell; i < 3*cell+3; i++ {
 			if errs[i] == nil {
 				answers = append(answers, lists[i])
+				for _, item := range lists[i] {
+					if b.Roster.Home(item.Name) == cell {
+						census.arrivals[item.Name] = append(census.arrivals[item.Name], arrival{i, item.Since})
+					}
+				}
 			}
 		}
 		if len(answers) < quorum {
@@ -62,24 +93,33 @@ func (c Client) Devices(ctx context.Context, b *roster.Bundle) (*Census, error) 
 		census.add(cell, answers, rosters.newest().Roster.Version)
 	}
 	slices.SortFunc(census.Devices, byName)
+	slices.SortFunc(census.Former, byName)
 	return census, checkQuorum(b.Roster, targets, targets, errs)
 }
 
-func (s *session) sightings() ([]wire.Sighting, error) {
-	var all []wire.Sighting
+func (s *session) sightings() ([]listing, error) {
+	if status, err := s.status(); err != nil {
+		return nil, err
+	} else if status.LacksRecords {
+		return nil, errors.New("it has yet to learn who is enrolled")
+	}
+	var all []listing
 	for after, credited := "", 0; len(all) <= maxCellDevices; {
-		if err := s.conn.Send(&wire.DevicesRequest{After: after}); err != nil {
+		if err := s.conn.Send(&wire.DevicesRequest{After: after, All: true}); err != nil {
 			return nil, err
 		}
 		page, err := await[*wire.Devices](s)
 		if err != nil || len(page.Items) == 0 {
 			return all, err
 		}
-		for _, item := range page.Items {
+		for i, item := range page.Items {
 			if item.Name <= after {
 				return nil, errors.New("it lists devices out of order")
 			}
-			after, all = item.Name, append(all, item)
+			after, all = item.Name, append(all, listing{Sighting: item})
+			if i < len(page.Enrolments) {
+				all[len(all)-1].Enrolment = page.Enrolments[i]
+			}
 		}
 		// Pages of one name each would otherwise buy a relay all the time that it wants.
 		if len(all)-credited >= wire.MaxBatch/4 {
@@ -92,15 +132,15 @@ func (s *session) sightings() ([]wire.Sighting, error) {
 
 // add merges what the relays of one cell say. A name that only one of three lists is left out,
 // so a liar cannot invent devices, and neither can it report a roster that does not exist.
-func (c *Census) add(cell int, answers [][]wire.Sighting, newest uint64) {
+func (c *Census) add(cell int, answers [][]listing, newest uint64) {
 	r := c.Bundle.Roster
-	devices, listings := make(map[string]Device), make(map[string]int)
+	devices, listings := make(map[string]Device), make(map[string][]wire.Standing)
 	copies := make(map[string]int)
 	for _, sighting := range slices.Concat(answers...) {
 		if roster.CheckName(sighting.Name) != nil || r.Home(sighting.Name) != cell {
 			continue
 		}
-		listings[sighting.Name]++
+		listings[sighting.Name] = append(listings[sighting.Name], min(sighting.Standing, wire.Disputed))
 		if sighting.Copied {
 			copies[sighting.Name]++
 		}
@@ -125,8 +165,14 @@ func (c *Census) add(cell int, answers [][]wire.Sighting, newest uint64) {
 		devices[d.Name] = d
 	}
 	for name, d := range devices {
-		if len(answers) < 3 || listings[name] >= quorum {
+		// Of three standings it is the middle one. Of two it is the one nearer to a device that works.
+		slices.Sort(listings[name])
+		switch d.Standing = listings[name][(len(listings[name])-1)/2]; {
+		case len(answers) == 3 && len(listings[name]) < quorum:
+		case d.Standing <= wire.Unadopted:
 			c.Devices = append(c.Devices, d)
+		default:
+			c.Former = append(c.Former, Device{Name: d.Name, Cell: d.Cell, Standing: d.Standing})
 		}
 		if copies[name] >= quorum {
 			c.Copied = append(c.Copied, name)
@@ -135,21 +181,34 @@ func (c *Census) add(cell int, answers [][]wire.Sighting, newest uint64) {
 	slices.Sort(c.Copied)
 }
 
-// FillFrom adds, as an earlier census had them, the devices of the unknown cells that this one
-// lacks. A device that can't be asked about has not left.
+// FillFrom takes the names of the unknown cells as an earlier census had them, since one relay's word,
+// or none, undoes nothing that two have said. None of those counts as connected.
 func (c *Census) FillFrom(earlier *Census) {
-	if earlier == nil || len(c.Unknown) == 0 {
-		return
-	}
-	r, listed := c.Bundle.Roster, c.Devices
-	for _, d := range earlier.Devices {
-		d.Cell, d.Connected = r.Cells[r.Home(d.Name)].Name, false
-		if _, found := slices.BinarySearchFunc(listed, d, byName); !found && slices.Contains(c.Unknown, d.Cell) {
-			c.Devices = append(c.Devices, d)
+	all, r := c.Everyone(), c.Bundle.Roster
+	if listed := len(all); earlier != nil {
+		for _, d := range earlier.Everyone() {
+			if d.Cell = r.Cells[r.Home(d.Name)].Name; !c.Knows(d.Cell) {
+				if at, found := slices.BinarySearchFunc(all[:listed], d, byName); found {
+					all[at] = d
+				} else {
+					all = append(all, d)
+				}
+			}
 		}
 	}
-	slices.SortFunc(c.Devices, byName)
+	slices.SortFunc(all, byName)
+	c.Devices, c.Former = nil, nil
+	for _, d := range all {
+		if d.Connected = d.Connected && c.Knows(d.Cell); d.Standing <= wire.Unadopted {
+			c.Devices = append(c.Devices, d)
+		} else {
+			c.Former = append(c.Former, d)
+		}
+	}
 }
+
+// Knows reports whether two relays of a cell have answered.
+func (c *Census) Knows(cell string) bool { return !slices.Contains(c.Unknown, cell) }
 
 func byName(a, b Device) int { return strings.Compare(a.Name, b.Name) }
 

@@ -12,14 +12,14 @@ import (
 // Evidence is what the network can say of a burn afterwards.
 type Evidence struct {
 	Removed []roster.Removed // all of one roster
-	Devices []DeviceEvidence // in order of name
+	Devices []DeviceEvidence // in order of name, with the names that have none now
 }
 
 // DeviceEvidence says how a burn touched one device.
 type DeviceEvidence struct {
 	Device
-	HeldBy  time.Time // by when it held the roster of the burn; zero if it is not known to
-	Exposed bool      // its mailbox was on a removed relay
+	HeldBy   time.Time // by when it held the roster of the burn; zero if it is not known to
+	Exposure Exposure
 }
 
 // Removals returns the relays that the newest removal with this relay's or cell's name took out.
@@ -35,8 +35,9 @@ func Removals(r *roster.Roster, name string) ([]roster.Removed, error) {
 // Evidence asks every relay about its devices. With a *QuorumError it returns what it did learn.
 func (c Client) Evidence(ctx context.Context, b *roster.Bundle, removed []roster.Removed) (*Evidence, error) {
 	census, missed := c.Devices(ctx, b)
-	names := make([]string, len(census.Devices))
-	for i, d := range census.Devices {
+	devices := census.Everyone()
+	names := make([]string, len(devices))
+	for i, d := range devices {
 		names[i] = d.Name
 	}
 	mailboxes, err := c.Mailboxes(ctx, b, names)
@@ -44,32 +45,38 @@ func (c Client) Evidence(ctx context.Context, b *roster.Bundle, removed []roster
 		missed = err
 	}
 	burn := removed[0]
-	homeThen := homesBefore(b.Roster, burn)
+	sure, possible := c.Memory.cellsBefore(b.Roster, burn)
+	exposed, enrolled := exposure(sure, possible, burn), census.enrolledBefore(burn.Version)
 	e := &Evidence{Removed: removed}
-	for _, d := range census.Devices {
-		e.Devices = append(e.Devices, DeviceEvidence{d, mailboxes[d.Name].HeldBy(burn.Version, b.Roster.Version), homeThen(d.Name) == burn.Cell})
+	for _, d := range devices {
+		found := DeviceEvidence{d, mailboxes[d.Name].HeldBy(burn.Version, b.Roster.Version), exposed(d.Name)}
+		if before, known := enrolled(d); known && !before {
+			found.Exposure = NotExposed
+		} else if !known && found.Exposure == Exposed {
+			found.Exposure = ExposedIfEnrolled
+		}
+		e.Devices = append(e.Devices, found)
 	}
 	return e, missed
 }
 
-// homesBefore returns the placement under the roster that a removal replaced. The present one says
-// which cells have come and gone since.
-func homesBefore(r *roster.Roster, burn roster.Removed) func(name string) (cell string) {
-	var cells []string
-	for _, cell := range r.Cells {
-		if cell.Added.Before(burn.At) || cell.Name == burn.Cell {
-			cells = append(cells, cell.Name)
+// enrolledBefore tells whether a name is older than a roster. Only a relay that had some name before
+// that roster can say that another came later, and it takes two, since a liar would hide whom it exposed.
+func (c *Census) enrolledBefore(version uint64) func(Device) (before, known bool) {
+	wasThere := make(map[int]bool)
+	for _, arrivals := range c.arrivals {
+		for _, a := range arrivals {
+			wasThere[a.relay] = wasThere[a.relay] || a.since < version
 		}
 	}
-	for _, old := range r.Removed {
-		exists := slices.ContainsFunc(r.Cells, func(c roster.Cell) bool { return c.Name == old.Cell })
-		if old.Version >= burn.Version && !exists && !slices.Contains(cells, old.Cell) {
-			cells = append(cells, old.Cell)
+	return func(d Device) (before, known bool) {
+		witnesses := 0
+		for _, a := range c.arrivals[d.Name] {
+			before = before || a.since < version
+			if wasThere[a.relay] {
+				witnesses++
+			}
 		}
+		return before, before || witnesses >= quorum
 	}
-	then := new(roster.Roster)
-	for _, name := range cells {
-		then.Cells = append(then.Cells, roster.Cell{Name: name})
-	}
-	return func(name string) string { return cells[then.Home(name)] }
 }

@@ -28,7 +28,7 @@ func TestEvidenceOutlivesEveryRelayThatSawIt(t *testing.T) {
 	n.Appear(amina, cards[0], n.Bundle)
 	n.Appear(bilal, cards[1], first)
 	was := evidence()
-	if len(was) != 2 || time.Since(was[0].HeldBy) > opstest.Patience || !was[0].Exposed || !was[1].HeldBy.IsZero() {
+	if len(was) != 2 || time.Since(was[0].HeldBy) > opstest.Patience || was[0].Exposure != ops.Exposed || !was[1].HeldBy.IsZero() {
 		t.Fatalf("the evidence is %+v", was)
 	}
 	for _, names := range [][]string{{"c01-b"}, {"c01-c"}, {"c01-a2"}, {"c01-a22", "c01-b2", "c01-c2"}} {

@@ -60,3 +60,21 @@ func (s *Survey) StillAwaited() (names []string) {
 	}
 	return names
 }
+
+// Onward returns the roster that a watcher should go on from after a survey. The survey's relays may all have
+// been replaced, which only a mirror or the operator's published one, which may be nil, then tells.
+func (c Client) Onward(ctx context.Context, s *Survey, published *roster.Bundle) *roster.Bundle {
+	rosters := newTracker(s.Bundle)
+	shown := []*roster.Bundle{published}
+	for _, mirror := range c.Mirrors(ctx, s.Bundle) {
+		shown = append(shown, mirror.Serves)
+	}
+	held := slices.ContainsFunc(s.Relays, func(r RelayState) bool { return r.Current })
+	for _, b := range shown {
+		held = b != nil && rosters.offer(b.Bytes()) == nil || held
+	}
+	if held {
+		return rosters.newest()
+	}
+	return c.Live(ctx, s.Bundle, published)
+}

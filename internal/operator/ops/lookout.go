@@ -15,7 +15,7 @@ type Outlook struct {
 	Warnings []string
 }
 
-// LookOut tries the mirrors and each of the relays' addresses, and asks after retired enrollers.
+// LookOut tries the mirrors and each of the relays' addresses, and asks what is left to adopt.
 func (c Client) LookOut(ctx context.Context, s *Survey) Outlook {
 	var o Outlook
 	var shut, mute []string
@@ -34,18 +34,19 @@ func (c Client) LookOut(ctx context.Context, s *Survey) Outlook {
 }
 
 // unadopted names the retired enrollers whose cards, two relays of a cell say, nobody has signed again.
+// It also counts the devices that only a disowned one vouches for.
 func (c Client) unadopted(ctx context.Context, s *Survey) (warnings []string) {
 	r := s.Bundle.Roster
-	if len(r.RetiredEnrollers) == 0 {
+	if len(r.RetiredEnrollers)+len(r.FormerEnrollers) == 0 {
 		return nil
 	}
 	rosters, targets := newTracker(s.Bundle), seated(r)
-	said := make([][][4]byte, len(targets))
+	said := make([]wire.Records, len(targets))
 	c.fanOut(ctx, targets, quorumInEachCell(targets), func(ctx context.Context, i int) error {
 		return c.visit(ctx, rosters, targets[i].Relay, false, func(s *session) error {
 			answer, err := s.records(nil, new(wire.RecordsRequest))
 			if err == nil {
-				said[i] = answer.Uncarried
+				said[i] = *answer
 			}
 			return err
 		})
@@ -55,9 +56,21 @@ func (c Client) unadopted(ctx context.Context, s *Survey) (warnings []string) {
 		return 3*cell + seat
 	}
 	for _, key := range r.RetiredEnrollers {
-		if s.witnessed(func(relay RelayState) bool { return slices.Contains(said[place(relay)], [4]byte(key.Start())) }) {
+		if s.witnessed(func(relay RelayState) bool {
+			return slices.Contains(said[place(relay)].Uncarried, [4]byte(key.Start()))
+		}) {
 			warnings = append(warnings, fmt.Sprintf("devices of the retired enroller %s cannot send: run driftwood-ops adopt at an active desk", key))
 		}
+	}
+	var cutOff int64
+	for cell := range slices.Chunk(said, 3) {
+		counts := []int64{cell[0].Unadopted, cell[1].Unadopted, cell[2].Unadopted}
+		slices.Sort(counts)
+		cutOff = max(cutOff, counts[1])
+	}
+	if cutOff > 0 {
+		warnings = append(warnings, fmt.Sprintf("devices that can neither send nor receive, since their enroller is disowned: %d. "+
+			"driftwood-ops devices names them: run driftwood-ops adopt, and revoke those that are not yours", cutOff))
 	}
 	return warnings
 }

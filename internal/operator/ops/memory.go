@@ -22,7 +22,10 @@ type Memory struct {
 	shunned map[roster.Key]bool
 }
 
-const writtenOffFact = ".written-off"
+const (
+	writtenOffFact = ".written-off"
+	noteHeading    = "driftwood-removed-relay 1\n"
+)
 
 // Reconcile notes the facts that the survey shows, and adds to it those that it lacks.
 func (m *Memory) Reconcile(s *Survey) {
@@ -38,6 +41,7 @@ func (m *Memory) Reconcile(s *Survey) {
 		}
 		for i, gone := range s.Bundle.Roster.Removed {
 			m.reconcileRemoval(&s.RemovedRelays()[i], gone)
+			m.noteCells(s.Bundle.Roster, gone)
 		}
 		s.judge()
 	}
@@ -92,7 +96,7 @@ func (m *Memory) holds(fact, relay string, now bool) bool {
 		if _, err := os.Stat(path); err == nil {
 			now = true
 		} else if now {
-			if err := writeNote(path, []byte("driftwood-removed-relay 1\n"+relay+"\n")); err != nil {
+			if err := writeNote(path, []byte(noteHeading+relay+"\n")); err != nil {
 				m.Failed(err)
 			}
 		}

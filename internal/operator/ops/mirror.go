@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tideline.example/driftwood/roster"
@@ -25,6 +26,7 @@ const (
 type Mirror struct {
 	rosters *tracker
 	uploads uploads
+	doubted atomic.Pointer[roster.Bundle]
 
 	mu   sync.Mutex
 	page *page
@@ -39,7 +41,20 @@ func NewMirror(b *roster.Bundle) *Mirror {
 func (m *Mirror) Current() (*roster.Bundle, <-chan struct{}) { return m.rosters.current() }
 
 // Offer returns nil if the mirror now serves this roster.
-func (m *Mirror) Offer(data []byte) error { return m.rosters.offer(data) }
+func (m *Mirror) Offer(data []byte) error {
+	err := m.rosters.offer(data)
+	if err == nil {
+		m.doubted.Store(nil)
+	}
+	return err
+}
+
+// Withhold keeps the present roster from being served until it is offered, or a newer one comes. A mirror
+// that has lost a newer one would otherwise tell devices that a burned cell's roster is the newest.
+func (m *Mirror) Withhold() { m.doubted.Store(m.rosters.newest()) }
+
+// Withholding reports whether nothing is served.
+func (m *Mirror) Withholding() bool { return m.doubted.Load() == m.rosters.newest() }
 
 // Follow exchanges rosters with the relays until ctx ends.
 func (m *Mirror) Follow(ctx context.Context, c Client) {
@@ -61,6 +76,10 @@ func (m *Mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (m *Mirror) send(w http.ResponseWriter, r *http.Request) {
+	if m.Withholding() {
+		http.Error(w, "This mirror has lost its roster. Publish the live one again.", http.StatusServiceUnavailable)
+		return
+	}
 	p, header := m.currentPage(), w.Header()
 	header.Set("ETag", p.tag)
 	// Nearly every request is a device's poll, whose every byte is paid for 3,400 times a day.

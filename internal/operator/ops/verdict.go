@@ -94,7 +94,7 @@ func (s *Survey) judge() {
 		saysSo := relay.hasSoundStore() && relay.Status.Settled && relay.Status.Version >= gone.Version
 		// Other relays remember that it settled, but it may have found out since then that its store was lost. So
 		// their word counts only if it does not answer, or its store is sound.
-		witnessed := (relay.Err != nil || relay.hasSoundStore()) && s.handOverWitnessed(relay.Name)
+		witnessed := (relay.Err != nil || relay.hasSoundStore()) && s.handOverWitnessed(gone)
 		relay.HandedOver = relay.HandedOver || recordsSeated && (saysSo || witnessed)
 		if s.handsOverAgain(*relay, gone) {
 			relay.HandedOver, relay.SafeToDestroy = false, false
@@ -227,17 +227,18 @@ func (s *Survey) mendingWitnessed(gone roster.Removed) bool {
 // handOverWitnessed reports whether relays heard a removed relay say that it was settled. The
 // verdict thus outlives the relay.
 //
-// Witnesses give names, and a replacement may take the name of the relay before it. So a witness
+// Witnesses of 2.0.0 give only names, and a replacement may take the name of the relay before it. So such a witness
 // must hold this roster, and give the name once for each removed relay that has it.
-func (s *Survey) handOverWitnessed(name string) bool {
-	bearers := 0
+func (s *Survey) handOverWitnessed(gone roster.Removed) bool {
+	name, bearers := gone.Name, 0
 	for _, relay := range s.RemovedRelays() {
 		if relay.Name == name {
 			bearers++
 		}
 	}
 	return s.witnessed(func(relay RelayState) bool {
-		return relay.Current && occurrences(relay.Status.HandedOver, name) >= bearers
+		byKey := slices.Contains(relay.Status.HandOvers, wire.HandOver{Relay: gone.Key, Version: gone.Version})
+		return relay.Current && (byKey || occurrences(relay.Status.HandedOver, name) >= bearers)
 	})
 }
 

@@ -174,9 +174,16 @@ func TestOneLiarCannotInventDevicesOrVersions(t *testing.T) {
 	honest := []wire.Sighting{{Name: "amina", Version: 1, Seen: now.Add(-time.Hour)}, {Name: "bilal", Version: 1}, {Name: "chen"}}
 	liar := []wire.Sighting{{Name: "\x1b"}, {Name: "amina", Version: 9, Seen: now}, {Name: "bilal", Version: 2}, {Name: "ghost", Version: 2}}
 	census := &Census{Bundle: b, Taken: now}
-	census.add(0, [][]wire.Sighting{honest, liar, honest}, 2)
+	answers := make([][]listing, 3)
+	for i, said := range [][]wire.Sighting{honest, liar, honest} {
+		for _, sighting := range said {
+			answers[i] = append(answers[i], listing{Sighting: sighting})
+		}
+	}
+	answers[1][1].Standing = wire.Revoked
+	census.add(0, answers, 2)
 	slices.SortFunc(census.Devices, func(a, b Device) int { return strings.Compare(a.Name, b.Name) })
-	want := []Device{{"amina", "c01", 1, 2, 1, now.Add(-time.Hour), false}, {"bilal", "c01", 2, 1, 1, time.Time{}, false}, {Name: "chen", Cell: "c01"}}
+	want := []Device{{"amina", "c01", 1, 2, 1, now.Add(-time.Hour), false, wire.Enrolled}, {"bilal", "c01", 2, 1, 1, time.Time{}, false, wire.Enrolled}, {Name: "chen", Cell: "c01"}}
 	if !slices.Equal(census.Devices, want) || len(census.Behind(2)) != 3 || len(census.Behind(1)) != 1 || !slices.Equal(census.Adoption(), []Share{{2, 1, 0}, {1, 1, 0}, {0, 1, 0}}) {
 		t.Errorf("got %+v", census.Devices)
 	}

@@ -21,7 +21,7 @@ type Register struct {
 	mesh *mesh.Mesh
 
 	sent  map[roster.Key]*mesh.Contact // the link on which each peer was last sent the register
-	heard map[string]claim             // what one relay has said, until a second does
+	heard map[node.Device]claim        // what one relay has said, until a second does
 }
 
 type claim struct {
@@ -34,33 +34,33 @@ const mostClaims = 1 << 15
 
 // New returns the register in a node's store.
 func New(n *node.Node, links *mesh.Mesh) *Register {
-	return &Register{node: n, mesh: links, sent: make(map[roster.Key]*mesh.Contact), heard: make(map[string]claim)}
+	return &Register{node: n, mesh: links, sent: make(map[roster.Key]*mesh.Contact), heard: make(map[node.Device]claim)}
 }
 
-// Of returns what is known of a name.
-func (r *Register) Of(name string) wire.Adopted {
-	adopted := wire.Adopted{Name: name}
-	record.Get(r.node.Store, record.Key(node.AdoptionTable, name), &adopted)
+// Of returns what is known of a device.
+func (r *Register) Of(d node.Device) wire.Adopted {
+	adopted := wire.Adopted{Name: d.Name}
+	record.Get(r.node.Store, d.Row(node.AdoptionTable), &adopted)
 	return adopted
 }
 
 // Saw notes that a connected device holds a roster.
-func (r *Register) Saw(name string, version uint64) {
+func (r *Register) Saw(d node.Device, version uint64) {
 	// Only a roster that this relay has yet to get, or one that lists removed relays, is of interest.
-	if r.node.Owns(name) && (version > r.node.Version() || version > 0 && len(r.node.Roster().Removed) > 0) {
-		r.add(name, wire.Adoption{Version: version, By: r.node.Host.Clock().Wall.Truncate(time.Second)})
+	if r.node.Owns(d.Name) && (version > r.node.Version() || version > 0 && len(r.node.Roster().Removed) > 0) {
+		r.add(d, wire.Adoption{Version: version, By: r.node.Host.Clock().Wall.Truncate(time.Second)})
 	}
 }
 
-func (r *Register) add(name string, more ...wire.Adoption) {
-	adopted := r.Of(name)
+func (r *Register) add(d node.Device, more ...wire.Adoption) {
+	adopted := r.Of(d)
 	news := slices.DeleteFunc(more, func(a wire.Adoption) bool {
 		by, held := HeldBy(adopted.Adoptions, a.Version)
 		return held && !by.After(a.By)
 	})
 	if len(news) > 0 {
 		adopted.Adoptions = r.prune(append(adopted.Adoptions, news...))
-		record.Put(r.node.Store, record.Key(node.AdoptionTable, name), &adopted)
+		record.Put(r.node.Store, d.Row(node.AdoptionTable), &adopted)
 	}
 }
 
@@ -120,7 +120,7 @@ func (r *Register) sendAfter(to *mesh.Contact, from []byte) {
 			next = slices.Clone(key)
 			return false
 		}
-		page.Items = append(page.Items, wire.Adopted{})
+		page.Items, page.Keys = append(page.Items, wire.Adopted{}), append(page.Keys, node.KeyInRow(key))
 		record.Read(value, &page.Items[len(page.Items)-1])
 		return true
 	})
@@ -156,22 +156,26 @@ func (r *Register) Take(from *mesh.Contact, f *wire.Adoptions) {
 		return
 	}
 	r.mesh.Enqueue(from, len(f.Items)*wire.MaxAdoptions, func(done func()) {
-		for _, item := range f.Items {
-			r.takeClaim(item.Name, claim{key, item.Adoptions})
+		for i, item := range f.Items {
+			d := node.Device{Name: item.Name}
+			if i < len(f.Keys) {
+				d.Key = f.Keys[i]
+			}
+			r.takeClaim(d, claim{key, item.Adoptions})
 		}
 		done()
 	})
 }
 
-func (r *Register) takeClaim(name string, second claim) {
-	first, heard := r.heard[name]
+func (r *Register) takeClaim(d node.Device, second claim) {
+	first, heard := r.heard[d]
 	if !heard || first.from == second.from || r.cellOf(first.from) == "" {
-		if heard || len(r.heard) < mostClaims && r.node.Owns(name) {
-			r.heard[name] = second
+		if heard || len(r.heard) < mostClaims && r.node.Owns(d.Name) {
+			r.heard[d] = second
 		}
 		return
 	}
-	delete(r.heard, name)
+	delete(r.heard, d)
 	var agreed []wire.Adoption
 	for _, a := range slices.Concat(first.adoptions, second.adoptions) {
 		one, saidOne := HeldBy(first.adoptions, a.Version)
@@ -180,5 +184,5 @@ func (r *Register) takeClaim(name string, second claim) {
 			agreed = append(agreed, wire.Adoption{Version: a.Version, By: slices.MaxFunc([]time.Time{one, other}, time.Time.Compare)})
 		}
 	}
-	r.add(name, agreed...)
+	r.add(d, agreed...)
 }

@@ -215,8 +215,9 @@ func (d *Directory) Keep(c *card.Card) bool {
 	if isNew {
 		// The first release kept one row for a name, with nothing after the name.
 		d.node.Store.Put(record.Numbered(append(record.Key(node.CardTable, c.Name), 0), hashOf(p.data)), []byte(p.data))
+		d.noteArrival(c.Name)
 	}
-	if retired {
+	if retired || isNew && len(d.node.Roster().FormerEnrollers) > 0 {
 		d.carry.forget()
 	}
 	return isNew

@@ -2,6 +2,7 @@ package cards
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 
@@ -34,8 +35,8 @@ func (d *Directory) AnswerRequest(links *mesh.Mesh, from *mesh.Contact, f *wire.
 		case from.Role() == mesh.Operator:
 			d.answerDesk(f, answer)
 		default:
-			d.checkCarried(func(uncarried [][4]byte) {
-				answer.Uncarried = uncarried
+			d.checkCarried(func(found leftOver) {
+				answer.Uncarried, answer.Unadopted = found.uncarried, found.unadopted
 				finish()
 			})
 			return
@@ -75,40 +76,58 @@ func byName(a, b packedRecord) int {
 	return cmp.Or(cmp.Compare(a.order>>32, b.order>>32), strings.Compare(a.data, b.data))
 }
 
-// A carryCheck is the last answer to which retired enrollers cannot be dropped yet. Anyone may
-// ask, so it is worked out again only after a change that bears on it.
+// A carryCheck is the last answer to what is left to adopt. Anyone may ask, so it is worked out
+// again only after a change that bears on it.
 type carryCheck struct {
-	changes   uint64
-	valid     bool
-	uncarried [][4]byte
+	changes uint64
+	valid   bool
+	leftOver
+}
+
+type leftOver struct {
+	uncarried [][4]byte // the retired enrollers that cannot be dropped yet
+	unadopted int64
 }
 
 func (c *carryCheck) forget() { c.changes, c.valid = c.changes+1, false }
 
-func (d *Directory) checkCarried(done func(uncarried [][4]byte)) {
+func (d *Directory) checkCarried(done func(leftOver)) {
 	current, changes := d.node.Roster(), d.carry.changes
 	switch {
-	case len(current.RetiredEnrollers) == 0:
-		done(nil)
+	case len(current.RetiredEnrollers)+len(current.FormerEnrollers) == 0:
+		done(leftOver{})
 	case d.carry.valid:
-		done(d.carry.uncarried)
+		done(d.carry.leftOver)
 	default:
 		rows := slices.Collect(d.table.tree.All)
-		var uncarried [][4]byte
-		d.node.Host.Background(func() { uncarried = uncarriedIn(rows, current) }, func() {
-			d.carry.uncarried, d.carry.valid = uncarried, changes == d.carry.changes
-			done(uncarried)
+		var found leftOver
+		d.node.Host.Background(func() {
+			slices.SortFunc(rows, byName)
+			found = leftOver{uncarriedIn(rows, current), unadoptedIn(rows, current)}
+		}, func() {
+			d.carry.leftOver, d.carry.valid = found, changes == d.carry.changes
+			done(found)
 		})
 	}
 }
 
-func uncarriedIn(rows []packedRecord, r *roster.Roster) (enrollers [][4]byte) {
-	slices.SortFunc(rows, byName)
-	for len(rows) > 0 {
-		var records []*card.Card
-		for name := card.NameIn(rows[0].data); len(rows) > 0 && card.NameIn(rows[0].data) == name; rows = rows[1:] {
-			records = append(records, rows[0].parse())
+// eachName yields the records of one name at a time, from rows that are sorted byName.
+func eachName(rows []packedRecord) iter.Seq[[]*card.Card] {
+	return func(yield func([]*card.Card) bool) {
+		for rest := rows; len(rest) > 0; {
+			var records []*card.Card
+			for name := card.NameIn(rest[0].data); len(rest) > 0 && card.NameIn(rest[0].data) == name; rest = rest[1:] {
+				records = append(records, rest[0].parse())
+			}
+			if !yield(records) {
+				return
+			}
 		}
+	}
+}
+
+func uncarriedIn(rows []packedRecord, r *roster.Roster) (enrollers [][4]byte) {
+	for records := range eachName(rows) {
 		v := holder.Judge(records, r)
 		for _, c := range v.Uncarried() {
 			if !slices.Contains(enrollers, c.Enroller) {

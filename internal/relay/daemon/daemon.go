@@ -216,9 +216,10 @@ func (d *daemon) open() (*instance, error) {
 	in := &instance{host: live.New(live.Config{Key: d.key, Dial: d.Dial, Fronts: d.Fronts, AddressFile: filepath.Join(d.Dir, addressFile), Clock: d.Clock, Layer: d.Layer, Log: d.Log, Unhurried: unhurried, Crowded: true})}
 	in.disk, in.store = backend, kv.NewPaced(in.host, backend, commitGap)
 	err = in.host.Start(func(h host.Host) (_ host.Machine, err error) {
+		ticket, _ := loadTicket(d.Dir) // a relay that has a roster runs without one
 		in.relay, err = relay.New(relay.Config{
 			Host: h, Store: in.store, Files: d.filesIn(d.place), Vault: vault, Key: d.key, Limits: d.Limits, Log: d.Log,
-			Note: d.notebook.last(), KeepNote: d.notebook.keep, Emptied: d.emptied,
+			Note: d.notebook.last(), KeepNote: d.notebook.keep, Emptied: d.emptied, Ticket: ticket,
 		})
 		return in.relay, err
 	})

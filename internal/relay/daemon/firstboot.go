@@ -24,7 +24,7 @@ import (
 
 const (
 	// introducedFile says that the operator has had this server's key. Until then it takes no
-	// roster, since a relay that runs no longer answers her challenge.
+	// roster, so no stranger can start it.
 	introducedFile = "introduced"
 	askPeersEvery  = 2 * time.Second
 	// newcomerLink is as long as any link to a server without a roster is kept.
@@ -52,11 +52,11 @@ func exists(path string) bool {
 	return err == nil
 }
 
-// readTicket returns nil if the relay has none, or has had its first roster. It makes the key.
-func readTicket(dir string) (*firstboot.Ticket, error) {
+// loadTicket returns nil if the relay has none.
+func loadTicket(dir string) (*firstboot.Ticket, error) {
 	path := filepath.Join(dir, firstboot.File)
 	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) || hasRoster(dir) {
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	ticket := new(firstboot.Ticket)
@@ -68,6 +68,18 @@ func readTicket(dir string) (*firstboot.Ticket, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return ticket, nil
+}
+
+// readTicket returns nil if the relay has none, or has had its first roster. It makes the key.
+func readTicket(dir string) (*firstboot.Ticket, error) {
+	if hasRoster(dir) {
+		return nil, nil
+	}
+	ticket, err := loadTicket(dir)
+	if ticket == nil {
+		return nil, err
 	}
 	if exists(filepath.Join(dir, keyFile)) {
 		return ticket, nil

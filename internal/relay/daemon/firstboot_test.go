@@ -42,4 +42,7 @@ func TestANewServerProvesItsKeyAndTakesOnlyItsOwnNetworksRoster(t *testing.T) {
 		t.Error("it took another network's roster, or not its own")
 	}
 	s.awaitStatus("runs as a relay", func(status *wire.Status) bool { return status.Version == 1 && status.LostStore.IsZero() })
+	if key, err := client.FetchKey(t.Context(), s.Addresses, ticket, nil); err != nil || key != s.Key {
+		t.Errorf("an operator who has lost the key fetched %s: %v", key, err)
+	}
 }

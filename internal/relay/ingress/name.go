@@ -2,14 +2,6 @@ package ingress
 
 import "tideline.example/driftwood/internal/relay/mesh"
 
-// NameAt returns the name of the device on a link, if it is a device's.
-func (in *Ingress) NameAt(c *mesh.Contact) (name string, isDevice bool) {
-	if s, ok := c.Session().(*session); ok {
-		return s.card.Name, true
-	}
-	return "", false
-}
-
 // Serving is the link on which a name is given its mail, or nil. Asking counts as wanting the device
 // (deadcopies.go).
 func (in *Ingress) Serving(name string) (link *mesh.Contact) {

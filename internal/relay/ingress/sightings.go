@@ -5,6 +5,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/internal/relay/timers"
 )
 
 func (s *session) sighting() wire.Sighting {
@@ -13,13 +14,29 @@ func (s *session) sighting() wire.Sighting {
 	return wire.Sighting{Name: s.card.Name, Version: n.Keeper.PeerVersion(s.contact.Link()), Seen: seen, Connected: true}
 }
 
-// saveSighting records when a device of this cell was last heard from, as its session ends.
+// saveSighting records when a device of this cell was last heard from.
 func (s *session) saveSighting() {
 	if n := s.in.node; n.Owns(s.card.Name) {
 		sighting := s.sighting()
 		sighting.Connected = false
-		record.Put(n.Store, record.Key(node.SightingTable, s.card.Name), &sighting)
+		record.Put(n.Store, s.in.cards.Device(s.card).Row(node.SightingTable), &sighting)
 	}
+}
+
+// Sight returns the device on a link, if it is one of this cell's. It stores the sighting if that has
+// news, since a crash ends no session.
+func (in *Ingress) Sight(c *mesh.Contact) (device node.Device, found bool) {
+	s := sessionOn(c)
+	if s == nil || !in.node.Owns(s.card.Name) {
+		return device, false
+	}
+	device = in.cards.Device(s.card)
+	var stored wire.Sighting
+	record.Get(in.node.Store, device.Row(node.SightingTable), &stored)
+	if now := s.sighting(); now.Version != stored.Version || now.Seen.Sub(stored.Seen).Abs() >= timers.Sighting {
+		s.saveSighting()
+	}
+	return device, true
 }
 
 // ListDevices tells an operator when each of the cell's devices was last heard from.
@@ -33,8 +50,8 @@ func (in *Ingress) ListDevices(c *mesh.Contact, f *wire.DevicesRequest) {
 		if !in.node.Owns(name) {
 			return true
 		}
-		if in.cards.View(name).Holder != nil {
-			answer.Items = append(answer.Items, wire.Sighting{Name: name})
+		if e, known := in.cards.Enrolment(name); known && (f.All || e.Standing == wire.Enrolled) {
+			answer.Items, answer.Enrolments = append(answer.Items, wire.Sighting{Name: name}), append(answer.Enrolments, e)
 		}
 		return len(answer.Items) < wire.MaxBatch
 	})
@@ -42,8 +59,8 @@ func (in *Ingress) ListDevices(c *mesh.Contact, f *wire.DevicesRequest) {
 		item := &answer.Items[i]
 		if sessions := in.sessionsOf(item.Name); len(sessions) > 0 {
 			*item = sessions[0].sighting()
-		} else {
-			record.Get(in.node.Store, record.Key(node.SightingTable, item.Name), item)
+		} else if device, has := in.cards.PresentDevice(item.Name); has {
+			record.Get(in.node.Store, device.Row(node.SightingTable), item)
 		}
 		item.Copied = in.stamps.Copied(item.Name)
 	}

@@ -6,8 +6,9 @@ const StoreFormat = 1
 // The store's tables. Each comment gives the part that owns the table, and what names a row.
 const (
 	AsideTable       = 'a' // mailstore: key id and name of a mailbox
-	AdoptionTable    = 'A' // adoption: name
+	AdoptionTable    = 'A' // adoption: Device
 	StartTable       = 'B' // stamps: one of this store's starts
+	ArrivalTable     = 'F' // cards: name; the roster under which its first record came
 	LossTable        = 'L' // stamps: its one row says since when the store is lost
 	MendedTable      = 'M' // replicate: cell and version of a removal after which the cell settled
 	NetworkTable     = 'N' // stamps: its one row is the network's fingerprint
@@ -27,6 +28,6 @@ const (
 	RosterTable      = 'R' // cards: version and hash of a roster that first listed an enroller
 	LetterTable      = 'l' // mailstore: as for a header, and number
 	SenderTable      = 's' // mailstore: key and name
-	SightingTable    = 'v' // ingress: name
+	SightingTable    = 'v' // ingress: Device
 	TrustedAckTable  = 'z' // mailstore: segment whose ack came after its recipient lost the name
 )

@@ -142,9 +142,10 @@ func (r *Replicator) tellIfSettled(p *mesh.Peer) {
 func (r *Replicator) TakeFinished(from *mesh.Contact, f *wire.Finished) {
 	key := from.Link().Peer()
 	if old := r.node.Removed(key); old != nil && f.Version >= old.Version && !f.LostStore {
-		r.node.Store.Put(record.Key(node.FinishedTable, key[:]), record.Numbered(nil, old.Version))
+		r.noteHandOver(*old)
 	}
 	r.learnMended(key, f.Mended)
+	r.learnHandOvers(key, f.HandOvers)
 	c := r.couriers[r.mesh.PeerAt(from)]
 	if c == nil || !c.toMate() {
 		return
@@ -161,7 +162,7 @@ func (r *Replicator) TakeFinished(from *mesh.Contact, f *wire.Finished) {
 	r.checkSettled()
 }
 
-// HandedOver names the removed relays that have told this one that they are settled.
+// HandedOver names the removed relays of HandOvers, for a desk of 2.0.0.
 func (r *Replicator) HandedOver() (names []string) {
 	for _, old := range r.node.Roster().Removed {
 		if r.hasHandedOver(old) {

@@ -18,7 +18,7 @@ func (r *Replicator) finished(version uint64, lacking bool) *wire.Finished {
 	// round as incomplete.
 	_, stamped := r.stamps.Current()
 	return &wire.Finished{
-		Version: version, Lacking: lacking || !stamped, Mended: r.Mended(),
+		Version: version, Lacking: lacking || !stamped, Mended: r.Mended(), HandOvers: r.HandOvers(),
 		LostStore: r.stamps.Lost() || r.stamps.Copied(), Unchecked: r.node.Seated() && !r.checked,
 	}
 }

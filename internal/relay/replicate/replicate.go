@@ -38,12 +38,14 @@ type Replicator struct {
 	witnessed     bool // and so has another cell
 	unsyncedMends int
 	saidMended    map[roster.Key][]wire.Removal // what each relay last said
+	saidHandOvers map[roster.Key][]wire.HandOver
 }
 
 // New returns a replicator that starts no round until FollowRoster. It calls onReady when the
 // relay has caught up.
 func New(n *node.Node, links *mesh.Mesh, directory *cards.Directory, mail *mailstore.Store, watch *stamps.Watch, onReady func()) *Replicator {
-	r := &Replicator{node: n, mesh: links, cards: directory, mail: mail, stamps: watch, onReady: onReady, saidMended: make(map[roster.Key][]wire.Removal)}
+	r := &Replicator{node: n, mesh: links, cards: directory, mail: mail, stamps: watch, onReady: onReady,
+		saidMended: make(map[roster.Key][]wire.Removal), saidHandOvers: make(map[roster.Key][]wire.HandOver)}
 	links.Observe(r)
 	mail.Observe(r)
 	return r

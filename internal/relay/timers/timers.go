@@ -51,6 +51,8 @@ const (
 	// UncalledCopyRedial by the copy that no peer can dial. Each dial displaces the other copy's link.
 	CopyRedial         = 5 * time.Second
 	UncalledCopyRedial = 10 * time.Minute
+	// Sighting is how often a connected device's sighting is stored, for the time after a crash.
+	Sighting = 10 * time.Minute
 	// AdoptionPage is the pause between the pages of adoptions that go to a cellmate.
 	AdoptionPage = 20 * time.Millisecond
 )

@@ -44,6 +44,7 @@ type Relay struct {
 	Stop    func()
 
 	listener net.Listener
+	dir      string
 }
 
 // New starts the cells c01, c02 and so on, with the relays c01-a to c01-c in the first.
@@ -72,14 +73,27 @@ func (n *Network) reserve(name string) *Relay {
 }
 
 func (n *Network) start(relay *Relay) {
-	dir := n.t.TempDir()
-	if _, err := daemon.InitWithKey(dir, relay.Name, relay.Addresses, relay.Private); err != nil {
+	relay.dir = n.t.TempDir()
+	if _, err := daemon.InitWithKey(relay.dir, relay.Name, relay.Addresses, relay.Private); err != nil {
 		n.t.Fatal(err)
 	}
+	n.run(relay)
+}
+
+// Resume starts a relay that was stopped.
+func (n *Network) Resume(relay *Relay) {
+	var err error
+	if relay.listener, err = net.Listen("tcp", relay.Addresses[0]); err != nil {
+		n.t.Fatal(err)
+	}
+	n.run(relay)
+}
+
+func (n *Network) run(relay *Relay) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := daemon.Run(ctx, daemon.Config{FS: sparse.FS, Dir: dir, Listener: relay.listener, Roster: n.first.Bytes()}); err != nil {
+		if err := daemon.Run(ctx, daemon.Config{FS: sparse.FS, Dir: relay.dir, Listener: relay.listener, Roster: n.first.Bytes()}); err != nil {
 			n.t.Errorf("relay %s: %v", relay.Name, err)
 		}
 	})
