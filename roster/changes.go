@@ -17,7 +17,7 @@ func (r *Roster) Changes(old *Roster) []string {
 	return changes
 }
 
-// SameMembers reports whether both rosters have the same mirrors, enrollers, cells and seats.
+// SameMembers reports whether both rosters have the same mirrors, enrollers, cells, seats and former spares.
 func (r *Roster) SameMembers(other *Roster) bool { return slices.Equal(r.facts(), other.facts()) }
 
 func missing(mark string, facts, from []string) (marked []string) {
@@ -48,6 +48,9 @@ func (r *Roster) facts() (facts []string) {
 		for _, relay := range cell.Relays {
 			facts = append(facts, fmt.Sprintf("relay %s of cell %s at %s, key %s", relay.Name, cell.Name, strings.Join(relay.Addresses, " "), relay.Key))
 		}
+	}
+	for _, start := range r.FormerSpares {
+		facts = append(facts, "forgotten spare, whose key starts with the bytes "+start.String())
 	}
 	return facts
 }

@@ -34,6 +34,7 @@ func (r *Roster) check(under *Record, checked *Roster) error {
 		checkCount("retired enrollers", len(r.RetiredEnrollers), MaxRetiredEnrollers),
 		checkCount("former enrollers", len(r.FormerEnrollers), MaxFormerEnrollers),
 		checkCount("former relays", len(r.FormerRelays), MaxFormerRelays),
+		checkCount("former spares", len(r.FormerSpares), MaxFormerSpares),
 		checkCount("changes", len(r.Lineage), MaxLineage),
 		checkURLs("mirrors", r.Mirrors, MaxMirrors),
 		r.checkMembers(under, checked),

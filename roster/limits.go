@@ -16,6 +16,7 @@ const (
 	MaxRetiredEnrollers = 64
 	MaxFormerEnrollers  = 64
 	MaxFormerRelays     = 128
+	MaxFormerSpares     = 64
 	MaxLineage          = 16
 	MaxAddresses        = 8   // of one relay
 	MaxAddressBytes     = 256 // in all the addresses of one relay, and in one URL

@@ -55,6 +55,8 @@ type Roster struct {
 	// Keys that earlier rosters listed and this one does not, oldest first. They keep an old plan
 	// or a restored signer from bringing one back, and tell a new relay that it may have had a predecessor.
 	FormerEnrollers, FormerRelays []KeyStart
+	// Spares that were given up as gone or suspect, so that a later signer does not seat them either.
+	FormerSpares []KeyStart
 	// The latest changes that its signer knew of, oldest first. Releases before 2.1.0 wrote none.
 	Lineage []Change
 
@@ -68,7 +70,7 @@ func (r *Roster) Clone() Roster {
 	c.Cells, c.Removed, c.Mirrors = slices.Clone(r.Cells), slices.Clone(r.Removed), slices.Clone(r.Mirrors)
 	c.Enrollers, c.RetiredEnrollers = slices.Clone(r.Enrollers), slices.Clone(r.RetiredEnrollers)
 	c.FormerEnrollers, c.FormerRelays = slices.Clone(r.FormerEnrollers), slices.Clone(r.FormerRelays)
-	c.Lineage = slices.Clone(r.Lineage)
+	c.FormerSpares, c.Lineage = slices.Clone(r.FormerSpares), slices.Clone(r.Lineage)
 	for i := range c.Cells {
 		for seat := range c.Cells[i].Relays {
 			relay := &c.Cells[i].Relays[seat]
@@ -120,6 +122,9 @@ func (r *Roster) text(record [32]byte) []byte {
 	}
 	for _, start := range r.FormerRelays {
 		l.add("former-relay", start.String())
+	}
+	for _, start := range r.FormerSpares {
+		l.add("former-spare", start.String())
 	}
 	for _, change := range r.Lineage {
 		l.add("change", formatNumber(change.Version), change.Hash.String())
@@ -185,6 +190,8 @@ func readRoster(text []byte) (r *Roster, record [32]byte, err error) {
 			r.FormerEnrollers = append(r.FormerEnrollers, read(v, parseKeyStart))
 		case "former-relay":
 			r.FormerRelays = append(r.FormerRelays, read(v, parseKeyStart))
+		case "former-spare":
+			r.FormerSpares = append(r.FormerSpares, read(v, parseKeyStart))
 		case "change":
 			r.Lineage = append(r.Lineage, Change{v.number(), read(v, parseKeyStart)})
 		default:

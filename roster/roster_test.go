@@ -212,6 +212,7 @@ func TestFullestBundleFits(t *testing.T) {
 		r.RetiredEnrollers = append(r.RetiredEnrollers, n.key())
 	}
 	r.FormerEnrollers, r.FormerRelays = make([]roster.KeyStart, roster.MaxFormerEnrollers), make([]roster.KeyStart, roster.MaxFormerRelays)
+	r.FormerSpares = make([]roster.KeyStart, roster.MaxFormerSpares)
 	r.Lineage = slices.Repeat([]roster.Change{{Version: r.Version}}, roster.MaxLineage)
 	b, err := roster.Sign(chain, &r, root)
 	if err != nil {

@@ -94,7 +94,7 @@ func (c *planCommand) live(ctx context.Context) (*roster.Roster, error) {
 	return live.Roster, nil
 }
 
-// hasServed reports whether the server, or its cell, is or was in the roster.
+// hasServed reports whether the server, or its cell, is or was in the roster, or was forgotten as a spare.
 func (c *planCommand) hasServed(s inventory.Server, live *roster.Roster) bool {
 	if slices.ContainsFunc(live.Cells, func(cell roster.Cell) bool { return cell.Name == s.Cell }) {
 		return true
@@ -104,7 +104,7 @@ func (c *planCommand) hasServed(s inventory.Server, live *roster.Roster) bool {
 		return slices.ContainsFunc(live.AllRelays(), func(r roster.Relay) bool { return r.Name == s.Name })
 	}
 	_, _, seated := live.Find(*entry.Key)
-	return seated || live.Unseated(*entry.Key)
+	return seated || live.Unseated(*entry.Key) || slices.Contains(live.FormerSpares, entry.Key.Start())
 }
 
 func (c *planCommand) fetchKeys(ctx context.Context, servers []inventory.Server) error {

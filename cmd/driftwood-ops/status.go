@@ -138,7 +138,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if !c.JSON {
-		fmt.Printf("\nRoster %d of %s, valid until %s. Spares running: %d.\n%s\n", r.Version, r.Network, moment(r.Expires), s.Spares(), strings.Join(verdict(s), "\n"))
+		fmt.Printf("\nRoster %d of %s, valid until %s. Spares running: %s.\n%s\n", r.Version, r.Network, moment(r.Expires), s.SparesInWords(), strings.Join(verdict(s), "\n"))
 	}
 	warnings := slices.Concat(c.rosterWarnings(s, own), s.Warnings(), c.outsideWarnings(ctx, client, s))
 	for _, warning := range warnings {

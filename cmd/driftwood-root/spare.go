@@ -12,7 +12,7 @@ import (
 
 type spareCommand struct {
 	Files  []string `arg:"" optional:"" name:"file" help:"A server that runs without a seat, as 'driftwood-relay init' described it."`
-	Forget []string `placeholder:"NAME" help:"Drop this spare, which is gone or suspect."`
+	Forget []string `placeholder:"NAME" help:"Drop this spare, which is gone or suspect, for good."`
 	JSON   bool     `help:"Print one JSON object for each spare."`
 	folder
 }

@@ -154,6 +154,7 @@ func TestTheConsoleFollowsTheOnlyCellsReplacement(t *testing.T) {
 	r.stop("c01-a", "c01-b", "c01-c")
 	r.open(r.Bundle)
 	r.shows("#alarms", "No relay answers")
+	r.shows("#relays", "spares: unknown")
 	r.publish(r.Burn("c01-a", "c01-b", "c01-c"))
 	r.shows("#version", "2")
 	r.shows("#relays", "3 of 3")

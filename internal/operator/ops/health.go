@@ -90,6 +90,9 @@ func (s *Survey) Alarms() []string {
 	if warning := ExpiryWarning(r.Version, r.Expires, s.Taken); warning != "" {
 		warnings = append(warnings, warning)
 	}
+	if !slices.ContainsFunc(s.Relays, func(r RelayState) bool { return r.Current }) && s.witnessed(func(r RelayState) bool { return r.Up }) {
+		warnings = append(warnings, fmt.Sprintf("no relay that answers holds roster %d, so its expiry is not the network's: publish it, or give the live one", r.Version))
+	}
 	if lead := s.DatedAhead(); lead > 0 {
 		warnings = append(warnings, fmt.Sprintf("roster %d is dated %s in the future, so devices will refuse to send before it says: "+
 			"set the signer's clock, sign the next with driftwood-root renew --new-clock-epoch, and publish it", r.Version, Span(lead)))

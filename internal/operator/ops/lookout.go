@@ -40,6 +40,7 @@ func (c Client) unadopted(ctx context.Context, s *Survey) (warnings []string) {
 	if len(r.RetiredEnrollers)+len(r.FormerEnrollers) == 0 {
 		return nil
 	}
+	c.Key = nil // an enroller's empty request would be taken for one about no names
 	rosters, targets := newTracker(s.Bundle), seated(r)
 	said := make([]wire.Records, len(targets))
 	c.fanOut(ctx, targets, quorumInEachCell(targets), func(ctx context.Context, i int) error {

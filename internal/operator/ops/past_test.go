@@ -1,9 +1,11 @@
 package ops_test
 
 import (
+	"crypto/rand"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"tideline.example/driftwood/internal/operator/ops"
@@ -11,6 +13,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/testkit/devicetest"
 	"tideline.example/driftwood/roster"
+	"tideline.example/driftwood/roster/rostertest"
 )
 
 func publishCards(t *testing.T, c ops.Client, n *opstest.Network, cards ...*card.Card) {
@@ -67,6 +70,16 @@ func retireSecondCell(n *opstest.Network) func(*roster.Roster) {
 			r.Removed = append(r.Removed, roster.Removed{Relay: relay, Cell: "c02", Version: n.Bundle.Roster.Version + 1, At: r.Issued, Awaited: true})
 		}
 		r.Cells = r.Cells[:1]
+	}
+}
+
+func TestAnEnrollerIsToldWhatIsLeftToAdopt(t *testing.T) {
+	n, c := start(t, 1)
+	publishCards(t, c, n, n.Issue(opstest.Identity("amina"))...)
+	c.Key = rostertest.NewKey(rand.Reader)
+	publish(t, c, n.Sign(func(r *roster.Roster) { r.Enrollers = []roster.Key{roster.KeyOf(c.Key)} }))
+	if warnings := c.LookOut(t.Context(), c.Survey(t.Context(), n.Bundle)).Warnings; len(warnings) != 1 || !strings.Contains(warnings[0], "disowned: 1.") {
+		t.Errorf("the warnings are %q", warnings)
 	}
 }
 

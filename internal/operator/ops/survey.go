@@ -245,6 +245,14 @@ func (s *Survey) Spares() (most int64) {
 	return most
 }
 
+// SparesInWords is Spares, unless too few relays answer to tell.
+func (s *Survey) SparesInWords() string {
+	if !s.witnessed(func(r RelayState) bool { return r.Up }) {
+		return "unknown"
+	}
+	return fmt.Sprint(s.Spares())
+}
+
 // CopiedDevices is how many devices say that they run on two machines.
 func (s *Survey) CopiedDevices() (all int64) {
 	for cell := range s.Cells {

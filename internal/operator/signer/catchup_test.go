@@ -94,11 +94,11 @@ func TestNoPlanBringsBackAForgottenSpare(t *testing.T) {
 	if err := o.ForgetSpare("suspect"); err != nil {
 		t.Fatal(err)
 	}
-	o.sign(o.plan(func(p *Plan) { p.Spares = suspect }))
-	refused(t, "spares: 0")(o.BurnForSpares([]string{"c01-a"}, o.terms))
-	refused(t, "forgotten")(o.Burn([]string{"c01-a"}, suspect, o.terms))
-	if err := o.NoteSpares(suspect); err != nil {
-		t.Fatal(err)
+	for range 2 {
+		o.sign(o.plan(func(p *Plan) { p.Spares = suspect }))
+		refused(t, "spares: 0")(o.BurnForSpares([]string{"c01-a"}, o.terms))
+		refused(t, "forgotten")(o.Burn([]string{"c01-a"}, suspect, o.terms))
+		refused(t, "forgotten")(nil, o.NoteSpares(suspect))
+		o = o.succeed()
 	}
-	o.sign(o.BurnForSpares([]string{"c01-a"}, o.terms))
 }

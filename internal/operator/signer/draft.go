@@ -38,7 +38,8 @@ type drafter struct {
 	log   log            // empty in a succession that has no folder yet
 	notes *Signer        // has the notes of spares; nil in a succession
 
-	abandoned uint64 // the highest version that was signed here on a stale base
+	abandoned uint64            // the highest version that was signed here on a stale base
+	forgotten []roster.KeyStart // the spares that were given up here
 }
 
 var errNoRoster = errors.New("no roster has been signed here yet: start with 'driftwood-root sign', or 'catch-up' if the folder was restored")
@@ -123,7 +124,7 @@ func (d *drafter) Plan(plan Plan, t Terms) (*Draft, error) {
 	last := d.lastRoster()
 	draft := &Draft{Roster: roster.Roster{
 		Network: d.head.Network, Version: d.nextVersion(), ClockEpoch: last.ClockEpoch,
-		Mirrors: plan.Mirrors, Enrollers: plan.Enrollers, RetiredEnrollers: plan.RetiredEnrollers,
+		Mirrors: plan.Mirrors, Enrollers: plan.Enrollers, RetiredEnrollers: plan.RetiredEnrollers, FormerSpares: d.formerSpares(),
 	}}
 	next := &draft.Roster
 	if err := d.date(draft, t); err != nil {

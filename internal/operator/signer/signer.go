@@ -142,6 +142,9 @@ func Open(dir string) (*Signer, error) {
 	if err == nil {
 		s.abandoned, err = s.log.lastAbandoned()
 	}
+	if err == nil {
+		s.forgotten, err = s.forgottenKeys()
+	}
 	if err != nil {
 		s.Close()
 		return nil, err

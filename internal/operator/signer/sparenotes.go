@@ -20,6 +20,8 @@ import (
 // named by its version, and count only while the log has that, so they are discarded with it.
 // KEY.forgotten keeps a later plan from noting a suspect server again.
 
+const forgottenSuffix = ".forgotten"
+
 func (s *Signer) sparesDir() string { return filepath.Join(s.dir, sparesName) }
 
 func (s *Signer) plannedDir(version uint64) string {
@@ -119,12 +121,36 @@ func removeNotes(dirs []string, name string) error {
 }
 
 func (s *Signer) forgottenPath(key roster.Key) string {
-	return filepath.Join(s.sparesDir(), key.String()+".forgotten")
+	return filepath.Join(s.sparesDir(), key.String()+forgottenSuffix)
 }
 
-func (s *Signer) forgot(key roster.Key) bool {
-	_, err := os.Stat(s.forgottenPath(key))
-	return !errors.Is(err, fs.ErrNotExist)
+// forgottenKeys lists those that this folder was told to forget.
+func (s *Signer) forgottenKeys() (starts []roster.KeyStart, err error) {
+	entries, err := readDirIfAny(s.sparesDir())
+	for _, entry := range entries {
+		if name, found := strings.CutSuffix(entry.Name(), forgottenSuffix); found {
+			if key, err := roster.ParseKey(name); err == nil {
+				starts = append(starts, key.Start())
+			}
+		}
+	}
+	return starts, err
+}
+
+// forgot reports whether a spare was given up, here or at an earlier signer.
+func (d *drafter) forgot(key roster.Key) bool {
+	return slices.Contains(d.forgotten, key.Start()) || slices.Contains(d.lastRoster().FormerSpares, key.Start())
+}
+
+// formerSpares is the next roster's list. Once that is full, only the folder remembers more.
+func (d *drafter) formerSpares() []roster.KeyStart {
+	list := slices.Clone(d.lastRoster().FormerSpares)
+	for _, start := range d.forgotten {
+		if !slices.Contains(list, start) && len(list) < roster.MaxFormerSpares {
+			list = append(list, start)
+		}
+	}
+	return list
 }
 
 func removeIfAny(path string) error {

@@ -33,6 +33,9 @@ func keysOf(relays []roster.Relay) (keys []roster.Key) {
 
 // NoteSpares notes servers, all or none. One takes the place of an earlier spare of its name.
 func (s *Signer) NoteSpares(spares []roster.Relay) error {
+	if at := slices.IndexFunc(keysOf(spares), s.forgot); at >= 0 {
+		return fmt.Errorf("the key of spare %s was forgotten as gone or suspect: make a new one with 'driftwood-relay init' in an empty folder", spares[at].Name)
+	}
 	noted, err := s.Spares()
 	if err != nil {
 		return err
@@ -50,14 +53,11 @@ func (s *Signer) NoteSpares(spares []roster.Relay) error {
 		if err == nil {
 			err = removeNotes(dirs[1:], spare.Name)
 		}
-		if err == nil {
-			err = removeIfAny(s.forgottenPath(spare.Key))
-		}
 	}
 	return err
 }
 
-// ForgetSpare drops a spare that is gone or suspect. Only NoteSpares can bring its key back.
+// ForgetSpare drops a spare that is gone or suspect. Its key is never taken again.
 func (s *Signer) ForgetSpare(name string) error {
 	spares, err := s.Spares()
 	if err != nil {
@@ -74,6 +74,7 @@ func (s *Signer) ForgetSpare(name string) error {
 	if err := durable.WriteFile(s.forgottenPath(spares[at].Key), []byte(name+"\n"), 0o600); err != nil {
 		return err
 	}
+	s.forgotten = append(s.forgotten, spares[at].Key.Start())
 	return removeNotes(dirs, name)
 }
 
@@ -86,8 +87,8 @@ func (d *drafter) planSpares(draft *Draft, spares []roster.Relay) (err error) {
 		}
 	}
 	for _, spare := range spares {
-		if d.notes != nil && d.notes.forgot(spare.Key) {
-			draft.Warnings = append(draft.Warnings, fmt.Sprintf("Spare %s was forgotten as gone or suspect, so it is not noted again. Take its row out of the inventory.", spare.Name))
+		if d.forgot(spare.Key) {
+			draft.Warnings = append(draft.Warnings, fmt.Sprintf("Spare %s was forgotten as gone or suspect, so it is not noted again.", spare.Name))
 			continue
 		}
 		if at := slices.IndexFunc(noted, named(spare.Name)); at >= 0 && describeRelay(noted[at]) != describeRelay(spare) {

@@ -69,8 +69,8 @@ func (d *drafter) checkKeys(next *roster.Roster) error {
 		if slices.Contains(last.FormerEnrollers, key.Start()) || slices.Contains(last.FormerRelays, key.Start()) {
 			return fmt.Errorf("the key of %s was used before, and version %d lists it as a former one.\n%s", holders[i], last.Version, reused)
 		}
-		if d.notes != nil && d.notes.forgot(key) {
-			return fmt.Errorf("%s has the key of a spare that was forgotten as gone or suspect: if it is sound, note it again with 'driftwood-root spare'", holders[i])
+		if d.forgot(key) {
+			return fmt.Errorf("%s has the key of a spare that was forgotten as gone or suspect: make a new one with 'driftwood-relay init' in an empty folder", holders[i])
 		}
 		if slices.Contains(d.head.Successors, key.Commitment()) {
 			return fmt.Errorf("%s has the key of a successor, which must stay offline", holders[i])

@@ -1,0 +1,18 @@
+# "Safe to destroy" was forgotten
+
+Covers `wrong-safe-to-destroy-is-forgotten` and the verdicts of K43.
+
+**Who found it.** An independent test of the operator's tools. K43 was known.
+
+**How it showed.** After two relays were moved, a second operator was told that a retired cell's mail might be lost. A removed relay that shared its name with one that never handed over was awaited for good.
+
+**Cause.** Only relays that had heard a hand-over knew of it, and they reported it by name.
+
+**Fix.** Relays report hand-overs by key, and believe two seated relays of one cell, as an operator does. Removed relays have no say, since two may be captured.
+
+**Cost.** 36 bytes for each hand-over in a status, and at the end of a round.
+
+**What is left.** If two of the only cell's witnesses go at once, another operator waits, and can write the relay off. A write-off is one operator's decision, and stays in her folder.
+K43's inexact refunds of quota are not covered here.
+
+**Tests.** `TestSafeToDestroyOutlivesItsWitnesses`, `TestANamesakeThatNeverHandedOverHoldsUpNoOther`.
