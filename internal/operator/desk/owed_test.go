@@ -302,3 +302,28 @@ func TestADeskKeepsItsNewerRecordsWhenRelaysShowAPhoneFromLongAgo(t *testing.T) 
 	s.wantServed(stolen, false)
 	s.wantServed(current, true)
 }
+
+func TestRevokeFailsForASilentOwnerThoughAnotherCommandHasClosedItsNote(t *testing.T) {
+	s := newScene(t, 1)
+	apart := s.home()[0]
+	s.Sever(apart, s.home()[1], s.home()[2])
+	avoid := func(r *sim.Relay) bool { return r != apart }
+	var err error
+	signed, closed := false, false
+	revoking := s.here.Job(func(j *sim.Job) {
+		j.Reaches, j.Gave = avoid, func(*card.Card) {
+			for signed = true; !closed; {
+				j.Sleep(time.Millisecond)
+			}
+		}
+		_, err = sim.Only(j.Desk.Revoke(t.Context(), s.Bundle, []string{s.name}, false))
+	})
+	s.Finish(revoking, s.here.Job(func(j *sim.Job) {
+		for j.Reaches = avoid; !signed; {
+			j.Sleep(time.Millisecond)
+		}
+		_, _ = j.Desk.Republish(t.Context(), s.Bundle)
+		closed = true
+	}))
+	s.want(err, desk.ErrServed)
+}

@@ -67,6 +67,9 @@ func (d *Desk) Revoke(ctx context.Context, b *roster.Bundle, names []string, wip
 	if len(unread) > 0 {
 		_ = c.relays.PublishCards(ctx, b, unread) // any relay that takes them passes them on, and the note stays all the same
 	}
+	for _, name := range c.names {
+		c.results[name].Revoked = c.results[name].Err == nil // even if another program at this folder closed the note
+	}
 	c.doubtRevoked()
 	return c.outcomes(names), nil
 }
