@@ -1,11 +1,13 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
+	"tideline.example/driftwood/roster"
 )
 
 func TestARelayThatCannotStoreABurnSendsTheBurnedRelayNothing(t *testing.T) {
@@ -43,4 +45,19 @@ func TestWhatWaitsForARelayIsChargedInFull(t *testing.T) {
 		n.Run(second / 10)
 	}
 	n.Await("the link with 45 MB waiting to be closed", sim.Soon, func() bool { return rogue.Dropped })
+}
+
+func TestAnswersDoNotPileUpBehindADiskThatFails(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	victim := to.Home()[0]
+	victim.Disk.Failing = true
+	n.AwaitSaved(sim.Soon, from.Send(to, 100))
+	rogue := sim.DialAs(n, roster.Key{1}, victim)
+	for range 50 {
+		rogue.Say(slices.Repeat([]wire.Frame{new(wire.StatusRequest)}, 100)...)
+		n.Run(second / 10)
+	}
+	if !rogue.Dropped {
+		t.Error("5,000 answers wait for one stranger")
+	}
 }

@@ -193,3 +193,18 @@ func TestNoReceiptRestsOnAFileThatDoesNotReadBack(t *testing.T) {
 		t.Error("the photo is saved on a false file")
 	}
 }
+
+func TestADiskThatHasTurnedReadOnlyStillServesItsFiles(t *testing.T) {
+	n, to, photo, away := savePhoto(t)
+	for _, r := range to.Home() {
+		r.Disk.FilesUnwritable, r.Disk.FilesUnreadable = true, true
+		r.Kill()
+		r.Start()
+	}
+	n.Run(sim.Soon)
+	setUnreadable(to.Home(), false)
+	n.Run(5 * minute)
+	sim.Radio(to, 64, 200*time.Millisecond)
+	away.Heal()
+	sim.AwaitFiles(n, 2*minute, photo)
+}

@@ -26,6 +26,8 @@ a second or two. The script for the copied disk needs `merge/` in place of `stan
 **Dropped.** Telling passing errors from damage, as the store does: a wrong class would again cost a file. Calling the whole store lost: three
 relays with a different bad file each would never have been made good.
 
+**A mistake.** At first a failed sync also made the copy start again, so a disk that had turned read-only stopped serving sound files.
+
 **Left.** A copy over a running stand-in still destroys it, as a copy over `data/` would. Damage to a file that nobody reads is found only by the next pass.
 
 **Tests.** `internal/relay/files_test.go`, `internal/relay/daemon/merge_test.go`, and `failFiles` and `rotFiles` in the simulation's `Harsh`.

@@ -132,12 +132,28 @@ func (c *Copy) work() {
 		c.run(func() error { return files.WriteAt(c.name, records, offset) }, func() { c.advance(have) })
 	case c.checkDue:
 		c.check()
-	case c.needsSync && !c.synced && c.written == b.Chunks():
-		c.run(func() error { return seal(files, b) }, func() {
-			c.synced, c.promised = true, true
-			c.store.observer.BlobSynced(b)
-		})
+	case c.needsSync && !c.synced && c.written == b.Chunks() && !c.resync.IsSet():
+		c.seal()
 	}
+}
+
+// seal syncs the whole file and reads it back, since the sync may know nothing of an earlier write that failed.
+// A file that reads right and cannot be synced is still served.
+func (c *Copy) seal() {
+	s, b := c.store, c.cursor.Blob
+	var unsynced error
+	c.run(func() error {
+		unsynced = s.files.Sync(c.name)
+		return readOn(s.files, &blob.Cursor{Blob: b}, nil)
+	}, func() {
+		if unsynced != nil {
+			s.writeFailed(unsynced)
+			c.syncLater()
+			return
+		}
+		c.synced, c.promised = true, true
+		s.observer.BlobSynced(b)
+	})
 }
 
 // remove leaves a stray for the sweep, and so too a file that cannot be removed now.

@@ -16,9 +16,10 @@ type doubts struct {
 	checking bool // nothing is taken from elsewhere until the file has been read
 	checkDue bool
 	recheck  host.Alarm
+	resync   host.Alarm
 	faults   int // that came in a row
 	faultAt  time.Duration
-	stalls   int // checks in a row that found nothing more
+	stalls   int // checks or syncs in a row that came to nothing
 }
 
 func (c *Copy) doubt(why error) {
@@ -44,6 +45,7 @@ func (c *Copy) doubt(why error) {
 
 func (c *Copy) endDoubts() {
 	c.recheck.Stop()
+	c.resync.Stop()
 	c.checking, c.checkDue, c.stalls = false, false, 0
 }
 
@@ -83,4 +85,10 @@ func (c *Copy) checkWhenStalled() {
 			c.checkNow()
 		}
 	})
+}
+
+func (c *Copy) syncLater() {
+	h := c.store.node.Host
+	c.resync.Set(h, h.Now()+pace.Backoff(timers.StalledRecheck, c.stalls, timers.SlowestRecheck), c.work)
+	c.stalls++
 }

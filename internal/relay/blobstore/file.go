@@ -101,11 +101,3 @@ func readOn(files host.Files, cursor *blob.Cursor, keep func(records []byte, off
 	}
 	return nil
 }
-
-// seal syncs a whole file and reads it back. The sync alone may know nothing of an earlier write that failed.
-func seal(files host.Files, b wire.Blob) error {
-	if err := files.Sync(FileName(b)); err != nil {
-		return err
-	}
-	return readOn(files, &blob.Cursor{Blob: b}, nil)
-}

@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -40,7 +41,7 @@ func mergeFile(into, from host.Files, b wire.Blob) error {
 	}
 	switch {
 	case cursor.Whole():
-		return seal(into, b)
+		return cmp.Or(into.Sync(name), readOn(into, &blob.Cursor{Blob: b}, nil))
 	case cursor.Have > 0:
 		return into.Sync(name)
 	}

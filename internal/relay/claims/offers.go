@@ -133,7 +133,7 @@ func (t *Table) giveReceipt(c *claim) {
 	}
 	version, to := t.Node.Version(), c.origin
 	vouch := wire.Vouch{Seat: t.Node.Seat(), Version: version, Proof: pair.Receipt(proof.ClaimContent(&c.Claim), version, t.Mesh.Stamps())}
-	t.Node.Store.Sync(func() {
+	t.Mesh.ReceiptOnDisk(func() {
 		if version == t.Node.Version() && c.held {
 			t.Reply(to, &wire.ClaimStatus{Claim: c.id, State: wire.ClaimHeld, Vouch: vouch})
 		} else {

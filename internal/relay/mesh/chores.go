@@ -14,6 +14,7 @@ import (
 type choreQueue struct {
 	waiting  []*Contact
 	bytes    [pools]int // what waits in each
+	onDisk   [pools]int // answers that wait for a sync
 	unbilled wire.Frame // the one that is being handled, until a chore is charged for it
 	busy     bool       // a chore, or a pause, is under way
 	running  bool       // doChores is on the stack
@@ -34,6 +35,13 @@ const (
 	pools
 )
 
+func (c *Contact) pool() pool {
+	if c.role == Stranger {
+		return strangersPool
+	}
+	return knownPool
+}
+
 const (
 	choresATurn   = 16 // the host charges a chore that had to wait to no link, so pause often
 	choreOverhead = 1 << 10
@@ -49,12 +57,9 @@ var poolBytes = [pools]struct{ link, all, modest int }{
 // Enqueue runs a chore after the link's earlier ones. Size is the memory that it holds meanwhile, and counts as
 // no less than the frame that brought it. A link with too much waiting is closed.
 func (m *Mesh) Enqueue(c *Contact, size int, run func(done func())) {
-	q, pool := &m.chores, knownPool
+	q, pool := &m.chores, c.pool()
 	if c.closed {
 		return
-	}
-	if c.role == Stranger {
-		pool = strangersPool
 	}
 	if q.unbilled != nil {
 		size, q.unbilled = max(size, len(wire.Append(nil, q.unbilled))), nil
@@ -87,11 +92,6 @@ func (m *Mesh) dropChores(c *Contact) {
 		m.chores.bytes[pool] -= c.pooled[pool]
 	}
 	c.chores, c.pooled = nil, [pools]int{}
-}
-
-// AnswerOnDisk sends an answer once all that it describes is synced.
-func (m *Mesh) AnswerOnDisk(c *Contact, answer wire.Frame) {
-	m.node.Store.Sync(func() { c.link.Send(answer) })
 }
 
 func (m *Mesh) doChores() {

@@ -222,7 +222,7 @@ func (o *Owner) giveReceipt(to node.Origin, seg *mailstore.Segment, seq int, con
 	version := o.node.Version()
 	vouch := wire.Vouch{Seat: o.node.Seat(), Version: version, Proof: pair.Receipt(content, version, o.mesh.Stamps())}
 	receipts := &wire.Receipts{Segment: seg.ID(), Seq: seq, Vouches: []wire.Vouch{vouch}}
-	o.node.Store.Sync(func() {
+	o.mesh.ReceiptOnDisk(func() {
 		if version == o.node.Version() {
 			o.reply(to, receipts)
 		} else {

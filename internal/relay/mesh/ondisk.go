@@ -1,0 +1,28 @@
+package mesh
+
+import "tideline.example/driftwood/internal/protocol/wire"
+
+// mostOnDisk bounds the answers that wait for the disk, which may fail for hours while requests go on coming.
+var mostOnDisk = [pools]int{strangersPool: 1 << 12, knownPool: 1 << 17}
+
+// AnswerOnDisk sends an answer once all that it describes is synced. A link whose answer cannot wait is closed.
+func (m *Mesh) AnswerOnDisk(c *Contact, answer wire.Frame) {
+	if !m.onDisk(c.pool(), func() { c.link.Send(answer) }) {
+		m.HangUp(c)
+	}
+}
+
+// ReceiptOnDisk is the store's Sync for a receipt, which may be dropped since its sender asks again.
+func (m *Mesh) ReceiptOnDisk(give func()) { m.onDisk(knownPool, give) }
+
+func (m *Mesh) onDisk(p pool, answer func()) bool {
+	if m.chores.onDisk[p] >= mostOnDisk[p] {
+		return false
+	}
+	m.chores.onDisk[p]++
+	m.node.Store.Sync(func() {
+		m.chores.onDisk[p]--
+		answer()
+	})
+	return true
+}
