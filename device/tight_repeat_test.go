@@ -23,7 +23,7 @@ func TestAnAlertThatTheDiskHasNotTakenIsNotCalledRefused(t *testing.T) {
 	defer failing.Store(false)
 	// The disk fails at the alert's own commit, so that nothing refuses the alert beforehand.
 	disk.Before(func(op, path string) error {
-		if failing.Load() {
+		if failing.Load() && op != "read" {
 			return errors.New("input/output error")
 		}
 		return nil
