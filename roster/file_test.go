@@ -28,6 +28,7 @@ func quote(file string) string { return "> " + strings.ReplaceAll(file, "\n", "\
 func TestARosterSurvivesMailAndChat(t *testing.T) {
 	n := newNetwork(1, 3)
 	n.Succeed()
+	n.base.FormerSpares, n.base.Lineage = []roster.KeyStart{{0xab}}, []roster.Change{{Version: 1}, {Version: roster.Window + 1}}
 	b := n.sign(roster.Window + 1)
 	file := string(b.Bytes())
 	forms := map[string]string{

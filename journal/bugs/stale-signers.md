@@ -16,6 +16,7 @@ Renewals add nothing, so unpublished and missed ones break no chain, which is wh
 
 **Cost.** Up to 16 lines of about 20 bytes in a roster, and one in a burn's difference. A desk that reaches one relay and no mirror needs a flag.
 The programs of 1a49d68 (relay, device, desk, signer) were run on rosters with the new lines: they take them and pass them on.
+They can't mend such a roster if a mail program has both broken its words and left `change` at the end of a line. Today's reader lacked that word at first too.
 
 **What is left.** A roster from an older signer program has no such lines. It is compared by keys and epoch, with a warning for new addresses. A stale roster that someone carries
 to a relay or a mirror by hand is still taken: a device can't refuse a higher version without also refusing the roster that mends the fault.

@@ -210,7 +210,8 @@ func (o *operator) publish(ctx context.Context, flags string) error {
 	// Every relay may be without power just now. The minute of P3 runs meanwhile.
 	for began := time.Now(); ; {
 		_, err = o.run(ctx, "driftwood-ops publish --dir desk %s %s", flags, file)
-		if err == nil || !strings.Contains(err.Error(), "no relay took the roster") || time.Since(began) > rosterLimit || !sleep(ctx, time.Second) {
+		tooFew := err != nil && (strings.Contains(err.Error(), "no relay took the roster") || strings.Contains(err.Error(), "show which roster is live"))
+		if !tooFew || time.Since(began) > rosterLimit || !sleep(ctx, time.Second) {
 			return err
 		}
 	}
