@@ -14,7 +14,7 @@ A new relay is sent every card before it is told that it has them all.
 
 **Wrong guess.** The first half alone. The script still failed, with 2 refusals in place of 13.
 
-**Cost.** A replacement checks every card before it serves, which [cards at scale](../cards-at-scale.md) puts at 26 µs each: about 1 s for
-40,000 and 13 s for 500,000. Up to five relays send them at once. This was not measured again. A mistyped name is queued, not refused, while its cell is out of reach.
+**Cost.** A replacement checks every card before it serves, and up to five relays send them at once. With 500,000 cards a cell is safe to burn
+again after 15 s, where it took 1.2 (one run, on a busy machine). A mistyped name is queued, not refused, while its cell is out of reach.
 
 **Tests.** `TestOnlyItsOwnersDenyAName`, `TestOwnersThatHaveLostTheirRecordsDenyNoName`, `TestANewRelayVouchesOnlyWithEveryCard`.

@@ -15,7 +15,7 @@ Covers `trust-leavers-misses-another-desks-invitations`.
 
 **Not chosen.** An expiry in the notice. Each run of a list would then add a record for every name, out of the share that revocations need too.
 
-**Cost.** One more record at every relay for each invited name, and `invite` takes about as long as `enrol`. Relays learn the names of people who never
+**Cost.** One more record at every relay for each invited name, and `invite` for 40,000 takes 35 s on a busy machine, where it took 18. Relays learn the names of people who never
 join. `leavers` lists a name whose invitation has expired, until it is revoked or withdrawn. Invitations from before this release have no notice until they are made again.
 
 **Tests.** `TestAnotherDesksInvitationIsInTheRegisterUntilItIsDead`, `cmd/driftwood-ops/testdata/leavers.txtar`.
