@@ -81,7 +81,7 @@ the old phone's last. The unknown name is in a list again, but of three: behind 
 | `freeze` passes if receipts from newer versions count. | It still does. With that bug planted for letters, two scripts fail. Planted for files, no test of the device failed, so `TestAFilesReceiptFromTheFutureWaitsForItsRoster` is new. |
 | A missing sync of the relay's log. | With the sync taken out, `TestAPowerCutAtAnyStepLosesNothingConfirmed` fails, on its disk in memory. No test has a real disk lose its cache. |
 | About 30 conditions of the search for a roster have no test. | Not reached. |
-| The audit has no mirror, neighbour, invitation, disowned enroller, passphrase, wrong clock or folder that runs twice. | Not reached. |
+| The audit has no mirror, neighbour, invitation, disowned enroller, passphrase, wrong clock or folder that runs twice. | The devices that are restored from a backup now have a passphrase. The rest was not reached. |
 
 Fresh seeds under the narrower checks also found [a wrong ban](bugs/late-chunks-banned-a-relay.md). Harsh 78100926 and 510400022 lost timed mail at a reboot with a wrong clock, on commits
 before the mend of its clock. `TestNoRunOfWrongClocksAndRebootsErasesALongLivedMessage` fails there and passes since.

@@ -73,9 +73,9 @@ func (c *prepareCmd) Run(ctx context.Context) error {
 	sign(firstVersion, seated)
 	homes := map[string]string{}
 	for _, d := range s.devices() {
-		p.do("driftwood join --dir %[1]s passes/%[1]s.pass --root %s", d.name, fingerprint)
-		p.do("driftwood roster import --dir %s %s", d.name, rosterFile(firstVersion))
-		for _, status := range objects[line](p.do("driftwood status --dir %s --json", d.name)) {
+		p.do("driftwood join %s passes/%s.pass --root %s", d.folder(), d.name, fingerprint)
+		p.do("driftwood roster import %s %s", d.folder(), rosterFile(firstVersion))
+		for _, status := range objects[line](p.do("driftwood status %s --json", d.folder())) {
 			homes[d.name] = status.Cell
 		}
 	}
@@ -122,7 +122,7 @@ func (p *preparation) enrol(relays []relay) {
 	}
 	p.note(os.Mkdir(p.path("requests"), 0o700))
 	for _, d := range p.devices() {
-		p.do("driftwood init --dir %[1]s --name %[1]s --out requests/%[1]s.request", d.name)
+		p.do("driftwood init %s --name %[2]s --out requests/%[2]s.request", d.folder(), d.name)
 	}
 	p.note(p.awaitRelays(p.ctx, 1, time.Minute))
 	p.do("driftwood-ops enrol --dir desk --roster v1.roster --out passes requests" + unlocked)

@@ -110,6 +110,14 @@ type device struct {
 
 func (d device) is(roles ...string) bool { return slices.Contains(roles, d.role) }
 
+// folder is the flags that open the device's folder. A standby's has a passphrase, and so has its backup.
+func (d device) folder() string {
+	if d.is(standby) {
+		return "--dir " + d.name + unlocked
+	}
+	return "--dir " + d.name
+}
+
 // An heir is the second folder under a name: a restored one, or a new phone's.
 const heirSuffix = ".heir"
 

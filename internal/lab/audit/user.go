@@ -22,7 +22,7 @@ type user struct {
 func (m *machine) playDevice(ctx context.Context, d device) {
 	u := &user{device: d, api: newAPI(m.path(d.name, "local", "api.sock")),
 		process: &process{machine: m, name: d.name, outages: m.deviceOutages(m.Seed, d)}}
-	u.line = func() string { return "driftwood run --dir " + d.name }
+	u.line = func() string { return "driftwood run " + d.folder() }
 	u.mayEnd = d.is(wiped) && d.name == nameOf(d.name)
 	if d.is(standby, imaged) {
 		u.lastLook = u.listStopped
@@ -71,7 +71,7 @@ func (u *user) backUp(ctx context.Context) {
 		return
 	}
 	for wait := time.Until(u.time(u.fateOf(u.Seed, u.device).copy)); !u.has(u.name, did, image) && sleep(ctx, wait); wait = 200 * time.Millisecond {
-		if _, err := u.run(ctx, "driftwood backup --dir %[1]s --out %[1]s.backup", u.name); err == nil {
+		if _, err := u.run(ctx, "driftwood backup %s --out %s.backup", u.device.folder(), u.name); err == nil {
 			u.note(record{Kind: did, Who: u.name, Text: image})
 		}
 	}
@@ -91,7 +91,7 @@ func (u *user) inherit(ctx context.Context) error {
 		if u.device.is(imaged) {
 			err = u.copyFolder(name+".image", u.name)
 		} else if err = os.RemoveAll(u.path(u.name)); err == nil {
-			_, err = u.run(ctx, "driftwood restore %s.backup --dir %s", name, u.name)
+			_, err = u.run(ctx, "driftwood restore %s.backup %s", name, u.device.folder())
 		}
 		if err != nil {
 			return err
@@ -214,7 +214,7 @@ func (u *user) watchStatus(ctx context.Context) {
 
 // listStopped reads the inbox of a folder that is about to be destroyed, for what its reader had not yet seen.
 func (u *user) listStopped() error {
-	out, err := u.run(context.Background(), "driftwood inbox --dir %s --json", u.name)
+	out, err := u.run(context.Background(), "driftwood inbox %s --json", u.device.folder())
 	for _, l := range objects[line](out) {
 		u.noteIncoming(finalInbox, l)
 	}
