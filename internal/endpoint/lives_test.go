@@ -46,6 +46,9 @@ func TestALifeBeginsWhenTheLastFileHasComeOrIsDeclined(t *testing.T) {
 			m := from.SendFile(to, 50_000)
 			n.AwaitReceived(minute, m)
 			n.Never("the message went before its file came", 3*minute, func() bool { return len(to.Endpoint.Inbox(0, 9)) == 0 })
+			if left := to.Endpoint.Inbox(0, 1)[0].Expires.Sub(to.Wall()); left.Round(second) != minute {
+				t.Errorf("while its file is put off, the message shows %v left", left)
+			}
 			want := report.Complete
 			if ending == "fetched" {
 				to.SetFetchLimit(0)

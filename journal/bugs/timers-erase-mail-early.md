@@ -30,7 +30,8 @@ boots with its clock a day ahead looks exactly like one that was off for a day, 
 **Wrong guesses.** The first draft forgot at each start that a file had been shown as lost, so a device that runs only briefly would
 have begun that life again for ever. The want now stores it. An independent attack then showed that the first clock gave up
 all the time that a phone was off under a roster from the future. It now trusts a wall clock that has not gone back, and otherwise
-gives up only the difference.
+gives up only the difference. A record of calls under load showed that a message had no `expires` while
+its file was coming, so that it passed for one that stays. It now shows the soonest that it could go.
 
 **Tests.** `internal/endpoint/lives_test.go`, `TestNoWrongClockPurgesWhatIsSetAside`, and the simulation, in which every third message
 is timed (`sim/lives.go`).

@@ -23,11 +23,15 @@ func everyThirdIsTimed(m *Message) time.Duration {
 type lifeWatch struct {
 	everSkewed, misled bool
 	boot               string
+	wholeAt            map[*Message]time.Duration // when each was first shown with nothing more to come
 }
 
 func (w *lifeWatch) started(boot string) {
 	w.misled = w.misled || w.everSkewed && w.boot != boot
 	w.boot = boot
+	if w.wholeAt == nil {
+		w.wholeAt = make(map[*Message]time.Duration)
+	}
 }
 
 func (d *Device) checkLife(m *Message, in endpoint.Incoming) {
@@ -38,14 +42,16 @@ func (d *Device) checkLife(m *Message, in endpoint.Incoming) {
 	pending := slices.ContainsFunc(in.Attachments, func(a endpoint.Attachment) bool { return a.State == report.Pending && a.Bytes < a.Size })
 	had := !slices.ContainsFunc(in.Attachments, func(a endpoint.Attachment) bool { return a.State == report.Pending })
 	left, most := in.Expires.Sub(d.Wall()), d.Net.Elapsed()-m.sentAt
-	switch {
-	case in.Expires.IsZero():
-		if had {
-			d.Net.Failf("%s has all that is to come of %s, whose life has not begun", d, m)
-		}
-	case pending && !d.Restored:
+	lost := slices.ContainsFunc(in.Attachments, func(a endpoint.Attachment) bool { return a.State == report.Lost })
+	if _, noted := d.lives.wholeAt[m]; had && !lost && !noted { // a lost file may yet come
+		d.lives.wholeAt[m] = d.Net.Elapsed()
+	}
+	switch whole, isWhole := d.lives.wholeAt[m]; {
+	case pending && !d.Restored && left < m.Life-time.Second:
 		d.Net.Failf("the life of %s has begun at %s before its files have come", m, d)
 	case left > m.Life+time.Second || left < m.Life-most-time.Second && !d.lives.misled:
 		d.Net.Failf("%s has lived for at most %v, and %s shows %v of its life gone", m, most, d, m.Life-left)
+	case had && isWhole && left > m.Life-(d.Net.Elapsed()-whole)+time.Second && !d.lives.misled && !d.Restored:
+		d.Net.Failf("%s has had all of %s since %v, and shows %v of its life gone", d, m, whole, m.Life-left)
 	}
 }
