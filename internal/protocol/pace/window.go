@@ -101,7 +101,8 @@ func (w *Window) least() (bytes int, thin bool) {
 	}
 	trip := w.retryTimeout * 3 / 4
 	if w.quickest[0] > 0 {
-		trip = min(trip, w.quickest[0])
+		// A letter that another relay had already delivered lands at once, and long ones would never correct that.
+		trip = min(trip, max(w.quickest[0], w.retryTimeout/4))
 	}
 	if trip == 0 || onePart < min(max(4*trip, longestQueue), slowPart) {
 		return leastWindow, false

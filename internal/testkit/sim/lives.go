@@ -22,11 +22,14 @@ func everyThirdIsTimed(m *Message) time.Duration {
 // A lifeWatch knows whether a device can tell how long it was off. Only its wall clock says so.
 type lifeWatch struct {
 	everSkewed, misled bool
-	boot               string
-	wholeAt            map[*Message]time.Duration // when each was first shown with nothing more to come
+	// blind is set by a start with a wrong clock, after which it must keep mail for longer rather than guess.
+	blind   bool
+	boot    string
+	wholeAt map[*Message]time.Duration // when each was first shown with nothing more to come
 }
 
-func (w *lifeWatch) started(boot string) {
+func (w *lifeWatch) started(boot string, skew time.Duration) {
+	w.blind = w.blind || skew != 0
 	w.misled = w.misled || w.everSkewed && w.boot != boot
 	w.boot = boot
 	if w.wholeAt == nil {
@@ -41,6 +44,7 @@ func (d *Device) checkLife(m *Message, in endpoint.Incoming) {
 	in = d.Endpoint.Inbox(in.Pos-1, 1)[0] // an event may be from before the wall clock jumped
 	pending := slices.ContainsFunc(in.Attachments, func(a endpoint.Attachment) bool { return a.State == report.Pending && a.Bytes < a.Size })
 	had := !slices.ContainsFunc(in.Attachments, func(a endpoint.Attachment) bool { return a.State == report.Pending })
+	d.lives.blind = d.lives.blind || d.Skew != 0 && d.lives.wholeAt[m] == 0
 	left, most := in.Expires.Sub(d.Wall()), d.Net.Elapsed()-m.sentAt
 	lost := slices.ContainsFunc(in.Attachments, func(a endpoint.Attachment) bool { return a.State == report.Lost })
 	if _, noted := d.lives.wholeAt[m]; had && !lost && !noted { // a lost file may yet come
@@ -51,7 +55,7 @@ func (d *Device) checkLife(m *Message, in endpoint.Incoming) {
 		d.Net.Failf("the life of %s has begun at %s before its files have come", m, d)
 	case left > m.Life+time.Second || left < m.Life-most-time.Second && !d.lives.misled:
 		d.Net.Failf("%s has lived for at most %v, and %s shows %v of its life gone", m, most, d, m.Life-left)
-	case had && isWhole && left > m.Life-(d.Net.Elapsed()-whole)+time.Second && !d.lives.misled && !d.Restored:
+	case had && isWhole && left > m.Life-(d.Net.Elapsed()-whole)+time.Second && !d.lives.misled && !d.lives.blind && !d.Restored:
 		d.Net.Failf("%s has had all of %s since %v, and shows %v of its life gone", d, m, whole, m.Life-left)
 	}
 }
