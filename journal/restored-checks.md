@@ -32,7 +32,7 @@ found out. It is still only for messages of one letter, and for the first 10 s.
 | Test | Missed | Cause | Now |
 | --- | --- | --- | --- |
 | A full mailbox | 12 of 300 | [A bug](bugs/late-refusal-flooded-a-full-mailbox.md) | Fixed: 0 of 300. |
-| A calm network | about 7 of 60 | The simulated disk stalls in one commit of 32. An ack is then overdue, and the third way rightly pushes a copy. | It counts the third way apart again, and also runs on quick disks: 0 of 60. |
+| A calm network | about 7 of 60 | The test was wrong twice. The simulated disk stalls in one commit of 32, an ack is then overdue, and the third way rightly pushes a copy. And a device rests for 2 s between two changes of preference, so the third way can end a burst or two after the 40th text. | It runs on disks that do not stall, and on quick ones. It counts the third way apart again, and allows those bursts only during such a rest: 0 of 300. |
 | A withholder while disks stall | 10 of 300 | In the one seed that we traced, a relay's line waited and it dropped copies, as [its overload rule](../docs/protocol.md#overload) says. The text took 6 s, not 2. | Unchanged, so it still passes by its seed. No promise is broken, and a mend would be work on speed. |
 
 **B9. Exile.** The recovery address is open only while the device holds a thief's roster, not for the whole run. That much stays: the roster

@@ -2,7 +2,9 @@ package endpoint_test
 
 import (
 	"testing"
+	"time"
 
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -44,9 +46,9 @@ func TestAFailingLeadCostsALookUpNoRoundTrip(t *testing.T) {
 }
 
 func TestCopiesInACalmNetworkMoveNoLeadAndOvertakeNothing(t *testing.T) {
-	t.Run("usual disks", func(t *testing.T) { talkCalmly(t, func(*stage) {}) })
-	// A usual disk stalls now and then. An ack is then overdue, which rightly brings the third way in.
-	t.Run("disks that never stall for long", func(t *testing.T) { talkCalmly(t, (*stage).quicken) })
+	// A disk that stalls for long is no calm: an ack is then overdue, which rightly brings the third way in.
+	t.Run("usual disks that do not stall", func(t *testing.T) { talkCalmly(t, func(s *stage) { s.Steady = true }) })
+	t.Run("quick disks that do", func(t *testing.T) { talkCalmly(t, (*stage).quicken) })
 }
 
 func talkCalmly(t *testing.T, prepare func(*stage)) {
@@ -57,25 +59,39 @@ func talkCalmly(t *testing.T, prepare func(*stage)) {
 		leads := [2]*sim.Relay{s.lead(s.from), s.lead(s.to)}
 		copies := count(s, s.from, func(f *wire.Upload) bool { return f.Copy })
 		refusals, pushes := count[*wire.Refusal](s, s.from, nil), count[*wire.Deliver](s, s.to, nil)
-		lastWay := s.ranked(s.to, 2)
-		lastPushes := sim.Tally(s.Network, func(from, _ *world.Node, f wire.Frame) int {
-			if _, ok := f.(*wire.Deliver); ok && from == lastWay.Node {
-				return 1
+		lastWay, restEnds := s.ranked(s.to, 2), time.Duration(0)
+		var lastPushes, whileResting int
+		var ended bool // the recipient has told the third relay to wait until an ack is overdue
+		sim.Tally(s.Network, func(from, _ *world.Node, f wire.Frame) int {
+			switch f := f.(type) {
+			case *wire.Prefer:
+				if from == s.to.Node {
+					ended, restEnds = ended || f.CopyDelay > f.RetryTimeout, s.Elapsed()+timers.PreferenceRest
+				}
+			case *wire.Deliver:
+				if from == lastWay.Node {
+					lastPushes++
+				}
 			}
 			return 0
 		})
-		// A link's first 40 texts take a third way too. After that it has proved clean, and none may.
+		// A link's first 40 texts take a third way too. After that it has proved clean, and none may. But a device
+		// that has just told its relays of another change rests before it tells them that.
 		for _, thirdWays := range []int{40, 0} {
-			*copies, *pushes, *lastPushes = 0, 0, 0
+			*copies, *pushes, lastPushes, whileResting = 0, 0, 0, 0
 			for range 30 {
 				s.AwaitReceived(10*second, sim.SendSome(s.from, s.to, 3, 100)...)
+				resting := s.Elapsed()-second/5 < restEnds
 				s.Run(second)
+				if resting && !ended && lastPushes+3 > thirdWays {
+					whileResting += 3 // the next burst
+				}
 			}
-			if *copies < 80+thirdWays || *pushes < 170+thirdWays || *pushes > 180+thirdWays || *refusals > 0 {
-				t.Errorf("90 texts, of which %d may take a third way, had %d copies, %d pushes and %d refusals", thirdWays, *copies, *pushes, *refusals)
+			if usual := *pushes - lastPushes; *copies < 80+thirdWays || usual < 170 || usual > 180 || *refusals > 0 {
+				t.Errorf("90 texts had %d copies, %d pushes by the first two ways and %d refusals", *copies, usual, *refusals)
 			}
-			if *lastPushes > thirdWays {
-				t.Errorf("%d pushes took the third way, and %d may", *lastPushes, thirdWays)
+			if lastPushes < thirdWays-10 || lastPushes > thirdWays+whileResting {
+				t.Errorf("%d pushes took the third way, where %d should and %d more may", lastPushes, thirdWays, whileResting)
 			}
 		}
 		if leads != [2]*sim.Relay{s.lead(s.from), s.lead(s.to)} {

@@ -20,6 +20,8 @@ var Epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // A World is the machines of one run and the time that they share.
 type World struct {
+	Steady bool // no disk or job stalls
+
 	*rand.Rand
 
 	// Blocked says whether what one node sends to another vanishes just now.
@@ -73,7 +75,7 @@ func (w *World) OneIn(n int) bool { return w.IntN(n) == 0 }
 
 // latency is mostly up to usual, and now and then far longer.
 func (w *World) latency(usual time.Duration) time.Duration {
-	if w.OneIn(32) {
+	if w.OneIn(32) && !w.Steady {
 		usual *= 20
 	}
 	return w.Between(usual/8, usual)
