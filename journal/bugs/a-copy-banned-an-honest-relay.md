@@ -9,4 +9,5 @@ not check them, and so did not excuse them. It answered each with a `Have`, and 
 
 **Not fixed.** A mend to try: answer only the first such letter of a segment, and count the rest as doubtful until its header has come.
 
-**No test.** Two scripts failed to show it: a restored device with a backlog in a segment that it lacks, and a copy that starts beside the device.
+**No test.** Six scripts with a restored or copied device failed to show the ban. One that delayed the owners' `LastAcks` did show the exchange, 42 letters and 42 headers, but that
+stayed within the relay's allowance. In the seed, the other copy's acks probably let the relay push more.
