@@ -193,7 +193,7 @@ func (f Folder) describe(s *Status) {
 		if key[0] == rows.InboxTable {
 			s.Damage.Inbox = append(s.Damage.Inbox, record.Number(key))
 		}
-		s.Damage.Other = s.Damage.Other || !rows.Expendable(key) || key[0] == rows.PageTable || key[0] == rows.CopyTable
+		s.Damage.Other = s.Damage.Other || !rows.Expendable(key) || key[0] == rows.PageTable
 	}
 }
 

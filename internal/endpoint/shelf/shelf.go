@@ -182,6 +182,9 @@ type Filling struct {
 	cramped bool // a page had no room, so none after it is stored
 }
 
+// forTexts is the room that no page may take, however many blobs are coming at once.
+const forTexts = 512 << 10
+
 // saveEvery bounds what a crash costs a thin link.
 const saveEvery = 5 * time.Second
 
@@ -223,7 +226,7 @@ func (f *Filling) Save() {
 
 func (f *Filling) save(have int, next wire.ChunkLink) {
 	e, held := f.shelf.find(f.Blob)
-	if f.cramped = f.cramped || !f.shelf.env.Store.Take(int64(len(f.tail))); !held || f.cramped || e.Whole() {
+	if f.cramped = f.cramped || !f.shelf.env.Store.Take(int64(len(f.tail))+forTexts); !held || f.cramped || e.Whole() {
 		return
 	}
 	e.Have, e.Next, f.savedAt = have, next, f.shelf.env.Now()
