@@ -32,14 +32,7 @@ func change[F wire.Frame](s *stage, relays []*sim.Relay, alter func(F) bool) {
 func (s *stage) publishToOne(d *sim.Device, honest *sim.Relay) {
 	rolls := count[*wire.Roll](s, d, nil)
 	s.Await("a roll", minute, func() bool { return *rolls > 0 })
-	for _, r := range s.Seated() {
-		r.Hold.Set(r != honest)
-	}
-	for _, other := range s.Devices {
-		other.Hold.Set(other != d)
-	}
-	s.Renew()
-	s.Publish(honest)
+	s.hideAtOneRelay(d, honest)
 }
 
 // P3. The device has its home relays and good proofs all along, and the mirror is stale too.
@@ -167,17 +160,47 @@ func TestARollSharesItsPacketsWithTheKeepAlive(t *testing.T) {
 	})
 }
 
-func TestInARosterTooLargeForARollAProofSparesTheVisits(t *testing.T) {
+// growPastTheRoll adds cells until the roster has no roll.
+func (s *stage) growPastTheRoll() {
+	for i := range wire.MaxRollCells {
+		s.AddCell(fmt.Sprint("more", i))
+	}
+	s.Publish()
+	s.Await("the roster", minute, s.from.Current)
+	s.Run(100 * second)
+}
+
+// hideAtOneRelay leaves a new roster with one relay of another cell.
+func (s *stage) hideAtOneRelay(d *sim.Device, honest *sim.Relay) {
+	for _, r := range s.Seated() {
+		r.Hold.Set(r != honest)
+	}
+	for _, other := range s.Devices {
+		other.Hold.Set(other != d)
+	}
+	s.Renew()
+	s.Publish(honest)
+}
+
+// P3.
+func TestInARosterTooLargeForARollDatagramsFindTheOneHonestRelay(t *testing.T) {
 	play(t, sim.Config{Cells: 1}, func(s *stage) {
 		visits := s.watch(lte, s.from)
-		rolls := count[*wire.RollRequest](s, s.from, nil)
-		for i := range wire.MaxRollCells {
-			s.AddCell(fmt.Sprint("more", i))
-		}
-		s.Publish()
+		s.growPastTheRoll()
+		*visits = nil
+		s.Never("it dialled a relay", 30*second, func() bool { return dials(*visits) > 0 })
+		s.hideAtOneRelay(s.from, s.foreign(s.from)[40])
 		s.Await("the roster", minute, s.from.Current)
-		s.Run(30 * second)
+	})
+}
+
+func TestInARosterTooLargeForARollAProofSparesTheDials(t *testing.T) {
+	play(t, sim.Config{Cells: 1}, func(s *stage) {
+		s.from.NoDatagrams = true
+		visits := s.watch(lte, s.from)
+		rolls := count[*wire.RollRequest](s, s.from, nil)
+		s.growPastTheRoll()
 		*visits, *rolls = nil, 0
-		s.Never("it visited a relay or called the roll", minute, func() bool { return len(*visits) > 0 || *rolls > 0 })
+		s.Never("it dialled many relays or called the roll", minute, func() bool { return dials(*visits) > 4 || *rolls > 0 })
 	})
 }

@@ -112,6 +112,7 @@ func (g *guests) seek() {
 	if _, since := g.links.Short(); g.proofs.failures < 2 && g.links.HomeUntried() {
 		at = max(at, since+2*time.Second+g.links.DialGrace())
 	}
+	at = max(at, g.links.RestUntil())
 	if g.links.Budget().Thin() {
 		at = max(at, g.sweep.dialledAt+g.sweep.dialGap())
 	}

@@ -104,7 +104,7 @@ func (m *Monitor) askNext() {
 	if now := m.env.Now(); m.failures == 0 || now-m.pingedAt > timers.KeepAlive {
 		m.pingedAt = now
 		m.hooks.KeepingAlive(p)
-		m.mirrors.pollAhead(timers.KeepAlive)
+		m.mirrors.pollAhead(m.links.KeepAlive())
 	}
 	m.ask(p)
 }

@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,7 +37,10 @@ type call struct {
 	answers int
 }
 
-const openCalls = 3
+const (
+	openCalls = 3
+	scouts    = 2 // see standIn
+)
 
 // begin starts a round. One that starts with a keep-alive shares its packets.
 func (r *roll) begin(p *links.Path) {
@@ -56,14 +60,27 @@ func (r *roll) usable(p *links.Path) bool {
 	return p != nil && p.Welcomed() && !r.links.Ahead(p) && cells > 1 && cells <= wire.MaxRollCells
 }
 
-// standIn is for a roster that is too large for a roll. One freshness proof then spares every relay a
-// visit, if it came through a home relay. One that came through a guest does not, since the device chose
-// that relay only because it answered.
+// standIn is for a roster that is too large for a roll. Each relay is then asked by datagram, if those pass and the
+// link has room for them. Otherwise one freshness proof spares the visits, since a fleet that dialled every relay
+// each minute would overload them all. A few relays are visited even so, to find out when datagrams pass.
+//
+// A proof that came through a guest spares none, since the device chose that relay only because it answered.
 func (r *roll) standIn(p *proofs) {
-	if len(r.env.Roster().Cells) > wire.MaxRollCells && p.carrier != nil && p.carrier.AtHome() {
-		for _, t := range r.sweep.targets {
-			t.clear(p.askedAt)
-		}
+	s := r.sweep
+	if len(r.env.Roster().Cells) <= wire.MaxRollCells || p.carrier == nil || !p.carrier.AtHome() {
+		return
+	}
+	hasRoom := linkTime(r.links, probeBytes*len(s.targets)) < timers.SweepDue/4
+	if hasRoom && s.working() {
+		return
+	}
+	spared := slices.DeleteFunc(slices.Clone(s.targets), func(t *target) bool { return t.home })
+	if hasRoom {
+		slices.SortFunc(spared, func(a, b *target) int { return cmp.Compare(a.lot, b.lot) })
+		spared = spared[scouts:]
+	}
+	for _, t := range spared {
+		t.clear(p.askedAt)
 	}
 }
 

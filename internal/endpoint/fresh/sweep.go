@@ -246,10 +246,14 @@ func (s *sweep) hearLinks() {
 
 func (s *sweep) nextAsk(owed []*target) visit {
 	first, quick, later := make([]visit, 0, usualRelays), make([]visit, 0, usualRelays), make([]visit, 0, usualRelays)
+	due := timers.SweepDue
+	if s.links.Budget().Thin() {
+		due = timers.ThinSweepDue
+	}
 	for _, t := range owed {
 		switch {
 		case t.asks == 0:
-			first = append(first, visit{t, t.clearAt + timers.SweepDue})
+			first = append(first, visit{t, t.clearAt + due})
 			if due := s.firstVisitsDue(t); t.unheard && due != 0 {
 				quick = append(quick, visit{t, due})
 			}
@@ -314,7 +318,7 @@ func (s *sweep) nextDial(owed []*target) visit {
 	}
 	for _, t := range owed {
 		switch {
-		case t.home || t.asks == 0 || t.guest != nil:
+		case t.home && !s.links.Awaits(t.relay.Key) || t.asks == 0 || t.guest != nil:
 		case t.dials > 0:
 			later = append(later, visit{t, s.ahead(max(t.dialledAt+period, s.shunned(t.dialAfter)))})
 		case t.answered:
@@ -363,6 +367,9 @@ func (s *sweep) ahead(at time.Duration) time.Duration {
 // relays for the bytes of one handshake. On a thin link a dial also waits while datagrams are soon due, a
 // queue drains, or another handshake has its turn.
 func (s *sweep) holdsDial(ask visit) bool {
+	if s.links.AwaitsRoster() {
+		return true
+	}
 	if !s.links.Budget().Thin() {
 		return s.dialGap() > timers.RushGap && s.search.Busy()
 	}
@@ -376,7 +383,11 @@ func (s *sweep) dial(t *target) {
 	if t.dials > 0 {
 		yield = timers.SweepYield
 	}
-	t.guest = s.links.DialGuest(*t.relay, yield)
+	if t.home {
+		defer s.links.Insist(t.relay.Key)
+	} else {
+		t.guest = s.links.DialGuest(*t.relay, yield)
+	}
 	t.dialledAt, s.dialledAt = s.env.Now(), s.env.Now()
 	if t.asks > 0 {
 		t.dials++

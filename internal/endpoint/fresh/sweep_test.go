@@ -29,17 +29,17 @@ func (r *rig) asksOf(relay roster.Relay, since time.Duration) (times []time.Dura
 
 // P3.
 func TestEveryRelayIsAskedInTimeAndNoSoonerThanNeedBe(t *testing.T) {
-	for trip, earliest := range map[time.Duration]time.Duration{quick: 35 * second, thin: 27 * second} {
+	for trip, earliest := range map[time.Duration]time.Duration{quick: 35 * second, thin: 20 * second} {
 		r, began := hidden(t, 20, trip)
 		_, early := r.during(earliest)
-		_, all := r.during(began + 43*second - r.Now())
-		r.Expect(early == 0 && all == 57, "with a trip of %v, %d were asked early and %d in time", trip, early, all)
+		_, all := r.during(began + map[time.Duration]time.Duration{quick: 43 * second, thin: 35 * second}[trip] - r.Now())
+		r.Expect(early == 0 && all >= 57 && all < 2*57, "with a trip of %v, %d were asked early and %d in time", trip, early, all)
 	}
 }
 
 func TestAThinLinkWithFewRelaysToAskWaitsLongerForTheRoll(t *testing.T) {
 	r, _ := hidden(t, 4, thin)
-	_, early := r.during(37 * second)
+	_, early := r.during(29 * second)
 	r.Expect(early == 0, "%d were asked", early)
 }
 

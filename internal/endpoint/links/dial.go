@@ -15,6 +15,7 @@ func (l *Set) FollowRoster() {
 	seated := func(key roster.Key) bool { _, _, ok := l.env.Roster().Find(key); return ok }
 	home, old := l.env.Home(), l.seats
 	l.crowd.count(l.ranked)
+	l.stopListening(func(*Path) bool { return true })
 	var doomed []*Path
 	l.seats = nil
 	for _, i := range l.env.Chance.Perm(len(home.Relays)) {
@@ -87,6 +88,9 @@ func (l *Set) dial(relay roster.Relay, s *seat, via *Path, yield time.Duration) 
 	if s != nil && l.env.Now() < l.patientUntil(p.attempt()) {
 		p.patient, route.PutOff = true, func(wait time.Duration) { l.putOff(p, wait) }
 	}
+	if s != nil {
+		p.attempt().insisting = false
+	}
 	p.link = l.env.Host.Dial(route)
 	l.byLink[p.link] = p
 	return p
@@ -109,12 +113,15 @@ func (l *Set) Tend() {
 	}
 	due := func(a *attempt, at time.Duration) bool {
 		at = max(at, a.retryAt, l.comeBackAt(a))
+		if !a.insisting && (a.dropped || a.putOffUntil != 0) {
+			at = max(at, l.RestUntil())
+		}
 		if a.path == nil && at > now {
 			l.tending.NoLater(l.env.Host, at, l.Tend)
 		}
 		return a.path == nil && at <= now
 	}
-	turn := l.turns.at(true) - l.budget.RoundTrip()
+	turn := max(l.turns.at(true)-l.budget.RoundTrip(), l.turns.heldUntil)
 	for _, s := range l.seats {
 		if l.short {
 			s.spareUntil = 0
@@ -166,8 +173,10 @@ func (l *Set) redial(stale func(*Path) bool) {
 // Reset closes every path and ends every wait, after a change of network. Tend dials again.
 func (l *Set) Reset() {
 	l.Close(l.allPaths(l.seats)...)
+	l.stopListening(func(*Path) bool { return true })
 	l.redial(func(*Path) bool { return true })
 	l.turns.forgetLatest()
+	l.turnedAway = turnedAway{}
 	l.budget.Forget()
 }
 
@@ -179,9 +188,12 @@ func (l *Set) ReconnectHome() {
 
 // Fail closes a path, and waits longer each time before it is dialled again.
 func (l *Set) Fail(p *Path) {
+	if p.state == shakingHands && !p.closed {
+		l.noteTurnedAway(p.relay.Key)
+	}
 	if s := p.seat; s != nil {
 		a := p.attempt()
-		a.putOffUntil = 0
+		a.putOffUntil, a.dropped = 0, p.state == shakingHands
 		if p.Welcomed() && l.env.Now()-p.since > timers.Steady {
 			a.failures = 0
 		}

@@ -35,10 +35,11 @@ type Set struct {
 	env   *env.Env
 	hooks Hooks
 
-	byLink map[host.Link]*Path
-	seats  []*seat
-	guests []*Path
-	ranked ranking
+	byLink    map[host.Link]*Path
+	seats     []*seat
+	guests    []*Path
+	ranked    ranking
+	listening []*Path // closed, but for rosters
 
 	budget      *budget.Budget
 	gauge       *gauge
@@ -48,7 +49,8 @@ type Set struct {
 	preferences *preferences
 	overload    *Overload
 
-	newest struct{ dialledAt, trip time.Duration } // of the dials that have connected
+	turnedAway turnedAway
+	newest     struct{ dialledAt, trip time.Duration } // of the dials that have connected
 
 	lateAt          time.Duration // when a relay last spoke after its heartbeat was due
 	proofAskedAt    time.Duration // for the last good proof, or when the device started
@@ -114,6 +116,7 @@ func (l *Set) HomeHolds(version uint64) bool {
 func (l *Set) Opened(p *Path) {
 	p.observeHandshake()
 	p.state, p.since = greeting, l.env.Now()
+	l.stopListening(func(old *Path) bool { return old.relay.Key == p.relay.Key })
 	l.env.Keeper.Greet(p.link)
 	hello := &wire.Hello{Card: l.hooks.Card().Bytes()}
 	if p.AtHome() {
@@ -192,14 +195,15 @@ func (l *Set) Close(doomed ...*Path) {
 	doomed = slices.DeleteFunc(doomed, func(p *Path) bool { return p == nil || p.closed })
 	for _, p := range doomed {
 		p.closed = true
-		p.link.Close()
+		if !slices.Contains(l.listening, p) {
+			l.hangUp(p)
+		}
 		p.silence.Stop()
 		p.overtaken.Stop()
 		p.overrun.Stop()
 		p.heartbeat.Stop()
 		p.looking.Stop()
 		l.turns.end(p)
-		l.env.Keeper.Forget(p.link)
 		delete(l.byLink, p.link)
 		if s := p.seat; s != nil && p == s.direct.path {
 			s.direct.path = nil

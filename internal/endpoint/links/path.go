@@ -111,6 +111,8 @@ type attempt struct {
 	failures     int
 	failingSince time.Duration
 	retryAt      time.Duration
+	dropped      bool // its last dial connected, and failed in the handshake
+	insisting    bool // so its next dial can't be put off
 
 	// When a busy relay first put it off, and until when it last did. Both end when it opens or fails.
 	putOffSince, putOffUntil time.Duration

@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/roster"
 )
 
 // When a whole cell connects at once, its relays need many seconds for the handshakes. One link to a
@@ -36,6 +37,9 @@ func (l *Set) putOff(p *Path, wait time.Duration) {
 
 // patientUntil is how long the device can do without what an attempt would bring.
 func (l *Set) patientUntil(a *attempt) (until time.Duration) {
+	if a.insisting {
+		return 0
+	}
 	if home := l.mailLead(); home != nil {
 		// A link that has just opened has had no time to bring a proof.
 		oldest := home.since
@@ -59,6 +63,23 @@ func (l *Set) patientUntil(a *attempt) (until time.Duration) {
 		until = min(until, a.putOffSince+timers.LongestPatience)
 	}
 	return until
+}
+
+// Awaits reports whether a home relay has no path, and the device is waiting to dial it again.
+func (l *Set) Awaits(relay roster.Key) bool {
+	return slices.ContainsFunc(l.seats, func(s *seat) bool {
+		return s.relay.Key == relay && s.direct.path == nil && s.tunnel.path == nil && l.env.Now() >= l.banEnd(s)
+	})
+}
+
+// Insist ends that wait, for a relay that has not been heard in any other way. It may be the only honest one (P3).
+func (l *Set) Insist(relay roster.Key) {
+	for _, s := range l.seats {
+		if s.relay.Key == relay {
+			s.spareUntil, s.direct.retryAt, s.direct.insisting = 0, 0, true
+		}
+	}
+	l.tending.NoLater(l.env.Host, l.env.Now(), l.Tend)
 }
 
 // Busy reports whether a home relay has put the device off, and has not let it in yet.

@@ -14,6 +14,9 @@ import (
 // KeepAlive is the longest time between two keep-alives.
 func (l *Set) KeepAlive() time.Duration {
 	period := timers.KeepAlive
+	if l.budget.Thin() {
+		period = timers.ThinKeepAlive
+	}
 	for _, p := range l.ranked {
 		period = min(period, p.prefer.Heartbeat()) // so that both wake the radio together
 	}
@@ -68,7 +71,7 @@ func (p *Path) closeIfAllSilent() {
 	if due := max(heardAt+timers.DeadLink, p.receivingUntil()); due > l.env.Now() {
 		p.heartbeat.Set(l.env.Host, due, p.closeIfAllSilent)
 	} else {
-		l.Fail(p)
+		l.giveUp(p)
 	}
 }
 
@@ -138,9 +141,9 @@ func (p *Path) unanswered(asked, usual time.Duration, excused bool) {
 		l.env.After(&p.silence, excuse+l.budget.RetryTimeout(), func() { p.unanswered(asked, usual, true) })
 	case heard || now > l.replacedAt+timers.SlowAnswer:
 		l.replacedAt = now
-		l.Fail(p)
+		l.giveUp(p)
 	default:
 		p.overdue = true
-		l.env.After(&p.silence, p.slowAnswer(), func() { l.Fail(p) })
+		l.env.After(&p.silence, p.slowAnswer(), func() { l.giveUp(p) })
 	}
 }

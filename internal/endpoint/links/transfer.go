@@ -1,6 +1,7 @@
 package links
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -10,18 +11,18 @@ import (
 )
 
 // A long roster is one frame, which can take a thin link for a minute, and all else from its relay waits behind it.
-// So while a relay that has claimed a roster keeps bytes coming, its path is alive. While they fill the link, no
-// other handshake begins, since that relay would send the same again.
+// So while a relay that has claimed a roster keeps bytes coming, its path is alive. A device that has no other way in
+// yet dials nobody meanwhile, since each relay would send the same again.
 
 type transfer struct {
 	claimedAt    time.Duration
-	from, looked int64 // of the link's bytes, at the claim and at the last look
+	from, looked int64 // the link's bytes, at the claim and at the last look
 	flowedAt     time.Duration
 	looking      host.Alarm
 	paidFor      uint64 // the rank that the device held when a roster was last paid for
 }
 
-// mostRosterBytes is what a relay may send unpaid for one claim.
+// mostRosterBytes is more than a roster of 100 cells takes on a link.
 const mostRosterBytes = 64 << 10
 
 // HeardOfRoster follows a Version or a Roster, once the keeper has had it.
@@ -32,8 +33,8 @@ func (l *Set) HeardOfRoster(p *Path, frame wire.Frame) {
 		p.Allow(min(len(f.Data), mostRosterBytes))
 	}
 	if l.Ahead(p) && p.claimedAt == 0 {
-		p.claimedAt, p.from = l.env.Now(), p.link.BytesArrived()
-		p.looked = p.from
+		p.claimedAt, p.looked = l.env.Now(), p.link.BytesArrived()
+		p.from = p.looked
 		l.env.After(&p.looking, timers.TransferLook, p.lookAtTransfer)
 	}
 }
@@ -41,10 +42,15 @@ func (l *Set) HeardOfRoster(p *Path, frame wire.Frame) {
 func (p *Path) lookAtTransfer() {
 	l, now := p.set, p.set.env.Now()
 	if !l.Ahead(p) {
-		p.claimedAt = 0
+		p.claimedAt, l.turns.heldUntil = 0, 0
+		l.Tend()
 		return
 	}
-	if now > p.claimedAt+timers.LongestTransfer {
+	// One relay could fill the link with a frame that never ends. So a roster of unusual length needs its word to
+	// be the only one, or to be borne out.
+	alone := !slices.ContainsFunc(l.ranked, func(other *Path) bool { return other != p && other.Welcomed() })
+	borneOut := slices.ContainsFunc(l.ranked, func(other *Path) bool { return other != p && l.Ahead(other) })
+	if now > p.claimedAt+timers.LongestTransfer || p.looked-p.from > mostRosterBytes && !alone && !borneOut {
 		return
 	}
 	l.env.After(&p.looking, timers.TransferLook, p.lookAtTransfer)
@@ -53,10 +59,14 @@ func (p *Path) lookAtTransfer() {
 		return
 	}
 	p.looked, p.flowedAt = arrived, now
-	// A relay that sends less than half of the link's rate holds nobody up, and none does so for long.
-	busy := min(2*pace.Transfer(int(min(arrived-p.from, mostRosterBytes)), l.budget.DownRate()), timers.LongestHoldUp)
-	l.turns.holdUntil(min(p.claimedAt+busy, now+p.segmentTime()))
+	if !slices.ContainsFunc(l.ranked, (*Path).Welcomed) {
+		longest := min(pace.Transfer(mostRosterBytes, l.budget.DownRate()), timers.LongestHoldUp)
+		l.turns.holdUntil(min(p.claimedAt+longest, p.receivingUntil()))
+	}
 }
+
+// AwaitsRoster reports whether dials wait for a roster that is on its way.
+func (l *Set) AwaitsRoster() bool { return l.env.Now() < l.turns.heldUntil }
 
 // segmentTime is the longest that an honest transfer goes without a byte, unless a packet is lost.
 func (p *Path) segmentTime() time.Duration {

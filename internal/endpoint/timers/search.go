@@ -16,3 +16,15 @@ const (
 	// Overdue is how long after a relay was last heard from the next run would be late, if it began afresh.
 	Overdue = KeepAlive + 4*time.Second
 )
+
+// A thin link needs 12 s to ask 60 relays, and must have time to ask them twice, in case a datagram is lost.
+const (
+	ThinKeepAlive = 16 * time.Second
+	ThinSweepDue  = 34 * time.Second
+)
+
+// LongestListen is how long the link of a path that was given up may still bring a roster.
+const LongestListen = 2 * LongestQueue
+
+// A device that relays turn away in mid-handshake rests for FirstRest, and twice as long each time.
+const FirstRest, LongestRest = 500 * time.Millisecond, time.Minute

@@ -1,0 +1,56 @@
+package endpoint_test
+
+import (
+	"slices"
+	"testing"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// Each false claim takes a question and a piece to refute: 335 bytes up, so 76 s for 57 at 250 bytes a second.
+func TestKnownAThinLinkAmongLiarsGetsTheRosterInAMinute(t *testing.T) {
+	known.Bug(t, "Many liars on a thin link", "in vain for the roster")
+	play(t, sim.Config{Cells: 20}, func(s *stage) {
+		d, honest := s.from, s.foreign(s.from)[4]
+		s.put(thinnest, d)
+		s.Confine(d, sim.Parties(s.Seated())...)
+		for _, r := range s.Seated() {
+			if r != honest {
+				r.Turn("freeze", "forge")
+			}
+		}
+		s.Burn(d.Home()[0])
+		s.Publish(honest)
+		s.Await("the roster", minute, d.Current)
+	})
+}
+
+// A handshake is 1,150 bytes up, so 57 of them take over four minutes.
+func TestKnownAThinLinkWithoutDatagramsFindsTheOneHonestRelayInAMinute(t *testing.T) {
+	known.Bug(t, "A thin link without UDP", "in vain for the roster")
+	for _, place := range []int{4, 24, 44} {
+		play(t, sim.Config{Cells: 20}, func(s *stage) {
+			s.from.NoDatagrams = true
+			s.put(thinnest, s.from)
+			s.publishToOne(s.from, s.foreign(s.from)[place])
+			change(s, s.from.Home(), func(*wire.Roll) bool { return false })
+			s.Await("the roster", minute, s.from.Current)
+		})
+	}
+}
+
+func TestKnownALargeRosterWithoutDatagramsFindsTheOneHonestRelay(t *testing.T) {
+	known.Bug(t, "Over 32 cells without UDP", "in vain for the roster")
+	play(t, sim.Config{Cells: 1}, func(s *stage) {
+		s.from.NoDatagrams = true
+		visits := s.watch(lte, s.from)
+		s.growPastTheRoll()
+		unvisited := slices.DeleteFunc(s.foreign(s.from), func(r *sim.Relay) bool {
+			return slices.ContainsFunc(*visits, func(v *visit) bool { return v.relay == r.Name })
+		})
+		s.hideAtOneRelay(s.from, unvisited[0])
+		s.Await("the roster", minute, s.from.Current)
+	})
+}

@@ -1,0 +1,35 @@
+package links
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/roster"
+)
+
+// A relay whose line is full accepts a connection and then drops it. Even that costs it time, so a fleet that called
+// again at once would leave it none for handshakes, and the storm would never end. So a device that keeps being turned
+// away rests ever longer. Only the sweep's dials, which P3 needs, go on.
+type turnedAway struct {
+	by        roster.Key // the latest
+	times     int        // lately
+	restUntil time.Duration
+}
+
+// RestUntil is the earliest time for a dial that only looks for a way in.
+func (l *Set) RestUntil() time.Duration { return l.turnedAway.restUntil }
+
+func (l *Set) noteTurnedAway(by roster.Key) {
+	t, now := &l.turnedAway, l.env.Now()
+	if now > t.restUntil+timers.LongestRest {
+		t.times = 0
+	}
+	if by == t.by { // one relay alone may be broken, or lying
+		return
+	}
+	t.by = by
+	rest := pace.Backoff(timers.FirstRest, t.times, timers.LongestRest)
+	t.times++
+	t.restUntil = now + rest/2 + time.Duration(l.env.Chance.Int64N(int64(rest/2)))
+}
