@@ -89,8 +89,11 @@ func TestConversationsAgreeWithAPlainList(t *testing.T) {
 			}
 			lines = slices.Delete(lines, at, at+1)
 		case roll < 98:
-			dt.Check(c.Delete(ctx, id))
+			had, err := len(lines), c.Delete(ctx, id)
 			lines = slices.DeleteFunc(lines, func(l line) bool { return l.conversation == id })
+			if len(lines) < had || !errors.Is(err, device.ErrNoMessage) { // an empty one may not be there at all
+				dt.Check(err)
+			}
 		default:
 			dt.Check(amina.Close())
 			amina = dt.Open(t, dir, device.Options{})
