@@ -13,13 +13,20 @@ import (
 
 // All three lose the acks, as when their disks took no writes, and push the mail again.
 func TestRelaysAreNotBlamedForMailWhoseAcksTheyLack(t *testing.T) {
+	t.Run("long segments", func(t *testing.T) { pushAgain(t, 8, wire.MaxSeq) })
+	t.Run("short segments", func(t *testing.T) { pushAgain(t, 500, 1) })
+}
+
+func pushAgain(t *testing.T, segments, letters int) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	to.Kill()
 	var backlog []*sim.Message
-	for range 8 {
-		backlog = append(backlog, sim.SendSome(from, to, wire.MaxSeq, 2000)...)
+	for range segments {
+		from.Kill()
+		from.Start()
+		backlog = append(backlog, sim.SendSome(from, to, letters, 2000)...)
+		n.AwaitSaved(minute, backlog[len(backlog)-1])
 	}
-	n.AwaitSaved(minute, backlog...)
 	n.Run(minute)
 	var backups []*world.Disk
 	for _, r := range to.Home() {
@@ -86,17 +93,15 @@ func TestAnOwnerThatHoardsItsAnswersGetsNobodyBanned(t *testing.T) {
 			l.Send(&wire.Return{Ticket: ticket, Frame: &wire.Delivered{Ack: wire.Ack{Acked: 1}}})
 		})
 	})
-	n.AwaitReceived(5*minute, sim.SendSome(from, to, 1000, 50)...)
-	n.Run(5 * second)
+	n.AwaitReceived(5*minute, sim.SendSome(from, to, 3000, 50)...)
+	n.Run(minute)
 	to.Home()[0].Do(func() {
 		for _, answer := range hoard {
 			answer()
 		}
 	})
 	n.Run(30 * second)
-	if connected := from.Status().Connected; len(connected) < 3 {
-		t.Errorf("the sender has only %v", connected)
-	}
+	n.AwaitSaved(sim.Soon, from.Send(to, 50))
 }
 
 func TestNoBanOutlastsTheOtherWaysIn(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -197,5 +199,42 @@ func TestARelayThatWasDownHandsBackNoDeliveredMail(t *testing.T) {
 		if queued := r.Status().Queued; queued > 0 {
 			t.Errorf("%s holds %d delivered letters", r, queued)
 		}
+	}
+}
+
+// The thief has the lost phone's key, and one owner hands on what it signs.
+func TestOneRelaysWordKeepsNoFileFromAReplacement(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	var claim wire.Claim
+	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if offer, ok := f.(*wire.OfferClaim); ok && claim.Seq == 0 {
+			claim = offer.Claim
+			claim.From = from.Key
+		}
+		return 0
+	})
+	to.SetFetchLimit(1)
+	file := from.SendFile(to, 20_000)
+	n.AwaitSaved(minute, file)
+	n.AwaitReceived(minute, file)
+	n.Run(sim.Soon)
+	from.Kill()
+	to.Destroy()
+	next := replace(n, to)
+	forged := wire.KeptClaimAck{Claim: claim, Ack: wire.ClaimAck{Claim: proof.ClaimID(&claim)}, At: n.Time()}
+	proof.SignClaimAck(to.Identity.Key, &forged.Ack)
+	handed := 0
+	sim.Meddle(to.Home()[0], func(l host.Link, f wire.Frame) {
+		l.Send(f)
+		if _, toMate := f.(*wire.Finished); toMate {
+			l.Send(&wire.KeptClaimAcks{Items: []wire.KeptClaimAck{forged}})
+			handed++
+		}
+	})
+	n.Run(minute)
+	from.Start()
+	n.Await("the replacement to have the file", 2*minute, func() bool { return len(next.Inbox) == 1 && next.HasFiles(file) })
+	if handed < 2 {
+		t.Errorf("the ack was handed on %d times", handed)
 	}
 }

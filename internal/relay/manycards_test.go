@@ -41,6 +41,7 @@ func TestANewRelayVouchesOnlyWithEveryCard(t *testing.T) {
 	n.AddCell("")
 	n.Publish()
 	sim.AwaitSettled(n)
+	n.Run(minute) // each new relay then offers its cards to another
 	if vouched == 0 {
 		t.Error("no new relay vouched")
 	}

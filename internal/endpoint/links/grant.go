@@ -101,14 +101,20 @@ func (p *Path) Doubt(f *wire.Deliver) {
 
 func (g *grant) addDoubtful(bytes int) { g.doubtful = min(g.doubtful+bytes, 1<<30) }
 
-// OwesForRepeat reports whether a letter that the device has already is worth an ExcuseRepeat. Only the lead
-// has been asked to push all that it holds.
-func (l *Set) OwesForRepeat(p *Path) bool { return p.spent > 0 && p == l.mailLead() }
+// Owes reports whether the relay has sent anything that is not paid for.
+func (p *Path) Owes() bool { return p.spent > 0 }
 
-// ExcuseRepeat pays for such a letter, and for the standbys' copies. A lead that has many loses its place, so a
-// liar can't fill the link with old mail.
+// ExcuseRepeat is for a true letter that the device has already, from a relay that it has not told so.
+//
+// The lead was asked to push all that it holds, so its letter is paid for, and the standbys' copies too. But a lead
+// that has many loses its place, or a liar could fill the link with old mail. A standby may be pushing what comes
+// before a letter that it was asked for, so it is not paid, and not blamed either.
 func (l *Set) ExcuseRepeat(p *Path, f *wire.Deliver) {
 	cost := excusable(f)
+	if p != l.mailLead() {
+		p.addDoubtful(cost)
+		return
+	}
 	for _, each := range l.ranked {
 		each.Allow(cost)
 	}

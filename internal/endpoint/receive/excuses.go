@@ -62,13 +62,14 @@ func (seg *inSegment) askAgain(p *links.Path) {
 	}
 }
 
-// excuseRepeat pays for a letter that the device has already, if the relay was asked for it.
+// excuseRepeat follows a letter that the device has already.
 func (in *Inbox) excuseRepeat(p *links.Path, seg *inSegment, f *wire.Deliver) {
 	switch asked, _ := in.wants.Get(wantKey{p, seg.id}); {
-	case in.links.OwesForRepeat(p) && in.excuses(p, seg, f):
-		in.links.ExcuseRepeat(p, f)
-	case asked.letters.Has(f.Seq) && in.excuses(p, seg, f):
+	case !p.Owes() || !in.excuses(p, seg, f):
+	case asked.letters.Has(f.Seq):
 		p.Excuse(f)
+	default:
+		in.links.ExcuseRepeat(p, f)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 type chains struct {
 	env  *env.Env
 	byID map[wire.SegmentID]*outSegment // those that are sealed
+	era  int                            // see closeAll
 }
 
 func newChains(env *env.Env) *chains {
@@ -51,14 +52,19 @@ func (c *chains) nextHeader(s *stream) (header wire.Header, needed bool) {
 	}
 	last := s.segments[len(s.segments)-1]
 	header.Index = max(header.Index, last.header.Index+1)
-	header.PrevDone, header.SameRun = s.delivered == s.numbered, last.open
-	return header, !last.open || last.count == wire.MaxSeq
+	open := last.open && last.era == c.era
+	header.PrevDone, header.SameRun = s.delivered == s.numbered, open
+	return header, !open || last.count == wire.MaxSeq
 }
+
+// closeAll makes each stream's next letter begin a run, as a start does. It follows the loss of a link, which is
+// the first sign that a process has been resumed from a snapshot. Its original may have used the next numbers.
+func (c *chains) closeAll() { c.era++ }
 
 // number gives the stream's next letter its place.
 func (c *chains) number(s *stream) {
 	if header, needed := c.nextHeader(s); needed {
-		seg := &outSegment{stream: s, base: s.numbered, open: true, header: header}
+		seg := &outSegment{stream: s, base: s.numbered, open: true, era: c.era, header: header}
 		if !s.useAhead(seg) {
 			c.env.Host.Random(seg.draft[:])
 		}

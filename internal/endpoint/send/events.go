@@ -49,6 +49,9 @@ func (x *Transmitter) Wake(cell string) {
 // PathsLost does not wait for what was on its way over paths that have closed to be late.
 func (x *Transmitter) PathsLost(lost []*links.Path) {
 	x.halted = x.halted || !x.links.Connected()
+	if slices.ContainsFunc(lost, func(p *links.Path) bool { return p.AtHome() && p.Welcomed() }) {
+		x.chains.closeAll()
+	}
 	for _, s := range x.outbox.active {
 		switch {
 		case !slices.Contains(lost, s.via):

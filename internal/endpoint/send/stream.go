@@ -71,6 +71,7 @@ type outSegment struct {
 	base   uint64 // the stream's letters before it
 	count  int
 	open   bool // begun in this run: one from the disk may be from a backup (rule 13)
+	era    int  // of the chains, then
 
 	key    proof.Key // until it is sealed, only for naming messages
 	sealed bool

@@ -100,6 +100,7 @@ func (t *Table) askRecipient(c *claim) {
 	if t.letterOf(terms) == mailstore.LetterWaiting || !t.recipients[terms.Recipient].questions.Take(t.Node.Host.Now(), questionGap, questionBurst) {
 		return
 	}
+	c.asked = true
 	link.Send(&wire.ClaimNotice{Subject: c.Subject})
 }
 

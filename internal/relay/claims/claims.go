@@ -86,6 +86,7 @@ type claim struct {
 	owedTo  int         // the cell whose relays must have it, or -1
 	origin  node.Origin // the way back to its sender
 	heard   bool        // there is one
+	asked   bool        // it was refused, and its recipient has just been reminded of it
 	notice  host.Alarm
 	notices int
 }

@@ -6,11 +6,29 @@ import (
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
 
 // TakeOffer answers a sender's claim. The entry relay may be lying about the device.
+//
+// A refusal may make the recipient ask for the blob, though perhaps only for a few seconds. Room is lent while it
+// asks, so the offer is then looked at again.
 func (t *Table) TakeOffer(from node.Origin, device roster.Key, f *wire.OfferClaim) {
+	terms := f.Claim
+	terms.From = device
+	t.takeOffer(from, device, f)
+	if c, refused := t.refused.Get(proof.ClaimID(&terms)); refused && c.asked {
+		c.asked = false
+		t.Node.Host.After(timers.AfterQuestion, func() {
+			if t.claims[c.id] == nil && t.mayLend(&terms) {
+				t.takeOffer(from, device, f)
+			}
+		})
+	}
+}
+
+func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClaim) {
 	terms := f.Claim
 	terms.From = device
 	status := &wire.ClaimStatus{Claim: proof.ClaimID(&terms), Vouch: wire.Vouch{Seat: max(t.Node.Seat(), 0)}}

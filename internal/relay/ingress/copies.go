@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -20,9 +21,11 @@ const mostCopies = 4
 
 // A turn is a copy's part in passing the mail round.
 type turn struct {
-	sawWaiting bool // mail waited at the last round of housekeeping
-	hadTurn    bool // it left mail unacknowledged in this round
-	passedOver bool // another copy was chosen
+	sawWaiting bool          // mail waited at the last round of housekeeping
+	hadTurn    bool          // it left mail unacknowledged in this round
+	passedOver bool          // another copy was chosen
+	inVain     int           // turns in a row, since mail last stopped waiting
+	turnAt     time.Duration // when its latest began
 }
 
 // sessionKey names a place for one of a name's sessions. No name has a space.
@@ -115,7 +118,14 @@ func (in *Ingress) reviewCopies() {
 			return
 		}
 		waiting, progressAt := s.feed.Waiting()
-		stuck := waiting && s.sawWaiting && in.node.Host.Now()-progressAt > 2*timers.Housekeeping
+		if !waiting {
+			s.inVain = 0
+		}
+		if s.inVain > 0 {
+			progressAt = max(progressAt, s.turnAt)
+		}
+		// Each turn starts the notices afresh, so mail that no copy can take goes round more slowly.
+		stuck := waiting && s.sawWaiting && in.node.Host.Now()-progressAt > 2*timers.Housekeeping<<min(s.inVain, 2)
 		s.sawWaiting = waiting && !stuck
 		if stuck {
 			s.passOn(copies)
@@ -126,7 +136,7 @@ func (in *Ingress) reviewCopies() {
 // passOn gives the mail to the copy that was heard last, of those that have not had a turn. When all
 // have had one, a new round begins.
 func (s *session) passOn(copies []*session) {
-	s.hadTurn = true
+	s.hadTurn, s.inVain = true, s.inVain+1
 	if !slices.ContainsFunc(copies, func(c *session) bool { return !c.hadTurn }) {
 		for _, c := range copies {
 			c.hadTurn = c == s
@@ -139,7 +149,7 @@ func (s *session) passOn(copies []*session) {
 		}
 	}
 	for _, c := range copies {
-		c.passedOver = c != next
+		c.passedOver, c.turnAt = c != next, s.in.node.Host.Now()
 	}
 	for _, c := range copies {
 		c.serveMail()

@@ -7,6 +7,8 @@
 package replicate
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/hashtree"
@@ -83,11 +85,13 @@ func (r *Replicator) PeerLost(p *mesh.Peer) { r.couriers[p].abandon() }
 // Answered takes a peer's answer to a round's request.
 func (r *Replicator) Answered(p *mesh.Peer, answer wire.Frame) { r.couriers[p].answered(answer) }
 
-// GossipCards compares cards with one relay of another cell, so that they spread like a rumour.
+// GossipCards compares cards with one relay of another cell that is up, so that they spread like a rumour.
 func (r *Replicator) GossipCards() {
-	peers := r.mesh.Peers()
-	if c := r.couriers[peers[r.node.Chance.IntN(len(peers))]]; c.round == nil && !c.toMate() {
-		c.startCardRound()
+	peers := slices.DeleteFunc(slices.Clone(r.mesh.Peers()), func(p *mesh.Peer) bool {
+		return p.Version() == 0 || r.couriers[p].round != nil || r.couriers[p].toMate()
+	})
+	if len(peers) > 0 {
+		r.couriers[peers[r.node.Chance.IntN(len(peers))]].startCardRound()
 	}
 }
 

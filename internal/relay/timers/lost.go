@@ -10,3 +10,6 @@ const SendersPage = time.Second
 
 // BusyStamps is how long a busy relay gathers devices' renewed stamps for its cellmates.
 const BusyStamps = time.Second / 4
+
+// AfterQuestion is how long a recipient has to ask for a refused blob, once it has been reminded of it.
+const AfterQuestion = 3 * time.Second

@@ -1,0 +1,59 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/relay"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// Stalls that random seeds have found.
+
+// A recipient that has given a file up asks for it only briefly after each reminder, and never when the sender offers it.
+func TestAFileThatShowsAsLostPassesAFullQuota(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2, Devices: 12, Limits: relay.Limits{SenderBytes: sim.PhotoSize}})
+	n.ByCommand = true
+	away := n.Devices[slices.IndexFunc(n.Devices, func(d *sim.Device) bool { return d != to && d.Home()[0] == to.Home()[0] })]
+	away.Kill()
+	to.Kill()
+	n.AwaitSaved(minute, from.SendFile(away, 2*sim.PhotoSize))
+	photo := from.SendFile(to, sim.PhotoSize)
+	n.Run(30 * minute) // its offers are then far apart
+	to.Start()
+	n.AwaitReceived(minute, photo)
+	to.Restore(sim.BackUpAndRestart(to))
+	n.Await("the file to be given up", 5*minute, func() bool { return to.Attachments(photo)[0].State == report.Lost })
+	sim.AwaitFiles(n, 15*minute, photo)
+}
+
+// No desk has published these cards, so only the phone's own cell is shown each.
+func TestACardSpreadsAtOnceThoughRelaysAreDown(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	from.Home()[0].Kill()
+	to.Home()[0].Kill()
+	for i := range 30 {
+		late := n.NewDevice(fmt.Sprint("late", i), 1)
+		if late.Home()[0] == from.Home()[0] {
+			continue
+		}
+		text := from.Send(late, 100)
+		n.Run(5 * second)
+		late.Start()
+		n.AwaitReceived(20*second, text)
+	}
+}
+
+func TestTwoCopiesComeToRestOverMailThatNeitherCanTake(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Copy(to.Backup())
+	n.Run(minute)
+	sim.Thin(from)
+	from.Send(to, 900_000)
+	n.Run(5 * second)
+	from.Destroy()
+	n.Run(5 * minute)
+	n.AwaitRest()
+}
