@@ -125,3 +125,24 @@ func TestNoBanOutlastsTheOtherWaysIn(t *testing.T) {
 	home[2].Kill()
 	n.AwaitReceived(sim.Soon, from.Send(to, 100))
 }
+
+// The relay takes the device to know a segment that only its lost store had begun, so the letters have no header.
+func TestARestoredDeviceBansNobodyForLettersThatItCannotCheck(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 1})
+	n.ByCommand = true
+	backup, links := sim.BackUpAndRestart(to), make(map[host.Link]bool)
+	to.Kill()
+	to.Home()[0].Tap().Speak = func(l host.Link, f wire.Frame) {
+		l.Send(f)
+		if _, ok := f.(*wire.Welcome); ok && l.Peer() == to.Key && !links[l] {
+			links[l] = true
+			for seq := 2; seq <= wire.MaxSeq; seq++ {
+				l.Send(&wire.Deliver{Segment: wire.SegmentID{1}, Seq: seq, Body: make([]byte, wire.MaxPart)})
+			}
+		}
+	}
+	sim.Radio(to, 2000, 50*milli)
+	to.Restore(backup)
+	// Bans of 5, 20 and 80 s would allow three links.
+	n.Await("a fifth link", 100*second, func() bool { return len(links) >= 5 })
+}

@@ -99,6 +99,9 @@ func (p *Path) Doubt(f *wire.Deliver) {
 	}
 }
 
+// Unsure is for mail that a device which went back can't check, or must be shown again. It is not paid for either.
+func (p *Path) Unsure(frame wire.Frame) { p.addDoubtful(excusable(frame)) }
+
 func (g *grant) addDoubtful(bytes int) { g.doubtful = min(g.doubtful+bytes, 1<<30) }
 
 // Owes reports whether the relay has sent anything that is not paid for.

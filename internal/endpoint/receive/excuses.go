@@ -73,6 +73,14 @@ func (in *Inbox) excuseRepeat(p *links.Path, seg *inSegment, f *wire.Deliver) {
 	}
 }
 
+// doubt spares the relays of a device that went back. They leave out the headers of segments that its lost store
+// had begun, and then send one in answer to each letter that it drops.
+func (in *Inbox) doubt(p *links.Path, seg *inSegment, frame wire.Frame) {
+	if in.rewinds.lately || seg == nil && in.rewinds.count > 0 {
+		p.Unsure(frame)
+	}
+}
+
 type wantKey struct {
 	path    *links.Path
 	segment wire.SegmentID

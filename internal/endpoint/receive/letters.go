@@ -19,6 +19,7 @@ func (in *Inbox) TakeLetter(p *links.Path, f *wire.Deliver) {
 	}
 	in.noteWantAnswered(p, f.Segment)
 	seg := in.segmentOf(f.Segment, f.Opening)
+	in.doubt(p, seg, f)
 	waits := in.hooks.AwaitsPredecessor() // the relay offers the letter again
 	if !waits {
 		waits = in.rewinds.afterInquiry(seg, func() { in.takeLetter(p, f, content, signed) })
@@ -116,7 +117,9 @@ func (in *Inbox) takeRepeat(p *links.Path, seg *inSegment, frame wire.Frame) {
 
 // TakeNotice answers a relay that says what it has of a segment.
 func (in *Inbox) TakeNotice(p *links.Path, f *wire.Have) {
-	in.rewinds.afterInquiry(in.segmentOf(f.Segment, f.Opening), func() { in.takeNotice(p, f) })
+	seg := in.segmentOf(f.Segment, f.Opening)
+	in.doubt(p, seg, f)
+	in.rewinds.afterInquiry(seg, func() { in.takeNotice(p, f) })
 }
 
 func (in *Inbox) takeNotice(p *links.Path, f *wire.Have) {

@@ -33,6 +33,7 @@ type rewinds struct {
 	resume         func(name string, acks []wire.Have) (remembered bool) // jumps to an owner's last acks
 
 	count     uint64 // how often the store has gone back
+	lately    bool   // it has found that in this run
 	inquiries map[string]*inquiry
 	frames    int                          // that wait, in all inquiries
 	askedAt   map[roster.Key]time.Duration // by owner: the first question since its last answer
@@ -75,6 +76,7 @@ func (r *rewinds) saveResumption(name string, resumed resumption) {
 // wentBack follows the news that another store has run under the device's key.
 func (r *rewinds) wentBack() {
 	r.count++
+	r.lately = true
 	record.Put(r.env.Store, []byte{rows.ResumptionTable}, r)
 }
 
