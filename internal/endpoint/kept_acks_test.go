@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -237,4 +238,20 @@ func TestOneRelaysWordKeepsNoFileFromAReplacement(t *testing.T) {
 	if handed < 2 {
 		t.Errorf("the ack was handed on %d times", handed)
 	}
+}
+
+// The lost store sealed the text again, for a phone that the backup never knew.
+func TestKnownARestoredSenderRepeatsNothingAfterTwoReplacements(t *testing.T) {
+	known.Bug(t, "A restored sender can repeat mail after two replacements", "the inbox of .* is")
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Kill()
+	text := from.Send(to, 100)
+	n.AwaitSaved(minute, text)
+	backup := sim.BackUpAndRestart(from)
+	second := replace(n, to)
+	sim.AwaitDelivered(n, text)
+	third := replace(n, second)
+	from.Restore(backup)
+	n.Settle()
+	sim.WantInbox(t, third)
 }
