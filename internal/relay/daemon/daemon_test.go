@@ -72,13 +72,14 @@ func TestAPowerCutAtAnyStepKeepsEveryReceiptedLetter(t *testing.T) {
 	var receipted [3]atomic.Int64
 	var disks [3]*vfs.MemFS
 	for i, s := range c.seats {
-		disks[i] = vfs.NewCrashableMem()
-		s.start(kvtest.BeforeWrites(disks[i], func() error {
+		disk := vfs.NewCrashableMem()
+		disks[i] = disk
+		s.start(kvtest.BeforeWrites(disk, func() error {
 			time.Sleep(2 * time.Millisecond) // time for a receipt that was given too soon to arrive
 			mu.Lock()
 			defer mu.Unlock()
 			n := receipted[i].Load()
-			cuts = append(cuts, cut{s, disks[i].CrashClone(vfs.CrashCloneCfg{}), n})
+			cuts = append(cuts, cut{s, disk.CrashClone(vfs.CrashCloneCfg{}), n})
 			return nil
 		}))
 	}
