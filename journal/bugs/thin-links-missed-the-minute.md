@@ -9,7 +9,8 @@ Covers `roster-link-falls-to-2-kbit-with-mail-on-it`, `roster-one-honest-relay-o
 - **A link that falls to 2 kbit/s under mail** took 105 to 126 s. A packet trace showed the roster in the link's queue, due out at 31 s, on paths that the device had
   closed for silence at 5 s. A path that is given up now stays open to the keeper for a minute, or for 4 kB. It takes 30 to 37 s.
 - **One honest relay and lost packets.** One pass of datagrams ended at 42 s, too late for a second. A thin link now has a keep-alive every 16 s, and ends its first
-  pass at 34 s. That costs about 330 more bytes each way in 40 s.
+  pass at 34 s. That costs about 330 more bytes each way in 40 s. Dials also slipped in among the datagrams, and built a queue of 9 s that lost answers.
+  They now wait for the pass, and datagrams leave room for the home relays' dials. If one datagram to a home relay has shown that they pass, each relay is asked four times first.
 - **K22.** Over 32 cells a proof stood in for all visits. Each relay is now asked by datagram, if those pass and take under a quarter of the link: 100 bytes a relay in 40 s.
 - **K41, a forged "busy".** The sweep never dialled a home relay, so one that was put off or resting went unheard. It now insists on it in time for the minute.
 

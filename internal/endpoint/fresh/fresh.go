@@ -51,6 +51,7 @@ func New(env *env.Env, set *links.Set, hooks Hooks) *Monitor {
 		hooks.KeepingAlive(p)
 		m.roll.begin(p)
 		m.sweep.visitAhead()
+		m.sweep.scout(p)
 	}
 	m.mirrors = &mirrors{env: env, links: set, adrift: m.guests.adrift, askedAt: make(map[string]time.Duration)}
 	return m

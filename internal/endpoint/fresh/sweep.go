@@ -30,6 +30,7 @@ type sweep struct {
 	hurried bool      // see opening
 
 	askedAt, dialledAt time.Duration // of the last visits
+	scouted            int           // datagrams; see scout
 	trip, timedAt      time.Duration // of a datagram
 	quickAt            time.Duration // when the link last seemed able to carry a rush
 	aheadUntil         time.Duration // see visitAhead
@@ -100,6 +101,7 @@ func (s *sweep) restart() {
 	for _, t := range s.targets {
 		t.asks, t.dials, t.answered = 0, 0, false
 	}
+	s.timedAt, s.scouted = 0, 0
 	s.pause()
 }
 
@@ -170,9 +172,21 @@ func (s *sweep) timed(trip time.Duration) {
 // working reports whether datagrams are known to get through.
 func (s *sweep) working() bool { return s.timedAt != 0 && s.env.Now() < s.timedAt+timers.LaterPass }
 
+// trusted reports whether silence more likely means lost datagrams than a network that passes none. A thin link
+// has no time to dial every relay, so it goes by any answer that it has had on this network.
+func (s *sweep) trusted() bool { return s.working() || s.timedAt != 0 && s.links.Budget().Thin() }
+
+// scout has a thin link find that out beforehand, from a relay that is known to be there.
+func (s *sweep) scout(p *links.Path) {
+	if s.links.Budget().Thin() && s.timedAt == 0 && s.scouted < quickAsks {
+		s.search.Ask(p.Relay(), s.scouted)
+		s.scouted++
+	}
+}
+
 // repeats reports whether a silent relay is soon asked again, in case its datagram was lost.
 func (s *sweep) repeats(t *target) bool {
-	return t.falseClaims == 0 && (t.asks < blindAsks || t.asks < quickAsks && s.working())
+	return t.falseClaims == 0 && (t.asks < blindAsks || t.asks < quickAsks && s.trusted())
 }
 
 func (s *sweep) learn(relay roster.Relay, outcome probe.Outcome, asOf time.Duration) {
@@ -207,7 +221,7 @@ func (s *sweep) step() {
 	ask, dial := s.nextAsk(owed), s.nextDial(owed)
 	if ask.target != nil && ask.by <= now {
 		s.ask(ask.target)
-		ask.by = now + s.askGap()
+		ask = s.nextAsk(s.owed())
 	}
 	if dial.target != nil && dial.by <= now && !s.holdsDial(ask) {
 		s.dial(dial.target)
@@ -280,7 +294,7 @@ func (s *sweep) nextAsk(owed []*target) visit {
 			next = other
 		}
 	}
-	next.by = max(next.by, s.askedAt+s.askGap(), s.pausedUntil)
+	next.by = max(next.by, s.askedAt+s.askGap(), s.pausedUntil, s.links.DiallingUntil())
 	return next
 }
 
@@ -373,7 +387,7 @@ func (s *sweep) holdsDial(ask visit) bool {
 	if !s.links.Budget().Thin() {
 		return s.dialGap() > timers.RushGap && s.search.Busy()
 	}
-	asking := ask.target != nil && ask.by < s.env.Now()+timers.FirstPass && (ask.asks == 0 || s.repeats(ask.target) && s.working())
+	asking := ask.target != nil && ask.by < s.env.Now()+timers.FirstPass && (ask.asks == 0 || s.repeats(ask.target) && s.trusted())
 	return asking || s.search.Fetching() || s.links.Queued() || s.links.HandshakeWait() > 0
 }
 

@@ -78,6 +78,7 @@ func (l *Set) dial(relay roster.Relay, s *seat, via *Path, yield time.Duration) 
 		route.Limit = l.dialLimit()
 	}
 	p.brief = route.Limit != 0
+	l.chargeDial()
 	route.Connected = func(proceed func()) { l.connected(p, proceed) }
 	route.Queued = func(span time.Duration) { p.queued = span }
 	if via != nil {
