@@ -11,19 +11,15 @@ import (
 
 func TestRelaysThatLackACardAskAnotherCell(t *testing.T) {
 	n, from, _ := sim.Script(t, sim.Config{Cells: 3})
-	name := "newcomer"
-	for r := n.Bundle.Roster; r.Home(name) == r.Home(from.Identity.Name); {
-		name += "s"
-	}
-	newcomer := n.NewDevice(name, 1)
+	newcomer := n.NewDevice("newcomer", 1)
 	n.PublishCardsVia(slices.DeleteFunc(n.Seated(), func(r *sim.Relay) bool { return slices.Contains(from.Home(), r) }), newcomer.Card)
 	n.Run(second / 2)
 	answers := map[string]error{}
-	for _, name := range []string{name, "nobody"} {
+	for _, name := range []string{"newcomer", "nobody"} {
 		from.Do(func() { from.Endpoint.Lookup(name, func(err error) { answers[name] = err }) })
 	}
 	n.Await("both answers", sim.Soon, func() bool { return len(answers) == 2 })
-	if answers[name] != nil || !errors.Is(answers["nobody"], endpoint.ErrUnknownName) {
+	if answers["newcomer"] != nil || !errors.Is(answers["nobody"], endpoint.ErrUnknownName) {
 		t.Errorf("the answers are %v", answers)
 	}
 }

@@ -14,6 +14,9 @@ A new relay is sent every card before it is told that it has them all.
 
 **Wrong guess.** The first half alone. The script still failed, with 2 refusals in place of 13.
 
+It also stopped an owner from asking another cell for a card that had got there first, and the test of that was changed to fit.
+An independent check caught this, and both are back.
+
 **Cost.** A replacement checks every card before it serves, and up to five relays send them at once. With 500,000 cards a cell is safe to burn
 again after 15 s, where it took 1.2 (one run, on a busy machine). A mistyped name is queued, not refused, while its cell is out of reach.
 

@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
@@ -23,12 +24,31 @@ func (s *session) enterLookup(f *wire.Lookup) {
 	if in.cards.View(f.Name).Holder == nil {
 		s.await(f.Name)
 	}
-	if in.cards.CanAnswer(f.Name, in.ready()) {
+	cell, asks := in.node.Roster().Home(f.Name), !in.cards.View(f.Name).Known()
+	if asks && in.cards.CanAnswer(f.Name, in.ready()) {
+		cell, asks = in.anotherCell()
+	}
+	if !asks {
 		s.contact.Send(in.cards.Answer(f.Name))
 		return
 	}
 	in.gathering.Put(lookupKey(s.ticket, f.Name), new(gather))
-	s.fanOut(in.node.Roster().Home(f.Name), f, false)
+	s.fanOut(cell, f, false)
+}
+
+// anotherCell is for an owner that would deny a name, whose card may have reached other cells first. It reports
+// whether one can be reached.
+func (in *Ingress) anotherCell() (int, bool) {
+	cells := len(in.node.Roster().Cells)
+	first := in.node.Chance.IntN(cells)
+	for i := range cells {
+		cell := (first + i) % cells
+		peers := in.mesh.Cell(cell)
+		if cell != in.node.Cell() && !slices.ContainsFunc(peers[:], func(p *mesh.Peer) bool { return !p.Open() }) {
+			return cell, true
+		}
+	}
+	return 0, false
 }
 
 func lookupKey(ticket uint64, name string) gatherKey {

@@ -69,7 +69,8 @@ func (o *Owner) Serve(from node.Origin, device roster.Key, frame wire.Frame) {
 	case *wire.FreshnessRequest:
 		o.proveFreshness(from, device, f)
 	case *wire.Lookup:
-		if o.cards.CanAnswer(f.Name, o.replicator.Ready()) {
+		// A relay that does not own the name is asked only by one that does, for a second opinion.
+		if o.cards.View(f.Name).Known() || o.cards.Complete() && o.replicator.Ready() {
 			o.reply(from, o.cards.Answer(f.Name))
 		}
 	}

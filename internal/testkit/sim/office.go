@@ -340,6 +340,8 @@ func (o *office) adopt(d *Desk, backup map[string]holder.Backup, trust holder.Tr
 	return o.task(d, "", fmt.Sprintf("adopt, trusting %d keys", len(trust.Holders)), func(t *task, b *roster.Bundle) error {
 		outcomes, found, err := t.Desk.Adopt(o.ctx, b, backup, trust)
 		*conflicts = found
+		// The backup's own unfinished revocation may rightly be put to the operator.
+		outcomes = slices.DeleteFunc(outcomes, func(out desk.Outcome) bool { return backup[out.Name].Owing && errors.Is(out.Err, desk.ErrNewDevice) })
 		return errors.Join(err, desk.Failures(outcomes))
 	})
 }
@@ -385,7 +387,7 @@ func (o *office) disown() {
 	for range 2 {
 		t := o.adopt(next, backup, trust, &conflicts)
 		o.Finish(t.Job)
-		if t.err != nil && !o.anyLoose() && !errors.Is(t.err, desk.ErrNewDevice) {
+		if t.err != nil && !o.anyLoose() {
 			o.Failf("adopt failed with every relay up: %v", t.err)
 		}
 		trust = holder.Trust{Holders: make(map[wire.KeyID]bool)}
