@@ -281,7 +281,7 @@ func (a Attachments) Fetch(pos uint64, index int) error {
 func (a Attachments) Wait(ctx context.Context, pos uint64) (Incoming, error) {
 	changed := make(chan struct{}, 1)
 	defer a.d.listen(func(e Event) {
-		if e.Incoming.Pos == pos {
+		if e.Incoming.Pos == pos || len(e.Removed) > 0 { // a deletion names no position
 			wake(changed)
 		}
 	})()
