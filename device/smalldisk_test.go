@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -48,7 +46,7 @@ type smallDisk struct {
 	dir                string
 	disk               *durabletest.Disk
 	amina, chen, bilal *device.Device
-	fillIn             atomic.Int32 // so many commits from now, something else takes all that is free
+	fillIn             atomic.Int32 // so many syncs of the log from now, something else takes all that is free
 }
 
 func newSmallDisk(t *testing.T, seed uint64) *smallDisk {
@@ -60,14 +58,8 @@ func newSmallDisk(t *testing.T, seed uint64) *smallDisk {
 	deliver(t, s.amina, "bilal", noise(700<<10)) // so that there is always something to delete
 	s.restart()
 	s.disk.Leave(s.chance.Int64N(4 << 20))
-	var spent atomic.Bool // a program that takes the reserve as it is given up leaves nothing to delete with
 	s.disk.Before(func(op, path string) error {
-		if filepath.Base(path) == "mail.reserve" {
-			spent.Store(op == "remove")
-		}
-		log, _ := os.Stat(path)
-		committing := op == "sync" && strings.HasSuffix(path, "-wal") && log.Size() > 0
-		if committing && !spent.Load() && s.fillIn.Add(-1) == 0 {
+		if op == "sync" && strings.HasSuffix(path, "-wal") && s.fillIn.Add(-1) == 0 {
 			s.disk.Leave(0)
 		}
 		return nil

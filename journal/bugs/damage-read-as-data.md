@@ -18,16 +18,19 @@ the moment of the others, or a log to its length. The shelf went by its counts a
   the log was. Any mismatch is damage. The salvage then prefers the newer copy of a row, drops what the index no longer has, skips positions,
   and names the missing messages.
 - A blob that lacks a page is no longer whole, and shows as `lost`. A download is read back before its ack, and fetched again if need be.
-- An undelivered blob has a spare of each page. A value that is kept twice has two files.
+- An undelivered blob has a spare of each page. A value that is kept twice has two files, and a sent text's copy is now one.
 - `inbox`, `read` and `outbox` say when mail may be missing.
 
 **Cost.** Two more syncs for each checkpoint, one unsynced write for each commit, and 4 bytes a page. The first start reads the whole store.
-A download is read once more, on the loop, and a file that the local API serves whole is read twice. Undelivered files take twice their room.
+A download is read once more, on the loop, and a file that the local API serves whole is read twice. Undelivered files and sent texts take twice their room.
 
 **Dropped.** One sum over all pages, checked at each start: it reads the whole store for every command, and cannot name the page.
 
 **Left.** A whole earlier folder is still told only by the relays. A power cut together with a bad sector in the very last commit may pass
 for a torn write, since the log's length is not synced. Messages that were lost with the log, or lie below the last skip of positions
 when the index is lost too, are warned of and not named. The files of a lost message keep their room. A desk's ledger has no ages.
+
+**Open.** wrong-last-release-in-between-is-called-damage: pages that 2.0.0 writes into an upgraded store bear no age, and look like pages put back
+(`TestKnownAStoreThatTheLastReleaseHasUsedSinceIsSound`). To believe them would hide the first lost write after an upgrade.
 
 **Tests.** `ages_test.go` in `sqlitekv`; `damage_test.go` and `TestAListingThatMeetsAReadErrorFails` in `device`.

@@ -17,6 +17,8 @@ trust-team-with-a-composed-letter-reads-empty, trust-wipe-leaves-files, trust-wi
 
 **Cost.** One look at the folder for each call.
 
-**Left.** Erasure waits for a backup that is being written, which has the mail anyway. An idle device in another program, with no local API, stops only at its next call or write; `wipe` says so.
+**Open.** Erasure waits for a backup that is being written, which has the mail anyway (`TestKnownADeletionIsErasedWhileASnapshotIsRead`).
+
+**Left.** An idle device in another program, with no local API, stops only at its next call or write; `wipe` says so.
 
 **Tests.** `faults_test.go` and `team_spelling_test.go` in `device`, `TestAWipeIsNotFinishedWhileAProgramHasTheFolder`, and `TestTheDraftOfARepairThatWasCutShortIsRemoved`.

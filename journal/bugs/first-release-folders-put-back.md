@@ -13,6 +13,6 @@ plain files that anyone could have put there. A converted folder that finds a ga
 
 **Dropped.** Leaping at every upgrade, which would move every device's positions for the sake of a few.
 
-**Left.** Other senders' mail that comes before the gap is found takes old positions. A reader that passes its last message's id is told.
+**Open.** Other senders' mail that comes before the gap is found takes old positions (`TestKnownABackupOfTheFirstReleaseReusesNoPositionBeforeItsGap`). A reader that passes its last message's id is told.
 
 **Tests.** `TestTheFirstReleasesFilesCanBePutBackAndUpgradedAgain` in `devicedir`, and `history/converted_test.go`.

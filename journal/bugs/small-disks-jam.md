@@ -2,7 +2,8 @@
 
 Covers jam-backlog-jams-a-small-disk, jam-many-photos-jam-a-small-disk, jam-upgrade-jams-with-the-stated-room, jam-expiry-jams-a-full-disk,
 jam-large-delete-on-a-full-disk, jam-cancel-on-a-tight-disk-stops-the-device, jam-repair-needs-a-second-copy,
-jam-read-only-folder-with-expired-mail, jam-started-read-only-never-writes-again, jam-unreadable-attachment-fills-the-disk and K27.
+jam-read-only-folder-with-expired-mail, jam-started-read-only-never-writes-again, jam-unreadable-attachment-fills-the-disk, jam-another-writer-takes-the-reserve,
+jam-folder-jammed-by-the-last-release-stays-so and K27.
 
 **Who found it.** Independent tests of the folder and the commands, on small file systems.
 
@@ -15,6 +16,7 @@ it touches, so a large deletion outgrew the reserve. And a commit that fails hol
 - A commit first takes its new pages in the main file, and never grows into the last 256 KiB.
 - `Store.Take` grows the reserve for what it promises, so another program can't take that.
 - A commit whose log does not fit is stored as one compressed intent, and applied in steps, deletions first. It stays atomic.
+- On a full disk the reserve becomes the log, which is overwritten and not cut. Only the room for a growth is given back, just before it is used.
 - A damaged large value costs its row in place. A store that can't be repaired on its disk is read from memory.
 - The upgrade builds the index before it gives up the old files. A store that opened read-only writes once it can, and closes without failing.
 - A file that can't be read fails its send. Expiry at a start is one pass, and was quadratic.
@@ -28,14 +30,20 @@ it touches, so a large deletion outgrew the reserve. And a commit that fails hol
 | Stamps, history, segments' headers, read marks, timers, known names' records | a few rows, from the 512 KiB that is never promised |
 | The roster and the key | overwritten in place, with a reserve of their own |
 
-**Cost.** The reserve is 1 MiB, and was half that. New pages are written as zeros first. On a full disk each commit gives up the reserve and writes it again.
+**Cost.** The reserve is 1 MiB, and was half that. New pages are written as zeros first. On a full disk the log is written twice, the second time as zeros.
 
 **Dropped.** Splitting each large operation into steps in the core: acks, cancels and salvages would each need a state to resume from.
+The first fix gave the whole reserve to the file system for a commit, and an independent attack showed that a program which keeps writing takes it.
+The seeded test had spared the device those moments, and no longer does. With them in, it also found room that was counted in the log and then freed,
+and a checkpoint that could not lengthen `mail.db-ages`.
 
 **Open.** A damaged page of `mail.db` still needs room for a second copy before anything can be deleted (`TestKnownADamagedStoreOnAFullDiskCanBeDeletedFrom`).
 Moving the sound pages from the file's end was designed and not built: long rows span pages anywhere in it.
 
-**Left.** A program that takes each free byte at once can take the reserve as it is given up. A folder that 2.0.0 has jammed needs its log's size freed once.
+A folder that 2.0.0 has jammed can be backed up, but needs its log's size freed before it deletes (`TestKnownAStoreThatTheLastReleaseJammedCanDelete`):
+no crash-safe way was found to empty a log with no room at all.
 
-**Tests.** `smalldisk_test.go` in `device` (seeded; 260 seeds passed), `faults_test.go` beside it, `sqlitekv/room_test.go`,
+**Left.** A file system that never writes in place still gets the whole reserve back for a commit, where another program can take it.
+
+**Tests.** `smalldisk_test.go` in `device` (seeded), `faults_test.go` beside it, `sqlitekv/room_test.go`,
 `TestAConversionLeavesADeviceThatWorksOrIsRefused`, `localapi/unreadable_test.go` and `expiry/start_test.go`.

@@ -80,7 +80,9 @@ func (f *Files) verify() error {
 		return nil
 	}
 	before := f.mail.Damage()
-	if err := f.mail.Verify(); err != nil {
+	if err := f.mail.Verify(); durable.Full(err) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if after := f.mail.Damage(); len(after.Lost) > len(before.Lost) || after.Unnamed && !before.Unnamed {

@@ -34,6 +34,7 @@ type ages struct {
 	disk durable.Disk
 	path string // empty if no ages are kept, and all are zero
 	file durable.File
+	size int64 // of the file, as far as is known
 
 	now    uint32 // of the present log
 	used   bool   // a page has that age already, so the next log needs another
@@ -61,16 +62,52 @@ func sectorSum(data []byte, number int) uint32 {
 	return crc32.Update(uint32(number), crc32.IEEETable, data)
 }
 
-func (a *ages) writeSector(number int, values []uint32) (err error) {
+func (a *ages) open() (err error) {
 	if a.file == nil {
 		if a.file, err = a.disk.Open(a.path, os.O_WRONLY|os.O_CREATE); err != nil {
 			return err
 		}
 		a.disk.SyncDir(filepath.Dir(a.path)) // without its name the file is only made again
 	}
+	return nil
+}
+
+// lacks is the room that the file still needs for so many pages.
+func (a *ages) lacks(count int64) int64 {
+	if a.path == "" {
+		return 0
+	}
+	return max((1+(count+agesPerSector-1)/agesPerSector)*sectorSize-a.size, 0)
+}
+
+// lengthen takes that room, without which the log could not be emptied.
+func (a *ages) lengthen(count int64) error {
+	if a.lacks(count) == 0 {
+		return nil
+	}
+	if err := a.open(); err != nil {
+		return err
+	}
+	info, err := a.file.Stat()
+	if err != nil {
+		return err
+	}
+	if a.size = info.Size(); a.lacks(count) > 0 {
+		err = fillWithZeros(a.file, a.size, a.size+a.lacks(count))
+	}
+	if err == nil {
+		a.size += a.lacks(count)
+	}
+	return err
+}
+
+func (a *ages) writeSector(number int, values []uint32) error {
+	if err := a.open(); err != nil {
+		return err
+	}
 	data := make([]byte, sectorSize-4, sectorSize)
 	binary.Encode(data, binary.BigEndian, values)
-	_, err = a.file.WriteAt(binary.BigEndian.AppendUint32(data, sectorSum(data, number)), int64(number)*sectorSize)
+	_, err := a.file.WriteAt(binary.BigEndian.AppendUint32(data, sectorSum(data, number)), int64(number)*sectorSize)
 	return err
 }
 
@@ -81,6 +118,7 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, ahead bool) {
 		return false, false
 	}
 	data, _ := os.ReadFile(a.path)
+	a.size = int64(len(data))
 	if log.headed && log.age == 0 {
 		data = nil // an earlier release has had the store since
 	}
@@ -158,7 +196,8 @@ func (a *ages) savePages(count int64) error {
 	if a.file == nil {
 		return nil
 	}
-	if err := errors.Join(a.file.Truncate(int64(sectors+1)*sectorSize), a.file.Sync()); err != nil {
+	a.size = int64(sectors+1) * sectorSize
+	if err := errors.Join(a.file.Truncate(a.size), a.file.Sync()); err != nil {
 		return err
 	}
 	clear(a.unsaved)

@@ -92,7 +92,7 @@ func (db *DB) writeBulk(writes []kv.Write, leaving int64) (rows []row, files [][
 		rand.Read(file)
 		files = append(files, file)
 		contents, paths := db.pack(group, file)
-		if err := db.mayGrow(int64(len(contents)*len(paths)), leaving); err != nil {
+		if err := db.makeWay(int64((len(contents)+pageSize)*len(paths)), leaving); err != nil {
 			return nil, files, err
 		}
 		for _, path := range paths {

@@ -37,7 +37,7 @@ func (db *DB) commitSomehow(writes []kv.Write) error {
 	if !durable.Full(err) || db.main == nil {
 		return err
 	}
-	return db.withReserve(func() error {
+	return db.tightly(func() error {
 		err := db.drain(true)
 		if err == nil {
 			err = db.commitWhole(writes, true)
@@ -70,12 +70,16 @@ func (db *DB) commitWrites(writes []kv.Write, leaving int64) error {
 	if db.readOnly != nil { // a salvage has just left it in memory
 		return db.readOnly
 	}
+	if err := db.trimLog(); err != nil { // before there are files that a failure would leave
+		return err
+	}
 	rows, made, err := db.writeBulk(writes, leaving)
 	if err == nil {
 		err = db.commit(rows, leaving)
 	}
 	if err != nil && !db.untrimmed {
 		db.removeBulk(made)
+		db.takeBack()
 	} else if err != nil {
 		db.swept = false // the commit may yet be found on the disk, with rows that name them
 	}
@@ -125,7 +129,10 @@ func (db *DB) trimLog() error {
 	if !db.untrimmed {
 		return nil
 	}
-	err := db.log.trim()
+	err := db.log.trim(db.logToKeep)
+	if durable.Full(err) && db.makeWay(0, 0) == nil { // the ages may need their first block
+		err = db.log.trim(db.logToKeep)
+	}
 	db.untrimmed = err != nil
 	return err
 }

@@ -1,11 +1,14 @@
 package sqlitekv
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"tideline.example/driftwood/internal/platform/box"
+	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
 )
 
@@ -23,6 +26,10 @@ type logFile struct {
 	ages   *ages
 	age    uint32 // of its header, and so of every frame
 	headed bool   // it has a sound header
+
+	length  *atomic.Int64 // of the file, in which zeros may follow the frames
+	written int64         // all beyond this is zeros
+	copying bool          // the file system has wanted room to overwrite it
 
 	size   int64 // as SQLite sees it
 	synced int64 // the size after the last commit that is on disk
@@ -43,12 +50,42 @@ func onDisk(at int64) int64 {
 
 func (l *logFile) contents() []byte { return l.frame[:frameHeaderSize+pageRoom] }
 
+func (l *logFile) measureFile() error {
+	info, err := l.Stat()
+	if err == nil {
+		l.length.Store(info.Size())
+		l.written = info.Size()
+	}
+	return err
+}
+
+func (l *logFile) put(contents []byte, at int64) error {
+	end := at + int64(len(contents)) + box.Overhead
+	l.written = max(l.written, end)
+	err := l.write(contents, at, l.age)
+	switch {
+	case err == nil:
+		l.length.Store(max(l.length.Load(), end))
+	case durable.Full(err) && end <= l.length.Load():
+		l.copying = true
+	}
+	return err
+}
+
+// shorten gives up some of the zeros at the file's end.
+func (l *logFile) shorten(length int64) {
+	length = max(length, onDisk(l.size))
+	if length < l.length.Load() && l.Truncate(length) == nil {
+		l.length.Store(length)
+	}
+}
+
 func (l *logFile) flush() error {
 	if !l.unwritten {
 		return nil
 	}
 	l.unwritten = false
-	return l.write(l.contents(), onDisk(l.frameAt), l.age)
+	return l.put(l.contents(), onDisk(l.frameAt))
 }
 
 // seek makes l.frame the frame that holds an offset, and returns it from there on.
@@ -94,7 +131,7 @@ func (l *logFile) readAt(p []byte, at int64) error {
 func (l *logFile) writeAt(p []byte, at int64) error {
 	if at == 0 {
 		l.size, l.age, l.headed = logHeaderSize, l.ages.now, true
-		return l.write(p, 0, l.age)
+		return l.put(p, 0)
 	}
 	frame, err := l.seek(at)
 	if err != nil {
@@ -108,14 +145,29 @@ func (l *logFile) writeAt(p []byte, at int64) error {
 // rewind forgets what is not synced. Trim must follow before the next write.
 func (l *logFile) rewind() { l.size, l.frameAt, l.unwritten = l.synced, -1, false }
 
-// trim cuts the file to its size, durably, so that no old frame can mix with new ones.
-func (l *logFile) trim() error {
+// trim erases what lies beyond the log's size, durably, so that no old frame can mix with new ones. Up to
+// so many bytes of the file are kept, as zeros.
+func (l *logFile) trim(keep func() int64) error {
 	if err := l.ages.noteTrim(l.size); err != nil {
 		return err
 	}
-	if err := l.Truncate(onDisk(l.size)); err != nil {
+	end := onDisk(l.size)
+	length := max(end, min(keep(), l.length.Load()))
+	if err := l.Truncate(length); err != nil {
 		return err
 	}
+	l.length.Store(length)
+	// The header goes last, since its age shows that the frames which a power cut leaves are spent.
+	for _, from := range []int64{max(end, onDisk(logHeaderSize)), end} {
+		if until := min(l.written, length); from < until {
+			if err := cmp.Or(fillWithZeros(l, from, until), l.Sync()); err != nil {
+				l.copying = l.copying || durable.Full(err)
+				return err
+			}
+			l.written = from
+		}
+	}
+	l.written, l.headed = end, l.headed && end > 0
 	return l.Sync()
 }
 

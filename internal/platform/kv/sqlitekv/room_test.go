@@ -1,16 +1,21 @@
 package sqlitekv
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	mathrand "math/rand/v2"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/durable/durabletest"
 	"tideline.example/driftwood/internal/platform/kv"
+	"tideline.example/driftwood/internal/platform/kv/kvtest"
+	"tideline.example/driftwood/internal/testkit/known"
 )
 
 func noise(key string, size int) kv.Write {
@@ -95,4 +100,70 @@ func TestRoomThatIsHeldOutlastsAFullDisk(t *testing.T) {
 	}
 	disk.Leave(0)
 	must(t, db.Commit([]kv.Write{photo}))
+}
+
+func TestAProgramThatKeepsWritingCannotTakeTheReserve(t *testing.T) {
+	t.Parallel()
+	dir, rows := create(t), manyRows("i")
+	db := open(t, dir, durabletest.Hasty{})
+	must(t, errors.Join(db.Commit(rows), db.Close()))
+	disk := durabletest.New(t, dir)
+	disk.Leave(0)
+	disk.Before(func(op, _ string) error {
+		if op == "sync" {
+			disk.Leave(0)
+		}
+		return nil
+	})
+	for round, count := range []int{1, 1, 1, 200, 200, 1000, 1597} {
+		db = open(t, dir, disk)
+		writes := []kv.Write{noise(fmt.Sprint("deleted", round), 8)}
+		for _, w := range rows[:count] {
+			writes = append(writes, kv.Write{Key: w.Key})
+		}
+		rows = rows[count:]
+		must(t, errors.Join(db.Commit(writes), db.Erase()))
+		if left := len(contents(t, db)); left != len(rows)+round+1 || !db.Damage().At.IsZero() {
+			t.Fatalf("round %d has left %d rows, and %+v", round, left, db.Damage())
+		}
+		if bytes.Contains(kvtest.Recover(t, dir, testKey), writes[1].Key) {
+			t.Errorf("round %d has not erased its row", round)
+		}
+		must(t, db.Close())
+	}
+}
+
+// jammed returns a store as release 2.0.0 could leave it: on a full disk, with a log whose pages have no room.
+func jammed(t *testing.T) (db *DB, rows []kv.Write) {
+	dir, rows := create(t), manyRows("i")
+	disk := durabletest.New(t, dir)
+	db = open(t, dir, disk)
+	db.snapshots++ // which keeps its upkeep from emptying the log
+	must(t, db.Commit(rows))
+	dir = disk.Cut(nil)
+	must(t, os.Truncate(storeIn(dir), db.main.count*pageSize))
+	disk = durabletest.New(t, dir)
+	disk.Leave(0)
+	return open(t, dir, disk), rows
+}
+
+func TestAStoreWhoseLogCannotBeEmptiedCanBeCopied(t *testing.T) {
+	t.Parallel()
+	db, rows := jammed(t)
+	copied := t.TempDir()
+	must(t, db.Snapshot(func(path string, file io.Reader) error {
+		data, err := io.ReadAll(file)
+		return errors.Join(err, os.WriteFile(filepath.Join(copied, filepath.Base(path)), data, 0o600))
+	}))
+	if got := len(contents(t, open(t, copied, nil))); got != len(rows) {
+		t.Errorf("the copy has %d rows", got)
+	}
+}
+
+func TestKnownAStoreThatTheLastReleaseJammedCanDelete(t *testing.T) {
+	known.Bug(t, "A device that 2.0.0 has jammed stays so", "no space left")
+	db, rows := jammed(t)
+	if err := db.Commit([]kv.Write{{Key: rows[0].Key}}); err != nil {
+		t.Error(err)
+	}
 }

@@ -146,7 +146,7 @@ func (db *DB) emptyLog() error {
 	db.log.synced = 0
 	db.log.rewind()
 	db.logged.Store(0)
-	return db.log.trim()
+	return db.log.trim(func() int64 { return 0 })
 }
 
 var errUnrepairable = errors.New("rows that cannot be done without are lost")

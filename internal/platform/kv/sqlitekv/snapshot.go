@@ -4,16 +4,19 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"tideline.example/driftwood/internal/platform/durable"
 )
 
 // Snapshot gives visit the files that make up the store at one moment, by their paths. Commits go
 // on meanwhile, into the log.
 func (db *DB) Snapshot(visit func(path string, contents io.Reader) error) error {
-	paths, err := db.freeze()
+	paths, logged, err := db.freeze()
 	if err != nil {
 		return err
 	}
@@ -23,7 +26,11 @@ func (db *DB) Snapshot(visit func(path string, contents io.Reader) error) error 
 		if err != nil {
 			return err
 		}
-		err = visit(path, file)
+		var contents io.Reader = file
+		if path == db.path+LogSuffix {
+			contents = io.LimitReader(file, logged)
+		}
+		err = visit(path, contents)
 		file.Close()
 		if err != nil {
 			return err
@@ -73,31 +80,35 @@ func (db *DB) CanRepair() (can bool) {
 	return can
 }
 
-func (db *DB) freeze() (paths []string, err error) {
+func (db *DB) freeze() (paths []string, logged int64, err error) {
 	db.writing.Lock()
 	defer db.writing.Unlock()
 	db.awaitSnapshots()
 	if db.main == nil {
-		return nil, errClosed
+		return nil, 0, errClosed
 	}
-	paths = []string{db.path}
 	if db.readOnly == nil {
-		err = db.settle()
-	} else if _, missing := os.Stat(db.path + LogSuffix); db.log.size > 0 || db.inMemory && missing == nil {
-		paths = append(paths, db.path+LogSuffix)
+		// A log that the disk has no room to empty is copied as it is.
+		if err := db.settle(); err != nil && (!durable.Full(err) || db.main == nil) {
+			return nil, 0, err
+		}
 	}
-	if err != nil {
-		return nil, err
+	paths, logged = []string{db.path}, onDisk(db.log.synced)
+	if _, missing := os.Stat(db.path + LogSuffix); db.inMemory && missing == nil {
+		logged = math.MaxInt64
+	}
+	if logged > 0 {
+		paths = append(paths, db.path+LogSuffix)
 	}
 	entries, err := os.ReadDir(db.BulkDir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, 0, err
 	}
 	for _, entry := range entries {
 		paths = append(paths, filepath.Join(db.BulkDir, entry.Name()))
 	}
 	db.snapshots++
-	return paths, nil
+	return paths, logged, nil
 }
 
 func (db *DB) thaw() {

@@ -86,6 +86,7 @@ type DB struct {
 	snapshots int          // being read, so the main file and the bulk files must stay as they are
 	unfrozen  *sync.Cond   // on writing, when a snapshot ends
 	logged    atomic.Int64 // the log's size
+	logLength atomic.Int64 // and its file's
 	wentBack  bool         // the log has lost commits, and Repair has yet to run
 
 	reserve     reserve
@@ -244,13 +245,13 @@ func (db *DB) openFiles(flag int) error {
 	}
 	ages := &ages{disk: db.Disk, path: db.AgesPath}
 	db.main = &mainFile{sealedFile: sealedFile{File: main, key: &db.Key, kind: 'p', mended: db.damage.noteMended, failed: db.noteUnread(db.path)}, ages: ages}
-	db.log = &logFile{sealedFile: sealedFile{File: log, key: &db.Key, kind: 'l', mended: db.damage.noteMended, failed: db.noteUnread(db.path + LogSuffix)}, ages: ages, frameAt: -1}
+	db.log = &logFile{sealedFile: sealedFile{File: log, key: &db.Key, kind: 'l', mended: db.damage.noteMended, failed: db.noteUnread(db.path + LogSuffix)}, ages: ages, length: &db.logLength, frameAt: -1}
 	for i, path := range []string{db.path, db.path + LogSuffix} {
 		if db.anchors[i], err = durable.NewAnchor(path); err != nil && db.readOnly == nil && !db.inMemory {
 			return err
 		}
 	}
-	return db.main.measure()
+	return cmp.Or(db.main.measure(), db.log.measureFile())
 }
 
 func (db *DB) openLog(flag int) (durable.File, error) {

@@ -72,8 +72,8 @@ func (db *DB) settle() error {
 		}
 	}
 	err := db.salvaging(db.checkpoint)
-	if durable.Full(err) { // on a file system that never writes in place
-		err = db.withReserve(func() error { return db.salvaging(db.checkpoint) })
+	if durable.Full(err) && db.main != nil {
+		err = db.tightly(func() error { return db.salvaging(db.checkpoint) })
 	}
 	return cmp.Or(err, db.readOnly)
 }
@@ -87,9 +87,10 @@ func (db *DB) checkpoint() error {
 		if err := db.use(func() error { return cmp.Or(db.main.keepPages(db.main.count), db.main.ages.savePages(db.main.count)) }); err != nil {
 			return err
 		}
-		if info, err := db.log.Stat(); err != nil || info.Size() == 0 && db.main.ages.logged == 0 {
-			return err
+		if db.logLength.Load() == 0 && db.main.ages.logged == 0 {
+			return nil
 		}
+		db.untrimmed = db.untrimmed || db.logLength.Load() > db.logToKeep()
 		return db.trimLog()
 	}
 	run := func(mode sqlite3.CheckpointMode) error {
