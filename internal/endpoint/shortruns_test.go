@@ -28,13 +28,13 @@ func (s *stage) runBriefly(d *sim.Device) (savedUnder uint64) {
 	d.Brief = true
 	d.Start()
 	m := d.Send(s.to, 100)
-	for began := s.Elapsed(); !m.Saved && s.Elapsed() < began+20*second; {
+	for began := s.Elapsed(); !m.Saved && s.Elapsed() < began+minute; {
 		s.Run(milli)
 		if m.Saved && !m.Received {
 			savedUnder = d.Version()
 		}
 	}
-	s.Await("the search to end", 20*second, func() bool { return !d.Status().Searching })
+	s.Await("the search to end", minute, func() bool { return !d.Status().Searching })
 	d.Do(func() { d.Endpoint.Stop(func() {}) })
 	s.Run(second / 2)
 	d.Kill()
@@ -85,12 +85,35 @@ func TestShortCommandsInARowShareOneSearch(t *testing.T) {
 
 func TestADeadRelayAndADeadMirrorHoldUpAShortCommandForSecondsOnly(t *testing.T) {
 	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		s.Run(minute) // so that no search is left unfinished
 		dead := s.foreign(s.from)[4]
 		s.Confine(s.from, sim.Parties(slices.DeleteFunc(s.Seated(), func(r *sim.Relay) bool { return r == dead }))...)
 		s.to.Kill()
 		began := s.Elapsed()
 		if s.runBriefly(s.from) == 0 || s.Elapsed() > began+7*second {
 			t.Errorf("it took %v", s.Elapsed()-began)
+		}
+	})
+}
+
+// P3: every relay is stale, and the mirror takes longer than a first command waits.
+func TestTheNextShortCommandWaitsForASlowMirror(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		s.Lossy = true
+		seized := s.Seated()
+		for _, r := range seized {
+			r.Turn("freeze")
+		}
+		s.Confine(s.from, append(sim.Parties(seized), s.Mirror)...)
+		s.from.Kill()
+		s.to.Kill()
+		s.Mirror.Delay = 2 * second
+		s.Renew()
+		s.Publish()
+		s.runBriefly(s.from)
+		s.runBriefly(s.from)
+		if !s.from.Current() {
+			t.Error("it lacks the roster")
 		}
 	})
 }

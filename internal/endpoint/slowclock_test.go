@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -146,10 +147,12 @@ func TestAnotherCellAndAClockTurnedBackUndoNoTrueExpiry(t *testing.T) {
 }
 
 func TestAJumpThatStopsShortOfTheExpiryIsTakenBack(t *testing.T) {
-	n, d, to := sim.Script(t, sim.Config{Cells: 2, Life: 60 * minute})
-	d.Skew = 55 * minute
-	n.Run(2 * minute)
-	d.Skew = 0
-	n.Run(6 * minute)
-	n.AwaitSaved(sim.Soon, d.Send(to, 100))
+	for _, endsUp := range []time.Duration{0, -5 * minute} {
+		n, d, to := sim.Script(t, sim.Config{Cells: 2, Life: 60 * minute})
+		d.Skew = 55 * minute
+		n.Run(2 * minute)
+		d.Skew = endsUp
+		n.Run(6 * minute)
+		n.AwaitSaved(sim.Soon, d.Send(to, 100))
+	}
 }

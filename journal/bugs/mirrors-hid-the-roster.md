@@ -18,8 +18,12 @@ one false or stale answer could spoil. The tools had two other clients. Hung han
 - Every request has `Cache-Control: no-cache` and a User-Agent, and is repeated once at most.
 - Thirty seconds of silence end a request. Any dial that hangs, at a peer or a proxy, gets a second try beside it every 30 s.
 
-**Cost.** A look-up for each poll, about 300 bytes, and up to 2 s if the name server is silent. A static server's poll is about twice as large, and
+**Cost.** A look-up for each poll, about 300 bytes, and up to 12 s if the name server is silent. A static server's poll is about twice as large, and
 one that serves no ranges sends the whole file each time. Behind a proxy each poll of a named mirror has its own handshake.
+
+**The first fix had two holes**, which an independent attack on it found. A server that refused a range was asked for one for ever
+(`roster-mirror-that-refuses-a-range-is-lost`); any such answer now leads to a request for the whole. And the last good address raced the name's, and won
+when it was nearer or the look-up took 5 s (`roster-old-mirror-wins-the-race`); it is now tried only after them.
 
 **Dropped.** A new connection and the whole file each time: 35 s of a 2 kbit/s link for each address, every minute. Comparing dates for equality: a file can change and keep its date.
 

@@ -16,6 +16,10 @@ for a renewal follows the link.
 
 **Cost.** The first command in 30 s takes about a second longer, and 3 s plus some round trips if a relay or a mirror is silent. Two small writes at a start.
 
+**A slow mirror.** An independent attack on this fix found that a mirror which needs over 3 s was cut off at every run (`roster-short-sends-never-wait-for-a-slow-mirror`).
+The command after one that was cut short now waits 20 s for it. So with a silent mirror the second command of a series is slow. The first can still show `saved` on
+burned relays, if they are all stale and the mirror is slow. A mirror that needs over 20 s is still missed.
+
 **Dropped.** Hurrying at every start: a fleet that boots together would dial whichever relay is too busy for the roll. Searching before the message
 is taken: on a thin link that holds an urgent message for half a minute.
 

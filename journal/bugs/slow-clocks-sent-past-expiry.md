@@ -3,7 +3,7 @@
 Covers `roster-slow-clock-sends-before-it-asks`, `roster-slow-clock-uploads-on-reconnecting`,
 `roster-rebooted-phone-never-asks-its-home-relays` (also with `HOME_DOWN=1`), `roster-clock-forward-then-back-gains-time`,
 `roster-stopped-clock-takes-mail-after-expiry`, `roster-time-unknown-outlasts-the-mirrors-word`,
-`roster-glitch-outlasts-a-slightly-slow-clock`, `clock-back-undoes-true-expiry`, K18 and K30.
+`roster-glitch-outlasts-a-slightly-slow-clock`, `clock-back-undoes-true-expiry`, `roster-glitch-short-of-expiry-outlasts-a-slow-clock`, K18 and K30.
 
 **Who found it.** An independent test of time and expiry, with the programs in time namespaces.
 

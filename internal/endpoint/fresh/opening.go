@@ -16,6 +16,7 @@ type opening struct {
 	welcomedAt time.Duration // by the first relay
 	brief      bool          // it stops once its work is done, so the search must be over before mail counts as saved
 	whole      bool          // the first search is of every relay and mirror, and does not wait for its usual time
+	patient    bool          // the last search was cut short, so this one waits longer for mirrors
 	over       bool
 	ending     host.Alarm
 }
@@ -31,7 +32,7 @@ func (m *Monitor) open(brief bool) {
 	if brief {
 		whole = !keeper.SearchedWithin(timers.SearchLife) || !keeper.Gate().Accept
 	}
-	m.opening = opening{startedAt: m.env.Now(), brief: brief, whole: whole}
+	m.opening = opening{startedAt: m.env.Now(), brief: brief, whole: whole, patient: keeper.SearchUnfinished()}
 	m.sweep.hurried, m.mirrors.hurried = whole, whole
 }
 
@@ -51,6 +52,9 @@ func (m *Monitor) searchEnd() time.Duration {
 	patience := timers.SearchPatience
 	if !keeper.Gate().Accept {
 		patience = timers.RenewalPatience
+	}
+	if o.patient && o.whole && keeper.Polling() {
+		patience = timers.MirrorPatience
 	}
 	if budget := m.links.Budget(); budget.Measured() {
 		patience += 10*budget.RoundTrip() + 3*m.links.ConnectTime() + linkTime(m.links, bytes)
@@ -78,8 +82,12 @@ func (m *Monitor) reviewSearch() {
 	case m.welcomed():
 		o.over = true
 		o.ending.Stop()
-		if o.whole {
+		cutShort := m.env.Keeper.Polling() && !o.patient
+		if o.whole && !cutShort {
 			m.env.Keeper.NoteSearched(m.env.Now() - o.startedAt)
+		}
+		if o.whole && o.brief {
+			m.env.Keeper.NoteUnfinished(cutShort)
 		}
 		if o.brief && m.Vouched() {
 			m.hooks.Regained()

@@ -135,11 +135,13 @@ func (s *sweep) firstVisitsDue(t *target) time.Duration {
 	return t.clearAt + timers.HomeFirst
 }
 
-// triedAll reports whether every relay of another cell has been heard since the start, or has failed a dial. A
-// home relay must have been heard, or have failed one too.
+// triedAll reports whether every relay has been heard since the start, or has failed a dial.
 func (s *sweep) triedAll() bool {
-	return !s.links.HomeUntried() && !slices.ContainsFunc(s.targets, func(t *target) bool {
-		return !t.home && t.unheard && (t.dials == 0 || t.guest != nil)
+	return !slices.ContainsFunc(s.targets, func(t *target) bool {
+		if t.home {
+			return t.unheard && s.links.HomeUntried()
+		}
+		return t.unheard && (t.dials == 0 || t.guest != nil)
 	})
 }
 

@@ -11,6 +11,8 @@ const (
 	// SearchPatience, and the link's own time, is how long a short run waits for those who do not answer. Under an
 	// expired roster it can do nothing else, and waits for RenewalPatience.
 	SearchPatience, RenewalPatience = 3 * time.Second, 8 * time.Second
+	// MirrorPatience is the same for a mirror that the last run did not wait for. It outlasts a silent name server.
+	MirrorPatience = 20 * time.Second
 	// LongestSearch bounds that on the thinnest links.
 	LongestSearch = time.Minute
 	// Overdue is how long after a relay was last heard from the next run would be late, if it began afresh.

@@ -38,6 +38,8 @@ type target struct {
 	err     error         // why it can't be tried
 	limit   time.Duration // see ConnectWithin
 
+	remembered bool // its name no longer leads there
+
 	// For a try beside one that hangs: the end of that one's wait, and whether it was for the handshake.
 	beside context.Context
 	hung   bool

@@ -23,7 +23,8 @@ const (
 
 	// How long each may be silent, on top of four times what a connection takes to open. A kept connection gets
 	// little, because a router may have forgotten it. So does the name server, if the name has a last good address.
-	namePatience  = 2 * time.Second
+	namePatience  = 12 * time.Second // two name servers may be tried in vain
+	namedPatience = 10 * time.Second // for the addresses that it gives, before the last good one
 	keptPatience  = 5 * time.Second
 	freshPatience = 30 * time.Second
 )
@@ -103,7 +104,12 @@ func (w *Web) findWays(ctx context.Context, to *url.URL) {
 	asked := notNumeric != nil && via == nil && err == nil && d.config.Dial == nil
 	if asked {
 		found, err = d.resolve(ctx, address)
-		ways = append(found, slices.DeleteFunc(ways, func(t target) bool { return !t.ip.IsValid() || slices.Contains(found, t) })...)
+		last := ways[0]
+		ways = slices.Clone(found)
+		if last.ip.IsValid() && !slices.Contains(found, last) {
+			last.remembered = true
+			ways = append(ways, last)
+		}
 		if len(ways) == 0 {
 			ways = []target{{address: address, err: err}}
 		}
@@ -202,9 +208,19 @@ func (w *Web) connect(ctx context.Context, address string, greet func(context.Co
 		ways = nil // the request has ended
 	}
 	w.mu.Unlock()
-	won, err := race(ctx, w.dialer, ways, func(ctx context.Context, conn net.Conn, _ string) (net.Conn, error) {
-		return greet(ctx, w.watch(conn))
-	})
+	watched := func(ctx context.Context, conn net.Conn, _ string) (net.Conn, error) { return greet(ctx, w.watch(conn)) }
+	// The last good address may be a seized server, so it must not win by being nearer.
+	var won outcome[net.Conn]
+	err := errSilent
+	if last := len(ways) - 1; last > 0 && ways[last].remembered {
+		named, cancel := context.WithTimeout(ctx, namedPatience+12*time.Duration(w.dialer.connectTime.Load()))
+		won, err = race(named, w.dialer, ways[:last], watched)
+		cancel()
+		ways = ways[last:]
+	}
+	if err != nil {
+		won, err = race(ctx, w.dialer, ways, watched)
+	}
 	if err == nil {
 		w.keep(address, won.value)
 	}

@@ -136,3 +136,24 @@ func TestALimitOnConnectingLeavesASlowProxyItsTime(t *testing.T) {
 		must(t, err)
 	})
 }
+
+func TestTheLastGoodAddressDoesNotOvertakeASlowName(t *testing.T) {
+	direct(t)
+	old := serve(t, "127.0.0.1:0", answers("old"))
+	port := ":" + strconv.Itoa(int(old.Port()))
+	moved := serve(t, "127.0.0.2"+port, answers("moved"))
+	d := resolving(New(Config{}), old)
+	w := d.Web()
+	defer w.HangUp()
+	get(w, "http://mirror.test"+port)
+	d.lookup = func(ctx context.Context, _, _ string) ([]netip.Addr, error) {
+		time.Sleep(2500 * time.Millisecond)
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		return []netip.Addr{moved.Addr()}, nil
+	}
+	if said := get(w, "http://mirror.test"+port); said != "moved" {
+		t.Errorf("got %q", said)
+	}
+}

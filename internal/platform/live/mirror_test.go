@@ -137,3 +137,23 @@ func TestRedirectsInACircleEndThePoll(t *testing.T) {
 		t.Errorf("%v after %d requests", err, asked.Load())
 	}
 }
+
+func TestAMirrorThatRefusesRangesIsAskedForTheWhole(t *testing.T) {
+	var served atomic.Pointer[roster.Bundle]
+	mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Range") != "" {
+			w.WriteHeader(http.StatusBadRequest)
+			return
+		}
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(served.Load().Bytes()))
+	}))
+	defer mirror.Close()
+	h := New(Config{})
+	defer h.Close()
+	for _, b := range rosters(3) {
+		served.Store(b)
+		if !bytes.Equal(fetched(t, h, mirror.URL, ""), b.Bytes()) {
+			t.Errorf("version %d did not come", b.Rank())
+		}
+	}
+}

@@ -82,9 +82,10 @@ func (c *Client) get(ctx context.Context, held string) (Answer, error) {
 	partial := a.Status == http.StatusPartialContent && c.signature != nil
 	switch {
 	case err != nil:
+		c.signature = nil // a firewall may drop a request for a part
 	case a.Status == http.StatusNotModified && tags != "", partial && bytes.Contains(a.Body, c.signature):
 		a.Body = nil
-	case partial:
+	case c.signature != nil && a.Status != http.StatusOK: // the file has changed, or the server refuses parts
 		c.signature = nil
 		return c.get(ctx, held)
 	case a.Status != http.StatusOK:

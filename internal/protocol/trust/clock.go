@@ -110,7 +110,7 @@ func (c *clock) takeBackGlitch(r *roster.Roster, wall time.Time, age time.Durati
 	}
 	// The floor is behind the true time by however long the roster took to arrive. A wall clock that is well
 	// behind even the floor can't say how long that was, so the home relays must have said it.
-	if wall.Before(c.floor.Add(-slack)) && (c.rebooted || c.beforeJump.IsZero()) {
+	if wall.Before(c.floor.Add(-slack)) && c.rebooted {
 		return
 	}
 	believed := wall.Round(0)
