@@ -13,6 +13,7 @@ Covers `wrong-safe-to-destroy-is-forgotten` and the verdicts of K43.
 **Cost.** 36 bytes for each hand-over in a status, and at the end of a round.
 
 **What is left.** If two of the only cell's witnesses go at once, another operator waits, and can write the relay off. A write-off is one operator's decision, and stays in her folder.
-K43's inexact refunds of quota are not covered here.
+K43's other half: after a restart, an ack refunded letters at their average size. Their sizes are now read back, once for a segment that is
+acknowledged in part (`TestARestartMakesNoRefundInexact`).
 
 **Tests.** `TestSafeToDestroyOutlivesItsWitnesses`, `TestANamesakeThatNeverHandedOverHoldsUpNoOther`.

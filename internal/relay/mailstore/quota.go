@@ -157,10 +157,7 @@ func (seg *Segment) charge(letters, bytes int64) {
 // at once, and need no list of sizes.
 func (seg *Segment) chargeLetter(seq, size int) {
 	if seg.sizes == nil && seg.holding.Held != 0 {
-		seg.sizes = new([wire.MaxSeq + 1]uint16)
-		for held := range seg.holding.Held.All {
-			seg.sizes[held] = uint16(seg.LetterSize())
-		}
+		seg.listSizes()
 	}
 	if seg.sizes != nil {
 		seg.sizes[seq] = uint16(size)
@@ -168,15 +165,28 @@ func (seg *Segment) chargeLetter(seq, size int) {
 	seg.charge(1, int64(size))
 }
 
-// refund must come before the letters leave those held. Sizes are not stored, so letters from
-// before the relay's start go at their average.
+// listSizes reads the letters if there are several, which are then from before the relay's start.
+func (seg *Segment) listSizes() {
+	seg.sizes = new([wire.MaxSeq + 1]uint16)
+	for seq := range seg.holding.Held.All {
+		var l wire.Letter
+		if seg.holding.Held.Len() > 1 && seg.ReadLetter(seq, &l) {
+			seg.sizes[seq] = uint16(len(l.Body) + LetterOverhead)
+		} else {
+			seg.sizes[seq] = uint16(seg.LetterSize())
+		}
+	}
+}
+
+// refund must come before the letters leave those held.
 func (seg *Segment) refund(letters wire.Numbers) {
 	bytes := int64(0)
 	switch {
 	case letters == seg.holding.Held:
 		bytes, seg.sizes = seg.bytes, nil
 	case seg.sizes == nil:
-		bytes = int64(seg.LetterSize() * letters.Len())
+		seg.listSizes()
+		fallthrough
 	default:
 		for seq := range letters.All {
 			bytes += int64(seg.sizes[seq])

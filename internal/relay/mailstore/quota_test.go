@@ -143,3 +143,16 @@ func TestAnAckRefundsOnlyTheLettersThatItCovers(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartMakesNoRefundInexact(t *testing.T) {
+	l := enrolled(t, 2, mailstore.Limits{})
+	id := relaytest.Ack(0, 1, 1, 0).Segment
+	handIn(l, relaytest.Card(1, 1), relaytest.Ack(0, 1, 1, 0), 200, 300, 400, 4000)
+	l.World.Run(2 * time.Second)
+	l.Restart()
+	seg := l.Mail.Segment(id)
+	l.Machine.Do(func() { seg.Acknowledge(relaytest.Ack(0, 1, 1, 3)) })
+	if got := seg.Stream().Mailbox().Bytes(); got != 4000 {
+		t.Errorf("%d bytes are charged for a letter of 4000", got)
+	}
+}
