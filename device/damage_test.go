@@ -111,13 +111,13 @@ func TestOneLostFileCostsNoMessageThatWaits(t *testing.T) {
 	}
 }
 
-func TestADeliveredFileIsKeptOnce(t *testing.T) {
+func TestASavedFileIsKeptOnce(t *testing.T) {
 	t.Parallel()
 	n, ctx := dt.Start(t, 1), dt.Context(t)
 	dir := n.Folder("amina")
-	n.Device("bilal")
+	n.Absent("bilal")
 	amina := openOn(t, nil, dir, nil)
-	dt.Must(amina.Wait(ctx, sendFile(t, amina, "bilal", noise(100_000)).Pos, device.Delivered))
+	dt.Must(amina.Wait(ctx, sendFile(t, amina, "bilal", noise(100_000)).Pos, device.Saved))
 	if dt.Check(amina.Close()); len(bulkFiles(dir)) != 1 {
 		t.Errorf("it has %v", bulkFiles(dir))
 	}

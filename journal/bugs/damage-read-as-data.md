@@ -18,11 +18,11 @@ the moment of the others, or a log to its length. The shelf went by its counts a
   the log was. Any mismatch is damage. The salvage then prefers the newer copy of a row, drops what the index no longer has, skips positions,
   and names the missing messages.
 - A blob that lacks a page is no longer whole, and shows as `lost`. A download is read back before its ack, and fetched again if need be.
-- An undelivered blob has a spare of each page. A value that is kept twice has two files, and a sent text's copy is now one.
+- A blob has a spare of each page until it is saved. A value that is kept twice has two files, and a sent text's copy is now one.
 - `inbox`, `read` and `outbox` say when mail may be missing.
 
 **Cost.** Two more syncs for each checkpoint, one unsynced write for each commit, and 4 bytes a page. The first start reads the whole store.
-A download is read once more, on the loop, and a file that the local API serves whole is read twice. Undelivered files and sent texts take twice their room.
+A download is read once more, on the loop, and a file that the local API serves whole is read twice. Unsaved files and sent texts take twice their room.
 
 **Dropped.** One sum over all pages, checked at each start: it reads the whole store for every command, and cannot name the page.
 

@@ -36,7 +36,8 @@ type enclosure struct {
 	relays []string // whose receipts last counted for a claim
 	// All its parts have met rule 7 under one set of owners; and that is on disk.
 	vouched, firm bool
-	retractions   int // so that callbacks from before one can tell
+	unspared      bool // its blobs have no spares on its account any more
+	retractions   int  // so that callbacks from before one can tell
 
 	told  report.State
 	ahead [report.Delivered + 1]bool // the letter is shown in this state, and the claims are not
@@ -60,7 +61,7 @@ func (e *enclosure) Code(c *wire.Coder) {
 	}
 	wire.List(c, &e.relays, len(roster.Cell{}.Relays), func(name *string, c *wire.Coder) { c.Name(name) })
 	if c.More() {
-		c.Flags(&e.vouched)
+		c.Flags(&e.vouched, &e.unspared)
 	} else {
 		e.vouched = !slices.ContainsFunc(e.claims, func(c *claim) bool { return !c.saved })
 	}
@@ -269,13 +270,22 @@ func (b *enclosures) store(e *enclosure) {
 	o.finish(&m)
 }
 
-// erase takes a message's claims off the disk. Its blobs need no spares on its account any more.
+// erase takes a message's claims off the disk.
 func (b *enclosures) erase(e *enclosure) {
 	store := b.outbox.env.Store
 	if store.Get(e.key()) == nil {
 		return
 	}
 	store.Delete(e.key())
+	b.unspare(e)
+}
+
+// unspare follows a message of which this device no longer has the only copy, or that needs none.
+func (b *enclosures) unspare(e *enclosure) {
+	if e.unspared {
+		return
+	}
+	e.unspared = true
 	for _, c := range e.claims {
 		b.shelf.Sent(c.blob)
 	}

@@ -34,6 +34,7 @@ func (b *enclosures) vouch(e *enclosure) {
 		return
 	}
 	e.vouched = true
+	b.unspare(e)
 	b.save(e)
 	m, _ := b.message(e.pos)
 	saved := m.Outgoing(m.pos, report.Saved)

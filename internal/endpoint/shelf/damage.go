@@ -7,7 +7,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// The store keeps a page once. Until a blob is delivered this device may have its only copy, so the shelf
+// The store keeps a page once. Until a blob is saved this device may have its only copy, so the shelf
 // keeps a spare of each page for so long.
 
 // ownFile is the size from which the store gives a row a file of its own.
@@ -40,7 +40,7 @@ func (s *Shelf) HoldToSend(b wire.Blob) {
 	s.save(&e)
 }
 
-// Sent follows a message that is delivered or cancelled.
+// Sent follows a message that is saved, delivered or cancelled.
 func (s *Shelf) Sent(b wire.Blob) {
 	e, _ := s.find(b)
 	if e.senders == 0 {

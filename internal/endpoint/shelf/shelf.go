@@ -35,7 +35,7 @@ type entry struct {
 	place   place
 	holders uint64
 	blob.Cursor
-	senders uint64 // the holders that have yet to deliver it, for whom each page has a spare
+	senders uint64 // the holders whose mail is not saved yet, for whom each page has a spare
 	reached int    // the pages that it had before damage set it back
 }
 
