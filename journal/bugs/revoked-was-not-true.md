@@ -33,6 +33,7 @@ knows to be revoked, until that desk has run it too. Waiting for every desk was 
 an unpublished one, and a late desk of 1.0.0. It checks every exit of 0, a silent `status`, and every wipe. Its commands run without `ops.Client`, so that no
 session hands over a roster is checked there only for the ledger's past rosters.
 
-One of the first 10,000 found a fault in the fix: `revoke` overlooked a silent owner if another command at the same folder had closed its note.
+One of the first 10,000 found a fault in the fix: `revoke` overlooked a silent owner if another command at the same folder had closed its note. One of the third
+10,000 found its twin: `republish` closed the note of a `revoke` that ran beside it, on the strength of a record that was only in the ledger.
 
 **Tests.** `internal/operator/desk/owed_test.go` and `word_test.go`, `cmd/driftwood-ops/testdata/foreign.txtar`, and the `Office` sequences.

@@ -75,9 +75,19 @@ func (c *command) settle(e *entry) {
 		}
 		e.trial = nil
 	}
-	if e.note != nil && e.note.signed && len(e.read(c.roster).Live()) == 0 {
+	if e.note != nil && e.note.signed && c.isEnded(e) {
 		e.note, c.results[e.name].Revoked = nil, true
 	}
+}
+
+// isEnded reports whether no key can hold a name, also by what two owners have just shown. The ledger alone
+// does not tell, since another program at this folder may have signed what it has yet to publish.
+func (c *command) isEnded(e *entry) bool {
+	n := e.read(c.roster)
+	stored := slices.DeleteFunc(slices.Clone(e.records), func(record *card.Card) bool {
+		return endsSomething(record) && record.Standing(c.roster) != card.Void && !c.shownAtHome(record).quorate()
+	})
+	return len(n.Live()) == 0 && len(holder.Read(e.name, stored, c.roster).Live()) == 0 && !slices.ContainsFunc(n.Records(), c.unshown)
 }
 
 // newDevice is the error for a note that is left after settle. The device may be the lost one or its

@@ -327,3 +327,37 @@ func TestRevokeFailsForASilentOwnerThoughAnotherCommandHasClosedItsNote(t *testi
 	}))
 	s.want(err, desk.ErrServed)
 }
+
+func TestRepublishDoesNotCloseTheNoteOfARevocationThatItHasNotPublished(t *testing.T) {
+	s := newScene(t, 1)
+	lost := s.replaced(s.here)
+	for pauseAt := 1; pauseAt <= 4; pauseAt++ {
+		d, uses, paused, failed := s.here.Copy("copy"), 0, false, false
+		var outcomes []desk.Outcome
+		republishing := d.Job(func(j *sim.Job) {
+			j.Using = func() {
+				for uses++; uses == pauseAt && !failed; j.Sleep(time.Millisecond) {
+					paused = true
+				}
+			}
+			j.Intercept = func(_ *sim.Relay, give []wire.Frame, _ *wire.RecordsRequest) *wire.Records {
+				if slices.ContainsFunc(sim.RecordsIn(give...), func(c *card.Card) bool { return c.Revoked }) {
+					return new(wire.Records) // the revocation never arrives
+				}
+				return nil
+			}
+			outcomes, _ = j.Desk.Republish(t.Context(), s.Bundle)
+			paused = true
+		})
+		s.Finish(republishing, d.Job(func(j *sim.Job) {
+			for dropping(j); !paused; {
+				j.Sleep(time.Millisecond)
+			}
+			_, _ = j.Desk.Revoke(t.Context(), s.Bundle, []string{s.name}, false)
+			failed = true
+		}))
+		if slices.ContainsFunc(outcomes, func(o desk.Outcome) bool { return o.Revoked && o.Err == nil }) && s.Serves(s.home()[0], lost.Card) {
+			t.Errorf("paused at use %d of the ledger, it calls a working phone revoked", pauseAt)
+		}
+	}
+}

@@ -70,6 +70,7 @@ func (d *Desk) Republish(ctx context.Context, b *roster.Bundle, keep ...string) 
 			c.results[name].Err = refused[name]
 		}
 	}
+	c.doubtRevoked()
 	c.spread(records)
 	return c.outcomes(names), nil
 }

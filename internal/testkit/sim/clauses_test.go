@@ -32,7 +32,7 @@ var clauses = []struct{ name, file, old, new string }{
 	{"when they have shown it again", "operator/desk/publish.go", "confirmed[name] < 2", "false"},
 	{"a record that reached nobody is taken back", "operator/desk/resume.go", "if !movedOn(&without, t.record) && (", "if true || ("},
 	{"and so is one that no trial covers", "operator/desk/resume.go", "return record.Serial >= held.Serial &&", "return false &&"},
-	{"a note stays while a key can hold the name", "operator/desk/note.go", " && len(e.read(c.roster).Live()) == 0", ""},
+	{"a note stays while a key can hold the name", "operator/desk/note.go", " && c.isEnded(e)", ""},
 	{"revoke fails while a running owner lacks it", "operator/desk/revoke.go", "len(result.serving) > 0", "false"},
 	{"the operator's roster seats the owners", "operator/desk/read.go", "s.complete[cell] &^ c.strangers(cell)", "s.complete[cell]"},
 	{"a serial passes all of the first release's", "protocol/holder/decide.go", "return pastDated", "return serial + 1"},
