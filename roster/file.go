@@ -65,13 +65,14 @@ const (
 )
 
 // next returns the next word without any quoting marks before it, or nothing at the end. It mends one that was
-// broken after a hyphen. A URL may end in a hyphen too, but a keyword then follows.
+// broken at a hyphen. A URL may end in a hyphen too, but a keyword then follows.
 func (w *words) next() string {
 	word := w.piece()
-	for !w.exact && len(word) > 1 && len(word) < longestWord && strings.HasSuffix(word, "-") && w.atLineEnd() {
+	for !w.exact && len(word) > 1 && len(word) < longestWord && w.atLineEnd() {
 		ahead := *w
 		rest := ahead.piece()
-		if rest == "" || strings.HasSuffix(word, "--") || strings.HasPrefix(rest, "driftwood-") || strings.Contains(word, "://") && slices.Contains(keywords, rest) {
+		atHyphen := strings.HasSuffix(word, "-") || strings.HasSuffix(word, "xn") && strings.HasPrefix(rest, "--")
+		if !atHyphen || rest == "" || strings.Trim(word, "-") == "" || strings.HasPrefix(rest, "driftwood-") || strings.Contains(word, "://") && slices.Contains(keywords, rest) {
 			break
 		}
 		word, *w = word+rest, ahead

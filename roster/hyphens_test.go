@@ -32,12 +32,15 @@ func TestARosterSurvivesBreaksAtHyphens(t *testing.T) {
 	cells, _ := rostertest.Cells(rand.Reader, 2)
 	root := rostertest.New(rand.Reader, "tide-line", "https://far-away.example.org/r")
 	b := root.Sign(roster.Roster{
-		Version: 1, Cells: cells, Mirrors: []string{"https://a-b.example.org/r"},
+		Version: 1, Cells: cells, Mirrors: []string{"https://xn--a-b.example.org/r"},
 		RetiredEnrollers: []roster.Key{roster.KeyOf(rostertest.NewKey(rand.Reader))},
 	})
 	hyphenated := root.Sign(roster.Roster{Version: 2, Cells: cells, Mirrors: []string{"https://example.org/r-"}})
 	if _, err := roster.Parse([]byte(quote(string(hyphenated.Bytes())))); err != nil {
 		t.Errorf("with a URL that ends in a hyphen: %v", err)
+	}
+	if _, err := roster.Parse([]byte(strings.Replace(fill(string(b.Bytes()), 400), "xn--", "xn\n--", 1))); err != nil {
+		t.Errorf("with a break before two hyphens: %v", err)
 	}
 	for column := 10; column < 160; column++ {
 		for _, file := range []string{fill(string(b.Bytes()), column), "-----\n" + quote(fill(string(b.Bytes()), column))} {

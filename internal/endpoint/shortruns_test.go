@@ -117,3 +117,31 @@ func TestTheNextShortCommandWaitsForASlowMirror(t *testing.T) {
 		}
 	})
 }
+
+func TestASilentMirrorLeavesAShortCommandOnASlowLinkItsMinute(t *testing.T) {
+	for _, slow := range []link{{3 * second, 64}, thinnest} {
+		play(t, sim.Config{Cells: 3}, func(s *stage) {
+			s.Confine(s.from, sim.Parties(s.Seated())...)
+			s.Mirror.Page, s.from.Brief = nil, true
+			s.to.Kill()
+			s.start(slow, s.from)
+			s.AwaitSaved(50*second, s.from.Send(s.to, 100))
+		})
+	}
+}
+
+func TestAShortCommandUnderAnExpiredRosterWaitsForAVeryLongLink(t *testing.T) {
+	play(t, sim.Config{Cells: 1, Life: 10 * minute}, func(s *stage) {
+		s.from.Kill()
+		s.Run(11 * minute)
+		s.Renew()
+		s.Publish()
+		s.Confine(s.from, sim.Parties(s.Seated())...)
+		s.from.Brief = true
+		s.start(link{10 * second, 64}, s.from)
+		s.Await("the search to end", minute, func() bool { return !s.from.Status().Searching })
+		if !s.from.Current() {
+			t.Error("it ended without the renewal")
+		}
+	})
+}

@@ -1,6 +1,6 @@
 # A roster that was rewrapped at hyphens was refused
 
-Covers `roster-rewrapped-at-hyphens`.
+Covers `roster-rewrapped-at-hyphens`, and `roster-rewrapped-at-a-double-hyphen`, which the first fix missed.
 
 **Who found it.** An independent test of the 60 seconds, which mailed rosters at 41 widths. 9 of 82 were refused.
 

@@ -20,6 +20,12 @@ for a renewal follows the link.
 The command after one that was cut short now waits 20 s for it. So with a silent mirror the second command of a series is slow. The first can still show `saved` on
 burned relays, if they are all stale and the mirror is slow. A mirror that needs over 20 s is still missed.
 
+**A slow link.** There the wait grew to a minute, so beside a silent mirror every `send` timed out (`roster-silent-mirror-times-out-every-slow-send`).
+It now ends 40 s after the start. Such a send took 11 to 19 s before the search was added.
+
+**A long link.** Before any connection had opened, the wait was a flat 3 or 8 s (`roster-send-decides-before-a-long-link-connects`). While the home relays are being dialled
+it is now 30 s under an expired roster, and 8 s after a reboot. A network that drops everything costs a command that long.
+
 **Dropped.** Hurrying at every start: a fleet that boots together would dial whichever relay is too busy for the roll. Searching before the message
 is taken: on a thin link that holds an urgent message for half a minute.
 

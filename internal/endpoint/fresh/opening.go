@@ -50,7 +50,12 @@ func (m *Monitor) searchEnd() time.Duration {
 		return 0
 	}
 	patience := timers.SearchPatience
-	if !keeper.Gate().Accept {
+	// Until a connection has opened, a long link looks like none.
+	connecting := !m.links.Budget().Measured() && m.links.HomeUntried()
+	switch expired := !keeper.Gate().Accept; {
+	case expired && connecting:
+		patience = timers.LongestQueue
+	case expired || connecting && m.AwaitsTime():
 		patience = timers.RenewalPatience
 	}
 	if o.patient && o.whole && keeper.Polling() {
@@ -59,7 +64,11 @@ func (m *Monitor) searchEnd() time.Duration {
 	if budget := m.links.Budget(); budget.Measured() {
 		patience += 10*budget.RoundTrip() + 3*m.links.ConnectTime() + linkTime(m.links, bytes)
 	}
-	return max(o.startedAt, o.welcomedAt) + min(patience, timers.LongestSearch)
+	longest := timers.LongestSilence
+	if bytes > searchBytes || !keeper.Gate().Accept {
+		longest = timers.LongestSearch
+	}
+	return min(max(o.startedAt, o.welcomedAt)+patience, max(o.startedAt+longest, o.welcomedAt+timers.SearchPatience))
 }
 
 func (m *Monitor) welcomed() bool {
