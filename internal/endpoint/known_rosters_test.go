@@ -54,3 +54,25 @@ func TestKnownALargeRosterWithoutDatagramsFindsTheOneHonestRelay(t *testing.T) {
 		s.Await("the roster", minute, s.from.Current)
 	})
 }
+
+func TestKnownAShortCommandShowsNothingSavedBeforeASlowMirrorHasAnswered(t *testing.T) {
+	known.Bug(t, "A short command can miss a slow path", "saved under the old roster")
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		s.Run(minute)
+		s.Lossy = true
+		seized, old := s.Seated(), s.from.Version()
+		for _, r := range seized {
+			r.Turn("freeze")
+		}
+		s.Confine(s.from, append(sim.Parties(seized), s.Mirror)...)
+		s.from.Kill()
+		s.to.Kill()
+		s.Mirror.Delay = 2 * second
+		s.Renew()
+		s.Publish()
+		s.Run(2 * minute)
+		if s.runBriefly(s.from) == old {
+			t.Error("it showed mail as saved under the old roster")
+		}
+	})
+}

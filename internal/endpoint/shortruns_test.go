@@ -145,3 +145,21 @@ func TestAShortCommandUnderAnExpiredRosterWaitsForAVeryLongLink(t *testing.T) {
 		}
 	})
 }
+
+// P3: the roll is dropped and no datagram passes, so each relay must be dialled.
+func TestTheNextShortCommandGoesOnDialling(t *testing.T) {
+	play(t, sim.Config{Cells: 20}, func(s *stage) {
+		s.from.NoDatagrams = true
+		visits := s.watch(lte, s.from)
+		change(s, s.from.Home(), func(*wire.Roll) bool { return false })
+		s.to.Kill()
+		*visits = nil
+		s.runBriefly(s.from)
+		s.runBriefly(s.from)
+		for _, r := range s.foreign(s.from) {
+			if !slices.ContainsFunc(*visits, func(v *visit) bool { return v.dial && v.relay == r.Name }) {
+				t.Fatalf("%s was not dialled", r.Name)
+			}
+		}
+	})
+}

@@ -26,6 +26,11 @@ It now ends 40 s after the start. Such a send took 11 to 19 s before the search 
 **A long link.** Before any connection had opened, the wait was a flat 3 or 8 s (`roster-send-decides-before-a-long-link-connects`). While the home relays are being dialled
 it is now 30 s under an expired roster, and 8 s after a reboot. A network that drops everything costs a command that long.
 
+**Many dials.** A search that had not dialled every relay counted as whole (`roster-short-search-ends-before-every-relay-is-dialled`). It now counts as cut short too.
+
+**Open.** The wait is bounded, so the first command can still end before a slow mirror or a late dial, and any command if that takes over 20 to 40 s.
+An unbounded wait would stop every `send` wherever a mirror is blocked. `TestKnownAShortCommandShowsNothingSavedBeforeASlowMirrorHasAnswered` shows it.
+
 **Dropped.** Hurrying at every start: a fleet that boots together would dial whichever relay is too busy for the roll. Searching before the message
 is taken: on a thin link that holds an urgent message for half a minute.
 

@@ -16,7 +16,7 @@ type opening struct {
 	welcomedAt time.Duration // by the first relay
 	brief      bool          // it stops once its work is done, so the search must be over before mail counts as saved
 	whole      bool          // the first search is of every relay and mirror, and does not wait for its usual time
-	patient    bool          // the last search was cut short, so this one waits longer for mirrors
+	patient    bool          // the last search was cut short, so this one waits longer
 	over       bool
 	ending     host.Alarm
 }
@@ -46,7 +46,7 @@ func (m *Monitor) searchEnd() time.Duration {
 	switch {
 	case keeper.Storing() || m.sweep.search.Fetching() || slices.ContainsFunc(m.links.Ranked(), m.links.Ahead):
 		bytes += rosterBytes // and no more, since the claim may be false
-	case m.welcomed() && !m.AwaitsTime() && (!o.whole || m.mirrors.checked() && m.sweep.triedAll()):
+	case m.welcomed() && !m.AwaitsTime() && (!o.whole || !m.owesVisits()):
 		return 0
 	}
 	patience := timers.SearchPatience
@@ -58,8 +58,8 @@ func (m *Monitor) searchEnd() time.Duration {
 	case expired || connecting && m.AwaitsTime():
 		patience = timers.RenewalPatience
 	}
-	if o.patient && o.whole && keeper.Polling() {
-		patience = timers.MirrorPatience
+	if o.patient && o.whole && m.owesVisits() {
+		patience = max(patience, timers.SecondPatience)
 	}
 	if budget := m.links.Budget(); budget.Measured() {
 		patience += 10*budget.RoundTrip() + 3*m.links.ConnectTime() + linkTime(m.links, bytes)
@@ -70,6 +70,8 @@ func (m *Monitor) searchEnd() time.Duration {
 	}
 	return min(max(o.startedAt, o.welcomedAt)+patience, max(o.startedAt+longest, o.welcomedAt+timers.SearchPatience))
 }
+
+func (m *Monitor) owesVisits() bool { return !m.mirrors.checked() || !m.sweep.triedAll() }
 
 func (m *Monitor) welcomed() bool {
 	return slices.ContainsFunc(m.links.Ranked(), (*links.Path).Welcomed)
@@ -91,7 +93,7 @@ func (m *Monitor) reviewSearch() {
 	case m.welcomed():
 		o.over = true
 		o.ending.Stop()
-		cutShort := m.env.Keeper.Polling() && !o.patient
+		cutShort := m.owesVisits() && !o.patient
 		if o.whole && !cutShort {
 			m.env.Keeper.NoteSearched(m.env.Now() - o.startedAt)
 		}
