@@ -101,6 +101,9 @@ func TestAnOwnerThatHoardsItsAnswersGetsNobodyBanned(t *testing.T) {
 		}
 	})
 	n.Run(30 * second)
+	if connected := from.Status().Connected; len(connected) < 3 {
+		t.Errorf("the sender has only %v", connected)
+	}
 	n.AwaitSaved(sim.Soon, from.Send(to, 50))
 }
 

@@ -28,13 +28,13 @@ func (s *stage) runBriefly(d *sim.Device) (savedUnder uint64) {
 	d.Brief = true
 	d.Start()
 	m := d.Send(s.to, 100)
-	for began := s.Elapsed(); !m.Saved && s.Elapsed() < began+minute; {
+	for began := s.Elapsed(); !m.Saved && s.Elapsed() < began+20*second; {
 		s.Run(milli)
 		if m.Saved && !m.Received {
 			savedUnder = d.Version()
 		}
 	}
-	s.Await("the search to end", minute, func() bool { return !d.Status().Searching })
+	s.Await("the search to end", 20*second, func() bool { return !d.Status().Searching })
 	d.Do(func() { d.Endpoint.Stop(func() {}) })
 	s.Run(second / 2)
 	d.Kill()

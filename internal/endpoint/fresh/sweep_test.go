@@ -33,7 +33,7 @@ func TestEveryRelayIsAskedInTimeAndNoSoonerThanNeedBe(t *testing.T) {
 		r, began := hidden(t, 20, trip)
 		_, early := r.during(earliest)
 		_, all := r.during(began + map[time.Duration]time.Duration{quick: 43 * second, thin: 35 * second}[trip] - r.Now())
-		r.Expect(early == 0 && all >= 57 && all < 2*57, "with a trip of %v, %d were asked early and %d in time", trip, early, all)
+		r.Expect(early == 0 && all == 57, "with a trip of %v, %d were asked early and %d in time", trip, early, all)
 	}
 }
 
