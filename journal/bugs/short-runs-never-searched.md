@@ -17,8 +17,8 @@ for a renewal follows the link.
 **Cost.** The first command in 30 s takes about a second longer, and 3 s plus some round trips if a relay or a mirror is silent. Two small writes at a start.
 
 **A slow mirror.** An independent attack on this fix found that a mirror which needs over 3 s was cut off at every run (`roster-short-sends-never-wait-for-a-slow-mirror`).
-The command after one that was cut short now waits 20 s for it. So with a silent mirror the second command of a series is slow. The first can still show `saved` on
-burned relays, if they are all stale and the mirror is slow. A mirror that needs over 20 s is still missed.
+The command after one that was cut short now waits 13 s for it (20 s made `send --timeout 15s` fail: `roster-silent-mirror-holds-a-quick-send-20-s`; a shorter timeout still can). So with a silent mirror the second command of a series is slow. The first can still show `saved` on
+burned relays, if they are all stale and the mirror is slow. A mirror that needs over 13 s is still missed.
 
 **A slow link.** There the wait grew to a minute, so beside a silent mirror every `send` timed out (`roster-silent-mirror-times-out-every-slow-send`).
 It now ends 40 s after the start. Such a send took 11 to 19 s before the search was added.
@@ -28,7 +28,7 @@ it is now 30 s under an expired roster, and 8 s after a reboot. A network that d
 
 **Many dials.** A search that had not dialled every relay counted as whole (`roster-short-search-ends-before-every-relay-is-dialled`). It now counts as cut short too.
 
-**Open.** The wait is bounded, so the first command can still end before a slow mirror or a late dial, and any command if that takes over 20 to 40 s.
+**Open.** The wait is bounded, so the first command can still end before a slow mirror or a late dial, and any command if that takes over 13 to 40 s.
 An unbounded wait would stop every `send` wherever a mirror is blocked. `TestKnownAShortCommandShowsNothingSavedBeforeASlowMirrorHasAnswered` shows it.
 
 **Dropped.** Hurrying at every start: a fleet that boots together would dial whichever relay is too busy for the roll. Searching before the message
