@@ -200,19 +200,18 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 		Changed: e.reportStatus,
 	})
 	e.inbox = receive.New(e.env, e.links, e.cards, counts, e.expiry, e.index, receive.Hooks{
-		Cramped:           e.reportStatus,
-		Advancing:         e.history.BeforePosition,
-		Advanced:          e.history.KeepAhead,
-		AwaitsPredecessor: e.history.AwaitsPredecessor,
-		Committing:        e.history.Renew,
-		Stamp:             e.history.Unshown,
-		FoundGap:          e.history.FoundGap,
-		RestoredWithin:    e.history.RestoredWithin,
-		Report:            e.outbox.Report,
-		Reported:          e.outbox.TakeReport,
-		Post:              e.teams.TakePost,
-		TeamNews:          e.teams.TakeNews,
-		Annotate:          e.teams.Annotate,
+		Cramped:        e.reportStatus,
+		Advancing:      e.history.BeforePosition,
+		Advanced:       e.history.KeepAhead,
+		Committing:     e.history.Renew,
+		Stamp:          e.history.Unshown,
+		FoundGap:       e.history.FoundGap,
+		RestoredWithin: e.history.RestoredWithin,
+		Report:         e.outbox.Report,
+		Reported:       e.outbox.TakeReport,
+		Post:           e.teams.TakePost,
+		TeamNews:       e.teams.TakeNews,
+		Annotate:       e.teams.Annotate,
 	})
 	e.inbox.UseShelf(e.shelf)
 }

@@ -9,10 +9,10 @@ Covers wrong-upgrade-again-after-going-back and mail-old-release-backup-reuses-p
 **Cause.** The earlier upgrade's key said that plain files must not be believed. And 1.0.0 made no stamps, so nothing bounded the lost folder's positions.
 
 **Fix.** An unprotected folder is converted again. A protected one says which two files to delete, since a secret must not come to vouch for
-plain files that anyone could have put there. A converted folder that finds a gap warns, and leaps by a billion positions. No cost.
+plain files that anyone could have put there. Every converted folder leaps by 100 million positions before its first new message, and one that finds a gap warns.
 
-**Dropped.** Leaping at every upgrade, which would move every device's positions for the sake of a few.
+**Cost.** Positions skip once on every device that comes from 1.0.0.
 
-**Open.** Other senders' mail that comes before the gap is found takes old positions (`TestKnownABackupOfTheFirstReleaseReusesNoPositionBeforeItsGap`). A reader that passes its last message's id is told.
+**Failed attempt.** Leaping only when a gap was found, to spare the others. Other senders' mail that came before that took old positions.
 
 **Tests.** `TestTheFirstReleasesFilesCanBePutBackAndUpgradedAgain` in `devicedir`, and `history/converted_test.go`.

@@ -36,11 +36,10 @@ type History struct {
 	serial uint64 // of the device's card
 
 	row
-	book      *stamp.Book   // nil while the device is offline
-	witnesses []roster.Key  // the home relays that have seen this start's stamp
-	skipped   bool          // in this start
-	leapt     bool          // over a copy, in this start
-	waitEnds  time.Duration // see AwaitsPredecessor
+	book      *stamp.Book  // nil while the device is offline
+	witnesses []roster.Key // the home relays that have seen this start's stamp
+	skipped   bool         // in this start
+	leapt     bool         // over a copy, in this start
 
 	// See renewal.go.
 	newest  wire.Stamp
@@ -56,6 +55,7 @@ type row struct {
 	copiedWhen   time.Time
 	backupHome   []roster.Key // the owners in a restored backup's roster, until a later stamp or a message comes
 	unstamped    bool         // the store is from the first release, which left no bound on a later copy's positions
+	cleared      bool         // the inbox has made the leap of a store that may follow an unknown one
 }
 
 func (r *row) Code(c *wire.Coder) {
@@ -69,7 +69,7 @@ func (r *row) Code(c *wire.Coder) {
 		wire.List(c, &r.backupHome, len(roster.Cell{}.Relays), func(key *roster.Key, c *wire.Coder) { c.Fixed(key[:]) })
 	}
 	if c.More() {
-		c.Flags(&r.unstamped)
+		c.Flags(&r.unstamped, &r.cleared)
 	}
 }
 
@@ -130,18 +130,6 @@ func (h *History) TakeWelcome(p *links.Path) {
 	}
 }
 
-// AwaitsPredecessor reports whether a replacement must leave a letter to be delivered again. One relay
-// alone may be hiding how far the old phone's positions had come.
-func (h *History) AwaitsPredecessor() bool {
-	if h.serial <= 1 || h.witnessed || h.counts.Inbox() > 0 {
-		return false
-	}
-	if h.waitEnds == 0 {
-		h.waitEnds = h.env.Now() + timers.SecondWitness
-	}
-	return h.env.Now() < h.waitEnds
-}
-
 // TakeKept looks at a stamp under the device's own key.
 func (h *History) TakeKept(kept wire.Stamp) {
 	if h.book.Has(kept) || !stamp.Verify(roster.KeyOf(h.env.Identity.Key), kept) {
@@ -186,13 +174,16 @@ func (h *History) TakePredecessor(f *wire.DeviceStamps) {
 
 // FoundGap follows the only sign of a restore, if no owner has shown a stamp that the store lacks.
 func (h *History) FoundGap() {
-	switch {
-	case h.skipped || h.book == nil:
-	case h.unstamped:
+	if h.book == nil {
+		return
+	}
+	if h.unstamped {
+		h.BeforePosition()
 		h.unstamped, h.restoredWhen = false, h.env.Host.Clock().Wall
-		h.skip(h.counts.Inbox()+unshownLeap, true)
+		h.save()
 		h.hooks.Changed()
-	default:
+	}
+	if !h.skipped {
 		h.skip(h.book.Bound(), true)
 	}
 }

@@ -3,23 +3,35 @@ package history
 import (
 	"slices"
 
+	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/roster"
 )
 
 // A restored or replacement device must not reuse the lost store's inbox positions. The owners normally
-// show it a stamp with a bound on those. But stamps are lost with a whole cell, and the first release made
-// none. A device that may have been shown no bound therefore leaps to positions that no inbox has reached.
+// show it a stamp with a bound on those. But an owner's stamp may be stale, stamps are lost with a whole cell, and
+// the first release made none. So a device that can't be sure of the bound leaps to positions that no inbox has reached.
 
-const unshownLeap = 1_000_000_000
+// Each phone of a name has its own range of positions, by its card's serial. That has room for several leaps.
+const (
+	phoneRange  = 1_000_000_000
+	unshownLeap = phoneRange / 10
+)
 
 // BeforePosition makes that leap if it is needed. It is called before the inbox gives a message a position.
 func (h *History) BeforePosition() {
-	switch {
-	case h.book == nil:
-	case h.breaks > 0 && h.serial > 1 && h.counts.Inbox() == 0:
-		// Its predecessors may have leapt so too, each under a lower serial.
-		h.skip(unshownLeap*min(h.serial-1, mostLeaps), false)
-	case h.backupHome != nil:
+	if h.book == nil {
+		return
+	}
+	replaces := h.breaks > 0 && h.serial > 1 && h.counts.LastMessage() == 0
+	if !h.cleared && (replaces || h.unstamped) {
+		from := h.counts.Inbox()
+		if replaces {
+			from = max(from, phoneRange*holder.Rank(h.serial))
+		}
+		h.cleared = true
+		h.skip(from+unshownLeap, false)
+	}
+	if h.backupHome != nil {
 		if h.ownersLeft() < 2 {
 			h.skip(h.counts.Inbox()+unshownLeap, false)
 		}

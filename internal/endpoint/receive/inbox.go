@@ -25,16 +25,15 @@ import (
 
 // Hooks connect an Inbox to the rest of the endpoint.
 type Hooks struct {
-	Advancing         func()             // a message may be about to take the next position
-	Advanced          func()             // the last position has risen
-	AwaitsPredecessor func() bool        // a replacement may take no mail yet
-	Committing        func()             // new mail is about to be synced
-	Stamp             func() *wire.Stamp // for its ack, or nil
-	FoundGap          func()
-	RestoredWithin    func(time.Duration) bool          // the device has found that it went back
-	Cramped           func()                            // mail has begun or ceased to wait for room
-	Report            func(to string, r label.Report)   // tell a sender what became of its message
-	Reported          func(from string, r label.Report) // a recipient has told this device
+	Advancing      func()             // a message may be about to take the next position
+	Advanced       func()             // the last position has risen
+	Committing     func()             // new mail is about to be synced
+	Stamp          func() *wire.Stamp // for its ack, or nil
+	FoundGap       func()
+	RestoredWithin func(time.Duration) bool          // the device has found that it went back
+	Cramped        func()                            // mail has begun or ceased to wait for room
+	Report         func(to string, r label.Report)   // tell a sender what became of its message
+	Reported       func(from string, r label.Report) // a recipient has told this device
 
 	Post     func(from string, ref team.Ref) (unlisted bool)
 	TeamNews func(from string, ref team.Ref, list []byte)

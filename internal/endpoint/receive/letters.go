@@ -20,10 +20,7 @@ func (in *Inbox) TakeLetter(p *links.Path, f *wire.Deliver) {
 	in.noteWantAnswered(p, f.Segment)
 	seg := in.segmentOf(f.Segment, f.Opening)
 	in.doubt(p, seg, f)
-	waits := in.hooks.AwaitsPredecessor() // the relay offers the letter again
-	if !waits {
-		waits = in.rewinds.afterInquiry(seg, func() { in.takeLetter(p, f, content, signed) })
-	}
+	waits := in.rewinds.afterInquiry(seg, func() { in.takeLetter(p, f, content, signed) })
 	if waits && seg != nil && in.excuses(p, seg, f) {
 		p.Excuse(f)
 	}

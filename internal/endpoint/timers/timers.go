@@ -172,7 +172,7 @@ const (
 	// LongestRecount is how long a sender waits for the third owner, when two differ on what a lost phone had.
 	LongestRecount = 30 * time.Second
 
-	// SecondWitness is how long a replacement that one relay offers mail waits for another's word.
+	// SecondWitness is how long a restored device that is offered mail waits for a silent owner's word.
 	SecondWitness = 10 * time.Second
 
 	// AcksSpread is how long after a restore an ack of the lost store may be at one owner alone.

@@ -30,10 +30,13 @@ import (
 
 func (s *site) expect(d *device.Device, after uint64, bodies ...string) {
 	s.Helper()
-	for i, body := range bodies {
-		if m := dt.Next(s, d, after+uint64(i)); string(m.Body) != body || m.From != "amina" || m.Pos != after+uint64(i)+1 {
-			s.Fatalf("message %d is %.30q from %s, not %.30q", m.Pos, m.Body, m.From, body)
+	maySkip := strings.HasSuffix(s.Name(), "/1.0.0") // once, since such a folder may be a backup
+	for _, body := range bodies {
+		m := dt.Next(s, d, after)
+		if string(m.Body) != body || m.From != "amina" || m.Pos != after+1 && !maySkip {
+			s.Fatalf("after %d, message %d is %.30q from %s, not %.30q", after, m.Pos, m.Body, m.From, body)
 		}
+		after, maySkip = m.Pos, maySkip && m.Pos == after+1
 	}
 }
 

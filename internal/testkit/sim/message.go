@@ -174,6 +174,7 @@ func (d *Device) read(in endpoint.Incoming) {
 	d.checkOrderByName(m, in)
 	d.checkLate(m, in)
 	d.checkOnceByName(m)
+	d.checkPositionByName(m, in.Pos)
 	d.checkOnceAcrossRestore(m)
 	d.checkFiles(m, in)
 	n.Logf("%s is received", m)

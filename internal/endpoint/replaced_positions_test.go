@@ -1,0 +1,38 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// The cell is split while the old phone takes its last mail, and the new phone is on the other side.
+func TestStaleOwnersCannotMakeAReplacementUseOldPositions(t *testing.T) {
+	for _, c := range []struct{ stale, phones int }{{1, 1}, {2, 3}} {
+		t.Run(fmt.Sprint(c.stale), func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 1})
+			other := sim.Bystander(n, from, to)
+			stale, current := to.Home()[:c.stale], sim.Parties(to.Home()[c.stale:])
+			for range c.phones {
+				sim.AwaitDelivered(n, from.Send(to, 100))
+				n.Run(sim.Soon)
+				for _, r := range stale {
+					n.Sever(r, slices.Concat(current, []sim.Party{from, to})...)
+				}
+				n.Sever(other, current...)
+				n.AwaitReceived(minute, sim.SendSome(from, to, 120, 100)...)
+				used := lastPlace(to)
+				to = breaks["replaced"](to, sim.Backup{})
+				n.Sever(to, current...)
+				n.AwaitReceived(2*minute, other.Send(to, 100))
+				if lastPlace(to) <= used {
+					t.Fatalf("the old phone had reached %d, and a new message is at %d", used, lastPlace(to))
+				}
+				n.Cuts = nil
+				n.Run(minute)
+			}
+		})
+	}
+}
