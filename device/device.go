@@ -141,7 +141,7 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 	if err == nil && !o.Offline {
 		err = d.neighbours.meet(o, s.Gossip, s.GossipDatagrams)
 	}
-	if errors.Is(d.host.Err(), ErrWiped) {
+	if errors.Is(d.failure(), ErrWiped) {
 		return nil, errors.Join(ErrWiped, d.Close())
 	}
 	if err != nil {
@@ -171,7 +171,7 @@ func (d *Device) Close() error {
 		defer cancel()
 		d.await(ctx, func(done func(error)) { d.core.Stop(func() { done(nil) }) })
 		d.host.Close()
-		wiped := d.files != nil && errors.Is(d.host.Err(), ErrWiped)
+		wiped := d.files != nil && errors.Is(d.failure(), ErrWiped)
 		if wiped {
 			d.files.Wipe() // the keys go before a slow disk can hold that up
 		}
@@ -196,8 +196,17 @@ func (d *Device) Err() error {
 	}
 }
 
+// failure is what has stopped the host. A write may be the first to meet a wipe, as a file that is gone.
+func (d *Device) failure() error {
+	err := d.host.Err()
+	if errors.Is(err, durable.ErrGone) && d.files != nil && d.files.Wiped() {
+		return ErrWiped
+	}
+	return err
+}
+
 func (d *Device) stopped() error {
-	if err := d.host.Err(); errors.Is(err, durable.ErrGone) {
+	if err := d.failure(); errors.Is(err, durable.ErrGone) {
 		return fmt.Errorf("this device has stopped, so that it confirms no mail into files that are gone. If its folder was moved, start it there: %w", err)
 	} else if err != nil {
 		return err

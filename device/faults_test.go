@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -122,6 +123,22 @@ func TestAWipeStopsADeviceThatThisProgramHasOpen(t *testing.T) {
 	d := offlineOn(t, nil, dir)
 	if err := device.Wipe(dir); err != nil || !errors.Is(d.Err(), device.ErrWiped) {
 		t.Errorf("it gave %v, and the device says %v", err, d.Err())
+	}
+}
+
+func TestAWriteThatMeetsAWipeReportsTheWipe(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("open files cannot be removed")
+	}
+	t.Parallel()
+	dir := dt.New(t, 1).Folder("amina")
+	disk := durabletest.New(t, dir)
+	d := offlineOn(t, disk, dir)
+	wipe := sync.OnceValue(devicedir.Folder{Dir: dir}.Wipe)
+	disk.Before(func(string, string) error { return wipe() })
+	_, err := d.Send(dt.Context(t), "bilal", []byte("Meet at the mill"), "")
+	if !errors.Is(err, device.ErrWiped) || !errors.Is(d.Err(), device.ErrWiped) {
+		t.Errorf("the send gave %v, and the device says %v", err, d.Err())
 	}
 }
 
