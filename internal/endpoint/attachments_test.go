@@ -366,5 +366,7 @@ func TestAPhotoThatWasFetchedAfterTheBackupIsShownAsLost(t *testing.T) {
 		t.Errorf("its sender shows %+v", shown)
 	}
 	to.Restore(backup)
+	n.Await("it to say why it waits", minute, func() bool { return to.Attachments(photo)[0].Reason != "" })
+	n.Skip(3 * day) // its sender might have been away
 	n.Await("it to be shown as lost", minute, func() bool { return to.Attachments(photo)[0].State == report.Lost })
 }

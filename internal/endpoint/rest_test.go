@@ -15,7 +15,6 @@ import (
 // A recipient that has given a file up asks for it only briefly after each reminder, and never when the sender offers it.
 func TestAFileThatShowsAsLostPassesAFullQuota(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2, Devices: 12, Limits: relay.Limits{SenderBytes: sim.PhotoSize}})
-	n.ByCommand = true
 	away := n.Devices[slices.IndexFunc(n.Devices, func(d *sim.Device) bool { return d != to && d.Home()[0] == to.Home()[0] })]
 	away.Kill()
 	to.Kill()
@@ -24,7 +23,9 @@ func TestAFileThatShowsAsLostPassesAFullQuota(t *testing.T) {
 	n.Run(30 * minute) // its offers are then far apart
 	to.Start()
 	n.AwaitReceived(minute, photo)
-	to.Restore(sim.BackUpAndRestart(to))
+	to.Skew = 3 * day // as if it had waited so long
+	to.Kill()
+	to.Start()
 	n.Await("the file to be given up", 5*minute, func() bool { return to.Attachments(photo)[0].State == report.Lost })
 	sim.AwaitFiles(n, 15*minute, photo)
 }

@@ -57,10 +57,9 @@ type want struct {
 	urged     bool // the user has asked for it, whatever the limit
 	lapsed    bool // it was shown as lost, and none of it has come since
 
-	wait      wait
-	inherited bool // it is from the disk, and has not moved since
-	shownAt   time.Duration
-	lostLook  host.Alarm
+	wait     wait
+	shownAt  time.Duration
+	lostLook host.Alarm
 }
 
 // A wait is why a blob is not being fetched.
@@ -105,7 +104,6 @@ func New(env *env.Env, links *links.Set, shelf *shelf.Shelf, hooks Hooks) *Fetch
 	record.Each(env.Store, rows.FetchTable, func(_, value []byte) {
 		w := new(want)
 		record.Read(value, w)
-		w.inherited = true
 		if len(w.positions) == 0 {
 			w.wait = noLetter
 		}
@@ -267,7 +265,6 @@ func (f *Fetcher) moved(b wire.Blob) {
 	if w == nil {
 		return
 	}
-	w.inherited = false
 	f.setLapsed(w, false)
 	switch {
 	case f.downloads.Fetched(b) == b.Size && f.shelf.Sound(b): // its ack will erase every other copy
@@ -296,15 +293,15 @@ func (f *Fetcher) moved(b wire.Blob) {
 	}
 }
 
-// lacking shows an attachment as lost once an upload of it would have expired, or if this device may have
-// fetched it before it was restored. That makes no ack: two relays may be wrong, and a notice starts the
-// download again.
+// lacking shows an attachment as lost once an upload of it would have expired. Until then even a restored device
+// can't tell one that it had fetched from one whose sender is away. That makes no ack: two relays may be wrong,
+// and a notice starts the download again.
 func (f *Fetcher) lacking(b wire.Blob) {
 	w := f.wants[b]
 	if w == nil || w.isBody() {
 		return
 	}
-	if wait := timers.LostAfter - f.age(w); wait > 0 && !(w.inherited && f.hooks.Restored()) {
+	if wait := timers.LostAfter - f.age(w); wait > 0 {
 		w.lostLook.Set(f.env.Host, f.env.Now()+wait+time.Second, func() {
 			if f.wants[b] == w && w.wait == fetching {
 				f.review(w)
@@ -327,6 +324,8 @@ func (f *Fetcher) Describe(b wire.Blob, a *report.Attachment) {
 		a.State, a.Reason = report.Lost, "this device's disk has damaged it: ask its sender for it again"
 	case w.lapsed:
 		a.State, a.Reason = report.Lost, waitReasons[lost]
+	case f.hooks.Restored() && f.Stranded(b):
+		a.Reason = "the relays lack it: its sender is away, or this device had fetched it before it was restored"
 	default:
 		a.Reason = waitReasons[w.wait]
 	}

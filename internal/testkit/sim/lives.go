@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/label"
 )
 
@@ -51,6 +52,8 @@ func (d *Device) checkLife(m *Message, in endpoint.Incoming) {
 		d.lives.wholeAt[m] = d.Net.Elapsed()
 	}
 	switch whole, isWhole := d.lives.wholeAt[m]; {
+	case lost && most < timers.LostAfter && !d.lives.misled && !d.lives.blind:
+		d.Net.Failf("%s has given up a file of %s after %v", d, m, most)
 	case pending && !d.Restored && left < m.Life-time.Second:
 		d.Net.Failf("the life of %s has begun at %s before its files have come", m, d)
 	case left > m.Life+time.Second || left < m.Life-most-time.Second && !d.lives.misled:
