@@ -92,10 +92,11 @@ func (db *DB) Hold(bytes int64) bool {
 	if db.reserve.givenUp {
 		return db.Room() >= bytes
 	}
-	if db.own() < need {
-		db.resizeReserve(need + workingRoom - db.logLength.Load()) // some more, so that not every message has to
+	log := db.logLength.Load() // read once: if it is cut meanwhile, the reserve takes its room
+	if db.reserveOnDisk()+log < need {
+		db.resizeReserve(need + workingRoom - log) // some more, so that not every message has to
 	}
-	return db.own() >= need
+	return db.reserveOnDisk()+log >= need
 }
 
 // resizeReserve comes as near to a size as the disk allows. The caller holds db.reserve.mu.
