@@ -183,10 +183,11 @@ func (c Conversations) MarkRead(ctx context.Context, id string, through uint64) 
 	})
 }
 
-// SetDraft stores a draft, or erases it if it is empty. Sending a message leaves it as it is, unless it EndsDraft.
+// SetDraft stores a draft, or erases it if it is empty. Sending a message leaves it as it is, unless it has
+// the draft's Key or EndsDraft names it.
 func (c Conversations) SetDraft(ctx context.Context, id string, draft Draft) (Conversation, error) {
 	changed, err := c.write(ctx, id, func(x *index.Index, id string) error { return x.SetDraft(id, draft) })
-	if err == nil && draft == (Draft{}) {
+	if err == nil && draft.Empty() {
 		err = c.d.scrub()
 	}
 	return changed, err

@@ -38,7 +38,7 @@ type (
 	// of the messages that it cost the Inbox; and whether it may have cost Other mail.
 	Damage = endpoint.Damage
 	// Terms are what a sender may ask of a message: a Key that makes the send safe to repeat, that it
-	// ExpiresIn so long after its delivery, the id of the message that it is a ReplyTo, a Location, and whether it EndsDraft.
+	// ExpiresIn so long after its delivery, the id of the message that it is a ReplyTo, a Location, and the Tag of the draft that it EndsDraft.
 	Terms = endpoint.Terms
 	// Location is a Latitude and a Longitude in degrees, and an Accuracy in metres or 0.
 	Location = label.Location

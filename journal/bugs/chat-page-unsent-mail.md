@@ -24,3 +24,20 @@ was taken for a passing one. A composer died with its pane, while its sends and 
 Counting a draft's files in the browser's storage: that is lost whenever the port changes.
 
 **Tests.** `restart_test.go`, which kills the real program, and `unsent_test.go`, in `internal/app/chat`.
+
+## Four faults in that fix
+
+Covers page-delivered-message-is-back-as-the-draft, page-waiting-message-erases-another-draft, page-unsent-message-goes-from-two-tabs
+and page-reload-drops-an-unsent-text.
+
+**Who found it.** An independent test of the fix, in two tabs and across kills.
+
+**Cause.** The tab alone remembered that "the draft is this message", and the device erased whichever draft it had. Another tab, or
+a failed write, made that memory wrong. An unsent message was also taken for any newer one with the same text, or with none shown.
+
+**Fix.** A draft carries the id that it will be sent under, and has a tag. The device erases only the draft that a send names.
+The page takes a shown message for its own only if it has offered that one, with those files.
+
+**Left as it is.** If a draft's write lands but its answer is lost, and every later write fails, that older text stays as the draft.
+
+**Tests.** `drafts_test.go` in `internal/app/chat`.

@@ -37,6 +37,8 @@ type Draft struct {
 	Text    string `json:"body"`
 	ReplyTo string `json:"reply_to,omitempty"`
 	Unkept  int    `json:"unkept,omitempty"`
+	Key     string `json:"id,omitempty"`
+	Tag     string `json:"tag"`
 }
 
 // Message is an entry of a conversation. It has an Incoming or an Outgoing.
@@ -63,8 +65,8 @@ func conversation(c device.Conversation) Conversation {
 	if c.Team.ID != "" {
 		shown.Team = new(briefTeam(c.Team))
 	}
-	if c.Draft != (device.Draft{}) {
-		shown.Draft = new(Draft(c.Draft))
+	if d := c.Draft; !d.Empty() {
+		shown.Draft = &Draft{Text: d.Text, ReplyTo: d.ReplyTo, Unkept: d.Unkept, Key: d.Key, Tag: d.Tag()}
 	}
 	if c.Last.Order != 0 {
 		shown.Last = new(message(c.Last, lastBodyBytes))
@@ -109,7 +111,7 @@ func (s *server) routeConversations(mux *http.ServeMux) {
 		return c.messages(func(before uint64) iter.Seq2[device.Message, error] { return all.Messages(id, before) })
 	}, "before", "after", "limit", "max_body"))
 	mux.Handle("POST /v1/conversations/{id}/read", about(s.markRead, "through"))
-	mux.Handle("PUT /v1/conversations/{id}/draft", about(s.setDraft, "reply_to", "unkept"))
+	mux.Handle("PUT /v1/conversations/{id}/draft", about(s.setDraft, "reply_to", "unkept", "id"))
 	mux.Handle("PUT /v1/conversations/{id}/timer", about(s.setTimer, "expires_in"))
 	mux.Handle("GET /v1/search", route(s.search, "q", "conversation", "before", "limit", "max_body"))
 }
@@ -211,6 +213,6 @@ func (s *server) setDraft(c *call, id string) error {
 	if err != nil {
 		return err
 	}
-	draft := device.Draft{Text: string(typed), ReplyTo: c.query.Get("reply_to"), Unkept: int(min(unkept, math.MaxInt32))}
+	draft := device.Draft{Text: string(typed), ReplyTo: c.query.Get("reply_to"), Unkept: int(min(unkept, math.MaxInt32)), Key: c.query.Get("id")}
 	return c.conversation(s.device.Conversations().SetDraft(c.Context(), id, draft))
 }

@@ -60,9 +60,7 @@ func (c *call) terms() (terms, error) {
 			return t, err
 		}
 	}
-	if t.EndsDraft, err = c.flag("ends_draft"); err != nil {
-		return t, err
-	}
+	t.EndsDraft = c.query.Get("ends_draft")
 	t.wait, t.deadline = states[i], time.Now().Add(timeout)
 	t.lookup, err = c.flag("lookup")
 	t.lookup = t.lookup || !c.query.Has("lookup")

@@ -36,6 +36,9 @@ func (d *draft) Code(c *wire.Coder) {
 	if c.More() {
 		wire.Int(c, &d.Unkept, mostUnkept)
 	}
+	if c.More() {
+		c.String(&d.Key, report.MaxKey)
+	}
 }
 
 const mostUnkept = 1 << 16
@@ -190,11 +193,14 @@ func (x *Index) SetDraft(id string, d report.Draft) error {
 	if len(d.Text) > report.MaxDraft {
 		return report.ErrLongDraft
 	}
+	if len(d.Key) > report.MaxKey {
+		return report.ErrLongKey
+	}
 	if _, err := rows.ParseShownID(d.ReplyTo); err != nil && d.ReplyTo != "" {
 		return err
 	}
 	d.Unkept = min(max(d.Unkept, 0), mostUnkept)
-	if d == (report.Draft{}) {
+	if d.Empty() {
 		if x.store.Get(draftKey(id)) != nil {
 			x.Tidy(id)
 		}
@@ -210,6 +216,17 @@ func (x *Index) SetDraft(id string, d report.Draft) error {
 		x.Raise(id)
 	}
 	return nil
+}
+
+// EndDraft erases a conversation's draft if it is the one that a message was sent from.
+func (x *Index) EndDraft(id string, terms report.Terms) {
+	var stored draft
+	if terms.Key == "" && terms.EndsDraft == "" || !record.Get(x.store, draftKey(id), &stored) {
+		return
+	}
+	if d := report.Draft(stored); d.Tag() == terms.EndsDraft || d.Key != "" && d.Key == terms.Key {
+		x.Tidy(id)
+	}
 }
 
 // SetTimer stores a conversation's timer, or erases it if it is zero. It outlasts the messages.

@@ -1,7 +1,10 @@
 package report
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -12,6 +15,7 @@ const MaxDraft = 64 << 10
 var (
 	ErrBadID     = errors.New("a message's id is 16 hexadecimal digits, and a post's 32")
 	ErrLongDraft = errors.New("a draft may have at most 64 KiB")
+	ErrLongKey   = fmt.Errorf("the id is longer than %d bytes", MaxKey)
 )
 
 // A Conversation is the mail with one name, or in one team.
@@ -33,6 +37,18 @@ type Draft struct {
 	Text    string
 	ReplyTo string // a message's id
 	Unkept  int    // how many more parts it has, such as files, that only the app which wrote it holds
+	// Key, if it is not empty, is the one to send this very text under. Storing that message erases the draft,
+	// and it goes once, however many windows send it.
+	Key string
+}
+
+// Empty reports whether a draft has nothing to keep.
+func (d Draft) Empty() bool { return d == Draft{Key: d.Key} }
+
+// Tag differs for each draft.
+func (d Draft) Tag() string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %q", d.Text, d.ReplyTo, d.Unkept, d.Key))
+	return hex.EncodeToString(sum[:16])
 }
 
 // A Message is an entry of a conversation.

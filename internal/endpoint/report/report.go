@@ -46,8 +46,8 @@ type Terms struct {
 	Location *label.Location
 	// Attachments go with the message. It is saved, or delivered, only when they are.
 	Attachments []File
-	// EndsDraft erases the conversation's draft in the transaction that stores the message.
-	EndsDraft bool
+	// EndsDraft is the Tag of a draft. If the conversation still has that one, the transaction that stores the message erases it.
+	EndsDraft string
 }
 
 // State is how far a sent message has come.

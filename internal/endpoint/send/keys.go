@@ -224,6 +224,7 @@ func (o *Outbox) repeat(use keyUse, to string, body []byte, terms report.Terms, 
 		done(report.Outgoing{}, report.ErrKeyReused)
 		return
 	}
+	o.index.EndDraft(to, terms)
 	o.env.Store.Sync(func() {
 		if m, held := o.survivor(use); held {
 			done(o.describe(m), nil)

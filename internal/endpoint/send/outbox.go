@@ -149,7 +149,7 @@ func (o *Outbox) Send(post proof.MessageID, to string, body []byte, terms report
 	if terms.Key != "" {
 		o.remember(&m, to, body, terms, keys...)
 	}
-	o.endDraft(to, terms)
+	o.index.EndDraft(to, terms)
 	o.releases.release(s, func() {
 		o.synced = m.pos
 		if listed { // it may have no conversation to tell of it
@@ -165,7 +165,7 @@ func (o *Outbox) mayAccept(body []byte, terms report.Terms, recipients int) erro
 	case len(body) > report.MaxBody:
 		return report.ErrTooLarge
 	case len(terms.Key) > report.MaxKey:
-		return fmt.Errorf("the id is longer than %d bytes", report.MaxKey)
+		return report.ErrLongKey
 	case terms.ExpiresIn != 0 && (terms.ExpiresIn < time.Second || terms.ExpiresIn > label.LongestLife):
 		return report.ErrBadLife
 	case terms.ReplyTo != "" && badID != nil:

@@ -50,12 +50,6 @@ func (o *Outbox) keepCopy(id proof.MessageID, body []byte) {
 	}
 }
 
-func (o *Outbox) endDraft(conversation string, terms report.Terms) {
-	if terms.EndsDraft {
-		o.index.Tidy(conversation)
-	}
-}
-
 // Post queues one message, under one id, for each of a team's members, all in one transaction. It calls
 // done with the first once they are on disk.
 func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms, done func(report.Outgoing, error)) {
@@ -82,7 +76,7 @@ func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms
 		m, _ := o.blobs.message(first)
 		o.remember(&m, ref.String(), body, terms, keys...)
 	}
-	o.endDraft(ref.String(), terms)
+	o.index.EndDraft(ref.String(), terms)
 	o.env.Store.Sync(func() {
 		sent, _ := o.Find(first)
 		done(sent, nil)

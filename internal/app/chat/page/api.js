@@ -17,7 +17,7 @@
  * @typedef {Member & {teams: string[], key?: string}} Contact
  * @typedef {{id: string, name: string, manager: string, version: number, size: number, unlisted_manager?: boolean, members?: Member[],
  *   state: "accepted" | "invited" | "left" | "removed" | "unknown"}} Team
- * @typedef {{body: string, reply_to?: string, unkept?: number}} Draft
+ * @typedef {{body: string, reply_to?: string, unkept?: number, id?: string, tag?: string}} Draft
  * @typedef {{id: string, order: number, name: string, display_name: string, team?: Team, unread: number,
  *   read: number, key_changed: boolean, draft?: Draft, timer?: string, last?: Message}} Conversation
  * @typedef {{from: string, after: number, at: string, unsure?: boolean}} Gap

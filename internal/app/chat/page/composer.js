@@ -5,6 +5,7 @@ import { arrange, box, button, element, fileInput, icon, iconButton, text } from
 import { DraftWriter, inTurn } from "./draft.js";
 import { author, count, duration, fill, gist, size } from "./format.js";
 import { shrink } from "./photo.js";
+import { standsFor } from "./sender.js";
 import { attempt, choices, field, formSheet, sheet, toast } from "./sheet.js";
 import { explain, words } from "./words.js";
 
@@ -106,7 +107,7 @@ class Composer {
 
   /** @param {Unsent} refused */
   discard(refused) {
-    if (refused.isDraft) this.#edited();
+    if (standsFor(this.draft.known, refused)) this.#edited();
     this.sender.forget(refused);
   }
 
@@ -129,12 +130,11 @@ class Composer {
 
   /** @param {Draft} [draft] as the device has it, perhaps from another tab */
   adopt(draft) {
-    const [isNews, unsent, editedEarly] = [this.draft.isNews(draft), this.sender.drafted(this.id), this.#editedEarly];
+    const [isNews, editedEarly] = [this.draft.isNews(draft), this.#editedEarly];
     this.#loaded = true;
     this.#editedEarly = false;
-    const standsForUnsent = unsent && (!unsent.draftSaved || !draft || !isNews || draft.body === unsent.body);
-    if (isNews && !standsForUnsent) {
-      this.sender.releaseDraft(this.id);
+    if (isNews && !this.sender.isUnsent(this.id, draft)) {
+      this.draft.adopt(draft);
       if (!draft && !editedEarly) this.#empty();
       const { body = "", reply_to = "", unkept = 0 } = draft ?? {};
       const typed = editedEarly ? [body, this.#typed].filter(Boolean).join("\n") : body;
@@ -201,16 +201,13 @@ class Composer {
   }
 
   #edited() {
-    const replacesUnsent = this.sender.drafted(this.id);
     this.#record();
-    if (replacesUnsent) this.draft.flush(); // or that message could be stored, and still be the draft
     this.draw();
   }
 
   #record() {
     this.#editedEarly = !this.#loaded;
     if (this.#editedEarly) return;
-    this.sender.releaseDraft(this.id);
     this.draft.edit({ body: this.#typed, reply_to: this.#replyTo, unkept: this.#held + this.#missing });
   }
 
@@ -218,10 +215,11 @@ class Composer {
     const body = this.#typed;
     if (this.#missing) return toast(count(words.missing, this.#missing));
     if (!body && !this.#held) return;
-    this.#record();
+    // What this tab holds makes it another message than the one that other tabs see.
+    if (this.#held || !this.draft.idOf(body)) this.#record();
     this.sender.add({
       to: this.id, body, files: this.#uploads, location: this.#location, reply_to: this.#replyTo, expires_in: this.timer,
-      after: this.#pane.newest(), isDraft: this.#loaded,
+      after: this.#pane.newest(), id: this.#editedEarly ? undefined : this.draft.idOf(body), ends_draft: this.draft.known?.tag,
     }, this.draft.handOver());
     this.#empty();
     this.#editedEarly = false;

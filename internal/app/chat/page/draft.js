@@ -29,9 +29,6 @@ export function inTurn(work) {
 /** Resolves once the device has answered every write so far. */
 export const draftsWritten = () => writes;
 
-/** @param {Draft} [draft] */
-const fingerprint = ({ body, reply_to = "", unkept = 0 } = { body: "" }) => JSON.stringify([body, reply_to, unkept]);
-
 export class DraftWriter {
   /** @type {Draft | undefined} */
   #unsaved;
@@ -39,8 +36,10 @@ export class DraftWriter {
   #timer;
   #edits = 0;
   #saved = 0;
-  /** What the device was last known to have. */
-  #known = fingerprint();
+  /** @type {Draft | undefined} what the field holds */
+  #shown;
+  /** @type {Draft | undefined} what the device was last known to have */
+  known;
   #tooLong = false;
 
   /** @param {string} id */
@@ -54,7 +53,8 @@ export class DraftWriter {
     const tooLong = new Blob([draft.body]).size > maxDraftBytes;
     if (tooLong && !this.#tooLong) toast(words.draftTooLong);
     this.#tooLong = tooLong;
-    this.#unsaved = tooLong ? { ...draft, body: "", unkept: (draft.unkept ?? 0) + 1 } : draft;
+    const kept = tooLong ? { ...draft, body: "", unkept: (draft.unkept ?? 0) + 1 } : draft;
+    this.#unsaved = this.#shown = { ...kept, id: crypto.randomUUID() };
     this.#edits++;
     this.#timer ??= setTimeout(() => this.flush(), pauseMs);
   }
@@ -63,12 +63,27 @@ export class DraftWriter {
     await this.#write().catch((error) => toast(fill(words.draftNotSaved, { reason: explain(error) })));
   }
 
-  /** Writes the draft of a message that is being sent, which from now on stands for it. Resolves to whether the device has it. */
+  /** @param {Draft} [draft] the device's, which the field now holds */
+  adopt(draft) {
+    this.#shown = draft;
+  }
+
+  /**
+   * Returns the id under which a text goes from any tab, if it is the draft's.
+   * @param {string} body
+   */
+  idOf(body) {
+    return this.#shown?.body === body ? this.#shown.id : undefined;
+  }
+
+  /** Writes the draft of a message that is being sent, which from now on stands for it. Resolves to the tag that the device has. */
   async handOver() {
     const edits = this.#edits;
-    const written = await this.#write().then(() => true, () => false);
+    if (this.#saved !== edits) this.#unsaved = this.#shown; // its last write may have failed
+    this.#shown = undefined;
+    await this.#write().catch(() => {});
     this.#saved = Math.max(this.#saved, edits);
-    return written;
+    return this.known?.tag;
   }
 
   async #write() {
@@ -76,10 +91,10 @@ export class DraftWriter {
     clearTimeout(this.#timer);
     this.#unsaved = this.#timer = undefined;
     if (!draft) return writes;
-    const url = address(`${conversationPath(this.id)}/draft`, { reply_to: draft.reply_to, unkept: draft.unkept || undefined });
+    const url = address(`${conversationPath(this.id)}/draft`, { id: draft.id, reply_to: draft.reply_to, unkept: draft.unkept || undefined });
     return inTurn(async () => {
-      await call(url, { method: "PUT", body: draft.body, keepalive: draft.body.length < keepaliveChars });
-      [this.#saved, this.#known] = [edits, fingerprint(draft)];
+      const [conversation] = await call(url, { method: "PUT", body: draft.body, keepalive: draft.body.length < keepaliveChars });
+      [this.#saved, this.known] = [edits, conversation.draft];
     });
   }
 
@@ -94,8 +109,8 @@ export class DraftWriter {
    * @param {Draft} [draft]
    */
   isNews(draft) {
-    const before = this.#known;
-    this.#known = fingerprint(draft);
-    return this.#known !== before;
+    const before = this.known;
+    this.known = draft;
+    return draft?.tag !== before?.tag;
   }
 }

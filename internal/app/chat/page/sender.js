@@ -2,7 +2,7 @@
 // until the device answers, even after a reload, and the message is still sent once.
 //
 // Until it is stored, a message is also its conversation's draft, unless the user has begun another.
-// The device erases that draft as it stores the message, so it has exactly one of the two.
+// The device erases that draft, and no other, as it stores the message, so it has exactly one of the two.
 
 import { Refusal, address, call, conversationPath, erase, isTeam, post } from "./api.js";
 import { inTurn } from "./draft.js";
@@ -11,13 +11,14 @@ import { sleep } from "./pace.js";
 import { status } from "./status.js";
 import { explain, words } from "./words.js";
 
-/** @import {Conversation, Message} from "./api.js" */
+/** @import {Conversation, Draft, Message} from "./api.js" */
 /**
  * @typedef {{file: File, preview?: string, ready?: Promise<unknown>, failure?: string}} Upload ready ends its reduction
  * @typedef {{to: string, body: string, files: Upload[], location?: string, reply_to?: string, expires_in?: string,
- *   after: number, isDraft?: boolean}} Written after is the order of the conversation's newest message at the time
- * @typedef {Written & {id: string, stored?: boolean, draftSaved?: boolean, lostFiles?: number, stalled?: string,
- *   refusal?: {code: string, reason: string}}} Unsent stalled says why a message that is still being tried has not gone
+ *   after: number, id?: string, ends_draft?: string}} Written after is the order of the conversation's newest message at the time
+ * @typedef {Written & {id: string, stored?: boolean, offered?: string[], lostFiles?: number, stalled?: string,
+ *   refusal?: {code: string, reason: string}}} Unsent stalled says why a message that is still being tried has not gone,
+ *   and offered has the names of its files once the device may have it
  */
 
 const retryMs = 1000;
@@ -28,6 +29,24 @@ const mostRemembered = 200_000;
 
 /** @param {Unsent} message */
 const outlastsReload = ({ files, body }) => !files.length && body.length < mostRemembered;
+
+/**
+ * Says whether a draft is the one that a message was sent from.
+ * @param {Draft | undefined} draft
+ * @param {Unsent} message
+ */
+export const standsFor = (draft, { id, ends_draft }) => !!draft && (draft.id === id || draft.tag === ends_draft);
+
+/**
+ * Says whether a message that the device shows is one for which it has not answered.
+ * @param {Message} message
+ * @param {Unsent} unsent
+ */
+function isSame({ order, outgoing }, { after, body, offered }) {
+  if (!offered || !outgoing || order <= after) return false;
+  const sameText = outgoing.body === undefined ? outgoing.size === new Blob([body]).size : outgoing.body === body;
+  return sameText && JSON.stringify(outgoing.attachments?.map(({ name }) => name) ?? []) === JSON.stringify(offered);
+}
 
 export class Sender {
   #storageKey = `unsent ${status.key}`;
@@ -50,37 +69,33 @@ export class Sender {
    * @param {Message[]} shown
    */
   waiting(to, shown) {
-    const isShown = (/** @type {Unsent} */ { after, body }) => shown.some(({ order, outgoing }) => order > after && outgoing && (outgoing.body ?? body) === body);
+    const isShown = (/** @type {Unsent} */ unsent) => shown.some((message) => isSame(message, unsent));
     for (const message of this.#unsent) if (message.to === to && message.lostFiles && isShown(message)) this.#drop(message);
-    return this.#unsent.filter((message) => message.to === to && (message.refusal || !isShown(message)));
+    return this.#unsent.filter((message) => message.to === to && (message.refusal || message.stalled || !isShown(message)));
   }
 
   /**
    * @param {Written} written
-   * @param {Promise<boolean>} [draftSaved]
+   * @param {Promise<string | undefined>} [draftTag] once its draft has been written, or has failed
    */
-  add(written, draftSaved) {
+  add(written, draftTag) {
     /** @type {Unsent} */
-    const message = { ...written, id: crypto.randomUUID(), stalled: this.#unsent.find(({ stalled }) => stalled) && words.notStored };
-    draftSaved?.then((saved) => (message.draftSaved = saved));
+    const message = { ...written, id: written.id ?? crypto.randomUUID(), stalled: this.#unsent.find(({ stalled }) => stalled) && words.notStored };
+    draftTag?.then((tag) => {
+      message.ends_draft = tag;
+      this.#remember();
+    });
     this.#unsent.push(message);
     this.resume();
   }
 
   /**
-   * Returns the unsent message that a conversation's draft stands for.
+   * Says whether a conversation's draft stands for a message that this tab is sending.
    * @param {string} to
+   * @param {Draft} [draft]
    */
-  drafted(to) {
-    return this.#unsent.find((message) => message.to === to && message.isDraft);
-  }
-
-  /** @param {string} to a conversation whose draft has become something else */
-  releaseDraft(to) {
-    const message = this.drafted(to);
-    if (!message) return;
-    message.isDraft = false;
-    this.#remember();
+  isUnsent(to, draft) {
+    return this.#unsent.some((message) => message.to === to && standsFor(draft, message));
   }
 
   /** @param {Unsent} message */
@@ -128,10 +143,14 @@ export class Sender {
   async #sendOne(message) {
     for (let failures = 0; !message.stored && !message.refusal; ) {
       try {
-        await submit(message);
+        await submit(message, () => {
+          message.offered = message.files.map(({ file }) => file.name);
+          this.#remember();
+        });
         message.stored = true;
       } catch (error) {
         const refusal = await refusalOf(message, error);
+        if (refusal) message.offered = undefined;
         const deviceAnswers = refusal || (!(error instanceof Refusal) && (await call("v1/status").then(() => true, () => false)));
         if (refusal || (deviceAnswers && ++failures >= mostFailures)) message.refusal = refusal ?? { code: "failed", reason: words.sendFailed };
         else await this.#stall(error, !deviceAnswers);
@@ -188,8 +207,9 @@ async function lifeOf({ to, expires_in }) {
 /**
  * Resolves once the device has stored a message.
  * @param {Unsent} message
+ * @param {() => void} offering is called before the call that may store it
  */
-async function submit(message) {
+async function submit(message, offering) {
   const { id, to, body, files, location, reply_to } = message;
   /** @type {string[]} */
   const tokens = [];
@@ -201,15 +221,15 @@ async function submit(message) {
       const [{ token }] = await post(address("v1/attachments", { name: file.name, type: file.type, preview }), file);
       tokens.push(token);
     }
-    const ends_draft = String(!!message.isDraft); // any later draft is written after this turn
     await inTurn(async () => {
       const terms = { id, attach: tokens.join(","), location, reply_to, expires_in: await lifeOf(message), wait: "queued", lookup: "false" };
-      const answer = await post(address("v1/send", { [isTeam(to) ? "team" : "to"]: to, ...terms, ends_draft }), body);
+      offering();
+      const answer = await post(address("v1/send", { [isTeam(to) ? "team" : "to"]: to, ...terms, ends_draft: message.ends_draft }), body);
       if (!answer.length) throw new Error("the answer was cut short");
     });
   } catch (error) {
     await Promise.allSettled(tokens.map((token) => erase(`v1/attachments/${token}`)));
-    // Only an earlier try can have used the id. Its files were sealed under other keys.
+    // Only an earlier try, or another tab with the same draft, can have used the id. A try's files were sealed under other keys.
     if (!(error instanceof Refusal && error.code === "id_reused")) throw error;
   }
 }
