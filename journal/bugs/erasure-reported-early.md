@@ -14,11 +14,11 @@ trust-team-with-a-composed-letter-reads-empty, trust-wipe-leaves-files, trust-wi
 - `wipe` takes the lock and sweeps again, and fails while another program has the folder.
 - A deletion always waits for a sync. A start and each erasure remove a repair's draft.
 - A team's name is composed after lower-casing, and one that 2.0.0 stored otherwise is still found.
+- Erasure waited for a backup, since that read the main file as it lay. Checkpoints now go on, and first move to memory each page that the backup has yet to read.
 
-**Cost.** One look at the folder for each call.
-
-**Open.** Erasure waits for a backup that is being written, which has the mail anyway (`TestKnownADeletionIsErasedWhileASnapshotIsRead`).
+**Cost.** One look at the folder for each call. A backup holds up to 256 MiB of such pages, and fails if more change. Files that are deleted meanwhile can't be read,
+but keep their room until it ends.
 
 **Left.** An idle device in another program, with no local API, stops only at its next call or write; `wipe` says so.
 
-**Tests.** `faults_test.go` and `team_spelling_test.go` in `device`, `TestAWipeIsNotFinishedWhileAProgramHasTheFolder`, and `TestTheDraftOfARepairThatWasCutShortIsRemoved`.
+**Tests.** `faults_test.go` and `team_spelling_test.go` in `device`, `sqlitekv/frozen_test.go`, `TestAWipeIsNotFinishedWhileAProgramHasTheFolder`, and `TestTheDraftOfARepairThatWasCutShortIsRemoved`.

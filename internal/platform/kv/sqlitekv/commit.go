@@ -42,10 +42,10 @@ func (db *DB) commitSomehow(writes []kv.Write) error {
 		if err == nil {
 			err = db.commitWhole(writes, true)
 		}
-		if durable.Full(err) && db.main != nil && db.snapshots == 0 && len(writes) > 0 {
+		if durable.Full(err) && db.main != nil && len(writes) > 0 {
 			err = db.commitInSteps(writes)
 		}
-		if err == nil && db.snapshots == 0 {
+		if err == nil {
 			db.checkpoint() // so that the reserve gets all of its room back at once
 		}
 		return err
@@ -54,7 +54,7 @@ func (db *DB) commitSomehow(writes []kv.Write) error {
 
 // commitWhole is one transaction. If room is tight it has the log to itself.
 func (db *DB) commitWhole(writes []kv.Write, tight bool) error {
-	if tight && db.snapshots == 0 {
+	if tight {
 		if err := db.salvaging(db.checkpoint); err != nil {
 			return err
 		}

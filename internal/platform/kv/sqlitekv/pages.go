@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"tideline.example/driftwood/internal/platform/box"
@@ -87,6 +88,7 @@ type mainFile struct {
 	count  int64
 	length int64 // in pages, with the zeros
 	clean  [pageRoom]byte
+	frozen atomic.Pointer[frozenFile] // while a snapshot is read
 }
 
 func (f *mainFile) measure() error {
@@ -131,6 +133,7 @@ func (f *mainFile) readAges(first int64, count int) []uint32 {
 func (f *mainFile) writePage(number int64, page []byte) error {
 	copy(f.clean[:], page)
 	clear(unusedMiddle(number, f.clean[:]))
+	f.frozen.Load().keep(number, number)
 	f.ages.renew(number)
 	err := f.write(f.clean[:], (number-1)*pageSize, f.ages.now)
 	if err == nil {
@@ -145,6 +148,7 @@ func (f *mainFile) keepPages(count int64) error {
 	if count == f.count && count == f.length {
 		return nil
 	}
+	f.frozen.Load().keep(count+1, mostPages)
 	err := f.Truncate(count * pageSize)
 	if err == nil {
 		f.count, f.length = count, count
@@ -155,6 +159,7 @@ func (f *mainFile) keepPages(count int64) error {
 // lengthen takes the room for so many pages in all, or none of it.
 func (f *mainFile) lengthen(length int64) error {
 	if err := fillWithZeros(f, f.length*pageSize, length*pageSize); err != nil {
+		f.frozen.Load().keep(f.length+1, mostPages)
 		f.Truncate(f.length * pageSize)
 		return err
 	}

@@ -174,7 +174,7 @@ func (db *DB) giveUpReserve(release bool) {
 
 // tightly runs f with the reserve's room in the log. The caller holds db.writing.
 func (db *DB) tightly(f func() error) error {
-	if db.ReservePath == "" || db.snapshots > 0 || db.log.copying {
+	if db.ReservePath == "" || db.log.copying {
 		return db.withReserve(f)
 	}
 	db.giveUpReserve(false)

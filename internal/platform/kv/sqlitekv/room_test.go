@@ -134,12 +134,13 @@ func TestAProgramThatKeepsWritingCannotTakeTheReserve(t *testing.T) {
 }
 
 // jammed returns a store as release 2.0.0 could leave it: on a full disk, with a log whose pages have no room.
-func jammed(t *testing.T) (db *DB, rows []kv.Write) {
+func jammed(t *testing.T) (*DB, []kv.Write) {
 	dir, rows := create(t), manyRows("i")
 	disk := durabletest.New(t, dir)
-	db = open(t, dir, disk)
-	db.snapshots++ // which keeps its upkeep from emptying the log
-	must(t, db.Commit(rows))
+	db := open(t, dir, disk)
+	db.writing.Lock() // which keeps its upkeep from emptying the log
+	defer db.writing.Unlock()
+	must(t, db.commitWrites(kv.Sorted(rows), 0))
 	dir = disk.Cut(nil)
 	must(t, os.Truncate(storeIn(dir), db.main.count*pageSize))
 	disk = durabletest.New(t, dir)

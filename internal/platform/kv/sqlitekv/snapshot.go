@@ -1,10 +1,10 @@
 package sqlitekv
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 
@@ -13,24 +13,35 @@ import (
 	"tideline.example/driftwood/internal/platform/durable"
 )
 
-// Snapshot gives visit the files that make up the store at one moment, by their paths. Commits go
-// on meanwhile, into the log.
+// A snapshot is the store's files at one moment.
+type snapshot struct {
+	main *frozenFile
+	log  []byte // empty, unless the disk would not take a checkpoint
+	bulk []fs.DirEntry
+}
+
+// Snapshot gives visit the files that make up the store at one moment, by their paths. Commits and
+// erasure go on meanwhile.
 func (db *DB) Snapshot(visit func(path string, contents io.Reader) error) error {
-	paths, logged, err := db.freeze()
+	s, err := db.freeze()
 	if err != nil {
 		return err
 	}
-	defer db.thaw()
-	for _, path := range paths {
-		file, err := os.Open(path)
+	defer db.thaw(s)
+	if err := visit(db.path, s.main); err != nil {
+		return err
+	}
+	if len(s.log) > 0 {
+		if err := visit(db.path+LogSuffix, bytes.NewReader(s.log)); err != nil {
+			return err
+		}
+	}
+	for _, entry := range s.bulk {
+		file, err := os.Open(filepath.Join(db.BulkDir, entry.Name()))
 		if err != nil {
 			return err
 		}
-		var contents io.Reader = file
-		if path == db.path+LogSuffix {
-			contents = io.LimitReader(file, logged)
-		}
-		err = visit(path, contents)
+		err = visit(file.Name(), file)
 		file.Close()
 		if err != nil {
 			return err
@@ -80,40 +91,45 @@ func (db *DB) CanRepair() (can bool) {
 	return can
 }
 
-func (db *DB) freeze() (paths []string, logged int64, err error) {
+func (db *DB) freeze() (s snapshot, err error) {
 	db.writing.Lock()
 	defer db.writing.Unlock()
 	db.awaitSnapshots()
 	if db.main == nil {
-		return nil, 0, errClosed
+		return s, errClosed
 	}
 	if db.readOnly == nil {
 		// A log that the disk has no room to empty is copied as it is.
 		if err := db.settle(); err != nil && (!durable.Full(err) || db.main == nil) {
-			return nil, 0, err
+			return s, err
 		}
 	}
-	paths, logged = []string{db.path}, onDisk(db.log.synced)
-	if _, missing := os.Stat(db.path + LogSuffix); db.inMemory && missing == nil {
-		logged = math.MaxInt64
+	if db.log.synced > 0 || db.inMemory {
+		if s.log, err = os.ReadFile(db.path + LogSuffix); err != nil && !(db.inMemory && errors.Is(err, fs.ErrNotExist)) {
+			return s, err
+		}
 	}
-	if logged > 0 {
-		paths = append(paths, db.path+LogSuffix)
+	if !db.inMemory {
+		s.log = s.log[:min(int64(len(s.log)), onDisk(db.log.synced))]
 	}
-	entries, err := os.ReadDir(db.BulkDir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, 0, err
+	if s.bulk, err = os.ReadDir(db.BulkDir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return s, err
 	}
-	for _, entry := range entries {
-		paths = append(paths, filepath.Join(db.BulkDir, entry.Name()))
+	if s.main, err = freezeFile(db.path); err != nil {
+		return s, err
 	}
+	db.main.frozen.Store(s.main)
 	db.snapshots++
-	return paths, logged, nil
+	return s, nil
 }
 
-func (db *DB) thaw() {
+func (db *DB) thaw(s snapshot) {
 	db.writing.Lock()
 	defer db.writing.Unlock()
+	if db.main != nil {
+		db.main.frozen.Store(nil)
+	}
+	s.main.file.Close()
 	db.snapshots--
 	db.unfrozen.Broadcast()
 	db.planUpkeep()

@@ -83,7 +83,7 @@ type DB struct {
 	upkeep    *time.Timer
 	upkeepDue bool
 	swept     bool         // of bulk files that no row names
-	snapshots int          // being read, so the main file and the bulk files must stay as they are
+	snapshots int          // being read, so no file may be removed or replaced
 	unfrozen  *sync.Cond   // on writing, when a snapshot ends
 	logged    atomic.Int64 // the log's size
 	logLength atomic.Int64 // and its file's
@@ -369,7 +369,7 @@ func (db *DB) Close() error {
 	if db.upkeep != nil {
 		db.upkeep.Stop()
 	}
-	if db.conn != nil && db.snapshots == 0 {
+	if db.conn != nil {
 		db.settle() // every commit is safe without it
 		if db.readOnly == nil && db.checkAnchors() == nil {
 			db.Hold(0)

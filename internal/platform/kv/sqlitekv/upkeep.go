@@ -32,7 +32,7 @@ func (db *DB) keepUp() {
 	db.writing.Lock()
 	defer db.writing.Unlock()
 	db.upkeepDue = false
-	if db.main == nil || db.readOnly != nil || db.snapshots > 0 || db.checkAnchors() != nil {
+	if db.main == nil || db.readOnly != nil || db.checkAnchors() != nil {
 		return
 	}
 	if db.settle() != nil {
@@ -48,7 +48,6 @@ func (db *DB) keepUp() {
 func (db *DB) Erase() error {
 	db.writing.Lock()
 	defer db.writing.Unlock()
-	db.awaitSnapshots()
 	if db.main == nil {
 		return errClosed
 	}
