@@ -14,22 +14,21 @@ import (
 const lookBack = 10
 
 // redated returns the last roster with the dates and the removed relays that it would have, had no
-// roster been signed with a clock that today's contradicts.
+// roster been signed with a clock that today's contradicts. The log may hold rosters that never led to the
+// last one. So it can only bring a removed relay back or make a date later, and publish refuses neither.
 func (d *drafter) redated(now time.Time) *roster.Roster {
 	last, since := d.lastRoster().Clone(), d.sinceSoundDate(now)
 	sound := since[0]
 	last.Issued, last.Removed = sound.Issued, nil
 	for _, r := range since {
 		for _, gone := range r.Removed {
-			_, _, seated := last.Find(gone.Key)
-			listed := slices.ContainsFunc(last.Removed, func(other roster.Removed) bool { return other.Key == gone.Key })
-			switch {
-			case seated || listed:
-			case r == sound:
-				gone.At = notAfter(gone.At, now)
-				last.Removed = append(last.Removed, gone)
-			case gone.Version > sound.Version:
+			if gone.Version > sound.Version {
 				gone.At = now
+			}
+			gone.At = notAfter(gone.At, now)
+			if i := slices.IndexFunc(last.Removed, func(other roster.Removed) bool { return other.Key == gone.Key }); i >= 0 {
+				last.Removed[i].At = later(last.Removed[i].At, gone.At)
+			} else if _, _, seated := last.Find(gone.Key); !seated {
 				last.Removed = append(last.Removed, gone)
 			}
 		}
@@ -38,7 +37,7 @@ func (d *drafter) redated(now time.Time) *roster.Roster {
 		if slices.ContainsFunc(since, func(r *roster.Roster) bool { return cellNamed(r, cell.Name) == nil }) {
 			last.Cells[i].Added = now
 		} else {
-			last.Cells[i].Added = notAfter(cellNamed(sound, cell.Name).Added, now)
+			last.Cells[i].Added = notAfter(later(cell.Added, cellNamed(sound, cell.Name).Added), now)
 		}
 	}
 	return &last
@@ -50,7 +49,7 @@ func (d *drafter) sinceSoundDate(now time.Time) []*roster.Roster {
 	recent := append(d.log.before(d.lastRoster().Version, lookBack), d.lastRoster())
 	sound := -1
 	for i, r := range recent {
-		if !r.Issued.After(now.Add(roster.ClockSlack)) && (sound < 0 || !r.Issued.Before(recent[sound].Issued.Add(-roster.ClockSlack))) {
+		if !r.Issued.After(now.Add(roster.ClockSlack)) && (sound < 0 || !wentBack(recent[sound], r)) {
 			sound = i
 		}
 	}
@@ -58,6 +57,20 @@ func (d *drafter) sinceSoundDate(now time.Time) []*roster.Roster {
 		sound = len(recent) - 1
 	}
 	return recent[sound:]
+}
+
+// wentBack reports whether a roster may have been signed after an earlier one, by a clock that was behind it. That
+// takes a new clock epoch or a new root. Without either, the earlier one is what a restored folder signed in vain.
+func wentBack(earlier, r *roster.Roster) bool {
+	allowed := r.ClockEpoch > earlier.ClockEpoch || r.Version/roster.Window > earlier.Version/roster.Window
+	return allowed && r.Issued.Before(earlier.Issued.Add(-roster.ClockSlack))
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 func notAfter(t, now time.Time) time.Time {

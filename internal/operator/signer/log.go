@@ -55,10 +55,11 @@ func (l log) abandonFor(live *roster.Bundle) error {
 }
 
 // signedInVain reports whether a roster with a lower version is no forerunner of the live one.
-// Without a lineage the date must say so too, since 1.0.0 listed no former keys.
+// Without a lineage the date must say so too, since 1.0.0 listed no former keys. A lineage
+// leaves out renewals, so there the date alone tells.
 func signedInVain(r, live *roster.Roster) bool {
 	if follows, known := live.Follows(r); known {
-		return !follows
+		return !follows || r.LastChange().Version != r.Version && r.Issued.After(live.Issued)
 	}
 	return !r.Issued.Before(live.Issued) && len(live.Undoes(r)) > 0
 }
