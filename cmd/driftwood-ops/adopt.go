@@ -79,6 +79,7 @@ func (c *adoptCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	e.Own = e.own
 	outcomes, conflicts, err := e.Adopt(ctx, e.bundle, backup, trust)
 	if err != nil {
 		return fmt.Errorf("nothing was adopted:\n%w", err)
@@ -98,7 +99,8 @@ func (c *adoptCommand) Run(ctx context.Context) error {
 		}
 	}
 	remarkCutOff(outcomes)
-	remarkMissing(outcomes)
+	remarkWithdrawn(outcomes)
+	remarkLeft(outcomes)
 	remarkConflicts(line.Conflicts, len(conflicts))
 	err = errors.Join(c.print(line, "Adopted %s.", count(line.Adopted, "card")), unfinished(outcomes))
 	if withheld != nil {

@@ -72,11 +72,14 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 	var spreading sync.WaitGroup
 	defer spreading.Wait()
 	e.Meanwhile = spreading.Go
+	if c.Replace {
+		e.Own = e.own
+	}
 	outcomes, err := e.Enrol(ctx, e.bundle, requests, desk.Leave{Replace: c.Replace, Trusted: trusted})
 	if err != nil {
 		return fmt.Errorf("nobody was enrolled:\n%w", err)
 	}
-	enrolled := slices.DeleteFunc(slices.Clone(outcomes), func(o desk.Outcome) bool { return o.Err != nil })
+	enrolled := slices.DeleteFunc(slices.Clone(outcomes), func(o desk.Outcome) bool { return o.Card == nil })
 	path := func(i int) string { return filepath.Join(c.Out, enrolled[i].Name+".pass") }
 	err = forEach("Writing passes", len(enrolled), func(i int) error {
 		return os.WriteFile(path(i), card.Pass{Card: enrolled[i].Card, Bundle: e.bundle}.Bytes(), 0o644)
@@ -86,19 +89,31 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 		err = c.print(cardLine{Name: o.Name, Serial: o.Card.Serial, Pass: path(i), Missing: o.Missing}, "%s", path(i))
 	}
 	remarkCutOff(enrolled)
-	remarkMissing(enrolled)
+	remarkLeft(enrolled)
 	return errors.Join(err, desk.Failures(outcomes))
 }
 
 func remarkCutOff(outcomes []desk.Outcome) {
 	var names []string
 	for _, o := range outcomes {
-		if o.CutOff {
+		if o.CutOff && !errors.Is(o.Err, desk.ErrServed) {
 			names = append(names, o.Name)
 		}
 	}
 	if names != nil {
 		cli.Remarkf("Cut off: the earlier device of %s.", desk.Some(names))
+	}
+}
+
+func remarkWithdrawn(outcomes []desk.Outcome) {
+	var names []string
+	for _, o := range outcomes {
+		if o.Withdrew {
+			names = append(names, o.Name)
+		}
+	}
+	if names != nil {
+		cli.Remarkf("A noted revocation withdraws every invitation for %s, also one that another desk has made since. If one is needed, invite again.", desk.Some(names))
 	}
 }
 
@@ -145,7 +160,8 @@ func readRequests(args []string) (requests []*card.Request, err error) {
 type republishCommand struct {
 	deskFlags
 	jsonFlag
-	Keep []string `placeholder:"NAME" help:"This name's present device, which a noted revocation did not know, is the right one. May be repeated."`
+	Keep     []string `placeholder:"NAME" help:"The devices of this name that a noted revocation did not know are not the lost one. May be repeated."`
+	LastDesk bool     `help:"If the relays have lost every record: each other desk has republished or is gone, so they need wait for no more."`
 }
 
 func (*republishCommand) Help() string {
@@ -164,25 +180,21 @@ func (c *republishCommand) Run(ctx context.Context) error {
 	for i, typed := range c.Keep {
 		c.Keep[i] = text.Name(typed)
 	}
-	standsIn := false
-	e.Own, e.Awaited = e.own, func(ctx context.Context) []string {
-		names := e.client.Survey(ctx, e.bundle).StillAwaited()
-		standsIn = names == nil
-		return names
-	}
+	e.Own, e.LastDesk = e.own, c.LastDesk
+	e.Awaited = func(ctx context.Context) []string { return e.client.Survey(ctx, e.bundle).StillAwaited() }
 	outcomes, err := e.Republish(ctx, e.bundle, c.Keep...)
-	if err != nil {
+	if errors.Is(err, desk.ErrOtherDesks) {
+		cli.Remarkf("Warning: %v.", err) // this desk has done its part
+	} else if err != nil {
 		return err
-	}
-	if standsIn && len(e.bundle.Roster.Enrollers) > 1 {
-		cli.Remarkf("Warning: the relays had lost their records, and now know only the revocations that this desk does. Run republish at every other desk, at once.")
 	}
 	for _, o := range outcomes {
 		if o.Revoked && o.Err == nil {
 			cli.Remarkf("%s is revoked.", o.Name)
 		}
 	}
-	remarkMissing(outcomes)
+	remarkWithdrawn(outcomes)
+	remarkLeft(outcomes)
 	if err := desk.Failures(outcomes); err != nil {
 		return fmt.Errorf("some names are NOT done:\n%w", err)
 	}
@@ -194,6 +206,6 @@ func (c *republishCommand) handIn(ctx context.Context, e *enroller) error {
 	if err = errors.Join(err, desk.Failures(outcomes)); err != nil {
 		return err
 	}
-	cli.Remarkf("This enroller is retired, so it has published only the ends of old keys that it still owed. Run driftwood-ops adopt at an active desk.")
+	cli.Remarkf("This enroller is retired, so it has published only the ends of old keys. Run driftwood-ops adopt at an active desk.")
 	return c.print(map[string]int{"published": len(outcomes)}, "Published %s.", count(len(outcomes), "card"))
 }

@@ -42,7 +42,7 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		b = client.Live(ctx, ops.Own(last, given), last)
+		b = client.Live(ctx, c.ownOf(last, given), last)
 	}
 	site, err := localweb.Listen(c.Listen)
 	if err != nil {

@@ -128,13 +128,18 @@ func (f *deskFlags) openAny(ctx context.Context) (*enroller, error) {
 	client := f.client()
 	client.Memory = f.memory()
 	// The file may list a relay that has since been burned, which must not be told of any device.
-	newest := make(chan *roster.Bundle, 1)
-	go func() { newest <- client.Live(ctx, ops.Own(last, given), last) }()
+	own := f.ownOf(last, given)
+	found := make(chan ops.Found, 1)
+	go func() { found <- client.Find(ctx, own, last) }()
 	key, err := f.unlock()
 	if err != nil {
 		return nil, err
 	}
-	e := &enroller{bundle: <-newest, client: client}
+	live := <-found
+	if live.BearsOut(own) {
+		f.noteSeen(own)
+	}
+	e := &enroller{bundle: live.Bundle, client: client}
 	if e.bundle.Sum() != given.Sum() {
 		cli.Remarkf("Using roster %d, which relays hold.", e.bundle.Roster.Version)
 		if given.Rank() >= e.bundle.Rank() {
@@ -145,14 +150,16 @@ func (f *deskFlags) openAny(ctx context.Context) (*enroller, error) {
 	if err := f.warnOfUnseen(given, e.bundle); err != nil {
 		return nil, err
 	}
-	e.own = ops.Own(last, given).Roster
+	e.own = f.ownOf(last, given).Roster
 	warnOfExpiry(e.bundle.Roster)
 	e.client.Key = key
 	if e.Desk, err = desk.Open(f.Dir, key, e.client); err != nil {
 		return nil, err
 	}
 	e.Progress = progress("Talking to relays")
-	if given.Rank() > e.bundle.Rank() || e.CheckActive(e.bundle.Roster) != nil {
+	// Relays are shown the ledger's rosters, so it must not get one that was signed and then discarded.
+	published := live.BearsOut(given) || last != nil && given.Sum() == last.Sum()
+	if !published || given.Rank() > e.bundle.Rank() || e.CheckActive(e.bundle.Roster) != nil {
 		return e, nil
 	}
 	return e, e.Remember(given)
@@ -190,10 +197,13 @@ func (e *enroller) reporting(doing string) ops.Client {
 	return client
 }
 
-// remarkMissing names each owner that has not confirmed an end.
-func remarkMissing(outcomes []desk.Outcome) {
+// remarkLeft names each order to wipe that stays open, and each relay that has not confirmed an end.
+func remarkLeft(outcomes []desk.Outcome) {
 	names := make(map[string][]string)
 	for _, o := range outcomes {
+		if o.Unwiped != nil && o.Err == nil {
+			cli.Remarkf("Warning: %s: %v.", o.Name, o.Unwiped)
+		}
 		for _, relay := range o.Missing {
 			names[relay] = append(names[relay], o.Name)
 		}

@@ -54,7 +54,7 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 			if err != nil {
 				cli.Remarkf("Warning: %v.", err)
 			} else {
-				own = ops.Own(last, given)
+				own = c.ownOf(last, given)
 			}
 			if newest = client.Onward(ctx, s, last); newest.Sum() != s.Bundle.Sum() {
 				s = client.Survey(ctx, newest)

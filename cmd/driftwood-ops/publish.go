@@ -64,11 +64,14 @@ func (c *publishCommand) Run(ctx context.Context) error {
 	if err := c.review(ctx, &client, b); err != nil {
 		return err
 	}
+	client.Memory.Reseat(r)
 	p, err := client.Publish(ctx, b, c.Via...)
+	if err == nil || errors.Is(err, ops.ErrIndirect) {
+		c.noteSeen(b)
+	}
 	if err != nil {
 		return err
 	}
-	c.noteSeen(b)
 	client.Memory.Reconcile(unasked)
 	line := publicationLine{Version: r.Version, Took: []string{}, Missed: []string{}}
 	for _, h := range slices.Concat(p.Relays, p.Mirrors) {

@@ -7,6 +7,8 @@ import (
 
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/platform/cli"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/roster"
 )
 
 type redeemCommand struct {
@@ -28,7 +30,7 @@ func (c *redeemCommand) Run(ctx context.Context) error {
 	ctx, extend := c.untilLocked(cli.UntilStopped(ctx))
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	e.Progress = nil
-	return e.client.ServeDesk(ctx, e.bundle, e.Clerk(func(r *desk.Redemption) {
+	clerk := e.Clerk(func(r *desk.Redemption) {
 		switch {
 		case r.Err != nil:
 			log.Warn("cannot tell who has a name, so its device must try again", "name", r.Name, "error", r.Err)
@@ -36,7 +38,20 @@ func (c *redeemCommand) Run(ctx context.Context) error {
 			log.Warn("refused an invitation", "name", r.Name, "told", r.Refusal.Error())
 		case !r.Again:
 			extend()
-			c.print(cardLine{Name: r.Name, Serial: r.Card.Serial}, "%s is enrolled", r.Name) // the ledger has it, should this fail
+			said := "is enrolled"
+			if r.Served != nil {
+				said += ", but the old device may still work"
+				log.Warn("a replacement is NOT done", "name", r.Name, "error", r.Served)
+			}
+			c.print(cardLine{Name: r.Name, Serial: r.Card.Serial, Missing: r.Missing}, "%s %s", r.Name, said) // the ledger has it, should this fail
 		}
-	}), log)
+	})
+	return e.client.ServeDesk(ctx, e.bundle, func(ctx context.Context, b *roster.Bundle, calls [][]byte) ([][]byte, []*card.Card, error) {
+		// Another command at this folder may have published or accepted a roster meanwhile.
+		if last, err := c.seen().Last(b); err == nil && last != nil && last.Roster.Version > e.own.Version {
+			e.own = last.Roster
+		}
+		e.Own = e.own
+		return clerk(ctx, b, calls)
+	}, log)
 }

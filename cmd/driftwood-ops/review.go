@@ -55,7 +55,8 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 		if err := desk.CheckEnrollers(ctx, *client, before, next.Roster); c.Override && errors.Is(err, desk.ErrUnanswered) {
 			cli.Remarkf("Warning: a retired enroller is dropped without every relay's word. Run driftwood-ops republish when they all answer.")
 		} else if err != nil {
-			return fmt.Errorf("nothing was published, because %w", err)
+			return fmt.Errorf("nothing was published, because %w.\nEvery later roster would repeat this, a burn too. To take it back, "+
+				"destroy this file, carry %s to the signer, and run 'driftwood-root catch-up --discard' on that", err, c.leave(before))
 		}
 	}
 	for _, undone := range review.Undone {
@@ -78,22 +79,24 @@ func (c *publishCommand) explainStale(next, missed, own, live *roster.Bundle) er
 		return fmt.Errorf("relays already hold roster %d, and it was NOT signed after your own version %d:%s\n%s Publish that with --override",
 			version, missed.Roster.Version, undone, advice)
 	case missed == own:
-		return fmt.Errorf("nothing was published, because roster %d was not signed after your own version %d:%s\n%s", version, missed.Roster.Version, undone, advice)
+		return fmt.Errorf("nothing was published, because roster %d was not signed after your own version %d:%s\n%s\n"+
+			"If this folder took a thief's roster for yours, put the last one that you signed in the place of %s, and pass --override",
+			version, missed.Roster.Version, undone, advice, c.seen().Path(next))
 	}
 	return fmt.Errorf("nothing was published, because roster %d was not signed after the live one, version %d:%s\n%s\nIf version %[2]d is a thief's, pass --override",
 		version, missed.Roster.Version, undone, advice)
 }
 
-// catchUpAdvice leaves the live roster where the operator can take it to the signer.
+// leave puts the live roster where the operator can take it to the signer, and says where that is.
+func (c *publishCommand) leave(live *roster.Bundle) string {
+	if durable.MkdirAll(c.Dir) != nil || durable.WriteFile(c.livePath(), live.Bytes(), 0o600) != nil {
+		return fmt.Sprint("the file of version ", live.Roster.Version)
+	}
+	return c.livePath()
+}
+
 func (c *publishCommand) catchUpAdvice(live, next *roster.Bundle) string {
-	path := filepath.Join(c.Dir, "live.roster")
-	err := durable.MkdirAll(c.Dir)
-	if err == nil {
-		err = durable.WriteFile(path, live.Bytes(), 0o600)
-	}
-	if err != nil {
-		path = fmt.Sprint("the file of version ", live.Roster.Version)
-	}
+	path := c.leave(live)
 	if live.Head().Generation == next.Head().Generation {
 		return fmt.Sprintf("The signer is behind. Carry %s to it, run 'driftwood-root catch-up' on that, and sign again.", path)
 	}
@@ -115,8 +118,18 @@ func (f dirFlag) noteSeen(b *roster.Bundle) {
 // own returns the newest roster that the operator knows for hers, given a file of hers.
 func (f dirFlag) own(given *roster.Bundle) (*roster.Bundle, error) {
 	last, err := f.seen().Last(given)
-	return ops.Own(last, given), err
+	return f.ownOf(last, given), err
 }
+
+// ownOf passes over the roster that publish has left in the folder. That came from the network, and may be a thief's.
+func (f dirFlag) ownOf(last, given *roster.Bundle) *roster.Bundle {
+	if left, err := cli.ReadRoster(f.livePath()); err == nil && last != nil && left.Sum() == given.Sum() {
+		return last
+	}
+	return ops.Own(last, given)
+}
+
+func (f dirFlag) livePath() string { return filepath.Join(f.Dir, "live.roster") }
 
 // warnOfUnseen is for a command that was given one roster, and found the live one.
 func (f dirFlag) warnOfUnseen(given, live *roster.Bundle) error {

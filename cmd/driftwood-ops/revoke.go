@@ -70,7 +70,7 @@ func (e *enroller) revoke(ctx context.Context, out jsonFlag, names []string, wip
 		}
 		err = out.print(cardLine{Name: o.Name, Serial: o.Card.Serial, Revoked: true, Missing: o.Missing}, "%s %s", o.Name, said)
 	}
-	remarkMissing(outcomes)
+	remarkLeft(outcomes)
 	return errors.Join(err, unfinished(outcomes))
 }
 
@@ -112,7 +112,7 @@ func (c *withdrawCommand) Run(ctx context.Context) error {
 			err = c.print(invitationLine{Name: o.Name, State: "withdrawn"}, "%s has no open invitation now", o.Name)
 		}
 	}
-	remarkMissing(outcomes)
+	remarkLeft(outcomes)
 	return errors.Join(err, unfinished(outcomes))
 }
 

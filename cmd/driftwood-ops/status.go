@@ -77,17 +77,25 @@ func (c *statusCommand) survey(ctx context.Context, client ops.Client, given, ow
 	if err := s.WriteOff(c.WriteOff); err != nil {
 		return nil, cli.WithStatus(cli.WrongCall, err)
 	}
+	if last, _ := c.seen().Last(given); len(c.WriteOff) > 0 && !s.Found().Held && (last == nil || last.Sum() != s.Bundle.Sum()) {
+		return nil, fmt.Errorf("nothing is written off, because no two relays of a cell hold roster %d, and it may yet be discarded: publish it first", s.Bundle.Roster.Version)
+	}
 	client.Memory.Reconcile(s)
 	return s, nil
 }
 
-// rosterWarnings names the changes that the operator has not seen, and remembers a roster without any.
+// rosterWarnings names the changes that the operator has not seen. It remembers her roster, or a renewal of it.
 func (f dirFlag) rosterWarnings(s *ops.Survey, own *roster.Bundle) []string {
-	if unseen := unseenWarning(own, s.Bundle); unseen != "" {
-		return []string{unseen}
+	live, unseen := s.Found(), unseenWarning(own, s.Bundle)
+	// Every later roster has to follow the one that is remembered. A renewal with another lineage may be a thief's.
+	if unseen == "" && s.Bundle.Roster.LastChange() == own.Roster.LastChange() {
+		own = s.Bundle
 	}
-	if s.Fork == nil && slices.ContainsFunc(s.Relays, func(r ops.RelayState) bool { return r.Current }) {
-		f.noteSeen(s.Bundle)
+	if s.Fork == nil && live.BearsOut(own) {
+		f.noteSeen(own)
+	}
+	if unseen != "" {
+		return []string{unseen}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -21,7 +22,7 @@ func ReadBackup(folder Folder, b *roster.Bundle) (map[string]holder.Backup, erro
 		l.expect(len(names))
 		for _, name := range names {
 			e := l.entry(name)
-			vouched := holder.Backup{Holder: e.holder, Ended: e.ended, Records: e.tried(), Untried: e.untried(), Owing: e.note != nil}
+			vouched := holder.Backup{Holder: e.holder, Ended: e.ended, Records: e.tried(), Untried: e.untried(), Owing: e.note != nil, OwingWipe: e.note.wipes()}
 			if u := vouched.Untried; u != nil && e.holder != nil && e.holder.Sig == u.Sig {
 				// An earlier release vouched for it, and for what it ends, though it may never have been published.
 				before := holder.Read(name, vouched.Records, b.Roster)
@@ -79,7 +80,7 @@ func (d *Desk) Adopt(ctx context.Context, b *roster.Bundle, backup map[string]ho
 
 	var changed []string
 	overruled := make(map[string]bool)
-	err = c.transact(func(*ledger) error {
+	err = c.transact(func(l *ledger) error {
 		var wrong problems
 		var drafts []*card.Card
 		unseen := maps.Clone(trust.Holders)
@@ -104,8 +105,9 @@ func (d *Desk) Adopt(ctx context.Context, b *roster.Bundle, backup map[string]ho
 			c.results[name].CutOff = n.Holder != nil && slices.ContainsFunc(a.Drafts, func(draft *card.Card) bool {
 				return slices.Contains(holder.Ends(draft), n.Holder.KeyID())
 			})
-			if backup[name].Owing && e.note == nil && len(e.records) > 0 {
-				e.note = &note{at: c.Now(), signed: true} // the drafts end the keys that the backup knew
+			if backup[name].Owing && len(e.records) > 0 {
+				e.note = cmp.Or(e.note, &note{at: c.Now()}) // the drafts end the keys that the backup knew
+				e.note.earlierWipe = e.note.earlierWipe || backup[name].OwingWipe
 			}
 			overruled[name] = a.Overruled
 			if len(a.Drafts) > 0 || a.Overruled || e.open() || c.resumed[name] || c.partlyCarried(e) {
@@ -118,6 +120,9 @@ func (d *Desk) Adopt(ctx context.Context, b *roster.Bundle, backup map[string]ho
 		}
 		if wrong.count == 0 {
 			c.signAll(drafts)
+			for _, name := range changed {
+				c.followNote(l, c.entries[name])
+			}
 		}
 		return wrong.err()
 	})
@@ -127,6 +132,7 @@ func (d *Desk) Adopt(ctx context.Context, b *roster.Bundle, backup map[string]ho
 	c.names = changed
 	// A replaced phone's saved mail must be deliverable everywhere before its successor can send.
 	c.spread(slices.DeleteFunc(slices.Clone(c.signed), func(record *card.Card) bool { return record.Revoked || record.Serial > 0 }))
+	c.insists = true
 	if err := c.finish(nil); err != nil {
 		return nil, nil, err
 	}
@@ -139,9 +145,10 @@ func (d *Desk) Adopt(ctx context.Context, b *roster.Bundle, backup map[string]ho
 		case overruled[name] && v.Holder != nil:
 			result.Err = fmt.Errorf("the backup has revoked or replaced the key %s, which was given the name since. If that device is lost, revoke it. If not, add --trust %[1]s", card.FormatKeyID(v.Holder.KeyID()))
 		case c.entries[name].note != nil:
-			result.Err = c.newDevice(c.entries[name])
+			result.Err = c.undecided(c.entries[name])
 		}
 	}
+	c.doubtEnds()
 	return c.outcomes(changed), conflicts, nil
 }
 

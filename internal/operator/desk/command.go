@@ -25,8 +25,11 @@ type command struct {
 	last    *sight
 	signed  []*card.Card // and not yet spread
 	spreads bool
-	insists bool            // it waits for an owner that is slower than the other two
-	resumed map[string]bool // the names for which it has taken up an earlier command's work
+	insists bool // it waits for an owner that is slower than the other two
+	// The ledger lacks the command's roster, and gets it only once two owners hold it. It may never have been
+	// published, and relays are shown the ledger's rosters.
+	unproven bool
+	resumed  map[string]bool // the names for which it has taken up an earlier command's work
 
 	mu          sync.Mutex // guards the rest, which visits share
 	history     *holder.History
@@ -48,7 +51,7 @@ func (d *Desk) begin(ctx context.Context, b *roster.Bundle, known func(*ledger) 
 	}
 	return c, inspect(d.folder, b, func(l *ledger) error {
 		c.history = l.history()
-		c.learnRoster(b)
+		c.unproven = c.history.Add(b)
 		names := known(l)
 		l.expect(len(names))
 		for _, name := range names {
@@ -72,6 +75,8 @@ func (c *command) everyName() []string {
 // the owners have shown.
 func (c *command) transact(work func(*ledger) error) error {
 	return transact(c.folder, c.bundle, func(l *ledger) error {
+		key := roster.KeyOf(c.key)
+		l.set(enrollerKey, key[:])
 		for _, b := range c.newRosters {
 			l.putRoster(b)
 		}

@@ -47,6 +47,8 @@ type Desk struct {
 	Own *roster.Roster
 	// Awaited, if set, names the removed relays that may have records which no seated one has.
 	Awaited func(context.Context) []string
+	// LastDesk is the operator's word that every other desk has republished, or is gone. See refillNetwork.
+	LastDesk bool
 
 	folder Folder
 	key    ed25519.PrivateKey
@@ -82,12 +84,14 @@ func (d *Desk) Retired(r *roster.Roster) bool {
 
 // An Outcome is what a command came to for one name.
 type Outcome struct {
-	Name    string
-	Card    *card.Card // that gives the name to a device, or that revokes it
-	CutOff  bool       // a working device lost the name
-	Revoked bool       // a revocation was finished
-	Missing []string   // the relays that have yet to confirm an end: until they do, the ended key may be served
-	Err     error      // why it did not take effect, or may not have
+	Name     string
+	Card     *card.Card // that gives the name to a device, or that revokes it
+	CutOff   bool       // a working device lost the name
+	Revoked  bool       // a revocation was finished
+	Withdrew bool       // a noted revocation has killed the name's invitations, also any that were made since
+	Unwiped  error      // why an earlier order to wipe stays open
+	Missing  []string   // the relays that have yet to confirm an end: until they do, the ended key may be served
+	Err      error      // why it did not take effect, or may not have
 
 	serving []string // the owners among Missing that may be running
 }

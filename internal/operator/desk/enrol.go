@@ -43,7 +43,7 @@ func advise(err error, id wire.KeyID) error {
 
 // Enrol signs a card for each request, or for none. A repeated request gets the same card. An
 // outcome has a Card, and its device may be given a pass, only if two owners have stored it and
-// none has shown a rival.
+// none has shown a rival. A replacement that a running owner may lack has both a Card and ErrServed.
 func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Request, leave Leave) ([]Outcome, error) {
 	var names []string
 	var wrong problems
@@ -83,12 +83,16 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 	if err != nil {
 		return nil, err
 	}
+	c.insists = leave.Replace
 	if err := c.finish(nil); err != nil {
 		return nil, err
 	}
 	for _, name := range names {
 		result := c.results[name]
 		result.Card, result.Err = c.verdict(byName[name])
+		if result.Err == nil && leave.Replace {
+			result.Err = result.doubt()
+		}
 	}
 	return c.outcomes(names), nil
 }
@@ -97,10 +101,14 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 func (c *command) enrol(e *entry, request *card.Request, leave holder.Leave) ([]*card.Card, error) {
 	n := e.read(c.roster)
 	drafts, err := n.Enrol(request, leave, c.Now())
-	if err == nil && !n.Holds(request.KeyID()) {
-		e.trial, c.results[e.name].CutOff = &trial{record: drafts[0]}, n.Holder != nil
+	if err != nil || n.Holds(request.KeyID()) {
+		return drafts, err
 	}
-	return drafts, err
+	if err := c.checkWiped(e); err != nil {
+		return nil, err
+	}
+	e.trial, c.results[e.name].CutOff = &trial{record: drafts[0]}, n.Holder != nil
+	return drafts, nil
 }
 
 // noteReplacement follows enrol, and refuses a key that held the name before the operator asked to replace it.

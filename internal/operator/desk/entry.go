@@ -66,7 +66,7 @@ func (e *entry) Code(c *wire.Coder) {
 		c.Flags(&h.withdrawn)
 	})
 	if e.note != nil && c.More() {
-		c.Flags(&e.note.signed)
+		c.Flags(&e.note.signed, &e.note.earlierWipe)
 	}
 	if c.More() {
 		optional(c, &e.replaced, func(r *replacement, c *wire.Coder) { c.Fixed(r.by[:]); c.Time(&r.at) })

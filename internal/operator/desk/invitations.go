@@ -147,14 +147,20 @@ func (d *Desk) Invite(ctx context.Context, b *roster.Bundle, names []string, lif
 		return nil, err
 	}
 	err = c.transact(func(*ledger) error {
+		var wrong problems
 		var notices []*card.Card
 		for _, name := range c.names {
-			if notice := views[name].Notice(); notice != nil && (replacing || !views[name].Taken()) {
+			if !replacing && views[name].Taken() {
+				continue
+			}
+			if err := c.checkWiped(c.entries[name]); err != nil {
+				wrong.add(name, err)
+			} else if notice := views[name].Notice(); notice != nil {
 				notices = append(notices, notice)
 			}
 		}
 		c.signAll(notices)
-		return nil
+		return wrong.err()
 	})
 	if err != nil {
 		return nil, err

@@ -42,16 +42,8 @@ func TestKnownRevokeFailsForAnOwnerBehindAFirewallThatRejects(t *testing.T) {
 	}
 }
 
-func TestKnownAReplacementFailsWhileAnOwnerServesTheOldPhone(t *testing.T) {
-	known.Bug(t, "A replacement can succeed while the old phone works", "is served: true")
-	s := newScene(t, 1)
-	if s.replace(s.here, s.isolate(s.home()[0]), s.newPhone()) == nil {
-		s.wantServed(s.first, false)
-	}
-}
-
-func TestKnownOneDesksRefillKeepsOutAPhoneThatAnotherRevoked(t *testing.T) {
-	known.Bug(t, "One desk's refill lacks another's revocations", "is served: true")
+func TestKnownARefillKeepsOutAPhoneThatACopyOfTheDeskRevoked(t *testing.T) {
+	known.Bug(t, "A refill lacks what a copy of the desk revoked", "is served: true")
 	s := newScene(t, 1)
 	s.Must(s.revoke(s.there, sim.Online, false))
 	for _, r := range s.Seated() {

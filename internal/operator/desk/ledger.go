@@ -180,7 +180,7 @@ func (l *ledger) putRoster(b *roster.Bundle) {
 	l.set(fmt.Sprintf("%s%020d-%x", rosterPrefix, b.Roster.Version, sum[:4]), b.Bytes())
 }
 
-// Remember keeps a roster that lists an enroller that the desk has not met. Relays that never
+// Remember keeps a published roster that lists an enroller that the desk has not met. Relays that never
 // saw it can then be shown how to check that enroller's records.
 func (d *Desk) Remember(b *roster.Bundle) error {
 	return transact(d.folder, b, func(l *ledger) error {

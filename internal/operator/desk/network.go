@@ -52,9 +52,14 @@ func (c *command) confirmEverywhere(ending map[string][]*card.Card) error {
 
 var errNoWitness = errors.New("no cell that answers has caught up with the revocations")
 
+// ErrOtherDesks reports relays that had lost their records, and now have this desk's.
+var ErrOtherDesks = errors.New("the relays had lost their records. They now have this desk's, and deliver NOTHING until they know whom the other desks have revoked: " +
+	"run driftwood-ops republish at each. If one is retired or gone, add --last-desk once the others have run it")
+
 // refillNetwork makes the desk the witness that new stores need, if no cell has two relays whose records
 // are complete. The ledger may be stale, so it is the last resort: it waits for any cell or removed relay that may know
-// more, adds whatever the relays still have, and refills only cells whose three relays all answered.
+// more, adds whatever the relays still have, and refills only cells whose three relays all answered. The relays
+// in turn wait for every enroller, unless the operator says that this is the last.
 func (c *command) refillNetwork() error {
 	everywhere := func(e errand) map[int]*errand {
 		errands := make(map[int]*errand)
@@ -64,7 +69,7 @@ func (c *command) refillNetwork() error {
 		return errands
 	}
 	states := c.visit(everywhere(errand{names: []string{}}))
-	if slices.ContainsFunc(slices.Collect(maps.Values(states.complete)), seats.quorate) {
+	if states.hasWitness() {
 		return nil
 	}
 	if !slices.ContainsFunc(slices.Collect(maps.Values(states.answered)), seats.quorate) {
@@ -94,6 +99,21 @@ func (c *command) refillNetwork() error {
 	}
 	refills := everywhere(errand{give: records, names: []string{}, all: true})
 	maps.DeleteFunc(refills, func(cell int, _ *errand) bool { return read.answered[cell] != allSeats })
-	c.visit(refills)
-	return nil
+	given := c.visit(refills)
+	if c.LastDesk || len(c.roster.Enrollers)+len(c.roster.RetiredEnrollers) == 1 {
+		return nil
+	}
+	if c.look(everywhere(errand{names: []string{}})); c.last.hasWitness() {
+		return nil
+	}
+	for cell, seated := range c.roster.Cells {
+		if given.answered[cell] != allSeats {
+			return fmt.Errorf("%w, and cell %s has NOT taken this desk's: run this again when its three relays answer", errNoWitness, seated.Name)
+		}
+	}
+	return ErrOtherDesks
+}
+
+func (s *sight) hasWitness() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.complete)), seats.quorate)
 }

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,16 +10,44 @@ import (
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // A note is a revocation that the desk owes. It stays until two owners that have caught up show
-// that no key can hold the name, or until the operator says that the one which does is right.
+// that no key can hold the name, and that none has escaped an order to wipe, or until the operator says that this is right.
 type note struct {
 	at     time.Time
 	wipe   bool
 	serial uint64       // the highest that the desk knew
 	keys   []wire.KeyID // all that it knew, and so the only ones that it may end later
 	signed bool         // the ledger has what ends those keys, and the name's invitations
+	// An order to wipe was noted before this one, and may have been meant for a key that it did not name.
+	earlierWipe bool
+}
+
+// wipes reports whether an order to wipe is open. The note may be nil.
+func (n *note) wipes() bool { return n != nil && (n.wipe || n.earlierWipe) }
+
+// setNote keeps open the order to wipe of the note that it replaces.
+func (e *entry) setNote(n note) {
+	n.earlierWipe = n.earlierWipe || e.note.wipes()
+	e.note = &n
+}
+
+// unwiped lists the keys that an open order to wipe may have been meant for, and did not know. Only the
+// operator can tell the lost phone from a later one, and a wipe cannot be undone.
+func (e *entry) unwiped(r *roster.Roster) []wire.KeyID {
+	if !e.note.wipes() {
+		return nil
+	}
+	n := holder.Read(e.name, e.tried(), r)
+	keys := n.Keys()
+	for _, id := range n.Void.Keys() {
+		if !slices.Contains(keys, id) {
+			keys = append(keys, id)
+		}
+	}
+	return slices.DeleteFunc(keys, func(id wire.KeyID) bool { return n.Wipes(id) || e.note.wipe && slices.Contains(e.note.keys, id) })
 }
 
 // note follows the operator's order to revoke a name, as the desk knows it now. An earlier note is signed first, so
@@ -26,12 +55,12 @@ type note struct {
 func (c *command) note(e *entry, wipe bool) {
 	c.endNotedKeys(e)
 	n := e.read(c.roster)
-	e.note = &note{at: c.Now(), wipe: wipe, serial: n.Serial, keys: append(n.Keys(), n.Void.Keys()...)}
+	e.setNote(note{at: c.Now(), wipe: wipe, serial: n.Serial, keys: append(n.Keys(), n.Void.Keys()...)})
 }
 
 // owe notes what a revocation was to do.
 func (e *entry) owe(revocation *card.Card, signed bool) {
-	e.note = &note{at: SignedAt(revocation), wipe: revocation.Terms().Wipe, serial: revocation.Serial, keys: holder.Ends(revocation), signed: signed}
+	e.setNote(note{at: SignedAt(revocation), wipe: revocation.Terms().Wipe, serial: revocation.Serial, keys: holder.Ends(revocation), signed: signed})
 }
 
 // endNotedKeys signs what is safe at any time, however little the desk knows: it has no serial, and so
@@ -46,7 +75,7 @@ func (c *command) endNotedKeys(e *entry) {
 }
 
 // followNote kills a noted name's invitations, once its keys are ended and its owners have been read. A name that turns out to be nobody's
-// keeps its note unsigned, for Republish to report.
+// keeps its note unsigned, for Republish to report. Nothing shows whether an invitation is older than the note, so all die.
 func (c *command) followNote(l *ledger, e *entry) {
 	if e.note == nil || e.note.signed || l.neverMet(e) {
 		return
@@ -60,6 +89,7 @@ func (c *command) followNote(l *ledger, e *entry) {
 		c.sign(e, withdrawal)
 		e.note.signed = true
 	}
+	c.results[e.name].Withdrew = e.note.signed
 }
 
 func (l *ledger) neverMet(e *entry) bool { return len(e.records) == 0 && l.invitation(e.name) == nil }
@@ -67,7 +97,7 @@ func (l *ledger) neverMet(e *entry) bool { return len(e.records) == 0 && l.invit
 // settle closes the trial and the note of an entry whose records two owners have stored.
 func (c *command) settle(e *entry) {
 	if e.trial != nil && !c.unshown(e.trial.record) {
-		if e.untried() != nil {
+		if e.untried() != nil && len(e.unwiped(c.roster)) == 0 {
 			e.note = nil // this desk has given the name to a new device
 		}
 		if r := e.replaced; r != nil && r.by == e.trial.record.KeyID() && !e.trial.record.Revoked {
@@ -75,8 +105,10 @@ func (c *command) settle(e *entry) {
 		}
 		e.trial = nil
 	}
-	if e.note != nil && e.note.signed && c.isEnded(e) {
-		e.note, c.results[e.name].Revoked = nil, true
+	result := c.results[e.name]
+	result.Unwiped = c.checkWiped(e)
+	if e.note != nil && e.note.signed && result.Unwiped == nil && c.isEnded(e) {
+		e.note, result.Revoked = nil, true
 	}
 }
 
@@ -90,17 +122,43 @@ func (c *command) isEnded(e *entry) bool {
 	return len(n.Live()) == 0 && len(holder.Read(e.name, stored, c.roster).Live()) == 0 && !slices.ContainsFunc(n.Records(), c.unshown)
 }
 
-// newDevice is the error for a note that is left after settle. The device may be the lost one or its
+// undecided is the error for a note that is left after settle. The device may be the lost one or its
 // replacement, and only the operator can tell.
-func (c *command) newDevice(e *entry) error {
-	var keys []string
-	for _, id := range e.read(c.roster).Live() {
-		keys = append(keys, card.FormatKeyID(id))
+func (c *command) undecided(e *entry) error {
+	live := e.read(c.roster).Live()
+	if err := c.checkWiped(e); err != nil && len(live) == 0 {
+		return err
 	}
+	keys := slices.DeleteFunc(e.unwiped(c.roster), func(id wire.KeyID) bool { return slices.Contains(live, id) })
+	err := askOperator(ErrNewDevice, e, live)
+	if len(keys) > 0 {
+		err = errors.Join(err, fmt.Errorf("%w, with the key %s", ErrNotWiped, formatKeys(keys)))
+	}
+	return err
+}
+
+// checkWiped is an error while a device may be waiting for an order to wipe. The name is not given out
+// meanwhile, since that order would then erase its new phone too.
+func (c *command) checkWiped(e *entry) error {
+	if keys := e.unwiped(c.roster); len(keys) > 0 {
+		return askOperator(ErrNotWiped, e, keys)
+	}
+	return nil
+}
+
+func askOperator(problem error, e *entry, keys []wire.KeyID) error {
 	command := "revoke"
-	if e.note.wipe {
+	if e.note.wipes() {
 		command += " --wipe"
 	}
-	return fmt.Errorf("%w, with the key %s. If that is the lost one, run %s again. If it is the right one, run driftwood-ops republish --keep %s",
-		ErrNewDevice, strings.Join(keys, " or "), command, e.name)
+	return fmt.Errorf("%w, with the key %s. If that is the lost one, run %s again. If not, run driftwood-ops republish --keep %s",
+		problem, formatKeys(keys), command, e.name)
+}
+
+func formatKeys(ids []wire.KeyID) string {
+	var keys []string
+	for _, id := range ids {
+		keys = append(keys, card.FormatKeyID(id))
+	}
+	return strings.Join(keys, " or ")
 }

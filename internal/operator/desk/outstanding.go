@@ -17,13 +17,15 @@ import (
 // have shown it twice it is struck off here. The owners are still asked for it ever after, since
 // they may have been replaced by relays that never had it.
 func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Relays) (warnings []string, err error) {
-	var noted, unpublished []string
+	var noted, unwiped, unpublished []string
 	owed, done := make(map[string][]*card.Card), make(map[string][]*card.Card)
 	err = inspect(folder, b, func(l *ledger) error {
 		names := l.names(entryPrefix)
 		l.expect(len(names))
 		for _, name := range names {
 			switch e := l.entry(name); {
+			case len(e.unwiped(b.Roster)) > 0 && len(e.read(b.Roster).Live()) == 0 && e.trial == nil:
+				unwiped = append(unwiped, name)
 			case e.note != nil:
 				noted = append(noted, name)
 			case e.inherited != nil, e.trial != nil && e.trial.record.Standing(b.Roster) != card.Void:
@@ -45,6 +47,7 @@ func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Re
 		}
 	}
 	warn(noted, "%s could NOT be revoked: run driftwood-ops republish or, if this enroller is no longer active, driftwood-ops adopt --from this folder at one that is")
+	warn(unwiped, "an order to wipe has NOT reached every device of %s: run driftwood-ops republish, which names the keys")
 	warn(unpublished, "what was signed for %s is NOT published: run driftwood-ops republish")
 	lost, _ := probe(ctx, b, relays, done, false)
 	missing := make(map[string][]string)

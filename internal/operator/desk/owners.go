@@ -59,7 +59,7 @@ func (s *sight) showing(cell int, records []*card.Card) seats {
 type errand struct {
 	give  []*card.Card
 	names []string // nil asks for every name of the cell
-	all   bool     // give is all that can be known, so the relay need wait for no more
+	all   bool     // give is all that the desk knows, so the relay need wait for it no more
 }
 
 // visit runs errands, by cell. It adds each good record that it is shown to c.learned.
@@ -71,6 +71,9 @@ func (c *command) visit(errands map[int]*errand) *sight {
 		c.total += 3 * (len(e.give) + len(e.names))
 	}
 	s.stopped = c.visitSeats(s, errands, func(int) seats { return allSeats })
+	if c.unproven && slices.ContainsFunc(slices.Collect(maps.Values(s.answered)), seats.quorate) {
+		c.unproven, c.newRosters = false, append(c.newRosters, c.bundle)
+	}
 	return s
 }
 
@@ -113,7 +116,7 @@ func (c *command) visitSeats(s *sight, errands map[int]*errand, which func(cell 
 			return errCatchingUp
 		}
 		s.complete[cell] |= seat
-		if c.strangers(cell)&seat != 0 {
+		if strangers(c.Own, c.roster.Cells[cell])&seat != 0 {
 			return errStranger
 		}
 		return nil
@@ -179,7 +182,7 @@ func (v *visit) run(relay roster.Key, e *errand) error {
 		v.step(len(batch))
 	}
 	if e.all {
-		if _, err := v.request([]wire.Frame{new(wire.RecordsOffered)}, new(wire.RecordsRequest)); err != nil {
+		if _, err := v.request([]wire.Frame{&wire.RecordsOffered{Complete: v.LastDesk}}, new(wire.RecordsRequest)); err != nil {
 			return err
 		}
 	}

@@ -72,14 +72,17 @@ func (c *command) errands(names []string) map[int]*errand {
 
 // heard is the owners of a cell whose answers count. One that has not caught up may lack the record that
 // decides a name, and one that the operator does not know may be a thief's.
-func (c *command) heard(s *sight, cell int) seats { return s.complete[cell] &^ c.strangers(cell) }
+func (c *command) heard(s *sight, cell int) seats {
+	return s.complete[cell] &^ strangers(c.Own, c.roster.Cells[cell])
+}
 
-func (c *command) strangers(cell int) (unknown seats) {
-	if c.Own == nil {
+// strangers is the seats of a cell that the operator's own roster, which may be nil, gives to others.
+func strangers(own *roster.Roster, cell roster.Cell) (unknown seats) {
+	if own == nil {
 		return 0
 	}
-	for seat, relay := range c.roster.Cells[cell].Relays {
-		if _, _, known := c.Own.Find(relay.Key); !known {
+	for seat, relay := range cell.Relays {
+		if _, _, known := own.Find(relay.Key); !known {
 			unknown |= 1 << seat
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"tideline.example/driftwood/internal/app/invite"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -17,8 +18,10 @@ type Redemption struct {
 	Refusal invite.Refusal // Granted if Card or Err is set
 	Err     error          // the relays did not answer, so the device is told nothing and tries again
 	Card    *card.Card
-	Again   bool   // the same device had redeemed it before
-	Answer  []byte // sealed, for the device
+	Served  error    // with a Card: why the device that it replaces may still work
+	Missing []string // the relays that have yet to confirm that replacement
+	Again   bool     // the same device had redeemed it before
+	Answer  []byte   // sealed, for the device
 }
 
 // A caller has proved that it knows the secret of one of this desk's invitations.
@@ -65,7 +68,10 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 	if err != nil || len(names) == 0 {
 		return redemptions, nil, cmp.Or(err, d.CheckActive(b.Roster))
 	}
-	c, err := d.read(ctx, b, names)
+	// A newcomer ends no key, so she need not wait for the operator to accept another desk's roster.
+	trusting := *d
+	trusting.Own = nil
+	c, err := trusting.read(ctx, b, names)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -74,7 +80,7 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 			if r == nil {
 				continue
 			}
-			r.Err = c.results[r.Name].Err
+			r.Err = cmp.Or(c.results[r.Name].Err, c.checkOwners(d.Own, r.Name))
 			if r.Err == nil {
 				r.Refusal, r.Again = c.redeem(l, callers[i])
 			}
@@ -95,6 +101,15 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 	return redemptions, c.storedRecords(), nil
 }
 
+// checkOwners refuses to replace a device on the word of relays that the operator's own roster does not seat.
+func (c *command) checkOwners(own *roster.Roster, name string) error {
+	cell := c.roster.Home(name)
+	if known := c.last.complete[cell] &^ strangers(own, c.roster.Cells[cell]); known.quorate() || !c.entries[name].read(c.roster).Taken() {
+		return nil
+	}
+	return fmt.Errorf("%w in %s (one of its relays: %v)", ErrNoOwners, c.roster.Cells[cell].Name, errStranger)
+}
+
 func (c *command) answer(r *Redemption, from *caller) {
 	var pass []byte
 	if r.Refusal == invite.Granted {
@@ -102,6 +117,7 @@ func (c *command) answer(r *Redemption, from *caller) {
 		switch r.Err {
 		case nil:
 			pass = card.Pass{Card: r.Card, Bundle: c.bundle}.Bytes()
+			r.Served, r.Missing = c.results[r.Name].doubt(), c.results[r.Name].Missing
 		case ErrLost:
 			r.Refusal, r.Err = invite.Withdrawn, nil
 		default:

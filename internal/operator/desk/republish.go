@@ -13,7 +13,8 @@ var errNothingOwed = errors.New("this desk owes no revocation of that name, so t
 
 // Republish finishes all that earlier commands left open, noted revocations included, and gives
 // the relays every record in the ledger again. It has an outcome for each name. Keep is the names
-// whose devices the operator has found to be the right ones, after ErrNewDevice.
+// whose devices the operator has found to be the right ones, after ErrNewDevice or ErrNotWiped. With
+// ErrOtherDesks there are outcomes too.
 func (d *Desk) Republish(ctx context.Context, b *roster.Bundle, keep ...string) ([]Outcome, error) {
 	var wrong problems
 	c, err := d.begin(ctx, b, func(l *ledger) []string {
@@ -28,7 +29,9 @@ func (d *Desk) Republish(ctx context.Context, b *roster.Bundle, keep ...string) 
 		return nil, err
 	}
 	names := c.everyName()
-	if err := c.refillNetwork(); err != nil {
+	if err := c.refillNetwork(); err == ErrOtherDesks {
+		return c.postponed(names), err
+	} else if err != nil {
 		return nil, err
 	}
 	c.look(c.errands(names))
@@ -38,7 +41,7 @@ func (d *Desk) Republish(ctx context.Context, b *roster.Bundle, keep ...string) 
 		return nil, err
 	}
 	c.insists = false
-	c.doubtRevoked()
+	c.doubtEnds()
 	refused := make(map[string]error)
 	err = c.transact(func(l *ledger) error {
 		for _, name := range c.names {
@@ -48,9 +51,9 @@ func (d *Desk) Republish(ctx context.Context, b *roster.Bundle, keep ...string) 
 			case l.neverMet(e):
 				e.note, refused[name] = nil, ErrUnknown
 			case e.note.signed && slices.Contains(keep, name):
-				e.note = nil
+				e.note, c.results[name].Unwiped = nil, nil
 			default:
-				refused[name] = c.newDevice(e)
+				refused[name] = c.undecided(e)
 			}
 		}
 		return nil
@@ -70,9 +73,21 @@ func (d *Desk) Republish(ctx context.Context, b *roster.Bundle, keep ...string) 
 			c.results[name].Err = refused[name]
 		}
 	}
-	c.doubtRevoked()
+	c.doubtEnds()
 	c.spread(records)
 	return c.outcomes(names), nil
+}
+
+// postponed fails the names whose work needs owners that have caught up.
+func (c *command) postponed(names []string) (outcomes []Outcome) {
+	for _, name := range names {
+		outcome, e := Outcome{Name: name}, c.entries[name]
+		if e.note != nil || e.trial != nil || e.inherited != nil {
+			outcome.Err = errors.New("an earlier command is NOT finished: run this again once the relays deliver")
+		}
+		outcomes = append(outcomes, outcome)
+	}
+	return outcomes
 }
 
 // hasNothingToPublish reports whether all three owners have just shown a name's records. A name with a

@@ -12,12 +12,20 @@ import (
 
 // HandIn is all that a retired desk can do of Republish. Relays show it no records, so it signs and publishes
 // only ends of the keys that it owes. Those count until it is dropped, which has to wait until they are adopted.
-// It has an outcome for each name with work left.
+// It also repeats the ends that it has finished, which the relays may have lost. It has an outcome for each name with work left.
 func (d *Desk) HandIn(ctx context.Context, b *roster.Bundle) (outcomes []Outcome, err error) {
 	var ends []*card.Card
 	err = transact(d.folder, b, func(l *ledger) error {
-		for _, name := range l.names(openPrefix) {
+		names := l.names(entryPrefix)
+		l.expect(len(names))
+		for _, name := range names {
 			e, outcome := l.entry(name), Outcome{Name: name}
+			if e.trial == nil {
+				ends = append(ends, onlyEnds(e.read(b.Roster).Records())...)
+			}
+			if !e.open() {
+				continue
+			}
 			var drafts []*card.Card
 			if e.inherited != nil {
 				drafts = holder.End(name, card.Terms{Ends: slices.DeleteFunc(slices.Clone(e.inherited.ended), e.read(b.Roster).Ended)})

@@ -17,7 +17,8 @@ var (
 	ErrUnknown   = errors.New("no device of that name is enrolled or invited: check the spelling")
 	ErrNoted     = errors.New("it is NOT revoked")
 	ErrNewDevice = errors.New("it is NOT revoked, because it has a device that this desk did not know when it was asked to")
-	ErrServed    = errors.New("two of its relays have the revocation, but the device may still work")
+	ErrServed    = errors.New("two of its relays have cut the old device off, but it may still work")
+	ErrNotWiped  = errors.New("an order to wipe it has NOT reached a device that this desk did not know when it was given")
 	ErrUsed      = errors.New("the name was given out or revoked meanwhile, so its invitation may have been used: if that device is not the right one, revoke it")
 )
 
@@ -70,7 +71,7 @@ func (d *Desk) Revoke(ctx context.Context, b *roster.Bundle, names []string, wip
 	for _, name := range c.names {
 		c.results[name].Revoked = c.results[name].Err == nil // even if another program at this folder closed the note
 	}
-	c.doubtRevoked()
+	c.doubtEnds()
 	return c.outcomes(names), nil
 }
 
@@ -79,15 +80,23 @@ func (e *entry) keyEnds(r *roster.Roster) []*card.Card {
 	return slices.DeleteFunc(e.read(r).Records(), func(c *card.Card) bool { return c.Serial > 0 || len(holder.Ends(c)) == 0 })
 }
 
-// doubtRevoked fails each revocation that an owner lacks which may be serving the device now. One that is stopped
-// serves nobody, and copies the records of a cellmate before it does.
-func (c *command) doubtRevoked() {
+// doubtEnds fails each name that the command has taken from a device, if that is in doubt.
+func (c *command) doubtEnds() {
 	for _, result := range c.results {
-		if result.Revoked && result.Err == nil && len(result.serving) > 0 {
-			result.Err = fmt.Errorf("%w, since %s does not confirm it. That relay gets it as soon as it reaches a cellmate, "+
-				"and driftwood-ops status --check fails until then. If it stays silent, burn it", ErrServed, result.serving[0])
+		if result.Err == nil && (result.Revoked || result.CutOff) {
+			result.Err = result.doubt()
 		}
 	}
+}
+
+// doubt is an error if an owner may be serving an ended key. One that is stopped serves nobody, and copies
+// the records of a cellmate before it does.
+func (o *Outcome) doubt() error {
+	if len(o.serving) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w, since %s does not confirm it. That relay gets it as soon as it reaches a cellmate, "+
+		"and driftwood-ops status --check fails until then. If it stays silent, burn it", ErrServed, o.serving[0])
 }
 
 // A revoker signs revocations until each is the highest record of its name, and ends every key.

@@ -77,7 +77,7 @@ func viaTargets(addresses []string) (targets []target) {
 var (
 	errStraggler  = errors.New("it was much slower than the other relays")
 	errSilent     = errors.New("it does not answer")
-	errWrittenOff = errors.New("it is written off, and is not dialled")
+	errWrittenOff = errors.New("it is written off in this folder's removed/, and is not dialled")
 )
 
 // fanOut visits all targets at once, and returns each one's error. After each visit it asks

@@ -4,19 +4,45 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"tideline.example/driftwood/roster"
 )
 
+// Found is the roster that a search came to.
+type Found struct {
+	Bundle *roster.Bundle
+	Held   bool // by two relays of a cell
+}
+
+// Found is the survey's roster.
+func (s *Survey) Found() Found {
+	return Found{s.Bundle, s.witnessed(func(r RelayState) bool { return r.Current })}
+}
+
+// BearsOut reports whether a file is the live roster, or an earlier one that it has kept to. One that was
+// signed and discarded is neither, unless it was a plain renewal.
+func (f Found) BearsOut(file *roster.Bundle) bool {
+	if file.Rank() >= f.Bundle.Rank() {
+		return f.Held && file.Sum() == f.Bundle.Sum()
+	}
+	live := f.Bundle.Roster
+	return !file.Roster.Issued.After(live.Issued) && len(live.Undoes(file.Roster)) == 0
+}
+
 // Newest returns the newest roster that the relays of b can show, which may be b.
 func (c Client) Newest(ctx context.Context, b *roster.Bundle) *roster.Bundle {
 	newest, _ := c.newest(ctx, b)
-	return newest
+	return newest.Bundle
 }
 
 // Live is Newest for a file that may never have been published. If no relay holds it, and two show
 // an earlier roster or a rival, it goes by theirs. It never goes back behind published, which may be nil.
 func (c Client) Live(ctx context.Context, file, published *roster.Bundle) *roster.Bundle {
+	return c.live(ctx, file, published).Bundle
+}
+
+func (c Client) live(ctx context.Context, file, published *roster.Bundle) Found {
 	newest, instead := c.newest(ctx, file)
 	switch {
 	case instead == nil || published != nil && published.Sum() == file.Sum():
@@ -24,11 +50,31 @@ func (c Client) Live(ctx context.Context, file, published *roster.Bundle) *roste
 	case published != nil && published.Rank() > instead.Rank():
 		instead = published
 	}
-	return c.Newest(ctx, instead)
+	newest, _ = c.newest(ctx, instead)
+	return newest
+}
+
+// Find is Live for a command that acts. It also asks the mirrors, since all the file's relays may have been seized.
+func (c Client) Find(ctx context.Context, file, published *roster.Bundle) Found {
+	var mirrors []MirrorState
+	var fetching sync.WaitGroup
+	fetching.Go(func() { mirrors = c.Mirrors(ctx, file) })
+	found := c.live(ctx, file, published)
+	fetching.Wait()
+	rosters := newTracker(found.Bundle)
+	for _, mirror := range mirrors {
+		if mirror.Serves != nil {
+			rosters.offer(mirror.Serves.Bytes())
+		}
+	}
+	if rosters.newest().Rank() > found.Bundle.Rank() {
+		found, _ = c.newest(ctx, rosters.newest())
+	}
+	return found
 }
 
 // newest also returns what relays hold instead, if none holds b or a newer roster.
-func (c Client) newest(ctx context.Context, b *roster.Bundle) (newest, instead *roster.Bundle) {
+func (c Client) newest(ctx context.Context, b *roster.Bundle) (newest Found, instead *roster.Bundle) {
 	targets, rosters := seated(b.Roster), newTracker(b)
 	shown := make([]*roster.Bundle, len(targets))
 	most := func(succeeded []target) bool { return 2*len(succeeded) > len(targets) }
@@ -42,13 +88,19 @@ func (c Client) newest(ctx context.Context, b *roster.Bundle) (newest, instead *
 	})
 	if rosters.newest() != b {
 		// A newer roster may list other relays, and those may know a newer one still.
-		return c.Newest(ctx, rosters.newest()), nil
+		newest, _ = c.newest(ctx, rosters.newest())
+		return newest, nil
+	}
+	newest.Bundle = b
+	for cell := range slices.Chunk(shown, len(roster.Cell{}.Relays)) {
+		others := slices.DeleteFunc(slices.Clone(cell), func(held *roster.Bundle) bool { return held == b })
+		newest.Held = newest.Held || len(cell)-len(others) >= quorum
 	}
 	shown = slices.DeleteFunc(shown, func(held *roster.Bundle) bool { return held == nil })
 	if len(shown) < quorum || slices.Contains(shown, b) {
-		return b, nil
+		return newest, nil
 	}
-	return b, slices.MaxFunc(shown, func(x, y *roster.Bundle) int { return cmp.Compare(x.Rank(), y.Rank()) })
+	return newest, slices.MaxFunc(shown, func(x, y *roster.Bundle) int { return cmp.Compare(x.Rank(), y.Rank()) })
 }
 
 // StillAwaited names the removed relays that may hold what no seated one does, and are not written off.

@@ -1,7 +1,9 @@
 package ops
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -72,6 +74,22 @@ func (m *Memory) Shun(s *Survey) {
 	m.shunned = make(map[roster.Key]bool)
 	for _, relay := range s.RemovedRelays() {
 		m.shunned[relay.Key] = relay.WrittenOff
+	}
+}
+
+// Reseat takes back the write-offs of the relays that the operator's newest roster seats. A thief's roster may have removed them.
+func (m *Memory) Reseat(r *roster.Roster) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, relay := range seated(r) {
+		fact := relay.Key.String() + writtenOffFact
+		delete(m.facts, fact)
+		if m.Dir == "" {
+			continue
+		}
+		if err := os.Remove(filepath.Join(m.Dir, fact)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			m.Failed(err)
+		}
 	}
 }
 

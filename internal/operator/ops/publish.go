@@ -13,6 +13,9 @@ import (
 // ErrSuperseded reports a roster that is older than one that relays already hold.
 var ErrSuperseded = errors.New("a newer roster is already published")
 
+// ErrIndirect reports a roster that no seated relay took, and that is out all the same.
+var ErrIndirect = errors.New("it IS published, and must not be discarded")
+
 func superseded(newest, b *roster.Bundle) error {
 	return fmt.Errorf("%w: relays hold version %d, so version %d changes nothing", ErrSuperseded, newest.Rank(), b.Roster.Version)
 }
@@ -72,7 +75,13 @@ func (c Client) Publish(ctx context.Context, b *roster.Bundle, via ...string) (*
 		return p, superseded(p.Newest, b)
 	case len(took) == 0:
 		first := p.Relays[slices.IndexFunc(errs, func(err error) bool { return err != nil })]
-		return p, fmt.Errorf("no relay took the roster (%s: %w): check this machine's network, or carry the file to a mirror or a device", first.Name, first.Err)
+		err := fmt.Errorf("no relay took the roster (%s: %w)", first.Name, first.Err)
+		for _, h := range slices.Concat(p.Mirrors, p.Former, p.Relays) {
+			if h.Err == nil {
+				return p, fmt.Errorf("%w, but %s did. So %w: check this machine's network, and publish it again", err, h.Name, ErrIndirect)
+			}
+		}
+		return p, fmt.Errorf("%w: check this machine's network, or carry the file to a mirror or a device. An answer may have been lost, so run status before you discard it", err)
 	}
 	return p, nil
 }

@@ -35,7 +35,7 @@ func (c Client) Mirrors(ctx context.Context, b *roster.Bundle) []MirrorState {
 }
 
 func (c Client) fetch(ctx context.Context, url string, b *roster.Bundle) (*roster.Bundle, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.patience())
+	ctx, cancel := c.withPatience(ctx)
 	defer cancel()
 	server := mirror.New(egress.Default(), url)
 	defer server.HangUp()

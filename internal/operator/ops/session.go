@@ -46,8 +46,10 @@ func (c Client) visit(ctx context.Context, rosters *tracker, relay roster.Relay,
 	s.watchdog = time.AfterFunc(s.patience, func() { cancel(fmt.Errorf("no answer within %v", s.patience)) })
 	defer s.watchdog.Stop()
 
-	var err error
-	if s.conn, err = c.connect(ctx, relay); err == nil {
+	dialling, dialled := sparingLookUps(ctx, s.watchdog, s.patience)
+	conn, err := c.connect(dialling, relay)
+	dialled()
+	if s.conn = conn; err == nil {
 		s.progressed()
 		if err = s.greet(hand); err == nil {
 			err = work(s)

@@ -47,7 +47,7 @@ func (c Client) upload(ctx context.Context, b *roster.Bundle, urls []string) []H
 
 // uploadTo believes only what the server then serves to a device.
 func (c Client) uploadTo(ctx context.Context, b *roster.Bundle, url string) error {
-	ctx, cancel := context.WithTimeout(ctx, c.patience())
+	ctx, cancel := c.withPatience(ctx)
 	defer cancel()
 	server := mirror.New(egress.Default(), url)
 	defer server.HangUp()

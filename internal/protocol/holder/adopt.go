@@ -10,12 +10,13 @@ import (
 
 // A Backup is what a copy of a desk's ledger, which no thief has touched, says of one name.
 type Backup struct {
-	Holder  *card.Card   // as that desk last judged; nil for nobody
-	Ended   []wire.KeyID // the keys that it knew to be out
-	Wiped   []wire.KeyID // those of them that were to erase themselves
-	Records []*card.Card // all that it had seen, void or not, but for Untried
-	Untried *card.Card   // a card that it had signed, and did not know the fate of
-	Owing   bool         // it had yet to finish revoking the name
+	Holder    *card.Card   // as that desk last judged; nil for nobody
+	Ended     []wire.KeyID // the keys that it knew to be out
+	Wiped     []wire.KeyID // those of them that were to erase themselves
+	Records   []*card.Card // all that it had seen, void or not, but for Untried
+	Untried   *card.Card   // a card that it had signed, and did not know the fate of
+	Owing     bool         // it had yet to finish revoking the name
+	OwingWipe bool         // and that with an order to wipe
 }
 
 // Trust is the operator's word on keys that only void records speak of.

@@ -220,10 +220,11 @@ func (o *office) enrol(d *Desk, p *phone, replace bool) *task {
 		t.deliberate = replace && !o.refused(p, t)
 		t.beneficiary, p.replacing = p, p.replacing || t.deliberate
 		outcome, err := Only(t.Desk.Enrol(o.ctx, b, []*card.Request{p.Identity.Public()}, desk.Leave{Replace: replace}))
-		if err == nil {
-			o.passed(t, p, outcome.Card, len(outcome.Missing) == 0)
+		if err != nil && !errors.Is(err, desk.ErrServed) {
+			return err
 		}
-		return err
+		o.passed(t, p, outcome.Card, err == nil && (replace && o.liar == nil || len(outcome.Missing) == 0 && len(t.Missed) == 0))
+		return nil
 	})
 }
 
@@ -253,6 +254,10 @@ func (o *office) withdraw(d *Desk, name string) *task {
 func (o *office) republish(d *Desk) *task {
 	return o.task(d, "", "republish", func(t *task, b *roster.Bundle) error {
 		outcomes, err := t.Desk.Republish(o.ctx, b)
+		if i := slices.IndexFunc(outcomes, func(out desk.Outcome) bool { return putToOperator(out.Err) }); i >= 0 && o.OneIn(3) {
+			o.kept(d, outcomes[i].Name)
+			_, _ = t.Desk.Republish(o.ctx, b, outcomes[i].Name)
+		}
 		o.finished(t, outcomes)
 		return errors.Join(err, desk.Failures(outcomes))
 	})
@@ -341,7 +346,7 @@ func (o *office) adopt(d *Desk, backup map[string]holder.Backup, trust holder.Tr
 		outcomes, found, err := t.Desk.Adopt(o.ctx, b, backup, trust)
 		*conflicts = found
 		// The backup's own unfinished revocation may rightly be put to the operator.
-		outcomes = slices.DeleteFunc(outcomes, func(out desk.Outcome) bool { return backup[out.Name].Owing && errors.Is(out.Err, desk.ErrNewDevice) })
+		outcomes = slices.DeleteFunc(outcomes, func(out desk.Outcome) bool { return backup[out.Name].Owing && putToOperator(out.Err) })
 		return errors.Join(err, desk.Failures(outcomes))
 	})
 }

@@ -106,7 +106,7 @@ func (o *office) binds(done bool) bool { return done || o.liar == nil }
 func (o *office) ended(t *task) {
 	missedHonest := slices.ContainsFunc(t.Missed, func(r *Relay) bool { return r != o.liar })
 	lost := errors.Is(t.err, desk.ErrLost)
-	unsure := t.Crashed || missedHonest && (o.liar != nil || t.err != nil) || t.err != nil && !lost && !errors.Is(t.err, desk.ErrNewDevice)
+	unsure := t.Crashed || missedHonest && (o.liar != nil || t.err != nil) || t.err != nil && !lost && !putToOperator(t.err)
 	for _, name := range o.names {
 		// Only a record with a serial can touch a key that it does not name.
 		if unsure && slices.ContainsFunc(t.first, func(c *card.Card) bool { return c.Name == name && c.Serial > 0 }) {
@@ -129,6 +129,10 @@ func (o *office) ended(t *task) {
 	}
 }
 
+func putToOperator(err error) bool {
+	return errors.Is(err, desk.ErrNewDevice) || errors.Is(err, desk.ErrNotWiped)
+}
+
 func (o *office) anyLoose() bool { return len(o.loose) > 0 }
 
 // refused reports whether a command must turn a phone's request down, and so may harm nobody.
@@ -146,7 +150,7 @@ func (o *office) passed(t *task, p *phone, c *card.Card, done bool) {
 	}
 	p.pass, p.passedAt = c, o.Elapsed()
 	if len(t.first) > 0 && !o.loose[t.name] {
-		o.revoked(t, p, done && len(t.Missed) == 0)
+		o.revoked(t, p, done)
 	}
 }
 

@@ -21,11 +21,24 @@ import (
 //
 //   - Once republish says that a name is revoked, no honest owner serves its phones.
 //   - After a revocation that failed, that desk's status warns for as long as one may.
+//   - After an order to wipe, it warns until each phone from before has been told, or the operator has said to keep it.
 //   - No phone is wiped that was made after the last order to wipe its name.
 //   - No relay is given a roster that is not published, and nothing is done under one.
 
 // owedKey marks a phone in a desk's ledger, so that the mark follows its backups and copies.
 func owedKey(p *phone) string { return fmt.Sprintf("model/%x", p.Key[:]) }
+
+func wipeKey(p *phone) string { return owedKey(p) + "/wipe" }
+
+// kept follows the operator's word that a note is to be closed.
+func (o *office) kept(d *Desk, name string) {
+	for _, p := range o.phones {
+		if p.name() == name {
+			delete(d.Ledger, owedKey(p))
+			delete(d.Ledger, wipeKey(p))
+		}
+	}
+}
 
 // ordered follows a revoke, however it ended.
 func (o *office) ordered(t *task, d *Desk, wipe bool, outcome desk.Outcome) {
@@ -36,6 +49,9 @@ func (o *office) ordered(t *task, d *Desk, wipe bool, outcome desk.Outcome) {
 		p.wipeable = p.wipeable || wipe
 		if outcome.Name != "" && p.pass != nil && p.passedAt <= t.began && !p.thiefs {
 			d.Ledger[owedKey(p)] = []byte{1}
+			if wipe {
+				d.Ledger[wipeKey(p)] = []byte{1}
+			}
 		}
 	}
 }
@@ -61,15 +77,24 @@ func (o *office) checkStatus(d *Desk) {
 	o.Logf("status at desk %s warns of %q", d, warnings)
 	if len(warnings) == 0 && o.liar == nil {
 		o.refuse(func(p *phone) bool { return d.Ledger[owedKey(p)] != nil && !p.silent })
+		for _, p := range o.phones {
+			if d.Ledger[wipeKey(p)] != nil && !p.silent && !o.toldToWipe(p) {
+				o.Failf("desk %s has forgotten its order to wipe %s", d, p)
+			}
+		}
 	}
 }
 
+func (o *office) toldToWipe(p *phone) bool {
+	return slices.ContainsFunc(o.shown, func(record *card.Card) bool {
+		return record.Terms().Wipe && slices.Contains(holder.Ends(record), p.Identity.KeyID())
+	})
+}
+
 func (o *office) checkWipes() {
-	for _, record := range o.shown {
-		for _, p := range o.phones {
-			if record.Terms().Wipe && slices.Contains(holder.Ends(record), p.Identity.KeyID()) && !p.wipeable {
-				o.Failf("%s is wiped, and nobody asked for that", p)
-			}
+	for _, p := range o.phones {
+		if o.toldToWipe(p) && !p.wipeable {
+			o.Failf("%s is wiped, and nobody asked for that", p)
 		}
 	}
 }
@@ -120,7 +145,12 @@ func (o *office) workUnderAThief(name string) {
 	wish.Cells, _ = rostertest.Cells(o, 1)
 	wish.Version, wish.Removed = (o.Root.Head().Generation+1)*roster.Window-1, nil
 	d := choose(o, o.activeDesks()...)
-	t := []func() *task{func() *task { return o.revoke(d, name) }, func() *task { return o.withdraw(d, name) }, func() *task { return o.republish(d) }}[o.draw("thief", 2, 1, 1)]()
+	t := []func() *task{
+		func() *task { return o.revoke(d, name) },
+		func() *task { return o.withdraw(d, name) },
+		func() *task { return o.republish(d) },
+		func() *task { return o.enrol(d, o.newPhone(name), true) },
+	}[o.draw("thief", 2, 1, 1, 1)]()
 	o.Logf("desk %s finds a thief's roster", d)
 	t.under, t.Desk = o.sign(wish), desk.New(t.Job, d.Key, &thiefsRelays{wish.Version, slices.Clone(o.shown)})
 	t.Desk.Own, t.Desk.Now, t.Desk.Sleep = o.Bundle.Roster, o.Time, t.Sleep
@@ -142,13 +172,18 @@ func (o *office) workUnderAnUnpublishedRoster(name string) {
 			o.Failf("%s is given a roster that is not published", to)
 		}
 	}
-	scratch := d.Copy(d.Name) // the next root's rosters outrank this one, which is then harmless to show
-	scratch.Do(func(j *Job) { o.Must(j.Desk.Remember(unpublished)) })
+	scratch := d.Copy(d.Name)
 	t := o.revoke(scratch, name)
 	t.under = unpublished
 	if o.Finish(t.Job); !errors.Is(t.err, desk.ErrNoted) {
 		o.Failf("revoke under a roster that no relay holds gave %v", t.err)
 	}
+	for _, row := range scratch.Ledger {
+		if bytes.Equal(row, unpublished.Bytes()) {
+			o.Failf("the ledger keeps a roster that is not published")
+		}
+	}
+	scratch.Do(func(j *Job) { o.Must(j.Desk.Remember(unpublished)) }) // as an earlier release did
 	o.run(o.command(scratch, name))
 	for _, r := range o.Seated() {
 		if r.Up() && r.Status().Version > o.Bundle.Roster.Version {

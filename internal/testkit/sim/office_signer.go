@@ -71,7 +71,11 @@ func (o *office) atTheSigner() {
 	case 1:
 		o.Logf("the signer is put back from a backup")
 		o.signerDir = o.copyOf(choose(o, o.backups...))
-		o.signUntilAhead()
+		if o.OneIn(2) {
+			o.signUntilAhead()
+		} else {
+			o.renewInVain()
+		}
 	case 2:
 		o.signOldPlan()
 	case 3:
@@ -96,6 +100,14 @@ func (o *office) signUntilAhead() {
 	if next != nil {
 		o.publish(next)
 	}
+}
+
+// renewInVain has a signer that may be behind sign a renewal hours after the live roster, and then catch up.
+func (o *office) renewInVain() {
+	o.Skip(2 * roster.ClockSlack)
+	o.signPlan("renew", func(*signer.Plan) {})
+	o.catchUp(false)
+	o.mustChange("renew", func(*signer.Plan) {})
 }
 
 // signWithWrongClock signs a few renewals, of which publish may take none that is misdated. The operator

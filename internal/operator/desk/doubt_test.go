@@ -1,0 +1,147 @@
+package desk_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/app/invite"
+	"tideline.example/driftwood/internal/operator/desk"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/roster"
+	"tideline.example/driftwood/roster/rostertest"
+)
+
+func TestAReplacementFailsWhileAnOwnerMayServeTheOldPhone(t *testing.T) {
+	s := newScene(t, 1)
+	line, next := s.isolate(s.home()[0]), s.newPhone()
+	for range 2 { // it is run again
+		outcomes, err := s.do(s.here, line, func(d *desk.Desk) ([]desk.Outcome, error) {
+			return d.Enrol(t.Context(), s.Bundle, []*card.Request{next.Identity.Public()}, desk.Leave{Replace: true})
+		})
+		s.want(err, desk.ErrServed)
+		if outcomes[0].Card == nil {
+			t.Error("the new phone gets no pass")
+		}
+	}
+	s.wantServed(s.first, true)
+	s.Must(s.replace(s.here, sim.Online, next))
+	s.wantServed(s.first, false)
+}
+
+func TestAnInvitationSaysThatAnOwnerMayServeTheOldPhone(t *testing.T) {
+	s := newScene(t, 1)
+	made := s.invite(s.here, time.Hour)
+	r := s.redeem(s.here, s.isolate(s.home()[0]), made, s.newPhone())
+	if s.want(r.Served, desk.ErrServed); r.Card == nil {
+		t.Error("the new phone gets no pass")
+	}
+}
+
+func TestOnlyANewcomerJoinsOnTheWordOfUnknownRelays(t *testing.T) {
+	s := newScene(t, 1)
+	own, taken := s.Bundle.Roster, s.name
+	s.ReplaceCell(s.home()[0].Cell)
+	s.Publish()
+	s.Await("the new cell to catch up", 2*time.Minute, s.Settled)
+	for _, s.name = range []string{taken, "newcomer"} {
+		r := s.redeem(s.here, func(j *sim.Job) { j.Desk.Own = own }, s.invite(s.here, time.Hour), s.newPhone())
+		if (r.Card == nil) != (s.name == taken) || r.Refusal != invite.Granted {
+			t.Errorf("%s came to %+v", s.name, r)
+		}
+	}
+}
+
+// secondDesk returns the desk of another enroller.
+func (s *scene) secondDesk() *sim.Desk {
+	d := s.NewDesk("north", rostertest.NewKey(s))
+	s.resign(func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(d.Key)) })
+	return d
+}
+
+func (s *scene) resign(edit func(*roster.Roster)) {
+	s.Sign(edit)
+	s.Publish()
+	s.Run(sim.Soon)
+}
+
+func (s *scene) loseTheCell() {
+	sim.DestroyAll(s.Seated())
+	s.ReplaceCell(s.home()[0].Cell)
+	s.Publish()
+	s.Run(sim.Soon)
+}
+
+func TestARefillWaitsForEveryDesk(t *testing.T) {
+	s := newScene(t, 1)
+	north := s.secondDesk()
+	s.Must(s.revoke(north, sim.Online, false))
+	s.loseTheCell()
+	s.want(s.republish(s.here), desk.ErrOtherDesks)
+	s.wantServed(s.first, false)
+	s.Must(s.republish(north))
+	s.wantServed(s.first, false)
+	s.wantServed(s.Devices[0], true)
+}
+
+func TestARefillWaitsForTheOperatorsWordOnARetiredDesk(t *testing.T) {
+	s := newScene(t, 1)
+	north := s.secondDesk()
+	s.Must(s.revoke(north, sim.Online, false))
+	s.resign(func(r *roster.Roster) { r.Enrollers, r.RetiredEnrollers = r.Enrollers[:1], r.Enrollers[1:] })
+	s.loseTheCell()
+	s.want(s.republish(s.here), desk.ErrOtherDesks)
+	_, err := s.do(north, sim.Online, func(d *desk.Desk) ([]desk.Outcome, error) { return d.HandIn(t.Context(), s.Bundle) })
+	s.Must(err)
+	s.wantServed(s.Devices[0], false)
+	_, err = s.do(s.here, func(j *sim.Job) { j.Desk.LastDesk = true }, func(d *desk.Desk) ([]desk.Outcome, error) { return d.Republish(t.Context(), s.Bundle) })
+	s.Must(err)
+	s.wantServed(s.first, false)
+	s.wantServed(s.Devices[0], true)
+}
+
+func TestAdoptFinishesANoteAgainstAnotherDesksInvitation(t *testing.T) {
+	s := newScene(t, 1)
+	north := s.secondDesk()
+	made := s.invite(north, time.Hour)
+	s.want(s.revoke(s.here, offline, false), desk.ErrNoted)
+	s.resign(func(r *roster.Roster) { r.Enrollers, r.RetiredEnrollers = r.Enrollers[1:], r.Enrollers[:1] })
+	_, err := s.adopt(north, s.here)
+	s.Must(err)
+	if r := s.redeem(north, sim.Online, made, s.newPhone()); r.Refusal != invite.Withdrawn {
+		t.Errorf("the invitation came to %+v", r)
+	}
+}
+
+func TestALateRevocationSaysThatItWithdrawsNewerInvitations(t *testing.T) {
+	s := newScene(t, 1)
+	s.want(s.revoke(s.here, offline, false), desk.ErrNoted)
+	s.invite(s.there, time.Hour)
+	outcomes, err := s.do(s.here, sim.Online, func(d *desk.Desk) ([]desk.Outcome, error) { return d.Republish(t.Context(), s.Bundle) })
+	s.Must(err)
+	if outcomes = slices.DeleteFunc(outcomes, func(o desk.Outcome) bool { return !o.Withdrew }); len(outcomes) != 1 || outcomes[0].Name != s.name {
+		t.Errorf("it tells of %+v", outcomes)
+	}
+}
+
+func TestTheLedgerKeepsNoRosterThatRelaysHaveNotShown(t *testing.T) {
+	s := newScene(t, 1)
+	s.Sign(func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(rostertest.NewKey(s))) })
+	kept := func() bool {
+		for _, row := range s.here.Ledger {
+			if bytes.Equal(row, s.Bundle.Bytes()) {
+				return true
+			}
+		}
+		return false
+	}
+	if s.want(s.revoke(s.here, offline, false), desk.ErrNoted); kept() {
+		t.Error("the ledger has a roster that may yet be discarded")
+	}
+	s.Publish()
+	if s.Must(s.republish(s.here)); !kept() {
+		t.Error("the ledger lacks the live roster")
+	}
+}
