@@ -46,9 +46,13 @@ func (c *redeemCommand) Run(ctx context.Context) error {
 			c.print(cardLine{Name: r.Name, Serial: r.Card.Serial, Missing: r.Missing}, "%s %s", r.Name, said) // the ledger has it, should this fail
 		}
 	})
+	// Another command at this folder may publish or accept a roster meanwhile.
+	e.client.Published = func() *roster.Bundle {
+		last, _ := c.seen().Last(e.bundle) // status reports a failure
+		return last
+	}
 	return e.client.ServeDesk(ctx, e.bundle, func(ctx context.Context, b *roster.Bundle, calls [][]byte) ([][]byte, []*card.Card, error) {
-		// Another command at this folder may have published or accepted a roster meanwhile.
-		if last, err := c.seen().Last(b); err == nil && last != nil && last.Roster.Version > e.own.Version {
+		if last := e.client.Published(); last != nil && last.Roster.Version > e.own.Version {
 			e.own = last.Roster
 		}
 		e.Own = e.own

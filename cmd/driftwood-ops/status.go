@@ -135,8 +135,11 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	}
 	r := s.Bundle.Roster
 	if c.Accept == r.Version {
+		if !s.Found().Held {
+			return fmt.Errorf("roster %d is NOT accepted, because no two relays of a cell hold this one: give a published file with --roster", r.Version)
+		}
 		own = s.Bundle
-		if err := c.seen().Note(own); err != nil {
+		if err := c.seen().Accept(own); err != nil {
 			return fmt.Errorf("roster %d is NOT accepted: %w", r.Version, err)
 		}
 	} else if c.Accept != 0 {

@@ -145,3 +145,14 @@ func TestTheLedgerKeepsNoRosterThatRelaysHaveNotShown(t *testing.T) {
 		t.Error("the ledger lacks the live roster")
 	}
 }
+
+func TestADeskWithAnEmptyLedgerFailsUnlessItsRefillWorks(t *testing.T) {
+	s := newScene(t, 1)
+	s.loseTheCell()
+	for _, r := range s.Seated() {
+		r.Kill()
+		if s.republish(s.NewDesk("empty", s.Enroller)) == nil {
+			t.Errorf("republish succeeded once %s was down", r)
+		}
+	}
+}

@@ -73,7 +73,7 @@ func (c *command) refillNetwork() error {
 		return nil
 	}
 	if !slices.ContainsFunc(slices.Collect(maps.Values(states.answered)), seats.quorate) {
-		return nil
+		return states.failure[0]
 	}
 	for cell, seated := range c.roster.Cells {
 		if !states.answered[cell].quorate() {
@@ -100,9 +100,6 @@ func (c *command) refillNetwork() error {
 	refills := everywhere(errand{give: records, names: []string{}, all: true})
 	maps.DeleteFunc(refills, func(cell int, _ *errand) bool { return read.answered[cell] != allSeats })
 	given := c.visit(refills)
-	if c.LastDesk || len(c.roster.Enrollers)+len(c.roster.RetiredEnrollers) == 1 {
-		return nil
-	}
 	if c.look(everywhere(errand{names: []string{}})); c.last.hasWitness() {
 		return nil
 	}
@@ -110,6 +107,9 @@ func (c *command) refillNetwork() error {
 		if given.answered[cell] != allSeats {
 			return fmt.Errorf("%w, and cell %s has NOT taken this desk's: run this again when its three relays answer", errNoWitness, seated.Name)
 		}
+	}
+	if c.LastDesk || len(c.roster.Enrollers)+len(c.roster.RetiredEnrollers) == 1 {
+		return fmt.Errorf("%w, though the relays have taken this desk's: run this again when they can reach each other", errNoWitness)
 	}
 	return ErrOtherDesks
 }

@@ -37,6 +37,9 @@ type Client struct {
 	Memory   *Memory               // if set, surveys are reconciled with it, and what it writes off is not dialled
 	Progress func(done, total int) // if set, told of long work, one call at a time
 
+	// Published, if set, returns the operator's newest published roster, or nil. An open desk follows it.
+	Published func() *roster.Bundle
+
 	FormerMirrors []string // that the live roster names; Publish hands the next one to them too
 }
 

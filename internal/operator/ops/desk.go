@@ -16,6 +16,9 @@ const (
 	deskBatch     = 256      // calls that share one write of the ledger
 	deskOutbox    = 1024     // frames that may wait for one relay; devices ask again
 	maxCall       = 16 << 10 // bytes
+
+	// How often an open desk looks for a newer roster in its folder, and at the mirrors.
+	folderPoll, mirrorPoll = time.Second, 20 * time.Second
 )
 
 // A Clerk answers what strangers have sent to the desk. It returns an answer for each call, nil
@@ -47,6 +50,19 @@ func (c Client) ServeDesk(ctx context.Context, b *roster.Bundle, clerk Clerk, lo
 	defer cancel()
 	follower.Go(func() {
 		c.follow(ctx, rosters, following{targets: seated, work: desk.attend, failed: desk.failed})
+	})
+	// Its relays may all be seized or gone, and then show it no newer roster.
+	follower.Go(func() {
+		for c.Published != nil && sleep(ctx, folderPoll) == nil {
+			rosters.offerNewer(c.Published())
+		}
+	})
+	follower.Go(func() {
+		for sleep(ctx, mirrorPoll) == nil {
+			for _, mirror := range c.Mirrors(ctx, rosters.newest()) {
+				rosters.offerNewer(mirror.Serves)
+			}
+		}
 	})
 
 	for {

@@ -63,9 +63,7 @@ func (c Client) Find(ctx context.Context, file, published *roster.Bundle) Found 
 	fetching.Wait()
 	rosters := newTracker(found.Bundle)
 	for _, mirror := range mirrors {
-		if mirror.Serves != nil {
-			rosters.offer(mirror.Serves.Bytes())
-		}
+		rosters.offerNewer(mirror.Serves)
 	}
 	if rosters.newest().Rank() > found.Bundle.Rank() {
 		found, _ = c.newest(ctx, rosters.newest())

@@ -28,13 +28,13 @@ func sparingLookUps(ctx context.Context, watchdog *time.Timer, patience time.Dur
 		}
 	}
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		DNSStart: func(httptrace.DNSStartInfo) { count(1) },
-		DNSDone:  func(httptrace.DNSDoneInfo) { count(-1) },
-	}), func() {
-		mu.Lock()
-		defer mu.Unlock()
-		stopped = true
-	}
+			DNSStart: func(httptrace.DNSStartInfo) { count(1) },
+			DNSDone:  func(httptrace.DNSDoneInfo) { count(-1) },
+		}), func() {
+			mu.Lock()
+			defer mu.Unlock()
+			stopped = true
+		}
 }
 
 // withPatience bounds the talk with a mirror.

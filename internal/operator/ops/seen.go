@@ -54,6 +54,14 @@ func (dir Seen) Note(b *roster.Bundle) error {
 	return writeNote(dir.Path(b), b.Bytes())
 }
 
+// Accept is Note for the live roster, which also takes the place of a rival under its version.
+func (dir Seen) Accept(b *roster.Bundle) error {
+	if last, _ := dir.Last(b); last != nil && last.Rank() > b.Rank() {
+		return nil
+	}
+	return writeNote(dir.Path(b), b.Bytes())
+}
+
 // Own returns the newer of the last seen roster, which may be nil, and a file that the operator
 // has given. A file from a stale signer does not count.
 func Own(last, given *roster.Bundle) *roster.Bundle {

@@ -73,6 +73,13 @@ func (t *tracker) offer(data []byte) error {
 	return nil
 }
 
+// offerNewer offers a roster, which may be nil, if it outranks the one held.
+func (t *tracker) offerNewer(b *roster.Bundle) {
+	if b != nil && b.Rank() > t.newest().Rank() {
+		t.offer(b.Bytes())
+	}
+}
+
 // parseOlder returns the whole roster of this network that data holds, or nil.
 func (t *tracker) parseOlder(data []byte) *roster.Bundle {
 	t.mu.Lock()
