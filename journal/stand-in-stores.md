@@ -38,5 +38,5 @@ between volumes. A store that went back moves out too, since it may be an old co
 At first any store that was still lost at a start moved out. A restart soon after damage then moved a store whose disk was plainly there, which a
 test met one run in eight. A folder that has had damage set aside now stays.
 
-The rule for hand-offs above stays, because a new volume can still be swapped for the old one. A volume without room for the stand-in's
-mail keeps the relay down, with an error in its log, until there is some.
+The rule for hand-offs above stays, because a new volume can still be swapped for the old one. A relay now
+[waits longer](bugs/relays-trusted-their-folders.md) before it uses one, and stays on its stand-in if the volume has no room.

@@ -21,13 +21,13 @@ verdict counted, no merge kept and 72 hours ended. Each start swept the files th
 - Stamps are renewed for claims, and a stand-in that has claims holds mail. Other disks are merged from `merge/`. The metrics port takes 16 connections.
 
 **Cost.** Each blob is read once more before its receipt, and 1 MiB/s goes to the background reading. One failed read makes the cell unsafe to burn for
-a second or two. The script for the copied disk needs `merge/` in place of `stand-in/`, as the manual now has it.
+a second or two.
 
 **Dropped.** Telling passing errors from damage, as the store does: a wrong class would again cost a file. Calling the whole store lost: three
 relays with a different bad file each would never have been made good.
 
 **A mistake.** At first a failed sync also made the copy start again, so a disk that had turned read-only stopped serving sound files.
 
-**Left.** A copy over a running stand-in still destroys it, as a copy over `data/` would. Damage to a file that nobody reads is found only by the next pass.
+**Left.** A copy into `stand-in/` was [mended later](relays-trusted-their-folders.md). Damage to a file that nobody reads is found only by the next pass.
 
 **Tests.** `internal/relay/files_test.go`, `internal/relay/daemon/merge_test.go`, and `failFiles` and `rotFiles` in the simulation's `Harsh`.

@@ -36,8 +36,10 @@ func (m *machine) playRelay(ctx context.Context, r relay) {
 		return
 	}
 	found := m.search(r.name)
-	if aside, _ := filepath.Glob(m.path(r.name, "*", "damaged", "*")); len(aside) > 0 {
-		found.Code = filepath.Base(aside[0])
+	for _, place := range []string{"*", "*/*"} {
+		if aside, _ := filepath.Glob(m.path(r.name, place, "damaged", "*")); len(aside) > 0 {
+			found.Code = filepath.Base(aside[0])
+		}
 	}
 	if _, err := os.Stat(m.path(r.name, "stand-in")); err == nil {
 		found.State = "stand-in"

@@ -21,13 +21,16 @@ type Dir struct {
 func (d Dir) pathOf(name string) string { return d.FS.PathJoin(d.Path, name) }
 
 // Sizes implements host.Files.
-func (d Dir) Sizes() (map[string]int64, error) {
+func (d Dir) Sizes() (map[string]int64, error) { return d.sizes(func() {}) }
+
+func (d Dir) sizes(progress func()) (map[string]int64, error) {
 	names, err := d.FS.List(d.Path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	sizes := make(map[string]int64, len(names))
 	for _, name := range names {
+		progress()
 		info, err := d.FS.Stat(d.pathOf(name))
 		if err == nil {
 			sizes[name] = info.Size()

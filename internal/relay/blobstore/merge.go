@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,34 +17,51 @@ import (
 // MergeFiles gives one folder of a relay that is not running all that another has right. It takes every
 // blob, since the store that names one may be on neither disk. Once it returns nil, the source can go.
 func MergeFiles(into, from host.Files) error {
-	sizes, err := listBlobs(from)
-	if err != nil {
+	return eachBlob(from, func(b wire.Blob) error { _, err := mergeFile(into, from, b); return err })
+}
+
+// MoveFiles is MergeFiles for folders that are in use. Only checked chunks are written, so the relay may be running
+// on one. A file is removed from the other once it is whole in the first, so somebody may still be copying it there.
+func MoveFiles(ctx context.Context, into, from host.Files) error {
+	return eachBlob(from, func(b wire.Blob) error {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		whole, err := mergeFile(into, from, b)
+		if err == nil && whole {
+			err = from.Remove(FileName(b))
+		}
 		return err
-	}
+	})
+}
+
+// eachBlob goes on past a file that fails, and returns the first error.
+func eachBlob(files host.Files, take func(wire.Blob) error) error {
+	sizes, first := listBlobs(files)
 	for _, b := range slices.SortedFunc(maps.Keys(sizes), compareBlobs) {
-		if err := mergeFile(into, from, b); err != nil {
-			return fmt.Errorf("copying the attachment %s: %w", FileName(b), err)
+		if err := take(b); err != nil && first == nil {
+			first = fmt.Errorf("copying the attachment %s: %w", FileName(b), err)
 		}
 	}
-	return nil
+	return first
 }
 
 // mergeFile takes from each file in turn, as far as that is sound.
-func mergeFile(into, from host.Files, b wire.Blob) error {
+func mergeFile(into, from host.Files, b wire.Blob) (whole bool, err error) {
 	cursor, name := blob.Cursor{Blob: b}, FileName(b)
 	for had := -1; had < cursor.Have; {
 		readOn(into, &cursor, nil) // what it cannot read is written again
 		had = cursor.Have
 		err := readOn(from, &cursor, func(records []byte, offset int64) error { return into.WriteAt(name, records, offset) })
 		if err != nil && !errors.Is(err, errFalse) && !errors.Is(err, io.EOF) {
-			return err
+			return false, err
 		}
 	}
 	switch {
 	case cursor.Whole():
-		return cmp.Or(into.Sync(name), readOn(into, &blob.Cursor{Blob: b}, nil))
+		return true, cmp.Or(into.Sync(name), readOn(into, &blob.Cursor{Blob: b}, nil))
 	case cursor.Have > 0:
-		return into.Sync(name)
+		return false, into.Sync(name)
 	}
-	return nil
+	return false, nil
 }

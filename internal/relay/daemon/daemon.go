@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -55,6 +56,8 @@ type Config struct {
 
 	// ReadRetryTime is how long reads may fail before the store counts as damaged. Zero is a minute.
 	ReadRetryTime time.Duration
+	// HungTime is how long the disk of attachments may take over one call. Zero is timers.HungDisk.
+	HungTime time.Duration
 
 	// OwnsProcess lets the relay tune the collector, which is the whole process's.
 	OwnsProcess bool
@@ -68,9 +71,10 @@ type daemon struct {
 	notebook   *notebook
 	emptied    bool                     // see relay.Config
 	current    atomic.Pointer[instance] // nil while there is none
-	place      string                   // the data folder, or its stand-in
-	foundEmpty bool                     // that place had neither a store nor a roster, though the relay has run before
+	foundEmpty bool                     // the store's place had neither a store nor a roster, though the relay has run before
+	hasRun     bool
 	setAsides  atomic.Uint64
+	places
 
 	lastBadSum time.Time // when a checksum failed in a store that then read as sound
 }
@@ -139,16 +143,17 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (d *daemon) supervise(ctx context.Context) error {
-	hasRun, retry := false, firstRetry
+	defer d.letGo()
+	retry := firstRetry
 	for {
 		began := time.Now()
 		in, err := d.start(ctx)
 		if err == nil {
-			hasRun, d.given, d.emptied = true, nil, false
+			d.hasRun, d.given, d.emptied = true, nil, false
 			err = d.serve(ctx, in)
 		}
 		switch {
-		case errors.Is(err, context.Canceled):
+		case errors.Is(err, context.Canceled), errors.Is(err, errMoves):
 			err = nil
 		case errors.Is(err, kv.ErrDamaged):
 			err = d.judgeStore(ctx, err)
@@ -161,7 +166,7 @@ func (d *daemon) supervise(ctx context.Context) error {
 		if err != nil {
 			if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 				d.makeRoom(0)
-			} else if !hasRun {
+			} else if !d.hasRun {
 				return err
 			}
 			d.Log.Error("the relay cannot use its disk", "error", err)
@@ -173,6 +178,11 @@ func (d *daemon) supervise(ctx context.Context) error {
 		case <-time.After(retry):
 			retry = min(2*retry, lastRetry)
 		case <-ctx.Done():
+			if d.left != nil { // no later process could reach it
+				if err := d.findStore(context.WithoutCancel(ctx)); err != nil {
+					return err
+				}
+			}
 			d.Log.Info("stopped")
 			return nil
 		}
@@ -190,16 +200,24 @@ func (d *daemon) start(ctx context.Context) (*instance, error) {
 		return nil, err
 	}
 	in, err := d.open()
-	if err != nil || !d.mayBeHidden(in) {
-		return in, err
+	if err != nil {
+		return nil, err
+	}
+	hidden := d.mayBeHidden(in)
+	if d.homeward = !hidden && d.mayGoHome(in); !hidden && !d.homeward {
+		d.settleIn()
+		return in, nil
 	}
 	// It has taken no call yet, and so has promised nothing.
 	d.emptied = false
 	if err := errors.Join(awaitSync(ctx, in.host, in.store), in.close()); err != nil {
 		return nil, err
 	}
-	if err := d.moveToStandIn(); err != nil {
-		return nil, err
+	if hidden {
+		if err := d.moveToStandIn(); err != nil {
+			d.immovable = true
+			d.Log.Warn("the relay stays in its data folder, so mount no volume there while it is stopped", "error", err)
+		}
 	}
 	return d.start(ctx)
 }
@@ -218,7 +236,7 @@ func (d *daemon) open() (*instance, error) {
 	err = in.host.Start(func(h host.Host) (_ host.Machine, err error) {
 		ticket, _ := loadTicket(d.Dir) // a relay that has a roster runs without one
 		in.relay, err = relay.New(relay.Config{
-			Host: h, Store: in.store, Files: d.filesIn(d.place), Vault: vault, Key: d.key, Limits: d.Limits, Log: d.Log,
+			Host: h, Store: in.store, Files: d.filesIn(d.blobPlace), Vault: vault, Key: d.key, Limits: d.Limits, Log: d.Log,
 			Note: d.notebook.last(), KeepNote: d.notebook.keep, Emptied: d.emptied, Ticket: ticket,
 		})
 		return in.relay, err
@@ -238,6 +256,10 @@ func (d *daemon) serve(ctx context.Context, in *instance) error {
 	}
 	d.current.Store(in)
 	d.Log.Info("listening", "address", d.porch.Addr().String(), "key", roster.KeyOf(d.key).String())
+	var watcher sync.WaitGroup
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	watcher.Go(func() { d.watchPlaces(watching, in) })
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for wasFailing := false; ; {
@@ -260,8 +282,11 @@ func (d *daemon) serve(ctx context.Context, in *instance) error {
 		case <-in.host.Done():
 		}
 		d.current.Store(nil)
-		in.host.Do(func() { d.notebook.keep(in.relay.LastNote()) })
 		closeErr := in.close()
+		d.notebook.keep(in.relay.LastNote())
+		stopWatching()
+		watcher.Wait()
+		d.moveOut(in.relay.Bundle())
 		return cmp.Or(in.host.Err(), closeErr)
 	}
 }

@@ -29,7 +29,10 @@ func TestAStoreRemovedUnderARunningRelayIsWrittenAgain(t *testing.T) {
 	victim := c.seats[1]
 	data := filepath.Join(victim.config.Dir, dataDir)
 	must(t, os.Rename(data, data+".old"))
-	eventually(t, "the store is made again", func() bool { _, err := os.Stat(victim.path(standInDir, storeDir, "commits-a")); return err == nil })
+	eventually(t, "the store is made again", func() bool {
+		_, err := os.Stat(victim.path(standInDir, ownDir, storeDir, "commits-a"))
+		return err == nil
+	})
 	victim.awaitLetters(20)
 }
 
@@ -87,7 +90,9 @@ func TestWhatWasSetAsideMakesWayForTheRefill(t *testing.T) {
 	must(t, err)
 	for _, name := range names {
 		if strings.HasSuffix(name, ".sst") {
-			must(t, disk.Remove(filepath.Join(data, storeDir, name)))
+			emptied, err := disk.Create(filepath.Join(data, storeDir, name), vfs.WriteCategoryUnspecified)
+			must(t, err)
+			must(t, emptied.Close())
 		}
 	}
 	victim.start(disk)

@@ -56,11 +56,7 @@ func TestADamagedStoreOnAVolumeOfItsOwnIsSetAside(t *testing.T) {
 	c.save(c.join(0), 1, 3)
 	victim := c.seats[1]
 	victim.stop()
-	manifests, err := filepath.Glob(victim.path(dataDir, storeDir, "MANIFEST-*"))
-	must(t, err)
-	for _, manifest := range manifests {
-		must(t, os.Remove(manifest))
-	}
+	victim.spoilTables()
 	victim.start(mountPointDisk{vfs.Default})
 	victim.awaitWhole(3)
 	if kept, _ := filepath.Glob(victim.path(dataDir, storeDir, asideDir, "*", "commits-a")); len(kept) != 1 {

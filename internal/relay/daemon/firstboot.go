@@ -39,7 +39,7 @@ func NeedsNoRoster(dir string) bool {
 }
 
 func hasRoster(dir string) bool {
-	for _, place := range []string{dataDir, standInDir} {
+	for _, place := range []string{dataDir, standInDir, filepath.Join(standInDir, ownDir)} {
 		if held, _ := trust.Stored(vaultIn(filepath.Join(dir, place))); held != nil {
 			return true
 		}

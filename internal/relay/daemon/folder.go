@@ -24,8 +24,9 @@ const (
 	vaultDir  = "trust"
 	asideDir  = "damaged"
 
-	standInDir = "stand-in" // has the same parts as data
-	mergeDir   = "merge"    // and so has this, which is taken in at the next start
+	mergeDir   = "merge"    // has the same parts as data, and is taken in at the next start
+	standInDir = "stand-in" // and so is this: 2.0.0 ran in it, and had operators copy other disks there
+	ownDir     = "own"      // within that, where no such copy lands; the relay runs here while data will not do
 	probeDir   = ".probe"
 	spentDir   = "merged"
 )

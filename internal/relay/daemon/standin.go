@@ -16,86 +16,184 @@ import (
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
 	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/roster"
 )
 
-// A relay cannot tell a disk that is gone from a volume that is not mounted yet, and mounting one
-// hides whatever lies beneath it. So a store that takes a lost one's place is kept beside the key,
-// and is merged into the data folder once that has a store or a volume again.
+// A relay cannot tell a disk that is gone from one that will be put back, and putting one back hides or
+// overwrites whatever has taken its place. So a relay that does not find all of its store leaves the data folder
+// as it is, and runs on a stand-in beside the key. It goes home once that folder has a whole store, or once
+// nothing is lost any more and the folder is plainly the real one.
+
+// mostBesideTheKey is as much mail as a stand-in takes while a volume is there for it.
+const mostBesideTheKey = 1 << 30
+
+// places says where the relay runs. The watcher has it while an instance serves, and the supervisor otherwise.
+type places struct {
+	place     string // of the store and the roster: the data folder, or its stand-in
+	blobPlace string
+	files     map[string]*blobdir.Volume // by place
+	held      *durable.Held              // the store's folder
+	left      *leftBehind
+	newest    *roster.Bundle // that the last instance held
+
+	incomplete bool   // the data folder's store lacks files
+	homeward   bool   // the next start leaves the stand-in
+	refused    string // the look of a data folder that would not take the stand-in
+	immovable  bool   // the store could not be moved to the stand-in
+}
 
 func (d *daemon) dataPath() string    { return filepath.Join(d.Dir, dataDir) }
-func (d *daemon) standInPath() string { return filepath.Join(d.Dir, standInDir) }
+func (d *daemon) dropPath() string    { return filepath.Join(d.Dir, standInDir) }
+func (d *daemon) standInPath() string { return filepath.Join(d.Dir, standInDir, ownDir) }
 
-// hasStore is false for a mount point with nothing in it.
+// sparePlaces are those that the relay removes once they are merged.
+func (d *daemon) sparePlaces() []string {
+	return []string{d.standInPath(), d.dropPath(), filepath.Join(d.Dir, mergeDir)}
+}
+
 func (d *daemon) hasStore(place string) bool {
-	names, err := d.FS.List(filepath.Join(place, storeDir))
-	return len(names) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
+	return pebblekv.Exists(d.FS, filepath.Join(place, storeDir))
 }
 
-// dataIsAVolume reports whether the data folder, or a part of it, is mounted apart from the relay's folder.
-func (d *daemon) dataIsAVolume() bool {
-	return slices.ContainsFunc([]string{".", storeDir, blobDir}, func(part string) bool {
-		return d.isAVolume(filepath.Join(d.dataPath(), part))
+func (d *daemon) hadStore() bool { return d.notebook.last().Current.Number > 0 }
+
+func (d *daemon) inspectData() pebblekv.Condition {
+	return pebblekv.Inspect(filepath.Join(d.dataPath(), storeDir), d.storeOptions())
+}
+
+// hasSetAside reports whether the data folder holds damage that was set aside, which shows it to be the real one.
+func (d *daemon) hasSetAside() bool {
+	return slices.ContainsFunc([]string{dataDir, storeMount}, func(folder string) bool {
+		_, err := d.FS.Stat(filepath.Join(d.Dir, folder, asideDir))
+		return err == nil
 	})
-}
-
-// isAVolume is false for a folder that is missing, or takes no files.
-func (d *daemon) isAVolume(dir string) bool {
-	if _, err := d.FS.Stat(dir); err != nil {
-		return false
-	}
-	inside, outside := filepath.Join(dir, probeDir), filepath.Join(d.Dir, probeDir)
-	d.FS.RemoveAll(outside)
-	if d.FS.MkdirAll(inside, 0o700) != nil {
-		return false
-	}
-	defer d.FS.RemoveAll(inside)
-	defer d.FS.RemoveAll(outside)
-	return errors.Is(d.FS.Rename(inside, outside), durable.ErrOtherVolume)
 }
 
 // findStore decides where the relay runs, and brings all that it has stored to that place.
 func (d *daemon) findStore(ctx context.Context) error {
-	place := d.dataPath()
-	if d.hasStore(d.standInPath()) && !d.hasStore(place) && !d.dataIsAVolume() {
-		place = d.standInPath()
-		d.Log.Warn("the relay runs on a stand-in for its data folder: mount a volume there and restart, and the two are merged", "stand_in", place)
-	} else if err := d.absorb(ctx, place, d.standInPath()); err != nil {
+	home, standIn, now := d.dataPath(), d.standInPath(), d.mounted()
+	if d.hasStore(d.dropPath()) && !d.hasStore(standIn) {
+		d.moveParts(d.dropPath(), standIn) // or it is merged
+	}
+	place, err := d.choosePlace(now)
+	if err == nil {
+		err = d.gatherStores(ctx, place)
+	}
+	if place == home && d.hasStore(standIn) && d.canStayAway(err) {
+		d.Log.Error("the data folder does not take the stand-in: mend that, and restart the relay", "error", err)
+		place, d.refused = standIn, d.lookOfData(now)
+		err = d.rescueStore(ctx, place)
+	}
+	if err != nil {
 		return err
 	}
-	if err := d.absorb(ctx, place, filepath.Join(d.Dir, mergeDir)); err != nil {
-		return err
+	d.place, d.blobPlace, d.homeward = place, standIn, false
+	if d.blobsBelongAtHome(now) {
+		d.blobPlace = home
 	}
-	d.place = place
-	return nil
+	d.gatherBlobs(ctx)
+	d.letGo()
+	d.carryRoster()
+	d.tidyPlaces()
+	return ctx.Err()
+}
+
+// canStayAway leaves out the errors that the supervisor mends, and those that stop a relay which is starting.
+func (d *daemon) canStayAway(err error) bool {
+	return err != nil && !errors.Is(err, kv.ErrDamaged) && !errors.Is(err, context.Canceled) && (d.hasRun || !errors.Is(err, roster.ErrOtherNetwork))
+}
+
+func (d *daemon) choosePlace(now volumes) (string, error) {
+	home, standIn, found := d.dataPath(), d.standInPath(), d.inspectData()
+	// A store that can be read is used in place, if the stand-in has no room for it.
+	d.incomplete = d.hadStore() && (found == pebblekv.LacksFiles || found == pebblekv.LacksLog && d.fits(d.Dir, filepath.Join(home, storeDir)))
+	rescues := d.left != nil && d.left.store != nil
+	switch {
+	case d.incomplete && d.homeward:
+		d.place, d.incomplete = home, false
+		return home, d.setAside(d.FS, storeDir, errors.New("files of the store are missing"))
+	case d.incomplete, rescues && d.lacksStoreVolume(now):
+		return standIn, nil
+	case found != pebblekv.Absent, d.homeward, rescues && d.hasVolumeForStore(now):
+		return home, nil
+	case d.hasStore(standIn), d.hadStore() && (!d.hasSetAside() || d.lacksStoreVolume(now)):
+		return standIn, nil
+	}
+	return home, nil
+}
+
+// blobsBelongAtHome leaves files on their volume wherever the store is, since the key's disk may be small.
+func (d *daemon) blobsBelongAtHome(now volumes) bool {
+	if d.place == d.dataPath() && !d.lacksBlobVolume(now) {
+		return true
+	}
+	sizes, _ := d.filesIn(d.dataPath()).Sizes()
+	return len(sizes) > 0 && (now.has(dataDir) || now.has(blobMount))
 }
 
 // mayBeHidden reports whether a relay that has just started on an empty or lost store must move it to the
-// stand-in, since a volume mounted later would hide it. It need not if the data folder holds damage that
-// was set aside: that shows the folder to be the relay's real one.
+// stand-in, since a volume mounted later would hide it.
 func (d *daemon) mayBeHidden(in *instance) bool {
 	lost := false
 	in.host.Do(func() { lost = in.relay.MayLackAVolume() })
-	_, noDamage := d.FS.Stat(filepath.Join(d.dataPath(), asideDir))
-	return (lost || d.foundEmpty) && d.place == d.dataPath() && noDamage != nil && !d.dataIsAVolume()
+	if !lost && !d.foundEmpty || d.place != d.dataPath() || d.immovable {
+		return false
+	}
+	now := d.mounted()
+	return d.lacksStoreVolume(now) || len(now) == 0 && !d.hasSetAside()
 }
 
-// moveToStandIn moves the blobs, the store and the roster, in that order. After a crash, the store's place
-// decides where the relay runs, and the blobs are merged back to it, and a roster that was left behind is learned again.
-func (d *daemon) moveToStandIn() error {
-	for _, part := range []string{blobDir, storeDir, vaultDir} {
-		disk := d.FS
-		if part == vaultDir {
-			disk = vfs.Default
+// mayGoHome reports whether a stand-in should move into a data folder that has no whole store. A new volume may yet
+// be swapped for the old one, so it gets the mail only when the relay no longer waits for that.
+func (d *daemon) mayGoHome(in *instance) bool {
+	if d.place == d.dataPath() {
+		return false
+	}
+	var status wire.Status
+	var blobBytes int64
+	if !in.host.Do(func() { status = in.relay.Status(); _, blobBytes = in.relay.Blobs() }) {
+		return false
+	}
+	if d.blobPlace != d.place {
+		blobBytes = 0
+	}
+	outgrown := status.QueuedBytes+blobBytes > mostBesideTheKey || in.disk.Room() < 3*d.reserve()
+	if !status.LostStore.IsZero() && !outgrown {
+		return false
+	}
+	now := d.mounted()
+	return (d.hasVolumeForStore(now) || d.incomplete && !d.lacksStoreVolume(now)) && d.lookOfData(now) != d.refused
+}
+
+func (d *daemon) moveToStandIn() error { return d.moveParts(d.dataPath(), d.standInPath()) }
+
+// moveParts moves the blobs, the store and the roster, in that order. The store's place decides where the relay
+// runs, so whatever else a crash or an error leaves on the wrong side is merged to it.
+func (d *daemon) moveParts(from, to string) error {
+	move := func(disk vfs.FS, part string) error {
+		source, target := filepath.Join(from, part), filepath.Join(to, part)
+		if _, err := disk.Stat(source); errors.Is(err, fs.ErrNotExist) {
+			return nil
 		}
-		from, to := filepath.Join(d.dataPath(), part), filepath.Join(d.standInPath(), part)
-		if _, err := disk.Stat(from); errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err := cmp.Or(disk.MkdirAll(d.standInPath(), 0o700), disk.RemoveAll(to), disk.Rename(from, to)); err != nil {
+		disk.Remove(target) // if it is empty
+		if err := cmp.Or(disk.MkdirAll(to, 0o700), disk.Rename(source, target)); err != nil {
 			return err
 		}
+		disk.MkdirAll(source, 0o700) // it may be a mount point
+		return nil
 	}
-	return cmp.Or(pebblekv.SyncDir(d.FS, d.standInPath()), pebblekv.SyncDir(d.FS, d.Dir), pebblekv.SyncDir(d.FS, d.dataPath()))
+	d.filesIn(from).Do(func() error { return move(d.FS, blobDir) })
+	if err := move(d.FS, storeDir); err != nil {
+		return err
+	}
+	move(vfs.Default, vaultDir)
+	return cmp.Or(d.syncStandIn(), pebblekv.SyncDir(d.FS, from))
+}
+
+func (d *daemon) syncStandIn() error {
+	return cmp.Or(pebblekv.SyncDir(d.FS, d.standInPath()), pebblekv.SyncDir(d.FS, d.dropPath()), pebblekv.SyncDir(d.FS, d.Dir))
 }
 
 // awaitSync gives up on a disk that takes no commit.
@@ -117,6 +215,17 @@ func awaitSync(ctx context.Context, loop *live.Host, store *kv.Store) (err error
 	return err
 }
 
-func (d *daemon) filesIn(place string) blobdir.Dir {
-	return blobdir.Dir{FS: d.FS, Path: filepath.Join(place, blobDir)}
+// filesIn gives the same Volume each time, since a call that hangs outlasts an instance.
+func (d *daemon) filesIn(place string) *blobdir.Volume {
+	if d.files == nil {
+		d.files = make(map[string]*blobdir.Volume)
+	}
+	if d.files[place] == nil {
+		d.files[place] = d.filesAt(filepath.Join(place, blobDir))
+	}
+	return d.files[place]
+}
+
+func (d *daemon) filesAt(path string) *blobdir.Volume {
+	return blobdir.NewVolume(blobdir.Dir{FS: d.FS, Path: path}, cmp.Or(d.HungTime, timers.HungDisk))
 }

@@ -22,7 +22,7 @@ func (d crashingDisk) Rename(from, to string) error {
 }
 
 func TestAStoreKeepsItsBlobsThroughACrashOnTheWayToTheStandIn(t *testing.T) {
-	d := &daemon{Config: Config{Dir: t.TempDir(), FS: crashingDisk{vfs.Default}, Log: slog.New(slog.DiscardHandler)}}
+	d := &daemon{Config: Config{Dir: t.TempDir(), FS: crashingDisk{vfs.Default}, Log: slog.New(slog.DiscardHandler)}, notebook: new(notebook)}
 	makeStore(t, d.dataPath())
 	saved := writeBlob(t, d.filesIn(d.dataPath()), "photo")
 	if err := d.moveToStandIn(); !errors.Is(err, errCrashed) {

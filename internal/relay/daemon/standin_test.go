@@ -22,6 +22,14 @@ func (s *seat) remount() {
 	must(s.t, errors.Join(os.RemoveAll(s.path(dataDir)), os.Rename(s.path("volume"), s.path(dataDir))))
 }
 
+func (s *seat) spoilTables() {
+	tables, err := filepath.Glob(s.path(dataDir, storeDir, "*.sst"))
+	must(s.t, err)
+	for _, table := range tables {
+		must(s.t, os.Truncate(table, 10))
+	}
+}
+
 func (s *seat) awaitWhole(letters int64) {
 	s.awaitStatus("is whole", func(status *wire.Status) bool {
 		return status.Settled && status.Queued == letters && status.LostStore.IsZero()
@@ -86,9 +94,8 @@ func TestANewVolumeIsUsedWheneverItComes(t *testing.T) {
 		}
 		victim.start(mountedDisk{vfs.Default, victim.path(dataDir)})
 		victim.awaitStatus("has the letters", func(status *wire.Status) bool { return status.Queued == 3 && status.LostStore.IsZero() })
-		if exists(victim.path(standInDir)) || !exists(victim.path(dataDir, storeDir)) {
-			t.Errorf("with a volume that came late (%v), the store is not on it", late)
-		}
+		eventually(t, "the store is on the volume", func() bool { return !exists(victim.path(standInDir)) && exists(victim.path(dataDir, storeDir)) })
+		victim.awaitOwnLetters(3)
 	}
 }
 
@@ -101,11 +108,7 @@ func TestAStoreThatReplacesADamagedOneStaysInPlaceAcrossRestarts(t *testing.T) {
 		s.stop()
 	}
 	victim := c.seats[1]
-	manifests, err := filepath.Glob(victim.path(dataDir, storeDir, "MANIFEST-*"))
-	must(t, err)
-	for _, manifest := range manifests {
-		must(t, os.Remove(manifest))
-	}
+	victim.spoilTables()
 	for range 2 { // it has no cellmate to refill it
 		victim.start(nil)
 		victim.awaitStatus("says that it lost its store", func(status *wire.Status) bool { return !status.LostStore.IsZero() })

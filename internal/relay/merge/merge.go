@@ -23,7 +23,7 @@ import (
 // A Disk is all that a relay which is not running has stored in one place.
 type Disk struct {
 	Store host.Store
-	Files host.Files
+	Files host.Files // nil if the caller merges those itself
 }
 
 // A Merge adds all that one disk holds to another. It does not change the first.
@@ -62,6 +62,9 @@ func New(into, from Disk, note stamps.Note) (*Merge, error) {
 	m := &Merge{into: into, from: from, note: note, fromIsNew: stamps.RanLater(from.Store, into.Store)}
 	// A segment needs its sender's card, and a claim its segment.
 	m.passes = []pass{{nil, m.takePlainRow}, {[]byte{node.HeaderTable}, m.takeSegment}, {[]byte{node.ClaimTable}, m.takeClaim}}
+	if from.Files == nil {
+		return m, nil
+	}
 	return m, blobstore.MergeFiles(into.Files, from.Files)
 }
 

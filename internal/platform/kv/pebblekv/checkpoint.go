@@ -60,6 +60,9 @@ func (db *DB) resume() error {
 	if db.wentBack = wentBack; wentBack && db.lossRow != nil {
 		db.young.add(kv.Write{Key: db.lossRow, Value: []byte{1}})
 	}
+	if db.readOnly {
+		return nil
+	}
 	db.commits.last++ // a torn record may have this number
 	db.startCheckpoint()
 	db.checkpointing.Wait()

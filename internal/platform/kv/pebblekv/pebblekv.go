@@ -37,6 +37,8 @@ type Options struct {
 	Log *slog.Logger
 	// LossRow is a key that the store sets if it finds that it has lost its last commits, and is otherwise sound.
 	LossRow []byte
+	// ReadOnly leaves the files as they are, so that one which is missing can still be put back. Commits fail.
+	ReadOnly bool
 }
 
 // A DB is a kv.Backend. Keys from "\xff\xff\xff" on are its own.
@@ -45,6 +47,7 @@ type DB struct {
 	fs       vfs.FS
 	log      *slog.Logger
 	lossRow  []byte
+	readOnly bool
 	wentBack bool // as it was last opened
 	ballast  ballast
 	damage   atomic.Pointer[error] // the first that was found
@@ -69,7 +72,7 @@ type DB struct {
 // Open opens the store in dir, or starts one. Damage is a kv.ErrDamaged. On a full disk the
 // store opens and can be read, and commits fail until there is room.
 func Open(dir string, options Options) (*DB, error) {
-	db := &DB{dir: dir, fs: options.FS, log: options.Log, lossRow: options.LossRow, dueAt: 1}
+	db := &DB{dir: dir, fs: options.FS, log: options.Log, lossRow: options.LossRow, readOnly: options.ReadOnly, dueAt: 1}
 	if db.fs == nil {
 		db.fs = vfs.Default
 	}
@@ -80,10 +83,12 @@ func Open(dir string, options Options) (*DB, error) {
 	if err := db.open(); err != nil {
 		return nil, err
 	}
-	db.ballast.restore()
 	ctx, cancel := context.WithCancel(context.Background())
 	db.stopUpkeep = cancel
-	db.upkeep.Go(func() { db.keepUp(ctx) })
+	if !db.readOnly {
+		db.ballast.restore()
+		db.upkeep.Go(func() { db.keepUp(ctx) })
+	}
 	return db, nil
 }
 
@@ -104,6 +109,7 @@ func (db *DB) open() (err error) {
 		FormatMajorVersion:    pebbleFormat,
 		CacheSize:             cacheSize,
 		DisableWAL:            true,
+		ReadOnly:              db.readOnly,
 		L0CompactionThreshold: 8,    // four checkpoints
 		L0StopWritesThreshold: 1000, // checkpoints slow themselves
 		MaxManifestFileSize:   4 << 20,
@@ -151,6 +157,9 @@ func (db *DB) classify(err error) error {
 
 // Commit implements kv.Backend.
 func (db *DB) Commit(writes []kv.Write) error {
+	if db.readOnly {
+		return pebble.ErrReadOnly
+	}
 	db.writing.Lock()
 	defer db.writing.Unlock()
 	if err := db.reopenIfTripped(); err != nil {
