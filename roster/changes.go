@@ -89,10 +89,13 @@ func (r *Roster) BringsBack(earlier *Roster) (found []string) {
 }
 
 func (r *Roster) forgets(live *Roster) (found []string) {
+	// A relay that left long ago may have had to make room among the former ones. The lineage tells if it did not.
+	follows, known := r.Follows(live)
+	crowded := len(r.FormerRelays) == MaxFormerRelays && len(r.Lineage) > 0 && (follows || !known)
 	for _, cell := range live.Cells {
 		var names []string
 		for _, relay := range cell.Relays {
-			if _, _, seated := r.Find(relay.Key); !seated && !r.Unseated(relay.Key) {
+			if _, _, seated := r.Find(relay.Key); !seated && !r.Unseated(relay.Key) && !crowded {
 				names = append(names, relay.Name)
 			}
 		}

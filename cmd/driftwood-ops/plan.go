@@ -87,7 +87,14 @@ func (c *planCommand) live(ctx context.Context) (*roster.Roster, error) {
 	}
 	client := c.client()
 	client.Memory = c.memory()
-	live := client.Newest(ctx, own)
+	found := client.Find(ctx, own, nil)
+	live := found.Bundle
+	if live.Rank() <= own.Rank() {
+		live = own
+		if !found.BearsOut(own) {
+			cli.Remarkf("Warning: the plan builds on roster %d, which no two relays of a cell show: it may NOT be published.", own.Roster.Version)
+		}
+	}
 	if warning := unseenWarning(own, live); warning != "" {
 		return nil, errors.New(warning)
 	}

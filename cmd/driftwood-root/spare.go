@@ -44,6 +44,7 @@ func (c *spareCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	warn(s.DamagedSpares())
 	cli.Remarkf("Spares: %d.", len(spares))
 	for _, spare := range spares {
 		if c.JSON {

@@ -45,7 +45,7 @@ func (c Client) Evidence(ctx context.Context, b *roster.Bundle, removed []roster
 		missed = err
 	}
 	burn := removed[0]
-	sure, possible := c.Memory.cellsBefore(b.Roster, burn)
+	sure, possible := c.Memory.cellsBefore(b, burn)
 	exposed, enrolled := exposure(sure, possible, burn), census.enrolledBefore(burn.Version)
 	e := &Evidence{Removed: removed}
 	for _, d := range devices {

@@ -43,7 +43,7 @@ func (m *Memory) Reconcile(s *Survey) {
 		}
 		for i, gone := range s.Bundle.Roster.Removed {
 			m.reconcileRemoval(&s.RemovedRelays()[i], gone)
-			m.noteCells(s.Bundle.Roster, gone)
+			m.noteCells(s.Bundle, gone)
 		}
 		s.judge()
 	}

@@ -18,17 +18,20 @@ const (
 	Exposed
 	// ExposedIfEnrolled is for a name of that cell, when no relay is left that can tell how old the name is.
 	ExposedIfEnrolled
-	// MaybeExposed depends on a cell that has been retired since, and may have been added since too.
+	// MaybeExposed depends on a cell that was new then, or that has been retired since and may have been added since too.
 	MaybeExposed
 )
 
-// cellsBefore returns the cells of the roster that a removal replaced, by a later one. That does not say when
-// a cell that it no longer lists was added, so some are only possible.
-func cellsBefore(r *roster.Roster, burn roster.Removed) (sure, possible []string) {
-	sure = []string{burn.Cell}
+// cellsBefore returns the cells that had taken their mailboxes by the time of a removal, by a later roster. A young
+// cell may not have: its roster may never have been live, and a relay sets aside what it hands off. Nor does a roster say
+// when a cell that it no longer lists was added, so those are only possible.
+func cellsBefore(b *roster.Bundle, burn roster.Removed) (sure, young, possible []string) {
+	r, sure := b.Roster, []string{burn.Cell}
 	for _, cell := range r.Cells {
-		if cell.Added.Before(burn.At) {
+		if cell.Added.Before(burn.At.Add(-b.Head().MaxLife)) {
 			sure = append(sure, cell.Name)
+		} else if cell.Added.Before(burn.At) {
+			young = append(young, cell.Name)
 		}
 	}
 	for _, old := range r.Removed {
@@ -45,7 +48,7 @@ func cellsBefore(r *roster.Roster, burn roster.Removed) (sure, possible []string
 			possible = append(possible, old.Cell)
 		}
 	}
-	return sure, slices.DeleteFunc(possible, func(cell string) bool { return slices.Contains(sure, cell) })
+	return sure, young, slices.DeleteFunc(possible, func(cell string) bool { return slices.Contains(sure, cell) || slices.Contains(young, cell) })
 }
 
 // exposure goes by the placement, in which taking cells away never moves a name out of one that stays.
@@ -72,26 +75,29 @@ func withCells(names []string) *roster.Roster {
 
 func cellsFact(burn roster.Removed) string { return fmt.Sprint(burn.Key, ".", burn.Version, ".cells") }
 
-// noteCells keeps the cells before a removal while a roster still tells them all. The caller holds the lock.
-func (m *Memory) noteCells(r *roster.Roster, burn roster.Removed) {
+// noteCells keeps the cells before a removal while a roster still tells them all: the sure ones on one line, and
+// the young on the next. The caller holds the lock.
+func (m *Memory) noteCells(b *roster.Bundle, burn roster.Removed) {
 	fact := cellsFact(burn)
 	if _, tried := m.facts[fact]; tried || m.Dir == "" {
 		return
 	}
 	if !m.holds(fact, "", false) {
-		if sure, possible := cellsBefore(r, burn); len(possible) == 0 {
-			m.holds(fact, strings.Join(sure, " "), true)
+		if sure, young, possible := cellsBefore(b, burn); len(possible) == 0 {
+			m.holds(fact, strings.Join(sure, " ")+"\n"+strings.Join(young, " "), true)
 		}
 	}
 }
 
 // cellsBefore goes by the note, if there is one.
-func (m *Memory) cellsBefore(r *roster.Roster, burn roster.Removed) (sure, possible []string) {
+func (m *Memory) cellsBefore(b *roster.Bundle, burn roster.Removed) (sure, possible []string) {
 	if m != nil && m.Dir != "" {
 		note, _ := os.ReadFile(filepath.Join(m.Dir, cellsFact(burn)))
-		if cells, found := strings.CutPrefix(string(note), noteHeading); found && slices.Contains(strings.Fields(cells), burn.Cell) {
-			return strings.Fields(cells), nil
+		cells, found := strings.CutPrefix(string(note), noteHeading)
+		if sure, young, _ := strings.Cut(cells, "\n"); found && slices.Contains(strings.Fields(sure), burn.Cell) {
+			return strings.Fields(sure), strings.Fields(young)
 		}
 	}
-	return cellsBefore(r, burn)
+	sure, young, possible := cellsBefore(b, burn)
+	return sure, append(young, possible...)
 }

@@ -137,8 +137,7 @@ func (l log) lastListed(keys []roster.Key) (map[roster.Key]uint64, error) {
 	})
 }
 
-// enrollers returns every enroller in the log, as far as that can be read: one bad file must not
-// stop a renewal. It too searches the text.
+// enrollers returns every enroller in the log, as far as that can be read. It too searches the text.
 func (l log) enrollers() (keys []roster.Key) {
 	seen := make(map[string]bool)
 	l.eachFile(func(_ uint64, file []byte) {
@@ -156,6 +155,7 @@ func (l log) enrollers() (keys []roster.Key) {
 	return keys
 }
 
+// eachFile passes over a file that cannot be read, which must not stop a burn. The next roster lists its keys too.
 func (l log) eachFile(visit func(version uint64, file []byte)) error {
 	if l == "" {
 		return nil
@@ -165,11 +165,9 @@ func (l log) eachFile(visit func(version uint64, file []byte)) error {
 		return err
 	}
 	for _, version := range versions {
-		file, err := os.ReadFile(l.path(version))
-		if err != nil {
-			return err
+		if file, err := os.ReadFile(l.path(version)); err == nil {
+			visit(version, file)
 		}
-		visit(version, file)
 	}
 	return nil
 }

@@ -2,7 +2,9 @@ package signer
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -68,30 +70,43 @@ func (s *Signer) dropPlannedSpares() error {
 	return err
 }
 
-// noted returns the newest note under each name, in order of name.
-func (s *Signer) noted() (spares []roster.Relay, err error) {
+// noted returns the newest note under each name, in order of name. A damaged one costs only its own spare.
+func (s *Signer) noted() (spares []roster.Relay, damaged map[string]error, err error) {
 	dirs, err := s.noteDirs()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	damaged = make(map[string]error)
 	for _, dir := range dirs {
 		entries, err := readDirIfAny(dir)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, entry := range entries {
-			if !strings.HasSuffix(entry.Name(), ".relay") || strings.HasPrefix(entry.Name(), ".") {
+			name, isNote := strings.CutSuffix(entry.Name(), ".relay")
+			if !isNote || strings.HasPrefix(entry.Name(), ".") {
 				continue
 			}
 			spare, err := cli.ReadAs(filepath.Join(dir, entry.Name()), MaxPlan, ParseRelay)
 			if err != nil {
-				return nil, err
+				spares, damaged[name] = slices.DeleteFunc(spares, named(name)), err
+				continue
 			}
+			delete(damaged, spare.Name)
 			spares = append(slices.DeleteFunc(spares, named(spare.Name)), spare)
 		}
 	}
 	slices.SortFunc(spares, func(a, b roster.Relay) int { return strings.Compare(a.Name, b.Name) })
-	return spares, nil
+	return spares, damaged, nil
+}
+
+// DamagedSpares has a warning for each note that cannot be read.
+func (s *Signer) DamagedSpares() (warnings []string) {
+	_, damaged, _ := s.noted()
+	for _, name := range slices.Sorted(maps.Keys(damaged)) {
+		warnings = append(warnings, fmt.Sprintf("Spare %s is left out, so note it again or forget it: %v", name, damaged[name]))
+	}
+	return warnings
 }
 
 func writeSpares(dir string, spares []roster.Relay) error {

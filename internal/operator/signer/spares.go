@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,7 +15,7 @@ import (
 
 // Spares returns the noted servers that no roster has listed yet, in order of name.
 func (s *Signer) Spares() ([]roster.Relay, error) {
-	spares, err := s.noted()
+	spares, _, err := s.noted()
 	if err != nil {
 		return nil, err
 	}
@@ -63,13 +64,16 @@ func (s *Signer) ForgetSpare(name string) error {
 	if err != nil {
 		return err
 	}
-	at := slices.IndexFunc(spares, named(name))
-	if at < 0 {
-		return fmt.Errorf("no spare is named %.64q: 'driftwood-root spare' lists them", name)
-	}
 	dirs, err := s.noteDirs()
 	if err != nil {
 		return err
+	}
+	if _, damaged, _ := s.noted(); damaged[name] != nil {
+		return cmp.Or(removeNotes(dirs, name), fmt.Errorf("the damaged note of spare %s is removed, but its key is unknown, and so is NOT barred: note its .relay file again, and then forget it", name))
+	}
+	at := slices.IndexFunc(spares, named(name))
+	if at < 0 {
+		return fmt.Errorf("no spare is named %.64q: 'driftwood-root spare' lists them", name)
 	}
 	if err := durable.WriteFile(s.forgottenPath(spares[at].Key), []byte(name+"\n"), 0o600); err != nil {
 		return err
@@ -158,6 +162,7 @@ func (s *Signer) BurnForSpares(names []string, t Terms) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
+	draft.Warnings = append(draft.Warnings, s.DamagedSpares()...)
 	if left := len(spares) - len(cells); left < fewSpares {
 		draft.Warnings = append(draft.Warnings, fmt.Sprintf("Spares left after this: %d. Start more, and note them with 'driftwood-root spare'.", left))
 	}
