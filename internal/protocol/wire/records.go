@@ -64,7 +64,7 @@ func (f *PastRoster) Code(c *Coder) { c.Bytes(&f.Data) }
 
 // RecordsOffered tells a relay that the sender, a relay or a desk, has offered it every record that it holds.
 type RecordsOffered struct {
-	Complete bool // the sender lacked none itself when it began
+	Complete bool // the sender lacked none itself when it began; from a desk, that no other is left to offer
 	Lost     bool // it may lack some that it has confirmed, since it has lost a store
 }
 
