@@ -30,7 +30,6 @@ A download is read once more, on the loop, and a file that the local API serves 
 for a torn write, since the log's length is not synced. Messages that were lost with the log, or lie below the last skip of positions
 when the index is lost too, are warned of and not named. The files of a lost message keep their room. A desk's ledger has no ages.
 
-**Open.** wrong-last-release-in-between-is-called-damage: pages that 2.0.0 writes into an upgraded store bear no age, and look like pages put back
-(`TestKnownAStoreThatTheLastReleaseHasUsedSinceIsSound`). To believe them would hide the first lost write after an upgrade.
+[A list of ages that is out of date](stale-ages-destroyed-mail.md) was a bug of this fix.
 
 **Tests.** `ages_test.go` in `sqlitekv`; `damage_test.go` and `TestAListingThatMeetsAReadErrorFails` in `device`.

@@ -74,13 +74,17 @@ func (k *Key) SealNumbered(dst, contents, label []byte, number uint32) []byte {
 	return k.seal(dst, contents, label, nonce)
 }
 
-// Number is the number of a box that has been opened, or zero if it bears none.
+// Numbered reports whether a box that has been opened bears a number.
+func Numbered(box []byte) bool {
+	return bytes.HasPrefix(box[len(box)-sumSize-nonceSize:], []byte(numbered))
+}
+
+// Number is that number, or zero if it bears none.
 func Number(box []byte) uint32 {
-	rest, bears := bytes.CutPrefix(box[len(box)-sumSize-nonceSize:], []byte(numbered))
-	if !bears {
+	if !Numbered(box) {
 		return 0
 	}
-	return binary.BigEndian.Uint32(rest)
+	return binary.BigEndian.Uint32(box[len(box)-sumSize-nonceSize+len(numbered):])
 }
 
 func (k *Key) seal(dst, contents, label []byte, nonce [nonceSize]byte) []byte {

@@ -112,8 +112,8 @@ func (a *ages) writeSector(number int, values []uint32) error {
 }
 
 // load reads the file, and fills in what that lacks from the main file and the log's header. It reports
-// whether the log has been checkpointed already, and whether it is newer than the file.
-func (a *ages) load(main *mainFile, log *logFile) (consumed, ahead bool) {
+// whether the log has been checkpointed already, and whether the file is from another moment than the log.
+func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 	if a.path == "" {
 		return false, false
 	}
@@ -143,13 +143,15 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, ahead bool) {
 	case head == nil:
 		a.now = newest + 1
 	case log.age > head[0]:
-		a.now, ahead = log.age, true
+		a.now, apart = log.age, true
+	case log.age < head[0] && log.synced > 0 && main.predates(log.age):
+		a.now, apart = head[0], true
 	default:
 		a.now, a.logged, a.unsure = head[0], int64(head[1])<<32|int64(head[2]), false
 		consumed = log.headed && log.age < a.now
 	}
 	a.used = newest >= a.now || log.age == a.now
-	return consumed, ahead
+	return consumed, apart
 }
 
 // of is the age that a page should have.
@@ -169,13 +171,18 @@ func (a *ages) check(page int64, age uint32) error {
 
 // renew notes that a page is being written.
 func (a *ages) renew(page int64) {
+	a.set(page, a.now)
+	a.used = a.unsaved != nil
+}
+
+func (a *ages) set(page int64, age uint32) {
 	if a.unsaved == nil {
 		return
 	}
 	for int64(len(a.pages)) < page {
 		a.pages = append(a.pages, make([]uint32, agesPerSector)...)
 	}
-	a.pages[page-1], a.used = a.now, true
+	a.pages[page-1] = age
 	a.unsaved[int((page-1)/agesPerSector)+1] = true
 }
 

@@ -76,6 +76,12 @@ func (db *DB) salvage(cause error) (changed bool, err error) {
 		return false, cause
 	}
 	db.salvaged++
+	if db.correctAges() && !db.wentBack {
+		err := db.load()
+		if !errors.Is(err, kv.ErrDamaged) {
+			return false, err
+		}
+	}
 	if db.readOnly == nil {
 		err = db.withReserve(func() (err error) { changed, err = db.salvageOnDisk(cause); return err })
 		if !durable.Full(err) || db.main == nil {
@@ -92,7 +98,7 @@ func (db *DB) salvageOnDisk(cause error) (changed bool, err error) {
 		return false, err
 	}
 	changed = db.wentBack
-	wreck := &wreck{store: db, older: make(map[string]bool)}
+	wreck := &wreck{store: db, older: make(map[string]bool), ahead: make(map[int64]bool)}
 	if err := wreck.survey(); err != nil {
 		return false, err
 	}
@@ -159,6 +165,8 @@ type wreck struct {
 	sound, bad int64
 	count      int64
 	mixed      bool            // its pages are of different moments
+	torn       bool            // and do not make one database
+	ahead      map[int64]bool  // the pages that were newer than the list of ages
 	older      map[string]bool // the keys whose newest copy is in a page that has gone back
 }
 
@@ -184,8 +192,14 @@ func (w *wreck) survey() error {
 			w.leaves = append(w.leaves, leaf{number, age})
 		}
 		w.sound++
-		w.mixed = w.mixed || w.store.main.ages.check(number, age) != nil
+		ages := w.store.main.ages
+		w.mixed = w.mixed || ages.check(number, age) != nil
+		if age > ages.of(number) {
+			ages.set(number, age) // it is the list that has gone back
+			w.ahead[number] = true
+		}
 	}
+	w.torn = w.mixed && !w.store.main.coherent()
 	// Where two pages have a row, the newer is copied last.
 	slices.SortStableFunc(w.leaves, func(a, b leaf) int { return cmp.Compare(a.age, b.age) })
 	return nil
@@ -233,7 +247,7 @@ func (w *wreck) copyRows(draft *DB) error {
 		return err
 	}
 	c.close()
-	view.main, view.count = w.store.main, w.count
+	view.main, view.count, view.check = w.store.main, w.count, w.store.main.ages.check
 	clear(view.own[1][pageCountAt:][:4])
 	if c, err = connect(view, nil, ""); err != nil {
 		return err
@@ -246,6 +260,7 @@ func (w *wreck) copyRows(draft *DB) error {
 			if err := cmp.Or(err, c.sql.ReleaseMemory()); err != nil {
 				return err
 			}
+			view.check = func(number int64, age uint32) error { return w.continues(leaf, number, age) }
 			before := len(rows)
 			if rows, err = w.appendRows(rows, c); err != nil {
 				return err
@@ -262,6 +277,16 @@ func (w *wreck) copyRows(draft *DB) error {
 		}
 	}
 	return nil
+}
+
+// continues checks a page in which a leaf's long row goes on. If that page has been written at a moment which
+// the leaf may have missed, it may be another row's by now.
+func (w *wreck) continues(l leaf, number int64, age uint32) error {
+	ages := w.store.main.ages
+	if w.torn && age > l.age && (w.ahead[number] || ages.check(l.number, l.age) != nil) {
+		return kv.Damaged(errOtherAge)
+	}
+	return ages.check(number, age)
 }
 
 func (db *DB) commitSalvaged(rows []row) error {
@@ -297,12 +322,7 @@ func (w *wreck) appendRows(rows []row, c *connection) ([]row, error) {
 
 // eachListed visits the keys of the wreck's index, and reports whether it could read all of that.
 func (w *wreck) eachListed(visit func(key []byte) bool) (listed bool) {
-	first := make([]byte, pageRoom)
-	if w.store.main.readPage(1, first) != nil {
-		return false
-	}
-	first[journalModeAt], first[journalModeAt+1] = 1, 1 // no log
-	c, unread := connect(&view{main: w.store.main, count: w.count, own: map[int64][]byte{1: first}}, nil, "")
+	c, unread := (&view{main: w.store.main, count: w.count, check: w.store.main.ages.check}).connect()
 	if unread != nil {
 		return false
 	}
@@ -345,6 +365,18 @@ type view struct {
 	main  *mainFile
 	count int64
 	own   map[int64][]byte
+	check func(number int64, age uint32) error // whether a page is of the right moment
+}
+
+// connect opens the main file as it is, without its log.
+func (v *view) connect() (*connection, error) {
+	first := make([]byte, pageRoom)
+	if err := v.readPage(1, first); err != nil {
+		return nil, err
+	}
+	first[journalModeAt], first[journalModeAt+1] = 1, 1
+	v.own = map[int64][]byte{1: first}
+	return connect(v, nil, "")
 }
 
 func (v *view) readPage(number int64, page []byte) error {
@@ -352,7 +384,11 @@ func (v *view) readPage(number int64, page []byte) error {
 		copy(page, own)
 		return nil
 	}
-	return v.main.readPage(number, page)
+	age, err := v.main.readAnyAge(number, page)
+	if err != nil {
+		return err
+	}
+	return v.check(number, age)
 }
 
 func (v *view) writePage(number int64, page []byte) error {

@@ -88,6 +88,7 @@ type DB struct {
 	logged    atomic.Int64 // the log's size
 	logLength atomic.Int64 // and its file's
 	wentBack  bool         // the log has lost commits, and Repair has yet to run
+	foundLog  uint32       // the age of the commits that the log had at the start, or zero
 
 	reserve     reserve
 	backlogCost atomic.Int64
@@ -221,6 +222,10 @@ func (db *DB) open() error {
 	if err := db.measureLog(); err != nil {
 		return err
 	}
+	return db.load()
+}
+
+func (db *DB) load() error {
 	if err := db.reconnect(); err != nil {
 		return err
 	}
@@ -309,17 +314,21 @@ func (db *DB) measureLog() error {
 	if err != nil {
 		return err
 	}
-	consumed, ahead := db.main.ages.load(db.main, db.log)
+	consumed, apart := db.main.ages.load(db.main, db.log)
 	if consumed {
 		wentBack, db.log.synced = false, 0
 		db.log.rewind()
 	}
 	db.logged.Store(db.log.size)
-	if wentBack || ahead || db.log.size < db.main.ages.logged {
+	if db.foundLog = 0; db.log.size > 0 {
+		db.foundLog = db.log.age
+	}
+	shorter := db.log.size < db.main.ages.logged && !db.correctAges() // or release 2.0.0 has emptied it
+	if wentBack || apart || shorter {
 		db.wentBack = true
 		db.damage.noteLost(nil, true)
 	}
-	if ahead {
+	if apart {
 		return kv.Damaged(fmt.Errorf("its log: %w", errOtherAge))
 	}
 	if db.readOnly != nil || db.log.size == 0 {

@@ -1,0 +1,91 @@
+package sqlitekv
+
+import (
+	"github.com/ncruces/go-sqlite3"
+
+	"tideline.example/driftwood/internal/platform/box"
+)
+
+// The list of ages can be the one that is wrong, and no sound page may be given up on its word alone.
+//
+//   - Release 2.0.0 writes pages with no age, and leaves the list as it was.
+//   - All of the main file may be older than the list, as when that file alone is put back.
+//   - A page that is newer than the list shows that the list has gone back (wreck.survey).
+
+// A census compares every page of the main file with the list.
+type census struct {
+	newest     uint32
+	unreadable bool
+	ageless    []int64          // pages that bear no age, and should
+	behind     map[int64]uint32 // those, and all others that are older than the list, with their ages
+}
+
+func (f *mainFile) takeCensus() census {
+	c, page := census{behind: make(map[int64]uint32)}, make([]byte, pageRoom)
+	for number := int64(1); number <= f.count; number++ {
+		age, err := f.readAnyAge(number, page)
+		if err != nil {
+			c.unreadable = true
+			continue
+		}
+		c.newest = max(c.newest, age)
+		if due := f.ages.of(number); due != anyAge && age < due {
+			c.behind[number] = age
+			if !box.Numbered(f.buffer[:pageSize]) {
+				c.ageless = append(c.ageless, number)
+			}
+		}
+	}
+	return c
+}
+
+// predates reports whether no page has been written from the log of some age, or from a later one.
+func (f *mainFile) predates(age uint32) bool {
+	c := f.takeCensus()
+	return !c.unreadable && c.newest < age
+}
+
+// correctAges takes the pages' word against the list, where they bear each other out. It reports whether
+// the store is sound, and has only been used by release 2.0.0. The caller holds both locks, or is alone.
+func (db *DB) correctAges() (sound bool) {
+	f := db.main
+	if f.ages.unsaved == nil {
+		return false
+	}
+	c := f.takeCensus()
+	if db.foundLog > c.newest+1 {
+		return false // the log is built on pages that the file lacks
+	}
+	// One such page may be from before the upgrade, if the disk has lost its first write since.
+	lastRelease, putBack := len(c.ageless) > 1, len(c.behind) > 0
+	for number := range c.behind {
+		putBack = putBack && f.ages.of(number) > c.newest
+	}
+	switch {
+	case lastRelease && c.unreadable, lastRelease && f.coherent():
+		for _, number := range c.ageless {
+			f.ages.set(number, 0)
+		}
+		if !c.unreadable && len(c.ageless) == len(c.behind) {
+			return true
+		}
+		db.wentBack = true
+	case putBack && (c.unreadable || f.coherent()):
+		for number, age := range c.behind {
+			f.ages.set(number, age)
+		}
+		db.wentBack = true
+	}
+	return false
+}
+
+// coherent reports whether the pages, whatever their ages, make one whole database.
+func (f *mainFile) coherent() (whole bool) {
+	c, err := (&view{main: f, count: f.count, check: func(int64, uint32) error { return nil }}).connect()
+	if err != nil {
+		return false
+	}
+	defer c.close()
+	err = c.query("PRAGMA integrity_check(1)", func(s *sqlite3.Stmt) bool { whole = s.ColumnText(0) == "ok"; return false })
+	return whole && err == nil
+}
