@@ -33,10 +33,10 @@ const (
 	sentDir      = "sent"    // the chat page's copies
 )
 
-func (f Folder) isFirstRelease() bool {
-	data, _ := os.ReadFile(f.path(identityFile))
-	_, err := card.ParseIdentity(data)
-	return err == nil
+func (f Folder) isFirstRelease() (bool, error) {
+	data, err := os.ReadFile(f.path(identityFile))
+	_, notPlain := card.ParseIdentity(data)
+	return err == nil && notPlain == nil, unlessAbsent(err)
 }
 
 // convertAgain is for the first release's files that were put back over their converted selves. A secret
@@ -70,14 +70,18 @@ func (h *held) convert() error {
 }
 
 // replace has build make a sealed file from a plain one, and then shreds that.
-func (h *held) replace(name string, isPlain func(path string) bool, build func(from, to string) error) error {
+func (h *held) replace(name string, isPlain func(path string) (bool, error), build func(from, to string) error) error {
 	disk, path := h.disk(), h.path(name)
-	if !h.has(name) && h.has(name+plainSuffix) {
-		if err := disk.Rename(path+plainSuffix, path); err != nil {
-			return err
-		}
+	there, err := h.exists(name)
+	if err == nil && !there {
+		err = unlessAbsent(disk.Rename(path+plainSuffix, path))
 	}
-	if isPlain(path) {
+	if err != nil {
+		return err
+	}
+	if plain, err := isPlain(path); err != nil {
+		return err
+	} else if plain {
 		if err := build(path, path+sealedSuffix); err != nil {
 			return err
 		}
@@ -91,10 +95,10 @@ func (h *held) replace(name string, isPlain func(path string) bool, build func(f
 	return durable.Shred(disk, path+plainSuffix)
 }
 
-func (h *held) isPlain(path string) bool {
+func (h *held) isPlain(path string) (bool, error) {
 	data, err := os.ReadFile(path)
 	_, notSealed := h.unseal(filepath.Base(path), data)
-	return err == nil && notSealed != nil
+	return err == nil && notSealed != nil, unlessAbsent(err)
 }
 
 func (h *held) convertFile(from, to string) error {
@@ -204,7 +208,7 @@ func (h *held) convertTrust() error {
 		if _, err := trust.OpenFileOn(h.disk(), h.path(trustFile)).Load(); err != nil {
 			return err
 		}
-		if !h.has(name) {
+		if written, _ := h.exists(name); !written {
 			return fmt.Errorf("%s could not be written again", h.path(name))
 		}
 	}

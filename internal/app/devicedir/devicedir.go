@@ -54,6 +54,13 @@ type Folder struct {
 
 func (f Folder) path(name string) string { return filepath.Join(f.Dir, name) }
 
+// exists is for whatever destroys or skips a file, since a look that fails is no answer.
+func (f Folder) exists(name string) (bool, error) {
+	_, err := os.Stat(f.path(name))
+	return err == nil, unlessAbsent(err)
+}
+
+// has is true also if the folder may have the file.
 func (f Folder) has(name string) bool {
 	_, err := os.Lstat(f.path(name))
 	return !errors.Is(err, fs.ErrNotExist)
@@ -92,10 +99,12 @@ func (f Folder) hold() (*held, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.has(wipingFile) {
-		if err := f.Wipe(); err != nil {
-			return nil, errors.Join(err, lock.Close())
-		}
+	wiping, err := f.exists(wipingFile)
+	if wiping {
+		err = f.Wipe()
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
 	}
 	return &held{Folder: f, lock: lock}, nil
 }
@@ -115,12 +124,18 @@ func (f Folder) unlocked(absent error) (_ *held, err error) {
 	if h.record, err = f.loadKey(f.disk()); err != nil {
 		return nil, err
 	}
+	plainKeys, err := f.isFirstRelease()
+	plainMail := false
+	if plainKeys {
+		plainMail, err = boltfile.Is(f.path(mailFile))
+	}
 	switch {
-	case h.record != nil && !h.record.Converting && f.isFirstRelease() && boltfile.Is(f.path(mailFile)):
+	case err != nil:
+	case h.record != nil && !h.record.Converting && plainMail:
 		err = h.convertAgain()
 	case h.record != nil:
 		h.key, err = h.record.open(f.Secret)
-	case f.isFirstRelease():
+	case plainKeys:
 		err = h.makeKey(true)
 	case f.has(identityFile):
 		err = f.lost(keyFile+" or "+identityFile, fs.ErrNotExist)

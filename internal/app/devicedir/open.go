@@ -179,7 +179,12 @@ func (f *Files) DestroyKeys() error { return f.held.destroyKeys() }
 // Wiped reports whether the folder has been wiped under the device.
 func (f *Files) Wiped() bool {
 	h := f.held
-	return !h.has(keyFile) && !h.has(keyFile+spareSuffix) && h.has(durable.LockFile) && (h.has(wipingFile) || !h.has(identityFile) && !h.has(mailFile))
+	if h.has(keyFile) || h.has(keyFile+spareSuffix) {
+		return false
+	}
+	inPlace, _ := h.exists(durable.LockFile)
+	wiping, _ := h.exists(wipingFile)
+	return inPlace && (wiping || !h.has(identityFile) && !h.has(mailFile))
 }
 
 // AddressFile holds hints for reaching relays, and may be deleted.

@@ -54,7 +54,7 @@ func (f Folder) destroyKeys() (err error) {
 		disk.SyncDir(f.Dir)
 	}
 	// A store of the first release is plain text. Renamed, it is known as that even when half shredded.
-	if boltfile.Is(f.path(mailFile)) {
+	if plain, unknown := boltfile.Is(f.path(mailFile)); plain || unknown != nil {
 		err = unlessAbsent(disk.Rename(f.path(mailFile), f.path(mailFile+plainSuffix)))
 	}
 	for _, name := range []string{keyFile, keyFile + spareSuffix, identityFile, cardFile, trustFile, trustFile + spareSuffix} {

@@ -79,10 +79,10 @@ func withStore(dir string, use func(kv.Backend) error) error {
 
 // openLedger also converts a file of the first release. A ledger is checked, but is not secret.
 func openLedger(path string) (*sqlitekv.DB, error) {
-	_, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	firstRelease, err := boltfile.Is(path)
+	if _, missing := os.Stat(path); errors.Is(missing, fs.ErrNotExist) {
 		err = sqlitekv.Create(path, sqlitekv.Options{}, nil)
-	} else if boltfile.Is(path) {
+	} else if firstRelease {
 		err = sqlitekv.Create(path, sqlitekv.Options{}, func(converted *sqlitekv.DB) error {
 			losses, err := boltfile.Copy(path, converted)
 			if err == nil && (losses.Keys != nil || losses.Unnamed) {

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
+	"io/fs"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -26,22 +28,27 @@ const sumsSize = 8
 
 var bucketName = []byte("driftwood/1")
 
-// Is reports whether a file starts as bbolt's do, with one of its two headers at least.
-func Is(path string) bool {
+// Is reports whether a file starts as bbolt's do, with one of its two headers at least. A missing one does not.
+func Is(path string) (bool, error) {
 	const magic, magicAt, version = 0xED0CDAED, 16, 2
 	file, err := os.Open(path)
-	if err != nil {
-		return false
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
 	defer file.Close()
+	var unread error
 	for _, page := range []int{0, os.Getpagesize()} {
 		var fields [8]byte
-		file.ReadAt(fields[:], int64(page+magicAt))
+		if _, err := file.ReadAt(fields[:], int64(page+magicAt)); err != nil && err != io.EOF {
+			unread = err
+		}
 		if binary.NativeEndian.Uint32(fields[:]) == magic && binary.NativeEndian.Uint32(fields[4:]) == version {
-			return true
+			return true, nil
 		}
 	}
-	return false
+	return false, unread
 }
 
 // Losses are the rows that damage has kept from being copied.

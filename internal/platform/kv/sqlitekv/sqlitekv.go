@@ -263,7 +263,7 @@ func (db *DB) openLog(flag int) (durable.File, error) {
 	path := db.path + LogSuffix
 	_, missing := os.Stat(path)
 	switch {
-	case db.readOnly != nil && missing != nil:
+	case db.readOnly != nil && errors.Is(missing, fs.ErrNotExist):
 		return db.Disk.Open(os.DevNull, os.O_RDONLY)
 	case db.readOnly != nil:
 		return db.Disk.Open(path, os.O_RDONLY)

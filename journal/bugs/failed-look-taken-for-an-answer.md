@@ -1,0 +1,17 @@
+# One passing read error wiped a device, or spoiled its upgrade
+
+Covers mail-one-stat-error-wipes-the-device and mail-read-error-in-upgrade-bricks-the-device.
+
+**Who found it.** An independent test of the clients, which failed each system call of a command in turn.
+
+**How it showed.** One error from the look for `wiping` shredded the keys and the mail. One error while reading `card`, `identity` or `mail.db`
+in the upgrade from 1.0.0 left a folder that no release opened.
+
+**Cause.** Questions about a file returned only yes or no, so a failure became one of the two: "a wipe was begun", or "this is converted already".
+
+**Fix.** Whatever destroys or skips a file gets the error too, and stops. A wipe shreds a store that it cannot tell from a plain one.
+The desk's ledger, and the log of a store that takes no writes, had the same mistake.
+
+**Tests.** `unreadable_test.go` in `internal/app/devicedir`. The last two have none of their own.
+
+**Cost.** None.
