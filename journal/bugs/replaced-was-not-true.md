@@ -14,7 +14,7 @@ Covers two known issues, `wrong-republish-with-an-empty-ledger-says-done`, the l
 - A relay that has no witness waits for the desk of every enroller, or for the operator's word (`republish --last-desk`), which travels in the `Complete` flag that a desk had left unset.
   A retired desk's `republish` repeats all its ends. The desk then checks that some cell has caught up.
 
-**Cost.** A replacement waits one more patience for a silent owner. A network that has lost every record delivers nothing until each desk has republished, and all but the last wait 30 s and warn.
+**Cost.** A replacement waits one more patience for a silent owner. A network that has lost every record delivers nothing until each desk has written the old relays off and republished, and all but the last wait 30 s and warn.
 A relay that restarts meanwhile must hear from them again. Relays of 2.0.0 still go by the first desk. The model of revocation was not run: this only adds to what a relay waits for.
 
 **Tried, and taken back.** Each of these was written, and changed an exit status on which existing scripts rely.

@@ -14,7 +14,7 @@ import (
 var ErrSuperseded = errors.New("a newer roster is already published")
 
 // ErrIndirect reports a roster that no seated relay took, and that is out all the same.
-var ErrIndirect = errors.New("it IS published, and must not be discarded")
+var ErrIndirect = errors.New("it is published, and must NOT be discarded")
 
 func superseded(newest, b *roster.Bundle) error {
 	return fmt.Errorf("%w: relays hold version %d, so version %d changes nothing", ErrSuperseded, newest.Rank(), b.Roster.Version)
