@@ -86,6 +86,13 @@ func (b *Budget) Wait(class Class) time.Duration {
 	return max(wait, b.heldUntil-b.now())
 }
 
+// Affords reports whether a class could spend so many bytes, and then more at once.
+func (b *Budget) Affords(class Class, bytes int) bool {
+	account := b.accounts[class]
+	account.Spend(shares[class], b.now(), bytes, b.Rate())
+	return account.Wait(shares[class], b.now()) == 0
+}
+
 // Charge takes bytes from a class's share. Negative bytes are a refund.
 func (b *Budget) Charge(class Class, bytes int) {
 	b.accounts[class].Spend(shares[class], b.now(), bytes, b.Rate())

@@ -67,6 +67,9 @@ func (x *Transmitter) sendCopy(c pendingCopy) {
 	if !flying || s.flights[at].At != c.sentAt || !x.links.Budget().MayCopy(x.window.Flying()-s.flights[at].Size) || !x.mayUpload() {
 		return
 	}
+	if f := &s.flights[at]; len(f.copies) > 0 && !x.links.Budget().Affords(budget.Copies, links.Cost(f.copy)+budget.PacketOverhead) {
+		return // the next text's first copy is worth more than this one's last
+	}
 	ways := x.ways(s)
 	unused := slices.IndexFunc(ways, func(p *links.Path) bool { return p.Welcomed() && !s.flights[at].took(p) })
 	if unused >= 0 {

@@ -11,7 +11,7 @@ import (
 
 // A window's size, in units.
 const (
-	leastWindow = 32
+	leastWindow = 64 // a stalling disk shrinks any window to this, and a burst of texts with their copies must still fit
 	firstWindow = 64
 	mostWindow  = 8192
 	echoEvery   = 16 // units, or more in a large window
