@@ -1,7 +1,6 @@
 package endpoint_test
 
 import (
-	"slices"
 	"testing"
 
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -39,40 +38,4 @@ func TestKnownAThinLinkWithoutDatagramsFindsTheOneHonestRelayInAMinute(t *testin
 			s.Await("the roster", minute, s.from.Current)
 		})
 	}
-}
-
-func TestKnownALargeRosterWithoutDatagramsFindsTheOneHonestRelay(t *testing.T) {
-	known.Bug(t, "Over 32 cells without UDP", "in vain for the roster")
-	play(t, sim.Config{Cells: 1}, func(s *stage) {
-		s.from.NoDatagrams = true
-		visits := s.watch(lte, s.from)
-		s.growPastTheRoll()
-		unvisited := slices.DeleteFunc(s.foreign(s.from), func(r *sim.Relay) bool {
-			return slices.ContainsFunc(*visits, func(v *visit) bool { return v.relay == r.Name })
-		})
-		s.hideAtOneRelay(s.from, unvisited[0])
-		s.Await("the roster", minute, s.from.Current)
-	})
-}
-
-func TestKnownAShortCommandShowsNothingSavedBeforeASlowMirrorHasAnswered(t *testing.T) {
-	known.Bug(t, "A short command can miss a slow path", "saved under the old roster")
-	play(t, sim.Config{Cells: 4}, func(s *stage) {
-		s.Run(minute)
-		s.Lossy = true
-		seized, old := s.Seated(), s.from.Version()
-		for _, r := range seized {
-			r.Turn("freeze")
-		}
-		s.Confine(s.from, append(sim.Parties(seized), s.Mirror)...)
-		s.from.Kill()
-		s.to.Kill()
-		s.Mirror.Delay = 2 * second
-		s.Renew()
-		s.Publish()
-		s.Run(2 * minute)
-		if s.runBriefly(s.from) == old {
-			t.Error("it showed mail as saved under the old roster")
-		}
-	})
 }

@@ -160,7 +160,7 @@ func TestARollSharesItsPacketsWithTheKeepAlive(t *testing.T) {
 	})
 }
 
-// growPastTheRoll adds cells until the roster has no roll.
+// growPastTheRoll adds cells until the roster is too large for every device to call the roll.
 func (s *stage) growPastTheRoll() {
 	for i := range wire.MaxRollCells {
 		s.AddCell(fmt.Sprint("more", i))
@@ -194,13 +194,34 @@ func TestInARosterTooLargeForARollDatagramsFindTheOneHonestRelay(t *testing.T) {
 	})
 }
 
-func TestInARosterTooLargeForARollAProofSparesTheDials(t *testing.T) {
+// P3: five seized relays used to be enough to hide a roster here.
+func TestInALargeRosterADeviceWithoutDatagramsFindsTheOneHonestRelay(t *testing.T) {
+	for name, withheld := range map[string]bool{"by the roll": false, "though the roll is withheld": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, sim.Config{Cells: 1}, func(s *stage) {
+				s.from.NoDatagrams = true
+				visits := s.watch(lte, s.from)
+				s.growPastTheRoll()
+				*visits = nil
+				s.Never("it dialled a relay", minute, func() bool { return dials(*visits) > 0 })
+				if withheld {
+					for _, r := range s.from.Home() {
+						s.taps[r] = r.Tap()
+					}
+					change(s, s.from.Home(), func(*wire.Roll) bool { return false })
+				}
+				s.hideAtOneRelay(s.from, s.foreign(s.from)[40])
+				s.Await("the roster", minute, s.from.Current)
+			})
+		})
+	}
+}
+
+func TestInALargeRosterADeviceWithDatagramsCallsNoRoll(t *testing.T) {
 	play(t, sim.Config{Cells: 1}, func(s *stage) {
-		s.from.NoDatagrams = true
-		visits := s.watch(lte, s.from)
-		rolls := count[*wire.RollRequest](s, s.from, nil)
 		s.growPastTheRoll()
-		*visits, *rolls = nil, 0
-		s.Never("it dialled many relays or called the roll", minute, func() bool { return dials(*visits) > 4 || *rolls > 0 })
+		rolls := count[*wire.RollRequest](s, s.from, nil)
+		s.start(lte, s.from)
+		s.Never("it called the roll", 2*minute, func() bool { return *rolls > 0 })
 	})
 }

@@ -83,16 +83,17 @@ func TestShortCommandsInARowShareOneSearch(t *testing.T) {
 	})
 }
 
-func TestADeadRelayAndADeadMirrorHoldUpAShortCommandForSecondsOnly(t *testing.T) {
+func TestADeadRelayAndADeadMirrorHoldUpACommandWithNothingToSaveForSecondsOnly(t *testing.T) {
 	play(t, sim.Config{Cells: 4}, func(s *stage) {
 		s.Run(minute) // so that no search is left unfinished
 		dead := s.foreign(s.from)[4]
 		s.Confine(s.from, sim.Parties(slices.DeleteFunc(s.Seated(), func(r *sim.Relay) bool { return r == dead }))...)
-		s.to.Kill()
 		began := s.Elapsed()
-		if s.runBriefly(s.from) == 0 || s.Elapsed() > began+7*second {
-			t.Errorf("it took %v", s.Elapsed()-began)
-		}
+		s.from.Kill()
+		s.from.Brief = true
+		s.from.Start()
+		s.AwaitReceived(5*second, s.from.Send(s.to, 100))
+		s.Await("the search to end", began+6*second-s.Elapsed(), func() bool { return !s.from.Status().Searching })
 	})
 }
 

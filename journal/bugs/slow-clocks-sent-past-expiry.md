@@ -27,4 +27,8 @@ its devices until they are put right. Twelve times as many writes of the trust s
 **Left.** A device that was off with a stopped clock, and reaches nobody, cannot know of the expiry. It queues messages, and none leaves.
 One that hears fewer than two home relays can upload until its next proof, within 45 s of the expiry.
 
-**Tests.** `slowclock_test.go` in `internal/endpoint`. The simulation now fails any upload over 45 s past the expiry, whatever the device's clock.
+If a device's clock and two home relays' clocks are all turned back after the expiry, that is just what a glitch of all three looks like when it is put right, and the device sends again.
+No rule can tell them apart, and refusing both would stop a cell until the next roster. The roster's date and the device's own running time still bound it: it gains only the time that
+the roster took to reach it, and the time that it was off.
+
+**Tests.** `renewal_test.go` and `slowclock_test.go` in `internal/endpoint`. The simulation now fails any upload over 45 s past the expiry, whatever the device's clock.

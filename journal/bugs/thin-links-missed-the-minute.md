@@ -12,6 +12,9 @@ Covers `roster-link-falls-to-2-kbit-with-mail-on-it`, `roster-one-honest-relay-o
   pass at 34 s. That costs about 330 more bytes each way in 40 s. Dials also slipped in among the datagrams, and built a queue of 9 s that lost answers.
   They now wait for the pass, and datagrams leave room for the home relays' dials. If one datagram to a home relay has shown that they pass, each relay is asked four times first.
 - **K22.** Over 32 cells a proof stood in for all visits. Each relay is now asked by datagram, if those pass and take under a quarter of the link: 100 bytes a relay in 40 s.
+  Any other device now calls the roll, which relays answer at any size, and visits those that it lacks. No proof stands in for a visit any more. The first attempt had weighed only
+  dialling every relay, which is more handshakes than relays can make. The roll costs each relay a key and a tag every 26 s for each such device, and was not measured over 33 cells.
+  Relays of 2.0.0 ignore it there, so upgrade them first. `TestInARosterTooLargeForARollAProofSparesTheDials` asserted the bug, and is gone.
 - **K41, a forged "busy".** The sweep never dialled a home relay, so one that was put off or resting went unheard. It now insists on it in time for the minute.
 
 Tests: `thinlinks_test.go` and `roll_test.go` in `internal/endpoint`, and `TestEveryRelayIsAskedInTimeAndNoSoonerThanNeedBe`.
@@ -21,9 +24,13 @@ Tests: `thinlinks_test.go` and `roll_test.go` in `internal/endpoint`, and `TestE
 Each has a test in `known_rosters_test.go`.
 
 - **K20, liars.** A device must refute each false claim, and can't tell the honest one first. That is 335 bytes up, so 57 claims take 76 s at 250 bytes a second.
-  A root-signed version in the first answer would make it 52 bytes up and 130 down, or 30 s. That needs a new signed format, and was not tried. The 75 s once measured at 30 kbit/s was not measured again.
-- **K20, no datagrams.** A handshake is 1,150 bytes up, so 57 take 262 s at 2 kbit/s. No order of dials can help, since nothing shows which relay is honest.
-- **K22, no datagrams.** Dialling 99 relays a minute from every device is more handshakes than relays can make, so a proof still stands in there, and on a link too thin for the datagrams.
+  Without the padding that keeps relays from amplifying a flood, the same bytes still come down. The root signs the roster's text, so no part of an update proves anything before the whole has come.
+  A root-signed version in the first answer would make it 130 bytes down, or 30 s, after up to 22 s in which the device waits for a roll. That needs a second signature in every roster, and was not tried.
+  As it is, the 38 s that are left refute 28 claims. The 75 s once measured at 30 kbit/s was not measured again.
+- **K20, no datagrams.** A handshake is 1,150 bytes up, so 57 take 262 s at 2 kbit/s, and the 38 s allow eight. No order of dials can help, since nothing shows which relay is honest.
+  Even a bare question over TCP, with no TLS, takes three packets of 176 bytes in all, and so 40 s for 57 with nothing lost and nothing fetched. It would also mark the traffic for a censor.
+
+In both, receipts still need a freshness proof, and a short command shows nothing as saved before it has tried every relay.
 
 Any loss can also drop every try. At 3% on 2 kbit/s that is now two lost datagrams to one relay, not one.
 

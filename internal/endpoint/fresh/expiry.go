@@ -16,6 +16,7 @@ import (
 type expiry struct {
 	currentUntil time.Duration // the end of the last word that the roster is current
 	deciding     host.Alarm
+	askingAgain  host.Alarm
 }
 
 // MayUpload reports whether the roster and the time allow letters to leave.
@@ -81,6 +82,19 @@ func (m *Monitor) takeCurrent(q *question) {
 
 func (m *Monitor) askHomeTheTime(p *links.Path) {
 	m.send(&question{path: p, onlyTime: true}, m.env.Home().Name, true)
+}
+
+// askTheTimeAgain follows a new roster. Relays can call it current only once they hold it, and the device may have had it first.
+func (m *Monitor) askTheTimeAgain(wait time.Duration) {
+	if !m.AwaitsTime() || wait > timers.KeepAlive/2 {
+		return
+	}
+	m.env.After(&m.askingAgain, wait+m.links.Budget().RetryTimeout(), func() {
+		if m.AwaitsTime() && m.links.Connected() {
+			m.askHomeTheTime(m.links.Lead())
+		}
+		m.askTheTimeAgain(2 * wait)
+	})
 }
 
 // mirrorStandsIn reports whether, with two cells, a mirror has lately had nothing newer. The home cell's word on the

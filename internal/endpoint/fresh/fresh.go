@@ -4,7 +4,7 @@
 // roster has expired (expiry.go). It also calls the roll of all relays (roll.go), and the device visits
 // those that are missing (sweep.go). Without a proof it looks for another way into the network
 // (guests.go). It watches the mirrors in any case (mirrors.go). A device that runs only
-// briefly hurries all that (opening.go).
+// briefly hurries all that (opening.go), and shows nothing as saved before it is done (complete.go).
 package fresh
 
 import (
@@ -80,7 +80,7 @@ func (m *Monitor) polled() {
 func (m *Monitor) CutOff() bool { return m.env.Now() >= m.cutOffAt }
 
 // Vouched reports whether receipts may count: the device holds a good proof, and will not stop before it has searched.
-func (m *Monitor) Vouched() bool { return m.proved() && (!m.opening.brief || m.opening.over) }
+func (m *Monitor) Vouched() bool { return m.proved() && m.opening.complete }
 
 // Checked reports whether the device has a good proof, and has lately asked every mirror.
 func (m *Monitor) Checked() bool { return m.proved() && m.mirrors.checked() && !m.Searching() }
@@ -101,7 +101,6 @@ func (m *Monitor) ConsiderSweep() {
 	if len(m.roll.calls) > 0 {
 		m.sweep.awaitFirstRoll(m.roll.calls[0])
 	}
-	m.roll.standIn(&m.proofs)
 	m.guests.review()
 	m.guests.seek()
 	m.sweep.step()

@@ -19,6 +19,7 @@ type mirrors struct {
 	adrift func() bool
 
 	hurried   bool // the first polls do not wait for a keep-alive
+	awaited   bool // a short run waits for a silent one, and the others' answers must not grow old meanwhile
 	askedAt   map[string]time.Duration
 	startedAt time.Duration
 	polling   host.Alarm
@@ -41,7 +42,7 @@ func (w *mirrors) urls() []string {
 func (w *mirrors) period() time.Duration {
 	fetch := 2*w.links.Budget().RetryTimeout() + linkTime(w.links, 3*relayBytes*len(w.env.Roster().Cells))
 	period := max(timers.RosterDue-fetch, timers.MirrorEvery)
-	if w.adrift() {
+	if w.adrift() || w.awaited {
 		period = timers.MirrorEvery
 	}
 	return max(period, linkTime(w.links, 4*pollBytes*len(w.urls())))

@@ -14,11 +14,14 @@ import (
 type opening struct {
 	startedAt  time.Duration
 	welcomedAt time.Duration // by the first relay
-	brief      bool          // it stops once its work is done, so the search must be over before mail counts as saved
-	whole      bool          // the first search is of every relay and mirror, and does not wait for its usual time
+	brief      bool          // it stops once its work is done, so mail counts as saved only after a complete search (complete.go)
+	whole      bool          // it does not stop before every relay and mirror has had a moment to answer
 	patient    bool          // the last search was cut short, so this one waits longer
 	over       bool
 	ending     host.Alarm
+
+	complete   bool
+	completing host.Alarm
 }
 
 const (
@@ -33,7 +36,9 @@ func (m *Monitor) open(brief bool) {
 		whole = !keeper.SearchedWithin(timers.SearchLife) || !keeper.Gate().Accept
 	}
 	m.opening = opening{startedAt: m.env.Now(), brief: brief, whole: whole, patient: keeper.SearchUnfinished()}
-	m.sweep.hurried, m.mirrors.hurried = whole, whole
+	m.opening.complete = !brief || !whole && keeper.CompleteWithin(timers.SearchLife)
+	hurried := whole || !m.opening.complete
+	m.sweep.hurried, m.mirrors.hurried, m.mirrors.awaited = hurried, hurried, !m.opening.complete
 }
 
 // Searching reports whether the first search since the start may still bring a roster, or the time.
@@ -61,14 +66,21 @@ func (m *Monitor) searchEnd() time.Duration {
 	if o.patient && o.whole && m.owesVisits() {
 		patience = max(patience, timers.SecondPatience)
 	}
-	if budget := m.links.Budget(); budget.Measured() {
-		patience += 10*budget.RoundTrip() + 3*m.links.ConnectTime() + linkTime(m.links, bytes)
-	}
+	patience += m.linkDelay(bytes)
 	longest := timers.LongestSilence
 	if bytes > searchBytes || !keeper.Gate().Accept {
 		longest = timers.LongestSearch
 	}
 	return min(max(o.startedAt, o.welcomedAt)+patience, max(o.startedAt+longest, o.welcomedAt+timers.SearchPatience))
+}
+
+// linkDelay is what the link itself adds to a visit that brings so many bytes.
+func (m *Monitor) linkDelay(bytes int) time.Duration {
+	budget := m.links.Budget()
+	if !budget.Measured() {
+		return 0
+	}
+	return 10*budget.RoundTrip() + 3*m.links.ConnectTime() + linkTime(m.links, bytes)
 }
 
 func (m *Monitor) owesVisits() bool { return !m.mirrors.checked() || !m.sweep.triedAll() }
@@ -80,6 +92,7 @@ func (m *Monitor) welcomed() bool {
 // reviewSearch notes how far the search has come, for this run and the next.
 func (m *Monitor) reviewSearch() {
 	o := &m.opening
+	defer m.reviewComplete()
 	if !o.brief {
 		m.env.Keeper.NoteUnfinished(m.sweep.overdue() || !m.mirrors.askedAll())
 	}
@@ -99,9 +112,6 @@ func (m *Monitor) reviewSearch() {
 		}
 		if o.whole && o.brief {
 			m.env.Keeper.NoteUnfinished(cutShort)
-		}
-		if o.brief && m.Vouched() {
-			m.hooks.Regained()
 		}
 		fallthrough
 	default:

@@ -92,6 +92,7 @@ func (m *Monitor) FollowRoster() {
 	if (m.failures > 0 || m.env.Keeper.Gate().Rebooted) && m.links.Connected() {
 		m.ask(m.links.Lead())
 	}
+	m.askTheTimeAgain(time.Second)
 }
 
 // askNext takes the paths in turn, so each is tried both ways now and then.

@@ -1,7 +1,6 @@
 package fresh
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -37,10 +36,7 @@ type call struct {
 	answers int
 }
 
-const (
-	openCalls = 3
-	scouts    = 2 // see standIn
-)
+const openCalls = 3
 
 // begin starts a round. One that starts with a keep-alive shares its packets.
 func (r *roll) begin(p *links.Path) {
@@ -53,35 +49,10 @@ func (r *roll) begin(p *links.Path) {
 	}
 }
 
-// usable reports whether the roll can be called through p. It can't if that relay claims a newer roster, or
-// if the roster is too large. With one cell there is no need, since the device has a link to every relay.
+// usable reports whether the roll can be called through p. It can't if that relay claims a newer roster. With one
+// cell there is no need, since the device has a link to every relay.
 func (r *roll) usable(p *links.Path) bool {
-	cells := len(r.env.Roster().Cells)
-	return p != nil && p.Welcomed() && !r.links.Ahead(p) && cells > 1 && cells <= wire.MaxRollCells
-}
-
-// standIn is for a roster that is too large for a roll. Each relay is then asked by datagram, if those pass and the
-// link has room for them. Otherwise one freshness proof spares the visits, since a fleet that dialled every relay
-// each minute would overload them all. A few relays are visited even so, to find out when datagrams pass.
-//
-// A proof that came through a guest spares none, since the device chose that relay only because it answered.
-func (r *roll) standIn(p *proofs) {
-	s := r.sweep
-	if len(r.env.Roster().Cells) <= wire.MaxRollCells || p.carrier == nil || !p.carrier.AtHome() {
-		return
-	}
-	hasRoom := linkTime(r.links, probeBytes*len(s.targets)) < timers.SweepDue/4
-	if hasRoom && s.working() {
-		return
-	}
-	spared := slices.DeleteFunc(slices.Clone(s.targets), func(t *target) bool { return t.home })
-	if hasRoom {
-		slices.SortFunc(spared, func(a, b *target) int { return cmp.Compare(a.lot, b.lot) })
-		spared = spared[scouts:]
-	}
-	for _, t := range spared {
-		t.clear(p.askedAt)
-	}
+	return p != nil && p.Welcomed() && !r.links.Ahead(p) && len(r.env.Roster().Cells) > 1 && !r.sweep.sparesRoll()
 }
 
 func (r *roll) pathBesides(tried []*links.Path, fallback *links.Path) *links.Path {

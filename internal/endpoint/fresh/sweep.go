@@ -165,7 +165,7 @@ func (s *sweep) visitAhead() { s.aheadUntil = s.env.Now() + timers.KeepAlive }
 
 // timed believes the quickest of the answers that come together, since a liar may hold its own back.
 func (s *sweep) timed(trip time.Duration) {
-	if now := s.env.Now(); trip < s.trip || now > s.timedAt+timers.FirstPass {
+	if now := s.env.Now(); s.timedAt == 0 || trip < s.trip || now > s.timedAt+timers.FirstPass {
 		s.trip, s.timedAt = trip, now
 		s.links.ObserveDatagram(trip)
 	}
@@ -178,9 +178,19 @@ func (s *sweep) working() bool { return s.timedAt != 0 && s.env.Now() < s.timedA
 // has no time to dial every relay, so it goes by any answer that it has had on this network.
 func (s *sweep) trusted() bool { return s.working() || s.timedAt != 0 && s.links.Budget().Thin() }
 
-// scout has a thin link find that out beforehand, from a relay that is known to be there.
+// large reports whether the roster has so many cells that relays could not bear every device's roll.
+func (s *sweep) large() bool { return len(s.targets) > 3*wire.MaxRollCells }
+
+// sparesRoll reports whether each relay of a large roster is asked by datagram instead. Those must fit into a
+// quarter of the link, and must pass, or be yet to be tried.
+func (s *sweep) sparesRoll() bool {
+	untried := s.scouted == 0 && s.timedAt == 0
+	return s.large() && linkTime(s.links, probeBytes*len(s.targets)) < timers.SweepDue/4 && (untried || s.working())
+}
+
+// scout finds out beforehand whether datagrams pass, from a relay that is known to be there.
 func (s *sweep) scout(p *links.Path) {
-	if s.links.Budget().Thin() && s.timedAt == 0 && s.scouted < quickAsks {
+	if s.links.Budget().Thin() && s.timedAt == 0 && s.scouted < quickAsks || s.large() && !s.working() {
 		s.search.Ask(p.Relay(), s.scouted)
 		s.scouted++
 	}

@@ -61,8 +61,15 @@ func (p *Path) noteSent(frame wire.Frame) {
 	case *wire.Upload, *wire.Offer, *wire.OfferClaim, *wire.Lookup:
 		p.addDoubtful(carriedBytes)
 		p.Allow(answersBytes)
-	case *wire.FreshnessRequest, *wire.RollRequest:
+	case *wire.FreshnessRequest:
 		p.Allow(answersBytes)
+	case *wire.RollRequest:
+		relays := 3 * len(p.set.env.Roster().Cells)
+		answer := relays / 8
+		if f.Itemised {
+			answer += relays * wire.ShortTag
+		}
+		p.Allow(answersBytes + wire.MaxRolls*answer)
 	case *wire.Fetch:
 		p.noteFetch(f)
 	}

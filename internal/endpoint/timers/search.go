@@ -12,6 +12,7 @@ const (
 	// expired roster it can do nothing else, and waits for RenewalPatience, as it does for a first connection after a reboot.
 	SearchPatience, RenewalPatience = 3 * time.Second, 8 * time.Second
 	// SecondPatience is the same for a mirror or a relay that the last run did not wait for. It outlasts a silent name server.
+	// Before a short run shows mail as saved, it gives each relay that long, and each mirror LongestSilence.
 	SecondPatience = 13 * time.Second
 	// LongestSilence bounds those waits on a slow link, from the start, so that a send still ends within its usual
 	// minute. LongestSearch does if the roster has expired, or a relay claims a newer one.

@@ -115,15 +115,17 @@ func TestAnUnhurriedFrameSharesTheNextWriteOrGoesAlone(t *testing.T) {
 	server := start(t, Config{}, func(_ host.Link, f wire.Frame) { got <- f })
 	client := start(t, Config{Unhurried: func(f wire.Frame) bool { _, ok := f.(*wire.Acknowledge); return ok }}, echo)
 	l := client.dial(t, server.route)
-	eventually(t, "the handshake's end is written", func() (clean bool) { // a poller's round may still hold it
-		client.Do(func() { clean = len(client.dirty) == 0 })
+	// A poller's round may still hold the handshake's end, so the frame is sent in a turn that has nothing to write.
+	eventually(t, "the handshake's end is written", func() (clean bool) {
+		client.Do(func() {
+			if clean = len(client.dirty) == 0; clean {
+				l.Send(&wire.Acknowledge{})
+				if len(client.dirty) > 0 {
+					t.Error("it was to be written at once")
+				}
+			}
+		})
 		return clean
-	})
-	client.Do(func() {
-		l.Send(&wire.Acknowledge{})
-		if len(client.dirty) > 0 {
-			t.Error("it was to be written at once")
-		}
 	})
 	client.Do(func() { l.Send(&wire.Ping{}) })
 	if _, ok := next(t, got).(*wire.Acknowledge); !ok {

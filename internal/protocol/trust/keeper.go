@@ -72,7 +72,7 @@ func NewKeeper(h host.Host, v host.Vault, changed func(old *roster.Bundle)) (*Ke
 	}
 	k := &Keeper{Verifier: (*roster.Bundle).Advance, host: h, vault: v, changed: changed, held: s, newest: s.bundle, saved: s.clock}
 	if s.clock.boot != h.Clock().Boot {
-		k.held.search.at = 0
+		k.held.search.at, k.held.search.completeAt = 0, 0
 	}
 	k.held.clock.resume(k.Roster(), h.Clock())
 	k.told = k.gate()

@@ -10,11 +10,15 @@ import (
 type search struct {
 	unfinished bool
 	at         time.Duration // the uptime at which the last whole search began, or zero
+	completeAt time.Duration // the same for the oldest answer of the last complete one
 }
 
 func (s *search) Code(c *wire.Coder) {
 	c.Flags(&s.unfinished)
 	c.Count((*int64)(&s.at))
+	if c.More() {
+		c.Count((*int64)(&s.completeAt))
+	}
 }
 
 // SearchUnfinished is what was last given to NoteUnfinished, in this run or an earlier one.
@@ -34,7 +38,20 @@ func (k *Keeper) NoteSearched(age time.Duration) {
 }
 
 // SearchedWithin reports whether such a search began no longer ago than span.
-func (k *Keeper) SearchedWithin(span time.Duration) bool {
-	age := k.host.Clock().Uptime - k.held.search.at
-	return k.held.search.at != 0 && age >= 0 && age < span
+func (k *Keeper) SearchedWithin(span time.Duration) bool { return k.within(k.held.search.at, span) }
+
+// NoteComplete records a search that waited for every relay and mirror, and whose oldest answer has that age.
+func (k *Keeper) NoteComplete(age time.Duration) {
+	k.NoteSearched(age)
+	k.held.search.completeAt = k.held.search.at
+}
+
+// CompleteWithin reports whether the answers of such a search are no older than span.
+func (k *Keeper) CompleteWithin(span time.Duration) bool {
+	return k.within(k.held.search.completeAt, span)
+}
+
+func (k *Keeper) within(uptime, span time.Duration) bool {
+	age := k.host.Clock().Uptime - uptime
+	return uptime != 0 && age >= 0 && age < span
 }

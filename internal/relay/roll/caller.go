@@ -54,7 +54,7 @@ func New(n *node.Node, m *mesh.Mesh, key ed25519.PrivateKey) *Caller {
 
 // Ask takes a device's request, and reports whether it will reply. It does so within wire.RollWait.
 func (c *Caller) Ask(device roster.Key, f *wire.RollRequest, reply func(*wire.Roll)) bool {
-	if f.Version != c.node.Version() || len(c.node.Roster().Cells) > wire.MaxRollCells {
+	if f.Version != c.node.Version() {
 		return false
 	}
 	if c.forming != nil && (c.forming.Version != f.Version || len(c.forming.Askers) == wire.MaxBatch) {
