@@ -2,6 +2,7 @@ package endpoint_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -145,7 +146,9 @@ func TestARelaysStateForAPairStaysBounded(t *testing.T) {
 			for _, r := range to.Home() {
 				table := maps.Clone(r.Disk.Table())
 				// Kept acks have bounds of their own, which package keptacks tests.
-				maps.DeleteFunc(table, func(key string, _ []byte) bool { return key[0] == node.KeptAckTable || key[0] == node.AckOrderTable })
+				maps.DeleteFunc(table, func(key string, _ []byte) bool {
+					return slices.Contains([]byte{node.KeptAckTable, node.NamedAckTable, node.AckWordTable, node.AckOrderTable}, key[0])
+				})
 				rows = max(rows, len(table))
 			}
 			return rows

@@ -18,9 +18,8 @@ cell. Claims' acks, and each pair's last, go to new owners. A recount asks eight
 **Cost.** About 130 bytes of disk for each segment and 330 for each claim, for 30 days, and a read for each new segment. Each new link between
 owners carries all their claims' acks, at up to 2,560 a second. A new owner needs two words for a lost phone's acks, where one did.
 
-**What is left.** [A restored sender after two replacements](restored-sender-after-two-replacements.md) is open. Trimmed letters' acks are not handed on, since they can't be checked without their headers. So a restored sender can still
-repeat mail to a replacement, if two owners have changed and its backup is over 64 starts old. Acks of claims that 2.0.0 took are read, and not handed on.
-No verdict waits for acks, so burns that follow each other within minutes can lose some.
+**What is left.** [A restored sender after two replacements](restored-sender-after-two-replacements.md) is open. Acks of claims that 2.0.0 took are read, and not handed on.
+[A retired cell took its acks along](retired-cell-took-its-acks.md) until later.
 
 **Wrong guess.** That a Want could leave out what a kept ack covers. A sender that never hears the ack then waits for ever.
 

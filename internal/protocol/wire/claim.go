@@ -161,7 +161,27 @@ func (f *ClaimHoldings) Code(c *Coder) {
 }
 
 // KeptClaimAcks gives a name's present owners the acks that a relay counts. It has no answer.
-type KeptClaimAcks struct{ Items []KeptClaimAck }
+type KeptClaimAcks struct {
+	Items   []KeptClaimAck
+	Letters []KeptLetterAck
+}
+
+// A KeptLetterAck is the ack of a trimmed segment. Nothing here proves it, so it counts on two relays' word.
+type KeptLetterAck struct {
+	Ack   Ack
+	From  roster.Key
+	To    string
+	ToKey KeyID
+	At    time.Time // when an owner first trimmed it
+}
+
+func (v *KeptLetterAck) Code(c *Coder) {
+	v.Ack.Code(c)
+	c.Fixed(v.From[:])
+	c.Name(&v.To)
+	c.Fixed(v.ToKey[:])
+	c.Time(&v.At)
+}
 
 // A KeptClaimAck is an ack, with the claim that proves it.
 type KeptClaimAck struct {
@@ -172,4 +192,7 @@ type KeptClaimAck struct {
 
 func (v *KeptClaimAck) Code(c *Coder) { v.Claim.Code(c); v.Ack.Code(c); c.Time(&v.At) }
 
-func (f *KeptClaimAcks) Code(c *Coder) { List(c, &f.Items, MaxBatch, (*KeptClaimAck).Code) }
+func (f *KeptClaimAcks) Code(c *Coder) {
+	List(c, &f.Items, MaxBatch, (*KeptClaimAck).Code)
+	List(c, &f.Letters, MaxBatch, (*KeptLetterAck).Code)
+}

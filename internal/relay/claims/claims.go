@@ -46,6 +46,7 @@ type Config struct {
 	Confirmed   func(*mesh.Peer)                 // a peer has all that it was owed when its courier restarted
 	Settled     func() bool                      // others have confirmed what the relay holds, and so have checked its stamp
 	OfferLetter func(*mesh.Peer, wire.SegmentID) // a peer lacks a claim's letter, which it may have had before
+	AfterPeer   func(*mesh.Peer, func())         // waits until a peer has stored all that it was sent, unless its link ends first
 	Leeway      func(*mesh.Contact) int64        // multiplies the room for what a link hands in
 }
 
@@ -120,7 +121,7 @@ func Load(config Config) *Table {
 	}
 	t.short = make(map[*claim]bool)
 	t.blobs = blobstore.Open(t.Node, t.Mesh, t.Files, t.limits.DiskReserve, t)
-	t.loadAckNames()
+	t.Mail.KeptAcks().LoadNames()
 	record.Each(t.Node.Store, node.ClaimTable, func(_, value []byte) {
 		c := new(claim)
 		record.Read(value, c)

@@ -7,119 +7,115 @@ import (
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/keptacks"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
 
-// A letter's ack covers the letters before it, and rounds hand on each pair's last. A claim's ack covers
-// nothing else, so every one goes to the name's present owners. No verdict waits for that.
+// Rounds hand on only each pair's last ack. Every other kept ack, of a claim or of a trimmed segment, goes
+// from here to its name's present owners.
 
-const acksAFrame = 128
+// A claim's ack costs its receiver a signature's check, and so fewer fit in a frame.
+const (
+	acksAFrame   = wire.MaxBatch
+	claimAckCost = 4
+)
 
 // ackPost sends kept acks to peers, a frame at a time and each peer in turn.
 type ackPost struct {
-	homes      map[string]int // of every name that has had kept acks: its cell, or -1 until that is needed
-	homesUnder uint64         // the roster version
-	passes     []*ackPass
-	next       host.Alarm
+	passes []*ackPass
+	next   host.Alarm
 }
 
 // An ackPass is what one peer has yet to be sent.
 type ackPass struct {
 	peer     *mesh.Peer
-	names    []string
-	from     []byte // the row at which the first name goes on
+	shelves  []ackShelf
+	from     []byte // the row at which the first of those goes on
 	lostOnly bool
+	unread   bool // the peer has yet to take the last frame
+	done     func()
 }
 
-func (a *ackPost) noteName(name string) {
-	if _, known := a.homes[name]; !known {
-		a.homes[name] = -1
-	}
-}
-
-// loadAckNames reads one row for each name.
-func (t *Table) loadAckNames() {
-	t.acks.homes = make(map[string]int)
-	for from := []byte{node.ClaimAckTable}; from != nil; {
-		start := from
-		from = nil
-		t.Node.Store.Scan([]byte{node.ClaimAckTable}, start, func(key, _ []byte) bool {
-			name := string(key[2 : 2+key[1]])
-			t.acks.noteName(name)
-			from = append(ackPrefix(name), slices.Repeat([]byte{0xff}, len(wire.ClaimID{})+1)...)
-			return false
-		})
-	}
-}
-
-func (t *Table) ackNamesIn(cell int) (names []string) {
-	stale := t.acks.homesUnder != t.Node.Version()
-	t.acks.homesUnder = t.Node.Version()
-	for name, home := range t.acks.homes {
-		if stale || home < 0 {
-			home = t.Node.Roster().Home(name)
-			t.acks.homes[name] = home
-		}
-		if home == cell {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names
+// An ackShelf is one name's rows in one table.
+type ackShelf struct {
+	table byte
+	name  string
 }
 
 // HandOnAcks implements replicate.Custodian.
-func (t *Table) HandOnAcks(p *mesh.Peer, lostOnly bool) {
+func (t *Table) HandOnAcks(p *mesh.Peer, lostOnly bool, done func()) {
 	a := &t.acks
-	var lost, others []string
-	for _, name := range t.ackNamesIn(p.Cell()) {
+	var lost, others, letters []ackShelf
+	for _, name := range t.Mail.KeptAcks().NamesIn(p.Cell()) {
 		if !t.Cards.HasOnlyItsFirstCard(name) {
-			lost = append(lost, name)
+			lost = append(lost, ackShelf{node.ClaimAckTable, name})
 		} else if !lostOnly {
-			others = append(others, name)
+			others = append(others, ackShelf{node.ClaimAckTable, name})
+		}
+		if !lostOnly {
+			letters = append(letters, ackShelf{node.NamedAckTable, name})
 		}
 	}
 	a.passes = slices.DeleteFunc(a.passes, func(old *ackPass) bool { return old.peer == p && (old.lostOnly || !lostOnly) })
-	if names := append(lost, others...); len(names) > 0 {
-		a.passes = append(a.passes, &ackPass{peer: p, names: names, lostOnly: lostOnly})
-		a.next.NoLater(t.Node.Host, t.Node.Host.Now()+timers.AckFrame, t.postAcks)
+	shelves := slices.Concat(lost, others, letters)
+	if len(shelves) == 0 {
+		done()
+		return
 	}
+	a.passes = append(a.passes, &ackPass{peer: p, shelves: shelves, lostOnly: lostOnly, done: done})
+	a.next.NoLater(t.Node.Host, t.Node.Host.Now()+timers.AckFrame, t.postAcks)
 }
 
 func (t *Table) postAcks() {
 	a := &t.acks
 	// A new link, or a new roster, starts a new pass.
 	a.passes = slices.DeleteFunc(a.passes, func(pass *ackPass) bool {
-		return len(pass.names) == 0 || !pass.peer.Open() || pass.peer.Version() != t.Node.Version()
+		return len(pass.shelves) == 0 || !pass.peer.Open() || pass.peer.Version() != t.Node.Version()
 	})
 	if len(a.passes) == 0 {
 		return
 	}
-	pass := a.passes[0]
-	a.passes = append(a.passes[1:], pass)
-	if pass.peer.Contact().Link().Backlog() < mesh.MostBacklog/4 {
-		if frame := t.nextAcks(pass); len(frame.Items) > 0 {
-			pass.peer.Send(frame)
-		}
-	}
 	a.next.Set(t.Node.Host, t.Node.Host.Now()+timers.AckFrame, t.postAcks)
+	at := slices.IndexFunc(a.passes, func(pass *ackPass) bool {
+		return !pass.unread && pass.peer.Contact().Link().Backlog() < mesh.MostBacklog/4
+	})
+	if at < 0 {
+		return
+	}
+	pass := a.passes[at]
+	a.passes = append(slices.Delete(a.passes, at, at+1), pass)
+	if frame := t.nextAcks(pass); len(frame.Items)+len(frame.Letters) > 0 {
+		pass.peer.Send(frame)
+		pass.unread = true
+		t.AfterPeer(pass.peer, func() { pass.unread = false })
+	}
+	if len(pass.shelves) == 0 {
+		pass.done()
+	}
 }
 
 func (t *Table) nextAcks(pass *ackPass) *wire.KeptClaimAcks {
 	frame := new(wire.KeptClaimAcks)
-	for looked := 0; len(pass.names) > 0 && looked < acksAFrame; looked++ {
-		name, from := pass.names[0], pass.from
-		view := t.Cards.View(name)
+	for looked := 0; len(pass.shelves) > 0 && looked < acksAFrame; looked += claimAckCost {
+		shelf, from := pass.shelves[0], pass.from
+		view := t.Cards.View(shelf.name)
 		pass.from = nil
-		t.Node.Store.Scan(ackPrefix(name), from, func(key, value []byte) bool {
-			if looked == acksAFrame {
+		t.Node.Store.Scan(keptacks.Prefix(shelf.table, shelf.name), from, func(key, value []byte) bool {
+			if looked >= acksAFrame {
 				pass.from = key
 				return false
 			}
-			looked++
+			if shelf.table == node.NamedAckTable {
+				looked++
+				var kept wire.KeptLetterAck
+				record.Read(value, &kept)
+				frame.Letters = append(frame.Letters, kept)
+				return true
+			}
+			looked += claimAckCost
 			var kept keptAck
 			record.Read(value, &kept)
 			if kept.counts && (!pass.lostOnly || view.Excludes(kept.Claim.ToKey)) {
@@ -128,7 +124,7 @@ func (t *Table) nextAcks(pass *ackPass) *wire.KeptClaimAcks {
 			return true
 		})
 		if pass.from == nil {
-			pass.names = pass.names[1:]
+			pass.shelves = pass.shelves[1:]
 		}
 	}
 	return frame
@@ -136,12 +132,17 @@ func (t *Table) nextAcks(pass *ackPass) *wire.KeptClaimAcks {
 
 // TakeKeptAcks takes the acks that another relay counts.
 func (t *Table) TakeKeptAcks(from *mesh.Contact, f *wire.KeptClaimAcks) {
-	const itemSize, itemsATurn = 512, 16 // a new one takes a signature's check
+	inTurns(t, from, f.Items, t.takeKeptAck)
+	inTurns(t, from, f.Letters, t.Mail.TakeKeptAck)
+}
+
+func inTurns[T any](t *Table, from *mesh.Contact, all []T, take func(roster.Key, T)) {
+	const itemSize, itemsATurn = 512, 16
 	relay := from.Link().Peer()
-	for items := range slices.Chunk(f.Items, itemsATurn) {
+	for items := range slices.Chunk(all, itemsATurn) {
 		t.Mesh.Enqueue(from, len(items)*itemSize, func(done func()) {
 			for _, item := range items {
-				t.takeKeptAck(relay, item)
+				take(relay, item)
 			}
 			t.Node.Host.After(0, done)
 		})
@@ -151,9 +152,7 @@ func (t *Table) TakeKeptAcks(from *mesh.Contact, f *wire.KeptClaimAcks) {
 func (t *Table) takeKeptAck(relay roster.Key, item wire.KeptClaimAck) {
 	terms, kept := &item.Claim, keptAck{KeptClaimAck: item}
 	known := record.Get(t.Node.Store, ackKey(terms.To, item.Ack.Claim), &kept)
-	// Acks only save repeats, so those of other relays must not take the room of new mail.
-	unwanted := t.Mail.KeptAcks().Expired(item.At) || t.Node.Store.Room() < 3*t.limits.DiskReserve
-	if kept.counts || !known && unwanted || !t.Node.Owns(terms.To) || !proof.CheckClaimAck(terms, &item.Ack) {
+	if kept.counts || !known && !t.Mail.WantsAck(item.At) || !t.Node.Owns(terms.To) || !proof.CheckClaimAck(terms, &item.Ack) {
 		return
 	}
 	agreed, isNew := kept.words.Add(t.Node, relay, 1)

@@ -23,11 +23,9 @@ type keptAck struct {
 
 func (a *keptAck) Code(c *wire.Coder) { a.KeptClaimAck.Code(c); c.Flags(&a.counts); a.words.Code(c) }
 
-func ackPrefix(name string) []byte {
-	return append([]byte{node.ClaimAckTable, byte(len(name))}, name...)
+func ackKey(name string, id wire.ClaimID) []byte {
+	return append(keptacks.Prefix(node.ClaimAckTable, name), id[:]...)
 }
-
-func ackKey(name string, id wire.ClaimID) []byte { return append(ackPrefix(name), id[:]...) }
 
 // ackOf returns nil unless the claim is known to be acknowledged.
 func (t *Table) ackOf(c *wire.Claim) *wire.ClaimAck {
@@ -44,7 +42,7 @@ func (t *Table) ackOf(c *wire.Claim) *wire.ClaimAck {
 
 func (t *Table) keepAck(payer roster.Key, kept *keptAck) {
 	t.Mail.KeptAcks().Keep(payer, ackKey(kept.Claim.To, kept.Ack.Claim), kept, kept.At)
-	t.acks.noteName(kept.Claim.To)
+	t.Mail.KeptAcks().NoteName(kept.Claim.To)
 }
 
 // Release 2.0.0 kept acks without their claims, in rows that could overwrite each other. Those are read

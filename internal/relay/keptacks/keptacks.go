@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	mostEach   = 1 << 19 // rows for one account, which is far more than a sender may have undelivered
-	sweptATurn = 1024
+	mostEach   = 1 << 20 // rows for one account, where a segment takes two: far more than a sender may have undelivered
+	sweptATurn = 2048
 )
 
 // A Book bounds the rows that hold acks. Each is charged to an account, whose oldest row makes way.
@@ -29,6 +29,7 @@ type Book struct {
 	most    uint64
 	serials *recent.Map[account, uint64] // of each account's newest row
 	swept   []byte                       // the entry at which the sweep goes on
+	homes   homes
 }
 
 // An account is the start of a device's key, or of a relay's.
@@ -36,7 +37,7 @@ type account [8]byte
 
 // New reads nothing yet.
 func New(n *node.Node) *Book {
-	return &Book{node: n, most: mostEach, serials: recent.New[account, uint64](1 << 14)}
+	return &Book{node: n, most: mostEach, serials: recent.New[account, uint64](1 << 14), homes: homes{cells: make(map[string]int)}}
 }
 
 // An entry's key is its account, its serial and the key of its row. Serials are stored inverted, so

@@ -43,7 +43,7 @@ func (seg *Segment) retire() {
 		ack = seg.TrustedAck()
 	}
 	if ack.Acked > s.keptAcked(seg.ID()) {
-		s.keptAcks.Keep(st.from.card.Key, keptAckKey(seg.ID()), &KeptAck{ack, st.to.address.Key}, s.node.Host.Clock().Wall)
+		s.keepAck(&wire.KeptLetterAck{Ack: ack, From: st.from.card.Key, To: st.to.address.Name, ToKey: st.to.address.Key, At: s.node.Host.Clock().Wall})
 	}
 	seg.drop()
 }

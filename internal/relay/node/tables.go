@@ -17,7 +17,9 @@ const (
 	FormerAckTable   = 'm' // claims: the starts of a sender's key and of a claim; only 2.0.0 wrote it
 	ClaimAckTable    = 'n' // claims: recipient's name, and claim
 	KeptAckTable     = 'e' // mailstore: segment that has been trimmed
-	AckOrderTable    = 'o' // keptacks: account, serial, and the key of a row in those two tables
+	NamedAckTable    = 'E' // mailstore: recipient's name, and such a segment
+	AckWordTable     = 'w' // mailstore: segment that others have trimmed, and the key of one that has said so
+	AckOrderTable    = 'o' // keptacks: account, serial, and the key of a row in those four tables
 	StageTable       = 't' // blobstore: sender's key, and blob
 	SegmentTable     = 'c' // mailstore: segment
 	DeviceStampTable = 'd' // devicestamps: name

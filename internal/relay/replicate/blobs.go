@@ -13,8 +13,9 @@ type Custodian interface {
 	Restart(*mesh.Peer)
 	// Owes reports whether the peer has yet to confirm some of that.
 	Owes(*mesh.Peer) bool
-	// HandOnAcks sends a peer the acks that its cell should have: all, or those of lost phones.
-	HandOnAcks(p *mesh.Peer, lostOnly bool)
+	// HandOnAcks sends a peer the acks that its cell should have: all, or those of lost phones' claims. It calls done
+	// once the last is sent, unless the link or the roster changes first.
+	HandOnAcks(p *mesh.Peer, lostOnly bool, done func())
 	// ShortFor reports whether the relay lacks a blob that it owes to a cell.
 	ShortFor(cell int) bool
 }

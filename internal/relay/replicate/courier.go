@@ -30,6 +30,7 @@ type courier struct {
 
 	confirmed   uint64 // the version under which the peer had all that a round offered
 	onLostStore bool   // and it kept some of that in a store that may be a stand-in
+	hasAcks     uint64 // the version under which the peer had stored all acks; see lostacks.go
 	finished    uint64 // the version under which the peer last offered all that it holds
 
 	sawStamp bool // see witness.go

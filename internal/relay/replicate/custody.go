@@ -50,6 +50,7 @@ func (r *Replicator) restartCustody() {
 	if cell := r.ownHeir(); cell >= 0 {
 		r.handOffs[cell] = true
 	}
+	r.noteAckHeirs()
 	for _, p := range r.mesh.Peers() {
 		c := r.couriers[p]
 		c.confirmed = 0
@@ -93,6 +94,9 @@ func (r *Replicator) WaitingFor() (names []string) {
 		}
 	}
 	if len(names) == 0 {
+		names = r.lackingAcks()
+	}
+	if len(names) == 0 {
 		return r.awaitedWitnesses()
 	}
 	return names
@@ -105,7 +109,7 @@ func (r *Replicator) OnLostStores() bool {
 			return false
 		}
 	}
-	return !r.node.Seated() && slices.Contains(r.handOffs, true) && len(r.awaitedWitnesses()) == 0
+	return !r.node.Seated() && slices.Contains(r.handOffs, true) && len(r.lackingAcks())+len(r.awaitedWitnesses()) == 0
 }
 
 // checkSettled ends custody of the mail that two of its new owners have confirmed, at least one

@@ -34,6 +34,7 @@ type Replicator struct {
 
 	phase    phase
 	handOffs []bool        // by cell: this relay holds mail that now belongs there
+	ackHeirs []int         // the cells that must have its acks before it is destroyed
 	reminded *mesh.Contact // a removed relay that is being shown the roster
 
 	checked       bool // both cellmates have seen this relay's stamp, and answered since
