@@ -2,14 +2,20 @@ package endpoint_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/subtle"
+	"io"
+	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
+	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 // A process that is resumed from a snapshot finds its links broken, since its original went on with them.
@@ -26,44 +32,157 @@ func TestATextAfterALostLinkTakesANewKey(t *testing.T) {
 	}
 }
 
-// Before it finds that out, it seals its next text as the original sealed another.
-func TestKnownTwoTextsUnderOneNumberStaySecret(t *testing.T) {
-	known.Bug(t, "A resumed snapshot can use a letter's number twice", "a relay can work out")
-	cipher, one, other := proof.Key{1}.Cipher(), []byte("take the bridge"), []byte("go by the river")
-	shown, texts := make([]byte, len(one)), make([]byte, len(one))
-	subtle.XORBytes(shown, cipher.Seal(2, one)[:len(one)], cipher.Seal(2, other))
-	subtle.XORBytes(texts, one, other)
-	if bytes.Equal(shown, texts) {
+// A rigged host repeats its chances and its time, so that two runs of a device can reach one state.
+type rigged struct {
+	host.Host
+	dice io.Reader // nil for true chance
+	wall time.Time // zero for the true time
+}
+
+func (r *rigged) Random(b []byte) {
+	if r.dice == nil {
+		r.Host.Random(b)
+	} else {
+		_, _ = r.dice.Read(b)
+	}
+}
+
+func (r *rigged) Clock() host.Reading {
+	now := r.Host.Clock()
+	if !r.wall.IsZero() {
+		now.Wall = r.wall
+	}
+	return now
+}
+
+// A fork is a sender whose memory is copied just after it has begun a segment, with the text "shared".
+type fork struct {
+	*sim.Network
+	from, to *sim.Device
+	host     rigged
+	backup   sim.Backup
+	at       time.Time
+	bodies   map[int][][]byte // of that segment's letters, by number
+}
+
+func startFork(t *testing.T, prepare func(n *sim.Network, from, to *sim.Device)) *fork {
+	f := &fork{bodies: make(map[int][][]byte)}
+	f.Network, f.from, f.to = sim.Script(t, sim.Config{Cells: 2})
+	prepare(f.Network, f.from, f.to)
+	f.from.Unwatched, f.to.Unwatched = true, true
+	f.from.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
+		f.host.Host = h
+		return start(&f.host)
+	}
+	f.backup, f.at = sim.BackUpAndRestart(f.from), f.Time()
+	f.Run(sim.Soon) // so that each copy finds that it was restored, and marks its first text alike
+	var shared wire.SegmentID
+	f.Watch = func(sender, _ *world.Node, frame wire.Frame) {
+		if up, ok := frame.(*wire.Upload); ok && sender == f.from.Node {
+			shared = cmp.Or(shared, up.Segment)
+			known := slices.ContainsFunc(f.bodies[up.Letter.Seq], func(b []byte) bool { return bytes.Equal(b, up.Letter.Body) })
+			if up.Segment == shared && !known {
+				f.bodies[up.Letter.Seq] = append(f.bodies[up.Letter.Seq], up.Letter.Body)
+			}
+		}
+	}
+	return f
+}
+
+func acquainted(n *sim.Network, from, to *sim.Device) { sim.AwaitDelivered(n, from.Send(to, 100)) }
+
+// resume runs a copy that writes some texts. They leave it, and are lost on the way if its links are dead.
+func (f *fork) resume(deadLinks bool, texts ...string) {
+	f.from.Restore(f.backup)
+	f.Run(sim.Soon)
+	if deadLinks {
+		cut := f.Confine(f.from)
+		defer cut.Heal()
+		defer f.Run(2 * minute)
+	}
+	f.from.Do(func() {
+		f.host.dice, f.host.wall = rand.NewChaCha8([32]byte{}), f.at
+		for _, text := range append([]string{"shared"}, texts...) {
+			f.from.Endpoint.Send(f.to.Identity.Name, []byte(text), "", func(_ endpoint.Outgoing, err error) { f.Must(err) })
+			f.host.dice = nil
+		}
+		f.host.wall = time.Time{}
+	})
+	f.Run(sim.Soon)
+}
+
+func (f *fork) wantNoSharedKeystream(t *testing.T) {
+	const one, other = "take the bridge", "go by the river"
+	f.resume(false, one)
+	f.resume(true, other)
+	if len(f.bodies[1]) != 1 || len(f.bodies[2]) != 2 {
+		t.Fatalf("the copies did not share a segment: %x", f.bodies)
+	}
+	shown, texts := make([]byte, len(f.bodies[2][0])), make([]byte, len(one))
+	subtle.XORBytes(texts, []byte(one), []byte(other))
+	subtle.XORBytes(shown, f.bodies[2][0], f.bodies[2][1])
+	if bytes.Contains(shown, texts) {
 		t.Error("a relay can work out either text from the other")
 	}
 }
 
-func TestKnownAThiefAndALiarCannotSpoilASavedLetter(t *testing.T) {
-	known.Bug(t, "A sender's thief can spoil saved mail", "the saved text never came")
-	n, from, to := sim.Script(t, sim.Config{Cells: 1})
-	to.Kill()
-	saved := from.Send(to, 100)
-	n.AwaitSaved(minute, saved)
-	from.Destroy()
-	liar := to.Home()[0]
-	sim.Meddle(liar, func(l host.Link, f wire.Frame) {
-		if push, ok := f.(*wire.Deliver); ok {
-			forged := wire.Letter{Seq: push.Seq, Body: make([]byte, len(push.Body))}
-			proof.SignLetter(from.Identity.Key, push.Segment, proof.ContentOf(push.Segment, &forged), &forged)
-			push.Body, push.Unconfirmed, push.Link, push.Sig = forged.Body, 0, wire.Link{}, forged.Sig
-		}
-		l.Send(f)
-	})
-	cut := n.Confine(to, liar)
-	to.Unwatched = true
-	to.Start()
-	n.Run(sim.Soon)
-	cut.Heal()
-	n.Run(2 * minute)
-	for _, m := range to.Endpoint.Inbox(0, 10) {
-		if bytes.Equal(m.Body, saved.Body()) {
-			return
-		}
+func TestTwoTextsUnderOneNumberStaySecret(t *testing.T) {
+	startFork(t, acquainted).wantNoSharedKeystream(t)
+}
+
+func TestKnownTwoTextsToANewRecipientStaySecret(t *testing.T) {
+	known.Bug(t, "A resumed snapshot can use a letter's number twice", "a relay can work out")
+	startFork(t, func(n *sim.Network, from, to *sim.Device) {
+		to.Kill()
+		n.AwaitSaved(minute, from.Send(to, 100))
+	}).wantNoSharedKeystream(t)
+}
+
+func TestTheTextsOfAResumedProcessAllArriveOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		original, resumed []string
+		away, moveOn      bool
+	}{
+		"as many":                       {original: []string{"a"}, resumed: []string{"x"}},
+		"fewer":                         {original: []string{"a", "b", "c"}, resumed: []string{"x"}},
+		"more":                          {original: []string{"a"}, resumed: []string{"x", "y", "z"}},
+		"the same text":                 {original: []string{"a"}, resumed: []string{"a"}},
+		"after the segment was trimmed": {original: []string{"a"}, resumed: []string{"x"}, moveOn: true},
+		"as many, while away":           {original: []string{"a"}, resumed: []string{"x"}, away: true},
+		"more, while away":              {original: []string{"a"}, resumed: []string{"x", "y", "z"}, away: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFork(t, acquainted)
+			before := f.to.Endpoint.Inbox(0, 9)[0].Pos
+			if c.away {
+				f.to.Kill()
+			}
+			f.resume(false, c.original...)
+			want := slices.Concat([]string{"shared"}, c.original, c.resumed)
+			for i := 0; c.moveOn && i < 3; i++ {
+				f.from.Kill()
+				f.from.Start()
+				f.from.Do(func() {
+					f.from.Endpoint.Send(f.to.Identity.Name, []byte("later"), "", func(endpoint.Outgoing, error) {})
+				})
+				f.Run(minute)
+				want = append(want, "later")
+			}
+			f.resume(true, c.resumed...)
+			f.Run(minute)
+			f.to.Start()
+			f.Await("all to be delivered", 10*minute, func() bool { return f.from.Status().Undelivered == 0 })
+			f.Run(minute)
+			var got []string
+			ids := make(map[string]bool)
+			for _, m := range f.to.Endpoint.Inbox(before, 99) {
+				got, ids[m.ID] = append(got, string(m.Body)), true
+			}
+			slices.Sort(got)
+			slices.Sort(want)
+			if len(f.bodies[1]) != 1 || len(f.bodies[2]) != 2 || !slices.Equal(got, want) || len(ids) != len(want) {
+				t.Errorf("%d letters had one number, and the inbox has %q under %d ids, want %q", len(f.bodies[2]), got, len(ids), want)
+			}
+		})
 	}
-	t.Error("the saved text never came")
 }

@@ -276,6 +276,8 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 		e.inbox.TakeNotice(p, f)
 	case *wire.Receipts:
 		e.transmitter.TakeReceipts(p, f)
+	case *wire.Taken:
+		e.outbox.TakeTaken(f)
 	case *wire.Delivered:
 		if f.Opening != nil {
 			e.outbox.Recounts().TakeForgotten(f)

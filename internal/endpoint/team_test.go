@@ -9,7 +9,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
-	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/lab/adversary"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/team"
@@ -122,22 +121,9 @@ func (w *crew) signAs(d *sim.Device, manager string, stamp team.Stamp, members .
 	return list
 }
 
-// inject has a device's key send what its program would not: the message is queued, and then changed.
+// inject has a device's key send what its program would not.
 func (w *crew) inject(from, to *sim.Device, body []byte, field label.Field) {
-	away := w.Confine(from)
-	from.Kill()
-	from.Start()
-	var pos uint64
-	w.On(from, func() {
-		from.Endpoint.Send(to.Identity.Name, body, "", func(sent endpoint.Outgoing, err error) {
-			w.Must(err)
-			pos = sent.Pos
-		})
-	})
-	from.Kill()
-	editRow(from, rows.OutboxTable, pos, func(m *rows.Message) { m.Fields = label.Fields{field} })
-	away.Heal()
-	from.Start()
+	w.On(from, func() { from.Endpoint.Inject(to.Identity.Name, body, field) })
 	w.Await("the delivery of what was injected", minute, func() bool { return from.Status().Undelivered == 0 })
 }
 
@@ -241,7 +227,6 @@ func TestSomeoneRemovedIsFlaggedAndGetsNoList(t *testing.T) {
 		t.Errorf("the posts are %+v and %+v", before, after)
 	}
 	w.Await("the manager to say it again", sim.Soon, removed)
-	w.On(w.c, func() {}) // so that it is on disk before inject restarts the device
 	w.inject(w.c, w.a, nil, label.TeamField(label.TeamNews, team.Ref{ID: team.ID{Name: "north", Manager: w.manager.Identity.Name}}))
 	w.Never("a list for someone removed", spread, func() bool { return !removed() || w.a.Status().OutboxPos > 0 })
 }

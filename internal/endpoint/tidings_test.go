@@ -70,7 +70,9 @@ func TestDeliveredMailIsNotShownSavedByARelayKnownToBeBurned(t *testing.T) {
 func TestALaterReceiptDoesNotCoverMailWhoseSavingWasTakenBack(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 3})
 	a, b, c := to.Home()[0], to.Home()[1], to.Home()[2]
-	sim.AwaitDelivered(n, from.Send(to, 100))
+	for range 2 { // the second begins the segment that the rest go on with
+		sim.AwaitDelivered(n, from.Send(to, 100))
+	}
 	n.Confine(to)
 	n.Run(second)
 	n.Sever(c, a, b)

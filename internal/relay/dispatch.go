@@ -90,7 +90,7 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		}
 	case *wire.Acknowledge:
 		if c.Role() == mesh.SeatedRelay {
-			r.replicator.TakeAck(c, f.Ack)
+			r.replicator.TakeAck(c, f)
 		}
 	case *wire.RollCall:
 		if c.Role() == mesh.SeatedRelay {

@@ -40,9 +40,9 @@ func (in *Inbox) commit() {
 		return
 	}
 	acks, events, written, began := in.acks, in.events, in.counts.Inbox(), in.env.Now()
-	counts := make([]int, len(acks))
+	counts, tallies := make([]int, len(acks)), make([]*wire.Tally, len(acks))
 	for i, owed := range acks {
-		counts[i] = owed.segment.count
+		counts[i], tallies[i] = owed.segment.count, owed.segment.tally()
 	}
 	in.committing, in.acks, in.events = true, nil, nil
 	clear(in.owes)
@@ -55,7 +55,7 @@ func (in *Inbox) commit() {
 		in.links.Budget().ObserveCommit(in.env.Now() - began)
 		var stamped []*links.Path
 		for i, owed := range acks {
-			frame := &wire.Acknowledge{Ack: wire.Ack{Segment: owed.segment.id, Acked: counts[i], Token: owed.segment.token(counts[i])}}
+			frame := &wire.Acknowledge{Ack: wire.Ack{Segment: owed.segment.id, Acked: counts[i], Token: owed.segment.token(counts[i])}, Tally: tallies[i]}
 			if !slices.Contains(stamped, owed.path) {
 				frame.Stamp, stamped = in.hooks.Stamp(), append(stamped, owed.path)
 			}

@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/roster"
 )
@@ -15,25 +16,41 @@ import (
 //
 // A segment's count can't catch a message that is sealed again in another segment. A restored sender
 // does that for a replacement phone, and any sender after an impostor has held this name. A thief of
-// the sender's phone knows the id too, so the bodies are compared while the inbox has them. No hash
-// of a deleted one is kept, against which a guess could be tested.
+// the sender's phone knows the id too, so a message is known by a hash of all that it says, and of its salt.
+// The salt is not kept, so no guess can be tested against that hash.
 func (in *Inbox) isRepeat(from roster.Key, m *rows.Message) bool {
 	key := rows.SeenKey(from, m.ID)
 	var seen rows.Trace
-	mayBeSame := func(pos uint64) bool {
-		var earlier rows.Message
-		held := in.find(pos, &earlier) && earlier.ID == m.ID && earlier.Fate != label.Dropped
-		return !held || bytes.Equal(earlier.Body, m.Body) && slices.Equal(earlier.Fields.Blobs(), m.Fields.Blobs())
+	sameID := record.Get(in.env.Store, key, &seen) && in.mayBeAmong(seen.Positions, m)
+	if m.Salt != (proof.Salt{}) {
+		key, m.Salt = rows.SaltedKey(from, m), proof.Salt{}
+		// Release 2.0.0 passed over salts, and left no note.
+		if sameID && len(seen.Note) == 0 || in.env.Store.Get(key) != nil {
+			return true
+		}
+		in.env.PutTrace(key, rows.Trace{}, nil)
+		return false
 	}
-	if record.Get(in.env.Store, key, &seen) && (len(seen.Positions) == 0 || slices.ContainsFunc(seen.Positions, mayBeSame)) {
+	if sameID {
 		return true
 	}
 	positions := append(seen.Positions[:min(len(seen.Positions), rows.MostTraced-1)], in.counts.Inbox()+1)
 	if m.Fields.Automatic() && readable(m) {
 		positions = nil // it takes none
 	}
-	in.env.PutTrace(key, rows.Trace{Positions: positions}, nil)
+	in.env.PutTrace(key, rows.Trace{Positions: positions, Note: hadNoSalt}, nil)
 	return false
+}
+
+var hadNoSalt = []byte{1}
+
+// mayBeAmong is for messages that are known only by their id. Their bodies are compared while the inbox has them.
+func (in *Inbox) mayBeAmong(positions []uint64, m *rows.Message) bool {
+	return len(positions) == 0 || slices.ContainsFunc(positions, func(pos uint64) bool {
+		var earlier rows.Message
+		held := in.find(pos, &earlier) && earlier.ID == m.ID && earlier.Fate != label.Dropped
+		return !held || bytes.Equal(earlier.Body, m.Body) && slices.Equal(earlier.Fields.Blobs(), m.Fields.Blobs())
+	})
 }
 
 func (in *Inbox) find(pos uint64, m *rows.Message) bool {

@@ -6,6 +6,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -68,9 +69,10 @@ func (in *Inbox) resume(name string, acks []wire.Have) (remembered bool) {
 }
 
 // passOver counts the letters that lie before a jump. A phone's thief can fake a jump, so one
-// counts only against lower indexes, whose mail an honest relay has delivered first.
+// counts only against lower indexes, whose mail an honest relay has delivered first. A liar
+// need not have, so guarded letters are passed over only if there is other proof that the store went back.
 func (in *Inbox) passOver(seg *inSegment) {
-	if in.counts.Gaps() == 0 {
+	if in.counts.Gaps() == 0 || seg.form != proof.Bare && in.rewinds.count == 0 {
 		return
 	}
 	var known passed

@@ -142,7 +142,7 @@ func (in *Inbox) countRepeat(frame wire.Frame) { in.repeatBytes += uint64(links.
 func (in *Inbox) takePart(seg *inSegment, seq int, l *label.Label, m rows.Message) {
 	m.ID, m.Peer, m.SentMs, m.Body, m.Fields = l.ID, seg.from, l.Sent(seg.index), l.Data, l.Fields
 	if !l.Named {
-		m.ID = seg.key.MessageID(seq)
+		m.ID = seg.form.MessageID(seg.key, seq, m.Salt)
 	}
 	if l.Parts > 1 {
 		var whole bool

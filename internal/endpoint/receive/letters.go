@@ -2,7 +2,6 @@ package receive
 
 import (
 	"tideline.example/driftwood/internal/endpoint/links"
-	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/proof"
@@ -45,8 +44,13 @@ func (in *Inbox) takeLetter(p *links.Path, f *wire.Deliver, content proof.Conten
 		in.dropLetter(p, seg, f)
 		return
 	}
-	l, m := seg.read(&letter)
-	if marked := l.Fields.Has(label.AfterBreak); (marked || f.Behind || in.holds.heldBack(seg)) && in.holds.holdBack(p, seg, f, marked) {
+	read, ok := in.read(p, seg, &letter)
+	if !ok {
+		in.dropLetter(p, seg, f)
+		return
+	}
+	l, m := read.label, read.message
+	if marked := l.Fields.Has(label.AfterBreak); (marked || f.Behind || in.holds.heldBack(seg)) && in.holds.holdBack(p, seg, f, marked, l.Sent(seg.index)) {
 		in.dropLetter(p, seg, f)
 		return
 	}
@@ -58,26 +62,13 @@ func (in *Inbox) takeLetter(p *links.Path, f *wire.Deliver, content proof.Conten
 		in.followTip(seg)
 	}
 	in.takePart(seg, f.Seq, &l, m)
+	seg.sumUp(read.guard)
 	in.count(seg, f.Seq)
 	in.taken++
 	seg.askAgain(p) // the ack has the relay push again what was dropped behind this letter
 	in.blobs.counted(seg, f.Seq, l.Fields)
 	in.oweAck(p, seg)
 	in.links.Pushed(p, len(f.Body) <= pace.SmallSealed)
-}
-
-// read opens a letter that its sender has signed, and starts its message. One that can't be read is
-// counted all the same, or it would block what follows.
-func (seg *inSegment) read(letter *wire.Letter) (l label.Label, m rows.Message) {
-	text, err := seg.key.Cipher().Open(letter.Seq, letter.Body)
-	if err != nil {
-		return l, rows.Message{Fate: label.Garbled}
-	}
-	l, err = label.Parse(text)
-	if err != nil {
-		l.Data, m.Unparsed = text, true
-	}
-	return l, m
 }
 
 // dropLetter tells the relay, which would otherwise keep the letter in its window for good. While

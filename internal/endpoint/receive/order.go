@@ -11,7 +11,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -101,7 +100,7 @@ func (hs *holds) heldBack(seg *inSegment) bool {
 }
 
 // holdBack reports whether a letter that follows a break has to wait.
-func (hs *holds) holdBack(p *links.Path, seg *inSegment, f *wire.Deliver, marked bool) bool {
+func (hs *holds) holdBack(p *links.Path, seg *inSegment, f *wire.Deliver, marked bool, sentMs int64) bool {
 	h := hs.bySegment[seg.id]
 	if h != nil && h.letter.Seq == f.Seq {
 		h.path = p
@@ -116,9 +115,7 @@ func (hs *holds) holdBack(p *links.Path, seg *inSegment, f *wire.Deliver, marked
 		segment: seg, path: p, letter: f, marked: marked, chain: chain, barredJump: barredJump,
 		answers: make(map[roster.Key]bool), quorumAt: -1,
 	}
-	text, _ := seg.key.Cipher().Open(f.Seq, f.Body)
-	l, _ := label.Parse(text)
-	h.sentMs, hs.bySegment[seg.id] = l.Sent(seg.index), h
+	h.sentMs, hs.bySegment[seg.id] = sentMs, h
 	h.clock = hs.startClock(seg, f.Seq, h.sentMs)
 	hs.askOwners(h)
 	return true

@@ -27,6 +27,11 @@ type inSegment struct {
 	start    wire.Run
 	count    int
 
+	form    proof.Form
+	sum     proof.Sum    // see guard.go
+	summed  int          // the letters in it
+	falseAt []roster.Key // not stored
+
 	key       proof.Key
 	openedBy  wire.HeaderSignature  // not stored
 	told      map[*links.Path]*told // see excuses.go
@@ -44,6 +49,21 @@ func (v *inSegment) Code(c *wire.Coder) {
 	if c.More() {
 		c.Uint(&v.serial)
 	}
+	if c.More() {
+		wire.Int(c, &v.form, proof.Synthetic)
+		c.Fixed(v.sum[:])
+		wire.Int(c, &v.summed, wire.MaxSeq)
+	}
+}
+
+// segmentKey hides a Synthetic segment from 2.0.0, which would count its letters as garbled if it were started
+// on this store.
+func segmentKey(id wire.SegmentID, form proof.Form) []byte {
+	key := record.Key(rows.InSegmentTable, id[:])
+	if form == proof.Synthetic {
+		return append(key, byte(form))
+	}
+	return key
 }
 
 func (seg *inSegment) token(seq int) wire.Token {
@@ -72,7 +92,8 @@ func (in *Inbox) segmentOf(id wire.SegmentID, opening *wire.Opening) *inSegment 
 	seg, ok := in.incoming.Get(id)
 	if !ok {
 		seg = &inSegment{id: id}
-		if !record.Get(in.env.Store, record.Key(rows.InSegmentTable, id[:]), seg) && !in.open(seg, opening) {
+		stored := record.Get(in.env.Store, segmentKey(id, proof.Synthetic), seg) || record.Get(in.env.Store, segmentKey(id, proof.Bare), seg)
+		if !stored && !in.open(seg, opening) {
 			return nil
 		}
 		in.incoming.Put(id, seg)
@@ -101,7 +122,7 @@ func (in *Inbox) open(seg *inSegment, opening *wire.Opening) bool {
 		return false
 	}
 	seg.from, seg.fromKey, seg.index, seg.prev, seg.prevLast = sender.Name, sender.Key, h.Index, h.Prev, h.PrevLast
-	seg.openedBy = h.HeaderSignature
+	seg.openedBy, seg.form = h.HeaderSignature, proof.FormOf(h)
 	seg.serial, seg.prevDone, seg.runs, seg.start = sender.Serial, h.PrevDone, h.Runs, h.Start(seg.id)
 	return true
 }
@@ -144,8 +165,8 @@ func (in *Inbox) mayContinue(p *links.Path, seg *inSegment) bool {
 }
 
 func (in *Inbox) count(seg *inSegment, upTo int) {
-	seg.count, seg.runs = upTo, nil
-	record.Put(in.env.Store, record.Key(rows.InSegmentTable, seg.id[:]), seg)
+	seg.count, seg.runs, seg.falseAt = upTo, nil, nil
+	record.Put(in.env.Store, segmentKey(seg.id, seg.form), seg)
 	in.incoming.Put(seg.id, seg)
 	in.holds.counted(seg)
 	if next, ok := in.blocked.Get(seg.id); ok && upTo >= next.segment.prevLast {

@@ -171,6 +171,7 @@ type Message struct {
 
 	// In the outbox:
 	Post      proof.MessageID // zero unless it went to a team or a list
+	Salt      proof.Salt
 	Cancelled bool
 	Lost      bool // it is cancelled because damage has cost some of its letters
 }
@@ -199,6 +200,13 @@ func (m *Message) Code(c *wire.Coder) {
 	}
 	if c.More() && m.Fields.Has(label.Post) {
 		c.Fixed(m.PostID[:])
+	}
+	salted := m.Salt != proof.Salt{}
+	if c.More() {
+		c.Flags(&salted)
+	}
+	if salted {
+		c.Fixed(m.Salt[:])
 	}
 }
 

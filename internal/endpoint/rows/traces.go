@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -43,6 +44,26 @@ func traceKey(table byte, of []byte) []byte {
 // SeenKey names the trace of a received message.
 func SeenKey(from roster.Key, id proof.MessageID) []byte {
 	return traceKey(SeenTable, slices.Concat(from[:], id[:]))
+}
+
+// SaltedKey names the trace of a received message that has a salt. It covers all that the message says, but
+// for the mark of a break, which a cancellation may move.
+func SaltedKey(from roster.Key, m *Message) []byte {
+	fields := slices.DeleteFunc(slices.Clone(m.Fields), func(f label.Field) bool { return f.Kind == label.AfterBreak })
+	body := sha256.Sum256(m.Body)
+	said := Message{ID: m.ID, SentMs: m.SentMs, Body: body[:], Fields: fields, Unparsed: m.Unparsed}
+	return traceKey(SeenTable, wire.Marshal(slices.Concat(from[:], m.Salt[:]), (*saying)(&said)))
+}
+
+// A saying is the layout that SaltedKey hashes, which can never change.
+type saying Message
+
+func (m *saying) Code(c *wire.Coder) {
+	c.Fixed(m.ID[:])
+	c.Count(&m.SentMs)
+	c.Bytes(&m.Body)
+	m.Fields.Code(c)
+	c.Flags(&m.Unparsed)
 }
 
 // SendKey names the trace of a send that was given a key.

@@ -17,6 +17,7 @@ type sealedAhead struct {
 	base     uint64
 	resealed int
 	header   wire.Header // as nextHeader gave it
+	choice   formChoice
 	sealing  *sealing
 }
 
@@ -61,17 +62,17 @@ func (o *Outbox) plan(name string) *sealedAhead {
 	if !needed || s.firstUnsealed() < len(s.segments) {
 		return nil
 	}
-	job := &sealing{to: to, header: header}
+	job := &sealing{to: to, form: s.formChoice().formFor(to), header: header}
 	o.env.Host.Random(job.draft[:])
 	s.follow(len(s.segments), &job.header)
-	return &sealedAhead{s, s.numbered, s.resealed, header, job}
+	return &sealedAhead{s, s.numbered, s.resealed, header, s.formChoice(), job}
 }
 
 // useAhead gives a new segment the header that was sealed for it, unless its stream has changed since.
 func (s *stream) useAhead(seg *outSegment) (used bool) {
 	a := s.ahead
 	s.ahead = nil // the segments may be made again for a replacement, with other predecessors
-	if a == nil || a.base != seg.base || a.resealed != s.resealed || a.header.PrevDone != seg.header.PrevDone {
+	if a == nil || a.base != seg.base || a.resealed != s.resealed || a.header.PrevDone != seg.header.PrevDone || a.choice != seg.choice {
 		return false
 	}
 	seg.draft, seg.header, seg.ready = a.sealing.draft, a.header, a.sealing

@@ -52,7 +52,7 @@ func (c *chains) nextHeader(s *stream) (header wire.Header, needed bool) {
 	}
 	last := s.segments[len(s.segments)-1]
 	header.Index = max(header.Index, last.header.Index+1)
-	open := last.open && last.era == c.era
+	open := last.open && last.era == c.era && last.choice == s.formChoice()
 	header.PrevDone, header.SameRun = s.delivered == s.numbered, open
 	return header, !open || last.count == wire.MaxSeq
 }
@@ -64,7 +64,7 @@ func (c *chains) closeAll() { c.era++ }
 // number gives the stream's next letter its place.
 func (c *chains) number(s *stream) {
 	if header, needed := c.nextHeader(s); needed {
-		seg := &outSegment{stream: s, base: s.numbered, open: true, era: c.era, header: header}
+		seg := &outSegment{stream: s, base: s.numbered, open: true, era: c.era, header: header, choice: s.formChoice()}
 		if !s.useAhead(seg) {
 			c.env.Host.Random(seg.draft[:])
 		}
@@ -107,6 +107,7 @@ func (c *chains) forget(seg *outSegment) {
 }
 
 func (c *chains) sealAll(s *stream, to *card.Card) error {
+	defer c.guardAll(s)
 	for i := s.firstUnsealed(); i < len(s.segments); i++ {
 		seg := s.segments[i]
 		job := seg.ready
@@ -119,6 +120,9 @@ func (c *chains) sealAll(s *stream, to *card.Card) error {
 		}
 		seg.sealed, seg.draft, seg.header, seg.ack = true, proof.Draft{}, job.header, wire.Ack{Segment: job.id, Token: job.header.Anchor}
 		seg.key, seg.recipient, c.byID[job.id] = job.secret.Key(), to.Key, seg
+		if job.form != proof.Bare {
+			seg.ratchet = job.secret.Ratchet(1)
+		}
 		record.Put(c.env.Store, seg.storeKey(), seg)
 	}
 	return nil
@@ -136,13 +140,9 @@ func (c *chains) seal(s *stream, n uint64) (*outSegment, wire.Letter) {
 	s.left = max(s.left, n)
 	seg := s.segmentOf(n)
 	seq := int(n - seg.base)
-	m := s.messageOf(n)
-	text := label.Label{ID: m.ID, Parts: int(m.Letters()), Data: c.env.Store.Get(s.letterKey(n))}
-	text.Part = text.Parts - 1 - int(m.Last-n)
-	text.Named = text.Parts > 1 || m.ID != seg.key.MessageID(seq)
-	if text.Last() {
-		text.Fields = m.Fields
+	inside := c.inside(seg, n)
+	if seq <= len(seg.guards) { // 2.0.0 drops them from a row that it writes again
+		inside.Guard = seg.guards[seq-1]
 	}
-	text.SetSent(m.SentMs, seg.header.Index)
-	return seg, wire.Letter{Seq: seq, Body: seg.key.Cipher().Seal(seq, text.Bytes())}
+	return seg, wire.Letter{Seq: seq, Body: seg.form().Seal(seg.key, seq, inside)}
 }

@@ -210,6 +210,7 @@ func (o *Outbox) MayAccept(size, recipients int) error {
 // Release must follow in the same turn.
 func (o *Outbox) enter(s *stream, p parcel) pending {
 	m := pending{o.counts.NextOutbox(), rows.Message{Peer: s.to, SentMs: max(o.env.Host.Clock().Wall.UnixMilli(), 0), Size: len(p.body), Post: p.post, PostID: p.postID}}
+	o.env.Host.Random(m.Salt[:])
 	text, fields, held := o.blobs.split(p.body, p.fields)
 	m.Fields = o.marks.mark(s, fields)
 	o.chains.putLetters(s, text)
@@ -222,10 +223,10 @@ func (o *Outbox) enter(s *stream, p parcel) pending {
 	}
 	// Once its segment is sealed, the id follows from the key and need not be sent.
 	m.Last = s.numbered // a replacement phone may have been owed earlier messages
-	seg := s.segmentOf(m.Last)
-	m.ID = cmp.Or(p.id, seg.key.MessageID(int(m.Last-seg.base)))
+	m.ID = cmp.Or(p.id, s.segmentOf(m.Last).idOf(&m))
 	o.index.Add(rows.OutboxTable, m.pos, &m.Message)
 	s.messages[len(s.messages)-1] = m
+	o.chains.guardAll(s)
 	record.Put(o.env.Store, rows.PositionKey(rows.OutboxTable, m.pos), &m.Message)
 	o.env.Store.Put(rows.PositionKey(rows.PendingTable, m.pos), []byte{1})
 	return m

@@ -80,6 +80,9 @@ func (x *Transmitter) TakeDelivered(p *links.Path, ack wire.Ack) {
 		x.links.Repeated(p)
 		return
 	}
+	if x.outbox.outrun(seg, ack.Acked) {
+		return
+	}
 	seg.ack = ack
 	record.Put(x.env.Store, seg.storeKey(), seg)
 	// A sender restored from a backup can be shown more than it remembers sending.

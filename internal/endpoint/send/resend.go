@@ -79,6 +79,15 @@ func (o *Outbox) endChain(s *stream) {
 	o.deactivate(s)
 }
 
+// unbindUndelivered comes before a stream's letters take new numbers.
+func (b *enclosures) unbindUndelivered(s *stream) {
+	for _, e := range s.enclosures {
+		if e.header == nil {
+			b.unbind(e)
+		}
+	}
+}
+
 // abandon gives up a message whose blob the disk has damaged. Its recipient may be waiting for that as a
 // body, so the stream's other messages take a new chain, under their old ids, as they do after a salvage.
 func (b *enclosures) abandon(e *enclosure) {
@@ -86,11 +95,7 @@ func (b *enclosures) abandon(e *enclosure) {
 	m, _ := b.message(e.pos)
 	b.withdraw(&m)
 	if e.header == nil {
-		for _, other := range s.enclosures {
-			if other.header == nil {
-				b.unbind(other)
-			}
-		}
+		b.unbindUndelivered(s)
 		o.refill(s, slices.DeleteFunc(o.takeOut(s), func(other pending) bool { return other.pos == m.pos }))
 		o.env.Store.Delete(rows.PositionKey(rows.PendingTable, m.pos))
 		o.unsaved--

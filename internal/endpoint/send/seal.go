@@ -80,6 +80,7 @@ func (s *stream) firstUnsealed() int {
 // A sealing is a header on its way to being sealed. It shares nothing that the loop changes.
 type sealing struct {
 	to     *card.Card
+	form   proof.Form
 	draft  proof.Draft
 	header wire.Header
 
@@ -90,7 +91,7 @@ type sealing struct {
 
 // sealing readies the header of a segment whose predecessor, if it has one, is sealed.
 func (s *stream) sealing(i int, to *card.Card) *sealing {
-	job := &sealing{to: to, draft: s.segments[i].draft, header: s.segments[i].header}
+	job := &sealing{to: to, form: s.segments[i].choice.formFor(to), draft: s.segments[i].draft, header: s.segments[i].header}
 	s.follow(i, &job.header)
 	return job
 }
@@ -104,7 +105,7 @@ func (s *stream) follow(i int, header *wire.Header) {
 }
 
 func (s *sealing) run(from *card.Identity) {
-	s.id, s.secret, s.err = proof.SealHeader(&s.header, from, s.to, s.draft)
+	s.id, s.secret, s.err = s.form.SealHeader(&s.header, from, s.to, s.draft)
 }
 
 // Prepare returns the sealing of the first header that waits for a card, or nil if none does.

@@ -19,12 +19,13 @@ type stream struct {
 
 	to        string
 	numbered  uint64
-	released  uint64 // see release.go
-	durable   uint64 // released, and on disk: only these may leave, or a number could come to mean two things
-	left      uint64 // no later letter has ever left
-	backedUp  uint64 // what was numbered in a backup that the store went back to, and may have left since
-	loaded    uint64 // what was numbered when the stream was read from the disk
-	breaks    uint64 // those of the device that a message in the stream has been marked for
+	released  uint64     // see release.go
+	durable   uint64     // released, and on disk: only these may leave, or a number could come to mean two things
+	left      uint64     // no later letter has ever left
+	backedUp  uint64     // what was numbered in a backup that the store went back to, and may have left since
+	loaded    uint64     // what was numbered when the stream was read from the disk
+	breaks    uint64     // those of the device that a message in the stream has been marked for
+	reader    wire.KeyID // the recipient's key, once that has shown that it opens every form
 	saved     uint64
 	delivered uint64
 	shown     [report.Delivered + 1]uint64 // saved and delivered, as far as they are on disk
@@ -57,6 +58,9 @@ func (s *stream) Code(c *wire.Coder) {
 		c.Uint(&s.backedUp)
 		c.String(&s.lastReason, 1024)
 	}
+	if c.More() {
+		c.Fixed(s.reader[:])
+	}
 }
 
 // A pending message is one that is not delivered yet.
@@ -81,6 +85,10 @@ type outSegment struct {
 
 	recipient roster.Key // once it is sealed; a recount needs it when the card is gone
 
+	choice  formChoice
+	guards  []proof.Guard  // by letter
+	ratchet *proof.Ratchet // for the next guard; only in the run that sealed the header
+
 	ready      *sealing  // done off the loop
 	introduced bool      // an upload has carried its opening
 	lastSent   uint8     // the letter last uploaded
@@ -97,7 +105,10 @@ func (v *outSegment) Code(c *wire.Coder) {
 	if !v.sealed {
 		c.Fixed(v.draft[:])
 		c.Uint(&v.header.Index)
-		c.Flags(&v.header.PrevDone, &v.header.SameRun)
+		c.Flags(&v.header.PrevDone, &v.header.SameRun, &v.choice.guarded)
+		if v.choice.guarded {
+			c.Fixed(v.choice.reader[:])
+		}
 		return
 	}
 	v.header.CodeUnsigned(c)
@@ -106,6 +117,9 @@ func (v *outSegment) Code(c *wire.Coder) {
 	c.Fixed(v.ack.Token[:])
 	if c.More() {
 		c.Fixed(v.recipient[:])
+	}
+	if c.More() {
+		wire.List(c, &v.guards, wire.MaxSeq, func(g *proof.Guard, c *wire.Coder) { c.Fixed(g[:]) })
 	}
 }
 

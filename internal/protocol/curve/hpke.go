@@ -18,7 +18,27 @@ type Shared [16]byte
 // Encapsulate is SetupBaseS with a given ephemeral key, which must be secret and used for no
 // other recipient.
 func Encapsulate(ephemeral, to [32]byte, info []byte) (enc [32]byte, s Shared, err error) {
+	return encapsulate(ephemeral, X25519Public(ephemeral), to, info)
+}
+
+// EncSize is the length of an encapsulation.
+const EncSize = 32
+
+// X25519 ignores the top bit of a public key (RFC 7748, section 5), and HPKE hashes it into the secret. So it
+// can carry a mark that any recipient passes over, and that nobody can remove.
+const mark = 0x80
+
+// EncapsulateMarked is Encapsulate with that mark.
+func EncapsulateMarked(ephemeral, to [32]byte, info []byte) (enc [32]byte, s Shared, err error) {
 	enc = X25519Public(ephemeral)
+	enc[EncSize-1] |= mark
+	return encapsulate(ephemeral, enc, to, info)
+}
+
+// Marked reports whether an encapsulation has the mark.
+func Marked(enc [EncSize]byte) bool { return enc[EncSize-1]&mark != 0 }
+
+func encapsulate(ephemeral, enc, to [32]byte, info []byte) (_ [32]byte, s Shared, err error) {
 	// Package hpke sends only with an ephemeral key of its own. But X25519 gives both ends the
 	// same value, and with that the recipient's side of the library derives what a sender would.
 	s, err = export(exchange{ephemeral, to, to}, enc, info)

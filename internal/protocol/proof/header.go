@@ -60,24 +60,33 @@ func SegmentID(from string, key roster.Key, h *wire.Header) wire.SegmentID {
 	return wire.SegmentID(sum[:])
 }
 
-func boxInfo(from string, key roster.Key, h *wire.Header) []byte {
-	return terms(append(make([]byte, 0, 128), boxLabel...), from, key, h)
+func (f Form) boxInfo(from string, key roster.Key, h *wire.Header) []byte {
+	return append(terms(append(make([]byte, 0, 128), boxLabel...), from, key, h), f.suffix()...)
+}
+
+// SealHeader is Form.SealHeader for Bare letters.
+func SealHeader(h *wire.Header, from *card.Identity, to *card.Card, draft Draft) (wire.SegmentID, Secret, error) {
+	return Bare.SealHeader(h, from, to, draft)
 }
 
 // SealHeader completes a header that has its index and predecessor, all but the header signature. The
 // same draft always gives the same header, so a restored sender repeats itself.
-func SealHeader(h *wire.Header, from *card.Identity, to *card.Card, draft Draft) (wire.SegmentID, Secret, error) {
+func (f Form) SealHeader(h *wire.Header, from *card.Identity, to *card.Card, draft Draft) (wire.SegmentID, Secret, error) {
 	sealKey, err := to.SealPublicKey()
 	if err != nil {
 		return wire.SegmentID{}, Secret{}, err
 	}
 	key := roster.KeyOf(from.Key)
 	h.To, h.ToKey = to.Name, to.KeyID()
-	enc, shared, err := curve.Encapsulate(draft.ephemeral(h.ToKey), sealKey, boxInfo(from.Name, key, h))
+	encapsulate := curve.EncapsulateMarked
+	if f == Bare {
+		encapsulate = curve.Encapsulate
+	}
+	enc, shared, err := encapsulate(draft.ephemeral(h.ToKey), sealKey, f.boxInfo(from.Name, key, h))
 	if err != nil {
 		return wire.SegmentID{}, Secret{}, err
 	}
-	h.Box, h.Anchor = enc[:], Secret(shared).Token(0)
+	h.Box, h.Anchor = append(enc[:], f.suffix()...), Secret(shared).Token(0)
 	return SegmentID(from.Name, key, h), Secret(shared), nil
 }
 
@@ -108,7 +117,8 @@ func OpenHeader(id wire.SegmentID, h wire.Header, from *card.Card, to *card.Iden
 		return Secret{}, ErrUnsigned
 	}
 	h.To, h.ToKey = to.Name, to.KeyID()
-	shared, err := to.Decapsulate(h.Box, boxInfo(from.Name, from.Key, &h))
+	form := FormOf(&h)
+	shared, err := to.Decapsulate(h.Box[:len(h.Box)-len(form.suffix())], form.boxInfo(from.Name, from.Key, &h))
 	if err != nil {
 		return Secret{}, err
 	}

@@ -95,8 +95,8 @@ func (k Key) MessageID(seq int) MessageID {
 	return MessageID(sum[:])
 }
 
-// A Cipher seals and opens one segment's letters. The nonce is the letter's number, which
-// is safe because a number is stored with its text before it is used, and never used again.
+// A Cipher seals and opens one segment's letters. The nonce is the letter's number, which is
+// stored with its text before it is used. Only a copy of a running process uses one again: see Synthetic.
 type Cipher struct{ aead cipher.AEAD }
 
 // Cipher expands the key.

@@ -95,6 +95,7 @@ var frameTypes = [...]func() Frame{
 	82: blank[Chunks],
 	90: blank[KeptClaimAcks],
 	95: blank[Senders],
+	99: blank[Taken],
 }
 
 func blank[T any, P interface {

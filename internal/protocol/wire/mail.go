@@ -213,17 +213,50 @@ func (f *Have) Code(c *Coder) {
 type Acknowledge struct {
 	Ack
 	Stamp *Stamp // the recipient's, made with the mail's commit, if it has not yet shown that to all its owners
+	Tally *Tally // of the letters up to the ack, if the recipient knows them all
 }
 
 func (f *Acknowledge) Code(c *Coder) {
 	f.Ack.Code(c)
-	if c.reading && c.More() {
+	stamped, tallied := f.Stamp != nil, f.Tally != nil
+	if c.More() && (c.reading || stamped || tallied) {
+		c.Flags(&stamped, &tallied)
+	}
+	if c.reading && stamped {
 		f.Stamp = new(Stamp)
 	}
-	if f.Stamp != nil {
+	if c.reading && tallied {
+		f.Tally = new(Tally)
+	}
+	if stamped {
 		f.Stamp.Code(c)
 	}
+	if tallied {
+		f.Tally.Code(c)
+	}
 }
+
+// Taken is the frame that takes the tally on to the sender, or nil.
+func (f *Acknowledge) Taken() *Taken {
+	if f.Tally == nil || f.Acked == 0 {
+		return nil
+	}
+	return &Taken{f.Segment, f.Acked, *f.Tally}
+}
+
+// A Tally tells the letters that a recipient took from any others under the same numbers.
+type Tally struct{ Sum, Proof [8]byte }
+
+func (t *Tally) Code(c *Coder) { c.Fixed(t.Sum[:]); c.Fixed(t.Proof[:]) }
+
+// Taken goes from an owner to the sender, just before a Delivered, which has no room left for it.
+type Taken struct {
+	Segment SegmentID
+	Count   int
+	Tally   Tally
+}
+
+func (f *Taken) Code(c *Coder) { c.segment(&f.Segment); c.Seq(&f.Count); f.Tally.Code(c) }
 
 // Delivered takes an acknowledgement to the sender.
 type Delivered struct {

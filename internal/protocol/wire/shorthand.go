@@ -52,6 +52,8 @@ func subjectOf(f Frame) (about subject, has, letter bool) {
 		about.segment = f.Segment
 	case *Delivered:
 		about.segment = f.Segment
+	case *Taken:
+		about.segment = f.Segment
 	case *Offer:
 		about.segment = f.Segment
 	case *Have:

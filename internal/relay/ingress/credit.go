@@ -55,6 +55,8 @@ func (s *session) expected(p *mesh.Peer, answer wire.Frame) bool {
 	switch f := answer.(type) {
 	case *wire.Cards:
 		return c.records > 0
+	case *wire.Taken:
+		left = &c.acks
 	case *wire.Delivered:
 		left = &c.acks
 		if f.Opening != nil {

@@ -108,7 +108,7 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 		pass = s.isFirst(f)
 	case *wire.Delivered:
 		pass = isPlain(f)
-	case *wire.Refusal, *wire.ClaimStatus:
+	case *wire.Refusal, *wire.ClaimStatus, *wire.Taken:
 	default:
 		pass = false
 	}

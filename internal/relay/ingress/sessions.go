@@ -170,9 +170,9 @@ func (s *session) fromRecipient(frame wire.Frame) {
 		if f.Stamp != nil {
 			s.exchangeStamps(f.Stamp)
 		}
-		s.takeAck(f.Ack)
+		s.takeAck(f)
 	case *wire.Have:
-		s.takeAck(f.Ack)
+		s.takeAck(&wire.Acknowledge{Ack: f.Ack})
 		s.feed.Stuck(f)
 	case *wire.LastAcks:
 		s.showLastAcks(f.From)
@@ -185,7 +185,7 @@ func (s *session) fromRecipient(frame wire.Frame) {
 	}
 }
 
-func (s *session) takeAck(ack wire.Ack) {
+func (s *session) takeAck(ack *wire.Acknowledge) {
 	if seg := s.feed.Segment(ack.Segment); seg != nil {
 		s.in.owner.RecipientAcked(seg, ack)
 	}

@@ -33,6 +33,7 @@ type Segment struct {
 	hashed   uint8 // the letter that content is of, or 0
 	content  proof.Content
 	afterAck bool           // see LastAcked
+	doubted  bool           // see taken.go
 	rejected bool           // the recipient could not use it as it is now
 	origins  [2]node.Origin // the last two entry relays that the sender was heard through, the latest first
 }

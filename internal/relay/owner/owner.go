@@ -78,18 +78,37 @@ func (o *Owner) Serve(from node.Origin, device roster.Key, frame wire.Frame) {
 
 // RecipientAcked takes an ack from a segment's recipient, and passes it on to the other owners
 // and to the sender.
-func (o *Owner) RecipientAcked(seg *mailstore.Segment, ack wire.Ack) {
-	if seg.Acknowledge(ack) {
-		o.replicator.SpreadAck(seg)
-		origins, delivered := seg.Origins(), &wire.Delivered{Ack: ack}
-		o.reply(origins[0], delivered)
-		// The ack goes back by the sender's other ways a moment later. Sent together, all could be lost in one
-		// fade of the radio, and TCP would then hold up the next text on every way.
-		for _, second := range origins[1:] {
-			o.node.Host.After(wire.CopyDelay, func() { o.reply(second, delivered) })
-		}
+func (o *Owner) RecipientAcked(seg *mailstore.Segment, f *wire.Acknowledge) {
+	// The first tally tells the sender what its recipient runs. It needs a later one only if there is a doubt.
+	var taken *wire.Taken
+	if seg.Acked() == 0 || seg.Doubted() {
+		taken = f.Taken()
+	}
+	isNew := seg.Acknowledge(f.Ack)
+	seg.KeepTally(f)
+	if !isNew {
+		return
+	}
+	o.replicator.SpreadAck(seg, f.Tally)
+	origins := seg.Origins()
+	o.tellAck(origins[0], f.Ack, taken)
+	// The ack goes back by the sender's other ways a moment later. Sent together, all could be lost in one
+	// fade of the radio, and TCP would then hold up the next text on every way.
+	for _, second := range origins[1:] {
+		o.node.Host.After(wire.CopyDelay, func() { o.tellAck(second, f.Ack, taken) })
 	}
 }
+
+// tellAck takes nil for an ack that goes without a tally.
+func (o *Owner) tellAck(to node.Origin, ack wire.Ack, taken *wire.Taken) {
+	if taken != nil {
+		o.reply(to, taken)
+	}
+	o.reply(to, &wire.Delivered{Ack: ack})
+}
+
+// showAck is for a sender that names letters which are acknowledged.
+func (o *Owner) showAck(to node.Origin, ack wire.Ack) { o.tellAck(to, ack, o.mail.Taken(ack.Segment)) }
 
 // TellSenders shows a lost phone's new card to those who have mail waiting for it. Their next
 // offer would find out too, but that may be hours away.

@@ -75,8 +75,11 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload) 
 	seg.Recall(f.Opening)
 	switch l := &f.Letter; {
 	case l.Seq <= seg.Acked():
-		o.reply(from, &wire.Delivered{Ack: seg.Ack()})
+		o.showAck(from, seg.Ack())
 	case seg.Held().Has(l.Seq):
+		if held, _ := seg.Content(l.Seq); held != content {
+			seg.Doubt()
+		}
 		o.receiptForHeld(from, seg, l.Seq)
 	case seg.MayHaveTrimmed(f):
 		return wire.Gap
@@ -121,8 +124,9 @@ func (o *Owner) takeOffer(from node.Origin, device roster.Key, f *wire.Offer) wi
 		return reason
 	}
 	seg.TakeAck(f.Opening, f.Ack)
+	seg.Doubt()
 	if seg.Acked() > f.Acked {
-		o.reply(from, &wire.Delivered{Ack: seg.Ack()})
+		o.showAck(from, seg.Ack())
 	}
 	if lacking := f.Held &^ seg.Covered(); lacking != 0 {
 		o.want(from, device, f, lacking)
@@ -146,14 +150,14 @@ func (o *Owner) answerForAbsent(to node.Origin, device roster.Key, offer *wire.O
 		lacking &^= wire.UpTo(kept.Acked)
 	}
 	if kept.Acked > offer.Acked {
-		o.reply(to, &wire.Delivered{Ack: kept.Ack})
+		o.showAck(to, kept.Ack)
 	} else {
 		o.showForgotten(to, device, offer)
 	}
 	// The pair's last ack tells the sender of all before it, and is the only one that a new owner has.
 	if offer.Nonce != 0 {
 		for _, seg := range o.mail.LastAckedFrom(device, offer.To, false) {
-			o.reply(to, &wire.Delivered{Ack: seg.Ack()})
+			o.showAck(to, seg.Ack())
 		}
 	}
 	o.want(to, device, offer, lacking)
@@ -179,7 +183,7 @@ func (o *Owner) recount(to node.Origin, device roster.Key, offer *wire.Offer, se
 	}
 	ack := seg.TrustedAck()
 	if ack.Acked > offer.Acked {
-		o.reply(to, &wire.Delivered{Ack: ack})
+		o.showAck(to, ack)
 	}
 	o.want(to, device, offer, ^wire.UpTo(ack.Acked))
 }

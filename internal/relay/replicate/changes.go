@@ -78,8 +78,8 @@ func (r *Replicator) unlist(id wire.SegmentID) {
 
 // SpreadAck tells the cellmates of a recipient's ack. If no letter is left, that is all that they
 // need: one that lacks the segment answers with a Want.
-func (r *Replicator) SpreadAck(seg *mailstore.Segment) {
-	frame := &wire.Acknowledge{Ack: seg.Ack()}
+func (r *Replicator) SpreadAck(seg *mailstore.Segment, tally *wire.Tally) {
+	frame := &wire.Acknowledge{Ack: seg.Ack(), Tally: tally}
 	for _, c := range r.mates {
 		if c.peer.Send(frame) && seg.Held() == 0 {
 			c.changes.forget(seg.ID())
@@ -88,17 +88,19 @@ func (r *Replicator) SpreadAck(seg *mailstore.Segment) {
 }
 
 // TakeAck takes an ack that another owner spreads. It may overtake the segment's first letter.
-func (r *Replicator) TakeAck(from *mesh.Contact, ack wire.Ack) {
-	seg := r.mail.Segment(ack.Segment)
-	switch {
-	case seg == nil:
+func (r *Replicator) TakeAck(from *mesh.Contact, f *wire.Acknowledge) {
+	ack, seg := f.Ack, r.mail.Segment(f.Segment)
+	if seg == nil {
 		r.mail.RememberAck(ack)
 		if from.Link().Backlog() < mesh.MostBacklog {
 			from.Send(&wire.Want{Segment: ack.Segment})
 		}
-	case seg.Acknowledge(ack) && seg.Held() == 0:
+		return
+	}
+	if seg.Acknowledge(ack) && seg.Held() == 0 {
 		r.unlist(seg.ID()) // the other owner tells the third too
 	}
+	seg.KeepTally(f)
 }
 
 // PeerLacks takes a cellmate's answer to an ack for a segment that it does not have.

@@ -71,6 +71,8 @@ func frames() map[string]wire.Frame {
 		"Have":                     &wire.Have{Holding: holding, Opening: opening},
 		"Have.unread":              &wire.Have{Holding: wire.Holding{Ack: wire.Ack{Segment: segment}, Held: 1}},
 		"Acknowledge":              &wire.Acknowledge{Ack: mark},
+		"Acknowledge.tally":        &wire.Acknowledge{Ack: mark, Tally: &wire.Tally{Sum: [8]byte{1}, Proof: [8]byte{2}}},
+		"Taken":                    &wire.Taken{Segment: segment, Count: 3, Tally: wire.Tally{Sum: [8]byte{1}, Proof: [8]byte{2}}},
 		"Delivered":                &wire.Delivered{Ack: mark},
 		"Delivered.forgotten":      &wire.Delivered{Ack: mark, Opening: opening, Vouch: vouches[0]},
 		"LastAcks":                 &wire.LastAcks{From: "amina", Acks: []wire.Have{{Holding: holding, Opening: opening}}},

@@ -92,7 +92,7 @@ func (n *Network) enterClaims(from *Device, l *letter) {
 	if n.claims == nil {
 		n.claims, n.byLetter = make(map[wire.ClaimID][]*claim), make(map[*letter][]*claim)
 	}
-	text, _ := l.Segment.Cipher.Open(l.Seq, l.Sent.Body)
+	text, _ := l.Segment.Open(&l.Sent)
 	read, _ := label.Parse(text)
 	to := l.Segment.To.Card
 	n.byLetter[l] = nil

@@ -50,6 +50,12 @@ type Segment struct {
 	Letters [wire.MaxSeq + 1]*letter
 }
 
+// Open returns a letter's label.
+func (c *Segment) Open(l *wire.Letter) (text []byte, sound bool) {
+	inside, sound := proof.FormOf(&c.Header).Open(c.Secret, l.Seq, l.Body)
+	return inside.Label, sound
+}
+
 // A tag is the end of a sealed body, and tells it from any other.
 type tag [16]byte
 
@@ -155,8 +161,10 @@ func (n *Network) enter(from *Device, f *wire.Upload) {
 		}
 		return
 	}
-	text, err := c.Cipher.Open(seq, f.Letter.Body)
-	n.Must(err)
+	text, sound := c.Open(&f.Letter)
+	if !sound {
+		n.Failf("%s sent a letter whose seal or guard is false", from)
+	}
 	l := &letter{Segment: c, Seq: seq, tag: tagOf(f.Letter.Body), content: proof.ContentOf(f.Segment, &f.Letter), Message: n.Marked(text)}
 	l.since, l.taken, l.Sent = make(map[*Relay]uint64, 3), make(map[*Relay]uint64, 3), f.Letter
 	read, _ := label.Parse(text)
