@@ -10,7 +10,7 @@ import (
 const (
 	// RollWait is the longest that an entry relay takes to send a device its first Roll.
 	RollWait = 2 * FreshnessWait
-	// MaxRollCells is the largest roster that has a roll. Each relay must derive a key for each device,
+	// MaxRollCells is the largest roster in which devices that can send datagrams call the roll too. Each relay must derive a key for each device,
 	// and in a larger fleet a relay that starts could not do that before the devices all came to visit it.
 	MaxRollCells = 32
 	// MaxRolls is how many may answer one request. The later ones add the relays that were slow.
