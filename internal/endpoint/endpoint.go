@@ -205,6 +205,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 		Advanced:       e.history.KeepAhead,
 		Committing:     e.history.Renew,
 		Stamp:          e.history.Unshown,
+		Untraced:       e.history.Untraced,
 		FoundGap:       e.history.FoundGap,
 		RestoredWithin: e.history.RestoredWithin,
 		Report:         e.outbox.Report,

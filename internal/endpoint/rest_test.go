@@ -23,8 +23,8 @@ func TestAFileThatShowsAsLostPassesAFullQuota(t *testing.T) {
 	n.Run(30 * minute) // its offers are then far apart
 	to.Start()
 	n.AwaitReceived(minute, photo)
-	to.Skew = 3 * day // as if it had waited so long
-	to.Kill()
+	to.CutPower()
+	to.Skew = 3 * day // as if it had been off so long
 	to.Start()
 	n.Await("the file to be given up", 5*minute, func() bool { return to.Attachments(photo)[0].State == report.Lost })
 	sim.AwaitFiles(n, 15*minute, photo)

@@ -34,3 +34,26 @@ func TestARestoredPhoneWaitsForTheFileOfASenderThatIsAway(t *testing.T) {
 		})
 	}
 }
+
+func TestAJumpOfTheClockEndsNoWaitForAFile(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		n, from, to, _ := sim.StartOnRadio(t, sim.Config{Cells: 2}, "sender")
+		n.Life = func(*sim.Message) time.Duration { return 10 * second }
+		photo := from.SendFile(to, sim.PhotoSize)
+		n.Run(4 * second)
+		from.Kill()
+		to.Skew = 4 * day
+		if restart {
+			to.Kill()
+			to.Start()
+		}
+		n.Run(2 * minute)
+		to.Skew = 0
+		n.Run(2 * minute)
+		if inbox := to.Endpoint.Inbox(1, 9); len(inbox) != 1 || inbox[0].Attachments[0].State != report.Pending {
+			t.Fatalf("the inbox is %+v", inbox)
+		}
+		from.Start()
+		sim.AwaitFiles(n, 5*minute, photo)
+	}
+}

@@ -15,4 +15,7 @@ plain files that anyone could have put there. Every converted folder leaps by 10
 
 **Failed attempt.** Leaping only when a gap was found, to spare the others. Other senders' mail that came before that took old positions.
 
-**Tests.** `TestTheFirstReleasesFilesCanBePutBackAndUpgradedAgain` in `devicedir`, and `history/converted_test.go`.
+**Also.** An independent record under load showed that a script's position was called void if it had deleted that message under 1.0.0, which kept no id
+(wrong-upgraded-inbox-calls-its-position-void). Positions up to the last one at the conversion now count as the folder's own. One that 1.0.0 itself had used twice and deleted can't be told.
+
+**Tests.** `TestAPositionWhoseMessageTheFirstReleaseDeletedStaysGood` in `endpoint`, `TestTheFirstReleasesFilesCanBePutBackAndUpgradedAgain` in `devicedir`, and `history/converted_test.go`.

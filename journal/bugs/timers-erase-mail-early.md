@@ -2,7 +2,7 @@
 
 Covers `mail-expiry-takes-unfetched-file`, `mail-future-dated-renewal-erases-unread-mail`,
 `trust-corrected-date-keeps-expiring-mail`, `mail-relay-clock-jump-purges-set-aside-mail` and
-`wrong-declined-file-shown-complete-to-sender`.
+`wrong-declined-file-shown-complete-to-sender`; and `mail-clock-jump-erases-timed-file`.
 
 **Who found it.** Independent tests of the clients, of the device's folder and of wrong clocks.
 
@@ -31,7 +31,8 @@ boots with its clock a day ahead looks exactly like one that was off for a day, 
 have begun that life again for ever. The want now stores it. An independent attack then showed that the first clock gave up
 all the time that a phone was off under a roster from the future. It now trusts a wall clock that has not gone back, and otherwise
 gives up only the difference. A record of calls under load showed that a message had no `expires` while
-its file was coming, so that it passed for one that stays. It now shows the soonest that it could go.
+its file was coming, so that it passed for one that stays. It now shows the soonest that it could go. An independent test of timers found that the 72 hours
+after which a file is given up were still on the wall clock, so a jump of that began the life. They are now on the clock of lives.
 
-**Tests.** `internal/endpoint/lives_test.go`, `TestNoWrongClockPurgesWhatIsSetAside`, and the simulation, in which every third message
+**Tests.** `lives_test.go` and `restored_files_test.go` in `internal/endpoint`, `TestNoWrongClockPurgesWhatIsSetAside`, and the simulation, in which every third message
 is timed (`sim/lives.go`).

@@ -19,19 +19,24 @@ const mostAtOnce = 64
 // With less room than this, the clock is not stored: the last of it is for deleting.
 const clockRoom = 64 << 10
 
+// A shorter wait for the disk is not worth another write.
+const leastDelay = 250 * time.Millisecond
+
 // A Schedule is the stored times at which messages expire. They are times on its own clock.
 type Schedule struct {
 	env   *env.Env
 	erase func(table byte, pos uint64)
 	alarm host.Alarm
 	clock clock
+
+	unsynced map[string]int // entries that are on their way to the disk
 }
 
 var clockRow = []byte{rows.LifeClockTable}
 
 // New returns a schedule that calls erase with a message's table and position.
 func New(env *env.Env, erase func(table byte, pos uint64)) *Schedule {
-	s := &Schedule{env: env, erase: erase}
+	s := &Schedule{env: env, erase: erase, unsynced: make(map[string]int)}
 	if !record.Get(env.Store, clockRow, &s.clock) {
 		r, rosterTime := s.read()
 		s.clock = clock{now: env.Keeper.Now().Round(0), uptime: r.Uptime, boot: r.Boot}
@@ -42,14 +47,15 @@ func New(env *env.Env, erase func(table byte, pos uint64)) *Schedule {
 
 func (s *Schedule) read() (host.Reading, time.Time) { return s.env.Host.Clock(), s.env.Keeper.Latest() }
 
-func (s *Schedule) now() time.Time {
+// Now reads the schedule's clock.
+func (s *Schedule) Now() time.Time {
 	s.clock.advance(s.read())
 	return s.clock.now
 }
 
 // Begin returns the end of a life that starts now, for Add.
 func (s *Schedule) Begin(life time.Duration) (ms int64) {
-	end := s.now().Add(life)
+	end := s.Now().Add(life)
 	s.clock.note(s.read()) // time that is owed from before this life must not come out of it
 	record.Put(s.env.Store, clockRow, &s.clock)
 	return end.UnixMilli()
@@ -60,17 +66,41 @@ func (s *Schedule) OnWall(end time.Time) time.Time {
 	if end.IsZero() {
 		return end
 	}
-	return end.Add(s.env.Host.Clock().Wall.Sub(s.now()).Round(time.Second))
+	s.env.Store.Scan(keysAt(end.UnixMilli()), nil, func(_, value []byte) bool {
+		end = end.Add(time.Duration(delayOf(value)) * time.Millisecond)
+		return false
+	})
+	return end.Add(s.env.Host.Clock().Wall.Sub(s.Now()).Round(time.Second))
 }
+
+func keysAt(ms int64) []byte { return record.Numbered([]byte{rows.ExpiryTable}, uint64(ms)) }
 
 func key(ms int64, table byte, pos uint64) []byte {
-	return record.Numbered(append(record.Numbered([]byte{rows.ExpiryTable}, uint64(ms)), table), pos)
+	return record.Numbered(append(keysAt(ms), table), pos)
 }
 
-// Add stores when a message expires.
+// An entry's value is one byte, and then any delay in milliseconds.
+func delayOf(value []byte) int64 {
+	delay, _ := binary.Uvarint(value[1:])
+	return int64(delay)
+}
+
+// Add stores when a message expires. Nobody is shown a delivery until it is on disk, so the time that
+// this takes is added to the life.
 func (s *Schedule) Add(ms int64, table byte, pos uint64) {
-	s.env.Store.Put(key(ms, table, pos), []byte{1})
-	s.lookAt(ms)
+	entry, began := key(ms, table, pos), s.Now()
+	s.env.Store.Put(entry, []byte{1})
+	s.unsynced[string(entry)]++
+	s.env.Store.Sync(func() {
+		if s.unsynced[string(entry)]--; s.unsynced[string(entry)] == 0 {
+			delete(s.unsynced, string(entry))
+		}
+		if delay := s.Now().Sub(began); delay > leastDelay && s.env.Store.Get(entry) != nil {
+			s.env.Store.Put(entry, binary.AppendUvarint([]byte{1}, uint64(delay.Milliseconds())))
+			s.env.Store.Sync(func() {})
+		}
+		s.lookAt(ms)
+	})
 }
 
 // Remove takes back an Add.
@@ -83,7 +113,7 @@ func (s *Schedule) Start() {
 }
 
 func (s *Schedule) lookAt(ms int64) {
-	wait := min(time.UnixMilli(ms).Sub(s.now()), timers.ExpiryLook)
+	wait := min(time.UnixMilli(ms).Sub(s.Now()), timers.ExpiryLook)
 	s.alarm.NoLater(s.env.Host, s.env.Now()+max(wait, time.Millisecond), s.look)
 }
 
@@ -96,14 +126,20 @@ func (s *Schedule) look() {
 // eraseDue reports whether more may be due.
 func (s *Schedule) eraseDue(most int) (more bool) {
 	var due [][]byte
-	now, waiting := s.now().UnixMilli(), false
-	s.env.Store.Scan([]byte{rows.ExpiryTable}, nil, func(key, _ []byte) bool {
+	now, waiting := s.Now().UnixMilli(), false
+	s.env.Store.Scan([]byte{rows.ExpiryTable}, nil, func(key, value []byte) bool {
 		ms := int64(binary.BigEndian.Uint64(key[1:]))
-		if waiting = ms > now; waiting {
+		switch end := ms + delayOf(value); {
+		case ms > now:
+			waiting = true
 			s.lookAt(ms)
 			return false
+		case end > now:
+			waiting = true
+			s.lookAt(end)
+		case s.unsynced[string(key)] == 0:
+			due = append(due, key)
 		}
-		due = append(due, key)
 		return len(due) < most
 	})
 	for _, key := range due {

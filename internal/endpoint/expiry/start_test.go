@@ -23,10 +23,10 @@ func TestAStartErasesAllThatIsDueInOnePass(t *testing.T) {
 	rig, erased := envtest.New(t, 1), 0
 	store := &countedScans{Store: rig.Store}
 	rig.Store = store
-	s := New(rig.Env, func(byte, uint64) { erased++ })
+	earlier := New(rig.Env, nil)
 	for pos := range uint64(count) {
-		s.Add(1, rows.InboxTable, pos)
+		earlier.Add(1, rows.InboxTable, pos)
 	}
-	s.Start()
+	New(rig.Env, func(byte, uint64) { erased++ }).Start()
 	rig.Expect(erased == count && store.scans == 1, "it has erased %d in %d scans", erased, store.scans)
 }

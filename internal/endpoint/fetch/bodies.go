@@ -29,7 +29,7 @@ func (f *Fetcher) Body(l Letter, body blob.Secret) []byte {
 		f.shelf.Hold(b)
 	}
 	w := f.wantFor(b)
-	w.bodyFrom, w.bodyIn, w.since = from, l.Ack, f.env.Keeper.Now()
+	w.bodyFrom, w.bodyIn, w.since = from, l.Ack, f.begin()
 	f.save(w)
 	f.review(w)
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/bulk"
 	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/expiry"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -37,6 +38,7 @@ type Fetcher struct {
 	env       *env.Env
 	links     *links.Set
 	shelf     *shelf.Shelf
+	lives     *expiry.Schedule
 	downloads *bulk.Downloader
 	hooks     Hooks
 
@@ -98,8 +100,8 @@ func (w *want) key() []byte { return wire.Marshal([]byte{rows.FetchTable}, &w.bl
 func (w *want) isBody() bool { return w.bodyFrom != roster.Key{} }
 
 // New reads what is wanted. It fetches nothing until Start.
-func New(env *env.Env, links *links.Set, shelf *shelf.Shelf, hooks Hooks) *Fetcher {
-	f := &Fetcher{env: env, links: links, shelf: shelf, hooks: hooks, wants: make(map[wire.Blob]*want), unsynced: make(map[wire.Blob]bool)}
+func New(env *env.Env, links *links.Set, shelf *shelf.Shelf, lives *expiry.Schedule, hooks Hooks) *Fetcher {
+	f := &Fetcher{env: env, links: links, shelf: shelf, lives: lives, hooks: hooks, wants: make(map[wire.Blob]*want), unsynced: make(map[wire.Blob]bool)}
 	f.downloads = bulk.NewDownloader(env, links, shelf, bulk.DownloadHooks{Moved: f.moved, Lacking: f.lacking})
 	record.Each(env.Store, rows.FetchTable, func(_, value []byte) {
 		w := new(want)
@@ -130,14 +132,16 @@ func (f *Fetcher) SetLimit(bytes int64) {
 func (f *Fetcher) wantFor(b wire.Blob) *want {
 	w := f.wants[b]
 	if w == nil {
-		w = &want{blob: b, since: f.env.Keeper.Now()}
+		w = &want{blob: b, since: f.begin()}
 		f.wants[b], f.order = w, append(f.order, w)
 	}
 	return w
 }
 
-// age goes by the wall clock alone, since a roster's date may be ahead.
-func (f *Fetcher) age(w *want) time.Duration { return max(f.env.Host.Clock().Wall.Sub(w.since), 0) }
+// A want's age is on the clock of lives, which no date moves: giving a file up starts its message's life.
+func (f *Fetcher) begin() time.Time { return time.UnixMilli(f.lives.Begin(0)) }
+
+func (f *Fetcher) age(w *want) time.Duration { return max(f.lives.Now().Sub(w.since), 0) }
 
 func (f *Fetcher) save(w *want) { record.Put(f.env.Store, w.key(), w) }
 

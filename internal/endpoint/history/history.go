@@ -56,6 +56,7 @@ type row struct {
 	backupHome   []roster.Key // the owners in a restored backup's roster, until a later stamp or a message comes
 	unstamped    bool         // the store is from the first release, which left no bound on a later copy's positions
 	cleared      bool         // the inbox has made the leap of a store that may follow an unknown one
+	untraced     uint64       // see Untraced
 }
 
 func (r *row) Code(c *wire.Coder) {
@@ -71,6 +72,9 @@ func (r *row) Code(c *wire.Coder) {
 	if c.More() {
 		c.Flags(&r.unstamped, &r.cleared)
 	}
+	if c.More() {
+		c.Uint(&r.untraced)
+	}
 }
 
 // New loads the history of the device with the given card.
@@ -78,6 +82,9 @@ func New(env *env.Env, links *links.Set, counts *rows.Counts, own *card.Card, ho
 	h := &History{env: env, links: links, counts: counts, hooks: hooks, serial: own.Serial}
 	if !record.Get(env.Store, []byte{rows.HistoryTable}, &h.row) {
 		h.firm, h.unstamped = counts.Inbox(), env.Store.Get(rows.Converted.Key()) != nil
+		if h.unstamped {
+			h.untraced = counts.Inbox()
+		}
 		if unused := counts.Inbox() == 0 && counts.Outbox() == 0; unused && own.Serial > 1 {
 			h.breaks = 1 // a replacement may write before it has heard from any relay
 			h.save()
@@ -117,6 +124,9 @@ func (h *History) KeepAhead() {
 // Breaks counts the times that the device has found that it does not continue the last store
 // under its name.
 func (h *History) Breaks() uint64 { return h.breaks }
+
+// Untraced is the last position that the store gave out under the first release, or zero.
+func (h *History) Untraced() uint64 { return h.untraced }
 
 // TakeWelcome notes that a relay which is ready has shown all that it keeps against the stamp.
 func (h *History) TakeWelcome(p *links.Path) {

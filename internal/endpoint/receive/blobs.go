@@ -33,7 +33,7 @@ type waitingLetter struct {
 func (in *Inbox) UseShelf(s *shelf.Shelf) {
 	b := &Blobs{inbox: in, waiting: make(map[wire.Blob]waitingLetter)}
 	restored := func() bool { return in.hooks.RestoredWithin(timers.HistoryNotice) }
-	b.Fetcher, in.blobs = fetch.New(in.env, in.links, s, fetch.Hooks{
+	b.Fetcher, in.blobs = fetch.New(in.env, in.links, s, in.expiry, fetch.Hooks{
 		Changed: b.changed, Awaited: in.reviewLife, Restored: restored, BodyMoved: b.bodyMoved, Commit: b.commit,
 	}), b
 }

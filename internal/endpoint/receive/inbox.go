@@ -29,6 +29,7 @@ type Hooks struct {
 	Advanced       func()             // the last position has risen
 	Committing     func()             // new mail is about to be synced
 	Stamp          func() *wire.Stamp // for its ack, or nil
+	Untraced       func() uint64      // the last position from the first release, which kept no id of a deleted message
 	FoundGap       func()
 	RestoredWithin func(time.Duration) bool          // the device has found that it went back
 	Cramped        func()                            // mail has begun or ceased to wait for room

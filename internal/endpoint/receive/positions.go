@@ -50,7 +50,8 @@ func (in *Inbox) CheckPosition(pos uint64, id string) error {
 		return fmt.Errorf("the message at %d has another id: %w", pos, report.ErrVoidPosition)
 	}
 	// The program's message may have been in a store that is lost. Whether it saw the ones here is unknown.
-	if first := in.List(0, 1); own == nil && in.counts.MayHaveSkipped(pos) && len(first) > 0 && first[0].Pos < pos {
+	foreign := own == nil && in.counts.MayHaveSkipped(pos) && pos > in.hooks.Untraced()
+	if first := in.List(0, 1); foreign && len(first) > 0 && first[0].Pos < pos {
 		return fmt.Errorf("the inbox has no trace of the message at %d, and has earlier ones: %w", pos, report.ErrVoidPosition)
 	}
 	return nil

@@ -52,7 +52,7 @@ func (d *Device) checkLife(m *Message, in endpoint.Incoming) {
 		d.lives.wholeAt[m] = d.Net.Elapsed()
 	}
 	switch whole, isWhole := d.lives.wholeAt[m]; {
-	case lost && most < timers.LostAfter && !d.lives.misled && !d.lives.blind:
+	case lost && most < timers.LostAfter && !d.lives.misled:
 		d.Net.Failf("%s has given up a file of %s after %v", d, m, most)
 	case pending && !d.Restored && left < m.Life-time.Second:
 		d.Net.Failf("the life of %s has begun at %s before its files have come", m, d)

@@ -171,3 +171,20 @@ func TestAMainFileThatIsPutBackUnderALaterLogGarblesNoRow(t *testing.T) {
 		t.Error("it reports nothing")
 	}
 }
+
+func TestARepairThatIsCutShortBeforeItDropsTheListCostsNoRow(t *testing.T) {
+	t.Parallel()
+	dir, rows := filled(t, 0)
+	stale := readFile(t, filepath.Join(dir, "ages"))
+	db := open(t, dir, durabletest.Hasty{})
+	db.writing.Lock()
+	err := db.use(func() error { _, err := db.salvage(kv.ErrDamaged); return err })
+	db.writing.Unlock()
+	must(t, err)
+	clone := spoiled(t, dir, "store", slices.Clone)
+	must(t, os.WriteFile(filepath.Join(clone, "ages"), stale, 0o600))
+	got, _ := repaired(t, clone)
+	if delete(got, "repaired"); !maps.Equal(got, rows) {
+		t.Errorf("it has %d of %d rows", len(got), len(rows))
+	}
+}

@@ -1,0 +1,47 @@
+package endpoint_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint"
+)
+
+func TestALifeDoesNotRunWhileTheDiskHasYetToTakeTheDelivery(t *testing.T) {
+	const life = 10 * second
+	for _, end := range []string{"recipient", "sender"} {
+		t.Run(end, func(t *testing.T) {
+			n, from, to := timed(t, life)
+			deliverTimed(n, from, to)
+			n.Run(minute)
+			to.Kill()
+			from.Unwatched = false
+			n.AwaitSaved(minute, from.Send(to, 100))
+			from.Unwatched = true
+			slow, expires := to, func() (at time.Time) {
+				for _, m := range to.Endpoint.Inbox(0, 9) {
+					at = m.Expires
+				}
+				return at
+			}
+			if end == "sender" {
+				slow, expires = from, func() (at time.Time) {
+					for _, m := range from.Endpoint.Outbox(0, 9) {
+						if m.State == endpoint.Delivered {
+							at = m.Expires
+						}
+					}
+					return at
+				}
+			}
+			to.Start()
+			slow.Disk.Latency = 2 * life
+			n.Await("the delivery to be shown", 3*minute, func() bool { return !expires().IsZero() })
+			if left := expires().Sub(slow.Wall()); left < life-second {
+				t.Errorf("it shows %v left", left)
+			}
+			n.Never("the message went early", life-second, func() bool { return expires().IsZero() })
+			n.Await("the message to go", 2*second, func() bool { return expires().IsZero() })
+		})
+	}
+}
