@@ -183,8 +183,8 @@ func (c *republishCommand) Run(ctx context.Context) error {
 	e.Own, e.LastDesk = e.own, c.LastDesk
 	e.Awaited = func(ctx context.Context) []string { return e.client.Survey(ctx, e.bundle).StillAwaited() }
 	outcomes, err := e.Republish(ctx, e.bundle, c.Keep...)
-	if errors.Is(err, desk.ErrOtherDesks) {
-		cli.Remarkf("Warning: %v.", err) // this desk has done its part
+	if errors.Is(err, desk.ErrOtherDesks) && len(e.bundle.Roster.RetiredEnrollers) == 0 {
+		cli.Remarkf("Warning: %v.", err) // this desk has done its part, and the last needs no flag
 	} else if err != nil {
 		return err
 	}

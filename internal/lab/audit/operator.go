@@ -119,7 +119,7 @@ func (o *operator) take(ctx context.Context, st step) error {
 	}
 	flags, sequel := "", ""
 	if cell != "" {
-		flags, sequel = "--wait --write-off "+cell, "republish"
+		flags, sequel = "--wait --write-off "+cell, "republish --last-desk"
 	}
 	if err := o.publish(ctx, flags); err != nil {
 		return err

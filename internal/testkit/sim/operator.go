@@ -82,7 +82,7 @@ func (o *operator) retry(e Errand) {
 func (n *Network) PublishCards(cards ...*card.Card) { n.PublishCardsVia(n.Seated(), cards...) }
 
 // Republish gives every seated relay every card that was published, as the manual says to after a
-// cell is lost whole. Like a desk, it offers them as all that there are only if no cell can vouch.
+// cell is lost whole. Like the last desk, it offers them as all that there are only if no cell can vouch.
 func (n *Network) Republish() {
 	n.Logf("the cards are published again")
 	frames, vouching, vouched := cardsFrames(n.Published), make(map[string]int), false
@@ -93,7 +93,7 @@ func (n *Network) Republish() {
 		vouched = vouched || vouching[r.Cell] == 2
 	}
 	if !vouched {
-		frames = append(frames, new(wire.RecordsOffered))
+		frames = append(frames, &wire.RecordsOffered{Complete: true})
 	}
 	for _, r := range n.Seated() {
 		n.Operator.Run(Errand{r, frames, n.Bundle.Roster.Version})
