@@ -66,6 +66,22 @@ func (th theft) swap(liar *sim.Relay, forged wire.Letter) {
 	})
 }
 
+// hide makes a relay keep the saved letter from its recipient.
+func (th theft) hide() (liar *sim.Relay) {
+	liar, hidden := th.to.Home()[0], th.saved.Letters[0].Segment.ID
+	sim.Meddle(liar, func(l host.Link, f wire.Frame) {
+		push, isPush := f.(*wire.Deliver)
+		notice, isNotice := f.(*wire.Have)
+		if isPush {
+			push.Behind = false
+		}
+		if (!isPush || push.Segment != hidden) && (!isNotice || notice.Segment != hidden) {
+			l.Send(f)
+		}
+	})
+	return liar
+}
+
 // hearFirst starts the recipient, which at first reaches only one relay.
 func (th theft) hearFirst(r *sim.Relay) {
 	cut := th.Confine(th.to, r)
@@ -113,14 +129,7 @@ func TestALetterThatIsFalseAtEveryOwnerIsCounted(t *testing.T) {
 // The thief's header says that the saved letter was delivered, and the liar pushes only that.
 func TestAThiefAndALiarCannotSkipASavedLetter(t *testing.T) {
 	eachTheft(t, func(t *testing.T, th theft) {
-		liar, hidden := th.to.Home()[0], th.saved.Letters[0].Segment.ID
-		sim.Meddle(liar, func(l host.Link, f wire.Frame) {
-			push, isPush := f.(*wire.Deliver)
-			notice, isNotice := f.(*wire.Have)
-			if (!isPush || push.Segment != hidden) && (!isNotice || notice.Segment != hidden) {
-				l.Send(f)
-			}
-		})
+		liar := th.hide()
 		thief := sim.Steal(th.Network, th.from)
 		thief.Say(thief.Open(th.to, sim.Successor(th.Network, th.saved, true)).Upload(1, 0, nil))
 		th.hearFirst(liar)
@@ -138,10 +147,9 @@ func TestAThiefCannotMakeASavedLetterLookLikeARepeat(t *testing.T) {
 		th.Must(err)
 		report := label.Field{Kind: label.Unread, Value: wire.Marshal(nil, new(label.Report))}
 		decoy := label.Label{Named: true, ID: proof.MessageID(id), Fields: label.Fields{report}}
-		thief := sim.Steal(th.Network, th.from)
-		thief.Say(thief.Open(th.to, wire.Header{Index: 1}).Upload(1, 0, decoy.Bytes()))
-		th.to.Start()
-		th.Run(2 * minute)
+		liar, thief := th.hide(), sim.Steal(th.Network, th.from)
+		thief.Say(thief.Open(th.to, wire.Header{Index: 1 << 32}).Upload(1, 0, decoy.Bytes()))
+		th.hearFirst(liar)
 		th.wantSaved(t)
 	})
 }

@@ -34,6 +34,7 @@ type Mailbox struct {
 	streams []*Stream         // those that are not cold
 	letters int64
 	bytes   int64
+	ended   int64  // of those, from keys that can send no more
 	reader  Reader // set while the device is connected and this relay serves it
 
 	home    int    // its cell in the roster

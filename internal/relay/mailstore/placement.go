@@ -33,6 +33,9 @@ func (s *Store) FollowRoster() {
 // FollowCard applies a name's new card to the mail from it and to it.
 func (s *Store) FollowCard(c *card.Card) {
 	s.renewSender(c)
+	for _, from := range s.namedSenders[c.Name] {
+		s.judgeEnd(from)
+	}
 	for _, m := range s.namesakes[c.Name] {
 		wasLost := m.lost()
 		m.place()

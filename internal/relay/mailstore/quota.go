@@ -97,10 +97,12 @@ func (st *Stream) overSenderQuota(allowed allowance) bool {
 	return st.charged().bytes/allowed.quotas >= quota && st.bytes/allowed.quotas >= st.shareOfSender(quota)
 }
 
+// overMailboxQuota leaves out the mail of ended keys. A thief can leave letters that nobody will ever take, and no
+// owner can tell those from saved mail. They cannot grow, and their sender's quota bounds them.
 func (st *Stream) overMailboxQuota(allowed allowance) bool {
 	s := st.to.store
 	quota := s.limits.MailboxBytes
-	return st.to.bytes/allowed.quotas >= quota && st.bytes/allowed.quotas >= quota/int64(max(s.cards.Count(), 1))
+	return (st.to.bytes-st.to.ended)/allowed.quotas >= quota && st.bytes/allowed.quotas >= quota/int64(max(s.cards.Count(), 1))
 }
 
 // crowded reports whether a draft would be one segment too many.
@@ -150,6 +152,9 @@ func (seg *Segment) charge(letters, bytes int64) {
 	st.bytes += bytes
 	st.to.letters += letters
 	st.to.bytes += bytes
+	if st.from.ended {
+		st.to.ended += bytes
+	}
 	st.account().bytes += bytes
 }
 

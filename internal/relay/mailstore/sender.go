@@ -16,6 +16,7 @@ type sender struct {
 	card     *card.Card // proves the key, even after the device is revoked
 	void     bool       // its enroller is disowned: its mail stays in custody, and no recipient would take it
 	unproven bool       // and no past roster lists that enroller, so no relay would take it either
+	ended    bool       // it is void, or has lost its name
 	waiting  usage      // in mailboxes that are not set aside
 	aside    usage
 }
@@ -61,6 +62,23 @@ func (s *Store) addSender(c *card.Card) *sender {
 
 func (s *Store) judgeSender(from *sender) {
 	from.void, from.unproven = from.card.Standing(s.node.Roster()) == card.Void, !s.cards.Provable(from.card)
+	s.judgeEnd(from)
+}
+
+// judgeEnd also moves the sender's mail out of its mailboxes' quotas, or back.
+func (s *Store) judgeEnd(from *sender) {
+	ended := from.void || s.cards.View(from.card.Name).Excludes(from.card.KeyID())
+	if ended == from.ended {
+		return
+	}
+	from.ended = ended
+	for _, st := range s.waitingFrom(from) {
+		if ended {
+			st.to.ended += st.bytes
+		} else {
+			st.to.ended -= st.bytes
+		}
+	}
 }
 
 // reviewSender looks for a better proof of a sender whose enroller is not active.
@@ -115,17 +133,25 @@ func (s *Store) renewSender(c *card.Card) {
 	}
 }
 
-// resumeDelivery looks only at the streams that are awake, since one that holds letters always is.
-func (s *Store) resumeDelivery(from *sender) {
-	var waiting []*Stream
+// waitingFrom looks only at the streams that are awake, since one that holds letters always is.
+func (s *Store) waitingFrom(from *sender) (waiting []*Stream) {
+	if from.waiting.bytes+from.aside.bytes == 0 {
+		return nil
+	}
 	for number := range s.awake.count {
-		if st := *s.awake.at(number); st != nil && st.from == from && st.to.reader != nil {
+		if st := *s.awake.at(number); st != nil && st.from == from {
 			waiting = append(waiting, st)
 		}
 	}
 	slices.SortFunc(waiting, func(a, b *Stream) int { return cmp.Compare(a.slot, b.slot) })
-	for _, st := range waiting {
-		st.to.reader.Resume(st)
+	return waiting
+}
+
+func (s *Store) resumeDelivery(from *sender) {
+	for _, st := range s.waitingFrom(from) {
+		if st.to.reader != nil {
+			st.to.reader.Resume(st)
+		}
 	}
 }
 
