@@ -59,7 +59,7 @@ type Outgoing struct {
 	Reason     string // why it waits or was not read, if that is known
 	Unreadable string // "kept", "dropped" or "garbled" if its recipient cannot read it
 	Expires    int64  // when it is erased; 0 for never, and until it is delivered
-	Automatic  bool   // the device wrote it: a team's list, or a report of a message that it cannot read
+	Automatic  bool   // the device wrote it: a team's list, or a report to the recipient's program
 
 	TeamID   string    // of the team that it was posted to
 	PostID   string    // that it shares with the other messages of one send to a team or a list

@@ -78,7 +78,7 @@ func (f format) printOutgoing(w io.Writer, o localapi.Outgoing) error {
 	case o.Automatic && o.Team != "":
 		line += ": automatic, about the list of " + o.TeamID
 	case o.Automatic:
-		line += ": an automatic report of a message that this device cannot read"
+		line += ": automatic, a report to the program there"
 	case o.Team != "":
 		line += " in " + o.Team
 	}

@@ -7,7 +7,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -241,8 +240,7 @@ func TestOneRelaysWordKeepsNoFileFromAReplacement(t *testing.T) {
 }
 
 // The lost store sealed the text again, for a phone that the backup never knew.
-func TestKnownARestoredSenderRepeatsNothingAfterTwoReplacements(t *testing.T) {
-	known.Bug(t, "A restored sender can repeat mail after two replacements", "the inbox of .* is")
+func TestARestoredSenderRepeatsNothingAfterTwoReplacements(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	to.Kill()
 	text := from.Send(to, 100)

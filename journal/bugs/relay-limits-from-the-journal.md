@@ -7,8 +7,7 @@ Covers K31, K34, K44 and K46. Parts of them are **open**.
 **K31, an upload storm after lost mail at a full quota.** `Harsh` now draws its disasters with tiny quotas too. Some 1,300 such seeds, with disasters made more likely, showed no
 storm. The changes to acks and claims came first, so we can't say which ended it.
 
-**K31, mail that can't be opened: open.** No fix was built. A discard needs a new kind of signed ack in every round, and takes nothing from a thief, who
-can tie up the same quota with a letter whose predecessor never comes. `TestKnownMailThatCannotBeOpenedGivesUpItsRoom` shows it.
+**K31, mail that can't be opened.** See [unopened-mail-kept-its-room.md](unopened-mail-kept-its-room.md).
 
 **K34 and K44, memory: open.** What waits in queues is now [charged in full](queued-frames-were-undercharged.md), and a refill no longer floods its links. But each pair's last mark
 stays in memory, since a restored recipient's gap is found by it. Keeping marks only on disk was measured [earlier](../idle-pairs.md), and not built.

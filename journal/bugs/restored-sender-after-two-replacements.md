@@ -1,17 +1,21 @@
-# A restored sender repeats mail after two replacements (open)
+# A restored sender repeated mail after two replacements (open for attachments)
 
 **Who found it.** The independent load check on the real programs, with every kind of fault, at seed 9202.
 
 **How it showed.** 15 messages that a name's second phone had acknowledged came to its third, under their old ids and marked `late`.
 
 **Cause.** The sender's backup held them for the first phone. The lost store then sealed them again for the second, in segments with fresh random drafts.
-The restored store asks the owners about its own segments, which nobody acknowledged. They do have the second phone's acks, but nothing ties those to
-the messages: ids are inside the seal, and a chain for a new phone names no predecessor.
+The owners had the second phone's acks, but nothing tied those to the backup's segments: a chain for a new phone names no predecessor.
 
-**Why it is open.** These were weighed on paper, and none was built.
+**Fix.** An automatic message, the endnote, now follows the mail that is sealed again. Its header lists the old chain's runs, and later headers inherit them. In a recount the
+owners show the last ack of every former phone, so the restored sender finds its own letters there, as it does for any ack that it has forgotten. No format changes.
 
-- To count the letters that an unknown chain has delivered would be right only if that chain came from this very backup. After two restores it may not, and unsent mail would be called delivered.
-- Drafts that a backup can work out would let a thief make acks, and so recall mail.
-- A signed note, by which a sender tells the owners which old segment a new one replaces, would work. It needs a new frame, rows that follow the mailbox, and a recount that follows notes.
+**Cost.** One automatic message for each replacement that is owed mail, which takes a position in the outbox. A recount's answers may carry two more headers.
 
-**Test.** `TestKnownARestoredSenderRepeatsNothingAfterTwoReplacements`.
+**Wrong guesses.** To count the letters of an unknown chain is right only if that chain came from this very backup, and runs show whether it did. Drafts that a backup can work
+out would let a thief make acks. A note that the owners keep was thought to need a new frame and new rows, but a header is such a note.
+
+**What is open.** A message with an attachment comes again, since nothing shows that the second phone fetched the file. So does all of the mail if that phone was lost before it had
+reached the endnote, or if the owners have since purged its mailbox.
+
+**Tests.** `TestARestoredSenderRepeatsNothingAfterTwoReplacements`, and `internal/endpoint/endnotes_test.go`, whose `TestKnown...` shows what is open.

@@ -91,7 +91,7 @@ type Outgoing struct {
 	Expires   time.Time     // when it is erased; zero for never, and until it is delivered
 
 	Unreadable Unreadable // as its recipient has reported
-	Automatic  bool       // the device wrote it: a team's list, or a report of a message that it cannot read
+	Automatic  bool       // the device wrote it: a team's list, or a report to the recipient's program
 
 	Order    uint64 // its place in its conversation; 0 in a listing of what the first release stored
 	Team     string // the id of the team that it was posted to, or whose list it is about

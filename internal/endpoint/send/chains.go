@@ -64,7 +64,7 @@ func (c *chains) closeAll() { c.era++ }
 // number gives the stream's next letter its place.
 func (c *chains) number(s *stream) {
 	if header, needed := c.nextHeader(s); needed {
-		seg := &outSegment{stream: s, base: s.numbered, open: true, era: c.era, header: header, choice: s.formChoice()}
+		seg := &outSegment{stream: s, base: s.numbered, open: true, era: c.era, header: header, choice: s.formChoice(), former: s.former}
 		if !s.useAhead(seg) {
 			c.env.Host.Random(seg.draft[:])
 		}

@@ -1,12 +1,37 @@
 package send
 
 import (
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // A restored sender may hold mail that its lost store saw delivered long ago. Owners then have no ack of
 // that mail, but they have one of a later segment, whose header says which letters came before it.
+
+// The lost store may also have sealed that mail again, for a phone that has since been replaced too. So an endnote
+// follows all that is sealed again. It says nothing, but its header lists the old chain's runs, as do those after it.
+
+// runs lists those of the sealed segments, to their end.
+func (s *stream) runs() []wire.Run {
+	var next wire.Header
+	last := s.segments[s.firstUnsealed()-1]
+	next.Follow(last.ack.Segment, &last.header, last.count)
+	return next.Runs
+}
+
+// planEndnote waits for the next turn, since a message may be halfway into the stream.
+func (o *Outbox) planEndnote(s *stream, former []wire.Run) {
+	resealed := s.resealed
+	o.env.Host.After(0, func() {
+		if s.resealed != resealed || !s.addressed || o.MayAccept(0, 1) != nil {
+			return
+		}
+		s.segments[len(s.segments)-1].open, s.former = false, former
+		o.enterAll([]string{s.to}, reportOf(label.Report{}))
+		s.former = nil
+	})
+}
 
 // TakeForgotten takes such an ack, if a recount is under way.
 func (q *Recounter) TakeForgotten(f *wire.Delivered) {
@@ -30,7 +55,7 @@ func (q *Recounter) TakeForgotten(f *wire.Delivered) {
 func (seg *outSegment) lastBefore(later *wire.Header) uint64 {
 	start := seg.header.Start(seg.ack.Segment)
 	for _, run := range later.Runs {
-		if run.ID == start.ID && run.Letters > start.Letters && later.ToKey == seg.header.ToKey {
+		if run.ID == start.ID && run.Letters > start.Letters {
 			return seg.base + min(run.Letters-start.Letters, uint64(seg.count))
 		}
 	}

@@ -23,8 +23,12 @@ func (o *Outbox) Report(to string, r label.Report) {
 	if len(s.messages) >= mostBeforeReport || o.cards.Revoked() {
 		return
 	}
-	m := o.enter(s, parcel{fields: label.Fields{{Kind: label.Unread, Value: wire.Marshal(nil, &r)}}})
+	m := o.enter(s, reportOf(r))
 	o.releases.release(s, func() { o.synced = m.pos })
+}
+
+func reportOf(r label.Report) parcel {
+	return parcel{fields: label.Fields{{Kind: label.Unread, Value: wire.Marshal(nil, &r)}}}
 }
 
 // fateKey is a hash, so that the row says nothing once its message is deleted.

@@ -1,6 +1,8 @@
 package send
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/proof"
@@ -58,7 +60,9 @@ func (o *Outbox) address(s *stream) {
 	}
 	o.recounts.forget(s)
 	if replaced && len(s.messages) > 0 {
+		former := s.runs()
 		o.renumber(s)
+		o.planEndnote(s, former)
 	}
 	if err := o.chains.sealAll(s, to); err != nil {
 		s.addressed = false
@@ -101,6 +105,10 @@ func (s *stream) follow(i int, header *wire.Header) {
 	if i > 0 {
 		prev := s.segments[i-1]
 		header.Follow(prev.ack.Segment, &prev.header, prev.count)
+	}
+	if i < len(s.segments) && s.segments[i].former != nil {
+		runs := slices.Concat(s.segments[i].former, header.Runs)
+		header.Runs = runs[max(len(runs)-wire.MaxRuns, 0):]
 	}
 }
 

@@ -35,6 +35,7 @@ type stream struct {
 	messages   []pending
 	enclosures []*enclosure // by position; they may outlast their letters
 	ahead      *sealedAhead // only while SealAhead sends to it
+	former     []wire.Run   // only while an endnote is numbered; see forgotten.go
 	resealed   int          // how often, so that callbacks from before can tell
 	recount    *recount     // set while the segments are sealed to a key that has ended
 	reason     string
@@ -89,10 +90,11 @@ type outSegment struct {
 	guards  []proof.Guard  // by letter
 	ratchet *proof.Ratchet // for the next guard; only in the run that sealed the header
 
-	ready      *sealing  // done off the loop
-	introduced bool      // an upload has carried its opening
-	lastSent   uint8     // the letter last uploaded
-	link       wire.Link // to that letter
+	former     []wire.Run // of an earlier phone's chain, for the header of an endnote
+	ready      *sealing   // done off the loop
+	introduced bool       // an upload has carried its opening
+	lastSent   uint8      // the letter last uploaded
+	link       wire.Link  // to that letter
 	// Since the last offer:
 	wanted   [3]wire.Numbers // by seat, the saved letters that owners have proved that they lack
 	wantsDue int

@@ -152,7 +152,7 @@ func (o *Owner) answerForAbsent(to node.Origin, device roster.Key, offer *wire.O
 	if kept.Acked > offer.Acked {
 		o.showAck(to, kept.Ack)
 	} else {
-		o.showForgotten(to, device, offer)
+		o.showForgotten(to, device, offer, func(*mailstore.Segment) bool { return true })
 	}
 	// The pair's last ack tells the sender of all before it, and is the only one that a new owner has.
 	if offer.Nonce != 0 {
@@ -178,9 +178,7 @@ func (o *Owner) hurryRepair(seg *mailstore.Segment) {
 // after the ack. Listing only those offered would let the entry relay drop letters, by changing the offer.
 func (o *Owner) recount(to node.Origin, device roster.Key, offer *wire.Offer, seg *mailstore.Segment) {
 	o.reply(to, o.cards.Answer(seg.Stream().Mailbox().Name()))
-	if seg.AfterAck() {
-		o.showForgotten(to, device, offer)
-	}
+	o.showForgotten(to, device, offer, func(last *mailstore.Segment) bool { return seg.AfterAck() || last.Stream() != seg.Stream() })
 	ack := seg.TrustedAck()
 	if ack.Acked > offer.Acked {
 		o.showAck(to, ack)
@@ -189,12 +187,15 @@ func (o *Owner) recount(to node.Origin, device roster.Key, offer *wire.Offer, se
 }
 
 // showForgotten is for a restored sender, which may offer what a lost phone acknowledged long ago.
-func (o *Owner) showForgotten(to node.Origin, device roster.Key, offer *wire.Offer) {
+func (o *Owner) showForgotten(to node.Origin, device roster.Key, offer *wire.Offer, mayCover func(*mailstore.Segment) bool) {
 	pair := o.pairs.With(device)
 	if pair == nil || offer.Nonce == 0 {
 		return
 	}
 	for _, seg := range o.mail.LastAckedFrom(device, offer.To, true) {
+		if !mayCover(seg) {
+			continue
+		}
 		f := &wire.Delivered{Ack: seg.TrustedAck(), Opening: &wire.Opening{Header: seg.ReadOpening().Header}}
 		f.Vouch = wire.Vouch{Seat: o.node.Seat(), Proof: pair.Want(f.Rest(), offer.Nonce)}
 		o.reply(to, f)
