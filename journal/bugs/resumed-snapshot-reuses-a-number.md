@@ -19,7 +19,7 @@ a segment is one that 2.0.0 cannot open either. A recipient that goes back to 2.
 ack, and with any that follows an offer or a repeat. Each pair sends one more header, when its form changes.
 
 **What was tried.** A segment for each letter is exact, and needs no new format. It was built twice and dropped. An absent recipient could be sent 2,048 texts where 131,072 fit, and a sender
-could have only 65,536 waiting in a cell, which is a few alerts to a large list. The flooded cell's test also failed. Releasing each letter only after a round trip would slow every text.
+could have only 65,536 waiting in a cell, or 32 alerts to 2,000 people who are away. The flooded cell's test also failed. Releasing each letter only after a round trip would slow every text.
 
 **What is open.**
 
