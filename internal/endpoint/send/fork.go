@@ -42,7 +42,8 @@ func (o *Outbox) outrun(seg *outSegment, count int) (afresh bool) {
 func (o *Outbox) forked(seg *outSegment, count int) (afresh bool) {
 	s := seg.stream
 	seg.open = false
-	if seg.between(s.delivered, seg.base+uint64(count)) == 0 {
+	// A recount takes nothing on an ended key's word alone.
+	if s.recount != nil || seg.between(s.delivered, seg.base+uint64(count)) == 0 {
 		return false
 	}
 	o.env.Log.Warn("a copy of this process has used its letters' numbers, so they are sent again", "to", s.to)

@@ -46,9 +46,9 @@ func (f Form) suffix() []byte {
 // message, so a hash that covers it confirms no guess. It is zero for a message that 2.0.0 stored.
 type Salt [8]byte
 
-// MessageID is the id of a message whose label gives none.
+// MessageID is the id of a message whose label gives none. A garbled letter has no salt.
 func (f Form) MessageID(k Key, seq int, salt Salt) MessageID {
-	if f != Synthetic {
+	if f != Synthetic || salt == (Salt{}) {
 		return k.MessageID(seq)
 	}
 	sum := sha256.Sum256(append([]byte("driftwood/3 message\x00"), salt[:]...))

@@ -69,3 +69,10 @@ func TestAGuardHoldsOneTextToOneNumber(t *testing.T) {
 		}
 	}
 }
+
+// The second would otherwise be dropped as a repeat of the first.
+func TestLettersWithoutASaltHaveIDsOfTheirOwn(t *testing.T) {
+	if Synthetic.MessageID(Key{1}, 1, Salt{}) == Synthetic.MessageID(Key{1}, 2, Salt{}) {
+		t.Error("two garbled letters have one id")
+	}
+}
