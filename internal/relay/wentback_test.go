@@ -88,8 +88,7 @@ func (h *sameLuck) Random(p []byte) {
 	}
 }
 
-func TestKnownARelayThatDrawsItsNumberAgainCannotPairAnOldReceipt(t *testing.T) {
-	known.Bug(t, "Two receipts can count for one copy", "a receipt from the lost disk counted")
+func TestARelayThatDrawsItsNumberAgainCannotPairAnOldReceipt(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 3})
 	a, b, c := to.Home()[0], to.Home()[1], to.Home()[2]
 	a.Kill()

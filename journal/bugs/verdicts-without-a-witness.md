@@ -1,6 +1,6 @@
 # Verdicts rested on stores that nobody had witnessed
 
-Covers M10: `mail-cell-that-went-back-called-safe-to-destroy` (K7) and `mail-damaged-last-commit-goes-unreported` (K10). K8 and K42 are **open**.
+Covers M10: `mail-cell-that-went-back-called-safe-to-destroy` (K7) and `mail-damaged-last-commit-goes-unreported` (K10). K42 is below, and a part of K8 is **open**.
 
 **Who found it.** The journal had both as limits. Independent tests showed them on the real programs.
 
@@ -22,13 +22,18 @@ commit: the store is kept, and marked lost in its own first checkpoint. Stamps f
 
 **Tests.** `internal/relay/wentback_test.go`, `TestALastCommitThatWasConfirmedIsMissed`, `TestARelayThatLostItsLastCommitsSaysSo`.
 
-## Open: K8, two new volumes that are taken out again
+## Open in part: K8, two new volumes that are taken out again
 
-The mail is on disks that the operator has removed. The relays say so, now for attachments too, and `merge/` brings it back. No fix was built. Giving no receipts
-from a lost store would stop a cell with two dead disks from saving mail, and misses relays that lose their volumes in turn. Running beside the key
-until the loss ends would move each refill twice, through a system disk that may be too small. `TestKnownMailSavedOnTwoNewVolumesOutlastsTheirRemoval` shows it.
+A relay now [stays beside its key](relays-trusted-their-folders.md) until its loss has ended. What is left is a stand-in that was full, or a loss that had ended. The mail is
+then on two disks that the operator has removed. The relays say so, and `merge/` brings it back. `TestKnownMailSavedOnTwoNewVolumesOutlastsTheirRemoval` shows it.
 
-## Open: K42, an incarnation that is drawn twice
+## K42, an incarnation that is drawn twice
 
-A wider stamp changes the receipt, which devices of 2.0.0 must still check, and only makes the odds longer. It was not built.
-`TestKnownARelayThatDrawsItsNumberAgainCannotPairAnOldReceipt` forces the draw.
+**Cause.** A receipt has 31 bits for each pair of incarnations, and devices of 2.0.0 must still check it, so it cannot grow.
+
+**Fix.** A relay also names its run by 16 random bytes. Its cellmate, which has kept its disk, stores their last 64 tags. If one comes again with another run, the cellmate's
+receipts pair with none of that relay's.
+
+**Cost.** 16 bytes on each link between relays, and up to 1.3 kB for each peer on disk. After such a draw the two save mail only with the third, until one restarts. Both must run 2.1.0.
+
+**Test.** `TestARelayThatDrawsItsNumberAgainCannotPairAnOldReceipt` forces the draw.

@@ -123,9 +123,20 @@ func (f *Finished) Code(c *Coder) {
 
 // Incarnation says which run of a relay this is, by a number that it draws as it starts. The relay that
 // dials sends its own, and is answered with the other's.
-type Incarnation struct{ Number int }
+type Incarnation struct {
+	Number int
+	Run    RunID // zero from 2.0.0
+}
 
-func (f *Incarnation) Code(c *Coder) { Int(c, &f.Number, MaxIncarnation) }
+// A RunID is too long to be drawn twice.
+type RunID [16]byte
+
+func (f *Incarnation) Code(c *Coder) {
+	Int(c, &f.Number, MaxIncarnation)
+	if c.reading && c.More() || f.Run != (RunID{}) {
+		c.Fixed(f.Run[:])
+	}
+}
 
 // MaxIncarnation is the highest number of an Incarnation. The lowest is 1.
 const MaxIncarnation = 1<<31 - 1

@@ -4,7 +4,6 @@ package mesh
 
 import (
 	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/roster"
@@ -28,7 +27,7 @@ type Observer interface {
 type Mesh struct {
 	node        *node.Node
 	observer    Observer
-	incarnation int // tells this run of the relay from the last
+	incarnation wire.Incarnation // tells this run of the relay from the last
 
 	contacts   map[host.Link]*Contact
 	callers    map[roster.Key]*Contact   // the links that other relays have dialled
@@ -44,7 +43,7 @@ type Mesh struct {
 
 // New returns a mesh that dials nobody until Observe and MeetPeers have been called.
 func New(n *node.Node) *Mesh {
-	return &Mesh{
+	m := &Mesh{
 		node:     n,
 		contacts: make(map[host.Link]*Contact),
 		callers:  make(map[roster.Key]*Contact),
@@ -52,8 +51,10 @@ func New(n *node.Node) *Mesh {
 		tickets:  make(map[uint64]*Contact),
 		// Owners remember tickets, so those of an earlier run must not name the links of this one.
 		lastTicket:  n.Chance.Uint64N(1 << 26),
-		incarnation: 1 + n.Chance.IntN(wire.MaxIncarnation),
+		incarnation: wire.Incarnation{Number: 1 + n.Chance.IntN(wire.MaxIncarnation)},
 	}
+	n.Host.Random(m.incarnation.Run[:])
+	return m
 }
 
 // Observe sets who is told of the peers' links.
@@ -64,12 +65,3 @@ func (m *Mesh) Peers() []*Peer { return m.peers }
 
 // Cell is the relays of a cell, by seat. This relay's own place is nil.
 func (m *Mesh) Cell(cell int) [3]*Peer { return m.cells[cell] }
-
-// Stamps are what this relay's receipts say of its cellmates' incarnations (rule 7).
-func (m *Mesh) Stamps() (stamps proof.Stamps) {
-	for i := range stamps {
-		mate := m.cells[m.node.Cell()][(m.node.Seat()+1+i)%3]
-		stamps[i] = proof.Stamp(m.incarnation, mate.incarnation)
-	}
-	return stamps
-}

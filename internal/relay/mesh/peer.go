@@ -29,7 +29,8 @@ type Peer struct {
 	failures    int
 	redial      host.Alarm
 	version     uint64
-	incarnation int // as it last said, if it has since this relay started
+	incarnation int  // as it last said, if it has since this relay started
+	reusesTag   bool // see tags.go
 
 	held      []wire.Frame // see SendSoon
 	heldSince time.Duration
@@ -164,7 +165,7 @@ func (m *Mesh) peerOpened(p *Peer, c *Contact) {
 		p.apart = 0
 	}
 	p.contact, p.quiet, p.openedAt = c, 0, m.node.Host.Now()
-	p.Send(&wire.Incarnation{Number: m.incarnation})
+	p.Send(new(m.incarnation))
 	m.observer.PeerOpened(p)
 }
 
@@ -176,12 +177,12 @@ func (m *Mesh) TakeIncarnation(c *Contact, f *wire.Incarnation) {
 	}
 	c.greeted = true
 	if p := m.PeerAt(c); p != nil {
-		p.incarnation = f.Number
+		m.meet(p, f)
 	}
 	if c.peer != nil {
 		m.ReviewVersion(c.peer)
 	} else {
-		c.link.Send(&wire.Incarnation{Number: m.incarnation})
+		c.link.Send(new(m.incarnation))
 	}
 }
 

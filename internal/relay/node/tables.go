@@ -9,6 +9,7 @@ const (
 	AdoptionTable    = 'A' // adoption: Device
 	StartTable       = 'B' // stamps: one of this store's starts
 	ArrivalTable     = 'F' // cards: name; the roster under which its first record came
+	TagTable         = 'I' // mesh: key of another relay
 	LossTable        = 'L' // stamps: its one row says since when the store is lost
 	MendedTable      = 'M' // replicate: cell and version of a removal after which the cell settled
 	NetworkTable     = 'N' // stamps: its one row is the network's fingerprint
