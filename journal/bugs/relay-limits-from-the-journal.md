@@ -11,6 +11,8 @@ storm. The changes to acks and claims came first, so we can't say which ended it
 
 **K34 and K44, memory: open.** What waits in queues is now [charged in full](queued-frames-were-undercharged.md), and a refill no longer floods its links. But each pair's last mark
 stays in memory, since a restored recipient's gap is found by it. Keeping marks only on disk was measured [earlier](../idle-pairs.md), and not built.
+Trimming a mark after 30 idle days, like any other ack, was tried and taken back: a phone that was then restored reported no gap, where it had reported one.
+A silent loss is worse than the memory. Marks on disk would need the hash tree, the lists of senders and the hand-offs to read from there, which is still not built.
 `TestKnownPairsThatNoLongerWriteTakeNoMemory` shows it. Strangers' TLS buffers are bounded by their count. A flood behind a proxy that names no callers cannot be told from new callers.
 
 **K44, paths under 576 bytes.** The smallest segment was 536 bytes. An address where a handshake hangs for 45 s at that size now gets 216. On a silent path of 400 bytes the first

@@ -19,13 +19,7 @@ import (
 type claimLedger struct {
 	claims   map[wire.ClaimID][]*claim // several messages may share one that has moved
 	byLetter map[*letter][]*claim
-	rotten   *Relay   // the one whose files have been spoilt or removed, which it takes a while to find out
-	rotted   []string // those files
-}
-
-func (r *Relay) lostToRot(b wire.Blob) bool {
-	rotten := r.Net.rotten
-	return rotten != nil && (r == rotten || r == rotten.volume) && namesBlob(r.Net.rotted, b)
+	rots
 }
 
 type claim struct {
@@ -36,7 +30,6 @@ type claim struct {
 	acked  bool     // its recipient has sent an ack
 	on     []*Relay // whose synced stores say that they hold it
 	ever   []*Relay
-	short  []*Relay  // that have ever found its file to have failed
 	rows   []heldRow // a claim that has moved is held under two ids
 }
 
@@ -185,7 +178,7 @@ func (r *Relay) storedClaim(c *claim, id wire.ClaimID, value []byte) {
 	if wire.Unmarshal(value, &row) != nil || !row.held && !row.short {
 		return
 	}
-	if r.Honest() && !c.acked && !r.hasSynced(c.blob) && !r.Net.mayBeLost(c.letter.Message) && row.held && !r.lostToRot(c.blob) {
+	if r.Honest() && !c.acked && !r.hasSynced(c.blob) && !r.Net.mayBeLost(c.letter.Message) && row.held && r.lostToRot(c.blob) == nil {
 		r.Net.Failf("rule 19: %s holds %s, and has not synced all of it", r, c)
 	}
 	if r.Honest() && !c.letter.acknowledged() && !slices.Contains(c.letter.ever, r) && !c.letter.Message.From.stolen && r.Machine != nil && !r.hasRowOf(c.letter) {
@@ -195,7 +188,7 @@ func (r *Relay) storedClaim(c *claim, id wire.ClaimID, value []byte) {
 	if row.held {
 		c.ever = append(c.ever, r)
 	} else {
-		c.short = append(c.short, r)
+		r.findsRot(c.blob)
 	}
 }
 
@@ -282,10 +275,7 @@ func (n *Network) auditClaims() {
 		if !slices.ContainsFunc(c.on, func(r *Relay) bool { return holds(r) && !slices.Contains(destroyable, r) }) {
 			n.Failf("P2: %s is saved, and on no honest disk that is to stay (it is on %v, and was on %v)", c, c.on, c.ever)
 		}
-		// Rot that its relay has not yet found has spent the cell's one fault, as a liar has.
-		unaware := func(r *Relay) bool {
-			return r.lostToRot(c.blob) && slices.Contains(c.on, r) && !slices.Contains(c.short, r)
-		}
+		unaware := func(r *Relay) bool { return slices.Contains(c.on, r) && r.mayOverlookRot(c.blob) }
 		owners := slices.DeleteFunc(c.letter.Segment.To.Home(), func(r *Relay) bool { return r.Honest() && !holds(r) && !unaware(r) })
 		if survey.Cells[n.Bundle.Roster.Home(c.letter.Message.To)].Safe && len(owners) < 2 {
 			n.Failf("the cell of %s is called safe to burn, and only %v of its relays hold it (it was on %v)\n%s", c, owners, c.ever, n.describe())

@@ -10,7 +10,7 @@ import (
 type losses struct {
 	lostCells []string
 	robbedTo  uint64            // the highest version that a thief has signed
-	swapped   map[*Message]bool // it was on a new volume that was taken away, and not on the old one
+	swapped   map[*Message]bool // it was on two new volumes that were taken away, and on no other honest disk
 }
 
 func (n *Network) hadDisaster() bool {
@@ -24,18 +24,27 @@ func (n *Network) mayBeLost(m *Message) bool {
 	})
 }
 
-// swapAway is SwapBack for a relay whose cellmate does the same, so that mail may have been saved on their new volumes alone.
-func (r *Relay) swapAway() {
-	n := r.Net
-	if n.swapped == nil {
-		n.swapped = make(map[*Message]bool)
+// excuseSwap comes before the new volumes of some cellmates are all taken away. Saved means two disks, so only what
+// two of those have, and no other, may go with them.
+func (n *Network) excuseSwap(cell []*Relay) {
+	goes := func(holders []*Relay) bool {
+		going := 0
+		for _, r := range holders {
+			if slices.Contains(cell, r) && r.volume != nil {
+				going++
+			} else if r.Honest() {
+				return false
+			}
+		}
+		return going >= 2
 	}
-	goes := func(holders []*Relay) bool { return slices.Contains(holders, r) && !slices.Contains(holders, r.volume) }
 	for _, m := range n.Messages {
 		if slices.ContainsFunc(m.Letters, func(l *letter) bool { return goes(l.On) }) ||
 			slices.ContainsFunc(n.claimsOf(m), func(c *claim) bool { return goes(c.on) }) {
+			if n.swapped == nil {
+				n.swapped = make(map[*Message]bool)
+			}
 			n.swapped[m] = true
 		}
 	}
-	r.SwapBack()
 }

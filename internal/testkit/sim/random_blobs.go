@@ -61,9 +61,10 @@ func (s *storm) rotFiles() {
 				return
 			}
 			s.Logf("the files of %s rot", r)
-			s.rotten, s.rotted = r, r.Disk.Files().Synced()
-			for _, name := range s.rotted {
-				if s.OneIn(2) {
+			s.rots = rots{rotten: r, rotted: make(map[string]*rot), rotAt: s.Time()}
+			for _, name := range r.Disk.Files().Synced() {
+				spoil := s.OneIn(2)
+				if s.rotted[name] = (&rot{removed: !spoil}); spoil {
 					r.Disk.Files().Spoil(name, s.IntN(32))
 				} else {
 					s.Must(r.Disk.Files().Remove(name))

@@ -195,12 +195,12 @@ func (s *storm) unmount() {
 		if !first.Honest() {
 			return
 		}
-		giveBack, heal := (*Relay).Remount, func() {}
+		giveBack, heal, excuse := (*Relay).Remount, func() {}, func([]*Relay) {}
 		if s.Config.Seed%3 == 0 && len(cell) > 1 && len(s.Bundle.Roster.Cells) > 1 {
 			apart := s.Block(func(from, _ *world.Node) bool { _, isDevice := from.Role.(*Device); return isDevice })
 			giveBack, heal = (*Relay).SwapBack, apart.Heal
 		} else if s.Config.Seed%3 == 1 && len(cell) > 1 {
-			giveBack = (*Relay).swapAway
+			giveBack, excuse = (*Relay).SwapBack, s.excuseSwap
 		}
 		for _, r := range cell {
 			r.Unmount()
@@ -216,6 +216,7 @@ func (s *storm) unmount() {
 		}
 		s.storesLost = s.storesLost || len(cell) > 1
 		s.mend(func() {
+			excuse(cell)
 			for _, r := range cell {
 				if len(cell) > 1 || s.OneIn(2) {
 					giveBack(r)

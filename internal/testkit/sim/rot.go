@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/blobstore"
+	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/internal/testkit/sim/world"
+)
+
+// rots are the files of one relay that have been spoilt or removed. They excuse it only until it can know.
+type rots struct {
+	rotten *Relay
+	rotted map[string]*rot // by name
+	rotAt  time.Time
+}
+
+type rot struct {
+	removed bool
+	foundOn *world.Disk // a backup from before that brings the rot back
+}
+
+// lostToRot returns nil unless the relay has a rotten file of the blob, and has yet to find that out.
+func (r *Relay) lostToRot(b wire.Blob) *rot {
+	n := r.Net
+	if n.rotten == nil || r != n.rotten && r != n.rotten.volume {
+		return nil
+	}
+	if file := n.rotted[blobstore.FileName(b)]; file != nil && file.foundOn != r.Disk {
+		return file
+	}
+	return nil
+}
+
+// findsRot follows a relay's own word that a file has failed.
+func (r *Relay) findsRot(b wire.Blob) {
+	if file := r.lostToRot(b); file != nil && r.Up() {
+		file.foundOn = r.Disk
+	}
+}
+
+// mayOverlookRot reports whether a verdict may still count on a rotten file. That has spent the cell's one fault, as a liar
+// has. False bytes show only when they are read, but a missing file shows in the next listing.
+func (r *Relay) mayOverlookRot(b wire.Blob) bool {
+	file := r.lostToRot(b)
+	return file != nil && (!file.removed || r.Net.Time().Sub(r.Net.rotAt) < 2*timers.Housekeeping)
+}
