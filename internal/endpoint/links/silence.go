@@ -120,7 +120,7 @@ func (p *Path) awaitAnswer(allowed time.Duration) {
 
 // unanswered replaces a silent path, unless the link is busy or the other paths have been as slow.
 // If all are silent, the link itself may only be slow to wake, so just one is replaced at first.
-// The others follow if a new path opens, or after a longer wait.
+// The others follow if a new path opens, before or after their checks, or after a longer wait.
 func (p *Path) unanswered(asked, usual time.Duration, excused bool) {
 	l := p.set
 	now, excuse := l.env.Now(), l.budget.Queueing()
@@ -129,7 +129,7 @@ func (p *Path) unanswered(asked, usual time.Duration, excused bool) {
 	}
 	heard := false
 	for _, other := range l.ranked {
-		heard = heard || other.heardAt > asked
+		heard = heard || other.heardAt > asked || other.since > l.replacedAt
 		if other.timedAt > asked && other.trip > usual {
 			excuse = max(excuse, asked+3*min(other.trip, 2*l.budget.RoundTrip())-now)
 		}
