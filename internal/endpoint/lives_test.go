@@ -180,3 +180,16 @@ func TestARosterFromTheFutureKeepsNoMessageOverAReboot(t *testing.T) {
 		})
 	}
 }
+
+func TestAClockThatLeapsTowardsAFutureRostersDateErasesNothing(t *testing.T) {
+	n, from, to := timed(t, day)
+	deliverTimed(n, from, to)
+	renewAhead(n, 70*365*day)
+	n.Run(minute)
+	to.CutPower()
+	to.Skew = 50 * 365 * day
+	to.Start()
+	if n.Run(minute); len(to.Endpoint.Inbox(0, 9)) != 1 {
+		t.Error("the message is gone")
+	}
+}

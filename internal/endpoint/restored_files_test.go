@@ -57,3 +57,33 @@ func TestAJumpOfTheClockEndsNoWaitForAFile(t *testing.T) {
 		sim.AwaitFiles(n, 5*minute, photo)
 	}
 }
+
+func TestNewOwnersThatLackASavedFileDoNotMakeItLost(t *testing.T) {
+	n, from, to := timed(t, 20*second)
+	limit := func(bytes int64) { to.Do(func() { to.Endpoint.Attachments().SetLimit(bytes) }) }
+	limit(1000)
+	photo := from.SendFile(to, sim.PhotoSize)
+	n.AwaitSaved(minute, photo)
+	n.Run(minute)
+	from.Destroy()
+	to.CutPower()
+	to.Skew = 4 * day // as if it had been off so long
+	old := to.Home()
+	for _, r := range old {
+		r.Kill()
+	}
+	n.ReplaceCell(n.Bundle.Roster.Cells[n.Bundle.Roster.Home(to.Identity.Name)].Name)
+	n.Publish()
+	to.Start()
+	limit(1000)
+	n.Await("the roster", 2*minute, to.Current)
+	limit(0)
+	n.Run(5 * minute)
+	if inbox := to.Endpoint.Inbox(0, 9); len(inbox) != 1 || inbox[0].Attachments[0].State != report.Pending {
+		t.Fatalf("the inbox is %+v", inbox)
+	}
+	for _, r := range old {
+		r.Start()
+	}
+	n.Await("the file", 10*minute, func() bool { return to.Endpoint.Inbox(0, 9)[0].Attachments[0].State == report.Complete })
+}

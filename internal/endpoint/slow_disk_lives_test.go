@@ -1,10 +1,13 @@
 package endpoint_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/rows"
 )
 
 func TestALifeDoesNotRunWhileTheDiskHasYetToTakeTheDelivery(t *testing.T) {
@@ -43,5 +46,29 @@ func TestALifeDoesNotRunWhileTheDiskHasYetToTakeTheDelivery(t *testing.T) {
 			n.Never("the message went early", life-second, func() bool { return expires().IsZero() })
 			n.Await("the message to go", 2*second, func() bool { return expires().IsZero() })
 		})
+	}
+}
+
+func TestALifeThatWasNeverShownRunsFromTheNextStart(t *testing.T) {
+	const life = 10 * second
+	n, from, to := timed(t, life)
+	n.Run(minute)
+	to.Disk.Latency = 3 * second
+	from.Send(to, 100)
+	to.Unwatched = true
+	n.Await("the message to be written", minute, func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(to.Disk.Table())), func(key string) bool { return key[0] == rows.ExpiryTable })
+	})
+	to.CutPower()
+	to.Disk.Latency = time.Millisecond
+	from.Unwatched = true
+	n.Run(2 * life)
+	to.Start()
+	held := func() bool { return len(to.Endpoint.Inbox(0, 9)) == 1 }
+	n.Never("the message went early", life-second, func() bool { return !held() })
+	to.Kill()
+	n.Run(2 * second)
+	if to.Start(); held() {
+		t.Error("its life has begun twice")
 	}
 }

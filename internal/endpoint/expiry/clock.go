@@ -49,11 +49,12 @@ func (c *clock) advance(r host.Reading, rosterTime time.Time) {
 	c.note(r, rosterTime)
 }
 
-// lagOf trusts a wall clock that agrees with the roster's time, or that was trusted and has not gone back since:
-// then it is the roster's date that is wrong.
+// lagOf trusts a wall clock that agrees with the roster's time, or that was trusted and has neither gone back nor
+// leapt since: then it is the roster's date that is wrong.
 func (c *clock) lagOf(wall, rosterTime time.Time) time.Duration {
 	lag := rosterTime.Sub(wall)
-	if lag.Abs() < tolerance || lag > 0 && c.lag == 0 && c.wall.Sub(wall) < tolerance && !c.wall.IsZero() {
+	steady := c.wall.Sub(wall) < tolerance && wall.Sub(c.wall) < longestOff
+	if lag.Abs() < tolerance || lag > 0 && c.lag == 0 && steady {
 		return 0
 	}
 	return lag

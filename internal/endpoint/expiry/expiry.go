@@ -2,6 +2,7 @@
 package expiry
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"time"
@@ -19,24 +20,19 @@ const mostAtOnce = 64
 // With less room than this, the clock is not stored: the last of it is for deleting.
 const clockRoom = 64 << 10
 
-// A shorter wait for the disk is not worth another write.
-const leastDelay = 250 * time.Millisecond
-
 // A Schedule is the stored times at which messages expire. They are times on its own clock.
 type Schedule struct {
 	env   *env.Env
 	erase func(table byte, pos uint64)
 	alarm host.Alarm
 	clock clock
-
-	unsynced map[string]int // entries that are on their way to the disk
 }
 
 var clockRow = []byte{rows.LifeClockTable}
 
 // New returns a schedule that calls erase with a message's table and position.
 func New(env *env.Env, erase func(table byte, pos uint64)) *Schedule {
-	s := &Schedule{env: env, erase: erase, unsynced: make(map[string]int)}
+	s := &Schedule{env: env, erase: erase}
 	if !record.Get(env.Store, clockRow, &s.clock) {
 		r, rosterTime := s.read()
 		s.clock = clock{now: env.Keeper.Now().Round(0), uptime: r.Uptime, boot: r.Boot}
@@ -67,7 +63,7 @@ func (s *Schedule) OnWall(end time.Time) time.Time {
 		return end
 	}
 	s.env.Store.Scan(keysAt(end.UnixMilli()), nil, func(_, value []byte) bool {
-		end = end.Add(time.Duration(delayOf(value)) * time.Millisecond)
+		end = end.Add(time.Duration(s.delayOf(value)) * time.Millisecond)
 		return false
 	})
 	return end.Add(s.env.Host.Clock().Wall.Sub(s.Now()).Round(time.Second))
@@ -79,35 +75,60 @@ func key(ms int64, table byte, pos uint64) []byte {
 	return record.Numbered(append(keysAt(ms), table), pos)
 }
 
-// An entry's value is one byte, and then any delay in milliseconds.
-func delayOf(value []byte) int64 {
-	delay, _ := binary.Uvarint(value[1:])
-	return int64(delay)
+// An entry's value is one of these. Release 2.0.0 wrote the second, with nothing after it.
+const (
+	unshown = iota // and then when its life was begun
+	running        // and then any delay
+)
+
+func entryOf(kind byte, ms int64) []byte {
+	return binary.AppendUvarint([]byte{kind}, uint64(max(ms, 0)))
 }
 
-// Add stores when a message expires. Nobody is shown a delivery until it is on disk, so the time that
-// this takes is added to the life.
+// delayOf is how many milliseconds are added to a life. Until its delivery is shown, that is all the time so far.
+func (s *Schedule) delayOf(value []byte) int64 {
+	ms, _ := binary.Uvarint(value[1:])
+	if value[0] == unshown {
+		return max(s.Now().UnixMilli()-int64(ms), 0)
+	}
+	return int64(ms)
+}
+
+// Add stores when a message expires. Nobody is shown a delivery until it is on disk, so the life only
+// runs from then. If the program dies first, it runs from the next start.
 func (s *Schedule) Add(ms int64, table byte, pos uint64) {
-	entry, began := key(ms, table, pos), s.Now()
-	s.env.Store.Put(entry, []byte{1})
-	s.unsynced[string(entry)]++
+	entry, value := key(ms, table, pos), entryOf(unshown, s.Now().UnixMilli())
+	s.env.Store.Put(entry, value)
 	s.env.Store.Sync(func() {
-		if s.unsynced[string(entry)]--; s.unsynced[string(entry)] == 0 {
-			delete(s.unsynced, string(entry))
-		}
-		if delay := s.Now().Sub(began); delay > leastDelay && s.env.Store.Get(entry) != nil {
-			s.env.Store.Put(entry, binary.AppendUvarint([]byte{1}, uint64(delay.Milliseconds())))
+		if bytes.Equal(s.env.Store.Get(entry), value) {
+			s.run(entry, value)
 			s.env.Store.Sync(func() {})
 		}
-		s.lookAt(ms)
 	})
 }
+
+func (s *Schedule) run(entry, value []byte) {
+	s.env.Store.Put(entry, entryOf(running, s.delayOf(value)))
+	s.lookAt(endOf(entry))
+}
+
+func endOf(entry []byte) int64 { return int64(binary.BigEndian.Uint64(entry[1:])) }
 
 // Remove takes back an Add.
 func (s *Schedule) Remove(ms int64, table byte, pos uint64) { s.env.Store.Delete(key(ms, table, pos)) }
 
 // Start erases all that expired while the device was off, before anything can be read.
 func (s *Schedule) Start() {
+	var entries, values [][]byte
+	s.env.Store.Scan([]byte{rows.ExpiryTable}, nil, func(key, value []byte) bool {
+		if value[0] == unshown {
+			entries, values = append(entries, key), append(values, value)
+		}
+		return true
+	})
+	for i, entry := range entries {
+		s.run(entry, values[i])
+	}
 	// In one pass, since each scan would have to step over all that is erased and not yet on disk.
 	s.eraseDue(math.MaxInt)
 }
@@ -128,8 +149,8 @@ func (s *Schedule) eraseDue(most int) (more bool) {
 	var due [][]byte
 	now, waiting := s.Now().UnixMilli(), false
 	s.env.Store.Scan([]byte{rows.ExpiryTable}, nil, func(key, value []byte) bool {
-		ms := int64(binary.BigEndian.Uint64(key[1:]))
-		switch end := ms + delayOf(value); {
+		ms := endOf(key)
+		switch end := ms + s.delayOf(value); {
 		case ms > now:
 			waiting = true
 			s.lookAt(ms)
@@ -137,7 +158,7 @@ func (s *Schedule) eraseDue(most int) (more bool) {
 		case end > now:
 			waiting = true
 			s.lookAt(end)
-		case s.unsynced[string(key)] == 0:
+		case value[0] == running:
 			due = append(due, key)
 		}
 		return len(due) < most

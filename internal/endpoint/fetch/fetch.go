@@ -6,6 +6,7 @@
 package fetch
 
 import (
+	"crypto/subtle"
 	"slices"
 	"time"
 
@@ -56,8 +57,9 @@ type want struct {
 	bodyFrom  roster.Key // the sender of a letter that waits for it as its body, or zero
 	bodyIn    wire.Ack   // that letter's segment and number
 	since     time.Time
-	urged     bool // the user has asked for it, whatever the limit
-	lapsed    bool // it was shown as lost, and none of it has come since
+	home      roster.Key // stands for the home relays of that time
+	urged     bool       // the user has asked for it, whatever the limit
+	lapsed    bool       // it was shown as lost, and none of it has come since
 
 	wait     wait
 	shownAt  time.Duration
@@ -92,6 +94,9 @@ func (w *want) Code(c *wire.Coder) {
 	if c.More() {
 		c.Fixed(w.bodyIn.Segment[:])
 		wire.Int(c, &w.bodyIn.Acked, wire.MaxSeq)
+	}
+	if c.More() {
+		c.Fixed(w.home[:])
 	}
 }
 
@@ -132,7 +137,7 @@ func (f *Fetcher) SetLimit(bytes int64) {
 func (f *Fetcher) wantFor(b wire.Blob) *want {
 	w := f.wants[b]
 	if w == nil {
-		w = &want{blob: b, since: f.begin()}
+		w = &want{blob: b, since: f.begin(), home: f.homeSum()}
 		f.wants[b], f.order = w, append(f.order, w)
 	}
 	return w
@@ -297,13 +302,17 @@ func (f *Fetcher) moved(b wire.Blob) {
 	}
 }
 
-// lacking shows an attachment as lost once an upload of it would have expired. Until then even a restored device
-// can't tell one that it had fetched from one whose sender is away. That makes no ack: two relays may be wrong,
-// and a notice starts the download again.
+// lacking shows an attachment as lost once an upload of it to the present owners would have expired. Until
+// then even a restored device can't tell one that it had fetched from one whose sender is away. That makes no ack:
+// two relays may be wrong, and a notice starts the download again.
 func (f *Fetcher) lacking(b wire.Blob) {
 	w := f.wants[b]
 	if w == nil || w.isBody() {
 		return
+	}
+	if home := f.homeSum(); w.home != home && !w.lapsed { // new owners may still be being filled
+		w.since, w.home = f.begin(), home
+		f.save(w)
 	}
 	if wait := timers.LostAfter - f.age(w); wait > 0 {
 		w.lostLook.Set(f.env.Host, f.env.Now()+wait+time.Second, func() {
@@ -315,6 +324,13 @@ func (f *Fetcher) lacking(b wire.Blob) {
 	}
 	f.setLapsed(w, true)
 	f.setWait(w, lost)
+}
+
+func (f *Fetcher) homeSum() (sum roster.Key) {
+	for _, relay := range f.env.Home().Relays {
+		subtle.XORBytes(sum[:], sum[:], relay.Key[:])
+	}
+	return sum
 }
 
 // Describe fills in how far an attachment that is held has come.
