@@ -15,3 +15,8 @@ The desk's ledger, and the log of a store that takes no writes, had the same mis
 **Tests.** `unreadable_test.go` in `internal/app/devicedir`. The last two have none of their own.
 
 **Cost.** None.
+
+## A log that could not be read was thrown away
+
+The same test saw `mail.db-wal` discarded, with its queued mail, when none of it could be read for two seconds while `mail.db` could. Only the main file
+was asked whether the disk worked. The log must now be readable at one end too, or the device does not start. `TestALogOfWhichNothingReadsIsKept` shows it.

@@ -40,7 +40,7 @@ func (db *DB) reads(place unread) bool {
 }
 
 // confirmUnread returns nil if the places that failed are lost for good: they still fail, while the
-// main file can be read elsewhere.
+// main file and the log can each be read elsewhere.
 func (db *DB) confirmUnread() error {
 	places := db.unread
 	db.unread = nil
@@ -50,7 +50,7 @@ func (db *DB) confirmUnread() error {
 	first, last := unread{db.path, 0, pageSize}, unread{db.path, (db.main.count - 1) * pageSize, pageSize}
 	for _, pause := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
 		time.Sleep(pause)
-		works := db.reads(first) || db.reads(last)
+		works := (db.reads(first) || db.reads(last)) && db.logReads()
 		if slices.ContainsFunc(places, db.reads) {
 			return errRecovered
 		}
@@ -59,6 +59,12 @@ func (db *DB) confirmUnread() error {
 		}
 	}
 	return nil
+}
+
+// logReads reports whether either end of the log can be read. One of a single block may well be lost whole.
+func (db *DB) logReads() bool {
+	path, length := db.path+LogSuffix, db.logLength.Load()
+	return length <= pageSize || db.reads(unread{path, 0, 1}) || db.reads(unread{path, length - 1, 1})
 }
 
 // measureLogSurely is logFile.measure, repeated for as long as the disk is recovering.

@@ -68,6 +68,23 @@ func TestReadsThatFailForAWhileCostNoRow(t *testing.T) {
 	}
 }
 
+func TestALogOfWhichNothingReadsIsKept(t *testing.T) {
+	t.Parallel()
+	dir, rows := filled(t, 2)
+	disk := falteringDisk{durabletest.Hasty{}, func(path string, _ int64) error {
+		if path == storeIn(dir)+LogSuffix {
+			return syscall.EIO
+		}
+		return nil
+	}}
+	if db, err := Open(storeIn(dir), optionsIn(dir, disk)); err == nil {
+		db.Close()
+	}
+	if got := contents(t, open(t, dir, durabletest.Hasty{})); !maps.Equal(got, rows) {
+		t.Errorf("%d of %d rows are left", len(got), len(rows))
+	}
+}
+
 func TestAPageThatNeverReadsAgainIsGivenUp(t *testing.T) {
 	t.Parallel()
 	dir, rows := filled(t, 0)
