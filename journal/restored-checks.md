@@ -85,3 +85,11 @@ the old phone's last. The unknown name is in a list again, but of three: behind 
 
 Fresh seeds under the narrower checks also found [a wrong ban](bugs/late-chunks-banned-a-relay.md). Harsh 78100926 and 510400022 lost timed mail at a reboot with a wrong clock, on commits
 before the mend of its clock. `TestNoRunOfWrongClocksAndRebootsErasesALongLivedMessage` fails there and passes since.
+
+## Checks that followed a change of rule
+
+| Check | Why it changed | What it allows now |
+| --- | --- | --- |
+| Order, in the simulation (`Harsh` 63002653 at eee9615) | A restored phone with no proof of its restore no longer drops the letters behind a gap, since a thief could fake one. It takes them, out of order. | Only a message that the lost folder had, marked `late`, after its gap was reported, on a device that does not know of its restore. |
+| A life's length (`Harsh` 63003512 and 63003608 at eee9615) | A device that dies before it has stored that a message was shown cannot know that it was. | That life runs from the next start. |
+| The sign of a relay that reorders | An honest relay also answers a text's copies, which may come after later letters. | Only the first receipt for each letter is compared, for the liar too. |

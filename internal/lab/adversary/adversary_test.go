@@ -74,6 +74,16 @@ func said[F wire.Frame](r *record, matches func(F) bool) bool {
 	return slices.ContainsFunc(r.said, func(f wire.Frame) bool { typed, ok := f.(F); return ok && matches(typed) })
 }
 
+// firstReceipts leaves out the answers to copies, which may come after those of later letters.
+func (r *record) firstReceipts() (seqs []int) {
+	for _, seq := range r.seqs {
+		if !slices.Contains(seqs, seq) {
+			seqs = append(seqs, seq)
+		}
+	}
+	return seqs
+}
+
 // offered reports whether the relay sent a roster that is stale, or else one that is false.
 func (r *record) offered(stale bool) bool {
 	return said(r, func(f *wire.Roster) bool {
@@ -99,7 +109,7 @@ func checkSigns(t *testing.T, size int) {
 			return said(r, func(f *wire.Receipts) bool { return f.Vouches[0].Seat != 0 || f.Vouches[0].Version != 2 })
 		},
 		"replay":  func(r *record) bool { return len(r.seqs) > max(20, r.uploads) },
-		"reorder": func(r *record) bool { return !slices.IsSorted(r.seqs) },
+		"reorder": func(r *record) bool { return !slices.IsSorted(r.firstReceipts()) },
 		"delete":  func(r *record) bool { return said(r, func(f *wire.Acknowledge) bool { return f.Acked > 0 }) },
 		"slow":    func(r *record) bool { return r.took > 2*time.Second },
 		"flood":   func(r *record) bool { return said(r, func(*wire.Parcel) bool { return true }) },

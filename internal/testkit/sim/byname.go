@@ -170,3 +170,10 @@ func (n *Network) namesakes(d *Device) (count int) {
 	}
 	return count
 }
+
+// fillsUnprovenGap reports whether a message that the lost folder had comes again, marked late, after its gap was reported.
+// A device with no other proof of its restore must take it, since a thief could have faked that gap to have it dropped.
+func (d *Device) fillsUnprovenGap(m *Message, in endpoint.Incoming) bool {
+	reported := slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == in.From })
+	return d.Restored && !d.Status().Restored && m.Received && in.Late && reported
+}

@@ -108,6 +108,7 @@ func (d *Device) Start() {
 	n.Logf("%s starts", d)
 	d.Node.Start(func(p *world.Process) host.Machine {
 		d.lives.started(p.Clock().Boot, d.Skew)
+		d.beginUnmarkedLives()
 		return adversary.Stack(d.Hold.Layer, d.Layer)(p, func(h host.Host) host.Machine {
 			var err error
 			d.Endpoint, err = endpoint.New(endpoint.Config{

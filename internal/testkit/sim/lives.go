@@ -6,8 +6,10 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/record"
 )
 
 // Disappearing messages. Their lives outlast any storm, so one that goes breaks rule 12, and what is
@@ -35,6 +37,19 @@ func (w *lifeWatch) started(boot string, skew time.Duration) {
 	w.boot = boot
 	if w.wholeAt == nil {
 		w.wholeAt = make(map[*Message]time.Duration)
+	}
+}
+
+// beginUnmarkedLives is for a device that died after it showed a message, and before the commit that says so.
+// It cannot tell that from dying just before, so that life runs from this start.
+func (d *Device) beginUnmarkedLives() {
+	for key, value := range d.Disk.Table() {
+		if unmarked := key[0] == rows.ExpiryTable && key[9] == rows.InboxTable && value[0] == 0; !unmarked {
+			continue
+		}
+		if at := slices.Index(d.Places, record.Number([]byte(key))); at >= 0 && d.lives.wholeAt[d.Inbox[at]] != 0 {
+			d.lives.wholeAt[d.Inbox[at]] = d.Net.Elapsed()
+		}
 	}
 }
 

@@ -157,7 +157,7 @@ func (d *Device) read(in endpoint.Incoming) {
 	}
 	for _, earlier := range d.Inbox {
 		// A replacement can't tell what a restored sender had given to the device before it.
-		if late := m.Begun() && m.From.Restored && n.replaced(d); earlier.follows(m) && !late {
+		if late := m.Begun() && m.From.Restored && n.replaced(d) || d.fillsUnprovenGap(m, in); earlier.follows(m) && !late {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}
