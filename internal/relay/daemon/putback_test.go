@@ -262,3 +262,13 @@ func TestAHungVolumeOfAttachmentsStopsNoText(t *testing.T) {
 	startAll()
 	c.save(c.join(3), 4, 5)
 }
+
+func TestARelayThatCanMakeNoStandInUsesItsNewVolume(t *testing.T) {
+	t.Parallel()
+	c, s := savedAlone(t)
+	s.unmount()
+	s.start(mountedDisk{readOnlyVolume{vfs.Default, s.path(standInDir)}, s.path(dataDir)})
+	c.seats[1].start(nil)
+	c.seats[2].start(nil)
+	s.awaitWhole(3)
+}

@@ -110,6 +110,9 @@ func (d *daemon) choosePlace(now volumes) (string, error) {
 	// A store that can be read is used in place, if the stand-in has no room for it.
 	d.incomplete = d.hadStore() && (found == pebblekv.LacksFiles || found == pebblekv.LacksLog && d.fits(d.Dir, filepath.Join(home, storeDir)))
 	rescues := d.left != nil && d.left.store != nil
+	if (d.incomplete || found == pebblekv.Absent && d.hasVolumeForStore(now)) && !d.hasStore(standIn) && !d.canStandIn() {
+		d.homeward = true
+	}
 	switch {
 	case d.incomplete && d.homeward:
 		d.place, d.incomplete = home, false
@@ -122,6 +125,11 @@ func (d *daemon) choosePlace(now volumes) (string, error) {
 		return standIn, nil
 	}
 	return home, nil
+}
+
+// canStandIn is false if the key's disk is full or takes no writes.
+func (d *daemon) canStandIn() bool {
+	return blobdir.Dir{FS: d.FS, Path: d.Dir}.Room() > d.reserve() && d.FS.MkdirAll(d.standInPath(), 0o700) == nil
 }
 
 // blobsBelongAtHome leaves files on their volume wherever the store is, since the key's disk may be small.
