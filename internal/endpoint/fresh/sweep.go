@@ -272,9 +272,11 @@ func (s *sweep) hearLinks() {
 
 func (s *sweep) nextAsk(owed []*target) visit {
 	first, quick, later := make([]visit, 0, usualRelays), make([]visit, 0, usualRelays), make([]visit, 0, usualRelays)
-	due := timers.SweepDue
+	due, again := timers.SweepDue, timers.LaterPass
 	if s.links.Budget().Thin() {
 		due = timers.ThinSweepDue
+	} else if s.links.Alive() {
+		again = timers.KeepAlive // or a short break at one visit would cost most of a minute
 	}
 	for _, t := range owed {
 		switch {
@@ -288,7 +290,7 @@ func (s *sweep) nextAsk(owed []*target) visit {
 		case s.repeats(t):
 			quick = append(quick, visit{t, t.askedAt + s.answerWait()})
 		default:
-			later = append(later, visit{t, s.ahead(max(t.askedAt+timers.LaterPass, s.shunned(t.askAfter)))})
+			later = append(later, visit{t, s.ahead(max(t.askedAt+again, s.shunned(t.askAfter)))})
 		}
 	}
 	// The first datagrams leave early enough that each relay could still be dialled in time. A thin link has
