@@ -188,6 +188,7 @@ func TestAConversationCanBeDeletedThoughDamageHasCostItsMessage(t *testing.T) {
 	t.Parallel()
 	dir := withInbox(t, noise(60_000))
 	dt.Check(os.RemoveAll(filepath.Join(dir, "mail.bulk")))
+	dt.Check(os.Mkdir(filepath.Join(dir, "mail.bulk"), 0o700))
 	d := offlineOn(t, nil, dir)
 	dt.Check(d.Conversations().Delete(dt.Context(t), "amina"))
 	if left := dt.Must(d.Conversations().Find("amina")); left.Order != 0 || left.Unread != 0 {

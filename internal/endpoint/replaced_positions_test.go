@@ -36,3 +36,27 @@ func TestStaleOwnersCannotMakeAReplacementUseOldPositions(t *testing.T) {
 		})
 	}
 }
+
+func TestStaleOwnersCannotMakeARestoredDeviceUseOldPositions(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.ByCommand = true
+	other, current := sim.Bystander(n, from, to), to.Home()[2]
+	backup := sim.BackUpAndRestart(to)
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	n.Run(sim.Soon)
+	for _, r := range to.Home()[:2] {
+		n.Sever(r, current, from, to)
+	}
+	n.Sever(other, current)
+	n.AwaitReceived(minute, sim.SendSome(from, to, 250, 100)...)
+	used := lastPlace(to)
+	n.Cuts = nil
+	n.Confine(current)
+	from.Destroy()
+	to.Restore(backup)
+	n.Lossy = true
+	n.AwaitReceived(2*minute, other.Send(to, 100))
+	if lastPlace(to) <= used {
+		t.Errorf("the lost folder had reached %d, and a new message is at %d", used, lastPlace(to))
+	}
+}

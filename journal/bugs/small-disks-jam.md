@@ -38,10 +38,12 @@ The seeded test had spared the device those moments, and no longer does. With th
 and a checkpoint that could not lengthen `mail.db-ages`.
 
 **Open.** A damaged page of `mail.db` still needs room for a second copy before anything can be deleted (`TestKnownADamagedStoreOnAFullDiskCanBeDeletedFrom`).
-Moving the sound pages from the file's end was designed and not built: long rows span pages anywhere in it.
+Moving the sound pages from the file's end was designed and not built: long rows span pages anywhere in it. A reserve as large as `mail.db` was weighed too:
+it would refuse all mail on sound phones that have less than that free.
 
 A folder that 2.0.0 has jammed can be backed up, but needs its log's size freed before it deletes (`TestKnownAStoreThatTheLastReleaseJammedCanDelete`):
-no crash-safe way was found to empty a log with no room at all.
+no crash-safe way was found to empty a log with no room at all. Moving its last frames into spent ones and cutting it was designed and not built: if another
+program takes the freed room midway, the mail can no longer even be read.
 
 **Left.** A file system that never writes in place still gets the whole reserve back for a commit, where another program can take it.
 

@@ -73,7 +73,7 @@ func TestABackupThatFindsMailLostSaysSoOnce(t *testing.T) {
 	d := dt.Must(open(hasty(dir, first)))
 	defer d.Close()
 	dt.Must(d.Attachments().Store(t.Context(), device.About{Name: "map"}, bytes.NewReader(make([]byte, 100_000))))
-	dt.Check(errors.Join(d.Delete(t.Context()), os.RemoveAll(filepath.Join(dir, "mail.bulk"))))
+	dt.Check(errors.Join(d.Delete(t.Context()), os.RemoveAll(filepath.Join(dir, "mail.bulk")), os.Mkdir(filepath.Join(dir, "mail.bulk"), 0o700)))
 	if err := d.Folder().Backup(io.Discard, first, device.Secret{}); err == nil || !strings.Contains(err.Error(), "earlier backup") {
 		t.Errorf("the first gave %v", err)
 	}

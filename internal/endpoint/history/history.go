@@ -53,7 +53,7 @@ type row struct {
 	honoured     uint64 // the last bound that the inbox skipped to
 	restoredWhen time.Time
 	copiedWhen   time.Time
-	backupHome   []roster.Key // the owners in a restored backup's roster, until a later stamp or a message comes
+	backupHome   []roster.Key // the owners in a restored backup's roster, until a message comes
 	unstamped    bool         // the store is from the first release, which left no bound on a later copy's positions
 	cleared      bool         // the inbox has made the leap of a store that may follow an unknown one
 	untraced     uint64       // see Untraced
@@ -156,7 +156,6 @@ func (h *History) TakeKept(kept wire.Stamp) {
 		h.copiedWhen = h.env.Host.Clock().Wall
 		h.hooks.WentBack()
 	}
-	h.backupHome = nil
 	// The other store may be lost by now. But two live copies must not leap over each other for ever.
 	if !h.book.Copied() || !h.leapt {
 		h.leapt = h.book.Copied()

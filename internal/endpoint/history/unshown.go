@@ -15,6 +15,7 @@ import (
 const (
 	phoneRange  = 1_000_000_000
 	unshownLeap = phoneRange / 10
+	staleLeap   = phoneRange / 1000 // for what a lost store took while only the owners that are left were cut off from it
 )
 
 // BeforePosition makes that leap if it is needed. It is called before the inbox gives a message a position.
@@ -32,11 +33,12 @@ func (h *History) BeforePosition() {
 		h.skip(from+unshownLeap, false)
 	}
 	if h.backupHome != nil {
+		leap := uint64(staleLeap)
 		if h.ownersLeft() < 2 {
-			h.skip(h.counts.Inbox()+unshownLeap, false)
+			leap = unshownLeap
 		}
 		h.backupHome = nil
-		h.save()
+		h.skip(h.counts.Inbox()+leap, false)
 	}
 }
 
@@ -48,7 +50,7 @@ func (h *History) homeKeys() (keys []roster.Key) {
 }
 
 // ownersLeft counts the relays that owned the mailbox when the backup was made, and still do. If two are
-// left, one of them is honest and has shown any later stamp.
+// left, one of them is honest and has shown a later stamp, though perhaps not the last.
 func (h *History) ownersLeft() (count int) {
 	for _, key := range h.homeKeys() {
 		if slices.Contains(h.backupHome, key) {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -82,6 +83,16 @@ func (db *DB) writeBulk(writes []kv.Write, leaving int64) (rows []row, files [][
 		return rows, nil, nil
 	}
 	if _, err := os.Stat(db.BulkDir); err != nil {
+		var named int64
+		if err := db.use(func() (err error) {
+			named, err = db.number("SELECT 1 FROM rows WHERE file IS NOT NULL LIMIT 1")
+			return err
+		}); err != nil {
+			return nil, nil, err
+		}
+		if named > 0 { // an empty one would make their files look lost
+			return nil, nil, cmp.Or(db.checkBulkDir(), err)
+		}
 		if err := durable.EnsureDir(db.Disk, db.BulkDir); err != nil {
 			db.Disk.Remove(db.BulkDir) // so that its name is synced at the next try
 			return nil, nil, err
@@ -147,7 +158,7 @@ func (db *DB) readBulk(r row) ([]byte, error) {
 func (db *DB) readBox(path string, key *box.Key, at int64, value []byte) error {
 	file, err := db.Disk.Open(path, os.O_RDONLY)
 	if errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or(db.checkAnchors(), kv.Damaged(err))
+		return cmp.Or(db.checkAnchors(), db.checkBulkDir(), kv.Damaged(err))
 	} else if err != nil {
 		return err
 	}
@@ -155,6 +166,14 @@ func (db *DB) readBox(path string, key *box.Key, at int64, value []byte) error {
 	sealed := sealedFile{File: file, key: key, mended: db.damage.noteMended, failed: db.noteUnread(path)}
 	_, err = sealed.read(value, at)
 	return err
+}
+
+// checkBulkDir keeps a folder that is only away from passing for the loss of all its files. Their keys would go with their rows.
+func (db *DB) checkBulkDir() error {
+	if _, err := os.Stat(db.BulkDir); err != nil {
+		return fmt.Errorf("%v: put that folder back, or make an empty one to give up the mail that it held", err)
+	}
+	return nil
 }
 
 func (db *DB) names(file []byte) (bool, error) {
