@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -179,7 +180,7 @@ func (n *Network) AwaitRest() {
 
 func (d *Device) miscounts() bool {
 	status := d.Status()
-	for _, out := range d.Endpoint.Outbox(0, len(d.outbox)) {
+	for _, out := range d.Endpoint.Outbox(0, math.MaxInt) {
 		if out.State < endpoint.Saved {
 			status.Unsaved--
 		}
