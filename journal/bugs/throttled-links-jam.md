@@ -1,6 +1,6 @@
 # A throttled link jammed itself
 
-**Part of it is open.**
+**It is open.**
 
 **Who found it.** The audit's `one-honest-relay`, in which the device at 2 kbit/s took 174 s on virtual machines, and 146 s on one machine. A packet trace of
 18 devices behind token buckets showed why.
@@ -11,19 +11,15 @@
 repeats each packet several times before the first is through, and the buffer of 12 s is full. The device takes the silence for a block and dials other relays. Each dial's packets
 are repeated too, up to 1,000 bytes for nothing. When the queue had drained at last, the link was quick again, and it all began anew.
 
-**Fix.** Two connections in a row that each take 4.5 s to open, the second dialled after the first had opened, mark a link as jammed. For three minutes it then counts as
-the thinnest, however quickly it answers.
+**A fix that was taken back.** Two connections in a row that each took 4.5 s to open marked a link as jammed, and for three minutes it counted as the thinnest.
+Two ordinary breaks did that to a good link in `Harsh` 64000596 (at 48d20e6), which then did not settle in two minutes. Alone, it was never measured on real packets.
 
-**Cost.** A quick link that others have filled that deeply carries mail at the pace of 2 kbit/s for three minutes, or until the network changes.
-
-**Failed attempts.** Holding back the dials to home relays while the link has a queue left 2 to 4 of 18 stuck. Together with the memory, all 18 saved their text within 97 s, in each of two runs.
+**Other attempts.** Holding back the dials to home relays while the link has a queue left 2 to 4 of 18 stuck. Together with the memory, all 18 saved their text within 97 s, in each of two runs.
 But `link-roster-on-a-thin-link` then failed on a loaded machine, and a break looks like a queue, so the holding was taken out. Counting any slow answer as a jam took distant or busy relays for one, and
 `TestFreshnessProofsThatStayLateStartNoRush` then counted 680 dials. Only the opening of a connection says nothing of a relay's load.
 
-**Open.** The first jam still comes, and about a third of such devices then need 70 s to over two minutes. Until something answers, a jam looks just like a block, in which P3 needs
+**Why it is hard.** Until something answers, a jam looks just like a block, in which P3 needs
 those dials at once. `TestKnownADeviceDialsNoMoreThanAThrottledLinkCarries` shows it.
-
-**Test.** `TestALinkThatWasJammedStaysThinThoughItAnswersQuickly`. The simulation has neither buckets nor TCP's repeats, and the memory alone has not been measured on real packets.
 
 ## A short break cost most of a minute
 

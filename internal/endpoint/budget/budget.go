@@ -53,7 +53,6 @@ type Budget struct {
 
 	accounts    [classes]pace.Account
 	latest      turn
-	jam         jam
 	shortUntil  time.Duration // see TwoWays
 	sinceLoss   int           // texts, on this network
 	heldUntil   time.Duration // by overloaded relays
@@ -69,7 +68,7 @@ func New(now func() time.Duration, retime func()) *Budget { return &Budget{now: 
 // Forget is for a change of network.
 func (b *Budget) Forget() {
 	b.latest, b.roundTrip, b.shortUntil, b.sinceLoss, b.trips = turn{}, 0, 0, 0, [2]time.Duration{}
-	b.up, b.down, b.jam = pace.Rate{}, pace.Rate{}, jam{}
+	b.up, b.down = pace.Rate{}, pace.Rate{}
 }
 
 // Hold stops copies and background traffic until a time, since the relays are overloaded.

@@ -37,9 +37,6 @@ func (b *Budget) BestRate() int { return max(b.Rate(), b.DownRate()) }
 
 // atLeast keeps a slow relay from making the link seem thinner than its round trip allows.
 func (b *Budget) atLeast(measured pace.Rate) int {
-	if b.jammed() {
-		return pace.LeastRate
-	}
 	rate := max(measured.BytesASecond(), pace.LeastRate)
 	if b.roundTrip > 0 {
 		rate = max(rate, int(min(connectBytes*time.Second/b.roundTrip, wire.MaxRate)))
@@ -53,9 +50,6 @@ func (b *Budget) RoundTrip() time.Duration { return b.roundTrip }
 // SetRoundTrip takes the time in which the quickest relay has answered by itself, with hardly any bytes.
 func (b *Budget) SetRoundTrip(trip time.Duration) {
 	before := b.roundTrip
-	if b.jammed() {
-		trip = max(trip, timers.JammedTrip)
-	}
 	b.noteAnswer(trip)
 	// A longer one has met a queue, or has sat out a break. So it holds things back only for a while.
 	b.drainedAt = b.now() + min(max(trip-timers.LongestTrip, 0), timers.LongestTrip)

@@ -24,7 +24,6 @@ func (l *Set) connected(p *Path, proceed func()) {
 	if p.since >= l.newest.dialledAt {
 		l.newest.dialledAt, l.newest.trip = p.since, trip
 	}
-	l.budget.NoteConnection(trip)
 	trip = l.newest.trip
 	l.gauge.observeTrip(p, trip)
 	p.state, p.proceed = waiting, proceed

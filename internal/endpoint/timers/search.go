@@ -32,7 +32,3 @@ const LongestListen = 2 * LongestQueue
 
 // A device that relays turn away in mid-handshake rests for FirstRest, and twice as long each time.
 const FirstRest, LongestRest = 500 * time.Millisecond, time.Minute
-
-// A link that seemed quick is jammed if connections keep taking JamQueue to open. For JamMemory after that, its round
-// trip counts as JammedTrip at least.
-const JamQueue, JamMemory, JammedTrip = 4500 * time.Millisecond, 3 * time.Minute, 2 * time.Second
