@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -98,20 +97,13 @@ func (t Teams) Leave(ctx context.Context, name string) (Team, error) {
 // first member's message, whose Post names them all to [Posts]. After a restore it waits a little for a
 // member's list, and otherwise fails with ErrOldList.
 func (t Teams) Post(ctx context.Context, name string, body []byte, terms Terms) (Outgoing, error) {
-	return t.PostWithin(ctx, name, body, terms, math.MaxInt64)
-}
-
-// PostWithin is Post that waits for the relays and the list for patience at most. If ctx ends meanwhile, nothing is stored.
-func (t Teams) PostWithin(ctx context.Context, name string, body []byte, terms Terms, patience time.Duration) (Outgoing, error) {
 	body, err := ownCopy(body)
 	if err != nil {
 		return Outgoing{}, err
 	}
-	waiting, stop := context.WithTimeout(ctx, patience)
-	defer stop()
-	t.d.awaitWord(waiting)
-	t.d.awaitHome(waiting)
-	patient, cancel := context.WithTimeout(waiting, listWait)
+	t.d.awaitWord(ctx)
+	t.d.awaitHome(ctx)
+	patient, cancel := context.WithTimeout(ctx, listWait)
 	defer cancel()
 	changed := make(chan struct{}, 1)
 	defer t.d.listen(func(e Event) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/proof"
@@ -176,6 +177,57 @@ func TestKnownAThiefCannotSpoilALetterThatMoves(t *testing.T) {
 		r.Start()
 	}
 	n.Run(minute)
+	to.Start()
+	n.Run(5 * minute)
+	th.wantSaved(t)
+}
+
+func TestAMessageInASegmentThatTheLastReleaseBeganComesOnce(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Kill()
+	first := from.Send(to, 100)
+	n.AwaitSaved(minute, first)
+	cut := n.Confine(from) // so that the next text shares its segment, and comes later
+	text := from.Send(to, 100)
+	to.Start()
+	n.AwaitReceived(minute, first)
+	to.Kill()
+	const formAndTally = 10
+	for key, row := range to.Disk.Table() {
+		if key[0] == rows.InSegmentTable {
+			to.Disk.Table()[key] = row[:len(row)-formAndTally]
+		}
+	}
+	cut.Heal()
+	n.AwaitSaved(minute, text)
+	from.Kill()
+	to.Start()
+	n.AwaitReceived(minute, text)
+	from.Disk.Table()[string(rows.Salvaged.Key())] = []byte{1} // so it seals the text again
+	from.Unwatched, to.Unwatched = true, true
+	from.Start()
+	if n.Run(2 * minute); len(to.Endpoint.Inbox(0, 9)) != 2 {
+		t.Errorf("the inbox is %+v", to.Endpoint.Inbox(0, 9))
+	}
+}
+
+// Release 2.0.0 seals a waiting letter with no guard, and two owners' word could be a liar's and a thief's.
+func TestKnownALetterOfASenderThatWentBackComesBesideADeadRelay(t *testing.T) {
+	known.Bug(t, "Going back to 2.0.0 can hold up queued mail", "the saved text never came")
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Kill()
+	th := theft{n, from, to, from.Send(to, 100)}
+	n.AwaitSaved(minute, th.saved)
+	n.Run(second)
+	n.Lossy, from.Unwatched, to.Unwatched = true, true, true
+	real := th.saved.Letters[0]
+	inside, _ := proof.Guarded.Open(real.Segment.Secret, real.Seq, real.Sent.Body)
+	bare := wire.Letter{Seq: real.Seq, Body: proof.Bare.Seal(real.Segment.Secret.Key(), real.Seq, inside)}
+	proof.SignLetter(from.Identity.Key, real.Segment.ID, proof.ContentOf(real.Segment.ID, &bare), &bare)
+	for _, r := range to.Home() {
+		th.swap(r, bare)
+	}
+	to.Home()[2].Kill()
 	to.Start()
 	n.Run(5 * minute)
 	th.wantSaved(t)

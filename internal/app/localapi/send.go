@@ -155,7 +155,7 @@ func (s *server) post(c *call, t terms) error {
 	if err != nil {
 		return err
 	}
-	first, err := s.device.Teams().PostWithin(c.Context(), c.query.Get("team"), body, t.Terms, time.Until(t.deadline))
+	first, err := s.device.Teams().Post(c.Context(), c.query.Get("team"), body, t.Terms)
 	if err != nil {
 		return err
 	}

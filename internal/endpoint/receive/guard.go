@@ -23,12 +23,12 @@ type opened struct {
 // read opens a letter that its sender has signed. It refuses one with a false guard while some owner may have the
 // true one. Any other that can't be read is counted all the same, or it would block what follows.
 func (in *Inbox) read(p *links.Path, seg *inSegment, letter *wire.Letter) (o opened, ok bool) {
-	inside, sound := seg.form.Open(seg.secret, letter.Seq, letter.Body)
-	if sound && seg.form != proof.Bare {
+	// Release 2.0.0 stored no form, so what it began as Bare may have guards.
+	inside, sound := max(seg.form, proof.Guarded).Open(seg.secret, letter.Seq, letter.Body)
+	if sound {
 		o.guard, o.message.Salt = &inside.Guard, inside.Salt
-	}
-	if !sound && seg.form != proof.Bare {
-		if !in.isFalseEverywhere(p, seg) {
+	} else {
+		if seg.form != proof.Bare && !in.isFalseEverywhere(p, seg) {
 			return o, false
 		}
 		// A sender that has gone back to 2.0.0 seals its waiting letters bare.

@@ -1,6 +1,7 @@
 package sqlitekv
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -18,6 +19,8 @@ const (
 	logHeaderSize   = 32
 	frameHeaderSize = 24
 	frameSize       = frameHeaderSize + pageSize
+
+	logSaltsAt, frameSaltsAt, saltsSize = 16, 8, 8
 )
 
 // A logFile is the write-ahead log on disk. It only grows, until a checkpoint empties it.
@@ -26,6 +29,7 @@ type logFile struct {
 	ages   *ages
 	age    uint32 // of its header, and so of every frame
 	headed bool   // it has a sound header
+	salts  []byte // of that header, as it was found
 
 	length  *atomic.Int64 // of the file, in which zeros may follow the frames
 	written int64         // all beyond this is zeros
@@ -107,7 +111,9 @@ func (l *logFile) seek(at int64) ([]byte, error) {
 
 func (l *logFile) readFrame(at int64) error {
 	age, err := l.read(l.contents(), onDisk(at))
-	if err == nil && age != l.age && l.headed {
+	// Release 2.0.0 goes on with a log that it finds. Its frames have no age, but they repeat the header's salts.
+	continued := age == 0 && bytes.Equal(l.frame[frameSaltsAt:][:saltsSize], l.salts)
+	if err == nil && age != l.age && l.headed && !continued {
 		return kv.Damaged(errOtherAge)
 	}
 	return err
@@ -130,7 +136,7 @@ func (l *logFile) readAt(p []byte, at int64) error {
 
 func (l *logFile) writeAt(p []byte, at int64) error {
 	if at == 0 {
-		l.size, l.age, l.headed = logHeaderSize, l.ages.now, true
+		l.size, l.age, l.headed, l.salts = logHeaderSize, l.ages.now, true, nil
 		return l.put(p, 0)
 	}
 	frame, err := l.seek(at)
@@ -183,7 +189,9 @@ func (l *logFile) measure() (wentBack bool, err error) {
 	}
 	l.size, l.synced, l.frameAt = info.Size()-box.Overhead, 0, -1
 	defer l.rewind()
-	l.age, err = l.read(make([]byte, logHeaderSize), 0)
+	header := make([]byte, logHeaderSize)
+	l.age, err = l.read(header, 0)
+	l.salts = header[logSaltsAt:][:saltsSize]
 	if l.headed = err == nil; err != nil && !errors.Is(err, kv.ErrDamaged) {
 		return false, err
 	}
