@@ -232,3 +232,25 @@ func TestKnownALetterOfASenderThatWentBackComesBesideADeadRelay(t *testing.T) {
 	n.Run(5 * minute)
 	th.wantSaved(t)
 }
+
+func TestALetterWhoseGuardTheLastReleaseDroppedArrivesWhole(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	acquainted(n, from, to)
+	n.Run(minute)
+	cut := n.Confine(from)
+	text := from.Send(to, 100)
+	n.Run(second)
+	from.Kill()
+	const oneGuard = 1 + len(proof.Guard{})
+	for key, row := range from.Disk.Table() {
+		if key[0] == rows.OutSegmentTable && row[len(row)-oneGuard] == 1 {
+			from.Disk.Table()[key] = row[:len(row)-oneGuard]
+		}
+	}
+	cut.Heal()
+	n.Lossy, n.Watch = true, func(_, _ *world.Node, _ wire.Frame) {} // the ledger expects a guard
+	from.Unwatched, to.Unwatched = true, true
+	from.Start()
+	n.Run(2 * minute)
+	theft{n, from, to, text}.wantSaved(t)
+}

@@ -140,9 +140,9 @@ func (c *chains) seal(s *stream, n uint64) (*outSegment, wire.Letter) {
 	s.left = max(s.left, n)
 	seg := s.segmentOf(n)
 	seq := int(n - seg.base)
-	inside := c.inside(seg, n)
-	if seq <= len(seg.guards) { // 2.0.0 drops them from a row that it writes again
-		inside.Guard = seg.guards[seq-1]
+	inside, form := c.inside(seg, n), proof.Bare // 2.0.0 drops the guards from a row that it writes again
+	if seq <= len(seg.guards) {
+		inside.Guard, form = seg.guards[seq-1], seg.form()
 	}
-	return seg, wire.Letter{Seq: seq, Body: seg.form().Seal(seg.key, seq, inside)}
+	return seg, wire.Letter{Seq: seq, Body: form.Seal(seg.key, seq, inside)}
 }
