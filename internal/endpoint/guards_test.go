@@ -236,8 +236,10 @@ func TestKnownALetterOfASenderThatWentBackComesBesideADeadRelay(t *testing.T) {
 func TestALetterWhoseGuardTheLastReleaseDroppedArrivesWhole(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	acquainted(n, from, to)
-	n.Run(minute)
+	from.Kill()
 	cut := n.Confine(from)
+	from.Start()
+	n.Run(second)
 	text := from.Send(to, 100)
 	n.Run(second)
 	from.Kill()
