@@ -255,4 +255,7 @@ func TestALetterWhoseGuardTheLastReleaseDroppedArrivesWhole(t *testing.T) {
 	from.Start()
 	n.Run(2 * minute)
 	theft{n, from, to, text}.wantSaved(t)
+	if inbox := to.Endpoint.Inbox(1, 9); len(inbox) != 1 || inbox[0].ID != text.Outgoing().ID {
+		t.Errorf("it was sent as %s, and the inbox is %+v", text.Outgoing().ID, inbox)
+	}
 }

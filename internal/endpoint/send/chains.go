@@ -140,9 +140,11 @@ func (c *chains) seal(s *stream, n uint64) (*outSegment, wire.Letter) {
 	s.left = max(s.left, n)
 	seg := s.segmentOf(n)
 	seq := int(n - seg.base)
-	inside, form := c.inside(seg, n), proof.Bare // 2.0.0 drops the guards from a row that it writes again
+	form, guard := proof.Bare, proof.Guard{} // 2.0.0 drops the guards from a row that it writes again
 	if seq <= len(seg.guards) {
-		inside.Guard, form = seg.guards[seq-1], seg.form()
+		form, guard = seg.form(), seg.guards[seq-1]
 	}
+	inside := c.inside(seg, n, form)
+	inside.Guard = guard
 	return seg, wire.Letter{Seq: seq, Body: form.Seal(seg.key, seq, inside)}
 }

@@ -37,11 +37,11 @@ func (seg *outSegment) idOf(m *pending) proof.MessageID {
 }
 
 // inside is what letter n holds, but for its guard.
-func (c *chains) inside(seg *outSegment, n uint64) proof.Inside {
+func (c *chains) inside(seg *outSegment, n uint64, form proof.Form) proof.Inside {
 	m := seg.stream.messageOf(n)
 	text := label.Label{ID: m.ID, Parts: int(m.Letters()), Data: c.env.Store.Get(seg.stream.letterKey(n))}
 	text.Part = text.Parts - 1 - int(m.Last-n)
-	text.Named = text.Parts > 1 || m.ID != seg.idOf(m)
+	text.Named = text.Parts > 1 || m.ID != form.MessageID(seg.key, int(m.Last-seg.base), m.Salt)
 	if text.Last() {
 		text.Fields = m.Fields
 	}
@@ -63,7 +63,7 @@ func (c *chains) guardAll(s *stream) {
 			if s.messageOf(n).ID == (proof.MessageID{}) {
 				break
 			}
-			inside := c.inside(seg, n)
+			inside := c.inside(seg, n, seg.form())
 			seg.guards = append(seg.guards, seg.ratchet.Next(inside.Label, inside.Salt))
 		}
 		if len(seg.guards) > had {
