@@ -213,7 +213,7 @@ func TestAMessageInASegmentThatTheLastReleaseBeganComesOnce(t *testing.T) {
 
 // Release 2.0.0 seals a waiting letter with no guard, and two owners' word could be a liar's and a thief's.
 func TestKnownALetterOfASenderThatWentBackComesBesideADeadRelay(t *testing.T) {
-	known.Bug(t, "Going back to 2.0.0 can hold up queued mail", "the saved text never came")
+	known.Bug(t, "Going back to 2.0.0 can hold up or repeat queued mail", "the saved text never came")
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	to.Kill()
 	th := theft{n, from, to, from.Send(to, 100)}

@@ -88,7 +88,7 @@ func (e *Endpoint) Status() Status {
 	case gate.Advice() != "" && gate.Cause != trust.Storing:
 		status.Cause = gate.Advice()
 	case e.env.Store.Failing() != nil:
-		status.CanSend, status.Cause = false, "this device's disk takes no writes, so it can neither send nor receive: free some space"
+		status.CanSend, status.Cause = false, fmt.Sprintf("this device's disk takes no writes, so it can neither send nor receive: free some space, or mend this: %v", e.env.Store.Failing())
 	case standing != card.Active:
 		status.CanSend, status.Cause = false, "this device's enroller is no longer active, so its messages wait: ask an operator to adopt or enrol it again"
 	case status.CutOff && e.fresh.AwaitsTime():

@@ -20,3 +20,8 @@ The desk's ledger, and the log of a store that takes no writes, had the same mis
 
 The same test saw `mail.db-wal` discarded, with its queued mail, when none of it could be read for two seconds while `mail.db` could. Only the main file
 was asked whether the disk worked. The log must now be readable at one end too, or the device does not start. `TestALogOfWhichNothingReadsIsKept` shows it.
+
+## A missing folder was called a full disk
+
+Covers wrong-absent-bulk-folder-called-a-full-disk, from an independent test of the fix for a missing `mail.bulk/`. The status gave one advice for every failed write.
+It now adds the store's own error. `TestAStoreThatTakesNoWritesSaysWhy` shows it.
