@@ -12,5 +12,5 @@ func TestAStoreThatTakesNoWritesSaysWhy(t *testing.T) {
 	n.Run(minute)
 	to.Disk.Failing = true
 	from.Send(to, 100)
-	n.Await("the store's error", minute, func() bool { return strings.Contains(to.Status().Cause, "the disk could not be") })
+	n.Await("the store's error", minute, func() bool { return strings.Contains(to.Status().Cause, "the disk took no write") })
 }
