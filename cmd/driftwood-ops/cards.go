@@ -181,12 +181,18 @@ func (c *republishCommand) Run(ctx context.Context) error {
 		c.Keep[i] = text.Name(typed)
 	}
 	e.Own, e.LastDesk = e.own, c.LastDesk
-	e.Awaited = func(ctx context.Context) []string { return e.client.Survey(ctx, e.bundle).StillAwaited() }
+	refills := false
+	e.Awaited = func(ctx context.Context) []string {
+		refills = true
+		return e.client.Survey(ctx, e.bundle).StillAwaited()
+	}
 	outcomes, err := e.Republish(ctx, e.bundle, c.Keep...)
 	if errors.Is(err, desk.ErrOtherDesks) && len(e.bundle.Roster.RetiredEnrollers) == 0 {
 		cli.Remarkf("Warning: %v.", err) // this desk has done its part, and the last needs no flag
 	} else if err != nil {
 		return err
+	} else if refills && !c.LastDesk && len(e.bundle.Roster.Enrollers) > 1 {
+		cli.Remarkf("The relays deliver again. Those of release 2.0.0 wait for no other desk, so if one has not run republish, run it there at once.")
 	}
 	for _, o := range outcomes {
 		if o.Revoked && o.Err == nil {

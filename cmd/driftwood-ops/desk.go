@@ -130,7 +130,8 @@ func (f *deskFlags) openAny(ctx context.Context) (*enroller, error) {
 	// The file may list a relay that has since been burned, which must not be told of any device.
 	own := f.ownOf(last, given)
 	found := make(chan ops.Found, 1)
-	go func() { found <- client.Find(ctx, own, last) }()
+	// The search starts from the file even if that is not known to be hers, since her own relays may all be seized.
+	go func() { found <- client.Find(ctx, ops.Own(last, given), last) }()
 	key, err := f.unlock()
 	if err != nil {
 		return nil, err

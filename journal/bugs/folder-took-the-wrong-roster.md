@@ -19,3 +19,12 @@ Covers `trust-desk-forgets-the-roster-it-was-given`, `trust-thiefs-renewal-block
 **Cost.** A mirror that is silent delays each command of a desk by the patience, 5 s. `redeem` fetches each mirror every 20 s.
 
 **Tests.** `given.txtar`, `thief.txtar`, `accept.txtar`, `discarded.txtar`, `redeem-seized.txtar`, `ops/mirrored_test.go`, `TestALookUpTakesNothingFromAMirrorsTime`, `TestTheLedgerKeepsNoRosterThatRelaysHaveNotShown`.
+
+## Two faults in these fixes
+
+An independent test of the desk found both.
+
+- trust-refused-publish-sends-revoke-to-the-seized-cell. After a refused `publish`, the live roster was not taken for the operator's own, and no search started from it
+  either. `revoke` then went to the seized relays of an older one. The search now starts from the given file, and the command fails until `status --accept`. `left-roster.txtar` shows it.
+- trust-republish-at-2.0-relays-revives-a-phone-in-silence. Relays of 2.0.0 deliver after the first desk's refill, and the warning of that was gone. It is back. Only the
+  finder's script shows it, since it needs those relays.
