@@ -147,7 +147,7 @@ func TestARelaysStateForAPairStaysBounded(t *testing.T) {
 				table := maps.Clone(r.Disk.Table())
 				// Kept acks have bounds of their own, which package keptacks tests.
 				maps.DeleteFunc(table, func(key string, _ []byte) bool {
-					return slices.Contains([]byte{node.KeptAckTable, node.NamedAckTable, node.AckWordTable, node.AckOrderTable}, key[0])
+					return slices.Contains([]byte{node.KeptAckTable, node.NamedAckTable, node.AckOrderTable}, key[0])
 				})
 				rows = max(rows, len(table))
 			}

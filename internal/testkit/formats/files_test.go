@@ -30,13 +30,14 @@ import (
 
 func (s *site) expect(d *device.Device, after uint64, bodies ...string) {
 	s.Helper()
-	maySkip := strings.HasSuffix(s.Name(), "/1.0.0") // once, since such a folder may be a backup
+	// Such a folder may be a backup, so it leaps at the first message that it takes.
 	for _, body := range bodies {
+		maySkip := strings.HasSuffix(s.Name(), "/1.0.0") && body == halfReceived
 		m := dt.Next(s, d, after)
 		if string(m.Body) != body || m.From != "amina" || m.Pos != after+1 && !maySkip {
 			s.Fatalf("after %d, message %d is %.30q from %s, not %.30q", after, m.Pos, m.Body, m.From, body)
 		}
-		after, maySkip = m.Pos, maySkip && m.Pos == after+1
+		after = m.Pos
 	}
 }
 

@@ -174,6 +174,14 @@ func (n *Network) namesakes(d *Device) (count int) {
 // fillsUnprovenGap reports whether a message that the lost folder had comes again, marked late, after its gap was reported.
 // A device with no other proof of its restore must take it, since a thief could have faked that gap to have it dropped.
 func (d *Device) fillsUnprovenGap(m *Message, in endpoint.Incoming) bool {
-	reported := slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == in.From })
-	return d.Restored && !d.Status().Restored && m.Received && in.Late && reported
+	if !d.Restored || d.Status().Restored || !m.Received || !in.Late {
+		return false
+	}
+	var since uint64 // a gap that was found before an earlier message came in order is not this one's
+	for i, before := range d.Inbox {
+		if m.follows(before) && !d.Endpoint.Inbox(d.Places[i]-1, 1)[0].Late {
+			since = d.Places[i]
+		}
+	}
+	return slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == in.From && g.After >= since })
 }

@@ -43,12 +43,15 @@ func (w *lifeWatch) started(boot string, skew time.Duration) {
 // beginUnmarkedLives is for a device that died after it showed a message, and before the commit that says so.
 // It cannot tell that from dying just before, so that life runs from this start.
 func (d *Device) beginUnmarkedLives() {
+	const longestCommit = 15 * time.Second
 	for key, value := range d.Disk.Table() {
 		if unmarked := key[0] == rows.ExpiryTable && key[9] == rows.InboxTable && value[0] == 0; !unmarked {
 			continue
 		}
-		if at := slices.Index(d.Places, record.Number([]byte(key))); at >= 0 && d.lives.wholeAt[d.Inbox[at]] != 0 {
-			d.lives.wholeAt[d.Inbox[at]] = d.Net.Elapsed()
+		if at := slices.Index(d.Places, record.Number([]byte(key))); at >= 0 {
+			if whole := d.lives.wholeAt[d.Inbox[at]]; whole != 0 && d.EndedAt-whole < longestCommit {
+				d.lives.wholeAt[d.Inbox[at]] = d.Net.Elapsed()
+			}
 		}
 	}
 }

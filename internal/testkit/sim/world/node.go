@@ -30,6 +30,8 @@ type Node struct {
 	NoDatagrams bool          // its network passes only TCP
 	PutsOff     time.Duration // if set, it tells every caller that can wait to come back after so long
 
+	EndedAt time.Duration // when its program last died
+
 	// Put, if set, sees each key as the program writes it.
 	Put func(key string)
 	// Stored, if set, sees each write as it reaches the disk. A nil value is a deletion.
@@ -104,7 +106,7 @@ func (n *Node) end(dark bool, how string) {
 		return
 	}
 	n.world.Logf("%s %s", n, how)
-	n.process = nil
+	n.process, n.EndedAt = nil, n.world.now
 	p.Store.crash()
 	n.Disk.tearFiles(n.world)
 	for _, l := range slices.Clone(p.links) {
