@@ -143,7 +143,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("roster %d is NOT accepted: %w", r.Version, err)
 		}
 	} else if c.Accept != 0 {
-		return fmt.Errorf("the live roster is version %d, not %d: read its changes before you accept it", r.Version, c.Accept)
+		return fmt.Errorf("the live roster is version %d, not %d: read its changes before you accept it. If these relays may be seized, give the file of version %[2]d with --roster", r.Version, c.Accept)
 	}
 	if err := printRelays(s, c.JSON); err != nil {
 		return err

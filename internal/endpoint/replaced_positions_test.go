@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -58,5 +59,31 @@ func TestStaleOwnersCannotMakeARestoredDeviceUseOldPositions(t *testing.T) {
 	n.AwaitReceived(2*minute, other.Send(to, 100))
 	if lastPlace(to) <= used {
 		t.Errorf("the lost folder had reached %d, and a new message is at %d", used, lastPlace(to))
+	}
+}
+
+func TestKnownASecondRestoreOfOneBackupUsesNoPositionOfTheFirst(t *testing.T) {
+	known.Bug(t, "A second restore of one backup can use positions again", "the lost standby had reached")
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.ByCommand = true
+	other, current := sim.Bystander(n, from, to), to.Home()[2]
+	backup := sim.BackUpAndRestart(to)
+	to.Restore(backup)
+	n.Run(minute)
+	for _, r := range to.Home()[:2] {
+		n.Sever(r, current, from, to)
+	}
+	n.Sever(other, current)
+	n.AwaitReceived(minute, sim.SendSome(from, to, 250, 100)...)
+	used := lastPlace(to)
+	n.Cuts = nil
+	n.Confine(current)
+	from.Destroy()
+	to.Restore(backup)
+	n.Lossy, to.Unwatched = true, true
+	other.Send(to, 100)
+	n.Run(2 * minute)
+	if inbox := to.Endpoint.Inbox(0, 1); len(inbox) == 1 && inbox[0].Pos <= used {
+		t.Errorf("the lost standby had reached %d, and a new message is at %d", used, inbox[0].Pos)
 	}
 }

@@ -28,3 +28,8 @@ An independent test of the desk found both.
   either. `revoke` then went to the seized relays of an older one. The search now starts from the given file, and the command fails until `status --accept`. `left-roster.txtar` shows it.
 - trust-republish-at-2.0-relays-revives-a-phone-in-silence. Relays of 2.0.0 deliver after the first desk's refill, and the warning of that was gone. It is back. Only the
   finder's script shows it, since it needs those relays.
+
+The same test found two dead ends, of which only the messages are mended.
+
+- jam-revoke-asks-for-an-accept-that-status-refuses. `revoke` follows a mirror past a seized cell, and `status` does not. Its refusal now names the way out, which is the new file.
+- wrong-every-desk-republished-and-nothing-is-delivered. Relays keep the desks' offers in memory, so a restart between two desks forgets the first. The warning now says so.

@@ -11,3 +11,6 @@
 
 **Also open, with the last one's cause:** mail-backup-under-the-other-release-repeats-texts. Queued texts that one release has sent with salts and the other without are not
 matched as repeats. A recipient could match them while it still holds the body, at one more stored row for every message. That was not tried.
+
+**Open, and without a test of its own:** wrong-damage-warning-after-a-turn-on-2.0.0. If 2.1.0 is killed before it has stored much, and 2.0.0 then empties the log, the
+next start reports damage. Nothing is lost. The likely cause is that one page without an age is not enough to show that 2.0.0 has had the store.

@@ -54,7 +54,7 @@ var errNoWitness = errors.New("no cell that answers has caught up with the revoc
 
 // ErrOtherDesks reports relays that had lost their records, and now have this desk's.
 var ErrOtherDesks = errors.New("the relays had lost their records. They now have this desk's, and deliver NOTHING until they know whom the other desks have revoked: " +
-	"run driftwood-ops republish at each. If one is retired or gone, add --last-desk once the others have run it")
+	"run driftwood-ops republish at each, and here again if the relays restart meanwhile. If one is retired or gone, add --last-desk once the others have run it")
 
 // refillNetwork makes the desk the witness that new stores need, if no cell has two relays whose records
 // are complete. The ledger may be stale, so it is the last resort: it waits for any cell or removed relay that may know
