@@ -158,7 +158,7 @@ func (s *site) leaveMailAtRelays(amina *device.Device) {
 	s.send(amina, "bilal", halfReceived, "", device.Saved)
 	s.send(amina, "bilal", saved, "", device.Saved)
 	s.send(amina, "dara", "For a phone that is then revoked", "", device.Saved)
-	const letter = 3 // of the segment: that of halfReceived
+	const letter = 2 // of the segment: that of halfReceived
 	arrived := make(chan struct{})
 	bilal := s.deviceBehind("bilal", func(h host.Host, start func(host.Host) host.Machine) host.Machine {
 		return &upTo{start(h), letter, sync.OnceFunc(func() { close(arrived) })}
