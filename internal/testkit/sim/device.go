@@ -250,6 +250,7 @@ func (d *Device) Restore(b Backup) {
 	d.CutPower()
 	disk := b.Disk.Clone()
 	d.noteLost(b)
+	d.Net.noteRestoredChains(disk)
 	if d.Net.ByCommand && len(disk.Table()) > 0 {
 		disk.Table()[string(rows.Restored.Key())] = []byte{1}
 	}

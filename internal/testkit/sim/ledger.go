@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -45,7 +47,7 @@ type Segment struct {
 	Secret  proof.Secret
 	Cipher  proof.Cipher
 	first   *Segment      // of its chain; mail that is sealed again starts another
-	usedAt  time.Duration // when the device itself, and not a copy of it, last uploaded in its chain
+	usedAt  time.Duration // when the device itself, and not a copy of it, last uploaded in its chain, or was restored to it
 	acked   int           // the highest that its recipient ever sent
 	Letters [wire.MaxSeq + 1]*letter
 }
@@ -178,6 +180,20 @@ func (n *Network) enter(from *Device, f *wire.Upload) {
 	}
 	l.leftAt, l.Message.AfterBreak = n.Elapsed(), read.Fields.Has(label.AfterBreak)
 	c.Letters[seq], n.byTag[l.tag], l.Message.Letters = l, append(n.byTag[l.tag], l), append(l.Message.Letters, l)
+}
+
+// noteRestoredChains makes a backup's chains the ones in use. Owners may have all their letters, so that no upload shows it.
+func (n *Network) noteRestoredChains(backup *world.Disk) {
+	for key, row := range backup.Table() {
+		if key[0] != rows.OutSegmentTable {
+			continue
+		}
+		for id, c := range n.Segments {
+			if bytes.Contains(row, id[:]) {
+				c.first.usedAt = n.Elapsed()
+			}
+		}
+	}
 }
 
 func (r *Relay) put(key string) {
