@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -62,20 +61,30 @@ func TestStaleOwnersCannotMakeARestoredDeviceUseOldPositions(t *testing.T) {
 	}
 }
 
-func TestKnownASecondRestoreOfOneBackupUsesNoPositionOfTheFirst(t *testing.T) {
-	known.Bug(t, "A second restore of one backup can use positions again", "the lost standby had reached")
+// standbyBesideOneOwner restores a backup, and has the standby take mail that only one owner knows of. It then
+// restores the backup again without that owner, and returns the first standby's positions and the second's first.
+func standbyBesideOneOwner(t *testing.T, seen, replacement bool) (used []uint64, next uint64) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	if replacement {
+		to = breaks["replaced"](to, sim.Backup{})
+		n.Run(minute)
+	}
 	n.ByCommand = true
 	other, current := sim.Bystander(n, from, to), to.Home()[2]
 	backup := sim.BackUpAndRestart(to)
-	to.Restore(backup)
-	n.Run(minute)
+	if seen {
+		to.Restore(backup)
+		n.Run(minute)
+	}
 	for _, r := range to.Home()[:2] {
 		n.Sever(r, current, from, to)
 	}
 	n.Sever(other, current)
-	n.AwaitReceived(minute, sim.SendSome(from, to, 250, 100)...)
-	used := lastPlace(to)
+	if !seen {
+		to.Restore(backup)
+	}
+	n.AwaitReceived(2*minute, sim.SendSome(from, to, 250, 100)...)
+	used = slices.Clone(to.Places)
 	n.Cuts = nil
 	n.Confine(current)
 	from.Destroy()
@@ -83,7 +92,25 @@ func TestKnownASecondRestoreOfOneBackupUsesNoPositionOfTheFirst(t *testing.T) {
 	n.Lossy, to.Unwatched = true, true
 	other.Send(to, 100)
 	n.Run(2 * minute)
-	if inbox := to.Endpoint.Inbox(0, 1); len(inbox) == 1 && inbox[0].Pos <= used {
-		t.Errorf("the lost standby had reached %d, and a new message is at %d", used, inbox[0].Pos)
+	inbox := to.Endpoint.Inbox(0, 1)
+	if len(inbox) == 0 {
+		t.Fatal("the second standby has no mail")
+	}
+	return used, inbox[0].Pos
+}
+
+func TestASecondRestoreOfOneBackupGoesOnAboveTheFirst(t *testing.T) {
+	for _, replacement := range []bool{false, true} {
+		t.Run(fmt.Sprint(replacement), func(t *testing.T) {
+			if used, next := standbyBesideOneOwner(t, true, replacement); next <= slices.Max(used) {
+				t.Errorf("the lost standby had reached %d, and a new message is at %d", slices.Max(used), next)
+			}
+		})
+	}
+}
+
+func TestASecondRestoreAvoidsThePositionsOfAFirstThatNobodyKnowsOf(t *testing.T) {
+	if used, next := standbyBesideOneOwner(t, false, false); slices.Contains(used, next) {
+		t.Errorf("a new message is at %d, which the lost standby had used", next)
 	}
 }

@@ -1,13 +1,22 @@
-# A second restore of one backup can use positions again (open)
+# A second restore of one backup used positions again
 
 Covers mail-second-restore-of-one-backup-reuses-positions.
 
 **Who found it.** An independent test of the leap after a restore.
 
-**How it shows.** A standby takes mail while it reaches one relay, and both are lost. The same backup is restored again, and gives 150 of those positions to other messages.
+**How it showed.** A standby took mail while it reached one relay, and both were lost. The same backup was restored again, and gave 150 of those positions to other messages.
 
-**Cause.** The leap is a fixed million, made at the first message. The stamp that the standby showed all owners at its start does not cover it.
+**Cause.** The leap was a fixed million, made at the first message. The stamp that the standby had shown all owners at its start did not cover it.
+The same went for the longer leap of a replacement that was backed up before its first message.
 
-**Not tried yet.** To leap before that stamp, or by a random distance.
+**Fix.** Until a restored device has made its leap, its stamps cover the furthest that it can go. So the next restore goes on above it, if any owner that answers
+has heard from it at all. The leap also has a random part, of up to four million.
 
-**Test.** `TestKnownASecondRestoreOfOneBackupUsesNoPositionOfTheFirst`.
+**Cost.** A restore takes up to ten million positions, and took one. A phone's range has room for over a hundred.
+
+**Left.** If no owner that answers has ever heard from the first standby, nothing tells the second of it. Its positions may then be lower, and a script that goes on from the
+first's is refused. Two standbys with a thousand messages each meet once in 2,000 times.
+
+**Dropped.** Giving no position until two owners hold the stamp: a restored phone that reaches one relay would get no mail. Leaping by the clock: a backlog outruns it, and a standby's clock may be wrong.
+
+**Tests.** `TestASecondRestoreOfOneBackupGoesOnAboveTheFirst` and `TestASecondRestoreAvoidsThePositionsOfAFirstThatNobodyKnowsOf`. They replace the known bug's test, which passed on an empty inbox.

@@ -102,7 +102,7 @@ func (h *History) Start() {
 	}
 	h.save()
 	h.book = stamp.Open(h.env.Store, rows.StampTable, h.env.Identity.Key, h.env.Host.Random, h.show)
-	h.KeepAhead()
+	h.keepAbove(h.counts.Inbox()) // SkipIfRewound skips to this bound, and then covers the leap
 }
 
 // Stamp is for the Hello to a home relay. It is nil until one is on disk.
@@ -115,8 +115,10 @@ func (h *History) Stamp() *wire.Stamp {
 }
 
 // KeepAhead raises the signed bound well before the inbox reaches it.
-func (h *History) KeepAhead() {
-	if pos := h.counts.Inbox(); h.book != nil && h.book.Bound() < pos+stamp.Headroom/2 {
+func (h *History) KeepAhead() { h.keepAbove(h.reach()) }
+
+func (h *History) keepAbove(pos uint64) {
+	if h.book != nil && h.book.Bound() < pos+stamp.Headroom/2 {
 		h.book.Raise(pos + stamp.Headroom)
 	}
 }

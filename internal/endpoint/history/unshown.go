@@ -16,31 +16,50 @@ const (
 	phoneRange  = 1_000_000_000
 	unshownLeap = phoneRange / 10
 	staleLeap   = phoneRange / 1000 // for what a lost store took while only the owners that are left were cut off from it
+	scatter     = 4 * staleLeap     // keeps two restores of one backup apart, if no owner can tell the second of the first
 )
 
 // BeforePosition makes that leap if it is needed. It is called before the inbox gives a message a position.
 func (h *History) BeforePosition() {
-	if h.book == nil {
+	if h.book == nil || !h.mustClear() && h.backupHome == nil {
 		return
 	}
-	replaces := h.breaks > 0 && h.serial > 1 && h.counts.LastMessage() == 0
-	if !h.cleared && (replaces || h.unstamped) {
-		from := h.counts.Inbox()
-		if replaces {
-			from = max(from, phoneRange*holder.Rank(h.serial))
-		}
-		h.cleared = true
-		h.skip(from+unshownLeap, false)
-	}
+	pos := h.afterLeap()
 	if h.backupHome != nil {
-		leap := uint64(staleLeap)
-		if h.ownersLeft() < 2 {
-			leap = unshownLeap
-		}
-		h.backupHome = nil
-		h.skip(h.counts.Inbox()+leap, false)
+		pos += h.env.Chance.Uint64N(scatter)
 	}
+	h.cleared, h.backupHome = h.cleared || h.mustClear(), nil
+	h.skip(pos, false)
 }
+
+// reach is the last position that the inbox has used, or that a restored one may leap to. The stamps must cover
+// that leap before it is made: a later stamp may reach only one owner, and the same backup may be restored again.
+func (h *History) reach() uint64 {
+	if h.backupHome == nil {
+		return h.counts.Inbox()
+	}
+	return h.afterLeap() + scatter
+}
+
+func (h *History) afterLeap() uint64 {
+	pos := h.counts.Inbox()
+	if h.mustClear() {
+		if h.replaces() {
+			pos = max(pos, phoneRange*holder.Rank(h.serial))
+		}
+		pos += unshownLeap
+	}
+	switch {
+	case h.backupHome == nil:
+		return pos
+	case h.ownersLeft() < 2:
+		return pos + unshownLeap
+	}
+	return pos + staleLeap
+}
+
+func (h *History) replaces() bool  { return h.breaks > 0 && h.serial > 1 && h.counts.LastMessage() == 0 }
+func (h *History) mustClear() bool { return !h.cleared && (h.replaces() || h.unstamped) }
 
 func (h *History) homeKeys() (keys []roster.Key) {
 	for _, owner := range h.env.Home().Relays {
