@@ -12,5 +12,8 @@
 **Also open, with the last one's cause:** mail-backup-under-the-other-release-repeats-texts. Queued texts that one release has sent with salts and the other without are not
 matched as repeats. A recipient could match them while it still holds the body, at one more stored row for every message. That was not tried.
 
-**Open, and without a test of its own:** wrong-damage-warning-after-a-turn-on-2.0.0. If 2.1.0 is killed before it has stored much, and 2.0.0 then empties the log, the
-next start reports damage. Nothing is lost. The likely cause is that one page without an age is not enough to show that 2.0.0 has had the store.
+**Fixed later:** wrong-damage-warning-after-a-turn-on-2.0.0. If 2.1.0 was killed with a log, and 2.0.0 then emptied that, the next start reported damage. The list
+had no age yet for the pages that 2.0.0 wrote, so the store looked like one whose log was lost. Each commit now notes a checksum of one page that it replaces, which costs one
+read. If that page has since been written without an age, the log was emptied. `TestALogThatTheLastReleaseEmptiedIsToldFromALostOne`.
+Trusting every store without ages was dropped: it would hide a log that is lost just after an upgrade. A turn on 2.0.0 that rewrites exactly one page with an age still brings the
+warning, since a lost write looks the same.

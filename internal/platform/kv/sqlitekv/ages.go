@@ -20,7 +20,7 @@ import (
 // sound, but of different moments. So the logs are numbered, and every frame and page bears the number
 // of its log as its age. A file beside the store lists the age that each page should have.
 //
-// That file is sectors of numbers, each with a checksum. The first has the present log's age and length,
+// That file is sectors of numbers, each with a checksum. The first has the present log's age, length and witness,
 // and the others have the pages. It holds no secret, and what it lacks is read from the pages again.
 const (
 	sectorSize    = 512
@@ -40,6 +40,8 @@ type ages struct {
 	used   bool   // a page has that age already, so the next log needs another
 	logged int64  // the log was this long after a sync, so less is damage and not a torn write
 	unsure bool   // the file may not have those, and no log may grow until it has
+
+	witness witness // of the commit that ends at logged
 
 	pages   []uint32
 	unsaved map[int]bool // sectors of pages
@@ -148,6 +150,7 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 		a.now, apart = head[0], true
 	default:
 		a.now, a.logged, a.unsure = head[0], int64(head[1])<<32|int64(head[2]), false
+		a.witness = witness{head[3], head[4]}
 		consumed = log.headed && log.age < a.now
 	}
 	a.used = newest >= a.now || log.age == a.now
@@ -212,7 +215,7 @@ func (a *ages) savePages(count int64) error {
 }
 
 func (a *ages) writeHead() error {
-	return a.writeSector(0, []uint32{a.now, uint32(a.logged >> 32), uint32(a.logged)})
+	return a.writeSector(0, []uint32{a.now, uint32(a.logged >> 32), uint32(a.logged), a.witness.page, a.witness.sum})
 }
 
 // noteLogged follows a commit. It needs no sync, since an earlier length is no lie.

@@ -108,6 +108,7 @@ func (db *DB) commit(rows []row, leaving int64) error {
 	}
 	db.log.synced = db.log.size
 	db.logged.Store(db.log.size)
+	db.main.ages.witness = db.main.witnessOf(db.log.changed)
 	db.main.ages.noteLogged(db.log.size)
 	db.damage.saved(version)
 	db.removeBulk(unnamed)

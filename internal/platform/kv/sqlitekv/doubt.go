@@ -1,6 +1,9 @@
 package sqlitekv
 
 import (
+	"hash/crc32"
+	"io"
+
 	"github.com/ncruces/go-sqlite3"
 
 	"tideline.example/driftwood/internal/platform/box"
@@ -77,6 +80,34 @@ func (db *DB) correctAges() (sound bool) {
 		db.wentBack = true
 	}
 	return false
+}
+
+// A witness is a page that the log's last commit has changed, and a checksum of what the main file had there. It tells a log
+// that was lost from one that release 2.0.0 has emptied, where the list has no age for the pages that this wrote.
+type witness struct{ page, sum uint32 }
+
+// witnessOf is zero if the disk does not give the page. One past the end counts as zeros.
+func (f *mainFile) witnessOf(page uint32) witness {
+	if page == 0 || f.ages.path == "" {
+		return witness{}
+	}
+	sealed := make([]byte, pageSize)
+	if _, err := f.ReadAt(sealed, int64(page-1)*pageSize); err != nil && err != io.EOF {
+		return witness{}
+	}
+	return witness{page, crc32.ChecksumIEEE(sealed)}
+}
+
+// overwrittenByLastRelease reports whether release 2.0.0 has written the witness since its commit.
+func (f *mainFile) overwrittenByLastRelease() bool {
+	was := f.ages.witness
+	if was.page == 0 {
+		return false
+	}
+	if _, err := f.readAnyAge(int64(was.page), make([]byte, pageRoom)); err != nil || box.Numbered(f.buffer[:pageSize]) {
+		return false
+	}
+	return crc32.ChecksumIEEE(f.buffer[:pageSize]) != was.sum
 }
 
 // coherent reports whether the pages, whatever their ages, make one whole database.

@@ -38,6 +38,8 @@ type logFile struct {
 	size   int64 // as SQLite sees it
 	synced int64 // the size after the last commit that is on disk
 
+	changed uint32 // the page in the first frame of the latest commit
+
 	// SQLite writes a frame in two parts, which are sealed together.
 	frame     [frameSize]byte
 	frameAt   int64 // -1 for none
@@ -144,6 +146,9 @@ func (l *logFile) writeAt(p []byte, at int64) error {
 		return err
 	}
 	copy(frame, p)
+	if l.frameAt == max(l.synced, logHeaderSize) {
+		l.changed = binary.BigEndian.Uint32(l.frame[:])
+	}
 	l.unwritten, l.size = true, max(l.size, l.frameAt+frameSize)
 	return nil
 }

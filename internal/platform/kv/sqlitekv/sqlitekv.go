@@ -323,7 +323,7 @@ func (db *DB) measureLog() error {
 	if db.foundLog = 0; db.log.size > 0 {
 		db.foundLog = db.log.age
 	}
-	shorter := db.log.size < db.main.ages.logged && !db.correctAges() // or release 2.0.0 has emptied it
+	shorter := db.log.size < db.main.ages.logged && !db.correctAges() && !db.main.overwrittenByLastRelease()
 	if wentBack || apart || shorter {
 		db.wentBack = true
 		db.damage.noteLost(nil, true)
