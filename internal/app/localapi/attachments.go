@@ -49,6 +49,9 @@ type StoredFile struct {
 // draftLife is how long a file that no send has taken is kept.
 const draftLife = time.Hour
 
+// sendIDHeader names the send that a file is for. It is no parameter, since a running 2.0.0 would refuse the file.
+const sendIDHeader = "Send-Id"
+
 // drafts are the files that wait, by token. One that a call is using is not among them.
 type drafts struct{ sync.Map }
 
@@ -69,7 +72,7 @@ func (d *drafts) drop(token string) {
 }
 
 func (s *server) routeAttachments(mux *http.ServeMux) {
-	mux.Handle("POST /v1/attachments", route(s.attach, "name", "type", "preview", "id"))
+	mux.Handle("POST /v1/attachments", route(s.attach, "name", "type", "preview"))
 	mux.Handle("DELETE /v1/attachments/{token}", route(s.detach))
 	mux.Handle("GET /v1/inbox/{pos}/attachments/{index}", route(s.receivedAttachment))
 	mux.Handle("GET /v1/outbox/{pos}/attachments/{index}", route(s.sentAttachment))
@@ -86,7 +89,11 @@ func (s *server) attach(c *call) error {
 	if c.ContentLength > device.MaxAttachment {
 		return device.ErrAttachmentTooLarge
 	}
-	stored, err := s.device.Attachments().StoreFor(c.Context(), c.query.Get("id"), device.About{Name: c.query.Get("name"), Type: c.query.Get("type"), Preview: preview}, c.Body)
+	key, err := url.PathUnescape(c.Header.Get(sendIDHeader))
+	if err != nil {
+		return badRequest("%s: percent-encode the id", sendIDHeader)
+	}
+	stored, err := s.device.Attachments().StoreFor(c.Context(), key, device.About{Name: c.query.Get("name"), Type: c.query.Get("type"), Preview: preview}, c.Body)
 	if err != nil {
 		io.CopyN(io.Discard, c.Body, device.MaxAttachment) // a client that is still writing would miss the reason
 		return err
@@ -250,12 +257,8 @@ func transfer(e device.Event) Event {
 
 // Attach gives the device a file, for the next send. The key is that send's id, or empty for a send to a list.
 func (c *Client) Attach(ctx context.Context, key, name string, contents io.Reader) (draft StoredFile, err error) {
-	query := url.Values{"name": {name}}
-	if key != "" {
-		query.Set("id", key)
-	}
 	source := &watchedReader{Reader: contents}
-	response, err := c.callWith(ctx, http.MethodPost, "/v1/attachments?"+query.Encode(), source)
+	response, err := c.callWith(ctx, http.MethodPost, "/v1/attachments?name="+url.QueryEscape(name), http.Header{sendIDHeader: {url.PathEscape(key)}}, source)
 	if unread := source.failure.Load(); err != nil && unread != nil {
 		return draft, *unread // the device has not stopped, and another try would fail as well
 	} else if err != nil {

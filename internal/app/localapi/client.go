@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 )
@@ -59,10 +60,10 @@ func (c *Client) Stream(ctx context.Context, method, path string, body []byte, v
 }
 
 func (c *Client) call(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
-	return c.callWith(ctx, method, path, bytes.NewReader(body))
+	return c.callWith(ctx, method, path, nil, bytes.NewReader(body))
 }
 
-func (c *Client) callWith(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
+func (c *Client) callWith(ctx context.Context, method, path string, header http.Header, body io.Reader) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, body)
 	if err != nil {
 		return nil, err
@@ -70,6 +71,7 @@ func (c *Client) callWith(ctx context.Context, method, path string, body io.Read
 	if err := checkPath(request.URL); err != nil {
 		return nil, err
 	}
+	maps.Copy(request.Header, header)
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return nil, broken(ctx, err)
