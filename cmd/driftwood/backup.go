@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 
 	"tideline.example/driftwood/device"
@@ -16,7 +17,7 @@ import (
 
 type backupCommand struct {
 	folder
-	Out               string `required:"" type:"path" placeholder:"FILE" help:"Where to write the backup. It replaces only another backup."`
+	Out               string `required:"" type:"path" placeholder:"FILE" help:"Where to write the backup. It replaces only a backup of this device."`
 	NewPassphraseFile string `type:"path" placeholder:"FILE" help:"Give the backup the passphrase in this file, and not the folder's."`
 }
 
@@ -46,17 +47,36 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	}
 	ctx = cli.UntilStopped(ctx) // so that the draft is removed
 	err = devicedir.SaveBackup(c.Out, next, func(draft *os.File) error {
-		return c.use(ctx, share.Disk, func(client *localapi.Client) error {
+		err := c.use(ctx, share.Disk, func(client *localapi.Client) error {
 			if err := draft.Truncate(0); err != nil {
 				return err
 			}
 			return client.Backup(ctx, localapi.SecretsOf(present, next), io.NewOffsetWriter(draft, 0))
 		})
+		if err != nil {
+			return err
+		}
+		return c.checkEarlier(draft.Name(), present, next)
 	})
 	if err == nil && lock.Protection == device.Unprotected && next.Passphrase == "" {
 		cli.Remarkf("This backup has no passphrase, so whoever has it can be this device. --new-passphrase-file gives it one.")
 	}
 	return err
+}
+
+// checkEarlier refuses to replace what may be the only backup of another device.
+func (c *backupCommand) checkEarlier(draft string, secrets ...device.Secret) error {
+	if _, err := os.Stat(c.Out); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return device.WithBackup(c.Out, func(earlier *device.Backup) error {
+		return device.WithBackup(draft, func(next *device.Backup) error {
+			if !devicedir.OfOneDevice(earlier, next, secrets...) {
+				return fmt.Errorf("%s may be another device's backup, so it is not overwritten: move it away, or choose another name", c.Out)
+			}
+			return nil
+		})
+	})
 }
 
 type restoreCommand struct {

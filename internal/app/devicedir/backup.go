@@ -24,6 +24,14 @@ import (
 // their values alone.
 const backupComment = "driftwood-backup 1"
 
+// markEntry is the same in all backups of a device, whatever their secrets, and tells nothing else.
+const markEntry = "mark"
+
+func markOf(key box.Key) []byte {
+	mark := box.Derive(key[:], "backup mark")
+	return mark[:]
+}
+
 // Backup writes the device as it is at one moment. With the zero secret, the backup is protected as
 // the folder is. Otherwise it has the next secret, and the present one must be right.
 func (f *Files) Backup(w io.Writer, present, next Secret) (err error) {
@@ -61,7 +69,7 @@ func (f *Files) Backup(w io.Writer, present, next Secret) (err error) {
 	if state == nil {
 		return f.held.lost(trustFile, cmp.Or(err, fs.ErrNotExist))
 	}
-	small := map[string][]byte{keyFile: record.bytes()}
+	small := map[string][]byte{keyFile: record.bytes(), markEntry: markOf(f.held.key)}
 	for name, contents := range map[string][]byte{trustFile: state, cardFile: f.card, identityFile: f.identity} {
 		small[name] = f.held.seal(name, contents)
 	}
@@ -170,6 +178,28 @@ func ReadBackup(file io.ReaderAt, size int64) (*Backup, error) {
 
 // Lock describes the backup's protection.
 func (b *Backup) Lock() Lock { return b.record.lock() }
+
+// OfOneDevice reports whether two backups are known to be of the same device. The secrets are tried on one that has no mark.
+func OfOneDevice(a, b *Backup, secrets ...Secret) bool {
+	if a.record.Sealed == b.record.Sealed {
+		return true
+	}
+	mark := a.mark(secrets)
+	return mark != nil && bytes.Equal(mark, b.mark(secrets))
+}
+
+// mark is nil if it is not known. Release 2.0.0 wrote none.
+func (b *Backup) mark(secrets []Secret) []byte {
+	if mark, err := b.small(markEntry); err == nil {
+		return mark
+	}
+	for _, secret := range secrets {
+		if key, err := b.record.open(secret); err == nil {
+			return markOf(key)
+		}
+	}
+	return nil
+}
 
 func (b *Backup) small(name string) ([]byte, error) {
 	const most = 16 << 20

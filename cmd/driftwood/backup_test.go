@@ -1,0 +1,55 @@
+package main
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	dt "tideline.example/driftwood/internal/testkit/devicetest"
+)
+
+// unmark makes a backup as release 2.0.0 wrote it.
+func unmark(path string) {
+	data := dt.Must(os.ReadFile(path))
+	var old bytes.Buffer
+	from, to := dt.Must(zip.NewReader(bytes.NewReader(data), int64(len(data)))), zip.NewWriter(&old)
+	for _, entry := range from.File {
+		if entry.Name != "mark" {
+			dt.Check(to.Copy(entry))
+		}
+	}
+	dt.Check(errors.Join(to.SetComment(from.Comment), to.Close(), os.WriteFile(path, old.Bytes(), 0o600)))
+}
+
+func TestABackupReplacesOnlyOneOfTheSameDevice(t *testing.T) {
+	t.Parallel()
+	n, backup := dt.New(t, 1), filepath.Join(t.TempDir(), "hq.backup")
+	hq, amina := user{t, n.Folder("hq")}, user{t, n.Folder("amina")}
+	first, second := file(t, []byte("seven quiet herons")), file(t, []byte("eight loud geese"))
+	onlyHQReplaces := func(flags ...string) {
+		t.Helper()
+		before := dt.Must(os.ReadFile(backup))
+		contains(t, amina.run(1, "backup", "--out", backup, "--new-passphrase-file", first).remarks, "another device's backup")
+		if !bytes.Equal(before, dt.Must(os.ReadFile(backup))) || len(dt.Must(os.ReadDir(filepath.Dir(backup)))) != 1 {
+			t.Fatal("the refused backup has changed the folder")
+		}
+		hq.run(0, append([]string{"backup", "--out", backup}, flags...)...)
+	}
+	hq.run(0, "backup", "--out", backup)
+	unmark(backup)
+	onlyHQReplaces("--new-passphrase-file", first)
+	unmark(backup)
+	onlyHQReplaces("--new-passphrase-file", first)
+	hq.run(0, "passphrase", "--new-passphrase-file", second)
+	onlyHQReplaces("--passphrase-file", second)
+	unmark(backup)
+	onlyHQReplaces("--passphrase-file", second)
+
+	standby := user{t, t.TempDir()}
+	standby.run(0, "restore", backup, "--passphrase-file", second)
+	standby.run(0, "backup", "--out", backup, "--passphrase-file", second, "--new-passphrase-file", first)
+	contains(t, hq.run(0, "wipe", "--yes").remarks, "unless a standby has taken over")
+}
