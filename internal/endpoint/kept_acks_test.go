@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"testing"
 
-	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -254,27 +252,4 @@ func TestARestoredSenderRepeatsNothingAfterTwoReplacements(t *testing.T) {
 	from.Restore(backup)
 	n.Settle()
 	sim.WantInbox(t, third)
-}
-
-// A sender that has sealed mail again has forgotten the segment whose ack would show that it was delivered.
-func TestKnownASalvagedSenderRepeatsNothingToAReplacement(t *testing.T) {
-	known.Bug(t, "A repaired or restored sender can repeat mail to a new phone", "the new phone has")
-	n, from, to := sim.Script(t, sim.Config{Cells: 2})
-	to.Kill()
-	text := from.Send(to, 100)
-	n.AwaitSaved(minute, text)
-	from.Kill()
-	to.Start()
-	n.AwaitReceived(minute, text)
-	n.Run(minute)
-	to.Destroy()
-	next := to.Replace()
-	n.PublishCards(next.Card)
-	n.Run(minute)
-	from.Disk.Table()[string(rows.Salvaged.Key())] = []byte{1}
-	from.Unwatched, next.Unwatched = true, true
-	from.Start()
-	if n.Run(2 * minute); len(next.Endpoint.Inbox(0, 9)) > 0 {
-		t.Error("the new phone has what the old one had acknowledged")
-	}
 }

@@ -36,6 +36,7 @@ const (
 	WantTable         = 'N' // name of a member, and id of a team whose newer list it holds
 	HoldTable         = 'O' // segment
 	PostTable         = 'P' // id
+	RetiredTable      = 'Q' // recipient, and a count
 	RankTable         = 'R' // rank downwards, and id of a conversation
 	SeenTable         = 'S' // hash of a sender's key and a message's id; see Trace
 	TeamTable         = 'T' // id

@@ -1,6 +1,7 @@
 package send
 
 import (
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -47,26 +48,31 @@ func (q *Recounter) TakeForgotten(f *wire.Delivered) {
 		return
 	}
 	for _, seg := range s.doubtful() {
-		s.recount.passed[owner] = max(s.recount.passed[owner], min(seg.lastBefore(h), s.left))
+		s.recount.passed[owner] = max(s.recount.passed[owner], min(lastBefore(seg, h), s.left))
 	}
 }
 
 // lastBefore is the segment's last letter that a later header follows from, or zero.
-func (seg *outSegment) lastBefore(later *wire.Header) uint64 {
+func lastBefore(doubtful doubtfulSegment, later *wire.Header) uint64 {
+	seg := doubtful.sealedAs()
 	start := seg.header.Start(seg.ack.Segment)
 	for _, run := range later.Runs {
 		if run.ID == start.ID && run.Letters > start.Letters {
-			return seg.base + min(run.Letters-start.Letters, uint64(seg.count))
+			return doubtful.reach(int(min(run.Letters-start.Letters, uint64(seg.count))))
 		}
 	}
 	return 0
 }
 
-// deliverForgotten marks as delivered the letters that a later segment's ack has accounted for. It is
-// called just before the stream is sealed again for a replacement. Any sooner, the stream would still be
+// deliverForgotten marks as delivered the letters that the ack of a later or a retired segment has accounted for.
+// It is called just before the stream is sealed again for a replacement. Any sooner, the stream would still be
 // sealed to the old key, and could not go on without those letters' own acks.
-func (o *Outbox) deliverForgotten(s *stream) {
+func (o *Outbox) deliverForgotten(s *stream, to *card.Card) {
 	if r := s.recount; r != nil && r.forgotten > s.delivered {
+		// Claims can be tied only to sealed letters. These never leave, since the chain is about to end.
+		if s.firstUnsealed() == 0 && o.chains.sealAll(s, to) != nil {
+			return
+		}
 		o.markDelivered(s, r.forgotten)
 		s.restart(r.forgotten) // so that no receipt is awaited for those letters
 		o.recounts.deliverClaims(s)

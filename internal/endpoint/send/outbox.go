@@ -76,6 +76,7 @@ func New(env *env.Env, links *links.Set, cards *directory.Directory, counts *row
 	o.recounts = &Recounter{
 		env: env, links: links, cards: cards, chains: o.chains, blobs: o.blobs, transmitter: o.transmitter, ended: o.FollowCard,
 		streams: make(map[string]*stream), claims: make(map[wire.ClaimID][]*doubtfulClaim),
+		retired: make(map[wire.SegmentID]*retiredSegment),
 	}
 	o.blobs.claims = newClaimer(o.transmitter, o.blobs)
 	o.transmitter.claims = o.blobs.claims

@@ -107,6 +107,7 @@ func (o *Outbox) markDelivered(s *stream, upTo uint64) {
 		o.chains.forget(s.segments[0])
 		s.segments = pace.Shift(s.segments)
 	}
+	o.chains.dropRetired(s)
 	o.show(s, report.Delivered, upTo, news)
 	if len(s.messages) == 0 {
 		o.deactivate(s)

@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/proof"
@@ -42,6 +43,9 @@ type recount struct {
 	wants  map[roster.Key]map[wire.SegmentID]wire.Numbers // by owner
 	claims []*doubtfulClaim
 
+	next    wire.KeyID        // of the replacement, if that was known at the start
+	retired []*retiredSegment // those that it asks about
+
 	// See forgotten.go.
 	passed    map[roster.Key]uint64 // by owner: the last letter that a later ack covers
 	forgotten uint64                // the last that two owners call delivered
@@ -60,6 +64,7 @@ type Recounter struct {
 
 	streams map[string]*stream // that have a recount, by name
 	claims  map[wire.ClaimID][]*doubtfulClaim
+	retired map[wire.SegmentID]*retiredSegment
 	waiting []queuedRecount
 	asking  int
 	alarm   host.Alarm
@@ -111,19 +116,32 @@ func (q *Recounter) endTurn(r *recount) {
 }
 
 // recounted reports whether the stream may be sealed for another key. If not, it will be addressed
-// again once it may.
-func (q *Recounter) recounted(s *stream) bool {
-	if s.recount != nil {
+// again once it may. The card is nil while the name has none.
+//
+// Owners answer only for a key that has lost the name, and an earlier one may get it back. So retired segments
+// are asked about once the next key is known.
+func (q *Recounter) recounted(s *stream, to *card.Card) bool {
+	if s.recount != nil && (to == nil || len(s.retired) == 0 || s.recount.next == to.KeyID()) {
 		return s.recount.done
 	}
-	claims := q.doubtfulClaims(s)
-	if len(s.doubtful())+len(claims) == 0 {
+	q.forget(s)
+	var next wire.KeyID
+	var retired []*retiredSegment
+	if to != nil {
+		next, retired = to.KeyID(), s.retiredForOthers(to.KeyID())
+	}
+	claims := append(q.doubtfulClaims(s, retired), q.retiredClaims(s, retired)...)
+	if len(s.doubtfulWith(retired))+len(claims) == 0 {
 		return true
 	}
 	s.recount = &recount{
 		nonce: 1 + q.env.Chance.Uint64N(1<<28-1),
 		acks:  make(map[wire.SegmentID]wire.Ack), wants: make(map[roster.Key]map[wire.SegmentID]wire.Numbers),
 		asked: make(map[question]bool), claims: claims, passed: make(map[roster.Key]uint64),
+		next: next, retired: retired,
+	}
+	for _, old := range retired {
+		q.retired[old.ack.Segment] = old
 	}
 	q.streams[s.to] = s
 	q.watchClaims(s.recount)
@@ -134,17 +152,44 @@ func (q *Recounter) recounted(s *stream) bool {
 func (q *Recounter) forget(s *stream) {
 	if s.recount != nil {
 		q.forgetClaims(s.recount)
+		for _, old := range s.recount.retired {
+			delete(q.retired, old.ack.Segment)
+		}
 		delete(q.streams, s.to)
 		s.recount.abandoned = true
 		s.recount = nil
 	}
 }
 
-// doubtful lists the segments with letters that have left and are not known to be delivered.
-func (s *stream) doubtful() []*outSegment {
-	return slices.DeleteFunc(slices.Clone(s.segments), func(seg *outSegment) bool {
-		return !seg.sealed || seg.between(s.delivered, s.left) == 0
-	})
+// A doubtfulSegment is one of the present chain, or a retired one.
+type doubtfulSegment interface {
+	sealedAs() *outSegment
+	between(from, to uint64) wire.Numbers
+	reach(seq int) uint64
+}
+
+// doubtful lists the recount's segments with letters that have left and are not known to be delivered, oldest first.
+func (s *stream) doubtful() []doubtfulSegment { return s.doubtfulWith(s.recount.retired) }
+
+func (s *stream) doubtfulWith(retired []*retiredSegment) (segments []doubtfulSegment) {
+	for _, old := range retired {
+		segments = append(segments, old)
+	}
+	for _, seg := range s.segments[:s.firstUnsealed()] {
+		segments = append(segments, seg)
+	}
+	return slices.DeleteFunc(segments, func(seg doubtfulSegment) bool { return seg.between(s.delivered, s.left) == 0 })
+}
+
+// find returns nil for a segment whose stream has no recount.
+func (q *Recounter) find(id wire.SegmentID) *outSegment {
+	if old := q.retired[id]; old != nil {
+		return old.sealedAs()
+	}
+	if seg := q.chains.find(id); seg != nil && seg.stream.recount != nil {
+		return seg
+	}
+	return nil
 }
 
 func (q *Recounter) askOwners(s *stream) {
@@ -173,8 +218,8 @@ func (q *Recounter) askOwners(s *stream) {
 
 // TakeDelivered takes an ack if it is for a key that has ended, and reports whether it was.
 func (q *Recounter) TakeDelivered(ack wire.Ack) (taken bool) {
-	seg := q.chains.find(ack.Segment)
-	if seg == nil || seg.stream.recount == nil {
+	seg := q.find(ack.Segment)
+	if seg == nil {
 		return false
 	}
 	r := seg.stream.recount
@@ -187,8 +232,8 @@ func (q *Recounter) TakeDelivered(ack wire.Ack) (taken bool) {
 
 // TakeWant is the same for a Want.
 func (q *Recounter) TakeWant(p *links.Path, f *wire.Want) (taken bool) {
-	seg := q.chains.find(f.Segment)
-	if seg == nil || seg.stream.recount == nil {
+	seg := q.find(f.Segment)
+	if seg == nil {
 		return false
 	}
 	s, r := seg.stream, seg.stream.recount

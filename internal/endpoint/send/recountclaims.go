@@ -18,11 +18,20 @@ type doubtfulClaim struct {
 	terms  wire.Claim
 	ack    *wire.ClaimAck
 	votes  map[roster.Key]bool // by owner: it had the ack before the key ended
+
+	// Those of a retired letter count only together, or no one phone need have had all of the message.
+	fellows []*doubtfulClaim
 }
 
 // doubtfulClaims lists the stream's claims that are not acknowledged, of letters that may have left.
-func (q *Recounter) doubtfulClaims(s *stream) (doubtful []*doubtfulClaim) {
-	if s.firstUnsealed() == 0 {
+func (q *Recounter) doubtfulClaims(s *stream, retired []*retiredSegment) (doubtful []*doubtfulClaim) {
+	var to *outSegment
+	switch {
+	case s.firstUnsealed() > 0:
+		to = s.segments[0]
+	case len(retired) > 0:
+		to = retired[len(retired)-1].sealedAs()
+	default:
 		return nil
 	}
 	for _, m := range s.messages[:s.firstAfter(s.left)] {
@@ -32,15 +41,39 @@ func (q *Recounter) doubtfulClaims(s *stream) (doubtful []*doubtfulClaim) {
 	}
 	for _, e := range s.enclosures {
 		for _, c := range e.claims {
-			if e.last != 0 && !c.acked {
-				doubtful = append(doubtful, &doubtfulClaim{stream: s, claim: c, votes: make(map[roster.Key]bool), terms: wire.Claim{
-					From: roster.KeyOf(q.env.Identity.Key), To: s.to, ToKey: e.toKey, Recipient: s.segments[0].recipient,
-					Subject: wire.Subject{Blob: c.blob, Segment: e.segment, Seq: e.seq},
-				}})
+			if e.last != 0 && !c.acked && e.toKey == to.header.ToKey {
+				doubtful = append(doubtful, q.doubt(c, to, e.segment, e.seq))
 			}
 		}
 	}
 	return doubtful
+}
+
+// retiredClaims lists the claims that waiting messages had in retired segments.
+func (q *Recounter) retiredClaims(s *stream, retired []*retiredSegment) (doubtful []*doubtfulClaim) {
+	for _, old := range retired {
+		for seq := range old.between(s.delivered, s.left).All {
+			e := s.enclosureAt(old.carried[seq-1])
+			if e == nil {
+				continue
+			}
+			fellows := make([]*doubtfulClaim, len(e.claims))
+			for i, c := range e.claims {
+				fellows[i] = q.doubt(c, old.sealedAs(), old.ack.Segment, seq)
+				fellows[i].fellows = fellows
+			}
+			doubtful = append(doubtful, fellows...)
+		}
+	}
+	return doubtful
+}
+
+// doubt is for a claim on a letter that went to the same key as a segment.
+func (q *Recounter) doubt(c *claim, to *outSegment, segment wire.SegmentID, seq int) *doubtfulClaim {
+	return &doubtfulClaim{stream: to.stream, claim: c, votes: make(map[roster.Key]bool), terms: wire.Claim{
+		From: roster.KeyOf(q.env.Identity.Key), To: to.stream.to, ToKey: to.header.ToKey, Recipient: to.recipient,
+		Subject: wire.Subject{Blob: c.blob, Segment: segment, Seq: seq},
+	}}
 }
 
 // watchClaims has the answers about a recount's claims come to it, until forgetClaims.
@@ -98,18 +131,23 @@ func (r *recount) agreeOnClaims(a, b roster.Key) bool {
 // deliverClaims takes the acks that two owners have, of claims whose letters are delivered.
 func (q *Recounter) deliverClaims(s *stream) {
 	for _, d := range s.recount.claims {
-		votes, e := 0, d.claim.enclosure
-		for _, owner := range q.env.CellOf(s.to).Relays {
-			if d.votes[owner.Key] {
-				votes++
-			}
-		}
+		e := d.claim.enclosure
 		switch {
 		case e.header == nil || d.claim.acked || s.enclosureAt(e.pos) != e:
-		case votes >= 2 && d.ack != nil:
+		case !q.unproven(d) && !slices.ContainsFunc(d.fellows, q.unproven):
 			q.blobs.claims.acknowledged(d.claim, d.ack)
 		case d.claim == e.body: // a letter is acknowledged only with its body
 			q.blobs.claims.acknowledged(d.claim, new(wire.ClaimAck))
 		}
 	}
+}
+
+func (q *Recounter) unproven(d *doubtfulClaim) bool {
+	votes := 0
+	for _, owner := range q.env.CellOf(d.terms.To).Relays {
+		if d.votes[owner.Key] {
+			votes++
+		}
+	}
+	return votes < 2 || d.ack == nil
 }

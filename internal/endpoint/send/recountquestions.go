@@ -14,7 +14,7 @@ const questionsAtOnce = 8
 
 // A question is about a segment or about a claim.
 type question struct {
-	segment *outSegment
+	segment doubtfulSegment
 	claim   *doubtfulClaim
 }
 
@@ -22,24 +22,25 @@ func (v question) frame(s *stream) wire.Frame {
 	if v.claim != nil {
 		return &wire.OfferClaim{Claim: v.claim.terms, Nonce: s.recount.nonce}
 	}
-	return &wire.Offer{To: s.to, Holding: wire.Holding{Ack: v.segment.ack, Held: v.segment.between(s.delivered, s.left)}, Nonce: s.recount.nonce}
+	return &wire.Offer{To: s.to, Holding: wire.Holding{Ack: v.segment.sealedAs().ack, Held: v.segment.between(s.delivered, s.left)}, Nonce: s.recount.nonce}
 }
 
 // countAt is the last letter that an owner says was acknowledged. It holds once no question is open. An
 // answer counts only when the ack that proves it has come.
-func (r *recount) countAt(owner roster.Key, s *stream, segments []*outSegment) (count uint64, open []question) {
+func (r *recount) countAt(owner roster.Key, s *stream, segments []doubtfulSegment) (count uint64, open []question) {
 	count = max(s.delivered, r.passed[owner])
 	for _, seg := range slices.Backward(segments) {
 		letters := seg.between(count, s.left)
 		if letters == 0 {
-			break
+			continue
 		}
-		want, answered := r.wants[owner][seg.ack.Segment]
+		id := seg.sealedAs().ack.Segment
+		want, answered := r.wants[owner][id]
 		last := (letters &^ want).Last()
-		if !answered || r.acks[seg.ack.Segment].Acked < last {
+		if !answered || r.acks[id].Acked < last {
 			open = append(open, question{segment: seg})
 		} else if last > 0 {
-			count = seg.base + uint64(last)
+			count = seg.reach(last)
 		}
 	}
 	for _, d := range r.claims {
@@ -55,7 +56,7 @@ func (r *recount) answeredBy(owner roster.Key, v question) (answered bool) {
 	if v.claim != nil {
 		_, answered = v.claim.votes[owner]
 	} else {
-		_, answered = r.wants[owner][v.segment.ack.Segment]
+		_, answered = r.wants[owner][v.segment.sealedAs().ack.Segment]
 	}
 	return answered
 }

@@ -76,7 +76,6 @@ func (o *Outbox) endChain(s *stream) {
 	s.segments, s.released, s.durable, s.saved, s.delivered = nil, s.numbered, s.numbered, s.numbered, s.numbered
 	s.restart(s.numbered)
 	s.resealed++
-	o.deactivate(s)
 }
 
 // unbindUndelivered comes before a stream's letters take new numbers.
@@ -95,6 +94,8 @@ func (b *enclosures) abandon(e *enclosure) {
 	m, _ := b.message(e.pos)
 	b.withdraw(&m)
 	if e.header == nil {
+		o.recounts.forget(s)
+		o.chains.retire(s, len(s.enclosures) > 0)
 		b.unbindUndelivered(s)
 		o.refill(s, slices.DeleteFunc(o.takeOut(s), func(other pending) bool { return other.pos == m.pos }))
 		o.env.Store.Delete(rows.PositionKey(rows.PendingTable, m.pos))
@@ -102,6 +103,7 @@ func (b *enclosures) abandon(e *enclosure) {
 		o.undelivered--
 		if len(s.messages) == 0 {
 			o.endChain(s)
+			o.deactivate(s)
 		} else {
 			o.renumber(s)
 			o.address(s)

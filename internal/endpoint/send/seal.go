@@ -42,27 +42,34 @@ func (o *Outbox) address(s *stream) {
 		o.transmitter.abandonFlights(s, 0) // nothing would end them, and they would fill the window for good
 		if o.cards.Known(s.to) {
 			o.explain(s, wire.RecipientRevoked.String())
-			o.recounts.recounted(s)
+			o.recounts.recounted(s, nil)
 		}
 		o.cards.Search(s.to)
 		return
 	}
-	replaced := len(s.segments) > 0 && s.segments[0].sealed && s.segments[0].header.ToKey != to.KeyID()
-	if replaced && !o.recounts.recounted(s) {
+	replaced, sealed := s.sealedForAnother(to.KeyID()), s.firstUnsealed() > 0
+	if replaced && !o.recounts.recounted(s, to) {
 		s.addressed = false
 		o.transmitter.abandonFlights(s, 0)
 		return
 	}
 	if replaced {
-		o.deliverForgotten(s)
+		o.chains.retire(s, false)
+		o.deliverForgotten(s, to)
 		o.blobs.revive(s)
 		s.addressed = true // its last message may have left it, and another come back
 	}
 	o.recounts.forget(s)
-	if replaced && len(s.messages) > 0 {
+	switch {
+	case !replaced:
+	case len(s.messages) > 0 && sealed:
 		former := s.runs()
 		o.renumber(s)
 		o.planEndnote(s, former)
+	case len(s.messages) > 0:
+		o.renumber(s)
+	case !sealed:
+		o.endChain(s)
 	}
 	if err := o.chains.sealAll(s, to); err != nil {
 		s.addressed = false

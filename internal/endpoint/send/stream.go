@@ -32,6 +32,7 @@ type stream struct {
 
 	addressed  bool          // the name has a card to seal to
 	segments   []*outSegment // from the last one that is wholly delivered
+	retired    []*retiredSegment
 	messages   []pending
 	enclosures []*enclosure // by position; they may outlast their letters
 	ahead      *sealedAhead // only while SealAhead sends to it
@@ -127,6 +128,11 @@ func (v *outSegment) Code(c *wire.Coder) {
 
 func (seg *outSegment) end() uint64 { return seg.base + uint64(seg.count) }
 
+func (seg *outSegment) sealedAs() *outSegment { return seg }
+
+// reach is the number in the stream of one of the segment's letters.
+func (seg *outSegment) reach(seq int) uint64 { return seg.base + uint64(seq) }
+
 // between is the segment's part of the stream's letters after from, up to to.
 func (seg *outSegment) between(from, to uint64) wire.Numbers {
 	within := func(n uint64) int { return int(min(max(n, seg.base), seg.end()) - seg.base) }
@@ -175,6 +181,7 @@ func (o *Outbox) streamTo(name string) *stream {
 	}
 	s := &stream{to: name}
 	o.streams[name] = s
+	o.chains.loadRetired(s)
 	if !record.Get(o.env.Store, record.Key(rows.StreamTable, name), s) {
 		s.restart(0)
 		return s
