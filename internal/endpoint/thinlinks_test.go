@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/probe"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/roster"
 )
 
 // P3: the roster waits in the link's queue, on paths that seem dead by the time that it comes out.
@@ -73,4 +75,54 @@ func TestHomeRelaysThatAnswerSlowlyOnPurposeHideNoRoster(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A crowdedHost has a link so full that no handshake passes, and at first no large datagram.
+type crowdedHost struct {
+	host.Host
+	dropsDials, dropsPieces bool
+	dropped                 int // pieces
+}
+
+func (h *crowdedHost) Dial(route host.Route) host.Link {
+	if h.dropsDials {
+		route.Addresses, route.Via = []string{"nowhere.test:7443"}, nil
+	}
+	return h.Host.Dial(route)
+}
+
+func (h *crowdedHost) Probe(address string, datagram []byte, answered func([]byte)) host.Timer {
+	if h.dropsPieces && len(datagram) > probe.BareAnswer {
+		h.dropped, answered = h.dropped+1, func([]byte) {}
+	}
+	return h.Host.Probe(address, datagram, answered)
+}
+
+// P3: the first of three rosters comes by another way, while datagrams are fetching the last.
+func TestARosterThatIsNotTheNewestDoesNotHoldUpTheSearch(t *testing.T) {
+	play(t, sim.Config{Cells: 20}, func(s *stage) {
+		d, crowded := s.from, new(crowdedHost)
+		d.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
+			crowded.Host = h
+			return start(crowded)
+		}
+		s.put(thinnest, d)
+		cut := s.Confine(d)
+		crowded.dropsDials, crowded.dropsPieces = true, true
+		s.Run(3 * minute) // so that no old link still listens
+		var rosters []*roster.Bundle
+		for cell := range 3 {
+			s.ReplaceCell(s.Bundle.Roster.Cells[cell].Name)
+			rosters = append(rosters, s.Bundle)
+		}
+		s.Publish(s.Seated()...)
+		s.Run(second)
+		cut.Heal()
+		due := s.Elapsed() + minute
+		s.Await("some lost pieces", minute, func() bool { return crowded.dropped >= 8 })
+		crowded.dropsPieces = false
+		d.Import(rosters[0])
+		s.Await("the newest roster", due-s.Elapsed(), d.Current)
+		crowded.dropsDials = false
+	})
 }

@@ -25,8 +25,3 @@ those dials at once. `TestKnownADeviceDialsNoMoreThanAThrottledLinkCarries` show
 
 In the same run a quick device took 60.8 s. Its way to the one honest relay was cut for 20 s, just as it visited, and a silent relay was asked again only after 48 s. A device that has
 a link with room now asks it at each keep-alive, which costs 52 bytes for each silent relay. `TestARelayThatMissedItsVisitIsAskedAgainWithinAKeepAlive` shows it.
-
-## Three rosters in one break (open)
-
-`link-roster-on-a-thin-link` brings 400 devices at 2 kbit/s back to three new rosters. In about one run of three, up to four of them miss the minute. It also
-failed at 38c2922, and passed both of our runs at 2.0.0, so one of this release's changes to the search is the likely cause. We have not found which, and no test in the project shows it.

@@ -113,6 +113,7 @@ func (s *Search) Fetching() bool { return len(s.claims) > 0 }
 // flush sends one datagram if the link is free, and sets the alarm for the next.
 func (s *Search) flush() {
 	now := s.Host.Now()
+	s.renewClaims()
 	s.endRounds()
 	s.skipRemoved()
 	// Once liars are suspected, every relay is asked before any more is fetched, since the honest one's update
@@ -133,6 +134,18 @@ func (s *Search) flush() {
 			s.sending.NoLater(s.Host, c.wakeAt, s.flush)
 		}
 	}
+}
+
+// renewClaims asks again about each claim that was made before the latest roster came, by whatever way. Its update
+// builds on the older one, so its pieces would fill the link for nothing. And that roster may not be the newest.
+func (s *Search) renewClaims() {
+	s.claims = slices.DeleteFunc(s.claims, func(c *claim) bool {
+		stale := c.rank != s.Rank()
+		if stale {
+			s.questions = append(s.questions, c.question)
+		}
+		return stale
+	})
 }
 
 // skipRemoved drops removed relays' questions and claims as their turns come.
@@ -259,12 +272,7 @@ func (s *Search) takeIfWhole(c *claim) {
 		s.Learnt(c.relay, Unproven, c.askedAt)
 		return
 	}
-	// A liar may have doled out a roster that is newer but not the newest, so the rest are asked again.
-	claims := s.claims
-	s.claims = nil
-	for _, other := range claims {
-		s.Ask(other.relay, other.try)
-	}
+	s.flush()
 }
 
 func (s *Search) send(q question, p wire.Probe, piece int, answered func(wire.ProbeAnswer)) {

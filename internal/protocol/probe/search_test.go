@@ -2,6 +2,7 @@ package probe
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -193,5 +194,26 @@ func TestARemovedRelayIsSentNothingMore(t *testing.T) {
 	b.world.Run(time.Minute)
 	if later := b.sent[2:]; len(later) != 1 || later[0].relay[0] != 4 || b.Fetching() {
 		t.Errorf("%d more datagrams left", len(later))
+	}
+}
+
+func TestClaimsAreMadeAfreshOnceARosterHasComeByAnotherWay(t *testing.T) {
+	b := newBench()
+	for relay := range 10 {
+		b.ask(relay)
+	}
+	b.world.Run(3 * time.Second)
+	for _, r := range b.sent {
+		r.answer(make([]byte, 2*leastPiece))
+	}
+	b.Rank = func() uint64 { return 48 }
+	before := len(b.sent)
+	b.world.Run(5 * time.Minute)
+	later := b.sent[before:]
+	if len(later) != 10 || slices.ContainsFunc(later, func(r *request) bool { return !r.isQuestion() }) {
+		t.Errorf("%d datagrams left, and not one question for each relay", len(later))
+	}
+	if len(b.outcomes) > 0 {
+		t.Errorf("%d honest relays are blamed", len(b.outcomes))
 	}
 }
