@@ -27,6 +27,13 @@ func adoptAt(t *testing.T, n *sim.Network, backup *sim.Desk) {
 	})
 }
 
+func revokeBesideAStoppedOwner(t *testing.T, d *sim.Desk, lost *sim.Device) {
+	t.Helper()
+	if err := sim.RevokeAt(t, d, lost, sim.Online).Err; !errors.Is(err, desk.ErrServed) {
+		t.Fatalf("revoke came to %v", err)
+	}
+}
+
 // slowCards holds up the comparison of cards, as a large network's would.
 func slowCards(n *sim.Network, to *sim.Relay) {
 	var cut *sim.Cut
@@ -51,7 +58,7 @@ func TestARelayThatMissedARevocationDeliversNothingToTheStolenPhone(t *testing.T
 			late.Kill()
 		}
 		outcome := sim.RevokeAt(t, d, stolen, sim.Online)
-		if outcome.Err != nil || slices.Equal(outcome.Missing, []string{late.Name}) == rewound {
+		if rewound && outcome.Err != nil || errors.Is(outcome.Err, desk.ErrServed) == rewound || slices.Equal(outcome.Missing, []string{late.Name}) == rewound {
 			t.Fatalf("revoke came to %+v", outcome)
 		}
 		late.Restore(image)
@@ -75,7 +82,7 @@ func TestStatusNamesTheRelayThatLacksARevocationUntilItHasIt(t *testing.T) {
 		return warnings
 	}
 	late.Kill()
-	n.Must(sim.RevokeAt(t, d, stolen, sim.Online).Err)
+	revokeBesideAStoppedOwner(t, d, stolen)
 	if warnings := outstanding(); len(warnings) != 1 || warnings[0][:len(late.Name)] != late.Name {
 		t.Errorf("while it is down: %q", warnings)
 	}
@@ -106,7 +113,7 @@ func TestAReplacementDeliversOnlyWithBothCellmatesRecordsAndSavesMailMeanwhile(t
 	// To the liar's own code the phone is not revoked, so it hands the phone's mail on.
 	liar.Kill()
 	image := liar.Disk.Clone()
-	n.Must(sim.RevokeAt(t, sim.OpenDesk(t, n), stolen, sim.Online).Err)
+	revokeBesideAStoppedOwner(t, sim.OpenDesk(t, n), stolen)
 	honest.Kill()
 	liar.Restore(image)
 	liar.Start()

@@ -23,8 +23,7 @@ unpublished records. `republish` took "no complete cell answers" for "there is n
 **Cost.** `revoke` waits up to 30 s for a new cell, and one more patience for a silent owner. `status` makes a round trip for
 every 16 ends that a cell has. An unaccepted roster that replaces two owners makes `revoke` fail, though the ends go out.
 
-**What is left** is in [the later work on replacements and refills](replaced-was-not-true.md). `revoke` still exits 0 if the third owner's machine refuses connections, since a stopped relay copies
-a cellmate's records before it serves. A firewall that rejects the desk alone, while the relay is also cut off from both cellmates, looks the same. The warning and `status --check` then still name it.
+**What followed** is in [the work on replacements and refills](replaced-was-not-true.md), and on [a refused connection](refused-was-taken-for-stopped.md).
 
 **The sequences.** `Office` now also has commands that die at any use of the ledger and are run again, a cell that can't catch up, a thief's roster,
 an unpublished one, and a late desk of 1.0.0. It checks every exit of 0, a silent `status`, and every wipe. Its commands run without `ops.Client`, so that no

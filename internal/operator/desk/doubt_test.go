@@ -2,7 +2,9 @@ package desk_test
 
 import (
 	"bytes"
+	"context"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,6 +15,55 @@ import (
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
 )
+
+// isolate cuts an owner from its cellmates, and returns a line that does not reach it either.
+func (s *scene) isolate(apart *sim.Relay) func(*sim.Job) {
+	s.Sever(apart, s.home()[1], s.home()[2])
+	return func(j *sim.Job) { j.Reaches = func(r *sim.Relay) bool { return r != apart } }
+}
+
+// rejecting is a firewall that refuses what it does not let through.
+type rejecting struct{ *sim.Job }
+
+func (r rejecting) Visit(ctx context.Context, b *roster.Bundle, relays []roster.Relay, talk func(int, desk.Ask) error) []error {
+	errs := r.Job.Visit(ctx, b, relays, talk)
+	for i := range errs {
+		if errs[i] != nil {
+			errs[i] = syscall.ECONNREFUSED
+		}
+	}
+	return errs
+}
+
+func TestRevokeFailsForAnOwnerBehindAFirewallThatRejects(t *testing.T) {
+	s := newScene(t, 1)
+	line := s.isolate(s.home()[0])
+	s.want(s.revoke(s.here, func(j *sim.Job) {
+		line(j)
+		j.Desk = desk.New(j, s.here.Key, rejecting{j})
+	}, false), desk.ErrServed)
+	s.wantServed(s.first, true)
+}
+
+func TestALostPhoneIsRevokedAndReplacedWhileAnOwnerIsStopped(t *testing.T) {
+	s := newScene(t, 1)
+	down, next := s.home()[0], s.newPhone()
+	down.Kill()
+	s.want(s.revoke(s.here, sim.Online, false), desk.ErrServed)
+	outcomes, err := s.do(s.here, sim.Online, func(d *desk.Desk) ([]desk.Outcome, error) {
+		return d.Enrol(t.Context(), s.Bundle, []*card.Request{next.Identity.Public()}, desk.Leave{Replace: true})
+	})
+	s.want(err, desk.ErrServed)
+	for _, r := range s.home()[1:] {
+		if s.Serves(r, s.first.Card) || !s.Serves(r, outcomes[0].Card) {
+			t.Errorf("%s serves the old phone, or not the new one", r)
+		}
+	}
+	down.Start()
+	s.Run(sim.Soon)
+	s.wantServed(s.first, false)
+	s.Must(s.republish(s.here))
+}
 
 func TestAReplacementFailsWhileAnOwnerMayServeTheOldPhone(t *testing.T) {
 	s := newScene(t, 1)

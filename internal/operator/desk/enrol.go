@@ -43,7 +43,7 @@ func advise(err error, id wire.KeyID) error {
 
 // Enrol signs a card for each request, or for none. A repeated request gets the same card. An
 // outcome has a Card, and its device may be given a pass, only if two owners have stored it and
-// none has shown a rival. A replacement that a running owner may lack has both a Card and ErrServed.
+// none has shown a rival. A replacement that an owner may lack has both a Card and ErrServed.
 func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Request, leave Leave) ([]Outcome, error) {
 	var names []string
 	var wrong problems

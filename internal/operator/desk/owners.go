@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
-	"syscall"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
@@ -42,7 +41,6 @@ type sight struct {
 	shown    map[int]map[wire.Signature]seats // by cell
 	answered map[int]seats
 	complete map[int]seats // of those, the ones that had caught up
-	stopped  map[int]seats // the ones whose machines said that nothing listens
 	failure  map[int]error // of one relay
 }
 
@@ -70,7 +68,7 @@ func (c *command) visit(errands map[int]*errand) *sight {
 		s.shown[cell] = make(map[wire.Signature]seats, len(e.names))
 		c.total += 3 * (len(e.give) + len(e.names))
 	}
-	s.stopped = c.visitSeats(s, errands, func(int) seats { return allSeats })
+	c.visitSeats(s, errands, func(int) seats { return allSeats })
 	if c.unproven && slices.ContainsFunc(slices.Collect(maps.Values(s.answered)), seats.quorate) {
 		c.unproven, c.newRosters = false, append(c.newRosters, c.bundle)
 	}
@@ -83,11 +81,11 @@ func (c *command) insist(s *sight, errands map[int]*errand) {
 		if !s.answered[cell].quorate() {
 			return 0
 		}
-		return allSeats &^ s.answered[cell] &^ s.stopped[cell]
+		return allSeats &^ s.answered[cell]
 	})
 }
 
-func (c *command) visitSeats(s *sight, errands map[int]*errand, which func(cell int) seats) (stopped map[int]seats) {
+func (c *command) visitSeats(s *sight, errands map[int]*errand, which func(cell int) seats) {
 	var relays []roster.Relay
 	for _, cell := range slices.Sorted(maps.Keys(errands)) {
 		for seat, relay := range c.roster.Cells[cell].Relays {
@@ -121,28 +119,11 @@ func (c *command) visitSeats(s *sight, errands map[int]*errand, which func(cell 
 		}
 		return nil
 	})
-	stopped = make(map[int]seats)
 	for i, err := range errs {
-		cell, seat := place(i)
-		if err != nil {
+		if cell, _ := place(i); err != nil {
 			s.failure[cell] = fmt.Errorf("%w in %s (%s: %v)", ErrNoOwners, c.roster.Cells[cell].Name, relays[i].Name, err)
 		}
-		if refused(err) {
-			stopped[cell] |= seat
-		}
 	}
-	return stopped
-}
-
-// refused reports whether every attempt behind an error found nothing listening.
-func refused(err error) bool {
-	switch wrapper := err.(type) {
-	case interface{ Unwrap() []error }:
-		return !slices.ContainsFunc(wrapper.Unwrap(), func(part error) bool { return !refused(part) })
-	case interface{ Unwrap() error }:
-		return refused(wrapper.Unwrap())
-	}
-	return err == syscall.ECONNREFUSED
 }
 
 // A visit is one talk with one relay.

@@ -73,7 +73,7 @@ func (c *command) publish(revise func(*entry) bool) error {
 				}
 				result.Missing = absent(c.roster.Cells[cell], showing&c.last.complete[cell])
 				have[name] |= showing
-				result.serving = absent(c.roster.Cells[cell], have[name]|c.last.stopped[cell])
+				result.serving = absent(c.roster.Cells[cell], have[name])
 				confirmed[name]++
 				e.unconfirmed = len(result.Missing) > 0 || confirmed[name] < 2
 				if e.unconfirmed && len(result.Missing) == 0 {

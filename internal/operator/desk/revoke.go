@@ -89,14 +89,14 @@ func (c *command) doubtEnds() {
 	}
 }
 
-// doubt is an error if an owner may be serving an ended key. One that is stopped serves nobody, and copies
-// the records of a cellmate before it does.
+// doubt is an error if an owner may be serving an ended key. A refused connection does not show that it is stopped,
+// since a firewall can refuse the desk and let the phone through.
 func (o *Outcome) doubt() error {
 	if len(o.serving) == 0 {
 		return nil
 	}
 	return fmt.Errorf("%w, since %s does not confirm it. That relay gets it as soon as it reaches a cellmate, "+
-		"and driftwood-ops status --check fails until then. If it stays silent, burn it", ErrServed, o.serving[0])
+		"and driftwood-ops status --check fails until then. If it stays away, burn it", ErrServed, o.serving[0])
 }
 
 // A revoker signs revocations until each is the highest record of its name, and ends every key.

@@ -92,6 +92,8 @@ type Job struct {
 	Crashed bool
 	// Missed is the relays that it tried in vain.
 	Missed []*Relay
+	// One of those was running at the time, which the desk cannot know.
+	missedRunning bool
 
 	net     *Network
 	folder  *Desk
@@ -107,7 +109,8 @@ const (
 	jobTimeout = 1500 * time.Millisecond
 )
 
-var errUnreachable = errors.New("no answer")
+// errUnreachable is the same for a stopped relay and one that is cut off, as behind a firewall that rejects.
+var errUnreachable = fmt.Errorf("no answer: %w", syscall.ECONNREFUSED)
 
 // NewJob readies work for a machine that proves a key. Finish runs it.
 func (n *Network) NewJob(key roster.Key, work func(*Job)) *Job {
@@ -225,19 +228,15 @@ func (j *Job) Visit(_ context.Context, b *roster.Bundle, relays []roster.Relay, 
 	for _, i := range j.net.Perm(len(relays)) {
 		r := j.net.ByKey[relays[i].Key]
 		errs[i] = errUnreachable
-		reached := j.reaches(r)
-		if reached {
+		if j.reaches(r) {
 			errs[i] = j.connect(r, b, func(l host.Link) error {
 				return talk(i, func(give []wire.Frame, request *wire.RecordsRequest) (*wire.Records, error) {
 					return j.ask(r, l, give, request)
 				})
 			})
 		}
-		if errs[i] == errUnreachable && reached && !r.Up() {
-			errs[i] = syscall.ECONNREFUSED
-		}
 		if errs[i] != nil {
-			j.Missed = append(j.Missed, r)
+			j.Missed, j.missedRunning = append(j.Missed, r), j.missedRunning || r.Up()
 		}
 	}
 	return errs

@@ -170,6 +170,15 @@ func (o *office) task(d *Desk, name, what string, work func(t *task, b *roster.B
 	return t
 }
 
+// unlessOnlyStopped holds a command to the promise of an exit of 0 if the owner in doubt was truly stopped, since that
+// one copies a cellmate's records before it serves again.
+func (t *task) unlessOnlyStopped(err error) error {
+	if errors.Is(err, desk.ErrServed) && len(t.Missed) > 0 && !t.missedRunning {
+		return nil
+	}
+	return err
+}
+
 // run is for commands that the network may let down.
 func (o *office) run(tasks ...*task) {
 	var jobs []*Job
@@ -220,7 +229,7 @@ func (o *office) enrol(d *Desk, p *phone, replace bool) *task {
 		t.deliberate = replace && !o.refused(p, t)
 		t.beneficiary, p.replacing = p, p.replacing || t.deliberate
 		outcome, err := Only(t.Desk.Enrol(o.ctx, b, []*card.Request{p.Identity.Public()}, desk.Leave{Replace: replace}))
-		if err != nil && !errors.Is(err, desk.ErrServed) {
+		if err = t.unlessOnlyStopped(err); err != nil && !errors.Is(err, desk.ErrServed) {
 			return err
 		}
 		o.passed(t, p, outcome.Card, err == nil && (replace && o.liar == nil || len(outcome.Missing) == 0 && len(t.Missed) == 0))
@@ -234,7 +243,7 @@ func (o *office) revoke(d *Desk, name string) *task {
 		wipe := o.OneIn(4)
 		outcome, err := Only(t.Desk.Revoke(o.ctx, b, []string{name}, wipe))
 		o.ordered(t, d, wipe, outcome)
-		if err == nil {
+		if err = t.unlessOnlyStopped(err); err == nil {
 			o.revoked(t, nil, o.binds(len(outcome.Missing) == 0))
 		}
 		return err
