@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,7 +85,12 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 		},
 		"dated-behind": func(r *roster.Roster) { r.Issued, r.Expires = r.Issued.AddDate(0, 0, -2), r.Issued.AddDate(0, 0, 5) },
 		"dead-mirror":  func(r *roster.Roster) { r.Mirrors = []string{"http://" + n.Relays["c01-a"].Addresses[0] + "/roster"} },
-		"add-desk2":    func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(second)) },
+		"mirror": func(r *roster.Roster) {
+			server := httptest.NewServer(ops.NewMirror(n.Bundle))
+			t.Cleanup(server.Close)
+			r.Mirrors = []string{server.URL + "/roster"}
+		},
+		"add-desk2": func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(second)) },
 		"swap-desks": func(r *roster.Roster) {
 			r.RetiredEnrollers, r.Enrollers = r.Enrollers, []roster.Key{roster.KeyOf(second)}
 		},

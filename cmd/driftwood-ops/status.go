@@ -61,12 +61,13 @@ type relayLine struct {
 	Error         string       `json:"error,omitempty"`
 }
 
-// survey starts from the newest roster that the operator has, which lists the fewest burned relays.
+// survey starts from the newest roster that the operator or a mirror has, which lists the fewest burned relays.
 func (c *statusCommand) survey(ctx context.Context, client ops.Client, given, own *roster.Bundle) (*ops.Survey, error) {
 	start := given
 	if own.Rank() > given.Rank() {
 		start = own
 	}
+	start = client.Mirrored(ctx, start)
 	// What is written off now is not dialled now either, if this roster lists it as removed.
 	unasked := ops.Unasked(start)
 	for _, name := range c.WriteOff {

@@ -31,5 +31,5 @@ An independent test of the desk found both.
 
 The same test found two dead ends, of which only the messages are mended.
 
-- jam-revoke-asks-for-an-accept-that-status-refuses. `revoke` follows a mirror past a seized cell, and `status` does not. Its refusal now names the way out, which is the new file.
+- jam-revoke-asks-for-an-accept-that-status-refuses. `revoke` follows a mirror past a seized cell, and `status` does not. It was [fixed later](status-stayed-with-a-seized-cell.md).
 - wrong-every-desk-republished-and-nothing-is-delivered. Relays keep the desks' offers in memory, so a restart between two desks forgets the first. The warning now says so.

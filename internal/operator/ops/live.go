@@ -61,6 +61,18 @@ func (c Client) Find(ctx context.Context, file, published *roster.Bundle) Found 
 	fetching.Go(func() { mirrors = c.Mirrors(ctx, file) })
 	found := c.live(ctx, file, published)
 	fetching.Wait()
+	return c.pastMirrors(ctx, found, mirrors)
+}
+
+// Mirrored returns b, unless a mirror leads to a newer roster that its own relays hold. Those of b may all be seized, and hide it.
+func (c Client) Mirrored(ctx context.Context, b *roster.Bundle) *roster.Bundle {
+	if found := c.pastMirrors(ctx, Found{Bundle: b}, c.Mirrors(ctx, b)); found.Held {
+		return found.Bundle
+	}
+	return b
+}
+
+func (c Client) pastMirrors(ctx context.Context, found Found, mirrors []MirrorState) Found {
 	rosters := newTracker(found.Bundle)
 	for _, mirror := range mirrors {
 		rosters.offerNewer(mirror.Serves)
