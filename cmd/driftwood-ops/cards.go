@@ -161,7 +161,7 @@ type republishCommand struct {
 	deskFlags
 	jsonFlag
 	Keep     []string `placeholder:"NAME" help:"The devices of this name that a noted revocation did not know are not the lost one. May be repeated."`
-	LastDesk bool     `help:"If the relays have lost every record: each other desk has republished or is gone, so they need wait for no more."`
+	LastDesk bool     `help:"If the relays have lost every record: each other desk, and each copy of a desk, has republished or is gone, so they may deliver again."`
 }
 
 func (*republishCommand) Help() string {
@@ -181,18 +181,10 @@ func (c *republishCommand) Run(ctx context.Context) error {
 		c.Keep[i] = text.Name(typed)
 	}
 	e.Own, e.LastDesk = e.own, c.LastDesk
-	refills := false
-	e.Awaited = func(ctx context.Context) []string {
-		refills = true
-		return e.client.Survey(ctx, e.bundle).StillAwaited()
-	}
+	e.Awaited = func(ctx context.Context) []string { return e.client.Survey(ctx, e.bundle).StillAwaited() }
 	outcomes, err := e.Republish(ctx, e.bundle, c.Keep...)
-	if errors.Is(err, desk.ErrOtherDesks) && len(e.bundle.Roster.RetiredEnrollers) == 0 {
-		cli.Remarkf("Warning: %v.", err) // this desk has done its part, and the last needs no flag
-	} else if err != nil {
-		return err
-	} else if refills && !c.LastDesk && len(e.bundle.Roster.Enrollers) > 1 {
-		cli.Remarkf("The relays deliver again. Those of release 2.0.0 wait for no other desk, so if one has not run republish, run it there at once.")
+	if err != nil {
+		return errors.Join(err, desk.Failures(outcomes))
 	}
 	for _, o := range outcomes {
 		if o.Revoked && o.Err == nil {

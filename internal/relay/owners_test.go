@@ -218,7 +218,10 @@ func TestADeskWaitsForACellThatHasJustBeenReplaced(t *testing.T) {
 	n.Run(second)
 	var outcomes []desk.Outcome
 	var err error
-	d.Do(func(j *sim.Job) { outcomes, err = j.Desk.Republish(t.Context(), n.Bundle) })
+	d.Do(func(j *sim.Job) {
+		j.Desk.LastDesk = true
+		outcomes, err = j.Desk.Republish(t.Context(), n.Bundle)
+	})
 	n.Must(err)
 	if len(outcomes) == 0 {
 		t.Fatal("nothing was published")

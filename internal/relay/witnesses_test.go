@@ -163,6 +163,7 @@ func TestTheOnlyCellIsLostAndKeepsARevokedPhoneOutUntilADeskRefillsIt(t *testing
 				t.Errorf("status says %q", warnings)
 			}
 			d.Do(func(j *sim.Job) {
+				j.Desk.LastDesk = true
 				_, err := j.Desk.Republish(t.Context(), n.Bundle)
 				n.Must(err)
 			})
@@ -305,6 +306,7 @@ func TestTwoReplacementsDoNotGoByTheOneRelayThatStays(t *testing.T) {
 	n.Publish()
 	neverServed(n, stolen, fresh...)
 	d.Do(func(j *sim.Job) {
+		j.Desk.LastDesk = true
 		_, err := j.Desk.Republish(t.Context(), n.Bundle)
 		n.Must(err)
 	})

@@ -29,7 +29,7 @@ An independent test of the desk found both.
 - trust-republish-at-2.0-relays-revives-a-phone-in-silence. Relays of 2.0.0 deliver after the first desk's refill, and the warning of that was gone. It is back. Only the
   finder's script shows it, since it needs those relays.
 
-The same test found two dead ends, of which only the messages are mended.
+The same test found two dead ends, of which at first only the messages were mended.
 
 - jam-revoke-asks-for-an-accept-that-status-refuses. `revoke` follows a mirror past a seized cell, and `status` does not. It was [fixed later](status-stayed-with-a-seized-cell.md).
-- wrong-every-desk-republished-and-nothing-is-delivered. Relays keep the desks' offers in memory, so a restart between two desks forgets the first. The warning now says so.
+- wrong-every-desk-republished-and-nothing-is-delivered. Relays keep the desks' offers in memory, so a restart between two desks forgets the first. It was [fixed later](a-desk-took-itself-for-the-last.md).

@@ -19,10 +19,8 @@ A relay that restarts meanwhile must hear from them again. Relays of 2.0.0 still
 
 **Tried, and taken back.** Each of these was written, and changed an exit status on which existing scripts rely.
 - K15: failing for any owner that has not confirmed. Every `revoke` then fails while one home relay is merely stopped, which breaks `hole-revoked-while-relay-down`. Nothing that the desk sees tells that from a firewall. It was [made later](refused-was-taken-for-stopped.md).
-- Asking for `--last-desk` at every refill, which also covers copies of one desk. Every network with one desk then needs the flag to get its mail going.
+- Asking for `--last-desk` at every refill, which also covers copies of one desk. Every network with one desk then needs the flag to get its mail going. It was [made later](a-desk-took-itself-for-the-last.md).
 
 K40, a refusal of `init` without `--recovery` in scripts too, was weighed and not made, since it stops every script that starts a network without one. It warns there.
-
-**What is left** is open, with a test in `desk/known_test.go`: a revocation that only a copy of the refilling desk knows.
 
 **Tests.** `desk/doubt_test.go`, `given.txtar`, and the `Office` sequences, which now take a replacement's exit of 0 as final.

@@ -50,7 +50,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: '{{ or $labels.relay $labels.instance }} of cell {{ $labels.cell }} saves mail and delivers none, since it does not know who is revoked.'
-          action: Bring back or burn the relays that are down. If no cell has two that know, run driftwood-ops republish at every desk.
+          action: Bring back or burn the relays that are down. If no cell has two that know, run driftwood-ops republish at every desk, and at the last with --last-desk.
 
       - alert: DriftwoodStoreFailing
         expr: (driftwood_store_failing == 1) * on (instance) group_left (relay, cell) driftwood:named

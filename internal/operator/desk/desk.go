@@ -47,7 +47,7 @@ type Desk struct {
 	Own *roster.Roster
 	// Awaited, if set, names the removed relays that may have records which no seated one has.
 	Awaited func(context.Context) []string
-	// LastDesk is the operator's word that every other desk has republished, or is gone. See refillNetwork.
+	// LastDesk is the operator's word that every other desk, and every copy of one, has republished, or is gone. See refillNetwork.
 	LastDesk bool
 
 	folder Folder

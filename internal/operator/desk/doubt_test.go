@@ -125,6 +125,41 @@ func (s *scene) loseTheCell() {
 	s.Run(sim.Soon)
 }
 
+func (s *scene) republishLast(d *sim.Desk) error {
+	_, err := s.do(d, func(j *sim.Job) { j.Desk.LastDesk = true }, func(d *desk.Desk) ([]desk.Outcome, error) { return d.Republish(s.t.Context(), s.Bundle) })
+	return err
+}
+
+func TestARefillKeepsOutAPhoneThatACopyOfTheDeskRevoked(t *testing.T) {
+	s := newScene(t, 1)
+	s.Must(s.revoke(s.there, sim.Online, false))
+	s.loseTheCell()
+	s.want(s.republish(s.here), desk.ErrOtherDesks)
+	s.wantServed(s.first, false)
+	s.Must(s.republishLast(s.there))
+	s.wantServed(s.first, false)
+	s.wantServed(s.Devices[0], true)
+}
+
+func TestARefillOutlastsARestartBetweenTwoDesks(t *testing.T) {
+	s := newScene(t, 1)
+	north := s.secondDesk()
+	s.Must(s.revoke(north, sim.Online, false))
+	s.loseTheCell()
+	s.want(s.republish(north), desk.ErrOtherDesks)
+	for _, r := range s.Seated() {
+		r.CutPower()
+	}
+	for _, r := range s.Seated() {
+		r.Start()
+	}
+	s.Run(sim.Soon)
+	s.want(s.republish(s.here), desk.ErrOtherDesks)
+	s.Must(s.republishLast(s.here))
+	s.wantServed(s.first, false)
+	s.wantServed(s.Devices[0], true)
+}
+
 func TestARefillWaitsForEveryDesk(t *testing.T) {
 	s := newScene(t, 1)
 	north := s.secondDesk()
@@ -132,7 +167,9 @@ func TestARefillWaitsForEveryDesk(t *testing.T) {
 	s.loseTheCell()
 	s.want(s.republish(s.here), desk.ErrOtherDesks)
 	s.wantServed(s.first, false)
-	s.Must(s.republish(north))
+	s.want(s.republish(north), desk.ErrOtherDesks)
+	s.wantServed(s.Devices[0], false)
+	s.Must(s.republishLast(north))
 	s.wantServed(s.first, false)
 	s.wantServed(s.Devices[0], true)
 }
@@ -147,8 +184,7 @@ func TestARefillWaitsForTheOperatorsWordOnARetiredDesk(t *testing.T) {
 	_, err := s.do(north, sim.Online, func(d *desk.Desk) ([]desk.Outcome, error) { return d.HandIn(t.Context(), s.Bundle) })
 	s.Must(err)
 	s.wantServed(s.Devices[0], false)
-	_, err = s.do(s.here, func(j *sim.Job) { j.Desk.LastDesk = true }, func(d *desk.Desk) ([]desk.Outcome, error) { return d.Republish(t.Context(), s.Bundle) })
-	s.Must(err)
+	s.Must(s.republishLast(s.here))
 	s.wantServed(s.first, false)
 	s.wantServed(s.Devices[0], true)
 }
@@ -202,7 +238,7 @@ func TestADeskWithAnEmptyLedgerFailsUnlessItsRefillWorks(t *testing.T) {
 	s.loseTheCell()
 	for _, r := range s.Seated() {
 		r.Kill()
-		if s.republish(s.NewDesk("empty", s.Enroller)) == nil {
+		if s.republishLast(s.NewDesk("empty", s.Enroller)) == nil {
 			t.Errorf("republish succeeded once %s was down", r)
 		}
 	}

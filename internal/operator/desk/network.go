@@ -53,13 +53,13 @@ func (c *command) confirmEverywhere(ending map[string][]*card.Card) error {
 var errNoWitness = errors.New("no cell that answers has caught up with the revocations")
 
 // ErrOtherDesks reports relays that had lost their records, and now have this desk's.
-var ErrOtherDesks = errors.New("the relays had lost their records. They now have this desk's, and deliver NOTHING until they know whom the other desks have revoked: " +
-	"run driftwood-ops republish at each, and here again if the relays restart meanwhile. If one is retired or gone, add --last-desk once the others have run it")
+var ErrOtherDesks = errors.New("the relays had lost their records. They now have this desk's, and deliver NOTHING yet, since another desk or a copy of this one may have revoked more. " +
+	"Run driftwood-ops republish at each of those that is left. Then, or if there is none, run it with --last-desk")
 
 // refillNetwork makes the desk the witness that new stores need, if no cell has two relays whose records
 // are complete. The ledger may be stale, so it is the last resort: it waits for any cell or removed relay that may know
-// more, adds whatever the relays still have, and refills only cells whose three relays all answered. The relays
-// in turn wait for every enroller, unless the operator says that this is the last.
+// more, adds whatever the relays still have, and refills only cells whose three relays all answered. Only the
+// operator knows whether the folder has copies, so the relays are told to deliver only on her word that this is the last.
 func (c *command) refillNetwork() error {
 	everywhere := func(e errand) map[int]*errand {
 		errands := make(map[int]*errand)
@@ -97,7 +97,7 @@ func (c *command) refillNetwork() error {
 			records = append(records, slices.DeleteFunc(slices.Clone(e.records), mayBeTakenBack)...)
 		}
 	}
-	refills := everywhere(errand{give: records, names: []string{}, all: true})
+	refills := everywhere(errand{give: records, names: []string{}, all: c.LastDesk})
 	maps.DeleteFunc(refills, func(cell int, _ *errand) bool { return read.answered[cell] != allSeats })
 	given := c.visit(refills)
 	if c.look(everywhere(errand{names: []string{}})); c.last.hasWitness() {
@@ -108,7 +108,7 @@ func (c *command) refillNetwork() error {
 			return fmt.Errorf("%w, and cell %s has NOT taken this desk's: run this again when its three relays answer", errNoWitness, seated.Name)
 		}
 	}
-	if c.LastDesk || len(c.roster.Enrollers)+len(c.roster.RetiredEnrollers) == 1 {
+	if c.LastDesk {
 		return fmt.Errorf("%w, though the relays have taken this desk's: run this again when they can reach each other", errNoWitness)
 	}
 	return ErrOtherDesks

@@ -60,7 +60,7 @@ func TestARevocationThatTheRelaysHaveLostIsOwedAgain(t *testing.T) {
 	s.ReplaceCell(s.home()[0].Cell)
 	s.Publish()
 	s.Run(sim.Soon)
-	s.Must(s.republish(s.here))
+	s.Must(s.republishLast(s.here)) // in error
 	if endings := s.register(s.there).Endings; len(endings) > 0 || !strings.Contains(s.owes(s.there), "republish") {
 		t.Fatalf("the desk that revoked lists %v, and warns %q", endings, s.owes(s.there))
 	}
@@ -297,7 +297,7 @@ func TestADeskKeepsItsNewerRecordsWhenRelaysShowAPhoneFromLongAgo(t *testing.T) 
 	s.ReplaceCell(s.home()[0].Cell)
 	s.Publish()
 	s.Run(sim.Soon)
-	s.Must(s.republish(s.firstRelease(oldest.Card)))
+	s.Must(s.republishLast(s.firstRelease(oldest.Card)))
 	s.Must(s.republish(s.here))
 	s.wantServed(stolen, false)
 	s.wantServed(current, true)

@@ -57,7 +57,7 @@ func (s *sight) showing(cell int, records []*card.Card) seats {
 type errand struct {
 	give  []*card.Card
 	names []string // nil asks for every name of the cell
-	all   bool     // give is all that the desk knows, so the relay need wait for it no more
+	all   bool     // with give, the relay has all that any desk knows, and need wait no more
 }
 
 // visit runs errands, by cell. It adds each good record that it is shown to c.learned.
@@ -163,7 +163,7 @@ func (v *visit) run(relay roster.Key, e *errand) error {
 		v.step(len(batch))
 	}
 	if e.all {
-		if _, err := v.request([]wire.Frame{&wire.RecordsOffered{Complete: v.LastDesk}}, new(wire.RecordsRequest)); err != nil {
+		if _, err := v.request([]wire.Frame{&wire.RecordsOffered{Complete: true}}, new(wire.RecordsRequest)); err != nil {
 			return err
 		}
 	}

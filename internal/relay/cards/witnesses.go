@@ -18,8 +18,8 @@ import (
 //   - It has lost its store, both cellmates have offered, one of them has lost its records too, and there is no
 //     other cell. The third is all that is left. A replacement never goes by that alone: its operator can republish.
 //   - No seated relay can know, and relays that left earlier vouch.
-//   - Every enroller's desk has offered, or one has on its operator's word that no other is left. A retired one
-//     cannot offer. A desk does so only if no cell can vouch, and adds all that the cell's relays still have.
+//   - A desk has offered on its operator's word that no other is left. It does so only if no cell can vouch, and adds
+//     all that the cell's relays still have. Desks of release 2.0.0 carry no such word, so every enroller's must offer.
 //   - The network is starting, so nobody can vouch, and the relays that have sat in the cell have offered.
 //     That can be told only while the roster lists every relay that has ever left.
 type witnesses struct {

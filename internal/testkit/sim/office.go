@@ -63,6 +63,9 @@ func Office(t *testing.T, config Config) *Network {
 		o.checkEnds()
 	}
 	o.checkInTheEnd()
+	if len(o.Bundle.Roster.Cells) == 1 && o.liar == nil && o.OneIn(4) {
+		o.loseEveryRecord()
+	}
 	return n
 }
 

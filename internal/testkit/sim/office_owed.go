@@ -23,6 +23,7 @@ import (
 //   - After a revocation that failed, that desk's status warns for as long as one may.
 //   - After an order to wipe, it warns until each phone from before has been told, or the operator has said to keep it.
 //   - No phone is wiped that was made after the last order to wipe its name.
+//   - Once every record is lost, no desk takes itself for the last.
 //   - No relay is given a roster that is not published, and nothing is done under one.
 
 // owedKey marks a phone in a desk's ledger, so that the mark follows its backups and copies.
@@ -99,18 +100,38 @@ func (o *office) checkWipes() {
 	}
 }
 
-// workAtANewCell runs commands while relays that are all new cannot reach the others.
-func (o *office) workAtANewCell(name string) {
-	if o.liar != nil || len(o.Relays) > 12 {
-		return
-	}
-	o.mend()
+func (o *office) cutOffTheNextRelays() {
 	old := slices.Clone(o.Relays)
 	o.Logf("the next relays are cut from the others")
 	o.apart = append(o.apart, o.Block(func(from, to *world.Node) bool {
 		a, b := o.ByKey[from.Key], o.ByKey[to.Key]
 		return a != nil && b != nil && slices.Contains(old, a) != slices.Contains(old, b)
 	}))
+}
+
+// loseEveryRecord has the only cell lost, and the desks and their copies republish with no word that one is the last.
+func (o *office) loseEveryRecord() {
+	old := slices.Clone(o.Relays)
+	o.cutOffTheNextRelays()
+	o.burn(o.Seated()...)
+	DestroyAll(old)
+	for _, d := range o.activeDesks() {
+		t := o.republish(d)
+		t.Desk.Awaited = nil // they are written off
+		if o.Finish(t.Job); !errors.Is(t.err, desk.ErrOtherDesks) {
+			o.Failf("desk %s cannot know that it is the last, and its refill came to %v", d, t.err)
+		}
+		o.checkEnds()
+	}
+}
+
+// workAtANewCell runs commands while relays that are all new cannot reach the others.
+func (o *office) workAtANewCell(name string) {
+	if o.liar != nil || len(o.Relays) > 12 {
+		return
+	}
+	o.mend()
+	o.cutOffTheNextRelays()
 	o.seatNewRelays()
 	for range 1 + o.IntN(2) {
 		o.run(o.command(o.anyDesk(), name))
