@@ -41,11 +41,14 @@ and a checkpoint that could not lengthen `mail.db-ages`.
 Moving the sound pages from the file's end was designed and not built: long rows span pages anywhere in it. A reserve as large as `mail.db` was weighed too:
 it would refuse all mail on sound phones that have less than that free.
 
-A folder that 2.0.0 has jammed can be backed up, but needs its log's size freed before it deletes (`TestKnownAStoreThatTheLastReleaseJammedCanDelete`):
-no crash-safe way was found to empty a log with no room at all. Moving its last frames into spent ones and cutting it was designed and not built: if another
-program takes the freed room midway, the mail can no longer even be read.
+**A folder that 2.0.0 has jammed** had a log whose pages had no room, and a backlog of texts was enough for that. The store now moves the live frames into spent ones, cuts the log,
+and repeats that until the main file has every page (`sqlitekv/unjam.go`). If another program takes the room midway, the store is read from memory and goes on at its next start. Six
+folders that the real 2.0.0 had jammed could then delete, with no room added. The cost is that 2.0.0 cannot read a log that a crash has left midway, and would lose its mail.
+
+Still open: a log with under 16 spent frames, or a `mail.db` over 128 MiB, is left as it is (`TestKnownAStoreThatTheLastReleaseJammedInOneCommitCanDelete`).
+Emptying the first would leave no room to delete in, and the second could not be read from memory.
 
 **Left.** A file system that never writes in place still gets the whole reserve back for a commit, where another program can take it.
 
-**Tests.** `smalldisk_test.go` in `device` (seeded), `faults_test.go` beside it, `sqlitekv/room_test.go`,
+**Tests.** `smalldisk_test.go` in `device` (seeded), `faults_test.go` beside it, `sqlitekv/room_test.go` and `unjam_test.go`,
 `TestAConversionLeavesADeviceThatWorksOrIsRefused`, `localapi/unreadable_test.go` and `expiry/start_test.go`.

@@ -29,7 +29,8 @@ type logFile struct {
 	ages   *ages
 	age    uint32 // of its header, and so of every frame
 	headed bool   // it has a sound header
-	salts  []byte // of that header, as it was found
+	header []byte // as it was found
+	salts  []byte // of that header
 
 	length  *atomic.Int64 // of the file, in which zeros may follow the frames
 	written int64         // all beyond this is zeros
@@ -196,7 +197,7 @@ func (l *logFile) measure() (wentBack bool, err error) {
 	defer l.rewind()
 	header := make([]byte, logHeaderSize)
 	l.age, err = l.read(header, 0)
-	l.salts = header[logSaltsAt:][:saltsSize]
+	l.header, l.salts = header, header[logSaltsAt:][:saltsSize]
 	if l.headed = err == nil; err != nil && !errors.Is(err, kv.ErrDamaged) {
 		return false, err
 	}

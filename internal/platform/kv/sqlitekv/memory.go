@@ -24,14 +24,8 @@ func (db *DB) salvageInMemory(unwritable error) error {
 	if db.main.length*pageSize > mostInMemory {
 		return kv.Damaged(unwritable)
 	}
-	disk := &memoryDisk{Disk: db.Disk, prefix: db.path, files: make(map[string]*memoryFile)}
-	options := db.Options
-	options.Disk, options.ReservePath, options.AgesPath, options.Repair = disk, "", "", nil
-	copied := newDB(db.path, options)
-	copied.swept, copied.inMemory = true, true
-	disk.load(db.path, db.main.File, db.main.length*pageSize)
-	disk.load(db.path+LogSuffix, db.log.File, onDisk(db.log.synced))
-	if err := copied.openFiles(0); err != nil {
+	copied, err := db.copyInMemory(onDisk(db.log.synced))
+	if err != nil {
 		return err
 	}
 	ages := copied.main.ages
@@ -44,11 +38,27 @@ func (db *DB) salvageInMemory(unwritable error) error {
 		copied.closeFiles()
 		return kv.Damaged(unwritable) // a device could send wrong mail from rows that do not agree
 	}
+	db.readFrom(copied, unwritable)
+	db.damage.change(func(d *Damage) { d.add(copied.Damage()) })
+	return cmp.Or(db.reconnect(), db.loadBacklog())
+}
+
+func (db *DB) copyInMemory(logLength int64) (*DB, error) {
+	disk := &memoryDisk{Disk: db.Disk, prefix: db.path, files: make(map[string]*memoryFile)}
+	options := db.Options
+	options.Disk, options.ReservePath, options.AgesPath, options.Repair = disk, "", "", nil
+	copied := newDB(db.path, options)
+	copied.swept, copied.inMemory = true, true
+	disk.load(db.path, db.main.File, db.main.length*pageSize)
+	disk.load(db.path+LogSuffix, db.log.File, logLength)
+	return copied, copied.openFiles(0)
+}
+
+// readFrom gives up the store's own files for a copy in memory.
+func (db *DB) readFrom(copied *DB, unwritable error) {
 	copied.disconnect()
 	db.closeFiles()
 	db.main, db.log, db.readOnly, db.inMemory = copied.main, copied.log, unwritable, true
-	db.damage.change(func(d *Damage) { d.add(copied.Damage()) })
-	return cmp.Or(db.reconnect(), db.loadBacklog())
 }
 
 // A memoryDisk has the files whose paths start with a prefix. It changes no others.

@@ -15,7 +15,6 @@ import (
 	"tideline.example/driftwood/internal/platform/durable/durabletest"
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/kvtest"
-	"tideline.example/driftwood/internal/testkit/known"
 )
 
 func noise(key string, size int) kv.Write {
@@ -158,13 +157,5 @@ func TestAStoreWhoseLogCannotBeEmptiedCanBeCopied(t *testing.T) {
 	}))
 	if got := len(contents(t, open(t, copied, nil))); got != len(rows) {
 		t.Errorf("the copy has %d rows", got)
-	}
-}
-
-func TestKnownAStoreThatTheLastReleaseJammedCanDelete(t *testing.T) {
-	known.Bug(t, "A device that 2.0.0 has jammed stays so", "no space left")
-	db, rows := jammed(t)
-	if err := db.Commit([]kv.Write{{Key: rows[0].Key}}); err != nil {
-		t.Error(err)
 	}
 }

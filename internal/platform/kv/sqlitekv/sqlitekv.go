@@ -311,6 +311,9 @@ func (db *DB) becomeWritable() error {
 func (db *DB) measureLog() error {
 	db.untrimmed = true // even an empty file may not be so on the disk yet
 	wentBack, err := db.measureLogSurely()
+	if err == nil {
+		wentBack, err = db.unjam(wentBack)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,198 @@
+package sqlitekv
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"tideline.example/driftwood/internal/platform/box"
+	"tideline.example/driftwood/internal/platform/durable"
+	"tideline.example/driftwood/internal/platform/kv"
+)
+
+// Release 2.0.0 let its log take the room that emptying it needs. But many frames of a log are spent: a later
+// one has their page, or the main file has. So the others move into their places, the log is cut, and the main
+// file grows into that room. This is repeated until the log is empty.
+//
+// SQLite could not read the log meanwhile, so its header is first replaced by a squeeze. From then on each page that
+// the main file has yet to get is in the last sound frame with its number. A move only copies that frame to an
+// earlier place, so this holds after any power cut.
+type squeeze struct {
+	Mark  [16]byte
+	Done  int64 // the main file has the pages up to this one
+	Count int64 // and will have so many
+}
+
+var squeezeMark = [16]byte([]byte("driftwood unjam1"))
+
+// With fewer spent frames, an empty log would leave no room to delete in.
+const leastSpent = 16
+
+// squeezeOf finds a squeeze that was cut short.
+func squeezeOf(l *logFile) (s squeeze, found bool) {
+	binary.Decode(l.header, binary.BigEndian, &s)
+	return s, l.headed && s.Mark == squeezeMark
+}
+
+// unjam follows the measuring of the log, and reports as that does. If a squeeze cannot be finished on the disk,
+// it is finished in memory, and the store can be read.
+func (db *DB) unjam(wentBack bool) (bool, error) {
+	s, begun := squeezeOf(db.log)
+	if !begun && (wentBack || !db.jammed(&s)) {
+		return wentBack, nil
+	}
+	cause := db.readOnly
+	if cause == nil {
+		cause = db.squeeze(s, begun)
+	}
+	wentBack, err := db.measureLogSurely()
+	if s, begun = squeezeOf(db.log); err != nil || !begun {
+		return wentBack, cmp.Or(err, db.main.measure())
+	}
+	if !durable.Full(cause) && !durable.ReadOnly(cause) {
+		return false, cmp.Or(cause, errRecovered)
+	}
+	copied, err := db.copyInMemory(db.logLength.Load())
+	if err == nil {
+		err = copied.squeeze(s, true)
+	}
+	if err != nil {
+		return false, errors.Join(cause, err)
+	}
+	db.readFrom(copied, cause)
+	return false, nil
+}
+
+// jammed reports a log of release 2.0.0 that the disk has no room to empty, and plans its squeeze.
+func (db *DB) jammed(s *squeeze) bool {
+	l := db.log
+	if db.readOnly != nil || l.age != 0 || l.synced == 0 {
+		return false
+	}
+	if _, err := l.seek(l.synced - frameSize); err != nil {
+		return false
+	}
+	*s = squeeze{Mark: squeezeMark, Count: l.pagesAfter()}
+	const rounding = 4 * pageSize
+	need := max(s.Count-db.main.length, 0)*pageSize + db.main.ages.lacks(s.Count) + rounding
+	return db.Disk.Free(db.dir())+db.reserveOnDisk() < need && s.Count*pageSize <= mostInMemory
+}
+
+func (db *DB) squeeze(s squeeze, begun bool) error {
+	l, end := db.log, db.log.synced
+	if begun {
+		end = db.logLength.Load() - box.Overhead
+	}
+	slots := (end - logHeaderSize) / frameSize
+	live, err := db.lastFrames(s, slots, begun)
+	if err != nil {
+		return err
+	}
+	// The list of ages does not count beside this log, and would once that is empty.
+	if err := db.forgetAges(); err != nil {
+		return err
+	}
+	if err := l.cutTo(slots); err != nil {
+		return err
+	}
+	for {
+		unwritten := db.writePages(&s, live)
+		if err := db.main.Sync(); err != nil || unwritten != nil && !durable.Full(unwritten) {
+			return cmp.Or(err, unwritten)
+		}
+		if unwritten == nil {
+			break
+		}
+		// A disk that needs room to overwrite a page would need it for the moves too.
+		hopeless := slots-int64(len(live)) < leastSpent || s.Done < db.main.count
+		if slots == int64(len(live)) || !begun && hopeless {
+			return unwritten
+		}
+		if err := l.compact(s, live); err != nil {
+			return err
+		}
+		slots, begun = int64(len(live)), true
+	}
+	if err := cmp.Or(db.main.keepPages(s.Count), db.main.Sync()); err != nil {
+		return err
+	}
+	return l.cutTo(0)
+}
+
+func slotAt(slot int64) int64 { return onDisk(logHeaderSize + slot*frameSize) }
+
+// lastFrames finds the slot of each page that the main file has yet to get. Only a squeeze can have torn a frame.
+func (db *DB) lastFrames(s squeeze, slots int64, begun bool) (map[int64]int64, error) {
+	live, frame := make(map[int64]int64), make([]byte, frameHeaderSize+pageRoom)
+	for slot := range slots {
+		_, err := db.log.read(frame, slotAt(slot))
+		if begun && errors.Is(err, kv.ErrDamaged) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if page := int64(binary.BigEndian.Uint32(frame)); s.Done < page && page <= s.Count {
+			live[page] = slot
+		}
+	}
+	return live, db.confirmUnread()
+}
+
+// writePages gives the main file as many pages as it takes, and strikes them from the list.
+func (db *DB) writePages(s *squeeze, live map[int64]int64) error {
+	frame := make([]byte, frameHeaderSize+pageRoom)
+	for _, page := range slices.Sorted(maps.Keys(live)) {
+		s.Done = page - 1
+		if _, err := db.log.read(frame, slotAt(live[page])); err != nil {
+			return err
+		}
+		if err := db.main.writePage(page, frame[frameHeaderSize:]); err != nil {
+			return err
+		}
+		delete(live, page)
+	}
+	return nil
+}
+
+// compact leaves only the live frames in the log.
+func (l *logFile) compact(s squeeze, live map[int64]int64) error {
+	header, _ := binary.Append(nil, binary.BigEndian, s)
+	if err := cmp.Or(l.write(header, 0, 0), l.Sync()); err != nil {
+		return err
+	}
+	keep, taken := int64(len(live)), make(map[int64]bool)
+	for _, slot := range live {
+		taken[slot] = true
+	}
+	free, frame := int64(0), make([]byte, frameHeaderSize+pageRoom)
+	for _, page := range slices.Sorted(maps.Keys(live)) {
+		if live[page] < keep {
+			continue
+		}
+		for taken[free] {
+			free++
+		}
+		if _, err := l.read(frame, slotAt(live[page])); err != nil {
+			return err
+		}
+		if err := l.write(frame, slotAt(free), 0); err != nil {
+			return err
+		}
+		live[page], taken[free] = free, true
+	}
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	return l.cutTo(keep)
+}
+
+// cutTo keeps so many frames, and without any not even the header.
+func (l *logFile) cutTo(slots int64) error {
+	length := slotAt(slots)
+	if slots == 0 {
+		length = 0
+	}
+	return cmp.Or(l.Truncate(length), l.Sync(), l.measureFile())
+}
