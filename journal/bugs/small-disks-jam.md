@@ -40,6 +40,8 @@ and a checkpoint that could not lengthen `mail.db-ages`.
 **Open.** A damaged page of `mail.db` still needs room for a second copy before anything can be deleted (`TestKnownADamagedStoreOnAFullDiskCanBeDeletedFrom`).
 Moving the sound pages from the file's end was designed and not built: long rows span pages anywhere in it. A reserve as large as `mail.db` was weighed too:
 it would refuse all mail on sound phones that have less than that free.
+A repair that leaves out what is being deleted was built, and failed. A large deletion comes in commits of about 120 kB, each waiting for the last, so the copy of a 2.4 MB store never
+fitted the reserve. In one commit it would still have helped only a user who gave up nearly all mail. Overwriting the damaged file was dropped: it gives up the only copy, on a disk that has just lost data.
 
 **A folder that 2.0.0 has jammed** had a log whose pages had no room, and a backlog of texts was enough for that. The store now moves the live frames into spent ones, cuts the log,
 and repeats that until the main file has every page (`sqlitekv/unjam.go`). If another program takes the room midway, the store is read from memory and goes on at its next start. Six
