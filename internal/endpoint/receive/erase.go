@@ -18,31 +18,58 @@ import (
 // does that for a replacement phone, and any sender after an impostor has held this name. A thief of
 // the sender's phone knows the id too, so a message is known by a hash of all that it says, and of its salt.
 // The salt is not kept, so no guess can be tested against that hash.
-func (in *Inbox) isRepeat(from roster.Key, m *rows.Message) bool {
-	key := rows.SeenKey(from, m.ID)
-	var seen rows.Trace
-	sameID := record.Get(in.env.Store, key, &seen) && in.mayBeAmong(seen.Positions, m)
-	if m.Salt != (proof.Salt{}) {
-		key, m.Salt = rows.SaltedKey(from, m), proof.Salt{}
-		// Release 2.0.0 passed over salts, and left no note.
-		if sameID && len(seen.Note) == 0 || in.env.Store.Get(key) != nil {
-			return true
-		}
-		in.env.PutTrace(key, rows.Trace{}, nil)
-		return false
-	}
-	if sameID {
-		return true
-	}
-	positions := append(seen.Positions[:min(len(seen.Positions), rows.MostTraced-1)], in.counts.Inbox()+1)
+//
+// Release 2.0.0 sends no salt, and either release may send again what the other has sent.
+func (in *Inbox) isRepeat(from roster.Key, m *rows.Message) (repeat bool) {
+	key, positions := rows.SeenKey(from, m.ID), []uint64{in.counts.Inbox() + 1}
 	if m.Fields.Automatic() && readable(m) {
 		positions = nil // it takes none
+	}
+	var seen rows.Trace
+	found := record.Get(in.env.Store, key, &seen)
+	if m.Salt != (proof.Salt{}) {
+		key, m.Salt = rows.SaltedKey(from, m), proof.Salt{}
+		if in.env.Store.Get(key) != nil {
+			return true
+		}
+		// Release 2.0.0 passed over salts, and left no note.
+		repeat = found && len(seen.Note) == 0 && in.mayBeAmong(seen.Positions, m) || in.isAmong(seen.Positions, from, m)
+		if repeat {
+			positions = seen.Positions
+		}
+		in.env.PutTrace(key, rows.Trace{Positions: positions}, nil)
+		return repeat
+	}
+	if in.mayHaveCome(from, m) {
+		return true
+	}
+	if positions != nil {
+		positions = append(seen.Positions[:min(len(seen.Positions), rows.MostTraced-1)], positions...)
 	}
 	in.env.PutTrace(key, rows.Trace{Positions: positions, Note: hadNoSalt}, nil)
 	return false
 }
 
 var hadNoSalt = []byte{1}
+
+// mayHaveCome looks for a message without a salt among those that had its id, with a salt or not.
+func (in *Inbox) mayHaveCome(from roster.Key, m *rows.Message) bool {
+	var traces []rows.Trace
+	in.env.Store.Scan(rows.SeenPrefix(from, m.ID), nil, func(_, value []byte) bool {
+		traces = append(traces, rows.Trace{})
+		record.Read(value, &traces[len(traces)-1])
+		return len(traces) < rows.MostTraced
+	})
+	return slices.ContainsFunc(traces, func(t rows.Trace) bool { return in.mayBeAmong(t.Positions, m) })
+}
+
+// isAmong reports whether the inbox still has a message that says all the same. A thief gains nothing by sending that.
+func (in *Inbox) isAmong(positions []uint64, from roster.Key, m *rows.Message) bool {
+	return slices.ContainsFunc(positions, func(pos uint64) bool {
+		var earlier rows.Message
+		return in.find(pos, &earlier) && earlier.Fate <= label.Kept && bytes.Equal(rows.SaltedKey(from, &earlier), rows.SaltedKey(from, m))
+	})
+}
 
 // mayBeAmong is for messages that are known only by their id. Their bodies are compared while the inbox has them.
 func (in *Inbox) mayBeAmong(positions []uint64, m *rows.Message) bool {

@@ -173,6 +173,7 @@ type Message struct {
 	// In the outbox:
 	Post      proof.MessageID // zero unless it went to a team or a list
 	Salt      proof.Salt
+	Letter    proof.MessageID // by which its recipient reports it if it cannot be opened; zero if that is ID
 	Cancelled bool
 	Lost      bool // it is cancelled because damage has cost some of its letters
 }
@@ -208,6 +209,13 @@ func (m *Message) Code(c *wire.Coder) {
 	}
 	if salted {
 		c.Fixed(m.Salt[:])
+	}
+	renamed := m.Letter != proof.MessageID{}
+	if c.More() {
+		c.Flags(&renamed)
+	}
+	if renamed {
+		c.Fixed(m.Letter[:])
 	}
 }
 

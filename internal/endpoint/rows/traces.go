@@ -46,13 +46,17 @@ func SeenKey(from roster.Key, id proof.MessageID) []byte {
 	return traceKey(SeenTable, slices.Concat(from[:], id[:]))
 }
 
+// SeenPrefix begins both the SeenKey and the SaltedKey of every message with an id.
+func SeenPrefix(from roster.Key, id proof.MessageID) []byte { return SeenKey(from, id)[: 1+8 : 1+8] }
+
 // SaltedKey names the trace of a received message that has a salt. It covers all that the message says, but
 // for the mark of a break, which a cancellation may move.
 func SaltedKey(from roster.Key, m *Message) []byte {
 	fields := slices.DeleteFunc(slices.Clone(m.Fields), func(f label.Field) bool { return f.Kind == label.AfterBreak })
 	body := sha256.Sum256(m.Body)
 	said := Message{ID: m.ID, SentMs: m.SentMs, Body: body[:], Fields: fields, Unparsed: m.Unparsed}
-	return traceKey(SeenTable, wire.Marshal(slices.Concat(from[:], m.Salt[:]), (*saying)(&said)))
+	sum := sha256.Sum256(wire.Marshal(slices.Concat(from[:], m.Salt[:]), (*saying)(&said)))
+	return append(SeenPrefix(from, m.ID), sum[:10]...)
 }
 
 // A saying is the layout that SaltedKey hashes, which can never change.

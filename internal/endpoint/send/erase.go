@@ -3,6 +3,7 @@ package send
 import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 )
 
@@ -22,6 +23,9 @@ func (o *Outbox) Delete(pos uint64) error {
 func (o *Outbox) remove(m pending) {
 	o.env.Store.Delete(rows.PositionKey(rows.OutboxTable, m.pos))
 	o.env.Store.Delete(fateKey(m.Peer, m.ID))
+	if m.Letter != (proof.MessageID{}) {
+		o.env.Store.Delete(fateKey(m.Peer, m.Letter))
+	}
 	o.blobs.discard(&m)
 	o.index.Remove(rows.OutboxTable, m.pos, &m.Message)
 	if m.Cancelled && o.env.Store.Get(sumKey(m.pos)) != nil {

@@ -225,6 +225,7 @@ func (o *Outbox) enter(s *stream, p parcel) pending {
 	// Once its segment is sealed, the id follows from the key and need not be sent.
 	m.Last = s.numbered // a replacement phone may have been owed earlier messages
 	m.ID = cmp.Or(p.id, s.segmentOf(m.Last).idOf(&m))
+	s.noteLetter(&m)
 	o.index.Add(rows.OutboxTable, m.pos, &m.Message)
 	s.messages[len(s.messages)-1] = m
 	o.chains.guardAll(s)

@@ -5,6 +5,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/record"
 )
 
 // markSaved is where a message becomes saved.
@@ -93,6 +94,9 @@ func (o *Outbox) markDelivered(s *stream, upTo uint64) {
 	for len(s.messages) > 0 && s.messages[0].Last <= upTo {
 		m := s.messages[0]
 		s.messages = pace.Shift(s.messages)
+		if s.noteLetter(&m) { // it was sealed later, or again
+			record.Put(o.env.Store, rows.PositionKey(rows.OutboxTable, m.pos), &m.Message)
+		}
 		enclosed := o.blobs.letterDelivered(s, &m)
 		for part := range m.Letters() {
 			o.env.Store.Delete(s.letterKey(m.Last - part))

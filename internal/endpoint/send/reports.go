@@ -31,6 +31,16 @@ func reportOf(r label.Report) parcel {
 	return parcel{fields: label.Fields{{Kind: label.Unread, Value: wire.Marshal(nil, &r)}}}
 }
 
+// noteLetter notes the id that follows from a message's place alone, and reports whether that has changed. A recipient
+// that cannot open the letter has no other: the salt, or the true id, is inside.
+func (s *stream) noteLetter(m *pending) (changed bool) {
+	seg, was := s.segmentOf(m.Last), m.Letter
+	if m.Letter = seg.key.MessageID(int(m.Last - seg.base)); m.Letter == m.ID {
+		m.Letter = proof.MessageID{}
+	}
+	return m.Letter != was
+}
+
 // fateKey is a hash, so that the row says nothing once its message is deleted.
 func fateKey(to string, id proof.MessageID) []byte {
 	sum := sha256.Sum256(slices.Concat(id[:], []byte(to)))
@@ -44,7 +54,7 @@ func (o *Outbox) TakeReport(from string, r label.Report) {
 	o.env.Store.Put(fateKey(from, r.Message), []byte{byte(r.Fate)})
 	o.env.Store.Sync(func() {
 		rows.Page(o.env.Store, rows.OutboxTable, o.synced-min(o.synced, recent), o.synced, recent, func(pos uint64, m *rows.Message) {
-			if m.ID == r.Message && m.Peer == from {
+			if (m.ID == r.Message || m.Letter == r.Message && r.Fate != label.Readable) && m.Peer == from {
 				o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: o.describe(pending{pos, *m})})
 			}
 		})
@@ -59,7 +69,11 @@ var fateReasons = [...]string{
 
 // withFate adds what the recipient has reported of a message.
 func (o *Outbox) withFate(sent report.Outgoing, m *pending) report.Outgoing {
-	if fate := o.env.Store.Get(fateKey(m.Peer, m.ID)); fate != nil && label.Fate(fate[0]) != label.Readable {
+	fate := o.env.Store.Get(fateKey(m.Peer, m.ID))
+	if fate == nil && m.Letter != (proof.MessageID{}) {
+		fate = o.env.Store.Get(fateKey(m.Peer, m.Letter))
+	}
+	if fate != nil && label.Fate(fate[0]) != label.Readable {
 		sent.Unreadable, sent.Reason = report.Unreadable(fate[0]), fateReasons[fate[0]]
 	}
 	return sent
