@@ -14,9 +14,10 @@ work: they cut the phone off, the pass is written, and the third copies the reco
 
 **Cost.** While a home relay is merely stopped, `revoke`, `leavers --revoke` and `enrol --replace` exit 1, and so do `adopt` and `republish` if they
 cut a device off. `revoke --json` prints no line for such a name. A script that must go on has to look for the pass.
-`hole-revoked-while-relay-down` needs exit 0 from both commands in its set-up, so it stops there. It passes once those two lines allow exit 1.
+`hole-revoked-while-relay-down` and `trust-status-publishes-a-refused-roster` need exit 0 beside a stopped relay in their set-up, so they stop there.
+They pass once those lines expect exit 1.
 
-**Failed attempts.** The same fix was [taken back once](replaced-was-not-true.md) for that script's sake. Asking the cellmates does not help, since the firewall
+**Failed attempts.** The same fix was [taken back once](replaced-was-not-true.md) for the first script's sake. Asking the cellmates does not help, since the firewall
 refuses them too. A relay that stops delivering when it hears no cellmate would make exit 0 true, but one honest relay could then deliver nothing.
 
 **Tests.** `TestRevokeFailsForAnOwnerBehindAFirewallThatRejects`, `TestALostPhoneIsRevokedAndReplacedWhileAnOwnerIsStopped` and `leavers.txtar`.
