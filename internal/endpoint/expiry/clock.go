@@ -20,6 +20,8 @@ type clock struct {
 	lag  time.Duration
 	// owed is set from a reboot until the time that the machine was off is counted, or given up.
 	owed bool
+	// belated is all the time that was counted only after the clock had been read without it.
+	belated time.Duration
 }
 
 // tolerance is how far a wall clock may be from another time before that means anything.
@@ -29,13 +31,14 @@ const tolerance = 5 * time.Minute
 const longestOff = 31 * 24 * time.Hour
 
 func (c *clock) advance(r host.Reading, rosterTime time.Time) {
+	wasOwed := c.owed
 	if r.Boot == c.boot && r.Uptime >= c.uptime {
 		c.now, c.wall = c.now.Add(r.Uptime-c.uptime), c.wall.Add(r.Uptime-c.uptime)
 	} else {
 		c.owed = true
 	}
 	c.uptime, c.boot = r.Uptime, r.Boot
-	lag := c.lagOf(r.Wall, rosterTime)
+	lag, before := c.lagOf(r.Wall, rosterTime), c.now
 	switch {
 	case !c.owed:
 	case lag != 0 && c.lag == 0:
@@ -45,6 +48,9 @@ func (c *clock) advance(r host.Reading, rosterTime time.Time) {
 		c.now = c.now.Add(max(r.Wall.Sub(c.wall.Add(c.lag)), 0))
 	case r.Wall.Sub(c.wall) < longestOff:
 		c.now = c.now.Add(max(r.Wall.Sub(c.wall), 0))
+	}
+	if wasOwed {
+		c.belated += c.now.Sub(before)
 	}
 	c.note(r, rosterTime)
 }
@@ -79,5 +85,8 @@ func (c *clock) Code(coder *wire.Coder) {
 	coder.Flags(&c.owed, &ahead)
 	if c.lag = time.Duration(lag); ahead {
 		c.lag = -c.lag
+	}
+	if coder.More() {
+		coder.Count((*int64)(&c.belated))
 	}
 }

@@ -57,6 +57,17 @@ func (s *Schedule) Begin(life time.Duration) (ms int64) {
 	return end.UnixMilli()
 }
 
+// Steady reads a clock that never leaps when time that was owed is counted. So a wait can begin on it while
+// some is, and need not give that up.
+func (s *Schedule) Steady() time.Time { return s.Now().Add(-s.clock.belated) }
+
+// BeginWait is Steady, for a time that is to be stored.
+func (s *Schedule) BeginWait() time.Time {
+	now := s.Steady()
+	record.Put(s.env.Store, clockRow, &s.clock)
+	return now
+}
+
 // OnWall turns the end of a life, unless it is zero, into what the wall clock will then show.
 func (s *Schedule) OnWall(end time.Time) time.Time {
 	if end.IsZero() {

@@ -144,9 +144,9 @@ func (f *Fetcher) wantFor(b wire.Blob) *want {
 }
 
 // A want's age is on the clock of lives, which no date moves: giving a file up starts its message's life.
-func (f *Fetcher) begin() time.Time { return time.UnixMilli(f.lives.Begin(0)) }
+func (f *Fetcher) begin() time.Time { return f.lives.BeginWait() }
 
-func (f *Fetcher) age(w *want) time.Duration { return max(f.lives.Now().Sub(w.since), 0) }
+func (f *Fetcher) age(w *want) time.Duration { return max(f.lives.Steady().Sub(w.since), 0) }
 
 func (f *Fetcher) save(w *want) { record.Put(f.env.Store, w.key(), w) }
 
