@@ -12,6 +12,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -102,9 +103,11 @@ func (f *fork) resume(deadLinks bool, texts ...string) {
 	}
 	f.from.Do(func() {
 		f.host.dice, f.host.wall = rand.NewChaCha8([32]byte{}), f.at
-		for _, text := range append([]string{"shared"}, texts...) {
+		// Send would add the relays' time, which no host can repeat. The field is one that readers skip.
+		f.from.Endpoint.Inject(f.to.Identity.Name, []byte("shared"), label.Field{Kind: 1000})
+		f.host.dice = nil
+		for _, text := range texts {
 			f.from.Endpoint.Send(f.to.Identity.Name, []byte(text), "", func(_ endpoint.Outgoing, err error) { f.Must(err) })
-			f.host.dice = nil
 		}
 		f.host.wall = time.Time{}
 	})

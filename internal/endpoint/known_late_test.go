@@ -7,17 +7,17 @@ import (
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
-func TestKnownMailInOrderIsNotLateAfterARestoreWithASlowClock(t *testing.T) {
+// Nothing but its date tells it from a message that a standby wrote three minutes ago, and could not send.
+func TestKnownMailWrittenOfflineIsNotLateAfterARestoreWithASlowClock(t *testing.T) {
 	known.Bug(t, "A slow clock after a restore marks mail late", "is marked late")
-	n, from, to := sim.Script(t, sim.Config{Cells: 1})
-	n.Run(10 * minute)
-	sim.AwaitDelivered(n, from.Send(to, 100))
-	backup := sim.BackUpAndRestart(from)
-	sim.AwaitDelivered(n, from.Send(to, 100))
+	n, from, to, backup := beforeARestore(t)
+	cut := n.Confine(from)
 	from.Skew = -3 * minute
 	from.Restore(backup)
+	text := from.Send(to, 100)
 	n.Run(sim.Soon)
-	n.AwaitReceived(minute, from.Send(to, 100))
+	cut.Heal()
+	n.AwaitReceived(minute, text)
 	if inbox := to.Endpoint.Inbox(0, 9); inbox[2].Late {
 		t.Error("the newest message is marked late")
 	}

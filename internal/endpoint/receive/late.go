@@ -19,6 +19,7 @@ type latest struct {
 	sentMs  int64
 	breakMs int64 // when the message was sent with which this chain took over, or its sender last started
 	started bool  // the sender has started again since that message
+	takenMs int64 // when it came, by the relays' time or later; zero if 2.0.0 took it
 }
 
 func (l *latest) Code(c *wire.Coder) {
@@ -29,6 +30,9 @@ func (l *latest) Code(c *wire.Coder) {
 	c.Count(&l.breakMs)
 	if c.More() {
 		c.Flags(&l.started)
+	}
+	if c.More() {
+		c.Count(&l.takenMs)
 	}
 }
 
@@ -44,17 +48,23 @@ func (in *Inbox) followTip(seg *inSegment) {
 	}
 }
 
+// relaysApartMs is how far ahead another cell's time may be. One that is further comes from a misdated roster.
+const relaysApartMs = 60_000
+
 // overtaken reports whether a message was sent before one that the inbox already has from its name.
 func (in *Inbox) overtaken(seg *inSegment, m *rows.Message) (late bool) {
 	var last latest
 	known := record.Get(in.env.Store, latestKey(seg), &last)
 	marked := m.Fields.Has(label.AfterBreak)
+	written, nowMs := m.Fields.NotBeforeMs(), max(in.env.Keeper.Latest().UnixMilli(), 0)
 	switch {
 	case !known || seg.id == last.tip:
 	case seg.fromKey != last.key:
 		// Serials alone won't do: they start again once every enroller has been disowned.
 		holder := in.cards.Usable(seg.from)
 		late = holder != nil && holder.Key == last.key || seg.serial < last.serial && (holder == nil || holder.Key != seg.fromKey)
+	case last.takenMs > 0 && last.takenMs < written && written < nowMs+relaysApartMs:
+		// It was written after the last had come, whatever the two phones' clocks say.
 	case marked:
 		late = m.SentMs < last.breakMs // a restored phone's clock may be behind the lost one's
 	default:
@@ -66,6 +76,6 @@ func (in *Inbox) overtaken(seg *inSegment, m *rows.Message) (late bool) {
 	if marked || seg.id != last.tip || last.started {
 		last.breakMs = m.SentMs
 	}
-	record.Put(in.env.Store, latestKey(seg), &latest{seg.fromKey, seg.serial, seg.id, m.SentMs, last.breakMs, false})
+	record.Put(in.env.Store, latestKey(seg), &latest{seg.fromKey, seg.serial, seg.id, m.SentMs, last.breakMs, false, nowMs})
 	return false
 }

@@ -25,6 +25,19 @@ func (b *breakMarks) mark(s *stream, fields label.Fields) label.Fields {
 	return append(slices.Clip(fields), label.Field{Kind: label.AfterBreak})
 }
 
+// date adds the relays' time to what a user writes after any break. This phone's clock may be behind the lost one's,
+// and its mail would then seem to have come late. A post must have the field before it is named.
+func (b *breakMarks) date(fields label.Fields) label.Fields {
+	if b.count() == 0 {
+		return fields
+	}
+	told := b.env.Keeper.Told()
+	if dated := append(slices.Clip(fields), label.WrittenAfter(told)); !told.IsZero() && dated.Fit() {
+		return dated
+	}
+	return fields
+}
+
 // passOn gives a cancelled message's mark to the one at the given place, or to the next that is sent.
 func (b *breakMarks) passOn(s *stream, cancelled pending, at int) {
 	if !cancelled.Fields.Has(label.AfterBreak) {

@@ -141,7 +141,7 @@ func (o *Outbox) Send(post proof.MessageID, to string, body []byte, terms report
 		return
 	}
 	p, copied := parcelOf(body, terms), o.index.HasPost(post)
-	p.post = post
+	p.post, p.fields = post, o.marks.date(p.fields)
 	s := o.streamTo(to)
 	m := o.enter(s, p)
 	if !copied && !m.Fields.Has(label.LargeBody) {

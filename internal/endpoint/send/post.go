@@ -64,7 +64,7 @@ func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms
 	}
 	p := parcelOf(body, terms)
 	p.id = o.newPost()
-	p.fields = append(p.fields, label.TeamField(label.Post, ref))
+	p.fields = append(o.marks.date(p.fields), label.TeamField(label.Post, ref))
 	p.postID = label.NamePost(o.env.Identity.Name, p.id, p.fields, body)
 	p.post = p.postID.Short()
 	first := o.counts.Outbox() + 1

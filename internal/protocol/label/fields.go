@@ -30,9 +30,11 @@ const (
 	Place Kind = 13
 	// LargeBody holds the blob.Secret of the body, and the letter itself has no text.
 	LargeBody Kind = 15
+	// NotBefore holds the time, in milliseconds, that the sender's home relays had told it when it wrote the message.
+	NotBefore Kind = 16
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, NotBefore}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }

@@ -13,6 +13,13 @@ func (k *Keeper) Now() time.Time {
 	return later(k.held.clock.floor, now.Wall)
 }
 
+// Told is the time by the home relays' clocks, less any that the machine has been off since they said it. It is zero
+// until they have. This machine's wall clock has no part in it.
+func (k *Keeper) Told() time.Time {
+	k.held.clock.advance(k.host.Clock())
+	return k.held.clock.told
+}
+
 // Latest is Now, or the time by the home relays' clocks if that is later.
 func (k *Keeper) Latest() time.Time {
 	now := k.Now()
