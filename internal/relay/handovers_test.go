@@ -1,7 +1,9 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -24,5 +26,43 @@ func TestSafeToDestroyOutlivesItsWitnesses(t *testing.T) {
 	// Another operator has no notes.
 	if s := ops.Judge(n.Bundle, n.Statuses(), n.Time()); !s.Relay(retired[0].Name).SafeToDestroy || !s.Settled() {
 		t.Errorf("the retired relay is %s", s.Relay(retired[0].Name).Fate())
+	}
+}
+
+func TestARelayThatSleptThroughItsRemovalIsFoundAmongManyDeadOnes(t *testing.T) {
+	n, _, _ := sim.Script(t, sim.Config{Cells: 1})
+	sleeper := n.Seated()[0]
+	sleeper.Kill()
+	for range 16 {
+		old := slices.DeleteFunc(n.Seated(), func(r *sim.Relay) bool { return r == sleeper })
+		n.ReplaceCell(sleeper.Cell)
+		n.Publish(n.Seated()...)
+		sim.DestroyAll(old)
+		n.Run(time.Second)
+	}
+	sleeper.Start()
+	n.Run(minute / 2)
+	if held := sleeper.Status().Version; held != n.Bundle.Roster.Version {
+		t.Errorf("the relay holds roster %d of %d", held, n.Bundle.Roster.Version)
+	}
+}
+
+func TestSafeToDestroyReachesACellThatIsAddedLater(t *testing.T) {
+	n, _, _ := sim.Script(t, sim.Config{Cells: 1})
+	first := n.Seated()[0]
+	for range 2 {
+		old := n.Seated()
+		n.AddCell("")
+		n.Publish()
+		sim.AwaitSettled(n)
+		n.Run(time.Second)
+		n.RetireCell(old[0].Cell)
+		n.Publish()
+		sim.AwaitSettled(n)
+		n.Run(minute)
+		sim.DestroyAll(old)
+	}
+	if s := ops.Judge(n.Bundle, n.Statuses(), n.Time()); !s.Relay(first.Name).SafeToDestroy || !s.Settled() {
+		t.Errorf("the first relay is %s", s.Relay(first.Name).Fate())
 	}
 }

@@ -135,14 +135,16 @@ func (r *Replicator) checkSettled() {
 	}
 }
 
-// tellIfSettled has a removed relay tell the others, who can still say so once it is destroyed.
+// tellIfSettled has a removed relay tell the others, who can still say so once it is destroyed. A seated one
+// passes on what it has heard to the next cell, which may have been added since.
 func (r *Replicator) tellIfSettled(p *mesh.Peer) {
-	if r.phase == settled && !r.node.Seated() {
-		p.Send(r.finished(r.node.Version(), false))
+	c, version := r.couriers[p], r.node.Version()
+	if r.phase == settled && (!r.node.Seated() || c.suppliesCards() && !c.toMate() && p.Version() == version) {
+		p.Send(r.finished(version, false))
 	}
 }
 
-// TakeFinished hears that a cellmate has offered all that it holds, or that a removed relay is settled.
+// TakeFinished hears that a cellmate has offered all that it holds, or that another relay is settled.
 func (r *Replicator) TakeFinished(from *mesh.Contact, f *wire.Finished) {
 	key := from.Link().Peer()
 	if old := r.node.Removed(key); old != nil && f.Version >= old.Version && !f.LostStore {
@@ -198,19 +200,23 @@ func (r *Replicator) heir(old *roster.Removed) int {
 
 func (r *Replicator) ownHeir() int { return r.heir(r.node.Removed(r.node.Key)) }
 
-// Remind shows the roster to one removed relay that is still waited for. If all the relays that
-// it knows were removed with it, nobody else would.
+// remindedAtOnce bounds the dials of one turn, since most removed relays are destroyed and never answer.
+const remindedAtOnce = 32
+
+// Remind shows the roster, in turn, to the removed relays that are still waited for. If all the relays that
+// one knows were removed with it, nobody else would.
 func (r *Replicator) Remind() {
-	if r.reminded != nil {
-		r.mesh.HangUp(r.reminded)
-		r.reminded = nil
+	for _, c := range r.reminded {
+		r.mesh.HangUp(c)
 	}
+	r.reminded = nil
 	awaited := slices.DeleteFunc(slices.Clone(r.node.Roster().Removed), func(old roster.Removed) bool {
 		done := r.hasHandedOver(old) || !old.Awaited && r.isMended(removalOf(old))
 		return !r.node.Seated() || r.heir(&old) != r.node.Cell() || done
 	})
-	if len(awaited) > 0 {
-		old := awaited[r.node.Chance.IntN(len(awaited))]
-		r.reminded = r.mesh.Dial(host.Route{Key: old.Key, Addresses: old.Addresses})
+	for range min(len(awaited), remindedAtOnce) {
+		r.remindAt = (r.remindAt + 1) % len(awaited)
+		old := awaited[r.remindAt]
+		r.reminded = append(r.reminded, r.mesh.Dial(host.Route{Key: old.Key, Addresses: old.Addresses}))
 	}
 }

@@ -12,7 +12,7 @@ import (
 // A cell survives one fault at a time: a relay that is removed, or a store that is lost. This file
 // knows when such a fault is mended, which the offline signer cannot, and keeps that for operators.
 
-// finished is what the relay says at the end of a round, or once it is removed and settled.
+// finished is what the relay says at the end of a round, or once it is settled.
 func (r *Replicator) finished(version uint64, lacking bool) *wire.Finished {
 	// Until the relay has shown a stamp, no peer can have told it that its store went back. So it reports its
 	// round as incomplete.

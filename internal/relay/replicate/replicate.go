@@ -33,9 +33,10 @@ type Replicator struct {
 	mates    []*courier // those to this relay's cellmates
 
 	phase    phase
-	handOffs []bool        // by cell: this relay holds mail that now belongs there
-	ackHeirs []int         // the cells that must have its acks before it is destroyed
-	reminded *mesh.Contact // a removed relay that is being shown the roster
+	handOffs []bool          // by cell: this relay holds mail that now belongs there
+	ackHeirs []int           // the cells that must have its acks before it is destroyed
+	reminded []*mesh.Contact // the removed relays that are being shown the roster
+	remindAt int             // where in the list of those awaited the next turn starts
 
 	checked       bool // both cellmates have seen this relay's stamp, and answered since
 	witnessed     bool // and so has another cell
