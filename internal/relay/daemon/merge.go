@@ -25,7 +25,7 @@ var errNoRoom = errors.New("there is too little room")
 func (d *daemon) gatherStores(ctx context.Context, into string) error {
 	home, sources := d.dataPath(), d.sparePlaces()
 	if into != home {
-		if err := cmp.Or(d.FS.MkdirAll(filepath.Join(into, storeDir), 0o700), d.syncStandIn()); err != nil {
+		if err := cmp.Or(d.checkSpare(into), d.FS.MkdirAll(filepath.Join(into, storeDir), 0o700), d.syncStandIn()); err != nil {
 			return err
 		}
 		if d.left != nil && !d.incomplete {
@@ -34,6 +34,10 @@ func (d *daemon) gatherStores(ctx context.Context, into string) error {
 	}
 	for _, from := range sources {
 		if from == into || !d.hasStore(from) {
+			continue
+		}
+		if err := d.checkSpare(from); err != nil {
+			d.Log.Error("a store is not merged", "error", err)
 			continue
 		}
 		d.Log.Info("merging two of the relay's disks", "from", from, "into", into)
@@ -49,10 +53,20 @@ func (d *daemon) gatherStores(ctx context.Context, into string) error {
 			d.FS.MkdirAll(filepath.Join(home, storeDir), 0o700) // it may be a mount point
 		}
 	}
-	if d.incomplete && d.inspectData() == pebblekv.LacksLog {
+	if d.incomplete && d.inspectData().ReadsInPart() {
+		d.copied = d.lookOfData(d.mounted())
 		d.copyStore(ctx, into, filepath.Join(home, storeDir))
 	}
 	return d.rescueStore(ctx, into)
+}
+
+// checkSpare keeps a store outside the data folder from being opened while a file of it is away.
+func (d *daemon) checkSpare(place string) error {
+	dir := filepath.Join(place, storeDir)
+	if place != d.dataPath() && pebblekv.WasInUse(d.FS, dir) && pebblekv.Inspect(dir, d.storeOptions()).LacksAName() {
+		return fmt.Errorf("%s lacks a file: put it back, or move that folder away, and restart the relay", dir)
+	}
+	return nil
 }
 
 // rescueStore copies the store that the last instance wrote, if that is no longer in its place.

@@ -38,8 +38,9 @@ type places struct {
 	left      *leftBehind
 	newest    *roster.Bundle // that the last instance held
 
-	incomplete bool   // the data folder's store lacks files
+	incomplete bool   // the data folder's store is not whole, and is left as it is
 	homeward   bool   // the next start leaves the stand-in
+	copied     string // the look of an incomplete store when what could be read of it was merged
 	refused    string // the look of a data folder that would not take the stand-in
 	immovable  bool   // the store could not be moved to the stand-in
 }
@@ -78,10 +79,14 @@ func (d *daemon) findStore(ctx context.Context) error {
 		d.moveParts(d.dropPath(), standIn) // or it is merged
 	}
 	place, err := d.choosePlace(now)
+	if err == nil && place == home && d.hasStore(standIn) && !d.fits(home, filepath.Join(standIn, storeDir)) {
+		d.place = home
+		d.makeRoom(0)
+	}
 	if err == nil {
 		err = d.gatherStores(ctx, place)
 	}
-	if place == home && d.hasStore(standIn) && d.canStayAway(err) {
+	if place == home && d.hasStore(standIn) && d.canStayAway(err) && d.checkSpare(standIn) == nil {
 		d.Log.Error("the data folder does not take the stand-in: mend that, and restart the relay", "error", err)
 		place, d.refused = standIn, d.lookOfData(now)
 		err = d.rescueStore(ctx, place)
@@ -107,8 +112,10 @@ func (d *daemon) canStayAway(err error) bool {
 
 func (d *daemon) choosePlace(now volumes) (string, error) {
 	home, standIn, found := d.dataPath(), d.standInPath(), d.inspectData()
+	// A copy that has not ended looks like damage. So once there is a stand-in, only a whole store is taken back.
+	wanting := found.LacksAName() || found != pebblekv.Absent && found != pebblekv.Complete && d.hasStore(standIn)
 	// A store that can be read is used in place, if the stand-in has no room for it.
-	d.incomplete = d.hadStore() && (found == pebblekv.LacksFiles || found == pebblekv.LacksLog && d.fits(d.Dir, filepath.Join(home, storeDir)))
+	d.incomplete = d.hadStore() && wanting && (!found.ReadsInPart() || d.fits(d.Dir, filepath.Join(home, storeDir)))
 	rescues := d.left != nil && d.left.store != nil
 	if (d.incomplete || found == pebblekv.Absent && d.hasVolumeForStore(now)) && !d.hasStore(standIn) && !d.canStandIn() {
 		d.homeward = true
@@ -116,7 +123,7 @@ func (d *daemon) choosePlace(now volumes) (string, error) {
 	switch {
 	case d.incomplete && d.homeward:
 		d.place, d.incomplete = home, false
-		return home, d.setAside(d.FS, storeDir, errors.New("files of the store are missing"))
+		return home, d.setAside(d.FS, storeDir, errors.New("files of the store are missing or damaged"))
 	case d.incomplete, rescues && d.lacksStoreVolume(now):
 		return standIn, nil
 	case found != pebblekv.Absent, d.homeward, rescues && d.hasVolumeForStore(now):

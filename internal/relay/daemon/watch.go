@@ -128,10 +128,8 @@ func (d *daemon) storeIsBack(seen *returning, now volumes) bool {
 	}
 	found := d.inspectData()
 	seen.inspected = true
-	// What could be read of an incomplete store was merged at the start.
-	back := found == pebblekv.Complete || found == pebblekv.LacksLog && !d.incomplete
-	d.incomplete = found == pebblekv.LacksFiles || found == pebblekv.LacksLog
-	return back
+	d.incomplete = found != pebblekv.Absent && found != pebblekv.Complete
+	return found == pebblekv.Complete || found.ReadsInPart() && seen.look != d.copied
 }
 
 // lookOfData changes when the data folder's volumes or its store do.

@@ -40,6 +40,8 @@ const (
 var (
 	stateKey = []byte("\xff\xff\xff")
 	format   = []byte("driftwood/1\x00")
+	// endKey is set once the log's end file exists. It tells a copy that lacks that file from a store of 2.0.0.
+	endKey = []byte("\xff\xff\xffend")
 
 	errNewerFormat = errors.New("the store was written by a newer version: run that version")
 )
@@ -66,7 +68,12 @@ func (db *DB) resume() error {
 	db.commits.last++ // a torn record may have this number
 	db.startCheckpoint()
 	db.checkpointing.Wait()
-	db.breaker.Load().change(func() error { return db.commits.open(db.fs, db.dir) })
+	if db.breaker.Load().change(func() error { return db.commits.open(db.fs, db.dir) }) && !db.hadEnd {
+		db.young.add(kv.Write{Key: endKey, Value: []byte{1}})
+		db.startCheckpoint()
+		db.checkpointing.Wait()
+		db.commits.turn() // so that every start writes the same file first
+	}
 	return nil
 }
 
@@ -75,6 +82,11 @@ func (db *DB) readState() error {
 	if err != nil {
 		return err
 	}
+	end, err := get(db.pebble, endKey)
+	if err != nil {
+		return err
+	}
+	db.hadEnd = end != nil
 	if state == nil {
 		// Pebble takes damage to its manifest for a torn write. The log follows the first checkpoint.
 		if _, err := db.fs.Stat(db.fs.PathJoin(db.dir, logNames[0])); !errors.Is(err, fs.ErrNotExist) {

@@ -5,12 +5,15 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tideline.example/driftwood/internal/platform/kv"
 )
 
-// A Condition is whether a closed store has all its files. It says nothing of damage within them.
+// A Condition is whether a closed store has all its files, and all of each. Only what a start reads is looked at.
 type Condition uint8
 
 const (
@@ -18,7 +21,15 @@ const (
 	Complete             // or that could not be told, and Open will say why
 	LacksLog             // it can be read, without its last commits
 	LacksFiles           // it cannot be read
+	ShortLog             // as LacksLog, though both logs are there
+	Spoiled              // as LacksFiles, though all are there: one is damaged, or is still being copied
 )
+
+// LacksAName reports whether a whole file is missing.
+func (c Condition) LacksAName() bool { return c == LacksLog || c == LacksFiles }
+
+// ReadsInPart reports whether the store opens, and may lack its last commits.
+func (c Condition) ReadsInPart() bool { return c == LacksLog || c == ShortLog }
 
 // Inspect changes no file. Open would put new ones in the place of those that are missing, and remove
 // those that nothing names any more, and then the missing ones would be of no use if they came back.
@@ -32,19 +43,32 @@ func Inspect(dir string, options Options) Condition {
 	}
 	options.ReadOnly, options.LossRow = true, nil
 	hasLog := slices.Contains(names, logNames[0]) && slices.Contains(names, logNames[1])
+	hasEnd := slices.Contains(names, endName)
 	db, err := Open(dir, options)
 	if err != nil {
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) || !slices.ContainsFunc(names, isFormatMarker) ||
-			!hasLog && errors.Is(err, errMissingCommits) {
+		switch {
+		case errors.Is(err, fs.ErrNotExist), errors.Is(err, pebble.ErrDBDoesNotExist), !slices.ContainsFunc(names, isFormatMarker),
+			!hasLog && errors.Is(err, errMissingCommits):
 			return LacksFiles
+		case errors.Is(err, kv.ErrDamaged) && !errors.Is(err, syscall.EIO):
+			return Spoiled
 		}
 		return Complete
 	}
 	defer db.Close()
-	if !hasLog && (db.wentBack || !slices.Contains(names, endName)) {
+	switch {
+	case !hasLog && (db.wentBack || !hasEnd):
 		return LacksLog
+	case db.wentBack, db.hadEnd && !hasEnd:
+		return ShortLog
 	}
 	return Complete
+}
+
+// WasInUse reports whether a store has ever been ready for commits. One that a crash left half made has not.
+func WasInUse(disk vfs.FS, dir string) bool {
+	_, err := disk.Stat(disk.PathJoin(dir, endName))
+	return err == nil
 }
 
 // Exists reports whether a folder has any part of a store, or cannot be listed.

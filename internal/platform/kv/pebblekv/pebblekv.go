@@ -49,6 +49,7 @@ type DB struct {
 	lossRow  []byte
 	readOnly bool
 	wentBack bool // as it was last opened
+	hadEnd   bool // and whether it then had endKey
 	ballast  ballast
 	damage   atomic.Pointer[error] // the first that was found
 
