@@ -9,8 +9,7 @@
 | mail-back-and-up-again-garbles-waiting-texts | Queued texts arrived garbled after their sender had gone back and been upgraded again. | 2.0.0 had dropped their guards, and they were sealed with a zero one, which is also the nonce. | A letter with no guard is sealed bare, as 2.0.0 does. At first its label still left out the id, so it came under another (wrong-bare-fallback-gives-another-id). `TestALetterWhoseGuardTheLastReleaseDroppedArrivesWhole` |
 | mail-sender-back-on-2.0-stalls-beside-one-dead-relay, jam-sender-gone-back-stalls-while-one-relay-is-down | Mail that was queued before its sender went back stayed `saved` while one relay was down. | It has no guard, and is taken only once all three owners have shown it so. | **Open.** With two owners' word, a thief and one liar could replace a saved letter again. `TestKnownALetterOfASenderThatWentBackComesBesideADeadRelay` |
 
-**Also open, with the last one's cause:** mail-backup-under-the-other-release-repeats-texts. Queued texts that one release has sent with salts and the other without are not
-matched as repeats. A recipient could match them while it still holds the body, at one more stored row for every message. That was not tried.
+Why that stays open, and the repeats between the releases, are on [their own page](identity-differed-between-releases.md).
 
 **Fixed later:** wrong-damage-warning-after-a-turn-on-2.0.0. If 2.1.0 was killed with a log, and 2.0.0 then emptied that, the next start reported damage. The list
 had no age yet for the pages that 2.0.0 wrote, so the store looked like one whose log was lost. Each commit now notes a checksum of one page that it replaces, which costs one
