@@ -70,6 +70,9 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := e.client.CheckClock(ctx, e.bundle); err != nil {
+		return fmt.Errorf("nobody was invited: %w", err)
+	}
 	if err := durable.MkdirAll(c.Out); err != nil {
 		return err
 	}

@@ -135,6 +135,14 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 		"burn": func(ts *testscript.TestScript, _ bool, args []string) {
 			write(ts, args[0], n.Burn(args[1:]...).Bytes())
 		},
+		// skew DURATION sets every relay's clock ahead.
+		"skew": func(ts *testscript.TestScript, _ bool, args []string) {
+			ahead, err := time.ParseDuration(args[0])
+			ts.Check(err)
+			for _, relay := range n.Relays {
+				relay.Skew.Store(int64(ahead))
+			}
+		},
 		// halt RELAY...
 		"halt": func(_ *testscript.TestScript, _ bool, names []string) {
 			for _, name := range names {

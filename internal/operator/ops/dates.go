@@ -1,10 +1,13 @@
 package ops
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -67,4 +70,32 @@ func (s *Survey) DatedAhead() time.Duration {
 		now = s.Taken
 	}
 	return datedAhead(s.Bundle.Roster, now)
+}
+
+// ErrClock reports a relay that does not bear out this machine's clock, by which invitations expire.
+var ErrClock = errors.New("set the clock that is wrong")
+
+func checkClock(said *wire.Status) error {
+	if skew := time.Until(said.Clock).Abs(); skew > roster.ClockSlack {
+		return fmt.Errorf("its clock and this machine's differ by %s: %w", Span(skew), ErrClock)
+	}
+	return nil
+}
+
+// CheckClock fails if relays answer, and none bears out this machine's clock.
+func (c Client) CheckClock(ctx context.Context, b *roster.Bundle) error {
+	targets, rosters := seated(b.Roster), newTracker(b)
+	errs := c.fanOut(ctx, targets, func([]target) bool { return true }, func(ctx context.Context, i int) error {
+		return c.visit(ctx, rosters, targets[i].Relay, false, func(s *session) error {
+			said, err := s.status()
+			if err != nil {
+				return err
+			}
+			return checkClock(said)
+		})
+	})
+	if i := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, ErrClock) }); i >= 0 && !slices.Contains(errs, nil) {
+		return fmt.Errorf("no relay agrees on the time (%s: %w)", targets[i].Name, errs[i])
+	}
+	return nil
 }

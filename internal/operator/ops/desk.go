@@ -1,6 +1,7 @@
 package ops
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -40,7 +41,7 @@ type openDesk struct {
 	warned   bool // that there are none
 }
 
-// ServeDesk opens a desk at every relay of the newest roster, until ctx ends or the clerk fails.
+// ServeDesk opens a desk at every relay of the newest roster that agrees on the time, until ctx ends or the clerk fails.
 func (c Client) ServeDesk(ctx context.Context, b *roster.Bundle, clerk Clerk, log *slog.Logger) error {
 	rosters := newTracker(b)
 	desk := &openDesk{calls: make(chan call, deskBatch), log: log, outboxes: make(map[chan<- wire.Frame]bool)}
@@ -88,13 +89,26 @@ func (d *openDesk) attend(_ target, s *session) error {
 	if err := s.awaitRoster(s.rosters.newest()); err != nil {
 		return err
 	}
+	said, err := s.status()
+	if err != nil {
+		return err
+	}
+	if err := checkClock(said); err != nil {
+		return err
+	}
 	if _, err := s.status(&wire.Desk{}); err != nil {
 		return err
 	}
 	outbox := make(chan wire.Frame, deskOutbox)
 	d.setOpen(outbox, true)
 	defer d.setOpen(outbox, false)
-	return s.listen(deskKeepAlive, outbox, func(frame wire.Frame) {
+	var strayed error
+	err = s.listen(deskKeepAlive, outbox, func(frame wire.Frame) {
+		if said, ok := frame.(*wire.Status); ok && strayed == nil {
+			if strayed = checkClock(said); strayed != nil {
+				s.conn.Close()
+			}
+		}
 		if f, ok := frame.(*wire.Desk); ok && len(f.Payload) > 0 && len(f.Payload) <= maxCall {
 			// Waiting here takes turns with the other relays, so one that floods starves nobody.
 			select {
@@ -103,6 +117,7 @@ func (d *openDesk) attend(_ target, s *session) error {
 			}
 		}
 	})
+	return cmp.Or(strayed, err)
 }
 
 func (d *openDesk) setOpen(outbox chan<- wire.Frame, open bool) {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +43,7 @@ type Relay struct {
 	roster.Relay
 	Private ed25519.PrivateKey
 	Stop    func()
+	Skew    atomic.Int64 // how far its clock is ahead, as a time.Duration
 
 	listener net.Listener
 	dir      string
@@ -89,11 +91,17 @@ func (n *Network) Resume(relay *Relay) {
 	n.run(relay)
 }
 
+func (r *Relay) clock() host.Reading {
+	now := live.SystemClock()
+	now.Wall = now.Wall.Add(time.Duration(r.Skew.Load()))
+	return now
+}
+
 func (n *Network) run(relay *Relay) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := daemon.Run(ctx, daemon.Config{FS: sparse.FS, Dir: relay.dir, Listener: relay.listener, Roster: n.first.Bytes()}); err != nil {
+		if err := daemon.Run(ctx, daemon.Config{FS: sparse.FS, Dir: relay.dir, Listener: relay.listener, Clock: relay.clock, Roster: n.first.Bytes()}); err != nil {
 			n.t.Errorf("relay %s: %v", relay.Name, err)
 		}
 	})
