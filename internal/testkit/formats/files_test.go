@@ -114,7 +114,7 @@ func (s *site) copyRows(name string, to kv.Backend) {
 
 // What a set lacks, no later version is held to.
 func TestASetHasEveryTableAndCommitsToReplay(t *testing.T) {
-	eachSite(t, func(s *site, _ string) {
+	eachSite(t, func(s *site, set string) {
 		has := func(what, got, want string) {
 			if strings.Trim(want, got) != "" {
 				s.Errorf("%s have the tables %q, and not all of %q", what, got, want)
@@ -123,6 +123,9 @@ func TestASetHasEveryTableAndCommitsToReplay(t *testing.T) {
 		onDevices, atRelays := "cgijklmopqrstuy", "acfhklsv"
 		if s.hasTeam() {
 			onDevices, atRelays = "ABCDGHLPRSTXYabcdefgiklmoprt", "ABKNPabcdfhklmsv"
+		}
+		if filepath.Base(set) >= "2.1.0" { // which keeps acks of claims in other tables
+			atRelays = "ABEFIKMNPRabcdefhklnosv"
 		}
 		has("the devices", s.deviceTables("amina", "bilal", "farid", "gita"), onDevices)
 
