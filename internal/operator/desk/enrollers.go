@@ -36,6 +36,10 @@ func CheckEnrollers(ctx context.Context, relays Relays, live *roster.Bundle, nex
 			}
 		}
 	}
+	if len(seated) == 0 {
+		return fmt.Errorf("roster %d drops the retired enroller %s and replaces every relay, and one that leaves %w.\n"+
+			"Drop it in a roster of its own. If this one cannot wait, pass --override", next.Version, retired[0], ErrUnanswered)
+	}
 	var mu sync.Mutex
 	var uncarried [][4]byte
 	errs := relays.Visit(ctx, live, seated, func(_ int, ask Ask) error {

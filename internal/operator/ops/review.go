@@ -99,15 +99,14 @@ func reviewTargets(next, own *roster.Bundle) []target {
 
 // askForRosters returns what the relays say, and the older rosters that they and the mirrors hold.
 // Vouched means that a mirror, or a relay that the operator chose, has some roster of the network.
-// A burn must not wait for the dead: most relays are enough, with all that may be new.
+// A burn must not wait for the dead: most relays are enough, with all that may be new. Every mirror
+// is heard out, since the relays of a stale roster may all be seized.
 func (c Client) askForRosters(ctx context.Context, rosters *tracker, targets []target, own *roster.Bundle, chosen bool) (reports map[roster.Key]report, shown []*roster.Bundle, vouched bool) {
 	next := rosters.newest()
 	var mirrors []MirrorState
 	var fetching sync.WaitGroup
-	fetchCtx, stopFetching := context.WithCancel(ctx)
-	defer stopFetching()
 	if !chosen {
-		fetching.Go(func() { mirrors = c.Mirrors(fetchCtx, next) })
+		fetching.Go(func() { mirrors = c.Mirrors(ctx, next) })
 	}
 	answers, shown := make([]report, len(targets)), make([]*roster.Bundle, len(targets))
 	enough := func(succeeded []target) bool {
@@ -121,17 +120,10 @@ func (c Client) askForRosters(ctx context.Context, rosters *tracker, targets []t
 		})
 	})
 	reports = make(map[roster.Key]report)
-	var answered []target
 	for i, t := range targets {
 		answers[i].err = errs[i]
 		reports[t.Key] = answers[i]
-		if errs[i] == nil {
-			answered = append(answered, t)
-			vouched = vouched || chosen && answers[i].status.Version > 0
-		}
-	}
-	if enough(answered) {
-		stopFetching()
+		vouched = vouched || chosen && errs[i] == nil && answers[i].status.Version > 0
 	}
 	fetching.Wait()
 	for _, mirror := range mirrors {
