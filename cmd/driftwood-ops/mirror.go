@@ -76,16 +76,21 @@ func (c *mirrorCommand) Run(ctx context.Context) error {
 // keepNewest goes on if the disk fails, since devices need the roster more than the next start does.
 func keepNewest(ctx context.Context, mirror *ops.Mirror, path string) {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	var announced *roster.Bundle
 	for ctx.Err() == nil {
 		b, changed := mirror.Current()
-		var again <-chan time.Time
-		if mirror.Withholding() {
-			again = time.After(time.Second) // publish may bring the very roster that it has
-		} else {
-			if err := durable.WriteFile(path, b.Bytes(), 0o644); err != nil {
-				log.Error("cannot keep the roster for the next start", "error", err)
+		again := time.After(time.Second) // publish may bring the very roster that it withholds, and a disk may get room
+		if !mirror.Withholding() {
+			err := durable.WriteFile(path, b.Bytes(), 0o644)
+			if err == nil {
+				again = nil
+			} else if b != announced {
+				log.Error("cannot keep the roster for the next start, and keeps trying", "error", err)
 			}
-			log.Info("serving", "version", b.Roster.Version, "expires", b.Roster.Expires)
+			if b != announced {
+				log.Info("serving", "version", b.Roster.Version, "expires", b.Roster.Expires)
+			}
+			announced = b
 		}
 		select {
 		case <-again:
