@@ -128,7 +128,10 @@ func (f *deskFlags) openAny(ctx context.Context) (*enroller, error) {
 	client := f.client()
 	client.Memory = f.memory()
 	// The file may list a relay that has since been burned, which must not be told of any device.
-	own := f.ownOf(last, given)
+	own, err := f.own(given)
+	if err != nil {
+		return nil, err
+	}
 	found := make(chan ops.Found, 1)
 	// The search starts from the file even if that is not known to be hers, since her own relays may all be seized.
 	go func() { found <- client.Find(ctx, ops.Own(last, given), last) }()

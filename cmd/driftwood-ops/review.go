@@ -115,18 +115,29 @@ func (f dirFlag) noteSeen(b *roster.Bundle) {
 	}
 }
 
+var errNoOwnRoster = errors.New("this folder remembers no roster of yours")
+
 // own returns the newest roster that the operator knows for hers, given a file of hers.
 func (f dirFlag) own(given *roster.Bundle) (*roster.Bundle, error) {
 	last, err := f.seen().Last(given)
+	if err == nil && last == nil && f.wasLeft(given) {
+		err = fmt.Errorf("%w, and version %d came from the network, so it may be a thief's. Give an earlier file of your own with --roster or, "+
+			"if your own officers signed this one, run driftwood-ops status --accept %[2]d", errNoOwnRoster, given.Roster.Version)
+	}
 	return f.ownOf(last, given), err
 }
 
 // ownOf passes over the roster that publish has left in the folder. That came from the network, and may be a thief's.
 func (f dirFlag) ownOf(last, given *roster.Bundle) *roster.Bundle {
-	if left, err := cli.ReadRoster(f.livePath()); err == nil && last != nil && left.Sum() == given.Sum() {
+	if last != nil && f.wasLeft(given) {
 		return last
 	}
 	return ops.Own(last, given)
+}
+
+func (f dirFlag) wasLeft(b *roster.Bundle) bool {
+	left, err := cli.ReadRoster(f.livePath())
+	return err == nil && left.Sum() == b.Sum()
 }
 
 func (f dirFlag) livePath() string { return filepath.Join(f.Dir, "live.roster") }

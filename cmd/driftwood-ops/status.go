@@ -125,7 +125,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	own, err := c.own(given)
-	if err != nil {
+	if err != nil && (c.Accept == 0 || !errors.Is(err, errNoOwnRoster)) {
 		return err
 	}
 	client := c.client()
