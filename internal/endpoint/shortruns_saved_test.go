@@ -1,10 +1,13 @@
 package endpoint_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -117,4 +120,117 @@ func TestSilenceHoldsUpOneShortSendAndNotTheNext(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A lateHost fails every dial, datagram and poll at once until its link is up.
+type lateHost struct {
+	host.Host
+	upAt time.Duration
+}
+
+func (h lateHost) Dial(route host.Route) host.Link {
+	if h.Now() < h.upAt {
+		route.Addresses, route.Via = []string{"nowhere.test:7443"}, nil
+	}
+	return h.Host.Dial(route)
+}
+
+func (h lateHost) Probe(address string, datagram []byte, answered func([]byte)) host.Timer {
+	if h.Now() < h.upAt {
+		answered = func([]byte) {}
+	}
+	return h.Host.Probe(address, datagram, answered)
+}
+
+func (h lateHost) Fetch(url, held string, done func([]byte, error)) {
+	if h.Now() < h.upAt {
+		h.After(milli, func() { done(nil, errors.New("no route")) })
+	} else {
+		h.Host.Fetch(url, held, done)
+	}
+}
+
+// hidingPlaces each leave a newer roster where only a search finds it, and the recipient absent.
+var hidingPlaces = map[string]func(*stage){
+	"at the mirror": func(s *stage) { s.hideAtTheMirror(3 * second) },
+	"at one relay": func(s *stage) {
+		s.from.Kill()
+		s.to.Kill()
+		s.hideAtOneRelay(s.from, s.foreign(s.from)[4])
+		s.Run(2 * minute)
+	},
+}
+
+func TestASearchFromBeforeTheLinkWasUpDoesNotCount(t *testing.T) {
+	for place, hide := range hidingPlaces {
+		for _, down := range []time.Duration{4 * second, 22 * second} {
+			t.Run(fmt.Sprint(place, down), func(t *testing.T) {
+				play(t, sim.Config{Cells: 4}, func(s *stage) {
+					hide(s)
+					s.from.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
+						return start(lateHost{h, h.Now() + down})
+					}
+					if m, _ := s.sendBriefly(s.from); m.Saved {
+						t.Error("it showed mail as saved under the old roster")
+					}
+				})
+			})
+		}
+	}
+}
+
+// The newest roster is only at a relay that the one before it has added.
+func TestAShortCommandSearchesTheRosterThatItNowHolds(t *testing.T) {
+	for _, imported := range []bool{false, true} {
+		t.Run(fmt.Sprint("imported=", imported), func(t *testing.T) {
+			play(t, sim.Config{Cells: 4}, func(s *stage) {
+				d := s.from
+				d.Kill()
+				s.to.Kill()
+				if imported {
+					s.sendBriefly(d)
+					s.stopBriefRun(d)
+				}
+				added := s.Burn(s.foreign(d)[4])
+				between := s.Bundle
+				s.Publish(s.Seated()...)
+				s.Run(5 * second)
+				s.hideAtOneRelay(d, added)
+				s.Run(second)
+				d.Brief = true
+				d.Start()
+				if imported {
+					d.Import(between)
+					s.Await("the import", second, func() bool { return d.Version() == between.Roster.Version })
+					s.stopBriefRun(d)
+					d.Start()
+				}
+				m := d.Send(s.to, 100)
+				s.Await("the newest roster", minute, func() bool { return m.Saved || d.Current() })
+				if !d.Current() {
+					t.Error("it showed mail as saved under the roster between")
+				}
+			})
+		})
+	}
+}
+
+// A phone's process outlives its wakes.
+func TestABriefDeviceSearchesAgainAfterASleep(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		d := s.from
+		s.to.Kill()
+		s.sendBriefly(d)
+		s.Run(2 * minute)
+		d.Pause()
+		s.hideAtOneRelay(d, s.foreign(d)[4])
+		s.Run(2 * minute)
+		d.Resume()
+		d.NetworkChanged()
+		m := d.Send(s.to, 100)
+		s.Await("the roster", 20*second, func() bool { return m.Saved || d.Status().Checked || d.Current() })
+		if !d.Current() {
+			t.Errorf("under the old roster, saved is %v and the status is %+v", m.Saved, d.Status())
+		}
+	})
 }

@@ -62,7 +62,7 @@ func (m *Monitor) Start(brief bool) {
 	m.open(brief)
 	m.startProofs()
 	m.roll.round = m.env.Now()
-	m.sweep.followRoster()
+	m.sweep.followRoster(true)
 	m.env.Keeper.Polled = m.polled
 	m.mirrors.start()
 	m.reviewSearch()
@@ -82,8 +82,8 @@ func (m *Monitor) CutOff() bool { return m.env.Now() >= m.cutOffAt }
 // Vouched reports whether receipts may count: the device holds a good proof, and will not stop before it has searched.
 func (m *Monitor) Vouched() bool { return m.proved() && m.opening.complete }
 
-// Checked reports whether the device has a good proof, and has lately asked every mirror.
-func (m *Monitor) Checked() bool { return m.proved() && m.mirrors.checked() && !m.Searching() }
+// Checked reports whether the device is vouched for, and has lately asked every mirror.
+func (m *Monitor) Checked() bool { return m.Vouched() && m.mirrors.checked() && !m.Searching() }
 
 // ConsiderSweep makes the visits that are due, after a change to the links or the proofs.
 func (m *Monitor) ConsiderSweep() {
@@ -93,9 +93,11 @@ func (m *Monitor) ConsiderSweep() {
 	m.considering = true
 	defer func() { m.considering = false }()
 	if m.sweep.version != m.env.Roster().Version {
-		m.sweep.followRoster()
+		m.searchNewRoster()
+		m.sweep.followRoster(!m.opening.complete)
 		m.roll.followRoster()
 	}
+	m.followLinks()
 	m.sweep.wake()
 	m.sweep.hearLinks()
 	if len(m.roll.calls) > 0 {

@@ -87,6 +87,14 @@ func (w *mirrors) schedule() {
 	}
 }
 
+// expectAgain takes each mirror that has not answered since some time for one that has yet to be asked.
+func (w *mirrors) expectAgain(since time.Duration) {
+	maps.DeleteFunc(w.askedAt, func(url string, _ time.Duration) bool {
+		askedAt, answered := w.env.Keeper.NothingNewerAt(url)
+		return !answered || askedAt < since
+	})
+}
+
 func (w *mirrors) askedAll() bool {
 	return !slices.ContainsFunc(w.urls(), func(url string) bool {
 		_, asked := w.askedAt[url]

@@ -21,6 +21,9 @@ type opening struct {
 	ending     host.Alarm
 
 	complete   bool
+	linked     bool          // some relay had welcomed the device, when it last looked
+	wokeAt     time.Duration // the start, or the end of the latest gap in its proofs
+	renewedAt  time.Duration // when the search last had more to ask
 	completing host.Alarm
 }
 
@@ -35,7 +38,7 @@ func (m *Monitor) open(brief bool) {
 	if brief {
 		whole = !keeper.SearchedWithin(timers.SearchLife) || !keeper.Gate().Accept
 	}
-	m.opening = opening{startedAt: m.env.Now(), brief: brief, whole: whole, patient: keeper.SearchUnfinished()}
+	m.opening = opening{startedAt: m.env.Now(), wokeAt: m.env.Now(), brief: brief, whole: whole, patient: keeper.SearchUnfinished()}
 	m.opening.complete = !brief || !whole && keeper.CompleteWithin(timers.SearchLife)
 	hurried := whole || !m.opening.complete
 	m.sweep.hurried, m.mirrors.hurried, m.mirrors.awaited = hurried, hurried, !m.opening.complete

@@ -267,6 +267,7 @@ func (m *Monitor) takeProof(askedAt time.Duration, last *question) {
 	if askedAt+timers.ProofLife <= now {
 		return
 	}
+	m.searchAfterGap()
 	had := m.Vouched()
 	m.goodUntil = max(m.goodUntil, askedAt+timers.ProofLife)
 	m.askedAt = max(m.askedAt, askedAt)

@@ -73,7 +73,8 @@ func (s *sweep) find(key roster.Key) *target {
 	return nil
 }
 
-func (s *sweep) followRoster() {
+// followRoster is told whether new relays are expected to answer now, as at a start, or only within P3's minute.
+func (s *sweep) followRoster(expected bool) {
 	held, now := s.env.Roster(), s.env.Now()
 	known := make(map[roster.Key]*target, len(s.targets))
 	for _, t := range s.targets {
@@ -86,8 +87,8 @@ func (s *sweep) followRoster() {
 		t := known[relay.Key]
 		if t == nil {
 			t = &target{clearAt: now, lot: s.env.Chance.Uint32()}
-			if len(known) == 0 {
-				t.rolledAt, t.unheard = t.clearAt, true // at a start, all are expected
+			if expected {
+				t.rolledAt, t.unheard = t.clearAt, true
 			}
 		}
 		t.relay, t.place, t.home = relay, place, place/3 == home
@@ -103,6 +104,15 @@ func (s *sweep) restart() {
 	}
 	s.timedAt, s.scouted = 0, 0
 	s.pause()
+}
+
+// expectAgain takes each relay that has not been heard since some time for one that has yet to be tried.
+func (s *sweep) expectAgain(since time.Duration) {
+	for _, t := range s.targets {
+		if t.unheard || t.clearAt < since {
+			t.clearAt, t.unheard, t.asks, t.dials = max(t.clearAt, since), true, 0, 0
+		}
+	}
 }
 
 // pause gives the home relays and the roll their chance first.

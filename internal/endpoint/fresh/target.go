@@ -21,7 +21,7 @@ type target struct {
 
 	clearAt  time.Duration // as of then it had nothing newer, or was not yet listed
 	rolledAt time.Duration // the same, by the roll alone
-	unheard  bool          // since the device started, so both are only that start
+	unheard  bool          // since the search began, so both are only that beginning
 
 	asks, dials        int // since it was last clear
 	askedAt, dialledAt time.Duration

@@ -72,7 +72,7 @@ func NewKeeper(h host.Host, v host.Vault, changed func(old *roster.Bundle)) (*Ke
 	}
 	k := &Keeper{Verifier: (*roster.Bundle).Advance, host: h, vault: v, changed: changed, held: s, newest: s.bundle, saved: s.clock}
 	if s.clock.boot != h.Clock().Boot {
-		k.held.search.at, k.held.search.completeAt = 0, 0
+		k.held.search = k.held.search.voided()
 	}
 	k.held.clock.resume(k.Roster(), h.Clock())
 	k.told = k.gate()
@@ -213,7 +213,7 @@ func (k *Keeper) persist() {
 		if next.bundle != k.held.bundle {
 			// What happened during the write is kept.
 			next.clock.hearAs(k.held.clock, newEpoch(k.Roster(), next.bundle.Roster))
-			next.search = k.held.search
+			next.search = k.held.search.voided()
 			if k.held.alarm != alarm {
 				next.alarm = k.held.alarm
 			}

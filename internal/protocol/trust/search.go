@@ -21,6 +21,9 @@ func (s *search) Code(c *wire.Coder) {
 	}
 }
 
+// voided is what is left after a reboot, or under a newer roster, which may name others to ask.
+func (s search) voided() search { return search{unfinished: s.unfinished} }
+
 // SearchUnfinished is what was last given to NoteUnfinished, in this run or an earlier one.
 func (k *Keeper) SearchUnfinished() bool { return k.held.search.unfinished }
 

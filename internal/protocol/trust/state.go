@@ -32,7 +32,7 @@ func (s state) advanced(next *roster.Bundle, now host.Reading) state {
 	if a := s.alarm; a != nil && (a.Record && next.Head().Generation > max(a.Number, s.bundle.Head().Generation) || !a.Record && next.Rank() > a.Number) {
 		s.alarm = nil
 	}
-	s.bundle = next
+	s.bundle, s.search = next, s.search.voided()
 	return s
 }
 
