@@ -31,6 +31,7 @@ func (x *Uploader) enter(u *upload, entry *links.Path) {
 		delete(x.byHandle, u.former.handle)
 	}
 	u.former, u.ports, u.flights, u.next = u.entry, nil, nil, u.acked
+	u.doubled = u.sent
 	u.stall.end(x.env.Now())
 	u.audit.at, u.audit.chunks = x.env.Now(), u.acked
 	u.clearAt = min(x.window.ClearAt(x.sentAt), x.sentAt+mostStallWait)

@@ -85,7 +85,7 @@ func (x *Uploader) rewind(u *upload, to int) {
 		x.turn(u)
 		return
 	}
-	u.acked, u.next, u.flights = to, to, nil
+	u.acked, u.next, u.flights, u.sent, u.doubled = to, to, nil, to, to
 	for _, p := range u.ports {
 		p.most = min(p.most, to)
 	}
@@ -118,8 +118,8 @@ func (x *Uploader) rest(u *upload, f *wire.Staged) {
 func (x *Uploader) advance(u *upload, have int, timed bool) {
 	now := x.env.Now()
 	for len(u.flights) > 0 && u.flights[0].end <= have {
-		// What a new entry has may have come by the old one.
-		if timed && !u.trial {
+		// What a new entry has may have come by the old one. Its time would shrink the window for good.
+		if timed && !u.trial && u.flights[0].end > u.doubled {
 			x.window.Land(u.flights[0].BulkFlight, now)
 		} else {
 			x.window.Pass(u.flights[0].BulkFlight, now)

@@ -52,6 +52,8 @@ type upload struct {
 	entry       *port // nil until it has begun, and after its path is lost
 	former      *port // the entry that it last gave up
 	next, acked int
+	sent        int // how far chunks have gone to any entry, since the last rewind
+	doubled     int // the same, when this entry was entered
 	flights     []flight
 	trial       bool // the entry is new, and gets part of the window until it has answered
 	resting     bool
@@ -239,6 +241,7 @@ func (x *Uploader) send(u *upload, flying int) {
 		u.stall.end(now)
 	}
 	u.next += blob.Count(frame.Data)
+	u.sent = max(u.sent, u.next)
 	u.flights = append(u.flights, flight{x.window.Launch(len(frame.Data), flying, x.env.Now()), u.next})
 	u.entry.path.Send(frame)
 	x.sentAt = x.env.Now()
