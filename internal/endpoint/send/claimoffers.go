@@ -26,7 +26,7 @@ func (x *Claimer) review(c *claim) {
 	timeout, waited, from := x.links.Budget().RetryTimeout(), c.offeredAt-c.since, c.offeredAt
 	var wait time.Duration
 	switch {
-	case c.secure && !c.holdsUpSaving():
+	case c.isPolled():
 		wait = timers.Poll.Wait(max(timers.FirstPoll, 4*timeout), c.tries, waited)
 	case c.needing:
 		from = max(from, x.shipments[c.blob].stagedAt)
@@ -50,7 +50,7 @@ func (x *Claimer) review(c *claim) {
 }
 
 func (x *Claimer) enqueue(c *claim) {
-	poll := c.secure && !c.holdsUpSaving()
+	poll := c.isPolled()
 	switch {
 	case c.queued && (poll || !c.polling) || !c.started || c.acked:
 	case poll:
@@ -62,32 +62,39 @@ func (x *Claimer) enqueue(c *claim) {
 
 // flush offers the claims that are due, within the link's budget.
 func (x *Claimer) flush() {
-	x.serve(&x.retries, budget.Retries)
-	x.serve(&x.polls, budget.Background)
+	for c := firstDue(&x.retries); c != nil && x.letters.mayUpload(); c = firstDue(&x.retries) {
+		if wait := x.links.Budget().Wait(budget.Retries); wait > 0 {
+			x.nextFlush.NoLater(x.env.Host, x.env.Now()+wait, x.flush)
+			break
+		}
+		x.retries = pace.Shift(x.retries)
+		x.offerAgain(c, budget.Retries)
+	}
+	x.letters.servePolls()
 }
 
-func (x *Claimer) serve(queue *[]*claim, class budget.Class) {
-	for len(*queue) > 0 && x.letters.mayUpload() {
-		if wait := x.links.Budget().Wait(class); wait > 0 {
-			x.nextFlush.NoLater(x.env.Host, x.env.Now()+wait, x.flush)
-			return
+// firstDue drops the claims at a queue's head that have since moved on. It returns nil if none is left.
+func firstDue(queue *[]*claim) *claim {
+	for ; len(*queue) > 0; *queue = pace.Shift(*queue) {
+		if c := (*queue)[0]; c.queued && !c.acked {
+			return c
 		}
-		c := (*queue)[0]
-		*queue = pace.Shift(*queue)
-		if !c.queued || c.acked {
-			continue
-		}
-		ways := x.letters.ways(c.enclosure.stream)
-		path := ways[(slices.Index(ways, c.via)+1)%len(ways)]
-		if entry := x.uploads.Entry(c.blob); c.via == nil && entry != nil {
-			path = entry
-		}
-		if !c.secure && c.tries > len(ways) && !slices.Contains(c.refused[:], true) && !slices.Contains(c.lacking[:], true) && x.letters.fresh.Vouched() {
-			x.links.Detour(x.env.CellOf(c.enclosure.stream.to))
-		}
-		x.links.Budget().Charge(class, x.offer(c, path))
-		x.review(c)
 	}
+	return nil
+}
+
+func (x *Claimer) offerAgain(c *claim, class budget.Class) {
+	ways := x.letters.ways(c.enclosure.stream)
+	path := ways[(slices.Index(ways, c.via)+1)%len(ways)]
+	if entry := x.uploads.Entry(c.blob); c.via == nil && entry != nil {
+		path = entry
+	}
+	if !c.secure && c.tries > len(ways) && !slices.Contains(c.refused[:], true) && !slices.Contains(c.lacking[:], true) && x.letters.fresh.Vouched() {
+		x.links.Detour(x.env.CellOf(c.enclosure.stream.to))
+	}
+	x.links.Budget().Charge(class, x.offer(c, path))
+	x.book.askedAbout(c.enclosure)
+	x.review(c)
 }
 
 // termsOf is nil while the device has no usable card for the key that the letter was sealed to.
@@ -145,11 +152,12 @@ func (x *Claimer) hurry(due func(*claim) bool) {
 			}
 		}
 	}
+	x.takeTurns()
 	x.flush()
 }
 
 func (x *Claimer) mayPoll(c *claim) bool {
-	return !c.secure || c.terms == nil || x.env.Now()-c.offeredAt > timers.ReconnectPoll
+	return !c.isPolled() || c.terms == nil || x.env.Now()-c.offeredAt > timers.ReconnectPoll
 }
 
 // resume starts again after the links or the gate had stopped everything.

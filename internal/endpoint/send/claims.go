@@ -109,6 +109,11 @@ func (c *claim) holdsUpSaving() bool {
 	return c.doubted && !c.acked && e.last > e.stream.delivered && e.stream.confirmed() > max(e.last, e.stream.saved)
 }
 
+// isPolled reports whether only the claim's ack is awaited. Otherwise some message is not saved for want of its receipts.
+func (c *claim) isPolled() bool {
+	return c.secure && !c.holdsUpSaving() && (c.current || c.enclosure.vouched)
+}
+
 func newClaimer(letters *Transmitter, book *enclosures) *Claimer {
 	x := &Claimer{
 		env: letters.env, links: letters.links, letters: letters, book: book,

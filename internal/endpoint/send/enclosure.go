@@ -39,6 +39,8 @@ type enclosure struct {
 	unspared      bool // its blobs have no spares on its account any more
 	retractions   int  // so that callbacks from before one can tell
 
+	askedIn uint64 // see turns.go
+
 	told  report.State
 	ahead [report.Delivered + 1]bool // the letter is shown in this state, and the claims are not
 }
@@ -64,6 +66,9 @@ func (e *enclosure) Code(c *wire.Coder) {
 		c.Flags(&e.vouched, &e.unspared)
 	} else {
 		e.vouched = !slices.ContainsFunc(e.claims, func(c *claim) bool { return !c.saved })
+	}
+	if c.More() {
+		c.Uint(&e.askedIn)
 	}
 }
 

@@ -51,6 +51,7 @@ type Outbox struct {
 	blobs    *enclosures
 
 	synced  uint64 // the last position that is on disk
+	run     uint64 // above that of every earlier start that has asked about mail which still waits
 	streams map[string]*stream
 	active  []*stream // with messages that are not delivered
 
@@ -95,6 +96,7 @@ func (o *Outbox) Load(breaks func() uint64) {
 		o.track(o.streamTo(m.Peer), m)
 	}
 	claimsOnly := o.blobs.load(positions)
+	o.takeTurns()
 	for _, s := range o.active {
 		o.address(s)
 	}

@@ -30,6 +30,7 @@ func (o *Outbox) Denied(name, reason string) (waiting bool) {
 		return false
 	}
 	o.explain(s, reason)
+	o.askedAbout(s)
 	return true
 }
 

@@ -26,6 +26,7 @@ type stream struct {
 	loaded    uint64     // what was numbered when the stream was read from the disk
 	breaks    uint64     // those of the device that a message in the stream has been marked for
 	reader    wire.KeyID // the recipient's key, once that has shown that it opens every form
+	askedIn   uint64     // see turns.go
 	saved     uint64
 	delivered uint64
 	shown     [report.Delivered + 1]uint64 // saved and delivered, as far as they are on disk
@@ -62,6 +63,9 @@ func (s *stream) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		c.Fixed(s.reader[:])
+	}
+	if c.More() {
+		c.Uint(&s.askedIn)
 	}
 }
 

@@ -32,6 +32,8 @@ type Transmitter struct {
 	queues       [queues][]*stream
 	firstRetries pace.Ration
 	nextFlush    host.Alarm
+	nextPoll     host.Alarm
+	polledClaim  bool // the latest poll was a claim's
 	halted       bool // the gate or the links stopped an upload or an offer
 
 	copies [2]copyQueue // for the second way and the third
@@ -174,43 +176,52 @@ func (x *Transmitter) flush() {
 		return
 	}
 	x.window.Fit(x.links.Budget().Rate(), x.links.Budget().RetryTimeout())
-	for q := urgent; q < queues; q++ {
+	for q := urgent; q < polls; q++ {
 		x.serve(q)
 	}
+	x.servePolls()
 	x.turns.Serve(&x.window, func(s *stream) (has, small bool) {
 		s.inTurn = x.hasUpload(s)
 		return s.inTurn, s.inTurn && len(s.flights) < pace.SmallAtOnce && s.messageOf(s.next).TextSize() <= pace.Small
 	}, x.upload)
 }
 
-// serve retries or polls the streams of a queue, for as long as the queue's budget lasts.
+// serve retries the streams of a queue, for as long as the queue's budget lasts.
 func (x *Transmitter) serve(q queue) {
-	for len(x.queues[q]) > 0 {
-		s := x.queues[q][0]
-		if s.queue != q || !x.isLate(s) {
-			x.queues[q] = pace.Shift(x.queues[q])
-			continue
-		}
+	for x.firstDue(q) != nil {
 		if wait := x.budget(q); wait > 0 {
 			x.nextFlush.NoLater(x.env.Host, x.env.Now()+wait, x.flush)
 			return
 		}
-		s.queue, x.queues[q] = noQueue, pace.Shift(x.queues[q])
-		if s.phase() == awaitingAck {
-			x.poll(s)
-		} else {
-			x.retry(s)
-		}
-		s.alarm.Stop()
-		x.review(s)
+		x.serveFirst(q)
 	}
+}
+
+// firstDue drops the streams at a queue's head that have since moved on. It returns nil if none is left.
+func (x *Transmitter) firstDue(q queue) *stream {
+	for ; len(x.queues[q]) > 0; x.queues[q] = pace.Shift(x.queues[q]) {
+		if s := x.queues[q][0]; s.queue == q && x.isLate(s) {
+			return s
+		}
+	}
+	return nil
+}
+
+func (x *Transmitter) serveFirst(q queue) {
+	s := x.queues[q][0]
+	s.queue, x.queues[q] = noQueue, pace.Shift(x.queues[q])
+	if s.phase() == awaitingAck {
+		x.poll(s)
+	} else {
+		x.retry(s)
+	}
+	x.outbox.askedAbout(s)
+	s.alarm.Stop()
+	x.review(s)
 }
 
 // budget returns zero if a queue may send now, and otherwise how long it must wait.
 func (x *Transmitter) budget(q queue) time.Duration {
-	if q == polls {
-		return x.links.Budget().Wait(budget.Background)
-	}
 	if wait := x.links.Budget().Wait(budget.Retries); wait > 0 {
 		return wait
 	}

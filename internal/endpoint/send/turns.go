@@ -1,0 +1,80 @@
+package send
+
+import (
+	"cmp"
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/budget"
+	"tideline.example/driftwood/internal/protocol/pace"
+)
+
+// A phone may never run for long enough to ask about all its waiting mail. So each stream, and each message with
+// claims, stores the last run that asked about it, and a start begins with those that have waited longest.
+
+// With less room than this, nothing is noted: the last of it is for deleting.
+const turnRoom = 64 << 10
+
+// noteTurn moves a stored turn to this run, and reports whether its row should be written.
+func (o *Outbox) noteTurn(turn *uint64) (changed bool) {
+	changed, *turn = *turn != o.run, o.run
+	return changed && o.env.Store.Room() > turnRoom
+}
+
+func (o *Outbox) askedAbout(s *stream) {
+	if o.noteTurn(&s.askedIn) {
+		s.save(o.env.Store)
+	}
+}
+
+func (b *enclosures) askedAbout(e *enclosure) {
+	if b.outbox.noteTurn(&e.askedIn) && !e.delivered() {
+		b.save(e)
+	}
+}
+
+// takeTurns follows the loading of all that waits. Among equals the newest goes first, since old mail is
+// mostly for people who are away.
+func (o *Outbox) takeTurns() {
+	for _, s := range o.streams {
+		o.run = max(o.run, s.askedIn)
+		for _, e := range s.enclosures {
+			o.run = max(o.run, e.askedIn)
+		}
+	}
+	o.run++
+	slices.SortFunc(o.active, func(a, b *stream) int {
+		return cmp.Or(cmp.Compare(a.askedIn, b.askedIn), cmp.Compare(b.messages[0].pos, a.messages[0].pos))
+	})
+	for i, s := range o.active {
+		s.place = i
+	}
+}
+
+// takeTurns is the same for the claims that are due. Those that are not saved keep the order of sending.
+func (x *Claimer) takeTurns() {
+	longestWaiting := func(a, b *claim) int { return cmp.Compare(a.enclosure.askedIn, b.enclosure.askedIn) }
+	slices.SortStableFunc(x.retries, longestWaiting)
+	slices.SortStableFunc(x.polls, func(a, b *claim) int {
+		return cmp.Or(longestWaiting(a, b), cmp.Compare(b.enclosure.pos, a.enclosure.pos))
+	})
+}
+
+// servePolls gives the polls' share to streams and to claims in turn, so that neither waits for all of the other.
+func (x *Transmitter) servePolls() {
+	for {
+		s, c := x.firstDue(polls), firstDue(&x.claims.polls)
+		if s == nil && c == nil || !x.mayUpload() {
+			return
+		}
+		if wait := x.links.Budget().Wait(budget.Background); wait > 0 {
+			x.nextPoll.NoLater(x.env.Host, x.env.Now()+wait, x.servePolls)
+			return
+		}
+		if x.polledClaim = c != nil && (s == nil || !x.polledClaim); x.polledClaim {
+			x.claims.polls = pace.Shift(x.claims.polls)
+			x.claims.offerAgain(c, budget.Background)
+		} else {
+			x.serveFirst(polls)
+		}
+	}
+}
