@@ -327,6 +327,6 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	case *wire.Cards:
 		e.cards.TakeCards(p, f)
 	case *wire.Unknown:
-		e.cards.TakeUnknown(p, f.Name)
+		e.cards.TakeUnknown(p, f)
 	}
 }

@@ -19,11 +19,14 @@ type search struct {
 	denial   string        // the reason, once two have said so
 	waiters  []func(error)
 
+	// A denier has a void card. Its word is enough, since the other may be a liar, and mail then only waits.
+	unadopted bool
+
 	asking
 }
 
 // Lookup says whether a name can be sent to: report.ErrUnknownName once two relays say that it
-// cannot. A revoked name can, since its mail waits for its next device. Lookup gives no answer
+// cannot. A revoked or unadopted name can, since its mail waits for its next card. Lookup gives no answer
 // while no relay can be asked.
 func (d *Directory) Lookup(name string, done func(error)) {
 	if err := roster.CheckName(name); err != nil || d.exists(name) {
@@ -117,12 +120,12 @@ func (d *Directory) found(p *links.Path, records ...*card.Card) {
 			d.wakeLater(s)
 		}
 	}
-	d.TakeUnknown(p, name)
+	d.TakeUnknown(p, &wire.Unknown{Name: name})
 }
 
 // TakeUnknown takes one relay's answer that it has no card for a name.
-func (d *Directory) TakeUnknown(p *links.Path, name string) {
-	s := d.searches[name]
+func (d *Directory) TakeUnknown(p *links.Path, f *wire.Unknown) {
+	s := d.searches[f.Name]
 	if s == nil || s.step == resting || !slices.Contains(s.questioned, p) {
 		return
 	}
@@ -131,6 +134,7 @@ func (d *Directory) TakeUnknown(p *links.Path, name string) {
 		return
 	}
 	s.deniers = append(s.deniers, p)
+	s.unadopted = s.unadopted || f.Unadopted && len(d.env.Roster().FormerEnrollers) > 0
 	if len(s.deniers) >= 2 {
 		d.denied(s)
 	} else if !s.copied {
@@ -143,6 +147,8 @@ func (d *Directory) denied(s *search) {
 	reason, err := report.ErrUnknownName.Error(), report.ErrUnknownName
 	if d.Known(s.name) {
 		reason, err = wire.RecipientRevoked.String(), nil
+	} else if s.unadopted {
+		err = nil
 	}
 	if !d.hooks.Denied(s.name, reason) {
 		d.endSearch(s, err)

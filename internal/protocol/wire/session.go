@@ -161,6 +161,14 @@ func (f *Cards) Code(c *Coder) {
 }
 
 // Unknown says that the relay has no card for a name.
-type Unknown struct{ Name string }
+type Unknown struct {
+	Name      string
+	Unadopted bool // it has one from a disowned enroller, so mail for the name should wait
+}
 
-func (f *Unknown) Code(c *Coder) { c.Name(&f.Name) }
+func (f *Unknown) Code(c *Coder) {
+	c.Name(&f.Name)
+	if c.reading && c.More() || f.Unadopted {
+		c.Flags(&f.Unadopted)
+	}
+}

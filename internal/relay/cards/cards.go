@@ -113,7 +113,7 @@ func (d *Directory) Answer(name string) wire.Frame { return d.AnswerFor(name, wi
 func (d *Directory) AnswerFor(name string, device wire.KeyID) wire.Frame {
 	v := d.View(name)
 	if !v.Known() {
-		return &wire.Unknown{Name: name}
+		return &wire.Unknown{Name: name, Unadopted: d.read(name).Taken()}
 	}
 	frame := new(wire.Cards)
 	for _, c := range v.Summary(device) {

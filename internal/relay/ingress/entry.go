@@ -18,6 +18,8 @@ type gatherKey struct {
 type gather struct {
 	from  *mesh.Peer
 	first []wire.Vouch
+
+	unadopted bool // an answer to a lookup has said so, which the next must not hide
 }
 
 func (s *session) enterUpload(f *wire.Upload) {
@@ -96,7 +98,12 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 	case *wire.FreshnessProofs:
 		pass = oneVouch(f.Vouches) && (all || in.pairUp(freshnessKey(s.ticket, f.Request), from, &f.Vouches)) && !s.holdForRoll(f)
 	case *wire.Unknown:
-		pass = in.pairUp(lookupKey(s.ticket, f.Name), from, &[]wire.Vouch{{}})
+		key := lookupKey(s.ticket, f.Name)
+		if g, ok := in.gathering.Get(key); ok {
+			g.unadopted = g.unadopted || f.Unadopted
+			frame = &wire.Unknown{Name: f.Name, Unadopted: g.unadopted}
+		}
+		pass = in.pairUp(key, from, &[]wire.Vouch{{}})
 	case *wire.Cards:
 		pass = in.cards.CheckAnswer(f) && s.isNews(f)
 		if pass {
