@@ -46,7 +46,7 @@ func TestAnEndnoteCoversOnlyTheMailOfItsOwnStore(t *testing.T) {
 
 // An endnote speaks for letters. The acks of the claims that were made for the phone between have other ids.
 func TestKnownARestoredSenderRepeatsNoFileAfterTwoReplacements(t *testing.T) {
-	known.Bug(t, "A restored sender can repeat mail to a third phone", "the inbox of .* is")
+	known.Bug(t, "A restored sender can repeat mail to a new phone", "the inbox of .* is")
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	to.Kill()
 	file := from.SendFile(to, 3000)
