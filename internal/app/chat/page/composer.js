@@ -22,6 +22,12 @@ const timers = ["300s", "3600s", "86400s", "604800s", "2419200s"];
 /** @type {Map<string, Composer>} */
 const composers = new Map();
 
+/**
+ * A photo that the browser cannot read counts too, so that it is refused and does not go with its location.
+ * @param {File} file
+ */
+const isPhoto = ({ type, name }) => /^image\/(?!gif|svg)/.test(type) || /\.(hei[cf]|avif|jxl|dng)$/i.test(name);
+
 /** Photos are reduced one at a time, since each takes much memory. */
 let reducing = Promise.resolve();
 
@@ -160,7 +166,7 @@ class Composer {
     for (const file of files) {
       /** @type {Staged} */
       const upload = { file, id: crypto.randomUUID() };
-      if (asPhotos ?? /^image\/(jpeg|png|webp)$/.test(file.type)) upload.ready = reducing = reducing.then(() => this.#reduce(upload));
+      if (asPhotos ?? isPhoto(file)) upload.ready = reducing = reducing.then(() => this.#reduce(upload));
       this.#uploads.push(upload);
     }
     this.#missing = Math.max(this.#missing - files.length, 0);

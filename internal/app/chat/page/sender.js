@@ -70,7 +70,7 @@ export class Sender {
    */
   waiting(to, shown) {
     const isShown = (/** @type {Unsent} */ unsent) => shown.some((message) => isSame(message, unsent));
-    for (const message of this.#unsent) if (message.to === to && message.lostFiles && isShown(message)) this.#drop(message);
+    for (const message of this.#unsent) if (message.to === to && (message.lostFiles || message.refusal) && isShown(message)) this.#drop(message);
     return this.#unsent.filter((message) => message.to === to && (message.refusal || message.stalled || !isShown(message)));
   }
 
@@ -86,7 +86,7 @@ export class Sender {
       this.#remember();
     });
     this.#unsent.push(message);
-    this.resume();
+    this.resume(true);
   }
 
   /**
@@ -101,7 +101,7 @@ export class Sender {
   /** @param {Unsent} message */
   retry(message) {
     message.refusal = undefined;
-    this.resume();
+    this.resume(true);
   }
 
   /** @param {Unsent} message */
@@ -121,9 +121,12 @@ export class Sender {
     for (const message of this.#unsent) if (message.to === to && message.refusal) this.forget(message);
   }
 
-  /** Sends what can go. A refusal for an expired roster ends with the expiry. */
-  resume() {
-    for (const message of this.#unsent) if (status.can_send && message.refusal?.code === "expired") message.refusal = undefined;
+  /**
+   * Sends what can go. A refusal for an expired roster ends with the expiry, and before any other message is tried.
+   * @param {boolean} [renewed] may be so
+   */
+  resume(renewed = !status.expired) {
+    for (const message of this.#unsent) if (renewed && message.refusal?.code === "expired") message.refusal = undefined;
     if (!this.#busy) this.#sendAll();
     this.changed();
     this.#remember();
@@ -134,6 +137,8 @@ export class Sender {
     this.#busy = true;
     for (let message; (message = this.#unsent.find(({ refusal, stored }) => !refusal && !stored)); ) {
       await this.#sendOne(message);
+      // A renewal may come at any moment, and the later ones must not pass this one then.
+      if (message.refusal?.code === "expired") for (const later of this.#unsent) if (!later.stored && !later.offered) later.refusal ??= message.refusal;
       this.#remember();
     }
     this.#busy = false;
@@ -142,15 +147,17 @@ export class Sender {
   /** @param {Unsent} message */
   async #sendOne(message) {
     for (let failures = 0; !message.stored && !message.refusal; ) {
+      let asked = false;
       try {
         await submit(message, () => {
+          asked = true;
           message.offered = message.files.map(({ file }) => file.name);
           this.#remember();
         });
         message.stored = true;
       } catch (error) {
         const refusal = await refusalOf(message, error);
-        if (refusal) message.offered = undefined;
+        if (refusal && asked) message.offered = undefined; // a refused file says nothing of an earlier try
         const deviceAnswers = refusal || (!(error instanceof Refusal) && (await call("v1/status").then(() => true, () => false)));
         if (refusal || (deviceAnswers && ++failures >= mostFailures)) message.refusal = refusal ?? { code: "failed", reason: words.sendFailed };
         else await this.#stall(error, !deviceAnswers);
@@ -218,7 +225,8 @@ async function submit(message, offering) {
       await upload.ready;
       if (upload.failure) throw new Error(upload.failure);
       const { file, preview } = upload;
-      const [{ token }] = await post(address("v1/attachments", { name: file.name, type: file.type, preview }), file);
+      const init = { method: "POST", body: file, headers: { "Send-Id": encodeURIComponent(id) } }; // so that a repeat needs no room
+      const [{ token }] = await call(address("v1/attachments", { name: file.name, type: file.type, preview }), init);
       tokens.push(token);
     }
     await inTurn(async () => {
