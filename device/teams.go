@@ -64,12 +64,14 @@ func (t Teams) Find(name string) (found Team, err error) {
 // Set makes or changes a team that this device manages, and returns once its list is queued for every
 // member. Those who were removed are told so. With no members, it ends the team.
 func (t Teams) Set(ctx context.Context, name string, members []Member) (Team, error) {
+	t.d.awaitWord(ctx)
 	return change(ctx, t.d, func() (Team, error) { return t.d.core.Teams().Set(name, members) })
 }
 
 // Edit is Set for members that were chosen from a version of the team's list. If the team has another
 // by now, it fails with ErrTeamChanged, since it would undo that change unseen.
 func (t Teams) Edit(ctx context.Context, name string, version uint64, members []Member) (Team, error) {
+	t.d.awaitWord(ctx)
 	return change(ctx, t.d, func() (Team, error) {
 		found, err := t.d.core.Teams().Find(name)
 		if err != nil || found.Version != version {

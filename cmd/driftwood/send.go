@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -107,6 +108,8 @@ func (c *sendCommand) Run(ctx context.Context) error {
 // attempt does the sending. People take Ctrl-C for a recall, and would then send the message twice.
 func (c *sendCommand) attempt(ctx context.Context, send func(context.Context, *localapi.Client) error) error {
 	ctx, c.deadline = cli.UntilStopped(ctx), time.Now().Add(c.Timeout)
+	var stored atomic.Bool
+	broken := false
 	err := c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
 		key := c.key
 		if c.ToFile != "" {
@@ -117,12 +120,32 @@ func (c *sendCommand) attempt(ctx context.Context, send func(context.Context, *l
 		if err != nil {
 			return err
 		}
-		return send(ctx, client)
+		err = send(localapi.OnStored(ctx, func() { stored.Store(true) }), client)
+		broken = broken || localapi.Stopped(err) && localapi.CodeOf(err) != localapi.CodeNoDraft
+		return err
 	})
-	if err != nil && ctx.Err() != nil {
+	// After a change of the folder's holder, an error is the repeat's and says nothing of the message.
+	switch {
+	case err != nil && ctx.Err() != nil:
 		return errors.New("stopped waiting, which recalls nothing: whatever 'driftwood outbox' lists is still sent")
+	case err == nil || !broken || localapi.CodeOf(err) == localapi.CodeCancelled:
+		return err
+	case stored.Load():
+		return unwaited(ctx, "the message is stored, so do not send it again", err)
 	}
-	return err
+	return cli.WithStatus(cli.Failed, fmt.Errorf("%w\nThe device stopped during an earlier try, so look in 'driftwood outbox' before you send this again", err))
+}
+
+// unwaited reports what was stored, and could then not be waited for. It still goes, unless the device is wiped.
+func unwaited(ctx context.Context, done string, err error) error {
+	if errors.Is(err, device.ErrNotJoined) || localapi.CodeFor(err) == "wiped" {
+		return err
+	}
+	status := cli.TimedOut
+	if ctx.Err() != nil {
+		status = cli.Failed
+	}
+	return cli.WithStatus(status, fmt.Errorf("%s. It goes on whenever the device is connected, but waiting for it has failed: %v", done, err))
 }
 
 const stillQueued = "It stays in the outbox and goes on whenever the device is connected, as with 'driftwood run'. 'driftwood doctor' can say what holds it up, and 'driftwood cancel' takes it back if it has not left."

@@ -49,7 +49,7 @@ type teamChange struct {
 	Timeout time.Duration `default:"1m" help:"Stop waiting after this long, with exit status 4. The lists stay in the outbox."`
 }
 
-// change makes a call that is safe to repeat, and waits for the mail that it causes.
+// change makes a call, and waits for the mail that it causes. A call that has answered is not repeated, since that would undo a later change.
 func (c *teamChange) change(ctx context.Context, call func(context.Context, *localapi.Client) (localapi.Team, error)) error {
 	if strings.TrimSpace(c.Name) == "" {
 		return cli.Usagef("the team's name is empty")
@@ -58,9 +58,12 @@ func (c *teamChange) change(ctx context.Context, call func(context.Context, *loc
 	defer remarkIfSlow("Waiting until every member's list is %s, for up to %v.", c.Wait, c.Timeout)()
 	var team localapi.Team
 	var stuck []localapi.Outgoing
-	moving := 0
+	moving, set := 0, false
 	err := c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
-		team, err = call(ctx, client)
+		if !set {
+			team, err = call(ctx, client)
+			set = err == nil
+		}
 		for pause := 20 * time.Millisecond; err == nil && c.Wait != device.Queued.String(); pause = min(2*pause, time.Second) {
 			moving, stuck, err = c.unsent(ctx, client, team.ID)
 			if moving == 0 || time.Now().After(deadline) {
@@ -70,7 +73,9 @@ func (c *teamChange) change(ctx context.Context, call func(context.Context, *loc
 		}
 		return err
 	})
-	if err != nil {
+	if err != nil && set {
+		return unwaited(ctx, "the team is set", err)
+	} else if err != nil {
 		return err
 	}
 	for _, o := range stuck {
@@ -91,7 +96,7 @@ func (c *teamChange) unsent(ctx context.Context, client *localapi.Client, id str
 	err = localapi.Each(ctx, client, http.MethodGet, path, nil, func(o localapi.Outgoing) error {
 		switch {
 		case !o.Automatic || o.TeamID != id:
-		case o.Reason == "":
+		case o.Reason == "" || o.OldReason:
 			moving++
 		case !slices.ContainsFunc(stuck, func(other localapi.Outgoing) bool { return other.To == o.To }):
 			stuck = append(stuck, o)

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 )
 
 // A Client calls the API on a Unix socket.
@@ -72,6 +73,9 @@ func (c *Client) callWith(ctx context.Context, method, path string, header http.
 		return nil, err
 	}
 	maps.Copy(request.Header, header)
+	if httptrace.ContextClientTrace(ctx) != nil {
+		request.Header.Set(sayStoredHeader, "true")
+	}
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return nil, broken(ctx, err)

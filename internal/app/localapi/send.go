@@ -8,6 +8,8 @@ import (
 	"errors"
 	"iter"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"slices"
 	"strings"
 	"time"
@@ -87,14 +89,30 @@ func (s *server) cancel(c *call) error {
 	return c.line(outgoing(cancelled))
 }
 
+// Not every client can pass over an interim answer, so only one that sends this header gets it.
+const sayStoredHeader = "Say-Stored"
+
+// sayStored lets a caller know, if the device stops during the wait, that its message is in the outbox.
+func (c *call) sayStored() {
+	if c.Header.Get(sayStoredHeader) != "" {
+		c.w.WriteHeader(http.StatusProcessing)
+	}
+}
+
+// OnStored returns a context in which a send to one name or a team calls f, from any goroutine, before it waits.
+func OnStored(ctx context.Context, f func()) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error { f(); return nil }})
+}
+
 // deliver stores one message and waits for it. The deadline bounds only the waiting, so that
 // a timeout always means that the message is in the outbox.
-func (s *server) deliver(ctx context.Context, to string, body []byte, t terms) (Outgoing, error) {
-	o, err := s.store(ctx, to, body, t)
+func (s *server) deliver(c *call, to string, body []byte, t terms) (Outgoing, error) {
+	o, err := s.store(c.Context(), to, body, t)
 	if err != nil {
 		return Outgoing{}, err
 	}
-	ctx, cancel := context.WithDeadline(ctx, t.deadline)
+	c.sayStored()
+	ctx, cancel := context.WithDeadline(c.Context(), t.deadline)
 	defer cancel()
 	o, err = s.device.WaitFor(ctx, o, t.wait)
 	result := outgoing(o)
@@ -121,7 +139,7 @@ func (s *server) send(c *call) error {
 	if err != nil {
 		return err
 	}
-	result, err := s.deliver(c.Context(), to, body, t)
+	result, err := s.deliver(c, to, body, t)
 	if err != nil {
 		return err
 	}
@@ -166,6 +184,7 @@ func (s *server) post(c *call, t terms) error {
 		}
 		return c.line(line)
 	}
+	c.sayStored()
 	ctx, cancel := context.WithDeadline(c.Context(), t.deadline)
 	defer cancel()
 	return c.results(s.device.Posts().Wait(ctx, first.Post, t.wait))

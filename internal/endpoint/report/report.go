@@ -87,6 +87,8 @@ type Outgoing struct {
 	Reason string   // why it waits or was not read, if anything is known
 	Erased bool     // it answers a repeat, and is no longer there to be compared with that
 
+	OldReason bool // Reason is from an earlier run, and may no longer hold
+
 	ExpiresIn time.Duration // as it was sent with
 	Expires   time.Time     // when it is erased; zero for never, and until it is delivered
 
