@@ -21,12 +21,16 @@ sound `mail.db` cost 2 of 120.
 The test of that showed the opposite fault too: a leaf that had gone back read on in a page that another row had taken since, and so gave a garbled row.
 In a file that is not whole, such a row now goes on only in pages that are no newer than its leaf.
 
+A later test of the clients found that another device's list, or one from before a salvage, still cost 9 of 81 messages: it is older than some pages and newer than others.
+The list's checksums now depend on the store's key, and a salvage's pages go on above the old ages.
+
 **Cost.** A salvage reads the store once more, or twice.
 
 **Dropped.** Reading long rows from pages of any age, which gives the bytes of one message as another's. Leaving a mark for 2.0.0 to remove: it
 touches no other file in every run.
 
 **Left.** If 2.0.0 changes only one page that has an age, that looks like a lost write, and is reported. A `mail.db` from before the upgrade that is put back alone looks
-like 2.0.0's work, and is told only by the relays.
+like 2.0.0's work, and is told only by the relays. A list that is copied by hand between two folders of one device, which have both run since a backup, can still cost long
+rows. It looks like a copy of a running folder, whose pages could give one message another's bytes.
 
-**Tests.** `doubt_test.go` in `sqlitekv`.
+**Tests.** `doubt_test.go` and `foreign_test.go` in `sqlitekv`.

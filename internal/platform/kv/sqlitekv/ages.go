@@ -33,6 +33,7 @@ var errOtherAge = errors.New("it is from another moment than the rest of the sto
 type ages struct {
 	disk durable.Disk
 	path string // empty if no ages are kept, and all are zero
+	seed uint32 // of the checksums, so that the list of a store with another key counts as missing
 	file durable.File
 	size int64 // of the file, as far as is known
 
@@ -47,21 +48,21 @@ type ages struct {
 	unsaved map[int]bool // sectors of pages
 }
 
-func parseSector(data []byte, number int) []uint32 {
+func (a *ages) parseSector(data []byte, number int) []uint32 {
 	if len(data) < (number+1)*sectorSize {
 		return nil
 	}
 	data = data[number*sectorSize:][:sectorSize]
 	values := make([]uint32, agesPerSector+1)
 	binary.Decode(data, binary.BigEndian, values)
-	if values[agesPerSector] != sectorSum(data[:sectorSize-4], number) {
+	if values[agesPerSector] != a.sectorSum(data[:sectorSize-4], number) {
 		return nil
 	}
 	return values[:agesPerSector]
 }
 
-func sectorSum(data []byte, number int) uint32 {
-	return crc32.Update(uint32(number), crc32.IEEETable, data)
+func (a *ages) sectorSum(data []byte, number int) uint32 {
+	return crc32.Update(a.seed+uint32(number), crc32.IEEETable, data)
 }
 
 func (a *ages) open() (err error) {
@@ -109,7 +110,7 @@ func (a *ages) writeSector(number int, values []uint32) error {
 	}
 	data := make([]byte, sectorSize-4, sectorSize)
 	binary.Encode(data, binary.BigEndian, values)
-	_, err := a.file.WriteAt(binary.BigEndian.AppendUint32(data, sectorSum(data, number)), int64(number)*sectorSize)
+	_, err := a.file.WriteAt(binary.BigEndian.AppendUint32(data, a.sectorSum(data, number)), int64(number)*sectorSize)
 	return err
 }
 
@@ -127,7 +128,7 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 	a.unsaved, a.unsure = make(map[int]bool), true
 	newest := uint32(0)
 	for sector := 1; int64(len(a.pages)) < main.count; sector++ {
-		values := parseSector(data, sector)
+		values := a.parseSector(data, sector)
 		if values == nil {
 			values, a.unsaved[sector] = main.readAges(int64(len(a.pages))+1, agesPerSector), true
 		}
@@ -138,7 +139,7 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 			newest = max(newest, age)
 		}
 	}
-	head := parseSector(data, 0)
+	head := a.parseSector(data, 0)
 	switch {
 	case head == nil && log.age > 0:
 		a.now = log.age
@@ -155,6 +156,17 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 	}
 	a.used = newest >= a.now || log.age == a.now
 	return consumed, apart
+}
+
+// next is above the age of every page, and of the log.
+func (a *ages) next() uint32 {
+	newest := a.now
+	for _, age := range a.pages {
+		if age != anyAge {
+			newest = max(newest, age)
+		}
+	}
+	return newest + 1
 }
 
 // of is the age that a page should have.

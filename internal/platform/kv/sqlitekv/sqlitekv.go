@@ -10,6 +10,7 @@ package sqlitekv
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -178,6 +179,9 @@ func (db *DB) draft(fill func(*DB) error) (err error) {
 	if err := draft.openFiles(os.O_CREATE | os.O_TRUNC); err != nil {
 		return err
 	}
+	if db.main != nil && db.AgesPath != "" {
+		draft.main.ages.now = db.main.ages.next() // so that no list from before a salvage can blame its pages
+	}
 	if draft.conn, err = connect(draft.main, nil, schema); err == nil {
 		err = cmp.Or(draft.main.Sync(), draft.reconnect())
 	}
@@ -248,7 +252,8 @@ func (db *DB) openFiles(flag int) error {
 	if err != nil {
 		return errors.Join(err, main.Close())
 	}
-	ages := &ages{disk: db.Disk, path: db.AgesPath}
+	seed := box.Derive(db.Key[:], "ages")
+	ages := &ages{disk: db.Disk, path: db.AgesPath, seed: binary.BigEndian.Uint32(seed[:])}
 	db.main = &mainFile{sealedFile: sealedFile{File: main, key: &db.Key, kind: 'p', mended: db.damage.noteMended, failed: db.noteUnread(db.path)}, ages: ages}
 	db.log = &logFile{sealedFile: sealedFile{File: log, key: &db.Key, kind: 'l', mended: db.damage.noteMended, failed: db.noteUnread(db.path + LogSuffix)}, ages: ages, length: &db.logLength, frameAt: -1}
 	for i, path := range []string{db.path, db.path + LogSuffix} {
