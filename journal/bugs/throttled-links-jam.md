@@ -18,6 +18,10 @@ Two ordinary breaks did that to a good link in `Harsh` 64000596 (at 48d20e6), wh
 But `link-roster-on-a-thin-link` then failed on a loaded machine, and a break looks like a queue, so the holding was taken out. Counting any slow answer as a jam took distant or busy relays for one, and
 `TestFreshnessProofsThatStayLateStartNoRush` then counted 680 dials. Only the opening of a connection says nothing of a relay's load.
 
+**Part of it is mended.** [A late datagram now marks the jam](a-slowed-link-was-swept-as-a-quick-one.md), which no break can imitate. In `one-honest-relay` with 16 to 60 such links and little other load,
+23 of 112 rosters came late before, in up to 147 s, and 14 of 120 after, in up to 90 s. Slowing the mail too, or holding back the dials home, did no better. In the late cases that we traced, 14 liars'
+forged rosters shared the link, by datagram and by TCP. The bucket counts Ethernet's headers, so it carries only 1.6 kbit/s of small packets.
+
 **Why it is hard.** Until something answers, a jam looks just like a block, in which P3 needs
 those dials at once. `TestKnownADeviceDialsNoMoreThanAThrottledLinkCarries` shows it.
 

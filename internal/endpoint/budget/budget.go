@@ -57,6 +57,7 @@ type Budget struct {
 	sinceLoss   int           // texts, on this network
 	heldUntil   time.Duration // by overloaded relays
 	drainedAt   time.Duration // when the queue that made the round trip longer than any link's will be gone
+	jammedUntil time.Duration // see NoteJam
 	bulkUntil   time.Duration // when the part that is on the link will have passed
 	datagramsAt time.Duration // when the uplink will have sent the sweep's datagrams
 }
@@ -68,7 +69,7 @@ func New(now func() time.Duration, retime func()) *Budget { return &Budget{now: 
 // Forget is for a change of network.
 func (b *Budget) Forget() {
 	b.latest, b.roundTrip, b.shortUntil, b.sinceLoss, b.trips = turn{}, 0, 0, 0, [2]time.Duration{}
-	b.up, b.down = pace.Rate{}, pace.Rate{}
+	b.up, b.down, b.jammedUntil = pace.Rate{}, pace.Rate{}, 0
 }
 
 // Hold stops copies and background traffic until a time, since the relays are overloaded.

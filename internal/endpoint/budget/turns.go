@@ -34,11 +34,28 @@ func (b *Budget) EndTurn() { b.latest.over = true }
 // CancelTurn notes that the latest handshake was refused at once, and so left the link free.
 func (b *Budget) CancelTurn() { b.latest = turn{} }
 
-// TurnLength is how long a handshake's bytes take. Relays that answer slowly on purpose can lower
-// the measured rate, but can't stretch a turn past a few round trips.
+// NoteJam takes the sign of a long queue. A throttled link answers as quickly as any once it has drained, and the device
+// would fill it again. So for a while its handshakes and its sweep go as on the thinnest link. Mail keeps its measured pace.
+func (b *Budget) NoteJam() { b.jammedUntil = b.now() + timers.JamMemory }
+
+// Jammed reports whether that is so now.
+func (b *Budget) Jammed() bool { return b.now() < b.jammedUntil }
+
+// TurnLength is how long a handshake's bytes take.
 func (b *Budget) TurnLength() time.Duration {
+	if b.Jammed() {
+		return pace.Transfer(handshakeBytes, pace.LeastRate)
+	}
+	return b.measuredTurn()
+}
+
+// measuredTurn is bounded, so that relays that answer slowly on purpose can't stretch it past a few round trips.
+func (b *Budget) measuredTurn() time.Duration {
 	return min(pace.Transfer(handshakeBytes, min(b.Rate(), b.DownRate())), 4*b.roundTrip)
 }
+
+// MeasuredThin is Thin by the link's latest times alone.
+func (b *Budget) MeasuredThin() bool { return b.measuredTurn() > timers.ThinTurn }
 
 // GuestTurn is when a guest's handshake may begin. A sweep may use all of the link.
 func (b *Budget) GuestTurn() time.Duration {
@@ -52,6 +69,9 @@ func (b *Budget) GuestTurn() time.Duration {
 // rate may be underestimated by half. So it gets GuessedRate at least, unless the link is thin. If that
 // overfills the link, the link will soon be measured as thin.
 func (b *Budget) SweepRate() int {
+	if b.Jammed() {
+		return pace.LeastRate
+	}
 	if b.Thin() {
 		return b.Rate()
 	}

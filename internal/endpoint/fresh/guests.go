@@ -36,6 +36,7 @@ func (g *guests) wanted() bool {
 
 // review judges each guest, and closes all that are of no more use.
 func (g *guests) review() {
+	g.takeBackRush()
 	wanted, keep := g.wanted(), g.needed()
 	chance := 4*time.Second + timers.SweepYield + 4*g.links.Budget().RetryTimeout() + linkTime(g.links, 4*handshakeBytes)
 	var done []*links.Path
@@ -56,6 +57,17 @@ func (g *guests) review() {
 		}
 	}
 	g.links.Close(done...)
+}
+
+// takeBackRush ends the dials that have jammed the link, since the kernel's repeats of their packets would keep it
+// so for minutes. They do not count as made.
+func (g *guests) takeBackRush() {
+	for _, t := range g.sweep.targets {
+		if p := t.guest; p != nil && t.rushed && !p.Opened() && g.links.Budget().Jammed() {
+			t.guest, t.dials = nil, max(t.dials-1, 0)
+			g.links.Close(p)
+		}
+	}
 }
 
 // chanceEnds leaves a guest that has not connected to the host, which alone knows of proxies and other addresses.

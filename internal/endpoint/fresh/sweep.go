@@ -424,7 +424,7 @@ func (s *sweep) dial(t *target) {
 	if t.home {
 		defer s.links.Insist(t.relay.Key)
 	} else {
-		t.guest = s.links.DialGuest(*t.relay, yield)
+		t.guest, t.rushed = s.links.DialGuest(*t.relay, yield), !s.links.Budget().Thin()
 	}
 	t.dialledAt, s.dialledAt = s.env.Now(), s.env.Now()
 	if t.asks > 0 {

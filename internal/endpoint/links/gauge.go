@@ -44,8 +44,15 @@ func (g *gauge) observeTrip(p *Path, trip time.Duration) {
 }
 
 // observeDatagram believes a datagram's trip if no path is alive, or if it shows a thin link's queue.
+//
+// Nobody repeats a datagram, so a late one has stood in a queue, where a late connection may only have sat out a break.
+// But a liar can hold its answer back, so while a path is alive the paths must have been slow too.
 func (g *gauge) observeDatagram(trip time.Duration, alive bool) {
-	if !alive || g.budget.Thin() && trip > timers.LongestTrip {
+	late, thin := trip > timers.LongestTrip, g.budget.MeasuredThin()
+	if late && (!alive || thin || g.env.Now() < g.queuedUntil) {
+		g.budget.NoteJam()
+	}
+	if !alive || thin && late {
 		g.presumedSlow = false
 		g.setRoundTrip(trip)
 	}

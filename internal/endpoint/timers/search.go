@@ -27,6 +27,9 @@ const (
 	ThinSweepDue  = 34 * time.Second
 )
 
+// JamMemory is how long a link counts as thin once a datagram has met a queue on it.
+const JamMemory = 3 * time.Minute
+
 // LongestListen is how long the link of a path that was given up may still bring a roster.
 const LongestListen = 2 * LongestQueue
 

@@ -59,7 +59,10 @@ func handshake(s *socket, conn *tls.Conn, speaks versions) (session, error) {
 // guard closes the socket if ctx ends or the peer stalls. Stop says whether it did, and why.
 func (s *socket) guard(ctx context.Context) (stop func() error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	unhook := context.AfterFunc(ctx, func() { s.Close() })
+	unhook := context.AfterFunc(ctx, func() {
+		s.reset.Store(true) // or the kernel would go on repeating the hello
+		s.Close()
+	})
 	var (
 		mu       sync.Mutex
 		watchdog *time.Timer
