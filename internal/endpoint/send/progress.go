@@ -176,6 +176,6 @@ func (s *stream) describe(m *pending) report.Outgoing {
 		state = report.Saved
 	}
 	described := m.Outgoing(m.pos, state)
-	described.Reason = s.lastReason
+	described.Reason, described.OldReason = s.lastReason, s.lastReason != s.reason && s.lastReason != ""
 	return described
 }
