@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -96,4 +97,25 @@ func TestAStandInThatLacksAFileIsLeftAlone(t *testing.T) {
 	must(t, os.Rename(s.path("away"), tables[0]))
 	s.start(nil)
 	s.awaitStatus("has the letters of both", func(status *wire.Status) bool { return status.Queued == 5 })
+}
+
+func TestPartOfAStoreDoesNotPassForTheMissingOne(t *testing.T) {
+	t.Parallel()
+	_, s := savedAlone(t)
+	store, away := s.path(storeMount), s.path("away")
+	must(t, os.Rename(store, away))
+	s.start(nil)
+	s.awaitLost()
+	s.stop()
+
+	// With the logs whole, what can be read has the missing store's last stamp.
+	must(t, errors.Join(os.Rename(filepath.Join(away, "commits-end"), s.path("end")), os.RemoveAll(store), os.Rename(away, store)))
+	s.start(nil)
+	s.awaitStatus("has read the letters", func(status *wire.Status) bool { return status.Queued == 3 })
+	must(t, os.Rename(s.path("end"), filepath.Join(store, "commits-end")))
+	eventually(t, "the relay is back in its data folder", func() bool { return !exists(s.path(standInDir)) })
+	s.awaitOwnLetters(3)
+	if exists(s.path(dataDir, asideDir)) {
+		t.Error("the store was set aside")
+	}
 }

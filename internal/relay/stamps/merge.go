@@ -16,6 +16,11 @@ func RanLater(one, other host.Store) bool { return bookIn(one).Number() > bookIn
 // one that it lacks. If one of the two is the store that was missing, the relay no longer counts as having
 // lost its store.
 func Merge(into, from host.Store, note Note) {
+	// Part of a store does not bring its stamps along. It would pass for the missing one, which may yet come whole.
+	if lost := from.Get(LostCommitsRow); lost != nil {
+		into.Put(LostCommitsRow, lost)
+		return
+	}
 	isMissing := func(store host.Store) bool { return note.Missing.Number > 0 && bookIn(store).Has(note.Missing) }
 	var ours, theirs loss
 	record.Get(into, lossRow, &ours)
@@ -29,9 +34,6 @@ func Merge(into, from host.Store, note Note) {
 		into.Delete(lossRow)
 	} else {
 		record.Put(into, lossRow, &ours)
-	}
-	if lost := from.Get(LostCommitsRow); lost != nil {
-		into.Put(LostCommitsRow, lost)
 	}
 	bookIn(into).Absorb(bookIn(from))
 }

@@ -59,7 +59,7 @@ func (db *DB) resume() error {
 	if err != nil {
 		return err
 	}
-	if db.wentBack = wentBack; wentBack && db.lossRow != nil {
+	if db.wentBack = wentBack || db.readOnly && db.mayBeCutShort(); db.wentBack && db.lossRow != nil {
 		db.young.add(kv.Write{Key: db.lossRow, Value: []byte{1}})
 	}
 	if db.readOnly {

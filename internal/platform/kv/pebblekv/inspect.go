@@ -43,7 +43,6 @@ func Inspect(dir string, options Options) Condition {
 	}
 	options.ReadOnly, options.LossRow = true, nil
 	hasLog := slices.Contains(names, logNames[0]) && slices.Contains(names, logNames[1])
-	hasEnd := slices.Contains(names, endName)
 	db, err := Open(dir, options)
 	if err != nil {
 		switch {
@@ -57,12 +56,26 @@ func Inspect(dir string, options Options) Condition {
 	}
 	defer db.Close()
 	switch {
-	case !hasLog && (db.wentBack || !hasEnd):
+	case db.wentBack && !hasLog:
 		return LacksLog
-	case db.wentBack, db.hadEnd && !hasEnd:
+	case db.wentBack:
 		return ShortLog
 	}
 	return Complete
+}
+
+// mayBeCutShort is for a store without the file that says where its log ends. One of 2.0.0 never had that, but
+// had both logs, which grew by whole steps.
+func (db *DB) mayBeCutShort() bool {
+	return !WasInUse(db.fs, db.dir) && (db.hadEnd || slices.ContainsFunc(logNames[:], func(name string) bool {
+		file, err := db.fs.Open(db.fs.PathJoin(db.dir, name))
+		if err != nil {
+			return errors.Is(err, fs.ErrNotExist)
+		}
+		defer file.Close()
+		info, err := file.Stat()
+		return err == nil && info.Size()%growthStep != 0 || hasWriter(file)
+	}))
 }
 
 // WasInUse reports whether a store has ever been ready for commits. One that a crash left half made has not.
