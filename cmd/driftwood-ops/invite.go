@@ -13,6 +13,7 @@ import (
 	"tideline.example/driftwood/internal/operator/staff"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/durable"
+	"tideline.example/driftwood/internal/protocol/holder"
 )
 
 type inviteCommand struct {
@@ -69,6 +70,11 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	e, err := c.openToSign(ctx)
 	if err != nil {
 		return err
+	}
+	// An invitation dies when its name's serial rises, so it must not count from one that may turn out to be a thief's.
+	if added := holder.Unlisted(e.bundle.Roster, e.own); len(added) > 0 {
+		return fmt.Errorf("nobody was invited, because roster %d has the enroller %s, which your own does not. "+
+			"If your officers signed it, run driftwood-ops status --accept %[1]d", e.bundle.Roster.Version, added[0])
 	}
 	if err := e.client.CheckClock(ctx, e.bundle); err != nil {
 		return fmt.Errorf("nobody was invited: %w", err)

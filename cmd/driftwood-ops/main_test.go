@@ -103,6 +103,14 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 		"sign": func(ts *testscript.TestScript, _ bool, args []string) {
 			write(ts, args[0], n.Sign(changes[strings.Join(args[1:], "")]).Bytes())
 		},
+		// sign-linked FILE CHANGE also notes the lineage, as the signer does.
+		"sign-linked": func(ts *testscript.TestScript, _ bool, args []string) {
+			write(ts, args[0], n.Sign(func(r *roster.Roster) {
+				changes[args[1]](r)
+				r.Version = n.Bundle.Roster.Version + 1
+				r.NoteLineage(n.Bundle.Roster)
+			}).Bytes())
+		},
 		// backup notes the signer's last roster, and restore FILE VERSION signs it again under that version.
 		"backup": func(*testscript.TestScript, bool, []string) { backup = n.Bundle },
 		"restore": func(ts *testscript.TestScript, _ bool, args []string) {

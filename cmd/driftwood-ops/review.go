@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"tideline.example/driftwood/internal/operator/desk"
@@ -13,6 +14,7 @@ import (
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/text"
+	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/roster"
 )
 
@@ -58,6 +60,12 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 			return fmt.Errorf("nothing was published, because %w.\nEvery later roster would repeat this, a burn too. To take it back, "+
 				"destroy this file, carry %s to the signer, and run 'driftwood-root catch-up --discard' on that", err, c.leave(before))
 		}
+		if holder.Disowns(before.Roster, next.Roster) {
+			if err := c.checkMeantToDisown(before.Roster, next.Roster); err != nil {
+				return err
+			}
+			review.Cautions = append(review.Cautions, "it replaces EVERY enroller, so no device can send or receive until driftwood-ops adopt --from has run")
+		}
 	}
 	for _, undone := range review.Undone {
 		cli.Remarkf("Overriding version %d: %s.", live.Roster.Version, undone)
@@ -69,6 +77,16 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 		return cli.Confirm("Publish it all the same?")
 	}
 	return nil
+}
+
+// checkMeantToDisown refuses a roster that may disown the enrollers only because the one that retired them was skipped.
+func (c *publishCommand) checkMeantToDisown(before, next *roster.Roster) error {
+	unpublished := slices.DeleteFunc(slices.Clone(next.Lineage), func(change roster.Change) bool { return change.Version <= before.Version })
+	if len(unpublished) < 2 || c.Unchecked {
+		return nil
+	}
+	return fmt.Errorf("nothing was published, because roster %d replaces EVERY enroller, and follows version %d, which is not published and may only have retired them.\n"+
+		"Publish that first. If you do mean to cut every device off until driftwood-ops adopt --from has run, pass --unchecked", next.Version, unpublished[0].Version)
 }
 
 // explainStale says which roster the signer missed, and what to do.

@@ -67,14 +67,19 @@ func (c *statusCommand) survey(ctx context.Context, client ops.Client, given, ow
 	if own.Rank() > given.Rank() {
 		start = own
 	}
-	start = client.Mirrored(ctx, start)
-	// What is written off now is not dialled now either, if this roster lists it as removed.
-	unasked := ops.Unasked(start)
-	for _, name := range c.WriteOff {
-		unasked.WriteOff([]string{name})
+	var s *ops.Survey
+	// The relays may show a roster with other mirrors, which lead further.
+	for start = client.Mirrored(ctx, start); s == nil || start != s.Bundle; {
+		// What is written off now is not dialled now either, if this roster lists it as removed.
+		unasked := ops.Unasked(start)
+		for _, name := range c.WriteOff {
+			unasked.WriteOff([]string{name})
+		}
+		client.Memory.Shun(unasked)
+		if s = client.Survey(ctx, start); s.Bundle != start {
+			start = client.Mirrored(ctx, s.Bundle)
+		}
 	}
-	client.Memory.Shun(unasked)
-	s := client.Survey(ctx, start)
 	if err := s.WriteOff(c.WriteOff); err != nil {
 		return nil, cli.WithStatus(cli.WrongCall, err)
 	}

@@ -91,7 +91,7 @@ func TestAnInvitationSaysThatAnOwnerMayServeTheOldPhone(t *testing.T) {
 	}
 }
 
-func TestOnlyANewcomerJoinsOnTheWordOfUnknownRelays(t *testing.T) {
+func TestNobodyJoinsOnTheWordOfUnknownRelays(t *testing.T) {
 	s := newScene(t, 1)
 	own, taken := s.Bundle.Roster, s.name
 	s.ReplaceCell(s.home()[0].Cell)
@@ -99,9 +99,21 @@ func TestOnlyANewcomerJoinsOnTheWordOfUnknownRelays(t *testing.T) {
 	s.Await("the new cell to catch up", 2*time.Minute, s.Settled)
 	for _, s.name = range []string{taken, "newcomer"} {
 		r := s.redeem(s.here, func(j *sim.Job) { j.Desk.Own = own }, s.invite(s.here, time.Hour), s.newPhone())
-		if (r.Card == nil) != (s.name == taken) || r.Refusal != invite.Granted {
+		if r.Card != nil || r.Err == nil || r.Refusal != invite.Granted {
 			t.Errorf("%s came to %+v", s.name, r)
 		}
+	}
+}
+
+func TestARosterThatDropsAnEnrollerRevivesNoInvitationThatItWithdrew(t *testing.T) {
+	s := newScene(t, 1)
+	north := s.secondDesk()
+	own, made := s.Bundle.Roster, s.invite(s.here, time.Hour)
+	_, err := s.do(north, sim.Online, func(d *desk.Desk) ([]desk.Outcome, error) { return d.Withdraw(t.Context(), s.Bundle, []string{s.name}) })
+	s.Must(err)
+	s.resign(func(r *roster.Roster) { r.Enrollers = r.Enrollers[:1] })
+	if r := s.redeem(s.here, func(j *sim.Job) { j.Desk.Own = own }, made, s.newPhone()); r.Card != nil || r.Err == nil {
+		t.Errorf("the invitation came to %+v", r)
 	}
 }
 

@@ -68,7 +68,7 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 	if err != nil || len(names) == 0 {
 		return redemptions, nil, cmp.Or(err, d.CheckActive(b.Roster))
 	}
-	// A newcomer ends no key, so she need not wait for the operator to accept another desk's roster.
+	// Reading would wait for relays that the operator knows, and hold up the other calls. checkOwners refuses the rest.
 	trusting := *d
 	trusting.Own = nil
 	c, err := trusting.read(ctx, b, names)
@@ -101,10 +101,17 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 	return redemptions, c.storedRecords(), nil
 }
 
-// checkOwners refuses to replace a device on the word of relays that the operator's own roster does not seat.
+// checkOwners refuses to go by a roster that may be a thief's. Its relays could hide that an invitation is withdrawn, and an
+// enroller that it leaves out takes its withdrawals with it.
 func (c *command) checkOwners(own *roster.Roster, name string) error {
+	if own == nil {
+		return nil
+	}
+	if gone := holder.Unlisted(own, c.roster); len(gone) > 0 {
+		return fmt.Errorf("roster %d leaves out the enroller %s, which your own lists. If your officers signed it, run driftwood-ops status --accept %[1]d", c.roster.Version, gone[0])
+	}
 	cell := c.roster.Home(name)
-	if known := c.last.complete[cell] &^ strangers(own, c.roster.Cells[cell]); known.quorate() || !c.entries[name].read(c.roster).Taken() {
+	if known := c.last.complete[cell] &^ strangers(own, c.roster.Cells[cell]); known.quorate() {
 		return nil
 	}
 	return fmt.Errorf("%w in %s (one of its relays: %v)", ErrNoOwners, c.roster.Cells[cell].Name, errStranger)

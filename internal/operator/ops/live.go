@@ -72,15 +72,22 @@ func (c Client) Mirrored(ctx context.Context, b *roster.Bundle) *roster.Bundle {
 	return b
 }
 
+// pastMirrors goes on until it has heard every mirror of the roster that it comes to.
 func (c Client) pastMirrors(ctx context.Context, found Found, mirrors []MirrorState) Found {
-	rosters := newTracker(found.Bundle)
-	for _, mirror := range mirrors {
-		rosters.offerNewer(mirror.Serves)
+	asked := make(map[string]bool)
+	for ; ; mirrors = c.Mirrors(ctx, found.Bundle) {
+		rosters := newTracker(found.Bundle)
+		for _, mirror := range mirrors {
+			asked[mirror.URL] = true
+			rosters.offerNewer(mirror.Serves)
+		}
+		if rosters.newest().Rank() > found.Bundle.Rank() {
+			found, _ = c.newest(ctx, rosters.newest())
+		}
+		if !slices.ContainsFunc(webAddresses(found.Bundle), func(url string) bool { return !asked[url] }) {
+			return found
+		}
 	}
-	if rosters.newest().Rank() > found.Bundle.Rank() {
-		found, _ = c.newest(ctx, rosters.newest())
-	}
-	return found
 }
 
 // newest also returns what relays hold instead, if none holds b or a newer roster.

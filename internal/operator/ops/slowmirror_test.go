@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
 )
@@ -30,5 +31,20 @@ func TestAReviewWaitsForAMirrorThatIsSlowerThanTheRelays(t *testing.T) {
 	}
 	if missed := review.Missed(false); missed == nil || missed.Sum() != live.Sum() {
 		t.Error("the review misses the burn that the mirror has")
+	}
+}
+
+func TestADeskAsksAMirrorThatOnlyANewerRosterNames(t *testing.T) {
+	n, c := start(t, 1)
+	first, mirror := n.Bundle, ops.NewMirror(n.Bundle)
+	server := httptest.NewServer(mirror)
+	defer server.Close()
+	publish(t, c, n.Sign(func(r *roster.Roster) { r.Mirrors = []string{server.URL + "/r"} }))
+	hidden := n.Sign(nil)
+	if err := mirror.Offer(hidden.Bytes()); err != nil {
+		t.Fatal(err)
+	}
+	if found := c.Find(t.Context(), first, first); found.Bundle.Sum() != hidden.Sum() {
+		t.Errorf("it finds version %d", found.Bundle.Roster.Version)
 	}
 }

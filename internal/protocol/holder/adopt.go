@@ -108,6 +108,13 @@ func (n *Name) doubts(backup Backup) (records []*card.Card) {
 			records = append(records, e.Card)
 		}
 	}
+	// The operator must not be shown a key without its revocation.
+	for _, e := range n.Void.records {
+		ended := func(c *card.Card) bool { return !c.Revoked && slices.Contains(Ends(e.Card), c.KeyID()) }
+		if e.Revoked && !slices.Contains(records, e.Card) && slices.ContainsFunc(records, ended) {
+			records = append(records, e.Card)
+		}
+	}
 	return records
 }
 

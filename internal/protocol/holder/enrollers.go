@@ -19,6 +19,11 @@ func Disowns(last, next *roster.Roster) bool {
 	return !slices.ContainsFunc(listed(last), func(key roster.Key) bool { return lists(next, key) })
 }
 
+// Unlisted returns the enrollers of one roster that another does not list.
+func Unlisted(of, in *roster.Roster) []roster.Key {
+	return slices.DeleteFunc(listed(of), func(key roster.Key) bool { return lists(in, key) })
+}
+
 // Leaving lists the enrollers that next leaves out while it keeps others. Their ends would stop
 // counting, and a card of those others that they had ended would work again. So only a retired
 // one may be dropped, and only once its records are carried. An active one may not: it can be
