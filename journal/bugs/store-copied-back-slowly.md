@@ -17,6 +17,9 @@ An independent test of this fix (`mail-half-copied-store-of-2.0-loses-its-log`) 
 cut if a log's size is not one that the store makes, or if Linux says that a process has the log open for writing. That alone still lost 7 of 10: what could be read passed for
 the missing store, so the loss ended and the copy was set aside. What is read from a cut store now counts as lacking commits, and brings no stamps along: with them, the whole store could no longer end the loss.
 
+The same test (`mail-store-lacking-a-file-is-set-aside-on-a-tight-disk`) found that with under 768 MiB free, the rule for leaving a full stand-in set such a store aside at once. It now waits
+until the stand-in refuses mail.
+
 **Cost.** One more checkpoint in a store's life, and one more read of a store before it is merged. A damaged store that is put back is set aside only after the refill.
 
 **Dropped.** Leaving every damaged store alone, with or without a stand-in: plain damage would then be refilled on the key's small disk and written twice. So a relay that is first started

@@ -119,3 +119,25 @@ func TestPartOfAStoreDoesNotPassForTheMissingOne(t *testing.T) {
 		t.Error("the store was set aside")
 	}
 }
+
+// A tightDisk has room for mail, and not much more.
+type tightDisk struct{ vfs.FS }
+
+func (tightDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 2 * defaultReserve}, nil
+}
+
+func TestAStoreThatLacksAFileIsKeptOnATightDisk(t *testing.T) {
+	t.Parallel()
+	_, s := savedAlone(t)
+	tables, err := filepath.Glob(s.path(storeMount, "*.sst"))
+	must(t, err)
+	must(t, os.Rename(tables[0], s.path("away")))
+	s.start(tightDisk{vfs.Default})
+	s.awaitLost()
+	if exists(s.path(dataDir, asideDir)) {
+		t.Fatal("the store was set aside")
+	}
+	must(t, os.Rename(s.path("away"), tables[0]))
+	s.awaitOwnLetters(3)
+}

@@ -175,6 +175,9 @@ func (d *daemon) mayGoHome(in *instance) bool {
 		blobBytes = 0
 	}
 	outgrown := status.QueuedBytes+blobBytes > mostBesideTheKey || in.disk.Room() < 3*d.reserve()
+	if d.incomplete { // going home costs that store, so it waits until the stand-in takes no more mail
+		outgrown = in.disk.Room() < d.reserve()
+	}
 	if !status.LostStore.IsZero() && !outgrown {
 		return false
 	}
