@@ -47,6 +47,10 @@ fitted the reserve. In one commit it would still have helped only a user who gav
 and repeats that until the main file has every page (`sqlitekv/unjam.go`). If another program takes the room midway, the store is read from memory and goes on at its next start. Six
 folders that the real 2.0.0 had jammed could then delete, with no room added. The cost is that 2.0.0 cannot read a log that a crash has left midway, and would lose its mail.
 
+An independent attack found two faults in it. The emptied log gave its room to another program (jam-unjam-gives-its-room-away): only what the pages need is now cut off, and the rest
+stays as zeros. And a store that was read from memory reported damage once room was made (wrong-half-unjammed-store-called-damaged): it now opens its files again.
+A program that takes each cut's room as it is freed can still leave the store to be read from memory.
+
 Still open: a log with under 16 spent frames, or a `mail.db` over 128 MiB, is left as it is (`TestKnownAStoreThatTheLastReleaseJammedInOneCommitCanDelete`).
 Emptying the first would leave no room to delete in, and the second could not be read from memory.
 

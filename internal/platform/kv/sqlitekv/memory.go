@@ -59,6 +59,7 @@ func (db *DB) readFrom(copied *DB, unwritable error) {
 	copied.disconnect()
 	db.closeFiles()
 	db.main, db.log, db.readOnly, db.inMemory = copied.main, copied.log, unwritable, true
+	db.sameRows = false
 }
 
 // A memoryDisk has the files whose paths start with a prefix. It changes no others.

@@ -79,6 +79,7 @@ type DB struct {
 	readOnly  error // why, if it is
 	anchors   [2]durable.Anchor
 	inMemory  bool // the pages are a copy; see memory.go
+	sameRows  bool // and no salvage has made it differ from the files
 	untrimmed bool // the log's file may be longer than the log
 	salvaged  int
 	upkeep    *time.Timer
@@ -299,12 +300,14 @@ func (db *DB) becomeWritable() error {
 		if err := db.mayGrow(db.main.length*pageSize, reserveSize); err != nil {
 			return db.readOnly
 		}
-		return kv.Damaged(ErrRestart) // its rows are not those of the files
+		if !db.sameRows {
+			return kv.Damaged(ErrRestart)
+		}
 	}
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.closeFiles()
-	db.readOnly = nil
+	db.readOnly, db.inMemory = nil, false
 	if err := db.open(); err != nil || db.wentBack {
 		db.closeFiles()
 		return kv.Damaged(cmp.Or(err, ErrRestart))

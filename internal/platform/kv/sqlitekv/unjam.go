@@ -62,6 +62,7 @@ func (db *DB) unjam(wentBack bool) (bool, error) {
 		return false, errors.Join(cause, err)
 	}
 	db.readFrom(copied, cause)
+	db.sameRows = true
 	return false, nil
 }
 
@@ -110,15 +111,36 @@ func (db *DB) squeeze(s squeeze, begun bool) error {
 		if slots == int64(len(live)) || !begun && hopeless {
 			return unwritten
 		}
-		if err := l.compact(s, live); err != nil {
+		// Only the room that the pages need is given up, since another program may take it.
+		const rounding = 8
+		slots, begun = max(int64(len(live)), slots-int64(len(live))-rounding), true
+		if err := l.compact(s, live, slots); err != nil {
 			return err
 		}
-		slots, begun = int64(len(live)), true
 	}
 	if err := cmp.Or(db.main.keepPages(s.Count), db.main.Sync()); err != nil {
 		return err
 	}
+	if s.Done = s.Count; db.ReservePath != "" && l.blank(s) == nil {
+		return nil
+	}
 	return l.cutTo(0)
+}
+
+func (l *logFile) mark(s squeeze) error {
+	header, _ := binary.Append(nil, binary.BigEndian, s)
+	return cmp.Or(l.write(header, 0, 0), l.Sync())
+}
+
+// blank ends a squeeze, and keeps the log's room as the reserve. The header goes last, since it shows that the frames are spent.
+func (l *logFile) blank(s squeeze) error {
+	if err := l.mark(s); err != nil {
+		return err
+	}
+	if err := cmp.Or(fillWithZeros(l, slotAt(0), l.length.Load()), l.Sync()); err != nil {
+		return err
+	}
+	return cmp.Or(fillWithZeros(l, 0, slotAt(0)), l.Sync())
 }
 
 func slotAt(slot int64) int64 { return onDisk(logHeaderSize + slot*frameSize) }
@@ -156,13 +178,12 @@ func (db *DB) writePages(s *squeeze, live map[int64]int64) error {
 	return nil
 }
 
-// compact leaves only the live frames in the log.
-func (l *logFile) compact(s squeeze, live map[int64]int64) error {
-	header, _ := binary.Append(nil, binary.BigEndian, s)
-	if err := cmp.Or(l.write(header, 0, 0), l.Sync()); err != nil {
+// compact cuts the log to so many slots, with the live frames in them and zeros in the rest.
+func (l *logFile) compact(s squeeze, live map[int64]int64, keep int64) error {
+	if err := l.mark(s); err != nil {
 		return err
 	}
-	keep, taken := int64(len(live)), make(map[int64]bool)
+	taken := make(map[int64]bool)
 	for _, slot := range live {
 		taken[slot] = true
 	}
@@ -181,6 +202,14 @@ func (l *logFile) compact(s squeeze, live map[int64]int64) error {
 			return err
 		}
 		live[page], taken[free] = free, true
+	}
+	for slot := range keep {
+		if taken[slot] {
+			continue
+		}
+		if err := fillWithZeros(l, slotAt(slot), slotAt(slot+1)); err != nil {
+			return err
+		}
 	}
 	if err := l.Sync(); err != nil {
 		return err

@@ -65,7 +65,13 @@ func deleteOne(db *DB) error {
 
 func TestAStoreThatTheLastReleaseJammedDeletesAfterAnyPowerCut(t *testing.T) {
 	t.Parallel()
-	dir, rows := jammedByLastRelease(t, 10)
+	for _, commits := range []int{10, 60} { // with few spent frames, and with many
+		cutPowerWhileUnjamming(t, commits)
+	}
+}
+
+func cutPowerWhileUnjamming(t *testing.T, commits int) {
+	dir, rows := jammedByLastRelease(t, commits)
 	disk, chance, midway := fullDisk(t, dir), rand.New(rand.NewPCG(5, 6)), 0
 	disk.Before(func(op, _ string) error {
 		if op != "sync" && op != "truncate" {
@@ -146,6 +152,29 @@ func TestAStoreWhoseRoomIsTakenAsItUnjamsCanBeReadAndCopied(t *testing.T) {
 	disk.Leave(100 << 10)
 	db := open(t, dir, disk)
 	expectWhole(t, db, rows)
+	must(t, deleteOne(db))
+}
+
+func TestAHalfUnjammedStoreDeletesOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
+	dir, rows := jammedByLastRelease(t, 10)
+	disk := fullDisk(t, dir)
+	disk.Before(func(string, string) error { disk.Leave(0); return nil })
+	db := open(t, dir, disk)
+	disk.Before(nil)
+	disk.Leave(8 << 20)
+	must(t, deleteOne(db))
+	delete(rows, "i00000")
+	expectWhole(t, open(t, disk.Cut(nil), durabletest.Hasty{}), rows)
+}
+
+func TestAnUnjammedStoreKeepsItsRoom(t *testing.T) {
+	t.Parallel()
+	dir, rows := jammedByLastRelease(t, 100)
+	disk := fullDisk(t, dir)
+	db := open(t, dir, disk)
+	expectWhole(t, db, rows)
+	disk.Leave(0)
 	must(t, deleteOne(db))
 }
 
