@@ -41,8 +41,8 @@ type Options struct {
 
 	// Offline opens the folder without connecting to anything.
 	Offline bool
-	// Brief is for a program that closes the device as soon as its work is done, or may be frozen. The device then searches
-	// for a newer roster at once, at its start and after a sleep, and shows no mail as saved before that. Close it only when Status.Searching is false.
+	// Brief is for a program that closes the device as soon as its work is done. The device then searches for a
+	// newer roster at once, and shows no mail as saved before that. Close it only when Status.Searching is false.
 	Brief bool
 
 	// FetchLimit is where Attachments.SetFetchLimit starts.

@@ -55,7 +55,6 @@ func (f *Folder) JoinByInvitation(invitation string, deadline int64) error {
 func (f *Folder) Open(gossipListen string) (*Device, error) {
 	options := f.options()
 	options.GossipListen = gossipListen
-	options.Brief = true // the system may stop an app at any moment
 	d, err := device.Open(f.dir, options)
 	if err != nil {
 		return nil, err

@@ -122,28 +122,30 @@ func TestSilenceHoldsUpOneShortSendAndNotTheNext(t *testing.T) {
 	}
 }
 
-// A lateHost fails every dial, datagram and poll at once until its link is up.
+// A lateHost fails every dial, datagram and poll at once while its link is down. Open links outlast that.
 type lateHost struct {
 	host.Host
-	upAt time.Duration
+	downAt, upAt time.Duration
 }
 
+func (h lateHost) down() bool { return h.Now() >= h.downAt && h.Now() < h.upAt }
+
 func (h lateHost) Dial(route host.Route) host.Link {
-	if h.Now() < h.upAt {
+	if h.down() {
 		route.Addresses, route.Via = []string{"nowhere.test:7443"}, nil
 	}
 	return h.Host.Dial(route)
 }
 
 func (h lateHost) Probe(address string, datagram []byte, answered func([]byte)) host.Timer {
-	if h.Now() < h.upAt {
+	if h.down() {
 		answered = func([]byte) {}
 	}
 	return h.Host.Probe(address, datagram, answered)
 }
 
 func (h lateHost) Fetch(url, held string, done func([]byte, error)) {
-	if h.Now() < h.upAt {
+	if h.down() {
 		h.After(milli, func() { done(nil, errors.New("no route")) })
 	} else {
 		h.Host.Fetch(url, held, done)
@@ -168,7 +170,7 @@ func TestASearchFromBeforeTheLinkWasUpDoesNotCount(t *testing.T) {
 				play(t, sim.Config{Cells: 4}, func(s *stage) {
 					hide(s)
 					s.from.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
-						return start(lateHost{h, h.Now() + down})
+						return start(lateHost{h, 0, h.Now() + down})
 					}
 					if m, _ := s.sendBriefly(s.from); m.Saved {
 						t.Error("it showed mail as saved under the old roster")
@@ -215,7 +217,7 @@ func TestAShortCommandSearchesTheRosterThatItNowHolds(t *testing.T) {
 	}
 }
 
-// A phone's process outlives its wakes.
+// A laptop's lid may be shut on a short command.
 func TestABriefDeviceSearchesAgainAfterASleep(t *testing.T) {
 	play(t, sim.Config{Cells: 4}, func(s *stage) {
 		d := s.from
@@ -233,4 +235,24 @@ func TestABriefDeviceSearchesAgainAfterASleep(t *testing.T) {
 			t.Errorf("under the old roster, saved is %v and the status is %+v", m.Saved, d.Status())
 		}
 	})
+}
+
+func TestASearchThatFellIntoAShortBreakDoesNotCount(t *testing.T) {
+	const down = 16 * second
+	for place, hide := range hidingPlaces {
+		t.Run(place, func(t *testing.T) {
+			play(t, sim.Config{Cells: 4}, func(s *stage) {
+				hide(s)
+				d := s.from
+				d.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
+					return start(lateHost{h, h.Now() + milli, h.Now() + down})
+				}
+				// The home relays have answered by then.
+				s.After(2*second, func() { s.After(down-2*second, s.Confine(d).Heal) })
+				if m, _ := s.sendBriefly(d); m.Saved {
+					t.Error("it showed mail as saved under the old roster")
+				}
+			})
+		})
+	}
 }

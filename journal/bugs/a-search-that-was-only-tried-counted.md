@@ -1,23 +1,30 @@
 # A search counted as complete when it had only been tried
 
 Covers `roster-search-made-before-the-link-is-up-counts-as-complete`, `roster-short-send-skips-the-relays-of-a-roster-it-takes` and
-`roster-a-phones-short-wake-saves-on-burned-relays`.
+`roster-link-drops-after-the-welcome-and-the-search-counts`. **It is open for phones**: see below.
 
-**Who found it.** An independent test of the 60 seconds, on real packets.
+**Who found it.** Independent tests of the 60 seconds, on real packets.
 
 **How it showed.** A minute after a burn, mail showed as `saved` on the burned cell, while an honest mirror or relay in reach had the roster.
 
 | When | Cause | Now |
 | --- | --- | --- |
-| `send` started 4 s before its link was up. | Polls and dials that had failed for want of a link counted as made. | When a relay welcomes a device that had no link, whoever has not answered is asked again. |
-| `send` took one roster, and a relay that it added had the next. | Only the first roster's relays were awaited. The stored search also outlived `roster import`. | A roster that comes in a short run is searched too, and any new roster voids the stored search. |
-| A phone woke, sent, and slept. | Package `mobile` counted as a device that runs on. | It is a brief one, and `SyncUntil` waits for the search. A brief device searches again when its first proof after a gap comes. |
+| `send` started 4 s before its link was up. | Polls and dials that had failed for want of a link counted as made. | When a relay welcomes a device that had no link, or its first proof after a gap comes, whoever has not answered is asked again. |
+| Its link broke for some seconds after the welcome. | Open links outlast a break, so nothing showed it. | Whoever has not answered gets a second try, which begins only once a new proof has come. No one break can fail both. |
+| `send` took one roster, and a relay that it added had the next. | Only the first roster's relays were awaited. The stored search also outlived `roster import`. | A short run searches each roster that it takes, and any new roster voids the stored search. |
 
-**Tests.** `TestASearchFromBeforeTheLinkWasUpDoesNotCount`, `TestAShortCommandSearchesTheRosterThatItNowHolds` and `TestABriefDeviceSearchesAgainAfterASleep`.
-`Random`, `Harsh` and `Office` passed 150 seeds each with every device brief.
+**Tests.** In `shortruns_saved_test.go`. `Random`, `Harsh` and `Office` also passed 150 seeds each with every device brief.
 
-**Cost.** After `Open`, a sleep or a break of 45 s, a phone shows nothing as saved for about a second, for 13 s beside a silent relay, and for 40 s beside a silent mirror.
-So wakes of under 40 s beside such a mirror never show `saved`, though their mail is sent and shows as delivered.
+**Cost.** A silent relay of another cell is dialled twice before a short command shows `saved`. Two breaks, one at each try, can still hide it.
 
-**Not changed.** `send` beside a `run` that has just started can still show `saved` before the search. That device runs on, finds the roster within
-its minute, and offers the mail again. Holding its receipts would cost every start most of a minute beside one dead relay, or else hurry a whole fleet's dials.
+## Open: a device that runs on, and so a phone
+
+`roster-a-phones-short-wake-saves-on-burned-relays`, `roster-short-naps-skip-the-search`, `roster-waking-phone-skips-the-relays-of-a-roster-it-takes`, and the first script's `show-wakes`.
+A phone, or a `run` that has just started, counts receipts on a freshness proof alone. If it runs on, it finds the roster within its minute and offers the mail again.
+A phone that only wakes for seconds may not. `TestKnownAPhonesShortWakeShowsNothingSavedBeforeItsSearch` shows it.
+
+**A fix that was taken back.** Package `mobile` was made brief, and searched again after each sleep. That closed the first script. But `saved` is not only shown: letters behind
+a large body, and those beyond the window, leave only once earlier ones count as saved. So beside one dead relay or mirror, a phone whose wakes were shorter than the search never sent them
+(`mail-texts-behind-a-long-one-never-leave-in-short-wakes`), and each `SyncUntil` began the search anew (`jam-each-sync-starts-the-search-again`). With 60 relays one is nearly always dead, so that was the worse bug.
+
+A fix must first part what lets mail leave from what is shown, and keep failed tries across wakes.

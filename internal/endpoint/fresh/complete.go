@@ -15,7 +15,8 @@ import (
 
 // reopen holds receipts back again, and hurries what the search still lacks.
 func (m *Monitor) reopen() {
-	m.opening.complete, m.opening.renewedAt = false, m.env.Now()
+	o := &m.opening
+	o.complete, o.doubtedAt, o.retriedAt, o.renewedAt = false, 0, 0, m.env.Now()
 	m.sweep.hurried, m.mirrors.hurried, m.mirrors.awaited = true, true, true
 	m.roll.calls, m.sweep.firstRollDue = nil, 0
 }
@@ -34,10 +35,11 @@ func (m *Monitor) followLinks() {
 	o, was := &m.opening, m.opening.linked
 	if o.linked = m.welcomed(); o.linked && !was && !o.complete {
 		m.searchAfresh()
+		m.sweep.pausedUntil = 0 // the visits now wait for the roll
 	}
 }
 
-// searchAfterGap is called before a proof is taken. A phone that has slept, or been cut off, is as one that has just started.
+// searchAfterGap is called before a proof is taken. A device that has slept, or been cut off, is as one that has just started.
 func (m *Monitor) searchAfterGap() {
 	if o, now := &m.opening, m.env.Now(); o.brief && now > max(m.goodUntil, o.wokeAt+timers.SearchLife) {
 		o.wokeAt = now
@@ -45,25 +47,23 @@ func (m *Monitor) searchAfterGap() {
 	}
 }
 
-// searchNewRoster extends the search to a roster that comes in a short run, since its new relays may have a newer one still.
-func (m *Monitor) searchNewRoster() {
-	if o := &m.opening; o.brief && (!o.complete || m.env.Now() < o.wokeAt+timers.LongestSearch) {
-		m.reopen()
-	}
-}
-
-// reviewComplete lets receipts count once that is so.
+// reviewComplete lets receipts count once the search is complete.
 func (m *Monitor) reviewComplete() {
 	o := &m.opening
-	if o.complete || !o.over || !m.welcomed() || m.env.Keeper.Storing() {
+	if o.complete || !m.welcomed() || m.env.Keeper.Storing() {
 		return
 	}
-	at, askedAll := m.completeAt()
+	at, askedAll := m.visitsEnd()
+	if o.retriedAt != 0 {
+		at = max(at, m.patienceEnd())
+	}
 	switch {
 	case !askedAll:
 	case m.env.Now() < at:
 		o.completing.Set(m.env.Host, at, m.reviewComplete)
-	default:
+	case o.retriedAt == 0 && !m.allAnswered():
+		m.tryOnceMore()
+	case o.over:
 		o.complete, m.mirrors.awaited = true, false
 		o.completing.Stop()
 		m.env.Keeper.NoteComplete(m.env.Now() - m.oldestAnswer())
@@ -75,31 +75,65 @@ func (m *Monitor) reviewComplete() {
 	}
 }
 
-// completeAt is when the last of those who have yet to answer will have had their time.
-func (m *Monitor) completeAt() (at time.Duration, askedAll bool) {
-	o := &m.opening
-	limit := max(o.wokeAt+timers.LongestSilence, o.renewedAt+timers.SecondPatience)
-	if m.env.Keeper.Polling() {
-		at = limit
+// tryOnceMore asks those who have not answered again, once a new proof has shown that the link works. Links stay open
+// through a short break, which may have failed the first tries. No one break can fail both.
+func (m *Monitor) tryOnceMore() {
+	o, now := &m.opening, m.env.Now()
+	if o.doubtedAt == 0 {
+		o.doubtedAt = now
+		m.ask(m.links.Lead())
+	} else if m.askedAt >= o.doubtedAt {
+		o.retriedAt = now
+		if !m.env.Keeper.Polling() { // a poll that is still open has lasted through any break, and gets no more time
+			o.renewedAt = now
+		}
+		m.sweep.expectAgain(0)
+		m.mirrors.expectAgain(0)
+		m.links.RetryHome()
 	}
-	await := func(since time.Duration) {
-		patient := since + timers.SecondPatience
-		at = max(at, patient, min(patient+m.linkDelay(rosterBytes), limit))
-	}
+}
+
+func (m *Monitor) allAnswered() bool {
+	return !slices.ContainsFunc(m.sweep.targets, func(t *target) bool { return t.unheard }) &&
+		!slices.ContainsFunc(m.mirrors.urls(), func(url string) bool { return !m.mirrors.answeredSince(url, 0) })
+}
+
+// visitsEnd is when the last dial to another cell will have had its time.
+func (m *Monitor) visitsEnd() (at time.Duration, askedAll bool) {
 	for _, t := range m.sweep.targets {
 		switch {
-		case !t.unheard:
-		case t.home:
-			if m.links.HomeUntried() || slices.ContainsFunc(m.links.Ranked(), func(p *links.Path) bool { return p.Relay().Key == t.relay.Key }) {
-				await(o.renewedAt)
-			}
+		case !t.unheard || t.home:
 		case t.dials == 0:
 			return 0, false
 		case t.dials == 1 && t.guest != nil:
-			await(t.dialledAt)
+			at = max(at, m.timeFor(t.dialledAt))
 		}
 	}
 	return at, m.mirrors.askedAll()
+}
+
+// patienceEnd is the same for the mirrors and the home relays.
+func (m *Monitor) patienceEnd() (at time.Duration) {
+	if m.env.Keeper.Polling() {
+		at = m.searchLimit()
+	}
+	for _, t := range m.sweep.targets {
+		linked := func(p *links.Path) bool { return p.Relay().Key == t.relay.Key }
+		if t.unheard && t.home && (m.links.HomeUntried() || slices.ContainsFunc(m.links.Ranked(), linked)) {
+			at = max(at, m.timeFor(m.opening.retriedAt))
+		}
+	}
+	return at
+}
+
+// timeFor is when a relay that has been tried since some time has had long enough.
+func (m *Monitor) timeFor(since time.Duration) time.Duration {
+	patient := since + timers.SecondPatience
+	return max(patient, min(patient+m.linkDelay(rosterBytes), m.searchLimit()))
+}
+
+func (m *Monitor) searchLimit() time.Duration {
+	return max(m.opening.wokeAt+timers.LongestSilence, m.opening.renewedAt+timers.SecondPatience)
 }
 
 // oldestAnswer is the time as of which all that answered had nothing newer.

@@ -93,7 +93,9 @@ func (m *Monitor) ConsiderSweep() {
 	m.considering = true
 	defer func() { m.considering = false }()
 	if m.sweep.version != m.env.Roster().Version {
-		m.searchNewRoster()
+		if m.opening.brief { // its new relays may have a newer one still
+			m.reopen()
+		}
 		m.sweep.followRoster(!m.opening.complete)
 		m.roll.followRoster()
 	}

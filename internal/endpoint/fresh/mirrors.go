@@ -89,10 +89,12 @@ func (w *mirrors) schedule() {
 
 // expectAgain takes each mirror that has not answered since some time for one that has yet to be asked.
 func (w *mirrors) expectAgain(since time.Duration) {
-	maps.DeleteFunc(w.askedAt, func(url string, _ time.Duration) bool {
-		askedAt, answered := w.env.Keeper.NothingNewerAt(url)
-		return !answered || askedAt < since
-	})
+	maps.DeleteFunc(w.askedAt, func(url string, _ time.Duration) bool { return !w.answeredSince(url, since) })
+}
+
+func (w *mirrors) answeredSince(url string, since time.Duration) bool {
+	askedAt, answered := w.env.Keeper.NothingNewerAt(url)
+	return answered && askedAt >= since
 }
 
 func (w *mirrors) askedAll() bool {

@@ -24,6 +24,8 @@ type opening struct {
 	linked     bool          // some relay had welcomed the device, when it last looked
 	wokeAt     time.Duration // the start, or the end of the latest gap in its proofs
 	renewedAt  time.Duration // when the search last had more to ask
+	doubtedAt  time.Duration // when its first tries had all ended, and some in vain
+	retriedAt  time.Duration // when those were made once more
 	completing host.Alarm
 }
 

@@ -82,6 +82,12 @@ func (l *Set) Insist(relay roster.Key) {
 	l.tending.NoLater(l.env.Host, l.env.Now(), l.Tend)
 }
 
+// RetryHome has each home relay that has failed dialled again now, as one that is yet to be tried.
+func (l *Set) RetryHome() {
+	l.redial(func(*Path) bool { return false })
+	l.tending.NoLater(l.env.Host, l.env.Now(), l.Tend)
+}
+
 // Busy reports whether a home relay has put the device off, and has not let it in yet.
 func (l *Set) Busy() bool {
 	return slices.ContainsFunc(l.seats, func(s *seat) bool { return s.direct.putOffUntil != 0 })
