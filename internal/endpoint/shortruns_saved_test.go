@@ -256,3 +256,20 @@ func TestASearchThatFellIntoAShortBreakDoesNotCount(t *testing.T) {
 		})
 	}
 }
+
+// The roster names nobody new, so it completes the search as it comes. The receipts are of the cell that it retires.
+func TestARosterThatCompletesTheSearchLetsNoOldOwnersReceiptsCount(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		s.hideAtTheMirror(12 * second)
+		s.RetireCell(s.Bundle.Roster.Cells[s.Bundle.Roster.Home(s.to.Name)].Name)
+		s.Mirror.Page = s.Bundle.Bytes()
+		s.Recovery.Page = s.Mirror.Page
+		s.Recovery.Delay = s.Mirror.Delay
+		s.Cuts = nil
+		s.Sever(s.Mirror, sim.Parties(s.Relays)...)
+		s.Sever(s.Recovery, sim.Parties(s.Relays)...)
+		if m, _ := s.sendBriefly(s.from); m.Saved {
+			t.Error("it showed mail as saved as the roster came")
+		}
+	})
+}

@@ -12,8 +12,9 @@ Covers `roster-search-made-before-the-link-is-up-counts-as-complete`, `roster-sh
 | `send` started 4 s before its link was up. | Polls and dials that had failed for want of a link counted as made. | When a relay welcomes a device that had no link, or its first proof after a gap comes, whoever has not answered is asked again. |
 | Its link broke for some seconds after the welcome. | Open links outlast a break, so nothing showed it. | Whoever has not answered gets a second try, which begins only once a new proof has come. No one break can fail both. |
 | `send` took one roster, and a relay that it added had the next. | Only the first roster's relays were awaited. The stored search also outlived `roster import`. | A short run searches each roster that it takes, and any new roster voids the stored search. |
+| A roster that moved the recipient's mailbox also completed the search. `Harsh` 77500012 found it, with every device brief. | The held receipts were counted before the sender had followed that roster, and so under the new owners' names. | They are counted in the next turn. |
 
-**Tests.** In `shortruns_saved_test.go`. `Random`, `Harsh` and `Office` also passed 150 seeds each with every device brief.
+**Tests.** In `shortruns_saved_test.go`. `Random`, `Harsh` and `Office` also passed 400 seeds each with every device brief.
 
 **Cost.** A silent relay of another cell is dialled twice before a short command shows `saved`. Two breaks, one at each try, can still hide it.
 

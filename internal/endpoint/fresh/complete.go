@@ -65,12 +65,10 @@ func (m *Monitor) reviewComplete() {
 		m.tryOnceMore()
 	case o.over:
 		o.complete, m.mirrors.awaited = true, false
-		o.completing.Stop()
 		m.env.Keeper.NoteComplete(m.env.Now() - m.oldestAnswer())
 		m.env.Keeper.NoteUnfinished(false)
-		if m.Vouched() {
-			m.hooks.Regained()
-		}
+		// A roster may be coming in this very turn, and the sender must first drop its old owners' receipts.
+		m.env.After(&o.completing, 0, m.hooks.Regained)
 		m.hooks.Changed()
 	}
 }
