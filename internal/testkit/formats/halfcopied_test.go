@@ -1,7 +1,10 @@
 package formats
 
 import (
+	"archive/zip"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 
@@ -9,6 +12,7 @@ import (
 
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
+	"tideline.example/driftwood/internal/testkit/known"
 )
 
 func TestAHalfCopiedLogOfAnyReleaseIsNotTakenForWhole(t *testing.T) {
@@ -30,4 +34,18 @@ func TestAHalfCopiedLogOfAnyReleaseIsNotTakenForWhole(t *testing.T) {
 			expect("while a copy has written nothing yet", pebblekv.ShortLog)
 		}
 	})
+}
+
+func TestKnownACopyThatDiesBeforeALogOfTheLastReleaseIsNotTakenForWhole(t *testing.T) {
+	known.Bug(t, "A broken-off copy of a 2.0.0 store can pass for whole", "passes for whole")
+	archive := dt.Must(zip.OpenReader(filepath.Join("testdata", "2.0.0", filesName)))
+	defer archive.Close()
+	store := t.TempDir()
+	dt.Check(os.CopyFS(store, dt.Must(fs.Sub(archive, "c01-a/data/store"))))
+	for _, name := range []string{"commits-a", "commits-b"} {
+		dt.Check(os.Truncate(filepath.Join(store, name), 0))
+	}
+	if pebblekv.Inspect(store, pebblekv.Options{FS: vfs.Default}) == pebblekv.Complete {
+		t.Error("a store whose logs were never copied passes for whole")
+	}
 }
