@@ -42,11 +42,7 @@ func (c *mirrorCommand) Run(ctx context.Context) error {
 		return err
 	}
 	mirror, path := ops.NewMirror(b), filepath.Join(c.Dir, b.Fingerprint()+".roster")
-	kept, err := os.ReadFile(path)
-	if err == nil {
-		err = mirror.Offer(kept)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, roster.ErrStale) {
+	if err := offerKept(mirror, path); err != nil && !errors.Is(err, fs.ErrNotExist) && offerKept(mirror, copyOf(path)) != nil {
 		mirror.Withhold()
 		cli.Remarkf("Warning: %s: %v. Nothing is served until a relay shows a roster after %s, or driftwood-ops publish brings the live one.", path, err, c.Roster)
 	}
@@ -73,6 +69,21 @@ func (c *mirrorCommand) Run(ctx context.Context) error {
 	return parts.Wait()
 }
 
+// copyOf names the second file with the kept roster. A mirror that loses its roster cannot tell the live one from an old one
+// that a stranger brings. The copy is written first, so it is never the older.
+func copyOf(path string) string { return path + ".copy" }
+
+func offerKept(mirror *ops.Mirror, path string) error {
+	kept, err := os.ReadFile(path)
+	if err == nil {
+		err = mirror.Offer(kept)
+	}
+	if errors.Is(err, roster.ErrStale) {
+		return nil
+	}
+	return err
+}
+
 // keepNewest goes on if the disk fails, since devices need the roster more than the next start does.
 func keepNewest(ctx context.Context, mirror *ops.Mirror, path string) {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
@@ -81,7 +92,10 @@ func keepNewest(ctx context.Context, mirror *ops.Mirror, path string) {
 		b, changed := mirror.Current()
 		again := time.After(time.Second) // publish may bring the very roster that it withholds, and a disk may get room
 		if !mirror.Withholding() {
-			err := durable.WriteFile(path, b.Bytes(), 0o644)
+			err := durable.WriteFile(copyOf(path), b.Bytes(), 0o644)
+			if err == nil {
+				err = durable.WriteFile(path, b.Bytes(), 0o644)
+			}
 			if err == nil {
 				again = nil
 			} else if b != announced {
