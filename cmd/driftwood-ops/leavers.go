@@ -45,7 +45,11 @@ func (c *leaversCommand) Run(ctx context.Context) error {
 		return err
 	}
 	e.Own = e.own
-	present, err := c.everyone(ctx, e)
+	register, err := e.Register(ctx, e.bundle)
+	if err != nil {
+		return err
+	}
+	present, err := c.everyone(register, e)
 	if err != nil {
 		return err
 	}
@@ -67,23 +71,31 @@ func (c *leaversCommand) Run(ctx context.Context) error {
 		}
 	}
 	cli.Remarkf("The list lacks %d of the %s that are enrolled or invited.", len(names), count(all, "name"))
-	if err != nil || !c.Revoke || len(names) == 0 {
+	if err != nil || !c.Revoke {
 		return err
+	}
+	if len(names) == 0 {
+		return unconfirmed(register)
 	}
 	if !c.Yes {
 		if err := cli.Confirm(fmt.Sprintf("Revoke %s? A revoked device can never be used again without new keys.", count(len(names), "name"))); err != nil {
 			return err
 		}
 	}
-	return e.revoke(ctx, c.jsonFlag, names, c.Wipe)
+	return errors.Join(e.revoke(ctx, c.jsonFlag, names, c.Wipe), unconfirmed(register))
+}
+
+// unconfirmed fails for earlier leavers, whom another desk may have revoked at two relays only.
+func unconfirmed(register *desk.Register) (err error) {
+	for _, relay := range slices.Sorted(maps.Keys(register.Unconfirmed)) {
+		err = errors.Join(err, fmt.Errorf("%s does not confirm the earlier revocation of %s, and may serve an old device: bring it back or burn it, and run this again",
+			relay, desk.Some(register.Unconfirmed[relay])))
+	}
+	return err
 }
 
 // everyone has each name that was ever enrolled or invited, and says whether it still may have a device or an invitation.
-func (c *leaversCommand) everyone(ctx context.Context, e *enroller) (map[string]bool, error) {
-	register, err := e.Register(ctx, e.bundle)
-	if err != nil {
-		return nil, err
-	}
+func (c *leaversCommand) everyone(register *desk.Register, e *enroller) (map[string]bool, error) {
 	invited, err := desk.Invitations(desk.Dir(c.Dir), e.bundle)
 	present := make(map[string]bool)
 	for _, end := range register.Endings {

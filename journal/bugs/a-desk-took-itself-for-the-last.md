@@ -16,7 +16,7 @@ Covers the known issue "A refill lacks what a copy of the desk revoked", `wrong-
 So a restart has no count to forget, and relays of 2.0.0 wait too. Relays still count enrollers for desks of 2.0.0, which have no such flag.
 
 **Cost.** A network that has lost every record needs `republish --last-desk`, even if it has one desk. Each run without it waits 30 s, in case the relays find witnesses, and exits 1.
-`trust-seized-cell-forgets-the-other-desks-revocation` needs exit 0 from the first of two desks in its set-up, so it stops there. It passes once that line expects exit 1.
+`trust-seized-cell-forgets-the-other-desks-revocation` needs exit 0 from the first of two desks in its set-up, so it stops there. [Its copy](../changed-scripts.md) passes.
 A revocation that only a lost ledger knew cannot be got back: the flag is the operator's word on that.
 
 **Failed attempts.** The same fix was [taken back once](replaced-was-not-true.md) for the flag's sake. Storing the relays' count would have mended only the restart.

@@ -93,7 +93,7 @@ type Outcome struct {
 	Missing  []string   // the relays that have yet to confirm an end: until they do, the ended key may be served
 	Err      error      // why it did not take effect, or may not have
 
-	serving []string // the owners among Missing that have not shown it at all
+	serving []string // the owners that have not shown it at all, or that the operator's own roster does not seat
 }
 
 // problems gathers what is wrong with a long list, and keeps the first few.

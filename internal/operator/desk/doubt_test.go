@@ -65,6 +65,16 @@ func TestALostPhoneIsRevokedAndReplacedWhileAnOwnerIsStopped(t *testing.T) {
 	s.Must(s.republish(s.here))
 }
 
+func TestAnOwnerThatTheOperatorDoesNotKnowConfirmsNothing(t *testing.T) {
+	s := newScene(t, 1)
+	own := s.Bundle.Roster
+	s.Burn(s.home()[0])
+	s.Publish()
+	s.Await("the replacement to catch up", 2*time.Minute, s.Settled)
+	s.want(s.revoke(s.here, func(j *sim.Job) { j.Desk.Own = own }, false), desk.ErrServed)
+	s.wantServed(s.first, false)
+}
+
 func TestAReplacementFailsWhileAnOwnerMayServeTheOldPhone(t *testing.T) {
 	s := newScene(t, 1)
 	line, next := s.isolate(s.home()[0]), s.newPhone()

@@ -72,7 +72,7 @@ func (c *command) publish(revise func(*entry) bool) error {
 					continue
 				}
 				result.Missing = absent(c.roster.Cells[cell], showing&c.last.complete[cell])
-				have[name] |= showing
+				have[name] |= showing &^ strangers(c.Own, c.roster.Cells[cell])
 				result.serving = absent(c.roster.Cells[cell], have[name])
 				confirmed[name]++
 				e.unconfirmed = len(result.Missing) > 0 || confirmed[name] < 2

@@ -45,17 +45,21 @@ func (d *Desk) readAll(ctx context.Context, b *roster.Bundle) (*command, error) 
 	if err != nil {
 		return nil, err
 	}
-	errands := make(map[int]*errand)
-	for cell := range c.roster.Cells {
-		errands[cell] = new(errand)
-	}
-	c.look(errands)
+	c.look(c.wholeCells())
 	for cell := range c.roster.Cells {
 		if !c.heard(c.last, cell).quorate() {
 			return nil, c.last.failure[cell]
 		}
 	}
 	return c, nil
+}
+
+func (c *command) wholeCells() map[int]*errand {
+	errands := make(map[int]*errand)
+	for cell := range c.roster.Cells {
+		errands[cell] = new(errand)
+	}
+	return errands
 }
 
 func (c *command) errands(names []string) map[int]*errand {

@@ -16,6 +16,8 @@ type Register struct {
 	Holders []string // the names that have a device, in order
 	Unsure  []string // the others that may have one or an invitation, or whose revocation is not done
 	Endings []Ending // by name, and then as they were signed
+	// Unconfirmed has the revoked names, by each owner that has not shown their end and so may serve them.
+	Unconfirmed map[string][]string
 }
 
 // An Ending is one revocation or replacement.
@@ -35,7 +37,10 @@ func (d *Desk) Register(ctx context.Context, b *roster.Bundle) (*Register, error
 	if err != nil {
 		return nil, err
 	}
-	register, wide := new(Register), c.history.Widen(c.roster)
+	if c.Own != nil {
+		c.insist(c.last, c.wholeCells()) // the caller will act on it
+	}
+	register, wide := &Register{Unconfirmed: make(map[string][]string)}, c.history.Widen(c.roster)
 	for _, name := range c.everyName() {
 		e := c.entries[name]
 		if e == nil {
@@ -49,6 +54,12 @@ func (d *Desk) Register(ctx context.Context, b *roster.Bundle) (*Register, error
 			register.Holders = append(register.Holders, name)
 		case e.open() && len(e.records) > 0, n.MayBeInvited(), len(n.Live()) > 0, len(holder.Read(name, stored, c.roster).Live()) > 0:
 			register.Unsure = append(register.Unsure, name)
+		default:
+			if cell, ends := c.roster.Home(name), onlyEnds(n.Records()); len(ends) > 0 {
+				for _, relay := range absent(c.roster.Cells[cell], c.last.showing(cell, ends)) {
+					register.Unconfirmed[relay] = append(register.Unconfirmed[relay], name)
+				}
+			}
 		}
 		register.Endings = append(register.Endings, endings(n.Void.Records(), n.Records(), wide)...)
 		if slices.ContainsFunc(c.learned[name], endsSomething) {

@@ -96,7 +96,7 @@ func (o *Outcome) doubt() error {
 		return nil
 	}
 	return fmt.Errorf("%w, since %s does not confirm it. That relay gets it as soon as it reaches a cellmate, "+
-		"and driftwood-ops status --check fails until then. If it stays away, burn it", ErrServed, o.serving[0])
+		"and driftwood-ops status --check fails until then. If it stays away, burn it. If it is new to this folder, its word counts after status --accept", ErrServed, o.serving[0])
 }
 
 // A revoker signs revocations until each is the highest record of its name, and ends every key.
