@@ -30,15 +30,6 @@ func wantNoRepeat(t *testing.T, n *sim.Network, from, to *sim.Device, backup sim
 	}
 }
 
-// The backup has only the segment's draft, and its id follows from the old phone's card.
-func TestKnownFirstTextsInABackupDoNotComeAgain(t *testing.T) {
-	known.Bug(t, "A restored sender can repeat mail to a new phone", "the new phone has")
-	n, from, to := sim.Script(t, sim.Config{Cells: 1})
-	texts, backup, cut := queueOffline(n, from, to)
-	cut.Heal()
-	wantNoRepeat(t, n, from, to, backup, texts[1])
-}
-
 // The texts behind a cancelled one take a segment that the backup knows nothing of.
 func TestKnownTextsBehindACancelledOneDoNotComeAgain(t *testing.T) {
 	known.Bug(t, "A restored sender can repeat mail to a new phone", "the new phone has")

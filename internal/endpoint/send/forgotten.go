@@ -47,6 +47,10 @@ func (q *Recounter) TakeForgotten(f *wire.Delivered) {
 		!proof.Advances(wire.Ack{Token: h.Anchor}, f.Ack) || !proof.CheckHeader(f.Segment, h, q.cards.Own()) {
 		return
 	}
+	if s.recount.drafts {
+		q.sealAsBefore(s, f.Segment, f.Opening)
+		return
+	}
 	for _, seg := range s.doubtful() {
 		s.recount.passed[owner] = max(s.recount.passed[owner], min(lastBefore(seg, h), s.left))
 	}

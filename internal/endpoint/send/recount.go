@@ -45,6 +45,7 @@ type recount struct {
 
 	next    wire.KeyID        // of the replacement, if that was known at the start
 	retired []*retiredSegment // those that it asks about
+	drafts  bool              // it only asks where a backup's drafts went; see drafts.go
 
 	// See forgotten.go.
 	passed    map[roster.Key]uint64 // by owner: the last letter that a later ack covers
@@ -131,6 +132,10 @@ func (q *Recounter) recounted(s *stream, to *card.Card) bool {
 		next, retired = to.KeyID(), s.retiredForOthers(to.KeyID())
 	}
 	claims := append(q.doubtfulClaims(s, retired), q.retiredClaims(s, retired)...)
+	drafts := to != nil && q.draftsInDoubt(s)
+	if drafts {
+		retired = append(retired, q.standIn(s))
+	}
 	if len(s.doubtfulWith(retired))+len(claims) == 0 {
 		return true
 	}
@@ -138,7 +143,7 @@ func (q *Recounter) recounted(s *stream, to *card.Card) bool {
 		nonce: 1 + q.env.Chance.Uint64N(1<<28-1),
 		acks:  make(map[wire.SegmentID]wire.Ack), wants: make(map[roster.Key]map[wire.SegmentID]wire.Numbers),
 		asked: make(map[question]bool), claims: claims, passed: make(map[roster.Key]uint64),
-		next: next, retired: retired,
+		next: next, retired: retired, drafts: drafts,
 	}
 	for _, old := range retired {
 		q.retired[old.ack.Segment] = old

@@ -49,7 +49,7 @@ func (o *Outbox) address(s *stream) {
 		return
 	}
 	replaced, sealed := s.sealedForAnother(to.KeyID()), s.firstUnsealed() > 0
-	if replaced && !o.recounts.recounted(s, to) {
+	if (replaced || o.recounts.draftsInDoubt(s)) && !o.recounts.recounted(s, to) {
 		s.addressed = false
 		o.transmitter.abandonFlights(s, 0)
 		return

@@ -31,6 +31,7 @@ func (s *session) enterUpload(f *wire.Upload) {
 }
 
 func (s *session) enterOffer(f *wire.Offer) {
+	s.noteDrafts(f)
 	s.attachCard(f.Opening)
 	s.fanOut(s.in.node.Roster().Home(f.To), f, true)
 }
@@ -114,7 +115,7 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 	case *wire.ClaimAck:
 		pass = s.isFirst(f)
 	case *wire.Delivered:
-		pass = isPlain(f)
+		pass, frame = isPlain(f), s.withFormerCard(f)
 	case *wire.Refusal, *wire.ClaimStatus, *wire.Taken:
 	default:
 		pass = false
