@@ -25,6 +25,7 @@ type asker struct {
 	queue             []*search // that wait for room in the window
 	resting           []*search // that were denied, and wait for the link's background share
 	nextAsk, nextWake host.Alarm
+	wakePlace         budget.Place
 }
 
 // asking is the state of one search's questions.
@@ -185,7 +186,7 @@ func (d *Directory) wakeLater(s *search) {
 // wake asks about denied names again, within the link's background share.
 func (d *Directory) wake() {
 	for len(d.resting) > 0 {
-		if wait := d.links.Budget().Wait(budget.Background); wait > 0 {
+		if wait := d.links.Budget().WaitInLine(&d.wakePlace); wait > 0 {
 			d.env.After(&d.nextWake, wait, d.wake)
 			return
 		}
@@ -193,6 +194,7 @@ func (d *Directory) wake() {
 		d.resting = pace.Shift(d.resting)
 		if s.step == resting {
 			d.links.Budget().Charge(budget.Background, 2*answerBytes)
+			d.wakePlace.Leave()
 			d.askAfresh(s)
 		}
 	}

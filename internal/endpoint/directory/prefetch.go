@@ -17,10 +17,11 @@ const (
 )
 
 type prefetcher struct {
-	wanted    func(after string, limit int) []string
-	fetched   string // the last name that has been dealt with
-	fetching  bool
-	nextFetch host.Alarm
+	fetchPlace budget.Place
+	wanted     func(after string, limit int) []string
+	fetched    string // the last name that has been dealt with
+	fetching   bool
+	nextFetch  host.Alarm
 }
 
 // Prefetch starts a pass over some names, in place of any that is under way. Wanted lists them in order.
@@ -39,11 +40,12 @@ func (d *Directory) prefetch() {
 			d.fetched = name
 			continue
 		}
-		if wait := d.links.Budget().Wait(budget.Background); wait > 0 {
+		if wait := d.links.Budget().WaitInLine(&d.fetchPlace); wait > 0 {
 			d.env.After(&d.nextFetch, wait, d.prefetch)
 			return
 		}
 		d.links.Budget().Charge(budget.Background, answerBytes+budget.PacketOverhead)
+		d.fetchPlace.Leave()
 		d.fetched, d.fetching = name, true
 		d.Lookup(name, func(error) {
 			d.fetching = false

@@ -35,6 +35,7 @@ type survey struct {
 	turn     int
 	finished bool // for now
 	alarm    host.Alarm
+	place    budget.Place
 	said     map[wire.Sender]roster.Key // stranded mail that one owner has listed
 }
 
@@ -85,7 +86,7 @@ func (s *survey) next() {
 		s.finish()
 		return
 	}
-	wait := link.Wait(budget.Background)
+	wait := link.WaitInLine(&s.place)
 	if len(s.items) > 0 && in.rewinds.inquiries[s.items[0].From] != nil {
 		wait = max(wait, link.RetryTimeout())
 	}
@@ -138,6 +139,7 @@ func (in *Inbox) TakeSenders(p *links.Path, f *wire.Senders) {
 	}
 	p.Excuse(f)
 	in.links.Budget().Charge(budget.Background, min(links.Cost(f), wire.MaxPart))
+	s.place.Leave()
 	s.asked, s.unheard, s.items, s.lister = nil, 0, f.Items, p.Relay().Key
 	if len(f.Items) == 0 {
 		s.pageOf(s.lister).last = true
@@ -162,6 +164,7 @@ func (s *survey) takeItem() {
 		s.takeStranded(item)
 	case (seg == nil || seg.count < item.Acked) && in.rewinds.inquiryFor(item.From) != nil:
 		in.links.Budget().Charge(budget.Background, inquiryBytes)
+		s.place.Leave()
 		return
 	}
 	s.items = s.items[1:]

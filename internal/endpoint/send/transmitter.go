@@ -33,6 +33,7 @@ type Transmitter struct {
 	firstRetries pace.Ration
 	nextFlush    host.Alarm
 	nextPoll     host.Alarm
+	pollPlace    budget.Place
 	polledClaim  bool // the latest poll was a claim's
 	halted       bool // the gate or the links stopped an upload or an offer
 

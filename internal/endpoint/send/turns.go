@@ -66,10 +66,11 @@ func (x *Transmitter) servePolls() {
 		if s == nil && c == nil || !x.mayUpload() {
 			return
 		}
-		if wait := x.links.Budget().Wait(budget.Background); wait > 0 {
+		if wait := x.links.Budget().WaitInLine(&x.pollPlace); wait > 0 {
 			x.nextPoll.NoLater(x.env.Host, x.env.Now()+wait, x.servePolls)
 			return
 		}
+		x.pollPlace.Leave()
 		if x.polledClaim = c != nil && (s == nil || !x.polledClaim); x.polledClaim {
 			x.claims.polls = pace.Shift(x.claims.polls)
 			x.claims.offerAgain(c, budget.Background)
