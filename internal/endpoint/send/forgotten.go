@@ -51,34 +51,40 @@ func (q *Recounter) TakeForgotten(f *wire.Delivered) {
 		q.sealAsBefore(s, f.Segment, f.Opening)
 		return
 	}
+	last := s.lastMoved(f)
 	for _, seg := range s.doubtful() {
-		s.recount.passed[owner] = max(s.recount.passed[owner], min(lastBefore(seg, h), s.left))
+		last = max(last, lastListed(seg, h.Runs, func(id [4]byte) [4]byte { return id }))
 	}
+	s.recount.passed[owner] = max(s.recount.passed[owner], min(last, s.left))
 }
 
-// lastBefore is the segment's last letter that a later header follows from, or zero.
-func lastBefore(doubtful doubtfulSegment, later *wire.Header) uint64 {
+// lastListed is the segment's last letter that is in some runs, or zero. ListedAs gives the id that its run has there.
+func lastListed(doubtful doubtfulSegment, runs []wire.Run, listedAs func([4]byte) [4]byte) (last uint64) {
 	seg := doubtful.sealedAs()
 	start := seg.header.Start(seg.ack.Segment)
-	for _, run := range later.Runs {
-		if run.ID == start.ID && run.Letters > start.Letters {
-			return doubtful.reach(int(min(run.Letters-start.Letters, uint64(seg.count))))
+	id := listedAs(start.ID)
+	for _, run := range runs {
+		if run.ID == id && run.Letters > start.Letters {
+			last = max(last, doubtful.reach(int(min(run.Letters-start.Letters, uint64(seg.count)))))
 		}
 	}
-	return 0
+	return last
 }
 
 // deliverForgotten marks as delivered the letters that the ack of a later or a retired segment has accounted for.
 // It is called just before the stream is sealed again for a replacement. Any sooner, the stream would still be
-// sealed to the old key, and could not go on without those letters' own acks.
-func (o *Outbox) deliverForgotten(s *stream, to *card.Card) {
+// sealed to the old key, and could not go on without those letters' own acks. It returns the messages among them that
+// are still owed.
+func (o *Outbox) deliverForgotten(s *stream, to *card.Card) (spared []pending) {
 	if r := s.recount; r != nil && r.forgotten > s.delivered {
 		// Claims can be tied only to sealed letters. These never leave, since the chain is about to end.
 		if s.firstUnsealed() == 0 && o.chains.sealAll(s, to) != nil {
-			return
+			return nil
 		}
+		spared = o.spare(s, r.forgotten)
 		o.markDelivered(s, r.forgotten)
 		s.restart(r.forgotten) // so that no receipt is awaited for those letters
 		o.recounts.deliverClaims(s)
 	}
+	return spared
 }

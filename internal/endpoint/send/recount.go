@@ -50,6 +50,7 @@ type recount struct {
 	// See forgotten.go.
 	passed    map[roster.Key]uint64 // by owner: the last letter that a later ack covers
 	forgotten uint64                // the last that two owners call delivered
+	cancelled map[uint64]bool       // by position: those of them that were not; see moves.go
 }
 
 // A Recounter runs the recounts. It lets only a few ask at a time: a sender may have thousands of
@@ -143,7 +144,7 @@ func (q *Recounter) recounted(s *stream, to *card.Card) bool {
 		nonce: 1 + q.env.Chance.Uint64N(1<<28-1),
 		acks:  make(map[wire.SegmentID]wire.Ack), wants: make(map[roster.Key]map[wire.SegmentID]wire.Numbers),
 		asked: make(map[question]bool), claims: claims, passed: make(map[roster.Key]uint64),
-		next: next, retired: retired, drafts: drafts,
+		next: next, retired: retired, drafts: drafts, cancelled: make(map[uint64]bool),
 	}
 	for _, old := range retired {
 		q.retired[old.ack.Segment] = old
@@ -315,7 +316,7 @@ func (q *Recounter) deliverUpTo(s *stream, n uint64) {
 	}
 	seg := s.segmentOf(n)
 	ack, seq := s.recount.acks[seg.ack.Segment], int(n-seg.base)
-	if ack.Acked < seq {
+	if ack.Acked < seq || len(s.recount.cancelled) > 0 {
 		s.recount.forgotten = n
 		return
 	}

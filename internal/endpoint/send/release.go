@@ -154,9 +154,16 @@ func (o *Outbox) withdraw(s *stream, cut uint64) {
 		record.Put(o.env.Store, rows.PositionKey(rows.OutboxTable, m.pos), &m.Message)
 	}
 	o.marks.passOn(s, gone, at)
+	s.noteCancel(cut, &gone)
 	o.chains.truncate(s, cut)
+	first := len(s.segments)
 	for s.numbered < end-letters {
 		o.chains.number(s)
+	}
+	if first < len(s.segments) {
+		seg := s.segments[first]
+		seg.note = s.noteFor(s.numbered - cut)
+		record.Put(o.env.Store, seg.storeKey(), seg)
 	}
 	if len(s.messages) == 0 {
 		o.deactivate(s)

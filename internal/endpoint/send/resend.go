@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -10,10 +11,10 @@ import (
 // Two things make a stream with blobs start afresh: a replacement phone, and damage to a blob.
 
 // revive readies a stream for a replacement phone, which is sent every message whole that the old one had
-// not taken whole. Those whose letters were delivered join the stream again, ahead of the rest.
-func (b *enclosures) revive(s *stream) {
+// not taken whole. Those whose letters were delivered join the stream again, ahead of the rest, and so do those
+// that are given.
+func (b *enclosures) revive(s *stream, revived []pending) {
 	o := b.outbox
-	var revived []pending
 	for _, e := range s.enclosures {
 		if e.delivered() {
 			continue // it only waits for the disk
@@ -35,6 +36,7 @@ func (b *enclosures) revive(s *stream) {
 	if len(s.messages) == 0 {
 		s.place, o.active = len(o.active), append(o.active, s)
 	}
+	slices.SortFunc(revived, func(a, b pending) int { return cmp.Compare(a.pos, b.pos) })
 	o.refill(s, append(revived, o.takeOut(s)...))
 }
 
@@ -74,6 +76,7 @@ func (o *Outbox) endChain(s *stream) {
 	}
 	o.transmitter.abandonFlights(s, 0)
 	s.segments, s.released, s.durable, s.saved, s.delivered = nil, s.numbered, s.numbered, s.numbered, s.numbered
+	s.moves = nil
 	s.restart(s.numbered)
 	s.resealed++
 }

@@ -56,8 +56,7 @@ func (o *Outbox) address(s *stream) {
 	}
 	if replaced {
 		o.chains.retire(s, false)
-		o.deliverForgotten(s, to)
-		o.blobs.revive(s)
+		o.blobs.revive(s, o.deliverForgotten(s, to))
 		s.addressed = true // its last message may have left it, and another come back
 	}
 	o.recounts.forget(s)
@@ -114,10 +113,14 @@ func (s *stream) follow(i int, header *wire.Header) {
 		prev := s.segments[i-1]
 		header.Follow(prev.ack.Segment, &prev.header, prev.count)
 	}
-	if i < len(s.segments) && s.segments[i].former != nil {
-		runs := slices.Concat(s.segments[i].former, header.Runs)
-		header.Runs = runs[max(len(runs)-wire.MaxRuns, 0):]
+	if i == 0 || i == len(s.segments) {
+		return // a header without a predecessor carries no runs
 	}
+	runs := slices.Concat(s.segments[i].former, header.Runs)
+	if note := s.segments[i].note; len(note) > 0 {
+		runs = withNote(runs, note)
+	}
+	header.Runs = runs[max(len(runs)-wire.MaxRuns, 0):]
 }
 
 func (s *sealing) run(from *card.Identity) {

@@ -38,6 +38,7 @@ type stream struct {
 	enclosures []*enclosure // by position; they may outlast their letters
 	ahead      *sealedAhead // only while SealAhead sends to it
 	former     []wire.Run   // only while an endnote is numbered; see forgotten.go
+	moves      []wire.Run   // of this chain; see moves.go
 	resealed   int          // how often, so that callbacks from before can tell
 	recount    *recount     // set while the segments are sealed to a key that has ended
 	reason     string
@@ -66,6 +67,9 @@ func (s *stream) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		c.Uint(&s.askedIn)
+	}
+	if c.More() {
+		wire.List(c, &s.moves, mostMoves, (*wire.Run).Code)
 	}
 }
 
@@ -96,6 +100,7 @@ type outSegment struct {
 	ratchet *proof.Ratchet // for the next guard; only in the run that sealed the header
 
 	former     []wire.Run // of an earlier phone's chain, for the header of an endnote
+	note       []wire.Run // for its header; see moves.go
 	ready      *sealing   // done off the loop
 	introduced bool       // an upload has carried its opening
 	lastSent   uint8      // the letter last uploaded
@@ -115,6 +120,9 @@ func (v *outSegment) Code(c *wire.Coder) {
 		c.Flags(&v.header.PrevDone, &v.header.SameRun, &v.choice.guarded)
 		if v.choice.guarded {
 			c.Fixed(v.choice.reader[:])
+		}
+		if c.More() {
+			wire.List(c, &v.note, mostMoves+1, (*wire.Run).Code)
 		}
 		return
 	}
@@ -216,6 +224,7 @@ func (o *Outbox) renumber(s *stream) {
 	o.transmitter.abandonFlights(s, 0)
 	s.segments, s.numbered, s.durable, s.saved, s.delivered = nil, start, start, start, start
 	s.shown[report.Saved], s.shown[report.Delivered] = min(s.shown[report.Saved], start), min(s.shown[report.Delivered], start)
+	s.moves = nil // a message may have left the stream without a cancel
 	s.restart(start)
 	for s.numbered < end {
 		o.chains.number(s)

@@ -1,0 +1,124 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// queueOffline has a sender write two texts with no link, and backs it up.
+func queueOffline(n *sim.Network, from, to *sim.Device) (texts []*sim.Message, backup sim.Backup, cut *sim.Cut) {
+	from.Kill()
+	cut = n.Confine(from)
+	from.Start()
+	texts = sim.SendSome(from, to, 2, 100)
+	return texts, sim.BackUpAndRestart(from), cut
+}
+
+// restoreForReplacement returns what the new phone gets. The simulation's checks don't know that a restore undoes a cancel.
+func restoreForReplacement(t *testing.T, n *sim.Network, from, to *sim.Device, backup sim.Backup) (got []*sim.Message) {
+	from.Kill()
+	next := replace(n, to)
+	from.Unwatched, next.Unwatched = true, true
+	from.Restore(backup)
+	n.Run(3 * minute)
+	for _, m := range next.Endpoint.Inbox(0, 999) {
+		got = append(got, n.Marked(m.Body))
+	}
+	if status := from.Status(); status.Unsaved != 0 || status.Undelivered != 0 {
+		t.Errorf("the sender counts %d unsaved and %d undelivered", status.Unsaved, status.Undelivered)
+	}
+	return got
+}
+
+func TestMailBehindACancelledTextDoesNotComeAgain(t *testing.T) {
+	for _, cancels := range [][]int{{0}, {2}, {0, 1}, {3, 1}, {0, 2}, {0, 4}, {0, 1, 2, 3}} {
+		t.Run(fmt.Sprint(cancels), func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 1})
+			acquainted(n, from, to)
+			texts, _, cut := queueOffline(n, from, to)
+			texts = append(texts, sim.SendSome(from, to, 3, 100)...)
+			backup := sim.BackUpAndRestart(from)
+			var owed []*sim.Message
+			for _, i := range cancels {
+				n.Must(cancel(from, texts[i]))
+				sim.BackUpAndRestart(from)
+			}
+			for i, m := range texts {
+				if slices.Contains(cancels, i) {
+					owed = append(owed, m)
+				}
+			}
+			cut.Heal()
+			n.Await("the deliveries", 2*minute, func() bool { return from.Status().Undelivered == 0 })
+			if got := restoreForReplacement(t, n, from, to, backup); !slices.Equal(got, owed) {
+				t.Errorf("the new phone has %v, want %v", got, owed)
+			}
+		})
+	}
+}
+
+// Stores fork, cancel and deliver at random. Whatever the last backup holds must reach one phone or the other.
+func TestNotesOfCancelsLoseNoMail(t *testing.T) {
+	type state struct {
+		backup        sim.Backup
+		held, offline []*sim.Message
+	}
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 1})
+			chance := rand.New(rand.NewPCG(seed, 0))
+			acquainted(n, from, to)
+			from.Unwatched, to.Unwatched = true, true
+			texts, backup, cut := queueOffline(n, from, to)
+			states := []state{{backup, texts, texts}}
+			held, offline := slices.Clone(texts), slices.Clone(texts)
+			for range 10 + chance.IntN(30) {
+				switch step := chance.IntN(12); {
+				case step < 4:
+					m := from.Send(to, []int{100, 100, 5000}[chance.IntN(3)])
+					n.Run(second)
+					held, offline = append(held, m), append(offline, m)
+				case step < 8 && len(offline) > 0:
+					at := chance.IntN(len(offline))
+					if m := offline[at]; cancel(from, m) == nil {
+						held = slices.DeleteFunc(held, func(other *sim.Message) bool { return other == m })
+					}
+					offline = slices.Delete(offline, at, at+1)
+				case step < 10:
+					states = append(states, state{sim.BackUpAndRestart(from), slices.Clone(held), slices.Clone(offline)})
+				case step == 10:
+					old := states[chance.IntN(len(states))]
+					from.Restore(old.backup)
+					held, offline = slices.Clone(old.held), slices.Clone(old.offline)
+				default:
+					cut.Heal()
+					n.Run(minute)
+					from.Kill()
+					cut, offline = n.Confine(from), nil
+					from.Start()
+				}
+			}
+			cut.Heal()
+			had := len(to.Endpoint.Inbox(0, 999)) + chance.IntN(6)
+			n.Within(minute, func() bool { return len(to.Endpoint.Inbox(0, 999)) > had })
+			n.Run(time.Duration(chance.IntN(2)) * second)
+			var taken []*sim.Message
+			for _, m := range to.Endpoint.Inbox(0, 999) {
+				taken = append(taken, n.Marked(m.Body))
+			}
+			to.Kill()
+			last := states[chance.IntN(len(states))]
+			got := restoreForReplacement(t, n, from, to, last.backup)
+			for _, m := range last.held {
+				if !slices.Contains(taken, m) && !slices.Contains(got, m) {
+					t.Errorf("%s is lost: the old phone has %v, and the new one %v", m, taken, got)
+				}
+			}
+		})
+	}
+}
