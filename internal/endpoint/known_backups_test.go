@@ -19,18 +19,3 @@ func TestKnownFirstTextsBehindACancelledOneDoNotComeAgain(t *testing.T) {
 		t.Errorf("the new phone has %v", got)
 	}
 }
-
-// A salvage begins a new chain, and nothing ties that to the backup's.
-func TestKnownABackupFromBeforeASalvageRepeatsNothing(t *testing.T) {
-	known.Bug(t, "A restored sender can repeat mail to a new phone", "the new phone has")
-	n, from, to := sim.Script(t, sim.Config{Cells: 1})
-	acquainted(n, from, to)
-	_, backup, cut := queueOffline(n, from, to)
-	from.Kill()
-	startSalvaged(from)
-	cut.Heal()
-	n.Await("the deliveries", 2*minute, func() bool { return from.Status().Undelivered == 0 })
-	if got := restoreForReplacement(t, n, from, to, backup); len(got) != 0 {
-		t.Errorf("the new phone has %v", got)
-	}
-}

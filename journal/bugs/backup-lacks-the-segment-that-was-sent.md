@@ -1,19 +1,32 @@
-# A backup lacks the segment in which its mail was sent (open)
+# A backup lacked the segment in which its mail was sent (open where two causes meet)
 
-Covers mail-first-texts-in-a-backup-repeat-to-a-replacement and mail-cancel-after-a-backup-repeats-mail-to-a-replacement.
+Covers mail-first-texts-in-a-backup-repeat-to-a-replacement, mail-cancel-after-a-backup-repeats-mail-to-a-replacement and mail-backup-from-before-a-salvage-repeats-texts.
 
-**Who found it.** An independent load check of the core, on the real programs.
+**Who found it.** An independent load check of the core, on the real programs, and an independent test of the endnotes.
 
-**How it shows.** A sender is backed up with texts queued, delivers them, and is restored after their recipient's phone is replaced. The new phone gets them again, under their old ids. Nothing is lost.
+**How it showed.** A sender is backed up with texts queued, delivers them, and is restored after their recipient's phone is replaced. The new phone got them again, under their old ids. Nothing was lost.
 
-**Cause.** A recount can ask only about segments that the backup names, or that a later header lists as runs of those.
+**Cause.** A recount could ask only about segments that the backup names, or that a later header lists as runs of those.
 
-| Case | Why the backup cannot name the segment | A fix that could work, and was not built |
+| Case | Why the backup could not name the segment | Fix |
 | --- | --- | --- |
-| The texts were the first to that name. | It has only the draft. The id follows from that and the old phone's card, and relays show only the present one. | A look-up could ask for former cards. The sender would seal its drafts to each, and [retire](sealing-again-forgets-the-old-chain.md) them. It needs a new field, and upgraded relays. |
-| An earlier text was cancelled after the backup. | The later ones moved to a segment with a fresh draft, since no number may serve two texts. | An endnote could list the old run and the cancelled letters. A recount would then have to deliver letters that are not a prefix of the stream. |
+| The texts were the first to that name. | It has only the draft. The id follows from that and the old phone's card. | The sender offers a stand-in. The owners show their last acks, and the entry relay adds the earlier phones' cards. If a header shows that the draft went to one, it is sealed so again, and an ordinary recount follows (`send/drafts.go`). |
+| An earlier text was cancelled after the backup. | The later ones moved to a segment with a fresh draft, since no number may serve two texts. | That segment's header has a note among its runs: the old runs, the cancelled messages, and how many letters moved. A recount delivers what the note accounts for, and still sends the cancelled ones (`send/moves.go`). |
+| The store was salvaged after the backup. | The mail took a new chain. | An endnote follows it. It lists the old runs only as far as each letter is acknowledged, or is sent again with that letter's own id (`send/salvage.go`). |
 
-**Dropped.** A plain endnote after a cancel: the restored sender would show the cancelled text as delivered. A blank letter in its place: that seals two texts under one number. To take any
-later ack of the old phone as proof: it may be from another backup's store, which never had these texts, and they would be lost.
+**Cost.** No frame changes. A restored sender's drafts wait for one answer from two owners, if the name's serial is above 1 or it has an ended key. After a cancel, later headers carry up to 13 more entries of about 5 bytes,
+and so look back on as few as 51 runs, not 64. Relays can see from them that something was cancelled. A stream's row and a draft's each gain a list. A salvage adds one automatic message for each name with waiting mail.
 
-**Tests.** `internal/endpoint/known_backups_test.go`.
+**What is left.** Each of these repeats mail, and loses none.
+
+- First texts that a cancel or a salvage also moved. A draft has no run to list, and the first header to a name has no runs on the wire. That needs a new wire version.
+- First texts, through an entry relay of 2.0.0, which adds no card.
+- Mail behind a row that the salvage lost, or behind a message whose file was damaged. After a salvage, also mail that had been moved before, or written without a card.
+- A message with a file, after a cancel or a salvage, as [after two replacements](restored-sender-after-two-replacements.md).
+- A backup that is more than about six cancels behind, since a note keeps 12 entries.
+
+**Dropped.** Owners that add the card themselves: an entry relay of 2.0.0 would drop their answers. A card with every such answer: a device of 2.0.0 does not allow for the bytes.
+A plain endnote after a cancel: the restored sender would show the cancelled text as delivered, and an endnote to a mistyped name would wait for ever. A blank letter in its place: that seals two texts
+under one number. To take any later ack of the old phone as proof: it may be from another backup's store, which never had these texts, and they would be lost.
+
+**Tests.** In `internal/endpoint`: `drafts_test.go`, `moves_test.go`, `salvaged_endnote_test.go`, and `known_backups_test.go` for what is left. `TestNotesOfCancelsLoseNoMail` forks stores and cancels at random, and fails if a recount forgets the cancelled messages.

@@ -18,4 +18,7 @@ out would let a thief make acks. A note that the owners keep was thought to need
 **What is open.** A message with an attachment comes again, since nothing shows that the second phone fetched the file. So does all of the mail if that phone was lost before it had
 reached the endnote, or if the owners have since purged its mailbox.
 
+**Ways to close it for files, neither of them built.** The restored sender could ask about the second phone's claims, but their ids need a whole segment id, and only the endnote's own header has that: any later
+mail hides it. Or a second endnote could follow the last claim's ack. It would have to say which files were missed, or the restored sender would show those as complete.
+
 **Tests.** `TestARestoredSenderRepeatsNothingAfterTwoReplacements`, and `internal/endpoint/endnotes_test.go`, whose `TestKnown...` shows what is open.

@@ -85,11 +85,49 @@ func (o *Outbox) retireSalvaged(s *stream, claimsWait bool) {
 		}
 	}
 	s.messages = placed
+	o.planSalvagedEndnote(s.to, s.provenRuns())
 	o.chains.retire(s, claimsWait)
 	for _, seg := range s.segments {
 		o.chains.forget(seg)
 	}
 	s.segments, s.messages = nil, nil
+}
+
+// provenRuns lists the runs of a damaged chain, as far as each letter is acknowledged or will be sent again. Any row may
+// be missing or old, so a message stands for a letter only if it has that letter's own id.
+func (s *stream) provenRuns() (runs []wire.Run) {
+	var before wire.Ack // how far the previous segment is accounted for
+	for _, seg := range s.segments {
+		h, upTo := &seg.header, seg.ack.Acked
+		if upTo == 0 && h.PrevLast > 0 && !h.PrevDone && (before.Segment != h.Prev || before.Acked < h.PrevLast) {
+			continue
+		}
+		for _, m := range s.messages[s.firstAfter(seg.reach(upTo)):] {
+			if m.Lost || m.Letters() > 1 || upTo == wire.MaxSeq || cmp.Or(m.Letter, m.ID) != seg.key.MessageID(upTo+1) {
+				break
+			}
+			upTo++
+		}
+		before = wire.Ack{Segment: seg.ack.Segment, Acked: upTo}
+		if upTo > seg.ack.Acked {
+			var next wire.Header
+			next.Follow(seg.ack.Segment, h, upTo)
+			runs = next.Runs
+		}
+	}
+	return runs
+}
+
+// planSalvagedEndnote waits for Load, and gives up if the new chain has changed by then.
+func (o *Outbox) planSalvagedEndnote(to string, former []wire.Run) {
+	if former == nil {
+		return
+	}
+	o.env.Host.After(0, func() {
+		if s := o.streams[to]; s != nil && s.resealed == 0 && len(s.messages) > 0 {
+			o.planEndnote(s, former)
+		}
+	})
 }
 
 // mayBeUndelivered takes any one of three signs.
