@@ -17,4 +17,5 @@ A power cut was a kill and a cut, so no disk lost what it had not synced.
 **The fleet.** Its devices kept no disks, and shared processes by 250. With packets, the lab delivered 14 to 18% of them late, by up to 8 s, so that scale is at its limit.
 
 **The scripts.** Once [the search dropped its stale claims](bugs/search-fetched-updates-for-an-old-roster.md), `link-roster-on-a-thin-link`, `roster-one-honest-relay-on-a-lossy-thin-link` and
-`roster-one-lost-packet-costs-a-minute` each passed five runs of five. The second had once missed by 0.6 s before that, and nothing was changed for it: at 3% loss a few lost datagrams in a row can still cost the minute.
+`roster-one-lost-packet-costs-a-minute` each passed five runs of five. In five more runs of the last two, on the final code and an overloaded machine, the lossy thin link **failed once**: one phone of 75 took 64 s.
+It had missed as rarely before, and [that is open](bugs/datagrams-that-are-late-or-lost.md).

@@ -53,7 +53,7 @@ func New(env *env.Env, set *links.Set, hooks Hooks) *Monitor {
 		m.sweep.visitAhead()
 		m.sweep.scout(p)
 	}
-	m.mirrors = &mirrors{env: env, links: set, adrift: m.guests.adrift, askedAt: make(map[string]time.Duration)}
+	m.mirrors = &mirrors{env: env, links: set, adrift: m.guests.adrift, gaveUp: hooks.Changed, askedAt: make(map[string]time.Duration)}
 	return m
 }
 

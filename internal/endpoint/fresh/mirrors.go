@@ -17,6 +17,7 @@ type mirrors struct {
 	env    *env.Env
 	links  *links.Set
 	adrift func() bool
+	gaveUp func() // a poll may have been silent for too long to wait for
 
 	hurried   bool // the first polls do not wait for a keep-alive
 	awaited   bool // a short run waits for a silent one, and the others' answers must not grow old meanwhile
@@ -76,6 +77,9 @@ func (w *mirrors) pollAhead(ahead time.Duration) {
 		w.askedAt[url] = now
 	}
 	w.env.Keeper.Poll(due)
+	if len(due) > 0 {
+		w.env.Host.After(timers.LongestSilence, w.gaveUp)
+	}
 	w.polling.Stop()
 	w.schedule()
 }
@@ -104,7 +108,14 @@ func (w *mirrors) askedAll() bool {
 	})
 }
 
+// checked does not wait for a poll beyond timers.LongestSilence, since a silent mirror always has one open.
 func (w *mirrors) checked() bool {
+	awaited := func(url string) bool {
+		return !w.answeredSince(url, w.askedAt[url]) && w.env.Now() < w.askedAt[url]+timers.LongestSilence
+	}
+	if w.env.Keeper.Storing() || w.env.Keeper.Polling() && slices.ContainsFunc(w.urls(), awaited) {
+		return false
+	}
 	overdue := func(url string) bool { return w.dueAt(url) < w.env.Now() }
-	return !w.env.Keeper.Polling() && w.askedAll() && !slices.ContainsFunc(w.urls(), overdue)
+	return w.askedAll() && !slices.ContainsFunc(w.urls(), overdue)
 }
