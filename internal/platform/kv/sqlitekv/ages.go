@@ -44,8 +44,9 @@ type ages struct {
 
 	witness witness // of the commit that ends at logged
 
-	pages   []uint32
-	unsaved map[int]bool // sectors of pages
+	pages     []uint32
+	unsaved   map[int]bool // sectors of pages
+	corrected bool         // the file still has ages for pages that release 2.0.0 has written since
 }
 
 func (a *ages) parseSector(data []byte, number int) []uint32 {
@@ -80,7 +81,7 @@ func (a *ages) lacks(count int64) int64 {
 	if a.path == "" {
 		return 0
 	}
-	return max((1+(count+agesPerSector-1)/agesPerSector)*sectorSize-a.size, 0)
+	return max(int64(1+sectorsFor(count))*sectorSize-a.size, 0)
 }
 
 // lengthen takes that room, without which the log could not be emptied.
@@ -123,7 +124,7 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 	data, _ := os.ReadFile(a.path)
 	a.size = int64(len(data))
 	if log.headed && log.age == 0 {
-		data = nil // an earlier release has had the store since
+		data, a.corrected = nil, len(data) > 0 // an earlier release has had the store since
 	}
 	a.unsaved, a.unsure = make(map[int]bool), true
 	newest := uint32(0)
@@ -206,7 +207,22 @@ func (a *ages) savePages(count int64) error {
 	if len(a.unsaved) == 0 || a.path == "" {
 		return nil
 	}
-	sectors := int((count + agesPerSector - 1) / agesPerSector)
+	sectors := sectorsFor(count)
+	if err := a.writeUnsaved(sectors); err != nil || a.file == nil {
+		return err
+	}
+	a.size = int64(sectors+1) * sectorSize
+	if err := errors.Join(a.file.Truncate(a.size), a.file.Sync()); err != nil {
+		return err
+	}
+	clear(a.unsaved)
+	a.corrected = false
+	return nil
+}
+
+func sectorsFor(pages int64) int { return int((pages + agesPerSector - 1) / agesPerSector) }
+
+func (a *ages) writeUnsaved(sectors int) error {
 	for _, sector := range slices.Sorted(maps.Keys(a.unsaved)) {
 		if sector > sectors {
 			break
@@ -215,14 +231,6 @@ func (a *ages) savePages(count int64) error {
 			return err
 		}
 	}
-	if a.file == nil {
-		return nil
-	}
-	a.size = int64(sectors+1) * sectorSize
-	if err := errors.Join(a.file.Truncate(a.size), a.file.Sync()); err != nil {
-		return err
-	}
-	clear(a.unsaved)
 	return nil
 }
 

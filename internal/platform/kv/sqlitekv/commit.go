@@ -91,6 +91,7 @@ func (db *DB) commit(rows []row, leaving int64) error {
 	if err := db.trimLog(); err != nil {
 		return err
 	}
+	db.main.saveCorrection()
 	report, version := db.damage.unsaved()
 	if report != nil {
 		rows = append(rows, row{key: damageKey, value: report})

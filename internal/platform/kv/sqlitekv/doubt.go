@@ -70,6 +70,7 @@ func (db *DB) correctAges() (sound bool) {
 			f.ages.set(number, 0)
 		}
 		if !c.unreadable && len(c.ageless) == len(c.behind) {
+			f.ages.corrected = true
 			return true
 		}
 		db.wentBack = true
@@ -80,6 +81,14 @@ func (db *DB) correctAges() (sound bool) {
 		db.wentBack = true
 	}
 	return false
+}
+
+// saveCorrection comes before a commit, or the next start would judge its log by the list from before 2.0.0's turn.
+// A failure stops no commit, since a full disk must allow deleting. The next one tries again.
+func (f *mainFile) saveCorrection() {
+	if a := f.ages; a.corrected && f.Sync() == nil && a.open() == nil && a.writeUnsaved(sectorsFor(f.count)) == nil {
+		a.corrected = a.file.Sync() != nil
+	}
 }
 
 // A witness is a page that the log's last commit has changed, and a checksum of what the main file had there. It tells a log
@@ -96,6 +105,12 @@ func (f *mainFile) witnessOf(page uint32) witness {
 		return witness{}
 	}
 	return witness{page, crc32.ChecksumIEEE(sealed)}
+}
+
+// witnessUntouched reports whether the main file still has the witness, so that no release has copied the log into it.
+func (f *mainFile) witnessUntouched() bool {
+	was := f.ages.witness
+	return was.page != 0 && int64(was.page) <= f.count && f.witnessOf(was.page) == was
 }
 
 // overwrittenByLastRelease reports whether release 2.0.0 has written the witness since its commit.

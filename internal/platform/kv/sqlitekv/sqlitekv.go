@@ -334,7 +334,7 @@ func (db *DB) measureLog() error {
 	if db.foundLog = 0; db.log.size > 0 {
 		db.foundLog = db.log.age
 	}
-	shorter := db.log.size < db.main.ages.logged && !db.correctAges() && !db.main.overwrittenByLastRelease()
+	shorter := db.log.size < db.main.ages.logged && (!db.correctAges() && !db.main.overwrittenByLastRelease() || db.main.witnessUntouched())
 	if wentBack || apart || shorter {
 		db.wentBack = true
 		db.damage.noteLost(nil, true)
