@@ -6,6 +6,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
@@ -52,4 +54,20 @@ func TestABackupReplacesOnlyOneOfTheSameDevice(t *testing.T) {
 	standby.run(0, "restore", backup, "--passphrase-file", second)
 	standby.run(0, "backup", "--out", backup, "--passphrase-file", second, "--new-passphrase-file", first)
 	contains(t, hq.run(0, "wipe", "--yes").remarks, "unless a standby has taken over")
+}
+
+func TestARestoreWarnsOnlyOfDamageToWhatItTakes(t *testing.T) {
+	t.Parallel()
+	n, backup := dt.New(t, 1), filepath.Join(t.TempDir(), "hq.backup")
+	user{t, n.Folder("hq")}.run(0, "backup", "--out", backup)
+	for name, want := range map[string]bool{"mark": false, "mail.db": true} {
+		data := dt.Must(os.ReadFile(backup))
+		entries := dt.Must(zip.NewReader(bytes.NewReader(data), int64(len(data)))).File
+		entry := entries[slices.IndexFunc(entries, func(e *zip.File) bool { return e.Name == name })]
+		data[dt.Must(entry.DataOffset())+20] ^= 1
+		remarks := user{t, t.TempDir()}.run(0, "restore", file(t, data)).remarks
+		if strings.Contains(remarks, "The backup is damaged") != want {
+			t.Errorf("with a flipped bit in %s, restore says %q", name, remarks)
+		}
+	}
 }

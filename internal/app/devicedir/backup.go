@@ -145,7 +145,7 @@ func readBack(file *os.File, secret Secret) error {
 	if secret.protection() != Unprotected || b.record.Protection == Unprotected {
 		_, _, err = b.unlock(secret)
 	}
-	return cmp.Or(err, b.Check())
+	return cmp.Or(err, b.checkAllBut(""))
 }
 
 // A Backup is a file that Files.Backup wrote.
@@ -232,9 +232,14 @@ func (b *Backup) unlock(secret Secret) (key box.Key, sealed map[string][]byte, e
 	return key, sealed, nil
 }
 
-// Check reads all of a backup, and compares its checksums.
-func (b *Backup) Check() error {
+// Check reads all that a restore takes from a backup, and compares its checksums.
+func (b *Backup) Check() error { return b.checkAllBut(markEntry) }
+
+func (b *Backup) checkAllBut(name string) error {
 	for _, entry := range b.archive.File {
+		if entry.Name == name {
+			continue
+		}
 		if err := copyEntry(io.Discard, entry); err != nil {
 			return err
 		}
