@@ -15,7 +15,7 @@ has heard from it at all. The leap also has a random part, of up to four million
 **Cost.** A restore takes up to ten million positions, and took one. A phone's range has room for over a hundred.
 
 **Left.** If no owner that answers has ever heard from the first standby, nothing tells the second of it. Its positions may then be lower, and a script that goes on from the
-first's is refused. Two standbys with a thousand messages each meet once in 2,000 times.
+first's is refused. Two standbys with a thousand messages each meet once in 2,000 times. `TestKnownEachStandbyGoesOnAboveOneThatNobodyHeardOf` shows the lower positions.
 
 **Dropped.** Giving no position until two owners hold the stamp: a restored phone that reaches one relay would get no mail. Leaping by the clock: a backlog outruns it, and a standby's clock may be wrong.
 
