@@ -1,7 +1,10 @@
 package sqlitekv
 
 import (
+	"cmp"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -47,5 +50,29 @@ func TestATurnOnTheLastReleaseDoesNotExcuseALogThatItNeverHad(t *testing.T) {
 	dropAges(t, lost, before)
 	if _, damage := repaired(t, lost); !damage.Unnamed {
 		t.Error("a lost log is not reported")
+	}
+}
+
+func TestOnePageWithAnAgeIsBelievedIfTheLastReleaseEmptiedTheLog(t *testing.T) {
+	t.Parallel()
+	dir, _ := filled(t, 0)
+	dropAges(t, dir, nil)
+	must(t, os.Remove(filepath.Join(dir, "ages")))
+	db := open(t, dir, durabletest.Hasty{})
+	db.writing.Lock()
+	first := make([]byte, pageRoom)
+	must(t, db.use(func() error { return cmp.Or(db.main.readPage(1, first), db.main.writePage(1, first), db.main.sync()) }))
+	db.writing.Unlock()
+	must(t, db.Close())
+	db = open(t, dir, durabletest.Hasty{})
+	db.writing.Lock() // which keeps its upkeep from emptying the log
+	for _, w := range []kv.Write{noise("ilast", 9000), noise("count", 2)} {
+		must(t, db.commitWrites([]kv.Write{w}, 0))
+	}
+	killed := spoiled(t, dir, "ages", slices.Clone)
+	db.writing.Unlock()
+	asLastRelease(t, killed, func(*DB) {})
+	if got, damage := repaired(t, killed); !maps.Equal(got, contents(t, db)) || !damage.At.IsZero() {
+		t.Errorf("a sound store has %d rows, and reports damage: %v", len(got), !damage.At.IsZero())
 	}
 }

@@ -59,8 +59,10 @@ func (db *DB) correctAges() (sound bool) {
 	if db.foundLog > c.newest+1 {
 		return false // the log is built on pages that the file lacks
 	}
-	// One such page may be from before the upgrade, if the disk has lost its first write since.
-	lastRelease, putBack := len(c.ageless) > 1, len(c.behind) > 0
+	// One such page may be from before the upgrade, if the disk has lost its first write since. But
+	// a log that 2.0.0 has emptied shows its turn as well as a second page does.
+	emptied := db.log.size < f.ages.logged && f.overwrittenByLastRelease()
+	lastRelease, putBack := len(c.ageless) > 1 || len(c.ageless) == 1 && emptied, len(c.behind) > 0
 	for number := range c.behind {
 		putBack = putBack && f.ages.of(number) > c.newest
 	}
