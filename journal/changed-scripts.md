@@ -8,6 +8,7 @@ These scripts rely on the old exit status, and now stop in their set-up. Each pa
 | `hole-revoked-while-relay-down` | `revoke` and `enrol --replace` must exit 1. The pass is still used. |
 | `trust-status-publishes-a-refused-roster` | `revoke` must exit 1. |
 | `mail-two-outages-repeat-old-mail-to-a-new-phone` | `enrol --replace` must exit 1 while the first relay is down. The pass is still used. |
-| `trust-seized-cell-forgets-the-other-desks-revocation` | The first desk's `republish` must exit 1. The second desk then runs `republish --last-desk`, and the phones get 10 s to connect. |
+| `trust-seized-cell-forgets-the-other-desks-revocation` | `republish` gets `--last-desk`, and the script also requires that a good phone is served. |
 
 A first copy of the last changed only the exit status. An independent check found that weaker, since relays that deliver nothing keep any phone out.
+A second copy had the other desk republish too, which a second check found weaker, since the first desk's ledger went untested. The third is that check's own.

@@ -42,7 +42,7 @@ func (c *mirrorCommand) Run(ctx context.Context) error {
 		return err
 	}
 	mirror, path := ops.NewMirror(b), filepath.Join(c.Dir, b.Fingerprint()+".roster")
-	if err := offerKept(mirror, path); err != nil && !errors.Is(err, fs.ErrNotExist) && offerKept(mirror, copyOf(path)) != nil {
+	if err := offerBoth(mirror, path); err != nil {
 		mirror.Withhold()
 		cli.Remarkf("Warning: %s: %v. Nothing is served until a relay shows a roster after %s, or driftwood-ops publish brings the live one.", path, err, c.Roster)
 	}
@@ -72,6 +72,20 @@ func (c *mirrorCommand) Run(ctx context.Context) error {
 // copyOf names the second file with the kept roster. A mirror that loses its roster cannot tell the live one from an old one
 // that a stranger brings. The copy is written first, so it is never the older.
 func copyOf(path string) string { return path + ".copy" }
+
+// offerBoth fails if a roster has been kept, and neither file gives one.
+func offerBoth(mirror *ops.Mirror, path string) error {
+	first, second := offerKept(mirror, path), offerKept(mirror, copyOf(path))
+	switch {
+	case first == nil, second == nil:
+		return nil
+	case !errors.Is(first, fs.ErrNotExist):
+		return first
+	case !errors.Is(second, fs.ErrNotExist):
+		return second
+	}
+	return nil
+}
 
 func offerKept(mirror *ops.Mirror, path string) error {
 	kept, err := os.ReadFile(path)

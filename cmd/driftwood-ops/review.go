@@ -60,8 +60,9 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 			return fmt.Errorf("nothing was published, because %w.\nEvery later roster would repeat this, a burn too. To take it back, "+
 				"destroy this file, carry %s to the signer, and run 'driftwood-root catch-up --discard' on that", err, c.leave(before))
 		}
-		if holder.Disowns(before.Roster, next.Roster) {
-			if err := c.checkMeantToDisown(before.Roster, next.Roster); err != nil {
+		// With --override, before is this folder's roster, and other desks may have published more since.
+		if holder.Disowns(before.Roster, next.Roster) && holder.Disowns(live.Roster, next.Roster) {
+			if err := c.checkMeantToDisown(before.Roster, live.Roster, next.Roster); err != nil {
 				return err
 			}
 			review.Cautions = append(review.Cautions, "it replaces EVERY enroller, so no device can send or receive until driftwood-ops adopt --from has run")
@@ -80,8 +81,10 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 }
 
 // checkMeantToDisown refuses a roster that may disown the enrollers only because the one that retired them was skipped.
-func (c *publishCommand) checkMeantToDisown(before, next *roster.Roster) error {
-	unpublished := slices.DeleteFunc(slices.Clone(next.Lineage), func(change roster.Change) bool { return change.Version <= before.Version })
+func (c *publishCommand) checkMeantToDisown(before, live, next *roster.Roster) error {
+	unpublished := slices.DeleteFunc(slices.Clone(next.Lineage), func(change roster.Change) bool {
+		return change.Version <= before.Version || slices.Contains(live.Lineage, change)
+	})
 	if len(unpublished) < 2 || c.Unchecked {
 		return nil
 	}

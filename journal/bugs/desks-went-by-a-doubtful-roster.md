@@ -14,3 +14,17 @@
 name's cell or replaced two of its relays. Those devices are told nothing, and try again. An intended disowning after an unpublished change needs `--unchecked`.
 
 **Weighed and not made.** Having a revocation pass void serials too: a thief can sign the highest that there is.
+
+## What a test of those fixes found
+
+| Script | Cause | Fix |
+| --- | --- | --- |
+| `trust-withdrawal-at-an-unaccepted-desk-is-lost-to-a-thief` | `redeem` compared only with the folder's own roster, which had never listed the dropped enroller | It compares with every later roster that the relays keep |
+| `jam-redeem-refuses-after-one-burn-beside-a-slow-relay` (new with the fix) | An unknown relay's answer ended the wait for a known one | The known one is asked again |
+| `wrong-redeem-counts-a-relay-that-is-not-yours`, `wrong-leavers-run-again-counts-a-relay-that-is-not-yours` | Two more counts took in unknown relays | They leave them out |
+| `jam-override-at-a-second-desk-refused-as-a-disowning` (new with the fix) | With `--override`, what this folder had not seen was called unpublished | What the live roster follows is published |
+| `roster-mirror-ignores-and-overwrites-its-good-copy` | The copy was read only if the first file was damaged | Both are always read |
+
+**Cost.** After another desk's burn, `redeem` waits for both old relays of that cell until `status --accept`.
+
+**Tests.** `desk/unaccepted_test.go`, `override-behind.txtar` and `mirror-copy.txtar`.

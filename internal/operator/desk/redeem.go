@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"tideline.example/driftwood/internal/app/invite"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -68,10 +69,7 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 	if err != nil || len(names) == 0 {
 		return redemptions, nil, cmp.Or(err, d.CheckActive(b.Roster))
 	}
-	// Reading would wait for relays that the operator knows, and hold up the other calls. checkOwners refuses the rest.
-	trusting := *d
-	trusting.Own = nil
-	c, err := trusting.read(ctx, b, names)
+	c, err := d.readForCalls(ctx, b, names)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -80,7 +78,7 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 			if r == nil {
 				continue
 			}
-			r.Err = cmp.Or(c.results[r.Name].Err, c.checkOwners(d.Own, r.Name))
+			r.Err = cmp.Or(c.results[r.Name].Err, c.checkOwners(r.Name))
 			if r.Err == nil {
 				r.Refusal, r.Again = c.redeem(l, callers[i])
 			}
@@ -101,17 +99,37 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 	return redemptions, c.storedRecords(), nil
 }
 
+// readForCalls does not wait for a cell whose relays the operator does not know, which would hold up the other calls.
+// checkOwners refuses its names.
+func (d *Desk) readForCalls(ctx context.Context, b *roster.Bundle, names []string) (*command, error) {
+	trusting := *d
+	trusting.Own = nil
+	c, err := trusting.readOnly(ctx, b, names)
+	if err != nil {
+		return nil, err
+	}
+	c.Own = d.Own
+	short := c.errands(c.names)
+	maps.DeleteFunc(short, func(cell int, _ *errand) bool {
+		return c.heard(c.last, cell).quorate() || !(allSeats &^ strangers(c.Own, c.roster.Cells[cell])).quorate()
+	})
+	if len(short) > 0 {
+		c.insist(c.last, short)
+	}
+	return c, c.resume(false)
+}
+
 // checkOwners refuses to go by a roster that may be a thief's. Its relays could hide that an invitation is withdrawn, and an
 // enroller that it leaves out takes its withdrawals with it.
-func (c *command) checkOwners(own *roster.Roster, name string) error {
-	if own == nil {
+func (c *command) checkOwners(name string) error {
+	if c.Own == nil {
 		return nil
 	}
-	if gone := holder.Unlisted(own, c.roster); len(gone) > 0 {
-		return fmt.Errorf("roster %d leaves out the enroller %s, which your own lists. If your officers signed it, run driftwood-ops status --accept %[1]d", c.roster.Version, gone[0])
+	if gone := c.history.DroppedSince(c.Own, c.roster); len(gone) > 0 {
+		return fmt.Errorf("roster %d leaves out the enroller %s, which your own or a later one lists. If your officers signed it, run driftwood-ops status --accept %[1]d", c.roster.Version, gone[0])
 	}
 	cell := c.roster.Home(name)
-	if known := c.last.complete[cell] &^ strangers(own, c.roster.Cells[cell]); known.quorate() {
+	if c.heard(c.last, cell).quorate() {
 		return nil
 	}
 	return fmt.Errorf("%w in %s (one of its relays: %v)", ErrNoOwners, c.roster.Cells[cell].Name, errStranger)

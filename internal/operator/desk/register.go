@@ -56,7 +56,7 @@ func (d *Desk) Register(ctx context.Context, b *roster.Bundle) (*Register, error
 			register.Unsure = append(register.Unsure, name)
 		default:
 			if cell, ends := c.roster.Home(name), onlyEnds(n.Records()); len(ends) > 0 {
-				for _, relay := range absent(c.roster.Cells[cell], c.last.showing(cell, ends)) {
+				for _, relay := range absent(c.roster.Cells[cell], c.last.showing(cell, ends)&^strangers(c.Own, c.roster.Cells[cell])) {
 					register.Unconfirmed[relay] = append(register.Unconfirmed[relay], name)
 				}
 			}

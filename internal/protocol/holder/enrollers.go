@@ -122,3 +122,14 @@ func (h *History) Widen(r *roster.Roster) *roster.Roster {
 	}
 	return &wide
 }
+
+// DroppedSince lists the enrollers that now leaves out, of those that an earlier roster or any after it had.
+func (h *History) DroppedSince(earlier, now *roster.Roster) []roster.Key {
+	gone := Unlisted(earlier, now)
+	for _, b := range h.bundles {
+		if earlier.Version < b.Roster.Version && b.Roster.Version < now.Version {
+			gone = append(gone, Unlisted(b.Roster, now)...)
+		}
+	}
+	return gone
+}
