@@ -122,3 +122,20 @@ func TestNotesOfCancelsLoseNoMail(t *testing.T) {
 		})
 	}
 }
+
+func TestMailBehindACancelledTextDoesNotComeAgainOnceOwnersKeepOnlyAnAck(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	acquainted(n, from, to)
+	from.Kill()
+	cut := n.Confine(from)
+	from.Start()
+	texts := sim.SendSome(from, to, 3, 100) // in one segment
+	backup := sim.BackUpAndRestart(from)
+	n.Must(cancel(from, texts[1]))
+	cut.Heal()
+	n.Await("the deliveries", 2*minute, func() bool { return from.Status().Undelivered == 0 })
+	n.Run(minute)
+	if got := restoreForReplacement(t, n, from, to, backup); !slices.Equal(got, texts[1:2]) {
+		t.Errorf("the new phone has %v, want %v", got, texts[1:2])
+	}
+}

@@ -30,3 +30,6 @@ A plain endnote after a cancel: the restored sender would show the cancelled tex
 under one number. To take any later ack of the old phone as proof: it may be from another backup's store, which never had these texts, and they would be lost.
 
 **Tests.** In `internal/endpoint`: `drafts_test.go`, `moves_test.go`, `salvaged_endnote_test.go`, and `known_backups_test.go` for what is left. `TestNotesOfCancelsLoseNoMail` forks stores and cancels at random, and fails if a recount forgets the cancelled messages.
+
+**A cancel in mid-segment.** An independent test of the fix (`mail-cancel-of-a-middle-text-still-repeats`) found that an owner which had kept an ack of the old segment showed only that, and not the header with the
+note. It now shows both if the ack leaves offered letters out. The first tries at a test passed without the fix, since their texts lay in two segments. Test: `TestMailBehindACancelledTextDoesNotComeAgainOnceOwnersKeepOnlyAnAck`.

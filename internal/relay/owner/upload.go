@@ -151,7 +151,9 @@ func (o *Owner) answerForAbsent(to node.Origin, device roster.Key, offer *wire.O
 	}
 	if kept.Acked > offer.Acked {
 		o.showAck(to, kept.Ack)
-	} else {
+	}
+	// What the kept ack leaves out may have moved to a later segment, whose header says so.
+	if kept.Acked <= offer.Acked || offer.Held&^wire.UpTo(kept.Acked) != 0 {
 		o.showForgotten(to, device, offer, func(*mailstore.Segment) bool { return true })
 	}
 	// The pair's last ack tells the sender of all before it, and is the only one that a new owner has.
