@@ -33,3 +33,5 @@ under one number. To take any later ack of the old phone as proof: it may be fro
 
 **A cancel in mid-segment.** An independent test of the fix (`mail-cancel-of-a-middle-text-still-repeats`) found that an owner which had kept an ack of the old segment showed only that, and not the header with the
 note. It now shows both if the ack leaves offered letters out. The first tries at a test passed without the fix, since their texts lay in two segments. Test: `TestMailBehindACancelledTextDoesNotComeAgainOnceOwnersKeepOnlyAnAck`.
+
+**Cost on thin links**, from the same test, one run each. A restored sender with drafts to 80 replaced names took 72 s at 32 kbit/s, against 12 s when it repeated them. At 9.6 kbit/s it had finished 8 after 129 s, against all in 60 s.

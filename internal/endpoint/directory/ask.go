@@ -172,11 +172,13 @@ func (d *Directory) rest(s *search, deniers []*links.Path) {
 }
 
 func (d *Directory) wakeLater(s *search) {
-	first := timers.FirstAfterDenial
-	if s.lagging || slices.ContainsFunc(s.denied, (*links.Path).Closed) {
+	first, age := timers.FirstAfterDenial, s.deniedAt-s.firstDeniedAt
+	if slices.ContainsFunc(s.denied, (*links.Path).Closed) {
+		first, age = timers.FirstPoll, 0 // nobody may tell of a card now, however long the name has had none
+	} else if s.lagging {
 		first = timers.FirstPoll
 	}
-	wait := timers.Denial.Wait(first, 0, s.deniedAt-s.firstDeniedAt)
+	wait := timers.Denial.Wait(first, 0, age)
 	s.alarm.Set(d.env.Host, s.deniedAt+wait, func() {
 		s.denied, d.resting = nil, append(d.resting, s)
 		d.wake()
