@@ -11,3 +11,8 @@ func TestKnownMailComesSoonAfterDozensOfRestores(t *testing.T) {
 	known.Bug(t, "Dozens of restores in a row hold mail up", "is not received")
 	Harsh(t, Config{Seed: 73007170})
 }
+
+func TestKnownSavedMailKeepsItsOrderThroughQuickRestores(t *testing.T) {
+	known.Bug(t, "Quick restores of a sender can reorder its mail", "which was sent under the same name once that was saved")
+	Harsh(t, Config{Seed: 78009450})
+}
