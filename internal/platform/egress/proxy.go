@@ -194,3 +194,6 @@ func askSOCKS(ctx context.Context, conn net.Conn, user *url.Userinfo, address st
 type opened struct{ conn net.Conn }
 
 func (o opened) Dial(_, _ string) (net.Conn, error) { return o.conn, nil }
+
+// DialContext keeps the library from wrapping Dial in a goroutine, which may close the connection after the dial has ended.
+func (o opened) DialContext(context.Context, string, string) (net.Conn, error) { return o.conn, nil }

@@ -2,13 +2,16 @@ package egress
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
+	"testing/synctest"
 )
 
 func setEnvironment(t *testing.T, values map[string]string) {
@@ -130,4 +133,31 @@ func TestABadProxyIsNamedAndNotBypassed(t *testing.T) {
 func refuses(conn net.Conn) {
 	http.ReadRequest(bufio.NewReader(conn))
 	io.WriteString(conn, "HTTP/1.1 403 Forbidden\r\n\r\n")
+}
+
+// endsLate is a context that has ended by the time anyone gets to ask it.
+type endsLate struct {
+	context.Context
+	ended chan struct{}
+}
+
+func (c endsLate) Err() error {
+	<-c.ended
+	return context.Canceled
+}
+
+func TestASOCKSTunnelOutlivesItsDial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer near.Close()
+		go func() { defer far.Close(); socksProxy(far) }()
+		dial := endsLate{context.Background(), make(chan struct{})}
+		must(t, askSOCKS(dial, near, url.UserPassword("a", "b"), "relay.test:443"))
+		close(dial.ended)
+		synctest.Wait()
+		io.WriteString(near, "GET / HTTP/1.0\r\n\r\n")
+		if answer, err := io.ReadAll(near); !strings.HasSuffix(string(answer), "SOCKS relay.test") {
+			t.Errorf("the tunnel gave %q, %v", answer, err)
+		}
+	})
 }
