@@ -1,7 +1,9 @@
 package endpoint_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
@@ -123,21 +125,54 @@ func TestAHoldThatRanOutInShortRunsLeavesTheNextItsWait(t *testing.T) {
 }
 
 func TestALiarCannotMakeASendersHoldsAddUp(t *testing.T) {
+	for _, skew := range []time.Duration{0, time.Hour} {
+		t.Run(fmt.Sprint("with a clock ahead by ", skew), func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 1, Life: day})
+			n.ByCommand = true
+			sim.Meddle(to.Home()[0], func(l host.Link, f wire.Frame) {
+				if answer, ok := f.(*wire.Earlier); ok {
+					answer.Waiting = true
+				}
+				l.Send(f)
+			})
+			to.Kill()
+			from.Skew = skew
+			var texts []*sim.Message
+			for range 4 {
+				from.Restore(sim.BackUpAndRestart(from))
+				texts = append(texts, from.Send(to, 100))
+				n.AwaitSaved(minute, texts...)
+			}
+			to.Start()
+			n.AwaitReceived(timers.LongestHold+2*sim.Soon, texts...)
+			sim.WantInbox(t, to, texts...)
+		})
+	}
+}
+
+// Both restores branch off a segment whose next letter has a body that will never come.
+func TestMailThatBranchesOffBeforeAnUnsavedBodyKeepsItsOrder(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	n.ByCommand = true
-	sim.Meddle(to.Home()[0], func(l host.Link, f wire.Frame) {
-		if answer, ok := f.(*wire.Earlier); ok {
-			answer.Waiting = true
-		}
-		l.Send(f)
-	})
-	to.Kill()
-	var texts []*sim.Message
-	for range 4 {
-		from.Restore(sim.BackUpAndRestart(from))
-		texts = append(texts, from.Send(to, 100))
-		n.AwaitSaved(minute, texts...)
+	var want []*sim.Message
+	for range 2 { // the first ack ends its segment, since it changes the form of the letters
+		want = append(want, from.Send(to, 100))
+		sim.AwaitDelivered(n, want[len(want)-1])
 	}
+	backup := from.Snapshot()
+	sim.Thin(from)
+	from.Send(to, 900_000)
+	n.Run(5 * second)
+	to.Kill()
+	from.Unthrottle()
+	for _, size := range []int{100_000, 100} {
+		from.Restore(backup)
+		want = append(want, from.Send(to, size))
+		n.AwaitSaved(minute, want...)
+		n.Run(5 * second)
+	}
+	sim.Radio(to, 64, 300*milli)
 	to.Start()
-	n.AwaitReceived(timers.LongestHold+2*sim.Soon, texts...)
+	n.AwaitReceived(timers.LongestHold, want...)
+	sim.WantInbox(t, to, want...)
 }

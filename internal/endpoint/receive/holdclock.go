@@ -33,14 +33,15 @@ func (w *waited) Code(c *wire.Coder) { c.Seq(&w.seq); wire.Int(c, &w.spent, math
 func waitedKey(seg *inSegment) []byte { return record.Key(rows.HoldTable, seg.id[:]) }
 
 // startClock counts the time that a letter has spent behind a hold which ran out. Otherwise a liar could make
-// each of a name's held letters wait in turn.
+// each of a name's held letters wait in turn. A date in the future is from a wrong clock, and does not show that
+// the letter is new.
 func (hs *holds) startClock(seg *inSegment, seq int, sentMs int64) clock {
 	var w waited
 	if !record.Get(hs.env.Store, waitedKey(seg), &w) || w.seq != seq {
 		w.spent = 0
 	}
 	if at, ranOut := hs.ranOut.Get(seg.from); ranOut && hs.env.Now() < at+timers.LongestHold {
-		age := hs.env.Keeper.Now().Sub(time.UnixMilli(sentMs))
+		age := hs.env.Keeper.Now().Sub(time.UnixMilli(sentMs)).Abs()
 		w.spent = max(w.spent, min(age, timers.LongestHold-timers.HoldGrace))
 	}
 	return clock{spent: w.spent, movedAt: hs.env.Now()}

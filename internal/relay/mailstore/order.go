@@ -60,14 +60,18 @@ func (st *Stream) beginnings() map[*Segment]uint64 {
 	return began
 }
 
-// chainFrom is some segments, and all that follow from them.
+// chainFrom is some segments, and all that wait for their letters. One that branches off at an acknowledged
+// letter does not: a restored sender began it, and it can be taken while the rest of its predecessor is stuck.
 func (st *Stream) chainFrom(firsts ...wire.SegmentID) map[wire.SegmentID]bool {
 	chain := make(map[wire.SegmentID]bool)
 	for _, id := range firsts {
 		chain[id] = true
 	}
 	for _, seg := range st.segments {
-		if seg.prevLast > 0 && chain[seg.prev] {
+		if seg.prevLast == 0 || !chain[seg.prev] {
+			continue
+		}
+		if prev, last := seg.Previous(); prev == nil || last > prev.holding.Acked {
 			chain[seg.ID()] = true
 		}
 	}
