@@ -1,16 +1,16 @@
-# Six fresh seeds of 62,000 fail (two are open)
+# Six fresh seeds of 62,000 failed
 
-**Who found it.** `Random` and `Harsh`, seeds 73000001 to 73015000, at 6594221, and 78000001 to 78016000, at 883911d. None shows lost mail. The checks were not changed.
+**Who found it.** `Random` and `Harsh`, seeds 73000001 to 73015000, at 6594221, and 78000001 to 78016000, at 883911d. None shows lost mail. Two were bugs of the product. Four were judged
+to be the simulation's own, and a second reading of their stories, at 3d86c02, agreed.
 
-| Seed | How it showed | Cause |
-| --- | --- | --- |
-| `Harsh` 73007170 (**open**) | Five saved messages came 139 s after the faults ended, where 120 s are allowed | Two devices were restored 45 times in a minute, beside a lying owner. Each restore begins a chain, and the mail of those chains was still arriving, some at a time. Which wait adds up was not traced, and no fix was tried. |
-| `Harsh` 73006555 | Saved mail was not delivered | The only cell lost all three stores, and a second cell was added before anyone ran `republish`. `status` asks for that, but the simulated operator does it only in a network of one cell. With it the mail came in 7 s. |
-| `Random` 73012329 | A timed message lost an hour of its life | The device rebooted, its clock then moved an hour, and it restarted, all on a disk that took no write. That cannot be told from an hour switched off. The simulated restore had brought the backup's full disk along. |
-| `Harsh` 78009450 (**open**) | A saved message came 1.2 s after one that its name had sent later | The sender was restored five times in five seconds, and a cell was retired. Why the later one was not held is not known, and no fix was tried. |
-| `Harsh` 78011503 | Saved mail was not delivered | As 73006555, after a copied relay, a liar and a replaced cell. It passes if the operator runs `republish` when `status` asks for it. |
-| `Random` 78013883 | A timed message's life began 16 s late | The device was paused just after it had shown the message, for longer than the check's 15 s, and then killed. By reading, the commit that starts the life was never made, so it ran from the next start. |
+| Seed | How it showed | Cause | Change |
+| --- | --- | --- | --- |
+| `Harsh` 78009450 | A saved message came after a later one | [A bug of the owners](branches-before-an-unsaved-body.md) | Fixed |
+| `Harsh` 73007170 | Saved mail took 139 s | [A bug of the recipient](fast-clock-made-holds-add-up.md) | Fixed |
+| `Harsh` 73006555 | Saved mail was not delivered | The only cell lost all three stores, and a second was added before anyone ran `republish`. No relay could know who is revoked, and `status` said so. The simulated operator listened only in a network of one cell. | With several cells she runs it once, after 30 s, if `status` names every cell. The mail then comes within a second. |
+| `Harsh` 78011503 | The same | The only cell had a liar and a relay that found itself copied, before a new cell had caught up. That left one honest witness. | The same |
+| `Random` 73012329 | A timed message lost an hour of its life | The device rebooted, its clock moved an hour, and it restarted, all on a full disk. It could store nothing, so this is [a boot with a wrong clock](timers-erase-mail-early.md), which the check has always excused. | A start counts as its boot's first if the disk had no room at the true first, and the stored clock is from an earlier boot. |
+| `Random` 78013883 | A timed message's life began 16 s late | The device was paused 1 ms after it had shown the message, and killed 16 s later. The disk had the life as not begun, so it [ran from the next start](lives-ran-before-the-disk.md). | The 15 s that are allowed for that commit end when the program last ran, not when it was killed. |
 
-**A wrong guess.** The first three pass at 3a71ab5, and two fail from the commit that made polls take turns. That commit only changed what the seeds draw.
-
-**Tests.** `internal/testkit/sim/known_restores_test.go`.
+**Wrong guesses.** The first three pass at 3a71ab5, and two fail from the commit that made polls take turns. That commit only changed what the seeds draw.
+The restore in 73012329 had brought the backup's full disk along, but a disk that fills by itself would do the same.

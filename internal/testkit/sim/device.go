@@ -107,7 +107,7 @@ func (d *Device) Start() {
 	n := d.Net
 	n.Logf("%s starts", d)
 	d.Node.Start(func(p *world.Process) host.Machine {
-		d.lives.started(p.Clock().Boot, d.Skew)
+		d.lives.started(p, d.Skew)
 		d.beginUnmarkedLives()
 		return adversary.Stack(d.Hold.Layer, d.Layer)(p, func(h host.Host) host.Machine {
 			var err error

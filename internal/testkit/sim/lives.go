@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 // Disappearing messages. Their lives outlast any storm, so one that goes breaks rule 12, and what is
@@ -28,13 +30,19 @@ type lifeWatch struct {
 	// blind is set by a start with a wrong clock, after which it must keep mail for longer rather than guess.
 	blind   bool
 	boot    string
+	cramped bool                       // its disk was full when it first started in this boot
 	wholeAt map[*Message]time.Duration // when each was first shown with nothing more to come
 }
 
-func (w *lifeWatch) started(boot string, skew time.Duration) {
+// started counts a start as the first of its boot if a full disk has kept the earlier ones from storing their clock.
+func (w *lifeWatch) started(p *world.Process, skew time.Duration) {
+	boot := p.Clock().Boot
+	unstored := w.cramped && !bytes.Contains(p.Store.Get([]byte{rows.LifeClockTable}), []byte(boot))
 	w.blind = w.blind || skew != 0
-	w.misled = w.misled || w.everSkewed && w.boot != boot
-	w.boot = boot
+	w.misled = w.misled || w.everSkewed && (w.boot != boot || unstored)
+	if w.boot != boot {
+		w.boot, w.cramped = boot, p.Store.Room() == 0
+	}
 	if w.wholeAt == nil {
 		w.wholeAt = make(map[*Message]time.Duration)
 	}
@@ -49,7 +57,7 @@ func (d *Device) beginUnmarkedLives() {
 			continue
 		}
 		if at := slices.Index(d.Places, record.Number([]byte(key))); at >= 0 {
-			if whole := d.lives.wholeAt[d.Inbox[at]]; whole != 0 && d.EndedAt-whole < longestCommit {
+			if whole := d.lives.wholeAt[d.Inbox[at]]; whole != 0 && d.RanUntil-whole < longestCommit {
 				d.lives.wholeAt[d.Inbox[at]] = d.Net.Elapsed()
 			}
 		}

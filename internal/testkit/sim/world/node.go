@@ -30,7 +30,7 @@ type Node struct {
 	NoDatagrams bool          // its network passes only TCP
 	PutsOff     time.Duration // if set, it tells every caller that can wait to come back after so long
 
-	EndedAt time.Duration // when its program last died
+	RanUntil time.Duration // when its program last died, or was paused if it never woke
 
 	// Put, if set, sees each key as the program writes it.
 	Put func(key string)
@@ -106,7 +106,8 @@ func (n *Node) end(dark bool, how string) {
 		return
 	}
 	n.world.Logf("%s %s", n, how)
-	n.process, n.EndedAt = nil, n.world.now
+	n.noteRan()
+	n.process = nil
 	p.Store.crash()
 	n.Disk.tearFiles(n.world)
 	for _, l := range slices.Clone(p.links) {
@@ -131,7 +132,14 @@ func (n *Node) ForgetFlows() {
 func (n *Node) Pause() {
 	if n.Up() {
 		n.world.Logf("%s is paused", n)
+		n.noteRan()
 		n.process.paused = true
+	}
+}
+
+func (n *Node) noteRan() {
+	if !n.process.paused {
+		n.RanUntil = n.world.now
 	}
 }
 
