@@ -30,7 +30,6 @@ The list's checksums now depend on the store's key, and a salvage's pages go on 
 touches no other file in every run.
 
 **Left.** If 2.0.0 changes only one page that has an age, that looks like a lost write, and is reported. A `mail.db` from before the upgrade that is put back alone looks
-like 2.0.0's work, and is told only by the relays. A list that is copied by hand between two folders of one device, which have both run since a backup, can still cost long
-rows. It looks like a copy of a running folder, whose pages could give one message another's bytes. `TestKnownAListOfAgesFromATwinFolderCostsNoRow` shows it.
+like 2.0.0's work, and is told only by the relays. A list from a twin folder has [its own page](twin-ages-cost-mail.md).
 
 **Tests.** `doubt_test.go` and `foreign_test.go` in `sqlitekv`.

@@ -21,14 +21,19 @@ import (
 // of its log as its age. A file beside the store lists the age that each page should have.
 //
 // That file is sectors of numbers, each with a checksum. The first has the present log's age, length and witness,
-// and the others have the pages. It holds no secret, and what it lacks is read from the pages again.
+// and the others have the pages' entries. It holds no secret, and what it lacks is read from the pages again.
 const (
 	sectorSize    = 512
-	agesPerSector = sectorSize/4 - 1
+	sumAt         = sectorSize - 4
+	agesPerSector = sumAt / 8
 	anyAge        = math.MaxUint32 // of a page that could not be read
 )
 
 var errOtherAge = errors.New("it is from another moment than the rest of the store")
+
+// An entry describes the last write of a page. Two copies of a folder count the same ages, so only the
+// mark tells their writes apart. It is zero if the age was only copied from the page.
+type entry struct{ Age, Mark uint32 }
 
 type ages struct {
 	disk durable.Disk
@@ -44,22 +49,18 @@ type ages struct {
 
 	witness witness // of the commit that ends at logged
 
-	pages     []uint32
+	pages     []entry
 	unsaved   map[int]bool // sectors of pages
 	corrected bool         // the file still has ages for pages that release 2.0.0 has written since
 }
 
-func (a *ages) parseSector(data []byte, number int) []uint32 {
+func (a *ages) parseSector(data []byte, number int, values any) (sound bool) {
 	if len(data) < (number+1)*sectorSize {
-		return nil
+		return false
 	}
 	data = data[number*sectorSize:][:sectorSize]
-	values := make([]uint32, agesPerSector+1)
 	binary.Decode(data, binary.BigEndian, values)
-	if values[agesPerSector] != a.sectorSum(data[:sectorSize-4], number) {
-		return nil
-	}
-	return values[:agesPerSector]
+	return binary.BigEndian.Uint32(data[sumAt:]) == a.sectorSum(data[:sumAt], number)
 }
 
 func (a *ages) sectorSum(data []byte, number int) uint32 {
@@ -105,11 +106,11 @@ func (a *ages) lengthen(count int64) error {
 	return err
 }
 
-func (a *ages) writeSector(number int, values []uint32) error {
+func (a *ages) writeSector(number int, values any) error {
 	if err := a.open(); err != nil {
 		return err
 	}
-	data := make([]byte, sectorSize-4, sectorSize)
+	data := make([]byte, sumAt, sectorSize)
 	binary.Encode(data, binary.BigEndian, values)
 	_, err := a.file.WriteAt(binary.BigEndian.AppendUint32(data, a.sectorSum(data, number)), int64(number)*sectorSize)
 	return err
@@ -127,24 +128,19 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 		data, a.corrected = nil, len(data) > 0 // an earlier release has had the store since
 	}
 	a.unsaved, a.unsure = make(map[int]bool), true
-	newest := uint32(0)
 	for sector := 1; int64(len(a.pages)) < main.count; sector++ {
-		values := a.parseSector(data, sector)
-		if values == nil {
+		values := make([]entry, agesPerSector)
+		if !a.parseSector(data, sector, values) {
 			values, a.unsaved[sector] = main.readAges(int64(len(a.pages))+1, agesPerSector), true
 		}
 		a.pages = append(a.pages, values...)
 	}
-	for _, age := range a.pages {
-		if age != anyAge {
-			newest = max(newest, age)
-		}
-	}
-	head := a.parseSector(data, 0)
+	newest, head := a.newest(), make([]uint32, 5)
+	headed := a.parseSector(data, 0, head)
 	switch {
-	case head == nil && log.age > 0:
+	case !headed && log.age > 0:
 		a.now = log.age
-	case head == nil:
+	case !headed:
 		a.now = newest + 1
 	case log.age > head[0]:
 		a.now, apart = log.age, true
@@ -159,24 +155,27 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 	return consumed, apart
 }
 
-// next is above the age of every page, and of the log.
-func (a *ages) next() uint32 {
-	newest := a.now
-	for _, age := range a.pages {
-		if age != anyAge {
-			newest = max(newest, age)
+func (a *ages) newest() (age uint32) {
+	for _, e := range a.pages {
+		if e.Age != anyAge {
+			age = max(age, e.Age)
 		}
 	}
-	return newest + 1
+	return age
 }
 
-// of is the age that a page should have.
-func (a *ages) of(page int64) uint32 {
+// next is above the age of every page, and of the log.
+func (a *ages) next() uint32 { return max(a.now, a.newest()) + 1 }
+
+func (a *ages) listed(page int64) entry {
 	if page > int64(len(a.pages)) {
-		return anyAge
+		return entry{Age: anyAge}
 	}
 	return a.pages[page-1]
 }
+
+// of is the age that a page should have.
+func (a *ages) of(page int64) uint32 { return a.listed(page).Age }
 
 func (a *ages) check(page int64, age uint32) error {
 	if want := a.of(page); want != anyAge && want != age {
@@ -185,20 +184,20 @@ func (a *ages) check(page int64, age uint32) error {
 	return nil
 }
 
-// renew notes that a page is being written.
-func (a *ages) renew(page int64) {
-	a.set(page, a.now)
+// renew notes that a page has been written, or may have been.
+func (a *ages) renew(page int64, mark uint32) {
+	a.set(page, entry{a.now, mark})
 	a.used = a.unsaved != nil
 }
 
-func (a *ages) set(page int64, age uint32) {
+func (a *ages) set(page int64, e entry) {
 	if a.unsaved == nil {
 		return
 	}
 	for int64(len(a.pages)) < page {
-		a.pages = append(a.pages, make([]uint32, agesPerSector)...)
+		a.pages = append(a.pages, make([]entry, agesPerSector)...)
 	}
-	a.pages[page-1] = age
+	a.pages[page-1] = e
 	a.unsaved[int((page-1)/agesPerSector)+1] = true
 }
 

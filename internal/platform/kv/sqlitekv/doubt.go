@@ -13,11 +13,13 @@ import (
 //
 //   - Release 2.0.0 writes pages with no age, and leaves the list as it was.
 //   - All of the main file may be older than the list, as when that file alone is put back.
+//   - The list may be that of a copy of this folder, which has gone its own way.
 //   - A page that is newer than the list shows that the list has gone back (wreck.survey).
 
 // A census compares every page of the main file with the list.
 type census struct {
 	newest     uint32
+	shared     uint32 // the newest age of a page that is the very one which the list has
 	unreadable bool
 	ageless    []int64          // pages that bear no age, and should
 	behind     map[int64]uint32 // those, and all others that are older than the list, with their ages
@@ -32,6 +34,9 @@ func (f *mainFile) takeCensus() census {
 			continue
 		}
 		c.newest = max(c.newest, age)
+		if f.ages.listed(number) == (entry{age, f.mark()}) {
+			c.shared = max(c.shared, age)
+		}
 		if due := f.ages.of(number); due != anyAge && age < due {
 			c.behind[number] = age
 			if !box.Numbered(f.buffer[:pageSize]) {
@@ -40,6 +45,25 @@ func (f *mainFile) takeCensus() census {
 		}
 	}
 	return c
+}
+
+// hasLastWrite reports whether the file has any page of the last checkpoint that the list knows of.
+func (f *mainFile) hasLastWrite() bool {
+	listed, last := f.ages.pages[:min(f.count, int64(len(f.ages.pages)))], uint32(0)
+	for _, e := range listed {
+		if e.Mark != 0 {
+			last = max(last, e.Age)
+		}
+	}
+	page := make([]byte, pageRoom)
+	for i, e := range listed {
+		if e.Mark != 0 && e.Age == last {
+			if age, err := f.readAnyAge(int64(i+1), page); err == nil && e == (entry{age, f.mark()}) {
+				return true
+			}
+		}
+	}
+	return last == 0
 }
 
 // predates reports whether no page has been written from the log of some age, or from a later one.
@@ -56,33 +80,39 @@ func (db *DB) correctAges() (sound bool) {
 		return false
 	}
 	c := f.takeCensus()
-	if db.foundLog > c.newest+1 {
+	if db.foundLog > c.newest+1 && !f.hasLastWrite() {
 		return false // the log is built on pages that the file lacks
 	}
 	// One such page may be from before the upgrade, if the disk has lost its first write since. But
 	// a log that 2.0.0 has emptied shows its turn as well as a second page does.
 	emptied := db.log.size < f.ages.logged && f.overwrittenByLastRelease()
-	lastRelease, putBack := len(c.ageless) > 1 || len(c.ageless) == 1 && emptied, len(c.behind) > 0
+	lastRelease := len(c.ageless) > 1 || len(c.ageless) == 1 && emptied
+	// A page has missed a write only if the file has others of that moment, or of a later one. A page that
+	// cannot be read may be such a one, and so may those of a checkpoint that was cut short.
+	if c.unreadable || c.newest == db.foundLog {
+		c.shared = c.newest
+	}
+	parted := len(c.behind) > 0
 	for number := range c.behind {
-		putBack = putBack && f.ages.of(number) > c.newest
+		parted = parted && f.ages.of(number) > c.shared
 	}
-	switch {
-	case lastRelease && c.unreadable, lastRelease && f.coherent():
-		for _, number := range c.ageless {
-			f.ages.set(number, 0)
-		}
-		if !c.unreadable && len(c.ageless) == len(c.behind) {
-			f.ages.corrected = true
-			return true
-		}
-		db.wentBack = true
-	case putBack && (c.unreadable || f.coherent()):
+	if !lastRelease && !parted || !c.unreadable && !f.coherent() {
+		return false
+	}
+	for _, number := range c.ageless {
+		f.ages.set(number, entry{})
+	}
+	if parted {
 		for number, age := range c.behind {
-			f.ages.set(number, age)
+			f.ages.set(number, entry{Age: age})
 		}
+	}
+	if sound = lastRelease && !c.unreadable && len(c.ageless) == len(c.behind); sound {
+		f.ages.corrected = true
+	} else {
 		db.wentBack = true
 	}
-	return false
+	return sound
 }
 
 // saveCorrection comes before a commit, or the next start would judge its log by the list from before 2.0.0's turn.

@@ -118,13 +118,16 @@ func (f *mainFile) readAnyAge(number int64, page []byte) (age uint32, err error)
 	return f.read(page, (number-1)*pageSize)
 }
 
+// mark is of the page that was last read or written. It is ciphertext, and so is new with every write.
+func (f *mainFile) mark() uint32 { return binary.BigEndian.Uint32(f.buffer) | 1 }
+
 // readAges finds out the ages of some pages. Those past the end have none.
-func (f *mainFile) readAges(first int64, count int) []uint32 {
-	found, page := make([]uint32, count), make([]byte, pageRoom)
+func (f *mainFile) readAges(first int64, count int) []entry {
+	found, page := make([]entry, count), make([]byte, pageRoom)
 	for i := 0; i < count && first+int64(i) <= f.count; i++ {
 		var err error
-		if found[i], err = f.readAnyAge(first+int64(i), page); err != nil {
-			found[i] = anyAge
+		if found[i].Age, err = f.readAnyAge(first+int64(i), page); err != nil {
+			found[i].Age = anyAge
 		}
 	}
 	return found
@@ -134,8 +137,8 @@ func (f *mainFile) writePage(number int64, page []byte) error {
 	copy(f.clean[:], page)
 	clear(unusedMiddle(number, f.clean[:]))
 	f.frozen.Load().keep(number, number)
-	f.ages.renew(number)
 	err := f.write(f.clean[:], (number-1)*pageSize, f.ages.now)
+	f.ages.renew(number, f.mark())
 	if err == nil {
 		f.count, f.length = max(f.count, number), max(f.length, number)
 	}

@@ -195,7 +195,7 @@ func (w *wreck) survey() error {
 		ages := w.store.main.ages
 		w.mixed = w.mixed || ages.check(number, age) != nil
 		if age > ages.of(number) {
-			ages.set(number, age) // it is the list that has gone back
+			ages.set(number, entry{Age: age}) // it is the list that has gone back
 			w.ahead[number] = true
 		}
 	}

@@ -253,7 +253,7 @@ func (db *DB) openFiles(flag int) error {
 	if err != nil {
 		return errors.Join(err, main.Close())
 	}
-	seed := box.Derive(db.Key[:], "ages")
+	seed := box.Derive(db.Key[:], "ages and marks")
 	ages := &ages{disk: db.Disk, path: db.AgesPath, seed: binary.BigEndian.Uint32(seed[:])}
 	db.main = &mainFile{sealedFile: sealedFile{File: main, key: &db.Key, kind: 'p', mended: db.damage.noteMended, failed: db.noteUnread(db.path)}, ages: ages}
 	db.log = &logFile{sealedFile: sealedFile{File: log, key: &db.Key, kind: 'l', mended: db.damage.noteMended, failed: db.noteUnread(db.path + LogSuffix)}, ages: ages, length: &db.logLength, frameAt: -1}
@@ -334,10 +334,17 @@ func (db *DB) measureLog() error {
 	if db.foundLog = 0; db.log.size > 0 {
 		db.foundLog = db.log.age
 	}
-	shorter := db.log.size < db.main.ages.logged && (!db.correctAges() && !db.main.overwrittenByLastRelease() || db.main.witnessUntouched())
-	if wentBack || apart || shorter {
+	// A list that is not this file's must be found out before a commit adds to it.
+	shorter, strange := db.log.size < db.main.ages.logged, !db.main.hasLastWrite()
+	sound := (shorter || strange) && db.correctAges()
+	strange = strange && db.wentBack
+	shorter = shorter && (!sound && !db.main.overwrittenByLastRelease() || db.main.witnessUntouched())
+	if wentBack || apart || shorter || strange {
 		db.wentBack = true
 		db.damage.noteLost(nil, true)
+	}
+	if strange {
+		return kv.Damaged(fmt.Errorf("its list of ages: %w", errOtherAge))
 	}
 	if apart {
 		return kv.Damaged(fmt.Errorf("its log: %w", errOtherAge))
