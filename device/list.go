@@ -30,6 +30,11 @@ type Result struct {
 // Each message has its own id, and all share a Post. A key in the terms makes the send safe to repeat for
 // each name. With check, a name that the relays do not know is refused, as by SendChecked.
 func (d *Device) SendToList(ctx context.Context, names []string, body []byte, terms Terms, check bool, state State) iter.Seq2[Result, error] {
+	return d.SendToListThen(ctx, names, body, terms, check, state, nil)
+}
+
+// SendToListThen is SendToList that calls stored, between two results, once each message is on disk or has been yielded as refused.
+func (d *Device) SendToListThen(ctx context.Context, names []string, body []byte, terms Terms, check bool, state State, stored func()) iter.Seq2[Result, error] {
 	body, err := ownCopy(body)
 	for _, name := range names {
 		err = cmp.Or(err, roster.CheckName(name))
@@ -38,7 +43,7 @@ func (d *Device) SendToList(ctx context.Context, names []string, body []byte, te
 		return failing[Result](err)
 	}
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
-	return d.track(ctx, state, func(t *tracker) {
+	return d.track(ctx, state, stored, func(t *tracker) {
 		l := &listSend{tracker: t, body: body, terms: terms, slots: make(chan struct{}, partsAtOnce)}
 		if reused, _ := read(d, func() (err error) { l.post, err = d.core.PostFor(names, body, terms); return err }); reused != nil {
 			for _, name := range names {

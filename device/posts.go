@@ -81,7 +81,7 @@ func (p Posts) Wait(ctx context.Context, id string, state State) iter.Seq2[Resul
 	if err != nil {
 		return failing[Result](err)
 	}
-	return p.d.track(ctx, state, func(t *tracker) {
+	return p.d.track(ctx, state, nil, func(t *tracker) {
 		p.d.host.Do(func() {
 			tally, _ := p.d.core.Index().Post(parsed)
 			held := p.d.core.Index().Sent(Filter{Post: id}, 0, math.MaxInt)

@@ -2,6 +2,7 @@ package device
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"sync"
 )
@@ -71,8 +72,8 @@ func (t *tracker) giveUp(why error) {
 }
 
 // track yields the result of each message that fill adds. Fill runs beside the reader, so that a slow
-// one holds up no message.
-func (d *Device) track(ctx context.Context, state State, fill func(*tracker)) iter.Seq2[Result, error] {
+// one holds up no message. If stored is not nil, the reader calls it once each message is on disk or refused.
+func (d *Device) track(ctx context.Context, state State, stored func(), fill func(*tracker)) iter.Seq2[Result, error] {
 	return func(yield func(Result, error) bool) {
 		t := &tracker{d: d, state: state, pending: make(map[uint64]struct{}), changed: make(chan struct{}, 1)}
 		defer d.listen(t.hear)()
@@ -82,7 +83,7 @@ func (d *Device) track(ctx context.Context, state State, fill func(*tracker)) it
 			fill(t)
 		}()
 		defer func() { <-filling.Done() }()
-		for {
+		for untold := stored != nil; ; {
 			full := filling.Err() != nil
 			pending, err := read(d, func() int {
 				if full && ctx.Err() != nil {
@@ -96,6 +97,11 @@ func (d *Device) track(ctx context.Context, state State, fill func(*tracker)) it
 				if !yield(r, nil) {
 					return
 				}
+				untold = untold && !errors.Is(r.Err, ErrUnwritten)
+			}
+			if untold && full && err == nil {
+				untold = false
+				stored()
 			}
 			switch {
 			case err != nil:

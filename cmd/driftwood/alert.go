@@ -46,7 +46,7 @@ func (c *sendCommand) alert(ctx context.Context) error {
 		})
 	})
 	if err != nil {
-		return err
+		return cutShort(err, codes)
 	}
 	return c.sumUp(codes)
 }
@@ -82,7 +82,7 @@ func (c *sendCommand) post(ctx context.Context) error {
 	if localapi.CodeOf(err) == localapi.CodeExpired {
 		return cli.WithStatus(cli.Expired, err)
 	} else if err != nil {
-		return err
+		return cutShort(err, codes)
 	}
 	return c.sumUp(codes)
 }
@@ -92,6 +92,20 @@ func (c *sendCommand) report(o localapi.Outgoing, codes map[string]int) error {
 	c.postID = cmp.Or(c.postID, o.Post)
 	warnOfNewKey(o)
 	return c.printOutgoing(os.Stdout, o)
+}
+
+// cutShort keeps the status of an error from hiding the refusals that came before it.
+func cutShort(err error, codes map[string]int) error {
+	refused := 0
+	for code, count := range codes {
+		if code != "" && code != localapi.CodeTimeout {
+			refused += count
+		}
+	}
+	if refused == 0 {
+		return err
+	}
+	return cli.WithStatus(cli.Failed, fmt.Errorf("%d refused or cancelled. For the others: %v", refused, err))
 }
 
 // sumUp takes how many recipients had each code.

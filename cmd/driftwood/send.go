@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -99,8 +100,10 @@ func (c *sendCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("to %s: %w", to, err)
 	}
 	warnOfNewKey(sent)
-	if err := c.printOutgoing(os.Stdout, sent); err != nil || sent.Code == "" {
-		return err
+	if err := c.printOutgoing(os.Stdout, sent); err != nil {
+		return unwaited(doNotRepeat, err)
+	} else if sent.Code == "" {
+		return nil
 	}
 	return cli.WithStatus(cli.TimedOut, fmt.Errorf("the message is not %s yet. %s", c.Wait, stillQueued))
 }
@@ -109,7 +112,7 @@ func (c *sendCommand) Run(ctx context.Context) error {
 func (c *sendCommand) attempt(ctx context.Context, send func(context.Context, *localapi.Client) error) error {
 	ctx, c.deadline = cli.UntilStopped(ctx), time.Now().Add(c.Timeout)
 	var stored atomic.Bool
-	broken := false
+	mayBeStored := false
 	err := c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
 		key := c.key
 		if c.ToFile != "" {
@@ -121,32 +124,42 @@ func (c *sendCommand) attempt(ctx context.Context, send func(context.Context, *l
 			return err
 		}
 		err = send(localapi.OnStored(ctx, func() { stored.Store(true) }), client)
-		broken = broken || localapi.Stopped(err) && localapi.CodeOf(err) != localapi.CodeNoDraft
+		mayBeStored = mayBeStored || !isRefusal(err)
 		return err
 	})
-	// After a change of the folder's holder, an error is the repeat's and says nothing of the message.
-	switch {
-	case err != nil && ctx.Err() != nil:
-		return errors.New("stopped waiting, which recalls nothing: whatever 'driftwood outbox' lists is still sent")
-	case err == nil || !broken || localapi.CodeOf(err) == localapi.CodeCancelled:
-		return err
-	case stored.Load():
-		return unwaited(ctx, "the message is stored, so do not send it again", err)
+	if err != nil && ctx.Err() != nil {
+		err = errors.New("it was stopped, which recalls nothing")
 	}
-	return cli.WithStatus(cli.Failed, fmt.Errorf("%w\nThe device stopped during an earlier try, so look in 'driftwood outbox' before you send this again", err))
+	// An error may be a repeat's, or come after the message was stored. It then says nothing of the message.
+	switch code := localapi.CodeOf(err); {
+	case err == nil, code == localapi.CodeCancelled, isWiped(err):
+		return err
+	case stored.Load() && code != localapi.CodeNoMessage:
+		return unwaited(doNotRepeat, err)
+	case stored.Load(), mayBeStored:
+		return cli.WithStatus(cli.Unknown, fmt.Errorf("%v\nThe message may be stored and go. Repeat the command with --id %q, which sends nothing twice", err, c.key))
+	}
+	return err
+}
+
+// isRefusal reports whether the device has answered that a call stored nothing.
+func isRefusal(err error) bool {
+	return !slices.Contains([]string{"", localapi.CodeStopped, localapi.CodeUnwritten}, localapi.CodeOf(err))
+}
+
+func isWiped(err error) bool {
+	return errors.Is(err, device.ErrNotJoined) || localapi.CodeFor(err) == "wiped"
 }
 
 // unwaited reports what was stored, and could then not be waited for. It still goes, unless the device is wiped.
-func unwaited(ctx context.Context, done string, err error) error {
-	if errors.Is(err, device.ErrNotJoined) || localapi.CodeFor(err) == "wiped" {
+func unwaited(done string, err error) error {
+	if isWiped(err) {
 		return err
 	}
-	status := cli.TimedOut
-	if ctx.Err() != nil {
-		status = cli.Failed
-	}
-	return cli.WithStatus(status, fmt.Errorf("%s. It goes on whenever the device is connected, but waiting for it has failed: %v", done, err))
+	return cli.WithStatus(cli.TimedOut, fmt.Errorf("%s. It goes on whenever the device is connected, but waiting for it has failed: %v", done, err))
 }
+
+const doNotRepeat = "the message is stored, so do not send it again"
 
 const stillQueued = "It stays in the outbox and goes on whenever the device is connected, as with 'driftwood run'. 'driftwood doctor' can say what holds it up, and 'driftwood cancel' takes it back if it has not left."
 

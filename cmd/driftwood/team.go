@@ -74,7 +74,7 @@ func (c *teamChange) change(ctx context.Context, call func(context.Context, *loc
 		return err
 	})
 	if err != nil && set {
-		return unwaited(ctx, "the team is set", err)
+		return unwaited("the team is set", err)
 	} else if err != nil {
 		return err
 	}

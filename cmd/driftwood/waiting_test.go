@@ -43,7 +43,7 @@ type failing struct{ err error }
 func (f *failing) Run() error { return f.err }
 
 func TestASendWhoseRepeatFailsSaysWhatIsKnownOfItsMessage(t *testing.T) {
-	for stored, want := range map[bool]string{true: "4 the message is stored", false: "1 open "} {
+	for stored, want := range map[bool]string{true: "4 the message is stored", false: "5 open "} {
 		t.Run(fmt.Sprint(stored), func(t *testing.T) {
 			amina, kill := besideADaemon(t)
 			photo := file(t, []byte("a bridge"))
@@ -57,7 +57,7 @@ func TestASendWhoseRepeatFailsSaysWhatIsKnownOfItsMessage(t *testing.T) {
 			})
 			contains(t, fmt.Sprint(cli.Run("test", "", &failing{err}, nil), " ", err), want)
 			if !stored {
-				contains(t, err.Error(), "look in 'driftwood outbox'")
+				contains(t, err.Error(), `--id "k"`)
 			}
 		})
 	}

@@ -9,7 +9,7 @@
 | wrong-team-set-believes-an-old-reason | `team set` did not wait for a member who had been enrolled since its last run. | The outbox keeps an earlier run's reason, and any reason ended the wait. | Such a reason is marked as old, and ends no wait. `TestTeamSetDoesNotGoByWhatAnEarlierRunWasTold` |
 | wrong-team-set-never-waits-for-the-renewal | `team set` was refused as expired while the relays had the renewal. | The fix for `send` had missed it. | It waits for their word too. `TestTeamSetFetchesTheRenewalOfAnExpiredRoster` |
 
-**Left.** A send to a list, or beside a daemon of 2.0.0, is not told that it is stored. If its repeat fails it exits with 1, and says to look in the outbox first. `TestKnownAListSendWhoseRepeatFailsSaysThatItIsStored` shows it.
+**Left.** Lists and daemons of 2.0.0 have [their own page](stored-send-exited-with-1.md).
 A team's call that breaks before it answers is still repeated: nothing had confirmed it, so it counts as the later change.
 
 **Dropped.** Storing with one call and waiting with another: every send would read its files twice.

@@ -126,6 +126,8 @@ func readLines(ctx context.Context, response *http.Response, visit func(line []b
 			return errors.Join(json.Unmarshal(line, refusal), refusal)
 		case response.StatusCode >= http.StatusMultipleChoices:
 			return fmt.Errorf("the running device answered %s: restart it with this version", response.Status)
+		case string(line) == storedLine && httptrace.ContextClientTrace(ctx) != nil:
+			httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil)
 		case visit != nil:
 			if err := visit(line); err != nil {
 				return err

@@ -27,6 +27,7 @@ const (
 	CodeExpired      = "expired"
 	CodeCancelled    = "cancelled"
 	CodeTimeout      = "timeout"
+	CodeUnwritten    = "unwritten"
 	CodeStopped      = "stopped" // the program is going away: call again, once one is back
 )
 
@@ -50,7 +51,7 @@ var knownErrors = []struct {
 	{device.ErrDeclined, "declined", http.StatusConflict},
 	{device.ErrUnknownName, "unknown_name", http.StatusNotFound},
 	{device.ErrNoMessage, CodeNoMessage, http.StatusNotFound},
-	{device.ErrUnwritten, "unwritten", http.StatusInsufficientStorage},
+	{device.ErrUnwritten, CodeUnwritten, http.StatusInsufficientStorage},
 	{device.ErrNoRoom, "no_room", http.StatusInsufficientStorage},
 	{device.ErrUndelivered, CodeUndelivered, http.StatusConflict},
 	{device.ErrWrongSecret, "wrong_passphrase", http.StatusForbidden},

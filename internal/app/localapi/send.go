@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"iter"
 	"net/http"
 	"net/http/httptrace"
@@ -99,7 +100,17 @@ func (c *call) sayStored() {
 	}
 }
 
-// OnStored returns a context in which a send to one name or a team calls f, from any goroutine, before it waits.
+// A list may have had some of its results by then, so it is told by a line.
+const storedLine = `{"stored":true}` + "\n"
+
+func (c *call) sayListStored() {
+	if c.Header.Get(sayStoredHeader) != "" {
+		io.WriteString(c.w, storedLine)
+		c.flush()
+	}
+}
+
+// OnStored returns a context in which a send calls f, from any goroutine, before it waits.
 func OnStored(ctx context.Context, f func()) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error { f(); return nil }})
 }
@@ -161,7 +172,7 @@ func (s *server) alert(c *call) error {
 	}
 	ctx, cancel := context.WithDeadline(c.Context(), t.deadline)
 	defer cancel()
-	return c.results(s.device.SendToList(ctx, names, body, t.Terms, t.lookup, t.wait))
+	return c.results(s.device.SendToListThen(ctx, names, body, t.Terms, t.lookup, t.wait, c.sayListStored))
 }
 
 // post answers as alert does.

@@ -26,6 +26,7 @@ const (
 	WrongCall = 2
 	Expired   = 3 // refused because the roster has expired
 	TimedOut  = 4 // with the work still queued
+	Unknown   = 5 // the work may have been stored, or not
 )
 
 type exitError struct {
