@@ -22,9 +22,7 @@ until the stand-in refuses mail.
 
 **Cost.** One more checkpoint in a store's life, and one more read of a store before it is merged. A damaged store that is put back is set aside only after the refill.
 
-**Open.** `mail-broken-off-copy-of-a-2.0-store-passes-for-whole`: a copy that has died, with a log empty or at a whole step, is byte for byte a store that 2.0.0 could have left. Only never
-using such a store in place would help, and a relay whose volume came late at the upgrade could then not end its loss. Not tried either: a copier that sets a file's size first.
-A store whose log was overwritten while the relay ran can make it panic at the next start (`mailstore.Load`, a segment without its sender).
+A copy that had died still passed for whole: that is [a bug of its own](broken-off-copy-passed-for-whole.md).
 
 **Dropped.** Leaving every damaged store alone, with or without a stand-in: plain damage would then be refilled on the key's small disk and written twice. So a relay that is first started
 while the last file of a copy is half written still sets that store aside, in `damaged/`. Telling a short log by its size alone: a paused copy often ends on a round one.

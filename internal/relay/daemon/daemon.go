@@ -27,6 +27,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/relay"
+	"tideline.example/driftwood/internal/relay/mailstore"
 	"tideline.example/driftwood/internal/relay/stamps"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
@@ -243,6 +244,9 @@ func (d *daemon) open() (*instance, error) {
 	})
 	if err != nil {
 		in.close()
+		if errors.Is(err, mailstore.ErrNoSender) {
+			err = kv.Damaged(err)
+		}
 		return nil, err
 	}
 	return in, nil

@@ -56,6 +56,8 @@ func (d *daemon) gatherStores(ctx context.Context, into string) error {
 	if d.incomplete && d.inspectData().ReadsInPart() {
 		d.copied = d.lookOfData(d.mounted())
 		d.copyStore(ctx, into, filepath.Join(home, storeDir))
+		d.Log.Warn("the data folder's store cannot show that it is whole, so it is only read. If you know that it is, stop the relay, rename the stand-in, and start it",
+			"stand_in", into, "rename_to", filepath.Join(d.Dir, mergeDir))
 	}
 	return d.rescueStore(ctx, into)
 }

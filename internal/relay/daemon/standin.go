@@ -114,8 +114,9 @@ func (d *daemon) choosePlace(now volumes) (string, error) {
 	home, standIn, found := d.dataPath(), d.standInPath(), d.inspectData()
 	// A copy that has not ended looks like damage. So once there is a stand-in, only a whole store is taken back.
 	wanting := found.LacksAName() || found != pebblekv.Absent && found != pebblekv.Complete && d.hasStore(standIn)
-	// A store that can be read is used in place, if the stand-in has no room for it.
-	d.incomplete = d.hadStore() && wanting && (!found.ReadsInPart() || d.fits(d.Dir, filepath.Join(home, storeDir)))
+	// A store that can be read is used in place if no stand-in has room for it, but not while the rest may be on its way.
+	awaited := d.hasStore(standIn) && !d.homeward
+	d.incomplete = d.hadStore() && wanting && (awaited || !found.ReadsInPart() || d.fits(d.Dir, filepath.Join(home, storeDir)))
 	rescues := d.left != nil && d.left.store != nil
 	if (d.incomplete || found == pebblekv.Absent && d.hasVolumeForStore(now)) && !d.hasStore(standIn) && !d.canStandIn() {
 		d.homeward = true
@@ -123,7 +124,7 @@ func (d *daemon) choosePlace(now volumes) (string, error) {
 	switch {
 	case d.incomplete && d.homeward:
 		d.place, d.incomplete = home, false
-		return home, d.setAside(d.FS, storeDir, errors.New("files of the store are missing or damaged"))
+		return home, d.setAside(d.FS, storeDir, errors.New("files of the store are missing or damaged, or it cannot show that it is whole"))
 	case d.incomplete, rescues && d.lacksStoreVolume(now):
 		return standIn, nil
 	case found != pebblekv.Absent, d.homeward, rescues && d.hasVolumeForStore(now):

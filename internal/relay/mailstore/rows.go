@@ -1,6 +1,7 @@
 package mailstore
 
 import (
+	"errors"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/host"
@@ -142,8 +143,11 @@ func (s *Store) saveSender(from *sender) {
 	s.node.Store.Put(append(record.Key(node.SenderTable, from.card.Key[:]), from.card.Name...), from.card.Bytes())
 }
 
+// ErrNoSender reports a store that has lost a commit from the middle of its history.
+var ErrNoSender = errors.New("it has mail without its sender's card")
+
 // Load reads the summaries of all stored mail.
-func (s *Store) Load() error {
+func (s *Store) Load() (err error) {
 	if err := s.loadSenders(); err != nil {
 		return err
 	}
@@ -158,6 +162,10 @@ func (s *Store) Load() error {
 	record.Each(s.node.Store, node.SegmentTable, func(key, value []byte) {
 		row := segmentRow{Segment: new(Segment)}
 		record.Read(value, &row)
+		if s.senders[row.from] == nil {
+			err = ErrNoSender
+			return
+		}
 		bytes := row.bytes
 		row.holding.Segment, row.bytes = wire.SegmentID(key), 0
 		st := s.mailboxAt(row.to).streamFrom(s.senders[row.from])
@@ -166,5 +174,5 @@ func (s *Store) Load() error {
 		seg.charge(int64(seg.Held().Len()), bytes)
 		st.coolIfIdle()
 	})
-	return nil
+	return err
 }

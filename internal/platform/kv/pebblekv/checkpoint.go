@@ -29,6 +29,9 @@ const (
 	// a busy core each yield costs it a whole time slice, and commits would end up waiting for it.
 	hurryAt = 0.125
 
+	// Each start skips more numbers than a log holds records, and not as many as another copy's start.
+	leastLeap, leapSpread = 1 << 20, 1 << 32
+
 	leastDense    = 512 << 10 // that is worth a table of its own
 	easySublevels = 16        // in Pebble's level 0, where a read may have to ask each one
 	rowsATurn     = 256
@@ -52,20 +55,22 @@ func (db *DB) resume() error {
 	if err := db.readState(); err != nil {
 		return err
 	}
+	checkpointed := db.commits.last
 	if err := db.commits.replay(db.fs, db.dir, func(w kv.Write) { db.young.add(w) }); err != nil {
 		return err
 	}
-	wentBack, err := db.commits.lacksItsEnd(db.fs, db.dir)
+	end, err := db.commits.readEnd(db.fs, db.dir)
 	if err != nil {
 		return err
 	}
-	if db.wentBack = wentBack || db.readOnly && db.mayBeCutShort(); db.wentBack && db.lossRow != nil {
+	if db.wentBack = end > db.commits.last || db.readOnly && db.mayBeCutShort(checkpointed, end); db.wentBack && db.lossRow != nil {
 		db.young.add(kv.Write{Key: db.lossRow, Value: []byte{1}})
 	}
 	if db.readOnly {
 		return nil
 	}
-	db.commits.last++ // a torn record may have this number
+	// The next numbers may be in use: by a torn record, or in another copy of the log, which may yet be put over this one.
+	db.commits.last += leastLeap + chance.Uint64N(leapSpread)
 	db.startCheckpoint()
 	db.checkpointing.Wait()
 	if db.breaker.Load().change(func() error { return db.commits.open(db.fs, db.dir) }) && !db.hadEnd {

@@ -1,6 +1,7 @@
 package pebblekv
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"slices"
@@ -21,7 +22,7 @@ const (
 	Complete             // or that could not be told, and Open will say why
 	LacksLog             // it can be read, without its last commits
 	LacksFiles           // it cannot be read
-	ShortLog             // as LacksLog, though both logs are there
+	ShortLog             // as LacksLog, though both logs are there: they stop early, or do not show where they end
 	Spoiled              // as LacksFiles, though all are there: one is damaged, or is still being copied
 )
 
@@ -64,18 +65,40 @@ func Inspect(dir string, options Options) Condition {
 	return Complete
 }
 
-// mayBeCutShort is for a store without the file that says where its log ends. One of 2.0.0 never had that, but
-// had both logs, which grew by whole steps.
-func (db *DB) mayBeCutShort() bool {
-	return !WasInUse(db.fs, db.dir) && (db.hadEnd || slices.ContainsFunc(logNames[:], func(name string) bool {
-		file, err := db.fs.Open(db.fs.PathJoin(db.dir, name))
-		if err != nil {
-			return errors.Is(err, fs.ErrNotExist)
+// mayBeCutShort follows the replay. Only an end file that is no older than the checkpoint says where the log ends.
+// 2.0.0 keeps none, so its logs have to show that themselves.
+func (db *DB) mayBeCutShort(checkpointed, end uint64) bool {
+	switch {
+	case end == 0 && db.hadEnd:
+		return true
+	case end > 0 && end >= checkpointed:
+		return false
+	}
+	var logs [2][]byte
+	for i, name := range logNames {
+		path := db.fs.PathJoin(db.dir, name)
+		data, err := readFile(db.fs, path)
+		if err != nil || !hasGrownBySteps(data) || db.isBeingWritten(path) {
+			return true
 		}
-		defer file.Close()
-		info, err := file.Stat()
-		return err == nil && info.Size()%growthStep != 0 || hasWriter(file)
-	}))
+		logs[i] = data
+	}
+	return !(&commitLog{salt: db.commits.salt, last: checkpointed}).showsItsEnd(logs)
+}
+
+func (db *DB) isBeingWritten(path string) bool {
+	file, err := db.fs.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return hasWriter(file)
+}
+
+// hasGrownBySteps is false of most copies that broke off, also if the copier set the size first: a log takes
+// a further step only for a record that reaches into it.
+func hasGrownBySteps(log []byte) bool {
+	return len(log)%growthStep == 0 && len(log)-len(bytes.TrimRight(log, "\x00")) < growthStep
 }
 
 // WasInUse reports whether a store has ever been ready for commits. One that a crash left half made has not.

@@ -31,7 +31,8 @@ const FirstLog = "commits-a"
 
 var (
 	logNames = [2]string{FirstLog, "commits-b"}
-	// endName is a file with one empty record, which has the number of the last commit that was confirmed.
+	// endName is a file with one empty record, which has the number of the last commit that was confirmed. Each
+	// start writes it too, so it is behind the checkpoint only after a release that does not keep it has run.
 	endName    = "commits-end"
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -58,7 +59,10 @@ func (l *commitLog) open(disk vfs.FS, dir string) error {
 	if err := l.end.open(disk, disk.PathJoin(dir, endName)); err != nil {
 		return err
 	}
-	return SyncDir(disk, dir)
+	if err := SyncDir(disk, dir); err != nil {
+		return err
+	}
+	return l.markEnd()
 }
 
 func (l *commitLog) close() {
@@ -84,17 +88,38 @@ func (l *commitLog) append(writes []kv.Write) error {
 	if err := l.write(&l.files[l.current], writes); err != nil {
 		return err
 	}
+	return l.markEnd()
+}
+
+func (l *commitLog) markEnd() error {
 	l.end.offset = 0
 	return l.write(&l.end, nil)
 }
 
-// lacksItsEnd reports, after the replay, whether a later commit was confirmed.
-func (l *commitLog) lacksItsEnd(disk vfs.FS, dir string) (bool, error) {
+// readEnd returns the number of the last commit that was confirmed, or zero if the file does not say.
+func (l *commitLog) readEnd(disk vfs.FS, dir string) (uint64, error) {
 	data, err := readFile(disk, disk.PathJoin(dir, endName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
 	}
-	return len(l.appendSound(nil, data)) > 0, err
+	if records := (&commitLog{salt: l.salt}).appendSound(nil, data); len(records) > 0 {
+		return records[0].number, nil
+	}
+	return 0, nil
+}
+
+// showsItsEnd reports whether the files have the place where a further commit would start, and none starts there.
+// That is after the newest record or, if there is none since l.last, at the start of either file.
+func (l *commitLog) showsItsEnd(files [2][]byte) bool {
+	places, newest := files[:], l.last
+	for _, r := range l.appendSound(l.appendSound(nil, files[0]), files[1]) {
+		if r.number > newest {
+			places, newest = [][]byte{r.next}, r.number
+		}
+	}
+	return !slices.ContainsFunc(places, func(place []byte) bool {
+		return len(place) < headerSize || bytes.HasPrefix(place, l.salt) && binary.BigEndian.Uint64(place[numberAt:]) > newest
+	})
 }
 
 func (l *commitLog) write(to *logFile, writes []kv.Write) error {
@@ -118,11 +143,12 @@ func (l *commitLog) write(to *logFile, writes []kv.Write) error {
 type record struct {
 	number uint64
 	writes []byte
+	next   []byte // its file, from the block after it
 }
 
 // replay applies the commits after l.last. Each was synced before the next was written, so only the
 // very last can be torn: any other that is missing is damage, to the log or to Pebble's manifest.
-// A missing end leaves a store that is merely old, which lacksItsEnd finds and the protocol repairs.
+// A missing end leaves a store that is merely old, which the end file shows and the protocol repairs.
 func (l *commitLog) replay(disk vfs.FS, dir string, apply func(kv.Write)) error {
 	var records []record
 	for _, name := range logNames {
@@ -158,7 +184,7 @@ func (l *commitLog) appendSound(records []record, data []byte) []record {
 		if crc32.Checksum(data[lengthAt:end], castagnoli) != binary.BigEndian.Uint32(data[sumAt:]) {
 			end = 1
 		} else if number > l.last {
-			records = append(records, record{number, data[headerSize:end]})
+			records = append(records, record{number, data[headerSize:end], data[min(roundUp(int64(end), blockSize), int64(len(data))):]})
 		}
 		data = data[end:]
 	}
