@@ -91,6 +91,9 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 			r.Mirrors = []string{server.URL + "/roster"}
 		},
 		"add-desk2": func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(second)) },
+		"add-stranger": func(r *roster.Roster) {
+			r.Enrollers = append(r.Enrollers, roster.KeyOf(rostertest.NewKey(rand.Reader)))
+		},
 		"swap-desks": func(r *roster.Roster) {
 			r.RetiredEnrollers, r.Enrollers = r.Enrollers, []roster.Key{roster.KeyOf(second)}
 		},
@@ -120,6 +123,8 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 			stale.Version = version
 			write(ts, args[0], n.Authority.Sign(stale).Bytes())
 		},
+		// rewind has the signer go on from the backup.
+		"rewind": func(*testscript.TestScript, bool, []string) { n.Bundle = backup },
 		// drill FILE VERSION signs the same plan under another root.
 		"drill": func(ts *testscript.TestScript, _ bool, args []string) {
 			version, err := strconv.ParseUint(args[1], 10, 64)

@@ -46,6 +46,13 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 		return fmt.Errorf("nothing was published, because %w.\nIf this machine's clock is right, set the signer's, "+
 			"destroy this file, run 'driftwood-root catch-up --discard' on the live roster, and sign again", err)
 	}
+	if review.MayDropUnseen() {
+		doubt := fmt.Sprintf("roster %d may leave out an enroller, so that devices which it revoked would work again, and this folder lacks the roster that would show it", next.Roster.Version)
+		if !c.Unchecked {
+			return fmt.Errorf("nothing was published, because %s.\n%s If you know that it drops none, or replaces EVERY one, pass --unchecked", doubt, c.behindAdvice(next))
+		}
+		cli.Remarkf("Warning: %s.", doubt)
+	}
 	if review.Unchecked != nil {
 		if !c.Unchecked {
 			return fmt.Errorf("nothing was published, because %w.\nCheck this machine's network and clock, and try again. "+
@@ -54,11 +61,8 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 		cli.Remarkf("Warning: %v.", review.Unchecked)
 	}
 	if before := review.Before(c.Override); before != nil {
-		if err := desk.CheckEnrollers(ctx, *client, before, next.Roster); c.Override && errors.Is(err, desk.ErrUnanswered) {
-			cli.Remarkf("Warning: a retired enroller is dropped without every relay's word. Run driftwood-ops republish when they all answer.")
-		} else if err != nil {
-			return fmt.Errorf("nothing was published, because %w.\nEvery later roster would repeat this, a burn too. To take it back, "+
-				"destroy this file, carry %s to the signer, and run 'driftwood-root catch-up --discard' on that", err, c.leave(before))
+		if err := c.checkEnrollers(ctx, *client, review, before, next); err != nil {
+			return err
 		}
 		// With --override, before is this folder's roster, and other desks may have published more since.
 		if holder.Disowns(before.Roster, next.Roster) && holder.Disowns(live.Roster, next.Roster) {
@@ -78,6 +82,36 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 		return cli.Confirm("Publish it all the same?")
 	}
 	return nil
+}
+
+// checkEnrollers refuses a roster that may bring a revoked device back.
+func (c *publishCommand) checkEnrollers(ctx context.Context, client ops.Client, review *ops.Review, before, next *roster.Bundle) error {
+	err := desk.CheckEnrollers(ctx, client, before, review.Live.Roster, next.Roster)
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, desk.ErrUnanswered) {
+		flag, waived := "--override", c.Override
+		if review.Diverges() { // that flag was given for the thief's roster, and says nothing of this
+			flag, waived = "--unchecked", c.Unchecked
+		}
+		if waived {
+			cli.Remarkf("Warning: a retired enroller is dropped without every relay's word. If it was not adopted from, devices that it revoked work again " +
+				"until driftwood-ops adopt --from has run with its folder. If it was, run driftwood-ops republish when all relays answer.")
+			return nil
+		}
+		err = fmt.Errorf("%w. If this roster cannot wait, pass %s", err, flag)
+	}
+	if c.Override && review.Behind() {
+		return fmt.Errorf("nothing was published, because %w.\nThat goes by version %d, which may not be your last. %s", err, before.Roster.Version, c.behindAdvice(next))
+	}
+	return fmt.Errorf("nothing was published, because %w.\nEvery later roster would repeat this, a burn too. To take it back, "+
+		"destroy this file, carry %s to the signer, and run 'driftwood-root catch-up --discard' on that", err, c.leave(before))
+}
+
+func (c *publishCommand) behindAdvice(next *roster.Bundle) string {
+	durable.MkdirAll(string(c.seen())) // if this fails, so does the operator's copy, which says why
+	return fmt.Sprintf("Copy the last roster that your own officers published to %s, and run this again.", c.seen().Path(next))
 }
 
 // checkMeantToDisown refuses a roster that may disown the enrollers only because the one that retired them was skipped.

@@ -169,7 +169,7 @@ func TestARetiredEnrollerIsDroppedOnlyWhenEveryOwnerHasItsRecordsAgain(t *testin
 	next.RetiredEnrollers = nil
 	check := func(want string) {
 		n.Finish(n.NewJob(stolen.Key, func(j *sim.Job) {
-			if err := desk.CheckEnrollers(t.Context(), j, n.Bundle, &next); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			if err := desk.CheckEnrollers(t.Context(), j, n.Bundle, n.Bundle.Roster, &next); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 				t.Errorf("got %v, want %q", err, want)
 			}
 		}))

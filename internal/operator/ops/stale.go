@@ -61,7 +61,12 @@ func addressChanges(live, next *roster.Roster) []string {
 }
 
 // Misdated is an error if the roster's signer had a wrong clock.
-func (r *Review) Misdated(override bool) error { return misdated(r.next, r.Before(override), r.now) }
+func (r *Review) Misdated(override bool) error {
+	if override && r.Live != nil {
+		return misdated(r.next, r.own, r.now) // a thief's dates show nothing
+	}
+	return misdated(r.next, r.Live, r.now)
+}
 
 // Missed returns the roster that the reviewed one would undo, because its signer never saw it, or nil.
 // Override is the operator's word that the live roster is a thief's. Even so, none of her own
@@ -83,10 +88,38 @@ func (r *Review) Missed(override bool) *roster.Bundle {
 
 // Before returns the earlier roster whose enrollers the reviewed one may not simply drop, since their
 // revocations would go with them. That is the live one or, if the operator calls that a thief's, her own
-// last one. It may be nil.
+// last one. A folder that is behind still goes by a live one that the signer knew. It may be nil.
 func (r *Review) Before(override bool) *roster.Bundle {
-	if override && r.Live != nil {
+	if override && r.Live != nil && (len(r.Undone) > 0 || !r.Behind()) {
 		return r.own
 	}
 	return r.Live
+}
+
+// Behind reports whether a roster may have been published between the operator's own and the reviewed one's last change.
+func (r *Review) Behind() bool {
+	if r.Live == nil || r.own != nil && r.own.Rank() >= r.Live.Rank() {
+		return false
+	}
+	if r.own == nil {
+		return true
+	}
+	lineage := r.next.Roster.Lineage
+	_, known := r.next.Roster.Follows(r.own.Roster)
+	return !known || slices.ContainsFunc(lineage[:len(lineage)-1], func(change roster.Change) bool {
+		return r.own.Roster.Version < change.Version && change.Version <= r.Live.Roster.Version
+	})
+}
+
+// Diverges reports whether the roster and the live one each have a change that the other lacks.
+func (r *Review) Diverges() bool {
+	return len(r.Undone) > 0 && !slices.Contains(r.Live.Roster.Lineage, r.next.Roster.LastChange())
+}
+
+// MayDropUnseen reports whether the roster may be the first to leave out an enroller, and neither the live one nor
+// the operator's own can show that: the one is a thief's, and the other is behind.
+func (r *Review) MayDropUnseen() bool {
+	return r.Diverges() && r.Behind() && slices.ContainsFunc(r.next.Roster.FormerEnrollers, func(start roster.KeyStart) bool {
+		return r.own == nil || !slices.Contains(r.own.Roster.FormerEnrollers, start)
+	})
 }

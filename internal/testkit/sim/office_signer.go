@@ -255,8 +255,9 @@ func (o *office) publish(next *roster.Bundle) (published bool) {
 		o.Logf("desk %s refuses roster %d as stale: %v", d, next.Roster.Version, err)
 		return false
 	}
-	if before := review.Before(override); before != nil {
-		check := o.NewJob(roster.Key{1}, func(j *Job) { err = desk.CheckEnrollers(o.ctx, j, before, next.Roster) })
+	// Nor does it let an enroller go unchecked, at any desk.
+	if before := review.Before(override || o.OneIn(2)); before != nil {
+		check := o.NewJob(roster.Key{1}, func(j *Job) { err = desk.CheckEnrollers(o.ctx, j, before, review.Live.Roster, next.Roster) })
 		o.lieTo(check)
 		o.Finish(check)
 	}
