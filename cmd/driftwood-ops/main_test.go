@@ -4,12 +4,14 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,6 +76,7 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 		return devices[label]
 	}
 	var backup *roster.Bundle
+	var outage atomic.Bool // of the mirrors
 	changes := map[string]func(*roster.Roster){
 		"short-lived": func(r *roster.Roster) { r.Expires = r.Issued.Add(48 * time.Hour) },
 		"run-down": func(r *roster.Roster) {
@@ -86,10 +89,17 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 		"dated-behind": func(r *roster.Roster) { r.Issued, r.Expires = r.Issued.AddDate(0, 0, -2), r.Issued.AddDate(0, 0, 5) },
 		"dead-mirror":  func(r *roster.Roster) { r.Mirrors = []string{"http://" + n.Relays["c01-a"].Addresses[0] + "/roster"} },
 		"mirror": func(r *roster.Roster) {
-			server := httptest.NewServer(ops.NewMirror(n.Bundle))
+			mirror := ops.NewMirror(n.Bundle)
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if outage.Load() {
+					panic(http.ErrAbortHandler)
+				}
+				mirror.ServeHTTP(w, r)
+			}))
 			t.Cleanup(server.Close)
 			r.Mirrors = []string{server.URL + "/roster"}
 		},
+		"no-mirror": func(r *roster.Roster) { r.Mirrors = nil },
 		"add-desk2": func(r *roster.Roster) { r.Enrollers = append(r.Enrollers, roster.KeyOf(second)) },
 		"add-stranger": func(r *roster.Roster) {
 			r.Enrollers = append(r.Enrollers, roster.KeyOf(rostertest.NewKey(rand.Reader)))
@@ -156,6 +166,8 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 				relay.Skew.Store(int64(ahead))
 			}
 		},
+		// mirrors up|down
+		"mirrors": func(_ *testscript.TestScript, _ bool, args []string) { outage.Store(args[0] == "down") },
 		// halt RELAY...
 		"halt": func(_ *testscript.TestScript, _ bool, names []string) {
 			for _, name := range names {

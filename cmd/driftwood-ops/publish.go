@@ -66,6 +66,7 @@ func (c *publishCommand) Run(ctx context.Context) error {
 	}
 	client.Memory.Reseat(r)
 	p, err := client.Publish(ctx, b, c.Via...)
+	c.dropped().Settle(b, p)
 	if err == nil || errors.Is(err, ops.ErrIndirect) {
 		c.noteSeen(b)
 	}
@@ -88,6 +89,9 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		if h.Err != nil {
 			cli.Remarkf("Warning: devices with an older roster still look at %s, which did not take this one: %s.", h.Name, text.Safe(h.Err.Error()))
 		}
+	}
+	for _, warning := range c.droppedWarnings(b) {
+		cli.Remarkf("Warning: %s.", warning)
 	}
 	if !p.Assured && len(c.Via) == 0 {
 		cli.Remarkf("Warning: no cell has two relays that took it, so it may have reached only liars. Publish it again when more relays answer.")

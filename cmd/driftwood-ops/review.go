@@ -29,11 +29,6 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 		return err
 	}
 	live := review.Live
-	for _, former := range []*roster.Bundle{own, live} {
-		if former != nil {
-			client.FormerMirrors = append(client.FormerMirrors, former.Roster.Mirrors...)
-		}
-	}
 	if own != nil && live != nil {
 		if warning := unseenWarning(own, live); warning != "" {
 			cli.Remarkf("Warning: %s.", warning)
@@ -79,9 +74,48 @@ func (c *publishCommand) review(ctx context.Context, client *ops.Client, next *r
 		cli.Remarkf("Warning: %s.", text.Safe(caution))
 	}
 	if len(review.Cautions) > 0 && c.asks() {
-		return cli.Confirm("Publish it all the same?")
+		if err := cli.Confirm("Publish it all the same?"); err != nil {
+			return err
+		}
 	}
+	client.FormerMirrors = c.formerMirrors(next, own, review)
 	return nil
+}
+
+// formerMirrors lists those that devices which are behind may poll, and remembers the ones that next drops.
+func (c *publishCommand) formerMirrors(next, own *roster.Bundle, review *ops.Review) []string {
+	last := review.Live
+	if last == nil || len(review.Undone) > 0 { // a thief's mirror is tried only once
+		last = own
+	}
+	urls, err := c.dropped().Owed(next)
+	if last != nil {
+		err = errors.Join(err, c.dropped().Note(next, last.Roster.Mirrors))
+	}
+	if err != nil {
+		cli.Remarkf("Cannot keep track of the dropped mirrors (%v).", err)
+	}
+	for _, former := range []*roster.Bundle{own, review.Live} {
+		if former != nil {
+			urls = append(urls, former.Roster.Mirrors...)
+		}
+	}
+	return urls
+}
+
+func (f dirFlag) dropped() ops.Dropped { return ops.Dropped(filepath.Join(f.Dir, "dropped")) }
+
+// droppedWarnings names the dropped mirrors that may still serve an old roster.
+func (f dirFlag) droppedWarnings(b *roster.Bundle) (warnings []string) {
+	urls, err := f.dropped().Owed(b)
+	if err != nil {
+		warnings = append(warnings, "the folder cannot say which dropped mirrors are behind: "+err.Error())
+	}
+	for _, url := range urls {
+		warnings = append(warnings, fmt.Sprintf("the dropped mirror %s may still serve an old roster: publish again or, if it is gone for good or seized, delete %s",
+			text.Safe(url), f.dropped().Path(b, url)))
+	}
+	return warnings
 }
 
 // checkEnrollers refuses a roster that may bring a revoked device back.

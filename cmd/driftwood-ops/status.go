@@ -121,7 +121,7 @@ func (f dirFlag) outsideWarnings(ctx context.Context, client ops.Client, s *ops.
 	for _, warning := range client.LookOut(ctx, s).Warnings {
 		warnings = append(warnings, text.Safe(warning))
 	}
-	return warnings
+	return append(warnings, f.droppedWarnings(s.Bundle)...)
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {

@@ -40,7 +40,7 @@ type Client struct {
 	// Published, if set, returns the operator's newest published roster, or nil. An open desk follows it.
 	Published func() *roster.Bundle
 
-	FormerMirrors []string // that the live roster names; Publish hands the next one to them too
+	FormerMirrors []string // that earlier rosters name; Publish hands the next one to them too
 }
 
 func (c Client) patience() time.Duration { return cmp.Or(c.Patience, DefaultPatience) }
