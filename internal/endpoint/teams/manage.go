@@ -90,7 +90,7 @@ func (s *Set) fullMember(id team.ID, members []team.Member) string {
 // goes on above the lists that it has forgotten.
 func (s *Set) nextStamp(h *held) team.Stamp {
 	next := team.Stamp{Serial: s.cards.Own().Serial, Version: uint64(max(s.env.Keeper.Now().UnixMilli(), 1))}
-	if h.ref.Stamp.Serial == next.Serial {
+	if h.ref.Stamp.Serial == next.Serial || h.signedBy(s.cards.Own().Key) {
 		next.Version = max(next.Version, h.ref.Stamp.Version+1)
 	}
 	return next

@@ -7,7 +7,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/platform/recent"
-	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/team"
@@ -98,27 +97,6 @@ func (s *Set) TakeNews(from string, ref team.Ref, packed []byte) {
 	}
 }
 
-// behind reports whether a list with the stamp would replace the one held. Any would, if that one's
-// enroller has since been disowned: a thief could have given it any serial.
-func (s *Set) behind(h *held, stamp team.Stamp) bool {
-	return h.state != report.Left && (stamp.After(h.ref.Stamp) || stamp != h.ref.Stamp && stamp.Serial > 0 && s.unproven(h))
-}
-
-func (s *Set) unproven(h *held) bool {
-	if h.list == nil || h.list.Card.Standing(s.env.Roster()) != card.Void {
-		return false
-	}
-	return s.renewedCard(h.list) == nil
-}
-
-// renewedCard is the manager's present card, if it proves the list as well as the one that came with it.
-func (s *Set) renewedCard(list *team.List) *card.Card {
-	if c := s.cards.Usable(list.Manager); c != nil && c.Key == list.Card.Key && c.Serial >= list.Stamp.Serial {
-		return c
-	}
-	return nil
-}
-
 // dismiss is the manager's answer to someone who was removed, and has missed or forgotten that.
 func (s *Set) dismiss(h *held, name string, theirs team.Stamp) {
 	ours := h.ref.Manager == s.self() && (h.state == report.Accepted || h.state == report.Removed)
@@ -130,6 +108,9 @@ func (s *Set) dismiss(h *held, name string, theirs team.Stamp) {
 func (s *Set) supply(h *held, to string) {
 	share := mostSupplied / len(h.packed)
 	if !s.maySay(saying{to, h.ref, true}) || !s.supplied.Take(s.env.Now(), period/time.Duration(share), share) {
+		return
+	}
+	if s.signAgain(h) {
 		return
 	}
 	list := *h.list

@@ -25,7 +25,7 @@ func (s *Set) takeList(from string, packed []byte) {
 			s.dismiss(h, name, list.Stamp)
 		}
 	}
-	if !s.behind(h, list.Stamp) || list.Verify(s.env.Roster()) != nil {
+	if !s.replaces(list, h) || !s.proven(from, list) {
 		return
 	}
 	s.cards.Check(list.Card)
@@ -43,7 +43,7 @@ func (s *Set) takeList(from string, packed []byte) {
 		if s.checking[from] == 0 {
 			delete(s.checking, from)
 		}
-		if fresh && s.behind(s.get(list.ID), list.Stamp) {
+		if fresh && s.replaces(list, s.get(list.ID)) {
 			s.adopt(from, list)
 		}
 	})

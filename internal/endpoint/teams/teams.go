@@ -1,6 +1,6 @@
 // Package teams keeps a device's teams: their lists (teams.go), what its user does with them
 // (manage.go), how lists spread between members (spread.go), are asked for (ask.go) and are checked
-// (take.go), and the contacts that they give (people.go).
+// (take.go), which of two counts (proof.go), and the contacts that they give (people.go).
 package teams
 
 import (
@@ -17,6 +17,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // Hooks connect a Set to the user's conversations.
@@ -63,6 +64,8 @@ func (h *held) Code(c *wire.Coder) {
 }
 
 func (h *held) has(name string) bool { return h.list != nil && h.list.Has(name) }
+
+func (h *held) signedBy(key roster.Key) bool { return h.list != nil && h.list.Card.Key == key }
 
 func (h *held) describe() report.Team {
 	t := report.Team{ID: h.ref.String(), Name: h.ref.Name, Manager: h.ref.Manager, State: h.state, Version: h.ref.Stamp.Version}

@@ -117,14 +117,19 @@ func (l *List) Sign(network string, manager *card.Identity, own *card.Card) {
 // Verify checks that a device which has held the manager's name signed the list. Whether it still
 // holds the name is for the caller to find out.
 func (l *List) Verify(r *roster.Roster) error {
+	if err := l.Card.Verify(r); err != nil {
+		return err
+	}
+	return l.VerifySignature(r.Network)
+}
+
+// VerifySignature is Verify for a caller that has other proof that the card's key is the manager's.
+func (l *List) VerifySignature(network string) error {
 	c := l.Card
 	if c.Name != l.Manager || c.Revoked || l.Stamp.Serial == 0 || l.Stamp.Serial > c.Serial {
 		return ErrForged
 	}
-	if err := c.Verify(r); err != nil {
-		return err
-	}
-	if !curve.Verify(c.Key, l.signed(r.Network), l.Signature[:]) {
+	if !curve.Verify(c.Key, l.signed(network), l.Signature[:]) {
 		return ErrForged
 	}
 	return nil

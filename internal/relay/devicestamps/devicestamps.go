@@ -73,7 +73,16 @@ func (r row) find(key roster.Key) int {
 	return slices.IndexFunc(r, func(e entry) bool { return e.key == key })
 }
 
-func (e *entry) item() wire.DeviceStamp { return wire.DeviceStamp{Card: e.card, Stamp: e.Newest} }
+// item shows a stamp with a card that still counts, if there is one. A lost phone never brings its adopted card.
+func (t *Table) item(e *entry) wire.DeviceStamp {
+	item := wire.DeviceStamp{Card: e.card, Stamp: e.Newest}
+	if kept, err := card.Parse(e.card); err == nil && kept.Standing(t.node.Roster()) == card.Void {
+		if proof := t.cards.View(kept.Name).Proof(e.key); proof != nil {
+			item.Card = proof.Bytes()
+		}
+	}
+	return item
+}
 
 func (t *Table) load(name string) (r row) {
 	record.Get(t.node.Store, record.Key(node.DeviceStampTable, name), &r)
@@ -187,7 +196,7 @@ func (t *Table) Show(link host.Link, c *card.Card, shown *wire.Stamp) {
 		}
 	}
 	if former != nil && former.Newest.Bound > own.Bound-min(own.Bound, stamp.Headroom) {
-		link.Send(&wire.DeviceStamps{Items: []wire.DeviceStamp{former.item()}})
+		link.Send(&wire.DeviceStamps{Items: []wire.DeviceStamp{t.item(former)}})
 	}
 }
 

@@ -80,7 +80,7 @@ func (t *Table) batch(cell int, from []byte) (items []wire.DeviceStamp, next []b
 			var r row
 			record.Read(value, &r)
 			for _, e := range r {
-				items = append(items, e.item())
+				items = append(items, t.item(&e))
 			}
 		}
 		return true

@@ -1,0 +1,99 @@
+package endpoint_test
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// disownAndAdopt gives the devices what adopt does after a disowning: cards whose serials start again.
+func disownAndAdopt(n *sim.Network, devices ...*sim.Device) {
+	n.ChangeEnroller(false)
+	n.Publish()
+	sim.AwaitSettled(n)
+	for _, d := range devices {
+		d.Card = card.Reissue(sim.NetworkName, n.Enroller, d.Card, 1)
+		n.PublishCards(d.Card)
+	}
+	n.Run(spread)
+}
+
+// startCrewOfASecondPhone has a manager whose serial will fall.
+func startCrewOfASecondPhone(t *testing.T) *crew {
+	w := startCrew(t)
+	w.manager = w.replace(w.manager)
+	w.Await("the new phone to be served", minute, func() bool { return w.manager.Status().CanSend })
+	w.set(w.manager, w.a, w.b, w.c)
+	w.awaitList(w.manager, w.a, w.b, w.c)
+	return w
+}
+
+func (w *crew) disownAndAdopt() { disownAndAdopt(w.Network, w.manager, w.a, w.b, w.c, w.outsider) }
+
+func TestARemovalThatWaitsThroughADisowningCounts(t *testing.T) {
+	for name, start := range map[string]func(*testing.T) *crew{"first phone": startCrew, "second phone": startCrewOfASecondPhone} {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.a.Kill()
+			w.On(w.manager, func() {
+				_, err := w.manager.Endpoint.Teams().Set("north", membersOf(w.a, w.b))
+				w.Must(err)
+			})
+			w.Run(spread)
+			w.manager.Kill()
+			w.disownAndAdopt()
+			w.a.Start()
+			w.Run(spread)
+			w.post(w.a, "the convoy leaves at six")
+			w.awaitPost("the convoy leaves at six", w.b)
+			w.Run(spread)
+			if _, count := received(w.c, "the convoy leaves at six"); count > 0 {
+				t.Error("the removed member gets the team's posts")
+			}
+		})
+	}
+}
+
+func TestARemovedMemberCanComeBackAfterADisowning(t *testing.T) {
+	w := startCrewOfASecondPhone(t)
+	w.set(w.manager, w.a, w.b)
+	w.disownAndAdopt()
+	w.set(w.manager, w.a, w.b, w.c)
+	w.awaitList(w.manager, w.a, w.b, w.c)
+}
+
+func TestANewPhoneGetsItsListAfterADisowning(t *testing.T) {
+	w := startCrewOfASecondPhone(t)
+	w.disownAndAdopt()
+	next := w.replace(w.b)
+	w.post(w.manager, "hello")
+	w.awaitPost("hello", next)
+	w.awaitList(w.manager, next, w.a)
+}
+
+func TestAnOlderListOfTheSameKeyUndoesNoRemovalAfterADisowning(t *testing.T) {
+	w := startCrewOfASecondPhone(t)
+	older := w.team(w.manager).Version
+	w.set(w.manager, w.a, w.b)
+	w.disownAndAdopt()
+	w.offer(w.manager, w.a, w.signAs(w.manager, w.manager.Identity.Name, team.Stamp{Serial: 1, Version: older}, w.a, w.b, w.c))
+	if members := w.team(w.a).Members; len(members) != 2 {
+		t.Errorf("the members are %v", members)
+	}
+}
+
+func TestAVoidCardOfAnotherKeyProvesNoList(t *testing.T) {
+	w := startCrew(t)
+	name, own := w.manager.Identity.Name, w.outsider.Identity.Public()
+	own.Name = name
+	forged := w.signAs(w.outsider, name, team.Stamp{Serial: 9, Version: 1 << 60}, w.a, w.outsider)
+	forged.Card = card.Issue(sim.NetworkName, w.Enroller, own, 9)
+	w.disownAndAdopt()
+	w.offer(w.outsider, w.a, forged)
+	w.offer(w.manager, w.a, forged)
+	if members := w.team(w.a).Members; len(members) != 3 {
+		t.Errorf("the members are %v", members)
+	}
+}
