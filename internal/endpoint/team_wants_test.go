@@ -233,3 +233,19 @@ func TestTwoRestoredMembersConfirmNoListToEachOther(t *testing.T) {
 		t.Errorf("a post to %v gave %v", w.team(w.a).Members, err)
 	}
 }
+
+func TestARestoredManagersListStandsThoughHerBackupLacksTheTeam(t *testing.T) {
+	w := startCrew(t)
+	w.ByCommand = true
+	w.set(w.manager)
+	backup := sim.BackUpAndRestart(w.manager)
+	w.manager.Skew = time.Hour
+	w.set(w.manager, w.a, w.b, w.c)
+	w.manager.Skew = 0
+	w.manager.Restore(backup)
+	w.set(w.manager, w.a, w.b)
+	w.Run(spread)
+	if w.lists(w.manager, w.c) || w.lists(w.a, w.c) || w.lists(w.c, w.c) {
+		t.Errorf("the manager has %v, and a member %v", w.team(w.manager).Members, w.team(w.a).Members)
+	}
+}

@@ -13,11 +13,11 @@
 - A list with a void card counts if it is the manager's own mail and its key still holds the name.
 - Lists of one key go by their versions. A row without a list gives way if its serial is above the manager's present one.
 - A manager that is asked for a list which no card proves signs it again, with the same version.
-- A relay shows a lost phone's stamp with the card that `adopt` signed for that key.
+- A relay shows a lost phone's stamp with the card that `adopt` signed for that key. The limit on the leap that follows starts above every phone's range.
 
 **Considered and not done.** Letting `adopt` keep the old serials would remove the cause. But a restored card would then beat an enrolment that its desk has not seen, where it now ties with it and nobody holds the name.
 
-**What is left.** If the relays have also lost the stamp, or the name dates from 1.0.0 and has 13-digit positions, a replacement after a disowning can start lower than its predecessor.
+**Open.** If the relays have also lost the stamp, a replacement after a disowning can start lower than its predecessor. Nothing else then records that phone's range, and a count of the keys that its card ends does not give the old serial.
 
 **Cost.** One more copy of a list to each member after a disowning.
 

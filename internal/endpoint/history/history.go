@@ -200,7 +200,8 @@ func (h *History) FoundGap() {
 }
 
 // A thief can sign any bound, so a leap is limited. The limit grows with the card's serial, so
-// that each replacement can go on above the one before.
+// that each replacement can go on above the one before. It starts above every phone's range, since
+// serials start again after a disowning.
 const (
 	longestLeap  = 1 << 32
 	mostLeaps    = 1 << 10
@@ -213,7 +214,7 @@ func (h *History) goOnAbove(bound uint64) {
 		return
 	}
 	h.honoured = bound
-	h.skip(min(bound, pos+longestLeap*min(max(h.serial, 1), mostLeaps)), pos > h.firm)
+	h.skip(min(bound, pos+longestLeap*(mostLeaps+min(h.serial, mostLeaps))), pos > h.firm)
 }
 
 func (h *History) skip(bound uint64, late bool) {
@@ -229,7 +230,10 @@ func (h *History) skip(bound uint64, late bool) {
 // Restored reports whether the device has lately found that it went back.
 func (h *History) Restored() bool { return h.RestoredWithin(timers.HistoryNotice) }
 
-// RestoredWithin is the same for another span.
+// WasRestored reports whether it has ever found that.
+func (h *History) WasRestored() bool { return !h.restoredWhen.IsZero() }
+
+// RestoredWithin is Restored for another span.
 func (h *History) RestoredWithin(span time.Duration) bool { return h.within(span, h.restoredWhen) }
 
 // Copied reports whether its folder is, or lately was, in use on another machine.

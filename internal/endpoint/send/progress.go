@@ -19,7 +19,7 @@ func (o *Outbox) markSaved(s *stream, upTo uint64, vouchers func(last uint64) []
 		saved.Relays = vouchers(m.Last)
 		news = append(news, progress{m.Last, s.enclosureAt(m.pos) != nil, saved})
 	}
-	s.lastReason = s.reason
+	s.reason, s.lastReason = "", "" // whatever it waited for has come
 	s.saved, s.released, s.left = upTo, max(s.released, upTo), max(s.left, upTo)
 	for _, m := range news {
 		if e := s.enclosureAt(m.Pos); e != nil {

@@ -60,19 +60,24 @@ func (s *Set) WentBack() {
 		if h.list == nil {
 			continue
 		}
-		others := h.list.Others(s.self())
-		newest := team.Ref{ID: h.ref.ID, Stamp: anyList}
 		// News that comes before the start is the mark of a backup, and what was set in that overrules nothing.
 		h.overrules = h.overrules && s.started
-		h.unsure = len(others) > 0 && !h.overrules
+		h.unsure = len(h.list.Others(s.self())) > 0 && !h.overrules
 		s.store(h)
-		for i := range min(len(others), 1+hinters) {
-			if others[i] != h.ref.Manager { // who comes first
-				pick := i + int(s.env.Chance.Uint64N(uint64(len(others)-i)))
-				others[i], others[pick] = others[pick], others[i]
-			}
-			s.want(newest, others[i], time.Duration(i)*time.Millisecond)
+		s.askAround(h)
+	}
+}
+
+// askAround wants whatever list the manager and a few members hold.
+func (s *Set) askAround(h *held) {
+	others := h.list.Others(s.self())
+	newest := team.Ref{ID: h.ref.ID, Stamp: anyList}
+	for i := range min(len(others), 1+hinters) {
+		if others[i] != h.ref.Manager { // who comes first
+			pick := i + int(s.env.Chance.Uint64N(uint64(len(others)-i)))
+			others[i], others[pick] = others[pick], others[i]
 		}
+		s.want(newest, others[i], time.Duration(i)*time.Millisecond)
 	}
 }
 

@@ -34,9 +34,13 @@ func (s *Set) Set(name string, members []team.Member) (report.Team, error) {
 	if err != nil {
 		return report.Team{}, err
 	}
-	if before.unsure || before.overrules {
+	mayHaveForgotten := before.list == nil && h.list != nil && s.hooks.WasRestored() && len(h.list.Others(s.self())) > 0
+	if before.unsure || before.overrules || mayHaveForgotten {
 		h.overrules = true
 		s.store(h)
+	}
+	if mayHaveForgotten {
+		s.askAround(h)
 	}
 	return h.describe(), nil
 }

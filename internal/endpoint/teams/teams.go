@@ -24,6 +24,8 @@ import (
 type Hooks struct {
 	Wrote  func(name string) bool    // the user has written to the name
 	Joined func(conversation string) // the device is new to a team
+	// WasRestored reports whether the device has ever gone back, so that it may have forgotten a team of its own.
+	WasRestored func() bool
 }
 
 // A Set is a device's teams.
