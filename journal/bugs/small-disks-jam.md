@@ -45,7 +45,7 @@ fitted the reserve. In one commit it would still have helped only a user who gav
 
 **A folder that 2.0.0 has jammed** had a log whose pages had no room, and a backlog of texts was enough for that. The store now moves the live frames into spent ones, cuts the log,
 and repeats that until the main file has every page (`sqlitekv/unjam.go`). If another program takes the room midway, the store is read from memory and goes on at its next start. Six
-folders that the real 2.0.0 had jammed could then delete, with no room added. The cost is that 2.0.0 cannot read a log that a crash has left midway, and would lose its mail.
+folders that the real 2.0.0 had jammed could then delete, with no room added. 2.0.0 [refuses](going-back-midway-lost-mail.md) a folder that a crash has left midway.
 
 An independent attack found two faults in it. The emptied log gave its room to another program (jam-unjam-gives-its-room-away): only what the pages need is now cut off, and the rest
 stays as zeros. And a store that was read from memory reported damage once room was made (wrong-half-unjammed-store-called-damaged): it now opens its files again.

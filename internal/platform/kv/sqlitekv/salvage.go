@@ -357,8 +357,8 @@ func (w *wreck) dropDeleted(draft *DB) error {
 	return draft.commitSalvaged(gone)
 }
 
-// Two fields of the first page.
-const journalModeAt, pageCountAt = 18, 28
+// Some fields of the first page.
+const journalModeAt, pageCountAt, userVersionAt = 18, 28, 60
 
 // A view is a main file with some pages of its own laid over it.
 type view struct {

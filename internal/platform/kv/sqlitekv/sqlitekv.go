@@ -363,7 +363,9 @@ func (db *DB) reconnect() (err error) {
 		return err
 	}
 	version, err := db.number("PRAGMA user_version")
-	if err == nil && version != 1 {
+	if err == nil && version == squeezedVersion {
+		return kv.Damaged(errors.New("its log was lost while it was being emptied"))
+	} else if err == nil && version != 1 {
 		return errNewerFormat
 	}
 	return err

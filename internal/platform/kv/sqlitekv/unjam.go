@@ -19,10 +19,22 @@ import (
 // SQLite could not read the log meanwhile, so its header is first replaced by a squeeze. From then on each page that
 // the main file has yet to get is in the last sound frame with its number. A move only copies that frame to an
 // earlier place, so this holds after any power cut.
+//
+// Release 2.0.0 would take such a log for empty, and discard it. So the main file first gets a first page
+// of a version that 2.0.0 refuses, and the true one comes last.
 type squeeze struct {
 	Mark  [16]byte
-	Done  int64 // the main file has the pages up to this one
+	Done  int64 // the main file has the pages up to this turn
 	Count int64 // and will have so many
+}
+
+const squeezedVersion = -1
+
+func (s squeeze) turnOf(page int64) int64 {
+	if page == 1 {
+		return s.Count + 1
+	}
+	return page
 }
 
 var squeezeMark = [16]byte([]byte("driftwood unjam1"))
@@ -107,9 +119,15 @@ func (db *DB) squeeze(s squeeze, begun bool) error {
 			break
 		}
 		// A disk that needs room to overwrite a page would need it for the moves too.
-		hopeless := slots-int64(len(live)) < leastSpent || s.Done < db.main.count
+		_, grows := live[1]
+		hopeless := slots-int64(len(live)) < leastSpent || s.Done < db.main.count || !grows
 		if slots == int64(len(live)) || !begun && hopeless {
 			return unwritten
+		}
+		if !begun {
+			if err := db.writeFirstPage(live, markSqueezed); err != nil {
+				return err
+			}
 		}
 		// Only the room that the pages need is given up, since another program may take it.
 		const rounding = 8
@@ -121,10 +139,41 @@ func (db *DB) squeeze(s squeeze, begun bool) error {
 	if err := cmp.Or(db.main.keepPages(s.Count), db.main.Sync()); err != nil {
 		return err
 	}
-	if s.Done = s.Count; db.ReservePath != "" && l.blank(s) == nil {
+	// If the first page is torn, 2.0.0 repairs the store. It must then find no other frame to apply.
+	if s.Done = max(s.Done, s.Count); begun {
+		if err := l.compact(s, live, slots); err != nil {
+			return err
+		}
+	}
+	if err := db.writeFirstPage(live, func([]byte) {}); err != nil {
+		return err
+	}
+	if s.Done = s.turnOf(1); db.ReservePath != "" && l.blank(s) == nil {
 		return nil
 	}
 	return l.cutTo(0)
+}
+
+func markSqueezed(first []byte) {
+	binary.Encode(first[userVersionAt:], binary.BigEndian, int32(squeezedVersion))
+	clear(first[pageCountAt:][:4]) // or SQLite would call the shorter file damaged
+}
+
+// writeFirstPage gives the main file the log's first page, if that is live, with some change.
+func (db *DB) writeFirstPage(live map[int64]int64, change func([]byte)) error {
+	slot, found := live[1]
+	if !found {
+		return nil
+	}
+	frame := make([]byte, frameHeaderSize+pageRoom)
+	if _, err := db.log.read(frame, slotAt(slot)); err != nil {
+		return err
+	}
+	change(frame[frameHeaderSize:])
+	if err := db.main.writePage(1, frame[frameHeaderSize:]); err != nil {
+		return err
+	}
+	return db.main.Sync()
 }
 
 func (l *logFile) mark(s squeeze) error {
@@ -155,17 +204,20 @@ func (db *DB) lastFrames(s squeeze, slots int64, begun bool) (map[int64]int64, e
 		} else if err != nil {
 			return nil, err
 		}
-		if page := int64(binary.BigEndian.Uint32(frame)); s.Done < page && page <= s.Count {
+		if page := int64(binary.BigEndian.Uint32(frame)); s.Done < s.turnOf(page) && page <= s.Count {
 			live[page] = slot
 		}
 	}
 	return live, db.confirmUnread()
 }
 
-// writePages gives the main file as many pages as it takes, and strikes them from the list.
+// writePages gives the main file as many pages as it takes, but for the first, and strikes them from the list.
 func (db *DB) writePages(s *squeeze, live map[int64]int64) error {
 	frame := make([]byte, frameHeaderSize+pageRoom)
 	for _, page := range slices.Sorted(maps.Keys(live)) {
+		if page == 1 {
+			continue
+		}
 		s.Done = page - 1
 		if _, err := db.log.read(frame, slotAt(live[page])); err != nil {
 			return err

@@ -1,0 +1,18 @@
+# Going back to 2.0.0 while a jam was half freed lost mail
+
+Covers mail-going-back-after-a-killed-unjam-loses-mail.
+
+**Who found it.** An independent test of the clients. The changelog had warned of it.
+
+**How it showed.** The first start on a disk that 2.0.0 had jammed was killed, and one command of 2.0.0 then ran. 137 of 711 delivered messages were gone.
+
+**Cause.** Freeing the jam replaces the log's header. 2.0.0 took that log for empty and discarded it, with the only copy of many pages.
+
+**Fix.** Before the header is replaced, `mail.db` gets a first page with a version that 2.0.0 refuses: "it was written by a newer version". The true page is written last,
+when no other frame is left that a repair by 2.0.0 could apply. If the log is lost midway, this release takes that version for damage, and repairs the store.
+
+**Cost.** Up to five more syncs, once.
+
+**Dropped.** A header that SQLite refuses: 2.0.0 shows it to SQLite only if a whole commit follows, and the write that puts one in the first slot could be torn.
+
+**Tests.** `backagain_test.go` in `sqlitekv`, which cuts the power at every step.
