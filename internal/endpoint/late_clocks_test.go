@@ -1,9 +1,11 @@
 package endpoint_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -72,5 +74,33 @@ func TestAMessageWithTheRelaysTimeCanStillBeLate(t *testing.T) {
 	n.AwaitReceived(minute, stuck)
 	if !to.Endpoint.Inbox(0, 9)[3].Late {
 		t.Error("the message that was overtaken is not marked late")
+	}
+}
+
+// afterAGap restores a recipient that has lost a message from each of some starts of its sender, whose clock then goes back a day.
+func afterAGap(t *testing.T, starts int) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	backup := sim.BackUpAndRestart(to)
+	for range starts {
+		sim.BackUpAndRestart(from)
+		sim.AwaitDelivered(n, from.Send(to, 100))
+	}
+	to.Restore(backup)
+	n.Run(minute)
+	from.Skew = -day
+	for range 2 {
+		text := from.Send(to, 100)
+		n.AwaitReceived(minute, text)
+		if inbox := to.Endpoint.Inbox(0, 9); inbox[len(inbox)-1].Late {
+			t.Errorf("%s is marked late", text)
+		}
+		sim.BackUpAndRestart(from)
+	}
+}
+
+func TestMailOnOneChainIsNotLateAfterAGap(t *testing.T) {
+	for _, starts := range []int{1, 3, wire.MaxRuns} {
+		t.Run(fmt.Sprint(starts), func(t *testing.T) { afterAGap(t, starts) })
 	}
 }

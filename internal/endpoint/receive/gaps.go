@@ -39,6 +39,7 @@ func passedKey(seg *inSegment, run wire.Run) []byte {
 
 // jump ends a segment's wait for its predecessor, and goes on after a number.
 func (in *Inbox) jump(seg *inSegment, to int) {
+	in.jumpTip(seg)
 	for _, run := range seg.runs {
 		var known passed
 		record.Get(in.env.Store, passedKey(seg, run), &known)

@@ -1,6 +1,8 @@
 package receive
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/record"
@@ -44,6 +46,22 @@ func (in *Inbox) followTip(seg *inSegment) {
 	if record.Get(in.env.Store, latestKey(seg), &last) && last.tip == seg.prev {
 		// Any start may have been a restore that the sender had not yet heard of.
 		last.tip, last.started = seg.id, last.started || seg.start.Letters == 0
+		record.Put(in.env.Store, latestKey(seg), &last)
+	}
+}
+
+// jumpTip is the same for a segment after a gap. Its runs say whether the tip's letters came before it.
+func (in *Inbox) jumpTip(seg *inSegment) {
+	var last latest
+	if !record.Get(in.env.Store, latestKey(seg), &last) || last.key != seg.fromKey {
+		return
+	}
+	tip := in.segmentOf(last.tip, nil)
+	coversTip := func(run wire.Run) bool {
+		return run.ID == tip.start.ID && run.Letters >= tip.start.Letters+uint64(tip.count)
+	}
+	if tip != nil && slices.ContainsFunc(seg.runs, coversTip) {
+		last.tip, last.started = seg.id, last.started || seg.start.ID != tip.start.ID
 		record.Put(in.env.Store, latestKey(seg), &last)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
@@ -69,11 +70,14 @@ func (d *Device) checkOrderByName(m *Message, in endpoint.Incoming) {
 	}
 }
 
-// checkLate fails if a message is shown as late though its sender has had one folder and one key, and
-// so has its recipient.
+// checkLate fails if a message is shown as late though its sender has had one folder and one key, and its recipient
+// one key and nothing later. A restored recipient must go by the clocks once a header no longer lists all its runs.
 func (d *Device) checkLate(m *Message, in endpoint.Incoming) {
 	n, from := d.Net, m.From
-	if in.Late && !from.Restored && !from.stolen && n.namesakes(from) == 1 && !d.Restored && n.namesakes(d) == 1 {
+	overtook := func(other *Message) bool { return other.follows(m) }
+	cutShort := func(l *letter) bool { return len(l.Segment.Header.Runs) == wire.MaxRuns }
+	excused := d.Restored && (slices.ContainsFunc(d.Inbox, overtook) || from.skewed && slices.ContainsFunc(m.Letters, cutShort))
+	if in.Late && !from.Restored && !from.stolen && n.namesakes(from) == 1 && !excused && n.namesakes(d) == 1 {
 		n.Failf("%s shows %s as late", d, m)
 	}
 }
