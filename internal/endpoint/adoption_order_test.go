@@ -1,11 +1,16 @@
 package endpoint_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
+	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -68,4 +73,77 @@ func TestAThiefsMailDoesNotDelayThePhoneThatItDisplaced(t *testing.T) {
 	to.Start()
 	n.Await("the true phone to be adopted", 2*minute, func() bool { return victim.Status().CanSend })
 	n.AwaitReceived(sim.Soon, victim.Send(to, 100))
+}
+
+// formerPhones has three phones of a name save a message each, and then be lost and disowned. The first's is a large body.
+// Those whose numbers are given keep their serials, as if another enroller had signed them.
+func formerPhones(t *testing.T, keep ...int) (n *sim.Network, to *sim.Device, mail []*sim.Message) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Kill()
+	for _, size := range []int{100_000, 30_000, 100} {
+		mail = append(mail, from.Send(to, size))
+		n.AwaitSaved(minute, mail...)
+		from.Destroy()
+		from = replace(n, from)
+	}
+	n.ChangeEnroller(false)
+	n.Publish()
+	sim.AwaitSettled(n)
+	for i, m := range mail {
+		var serial uint64
+		if slices.Contains(keep, i) {
+			serial = m.From.Card.Serial
+		}
+		n.PublishCards(card.Reissue(sim.NetworkName, n.Enroller, m.From.Card, serial))
+	}
+	n.PublishCards(from.Reissue(), to.Reissue())
+	n.Run(sim.Soon)
+	return n, to, mail
+}
+
+func TestFormerPhonesMailKeepsItsOrderThroughADisowning(t *testing.T) {
+	for _, keep := range [][]int{nil, {0}, {1}, {2}} {
+		t.Run(fmt.Sprint("with serials ", keep), func(t *testing.T) { takeInOrder(t, keep...) })
+	}
+}
+
+// takeInOrder reports whether any of the former phones' mail is marked late.
+func takeInOrder(t *testing.T, keep ...int) (late bool) {
+	n, to, mail := formerPhones(t, keep...)
+	sim.Radio(to, 128, 200*milli)
+	to.Start()
+	n.AwaitReceived(timers.LongestHold, mail...)
+	sim.WantInbox(t, to, mail...)
+	return slices.ContainsFunc(to.Endpoint.Inbox(0, 9), func(m endpoint.Incoming) bool { return m.Late })
+}
+
+func TestFormerPhonesMailInOrderIsNotLateAfterADisowning(t *testing.T) {
+	if takeInOrder(t) || takeInOrder(t, 2) {
+		t.Error("a message is marked late")
+	}
+}
+
+// The recipient has seen no card that outranks the first phone's, and so takes that for the name's holder.
+func TestKnownMailInOrderIsNotLateAfterOneOfTwoEnrollersIsDisowned(t *testing.T) {
+	known.Bug(t, "Disowning one of two enrollers can mark mail late", "is marked late")
+	if takeInOrder(t, 0) {
+		t.Error("a message is marked late")
+	}
+}
+
+func TestAFormerPhonesOvertakenMailIsLateAfterADisowning(t *testing.T) {
+	n, to, mail := formerPhones(t)
+	mend := garble(n, mail[0])
+	to.Start()
+	n.AwaitReceived(3*minute, mail[1:]...)
+	mend()
+	to.Kill()
+	to.Start()
+	n.AwaitReceived(3*minute, mail[0])
+	sim.WantInbox(t, to, mail[1], mail[2], mail[0])
+	for i, m := range to.Endpoint.Inbox(0, 9) {
+		if m.Late != (i == 2) {
+			t.Errorf("message %d is late: %v", i, m.Late)
+		}
+	}
 }

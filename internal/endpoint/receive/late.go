@@ -78,9 +78,12 @@ func (in *Inbox) overtaken(seg *inSegment, m *rows.Message) (late bool) {
 	switch {
 	case !known || seg.id == last.tip:
 	case seg.fromKey != last.key:
-		// Serials alone won't do: they start again once every enroller has been disowned.
-		holder := in.cards.Usable(seg.from)
-		late = holder != nil && holder.Key == last.key || seg.serial < last.serial && (holder == nil || holder.Key != seg.fromKey)
+		// Serials alone won't do: they start again once every enroller has been disowned, and former keys then get 0.
+		holder, earlier := in.cards.Usable(seg.from), seg.serial < last.serial
+		if seg.serial == 0 || last.serial == 0 {
+			earlier = m.SentMs < last.sentMs
+		}
+		late = holder != nil && holder.Key == last.key || earlier && (holder == nil || holder.Key != seg.fromKey)
 	case last.takenMs > 0 && last.takenMs < written && written < nowMs+relaysApartMs:
 		// It was written after the last had come, whatever the two phones' clocks say.
 	case marked:

@@ -224,7 +224,7 @@ func (hs *holds) earliest(from string) (first *hold) {
 func (h *hold) compare(other *hold) int {
 	a, b := h.segment, other.segment
 	byKey := 0
-	if a.fromKey != b.fromKey {
+	if a.fromKey != b.fromKey && max(a.serial, b.serial) > 0 { // a disowning leaves every former key with 0
 		byKey = cmp.Or(cmp.Compare(a.serial, b.serial), bytes.Compare(a.fromKey[:], b.fromKey[:]))
 	}
 	return cmp.Or(byKey, cmp.Compare(h.sentMs, other.sentMs), bytes.Compare(a.id[:], b.id[:]))

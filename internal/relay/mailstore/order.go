@@ -131,8 +131,8 @@ func (st *Stream) waitsBefore(q *wire.AskEarlier) bool {
 }
 
 // waitsFromFormerKey reports whether mail waits from a key that bore the name before the given one.
-// The key that holds the name now is the last. Others go by their cards' serials. Chains that the
-// recipient will take later do not count.
+// The key that holds the name now is the last. Others go by their cards' serials or, if a disowning has taken one
+// of those, by the name's records. Chains that the recipient will take later do not count.
 func (m *Mailbox) waitsFromFormerKey(name string, key [8]byte, serial uint64, later []wire.SegmentID) bool {
 	return slices.ContainsFunc(m.store.namedSenders[name], func(from *sender) bool {
 		if [8]byte(from.card.Key[:]) == key || !m.holdingFrom(from).waitsBesides(later) {
@@ -145,7 +145,15 @@ func (m *Mailbox) waitsFromFormerKey(name string, key [8]byte, serial uint64, la
 		if current != nil && current.Key == from.card.Key {
 			return false
 		}
-		return current != nil && [8]byte(current.Key[:]) == key || from.card.Serial < serial
+		if current != nil && [8]byte(current.Key[:]) == key {
+			return true
+		}
+		if serial == 0 || from.card.Serial == 0 {
+			if follows, known := m.store.cards.Follows(name, key, [8]byte(from.card.Key[:])); known {
+				return follows
+			}
+		}
+		return from.card.Serial < serial
 	})
 }
 
