@@ -19,3 +19,11 @@ func TestKnownFirstTextsBehindACancelledOneDoNotComeAgain(t *testing.T) {
 		t.Errorf("the new phone has %v", got)
 	}
 }
+
+// The note counts from a message that the backup never had, and the last cancel writes none.
+func TestKnownTextsDoNotComeAgainAfterCancelsOfLaterOnes(t *testing.T) {
+	known.Bug(t, "A restored sender can repeat mail to a new phone", "the new phone has")
+	if got, owed := cancelAroundABackup(t, 3, 1, 3, 5); len(got) != len(owed) {
+		t.Errorf("the new phone has %v, want %v", got, owed)
+	}
+}

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
 // queueOffline has a sender write two texts with no link, and backs it up.
@@ -137,5 +139,56 @@ func TestMailBehindACancelledTextDoesNotComeAgainOnceOwnersKeepOnlyAnAck(t *test
 	n.Run(minute)
 	if got := restoreForReplacement(t, n, from, to, backup); !slices.Equal(got, texts[1:2]) {
 		t.Errorf("the new phone has %v, want %v", got, texts[1:2])
+	}
+}
+
+// cancelAroundABackup backs up three queued texts, queues more, and cancels some of them all. It returns what a
+// replacement gets from that backup once the old phone has had the rest, and the one that it is owed.
+func cancelAroundABackup(t *testing.T, more int, cancels ...int) (got, owed []*sim.Message) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	acquainted(n, from, to)
+	texts, _, cut := queueOffline(n, from, to)
+	texts = append(texts, from.Send(to, 100))
+	backup := sim.BackUpAndRestart(from)
+	texts = append(texts, sim.SendSome(from, to, more, 100)...)
+	n.Run(second)
+	for _, i := range cancels {
+		n.Must(cancel(from, texts[i]))
+	}
+	cut.Heal()
+	n.Await("the deliveries", 2*minute, func() bool { return from.Status().Undelivered == 0 })
+	return restoreForReplacement(t, n, from, to, backup), texts[cancels[0]:][:1]
+}
+
+func TestANoteThatCountsLaterTextsDoesNotRepeatTheBackupsOwn(t *testing.T) {
+	for _, cancels := range [][]int{{1, 4}, {0, 4, 3}} {
+		if got, owed := cancelAroundABackup(t, 2, cancels...); !slices.Equal(got, owed) {
+			t.Errorf("after the cancels %v the new phone has %v, want %v", cancels, got, owed)
+		}
+	}
+}
+
+// The old phone takes the first of two moved texts. A third, which the backup lacks, moved with them.
+func TestANoteDeliversExactlyTheTextsThatTheOldPhoneTook(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	acquainted(n, from, to)
+	texts, _, cut := queueOffline(n, from, to)
+	texts = append(texts, from.Send(to, 100))
+	backup := sim.BackUpAndRestart(from)
+	from.Send(to, 100)
+	n.Run(second)
+	n.Must(cancel(from, texts[0]))
+	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if letter, ok := f.(*wire.Deliver); ok && letter.Seq == 2 && !to.Revoked {
+			letter.Body = make([]byte, len(letter.Body))
+		}
+		return 0
+	})
+	cut.Heal()
+	n.AwaitReceived(2*minute, texts[1])
+	n.Run(minute)
+	to.Kill()
+	if got, want := restoreForReplacement(t, n, from, to, backup), []*sim.Message{texts[0], texts[2]}; !slices.Equal(got, want) {
+		t.Errorf("the new phone has %v, want %v", got, want)
 	}
 }

@@ -77,6 +77,9 @@ func (s *stream) lastMoved(f *wire.Delivered) (last uint64) {
 		for _, seg := range s.doubtful() {
 			listed = max(listed, lastListed(seg, moves, movedID))
 		}
+		if own, known := s.ownMoved(moves, listed); known {
+			letters = min(letters, own)
+		}
 		// The letters that were not acknowledged are the last of those that moved.
 		left := letters - min(next.Letters, letters)
 		for _, m := range slices.Backward(s.messages[:s.firstAfter(listed)]) {
@@ -91,6 +94,20 @@ func (s *stream) lastMoved(f *wire.Delivered) (last uint64) {
 		}
 	}
 	return last
+}
+
+// ownMoved counts the letters that moved and that this store has. The rest were written after its backup, and so came last.
+// It must have the note's last cancelled message, and all from there: a stream that has retired a chain may have lost some.
+func (s *stream) ownMoved(moves []wire.Run, listed uint64) (letters uint64, known bool) {
+	for _, m := range slices.Backward(s.messages[:s.firstAfter(listed)]) {
+		switch at := slices.Index(moves, wire.Run{ID: cancelledID(&m)}); {
+		case at < 0:
+			letters += m.Letters()
+		case at == len(moves)-1:
+			return letters, len(s.retired) == 0
+		}
+	}
+	return 0, false
 }
 
 // spare takes out the messages up to a letter that the lost store cancelled. Nobody has had them, so they are still owed.
