@@ -3,6 +3,7 @@ package endpoint_test
 import (
 	"testing"
 
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -25,5 +26,24 @@ func TestKnownTextsDoNotComeAgainAfterCancelsOfLaterOnes(t *testing.T) {
 	known.Bug(t, "A restored sender can repeat mail to a new phone", "the new phone has")
 	if got, owed := cancelAroundABackup(t, 3, 1, 3, 5); len(got) != len(owed) {
 		t.Errorf("the new phone has %v, want %v", got, owed)
+	}
+}
+
+// The second salvage can prove no letter of the first's chain, since none has its own id.
+func TestKnownTextsDoNotComeAgainAfterTwoSalvages(t *testing.T) {
+	known.Bug(t, "A restored sender can repeat mail to a new phone", "the new phone has")
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	acquainted(n, from, to)
+	_, backup, cut := queueOffline(n, from, to)
+	from.Unwatched, to.Unwatched = true, true
+	for range 2 {
+		damaged := sim.BackUpAndRestart(from)
+		damaged.Disk.Table()[string(rows.Salvaged.Key())] = []byte{1}
+		from.Restore(damaged)
+	}
+	cut.Heal()
+	n.Await("the deliveries", 2*minute, func() bool { return from.Status().Undelivered == 0 })
+	if got := restoreForReplacement(t, n, from, to, backup); len(got) != 0 {
+		t.Errorf("the new phone has %v", got)
 	}
 }

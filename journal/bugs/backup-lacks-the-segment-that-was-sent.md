@@ -1,6 +1,6 @@
 # A backup lacked the segment in which its mail was sent (open where two causes meet)
 
-Covers mail-first-texts-in-a-backup-repeat-to-a-replacement, mail-cancel-after-a-backup-repeats-mail-to-a-replacement and mail-backup-from-before-a-salvage-repeats-texts.
+Covers mail-first-texts-in-a-backup-repeat-to-a-replacement, mail-cancel-after-a-backup-repeats-mail-to-a-replacement and mail-backup-from-before-a-salvage-repeats-texts. Also mail-two-cancels-repeat-a-text-to-a-replacement.
 
 **Who found it.** An independent load check of the core, on the real programs, and an independent test of the endnotes.
 
@@ -24,6 +24,7 @@ and so look back on as few as 51 runs, not 64. Relays can see from them that som
 - Mail behind a row that the salvage lost, or behind a message whose file was damaged. After a salvage, also mail that had been moved before, or written without a card.
 - A message with a file, after a cancel or a salvage, as [after two replacements](restored-sender-after-two-replacements.md).
 - A backup that is more than about six cancels behind, since a note keeps 12 entries.
+- Texts behind a cancel, if the last cancel that moved any was of a message that the backup lacks, and the old phone did not get all that it moved.
 
 **Dropped.** Owners that add the card themselves: an entry relay of 2.0.0 would drop their answers. A card with every such answer: a device of 2.0.0 does not allow for the bytes.
 A plain endnote after a cancel: the restored sender would show the cancelled text as delivered, and an endnote to a mistyped name would wait for ever. A blank letter in its place: that seals two texts
@@ -33,5 +34,11 @@ under one number. To take any later ack of the old phone as proof: it may be fro
 
 **A cancel in mid-segment.** An independent test of the fix (`mail-cancel-of-a-middle-text-still-repeats`) found that an owner which had kept an ack of the old segment showed only that, and not the header with the
 note. It now shows both if the ack leaves offered letters out. The first tries at a test passed without the fix, since their texts lay in two segments. Test: `TestMailBehindACancelledTextDoesNotComeAgainOnceOwnersKeepOnlyAnAck`.
+
+**Letters that the backup never had.** An independent test on the real programs (`mail-two-cancels-repeat-a-text-to-a-replacement`) found that a note's count includes letters written after the backup.
+If those were cancelled, or not yet taken, as many of the backup's own were taken for unacknowledged. A store that has the note's last cancelled message now counts its own from there (`ownMoved`).
+`TestANoteDeliversExactlyTheTextsThatTheOldPhoneTook` fails if it counts one too few or too many, and 2,500 seeds of `TestNotesOfCancelsLoseNoMail` lose nothing, against 8 with one too few.
+Moving the letters again at the second cancel was dropped, since the cancel of a last message must fit on a full disk.
+The same test showed the repeat after two salvages, or a salvage after a cancel or a replacement. That stays: a damaged store may lack any row, and only a letter's own id proves that none is missing.
 
 **Cost on thin links**, from the same test, one run each. A restored sender with drafts to 80 replaced names took 72 s at 32 kbit/s, against 12 s when it repeated them. At 9.6 kbit/s it had finished 8 after 129 s, against all in 60 s.

@@ -18,5 +18,7 @@ knows too. To drop a letter for that alone would let a thief have saved mail dro
 whether an honest sender has gone back beside a dead relay, or a thief has fooled one owner and another lies, while the third is slow and has the true letter. To take it early would lose saved
 mail in the second case, and waiting loses none. The wait ends when the relay returns or is burned. A mark that made 2.0.0 salvage the outbox would give it a bare chain, but also a false report of a restore.
 
-A cell that is retired onto relays of 2.0.0 has a like limit, by reading. They take a claim's ack only while they hold the claim, and skip the frame that hands acks on. A sender that was away
-may then repeat a file to a replacement. Upgrade the relays before a cell is retired.
+**A cell that is retired onto relays of 2.0.0** has a like limit (mail-retired-onto-2.0.0-repeats-files, on the real programs of both releases). They take a claim's ack only while they hold the claim, and skip the frame
+that hands acks on. A sender that was away then repeats a file to a replacement. With new owners of this release it does not. Keeping the retired relays would not help, since a recount asks only the present owners.
+
+**Tests of what is open.** `internal/endpoint/known_releases_test.go`.

@@ -18,7 +18,21 @@ out would let a thief make acks. A note that the owners keep was thought to need
 **What is open.** A message with an attachment comes again, since nothing shows that the second phone fetched the file. So does all of the mail if that phone was lost before it had
 reached the endnote, or if the owners have since purged its mailbox.
 
-**Ways to close it for files, neither of them built.** The restored sender could ask about the second phone's claims, but their ids need a whole segment id, and only the endnote's own header has that: any later
-mail hides it. Or a second endnote could follow the last claim's ack. It would have to say which files were missed, or the restored sender would show those as complete.
+**An attempt for files, which failed.** A second endnote followed the delivery of each message whose files had been sealed again. Its header named the message and the files that were missed, and a recount
+took two owners' word for that header. In the simulation, with a text after each file:
+
+| Files in the backup | Files repeated, without and with | Texts repeated, without and with | Automatic messages |
+| --- | --- | --- | --- |
+| 1 | 1, 0 | 0, 0 | 2 |
+| 1, with the sender away while it was fetched | 1, 1 | 0, 0 | |
+| 10 | 10, 0 | 0, 0 | 6 |
+| 100 | 100, 83 | 0, 0 | 46 |
+| 200 | 200, 200 | 0, 200 | 113 |
+
+A sender that is away never hears of the fetch, so it can write no note. And each note takes a run, of which a header has 64, so the notes push out the first endnote and texts come again.
+One note for all files would not, but it must then be right about every message that was declined, deleted or damaged meanwhile, and a mistake there loses a file instead of repeating it.
+
+**What would close it.** The owners have the second phone's signed acks of its claims. The restored sender cannot ask for them, since a claim's id needs that phone's key and a whole segment id, and a header's runs have
+four bytes. Owners would have to find acks by their blobs and show their terms, which takes a new frame and a new index.
 
 **Tests.** `TestARestoredSenderRepeatsNothingAfterTwoReplacements`, and `internal/endpoint/endnotes_test.go`, whose `TestKnown...` shows what is open.

@@ -20,4 +20,4 @@ to everyone, just like one that a standby with a true clock wrote earlier and co
 **Dropped.** Never marking the first message after a restore would hide mail that really is late. So would comparing two senders' relay times, since one that wrote offline has only a lower bound.
 A stamp's number orders two stores only if both had reached the relays when they wrote.
 
-**Tests.** `internal/endpoint/late_clocks_test.go`. `TestKnownMailWrittenOfflineIsNotLateAfterARestoreWithASlowClock` shows what is open.
+**Tests.** `internal/endpoint/late_clocks_test.go`. `known_late_test.go` shows both cases that are open.
