@@ -47,3 +47,25 @@ func TestKnownTextsDoNotComeAgainAfterTwoSalvages(t *testing.T) {
 		t.Errorf("the new phone has %v", got)
 	}
 }
+
+// The recipient knew the text by its id, which went back with its store. Its jump passes over runs, and the text comes in another.
+func TestKnownARestoredRecipientTakesNoMovedTextFromItsGap(t *testing.T) {
+	known.Bug(t, "A restored device can get mail from its gap again", "the restored phone has")
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	acquainted(n, from, to)
+	had, older := len(to.Inbox), sim.BackUpAndRestart(to)
+	texts, backup, cut := queueOffline(n, from, to)
+	n.Must(cancel(from, texts[0]))
+	cut.Heal()
+	awaitAllDelivered(n, texts[1:])
+	from.Unwatched, to.Unwatched = true, true
+	to.Restore(older)
+	n.Run(minute)
+	from.Restore(backup)
+	n.Run(3 * minute)
+	for _, m := range to.Endpoint.Inbox(0, 9)[had:] {
+		if n.Marked(m.Body) == texts[1] {
+			t.Errorf("the restored phone has %s again", texts[1])
+		}
+	}
+}

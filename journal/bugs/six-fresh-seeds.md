@@ -14,3 +14,7 @@ to be the simulation's own, and a second reading of their stories, at 3d86c02, a
 
 **Wrong guesses.** The first three pass at 3a71ab5, and two fail from the commit that made polls take turns. That commit only changed what the seeds draw.
 The restore in 73012329 had brought the backup's full disk along, but a disk that fills by itself would do the same.
+
+**A seventh**, `Harsh` 81002623, failed among about 8,000 runs from seed 81000000, at aa2f7a3 and after. A cell was called safe to burn while only one of its three new relays had a saved body. That had been saved on two relays:
+one lied, and the other's files could not be read. The cell was then replaced whole. The verdict takes a lost store for the cell's one fault, and so believed the liar that it had handed over. That is two faults in
+one cell, beyond the promise, and the simulation's `failFiles` does not allow for a liar. The other two new relays were fetching the body. Neither the product nor the check was changed.
