@@ -58,6 +58,7 @@ type upload struct {
 	trial       bool // the entry is new, and gets part of the window until it has answered
 	resting     bool
 	stuck       bool
+	damaged     bool // this device cannot read it
 
 	beganAt     time.Duration // when it first had an entry
 	wholeAt     time.Duration // when it was first staged whole
@@ -87,7 +88,7 @@ func (x *Uploader) Want(b wire.Blob) {
 		u = &upload{blob: b}
 		x.uploads[b] = u
 	}
-	if !u.whole() && !slices.Contains(x.waiting, u) {
+	if !u.whole() && !u.damaged && !slices.Contains(x.waiting, u) {
 		x.waiting = append(x.waiting, u)
 		x.Resume()
 	}
@@ -150,6 +151,9 @@ func (x *Uploader) Release(b wire.Blob) {
 func (x *Uploader) Busy(b wire.Blob) bool {
 	return x.uploads[b] != nil && slices.Contains(x.waiting, x.uploads[b])
 }
+
+// Damaged reports whether a blob's upload has ended at a page that cannot be read.
+func (x *Uploader) Damaged(b wire.Blob) bool { return x.uploads[b] != nil && x.uploads[b].damaged }
 
 // Entry is the path that a blob takes or took, or nil.
 func (x *Uploader) Entry(b wire.Blob) *links.Path {
@@ -229,6 +233,7 @@ func (x *Uploader) send(u *upload, flying int) {
 	if x.pageOf != u.blob || u.next < x.page.First || u.next >= x.page.End() {
 		page, ok := x.shelf.Run(u.blob, u.next/blob.PageChunks)
 		if !ok {
+			u.damaged = true
 			x.retire(u)
 			x.hooks.Damaged(u.blob)
 			return

@@ -43,6 +43,10 @@ func (x *Claimer) review(c *claim) {
 			x.review(c)
 			return
 		}
+		if x.hopeless(c) {
+			x.book.abandon(c.enclosure)
+			return
+		}
 		c.tries++
 		x.enqueue(c)
 		x.flush()

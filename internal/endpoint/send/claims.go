@@ -45,6 +45,8 @@ type shipment struct {
 	stagedAt time.Duration
 	shownAt  time.Duration
 	reason   string
+
+	damagedAt time.Duration // when its upload last met damage
 }
 
 type claim struct {
@@ -288,20 +290,49 @@ func (x *Claimer) stuck(b wire.Blob, why string) {
 	}
 }
 
-// damaged gives up the messages that still need a blob which cannot be read.
+// damaged follows an upload that has met a page which cannot be read. Relays may still have all of the blob,
+// so its claims go on being offered.
 func (x *Claimer) damaged(b wire.Blob) {
+	if sh := x.shipments[b]; sh != nil {
+		sh.damagedAt = x.env.Now()
+	}
 	x.env.Host.After(0, func() {
-		for x.shipments[b] != nil && x.shipments[b].open > 0 {
+		for x.shipments[b] != nil {
 			claims := x.shipments[b].claims
-			x.book.abandon(claims[slices.IndexFunc(claims, func(c *claim) bool { return !c.secure })].enclosure)
+			at := slices.IndexFunc(claims, x.hopeless)
+			if at < 0 {
+				for _, c := range claims {
+					x.review(c)
+					x.book.announce(c.enclosure, report.Progressed)
+				}
+				return
+			}
+			x.book.abandon(claims[at].enclosure)
 		}
 	})
+}
+
+// hopeless reports a claim whose blob neither this device nor its owners can supply.
+func (x *Claimer) hopeless(c *claim) bool {
+	patience := timers.DamagedPatience
+	switch e := c.enclosure; {
+	case c.secure || !x.uploads.Damaged(c.blob):
+		return false
+	case c.saved:
+		patience = timers.LostAfter
+	case !e.unspared && !e.vouched: // it has never been saved
+		return true
+	}
+	return trues(c.lacking) >= 2 && x.env.Now()-x.shipments[c.blob].damagedAt >= patience
 }
 
 // reason is why a claim waits, if anything is known.
 func (x *Claimer) reason(c *claim) string {
 	if c.secure {
 		return c.reason
+	}
+	if x.uploads.Damaged(c.blob) {
+		return cmp.Or(c.reason, "this device's copy is damaged, so it waits for relays that have theirs")
 	}
 	return cmp.Or(c.reason, x.shipments[c.blob].reason)
 }

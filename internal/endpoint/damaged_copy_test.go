@@ -1,0 +1,79 @@
+package endpoint_test
+
+import (
+	"maps"
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// loseBlobs restarts a device without the pages of its files and large bodies.
+func loseBlobs(n *sim.Network, d *sim.Device) {
+	n.Run(second)
+	d.CutPower()
+	maps.DeleteFunc(d.Disk.Table(), func(key string, _ []byte) bool { return key[0] == rows.PageTable })
+	d.Start()
+}
+
+func TestSavedMailIsNotGivenUpForDamageWhileItsMailboxMoves(t *testing.T) {
+	for name, send := range map[string]func(from, to *sim.Device, size int) *sim.Message{"a file": (*sim.Device).SendFile, "a body": (*sim.Device).Send} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 3})
+			to.Kill()
+			m, old := send(from, to, sim.PhotoSize), to.Home()
+			n.AwaitSaved(sim.Soon, m)
+			loseBlobs(n, from)
+			for _, r := range old {
+				r.Kill()
+			}
+			sim.AddHomeFor(n, to)
+			n.Publish()
+			n.Run(10 * minute)
+			if shown := m.Outgoing(); shown.State != endpoint.Saved {
+				t.Fatalf("it is shown as %v: %s", shown.State, shown.Reason)
+			}
+			for _, r := range old {
+				r.Start()
+			}
+			to.Start()
+			n.Await("its delivery", 5*minute, func() bool { return m.Outgoing().State == endpoint.Delivered })
+			n.AwaitRest()
+		})
+	}
+}
+
+func TestANewPhoneGetsASavedFileWhoseSendersCopyIsDamaged(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Kill()
+	photo := from.SendFile(to, sim.PhotoSize)
+	n.AwaitSaved(sim.Soon, photo)
+	loseBlobs(n, from)
+	n.PublishCards(to.Replace().Card)
+	n.Await("its delivery", minute, func() bool { return photo.Outgoing().State == endpoint.Delivered })
+	n.AwaitRest()
+}
+
+func TestABodyThatNobodyHasAnyMoreDoesNotHoldUpANewPhone(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Kill()
+	body := from.Send(to, sim.PhotoSize)
+	n.AwaitSaved(sim.Soon, body)
+	loseBlobs(n, from)
+	from.Kill()
+	n.Lossy = true // the whole cell goes
+	old := to.Home()
+	sim.DestroyAll(old)
+	n.ReplaceCell(old[0].Cell)
+	n.Publish()
+	next := to.Replace()
+	n.PublishCards(next.Card)
+	from.Unwatched, next.Unwatched = true, true
+	from.Start()
+	sent := from.Send(next, 100)
+	n.Await("the later text", 10*minute, func() bool { return sent.Outgoing().State == endpoint.Delivered })
+	if shown := body.Outgoing(); shown.State <= endpoint.Delivered {
+		t.Errorf("the body is shown as %v", shown.State)
+	}
+}
