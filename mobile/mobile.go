@@ -50,7 +50,7 @@ func (d *Device) NetworkChanged() { d.device.NetworkChanged() }
 func (d *Device) SetNeighbours(addresses string) { d.device.SetNeighbours(strings.Fields(addresses)) }
 
 // SyncUntil is for the moments that the system gives an app in the background. It returns true
-// once relays have vouched for the device's roster, every poll that was due has been made, all the
+// once relays have vouched for the device's roster, its search for a newer one is complete, all the
 // mail that can be saved is, none has come for two seconds, and none is on its way. Otherwise it
 // returns false at the deadline. A message that has a reason to wait, such as an unknown name, does not hold it up.
 func (d *Device) SyncUntil(deadline int64) (bool, error) {
@@ -82,8 +82,9 @@ func (d *Device) SyncUntil(deadline int64) (bool, error) {
 }
 
 func (d *Device) caughtUp(s device.Status) bool {
+	searched, _ := d.device.Searched()
 	saving, err := d.device.Saving()
-	return err == nil && len(s.Connected) > 0 && s.Checked && !s.Holding && !(saving && s.CanSend)
+	return err == nil && searched && len(s.Connected) > 0 && s.Checked && !s.Holding && !(saving && s.CanSend)
 }
 
 // Send returns once a message is on this device's disk, or says why it is refused. A key that

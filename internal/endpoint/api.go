@@ -35,6 +35,10 @@ func (e *Endpoint) Cancel(pos uint64, done func(Outgoing, error)) { e.outbox.Can
 // Saving reports whether any message is not saved yet, and has no known reason to wait.
 func (e *Endpoint) Saving() bool { return e.outbox.Saving() }
 
+// Searched reports whether the device has lately looked everywhere for a newer roster. If not it does so, and
+// Status.Checked is false until then.
+func (e *Endpoint) Searched() bool { return !e.offline && e.fresh.Searched() }
+
 // WatchArrivals asks whether mail is on its way. The result says whether that is known yet, and whether some
 // has come since or is still being fetched.
 func (e *Endpoint) WatchArrivals() func() (known, arriving bool) {

@@ -7,17 +7,17 @@ import (
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
-// A phone opens its device as one that runs on, though the system may stop it within seconds.
-func TestKnownAPhonesShortWakeShowsNothingSavedBeforeItsSearch(t *testing.T) {
-	known.Bug(t, "A phone's short wake can show `saved` on burned relays", "under the old roster")
+// Until it answers, such a mirror looks as it did in all the wakes before.
+func TestKnownAWakeWaitsForAMirrorThatHasComeBackSlow(t *testing.T) {
+	known.Bug(t, "A mirror that comes back slow is not waited for", "under the old roster")
 	play(t, sim.Config{Cells: 4}, func(s *stage) {
-		s.Run(minute)
-		hidingPlaces["at one relay"](s)
+		s.to.Kill()
+		s.from.Kill()
+		cut := s.Sever(s.from, s.Mirror)
+		s.wakesToSave(sleeps["killed"])
+		cut.Heal()
+		s.hideAtASlowMirrorAlone()
 		s.from.Start()
-		m := s.from.Send(s.to, 100)
-		s.Await("the roster", minute, func() bool { return m.Saved || s.from.Current() })
-		if !s.from.Current() {
-			t.Error("it showed mail as saved under the old roster")
-		}
+		s.expectRosterFirst(100, minute)
 	})
 }

@@ -49,7 +49,7 @@ func TestDeliveredMailIsNotShownSavedByARelayKnownToBeBurned(t *testing.T) {
 	m := from.Send(to, 100)
 	n.Run(second)
 	quick := from.Disk.Latency
-	from.Disk.Latency = 10 * minute
+	from.Disk.Latency, n.Steady = 10*minute, true // or one commit in 32 could take hours
 	away.Heal()
 	n.AwaitSaved(sim.Soon, m)
 	to.Start()

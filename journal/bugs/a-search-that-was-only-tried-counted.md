@@ -1,7 +1,7 @@
 # A search counted as complete when it had only been tried
 
 Covers `roster-search-made-before-the-link-is-up-counts-as-complete`, `roster-short-send-skips-the-relays-of-a-roster-it-takes` and
-`roster-link-drops-after-the-welcome-and-the-search-counts`. **It is open for phones**: see below.
+`roster-link-drops-after-the-welcome-and-the-search-counts`. Phones have [a fix of their own](short-wakes-saved-on-burned-relays.md).
 
 **Who found it.** Independent tests of the 60 seconds, on real packets.
 
@@ -18,14 +18,8 @@ Covers `roster-search-made-before-the-link-is-up-counts-as-complete`, `roster-sh
 
 **Cost.** A silent relay of another cell is dialled twice before a short command shows `saved`. Two breaks, one at each try, can still hide it.
 
-## Open: a device that runs on, and so a phone
+## A fix for phones that was taken back
 
-`roster-a-phones-short-wake-saves-on-burned-relays`, `roster-short-naps-skip-the-search`, `roster-waking-phone-skips-the-relays-of-a-roster-it-takes`, and the first script's `show-wakes`.
-A phone, or a `run` that has just started, counts receipts on a freshness proof alone. If it runs on, it finds the roster within its minute and offers the mail again.
-A phone that only wakes for seconds may not. `TestKnownAPhonesShortWakeShowsNothingSavedBeforeItsSearch` shows it.
-
-**A fix that was taken back.** Package `mobile` was made brief, and searched again after each sleep. That closed the first script. But `saved` is not only shown: letters behind
+Package `mobile` was made brief, and searched again after each sleep. That closed `roster-a-phones-short-wake-saves-on-burned-relays`. But `saved` is not only shown: letters behind
 a large body, and those beyond the window, leave only once earlier ones count as saved. So beside one dead relay or mirror, a phone whose wakes were shorter than the search never sent them
 (`mail-texts-behind-a-long-one-never-leave-in-short-wakes`), and each `SyncUntil` began the search anew (`jam-each-sync-starts-the-search-again`). With 60 relays one is nearly always dead, so that was the worse bug.
-
-A fix must first part what lets mail leave from what is shown, and keep failed tries across wakes.

@@ -8,12 +8,11 @@ import (
 	"tideline.example/driftwood/internal/endpoint/timers"
 )
 
-// A device that runs on finds a hidden roster later, and offers its mail again. A brief one may never run again. So it
-// counts no receipt until its search is complete: every mirror and relay has answered, failed, or kept silent for
-// longer than P3 would leave it on a device that runs on. Only a try on a link that works counts, and the search is of
-// the roster that the device now holds.
+// A device that has just started may never run again. So it shows no mail as saved until its search is complete: every
+// mirror and relay has answered, failed, or kept silent for longer than P3 would leave it on a device that runs on. Only
+// a try on a link that works counts, and the search is of the roster that the device now holds.
 
-// reopen holds receipts back again, and hurries what the search still lacks.
+// reopen makes the search incomplete again, and hurries what the search still lacks.
 func (m *Monitor) reopen() {
 	o := &m.opening
 	o.complete, o.doubtedAt, o.retriedAt, o.renewedAt = false, 0, 0, m.env.Now()
@@ -25,6 +24,7 @@ func (m *Monitor) reopen() {
 func (m *Monitor) searchAfresh() {
 	m.reopen()
 	since := m.env.Now() - timers.SearchLife
+	m.opening.since = since
 	m.sweep.expectAgain(since)
 	m.mirrors.expectAgain(since)
 }
@@ -47,10 +47,13 @@ func (m *Monitor) searchAfterGap() {
 	}
 }
 
-// reviewComplete lets receipts count once the search is complete.
+// reviewComplete lets mail be shown as saved once the search is complete.
 func (m *Monitor) reviewComplete() {
 	o := &m.opening
 	if o.complete || !m.welcomed() || m.env.Keeper.Storing() {
+		return
+	}
+	if m.lookForSleep(); !o.brief && m.wakes.broken {
 		return
 	}
 	at, askedAll := m.visitsEnd()
@@ -63,6 +66,8 @@ func (m *Monitor) reviewComplete() {
 		o.completing.Set(m.env.Host, at, m.reviewComplete)
 	case o.retriedAt == 0 && !m.allAnswered():
 		m.tryOnceMore()
+	case !o.brief:
+		m.takeSearch()
 	case o.over:
 		o.complete, m.mirrors.awaited = true, false
 		m.env.Keeper.NoteComplete(m.env.Now() - m.oldestAnswer())
@@ -77,23 +82,29 @@ func (m *Monitor) reviewComplete() {
 // through a short break, which may have failed the first tries. No one break can fail both.
 func (m *Monitor) tryOnceMore() {
 	o, now := &m.opening, m.env.Now()
-	if o.doubtedAt == 0 {
+	switch {
+	case o.doubtedAt == 0:
 		o.doubtedAt = now
 		m.ask(m.links.Lead())
-	} else if m.askedAt >= o.doubtedAt {
+	case m.askedAt < o.doubtedAt:
+	case m.allSilentFor(timers.SecondPatience): // so these were the second tries already
+		o.retriedAt = o.renewedAt
+		m.reviewComplete()
+	default:
 		o.retriedAt = now
 		if !m.env.Keeper.Polling() { // a poll that is still open has lasted through any break, and gets no more time
 			o.renewedAt = now
 		}
 		m.sweep.expectAgain(0)
-		m.mirrors.expectAgain(0)
+		m.mirrors.expectAgain(o.since)
 		m.links.RetryHome()
 	}
 }
 
 func (m *Monitor) allAnswered() bool {
-	return !slices.ContainsFunc(m.sweep.targets, func(t *target) bool { return t.unheard }) &&
-		!slices.ContainsFunc(m.mirrors.urls(), func(url string) bool { return !m.mirrors.answeredSince(url, 0) })
+	all := true
+	m.eachSilent(func(string, bool) { all = false })
+	return all
 }
 
 // visitsEnd is when the last dial to another cell will have had its time.
@@ -104,7 +115,7 @@ func (m *Monitor) visitsEnd() (at time.Duration, askedAll bool) {
 		case t.dials == 0:
 			return 0, false
 		case t.dials == 1 && t.guest != nil:
-			at = max(at, m.timeFor(t.dialledAt))
+			at = max(at, m.timeFor(t, t.dialledAt))
 		}
 	}
 	return at, m.mirrors.askedAll()
@@ -112,22 +123,31 @@ func (m *Monitor) visitsEnd() (at time.Duration, askedAll bool) {
 
 // patienceEnd is the same for the mirrors and the home relays.
 func (m *Monitor) patienceEnd() (at time.Duration) {
-	if m.env.Keeper.Polling() {
-		at = m.searchLimit()
+	for _, url := range m.mirrors.urls() {
+		if m.env.Keeper.PollingAt(url) {
+			at = max(at, m.shorten(url, m.mirrors.askedAt[url], m.searchLimit()))
+		}
 	}
 	for _, t := range m.sweep.targets {
-		linked := func(p *links.Path) bool { return p.Relay().Key == t.relay.Key }
-		if t.unheard && t.home && (m.links.HomeUntried() || slices.ContainsFunc(m.links.Ranked(), linked)) {
-			at = max(at, m.timeFor(m.opening.retriedAt))
+		if t.unheard && t.home && (m.links.HomeUntried() || m.linkedTo(t)) {
+			at = max(at, m.timeFor(t, m.opening.retriedAt))
 		}
 	}
 	return at
 }
 
 // timeFor is when a relay that has been tried since some time has had long enough.
-func (m *Monitor) timeFor(since time.Duration) time.Duration {
+func (m *Monitor) timeFor(t *target, since time.Duration) time.Duration {
 	patient := since + timers.SecondPatience
-	return max(patient, min(patient+m.linkDelay(rosterBytes), m.searchLimit()))
+	end := max(patient, min(patient+m.linkDelay(rosterBytes), m.searchLimit()))
+	if t.answered || m.sweep.search.Fetching() || t.guest != nil && !t.guest.Dialling() || m.linkedTo(t) {
+		return end // it is silent no more, and its roster may be on the way
+	}
+	return m.shorten(t.id(), since, end)
+}
+
+func (m *Monitor) linkedTo(t *target) bool {
+	return slices.ContainsFunc(m.links.Ranked(), func(p *links.Path) bool { return p.Relay().Key == t.relay.Key })
 }
 
 func (m *Monitor) searchLimit() time.Duration {
@@ -143,7 +163,7 @@ func (m *Monitor) oldestAnswer() time.Duration {
 		}
 	}
 	for _, url := range m.mirrors.urls() {
-		if askedAt, answered := m.env.Keeper.NothingNewerAt(url); answered {
+		if askedAt, answered := m.env.Keeper.NothingNewerAt(url); answered && askedAt >= m.opening.since {
 			oldest = min(oldest, askedAt)
 		}
 	}

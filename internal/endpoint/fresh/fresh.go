@@ -4,7 +4,8 @@
 // roster has expired (expiry.go). It also calls the roll of all relays (roll.go), and the device visits
 // those that are missing (sweep.go). Without a proof it looks for another way into the network
 // (guests.go). It watches the mirrors in any case (mirrors.go). A device that runs only
-// briefly hurries all that (opening.go), and shows nothing as saved before it is done (complete.go).
+// briefly hurries all that (opening.go), and shows nothing as saved before it is done (complete.go). Nor does one that
+// has just started or woken (wakes.go, silence.go).
 package fresh
 
 import (
@@ -19,7 +20,7 @@ import (
 // Hooks connect a Monitor to the rest of the endpoint.
 type Hooks struct {
 	KeepingAlive func(*links.Path) // a keep-alive is about to wake the radio
-	Regained     func()            // a proof has come, and the device had no good one
+	Regained     func()            // it has a good proof again, or a search is complete
 	MayResume    func()            // uploads that waited for a proof need wait no longer
 	Changed      func()            // the device's status may have changed
 }
@@ -33,6 +34,7 @@ type Monitor struct {
 	proofs
 	expiry
 	opening opening
+	wakes   wakes
 	roll    *roll
 	sweep   *sweep
 	guests  *guests
@@ -53,13 +55,17 @@ func New(env *env.Env, set *links.Set, hooks Hooks) *Monitor {
 		m.sweep.visitAhead()
 		m.sweep.scout(p)
 	}
-	m.mirrors = &mirrors{env: env, links: set, adrift: m.guests.adrift, gaveUp: hooks.Changed, askedAt: make(map[string]time.Duration)}
+	m.mirrors = &mirrors{
+		env: env, links: set, adrift: m.guests.adrift, gaveUp: hooks.Changed, asking: m.lookForSleep,
+		askedAt: make(map[string]time.Duration), owedSince: make(map[string]time.Duration),
+	}
 	return m
 }
 
 // Start begins the waits that count from the device's start. Brief says that it will stop as soon as it can.
 func (m *Monitor) Start(brief bool) {
 	m.open(brief)
+	m.noteBreak()
 	m.startProofs()
 	m.roll.round = m.env.Now()
 	m.sweep.followRoster(true)
@@ -79,11 +85,13 @@ func (m *Monitor) polled() {
 // CutOff reports whether the device should say that its roster may be out of date.
 func (m *Monitor) CutOff() bool { return m.env.Now() >= m.cutOffAt }
 
-// Vouched reports whether receipts may count: the device holds a good proof, and will not stop before it has searched.
-func (m *Monitor) Vouched() bool { return m.proved() && m.opening.complete }
+// Vouched reports whether receipts may count: the device holds a good proof.
+func (m *Monitor) Vouched() bool { return m.proved() }
 
-// Checked reports whether the device is vouched for, and has lately asked every mirror.
-func (m *Monitor) Checked() bool { return m.Vouched() && m.mirrors.checked() && !m.Searching() }
+// Checked reports whether the device is vouched for, has lately asked every mirror, and awaits no search.
+func (m *Monitor) Checked() bool {
+	return m.proved() && m.opening.complete && !m.wakes.wanted && m.mirrors.checked() && !m.Searching()
+}
 
 // ConsiderSweep makes the visits that are due, after a change to the links or the proofs.
 func (m *Monitor) ConsiderSweep() {
@@ -92,9 +100,13 @@ func (m *Monitor) ConsiderSweep() {
 	}
 	m.considering = true
 	defer func() { m.considering = false }()
+	m.lookForSleep()
 	if m.sweep.version != m.env.Roster().Version {
-		if m.opening.brief { // its new relays may have a newer one still
+		// Its new relays may have a newer one still.
+		if m.wakes.clearUntil = 0; m.opening.brief {
 			m.reopen()
+		} else if !m.steady() {
+			m.noteBreak()
 		}
 		m.sweep.followRoster(!m.opening.complete)
 		m.roll.followRoster()
@@ -102,6 +114,7 @@ func (m *Monitor) ConsiderSweep() {
 	m.followLinks()
 	m.sweep.wake()
 	m.sweep.hearLinks()
+	m.searchIfWanted()
 	if len(m.roll.calls) > 0 {
 		m.sweep.awaitFirstRoll(m.roll.calls[0])
 	}
@@ -114,7 +127,10 @@ func (m *Monitor) ConsiderSweep() {
 }
 
 // RestartPass has the sweep try every silent relay afresh, after a change of network.
-func (m *Monitor) RestartPass() { m.sweep.restart() }
+func (m *Monitor) RestartPass() {
+	m.noteBreak()
+	m.sweep.restart()
+}
 
 // TakeRoll takes the answer to a roll call.
 func (m *Monitor) TakeRoll(from *links.Path, f *wire.Roll) {

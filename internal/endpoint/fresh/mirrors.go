@@ -17,11 +17,13 @@ type mirrors struct {
 	env    *env.Env
 	links  *links.Set
 	adrift func() bool
+	asking func() // polls are about to be made, and may be late
 	gaveUp func() // a poll may have been silent for too long to wait for
 
 	hurried   bool // the first polls do not wait for a keep-alive
 	awaited   bool // a short run waits for a silent one, and the others' answers must not grow old meanwhile
 	askedAt   map[string]time.Duration
+	owedSince map[string]time.Duration // the first poll after a mirror's last answer, or the device's last sleep
 	startedAt time.Duration
 	polling   host.Alarm
 }
@@ -68,13 +70,26 @@ func (w *mirrors) dueAt(url string) time.Duration {
 	return w.startedAt + timers.FirstMirrorPoll
 }
 
+// lastChance is when the next poll must leave to be in P3's minute, or zero before the first.
+func (w *mirrors) lastChance() time.Duration {
+	if len(w.askedAt) == 0 {
+		return 0
+	}
+	return slices.Min(slices.Collect(maps.Values(w.askedAt))) + max(w.period(), timers.RosterDue)
+}
+
 // pollAhead polls whatever would fall due within the given time.
 func (w *mirrors) pollAhead(ahead time.Duration) {
+	w.asking()
 	now, urls := w.env.Now(), w.urls()
 	maps.DeleteFunc(w.askedAt, func(url string, _ time.Duration) bool { return !slices.Contains(urls, url) })
+	maps.DeleteFunc(w.owedSince, func(url string, _ time.Duration) bool { return !slices.Contains(urls, url) })
 	due := slices.DeleteFunc(urls, func(url string) bool { return w.dueAt(url) > now+ahead })
 	for _, url := range due {
 		w.askedAt[url] = now
+		if since, owed := w.owedSince[url]; !owed || w.answeredSince(url, since) {
+			w.owedSince[url] = now
+		}
 	}
 	w.env.Keeper.Poll(due)
 	if len(due) > 0 {
@@ -108,12 +123,20 @@ func (w *mirrors) askedAll() bool {
 	})
 }
 
-// checked does not wait for a poll beyond timers.LongestSilence, since a silent mirror always has one open.
+// awaitAfresh follows a sleep, in which no poll could go on.
+func (w *mirrors) awaitAfresh() {
+	for url := range w.owedSince {
+		w.owedSince[url] = w.env.Now()
+	}
+}
+
+// checked does not wait for a mirror beyond timers.LongestSilence, since a silent one always has a poll open. Earlier
+// wakes take nothing off that, or one that has come back slow would never be heard.
 func (w *mirrors) checked() bool {
 	awaited := func(url string) bool {
-		return !w.answeredSince(url, w.askedAt[url]) && w.env.Now() < w.askedAt[url]+timers.LongestSilence
+		return w.env.Keeper.PollingAt(url) && w.env.Now() < w.owedSince[url]+timers.LongestSilence
 	}
-	if w.env.Keeper.Storing() || w.env.Keeper.Polling() && slices.ContainsFunc(w.urls(), awaited) {
+	if w.env.Keeper.Storing() || slices.ContainsFunc(w.urls(), awaited) {
 		return false
 	}
 	overdue := func(url string) bool { return w.dueAt(url) < w.env.Now() }

@@ -268,7 +268,10 @@ func (m *Monitor) takeProof(askedAt time.Duration, last *question) {
 		return
 	}
 	m.searchAfterGap()
-	had := m.Vouched()
+	had := m.proved()
+	if !had {
+		m.noteBreak()
+	}
 	m.goodUntil = max(m.goodUntil, askedAt+timers.ProofLife)
 	m.askedAt = max(m.askedAt, askedAt)
 	m.links.NoteProof(m.askedAt)

@@ -109,7 +109,7 @@ func (s *sweep) restart() {
 // expectAgain takes each relay that has not been heard since some time for one that has yet to be tried.
 func (s *sweep) expectAgain(since time.Duration) {
 	for _, t := range s.targets {
-		if t.unheard || t.clearAt < since {
+		if t.unheard || !t.spoke || t.clearAt < since {
 			t.clearAt, t.unheard, t.asks, t.dials = max(t.clearAt, since), true, 0, 0
 		}
 	}

@@ -21,6 +21,7 @@ type target struct {
 
 	clearAt  time.Duration // as of then it had nothing newer, or was not yet listed
 	rolledAt time.Duration // the same, by the roll alone
+	spoke    bool          // in this run
 	unheard  bool          // since the search began, so both are only that beginning
 
 	asks, dials        int // since it was last clear
@@ -37,7 +38,7 @@ type target struct {
 // clear notes that the relay had nothing newer at some time.
 func (t *target) clear(asOf time.Duration) {
 	if asOf > t.clearAt {
-		t.clearAt, t.unheard, t.asks, t.dials = asOf, false, 0, 0
+		t.clearAt, t.spoke, t.unheard, t.asks, t.dials = asOf, true, false, 0, 0
 		t.forgive()
 	}
 }

@@ -30,7 +30,7 @@ func (b *enclosures) claimMoved(c *claim) {
 func (b *enclosures) vouch(e *enclosure) {
 	open := slices.DeleteFunc(slices.Clone(e.claims), func(c *claim) bool { return c.acked })
 	if e.vouched || len(open) == 0 || slices.ContainsFunc(open, func(c *claim) bool { return !c.current }) ||
-		e.last == 0 || e.last > e.stream.saved || !b.outbox.transmitter.fresh.Vouched() {
+		e.last == 0 || e.last > e.stream.saved || !b.outbox.transmitter.fresh.Vouched() || !b.outbox.transmitter.fresh.Searched() {
 		return
 	}
 	e.vouched = true

@@ -49,7 +49,7 @@ func (x *Transmitter) contentOf(s *stream, n uint64) proof.Content {
 	return proof.ContentOf(seg.ack.Segment, &letter)
 }
 
-// CountReceipts counts the receipts that came while the device had no good freshness proof.
+// CountReceipts counts the receipts that came while the device had no good freshness proof, or had yet to search.
 func (x *Transmitter) CountReceipts() {
 	x.claims.countAllReceipts()
 	for _, s := range x.outbox.active {
@@ -63,7 +63,11 @@ func (x *Transmitter) countReceipts(s *stream) {
 	if !x.fresh.Vouched() {
 		return
 	}
-	x.outbox.markSaved(s, x.claims.savable(s), func(last uint64) (names []string) {
+	upTo := x.claims.savable(s)
+	if upTo <= s.saved || !x.fresh.Searched() {
+		return
+	}
+	x.outbox.markSaved(s, upTo, func(last uint64) (names []string) {
 		for seat, owner := range x.env.CellOf(s.to).Relays {
 			if s.vouched[seat] >= last {
 				names = append(names, owner.Name)

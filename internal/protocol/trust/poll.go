@@ -63,5 +63,11 @@ func (k *Keeper) NothingNewerAt(url string) (askedAt time.Duration, answered boo
 // Polling reports whether a mirror has yet to answer, or the roster that one gave has yet to be stored.
 func (k *Keeper) Polling() bool { return len(k.polling) > 0 || k.Storing() }
 
+// PollingAt reports whether one mirror has yet to answer.
+func (k *Keeper) PollingAt(url string) bool {
+	_, pending := k.polling[url]
+	return pending
+}
+
 // Storing reports whether a newer roster is on its way to a disk that has not refused it.
 func (k *Keeper) Storing() bool { return k.newest != k.held.bundle && k.failure == nil }

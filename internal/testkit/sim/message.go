@@ -266,6 +266,9 @@ func (d *Device) vouched(m *Message, relays []string) {
 	if relays != nil {
 		d.Net.Logf("%s is seen saved by %v", m, relays)
 		m.Saved, m.savedIn = true, d.Net.keepingFor(m.To)
+		if !d.Endpoint.Searched() {
+			d.Net.Failf("rule 7: %s is called saved before its sender has searched for a newer roster", m)
+		}
 		if !d.Net.checkSavedWithBlobs(m, relays) {
 			d.Net.checkSaved(m, relays)
 		}

@@ -103,6 +103,11 @@ func New(t *testing.T, config Config) *Network {
 	n.Await("the devices to connect", time.Minute, func() bool {
 		return !slices.ContainsFunc(n.Devices, func(d *Device) bool { return len(d.Status().Connected) < 3 })
 	})
+	// Otherwise the first mail would be called saved later than it can be, and a fault would find it safer.
+	n.Await("the devices to search", time.Minute, func() bool {
+		waiting := slices.DeleteFunc(slices.Clone(n.Devices), func(d *Device) bool { return d.Endpoint.Searched() })
+		return len(waiting) == 0
+	})
 	n.audit()
 	n.auditClaims()
 	return n

@@ -1,0 +1,241 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// A sleep is one way in which a phone spends the time between two wakes.
+type sleep struct{ begin, end func(*sim.Device) }
+
+var sleeps = map[string]sleep{
+	"killed":       {(*sim.Device).Kill, (*sim.Device).Start},
+	"frozen":       {(*sim.Device).Pause, (*sim.Device).Resume},
+	"frozen, told": {(*sim.Device).Pause, func(d *sim.Device) { d.Resume(); d.NetworkChanged() }},
+}
+
+func eachSleep(t *testing.T, config sim.Config, scenario func(*stage, sleep)) {
+	for name, sleep := range sleeps {
+		t.Run(name, func(t *testing.T) {
+			play(t, config, func(s *stage) {
+				s.put(lte, s.from)
+				s.to.Kill()
+				scenario(s, sleep)
+			})
+		})
+	}
+}
+
+// expectRosterFirst sends a message, which must not be saved before the device holds the newest roster.
+func (s *stage) expectRosterFirst(size int, within time.Duration) {
+	s.t.Helper()
+	m := s.from.Send(s.to, size)
+	s.Await("the roster", within, func() bool { return m.Saved || s.from.Current() })
+	if !s.from.Current() {
+		s.t.Error("it showed mail as saved under the old roster")
+	}
+}
+
+func TestAPhonesShortWakeShowsNothingSavedBeforeItsSearch(t *testing.T) {
+	for _, size := range []int{100, 5000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			eachSleep(t, sim.Config{Cells: 4}, func(s *stage, sleep sleep) {
+				sleep.begin(s.from)
+				s.hideAtOneRelay(s.from, s.foreign(s.from)[4])
+				s.Run(2 * minute)
+				sleep.end(s.from)
+				s.expectRosterFirst(size, 10*second)
+			})
+		})
+	}
+}
+
+// hideAtASlowMirrorAlone lets the recovery address answer at once with the old roster, so that nobody waits for it.
+func (s *stage) hideAtASlowMirrorAlone() {
+	old := s.Recovery.Page
+	s.hideAtTheMirror(24 * second)
+	s.Recovery.Page, s.Cuts = old, nil
+}
+
+func TestAWakeWaitsForASlowMirror(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		s.hideAtASlowMirrorAlone()
+		s.from.Start()
+		s.expectRosterFirst(100, minute)
+	})
+}
+
+func TestAWakesSearchThatFellIntoABreakDoesNotCount(t *testing.T) {
+	const down = 16 * second
+	for place, hide := range hidingPlaces {
+		t.Run(place, func(t *testing.T) {
+			play(t, sim.Config{Cells: 4}, func(s *stage) {
+				hide(s)
+				s.from.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
+					return start(lateHost{h, h.Now() + milli, h.Now() + down})
+				}
+				s.After(2*second, func() { s.After(down-2*second, s.Confine(s.from).Heal) })
+				s.from.Start()
+				s.expectRosterFirst(100, minute)
+			})
+		})
+	}
+}
+
+// Each wake renews the proof, and is over before the usual visits begin.
+func TestNapsShorterThanAProofsLifeHideNoRoster(t *testing.T) {
+	for _, nap := range []time.Duration{0, 20 * second, 30 * second} {
+		t.Run(fmt.Sprint(nap), func(t *testing.T) {
+			play(t, sim.Config{Cells: 4}, func(s *stage) {
+				d := s.from
+				s.put(lte, d)
+				s.to.Kill()
+				s.hideAtOneRelay(d, s.foreign(d)[4])
+				for published := s.Elapsed(); s.Elapsed() < published+minute; s.Run(2 * second) {
+					d.Pause()
+					s.Run(nap)
+					d.Resume()
+					d.NetworkChanged()
+				}
+				s.expectRosterFirst(100, 10*second)
+			})
+		})
+	}
+}
+
+// The roster between comes with the welcome, before the wake's first proof.
+func TestAWakeSearchesTheRosterThatItTakes(t *testing.T) {
+	eachSleep(t, sim.Config{Cells: 4}, func(s *stage, sleep sleep) {
+		sleep.begin(s.from)
+		added := s.Burn(s.foreign(s.from)[4])
+		s.Publish(s.Seated()...)
+		s.Run(5 * second)
+		s.hideAtOneRelay(s.from, added)
+		s.Run(2 * minute)
+		sleep.end(s.from)
+		s.expectRosterFirst(100, 20*second)
+	})
+}
+
+func TestTextsBehindALongOneLeaveBeforeTheSearchIsComplete(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		s.to.Kill()
+		s.from.Kill()
+		s.Sever(s.from, s.Mirror)
+		s.from.Start()
+		s.from.Send(s.to, 5000)
+		s.from.Send(s.to, 5000)
+		last := s.from.Send(s.to, 100)
+		s.Never("it was saved", 5*second, func() bool { return last.Saved })
+		s.from.Kill()
+		s.to.Start()
+		s.Await("the last text", minute, func() bool { return last.Received })
+	})
+}
+
+// wakesToSave counts the wakes of ten seconds that a new message needs.
+func (s *stage) wakesToSave(sleep sleep) (wakes int) {
+	for m := s.from.Send(s.to, 100); !m.Saved && wakes < 10; wakes++ {
+		sleep.end(s.from)
+		s.Run(10 * second)
+		sleep.begin(s.from)
+		s.Run(2 * minute)
+	}
+	return wakes
+}
+
+func TestShortWakesAddUpToTheWaitForTheSilent(t *testing.T) {
+	for name, c := range map[string]struct {
+		silent func(*stage) sim.Party
+		wakes  int
+	}{
+		"another cell's relay": {func(s *stage) sim.Party { return s.foreign(s.from)[4] }, 3},
+		"a home relay":         {func(s *stage) sim.Party { return s.from.Home()[0] }, 3},
+		"a mirror":             {func(s *stage) sim.Party { return s.Mirror }, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSleep(t, sim.Config{Cells: 4}, func(s *stage, sleep sleep) {
+				sleep.begin(s.from)
+				s.Sever(s.from, c.silent(s))
+				s.Run(2 * minute)
+				first := s.wakesToSave(sleep)
+				if next := s.wakesToSave(sleep); first > c.wakes || next > 1 {
+					t.Errorf("it took %d wakes, and then %d", first, next)
+				}
+			})
+		})
+	}
+}
+
+func TestWhoeverWasSilentInEarlierWakesIsStillAsked(t *testing.T) {
+	eachSleep(t, sim.Config{Cells: 4}, func(s *stage, sleep sleep) {
+		honest := s.foreign(s.from)[4]
+		sleep.begin(s.from)
+		cut := s.Sever(s.from, honest)
+		s.Run(2 * minute)
+		for range 5 {
+			s.wakesToSave(sleep)
+		}
+		cut.Heal()
+		s.hideAtOneRelay(s.from, honest)
+		s.Run(2 * minute)
+		sleep.end(s.from)
+		s.expectRosterFirst(100, 10*second)
+	})
+}
+
+func TestAMirrorThatAnswersAgainGetsItsWholeTimeBack(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		killed := sleeps["killed"]
+		s.to.Kill()
+		s.from.Kill()
+		cut := s.Sever(s.from, s.Mirror)
+		s.wakesToSave(killed)
+		cut.Heal()
+		s.wakesToSave(killed)
+		s.hideAtASlowMirrorAlone()
+		s.from.Start()
+		s.expectRosterFirst(100, minute)
+	})
+}
+
+func TestOnlyADeviceThatHasJustStartedWaitsForASearch(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		d := s.from
+		s.to.Kill()
+		s.Sever(s.from, s.Mirror, s.foreign(d)[4])
+		visits := s.watch(lte, d)
+		for range 10 {
+			m := d.Send(s.to, 100)
+			s.Await("the message to be saved", 2*second, func() bool { return m.Saved })
+			s.Run(17 * second)
+		}
+		d.Kill()
+		*visits = nil
+		d.Start()
+		s.Never("it hurried with nothing to show", 5*second, func() bool {
+			return slices.ContainsFunc(*visits, func(v *visit) bool { return v.dial && v.relay == s.foreign(d)[4].Name })
+		})
+	})
+}
+
+// That is what SyncUntil does.
+func TestAWakeWithNothingToSendCanAskForASearch(t *testing.T) {
+	eachSleep(t, sim.Config{Cells: 4}, func(s *stage, sleep sleep) {
+		d := s.from
+		sleep.begin(d)
+		s.hideAtOneRelay(d, s.foreign(d)[4])
+		s.Run(2 * minute)
+		sleep.end(d)
+		s.Run(milli)
+		s.Await("the search", 10*second, func() bool { return d.Endpoint.Searched() && d.Status().Checked })
+		if !d.Current() {
+			t.Error("it has searched, and holds the old roster")
+		}
+	})
+}
