@@ -160,7 +160,7 @@ func (f *deskFlags) openAny(ctx context.Context) (*enroller, error) {
 	if e.Desk, err = desk.Open(f.Dir, key, e.client); err != nil {
 		return nil, err
 	}
-	e.Progress = progress("Talking to relays")
+	e.Accepted, e.Progress = e.own, progress("Talking to relays")
 	// Relays are shown the ledger's rosters, so it must not get one that was signed and then discarded.
 	published := live.BearsOut(given) || last != nil && given.Sum() == last.Sum()
 	if !published || given.Rank() > e.bundle.Rank() || e.CheckActive(e.bundle.Roster) != nil {

@@ -55,7 +55,7 @@ func (c *redeemCommand) Run(ctx context.Context) error {
 		if last := e.client.Published(); last != nil && last.Roster.Version > e.own.Version {
 			e.own = last.Roster
 		}
-		e.Own = e.own
+		e.Own, e.Accepted = e.own, e.own
 		return clerk(ctx, b, calls)
 	}, log)
 }

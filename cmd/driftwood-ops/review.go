@@ -136,7 +136,7 @@ func (c *publishCommand) checkEnrollers(ctx context.Context, client ops.Client, 
 		}
 		err = fmt.Errorf("%w. If this roster cannot wait, pass %s", err, flag)
 	}
-	if c.Override && review.Behind() {
+	if before != review.Live && review.Behind() {
 		return fmt.Errorf("nothing was published, because %w.\nThat goes by version %d, which may not be your last. %s", err, before.Roster.Version, c.behindAdvice(next))
 	}
 	return fmt.Errorf("nothing was published, because %w.\nEvery later roster would repeat this, a burn too. To take it back, "+

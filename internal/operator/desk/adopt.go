@@ -57,6 +57,9 @@ type Conflict struct {
 // signs what the backup and the operator's trust vouch for. It has an outcome for each name that
 // it signed for, or that earlier commands left open.
 func (d *Desk) Adopt(ctx context.Context, b *roster.Bundle, backup map[string]holder.Backup, trust holder.Trust) (outcomes []Outcome, conflicts []Conflict, err error) {
+	if err := d.checkAccepted(b.Roster); err != nil {
+		return nil, nil, err
+	}
 	c, err := d.readAll(ctx, b)
 	if err != nil {
 		return nil, nil, err

@@ -45,6 +45,8 @@ type Desk struct {
 	Meanwhile func(work func())
 	// Own, if set, is the last roster that the operator knows for hers. Only relays that it seats count.
 	Own *roster.Roster
+	// Accepted, if set, is that roster too, for every command. What is signed must still be right if its enrollers come back.
+	Accepted *roster.Roster
 	// Awaited, if set, names the removed relays that may have records which no seated one has.
 	Awaited func(context.Context) []string
 	// LastDesk is the operator's word that every other desk, and every copy of one, has republished, or is gone. See refillNetwork.

@@ -67,6 +67,9 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 		for _, name := range names {
 			e, id := c.entries[name], byName[name].KeyID()
 			drafts, err := c.enrol(e, byName[name], holder.Leave{Replace: leave.Replace, Trust: leave.Trusted[id]})
+			if err == nil && len(drafts) > 0 && e.read(c.roster).Holds(id) {
+				err = c.checkAccepted(c.roster)
+			}
 			if err == nil && leave.Replace {
 				err = c.noteReplacement(e, id)
 			}
@@ -99,7 +102,7 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 
 // enrol returns the drafts that a request needs, and puts a new card on trial.
 func (c *command) enrol(e *entry, request *card.Request, leave holder.Leave) ([]*card.Card, error) {
-	n := e.read(c.roster)
+	n := c.readToSign(e)
 	drafts, err := n.Enrol(request, leave, c.Now())
 	if err != nil || n.Holds(request.KeyID()) {
 		return drafts, err

@@ -80,7 +80,7 @@ func (c *command) followNote(l *ledger, e *entry) {
 	if e.note == nil || e.note.signed || l.neverMet(e) {
 		return
 	}
-	n := e.read(c.roster)
+	n := c.readToSign(e)
 	// Ends alone would lose to a card of the first release that nobody has been shown.
 	if holder.After(n.Serial) != n.Serial+1 && len(n.Live()) == 0 {
 		drafts, _ := n.Revoke(false, c.Now()) // such a serial is not the last

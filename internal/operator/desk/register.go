@@ -41,18 +41,20 @@ func (d *Desk) Register(ctx context.Context, b *roster.Bundle) (*Register, error
 		c.insist(c.last, c.wholeCells()) // the caller will act on it
 	}
 	register, wide := &Register{Unconfirmed: make(map[string][]string)}, c.history.Widen(c.roster)
+	restored := c.restored()
 	for _, name := range c.everyName() {
 		e := c.entries[name]
 		if e == nil {
 			e = &entry{name: name}
 		}
 		e.add(c.learned[name]...)
-		n := holder.Read(name, slices.DeleteFunc(slices.Clone(e.records), c.unshown), c.roster)
+		shown := slices.DeleteFunc(slices.Clone(e.records), c.unshown)
+		n := holder.Read(name, shown, c.roster)
 		stored := slices.DeleteFunc(slices.Clone(e.records), func(record *card.Card) bool { return !c.shownAtHome(record).quorate() })
 		switch {
 		case n.Holder != nil:
 			register.Holders = append(register.Holders, name)
-		case e.open() && len(e.records) > 0, n.MayBeInvited(), len(n.Live()) > 0, len(holder.Read(name, stored, c.roster).Live()) > 0:
+		case e.open() && len(e.records) > 0, n.MayBeInvited(), holder.Read(name, shown, restored).MayBeInvited(), len(n.Live()) > 0, len(holder.Read(name, stored, c.roster).Live()) > 0:
 			register.Unsure = append(register.Unsure, name)
 		default:
 			if cell, ends := c.roster.Home(name), onlyEnds(n.Records()); len(ends) > 0 {

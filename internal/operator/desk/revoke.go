@@ -106,7 +106,7 @@ type revoker struct {
 }
 
 func (r *revoker) revoke(e *entry, wipe bool) error {
-	n := e.read(r.roster)
+	n := r.readToSign(e)
 	r.note(e, wipe)
 	drafts, err := n.Revoke(e.note.wipe, r.Now())
 	if err != nil {
@@ -126,7 +126,7 @@ func (r *revoker) revise(e *entry) bool {
 	if own == nil {
 		return false
 	}
-	n := e.read(r.roster)
+	n := r.readToSign(e)
 	tied := slices.ContainsFunc(n.Records(), func(c *card.Card) bool { return c.Serial == own.Serial && c.Sig != own.Sig })
 	if !n.Outrun(own) && (!tied || r.attempts[e.name] > 1) {
 		return false
@@ -149,7 +149,7 @@ func (d *Desk) Withdraw(ctx context.Context, b *roster.Bundle, names []string) (
 	}
 	serials, attempts := make(map[string]uint64), make(map[string]int)
 	withdraw := func(e *entry) error {
-		draft, err := e.read(c.roster).Withdraw(c.Now())
+		draft, err := c.readToSign(e).Withdraw(c.Now())
 		if err == nil {
 			c.results[e.name].Card = c.sign(e, draft)[0]
 			attempts[e.name]++

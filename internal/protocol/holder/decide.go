@@ -26,7 +26,8 @@ type Name struct {
 	View      // of the records that count
 	Void View // of the others, as if they did
 
-	name string
+	name   string
+	passes Moment // see Pass
 }
 
 // Read sorts a name's verified records by what the roster makes of their signers.
@@ -38,6 +39,19 @@ func Read(name string, records []*card.Card, r *roster.Roster) *Name {
 		return card.Void
 	}
 	return &Name{View: Judge(records, r), Void: judge(records, onlyVoid, nil), name: name}
+}
+
+// Pass has the next serial and withdrawal also outbid the void records that another roster would count. It passes
+// over a number that no true desk reaches, by which a thief could use up the name.
+func (n *Name) Pass(records []*card.Card, r *roster.Roster) {
+	likely := func(number uint64) bool {
+		return number < mostRanks/2 || firstDated < number && number < pastDated+mostRanks/2
+	}
+	for _, c := range records {
+		if withdrawal := c.Terms().Withdrawal; c.Standing(r) != card.Void && likely(c.Serial) && likely(withdrawal) {
+			n.passes = Moment{max(n.passes.Serial, c.Serial), max(n.passes.Withdrawal, withdrawal)}
+		}
+	}
 }
 
 // Taken reports whether giving the name to a new key needs the operator's word. A device whose
@@ -81,7 +95,7 @@ func (n *Name) next(draft *card.Card, terms card.Terms) ([]*card.Card, error) {
 	if n.Serial == math.MaxUint64 {
 		return nil, ErrSerial
 	}
-	draft.Serial = After(n.Serial)
+	draft.Serial = After(max(n.Serial, n.passes.Serial))
 	ends := n.everyKey()
 	if !draft.Revoked {
 		ends = slices.DeleteFunc(ends, func(id wire.KeyID) bool { return id == draft.KeyID() })
@@ -129,7 +143,7 @@ func End(name string, terms card.Terms) (drafts []*card.Card) {
 // Outrun reports whether a revocation has missed something, and so must be signed again: a key
 // that is not ended, or a serial above its own.
 func (n *Name) Outrun(revocation *card.Card) bool {
-	return n.Serial > revocation.Serial || slices.ContainsFunc(n.everyKey(), func(id wire.KeyID) bool { return !n.Ended(id) })
+	return max(n.Serial, n.passes.Serial) > revocation.Serial || slices.ContainsFunc(n.everyKey(), func(id wire.KeyID) bool { return !n.Ended(id) })
 }
 
 // Withdraw returns what kills the name's invitations, and leaves its device alone.
@@ -138,7 +152,7 @@ func (n *Name) Withdraw(now time.Time) (*card.Card, error) {
 		return nil, ErrSerial
 	}
 	draft := &card.Card{Name: n.name, Revoked: true}
-	draft.SetTerms(card.Terms{Withdrawal: n.Withdrawal + 1, Signed: now})
+	draft.SetTerms(card.Terms{Withdrawal: max(n.Withdrawal, n.passes.Withdrawal) + 1, Signed: now})
 	return draft, nil
 }
 

@@ -43,7 +43,7 @@ var clauses = []struct{ name, file, old, new string }{
 	{"or when it is withdrawn", "protocol/holder/decide.go", " && v.Withdrawal <= made.Withdrawal", ""},
 	{"invite gives the owners what it read", "operator/desk/invitations.go", "return !e.unconfirmed &&", "return true || !e.unconfirmed &&"},
 	{"an enroller is retired before it is dropped", "operator/desk/enrollers.go", "if len(active) > 0 {", "if false {"},
-	{"and its records are signed again", "operator/desk/enrollers.go", "if slices.Contains(uncarried, [4]byte(key[:])) {", "if len(uncarried) < 0 {"},
+	{"and its records are signed again", "operator/desk/enrollers.go", "if keepsDesks && slices.Contains(uncarried, [4]byte(key[:])) {", "if keepsDesks && len(uncarried) < 0 {"},
 	{"at every owner", "operator/desk/enrollers.go", "return err != nil }); i >= 0 {", "return err != nil }); i >= len(errs) {"},
 	{"adopt heeds the records that the backup lacks", "protocol/holder/adopt.go", "case len(doubts) > 0:", "case len(doubts) < 0:"},
 	{"adopt signs no void end", "protocol/holder/adopt.go", "slices.Clone(backup.Ended)", "append(n.Void.EndedKeys(), backup.Ended...)"},
