@@ -249,3 +249,32 @@ func TestARestoredManagersListStandsThoughHerBackupLacksTheTeam(t *testing.T) {
 		t.Errorf("the manager has %v, and a member %v", w.team(w.manager).Members, w.team(w.a).Members)
 	}
 }
+
+func TestARestoredManagerCanTakeBackWhomAFastPhoneRemoved(t *testing.T) {
+	w := startCrew(t)
+	w.ByCommand = true
+	backup := sim.BackUpAndRestart(w.manager)
+	w.manager.Skew = time.Hour
+	w.set(w.manager)
+	w.manager.Skew = 0
+	w.manager.Restore(backup)
+	w.set(w.manager, w.a, w.b)
+	w.Run(spread)
+	w.awaitList(w.manager, w.a, w.b)
+}
+
+func TestARemovedMemberStaysOutThoughTheManagersBackupOwedItAList(t *testing.T) {
+	w := startCrew(t)
+	w.ByCommand = true
+	away := w.Confine(w.manager)
+	w.Must(w.setNamed("north", w.a, w.b, w.c))
+	backup := sim.BackUpAndRestart(w.manager)
+	away.Heal()
+	w.Run(spread)
+	w.set(w.manager, w.a, w.b)
+	w.manager.Restore(backup)
+	w.Run(spread)
+	if state := w.team(w.c).State; state != report.Removed {
+		t.Errorf("the removed member's team is %s", state)
+	}
+}

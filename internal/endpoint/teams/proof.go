@@ -20,6 +20,12 @@ func (s *Set) replaces(list *team.List, h *held) bool {
 	return s.behind(h, list.Stamp) && !(h.signedBy(list.Card.Key) && list.Stamp.Version < h.ref.Stamp.Version)
 }
 
+// invitesBack is for a removed member, who has no list with which to show a restored manager a later stamp. The
+// manager's own mail comes in order, so it counts whatever the lost phone's clock was.
+func (s *Set) invitesBack(from string, list *team.List, h *held) bool {
+	return h.state == report.Removed && from == list.Manager && !list.Farewell && list.Stamp.Serial == h.ref.Stamp.Serial
+}
+
 func (s *Set) unproven(h *held) bool {
 	if h.list == nil {
 		// The row has no card, but a serial above the manager's present one is from before a disowning.

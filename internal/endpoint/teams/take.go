@@ -25,7 +25,7 @@ func (s *Set) takeList(from string, packed []byte) {
 			s.dismiss(h, name, list.Stamp)
 		}
 	}
-	if !s.replaces(list, h) || !s.proven(from, list) {
+	if !s.replaces(list, h) && !s.invitesBack(from, list, h) || !s.proven(from, list) {
 		return
 	}
 	s.cards.Check(list.Card)
