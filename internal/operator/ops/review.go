@@ -35,7 +35,7 @@ func (c Client) Review(ctx context.Context, next, own *roster.Bundle, via ...str
 		targets = reviewTargets(next, own)
 	}
 	rosters := newTracker(next)
-	reports, shown, vouched := c.askForRosters(ctx, rosters, targets, own, len(via) > 0)
+	reports, shown, silent, vouched := c.askForRosters(ctx, rosters, targets, own, len(via) > 0)
 	asNext := newSurvey(next, reports, nil)
 	review, err := compare(rosters, next, own, shown, asNext.Taken)
 	switch {
@@ -58,10 +58,26 @@ func (c Client) Review(ctx context.Context, next, own *roster.Bundle, via ...str
 	}
 	if !vouched {
 		review.Unchecked = errors.New("no mirror, and no two relays of a cell, show which roster is live, so this one might undo it")
+	} else if url := review.unheardMirror(silent); url != "" {
+		review.Unchecked = fmt.Errorf("%s shows no roster, and this folder remembers none, so the relays that answer may have been burned", url)
 	} else if lead := asNext.DatedAhead(); lead > 0 {
 		review.Unchecked = fmt.Errorf("roster %d is dated %s ahead of the relays' clocks", next.Roster.Version, Span(lead))
 	}
 	return review, nil
+}
+
+// unheardMirror names a silent mirror of the live roster, if only it could show that the relays are hiding a burn.
+// A folder with a roster of its own goes on without one, since a mirror that is down must stop no renewal.
+func (r *Review) unheardMirror(silent []string) string {
+	if r.own != nil || r.Live == nil {
+		return ""
+	}
+	for _, url := range webAddresses(r.Live) {
+		if slices.Contains(silent, url) {
+			return url
+		}
+	}
+	return ""
 }
 
 // isFirst reports whether the network has had no roster yet, so that there is nothing to undo.
@@ -101,7 +117,7 @@ func reviewTargets(next, own *roster.Bundle) []target {
 // Vouched means that a mirror, or a relay that the operator chose, has some roster of the network.
 // A burn must not wait for the dead: most relays are enough, with all that may be new. Every mirror
 // is heard out, since the relays of a stale roster may all be seized.
-func (c Client) askForRosters(ctx context.Context, rosters *tracker, targets []target, own *roster.Bundle, chosen bool) (reports map[roster.Key]report, shown []*roster.Bundle, vouched bool) {
+func (c Client) askForRosters(ctx context.Context, rosters *tracker, targets []target, own *roster.Bundle, chosen bool) (reports map[roster.Key]report, shown []*roster.Bundle, silent []string, vouched bool) {
 	next := rosters.newest()
 	var mirrors []MirrorState
 	var fetching sync.WaitGroup
@@ -128,8 +144,11 @@ func (c Client) askForRosters(ctx context.Context, rosters *tracker, targets []t
 	fetching.Wait()
 	for _, mirror := range mirrors {
 		shown, vouched = append(shown, mirror.Serves), vouched || mirror.Serves != nil
+		if mirror.Serves == nil {
+			silent = append(silent, mirror.URL)
+		}
 	}
-	return reports, shown, vouched
+	return reports, shown, silent, vouched
 }
 
 // newcomers counts the seated targets that had no seat in the operator's own roster.

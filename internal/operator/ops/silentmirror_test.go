@@ -1,0 +1,57 @@
+package ops_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"tideline.example/driftwood/internal/operator/ops"
+	"tideline.example/driftwood/internal/testkit/known"
+	"tideline.example/driftwood/roster"
+	"tideline.example/driftwood/roster/rostertest"
+)
+
+// reviewBesideASilentMirror reviews a roster that undoes a burn, which the seized relays hide.
+func reviewBesideASilentMirror(t *testing.T, folderHasTheOldRoster bool) *ops.Review {
+	n, c := start(t, 1)
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	old := n.Sign(func(r *roster.Roster) { r.Mirrors = []string{server.URL + "/r"} })
+	publish(t, c, old)
+	stale := rostertest.Next(old, old.Roster.Issued)
+	stale.Version = n.Burn("c01-a", "c01-b", "c01-c").Roster.Version + 1
+	var own *roster.Bundle
+	if folderHasTheOldRoster {
+		own = old
+	}
+	review, err := c.Review(t.Context(), n.Authority.Sign(stale), own)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return review
+}
+
+func TestANewFolderDoesNotGoByRelaysAloneBesideASilentMirror(t *testing.T) {
+	if reviewBesideASilentMirror(t, false).Unchecked == nil {
+		t.Error("the seized relays' word is enough")
+	}
+}
+
+func TestKnownAFolderThatIsBehindDoesNotUndoABurnBesideASilentMirror(t *testing.T) {
+	known.Bug(t, "A silent mirror shows `publish` nothing", "word is enough")
+	if reviewBesideASilentMirror(t, true).Unchecked == nil {
+		t.Error("the seized relays' word is enough")
+	}
+}
+
+func TestKnownAMirrorThatHasLostItsRosterServesNoOlderOne(t *testing.T) {
+	known.Bug(t, "A mirror that loses both its files can go back", "serves the burned cell's roster")
+	n, _ := start(t, 1)
+	old := n.Bundle
+	n.Burn("c01-a", "c01-b", "c01-c")
+	mirror := ops.NewMirror(old)
+	mirror.Withhold()
+	if mirror.Offer(old.Bytes()); !mirror.Withholding() {
+		t.Error("on a stranger's word it serves the burned cell's roster")
+	}
+}
