@@ -102,7 +102,7 @@ func (d *Device) DeleteThrough(ctx context.Context, last uint64) error {
 // DeleteSentThrough is DeleteSent for every message up to a position that is delivered or cancelled.
 func (d *Device) DeleteSentThrough(ctx context.Context, last uint64) error {
 	var positions []uint64
-	for message, err := range d.Sent(Filter{States: []State{Delivered, Cancelled}}, 0) {
+	for message, err := range d.Sent(Filter{States: []State{Delivered, Cancelled, Abandoned}}, 0) {
 		if err != nil {
 			return err
 		}

@@ -180,7 +180,7 @@ func TestAnOutboxGoesOnWithoutItsDamagedMessage(t *testing.T) {
 	dt.Check(errors.Join(amina.Close(), os.RemoveAll(filepath.Join(dir, "mail.bulk")), os.Mkdir(filepath.Join(dir, "mail.bulk"), 0o700)))
 
 	amina = dt.Open(t, dir, device.Options{})
-	if _, err := amina.Wait(ctx, 2, device.Delivered); !errors.Is(err, device.ErrCancelled) {
+	if _, err := amina.Wait(ctx, 2, device.Delivered); !errors.Is(err, device.ErrAbandoned) {
 		t.Fatalf("the wait for the damaged message gave %v", err)
 	}
 	amina.Close()
@@ -191,7 +191,7 @@ func TestAnOutboxGoesOnWithoutItsDamagedMessage(t *testing.T) {
 		got = append(got, string(m.Body))
 	}
 	lost := dt.Must(amina.Outgoing(2))
-	if !slices.Equal(got, []string{"saved", "queued", "new"}) || lost.State != device.Cancelled || !strings.Contains(lost.Reason, "damaged") || !dt.Must(amina.Status()).Damage.Other {
+	if !slices.Equal(got, []string{"saved", "queued", "new"}) || lost.State != device.Abandoned || !strings.Contains(lost.Reason, "damaged") || !dt.Must(amina.Status()).Damage.Other {
 		t.Errorf("the recipient has %.20q, and the sender says %+v", got, lost)
 	}
 }

@@ -83,7 +83,8 @@ func ownCopy(body []byte) ([]byte, error) {
 }
 
 // Wait returns once the message at an outbox position has come as far as state. If ctx ends
-// first, it returns the message as it stands, with ctx's error. A cancelled one gives ErrCancelled.
+// first, it returns the message as it stands, with ctx's error. A cancelled one gives ErrCancelled,
+// and an abandoned one ErrAbandoned.
 func (d *Device) Wait(ctx context.Context, pos uint64, state State) (Outgoing, error) {
 	var waiter listener
 	var reached Outgoing
@@ -110,8 +111,8 @@ func (d *Device) Wait(ctx context.Context, pos uint64, state State) (Outgoing, e
 	if errors.Is(err, ErrNoMessage) && reached.Pos == pos && pos != 0 { // it was deleted just after
 		o, err = reached, nil
 	}
-	if o.State == Cancelled && state != Cancelled {
-		return o, ErrCancelled
+	if ended := endedBy(o.State); ended != nil && state != o.State {
+		return o, ended
 	}
 	if err != nil || o.State >= state {
 		return o, err
@@ -128,6 +129,9 @@ func (d *Device) Cancel(ctx context.Context, pos uint64) (Outgoing, error) {
 	})
 	if err != nil {
 		return Outgoing{}, err
+	}
+	if cancelled.State == Abandoned {
+		return Outgoing{}, ErrLeft
 	}
 	return cancelled, nil
 }
@@ -223,10 +227,8 @@ func (d *Device) WaitFor(ctx context.Context, sent Outgoing, state State) (Outgo
 	switch {
 	case !errors.Is(err, ErrNoMessage):
 		return latest, err
-	case sent.State == Delivered:
-		return sent, nil
-	case sent.State == Cancelled:
-		return sent, ErrCancelled
+	case sent.State >= Delivered:
+		return sent, endedBy(sent.State)
 	}
 	return sent, fmt.Errorf("the message is no longer in the outbox, so it was delivered or cancelled: %w", err)
 }

@@ -37,11 +37,20 @@ func (t *tracker) add(sent Outgoing) {
 	switch {
 	case sent.State < t.state:
 		t.pending[sent.Pos] = struct{}{}
-	case sent.State == Cancelled:
-		t.settle(sent, ErrCancelled)
 	default:
-		t.settle(sent, nil)
+		t.settle(sent, endedBy(sent.State))
 	}
+}
+
+// endedBy is the error of a wait for a message that this device no longer sends, and otherwise nil.
+func endedBy(state State) error {
+	switch state {
+	case Cancelled:
+		return ErrCancelled
+	case Abandoned:
+		return ErrAbandoned
+	}
+	return nil
 }
 
 func (t *tracker) settle(sent Outgoing, err error) {

@@ -56,6 +56,7 @@ const (
 	Saved     = endpoint.Saved     // on the disks of two of the recipient's relays
 	Delivered = endpoint.Delivered // in the recipient's inbox
 	Cancelled = endpoint.Cancelled // taken back before it left, in place of Saved and Delivered
+	Abandoned = endpoint.Abandoned // given up for damage to this device's copy; some or all of it may still arrive
 )
 
 // What became of a message in an unknown format.
@@ -99,5 +100,6 @@ var (
 	ErrLeft         = endpoint.ErrLeft
 	ErrVoidPosition = endpoint.ErrVoidPosition
 	ErrCancelled    = errors.New("the message was cancelled")
+	ErrAbandoned    = errors.New("this device's copy of the message was damaged, so it may or may not arrive")
 	ErrLagged       = errors.New("events were not read fast enough: read the inbox and the outbox, and watch again")
 )

@@ -112,15 +112,15 @@ func (d *Device) SentBody(pos int64) ([]byte, error) { return d.device.SentBody(
 
 // A Post is how far a send to a team or a list has come.
 type Post struct {
-	PostID                                          string
-	Recipients, Queued, Saved, Delivered, Cancelled int64
+	PostID                                                     string
+	Recipients, Queued, Saved, Delivered, Cancelled, Abandoned int64
 }
 
 func post(p device.Post, err error) (*Post, error) {
 	if err != nil || p.ID == "" {
 		return nil, err
 	}
-	return &Post{p.ID, int64(p.Recipients), int64(p.Queued), int64(p.Saved), int64(p.Delivered), int64(p.Cancelled)}, nil
+	return &Post{p.ID, int64(p.Recipients), int64(p.Queued), int64(p.Saved), int64(p.Delivered), int64(p.Cancelled), int64(p.Abandoned)}, nil
 }
 
 // FindPost returns a post's tally.

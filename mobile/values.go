@@ -53,7 +53,7 @@ type Outgoing struct {
 	Pos        int64
 	MessageID  string
 	To         string
-	State      string // queued, saved, delivered or cancelled
+	State      string // queued, saved, delivered, cancelled or abandoned
 	Sent       int64
 	Size       int64
 	Reason     string // why it waits or was not read, if that is known

@@ -105,7 +105,7 @@ func cutShort(err error, codes map[string]int) error {
 	if refused == 0 {
 		return err
 	}
-	return cli.WithStatus(cli.Failed, fmt.Errorf("%d refused or cancelled. For the others: %v", refused, err))
+	return cli.WithStatus(cli.Failed, fmt.Errorf("%d refused, cancelled or abandoned. For the others: %v", refused, err))
 }
 
 // sumUp takes how many recipients had each code.
@@ -114,10 +114,13 @@ func (c *sendCommand) sumUp(codes map[string]int) error {
 	for _, count := range codes {
 		total += count
 	}
-	done, late, cancelled := codes[""], codes[localapi.CodeTimeout], codes[localapi.CodeCancelled]
-	summary := fmt.Errorf("%d of %d %s, %d still waiting in the outbox, %d refused", done, total, c.Wait, late, total-done-late-cancelled)
+	done, late, cancelled, abandoned := codes[""], codes[localapi.CodeTimeout], codes[localapi.CodeCancelled], codes[localapi.CodeAbandoned]
+	summary := fmt.Errorf("%d of %d %s, %d still waiting in the outbox, %d refused", done, total, c.Wait, late, total-done-late-cancelled-abandoned)
 	if cancelled > 0 {
 		summary = fmt.Errorf("%w, %d cancelled", summary, cancelled)
+	}
+	if abandoned > 0 {
+		summary = fmt.Errorf("%w, %d abandoned", summary, abandoned)
 	}
 	if c.ToFile != "" && c.postID != "" {
 		summary = fmt.Errorf("%w; 'driftwood outbox --post %s' lists them", summary, c.postID)

@@ -22,7 +22,7 @@ type outboxCommand struct {
 	format
 	After       uint64  `placeholder:"POS" help:"Start after this position."`
 	Undelivered bool    `xor:"state" help:"Leave out what has been delivered or cancelled."`
-	State       string  `xor:"state" placeholder:"STATE,..." help:"Print only what is queued, saved, delivered or cancelled."`
+	State       string  `xor:"state" placeholder:"STATE,..." help:"Print only what is queued, saved, delivered, cancelled or abandoned."`
 	To          string  `placeholder:"NAME" help:"Print only what was sent to this name."`
 	Post        string  `placeholder:"ID" help:"Print only this post to a team or a list, which shows who has it."`
 	Body        *uint64 `placeholder:"POS" help:"Write just this message's body, byte for byte."`

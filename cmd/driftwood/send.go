@@ -132,7 +132,7 @@ func (c *sendCommand) attempt(ctx context.Context, send func(context.Context, *l
 	}
 	// An error may be a repeat's, or come after the message was stored. It then says nothing of the message.
 	switch code := localapi.CodeOf(err); {
-	case err == nil, code == localapi.CodeCancelled, isWiped(err):
+	case err == nil, code == localapi.CodeCancelled, code == localapi.CodeAbandoned, isWiped(err):
 		return err
 	case stored.Load() && code != localapi.CodeNoMessage:
 		return unwaited(doNotRepeat, err)

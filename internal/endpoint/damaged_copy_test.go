@@ -73,7 +73,7 @@ func TestABodyThatNobodyHasAnyMoreDoesNotHoldUpANewPhone(t *testing.T) {
 	from.Start()
 	sent := from.Send(next, 100)
 	n.Await("the later text", 10*minute, func() bool { return sent.Outgoing().State == endpoint.Delivered })
-	if shown := body.Outgoing(); shown.State <= endpoint.Delivered {
+	if shown := body.Outgoing(); shown.State != endpoint.Abandoned {
 		t.Errorf("the body is shown as %v", shown.State)
 	}
 }

@@ -28,6 +28,7 @@ const (
 	Saved     = report.Saved
 	Delivered = report.Delivered
 	Cancelled = report.Cancelled
+	Abandoned = report.Abandoned
 )
 
 // What became of a message in an unknown format.

@@ -26,6 +26,7 @@ const (
 	CodeNoDraft      = "no_draft"
 	CodeExpired      = "expired"
 	CodeCancelled    = "cancelled"
+	CodeAbandoned    = "abandoned"
 	CodeTimeout      = "timeout"
 	CodeUnwritten    = "unwritten"
 	CodeStopped      = "stopped" // the program is going away: call again, once one is back
@@ -42,6 +43,7 @@ var knownErrors = []struct {
 	{device.ErrVoidPosition, CodeVoidPosition, http.StatusConflict},
 	{device.ErrLeft, "left", http.StatusConflict},
 	{device.ErrCancelled, CodeCancelled, http.StatusConflict},
+	{device.ErrAbandoned, CodeAbandoned, http.StatusConflict},
 	{device.ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{device.ErrAttachmentTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{device.ErrTooManyAttachments, "too_large", http.StatusRequestEntityTooLarge},

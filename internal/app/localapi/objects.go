@@ -68,7 +68,7 @@ type Outgoing struct {
 	Pos    uint64    `json:"pos,omitempty"`
 	ID     string    `json:"id,omitempty"`
 	To     string    `json:"to"`
-	State  string    `json:"state"` // queued, saved, delivered, cancelled or Refused
+	State  string    `json:"state"` // queued, saved, delivered, cancelled, abandoned or Refused
 	Sent   time.Time `json:"sent,omitzero"`
 	Size   int       `json:"size"`
 	Relays []string  `json:"relays,omitempty"`

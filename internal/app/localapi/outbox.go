@@ -18,6 +18,7 @@ type Post struct {
 	Saved      int    `json:"saved"`
 	Delivered  int    `json:"delivered"`
 	Cancelled  int    `json:"cancelled"`
+	Abandoned  int    `json:"abandoned,omitempty"`
 }
 
 func (s *server) routeOutbox(mux *http.ServeMux) {
@@ -39,11 +40,11 @@ func (c *call) post(p device.Post, err error) error {
 // ParseFilter reads a filter as people type it. States have commas between them.
 func ParseFilter(states, to, post string) (device.Filter, error) {
 	f := device.Filter{To: text.Name(to), Post: strings.TrimSpace(post)}
-	all := []device.State{device.Queued, device.Saved, device.Delivered, device.Cancelled}
+	all := []device.State{device.Queued, device.Saved, device.Delivered, device.Cancelled, device.Abandoned}
 	for _, name := range strings.FieldsFunc(text.Name(states), func(r rune) bool { return r == ',' || r == ' ' }) {
 		at := slices.IndexFunc(all, func(s device.State) bool { return s.String() == name })
 		if at < 0 {
-			return f, badRequest("a state is queued, saved, delivered or cancelled, not %q", name)
+			return f, badRequest("a state is queued, saved, delivered, cancelled or abandoned, not %q", name)
 		}
 		f.States = append(f.States, all[at])
 	}

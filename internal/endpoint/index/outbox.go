@@ -216,6 +216,15 @@ func (x *Index) Post(id proof.MessageID) (tally report.Post, found bool) {
 		return pos < p.last
 	})
 	tally.Delivered = max(tally.Recipients-tally.Queued-tally.Saved-tally.Cancelled, 0)
+	if tally.Cancelled > 0 {
+		x.positions([]byte{rows.CancelledTable}, p.first-1, func(pos uint64) bool {
+			if sent, _ := x.hooks.Outgoing(pos); sent.Post == tally.ID && sent.State == report.Abandoned {
+				tally.Cancelled--
+				tally.Abandoned++
+			}
+			return pos < p.last
+		})
+	}
 	return tally, true
 }
 
@@ -245,7 +254,7 @@ func (x *Index) Sent(f report.Filter, after uint64, limit int) (page []report.Ou
 		if slices.Contains(f.States, report.Queued) || slices.Contains(f.States, report.Saved) {
 			x.undelivered(after, visit)
 		}
-		if slices.Contains(f.States, report.Cancelled) {
+		if slices.Contains(f.States, report.Cancelled) || slices.Contains(f.States, report.Abandoned) {
 			room = limit
 			x.positions([]byte{rows.CancelledTable}, after, visit)
 		}

@@ -58,9 +58,12 @@ const (
 	Saved                  // on the disks of two of the recipient's relays
 	Delivered              // in the recipient's inbox
 	Cancelled              // taken back before it left this device
+	Abandoned              // given up for damage to this device's copy; some or all of it may still arrive
 )
 
-func (s State) String() string { return [...]string{"queued", "saved", "delivered", "cancelled"}[s] }
+func (s State) String() string {
+	return [...]string{"queued", "saved", "delivered", "cancelled", "abandoned"}[s]
+}
 
 // Unreadable says what became of a message in a format that its recipient does not know (rule 24).
 type Unreadable label.Fate

@@ -46,4 +46,5 @@ type Team struct {
 type Post struct {
 	ID                                              string
 	Recipients, Queued, Saved, Delivered, Cancelled int
+	Abandoned                                       int // only of those that are not erased; the others count as Cancelled
 }

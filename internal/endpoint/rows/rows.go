@@ -236,7 +236,9 @@ func (m *Message) Incoming(pos uint64) report.Incoming {
 
 // Outgoing describes a row of the outbox.
 func (m *Message) Outgoing(pos uint64, state report.State) report.Outgoing {
-	if m.Cancelled {
+	if m.Lost {
+		state = report.Abandoned
+	} else if m.Cancelled {
 		state = report.Cancelled
 	}
 	sent := report.Outgoing{
@@ -249,7 +251,7 @@ func (m *Message) Outgoing(pos uint64, state report.State) report.Outgoing {
 		sent.Team = ref.String()
 	}
 	if m.Lost {
-		sent.Reason = "this device's copy was damaged, so the message may never arrive: send it again"
+		sent.Reason = "this device's copy was damaged, so it sends no more of the message, which may or may not arrive"
 	}
 	return sent
 }

@@ -8,7 +8,7 @@
  *   conversation?: string, reply_to?: string, location?: Place, attachments?: Attachment[],
  *   unreadable?: "kept" | "dropped" | "garbled"}} Mail
  * @typedef {Mail & {from: string, received?: string, late?: boolean, key_changed?: boolean, unlisted?: boolean}} Incoming
- * @typedef {"queued" | "saved" | "delivered" | "cancelled"} State
+ * @typedef {"queued" | "saved" | "delivered" | "cancelled" | "abandoned"} State
  * @typedef {Mail & {to: string, state: State, reason?: string, expires_in?: string}} Outgoing
  * @typedef {{id: string, recipients: number} & Record<State, number>} Post
  * @typedef {{order: number, conversation: string, display_name?: string, incoming?: Incoming,

@@ -38,6 +38,7 @@ export const box = (className, ...children) => element("div", { className }, ...
 export const text = (className, content) => element("bdi", { className }, content.replace(/[\u202a-\u202e]/g, ""));
 
 const drawings = {
+  abandoned: "M12 4L3 20h18zM12 10v4M12 17v.01",
   back: "M15 5l-7 7 7 7",
   cancelled: "M6 6l12 12M18 6L6 18",
   close: "M6 6l12 12M18 6L6 18",

@@ -23,7 +23,7 @@ import { fromDevice, words } from "./words.js";
  */
 export function stateOf({ outgoing, post }) {
   if (!post) return outgoing?.state;
-  return /** @type {const} */ (["queued", "saved", "delivered"]).find((state) => post[state] > 0) ?? "cancelled";
+  return /** @type {const} */ (["queued", "saved", "abandoned", "delivered"]).find((state) => post[state] > 0) ?? "cancelled";
 }
 
 /**
