@@ -17,6 +17,11 @@ has heard from it at all. The leap also has a random part, of up to four million
 **Left.** If no owner that answers has ever heard from the first standby, nothing tells the second of it. Its positions may then be lower, and a script that goes on from the
 first's is refused. Two standbys with a thousand messages each meet once in 2,000 times. `TestKnownEachStandbyGoesOnAboveOneThatNobodyHeardOf` shows the lower positions.
 
-**Dropped.** Giving no position until two owners hold the stamp: a restored phone that reaches one relay would get no mail. Leaping by the clock: a backlog outruns it, and a standby's clock may be wrong.
+**Tried, and failed.** Taking no letter until two owners have seen the restored phone's stamp. It was built, and a restored phone that reached one relay then got no mail at all:
+`TestASecondRestoreAvoidsThePositionsOfAFirstThatNobodyKnowsOf` waited in vain for 250 texts. Nor is it a whole fix, since the one owner that both standbys reach may lie.
+Mail that is held back for good is worse than a position that is refused.
+
+Without such a wait no rule can keep the order. The second standby starts from the same bytes as the first and hears nothing of it, so only its clock differs.
+A leap by the clock is outrun by a backlog, or undone by a wrong clock. Two standbys would then give the same positions to different messages, where the random leap only has a script refused.
 
 **Tests.** `TestASecondRestoreOfOneBackupGoesOnAboveTheFirst` and `TestASecondRestoreAvoidsThePositionsOfAFirstThatNobodyKnowsOf`. They replace the known bug's test, which passed on an empty inbox.

@@ -68,8 +68,15 @@ func (in *Inbox) assemble(seg *inSegment, l *label.Label) (body []byte, whole bo
 		record.Put(in.env.Store, openKey, &open)
 		return nil, false
 	}
-	record.Put(in.env.Store, openKey, &open)
 	parts := in.removeParts(&m)
+	// What came of it under an earlier sealing would outlast its deletion.
+	for at := len(open) - 1; at >= 0 && len(parts) == l.Part; at-- {
+		if open[at].id == m.id && open[at].index < m.index {
+			in.removeParts(&open[at])
+			open = slices.Delete(open, at, at+1)
+		}
+	}
+	record.Put(in.env.Store, openKey, &open)
 	if len(parts) != l.Part {
 		in.reportGap(seg.from)
 		return nil, false
