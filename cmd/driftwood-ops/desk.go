@@ -19,6 +19,7 @@ import (
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/keyfile"
+	"tideline.example/driftwood/internal/platform/text"
 	"tideline.example/driftwood/roster"
 )
 
@@ -150,6 +151,10 @@ func (f *deskFlags) openAny(ctx context.Context) (*enroller, error) {
 			cli.Remarkf("Warning: %s is NOT published. Only driftwood-ops publish does that.", f.Roster)
 			given = cmp.Or(last, knownBy(given, e.bundle))
 		}
+	}
+	for _, url := range live.Unheard {
+		cli.Remarkf("Warning: %s shows no roster, so only the relays of roster %d say that it is the live one. If another desk has replaced them all, run this again with its file.",
+			text.Safe(url), e.bundle.Roster.Version)
 	}
 	if err := f.warnOfUnseen(given, e.bundle); err != nil {
 		return nil, err

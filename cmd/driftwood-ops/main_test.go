@@ -145,6 +145,10 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 		},
 		// fingerprint VARIABLE
 		"fingerprint": func(ts *testscript.TestScript, _ bool, args []string) { ts.Setenv(args[0], n.Bundle.Fingerprint()) },
+		// address VARIABLE RELAY
+		"address": func(ts *testscript.TestScript, _ bool, args []string) {
+			ts.Setenv(args[0], n.Relays[args[1]].Addresses[0])
+		},
 		// rebuilt SERVER INVENTORY notes a key for the server, and lists it where another answers.
 		"rebuilt": func(ts *testscript.TestScript, _ bool, args []string) {
 			folder := inventory.Folder(filepath.Join(ts.Getenv("XDG_CONFIG_HOME"), "driftwood-ops", "servers"))

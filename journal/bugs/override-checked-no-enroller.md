@@ -10,6 +10,8 @@
 **Cost.** At a folder that is behind, a succession that changes anything, in a network that has ever dropped an enroller, needs a copy of the last roster or `--unchecked`.
 A plain succession needs neither. `override-fresh.txtar` and `override-behind.txtar` guard what must still pass.
 
+**A first version** still went by a folder that had missed just one change, and doubted a drop that was in force already. `Office` seed 83000839 showed it.
+
 **Weighed and not made.** Comparing with those of the thief's enrollers that the signer knew. He can replace them all, which hides the drop, or list a former one, which would stop the succession.
 
 **What cannot be known.** If a thief builds on a roster of yours that was refused, and the succession starts from it too, a folder that has seen neither takes its changes for published. His roster has then put them in force already.

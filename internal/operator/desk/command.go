@@ -88,8 +88,10 @@ func (c *command) transact(work func(*ledger) error) error {
 		if err := work(l); err != nil {
 			return err
 		}
+		restored := c.restored()
 		for _, name := range c.names {
 			c.entries[name].judge(c.roster)
+			c.vouchLess(c.entries[name], restored)
 			l.putEntry(c.entries[name])
 		}
 		return nil

@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/roster"
+	"tideline.example/driftwood/roster/rostertest"
 )
 
 // underAThief runs work while the roster leaves out every enroller but the first. Its line is for a desk that last accepted own.
@@ -38,7 +39,8 @@ func TestAnInvitationThatDiesUnderAThiefsRosterStaysDead(t *testing.T) {
 		for when, accepted := range map[string]bool{"of a known desk": true, "of one that came and went": false} {
 			t.Run(name+" "+when, func(t *testing.T) {
 				s := newScene(t, 1)
-				own, north := s.Bundle.Roster, s.secondDesk()
+				own := s.Bundle.Roster
+				north := s.secondDesk()
 				if accepted {
 					own = s.Bundle.Roster
 				}
@@ -86,4 +88,51 @@ func TestTheRegisterHasAnInvitationThatAThiefsRosterHides(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestABackupForgetsNoRevocationUnderAThiefsRoster(t *testing.T) {
+	for when, accepted := range map[string]bool{"of a known desk": true, "of one that came and went": false} {
+		t.Run(when, func(t *testing.T) {
+			s := newScene(t, 1)
+			own := s.Bundle.Roster
+			north := s.secondDesk()
+			if accepted {
+				own = s.Bundle.Roster
+			}
+			s.Must(s.revoke(north, sim.Online, false))
+			s.register(s.here)
+			s.underAThief(own, func(line func(*sim.Job)) {
+				_, err := s.do(s.here, line, func(d *desk.Desk) ([]desk.Outcome, error) { return d.Republish(t.Context(), s.Bundle) })
+				s.Must(err)
+			})
+			s.wantNoDeviceAfterDisowning(!accepted)
+		})
+	}
+}
+
+func TestABackupVouchesForNoCardOfAThiefsEnroller(t *testing.T) {
+	s := newScene(t, 1)
+	own := s.Bundle.Roster
+	s.replaced(s.secondDesk())
+	s.here.Do(func(j *sim.Job) {
+		j.Desk.Accepted = own
+		_, err := j.Desk.Register(t.Context(), s.Bundle)
+		s.Must(err)
+	})
+	s.wantNoDeviceAfterDisowning(true)
+}
+
+// wantNoDeviceAfterDisowning adopts from the scene's first desk. With asked, the name must be put to the operator.
+func (s *scene) wantNoDeviceAfterDisowning(asked bool) {
+	s.t.Helper()
+	clean := s.NewDesk("clean", rostertest.NewKey(s))
+	s.resign(func(r *roster.Roster) { r.Enrollers = []roster.Key{roster.KeyOf(clean.Key)} })
+	conflicts, err := s.adopt(clean, s.here)
+	s.Must(err)
+	if slices.Contains(s.register(clean).Holders, s.name) {
+		s.t.Error("the name has a device")
+	}
+	if slices.ContainsFunc(conflicts, func(c desk.Conflict) bool { return c.Name == s.name }) != asked {
+		s.t.Errorf("the operator is asked: %v", !asked)
+	}
 }

@@ -3,8 +3,10 @@ package desk
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"tideline.example/driftwood/internal/protocol/holder"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -38,4 +40,22 @@ func (c *command) readToSign(e *entry) *holder.Name {
 	n := e.read(c.roster)
 	n.Pass(e.records, c.restored())
 	return n
+}
+
+// vouchLess keeps a thief's roster from deciding what a backup of this folder vouches for. A key holds its
+// name there only if it does so by the operator's enrollers too, and by all that were listed since.
+func (c *command) vouchLess(e *entry, restored *roster.Roster) {
+	if c.Accepted == nil || c.Accepted.SameEnrollers(restored) && c.Accepted.SameEnrollers(c.roster) {
+		return
+	}
+	key, own := roster.KeyOf(c.key), *c.Accepted
+	own.Enrollers = append(slices.Clip(own.Enrollers), key)
+	byOwn, byAll := holder.Judge(e.tried(), &own), holder.Judge(e.tried(), restored)
+	if e.holder != nil && !(byOwn.Holds(e.holder.KeyID()) && byAll.Holds(e.holder.KeyID())) {
+		e.holder = nil
+	}
+	// Enrollers are disowned all at once. So those that were listed with this one are not, and their ends are true.
+	if c.Accepted.HasEnroller(key) {
+		e.ended = append(e.ended, slices.DeleteFunc(byOwn.EndedKeys(), func(id wire.KeyID) bool { return slices.Contains(e.ended, id) })...)
+	}
 }

@@ -13,11 +13,13 @@ import (
 type Found struct {
 	Bundle *roster.Bundle
 	Held   bool // by two relays of a cell
+	// Unheard is those of its mirrors that were asked, and showed nothing. Only they might show that all its relays are burned.
+	Unheard []string
 }
 
 // Found is the survey's roster.
 func (s *Survey) Found() Found {
-	return Found{s.Bundle, s.witnessed(func(r RelayState) bool { return r.Current })}
+	return Found{Bundle: s.Bundle, Held: s.witnessed(func(r RelayState) bool { return r.Current })}
 }
 
 // BearsOut reports whether a file is the live roster, or an earlier one that it has kept to. One that was
@@ -74,17 +76,18 @@ func (c Client) Mirrored(ctx context.Context, b *roster.Bundle) *roster.Bundle {
 
 // pastMirrors goes on until it has heard every mirror of the roster that it comes to.
 func (c Client) pastMirrors(ctx context.Context, found Found, mirrors []MirrorState) Found {
-	asked := make(map[string]bool)
+	asked, heard := make(map[string]bool), make(map[string]bool)
 	for ; ; mirrors = c.Mirrors(ctx, found.Bundle) {
 		rosters := newTracker(found.Bundle)
 		for _, mirror := range mirrors {
-			asked[mirror.URL] = true
+			asked[mirror.URL], heard[mirror.URL] = true, heard[mirror.URL] || mirror.Serves != nil
 			rosters.offerNewer(mirror.Serves)
 		}
 		if rosters.newest().Rank() > found.Bundle.Rank() {
 			found, _ = c.newest(ctx, rosters.newest())
 		}
 		if !slices.ContainsFunc(webAddresses(found.Bundle), func(url string) bool { return !asked[url] }) {
+			found.Unheard = slices.DeleteFunc(webAddresses(found.Bundle), func(url string) bool { return heard[url] })
 			return found
 		}
 	}

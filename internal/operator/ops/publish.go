@@ -47,8 +47,11 @@ func (c Client) Publish(ctx context.Context, b *roster.Bundle, via ...string) (*
 		mirrors.Go(func() { p.Mirrors = c.upload(ctx, b, webAddresses(b)) })
 		mirrors.Go(func() { p.Former = c.upload(ctx, b, c.formerAddresses(b)) })
 	}
+	unseated := make([]bool, len(targets)) // an address that was given may be anybody's
 	errs := c.fanOut(ctx, targets, c.allThatMatter(targets), func(ctx context.Context, i int) error {
 		return c.visit(ctx, rosters, targets[i].Relay, true, func(s *session) error {
+			_, _, seated := b.Roster.Find(s.conn.Peer())
+			unseated[i] = !seated
 			if s.peer.Version == b.Roster.Version && !s.holds(b) {
 				return fmt.Errorf("it says that it holds another roster under version %d", s.peer.Version)
 			}
@@ -59,8 +62,9 @@ func (c Client) Publish(ctx context.Context, b *roster.Bundle, via ...string) (*
 
 	var took []target
 	for i, t := range targets {
-		p.Relays = append(p.Relays, Handover{Name: t.Name, Removed: t.removed != nil, Err: errs[i]})
-		if errs[i] == nil && t.removed == nil {
+		removed := t.removed != nil || unseated[i]
+		p.Relays = append(p.Relays, Handover{Name: t.Name, Removed: removed, Err: errs[i]})
+		if errs[i] == nil && !removed {
 			took = append(took, t)
 		}
 	}
@@ -74,8 +78,10 @@ func (c Client) Publish(ctx context.Context, b *roster.Bundle, via ...string) (*
 	case p.Newest != b:
 		return p, superseded(p.Newest, b)
 	case len(took) == 0:
-		first := p.Relays[slices.IndexFunc(errs, func(err error) bool { return err != nil })]
-		err := fmt.Errorf("no relay took the roster (%s: %w)", first.Name, first.Err)
+		err := errors.New("no relay with a seat took the roster")
+		if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
+			err = fmt.Errorf("no relay took the roster (%s: %w)", targets[i].Name, errs[i])
+		}
 		for _, h := range slices.Concat(p.Mirrors, p.Former, p.Relays) {
 			if h.Err == nil {
 				return p, fmt.Errorf("%w, but %s did. So %w: check this machine's network, and publish it again", err, h.Name, ErrIndirect)

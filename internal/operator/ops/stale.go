@@ -88,12 +88,15 @@ func (r *Review) Missed(override bool) *roster.Bundle {
 
 // Before returns the earlier roster whose enrollers the reviewed one may not simply drop, since their
 // revocations would go with them. That is the live one or, if the operator calls that a thief's, her own
-// last one. A folder that is behind still goes by a live one that the signer knew. It may be nil.
+// last one. A folder that has missed a change still goes by a live one that the signer knew. It may be nil.
 func (r *Review) Before(override bool) *roster.Bundle {
-	if override && r.Live != nil && (len(r.Undone) > 0 || !r.Behind()) {
-		return r.own
+	if !override || r.Live == nil {
+		return r.Live
 	}
-	return r.Live
+	if len(r.Undone) == 0 && (r.own == nil || r.own.Roster.LastChange() != r.Live.Roster.LastChange()) {
+		return r.Live
+	}
+	return r.own
 }
 
 // Behind reports whether a roster may have been published between the operator's own and the reviewed one's last change.

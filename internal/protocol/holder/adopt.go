@@ -93,7 +93,7 @@ func (n *Name) named(trust Trust) (records []*card.Card) {
 }
 
 // doubts leaves out the records that agree with the backup, and those about a key that is ended
-// by now.
+// by now. A backup that has a card, and neither vouches for it nor ends it, could not decide.
 func (n *Name) doubts(backup Backup) (records []*card.Card) {
 	var held entry
 	if backup.Holder != nil {
@@ -104,7 +104,7 @@ func (n *Name) doubts(backup Backup) (records []*card.Card) {
 		out := n.Ended(e.id) || slices.Contains(backup.Ended, e.id)
 		rival := e.claims() && e.id != held.id && (!out || held.Card != nil && e.Serial >= held.Serial)
 		against := held.Card != nil && (slices.Contains(Ends(e.Card), held.id) || e.Revoked && e.Serial >= held.Serial)
-		if !known && (rival || against) {
+		if (!known || held.Card == nil) && (rival || against) {
 			records = append(records, e.Card)
 		}
 	}
