@@ -11,6 +11,9 @@
 One of those enrollers may be the thief's, and can sign the highest serial that there is. So only numbers that a true desk reaches are outbid: below 512, or up to 512 past the first release's.
 The rule for who holds a name is unchanged, and its models have no stolen root.
 
+**Left as it was.** While the thief's enroller is still listed, a revocation has to outbid it to take effect. If he has signed the last serial but one, the revocation takes the last, and the name then
+gets no device until every enroller is replaced. Refusing instead would leave the lost phone working.
+
 **Cost.** After another folder has published a change of enrollers, `adopt` needs that file with `--roster`, or `status --accept`. Cards that a desk reads
 from an enroller before it has accepted that one come back from that enroller's own backup, or by `--trust`.
 
