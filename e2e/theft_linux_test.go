@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -36,7 +37,9 @@ func TestSuccessionWinsBackDevicesFromAThief(t *testing.T) {
 	n.must(err)
 	for _, name := range honest { // the command would refuse the date, and a thief need not use it
 		_, err := ops.Client{Patience: time.Minute}.Publish(t.Context(), stolen, n.address(name))
-		n.must(err)
+		if !errors.Is(err, ops.ErrIndirect) { // it takes the roster, which gives it no seat
+			t.Fatalf("handing it to %s: %v", name, err)
+		}
 	}
 	n.awaitConnections("amina", thieves...)
 	n.awaitConnections("bilal", thieves...)
