@@ -9,6 +9,20 @@ Each mirror then adds a whole roster, which is 15 s, and is asked again when its
 
 **Tried.** [Slowing the dials](a-slowed-link-was-swept-as-a-quick-one.md) mended the same workload on links that carry packets, but not this.
 
-**Not tried.** Polling one mirror at a time on a thin link, and bounding what may be in flight by what 2 kbit/s drains in the minute.
+**Why no window can mend it.** The fall cannot be foreseen, and nothing can be taken back out of the link's buffer. The minute carries 15 kB, of which a search of 60 relays and a burn take 4.
+So the bytes under way would always have to stay below 11 kB, the kernel's repeats included. But the kernel still takes the link for a quick one, and repeats each packet several times before the first is through.
+We let a link of 8 Mbit/s and 60 ms fall to 2 kbit/s on real packets, once for each load, and noted its longest queue:
+
+| Texts sent as it fell | Queue |
+| --- | ---: |
+| one of 100 bytes | 27 s |
+| one of 1,200 bytes | 59 s |
+| one of 3,000 bytes | 39 s |
+| three of 3,000 bytes | 69 s |
+| eight of 3,000 bytes | 67 s |
+
+One text can fill the minute, and eight do no worse than three. A seized relay can fill the downlink in any case. Letters far smaller than today's, or a transport that paces its own repeats, would need another protocol.
+
+**Not tried.** Polling one mirror at a time on a thin link, which would only make it rarer.
 
 **Test.** `TestKnownALinkThatSlowsUnderMailGetsTheRosterInAMinute` shows the uplink's part.

@@ -30,6 +30,7 @@ type sweep struct {
 	hurried bool      // see opening
 
 	askedAt, dialledAt time.Duration // of the last visits
+	knockDue           time.Duration
 	scouted            int           // datagrams; see scout
 	trip, timedAt      time.Duration // of a datagram
 	quickAt            time.Duration // when the link last seemed able to carry a rush
@@ -248,6 +249,7 @@ func (s *sweep) step() {
 	if dial.target != nil && dial.by <= now && !s.holdsDial(ask) {
 		s.dial(dial.target)
 	}
+	s.knock()
 	if ask.target != nil {
 		s.wakeAt(ask.by)
 	}
