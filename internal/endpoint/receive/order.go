@@ -148,11 +148,13 @@ func (hs *holds) askOwners(h *hold) {
 }
 
 // heldAfter lists the key's other held segments that were sent later. Two that each waited for the
-// other would otherwise wait out the whole time.
+// other would otherwise wait out the whole time. The dates may be from two clocks, so they count only
+// for one that an owner has told to wait, and once the name's mail stands still.
 func (hs *holds) heldAfter(h *hold) (later []wire.SegmentID) {
 	byID := func(a, b wire.SegmentID) int { return bytes.Compare(a[:], b[:]) }
+	still := hs.env.Now() > h.movedAt+timers.HoldPoll+2*hs.links.Budget().RetryTimeout()
 	for id, other := range hs.bySegment {
-		if other.segment.fromKey == h.segment.fromKey && !other.released && other.compare(h) > 0 {
+		if _, waits := hs.votes(other); still && waits > 0 && other.segment.fromKey == h.segment.fromKey && !other.released && other.compare(h) > 0 {
 			later = append(later, id)
 		}
 	}

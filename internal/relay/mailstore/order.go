@@ -29,12 +29,13 @@ func (seg *Segment) forksFromWaiting() bool {
 		ancestors[prev] = last
 	}
 	began, own, overtaken := seg.stream.beginnings(), seg.stream.chainFrom(seg.ID()), false
+	passed := seg.stream.passedDate()
 	for _, other := range slices.Backward(seg.stream.segments) {
 		last, isAncestor := ancestors[other]
 		switch {
 		case other.holding.Held == 0:
 			overtaken = overtaken || other.index < seg.index // what still waits below it has been passed already
-		case overtaken || own[other.ID()]:
+		case overtaken || own[other.ID()] || other.holding.Acked == 0 && began[other] < passed:
 		case isAncestor && other.holding.Held.Last() > last, !isAncestor && began[other] < began[seg]:
 			return true
 		}
@@ -44,20 +45,24 @@ func (seg *Segment) forksFromWaiting() bool {
 
 // beginnings dates a stream's segments. An index is a time in seconds, except that it is always
 // above its predecessor's, so in a burst it runs ahead. Such a segment is dated like its predecessor,
-// and a chain that the recipient has begun comes before all others.
+// and a chain that the recipient has begun comes before all others. See also arrival.go.
 func (st *Stream) beginnings() map[*Segment]uint64 {
 	began := make(map[*Segment]uint64, len(st.segments))
 	for _, seg := range st.segments {
-		switch prev, _ := seg.Previous(); {
-		case seg.holding.Acked > 0:
-			began[seg] = 0
-		case prev != nil && seg.index == prev.index+1:
-			began[seg] = began[prev]
-		default:
-			began[seg] = seg.index
-		}
+		began[seg] = seg.beginning(began)
 	}
 	return began
+}
+
+func (seg *Segment) beginning(began map[*Segment]uint64) uint64 {
+	switch prev, _ := seg.Previous(); {
+	case seg.holding.Acked > 0:
+		return 0
+	case prev != nil && seg.index == prev.index+1:
+		return max(began[prev], seg.arrived)
+	default:
+		return max(began[prev], seg.arrived, seg.index)
+	}
 }
 
 // chainFrom is some segments, and all that wait for their letters. One that branches off at an acknowledged
@@ -116,7 +121,7 @@ func (st *Stream) waitsBefore(q *wire.AskEarlier) bool {
 	for _, seg := range st.segments {
 		if seg.ID() == q.Segment {
 			when = began[seg]
-			if q.Marked && when != seg.index {
+			if q.Marked && when < seg.index && seg.arrived == 0 {
 				when = math.MaxUint64 // the restored sender's clock is behind, so its index says nothing
 			}
 		}

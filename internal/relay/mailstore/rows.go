@@ -35,6 +35,9 @@ func (v *segmentRow) Code(c *wire.Coder) {
 	if c.More() {
 		c.Flags(&v.afterAck)
 	}
+	if c.More() {
+		c.Uint(&v.arrived)
+	}
 }
 
 func (a *aside) Code(c *wire.Coder) { c.Time(&a.since); c.Uint(&a.generation) }

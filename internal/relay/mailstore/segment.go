@@ -25,6 +25,7 @@ type Segment struct {
 	holding  wire.Holding // its Token is the anchor until something is acknowledged
 	stream   *Stream
 	index    uint64
+	arrived  uint64         // see arrival.go
 	prev     wire.SegmentID // this and prevLast matter only until something is acknowledged
 	prevLast int
 	bytes    int64
@@ -203,6 +204,9 @@ func (seg *Segment) leavesNoGap(l *wire.Letter) bool {
 // Add takes an uploaded letter whose proof is checked and that the relay lacks. The letter is not
 // on disk until the store's next sync.
 func (seg *Segment) Add(opening *wire.Opening, l *wire.Letter) wire.Reason {
+	if !seg.onDisk() {
+		seg.arrived = seg.arrivalDate()
+	}
 	reason := seg.insert(opening, l, forUploads)
 	if reason == wire.None {
 		seg.save()

@@ -57,14 +57,14 @@ func (d *Device) checkOrderByName(m *Message, in endpoint.Incoming) {
 		if !sameName || m.savedIn == nil || m.savedIn.at >= later.sentAt || later.follows(m) {
 			continue
 		}
-		if m.From.skewed || later.From.skewed || m.From.copies > 0 || later.From.Revoked || m.Begun() && (d.Restored || n.replaced(d)) {
+		if m.From.copies > 0 || later.From.Revoked || m.Begun() && (d.Restored || n.replaced(d)) {
 			continue
 		}
 		waitedOut := later.receivedAt-later.sentAt >= timers.LongestHold
 		if resealed := m.Letters[0].Segment.To != d; later.AfterBreak && !waitedOut && !resealed && m.savedIn.intact(n, m.To) && m.savedIn.onlyHome(n, m.To) {
 			n.Failf("P2: %s received %s after %s, which was sent under the same name once that was saved", d, m, later)
 		}
-		if !in.Late {
+		if !in.Late && !m.From.skewed && !later.From.skewed {
 			n.Failf("P2: %s received %s after %s, and does not show it as late", d, m, later)
 		}
 	}
