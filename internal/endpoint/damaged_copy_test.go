@@ -3,6 +3,7 @@ package endpoint_test
 import (
 	"maps"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -17,8 +18,10 @@ func loseBlobs(n *sim.Network, d *sim.Device) {
 	d.Start()
 }
 
+var withBlobs = map[string]func(from, to *sim.Device, size int) *sim.Message{"a file": (*sim.Device).SendFile, "a body": (*sim.Device).Send}
+
 func TestSavedMailIsNotGivenUpForDamageWhileItsMailboxMoves(t *testing.T) {
-	for name, send := range map[string]func(from, to *sim.Device, size int) *sim.Message{"a file": (*sim.Device).SendFile, "a body": (*sim.Device).Send} {
+	for name, send := range withBlobs {
 		t.Run(name, func(t *testing.T) {
 			n, from, to := sim.Script(t, sim.Config{Cells: 3})
 			to.Kill()
@@ -30,7 +33,7 @@ func TestSavedMailIsNotGivenUpForDamageWhileItsMailboxMoves(t *testing.T) {
 			}
 			sim.AddHomeFor(n, to)
 			n.Publish()
-			n.Run(10 * minute)
+			n.Run(map[string]time.Duration{"a file": 10 * minute, "a body": 3 * second}[name]) // a body holds up later mail
 			if shown := m.Outgoing(); shown.State != endpoint.Saved {
 				t.Fatalf("it is shown as %v: %s", shown.State, shown.Reason)
 			}
@@ -75,5 +78,35 @@ func TestABodyThatNobodyHasAnyMoreDoesNotHoldUpANewPhone(t *testing.T) {
 	n.Await("the later text", 10*minute, func() bool { return sent.Outgoing().State == endpoint.Delivered })
 	if shown := body.Outgoing(); shown.State != endpoint.Abandoned {
 		t.Errorf("the body is shown as %v", shown.State)
+	}
+}
+
+func TestSavedMailThatNobodyHasAnyMoreIsGivenUpInShortWakes(t *testing.T) {
+	for name, send := range withBlobs {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 3})
+			to.Kill()
+			m, old := send(from, to, sim.PhotoSize), to.Home()
+			n.AwaitSaved(sim.Soon, m)
+			loseBlobs(n, from)
+			from.Kill()
+			n.Lossy, from.Unwatched, to.Unwatched = true, true, true // the whole cell goes
+			sim.DestroyAll(old)
+			n.ReplaceCell(old[0].Cell)
+			n.Publish()
+			to.Start()
+			n.Run(minute)
+			urgent := from.Send(to, 100)
+			for range 3 {
+				from.Start()
+				n.Run(20 * second)
+				from.Kill()
+			}
+			from.Start()
+			n.Run(second)
+			if m.Outgoing().State != endpoint.Abandoned || urgent.Outgoing().State != endpoint.Delivered {
+				t.Errorf("it is %v, and the later text %v", m.Outgoing().State, urgent.Outgoing().State)
+			}
+		})
 	}
 }

@@ -11,10 +11,13 @@ became `cancelled`, with the advice to send it again, and arrived whole.
 its state with one that had never left.
 
 **Fix.** Damage ends only the upload. The claims go on being offered, and the owners' receipts count as ever. A message is given up if it was never saved, or if two owners
-still lack it after 72 hours, or after a minute where a new phone has set it back to `queued`. It is then `abandoned`, a new state, as is one that a repair could not save.
+still lack it after five seconds. One with a file also waits until its text is delivered, since that holds up nothing. It is then `abandoned`, a new state, as is one that a repair could not save.
 `cancel` refuses it, and it can be deleted.
 
-**Cost.** One more state, error code and count of a post. If the relays have lost a saved large body too, later mail to that name waits until the device has run for 72 hours.
+**Cost.** One more state, error code and count of a post. A damaged message whose mailbox takes longer than that to move is `abandoned`, though it may come.
+
+**A failed first fix** gave a saved message 72 hours. An independent attack (jam-damaged-saved-text-blocks-all-later-mail) showed that a large body, whose cell was lost too, then held up all later mail
+to that name. The wait began again at each start, so on a phone it never ended.
 
 **Dropped.** Never giving up: a large body holds up its stream, and the message could not be deleted.
 

@@ -314,16 +314,15 @@ func (x *Claimer) damaged(b wire.Blob) {
 
 // hopeless reports a claim whose blob neither this device nor its owners can supply.
 func (x *Claimer) hopeless(c *claim) bool {
-	patience := timers.DamagedPatience
 	switch e := c.enclosure; {
 	case c.secure || !x.uploads.Damaged(c.blob):
 		return false
-	case c.saved:
-		patience = timers.LostAfter
-	case !e.unspared && !e.vouched: // it has never been saved
+	case !c.saved && !e.unspared && !e.vouched: // it has never been saved
 		return true
+	case c != e.body && e.header == nil: // giving up would take back a letter that holds up nothing
+		return false
 	}
-	return trues(c.lacking) >= 2 && x.env.Now()-x.shipments[c.blob].damagedAt >= patience
+	return trues(c.lacking) >= 2 && x.env.Now()-x.shipments[c.blob].damagedAt >= timers.DamagedPatience
 }
 
 // reason is why a claim waits, if anything is known.

@@ -9,8 +9,8 @@ const (
 	// LostAfter is how long relays keep an upload that was never saved.
 	LostAfter = 72 * time.Hour
 	// DamagedPatience is how long owners may lack a blob that they once had, and that its sender can no longer
-	// read. If it is still saved, they have LostAfter.
-	DamagedPatience = time.Minute
+	// read. Each start counts it afresh, so it must fit a phone's wake.
+	DamagedPatience = 5 * time.Second
 	// UnclaimedBody is how long part of a body is kept after its letter was last delivered.
 	UnclaimedBody = 14 * 24 * time.Hour
 	// SameBody is how long a large body's blob is remembered, in case it is sent to another name.
