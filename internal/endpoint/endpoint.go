@@ -191,6 +191,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 	e.outbox, e.transmitter = send.New(e.env, e.links, e.cards, counts, e.expiry, e.index, e.shelf, e.fresh)
 	e.teams = teams.New(e.env, e.cards, e.outbox, teams.Hooks{
 		Wrote: e.index.Wrote, Joined: e.index.Raise, WasRestored: func() bool { return e.history.WasRestored() },
+		RestoreUnconfirmed: func() bool { return e.history.Unconfirmed() },
 	})
 	e.history = history.New(e.env, e.links, counts, own, history.Hooks{
 		Skip: func(bound uint64, late bool) { e.inbox.Skip(bound, late) },

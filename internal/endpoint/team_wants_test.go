@@ -278,3 +278,46 @@ func TestARemovedMemberStaysOutThoughTheManagersBackupOwedItAList(t *testing.T) 
 		t.Errorf("the removed member's team is %s", state)
 	}
 }
+
+func TestACopyOfAOnceRestoredManagersFolderOverrulesNothing(t *testing.T) {
+	w := startCrew(t)
+	w.set(w.manager)
+	w.ByCommand = true
+	w.manager.Restore(sim.BackUpAndRestart(w.manager))
+	w.Run(spread)
+	w.ByCommand = false
+	away := w.Confine(w.manager)
+	w.Must(w.setNamed("north", w.a, w.b, w.c))
+	copied := sim.BackUpAndRestart(w.manager)
+	away.Heal()
+	w.Run(spread)
+	w.set(w.manager, w.a, w.b)
+	w.manager.Restore(copied)
+	w.Run(spread)
+	if w.lists(w.manager, w.c) || w.lists(w.a, w.c) {
+		t.Errorf("the manager has %v, and a member %v", w.team(w.manager).Members, w.team(w.a).Members)
+	}
+}
+
+func TestAListThatIsSetOfflineAfterARestoreStandsAtTheNextStart(t *testing.T) {
+	w := startCrew(t)
+	w.ByCommand = true
+	backup := sim.BackUpAndRestart(w.manager)
+	for range 3 {
+		w.Run(sim.Soon)
+		sim.BackUpAndRestart(w.manager)
+	}
+	w.manager.Skew = time.Hour
+	w.set(w.manager, w.a, w.b, w.c, w.outsider)
+	w.manager.Skew = 0
+	away := w.Confine(w.manager)
+	w.manager.Restore(backup)
+	w.Must(w.setNamed("north", w.a, w.b, w.c))
+	w.Run(sim.Soon)
+	sim.BackUpAndRestart(w.manager)
+	away.Heal()
+	w.Run(spread)
+	if w.lists(w.manager, w.outsider) || w.lists(w.a, w.outsider) {
+		t.Errorf("the manager has %v, and a member %v", w.team(w.manager).Members, w.team(w.a).Members)
+	}
+}

@@ -90,6 +90,24 @@ func TestThePageAcrossAKillOfTheProgram(t *testing.T) {
 		p.draftIs("")
 	})
 
+	scene("a draft that was stored without an answer ends with its message", func(t *testing.T, amina *program, p *page, bilal *device.Device) {
+		p.talkTo("bilal")
+		p.run(`const real = fetch;
+			window.fetch = (url, init) => (init?.method === "PUT" ? real(url, init).then(() => Promise.reject(new TypeError("lost"))) : real(url, init));`)
+		p.press("#text", "Do not ")
+		p.shows("#conversations", "Draft: Do not")
+		amina.kill()
+		p.press("#text", "cross the bridge\r")
+		p.until(`find(".unsent", "Do not cross the bridge").querySelector(".refused")`)
+
+		p.url = amina.start(true)
+		p.load("#bilal")
+		dt.Next(t, bilal, 0)
+		p.shows("#messages .tick", "Delivered")
+		p.shows("#conversations", "Do not cross the bridge")
+		p.draftIs("")
+	})
+
 	scene("a conversation that was never read still shows what was not sent", func(t *testing.T, amina *program, p *page, _ *device.Device) {
 		amina.kill()
 		p.run(`location.hash = "bilal"`)

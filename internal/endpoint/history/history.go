@@ -57,6 +57,7 @@ type row struct {
 	unstamped    bool         // the store is from the first release, which left no bound on a later copy's positions
 	cleared      bool         // the inbox has made the leap of a store that may follow an unknown one
 	untraced     uint64       // see Untraced
+	unconfirmed  bool         // see Unconfirmed
 }
 
 func (r *row) Code(c *wire.Coder) {
@@ -70,7 +71,7 @@ func (r *row) Code(c *wire.Coder) {
 		wire.List(c, &r.backupHome, len(roster.Cell{}.Relays), func(key *roster.Key, c *wire.Coder) { c.Fixed(key[:]) })
 	}
 	if c.More() {
-		c.Flags(&r.unstamped, &r.cleared)
+		c.Flags(&r.unstamped, &r.cleared, &r.unconfirmed)
 	}
 	if c.More() {
 		c.Uint(&r.untraced)
@@ -137,7 +138,7 @@ func (h *History) TakeWelcome(p *links.Path) {
 	}
 	h.witnesses = append(h.witnesses, p.Relay().Key)
 	if len(h.witnesses) == 2 {
-		h.witnessed = true
+		h.witnessed, h.unconfirmed = true, false
 		h.save()
 	}
 }
@@ -232,6 +233,9 @@ func (h *History) Restored() bool { return h.RestoredWithin(timers.HistoryNotice
 
 // WasRestored reports whether it has ever found that.
 func (h *History) WasRestored() bool { return !h.restoredWhen.IsZero() }
+
+// Unconfirmed reports whether the store was marked as having gone back, and no start has had two witnesses since.
+func (h *History) Unconfirmed() bool { return h.unconfirmed }
 
 // RestoredWithin is Restored for another span.
 func (h *History) RestoredWithin(span time.Duration) bool { return h.within(span, h.restoredWhen) }

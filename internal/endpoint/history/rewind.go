@@ -11,6 +11,7 @@ import (
 // Rewound follows such a mark. The inbox skips at the next start that connects, with SkipIfRewound.
 func (h *History) Rewound(restored bool) {
 	h.breaks++
+	h.unconfirmed = true
 	if restored {
 		h.restoredWhen, h.backupHome = h.env.Host.Clock().Wall, h.homeKeys()
 	}

@@ -60,8 +60,9 @@ func (s *Set) WentBack() {
 		if h.list == nil {
 			continue
 		}
-		// News that comes before the start is the mark of a backup, and what was set in that overrules nothing.
-		h.overrules = h.overrules && s.started
+		// What was set before this start is part of the backup or the copy, and overrules nothing. But the relays
+		// may only be confirming a restore that the user has set it since.
+		h.overrules = h.overrules && (h.justSet || s.started && s.hooks.RestoreUnconfirmed())
 		h.unsure = len(h.list.Others(s.self())) > 0 && !h.overrules
 		s.store(h)
 		s.askAround(h)

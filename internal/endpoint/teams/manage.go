@@ -34,6 +34,7 @@ func (s *Set) Set(name string, members []team.Member) (report.Team, error) {
 	if err != nil {
 		return report.Team{}, err
 	}
+	h.justSet = true
 	mayHaveForgotten := before.list == nil && h.list != nil && s.hooks.WasRestored() && len(h.list.Others(s.self())) > 0
 	if before.unsure || before.overrules || mayHaveForgotten {
 		h.overrules = true

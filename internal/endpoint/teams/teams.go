@@ -26,6 +26,8 @@ type Hooks struct {
 	Joined func(conversation string) // the device is new to a team
 	// WasRestored reports whether the device has ever gone back, so that it may have forgotten a team of its own.
 	WasRestored func() bool
+	// RestoreUnconfirmed reports whether the relays have yet to say all that they know of the last restore.
+	RestoreUnconfirmed func() bool
 }
 
 // A Set is a device's teams.
@@ -54,6 +56,7 @@ type held struct {
 	// overrules marks a list that the manager set while unsure. Until a member has shown that it holds
 	// that list, it also stands against a later one of the lost store.
 	overrules bool
+	justSet   bool // by the user, since this start
 }
 
 func (h *held) Code(c *wire.Coder) {

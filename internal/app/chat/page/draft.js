@@ -40,6 +40,8 @@ export class DraftWriter {
   #shown;
   /** @type {Draft | undefined} what the device was last known to have */
   known;
+  /** @type {(string | undefined)[]} the ids of later writes, any of which the device may have kept without saying so */
+  #unanswered = [];
   #tooLong = false;
 
   /** @param {string} id */
@@ -76,14 +78,14 @@ export class DraftWriter {
     return this.#shown?.body === body ? this.#shown.id : undefined;
   }
 
-  /** Writes the draft of a message that is being sent, which from now on stands for it. Resolves to the tag that the device has. */
+  /** Writes the draft of a message that is being sent, which from now on stands for it. Resolves to what names the drafts that the device may have. */
   async handOver() {
     const edits = this.#edits;
     if (this.#saved !== edits) this.#unsaved = this.#shown; // its last write may have failed
     this.#shown = undefined;
     await this.#write().catch(() => {});
     this.#saved = Math.max(this.#saved, edits);
-    return this.known?.tag;
+    return { ends_draft: this.known?.tag, unanswered: this.#unanswered.splice(0) };
   }
 
   async #write() {
@@ -93,8 +95,9 @@ export class DraftWriter {
     if (!draft) return writes;
     const url = address(`${conversationPath(this.id)}/draft`, { id: draft.id, reply_to: draft.reply_to, unkept: draft.unkept || undefined });
     return inTurn(async () => {
+      this.#unanswered.push(draft.id);
       const [conversation] = await call(url, { method: "PUT", body: draft.body, keepalive: draft.body.length < keepaliveChars });
-      [this.#saved, this.known] = [edits, conversation.draft];
+      [this.#saved, this.known, this.#unanswered] = [edits, conversation.draft, []];
     });
   }
 

@@ -15,7 +15,8 @@ import { explain, words } from "./words.js";
 /**
  * @typedef {{file: File, preview?: string, ready?: Promise<unknown>, failure?: string}} Upload ready ends its reduction
  * @typedef {{to: string, body: string, files: Upload[], location?: string, reply_to?: string, expires_in?: string,
- *   after: number, id?: string, ends_draft?: string}} Written after is the order of the conversation's newest message at the time
+ *   after: number, id?: string} & Drafts} Written after is the order of the conversation's newest message at the time
+ * @typedef {{ends_draft?: string, unanswered?: (string | undefined)[]}} Drafts the tag of the last draft that the device confirmed, and the ids of later ones
  * @typedef {Written & {id: string, stored?: boolean, offered?: string[], lostFiles?: number, stalled?: string,
  *   refusal?: {code: string, reason: string}}} Unsent stalled says why a message that is still being tried has not gone,
  *   and offered has the names of its files once the device may have it
@@ -35,7 +36,7 @@ const outlastsReload = ({ files, body }) => !files.length && body.length < mostR
  * @param {Draft | undefined} draft
  * @param {Unsent} message
  */
-export const standsFor = (draft, { id, ends_draft }) => !!draft && (draft.id === id || draft.tag === ends_draft);
+export const standsFor = (draft, { id, ends_draft, unanswered = [] }) => !!draft && (draft.id === id || draft.tag === ends_draft || unanswered.includes(draft.id));
 
 /**
  * Says whether a message that the device shows is one for which it has not answered.
@@ -76,13 +77,13 @@ export class Sender {
 
   /**
    * @param {Written} written
-   * @param {Promise<string | undefined>} [draftTag] once its draft has been written, or has failed
+   * @param {Promise<Drafts>} [drafts] once its draft has been written, or has failed
    */
-  add(written, draftTag) {
+  add(written, drafts) {
     /** @type {Unsent} */
     const message = { ...written, id: written.id ?? crypto.randomUUID(), stalled: this.#unsent.find(({ stalled }) => stalled) && words.notStored };
-    draftTag?.then((tag) => {
-      message.ends_draft = tag;
+    drafts?.then((named) => {
+      Object.assign(message, named);
       this.#remember();
     });
     this.#unsent.push(message);
@@ -204,10 +205,9 @@ async function refusalOf({ files }, error) {
 /**
  * A message disappears by the timer that it was written under, or by its conversation's if that is shorter.
  * @param {Unsent} message
+ * @param {string} [timer]
  */
-async function lifeOf({ to, expires_in }) {
-  /** @type {Conversation[]} */
-  const [{ timer }] = await call(conversationPath(to));
+function lifeOf({ expires_in }, timer) {
   return [expires_in, timer].filter((life) => !!life).sort((a = "", b = "") => parseInt(a) - parseInt(b))[0];
 }
 
@@ -230,9 +230,12 @@ async function submit(message, offering) {
       tokens.push(token);
     }
     await inTurn(async () => {
-      const terms = { id, attach: tokens.join(","), location, reply_to, expires_in: await lifeOf(message), wait: "queued", lookup: "false" };
+      /** @type {Conversation[]} */
+      const [{ timer, draft }] = await call(conversationPath(to));
+      const ends_draft = standsFor(draft, message) ? draft?.tag : message.ends_draft;
+      const terms = { id, attach: tokens.join(","), location, reply_to, expires_in: lifeOf(message, timer), wait: "queued", lookup: "false" };
       offering();
-      const answer = await post(address("v1/send", { [isTeam(to) ? "team" : "to"]: to, ...terms, ends_draft: message.ends_draft }), body);
+      const answer = await post(address("v1/send", { [isTeam(to) ? "team" : "to"]: to, ...terms, ends_draft }), body);
       if (!answer.length) throw new Error("the answer was cut short");
     });
   } catch (error) {
