@@ -22,6 +22,9 @@ A short store that the key's disk has no room for is no longer read in place bes
 **Failed attempt.** Never taking back a store without an end file, and only reading it whenever it changes. That is simpler, and loses nothing. But such a store may lack a revocation, so a cell
 whose three whole stores were put back delivered nothing until the operator stepped in.
 
+**A bug of this fix** (`wrong-kill-in-the-merging-start-doubts-a-whole-store`, from an independent test of it). A start that was killed between its checkpoint and its write of the end left a whole store
+in doubt, as if 2.0.0 had run on it. A start now skips to a round number, by which its checkpoint is known. No commit can have followed one that the end file has not reached.
+
 **Open.** Three broken copies of a 2.0.0 store are byte for byte what 2.0.0 could have left: one whose size was set first, and that died between two records of the last 256 KiB; one with the newer log
 empty, if 2.0.0 was killed in a checkpoint; and one that lacks only unused bytes. The first two lack mail. After any of them the relay takes the store back, and a second copy overwrites its live log. It reports
 that as a lost store. `TestKnownACopyThatSetsTheSizeFirstIsNotTakenForWhole` shows the first.

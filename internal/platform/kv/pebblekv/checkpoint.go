@@ -29,8 +29,9 @@ const (
 	// a busy core each yield costs it a whole time slice, and commits would end up waiting for it.
 	hurryAt = 0.125
 
-	// Each start skips more numbers than a log holds records, and not as many as another copy's start.
-	leastLeap, leapSpread = 1 << 20, 1 << 32
+	// Each start skips more numbers than a log holds records, and not as many as another copy's start. It lands on
+	// a multiple of leap, by which its checkpoint is known.
+	leap, mostLeaps = 1 << 20, 1 << 14
 
 	leastDense    = 512 << 10 // that is worth a table of its own
 	easySublevels = 16        // in Pebble's level 0, where a read may have to ask each one
@@ -70,7 +71,7 @@ func (db *DB) resume() error {
 		return nil
 	}
 	// The next numbers may be in use: by a torn record, or in another copy of the log, which may yet be put over this one.
-	db.commits.last += leastLeap + chance.Uint64N(leapSpread)
+	db.commits.last = (db.commits.last/leap + 2 + chance.Uint64N(mostLeaps)) * leap
 	db.startCheckpoint()
 	db.checkpointing.Wait()
 	if db.breaker.Load().change(func() error { return db.commits.open(db.fs, db.dir) }) && !db.hadEnd {

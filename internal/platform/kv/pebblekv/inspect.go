@@ -73,6 +73,8 @@ func (db *DB) mayBeCutShort(checkpointed, end uint64) bool {
 		return true
 	case end > 0 && end >= checkpointed:
 		return false
+	case checkpointed > 0 && checkpointed%leap == 0 && checkpointed == db.commits.last:
+		return false // a start was killed before it wrote the end, and so before any commit
 	}
 	var logs [2][]byte
 	for i, name := range logNames {

@@ -32,7 +32,7 @@ const FirstLog = "commits-a"
 var (
 	logNames = [2]string{FirstLog, "commits-b"}
 	// endName is a file with one empty record, which has the number of the last commit that was confirmed. Each
-	// start writes it too, so it is behind the checkpoint only after a release that does not keep it has run.
+	// start writes it too, so it is behind the checkpoint only if a start was killed, or 2.0.0 has run since.
 	endName    = "commits-end"
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
