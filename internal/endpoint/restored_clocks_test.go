@@ -37,7 +37,8 @@ func savedUnderClocks(t *testing.T, skews ...time.Duration) (n *sim.Network, fro
 func TestSavedMailKeepsItsOrderWhateverARestoredSendersClocksSay(t *testing.T) {
 	for _, skews := range [][]time.Duration{{minute, 0}, {time.Hour, 0}, {0, -minute}, {0, -time.Hour}, {time.Hour, minute, 0}, {0, time.Hour, 0}} {
 		for name, meanwhile := range map[string]func(*sim.Network, *sim.Device){
-			"": func(*sim.Network, *sim.Device) {},
+			"":                       func(*sim.Network, *sim.Device) {},
+			"and an owner is burned": func(n *sim.Network, to *sim.Device) { burnOwners(n, to, 1) },
 			"and the owners restart": func(n *sim.Network, to *sim.Device) {
 				for _, r := range to.Home() {
 					r.Kill()

@@ -154,7 +154,7 @@ func (hs *holds) heldAfter(h *hold) (later []wire.SegmentID) {
 	byID := func(a, b wire.SegmentID) int { return bytes.Compare(a[:], b[:]) }
 	still := hs.env.Now() > h.movedAt+timers.HoldPoll+2*hs.links.Budget().RetryTimeout()
 	for id, other := range hs.bySegment {
-		if _, waits := hs.votes(other); still && waits > 0 && other.segment.fromKey == h.segment.fromKey && !other.released && other.compare(h) > 0 {
+		if _, waits := hs.votes(other); still && waits > 0 && other.segment.fromKey == h.segment.fromKey && !other.released && hs.comesAfter(other, h) {
 			later = append(later, id)
 		}
 	}
@@ -167,6 +167,17 @@ func (hs *holds) heldAfter(h *hold) (later []wire.SegmentID) {
 	later = append(later, hs.stranded(h.segment.from)...)
 	slices.SortFunc(later, byID)
 	return later[:min(len(later), wire.MaxLater)]
+}
+
+// comesAfter goes by the dates, unless two owners tell only one of the letters to wait. The third may have got the
+// mail from a peer, and then has only the senders' clocks to go by.
+func (hs *holds) comesAfter(a, b *hold) bool {
+	_, forA := hs.votes(a)
+	_, forB := hs.votes(b)
+	if (forA >= 2) != (forB >= 2) {
+		return forA >= 2
+	}
+	return a.compare(b) > 0
 }
 
 // takeAnswer takes an owner's answer.
