@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -75,11 +76,12 @@ func TestAThiefsMailDoesNotDelayThePhoneThatItDisplaced(t *testing.T) {
 	n.AwaitReceived(sim.Soon, victim.Send(to, 100))
 }
 
-// formerPhones has three phones of a name save a message each, and then be lost and disowned. The first's is a large body.
-// Those whose numbers are given keep their serials, as if another enroller had signed them.
-func formerPhones(t *testing.T, keep ...int) (n *sim.Network, to *sim.Device, mail []*sim.Message) {
+// formerPhones has three phones of a name save a message each, and then be lost and disowned. The first's is a large body, and its clock
+// may be ahead. Those whose numbers are given keep their serials, as if another enroller had signed them.
+func formerPhones(t *testing.T, ahead time.Duration, keep ...int) (n *sim.Network, to *sim.Device, mail []*sim.Message) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	to.Kill()
+	from.Skew = ahead
 	for _, size := range []int{100_000, 30_000, 100} {
 		mail = append(mail, from.Send(to, size))
 		n.AwaitSaved(minute, mail...)
@@ -103,13 +105,13 @@ func formerPhones(t *testing.T, keep ...int) (n *sim.Network, to *sim.Device, ma
 
 func TestFormerPhonesMailKeepsItsOrderThroughADisowning(t *testing.T) {
 	for _, keep := range [][]int{nil, {0}, {1}, {2}} {
-		t.Run(fmt.Sprint("with serials ", keep), func(t *testing.T) { takeInOrder(t, keep...) })
+		t.Run(fmt.Sprint("with serials ", keep), func(t *testing.T) { takeInOrder(t, 0, keep...) })
 	}
 }
 
 // takeInOrder reports whether any of the former phones' mail is marked late.
-func takeInOrder(t *testing.T, keep ...int) (late bool) {
-	n, to, mail := formerPhones(t, keep...)
+func takeInOrder(t *testing.T, ahead time.Duration, keep ...int) (late bool) {
+	n, to, mail := formerPhones(t, ahead, keep...)
 	sim.Radio(to, 128, 200*milli)
 	to.Start()
 	n.AwaitReceived(timers.LongestHold, mail...)
@@ -118,7 +120,7 @@ func takeInOrder(t *testing.T, keep ...int) (late bool) {
 }
 
 func TestFormerPhonesMailInOrderIsNotLateAfterADisowning(t *testing.T) {
-	if takeInOrder(t) || takeInOrder(t, 2) {
+	if takeInOrder(t, 0) || takeInOrder(t, 0, 2) {
 		t.Error("a message is marked late")
 	}
 }
@@ -126,13 +128,21 @@ func TestFormerPhonesMailInOrderIsNotLateAfterADisowning(t *testing.T) {
 // The recipient has seen no card that outranks the first phone's, and so takes that for the name's holder.
 func TestKnownMailInOrderIsNotLateAfterOneOfTwoEnrollersIsDisowned(t *testing.T) {
 	known.Bug(t, "Disowning one of two enrollers can mark mail late", "is marked late")
-	if takeInOrder(t, 0) {
+	if takeInOrder(t, 0, 0) {
+		t.Error("a message is marked late")
+	}
+}
+
+// The recipient has only the two phones' dates to go by.
+func TestKnownMailInOrderIsNotLateAfterADisowningWithAWrongClock(t *testing.T) {
+	known.Bug(t, "Disowning one of two enrollers can mark mail late", "is marked late")
+	if takeInOrder(t, 10*minute) {
 		t.Error("a message is marked late")
 	}
 }
 
 func TestAFormerPhonesOvertakenMailIsLateAfterADisowning(t *testing.T) {
-	n, to, mail := formerPhones(t)
+	n, to, mail := formerPhones(t, 0)
 	mend := garble(n, mail[0])
 	to.Start()
 	n.AwaitReceived(3*minute, mail[1:]...)

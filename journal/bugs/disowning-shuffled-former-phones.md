@@ -19,4 +19,7 @@ Among keys with serial 0, a wrong clock can hide or invent a `late`.
 **What is open.** If one of two enrollers is disowned, a recipient may have seen only an earlier phone's card that still counts, and take that for the name's holder. The next phone's mail then comes in order, marked `late`.
 Going by the dates there too was dropped: the true holder's slow clock would then hide mail that is late.
 
+The fix also brought a false mark, which an independent test of it showed (wrong-disowning-marks-ordered-mail-late): a former phone whose clock was behind its predecessor's has its mail marked `late`, though that
+comes in order. Before, no mail among such keys was ever marked, even when it was overtaken. That is worse, so the fix stays. The order of the keys is in void records, which a recipient is never shown.
+
 **Tests.** `internal/endpoint/adoption_order_test.go`.
