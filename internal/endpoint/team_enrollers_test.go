@@ -97,3 +97,16 @@ func TestAVoidCardOfAnotherKeyProvesNoList(t *testing.T) {
 		t.Errorf("the members are %v", members)
 	}
 }
+
+func TestARemovalCountsBeforeItsManagersAdoptedCardHasCome(t *testing.T) {
+	w := startCrew(t)
+	stamp := team.Stamp{Serial: w.manager.Card.Serial, Version: w.team(w.manager).Version + 1}
+	removal := w.signAs(w.manager, w.manager.Identity.Name, stamp, w.a, w.b)
+	w.ChangeEnroller(false)
+	w.Publish()
+	w.Run(minute)
+	w.On(w.a, func() { w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, removal.Ref, removal.Bytes()) })
+	if w.lists(w.a, w.c) {
+		t.Errorf("the members are %v", w.team(w.a).Members)
+	}
+}

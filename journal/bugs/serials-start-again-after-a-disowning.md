@@ -10,10 +10,12 @@
 **Cause.** A list and a relay's copy of a stamp each carry a card, which becomes void. And `adopt --from` starts serials again at 1, while lists are ordered by serial first.
 
 **Fix.**
-- A list with a void card counts if it is the manager's own mail and its key still holds the name.
+- A list with a void card counts if it is the manager's own mail and its key still holds the name or signed the list that is held.
 - Lists of one key go by their versions. A row without a list gives way if its serial is above the manager's present one.
 - A manager that is asked for a list which no card proves signs it again, with the same version.
 - A relay shows a lost phone's stamp with the card that `adopt` signed for that key. The limit on the leap that follows starts above every phone's range.
+
+**A first fix fell short.** It needed the manager's adopted card, which one member in ten did not have yet (`trust-list-still-dropped-across-a-rotation`, from an independent test of the fix).
 
 **Considered and not done.** Letting `adopt` keep the old serials would remove the cause. But a restored card would then beat an enrolment that its desk has not seen, where it now ties with it and nobody holds the name.
 

@@ -48,13 +48,15 @@ func (s *Set) renewedCard(list *team.List) *card.Card {
 }
 
 // proven reports whether the manager signed a list. A card may have become void while its list waited on the
-// relays. The list then counts as the manager's own mail, if that key still holds the name.
+// relays. The list then counts as the manager's own mail, if that key still holds the name or signed the list that
+// is held: its adopted card may be yet to come.
 func (s *Set) proven(from string, list *team.List) bool {
 	if from != list.Manager || !s.hasVoidCard(list) {
 		return list.Verify(s.env.Roster()) == nil
 	}
 	present := s.cards.Usable(from)
-	return present != nil && present.Key == list.Card.Key && list.VerifySignature(s.env.Roster().Network) == nil
+	known := present != nil && present.Key == list.Card.Key || s.get(list.ID).signedBy(list.Card.Key)
+	return known && list.VerifySignature(s.env.Roster().Network) == nil
 }
 
 // signAgain sends out a list of this device's own that no card proves any longer, and reports whether it did. The
