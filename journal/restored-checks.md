@@ -19,7 +19,6 @@ copy holds the device's key and takes its mail, so no relay can tell that it is 
 **B5. Harsh's operator.** The three further `republish` runs are now one, only in a network of one cell, and only if `status` asks for it.
 With none, 3 of 2,600 seeds stalled, all with one cell. There two relays have lost their stores, and the third may be the liar that hides a
 revocation. Only a desk knows better, so delivering without it would serve revoked phones.
-Fresh seeds later showed [the same in a network that had just got its second cell](bugs/six-fresh-seeds.md), so there she runs it if `status` names every cell after 30 s.
 The write-offs stay. They reach no relay and no device, so they can rescue no mail: without them after disasters, 8 of 600 seeds failed, each only
 in its wait for "safe to burn". That verdict must not come by itself, since a destroyed disk looks the same as one that is unplugged and holds the last copy.
 

@@ -7,10 +7,12 @@ to be the simulation's own, and a second reading of their stories, at 3d86c02, a
 | --- | --- | --- | --- |
 | `Harsh` 78009450 | A saved message came after a later one | [A bug of the owners](branches-before-an-unsaved-body.md) | Fixed |
 | `Harsh` 73007170 | Saved mail took 139 s | [A bug of the recipient](fast-clock-made-holds-add-up.md) | Fixed |
-| `Harsh` 73006555 | Saved mail was not delivered | The only cell lost all three stores, and a second was added before anyone ran `republish`. No relay could know who is revoked, and `status` said so. The simulated operator listened only in a network of one cell. | With several cells she runs it once, after 30 s, if `status` names every cell. The mail then comes within a second. |
+| `Harsh` 73006555 | Saved mail was not delivered | The only cell lost all three stores, and a second was added before anyone ran `republish`. No relay could know who is revoked, and `status` said so. The simulated operator listened only in a network of one cell. | None, so the seed still fails. With a `republish` when `status` names every cell, the mail comes within a second. |
 | `Harsh` 78011503 | The same | The only cell had a liar and a relay that found itself copied, before a new cell had caught up. That left one honest witness. | The same |
 | `Random` 73012329 | A timed message lost an hour of its life | The device rebooted, its clock moved an hour, and it restarted, all on a full disk. It could store nothing, so this is [a boot with a wrong clock](timers-erase-mail-early.md), which the check has always excused. | A start counts as its boot's first if the disk had no room at the true first, and the stored clock is from an earlier boot. |
 | `Random` 78013883 | A timed message's life began 16 s late | The device was paused 1 ms after it had shown the message, and killed 16 s later. The disk had the life as not begun, so it [ran from the next start](lives-ran-before-the-disk.md). | The 15 s that are allowed for that commit end when the program last ran, not when it was killed. |
+
+**Taken back.** For a while the simulated operator did run that `republish`. A second reader saw that it would hide a bug by which every cell forgot its records.
 
 **Wrong guesses.** The first three pass at 3a71ab5, and two fail from the commit that made polls take turns. That commit only changed what the seeds draw.
 The restore in 73012329 had brought the backup's full disk along, but a disk that fills by itself would do the same.

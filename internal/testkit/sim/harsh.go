@@ -45,15 +45,11 @@ func Harsh(t *testing.T, config Config) *Network {
 		s.Republish()
 	}
 	// After lost stores she does it once, and only if status says so and no other cell can know the records.
-	if s.cardsLost || s.storesLost {
+	if (s.cardsLost || s.storesLost) && len(s.Bundle.Roster.Cells) == 1 {
 		republish := sync.OnceFunc(s.Republish)
-		waits := []time.Duration{0, 10 * time.Second, 30 * time.Second} // a loss may be found late
-		if len(s.Bundle.Roster.Cells) > 1 {
-			waits = waits[2:] // cells that can fill each other must do so by themselves
-		}
-		for _, wait := range waits {
+		for _, wait := range []time.Duration{0, 10 * time.Second, 30 * time.Second} { // a loss may be found late
 			s.After(wait, func() {
-				if len(s.Survey().Undelivering()) == len(s.Bundle.Roster.Cells) {
+				if s.Survey().Undelivering() != nil {
 					republish()
 				}
 			})
