@@ -69,3 +69,20 @@ func TestKnownARestoredRecipientTakesNoMovedTextFromItsGap(t *testing.T) {
 		}
 	}
 }
+
+// The note of the cancel still says that the text is owed, though a later phone has had it.
+func TestKnownACancelledTextOfABackupGoesToOnlyOneReplacement(t *testing.T) {
+	known.Bug(t, "A restored sender can repeat mail to a new phone", "the third phone has")
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	acquainted(n, from, to)
+	texts, backup, cut := queueOffline(n, from, to)
+	n.Must(cancel(from, texts[0]))
+	cut.Heal()
+	awaitAllDelivered(n, texts[1:])
+	if got := restoreForReplacement(t, n, from, to, backup); len(got) != 1 {
+		t.Fatalf("the second phone has %v", got)
+	}
+	if got := restoreForReplacement(t, n, from, n.Bearers[to.Identity.Name], backup); len(got) != 0 {
+		t.Errorf("the third phone has %v", got)
+	}
+}

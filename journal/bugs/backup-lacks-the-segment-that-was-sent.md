@@ -23,6 +23,8 @@ and so look back on as few as 51 runs, not 64. Relays can see from them that som
 - First texts, through an entry relay of 2.0.0, which adds no card.
 - Mail behind a row that the salvage lost, or behind a message whose file was damaged. After a salvage, also mail that had been moved before, or written without a card.
 - A message with a file, after a cancel or a salvage, as [after two replacements](restored-sender-after-two-replacements.md).
+- A text that was cancelled after the backup, if that backup is restored for two replacements in turn (mail-cancelled-text-of-a-backup-goes-to-two-replacements, from an independent test on the real programs).
+  By reading, the note still calls it owed. No fix was tried.
 - A backup that is more than about six cancels behind, since a note keeps 12 entries.
 - Texts behind a cancel, if the last cancel that moved any was of a message that the backup lacks, and the old phone did not get all that it moved.
 
