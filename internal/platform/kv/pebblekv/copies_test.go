@@ -57,22 +57,21 @@ func TestOnlyAnEndFileThatIsUpToDateShowsAStoreWhole(t *testing.T) {
 	}
 	commitEach(t, disk)
 	expect("before any commit", Complete)
+	commitEach(t, disk, "first")
 	earlier, err := readFile(disk, disk.PathJoin("store", endName))
 	kvtest.Must(t, err)
 	commitEach(t, disk)
 	swapFile(t, disk, endName, earlier)
 	expect("after a start that was killed before it wrote the end", Complete)
-
-	db := open(t, "store", disk)
-	kvtest.Must(t, db.Commit([]kv.Write{{Key: []byte("letter"), Value: []byte("value")}}))
-	checkpoint(db)
-	kvtest.Must(t, db.Close())
+	commitEach(t, disk, "letter")
 	expect("as it was left", Complete)
 
-	swapFile(t, disk, logNames[1], make([]byte, growthStep))
-	for what, end := range map[string][]byte{"empty": nil, "only set to its size": make([]byte, growthStep), "older than a later checkpoint": earlier} {
-		swapFile(t, disk, endName, end)
-		expect("with an end file that is "+what, ShortLog)
+	for _, log := range [][]byte{nil, make([]byte, growthStep)} {
+		swapFile(t, disk, logNames[1], log)
+		for what, end := range map[string][]byte{"empty": nil, "only set to its size": make([]byte, growthStep), "of an earlier start": earlier} {
+			swapFile(t, disk, endName, end)
+			expect("with a blank log, and an end file that is "+what, ShortLog)
+		}
 	}
 }
 

@@ -73,8 +73,6 @@ func (db *DB) mayBeCutShort(checkpointed, end uint64) bool {
 		return true
 	case end > 0 && end >= checkpointed:
 		return false
-	case checkpointed > 0 && checkpointed%leap == 0 && checkpointed == db.commits.last:
-		return false // a start was killed before it wrote the end, and so before any commit
 	}
 	var logs [2][]byte
 	for i, name := range logNames {
@@ -84,6 +82,9 @@ func (db *DB) mayBeCutShort(checkpointed, end uint64) bool {
 			return true
 		}
 		logs[i] = data
+	}
+	if checkpointed%leap == 0 && checkpointed == db.commits.last {
+		return len(logs[1]) == 0 // a start was killed before it wrote the end. Its first commit would have gone here
 	}
 	return !(&commitLog{salt: db.commits.salt, last: checkpointed}).showsItsEnd(logs)
 }
