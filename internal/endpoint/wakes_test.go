@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -161,7 +162,7 @@ func TestShortWakesAddUpToTheWaitForTheSilent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			eachSleep(t, sim.Config{Cells: 4}, func(s *stage, sleep sleep) {
 				sleep.begin(s.from)
-				s.Sever(s.from, c.silent(s))
+				s.Confine(c.silent(s))
 				s.Run(2 * minute)
 				first := s.wakesToSave(sleep)
 				if next := s.wakesToSave(sleep); first > c.wakes || next > 1 {
@@ -176,7 +177,7 @@ func TestWhoeverWasSilentInEarlierWakesIsStillAsked(t *testing.T) {
 	eachSleep(t, sim.Config{Cells: 4}, func(s *stage, sleep sleep) {
 		honest := s.foreign(s.from)[4]
 		sleep.begin(s.from)
-		cut := s.Sever(s.from, honest)
+		cut := s.Confine(honest)
 		s.Run(2 * minute)
 		for range 5 {
 			s.wakesToSave(sleep)
@@ -236,6 +237,79 @@ func TestAWakeWithNothingToSendCanAskForASearch(t *testing.T) {
 		s.Await("the search", 10*second, func() bool { return d.Endpoint.Searched() && d.Status().Checked })
 		if !d.Current() {
 			t.Error("it has searched, and holds the old roster")
+		}
+	})
+}
+
+func TestAWakeGoesOnSearchingForARelayThatHasComeBackSlow(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		d, honest := s.from, s.foreign(s.from)[4]
+		s.to.Kill()
+		d.Kill()
+		d.NoDatagrams = true
+		down := s.Confine(honest)
+		for range 5 {
+			s.wakesToSave(sleeps["killed"])
+		}
+		d.Start()
+		s.Run(2 * minute)
+		d.Pause()
+		down.Heal()
+		cut := s.Sever(d, honest)
+		s.hideAtOneRelay(d, honest)
+		s.Run(2 * minute)
+		s.After(9*second, cut.Heal)
+		d.Resume()
+		d.NetworkChanged()
+		s.Run(milli)
+		s.Await("the search", 20*second, func() bool { return d.Endpoint.Searched() && d.Status().Checked })
+		if !d.Current() {
+			t.Error("it has searched, and holds the old roster")
+		}
+	})
+}
+
+func TestWakesOnAThinLinkShowSavedBesideTheSilent(t *testing.T) {
+	for name, silent := range map[string]func(*stage) sim.Party{
+		"a relay":  func(s *stage) sim.Party { return s.foreign(s.from)[4] },
+		"a mirror": func(s *stage) sim.Party { return s.Mirror },
+	} {
+		for _, kbit := range []int{4, 8} {
+			t.Run(fmt.Sprint(name, kbit), func(t *testing.T) {
+				play(t, sim.Config{Cells: 3}, func(s *stage) {
+					d := s.from
+					s.to.Kill()
+					s.put(link{second, kbit}, d)
+					s.Confine(silent(s))
+					for wake := range 7 {
+						d.Kill()
+						s.Run(2 * minute)
+						d.Start()
+						m := d.Send(s.to, 100)
+						if s.Run(28 * second); wake >= 3 && !m.Saved {
+							t.Errorf("wake %d showed nothing as saved", wake)
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+// SyncUntil looks again only at an event.
+func TestTheEndOfASearchBesideADeadRelayIsReported(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		d, told := s.from, false
+		d.Hear = func(endpoint.Event) { told = d.Status().Checked }
+		s.Confine(s.foreign(d)[4])
+		for range 3 {
+			d.Kill()
+			d.Start()
+			s.Run(milli)
+			s.Await("the search", 20*second, func() bool { return d.Endpoint.Searched() && d.Status().Checked })
+			if !told {
+				t.Error("no event has told of it")
+			}
 		}
 	})
 }

@@ -17,7 +17,7 @@ Before that, `saved` and `SyncUntil` wait for a complete search, which then coun
 | Then | Now |
 | --- | --- |
 | Claims and detours waited for the search too, so texts behind a long one never left. | They need only the proof. Nothing waits but what is shown, and a stream's letters beyond 4,096 that are not saved. |
-| Each wake began the wait for a dead relay or mirror afresh. | The trust state holds how long searches have waited for each since its last answer. That comes off its 13 or 40 s, down to 3 s and the link's time. It is counted in ticks of the running device, so no clock or sleep adds to it. |
+| Each wake began the wait for a dead relay or mirror afresh. | The trust state holds how long searches have waited for each since its last answer. That comes off its 13 or 40 s, down to between 3 and 8 s. It is counted in ticks of the running device, so no clock or sleep adds to it. |
 | Every start hurried. | Only a device with something to show does, so a fleet that boots together dials as late as before. |
 
 **Tests.** `wakes_test.go` in `internal/endpoint`. The simulation checks at each `saved` that its sender has searched. `mail-texts-behind-a-long-one-never-leave-in-short-wakes` and `jam-each-sync-starts-the-search-again` still pass.
@@ -33,12 +33,24 @@ which gave 20 minutes to a commit that the simulation may stretch to 200, and fa
 | a dead relay | about 14 s | about 5 s |
 | a silent mirror | 40 s | about 5 s |
 
-Slow links add their own time, up to the minute. A phone whose wakes are all shorter than the last column shows `queued` until the mail is delivered. The trust state is written every 2 s while a silence grows.
+`SyncUntil` takes the first column's time in every wake. Slow links add their own time, up to the minute. A phone whose wakes are all shorter than the last column shows `queued` until the mail is delivered. The trust state is written every 2 s while a silence grows.
 
-## Open: a mirror that comes back slow
+**A regression on thin links.** An independent attack on this fix found that wakes of 25 to 28 s never showed `saved` at 8 kbit/s beside a blocked mirror, or at 4 kbit/s beside a dead relay (`jam-thin-link-wakes-never-show-saved`).
+It had three causes. `TestWakesOnAThinLinkShowSavedBesideTheSilent` shows it.
+
+| Cause | Now |
+| --- | --- |
+| The shortest wait allowed for a whole answer on that link. | It is 8 s at most, and for a relay allows only for its connection. |
+| The dial waited for four datagrams. | It does not, if the search lacks only a few relays. |
+| An earlier proof's answer ended the request that the search was waiting for. | That is made again. |
+
+In the simulation such a wake needs about 17 s beside the mirror, and 25 s beside the relay.
+
+## Open: a mirror or a relay that comes back slow
 
 A mirror that has been silent for 40 s of searching gets only time for a prompt answer, until it gives one. If it then is slow, and alone has the roster, mail shows as `saved` until it has answered.
-`SyncUntil` still waits 40 s for it, so a long enough wake takes the roster and sends the mail again.
+So it is with a relay after 13 s. The search still goes on for its whole time, and `SyncUntil` with it, so a long enough wake takes the roster and sends the mail again.
+At first it did so only for mirrors, and a slow relay was never heard again (`roster-relay-that-was-down-is-not-waited-for`, `TestAWakeGoesOnSearchingForARelayThatHasComeBackSlow`).
 
 Until it answers, such a mirror looks just like one that is still blocked. So the only other rule is to give it 40 s in every wake, and a phone whose mirror is blocked would then never show `saved` in the background.
 `TestKnownAWakeWaitsForAMirrorThatHasComeBackSlow` shows it.

@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -82,11 +83,13 @@ func (m *Monitor) reviewComplete() {
 // through a short break, which may have failed the first tries. No one break can fail both.
 func (m *Monitor) tryOnceMore() {
 	o, now := &m.opening, m.env.Now()
+	o.doubtedAt = cmp.Or(o.doubtedAt, now)
 	switch {
-	case o.doubtedAt == 0:
-		o.doubtedAt = now
-		m.ask(m.links.Lead())
 	case m.askedAt < o.doubtedAt:
+		// The answer to an earlier request ends the later ones.
+		if !slices.ContainsFunc(m.questions, func(q *question) bool { return q.at >= o.doubtedAt && !q.onlyTime }) {
+			m.ask(m.links.Lead())
+		}
 	case m.allSilentFor(timers.SecondPatience): // so these were the second tries already
 		o.retriedAt = o.renewedAt
 		m.reviewComplete()
@@ -125,7 +128,7 @@ func (m *Monitor) visitsEnd() (at time.Duration, askedAll bool) {
 func (m *Monitor) patienceEnd() (at time.Duration) {
 	for _, url := range m.mirrors.urls() {
 		if m.env.Keeper.PollingAt(url) {
-			at = max(at, m.shorten(url, m.mirrors.askedAt[url], m.searchLimit()))
+			at = max(at, m.shorten(url, max(m.opening.renewedAt, m.mirrors.owedSince[url]), m.linkDelay(searchBytes), m.searchLimit()))
 		}
 	}
 	for _, t := range m.sweep.targets {
@@ -143,7 +146,7 @@ func (m *Monitor) timeFor(t *target, since time.Duration) time.Duration {
 	if t.answered || m.sweep.search.Fetching() || t.guest != nil && !t.guest.Dialling() || m.linkedTo(t) {
 		return end // it is silent no more, and its roster may be on the way
 	}
-	return m.shorten(t.id(), since, end)
+	return m.shorten(t.id(), since, m.links.ConnectTime(), end)
 }
 
 func (m *Monitor) linkedTo(t *target) bool {

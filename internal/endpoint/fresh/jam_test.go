@@ -40,6 +40,21 @@ func (r *rig) dialsAndKnocks(d time.Duration) (dials, knocks int) {
 	return len(repeated), len(made) - len(repeated)
 }
 
+func TestKnocksLeaveHalfOfTheThinnestLinkFree(t *testing.T) {
+	r := settled(t, 20, quick)
+	r.accepts, r.answers = none, none
+	r.run(2 * minute)
+	r.sweep.timed(5 * second)
+	r.ConsiderSweep()
+	all := 0
+	for range 4 {
+		_, knocks := r.dialsAndKnocks(10 * second)
+		all += knocks
+		r.Expect(knocks <= 21, "%d knocks in ten seconds", knocks)
+	}
+	r.Expect(all >= 40, "only %d knocks", all)
+}
+
 func TestALinkThatItsPathsHaveShownToBeThinGetsNoKnocks(t *testing.T) {
 	r := settled(t, 20, thin)
 	r.accepts, r.answers = none, only(*r.sweep.targets[7].relay)

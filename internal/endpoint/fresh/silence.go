@@ -51,8 +51,8 @@ func (m *Monitor) allSilentFor(wait time.Duration) bool {
 	return all
 }
 
-// shorten takes what earlier searches have waited off the end of a wait for an answer.
-func (m *Monitor) shorten(id string, askedAt, end time.Duration) time.Duration {
-	prompt := askedAt + timers.SearchPatience + m.linkDelay(searchBytes)
+// shorten takes what earlier searches have waited off the end of a wait. It leaves time for a prompt answer, to which the link adds some.
+func (m *Monitor) shorten(id string, askedAt, added, end time.Duration) time.Duration {
+	prompt := askedAt + min(timers.SearchPatience+added, timers.LongestPrompt)
 	return max(end-m.opening.silences[id], min(end, prompt))
 }

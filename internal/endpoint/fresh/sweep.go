@@ -413,8 +413,15 @@ func (s *sweep) holdsDial(ask visit) bool {
 	if !s.links.Budget().Thin() {
 		return s.dialGap() > timers.RushGap && s.search.Busy()
 	}
-	asking := ask.target != nil && ask.by < s.env.Now()+timers.FirstPass && (ask.asks == 0 || s.repeats(ask.target) && s.trusted())
+	asking := ask.target != nil && ask.by < s.env.Now()+timers.FirstPass && (ask.asks == 0 || s.repeats(ask.target) && s.trusted() && !s.hurriesToFew())
 	return asking || s.search.Fetching() || s.links.Queued() || s.links.HandshakeWait() > 0
+}
+
+// hurriesToFew reports whether a search waits for so few relays that their datagrams leave room for a dial.
+func (s *sweep) hurriesToFew() bool {
+	const few = 3
+	asked := slices.DeleteFunc(slices.Clone(s.targets), func(t *target) bool { return t.asks == 0 })
+	return s.hurried && len(asked) <= few
 }
 
 func (s *sweep) dial(t *target) {

@@ -1,6 +1,8 @@
 package fresh
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -59,7 +61,7 @@ func (m *Monitor) searchIfWanted() {
 		return
 	}
 	able := m.proved() && m.welcomed()
-	if w.broken || !able || m.clear() {
+	if w.broken || !able || m.steady() {
 		m.stopHurrying()
 	}
 	switch {
@@ -95,16 +97,29 @@ func (m *Monitor) tickLater() {
 
 func (m *Monitor) stopHurrying() {
 	o := &m.opening
+	if o.complete {
+		return
+	}
 	o.complete, m.wakes.tickAt = true, 0
 	m.sweep.hurried, m.mirrors.hurried, m.mirrors.awaited = o.whole, o.whole, false
 	o.completing.Stop()
 	m.wakes.ticking.Stop()
+	m.hooks.Changed()
 }
 
-// takeSearch follows a search that is complete.
+// takeSearch follows a search that is complete. If it has cut short its wait for a relay, it goes on for the whole time,
+// and Checked waits for that, as it does for mirrors. Otherwise a relay that has come back slow would never be heard.
 func (m *Monitor) takeSearch() {
-	m.wakes.clearUntil = min(m.oldestAnswer(), m.opening.wokeAt) + timers.RosterDue
-	m.stopHurrying()
+	o := &m.opening
+	m.wakes.clearUntil = min(m.oldestAnswer(), o.wokeAt) + timers.RosterDue
+	if slices.ContainsFunc(m.sweep.targets, func(t *target) bool { return t.unheard && o.silences[t.id()] > 0 }) {
+		o.silences, o.retriedAt = maps.Clone(o.silences), 0
+		for _, t := range m.sweep.targets {
+			delete(o.silences, t.id())
+		}
+	} else {
+		m.stopHurrying()
+	}
 	m.env.After(&m.wakes.reviewing, 0, m.ConsiderSweep)
 }
 
