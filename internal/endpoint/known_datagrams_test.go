@@ -38,9 +38,30 @@ func (f filteredHost) layer(h host.Host, start func(host.Host) host.Machine) hos
 	return start(f)
 }
 
+// A device with no path can time its link by nothing else.
+func TestKnownOneRelaysLateDatagramsDoNotSlowAQuickLinksSearch(t *testing.T) {
+	known.Bug(t, "Late or lost datagrams can cost the minute", "in vain for the roster")
+	for _, place := range []int{4, 24, 44} {
+		play(t, sim.Config{Cells: 20}, func(s *stage) {
+			d, liar, honest := s.from, s.foreign(s.from)[0], s.foreign(s.from)[place]
+			d.Layer = filteredHost{
+				blocksDial: func(relay string) bool { return relay == liar.Name },
+				answer:     func(relay string) (time.Duration, bool) { return 4 * second, relay != liar.Name },
+			}.layer
+			s.put(lte, d)
+			cut := s.Confine(d, liar)
+			s.Run(2 * minute)
+			s.hideAtOneRelay(d, honest)
+			cut.Heal()
+			s.Confine(d, liar, honest)
+			s.Await("the roster", minute, d.Current)
+		})
+	}
+}
+
 // A pass over 60 relays takes 12 s at 2 kbit/s.
 func TestKnownAThinLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.T) {
-	known.Bug(t, "Lost datagrams can cost the minute", "in vain for the roster")
+	known.Bug(t, "Late or lost datagrams can cost the minute", "in vain for the roster")
 	for _, place := range []int{4, 24, 44} {
 		play(t, sim.Config{Cells: 20}, func(s *stage) {
 			d, honest, toLose := s.from, s.foreign(s.from)[place], 0

@@ -1,6 +1,6 @@
 # Datagrams that are late or lost can cost the minute
 
-Covers `roster-one-late-datagram-slows-a-quick-links-search`, and the misses of `roster-one-honest-relay-on-a-lossy-thin-link`. The first is fixed. **The second is open**, with a test in `known_datagrams_test.go`.
+Covers `roster-one-late-datagram-slows-a-quick-links-search`, and the misses of `roster-one-honest-relay-on-a-lossy-thin-link`. **Both are open**, with tests in `known_datagrams_test.go`.
 
 ## One relay's late answers
 
@@ -10,27 +10,21 @@ Covers `roster-one-late-datagram-slows-a-quick-links-search`, and the misses of 
 
 **Cause.** A device with no path times its link by datagrams. So it took the link for a thin one, on which 57 dials take over four minutes.
 
-**Fix.** A thin link whose one relay in reach is honest looks just the same, so the device still believes the datagrams. But while it has no path, and no connection has shown the link to be thin, it also
-knocks at each silent relay every 45 s. A knock is a dial of one packet, ended after 950 ms. Two leave in a second, which is half of 2 kbit/s. None leaves while a claim is fetched or a queue drains.
+**Why it is hard.** A thin link whose one relay in reach is honest looks just the same, and there any more dials can drown the datagram that brings the roster. We tried two rules, and each traded one miss for the other.
 
-**Tried first.** Believing only the answers of two cells. It gave way to two liars in the simulation, and slowed honest thin links. We measured on real packets, with 20 cells:
+- **Two cells must agree** before late answers count. It gave way to two liars in the simulation, and most waits on honest thin links were longer. It was never landed.
+- **Knocks.** The device believed the datagrams, but also sent each silent relay one packet of a dial every 45 s, two a second. That withstood five liars in the simulation. It was landed, and
+  taken back once an independent attack had tried links that fall to 2 kbit/s behind a deep buffer. Those need no liar, so they weigh more.
 
-| Devices that missed the minute | Quick link, one late relay | 2 kbit/s, one honest relay by UDP alone |
-| --- | ---: | ---: |
-| Before | 13 of 16 | 12 of 80 |
-| Two cells must agree | 0 of 8 | 5 of 32 |
-| Knocks | 0 of 24 | 11 of 80 |
+| Devices that missed the minute, on real packets | As it is | Two cells | Knocks |
+| --- | ---: | ---: | ---: |
+| A quick link, and one late relay | 13 of 16 | 0 of 8 | 0 of 24 |
+| 2 kbit/s, and one honest relay by UDP alone | 2 of 32 | 5 of 32 | 4 of 32 |
+| The same, on links that were all quick until the block | 10 of 48 | | 7 of 48 |
+| Fallen to 2 kbit/s in a block, then honest relays by TCP alone; 8 s of buffer | 7 of 60 | | 15 of 60 |
+| The same with 30 s of buffer | 46 of 60 | | 51 of 60 |
 
-In each row, 32 of the thin links come from one workload, in which half had been quick until the block. There the old rule missed 2 and knocks 4. The other 48 had all been quick.
-The counts are too small to rank the rules on thin links, but with two cells most waits there were longer.
-
-**Tests.** `TestLateDatagramsDoNotSlowAQuickLinksSearch` and `TestALinkThatItsPathsHaveShownToBeThinGetsNoKnocks`. `TestARushOfDialsIsTakenBackWhenADatagramShowsAJam` took every dial for a handshake.
-It keeps its limit for those that last a second, and has another for knocks.
-
-**Cost.** 60 bytes for each silent relay every 45 s, on such a link.
-
-**Not covered, by reading.** A knock fails where a connection takes over 950 ms to open. A liar can also hold knocks back with a large false claim, or by keeping a slow connection open.
-The device then searches as on a thin link, which misses the minute if the honest relay takes only TCP.
+By reading, neither rule stops a liar that makes a large false claim, or keeps a slow connection open. The last two rows belong with [the link that drops nothing](a-slowed-link-that-drops-nothing.md).
 
 ## Losses on a thin link
 

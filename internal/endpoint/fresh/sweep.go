@@ -30,7 +30,6 @@ type sweep struct {
 	hurried bool      // see opening
 
 	askedAt, dialledAt time.Duration // of the last visits
-	knockDue           time.Duration
 	scouted            int           // datagrams; see scout
 	trip, timedAt      time.Duration // of a datagram
 	quickAt            time.Duration // when the link last seemed able to carry a rush
@@ -249,7 +248,6 @@ func (s *sweep) step() {
 	if dial.target != nil && dial.by <= now && !s.holdsDial(ask) {
 		s.dial(dial.target)
 	}
-	s.knock()
 	if ask.target != nil {
 		s.wakeAt(ask.by)
 	}

@@ -27,10 +27,9 @@ type target struct {
 	asks, dials        int // since it was last clear
 	askedAt, dialledAt time.Duration
 	silentAt           time.Duration // when its first datagram should have been answered
-	knockDue           time.Duration
-	answered           bool        // its last datagram
-	guest              *links.Path // of its last dial, until that is judged
-	rushed             bool        // that dial left at a quick link's pace
+	answered           bool          // its last datagram
+	guest              *links.Path   // of its last dial, until that is judged
+	rushed             bool          // that dial left at a quick link's pace
 
 	falseClaims         int // of a newer roster, in a row
 	askAfter, dialAfter time.Duration

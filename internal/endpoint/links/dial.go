@@ -179,7 +179,6 @@ func (l *Set) Reset() {
 	l.turns.forgetLatest()
 	l.turnedAway = turnedAway{}
 	l.budget.Forget()
-	l.gauge.pathsThin = false
 }
 
 // ReconnectHome makes the home relays start afresh, and send again whatever is unacknowledged.

@@ -19,7 +19,6 @@ type gauge struct {
 	retiming     host.Alarm
 	queuedUntil  time.Duration
 	presumedSlow bool // from silence alone
-	pathsThin    bool // when a path was last timed
 }
 
 func (g *gauge) queued() bool { return g.env.Now() < g.queuedUntil && g.budget.Thin() }
@@ -41,7 +40,6 @@ func (g *gauge) observeTrip(p *Path, trip time.Duration) {
 		}
 	}
 	g.setRoundTrip(quickest)
-	g.pathsThin = g.budget.MeasuredThin()
 	g.budget.Doubt(trip)
 }
 

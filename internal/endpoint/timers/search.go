@@ -36,9 +36,6 @@ const (
 // JamMemory is how long a link counts as thin once a datagram has met a queue on it.
 const JamMemory = 3 * time.Minute
 
-// A knock ends just before the kernel would repeat its packet, and is made again in time for P3.
-const Knock, KnockEvery = 950 * time.Millisecond, 45 * time.Second
-
 // LongestListen is how long the link of a path that was given up may still bring a roster.
 const LongestListen = 2 * LongestQueue
 
