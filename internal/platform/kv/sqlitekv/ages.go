@@ -47,6 +47,8 @@ type ages struct {
 	logged int64  // the log was this long after a sync, so less is damage and not a torn write
 	unsure bool   // the file may not have those, and no log may grow until it has
 
+	stray uint32 // of a log that was found to be later than the list, or zero
+
 	witness witness // of the commit that ends at logged
 
 	pages     []entry
@@ -143,7 +145,7 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 	case !headed:
 		a.now = newest + 1
 	case log.age > head[0]:
-		a.now, apart = log.age, true
+		a.now, a.stray, apart = log.age, log.age, true
 	case log.age < head[0] && log.synced > 0 && main.predates(log.age):
 		a.now, apart = head[0], true
 	default:

@@ -199,7 +199,7 @@ func (w *wreck) survey() error {
 			w.ahead[number] = true
 		}
 	}
-	w.torn = w.mixed && !w.store.main.coherent()
+	w.torn = (w.mixed || w.store.main.ages.stray != 0) && !w.store.main.coherent()
 	// Where two pages have a row, the newer is copied last.
 	slices.SortStableFunc(w.leaves, func(a, b leaf) int { return cmp.Compare(a.age, b.age) })
 	return nil
@@ -279,11 +279,14 @@ func (w *wreck) copyRows(draft *DB) error {
 	return nil
 }
 
-// continues checks a page in which a leaf's long row goes on. If that page has been written at a moment which
-// the leaf may have missed, it may be another row's by now.
+// continues checks a page in which a leaf's long row goes on. If either may have missed a write of the other's
+// moment, the page may be another row's. The list can rule that out only up to its own moment, so a later
+// page must have been written together with the leaf.
 func (w *wreck) continues(l leaf, number int64, age uint32) error {
 	ages := w.store.main.ages
-	if w.torn && age > l.age && (w.ahead[number] || ages.check(l.number, l.age) != nil) {
+	later := w.ahead[number] || w.ahead[l.number] || ages.stray != 0 && max(age, l.age) == ages.stray
+	together := age == l.age && w.ahead[number] == w.ahead[l.number]
+	if w.torn && (later && !together || age > l.age && ages.check(l.number, l.age) != nil) {
 		return kv.Damaged(errOtherAge)
 	}
 	return ages.check(number, age)
