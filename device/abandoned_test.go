@@ -8,16 +8,19 @@ import (
 
 	"tideline.example/driftwood/device"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
+	"tideline.example/driftwood/internal/testkit/known"
 )
 
-func TestAMessageThatIsGivenUpAfterItLeftIsNeverCalledCancelled(t *testing.T) {
-	t.Parallel()
+// abandonAPost sends a post, and takes away the sender's copy of its body.
+func abandonAPost(t *testing.T, to ...string) (*device.Device, device.Outgoing) {
 	n, ctx := dt.Start(t, 1), dt.Context(t)
-	n.Absent("bilal")
+	for _, name := range to {
+		n.Absent(name)
+	}
 	dir, body := n.Folder("amina"), noise(100_000)
 	amina := dt.Open(t, dir, device.Options{Offline: true})
 	var sent device.Outgoing
-	for r, err := range amina.SendToList(ctx, []string{"bilal"}, body, device.Terms{}, false, device.Queued) {
+	for r, err := range amina.SendToList(ctx, to, body, device.Terms{}, false, device.Queued) {
 		dt.Check(errors.Join(err, r.Err))
 		sent = r.Outgoing
 	}
@@ -28,9 +31,25 @@ func TestAMessageThatIsGivenUpAfterItLeftIsNeverCalledCancelled(t *testing.T) {
 	for r, err := range amina.Posts().Wait(ctx, sent.Post, device.Saved) {
 		errs = append(errs, errors.Join(err, r.Err))
 	}
-	if len(errs) != 1 || !errors.Is(errs[0], device.ErrAbandoned) {
+	if len(errs) != len(to) || !errors.Is(errs[0], device.ErrAbandoned) {
 		t.Fatalf("the wait gave %v", errs)
 	}
+	return amina, sent
+}
+
+func TestKnownAnAbandonedMessageIsNotCalledCancelledOnceErased(t *testing.T) {
+	known.Bug(t, "An abandoned message reads as cancelled once it is erased", "counts it as cancelled")
+	amina, sent := abandonAPost(t, "bilal", "chen")
+	dt.Check(amina.DeleteSent(dt.Context(t), sent.Pos))
+	if post := dt.Must(amina.Posts().Cancel(dt.Context(t), sent.Post)); post.Cancelled > 0 {
+		t.Errorf("its post counts it as cancelled: %+v", post)
+	}
+}
+
+func TestAMessageThatIsGivenUpAfterItLeftIsNeverCalledCancelled(t *testing.T) {
+	t.Parallel()
+	amina, sent := abandonAPost(t, "bilal")
+	ctx := dt.Context(t)
 	if _, err := amina.Cancel(ctx, sent.Pos); !errors.Is(err, device.ErrLeft) {
 		t.Errorf("cancelling it gave %v", err)
 	}

@@ -21,6 +21,6 @@ to that name. The wait began again at each start, so on a phone it never ended.
 
 **Dropped.** Never giving up: a large body holds up its stream, and the message could not be deleted.
 
-**Left.** Once an abandoned message is erased, a repeat under its id, and its post's count, call it cancelled. 2.0.0 would read any other mark there as delivered.
+**Open**, with a known-bug test. Once an abandoned message is erased, a repeat under its id, and its post's count, call it cancelled. 2.0.0 would read any other mark there as delivered.
 
 **Tests.** `damaged_copy_test.go` in `endpoint`, and `abandoned_test.go` in `device`. `TestAnOutboxGoesOnWithoutItsDamagedMessage` now expects `abandoned`.
