@@ -21,5 +21,4 @@ The restore in 73012329 had brought the backup's full disk along, but a disk tha
 one lied, and the other's files could not be read. The cell was then replaced whole. The verdict takes a lost store for the cell's one fault, and so believed the liar that it had handed over. That is two faults in
 one cell, beyond the promise, and the simulation's `failFiles` does not allow for a liar. The other two new relays were fetching the body. Neither the product nor the check was changed.
 
-**Two more**, among 8,000 runs from seed 81040000, at 456cef3. `Harsh` 81040752 looks like 78011503: the only cell had a liar and two copied relays, and a cell was added. In `Harsh` 81041498 a device that was restored with
-its clock an hour back showed a timed message with 1.4 s more than its whole life left. That was not diagnosed. Nothing was erased early.
+**Two more**, among 8,000 runs from seed 81040000, at 456cef3. `Harsh` 81040752 looks like 78011503: the only cell had a liar and two copied relays, and a cell was added. `Harsh` 81041498 was [a bug of the device](more-than-a-life-was-left.md). Nothing was erased early.

@@ -120,6 +120,7 @@ func (s *Schedule) Add(ms int64, table byte, pos uint64) {
 
 func (s *Schedule) run(entry, value []byte) {
 	s.env.Store.Put(entry, entryOf(running, s.delayOf(value)))
+	record.Put(s.env.Store, clockRow, &s.clock) // or a reboot with a wrong wall clock would go back to before the life began
 	s.lookAt(endOf(entry))
 }
 
