@@ -22,3 +22,6 @@ one lied, and the other's files could not be read. The cell was then replaced wh
 one cell, beyond the promise, and the simulation's `failFiles` does not allow for a liar. The other two new relays were fetching the body. Neither the product nor the check was changed.
 
 **Two more**, among 8,000 runs from seed 81040000, at 456cef3. `Harsh` 81040752 looks like 78011503: the only cell had a liar and two copied relays, and a cell was added. `Harsh` 81041498 was [a bug of the device](more-than-a-life-was-left.md). Nothing was erased early.
+
+**Later runs.** 40,000 from seed 84000001 passed at b13cf82. Of 30,000 from 85000001, at a4eea1a, one failed: `Random` 85014935, with the same bug of the device. Of 6,000 from 87000001, at 8200692, `Harsh` 87002434 failed:
+the only cell was replaced while its three volumes were away, and a cell that was added later held saved mail back. Like 73006555, it passes if the operator runs the `republish` that `status` asks for. Why `status` asks was not traced.
