@@ -77,7 +77,7 @@ func floods(n *dt.Network) map[string][]wire.Frame {
 		"MailboxesRequest, names": &wire.MailboxesRequest{Names: slices.Repeat([]string{"a"}, wire.MaxBatch)},
 		"Stage, largest":          &wire.Stage{Blob: wire.Blob{Size: wire.MaxBlob}},
 		"Fetch, largest":          &wire.Fetch{Blob: &wire.Blob{Size: wire.MaxBlob}, Until: wire.MaxBlob / wire.ChunkSize},
-		"OfferClaim, forged":      &wire.OfferClaim{Card: forged[0], Claim: wire.Claim{To: "amina", Subject: wire.Subject{Blob: wire.Blob{Size: 1}, Seq: 1}}},
+		"OfferClaim, forged":      &wire.OldOfferClaim{Card: forged[0], Claim: wire.OldClaim{To: "amina", Subject: wire.Subject{Blob: wire.Blob{Size: 1}, Seq: 1}}},
 		"Chunks, largest":         &wire.Chunks{Data: large[:wire.MaxRun*wire.ChunkSize]},
 		"ClaimManifest, largest":  &wire.ClaimManifest{Items: make([]wire.HandedClaim, wire.MaxBatch)},
 		"Lookup, known":           &wire.Lookup{Name: "amina"},

@@ -134,18 +134,18 @@ func (d *device) send(to *device, m message) {
 }
 
 func (d *device) upload(st *stream, m message) {
-	f := &wire.Upload{To: st.to.card.Name}
+	f := &wire.OldUpload{To: st.to.card.Name}
 	if st.sent%wire.MaxSeq == 0 {
 		d.open(st)
 		f.Opening = &wire.Opening{Header: st.current.header}
 	}
 	seg := st.current
 	f.Segment = seg.id
-	f.Letter = wire.Letter{Seq: st.sent - seg.before + 1, Unconfirmed: min(st.sent-st.saved, wire.MaxUnconfirmed), Body: m.body(st.sent)}
+	f.Letter = wire.OldLetter{Seq: st.sent - seg.before + 1, Unconfirmed: min(st.sent-st.saved, wire.MaxUnconfirmed), Body: m.body(st.sent)}
 	content := proof.ContentOf(seg.id, &f.Letter)
 	proof.SignLetter(d.identity.Key, seg.id, content, &f.Letter)
 	for seat := range f.Tags {
-		f.Tags[seat] = d.pairWith(st.to, seat).Upload(content, f)
+		f.Tags[seat] = d.pairWith(st.to, seat).OldUpload(content, f)
 	}
 	seg.contents = append(seg.contents, content)
 	st.sent++
@@ -185,11 +185,11 @@ func (d *device) take(frame wire.Frame, at time.Duration) error {
 			d.upload(st, m)
 		}
 		st.known, st.waiting = true, nil
-	case *wire.Deliver:
+	case *wire.OldDeliver:
 		return d.takeLetter(f, at)
-	case *wire.Receipts:
+	case *wire.OldReceipts:
 		return d.takeReceipts(f)
-	case *wire.Delivered:
+	case *wire.OldDelivered:
 		seg := d.segment(f.Segment)
 		if f.Token != seg.chain.Token(f.Acked) {
 			return fmt.Errorf("a false ack: %+v", f)
@@ -202,7 +202,7 @@ func (d *device) take(frame wire.Frame, at time.Duration) error {
 	return nil
 }
 
-func (d *device) takeLetter(f *wire.Deliver, at time.Duration) error {
+func (d *device) takeLetter(f *wire.OldDeliver, at time.Duration) error {
 	seg := d.segment(f.Segment)
 	st, m, number := seg.stream, messageIn(f.Body), seg.before+f.Seq-1
 	switch {
@@ -214,14 +214,14 @@ func (d *device) takeLetter(f *wire.Deliver, at time.Duration) error {
 		st.received++
 		d.crowd.arrived(m, at)
 	}
-	d.queue(&wire.Acknowledge{Ack: wire.Ack{Segment: f.Segment, Acked: f.Seq, Token: seg.chain.Token(f.Seq)}})
+	d.queue(&wire.OldAcknowledge{Ack: wire.Ack{Segment: f.Segment, Acked: f.Seq, Token: seg.chain.Token(f.Seq)}})
 	return nil
 }
 
-func (d *device) takeReceipts(f *wire.Receipts) error {
+func (d *device) takeReceipts(f *wire.OldReceipts) error {
 	seg := d.segment(f.Segment)
 	for _, v := range f.Vouches {
-		_, ok := d.pairWith(seg.stream.to, v.Seat).CheckReceipt(seg.contents[f.Seq-1], v.Version, v.Proof)
+		_, ok := d.pairWith(seg.stream.to, v.Seat).CheckOldReceipt(seg.contents[f.Seq-1], v.Version, v.Proof)
 		if !ok || len(f.Vouches) != 2 || f.Vouches[0].Seat == f.Vouches[1].Seat {
 			return fmt.Errorf("false receipts: %+v", f)
 		}

@@ -66,7 +66,7 @@ func TestAnOwnersPaddedAnswersDoNotReachTheSender(t *testing.T) {
 	sim.Radio(from, 2000, 50*milli)
 	lieAsOwner(n, to, func(l host.Link, ticket uint64, _ wire.Frame) {
 		opening := &wire.Opening{Header: wire.Header{To: "x"}, Card: make([]byte, 200_000)}
-		l.Send(&wire.Return{Ticket: ticket, Frame: &wire.Delivered{Opening: opening}})
+		l.Send(&wire.Return{Ticket: ticket, Frame: &wire.OldDelivered{Opening: opening}})
 	})
 	brought := sim.Tally(n, func(_, receiver *world.Node, f wire.Frame) int {
 		if receiver == from.Node {
@@ -90,7 +90,7 @@ func TestAnOwnerThatHoardsItsAnswersGetsNobodyBanned(t *testing.T) {
 	lieAsOwner(n, to, func(l host.Link, ticket uint64, _ wire.Frame) {
 		hoard = append(hoard, func() {
 			l.Send(&wire.Return{Ticket: ticket, Frame: &wire.Refusal{Reason: wire.Busy}})
-			l.Send(&wire.Return{Ticket: ticket, Frame: &wire.Delivered{Ack: wire.Ack{Acked: 1}}})
+			l.Send(&wire.Return{Ticket: ticket, Frame: &wire.OldDelivered{Ack: wire.Ack{Acked: 1}}})
 		})
 	})
 	n.AwaitReceived(5*minute, sim.SendSome(from, to, 3000, 50)...)
@@ -115,7 +115,7 @@ func TestNoBanOutlastsTheOtherWaysIn(t *testing.T) {
 	tap.Speak = func(l host.Link, f wire.Frame) {
 		l.Send(f)
 		if _, ok := f.(*wire.Welcome); ok && flooding && l.Peer() == to.Key {
-			l.Send(&wire.Deliver{Seq: 1, Opening: &wire.Opening{Card: make([]byte, 900_000)}})
+			l.Send(&wire.OldDeliver{Seq: 1, Opening: &wire.Opening{Card: make([]byte, 900_000)}})
 		}
 	}
 	sim.Radio(to, 2000, 50*milli)
@@ -140,7 +140,7 @@ func TestARestoredDeviceBansNobodyForLettersThatItCannotCheck(t *testing.T) {
 		if _, ok := f.(*wire.Welcome); ok && l.Peer() == to.Key && !links[l] {
 			links[l] = true
 			for seq := 2; seq <= wire.MaxSeq; seq++ {
-				l.Send(&wire.Deliver{Segment: wire.SegmentID{1}, Seq: seq, Body: make([]byte, wire.MaxPart)})
+				l.Send(&wire.OldDeliver{Segment: wire.SegmentID{1}, Seq: seq, Body: make([]byte, wire.MaxPart)})
 			}
 		}
 	}

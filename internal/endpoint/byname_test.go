@@ -169,7 +169,7 @@ func hideOldMail(n *sim.Network, to *sim.Device, old []*sim.Message) {
 	}
 	sim.Meddle(to.Home()[0], func(l host.Link, f wire.Frame) {
 		switch f := f.(type) {
-		case *wire.Deliver:
+		case *wire.OldDeliver:
 			f.Behind = false
 			if slices.Contains(old, n.Segments[f.Segment].Letters[f.Seq].Message) {
 				return
@@ -247,7 +247,7 @@ func TestALiarCannotHoldBackOrdinaryMail(t *testing.T) {
 	}
 	sim.Meddle(to.Home()[0], func(l host.Link, f wire.Frame) {
 		switch f := f.(type) {
-		case *wire.Deliver:
+		case *wire.OldDeliver:
 			f.Behind = true
 		case *wire.Earlier:
 			f.Waiting = true
@@ -338,7 +338,7 @@ func TestAReplacementGetsOnlyWhatTheOldPhoneHadNotAcknowledged(t *testing.T) {
 		"after an owner's burn": func(n *sim.Network, to *sim.Device) { n.Burn(to.Home()[0]); n.Publish(); sim.AwaitSettled(n) },
 		"through a relay that drops acks": func(n *sim.Network, _ *sim.Device) {
 			sim.Meddle(n.Devices[0].Home()[0], func(l host.Link, f wire.Frame) {
-				if _, isAck := f.(*wire.Delivered); !isAck {
+				if _, isAck := f.(*wire.OldDelivered); !isAck {
 					l.Send(f)
 				}
 			})
@@ -385,9 +385,9 @@ func TestAThiefAndALiarCannotKeepMailFromAReplacement(t *testing.T) {
 	sim.Meddle(to.Home()[0], func(l host.Link, f wire.Frame) {
 		l.Send(f)
 		if answer, ok := f.(*wire.Return); ok {
-			l.Send(&wire.Return{Ticket: answer.Ticket, Frame: &wire.Delivered{Ack: ack}})
+			l.Send(&wire.Return{Ticket: answer.Ticket, Frame: &wire.OldDelivered{Ack: ack}})
 		} else if n.ByKey[l.Peer()] != nil {
-			l.Send(&wire.Acknowledge{Ack: ack})
+			l.Send(&wire.OldAcknowledge{Ack: ack})
 		}
 	})
 	n.Run(sim.Soon)

@@ -79,7 +79,7 @@ func startFork(t *testing.T, prepare func(n *sim.Network, from, to *sim.Device))
 	f.Run(sim.Soon) // so that each copy finds that it was restored, and marks its first text alike
 	var shared wire.SegmentID
 	f.Watch = func(sender, _ *world.Node, frame wire.Frame) {
-		if up, ok := frame.(*wire.Upload); ok && sender == f.from.Node {
+		if up, ok := frame.(*wire.OldUpload); ok && sender == f.from.Node {
 			shared = cmp.Or(shared, up.Segment)
 			known := slices.ContainsFunc(f.bodies[up.Letter.Seq], func(b []byte) bool { return bytes.Equal(b, up.Letter.Body) })
 			if up.Segment == shared && !known {

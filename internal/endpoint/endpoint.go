@@ -274,31 +274,31 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	}
 	e.links.Heard(p)
 	switch f := frame.(type) {
-	case *wire.Deliver:
+	case *wire.OldDeliver:
 		e.inbox.TakeLetter(p, f)
 	case *wire.Have:
 		e.inbox.TakeNotice(p, f)
-	case *wire.Receipts:
+	case *wire.OldReceipts:
 		e.transmitter.TakeReceipts(p, f)
 	case *wire.Taken:
 		e.outbox.TakeTaken(f)
-	case *wire.Delivered:
+	case *wire.OldDelivered:
 		if f.Opening != nil {
 			e.outbox.Recounts().TakeForgotten(f)
 		} else if !e.outbox.Recounts().TakeDelivered(f.Ack) {
 			e.transmitter.TakeDelivered(p, f.Ack)
 		}
-	case *wire.Want:
+	case *wire.OldWant:
 		if !e.outbox.Recounts().TakeWant(p, f) {
 			e.transmitter.TakeWant(p, f)
 		}
 	case *wire.Chunks:
 		e.inbox.Blobs().Downloads().TakeChunks(p, f)
-	case *wire.ClaimNotice:
+	case *wire.OldClaimNotice:
 		e.inbox.Blobs().TakeNotice(p, f)
 	case *wire.Staged:
 		e.transmitter.Claims().Uploads().TakeStaged(p, f)
-	case *wire.ClaimStatus:
+	case *wire.OldClaimStatus:
 		if !e.outbox.Recounts().TakeClaimStatus(f) {
 			e.transmitter.Claims().TakeStatus(p, f)
 		}
@@ -323,7 +323,7 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 		e.history.TakePredecessor(f)
 	case *wire.LastAcks:
 		e.inbox.TakeLastAcks(p, f)
-	case *wire.Senders:
+	case *wire.OldSenders:
 		e.inbox.TakeSenders(p, f)
 	case *wire.Earlier:
 		e.inbox.TakeEarlier(p, f)

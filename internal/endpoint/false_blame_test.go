@@ -14,7 +14,7 @@ func TestAnEntryThatSpoilsOffersCannotKeepAFileFromBeingSaved(t *testing.T) {
 		n, from, to := sim.Script(t, sim.Config{Cells: 2})
 		sim.Meddle(from.Home()[seat], func(l host.Link, f wire.Frame) {
 			if forward, ok := f.(*wire.Forward); ok {
-				if offer, ok := forward.Frame.(*wire.OfferClaim); ok {
+				if offer, ok := forward.Frame.(*wire.OldOfferClaim); ok {
 					spoiled, wrapped := *offer, *forward
 					spoiled.Card, wrapped.Frame = nil, &spoiled
 					f = &wrapped

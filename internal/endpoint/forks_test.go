@@ -54,7 +54,7 @@ func TestMailAfterOneRestoreIsLateBehindMailAfterTheNext(t *testing.T) {
 	// The owners hide the earlier chain until the latest message is in.
 	watch := n.Watch
 	n.Watch = func(a, b *world.Node, f wire.Frame) {
-		if letter, ok := f.(*wire.Deliver); ok && !latest.Received {
+		if letter, ok := f.(*wire.OldDeliver); ok && !latest.Received {
 			letter.Behind = false
 			if letter.Segment == earlier[0].Letters[0].Segment.ID {
 				letter.Body = slices.Clone(letter.Body)

@@ -44,12 +44,12 @@ func eachTheft(t *testing.T, test func(*testing.T, theft)) {
 }
 
 // forge makes another letter in the saved one's place, with all that the phone holds: its key, salt and guard.
-func (th theft) forge(text string) wire.Letter {
+func (th theft) forge(text string) wire.OldLetter {
 	real := th.saved.Letters[0]
 	form := proof.FormOf(&real.Segment.Header)
 	inside, _ := form.Open(real.Segment.Secret, real.Seq, real.Sent.Body)
-	inside.Label = (&label.Label{Data: []byte(text)}).Bytes()
-	forged := wire.Letter{Seq: real.Seq, Body: form.Seal(real.Segment.Secret.Key(), real.Seq, inside)}
+	inside.Label = (&label.OldLabel{Data: []byte(text)}).Bytes()
+	forged := wire.OldLetter{Seq: real.Seq, Body: form.Seal(real.Segment.Secret.Key(), real.Seq, inside)}
 	if text == "" {
 		clear(forged.Body)
 	}
@@ -58,9 +58,9 @@ func (th theft) forge(text string) wire.Letter {
 }
 
 // swap makes a relay push a forged letter in place of the saved one.
-func (th theft) swap(liar *sim.Relay, forged wire.Letter) {
+func (th theft) swap(liar *sim.Relay, forged wire.OldLetter) {
 	sim.Meddle(liar, func(l host.Link, f wire.Frame) {
-		if push, ok := f.(*wire.Deliver); ok && push.Segment == th.saved.Letters[0].Segment.ID {
+		if push, ok := f.(*wire.OldDeliver); ok && push.Segment == th.saved.Letters[0].Segment.ID {
 			push.Body, push.Unconfirmed, push.Link, push.Sig = forged.Body, 0, wire.Link{}, forged.Sig
 		}
 		l.Send(f)
@@ -71,7 +71,7 @@ func (th theft) swap(liar *sim.Relay, forged wire.Letter) {
 func (th theft) hide() (liar *sim.Relay) {
 	liar, hidden := th.to.Home()[0], th.saved.Letters[0].Segment.ID
 	sim.Meddle(liar, func(l host.Link, f wire.Frame) {
-		push, isPush := f.(*wire.Deliver)
+		push, isPush := f.(*wire.OldDeliver)
 		notice, isNotice := f.(*wire.Have)
 		if isPush {
 			push.Behind = false
@@ -147,7 +147,7 @@ func TestAThiefCannotMakeASavedLetterLookLikeARepeat(t *testing.T) {
 		id, err := hex.DecodeString(th.saved.Outgoing().ID)
 		th.Must(err)
 		report := label.Field{Kind: label.Unread, Value: wire.Marshal(nil, new(label.Report))}
-		decoy := label.Label{Named: true, ID: proof.MessageID(id), Fields: label.Fields{report}}
+		decoy := label.OldLabel{Named: true, ID: proof.MessageID(id), Fields: label.Fields{report}}
 		liar, thief := th.hide(), sim.Steal(th.Network, th.from)
 		thief.Say(thief.Open(th.to, wire.Header{Index: 1 << 32}).Upload(1, 0, decoy.Bytes()))
 		th.hearFirst(liar)
@@ -171,7 +171,7 @@ func TestKnownAThiefCannotSpoilALetterThatMoves(t *testing.T) {
 	n.Publish()
 	n.Run(minute)
 	real := th.saved.Letters[0].Segment
-	up := &wire.Upload{To: real.Header.To, Segment: real.ID, Opening: &wire.Opening{Header: real.Header}, Letter: th.forge("turn back")}
+	up := &wire.OldUpload{To: real.Header.To, Segment: real.ID, Opening: &wire.Opening{Header: real.Header}, Letter: th.forge("turn back")}
 	thief.Say(up)
 	for _, r := range former {
 		r.Start()
@@ -222,7 +222,7 @@ func TestKnownALetterOfASenderThatWentBackComesBesideADeadRelay(t *testing.T) {
 	n.Lossy, from.Unwatched, to.Unwatched = true, true, true
 	real := th.saved.Letters[0]
 	inside, _ := proof.Guarded.Open(real.Segment.Secret, real.Seq, real.Sent.Body)
-	bare := wire.Letter{Seq: real.Seq, Body: proof.Bare.Seal(real.Segment.Secret.Key(), real.Seq, inside)}
+	bare := wire.OldLetter{Seq: real.Seq, Body: proof.Bare.Seal(real.Segment.Secret.Key(), real.Seq, inside)}
 	proof.SignLetter(from.Identity.Key, real.Segment.ID, proof.ContentOf(real.Segment.ID, &bare), &bare)
 	for _, r := range to.Home() {
 		th.swap(r, bare)

@@ -80,7 +80,7 @@ func TestOneRelaysWordForATrimmedAckKeepsNoTextFromAReplacement(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	var segment wire.SegmentID
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if upload, ok := f.(*wire.Upload); ok {
+		if upload, ok := f.(*wire.OldUpload); ok {
 			segment = upload.Segment
 		}
 		return 0

@@ -129,7 +129,7 @@ func isMail(f wire.Frame) bool {
 		return isMail(f.Frame)
 	case *wire.Return:
 		return isMail(f.Frame)
-	case *wire.Upload, *wire.Offer, *wire.Receipts, *wire.Deliver, *wire.Have, *wire.Delivered, *wire.Cards:
+	case *wire.OldUpload, *wire.OldOffer, *wire.OldReceipts, *wire.OldDeliver, *wire.Have, *wire.OldDelivered, *wire.Cards:
 		return true
 	}
 	return false

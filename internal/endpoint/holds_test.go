@@ -25,7 +25,7 @@ func loseAndReplace(n *sim.Network, lost, to *sim.Device, count int) (next *sim.
 func garble(n *sim.Network, m *sim.Message) (mend func()) {
 	mended := false
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if letter, ok := f.(*wire.Deliver); ok && !mended && letter.Segment == m.Letters[0].Segment.ID {
+		if letter, ok := f.(*wire.OldDeliver); ok && !mended && letter.Segment == m.Letters[0].Segment.ID {
 			letter.Body = make([]byte, len(letter.Body))
 		}
 		return 0

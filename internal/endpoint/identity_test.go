@@ -17,7 +17,7 @@ import (
 func sendBare(n *sim.Network, to *sim.Device, m *sim.Message, out endpoint.Outgoing, text []byte) {
 	id, err := hex.DecodeString(out.ID)
 	n.Must(err)
-	l := label.Label{ID: proof.MessageID(id), Named: true, Parts: 1, Data: text}
+	l := label.OldLabel{ID: proof.MessageID(id), Named: true, Parts: 1, Data: text}
 	l.SetSent(out.Sent.UnixMilli(), 1)
 	old := sim.Steal(n, m.From)
 	old.Say(old.Open(to, wire.Header{Index: 1}).Upload(1, 0, l.Bytes()))

@@ -51,7 +51,7 @@ func burnOwners(n *sim.Network, d *sim.Device, count int) {
 
 func uploads(n *sim.Network, d *sim.Device) *int {
 	return sim.Tally(n, func(from, _ *world.Node, f wire.Frame) int {
-		if _, ok := f.(*wire.Upload); ok && from == d.Node {
+		if _, ok := f.(*wire.OldUpload); ok && from == d.Node {
 			return 1
 		}
 		return 0
@@ -205,9 +205,9 @@ func TestARelayThatWasDownHandsBackNoDeliveredMail(t *testing.T) {
 // The thief has the lost phone's key, and one owner hands on what it signs.
 func TestOneRelaysWordKeepsNoFileFromAReplacement(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
-	var claim wire.Claim
+	var claim wire.OldClaim
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if offer, ok := f.(*wire.OfferClaim); ok && claim.Seq == 0 {
+		if offer, ok := f.(*wire.OldOfferClaim); ok && claim.Seq == 0 {
 			claim = offer.Claim
 			claim.From = from.Key
 		}

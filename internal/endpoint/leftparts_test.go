@@ -15,7 +15,7 @@ import (
 func sayParts(n *sim.Network, old sim.Thief, to *sim.Device, index uint64, parts ...string) {
 	segment := old.Open(to, wire.Header{Index: index})
 	for i, text := range parts {
-		l := label.Label{Named: true, ID: proof.MessageID{1}, Parts: 2, Part: i, Data: []byte(text)}
+		l := label.OldLabel{Named: true, ID: proof.MessageID{1}, Parts: 2, Part: i, Data: []byte(text)}
 		old.Say(segment.Upload(i+1, 0, l.Bytes()))
 		n.Run(sim.Soon)
 	}

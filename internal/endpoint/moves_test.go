@@ -179,7 +179,7 @@ func TestANoteDeliversExactlyTheTextsThatTheOldPhoneTook(t *testing.T) {
 	n.Run(second)
 	n.Must(cancel(from, texts[0]))
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if letter, ok := f.(*wire.Deliver); ok && letter.Seq == 2 && !to.Revoked {
+		if letter, ok := f.(*wire.OldDeliver); ok && letter.Seq == 2 && !to.Revoked {
 			letter.Body = make([]byte, len(letter.Body))
 		}
 		return 0

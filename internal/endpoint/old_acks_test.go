@@ -58,7 +58,7 @@ func TestALiarPutsNoOldMailBehindNew(t *testing.T) {
 	var recorded []wire.Frame
 	var toDevice host.Link
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if _, ok := f.(*wire.Deliver); ok && toDevice == nil {
+		if _, ok := f.(*wire.OldDeliver); ok && toDevice == nil {
 			recorded = append(recorded, f)
 		}
 		return 0
@@ -109,7 +109,7 @@ func TestMailIsNotSavedBehindWhatTheRelaysHaveForgotten(t *testing.T) {
 	n.Confine(to)
 	until := n.Elapsed() + sim.Soon
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if want, ok := f.(*wire.Want); ok && n.Elapsed() < until {
+		if want, ok := f.(*wire.OldWant); ok && n.Elapsed() < until {
 			want.Vouches = nil // so that the sender is slow to upload its old mail again
 		}
 		return 0
@@ -179,9 +179,9 @@ func TestMailIsNotSavedBehindAnAckThatAForkHasPushedOut(t *testing.T) {
 		sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
 			if _, ok := f.(*wire.Refusal); ok && len(n.Messages) > 2+before {
 				refused = true
-			} else if delivered, ok := f.(*wire.Delivered); ok && !refused {
+			} else if delivered, ok := f.(*wire.OldDelivered); ok && !refused {
 				delivered.Token[0]++
-			} else if want, ok := f.(*wire.Want); ok && len(n.Messages) == 2+before {
+			} else if want, ok := f.(*wire.OldWant); ok && len(n.Messages) == 2+before {
 				want.Vouches = nil
 			}
 			return 0

@@ -17,7 +17,7 @@ func TestARecipientRestoredBetweenPartsShowsNoHalfOfABody(t *testing.T) {
 	old := sim.Steal(n, from)
 	segment := old.Open(to, wire.Header{Index: 1})
 	send := func(seq int, id byte, part int, text string) {
-		l := label.Label{Named: true, ID: proof.MessageID{id}, Parts: 2, Part: part, Data: []byte(text)}
+		l := label.OldLabel{Named: true, ID: proof.MessageID{id}, Parts: 2, Part: part, Data: []byte(text)}
 		old.Say(segment.Upload(seq, 0, l.Bytes()))
 		n.Run(sim.Soon)
 	}

@@ -19,7 +19,7 @@ func TestFalseRefusalsDoNotKeepASenderSlow(t *testing.T) {
 	liar.Disk.Latency, liar.Delay = time.Microsecond, time.Microsecond
 	sim.Meddle(liar, func(l host.Link, f wire.Frame) {
 		if back, ok := f.(*wire.Return); ok {
-			if receipts, ok := back.Frame.(*wire.Receipts); ok {
+			if receipts, ok := back.Frame.(*wire.OldReceipts); ok {
 				f = &wire.Return{Ticket: back.Ticket, Frame: &wire.Refusal{Segment: receipts.Segment, Reason: wire.SenderQuota}}
 			}
 		}

@@ -41,7 +41,7 @@ func TestAnOwnerThatLacksAnAckGivesARestoredDeviceNothingTwice(t *testing.T) {
 		informed, lagging := to.Home()[0], to.Home()[1:]
 		n.Sever(informed, sim.Parties(lagging)...)
 		sim.Tally(n, func(sender, receiver *world.Node, f wire.Frame) int {
-			if ack, ok := f.(*wire.Acknowledge); ok && sender == to.Node && receiver != informed.Node && !to.Restored {
+			if ack, ok := f.(*wire.OldAcknowledge); ok && sender == to.Node && receiver != informed.Node && !to.Restored {
 				ack.Token[0]++
 			}
 			return 0
@@ -73,7 +73,7 @@ func TestALiarGivesARestoredDeviceNothingTwice(t *testing.T) {
 		var recorded []wire.Frame
 		var toDevice host.Link
 		sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-			if _, ok := f.(*wire.Deliver); ok && !to.Restored {
+			if _, ok := f.(*wire.OldDeliver); ok && !to.Restored {
 				recorded = append(recorded, f)
 			}
 			return 0
@@ -298,7 +298,7 @@ func TestAReceiptForMailThatARecountHasSettledDoesNoHarm(t *testing.T) {
 	from.Restore(backup)
 	n.Await("the sender to see it all delivered", minute, func() bool { return from.Status().Undelivered == 0 })
 	last := old[2].Letters[0]
-	toSender().Send(&wire.Receipts{Segment: last.Segment.ID, Seq: last.Seq})
+	toSender().Send(&wire.OldReceipts{Segment: last.Segment.ID, Seq: last.Seq})
 	n.Run(second)
 	m := from.Send(next, 100)
 	n.AwaitReceived(minute, m)
@@ -349,11 +349,11 @@ func TestADeadOwnerDoesNotKeepMailFromARestoredPhoneThatOnlyWakesBriefly(t *test
 func TestAnOutageDoesNotCountAsTheOwnersSilence(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	backup := sim.BackUpAndRestart(to)
-	var recorded *wire.Deliver
+	var recorded *wire.OldDeliver
 	var outage *sim.Cut
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
 		switch f := f.(type) {
-		case *wire.Deliver:
+		case *wire.OldDeliver:
 			recorded = cmp.Or(recorded, f)
 		case *wire.LastAcks:
 			if outage == nil {
@@ -380,9 +380,9 @@ func TestAnOutageDoesNotCountAsTheOwnersSilence(t *testing.T) {
 func TestARestoredDeviceWaitsAgainForOwnersThatHaveAnsweredLate(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	backup := sim.BackUpAndRestart(to)
-	var recorded *wire.Deliver
+	var recorded *wire.OldDeliver
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if letter, ok := f.(*wire.Deliver); ok {
+		if letter, ok := f.(*wire.OldDeliver); ok {
 			recorded = cmp.Or(recorded, letter)
 		}
 		return 0

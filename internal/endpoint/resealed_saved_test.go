@@ -17,7 +17,7 @@ func TestARestoreBringsBackAnEarlierSealing(t *testing.T) {
 	file := from.SendFile(to, 3000)
 	n.AwaitSaved(minute, file)
 	from.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
-		if offer, isClaim := f.(*wire.OfferClaim); !isClaim || offer.Claim.ToKey == to.Card.KeyID() {
+		if offer, isClaim := f.(*wire.OldOfferClaim); !isClaim || offer.Claim.ToKey == to.Card.KeyID() {
 			l.Send(f)
 		}
 	}}).Layer

@@ -31,7 +31,7 @@ func TestMailForARevokedNameRestsUntilTheNameHasADevice(t *testing.T) {
 		s.AwaitSaved(minute, m)
 		s.PublishCards(s.to.Revoke())
 		s.Run(minute)
-		lookups, offers := count[*wire.Lookup](s, s.from, nil), count[*wire.Offer](s, s.from, nil)
+		lookups, offers := count[*wire.Lookup](s, s.from, nil), count[*wire.OldOffer](s, s.from, nil)
 		s.Run(90 * minute)
 		if *lookups+*offers > 0 {
 			t.Errorf("%d look-ups and %d offers went for a revoked name", *lookups, *offers)
@@ -84,7 +84,7 @@ func TestAnAnswerFromACellEndsEveryWaitForIt(t *testing.T) {
 			r.Kill()
 		}
 		old := s.from.Send(s.to, 100)
-		offers := count[*wire.Offer](s, s.from, nil)
+		offers := count[*wire.OldOffer](s, s.from, nil)
 		s.Run(10 * minute)
 		seen := *offers
 		s.Await("a retry", 2*minute, func() bool { return *offers > seen })
@@ -102,7 +102,7 @@ func TestNewMailDoesNotInheritALongWait(t *testing.T) {
 			r.Kill()
 		}
 		s.from.Send(s.to, 100)
-		offers := count[*wire.Offer](s, s.from, nil)
+		offers := count[*wire.OldOffer](s, s.from, nil)
 		s.Run(10 * minute)
 		seen := *offers
 		s.Await("a retry", 2*minute, func() bool { return *offers > seen })
@@ -117,7 +117,7 @@ func TestAFullMailboxIsTriedEverLessOften(t *testing.T) {
 		away := s.Confine(s.to)
 		sim.SendSome(s.from, s.to, 10, 1000)
 		s.Run(time.Hour)
-		uploads := count[*wire.Upload](s, s.from, nil)
+		uploads := count[*wire.OldUpload](s, s.from, nil)
 		s.Run(time.Hour)
 		if *uploads > 5 {
 			t.Errorf("%d uploads were refused in the second hour", *uploads)
@@ -137,7 +137,7 @@ func TestAFirstRetryOfASmallLetterCarriesIt(t *testing.T) {
 				s.Run(5 * second)
 				d := map[string]*sim.Device{"sender": s.from, "recipient": s.to}[end]
 				s.lead(d).Pause()
-				wants := count[*wire.Want](s, d, nil)
+				wants := count[*wire.OldWant](s, d, nil)
 				s.AwaitReceived(5*second, s.from.Send(s.to, 1500))
 				if *wants > 0 {
 					t.Errorf("the letter had to be asked for %d times", *wants)

@@ -109,7 +109,7 @@ func TestAfterALostPacketTextsTakeAllThreeWaysUntilTheLinkProvesClean(t *testing
 		}
 		s.Run(minute)
 		s.proveClean()
-		uploads, pushes := count[*wire.Upload](s, d, nil), count[*wire.Deliver](s, d, nil)
+		uploads, pushes := count[*wire.OldUpload](s, d, nil), count[*wire.OldDeliver](s, d, nil)
 		for range 10 {
 			s.wait(s.from.Send(s.to, 100))
 			s.Run(2 * second)
@@ -129,7 +129,7 @@ func TestNewsOfADeliveryDoesNotComeDownTwoWaysAtOnce(t *testing.T) {
 		var sent []time.Duration
 		sim.Tally(s.Network, func(from, to *world.Node, f wire.Frame) int {
 			if back, ok := f.(*wire.Return); ok {
-				if _, ok := back.Frame.(*wire.Delivered); ok {
+				if _, ok := back.Frame.(*wire.OldDelivered); ok {
 					sent = append(sent, s.Elapsed())
 				}
 			}

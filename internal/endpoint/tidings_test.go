@@ -83,7 +83,7 @@ func TestALaterReceiptDoesNotCoverMailWhoseSavingWasTakenBack(t *testing.T) {
 	uploads := 0
 	c.Disk.Capacity = c.Disk.Used()
 	sim.Tally(n, func(sender, _ *world.Node, f wire.Frame) int {
-		if upload, ok := f.(*wire.Upload); ok && sender == from.Node && upload.Letter.Seq == 3 && garbled {
+		if upload, ok := f.(*wire.OldUpload); ok && sender == from.Node && upload.Letter.Seq == 3 && garbled {
 			upload.Letter.Body[0]++
 			from.Disk.Latency = slow
 		} else if ok && sender == from.Node && upload.Letter.Seq == 2 && !burned {

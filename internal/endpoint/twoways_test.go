@@ -57,8 +57,8 @@ func talkCalmly(t *testing.T, prepare func(*stage)) {
 		s.put(link{150 * milli, 1000}, s.from, s.to)
 		s.wait(s.from.Send(s.to, 100))
 		leads := [2]*sim.Relay{s.lead(s.from), s.lead(s.to)}
-		copies := count(s, s.from, func(f *wire.Upload) bool { return f.Copy })
-		refusals, pushes := count[*wire.Refusal](s, s.from, nil), count[*wire.Deliver](s, s.to, nil)
+		copies := count(s, s.from, func(f *wire.OldUpload) bool { return f.Copy })
+		refusals, pushes := count[*wire.Refusal](s, s.from, nil), count[*wire.OldDeliver](s, s.to, nil)
 		lastWay, restEnds := s.ranked(s.to, 2), time.Duration(0)
 		var lastPushes, whileResting int
 		var ended bool // the recipient has told the third relay to wait until an ack is overdue
@@ -68,7 +68,7 @@ func talkCalmly(t *testing.T, prepare func(*stage)) {
 				if from == s.to.Node {
 					ended, restEnds = ended || f.CopyDelay > f.RetryTimeout, s.Elapsed()+timers.PreferenceRest
 				}
-			case *wire.Deliver:
+			case *wire.OldDeliver:
 				if from == lastWay.Node {
 					lastPushes++
 				}
@@ -106,7 +106,7 @@ func TestATextBehindBulkOfItsOwnStreamHasNoCopy(t *testing.T) {
 		s.put(link{700 * milli, 8000}, s.from)
 		s.wait(s.from.Send(s.to, 100))
 		s.Run(5 * second)
-		copies := count(s, s.from, func(f *wire.Upload) bool { return f.Copy })
+		copies := count(s, s.from, func(f *wire.OldUpload) bool { return f.Copy })
 		s.AwaitReceived(10*second, s.from.Send(s.to, 3000), s.from.Send(s.to, 100))
 		if *copies > 0 {
 			t.Errorf("%d copies went", *copies)
@@ -147,7 +147,7 @@ func TestSlowRelaysAreNotSentACopyOfEveryText(t *testing.T) {
 			}
 		}
 		talk()
-		copies := count(s, s.from, func(f *wire.Upload) bool { return f.Copy })
+		copies := count(s, s.from, func(f *wire.OldUpload) bool { return f.Copy })
 		talk()
 		if *copies > 15 {
 			t.Errorf("50 texts had %d copies", *copies)
@@ -159,7 +159,7 @@ func TestAShortLinkSendsNoCopiesEvenWhenRelaysHiccup(t *testing.T) {
 	play(t, sim.Config{Cells: 2}, func(s *stage) {
 		s.put(link{4 * milli, 100_000}, s.from, s.to)
 		s.wait(s.from.Send(s.to, 100))
-		copies := count(s, s.from, func(f *wire.Upload) bool { return f.Copy })
+		copies := count(s, s.from, func(f *wire.OldUpload) bool { return f.Copy })
 		asked := count(s, s.to, func(f *wire.Prefer) bool { return f.CopyDelay > 0 })
 		for range 10 {
 			lead := s.lead(s.from)
@@ -180,7 +180,7 @@ func TestCopiesKeepToTheirShareOfABusyLink(t *testing.T) {
 		s.put(link{700 * milli, 30}, s.from)
 		s.wait(s.from.Send(s.to, 100))
 		copied := sim.Tally(s.Network, func(from, _ *world.Node, f wire.Frame) int {
-			if up, ok := f.(*wire.Upload); ok && up.Copy && from == s.from.Node {
+			if up, ok := f.(*wire.OldUpload); ok && up.Copy && from == s.from.Node {
 				return cost(f)
 			}
 			return 0
@@ -201,7 +201,7 @@ func TestBulkComesOneWayEvenIfAStandbyStepsIn(t *testing.T) {
 	play(t, sim.Config{Cells: 2}, func(s *stage) {
 		s.put(lte, s.to)
 		s.to.Radio.Rate = 8000
-		pushes := count[*wire.Deliver](s, s.to, nil)
+		pushes := count[*wire.OldDeliver](s, s.to, nil)
 		s.AwaitReceived(2*minute, s.from.Send(s.to, 150*wire.MaxPart))
 		if *pushes > 180 {
 			t.Errorf("150 parts took %d pushes", *pushes)

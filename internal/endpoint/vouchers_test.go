@@ -17,7 +17,7 @@ func TestAMessageSavedAcrossARestartNamesItsRelays(t *testing.T) {
 	for _, r := range n.Relays {
 		r.Kill()
 		r.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
-			if _, isReceipt := f.(*wire.Receipts); !isReceipt {
+			if _, isReceipt := f.(*wire.OldReceipts); !isReceipt {
 				l.Send(f)
 			}
 		}}).Layer

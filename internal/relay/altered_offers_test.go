@@ -12,28 +12,28 @@ import (
 // its nonce. The thief of the old phone gives it any ack that it needs.
 func TestAnEntryRelayThatAltersARecountKeepsNoMailFromAReplacement(t *testing.T) {
 	type lie struct {
-		asks func(offer wire.Offer, later *sim.Segment) []*wire.Offer
-		says func(want *wire.Want, stolen, later *sim.Segment) wire.Frame
+		asks func(offer wire.OldOffer, later *sim.Segment) []*wire.OldOffer
+		says func(want *wire.OldWant, stolen, later *sim.Segment) wire.Frame
 	}
 	ackOf := func(s *sim.Segment) wire.Ack { return wire.Ack{Segment: s.ID, Acked: 1, Token: s.Secret.Token(1)} }
 	for name, lie := range map[string]lie{
 		"it leaves the letter out of the offer": {
-			func(offer wire.Offer, _ *sim.Segment) []*wire.Offer { offer.Held = 0; return []*wire.Offer{&offer} },
-			func(want *wire.Want, stolen, later *sim.Segment) wire.Frame {
+			func(offer wire.OldOffer, _ *sim.Segment) []*wire.OldOffer { offer.Held = 0; return []*wire.OldOffer{&offer} },
+			func(want *wire.OldWant, stolen, later *sim.Segment) wire.Frame {
 				if want.Segment == later.ID {
-					return &wire.Delivered{Ack: ackOf(later)}
+					return &wire.OldDelivered{Ack: ackOf(later)}
 				}
-				return &wire.Delivered{Ack: ackOf(stolen)}
+				return &wire.OldDelivered{Ack: ackOf(stolen)}
 			},
 		},
 		"it passes a want off as the proof of a later ack": {
-			func(offer wire.Offer, later *sim.Segment) []*wire.Offer {
+			func(offer wire.OldOffer, later *sim.Segment) []*wire.OldOffer {
 				other := offer
 				other.Holding = wire.Holding{Ack: wire.Ack{Segment: later.ID}, Held: ^wire.UpTo(1)}
-				return []*wire.Offer{&other, &offer}
+				return []*wire.OldOffer{&other, &offer}
 			},
-			func(want *wire.Want, _, later *sim.Segment) wire.Frame {
-				return &wire.Delivered{Ack: ackOf(later), Opening: &wire.Opening{Header: later.Header}, Vouch: want.Vouches[0]}
+			func(want *wire.OldWant, _, later *sim.Segment) wire.Frame {
+				return &wire.OldDelivered{Ack: ackOf(later), Opening: &wire.Opening{Header: later.Header}, Vouch: want.Vouches[0]}
 			},
 		},
 	} {
@@ -57,13 +57,13 @@ func TestAnEntryRelayThatAltersARecountKeepsNoMailFromAReplacement(t *testing.T)
 				sim.Meddle(from.Home()[seat], func(l host.Link, f wire.Frame) {
 					switch f := f.(type) {
 					case *wire.Forward:
-						if offer, ok := f.Frame.(*wire.Offer); ok && offer.Nonce != 0 {
+						if offer, ok := f.Frame.(*wire.OldOffer); ok && offer.Nonce != 0 {
 							for _, altered := range lie.asks(*offer, later) {
 								l.Send(&wire.Forward{Ticket: f.Ticket, Device: f.Device, Frame: altered})
 							}
 							return
 						}
-					case *wire.Want:
+					case *wire.OldWant:
 						if l.Peer() == from.Key && len(f.Vouches) > 0 {
 							l.Send(lie.says(f, stolen, later))
 						}

@@ -151,8 +151,8 @@ type benchSegment struct {
 }
 
 // upload makes a pair's next letter, and the ack for it.
-func (c *wiredCell) upload(b *testing.B, from, to *benchDevice, seg *benchSegment, chains map[wire.SegmentID]*proof.Chain) *wire.Upload {
-	f := &wire.Upload{To: to.card.Name}
+func (c *wiredCell) upload(b *testing.B, from, to *benchDevice, seg *benchSegment, chains map[wire.SegmentID]*proof.Chain) *wire.OldUpload {
+	f := &wire.OldUpload{To: to.card.Name}
 	if seg.last%wire.MaxSeq == 0 {
 		seg.header = wire.Header{Index: seg.header.Index + 1, Prev: seg.id, PrevLast: seg.last}
 		id, secret, err := proof.SealHeader(&seg.header, from.identity, to.card, proof.Draft{byte(seg.header.Index), byte(seg.header.Index >> 8)})
@@ -160,9 +160,9 @@ func (c *wiredCell) upload(b *testing.B, from, to *benchDevice, seg *benchSegmen
 		seg.id, seg.last, chains[id], f.Opening = id, 0, secret.Chain(), &wire.Opening{Header: seg.header}
 	}
 	seg.last++
-	f.Segment, f.Letter = seg.id, wire.Letter{Seq: seg.last, Body: make([]byte, 280)}
+	f.Segment, f.Letter = seg.id, wire.OldLetter{Seq: seg.last, Body: make([]byte, 280)}
 	for seat, owner := range c.seats {
-		f.Tags[seat] = from.pairs.With(owner.Key).Upload(proof.ContentOf(seg.id, &f.Letter), f)
+		f.Tags[seat] = from.pairs.With(owner.Key).OldUpload(proof.ContentOf(seg.id, &f.Letter), f)
 	}
 	return f
 }
@@ -192,9 +192,9 @@ func BenchmarkCell(b *testing.B) {
 				seat := c.seats[(i+rank)%3]
 				p := c.connect(d.card.Key, seat.Key)
 				p.receive = func(frame wire.Frame) {
-					if f, ok := frame.(*wire.Deliver); ok {
+					if f, ok := frame.(*wire.OldDeliver); ok {
 						delivered++
-						p.Send(&wire.Acknowledge{Ack: wire.Ack{Segment: f.Segment, Acked: f.Seq, Token: chains[f.Segment].Token(f.Seq)}})
+						p.Send(&wire.OldAcknowledge{Ack: wire.Ack{Segment: f.Segment, Acked: f.Seq, Token: chains[f.Segment].Token(f.Seq)}})
 					}
 				}
 				c.relays[seat.Key].Opened(p.far)

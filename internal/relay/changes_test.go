@@ -14,7 +14,7 @@ import (
 func starve(n *sim.Network, owner *sim.Relay) {
 	sim.Tally(n, func(_, to *world.Node, f wire.Frame) int {
 		if forward, ok := f.(*wire.Forward); ok && to == owner.Node {
-			if upload, ok := forward.Frame.(*wire.Upload); ok {
+			if upload, ok := forward.Frame.(*wire.OldUpload); ok {
 				spoiled := *upload
 				spoiled.Letter.Sig[0]++
 				forward.Frame = &spoiled
@@ -118,7 +118,7 @@ func TestAnAckThatALiarKeptFromAnOwnerReachesItInTheEnd(t *testing.T) {
 	liar, kept := to.Home()[0], to.Home()[2]
 	sim.Meddle(liar, func(l host.Link, f wire.Frame) {
 		switch f.(type) {
-		case *wire.Acknowledge, *wire.Manifest, *wire.Parcel, *wire.Holdings:
+		case *wire.OldAcknowledge, *wire.Manifest, *wire.Parcel, *wire.Holdings:
 			if l.Peer() == kept.Key {
 				return
 			}

@@ -30,10 +30,10 @@ func TestReplayedClaimsGiveWayToTheirSendersNewMail(t *testing.T) {
 	for _, owner := range to.Home() {
 		rogue := sim.DialAs(n, liar.Key, owner)
 		for i := range byte(11) {
-			old := wire.Claim{From: from.Key, To: to.Card.Name, ToKey: to.Card.KeyID(), Recipient: to.Key}
+			old := wire.OldClaim{From: from.Key, To: to.Card.Name, ToKey: to.Card.KeyID(), Recipient: to.Key}
 			old.Subject = wire.Subject{Blob: wire.Blob{ID: [32]byte{i}, Size: wire.MaxBlob}, Segment: wire.SegmentID{i}, Seq: 1}
 			proof.SignClaim(from.Identity.Key, &old)
-			rogue.Say(&wire.Forward{Ticket: 1, Device: from.Key, Frame: &wire.OfferClaim{Claim: old, Card: from.Card.Bytes()}})
+			rogue.Say(&wire.Forward{Ticket: 1, Device: from.Key, Frame: &wire.OldOfferClaim{Claim: old, Card: from.Card.Bytes()}})
 		}
 	}
 	n.Run(sim.Soon)

@@ -42,11 +42,11 @@ func TestNoReceiptLeavesAGapBehindIt(t *testing.T) {
 		n, from, to := sim.Script(t, sim.Config{Cells: 2})
 		n.Confine(to)
 		n.AwaitSaved(sim.Soon, sim.SendSome(from, to, missing-1, 100)...)
-		var spoiled *wire.Upload
+		var spoiled *wire.OldUpload
 		watch := n.Watch
 		n.Watch = func(a, b *world.Node, f wire.Frame) {
 			if forward, ok := f.(*wire.Forward); ok && spoiled == nil {
-				spoiled, _ = forward.Frame.(*wire.Upload)
+				spoiled, _ = forward.Frame.(*wire.OldUpload)
 				if spoiled != nil {
 					spoiled.Letter.Sig[0]++
 				}
@@ -321,7 +321,7 @@ func TestMailBehindLostLettersMovesAsSoonAsTheyComeAgain(t *testing.T) {
 		offersSaved := false
 		from.Kill()
 		from.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
-			if offer, ok := f.(*wire.Offer); !ok || offer.Held == offer.Unsaved || offersSaved {
+			if offer, ok := f.(*wire.OldOffer); !ok || offer.Held == offer.Unsaved || offersSaved {
 				l.Send(f)
 			}
 		}}).Layer

@@ -88,7 +88,7 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		if c.Role() == mesh.SeatedRelay {
 			r.owner.Serve(node.Origin{Entry: c.Link(), Ticket: f.Ticket}, f.Device, f.Frame)
 		}
-	case *wire.Acknowledge:
+	case *wire.OldAcknowledge:
 		if c.Role() == mesh.SeatedRelay {
 			r.replicator.TakeAck(c, f)
 		}
@@ -122,7 +122,7 @@ func (r *Relay) fromAnswerer(p *mesh.Peer, frame wire.Frame) {
 		r.ingress.PassBack(p, f.Ticket, f.Frame)
 	case *wire.RollAnswer:
 		r.roll.TakeAnswer(p, f)
-	case *wire.Want:
+	case *wire.OldWant:
 		r.replicator.PeerLacks(p, f.Segment)
 	case *wire.Compared, *wire.Holdings:
 		r.replicator.Answered(p, frame)

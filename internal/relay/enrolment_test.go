@@ -247,7 +247,7 @@ func TestMailSealedForAnImpostorAndThenForTheTrueDeviceAgainArrivesOnce(t *testi
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	sim.AwaitDelivered(n, from.Send(to, 100))
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if news, ok := f.(*wire.Delivered); ok && n.Bundle.Roster.Version == 1 {
+		if news, ok := f.(*wire.OldDelivered); ok && n.Bundle.Roster.Version == 1 {
 			news.Ack.Token[0]++
 		}
 		return 0

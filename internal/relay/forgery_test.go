@@ -11,16 +11,16 @@ import (
 
 // Whatever an entry relay changes in an upload, the owners either refuse it or can hand it on.
 func TestNoChangeToAnUploadSpoilsSavedMail(t *testing.T) {
-	for name, change := range map[string]func(*wire.Upload){
-		"PrevDone":  func(f *wire.Upload) { f.Opening.Header.PrevDone = true },
-		"PrevLast":  func(f *wire.Upload) { f.Opening.Header.PrevLast++ },
-		"Runs":      func(f *wire.Upload) { f.Opening.Header.Runs = []wire.Run{{Letters: 9}} },
-		"SameRun":   func(f *wire.Upload) { f.Opening.Header.SameRun = true },
-		"Box":       func(f *wire.Upload) { f.Opening.Header.Box = []byte("box") },
-		"Anchor":    func(f *wire.Upload) { f.Opening.Header.Anchor[0]++ },
-		"Back":      func(f *wire.Upload) { f.Letter.Unconfirmed++ },
-		"Link":      func(f *wire.Upload) { f.Letter.Link[0]++ },
-		"signature": func(f *wire.Upload) { f.Letter.Sig[0]++ },
+	for name, change := range map[string]func(*wire.OldUpload){
+		"PrevDone":  func(f *wire.OldUpload) { f.Opening.Header.PrevDone = true },
+		"PrevLast":  func(f *wire.OldUpload) { f.Opening.Header.PrevLast++ },
+		"Runs":      func(f *wire.OldUpload) { f.Opening.Header.Runs = []wire.Run{{Letters: 9}} },
+		"SameRun":   func(f *wire.OldUpload) { f.Opening.Header.SameRun = true },
+		"Box":       func(f *wire.OldUpload) { f.Opening.Header.Box = []byte("box") },
+		"Anchor":    func(f *wire.OldUpload) { f.Opening.Header.Anchor[0]++ },
+		"Back":      func(f *wire.OldUpload) { f.Letter.Unconfirmed++ },
+		"Link":      func(f *wire.OldUpload) { f.Letter.Link[0]++ },
+		"signature": func(f *wire.OldUpload) { f.Letter.Sig[0]++ },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, from, to := sim.Script(t, sim.Config{Cells: 2})
@@ -29,12 +29,12 @@ func TestNoChangeToAnUploadSpoilsSavedMail(t *testing.T) {
 			n.Run(2 * second)
 			from.Kill()
 			from.Start()
-			var changed *wire.Upload
+			var changed *wire.OldUpload
 			watch := n.Watch
 			n.Watch = func(a, b *world.Node, f wire.Frame) {
 				watch(a, b, f)
 				if forward, ok := f.(*wire.Forward); ok && changed == nil {
-					changed, _ = forward.Frame.(*wire.Upload)
+					changed, _ = forward.Frame.(*wire.OldUpload)
 					if changed != nil {
 						change(changed)
 					}
@@ -70,12 +70,12 @@ func TestASenderThatTagsAFalseSignatureHarmsOnlyItself(t *testing.T) {
 				if a != thief.Node || spoiled {
 					return
 				}
-				if upload, ok := f.(*wire.Upload); ok {
+				if upload, ok := f.(*wire.OldUpload); ok {
 					spoiled = true
 					upload.Letter.Sig[0]++
 					for seat, owner := range to.Home() {
 						pair := proof.NewPairs(thief.Identity.Key, 1).With(owner.Key)
-						upload.Tags[seat] = pair.Upload(proof.ContentOf(upload.Segment, &upload.Letter), upload)
+						upload.Tags[seat] = pair.OldUpload(proof.ContentOf(upload.Segment, &upload.Letter), upload)
 					}
 				}
 			}

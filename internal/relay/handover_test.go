@@ -13,7 +13,7 @@ import (
 func TestOnlyLettersThatWaitAreLinked(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	linked := sim.Tally(n, func(sender, _ *world.Node, f wire.Frame) int {
-		if upload, ok := f.(*wire.Upload); ok && sender == from.Node && upload.Letter.Link != (wire.Link{}) {
+		if upload, ok := f.(*wire.OldUpload); ok && sender == from.Node && upload.Letter.Link != (wire.Link{}) {
 			return 1
 		}
 		return 0

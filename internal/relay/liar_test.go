@@ -17,7 +17,7 @@ func TestALiarCannotFloodADeviceThroughHonestRelays(t *testing.T) {
 	for name, junk := range map[string]wire.Frame{
 		"small frames": &wire.Refusal{Reason: wire.Busy},
 		"a card":       &wire.Cards{Cards: [][]byte{make([]byte, 200_000)}},
-		"a proof":      &wire.Receipts{Seq: 1, Vouches: []wire.Vouch{{Proof: make([]byte, 200_000)}}},
+		"a proof":      &wire.OldReceipts{Seq: 1, Vouches: []wire.Vouch{{Proof: make([]byte, 200_000)}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, d, other := sim.Script(t, sim.Config{Cells: 3})
@@ -56,7 +56,7 @@ func TestALiarCannotMakeASenderUploadSavedMailAgain(t *testing.T) {
 			var answer func(wire.Frame)
 			sim.Meddle(liar, func(l host.Link, f wire.Frame) {
 				if back, ok := f.(*wire.Return); ok && n.ByKey[l.Peer()].Cell != liar.Cell {
-					if _, ok := back.Frame.(*wire.Receipts); ok {
+					if _, ok := back.Frame.(*wire.OldReceipts); ok {
 						answer = func(f wire.Frame) { l.Send(&wire.Return{Ticket: back.Ticket, Frame: f}) }
 					}
 				} else if l.Peer() == from.Key {
@@ -70,11 +70,11 @@ func TestALiarCannotMakeASenderUploadSavedMailAgain(t *testing.T) {
 
 			uploads := sim.Tally(n, func(sender, _ *world.Node, f wire.Frame) int {
 				switch f := f.(type) {
-				case *wire.Offer:
+				case *wire.OldOffer:
 					for range 2 {
-						n.After(second/4, func() { answer(&wire.Want{Segment: f.Segment, Letters: f.Held}) })
+						n.After(second/4, func() { answer(&wire.OldWant{Segment: f.Segment, Letters: f.Held}) })
 					}
-				case *wire.Upload:
+				case *wire.OldUpload:
 					return 1
 				}
 				return 0
@@ -100,7 +100,7 @@ func TestAnOldCardOnAnUploadDoesNotStrandItsSendersMail(t *testing.T) {
 	n.Run(sim.Soon)
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
 		if forward, ok := f.(*wire.Forward); ok {
-			if upload, ok := forward.Frame.(*wire.Upload); ok && upload.Opening != nil {
+			if upload, ok := forward.Frame.(*wire.OldUpload); ok && upload.Opening != nil {
 				upload.Opening.Card = old
 			}
 		}

@@ -138,7 +138,7 @@ func New(config Config) (*Relay, error) {
 	r.owner = owner.New(owner.Config{
 		Node: r.node, Mesh: r.mesh, Cards: r.cards, Mail: r.mail, Replicator: r.replicator, Key: config.Key,
 		Local:   func(ticket uint64, answer wire.Frame) { r.ingress.PassBack(nil, ticket, answer) },
-		Claimed: func(from node.Origin, device roster.Key, f *wire.OfferClaim) { r.claims.TakeOffer(from, device, f) },
+		Claimed: func(from node.Origin, device roster.Key, f *wire.OldOfferClaim) { r.claims.TakeOffer(from, device, f) },
 	})
 	r.roll = roll.New(r.node, r.mesh, config.Key)
 	r.gate = admit.New(r.node, r.mesh)

@@ -64,7 +64,7 @@ func TestAThiefCannotRecallSavedMailWhileTheLeadIsSilent(t *testing.T) {
 			if prefer, ok := f.(*wire.Prefer); ok {
 				f = &wire.Prefer{Rank: 2, RetryTimeout: prefer.RetryTimeout}
 			}
-			if want, ok := f.(*wire.Want); !ok || want.Segment == c.ID || n.Elapsed() > late {
+			if want, ok := f.(*wire.OldWant); !ok || want.Segment == c.ID || n.Elapsed() > late {
 				l.Send(f)
 			}
 		}}).Layer
@@ -243,7 +243,7 @@ func TestMailThatCannotBeOpenedCostsLittleToKeepRefusing(t *testing.T) {
 	n.PublishCards(from.Revoke())
 	n.Run(10 * minute)
 	pushed := sim.Tally(n, func(_, receiver *world.Node, f wire.Frame) int {
-		if letter, ok := f.(*wire.Deliver); ok && receiver == to.Node {
+		if letter, ok := f.(*wire.OldDeliver); ok && receiver == to.Node {
 			return len(letter.Body)
 		}
 		return 0

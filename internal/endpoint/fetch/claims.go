@@ -29,7 +29,7 @@ func (a *owedAck) Code(c *wire.Coder) { c.Fixed(a.claim[:]); c.Fixed(a.letter[:]
 
 func (f *Fetcher) claimOn(l Letter, b wire.Blob) owedAck {
 	own := f.env.Identity
-	terms := wire.Claim{
+	terms := wire.OldClaim{
 		From: l.From, To: own.Name, ToKey: own.KeyID(), Recipient: roster.KeyOf(own.Key),
 		Subject: wire.Subject{Blob: b, Segment: l.Segment, Seq: l.Acked},
 	}

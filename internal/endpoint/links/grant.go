@@ -58,7 +58,7 @@ func (g *grant) Allow(bytes int) { g.spent = max(g.spent-bytes, -2*wire.MaxPart)
 // noteSent allows for a request's answers.
 func (p *Path) noteSent(frame wire.Frame) {
 	switch f := frame.(type) {
-	case *wire.Upload, *wire.Offer, *wire.OfferClaim, *wire.Lookup:
+	case *wire.OldUpload, *wire.OldOffer, *wire.OldOfferClaim, *wire.Lookup:
 		p.addDoubtful(carriedBytes)
 		p.Allow(answersBytes)
 	case *wire.FreshnessRequest:
@@ -100,7 +100,7 @@ func (p *Path) Excuse(frame wire.Frame) { p.Allow(excusable(frame)) }
 
 // Doubt is for a letter whose sender's card the device can't check. A relay that holds another roster may be right
 // to push it. But anyone can make up a card, so the letter is not paid for.
-func (p *Path) Doubt(f *wire.Deliver) {
+func (p *Path) Doubt(f *wire.OldDeliver) {
 	if env := p.set.env; env.Keeper.PeerVersion(p.link) != env.Roster().Version {
 		p.addDoubtful(excusable(f))
 	}
@@ -119,7 +119,7 @@ func (p *Path) Owes() bool { return p.spent > 0 }
 // The lead was asked to push all that it holds, so its letter is paid for, and the standbys' copies too. But a lead
 // that has many loses its place, or a liar could fill the link with old mail. A standby may be pushing what comes
 // before a letter that it was asked for, so it is not paid, and not blamed either.
-func (l *Set) ExcuseRepeat(p *Path, f *wire.Deliver) {
+func (l *Set) ExcuseRepeat(p *Path, f *wire.OldDeliver) {
 	cost := excusable(f)
 	if p != l.mailLead() {
 		p.addDoubtful(cost)

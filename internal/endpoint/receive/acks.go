@@ -55,7 +55,7 @@ func (in *Inbox) commit() {
 		in.links.Budget().ObserveCommit(in.env.Now() - began)
 		var stamped []*links.Path
 		for i, owed := range acks {
-			frame := &wire.Acknowledge{Ack: wire.Ack{Segment: owed.segment.id, Acked: counts[i], Token: owed.segment.token(counts[i])}, Tally: tallies[i]}
+			frame := &wire.OldAcknowledge{Ack: wire.Ack{Segment: owed.segment.id, Acked: counts[i], Token: owed.segment.token(counts[i])}, Tally: tallies[i]}
 			if !slices.Contains(stamped, owed.path) {
 				frame.Stamp, stamped = in.hooks.Stamp(), append(stamped, owed.path)
 			}

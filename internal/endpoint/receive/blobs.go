@@ -26,7 +26,7 @@ type Blobs struct {
 type waitingLetter struct {
 	segment *inSegment
 	path    *links.Path
-	frame   *wire.Deliver
+	frame   *wire.OldDeliver
 }
 
 // UseShelf must be called before anything else.
@@ -46,7 +46,7 @@ func letterOf(seg *inSegment, seq int) fetch.Letter {
 }
 
 // fillBody puts a large body into its label, and reports false while that is still to come.
-func (b *Blobs) fillBody(p *links.Path, seg *inSegment, f *wire.Deliver, l *label.Label) bool {
+func (b *Blobs) fillBody(p *links.Path, seg *inSegment, f *wire.OldDeliver, l *label.OldLabel) bool {
 	body, large := l.Fields.LargeBody()
 	if !large || l.Parts > 1 {
 		return true
@@ -202,7 +202,7 @@ func (b *Blobs) Fetch(pos uint64, index int) error {
 
 // TakeNotice answers an owner that has a claim on a letter which it knows to be acknowledged. If this
 // device has not counted the letter, it was restored, and asks to be shown that ack (rule 13).
-func (b *Blobs) TakeNotice(p *links.Path, f *wire.ClaimNotice) {
+func (b *Blobs) TakeNotice(p *links.Path, f *wire.OldClaimNotice) {
 	in := b.inbox
 	seg := in.segmentOf(f.Segment, nil)
 	if seg != nil && seg.count >= f.Seq {

@@ -35,7 +35,7 @@ func (seg *inSegment) toldOn(p *links.Path) *told {
 
 // excuses reports whether a relay was right to push a letter: the sender signed it, and the relay has not
 // pushed it since it was last asked to. After a Want it may come twice, since one push may have crossed that.
-func (in *Inbox) excuses(p *links.Path, seg *inSegment, f *wire.Deliver) bool {
+func (in *Inbox) excuses(p *links.Path, seg *inSegment, f *wire.OldDeliver) bool {
 	letter, told := f.Letter(), seg.toldOn(p)
 	times := &told.letters
 	if asked, _ := in.wants.Get(wantKey{p, seg.id}); asked.letters.Has(f.Seq) && times.Has(f.Seq) {
@@ -63,7 +63,7 @@ func (seg *inSegment) askAgain(p *links.Path) {
 }
 
 // excuseRepeat follows a letter that the device has already.
-func (in *Inbox) excuseRepeat(p *links.Path, seg *inSegment, f *wire.Deliver) {
+func (in *Inbox) excuseRepeat(p *links.Path, seg *inSegment, f *wire.OldDeliver) {
 	switch asked, _ := in.wants.Get(wantKey{p, seg.id}); {
 	case !p.Owes() || !in.excuses(p, seg, f):
 	case asked.letters.Has(f.Seq):
@@ -94,9 +94,9 @@ type want struct {
 }
 
 // noteWant returns the frame that asks a relay for letters.
-func (in *Inbox) noteWant(p *links.Path, id wire.SegmentID, letters wire.Numbers) *wire.Want {
+func (in *Inbox) noteWant(p *links.Path, id wire.SegmentID, letters wire.Numbers) *wire.OldWant {
 	in.wants.Put(wantKey{p, id}, want{letters: letters, at: in.env.Now()})
-	return &wire.Want{Segment: id, Letters: letters}
+	return &wire.OldWant{Segment: id, Letters: letters}
 }
 
 func (in *Inbox) noteWantAnswered(p *links.Path, id wire.SegmentID) {

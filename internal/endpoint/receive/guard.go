@@ -15,14 +15,14 @@ import (
 
 // An opened is a letter that may be counted.
 type opened struct {
-	label   label.Label
+	label   label.OldLabel
 	message rows.Message // as far as the letter alone gives it
 	guard   *proof.Guard // nil unless it has a true one
 }
 
 // read opens a letter that its sender has signed. It refuses one with a false guard while some owner may have the
 // true one. Any other that can't be read is counted all the same, or it would block what follows.
-func (in *Inbox) read(p *links.Path, seg *inSegment, letter *wire.Letter) (o opened, ok bool) {
+func (in *Inbox) read(p *links.Path, seg *inSegment, letter *wire.OldLetter) (o opened, ok bool) {
 	// Release 2.0.0 stored no form, so what it began as Bare may have guards.
 	inside, sound := max(seg.form, proof.Guarded).Open(seg.secret, letter.Seq, letter.Body)
 	if sound {
@@ -39,7 +39,7 @@ func (in *Inbox) read(p *links.Path, seg *inSegment, letter *wire.Letter) (o ope
 		return o, true
 	}
 	var err error
-	if o.label, err = label.Parse(inside.Label); err != nil {
+	if o.label, err = label.ParseOld(inside.Label); err != nil {
 		o.label.Data, o.message.Unparsed = inside.Label, true
 	}
 	return o, true

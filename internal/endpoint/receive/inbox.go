@@ -140,7 +140,7 @@ func (in *Inbox) RepeatBytes() uint64 { return in.repeatBytes }
 func (in *Inbox) countRepeat(frame wire.Frame) { in.repeatBytes += uint64(links.Cost(frame)) }
 
 // takePart adds a message to the inbox with its last part.
-func (in *Inbox) takePart(seg *inSegment, seq int, l *label.Label, m rows.Message) {
+func (in *Inbox) takePart(seg *inSegment, seq int, l *label.OldLabel, m rows.Message) {
 	m.ID, m.Peer, m.SentMs, m.Body, m.Fields = l.ID, seg.from, l.Sent(seg.index), l.Data, l.Fields
 	if !l.Named {
 		m.ID = seg.form.MessageID(seg.key, seq, m.Salt)

@@ -9,7 +9,7 @@ import (
 )
 
 // TakeLetter counts a letter if it is the next of its segment, and so takes each once (rule 12).
-func (in *Inbox) TakeLetter(p *links.Path, f *wire.Deliver) {
+func (in *Inbox) TakeLetter(p *links.Path, f *wire.OldDeliver) {
 	letter := f.Letter()
 	content := proof.ContentOf(f.Segment, &letter)
 	signed := proof.HeaderSignatureOf(content, &letter)
@@ -25,7 +25,7 @@ func (in *Inbox) TakeLetter(p *links.Path, f *wire.Deliver) {
 	}
 }
 
-func (in *Inbox) takeLetter(p *links.Path, f *wire.Deliver, content proof.Content, signed wire.HeaderSignature) {
+func (in *Inbox) takeLetter(p *links.Path, f *wire.OldDeliver, content proof.Content, signed wire.HeaderSignature) {
 	letter, seg := f.Letter(), in.segmentOf(f.Segment, f.Opening)
 	if seg != nil && f.Seq <= seg.count {
 		in.excuseRepeat(p, seg, f)
@@ -73,7 +73,7 @@ func (in *Inbox) takeLetter(p *links.Path, f *wire.Deliver, content proof.Conten
 
 // dropLetter tells the relay, which would otherwise keep the letter in its window for good. While
 // the disk takes no writes the device can tell nothing, so it starts afresh once that is over.
-func (in *Inbox) dropLetter(p *links.Path, seg *inSegment, f *wire.Deliver) {
+func (in *Inbox) dropLetter(p *links.Path, seg *inSegment, f *wire.OldDeliver) {
 	have := &wire.Have{Holding: wire.Holding{Ack: wire.Ack{Segment: f.Segment}, Held: wire.Only(f.Seq)}}
 	if seg != nil {
 		have.Ack = seg.ack()

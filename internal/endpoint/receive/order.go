@@ -28,7 +28,7 @@ type holds struct {
 	links       *links.Set
 	stranded    func(from string) []wire.SegmentID // those of a name's segments that nothing need wait for
 	cramped     func(from string) bool             // some of a name's mail waits for room on the disk
-	retake      func(*links.Path, *wire.Deliver)   // a letter whose hold has ended
+	retake      func(*links.Path, *wire.OldDeliver)   // a letter whose hold has ended
 	acknowledge func(wire.SegmentID)               // at every owner
 
 	bySegment map[wire.SegmentID]*hold
@@ -39,7 +39,7 @@ type holds struct {
 type hold struct {
 	segment *inSegment
 	path    *links.Path
-	letter  *wire.Deliver
+	letter  *wire.OldDeliver
 	chain   map[wire.SegmentID]*inSegment // the segment, and those that are known to follow it
 	sentMs  int64
 	marked  bool // by its sender; otherwise there is only a relay's word for the break
@@ -100,7 +100,7 @@ func (hs *holds) heldBack(seg *inSegment) bool {
 }
 
 // holdBack reports whether a letter that follows a break has to wait.
-func (hs *holds) holdBack(p *links.Path, seg *inSegment, f *wire.Deliver, marked bool, sentMs int64) bool {
+func (hs *holds) holdBack(p *links.Path, seg *inSegment, f *wire.OldDeliver, marked bool, sentMs int64) bool {
 	h := hs.bySegment[seg.id]
 	if h != nil && h.letter.Seq == f.Seq {
 		h.path = p

@@ -42,7 +42,7 @@ func (u *unfinished) Code(c *wire.Coder) {
 
 // assemble keeps a part, and returns the body with the last. So a large message resumes after
 // any break, from the part that it had reached.
-func (in *Inbox) assemble(seg *inSegment, l *label.Label) (body []byte, whole bool) {
+func (in *Inbox) assemble(seg *inSegment, l *label.OldLabel) (body []byte, whole bool) {
 	var open unfinished
 	openKey := record.Key(rows.UnfinishedTable, seg.fromKey[:])
 	record.Get(in.env.Store, openKey, &open)

@@ -27,7 +27,7 @@ const forTexts, forSending = 512 << 10, 64 << 10
 
 // roomFor allows for the parts to come, for the whole that they make, and for writing over them.
 // Fetched says how much of a large body is here already.
-func roomFor(l *label.Label, fetched func(wire.Blob) int64) int64 {
+func roomFor(l *label.OldLabel, fetched func(wire.Blob) int64) int64 {
 	if body, large := l.Fields.LargeBody(); large {
 		// The blob is still there while its message is written.
 		return (2*body.Blob.Size-fetched(body.Blob))*9/8 + forTexts

@@ -29,14 +29,14 @@ type survey struct {
 	pages   []page
 
 	asked    *links.Path   // that owes the next page
-	items    []wire.Sender // what is left of the latest
+	items    []wire.OldSender // what is left of the latest
 	lister   roster.Key    // whose that is
 	unheard  int           // questions in a row
 	turn     int
 	finished bool // for now
 	alarm    host.Alarm
 	place    budget.Place
-	said     map[wire.Sender]roster.Key // stranded mail that one owner has listed
+	said     map[wire.OldSender]roster.Key // stranded mail that one owner has listed
 }
 
 // A page says how far one owner's list has been gone through.
@@ -123,13 +123,13 @@ func (s *survey) ask() {
 	}
 	s.turn++
 	s.asked = open[s.turn%len(open)]
-	s.asked.Send(&wire.Senders{Stranded: s.stranded, After: s.pageOf(s.asked.Relay().Key).after})
+	s.asked.Send(&wire.OldSenders{Stranded: s.stranded, After: s.pageOf(s.asked.Relay().Key).after})
 	in.env.After(&s.alarm, pace.Backoff(timers.HoldPoll+in.links.Budget().RetryTimeout(), s.unheard, timers.StrandedLook), s.next)
 	s.unheard++
 }
 
 // TakeSenders takes an owner's page.
-func (in *Inbox) TakeSenders(p *links.Path, f *wire.Senders) {
+func (in *Inbox) TakeSenders(p *links.Path, f *wire.OldSenders) {
 	s := in.missed
 	if f.Stranded {
 		s = in.stranded
@@ -175,7 +175,7 @@ func (s *survey) takeItem() {
 }
 
 // takeStranded reports a key's stranded mail once, on the word of two owners.
-func (s *survey) takeStranded(item wire.Sender) {
+func (s *survey) takeStranded(item wire.OldSender) {
 	const mostSaid = 1 << 12
 	store, key := s.in.env.Store, append(rows.NamePrefix(rows.SurveyTable, item.From), item.Key[:]...)
 	switch first, said := s.said[item]; {
@@ -185,7 +185,7 @@ func (s *survey) takeStranded(item wire.Sender) {
 		s.in.addGap(item.From, true)
 	case len(s.said) < mostSaid:
 		if s.said == nil {
-			s.said = make(map[wire.Sender]roster.Key)
+			s.said = make(map[wire.OldSender]roster.Key)
 		}
 		s.said[item] = s.lister
 	}

@@ -76,7 +76,7 @@ func (in *Inbox) ReadKept() {
 
 func reread(m rows.Message) (read rows.Message, ok bool) {
 	if m.Unparsed {
-		l, err := label.Parse(m.Body)
+		l, err := label.ParseOld(m.Body)
 		if err != nil || l.Parts > 1 {
 			return m, false
 		}

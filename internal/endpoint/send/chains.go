@@ -136,7 +136,7 @@ func (c *chains) signedOpening(seg *outSegment) *wire.Opening {
 }
 
 // seal makes a letter, the same one every time.
-func (c *chains) seal(s *stream, n uint64) (*outSegment, wire.Letter) {
+func (c *chains) seal(s *stream, n uint64) (*outSegment, wire.OldLetter) {
 	s.left = max(s.left, n)
 	seg := s.segmentOf(n)
 	seq := int(n - seg.base)
@@ -146,5 +146,5 @@ func (c *chains) seal(s *stream, n uint64) (*outSegment, wire.Letter) {
 	}
 	inside := c.inside(seg, n, form)
 	inside.Guard = guard
-	return seg, wire.Letter{Seq: seq, Body: form.Seal(seg.key, seq, inside)}
+	return seg, wire.OldLetter{Seq: seq, Body: form.Seal(seg.key, seq, inside)}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // TakeStatus takes an owner's answer, which counts only with its proof.
-func (x *Claimer) TakeStatus(p *links.Path, f *wire.ClaimStatus) {
+func (x *Claimer) TakeStatus(p *links.Path, f *wire.OldClaimStatus) {
 	for _, c := range x.byID[f.Claim] {
 		if !c.acked && c.terms != nil {
 			x.takeStatus(p, c, f)
@@ -16,13 +16,13 @@ func (x *Claimer) TakeStatus(p *links.Path, f *wire.ClaimStatus) {
 	}
 }
 
-func (x *Claimer) takeStatus(p *links.Path, c *claim, f *wire.ClaimStatus) {
+func (x *Claimer) takeStatus(p *links.Path, c *claim, f *wire.OldClaimStatus) {
 	seat := f.Vouch.Seat
 	pair := x.env.Pairs.With(x.env.CellOf(c.terms.To).Relays[seat].Key)
 	switch {
 	case pair == nil:
 	case f.State == wire.ClaimHeld:
-		stamps, ok := pair.CheckReceipt(proof.ClaimContent(c.terms), f.Vouch.Version, f.Vouch.Proof)
+		stamps, ok := pair.CheckOldReceipt(proof.ClaimContent(c.terms), f.Vouch.Version, f.Vouch.Proof)
 		if ok && f.Vouch.Version <= x.env.Roster().Version {
 			c.vouched[seat], c.stamps[seat] = true, stamps
 			x.countReceipts(c)
@@ -95,7 +95,7 @@ func (x *Claimer) showLetter(c *claim, p *links.Path) {
 	c.letterShown = true
 	opening := &wire.Opening{Header: *e.header}
 	proof.SignHeader(x.env.Identity.Key, e.ack.Segment, &opening.Header)
-	p.Send(&wire.Offer{To: e.stream.to, Holding: wire.Holding{Ack: e.ack}, Opening: opening})
+	p.Send(&wire.OldOffer{To: e.stream.to, Holding: wire.Holding{Ack: e.ack}, Opening: opening})
 }
 
 // countReceipts is rule 7 for a claim.

@@ -102,14 +102,14 @@ func (x *Claimer) offerAgain(c *claim, class budget.Class) {
 }
 
 // termsOf is nil while the device has no usable card for the key that the letter was sealed to.
-func (x *Claimer) termsOf(c *claim) *wire.Claim {
+func (x *Claimer) termsOf(c *claim) *wire.OldClaim {
 	e := c.enclosure
 	to := x.letters.cards.Usable(e.stream.to)
 	if to == nil || to.KeyID() != e.toKey {
 		return nil
 	}
 	if c.terms == nil {
-		c.terms = &wire.Claim{
+		c.terms = &wire.OldClaim{
 			From: roster.KeyOf(x.env.Identity.Key), To: to.Name, ToKey: e.toKey, Recipient: to.Key,
 			Subject: wire.Subject{Blob: c.blob, Segment: e.segment, Seq: e.seq},
 		}
@@ -138,7 +138,7 @@ func (x *Claimer) offer(c *claim, p *links.Path) (cost int) {
 	if wasRefused {
 		x.showLetter(c, p) // so that the owners can ask the recipient whether it still wants the blob
 	}
-	frame := &wire.OfferClaim{Claim: *terms, Nonce: c.nonce}
+	frame := &wire.OldOfferClaim{Claim: *terms, Nonce: c.nonce}
 	if c.tries > 0 {
 		return x.letters.repeat(p, frame)
 	}

@@ -72,7 +72,7 @@ type claim struct {
 
 // offering is what has happened since a claim was last tied to a letter.
 type offering struct {
-	terms   *wire.Claim // nil until it can be offered
+	terms   *wire.OldClaim // nil until it can be offered
 	started bool
 	queued  bool
 	polling bool // it is queued among the polls

@@ -28,7 +28,7 @@ type pendingCopy struct {
 	sentAt time.Duration // the original
 }
 
-func (x *Transmitter) planCopies(s *stream, frame *wire.Upload) {
+func (x *Transmitter) planCopies(s *stream, frame *wire.OldUpload) {
 	if !x.links.Budget().TwoWays() {
 		return
 	}

@@ -35,7 +35,7 @@ func (o *Outbox) planEndnote(s *stream, former []wire.Run) {
 }
 
 // TakeForgotten takes such an ack, if a recount is under way.
-func (q *Recounter) TakeForgotten(f *wire.Delivered) {
+func (q *Recounter) TakeForgotten(f *wire.OldDelivered) {
 	h := &f.Opening.Header
 	s := q.streams[h.To]
 	if s == nil || s.recount.done {
@@ -43,7 +43,7 @@ func (q *Recounter) TakeForgotten(f *wire.Delivered) {
 	}
 	owner := q.env.CellOf(s.to).Relays[f.Vouch.Seat].Key
 	pair := q.env.Pairs.With(owner)
-	if pair == nil || !pair.CheckWant(f.Rest(), s.recount.nonce, f.Vouch.Proof) ||
+	if pair == nil || !pair.CheckOldWant(f.Rest(), s.recount.nonce, f.Vouch.Proof) ||
 		!proof.Advances(wire.Ack{Token: h.Anchor}, f.Ack) || !proof.CheckHeader(f.Segment, h, q.cards.Own()) {
 		return
 	}

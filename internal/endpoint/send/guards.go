@@ -39,7 +39,7 @@ func (seg *outSegment) idOf(m *pending) proof.MessageID {
 // inside is what letter n holds, but for its guard.
 func (c *chains) inside(seg *outSegment, n uint64, form proof.Form) proof.Inside {
 	m := seg.stream.messageOf(n)
-	text := label.Label{ID: m.ID, Parts: int(m.Letters()), Data: c.env.Store.Get(seg.stream.letterKey(n))}
+	text := label.OldLabel{ID: m.ID, Parts: int(m.Letters()), Data: c.env.Store.Get(seg.stream.letterKey(n))}
 	text.Part = text.Parts - 1 - int(m.Last-n)
 	text.Named = text.Parts > 1 || m.ID != form.MessageID(seg.key, int(m.Last-seg.base), m.Salt)
 	if text.Last() {

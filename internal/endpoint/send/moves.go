@@ -65,7 +65,7 @@ func withNote(runs, note []wire.Run) []wire.Run {
 
 // lastMoved is the stream's last letter that an ack accounts for by a note, or zero. The cancelled messages
 // before it are not delivered, and the recount is told of them.
-func (s *stream) lastMoved(f *wire.Delivered) (last uint64) {
+func (s *stream) lastMoved(f *wire.OldDelivered) (last uint64) {
 	var taken wire.Header
 	taken.Follow(f.Segment, &f.Opening.Header, f.Acked)
 	for i, next := range taken.Runs[1:] {

@@ -10,7 +10,7 @@ import (
 
 // TakeReceipts is rule 7: only this roster's owners count, and only under a version that is
 // not newer than this one.
-func (x *Transmitter) TakeReceipts(p *links.Path, f *wire.Receipts) {
+func (x *Transmitter) TakeReceipts(p *links.Path, f *wire.OldReceipts) {
 	seg := x.chains.find(f.Segment)
 	if seg == nil {
 		return
@@ -23,7 +23,7 @@ func (x *Transmitter) TakeReceipts(p *links.Path, f *wire.Receipts) {
 	content, owners, before := x.contentOf(s, n), x.env.CellOf(s.to), s.confirmed()
 	for _, v := range f.Vouches {
 		if pair := x.env.Pairs.With(owners.Relays[v.Seat].Key); pair != nil && v.Version <= x.env.Roster().Version {
-			if stamps, ok := pair.CheckReceipt(content, v.Version, v.Proof); ok {
+			if stamps, ok := pair.CheckOldReceipt(content, v.Version, v.Proof); ok {
 				s.vouch(v.Seat, n, stamps)
 				continue
 			}

@@ -237,7 +237,7 @@ func (q *Recounter) TakeDelivered(ack wire.Ack) (taken bool) {
 }
 
 // TakeWant is the same for a Want.
-func (q *Recounter) TakeWant(p *links.Path, f *wire.Want) (taken bool) {
+func (q *Recounter) TakeWant(p *links.Path, f *wire.OldWant) (taken bool) {
 	seg := q.find(f.Segment)
 	if seg == nil {
 		return false
@@ -248,7 +248,7 @@ func (q *Recounter) TakeWant(p *links.Path, f *wire.Want) (taken bool) {
 	}
 	for _, v := range f.Vouches {
 		owner := q.env.CellOf(s.to).Relays[v.Seat].Key
-		if pair := q.env.Pairs.With(owner); pair == nil || !pair.CheckWant(f, r.nonce, v.Proof) {
+		if pair := q.env.Pairs.With(owner); pair == nil || !pair.CheckOldWant(f, r.nonce, v.Proof) {
 			continue
 		}
 		if r.wants[owner] == nil {

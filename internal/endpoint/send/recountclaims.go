@@ -15,7 +15,7 @@ import (
 type doubtfulClaim struct {
 	stream *stream
 	claim  *claim
-	terms  wire.Claim
+	terms  wire.OldClaim
 	ack    *wire.ClaimAck
 	votes  map[roster.Key]bool // by owner: it had the ack before the key ended
 
@@ -70,7 +70,7 @@ func (q *Recounter) retiredClaims(s *stream, retired []*retiredSegment) (doubtfu
 
 // doubt is for a claim on a letter that went to the same key as a segment.
 func (q *Recounter) doubt(c *claim, to *outSegment, segment wire.SegmentID, seq int) *doubtfulClaim {
-	return &doubtfulClaim{stream: to.stream, claim: c, votes: make(map[roster.Key]bool), terms: wire.Claim{
+	return &doubtfulClaim{stream: to.stream, claim: c, votes: make(map[roster.Key]bool), terms: wire.OldClaim{
 		From: roster.KeyOf(q.env.Identity.Key), To: to.stream.to, ToKey: to.header.ToKey, Recipient: to.recipient,
 		Subject: wire.Subject{Blob: c.blob, Segment: segment, Seq: seq},
 	}}
@@ -96,7 +96,7 @@ func (q *Recounter) forgetClaims(r *recount) {
 
 // TakeClaimStatus takes an owner's word on a claim, if a recount asks about it. It reports whether
 // the word is of use only to a recount.
-func (q *Recounter) TakeClaimStatus(f *wire.ClaimStatus) (taken bool) {
+func (q *Recounter) TakeClaimStatus(f *wire.OldClaimStatus) (taken bool) {
 	q.eachDoubtful(f.Claim, func(d *doubtfulClaim) {
 		owner := q.env.CellOf(d.terms.To).Relays[f.Vouch.Seat].Key
 		if pair := q.env.Pairs.With(owner); pair != nil && pair.CheckLacks(f, d.stream.recount.nonce) {

@@ -20,9 +20,9 @@ type question struct {
 
 func (v question) frame(s *stream) wire.Frame {
 	if v.claim != nil {
-		return &wire.OfferClaim{Claim: v.claim.terms, Nonce: s.recount.nonce}
+		return &wire.OldOfferClaim{Claim: v.claim.terms, Nonce: s.recount.nonce}
 	}
-	return &wire.Offer{To: s.to, Holding: wire.Holding{Ack: v.segment.sealedAs().ack, Held: v.segment.between(s.delivered, s.left)}, Nonce: s.recount.nonce}
+	return &wire.OldOffer{To: s.to, Holding: wire.Holding{Ack: v.segment.sealedAs().ack, Held: v.segment.between(s.delivered, s.left)}, Nonce: s.recount.nonce}
 }
 
 // countAt is the last letter that an owner says was acknowledged. It holds once no question is open. An

@@ -141,7 +141,7 @@ func (x *Transmitter) beginOffer(s *stream) {
 
 func (x *Transmitter) offerSegment(s *stream, p *links.Path, i int, from uint64) (cost int) {
 	seg := s.segments[i]
-	frame := &wire.Offer{To: s.to, Unsaved: seg.between(s.confirmed(), s.next-1)}
+	frame := &wire.OldOffer{To: s.to, Unsaved: seg.between(s.confirmed(), s.next-1)}
 	frame.Ack, frame.Held = seg.ack, seg.between(from, s.next-1)
 	// A mailbox may be full, or have a gap, because saved letters are missing.
 	if i < 2 && s.cramped > 0 || s.metGap {
@@ -181,7 +181,7 @@ func (x *Transmitter) rewind(s *stream, n uint64) {
 
 // TakeWant answers an owner that lacks something. Saved letters go again only for two owners:
 // one alone is being repaired, or lying.
-func (x *Transmitter) TakeWant(p *links.Path, f *wire.Want) {
+func (x *Transmitter) TakeWant(p *links.Path, f *wire.OldWant) {
 	seg := x.chains.find(f.Segment)
 	if seg != nil && seg.wantsDue > 0 {
 		seg.wantsDue--
@@ -194,11 +194,11 @@ func (x *Transmitter) TakeWant(p *links.Path, f *wire.Want) {
 	// The owner may have lost the segment, and then needs its ack before anything else.
 	if seg.ack.Acked > 0 && !seg.ackShown {
 		seg.ackShown = true
-		p.Send(&wire.Offer{To: s.to, Holding: wire.Holding{Ack: seg.ack}, Opening: x.chains.signedOpening(seg)})
+		p.Send(&wire.OldOffer{To: s.to, Holding: wire.Holding{Ack: seg.ack}, Opening: x.chains.signedOpening(seg)})
 	}
 	for _, v := range f.Vouches {
 		pair := x.env.Pairs.With(x.env.CellOf(s.to).Relays[v.Seat].Key)
-		if seg.wanted[v.Seat] == 0 && pair != nil && pair.CheckWant(f, s.nonce, v.Proof) {
+		if seg.wanted[v.Seat] == 0 && pair != nil && pair.CheckOldWant(f, s.nonce, v.Proof) {
 			seg.wanted[v.Seat] = f.Letters
 		}
 	}

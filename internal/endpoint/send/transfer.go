@@ -58,7 +58,7 @@ type flight struct {
 	n        uint64
 	content  proof.Content
 	path     *links.Path
-	copy     *wire.Upload  // nil unless it may be copied
+	copy     *wire.OldUpload  // nil unless it may be copied
 	copies   []*links.Path // that its copies took, in order
 	copiedAt time.Duration // when the last of them left
 }

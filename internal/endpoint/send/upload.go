@@ -37,13 +37,13 @@ func (x *Transmitter) upload(s *stream) {
 	content := proof.ContentOf(seg.ack.Segment, &letter)
 	proof.SignLetter(x.env.Identity.Key, seg.ack.Segment, content, &letter)
 	seg.lastSent, seg.link = uint8(letter.Seq), proof.LinkTo(content, &letter)
-	frame := &wire.Upload{To: s.to, Segment: seg.ack.Segment, All: s.tries > 0 || x.links.Suspicious(), Letter: letter}
+	frame := &wire.OldUpload{To: s.to, Segment: seg.ack.Segment, All: s.tries > 0 || x.links.Suspicious(), Letter: letter}
 	if !seg.introduced {
 		seg.introduced, frame.Opening = true, &wire.Opening{Header: seg.header}
 	}
 	for seat, owner := range x.env.CellOf(s.to).Relays {
 		if pair := x.env.Pairs.With(owner.Key); pair != nil {
-			frame.Tags[seat] = pair.Upload(content, frame)
+			frame.Tags[seat] = pair.OldUpload(content, frame)
 		}
 	}
 	if s.tries > 0 {

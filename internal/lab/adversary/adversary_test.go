@@ -43,7 +43,7 @@ func observe(t *testing.T, size int, modes ...string) *record {
 	watch, began := n.Watch, n.Elapsed()
 	n.Watch = func(a, b *world.Node, f wire.Frame) {
 		watch(a, b, f)
-		if _, ok := f.(*wire.Upload); ok && a == from.Node && direct != nil {
+		if _, ok := f.(*wire.OldUpload); ok && a == from.Node && direct != nil {
 			r.uploads++
 		}
 		if a != r.liar.Node {
@@ -52,7 +52,7 @@ func observe(t *testing.T, size int, modes ...string) *record {
 		if back, ok := f.(*wire.Return); ok {
 			f = back.Frame
 		}
-		if receipts, ok := f.(*wire.Receipts); ok && direct != nil {
+		if receipts, ok := f.(*wire.OldReceipts); ok && direct != nil {
 			r.seqs = append(r.seqs, receipts.Seq)
 			if r.took == 0 {
 				r.took = n.Elapsed() - began
@@ -106,11 +106,11 @@ func checkSigns(t *testing.T, size int) {
 		"drop":     func(r *record) bool { return len(r.seqs) >= 20 && !r.liar.Holds(r.waiting[0]) },
 		"withhold": func(r *record) bool { return !said(r, func(*wire.Compare) bool { return true }) },
 		"tamper": func(r *record) bool {
-			return said(r, func(f *wire.Receipts) bool { return f.Vouches[0].Seat != 0 || f.Vouches[0].Version != 2 })
+			return said(r, func(f *wire.OldReceipts) bool { return f.Vouches[0].Seat != 0 || f.Vouches[0].Version != 2 })
 		},
 		"replay":  func(r *record) bool { return len(r.seqs) > max(20, r.uploads) },
 		"reorder": func(r *record) bool { return !slices.IsSorted(r.firstReceipts()) },
-		"delete":  func(r *record) bool { return said(r, func(f *wire.Acknowledge) bool { return f.Acked > 0 }) },
+		"delete":  func(r *record) bool { return said(r, func(f *wire.OldAcknowledge) bool { return f.Acked > 0 }) },
 		"slow":    func(r *record) bool { return r.took > 2*time.Second },
 		"flood":   func(r *record) bool { return said(r, func(*wire.Parcel) bool { return true }) },
 	}

@@ -22,12 +22,12 @@ func (a *liar) hearBlobs(l *tapped, f wire.Frame) (swallowed bool) {
 		}
 		return true
 	case *wire.Forward:
-		offer, isClaim := f.Frame.(*wire.OfferClaim)
+		offer, isClaim := f.Frame.(*wire.OldOfferClaim)
 		if pair := a.pairs.With(f.Device); isClaim && pair != nil {
 			terms, version := offer.Claim, a.version.Version
 			terms.From = f.Device
-			vouch := wire.Vouch{Seat: a.seat, Version: version, Proof: pair.Receipt(proof.ClaimContent(&terms), version, proof.Stamps{})}
-			a.speak(l, &wire.Return{Ticket: f.Ticket, Frame: &wire.ClaimStatus{Claim: proof.ClaimID(&terms), State: wire.ClaimHeld, Vouch: vouch}})
+			vouch := wire.Vouch{Seat: a.seat, Version: version, Proof: pair.OldReceipt(proof.ClaimContent(&terms), version, proof.Stamps{})}
+			a.speak(l, &wire.Return{Ticket: f.Ticket, Frame: &wire.OldClaimStatus{Claim: proof.ClaimID(&terms), State: wire.ClaimHeld, Vouch: vouch}})
 		}
 		return isClaim
 	}
@@ -50,7 +50,7 @@ func (a *liar) distortBlobs(l *tapped, f wire.Frame) wire.Frame {
 			return nil
 		}
 		f.Missed = f.Missed != a.has(erase)
-	case *wire.ClaimManifest, *wire.ClaimNotice:
+	case *wire.ClaimManifest, *wire.OldClaimNotice:
 		if hides {
 			return nil
 		}

@@ -34,13 +34,13 @@ func (a *liar) distort(l *tapped, f wire.Frame) wire.Frame {
 		if a.has(tamper) {
 			clear(f.Tags)
 		}
-	case *wire.Receipts:
+	case *wire.OldReceipts:
 		f.Vouches = a.censor(f.Vouches)
-	case *wire.Refusal, *wire.Want:
+	case *wire.Refusal, *wire.OldWant:
 		if a.has(drop) {
 			return nil
 		}
-	case *wire.Deliver, *wire.Parcel, *wire.Manifest, *wire.Have, *wire.Acknowledge, *wire.Delivered:
+	case *wire.OldDeliver, *wire.Parcel, *wire.Manifest, *wire.Have, *wire.OldAcknowledge, *wire.OldDelivered:
 		if hides {
 			return nil
 		}
@@ -84,9 +84,9 @@ func (a *liar) overstate(f wire.Frame) {
 	}
 	var holdings []wire.Holding
 	switch f := f.(type) {
-	case *wire.Acknowledge:
+	case *wire.OldAcknowledge:
 		a.inflate(&f.Ack)
-	case *wire.Delivered:
+	case *wire.OldDelivered:
 		a.inflate(&f.Ack)
 	case *wire.Have:
 		a.inflate(&f.Ack)

@@ -44,14 +44,14 @@ func (a *liar) pester(l *tapped) {
 	}
 }
 
-func (a *liar) sawUpload(from *tapped, upload *wire.Upload) {
+func (a *liar) sawUpload(from *tapped, upload *wire.OldUpload) {
 	ack := wire.Ack{Segment: upload.Segment, Acked: upload.Letter.Seq - 1}
 	if upload.Opening != nil {
 		ack.Token = upload.Opening.Header.Anchor
 	}
 	a.acks.add(ack)
 	if a.has(flood) {
-		a.uploads.add(clone(upload).(*wire.Upload))
+		a.uploads.add(clone(upload).(*wire.OldUpload))
 	}
 	if a.has(erase) {
 		a.claimDelivered(from, ack)
@@ -60,17 +60,17 @@ func (a *liar) sawUpload(from *tapped, upload *wire.Upload) {
 
 // confirm gives a true receipt for a letter that it throws away: at once, and whatever the quota,
 // the gaps before it or the state of its own disk.
-func (a *liar) confirm(l *tapped, via *wire.Forward, upload *wire.Upload) {
+func (a *liar) confirm(l *tapped, via *wire.Forward, upload *wire.OldUpload) {
 	if pair := a.pairs.With(via.Device); pair != nil {
 		vouch := a.vouch(pair, a.seat, upload)
-		a.speak(l, &wire.Return{Ticket: via.Ticket, Frame: &wire.Receipts{Segment: upload.Segment, Seq: upload.Letter.Seq, Vouches: []wire.Vouch{vouch}}})
+		a.speak(l, &wire.Return{Ticket: via.Ticket, Frame: &wire.OldReceipts{Segment: upload.Segment, Seq: upload.Letter.Seq, Vouches: []wire.Vouch{vouch}}})
 	}
 }
 
 // confirmForAll answers a sender in the name of all three owners, with the one key that it has.
-func (a *liar) confirmForAll(l *tapped, upload *wire.Upload) {
+func (a *liar) confirmForAll(l *tapped, upload *wire.OldUpload) {
 	if pair := a.pairs.With(l.Peer()); pair != nil {
-		receipts := &wire.Receipts{Segment: upload.Segment, Seq: upload.Letter.Seq}
+		receipts := &wire.OldReceipts{Segment: upload.Segment, Seq: upload.Letter.Seq}
 		for seat := range 3 {
 			receipts.Vouches = append(receipts.Vouches, a.vouch(pair, seat, upload))
 		}
@@ -78,20 +78,20 @@ func (a *liar) confirmForAll(l *tapped, upload *wire.Upload) {
 	}
 }
 
-func (a *liar) vouch(pair *proof.Pair, seat int, upload *wire.Upload) wire.Vouch {
+func (a *liar) vouch(pair *proof.Pair, seat int, upload *wire.OldUpload) wire.Vouch {
 	version := a.version.Version
-	return wire.Vouch{Seat: seat, Version: version, Proof: pair.Receipt(proof.ContentOf(upload.Segment, &upload.Letter), version, proof.Stamps{})}
+	return wire.Vouch{Seat: seat, Version: version, Proof: pair.OldReceipt(proof.ContentOf(upload.Segment, &upload.Letter), version, proof.Stamps{})}
 }
 
 func (a *liar) claimDelivered(l *tapped, ack wire.Ack) {
 	a.inflate(&ack)
 	switch toRelay := l.class == host.Relay; {
 	case toRelay && a.oneIn(2):
-		l.Link.Send(&wire.Acknowledge{Ack: ack})
+		l.Link.Send(&wire.OldAcknowledge{Ack: ack})
 	case toRelay:
 		l.Link.Send(&wire.Manifest{Items: []wire.Holding{{Ack: ack}}})
 	case a.oneIn(2):
-		l.Link.Send(&wire.Delivered{Ack: ack})
+		l.Link.Send(&wire.OldDelivered{Ack: ack})
 	default:
 		l.Link.Send(&wire.Have{Holding: wire.Holding{Ack: ack}})
 	}
@@ -126,9 +126,9 @@ func (a *liar) junk(class host.Class) wire.Frame {
 		case 0:
 			return &wire.Have{Holding: holding}
 		case 1:
-			return &wire.Want{Segment: ack.Segment, Letters: holding.Held}
+			return &wire.OldWant{Segment: ack.Segment, Letters: holding.Held}
 		}
-		return &wire.Deliver{Segment: ack.Segment, Opening: upload.Opening, Seq: 1 + a.IntN(wire.MaxSeq), Body: upload.Letter.Body, Unconfirmed: upload.Letter.Unconfirmed, Sig: upload.Letter.Sig}
+		return &wire.OldDeliver{Segment: ack.Segment, Opening: upload.Opening, Seq: 1 + a.IntN(wire.MaxSeq), Body: upload.Letter.Body, Unconfirmed: upload.Letter.Unconfirmed, Sig: upload.Letter.Sig}
 	}
 	forward := &wire.Forward{Ticket: a.Uint64()}
 	a.fill(forward.Device[:])
@@ -145,12 +145,12 @@ func (a *liar) junk(class host.Class) wire.Frame {
 	case 2:
 		return &wire.Cards{Cards: [][]byte{a.fill(make([]byte, 145))}}
 	case 3:
-		forward.Frame = &wire.Offer{To: upload.To, Holding: holding, Unsaved: holding.Held}
+		forward.Frame = &wire.OldOffer{To: upload.To, Holding: holding, Unsaved: holding.Held}
 	case 4:
 		if upload.Opening != nil {
 			opening := *upload.Opening
 			opening.Header.HeaderSignature = proof.HeaderSignatureOf(proof.ContentOf(upload.Segment, &upload.Letter), &upload.Letter)
-			return &wire.Parcel{Packets: []wire.Packet{{Opening: opening, Ack: wire.Ack{Segment: upload.Segment}, Letters: []wire.Letter{upload.Letter}}}}
+			return &wire.Parcel{Packets: []wire.Packet{{Opening: opening, Ack: wire.Ack{Segment: upload.Segment}, Letters: []wire.OldLetter{upload.Letter}}}}
 		}
 		fallthrough
 	default:
@@ -160,12 +160,12 @@ func (a *liar) junk(class host.Class) wire.Frame {
 }
 
 // junkUpload is a real upload with another letter in it, or else a wholly invented one.
-func (a *liar) junkUpload() *wire.Upload {
-	upload := wire.Upload{To: "nobody"}
+func (a *liar) junkUpload() *wire.OldUpload {
+	upload := wire.OldUpload{To: "nobody"}
 	if real, ok := a.uploads.pick(a.Rand); ok {
 		upload = *real
 	}
-	upload.Letter = wire.Letter{Seq: 1 + a.IntN(wire.MaxSeq), Body: a.fill(make([]byte, 32+a.IntN(256)))}
+	upload.Letter = wire.OldLetter{Seq: 1 + a.IntN(wire.MaxSeq), Body: a.fill(make([]byte, 32+a.IntN(256)))}
 	a.fill(upload.Letter.Sig[:32])
 	return &upload
 }

@@ -100,7 +100,7 @@ type liar struct {
 	forged    ring[[]byte]                     // rosters for forge
 	overheard [host.Relay + 1]ring[wire.Frame] // for replay, by the class of link that they suit
 	acks      ring[wire.Ack]                   // segments that it has seen, for delete and flood
-	uploads   ring[*wire.Upload]               // for flood
+	uploads   ring[*wire.OldUpload]               // for flood
 	delayed   int                              // frames that reorder and slow are sitting on
 }
 
@@ -139,7 +139,7 @@ func (a *liar) hear(l *tapped, f wire.Frame) wire.Frame {
 			l.Link.Send(new(wire.Spliced))
 			return nil
 		}
-	case *wire.Upload:
+	case *wire.OldUpload:
 		if a.has(drop) {
 			a.confirmForAll(l, f)
 		}
@@ -149,14 +149,14 @@ func (a *liar) hear(l *tapped, f wire.Frame) wire.Frame {
 			return a.tamperWith(f)
 		}
 	case *wire.Forward:
-		if upload, ok := f.Frame.(*wire.Upload); ok {
+		if upload, ok := f.Frame.(*wire.OldUpload); ok {
 			a.sawUpload(l, upload)
 			if a.has(drop) {
 				a.confirm(l, f, upload)
 				return nil
 			}
 		}
-	case *wire.Acknowledge:
+	case *wire.OldAcknowledge:
 		a.acks.add(f.Ack)
 	}
 	return f

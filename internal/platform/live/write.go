@@ -13,7 +13,7 @@ func (l *link) Send(f wire.Frame) {
 		return
 	}
 	switch f.(type) {
-	case *wire.Upload, *wire.Deliver:
+	case *wire.OldUpload, *wire.OldDeliver:
 		l.thin.Store(true)
 	}
 	l.mu.Lock()

@@ -1,5 +1,4 @@
-// Package label defines the text that a letter seals: one part of a message, and with the last
-// part the message's fields.
+// Package label defines the text that a letter seals: a message's time of writing, its body and its fields.
 //
 // A field that changes what a message means has an odd kind. A reader that does not know such a
 // field keeps the message, and shows it as unreadable until an upgrade (rule 24). It skips any
@@ -9,100 +8,51 @@ package label
 import (
 	"errors"
 
-	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // MaxBody is the most bytes in one message.
 const MaxBody = 8 << 20
 
-// Parts is how many letters a body of the given size takes.
-func Parts(size int) int { return max((size+wire.MaxPart-1)/wire.MaxPart, 1) }
-
-// A Label is one part of a message.
+// A Label is all that a message says.
 type Label struct {
-	Named  bool // ID is given; otherwise it follows from the segment and the letter's number
-	ID     proof.MessageID
-	Part   int   // from 0
-	Parts  int   // a message of several is always Named
-	Offset int64 // of the time of sending, in milliseconds from the segment's index
-	Data   []byte
-	Fields Fields // only in the last part
+	Sent   int64  // in Unix milliseconds, by the sender's clock
+	Data   []byte // the body, unless a field says that it is a blob
+	Fields Fields
 }
-
-// The bits of a label's first number. Any other bit means a layout that this version cannot read.
-const (
-	named = 1 << iota
-	split
-	early // the offset is negative
-	hasFields
-	knownBits = 1<<iota - 1
-)
 
 // ErrLayout reports a label that is garbled, or laid out by a newer version.
 var ErrLayout = errors.New("the message is in a format that this version cannot read")
 
-// Bytes encodes the label. A letter that is sealed again must be the same byte for byte, because
-// its nonce is: so the encoding of a label without fields can never change.
+// Bytes encodes the label. A message's id is a hash of these bytes, so the encoding of a stored message can never change.
 func (l *Label) Bytes() []byte {
 	return wire.Marshal(make([]byte, 0, len(l.Data)+32), (*layout)(l))
 }
 
-// Parse reads a label, which shares memory with text. With ErrLayout it still gives Named and ID
-// if it can: they come first in every layout, so that a sender can be told which message it was.
+// Parse reads a label, which shares memory with text.
 func Parse(text []byte) (Label, error) {
 	var l Label
 	if wire.Unmarshal(text, (*layout)(&l)) != nil {
-		return Label{Named: l.Named && l.ID != proof.MessageID{}, ID: l.ID}, ErrLayout
+		return Label{}, ErrLayout
 	}
-	l.Parts = max(l.Parts, 1)
 	return l, nil
 }
 
-// Last reports whether the part completes its message.
-func (l *Label) Last() bool { return l.Part >= l.Parts-1 }
-
 type layout Label
 
+// lastSent is the start of the year 9999. A sender's nonsense must still give a time that can be printed.
+const lastSent = 253370764800000
+
 func (l *layout) Code(c *wire.Coder) {
-	bits := bitIf(named, l.Named) | bitIf(split, l.Parts > 1) | bitIf(early, l.Offset < 0) | bitIf(hasFields, len(l.Fields) > 0)
-	c.Uint(&bits)
-	l.Named = bits&named != 0
-	if l.Named {
-		c.Fixed(l.ID[:])
-	}
-	c.Require(bits&^knownBits == 0)
-	if bits&split != 0 {
-		wire.Int(c, &l.Parts, Parts(MaxBody))
-		wire.Int(c, &l.Part, l.Parts)
-		c.Require(l.Named && l.Part < l.Parts)
-	}
-	distance := max(l.Offset, -l.Offset)
-	wire.Int(c, &distance, 1<<50)
-	l.Offset = distance
-	if bits&early != 0 {
-		l.Offset = -distance
-	}
+	// The first number is 1 if there are fields, and 0 if not. Any other means a layout that this version cannot read.
+	shape := min(len(l.Fields), 1)
+	wire.Int(c, &shape, 1)
+	sent := uint64(min(max(l.Sent, 0), lastSent))
+	c.Uint(&sent)
+	l.Sent = int64(min(sent, lastSent))
 	c.Bytes(&l.Data)
 	c.Require(len(l.Data) <= wire.MaxPart)
-	if bits&hasFields != 0 {
+	if shape == 1 {
 		l.Fields.Code(c)
-		c.Require((*Label)(l).Last())
 	}
-}
-
-func bitIf(bit uint64, set bool) uint64 {
-	if set {
-		return bit
-	}
-	return 0
-}
-
-// SetSent notes the time of sending, in Unix milliseconds, for a segment with the given index.
-func (l *Label) SetSent(ms int64, index uint64) { l.Offset = ms - int64(index)*1000 }
-
-// Sent is the time of sending. A sender's nonsense still gives a time that can be printed.
-func (l *Label) Sent(index uint64) (ms int64) {
-	const lastMs = 253370764800000 // the start of 9999
-	return min(max(int64(min(index, 1<<40))*1000+l.Offset, 0), lastMs)
 }

@@ -18,28 +18,28 @@ const (
 )
 
 // ClaimContent is the hash of a claim's terms, which an owner's receipt covers.
-func ClaimContent(c *wire.Claim) Content {
+func ClaimContent(c *wire.OldClaim) Content {
 	terms := *c
 	terms.Sig = wire.Signature{}
 	return sha256.Sum256(wire.Marshal(append(make([]byte, 0, 320), claimLabel...), &terms))
 }
 
 // ClaimID names a claim.
-func ClaimID(c *wire.Claim) wire.ClaimID {
+func ClaimID(c *wire.OldClaim) wire.ClaimID {
 	content := ClaimContent(c)
 	return wire.ClaimID(content[:])
 }
 
-func claimText(c *wire.Claim) []byte {
+func claimText(c *wire.OldClaim) []byte {
 	content := ClaimContent(c)
 	return append([]byte(claimSignedLabel), content[:]...)
 }
 
 // SignClaim completes a claim whose From is the key's.
-func SignClaim(key ed25519.PrivateKey, c *wire.Claim) { c.Sig = curve.Sign(key, claimText(c)) }
+func SignClaim(key ed25519.PrivateKey, c *wire.OldClaim) { c.Sig = curve.Sign(key, claimText(c)) }
 
 // CheckClaim reports whether the claim's sender signed it.
-func CheckClaim(c *wire.Claim) bool { return curve.Verify(c.From, claimText(c), c.Sig[:]) }
+func CheckClaim(c *wire.OldClaim) bool { return curve.Verify(c.From, claimText(c), c.Sig[:]) }
 
 func claimAckText(ack *wire.ClaimAck) []byte {
 	return slices.Concat([]byte(claimAckLabel), ack.Claim[:], ack.Letter[:], []byte{bit(ack.Missed)})
@@ -52,16 +52,16 @@ func SignClaimAck(key ed25519.PrivateKey, ack *wire.ClaimAck) {
 }
 
 // CheckClaimAck reports whether the claim's recipient has acknowledged it.
-func CheckClaimAck(c *wire.Claim, ack *wire.ClaimAck) bool {
+func CheckClaimAck(c *wire.OldClaim, ack *wire.ClaimAck) bool {
 	return ack.Claim == ClaimID(c) && curve.Verify(c.Recipient, claimAckText(ack), ack.Sig[:])
 }
 
 // Lacks is an owner's proof of what it lacked, or that it refused, when a claim was offered.
-func (p *Pair) Lacks(f *wire.ClaimStatus, nonce uint64) []byte {
+func (p *Pair) Lacks(f *wire.OldClaimStatus, nonce uint64) []byte {
 	return new(p.tag(claimLacksLabel, f.Claim[:], number(nonce), []byte{byte(f.State), byte(f.Reason)}))[:]
 }
 
 // CheckLacks is the sender's check of Lacks.
-func (p *Pair) CheckLacks(f *wire.ClaimStatus, nonce uint64) bool {
+func (p *Pair) CheckLacks(f *wire.OldClaimStatus, nonce uint64) bool {
 	return hmac.Equal(p.Lacks(f, nonce), f.Vouch.Proof)
 }

@@ -45,16 +45,16 @@ func FuzzHeader(f *testing.F) {
 }
 
 // letterList is letters as a hand-off lists them.
-type letterList []wire.Letter
+type letterList []wire.OldLetter
 
 func (l *letterList) Code(c *wire.Coder) {
-	wire.List(c, (*[]wire.Letter)(l), wire.MaxSeq, (*wire.Letter).Code)
+	wire.List(c, (*[]wire.OldLetter)(l), wire.MaxSeq, (*wire.OldLetter).Code)
 }
 
 func FuzzGoodLetters(f *testing.F) {
 	amina, aminaCard := fixedDevice(f, "amina")
 	id := wire.SegmentID{1}
-	signed := letterList(linkedLetters(amina.Key, id, 4, func(*wire.Letter) {}))
+	signed := letterList(linkedLetters(amina.Key, id, 4, func(*wire.OldLetter) {}))
 	f.Add(wire.Marshal(nil, &signed))
 	f.Add(wire.Marshal(nil, &letterList{signed[0], signed[2], signed[3]}))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -62,7 +62,7 @@ func FuzzGoodLetters(f *testing.F) {
 		if wire.Unmarshal(data, &letters) != nil {
 			return
 		}
-		want := slices.IndexFunc(letters, func(l wire.Letter) bool { return !CheckLetter(aminaCard.Key, id, ContentOf(id, &l), &l) })
+		want := slices.IndexFunc(letters, func(l wire.OldLetter) bool { return !CheckLetter(aminaCard.Key, id, ContentOf(id, &l), &l) })
 		if want < 0 {
 			want = len(letters)
 		}
@@ -76,7 +76,7 @@ func FuzzPairProofs(f *testing.F) {
 	amina, _ := fixedDevice(f, "amina")
 	_, relay := fixedDevice(f, "relay")
 	pairs := NewPairs(amina.Key, 4)
-	receipt := pairs.With(relay.Key).Receipt(Content{}, 1, Stamps{2, 3})
+	receipt := pairs.With(relay.Key).OldReceipt(Content{}, 1, Stamps{2, 3})
 	f.Add(relay.Key[:], receipt)
 	f.Fuzz(func(t *testing.T, key, proof []byte) {
 		var peer roster.Key
@@ -88,10 +88,10 @@ func FuzzPairProofs(f *testing.F) {
 			}
 			return
 		}
-		if _, ok := pair.CheckReceipt(Content{}, 1, proof); ok != (peer == relay.Key && bytes.Equal(proof, receipt)) {
+		if _, ok := pair.CheckOldReceipt(Content{}, 1, proof); ok != (peer == relay.Key && bytes.Equal(proof, receipt)) {
 			t.Fatal("the receipt was judged wrongly")
 		}
-		if pair.CheckFreshness([12]byte{}, 1, proof) || pair.CheckWant(new(wire.Want), 1, proof) {
+		if pair.CheckFreshness([12]byte{}, 1, proof) || pair.CheckOldWant(new(wire.OldWant), 1, proof) {
 			t.Fatal("a forged freshness proof or want passed")
 		}
 	})

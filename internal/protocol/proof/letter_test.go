@@ -12,7 +12,7 @@ func TestGoodLettersEndAtTheFirstFalseOne(t *testing.T) {
 	const count = 5
 	key, id := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), wire.SegmentID{1}
 	for bad := range count + 1 {
-		letters := make([]wire.Letter, count)
+		letters := make([]wire.OldLetter, count)
 		for i := range letters {
 			l := &letters[i]
 			l.Seq, l.Body = i+1, []byte{byte(i)}
@@ -28,8 +28,8 @@ func TestGoodLettersEndAtTheFirstFalseOne(t *testing.T) {
 }
 
 // linkedLetters is a run in which before may change each letter between its signing and the next's.
-func linkedLetters(key ed25519.PrivateKey, id wire.SegmentID, count int, before func(*wire.Letter)) []wire.Letter {
-	letters := make([]wire.Letter, count)
+func linkedLetters(key ed25519.PrivateKey, id wire.SegmentID, count int, before func(*wire.OldLetter)) []wire.OldLetter {
+	letters := make([]wire.OldLetter, count)
 	var link wire.Link
 	for i := range letters {
 		l := &letters[i]
@@ -44,15 +44,15 @@ func linkedLetters(key ed25519.PrivateKey, id wire.SegmentID, count int, before 
 func TestNoPartOfALinkedLetterCanBeChanged(t *testing.T) {
 	const count = 4
 	key, id := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), wire.SegmentID{1}
-	for name, change := range map[string]func(*wire.Letter){
-		"number":    func(l *wire.Letter) { l.Seq += count },
-		"Back":      func(l *wire.Letter) { l.Unconfirmed++ },
-		"link":      func(l *wire.Letter) { l.Link[0]++ },
-		"body":      func(l *wire.Letter) { l.Body[0]++ },
-		"signature": func(l *wire.Letter) { l.Sig[0]++ },
+	for name, change := range map[string]func(*wire.OldLetter){
+		"number":    func(l *wire.OldLetter) { l.Seq += count },
+		"Back":      func(l *wire.OldLetter) { l.Unconfirmed++ },
+		"link":      func(l *wire.OldLetter) { l.Link[0]++ },
+		"body":      func(l *wire.OldLetter) { l.Body[0]++ },
+		"signature": func(l *wire.OldLetter) { l.Sig[0]++ },
 	} {
 		for bad := range count {
-			letters := linkedLetters(key, id, count, func(*wire.Letter) {})
+			letters := linkedLetters(key, id, count, func(*wire.OldLetter) {})
 			change(&letters[bad])
 			if good := GoodLetters(roster.KeyOf(key), id, letters); len(good) != bad {
 				t.Errorf("with the %s of letter %d changed, %d are good", name, bad+1, len(good))
@@ -70,7 +70,7 @@ func TestNoPartOfALinkedLetterCanBeChanged(t *testing.T) {
 
 func TestTheLastSignatureVouchesForARun(t *testing.T) {
 	key, id := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), wire.SegmentID{1}
-	letters := linkedLetters(key, id, 5, func(l *wire.Letter) {
+	letters := linkedLetters(key, id, 5, func(l *wire.OldLetter) {
 		if l.Seq < 5 {
 			l.Sig = wire.Signature{}
 		}

@@ -100,43 +100,43 @@ func (p *Pair) tag(label string, parts ...[]byte) wire.Tag {
 
 func number(n uint64) []byte { return binary.BigEndian.AppendUint64(make([]byte, 0, 8), n) }
 
-// Upload is the sender's tag on a letter, for one owner. The content covers the header, by its
+// OldUpload is the sender's tag on a letter, for one owner. The content covers the header, by its
 // id. The tag covers the signature too, so an owner that later finds it false knows that no
 // relay is to blame.
-func (p *Pair) Upload(content Content, up *wire.Upload) wire.Tag {
+func (p *Pair) OldUpload(content Content, up *wire.OldUpload) wire.Tag {
 	return p.tag(uploadLabel, appendSigned(make([]byte, 0, 64), content, &up.Letter), up.Letter.Sig[:])
 }
 
-// CheckUpload is the check of the owner in the given seat.
-func (p *Pair) CheckUpload(content Content, up *wire.Upload, seat int) bool {
-	return same(p.Upload(content, up), up.Tags[seat][:])
+// CheckOldUpload is the check of the owner in the given seat.
+func (p *Pair) CheckOldUpload(content Content, up *wire.OldUpload, seat int) bool {
+	return same(p.OldUpload(content, up), up.Tags[seat][:])
 }
 
 func same(tag wire.Tag, proof []byte) bool { return hmac.Equal(tag[:], proof) }
 
-// Receipt is an owner's proof that a letter is on its disk (rule 7). It starts with the stamps.
-func (p *Pair) Receipt(content Content, version uint64, stamps Stamps) []byte {
+// OldReceipt is an owner's proof that a letter is on its disk (rule 7). It starts with the stamps.
+func (p *Pair) OldReceipt(content Content, version uint64, stamps Stamps) []byte {
 	proof := stamps.append(make([]byte, 0, stampsSize+len(wire.Tag{})))
 	tag := p.tag(receiptLabel, content[:], number(version), proof)
 	return append(proof, tag[:]...)
 }
 
-// CheckReceipt is the sender's check of a Receipt.
-func (p *Pair) CheckReceipt(content Content, version uint64, proof []byte) (stamps Stamps, ok bool) {
+// CheckOldReceipt is the sender's check of a Receipt.
+func (p *Pair) CheckOldReceipt(content Content, version uint64, proof []byte) (stamps Stamps, ok bool) {
 	if len(proof) < stampsSize {
 		return Stamps{}, false
 	}
 	return readStamps(proof), same(p.tag(receiptLabel, content[:], number(version), proof[:stampsSize]), proof[stampsSize:])
 }
 
-// Want is an owner's proof that it lacked letters when an offer came.
-func (p *Pair) Want(want *wire.Want, nonce uint64) []byte {
+// OldWant is an owner's proof that it lacked letters when an offer came.
+func (p *Pair) OldWant(want *wire.OldWant, nonce uint64) []byte {
 	return new(p.tag(wantLabel, want.Segment[:], number(nonce), number(uint64(want.Letters))))[:]
 }
 
-// CheckWant is the sender's check of a Want.
-func (p *Pair) CheckWant(want *wire.Want, nonce uint64, proof []byte) bool {
-	return hmac.Equal(p.Want(want, nonce), proof)
+// CheckOldWant is the sender's check of a Want.
+func (p *Pair) CheckOldWant(want *wire.OldWant, nonce uint64, proof []byte) bool {
+	return hmac.Equal(p.OldWant(want, nonce), proof)
 }
 
 // Freshness binds a relay's roster version to a device's request (rule 6).

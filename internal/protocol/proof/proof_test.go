@@ -95,7 +95,7 @@ func TestALetterSignsOnlyItsOwnSegmentsHeader(t *testing.T) {
 	bilal, bilalCard := enrol(t, "bilal")
 	var h, forged wire.Header
 	id, _, _ := SealHeader(&h, amina, bilalCard, Draft{1})
-	letter := &wire.Letter{Seq: 1, Unconfirmed: 2, Body: []byte("sealed")}
+	letter := &wire.OldLetter{Seq: 1, Unconfirmed: 2, Body: []byte("sealed")}
 	SignLetter(amina.Key, id, ContentOf(id, letter), letter)
 	h.HeaderSignature = HeaderSignatureOf(ContentOf(id, letter), letter)
 	if !CheckHeader(id, &h, aminaCard) {
@@ -167,18 +167,18 @@ func TestProofsHoldOnlyBetweenTheirPair(t *testing.T) {
 	other := NewPairs(otherKey, 4).With(roster.KeyOf(deviceKey))
 	content := Content{1}
 
-	stamps, ok := device.CheckReceipt(content, 48, relay.Receipt(content, 48, Stamps{1, 2}))
+	stamps, ok := device.CheckOldReceipt(content, 48, relay.OldReceipt(content, 48, Stamps{1, 2}))
 	if !ok || stamps != (Stamps{1, 2}) || !device.CheckFreshness([12]byte{1}, 48, relay.Freshness([12]byte{1}, 48)) {
 		t.Fatal("a true proof was refused")
 	}
 	for name, receipt := range map[string][]byte{
-		"another relay's":  other.Receipt(content, 48, Stamps{}),
-		"another letter's": relay.Receipt(Content{2}, 48, Stamps{}),
-		"a newer roster's": relay.Receipt(content, 49, Stamps{}),
-		"a restamped":      append(make([]byte, stampsSize), relay.Receipt(content, 48, Stamps{1, 2})[stampsSize:]...),
+		"another relay's":  other.OldReceipt(content, 48, Stamps{}),
+		"another letter's": relay.OldReceipt(Content{2}, 48, Stamps{}),
+		"a newer roster's": relay.OldReceipt(content, 49, Stamps{}),
+		"a restamped":      append(make([]byte, stampsSize), relay.OldReceipt(content, 48, Stamps{1, 2})[stampsSize:]...),
 		"an empty":         nil,
 	} {
-		if _, ok := device.CheckReceipt(content, 48, receipt); ok {
+		if _, ok := device.CheckOldReceipt(content, 48, receipt); ok {
 			t.Errorf("%s receipt counted", name)
 		}
 	}
@@ -189,22 +189,22 @@ func TestProofsHoldOnlyBetweenTheirPair(t *testing.T) {
 		t.Error("the identity point got a key")
 	}
 
-	upload := func() *wire.Upload {
-		up := new(wire.Upload)
-		up.Tags[1] = device.Upload(content, up)
+	upload := func() *wire.OldUpload {
+		up := new(wire.OldUpload)
+		up.Tags[1] = device.OldUpload(content, up)
 		return up
 	}
-	if !relay.CheckUpload(content, upload(), 1) || other.CheckUpload(content, upload(), 1) {
+	if !relay.CheckOldUpload(content, upload(), 1) || other.CheckOldUpload(content, upload(), 1) {
 		t.Fatal("an upload's tag does not hold for its owner alone")
 	}
-	for name, change := range map[string]func(*wire.Upload){
-		"Back":      func(up *wire.Upload) { up.Letter.Unconfirmed++ },
-		"signature": func(up *wire.Upload) { up.Letter.Sig[0]++ },
-		"Link":      func(up *wire.Upload) { up.Letter.Link[0]++ },
+	for name, change := range map[string]func(*wire.OldUpload){
+		"Back":      func(up *wire.OldUpload) { up.Letter.Unconfirmed++ },
+		"signature": func(up *wire.OldUpload) { up.Letter.Sig[0]++ },
+		"Link":      func(up *wire.OldUpload) { up.Letter.Link[0]++ },
 	} {
 		up := upload()
 		change(up)
-		if relay.CheckUpload(content, up, 1) {
+		if relay.CheckOldUpload(content, up, 1) {
 			t.Errorf("an entry relay can change the %s", name)
 		}
 	}
@@ -214,13 +214,13 @@ func TestProofsHoldOnlyBetweenTheirPair(t *testing.T) {
 func BenchmarkOwner(b *testing.B) {
 	key := newKey()
 	pair := NewPairs(newKey(), 1).With(roster.KeyOf(key))
-	up := &wire.Upload{Letter: wire.Letter{Seq: 1, Body: make([]byte, 280)}}
+	up := &wire.OldUpload{Letter: wire.OldLetter{Seq: 1, Body: make([]byte, 280)}}
 	content := ContentOf(up.Segment, &up.Letter)
 	SignLetter(key, up.Segment, content, &up.Letter)
 	b.Run("uploaded", func(b *testing.B) {
 		for b.Loop() {
-			pair.CheckUpload(ContentOf(up.Segment, &up.Letter), up, 0)
-			pair.Receipt(content, 1, Stamps{})
+			pair.CheckOldUpload(ContentOf(up.Segment, &up.Letter), up, 0)
+			pair.OldReceipt(content, 1, Stamps{})
 			Advances(wire.Ack{}, wire.Ack{Acked: 1})
 		}
 	})
@@ -237,7 +237,7 @@ func BenchmarkOpening(b *testing.B) {
 	amina, aminaCard := enrol(b, "amina")
 	bilal, bilalCard := enrol(b, "bilal")
 	var h wire.Header
-	letter := &wire.Letter{Seq: 1, Body: make([]byte, 280)}
+	letter := &wire.OldLetter{Seq: 1, Body: make([]byte, 280)}
 	send := func() wire.SegmentID {
 		id, _, _ := SealHeader(&h, amina, bilalCard, Draft{1})
 		SignLetter(amina.Key, id, ContentOf(id, letter), letter)

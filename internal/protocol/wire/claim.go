@@ -9,8 +9,8 @@ import (
 // A ClaimID is a hash of a claim's terms, which the recipient can work out from the letter alone.
 type ClaimID [16]byte
 
-// A Claim asks a recipient's owners to keep a blob that one letter names (rule 19).
-type Claim struct {
+// An OldClaim asks a recipient's owners to keep a blob that one letter names (rule 19).
+type OldClaim struct {
 	From      roster.Key
 	To        string
 	ToKey     KeyID
@@ -33,9 +33,9 @@ func (s *Subject) Code(c *Coder) {
 	c.Seq(&s.Seq)
 }
 
-func (v *Claim) Code(c *Coder) { c.Fixed(v.From[:]); v.codeForOwner(c) }
+func (v *OldClaim) Code(c *Coder) { c.Fixed(v.From[:]); v.codeForOwner(c) }
 
-func (v *Claim) codeForOwner(c *Coder) {
+func (v *OldClaim) codeForOwner(c *Coder) {
 	c.Name(&v.To)
 	c.Fixed(v.ToKey[:])
 	c.Fixed(v.Recipient[:])
@@ -43,15 +43,15 @@ func (v *Claim) codeForOwner(c *Coder) {
 	c.Fixed(v.Sig[:])
 }
 
-// OfferClaim takes a claim from its sender, through one relay, to the owners. Each answers with a
-// ClaimStatus once it holds the claim or if it refuses, and with a ClaimAck if it knows one.
-type OfferClaim struct {
-	Claim Claim  // without From, which is the device's key
-	Nonce uint64 // if not 0, an owner also says, and proves, what it still lacks
-	Card  []byte // the sender's, added by the entry relay
+// OldOfferClaim takes a claim from its sender, through one relay, to the owners. Each answers with a
+// OldClaimStatus once it holds the claim or if it refuses, and with a ClaimAck if it knows one.
+type OldOfferClaim struct {
+	Claim OldClaim // without From, which is the device's key
+	Nonce uint64   // if not 0, an owner also says, and proves, what it still lacks
+	Card  []byte   // the sender's, added by the entry relay
 }
 
-func (f *OfferClaim) Code(c *Coder) { f.Claim.codeForOwner(c); c.Uint(&f.Nonce); c.Bytes(&f.Card) }
+func (f *OldOfferClaim) Code(c *Coder) { f.Claim.codeForOwner(c); c.Uint(&f.Nonce); c.Bytes(&f.Card) }
 
 // LentBlobs is how many of one sender's blobs an owner takes at a time past a full quota.
 const LentBlobs = 16
@@ -67,16 +67,16 @@ const (
 	ClaimAcked
 )
 
-// ClaimStatus is an owner's answer to a sender. For a claim that is held, the vouch is a receipt.
+// OldClaimStatus is an owner's answer to a sender. For a claim that is held, the vouch is a receipt.
 // ClaimAcked follows the ack itself, and says that it came before the recipient's key ended.
-type ClaimStatus struct {
+type OldClaimStatus struct {
 	Claim  ClaimID
 	State  ClaimState
 	Reason Reason
 	Vouch  Vouch
 }
 
-func (f *ClaimStatus) Code(c *Coder) {
+func (f *OldClaimStatus) Code(c *Coder) {
 	c.Fixed(f.Claim[:])
 	Int(c, &f.State, ClaimAcked)
 	f.Reason.code(c)
@@ -103,12 +103,12 @@ func (f *ClaimAck) Code(c *Coder) {
 }
 
 // Of is the ack of the claim's letter.
-func (f *ClaimAck) Of(claim *Claim) Ack {
+func (f *ClaimAck) Of(claim *OldClaim) Ack {
 	return Ack{Segment: claim.Segment, Acked: claim.Seq, Token: f.Letter}
 }
 
-// ClaimNotice reminds a recipient of a claim whose letter it has acknowledged.
-type ClaimNotice struct{ Subject }
+// OldClaimNotice reminds a recipient of a claim whose letter it has acknowledged.
+type OldClaimNotice struct{ Subject }
 
 // ClaimManifest offers held claims to another owner, which fetches the blobs that it lacks on the
 // same link.
@@ -119,7 +119,7 @@ type ClaimManifest struct {
 
 // A HandedClaim is one item of a ClaimManifest.
 type HandedClaim struct {
-	Claim Claim
+	Claim OldClaim
 	// The ack of the claim's letter and its header, for an owner that has said that it lacks them.
 	Opening *Opening
 	Ack     Ack
@@ -185,7 +185,7 @@ func (v *KeptLetterAck) Code(c *Coder) {
 
 // A KeptClaimAck is an ack, with the claim that proves it.
 type KeptClaimAck struct {
-	Claim Claim
+	Claim OldClaim
 	Ack   ClaimAck
 	At    time.Time // when an owner first took it
 }

@@ -12,18 +12,18 @@ const MaxLastAcks = 8
 
 func (f *LastAcks) Code(c *Coder) { c.Name(&f.From); List(c, &f.Acks, MaxLastAcks, (*Have).Code) }
 
-// Senders is a device's question to an owner: whose mail may it have missed? The owner answers with the
+// OldSenders is a device's question to an owner: whose mail may it have missed? The owner answers with the
 // same frame, and lists the next few names after After, in order. The list is empty when none is left.
-type Senders struct {
+type OldSenders struct {
 	// Stranded asks about mail that waits for the name's lost phones, and that nobody has sent again.
 	// Otherwise a restored device asks how far it had acknowledged each name's mail.
 	Stranded bool
 	After    string
-	Items    []Sender
+	Items    []OldSender
 }
 
-// A Sender is one key of a name, with the last segment that was acknowledged of its mail.
-type Sender struct {
+// An OldSender is one key of a name, with the last segment that was acknowledged of its mail.
+type OldSender struct {
 	From    string
 	Key     [8]byte // the start of it
 	Segment SegmentID
@@ -33,10 +33,10 @@ type Sender struct {
 // MaxSenders is the most items in an answer.
 const MaxSenders = 32
 
-func (f *Senders) Code(c *Coder) {
+func (f *OldSenders) Code(c *Coder) {
 	c.Flags(&f.Stranded)
 	c.Name(&f.After)
-	List(c, &f.Items, MaxSenders, func(s *Sender, c *Coder) {
+	List(c, &f.Items, MaxSenders, func(s *OldSender, c *Coder) {
 		c.Name(&s.From)
 		c.Fixed(s.Key[:])
 		Int(c, &s.Acked, MaxSeq)

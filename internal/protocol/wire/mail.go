@@ -16,8 +16,8 @@ type (
 	Signature [64]byte
 )
 
-// A Letter is one numbered, sealed part of a message.
-type Letter struct {
+// An OldLetter is one numbered, sealed part of a message.
+type OldLetter struct {
 	Seq         int
 	Unconfirmed int  // how many letters just before this one an owner must have first (rule 8)
 	Link        Link // of the letter before, so that this one's signature vouches for it; or zero
@@ -25,7 +25,7 @@ type Letter struct {
 	Sig         Signature
 }
 
-func (l *Letter) Code(c *Coder) {
+func (l *OldLetter) Code(c *Coder) {
 	c.Seq(&l.Seq)
 	packed := 2 * l.Unconfirmed // with a bit that says whether a link follows
 	if l.Link != (Link{}) {
@@ -43,18 +43,18 @@ func (l *Letter) Code(c *Coder) {
 	c.Fixed(l.Sig[:])
 }
 
-// Upload takes a letter from its sender, through one relay, to the owners.
-type Upload struct {
+// OldUpload takes a letter from its sender, through one relay, to the owners.
+type OldUpload struct {
 	To      string
 	Segment SegmentID
 	Opening *Opening // without its header signature, which is the letter
 	All     bool     // pass on every receipt as it comes, not only the first two together
 	Copy    bool     // it has also gone through another relay (rule 17), so a busy relay may drop it
-	Letter  Letter
+	Letter  OldLetter
 	Tags    [3]Tag // by seat: each spares its owner the checking of signatures
 }
 
-func (f *Upload) Code(c *Coder) {
+func (f *OldUpload) Code(c *Coder) {
 	if c.segment(&f.Segment) {
 		c.Name(&f.To)
 	} else if c.reading {
@@ -99,10 +99,10 @@ func (h *Holding) Code(c *Coder) { h.Ack.Code(c); c.Numbers(&h.Held) }
 // Covered is the letters that are held or acknowledged.
 func (h *Holding) Covered() Numbers { return h.Held | UpTo(h.Acked) }
 
-// Offer is a sender's second offer: numbers without bodies. Each owner answers with Delivered
+// OldOffer is a sender's second offer: numbers without bodies. Each owner answers with Delivered
 // if it knows a higher ack, Want for what it lacks, and a receipt for the last letter of
 // Unsaved that it holds.
-type Offer struct {
+type OldOffer struct {
 	To string
 	Holding
 	Unsaved Numbers
@@ -110,7 +110,7 @@ type Offer struct {
 	Nonce   uint64   // if not 0, an owner proves its Want: saved letters are among those offered
 }
 
-func (f *Offer) Code(c *Coder) {
+func (f *OldOffer) Code(c *Coder) {
 	c.Name(&f.To)
 	f.Holding.Code(c)
 	c.Numbers(&f.Unsaved)
@@ -120,28 +120,28 @@ func (f *Offer) Code(c *Coder) {
 	c.Uint(&f.Nonce)
 }
 
-// Receipts carries owners' proofs that a letter is on their disks.
-type Receipts struct {
+// OldReceipts carries owners' proofs that a letter is on their disks.
+type OldReceipts struct {
 	Segment SegmentID
 	Seq     int
 	Vouches []Vouch
 }
 
-func (f *Receipts) Code(c *Coder) {
+func (f *OldReceipts) Code(c *Coder) {
 	c.segment(&f.Segment)
 	c.Seq(&f.Seq)
 	List(c, &f.Vouches, 3, (*Vouch).Code)
 }
 
-// Want asks for letters, and their opening: an owner of a sender, or a recipient of a relay.
+// OldWant asks for letters, and their opening: an owner of a sender, or a recipient of a relay.
 // Between owners it answers an Acknowledge for a segment that one lacks.
-type Want struct {
+type OldWant struct {
 	Segment SegmentID
 	Letters Numbers
 	Vouches []Vouch // the owner's own, in answer to an Offer with a nonce
 }
 
-func (f *Want) Code(c *Coder) {
+func (f *OldWant) Code(c *Coder) {
 	c.segment(&f.Segment)
 	c.Numbers(&f.Letters)
 	List(c, &f.Vouches, 3, (*Vouch).Code)
@@ -156,9 +156,9 @@ type Refusal struct {
 
 func (f *Refusal) Code(c *Coder) { c.segment(&f.Segment); f.Reason.code(c) }
 
-// Deliver takes a letter to its recipient. The seal is not proof enough: whoever has the
+// OldDeliver takes a letter to its recipient. The seal is not proof enough: whoever has the
 // recipient's key can make one. So every letter comes with its sender's signature.
-type Deliver struct {
+type OldDeliver struct {
 	Segment SegmentID
 	Seq     int
 	Body    []byte
@@ -173,16 +173,16 @@ type Deliver struct {
 }
 
 // DeliveryOf returns the frame for a letter, without an opening.
-func DeliveryOf(id SegmentID, l *Letter) *Deliver {
-	return &Deliver{Segment: id, Seq: l.Seq, Body: l.Body, Unconfirmed: l.Unconfirmed, Link: l.Link, Sig: l.Sig}
+func DeliveryOf(id SegmentID, l *OldLetter) *OldDeliver {
+	return &OldDeliver{Segment: id, Seq: l.Seq, Body: l.Body, Unconfirmed: l.Unconfirmed, Link: l.Link, Sig: l.Sig}
 }
 
-// Letter is the letter as its sender signed it.
-func (f *Deliver) Letter() Letter {
-	return Letter{Seq: f.Seq, Unconfirmed: f.Unconfirmed, Link: f.Link, Body: f.Body, Sig: f.Sig}
+// OldLetter is the letter as its sender signed it.
+func (f *OldDeliver) Letter() OldLetter {
+	return OldLetter{Seq: f.Seq, Unconfirmed: f.Unconfirmed, Link: f.Link, Body: f.Body, Sig: f.Sig}
 }
 
-func (f *Deliver) Code(c *Coder) {
+func (f *OldDeliver) Code(c *Coder) {
 	c.segment(&f.Segment)
 	if c.opening(&f.Opening, &f.Behind) {
 		f.Opening.Header.codeForRecipient(c)
@@ -209,14 +209,14 @@ func (f *Have) Code(c *Coder) {
 	}
 }
 
-// Acknowledge takes an acknowledgement from the recipient to an owner, and on to the other owners.
-type Acknowledge struct {
+// OldAcknowledge takes an acknowledgement from the recipient to an owner, and on to the other owners.
+type OldAcknowledge struct {
 	Ack
 	Stamp *Stamp // the recipient's, made with the mail's commit, if it has not yet shown that to all its owners
 	Tally *Tally // of the letters up to the ack, if the recipient knows them all
 }
 
-func (f *Acknowledge) Code(c *Coder) {
+func (f *OldAcknowledge) Code(c *Coder) {
 	f.Ack.Code(c)
 	stamped, tallied := f.Stamp != nil, f.Tally != nil
 	if c.More() && (c.reading || stamped || tallied) {
@@ -237,7 +237,7 @@ func (f *Acknowledge) Code(c *Coder) {
 }
 
 // Taken is the frame that takes the tally on to the sender, or nil.
-func (f *Acknowledge) Taken() *Taken {
+func (f *OldAcknowledge) Taken() *Taken {
 	if f.Tally == nil || f.Acked == 0 {
 		return nil
 	}
@@ -258,8 +258,8 @@ type Taken struct {
 
 func (f *Taken) Code(c *Coder) { c.segment(&f.Segment); c.Seq(&f.Count); f.Tally.Code(c) }
 
-// Delivered takes an acknowledgement to the sender.
-type Delivered struct {
+// OldDelivered takes an acknowledgement to the sender.
+type OldDelivered struct {
 	Ack
 
 	// A restored sender may have forgotten the segment. An owner then adds its opening, and proves that
@@ -268,7 +268,7 @@ type Delivered struct {
 	Vouch   Vouch
 }
 
-func (f *Delivered) Code(c *Coder) {
+func (f *OldDelivered) Code(c *Coder) {
 	f.Ack.Code(c)
 	if c.reading && c.More() {
 		f.Opening = new(Opening)
@@ -280,4 +280,4 @@ func (f *Delivered) Code(c *Coder) {
 }
 
 // Rest is the Want that a Vouch proves: all that follows the ack.
-func (f *Delivered) Rest() *Want { return &Want{Segment: f.Segment, Letters: ^UpTo(f.Acked)} }
+func (f *OldDelivered) Rest() *OldWant { return &OldWant{Segment: f.Segment, Letters: ^UpTo(f.Acked)} }

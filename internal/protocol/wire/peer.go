@@ -87,13 +87,13 @@ func (f *Holdings) Code(c *Coder) {
 type Packet struct {
 	Opening Opening
 	Ack     Ack
-	Letters []Letter
+	Letters []OldLetter
 }
 
 func (p *Packet) Code(c *Coder) {
 	p.Opening.Code(c)
 	p.Ack.Code(c)
-	List(c, &p.Letters, MaxSeq, (*Letter).Code)
+	List(c, &p.Letters, MaxSeq, (*OldLetter).Code)
 }
 
 // Parcel hands mail on. Holdings answers it, packet for packet.

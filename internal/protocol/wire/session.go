@@ -31,18 +31,21 @@ func (f *Roster) Code(c *Coder) { c.Bytes(&f.Data) }
 type Hello struct {
 	Card  []byte
 	Stamp *Stamp // for a home relay, which shows what it keeps against it before its Welcome
+
+	Greeting *Greeting // for a home relay
 }
 
 func (f *Hello) Code(c *Coder) {
 	c.Bytes(&f.Card)
-	stamped := f.Stamp != nil
-	c.Flags(&stamped)
+	stamped, greets := f.Stamp != nil, f.Greeting != nil
+	c.Flags(&stamped, &greets)
 	if stamped && c.reading {
 		f.Stamp = new(Stamp)
 	}
 	if stamped {
 		f.Stamp.Code(c)
 	}
+	optional(c, &f.Greeting, greets)
 }
 
 // Welcome answers a Hello, and comes again when the relay becomes ready.

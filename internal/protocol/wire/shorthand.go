@@ -42,23 +42,23 @@ type subject struct {
 // subjectOf reports whether a frame is about one segment, and whether it carries a letter.
 func subjectOf(f Frame) (about subject, has, letter bool) {
 	switch f := f.(type) {
-	case *Upload:
+	case *OldUpload:
 		return subject{f.Segment, f.To}, true, true
-	case *Deliver:
+	case *OldDeliver:
 		return subject{segment: f.Segment}, true, true
-	case *Receipts:
+	case *OldReceipts:
 		about.segment = f.Segment
-	case *Acknowledge:
+	case *OldAcknowledge:
 		about.segment = f.Segment
-	case *Delivered:
+	case *OldDelivered:
 		about.segment = f.Segment
 	case *Taken:
 		about.segment = f.Segment
-	case *Offer:
+	case *OldOffer:
 		about.segment = f.Segment
 	case *Have:
 		about.segment = f.Segment
-	case *Want:
+	case *OldWant:
 		about.segment = f.Segment
 	case *Refusal:
 		about.segment = f.Segment
@@ -109,7 +109,7 @@ func (s *Shorthand) Append(dst []byte, f Frame) []byte {
 	if !has {
 		return Append(dst, f)
 	}
-	_, needsName := f.(*Upload)
+	_, needsName := f.(*OldUpload)
 	p, short := s.choose(about, letter, needsName)
 	return appendFrame(dst, p, f, short)
 }

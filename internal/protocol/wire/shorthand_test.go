@@ -35,20 +35,22 @@ func (e *end) read(t *testing.T, peer *end, most int) {
 	}
 }
 
-func upload(segment int) *Upload {
-	return &Upload{To: "bilal", Segment: SegmentID{byte(segment)}, Letter: Letter{Seq: 1}}
+func upload(segment int) *OldUpload {
+	return &OldUpload{To: "bilal", Segment: SegmentID{byte(segment)}, Letter: OldLetter{Seq: 1}}
 }
 
-func receipts(segment int) *Receipts { return &Receipts{Segment: SegmentID{byte(segment)}, Seq: 1} }
+func receipts(segment int) *OldReceipts {
+	return &OldReceipts{Segment: SegmentID{byte(segment)}, Seq: 1}
+}
 
 // about is one of the frames that a prefix can shorten, or a frame that it cannot.
 func about(kind, segment int) Frame {
 	id := SegmentID{byte(segment)}
 	mark := Ack{Segment: id, Acked: 1, Token: Token{1}}
 	frames := []Frame{
-		upload(segment), &Upload{To: fmt.Sprint("d", kind), Segment: id, Letter: Letter{Seq: 2}}, &Deliver{Segment: id, Seq: 1},
-		receipts(segment), &Acknowledge{Ack: mark}, &Delivered{Ack: mark}, &Offer{To: "chen", Holding: Holding{Ack: mark}},
-		&Have{Holding: Holding{Ack: mark}}, &Want{Segment: id}, &Refusal{Segment: id}, &Return{Frame: receipts(segment)},
+		upload(segment), &OldUpload{To: fmt.Sprint("d", kind), Segment: id, Letter: OldLetter{Seq: 2}}, &OldDeliver{Segment: id, Seq: 1},
+		receipts(segment), &OldAcknowledge{Ack: mark}, &OldDelivered{Ack: mark}, &OldOffer{To: "chen", Holding: Holding{Ack: mark}},
+		&Have{Holding: Holding{Ack: mark}}, &OldWant{Segment: id}, &Refusal{Segment: id}, &Return{Frame: receipts(segment)},
 	}
 	return frames[kind%len(frames)]
 }
@@ -135,7 +137,7 @@ func TestBadPrefixesAreMalformed(t *testing.T) {
 	var device, relay end
 	device.send(upload(1))
 	relay.read(t, &device, 1)
-	ack := typeBytes[reflect.TypeFor[*Acknowledge]()]
+	ack := typeBytes[reflect.TypeFor[*OldAcknowledge]()]
 	for name, data := range map[string][]byte{
 		"an empty place":        {byte(inWriters | 1), ack, 0},
 		"an empty ring":         {byte(inReaders), ack, 0},
@@ -151,7 +153,7 @@ func TestBadPrefixesAreMalformed(t *testing.T) {
 		}
 	}
 	// A newer peer may still add types and fields.
-	if f, err := relay.Decode([]byte{byte(inWriters), 100, 1, 2}); f != nil || err != nil {
+	if f, err := relay.Decode([]byte{byte(inWriters), 127, 1, 2}); f != nil || err != nil {
 		t.Error(f, err)
 	}
 	if f, err := relay.Decode([]byte{byte(inWriters), typeBytes[reflect.TypeFor[*Refusal]()], 0, 5, 5}); err != nil || f.(*Refusal).Segment != (SegmentID{1}) {

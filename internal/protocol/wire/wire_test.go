@@ -24,7 +24,7 @@ func fill(v reflect.Value, random *rand.Rand) {
 		*target = time.Duration(1+random.IntN(5000)) * time.Millisecond
 		return
 	case *Frame:
-		*target = sample(typeBytes[reflect.TypeFor[*Upload]()], random)
+		*target = sample(typeBytes[reflect.TypeFor[*OldUpload]()], random)
 		return
 	case *Blob:
 		fill(v.Field(0), random)
@@ -33,6 +33,12 @@ func fill(v reflect.Value, random *rand.Rand) {
 	case *ClaimHolding:
 		fill(v.Field(1), random)
 		target.State = ClaimAcked
+		return
+	case *Date, *Serial:
+		v.SetUint(1 + random.Uint64N(uint64(MaxDate)))
+		return
+	case *Day:
+		*target = Day(1 + random.IntN(1<<16-1))
 		return
 	case *[]Digest:
 		*target = make([]Digest, Fanout)
@@ -82,13 +88,15 @@ func sample(number byte, random *rand.Rand) Frame {
 	fill(reflect.ValueOf(f).Elem(), random)
 	// These leave out the parts of a header that their readers work out.
 	switch f := f.(type) {
-	case *Upload:
+	case *OldUpload:
 		f.Opening.Header.To, f.Opening.Header.HeaderSignature = f.To, HeaderSignature{}
-	case *Deliver:
+	case *OldDeliver:
 		h := &f.Opening.Header
 		h.To, h.ToKey, h.Anchor, h.HeaderSignature = "", KeyID{}, Token{}, HeaderSignature{}
-	case *OfferClaim:
+	case *OldOfferClaim:
 		clear(f.Claim.From[:])
+	case *OldClaimStatus:
+		f.Vouch.Proof = f.Vouch.Proof[:1]
 	case *ClaimStatus:
 		f.Vouch.Proof = f.Vouch.Proof[:1]
 	}
@@ -163,10 +171,10 @@ func TestLengthsOfEveryWidth(t *testing.T) {
 }
 
 func TestUnknownTypesAreSkipped(t *testing.T) {
-	if f, err := Decode([]byte{100, 1, 2, 3}); f != nil || err != nil {
+	if f, err := Decode([]byte{127, 1, 2, 3}); f != nil || err != nil {
 		t.Error(f, err)
 	}
-	if f, err := Decode([]byte{returnType, 7, 2, 100, 1}); err != nil || !reflect.DeepEqual(f, &Return{Ticket: 7}) {
+	if f, err := Decode([]byte{returnType, 7, 2, 127, 1}); err != nil || !reflect.DeepEqual(f, &Return{Ticket: 7}) {
 		t.Error(f, err)
 	}
 }
@@ -174,10 +182,10 @@ func TestUnknownTypesAreSkipped(t *testing.T) {
 func TestValuesOutOfRangeAreMalformed(t *testing.T) {
 	for name, f := range map[string]Frame{
 		"long name":      &Lookup{Name: string(make([]byte, maxName+1))},
-		"letter zero":    &Deliver{Seq: 0},
-		"letter 65":      &Deliver{Seq: MaxSeq + 1},
-		"negative":       &Acknowledge{Ack: Ack{Acked: -1}},
-		"large body":     &Upload{Letter: Letter{Seq: 1, Body: make([]byte, maxSeal+1)}},
+		"letter zero":    &OldDeliver{Seq: 0},
+		"letter 65":      &OldDeliver{Seq: MaxSeq + 1},
+		"negative":       &OldAcknowledge{Ack: Ack{Acked: -1}},
+		"large body":     &OldUpload{Letter: OldLetter{Seq: 1, Body: make([]byte, maxSeal+1)}},
 		"fourth seat":    &FreshnessProofs{Vouches: []Vouch{{Seat: 3}}},
 		"long list":      &Manifest{Items: make([]Holding, MaxBatch+1)},
 		"few buckets":    &Compared{Buckets: make([]Digest, Fanout-1)},

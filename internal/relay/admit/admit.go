@@ -73,8 +73,8 @@ func (r *request) memory() int { return requestOverhead + r.bytes }
 func (r *request) forwarded() bool { return r.to != "" }
 
 func (r *request) repeats(earlier request) bool {
-	if f, isClaim := r.frame.(*wire.OfferClaim); isClaim {
-		other, _ := earlier.frame.(*wire.OfferClaim)
+	if f, isClaim := r.frame.(*wire.OldOfferClaim); isClaim {
+		other, _ := earlier.frame.(*wire.OldOfferClaim)
 		return other != nil && other.Claim == f.Claim
 	}
 	return r.seq > 0 && r.seq == earlier.seq && r.segment == earlier.segment
@@ -134,7 +134,7 @@ func (s *Sender) Leave() {
 }
 
 // Upload admits a letter now, or later. A copy (rule 17) goes now or never.
-func (s *Sender) Upload(f *wire.Upload) {
+func (s *Sender) Upload(f *wire.OldUpload) {
 	r := request{frame: f, to: f.To, segment: f.Segment, seq: f.Letter.Seq, size: len(f.Letter.Body)}
 	if l := s.gate.lineFor(r); f.Copy && !l.roomForCopy() {
 		s.gate.node.Counters.Surplus++
@@ -145,10 +145,10 @@ func (s *Sender) Upload(f *wire.Upload) {
 }
 
 // Offer admits an offer now, or later.
-func (s *Sender) Offer(f *wire.Offer) { s.submit(request{frame: f, to: f.To, segment: f.Segment}) }
+func (s *Sender) Offer(f *wire.OldOffer) { s.submit(request{frame: f, to: f.To, segment: f.Segment}) }
 
 // Claim admits a claim now, or later.
-func (s *Sender) Claim(f *wire.OfferClaim) {
+func (s *Sender) Claim(f *wire.OldOfferClaim) {
 	s.submit(request{frame: f, to: f.Claim.To, segment: f.Claim.Segment})
 }
 

@@ -41,11 +41,11 @@ func (t *Table) TakeAck(from *mesh.Contact, ack *wire.ClaimAck) {
 // acknowledge is the only way in which an owner gives up a held claim. A key that has lost its name
 // acknowledges nothing, or its thief could keep the blob from the replacement.
 func (t *Table) acknowledge(c *claim, ack *wire.ClaimAck) bool {
-	if t.Cards.View(c.To).Gone(c.ToKey) || !proof.CheckClaimAck(&c.Claim, ack) {
+	if t.Cards.View(c.To).Gone(c.ToKey) || !proof.CheckClaimAck(&c.OldClaim, ack) {
 		return false
 	}
-	t.keepAck(c.From, &keptAck{KeptClaimAck: wire.KeptClaimAck{Claim: c.Claim, Ack: *ack, At: t.Node.Host.Clock().Wall}, counts: true})
-	t.acknowledgeLetter(&c.Claim, ack)
+	t.keepAck(c.From, &keptAck{KeptClaimAck: wire.KeptClaimAck{Claim: c.OldClaim, Ack: *ack, At: t.Node.Host.Clock().Wall}, counts: true})
+	t.acknowledgeLetter(&c.OldClaim, ack)
 	if t.claims[c.id] == c {
 		t.drop(c)
 	}
@@ -53,7 +53,7 @@ func (t *Table) acknowledge(c *claim, ack *wire.ClaimAck) bool {
 }
 
 // acknowledgeLetter keeps a letter from waiting here without its blob.
-func (t *Table) acknowledgeLetter(c *wire.Claim, ack *wire.ClaimAck) {
+func (t *Table) acknowledgeLetter(c *wire.OldClaim, ack *wire.ClaimAck) {
 	if seg := t.Mail.Segment(c.Segment); seg != nil {
 		seg.Acknowledge(ack.Of(c))
 	} else {
@@ -72,14 +72,14 @@ type recipient struct {
 }
 
 // linkTo is the way to a claim's recipient, or nil.
-func (t *Table) linkTo(c *wire.Claim) *mesh.Contact {
+func (t *Table) linkTo(c *wire.OldClaim) *mesh.Contact {
 	if link := t.Serving(c.To); link != nil && link.Link().Peer() == c.Recipient {
 		return link
 	}
 	return nil
 }
 
-func (t *Table) isAskedFor(c *wire.Claim) bool { return t.blobs.AskedOn(c.Blob, t.linkTo(c)) }
+func (t *Table) isAskedFor(c *wire.OldClaim) bool { return t.blobs.AskedOn(c.Blob, t.linkTo(c)) }
 
 // Questions take the recipient's link, so those that bring no ack are rationed.
 const questionGap, questionBurst = time.Second / 2, 8
@@ -87,7 +87,7 @@ const questionGap, questionBurst = time.Second / 2, 8
 // askRecipient follows the refusal of a claim. Its recipient may have declined the blob, or have it
 // already, and then the claim needs no room.
 func (t *Table) askRecipient(c *claim) {
-	terms := &c.Claim
+	terms := &c.OldClaim
 	c.id = proof.ClaimID(terms)
 	t.refused.Put(c.id, c)
 	link := t.linkTo(terms)
@@ -101,7 +101,7 @@ func (t *Table) askRecipient(c *claim) {
 		return
 	}
 	c.asked = true
-	link.Send(&wire.ClaimNotice{Subject: c.Subject})
+	link.Send(&wire.OldClaimNotice{Subject: c.Subject})
 }
 
 // RecipientAsked follows a device's request for its mail.
@@ -127,12 +127,12 @@ func (t *Table) awaitAck(c *claim) {
 	first := timers.FirstClaimNotice + time.Duration(len(t.byRecipient[c.Recipient]))*time.Second/4
 	wait := pace.Backoff(first, c.notices, timers.SlowestClaimNotice)
 	c.notice.Set(h, h.Now()+t.Node.Chance.Jitter(wait), func() {
-		device := t.linkTo(&c.Claim)
+		device := t.linkTo(&c.OldClaim)
 		if device == nil && t.recipients[c.Recipient] == nil {
 			return
 		}
-		if device != nil && t.letterOf(&c.Claim) == mailstore.LetterAcked && !t.isAskedFor(&c.Claim) {
-			device.Send(&wire.ClaimNotice{Subject: c.Subject})
+		if device != nil && t.letterOf(&c.OldClaim) == mailstore.LetterAcked && !t.isAskedFor(&c.OldClaim) {
+			device.Send(&wire.OldClaimNotice{Subject: c.Subject})
 			c.notices++
 		} else {
 			c.notices = min(c.notices+1, 2)

@@ -74,7 +74,7 @@ type Table struct {
 }
 
 type claim struct {
-	wire.Claim
+	wire.OldClaim
 	held      bool
 	short     bool      // it was held, and its file has failed
 	offeredAt time.Time // or when it fell short
@@ -93,7 +93,7 @@ type claim struct {
 }
 
 func (c *claim) Code(coder *wire.Coder) {
-	c.Claim.Code(coder)
+	c.OldClaim.Code(coder)
 	coder.Flags(&c.held, &c.short)
 	coder.Time(&c.offeredAt)
 }
@@ -165,7 +165,7 @@ func byOrder(a, b *claim) int { return cmp.Compare(a.order, b.order) }
 
 func (t *Table) enter(c *claim) {
 	t.count++
-	c.id, c.order, c.owedTo, c.copy = proof.ClaimID(&c.Claim), t.count, -1, t.blobs.Use(c.Blob)
+	c.id, c.order, c.owedTo, c.copy = proof.ClaimID(&c.OldClaim), t.count, -1, t.blobs.Use(c.Blob)
 	t.claims[c.id] = c
 	t.byBlob.add(c.Blob, c)
 	t.bySegment.add(c.Segment, c)
@@ -192,7 +192,7 @@ func (t *Table) drop(c *claim) {
 	t.Mail.Unpinned(c.Segment)
 }
 
-func (t *Table) letterOf(c *wire.Claim) mailstore.LetterState {
+func (t *Table) letterOf(c *wire.OldClaim) mailstore.LetterState {
 	return t.Mail.Letter(c.Segment, c.Seq, c.From, mailstore.Address{Name: c.To, Key: c.ToKey})
 }
 
@@ -202,7 +202,7 @@ func (t *Table) tryToHold(c *claim) {
 		return
 	}
 	c.copy.Sync()
-	if !c.copy.Synced() || t.letterOf(&c.Claim) == mailstore.LetterAbsent {
+	if !c.copy.Synced() || t.letterOf(&c.OldClaim) == mailstore.LetterAbsent {
 		return
 	}
 	if !c.short {
@@ -221,7 +221,7 @@ func (t *Table) state(c *claim) wire.ClaimState {
 	switch {
 	case c.held:
 		return wire.ClaimHeld
-	case t.letterOf(&c.Claim) == mailstore.LetterAbsent:
+	case t.letterOf(&c.OldClaim) == mailstore.LetterAbsent:
 		return wire.LacksLetter
 	}
 	return wire.LacksBlob
@@ -272,7 +272,7 @@ func (t *Table) Housekeep() {
 	now := t.Node.Host.Clock().Wall
 	for _, c := range t.inOrder() {
 		// A restored sender may have forgotten the blob, and its recipient would ask for ever.
-		if c.lent && t.isAskedFor(&c.Claim) && !c.copy.Starved(timers.LentLife) {
+		if c.lent && t.isAskedFor(&c.OldClaim) && !c.copy.Starved(timers.LentLife) {
 			c.offeredAt = now
 		}
 		if t.expired(c, now) {
@@ -299,7 +299,7 @@ func (t *Table) Housekeep() {
 func (t *Table) expired(c *claim, now time.Time) bool {
 	switch idle := now.Sub(c.offeredAt).Abs(); {
 	case c.promised():
-		return t.letterOf(&c.Claim) == mailstore.LetterAbsent || c.short && t.Node.Outlived(c.offeredAt)
+		return t.letterOf(&c.OldClaim) == mailstore.LetterAbsent || c.short && t.Node.Outlived(c.offeredAt)
 	case c.lent && idle > timers.LentLife:
 		return true
 	default:

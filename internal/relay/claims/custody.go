@@ -149,9 +149,9 @@ func (x *courier) sendManifest() {
 		if x.debts[c] == nil {
 			continue
 		}
-		item := wire.HandedClaim{Claim: c.Claim}
+		item := wire.HandedClaim{Claim: c.OldClaim}
 		// A letter that still waits comes with the rounds of mail. An ack may have been trimmed.
-		if x.debts[c].lacksLetter && t.letterOf(&c.Claim) == mailstore.LetterAcked {
+		if x.debts[c].lacksLetter && t.letterOf(&c.OldClaim) == mailstore.LetterAcked {
 			seg := t.Mail.Segment(c.Segment)
 			item.Opening, item.Ack = seg.ReadOpening(), seg.Ack()
 		}
@@ -183,7 +183,7 @@ func (t *Table) TakeHoldings(p *mesh.Peer, f *wire.ClaimHoldings) {
 			x.settle(c)
 		default:
 			x.debts[c].lacksLetter = item.State == wire.LacksLetter
-			if item.State == wire.LacksLetter && t.letterOf(&c.Claim) == mailstore.LetterWaiting {
+			if item.State == wire.LacksLetter && t.letterOf(&c.OldClaim) == mailstore.LetterWaiting {
 				t.OfferLetter(p, c.Segment)
 			}
 		}
@@ -228,7 +228,7 @@ func (t *Table) takeHanded(from *mesh.Contact, item *wire.HandedClaim) wire.Clai
 	case t.letterOf(terms) == mailstore.LetterAbsent:
 		return wire.ClaimHolding{State: wire.LacksLetter}
 	case t.blobs.RoomFor(terms.Blob) != wire.None || !t.roomForHanded(from, terms):
-		t.askRecipient(&claim{Claim: *terms})
+		t.askRecipient(&claim{OldClaim: *terms})
 		return wire.ClaimHolding{State: wire.ClaimRefused}
 	case !proof.CheckClaim(terms):
 		return wire.ClaimHolding{State: wire.ClaimRefused}
@@ -245,6 +245,6 @@ func (t *Table) takeHanded(from *mesh.Contact, item *wire.HandedClaim) wire.Clai
 
 // roomForHanded lets a blob that its recipient asks for past the quotas. It may be a body, and then the
 // claims that fill them can end only after it.
-func (t *Table) roomForHanded(from *mesh.Contact, c *wire.Claim) bool {
+func (t *Table) roomForHanded(from *mesh.Contact, c *wire.OldClaim) bool {
 	return t.roomFor(c, handOffFactor*t.Leeway(from)) == wire.None || t.isAskedFor(c)
 }

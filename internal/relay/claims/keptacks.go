@@ -28,7 +28,7 @@ func ackKey(name string, id wire.ClaimID) []byte {
 }
 
 // ackOf returns nil unless the claim is known to be acknowledged.
-func (t *Table) ackOf(c *wire.Claim) *wire.ClaimAck {
+func (t *Table) ackOf(c *wire.OldClaim) *wire.ClaimAck {
 	var kept keptAck
 	id := proof.ClaimID(c)
 	switch {
@@ -55,7 +55,7 @@ type formerAck struct {
 
 func (a *formerAck) Code(c *wire.Coder) { a.ClaimAck.Code(c); c.Time(&a.at) }
 
-func (t *Table) formerAckOf(c *wire.Claim, id wire.ClaimID) *wire.ClaimAck {
+func (t *Table) formerAckOf(c *wire.OldClaim, id wire.ClaimID) *wire.ClaimAck {
 	var kept formerAck
 	if !record.Get(t.Node.Store, append(record.Key(node.FormerAckTable, c.From[:8]), id[:2]...), &kept) || kept.Claim != id {
 		return nil

@@ -14,7 +14,7 @@ import (
 //
 // A refusal may make the recipient ask for the blob, though perhaps only for a few seconds. Room is lent while it
 // asks, so the offer is then looked at again.
-func (t *Table) TakeOffer(from node.Origin, device roster.Key, f *wire.OfferClaim) {
+func (t *Table) TakeOffer(from node.Origin, device roster.Key, f *wire.OldOfferClaim) {
 	terms := f.Claim
 	terms.From = device
 	t.takeOffer(from, device, f)
@@ -28,10 +28,10 @@ func (t *Table) TakeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 	}
 }
 
-func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClaim) {
+func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OldOfferClaim) {
 	terms := f.Claim
 	terms.From = device
-	status := &wire.ClaimStatus{Claim: proof.ClaimID(&terms), Vouch: wire.Vouch{Seat: max(t.Node.Seat(), 0)}}
+	status := &wire.OldClaimStatus{Claim: proof.ClaimID(&terms), Vouch: wire.Vouch{Seat: max(t.Node.Seat(), 0)}}
 	if ack := t.ackOf(&terms); ack != nil {
 		t.acknowledgeLetter(&terms, ack) // a restored sender may have brought it back
 		t.Reply(from, ack)
@@ -65,7 +65,7 @@ func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 	t.replyWithProof(from, device, status, f.Nonce)
 }
 
-func (t *Table) replyWithProof(to node.Origin, device roster.Key, status *wire.ClaimStatus, nonce uint64) {
+func (t *Table) replyWithProof(to node.Origin, device roster.Key, status *wire.OldClaimStatus, nonce uint64) {
 	if pair := t.pairs.With(device); pair != nil {
 		status.Vouch.Proof = pair.Lacks(status, nonce)
 		t.Reply(to, status)
@@ -73,7 +73,7 @@ func (t *Table) replyWithProof(to node.Origin, device roster.Key, status *wire.C
 }
 
 // admit returns the claim, old or new, and its sender's home cell.
-func (t *Table) admit(from node.Origin, terms *wire.Claim, senderCard []byte) (c *claim, home int, refused wire.Reason) {
+func (t *Table) admit(from node.Origin, terms *wire.OldClaim, senderCard []byte) (c *claim, home int, refused wire.Reason) {
 	sender := t.Cards.Check(senderCard)
 	if sender == nil || sender.Key != terms.From {
 		return nil, 0, wire.BadCard
@@ -91,7 +91,7 @@ func (t *Table) admit(from node.Origin, terms *wire.Claim, senderCard []byte) (c
 		return c, home, wire.None
 	}
 	if refused := t.blobs.RoomFor(terms.Blob); refused != wire.None {
-		t.askRecipient(&claim{Claim: *terms, origin: from, heard: true})
+		t.askRecipient(&claim{OldClaim: *terms, origin: from, heard: true})
 		return nil, 0, refused
 	}
 	if t.roomFor(terms, 1) != wire.None {
@@ -99,7 +99,7 @@ func (t *Table) admit(from node.Origin, terms *wire.Claim, senderCard []byte) (c
 	}
 	overQuota := t.roomFor(terms, 1)
 	if overQuota != wire.None && !t.mayLend(terms) {
-		t.askRecipient(&claim{Claim: *terms, origin: from, heard: true})
+		t.askRecipient(&claim{OldClaim: *terms, origin: from, heard: true})
 		return nil, 0, overQuota
 	}
 	if !proof.CheckClaim(terms) {
@@ -115,7 +115,7 @@ func (t *Table) admit(from node.Origin, terms *wire.Claim, senderCard []byte) (c
 }
 
 // mayUpload checks the standing of both ends. A sender whose recipient is revoked is shown the card.
-func (t *Table) mayUpload(from node.Origin, terms *wire.Claim, sender wire.Reason) wire.Reason {
+func (t *Table) mayUpload(from node.Origin, terms *wire.OldClaim, sender wire.Reason) wire.Reason {
 	switch v := t.Cards.View(terms.To); {
 	case v.Excludes(terms.ToKey):
 		t.Reply(from, t.Cards.Answer(terms.To))
@@ -128,8 +128,8 @@ func (t *Table) mayUpload(from node.Origin, terms *wire.Claim, sender wire.Reaso
 	return sender
 }
 
-func (t *Table) add(terms *wire.Claim) *claim {
-	c := &claim{Claim: *terms, offeredAt: t.Node.Host.Clock().Wall}
+func (t *Table) add(terms *wire.OldClaim) *claim {
+	c := &claim{OldClaim: *terms, offeredAt: t.Node.Host.Clock().Wall}
 	t.enter(c)
 	t.noticeLater(c)
 	return c
@@ -150,10 +150,10 @@ func (t *Table) giveReceipt(c *claim) {
 		return
 	}
 	version, to := t.Node.Version(), c.origin
-	vouch := wire.Vouch{Seat: t.Node.Seat(), Version: version, Proof: pair.Receipt(proof.ClaimContent(&c.Claim), version, t.Mesh.Stamps())}
+	vouch := wire.Vouch{Seat: t.Node.Seat(), Version: version, Proof: pair.OldReceipt(proof.ClaimContent(&c.OldClaim), version, t.Mesh.Stamps())}
 	t.Mesh.ReceiptOnDisk(func() {
 		if version == t.Node.Version() && c.held {
-			t.Reply(to, &wire.ClaimStatus{Claim: c.id, State: wire.ClaimHeld, Vouch: vouch})
+			t.Reply(to, &wire.OldClaimStatus{Claim: c.id, State: wire.ClaimHeld, Vouch: vouch})
 		} else {
 			t.giveReceipt(c)
 		}

@@ -48,7 +48,7 @@ func newQuotas(limits mailstore.Limits) quotas {
 	return quotas{limits, make(map[roster.Key]*account), make(map[mailstore.Address]int64), make(map[pair]int64), make(map[pair]int64)}
 }
 
-func pairOf(c *wire.Claim) pair { return pair{c.From, mailstore.Address{Name: c.To, Key: c.ToKey}} }
+func pairOf(c *wire.OldClaim) pair { return pair{c.From, mailstore.Address{Name: c.To, Key: c.ToKey}} }
 
 func (q *quotas) accountOf(sender roster.Key) *account {
 	a := q.senders[sender]
@@ -65,7 +65,7 @@ func (q *quotas) tidy(sender roster.Key) {
 	}
 }
 
-func (t *Table) roomFor(c *wire.Claim, factor int64) wire.Reason {
+func (t *Table) roomFor(c *wire.OldClaim, factor int64) wire.Reason {
 	a, p := t.accountOf(c.From), pairOf(c)
 	defer t.tidy(c.From)
 	// A key that no card bears has no share, since anyone can make up any number of those.
@@ -85,7 +85,7 @@ func (t *Table) roomFor(c *wire.Claim, factor int64) wire.Reason {
 
 // weed makes room for a claim whose letter is here. It drops its sender's claims that have neither a letter nor
 // a blob that is coming. A liar can replay those for mail that was delivered, and no ack would ever end them.
-func (t *Table) weed(c *wire.Claim) {
+func (t *Table) weed(c *wire.OldClaim) {
 	a, now := t.senders[c.From], t.Node.Host.Now()
 	if a == nil || now < a.weedAt || t.letterOf(c) == mailstore.LetterAbsent {
 		return
@@ -93,7 +93,7 @@ func (t *Table) weed(c *wire.Claim) {
 	a.weedAt = now + timers.Clearing
 	var weeds []*claim
 	for _, old := range t.claims {
-		if old.From == c.From && old.charged && !old.promised() && !old.copy.Growing() && t.letterOf(&old.Claim) == mailstore.LetterAbsent {
+		if old.From == c.From && old.charged && !old.promised() && !old.copy.Growing() && t.letterOf(&old.OldClaim) == mailstore.LetterAbsent {
 			weeds = append(weeds, old)
 		}
 	}
@@ -113,7 +113,7 @@ func (q *quotas) charge(c *claim, counted bool) {
 	if !counted {
 		sign = -1
 	}
-	a, p, bytes := q.accountOf(c.From), pairOf(&c.Claim), int64(sign)*max(c.Blob.Size, leastCharge)
+	a, p, bytes := q.accountOf(c.From), pairOf(&c.OldClaim), int64(sign)*max(c.Blob.Size, leastCharge)
 	a.claims += sign
 	named := a.blobs[c.Blob] > 0
 	addTo(a.blobs, c.Blob, sign)
@@ -138,7 +138,7 @@ func addTo[K comparable, V int | int64](totals map[K]V, key K, amount V) {
 // away could keep it from reaching those who are not. A claim in lent room gets no receipt and is not kept,
 // or a liar could fill the room for good with a claim for someone who then leaves.
 
-func (t *Table) mayLend(c *wire.Claim) bool {
+func (t *Table) mayLend(c *wire.OldClaim) bool {
 	a := t.senders[c.From]
 	return t.isAskedFor(c) && (a == nil || a.lent < senderClaims && a.loanCovers(c.Blob))
 }
@@ -167,7 +167,7 @@ func (q *quotas) endLoan(c *claim) {
 }
 
 func (t *Table) endLoanIfRoom(c *claim) bool {
-	if t.roomFor(&c.Claim, 1) != wire.None {
+	if t.roomFor(&c.OldClaim, 1) != wire.None {
 		return false
 	}
 	t.keep(c)

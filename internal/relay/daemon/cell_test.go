@@ -158,8 +158,8 @@ func (c *cell) join(letters int) *live.Conn {
 	return conn
 }
 
-func (c *cell) upload(seq int) *wire.Upload {
-	f := &wire.Upload{To: "bilal", Segment: c.segment, Opening: &c.opening, All: true, Letter: wire.Letter{Seq: seq, Body: make([]byte, 3000)}}
+func (c *cell) upload(seq int) *wire.OldUpload {
+	f := &wire.OldUpload{To: "bilal", Segment: c.segment, Opening: &c.opening, All: true, Letter: wire.OldLetter{Seq: seq, Body: make([]byte, 3000)}}
 	proof.SignLetter(c.sender.Key, c.segment, proof.ContentOf(c.segment, &f.Letter), &f.Letter)
 	return f
 }
@@ -169,7 +169,7 @@ func (c *cell) save(conn *live.Conn, first, last int) {
 	for seq := first; seq <= last; seq++ {
 		must(c.t, conn.Send(c.upload(seq)))
 		for range c.seats {
-			_, err := await[*wire.Receipts](conn)
+			_, err := await[*wire.OldReceipts](conn)
 			must(c.t, err)
 		}
 	}

@@ -87,7 +87,7 @@ func TestAPowerCutAtAnyStepKeepsEveryReceiptedLetter(t *testing.T) {
 	for seq := 1; seq <= letters; seq++ {
 		must(t, conn.Send(c.upload(seq), c.upload(seq)))
 		for range 2 * len(c.seats) {
-			f, err := await[*wire.Receipts](conn)
+			f, err := await[*wire.OldReceipts](conn)
 			must(t, err)
 			receipted[f.Vouches[0].Seat].Store(int64(f.Seq))
 		}
@@ -241,7 +241,7 @@ func TestAFullDiskRefusesShowsAndRecovers(t *testing.T) {
 		frame, err := conn.Receive()
 		must(t, err)
 		switch f := frame.(type) {
-		case *wire.Receipts:
+		case *wire.OldReceipts:
 			if f.Vouches[0].Seat == 1 {
 				t.Fatalf("a full disk gave a receipt for letter %d", f.Seq)
 			}

@@ -21,7 +21,7 @@ type quickDevice struct {
 }
 
 func (d *quickDevice) Send(frame wire.Frame) {
-	if f, ok := frame.(*wire.Deliver); ok {
+	if f, ok := frame.(*wire.OldDeliver); ok {
 		d.received++
 		d.relay.Node.Host.After(time.Millisecond, func() { d.relay.Mail.Segment(f.Segment).Acknowledge(d.acks[f.Segment]) })
 	}

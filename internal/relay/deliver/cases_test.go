@@ -23,7 +23,7 @@ type standby struct {
 }
 
 func (s *standby) Send(f wire.Frame) {
-	if _, ok := f.(*wire.Deliver); ok {
+	if _, ok := f.(*wire.OldDeliver); ok {
 		s.pushes++
 	} else {
 		s.notices++

@@ -95,7 +95,7 @@ func (f *Feed) reached(seg *mailstore.Segment) wire.Numbers {
 }
 
 func (f *Feed) push(seg *mailstore.Segment, seq int) {
-	var l wire.Letter
+	var l wire.OldLetter
 	seg.ReadLetter(seq, &l)
 	frame := wire.DeliveryOf(seg.ID(), &l)
 	if seq == 1 {
@@ -124,7 +124,7 @@ func (f *Feed) recall(seg *mailstore.Segment, letters wire.Numbers) {
 }
 
 // Wants pushes the letters that the device asks for.
-func (f *Feed) Wants(want *wire.Want) {
+func (f *Feed) Wants(want *wire.OldWant) {
 	if seg := f.Segment(want.Segment); seg != nil && seg.Held() != 0 {
 		f.granted = partsForAWant
 		f.recall(seg, want.Letters)

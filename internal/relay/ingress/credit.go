@@ -22,17 +22,17 @@ type credit struct {
 func (s *session) expect(p *mesh.Peer, request wire.Frame) {
 	c, acks := s.credits[p], 0
 	switch f := request.(type) {
-	case *wire.Upload:
+	case *wire.OldUpload:
 		c.answers, c.records, acks = c.answers+2, c.records+2, 2
 		if f.Copy { // its original has earned the spare frames, which would otherwise pile up twice
 			c.answers, acks = c.answers-1, 1
 		}
-	case *wire.Offer:
+	case *wire.OldOffer:
 		c.answers, c.records, acks = c.answers+2, c.records+2, 4
 		if f.Nonce != 0 {
 			c.openings += 2
 		}
-	case *wire.OfferClaim: // what it lacks, its receipt, and the ack
+	case *wire.OldOfferClaim: // what it lacks, its receipt, and the ack
 		c.answers, c.records = c.answers+3, c.records+2
 	case *wire.Lookup:
 		c.answers, c.records = c.answers+1, max(c.records, 0)+1
@@ -57,7 +57,7 @@ func (s *session) expected(p *mesh.Peer, answer wire.Frame) bool {
 		return c.records > 0
 	case *wire.Taken:
 		left = &c.acks
-	case *wire.Delivered:
+	case *wire.OldDelivered:
 		left = &c.acks
 		if f.Opening != nil {
 			left = &c.openings
@@ -85,7 +85,7 @@ func (s *session) payForRecords(p *mesh.Peer, f *wire.Cards) {
 }
 
 // isPlain reports whether an ack has nothing beyond what an honest owner adds.
-func isPlain(f *wire.Delivered) bool {
+func isPlain(f *wire.OldDelivered) bool {
 	const longestBox = 64
 	return f.Opening == nil || len(f.Opening.Card) == 0 && len(f.Opening.Header.Box) <= longestBox && oneVouch([]wire.Vouch{f.Vouch})
 }

@@ -22,7 +22,7 @@ type gather struct {
 	unadopted bool // an answer to a lookup has said so, which the next must not hide
 }
 
-func (s *session) enterUpload(f *wire.Upload) {
+func (s *session) enterUpload(f *wire.OldUpload) {
 	if !f.All {
 		s.in.gathering.Put(gatherKey{s.ticket, f.Segment, f.Letter.Seq}, new(gather))
 	}
@@ -30,13 +30,13 @@ func (s *session) enterUpload(f *wire.Upload) {
 	s.fanOut(s.in.node.Roster().Home(f.To), f, f.All)
 }
 
-func (s *session) enterOffer(f *wire.Offer) {
+func (s *session) enterOffer(f *wire.OldOffer) {
 	s.noteDrafts(f)
 	s.attachCard(f.Opening)
 	s.fanOut(s.in.node.Roster().Home(f.To), f, true)
 }
 
-func (s *session) enterClaim(f *wire.OfferClaim) {
+func (s *session) enterClaim(f *wire.OldOfferClaim) {
 	f.Card = s.card.Bytes()
 	s.fanOut(s.in.node.Roster().Home(f.Claim.To), f, true)
 }
@@ -94,7 +94,7 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 	}
 	pass := true
 	switch f := frame.(type) {
-	case *wire.Receipts:
+	case *wire.OldReceipts:
 		pass = oneVouch(f.Vouches) && (all || in.pairUp(gatherKey{s.ticket, f.Segment, f.Seq}, from, &f.Vouches))
 	case *wire.FreshnessProofs:
 		pass = oneVouch(f.Vouches) && (all || in.pairUp(freshnessKey(s.ticket, f.Request), from, &f.Vouches)) && !s.holdForRoll(f)
@@ -110,13 +110,13 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 		if pass {
 			s.payForRecords(from, f)
 		}
-	case *wire.Want:
+	case *wire.OldWant:
 		pass = len(f.Vouches) == 0 || oneVouch(f.Vouches)
 	case *wire.ClaimAck:
 		pass = s.isFirst(f)
-	case *wire.Delivered:
+	case *wire.OldDelivered:
 		pass, frame = isPlain(f), s.withFormerCard(f)
-	case *wire.Refusal, *wire.ClaimStatus, *wire.Taken:
+	case *wire.Refusal, *wire.OldClaimStatus, *wire.Taken:
 	default:
 		pass = false
 	}

@@ -16,8 +16,8 @@ func (s *session) showLastAcks(name string) {
 }
 
 // showSenders is rationed, since it sorts all of a mailbox's senders. The device asks again.
-func (s *session) showSenders(f *wire.Senders) {
+func (s *session) showSenders(f *wire.OldSenders) {
 	if s.surveys.Take(s.in.node.Host.Now(), timers.SendersPage, 4) {
-		s.contact.Send(&wire.Senders{Stranded: f.Stranded, After: f.After, Items: s.in.mail.Senders(addressOf(s.card), f)})
+		s.contact.Send(&wire.OldSenders{Stranded: f.Stranded, After: f.After, Items: s.in.mail.Senders(addressOf(s.card), f)})
 	}
 }

@@ -65,13 +65,13 @@ func draftsKey(ticket uint64, name string) gatherKey {
 	return key
 }
 
-func (s *session) noteDrafts(f *wire.Offer) {
+func (s *session) noteDrafts(f *wire.OldOffer) {
 	if f.Nonce != 0 && f.Token == (wire.Token{}) {
 		s.in.gathering.Put(draftsKey(s.ticket, f.To), new(gather))
 	}
 }
 
-func (s *session) withFormerCard(f *wire.Delivered) *wire.Delivered {
+func (s *session) withFormerCard(f *wire.OldDelivered) *wire.OldDelivered {
 	if f.Opening == nil {
 		return f
 	}
@@ -81,7 +81,7 @@ func (s *session) withFormerCard(f *wire.Delivered) *wire.Delivered {
 	}
 	for _, c := range s.in.cards.View(h.To).Records() {
 		if !c.Revoked && c.HasKey() && c.KeyID() == h.ToKey {
-			return &wire.Delivered{Ack: f.Ack, Opening: &wire.Opening{Header: *h, Card: c.Bytes()}, Vouch: f.Vouch}
+			return &wire.OldDelivered{Ack: f.Ack, Opening: &wire.Opening{Header: *h, Card: c.Bytes()}, Vouch: f.Vouch}
 		}
 	}
 	return f

@@ -117,11 +117,11 @@ func (s *session) Receive(frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.OwnStamp:
 		s.exchangeStamps(&f.Stamp)
-	case *wire.Upload:
+	case *wire.OldUpload:
 		s.sender.Upload(f)
-	case *wire.Offer:
+	case *wire.OldOffer:
 		s.sender.Offer(f)
-	case *wire.OfferClaim:
+	case *wire.OldOfferClaim:
 		s.sender.Claim(f)
 	case *wire.FreshnessRequest:
 		s.enterFreshnessRequest(f)
@@ -145,11 +145,11 @@ func (s *session) Receive(frame wire.Frame) {
 // Enter implements admit.Device.
 func (s *session) Enter(request wire.Frame) {
 	switch f := request.(type) {
-	case *wire.Upload:
+	case *wire.OldUpload:
 		s.enterUpload(f)
-	case *wire.Offer:
+	case *wire.OldOffer:
 		s.enterOffer(f)
-	case *wire.OfferClaim:
+	case *wire.OldOfferClaim:
 		s.enterClaim(f)
 	case *wire.Lookup:
 		s.enterLookup(f)
@@ -166,26 +166,26 @@ func (s *session) Tell(frame wire.Frame) {
 // fromRecipient takes a frame about the device's own mail.
 func (s *session) fromRecipient(frame wire.Frame) {
 	switch f := frame.(type) {
-	case *wire.Acknowledge:
+	case *wire.OldAcknowledge:
 		if f.Stamp != nil {
 			s.exchangeStamps(f.Stamp)
 		}
 		s.takeAck(f)
 	case *wire.Have:
-		s.takeAck(&wire.Acknowledge{Ack: f.Ack})
+		s.takeAck(&wire.OldAcknowledge{Ack: f.Ack})
 		s.feed.Stuck(f)
 	case *wire.LastAcks:
 		s.showLastAcks(f.From)
-	case *wire.Senders:
+	case *wire.OldSenders:
 		s.showSenders(f)
 	case *wire.AskEarlier:
 		s.answerEarlier(f)
-	case *wire.Want:
+	case *wire.OldWant:
 		s.feed.Wants(f)
 	}
 }
 
-func (s *session) takeAck(ack *wire.Acknowledge) {
+func (s *session) takeAck(ack *wire.OldAcknowledge) {
 	if seg := s.feed.Segment(ack.Segment); seg != nil {
 		s.in.owner.RecipientAcked(seg, ack)
 	}

@@ -15,7 +15,7 @@ import (
 
 // keep charges the row with some number to a payer.
 func keep(b *keptacks.Book, payer, number byte, at time.Time) {
-	b.Keep(roster.Key{payer}, []byte{node.KeptAckTable, number}, &wire.Acknowledge{}, at)
+	b.Keep(roster.Key{payer}, []byte{node.KeptAckTable, number}, &wire.OldAcknowledge{}, at)
 }
 
 func expectRows(t *testing.T, n *node.Node, want ...byte) {

@@ -96,7 +96,7 @@ func (st *Stream) trim(touched *Segment) {
 // forgotten. That happens when a restored sender's new segment sorts before its old ones. If the
 // upload were saved it could wait for ever at a restored recipient, so the sender must fill the
 // gap first.
-func (seg *Segment) MayHaveTrimmed(up *wire.Upload) bool {
+func (seg *Segment) MayHaveTrimmed(up *wire.OldUpload) bool {
 	before, lacking := seg.letterBefore(up)
 	return lacking && slices.ContainsFunc(seg.stream.segments, func(other *Segment) bool {
 		return other.holding.Held == 0 && other != before && (before == nil || other.index >= before.index)
@@ -105,13 +105,13 @@ func (seg *Segment) MayHaveTrimmed(up *wire.Upload) bool {
 
 // LacksLetterBefore reports whether an upload follows a letter that this relay neither holds nor knows
 // to be acknowledged.
-func (seg *Segment) LacksLetterBefore(up *wire.Upload) bool {
+func (seg *Segment) LacksLetterBefore(up *wire.OldUpload) bool {
 	_, lacking := seg.letterBefore(up)
 	return lacking
 }
 
 // letterBefore finds the segment of the letter that an upload follows, which is nil if it is not here.
-func (seg *Segment) letterBefore(up *wire.Upload) (before *Segment, lacking bool) {
+func (seg *Segment) letterBefore(up *wire.OldUpload) (before *Segment, lacking bool) {
 	before, last := seg, up.Letter.Seq-1
 	if last == 0 {
 		if up.Opening == nil || up.Opening.Header.PrevDone || seg.prevLast == 0 {

@@ -174,7 +174,7 @@ func (seg *Segment) chargeLetter(seq, size int) {
 func (seg *Segment) listSizes() {
 	seg.sizes = new([wire.MaxSeq + 1]uint16)
 	for seq := range seg.holding.Held.All {
-		var l wire.Letter
+		var l wire.OldLetter
 		if seg.holding.Held.Len() > 1 && seg.ReadLetter(seq, &l) {
 			seg.sizes[seq] = uint16(len(l.Body) + LetterOverhead)
 		} else {

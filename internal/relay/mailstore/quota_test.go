@@ -32,7 +32,7 @@ func write(l *relaytest.Lone, from, to, segments int) (taken int) {
 			anchor := relaytest.Ack(from, to, uint64(taken), 0)
 			header.Index, header.Anchor = uint64(taken), anchor.Token
 			seg := l.Mail.Draft(anchor.Segment, &header, relaytest.Card(from, 1))
-			reason := seg.Add(&wire.Opening{Header: header}, &wire.Letter{Seq: 1, Body: make([]byte, 72)})
+			reason := seg.Add(&wire.Opening{Header: header}, &wire.OldLetter{Seq: 1, Body: make([]byte, 72)})
 			seg.Release()
 			if reason != wire.None {
 				return
@@ -101,7 +101,7 @@ func TestAFewSendersCannotShutAMailbox(t *testing.T) {
 func handIn(l *relaytest.Lone, to *card.Card, anchor wire.Ack, sizes ...int) (seg *mailstore.Segment) {
 	packet := &wire.Packet{Ack: anchor, Opening: wire.Opening{Header: wire.Header{To: to.Name, ToKey: to.KeyID(), Anchor: anchor.Token}}}
 	for i, size := range sizes {
-		packet.Letters = append(packet.Letters, wire.Letter{Seq: i + 1, Body: make([]byte, size-mailstore.LetterOverhead)})
+		packet.Letters = append(packet.Letters, wire.OldLetter{Seq: i + 1, Body: make([]byte, size-mailstore.LetterOverhead)})
 	}
 	l.Machine.Do(func() {
 		seg = l.Mail.Draft(anchor.Segment, &packet.Opening.Header, relaytest.Card(0, 1))

@@ -78,7 +78,7 @@ func (seg *Segment) saveHeader(h *wire.Header) {
 	seg.disk().Put(seg.key(node.HeaderTable), wire.Marshal(make([]byte, 0, 224), h))
 }
 
-func (seg *Segment) saveLetter(l *wire.Letter) {
+func (seg *Segment) saveLetter(l *wire.OldLetter) {
 	seg.disk().Insert(seg.letterKey(l.Seq), wire.Marshal(make([]byte, 0, len(l.Body)+88), l))
 }
 
@@ -98,7 +98,7 @@ func (seg *Segment) deleteLetters(letters wire.Numbers) {
 }
 
 // ReadLetter reports whether the letter is there.
-func (seg *Segment) ReadLetter(seq int, l *wire.Letter) bool {
+func (seg *Segment) ReadLetter(seq int, l *wire.OldLetter) bool {
 	return record.Get(seg.disk(), seg.letterKey(seq), l)
 }
 
@@ -106,7 +106,7 @@ func (seg *Segment) ReadLetter(seq int, l *wire.Letter) bool {
 // sender that repeats itself asks for the same again, and a repeat must not cost a read of the disk.
 func (seg *Segment) Content(seq int) (proof.Content, bool) {
 	if int(seg.hashed) != seq {
-		var l wire.Letter
+		var l wire.OldLetter
 		if !seg.ReadLetter(seq, &l) {
 			return proof.Content{}, false
 		}
@@ -136,7 +136,7 @@ func (seg *Segment) Fill(packet *wire.Packet, wanted wire.Numbers) {
 		keys = append(keys, seg.letterKey(seq))
 	}
 	letters := slices.DeleteFunc(seg.disk().GetRun(keys), func(value []byte) bool { return value == nil })
-	packet.Letters = make([]wire.Letter, len(letters))
+	packet.Letters = make([]wire.OldLetter, len(letters))
 	for i, value := range letters {
 		record.Read(value, &packet.Letters[i])
 	}

@@ -187,7 +187,7 @@ func (seg *Segment) Follows(other *Segment) bool {
 
 // leavesNoGap is rule 8: every earlier letter that the sender had not seen saved must be here or
 // be acknowledged. An ack covers earlier segments too.
-func (seg *Segment) leavesNoGap(l *wire.Letter) bool {
+func (seg *Segment) leavesNoGap(l *wire.OldLetter) bool {
 	for last, unconfirmed := l.Seq-1, l.Unconfirmed; seg != nil; seg, last = seg.Previous() {
 		needed := wire.UpTo(last) &^ wire.UpTo(last-unconfirmed)
 		if needed&^seg.Covered() != 0 {
@@ -203,7 +203,7 @@ func (seg *Segment) leavesNoGap(l *wire.Letter) bool {
 
 // Add takes an uploaded letter whose proof is checked and that the relay lacks. The letter is not
 // on disk until the store's next sync.
-func (seg *Segment) Add(opening *wire.Opening, l *wire.Letter) wire.Reason {
+func (seg *Segment) Add(opening *wire.Opening, l *wire.OldLetter) wire.Reason {
 	if !seg.onDisk() {
 		seg.arrived = seg.arrivalDate()
 	}
@@ -243,7 +243,7 @@ func (seg *Segment) CameAsCopy() {
 }
 
 // insert stores a letter. The caller must save the segment in the same turn.
-func (seg *Segment) insert(opening *wire.Opening, l *wire.Letter, allowed allowance) wire.Reason {
+func (seg *Segment) insert(opening *wire.Opening, l *wire.OldLetter, allowed allowance) wire.Reason {
 	if !seg.leavesNoGap(l) {
 		return wire.Gap
 	}
@@ -269,7 +269,7 @@ func (seg *Segment) insert(opening *wire.Opening, l *wire.Letter, allowed allowa
 
 // DropForged deletes those of the letters that are falsely signed, and those that depend on them
 // under rule 8. Earlier mail stays, or a phone's thief could recall it this way.
-func (seg *Segment) DropForged(letters []wire.Letter, falseLetters wire.Numbers, falseHeader bool) {
+func (seg *Segment) DropForged(letters []wire.OldLetter, falseLetters wire.Numbers, falseHeader bool) {
 	st := seg.stream
 	if !seg.onDisk() || !falseHeader && falseLetters == 0 && !st.forged {
 		return

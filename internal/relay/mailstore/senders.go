@@ -10,7 +10,7 @@ import (
 )
 
 // Senders tells a device whose mail it may have missed. It lists whole names only.
-func (s *Store) Senders(to Address, q *wire.Senders) []wire.Sender {
+func (s *Store) Senders(to Address, q *wire.OldSenders) []wire.OldSender {
 	var slots []uint32
 	for _, m := range s.namesakes[to.Name] {
 		if q.Stranded && m.lost() || !q.Stranded && m.address == to {
@@ -25,13 +25,13 @@ func (s *Store) Senders(to Address, q *wire.Senders) []wire.Sender {
 		x, y := s.pairAt(a).from.card, s.pairAt(b).from.card
 		return cmp.Or(cmp.Compare(x.Name, y.Name), bytes.Compare(x.Key[:], y.Key[:]), cmp.Compare(a, b))
 	})
-	var items []wire.Sender
+	var items []wire.OldSender
 	for _, slot := range slots {
 		from := s.pairAt(slot).from.card
 		if len(items) == wire.MaxSenders || len(items) >= wire.MaxSenders/2 && items[len(items)-1].From != from.Name {
 			break
 		}
-		item := wire.Sender{From: from.Name, Key: [8]byte(from.Key[:])}
+		item := wire.OldSender{From: from.Name, Key: [8]byte(from.Key[:])}
 		if !q.Stranded {
 			s.offered(slot, func(h wire.Holding) {
 				if h.Acked > 0 {

@@ -12,7 +12,7 @@ import (
 func takenKey(id wire.SegmentID) []byte { return append(keptAckKey(id), 0) }
 
 // KeepTally takes the tally, if any, that has come with the segment's present ack.
-func (seg *Segment) KeepTally(f *wire.Acknowledge) {
+func (seg *Segment) KeepTally(f *wire.OldAcknowledge) {
 	if f.Tally == nil || f.Acked == 0 || f.Ack != seg.Ack() {
 		return
 	}

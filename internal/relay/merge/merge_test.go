@@ -31,7 +31,7 @@ func play(l *relaytest.Lone, blank *world.Disk, steps []byte) (*world.Disk, [seg
 			if step >= 200 {
 				seg.TakeAck(opening, relaytest.Ack(from, 9, 1, seq))
 			} else if !seg.Covered().Has(seq) {
-				seg.Add(opening, &wire.Letter{Seq: seq, Body: []byte{byte(from), byte(seq)}})
+				seg.Add(opening, &wire.OldLetter{Seq: seq, Body: []byte{byte(from), byte(seq)}})
 			}
 		})
 	}
@@ -89,7 +89,7 @@ func FuzzMerge(f *testing.F) {
 			l.Machine.Do(func() {
 				seg := l.Mail.Segment(got.Segment)
 				for seq := 1; seq <= letters; seq++ {
-					if stored := seg.ReadLetter(seq, new(wire.Letter)); stored != got.Held.Has(seq) {
+					if stored := seg.ReadLetter(seq, new(wire.OldLetter)); stored != got.Held.Has(seq) {
 						t.Fatalf("of %+v, letter %d is stored: %v", got, seq, stored)
 					}
 				}

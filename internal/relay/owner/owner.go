@@ -28,7 +28,7 @@ type Config struct {
 	// Local takes an answer for a device whose entry relay is this one.
 	Local func(ticket uint64, answer wire.Frame)
 	// Claimed takes a claim on a blob.
-	Claimed func(from node.Origin, device roster.Key, f *wire.OfferClaim)
+	Claimed func(from node.Origin, device roster.Key, f *wire.OldOfferClaim)
 }
 
 // An Owner serves requests, whichever relay they entered through.
@@ -39,7 +39,7 @@ type Owner struct {
 	mail       *mailstore.Store
 	replicator *replicate.Replicator
 	local      func(uint64, wire.Frame)
-	claimed    func(node.Origin, roster.Key, *wire.OfferClaim)
+	claimed    func(node.Origin, roster.Key, *wire.OldOfferClaim)
 	pairs      *proof.Pairs
 	signatures pace.Ration
 	repairs    pace.Ration
@@ -60,11 +60,11 @@ func New(c Config) *Owner {
 // Serve answers what a device sent through an entry relay, which may be lying about both.
 func (o *Owner) Serve(from node.Origin, device roster.Key, frame wire.Frame) {
 	switch f := frame.(type) {
-	case *wire.Upload:
+	case *wire.OldUpload:
 		o.refuse(from, f.Segment, o.takeUpload(from, device, f))
-	case *wire.Offer:
+	case *wire.OldOffer:
 		o.refuse(from, f.Segment, o.takeOffer(from, device, f))
-	case *wire.OfferClaim:
+	case *wire.OldOfferClaim:
 		o.claimed(from, device, f)
 	case *wire.FreshnessRequest:
 		o.proveFreshness(from, device, f)
@@ -78,7 +78,7 @@ func (o *Owner) Serve(from node.Origin, device roster.Key, frame wire.Frame) {
 
 // RecipientAcked takes an ack from a segment's recipient, and passes it on to the other owners
 // and to the sender.
-func (o *Owner) RecipientAcked(seg *mailstore.Segment, f *wire.Acknowledge) {
+func (o *Owner) RecipientAcked(seg *mailstore.Segment, f *wire.OldAcknowledge) {
 	// The first tally tells the sender what its recipient runs. It needs a later one only if there is a doubt.
 	var taken *wire.Taken
 	if seg.Acked() == 0 || seg.Doubted() {
@@ -104,7 +104,7 @@ func (o *Owner) tellAck(to node.Origin, ack wire.Ack, taken *wire.Taken) {
 	if taken != nil {
 		o.reply(to, taken)
 	}
-	o.reply(to, &wire.Delivered{Ack: ack})
+	o.reply(to, &wire.OldDelivered{Ack: ack})
 }
 
 // showAck is for a sender that names letters which are acknowledged.

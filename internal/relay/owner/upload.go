@@ -54,10 +54,10 @@ func (o *Owner) serves(from node.Origin, seg *mailstore.Segment) wire.Reason {
 	return wire.None
 }
 
-func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload) wire.Reason {
+func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.OldUpload) wire.Reason {
 	content := proof.ContentOf(f.Segment, &f.Letter)
 	pair := o.pairs.With(device)
-	tagged := pair != nil && pair.CheckUpload(content, f, o.node.Seat())
+	tagged := pair != nil && pair.CheckOldUpload(content, f, o.node.Seat())
 	if f.Opening != nil {
 		f.Opening.Header.HeaderSignature = proof.HeaderSignatureOf(content, &f.Letter)
 	}
@@ -103,7 +103,7 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload) 
 	return wire.None
 }
 
-func (o *Owner) takeOffer(from node.Origin, device roster.Key, f *wire.Offer) wire.Reason {
+func (o *Owner) takeOffer(from node.Origin, device roster.Key, f *wire.OldOffer) wire.Reason {
 	if f.Opening == nil && o.mail.Segment(f.Segment) == nil {
 		if !o.node.Owns(f.To) {
 			return wire.NotOwner
@@ -140,7 +140,7 @@ func (o *Owner) takeOffer(from node.Origin, device roster.Key, f *wire.Offer) wi
 
 // answerForAbsent answers the offer of a segment that is not stored. Any ack goes before the Want, or the sender
 // would upload delivered mail again.
-func (o *Owner) answerForAbsent(to node.Origin, device roster.Key, offer *wire.Offer) {
+func (o *Owner) answerForAbsent(to node.Origin, device roster.Key, offer *wire.OldOffer) {
 	kept, lacking := o.mail.KeptAck(offer.Segment), offer.Held
 	if offer.Nonce != 0 {
 		lacking = ^wire.Numbers(0) // it may be for a recount
@@ -178,7 +178,7 @@ func (o *Owner) hurryRepair(seg *mailstore.Segment) {
 //
 // The sender treats any letter that the Want leaves out as acknowledged. So the Want lists every letter
 // after the ack. Listing only those offered would let the entry relay drop letters, by changing the offer.
-func (o *Owner) recount(to node.Origin, device roster.Key, offer *wire.Offer, seg *mailstore.Segment) {
+func (o *Owner) recount(to node.Origin, device roster.Key, offer *wire.OldOffer, seg *mailstore.Segment) {
 	o.reply(to, o.cards.Answer(seg.Stream().Mailbox().Name()))
 	o.showForgotten(to, device, offer, func(last *mailstore.Segment) bool { return seg.AfterAck() || last.Stream() != seg.Stream() })
 	ack := seg.TrustedAck()
@@ -189,7 +189,7 @@ func (o *Owner) recount(to node.Origin, device roster.Key, offer *wire.Offer, se
 }
 
 // showForgotten is for a restored sender, which may offer what a lost phone acknowledged long ago.
-func (o *Owner) showForgotten(to node.Origin, device roster.Key, offer *wire.Offer, mayCover func(*mailstore.Segment) bool) {
+func (o *Owner) showForgotten(to node.Origin, device roster.Key, offer *wire.OldOffer, mayCover func(*mailstore.Segment) bool) {
 	pair := o.pairs.With(device)
 	if pair == nil || offer.Nonce == 0 {
 		return
@@ -198,16 +198,16 @@ func (o *Owner) showForgotten(to node.Origin, device roster.Key, offer *wire.Off
 		if !mayCover(seg) {
 			continue
 		}
-		f := &wire.Delivered{Ack: seg.TrustedAck(), Opening: &wire.Opening{Header: seg.ReadOpening().Header}}
-		f.Vouch = wire.Vouch{Seat: o.node.Seat(), Proof: pair.Want(f.Rest(), offer.Nonce)}
+		f := &wire.OldDelivered{Ack: seg.TrustedAck(), Opening: &wire.Opening{Header: seg.ReadOpening().Header}}
+		f.Vouch = wire.Vouch{Seat: o.node.Seat(), Proof: pair.OldWant(f.Rest(), offer.Nonce)}
 		o.reply(to, f)
 	}
 }
 
-func (o *Owner) want(to node.Origin, device roster.Key, offer *wire.Offer, letters wire.Numbers) {
-	want := &wire.Want{Segment: offer.Segment, Letters: letters}
+func (o *Owner) want(to node.Origin, device roster.Key, offer *wire.OldOffer, letters wire.Numbers) {
+	want := &wire.OldWant{Segment: offer.Segment, Letters: letters}
 	if pair := o.pairs.With(device); pair != nil && offer.Nonce != 0 {
-		want.Vouches = []wire.Vouch{{Seat: o.node.Seat(), Proof: pair.Want(want, offer.Nonce)}}
+		want.Vouches = []wire.Vouch{{Seat: o.node.Seat(), Proof: pair.OldWant(want, offer.Nonce)}}
 	}
 	o.reply(to, want)
 }
@@ -227,8 +227,8 @@ func (o *Owner) giveReceipt(to node.Origin, seg *mailstore.Segment, seq int, con
 	}
 	// The proof is made now, while the pair's key is in the processor's cache.
 	version := o.node.Version()
-	vouch := wire.Vouch{Seat: o.node.Seat(), Version: version, Proof: pair.Receipt(content, version, o.mesh.Stamps())}
-	receipts := &wire.Receipts{Segment: seg.ID(), Seq: seq, Vouches: []wire.Vouch{vouch}}
+	vouch := wire.Vouch{Seat: o.node.Seat(), Version: version, Proof: pair.OldReceipt(content, version, o.mesh.Stamps())}
+	receipts := &wire.OldReceipts{Segment: seg.ID(), Seq: seq, Vouches: []wire.Vouch{vouch}}
 	o.mesh.ReceiptOnDisk(func() {
 		if version == o.node.Version() {
 			o.reply(to, receipts)

@@ -134,7 +134,7 @@ func (r *Replicator) unpack(packet *wire.Packet) unpacked {
 	p := unpacked{Packet: packet}
 	if seg := r.mail.Segment(packet.Ack.Segment); seg != nil {
 		p.sender, p.cardVerified, p.headerKnown = seg.Stream().Sender(), true, true
-		p.Letters = slices.DeleteFunc(p.Letters, func(l wire.Letter) bool { return seg.Covered().Has(l.Seq) })
+		p.Letters = slices.DeleteFunc(p.Letters, func(l wire.OldLetter) bool { return seg.Covered().Has(l.Seq) })
 	} else if r.node.Owns(packet.Opening.Header.To) {
 		p.sender, p.cardVerified = r.cards.Parse(packet.Opening.Card)
 	}

@@ -79,7 +79,7 @@ func (r *Replicator) unlist(id wire.SegmentID) {
 // SpreadAck tells the cellmates of a recipient's ack. If no letter is left, that is all that they
 // need: one that lacks the segment answers with a Want.
 func (r *Replicator) SpreadAck(seg *mailstore.Segment, tally *wire.Tally) {
-	frame := &wire.Acknowledge{Ack: seg.Ack(), Tally: tally}
+	frame := &wire.OldAcknowledge{Ack: seg.Ack(), Tally: tally}
 	for _, c := range r.mates {
 		if c.peer.Send(frame) && seg.Held() == 0 {
 			c.changes.forget(seg.ID())
@@ -88,12 +88,12 @@ func (r *Replicator) SpreadAck(seg *mailstore.Segment, tally *wire.Tally) {
 }
 
 // TakeAck takes an ack that another owner spreads. It may overtake the segment's first letter.
-func (r *Replicator) TakeAck(from *mesh.Contact, f *wire.Acknowledge) {
+func (r *Replicator) TakeAck(from *mesh.Contact, f *wire.OldAcknowledge) {
 	ack, seg := f.Ack, r.mail.Segment(f.Segment)
 	if seg == nil {
 		r.mail.RememberAck(ack)
 		if from.Link().Backlog() < mesh.MostBacklog {
-			from.Send(&wire.Want{Segment: ack.Segment})
+			from.Send(&wire.OldWant{Segment: ack.Segment})
 		}
 		return
 	}

@@ -26,7 +26,7 @@ func frames() map[string]wire.Frame {
 	restarted.SameRun, restarted.HeaderSignature = false, wire.HeaderSignature{}
 	delivered := &wire.Opening{Header: wire.Header{Index: first.Index, Box: first.Box}, Card: []byte("a card")}
 	opening := &wire.Opening{Header: later, Card: []byte("a card")}
-	letter := wire.Letter{Seq: 4, Unconfirmed: 200, Body: []byte("a sealed body"), Sig: wire.Signature(run(0xa0, 64))}
+	letter := wire.OldLetter{Seq: 4, Unconfirmed: 200, Body: []byte("a sealed body"), Sig: wire.Signature(run(0xa0, 64))}
 	linked := letter
 	linked.Link = wire.Link(run(0x08, 16))
 	tags := [3]wire.Tag{wire.Tag(run(0xb0, 12)), wire.Tag(run(0xc0, 12)), wire.Tag(run(0xd0, 12))}
@@ -35,12 +35,42 @@ func frames() map[string]wire.Frame {
 	buckets[1] = digest
 	stamp := wire.Stamp{Number: 9, Start: wire.StartID{1}, Previous: wire.StartID{2}, Rival: wire.StartID{3}, Copied: true, Bound: 400, Sig: letter.Sig}
 	blob, claimID := wire.Blob{ID: [32]byte(run(0x11, 32)), Size: 150_000}, wire.ClaimID(run(0x21, 16))
-	claim := wire.Claim{To: "bilal", ToKey: first.ToKey, Recipient: key, Subject: wire.Subject{Blob: blob, Segment: segment, Seq: 4}, Sig: letter.Sig}
+	claim := wire.OldClaim{To: "bilal", ToKey: first.ToKey, Recipient: key, Subject: wire.Subject{Blob: blob, Segment: segment, Seq: 4}, Sig: letter.Sig}
 	handed := claim
 	handed.From = roster.Key(run(0x31, 32))
 	claimAck := wire.ClaimAck{Claim: claimID, Missed: true, Letter: mark.Token, Sig: letter.Sig}
 	adopted := wire.Adopted{Name: "bilal", Adoptions: []wire.Adoption{{Version: 7, By: storyTime}}}
+	var (
+		ref    = wire.Ref{Date: 1_700_000_000_000_001, ID: wire.ID(run(1, 16)), Digest: [16]byte(run(17, 16))}
+		route  = wire.Route{From: "amina", FromKey: wire.KeyID(run(1, 8)), To: "bilal", ToKey: wire.KeyID(run(9, 8))}
+		sig    = wire.Signature(run(1, 64))
+		sealed = wire.Letter{Form: wire.Boxed, Again: true, Route: route, Box: [32]byte(run(1, 32)), Date: ref.Date + 1, ID: wire.ID(run(2, 16)), After: ref, Seal: []byte("a seal"), Sig: sig}
+		answer = wire.Answer{From: "amina", To: "bilal", ToKey: route.ToKey, Ref: wire.Ref{ID: ref.ID}, Serial: 1_700_000_000_000_002, Day: 19_675, Sig: sig}
+		seats  = wire.Tags{0: wire.Tag(run(1, 12)), 2: wire.Tag(run(13, 12))}
+		proved = []wire.Vouch{{Seat: 2, Version: 7, Proof: []byte("a proof")}}
+		refs   = []wire.Ref{ref}
+		leap   = wire.Leap{First: 5, Last: 70}
+	)
 	return map[string]wire.Frame{
+		"3.Upload":      &wire.Upload{Letter: sealed, Tags: seats, Copy: true, Before: &answer, Card: []byte("a card")},
+		"3.Receipts":    &wire.Receipts{Ref: ref, Vouches: proved},
+		"3.Rejected":    &wire.Rejected{Ref: ref, Reason: wire.Busy},
+		"3.Delivered":   &wire.Delivered{Answer: answer},
+		"3.Offer":       &wire.Offer{Route: route, Refs: refs, Unsaved: true, Nonce: 5},
+		"3.Want":        &wire.Want{From: "amina", To: "bilal", Refs: refs, Vouches: proved},
+		"3.Deliver":     &wire.Deliver{Letter: sealed, Behind: true, Card: []byte("a card")},
+		"3.Acknowledge": &wire.Acknowledge{Answer: answer, Date: ref.Date, Tags: seats},
+		"3.Postpone":    &wire.Postpone{From: "amina", Refs: refs},
+		"3.Shown":       &wire.Shown{Answers: []wire.Answer{answer}, Cleared: []wire.Leap{leap}},
+		"3.Twin":        &wire.Twin{Start: wire.StartID(run(1, 8))},
+		"3.Senders":     &wire.Senders{Lost: leap, After: "ada", Items: []wire.Sender{{From: "amina", Answer: &answer}}},
+		"3.Ask":         &wire.Ask{Question: 5, From: "amina", To: "bilal", IDs: []wire.ID{ref.ID}, Before: ref.Date, Done: []wire.ID{sealed.ID}},
+		"3.Reply":       &wire.Reply{Question: 5, Answers: []wire.KeptAnswer{{Answer: answer, Counts: true}}, Cards: [][]byte{[]byte("a card")}, Earlier: refs, Vouches: proved},
+		"3.Dispute":     &wire.Dispute{From: "amina", To: "bilal", ToKey: route.ToKey, Ref: ref, OfAnswer: true},
+		"3.OfferClaim":  &wire.OfferClaim{Claim: wire.Claim{Form: wire.Boxed, Route: route, Date: ref.Date, Message: ref.ID, Blob: blob, Sig: sig}, Nonce: 5},
+		"3.ClaimStatus": &wire.ClaimStatus{Claim: ref.ID, State: wire.ClaimHeld, Vouch: proved[0]},
+		"3.ClaimNotice": &wire.ClaimNotice{From: "amina", FromKey: route.FromKey, Message: ref.ID, Claim: sealed.ID, Blob: blob},
+
 		"Version":                  &wire.Version{Version: 300, Sum: [8]byte(run(1, 8)), Whole: true, Crowd: 125},
 		"Roster":                   &wire.Roster{Data: []byte("a roster")},
 		"Hello":                    &wire.Hello{Card: []byte("a card")},
@@ -59,22 +89,22 @@ func frames() map[string]wire.Frame {
 		"Lookup":                   &wire.Lookup{Name: "bilal"},
 		"Cards":                    &wire.Cards{Cards: [][]byte{[]byte("a card"), []byte("another")}},
 		"Unknown":                  &wire.Unknown{Name: "bilal"},
-		"Upload":                   &wire.Upload{To: "bilal", Segment: segment, All: true, Letter: letter, Tags: tags},
-		"Upload.first":             &wire.Upload{To: "bilal", Segment: segment, Opening: &wire.Opening{Header: first}, Letter: letter, Tags: tags},
-		"Upload.linked":            &wire.Upload{To: "bilal", Segment: segment, Opening: &wire.Opening{Header: restarted, Card: []byte("a card")}, Letter: linked, Tags: tags},
-		"Offer":                    &wire.Offer{To: "bilal", Holding: holding, Unsaved: 0b10000, Opening: opening, Nonce: 99},
-		"Receipts":                 &wire.Receipts{Segment: segment, Seq: 4, Vouches: vouches},
-		"Want":                     &wire.Want{Segment: segment, Letters: 0b1000, Vouches: vouches[:1]},
+		"Upload":                   &wire.OldUpload{To: "bilal", Segment: segment, All: true, Letter: letter, Tags: tags},
+		"Upload.first":             &wire.OldUpload{To: "bilal", Segment: segment, Opening: &wire.Opening{Header: first}, Letter: letter, Tags: tags},
+		"Upload.linked":            &wire.OldUpload{To: "bilal", Segment: segment, Opening: &wire.Opening{Header: restarted, Card: []byte("a card")}, Letter: linked, Tags: tags},
+		"Offer":                    &wire.OldOffer{To: "bilal", Holding: holding, Unsaved: 0b10000, Opening: opening, Nonce: 99},
+		"Receipts":                 &wire.OldReceipts{Segment: segment, Seq: 4, Vouches: vouches},
+		"Want":                     &wire.OldWant{Segment: segment, Letters: 0b1000, Vouches: vouches[:1]},
 		"Refusal":                  &wire.Refusal{Segment: segment, Reason: wire.MailboxFull},
-		"Deliver":                  &wire.Deliver{Segment: segment, Seq: 4, Body: letter.Body},
-		"Deliver.first":            &wire.Deliver{Segment: segment, Seq: 1, Body: letter.Body, Opening: delivered, Unconfirmed: 2, Sig: letter.Sig},
+		"Deliver":                  &wire.OldDeliver{Segment: segment, Seq: 4, Body: letter.Body},
+		"Deliver.first":            &wire.OldDeliver{Segment: segment, Seq: 1, Body: letter.Body, Opening: delivered, Unconfirmed: 2, Sig: letter.Sig},
 		"Have":                     &wire.Have{Holding: holding, Opening: opening},
 		"Have.unread":              &wire.Have{Holding: wire.Holding{Ack: wire.Ack{Segment: segment}, Held: 1}},
-		"Acknowledge":              &wire.Acknowledge{Ack: mark},
-		"Acknowledge.tally":        &wire.Acknowledge{Ack: mark, Tally: &wire.Tally{Sum: [8]byte{1}, Proof: [8]byte{2}}},
+		"Acknowledge":              &wire.OldAcknowledge{Ack: mark},
+		"Acknowledge.tally":        &wire.OldAcknowledge{Ack: mark, Tally: &wire.Tally{Sum: [8]byte{1}, Proof: [8]byte{2}}},
 		"Taken":                    &wire.Taken{Segment: segment, Count: 3, Tally: wire.Tally{Sum: [8]byte{1}, Proof: [8]byte{2}}},
-		"Delivered":                &wire.Delivered{Ack: mark},
-		"Delivered.forgotten":      &wire.Delivered{Ack: mark, Opening: opening, Vouch: vouches[0]},
+		"Delivered":                &wire.OldDelivered{Ack: mark},
+		"Delivered.forgotten":      &wire.OldDelivered{Ack: mark, Opening: opening, Vouch: vouches[0]},
 		"LastAcks":                 &wire.LastAcks{From: "amina", Acks: []wire.Have{{Holding: holding, Opening: opening}}},
 		"RecordsOffered":           &wire.RecordsOffered{Complete: true},
 		"Forward":                  &wire.Forward{Ticket: 5, Device: key, Frame: &wire.Lookup{Name: "bilal"}},
@@ -83,7 +113,7 @@ func frames() map[string]wire.Frame {
 		"Compared":                 &wire.Compared{Version: 7, Buckets: buckets},
 		"Manifest":                 &wire.Manifest{Items: []wire.Holding{holding}},
 		"Holdings":                 &wire.Holdings{Version: 7, Items: []wire.Holding{holding}},
-		"Parcel":                   &wire.Parcel{Packets: []wire.Packet{{Opening: *opening, Ack: mark, Letters: []wire.Letter{letter}}}},
+		"Parcel":                   &wire.Parcel{Packets: []wire.Packet{{Opening: *opening, Ack: mark, Letters: []wire.OldLetter{letter}}}},
 		"Finished":                 &wire.Finished{Version: 7, Lacking: true},
 		"Incarnation":              &wire.Incarnation{Number: 200},
 		"StatusRequest":            &wire.StatusRequest{},
@@ -96,8 +126,8 @@ func frames() map[string]wire.Frame {
 
 		"Hello.stamped":      &wire.Hello{Card: []byte("a card"), Stamp: &stamp},
 		"Prefer.copies":      &wire.Prefer{Rank: 1, RetryTimeout: time.Second, CopyDelay: 60 * time.Millisecond, Rate: 8000},
-		"Upload.copy":        &wire.Upload{To: "bilal", Segment: segment, Copy: true, Letter: letter, Tags: tags},
-		"Deliver.behind":     &wire.Deliver{Segment: segment, Seq: 1, Body: letter.Body, Link: linked.Link, Sig: letter.Sig, Opening: delivered, Behind: true},
+		"Upload.copy":        &wire.OldUpload{To: "bilal", Segment: segment, Copy: true, Letter: letter, Tags: tags},
+		"Deliver.behind":     &wire.OldDeliver{Segment: segment, Seq: 1, Body: letter.Body, Link: linked.Link, Sig: letter.Sig, Opening: delivered, Behind: true},
 		"Status.doubts":      &wire.Status{LostStore: storyTime, Copied: true, Mended: []wire.Removal{{Cell: "c01", Version: 6}}, Spares: 2, CopiedDevices: 3, Unreachable: []string{"c02"}, OnLostStores: true},
 		"Status.filling":     &wire.Status{LacksRecords: true},
 		"OwnStamp":           &wire.OwnStamp{Stamp: stamp},
@@ -119,10 +149,10 @@ func frames() map[string]wire.Frame {
 		"Records.unadopted":  &wire.Records{Version: 7, Unadopted: 2},
 		"Status.handovers":   &wire.Status{HandOvers: []wire.HandOver{{Relay: key, Version: 6}}},
 		"Finished.handovers": &wire.Finished{Version: 7, HandOvers: []wire.HandOver{{Relay: key, Version: 6}}},
-		"OfferClaim":         &wire.OfferClaim{Claim: claim, Nonce: 99, Card: []byte("a card")},
-		"ClaimStatus":        &wire.ClaimStatus{Claim: claimID, State: wire.ClaimHeld, Reason: wire.DiskFull, Vouch: vouches[1]},
+		"OfferClaim":         &wire.OldOfferClaim{Claim: claim, Nonce: 99, Card: []byte("a card")},
+		"ClaimStatus":        &wire.OldClaimStatus{Claim: claimID, State: wire.ClaimHeld, Reason: wire.DiskFull, Vouch: vouches[1]},
 		"ClaimAck":           &claimAck,
-		"ClaimNotice":        &wire.ClaimNotice{Subject: claim.Subject},
+		"ClaimNotice":        &wire.OldClaimNotice{Subject: claim.Subject},
 		"ClaimManifest":      &wire.ClaimManifest{Round: 5, Items: []wire.HandedClaim{{Claim: handed}, {Claim: handed, Opening: opening, Ack: mark}}},
 		"ClaimHoldings":      &wire.ClaimHoldings{Round: 5, Version: 7, Items: []wire.ClaimHolding{{State: wire.LacksBlob}, {State: wire.ClaimAcked, Ack: claimAck}}},
 		"Stage":              &wire.Stage{Handle: 5, Blob: blob, Entry: [8]byte(run(1, 8))},
@@ -131,7 +161,7 @@ func frames() map[string]wire.Frame {
 		"Fetch":              &wire.Fetch{Handle: 5, Blob: &blob, From: 6, Until: 70, Run: 8},
 		"Fetch.stop":         &wire.Fetch{Handle: 5, Stop: true},
 		"KeptClaimAcks":      &wire.KeptClaimAcks{Items: []wire.KeptClaimAck{{Claim: claim, Ack: claimAck, At: time.Unix(1_700_000_000, 0).UTC()}}},
-		"Senders":            &wire.Senders{Stranded: true, After: "amina", Items: []wire.Sender{{From: "bilal", Key: [8]byte{1}, Segment: segment, Acked: 3}}},
+		"Senders":            &wire.OldSenders{Stranded: true, After: "amina", Items: []wire.OldSender{{From: "bilal", Key: [8]byte{1}, Segment: segment, Acked: 3}}},
 		"Chunks":             &wire.Chunks{Handle: 5, First: 6, Data: []byte("a chunk"), Next: wire.ChunkLink(run(1, 32)), Have: 70, Waited: true, Wait: time.Second},
 	}
 }

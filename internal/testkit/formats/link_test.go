@@ -27,19 +27,19 @@ func dialogue() (remarks []remark) {
 		}
 	}
 	segment := func(n byte) wire.SegmentID { return wire.SegmentID(run(n, 16)) }
-	upload := func(n byte, seq int) *wire.Upload {
-		return &wire.Upload{To: fmt.Sprint("device", n), Segment: segment(n), Letter: wire.Letter{Seq: seq}}
+	upload := func(n byte, seq int) *wire.OldUpload {
+		return &wire.OldUpload{To: fmt.Sprint("device", n), Segment: segment(n), Letter: wire.OldLetter{Seq: seq}}
 	}
 	// Enough to go round the ring.
 	for n := range byte(18) {
 		say(deviceEnd, upload(n, 1))
-		say(relayEnd, &wire.Receipts{Segment: segment(n), Seq: 1})
+		say(relayEnd, &wire.OldReceipts{Segment: segment(n), Seq: 1})
 	}
 	sent, got := wire.Ack{Segment: segment(17), Acked: 1}, wire.Ack{Segment: segment(100), Acked: 2}
-	say(deviceEnd, upload(2, 2), &wire.Offer{To: "device17", Holding: wire.Holding{Ack: sent}})
-	say(relayEnd, &wire.Want{Segment: sent.Segment}, &wire.Refusal{Segment: sent.Segment}, &wire.Delivered{Ack: sent})
-	say(relayEnd, &wire.Deliver{Segment: got.Segment, Seq: 1}, &wire.Deliver{Segment: got.Segment, Seq: 2})
-	say(deviceEnd, &wire.Want{Segment: segment(101)}, &wire.Acknowledge{Ack: got}, &wire.Have{Holding: wire.Holding{Ack: got}}, &wire.Ping{})
+	say(deviceEnd, upload(2, 2), &wire.OldOffer{To: "device17", Holding: wire.Holding{Ack: sent}})
+	say(relayEnd, &wire.OldWant{Segment: sent.Segment}, &wire.Refusal{Segment: sent.Segment}, &wire.OldDelivered{Ack: sent})
+	say(relayEnd, &wire.OldDeliver{Segment: got.Segment, Seq: 1}, &wire.OldDeliver{Segment: got.Segment, Seq: 2})
+	say(deviceEnd, &wire.OldWant{Segment: segment(101)}, &wire.OldAcknowledge{Ack: got}, &wire.Have{Holding: wire.Holding{Ack: got}}, &wire.Ping{})
 	// The last of these is too far ahead of what the relay has answered to join the ring.
 	for n := range byte(9) {
 		say(deviceEnd, upload(50+n, 1))

@@ -42,7 +42,7 @@ func proofVectors() vectors {
 	dt.Check(err)
 	proof.SignHeader(sender.Key, id, h)
 	key := secret.Key()
-	letter := wire.Letter{Seq: 2, Unconfirmed: 1, Link: wire.Link(run(0x70, 16)), Body: key.Cipher().Seal(2, []byte(received))}
+	letter := wire.OldLetter{Seq: 2, Unconfirmed: 1, Link: wire.Link(run(0x70, 16)), Body: key.Cipher().Seal(2, []byte(received))}
 	content := proof.ContentOf(id, &letter)
 	proof.SignLetter(sender.Key, id, content, &letter)
 	pair := proof.NewPairs(sender.Key, 2).With(roster.KeyOf(relayKey))
@@ -61,15 +61,15 @@ func proofVectors() vectors {
 		"letter.link":     new(proof.LinkTo(content, &letter))[:],
 		"letter.key":      key[:],
 		"message-id":      new(key.MessageID(2))[:],
-		"tag":             new(pair.Upload(content, &wire.Upload{Letter: letter}))[:],
+		"tag":             new(pair.OldUpload(content, &wire.OldUpload{Letter: letter}))[:],
 		"witness":         new(proof.HeaderSignatureOf(content, &letter).Digest)[:],
-		"receipt":         pair.Receipt(content, 7, proof.Stamps{1, 2}),
+		"receipt":         pair.OldReceipt(content, 7, proof.Stamps{1, 2}),
 		"stamp":           binary.BigEndian.AppendUint32(nil, proof.Stamp(2_000_000_000, 1_000_000_000)),
-		"want":            pair.Want(&wire.Want{Segment: id, Letters: 0b110}, 99),
+		"want":            pair.OldWant(&wire.OldWant{Segment: id, Letters: 0b110}, 99),
 		"word":            pair.Freshness([12]byte(run(0xe0, 12)), 7),
 		"expiry":          pair.Expiry([12]byte(run(0xe0, 12)), 7),
 		"roll":            new(pair.Roll([12]byte(run(0xe0, 12)), 7))[:],
-		"claim.lacks":     pair.Lacks(&wire.ClaimStatus{Claim: wire.ClaimID{1}, State: wire.ClaimAcked}, 99),
+		"claim.lacks":     pair.Lacks(&wire.OldClaimStatus{Claim: wire.ClaimID{1}, State: wire.ClaimAcked}, 99),
 		"invitation-id":   new(invite.Secret(run(0xf0, 16)).ID())[:],
 	}
 	for _, seq := range []int{0, 1, 2, wire.MaxSeq} {
@@ -77,7 +77,7 @@ func proofVectors() vectors {
 	}
 	sealer, page := blob.NewSealer(blob.Key(run(0x10, 16))), run(0, 3000)
 	sealer.Seal(page)
-	claim := wire.Claim{From: roster.KeyOf(sender.Key), To: "bilal", ToKey: recipientCard.KeyID(), Recipient: recipientCard.Key}
+	claim := wire.OldClaim{From: roster.KeyOf(sender.Key), To: "bilal", ToKey: recipientCard.KeyID(), Recipient: recipientCard.Key}
 	claim.Subject = wire.Subject{Blob: sealer.Finish().Blob, Segment: id, Seq: 2}
 	proof.SignClaim(sender.Key, &claim)
 	claimAck := wire.ClaimAck{Claim: proof.ClaimID(&claim), Letter: secret.Token(2)}

@@ -182,7 +182,7 @@ func (u *upTo) Received(link host.Link, frame wire.Frame) {
 	if _, bulk := frame.(*wire.Chunks); bulk {
 		return
 	}
-	deliver, _ := frame.(*wire.Deliver)
+	deliver, _ := frame.(*wire.OldDeliver)
 	if deliver == nil || deliver.Seq <= u.last {
 		u.Machine.Received(link, frame)
 	}

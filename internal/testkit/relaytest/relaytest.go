@@ -119,7 +119,7 @@ func Write(mail *mailstore.Store, from, to *card.Card, index uint64, anchor wire
 	opening := &wire.Opening{Header: wire.Header{To: to.Name, ToKey: to.KeyID(), Index: index, Anchor: anchor.Token}}
 	seg := mail.Draft(anchor.Segment, &opening.Header, from)
 	defer seg.Release()
-	return seg, seg.Add(opening, &wire.Letter{Seq: 1, Body: []byte("text")})
+	return seg, seg.Add(opening, &wire.OldLetter{Seq: 1, Body: []byte("text")})
 }
 
 // Deliver leaves the ack of one letter, and returns the segment's id.

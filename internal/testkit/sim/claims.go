@@ -55,12 +55,12 @@ func (n *Network) watchAll(from, to *world.Node, f wire.Frame) {
 	n.watch(from, to, f)
 	d, isDevice := from.Role.(*Device)
 	switch f := f.(type) {
-	case *wire.Upload:
+	case *wire.OldUpload:
 		if isDevice {
 			n.enterClaims(d, n.Segments[f.Segment].Letters[f.Letter.Seq])
 		}
-	case *wire.Chunks, *wire.OfferClaim:
-		if offer, isClaim := f.(*wire.OfferClaim); isDevice && isClaim {
+	case *wire.Chunks, *wire.OldOfferClaim:
+		if offer, isClaim := f.(*wire.OldOfferClaim); isDevice && isClaim {
 			n.enterMovedClaim(d, offer.Claim)
 		}
 		if isDevice && d.pastExpiry() {
@@ -86,19 +86,19 @@ func (n *Network) enterClaims(from *Device, l *letter) {
 		n.claims, n.byLetter = make(map[wire.ClaimID][]*claim), make(map[*letter][]*claim)
 	}
 	text, _ := l.Segment.Open(&l.Sent)
-	read, _ := label.Parse(text)
+	read, _ := label.ParseOld(text)
 	to := l.Segment.To.Card
 	n.byLetter[l] = nil
 	for _, b := range read.Fields.Blobs() {
 		c := &claim{letter: l, blob: b, file: slices.IndexFunc(read.Fields.Attachments(), func(a label.Attachment) bool { return a.Blob == b })}
-		terms := wire.Claim{From: from.Key, To: to.Name, ToKey: to.KeyID(), Recipient: to.Key, Subject: wire.Subject{Blob: b, Segment: l.Segment.ID, Seq: l.Seq}}
+		terms := wire.OldClaim{From: from.Key, To: to.Name, ToKey: to.KeyID(), Recipient: to.Key, Subject: wire.Subject{Blob: b, Segment: l.Segment.ID, Seq: l.Seq}}
 		n.claims[proof.ClaimID(&terms)], n.byLetter[l] = []*claim{c}, append(n.byLetter[l], c)
 	}
 }
 
 // enterMovedClaim notes a claim that its sender has tied to a later letter than its own. If that letter names
 // the same blob, its own claim has the same id, and earlier messages share it.
-func (n *Network) enterMovedClaim(from *Device, terms wire.Claim) {
+func (n *Network) enterMovedClaim(from *Device, terms wire.OldClaim) {
 	terms.From = from.Key
 	id, s := proof.ClaimID(&terms), n.Segments[terms.Segment]
 	if s == nil || s.Letters[terms.Seq] == nil {
@@ -151,11 +151,11 @@ func namesBlob(files []string, b wire.Blob) bool {
 }
 
 type claimRow struct {
-	wire.Claim
+	wire.OldClaim
 	held, short bool
 }
 
-func (row *claimRow) Code(c *wire.Coder) { row.Claim.Code(c); c.Flags(&row.held, &row.short) }
+func (row *claimRow) Code(c *wire.Coder) { row.OldClaim.Code(c); c.Flags(&row.held, &row.short) }
 
 // storedAll shows a relay's synced writes to the ledger of letters, and then to this one.
 func (r *Relay) storedAll(key string, value []byte) {

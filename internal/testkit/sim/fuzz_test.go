@@ -60,7 +60,7 @@ func newStage(t *testing.T, watch func(*stage) *world.Node) *stage {
 		if to == victim {
 			s.heard = append(s.heard, heardFrame{from, body(wire.Append(nil, f))})
 		}
-		if upload, ok := f.(*wire.Upload); ok && !slices.Contains(s.ids, upload.Segment) {
+		if upload, ok := f.(*wire.OldUpload); ok && !slices.Contains(s.ids, upload.Segment) {
 			s.ids = append(s.ids, upload.Segment)
 		}
 		return 0
@@ -207,7 +207,7 @@ func (s *stage) forged(recipe wire.Frame, to *Device) wire.Frame {
 		return *c
 	}
 	switch f := recipe.(type) {
-	case *wire.Upload:
+	case *wire.OldUpload:
 		c := segment(f.Segment, f.Opening)
 		upload := c.Upload(f.Letter.Seq, f.Letter.Unconfirmed, f.Letter.Body[:min(len(f.Letter.Body), wire.MaxPart)])
 		upload.Letter.Sig[0] ^= f.Letter.Sig[0] & 1
@@ -217,7 +217,7 @@ func (s *stage) forged(recipe wire.Frame, to *Device) wire.Frame {
 			upload.Tags[seat][0] ^= f.Tags[seat][0] & 1
 		}
 		return upload
-	case *wire.Offer:
+	case *wire.OldOffer:
 		return segment(f.Segment, f.Opening).Ack(f.Acked)
 	}
 	return &wire.Ping{}
@@ -233,10 +233,10 @@ func addSeeds(f *testing.F) {
 	for i := range byte(8) {
 		opening := &wire.Opening{Header: wire.Header{Index: uint64(i), Prev: wire.SegmentID{i - 1}, PrevLast: 2}}
 		for part, label := range []string{"\x03messagid\x02\x00\x00\x01a", "\x03messagid\x02\x01\x00\x01b"} {
-			letter := wire.Letter{Seq: part + 1, Unconfirmed: int(i % 4), Body: []byte(label)}
-			script = append(script, move(forge, 0, &wire.Upload{Segment: wire.SegmentID{i}, Opening: opening, Letter: letter})...)
+			letter := wire.OldLetter{Seq: part + 1, Unconfirmed: int(i % 4), Body: []byte(label)}
+			script = append(script, move(forge, 0, &wire.OldUpload{Segment: wire.SegmentID{i}, Opening: opening, Letter: letter})...)
 		}
-		script = append(script, move(forge, 0, &wire.Offer{Holding: wire.Holding{Ack: wire.Ack{Segment: wire.SegmentID{i / 2}, Acked: 1 + int(i%2)}}})...)
+		script = append(script, move(forge, 0, &wire.OldOffer{Holding: wire.Holding{Ack: wire.Ack{Segment: wire.SegmentID{i / 2}, Acked: 1 + int(i%2)}}})...)
 	}
 	for _, kind := range []int{wait, restart, burn} {
 		f.Add(slices.Concat(script, move(wait, 50, &wire.Ping{}), move(kind, 200, &wire.Ping{})))
@@ -254,8 +254,8 @@ func addSeeds(f *testing.F) {
 		var lies []byte
 		for link := range 7 {
 			for _, frame := range []wire.Frame{
-				&wire.Want{Segment: id, Letters: 3}, &wire.Have{Holding: holding}, &wire.Refusal{Segment: id, Reason: wire.MailboxFull},
-				&wire.Offer{To: "d1", Holding: holding, Unsaved: 1, Nonce: 1}, &wire.Deliver{Segment: id, Seq: 2}, &wire.Unknown{Name: "d0"},
+				&wire.OldWant{Segment: id, Letters: 3}, &wire.Have{Holding: holding}, &wire.Refusal{Segment: id, Reason: wire.MailboxFull},
+				&wire.OldOffer{To: "d1", Holding: holding, Unsaved: 1, Nonce: 1}, &wire.OldDeliver{Segment: id, Seq: 2}, &wire.Unknown{Name: "d0"},
 				&wire.Manifest{Items: []wire.Holding{holding}}, &wire.Holdings{Version: 1, Items: []wire.Holding{holding}},
 				&wire.Parcel{Packets: []wire.Packet{{Ack: holding.Ack}}}, &wire.Prefer{Rank: link % 3}, &wire.Desk{},
 			} {
@@ -270,7 +270,7 @@ func addSeeds(f *testing.F) {
 	for link := range 7 {
 		for _, frame := range []wire.Frame{
 			&wire.LastAcks{From: "d0", Acks: []wire.Have{{Holding: wire.Holding{Ack: ack}, Opening: opening}}},
-			&wire.Delivered{Ack: ack, Opening: opening}, &wire.RecordsOffered{Complete: true},
+			&wire.OldDelivered{Ack: ack, Opening: opening}, &wire.RecordsOffered{Complete: true},
 			&wire.RollRequest{Version: 1}, &wire.Roll{Absent: []byte{1}, Tags: make([]byte, 12)},
 			&wire.RollCall{Number: 1, Version: 1, Askers: make([]wire.Asker, 2)}, &wire.RollAnswer{Number: 1, Tags: make([]wire.Tag, 1)},
 		} {

@@ -53,7 +53,7 @@ type Segment struct {
 }
 
 // Open returns a letter's label.
-func (c *Segment) Open(l *wire.Letter) (text []byte, sound bool) {
+func (c *Segment) Open(l *wire.OldLetter) (text []byte, sound bool) {
 	inside, sound := proof.FormOf(&c.Header).Open(c.Secret, l.Seq, l.Body)
 	return inside.Label, sound
 }
@@ -70,7 +70,7 @@ type letter struct {
 	Segment *Segment
 	Seq     int
 	tag     tag
-	Sent    wire.Letter // as it first left
+	Sent    wire.OldLetter // as it first left
 	content proof.Content
 	Message *Message
 	leftAt  time.Duration
@@ -117,12 +117,12 @@ func (n *Network) watchDevice(d *Device, to *world.Node, f wire.Frame) {
 		}
 	}
 	switch f := f.(type) {
-	case *wire.Upload:
+	case *wire.OldUpload:
 		if d.pastExpiry() || d.longPastExpiry() {
 			n.Failf("P4: %s uploaded under an expired roster", d)
 		}
 		n.enter(d, f)
-	case *wire.Acknowledge:
+	case *wire.OldAcknowledge:
 		n.acknowledge(f.Ack)
 	case *wire.Have:
 		n.acknowledge(f.Ack)
@@ -136,7 +136,7 @@ func (n *Network) acknowledge(ack wire.Ack) {
 }
 
 // enter notes a letter as it leaves its sender.
-func (n *Network) enter(from *Device, f *wire.Upload) {
+func (n *Network) enter(from *Device, f *wire.OldUpload) {
 	c := n.Segments[f.Segment]
 	if c == nil {
 		if f.Opening == nil {
@@ -169,7 +169,7 @@ func (n *Network) enter(from *Device, f *wire.Upload) {
 	}
 	l := &letter{Segment: c, Seq: seq, tag: tagOf(f.Letter.Body), content: proof.ContentOf(f.Segment, &f.Letter), Message: n.Marked(text)}
 	l.since, l.taken, l.Sent = make(map[*Relay]uint64, 3), make(map[*Relay]uint64, 3), f.Letter
-	read, _ := label.Parse(text)
+	read, _ := label.ParseOld(text)
 	if body, large := read.Fields.LargeBody(); large && l.Message == nil {
 		page := slices.Clone(from.Endpoint.Attachments().Shelf().Page(body.Blob, 0))
 		body.Key.Apply(page, 0)
@@ -208,7 +208,7 @@ func (r *Relay) stored(key string, value []byte) {
 		l.On = slices.DeleteFunc(l.On, func(other *Relay) bool { return other == r })
 		delete(r.Rows, key)
 	}
-	var read wire.Letter
+	var read wire.OldLetter
 	if wire.Unmarshal(value, &read) != nil {
 		return
 	}
@@ -231,9 +231,9 @@ func (n *Network) watchRelay(r *Relay, f wire.Frame) {
 	switch f := f.(type) {
 	case *wire.Return:
 		n.watchRelay(r, f.Frame)
-	case *wire.Acknowledge:
+	case *wire.OldAcknowledge:
 		n.noteWitness(r, f.Ack)
-	case *wire.Receipts:
+	case *wire.OldReceipts:
 		c := n.Segments[f.Segment]
 		if c == nil || c.Letters[f.Seq] == nil {
 			return
@@ -266,7 +266,7 @@ func (r *Relay) gave(l *letter, vouches []wire.Vouch) bool {
 		if v.Seat != seat {
 			return false
 		}
-		_, own := proof.NewPairs(r.key, 1).With(l.Message.From.Key).CheckReceipt(l.content, v.Version, v.Proof)
+		_, own := proof.NewPairs(r.key, 1).With(l.Message.From.Key).CheckOldReceipt(l.content, v.Version, v.Proof)
 		return own
 	})
 }

@@ -80,23 +80,23 @@ func (t Thief) Open(to *Device, header wire.Header) *forgedSegment {
 }
 
 // Upload is soundly signed, and tagged for every owner.
-func (c *forgedSegment) Upload(seq, back int, text []byte) *wire.Upload {
-	f := &wire.Upload{To: c.Header.To, Segment: c.ID, Opening: &wire.Opening{Header: c.Header}}
-	f.Letter = wire.Letter{Seq: seq, Unconfirmed: back, Body: c.Secret.Key().Cipher().Seal(seq, text)}
+func (c *forgedSegment) Upload(seq, back int, text []byte) *wire.OldUpload {
+	f := &wire.OldUpload{To: c.Header.To, Segment: c.ID, Opening: &wire.Opening{Header: c.Header}}
+	f.Letter = wire.OldLetter{Seq: seq, Unconfirmed: back, Body: c.Secret.Key().Cipher().Seal(seq, text)}
 	proof.SignLetter(c.key, c.ID, proof.ContentOf(c.ID, &f.Letter), &f.Letter)
 	c.Tag(f)
 	return f
 }
 
-func (c *forgedSegment) Tag(f *wire.Upload) {
+func (c *forgedSegment) Tag(f *wire.OldUpload) {
 	for seat, owner := range c.to.Home() {
-		f.Tags[seat] = c.pairs.With(owner.Key).Upload(proof.ContentOf(c.ID, &f.Letter), f)
+		f.Tags[seat] = c.pairs.With(owner.Key).OldUpload(proof.ContentOf(c.ID, &f.Letter), f)
 	}
 }
 
 // Ack is the sender's own acknowledgement.
-func (c *forgedSegment) Ack(seq int) *wire.Offer {
-	f := &wire.Offer{To: c.Header.To, Opening: &wire.Opening{Header: c.Header}}
+func (c *forgedSegment) Ack(seq int) *wire.OldOffer {
+	f := &wire.OldOffer{To: c.Header.To, Opening: &wire.Opening{Header: c.Header}}
 	f.Ack = wire.Ack{Segment: c.ID, Acked: seq, Token: c.Secret.Token(seq)}
 	return f
 }

@@ -167,7 +167,7 @@ func (n *Network) AwaitRest() {
 	n.Watch = func(from, to *world.Node, f wire.Frame) {
 		watch(from, to, f)
 		switch f.(type) {
-		case *wire.Lookup, *wire.Upload, *wire.Offer, *wire.Want, *wire.Have, *wire.Acknowledge, *wire.OfferClaim, *wire.Stage, *wire.Chunks:
+		case *wire.Lookup, *wire.OldUpload, *wire.OldOffer, *wire.OldWant, *wire.Have, *wire.OldAcknowledge, *wire.OldOfferClaim, *wire.Stage, *wire.Chunks:
 			if d, ok := from.Role.(*Device); ok && !d.Revoked && d.Status().Undelivered == 0 {
 				last, lastAt = fmt.Sprintf("%s sent a %T", d, f), n.Elapsed()
 			}

@@ -102,7 +102,7 @@ func (r *Relay) Copy() *Relay {
 	twin.Role, twin.Disk, twin.Delay = twin, r.Disk.Clone(), r.Delay
 	// The ledger knows what the copy has had, and counts on none of it.
 	twin.Stored = func(_ string, value []byte) {
-		var read wire.Letter
+		var read wire.OldLetter
 		if wire.Unmarshal(value, &read) == nil {
 			for _, l := range n.byTag[tagOf(read.Body)] {
 				l.ever = append(l.ever, twin)

@@ -1,0 +1,32 @@
+package letter
+
+import (
+	"crypto/ed25519"
+
+	"tideline.example/driftwood/internal/protocol/curve"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+type unsignedAnswer wire.Answer
+
+func (a *unsignedAnswer) Code(c *wire.Coder) { (*wire.Answer)(a).CodeUnsigned(c) }
+
+func answerText(a *wire.Answer) []byte {
+	return wire.Marshal(append(make([]byte, 0, 128), answerPrefix...), (*unsignedAnswer)(a))
+}
+
+// SignAnswer completes an answer. Store its serial before it leaves, or a crash will look like a rollback.
+func SignAnswer(key ed25519.PrivateKey, a *wire.Answer) { a.Sig = curve.Sign(key, answerText(a)) }
+
+// AnswerSigned reports whether the key signed the answer. The caller must know that it is the key which ToKey names.
+func AnswerSigned(recipient roster.Key, a *wire.Answer) bool {
+	return curve.Verify(recipient, answerText(a), a.Sig[:])
+}
+
+// AllAnswersSigned reports whether AnswerSigned would pass each of one key's answers, at less cost.
+func AllAnswersSigned(recipient roster.Key, answers []*wire.Answer) bool {
+	return len(answers) == 0 || curve.VerifyAll(recipient, len(answers), func(i int) (text, sig []byte) {
+		return answerText(answers[i]), answers[i].Sig[:]
+	})
+}

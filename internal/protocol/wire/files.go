@@ -1,0 +1,70 @@
+package wire
+
+// A Claim asks a recipient's owners to keep a blob that one message names. Its id is a hash of the sender's key,
+// the message's id and the blob, and its ack is an Answer to that id. Package letter signs and checks it.
+type Claim struct {
+	Form    Form // Converted for one of release 2.1.0 or earlier, whose signature covers what is in Proof
+	Route   Route
+	Date    Date // of the message's letter, by which an owner finds that
+	Message ID
+	Blob    Blob
+	Proof   []byte // empty unless the claim is Converted
+	Sig     Signature
+}
+
+func (v *Claim) Code(c *Coder) { v.CodeUnsigned(c); c.Fixed(v.Sig[:]) }
+
+// CodeUnsigned lists what the signature covers.
+func (v *Claim) CodeUnsigned(c *Coder) {
+	Int(c, &v.Form, lastForm)
+	v.Route.Code(c)
+	v.Date.Code(c)
+	c.Fixed(v.Message[:])
+	v.Blob.Code(c)
+	c.Require(v.Blob.Size > 0)
+	c.Bytes(&v.Proof)
+	c.Require(len(v.Proof) <= MaxSeal)
+}
+
+// OfferClaim takes a claim from its sender, through one relay, to the owners. Each answers with a
+// ClaimStatus once it holds the claim or if it refuses, and with Delivered if it knows the claim's ack.
+type OfferClaim struct {
+	Claim Claim
+	Nonce uint64 // if not 0, an owner also says, and proves, what it still lacks
+	Card  []byte // the sender's, added by the entry relay
+}
+
+func (f *OfferClaim) Code(c *Coder) { f.Claim.Code(c); c.Uint(&f.Nonce); c.Bytes(&f.Card) }
+
+// ClaimStatus is an owner's answer to a sender. For a claim that is held, the vouch is a receipt for the claim's ref.
+type ClaimStatus struct {
+	Claim  ID
+	State  ClaimState
+	Reason Reason
+	Vouch  Vouch
+}
+
+func (f *ClaimStatus) Code(c *Coder) {
+	c.Fixed(f.Claim[:])
+	Int(c, &f.State, ClaimAcked)
+	f.Reason.code(c)
+	f.Vouch.Code(c)
+	c.Require(len(f.Vouch.Proof) <= len(Signature{}))
+}
+
+// ClaimNotice reminds a recipient of a claim whose message it has acknowledged.
+type ClaimNotice struct {
+	From    string
+	FromKey KeyID
+	Message ID
+	Claim   ID
+	Blob    Blob
+}
+
+func (f *ClaimNotice) Code(c *Coder) {
+	c.Name(&f.From)
+	c.Fixed(f.FromKey[:])
+	c.Fixed(f.Message[:])
+	c.Fixed(f.Claim[:])
+	f.Blob.Code(c)
+}

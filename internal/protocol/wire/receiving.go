@@ -1,0 +1,99 @@
+package wire
+
+// These frames pass between a recipient and its own owners, on a link that proves who speaks.
+
+// Deliver takes a letter to its recipient.
+type Deliver struct {
+	Letter Letter
+	Behind bool   // the letter before it in the owner's order is not its After
+	Card   []byte // the sender's, with the first letter of a box on this link, and with any that was wanted
+}
+
+func (f *Deliver) Code(c *Coder) {
+	f.Letter.Code(c)
+	hasCard := len(f.Card) > 0
+	c.Flags(&f.Behind, &hasCard)
+	if hasCard {
+		c.Bytes(&f.Card)
+	}
+}
+
+// Acknowledge takes an answer of any kind from the recipient to an owner, and on to the other owners.
+type Acknowledge struct {
+	Answer Answer
+	Date   Date // of the letter that was answered, by which an owner finds its row; 0 if there is none
+	Tags   Tags // the owner that the recipient tells needs none
+}
+
+func (f *Acknowledge) Code(c *Coder) { f.Answer.Code(c); f.Date.Code(c); f.Tags.code(c) }
+
+// Postpone tells an owner that the recipient has these letters, and cannot take them yet. The owner takes them out of
+// its window, pushes neither them nor what follows them until they are answered or wanted, and goes on sending notices.
+type Postpone struct {
+	From string
+	Refs []Ref
+}
+
+func (f *Postpone) Code(c *Coder) { c.Name(&f.From); codeRefs(c, &f.Refs) }
+
+// A Greeting is what a device says of its store in a Hello to a home relay. The owner answers with Shown before any mail.
+type Greeting struct {
+	Start    StartID // drawn at this start
+	Previous StartID // of the start before in the same store, whose link this one ends; zero for a store's first
+	Serial   Serial  // the highest that the store has used or leapt past
+	Leaps    []Leap  // those that this owner has not cleared
+}
+
+func (g *Greeting) Code(c *Coder) {
+	c.Fixed(g.Start[:])
+	c.Fixed(g.Previous[:])
+	g.Serial.Code(c)
+	List(c, &g.Leaps, MaxLeaps, (*Leap).Code)
+}
+
+// Shown shows a recipient answers under its own key: in answer to its Greeting or to a Want, or when one comes that another copy made.
+type Shown struct {
+	Answers []Answer
+	Cleared []Leap // those of the Greeting from inside which the owner has no answer
+}
+
+func (f *Shown) Code(c *Coder) {
+	List(c, &f.Answers, MaxRefs, (*Answer).Code)
+	List(c, &f.Cleared, MaxLeaps, (*Leap).Code)
+}
+
+// Twin tells a device that another start under its key has a link to this owner, and that both links answer.
+type Twin struct{ Start StartID }
+
+func (f *Twin) Code(c *Coder) { c.Fixed(f.Start[:]) }
+
+// Senders is a device's question to an owner: whose mail may it have missed? The owner answers with the
+// same frame, and lists the next few names after After, in order. The list is empty when none is left.
+type Senders struct {
+	// Stranded asks about mail that waits for the name's lost phones, and that nobody has sent again.
+	// Otherwise a device that went back asks for its last answer to each name among the serials of Lost.
+	Stranded bool
+	Lost     Leap
+	After    string
+	Items    []Sender
+}
+
+// A Sender is one item of Senders.
+type Sender struct {
+	From   string
+	Key    KeyID   // that wrote the stranded mail
+	Answer *Answer // nil for stranded mail
+}
+
+func (f *Senders) Code(c *Coder) {
+	c.Flags(&f.Stranded)
+	f.Lost.Code(c)
+	c.Name(&f.After)
+	List(c, &f.Items, MaxSenders, func(s *Sender, c *Coder) {
+		c.Name(&s.From)
+		c.Fixed(s.Key[:])
+		answered := s.Answer != nil
+		c.Flags(&answered)
+		optional(c, &s.Answer, answered)
+	})
+}
