@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"time"
@@ -108,7 +107,10 @@ func (c *initCommand) Run() error {
 		return err
 	}
 	warnings, err := charter.Check(c.Network)
-	if err := cmp.Or(cli.WithStatus(cli.WrongCall, err), signer.CheckUnused(c.Dir)); err != nil {
+	if err != nil {
+		return cli.WithStatus(cli.WrongCall, err)
+	}
+	if err := signer.CheckUnused(c.Dir); err != nil {
 		return err
 	}
 	if len(c.Recovery) == 0 && !c.NoRecovery && cli.Attended() {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -61,7 +60,10 @@ func checkOutput(path, dir string) error {
 	if path == "" {
 		return nil
 	}
-	return cmp.Or(signer.CheckNotOwn(path, dir), cli.RosterOutput(path).Check())
+	if err := signer.CheckNotOwn(path, dir); err != nil {
+		return err
+	}
+	return cli.RosterOutput(path).Check()
 }
 
 func (f *signing) run(draft func(*signer.Signer) (*signer.Draft, error)) error {

@@ -114,13 +114,14 @@ func (l *ledger) expect(names int) {
 	}
 	l.preloaded, l.prefixes = make(map[string][]byte, names), []string{entryPrefix, openPrefix}
 	for _, prefix := range l.prefixes {
-		l.failure = cmp.Or(l.failure, l.store.Scan([]byte(prefix), nil, func(key, value []byte) bool {
+		err := l.store.Scan([]byte(prefix), nil, func(key, value []byte) bool {
 			within := bytes.HasPrefix(key, []byte(prefix))
 			if within {
 				l.preloaded[string(key)] = bytes.Clone(value)
 			}
 			return within
-		}))
+		})
+		l.failure = cmp.Or(l.failure, err)
 	}
 }
 
@@ -146,13 +147,14 @@ func (l *ledger) decode(key string, v wire.Layout) bool {
 
 // names lists, in order, what follows a prefix in the keys that have it.
 func (l *ledger) names(prefix string) (names []string) {
-	l.failure = cmp.Or(l.failure, l.store.Scan([]byte(prefix), nil, func(key, _ []byte) bool {
+	err := l.store.Scan([]byte(prefix), nil, func(key, _ []byte) bool {
 		name, ok := bytes.CutPrefix(key, []byte(prefix))
 		if _, changed := l.written[string(key)]; ok && !changed {
 			names = append(names, string(name))
 		}
 		return ok
-	}))
+	})
+	l.failure = cmp.Or(l.failure, err)
 	for key, value := range l.written {
 		if name, ok := strings.CutPrefix(key, prefix); ok && value != nil {
 			names = append(names, name)

@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,8 +65,11 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 		}
 		return nil
 	})
-	if err != nil || len(names) == 0 {
-		return redemptions, nil, cmp.Or(err, d.CheckActive(b.Roster))
+	if err != nil {
+		return redemptions, nil, err
+	}
+	if len(names) == 0 {
+		return redemptions, nil, d.CheckActive(b.Roster)
 	}
 	c, err := d.readForCalls(ctx, b, names)
 	if err != nil {
@@ -78,7 +80,10 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 			if r == nil {
 				continue
 			}
-			r.Err = cmp.Or(c.results[r.Name].Err, c.checkOwners(r.Name))
+			r.Err = c.results[r.Name].Err
+			if r.Err == nil {
+				r.Err = c.checkOwners(r.Name)
+			}
 			if r.Err == nil {
 				r.Refusal, r.Again = c.redeem(l, callers[i])
 			}

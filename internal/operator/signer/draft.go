@@ -138,7 +138,16 @@ func (d *drafter) Plan(plan Plan, t Terms) (*Draft, error) {
 		}
 		next.Cells = append(next.Cells, cell)
 	}
-	if err := cmp.Or(d.checkFresh(plan), d.checkKeys(next), next.Check(d.head), checkEnrollersApart(last, next)); err != nil {
+	if err := d.checkFresh(plan); err != nil {
+		return nil, err
+	}
+	if err := d.checkKeys(next); err != nil {
+		return nil, err
+	}
+	if err := next.Check(d.head); err != nil {
+		return nil, err
+	}
+	if err := checkEnrollersApart(last, next); err != nil {
 		return nil, err
 	}
 	next.Removed = removed(redated, next, d.head.MaxLife)

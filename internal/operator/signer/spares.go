@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -69,7 +68,10 @@ func (s *Signer) ForgetSpare(name string) error {
 		return err
 	}
 	if _, damaged, _ := s.noted(); damaged[name] != nil {
-		return cmp.Or(removeNotes(dirs, name), fmt.Errorf("the damaged note of spare %s is removed, but its key is unknown, and so is NOT barred: note its .relay file again, and then forget it", name))
+		if err := removeNotes(dirs, name); err != nil {
+			return err
+		}
+		return fmt.Errorf("the damaged note of spare %s is removed, but its key is unknown, and so is NOT barred: note its .relay file again, and then forget it", name)
 	}
 	at := slices.IndexFunc(spares, named(name))
 	if at < 0 {

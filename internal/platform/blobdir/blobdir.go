@@ -2,7 +2,6 @@
 package blobdir
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"math"
@@ -68,7 +67,7 @@ func (d Dir) WriteAt(name string, p []byte, offset int64) error {
 		return err
 	}
 	_, err = file.WriteAt(p, offset)
-	return cmp.Or(err, file.Close())
+	return errors.Join(err, file.Close())
 }
 
 // Sync implements host.Files.
@@ -76,11 +75,13 @@ func (d Dir) Sync(name string) error {
 	if _, err := d.FS.Stat(d.pathOf(name)); err != nil {
 		return err
 	}
-	return cmp.Or(
-		syncAndClose(d.FS.OpenReadWrite(d.pathOf(name), vfs.WriteCategoryUnspecified)),
-		syncAndClose(d.FS.OpenDir(d.Path)),
-		syncAndClose(d.FS.OpenDir(d.FS.PathDir(d.Path))),
-	)
+	if err := syncAndClose(d.FS.OpenReadWrite(d.pathOf(name), vfs.WriteCategoryUnspecified)); err != nil {
+		return err
+	}
+	if err := syncAndClose(d.FS.OpenDir(d.Path)); err != nil {
+		return err
+	}
+	return syncAndClose(d.FS.OpenDir(d.FS.PathDir(d.Path)))
 }
 
 func syncAndClose(file vfs.File, err error) error {

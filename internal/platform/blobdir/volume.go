@@ -1,7 +1,6 @@
 package blobdir
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"math"
@@ -87,7 +86,12 @@ func (v *Volume) WriteAt(name string, p []byte, offset int64) error {
 
 // Sync implements host.Files. It fails in any folder but the one that is held, so no receipt rests on another.
 func (v *Volume) Sync(name string) error {
-	return v.Do(func() error { return cmp.Or(v.dir.Sync(name), v.check()) })
+	return v.Do(func() error {
+		if err := v.dir.Sync(name); err != nil {
+			return err
+		}
+		return v.check()
+	})
 }
 
 // Remove implements host.Files.

@@ -1,7 +1,6 @@
 package blobstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,7 +58,10 @@ func mergeFile(into, from host.Files, b wire.Blob) (whole bool, err error) {
 	}
 	switch {
 	case cursor.Whole():
-		return true, cmp.Or(into.Sync(name), readOn(into, &blob.Cursor{Blob: b}, nil))
+		if err := into.Sync(name); err != nil {
+			return false, err
+		}
+		return true, readOn(into, &blob.Cursor{Blob: b}, nil)
 	case cursor.Have > 0:
 		return false, into.Sync(name)
 	}

@@ -175,9 +175,7 @@ func (s *Store) writeFailed(err error) {
 func (s *Store) probeLater(failures int) {
 	s.node.Host.After(pace.Backoff(timers.FirstRecheck, failures, timers.Housekeeping), func() {
 		var err error
-		s.offLoop(func() {
-			err = cmp.Or(s.files.WriteAt(probeFile, make([]byte, smallBlob), 0), s.files.Sync(probeFile), s.files.Remove(probeFile))
-		}, func() {
+		s.offLoop(func() { err = s.probe() }, func() {
 			if s.failure = err; err != nil {
 				s.probeLater(failures + 1)
 			} else {
@@ -185,4 +183,13 @@ func (s *Store) probeLater(failures int) {
 			}
 		})
 	})
+}
+
+// probe writes and syncs a small file, and removes it whether or not that worked.
+func (s *Store) probe() error {
+	err := s.files.WriteAt(probeFile, make([]byte, smallBlob), 0)
+	if err == nil {
+		err = s.files.Sync(probeFile)
+	}
+	return errors.Join(err, s.files.Remove(probeFile))
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tideline.example/driftwood/internal/platform/blobdir"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
@@ -272,7 +273,7 @@ func (d *daemon) serve(ctx context.Context, in *instance) error {
 			if damage := in.disk.Damage(); damage != nil {
 				in.host.Fail(damage)
 			}
-			d.makeRoom(in.disk.Room())
+			d.makeRoom(blobdir.Dir{FS: d.FS, Path: d.storePath()}.Room())
 			var failing error
 			in.host.Do(func() { in.watchDisk(); failing = in.failing() })
 			if failing != nil && !wasFailing {

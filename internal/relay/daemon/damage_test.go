@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -100,4 +101,38 @@ func TestWhatWasSetAsideMakesWayForTheRefill(t *testing.T) {
 	if _, err := disk.Stat(disk.aside); err != nil {
 		t.Errorf("nothing was ever set aside: %v", err)
 	}
+}
+
+func TestWriteErrorsOnARoomyDiskRemoveNothingThatWasSetAside(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	victim, disk, log := c.seats[1], roomyDisk{vfs.NewMem()}, new(logged)
+	victim.config.Log = slog.New(slog.NewTextHandler(log, nil))
+	var failing atomic.Bool
+	c.seats[0].start(vfs.NewMem())
+	victim.start(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	c.seats[2].start(vfs.NewMem())
+	conn := c.join(0)
+	aside := victim.path("data", "damaged", "20270101T000000.000Z-store")
+	must(t, disk.MkdirAll(aside, 0o700))
+
+	failing.Store(true)
+	must(t, conn.Send(c.upload(1)))
+	eventually(t, "the relay notices", func() bool { return log.find("the store cannot be written") != nil })
+	failing.Store(false)
+	eventually(t, "the relay resumes", func() bool { return log.find("can be written again") != nil })
+	if _, err := disk.Stat(aside); err != nil {
+		t.Errorf("what was set aside is gone: %v", err)
+	}
+}
+
+type roomyDisk struct{ vfs.FS }
+
+func (roomyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 36, AvailBytes: 1 << 35}, nil
 }
