@@ -1,0 +1,42 @@
+package wire
+
+// A LegacyAck is what is left of an ack of release 2.1.0 or earlier. Nothing proves it, so it counts only
+// when two relays of one cell give the same. It keeps a restored or replaced phone from showing old mail again.
+type LegacyAck struct {
+	To      string
+	Subject ID // of a segment, a run or a claim; see package legacy
+	ToKey   KeyID
+	From    string // set only for the last segments of a pair, which show a restored phone what it has lost
+	Count   uint64 // of the letters that were acknowledged; 1 for a claim
+}
+
+func (a *LegacyAck) Code(c *Coder) {
+	c.Name(&a.To)
+	c.Fixed(a.Subject[:])
+	c.Fixed(a.ToKey[:])
+	c.Name(&a.From)
+	c.Uint(&a.Count)
+}
+
+// LegacyAcks is a page of those that a relay counts. It answers WantLegacyAcks, and goes to a recipient just
+// before the Reply to an Ask about their subjects. With no items it offers another owner the first page.
+type LegacyAcks struct {
+	Edition uint64 // changes whenever the list does; zero before a Reply
+	Items   []LegacyAck
+	Next    []byte // where the list goes on, or nil at its end
+}
+
+func (f *LegacyAcks) Code(c *Coder) {
+	c.Uint(&f.Edition)
+	List(c, &f.Items, MaxBatch, (*LegacyAck).Code)
+	c.Bytes(&f.Next)
+}
+
+// WantLegacyAcks asks for a page. An owner gets the acks of its cell's names. A restored phone gets its own last
+// ack of each sender's mail.
+type WantLegacyAcks struct {
+	Edition uint64 // repeated in the answer
+	Next    []byte
+}
+
+func (f *WantLegacyAcks) Code(c *Coder) { c.Uint(&f.Edition); c.Bytes(&f.Next) }
