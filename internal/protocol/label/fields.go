@@ -32,6 +32,8 @@ const (
 	LargeBody Kind = 15
 	// NotBefore holds the time, in milliseconds, that the sender's home relays had told it when it wrote the message.
 	NotBefore Kind = 16
+	// Former says how release 2.1.0 or an earlier one had sent the message; see package endpoint/legacy.
+	Former Kind = 18
 )
 
 var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, NotBefore}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 
 	"tideline.example/driftwood/internal/protocol/curve"
+	"tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -37,7 +38,10 @@ func SignClaim(key ed25519.PrivateKey, c *wire.Claim) {
 	c.Sig = curve.Sign(key, claimText(c))
 }
 
-// ClaimSigned reports whether the key signed the claim. It is false for a converted one.
+// ClaimSigned reports whether the key signed the claim.
 func ClaimSigned(sender roster.Key, c *wire.Claim) bool {
-	return c.Form != wire.Converted && curve.Verify(sender, claimText(c), c.Sig[:])
+	if c.Form == wire.Converted {
+		return legacy.ClaimSigned(sender, c)
+	}
+	return curve.Verify(sender, claimText(c), c.Sig[:])
 }

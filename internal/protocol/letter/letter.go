@@ -11,8 +11,10 @@ package letter
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"slices"
 
 	"tideline.example/driftwood/internal/protocol/curve"
+	"tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -81,17 +83,18 @@ func Sign(key ed25519.PrivateKey, l *wire.Letter) wire.Ref {
 	return d.ref(l)
 }
 
-// Signed reports whether the key signed the letter. It is false for a converted one, whose signature is of an older text.
+// Signed reports whether the key signed the letter. The signature of a converted one is of an older text.
 func Signed(sender roster.Key, l *wire.Letter) bool {
-	return l.Form != wire.Converted && curve.Verify(sender, digestOf(l).signedText(), l.Sig[:])
+	if l.Form == wire.Converted {
+		return legacy.LetterSigned(sender, l)
+	}
+	return curve.Verify(sender, digestOf(l).signedText(), l.Sig[:])
 }
 
 // AllSigned reports whether Signed would pass each of one key's letters, at less cost.
 func AllSigned(sender roster.Key, letters []*wire.Letter) bool {
-	for _, l := range letters {
-		if l.Form == wire.Converted {
-			return false
-		}
+	if slices.ContainsFunc(letters, func(l *wire.Letter) bool { return l.Form == wire.Converted }) {
+		return !slices.ContainsFunc(letters, func(l *wire.Letter) bool { return !Signed(sender, l) })
 	}
 	return len(letters) == 0 || curve.VerifyAll(sender, len(letters), func(i int) (text, sig []byte) {
 		return digestOf(letters[i]).signedText(), letters[i].Sig[:]

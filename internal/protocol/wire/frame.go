@@ -115,6 +115,9 @@ var frameTypes = [...]func() Frame{
 	115: blank[ClaimStatus],
 	116: blank[ClaimNotice],
 	117: blank[Postpone],
+
+	120: blank[LegacyAcks],
+	121: blank[WantLegacyAcks],
 }
 
 func blank[T any, P interface {

@@ -71,6 +71,9 @@ func frames() map[string]wire.Frame {
 		"3.ClaimStatus": &wire.ClaimStatus{Claim: ref.ID, State: wire.ClaimHeld, Vouch: proved[0]},
 		"3.ClaimNotice": &wire.ClaimNotice{From: "amina", FromKey: route.FromKey, Message: ref.ID, Claim: sealed.ID, Blob: blob},
 
+		"3.LegacyAcks":     &wire.LegacyAcks{Edition: 5, Items: []wire.LegacyAck{{To: "bilal", Subject: ref.ID, ToKey: route.ToKey, From: "amina", Count: 3}}, Next: []byte{1}},
+		"3.WantLegacyAcks": &wire.WantLegacyAcks{Edition: 5, Next: []byte{1}},
+
 		"Version":                  &wire.Version{Version: 300, Sum: [8]byte(run(1, 8)), Whole: true, Crowd: 125},
 		"Roster":                   &wire.Roster{Data: []byte("a roster")},
 		"Hello":                    &wire.Hello{Card: []byte("a card")},
