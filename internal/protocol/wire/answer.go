@@ -13,7 +13,7 @@ const (
 	Acked AnswerKind = iota
 	// Refused says that one letter does not open. It ends that letter alone.
 	Refused
-	// FileCame and FileMissed end a claim. The first says that the recipient has the file, or has declined it.
+	// FileCame and FileMissed end a claim. The second says that the recipient does not have the file, and no longer waits for it.
 	FileCame
 	FileMissed
 )
@@ -74,13 +74,21 @@ func (a *Answer) Code(c *Coder) { a.CodeUnsigned(c); c.Fixed(a.Sig[:]) }
 // CodeUnsigned lists what the signature covers.
 func (a *Answer) CodeUnsigned(c *Coder) {
 	Int(c, &a.Kind, FileMissed)
-	c.Name(&a.From)
-	c.Name(&a.To)
-	c.Fixed(a.ToKey[:])
-	if a.Kind == Refused {
+	omits := c.omitted()
+	if omits == omitsNothing {
+		c.Name(&a.From)
+		c.Name(&a.To)
+		c.Fixed(a.ToKey[:])
+	} else if c.reading {
+		a.From, a.To, a.ToKey = c.about.route.From, c.about.route.To, c.about.route.ToKey
+	}
+	switch {
+	case a.Kind == Refused:
 		a.Ref.Code(c)
-	} else {
+	case omits != omitsLetter:
 		c.Fixed(a.Ref.ID[:])
+	case c.reading:
+		a.Ref.ID = c.about.id
 	}
 	a.Serial.Code(c)
 	a.Day.Code(c)

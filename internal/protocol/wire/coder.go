@@ -17,8 +17,8 @@ type Coder struct {
 	buf     []byte
 	reading bool
 	failed  bool
-	short   bool    // a prefix stands for the frame's subject
-	about   subject // which is this, for a reader
+	omits   omission // how much of the frame a prefix stands for
+	about   subject  // from which a reader fills that in
 }
 
 // coders are pooled because one that is passed to a Layout escapes to the heap.

@@ -138,16 +138,16 @@ var typeBytes = func() map[reflect.Type]byte {
 }()
 
 // Append appends a frame, its length first.
-func Append(dst []byte, f Frame) []byte { return appendFrame(dst, noPrefix, f, false) }
+func Append(dst []byte, f Frame) []byte { return appendFrame(dst, noPrefix, f) }
 
-func appendFrame(dst []byte, p prefix, f Frame, short bool) []byte {
+func appendFrame(dst []byte, p prefix, f Frame) []byte {
 	// Most frames are short, so write for a one-byte length and shift if it is longer.
 	start := len(dst)
 	dst = append(dst, 0)
 	if p != noPrefix {
 		dst = append(dst, byte(p))
 	}
-	dst, _ = Coder{buf: append(dst, typeBytes[reflect.TypeOf(f)]), short: short}.run(f)
+	dst, _ = Coder{buf: append(dst, typeBytes[reflect.TypeOf(f)]), omits: p.omits()}.run(f)
 	size := len(dst) - start - 1
 	var length [binary.MaxVarintLen32]byte
 	n := binary.PutUvarint(length[:], uint64(size))
@@ -161,9 +161,9 @@ func appendFrame(dst []byte, p prefix, f Frame, short bool) []byte {
 
 // Decode reads what follows a frame's length. The frame shares memory with data. It is nil,
 // with no error, for a type that this version does not know.
-func Decode(data []byte) (Frame, error) { return decode(data, false, subject{}) }
+func Decode(data []byte) (Frame, error) { return decode(data, omitsNothing, subject{}) }
 
-func decode(data []byte, short bool, about subject) (Frame, error) {
+func decode(data []byte, omits omission, about subject) (Frame, error) {
 	if len(data) == 0 || data[0] == 0 || prefix(data[0]) >= firstPrefix {
 		return nil, ErrMalformed
 	}
@@ -171,7 +171,7 @@ func decode(data []byte, short bool, about subject) (Frame, error) {
 		return nil, nil
 	}
 	f := frameTypes[data[0]]()
-	if _, failed := (Coder{buf: data[1:], reading: true, short: short, about: about}).run(f); failed {
+	if _, failed := (Coder{buf: data[1:], reading: true, omits: omits, about: about}).run(f); failed {
 		return nil, ErrMalformed
 	}
 	return f, nil

@@ -142,8 +142,7 @@ func (l *Letter) CodeHeader(c *Coder) {
 	if c.reading {
 		l.Form, l.Again, l.Break, l.After = Form(bits)&lastForm, bits&againBit != 0, bits&breakBit != 0, Ref{}
 	}
-	l.Route.Code(c)
-	c.Fixed(l.Box[:])
+	c.routeAndBox(l)
 	l.Date.Code(c)
 	c.Fixed(l.ID[:])
 	if bits&afterBit != 0 {

@@ -57,8 +57,6 @@ type OldUpload struct {
 func (f *OldUpload) Code(c *Coder) {
 	if c.segment(&f.Segment) {
 		c.Name(&f.To)
-	} else if c.reading {
-		f.To = c.about.to
 	}
 	if c.opening(&f.Opening, &f.All, &f.Copy) {
 		f.Opening.Header.codeForOwner(c)
@@ -281,3 +279,5 @@ func (f *OldDelivered) Code(c *Coder) {
 
 // Rest is the Want that a Vouch proves: all that follows the ack.
 func (f *OldDelivered) Rest() *OldWant { return &OldWant{Segment: f.Segment, Letters: ^UpTo(f.Acked)} }
+
+func (c *Coder) segment(id *SegmentID) (full bool) { c.Fixed(id[:]); return true }

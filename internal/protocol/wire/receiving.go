@@ -25,7 +25,16 @@ type Acknowledge struct {
 	Tags   Tags // the owner that the recipient tells needs none
 }
 
-func (f *Acknowledge) Code(c *Coder) { f.Answer.Code(c); f.Date.Code(c); f.Tags.code(c) }
+func (f *Acknowledge) Code(c *Coder) {
+	dated := c.omits == omitsLetter
+	f.Answer.Code(c)
+	if !dated {
+		f.Date.Code(c)
+	} else if c.reading {
+		f.Date = c.about.date
+	}
+	f.Tags.code(c)
+}
 
 // Postpone tells an owner that the recipient has these letters, and cannot take them yet. The owner takes them out of
 // its window, pushes neither them nor what follows them until they are answered or wanted, and goes on sending notices.

@@ -29,7 +29,7 @@ type Receipts struct {
 	Vouches []Vouch
 }
 
-func (f *Receipts) Code(c *Coder) { f.Ref.Code(c); List(c, &f.Vouches, 3, (*Vouch).Code) }
+func (f *Receipts) Code(c *Coder) { c.subjectRef(&f.Ref); List(c, &f.Vouches, 3, (*Vouch).Code) }
 
 // Rejected tells a sender why an owner did not take a letter. It proves nothing, so the sender
 // only shows it, and tries again.
@@ -38,7 +38,7 @@ type Rejected struct {
 	Reason Reason
 }
 
-func (f *Rejected) Code(c *Coder) { f.Ref.Code(c); f.Reason.code(c) }
+func (f *Rejected) Code(c *Coder) { c.subjectRef(&f.Ref); f.Reason.code(c) }
 
 // Delivered takes an answer of any kind to the sender, who checks its signature.
 type Delivered struct{ Answer Answer }

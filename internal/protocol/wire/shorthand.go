@@ -2,12 +2,12 @@ package wire
 
 import "sync"
 
-// A Shorthand writes and reads the frames of one link, with one byte in place of a segment
-// that the link has lately carried a letter of. Every frame of the link must pass through it, in
-// order. One goroutine may write while another reads. The zero value is ready, and holds nothing
-// until a letter passes.
+// A Shorthand writes and reads the frames of one link, with one byte in place of what the link has lately
+// carried in a letter: its route and box or, in a frame about that very letter, its date and id too. Every frame of the
+// link must pass through it, in order. One goroutine may write while another reads. The zero value is ready, and
+// holds nothing until a letter passes.
 //
-// Each end numbers the segments that it names in full, and both keep the latest in a ring.
+// Each end numbers the letters that it sends, and both keep the latest in a ring.
 // An end may refer to any in its own ring, and to the newer half of its peer's. Such a reference
 // can cross new entries on the way, so an end adds none that is more than half a ring ahead of
 // what its peer is known to have read. A reference is therefore never stale.
@@ -24,48 +24,101 @@ const ringSize, halfRing = 16, 8
 type prefix byte
 
 const (
-	noPrefix    prefix = 0
-	adds        prefix = 0x80 // the frame names its subject in full, and it joins the writer's ring
-	inWriters   prefix = 0x90 // the subject is in the writer's ring
-	inReaders   prefix = 0xa0 // the subject is in the reader's
-	hasRead     prefix = 0xb0 // the subject is in full; the writer has read the reader's ring this far
-	placeBits   prefix = ringSize - 1
-	firstPrefix        = adds
+	noPrefix      prefix = 0
+	adds          prefix = 0x80 // the frame is in full, and its letter joins the writer's ring
+	addsOnRoute   prefix = 0x90 // so does this one, which has the route and box of a letter in that ring
+	writersRoute  prefix = 0xa0 // the frame leaves out the route and box of a letter in the writer's ring
+	readersRoute  prefix = 0xb0 // or in the reader's
+	writersLetter prefix = 0xc0 // the frame leaves out the date and id too, of a letter in the writer's ring
+	readersLetter prefix = 0xd0 // or in the reader's
+	hasRead       prefix = 0xe0 // the frame is in full; the writer has read the reader's ring this far
+	placeBits     prefix = ringSize - 1
+	firstPrefix          = adds
 )
 
-// A subject is what a reference stands for. Only an Upload's has a recipient.
-type subject struct {
-	segment SegmentID
-	to      string
+// An omission is how much of a frame its prefix stands for.
+type omission uint8
+
+const (
+	omitsNothing omission = iota
+	omitsRoute
+	omitsLetter
+)
+
+func (p prefix) omits() omission {
+	switch p &^ placeBits {
+	case addsOnRoute, writersRoute, readersRoute:
+		return omitsRoute
+	case writersLetter, readersLetter:
+		return omitsLetter
+	}
+	return omitsNothing
 }
 
-// subjectOf reports whether a frame is about one segment, and whether it carries a letter.
-func subjectOf(f Frame) (about subject, has, letter bool) {
+// A subject is what a ring keeps of a letter.
+type subject struct {
+	route Route
+	box   [32]byte
+	date  Date
+	id    ID
+}
+
+// letterIn returns the letter that a frame carries, or nil.
+func letterIn(f Frame) *Letter {
 	switch f := f.(type) {
-	case *OldUpload:
-		return subject{f.Segment, f.To}, true, true
-	case *OldDeliver:
-		return subject{segment: f.Segment}, true, true
-	case *OldReceipts:
-		about.segment = f.Segment
-	case *OldAcknowledge:
-		about.segment = f.Segment
-	case *OldDelivered:
-		about.segment = f.Segment
-	case *Taken:
-		about.segment = f.Segment
-	case *OldOffer:
-		about.segment = f.Segment
-	case *Have:
-		about.segment = f.Segment
-	case *OldWant:
-		about.segment = f.Segment
-	case *Refusal:
-		about.segment = f.Segment
-	default:
-		return about, false, false
+	case *Upload:
+		return &f.Letter
+	case *Deliver:
+		return &f.Letter
 	}
-	return about, true, false
+	return nil
+}
+
+func subjectOf(l *Letter) subject { return subject{l.Route, l.Box, l.Date, l.ID} }
+
+// shortens reports whether a prefix can ever stand for a part of the frame.
+func shortens(f Frame) bool {
+	switch f.(type) {
+	case *Upload, *Deliver, *Receipts, *Rejected, *Acknowledge, *Delivered:
+		return true
+	}
+	return false
+}
+
+// spares is how much of a frame the subject can stand for.
+func (s *subject) spares(f Frame) omission {
+	switch f := f.(type) {
+	case *Upload, *Deliver:
+		if l := letterIn(f); l.Box == s.box && l.Route == s.route {
+			return omitsRoute
+		}
+	case *Receipts:
+		return s.sparesOfRef(f.Ref)
+	case *Rejected:
+		return s.sparesOfRef(f.Ref)
+	case *Acknowledge:
+		return s.sparesOfAnswer(&f.Answer, f.Date)
+	case *Delivered:
+		return s.sparesOfAnswer(&f.Answer, s.date)
+	}
+	return omitsNothing
+}
+
+func (s *subject) sparesOfRef(ref Ref) omission {
+	if ref.ID == s.id && ref.Date == s.date {
+		return omitsLetter
+	}
+	return omitsNothing
+}
+
+func (s *subject) sparesOfAnswer(a *Answer, date Date) omission {
+	switch {
+	case a.ToKey != s.route.ToKey || a.From != s.route.From || a.To != s.route.To:
+		return omitsNothing
+	case a.Kind != Refused && a.Ref.ID == s.id && date == s.date:
+		return omitsLetter
+	}
+	return omitsRoute
 }
 
 // A ring keeps the latest subjects. They are numbered from 1.
@@ -85,14 +138,14 @@ func (r *ring) add(s subject) {
 	}
 }
 
-// find returns the number of a subject that is among the latest, or 0.
-func (r *ring) find(s subject, needsName bool, latest uint64) uint64 {
-	for number := r.count; number > 0 && number+latest > r.count; number-- {
-		if kept := &r.places[placeOf(number)]; kept.segment == s.segment && (!needsName || kept.to == s.to) {
-			return number
+// find returns the number of the subject, among so many of the latest, that spares most of a frame.
+func (r *ring) find(f Frame, latest uint64) (found uint64, most omission) {
+	for number := r.count; number > 0 && number+latest > r.count && most < omitsLetter; number-- {
+		if spared := r.places[placeOf(number)].spares(f); spared > most {
+			found, most = number, spared
 		}
 	}
-	return 0
+	return found, most
 }
 
 // numberAt returns the number of what is in a place, or 0.
@@ -105,34 +158,35 @@ func (r *ring) numberAt(place prefix) uint64 {
 
 // Append appends a frame, its length first.
 func (s *Shorthand) Append(dst []byte, f Frame) []byte {
-	about, has, letter := subjectOf(f)
-	if !has {
+	if !shortens(f) {
 		return Append(dst, f)
 	}
-	_, needsName := f.(*OldUpload)
-	p, short := s.choose(about, letter, needsName)
-	return appendFrame(dst, p, f, short)
+	return appendFrame(dst, s.choose(f), f)
 }
 
-func (s *Shorthand) choose(about subject, letter, needsName bool) (p prefix, short bool) {
+func (s *Shorthand) choose(f Frame) prefix {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if number := s.own.find(about, needsName, ringSize); number > 0 {
-		return inWriters | placeOf(number), true
+	own, ownSpares := s.own.find(f, ringSize)
+	if l := letterIn(f); l != nil && s.own.count < s.heard+halfRing {
+		s.own.add(subjectOf(l))
+		if ownSpares == omitsRoute {
+			return addsOnRoute | placeOf(own)
+		}
+		return adds
 	}
-	if number := s.theirs.find(about, needsName, halfRing); number > 0 {
-		s.told = max(s.told, number)
-		return inReaders | placeOf(number), true
-	}
-	if letter && s.own.count < s.heard+halfRing {
-		s.own.add(about)
-		return adds, false
-	}
-	if s.told < s.theirs.count {
+	theirs, theirsSpares := s.theirs.find(f, halfRing)
+	switch {
+	case theirsSpares > omitsNothing && theirsSpares >= ownSpares:
+		s.told = max(s.told, theirs)
+		return [...]prefix{omitsRoute: readersRoute, omitsLetter: readersLetter}[theirsSpares] | placeOf(theirs)
+	case ownSpares > omitsNothing:
+		return [...]prefix{omitsRoute: writersRoute, omitsLetter: writersLetter}[ownSpares] | placeOf(own)
+	case s.told < s.theirs.count:
 		s.told = s.theirs.count
-		return hasRead | placeOf(s.told), false
+		return hasRead | placeOf(s.told)
 	}
-	return noPrefix, false
+	return noPrefix
 }
 
 // Decode is like the function of that name, for what the other end's Shorthand wrote.
@@ -140,49 +194,71 @@ func (s *Shorthand) Decode(data []byte) (Frame, error) {
 	if len(data) == 0 || prefix(data[0]) < firstPrefix {
 		return Decode(data)
 	}
-	p, rest := prefix(data[0]), data[1:]
-	if p == adds {
-		f, err := Decode(rest)
-		about, _, letter := subjectOf(f)
-		if err != nil || !letter {
-			return nil, ErrMalformed
-		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.theirs.add(about)
-		return f, nil
-	}
+	p := prefix(data[0])
 	about, ok := s.look(p)
 	if !ok {
 		return nil, ErrMalformed
 	}
-	return decode(rest, p&^placeBits != hasRead, about)
+	f, err := decode(data[1:], p.omits(), about)
+	switch {
+	case err != nil || (f != nil && !shortens(f)):
+		return nil, ErrMalformed
+	case p != adds && p&^placeBits != addsOnRoute:
+		return f, nil
+	case letterIn(f) == nil:
+		return nil, ErrMalformed
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.theirs.add(subjectOf(letterIn(f)))
+	return f, nil
 }
 
 func (s *Shorthand) look(p prefix) (about subject, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	kind, place := p&^placeBits, p&placeBits
-	switch {
-	case kind == inWriters && s.theirs.numberAt(place) > 0:
-		return s.theirs.places[place], true
-	case (kind == inReaders || kind == hasRead) && s.own.numberAt(place) > 0:
-		s.heard = max(s.heard, s.own.numberAt(place))
-		return s.own.places[place], true
+	switch place := p & placeBits; p &^ placeBits {
+	case adds:
+		return about, place == 0
+	case addsOnRoute, writersRoute, writersLetter:
+		if s.theirs.numberAt(place) > 0 {
+			return s.theirs.places[place], true
+		}
+	case readersRoute, readersLetter, hasRead:
+		if number := s.own.numberAt(place); number > 0 {
+			s.heard = max(s.heard, number)
+			return s.own.places[place], true
+		}
 	}
 	return about, false
 }
 
-// segment codes the id of the segment that a frame is about, and reports whether it is given
-// in full.
-func (c *Coder) segment(id *SegmentID) (full bool) {
-	if !c.short {
-		c.Fixed(id[:])
-		return true
+// omitted says how much the frame's prefix stands for. Only the first letter, answer or ref of a frame is shortened.
+func (c *Coder) omitted() omission {
+	omits := c.omits
+	c.omits = omitsNothing
+	return omits
+}
+
+// routeAndBox codes those two fields of a letter.
+func (c *Coder) routeAndBox(l *Letter) {
+	switch {
+	case c.omitted() == omitsNothing:
+		l.Route.Code(c)
+		c.Fixed(l.Box[:])
+	case c.reading:
+		l.Route, l.Box = c.about.route, c.about.box
 	}
-	c.short = false
+}
+
+// subjectRef codes the ref of the letter that a frame is about.
+func (c *Coder) subjectRef(r *Ref) {
+	if c.omitted() != omitsLetter {
+		r.Code(c)
+		return
+	}
 	if c.reading {
-		*id = c.about.segment
+		r.Date, r.ID = c.about.date, c.about.id
 	}
-	return false
+	c.Fixed(r.Digest[:])
 }

@@ -35,50 +35,65 @@ func (e *end) read(t *testing.T, peer *end, most int) {
 	}
 }
 
-func upload(segment int) *OldUpload {
-	return &OldUpload{To: "bilal", Segment: SegmentID{byte(segment)}, Letter: OldLetter{Seq: 1}}
+// letterNumber is on one of a few routes, each with a new box now and then.
+func letterNumber(n int) Letter {
+	route := Route{From: "amina", To: fmt.Sprint("d", n%3), ToKey: KeyID{byte(n % 5)}}
+	return Letter{Form: Boxed, Route: route, Box: [32]byte{byte(n / 60)}, Date: Date(1 + n/2), ID: ID{byte(n)}}
 }
 
-func receipts(segment int) *OldReceipts {
-	return &OldReceipts{Segment: SegmentID{byte(segment)}, Seq: 1}
+func refNumber(n int) Ref {
+	l := letterNumber(n)
+	return Ref{Date: l.Date, ID: l.ID, Digest: [16]byte{7}}
 }
+
+func ackNumber(n int) Answer {
+	l := letterNumber(n)
+	return Answer{From: l.From, To: l.To, ToKey: l.ToKey, Ref: Ref{ID: l.ID}, Serial: 5}
+}
+
+func upload(n int) *Upload { return &Upload{Letter: letterNumber(n)} }
+
+func receipts(n int) *Receipts { return &Receipts{Ref: refNumber(n)} }
 
 // about is one of the frames that a prefix can shorten, or a frame that it cannot.
-func about(kind, segment int) Frame {
-	id := SegmentID{byte(segment)}
-	mark := Ack{Segment: id, Acked: 1, Token: Token{1}}
+func about(kind, n int) Frame {
+	ack, refusal, otherKey := ackNumber(n), ackNumber(n), letterNumber(n)
+	refusal.Kind, refusal.Ref, otherKey.FromKey = Refused, refNumber(n), KeyID{1}
 	frames := []Frame{
-		upload(segment), &OldUpload{To: fmt.Sprint("d", kind), Segment: id, Letter: OldLetter{Seq: 2}}, &OldDeliver{Segment: id, Seq: 1},
-		receipts(segment), &OldAcknowledge{Ack: mark}, &OldDelivered{Ack: mark}, &OldOffer{To: "chen", Holding: Holding{Ack: mark}},
-		&Have{Holding: Holding{Ack: mark}}, &OldWant{Segment: id}, &Refusal{Segment: id}, &Return{Frame: receipts(segment)},
+		upload(n), &Upload{Letter: otherKey, Before: new(ackNumber(n + 15))}, &Deliver{Letter: letterNumber(n)},
+		receipts(n), &Rejected{Ref: Ref{Date: 999, ID: ack.Ref.ID}}, &Delivered{Answer: ack}, &Delivered{Answer: refusal},
+		&Acknowledge{Answer: ack, Date: refNumber(n).Date}, &Acknowledge{Answer: ack}, &Acknowledge{Answer: refusal, Date: refNumber(n).Date},
+		&Return{Frame: receipts(n)},
 	}
 	return frames[kind%len(frames)]
 }
 
-const idSaved = len(SegmentID{}) - 1
-
-func TestASegmentIsNamedOnceOnALink(t *testing.T) {
+func TestARouteAndALetterAreNamedOnceOnALink(t *testing.T) {
+	const names, key, box, date, id, prefixByte = 1 + len("amina") + 1 + len("d0"), 8, 32, 7, 16, 1
 	var device, relay end
-	for segment := range 3 * ringSize {
-		first := device.send(upload(segment))
+	for i := range 3 * ringSize {
+		n, onRoute := i%4*15, names+2*key+box-prefixByte
+		if i == 0 {
+			onRoute = -prefixByte
+		}
+		letter := device.send(upload(n))
 		relay.read(t, &device, 1)
-		answer := relay.send(receipts(segment))
-		device.read(t, &relay, 1)
-		second := device.send(upload(segment))
-		relay.read(t, &device, 1)
-		if first != -1 || answer != idSaved || second != idSaved+1+len("bilal") {
-			t.Fatalf("conversation %d saved %d, %d and %d bytes", segment, first, answer, second)
+		receipt := relay.send(receipts(n))
+		ack := relay.send(&Acknowledge{Answer: ackNumber(n), Date: refNumber(n).Date})
+		device.read(t, &relay, 2)
+		if letter != onRoute || receipt != date+id-prefixByte || ack != names+key+date+id-prefixByte {
+			t.Fatalf("exchange %d saved %d, %d and %d bytes", i, letter, receipt, ack)
 		}
 	}
 	if n := len(relay.theirs.places) + len(relay.own.places); n != ringSize {
-		t.Errorf("the relay keeps %d conversations", n)
+		t.Errorf("the relay keeps %d letters", n)
 	}
 }
 
 func TestALinkWithoutLettersHoldsNothing(t *testing.T) {
 	var a, b end
 	for _, f := range samples(1) {
-		if _, _, letter := subjectOf(f); !letter && a.send(f) != 0 {
+		if letterIn(f) == nil && a.send(f) != 0 {
 			t.Errorf("a %T changed", f)
 		}
 	}
@@ -90,8 +105,8 @@ func TestALinkWithoutLettersHoldsNothing(t *testing.T) {
 
 func TestShorthandResumesAfterUnansweredLetters(t *testing.T) {
 	var device, relay end
-	for segment := range 2 * ringSize {
-		device.send(upload(segment))
+	for n := range 2 * ringSize {
+		device.send(upload(n))
 	}
 	relay.read(t, &device, 2*ringSize)
 	relay.send(receipts(2*ringSize - 1))
@@ -120,13 +135,13 @@ func play(t *testing.T, script []byte) {
 func TestNoReferenceGoesStaleHoweverFramesCross(t *testing.T) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		segments, burst := 1+random.IntN(4*ringSize), 1+random.IntN(100)
+		letters, burst := 1+random.IntN(4*ringSize), 1+random.IntN(100)
 		var script []byte
 		for range 2000 {
 			if who := byte(random.IntN(2)); random.IntN(burst+1) == 0 {
 				script = append(script, who|2, byte(random.IntN(2*burst)), 0)
 			} else {
-				script = append(script, who, byte(random.IntN(22)), byte(random.IntN(segments)))
+				script = append(script, who, byte(random.IntN(22)), byte(random.IntN(letters)))
 			}
 		}
 		play(t, script)
@@ -137,26 +152,27 @@ func TestBadPrefixesAreMalformed(t *testing.T) {
 	var device, relay end
 	device.send(upload(1))
 	relay.read(t, &device, 1)
-	ack := typeBytes[reflect.TypeFor[*OldAcknowledge]()]
+	ack := typeBytes[reflect.TypeFor[*Acknowledge]()]
 	for name, data := range map[string][]byte{
-		"an empty place":        {byte(inWriters | 1), ack, 0},
-		"an empty ring":         {byte(inReaders), ack, 0},
+		"an empty place":        {byte(writersLetter | 1), ack, 0},
+		"an empty ring":         {byte(readersLetter), ack, 0},
 		"nothing to have read":  append([]byte{byte(hasRead)}, body(t, receipts(1))...),
 		"an unknown kind":       {0xf0, ack, 0},
-		"no frame":              {byte(inWriters)},
-		"two prefixes":          {byte(inWriters), byte(inWriters), ack, 0},
+		"no frame":              {byte(writersLetter)},
+		"two prefixes":          {byte(writersLetter), byte(writersLetter), ack, 0},
 		"added with no letter":  append([]byte{byte(adds)}, body(t, receipts(1))...),
-		"added by unknown type": {byte(adds), 100},
+		"nothing to shorten":    {byte(writersLetter), typeBytes[reflect.TypeFor[*Ping]()]},
+		"added by unknown type": {byte(adds), 127},
 	} {
 		if f, err := relay.Decode(data); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: %+v, %v", name, f, err)
 		}
 	}
 	// A newer peer may still add types and fields.
-	if f, err := relay.Decode([]byte{byte(inWriters), 127, 1, 2}); f != nil || err != nil {
+	if f, err := relay.Decode([]byte{byte(writersLetter), 127, 1, 2}); f != nil || err != nil {
 		t.Error(f, err)
 	}
-	if f, err := relay.Decode([]byte{byte(inWriters), typeBytes[reflect.TypeFor[*Refusal]()], 0, 5, 5}); err != nil || f.(*Refusal).Segment != (SegmentID{1}) {
+	if f, err := relay.Decode(append([]byte{byte(writersLetter), typeBytes[reflect.TypeFor[*Rejected]()]}, make([]byte, 19)...)); err != nil || f.(*Rejected).Ref.ID != (ID{1}) {
 		t.Error(f, err)
 	}
 }
@@ -175,8 +191,7 @@ func FuzzShorthandFromAnyPeer(f *testing.F) {
 		for len(stream) > 0 && int(stream[0]) < len(stream) {
 			size := int(stream[0])
 			if frame, _ := s.Decode(stream[1 : 1+size]); frame != nil {
-				was, _, _ := subjectOf(frame)
-				s.Append(nil, about(size, int(was.segment[0])))
+				s.Append(nil, about(size, len(stream)))
 			}
 			stream = stream[1+size:]
 		}
@@ -198,8 +213,8 @@ func BenchmarkExchange(b *testing.B) {
 	b.Run("shorthand", func(b *testing.B) {
 		var device, relay Shorthand
 		for b.Loop() {
-			up.Segment[1]++
-			answer.Segment = up.Segment
+			up.Letter.ID[1]++
+			answer.Ref.ID = up.Letter.ID
 			relay.Decode(device.Append(buf, up)[1:])
 			device.Decode(relay.Append(buf, answer)[1:])
 		}
