@@ -20,7 +20,7 @@ type record struct {
 	liar    *sim.Relay
 	waiting []*sim.Message
 	said    []wire.Frame
-	seqs    []int         // of the receipts for the waiting mail that it gave another relay
+	dates   []wire.Date   // of the receipts for the waiting mail that it gave another relay
 	uploads int           // of that mail and its copies, through the other relays
 	took    time.Duration // from the send to the first of them
 }
@@ -43,7 +43,7 @@ func observe(t *testing.T, size int, modes ...string) *record {
 	watch, began := n.Watch, n.Elapsed()
 	n.Watch = func(a, b *world.Node, f wire.Frame) {
 		watch(a, b, f)
-		if _, ok := f.(*wire.OldUpload); ok && a == from.Node && direct != nil {
+		if _, ok := f.(*wire.Upload); ok && a == from.Node && direct != nil {
 			r.uploads++
 		}
 		if a != r.liar.Node {
@@ -52,8 +52,8 @@ func observe(t *testing.T, size int, modes ...string) *record {
 		if back, ok := f.(*wire.Return); ok {
 			f = back.Frame
 		}
-		if receipts, ok := f.(*wire.OldReceipts); ok && direct != nil {
-			r.seqs = append(r.seqs, receipts.Seq)
+		if receipts, ok := f.(*wire.Receipts); ok && direct != nil {
+			r.dates = append(r.dates, receipts.Ref.Date)
 			if r.took == 0 {
 				r.took = n.Elapsed() - began
 			}
@@ -75,13 +75,13 @@ func said[F wire.Frame](r *record, matches func(F) bool) bool {
 }
 
 // firstReceipts leaves out the answers to copies, which may come after those of later letters.
-func (r *record) firstReceipts() (seqs []int) {
-	for _, seq := range r.seqs {
-		if !slices.Contains(seqs, seq) {
-			seqs = append(seqs, seq)
+func (r *record) firstReceipts() (dates []wire.Date) {
+	for _, date := range r.dates {
+		if !slices.Contains(dates, date) {
+			dates = append(dates, date)
 		}
 	}
-	return seqs
+	return dates
 }
 
 // offered reports whether the relay sent a roster that is stale, or else one that is false.
@@ -103,16 +103,18 @@ func checkSigns(t *testing.T, size int) {
 		"freeze":   func(r *record) bool { return r.liar.Status().Version == 1 },
 		"rollback": func(r *record) bool { return r.offered(true) },
 		"forge":    func(r *record) bool { return r.offered(false) },
-		"drop":     func(r *record) bool { return len(r.seqs) >= 20 && !r.liar.Holds(r.waiting[0]) },
+		"drop":     func(r *record) bool { return len(r.dates) >= 20 && !r.liar.Holds(r.waiting[0]) },
 		"withhold": func(r *record) bool { return !said(r, func(*wire.Compare) bool { return true }) },
 		"tamper": func(r *record) bool {
-			return said(r, func(f *wire.OldReceipts) bool { return f.Vouches[0].Seat != 0 || f.Vouches[0].Version != 2 })
+			return said(r, func(f *wire.Receipts) bool { return f.Vouches[0].Seat != 0 || f.Vouches[0].Version != 2 })
 		},
-		"replay":  func(r *record) bool { return len(r.seqs) > max(20, r.uploads) },
+		"replay":  func(r *record) bool { return len(r.dates) > max(20, r.uploads) },
 		"reorder": func(r *record) bool { return !slices.IsSorted(r.firstReceipts()) },
-		"delete":  func(r *record) bool { return said(r, func(f *wire.OldAcknowledge) bool { return f.Acked > 0 }) },
-		"slow":    func(r *record) bool { return r.took > 2*time.Second },
-		"flood":   func(r *record) bool { return said(r, func(*wire.Parcel) bool { return true }) },
+		"delete": func(r *record) bool {
+			return said(r, func(*wire.Acknowledge) bool { return r.Messages[0].Letters[0].Ack() == nil })
+		},
+		"slow":  func(r *record) bool { return r.took > 2*time.Second },
+		"flood": func(r *record) bool { return said(r, func(*wire.Parcel) bool { return true }) },
 	}
 	honest := observe(t, size)
 	for _, mode := range adversary.Modes {

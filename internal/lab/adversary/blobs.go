@@ -3,7 +3,7 @@ package adversary
 import (
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -22,12 +22,10 @@ func (a *liar) hearBlobs(l *tapped, f wire.Frame) (swallowed bool) {
 		}
 		return true
 	case *wire.Forward:
-		offer, isClaim := f.Frame.(*wire.OldOfferClaim)
+		offer, isClaim := f.Frame.(*wire.OfferClaim)
 		if pair := a.pairs.With(f.Device); isClaim && pair != nil {
-			terms, version := offer.Claim, a.version.Version
-			terms.From = f.Device
-			vouch := wire.Vouch{Seat: a.seat, Version: version, Proof: pair.OldReceipt(proof.ClaimContent(&terms), version, proof.Stamps{})}
-			a.speak(l, &wire.Return{Ticket: f.Ticket, Frame: &wire.OldClaimStatus{Claim: proof.ClaimID(&terms), State: wire.ClaimHeld, Vouch: vouch}})
+			ref := letter.ClaimRef(f.Device, &offer.Claim)
+			a.speak(l, &wire.Return{Ticket: f.Ticket, Frame: &wire.ClaimStatus{Claim: ref.ID, State: wire.ClaimHeld, Vouch: a.vouch(pair, a.seat, ref)}})
 		}
 		return isClaim
 	}
@@ -45,23 +43,12 @@ func (a *liar) distortBlobs(l *tapped, f wire.Frame) wire.Frame {
 		if hides { // it claims to have more, or that the sender has stopped
 			return &wire.Chunks{Handle: f.Handle, Have: []int{0, f.Have + 1}[a.IntN(2)]}
 		}
-	case *wire.ClaimAck:
+	case *wire.ClaimNotice:
 		if hides {
 			return nil
 		}
-		f.Missed = f.Missed != a.has(erase)
-	case *wire.ClaimManifest, *wire.OldClaimNotice:
-		if hides {
-			return nil
-		}
-	case *wire.ClaimHoldings:
-		for i := range f.Items {
-			if a.has(erase) && a.oneIn(2) {
-				f.Items[i].State = wire.ClaimAcked
-			} else if a.has(drop | erase) {
-				f.Version, f.Items[i].State = l.version, wire.ClaimHeld
-			}
-		}
+	default:
+		return a.distortCustody(l, f)
 	}
 	return f
 }

@@ -3,6 +3,7 @@ package adversary
 import (
 	"slices"
 
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -34,38 +35,32 @@ func (a *liar) distort(l *tapped, f wire.Frame) wire.Frame {
 		if a.has(tamper) {
 			clear(f.Tags)
 		}
-	case *wire.OldReceipts:
+	case *wire.Receipts:
 		f.Vouches = a.censor(f.Vouches)
-	case *wire.Refusal, *wire.OldWant:
+	case *wire.Rejected, *wire.Want:
 		if a.has(drop) {
 			return nil
 		}
-	case *wire.OldDeliver, *wire.Parcel, *wire.Manifest, *wire.Have, *wire.OldAcknowledge, *wire.OldDelivered:
+	case *wire.Deliver, *wire.Offer, *wire.Acknowledge, *wire.Delivered:
 		if hides {
 			return nil
+		}
+		a.overstate(f)
+	case *wire.Shown:
+		// It clears every leap, and shows a restored phone nothing of what it has lost.
+		if hides {
+			f.Answers = nil
+		}
+		a.overstate(f)
+	case *wire.Reply:
+		if hides {
+			f.Answers, f.Earlier = nil, nil
 		}
 		a.overstate(f)
 	case *wire.Cards:
 		if a.has(withhold) {
 			return nil
 		}
-	case *wire.Compare:
-		// Saying at once that it has offered everything makes an empty cellmate ready.
-		if hides {
-			return &wire.Finished{Version: l.version}
-		}
-	case *wire.Compared:
-		if hides {
-			f.Version, f.Buckets = l.version, nil
-		}
-	case *wire.Holdings:
-		if a.has(drop | erase) {
-			f.Version = l.version
-			for i := range f.Items {
-				f.Items[i].Held = ^wire.UpTo(f.Items[i].Acked)
-			}
-		}
-		a.overstate(f)
 	default:
 		return a.distortBlobs(l, f)
 	}
@@ -82,35 +77,49 @@ func (a *liar) overstate(f wire.Frame) {
 	if !a.has(erase) {
 		return
 	}
-	var holdings []wire.Holding
 	switch f := f.(type) {
-	case *wire.OldAcknowledge:
-		a.inflate(&f.Ack)
-	case *wire.OldDelivered:
-		a.inflate(&f.Ack)
-	case *wire.Have:
-		a.inflate(&f.Ack)
-	case *wire.Parcel:
-		for i := range f.Packets {
-			a.inflate(&f.Packets[i].Ack)
+	case *wire.Acknowledge:
+		a.inflate(&f.Answer)
+	case *wire.Delivered:
+		a.inflate(&f.Answer)
+	case *wire.Shown:
+		for i := range f.Answers {
+			a.inflate(&f.Answers[i])
 		}
-	case *wire.Manifest:
-		holdings = f.Items
-	case *wire.Holdings:
-		holdings = f.Items
-	}
-	for i := range holdings {
-		if h := &holdings[i]; a.oneIn(2) {
-			a.inflate(&h.Ack)
-			h.Held &^= wire.UpTo(h.Acked)
+	case *wire.Reply:
+		for i := range f.Answers {
+			f.Answers[i].Counts = true
+			if a.oneIn(2) {
+				a.inflate(&f.Answers[i].Answer)
+			}
 		}
 	}
 }
 
-// inflate raises an ack, under its old token or a made-up one.
-func (a *liar) inflate(m *wire.Ack) {
-	m.Acked = min(m.Acked+1<<a.IntN(7), wire.MaxSeq)
-	if a.oneIn(2) {
-		a.fill(m.Token[:])
+// inflate makes an answer say more than was signed: that it is to another letter, of another kind, or later.
+func (a *liar) inflate(answer *wire.Answer) {
+	upload, seen := a.letters.pick(a.Rand)
+	switch {
+	case seen && a.oneIn(2):
+		*answer = a.falseAnswer(&upload.Letter)
+	case answer.Kind == wire.FileCame || answer.Kind == wire.FileMissed:
+		answer.Kind = wire.FileCame + wire.FileMissed - answer.Kind
+	default:
+		answer.Serial += 1 << a.IntN(30)
 	}
+}
+
+// falseAnswer is an ack or a refusal of a letter, under the signature of another answer or a made-up one.
+func (a *liar) falseAnswer(l *wire.Letter) wire.Answer {
+	now := a.tap.Clock().Wall
+	answer := wire.Answer{From: l.From, To: l.To, ToKey: l.ToKey, Ref: wire.Ref{ID: l.ID}, Serial: wire.Serial(wire.DateOf(now)), Day: wire.DayOf(now)}
+	if a.oneIn(4) {
+		answer.Kind, answer.Ref = wire.Refused, letter.RefOf(l)
+	}
+	if other, seen := a.answers.pick(a.Rand); seen && a.oneIn(2) {
+		answer.Sig = other.Sig
+	} else {
+		a.fill(answer.Sig[:32])
+	}
+	return answer
 }

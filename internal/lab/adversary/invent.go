@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -39,61 +40,56 @@ func (a *liar) pester(l *tapped) {
 	if a.has(replay) {
 		a.replayOne(l)
 	}
-	if ack, ok := a.acks.pick(a.Rand); ok && a.has(erase) {
-		a.claimDelivered(l, ack)
+	if upload, ok := a.letters.pick(a.Rand); ok && a.has(erase) {
+		a.claimDelivered(l, &upload.Letter)
 	}
 }
 
-func (a *liar) sawUpload(from *tapped, upload *wire.OldUpload) {
-	ack := wire.Ack{Segment: upload.Segment, Acked: upload.Letter.Seq - 1}
-	if upload.Opening != nil {
-		ack.Token = upload.Opening.Header.Anchor
-	}
-	a.acks.add(ack)
-	if a.has(flood) {
-		a.uploads.add(clone(upload).(*wire.OldUpload))
+func (a *liar) sawUpload(from *tapped, upload *wire.Upload) {
+	if a.has(flood | erase) {
+		a.letters.add(clone(upload).(*wire.Upload))
 	}
 	if a.has(erase) {
-		a.claimDelivered(from, ack)
+		a.claimDelivered(from, &upload.Letter)
 	}
 }
 
 // confirm gives a true receipt for a letter that it throws away: at once, and whatever the quota,
 // the gaps before it or the state of its own disk.
-func (a *liar) confirm(l *tapped, via *wire.Forward, upload *wire.OldUpload) {
+func (a *liar) confirm(l *tapped, via *wire.Forward, upload *wire.Upload) {
 	if pair := a.pairs.With(via.Device); pair != nil {
-		vouch := a.vouch(pair, a.seat, upload)
-		a.speak(l, &wire.Return{Ticket: via.Ticket, Frame: &wire.OldReceipts{Segment: upload.Segment, Seq: upload.Letter.Seq, Vouches: []wire.Vouch{vouch}}})
+		ref := letter.RefOf(&upload.Letter)
+		a.speak(l, &wire.Return{Ticket: via.Ticket, Frame: &wire.Receipts{Ref: ref, Vouches: []wire.Vouch{a.vouch(pair, a.seat, ref)}}})
 	}
 }
 
 // confirmForAll answers a sender in the name of all three owners, with the one key that it has.
-func (a *liar) confirmForAll(l *tapped, upload *wire.OldUpload) {
+func (a *liar) confirmForAll(l *tapped, upload *wire.Upload) {
 	if pair := a.pairs.With(l.Peer()); pair != nil {
-		receipts := &wire.OldReceipts{Segment: upload.Segment, Seq: upload.Letter.Seq}
+		receipts := &wire.Receipts{Ref: letter.RefOf(&upload.Letter)}
 		for seat := range 3 {
-			receipts.Vouches = append(receipts.Vouches, a.vouch(pair, seat, upload))
+			receipts.Vouches = append(receipts.Vouches, a.vouch(pair, seat, receipts.Ref))
 		}
 		a.speak(l, receipts)
 	}
 }
 
-func (a *liar) vouch(pair *proof.Pair, seat int, upload *wire.OldUpload) wire.Vouch {
+func (a *liar) vouch(pair *proof.Pair, seat int, ref wire.Ref) wire.Vouch {
 	version := a.version.Version
-	return wire.Vouch{Seat: seat, Version: version, Proof: pair.OldReceipt(proof.ContentOf(upload.Segment, &upload.Letter), version, proof.Stamps{})}
+	return wire.Vouch{Seat: seat, Version: version, Proof: pair.Receipt(ref, version, proof.Stamps{})}
 }
 
-func (a *liar) claimDelivered(l *tapped, ack wire.Ack) {
-	a.inflate(&ack)
+func (a *liar) claimDelivered(l *tapped, of *wire.Letter) {
+	answer := a.falseAnswer(of)
 	switch toRelay := l.class == host.Relay; {
 	case toRelay && a.oneIn(2):
-		l.Link.Send(&wire.OldAcknowledge{Ack: ack})
+		l.Link.Send(&wire.Acknowledge{Answer: answer, Date: of.Date})
 	case toRelay:
-		l.Link.Send(&wire.Manifest{Items: []wire.Holding{{Ack: ack}}})
+		l.Link.Send(handAnswer(answer))
 	case a.oneIn(2):
-		l.Link.Send(&wire.OldDelivered{Ack: ack})
+		l.Link.Send(&wire.Delivered{Answer: answer})
 	default:
-		l.Link.Send(&wire.Have{Holding: wire.Holding{Ack: ack}})
+		l.Link.Send(&wire.Shown{Answers: []wire.Answer{answer}})
 	}
 }
 
@@ -115,57 +111,47 @@ func (a *liar) replayOne(l *tapped) {
 
 // junk is a well-formed frame that costs the peer a look-up, a signature check or memory.
 func (a *liar) junk(class host.Class) wire.Frame {
-	ack, known := a.acks.pick(a.Rand)
-	if !known || a.oneIn(2) {
-		a.fill(ack.Segment[:])
-	}
-	holding := wire.Holding{Ack: ack, Held: wire.Numbers(a.Uint64()) &^ wire.UpTo(ack.Acked)}
 	upload := a.junkUpload()
+	l := &upload.Letter
+	refs := make([]wire.Ref, 1+a.IntN(8))
+	for i := range refs {
+		refs[i] = letter.RefOf(l)
+		a.fill(refs[i].ID[:i])
+	}
 	if class != host.Relay {
 		switch a.IntN(3) {
 		case 0:
-			return &wire.Have{Holding: holding}
+			return &wire.Offer{Route: l.Route, Refs: refs}
 		case 1:
-			return &wire.OldWant{Segment: ack.Segment, Letters: holding.Held}
+			return &wire.Want{From: l.From, To: l.To, Refs: refs}
 		}
-		return &wire.OldDeliver{Segment: ack.Segment, Opening: upload.Opening, Seq: 1 + a.IntN(wire.MaxSeq), Body: upload.Letter.Body, Unconfirmed: upload.Letter.Unconfirmed, Sig: upload.Letter.Sig}
+		return &wire.Deliver{Letter: *l, Card: upload.Card}
 	}
 	forward := &wire.Forward{Ticket: a.Uint64()}
 	a.fill(forward.Device[:])
-	switch a.IntN(6) {
-	case 0:
-		manifest := &wire.Manifest{Items: make([]wire.Holding, 1+a.IntN(32))}
-		for i := range manifest.Items {
-			manifest.Items[i] = holding
-			a.fill(holding.Segment[:])
-		}
-		return manifest
-	case 1:
-		return &wire.Compare{Table: wire.Table(a.IntN(2)), Group: a.IntN(wire.Fanout)}
-	case 2:
-		return &wire.Cards{Cards: [][]byte{a.fill(make([]byte, 145))}}
+	switch a.IntN(8) {
+	case 0, 1, 2:
+		return a.junkCustody(upload, refs)
 	case 3:
-		forward.Frame = &wire.OldOffer{To: upload.To, Holding: holding, Unsaved: holding.Held}
+		return &wire.Cards{Cards: [][]byte{a.fill(make([]byte, 145))}}
 	case 4:
-		if upload.Opening != nil {
-			opening := *upload.Opening
-			opening.Header.HeaderSignature = proof.HeaderSignatureOf(proof.ContentOf(upload.Segment, &upload.Letter), &upload.Letter)
-			return &wire.Parcel{Packets: []wire.Packet{{Opening: opening, Ack: wire.Ack{Segment: upload.Segment}, Letters: []wire.OldLetter{upload.Letter}}}}
-		}
-		fallthrough
+		forward.Frame = &wire.Offer{Route: l.Route, Refs: refs, Unsaved: true}
+	case 5:
+		forward.Frame = &wire.Ask{From: l.From, To: l.To, IDs: []wire.ID{l.ID}}
 	default:
 		forward.Frame = upload
 	}
 	return forward
 }
 
-// junkUpload is a real upload with another letter in it, or else a wholly invented one.
-func (a *liar) junkUpload() *wire.OldUpload {
-	upload := wire.OldUpload{To: "nobody"}
-	if real, ok := a.uploads.pick(a.Rand); ok {
+// junkUpload is a real upload with another seal and perhaps another id, or else a wholly invented one.
+func (a *liar) junkUpload() *wire.Upload {
+	upload := wire.Upload{Letter: wire.Letter{Form: wire.Boxed, Route: wire.Route{From: "nobody", To: "nobody"}, Date: 1}}
+	if real, ok := a.letters.pick(a.Rand); ok {
 		upload = *real
 	}
-	upload.Letter = wire.OldLetter{Seq: 1 + a.IntN(wire.MaxSeq), Body: a.fill(make([]byte, 32+a.IntN(256)))}
+	upload.Letter.Seal = a.fill(make([]byte, 32+a.IntN(256)))
+	a.fill(upload.Letter.ID[:a.IntN(2)])
 	a.fill(upload.Letter.Sig[:32])
 	return &upload
 }

@@ -99,8 +99,8 @@ type liar struct {
 	older     ring[[]byte]                     // rosters for rollback
 	forged    ring[[]byte]                     // rosters for forge
 	overheard [host.Relay + 1]ring[wire.Frame] // for replay, by the class of link that they suit
-	acks      ring[wire.Ack]                   // segments that it has seen, for delete and flood
-	uploads   ring[*wire.OldUpload]               // for flood
+	letters   ring[*wire.Upload]               // that it has seen, for delete and flood
+	answers   ring[wire.Answer]                // likewise
 	delayed   int                              // frames that reorder and slow are sitting on
 }
 
@@ -139,7 +139,7 @@ func (a *liar) hear(l *tapped, f wire.Frame) wire.Frame {
 			l.Link.Send(new(wire.Spliced))
 			return nil
 		}
-	case *wire.OldUpload:
+	case *wire.Upload:
 		if a.has(drop) {
 			a.confirmForAll(l, f)
 		}
@@ -149,15 +149,15 @@ func (a *liar) hear(l *tapped, f wire.Frame) wire.Frame {
 			return a.tamperWith(f)
 		}
 	case *wire.Forward:
-		if upload, ok := f.Frame.(*wire.OldUpload); ok {
+		if upload, ok := f.Frame.(*wire.Upload); ok {
 			a.sawUpload(l, upload)
 			if a.has(drop) {
 				a.confirm(l, f, upload)
 				return nil
 			}
 		}
-	case *wire.OldAcknowledge:
-		a.acks.add(f.Ack)
+	case *wire.Acknowledge:
+		a.answers.add(f.Answer)
 	}
 	return f
 }

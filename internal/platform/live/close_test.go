@@ -26,7 +26,7 @@ func TestLettersThatHaveNotLeftAreDroppedWithTheLink(t *testing.T) {
 			}
 			device := start(t, config, echo)
 			l := device.dial(t, route)
-			letter := &wire.OldUpload{To: "amina", Letter: wire.OldLetter{Seq: 1, Body: make([]byte, wire.MaxPart)}}
+			letter := &wire.Upload{Letter: wire.Letter{Seal: make([]byte, wire.MaxPart)}}
 			var handedOver uint64 // to the kernel
 			for still := 0; still < 50; still++ {
 				eventually(t, "a backlog", func() (full bool) {

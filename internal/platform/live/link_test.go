@@ -113,13 +113,13 @@ func TestOneTurnMakesOneWrite(t *testing.T) {
 func TestAnUnhurriedFrameSharesTheNextWriteOrGoesAlone(t *testing.T) {
 	got := make(chan wire.Frame, 3)
 	server := start(t, Config{}, func(_ host.Link, f wire.Frame) { got <- f })
-	client := start(t, Config{Unhurried: func(f wire.Frame) bool { _, ok := f.(*wire.OldAcknowledge); return ok }}, echo)
+	client := start(t, Config{Unhurried: func(f wire.Frame) bool { _, ok := f.(*wire.Acknowledge); return ok }}, echo)
 	l := client.dial(t, server.route)
 	// A poller's round may still hold the handshake's end, so the frame is sent in a turn that has nothing to write.
 	eventually(t, "the handshake's end is written", func() (clean bool) {
 		client.Do(func() {
 			if clean = len(client.dirty) == 0; clean {
-				l.Send(&wire.OldAcknowledge{})
+				l.Send(&wire.Acknowledge{})
 				if len(client.dirty) > 0 {
 					t.Error("it was to be written at once")
 				}
@@ -128,11 +128,11 @@ func TestAnUnhurriedFrameSharesTheNextWriteOrGoesAlone(t *testing.T) {
 		return clean
 	})
 	client.Do(func() { l.Send(&wire.Ping{}) })
-	if _, ok := next(t, got).(*wire.OldAcknowledge); !ok {
+	if _, ok := next(t, got).(*wire.Acknowledge); !ok {
 		t.Error("it was overtaken")
 	}
 	next(t, got)
-	client.Do(func() { l.Send(&wire.OldAcknowledge{}) })
+	client.Do(func() { l.Send(&wire.Acknowledge{}) })
 	next(t, got)
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 func TestATextSharesItsRecordWithNoChunksThatFollow(t *testing.T) {
-	text := wire.Append(nil, &wire.OldDeliver{Seq: 1, Body: make([]byte, 100)})
+	text := wire.Append(nil, &wire.Deliver{Letter: wire.Letter{Seal: make([]byte, 100)}})
 	chunk := wire.Append(nil, &wire.Chunks{Data: make([]byte, wire.ChunkSize)})
 	if got := recordEnd(slices.Concat(text, chunk)); got != len(text) {
 		t.Errorf("the first record has %d bytes, want %d", got, len(text))
@@ -16,7 +16,7 @@ func TestATextSharesItsRecordWithNoChunksThatFollow(t *testing.T) {
 }
 
 func TestALongLetterSharesItsRecordWithNoOtherFrame(t *testing.T) {
-	letter := func(size int) []byte { return wire.Append(nil, &wire.OldDeliver{Seq: 1, Body: make([]byte, size)}) }
+	letter := func(size int) []byte { return wire.Append(nil, &wire.Deliver{Letter: wire.Letter{Seal: make([]byte, size)}}) }
 	text, part := letter(100), letter(wire.MaxPart)
 	var got []int
 	for rest := slices.Concat(text, text, part, part, text); len(rest) > 0; rest = rest[got[len(got)-1]:] {

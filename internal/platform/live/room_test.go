@@ -80,7 +80,7 @@ func TestClosingAnAcceptedLinkStopsWhatTheKernelHolds(t *testing.T) {
 	server.Do(func() {
 		l.Allow(host.Device)
 		for range letters {
-			l.Send(&wire.OldDeliver{Seq: 1, Body: make([]byte, wire.MaxPart)})
+			l.Send(&wire.Deliver{Letter: wire.Letter{Seal: make([]byte, wire.MaxPart)}})
 		}
 	})
 	eventually(t, "the letters are written", func() bool { return server.Stats().BytesSent > letters*wire.MaxPart })

@@ -13,7 +13,7 @@ func (l *link) Send(f wire.Frame) {
 		return
 	}
 	switch f.(type) {
-	case *wire.OldUpload, *wire.OldDeliver:
+	case *wire.Upload, *wire.Deliver:
 		l.thin.Store(true)
 	}
 	l.mu.Lock()

@@ -5,13 +5,18 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
-	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
-// P2 holds for names, across keys and restores. message.go checks it along one chain of segments,
-// and this file checks it between chains.
+// P2 holds for names, across keys and restores. message.go checks it along the mail of one store,
+// and this file checks it between stores.
+
+// The checks have their own figures, so that a change of the product's timers cannot loosen them.
+const (
+	longestHold     = 55 * time.Second // for which a phone waits for earlier mail
+	longestQuestion = 30 * time.Second // for which a sender waits for an owner's word on a former phone's acks
+	secondWitness   = 10 * time.Second // for which a restored phone waits for a silent owner
+)
 
 // A keeping is a moment at which a cell knew something, and the disks that it knew it on.
 type keeping struct {
@@ -49,7 +54,7 @@ func (k *keeping) onlyHome(n *Network, name string) bool {
 
 // checkOrderByName fails if a saved message comes after one that its name sent later. That may
 // happen only if the later one's sender did not know of the break, the wait ran out, or the owners could
-// not know. The message must then be shown as late, unless the sender's clock hides that.
+// not know. The message must then be shown as late, unless the relays' clocks hide that.
 func (d *Device) checkOrderByName(m *Message, in endpoint.Incoming) {
 	n := d.Net
 	for _, later := range d.Inbox {
@@ -60,23 +65,22 @@ func (d *Device) checkOrderByName(m *Message, in endpoint.Incoming) {
 		if m.From.copies > 0 || later.From.Revoked || m.Begun() && (d.Restored || n.replaced(d)) {
 			continue
 		}
-		waitedOut := later.receivedAt-later.sentAt >= timers.LongestHold
-		if resealed := m.Letters[0].Segment.To != d; later.AfterBreak && !waitedOut && !resealed && m.savedIn.intact(n, m.To) && m.savedIn.onlyHome(n, m.To) {
+		waitedOut := later.receivedAt-later.sentAt >= longestHold
+		if resealed := m.Letters[0].To != d; later.AfterBreak && !waitedOut && !resealed && m.savedIn.intact(n, m.To) && m.savedIn.onlyHome(n, m.To) {
 			n.Failf("P2: %s received %s after %s, which was sent under the same name once that was saved", d, m, later)
 		}
-		if !in.Late && !m.From.skewed && !later.From.skewed {
+		if !in.Late && !n.skewedRelays {
 			n.Failf("P2: %s received %s after %s, and does not show it as late", d, m, later)
 		}
 	}
 }
 
 // checkLate fails if a message is shown as late though its sender has had one folder and one key, and its recipient
-// one key and nothing later. A restored recipient must go by the clocks once a header no longer lists all its runs.
+// one key and nothing later.
 func (d *Device) checkLate(m *Message, in endpoint.Incoming) {
 	n, from := d.Net, m.From
 	overtook := func(other *Message) bool { return other.follows(m) }
-	cutShort := func(l *letter) bool { return len(l.Segment.Header.Runs) == wire.MaxRuns }
-	excused := d.Restored && (slices.ContainsFunc(d.Inbox, overtook) || from.skewed && slices.ContainsFunc(m.Letters, cutShort))
+	excused := d.Restored && slices.ContainsFunc(d.Inbox, overtook)
 	if in.Late && !from.Restored && !from.stolen && n.namesakes(from) == 1 && !excused && n.namesakes(d) == 1 {
 		n.Failf("%s shows %s as late", d, m)
 	}
@@ -85,9 +89,8 @@ func (d *Device) checkLate(m *Message, in endpoint.Incoming) {
 // noteFinal notes, as a name passes to another phone, which mail its owners know to be delivered.
 func (n *Network) noteFinal(old *Device) {
 	for _, m := range old.Inbox {
-		last := m.Letters[len(m.Letters)-1]
-		k := n.keepingFor(m.To)
-		allKnow := len(last.On) == 0 && !slices.ContainsFunc(k.owners, func(r *Relay) bool { return !slices.Contains(last.ever, r) })
+		k, ack := n.keepingFor(m.To), n.ackOf(m.Letters[0].Ref.ID, old.Card.KeyID())
+		allKnow := ack != nil && !slices.ContainsFunc(k.owners, func(r *Relay) bool { return !slices.Contains(ack.On, r) })
 		if m.finalIn == nil && !old.Revoked && allKnow && (m.Delivered || len(n.claimsOf(m)) == 0) {
 			m.finalIn, m.finalAt = k, old
 		}
@@ -100,7 +103,7 @@ func (d *Device) checkOnceByName(m *Message) {
 	if k == nil || d.Card.Serial <= m.finalAt.Card.Serial || m.From.Restored || !k.intact(n, m.To) || !k.onlyHome(n, m.To) {
 		return
 	}
-	if gaveUp := m.Letters[len(m.Letters)-1].leftAt-k.at >= timers.LongestRecount; !gaveUp {
+	if gaveUp := m.Letters[len(m.Letters)-1].leftAt-k.at >= longestQuestion; !gaveUp {
 		n.Failf("P2: %s received %s, which the phone before it had acknowledged", d, m)
 	}
 }
@@ -108,7 +111,7 @@ func (d *Device) checkOnceByName(m *Message) {
 // mayLackMailFrom reports whether a name, or its thief, has sealed mail to a phone that bore the device's name before.
 func (d *Device) mayLackMailFrom(name string) bool {
 	n := d.Net
-	elsewhere := func(l *letter) bool { return l.Segment.To != d }
+	elsewhere := func(l *Letter) bool { return l.To != d }
 	return n.namesakes(d) > 1 && (slices.ContainsFunc(n.Devices, func(from *Device) bool { return from.stolen && from.Identity.Name == name }) ||
 		slices.ContainsFunc(n.Messages, func(m *Message) bool {
 			return m.To == d.Identity.Name && m.From.Identity.Name == name && slices.ContainsFunc(m.Letters, elsewhere)
@@ -130,13 +133,13 @@ func (d *Device) runScript() {
 	n, c := d.Net, d.Net.cursorOf(d.Identity.Name)
 	if err := d.Endpoint.CheckPosition(c.pos, c.id); err != nil {
 		if !d.Restored && n.namesakes(d) == 1 && !d.hasGarbledMail() {
-			n.Failf("rule 22: the script of %s is refused position %d: %v", d, c.pos, err)
+			n.Failf("positions: the script of %s is refused position %d: %v", d, c.pos, err)
 		}
 		c.pos = 0
 	}
 	for _, m := range c.new {
 		if at := slices.Index(d.Inbox, m); at >= 0 && d.Places[at] <= c.pos && !m.handled {
-			n.Failf("rule 22: the script of %s is at %d, and skips %s at %d", d, c.pos, m, d.Places[at])
+			n.Failf("positions: the script of %s is at %d, and skips %s at %d", d, c.pos, m, d.Places[at])
 		}
 	}
 	c.new = nil

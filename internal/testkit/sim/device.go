@@ -13,6 +13,7 @@ import (
 	"tideline.example/driftwood/internal/lab/adversary"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 	"tideline.example/driftwood/roster"
 )
@@ -39,9 +40,9 @@ type Device struct {
 	early    []endpoint.Outgoing         // news of messages that the user has not yet seen accepted
 	doomed   bool                        // to be destroyed once all that it sent is saved
 	Restored bool
-	stolen   bool // a thief writes under its key
-	copies   int  // of its folder that have run elsewhere
-	skewed   bool // it has written with a wrong clock
+	stolen   bool                  // a thief writes under its key
+	copies   int                   // of its folder that have run elsewhere
+	writesTo map[string]wire.KeyID // the key to which it last sent each name's mail
 	reissues uint64
 	lagging  bool // its clock was behind when it last had to trust it, so it cannot know of an expiry before relays say so
 
@@ -168,7 +169,7 @@ func (d *Device) send(to *Device, size int, files []*File) *Message {
 func (d *Device) handOver(m *Message) {
 	d.Do(func() {
 		late := !m.handed && d.pastExpiry()
-		m.handed, d.skewed = true, d.skewed || d.Skew != 0
+		m.handed = true
 		files, drafts := d.storeFiles(m)
 		for _, draft := range drafts {
 			defer draft.Close()
@@ -237,8 +238,8 @@ func (d *Device) Backup() Backup {
 	return d.Snapshot()
 }
 
-// Snapshot copies the disk of a device that runs on, and so goes on with the segments that
-// the copy holds. No send may be waiting for its answer.
+// Snapshot copies the disk of a device that runs on, and so goes on from where
+// the copy is. No send may be waiting for its answer.
 func (d *Device) Snapshot() Backup {
 	d.Net.Logf("%s is backed up", d)
 	return Backup{d.Disk.Clone(), d.memory.clone()}
@@ -250,7 +251,6 @@ func (d *Device) Restore(b Backup) {
 	d.CutPower()
 	disk := b.Disk.Clone()
 	d.noteLost(b)
-	d.Net.noteRestoredChains(disk)
 	if d.Net.ByCommand && len(disk.Table()) > 0 {
 		disk.Table()[string(rows.Restored.Key())] = []byte{1}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/protocol/wire/wiretest"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -32,10 +33,10 @@ type stage struct {
 	Meddler
 	sender, recipient *Device
 	thief             Thief
-	segments          [8]*forgedSegment
+	forgeries         [8]wire.Ref // the thief's latest letters
 	burned            int
 	heard             []heardFrame // by the victim
-	ids               []wire.SegmentID
+	refs              []wire.Ref
 }
 
 type heardFrame struct {
@@ -43,9 +44,9 @@ type heardFrame struct {
 	data []byte
 }
 
-// storyConv stands for a segment of the story, whose id no fuzzer could guess.
-func storySegment(i int) wire.SegmentID {
-	return wire.SegmentID(append([]byte("conversation id"), byte(i)))
+// storyRef stands for a letter of the story, whose ref no fuzzer could guess.
+func storyRef(i int) wire.Ref {
+	return wire.Ref{Date: wire.Date(1 + i), ID: wire.ID(append([]byte("a letter's id: "), byte(i)))}
 }
 
 // newStage leaves mail delivered, saved and on its way, in a network of one cell. The victim's
@@ -60,8 +61,8 @@ func newStage(t *testing.T, watch func(*stage) *world.Node) *stage {
 		if to == victim {
 			s.heard = append(s.heard, heardFrame{from, body(wire.Append(nil, f))})
 		}
-		if upload, ok := f.(*wire.OldUpload); ok && !slices.Contains(s.ids, upload.Segment) {
-			s.ids = append(s.ids, upload.Segment)
+		if upload, ok := f.(*wire.Upload); ok && !slices.Contains(s.refs, letter.RefOf(&upload.Letter)) {
+			s.refs = append(s.refs, letter.RefOf(&upload.Letter))
 		}
 		return 0
 	})
@@ -141,9 +142,9 @@ func (s *stage) play(moves []byte, victim *world.Node, start func(), forged func
 		if kind == replay {
 			data, which = s.changed(data, which)
 		}
-		for i, id := range s.ids {
-			standIn := storySegment(i)
-			data = bytes.ReplaceAll(data, standIn[:], id[:])
+		for i, ref := range s.refs {
+			standIn := storyRef(i)
+			data = bytes.ReplaceAll(bytes.ReplaceAll(data, standIn.Append(nil), ref.Append(nil)), standIn.ID[:], ref.ID[:])
 		}
 		frame, _ := wire.Decode(data)
 		switch {
@@ -189,36 +190,27 @@ func body(frame []byte) []byte {
 	return frame[n:]
 }
 
-// forged reads an Upload or an Offer as a recipe, in which a segment's id is a small number.
+// forged reads an Upload or an Acknowledge as a recipe, in which the first byte of an id is a place among the thief's letters.
 func (s *stage) forged(recipe wire.Frame, to *Device) wire.Frame {
-	segment := func(id wire.SegmentID, opening *wire.Opening) *forgedSegment {
-		c := &s.segments[int(id[0])%len(s.segments)]
-		if *c == nil {
-			var header wire.Header
-			if opening != nil {
-				h := opening.Header
-				header.Index = h.Index
-				if h.PrevLast > 0 && s.segments[int(h.Prev[0])%len(s.segments)] != nil {
-					header.Prev, header.PrevLast, header.PrevDone = s.segments[int(h.Prev[0])%len(s.segments)].ID, h.PrevLast, h.PrevDone
-				}
-			}
-			*c = s.thief.Open(to, header)
-		}
-		return *c
-	}
+	place := func(id wire.ID) *wire.Ref { return &s.forgeries[int(id[0])%len(s.forgeries)] }
 	switch f := recipe.(type) {
-	case *wire.OldUpload:
-		c := segment(f.Segment, f.Opening)
-		upload := c.Upload(f.Letter.Seq, f.Letter.Unconfirmed, f.Letter.Body[:min(len(f.Letter.Body), wire.MaxPart)])
+	case *wire.Upload:
+		l := wire.Letter{Again: f.Letter.Again, Break: f.Letter.Break, Date: f.Letter.Date}
+		if !f.Letter.After.IsZero() {
+			l.After = *place(f.Letter.After.ID)
+		}
+		upload := s.thief.Seal(to, l, f.Letter.Seal[:min(len(f.Letter.Seal), wire.MaxPart)])
+		upload.Letter.Seal[0] ^= f.Letter.Sig[0] & 2
+		upload = s.thief.Sign(upload.Letter)
 		upload.Letter.Sig[0] ^= f.Letter.Sig[0] & 1
-		upload.Opening.Header.Anchor[0] ^= f.Letter.Sig[0] & 2
-		c.Tag(upload)
+		s.thief.Tag(upload)
 		for seat := range upload.Tags {
 			upload.Tags[seat][0] ^= f.Tags[seat][0] & 1
 		}
+		*place(f.Letter.ID) = letter.RefOf(&upload.Letter)
 		return upload
-	case *wire.OldOffer:
-		return segment(f.Segment, f.Opening).Ack(f.Acked)
+	case *wire.Acknowledge:
+		return s.thief.Ack(s.thief.device.Identity.Name, *place(f.Answer.Ref.ID))
 	}
 	return &wire.Ping{}
 }
@@ -231,12 +223,10 @@ func move(kind, which int, f wire.Frame) []byte {
 func addSeeds(f *testing.F) {
 	var script []byte
 	for i := range byte(8) {
-		opening := &wire.Opening{Header: wire.Header{Index: uint64(i), Prev: wire.SegmentID{i - 1}, PrevLast: 2}}
-		for part, label := range []string{"\x03messagid\x02\x00\x00\x01a", "\x03messagid\x02\x01\x00\x01b"} {
-			letter := wire.OldLetter{Seq: part + 1, Unconfirmed: int(i % 4), Body: []byte(label)}
-			script = append(script, move(forge, 0, &wire.OldUpload{Segment: wire.SegmentID{i}, Opening: opening, Letter: letter})...)
-		}
-		script = append(script, move(forge, 0, &wire.OldOffer{Holding: wire.Holding{Ack: wire.Ack{Segment: wire.SegmentID{i / 2}, Acked: 1 + int(i%2)}}})...)
+		l := wire.Letter{Form: wire.Boxed, Break: i%3 == 0, Date: wire.Date(1 + i), ID: wire.ID{i}, After: wire.Ref{ID: wire.ID{i - 1}}, Seal: []byte("\x00\x01\x01a")}
+		l.Sig[0] = i / 2
+		script = append(script, move(forge, 0, &wire.Upload{Letter: l})...)
+		script = append(script, move(forge, 0, &wire.Acknowledge{Answer: wire.Answer{Ref: wire.Ref{ID: wire.ID{i / 2}}}})...)
 	}
 	for _, kind := range []int{wait, restart, burn} {
 		f.Add(slices.Concat(script, move(wait, 50, &wire.Ping{}), move(kind, 200, &wire.Ping{})))
@@ -249,15 +239,16 @@ func addSeeds(f *testing.F) {
 		f.Add(again)
 	}
 	for i := range 5 {
-		id := storySegment(i)
-		holding := wire.Holding{Ack: wire.Ack{Segment: id}, Held: 3}
+		ref, route := storyRef(i), wire.Route{From: "d0", To: "d1"}
+		refs, ids := []wire.Ref{ref}, []wire.ID{ref.ID}
 		var lies []byte
 		for link := range 7 {
 			for _, frame := range []wire.Frame{
-				&wire.OldWant{Segment: id, Letters: 3}, &wire.Have{Holding: holding}, &wire.Refusal{Segment: id, Reason: wire.MailboxFull},
-				&wire.OldOffer{To: "d1", Holding: holding, Unsaved: 1, Nonce: 1}, &wire.OldDeliver{Segment: id, Seq: 2}, &wire.Unknown{Name: "d0"},
-				&wire.Manifest{Items: []wire.Holding{holding}}, &wire.Holdings{Version: 1, Items: []wire.Holding{holding}},
-				&wire.Parcel{Packets: []wire.Packet{{Ack: holding.Ack}}}, &wire.Prefer{Rank: link % 3}, &wire.Desk{},
+				&wire.Want{From: "d0", To: "d1", Refs: refs}, &wire.Offer{Route: route, Refs: refs, Unsaved: true, Nonce: 1},
+				&wire.Rejected{Ref: ref, Reason: wire.MailboxFull}, &wire.Postpone{From: "d0", Refs: refs}, &wire.Unknown{Name: "d0"},
+				&wire.Deliver{Letter: wire.Letter{Form: wire.Boxed, Route: route, Date: ref.Date + 1, After: ref}, Behind: true},
+				&wire.Ask{From: "d0", To: "d1", IDs: ids, Before: wire.MaxDate}, &wire.Reply{Earlier: refs},
+				&wire.Dispute{From: "d0", To: "d1", Ref: ref}, &wire.Prefer{Rank: link % 3}, &wire.Desk{},
 			} {
 				lies = append(lies, move(inject, link, frame)...)
 			}
@@ -265,12 +256,12 @@ func addSeeds(f *testing.F) {
 		}
 		f.Add(lies)
 	}
-	ack, opening := wire.Ack{Segment: storySegment(0), Acked: 1}, &wire.Opening{Header: wire.Header{To: "d0"}}
+	ack := wire.Answer{From: "d0", To: "d1", Ref: wire.Ref{ID: storyRef(0).ID}, Serial: wire.MaxSerial}
 	var rare []byte
 	for link := range 7 {
 		for _, frame := range []wire.Frame{
-			&wire.LastAcks{From: "d0", Acks: []wire.Have{{Holding: wire.Holding{Ack: ack}, Opening: opening}}},
-			&wire.OldDelivered{Ack: ack, Opening: opening}, &wire.RecordsOffered{Complete: true},
+			&wire.Shown{Answers: []wire.Answer{ack}, Cleared: []wire.Leap{{Last: wire.MaxSerial}}}, &wire.Twin{},
+			&wire.Senders{Items: []wire.Sender{{From: "d0", Answer: &ack}}}, &wire.Delivered{Answer: ack}, &wire.RecordsOffered{Complete: true},
 			&wire.RollRequest{Version: 1}, &wire.Roll{Absent: []byte{1}, Tags: make([]byte, 12)},
 			&wire.RollCall{Number: 1, Version: 1, Askers: make([]wire.Asker, 2)}, &wire.RollAnswer{Number: 1, Tags: make([]wire.Tag, 1)},
 		} {

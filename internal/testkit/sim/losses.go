@@ -39,7 +39,7 @@ func (n *Network) excuseSwap(cell []*Relay) {
 		return going >= 2
 	}
 	for _, m := range n.Messages {
-		if slices.ContainsFunc(m.Letters, func(l *letter) bool { return goes(l.On) }) ||
+		if slices.ContainsFunc(m.Letters, func(l *Letter) bool { return goes(l.On) }) ||
 			slices.ContainsFunc(n.claimsOf(m), func(c *claim) bool { return goes(c.on) }) {
 			if n.swapped == nil {
 				n.swapped = make(map[*Message]bool)

@@ -27,7 +27,7 @@ type Message struct {
 
 	handed  bool
 	after   *Message // the one before it from the same device to the same name
-	Letters []*letter
+	Letters []*Letter
 
 	sentAt, receivedAt time.Duration
 	sentUnder          uint64   // the version that its sender held
@@ -119,7 +119,7 @@ func (d *Device) reread() {
 	inbox, outbox := d.Endpoint.Inbox(0, math.MaxInt), d.Endpoint.Outbox(0, len(d.outbox))
 	inbox = slices.DeleteFunc(inbox, d.Net.garbledByThief)
 	if len(inbox) < len(d.Inbox) || len(outbox) < len(d.outbox) {
-		d.Net.Failf("rule 12: %s showed %d messages in and %d out, and now has %d and %d", d, len(d.Inbox), len(d.outbox), len(inbox), len(outbox))
+		d.Net.Failf("P2: %s showed %d messages in and %d out, and now has %d and %d", d, len(d.Inbox), len(d.outbox), len(inbox), len(outbox))
 	}
 	for i, in := range inbox {
 		if i >= len(d.Inbox) {
@@ -156,8 +156,8 @@ func (d *Device) read(in endpoint.Incoming) {
 		n.Failf("P2: %s received %s twice", d, m)
 	}
 	for _, earlier := range d.Inbox {
-		// A replacement can't tell what a restored sender had given to the device before it.
-		if late := m.Begun() && m.From.Restored && n.replaced(d) || d.fillsUnprovenGap(m, in); earlier.follows(m) && !late {
+		// A replacement can't always tell what a restored sender had given to the device before it.
+		if repeat := m.Begun() && m.From.Restored && n.replaced(d); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}
@@ -207,7 +207,7 @@ func (d *Device) onlyGarbledBetween(last, next uint64) bool {
 
 // diedUnseen reports whether a phone stored and acknowledged the message, and was destroyed before it told its user.
 func (m *Message) diedUnseen() bool {
-	return m.Delivered && slices.ContainsFunc(m.Letters, func(l *letter) bool { return l.acknowledged() && l.Segment.To.Destroyed })
+	return m.Delivered && slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.acknowledged() && l.To.Destroyed })
 }
 
 // checkSkipped allows a message to be missing only if the recipient had it, or had begun to take
@@ -219,7 +219,7 @@ func (d *Device) checkSkipped(missing, next *Message) {
 	case !d.Restored || !missing.Begun():
 		n.Failf("P2: %s received %s without %s", d, next, missing)
 	case !slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == next.From.Identity.Name }):
-		n.Failf("rule 13: %s skipped %s and reports no gap", d, missing)
+		n.Failf("P2: %s skipped %s and reports no gap", d, missing)
 	}
 }
 
@@ -234,7 +234,7 @@ func (m *Message) follows(other *Message) bool {
 }
 
 func (m *Message) Begun() bool {
-	return m.Received || slices.ContainsFunc(m.Letters, (*letter).acknowledged)
+	return m.Received || slices.ContainsFunc(m.Letters, (*Letter).acknowledged)
 }
 
 // automatic stands for a report that a device writes by itself. No promise is checked for it.
@@ -267,11 +267,9 @@ func (d *Device) vouched(m *Message, relays []string) {
 		d.Net.Logf("%s is seen saved by %v", m, relays)
 		m.Saved, m.savedIn = true, d.Net.keepingFor(m.To)
 		if !d.Endpoint.Searched() {
-			d.Net.Failf("rule 7: %s is called saved before its sender has searched for a newer roster", m)
+			d.Net.Failf("P2: %s is called saved before its sender has searched for a newer roster", m)
 		}
-		if !d.Net.checkSavedWithBlobs(m, relays) {
-			d.Net.checkSaved(m, relays)
-		}
+		d.Net.checkSaved(m, relays)
 		d.meetDoom()
 	}
 }
@@ -298,7 +296,7 @@ func (d *Device) progressed(m *Message, out endpoint.Outgoing) {
 		n.Logf("%s is seen delivered", m)
 		m.Saved, m.Delivered = true, true
 	case out.State == endpoint.Saved && !m.Saved && !m.Begun():
-		n.Failf("rule 7: %s is called saved on nobody's word", m)
+		n.Failf("P2: %s is called saved on nobody's word", m)
 	}
 	d.meetDoom()
 }

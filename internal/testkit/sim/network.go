@@ -80,7 +80,7 @@ func New(t *testing.T, config Config) *Network {
 		World: world.New(config.Seed), Config: config, T: t, ledger: newLedger(),
 		Signed: make(map[[32]byte]bool), ByKey: make(map[roster.Key]*Relay),
 	}
-	n.Trace, n.Frames, n.Blocked, n.Watch = config.Trace, config.Frames, n.blocked, n.watchAll
+	n.Trace, n.Frames, n.Blocked, n.Watch = config.Trace, config.Frames, n.blocked, n.watch
 	n.Root, n.Enroller = rostertest.New(n, NetworkName, recoveryURL), rostertest.NewKey(n)
 	n.Mirror, n.Recovery = n.Add("mirror", roster.Key{}), n.Add("recovery", roster.Key{})
 	n.Operator = newOperator(n)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/lab/adversary"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -169,10 +170,10 @@ func (s *storm) burst(from, to *Device) {
 	}
 	size, count := 16+s.IntN(300), 1+s.IntN(3)
 	switch s.IntN(100) >> s.bulk {
-	case 0: // past the end of a segment
-		count = wire.MaxSeq + s.IntN(8)
+	case 0: // past the end of a box
+		count = letter.LettersInABox + s.IntN(8)
 	case 1:
-		size, count = wire.MaxPart*wire.MaxSeq+s.IntN(20000), 1
+		size, count = 64*wire.MaxPart+s.IntN(20000), 1
 	case 2, 3, 4, 5, 6, 7:
 		size = wire.MaxPart - 100 + s.IntN(3*wire.MaxPart)
 	}

@@ -36,16 +36,16 @@ type Relay struct {
 	Note     relay.Note // which a new disk leaves alone
 	volume   *Relay     // see Unmount
 	copies   int
-	caughtUp bool               // a cellmate has told it since it started that it has offered everything
-	Rows     map[string]*letter // of its synced disk, those that hold a letter
-	putUnder map[string]uint64  // the roster that it held when it last wrote each row
+	caughtUp bool // a cellmate has told it since it started that it has offered everything
+	heldRows
+	putUnder map[string]uint64 // the roster that it held when it last wrote each row
 }
 
 func (n *Network) NewRelay(cell string) *Relay {
 	entry, key := rostertest.NewRelay(n, fmt.Sprintf("%s-r%d", cell, len(n.Relays)))
-	r := &Relay{Node: n.Add(entry.Name, entry.Key), Cell: cell, Net: n, key: key, Entry: entry, Rows: make(map[string]*letter)}
+	r := &Relay{Node: n.Add(entry.Name, entry.Key), Cell: cell, Net: n, key: key, Entry: entry, heldRows: newHeldRows()}
 	r.Put, r.putUnder = r.put, make(map[string]uint64)
-	r.Role, r.Stored, r.Delay = r, r.storedAll, n.Between(200*time.Microsecond, 10*time.Millisecond)
+	r.Role, r.Stored, r.Delay = r, r.stored, n.Between(200*time.Microsecond, 10*time.Millisecond)
 	n.Relays, n.ByKey[entry.Key] = append(n.Relays, r), r
 	return r
 }
@@ -175,16 +175,9 @@ func (r *Relay) Restore(backup *world.Disk) {
 func (r *Relay) LoseDisk() { r.Restore(r.Net.Pinned(r.Net.Bundles[0])) }
 
 func (r *Relay) swapDisk(disk *world.Disk) {
-	for key := range r.Rows {
-		r.stored(key, nil)
-	}
-	for id, claims := range r.Net.claims {
-		for _, c := range claims {
-			r.storedClaim(c, id, nil)
-		}
-	}
+	r.forgetDisk()
 	r.Disk = disk
 	for key, value := range disk.Table() {
-		r.storedAll(key, value)
+		r.stored(key, value)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
 )
@@ -18,10 +17,9 @@ type witness struct {
 }
 
 // noteWitness follows an ack that an honest relay passes to a cellmate.
-func (n *Network) noteWitness(r *Relay, ack wire.Ack) {
-	c := n.Segments[ack.Segment]
-	for seq := ack.Acked; c != nil && seq > 0 && c.Letters[seq] != nil && c.Letters[seq].witness == nil; seq-- {
-		c.Letters[seq].witness = &witness{r, r.Machine}
+func (n *Network) noteWitness(r *Relay, a *wire.Answer) {
+	if ack := n.ackOf(a.Ref.ID, a.ToKey); ack != nil && ack.witness == nil {
+		ack.witness = &witness{r, r.Machine}
 	}
 }
 
@@ -31,17 +29,17 @@ func (d *Device) noteLost(b Backup) {
 	d.restoredAt, d.lost = d.Net.Elapsed(), make(map[*Message]*witness)
 	for i, m := range d.Inbox {
 		_, kept := b.Disk.Table()[string(rows.PositionKey(rows.InboxTable, d.Places[i]))]
-		if len(m.Letters) == 1 && m.Letters[0].witness != nil && !kept && !slices.Contains(b.Inbox, m) {
-			d.lost[m] = m.Letters[0].witness
+		if ack := d.Net.ackOf(m.Letters[0].Ref.ID, d.Card.KeyID()); ack != nil && ack.witness != nil && !kept && !slices.Contains(b.Inbox, m) {
+			d.lost[m] = ack.witness
 		}
 	}
 }
 
 // checkOnceAcrossRestore fails if the device takes such mail before it has waited for the witness.
-// A restored sender's fork may have displaced the ack. A device that was not told must first have found out.
+// A device that was not told must first have found out.
 func (d *Device) checkOnceAcrossRestore(m *Message) {
 	w := d.lost[m]
-	if w == nil || m.From.Restored || !d.Status().Restored || d.Net.Elapsed()-d.restoredAt >= timers.SecondWitness {
+	if w == nil || !d.Status().Restored || d.Net.Elapsed()-d.restoredAt >= secondWitness {
 		return
 	}
 	if r := w.relay; r.Machine == w.machine && r.Honest() && r.owns(m.Letters[0], d.Endpoint.Bundle()) && r.owns(m.Letters[0], r.Machine.Bundle()) {

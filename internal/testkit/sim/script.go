@@ -8,7 +8,6 @@ import (
 
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/protocol/card"
-	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -73,14 +72,6 @@ func BackUpAndRestart(d *Device) Backup {
 	backup := d.Snapshot()
 	d.Start()
 	return backup
-}
-
-// OpenGarbled makes a segment that owners take, and whose header its recipient can't open.
-func (t Thief) OpenGarbled(to *Device, header wire.Header) *forgedSegment {
-	c := t.Open(to, header)
-	c.Header.Anchor[0]++
-	c.ID = proof.SegmentID(t.device.Identity.Name, t.device.Key, &c.Header)
-	return c
 }
 
 func Thin(d *Device) { d.Delay, d.Rate = 400*time.Millisecond, 30_000/8 }
@@ -205,11 +196,4 @@ func (n *Network) On(d *Device, f func()) {
 		d.Endpoint.Sync(func() { done = true })
 	})
 	n.Await("a call on "+d.Name, Soon, func() bool { return done })
-}
-
-func Successor(n *Network, m *Message, done bool) wire.Header {
-	last := m.Letters[len(m.Letters)-1]
-	header := wire.Header{Index: last.Segment.Header.Index + 1, PrevDone: done}
-	header.Follow(last.Segment.ID, &last.Segment.Header, last.Seq)
-	return header
 }

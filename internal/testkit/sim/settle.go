@@ -97,7 +97,7 @@ func (n *Network) outstanding(messages []*Message) (debts []string) {
 		}
 		sending := !from.Destroyed && !from.Revoked
 		kept := sending && slices.Contains(from.outbox, m)
-		saved := !n.mayBeLost(m) && slices.ContainsFunc(m.Letters, func(l *letter) bool { return l.saved && l.Segment.To == to })
+		saved := !n.mayBeLost(m) && slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.saved && l.To == to })
 		switch {
 		case sending && slices.Contains(from.pending, m):
 			debts = append(debts, fmt.Sprint(m, " is not answered"))
@@ -114,7 +114,7 @@ func (n *Network) outstanding(messages []*Message) (debts []string) {
 
 // lostToRestore reports whether a device acknowledged a part of the message, and then forgot it.
 func (m *Message) lostToRestore() bool {
-	return slices.ContainsFunc(m.Letters, func(l *letter) bool { return l.acknowledged() && l.Segment.To.Restored })
+	return slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.acknowledged() && l.To.Restored })
 }
 
 // Outgoing is how the sender shows the message just now.
@@ -124,8 +124,8 @@ func (m *Message) Outgoing() endpoint.Outgoing {
 }
 
 func (m *Message) whereabouts() string {
-	if i := slices.IndexFunc(m.Letters, (*letter).owed); i >= 0 {
-		return fmt.Sprintf("letter %d is on %v", m.Letters[i].Seq, m.Letters[i].On)
+	if i := slices.IndexFunc(m.Letters, (*Letter).owed); i >= 0 {
+		return fmt.Sprintf("%s is on %v", m.Letters[i], m.Letters[i].On)
 	}
 	return fmt.Sprint(len(m.Letters), " letters were sent")
 }
@@ -148,7 +148,7 @@ func (n *Network) AwaitReceived(limit time.Duration, messages ...*Message) {
 
 // Holds reports whether all of a message is on the relay's synced disk.
 func (r *Relay) Holds(m *Message) bool {
-	return len(m.Letters) > 0 && !slices.ContainsFunc(m.Letters, func(l *letter) bool { return !slices.Contains(l.On, r) })
+	return len(m.Letters) > 0 && !slices.ContainsFunc(m.Letters, func(l *Letter) bool { return !slices.Contains(l.On, r) })
 }
 
 // AwaitRest follows Settle. Each device must count its outbox rightly and, unless a liar stirs them
@@ -167,7 +167,7 @@ func (n *Network) AwaitRest() {
 	n.Watch = func(from, to *world.Node, f wire.Frame) {
 		watch(from, to, f)
 		switch f.(type) {
-		case *wire.Lookup, *wire.OldUpload, *wire.OldOffer, *wire.OldWant, *wire.Have, *wire.OldAcknowledge, *wire.OldOfferClaim, *wire.Stage, *wire.Chunks:
+		case *wire.Lookup, *wire.Upload, *wire.Offer, *wire.Want, *wire.Ask, *wire.Postpone, *wire.Acknowledge, *wire.Senders, *wire.OfferClaim, *wire.Stage, *wire.Chunks:
 			if d, ok := from.Role.(*Device); ok && !d.Revoked && d.Status().Undelivered == 0 {
 				last, lastAt = fmt.Sprintf("%s sent a %T", d, f), n.Elapsed()
 			}

@@ -7,7 +7,6 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/trust"
-	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/relay/merge"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -27,7 +26,7 @@ func (r *Relay) Unmount() {
 	n := r.Net
 	n.Logf("the volume of %s is not mounted", r)
 	r.Kill()
-	r.volume = &Relay{Node: &world.Node{Name: r.Name + "-volume"}, Net: n, Machine: r.Machine, Rows: make(map[string]*letter), putUnder: r.putUnder}
+	r.volume = &Relay{Node: &world.Node{Name: r.Name + "-volume"}, Net: n, Machine: r.Machine, heldRows: newHeldRows(), putUnder: r.putUnder}
 	r.volume.swapDisk(r.Disk.Clone())
 	r.swapDisk(n.Pinned(n.Bundles[0]))
 }
@@ -101,12 +100,9 @@ func (r *Relay) Copy() *Relay {
 	twin := &Relay{Node: n.Add(fmt.Sprint(r.Name, "-copy", r.copies), r.Key), Cell: r.Cell, Net: n, key: r.key, Note: r.Note}
 	twin.Role, twin.Disk, twin.Delay = twin, r.Disk.Clone(), r.Delay
 	// The ledger knows what the copy has had, and counts on none of it.
-	twin.Stored = func(_ string, value []byte) {
-		var read wire.OldLetter
-		if wire.Unmarshal(value, &read) == nil {
-			for _, l := range n.byTag[tagOf(read.Body)] {
-				l.ever = append(l.ever, twin)
-			}
+	twin.Stored = func(key string, value []byte) {
+		if l := n.letterInRow(key, value); l != nil {
+			l.ever, l.synced = append(l.ever, twin), append(l.synced, twin)
 		}
 	}
 	for key, value := range twin.Disk.Table() {
@@ -148,7 +144,7 @@ func (n *Network) checkSeats(last, next *roster.Roster) {
 }
 
 // checkDestroyable holds "safe to destroy" to its word at once, whether or not the operator acts on it.
-func (n *Network) checkDestroyable(l *letter, safe []*Relay) {
+func (n *Network) checkDestroyable(l *Letter, safe []*Relay) {
 	stays := func(holder *Relay) bool {
 		return !slices.ContainsFunc(safe, func(r *Relay) bool { return r == holder || r.volume == holder })
 	}

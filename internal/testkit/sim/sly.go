@@ -11,8 +11,8 @@ import (
 )
 
 // A sly relay forges nothing. It keeps some kinds of frame from some peers, and repeats, at any
-// later time, what it said or kept back. It also has every letter that was ever uploaded, as it
-// could from liars in the senders' cells.
+// later time, what it said or kept back. It also has every letter and ack that was ever sent, as it
+// could from liars in other cells.
 type sly struct {
 	Meddler
 	*storm
@@ -77,27 +77,43 @@ func (a *sly) pester() {
 	}
 }
 
-// handIn offers some letters of any segment: to a relay, or to its recipient.
+// handIn offers a run of any pair's letters, or of their acks: to a relay, or to a device.
 func (a *sly) handIn(l host.Link) {
-	m := pick(a.storm, a.Messages)
-	if m == nil || len(m.Letters) == 0 {
+	first := pick(a.storm, a.Messages)
+	if first == nil {
 		return
 	}
-	first := pick(a.storm, m.Letters)
-	c, seq := first.Segment, pick(a.storm, []int{1, first.Seq})
-	packet := wire.Packet{Opening: wire.Opening{Header: c.Header, Card: m.From.Card.Bytes()}, Ack: wire.Ack{Segment: c.ID}}
-	for ; seq <= wire.MaxSeq && c.Letters[seq] != nil && !a.OneIn(8); seq++ {
-		packet.Letters = append(packet.Letters, c.Letters[seq].Sent)
-	}
-	if a.ByKey[l.Peer()] != nil {
-		l.Send(&wire.Parcel{Packets: []wire.Packet{packet}})
-		return
-	}
-	for _, letter := range packet.Letters {
-		deliver := wire.DeliveryOf(c.ID, &letter)
-		if letter.Seq == 1 {
-			deliver.Opening, deliver.Behind = &packet.Opening, a.OneIn(2)
+	var letters []*Letter
+	for _, m := range a.Messages[first.Number:] {
+		if m.From == first.From && m.To == first.To && len(m.Letters) > 0 {
+			letters = append(letters, pick(a.storm, m.Letters))
+			if a.OneIn(8) {
+				break
+			}
 		}
-		l.Send(deliver)
+	}
+	toRelay, acks := a.ByKey[l.Peer()] != nil, a.OneIn(3)
+	for _, letter := range letters {
+		card := letter.Message.From.Card.Bytes()
+		switch ack := letter.Ack(); {
+		case acks && ack != nil:
+			l.Send(a.showAck(pick(a.storm, ack.Sent), letter, l.Peer()))
+		case toRelay:
+			l.Send(handOn(&letter.Sent, card))
+		default:
+			l.Send(&wire.Deliver{Letter: letter.Sent, Card: card, Behind: a.OneIn(8)})
+		}
 	}
 }
+
+func (a *sly) showAck(ack wire.Answer, of *Letter, to roster.Key) wire.Frame {
+	switch {
+	case a.ByKey[to] != nil:
+		return &wire.Acknowledge{Answer: ack, Date: of.Ref.Date}
+	case to == of.To.Key:
+		return &wire.Shown{Answers: []wire.Answer{ack}}
+	}
+	return &wire.Delivered{Answer: ack}
+}
+
+func handOn(l *wire.Letter, card []byte) wire.Frame { return &wire.Upload{Letter: *l, Card: card} }

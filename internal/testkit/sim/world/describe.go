@@ -23,8 +23,8 @@ func describe(f wire.Frame, data []byte) string {
 func brief(v reflect.Value) string {
 	var parts []string
 	switch value := v.Interface().(type) {
-	case wire.Numbers:
-		return fmt.Sprintf("%b", value)
+	case wire.Date:
+		return value.Time().Format("04:05.000000")
 	case time.Time:
 		return value.Format(time.DateTime)
 	case []byte:
