@@ -13,7 +13,7 @@ const (
 	Acked AnswerKind = iota
 	// Refused says that one letter does not open. It ends that letter alone.
 	Refused
-	// FileCame and FileMissed end a claim. The first says that the recipient has the file, or has declined it.
+	// FileCame and FileMissed answer a claim. The second says that the file was declined, or lost with its message.
 	FileCame
 	FileMissed
 )

@@ -27,14 +27,28 @@ func (v *Claim) CodeUnsigned(c *Coder) {
 }
 
 // OfferClaim takes a claim from its sender, through one relay, to the owners. Each answers with a
-// ClaimStatus once it holds the claim or if it refuses, and with Delivered if it knows the claim's ack.
+// ClaimStatus once it holds the claim or if it refuses. If it has the acks of both the claim and its message, it
+// answers with a Delivered for each.
 type OfferClaim struct {
 	Claim Claim
-	Nonce uint64 // if not 0, an owner also says, and proves, what it still lacks
-	Card  []byte // the sender's, added by the entry relay
+	Nonce uint64  // if not 0, an owner also says, and proves, what it still lacks
+	Ack   *Answer // of the message, once the sender has it: an owner holds a claim only beside that or the letter
+	Card  []byte  // the sender's, added by the entry relay
 }
 
-func (f *OfferClaim) Code(c *Coder) { f.Claim.Code(c); c.Uint(&f.Nonce); c.Bytes(&f.Card) }
+func (f *OfferClaim) Code(c *Coder) {
+	f.Claim.Code(c)
+	c.Uint(&f.Nonce)
+	codeAck(c, &f.Ack)
+	c.Bytes(&f.Card)
+}
+
+// codeAck lists an answer that may be absent.
+func codeAck(c *Coder, ack **Answer) {
+	present := *ack != nil
+	c.Flags(&present)
+	optional(c, ack, present)
+}
 
 // ClaimStatus is an owner's answer to a sender. For a claim that is held, the vouch is a receipt for the claim's ref.
 type ClaimStatus struct {
@@ -59,6 +73,7 @@ type ClaimNotice struct {
 	Message ID
 	Claim   ID
 	Blob    Blob
+	Ack     *Answer // of the message, which a restored recipient may not know; nil for a converted claim
 }
 
 func (f *ClaimNotice) Code(c *Coder) {
@@ -67,4 +82,5 @@ func (f *ClaimNotice) Code(c *Coder) {
 	c.Fixed(f.Message[:])
 	c.Fixed(f.Claim[:])
 	f.Blob.Code(c)
+	codeAck(c, &f.Ack)
 }
