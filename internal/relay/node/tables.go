@@ -34,3 +34,12 @@ const (
 	SightingTable    = 'v' // ingress: Device
 	TrustedAckTable  = 'z' // mailstore: segment whose ack came after its recipient lost the name
 )
+
+// The tables of package mailbox, whose rows.go gives their keys. It also has AsideTable and SenderTable.
+const (
+	IndexTable      = 0x80
+	LetterBodyTable = 0x81
+	AnswerTable     = 0x82
+	SerialTable     = 0x83
+	LedgerTable     = 0x84
+)

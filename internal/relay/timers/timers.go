@@ -63,6 +63,8 @@ const (
 	ColdAfter = time.Second
 	// SpareSegment is how long a finished segment outlives its trimming if it was just in use.
 	SpareSegment = 30 * time.Second
+	// PinnedAnswers is how often a relay looks whether the answers that have outlived their day are still needed.
+	PinnedAnswers = time.Hour
 	// CardDoubt is how long a relay keeps custody of mail for a key that it has seen on no card.
 	// The card that it holds may be the older one.
 	CardDoubt = 10 * time.Minute

@@ -1,0 +1,308 @@
+package mailbox
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/roster"
+)
+
+// A Kept is an answer as an owner keeps it.
+type Kept struct {
+	Answer wire.Answer
+	Counts bool     // against a replacement of the device that gave it; see counting.go
+	Under  wire.Day // the answer's own day, or Pinned
+
+	witnesses witnesses
+}
+
+// Pinned is the day under which an answer is kept outside its own 30 days. It stays there while it is its key's
+// newest, or a waiting letter or a claim names it. Owners need not agree on these.
+const Pinned wire.Day = 0
+
+// An Arrival is what comes with an answer.
+type Arrival struct {
+	Date      wire.Date    // of the letter that it answers, or 0 if that is not known
+	Named     bool         // a letter or a claim that is about to be added needs it
+	CountedBy []roster.Key // relays that have said, each on its own link, that they count it
+}
+
+// Taken is what became of an answer that was handed to the store.
+type Taken struct {
+	New     bool          // it was not kept before, or it deleted a letter
+	Origins []node.Origin // the ways back to the sender, the latest first, if it deleted a letter
+	Refused wire.Reason   // why it was not kept, if the relay had no room. One that is merely too old has None.
+}
+
+// TakeAnswer deletes the letters that an answer ends, and keeps the answer. It is the only way in which an owner
+// gives up a true letter. The caller has checked the answer's tag or signature, and that this relay owns its name.
+func (s *Store) TakeAnswer(a *wire.Answer, came Arrival) Taken {
+	book, to := s.ledgerFor(a.To), Address{a.To, a.ToKey}
+	q := s.Queue(to, a.From)
+	ended := q.endedBy(a, came.Date)
+
+	k := Kept{Answer: *a, Under: a.Day}
+	if !s.withinLife(a.Day) || book.floods(a) {
+		k.Under = Pinned
+	}
+	// A letter that waits was not answered when it came, so the usual answer needs no search for an earlier copy.
+	var old *Kept
+	if len(ended) == 0 || k.Under == Pinned || q.to.revoked {
+		old = s.get(book, k.key(book.hash))
+	}
+	changed := k.join(old)
+	changed = s.count(&k, came.CountedBy) || changed
+
+	// A thief's ack must not hide from a replacement that its predecessor left mail.
+	if len(ended) > 0 && q.to.Lost() && !k.Counts {
+		ended = nil
+	}
+	var taken Taken
+	needed := came.Named
+	if k.Under == Pinned && !needed {
+		needed = s.pins.PinsAck(to, a.Ref.ID) || (len(ended) > 0 && q.mayName(ended[0].Ref))
+	}
+	switch {
+	case !changed:
+	case k.Under == Pinned && !needed && (book.floods(a) || a.Serial <= s.newestSerial(book, a.ToKey)):
+	case old == nil && len(ended) == 0 && !needed && !s.roomForAnswer():
+		taken.Refused = wire.DiskFull
+	default:
+		s.keep(book, &k, old == nil)
+		taken.New = old == nil
+	}
+	if len(ended) > 0 {
+		taken.New, taken.Origins = true, q.Origins(ended[0])
+	}
+	for _, e := range ended {
+		s.node.Counters.Acked++
+		q.remove(e)
+	}
+	return taken
+}
+
+// endedBy lists the letters that an answer ends. Any that it misses go when they are next pushed or compared.
+// The queue may be nil.
+func (q *Queue) endedBy(a *wire.Answer, date wire.Date) (ended []Entry) {
+	switch {
+	case a.Kind == wire.Refused:
+		if e, held := q.Find(a.Ref); held {
+			ended = append(ended, e)
+		}
+	case a.Kind != wire.Acked:
+	case date != 0:
+		ended = q.sealings(date, a.Ref.ID)
+	default:
+		ended = q.sealingsInFront(a.Ref.ID)
+	}
+	return ended
+}
+
+// mayName reports whether a later letter may have a ref as its after. If it is not sure, it says yes.
+func (q *Queue) mayName(ref wire.Ref) (may bool) {
+	looked := 0
+	q.Each(ref, func(e Entry) bool {
+		looked++
+		may = e.After.ID == ref.ID || looked == undatedSearch
+		return !may
+	})
+	return may
+}
+
+// join takes in what is already kept under the same key, which may be nil, and reports whether k differs from that.
+// Of two answers the later stays, so that owners come to agree.
+func (k *Kept) join(old *Kept) (differs bool) {
+	if old == nil {
+		return true
+	}
+	ours, theirs := &k.Answer, &old.Answer
+	order := cmp.Or(cmp.Compare(ours.Serial, theirs.Serial), bytes.Compare(ours.Sig[:], theirs.Sig[:]))
+	switch {
+	case order <= 0:
+		*k = *old
+	case old.Counts && ours.Kind == theirs.Kind && ours.From == theirs.From:
+		k.Counts = true // it says nothing that the earlier one did not
+	}
+	return order > 0
+}
+
+func (s *Store) keep(book *ledger, k *Kept, isNew bool) {
+	s.node.Store.Put(k.key(book.hash), k.value())
+	s.noteDay(k.Under)
+	s.noteSerial(book, &k.Answer)
+	s.recent.note(book.hash, k.Answer.Ref.ID)
+	s.countAnswer(book, &k.Answer, isNew)
+	s.answerChanged(k)
+}
+
+func (s *Store) answerChanged(k *Kept) {
+	for _, o := range s.observers {
+		o.AnswerChanged(*k)
+	}
+}
+
+func (s *Store) get(book *ledger, key []byte) *Kept {
+	if value := s.node.Store.Get(key); value != nil {
+		return new(readAnswer(book.name, key, value))
+	}
+	return nil
+}
+
+// Ack returns a device's answer to the id of a message or a claim, or nil. It prefers one that counts.
+func (s *Store) Ack(to Address, from string, id wire.ID) *Kept {
+	return s.find(to.Name, from, 0, func(day wire.Day, book *ledger) []byte { return ackKey(day, book.hash, to.Key, id) })
+}
+
+// Refusals lists a device's refusals of a message's letters.
+func (s *Store) Refusals(to Address, from string, id wire.ID) (refusals []Kept) {
+	book := s.ledger(to.Name)
+	if book == nil || !book.refuses {
+		return nil
+	}
+	for _, day := range s.days {
+		s.node.Store.Scan(ackKey(day, book.hash, to.Key, id), nil, func(key, value []byte) bool {
+			if k := readAnswer(book.name, key, value); k.Answer.Kind == wire.Refused && k.Answer.From == from {
+				refusals = append(refusals, k)
+			}
+			return len(refusals) < mostRefusals
+		})
+	}
+	return refusals[:min(len(refusals), mostRefusals)]
+}
+
+// mostRefusals is more than an honest sender earns for one message.
+const mostRefusals = 4
+
+// AnswerTo returns the ack or the refusal that ends a letter, or nil.
+func (s *Store) AnswerTo(p Place) *Kept { return s.answerSince(p, 0) }
+
+// answerToNew is AnswerTo for a letter that has just come. Unless it is marked again, it was sealed for the first
+// time at its date, and so can't have been answered earlier. If a wrong clock hides the answer, the letter is
+// merely stored, pushed and answered once more.
+func (s *Store) answerToNew(p Place, again bool) *Kept {
+	if again {
+		return s.AnswerTo(p)
+	}
+	if s.recent.lacks(hashName(p.To.Name), p.Ref) {
+		return nil
+	}
+	return s.answerSince(p, max(wire.DayOf(p.Ref.Date.Time()), 1)-1)
+}
+
+func (s *Store) answerSince(p Place, since wire.Day) *Kept {
+	ack := s.find(p.To.Name, p.From, since, func(day wire.Day, book *ledger) []byte { return ackKey(day, book.hash, p.To.Key, p.Ref.ID) })
+	if ack != nil && ack.Answer.Kind == wire.Acked {
+		return ack
+	}
+	if book := s.ledger(p.To.Name); book == nil || !book.refuses {
+		return nil
+	}
+	return s.find(p.To.Name, p.From, since, func(day wire.Day, book *ledger) []byte { return refusalKey(day, book.hash, p.To.Key, p.Ref) })
+}
+
+// find looks for one key under each day from the newest back to since, and among the pinned answers.
+func (s *Store) find(name, from string, since wire.Day, key func(wire.Day, *ledger) []byte) (found *Kept) {
+	book := s.ledger(name)
+	if book == nil {
+		return nil
+	}
+	for _, day := range slices.Backward(s.days) {
+		if day < since && day != Pinned {
+			continue
+		}
+		k := s.get(book, key(day, book))
+		if k == nil || k.Answer.From != from {
+			continue
+		}
+		if k.Counts {
+			return k
+		}
+		found = cmp.Or(found, k)
+	}
+	return found
+}
+
+// DropFalseAnswer deletes an answer whose signature is false, and the letters that could be handed on only with
+// it. The device that tagged it thus harms only its own mail.
+func (s *Store) DropFalseAnswer(a *wire.Answer) {
+	book := s.ledger(a.To)
+	if book == nil {
+		return
+	}
+	dropped := false
+	for _, day := range []wire.Day{a.Day, Pinned} {
+		if k := s.get(book, (&Kept{Answer: *a, Under: day}).key(book.hash)); k != nil && k.Answer == *a {
+			s.forget(book, k)
+			dropped = true
+		}
+	}
+	q := s.Queue(Address{a.To, a.ToKey}, a.From)
+	if !dropped || q == nil {
+		return
+	}
+	s.node.Log.Warn("a device gave an answer with a false signature", "device", a.To)
+	q.dropChains(wire.Ref{}, func(e Entry) bool {
+		after := q.Place(e.After)
+		return !e.After.IsZero() && e.After.ID == a.Ref.ID && !s.Holds(after) && s.AnswerTo(after) == nil
+	})
+}
+
+func (s *Store) forget(book *ledger, k *Kept) {
+	s.node.Store.Delete(k.key(book.hash))
+	s.forgetSerial(book, &k.Answer)
+	s.answerChanged(k)
+}
+
+// Days lists the days that have answers, in order. Pinned may be the first. The list must not be changed.
+func (s *Store) Days() []wire.Day { return s.days }
+
+func (s *Store) noteDay(day wire.Day) {
+	if at, known := slices.BinarySearch(s.days, day); !known {
+		s.days = slices.Insert(slices.Clone(s.days), at, day)
+	}
+}
+
+func (s *Store) loadDays() {
+	for next, more := 0, true; more && next <= 0xffff; {
+		more = false
+		s.node.Store.Scan([]byte{node.AnswerTable}, dayRows(wire.Day(next)), func(key, _ []byte) bool {
+			day := binary.BigEndian.Uint16(key[1:])
+			s.days, next, more = append(s.days, wire.Day(day)), int(day)+1, true
+			return false
+		})
+	}
+}
+
+// A Cursor is a place among one day's answers. Cursors sort as bytes do, and are the same at every relay.
+type Cursor []byte
+
+// CursorAt is the start of a bucket's answers.
+func CursorAt(bucket int) Cursor { return binary.BigEndian.AppendUint16(nil, uint16(bucket<<4)) }
+
+// Bucket is the one that the cursor is in.
+func (c Cursor) Bucket() int { return int(binary.BigEndian.Uint16(c) >> 4) }
+
+// Cursor is the answer's place among those of the day that it is kept under.
+func (k *Kept) Cursor() Cursor { return k.key(hashName(k.Answer.To))[nameInKey:] }
+
+// EachAnswer visits a day's answers from a cursor on, bucket by bucket, until visit returns false. They include
+// those of names that this relay no longer owns. Visit must not write to the store.
+func (s *Store) EachAnswer(day wire.Day, from Cursor, visit func(at Cursor, k *Kept) bool) {
+	s.node.Store.Scan(dayRows(day), append(dayRows(day), from...), func(key, value []byte) bool {
+		k, _ := s.readRow(key, value)
+		return k == nil || visit(key[nameInKey:], k)
+	})
+}
+
+// readRow reads a row of the answers' table. It returns nil if the name's ledger is missing, as it may be while two stores are being merged.
+func (s *Store) readRow(key, value []byte) (*Kept, *ledger) {
+	book := s.ledgers[nameHash(key[nameInKey:])]
+	if book == nil {
+		return nil, nil
+	}
+	return new(readAnswer(book.name, key, value)), book
+}

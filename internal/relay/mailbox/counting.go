@@ -1,0 +1,43 @@
+package mailbox
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// An ack that comes after its key has lost the name may be a thief's, passed on by a liar. If it counted, the
+// replacement would never be sent that message. So an owner counts an answer only if it had it while it knew every
+// record and the key had the name, or if two relays of one cell say that they count it. One of those two is honest.
+
+// witnesses are the relays that count an answer which this one does not count yet.
+type witnesses []roster.Key
+
+// mostWitnesses is more than one for each cell that a mailbox is likely to pass through.
+const mostWitnesses = 16
+
+func (w *witnesses) Code(c *wire.Coder) {
+	wire.List(c, (*[]roster.Key)(w), mostWitnesses, func(key *roster.Key, c *wire.Coder) { c.Fixed(key[:]) })
+}
+
+// count decides whether an answer counts, and reports whether that or its witnesses changed.
+func (s *Store) count(k *Kept, countedBy []roster.Key) (changed bool) {
+	if k.Counts {
+		return false
+	}
+	k.Counts = s.ready() && s.cards.Complete() && s.cards.View(k.Answer.To).Holds(k.Answer.ToKey)
+	for _, relay := range countedBy {
+		cell := s.node.WitnessCell(relay)
+		if k.Counts || cell == "" || slices.Contains(k.witnesses, relay) {
+			continue
+		}
+		k.Counts = slices.ContainsFunc(k.witnesses, func(other roster.Key) bool { return s.node.WitnessCell(other) == cell })
+		k.witnesses = append(k.witnesses[max(len(k.witnesses)+1-mostWitnesses, 0):], relay)
+		changed = true
+	}
+	if k.Counts {
+		k.witnesses = nil
+	}
+	return changed || k.Counts
+}

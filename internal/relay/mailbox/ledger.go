@@ -1,0 +1,86 @@
+package mailbox
+
+import (
+	"maps"
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/node"
+)
+
+// A ledger is what the store knows, without the disk, of one name's answers.
+type ledger struct {
+	hash   nameHash
+	newest map[wire.KeyID]wire.Serial // filled as keys are asked about
+
+	// These are stored.
+	name    string
+	refuses bool        // one of its keys has refused a letter. Few ever do, which halves most searches.
+	count   int64       // of answers, as last found, plus those added since. It is stored only now and then.
+	floors  []floodMark // see flood.go
+
+	trimming bool
+}
+
+func (l *ledger) Code(c *wire.Coder) {
+	c.Name(&l.name)
+	c.Flags(&l.refuses)
+	c.Count(&l.count)
+	wire.List(c, &l.floors, senderGroups, (*floodMark).Code)
+}
+
+// ledger returns nil for a name that has given no answer.
+func (s *Store) ledger(name string) *ledger { return s.ledgers[hashName(name)] }
+
+func (s *Store) ledgerFor(name string) *ledger {
+	hash := hashName(name)
+	book := s.ledgers[hash]
+	if book == nil {
+		book = &ledger{hash: hash, name: name, newest: make(map[wire.KeyID]wire.Serial)}
+		s.ledgers[hash] = book
+		s.saveLedger(book)
+	}
+	return book
+}
+
+func (s *Store) saveLedger(book *ledger) {
+	record.Put(s.node.Store, record.Key(node.LedgerTable, book.hash[:]), book)
+}
+
+func (s *Store) loadLedgers() {
+	record.Each(s.node.Store, node.LedgerTable, func(key, value []byte) {
+		book := &ledger{hash: nameHash(key), newest: make(map[wire.KeyID]wire.Serial)}
+		record.Read(value, book)
+		s.ledgers[book.hash] = book
+	})
+}
+
+// countSaved is how many answers a crash may leave out of a ledger's count.
+const countSaved = 256
+
+// countAnswer follows the keeping of an answer.
+func (s *Store) countAnswer(book *ledger, a *wire.Answer, isNew bool) {
+	firstRefusal := a.Kind == wire.Refused && !book.refuses
+	book.refuses = book.refuses || firstRefusal
+	if isNew {
+		book.count++
+	}
+	if firstRefusal || (isNew && book.count%countSaved == 0) {
+		s.saveLedger(book)
+	}
+	if book.count > s.limits.answers && !book.trimming {
+		book.trimming = true
+		s.node.Host.After(0, func() { s.trimFlood(book) })
+	}
+}
+
+// NamesWithAnswers lists, in order, the names of which this relay has kept any answer, whether or not it still owns them.
+func (s *Store) NamesWithAnswers() []string {
+	names := make([]string, 0, len(s.ledgers))
+	for book := range maps.Values(s.ledgers) {
+		names = append(names, book.name)
+	}
+	slices.Sort(names)
+	return names
+}

@@ -1,0 +1,180 @@
+package mailbox
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/node"
+)
+
+// A Place names a letter, whether or not it is here.
+type Place struct {
+	To   Address
+	From string
+	Ref  wire.Ref
+}
+
+// PlaceOf is the place of the letter with a ref on a route.
+func PlaceOf(route *wire.Route, ref wire.Ref) Place {
+	return Place{Address{route.To, route.ToKey}, route.From, ref}
+}
+
+// Queue returns nil if no letter from the name waits for the device.
+func (s *Store) Queue(to Address, from string) *Queue { return s.Mailbox(to).Queue(from) }
+
+// Holds reports whether a letter waits here.
+func (s *Store) Holds(p Place) bool {
+	_, found := s.Queue(p.To, p.From).Find(p.Ref)
+	return found
+}
+
+// HoldsMessage reports whether any sealing of a message waits here. The place's digest is ignored. A sealing
+// with another date is found only near the front of its queue.
+func (s *Store) HoldsMessage(p Place) bool {
+	q := s.Queue(p.To, p.From)
+	return len(q.sealings(p.Ref.Date, p.Ref.ID)) > 0 || len(q.sealingsInFront(p.Ref.ID)) > 0
+}
+
+// undatedSearch is how far into a queue an id without a date is looked for.
+const undatedSearch = 64
+
+func (q *Queue) sealingsInFront(id wire.ID) (found []Entry) {
+	looked := 0
+	q.Each(wire.Ref{}, func(e Entry) bool {
+		if e.Ref.ID == id {
+			found = append(found, e)
+		}
+		looked++
+		return looked < undatedSearch
+	})
+	return found
+}
+
+// sealings lists the letters with a date and an id.
+func (q *Queue) sealings(date wire.Date, id wire.ID) (found []Entry) {
+	q.Each(wire.Ref{Date: date, ID: id}, func(e Entry) bool {
+		same := e.Ref.Date == date && e.Ref.ID == id
+		if same {
+			found = append(found, e)
+		}
+		return same
+	})
+	return found
+}
+
+// Read returns nil for a letter that is not here. It may run off the loop. The letter must not be changed.
+func (s *Store) Read(p Place) *wire.Letter {
+	prefix := prefixOf(p.To.order(), p.To, p.From)
+	return s.read(&prefix, p.Ref)
+}
+
+func (s *Store) read(prefix *queuePrefix, ref wire.Ref) *wire.Letter {
+	l := new(wire.Letter)
+	if !record.Get(s.node.Store, prefix.key(node.LetterBodyTable, ref), l) {
+		return nil
+	}
+	return l
+}
+
+// An Outcome is what became of a letter that was handed to the store.
+type Outcome struct {
+	Refused wire.Reason // None if the letter now waits here, or has been answered
+	Answer  *Kept       // if it has been answered
+	New     bool        // it was stored just now
+}
+
+// Add stores a letter unless it is here already, has been answered, would leave a gap or does not fit. The caller
+// has checked its tag or its signature against a verified card, and that this relay owns the recipient's name. The
+// letter is not on disk until the store's next sync.
+func (s *Store) Add(l *wire.Letter, ref wire.Ref, from *card.Card, allowed Allowance) Outcome {
+	place := PlaceOf(&l.Route, ref)
+	q := s.Queue(place.To, place.From)
+	if _, held := q.Find(ref); held {
+		return Outcome{}
+	}
+	if kept := s.answerToNew(place, l.Again); kept != nil {
+		return Outcome{Answer: kept}
+	}
+	before, follows := q.Find(l.After)
+	if reason := s.checkAfter(l, before, follows); reason != wire.None {
+		return Outcome{Refused: reason}
+	}
+	sender := s.senderFor(from)
+	if from.Name != l.From || from.KeyID() != l.FromKey || sender.card.Key != from.Key {
+		return Outcome{Refused: wire.BadCard}
+	}
+
+	m := s.mailboxAt(place.To)
+	inReserve, reason := m.roomFor(sender, q, !follows, allowed)
+	if reason != wire.None {
+		m.forgetIfUnused()
+		return Outcome{Refused: reason}
+	}
+	q = m.queueFrom(l.From)
+	if inReserve {
+		q.reserved++
+	}
+	q.store(l, Entry{Ref: ref, After: l.After, Size: SizeOf(l), from: sender})
+	return Outcome{New: true}
+}
+
+// checkAfter keeps gaps out of a queue. A receipt for a letter thus covers all those before it.
+func (s *Store) checkAfter(l *wire.Letter, before Entry, held bool) wire.Reason {
+	switch {
+	case l.After.IsZero():
+		return wire.None
+	case l.After.Date >= l.Date || (held && before.from.id != l.FromKey):
+		return wire.BadProof
+	case !held && s.AnswerTo(PlaceOf(&l.Route, l.After)) == nil:
+		return wire.Gap
+	}
+	return wire.None
+}
+
+func (q *Queue) store(l *wire.Letter, e Entry) {
+	s := q.to.store
+	index, body := letterRows(l)
+	s.node.Store.Insert(q.prefix.key(node.IndexTable, e.Ref), index)
+	s.node.Store.Insert(q.prefix.key(node.LetterBodyTable, e.Ref), body)
+	q.insert(e)
+	s.node.Counters.Stored++
+	for _, o := range s.observers {
+		o.LetterAdded(q, e)
+	}
+	if q.to.reader != nil {
+		q.to.reader.Arrived(q, e, l)
+	}
+}
+
+// DropFalse deletes a letter whose signature is false, and the letters that depend on it. Those are all from the
+// key that tagged it, so no other key's mail is harmed, and earlier mail stays.
+func (s *Store) DropFalse(p Place) {
+	q := s.Queue(p.To, p.From)
+	e, held := q.Find(p.Ref)
+	if !held {
+		return
+	}
+	if !e.from.forged {
+		e.from.forged = true
+		s.node.Log.Warn("a device uploaded mail with a false signature", "device", p.From)
+	}
+	q.dropChains(e.Ref, func(other Entry) bool { return other.Ref == e.Ref })
+}
+
+// dropChains deletes the letters from a ref on that are doomed, and all that follow from those.
+func (q *Queue) dropChains(from wire.Ref, doomed func(Entry) bool) {
+	var entries []Entry
+	gone := make(map[wire.Ref]bool)
+	q.Each(from, func(e Entry) bool {
+		if gone[e.After] || doomed(e) {
+			entries, gone[e.Ref] = append(entries, e), true
+		}
+		return true
+	})
+	// The last goes first, so that a reader never finds a gap.
+	for _, e := range slices.Backward(entries) {
+		q.remove(e)
+	}
+}

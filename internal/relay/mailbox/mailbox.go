@@ -1,0 +1,129 @@
+package mailbox
+
+import (
+	"slices"
+	"strings"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// An Address is one device that has borne a name.
+type Address struct {
+	Name string
+	Key  wire.KeyID
+}
+
+// A Reader takes a mailbox's letters to its connected device.
+type Reader interface {
+	// Arrived follows the storing of a letter, which may not be on disk yet.
+	Arrived(*Queue, Entry, *wire.Letter)
+	// Removed follows a letter's deletion. If the queue is now empty, later mail will have another Queue.
+	Removed(*Queue, Entry)
+	// Resume says that letters which were held back may be delivered.
+	Resume(*Queue)
+}
+
+// A Mailbox is the mail that waits for one device.
+type Mailbox struct {
+	store    *Store
+	address  Address
+	order    uint64
+	queues   []*Queue // by the sender's name; none is empty
+	reader   Reader   // set while the device is connected and this relay serves it
+	retained int      // see Retain
+
+	tally
+	ended int64 // of its bytes, those from keys that can send no more
+	placement
+}
+
+// Mailbox returns nil for a device that has no mail and no reader.
+func (s *Store) Mailbox(a Address) *Mailbox {
+	for _, m := range s.mailboxes[a.Name] {
+		if m.address.Key == a.Key {
+			return m
+		}
+	}
+	return nil
+}
+
+// Address is whose mailbox it is.
+func (m *Mailbox) Address() Address { return m.address }
+
+// Bytes is the size of the waiting mail.
+func (m *Mailbox) Bytes() int64 { return m.bytes }
+
+// Queues lists the queues by their senders' names. The list is good until a letter comes or goes.
+func (m *Mailbox) Queues() []*Queue { return m.queues }
+
+// Queue returns nil if no letter from the name waits. The mailbox may be nil.
+func (m *Mailbox) Queue(from string) *Queue {
+	if m == nil {
+		return nil
+	}
+	if at, found := m.findQueue(from); found {
+		return m.queues[at]
+	}
+	return nil
+}
+
+func (m *Mailbox) findQueue(from string) (at int, found bool) {
+	return slices.BinarySearchFunc(m.queues, from, func(q *Queue, from string) int { return strings.Compare(q.from, from) })
+}
+
+// queueFrom makes a queue if need be. The caller must then put a letter into it.
+func (m *Mailbox) queueFrom(from string) *Queue {
+	at, found := m.findQueue(from)
+	if !found {
+		m.queues = slices.Insert(m.queues, at, &Queue{to: m, from: from, prefix: prefixOf(m.order, m.address, from)})
+	}
+	return m.queues[at]
+}
+
+func (m *Mailbox) forgetQueue(q *Queue) {
+	at, _ := m.findQueue(q.from)
+	m.queues = slices.Delete(m.queues, at, at+1)
+	if len(m.queues) == 0 && cap(m.queues) > 8 {
+		m.queues = nil
+	}
+}
+
+// Open gives a mailbox its reader, and makes the mailbox if need be.
+func (s *Store) Open(a Address, r Reader) *Mailbox {
+	m := s.mailboxAt(a)
+	m.reader = r
+	return m
+}
+
+// Close takes the mailbox's reader away.
+func (m *Mailbox) Close() {
+	m.reader = nil
+	m.forgetIfUnused()
+}
+
+// mailboxAt makes a mailbox if need be. A caller that may leave it empty must call forgetIfUnused.
+func (s *Store) mailboxAt(a Address) *Mailbox {
+	m := s.Mailbox(a)
+	if m == nil {
+		m = &Mailbox{store: s, address: a, order: a.order(), placement: placement{doubts: cardDoubts}}
+		m.locate()
+		m.shared = m.shouldShare()
+		s.mailboxes[a.Name] = append(s.mailboxes[a.Name], m)
+		s.tree.Add(m)
+	}
+	return m
+}
+
+// forgetIfUnused forgets a mailbox that has neither mail nor a reader.
+func (m *Mailbox) forgetIfUnused() {
+	s, name := m.store, m.address.Name
+	if m.hasMail() || m.reader != nil || s.Mailbox(m.address) != m {
+		return
+	}
+	m.setAside(nil)
+	s.tree.Remove(m)
+	s.mailboxes[name] = slices.DeleteFunc(slices.Clone(s.mailboxes[name]), func(other *Mailbox) bool { return other == m })
+	if len(s.mailboxes[name]) == 0 {
+		delete(s.mailboxes, name)
+	}
+}

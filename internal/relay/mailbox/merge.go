@@ -1,0 +1,59 @@
+package mailbox
+
+import (
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/node"
+)
+
+// Tables lists the tables whose rows only MergeRow may copy.
+var Tables = []byte{node.LedgerTable, node.AnswerTable, node.SerialTable, node.IndexTable, node.LetterBodyTable, node.AsideTable}
+
+// MergeRow adds a row of one store to another store of the same relay. Neither is loaded. The senders' cards must
+// be copied first, and then the Tables in their order. The result has every letter and answer that either had. A
+// letter that the other store had seen answered goes when it is next pushed or compared.
+func MergeRow(into, from host.Store, key, value []byte) {
+	ours := into.Get(key)
+	switch table := key[0]; {
+	case table == node.IndexTable:
+		mergeLetter(into, from, key, value)
+	case table == node.LetterBodyTable || table == node.AsideTable:
+		// These go with the index.
+	case ours == nil:
+		into.Put(key, value)
+	case table == node.AnswerTable:
+		k, theirs := readAnswer("", key, ours), readAnswer("", key, value)
+		counts := k.Answer == theirs.Answer && k.Counts
+		k.join(&theirs)
+		k.Counts = k.Counts || counts
+		into.Put(key, k.value())
+	case table == node.SerialTable:
+		var own, theirs wire.Answer
+		record.Read(ours, &own)
+		record.Read(value, &theirs)
+		if theirs.Serial > own.Serial {
+			into.Put(key, value)
+		}
+	case table == node.LedgerTable:
+		var own, theirs ledger
+		record.Read(ours, &own)
+		record.Read(value, &theirs)
+		own.refuses, own.count = own.refuses || theirs.refuses, max(own.count, theirs.count)
+		record.Put(into, key, &own)
+	}
+}
+
+func mergeLetter(into, from host.Store, key, index []byte) {
+	bodyKey := inTable(node.LetterBodyTable, key)
+	into.Put(key, index)
+	into.Put(bodyKey, from.Get(bodyKey))
+
+	// A mailbox that is set aside is offered to no other relay. This letter may not have been handed off yet,
+	// so the mailbox stays aside only if it was so in both stores.
+	var row indexRow
+	record.Read(index, &row)
+	if aside := (Address{row.To, row.ToKey}).asideKey(); from.Get(aside) == nil {
+		into.Delete(aside)
+	}
+}

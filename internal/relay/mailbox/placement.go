@@ -1,0 +1,224 @@
+package mailbox
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/roster"
+)
+
+// A mailbox is owned by this relay, or is being handed off to another cell, or is set aside.
+// Rosters and cards move it between these.
+type placement struct {
+	home    int    // its cell in the roster
+	revoked bool   // the name's card is revoked, or is another device's
+	doubts  uint8  // rounds of housekeeping that are left before that is believed
+	shared  bool   // the owners compare its mail
+	aside   *aside // set once it is handed off, or lost
+}
+
+// An aside says since when, and under which key record, a mailbox has been set aside. It is kept
+// only in case a thief signed the roster or the card that took it away.
+type aside struct {
+	since      time.Time
+	generation uint64
+}
+
+func (a *aside) Code(c *wire.Coder) { c.Time(&a.since); c.Uint(&a.generation) }
+
+func (a Address) asideKey() []byte { return append(record.Key(node.AsideTable, a.Key[:]), a.Name...) }
+
+func (s *Store) loadAsides() {
+	record.Each(s.node.Store, node.AsideTable, func(key, value []byte) {
+		m := s.mailboxAt(Address{string(key[len(wire.KeyID{}):]), wire.KeyID(key)})
+		m.aside = new(aside)
+		record.Read(value, m.aside)
+		if m.revoked {
+			m.doubts = 0
+		}
+		m.shared = m.shouldShare()
+	})
+}
+
+const cardDoubts = uint8(timers.CardDoubt / timers.Housekeeping)
+
+// Owned reports whether the mailbox's home is this relay's cell.
+func (m *Mailbox) Owned() bool { return m.home == m.store.node.Cell() }
+
+// Lost reports whether the mailbox's device is surely gone, so that its mail is owed to nobody.
+func (m *Mailbox) Lost() bool { return m.revoked && m.doubts == 0 }
+
+// SetAside reports whether the mailbox is kept only in case a thief took it away. It may be nil.
+func (m *Mailbox) SetAside() bool { return m != nil && m.aside != nil }
+
+// OwedTo is the cell whose relays must be given the mailbox's letters, or -1. The mailbox may be nil.
+func (m *Mailbox) OwedTo() (cell int) {
+	if m != nil && (m.shared || m.mustHandOff()) {
+		return m.home
+	}
+	return -1
+}
+
+func (m *Mailbox) shouldShare() bool { return m.Owned() && !m.Lost() }
+
+func (m *Mailbox) mustHandOff() bool { return !m.Owned() && m.aside == nil && m.hasMail() }
+
+// FollowRoster places every mailbox under a new roster.
+func (s *Store) FollowRoster() {
+	for _, m := range slices.Collect(s.tree.All) {
+		m.place()
+		m.forgetIfUnused()
+	}
+}
+
+// FollowCard applies a name's new card to the mail from it and to it.
+func (s *Store) FollowCard(c *card.Card) {
+	s.renewSender(c)
+	for _, from := range s.senders[c.Name] {
+		s.judgeEnd(from)
+	}
+	for _, m := range s.mailboxes[c.Name] {
+		wasLost := m.Lost()
+		m.place()
+		if wasLost && m.mustHandOff() {
+			s.handOffsChanged()
+		}
+	}
+}
+
+// locate works out where a mailbox lives, and whether its device still bears the name.
+func (m *Mailbox) locate() {
+	m.home = m.store.node.Roster().Home(m.address.Name)
+	v := m.store.cards.View(m.address.Name)
+	m.revoked = v.Excludes(m.address.Key)
+	if v.Holds(m.address.Key) || v.Gone(m.address.Key) {
+		m.doubts = 0
+	}
+}
+
+// place follows a new roster or card. A mailbox that is set aside comes back if it is this
+// relay's again. It is also handed off anew under a new key record, since a thief may have signed
+// the roster under which it left.
+func (m *Mailbox) place() {
+	wasLost := m.Lost()
+	m.locate()
+	switch {
+	case m.aside == nil && m.Lost():
+		m.putAside()
+	case m.aside != nil && !m.Lost() && (m.Owned() || wasLost || m.aside.generation != m.store.generation()):
+		m.setAside(nil)
+	}
+	if m.shared != m.shouldShare() {
+		m.shared = !m.shared
+		if m.hasMail() {
+			m.store.sharingChanged()
+		}
+	}
+}
+
+// generation is that of the key record whose root signed the roster.
+func (s *Store) generation() uint64 { return s.node.Version() / roster.Window }
+
+func (m *Mailbox) putAside() {
+	m.setAside(&aside{since: m.store.node.Keeper.Now(), generation: m.store.generation()})
+}
+
+// setAside also moves the mail to its senders' accounts for what is set aside, or with nil back.
+func (m *Mailbox) setAside(a *aside) {
+	if (m.aside == nil) == (a == nil) {
+		return
+	}
+	m.chargeAccounts(-1)
+	m.aside = a
+	m.chargeAccounts(1)
+	if a == nil {
+		m.store.node.Store.Delete(m.address.asideKey())
+	} else {
+		record.Put(m.store.node.Store, m.address.asideKey(), a)
+	}
+}
+
+// HandOffs says, for each cell, whether this relay holds letters that now belong there.
+func (s *Store) HandOffs() []bool {
+	cells := make([]bool, len(s.node.Roster().Cells))
+	for m := range s.tree.All {
+		if m.mustHandOff() {
+			cells[m.home] = true
+		}
+	}
+	return cells
+}
+
+// BoundFor lists the queues that must be handed off to a cell.
+func (s *Store) BoundFor(cell int) (queues []*Queue) {
+	for m := range s.tree.All {
+		if m.home == cell && m.mustHandOff() {
+			queues = append(queues, m.queues...)
+		}
+	}
+	return queues
+}
+
+// HandedOff sets aside the mailboxes that a cell has confirmed.
+func (s *Store) HandedOff(cell int) {
+	for m := range s.tree.All {
+		if m.home == cell && m.mustHandOff() {
+			m.putAside()
+		}
+	}
+}
+
+// resolveDoubts counts down to the moment when a key that no card bears is taken for gone.
+func (s *Store) resolveDoubts() {
+	for m := range s.tree.All {
+		if m.revoked && m.aside == nil {
+			m.doubts = max(m.doubts, 1) - 1
+			m.place()
+		}
+	}
+}
+
+const purgedATurn = 1024
+
+// purge deletes what has been set aside for a roster's longest life, or sooner for room.
+func (s *Store) purge() {
+	cramped := s.node.Store.Room() < s.limits.DiskReserve
+	type doomed struct {
+		queue *Queue
+		entry Entry
+	}
+	var letters []doomed
+	var claimed []Address
+	for m := range s.tree.All {
+		if m.aside == nil || !(cramped || s.node.Outlived(m.aside.since)) {
+			continue
+		}
+		if m.retained > 0 {
+			claimed = append(claimed, m.address)
+		}
+		for _, q := range m.queues {
+			q.Each(wire.Ref{}, func(e Entry) bool {
+				letters = append(letters, doomed{q, e})
+				return len(letters) < purgedATurn
+			})
+			if len(letters) == purgedATurn {
+				break
+			}
+		}
+		if len(letters) == purgedATurn {
+			s.node.Host.After(10*timers.Breather, s.purge)
+			break
+		}
+	}
+	for _, l := range letters {
+		l.queue.remove(l.entry)
+	}
+	for _, address := range claimed {
+		s.pins.Purged(address)
+	}
+}

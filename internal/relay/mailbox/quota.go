@@ -1,0 +1,135 @@
+package mailbox
+
+import (
+	"cmp"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// Limits bound what a relay stores. Zero means the default.
+type Limits struct {
+	SenderBytes  int64 // one sender's undelivered mail
+	MailboxBytes int64 // one recipient's
+	DiskReserve  int64 // uploads are refused when the disk has less room than this
+
+	senderQueues int64 // the mailboxes in which one sender has letters, which bounds memory
+	queueLetters int64 // one key's queue, which bounds the time to read its index
+	answers      int64 // one name's
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		SenderBytes:  cmp.Or(l.SenderBytes, 1<<30),
+		MailboxBytes: cmp.Or(l.MailboxBytes, 4<<30),
+		DiskReserve:  cmp.Or(l.DiskReserve, 256<<20),
+
+		senderQueues: cmp.Or(l.senderQueues, 1<<16),
+		queueLetters: cmp.Or(l.queueLetters, 1<<17),
+		answers:      cmp.Or(l.answers, 1<<21),
+	}
+}
+
+// Limits are those in force.
+func (s *Store) Limits() Limits { return s.limits }
+
+// LetterOverhead is what a letter costs beyond its seal.
+const LetterOverhead = 256
+
+// SizeOf is what a letter takes of the quotas.
+func SizeOf(l *wire.Letter) int { return len(l.Seal) + LetterOverhead }
+
+const (
+	reserveLetters = 4        // that a queue may store past the quotas
+	mostUnsynced   = 32 << 20 // a relay whose disk is this far behind refuses
+)
+
+// An Allowance says how many times past the limits mail may go.
+type Allowance struct{ quotas, disk int64 }
+
+// ForUploads is the limits themselves.
+var ForUploads = Allowance{1, 1}
+
+// ForHandOffs is for mail from other relays. Uploads can fill each of three owners with different mail, up to a
+// quota and as much again in shares. Each owner must have room for all of it, or the cell would never be settled.
+// Leeway multiplies the quotas further.
+func ForHandOffs(leeway int64) Allowance { return Allowance{8 * leeway, 4} }
+
+// roomFor says whether a sender's next letter fits. A relay refuses what does not, and never drops to make room. The
+// queue may be nil. A letter is first if it follows none that waits.
+func (m *Mailbox) roomFor(from *sender, q *Queue, first bool, allowed Allowance) (inReserve bool, reason wire.Reason) {
+	s, disk := m.store, m.store.node.Store
+	var own int64
+	if share := q.shareOf(from); share != nil {
+		own = share.bytes
+	}
+	switch {
+	case disk.Failing() != nil:
+		return false, wire.DiskFull
+	case int64(disk.Unsynced()) > mostUnsynced*allowed.disk:
+		return false, wire.Busy
+	case disk.Room() < s.limits.DiskReserve/allowed.disk:
+		reason = wire.DiskFull
+	case m.overSenderQuota(from, own, allowed), m.crowded(from, q, allowed):
+		reason = wire.SenderQuota
+	case m.overMailboxQuota(own, allowed):
+		reason = wire.MailboxFull
+	default:
+		return false, wire.None
+	}
+	// A letter that the recipient could take at once has room in reserve. Otherwise a full mailbox whose first
+	// letter is missing could never drain.
+	if first && m.enrolled() && (q == nil || q.reserved < reserveLetters) && disk.Room() >= s.limits.DiskReserve/16 {
+		return true, wire.None
+	}
+	return false, reason
+}
+
+// roomForAnswer is asked only for an answer that deletes nothing.
+func (s *Store) roomForAnswer() bool { return s.node.Store.Room() >= s.limits.DiskReserve/16 }
+
+// A full quota refuses only the pairs that hold more than an equal share of it. So mail for people who never
+// return cannot lock a sender out, and a few senders cannot shut a mailbox. All shares together come to one more quota.
+
+func (m *Mailbox) overSenderQuota(from *sender, own int64, allowed Allowance) bool {
+	quota := m.store.limits.SenderBytes
+	return m.charged(from).bytes/allowed.quotas >= quota && own/allowed.quotas >= m.shareOfSender(quota)
+}
+
+// overMailboxQuota leaves out the mail of ended keys. A thief can leave letters that nobody will ever take, and no
+// owner can tell those from saved mail. They cannot grow, and their sender's quota bounds them.
+func (m *Mailbox) overMailboxQuota(own int64, allowed Allowance) bool {
+	quota := m.store.limits.MailboxBytes
+	return (m.bytes-m.ended)/allowed.quotas >= quota && own/allowed.quotas >= quota/int64(max(m.store.cards.Count(), 1))
+}
+
+// crowded reports whether a letter would be one too many in its queue, or would start a queue too many. A
+// mailbox that a card bears may always have one, since there are only so many of those.
+func (m *Mailbox) crowded(from *sender, q *Queue, allowed Allowance) bool {
+	limits := m.store.limits
+	if share := q.shareOf(from); share != nil {
+		return share.letters/allowed.quotas >= limits.queueLetters
+	}
+	return m.charged(from).queues/allowed.quotas >= limits.senderQueues && !m.enrolled()
+}
+
+// shareOfSender divides a sender's quota among the names of a cell. A key that no card bears has no
+// share, since anyone can make up any number of those.
+func (m *Mailbox) shareOfSender(quota int64) int64 {
+	if !m.enrolled() {
+		return 0
+	}
+	return quota / int64(max(m.store.cards.Count()/len(m.store.node.Roster().Cells), 1))
+}
+
+// charged is the sender's usage that counts against its mail to this mailbox. What is set aside counts only
+// against mail that is likely to join it, so it is bounded and yet locks nobody out.
+func (m *Mailbox) charged(from *sender) usage {
+	u := from.waiting
+	if m.revoked {
+		u.add(from.aside, 1)
+	}
+	return u
+}
+
+// enrolled reports whether the mailbox's key is on its name's current card.
+func (m *Mailbox) enrolled() bool { return !m.revoked && m.store.cards.View(m.address.Name).Known() }

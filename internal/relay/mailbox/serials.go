@@ -1,0 +1,84 @@
+package mailbox
+
+import (
+	"math"
+
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/node"
+)
+
+// A device finds out that its store went back when it is shown an answer of its own with a serial that the store
+// never used. Answers are kept by id, so a second table has the last answer in each stretch of serials. One run
+// of a device fills few stretches, and a leap spans very many. The newest stretch comes first.
+
+const stretchBits = 12
+
+func serialRows(name nameHash, key wire.KeyID) []byte {
+	return append(append(append(make([]byte, 0, 25), node.SerialTable), name[:]...), key[:]...)
+}
+
+func serialKey(name nameHash, key wire.KeyID, serial wire.Serial) []byte {
+	return record.Numbered(serialRows(name, key), math.MaxUint64-uint64(serial>>stretchBits))
+}
+
+// Newest returns a device's answer with the highest serial, or nil.
+func (s *Store) Newest(to Address) *wire.Answer { return s.Within(to, wire.Leap{Last: wire.MaxSerial}) }
+
+// Within returns one of a device's answers whose serial is in a leap, or nil.
+func (s *Store) Within(to Address, leap wire.Leap) (found *wire.Answer) {
+	name := hashName(to.Name)
+	s.node.Store.Scan(serialRows(name, to.Key), serialKey(name, to.Key, leap.Last), func(_, value []byte) bool {
+		a := new(wire.Answer)
+		record.Read(value, a)
+		if leap.Has(a.Serial) {
+			found = a
+		}
+		return a.Serial > leap.Last
+	})
+	return found
+}
+
+// newestSerial is 0 for a key that has given no answer. It reads the disk once for each key.
+func (s *Store) newestSerial(book *ledger, key wire.KeyID) wire.Serial {
+	serial, known := book.newest[key]
+	if !known {
+		if a := s.Newest(Address{book.name, key}); a != nil {
+			serial = a.Serial
+		}
+		book.newest[key] = serial
+	}
+	return serial
+}
+
+func (s *Store) noteSerial(book *ledger, a *wire.Answer) {
+	key := serialKey(book.hash, a.ToKey, a.Serial)
+	var last wire.Answer
+	if a.Serial > s.newestSerial(book, a.ToKey) {
+		book.newest[a.ToKey] = a.Serial
+	} else if record.Get(s.node.Store, key, &last) && last.Serial >= a.Serial {
+		return
+	}
+	record.Put(s.node.Store, key, a)
+}
+
+func (s *Store) forgetSerial(book *ledger, a *wire.Answer) {
+	key := serialKey(book.hash, a.ToKey, a.Serial)
+	var last wire.Answer
+	if record.Get(s.node.Store, key, &last) && last == *a {
+		s.node.Store.Delete(key)
+		delete(book.newest, a.ToKey)
+	}
+}
+
+// EachAnswerOf visits all that is kept of a name's answers, under any of its keys, and then calls done. It takes
+// several turns of the loop if there are many.
+func (s *Store) EachAnswerOf(name string, visit func(*Kept), done func()) {
+	var prefixes [][]byte
+	if book := s.ledger(name); book != nil {
+		for _, day := range s.days {
+			prefixes = append(prefixes, answerRows(day, book.hash))
+		}
+	}
+	s.walk(prefixes, func(key, value []byte) { visit(new(readAnswer(name, key, value))) }, done)
+}

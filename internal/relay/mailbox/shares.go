@@ -1,0 +1,124 @@
+package mailbox
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/relay/node"
+)
+
+// A share is one key's part of a queue.
+type share struct {
+	from *sender
+	tally
+	place   int            // of the queue in the sender's list
+	origins [2]node.Origin // the last two entry relays that the sender was heard through, the latest first
+}
+
+// usage is what a sender's mail takes of its quota.
+type usage struct{ bytes, queues int64 }
+
+func (u *usage) add(other usage, sign int64) {
+	u.bytes += sign * other.bytes
+	u.queues += sign * other.queues
+}
+
+// shareOf returns nil if the key has no letter in the queue, which may be nil.
+func (q *Queue) shareOf(from *sender) *share {
+	if q == nil {
+		return nil
+	}
+	for i := range q.shares {
+		if q.shares[i].from == from {
+			return &q.shares[i]
+		}
+	}
+	return nil
+}
+
+// account is the sender's usage that mail in this mailbox counts towards.
+func (m *Mailbox) account(from *sender) *usage {
+	if m.aside != nil {
+		return &from.aside
+	}
+	return &from.waiting
+}
+
+// charge counts a letter, or with a sign of -1 takes it off.
+func (q *Queue) charge(e Entry, sign int64) {
+	m, from, letter := q.to, e.from, tally{1, int64(e.Size)}
+	if q.shareOf(from) == nil {
+		q.shares, from.queues = append(q.shares, share{from: from, place: len(from.queues)}), append(from.queues, q)
+		m.account(from).queues++
+	}
+	own := q.shareOf(from)
+	own.add(letter, sign)
+	m.account(from).bytes += sign * letter.bytes
+	q.tally.add(letter, sign)
+	m.tally.add(letter, sign)
+	if from.ended {
+		m.ended += sign * letter.bytes
+	}
+	if m.aside == nil {
+		m.store.waiting.add(letter, sign)
+	}
+	if own.letters == 0 {
+		q.endShare(from, own.place)
+	}
+}
+
+func (q *Queue) endShare(from *sender, place int) {
+	last := len(from.queues) - 1
+	moved := from.queues[last]
+	moved.shareOf(from).place = place
+	from.queues[place], from.queues[last] = moved, nil
+	from.queues = from.queues[:last]
+	if last == 0 && cap(from.queues) > 8 {
+		from.queues = nil
+	}
+	q.shares = slices.DeleteFunc(q.shares, func(s share) bool { return s.from == from })
+	q.to.account(from).queues--
+}
+
+// chargeAccounts counts all of a mailbox's mail in the totals that depend on whether it is set aside.
+func (m *Mailbox) chargeAccounts(sign int64) {
+	for _, q := range m.queues {
+		for _, s := range q.shares {
+			m.account(s.from).add(usage{s.bytes, 1}, sign)
+		}
+	}
+	if m.aside == nil {
+		m.store.waiting.add(m.tally, sign)
+	}
+}
+
+// HeardFrom notes a way back to the key that sent a waiting letter.
+func (q *Queue) HeardFrom(e Entry, origin node.Origin) {
+	origins := &q.shareOf(e.from).origins
+	if origin.Entry != origins[0].Entry {
+		origins[1] = origins[0]
+	}
+	origins[0] = origin
+}
+
+// Origins lists the ways back to the key that sent a waiting letter, the latest first. There are two if its
+// letters took two, and none if they all came from other relays.
+func (q *Queue) Origins(e Entry) []node.Origin { return q.shareOf(e.from).knownOrigins() }
+
+func (s *share) knownOrigins() []node.Origin {
+	return slices.DeleteFunc(slices.Clone(s.origins[:]), func(o node.Origin) bool { return o == node.Origin{} })
+}
+
+// SendersToRevoked lists the ways back to those who have mail waiting for a name's former phones.
+func (s *Store) SendersToRevoked(name string) (origins []node.Origin) {
+	for _, m := range s.mailboxes[name] {
+		if !m.revoked {
+			continue
+		}
+		for _, q := range m.queues {
+			for i := range q.shares {
+				origins = append(origins, q.shares[i].knownOrigins()...)
+			}
+		}
+	}
+	return origins
+}

@@ -1,0 +1,190 @@
+// Package mailbox stores the letters that wait at an owner, and the answers that their recipients have given.
+//
+// A Store has a Mailbox for each device that has mail or is connected. A Mailbox has a Queue for each name whose
+// letters wait there, in the order of their refs. Letters and answers live on disk (rows.go). Memory holds the
+// size of each queue, and caches that let an ordinary message pass without a read of the disk. A queue that
+// empties is forgotten, so memory does not grow with the pairs that have ever written.
+//
+// The store checks no tag and no signature. Its callers do that first.
+package mailbox
+
+import (
+	"errors"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/cards"
+	"tideline.example/driftwood/internal/relay/hashtree"
+	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/internal/relay/timers"
+)
+
+// An Observer follows the store's changes, none of which may be on disk yet. It must not add or remove letters
+// while it is being told of one.
+type Observer interface {
+	// LetterAdded follows the storing of a letter.
+	LetterAdded(*Queue, Entry)
+	// LetterRemoved follows a letter's deletion, for whatever reason. The queue may now be empty.
+	LetterRemoved(*Queue, Entry)
+	// AnswerChanged follows the storing of an answer, a change in whether it counts, or its deletion as false or
+	// as part of a flood. It does not follow the end of a whole day.
+	AnswerChanged(Kept)
+	// SharingChanged follows a change in which letters the owners compare.
+	SharingChanged()
+	// HandOffsChanged says that mail which was not to be handed to another cell now is.
+	HandOffsChanged()
+}
+
+// NoObserver ignores everything. An observer that cares for only some changes can embed it.
+type NoObserver struct{}
+
+func (NoObserver) LetterAdded(*Queue, Entry)   {}
+func (NoObserver) LetterRemoved(*Queue, Entry) {}
+func (NoObserver) AnswerChanged(Kept)          {}
+func (NoObserver) SharingChanged()             {}
+func (NoObserver) HandOffsChanged()            {}
+
+// Config is what a Store works with.
+type Config struct {
+	Node   *node.Node
+	Cards  *cards.Directory
+	Limits Limits
+	// Ready reports whether the relay has caught up, and so has heard of every key that has lost its name.
+	Ready func() bool
+}
+
+// A Store is a set of mailboxes. Its methods run on the loop, unless they say otherwise.
+type Store struct {
+	node      *node.Node
+	cards     *cards.Directory
+	limits    Limits
+	ready     func() bool
+	observers []Observer
+	pins      Pins
+
+	mailboxes map[string][]*Mailbox // by name, with one for each of its keys
+	tree      hashtree.Tree[*Mailbox]
+	senders   map[string][]*sender // by name, with one for each of its keys
+	cached    []*Queue             // those that were found at the last housekeeping to have entries in memory
+	waiting   tally                // in mailboxes that are not set aside
+
+	ledgers map[nameHash]*ledger
+	days    []wire.Day // those that have answers, in order
+	recent  recentAnswers
+	expiry  expiry
+}
+
+// A tally is an amount of mail.
+type tally struct{ letters, bytes int64 }
+
+func (t *tally) add(other tally, sign int64) {
+	t.letters += sign * other.letters
+	t.bytes += sign * other.bytes
+}
+
+// New returns an empty store. Call Load before anything but Observe.
+func New(c Config) *Store {
+	return &Store{
+		node: c.Node, cards: c.Cards, limits: c.Limits.withDefaults(), ready: c.Ready, pins: noPins{},
+		mailboxes: make(map[string][]*Mailbox),
+		senders:   make(map[string][]*sender),
+		ledgers:   make(map[nameHash]*ledger),
+	}
+}
+
+// Observe adds to those who are told of changes.
+func (s *Store) Observe(o Observer) { s.observers = append(s.observers, o) }
+
+// ErrNoSender reports a store that has lost a commit from the middle of its history.
+var ErrNoSender = errors.New("it has mail without its sender's card")
+
+// Load counts the stored mail. It reads the index, and no letter.
+func (s *Store) Load() error {
+	if err := s.loadSenders(); err != nil {
+		return err
+	}
+	s.loadAsides()
+	s.loadLedgers()
+	s.loadDays()
+	s.recent.begin(s.today())
+
+	var failure error
+	s.node.Store.Scan([]byte{node.IndexTable}, nil, func(key, value []byte) bool {
+		var row indexRow
+		record.Read(value, &row)
+		from := s.sender(row.From, row.FromKey)
+		if from == nil {
+			failure = ErrNoSender
+			return false
+		}
+		s.mailboxAt(Address{row.To, row.ToKey}).queueFrom(row.From).countStored(row.entry(key, from))
+		return true
+	})
+	return failure
+}
+
+// Housekeep must be called once in each timers.Housekeeping.
+func (s *Store) Housekeep() {
+	s.coolQueues()
+	s.recent.rotate(s.today())
+	s.resolveDoubts()
+	s.purge()
+	s.expireAnswers()
+}
+
+// today is the relay's time as a date.
+func (s *Store) today() wire.Date { return wire.DateOf(s.node.Keeper.Now()) }
+
+// Empty reports whether the store has no mailbox at all.
+func (s *Store) Empty() bool { return len(s.mailboxes) == 0 }
+
+// Queued counts the mail that waits for recipients. It leaves out what is set aside.
+func (s *Store) Queued() (letters, bytes int64) { return s.waiting.letters, s.waiting.bytes }
+
+// Waiting counts the mail for the device that holds a name or, if none does, for those that did.
+func (s *Store) Waiting(name string) (letters, bytes int64) {
+	var sum tally
+	holder := s.cards.View(name).Holder
+	for _, m := range s.mailboxes[name] {
+		if holder == nil || m.address.Key == holder.KeyID() {
+			sum.add(m.tally, 1)
+		}
+	}
+	return sum.letters, sum.bytes
+}
+
+const rowsATurn = 1024
+
+// walk visits the rows under each prefix in turn, with pauses in which live mail is served. Visit may write to the store.
+func (s *Store) walk(prefixes [][]byte, visit func(key, value []byte), done func()) {
+	var step func(from []byte)
+	step = func(from []byte) {
+		for budget := rowsATurn; len(prefixes) > 0; {
+			var keys, values [][]byte
+			start := from
+			from = nil
+			s.node.Store.Scan(prefixes[0], start, func(key, value []byte) bool {
+				if len(keys) == budget {
+					from = key
+					return false
+				}
+				keys, values = append(keys, key), append(values, value)
+				return true
+			})
+			for i, key := range keys {
+				visit(key, values[i])
+			}
+			if from != nil {
+				s.node.Host.After(walkPause, func() { step(from) })
+				return
+			}
+			prefixes, budget = prefixes[1:], budget-len(keys)
+		}
+		done()
+	}
+	step(nil)
+}
+
+// walkPause is about as long as a turn of a walk takes, so a walk has half of the loop at most.
+const walkPause time.Duration = 2 * timers.Breather
