@@ -24,7 +24,7 @@ type DownloadHooks struct {
 // If the source falls silent, the next relay is asked, and takes over if it has more.
 // A source is dry when it has sent all that it has, since the sender is still uploading. A blob that stays
 // dry, or is dry while others wait for their turn, is parked: no relay is granted anything, and each says
-// when it has more.
+// when it has more (listen.go).
 type Downloader struct {
 	env   *env.Env
 	links *links.Set
@@ -35,6 +35,8 @@ type Downloader struct {
 	downloads  map[wire.Blob]*download
 	running    []*download
 	parked     []*download
+	opened     []*download // that have ports, the oldest first
+	rota       rota
 	byHandle   map[uint64]*download
 	lastHandle uint64
 	favourite  *links.Path // the last source that worked
@@ -48,6 +50,8 @@ type download struct {
 	source  *port
 	probed  *links.Path // the last that was asked besides the source
 	flights []flight
+	urgent  bool // it is the body of a text, and goes before any attachment
+	parked  bool
 
 	stall  stall
 	former *port         // the source that it last gave up
@@ -77,15 +81,29 @@ func (d *download) doubted() bool { return d.source != nil && d.source.doubted }
 
 func (d *download) left() int { return d.Blob.Chunks() - d.Have }
 
-// Start fetches a blob that is held and not whole. One that is parked is asked for again.
-func (x *Downloader) Start(b wire.Blob) {
+func byUrgency(a, b *download) int {
+	switch {
+	case a.urgent == b.urgent:
+		return 0
+	case a.urgent:
+		return -1
+	}
+	return 1
+}
+
+// Start fetches a blob that is held and not whole. One that is parked is asked for again. Urgent says that a text
+// waits for it.
+func (x *Downloader) Start(b wire.Blob, urgent bool) {
 	switch d := x.downloads[b]; {
 	case d == nil:
-		d = &download{Filling: x.shelf.Fill(b)}
+		d = &download{Filling: x.shelf.Fill(b), urgent: urgent}
 		x.downloads[b], x.running = d, append(x.running, d)
 		x.pump()
-	case slices.Contains(x.parked, d):
+	case d.parked:
+		d.urgent = urgent
 		x.listen(d)
+	default:
+		d.urgent = urgent
 	}
 }
 
@@ -97,12 +115,10 @@ func (x *Downloader) Stop(b wire.Blob) {
 	}
 	d.Save()
 	d.alarm.Stop()
-	for _, p := range d.ports {
-		p.path.Send(&wire.Fetch{Handle: p.handle, Stop: true})
-		delete(x.byHandle, p.handle)
-	}
+	x.hangUp(d)
 	delete(x.downloads, b)
 	x.running, x.parked = without(x.running, d), without(x.parked, d)
+	x.fillPlaces()
 	x.pump()
 }
 
@@ -153,13 +169,15 @@ func (x *Downloader) PathsChanged() {
 			d.alarm.Stop()
 		}
 	}
-	for _, d := range x.parked {
+	x.opened = slices.DeleteFunc(x.opened, func(d *download) bool { return !d.isOpen() })
+	for _, d := range x.opened {
 		for _, path := range x.owners() {
-			if d.portOn(path) == nil {
+			if d.parked && d.portOn(path) == nil {
 				x.open(d, path, 0)
 			}
 		}
 	}
+	x.fillPlaces()
 	x.pump()
 }
 
@@ -167,6 +185,9 @@ func (d *download) portOn(path *links.Path) *port { return portOn(d.ports, path)
 
 func (x *Downloader) portFor(d *download, path *links.Path) *port {
 	p := d.portOn(path)
+	if !d.isOpen() {
+		x.admit(d)
+	}
 	if p == nil {
 		x.lastHandle++
 		p = &port{path: path, handle: x.lastHandle}
@@ -193,7 +214,12 @@ func (x *Downloader) pump() {
 		return
 	}
 	x.window.Begin(x.env.Now(), x.links.Budget().RoundTrip(), x.links.Budget().DownRate())
-	slices.SortStableFunc(x.running, func(a, b *download) int { return a.left() - b.left() })
+	slices.SortStableFunc(x.running, func(a, b *download) int {
+		if a.urgent != b.urgent {
+			return byUrgency(a, b)
+		}
+		return a.left() - b.left()
+	})
 	x.makeWay()
 	flying := 0
 	for _, d := range x.running {
@@ -292,7 +318,10 @@ func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
 		p.doubted = p.doubted && fresh == 0
 		x.links.Budget().NoteBulk()
 	}
-	switch parked := slices.Contains(x.parked, d); {
+	if fresh > 0 {
+		x.rota.quiet = 0
+	}
+	switch parked := d.parked; {
 	case d.Whole():
 		x.land(d, p, f)
 		x.favourite = from

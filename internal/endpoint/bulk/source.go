@@ -80,22 +80,16 @@ func (x *Downloader) probe(d *download) *port {
 
 func (x *Downloader) park(d *download) {
 	d.Save()
-	d.source, d.flights = nil, nil
+	d.source, d.flights, d.parked = nil, nil, true
 	x.running, x.parked = without(x.running, d), append(x.parked, d)
 	x.listen(d)
 }
 
 func (x *Downloader) unpark(d *download, source *port) {
-	d.stale = false
+	d.stale, d.parked = false, false
 	d.alarm.Stop()
 	x.parked, x.running = without(x.parked, d), append(x.running, d)
 	x.turn(d, source)
-}
-
-func (x *Downloader) listen(d *download) {
-	for _, path := range x.owners() {
-		x.open(d, path, 0)
-	}
 }
 
 // turn makes another relay the source. The old one is granted nothing more.

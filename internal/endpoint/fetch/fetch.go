@@ -231,7 +231,7 @@ func (f *Fetcher) review(w *want) {
 		f.roomLook.NoLater(f.env.Host, f.env.Now()+timers.RoomLook, func() { f.SetLimit(f.limit) })
 	default:
 		f.setWait(w, fetching)
-		f.downloads.Start(w.blob)
+		f.downloads.Start(w.blob, w.isBody())
 	}
 }
 

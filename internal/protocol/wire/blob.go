@@ -73,6 +73,9 @@ type Unstage struct{ Handle uint64 }
 
 func (f *Unstage) Code(c *Coder) { c.Uint(&f.Handle) }
 
+// MaxFetches is how many transfers a device may have open at one relay. Past that the relay ends the oldest.
+const MaxFetches = 512
+
 // Fetch grants a relay the chunks from From up to Until, and no others (rule 18). The first of a
 // transfer names the blob, and is always answered. With nothing granted, the relay says once that it
 // has more.

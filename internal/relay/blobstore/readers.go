@@ -15,10 +15,7 @@ import (
 // Any device or relay that knows a blob's id may fetch it, even before it is here. It is ciphertext,
 // and only its recipients and their relays learn the id.
 
-const (
-	deviceReaders = 512
-	relayReaders  = 1 << 14
-)
+const relayReaders = 1 << 14
 
 // A reader is one transfer from this relay.
 type reader struct {
@@ -45,7 +42,7 @@ func (s *Store) Fetch(from *mesh.Contact, f *wire.Fetch) {
 		r = nil
 	}
 	if f.Blob != nil && !f.Stop {
-		most := deviceReaders
+		most := wire.MaxFetches
 		if from.MayHandIn() {
 			most = relayReaders
 		}

@@ -1,0 +1,114 @@
+package bulk
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/budget"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A parked download listens: it has a transfer open at each relay, which says when it has more. But a relay keeps only
+// wire.MaxFetches transfers for a device. So past mostOpen the download that has listened longest hangs up, and
+// the parked ones take turns. Large bodies hang up last, since a text waits for each of them.
+
+const (
+	mostOpen = wire.MaxFetches * 3 / 4
+	// turnSize is how many downloads begin to listen at each turn, if the link can afford it.
+	turnSize = mostOpen / 6
+	// listenBytes is what it costs a link to open a transfer at three relays, hear their answers and close it.
+	listenBytes = 3 * 80
+	// Turns come after firstTurn, and ever more slowly while they bring nothing.
+	firstTurn, slowestTurn = time.Second, 5 * time.Minute
+)
+
+// A rota times the turns.
+type rota struct {
+	alarm host.Alarm
+	place budget.Place
+	quiet int // downloads that have had a turn since any chunk came
+}
+
+func (d *download) isOpen() bool { return len(d.ports) > 0 }
+
+func (x *Downloader) listen(d *download) {
+	for _, path := range x.owners() {
+		x.open(d, path, 0)
+	}
+}
+
+// hangUp closes a download's transfers.
+func (x *Downloader) hangUp(d *download) {
+	for _, p := range d.ports {
+		p.path.Send(&wire.Fetch{Handle: p.handle, Stop: true})
+		delete(x.byHandle, p.handle)
+	}
+	d.ports, d.source, d.former, d.flights = nil, nil, nil, nil
+	x.opened = without(x.opened, d)
+}
+
+// admit comes before a download opens its first transfer. One that is running and has no grant may hang up too:
+// it opens another at its turn.
+func (x *Downloader) admit(d *download) {
+	if len(x.opened) >= mostOpen {
+		at := slices.IndexFunc(x.opened, func(other *download) bool { return other.parked && !other.urgent })
+		if at < 0 {
+			at = max(slices.IndexFunc(x.opened, func(other *download) bool { return len(other.flights) == 0 }), 0)
+		}
+		leaving := x.opened[at]
+		x.hangUp(leaving)
+		if leaving.parked {
+			x.parked = append(without(x.parked, leaving), leaving)
+			x.planTurn()
+		}
+	}
+	x.opened = append(x.opened, d)
+}
+
+// unheard lists the parked downloads that have hung up, the next in turn first.
+func (x *Downloader) unheard() []*download {
+	waiting := slices.DeleteFunc(slices.Clone(x.parked), (*download).isOpen)
+	slices.SortStableFunc(waiting, byUrgency)
+	return waiting
+}
+
+// fillPlaces lets downloads listen in the places that are free.
+func (x *Downloader) fillPlaces() {
+	waiting := x.unheard()
+	for _, d := range waiting[:min(len(waiting), max(mostOpen-mostAtOnce-len(x.opened), 0))] {
+		x.listen(d)
+	}
+	x.planTurn()
+}
+
+func (x *Downloader) planTurn() {
+	if len(x.parked) == 0 || len(x.downloads) <= len(x.opened) {
+		return
+	}
+	laps := x.rota.quiet / len(x.parked)
+	x.rota.alarm.NoLater(x.env.Host, x.env.Now()+pace.Backoff(firstTurn, laps, slowestTurn), x.giveTurn)
+}
+
+func (x *Downloader) giveTurn() {
+	link, waiting := x.links.Budget(), x.unheard()
+	if len(waiting) == 0 || len(x.owners()) == 0 {
+		return
+	}
+	wait := link.WaitInLine(&x.rota.place)
+	if wait > 0 {
+		x.env.After(&x.rota.alarm, wait, x.giveTurn)
+		return
+	}
+	x.rota.place.Leave()
+	for _, d := range waiting[:min(len(waiting), turnSize)] {
+		x.listen(d)
+		x.rota.quiet++
+		link.Charge(budget.Background, listenBytes)
+		if !link.Affords(budget.Background, listenBytes) {
+			break
+		}
+	}
+	x.planTurn()
+}
