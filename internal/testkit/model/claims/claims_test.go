@@ -48,6 +48,7 @@ func TestEachClauseIsNeeded(t *testing.T) {
 		settledOnFiles:   {burn: true},
 		noticeShowsAck:   {restore: true},
 		waitsForBody:     {body: true},
+		passesBodiless:   {body: true, restore: true, expiry: true},
 		acksStrays:       {restore: true},
 		remembersAnswer:  {},
 		asksAboutFiles:   {restore: true},

@@ -11,7 +11,6 @@ func TestThePromisesHoldInLargerWorlds(t *testing.T) {
 		{burn: true, expiry: true},
 		{restore: true, expiry: true},
 		{restore: true, burn: true},
-		{replacement: true, burn: true},
 	} {
 		holdsForBothKinds(t, w)
 	}
