@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tideline.example/driftwood/device"
 
 	"tideline.example/driftwood/internal/app/localapi"

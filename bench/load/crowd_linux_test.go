@@ -24,9 +24,9 @@ func now() time.Duration { return time.Since(began) }
 
 // A crowd is the devices of a network.
 type crowd struct {
-	network  *network
-	devices  []*device
-	segments sync.Map // by id
+	network *network
+	devices []*device
+	streams sync.Map // by their two devices' numbers
 
 	sent, saved, received, surplus atomic.Int64
 

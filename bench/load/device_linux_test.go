@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"crypto/aes"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -27,6 +29,7 @@ type device struct {
 	unsent   []wire.Frame  // for the lead
 	streams  map[string]*stream
 	requests int // for freshness proofs
+	serial   wire.Serial
 }
 
 // A stream is the letters from one device to another.
@@ -36,22 +39,35 @@ type stream struct {
 	// The sender's.
 	known       bool // its look-up has been answered
 	waiting     []message
-	current     *segment
+	box         [32]byte
+	last        wire.Ref
 	sent, saved int
 	acked       int
 
 	received int // the recipient's
 }
 
-type segment struct {
-	stream *stream
-	id     wire.SegmentID
-	before int // letters of the stream
-	chain  *proof.Chain
+// A letter's id is its stream's place in the crowd and its own place in that stream, since relays cannot tell.
+func (st *stream) idOf(number int) (id wire.ID) {
+	binary.BigEndian.PutUint32(id[0:], uint32(st.from.number))
+	binary.BigEndian.PutUint32(id[4:], uint32(st.to.number))
+	binary.BigEndian.PutUint64(id[8:], uint64(number)+1)
+	return scramble(id, scrambler.Encrypt)
+}
 
-	// The sender's.
-	header   wire.Header
-	contents []proof.Content
+// scrambler spreads the ids as evenly as true ones, so that a relay's store works as hard.
+var scrambler = dt.Must(aes.NewCipher(make([]byte, 16)))
+
+func scramble(id wire.ID, way func(dst, src []byte)) wire.ID {
+	way(id[:], id[:])
+	return id
+}
+
+// letterOf is the reverse of idOf.
+func (c *crowd) letterOf(id wire.ID) (st *stream, number int) {
+	id = scramble(id, scrambler.Decrypt)
+	found, _ := c.streams.Load([8]byte(id[:]))
+	return found.(*stream), int(binary.BigEndian.Uint64(id[8:]) - 1)
 }
 
 // A message is when it was due, and the measurement that its wait counts in.
@@ -61,7 +77,7 @@ type message struct {
 }
 
 // filler brings a body to the size of a sealed 256-byte text.
-var filler = bytes.Repeat([]byte("road"), 65)
+var filler = bytes.Repeat([]byte("road"), 68)
 
 func (m message) body(number int) []byte {
 	body := binary.BigEndian.AppendUint64(make([]byte, 0, 20+len(filler)), uint64(m.due))
@@ -79,7 +95,7 @@ func (d *device) connect() {
 	r := n.bundle.Roster
 	for rank := range d.links {
 		conn := n.connect(d.identity.Key, r.Cells[r.Home(d.card.Name)].Relays[(d.number+rank)%3])
-		dt.Check(conn.Send(trust.VersionOf(n.bundle), &wire.Hello{Card: d.card.Bytes()}))
+		dt.Check(conn.Send(trust.VersionOf(n.bundle), &wire.Hello{Card: d.card.Bytes(), Greeting: &wire.Greeting{Start: wire.StartID{1}, Serial: d.serial}}))
 		next[*wire.Welcome](conn)
 		d.links[rank] = conn
 	}
@@ -124,6 +140,8 @@ func (d *device) send(to *device, m message) {
 	if st == nil {
 		st = &stream{from: d, to: to}
 		d.streams[to.card.Name] = st
+		id := scramble(st.idOf(0), scrambler.Decrypt)
+		d.crowd.streams.Store([8]byte(id[:]), st)
 		d.queue(&wire.Lookup{Name: to.card.Name})
 	}
 	if st.known {
@@ -133,21 +151,22 @@ func (d *device) send(to *device, m message) {
 	}
 }
 
+// upload sends what a device would, but with a random box and a plain text in place of the seal.
 func (d *device) upload(st *stream, m message) {
-	f := &wire.OldUpload{To: st.to.card.Name}
-	if st.sent%wire.MaxSeq == 0 {
-		d.open(st)
-		f.Opening = &wire.Opening{Header: st.current.header}
+	if st.sent%letter.LettersInABox == 0 {
+		rand.Read(st.box[:])
 	}
-	seg := st.current
-	f.Segment = seg.id
-	f.Letter = wire.OldLetter{Seq: st.sent - seg.before + 1, Unconfirmed: min(st.sent-st.saved, wire.MaxUnconfirmed), Body: m.body(st.sent)}
-	content := proof.ContentOf(seg.id, &f.Letter)
-	proof.SignLetter(d.identity.Key, seg.id, content, &f.Letter)
+	f := &wire.Upload{Letter: wire.Letter{
+		Form: wire.Boxed, Route: wire.Route{From: d.card.Name, FromKey: d.card.KeyID(), To: st.to.card.Name, ToKey: st.to.card.KeyID()},
+		Box: st.box, Date: max(wire.DateOf(time.Now()), st.last.Date+1), ID: st.idOf(st.sent), Seal: m.body(st.sent),
+	}}
+	if st.acked < st.sent {
+		f.Letter.After = st.last
+	}
+	st.last = letter.Sign(d.identity.Key, &f.Letter)
 	for seat := range f.Tags {
-		f.Tags[seat] = d.pairWith(st.to, seat).OldUpload(content, f)
+		f.Tags[seat] = d.pairWith(st.to, seat).LetterTag(st.last)
 	}
-	seg.contents = append(seg.contents, content)
 	st.sent++
 	d.queue(f)
 }
@@ -158,25 +177,6 @@ func (d *device) pairWith(to *device, seat int) *proof.Pair {
 	return d.pairs.With(r.Cells[r.Home(to.card.Name)].Relays[seat].Key)
 }
 
-// open starts a segment whose box is random, since relays cannot tell.
-func (d *device) open(st *stream) {
-	h := wire.Header{To: st.to.card.Name, ToKey: st.to.card.KeyID(), Index: uint64(time.Now().Unix()), Box: make([]byte, 32)}
-	if prev := st.current; prev != nil {
-		h.Follow(prev.id, &prev.header, wire.MaxSeq)
-		h.Index, h.SameRun, h.PrevDone = max(h.Index, prev.header.Index+1), true, st.acked == st.sent
-	}
-	rand.Read(h.Box)
-	chain := proof.Secret(h.Box).Chain()
-	h.Anchor = chain.Token(0)
-	st.current = &segment{stream: st, id: proof.SegmentID(d.card.Name, d.card.Key, &h), before: st.sent, chain: chain, header: h}
-	d.crowd.segments.Store(st.current.id, st.current)
-}
-
-func (d *device) segment(id wire.SegmentID) *segment {
-	seg, _ := d.crowd.segments.Load(id)
-	return seg.(*segment)
-}
-
 func (d *device) take(frame wire.Frame, at time.Duration) error {
 	switch f := frame.(type) {
 	case *wire.Cards:
@@ -185,28 +185,29 @@ func (d *device) take(frame wire.Frame, at time.Duration) error {
 			d.upload(st, m)
 		}
 		st.known, st.waiting = true, nil
-	case *wire.OldDeliver:
+	case *wire.Deliver:
 		return d.takeLetter(f, at)
-	case *wire.OldReceipts:
+	case *wire.Receipts:
 		return d.takeReceipts(f)
-	case *wire.OldDelivered:
-		seg := d.segment(f.Segment)
-		if f.Token != seg.chain.Token(f.Acked) {
+	case *wire.Delivered:
+		st, number := d.crowd.letterOf(f.Answer.Ref.ID)
+		if st.from != d || f.Answer.Kind != wire.Acked {
 			return fmt.Errorf("a false ack: %+v", f)
 		}
-		seg.stream.acked = max(seg.stream.acked, seg.before+f.Acked)
-		d.noteSaved(seg, f.Acked)
-	case *wire.Refusal, *wire.Unknown:
+		st.acked = max(st.acked, number+1)
+		d.noteSaved(st, number)
+	case *wire.Rejected, *wire.Unknown:
 		return fmt.Errorf("%T: %+v", f, f)
 	}
 	return nil
 }
 
-func (d *device) takeLetter(f *wire.OldDeliver, at time.Duration) error {
-	seg := d.segment(f.Segment)
-	st, m, number := seg.stream, messageIn(f.Body), seg.before+f.Seq-1
+func (d *device) takeLetter(f *wire.Deliver, at time.Duration) error {
+	l := &f.Letter
+	st, number := d.crowd.letterOf(l.ID)
+	m := messageIn(l.Seal)
 	switch {
-	case st.to != d || number > st.received || !bytes.Equal(f.Body, m.body(number)):
+	case st.to != d || number > st.received || !bytes.Equal(l.Seal, m.body(number)):
 		return fmt.Errorf("letter %d of a stream has changed, or has come after letter %d", number, st.received-1)
 	case number < st.received:
 		d.crowd.surplus.Add(1)
@@ -214,25 +215,39 @@ func (d *device) takeLetter(f *wire.OldDeliver, at time.Duration) error {
 		st.received++
 		d.crowd.arrived(m, at)
 	}
-	d.queue(&wire.OldAcknowledge{Ack: wire.Ack{Segment: f.Segment, Acked: f.Seq, Token: seg.chain.Token(f.Seq)}})
+	d.acknowledge(l)
 	return nil
 }
 
-func (d *device) takeReceipts(f *wire.OldReceipts) error {
-	seg := d.segment(f.Segment)
+// acknowledge tells the lead, with a tag for each other owner.
+func (d *device) acknowledge(l *wire.Letter) {
+	d.serial++
+	f := &wire.Acknowledge{Date: l.Date, Answer: wire.Answer{
+		From: l.From, To: l.To, ToKey: l.ToKey, Ref: wire.Ref{ID: l.ID}, Serial: d.serial, Day: wire.DayOf(time.Now()),
+	}}
+	letter.SignAnswer(d.identity.Key, &f.Answer)
+	for seat := range f.Tags {
+		if seat != d.number%len(f.Tags) {
+			f.Tags[seat] = d.pairWith(d, seat).AnswerTag(&f.Answer)
+		}
+	}
+	d.queue(f)
+}
+
+func (d *device) takeReceipts(f *wire.Receipts) error {
+	st, number := d.crowd.letterOf(f.Ref.ID)
 	for _, v := range f.Vouches {
-		_, ok := d.pairWith(seg.stream.to, v.Seat).CheckOldReceipt(seg.contents[f.Seq-1], v.Version, v.Proof)
+		_, ok := d.pairWith(st.to, v.Seat).CheckReceipt(f.Ref, v.Version, v.Proof)
 		if !ok || len(f.Vouches) != 2 || f.Vouches[0].Seat == f.Vouches[1].Seat {
 			return fmt.Errorf("false receipts: %+v", f)
 		}
 	}
-	d.noteSaved(seg, f.Seq)
+	d.noteSaved(st, number)
 	return nil
 }
 
-func (d *device) noteSaved(seg *segment, seq int) {
-	st := seg.stream
-	more := max(seg.before+seq-st.saved, 0)
+func (d *device) noteSaved(st *stream, number int) {
+	more := max(number+1-st.saved, 0)
 	st.saved += more
 	d.crowd.saved.Add(int64(more))
 }

@@ -29,7 +29,7 @@ type versions struct{ oldest, newest int }
 
 func (v versions) orOurs() versions {
 	if v == (versions{}) {
-		return versions{wire.estProtocol, wire.NewestProtocol}
+		return versions{wire.OldestProtocol, wire.NewestProtocol}
 	}
 	return v
 }
