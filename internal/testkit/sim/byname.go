@@ -108,14 +108,12 @@ func (d *Device) checkOnceByName(m *Message) {
 	}
 }
 
-// mayLackMailFrom reports whether a name, or its thief, has sealed mail to a phone that bore the device's name before.
+// mayLackMailFrom reports whether a name has sealed mail to a phone that bore the device's name before.
 func (d *Device) mayLackMailFrom(name string) bool {
-	n := d.Net
 	elsewhere := func(l *Letter) bool { return l.To != d }
-	return n.namesakes(d) > 1 && (slices.ContainsFunc(n.Devices, func(from *Device) bool { return from.stolen && from.Identity.Name == name }) ||
-		slices.ContainsFunc(n.Messages, func(m *Message) bool {
-			return m.To == d.Identity.Name && m.From.Identity.Name == name && slices.ContainsFunc(m.Letters, elsewhere)
-		}))
+	return slices.ContainsFunc(d.Net.Messages, func(m *Message) bool {
+		return m.To == d.Identity.Name && m.From.Identity.Name == name && slices.ContainsFunc(m.Letters, elsewhere)
+	})
 }
 
 // A cursor is a script that follows one name's inbox by the manual's recipe. It runs only now and
@@ -132,7 +130,7 @@ type cursor struct {
 func (d *Device) runScript() {
 	n, c := d.Net, d.Net.cursorOf(d.Identity.Name)
 	if err := d.Endpoint.CheckPosition(c.pos, c.id); err != nil {
-		if !d.Restored && n.namesakes(d) == 1 && !d.hasGarbledMail() {
+		if !d.Restored && n.namesakes(d) == 1 && !d.hasThiefsMail() {
 			n.Failf("positions: the script of %s is refused position %d: %v", d, c.pos, err)
 		}
 		c.pos = 0

@@ -79,6 +79,7 @@ var rareFaults = []func(*storm){
 	(*storm).restorePair, (*storm).restoreOften, (*storm).restartOften, (*storm).slowWork,
 	(*storm).revoke, (*storm).replaceOften, (*storm).replaceDuringMove, (*storm).enrolLate, (*storm).disownEnroller,
 	(*storm).die, (*storm).notice, (*storm).replaceTwo, (*storm).failFiles, (*storm).failFiles, (*storm).rotFiles,
+	(*storm).stealPhone, (*storm).stealPhone,
 }
 
 // disasters lose saved mail.

@@ -146,7 +146,7 @@ func (n *Network) enter(from *Device, sent *wire.Letter) {
 	}
 	l := &Letter{Ref: ref, Sent: *sent, leftAt: n.Elapsed()}
 	l.To = n.Devices[slices.IndexFunc(n.Devices, func(d *Device) bool { return d.Card.KeyID() == sent.ToKey })]
-	text := n.open(from, l)
+	text := n.unseal(from, l)
 	l.Label, _ = label.Parse(text)
 	if i := slices.IndexFunc(n.byID[ref.ID], func(other *Letter) bool { return other.To == l.To }); i >= 0 {
 		l.parcel = n.byID[ref.ID][i].parcel
@@ -159,7 +159,7 @@ func (n *Network) enter(from *Device, sent *wire.Letter) {
 	n.Letters[ref], n.byID[ref.ID], l.Message.Letters = l, append(n.byID[ref.ID], l), append(l.Message.Letters, l)
 }
 
-func (n *Network) open(from *Device, l *Letter) (text []byte) {
+func (n *Network) unseal(from *Device, l *Letter) (text []byte) {
 	box := n.boxes[l.Sent.Box]
 	if box == nil || !box.Fits(&l.Sent) {
 		var err error

@@ -94,7 +94,7 @@ func (d *Device) notify(e endpoint.Event) {
 		d.sawRoster()
 	case endpoint.GapFound:
 		d.Net.Logf("%s reports a gap from %s", d, e.Gap.From)
-		if !d.Restored && !(e.Gap.Unsure && d.mayLackMailFrom(e.Gap.From)) {
+		if !d.Restored && !(e.Gap.Unsure && (d.mayLackMailFrom(e.Gap.From) || d.Net.robbed(e.Gap.From))) {
 			d.Net.Failf("%s reports a gap from %s, and was never restored", d, e.Gap.From)
 		}
 	}
@@ -117,7 +117,7 @@ func (d *Device) sawRoster() {
 // reread compares what a device has on starting with what its user saw before.
 func (d *Device) reread() {
 	inbox, outbox := d.Endpoint.Inbox(0, math.MaxInt), d.Endpoint.Outbox(0, len(d.outbox))
-	inbox = slices.DeleteFunc(inbox, d.Net.garbledByThief)
+	inbox = slices.DeleteFunc(inbox, d.Net.byThief)
 	if len(inbox) < len(d.Inbox) || len(outbox) < len(d.outbox) {
 		d.Net.Failf("P2: %s showed %d messages in and %d out, and now has %d and %d", d, len(d.Inbox), len(d.outbox), len(inbox), len(outbox))
 	}
@@ -144,9 +144,9 @@ func (d *Device) read(in endpoint.Incoming) {
 	if len(d.Places) > 0 {
 		last = d.Places[len(d.Places)-1]
 	}
-	maySkip := d.Restored || n.namesakes(d) > 1 || d.onlyGarbledBetween(last, in.Pos)
+	maySkip := d.Restored || n.namesakes(d) > 1 || d.onlyThiefsBetween(last, in.Pos)
 	switch {
-	case n.garbledByThief(in):
+	case n.byThief(in):
 		return
 	case m == nil || !bytes.Equal(in.Body, m.Body()) || in.From != m.From.Identity.Name || m.To != d.Identity.Name:
 		n.Failf("P2: %s received %d bytes from %s that were never sent to it (%v)", d, len(in.Body), in.From, m)
@@ -183,24 +183,28 @@ func (d *Device) read(in endpoint.Incoming) {
 	d.Inbox, d.Places, m.Received = append(d.Inbox, m), append(d.Places, in.Pos), true
 }
 
-// garbledByThief reports whether an entry of an inbox is unreadable, and may be a thief's.
-func (n *Network) garbledByThief(in endpoint.Incoming) bool {
-	return in.Unreadable != endpoint.Readable &&
-		slices.ContainsFunc(n.Devices, func(d *Device) bool { return d.stolen && d.Identity.Name == in.From })
+// byThief reports whether an entry of an inbox is unreadable or has a thief's text, and may be a thief's.
+func (n *Network) byThief(in endpoint.Incoming) bool {
+	return (in.Unreadable != endpoint.Readable || string(in.Body) == thiefsText) && n.robbed(in.From)
 }
 
-func (d *Device) hasGarbledMail() bool {
+// robbed reports whether a thief has had one of a name's keys.
+func (n *Network) robbed(name string) bool {
+	return slices.ContainsFunc(n.Devices, func(d *Device) bool { return d.stolen && d.Identity.Name == name })
+}
+
+func (d *Device) hasThiefsMail() bool {
 	return slices.ContainsFunc(d.Net.Devices, func(d *Device) bool { return d.stolen }) &&
-		slices.ContainsFunc(d.Endpoint.Inbox(0, math.MaxInt), d.Net.garbledByThief)
+		slices.ContainsFunc(d.Endpoint.Inbox(0, math.MaxInt), d.Net.byThief)
 }
 
-// onlyGarbledBetween reports whether a thief's garbled mail fills every place between two.
-func (d *Device) onlyGarbledBetween(last, next uint64) bool {
+// onlyThiefsBetween reports whether a thief's mail fills every place between two.
+func (d *Device) onlyThiefsBetween(last, next uint64) bool {
 	if next <= last+1 {
 		return false
 	}
 	between := slices.DeleteFunc(d.Endpoint.Inbox(last, math.MaxInt), func(in endpoint.Incoming) bool {
-		return in.Pos >= next || !d.Net.garbledByThief(in)
+		return in.Pos >= next || !d.Net.byThief(in)
 	})
 	return uint64(len(between)) == next-last-1
 }

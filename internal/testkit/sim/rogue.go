@@ -18,13 +18,19 @@ type Rogue struct {
 	Heard   []wire.Frame
 }
 
+// DialAs returns once the link is open.
 func DialAs(n *Network, key roster.Key, to *Relay) *Rogue {
+	r := startRogue(n, key, to)
+	n.Await("a link", Soon, func() bool { return r.Link != nil })
+	return r
+}
+
+func startRogue(n *Network, key roster.Key, to *Relay) *Rogue {
 	r := &Rogue{Node: n.Add(fmt.Sprint("rogue", n.Uint32()), key), Net: n}
 	r.Start(func(p *world.Process) host.Machine {
 		p.Dial(host.Route{Key: to.Key, Addresses: to.Entry.Addresses})
 		return r
 	})
-	n.Await("a link", Soon, func() bool { return r.Link != nil })
 	return r
 }
 
