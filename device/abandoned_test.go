@@ -8,8 +8,9 @@ import (
 
 	"tideline.example/driftwood/device"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
-	"tideline.example/driftwood/internal/testkit/known"
 )
+
+var abandonedBody = noise(100_000)
 
 // abandonAPost sends a post, and takes away the sender's copy of its body.
 func abandonAPost(t *testing.T, to ...string) (*device.Device, device.Outgoing) {
@@ -17,10 +18,10 @@ func abandonAPost(t *testing.T, to ...string) (*device.Device, device.Outgoing) 
 	for _, name := range to {
 		n.Absent(name)
 	}
-	dir, body := n.Folder("amina"), noise(100_000)
+	dir, body := n.Folder("amina"), abandonedBody
 	amina := dt.Open(t, dir, device.Options{Offline: true})
 	var sent device.Outgoing
-	for r, err := range amina.SendToList(ctx, to, body, device.Terms{}, false, device.Queued) {
+	for r, err := range amina.SendToList(ctx, to, body, device.Terms{Key: "once"}, false, device.Queued) {
 		dt.Check(errors.Join(err, r.Err))
 		sent = r.Outgoing
 	}
@@ -37,12 +38,21 @@ func abandonAPost(t *testing.T, to ...string) (*device.Device, device.Outgoing) 
 	return amina, sent
 }
 
-func TestKnownAnAbandonedMessageIsNotCalledCancelledOnceErased(t *testing.T) {
-	known.Bug(t, "An abandoned message reads as cancelled once it is erased", "counts it as cancelled")
+func TestAnAbandonedMessageIsNotCalledCancelledOnceErased(t *testing.T) {
+	t.Parallel()
 	amina, sent := abandonAPost(t, "bilal", "chen")
 	dt.Check(amina.DeleteSent(dt.Context(t), sent.Pos))
-	if post := dt.Must(amina.Posts().Cancel(dt.Context(t), sent.Post)); post.Cancelled > 0 {
-		t.Errorf("its post counts it as cancelled: %+v", post)
+	if post := dt.Must(amina.Posts().Cancel(dt.Context(t), sent.Post)); post.Cancelled > 0 || post.Abandoned != 2 {
+		t.Errorf("its post is %+v", post)
+	}
+	for r := range amina.Posts().Wait(dt.Context(t), sent.Post, device.Saved) {
+		if r.State != device.Abandoned {
+			t.Errorf("a wait for its post gave %+v", r)
+		}
+	}
+	repeat := dt.Must(amina.Send(dt.Context(t), sent.To, abandonedBody, "once"))
+	if !repeat.Erased || repeat.State != device.Abandoned {
+		t.Errorf("a repeat under its key gave %+v", repeat)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 type Result struct {
 	Outgoing
 	// Err is nil if the message has come as far as was asked, and the context's error if it is still on
-	// its way. Any other is what Send or Wait would have returned.
+	// its way. With ErrNoDevice it is in the outbox too, but is not waited for. Any other is what Send or Wait would have returned.
 	Err        error
 	KeyChanged bool // as in Contact
 	More       bool // another result is ready, so a writer need not flush yet

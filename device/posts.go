@@ -14,7 +14,7 @@ import (
 
 type (
 	// Post is the tally of one send to a team or a list: its ID, and how many Recipients it
-	// has, of whom so many are Queued, Saved, Delivered and Cancelled.
+	// has, of whom so many are Queued, Saved, Delivered, Cancelled and Abandoned.
 	Post = report.Post
 	// Filter chooses the sent messages that are in one of some States, To a name, or of a Post. What is
 	// left empty chooses all.
@@ -75,7 +75,8 @@ func (p Posts) Find(id string) (Post, error) {
 }
 
 // Wait yields each of a post's messages as it comes as far as state. When ctx ends, it yields the rest
-// as they stand. One result stands for all that were cancelled and then erased.
+// as they stand. One result stands for all that were cancelled and then erased, and one for those abandoned.
+// A message whose recipient has no device is not waited for, and comes with ErrNoDevice.
 func (p Posts) Wait(ctx context.Context, id string, state State) iter.Seq2[Result, error] {
 	parsed, err := rows.ParseID(id)
 	if err != nil {
@@ -84,16 +85,17 @@ func (p Posts) Wait(ctx context.Context, id string, state State) iter.Seq2[Resul
 	return p.d.track(ctx, state, nil, func(t *tracker) {
 		p.d.host.Do(func() {
 			tally, _ := p.d.core.Index().Post(parsed)
+			erased := map[State]int{Cancelled: tally.Cancelled, Abandoned: tally.Abandoned}
 			held := p.d.core.Index().Sent(Filter{Post: id}, 0, math.MaxInt)
 			for _, sent := range held {
 				t.add(sent)
-				if sent.State == Cancelled {
-					tally.Cancelled--
-				}
+				erased[sent.State]--
 			}
-			if len(held) > 0 && tally.Cancelled > 0 {
-				reason := fmt.Sprintf("%d more were cancelled, and have been erased", tally.Cancelled)
-				t.report(Result{Outgoing: Outgoing{To: held[0].Team, State: Cancelled, Post: id, Erased: true, Reason: reason}, Err: ErrCancelled})
+			for _, ended := range []State{Cancelled, Abandoned} {
+				if len(held) > 0 && erased[ended] > 0 {
+					reason := fmt.Sprintf("%d more were %v, and have been erased", erased[ended], ended)
+					t.report(Result{Outgoing: Outgoing{To: held[0].Team, State: ended, Post: id, Erased: true, Reason: reason}, Err: endedBy(ended)})
+				}
 			}
 		})
 	})

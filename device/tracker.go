@@ -35,6 +35,8 @@ func (t *tracker) take() (results []Result) {
 // add runs on the loop.
 func (t *tracker) add(sent Outgoing) {
 	switch {
+	case sent.State < t.state && sent.NoDevice:
+		t.settle(sent, ErrNoDevice) // that may take weeks, and the others' results should not wait for it
 	case sent.State < t.state:
 		t.pending[sent.Pos] = struct{}{}
 	default:

@@ -89,6 +89,9 @@ func (c *sendCommand) post(ctx context.Context) error {
 
 func (c *sendCommand) report(o localapi.Outgoing, codes map[string]int) error {
 	codes[o.Code]++
+	if o.NoDevice && o.Code == localapi.CodeTimeout {
+		c.noDevice++
+	}
 	c.postID = cmp.Or(c.postID, o.Post)
 	warnOfNewKey(o)
 	return c.printOutgoing(os.Stdout, o)
@@ -122,6 +125,11 @@ func (c *sendCommand) sumUp(codes map[string]int) error {
 	if abandoned > 0 {
 		summary = fmt.Errorf("%w, %d abandoned", summary, abandoned)
 	}
+	if c.noDevice > 0 {
+		summary = fmt.Errorf("%w; %d of those waiting will go when a device is enrolled under their names", summary, c.noDevice)
+	}
+	// A member cannot take a leaver off the team's list, so that must not fail every post.
+	excused := c.Team != "" && done > 0 && late == c.noDevice
 	if c.ToFile != "" && c.postID != "" {
 		summary = fmt.Errorf("%w; 'driftwood outbox --post %s' lists them", summary, c.postID)
 	}
@@ -130,7 +138,7 @@ func (c *sendCommand) sumUp(codes map[string]int) error {
 		return cli.WithStatus(cli.Expired, summary)
 	case done+late < total:
 		return summary
-	case late > 0:
+	case late > 0 && !excused:
 		return cli.WithStatus(cli.TimedOut, summary)
 	}
 	cli.Remarkf("%v", summary)

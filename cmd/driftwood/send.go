@@ -45,6 +45,7 @@ type sendCommand struct {
 	drafts   []string // of the attachments, as the device names them
 	deadline time.Time
 	postID   string
+	noDevice int // recipients whose messages wait for a device to hold their names
 }
 
 func (sendCommand) Help() string {

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"crypto/rand"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/operator/ops"
+	"tideline.example/driftwood/internal/protocol/card"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
@@ -86,4 +89,27 @@ func TestATeamFromAStaffList(t *testing.T) {
 	amina.run(1, "delete", "--post", id).has(t, "not been delivered")
 	amina.run(0, "team", "end", "north").has(t, "removed")
 	amina.run(1, "send", "--team", "north", "Anyone?").has(t, "not in that team")
+}
+
+func TestAPostDoesNotWaitForMembersWithoutADevice(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	amina := user{t, n.Folder("amina")}
+	n.Absent("bilal")
+	leaver := n.Enrol(dt.Must(card.NewIdentity("leaver", rand.Reader)).Public())[0].Card
+	amina.run(0, "team", "set", "north", "bilal", "leaver", "newcomer")
+	revocation := card.Revoke(n.Bundle.Roster.Network, n.Enroller, leaver, 2)
+	dt.Check(ops.Client{Key: n.Enroller, Patience: dt.Patience}.PublishCards(dt.Context(t), n.Bundle, []*card.Card{revocation}))
+
+	// A command that waited for them would outlast the test's own deadline.
+	sent := amina.run(0, "send", "--team", "north", "Leave the valley", "--timeout", "1h", "--json")
+	sent.has(t, "1 of 3 saved", "2 of those waiting will go when a device is enrolled")
+	for _, line := range sent.objects() {
+		if (line["to"] == "bilal") != (line["state"] == "saved") || (line["to"] == "bilal") == (line["no_device"] == true) {
+			t.Errorf("the post gave %v", line)
+		}
+	}
+	amina.run(4, "send", "--to-file", file(t, []byte("bilal\nleaver\n")), "Stay", "--timeout", "1h").has(t, "1 of 2 saved")
+	amina.run(0, "team", "set", "gone", "leaver")
+	amina.run(4, "send", "--team", "gone", "Anyone?", "--timeout", "1h").has(t, "0 of 1 saved")
 }

@@ -44,6 +44,7 @@ var knownErrors = []struct {
 	{device.ErrLeft, "left", http.StatusConflict},
 	{device.ErrCancelled, CodeCancelled, http.StatusConflict},
 	{device.ErrAbandoned, CodeAbandoned, http.StatusConflict},
+	{device.ErrNoDevice, CodeTimeout, http.StatusAccepted}, // as after a timeout, the message is in the outbox
 	{device.ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{device.ErrAttachmentTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{device.ErrTooManyAttachments, "too_large", http.StatusRequestEntityTooLarge},

@@ -82,6 +82,7 @@ type Outgoing struct {
 	KeyChanged bool      `json:"key_changed,omitempty"` // of its recipient; only in the answer to a send
 	Erased     bool      `json:"erased,omitempty"`      // only in the answer to a repeat
 	OldReason  bool      `json:"old_reason,omitempty"`  // it is from an earlier run
+	NoDevice   bool      `json:"no_device,omitempty"`   // it waits until a device holds its recipient's name
 	Post       string    `json:"post,omitempty"`
 	Content
 	Body // only in a conversation
@@ -94,7 +95,7 @@ func outgoing(o device.Outgoing) Outgoing {
 	sent := Outgoing{
 		Pos: o.Pos, ID: o.ID, To: o.To, State: o.State.String(), Sent: o.Sent.UTC(), Size: o.Size, Relays: o.Relays, Reason: o.Reason,
 		Unreadable: o.Unreadable.String(), Automatic: o.Automatic, ExpiresIn: seconds(o.ExpiresIn), Expires: o.Expires.UTC(),
-		Erased: o.Erased, OldReason: o.OldReason, Post: o.Post, Content: content(o.To, o.Team, o.Order, o.ReplyTo, o.Location),
+		Erased: o.Erased, OldReason: o.OldReason, NoDevice: o.NoDevice, Post: o.Post, Content: content(o.To, o.Team, o.Order, o.ReplyTo, o.Location),
 	}
 	sent.Attachments = attachments(o.Attachments)
 	return sent

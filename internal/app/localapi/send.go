@@ -190,8 +190,11 @@ func (s *server) post(c *call, t terms) error {
 	}
 	if first.Erased {
 		line := outgoing(first)
-		if first.State == device.Cancelled {
+		switch first.State {
+		case device.Cancelled:
 			line.Code = CodeCancelled
+		case device.Abandoned:
+			line.Code = CodeAbandoned
 		}
 		return c.line(line)
 	}
@@ -215,7 +218,7 @@ func (c *call) results(results iter.Seq2[device.Result, error]) (unknown error) 
 		case errors.Is(r.Err, device.ErrUnwritten):
 			unknown = r.Err
 			continue
-		case r.Err != nil && r.State != device.Cancelled && r.Pos == 0:
+		case r.Err != nil && !r.Erased && r.Pos == 0:
 			line = Outgoing{To: r.To, State: Refused, Size: r.Size, Reason: r.Err.Error(), Code: line.Code}
 		}
 		c.line(line)

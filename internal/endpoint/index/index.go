@@ -52,11 +52,12 @@ type entry struct {
 	postID       label.PostID
 	peer         string
 	conversation string // empty for an automatic message
-	cancelled    bool
+	cancelled    bool   // or abandoned
+	abandoned    bool
 }
 
 func entryOf(table byte, pos uint64, m *rows.Message) entry {
-	return entry{table, pos, m.Order, m.ID, m.Post, m.PostID, m.Peer, m.Conversation(), m.Cancelled}
+	return entry{table, pos, m.Order, m.ID, m.Post, m.PostID, m.Peer, m.Conversation(), m.Cancelled, m.Lost}
 }
 
 func (e *entry) sent() bool { return e.table == rows.OutboxTable }

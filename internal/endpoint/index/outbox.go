@@ -22,7 +22,8 @@ type post struct {
 	order       uint64
 	left        int64 // of its messages, still in the outbox
 	erased      int64 // and no longer
-	cancelled   int64 // of both
+	cancelled   int64 // of both, and with those that were abandoned
+	abandoned   int64 // of the erased
 }
 
 func (p *post) Code(c *wire.Coder) {
@@ -33,6 +34,9 @@ func (p *post) Code(c *wire.Coder) {
 	c.Count(&p.cancelled)
 	if c.More() {
 		c.Count(&p.erased)
+	}
+	if c.More() {
+		c.Count(&p.abandoned)
 	}
 }
 
@@ -86,6 +90,9 @@ func (x *Index) removeSent(e *entry) (last bool) {
 	}
 	p.left--
 	p.erased++
+	if e.abandoned {
+		p.abandoned++
+	}
 	if p.left > 0 {
 		record.Put(x.store, postKey(e.post), &p)
 		return false
@@ -216,6 +223,7 @@ func (x *Index) Post(id proof.MessageID) (tally report.Post, found bool) {
 		return pos < p.last
 	})
 	tally.Delivered = max(tally.Recipients-tally.Queued-tally.Saved-tally.Cancelled, 0)
+	tally.Cancelled, tally.Abandoned = tally.Cancelled-int(p.abandoned), int(p.abandoned)
 	if tally.Cancelled > 0 {
 		x.positions([]byte{rows.CancelledTable}, p.first-1, func(pos uint64) bool {
 			if sent, _ := x.hooks.Outgoing(pos); sent.Post == tally.ID && sent.State == report.Abandoned {

@@ -91,6 +91,7 @@ type Outgoing struct {
 	Erased bool     // it answers a repeat, and is no longer there to be compared with that
 
 	OldReason bool // Reason is from an earlier run, and may no longer hold
+	NoDevice  bool // two relays have said that no device holds its recipient's name, so it waits for one
 
 	ExpiresIn time.Duration // as it was sent with
 	Expires   time.Time     // when it is erased; zero for never, and until it is delivered

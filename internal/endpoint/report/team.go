@@ -44,7 +44,6 @@ type Team struct {
 
 // A Post is how far a message to many has come. It counts those that have been erased too, as they ended.
 type Post struct {
-	ID                                              string
-	Recipients, Queued, Saved, Delivered, Cancelled int
-	Abandoned                                       int // only of those that are not erased; the others count as Cancelled
+	ID                                                         string
+	Recipients, Queued, Saved, Delivered, Cancelled, Abandoned int
 }

@@ -28,9 +28,12 @@ func (o *Outbox) remove(m pending) {
 	}
 	o.blobs.discard(&m)
 	o.index.Remove(rows.OutboxTable, m.pos, &m.Message)
-	if m.Cancelled && o.env.Store.Get(sumKey(m.pos)) != nil {
+	switch keyed := o.env.Store.Get(sumKey(m.pos)) != nil; {
+	case keyed && m.Lost:
+		o.env.Store.Put(sumKey(m.pos), abandonedSum)
+	case keyed && m.Cancelled:
 		o.env.Store.Put(sumKey(m.pos), cancelledSum)
-	} else {
+	default:
 		o.env.Store.Delete(sumKey(m.pos))
 	}
 	if m.ExpiresMs != 0 {

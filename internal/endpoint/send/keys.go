@@ -21,8 +21,8 @@ import (
 // A send to a list leaves a trace for each name, and one for the list. A key serves one text, whichever
 // way it is sent.
 
-// cancelledSum takes the hash's place when a cancelled message is deleted.
-var cancelledSum = []byte{0}
+// These take the hash's place when a message that was not delivered is deleted.
+var cancelledSum, abandonedSum = []byte{0}, []byte{1}
 
 const erasedReason = "the message that was first sent under this id has been erased, so its text could not be compared with this one; nothing new was sent"
 
@@ -232,8 +232,11 @@ func (o *Outbox) repeat(use keyUse, to string, body []byte, terms report.Terms, 
 		}
 		sent := report.Outgoing{Pos: use.first, ID: hex.EncodeToString(use.id), To: to, State: report.Delivered, Size: len(body), Erased: true, Reason: erasedReason}
 		for i := range max(use.count, 1) {
-			if bytes.Equal(o.env.Store.Get(sumKey(use.first+i)), cancelledSum) {
-				sent.State = report.Cancelled
+			switch sum := o.env.Store.Get(sumKey(use.first + i)); {
+			case bytes.Equal(sum, cancelledSum):
+				sent.State = max(sent.State, report.Cancelled)
+			case bytes.Equal(sum, abandonedSum):
+				sent.State = report.Abandoned
 			}
 		}
 		done(sent, nil)

@@ -177,5 +177,6 @@ func (s *stream) describe(m *pending) report.Outgoing {
 	}
 	described := m.Outgoing(m.pos, state)
 	described.Reason, described.OldReason = s.lastReason, s.lastReason != s.reason && s.lastReason != ""
+	described.NoDevice = s.denied
 	return described
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/directory"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -30,6 +31,14 @@ func (o *Outbox) Denied(name, reason string) (waiting bool) {
 		return false
 	}
 	o.explain(s, reason)
+	if !s.denied {
+		s.denied = true
+		for _, m := range s.messages {
+			if sent, found := o.Find(m.pos); found && sent.Post != "" {
+				o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: sent})
+			}
+		}
+	}
 	o.askedAbout(s)
 	return true
 }
@@ -38,7 +47,7 @@ func (o *Outbox) Denied(name, reason string) (waiting bool) {
 // for a replacement (rule 10), or starts looking for a card.
 func (o *Outbox) address(s *stream) {
 	to := o.cards.Usable(s.to)
-	s.addressed = to != nil
+	s.addressed, s.denied = to != nil, s.denied && to == nil
 	if to == nil {
 		o.transmitter.abandonFlights(s, 0) // nothing would end them, and they would fill the window for good
 		if o.cards.Known(s.to) {

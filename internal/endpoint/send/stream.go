@@ -41,6 +41,7 @@ type stream struct {
 	moves      []wire.Run   // of this chain; see moves.go
 	resealed   int          // how often, so that callbacks from before can tell
 	recount    *recount     // set while the segments are sealed to a key that has ended
+	denied     bool         // two relays have said that it has none
 	reason     string
 	lastReason string // of this run or, until that has learnt anything, of an earlier one
 	place      int    // in outbox.active, while it has messages

@@ -25,3 +25,10 @@ func (k *Keeper) Latest() time.Time {
 	now := k.Now()
 	return later(now, k.held.clock.told)
 }
+
+// Agreed is the time that dates letters: what two home relays have agreed on since the machine booted, carried
+// forward by its uptime. It reports false until they have.
+func (k *Keeper) Agreed() (time.Time, bool) {
+	told := k.Told()
+	return told, !told.IsZero() && !k.held.clock.rebooted
+}
