@@ -7,6 +7,7 @@
 package index
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -49,7 +50,7 @@ type entry struct {
 	table        byte
 	pos, order   uint64
 	id, post     proof.MessageID
-	postID       label.PostID
+	longID       label.PostID
 	peer         string
 	conversation string // empty for an automatic message
 	cancelled    bool   // or abandoned
@@ -57,8 +58,10 @@ type entry struct {
 }
 
 func entryOf(table byte, pos uint64, m *rows.Message) entry {
-	return entry{table, pos, m.Order, m.ID, m.Post, m.PostID, m.Peer, m.Conversation(), m.Cancelled, m.Lost}
+	return entry{table, pos, m.Order, m.ID, m.Post, longID(m), m.Peer, m.Conversation(), m.Cancelled, m.Lost}
 }
+
+func longID(m *rows.Message) label.PostID { return cmp.Or(m.PostID, m.LongID) }
 
 func (e *entry) sent() bool { return e.table == rows.OutboxTable }
 
@@ -84,7 +87,7 @@ func (x *Index) add(e *entry) bool {
 	if e.conversation == "" || e.toTeam() && !first {
 		return false
 	}
-	record.Put(x.store, timelineKey(e.conversation, e.order), &place{e.table, e.pos, e.id, e.postID})
+	record.Put(x.store, timelineKey(e.conversation, e.order), &place{e.table, e.pos, e.id, e.longID})
 	return x.noteMessage(e)
 }
 

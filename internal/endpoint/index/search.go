@@ -118,7 +118,7 @@ func (s *Search) look(table byte, key, value []byte) (read int) {
 	if m.Order == 0 {
 		m.Order = s.index.oldOrder(table, pos)
 	}
-	s.hits = append(s.hits, hit{m.Conversation(), m.Order, place{table, pos, m.ID, m.PostID}})
+	s.hits = append(s.hits, hit{m.Conversation(), m.Order, place{table, pos, m.ID, longID(&m)}})
 	return read
 }
 

@@ -26,19 +26,19 @@ type place struct {
 	table  byte
 	pos    uint64
 	id     proof.MessageID
-	postID label.PostID // in a team's timeline
+	longID label.PostID // the id that users see, unless it is a short one from before release 3
 }
 
 func (p *place) Code(c *wire.Coder) {
 	wire.Int(c, &p.table, 0xff)
 	c.Uint(&p.pos)
 	c.Fixed(p.id[:])
-	isPost := p.postID != label.PostID{}
+	long := p.longID != label.PostID{}
 	if c.More() {
-		c.Flags(&isPost)
+		c.Flags(&long)
 	}
-	if isPost {
-		c.Fixed(p.postID[:])
+	if long {
+		c.Fixed(p.longID[:])
 	}
 }
 
@@ -79,8 +79,8 @@ func (x *Index) message(conversation string, order uint64, p place) (m report.Me
 		return m, found
 	}
 	if isTeam(conversation) {
-		m.Post, _ = x.Post(p.postID.Short())
-		x.eachOfPost(p.postID.Short(), 0, func(pos uint64) bool {
+		m.Post, _ = x.Post(p.longID.Short())
+		x.eachOfPost(p.longID.Short(), 0, func(pos uint64) bool {
 			p.pos = pos
 			return false
 		})
@@ -101,7 +101,7 @@ func (x *Index) quote(reply *report.Message) (q report.Quote) {
 	var at place
 	looked := 0
 	x.walk(reply.Conversation, reply.Order, func(order uint64, p place) bool {
-		if bytes.Equal(id, p.postID[:]) || bytes.Equal(id, p.id[:]) && !isTeam(reply.Conversation) {
+		if bytes.Equal(id, p.longID[:]) || bytes.Equal(id, p.id[:]) && !isTeam(reply.Conversation) {
 			q.Order, at = order, p
 		}
 		looked++
@@ -133,7 +133,7 @@ func (x *Index) Positions(conversation string) (inbox, outbox []uint64) {
 		case p.table == rows.InboxTable:
 			inbox = append(inbox, p.pos)
 		case isTeam(conversation):
-			x.eachOfPost(p.postID.Short(), 0, func(pos uint64) bool {
+			x.eachOfPost(p.longID.Short(), 0, func(pos uint64) bool {
 				outbox = append(outbox, pos)
 				return true
 			})

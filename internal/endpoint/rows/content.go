@@ -8,7 +8,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/proof"
 )
 
-// ParseID reads a message's id. Of a post's it gives the first half, by which its sender keeps it.
+// ParseID reads a message's id. Of one with 32 digits it gives the first half, by which its sender keeps it.
 func ParseID(text string) (id proof.MessageID, err error) {
 	shown, err := ParseShownID(text)
 	copy(id[:], shown)
@@ -28,6 +28,9 @@ func ParseShownID(text string) ([]byte, error) {
 func (m *Message) ShownID() []byte {
 	if m.PostID != (label.PostID{}) {
 		return m.PostID[:]
+	}
+	if m.LongID != [16]byte{} {
+		return m.LongID[:]
 	}
 	return m.ID[:]
 }

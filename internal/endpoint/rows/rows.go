@@ -147,7 +147,8 @@ func (v *Counts) next(count *uint64) uint64 {
 
 // A Message is a row of the outbox, or with its body a row of the inbox.
 type Message struct {
-	ID     proof.MessageID
+	ID     proof.MessageID // by which the device's own rows name it: the start of LongID, if it has one
+	LongID [16]byte        // its letters' id; zero for a message from before release 3
 	Peer   string
 	SentMs int64
 	Size   int
@@ -169,6 +170,7 @@ type Message struct {
 	Unparsed   bool // Body is a whole label that did not parse
 	Late       bool
 	KeyChanged bool
+	Trail      [8]byte // the running hash of the ids up to this one, for its cursor
 
 	// In the outbox:
 	Post      proof.MessageID // zero unless it went to a team or a list
@@ -216,6 +218,16 @@ func (m *Message) Code(c *wire.Coder) {
 	}
 	if renamed {
 		c.Fixed(m.Letter[:])
+	}
+	long, trailed := m.LongID != [16]byte{}, m.Trail != [8]byte{}
+	if c.More() {
+		c.Flags(&long, &trailed)
+	}
+	if long {
+		c.Fixed(m.LongID[:])
+	}
+	if trailed {
+		c.Fixed(m.Trail[:])
 	}
 }
 
