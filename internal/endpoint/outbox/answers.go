@@ -1,0 +1,83 @@
+package outbox
+
+import (
+	"tideline.example/driftwood/internal/endpoint/budget"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// takeAnswer needs no freshness proof and no owner, since only the recipient can sign one. It ignores a key that is
+// known to have ended: that may be a thief's, and the mail is then owed to the next phone.
+func (o *Outbox) takeAnswer(p *links.Path, a *wire.Answer) {
+	m, c := o.subjectOf(a)
+	if m == nil || m.stage == written || a.From != o.env.Identity.Name || a.To != m.row.Peer || a.ToKey != m.toKey {
+		o.parts.Links.Repeated(p)
+		return
+	}
+	holder := o.parts.Cards.Usable(a.To)
+	if holder == nil || holder.KeyID() != a.ToKey {
+		return
+	}
+	if !letter.AnswerSigned(holder.Key, a) {
+		o.dispute(p, a)
+		return
+	}
+	p.Earned()
+	m.left = true
+	switch {
+	case c != nil:
+		o.claimer.takeAck(c, a)
+	case a.Kind == wire.Refused:
+		o.spoil(m)
+	default:
+		o.transmitter.takeAck(p, m, a)
+	}
+	o.transmitter.proceed(m.stream)
+}
+
+// subjectOf finds the message that awaits an answer, and the claim if the answer is to one.
+func (o *Outbox) subjectOf(a *wire.Answer) (*message, *claim) {
+	m, c := o.byID[a.Ref.ID], o.claimer.byID[a.Ref.ID]
+	switch {
+	case a.Kind == wire.Acked, a.Kind == wire.Refused && m != nil && m.ref == a.Ref:
+		return m, nil
+	case isClaimAck(a) && c != nil && c.open():
+		return c.message, c
+	}
+	return nil, nil
+}
+
+func isClaimAck(a *wire.Answer) bool { return a.Kind == wire.FileCame || a.Kind == wire.FileMissed }
+
+// dispute has the owners check a false answer. They take answers on their tags, and would otherwise show it for ever.
+func (o *Outbox) dispute(p *links.Path, a *wire.Answer) {
+	o.parts.Links.Suspect()
+	if link := o.parts.Links.Budget(); link.Wait(budget.Retries) == 0 {
+		link.Charge(budget.Retries, o.transmitter.repeat(p, &wire.Dispute{From: a.From, To: a.To, ToKey: a.ToKey, Ref: a.Ref, OfAnswer: true}))
+	}
+}
+
+// acknowledge follows a true ack of a message's letter. The letter that names it keeps the ack, since an owner takes
+// that letter only with one of the two.
+func (o *Outbox) acknowledge(m *message, ack *wire.Answer) {
+	s := m.stream
+	if next := s.after(m.pos); next != nil && next.after == m.ref.ID && next.toKey == ack.ToKey {
+		next.beforeAck = new(*ack)
+		next.save(o.env.Store)
+	}
+	if m.mends > s.mended && ack.ToKey == m.toKey {
+		s.mended = m.mends
+		s.save(o.env.Store)
+	}
+	o.dequeue(m)
+	m.stage, m.beforeAck = acknowledged, nil
+	if len(m.claims) > 0 {
+		m.ack = new(*ack)
+	}
+	if s.standing == addressed && s.after(s.confirmed) == nil {
+		o.setReason(s, "") // whatever it waited for has come
+	}
+	o.claimer.start(m)
+	o.advance(m)
+}

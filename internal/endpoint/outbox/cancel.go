@@ -1,0 +1,84 @@
+package outbox
+
+import (
+	"tideline.example/driftwood/internal/endpoint/report"
+)
+
+// A message can be cancelled only if no letter of it has left, in any run. After a crash every sealed letter counts
+// as having left. So letters are sealed only when they are about to leave, and a clean stop unseals those that did not.
+
+// Cancel takes back a message that has not left, and calls done once that is on disk.
+func (o *Outbox) Cancel(pos uint64, done func(report.Outgoing, error)) {
+	row, found := o.rowAt(pos)
+	m := o.waiting[pos]
+	switch {
+	case !found || pos > o.synced:
+		done(report.Outgoing{}, report.ErrNoMessage)
+		return
+	case row.Cancelled:
+	case m == nil || m.left:
+		done(o.describeRow(pos, &row), report.ErrLeft)
+		return
+	default:
+		row.Cancelled = true
+		o.withdraw(m)
+		o.end(m, row)
+	}
+	o.env.Store.Sync(func() {
+		if stored, found := o.rowAt(pos); found {
+			row = stored
+		}
+		done(o.describeRow(pos, &row), nil)
+	})
+}
+
+// abandon gives up a message that damage has made impossible to send.
+func (o *Outbox) abandon(m *message) {
+	o.env.Log.Warn("a damaged message is given up", "to", m.row.Peer, "position", m.pos)
+	o.withdraw(m)
+	row := m.row
+	row.Cancelled, row.Lost = true, true
+	o.end(m, row)
+}
+
+// withdraw comes before a message ends undelivered. The letters behind it name its own, so they are sealed again.
+func (o *Outbox) withdraw(m *message) {
+	m.era++
+	if s := m.stream; m.stage != acknowledged {
+		o.unseal(s, m.pos+1)
+		o.transmitter.abandonFlights(s, m.pos)
+	}
+}
+
+// Stop unseals the letters that have not left, so that the next run can still cancel their messages.
+func (o *Outbox) Stop() {
+	o.stopped = true
+	o.unsealUnsent()
+}
+
+func (o *Outbox) unsealUnsent() {
+	for _, s := range o.active {
+		letters := s.between(0, s.sealed)
+		first := len(letters)
+		for first > 0 && !letters[first-1].left {
+			first--
+		}
+		if first < len(letters) {
+			o.unseal(s, letters[first].pos)
+		}
+	}
+}
+
+// WentBack follows the news that the store was restored or copied. What it held at the start may have left since. What
+// has yet to leave is sealed again, so that it tells its recipient of the break.
+func (o *Outbox) WentBack() {
+	o.unsealUnsent()
+	for _, s := range o.active {
+		for _, m := range s.between(0, o.loaded) {
+			if !m.left {
+				m.left = true
+				m.save(o.env.Store)
+			}
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/budget"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A text goes up through a second relay too, so that a bad relay or a lost packet costs no
+// round trip. The copy leaves a moment later: a fade of the radio then takes only one of the two, and on
+// a fast link the receipt comes first and the copy is never sent. A last copy takes the third relay, if
+// the receipt is overdue or the link may be losing packets.
+
+// A copyQueue holds the texts that wait for one of their copies, the oldest first.
+type copyQueue struct {
+	waiting []pendingCopy
+	alarm   host.Alarm
+}
+
+type pendingCopy struct {
+	stream *stream
+	pos    uint64
+	sentAt time.Duration // the original
+}
+
+func (x *transmitter) planCopies(s *stream, frame *wire.Upload) {
+	if !x.links.Budget().TwoWays() {
+		return
+	}
+	f := &s.flights[len(s.flights)-1]
+	f.copy = new(*frame)
+	f.copy.Copy = true
+	for i := range x.copies {
+		q, rank := &x.copies[i], i+1
+		if delay := x.links.Budget().CopyDelayAt(rank); delay > 0 {
+			q.waiting = append(q.waiting, pendingCopy{s, f.pos, f.At})
+			q.alarm.NoLater(x.env.Host, f.At+delay, func() { x.sendCopies(q, rank) })
+		}
+	}
+}
+
+func (x *transmitter) sendCopies(q *copyQueue, rank int) {
+	for len(q.waiting) > 0 {
+		next, delay := q.waiting[0], x.links.Budget().CopyDelayAt(rank)
+		if due := next.sentAt + delay; due > x.env.Now() {
+			q.alarm.Set(x.env.Host, due, func() { x.sendCopies(q, rank) })
+			return
+		}
+		q.waiting = pace.Shift(q.waiting)
+		if delay > 0 {
+			x.sendCopy(next)
+		}
+	}
+}
+
+func (x *transmitter) sendCopy(c pendingCopy) {
+	if x.turns.Len() > 1 { // others wait for the link, as in a post to many, so it has no time to spare
+		return
+	}
+	s := c.stream
+	at, flying := s.flightOf(c.pos)
+	if !flying || s.flights[at].At != c.sentAt || !x.links.Budget().MayCopy(x.window.Flying()-s.flights[at].Size) || !x.mayUpload() {
+		return
+	}
+	if f := &s.flights[at]; len(f.copies) > 0 && !x.links.Budget().Affords(budget.Copies, links.Cost(f.copy)+budget.PacketOverhead) {
+		return // the next text's first copy is worth more than this one's last
+	}
+	ways := x.ways(s)
+	unused := slices.IndexFunc(ways, func(p *links.Path) bool { return p.Welcomed() && !s.flights[at].took(p) })
+	if unused >= 0 {
+		x.copyThrough(ways[unused], s.flights[:at+1])
+	}
+}
+
+// copyThrough sends copies of the flights that have not gone through p, since none may overtake an earlier
+// one. It sends nothing if that takes more than two texts.
+func (x *transmitter) copyThrough(p *links.Path, flights []flight) {
+	var missing []*flight
+	for i := len(flights) - 1; i >= 0 && !flights[i].took(p); i-- {
+		if flights[i].copy == nil || len(missing) == 2 {
+			return
+		}
+		missing = append(missing, &flights[i])
+	}
+	for _, f := range slices.Backward(missing) {
+		f.copies, f.copiedAt = append(f.copies, p), x.env.Now()
+		x.links.Budget().Charge(budget.Copies, x.repeat(p, f.copy)+budget.PacketOverhead)
+	}
+}
+
+// followCopies makes the copies of the stream's flights their originals, if each has one on a path
+// that is open. Then nothing need be sent again when the first path fails.
+func (s *stream) followCopies() bool {
+	if slices.ContainsFunc(s.flights, func(f flight) bool { return len(f.copies) == 0 || f.copies[0].Closed() }) {
+		return false
+	}
+	for i := range s.flights {
+		f := &s.flights[i]
+		f.path, f.copies, s.via = f.copies[0], f.copies[1:], f.copies[0]
+		f.At += wire.CopyDelay
+	}
+	return true
+}

@@ -1,0 +1,85 @@
+package outbox
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// Dates order one name's letters across restores and replacements, so they come from the relays and not from a phone's
+// clock. But a device that has rebooted may reach only one of its home relays, and its mail must leave all the same.
+// It then guesses, by its own clock.
+
+const (
+	// clockSlack is how far a clock may differ from the relays' and still count as right.
+	clockSlack = 2 * time.Second
+	// breakLead is added to the dates that follow a break. The lost store heard the time at another moment, perhaps
+	// from other relays, and its last letter must still come first.
+	breakLead = 5 * time.Second
+	// secondOpinion, and two retry timeouts, is how long a device whose clock differs from one relay's waits for another.
+	secondOpinion = 3 * time.Second
+)
+
+// A dater tells the date for new letters.
+type dater struct {
+	env    *env.Env
+	links  *links.Set
+	resume func() // follows the end of a wait
+
+	guessAt  time.Duration // when it stops waiting for the time; zero until it has had to wait
+	alarm    host.Alarm
+	guessing bool // it has guessed, and has not had the time since
+}
+
+// now reports false while letters should wait for the time.
+func (d *dater) now() (date wire.Date, guessed, ok bool) {
+	if agreed, known := d.env.Keeper.Agreed(); known {
+		return wire.DateOf(agreed), false, true
+	}
+	if d.links.ClockOffset().Abs() > clockSlack || !d.heardAnyClock() {
+		if d.guessAt == 0 {
+			d.guessAt = d.env.Now() + secondOpinion + 2*d.links.Budget().RetryTimeout()
+			d.alarm.Set(d.env.Host, d.guessAt, d.resume)
+		}
+		if d.env.Now() < d.guessAt {
+			return 0, false, false
+		}
+	}
+	d.guessing = true
+	return wire.DateOf(d.env.Keeper.Latest()), true, true
+}
+
+func (d *dater) heardAnyClock() bool {
+	for _, p := range d.links.Ranked() {
+		if p.Welcomed() {
+			return true
+		}
+	}
+	return false
+}
+
+// learntTime reports, once, that the time has come since the last guess.
+func (d *dater) learntTime() bool {
+	_, known := d.env.Keeper.Agreed()
+	learnt := d.guessing && known
+	d.guessing = d.guessing && !known
+	return learnt
+}
+
+// checkGuesses forgets a stream's dates if the time shows that they were guessed too high. They would otherwise put this
+// store's mail behind that of the next. A guess that was too low stays, since its letter would still come before a new sealing.
+func (o *Outbox) checkGuesses(s *stream, now wire.Date) {
+	s.guessed = false
+	if s.lastDate > now.Add(breakLead+clockSlack) {
+		s.lastDate = 0
+		o.unseal(s, 1)
+		for _, m := range s.queue {
+			m.ref.Date = 0
+			m.save(o.env.Store)
+		}
+	}
+	s.save(o.env.Store)
+}

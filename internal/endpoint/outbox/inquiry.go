@@ -1,0 +1,291 @@
+package outbox
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/budget"
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A phone may have acknowledged mail, and been lost before the sender heard of it. So once a key has lost its name,
+// the owners are asked which of its acks they count.
+//
+// An ack counts here only on two owners' word. Otherwise the phone's thief and one liar could keep mail from the
+// replacement, since honest owners count no ack that came after they knew that the key had ended. So an inquiry waits
+// for two owners however long that takes, as the saving of the new letters would.
+
+const (
+	// A sender may have thousands of recipients revoked at once, and new mail must not wait behind their questions.
+	inquiriesAtOnce = 4
+	idsInAQuestion  = 16
+	// replyBytes is about the most that one owner's reply costs.
+	replyBytes = 3 << 10
+	// thirdOwnerWait is how long an inquiry waits for the third owner, when two differ.
+	thirdOwnerWait = 30 * time.Second
+)
+
+// An inquiryStep is where an inquiry stands.
+type inquiryStep uint8
+
+const (
+	inLine inquiryStep = iota
+	asking
+	finished
+)
+
+// An inquiry goes through a stream's messages in order, a few at a time.
+type inquiry struct {
+	stream *stream
+	next   wire.KeyID // that now holds the name, or zero for none
+	step   inquiryStep
+
+	question *wire.Ask
+	messages []*message           // that it is about
+	replies  map[roster.Key]reply // by owner
+	tries    int
+	deadline time.Duration // for the third owner; zero until two have replied
+	alarm    host.Alarm
+}
+
+// A reply is the true acks that one owner counts.
+type reply map[signedID]wire.Answer
+
+type signedID struct {
+	id  wire.ID
+	key wire.KeyID
+}
+
+// An inquirer runs the inquiries.
+type inquirer struct {
+	env    *env.Env
+	links  *links.Set
+	outbox *Outbox
+
+	asked  map[uint64]*inquiry // by the number of its question
+	line   []*inquiry
+	asking int
+	alarm  host.Alarm
+}
+
+// settled reports whether the stream's inquiry for the next key has finished. If not, the stream is addressed again once it has.
+func (x *inquirer) settled(s *stream, next wire.KeyID) bool {
+	if s.inquiry == nil || s.inquiry.next != next {
+		x.end(s)
+		s.inquiry = &inquiry{stream: s, next: next}
+		if x.prepare(s.inquiry, 0) {
+			x.line = append(x.line, s.inquiry)
+			x.serveSoon()
+		}
+	}
+	return s.inquiry.step == finished
+}
+
+// prepare makes the question about the messages after a position. If there is none to ask, the inquiry has finished.
+func (x *inquirer) prepare(q *inquiry, after uint64) (more bool) {
+	s := q.stream
+	ask := &wire.Ask{Question: 1 + x.env.Chance.Uint64N(1<<63-1), From: x.env.Identity.Name, To: s.to}
+	q.messages = nil
+	for m := s.nextOfAll(after); m != nil && m.toKey != (wire.KeyID{}); m = s.nextOfAll(m.pos) {
+		if len(ask.IDs) > 0 && len(ask.IDs)+1+len(m.claims) > idsInAQuestion {
+			break
+		}
+		q.messages, ask.IDs = append(q.messages, m), append(ask.IDs, m.ref.ID)
+		for _, c := range m.claims {
+			ask.IDs = append(ask.IDs, c.id)
+		}
+	}
+	if len(ask.IDs) == 0 {
+		q.step = finished
+		return false
+	}
+	q.step, q.question, q.replies, q.tries = inLine, ask, make(map[roster.Key]reply), 0
+	x.asked[ask.Question] = q
+	return true
+}
+
+// end forgets a stream's inquiry.
+func (x *inquirer) end(s *stream) {
+	if s.inquiry != nil {
+		x.closeQuestion(s.inquiry)
+		s.inquiry = nil
+	}
+}
+
+func (x *inquirer) closeQuestion(q *inquiry) {
+	if q.question != nil {
+		delete(x.asked, q.question.Question)
+	}
+	x.endTurn(q, finished)
+}
+
+func (x *inquirer) endTurn(q *inquiry, next inquiryStep) {
+	if q.step == asking {
+		x.asking--
+		x.serveSoon()
+	}
+	q.step = next
+	q.alarm.Stop()
+}
+
+func (x *inquirer) serveSoon() { x.alarm.NoLater(x.env.Host, x.env.Now(), x.serve) }
+
+func (x *inquirer) serve() {
+	for len(x.line) > 0 && x.asking < inquiriesAtOnce && x.outbox.transmitter.mayUpload() {
+		if wait := x.links.Budget().Wait(budget.Retries); wait > 0 {
+			x.alarm.NoLater(x.env.Host, x.env.Now()+wait, x.serve)
+			return
+		}
+		q := x.line[0]
+		x.line = pace.Shift(x.line)
+		if q.step == inLine {
+			x.ask(q)
+		}
+	}
+}
+
+func (x *inquirer) ask(q *inquiry) {
+	q.step = asking
+	x.asking++
+	ways, timeout := x.outbox.transmitter.ways(q.stream), x.links.Budget().RetryTimeout()
+	x.links.Budget().Charge(budget.Retries, x.outbox.transmitter.repeat(ways[q.tries%len(ways)], q.question))
+	// A full reply takes a thin link many retry timeouts.
+	wait := timers.Silence.Wait(timeout, q.tries/3, 0) + pace.Transfer(2*len(q.question.IDs)*answerBytes, x.links.Budget().Rate())
+	x.env.After(&q.alarm, wait, func() {
+		if x.decide(q) {
+			return
+		}
+		q.tries++
+		if q.tries > 2*len(ways) && len(q.replies) < 2 && x.outbox.parts.Fresh.Vouched() {
+			x.links.Detour(x.env.CellOf(q.stream.to))
+		}
+		x.endTurn(q, inLine)
+		x.line = append(x.line, q)
+	})
+}
+
+func (x *inquirer) takeReply(p *links.Path, f *wire.Reply) {
+	q := x.asked[f.Question]
+	if q == nil {
+		return
+	}
+	for _, v := range f.Vouches {
+		owner := x.env.CellOf(q.stream.to).Relays[v.Seat].Key
+		pair := x.env.Pairs.With(owner)
+		if q.replies[owner] == nil && pair != nil && pair.CheckReply(q.question, f, v.Proof) {
+			q.replies[owner] = countedAcks(q.question, f)
+			p.Allow(replyBytes)
+		}
+	}
+	x.decide(q)
+}
+
+// countedAcks checks a reply's signatures. A card only has to supply the key, since it is the owners who say that the key had the name.
+func countedAcks(ask *wire.Ask, f *wire.Reply) reply {
+	keys := make(map[wire.KeyID]roster.Key)
+	for _, data := range f.Cards {
+		if c, err := card.Parse(data); err == nil && c.HasKey() {
+			keys[c.KeyID()] = c.Key
+		}
+	}
+	counted := make(reply)
+	for _, kept := range f.Answers {
+		a := kept.Answer
+		key, known := keys[a.ToKey]
+		relevant := a.Kind != wire.Refused && a.From == ask.From && a.To == ask.To && slices.Contains(ask.IDs, a.Ref.ID)
+		if kept.Counts && known && relevant && letter.AnswerSigned(key, &a) {
+			counted[signedID{a.Ref.ID, a.ToKey}] = a
+		}
+	}
+	return counted
+}
+
+// decide closes a question once two owners agree, all three have replied, or the third has had its time.
+func (x *inquirer) decide(q *inquiry) (closed bool) {
+	var replies []reply
+	for _, owner := range x.env.CellOf(q.stream.to).Relays {
+		if r := q.replies[owner.Key]; r != nil {
+			replies = append(replies, r)
+		}
+	}
+	if len(replies) < 2 {
+		return false
+	}
+	byTwo := countedByTwo(replies)
+	if len(replies) == 2 && len(byTwo) < max(len(replies[0]), len(replies[1])) {
+		if q.deadline == 0 {
+			q.deadline = x.env.Now() + thirdOwnerWait
+		}
+		if x.env.Now() < q.deadline {
+			return false
+		}
+	}
+	x.closeQuestion(q)
+	s, last := q.stream, q.messages[len(q.messages)-1]
+	// A phone takes mail in order, so after a stretch that it never had there is little to find. The next phone
+	// asks about each repeat itself.
+	more := len(byTwo) > 0 || last.stage == acknowledged
+	for _, m := range q.messages {
+		x.deliverIfTaken(m, byTwo)
+	}
+	if s.inquiry == q && more && x.prepare(q, last.pos) {
+		x.line = slices.Insert(x.line, 0, q)
+		x.serveSoon()
+	} else {
+		x.outbox.FollowCard(s.to)
+	}
+	return true
+}
+
+func countedByTwo(replies []reply) reply {
+	byTwo := make(reply)
+	for i, r := range replies {
+		for _, other := range replies[:i] {
+			for id, ack := range r {
+				if _, agreed := other[id]; agreed {
+					byTwo[id] = ack
+				}
+			}
+		}
+	}
+	return byTwo
+}
+
+// deliverIfTaken ends a message if one phone has acknowledged all of it: its letter and each of its claims.
+func (x *inquirer) deliverIfTaken(m *message, counted reply) {
+	if !m.stream.has(m) {
+		return
+	}
+	acks := make(reply)
+	maps.Copy(acks, counted)
+	if m.ack != nil {
+		acks[signedID{m.ref.ID, m.toKey}] = *m.ack
+	}
+	for _, c := range m.claims {
+		if !c.open() {
+			acks[signedID{c.id, m.toKey}] = wire.Answer{Kind: c.ackKind()}
+		}
+	}
+	for _, signed := range slices.SortedFunc(maps.Keys(acks), func(a, b signedID) int { return slices.Compare(a.key[:], b.key[:]) }) {
+		lacks := func(c *claim) bool { return !isClaimAck(new(acks[signedID{c.id, signed.key}])) }
+		if signed.id != m.ref.ID || slices.ContainsFunc(m.claims, lacks) {
+			continue
+		}
+		for _, c := range m.claims {
+			c.state, c.missed = report.Delivered, acks[signedID{c.id, signed.key}].Kind == wire.FileMissed
+		}
+		m.left = true
+		x.outbox.acknowledge(m, new(acks[signed]))
+		return
+	}
+}

@@ -1,0 +1,180 @@
+package outbox
+
+import (
+	"cmp"
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A message that is not delivered has three rows: the one that listings show, its waiting row, and one for its letter.
+// Its text is in the copy that the sender keeps anyway.
+
+// A stage is how far a message's letter has come.
+type stage uint8
+
+const (
+	written      stage = iota // it has no letter, or its letter no longer serves
+	sealed                    // its letter is stored
+	vouchedFor                // two owners have given receipts for it
+	acknowledged              // the recipient has it, so only the message's claims are left
+)
+
+// A message is one that is not delivered yet.
+type message struct {
+	waitingRow
+	pos    uint64
+	row    rows.Message
+	stream *stream
+	claims []*claim // a large body's first
+
+	shown  report.State // its state as it is on disk, which is all that the user hears of
+	era    int          // rises when its progress is taken back, so that a sync from before can tell
+	relays []string     // whose receipts counted
+	// newFor is the key whose card the device had, with the time, when the message was written in this run.
+	// A first letter to that key cannot be a repeat.
+	newFor wire.KeyID
+}
+
+// A waitingRow is what is stored of a message's progress.
+type waitingRow struct {
+	salt  letter.Salt
+	ref   wire.Ref   // it always has the id, and keeps the date when the message is sealed again
+	toKey wire.KeyID // that it was last sealed to
+	stage stage
+
+	left     bool // a letter of it may have left the device
+	saved    bool // its letter and all its claims have had receipts from one set of owners
+	spoilt   bool // a letter of it to this key was refused or damaged
+	unspared bool // its blobs no longer have spares on its account
+
+	after     wire.ID      // of the letter that its own names
+	beforeAck *wire.Answer // of that letter, for an owner that lacks it
+	ack       *wire.Answer // of its own, for an owner that must take a claim without the letter
+	mends     uint64       // the device's breaks that are over for this name once the letter is acknowledged
+	askedIn   uint64       // see turns.go
+}
+
+func (m *message) Code(c *wire.Coder) {
+	c.Fixed(m.salt[:])
+	m.ref.Code(c)
+	c.Fixed(m.toKey[:])
+	wire.Int(c, &m.stage, acknowledged)
+	c.Flags(&m.left, &m.saved, &m.spoilt, &m.unspared)
+	c.Fixed(m.after[:])
+	codeAnswer(c, &m.beforeAck)
+	codeAnswer(c, &m.ack)
+	c.Uint(&m.mends)
+	c.Uint(&m.askedIn)
+	wire.List(c, &m.claims, label.MaxAttachments+1, func(stored **claim, c *wire.Coder) {
+		if *stored == nil {
+			*stored = new(claim)
+		}
+		wire.Int(c, &(*stored).state, report.Delivered)
+		c.Flags(&(*stored).missed)
+	})
+}
+
+func codeAnswer(c *wire.Coder, answer **wire.Answer) {
+	present := *answer != nil
+	c.Flags(&present)
+	if present && *answer == nil {
+		*answer = new(wire.Answer)
+	}
+	if present {
+		(*answer).Code(c)
+	}
+}
+
+func (m *message) save(store host.Store) {
+	record.Put(store, rows.PositionKey(rows.WaitingTable, m.pos), m)
+}
+
+// A sealedRow holds a message's letter. It is there from the start, with blank bytes, so that mail can leave a device
+// whose disk has since filled. It has the salt too, so that damage must cost two rows before a message is forgotten.
+type sealedRow struct {
+	salt   letter.Salt
+	letter []byte
+}
+
+func (r *sealedRow) Code(c *wire.Coder) { c.Fixed(r.salt[:]); c.Bytes(&r.letter) }
+
+// letterOverhead is about what a letter takes beyond its label.
+const letterOverhead = 256
+
+func (m *message) putLetter(store host.Store, data []byte) {
+	record.Put(store, rows.PositionKey(rows.SealedTable, m.pos), &sealedRow{m.salt, data})
+}
+
+// name gives a message the id of its text, and returns the size of its label.
+func (m *message) name(from roster.Key, text []byte) (size int) {
+	content := m.label(text)
+	m.ref.ID = letter.IDOf(from, m.row.Peer, m.salt, content)
+	return len(content)
+}
+
+func (m *message) label(text []byte) []byte {
+	return (&label.Label{Sent: m.row.SentMs, Data: text, Fields: m.row.Fields}).Bytes()
+}
+
+// copyKey names the sender's copy of the text, which the messages of a post share.
+func (m *message) copyKey() []byte { return rows.CopyKey(cmp.Or(m.row.Post, m.row.ID)) }
+
+// text is what the letter carries of the body, as far as the store still has it.
+func (m *message) text(store host.Store) []byte {
+	if m.row.TextSize() == 0 {
+		return nil
+	}
+	return store.Get(m.copyKey())
+}
+
+// insert writes a new message's rows.
+func (m *message) insert(store host.Store, text []byte, labelSize int) {
+	if len(text) > 0 && store.Get(m.copyKey()) == nil {
+		store.Put(m.copyKey(), text)
+	}
+	record.Put(store, rows.PositionKey(rows.OutboxTable, m.pos), &m.row)
+	m.putLetter(store, make([]byte, labelSize+letterOverhead))
+	m.save(store)
+}
+
+// state is the message's once its latest rows are on disk.
+func (m *message) state() report.State {
+	switch {
+	case m.stage == acknowledged && !slices.ContainsFunc(m.claims, (*claim).open):
+		return report.Delivered
+	case m.saved:
+		return report.Saved
+	}
+	return report.Queued
+}
+
+// body is the claim on the message's large body, or nil.
+func (m *message) body() *claim {
+	if len(m.claims) == 0 || !m.row.Fields.Has(label.LargeBody) {
+		return nil
+	}
+	return m.claims[0]
+}
+
+// holdsBack reports whether the message has a large body that is not saved. Its recipient takes nothing after it
+// until it has the body, so a later letter would be saved and yet might never arrive.
+func (m *message) holdsBack() bool {
+	body := m.body()
+	return body != nil && body.shown < report.Saved
+}
+
+func (m *message) claimOn(blob wire.Blob) *claim {
+	at := slices.IndexFunc(m.claims, func(c *claim) bool { return c.blob == blob })
+	if at < 0 {
+		return nil
+	}
+	return m.claims[at]
+}

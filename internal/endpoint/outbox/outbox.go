@@ -1,0 +1,183 @@
+// Package outbox takes a message from Send to its delivery.
+//
+// The Outbox keeps the books, all of which are stored. It accepts messages (accept.go, post.go, keys.go, body.go) into
+// a stream for each name (stream.go, message.go). It dates and seals them as they are about to leave (dates.go,
+// seal.go), takes their recipients' answers (answers.go), and reports how far each has come (progress.go). When a name
+// passes to another phone, it first asks what the old one took (inquiry.go).
+//
+// The transmitter stores nothing. It schedules (transmitter.go) the uploads of letters (upload.go) and of their copies
+// (copy.go), and checks receipts (receipts.go). It tries again when those are late (retry.go, offer.go), or when links
+// or the roster change (events.go). The claimer does the same for attachments and large bodies (claims.go).
+package outbox
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/directory"
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/expiry"
+	"tideline.example/driftwood/internal/endpoint/index"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/shelf"
+	"tideline.example/driftwood/internal/platform/recent"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// Freshness is what sending needs to know of the roster's standing.
+type Freshness interface {
+	// Vouched reports whether receipts may be counted.
+	Vouched() bool
+	// Searched reports whether mail may be called saved on them. If not, CountReceipts follows once it may.
+	// Nothing that lets mail leave should wait for it, since a phone's wake may end sooner.
+	Searched() bool
+	// MayUpload reports whether the roster and the clock allow letters to leave.
+	MayUpload() bool
+}
+
+// Parts are the other parts of the endpoint that an Outbox uses.
+type Parts struct {
+	Links  *links.Set
+	Cards  *directory.Directory
+	Counts *rows.Counts
+	Expiry *expiry.Schedule
+	Index  *index.Index
+	Shelf  *shelf.Shelf
+	Fresh  Freshness
+	// Breaks counts the times that the device has found that it went back, or replaces another.
+	Breaks func() uint64
+}
+
+// An Outbox is a device's sent mail.
+type Outbox struct {
+	env   *env.Env
+	parts Parts
+
+	transmitter *transmitter
+	claimer     *claimer
+	inquirer    *inquirer
+	dater       dater
+	bodies      bodies
+	boxes       *recent.Map[string, *box] // by recipient
+
+	streams map[string]*stream
+	active  []*stream            // those with messages that are not delivered
+	waiting map[uint64]*message  // by position, until their end is on disk
+	byID    map[wire.ID]*message // those whose letters are not acknowledged
+	unsaved int                  // of the waiting
+
+	synced  uint64 // the last position that is on disk
+	loaded  uint64 // the last position at the start
+	run     uint64 // see turns.go
+	stopped bool
+}
+
+// New returns an Outbox. Load must be called before anything else but Salvage.
+func New(env *env.Env, parts Parts) *Outbox {
+	o := &Outbox{
+		env: env, parts: parts, synced: parts.Counts.Outbox(), loaded: parts.Counts.Outbox(),
+		bodies:  bodies{env: env, shelf: parts.Shelf, known: make(map[bodyID]*sealedBody)},
+		boxes:   recent.New[string, *box](keptBoxes),
+		streams: make(map[string]*stream), waiting: make(map[uint64]*message), byID: make(map[wire.ID]*message),
+	}
+	o.transmitter = &transmitter{env: env, links: parts.Links, fresh: parts.Fresh, outbox: o, halted: true, silentCells: make(map[string]bool)}
+	o.dater = dater{env: env, links: parts.Links, resume: o.Resume}
+	o.claimer = newClaimer(o)
+	o.inquirer = &inquirer{env: env, links: parts.Links, outbox: o, asked: make(map[uint64]*inquiry)}
+	return o
+}
+
+// Load reads the messages that are not delivered yet.
+func (o *Outbox) Load() {
+	var loaded []*message
+	record.Each(o.env.Store, rows.WaitingTable, func(row, value []byte) {
+		m := &message{pos: record.Number(row)}
+		record.Read(value, m)
+		loaded = append(loaded, m)
+	})
+	for _, m := range loaded {
+		m.row, _ = o.rowAt(m.pos)
+		m.left = m.left || m.stage > written // the last run may have sent it before it could note that
+		o.track(m)
+	}
+	o.takeTurns()
+	for _, s := range o.active {
+		s.inherit()
+		o.address(s)
+		for _, m := range s.enclosed {
+			o.claimer.start(m)
+		}
+	}
+}
+
+// Last is the last position that is on disk.
+func (o *Outbox) Last() uint64 { return o.synced }
+
+// Waiting counts the messages that are not saved, and those that are not delivered.
+func (o *Outbox) Waiting() (unsaved, undelivered int) { return o.unsaved, len(o.waiting) }
+
+// Owes reports whether any letter to a name is not delivered.
+func (o *Outbox) Owes(name string) bool {
+	return o.streams[name] != nil && len(o.streams[name].queue) > 0
+}
+
+// WritesTo reports whether the device has written to the name in this run, or has mail waiting for it.
+func (o *Outbox) WritesTo(name string) bool { return o.streams[name] != nil }
+
+// Saving reports whether any message is not saved yet, and has no known reason to wait.
+func (o *Outbox) Saving() bool {
+	return slices.ContainsFunc(o.active, func(s *stream) bool {
+		if s.reason != "" {
+			return false
+		}
+		// What was saved for a former phone will have to be saved again.
+		return s.standing == replaced || s.savingLetters() || slices.ContainsFunc(s.enclosed, o.claimer.saving)
+	})
+}
+
+// RepeatBytes is what copies, offers and repeated uploads have cost the link.
+func (o *Outbox) RepeatBytes() uint64 { return o.transmitter.repeatBytes }
+
+// List returns at most limit sent messages after a position.
+func (o *Outbox) List(after uint64, limit int) (sent []report.Outgoing) {
+	rows.Page(o.env.Store, rows.OutboxTable, after, o.synced, limit, func(pos uint64, row *rows.Message) {
+		sent = append(sent, o.describeRow(pos, row))
+	})
+	return sent
+}
+
+// Find returns one sent message.
+func (o *Outbox) Find(pos uint64) (report.Outgoing, bool) {
+	row, found := o.rowAt(pos)
+	if !found || pos > o.synced {
+		return report.Outgoing{}, false
+	}
+	return o.describeRow(pos, &row), true
+}
+
+func (o *Outbox) rowAt(pos uint64) (row rows.Message, found bool) {
+	found = record.Get(o.env.Store, rows.PositionKey(rows.OutboxTable, pos), &row)
+	return row, found
+}
+
+// Received takes a relay's frame if it is for the sender's side of the device, and ignores it otherwise.
+func (o *Outbox) Received(p *links.Path, frame wire.Frame) {
+	switch f := frame.(type) {
+	case *wire.Receipts:
+		o.transmitter.takeReceipts(p, f)
+	case *wire.Rejected:
+		o.transmitter.takeRejection(f)
+	case *wire.Want:
+		o.transmitter.takeWant(p, f)
+	case *wire.Delivered:
+		o.takeAnswer(p, &f.Answer)
+	case *wire.Reply:
+		o.inquirer.takeReply(p, f)
+	case *wire.ClaimStatus:
+		o.claimer.takeStatus(p, f)
+	case *wire.Staged:
+		o.claimer.uploads.TakeStaged(p, f)
+	}
+}

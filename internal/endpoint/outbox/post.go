@@ -1,0 +1,62 @@
+package outbox
+
+import (
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/team"
+)
+
+// A text to many is a message to each recipient, so every promise holds for each pair. The messages share the sender's
+// copy of the text, under the id of their post.
+
+var noPost proof.MessageID
+
+func (o *Outbox) newPost() (id proof.MessageID) {
+	o.env.Host.Random(id[:])
+	return id
+}
+
+// Post queues one message, under one id, for each of a team's members, all in one transaction. It calls
+// done with the first once they are on disk.
+func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms, done func(report.Outgoing, error)) {
+	if use, found := o.useFor(terms.Key, ref.String(), false); found {
+		o.repeat(use, ref.String(), body, terms, done)
+		return
+	}
+	keys, err := o.keysFor(ref.String(), false, body, terms)
+	if err == nil {
+		err = o.mayAccept(body, terms, len(to))
+	}
+	if err != nil {
+		done(report.Outgoing{}, err)
+		return
+	}
+	// The letters share a salt, from which each member works out the same id for the post.
+	p := parcel{body: body, fields: append(fieldsOf(terms), label.TeamField(label.Post, ref)), salt: o.newSalt()}
+	p.postID = label.NamePost(o.env.Identity.Name, proof.MessageID(p.salt[:]), p.fields, body)
+	p.post = p.postID.Short()
+	first := o.parts.Counts.Outbox() + 1
+	for _, name := range to {
+		o.enter(name, p)
+	}
+	if terms.Key != "" {
+		row, _ := o.rowAt(first)
+		o.remember(first, &row, ref.String(), body, terms, keys...)
+	}
+	o.parts.Index.EndDraft(ref.String(), terms)
+	o.env.Store.Sync(func() {
+		sent, _ := o.Find(first)
+		done(sent, nil)
+	})
+}
+
+// SendAutomatic queues a message from this program to others. It leaves the outbox when it is delivered.
+func (o *Outbox) SendAutomatic(to []string, body []byte, field label.Field) {
+	if o.MayAccept(len(body), len(to)) != nil {
+		return
+	}
+	for _, name := range to {
+		o.enter(name, parcel{body: body, fields: label.Fields{field}})
+	}
+}

@@ -1,0 +1,167 @@
+package outbox
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/record"
+)
+
+// The protocol acts on progress at once. The user hears of it only when it is on disk, so that a crash takes nothing back.
+
+// markSaved follows two receipts for a stream's letters up to a position.
+func (o *Outbox) markSaved(s *stream, upTo uint64) {
+	letters := s.between(s.saved, upTo)
+	s.saved = upTo
+	o.setReason(s, "")
+	for _, m := range letters {
+		m.stage = vouchedFor
+		if len(m.claims) == 0 {
+			m.relays = s.vouchers(o.env.CellOf(s.to), m.pos)
+		}
+		if !o.vouch(m) {
+			m.save(o.env.Store)
+		}
+		o.claimer.start(m)
+	}
+}
+
+// vouch is where a message becomes saved, and reports whether it has. That takes a letter that is saved or acknowledged, and
+// the present owners' receipts for every claim that is open. Those of former owners don't add up with theirs.
+func (o *Outbox) vouch(m *message) bool {
+	lacksReceipts := func(c *claim) bool { return c.open() && !c.current }
+	if m.state() != report.Queued || m.stage < vouchedFor || slices.ContainsFunc(m.claims, lacksReceipts) {
+		return false
+	}
+	if !o.parts.Fresh.Vouched() || !o.parts.Fresh.Searched() {
+		return false
+	}
+	if len(m.claims) > 0 && !slices.ContainsFunc(m.claims, (*claim).open) {
+		m.relays = nil // the recipient's own word has made it safe
+	}
+	m.saved = true
+	o.unspare(m)
+	m.save(o.env.Store)
+	saved := m.row.Outgoing(m.pos, report.Saved)
+	saved.Relays = m.relays
+	o.env.Notify(report.Event{Kind: report.Vouched, Outgoing: saved})
+
+	era, held := m.era, o.env.Roster()
+	o.env.Store.Sync(func() {
+		if m.era != era {
+			return
+		}
+		if o.env.Roster() != held && m.state() == report.Delivered {
+			m.relays = nil // they may be burned by now, and the recipient's ack is proof enough
+		}
+		o.showSaved(m)
+	})
+	return true
+}
+
+func (o *Outbox) showSaved(m *message) {
+	if m.shown != report.Queued {
+		return
+	}
+	m.shown = report.Saved
+	o.unsaved--
+	saved := o.describe(m)
+	saved.Relays, m.relays = m.relays, nil
+	o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: saved})
+}
+
+// retract stores that a message is not saved after all, and tells a user who has heard that it was.
+func (o *Outbox) retract(m *message) {
+	m.saved, m.relays = false, nil
+	m.era++
+	m.save(o.env.Store)
+	if m.shown == report.Saved {
+		m.shown = report.Queued
+		o.unsaved++
+		o.env.Store.Sync(func() {
+			if m.shown == report.Queued {
+				o.announce(m, report.Progressed)
+			}
+		})
+	}
+}
+
+// retractUntold takes back what the user has yet to be told, when the recipient's owners change. Its
+// receipts may be from a relay that the device now knows to be burned.
+func (o *Outbox) retractUntold(s *stream) {
+	for _, m := range slices.Backward(s.between(0, s.saved)) {
+		if m.shown == report.Saved {
+			break
+		}
+		m.stage, s.saved = sealed, m.pos-1
+		s.confirmed = min(s.confirmed, s.saved)
+		o.retract(m)
+	}
+	for _, m := range s.enclosed {
+		if m.saved && m.shown == report.Queued {
+			o.retract(m)
+		}
+	}
+}
+
+// advance stores a change to a message's letter or claims, which may have made it saved or delivered.
+func (o *Outbox) advance(m *message) {
+	if m.state() != report.Delivered {
+		if !o.vouch(m) {
+			m.save(o.env.Store)
+		}
+		return
+	}
+	row := m.row
+	for i, a := range row.Fields.Attachments() {
+		if c := m.claimOn(a.Blob); c != nil && c.missed {
+			row.Skipped |= 1 << i
+		}
+	}
+	if !m.saved {
+		m.relays = nil
+	}
+	o.end(m, row)
+}
+
+// end is the only way in which a message leaves its stream. The row says whether it is delivered, cancelled or abandoned.
+func (o *Outbox) end(m *message, row rows.Message) {
+	store := o.env.Store
+	o.untrack(m)
+	o.unspare(m)
+	store.Delete(rows.PositionKey(rows.WaitingTable, m.pos))
+	store.Delete(rows.PositionKey(rows.SealedTable, m.pos))
+	if row.Cancelled {
+		o.parts.Index.Cancelled(m.pos, row.Post)
+	}
+	o.planExpiry(m.pos, &row)
+	if row.Cancelled || row.Skipped != 0 || row.ExpiresMs != 0 {
+		record.Put(store, rows.PositionKey(rows.OutboxTable, m.pos), &row)
+	}
+	if isTransient(&row) {
+		o.remove(m.pos, &row)
+	}
+	store.Sync(func() {
+		if !row.Cancelled {
+			o.showSaved(m) // programs may count on each state's coming in turn
+		} else if m.shown == report.Queued {
+			o.unsaved--
+		}
+		m.shown = report.Delivered
+		delete(o.waiting, m.pos)
+		o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: o.describeRow(m.pos, &row)})
+	})
+	o.parts.Index.Ended(m.pos)
+}
+
+// unspare follows a message of whose blobs this device no longer has the only copy, or that needs none.
+func (o *Outbox) unspare(m *message) {
+	if m.unspared {
+		return
+	}
+	m.unspared = true
+	for _, c := range m.claims {
+		o.parts.Shelf.Sent(c.blob)
+	}
+}

@@ -1,0 +1,145 @@
+package outbox
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// sentWith finds the message whose present letter a ref names, if that can have left.
+func (x *transmitter) sentWith(ref wire.Ref) *message {
+	m := x.outbox.byID[ref.ID]
+	if m == nil || m.ref != ref || !m.left || m.pos > m.stream.durable || m.stream.standing != addressed {
+		return nil
+	}
+	return m
+}
+
+// checkReceipt counts only this roster's owners, and only under a version that is not newer than this one.
+func (x *transmitter) checkReceipt(to string, ref wire.Ref, v wire.Vouch) (proof.Stamps, bool) {
+	pair := x.env.Pairs.With(x.env.CellOf(to).Relays[v.Seat].Key)
+	if pair == nil || v.Version > x.env.Roster().Version {
+		return proof.Stamps{}, false
+	}
+	return pair.CheckReceipt(ref, v.Version, v.Proof)
+}
+
+func (x *transmitter) takeReceipts(p *links.Path, f *wire.Receipts) {
+	m := x.sentWith(f.Ref)
+	if m == nil || m.pos <= m.stream.confirmed {
+		x.links.Repeated(p)
+		return
+	}
+	s, first := m.stream, m.stream.after(m.stream.confirmed)
+	for _, v := range f.Vouches {
+		if stamps, ok := x.checkReceipt(s.to, m.ref, v); ok {
+			s.takeReceipt(v.Seat, receipt{m.pos, stamps})
+		} else {
+			x.links.Suspect()
+		}
+	}
+	if s.confirmed < first.pos {
+		return
+	}
+	if s.wait.latest.outcome >= rejected && s.wait.tries == 0 && !s.offer.rewound(first.pos) {
+		s.cramped = 0 // two owners took what was rejected, so that was one relay's doing
+	}
+	s.sent = max(s.sent, s.confirmed)
+	x.countReceipts(s)
+	x.moved(s, p, s.confirmed)
+	x.proceed(s)
+}
+
+// countReceipts counts none without a good freshness proof, since they could be from burned relays.
+func (x *transmitter) countReceipts(s *stream) {
+	if s.standing != addressed || !x.fresh.Vouched() {
+		return
+	}
+	upTo := x.outbox.claimer.savable(s)
+	if len(s.between(s.saved, upTo)) > 0 && x.fresh.Searched() {
+		x.outbox.markSaved(s, upTo)
+	}
+}
+
+// takeAck takes a true ack of a message's letter. It says nothing of the letters before, whose own acks may be lost.
+func (x *transmitter) takeAck(p *links.Path, m *message, ack *wire.Answer) {
+	s, now := m.stream, x.env.Now()
+	isFirst := m == s.queue[0]
+	if m == s.after(s.confirmed) {
+		x.moved(s, p, m.pos)
+	} else if at, flying := s.flightOf(m.pos); flying {
+		x.window.Land(s.flights[at].Flight, now)
+		s.flights = slices.Delete(s.flights, at, at+1)
+	}
+	s.roomMade = true
+	x.outbox.acknowledge(m, ack)
+	if !isFirst {
+		x.chaseAcks(s, m.pos)
+	} else if s.phase() == awaitingAck {
+		s.beginWait(now)
+	}
+	x.followOffer(s, p, m.pos)
+}
+
+// moved follows receipts or an ack for the first letters that were unconfirmed, up to a position. They came through p.
+func (x *transmitter) moved(s *stream, p *links.Path, upTo uint64) {
+	now, ended := x.env.Now(), s.wait
+	var landed flight
+	for len(s.flights) > 0 && s.flights[0].pos <= upTo {
+		landed = s.flights[0]
+		s.flights = pace.Shift(s.flights)
+		x.window.Land(landed.Flight, now)
+	}
+	s.cramped = max(s.cramped-1, 0)
+	x.outbox.setReason(s, "")
+	s.beginWait(now)
+	switch first := ended.firstTry; {
+	case ended.tries == 0 && landed.pos == upTo:
+		x.learnFromFlight(landed, p)
+	case ended.latest.outcome < rejected && first != nil && first.pos <= upTo:
+		x.learnFromRetry(first, p)
+	default:
+		x.links.Answered(p)
+	}
+	x.links.TellPreference()
+	if cell := x.env.CellOf(s.to).Name; x.silentCells[cell] {
+		x.outbox.Wake(cell)
+	}
+}
+
+// learnFromFlight takes a first try that was answered through p. Only the original is timed, since
+// bulk takes its way even if a copy's is faster.
+func (x *transmitter) learnFromFlight(f flight, p *links.Path) {
+	if x.links.Overload().Excused(f.path, f.At) {
+		return
+	}
+	switch {
+	case p == f.path:
+		if !p.Queued(f.At) {
+			x.links.Budget().ObserveUpload(f.Flight, x.env.Now())
+		}
+		x.links.Budget().NoteFirstWay()
+		x.links.Landed(p, f.Flight)
+	case f.took(p):
+		x.links.Answered(p)
+		x.links.Overtaken(f.path)
+	}
+}
+
+// learnFromRetry takes a first try that was late, and has now been answered through p.
+func (x *transmitter) learnFromRetry(first *flight, p *links.Path) {
+	if x.links.Overload().Excused(first.path, first.At) || (p == first.path && p.Queued(first.At)) {
+		return
+	}
+	if first.took(p) {
+		// The device was too quick to give up. A long outage must not make it slow, though.
+		x.links.Budget().ObserveUpload(first.Flight, min(x.env.Now(), first.At+8*x.links.Budget().RetryTimeout()))
+	}
+	if p != first.path {
+		x.links.Answered(p)
+		x.links.Missed(first.path)
+	}
+}

@@ -1,0 +1,66 @@
+package outbox
+
+import (
+	"maps"
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// Salvage makes the outbox consistent when any of its rows may be missing or old. It comes before Load.
+//
+// A message counts as undelivered if either its waiting row or its letter's row is left. Each is sealed again under its
+// own id, by which a recipient knows one that it has had. One whose text is gone is abandoned when its turn comes.
+func (o *Outbox) Salvage() {
+	store, found := o.env.Store, make(map[uint64]*message)
+	record.Each(store, rows.SealedTable, func(row, value []byte) {
+		var stored sealedRow
+		var l wire.Letter
+		record.Read(value, &stored)
+		// Spares that are let go twice would leave another message's blob without any.
+		m := &message{pos: record.Number(row), waitingRow: waitingRow{salt: stored.salt, unspared: true}}
+		if wire.Unmarshal(stored.letter, &l) == nil && l.Form != wire.Converted {
+			m.ref, m.toKey = wire.Ref{Date: l.Date, ID: l.ID}, l.ToKey
+		}
+		found[m.pos] = m
+	})
+	record.Each(store, rows.WaitingTable, func(row, value []byte) {
+		m := &message{pos: record.Number(row)}
+		record.Read(value, m)
+		found[m.pos] = m
+	})
+	for _, pos := range slices.Sorted(maps.Keys(found)) {
+		o.salvage(found[pos])
+	}
+}
+
+func (o *Outbox) salvage(m *message) {
+	store, listed := o.env.Store, false
+	m.row, listed = o.rowAt(m.pos)
+	if !listed || m.row.Cancelled {
+		store.Delete(rows.PositionKey(rows.WaitingTable, m.pos))
+		store.Delete(rows.PositionKey(rows.SealedTable, m.pos))
+		return
+	}
+	switch {
+	case m.ref.ID != wire.ID{}:
+	case m.row.LongID != wire.ID{}:
+		m.ref.ID = m.row.LongID
+	case len(m.text(store)) == m.row.TextSize():
+		m.name(o.key(), m.text(store))
+	default:
+		o.env.Host.Random(m.ref.ID[:]) // no text has this id, so the message is abandoned
+	}
+	m.left = true
+	if m.stage < acknowledged {
+		m.stage, m.saved, m.after, m.beforeAck = written, false, wire.ID{}, nil
+		m.putLetter(store, make([]byte, m.row.TextSize()+letterOverhead))
+	}
+	m.save(store)
+	if s := o.streamTo(m.row.Peer); s.lastDate < m.ref.Date {
+		s.lastDate = m.ref.Date
+		s.save(store)
+	}
+}

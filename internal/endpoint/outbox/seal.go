@@ -1,0 +1,233 @@
+package outbox
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// sealedAhead is how many of a stream's letters may be sealed before they can leave. It lets many share a sync, and
+// keeps a long backlog from holding up the loop.
+const sealedAhead = 256
+
+// FollowCard seals and sends what waits for a name whose card has changed.
+func (o *Outbox) FollowCard(name string) {
+	if s := o.streams[name]; s != nil && !s.empty() {
+		o.address(s)
+		o.transmitter.proceed(s)
+	}
+}
+
+// Denied shows why a name has no usable card, and reports whether mail waits for it.
+func (o *Outbox) Denied(name, reason string) (waiting bool) {
+	s := o.streams[name]
+	if s == nil || s.empty() {
+		return false
+	}
+	news := s.standing == unaddressed
+	if news {
+		s.standing = denied
+	}
+	o.explain(s, reason)
+	if news {
+		for _, m := range s.all() {
+			if m.row.Post != noPost { // a send to many waits to hear of each
+				o.announce(m, report.Progressed)
+			}
+		}
+	}
+	o.askedAbout(s)
+	return true
+}
+
+// address works out a stream's standing from its recipient's card.
+func (o *Outbox) address(s *stream) {
+	to := o.parts.Cards.Usable(s.to)
+	if to == nil {
+		if s.standing != denied {
+			s.standing = unaddressed
+		}
+		o.transmitter.abandonFlights(s, 0) // nothing would end them, and they would fill the window for good
+		if o.parts.Cards.Known(s.to) {
+			o.explain(s, wire.RecipientRevoked.String())
+			o.inquirer.settled(s, wire.KeyID{})
+		}
+		o.parts.Cards.Search(s.to)
+		return
+	}
+	key := to.KeyID()
+	forAnother := func(m *message) bool { return m.toKey != key && m.toKey != wire.KeyID{} }
+	if slices.ContainsFunc(s.queue, forAnother) || slices.ContainsFunc(s.enclosed, forAnother) {
+		s.standing = replaced
+		o.transmitter.abandonFlights(s, 0)
+		if !o.inquirer.settled(s, key) {
+			return
+		}
+		o.startAfresh(s)
+	}
+	o.inquirer.end(s)
+	if s.standing != addressed && s.reason != "" {
+		o.explain(s, "")
+	}
+	s.standing = addressed
+}
+
+// startAfresh readies a stream for a new phone, which is sent every message whole that the old one had not taken whole.
+func (o *Outbox) startAfresh(s *stream) {
+	s.queue = s.all()
+	for _, m := range s.queue {
+		o.byID[m.ref.ID] = m
+		m.toKey, m.ack, m.spoilt = wire.KeyID{}, nil, false
+		for _, c := range m.claims {
+			o.claimer.reset(c)
+		}
+		o.requeue(m)
+	}
+	o.unseal(s, 1)
+	o.transmitter.rest(s)
+}
+
+// unseal gives up the stream's letters from a position on. Their messages keep their dates, and are sealed again in turn.
+func (o *Outbox) unseal(s *stream, from uint64) {
+	for _, m := range s.between(from-1, s.sealed) {
+		o.requeue(m)
+	}
+	for _, mark := range []*uint64{&s.sealed, &s.durable, &s.saved} {
+		*mark = min(*mark, from-1)
+	}
+	s.era++
+	o.noteSealed(s)
+	s.forgetReceipts(from)
+	o.transmitter.rewind(s, from)
+}
+
+// requeue takes back all that a message's letter has achieved.
+func (o *Outbox) requeue(m *message) {
+	m.stage, m.after, m.beforeAck = written, wire.ID{}, nil
+	if !m.left {
+		m.ref.Date, m.toKey = 0, wire.KeyID{}
+	}
+	for _, c := range m.claims {
+		if c.open() {
+			o.claimer.reset(c)
+		}
+	}
+	o.retract(m)
+}
+
+// sealNext seals the stream's next messages, if they can leave now.
+func (o *Outbox) sealNext(s *stream) {
+	due := s.guessed || (s.after(s.sealed) != nil && len(s.between(s.sent, s.sealed)) <= sealedAhead/2)
+	if !due || s.standing != addressed || !o.transmitter.mayUpload() {
+		return
+	}
+	now, guessed, ok := o.dater.now()
+	if !ok {
+		o.transmitter.halted = true
+		return
+	}
+	if s.guessed && !guessed {
+		o.checkGuesses(s, now)
+	}
+	before := s.sealed
+	for room := sealedAhead - len(s.between(s.sent, s.sealed)); room > 0; room-- {
+		m := s.after(s.sealed)
+		if m == nil || s.isHeldBack(m) || !o.seal(m, now) {
+			break
+		}
+	}
+	if s.sealed > before {
+		s.guessed = s.guessed || guessed
+		s.save(o.env.Store)
+		o.noteSealed(s)
+	}
+}
+
+// noteSealed lets the sealed letters leave once they are on disk. A letter that left sooner could be lost in a crash
+// while owners held it, and its message could then be cancelled.
+func (o *Outbox) noteSealed(s *stream) {
+	upTo, era := s.sealed, s.era
+	o.env.Store.Sync(func() {
+		if s.era == era {
+			s.durable = upTo
+			o.transmitter.proceed(s)
+		}
+	})
+}
+
+// seal stores the letter of a stream's next message, and reports whether the stream may go on.
+func (o *Outbox) seal(m *message, now wire.Date) bool {
+	s, breaks := m.stream, o.parts.Breaks()
+	box, err := o.boxFor(o.parts.Cards.Usable(s.to))
+	if err != nil {
+		o.explain(s, "the recipient's card needs a newer Driftwood: "+err.Error())
+		return false
+	}
+	l := &wire.Letter{Again: m.newFor != box.Route().ToKey, Break: s.mended < breaks, Date: m.ref.Date}
+	if l.Break {
+		now = now.Add(breakLead)
+	}
+	if l.Date == 0 {
+		l.Date = max(now, s.lastDate+1)
+	}
+	if before := s.before(m.pos); before != nil {
+		l.After, l.Date = before.ref, max(l.Date, before.ref.Date+1)
+	}
+	box.Seal(l, m.salt, m.label(m.text(o.env.Store)))
+	if l.ID != m.ref.ID { // the disk has damaged its text
+		o.abandon(m)
+		return !s.empty()
+	}
+	m.ref = letter.Sign(o.env.Identity.Key, l)
+	m.stage, m.toKey, m.after, m.newFor, m.mends = sealed, l.ToKey, l.After.ID, wire.KeyID{}, 0
+	if !l.Again {
+		m.mends = breaks
+	}
+	m.putLetter(o.env.Store, wire.Marshal(make([]byte, 0, len(l.Seal)+letterOverhead), l))
+	m.save(o.env.Store)
+	s.sealed, s.lastDate = m.pos, max(s.lastDate, l.Date)
+	return true
+}
+
+// storedLetter reads a message's letter into l, and reports whether it is sound. The signature is checked only for a
+// second upload, which may be wanted because owners have found it false.
+func (o *Outbox) storedLetter(m *message, l *wire.Letter) bool {
+	var row sealedRow
+	if !record.Get(o.env.Store, rows.PositionKey(rows.SealedTable, m.pos), &row) || wire.Unmarshal(row.letter, l) != nil {
+		return false
+	}
+	return letter.RefOf(l) == m.ref && (!m.left || letter.Signed(o.key(), l))
+}
+
+// spoil follows a letter that its recipient has refused, or that the disk has damaged. A second sealing may mend that.
+// If it does not, the message is given up, so that those behind it can go.
+func (o *Outbox) spoil(m *message) {
+	if m.spoilt {
+		o.abandon(m)
+		return
+	}
+	o.env.Log.Warn("a letter was damaged, and is sealed again", "to", m.row.Peer, "position", m.pos)
+	m.spoilt = true
+	o.boxes.Put(m.row.Peer, nil) // the fault may be in its secret
+	o.unseal(m.stream, m.pos)
+}
+
+// boxFor returns the box for the next letter to a card, and counts that letter.
+func (o *Outbox) boxFor(to *card.Card) (*box, error) {
+	b := o.usableBox(to)
+	if b == nil {
+		job := o.newBoxJob(to)
+		job.Run()
+		if job.err != nil {
+			return nil, job.err
+		}
+		b = job.keep()
+	}
+	b.letters++
+	return b, nil
+}

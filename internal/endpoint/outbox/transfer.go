@@ -1,0 +1,163 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A transfer is how far a stream's letters have gone towards the owners. None of it is stored.
+type transfer struct {
+	sent      uint64 // the letters up to this position have been uploaded, or may have been by an earlier run
+	confirmed uint64 // and these have two receipts, which may be waiting for a freshness proof
+	receipts  [3]receipt
+	flights   []flight
+	via       *links.Path // of the latest upload or offer
+	cramped   int         // after a rejection, this many letters go one at a time
+	roomMade  bool        // a letter has been delivered since the latest one left
+
+	wait  wait
+	offer *offer // the latest
+	chase *chase // nil unless an ack has overtaken an earlier one
+
+	alarm  host.Alarm
+	inTurn bool // it is among the streams that take turns to upload
+	line   line // that it is in, since its deadline has passed
+}
+
+// A receipt is an owner's latest. It covers the letters before its own too, since an owner leaves no gaps.
+type receipt struct {
+	pos    uint64
+	stamps proof.Stamps
+}
+
+// A wait is what has happened since the stream last made progress.
+type wait struct {
+	since    time.Duration
+	tries    int     // retries, which end with a receipt
+	polls    int     // which end with an ack
+	hurried  bool    // an event has made it pointless to wait any longer
+	metGap   bool    // an owner has rejected a retry for want of an earlier letter
+	firstTry *flight // the first that was late
+	latest   try
+}
+
+// A try is a stream's latest retry or poll, or else the start of its wait.
+type try struct {
+	at      time.Duration
+	upTo    uint64 // the last letter that could leave then
+	outcome outcome
+	// heardAt is when an owner first rejected it, or zero. It has then crossed the link, and waits at no overloaded relay.
+	heardAt time.Duration
+}
+
+// An outcome is what is known of a try that has brought no receipts.
+type outcome uint8
+
+const (
+	unanswered outcome = iota
+	offered            // it was an offer, and uploads wait to hear what the owners want
+	rejected           // for a reason that may soon pass
+	overQuota          // and will be again until some mail is delivered
+)
+
+// A flight is a letter on its way to the owners.
+type flight struct {
+	pace.Flight
+	pos      uint64
+	path     *links.Path
+	copy     *wire.Upload  // nil unless it may be copied
+	copies   []*links.Path // that its copies took, in order
+	copiedAt time.Duration // when the last of them left
+}
+
+// A phase is what a stream waits for.
+type phase uint8
+
+const (
+	idle        phase = iota // more mail, a card, or its turn to upload
+	sending                  // receipts for letters in flight
+	probing                  // the answer to an offer of unsaved letters
+	blocked                  // a change at owners that have rejected a letter
+	awaitingAck              // the recipient
+)
+
+func (s *stream) phase() phase {
+	switch {
+	case len(s.queue) == 0 || s.standing != addressed:
+		return idle
+	case len(s.flights) > 0:
+		return sending
+	case len(s.unconfirmed()) > 0 && s.wait.latest.outcome >= rejected:
+		return blocked
+	case len(s.unconfirmed()) > 0:
+		return probing
+	case s.queue[0].pos <= s.sent:
+		return awaitingAck
+	}
+	return idle
+}
+
+// unconfirmed lists the letters that have left, and have neither two receipts nor an ack.
+func (s *stream) unconfirmed() []*message { return s.between(s.confirmed, s.sent) }
+
+// nextUpload is the message whose letter may be uploaded now, or nil.
+func (s *stream) nextUpload() *message {
+	m := s.after(s.sent)
+	if m == nil || m.pos > s.durable || s.standing != addressed || s.isHeldBack(m) {
+		return nil
+	}
+	awaitsOwners := s.wait.latest.outcome != unanswered && len(s.unconfirmed()) > 0
+	if awaitsOwners || (s.cramped > 0 && len(s.flights) > 0) {
+		return nil
+	}
+	return m
+}
+
+func (t *transfer) beginWait(now time.Duration) { t.wait = wait{since: now, latest: try{at: now}} }
+
+// takeReceipt confirms the letters that two owners have vouched for, unless one of them restarted in between.
+func (t *transfer) takeReceipt(seat int, r receipt) {
+	if r.stamps != t.receipts[seat].stamps || r.pos > t.receipts[seat].pos {
+		t.receipts[seat] = r
+	}
+	for seat, r := range t.receipts {
+		if next := t.receipts[(seat+1)%len(t.receipts)]; r.stamps.Agree(next.stamps) {
+			t.confirmed = max(t.confirmed, min(r.pos, next.pos))
+		}
+	}
+}
+
+// dropReceipt follows the replacement of an owner. What was confirmed and is not yet saved needs two others' word.
+func (s *stream) dropReceipt(seat int) {
+	s.receipts[seat] = receipt{}
+	others := min(s.receipts[(seat+1)%3].pos, s.receipts[(seat+2)%3].pos)
+	s.confirmed = min(s.confirmed, max(s.saved, others))
+}
+
+// vouchers names the owners whose receipts cover a letter.
+func (t *transfer) vouchers(owners *roster.Cell, pos uint64) (names []string) {
+	for seat, r := range t.receipts {
+		if r.pos >= pos {
+			names = append(names, owners.Relays[seat].Name)
+		}
+	}
+	return names
+}
+
+// took reports whether the letter or a copy of it went through p.
+func (f *flight) took(p *links.Path) bool { return p == f.path || slices.Contains(f.copies, p) }
+
+// forgetReceipts follows the loss or the replacement of the letters from a position on.
+func (t *transfer) forgetReceipts(from uint64) {
+	t.confirmed = min(t.confirmed, from-1)
+	for seat := range t.receipts {
+		t.receipts[seat].pos = min(t.receipts[seat].pos, from-1)
+	}
+}

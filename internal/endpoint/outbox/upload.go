@@ -1,0 +1,84 @@
+package outbox
+
+import (
+	"cmp"
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// uploadOverhead is about what a letter costs on the link beyond its seal.
+const uploadOverhead = 230
+
+// entry is the path for the stream's next letter. A letter follows those in flight, since by another
+// way it could overtake them and be rejected for the gap.
+func (x *transmitter) entry(s *stream) *links.Path {
+	if (s.wait.tries > 0 || len(s.flights) > 0) && s.via != nil && !s.via.Closed() {
+		return s.via
+	}
+	return x.ways(s)[0]
+}
+
+func (x *transmitter) upload(s *stream) {
+	m, p, retrying := s.nextUpload(), x.entry(s), s.wait.tries > 0
+	frame := &wire.Upload{All: retrying || x.links.Suspicious(), Before: m.beforeAck}
+	if !x.outbox.storedLetter(m, &frame.Letter) {
+		x.outbox.spoil(m)
+		return
+	}
+	for seat, owner := range x.env.CellOf(s.to).Relays {
+		if pair := x.env.Pairs.With(owner.Key); pair != nil {
+			frame.Tags[seat] = pair.LetterTag(m.ref)
+		}
+	}
+	if len(s.flights) == 0 && !retrying {
+		s.beginWait(x.env.Now())
+	}
+	m.left, s.sent, s.via, s.roomMade, s.wait.latest.outcome = true, m.pos, p, false, unanswered
+	if retrying {
+		x.repeat(p, frame)
+	} else {
+		p.Send(frame)
+	}
+	size := len(frame.Letter.Seal)
+	s.flights = append(s.flights, flight{Flight: x.window.Launch(size+uploadOverhead, x.env.Now()), pos: m.pos, path: p})
+	if size > pace.SmallSealed {
+		x.links.Budget().NoteBulk()
+	} else if !retrying && s.cramped == 0 && m.row.TextSize() <= pace.Small {
+		x.planCopies(s, frame)
+	}
+	if len(s.flights) == 1 {
+		x.review(s)
+	}
+	x.outbox.claimer.start(m)
+	if next := s.after(m.pos); next != nil && m.holdsBack() {
+		x.outbox.claimer.stageEarly(next)
+	}
+}
+
+// rewind uploads again from a position on. One owner's receipt for an unconfirmed letter stays good.
+func (x *transmitter) rewind(s *stream, from uint64) {
+	x.abandonFlights(s, from)
+	s.sent = min(s.sent, from-1)
+	if from <= s.confirmed {
+		s.forgetReceipts(from)
+	}
+	if s.offer != nil {
+		s.offer.rewoundTo = min(s.offer.rewoundTo, from)
+	}
+	s.wait.latest.outcome = unanswered
+}
+
+func (x *transmitter) abandonFlights(s *stream, from uint64) {
+	for len(s.flights) > 0 && s.flights[len(s.flights)-1].pos >= from {
+		x.window.Abandon(s.flights[len(s.flights)-1].Flight)
+		s.flights = s.flights[:len(s.flights)-1]
+	}
+}
+
+// flightOf finds a letter among those in flight.
+func (s *stream) flightOf(pos uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(s.flights, pos, func(f flight, pos uint64) int { return cmp.Compare(f.pos, pos) })
+}
