@@ -4,7 +4,7 @@
 //	links       dials, ranks and measures the links to relays
 //	fresh       makes sure that the roster is the newest
 //	directory   finds and keeps cards
-//	send        stores, seals and uploads messages until they are delivered
+//	outbox      stores, seals and uploads messages until they are delivered
 //	receive     takes in and acknowledges what is delivered
 //	shelf       keeps blobs: attachments and large bodies
 //	bulk        moves them over the link
@@ -30,9 +30,9 @@ import (
 	"tideline.example/driftwood/internal/endpoint/index"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/neighbours"
+	"tideline.example/driftwood/internal/endpoint/outbox"
 	"tideline.example/driftwood/internal/endpoint/receive"
 	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/endpoint/send"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/endpoint/teams"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -66,18 +66,17 @@ type Endpoint struct {
 	offline bool
 	shown   Status // as last reported
 
-	links       *links.Set
-	fresh       *fresh.Monitor
-	cards       *directory.Directory
-	outbox      *send.Outbox
-	transmitter *send.Transmitter
-	inbox       *receive.Inbox
-	history     *history.History
-	expiry      *expiry.Schedule
-	neighbours  *neighbours.Set
-	index       *index.Index
-	teams       *teams.Set
-	shelf       *shelf.Shelf
+	links      *links.Set
+	fresh      *fresh.Monitor
+	cards      *directory.Directory
+	outbox     *outbox.Outbox
+	inbox      *receive.Inbox
+	history    *history.History
+	expiry     *expiry.Schedule
+	neighbours *neighbours.Set
+	index      *index.Index
+	teams      *teams.Set
+	shelf      *shelf.Shelf
 }
 
 // New loads an endpoint from its store and starts dialling.
@@ -119,7 +118,7 @@ func New(config Config) (*Endpoint, error) {
 		e.outbox.Salvage()
 	}
 	e.index.Build(salvaged)
-	e.outbox.Load(e.history.Breaks)
+	e.outbox.Load()
 	if salvaged || restored {
 		e.history.Rewound(restored)
 	}
@@ -149,30 +148,29 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 		Opened: func(p *links.Path, first bool) {
 			if first {
 				e.cards.ResumeSearches()
-				e.outbox.Connected()
 			}
 			e.fresh.AskThrough(p)
-			e.transmitter.Resume()
+			e.outbox.Resume()
 			e.inbox.Blobs().Downloads().PathsChanged()
 		},
 		Ready: func(p *links.Path) { e.fresh.AskThrough(p) },
 		Lost: func(lost []*links.Path) {
 			e.cards.PathsLost(lost...)
-			e.transmitter.PathsLost(lost)
+			e.outbox.PathsLost(lost)
 			e.inbox.Blobs().Downloads().PathsChanged()
 		},
 		Demoted: func(p *links.Path) {
 			e.cards.PathsLost(p)
-			e.transmitter.Demoted(p)
+			e.outbox.Demoted(p)
 		},
-		Detoured: func(cell string) { e.transmitter.Wake(cell) },
+		Detoured: func(cell string) { e.outbox.Wake(cell) },
 		Tended:   func() { e.fresh.ConsiderSweep() },
 		Changed:  e.reportStatus,
 	})
 	e.fresh = fresh.New(e.env, e.links, fresh.Hooks{
 		KeepingAlive: func(*links.Path) { e.neighbours.Ping() },
-		Regained:     func() { e.transmitter.CountReceipts() },
-		MayResume:    func() { e.transmitter.Resume() },
+		Regained:     func() { e.outbox.CountReceipts() },
+		MayResume:    func() { e.outbox.Resume() },
 		Changed:      e.reportStatus,
 	})
 	e.cards = directory.New(e.env, e.links, own, directory.Hooks{
@@ -188,7 +186,10 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 		Outgoing:  e.Outgoing,
 		LargeBody: e.shelf.Read,
 	})
-	e.outbox, e.transmitter = send.New(e.env, e.links, e.cards, counts, e.expiry, e.index, e.shelf, e.fresh)
+	e.outbox = outbox.New(e.env, outbox.Parts{
+		Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Fresh: e.fresh,
+		Breaks: func() uint64 { return e.history.Breaks() },
+	})
 	e.teams = teams.New(e.env, e.cards, e.outbox, teams.Hooks{
 		Wrote: e.index.Wrote, Joined: e.index.Raise, WasRestored: func() bool { return e.history.WasRestored() },
 		RestoreUnconfirmed: func() bool { return e.history.Unconfirmed() },
@@ -235,12 +236,12 @@ func (e *Endpoint) trustChanged(former *roster.Bundle) {
 		}
 		e.env.Notify(Event{Kind: RosterChanged})
 		e.cards.ReviewOwnCard()
-		e.transmitter.FollowRoster(old)
+		e.outbox.FollowRoster(old)
 	}
 	if !e.offline {
 		e.fresh.ConsiderSweep()
 	}
-	e.transmitter.Resume()
+	e.outbox.Resume()
 	e.reportStatus()
 }
 
@@ -273,40 +274,16 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 		return
 	}
 	e.links.Heard(p)
+	e.outbox.Received(p, frame)
 	switch f := frame.(type) {
 	case *wire.OldDeliver:
 		e.inbox.TakeLetter(p, f)
 	case *wire.Have:
 		e.inbox.TakeNotice(p, f)
-	case *wire.OldReceipts:
-		e.transmitter.TakeReceipts(p, f)
-	case *wire.Taken:
-		e.outbox.TakeTaken(f)
-	case *wire.OldDelivered:
-		if f.Opening != nil {
-			e.outbox.Recounts().TakeForgotten(f)
-		} else if !e.outbox.Recounts().TakeDelivered(f.Ack) {
-			e.transmitter.TakeDelivered(p, f.Ack)
-		}
-	case *wire.OldWant:
-		if !e.outbox.Recounts().TakeWant(p, f) {
-			e.transmitter.TakeWant(p, f)
-		}
 	case *wire.Chunks:
 		e.inbox.Blobs().Downloads().TakeChunks(p, f)
 	case *wire.OldClaimNotice:
 		e.inbox.Blobs().TakeNotice(p, f)
-	case *wire.Staged:
-		e.transmitter.Claims().Uploads().TakeStaged(p, f)
-	case *wire.OldClaimStatus:
-		if !e.outbox.Recounts().TakeClaimStatus(f) {
-			e.transmitter.Claims().TakeStatus(p, f)
-		}
-	case *wire.ClaimAck:
-		e.outbox.Recounts().TakeClaimAck(f)
-		e.transmitter.Claims().TakeAck(p, f)
-	case *wire.Refusal:
-		e.transmitter.TakeRefusal(f)
 	case *wire.FreshnessProofs:
 		e.fresh.TakeProofs(f)
 	case *wire.Roll:

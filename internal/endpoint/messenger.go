@@ -37,7 +37,7 @@ func (e *Endpoint) PostFor(names []string, body []byte, terms Terms) (proof.Mess
 // SendListed is SendWith for some of the recipients of a list, who share the sender's copy of the body.
 // It answers for each, and then calls done.
 func (e *Endpoint) SendListed(post proof.MessageID, names []string, body []byte, terms Terms, answer func(name string, sent Outgoing, err error), done func()) {
-	e.outbox.SealAhead(names, func(name string) {
+	e.outbox.PrepareEach(names, func(name string) {
 		e.outbox.Send(post, name, body, terms, func(sent Outgoing, err error) { answer(name, sent, err) })
 	}, func() { e.Sync(done) })
 }

@@ -80,7 +80,7 @@ func (e *Endpoint) Status() Status {
 		InboxPos:         e.inbox.Last(),
 		OutboxPos:        e.outbox.Last(),
 		ClockOffset:      e.links.ClockOffset(),
-		SecondOfferBytes: e.transmitter.RepeatBytes() + e.inbox.RepeatBytes(),
+		SecondOfferBytes: e.outbox.RepeatBytes() + e.inbox.RepeatBytes(),
 	}
 	switch standing := e.cards.Own().Standing(e.env.Roster()); {
 	case e.cards.Revoked():

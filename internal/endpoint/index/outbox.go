@@ -181,13 +181,11 @@ func (x *Index) undelivered(after uint64, visit func(pos uint64) bool) {
 	const atOnce = 256
 	for {
 		next := slices.DeleteFunc(slices.Clone(x.settling), func(pos uint64) bool { return pos <= after })
-		for _, table := range []byte{rows.PendingTable, rows.EnclosureTable} {
-			end := len(next) + atOnce
-			x.positions([]byte{table}, after, func(pos uint64) bool {
-				next = append(next, pos)
-				return len(next) < end
-			})
-		}
+		end := len(next) + atOnce
+		x.positions([]byte{rows.WaitingTable}, after, func(pos uint64) bool {
+			next = append(next, pos)
+			return len(next) < end
+		})
 		slices.Sort(next)
 		next = slices.Compact(next)
 		for _, pos := range next[:min(len(next), atOnce)] {

@@ -38,7 +38,6 @@ func (x *claimer) takeStatus(p *links.Path, f *wire.ClaimStatus) {
 	default:
 		owner.latest = refuses
 		if c.objecting(refuses) >= 2 && c.objecting(lacksPart) == 0 && c.need != secure {
-			c.showAck = true // so that the owners can ask the recipient whether it still wants the blob
 			x.setNeed(c, paused)
 			x.explain(c, f.Reason.String())
 			x.review(c)
@@ -52,8 +51,7 @@ func (x *claimer) takeLack(p *links.Path, c *claim, owner *ownersWord, state wir
 	if owner.latest == lacksPart || !x.outbox.transmitter.mayUpload() {
 		return
 	}
-	if state == wire.LacksLetter && c.message.ack != nil && !c.showAck {
-		c.showAck = true
+	if state == wire.LacksLetter && c.message.ack != nil && !c.showedAck {
 		x.outbox.transmitter.repeat(p, x.frameFor(c))
 	}
 	owner.latest, owner.vouched = lacksPart, false

@@ -139,11 +139,8 @@ func (x *claimer) offer(c *claim, p *links.Path) (cost int) {
 }
 
 func (x *claimer) frameFor(c *claim) *wire.OfferClaim {
-	frame := &wire.OfferClaim{Claim: *x.termsOf(c), Nonce: c.nonce}
-	if c.showAck {
-		frame.Answer = c.message.ack
-	}
-	return frame
+	c.showedAck = c.message.ack != nil
+	return &wire.OfferClaim{Claim: *x.termsOf(c), Nonce: c.nonce, Ack: c.message.ack}
 }
 
 // hurry offers again, at once, the claims for which a wait has become pointless.

@@ -79,7 +79,7 @@ type offering struct {
 	tries            int
 	via              *links.Path
 	nonce            uint64
-	showAck          bool // an owner may have forgotten the letter's ack
+	showedAck        bool // the latest offer had the letter's ack, without which an owner that lacks the letter holds no claim
 	owners           [3]ownersWord
 }
 

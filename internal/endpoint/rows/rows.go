@@ -16,7 +16,7 @@ import (
 )
 
 // Format is the version of the store's layout.
-const Format = 1
+const Format = 2
 
 // The store's tables, each with what names a row.
 const (
@@ -67,6 +67,9 @@ const (
 	UnfinishedTable   = 'u' // sender's key
 	SurveyTable       = 'v' // name and key of a sender whose stranded mail was reported, and one row for a restore
 	LifeClockTable    = 'x' // one row
+
+	LegacyTables = 0xa0 // and those up to 0xa7; see package legacy
+	VersionTable = 0xa8
 )
 
 // PositionKey names a row of a table that is ordered by position.

@@ -11,9 +11,9 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/outbox"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/endpoint/send"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -34,7 +34,7 @@ type Hooks struct {
 type Set struct {
 	env    *env.Env
 	cards  *directory.Directory
-	outbox *send.Outbox
+	outbox *outbox.Outbox
 	hooks  Hooks
 
 	teams   map[team.ID]*held // nil until one is needed
@@ -81,7 +81,7 @@ func (h *held) describe() report.Team {
 }
 
 // New opens the set.
-func New(env *env.Env, cards *directory.Directory, outbox *send.Outbox, hooks Hooks) *Set {
+func New(env *env.Env, cards *directory.Directory, outbox *outbox.Outbox, hooks Hooks) *Set {
 	return &Set{env: env, cards: cards, outbox: outbox, hooks: hooks, spreading: newSpreading()}
 }
 
