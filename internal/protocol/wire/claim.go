@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"time"
-
 	"tideline.example/driftwood/roster"
 )
 
@@ -53,20 +51,6 @@ type OldOfferClaim struct {
 
 func (f *OldOfferClaim) Code(c *Coder) { f.Claim.codeForOwner(c); c.Uint(&f.Nonce); c.Bytes(&f.Card) }
 
-// LentBlobs is how many of one sender's blobs an owner takes at a time past a full quota.
-const LentBlobs = 16
-
-// A ClaimState is how far an owner has come with a claim.
-type ClaimState uint8
-
-const (
-	ClaimRefused ClaimState = iota
-	LacksBlob
-	LacksLetter
-	ClaimHeld
-	ClaimAcked
-)
-
 // OldClaimStatus is an owner's answer to a sender. For a claim that is held, the vouch is a receipt.
 // ClaimAcked follows the ack itself, and says that it came before the recipient's key ended.
 type OldClaimStatus struct {
@@ -109,90 +93,3 @@ func (f *ClaimAck) Of(claim *OldClaim) Ack {
 
 // OldClaimNotice reminds a recipient of a claim whose letter it has acknowledged.
 type OldClaimNotice struct{ Subject }
-
-// ClaimManifest offers held claims to another owner, which fetches the blobs that it lacks on the
-// same link.
-type ClaimManifest struct {
-	Round uint64
-	Items []HandedClaim
-}
-
-// A HandedClaim is one item of a ClaimManifest.
-type HandedClaim struct {
-	Claim OldClaim
-	// The ack of the claim's letter and its header, for an owner that has said that it lacks them.
-	Opening *Opening
-	Ack     Ack
-}
-
-func (f *ClaimManifest) Code(c *Coder) {
-	c.Uint(&f.Round)
-	List(c, &f.Items, MaxBatch, func(item *HandedClaim, c *Coder) {
-		item.Claim.Code(c)
-		if c.opening(&item.Opening) {
-			item.Opening.Code(c)
-			item.Ack.Code(c)
-		}
-	})
-}
-
-// ClaimHoldings answers a ClaimManifest item for item, once what it describes is on disk.
-type ClaimHoldings struct {
-	Round   uint64
-	Version uint64
-	Items   []ClaimHolding
-}
-
-// A ClaimHolding is one item of ClaimHoldings.
-type ClaimHolding struct {
-	State ClaimState
-	Ack   ClaimAck // if the state is ClaimAcked
-}
-
-func (f *ClaimHoldings) Code(c *Coder) {
-	c.Uint(&f.Round)
-	c.Uint(&f.Version)
-	List(c, &f.Items, MaxBatch, func(item *ClaimHolding, c *Coder) {
-		Int(c, &item.State, ClaimAcked)
-		if item.State == ClaimAcked {
-			item.Ack.Code(c)
-		}
-	})
-}
-
-// KeptClaimAcks gives a name's present owners the acks that a relay counts. It has no answer.
-type KeptClaimAcks struct {
-	Items   []KeptClaimAck
-	Letters []KeptLetterAck
-}
-
-// A KeptLetterAck is the ack of a trimmed segment. Nothing here proves it, so it counts on two relays' word.
-type KeptLetterAck struct {
-	Ack   Ack
-	From  roster.Key
-	To    string
-	ToKey KeyID
-	At    time.Time // when an owner first trimmed it
-}
-
-func (v *KeptLetterAck) Code(c *Coder) {
-	v.Ack.Code(c)
-	c.Fixed(v.From[:])
-	c.Name(&v.To)
-	c.Fixed(v.ToKey[:])
-	c.Time(&v.At)
-}
-
-// A KeptClaimAck is an ack, with the claim that proves it.
-type KeptClaimAck struct {
-	Claim OldClaim
-	Ack   ClaimAck
-	At    time.Time // when an owner first took it
-}
-
-func (v *KeptClaimAck) Code(c *Coder) { v.Claim.Code(c); v.Ack.Code(c); c.Time(&v.At) }
-
-func (f *KeptClaimAcks) Code(c *Coder) {
-	List(c, &f.Items, MaxBatch, (*KeptClaimAck).Code)
-	List(c, &f.Letters, MaxBatch, (*KeptLetterAck).Code)
-}

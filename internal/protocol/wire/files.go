@@ -39,16 +39,23 @@ type OfferClaim struct {
 func (f *OfferClaim) Code(c *Coder) {
 	f.Claim.Code(c)
 	c.Uint(&f.Nonce)
-	codeAck(c, &f.Ack)
+	codeOptional(c, &f.Ack)
 	c.Bytes(&f.Card)
 }
 
-// codeAck lists an answer that may be absent.
-func codeAck(c *Coder, ack **Answer) {
-	present := *ack != nil
-	c.Flags(&present)
-	optional(c, ack, present)
-}
+// LentBlobs is how many of one sender's blobs an owner takes at a time past a full quota.
+const LentBlobs = 16
+
+// A ClaimState is how far an owner has come with a claim.
+type ClaimState uint8
+
+const (
+	ClaimRefused ClaimState = iota
+	LacksBlob
+	LacksLetter
+	ClaimHeld
+	ClaimAcked
+)
 
 // ClaimStatus is an owner's answer to a sender. For a claim that is held, the vouch is a receipt for the claim's ref.
 type ClaimStatus struct {
@@ -82,5 +89,51 @@ func (f *ClaimNotice) Code(c *Coder) {
 	c.Fixed(f.Message[:])
 	c.Fixed(f.Claim[:])
 	f.Blob.Code(c)
-	codeAck(c, &f.Ack)
+	codeOptional(c, &f.Ack)
+}
+
+// ClaimManifest offers held claims to another owner, which fetches the blobs that it lacks on the same link.
+type ClaimManifest struct {
+	Round uint64
+	Items []HandedClaim
+	Cards [][]byte // of the keys that signed the claims and the acks
+}
+
+// A HandedClaim is one item of a ClaimManifest.
+type HandedClaim struct {
+	Claim Claim
+	Ack   *KeptAnswer // of its message, if the letter no longer waits
+}
+
+func (f *ClaimManifest) Code(c *Coder) {
+	c.Uint(&f.Round)
+	List(c, &f.Items, MaxBatch, func(item *HandedClaim, c *Coder) {
+		item.Claim.Code(c)
+		codeOptional(c, &item.Ack)
+	})
+	codeCards(c, &f.Cards)
+}
+
+// ClaimHoldings answers a ClaimManifest item for item, once what it describes is on disk.
+type ClaimHoldings struct {
+	Round     uint64
+	Version   uint64
+	LostStore bool // as in Holdings
+	Items     []ClaimHolding
+}
+
+// A ClaimHolding is one item of ClaimHoldings.
+type ClaimHolding struct {
+	State ClaimState
+	Acks  []KeptAnswer // if the state is ClaimAcked, those of the message and of the claim
+}
+
+func (f *ClaimHoldings) Code(c *Coder) {
+	c.Uint(&f.Round)
+	c.Uint(&f.Version)
+	c.Flags(&f.LostStore)
+	List(c, &f.Items, MaxBatch, func(item *ClaimHolding, c *Coder) {
+		Int(c, &item.State, ClaimAcked)
+		List(c, &item.Acks, 2, (*KeptAnswer).Code)
+	})
 }

@@ -21,7 +21,6 @@ type Status struct {
 	Cards       int64
 	Room        int64    // bytes left on its disk
 	WaitingFor  []string // the relays that keep it from being settled
-	HandedOver  []string // the removed relays that have told it that they are settled
 	Clock       time.Time
 
 	LostStore time.Time // when it found its store emptied or rewound; zero once nothing can be missing
@@ -37,8 +36,10 @@ type Status struct {
 	OnLostStores bool
 	// LacksRecords says that it has a seat, and delivers nothing until it has been offered every revocation.
 	LacksRecords bool
-	// HandOvers is HandedOver by key, since a replacement may take the name of the relay before it.
+	// HandOvers are the removed relays that it knows to have settled.
 	HandOvers []HandOver
+	// CopyingAnswers are the cellmates that have yet to copy its recipients' answers. It may be settled all the same.
+	CopyingAnswers []string
 }
 
 func (f *Status) Code(c *Coder) {
@@ -47,7 +48,7 @@ func (f *Status) Code(c *Coder) {
 	for _, count := range []*int64{&f.Devices, &f.Queued, &f.QueuedBytes, &f.Cards, &f.Room} {
 		c.Count(count)
 	}
-	for _, names := range []*[]string{&f.WaitingFor, &f.HandedOver} {
+	for _, names := range []*[]string{&f.WaitingFor, &f.CopyingAnswers} {
 		List(c, names, 4096, func(name *string, c *Coder) { c.Name(name) })
 	}
 	c.Time(&f.Clock)
@@ -57,12 +58,8 @@ func (f *Status) Code(c *Coder) {
 	c.Count(&f.Spares)
 	c.Count(&f.CopiedDevices)
 	List(c, &f.Unreachable, 4096, func(name *string, c *Coder) { c.Name(name) })
-	if c.More() {
-		c.Flags(&f.OnLostStores, &f.LacksRecords)
-	}
-	if c.More() {
-		codeHandOvers(c, &f.HandOvers)
-	}
+	c.Flags(&f.OnLostStores, &f.LacksRecords)
+	codeHandOvers(c, &f.HandOvers)
 }
 
 // A Removal is the loss of one or more of a cell's relays to one roster.

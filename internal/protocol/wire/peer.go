@@ -61,46 +61,6 @@ func (f *Compared) Code(c *Coder) {
 	c.Require(len(f.Buckets) == 0 || len(f.Buckets) == Fanout)
 }
 
-// Manifest offers segments to an owner.
-type Manifest struct{ Items []Holding }
-
-func (f *Manifest) Code(c *Coder) { List(c, &f.Items, MaxBatch, (*Holding).Code) }
-
-// Holdings answers a Manifest item for item, in order, once what it describes is on disk. It
-// is the receipt that relays give each other, and the link proves who gave it.
-type Holdings struct {
-	Version uint64
-	Items   []Holding
-	// LostStore says that the sender's store may be a stand-in, which the return of its disk would hide.
-	LostStore bool
-}
-
-func (f *Holdings) Code(c *Coder) {
-	c.Uint(&f.Version)
-	List(c, &f.Items, MaxBatch, (*Holding).Code)
-	if c.More() {
-		c.Flags(&f.LostStore)
-	}
-}
-
-// A Packet is what an owner lacks of one segment. It proves itself.
-type Packet struct {
-	Opening Opening
-	Ack     Ack
-	Letters []OldLetter
-}
-
-func (p *Packet) Code(c *Coder) {
-	p.Opening.Code(c)
-	p.Ack.Code(c)
-	List(c, &p.Letters, MaxSeq, (*OldLetter).Code)
-}
-
-// Parcel hands mail on. Holdings answers it, packet for packet.
-type Parcel struct{ Packets []Packet }
-
-func (f *Parcel) Code(c *Coder) { List(c, &f.Packets, MaxBatch, (*Packet).Code) }
-
 // Finished from a cellmate says that it has offered all that it holds. From a removed relay
 // it says that it is settled.
 type Finished struct {
@@ -116,16 +76,14 @@ func (f *Finished) Code(c *Coder) {
 	c.Uint(&f.Version)
 	c.Flags(&f.Lacking, &f.LostStore, &f.Unchecked)
 	codeRemovals(c, &f.Mended)
-	if c.More() {
-		codeHandOvers(c, &f.HandOvers)
-	}
+	codeHandOvers(c, &f.HandOvers)
 }
 
 // Incarnation says which run of a relay this is, by a number that it draws as it starts. The relay that
 // dials sends its own, and is answered with the other's.
 type Incarnation struct {
 	Number int
-	Run    RunID // zero from 2.0.0
+	Run    RunID
 }
 
 // A RunID is too long to be drawn twice.
@@ -133,9 +91,7 @@ type RunID [16]byte
 
 func (f *Incarnation) Code(c *Coder) {
 	Int(c, &f.Number, MaxIncarnation)
-	if c.reading && c.More() || f.Run != (RunID{}) {
-		c.Fixed(f.Run[:])
-	}
+	c.Fixed(f.Run[:])
 }
 
 // MaxIncarnation is the highest number of an Incarnation. The lowest is 1.

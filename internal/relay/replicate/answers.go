@@ -1,192 +1,124 @@
 package replicate
 
 import (
-	"runtime"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
-
-	"tideline.example/driftwood/internal/protocol/card"
-	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/hashtree"
-	"tideline.example/driftwood/internal/relay/mailstore"
 	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/internal/relay/timers"
 )
 
-// The other end of a courier's round. Each answer is one of its link's chores.
+// A name's answers keep a restored or replaced phone from being sent its mail again. They go to the name's present
+// owners behind the letters: on each link, under each roster, and whenever cellmates compare all their mail.
+//
+// There may be millions, and a cellmate has them too. So a relay with a seat waits only briefly for them to be
+// copied. A cell that is removed whole has no cellmate to leave them with, so its relays are not settled until
+// two of the new owners have them.
 
-// AnswerCompare says where this relay's table differs. Like the other answers it is sent to a
-// stranger too, but empty, since the stranger may be a relay with a newer roster.
-func (r *Replicator) AnswerCompare(c *mesh.Contact, f *wire.Compare) {
-	r.mesh.Enqueue(c, 0, func(done func()) {
-		answer := new(wire.Compared)
-		version := r.node.Version()
-		finish := func(digests []wire.Digest) {
-			answer.Version = version
-			if hashtree.Combine(digests) != f.Digest {
-				answer.Buckets = slices.Clone(digests)
-			}
-			r.mesh.AnswerOnDisk(c, answer)
-			done()
-		}
-		switch {
-		case !c.MayHandIn():
-			r.mesh.AnswerOnDisk(c, answer)
-			done()
-		case f.Group == wire.WholeTable:
-			hashtree.Survey(r.node.Host, r.table(f.Table), finish)
-		default:
-			finish(r.table(f.Table).Hash(f.Group).Buckets)
-		}
-	})
+// answerOffer is how far a peer has come with this relay's answers.
+type answerOffer struct {
+	due       occasion
+	surveying bool
+	copied    uint64 // the version under which the peer had them all
+	overdue   uint64 // the version under which a cellmate has been waited for long enough
+	patience  host.Alarm
 }
 
-// AnswerManifest says what this relay holds of the offered segments.
-func (r *Replicator) AnswerManifest(c *mesh.Contact, f *wire.Manifest) {
-	r.mesh.Enqueue(c, len(f.Items)*64, func(done func()) {
-		answer := &wire.Holdings{Version: r.node.Version()}
-		for _, offered := range f.Items {
-			if c.MayHandIn() {
-				r.mail.CompareAck(offered.Segment, offered.Ack)
-				r.mail.TakeWord(c.Link().Peer(), offered.Ack)
-			}
-			answer.Items = append(answer.Items, r.holding(offered.Ack))
-		}
-		r.answerHoldings(c, answer)
-		done()
-	})
-}
+// An occasion is a reason to offer the answers.
+type occasion uint8
 
-func (r *Replicator) answerHoldings(c *mesh.Contact, answer *wire.Holdings) {
-	answer.LostStore = r.stamps.Lost()
-	if !c.MayHandIn() {
-		answer = new(wire.Holdings)
+const (
+	noOccasion occasion = iota
+	routine
+	newLinkOrRoster
+)
+
+// offerAnswers does so if it is due.
+func (c *courier) offerAnswers() {
+	a, version, link := &c.answers, c.node.Version(), c.peer.Contact()
+	if a.due == noOccasion || a.surveying || c.peer.Version() != version {
+		return
 	}
-	r.mesh.AnswerOnDisk(c, answer)
-}
-
-// holding confirms only mail that this relay owns, since what is set aside may be deleted. A trimmed segment's
-// ack is shown only to a peer that is behind. One that has it may need to hand the segment back, for the
-// sake of the letters that follow.
-func (r *Replicator) holding(offered wire.Ack) wire.Holding {
-	if summary, ok := r.mail.Peek(offered.Segment); ok && summary.Owned {
-		return summary.Holding
-	}
-	if kept := r.mail.KeptAck(offered.Segment); kept.Acked > offered.Acked {
-		return wire.Holding{Ack: kept.Ack}
-	}
-	return wire.Holding{Ack: wire.Ack{Segment: offered.Segment}}
-}
-
-// An unpacked packet is one on its way through the checks.
-type unpacked struct {
-	*wire.Packet
-	sender       *card.Card // nil once the packet is found useless
-	cardVerified bool
-	headerKnown  bool
-}
-
-func packetSize(packet *wire.Packet) int {
-	size := len(packet.Opening.Card) + len(packet.Opening.Header.Box) + 256
-	for _, l := range packet.Letters {
-		size += len(l.Body) + mailstore.LetterOverhead
-	}
-	return size
-}
-
-// TakeParcel checks a parcel off the loop, stores what is good, and says what the relay then holds.
-func (r *Replicator) TakeParcel(c *mesh.Contact, f *wire.Parcel) {
-	size := 0
-	for i := range f.Packets {
-		size += packetSize(&f.Packets[i])
-	}
-	r.mesh.Enqueue(c, size, func(done func()) {
-		var packets []unpacked
-		for i := 0; i < len(f.Packets) && c.MayHandIn(); i++ {
-			packets = append(packets, r.unpack(&f.Packets[i]))
-		}
-		wide := r.cards.EveryEnroller()
-		r.node.Host.Background(func() {
-			onMostCores(len(packets), func(i int) {
-				p := &packets[i]
-				if p.sender != nil && !p.cardVerified && p.sender.Verify(wide) != nil {
-					p.sender = nil
-				}
-				p.checkSignatures()
-			})
-		}, func() {
-			answer := &wire.Holdings{Version: r.node.Version()}
-			leeway := r.Leeway(c)
-			for _, p := range packets {
-				r.takePacket(p, leeway)
-				r.mail.TakeWord(c.Link().Peer(), p.Ack)
-				answer.Items = append(answer.Items, r.holding(p.Ack))
-			}
-			r.answerHoldings(c, answer)
-			done()
+	if c.toMate() && a.copied != version && !a.patience.IsSet() {
+		a.patience.Set(c.node.Host, c.node.Host.Now()+timers.SettleWithoutAnswers, func() {
+			a.overdue = version
+			c.owner.checkSettled()
 		})
+	}
+	isRoutine := a.due == routine
+	a.due, a.surveying = noOccasion, true
+	c.owner.answers.Survey(c.peer.Cell(), isRoutine, func(offer *wire.AnswerDigests) {
+		a.surveying = false
+		if len(offer.Shards) > 0 {
+			link.Send(offer)
+		} else if !isRoutine {
+			c.owner.TakeCopied(c.peer, &wire.AnswersCopied{Version: version})
+		}
+		if c.round == nil {
+			c.offerAnswers()
+		}
 	})
 }
 
-// unpack leaves out whatever need not be checked.
-func (r *Replicator) unpack(packet *wire.Packet) unpacked {
-	p := unpacked{Packet: packet}
-	if seg := r.mail.Segment(packet.Ack.Segment); seg != nil {
-		p.sender, p.cardVerified, p.headerKnown = seg.Stream().Sender(), true, true
-		p.Letters = slices.DeleteFunc(p.Letters, func(l wire.OldLetter) bool { return seg.Covered().Has(l.Seq) })
-	} else if r.node.Owns(packet.Opening.Header.To) {
-		p.sender, p.cardVerified = r.cards.Parse(packet.Opening.Card)
+// TakeCopied hears that a peer has stored this relay's answers.
+func (r *Replicator) TakeCopied(p *mesh.Peer, f *wire.AnswersCopied) {
+	if c := r.couriers[p]; c != nil && f.Version == r.node.Version() {
+		c.answers.copied = f.Version
+		r.checkSettled()
 	}
-	return p
 }
 
-// checkSignatures runs off the loop, and keeps the letters before the first bad one.
-func (p *unpacked) checkSignatures() {
-	if p.sender == nil {
+// followRosterWithAnswers works out which cells must have this relay's answers before it is settled. Until it knows, all must.
+func (r *Replicator) followRosterWithAnswers() {
+	r.answers.FollowRoster()
+	for _, c := range r.couriers {
+		c.answers.surveying = false
+		c.answers.patience.Stop()
+	}
+	r.answerHeirs = make([]bool, len(r.node.Roster().Cells))
+	if old := r.node.Removed(r.node.Key); old == nil || !old.Awaited {
 		return
 	}
-	p.Letters = proof.GoodLetters(p.sender.Key, p.Ack.Segment, p.Letters)
-	if !p.headerKnown && !p.checkHeader() {
-		p.sender = nil
+	for cell := range r.answerHeirs {
+		r.answerHeirs[cell] = true
+		r.answers.Survey(cell, false, func(offer *wire.AnswerDigests) {
+			r.answerHeirs[cell] = len(offer.Shards) > 0
+			r.checkSettled()
+		})
 	}
 }
 
-// checkHeader spares a signature if the header signature is the first of the good letters, as it mostly is.
-func (p *unpacked) checkHeader() bool {
-	id, header := p.Ack.Segment, &p.Opening.Header
-	if len(p.Letters) > 0 && header.HeaderSignature == proof.HeaderSignatureOf(proof.ContentOf(id, &p.Letters[0]), &p.Letters[0]) {
-		return proof.SegmentID(p.sender.Name, p.sender.Key, header) == id
-	}
-	return proof.CheckHeader(id, header, p.sender)
-}
-
-// onMostCores shares out checks that touch nothing in common. It runs off the loop.
-func onMostCores(count int, check func(i int)) {
-	var checks errgroup.Group
-	checks.SetLimit(max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())*3/4, 1))
-	for i := range count {
-		checks.Go(func() error { check(i); return nil })
-	}
-	checks.Wait()
-}
-
-// takePacket does not ask whether the sender is revoked or its enroller disowned: that stops
-// uploads, not the custody of saved mail.
-func (r *Replicator) takePacket(p unpacked, leeway int64) {
-	if p.sender == nil {
-		return
-	}
-	seg := r.mail.Segment(p.Ack.Segment)
-	if seg == nil {
-		if p.headerKnown {
-			return // it was dropped meanwhile, so this header was never checked
+// lackingAnswers names the relays that keep this one from being settled, for want of its answers.
+func (r *Replicator) lackingAnswers() (names []string) {
+	version := r.node.Version()
+	for _, c := range r.mates {
+		if c.answers.copied != version && c.answers.overdue != version {
+			names = append(names, c.peer.Name())
 		}
-		r.cards.Learn(p.sender)
-		seg = r.mail.Draft(p.Ack.Segment, &p.Opening.Header, p.sender)
-		defer seg.Release()
 	}
-	if seg.Stream().Mailbox().Owned() {
-		seg.AddPacket(p.Packet, leeway)
+	for cell, isHeir := range r.answerHeirs {
+		if !isHeir {
+			continue
+		}
+		if lacking := r.copyingAnswersIn(cell); len(lacking) > 1 {
+			names = append(names, lacking...)
+		}
 	}
+	return names
+}
+
+func (r *Replicator) copyingAnswersIn(cell int) (names []string) {
+	for _, p := range r.mesh.Cell(cell) {
+		if c := r.couriers[p]; c != nil && c.answers.copied != r.node.Version() {
+			names = append(names, p.Name())
+		}
+	}
+	return names
+}
+
+// CopyingAnswers names the cellmates that have yet to copy this relay's answers.
+func (r *Replicator) CopyingAnswers() []string {
+	if !r.node.Seated() {
+		return nil
+	}
+	return r.copyingAnswersIn(r.node.Cell())
 }

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/timers"
 )
@@ -13,9 +14,8 @@ type Custodian interface {
 	Restart(*mesh.Peer)
 	// Owes reports whether the peer has yet to confirm some of that.
 	Owes(*mesh.Peer) bool
-	// HandOnAcks sends a peer the acks that its cell should have: all, or those of lost phones' claims. It calls done
-	// once the last is sent, unless the link or the roster changes first.
-	HandOnAcks(p *mesh.Peer, lostOnly bool, done func())
+	// OnLostStore reports whether the peer has confirmed some from a store that may be a stand-in.
+	OnLostStore(*mesh.Peer) bool
 	// ShortFor reports whether the relay lacks a blob that it owes to a cell.
 	ShortFor(cell int) bool
 }
@@ -32,10 +32,18 @@ func (r *Replicator) BlobsConfirmed(p *mesh.Peer) {
 	r.checkSettled()
 }
 
-// OfferAgain follows a peer that has delivered and forgotten a letter before it took the letter's claim.
-func (r *Replicator) OfferAgain(p *mesh.Peer, id wire.SegmentID) {
-	r.PeerLacks(p, id)
-	if c := r.couriers[p]; c.handingOff() && c.round == nil {
+// OfferAgain follows a peer that lacks the letter of a claim. The queue may be nil.
+func (r *Replicator) OfferAgain(p *mesh.Peer, q *mailbox.Queue) {
+	c := r.couriers[p]
+	if q != nil {
+		c.changes.note(wholeOf(q))
+	}
+	if c.handingOff() && c.round == nil {
 		c.next.NoLater(r.node.Host, r.node.Host.Now()+timers.Round, c.startRound)
 	}
+}
+
+// AfterPeer calls then once a peer has stored all that it was sent, unless the link ends first. A peer answers in order.
+func (r *Replicator) AfterPeer(p *mesh.Peer, then func()) {
+	r.couriers[p].request(new(wire.Manifest), func(wire.Frame) { then() })
 }

@@ -2,110 +2,118 @@ package replicate
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/mailstore"
-	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/internal/relay/mailbox"
 )
 
-// changes lists the segments that a cellmate may lack since a round last offered them. While
-// their link lasts the cellmate has not restarted, so it still has all that it confirmed. Mail
-// that is delivered before the next round leaves the list again, and costs the round nothing.
+// A span is the letters of a queue from one ref to one date.
+type span struct {
+	queue *mailbox.Queue
+	first wire.Ref
+	last  wire.Date
+}
+
+// wholeOf leaves out the letters that come later, so that a round ends however fast they come.
+func wholeOf(q *mailbox.Queue) span { return span{queue: q, last: q.Last().Date} }
+
+func wholeOfEach(queues []*mailbox.Queue) (spans []span) {
+	for _, q := range queues {
+		spans = append(spans, wholeOf(q))
+	}
+	return spans
+}
+
+// A spanSet has one span for each of some queues, which covers all that were added for it.
+type spanSet struct {
+	byQueue map[*mailbox.Queue]orderedSpan
+	added   int
+}
+
+type orderedSpan struct {
+	span
+	order int
+}
+
+func (set *spanSet) add(s span) {
+	if set.byQueue == nil {
+		set.byQueue = make(map[*mailbox.Queue]orderedSpan)
+	}
+	wider, known := set.byQueue[s.queue]
+	if !known {
+		set.added++
+		wider = orderedSpan{s, set.added}
+	}
+	if s.first.Compare(wider.first) < 0 {
+		wider.first = s.first
+	}
+	wider.last = max(wider.last, s.last)
+	set.byQueue[s.queue] = wider
+}
+
+func (set *spanSet) empty() bool { return len(set.byQueue) == 0 }
+
+// take empties the set, and returns its spans in the order in which they were first added.
+func (set *spanSet) take() (spans []span) {
+	for _, s := range slices.SortedFunc(maps.Values(set.byQueue), func(a, b orderedSpan) int { return cmp.Compare(a.order, b.order) }) {
+		spans = append(spans, s.span)
+	}
+	*set = spanSet{}
+	return spans
+}
+
+// changes lists the letters that a cellmate may lack since a round last offered them. While their link
+// lasts the cellmate has not restarted, so it still has all that it confirmed. A queue that is delivered
+// before the next round leaves the list again, and costs the round nothing.
 type changes struct {
-	segments map[wire.SegmentID]int // with the order in which they last changed; nil while no list is kept
-	count    int
+	spanSet
+	kept bool
 }
 
 // begin starts a list, just before all the mail is compared.
-func (ch *changes) begin() { *ch = changes{segments: make(map[wire.SegmentID]int)} }
+func (ch *changes) begin() { *ch = changes{kept: true} }
 
 // end gives up the list, so the next round compares all the mail.
-func (ch *changes) end() { ch.segments = nil }
+func (ch *changes) end() { *ch = changes{} }
 
-func (ch *changes) kept() bool { return ch.segments != nil }
-
-func (ch *changes) note(id wire.SegmentID) {
-	if ch.kept() {
-		ch.count++
-		ch.segments[id] = ch.count
+func (ch *changes) note(s span) {
+	if ch.kept && s.queue.Len() > 0 {
+		ch.add(s)
 	}
 }
 
-func (ch *changes) forget(id wire.SegmentID) { delete(ch.segments, id) }
-
-// takeChanges empties the list, and returns it in order. It may be long, so it is not looked through yet.
-func (c *courier) takeChanges() []wire.SegmentID {
-	type change struct {
-		segment wire.SegmentID
-		order   int
-	}
-	listed := make([]change, 0, len(c.changes.segments))
-	for id, order := range c.changes.segments {
-		listed = append(listed, change{id, order})
-	}
-	slices.SortFunc(listed, func(a, b change) int { return cmp.Compare(a.order, b.order) })
-	segments := make([]wire.SegmentID, len(listed))
-	for i, change := range listed {
-		segments[i] = change.segment
-	}
-	c.changes.begin()
-	return segments
-}
-
-// SegmentChanged implements mailstore.Observer.
-func (r *Replicator) SegmentChanged(id wire.SegmentID) {
+// LetterAdded implements mailbox.Observer.
+func (r *Replicator) LetterAdded(q *mailbox.Queue, e mailbox.Entry) {
 	for _, c := range r.mates {
-		c.changes.note(id)
+		c.changes.note(span{q, e.Ref, e.Ref.Date})
 	}
 }
 
-// SegmentDropped implements mailstore.Observer.
-func (r *Replicator) SegmentDropped(id wire.SegmentID) { r.unlist(id) }
+// LetterRemoved implements mailbox.Observer.
+func (r *Replicator) LetterRemoved(q *mailbox.Queue, _ mailbox.Entry) {
+	if q.Len() == 0 {
+		for _, c := range r.mates {
+			delete(c.changes.byQueue, q)
+		}
+	}
+}
 
-// SharingChanged implements mailstore.Observer.
+// SharingChanged implements mailbox.Observer.
 func (r *Replicator) SharingChanged() {
 	for _, c := range r.mates {
 		c.changes.end()
 	}
 }
 
-func (r *Replicator) unlist(id wire.SegmentID) {
+// Hurry starts the next round now with each cellmate that may lack some of a queue, which may be nil. It is for a
+// sender that has had to try again. If one owner has failed, the other may be refusing the letter for want of
+// earlier ones, and only this relay can give it those.
+func (r *Replicator) Hurry(q *mailbox.Queue) {
 	for _, c := range r.mates {
-		c.changes.forget(id)
-	}
-}
-
-// SpreadAck tells the cellmates of a recipient's ack. If no letter is left, that is all that they
-// need: one that lacks the segment answers with a Want.
-func (r *Replicator) SpreadAck(seg *mailstore.Segment, tally *wire.Tally) {
-	frame := &wire.OldAcknowledge{Ack: seg.Ack(), Tally: tally}
-	for _, c := range r.mates {
-		if c.peer.Send(frame) && seg.Held() == 0 {
-			c.changes.forget(seg.ID())
+		if _, changed := c.changes.byQueue[q]; changed && c.round == nil && c.next.IsSet() && c.flaws == 0 {
+			c.startRound()
 		}
-	}
-}
-
-// TakeAck takes an ack that another owner spreads. It may overtake the segment's first letter.
-func (r *Replicator) TakeAck(from *mesh.Contact, f *wire.OldAcknowledge) {
-	ack, seg := f.Ack, r.mail.Segment(f.Segment)
-	if seg == nil {
-		r.mail.RememberAck(ack)
-		if from.Link().Backlog() < mesh.MostBacklog {
-			from.Send(&wire.OldWant{Segment: ack.Segment})
-		}
-		return
-	}
-	if seg.Acknowledge(ack) && seg.Held() == 0 {
-		r.unlist(seg.ID()) // the other owner tells the third too
-	}
-	seg.KeepTally(f)
-}
-
-// PeerLacks takes a cellmate's answer to an ack for a segment that it does not have.
-func (r *Replicator) PeerLacks(p *mesh.Peer, id wire.SegmentID) {
-	if _, ok := r.mail.Peek(id); ok {
-		r.couriers[p].changes.note(id)
 	}
 }

@@ -43,7 +43,7 @@ func (c *courier) compareGroup(rd *round) {
 			if request.Table == wire.CardTable {
 				c.offerCards(rd, request.Group, bucket)
 			} else {
-				rd.segments = c.mail.AppendBucket(rd.segments, request.Group, bucket)
+				rd.spans = append(rd.spans, wholeOfEach(c.mail.Bucket(request.Group, bucket))...)
 			}
 		}
 	})

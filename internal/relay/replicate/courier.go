@@ -6,19 +6,19 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/timers"
 )
 
 // A courier offers one peer all that it should have from this relay. Repair, filling a
-// replacement and moving a mailbox are the same round: find segments by comparing or by listing,
-// send a manifest of them, and then send parcels of what the peer lacks.
+// replacement and moving a mailbox are the same round: find queues by comparing or by listing,
+// send a manifest of their letters, and then send parcels of what the peer lacks.
 type courier struct {
 	owner *Replicator
 	node  *node.Node
-	mail  *mailstore.Store
+	mail  *mailbox.Store
 	peer  *mesh.Peer
 
 	round    *round
@@ -30,7 +30,6 @@ type courier struct {
 
 	confirmed   uint64 // the version under which the peer had all that a round offered
 	onLostStore bool   // and it kept some of that in a store that may be a stand-in
-	hasAcks     uint64 // the version under which the peer had stored all acks; see lostacks.go
 	finished    uint64 // the version under which the peer last offered all that it holds
 
 	sawStamp bool // see witness.go
@@ -39,7 +38,7 @@ type courier struct {
 	told  *wire.Finished // the last that it was sent on this link
 
 	cardsOffered cardComparison // by the last round on this link, and under this roster
-	lost         lostAcks
+	answers      answerOffer
 	changes      changes
 	comparedAt   time.Duration // when all the mail was last compared
 }
@@ -50,35 +49,27 @@ type round struct {
 	steps     []func() // each starts when all before it is answered
 	busy      bool     // a survey, a read or a pause is under way
 
-	groups   []wire.Compare
-	segments []wire.SegmentID
-	listed   bool // they came from the list of changes, which also has some that the owners do not compare
-	owed     []owed
-	cards    []string
+	groups []wire.Compare
+	spans  []span
+	owed   []offered
+	cards  []string
 
 	cardsCompared cardComparison
 
-	lacking  []wire.SegmentID // that the peer did not take whole
-	retrying bool             // what is sent now has been refused once
-	behind   bool             // the peer answered under an older roster
-	ahead    bool             // or under a newer one
-	vouches  bool             // this relay lacked no record when the round began to compare them
-	custody  bool             // the round can confirm that the peer has this relay's mail
+	lacking  spanSet // queues that the peer did not take whole
+	retrying bool    // what is sent now has been refused once
+	behind   bool    // the peer answered under an older roster
+	ahead    bool    // or under a newer one
+	vouches  bool    // this relay lacked no record when the round began to compare them
+	custody  bool    // the round can confirm that the peer has this relay's mail
 
 	onLostStore bool // the peer answered for waiting mail from a store that may be a stand-in
-}
-
-type owed struct {
-	segment wire.SegmentID
-	letters wire.Numbers
 }
 
 const (
 	requestsInFlight = 6
 	parcelsInFlight  = 24
 	parcelBytes      = 64 << 10 // small, since live mail may wait for one to be read or sent
-	manifestItems    = 256
-	manifestBytes    = 2 << 20
 	cardsAtOnce      = 256
 )
 
@@ -98,7 +89,6 @@ func (c *courier) abandon() {
 	c.round, c.awaiting, c.told = nil, nil, nil
 	c.deadline.Stop()
 	c.next.Stop()
-	c.lost.stop()
 	c.changes.end()
 }
 
@@ -108,8 +98,8 @@ func (c *courier) restart() {
 	c.pastSent, c.cardsOffered = 0, cardComparison{}
 	c.askToWitness()
 	c.owner.blobs.Restart(c.peer)
+	c.answers.due = newLinkOrRoster
 	c.startRound()
-	c.restartAcks(false)
 }
 
 func (c *courier) startRound() {
@@ -119,13 +109,12 @@ func (c *courier) startRound() {
 		return
 	}
 	rd := &round{version: c.node.Version(), startedAt: c.node.Host.Now(), custody: true}
-	// A retry offers whole streams, since a letter is refused for want of those before it.
-	retry := func() { rd.segments, rd.lacking, rd.retrying = c.mail.WholeStreams(rd.lacking), nil, true }
+	retry := func() { rd.spans, rd.retrying = rd.lacking.take(), true }
 	switch {
 	case c.toMate():
 		rd.steps = []func(){func() { c.findMail(rd) }, retry, retry}
 	case c.peer.Version() == rd.version && c.handingOff():
-		rd.steps = []func(){func() { rd.segments = c.mail.BoundFor(c.peer.Cell()) }, retry, retry}
+		rd.steps = []func(){func() { rd.spans = wholeOfEach(c.mail.BoundFor(c.peer.Cell())) }, retry, retry}
 	default:
 		rd.custody = false
 	}
@@ -136,22 +125,24 @@ func (c *courier) startRound() {
 	if c.toMate() {
 		rd.steps = append(rd.steps, func() { c.tellFinished(rd) })
 	}
-	if rd.steps != nil {
-		c.round = rd
-		c.sendPastRosters()
-		c.advance()
+	if rd.steps == nil {
+		c.offerAnswers()
+		return
 	}
+	c.round = rd
+	c.sendPastRosters()
+	c.advance()
 }
 
-// findMail finds the segments that a cellmate may lack.
+// findMail finds the letters that a cellmate may lack.
 func (c *courier) findMail(rd *round) {
-	if c.changes.kept() && rd.startedAt < c.comparedAt+timers.FullComparison {
-		rd.segments, rd.listed = c.takeChanges(), true
+	if c.changes.kept && rd.startedAt < c.comparedAt+timers.FullComparison {
+		rd.spans = c.changes.take()
 		return
 	}
 	c.changes.begin()
 	c.comparedAt = rd.startedAt
-	c.restartAcks(true)
+	c.answers.due = max(c.answers.due, routine)
 	c.compare(rd, wire.MailTable)
 }
 
@@ -179,7 +170,7 @@ func (c *courier) sendPastRosters() {
 // still serve the rest, but is not settled.
 func (c *courier) tellFinished(rd *round) {
 	if !rd.behind {
-		c.told = c.owner.finished(rd.version, len(rd.lacking) > 0 || c.owner.blobs.Owes(c.peer))
+		c.told = c.owner.finished(rd.version, !rd.lacking.empty() || c.owner.blobs.Owes(c.peer))
 		c.peer.Contact().Send(c.told)
 	}
 }
@@ -191,7 +182,7 @@ func (c *courier) advance() {
 			c.sendParcel(rd)
 		case len(c.awaiting) >= requestsInFlight:
 			return
-		case len(rd.segments) > 0:
+		case len(rd.spans) > 0:
 			c.sendManifest(rd)
 		case len(rd.cards) > 0:
 			c.sendCards(rd)
@@ -211,6 +202,7 @@ func (c *courier) advance() {
 
 func (c *courier) endRound(rd *round) {
 	c.round = nil
+	c.offerAnswers()
 	if !rd.custody {
 		c.vouchAfter(rd)
 		return
@@ -218,11 +210,12 @@ func (c *courier) endRound(rd *round) {
 	if rd.behind || rd.ahead {
 		c.changes.end()
 	}
-	for _, id := range c.mail.WholeStreams(rd.lacking) {
-		c.changes.note(id)
+	flawless := rd.lacking.empty() && !rd.behind && !rd.ahead
+	for _, s := range rd.lacking.take() {
+		c.changes.note(s)
 	}
 	now, wait := c.node.Host.Now(), timers.Round
-	if len(rd.lacking) == 0 && !rd.behind && !rd.ahead {
+	if flawless {
 		c.flaws, c.confirmed, c.onLostStore = 0, rd.version, rd.onLostStore
 		c.owner.checkSettled()
 	} else {
@@ -231,7 +224,7 @@ func (c *courier) endRound(rd *round) {
 		wait = pace.Backoff(timers.FirstRoundRetry, c.flaws, timers.Round) + min(penalty, timers.LongestRoundPenalty)
 		c.flaws++
 	}
-	if c.toMate() || c.handingOff() && (c.confirmed != rd.version || c.onLostStore) {
+	if c.toMate() || (c.handingOff() && (c.confirmed != rd.version || c.onLostStore)) {
 		c.next.Set(c.node.Host, now+c.node.Chance.Jitter(wait), c.startRound)
 	}
 	c.vouchAfter(rd)

@@ -37,7 +37,7 @@ func (r *Replicator) ChangeCell() {
 	}
 }
 
-// HandOffsChanged implements mailstore.Observer.
+// HandOffsChanged implements mailbox.Observer.
 func (r *Replicator) HandOffsChanged() { r.restartCustody() }
 
 // restartCustody notes the cells for which this relay holds mail, and offers everything anew.
@@ -50,7 +50,6 @@ func (r *Replicator) restartCustody() {
 	if cell := r.ownHeir(); cell >= 0 {
 		r.handOffs[cell] = true
 	}
-	r.noteAckHeirs()
 	for _, p := range r.mesh.Peers() {
 		c := r.couriers[p]
 		c.confirmed = 0
@@ -76,7 +75,7 @@ func (r *Replicator) onlyOnLostStores(cell int) bool {
 	owners := r.mesh.Cell(cell)
 	return !slices.ContainsFunc(owners[:], func(p *mesh.Peer) bool {
 		c := r.couriers[p]
-		return c != nil && c.confirmed == r.node.Version() && !r.blobs.Owes(p) && !c.onLostStore
+		return c != nil && c.confirmed == r.node.Version() && !c.onLostStore && !r.blobs.Owes(p) && !r.blobs.OnLostStore(p)
 	})
 }
 
@@ -94,7 +93,7 @@ func (r *Replicator) WaitingFor() (names []string) {
 		}
 	}
 	if len(names) == 0 {
-		names = r.lackingAcks()
+		names = r.lackingAnswers()
 	}
 	if len(names) == 0 {
 		return r.awaitedWitnesses()
@@ -109,7 +108,7 @@ func (r *Replicator) OnLostStores() bool {
 			return false
 		}
 	}
-	return !r.node.Seated() && slices.Contains(r.handOffs, true) && len(r.lackingAcks())+len(r.awaitedWitnesses()) == 0
+	return !r.node.Seated() && slices.Contains(r.handOffs, true) && len(r.lackingAnswers())+len(r.awaitedWitnesses()) == 0
 }
 
 // checkSettled ends custody of the mail that two of its new owners have confirmed, at least one
@@ -166,16 +165,6 @@ func (r *Replicator) TakeFinished(from *mesh.Contact, f *wire.Finished) {
 		r.onReady()
 	}
 	r.checkSettled()
-}
-
-// HandedOver names the removed relays of HandOvers, for a desk of 2.0.0.
-func (r *Replicator) HandedOver() (names []string) {
-	for _, old := range r.node.Roster().Removed {
-		if r.hasHandedOver(old) {
-			names = append(names, old.Name)
-		}
-	}
-	return names
 }
 
 // hasHandedOver looks at which removal the relay spoke of. One that a thief's roster removed gets its

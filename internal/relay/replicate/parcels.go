@@ -1,112 +1,165 @@
 package replicate
 
 import (
-	"slices"
-
-	"tideline.example/driftwood/internal/protocol/card"
-	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/keyring"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/timers"
 )
 
 // What a round sends, once it knows where the peer differs.
 
-func (c *courier) sendManifest(rd *round) {
-	var manifest wire.Manifest
-	var offered []owed
-	for size := int64(0); len(rd.segments) > 0 && len(offered) < manifestItems && size < manifestBytes; rd.segments = rd.segments[1:] {
-		if summary, ok := c.mail.Peek(rd.segments[0]); ok && !summary.Lost && (summary.Shared || !rd.listed || rd.retrying) {
-			manifest.Items = append(manifest.Items, summary.Holding)
-			offered = append(offered, owed{summary.Segment, summary.Held})
-			size += summary.Bytes
-		}
-	}
-	if len(offered) == 0 {
-		return
-	}
-	c.ask(rd, &manifest, func(answer wire.Frame) {
-		rd.owed = append(rd.owed, c.stillOwed(rd, offered, manifest.Items, answer)...)
-	})
+// An offered letter is one that a round has named to the peer. Its queue may have emptied since.
+type offered struct {
+	queue *mailbox.Queue
+	ref   wire.Ref
 }
 
-// stillOwed reads a peer's answer against what it was offered, and what this relay held then.
-func (c *courier) stillOwed(rd *round, offered []owed, held []wire.Holding, answer wire.Frame) (rest []owed) {
+func (o offered) place() mailbox.Place { return o.queue.Place(o.ref) }
+
+func (c *courier) sendManifest(rd *round) {
+	var manifest wire.Manifest
+	var letters []offered
+	for len(rd.spans) > 0 && len(letters) < wire.MaxBatch {
+		s := &rd.spans[0]
+		refs, more := s.list(wire.MaxBatch - len(letters))
+		if to := s.queue.Mailbox().Address(); len(refs) > 0 {
+			manifest.Lists = append(manifest.Lists, wire.LetterList{From: s.queue.From(), To: to.Name, ToKey: to.Key, Refs: refs})
+		}
+		for _, ref := range refs {
+			letters = append(letters, offered{s.queue, ref})
+		}
+		if !more {
+			rd.spans = rd.spans[1:]
+		}
+	}
+	if len(letters) > 0 {
+		c.ask(rd, &manifest, func(answer wire.Frame) { rd.owed = append(rd.owed, c.stillOwed(rd, letters, answer)...) })
+	}
+}
+
+// list takes refs off the front of a span. It leaves out mail that is owed to nobody, or that no relay could check.
+func (s *span) list(most int) (refs []wire.Ref, more bool) {
+	if s.queue.Mailbox().Lost() {
+		return nil, false
+	}
+	s.queue.Each(s.first, func(e mailbox.Entry) bool {
+		switch {
+		case e.Ref.Date > s.last:
+			return false
+		case len(refs) == most:
+			s.first, more = e.Ref, true
+			return false
+		case !e.Unproven():
+			refs = append(refs, e.Ref)
+		}
+		return true
+	})
+	return refs, more
+}
+
+// stillOwed reads a peer's answer against what it was offered. An answer that the peer shows confirms its letter
+// even if it is false, since a liar could as well say that it holds the letter.
+func (c *courier) stillOwed(rd *round, letters []offered, answer wire.Frame) (rest []offered) {
 	theirs, ok := answer.(*wire.Holdings)
-	if !ok || len(theirs.Items) != len(offered) {
+	if !ok || len(theirs.Items) != len(letters) {
 		rd.behind = true
 		return nil
 	}
 	rd.noteVersion(theirs.Version)
-	for i, o := range offered {
-		has := theirs.Items[i]
-		c.mail.CompareAck(o.segment, has.Ack)
-		own, stored := c.mail.Peek(o.segment)
-		rd.onLostStore = rd.onLostStore || theirs.LostStore && (own.Held != 0 || c.mail.Pinned(o.segment))
-		// An ack that the peer cannot prove confirms nothing.
-		proven := min(has.Acked, own.Acked)
-		o.letters &= own.Held &^ has.Held
-		if stored && (o.letters != 0 || proven < held[i].Acked) {
+	var shown []shownAnswer
+	for i, o := range letters {
+		switch _, waits := o.queue.Find(o.ref); {
+		case !waits:
+		case theirs.Items[i].Answer != nil:
+			shown = append(shown, shownAnswer{o.place(), theirs.Items[i].Answer})
+		case theirs.Items[i].Held:
+			rd.onLostStore = rd.onLostStore || theirs.LostStore
+		default:
 			rest = append(rest, o)
 		}
 	}
+	c.takeShown(shown)
 	return rest
 }
 
-func (c *courier) sendParcel(rd *round) {
-	var parcel wire.Parcel
-	var offered []owed
-	var held []wire.Holding
-	var segments []*mailstore.Segment
-	var audits []audit
-	for size := 0; len(rd.owed) > 0 && len(offered) < manifestItems && size < parcelBytes; rd.owed = rd.owed[1:] {
-		o := rd.owed[0]
-		seg := c.mail.Segment(o.segment)
-		if seg == nil || seg.Stream().Mailbox().Lost() {
-			continue
-		}
-		o.letters &= seg.Held()
-		sender := seg.Stream().Sender()
-		offered, held, segments = append(offered, o), append(held, seg.Holding()), append(segments, seg)
-		parcel.Packets = append(parcel.Packets, wire.Packet{Opening: wire.Opening{Card: sender.Bytes()}, Ack: seg.Ack()})
-		if rd.retrying {
-			audits = append(audits, audit{sender: sender})
-		}
-		size += o.letters.Len() * seg.LetterSize()
+// A shownAnswer is a peer's reason for not taking a letter.
+type shownAnswer struct {
+	to mailbox.Place
+	*wire.KeptAnswer
+}
+
+// takeShown deletes the letters whose answers this relay has missed.
+func (c *courier) takeShown(shown []shownAnswer) {
+	const answerSize = 256
+	if len(shown) == 0 {
+		return
 	}
+	r, relay := c.owner, c.peer.Key()
+	r.mesh.Enqueue(c.peer.Contact(), len(shown)*answerSize, func(done func()) {
+		signers, answers := keyring.New(r.cards, nil), make([]*wire.Answer, len(shown))
+		for i, s := range shown {
+			if route := (wire.Route{From: s.to.From, To: s.to.To.Name, ToKey: s.to.To.Key}); s.Answer.Ends(&route, s.to.Ref) {
+				answers[i] = &s.Answer
+				signers.AddSigner(&s.Answer)
+			}
+		}
+		var signed []bool
+		c.node.Host.Background(func() { signed = signers.AnswersSigned(answers) }, func() {
+			for i, s := range shown {
+				if signed[i] && c.node.Owns(s.Answer.To) {
+					came := mailbox.HandedBy(s.KeptAnswer, relay)
+					came.Date = s.to.Ref.Date
+					c.mail.TakeAnswer(&s.Answer, came)
+				}
+			}
+			done()
+		})
+	})
+}
+
+// A packing is a parcel on its way from the disk.
+type packing struct {
+	signers *keyring.Ring
+	letters []offered
+	places  []mailbox.Place
+	befores []*wire.KeptAnswer
+
+	// These are filled off the loop.
+	read         []*wire.Letter // nil for one that has gone meanwhile
+	falseLetters []mailbox.Place
+	falseAnswers []*wire.Answer
+}
+
+func (c *courier) sendParcel(rd *round) {
+	p, retrying := c.pack(rd), rd.retrying
 	rd.busy = true
 	c.node.Host.Background(func() {
-		// Sizes in memory are only averages, and a frame that is too large closes the link.
-		filled := 0
-		for size := 0; filled < len(offered) && size < 2*parcelBytes; filled++ {
-			segments[filled].Fill(&parcel.Packets[filled], offered[filled].letters)
-			size += packetSize(&parcel.Packets[filled])
+		for _, place := range p.places {
+			p.read = append(p.read, c.mail.Read(place))
 		}
-		parcel.Packets, audits = parcel.Packets[:filled], audits[:min(filled, len(audits))]
-		for i := range audits {
-			audits[i].check(&parcel.Packets[i])
+		if retrying {
+			p.audit()
 		}
 	}, func() {
-		for i, a := range audits {
-			segments[i].DropForged(parcel.Packets[i].Letters, a.falseLetters, a.falseHeader)
+		for _, a := range p.falseAnswers {
+			c.mail.DropFalseAnswer(a)
 		}
-		rd.busy = false
+		for _, place := range p.falseLetters {
+			c.mail.DropFalse(place)
+		}
 		if c.round != rd {
 			return
 		}
-		if filled := len(parcel.Packets); filled < len(offered) {
-			offered, rd.owed = offered[:filled], slices.Concat(offered[filled:], rd.owed)
-		}
-		for _, packet := range parcel.Packets {
-			c.node.Counters.HandedOn += uint64(len(packet.Letters))
-		}
-		c.ask(rd, &parcel, func(answer wire.Frame) {
-			for _, o := range c.stillOwed(rd, offered, held, answer) {
-				rd.lacking = append(rd.lacking, o.segment)
+		parcel, sent := p.parcel()
+		c.node.Counters.HandedOn += uint64(len(sent))
+		c.ask(rd, parcel, func(answer wire.Frame) {
+			for _, o := range c.stillOwed(rd, sent, answer) {
+				// A letter is refused for want of those before it, so a retry offers the whole queue.
+				rd.lacking.add(wholeOf(o.queue))
 			}
 		})
 		// Without a pause, reading and its garbage would take both cores of a small relay from live mail.
-		rd.busy = true
 		c.node.Host.After(timers.Breather, func() {
 			rd.busy = false
 			c.advance()
@@ -114,22 +167,61 @@ func (c *courier) sendParcel(rd *round) {
 	})
 }
 
-// An audit checks the signatures of a packet that a peer has refused. An owner takes an upload on
-// its tag alone, so a sender can have it store a false signature. That letter could never be
-// handed on, and the relay would never be settled.
-type audit struct {
-	sender       *card.Card
-	falseHeader  bool
-	falseLetters wire.Numbers
+// pack takes a parcel's worth of what the peer is owed, with the answers that those letters name.
+func (c *courier) pack(rd *round) *packing {
+	p := &packing{signers: keyring.New(c.owner.cards, nil)}
+	for size := 0; len(rd.owed) > 0 && size < parcelBytes && len(p.letters) < wire.MaxBatch/2; rd.owed = rd.owed[1:] {
+		o := rd.owed[0]
+		e, waits := o.queue.Find(o.ref)
+		if !waits || o.queue.Mailbox().Lost() {
+			continue
+		}
+		var before *wire.KeptAnswer
+		if _, follows := o.queue.Find(e.After); !follows && !e.After.IsZero() {
+			before = c.mail.AnswerTo(o.queue.Place(e.After)).Handed()
+		}
+		if before != nil {
+			p.signers.AddSigner(&before.Answer)
+		}
+		p.signers.Add(e.Sender())
+		p.letters, p.places, p.befores = append(p.letters, o), append(p.places, o.place()), append(p.befores, before)
+		size += e.Size
+	}
+	return p
 }
 
-// check runs off the loop.
-func (a *audit) check(packet *wire.Packet) {
-	id := packet.Ack.Segment
-	a.falseHeader = !proof.CheckHeader(id, &packet.Opening.Header, a.sender)
-	for _, l := range packet.Letters {
-		if !proof.CheckLetter(a.sender.Key, id, proof.ContentOf(id, &l), &l) {
-			a.falseLetters |= wire.Only(l.Seq)
+// audit checks the signatures of what a peer has refused. An owner takes letters and answers on their tags alone,
+// so a device can have it store a false signature. That could never be handed on, and the relay would never be settled.
+func (p *packing) audit() {
+	answers := answersOf(p.befores)
+	letterSigned, answerSigned := p.signers.LettersSigned(p.read), p.signers.AnswersSigned(answers)
+	for i, a := range answers {
+		if p.read[i] != nil && !letterSigned[i] {
+			p.falseLetters = append(p.falseLetters, p.places[i])
+		}
+		if a != nil && !answerSigned[i] && p.signers.Card(a.To, a.ToKey) != nil {
+			p.falseAnswers = append(p.falseAnswers, a)
 		}
 	}
+}
+
+// answersOf leaves nil for nil.
+func answersOf(kept []*wire.KeptAnswer) []*wire.Answer {
+	answers := make([]*wire.Answer, len(kept))
+	for i, k := range kept {
+		if k != nil {
+			answers[i] = &k.Answer
+		}
+	}
+	return answers
+}
+
+func (p *packing) parcel() (parcel *wire.Parcel, sent []offered) {
+	parcel = &wire.Parcel{Cards: p.signers.Bytes()}
+	for i, l := range p.read {
+		if l != nil {
+			parcel.Letters, sent = append(parcel.Letters, wire.HandedLetter{Letter: *l, Before: p.befores[i]}), append(sent, p.letters[i])
+		}
+	}
+	return parcel, sent
 }

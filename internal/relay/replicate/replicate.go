@@ -2,17 +2,18 @@
 // from this one (rule 9), and knows when this relay has caught up and when it is settled (rule 11).
 //
 // A courier makes rounds to one peer (courier.go, compare.go, parcels.go). The peer's side of a
-// round is in answers.go. What the rounds have confirmed is in custody.go, and which of
-// the cell's faults they have mended in mending.go.
+// round is in replies.go. Recipients' answers follow the rounds (answers.go). What has been
+// confirmed is in custody.go, and which of the cell's faults that has mended in mending.go.
 package replicate
 
 import (
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/answersync"
 	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/hashtree"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/stamps"
@@ -21,10 +22,12 @@ import (
 
 // A Replicator is a relay's side of every round. It observes the mesh and the mail store.
 type Replicator struct {
+	mailbox.NoObserver
 	node    *node.Node
 	mesh    *mesh.Mesh
 	cards   *cards.Directory
-	mail    *mailstore.Store
+	mail    *mailbox.Store
+	answers *answersync.Syncer
 	stamps  *stamps.Watch
 	onReady func()
 	blobs   Custodian
@@ -32,11 +35,11 @@ type Replicator struct {
 	couriers map[*mesh.Peer]*courier
 	mates    []*courier // those to this relay's cellmates
 
-	phase    phase
-	handOffs []bool          // by cell: this relay holds mail that now belongs there
-	ackHeirs []int           // the cells that must have its acks before it is destroyed
-	reminded []*mesh.Contact // the removed relays that are being shown the roster
-	remindAt int             // where in the list of those awaited the next turn starts
+	phase       phase
+	handOffs    []bool          // by cell: this relay holds mail that now belongs there
+	answerHeirs []bool          // by cell: it must have this relay's answers before the relay is destroyed
+	reminded    []*mesh.Contact // the removed relays that are being shown the roster
+	remindAt    int             // where in the list of those awaited the next turn starts
 
 	checked       bool // both cellmates have seen this relay's stamp, and answered since
 	witnessed     bool // and so has another cell
@@ -47,8 +50,9 @@ type Replicator struct {
 
 // New returns a replicator that starts no round until FollowRoster. It calls onReady when the
 // relay has caught up.
-func New(n *node.Node, links *mesh.Mesh, directory *cards.Directory, mail *mailstore.Store, watch *stamps.Watch, onReady func()) *Replicator {
+func New(n *node.Node, links *mesh.Mesh, directory *cards.Directory, mail *mailbox.Store, watch *stamps.Watch, onReady func()) *Replicator {
 	r := &Replicator{node: n, mesh: links, cards: directory, mail: mail, stamps: watch, onReady: onReady,
+		answers:    answersync.New(n, links, directory, mail),
 		saidMended: make(map[roster.Key][]wire.Removal), saidHandOvers: make(map[roster.Key][]wire.HandOver)}
 	links.Observe(r)
 	mail.Observe(r)
@@ -69,6 +73,7 @@ func (r *Replicator) FollowRoster() {
 			r.mates = append(r.mates, c)
 		}
 	}
+	r.followRosterWithAnswers()
 	r.restartCustody()
 }
 
@@ -86,6 +91,9 @@ func (r *Replicator) PeerLost(p *mesh.Peer) { r.couriers[p].abandon() }
 
 // Answered takes a peer's answer to a round's request.
 func (r *Replicator) Answered(p *mesh.Peer, answer wire.Frame) { r.couriers[p].answered(answer) }
+
+// Answers is the part that copies recipients' answers, and takes its own frames.
+func (r *Replicator) Answers() *answersync.Syncer { return r.answers }
 
 // GossipCards compares cards with one relay of another cell that is up, so that they spread like a rumour.
 func (r *Replicator) GossipCards() {

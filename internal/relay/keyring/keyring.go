@@ -1,0 +1,160 @@
+// Package keyring carries the cards that go with a frame between relays, and checks signatures by them off the loop.
+//
+// It does not ask whether a key has ended, or its enroller is disowned. That stops uploads, not the custody of saved mail.
+package keyring
+
+import (
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/cards"
+	"tideline.example/driftwood/roster"
+)
+
+// A Ring has a card for each of some keys. It is for one goroutine at a time.
+type Ring struct {
+	directory *cards.Directory
+	enrollers *roster.Roster
+	cards     map[bearer]*card.Card
+	order     []*card.Card // of those that were added
+	unchecked []*card.Card
+	news      []*card.Card // that have passed their check, and that the directory lacks
+}
+
+type bearer struct {
+	name string
+	key  wire.KeyID
+}
+
+func bearerOf(c *card.Card) bearer { return bearer{c.Name, c.KeyID()} }
+
+// New returns a ring with the cards that came in a frame, if any. Those that the relay has not seen before serve
+// only once a signature has been checked.
+func New(directory *cards.Directory, shown [][]byte) *Ring {
+	r := &Ring{directory: directory, enrollers: directory.EveryEnroller(), cards: make(map[bearer]*card.Card)}
+	for _, data := range shown {
+		switch c, verified := directory.Parse(data); {
+		case verified:
+			r.Add(c)
+		case c != nil:
+			r.unchecked = append(r.unchecked, c)
+		}
+	}
+	return r
+}
+
+// Add takes a verified card.
+func (r *Ring) Add(c *card.Card) {
+	if key := bearerOf(c); r.cards[key] == nil {
+		r.cards[key], r.order = c, append(r.order, c)
+	}
+}
+
+// AddSigner takes from the directory the card of the key that an answer names, if it is there.
+func (r *Ring) AddSigner(a *wire.Answer) {
+	key := bearer{a.To, a.ToKey}
+	if _, sought := r.cards[key]; sought {
+		return
+	}
+	r.cards[key] = nil
+	if c := r.directory.Bearing(a.To, a.ToKey); c != nil {
+		r.Add(c)
+	}
+}
+
+// Card returns nil if the ring has none for a name's key.
+func (r *Ring) Card(name string, key wire.KeyID) *card.Card { return r.cards[bearer{name, key}] }
+
+// Bytes encodes the cards for a frame.
+func (r *Ring) Bytes() (encoded [][]byte) {
+	for _, c := range r.order {
+		encoded = append(encoded, c.Bytes())
+	}
+	return encoded
+}
+
+// Learn gives the directory the cards that were news. It runs on the loop, after the checks.
+func (r *Ring) Learn() {
+	for _, c := range r.news {
+		r.directory.Learn(c)
+	}
+	r.news = nil
+}
+
+// LettersSigned says of each letter whether its sender signed it. It is slow, and may run off the loop.
+func (r *Ring) LettersSigned(letters []*wire.Letter) []bool {
+	return signed(r, letters, func(l *wire.Letter) bearer { return bearer{l.From, l.FromKey} }, letter.AllSigned)
+}
+
+// AnswersSigned is LettersSigned for answers.
+func (r *Ring) AnswersSigned(answers []*wire.Answer) []bool {
+	return signed(r, answers, func(a *wire.Answer) bearer { return bearer{a.To, a.ToKey} }, letter.AllAnswersSigned)
+}
+
+// ClaimsSigned is LettersSigned for claims.
+func (r *Ring) ClaimsSigned(claims []*wire.Claim) []bool {
+	signer := func(c *wire.Claim) bearer { return bearer{c.Route.From, c.Route.FromKey} }
+	return signed(r, claims, signer, func(key roster.Key, run []*wire.Claim) bool {
+		return !slices.ContainsFunc(run, func(c *wire.Claim) bool { return !letter.ClaimSigned(key, c) })
+	})
+}
+
+// signed checks each run of one key's items together, which is cheaper, and one by one only if that fails.
+// A nil item is not signed.
+func signed[T any](r *Ring, items []*T, signer func(*T) bearer, allSigned func(roster.Key, []*T) bool) []bool {
+	const longestRun = 64
+	r.checkCards()
+	good := make([]bool, len(items))
+	checks := onMostCores()
+	for next := 0; next < len(items); {
+		first := next
+		next++
+		if items[first] == nil {
+			continue
+		}
+		key := signer(items[first])
+		for next < len(items) && next < first+longestRun && items[next] != nil && signer(items[next]) == key {
+			next++
+		}
+		c, run := r.cards[key], items[first:next]
+		if c == nil {
+			continue
+		}
+		checks.Go(func() error {
+			all := allSigned(c.Key, run)
+			for i := range run {
+				good[first+i] = all || (len(run) > 1 && allSigned(c.Key, run[i:i+1]))
+			}
+			return nil
+		})
+	}
+	checks.Wait()
+	return good
+}
+
+func (r *Ring) checkCards() {
+	good, checks := make([]bool, len(r.unchecked)), onMostCores()
+	for i, c := range r.unchecked {
+		checks.Go(func() error { good[i] = c.Verify(r.enrollers) == nil; return nil })
+	}
+	checks.Wait()
+	for i, c := range r.unchecked {
+		if good[i] {
+			r.Add(c)
+			r.news = append(r.news, c)
+		}
+	}
+	r.unchecked = nil
+}
+
+// onMostCores leaves a quarter of the machine to live mail.
+func onMostCores() *errgroup.Group {
+	checks := new(errgroup.Group)
+	checks.SetLimit(max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())*3/4, 1))
+	return checks
+}

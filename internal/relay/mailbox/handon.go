@@ -1,0 +1,26 @@
+package mailbox
+
+import (
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// Handed is the answer as another relay is given it. It is nil for nil.
+func (k *Kept) Handed() *wire.KeptAnswer {
+	if k == nil {
+		return nil
+	}
+	return &wire.KeptAnswer{Answer: k.Answer, Counts: k.Counts}
+}
+
+// HandedBy is the arrival of an answer that some relays have each shown alike.
+func HandedBy(k *wire.KeptAnswer, relays ...roster.Key) Arrival {
+	if !k.Counts {
+		return Arrival{}
+	}
+	return Arrival{CountedBy: relays}
+}
+
+// LikelyAnswerTo is AnswerTo at less cost, since it looks only at the days since the letter's date. It may
+// miss the answer to a letter that is marked again, which Add then finds.
+func (s *Store) LikelyAnswerTo(p Place) *Kept { return s.answerToNew(p, false) }

@@ -1,0 +1,140 @@
+package replicate
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/hashtree"
+	"tideline.example/driftwood/internal/relay/keyring"
+	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/mesh"
+)
+
+// The other end of a courier's round. Each answer is one of its link's chores.
+
+// AnswerCompare says where this relay's table differs. Like the other answers it is sent to a
+// stranger too, but empty, since the stranger may be a relay with a newer roster.
+func (r *Replicator) AnswerCompare(c *mesh.Contact, f *wire.Compare) {
+	r.mesh.Enqueue(c, 0, func(done func()) {
+		answer := new(wire.Compared)
+		version := r.node.Version()
+		finish := func(digests []wire.Digest) {
+			answer.Version = version
+			if hashtree.Combine(digests) != f.Digest {
+				answer.Buckets = slices.Clone(digests)
+			}
+			r.mesh.AnswerOnDisk(c, answer)
+			done()
+		}
+		switch {
+		case !c.MayHandIn():
+			r.mesh.AnswerOnDisk(c, answer)
+			done()
+		case f.Group == wire.WholeTable:
+			hashtree.Survey(r.node.Host, r.table(f.Table), finish)
+		default:
+			finish(r.table(f.Table).Hash(f.Group).Buckets)
+		}
+	})
+}
+
+// AnswerManifest says what this relay holds of the offered letters.
+func (r *Replicator) AnswerManifest(c *mesh.Contact, f *wire.Manifest) {
+	r.mesh.Enqueue(c, 0, func(done func()) {
+		var items []wire.LetterHolding
+		for _, list := range f.Lists {
+			for i := 0; i < len(list.Refs) && c.MayHandIn(); i++ {
+				items = append(items, r.holding(mailbox.Place{To: mailbox.Address{Name: list.To, Key: list.ToKey}, From: list.From, Ref: list.Refs[i]}))
+			}
+		}
+		r.answerHoldings(c, items)
+		done()
+	})
+}
+
+func (r *Replicator) answerHoldings(c *mesh.Contact, items []wire.LetterHolding) {
+	answer := new(wire.Holdings)
+	if c.MayHandIn() {
+		answer = &wire.Holdings{Version: r.node.Version(), LostStore: r.stamps.Lost(), Items: items}
+	}
+	r.mesh.AnswerOnDisk(c, answer)
+}
+
+// holding confirms only a letter that this relay owns, since what is set aside may be deleted.
+func (r *Replicator) holding(p mailbox.Place) wire.LetterHolding {
+	if r.mail.Holds(p) {
+		return wire.LetterHolding{Held: r.mail.Mailbox(p.To).Owned()}
+	}
+	return wire.LetterHolding{Answer: r.mail.LikelyAnswerTo(p).Handed()}
+}
+
+// An unpacking is a parcel on its way through the checks.
+type unpacking struct {
+	*wire.Parcel
+	signers *keyring.Ring
+	refs    []wire.Ref
+
+	letterSigned, beforeSigned []bool
+}
+
+// TakeParcel checks a parcel off the loop, stores what is good, and says what the relay then holds.
+func (r *Replicator) TakeParcel(c *mesh.Contact, f *wire.Parcel) {
+	const itemSize = 512
+	size := 0
+	for i := range f.Letters {
+		size += len(f.Letters[i].Letter.Seal) + itemSize
+	}
+	r.mesh.Enqueue(c, size, func(done func()) {
+		if !c.MayHandIn() {
+			r.answerHoldings(c, nil)
+			done()
+			return
+		}
+		u := &unpacking{Parcel: f, signers: keyring.New(r.cards, f.Cards)}
+		letters, befores := r.needingChecks(u)
+		r.node.Host.Background(func() {
+			u.letterSigned, u.beforeSigned = u.signers.LettersSigned(letters), u.signers.AnswersSigned(befores)
+		}, func() {
+			u.signers.Learn()
+			items, allowed := make([]wire.LetterHolding, len(f.Letters)), mailbox.ForHandOffs(r.Leeway(c))
+			for i := range items {
+				items[i] = r.takeLetter(c, u, i, allowed)
+			}
+			r.answerHoldings(c, items)
+			done()
+		})
+	})
+}
+
+// needingChecks has nil for a letter that the relay would not store. The other cellmate may just have brought it.
+func (r *Replicator) needingChecks(u *unpacking) (letters []*wire.Letter, befores []*wire.Answer) {
+	letters, befores = make([]*wire.Letter, len(u.Letters)), make([]*wire.Answer, len(u.Letters))
+	for i := range u.Letters {
+		l, before := &u.Letters[i].Letter, u.Letters[i].Before
+		u.refs = append(u.refs, letter.RefOf(l))
+		if !r.node.Owns(l.To) || r.mail.Holds(mailbox.PlaceOf(&l.Route, u.refs[i])) {
+			continue
+		}
+		letters[i] = l
+		if before != nil && before.Answer.Ends(&l.Route, l.After) {
+			befores[i] = &before.Answer
+			u.signers.AddSigner(&before.Answer)
+		}
+	}
+	return letters, befores
+}
+
+func (r *Replicator) takeLetter(c *mesh.Contact, u *unpacking, i int, allowed mailbox.Allowance) wire.LetterHolding {
+	l, before := &u.Letters[i].Letter, u.Letters[i].Before
+	if !u.letterSigned[i] || !r.node.Owns(l.To) {
+		return r.holding(mailbox.PlaceOf(&l.Route, u.refs[i]))
+	}
+	if u.beforeSigned[i] {
+		came := mailbox.HandedBy(before, c.Link().Peer())
+		came.Date, came.Named = l.After.Date, true
+		r.mail.TakeAnswer(&before.Answer, came)
+	}
+	outcome := r.mail.Add(l, u.refs[i], u.signers.Card(l.From, l.FromKey), allowed)
+	return wire.LetterHolding{Held: outcome.Refused == wire.None && outcome.Answer == nil, Answer: outcome.Answer.Handed()}
+}
