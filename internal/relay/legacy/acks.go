@@ -1,0 +1,157 @@
+package legacy
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/roster"
+)
+
+// Old acks delete nothing. They serve a phone that was restored or replaced, when a sender or a relay brings it
+// mail that its lost store had taken. A backup may be restored at any time, so they are kept for good.
+
+// An ackRow is stored under all of a wire.LegacyAck but its count.
+type ackRow struct {
+	count uint64 // what this relay counts
+	words []word // higher counts, which only one relay of a cell has given so far
+}
+
+type word struct {
+	relay roster.Key
+	count uint64
+}
+
+func (v *ackRow) Code(c *wire.Coder) {
+	c.Uint(&v.count)
+	wire.List(c, &v.words, mostWords, func(w *word, c *wire.Coder) { c.Fixed(w.relay[:]); c.Uint(&w.count) })
+}
+
+// mostWords is more than the relays of all the cells that a mailbox is likely to pass through.
+const mostWords = 64
+
+func namePrefix(name string) []byte { return append([]byte{node.LegacyAckTable, byte(len(name))}, name...) }
+
+func ackKey(a wire.LegacyAck) []byte {
+	return slices.Concat(namePrefix(a.To), a.Subject[:], a.ToKey[:], []byte(a.From))
+}
+
+// readAck undoes ackKey, and adds the count.
+func readAck(key, value []byte) wire.LegacyAck {
+	var row ackRow
+	record.Read(value, &row)
+	name, rest := key[2:2+key[1]], key[2+key[1]:]
+	const subjectSize, keySize = len(wire.ID{}), len(wire.KeyID{})
+	return wire.LegacyAck{
+		To: string(name), Subject: wire.ID(rest), ToKey: wire.KeyID(rest[subjectSize:]), From: string(rest[subjectSize+keySize:]), Count: row.count,
+	}
+}
+
+// A changeCount is how often a count has risen in a store. It is zero in a network that never had old mail.
+type changeCount struct{ n uint64 }
+
+func (v *changeCount) Code(c *wire.Coder) { c.Uint(&v.n) }
+
+var changesKey = []byte{node.LegacyPeerTable}
+
+func changesIn(store host.Store) uint64 {
+	var changes changeCount
+	record.Get(store, changesKey, &changes)
+	return changes.n
+}
+
+// keepAck stores an ack that counts.
+func keepAck(store host.Store, a wire.LegacyAck) {
+	var row ackRow
+	record.Get(store, ackKey(a), &row)
+	if a.Count <= row.count {
+		return
+	}
+	row.count, row.words = a.Count, slices.DeleteFunc(row.words, func(w word) bool { return w.count <= a.Count })
+	record.Put(store, ackKey(a), &row)
+	record.Put(store, changesKey, &changeCount{changesIn(store) + 1})
+}
+
+// Acks is the old acks of a relay that runs.
+type Acks struct {
+	node    *node.Node
+	mesh    *mesh.Mesh
+	any     bool // some count
+	offered map[*mesh.Contact]uint64
+}
+
+// LoadAcks reads one row.
+func LoadAcks(n *node.Node, m *mesh.Mesh) *Acks {
+	return &Acks{node: n, mesh: m, any: changesIn(n.Store) > 0, offered: make(map[*mesh.Contact]uint64)}
+}
+
+// Take reports whether a frame was for this package alone. It must see a recipient's Ask before the owner
+// replies to that. The device is the card of the link's session, or nil.
+func (a *Acks) Take(c *mesh.Contact, device *card.Card, frame wire.Frame) bool {
+	switch f := frame.(type) {
+	case *wire.Ask:
+		if a.any && device != nil && f.To == device.Name {
+			a.show(c, f)
+		}
+		return false
+	case *wire.WantLegacyAcks:
+		if device != nil {
+			a.listLast(c, device, f)
+		} else if c.Peer() != nil {
+			a.handOn(c, f)
+		}
+	case *wire.LegacyAcks:
+		if c.MayHandIn() {
+			a.takePage(c, f)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// show gives a recipient the acks of the ids that it asks about.
+func (a *Acks) show(c *mesh.Contact, f *wire.Ask) {
+	var page wire.LegacyAcks
+	for _, id := range f.IDs {
+		a.node.Store.Scan(append(namePrefix(f.To), id[:]...), nil, func(key, value []byte) bool {
+			if ack := readAck(key, value); ack.Count > 0 {
+				page.Items = append(page.Items, ack)
+			}
+			return len(page.Items) < wire.MaxBatch
+		})
+		if len(page.Items) == wire.MaxBatch {
+			c.Send(&wire.LegacyAcks{Items: page.Items})
+			page.Items = nil
+		}
+	}
+	if len(page.Items) > 0 {
+		c.Send(&page)
+	}
+}
+
+// listLast gives a phone its own last ack of each sender's mail, in pages that suit a thin link.
+func (a *Acks) listLast(c *mesh.Contact, device *card.Card, f *wire.WantLegacyAcks) {
+	const shortPage = 32
+	own := device.KeyID()
+	a.mesh.Enqueue(c, 0, func(done func()) {
+		defer done()
+		page, prefix, read := &wire.LegacyAcks{Edition: f.Edition}, namePrefix(device.Name), 0
+		a.node.Store.Scan(prefix, append(slices.Clip(prefix), f.Next...), func(key, value []byte) bool {
+			if read == rowsAPage || len(page.Items) == shortPage {
+				page.Next = key[len(prefix):]
+				return false
+			}
+			read++
+			if ack := readAck(key, value); ack.Count > 0 && ack.From != "" && ack.ToKey == own {
+				page.Items = append(page.Items, ack)
+			}
+			return true
+		})
+		c.Send(page)
+	})
+}

@@ -1,0 +1,145 @@
+package legacy
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/roster"
+)
+
+// A relay offers each other relay the old acks of that one's cell, under an edition that changes with the list.
+// The other reads the pages unless it has read that edition. So once a network has settled, an offer on each new
+// link is all that old acks cost.
+
+const (
+	rowsAPage = 2048
+	// mostFromOne bounds the rows that a liar can have stored. It is more than a busy cell's acks of 30 days.
+	mostFromOne = 1 << 23
+	// leastRoom keeps the disk for mail, since old acks only save repeats.
+	leastRoom = 768 << 20
+)
+
+// A peerRow is what this relay has had from another.
+type peerRow struct {
+	edition uint64 // the last that it read to the end
+	rows    uint64 // that it made on the other's word alone
+}
+
+func (v *peerRow) Code(c *wire.Coder) { c.Uint(&v.edition); c.Uint(&v.rows) }
+
+// Offer makes an offer on each link that has not had the present edition. Call it now and then.
+func (a *Acks) Offer() {
+	if !a.any {
+		return
+	}
+	maps.DeleteFunc(a.offered, func(c *mesh.Contact, _ uint64) bool { return c.Closed() })
+	for _, p := range a.mesh.Peers() {
+		if edition := a.editionFor(p); p.Open() && a.offered[p.Contact()] != edition {
+			a.offered[p.Contact()] = edition
+			p.Send(&wire.LegacyAcks{Edition: edition, Next: []byte{node.LegacyAckTable}})
+		}
+	}
+}
+
+// editionFor covers the cells' names too, since those say where each name is at home.
+func (a *Acks) editionFor(p *mesh.Peer) uint64 {
+	cells := a.node.Roster().Cells
+	text := append(binary.BigEndian.AppendUint64(nil, changesIn(a.node.Store)), cells[p.Cell()].Name...)
+	for _, cell := range cells {
+		text = append(append(text, 0), cell.Name...)
+	}
+	sum := sha256.Sum256(text)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// handOn sends one page, and passes over the names of other cells without reading their rows.
+func (a *Acks) handOn(c *mesh.Contact, f *wire.WantLegacyAcks) {
+	cell := c.Peer().Cell()
+	a.mesh.Enqueue(c, 0, func(done func()) {
+		defer done()
+		page := &wire.LegacyAcks{Edition: f.Edition, Next: f.Next}
+		full := func(read int) bool { return read >= rowsAPage || len(page.Items) == wire.MaxBatch }
+		for read := 0; page.Next != nil && !full(read); {
+			from, name := page.Next, ""
+			page.Next = nil
+			a.node.Store.Scan([]byte{node.LegacyAckTable}, from, func(key, value []byte) bool {
+				if full(read) {
+					page.Next = key
+					return false
+				}
+				read++
+				ack := readAck(key, value)
+				if ack.To != name && a.node.Roster().Home(ack.To) != cell {
+					page.Next = afterName(ack.To)
+					return false
+				}
+				name = ack.To
+				if ack.Count > 0 {
+					page.Items = append(page.Items, ack)
+				}
+				return true
+			})
+		}
+		c.Send(page)
+	})
+}
+
+// afterName is above the keys of all a name's rows, and below those of the next. No name has a byte of 0xff.
+func afterName(name string) []byte {
+	key := namePrefix(name)
+	key[len(key)-1]++
+	return key
+}
+
+func (a *Acks) takePage(c *mesh.Contact, f *wire.LegacyAcks) {
+	a.mesh.Enqueue(c, 0, func(done func()) {
+		defer done()
+		store, relay := a.node.Store, c.Link().Peer()
+		key := record.Key(node.LegacyPeerTable, relay[:])
+		var had peerRow
+		record.Get(store, key, &had)
+		if had.edition == f.Edition || had.rows >= mostFromOne || a.node.WitnessCell(relay) == "" || store.Room() < leastRoom {
+			return
+		}
+		for _, ack := range f.Items {
+			if roster.CheckName(ack.To) == nil && a.takeWord(relay, ack) {
+				had.rows++
+			}
+		}
+		if f.Next == nil {
+			had.edition = f.Edition
+		} else {
+			store.Sync(func() { c.Send(&wire.WantLegacyAcks{Edition: f.Edition, Next: f.Next}) })
+		}
+		record.Put(store, key, &had)
+	})
+}
+
+// takeWord counts as much of an ack as two relays of one cell have given, since one of those is honest.
+func (a *Acks) takeWord(relay roster.Key, ack wire.LegacyAck) (isNewRow bool) {
+	store, cell := a.node.Store, a.node.WitnessCell(relay)
+	var row ackRow
+	known := record.Get(store, ackKey(ack), &row)
+	if ack.Count <= row.count || slices.Contains(row.words, word{relay, ack.Count}) {
+		return false
+	}
+	row.words = slices.DeleteFunc(row.words, func(w word) bool { return w.relay == relay })
+	agreed := ack
+	agreed.Count = 0
+	for _, other := range row.words {
+		if a.node.WitnessCell(other.relay) == cell {
+			agreed.Count = max(agreed.Count, min(other.count, ack.Count))
+		}
+	}
+	row.words = append(row.words[max(len(row.words)+1-mostWords, 0):], word{relay, ack.Count})
+	record.Put(store, ackKey(ack), &row)
+	keepAck(store, agreed)
+	a.any = a.any || agreed.Count > 0
+	return !known
+}

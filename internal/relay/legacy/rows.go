@@ -1,0 +1,108 @@
+package legacy
+
+import (
+	"math"
+	"time"
+
+	old "tideline.example/driftwood/internal/protocol/legacy"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// Format is that of the stores of releases 1.0.0 to 2.1.0.
+const Format = 1
+
+// The tables that only those stores have, each with what names a row.
+const (
+	segmentTable    = 'c' // segment
+	headerTable     = 'h' // hash of the pair, index and segment
+	letterTable     = 'l' // as for a header, and number
+	claimTable      = 'b' // claim
+	countedAckTable = 'z' // segment whose ack rose after its recipient had lost the name
+	trimmedAckTable = 'E' // recipient's name, and a segment that was delivered
+	claimAckTable   = 'n' // recipient's name, and claim
+
+	// These held device's stamps, words on acks that did not count, and indexes of the tables above.
+	uselessTables = "dwmeo"
+)
+
+// A segmentRow is the start of one. The rest served only the old relay's scheduling.
+type segmentRow struct {
+	from    string
+	fromKey roster.Key
+	to      string
+	toKey   wire.KeyID
+	acked   int
+	held    uint64 // bit n-1 stands for letter n
+}
+
+func (v *segmentRow) Code(c *wire.Coder) {
+	var index uint64
+	var prevLast int
+	var skipped [16]byte
+	c.Name(&v.from)
+	c.Fixed(v.fromKey[:])
+	c.Name(&v.to)
+	c.Fixed(v.toKey[:])
+	c.Uint(&index)
+	wire.Int(c, &prevLast, old.MaxNumber)
+	if prevLast > 0 {
+		c.Fixed(skipped[:])
+	}
+	wire.Int(c, &v.acked, old.MaxNumber)
+	c.Fixed(skipped[:]) // the ack's token
+	c.Uint(&v.held)
+}
+
+// A countedAckRow starts with as much of a segment's ack as counts. The rest may be a thief's.
+type countedAckRow struct{ acked int }
+
+func (v *countedAckRow) Code(c *wire.Coder) { wire.Int(c, &v.acked, old.MaxNumber) }
+
+// A trimmedAckRow is what 2.1.0 kept of a segment that was delivered. It kept only acks that counted.
+type trimmedAckRow struct {
+	last  old.Place
+	to    string
+	toKey wire.KeyID
+}
+
+func (v *trimmedAckRow) Code(c *wire.Coder) {
+	var token [16]byte
+	var from roster.Key
+	v.last.Code(c)
+	c.Fixed(token[:])
+	c.Fixed(from[:])
+	c.Name(&v.to)
+	c.Fixed(v.toKey[:])
+}
+
+type claimRow struct {
+	old.Claim
+	held      bool
+	short     bool // it was held, and its file has failed
+	offeredAt time.Time
+}
+
+func (v *claimRow) Code(c *wire.Coder) {
+	v.Claim.Code(c)
+	c.Flags(&v.held, &v.short)
+	c.Time(&v.offeredAt)
+}
+
+type claimAckRow struct {
+	old.Claim
+	counts bool
+}
+
+func (v *claimAckRow) Code(c *wire.Coder) {
+	var id, token [16]byte
+	var flags, takenAt int64
+	var sig wire.Signature
+	v.Claim.Code(c)
+	c.Fixed(id[:])
+	wire.Int(c, &flags, math.MaxInt64)
+	c.Fixed(token[:])
+	c.Fixed(sig[:])
+	c.Count(&takenAt)
+	c.Flags(&v.counts)
+}
