@@ -119,10 +119,16 @@ func (p Place) ID() wire.ID {
 	return id
 }
 
-// SplitPlaceID undoes Place.ID, but for the segment's last byte.
-func SplitPlaceID(id wire.ID) (segmentStart []byte, number int) {
-	return id[:len(id)-1], int(id[len(id)-1])
+// SplitPlace splits the id of a place into its number, and the id that stands for its segment in a wire.LegacyAck.
+// It reports false for an id that is no place's.
+func SplitPlace(id wire.ID) (segment wire.ID, number int, ok bool) {
+	segment, number = id, int(id[len(id)-1])
+	segment[len(segment)-1] = 0
+	return segment, number, 1 <= number && number <= MaxNumber
 }
+
+// ID stands for the segment in a wire.LegacyAck.
+func (s Segment) ID() wire.ID { return Place{Segment: s}.ID() }
 
 // RunID stands for one key's run in a wire.LegacyAck.
 func RunID(sender roster.Key, run Run) wire.ID {

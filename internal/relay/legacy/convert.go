@@ -165,7 +165,7 @@ func (c *Conversion) takeSegment(key, header []byte) {
 	if last.Number == 0 {
 		return
 	}
-	keepAck(c.into, wire.LegacyAck{To: row.to, Subject: wire.ID(id), ToKey: row.toKey, From: row.from, Count: uint64(last.Number)})
+	keepAck(c.into, wire.LegacyAck{To: row.to, Subject: id.ID(), ToKey: row.toKey, From: row.from, Count: uint64(last.Number)})
 	for _, run := range append(envelope.Header.Runs, envelope.Header.RunThrough(last)) {
 		keepAck(c.into, wire.LegacyAck{To: row.to, Subject: old.RunID(row.fromKey, run), ToKey: row.toKey, Count: run.Letters})
 	}
@@ -185,7 +185,7 @@ func (c *Conversion) takeClaim(_, value []byte) {
 func (c *Conversion) takeTrimmedAck(_, value []byte) {
 	var ack trimmedAckRow
 	record.Read(value, &ack)
-	keepAck(c.into, wire.LegacyAck{To: ack.to, Subject: wire.ID(ack.last.Segment), ToKey: ack.toKey, Count: uint64(ack.last.Number)})
+	keepAck(c.into, wire.LegacyAck{To: ack.to, Subject: ack.last.Segment.ID(), ToKey: ack.toKey, Count: uint64(ack.last.Number)})
 }
 
 func (c *Conversion) takeClaimAck(_, value []byte) {
