@@ -1,0 +1,314 @@
+// Package legacy has all that a device knows of the mail of releases 1.0.0 to 2.1.0.
+//
+// Convert brings one of their stores to today's format. Each message that was not delivered becomes an ordinary
+// one, with a field that says how it was sent before. Its old letter may still wait at the owners, as a converted
+// one. So a message can come in two ways, to a phone that may have taken it before the upgrade, or whose lost copy
+// or predecessor has. The Reader opens converted letters, and sees that such a message is shown once and in order.
+package legacy
+
+import (
+	"errors"
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/inbox"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/platform/recent"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/label"
+	old "tideline.example/driftwood/internal/protocol/legacy"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// Hooks connect a Reader to the rest of the endpoint.
+type Hooks struct {
+	Connected func() bool        // some home relay serves the device
+	AskOwners func(f wire.Frame) // sends a frame to each that does
+	Gap       func(from string)  // some of a name's mail is missing from the inbox
+	WentBack  func()             // another copy of this store has taken mail
+	Add       func(m *rows.Message) (pos uint64)
+	Remove    func(pos uint64)
+}
+
+// A Reader is an inbox.Legacy.
+type Reader struct {
+	env   *env.Env
+	hooks Hooks
+
+	secrets  *recent.Map[old.Segment, secret]
+	words    *recent.Map[wire.ID, *words] // by subject, for those that the device has asked about
+	survey   survey
+	wentBack bool
+	stalls   host.Alarm
+}
+
+// NewReader reads nothing yet.
+func NewReader(env *env.Env, hooks Hooks) *Reader {
+	return &Reader{env: env, hooks: hooks, secrets: recent.New[old.Segment, secret](256), words: recent.New[wire.ID, *words](1 << 13)}
+}
+
+// Start follows the loading of a device that will connect.
+func (r *Reader) Start() {
+	r.survey.start(r.env.Store)
+	r.watchStalls(firstStallLook)
+}
+
+// An opened is what a converted letter holds.
+type opened struct {
+	header old.Header
+	place  old.Place
+	inside
+	label   oldLabel
+	message rows.Message // as far as this letter gives it
+}
+
+var errFalseSeal = errors.New("the old letter's seal does not open")
+
+func (r *Reader) open(l *wire.Letter, sender *card.Card) (*opened, error) {
+	from := old.SenderOn(sender)
+	envelope, exact := old.Unwrap(l, from)
+	if !exact {
+		return nil, errFalseSeal
+	}
+	o := &opened{header: envelope.Header, place: envelope.Place(from)}
+	secret, known := r.secrets.Get(o.place.Segment)
+	if !known {
+		var err error
+		if secret, err = openBox(&o.header, from, r.env.Identity); err != nil {
+			return nil, err
+		}
+		r.secrets.Put(o.place.Segment, secret)
+	}
+	form, ok := formOf(o.header.Box), false
+	if o.inside, ok = secret.open(form, &envelope.Letter); !ok {
+		return nil, errFalseSeal
+	}
+	m := &o.message
+	if wire.Unmarshal(o.inside.label, &o.label) != nil {
+		o.label, m.Unparsed = oldLabel{named: o.label.named && o.label.id != messageID{}, id: o.label.id, data: o.inside.label}, true
+	}
+	// An unguarded letter is a message of its own, as any thief's is. But it must not spoil one of several parts.
+	if o.unguarded && o.label.parts > 1 {
+		return nil, errFalseSeal
+	}
+	m.ID, m.Peer, m.SentMs, m.Body, m.Fields = o.label.id, sender.Name, o.label.sentMs(o.header.Index), o.label.data, o.label.fields
+	if !o.label.named {
+		m.ID = secret.key().messageID(form, o.place.Number, o.salt)
+	}
+	return o, nil
+}
+
+// Open reads a converted letter whose signature is true.
+func (r *Reader) Open(l *wire.Letter, sender *card.Card) (rows.Message, error) {
+	o, err := r.open(l, sender)
+	if err != nil {
+		return rows.Message{}, err
+	}
+	return o.message, nil
+}
+
+// before is the place of the letter before, if there is one.
+func (o *opened) before() (p old.Place, exists bool) {
+	if o.place.Number > 1 {
+		return old.Place{Segment: o.place.Segment, Number: o.place.Number - 1}, true
+	}
+	return old.Place{Segment: o.header.Prev, Number: o.header.PrevLast}, o.header.PrevLast > 0
+}
+
+// AskAbout lists the ids whose acks could show that a letter's message has come before, or its predecessor has.
+// It is nil for a message that was written since the upgrade.
+func (r *Reader) AskAbout(l *wire.Letter, sender *card.Card, m *rows.Message) (ids []wire.ID) {
+	if l.Form == wire.Converted {
+		o, err := r.open(l, sender)
+		if err != nil {
+			return nil
+		}
+		ids = append(ids, o.place.ID(), r.expect(o.place.Segment.ID()))
+		if before, exists := o.before(); exists {
+			ids = append(ids, before.ID(), r.expect(before.Segment.ID()))
+		}
+		if whole, ok := r.whole(o, sender.Key); ok {
+			ids = append(ids, fingerprintOf(sender.Key, whole))
+		}
+		return slices.Compact(ids)
+	}
+	f, resent := formerIn(m.Fields)
+	if !resent {
+		return nil
+	}
+	ids = append(ids, f.fingerprint)
+	for _, s := range f.sealings {
+		ids = append(ids, r.expect(s.place.Segment.ID()), r.expect(old.RunID(sender.Key, s.run)))
+	}
+	for _, blob := range f.asWritten(m).Fields.Blobs() {
+		for _, id := range claimIDs(l, sender.Key, &f, blob) {
+			ids = append(ids, r.expect(id))
+		}
+	}
+	return ids
+}
+
+// claimIDs lists those that a resent message's blob has had.
+func claimIDs(l *wire.Letter, sender roster.Key, f *former, blob wire.Blob) []wire.ID {
+	ids := []wire.ID{letter.ClaimID(sender, l.ID, blob)}
+	if len(f.sealings) > 0 {
+		ids = append(ids, letter.ClaimID(sender, f.sealings[0].place.ID(), blob))
+	}
+	return ids
+}
+
+// Take decides on a letter for which AskAbout gave ids, in its turn and once the owners have replied. It gives the
+// message its old id.
+func (r *Reader) Take(l *wire.Letter, sender *card.Card, m *rows.Message, ev inbox.Evidence) (v inbox.Verdict, alsoAck []wire.ID) {
+	if l.Form == wire.Converted {
+		return r.takeConverted(l, sender, m, ev)
+	}
+	f, _ := formerIn(m.Fields)
+	written := f.asWritten(m)
+	m.ID, m.LongID, m.Fields = f.id, wire.ID{}, without(m.Fields, label.Former)
+	if ev.Mine(f.fingerprint) || hasTrace(r.env.Store, sender.Key, written, f.salt) || r.wasTakenHere(sender, &f) || r.predecessorHad(l, sender.Key, written, &f, ev) {
+		// Its fingerprint is not noted, or a thief could suppress the old letter by naming a place that was taken.
+		return inbox.Hide, nil
+	}
+	r.dropPartsOf(sender.Key, written)
+	return inbox.Show, []wire.ID{fingerprintOf(sender.Key, written)}
+}
+
+// wasTakenHere reports whether this phone, or a lost copy of it, took one of a resent message's old letters and
+// left no trace of it. A thief can forge runs, so they never hide an old letter itself.
+func (r *Reader) wasTakenHere(sender *card.Card, f *former) bool {
+	return slices.ContainsFunc(f.sealings, func(s sealing) bool {
+		if taken, sure := r.counted(sender.Name, s.place); sure {
+			return taken
+		}
+		var passed countRow
+		record.Get(r.env.Store, slices.Concat([]byte{passedTable}, sender.Key[:], s.run.ID[:]), &passed)
+		if passed.count >= s.run.Letters || r.lostCopyTook(sender.Name, s.place.Segment.ID(), uint64(s.place.Number)) {
+			return true
+		}
+		return r.lostCopyTook(sender.Name, old.RunID(sender.Key, s.run), s.run.Letters)
+	})
+}
+
+// predecessorHad reports whether a former phone of this name had all of a resent message, its files included.
+func (r *Reader) predecessorHad(l *wire.Letter, sender roster.Key, written *rows.Message, f *former, ev inbox.Evidence) bool {
+	hadLetter := ev.Formers(f.fingerprint) || slices.ContainsFunc(f.sealings, func(s sealing) bool {
+		return r.agreed(s.place.Segment.ID(), formerKeys) >= uint64(s.place.Number) || r.agreed(old.RunID(sender, s.run), formerKeys) >= s.run.Letters
+	})
+	lacked := func(blob wire.Blob) bool {
+		return !slices.ContainsFunc(claimIDs(l, sender, f, blob), func(id wire.ID) bool { return ev.Formers(id) || r.agreed(id, formerKeys) > 0 })
+	}
+	return hadLetter && !slices.ContainsFunc(written.Fields.Blobs(), lacked)
+}
+
+func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Message, ev inbox.Evidence) (v inbox.Verdict, alsoAck []wire.ID) {
+	o, err := r.open(l, sender)
+	if err != nil {
+		return inbox.Wait, nil // Open has passed it
+	}
+	// The place's ack tells a restored phone that the next letter's turn has come. An old claim bears it too.
+	if !o.unguarded {
+		alsoAck = []wire.ID{o.place.ID()}
+	}
+	whole, complete := r.whole(o, sender.Key)
+	if complete && whole.Fields.Has(label.LargeBody) {
+		whole.Body = m.Body
+	}
+	if r.isRepeat(o, sender, whole, complete, ev) {
+		if complete {
+			r.dropPartsOf(sender.Key, whole)
+		}
+		return inbox.Hide, alsoAck
+	}
+	if !r.hasTurn(o, sender.Name, ev) {
+		return inbox.Wait, nil
+	}
+	if !o.label.isLast() {
+		r.keepPart(o, sender)
+		return inbox.Hide, alsoAck
+	}
+	if o.label.parts > 1 {
+		r.endParts(o, sender.Key)
+	}
+	if !complete {
+		r.hooks.Gap(sender.Name)
+		return inbox.Hide, alsoAck
+	}
+	r.dropPartsOf(sender.Key, whole)
+	m.Body = whole.Body
+	return inbox.Show, append(alsoAck, fingerprintOf(sender.Key, whole))
+}
+
+// isRepeat reports whether a converted letter has been taken before, in either form.
+func (r *Reader) isRepeat(o *opened, sender *card.Card, whole *rows.Message, complete bool, ev inbox.Evidence) bool {
+	if complete && (ev.Mine(fingerprintOf(sender.Key, whole)) || hasTrace(r.env.Store, sender.Key, whole, o.salt)) {
+		return true
+	}
+	if o.label.parts > 1 { // a part leaves no trace, so only its place tells
+		return r.placeTaken(sender.Name, o.place, ev)
+	}
+	if taken, sure := r.counted(sender.Name, o.place); sure {
+		return taken
+	}
+	return r.lostCopyTook(sender.Name, o.place.Segment.ID(), uint64(o.place.Number))
+}
+
+// hasTurn reports whether the letter before has been taken, or can never come. A saved letter's predecessor is on
+// an honest owner until it is acknowledged, so one that all three owners lack is gone.
+func (r *Reader) hasTurn(o *opened, from string, ev inbox.Evidence) bool {
+	before, exists := o.before()
+	if !exists || r.placeTaken(from, before, ev) {
+		return true
+	}
+	gone := ev.AllReplied || (o.place.Number == 1 && o.header.PrevDone)
+	if gone && !o.unguarded {
+		r.hooks.Gap(from)
+	}
+	return gone
+}
+
+// placeTaken reports whether this phone, or a lost copy of it, has taken some letter in a place.
+func (r *Reader) placeTaken(from string, p old.Place, ev inbox.Evidence) bool {
+	return ev.Mine(p.ID()) || r.segmentRow(from, p.Segment.ID()).count >= p.Number || r.lostCopyTook(from, p.Segment.ID(), uint64(p.Number))
+}
+
+// counted is for a message without a trace. It is sure if the store had passed that place before its conversion.
+// If the store still has a trace of every letter that it took there, this message was not among them. Another
+// copy of its sender had then used the same place.
+func (r *Reader) counted(from string, p old.Place) (taken, sure bool) {
+	const day = 24 * 60 * 60
+	row := r.segmentRow(from, p.Segment.ID())
+	traced := row.summed >= p.Number && row.index+traceDays*day > uint64(max(r.env.Keeper.Now().Unix(), 0))
+	return !traced, row.count >= p.Number
+}
+
+// segmentRow is zero unless the store had begun such a segment from that name.
+func (r *Reader) segmentRow(from string, segment wire.ID) (found inSegmentRow) {
+	r.env.Store.Scan(record.Key(inSegmentTable, segment[:len(segment)-1]), nil, func(_, value []byte) bool {
+		var row inSegmentRow
+		record.Read(value, &row)
+		if row.from == from && row.count > found.count {
+			found = row
+		}
+		return true
+	})
+	return found
+}
+
+// Knows reports whether an id is that of a place which was taken before the upgrade. An old claim bears such an
+// id. If the store cannot tell, it asks the owners, and knows by the claim's next notice.
+func (r *Reader) Knows(from string, id wire.ID) bool {
+	segment, number, isPlace := old.SplitPlace(id)
+	if !isPlace {
+		return false
+	}
+	if r.segmentRow(from, segment).count >= number || r.lostCopyTook(from, segment, uint64(number)) {
+		return true
+	}
+	r.hooks.AskOwners(&wire.Ask{From: from, To: r.env.Identity.Name, IDs: []wire.ID{r.expect(segment)}})
+	return false
+}
