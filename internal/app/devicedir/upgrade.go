@@ -1,0 +1,104 @@
+package devicedir
+
+import (
+	"crypto/rand"
+	"fmt"
+	"syscall"
+
+	"tideline.example/driftwood/internal/endpoint/legacy"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/platform/durable"
+	"tideline.example/driftwood/internal/platform/kv"
+	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/trust"
+	"tideline.example/driftwood/roster"
+	"os"
+)
+
+// upgradeStore brings a store of an earlier release to today's format, in one commit. If that fails, the earlier
+// release can still open it.
+func upgradeStore(mail kv.Backend) error {
+	format, err := mail.Get(record.FormatKey)
+	if err != nil || format == nil || format[0] != legacy.Format {
+		return err
+	}
+	var lacking int64
+	err = withStore(mail, func(store host.Store) { lacking = legacy.Convert(store, func(p []byte) { rand.Read(p) }) })
+	if lacking > 0 {
+		return fmt.Errorf("it needs %d MiB free: %w", lacking>>20+1, syscall.ENOSPC)
+	}
+	return err
+}
+
+func (h *held) upgradeMail(mail kv.Backend) error {
+	err := upgradeStore(mail)
+	if durable.Full(err) || durable.ReadOnly(err) {
+		return fmt.Errorf("%s must be upgraded before this version can use it, which needs a disk that takes writes. Nothing has changed, so the old program still works. The disk says: %w", h.Dir, err)
+	}
+	return adviseOnMail(err)
+}
+
+// An Outline is what can be read from the folder of any release without upgrading it.
+type Outline struct {
+	Name     string
+	Roster   *roster.Bundle
+	Upgraded bool // earlier releases can no longer open it
+}
+
+// Outline takes the folder for a moment, and leaves it as its own release can open it.
+func (f Folder) Outline() (Outline, error) {
+	h, err := f.hold()
+	if err != nil {
+		return Outline{}, err
+	}
+	defer h.lock.Close()
+	if h.record, err = f.loadKey(f.disk()); err != nil {
+		return Outline{}, err
+	}
+	switch {
+	case !f.has(cardFile):
+		return Outline{}, fmt.Errorf("%s: %w", f.Dir, ErrNotJoined)
+	case h.record == nil || h.record.Converting:
+		return h.outlineFirstRelease()
+	}
+	if h.key, err = h.record.open(f.Secret); err != nil {
+		return Outline{}, err
+	}
+	identity, _, err := h.credentials()
+	if err != nil {
+		return Outline{}, err
+	}
+	bundle, err := trust.Stored(h.vault())
+	if err != nil {
+		return Outline{}, h.lost(trustFile, err)
+	}
+	mail, err := sqlitekv.Open(h.path(mailFile), h.mailOptions())
+	if err != nil {
+		return Outline{}, adviseOnMail(err)
+	}
+	defer mail.Close()
+	format, err := mail.Get(record.FormatKey)
+	return Outline{identity.Name, bundle, format != nil && format[0] >= rows.Format}, err
+}
+
+func (h *held) outlineFirstRelease() (Outline, error) {
+	if plainMail, err := boltfile.Is(h.path(mailFile)); err != nil || !plainMail {
+		return Outline{Upgraded: err == nil}, err // an upgrade was cut short after its point of no return
+	}
+	data, err := os.ReadFile(h.path(cardFile))
+	if err != nil {
+		return Outline{}, err
+	}
+	own, err := card.Parse(data)
+	if err != nil {
+		return Outline{}, h.lost(cardFile, err)
+	}
+	bundle, err := trust.Stored(trust.OpenFileOn(h.disk(), h.path(trustFile)))
+	if err != nil {
+		return Outline{}, h.lost(trustFile, err)
+	}
+	return Outline{Name: own.Name, Roster: bundle}, nil
+}
