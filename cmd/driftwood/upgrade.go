@@ -26,6 +26,7 @@ type upgradeCommand struct {
 
 	outline devicedir.Outline // as last read
 	readAt  time.Time
+	proxy   string // the old program's, once it has told
 }
 
 func (upgradeCommand) Help() string {
@@ -97,6 +98,7 @@ func (c *upgradeCommand) describe(ctx context.Context) (changeover.Device, error
 	for {
 		d, err := askHolder(ctx)
 		if err == nil {
+			c.proxy = d.Proxy
 			return d, nil
 		}
 		if c.outline.Roster == nil || time.Since(c.readAt) > stale {
@@ -104,7 +106,7 @@ func (c *upgradeCommand) describe(ctx context.Context) (changeover.Device, error
 		}
 		switch {
 		case c.outline.Roster != nil:
-			return changeover.Device{Name: c.outline.Name, Roster: c.outline.Roster.Roster}, nil
+			return changeover.Device{Name: c.outline.Name, Roster: c.outline.Roster.Roster, Proxy: c.proxy}, nil
 		case !errors.Is(err, device.ErrInUse) || ctx.Err() != nil:
 			return d, err
 		}

@@ -14,12 +14,16 @@ description: |-
 depends:
   - adduser
 scripts:
+  preinstall: packaging/debian/preinst.sh
   postinstall: packaging/debian/postinst.sh
   preremove: packaging/debian/prerm.sh
 contents:
   - src: ${PROGRAMS}/driftwood*
     dst: /usr/bin/
     expand: true
+    file_info: { mode: 0755 }
+  - src: packaging/debian/run.sh
+    dst: /usr/lib/driftwood/run
     file_info: { mode: 0755 }
   - src: packaging/debian/driftwood-relay.service
     dst: /lib/systemd/system/driftwood-relay.service

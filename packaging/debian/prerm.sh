@@ -4,3 +4,6 @@ set -e
 if [ "$1" = remove ] && [ -d /run/systemd/system ]; then
 	systemctl disable --now driftwood-relay driftwood-mirror driftwood-monitor
 fi
+if [ "$1" = remove ]; then
+	rm -rf /usr/lib/driftwood/old
+fi

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -21,7 +22,7 @@ var (
 	// ErrWrongKey reports an address at which a peer other than the expected one answers.
 	ErrWrongKey = errors.New("the peer's key is not the one in the roster")
 	// ErrNoCommonVersion reports a peer whose program is too old or too new for this one.
-	ErrNoCommonVersion = errors.New("the two programs have no version of the protocol in common: upgrade the older")
+	ErrNoCommonVersion = errors.New("the two programs have no version of the protocol in common")
 )
 
 // versions is the range of the protocol that one end speaks. Its zero value is this program's.
@@ -85,7 +86,11 @@ func identify(state tls.ConnectionState, speaks versions) (key roster.Key, versi
 	ours, theirs := speaks.orOurs(), versions{serial >> 8, serial & 0xff}
 	version = min(ours.newest, theirs.newest)
 	if version < max(ours.oldest, theirs.oldest) {
-		return key, 0, fmt.Errorf("%w (this one speaks %d to %d, and the peer %d to %d)", ErrNoCommonVersion, ours.oldest, ours.newest, theirs.oldest, theirs.newest)
+		mismatch := host.PeerTooNew
+		if theirs.newest < ours.oldest {
+			mismatch = host.PeerTooOld
+		}
+		return key, 0, fmt.Errorf("%w: %w (this one speaks %d to %d, and the other %d to %d)", ErrNoCommonVersion, mismatch, ours.oldest, ours.newest, theirs.oldest, theirs.newest)
 	}
 	return roster.Key(public), version, nil
 }

@@ -117,11 +117,18 @@ func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
 	for _, c := range []struct {
 		caller, server versions
 		want           int
-	}{{versions{}, versions{}, wire.NewestProtocol}, {versions{2, 2}, versions{2, 3}, 2}, {versions{2, 200}, versions{3, 4}, 4}, {versions{2, 2}, versions{3, 4}, 0}} {
+		mismatch       host.Mismatch
+	}{
+		{want: wire.NewestProtocol},
+		{caller: versions{2, 2}, server: versions{2, 3}, want: 2},
+		{caller: versions{2, 200}, server: versions{3, 4}, want: 4},
+		{caller: versions{2, 2}, mismatch: host.PeerTooNew},
+		{server: versions{2, 2}, mismatch: host.PeerTooOld},
+	} {
 		server, caller := start(t, Config{versions: c.server}, echo), start(t, Config{versions: c.caller}, echo)
 		if c.want == 0 {
 			caller.Do(func() { caller.Dial(server.route) })
-			if err := next(t, caller.closed).err; !errors.Is(err, ErrNoCommonVersion) {
+			if err := next(t, caller.closed).err; !errors.Is(err, ErrNoCommonVersion) || host.MismatchOf(err) != c.mismatch {
 				t.Errorf("%+v: %v", c, err)
 			}
 		} else if near, far := caller.dial(t, server.route).(*link), next(t, server.opened).(*link); near.Protocol() != c.want || far.Protocol() != c.want {

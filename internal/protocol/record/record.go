@@ -9,13 +9,17 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
+// FormatKey names the row that holds the version of a store's format, in one byte.
+var FormatKey = []byte{0}
+
 // Claim marks an empty store with the version of its format, and refuses any other version.
 func Claim(store host.Store, version byte) error {
-	key := []byte{0}
-	switch found := store.Get(key); {
+	switch found := store.Get(FormatKey); {
 	case found == nil:
-		store.Put(key, []byte{version})
-	case found[0] != version:
+		store.Put(FormatKey, []byte{version})
+	case found[0] < version:
+		return fmt.Errorf("the store has format %d, and has not been upgraded to format %d", found[0], version)
+	case found[0] > version:
 		return fmt.Errorf("the store has format %d and this program reads format %d: use a newer Driftwood", found[0], version)
 	}
 	return nil

@@ -26,7 +26,7 @@ import (
 )
 
 // Wrote reports whether an earlier release wrote a store.
-func Wrote(store host.Store) bool { return bytes.Equal(store.Get([]byte{0}), []byte{Format}) }
+func Wrote(store host.Store) bool { return bytes.Equal(store.Get(record.FormatKey), []byte{Format}) }
 
 // A Conversion adds all that an old store holds to a store of today, and never writes to the old one. Neither may
 // be loaded. Every step can be repeated after a crash.

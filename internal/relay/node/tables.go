@@ -1,7 +1,7 @@
 package node
 
 // StoreFormat is the version of the store's layout.
-const StoreFormat = 1
+const StoreFormat = 2
 
 // The store's tables. Each comment gives the part that owns the table, and what names a row.
 const (
@@ -42,4 +42,10 @@ const (
 	AnswerTable     = 0x82
 	SerialTable     = 0x83
 	LedgerTable     = 0x84
+)
+
+// The tables of package legacy.
+const (
+	LegacyAckTable  = 0xa0 // recipient's name, subject, key id and sender's name
+	LegacyPeerTable = 0xa1 // key of another relay, and one row for this one
 )
