@@ -3,115 +3,75 @@
 package e2e
 
 import (
-	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 )
 
-// attached is the files that were sent, by recipient and then by name.
-type attached map[string]map[string]string
-
-func (a attached) send(f *fleet, from, to string, size int, wait string) {
-	name := rand.Text() + ".bin"
-	contents := make([]byte, size)
-	rand.Read(contents)
-	f.write(name, string(contents))
-	if a[to] == nil {
-		a[to] = make(map[string]string)
-	}
-	a[to][name] = string(contents)
-	// 2.0.0 takes no text from standard input beside a file.
-	p := f.phones[from]
-	p.Lock()
-	defer p.Unlock()
-	f.run("%s/driftwood send --dir %s %s %s --attach %[4]s --wait %s", p.programs, from, to, name, wait)
-	f.expect(from, to, digest(name))
-}
-
-func (a attached) check(f *fleet) {
-	for to, files := range a {
-		into := f.TempDir()
-		for _, m := range objects[struct {
-			Pos         int
-			Attachments []struct{ Name string }
-		}](f.site, "driftwood inbox --dir %s --json", to) {
-			if len(m.Attachments) > 0 {
-				f.run("driftwood inbox --dir %s --save %d --into %q", to, m.Pos, into)
-			}
-		}
-		for name, want := range files {
-			if got, err := os.ReadFile(filepath.Join(into, name)); string(got) != want {
-				f.Errorf("%s has %d of the %d bytes of %s, or others: %v", to, len(got), len(want), name, err)
-			}
+// buildNext makes a release with a newer protocol, and with a field that a reader must understand.
+// It puts that field in each message whose id is "next".
+func buildNext(t *testing.T) string {
+	dir, overlay := t.TempDir(), map[string]string{}
+	for _, edit := range [][3]string{
+		{"internal/protocol/wire/version.go", `NewestProtocol += \d+`, "$0 + 1"},
+		{"internal/protocol/label/fields.go", `var known = \[\]Kind\{`, "${0}1001, "},
+		{"internal/endpoint/send/post.go", `\tif terms.ExpiresIn `, "if terms.Key == `next` { p.fields = append(p.fields, label.Field{Kind: 1001}) }\n$0"},
+	} {
+		path, _ := filepath.Abs("../" + edit[0])
+		text, _ := os.ReadFile(path)
+		pattern := regexp.MustCompile(edit[1])
+		overlay[path] = filepath.Join(dir, filepath.Base(path))
+		if len(pattern.FindAll(text, -1)) != 1 || os.WriteFile(overlay[path], pattern.ReplaceAll(text, []byte(edit[2])), 0o600) != nil {
+			t.Fatalf("cannot edit %s at %s", edit[0], edit[1])
 		}
 	}
+	list, _ := json.Marshal(map[string]any{"Replace": overlay})
+	if err := os.WriteFile(dir+"/overlay.json", list, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return buildShipped(t, ".", "-overlay", dir+"/overlay.json")
 }
 
-func TestReleaseRollsOnFromTheSecondUnderLoad(t *testing.T) {
+func TestReleaseRollsOnToTheNext(t *testing.T) {
 	t.Parallel()
-	old, today := buildRelease(t, "1a49d68"), programs(t)
-	ring, resting := []string{"amina", "bilal", "chen", "laggard"}, []string{"asleep", "offline", "putoff"}
-	f := startFleet(t, old, slices.Concat(ring, resting, []string{"gone"})...)
-	files := make(attached)
-
-	// Files wait at the relays, at a sender, and behind a text that has arrived.
-	files.send(f, "gone", "asleep", 700<<10, "saved")
-	f.send("gone", "asleep", 300<<10, "--wait saved")
-	files.send(f, "gone", "putoff", 2<<20, "saved")
-	f.run("rm -r gone")
-	f.phones["putoff"].daemon = f.start("driftwood run --dir putoff --fetch-limit 1kB")
-	f.awaitMail("putoff")
-	f.switchOff("putoff")
-	files.send(f, "offline", "asleep", 3<<20, "queued")
+	next, ring := buildNext(t), []string{"amina", "bilal", "chen"}
+	f := startFleet(t, programs(t), append(slices.Clone(ring), "pioneer", "laggard")...)
 	f.switchOn(ring...)
-	once := "driftwood send --dir amina --id once --json --wait delivered chen 'said once'"
-	first := objects[outgoing](f.site, "%s", once)
-	f.sent["chen"] = map[string][]string{"amina": {digest("said once")}}
-	alert := func(text string, status int) {
-		if r := f.try(fmt.Sprintf("driftwood send --dir amina --id alert --to-file names.txt --wait queued %q", text)); r.status != status {
-			t.Errorf("the alert %q gave %+v", text, r)
-		}
-	}
-	f.write("names.txt", "chen\n")
-	alert("to all", 0)
-	f.write("names.txt", "chen\nbilal\n") // bilal must not get another text under that id
-	f.sent["chen"]["amina"] = append(f.sent["chen"]["amina"], digest("to all"))
+	f.switchOn("laggard")
 	stopLoad := f.load(ring...)
-
-	// Each relay and each device goes by itself, so every mix of the two releases carries mail.
-	f.use(today)
-	for i, name := range f.running() {
+	f.use(next)
+	for _, name := range f.running() {
 		f.relays[name].stop()
-		files.send(f, "amina", "bilal", 100<<10, "delivered")
+		f.send("amina", "bilal", 0, "--wait delivered")
 		f.startRelay(name)
 		f.run("driftwood-ops publish --dir desk --wait %s", f.roster())
-		f.upgrade(today, ring[i])
-		files.send(f, ring[i], "laggard", 100<<10, "delivered")
-		files.send(f, "laggard", ring[i], 100<<10, "delivered")
-		files.send(f, ring[i], "asleep", 100<<10, "saved")
+		f.send("amina", "bilal", 0, "--wait delivered")
 	}
-	if again := objects[outgoing](f.site, "%s", once); !slices.Equal(again, first) {
-		t.Errorf("a repeat gave %v, and the first send %v", again, first)
+	f.upgrade(next, "pioneer")
+	f.send("pioneer", "laggard", 0, "--wait delivered")
+	const text = "only for those who understand it"
+	f.run("driftwood send --dir pioneer --id next laggard %q", text)
+	f.send("pioneer", "laggard", 0, "--wait delivered")
+	f.send("laggard", "pioneer", 0, "--wait delivered")
+	shown := func(e entry) string { return fmt.Sprintf("%s%.5s", e.Unreadable, e.Body) }
+	var inbox []string
+	for _, e := range f.list("laggard", "inbox") {
+		inbox = append(inbox, shown(e))
 	}
-
-	f.destroy("c01-a")
-	f.burn("c01-a", "c01-d")
-	f.destroy("c01-b")
-	f.burn("c01-b", "c01-e")
-	files.send(f, "laggard", "amina", 100<<10, "delivered") // it has followed rosters that this release signed
-	f.upgrade(today, resting...)
-	f.upgrade(today, "laggard")
-	alert("another text", 1)
-	f.destroy("c01-c")
-	f.burn("c01-c", "c01-f")
+	if got := strings.Join(inbox, " "); got != "body- kept body-" {
+		t.Errorf("before its upgrade, the recipient shows %q", got)
+	}
+	f.eventually("the sender is told", func() bool { return f.list("pioneer", "outbox")[1].Unreadable == "kept" })
 	stopLoad()
+	t.Logf("the longest wait was %v", max(f.longestWait("bilal", "amina"), f.longestWait("chen", "bilal"), f.longestWait("amina", "chen")))
 
-	living := slices.Concat(ring, resting)
-	t.Logf("%d messages arrived", f.awaitMail(living...))
-	f.awaitDelivered(living...)
-	files.check(f)
-	f.run("driftwood-ops status --dir desk --roster %s --check", f.roster())
+	f.upgrade(next, "laggard", "laggard") // a second start must not show it again
+	f.sent["laggard"]["pioneer"] = append(f.sent["laggard"]["pioneer"], digest(text))
+	f.send("pioneer", "laggard", 0, "--wait delivered")
+	t.Logf("%d messages arrived", f.awaitMail(append(ring, "pioneer", "laggard")...))
 }

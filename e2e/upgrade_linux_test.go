@@ -3,20 +3,19 @@
 package e2e
 
 import (
-	"encoding/json"
-	"flag"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 )
 
-var lastRelease = flag.String("last-release", "8cb8008", "the commit from which to upgrade")
+// earlierReleases gives the commit of each.
+var earlierReleases = map[string]string{"1.0.0": "8cb8008", "2.0.0": "1a49d68", "2.1.0": "b97365ab"}
 
 func buildShipped(t *testing.T, source string, flags ...string) string {
 	dir := t.TempDir()
@@ -67,183 +66,303 @@ func (f *fleet) queued() (most int) {
 	return most
 }
 
-// leaveMailAtEveryStage switches off every device that it uses.
-func (f *fleet) leaveMailAtEveryStage() {
-	const largest = 8<<20 - 64
-	sizes := []int{0, 10 << 10, 700 << 10, 0}
-
-	f.send("gone", "halfway", largest, "--wait saved")
-	whole := f.queued()
-	f.phones["halfway"].daemon = f.start("driftwood run --dir halfway")
-	for f.queued() == whole {
-	}
-	f.switchOff("halfway")
-	left := f.queued()
-	f.Logf("a recipient stopped with %d of %d letters to come", left, whole)
-
-	f.switchOn("uploader")
-	f.send("uploader", "asleep", largest, "--wait queued")
-	for f.queued() <= left {
-	}
-	f.switchOff("uploader")
-	f.Logf("a sender stopped with %d of %d letters uploaded", f.queued()-left, whole)
-
-	for _, size := range sizes {
-		for _, from := range []string{"gone", "unaware", "stolen"} {
-			f.send(from, "asleep", size, "--wait saved")
-		}
-	}
-	for _, size := range sizes {
-		for _, to := range []string{"reader", "stolen", "swapped"} {
-			f.send("unaware", to, size, "--wait saved")
-		}
-	}
-	f.run("rm -r gone")
-	f.switchOn("reader")
-	f.awaitMail("reader")
-	f.switchOff("reader")
+// An upgrade is a network of an earlier release, on its way to today's.
+type upgrade struct {
+	*fleet
+	release, old, today string
+	files               attached
 }
 
-func TestReleaseUpgradesTheLastOneUnderLoad(t *testing.T) {
+func eachEarlierRelease(t *testing.T, devices []string, check func(u *upgrade)) {
 	t.Parallel()
-	old, today := buildRelease(t, *lastRelease), programs(t)
-	early, late := []string{"amina", "bilal", "chen", "dara"}, []string{"laggard", "halfway", "uploader", "asleep", "unaware", "reader"}
-	f := startFleet(t, old, slices.Concat(early, late, []string{"gone", "stolen", "swapped"})...)
-	for _, name := range []string{"stolen-new", "swapped-new", "invited"} {
-		f.phones[name] = &phone{programs: today}
-	}
-
-	f.leaveMailAtEveryStage()
-	f.desk("revoke stolen")
-	f.replace("swapped", old)
-	f.write("staff.csv", "name\ninvited\n")
-	f.desk("invite --out invitations staff.csv")
-	ring := append(slices.Clone(early), "laggard")
-	f.switchOn(ring...)
-	once := "driftwood send --dir amina --id once --json --wait delivered chen 'said once'"
-	first := objects[outgoing](f.site, "%s", once)
-	f.sent["chen"] = map[string][]string{"amina": {digest("said once")}}
-	stopLoad := f.load(ring...)
-	f.eventually("the load runs", func() bool { return len(f.list("bilal", "inbox")) > 100 })
-
-	// The changelog's steps: the relays and the desk together, and then the devices.
-	began := time.Now()
-	f.use(today)
-	for _, name := range f.running() {
-		f.relays[name].stop()
-	}
-	for _, name := range f.running() {
-		f.startRelay(name)
-	}
-	f.run("driftwood-ops publish --dir desk --wait %s", f.roster())
-	t.Logf("the relays were upgraded and settled in %v", time.Since(began))
-	f.desk("republish")
-	f.upgrade(today, early...)
-	f.send("amina", "bilal", 0, "--wait delivered")
-	t.Logf("four devices were upgraded, and one pair had caught up, after %v", time.Since(began))
-	if again := objects[outgoing](f.site, "%s", once); !slices.Equal(again, first) {
-		t.Errorf("a repeat gave %v, and the first send %v", again, first)
-	}
-
-	redeem := f.start("driftwood-ops redeem --dir desk --roster %s"+unlocked, f.roster())
-	f.run("driftwood join --dir invited --invite invitations/invited.txt")
-	redeem.kill()
-	f.switchOn("invited")
-	f.send("invited", "amina", 0, "--wait delivered")
-
-	// The rest return when two of the three relays that took their mail have been burned.
-	f.destroy("c01-a")
-	f.burn("c01-a", "c01-d")
-	f.destroy("c01-b")
-	f.burn("c01-b", "c01-e")
-	f.send("reader", "asleep", 700<<10, "--wait queued")
-	f.upgrade(today, "stolen", "swapped")
-	for _, name := range []string{"stolen", "swapped"} {
-		f.send("amina", name, 0, "--wait queued")
-		f.attempt(name, "amina", 0, "--wait queued")
-		f.eventually(name+" knows that it is revoked", func() bool {
-			return objects[struct{ Revoked bool }](f.site, "driftwood status --dir %s --json", name)[0].Revoked
+	for release, commit := range earlierReleases {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			old := buildRelease(t, commit)
+			check(&upgrade{startFleet(t, old, devices...), release, old, programs(t), make(attached)})
 		})
 	}
-	f.upgrade(today, late...)
-	f.replace("stolen", today)
-	f.upgrade(today, "stolen-new", "swapped-new")
-	f.destroy("c01-c")
-	f.burn("c01-c", "c01-f")
-	stopLoad()
-
-	living := slices.Concat(early, late, []string{"stolen-new", "swapped-new", "invited"})
-	t.Logf("%d messages arrived", f.awaitMail(living...))
-	f.awaitDelivered(living...)
-	for _, name := range []string{"stolen", "swapped"} {
-		if inbox := f.list(name, "inbox"); len(inbox) > 0 {
-			t.Errorf("%s was revoked, and got %d messages", name, len(inbox))
-		}
-	}
-	f.run("driftwood-ops status --dir desk --roster %s --check", f.roster())
-	t.Logf("between devices that were upgraded at once, the longest wait was %v",
-		max(f.longestWait("bilal", "amina"), f.longestWait("chen", "bilal"), f.longestWait("dara", "chen")))
 }
 
-// buildNext makes a release with a newer protocol, and with a field that a reader must understand.
-// It puts that field in each message whose id is "next".
-func buildNext(t *testing.T) string {
-	dir, overlay := t.TempDir(), map[string]string{}
-	for _, edit := range [][3]string{
-		{"internal/protocol/wire/version.go", `NewestProtocol += \d+`, "$0 + 1"},
-		{"internal/protocol/label/fields.go", `var known = \[\]Kind\{`, "${0}1001, "},
-		{"internal/endpoint/send/post.go", `\tif terms.ExpiresIn `, "if terms.Key == `next` { p.fields = append(p.fields, label.Field{Kind: 1001}) }\n$0"},
-	} {
-		path, _ := filepath.Abs("../" + edit[0])
-		text, _ := os.ReadFile(path)
-		pattern := regexp.MustCompile(edit[1])
-		overlay[path] = filepath.Join(dir, filepath.Base(path))
-		if len(pattern.FindAll(text, -1)) != 1 || os.WriteFile(overlay[path], pattern.ReplaceAll(text, []byte(edit[2])), 0o600) != nil {
-			t.Fatalf("cannot edit %s at %s", edit[0], edit[1])
-		}
+func (u *upgrade) hasFiles() bool { return u.release != "1.0.0" }
+
+// sendFile sends a long text where the release had no files.
+func (u *upgrade) sendFile(from, to string, size int, wait string) {
+	if u.hasFiles() {
+		u.files.send(u.fleet, from, to, size, wait)
+	} else {
+		u.send(from, to, size, "--wait "+wait)
 	}
-	list, _ := json.Marshal(map[string]any{"Replace": overlay})
-	if err := os.WriteFile(dir+"/overlay.json", list, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return buildShipped(t, ".", "-overlay", dir+"/overlay.json")
 }
 
-func TestReleaseRollsOnToTheNext(t *testing.T) {
-	t.Parallel()
-	next, ring := buildNext(t), []string{"amina", "bilal", "chen"}
-	f := startFleet(t, programs(t), append(slices.Clone(ring), "pioneer", "laggard")...)
-	f.switchOn(ring...)
-	f.switchOn("laggard")
-	stopLoad := f.load(ring...)
-	f.use(next)
-	for _, name := range f.running() {
-		f.relays[name].stop()
-		f.send("amina", "bilal", 0, "--wait delivered")
-		f.startRelay(name)
-		f.run("driftwood-ops publish --dir desk --wait %s", f.roster())
-		f.send("amina", "bilal", 0, "--wait delivered")
-	}
-	f.upgrade(next, "pioneer")
-	f.send("pioneer", "laggard", 0, "--wait delivered")
-	const text = "only for those who understand it"
-	f.run("driftwood send --dir pioneer --id next laggard %q", text)
-	f.send("pioneer", "laggard", 0, "--wait delivered")
-	f.send("laggard", "pioneer", 0, "--wait delivered")
-	shown := func(e entry) string { return fmt.Sprintf("%s%.5s", e.Unreadable, e.Body) }
-	var inbox []string
-	for _, e := range f.list("laggard", "inbox") {
-		inbox = append(inbox, shown(e))
-	}
-	if got := strings.Join(inbox, " "); got != "body- kept body-" {
-		t.Errorf("before its upgrade, the recipient shows %q", got)
-	}
-	f.eventually("the sender is told", func() bool { return f.list("pioneer", "outbox")[1].Unreadable == "kept" })
-	stopLoad()
-	t.Logf("the longest wait was %v", max(f.longestWait("bilal", "amina"), f.longestWait("chen", "bilal"), f.longestWait("amina", "chen")))
+// fetchMail switches a device on until it has all that was sent to it.
+func (u *upgrade) fetchMail(folder string) {
+	u.switchOn(folder)
+	u.awaitMail(folder)
+	u.eventually(folder+" has its files", func() bool {
+		return !strings.Contains(u.run("%s/driftwood inbox --dir %s --json", u.phones[folder].programs, folder), `"pending"`)
+	})
+	time.Sleep(time.Second) // for its last acks, which nothing on the device shows
+	u.switchOff(folder)
+}
 
-	f.upgrade(next, "laggard", "laggard") // a second start must not show it again
-	f.sent["laggard"]["pioneer"] = append(f.sent["laggard"]["pioneer"], digest(text))
-	f.send("pioneer", "laggard", 0, "--wait delivered")
-	t.Logf("%d messages arrived", f.awaitMail(append(ring, "pioneer", "laggard")...))
+func (u *upgrade) bytesIn(folder string) (bytes int64) {
+	filepath.WalkDir(filepath.Join(u.dir, folder), func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return nil
+	})
+	return bytes
+}
+
+// cutShort switches a device off once a megabyte of a transfer has reached a folder.
+func (u *upgrade) cutShort(device, watched string, start func()) {
+	bytes, letters := u.bytesIn(watched), u.queued()
+	start()
+	for began := time.Now(); time.Since(began) < patience; {
+		if (u.hasFiles() && u.bytesIn(watched) > bytes+1<<20) || (!u.hasFiles() && u.queued() != letters) {
+			break
+		}
+	}
+	u.switchOff(device)
+}
+
+// leaveMailAtEveryStage switches off every device that it uses.
+func (u *upgrade) leaveMailAtEveryStage() {
+	const largest = 8<<20 - 64
+	u.send("gone", "halfway", largest, "--wait saved")
+	u.cutShort("halfway", "halfway", func() { u.phones["halfway"].daemon = u.start("driftwood run --dir halfway") })
+	u.switchOn("uploader")
+	u.cutShort("uploader", "c01-a", func() { u.send("uploader", "asleep", largest, "--wait queued") })
+
+	for _, size := range []int{0, 10 << 10, 700 << 10, 0} {
+		for _, from := range []string{"gone", "unaware", "stolen"} {
+			u.send(from, "asleep", size, "--wait saved")
+		}
+		for _, to := range []string{"reader", "stolen", "swapped"} {
+			u.send("unaware", to, size, "--wait saved")
+		}
+	}
+	for _, from := range []string{"gone", "unaware"} {
+		for _, to := range []string{"asleep", "reader", "putoff"} {
+			u.sendFile(from, to, 700<<10, "saved")
+		}
+	}
+	u.sendFile("offline", "asleep", 3<<20, "queued")
+	u.run("rm -r gone")
+	u.fetchMail("reader")
+	if u.hasFiles() { // its texts arrive, and their files wait at the relays
+		u.phones["putoff"].daemon = u.start("driftwood run --dir putoff --fetch-limit 1kB")
+		u.eventually("putoff runs", func() bool { return u.exists("putoff/local/api.sock") })
+		u.awaitMail("putoff")
+		u.switchOff("putoff")
+	}
+}
+
+// changeRelaysOver follows the runbook: the cell settles, and then every relay restarts on the new program.
+func (u *upgrade) changeRelaysOver() {
+	u.run("driftwood-ops publish --wait %s", u.roster())
+	u.use(u.today)
+	for _, name := range u.running() {
+		u.relays[name].stop()
+		u.startRelay(name)
+	}
+	u.run("driftwood-ops publish --dir desk --wait %s", u.roster())
+	u.desk("republish")
+}
+
+func (u *upgrade) expectNoGaps(folders ...string) {
+	for _, folder := range folders {
+		if gaps := u.gaps(folder); len(gaps) > 0 {
+			u.Errorf("%s reports gaps in the mail of %v", folder, gaps)
+		}
+	}
+}
+
+func (u *upgrade) gaps(folder string) []struct{ From string } {
+	return objects[struct{ From string }](u.site, "cd %s && curl -sf --unix-socket local/api.sock http://localhost/v1/gaps", folder)
+}
+
+func TestReleaseUpgradesEachEarlierOneUnderLoad(t *testing.T) {
+	early := []string{"amina", "bilal", "chen", "dara"}
+	late := []string{"laggard", "halfway", "uploader", "asleep", "unaware", "reader", "offline", "putoff"}
+	eachEarlierRelease(t, slices.Concat(early, late, []string{"gone", "stolen", "swapped"}), func(u *upgrade) {
+		for _, name := range []string{"stolen-new", "swapped-new", "invited"} {
+			u.phones[name] = &phone{programs: u.today}
+		}
+		u.leaveMailAtEveryStage()
+		u.desk("revoke stolen")
+		u.replace("swapped", u.old)
+		u.write("staff.csv", "name\ninvited\n")
+		u.desk("invite --out invitations staff.csv")
+		ring := append(slices.Clone(early), "laggard")
+		u.switchOn(ring...)
+		once := "driftwood send --dir amina --id once --json --wait delivered chen 'said once'"
+		first := objects[outgoing](u.site, "%s", once)
+		u.expect("amina", "chen", digest("said once"))
+		stopLoad := u.load(ring...)
+		u.eventually("the load runs", func() bool { return len(u.list("bilal", "inbox")) > 100 })
+
+		began := time.Now()
+		u.changeRelaysOver()
+		u.Logf("the relays were upgraded and settled in %v", time.Since(began))
+		u.upgrade(u.today, early...)
+		u.send("amina", "bilal", 0, "--wait delivered")
+		u.Logf("four devices were upgraded, and one pair had caught up, after %v", time.Since(began))
+		if again := objects[outgoing](u.site, "%s", once); !slices.Equal(again, first) {
+			u.Errorf("a repeat gave %v, and the first send %v", again, first)
+		}
+
+		redeem := u.start("driftwood-ops redeem --dir desk --roster %s"+unlocked, u.roster())
+		u.run("driftwood join --dir invited --invite invitations/invited.txt")
+		redeem.kill()
+		u.switchOn("invited")
+		u.send("invited", "amina", 0, "--wait delivered")
+
+		// The rest return when two of the three relays that took their mail have been burned.
+		u.destroy("c01-a")
+		u.burn("c01-a", "c01-d")
+		u.destroy("c01-b")
+		u.burn("c01-b", "c01-e")
+		u.send("reader", "asleep", 700<<10, "--wait queued")
+		u.upgrade(u.today, "stolen", "swapped")
+		for _, name := range []string{"stolen", "swapped"} {
+			u.send("amina", name, 0, "--wait queued")
+			u.attempt(name, "amina", 0, "--wait queued")
+			u.eventually(name+" knows that it is revoked", func() bool {
+				return objects[struct{ Revoked bool }](u.site, "driftwood status --dir %s --json", name)[0].Revoked
+			})
+		}
+		u.upgrade(u.today, late...)
+		u.replace("stolen", u.today)
+		u.upgrade(u.today, "stolen-new", "swapped-new")
+		u.destroy("c01-c")
+		u.burn("c01-c", "c01-f")
+		stopLoad()
+
+		living := slices.Concat(early, late, []string{"stolen-new", "swapped-new", "invited"})
+		u.awaitDelivered(living...)
+		u.Logf("%d messages arrived", u.awaitMail(living...))
+		u.files.check(u.fleet)
+		u.expectNoGaps(slices.Concat(early, late)...)
+		for _, name := range []string{"stolen", "swapped"} {
+			if inbox := u.list(name, "inbox"); len(inbox) > 0 {
+				u.Errorf("%s was revoked, and got %d messages", name, len(inbox))
+			}
+		}
+		u.run("driftwood-ops status --dir desk --roster %s --check", u.roster())
+		u.Logf("between devices that were upgraded at once, the longest wait was %v",
+			max(u.longestWait("bilal", "amina"), u.longestWait("chen", "bilal"), u.longestWait("dara", "chen")))
+	})
+}
+
+// backUp returns what puts a device's folder back as it is now, with today's program.
+func (u *upgrade) backUp(folder string) (restore func()) {
+	if !u.hasFiles() { // that release had no command for it
+		u.run("cp -r %[1]s %[1]s.backup", folder)
+		return func() { u.run("rm -r %[1]s && cp -r %[1]s.backup %[1]s", folder) }
+	}
+	u.run("driftwood backup --dir %[1]s --out %[1]s.backup --backup-passphrase-file passphrase", folder)
+	return func() { u.run("rm -r %[1]s && driftwood restore --dir %[1]s %[1]s.backup --passphrase-file passphrase && driftwood passphrase --dir %[1]s --remove"+unlocked, folder) }
+}
+
+// A sender's old backup brings back mail that was delivered before the upgrade. No phone may show that
+// again: not the one that took it, nor its own old backup, nor its replacement. By then every relay is new.
+func TestReleaseTakesOldBackupsAfterTheUpgrade(t *testing.T) {
+	recipients := []string{"steady", "rewound", "swapped"}
+	eachEarlierRelease(t, append(slices.Clone(recipients), "writer"), func(u *upgrade) {
+		for _, to := range recipients {
+			u.send("writer", to, 0, "--wait saved")
+			u.sendFile("writer", to, 100<<10, "saved")
+			u.send("writer", to, 0, "--wait saved")
+		}
+		restoreWriter, restoreRecipient := u.backUp("writer"), u.backUp("rewound")
+		for _, to := range recipients {
+			u.fetchMail(to)
+		}
+		// Later starts leave the old relays with only the last segment's ack.
+		for range 3 {
+			for _, to := range recipients {
+				u.send("writer", to, 0, "--wait saved")
+				u.fetchMail(to)
+			}
+		}
+		for _, to := range recipients {
+			u.send("writer", to, 0, "--wait saved")
+		}
+
+		u.changeRelaysOver()
+		u.run("rm -r writer && mkdir writer")
+		for _, to := range recipients {
+			u.phones[to].programs = u.today
+			u.fetchMail(to)
+		}
+		for i, relay := range u.running() {
+			u.destroy(relay)
+			u.burn(relay, fmt.Sprint("c01-", i))
+			time.Sleep(25 * time.Second) // relays offer old acks at their housekeeping
+		}
+		restoreWriter()
+		restoreRecipient()
+		u.phones["swapped-new"] = &phone{}
+		u.replace("swapped", u.today)
+		clear(u.sent["rewound"])
+		clear(u.sent["swapped"])
+		returned := []string{"steady", "rewound", "swapped-new"}
+		u.upgrade(u.today, append(slices.Clone(returned), "writer")...)
+		for _, to := range recipients {
+			u.send("writer", to, 0, "--wait delivered")
+		}
+		u.awaitDelivered("writer")
+		u.awaitMail(returned...)
+		u.expectNoGaps("steady")
+		if len(u.gaps("rewound")) == 0 {
+			u.Error("the restored phone reports no gap")
+		}
+	})
+}
+
+// The old program goes on until the relays change, and then the new one takes its place with nobody there.
+func TestReleaseChangesAServiceOverByItself(t *testing.T) {
+	eachEarlierRelease(t, []string{"served", "hasty", "friend"}, func(u *upgrade) {
+		script, err := os.ReadFile("../packaging/debian/run.sh")
+		u.must(err)
+		u.write("run.sh", strings.NewReplacer("/usr/lib/driftwood/old", u.old, "/usr/bin", u.today).Replace(string(script)))
+		service := u.start("env DRIFTWOOD_DIR=served sh run.sh")
+		u.eventually("the old program runs", func() bool { return u.exists("served/local/api.sock") })
+		u.switchOn("friend")
+		u.send("friend", "served", 0, "--wait delivered")
+		u.send("served", "friend", 0, "--wait delivered")
+		u.switchOff("friend")
+		u.send("served", "friend", 0, "--wait saved")
+
+		u.upgrade(u.today, "hasty")
+		u.send("hasty", "served", 0, "--wait queued")
+		if u.hasFiles() { // the relays of 1.0.0 say no version
+			u.eventually("a device that was upgraded too soon says why it waits", func() bool {
+				return strings.Contains(u.run("%s/driftwood status --dir hasty", u.today), "relays run an older Driftwood")
+			})
+		}
+
+		u.changeRelaysOver()
+		u.upgrade(u.today, "friend", "hasty")
+		u.send("friend", "served", 0, "--wait delivered --timeout 3m")
+		u.phones["served"].programs = u.today
+		u.awaitDelivered("served", "hasty")
+		u.awaitMail("served", "friend")
+		if status := u.run("driftwood status --dir hasty"); strings.Contains(status, "older") {
+			u.Errorf("with new relays, the status is\n%s", status)
+		}
+		service.stop()
+		u.refuse(1, "", u.old+"/driftwood inbox --dir served")
+
+		// An upgraded folder starts at once, even with no relay in reach.
+		for _, relay := range u.running() {
+			u.relays[relay].stop()
+		}
+		u.run("DRIFTWOOD_DIR=served driftwood upgrade --when-ready -- false")
+	})
 }
