@@ -265,8 +265,8 @@ func (u *upgrade) backUp(folder string) (restore func()) {
 		u.run("cp -r %[1]s %[1]s.backup", folder)
 		return func() { u.run("rm -r %[1]s && cp -r %[1]s.backup %[1]s", folder) }
 	}
-	u.run("driftwood backup --dir %[1]s --out %[1]s.backup --backup-passphrase-file passphrase", folder)
-	return func() { u.run("rm -r %[1]s && driftwood restore --dir %[1]s %[1]s.backup --passphrase-file passphrase && driftwood passphrase --dir %[1]s --remove"+unlocked, folder) }
+	u.run("driftwood backup --dir %[1]s --out %[1]s.backup --new-passphrase-file passphrase", folder)
+	return func() { u.run("rm -r %[1]s && driftwood restore --dir %[1]s %[1]s.backup --passphrase-file passphrase && driftwood passphrase --dir %[1]s --none"+unlocked, folder) }
 }
 
 // A sender's old backup brings back mail that was delivered before the upgrade. No phone may show that
@@ -303,7 +303,6 @@ func TestReleaseTakesOldBackupsAfterTheUpgrade(t *testing.T) {
 		for i, relay := range u.running() {
 			u.destroy(relay)
 			u.burn(relay, fmt.Sprint("c01-", i))
-			time.Sleep(25 * time.Second) // relays offer old acks at their housekeeping
 		}
 		restoreWriter()
 		restoreRecipient()

@@ -1,1 +1,312 @@
 package legacy
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/outbox"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/shelf"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/label"
+	old "tideline.example/driftwood/internal/protocol/legacy"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A Device is whose store is converted, and when.
+type Device struct {
+	Key    roster.Key
+	Now    time.Time
+	Random func([]byte)
+}
+
+// Convert brings an old store that no device has open to today's format. All its writes must reach the disk as one
+// commit. If the disk lacks room it writes nothing, and returns the free bytes that it needs.
+func Convert(store host.Store, d Device) (needs int64) {
+	c := &conversion{Device: d, store: store, salvaged: store.Get(rows.Salvaged.Key()) != nil, streams: make(map[string]*stream)}
+	waiting := c.undelivered()
+	for _, m := range waiting {
+		needs += m.room()
+	}
+	if needs > 0 && !store.Take(needs) {
+		return needs
+	}
+	c.shelf = shelf.Open(&env.Env{Store: store, Host: chanceOnly{random: d.Random}})
+	c.countHolders()
+	for _, m := range waiting {
+		c.convert(m)
+	}
+	for _, table := range append([]byte{pendingTable, enclosureTable, streamTable, outSegmentTable, retiredTable, textTable}, uselessTables...) {
+		deleteAll(store, []byte{table})
+	}
+	c.noteStalls()
+	store.Put(surveyKey, []byte{1})
+	store.Put(record.FormatKey, []byte{rows.Format})
+	return 0
+}
+
+type conversion struct {
+	Device
+	store    host.Store
+	shelf    *shelf.Shelf
+	salvaged bool // any row may be missing, or older than the rest
+	streams  map[string]*stream
+}
+
+// chanceOnly is all of a host that a shelf needs in order to write.
+type chanceOnly struct {
+	host.Host
+	random func([]byte)
+}
+
+func (h chanceOnly) Random(p []byte) { h.random(p) }
+
+// A stream is all that the old store had sent to one name.
+type stream struct {
+	streamRow
+	known    bool // it has its row
+	segments []outSegment
+	retired  map[uint64][]sealing // by position, the oldest first
+}
+
+type outSegment struct {
+	outSegmentRow
+	base uint64 // the stream's letters before it
+}
+
+func (c *conversion) streamTo(name string) *stream {
+	if s := c.streams[name]; s != nil {
+		return s
+	}
+	s := &stream{retired: make(map[uint64][]sealing)}
+	c.streams[name] = s
+	s.known = record.Get(c.store, record.Key(streamTable, name), &s.streamRow)
+	c.store.Scan(rows.NamePrefix(outSegmentTable, name), nil, func(key, value []byte) bool {
+		s.segments = append(s.segments, outSegment{base: record.Number(key)})
+		record.Read(value, &s.segments[len(s.segments)-1].outSegmentRow)
+		return true
+	})
+	c.store.Scan(rows.NamePrefix(retiredTable, name), nil, func(_, value []byte) bool {
+		var row retiredRow
+		record.Read(value, &row)
+		for i, pos := range row.carried {
+			s.retired[pos] = append(s.retired[pos], sealingAt(&row.header, old.Place{Segment: row.id, Number: i + 1}))
+		}
+		return true
+	})
+	if len(s.segments) == 0 || !s.segments[0].sealed {
+		s.released = min(s.released, s.saved) // 1.0.0 stored no such count, and these never had a card
+	}
+	return s
+}
+
+func sealingAt(h *old.Header, p old.Place) sealing { return sealing{p, h.RunThrough(p)} }
+
+// segmentOf finds the segment of the letter with a number in the stream, if that is sealed.
+func (s *stream) segmentOf(number uint64) (seg *outSegment, p old.Place, sealed bool) {
+	at, _ := slices.BinarySearchFunc(s.segments, number, func(seg outSegment, n uint64) int { return cmp.Compare(seg.base, n) })
+	if at == 0 || !s.segments[at-1].sealed || number-s.segments[at-1].base > old.MaxNumber {
+		return nil, old.Place{}, false
+	}
+	seg = &s.segments[at-1]
+	return seg, old.Place{Segment: seg.id, Number: int(number - seg.base)}, true
+}
+
+// A waiting message is one whose letter, or one of whose claims, was not delivered.
+type waiting struct {
+	rows.Message
+	pos       uint64
+	enclosure *enclosureRow // nil if it has no blobs
+	delivered bool          // its letter is
+}
+
+func (m *waiting) letters() uint64 { return uint64(partsOf(m.TextSize())) }
+
+// room is for the rows of a message, which the store keeps twice.
+func (m *waiting) room() int64 {
+	const rowsOfOne = 2048
+	fields := int64(len(wire.Marshal(nil, &m.Fields)))
+	if m.letters() > 1 {
+		return rowsOfOne + 4*fields + shelf.RoomToMake(m.Size)
+	}
+	return rowsOfOne + 4*(fields+int64(m.TextSize()))
+}
+
+func (c *conversion) undelivered() (all []*waiting) {
+	record.Each(c.store, rows.OutboxTable, func(row, value []byte) {
+		m := &waiting{pos: record.Number(row)}
+		record.Read(value, &m.Message)
+		if !m.Cancelled && c.isWaiting(m) {
+			all = append(all, m)
+		}
+	})
+	return all
+}
+
+// isWaiting also reads the message's claims. After damage, any one of three signs will do.
+func (c *conversion) isWaiting(m *waiting) bool {
+	pending := c.store.Get(rows.PositionKey(pendingTable, m.pos)) != nil
+	if c.salvaged && !pending {
+		s := c.streamTo(m.Peer)
+		pending = c.store.Get(textKey(m.Peer, m.Last)) != nil || (s.known && m.Last > s.delivered)
+	}
+	enclosure := &enclosureRow{claims: make([]claimState, len(m.Fields.Blobs()))}
+	if len(enclosure.claims) > 0 && record.Get(c.store, rows.PositionKey(enclosureTable, m.pos), enclosure) {
+		m.enclosure, m.delivered = enclosure, enclosure.delivered && !pending
+	}
+	return pending || m.enclosure != nil
+}
+
+// text is what the message's letters carried, and reports whether all of that is left.
+func (c *conversion) text(m *waiting) (text []byte, whole bool) {
+	switch {
+	case m.TextSize() == 0:
+		return nil, true
+	case m.delivered:
+		text = m.enclosure.text
+	default:
+		for number := m.Last - m.letters() + 1; number <= m.Last; number++ {
+			text = append(text, c.store.Get(textKey(m.Peer, number))...)
+		}
+	}
+	if len(text) != m.Size {
+		text = c.store.Get(rows.CopyKey(cmp.Or(m.Post, m.ID)))
+	}
+	return text, len(text) == m.Size
+}
+
+// sealings lists where the message's last letter has been, and gives the key of the latest.
+func (c *conversion) sealings(m *waiting) (all []sealing, toKey wire.KeyID) {
+	s := c.streamTo(m.Peer)
+	if m.delivered {
+		e := m.enclosure
+		// The ack may have been of a later letter, which stands for this one. The claims named their own place.
+		all, toKey = append(all, sealing{e.place, e.header.RunThrough(e.acked)}), e.header.ToKey
+		if e.place.Segment == e.acked.Segment {
+			all[0].run = e.header.RunThrough(e.place)
+		}
+		all = slices.DeleteFunc(all, func(s sealing) bool { return s.place.Number == 0 })
+	} else if seg, place, sealed := s.segmentOf(m.Last); sealed {
+		// A segment whose successor's row is lost would seem to have that one's letters too.
+		proven := place.Number <= seg.guarded || seg.key.messageID(bare, place.Number, salt{}) == m.ID
+		if proven || !c.salvaged {
+			all, toKey = append(all, sealingAt(&seg.header, place)), seg.header.ToKey
+		}
+	}
+	for _, earlier := range slices.Backward(s.retired[m.pos]) {
+		all = append(all, earlier)
+	}
+	return all[:min(len(all), mostSealings)], toKey
+}
+
+func (c *conversion) convert(m *waiting) {
+	text, whole := c.text(m)
+	if !whole { // its old letter may still arrive
+		m.Cancelled, m.Lost = true, true
+		record.Put(c.store, rows.PositionKey(rows.OutboxTable, m.pos), &m.Message)
+		return
+	}
+	s := c.streamTo(m.Peer)
+	to := outbox.Converted{
+		Pos: m.pos, Text: text, Unspared: m.enclosure == nil || m.enclosure.unspared,
+		Saved: (m.delivered || m.Last <= s.saved) && (m.enclosure == nil || m.enclosure.vouched) && !c.salvaged,
+		Left:  m.delivered || m.Last-m.letters() < max(s.saved, s.released, min(s.backedUp, s.numbered)) || c.salvaged,
+	}
+	c.Random(to.Salt[:])
+	written := m.Message
+	written.Body = text
+	f := former{id: m.ID, salt: m.Salt, fingerprint: fingerprintOf(c.Key, &written), joined: m.letters() > 1}
+	f.sealings, to.ToKey = c.sealings(m)
+
+	// The outbox marks a break by itself, until the name has acknowledged newer mail.
+	to.Message = m.Message
+	to.Message.Fields = append(without(m.Fields, label.AfterBreak), label.Field{Kind: label.Former, Value: wire.Marshal(nil, &f)})
+	if f.joined {
+		body, draft := c.shelf.Seal(text)
+		c.shelf.HoldToSend(body.Blob)
+		draft.Close()
+		to.Message.Fields, to.Text, to.Unspared = append(to.Message.Fields, label.BodyIn(body.Secret)), nil, false
+	}
+	outbox.Convert(c.store, c.Key, to)
+}
+
+// countHolders mends what 2.0.0 miscounted. Two tiny files can be one blob, and it then forgot the first one's
+// message, so deleting either erased both files. Release 2.1.0 kept those counts.
+func (c *conversion) countHolders() {
+	holders := make(map[wire.Blob]uint64)
+	var blobs []wire.Blob // in a fixed order
+	hold := func(b wire.Blob) {
+		if holders[b]++; holders[b] == 1 {
+			blobs = append(blobs, b)
+		}
+	}
+	for _, table := range []byte{rows.OutboxTable, rows.InboxTable} {
+		record.Each(c.store, table, func(_, value []byte) {
+			var m rows.Message
+			record.Read(value, &m)
+			if table == rows.OutboxTable {
+				for _, b := range m.Fields.Blobs() {
+					hold(b)
+				}
+				return
+			}
+			for i, a := range m.Fields.Attachments() {
+				if a.Blob.Size > 0 && !m.Skips(i) {
+					hold(a.Blob)
+				}
+			}
+		})
+	}
+	record.Each(c.store, rows.FetchTable, func(_, value []byte) {
+		var want wantRow
+		record.Read(value, &want)
+		if want.bodyFrom != (roster.Key{}) {
+			hold(want.blob)
+		}
+	})
+	for _, b := range blobs {
+		c.shelf.HoldAtLeast(b, holders[b])
+	}
+}
+
+// noteStalls starts the wait for the missing parts of each message that has some.
+func (c *conversion) noteStalls() {
+	var all unfinished
+	record.Each(c.store, unfinishedTable, func(_, value []byte) {
+		var open unfinished
+		record.Read(value, &open)
+		all = append(all, open...)
+	})
+	for _, m := range all {
+		var segment inSegmentRow
+		c.store.Scan(record.Key(inSegmentTable, m.segment[:]), nil, func(_, value []byte) bool {
+			record.Read(value, &segment)
+			return false
+		})
+		record.Put(c.store, m.key(stalledTable), &stallRow{from: segment.from, sentMs: new(oldLabel).sentMs(m.index), movedAt: c.Now})
+	}
+}
+
+func deleteAll(store host.Store, prefix []byte) {
+	var keys [][]byte
+	store.Scan(prefix, nil, func(key, _ []byte) bool {
+		keys = append(keys, key)
+		return true
+	})
+	for _, key := range keys {
+		store.Delete(key)
+	}
+}
+
+func isEmpty(store host.Store, prefix []byte) bool {
+	empty := true
+	store.Scan(prefix, nil, func(_, _ []byte) bool {
+		empty = false
+		return false
+	})
+	return empty
+}

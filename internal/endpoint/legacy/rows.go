@@ -191,6 +191,21 @@ func (v *inSegmentRow) Code(c *wire.Coder) {
 	}
 }
 
+// A wantRow is the start of one for a blob that was still to be fetched.
+type wantRow struct {
+	blob     wire.Blob
+	bodyFrom roster.Key // not zero if a letter waited for the blob as its body
+}
+
+func (v *wantRow) Code(c *wire.Coder) {
+	var owedAcks [][32]byte
+	var positions []uint64
+	v.blob.Code(c)
+	wire.List(c, &owedAcks, 16, func(ack *[32]byte, c *wire.Coder) { c.Fixed(ack[:]) })
+	wire.List(c, &positions, 1<<24, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
+	c.Fixed(v.bodyFrom[:])
+}
+
 // A countRow starts with a count: of a run's letters that a restored recipient jumped over, or of a segment's
 // that it has since found to be lost.
 type countRow struct{ count uint64 }

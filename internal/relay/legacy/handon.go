@@ -33,7 +33,7 @@ type peerRow struct {
 
 func (v *peerRow) Code(c *wire.Coder) { c.Uint(&v.edition); c.Uint(&v.rows) }
 
-// Offer makes an offer on each link that has not had the present edition. Call it now and then.
+// Offer makes an offer on each link that has not had the present edition. Call it when a link opens, and at each roster.
 func (a *Acks) Offer() {
 	if !a.any {
 		return
@@ -114,6 +114,7 @@ func (a *Acks) takePage(c *mesh.Contact, f *wire.LegacyAcks) {
 		}
 		if f.Next == nil {
 			had.edition = f.Edition
+			a.Offer()
 		} else {
 			store.Sync(func() { c.Send(&wire.WantLegacyAcks{Edition: f.Edition, Next: f.Next}) })
 		}
