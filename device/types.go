@@ -65,6 +65,8 @@ const (
 	Kept     = endpoint.Kept    // it takes a new position once an upgrade can read it
 	Dropped  = endpoint.Dropped // too much from its sender was kept already
 	Garbled  = endpoint.Garbled // it was damaged before it left its sender
+
+	Incomplete = endpoint.Incomplete // release 1.0.0 sent it in parts; it takes a new position if the rest comes
 )
 
 // The kinds of event.

@@ -101,9 +101,10 @@ func idParameter(name, id string) string {
 }
 
 var unreadableNotes = map[string]string{
-	device.Kept.String():    "(a message that this version cannot read: it is kept, and comes again after an upgrade)",
-	device.Dropped.String(): "(a message that this version cannot read, and had no room to keep: upgrade, and ask for it again)",
-	device.Garbled.String(): "(a message that was damaged on its sender's device: ask for it again)",
+	device.Kept.String():       "(a message that this version cannot read: it is kept, and comes again after an upgrade)",
+	device.Dropped.String():    "(a message that this version cannot read, and had no room to keep: upgrade, and ask for it again)",
+	device.Incomplete.String(): "(the start of a long message, whose rest has not come: ask for it again)",
+	device.Garbled.String():    "(a message that was damaged on its sender's device: ask for it again)",
 }
 
 func (c *inboxCommand) printIncoming(w io.Writer, m localapi.Incoming) error {

@@ -33,10 +33,11 @@ const (
 
 // What became of a message in an unknown format.
 const (
-	Readable = report.Readable
-	Kept     = report.Kept
-	Dropped  = report.Dropped
-	Garbled  = report.Garbled
+	Readable   = report.Readable
+	Kept       = report.Kept
+	Dropped    = report.Dropped
+	Garbled    = report.Garbled
+	Incomplete = report.Incomplete
 )
 
 // Errors of calls other than Send.

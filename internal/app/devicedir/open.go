@@ -59,7 +59,7 @@ func (f Folder) Open() (_ *Parts, err error) {
 	if files.vault, err = h.pinnedVault(); err != nil {
 		return nil, err
 	}
-	if files.mail, err = h.openMail(); err != nil {
+	if files.mail, err = h.openUpgraded(p.Identity); err != nil {
 		return nil, err
 	}
 	p.Vault, p.Files = files.vault, files

@@ -4,41 +4,57 @@ import (
 	"crypto/rand"
 	"fmt"
 	"syscall"
+	"time"
+
+	"os"
 
 	"tideline.example/driftwood/internal/endpoint/legacy"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
+	"tideline.example/driftwood/internal/platform/kv/boltfile"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/roster"
-	"os"
 )
 
 // upgradeStore brings a store of an earlier release to today's format, in one commit. If that fails, the earlier
 // release can still open it.
-func upgradeStore(mail kv.Backend) error {
+func upgradeStore(mail kv.Backend, own *card.Identity) (upgraded bool, err error) {
 	format, err := mail.Get(record.FormatKey)
 	if err != nil || format == nil || format[0] != legacy.Format {
-		return err
+		return false, err
 	}
-	var lacking int64
-	err = withStore(mail, func(store host.Store) { lacking = legacy.Convert(store, func(p []byte) { rand.Read(p) }) })
-	if lacking > 0 {
-		return fmt.Errorf("it needs %d MiB free: %w", lacking>>20+1, syscall.ENOSPC)
+	var needs int64
+	device := legacy.Device{Key: roster.KeyOf(own.Key), Now: time.Now(), Random: func(p []byte) { rand.Read(p) }}
+	err = withStore(mail, func(store host.Store) { needs = legacy.Convert(store, device) })
+	if needs > 0 {
+		return false, fmt.Errorf("its undelivered mail needs %d MiB free: %w", needs>>20+1, syscall.ENOSPC)
 	}
-	return err
+	return err == nil, err
 }
 
-func (h *held) upgradeMail(mail kv.Backend) error {
-	err := upgradeStore(mail)
-	if durable.Full(err) || durable.ReadOnly(err) {
-		return fmt.Errorf("%s must be upgraded before this version can use it, which needs a disk that takes writes. Nothing has changed, so the old program still works. The disk says: %w", h.Dir, err)
+// openUpgraded is openMail for a device that is about to run.
+func (h *held) openUpgraded(own *card.Identity) (*sqlitekv.DB, error) {
+	mail, err := h.openMail()
+	if err != nil {
+		return nil, err
 	}
-	return adviseOnMail(err)
+	upgraded, err := upgradeStore(mail, own)
+	if !upgraded && err == nil {
+		return mail, nil
+	}
+	mail.Close()
+	switch {
+	case upgraded:
+		return h.openMail() // which may now change the files in ways that earlier releases refuse
+	case durable.Full(err) || durable.ReadOnly(err):
+		return nil, fmt.Errorf("%s must be upgraded before this version can use it, and until then the old program still works: %w", h.Dir, err)
+	}
+	return nil, err
 }
 
 // An Outline is what can be read from the folder of any release without upgrading it.

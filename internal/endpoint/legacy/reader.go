@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/env"
-	"tideline.example/driftwood/internal/endpoint/inbox"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -163,7 +162,7 @@ func claimIDs(l *wire.Letter, sender roster.Key, f *former, blob wire.Blob) []wi
 
 // Take decides on a letter for which AskAbout gave ids, in its turn and once the owners have replied. It gives the
 // message its old id.
-func (r *Reader) Take(l *wire.Letter, sender *card.Card, m *rows.Message, ev inbox.Evidence) (v inbox.Verdict, alsoAck []wire.ID) {
+func (r *Reader) Take(l *wire.Letter, sender *card.Card, m *rows.Message, ev inboxEvidence) (v inboxVerdict, alsoAck []wire.ID) {
 	if l.Form == wire.Converted {
 		return r.takeConverted(l, sender, m, ev)
 	}
@@ -172,10 +171,10 @@ func (r *Reader) Take(l *wire.Letter, sender *card.Card, m *rows.Message, ev inb
 	m.ID, m.LongID, m.Fields = f.id, wire.ID{}, without(m.Fields, label.Former)
 	if ev.Mine(f.fingerprint) || hasTrace(r.env.Store, sender.Key, written, f.salt) || r.wasTakenHere(sender, &f) || r.predecessorHad(l, sender.Key, written, &f, ev) {
 		// Its fingerprint is not noted, or a thief could suppress the old letter by naming a place that was taken.
-		return inbox.Hide, nil
+		return inboxHide, nil
 	}
 	r.dropPartsOf(sender.Key, written)
-	return inbox.Show, []wire.ID{fingerprintOf(sender.Key, written)}
+	return inboxShow, []wire.ID{fingerprintOf(sender.Key, written)}
 }
 
 // wasTakenHere reports whether this phone, or a lost copy of it, took one of a resent message's old letters and
@@ -195,7 +194,7 @@ func (r *Reader) wasTakenHere(sender *card.Card, f *former) bool {
 }
 
 // predecessorHad reports whether a former phone of this name had all of a resent message, its files included.
-func (r *Reader) predecessorHad(l *wire.Letter, sender roster.Key, written *rows.Message, f *former, ev inbox.Evidence) bool {
+func (r *Reader) predecessorHad(l *wire.Letter, sender roster.Key, written *rows.Message, f *former, ev inboxEvidence) bool {
 	hadLetter := ev.Formers(f.fingerprint) || slices.ContainsFunc(f.sealings, func(s sealing) bool {
 		return r.agreed(s.place.Segment.ID(), formerKeys) >= uint64(s.place.Number) || r.agreed(old.RunID(sender, s.run), formerKeys) >= s.run.Letters
 	})
@@ -205,10 +204,10 @@ func (r *Reader) predecessorHad(l *wire.Letter, sender roster.Key, written *rows
 	return hadLetter && !slices.ContainsFunc(written.Fields.Blobs(), lacked)
 }
 
-func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Message, ev inbox.Evidence) (v inbox.Verdict, alsoAck []wire.ID) {
+func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Message, ev inboxEvidence) (v inboxVerdict, alsoAck []wire.ID) {
 	o, err := r.open(l, sender)
 	if err != nil {
-		return inbox.Wait, nil // Open has passed it
+		return inboxWait, nil // Open has passed it
 	}
 	// The place's ack tells a restored phone that the next letter's turn has come. An old claim bears it too.
 	if !o.unguarded {
@@ -222,29 +221,29 @@ func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Messag
 		if complete {
 			r.dropPartsOf(sender.Key, whole)
 		}
-		return inbox.Hide, alsoAck
+		return inboxHide, alsoAck
 	}
 	if !r.hasTurn(o, sender.Name, ev) {
-		return inbox.Wait, nil
+		return inboxWait, nil
 	}
 	if !o.label.isLast() {
 		r.keepPart(o, sender)
-		return inbox.Hide, alsoAck
+		return inboxHide, alsoAck
 	}
 	if o.label.parts > 1 {
 		r.endParts(o, sender.Key)
 	}
 	if !complete {
 		r.hooks.Gap(sender.Name)
-		return inbox.Hide, alsoAck
+		return inboxHide, alsoAck
 	}
 	r.dropPartsOf(sender.Key, whole)
 	m.Body = whole.Body
-	return inbox.Show, append(alsoAck, fingerprintOf(sender.Key, whole))
+	return inboxShow, append(alsoAck, fingerprintOf(sender.Key, whole))
 }
 
 // isRepeat reports whether a converted letter has been taken before, in either form.
-func (r *Reader) isRepeat(o *opened, sender *card.Card, whole *rows.Message, complete bool, ev inbox.Evidence) bool {
+func (r *Reader) isRepeat(o *opened, sender *card.Card, whole *rows.Message, complete bool, ev inboxEvidence) bool {
 	if complete && (ev.Mine(fingerprintOf(sender.Key, whole)) || hasTrace(r.env.Store, sender.Key, whole, o.salt)) {
 		return true
 	}
@@ -259,7 +258,7 @@ func (r *Reader) isRepeat(o *opened, sender *card.Card, whole *rows.Message, com
 
 // hasTurn reports whether the letter before has been taken, or can never come. A saved letter's predecessor is on
 // an honest owner until it is acknowledged, so one that all three owners lack is gone.
-func (r *Reader) hasTurn(o *opened, from string, ev inbox.Evidence) bool {
+func (r *Reader) hasTurn(o *opened, from string, ev inboxEvidence) bool {
 	before, exists := o.before()
 	if !exists || r.placeTaken(from, before, ev) {
 		return true
@@ -272,7 +271,7 @@ func (r *Reader) hasTurn(o *opened, from string, ev inbox.Evidence) bool {
 }
 
 // placeTaken reports whether this phone, or a lost copy of it, has taken some letter in a place.
-func (r *Reader) placeTaken(from string, p old.Place, ev inbox.Evidence) bool {
+func (r *Reader) placeTaken(from string, p old.Place, ev inboxEvidence) bool {
 	return ev.Mine(p.ID()) || r.segmentRow(from, p.Segment.ID()).count >= p.Number || r.lostCopyTook(from, p.Segment.ID(), uint64(p.Number))
 }
 
@@ -312,3 +311,17 @@ func (r *Reader) Knows(from string, id wire.ID) bool {
 	r.hooks.AskOwners(&wire.Ask{From: from, To: r.env.Identity.Name, IDs: []wire.ID{r.expect(segment)}})
 	return false
 }
+
+type (
+	inboxEvidence struct {
+		Mine, Formers func(wire.ID) bool
+		AllReplied    bool
+	}
+	inboxVerdict int
+)
+
+const (
+	inboxShow inboxVerdict = iota
+	inboxHide
+	inboxWait
+)

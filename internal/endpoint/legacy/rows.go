@@ -25,9 +25,9 @@ const (
 
 // This package's own tables.
 const (
-	lostTable   = rows.LegacyTables + iota // segment of which a lost copy of the store had taken more
-	surveyTable                            // one row, until the owners have listed their last old acks
-	stalledTable                           // a message's first segment and its id, while some of its parts are missing
+	lostTable    = rows.LegacyTables + iota // segment of which a lost copy of the store had taken more
+	surveyTable                             // one row, until the owners have listed their last old acks
+	stalledTable                            // a message's first segment and its id, while some of its parts are missing
 )
 
 // The old tables that the conversion deletes.

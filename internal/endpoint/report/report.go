@@ -73,10 +73,12 @@ const (
 	Kept     = Unreadable(label.Kept)    // it takes a new position once an upgrade can read it
 	Dropped  = Unreadable(label.Dropped) // too much from its sender was kept already
 	Garbled  = Unreadable(label.Garbled) // it was damaged before it left its sender
+
+	Incomplete = Unreadable(label.Incomplete) // release 1.0.0 sent it in parts; it takes a new position if the rest comes
 )
 
 // String is empty for Readable.
-func (u Unreadable) String() string { return [...]string{"", "kept", "dropped", "garbled"}[u] }
+func (u Unreadable) String() string { return [...]string{"", "kept", "dropped", "garbled", "incomplete"}[u] }
 
 // Outgoing is a message in the outbox.
 type Outgoing struct {

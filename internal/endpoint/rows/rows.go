@@ -192,7 +192,7 @@ func (m *Message) Code(c *wire.Coder) {
 	c.Bytes(&m.Body)
 	if c.More() {
 		m.Fields.Code(c)
-		wire.Int(c, &m.Fate, label.Garbled)
+		wire.Int(c, &m.Fate, label.Incomplete)
 		c.Flags(&m.Unparsed, &m.Late, &m.Cancelled, &m.KeyChanged, &m.Lost)
 		c.Count(&m.ExpiresMs)
 	}

@@ -9,10 +9,11 @@ import (
 type Fate uint8
 
 const (
-	Readable Fate = iota // it can be read, perhaps since an upgrade
-	Kept                 // it waits in the inbox for an upgrade
-	Dropped              // too much from its sender waited already
-	Garbled              // its sender signed it, and its seal does not open
+	Readable   Fate = iota // it can be read, perhaps since an upgrade
+	Kept                   // it waits in the inbox for an upgrade
+	Dropped                // too much from its sender waited already
+	Garbled                // its sender signed it, and its seal does not open
+	Incomplete             // release 1.0.0 sent it in several letters, and the rest of those have not come; never reported
 )
 
 // A Report tells a sender the fate of one message.
