@@ -6,11 +6,9 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"tideline.example/driftwood/internal/platform/text"
 	"tideline.example/driftwood/roster"
 )
-
-// latin has the letters that Unicode does not take apart into a plain letter and an accent.
-var latin = strings.NewReplacer("ß", "ss", "æ", "ae", "œ", "oe", "ø", "o", "ł", "l", "đ", "d", "ð", "d", "þ", "th", "ı", "i")
 
 // DeviceName spells a person's name as a device's: "Zoë O'Neil" becomes "zoe-oneil". What it
 // cannot spell stays as it is, for roster.CheckName to refuse.
@@ -27,7 +25,7 @@ func DeviceName(typed string) string {
 		}
 		return unicode.ToLower(r)
 	}, norm.NFKD.String(typed))
-	words := strings.Fields(latin.Replace(plain))
+	words := strings.Fields(text.PlainLatin(plain))
 	for i := range words {
 		words[i] = strings.TrimRight(words[i], ".")
 	}
