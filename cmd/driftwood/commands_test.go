@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -247,29 +246,4 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 			t.Errorf("%q: %v, %v", list, names, err)
 		}
 	}
-}
-
-func TestTheDispatchExample(t *testing.T) {
-	t.Parallel()
-	node, err := exec.LookPath("node")
-	if err != nil {
-		t.Skip("this test needs node on PATH")
-	}
-	n, ctx := dt.Start(t, 1), dt.Context(t)
-	desk, bilal := user{t, n.Folder("desk")}, n.Device("bilal")
-	desk.start("run").await("running")
-	script := exec.CommandContext(ctx, node, dt.Must(filepath.Abs("../../examples/dispatch/dispatch.mjs")), "local/api.sock", "Report in", "bilal")
-	script.Dir = desk.dir
-	go func() {
-		for m, err := range bilal.Follow(ctx, 0) {
-			if err == nil {
-				bilal.Send(ctx, m.From, append([]byte("Re: "), m.Body...), "")
-			}
-		}
-	}()
-	out, err := script.CombinedOutput()
-	if err != nil {
-		t.Errorf("%v: %s", err, out)
-	}
-	contains(t, string(out), `bilal replied: "Re: Report in"`)
 }

@@ -1,9 +1,10 @@
-// Alerts a list of people through the local API, and prints their replies as they come.
+// Alerts a list of people through the local API, and prints all the mail that comes from then on.
 //
 //   driftwood run --dir d &
 //   node dispatch.mjs d/local/api.sock "Evacuate sector 4" amina bilal
 //
-// It ends once all who could be alerted have replied.
+// Anyone may correct an answer, so it listens until Ctrl-C. It then prints each person's last answer, and
+// exits with 0 only if everyone has given one.
 
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
@@ -36,21 +37,60 @@ async function* call(method, path, body) {
   }
 }
 
-// Replies are whatever lands in the inbox after its present end.
-let after = 0;
-for await (const status of call("GET", "/v1/status")) after = status.inbox_pos;
-
-// Repeating this call with the same id would alert nobody twice.
-const awaited = new Set();
-for await (const { to, state, reason } of call("POST", `/v1/alert?wait=saved&id=${randomUUID()}`, { to: names, body: text })) {
-  console.log(`${to}: ${state}${reason ? ` (${reason})` : ""}`);
-  if (state === "refused") process.exitCode = 1;
-  else awaited.add(to);
+/**
+ * Says all that a message holds. The quotes keep what a sender wrote from passing for a line of this program's.
+ * @param {any} message
+ */
+function contents({ pos, body, location, attachments = [], late, key_changed }) {
+  return [
+    body === undefined ? `(no text that can be shown: see message ${pos} of the inbox)` : JSON.stringify(body),
+    location && `at ${location.lat}, ${location.lon}`,
+    attachments.length > 0 && `with ${attachments.length} file(s) in message ${pos} of the inbox`,
+    late && "(LATE: written before their message above)",
+    key_changed && "(FROM A NEW DEVICE)",
+  ].filter(Boolean).join(" ");
 }
 
-if (awaited.size > 0) {
-  for await (const { from, body } of call("GET", `/v1/inbox?follow&after=${after}`)) {
-    if (awaited.delete(from)) console.log(`${from} replied: ${JSON.stringify(body ?? "(not text)")}`);
-    if (awaited.size === 0) break;
+/** @type {Map<string, string>} each person's last answer, or none */
+const answers = new Map(names.map((name) => [name, ""]));
+const silent = () => [...answers.keys()].filter((name) => !answers.get(name));
+
+async function alert() {
+  // Repeating this call with the same id would alert nobody twice.
+  for await (const { to, state, reason } of call("POST", `/v1/alert?wait=saved&id=${randomUUID()}`, { to: names, body: text })) {
+    console.log(`alert to ${to}: ${state}${reason ? ` (${reason})` : ""}`);
   }
 }
+
+/**
+ * Only a private message from someone who was alerted is an answer. All other mail is printed too, since it may be a call for help.
+ * @param {number} after
+ */
+async function listen(after) {
+  for await (const message of call("GET", `/v1/inbox?follow&after=${after}`)) {
+    const { from, team_id, late } = message;
+    if (team_id || !answers.has(from)) {
+      console.log(`not an answer: ${from}${team_id ? ` to ${JSON.stringify(team_id)}` : ""}: ${contents(message)}`);
+      continue;
+    }
+    const isFirst = !answers.get(from);
+    if (isFirst || !late) answers.set(from, contents(message));
+    console.log(`${from} replied${isFirst ? "" : " AGAIN"}: ${contents(message)}`);
+    if (isFirst && silent().length === 0) console.log("Everyone has replied. Corrections are printed until Ctrl-C.");
+  }
+  throw new Error("the device has stopped, so no more replies are read");
+}
+
+/** @param {unknown} [failure] */
+function end(failure) {
+  if (failure) console.error(String(failure));
+  const lines = [...answers].map(([name, answer]) => `  ${name}: ${answer || "NO ANSWER"}\n`);
+  process.stdout.write(`Last answers:\n${lines.join("")}`, () => process.exit(failure || silent().length > 0 ? 1 : 0));
+}
+
+for (const signal of ["SIGINT", "SIGTERM"]) process.once(signal, () => end());
+
+// Replies are whatever lands in the inbox after its present end. They are read while the alert is still going out.
+let after = 0;
+for await (const status of call("GET", "/v1/status")) after = status.inbox_pos;
+await Promise.all([listen(after), alert()]).catch(end);
