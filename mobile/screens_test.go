@@ -65,8 +65,8 @@ func TestAnInvitationToATeamIsAcceptedAndLeft(t *testing.T) {
 		t.Errorf("the only team is %+v", got)
 	}
 	dt.Must(teams.Accept("north"))
-	contact := dt.Must(phone.NextContact("amina"))
-	if contact.DisplayName != "Bilal Haddad" || contact.Teams != north.TeamID || dt.Must(phone.KeyChanged("bilal")) {
+	contact := dt.Must(phone.NextContact("amina")) // nobody names himself
+	if contact.DisplayName != "" || contact.Teams != north.TeamID || dt.Must(phone.KeyChanged("bilal")) {
 		t.Errorf("the contact is %+v", contact)
 	}
 	dt.Check(phone.ConfirmKey("bilal", dt.Must(manager.Status()).Key))

@@ -9,10 +9,36 @@ import (
 )
 
 // A Person is what the accepted teams say of a name. An invitation says nothing, or a stranger could
-// give anyone any name.
+// give anyone any name. See naming for the display name.
 type Person struct {
 	DisplayName string
 	Teams       []string // ids; must not be changed
+}
+
+// A naming is the display names that one person has been given. The user's own lists decide. Other
+// managers count only while they agree, so that none can put another name in place of a staff list's.
+type naming struct {
+	own      string
+	others   string
+	givenBy  string // the manager who gave that
+	disputed bool
+}
+
+func (n *naming) add(manager, displayName string) {
+	switch {
+	case displayName == "":
+	case n.others == "":
+		n.others, n.givenBy = displayName, manager
+	case manager != n.givenBy && displayName != n.others:
+		n.disputed = true
+	}
+}
+
+func (n *naming) displayName() string {
+	if n.own != "" || n.disputed {
+		return n.own
+	}
+	return n.others
 }
 
 type people struct {
@@ -24,7 +50,7 @@ func (s *Set) everyone() *people {
 	if s.people != nil {
 		return s.people
 	}
-	byName := make(map[string]Person)
+	byName, namings := make(map[string]Person), make(map[string]naming)
 	for _, h := range s.all() {
 		if h.state != report.Accepted || h.list == nil {
 			continue
@@ -32,7 +58,16 @@ func (s *Set) everyone() *people {
 		id := h.ref.String()
 		for _, name := range h.list.Others(s.self()) {
 			member, _ := h.list.Find(name)
-			byName[name] = Person{cmp.Or(byName[name].DisplayName, member.DisplayName), append(byName[name].Teams, id)}
+			given := namings[name]
+			switch h.ref.Manager {
+			case name: // nobody names herself
+			case s.self():
+				given.own = cmp.Or(given.own, member.DisplayName)
+			default:
+				given.add(h.ref.Manager, member.DisplayName)
+			}
+			namings[name] = given
+			byName[name] = Person{given.displayName(), append(byName[name].Teams, id)}
 		}
 	}
 	s.people = &people{byName, slices.Sorted(maps.Keys(byName))}
