@@ -17,7 +17,8 @@ import (
 type (
 	// Conversation is the mail with one name or in one team: its ID, which is that name or the team's id;
 	// its Order in the list; a person's DisplayName and KeyChanged, or the Team; how many messages are
-	// Unread, and the Order of the last that is Read; the Last message; the Draft; and the Timer.
+	// Unread, and the Order of the last that is Read; the Last message; the Draft; how many messages
+	// are Unsent; and the Timer.
 	Conversation = report.Conversation
 	// Message is an entry of a Conversation, with an Order that rises as messages come and go. It has
 	// an Incoming or an Outgoing, whichever has a Pos, and its Body. One that this device sent to a team
@@ -30,8 +31,9 @@ type (
 
 // Errors for what a caller has given.
 var (
-	ErrBadID     = report.ErrBadID
-	ErrLongDraft = report.ErrLongDraft
+	ErrBadID        = report.ErrBadID
+	ErrLongDraft    = report.ErrLongDraft
+	ErrDraftChanged = report.ErrDraftChanged
 )
 
 // MaxDraft is the size of the largest draft, in bytes.
@@ -186,7 +188,18 @@ func (c Conversations) MarkRead(ctx context.Context, id string, through uint64) 
 // SetDraft stores a draft, or erases it if it is empty. Sending a message leaves it as it is, unless it has
 // the draft's Key or EndsDraft names it.
 func (c Conversations) SetDraft(ctx context.Context, id string, draft Draft) (Conversation, error) {
-	changed, err := c.write(ctx, id, func(x *index.Index, id string) error { return x.SetDraft(id, draft) })
+	return c.ReplaceDraft(ctx, id, "", draft)
+}
+
+// ReplaceDraft is SetDraft for a text that was made from the draft with a Tag, unless that is empty. If the
+// conversation has another by now, it fails with ErrDraftChanged, since it would undo another window's work.
+func (c Conversations) ReplaceDraft(ctx context.Context, id, tag string, draft Draft) (Conversation, error) {
+	changed, err := c.write(ctx, id, func(x *index.Index, id string) error {
+		if tag != "" && tag != x.Conversation(id).Draft.Tag() {
+			return ErrDraftChanged
+		}
+		return x.SetDraft(id, draft)
+	})
 	if err == nil && draft.Empty() {
 		err = c.d.scrub()
 	}
@@ -205,7 +218,7 @@ func (c Conversations) SetTimer(ctx context.Context, id string, timer time.Durat
 	})
 }
 
-// Delete erases a conversation's draft, timer and messages, but for those that are still to be delivered.
+// Delete erases a conversation's draft, timer and messages, sent or not, but for those that are still to be delivered.
 // If there was nothing to erase, the error is ErrNoMessage.
 func (c Conversations) Delete(ctx context.Context, id string) error {
 	var inbox, outbox []uint64
@@ -213,6 +226,9 @@ func (c Conversations) Delete(ctx context.Context, id string) error {
 		inbox, outbox = x.Positions(id)
 		if found := x.Conversation(id); len(inbox)+len(outbox) == 0 && found.Order == 0 && found.Timer == 0 && !x.Wrote(id) {
 			return cmp.Or(c.mistakenTeam(id), fmt.Errorf("there is no conversation with %s: %w", id, ErrNoMessage))
+		}
+		for _, key := range c.d.core.Unsent().Keys(id) {
+			c.d.core.Unsent().Remove(id, key)
 		}
 		x.SetTimer(id, 0)
 		x.Disown(id)

@@ -103,6 +103,11 @@ func (t Teams) Post(ctx context.Context, name string, body []byte, terms Terms) 
 	if err != nil {
 		return Outgoing{}, err
 	}
+	return t.post(ctx, func(done func(Outgoing, error)) { t.d.core.Teams().Post(name, body, terms, done) })
+}
+
+// post runs try on the loop, and again for each new list while it is refused for an old one.
+func (t Teams) post(ctx context.Context, try func(done func(Outgoing, error))) (Outgoing, error) {
 	t.d.awaitWord(ctx)
 	t.d.awaitHome(ctx)
 	patient, cancel := context.WithTimeout(ctx, listWait)
@@ -115,8 +120,8 @@ func (t Teams) Post(ctx context.Context, name string, body []byte, terms Terms) 
 	})()
 	for {
 		var first Outgoing
-		err = t.d.awaitDisk(ctx, func(done func(error)) {
-			t.d.core.Teams().Post(name, body, terms, func(o Outgoing, err error) { first = o; done(err) })
+		err := t.d.awaitDisk(ctx, func(done func(error)) {
+			try(func(o Outgoing, err error) { first = o; done(err) })
 		})
 		if err == nil {
 			return first, nil

@@ -74,6 +74,9 @@ func (c *conversationsCommand) Run(ctx context.Context) error {
 		if found.Unread > 0 {
 			line += fmt.Sprintf("  [%d unread]", found.Unread)
 		}
+		if found.Unsent > 0 {
+			line += fmt.Sprintf("  [%d NOT SENT]", found.Unsent)
+		}
 		if found.Draft != nil {
 			line += "  [draft]"
 		}

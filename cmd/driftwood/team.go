@@ -36,7 +36,11 @@ func (f format) printTeam(w io.Writer, t localapi.Team) error {
 	if f.JSON {
 		return cli.JSON(w, t)
 	}
-	_, err := fmt.Fprintf(w, "%-8s  %4d  %s\n", t.State, t.Size, text.Safe(t.ID))
+	people := t.Size
+	if t.UnlistedManager {
+		people++
+	}
+	_, err := fmt.Fprintf(w, "%-8s  %4d  %s\n", t.State, people, text.Safe(t.ID))
 	return err
 }
 
@@ -201,6 +205,9 @@ func (c *teamListCommand) Run(ctx context.Context) error {
 		}
 		for _, m := range t.Members {
 			fmt.Fprintf(out, "    %s\n", withDisplayName(m.Name, m.DisplayName))
+		}
+		if t.UnlistedManager {
+			fmt.Fprintf(out, "    %s, who manages it\n", text.Safe(t.Manager))
 		}
 	}
 	return errors.Join(err, out.Flush())

@@ -42,7 +42,7 @@ func TestATeamFromAStaffList(t *testing.T) {
 	amina.run(2, "team", "set", "north")
 	amina.run(1, "team", "set", "north@bilal", "chen").has(t, "only its manager")
 	amina.run(1, "send", "--team", "north", "Leave").has(t, "no such team")
-	amina.run(0, "team", "set", "North", "--from", staff).has(t, "accepted     3  north@amina", "The list for newcomer waits")
+	amina.run(0, "team", "set", "North", "--from", staff).has(t, "accepted     4  north@amina", "The list for newcomer waits")
 	amina.run(0, "team", "set", "north", "bilal,chen")
 	amina.run(0, "team", "list", "north").has(t, "bilal (بلال حداد)", "chen (陈伟)")
 

@@ -60,13 +60,8 @@ func TestAConversation(t *testing.T) {
 		p.click("#compose button", "Attach")
 		p.choose("Location")
 		p.press("#place", "north of town\r")
-		p.shows("#extras", "north of town")
-		p.press("#text", "We are here\r")
-		p.shows(".refused", "is not a location")
-		p.click(".stuck button", "Edit")
-		p.until(`find("#text").value === "We are here" && !find(".refused")`)
-		p.click("#compose button", "Attach")
-		p.choose("Location")
+		p.shows("dialog .problem", "is not a location")
+		p.run(`find("#place").value = ""`)
 		p.press("#place", "33.5138, 36.2765, 20\r")
 		p.shows("#extras", "33.5138")
 		p.click("#send", "")
@@ -239,7 +234,8 @@ func TestAnExpiryErrorEndsWithAnImportedRoster(t *testing.T) {
 		p.shows("dialog .problem", "roster")
 		p.look("import")
 		p.upload("roster-file", "newest.roster", n.Renew(7*24*time.Hour).Bytes())
-		p.lacks("#banner, .refused", "")
+		p.lacks("#banner", "")
+		p.onUnsent("Still here", "Try again")
 		p.until(`document.querySelectorAll("#messages .tick.saved").length === 2`)
 	})
 }
@@ -252,7 +248,7 @@ func TestASendIsStoredOnceThoughItsAnswerIsLostOrThePageReloads(t *testing.T) {
 		window.sends = 0;
 		window.fetch = async (url, init) => {
 			const answer = await real(url, init);
-			if (url.startsWith("v1/send") && ++window.sends) throw new TypeError("lost");
+			if (url.endsWith("/send") && ++window.sends) throw new TypeError("lost");
 			return answer;
 		};`)
 	p.write("bilal", "Take the bridge")
@@ -393,7 +389,9 @@ func TestATeam(t *testing.T) {
 		p.press("#text", "Meet at the depot at six\r")
 		p.shows("#messages .tick", "Delivered to 1 of 2")
 		p.click("#messages button.tick", "")
-		p.until(`/Saved/.test(find("dialog .row", "Chén Wěi").textContent) && /Delivered/.test(find("dialog .row", "بلال حداد").textContent)`)
+		p.until(`/Not reached yet/.test(find("dialog .row", "Chén Wěi").textContent) && /Delivered/.test(find("dialog .row", "بلال حداد").textContent)`)
+		p.lacks("dialog", "Saved")
+		p.until(`!find("dialog .row", "Chén Wěi").querySelector(".icon-saved, .icon-delivered") && !find("#messages .icon-saved")`)
 		p.look("who-has-it")
 		chen := dt.Open(t, chenDir, device.Options{})
 		p.until(`/Delivered/.test(find("dialog .row", "Chén Wěi").textContent)`)

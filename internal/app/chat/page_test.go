@@ -59,13 +59,16 @@ func (p *page) serve(d *device.Device) {
 
 func (p *page) load(hash string) {
 	p.t.Helper()
-	p.do(chromedp.EmulateViewport(p.width, 680), chromedp.Navigate(p.url+hash))
+	p.do(chromedp.EmulateViewport(p.width, 680))
+	p.agreeToLeave()
+	p.do(chromedp.Navigate(p.url + hash))
 	p.until(`document.querySelector("main, #locked")`)
 	p.do(chromedp.MouseClickXY(1, 1)) // a window without the focus marks nothing as read
 }
 
 func (p *page) reload() {
 	p.t.Helper()
+	p.agreeToLeave()
 	p.do(chromedp.Reload())
 }
 
@@ -168,6 +171,18 @@ func (p *page) press(selector, keys string) {
 	}
 }
 
+// typeAtOnce replaces all that the message field holds.
+func (p *page) typeAtOnce(text string) {
+	p.t.Helper()
+	p.run(`find("#text").value = %s; find("#text").dispatchEvent(new Event("input"))`, text)
+}
+
+// agreeToLeave answers the warning that the tab may give before it is closed.
+func (p *page) agreeToLeave() {
+	p.t.Helper()
+	p.run(`BeforeUnloadEvent.prototype.preventDefault = () => {}`)
+}
+
 func (p *page) upload(id, name string, contents []byte) {
 	p.t.Helper()
 	file := filepath.Join(p.t.TempDir(), name)
@@ -184,7 +199,8 @@ func (p *page) home() {
 func (p *page) talkTo(name string) {
 	p.t.Helper()
 	p.home()
-	p.press("#search", name+"\r")
+	p.press("#search", name)
+	p.clickOn(`[...document.querySelectorAll(".person")].find((e) => e.querySelector(".named").firstChild.textContent === %s)`, name)
 	p.shows("#peer", name)
 }
 

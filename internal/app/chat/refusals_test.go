@@ -4,39 +4,100 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/device"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
-func TestALaterMessageDoesNotPassOneThatWasRefusedForTheExpiry(t *testing.T) {
-	n, amina, bilal, p := pair(t)
-	dt.Check(amina.ImportRoster(dt.Context(t), n.Renew(-time.Minute).Bytes()))
+func (p *page) expire(n *dt.Network, d *device.Device) {
+	p.t.Helper()
+	dt.Check(d.ImportRoster(dt.Context(p.t), n.Renew(-time.Minute).Bytes()))
 	p.shows("#banner", "has expired")
-	p.press("#text", "Take the north road\r")
-	p.shows(".refused", "expired")
-	p.hold("^v1/status") // so that the page has yet to hear of the renewal
-	dt.Check(amina.ImportRoster(dt.Context(t), n.Renew(time.Hour).Bytes()))
+}
+
+func (p *page) renew(n *dt.Network, d *device.Device) {
+	p.t.Helper()
+	dt.Check(d.ImportRoster(dt.Context(p.t), n.Renew(7*24*time.Hour).Bytes()))
 	n.Publish()
-	p.press("#text", "No, the south road\r")
-	if got := dt.Next(t, bilal, 0); string(got.Body) != "Take the north road" {
-		t.Errorf("bilal has %q first", got.Body)
+	p.lacks("#banner", "")
+}
+
+// onUnsent clicks a button of the unsent message with a text.
+func (p *page) onUnsent(text, label string) {
+	p.t.Helper()
+	p.clickOn(`[...find(".unsent", %s).querySelectorAll("button")].find((e) => e.textContent === %s)`, text, label)
+}
+
+func wantTexts(t *testing.T, d *device.Device, texts ...string) {
+	t.Helper()
+	for i, want := range texts {
+		if got := dt.Next(t, d, uint64(i)); string(got.Body) != want {
+			t.Errorf("message %d is %q, not %q", i+1, got.Body, want)
+		}
 	}
 }
 
-func TestAStoredMessageWhoseFileIsRefusedInARepeatIsNotCalledUnsent(t *testing.T) {
+func TestRefusedMessagesOutliveTheirTabAndLeaveOnlyWhenAsked(t *testing.T) {
+	n, amina, bilal, p := pair(t)
+	p.expire(n, amina)
+	p.press("#text", "Take the north road\r")
+	p.upload("files", "map.pdf", []byte("the route"))
+	p.press("#text", "See the map\r")
+	p.until(`find(".unsent", "See the map").querySelector(".refused")`)
+
+	p.serve(amina) // on another port, so the browser has kept nothing
+	p.shows("#conversations a", "2 messages not sent")
+	p.talkTo("bilal")
+	p.shows(".unsent", "map.pdf")
+	p.draftIs("")
+	p.look("unsent")
+	p.renew(n, amina)
+	p.press("#text", "No, the south road\r")
+	wantTexts(t, bilal, "No, the south road")
+	p.onUnsent("See the map", "Try again")
+	if about, contents := attachment(t, bilal, 1, 0); about.Name != "map.pdf" || string(contents) != "the route" {
+		t.Errorf("bilal has %+v with %q", about, contents)
+	}
+	p.onUnsent("north road", "Delete")
+	p.lacks(".unsent", "")
+	p.lacks("#conversations", "not sent")
+}
+
+func TestARefusedTextThatAnotherTabCorrectsNeverGoes(t *testing.T) {
+	n, amina, bilal, p := pair(t)
+	p.expire(n, amina)
+	p.upload("files", "map.pdf", []byte("the route"))
+	p.press("#text", "meet at 5\r")
+	p.shows(".refused", "expired")
+	other, _ := p.another("#bilal")
+	other.onUnsent("meet at 5", "Edit")
+	other.draftIs("meet at 5")
+	other.shows("#extras", "map.pdf")
+	p.lacks(".unsent", "")
+	p.renew(n, amina)
+	other.typeAtOnce("meet at 6")
+	other.click("#send", "")
+	wantTexts(t, bilal, "meet at 6")
+	if _, contents := attachment(t, bilal, 0, 0); string(contents) != "the route" {
+		t.Errorf("the file has %q", contents)
+	}
+}
+
+func TestAMessageWhoseAnswersAreLostGoesOnceAndIsNotCalledUnsent(t *testing.T) {
 	_, _, bilal, p := pair(t)
-	p.run(`const real = fetch, refuse = (code) => new Response(JSON.stringify({error: code, code}) + "\n");
+	p.run(`const real = fetch, cut = new Set();
 		window.fetch = async (url, init) => {
-			if (window.stored && url.startsWith("v1/attachments?")) return (window.repeated = true), refuse("no_room");
-			const answer = await real(url, init);
-			return url.startsWith("v1/send") && !window.stored ? (await answer.text(), (window.stored = true), refuse("unwritten")) : answer;
-		};`)
+			const answer = await real(url, init), step = init?.method + url.split("?")[0];
+			if (!url.includes("/unsent") || !init?.method || cut.has(step)) return answer;
+			cut.add(step);
+			await answer.text();
+			throw new TypeError("lost");
+		};
+		new MutationObserver(() => (window.accused ||= !!find(".unsent", "Not sent"))).observe(document.body, {childList: true, subtree: true});`)
 	p.upload("files", "map.pdf", []byte("the route"))
 	p.press("#text", "See attached\r")
-	dt.Next(t, bilal, 0)
-	p.until("window.repeated")
 	p.press("#text", "And another thing\r")
-	dt.Next(t, bilal, 1)
-	p.until(`!document.querySelector(".unsent")`)
+	wantTexts(t, bilal, "See attached", "And another thing")
+	p.until(`!document.querySelector(".unsent") && document.querySelectorAll(".mine").length === 2 && !window.accused`)
 }
 
 func TestADroppedPhotoThatCannotBeReducedIsNotSentAsItIs(t *testing.T) {
@@ -46,3 +107,22 @@ func TestADroppedPhotoThatCannotBeReducedIsNotSentAsItIs(t *testing.T) {
 		find("#text").dispatchEvent(new ClipboardEvent("paste", {clipboardData}));`)
 	p.shows("#toast", "IMG_1.HEIC is not a picture")
 }
+
+func TestATabSaysThatItsProgramHangsAndWarnsBeforeItIsClosed(t *testing.T) {
+	_, _, bilal, p := pair(t)
+	p.shows("#link", "Connected")
+	p.hold("^v1/")
+	p.press("#text", "Do not cross\r")
+	p.run(`location.hash = "chen"`)
+	p.shows("#banner", "not answering")
+	p.shows("#link", "Not connected")
+	p.shows("#conversations a", "Not confirmed: Do not cross")
+	p.until(warnsBeforeClosing)
+	p.look("hang")
+	p.release()
+	wantTexts(t, bilal, "Do not cross")
+	p.lacks("#banner", "")
+	p.until("!" + warnsBeforeClosing)
+}
+
+const warnsBeforeClosing = `(!dispatchEvent(new Event("beforeunload", {cancelable: true})))`

@@ -72,7 +72,7 @@ func TestThePageAcrossAKillOfTheProgram(t *testing.T) {
 		})
 	}
 
-	scene("what is sent to a stopped program is shown whole, and then goes once", func(t *testing.T, amina *program, p *page, bilal *device.Device) {
+	scene("what is sent to a stopped program is shown whole, and goes only when it is sent again", func(t *testing.T, amina *program, p *page, bilal *device.Device) {
 		p.talkTo("bilal")
 		p.press("#text", "Do not ")
 		p.shows("#conversations", "Draft: Do not")
@@ -82,6 +82,7 @@ func TestThePageAcrossAKillOfTheProgram(t *testing.T) {
 
 		p.url = amina.start(true)
 		p.load("#bilal")
+		p.onUnsent("Do not cross the bridge", "Try again")
 		if got := dt.Next(t, bilal, 0); string(got.Body) != "Do not cross the bridge" {
 			t.Errorf("bilal has %q", got.Body)
 		}
@@ -102,6 +103,7 @@ func TestThePageAcrossAKillOfTheProgram(t *testing.T) {
 
 		p.url = amina.start(true)
 		p.load("#bilal")
+		p.onUnsent("Do not cross the bridge", "Try again")
 		dt.Next(t, bilal, 0)
 		p.shows("#messages .tick", "Delivered")
 		p.shows("#conversations", "Do not cross the bridge")
@@ -133,17 +135,37 @@ func TestThePageAcrossAKillOfTheProgram(t *testing.T) {
 		p.draftIs("")
 	})
 
-	scene("a message that was not stored is still the draft, and its file is missed", func(t *testing.T, amina *program, p *page, _ *device.Device) {
+	scene("a message that was sent again from a new tab does not go from the old one too", func(t *testing.T, amina *program, p *page, bilal *device.Device) {
 		p.talkTo("bilal")
-		p.run(`const real = fetch;
-			window.fetch = (url, init) => (url.startsWith("v1/attachments") ? new Promise(() => {}) : real(url, init));`)
+		amina.kill()
+		p.press("#text", "Do not cross\r")
+		p.shows(".unsent .refused", "send it again")
+		p.url = amina.start(true)
+		other, _ := p.another("#bilal")
+		other.press("#text", "Do not cross\r")
+		dt.Next(t, bilal, 0)
+		p.load("#bilal")
+		other.shows(".unsent .refused", "only if you try again")
+		p.press("#text", "That is all\r")
+		wantTexts(t, bilal, "Do not cross", "That is all")
+	})
+
+	scene("what waited behind an upload is with the program, and in the old tab's list", func(t *testing.T, amina *program, p *page, _ *device.Device) {
+		p.talkTo("bilal")
+		p.hold("^v1/attachments")
 		p.upload("files", "map.pdf", []byte("the route"))
 		p.press("#text", "See attached\r")
-		p.shows("#conversations", "Draft: See attached")
-		p.draftIs("")
+		p.press("#text", "Do not cross\r")
+		other, _ := p.another("")
+		other.shows("#conversations", "2 messages not sent")
+		p.run(`location.hash = ""`)
 		amina.kill()
-		p.url = amina.start(false)
-		other, _ := p.another("#bilal")
+		p.shows("#conversations", "Not confirmed: Do not cross")
+		p.until(warnsBeforeClosing)
+		other.url = amina.start(false)
+		other.load("#bilal")
+		other.shows(".unsent", "Do not cross")
+		other.onUnsent("See attached", "Edit")
 		other.draftIs("See attached")
 		other.shows("#extras", "1 part of this draft is not in this tab")
 	})

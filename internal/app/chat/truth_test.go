@@ -27,7 +27,7 @@ func TestAPostsCountStaysTrueAsItsCopiesGo(t *testing.T) {
 	first := dt.Must(amina.Teams().Post(ctx, team.ID, []byte("Meet at six"), device.Terms{}))
 	p.click("#conversations a", "north")
 	p.shows("#peer", "3 members")
-	p.shows("#messages .tick.saved", "Delivered to 1 of 2")
+	p.shows("#messages .tick", "Delivered to 1 of 2")
 	p.act("Meet at six", "Delete")
 	p.choose("Delete")
 	p.shows("dialog .problem", "can be deleted once")
@@ -38,6 +38,11 @@ func TestAPostsCountStaysTrueAsItsCopiesGo(t *testing.T) {
 	if tally := dt.Must(amina.Posts().Find(first.Post)); tally.Recipients != 2 || tally.Delivered != 1 || tally.Saved != 1 {
 		t.Errorf("the tally is %+v", tally)
 	}
+	p.click("dialog button", "Close")
+	p.click("#messages button.tick", "")
+	p.shows("dialog h3", "Not reached: 1")
+	p.shows("dialog h3", "Reached: 1")
+	p.shows("dialog .hint", "1 whose name has been erased")
 }
 
 func TestAStaleEditOfATeamIsRefused(t *testing.T) {

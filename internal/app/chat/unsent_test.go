@@ -48,7 +48,6 @@ func TestAFileThatHasMovedIsNotSentAndHoldsNothingUp(t *testing.T) {
 	if got := dt.Next(t, bilal, 0); string(got.Body) != "And another thing" {
 		t.Errorf("bilal has %q", got.Body)
 	}
-	p.run(`BeforeUnloadEvent.prototype.preventDefault = () => {}`) // the user agrees to leave
 	p.reload()
 	p.until(`find(".unsent", "See attached").querySelector(".refused")`)
 }
@@ -92,12 +91,14 @@ func TestADraftThatIsTooLongToKeepNeverGoesBack(t *testing.T) {
 	_, amina, _, p := pair(t)
 	p.press("#text", "An older text")
 	eventually(t, "the draft", func() bool { return conversation(amina, "bilal").Draft.Text != "" })
-	p.run(`find("#text").value = "long ".repeat(20000); find("#text").dispatchEvent(new Event("input"))`)
+	long := strings.Repeat("long ", device.MaxDraft/5+1)
+	p.typeAtOnce(long)
 	p.talkTo("chen")
 	p.talkTo("bilal")
 	eventually(t, "the older text gone", func() bool { return conversation(amina, "bilal").Draft.Text == "" })
 	p.shows("#messages", "No messages")
-	p.draftIs(strings.Repeat("long ", 20000))
+	p.draftIs(long)
+	p.until(warnsBeforeClosing)
 }
 
 func TestWhatIsWrittenBeforeADraftIsReadLeavesIt(t *testing.T) {

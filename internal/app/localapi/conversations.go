@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/platform/text"
 )
 
 // lastBodyBytes is the largest body that a conversation's line has of its last message.
@@ -28,6 +29,7 @@ type Conversation struct {
 	Read        uint64   `json:"read"`
 	KeyChanged  bool     `json:"key_changed"`
 	Draft       *Draft   `json:"draft,omitempty"`
+	Unsent      int      `json:"unsent,omitempty"`
 	Timer       string   `json:"timer,omitempty"`
 	Last        *Message `json:"last,omitempty"`
 }
@@ -46,6 +48,7 @@ type Message struct {
 	Order        uint64    `json:"order"`
 	Conversation string    `json:"conversation"`
 	DisplayName  string    `json:"display_name,omitempty"` // of its sender
+	Excerpt      string    `json:"excerpt,omitempty"`      // of a text that is too long to be given whole
 	Incoming     *Incoming `json:"incoming,omitempty"`
 	Outgoing     *Outgoing `json:"outgoing,omitempty"`
 	Post         *Post     `json:"post,omitempty"`
@@ -60,7 +63,7 @@ type Quote struct {
 }
 
 func conversation(c device.Conversation) Conversation {
-	shown := Conversation{ID: c.ID, Order: c.Order, Name: teamName(c.ID), Unread: c.Unread, Read: c.Read, KeyChanged: c.KeyChanged}
+	shown := Conversation{ID: c.ID, Order: c.Order, Name: teamName(c.ID), Unread: c.Unread, Read: c.Read, KeyChanged: c.KeyChanged, Unsent: c.Unsent}
 	shown.DisplayName, shown.Timer = shownAs(shown.Name, c.DisplayName), seconds(c.Timer)
 	if c.Team.ID != "" {
 		shown.Team = new(briefTeam(c.Team))
@@ -69,12 +72,12 @@ func conversation(c device.Conversation) Conversation {
 		shown.Draft = &Draft{Text: d.Text, ReplyTo: d.ReplyTo, Unkept: d.Unkept, Key: d.Key, Tag: d.Tag()}
 	}
 	if c.Last.Order != 0 {
-		shown.Last = new(message(c.Last, lastBodyBytes))
+		shown.Last = new(message(c.Last, lastBodyBytes, nil))
 	}
 	return shown
 }
 
-func message(m device.Message, maxBody uint64) Message {
+func message(m device.Message, maxBody uint64, sought text.Query) Message {
 	shown := Message{Order: m.Order, Conversation: m.Conversation, DisplayName: m.Incoming.DisplayName}
 	if m.Incoming.Pos != 0 {
 		shown.Incoming = new(incoming(m.Incoming, maxBody))
@@ -83,6 +86,9 @@ func message(m device.Message, maxBody uint64) Message {
 		if len(m.Body) == m.Outgoing.Size && uint64(len(m.Body)) <= maxBody {
 			shown.Outgoing.Body = BodyOf(m.Body)
 		}
+	}
+	if maxBody > 0 && uint64(len(m.Body)) > maxBody && utf8.Valid(m.Body) {
+		shown.Excerpt = sought.Excerpt(string(m.Body))
 	}
 	if m.Post.ID != "" {
 		shown.Post = new(Post(m.Post))
@@ -93,26 +99,28 @@ func message(m device.Message, maxBody uint64) Message {
 	return shown
 }
 
+// about serves a call whose path names a conversation.
+func about(serve func(c *call, id string) error) func(*call) error {
+	return func(c *call) error {
+		id, err := device.ConversationID(c.PathValue("id"))
+		if err != nil {
+			return badRequest("%v", err)
+		}
+		return serve(c, id)
+	}
+}
+
 func (s *server) routeConversations(mux *http.ServeMux) {
 	all := s.device.Conversations()
-	about := func(serve func(c *call, id string) error, parameters ...string) http.Handler {
-		return route(func(c *call) error {
-			id, err := device.ConversationID(c.PathValue("id"))
-			if err != nil {
-				return badRequest("%v", err)
-			}
-			return serve(c, id)
-		}, parameters...)
-	}
 	mux.Handle("GET /v1/conversations", route(s.conversations, "before", "limit"))
-	mux.Handle("GET /v1/conversations/{id}", about(func(c *call, id string) error { return c.conversation(all.Find(id)) }))
-	mux.Handle("DELETE /v1/conversations/{id}", about(func(c *call, id string) error { return all.Delete(c.Context(), id) }))
-	mux.Handle("GET /v1/conversations/{id}/messages", about(func(c *call, id string) error {
+	mux.Handle("GET /v1/conversations/{id}", route(about(func(c *call, id string) error { return c.conversation(all.Find(id)) })))
+	mux.Handle("DELETE /v1/conversations/{id}", route(about(func(c *call, id string) error { return all.Delete(c.Context(), id) })))
+	mux.Handle("GET /v1/conversations/{id}/messages", route(about(func(c *call, id string) error {
 		return c.messages(func(before uint64) iter.Seq2[device.Message, error] { return all.Messages(id, before) })
-	}, "before", "after", "limit", "max_body"))
-	mux.Handle("POST /v1/conversations/{id}/read", about(s.markRead, "through"))
-	mux.Handle("PUT /v1/conversations/{id}/draft", about(s.setDraft, "reply_to", "unkept", "id"))
-	mux.Handle("PUT /v1/conversations/{id}/timer", about(s.setTimer, "expires_in"))
+	}), "before", "after", "limit", "max_body"))
+	mux.Handle("POST /v1/conversations/{id}/read", route(about(s.markRead), "through"))
+	mux.Handle("PUT /v1/conversations/{id}/draft", route(about(s.setDraft), "reply_to", "unkept", "id", "replaces"))
+	mux.Handle("PUT /v1/conversations/{id}/timer", route(about(s.setTimer), "expires_in"))
 	mux.Handle("GET /v1/search", route(s.search, "q", "conversation", "before", "limit", "max_body"))
 }
 
@@ -155,7 +163,7 @@ func (c *call) messages(list func(before uint64) iter.Seq2[device.Message, error
 			return err
 		}
 		limit--
-		if err := c.line(message(m, maxBody)); err != nil || limit == 0 {
+		if err := c.line(message(m, maxBody, text.NewQuery(c.query.Get("q")))); err != nil || limit == 0 {
 			return err
 		}
 	}
@@ -214,5 +222,5 @@ func (s *server) setDraft(c *call, id string) error {
 		return err
 	}
 	draft := device.Draft{Text: string(typed), ReplyTo: c.query.Get("reply_to"), Unkept: int(min(unkept, math.MaxInt32)), Key: c.query.Get("id")}
-	return c.conversation(s.device.Conversations().SetDraft(c.Context(), id, draft))
+	return c.conversation(s.device.Conversations().ReplaceDraft(c.Context(), id, c.query.Get("replaces"), draft))
 }

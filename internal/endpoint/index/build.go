@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -47,6 +48,7 @@ func (x *Index) Build(salvaged bool) {
 	}
 	var drafted []string
 	record.Each(x.store, rows.DraftTable, func(id, _ []byte) { drafted = append(drafted, string(id)) })
+	record.Each(x.store, rows.UnsentTable, func(row, _ []byte) { drafted = append(drafted, string(row[:bytes.IndexByte(row, 0)])) })
 	for _, id := range drafted {
 		x.Raise(id)
 	}

@@ -103,11 +103,32 @@ func (x *Index) noteRemoval(e *entry) {
 	rank := s.rank
 	if e.order == s.last {
 		s.last = x.newest(e.conversation)
-		if x.store.Get(draftKey(e.conversation)) == nil {
+		if !x.isBeingWritten(e.conversation) {
 			rank = s.last
 		}
 	}
 	x.save(e.conversation, s, rank)
+}
+
+// isBeingWritten reports whether a conversation has a draft or an unsent message, either of which keeps its place in the list.
+func (x *Index) isBeingWritten(id string) bool {
+	return x.store.Get(draftKey(id)) != nil || x.countUnsent(id) > 0
+}
+
+func (x *Index) countUnsent(id string) (n int) {
+	x.store.Scan(rows.NamePrefix(rows.UnsentTable, id), nil, func(_, _ []byte) bool {
+		n++
+		return true
+	})
+	return n
+}
+
+// Lower puts a conversation back where its newest message has it, once nothing is being written there.
+func (x *Index) Lower(id string) {
+	if s, found := x.summary(id); found && !x.isBeingWritten(id) {
+		x.save(id, s, s.last)
+	}
+	x.tell(id)
 }
 
 // Raise puts a conversation at the top of the list, even if it has no message.
@@ -150,7 +171,7 @@ func (x *Index) List(before uint64, limit int) (ids []string) {
 // Conversation fills in what the index knows. One that does not exist is empty.
 func (x *Index) Conversation(id string) report.Conversation {
 	s, _ := x.summary(id)
-	c := report.Conversation{ID: id, Order: s.rank, Unread: int(s.unread), Read: s.read}
+	c := report.Conversation{ID: id, Order: s.rank, Unread: int(s.unread), Read: s.read, Unsent: x.countUnsent(id)}
 	record.Get(x.store, draftKey(id), (*draft)(&c.Draft))
 	seconds, _ := binary.Uvarint(x.store.Get(timerKey(id)))
 	c.Timer = time.Duration(seconds) * time.Second
@@ -206,7 +227,7 @@ func (x *Index) SetDraft(id string, d report.Draft) error {
 		}
 		return nil
 	}
-	if !x.store.Take(4 * report.MaxDraft) {
+	if !x.store.Take(4 * int64(max(len(d.Text), 64<<10))) {
 		return report.ErrNoRoom
 	}
 	record.Put(x.store, draftKey(id), (*draft)(&d))
@@ -239,12 +260,11 @@ func (x *Index) SetTimer(id string, timer time.Duration) {
 	x.tell(id)
 }
 
-// Tidy erases a conversation's draft, and the conversation itself if it has no message.
+// Tidy erases a conversation's draft, and the conversation itself if it has nothing else.
 func (x *Index) Tidy(id string) {
 	x.store.Delete(draftKey(id))
-	if s, found := x.summary(id); found {
-		x.save(id, s, s.last)
-		x.tell(id)
+	if _, found := x.summary(id); found {
+		x.Lower(id)
 	}
 }
 

@@ -9,13 +9,14 @@ import (
 )
 
 // MaxDraft is the most bytes in a draft.
-const MaxDraft = 64 << 10
+const MaxDraft = 1 << 20
 
 // Errors for what a caller has given.
 var (
-	ErrBadID     = errors.New("a message's id is 16 hexadecimal digits, and a post's 32")
-	ErrLongDraft = errors.New("a draft may have at most 64 KiB")
-	ErrLongKey   = fmt.Errorf("the id is longer than %d bytes", MaxKey)
+	ErrBadID        = errors.New("a message's id is 16 hexadecimal digits, and a post's 32")
+	ErrLongDraft    = errors.New("a draft may have at most 1 MiB")
+	ErrDraftChanged = errors.New("the draft has been changed or sent since it was read")
+	ErrLongKey      = fmt.Errorf("the id is longer than %d bytes", MaxKey)
 )
 
 // A Conversation is the mail with one name, or in one team.
@@ -29,6 +30,7 @@ type Conversation struct {
 	Read        uint64  // the Order of the last message that has been read
 	Last        Message // with no Order if there is none
 	Draft       Draft
+	Unsent      int           // how many messages wait for their user's word
 	Timer       time.Duration // the ExpiresIn that the user has chosen for what they write here
 }
 
@@ -45,8 +47,14 @@ type Draft struct {
 // Empty reports whether a draft has nothing to keep.
 func (d Draft) Empty() bool { return d == Draft{Key: d.Key} }
 
+// NoDraft is the Tag of an empty draft.
+const NoDraft = "none"
+
 // Tag differs for each draft.
 func (d Draft) Tag() string {
+	if d.Empty() {
+		return NoDraft
+	}
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %q", d.Text, d.ReplyTo, d.Unkept, d.Key))
 	return hex.EncodeToString(sum[:16])
 }

@@ -2,18 +2,18 @@
 
 import { call, download, erase, mailOf, mailPath, post, textOf } from "./api.js";
 import { element } from "./dom.js";
-import { coordinates, fill, moment } from "./format.js";
+import { asLocation, coordinates, fill, moment } from "./format.js";
 import { picker } from "./people.js";
+import { openPost } from "./post.js";
 import { go } from "./route.js";
 import { attempt, choices, closeWith, confirmSheet, sheet } from "./sheet.js";
-import { openPost } from "./teams.js";
 import { words } from "./words.js";
 
 /** @import {Message} from "./api.js" */
-/** @import {Sender, Unsent} from "./sender.js" */
+/** @import {Sender, Written} from "./sender.js" */
 /**
- * @typedef {{sender: Sender, reply: (message: Message) => void, edit: (unsent: Unsent) => void,
- *   discard: (unsent: Unsent) => void, nameOf: (name: string) => string}} Context
+ * @typedef {{sender: Sender, reply: (message: Message) => void,
+ *   takeBack: (written: Written, lostFiles: number) => Promise<void>}} Context
  */
 
 /** @param {Message} message */
@@ -78,8 +78,7 @@ export function readdress(message, { sender }) {
     const body = await textOf(content);
     if (body === undefined) files.push({ file: new File([content], words.file, { type: content.type }), preview: undefined });
     if (canCancel(message)) await post(`${path}/cancel`);
-    const place = location && [location.lat, location.lon, location.accuracy_m ?? 0].join(",");
-    sender.add({ to, body: body ?? "", files, location: place, expires_in: message.outgoing?.expires_in, after: Number.MAX_SAFE_INTEGER });
+    sender.add({ to, body: body ?? "", files, location: location && asLocation(location), expires_in: message.outgoing?.expires_in });
     go(to);
   };
   const { attempt, dialog } = sheet(words.readdress, picker(words.search, ({ id }) => attempt(() => move(id))));

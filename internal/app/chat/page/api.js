@@ -11,15 +11,17 @@
  * @typedef {"queued" | "saved" | "delivered" | "cancelled" | "abandoned"} State
  * @typedef {Mail & {to: string, state: State, reason?: string, expires_in?: string}} Outgoing
  * @typedef {{id: string, recipients: number} & Record<State, number>} Post
- * @typedef {{order: number, conversation: string, display_name?: string, incoming?: Incoming,
+ * @typedef {{order: number, conversation: string, display_name?: string, excerpt?: string, incoming?: Incoming,
  *   outgoing?: Outgoing, post?: Post, quote?: {order: number, from: string, body: string}}} Message
  * @typedef {{name: string, display_name: string}} Member
  * @typedef {Member & {teams: string[], key?: string}} Contact
  * @typedef {{id: string, name: string, manager: string, version: number, size: number, unlisted_manager?: boolean, members?: Member[],
  *   state: "accepted" | "invited" | "left" | "removed" | "unknown"}} Team
  * @typedef {{body: string, reply_to?: string, unkept?: number, id?: string, tag?: string}} Draft
+ * @typedef {{id: string, body: string, written: string, reply_to?: string, location?: Place, expires_in?: string,
+ *   attachments?: Attachment[], unkept?: number, reason?: string}} Unsent
  * @typedef {{id: string, order: number, name: string, display_name: string, team?: Team, unread: number,
- *   read: number, key_changed: boolean, draft?: Draft, timer?: string, last?: Message}} Conversation
+ *   read: number, key_changed: boolean, draft?: Draft, unsent?: number, timer?: string, last?: Message}} Conversation
  * @typedef {{from: string, after: number, at: string, unsure?: boolean}} Gap
  * @typedef {{name: string, key: string, network: string, version: number, expires: string, connected: string[],
  *   can_send: boolean, expired: boolean, cut_off: boolean, protection: "none" | "passphrase" | "key",
@@ -53,6 +55,11 @@ export function address(path, query) {
 
 /** @param {string} id */
 export const conversationPath = (id) => `v1/conversations/${encodeURIComponent(id)}`;
+/**
+ * @param {string} conversation
+ * @param {string} id
+ */
+export const unsentPath = (conversation, id) => `${conversationPath(conversation)}/unsent/${encodeURIComponent(id)}`;
 /** @param {string} id */
 export const teamPath = (id) => `v1/teams/${encodeURIComponent(id)}`;
 /** @param {Message} message */

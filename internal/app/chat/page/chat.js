@@ -9,29 +9,35 @@ import { isLocked, untilUnlocked } from "./lock.js";
 import { notify, offerNotifications } from "./notify.js";
 import { paced } from "./pace.js";
 import { Pane } from "./pane.js";
+import { refreshPost } from "./post.js";
 import { route } from "./route.js";
 import { Search } from "./search.js";
 import { Sender } from "./sender.js";
 import { importRoster, openSettings } from "./settings.js";
 import { attempt, closeSheet } from "./sheet.js";
 import { readStatus, status } from "./status.js";
-import { editTeam, refreshPost } from "./teams.js";
+import { editTeam } from "./teams.js";
 import { fromDevice, locale, words } from "./words.js";
 
-/** No event marks the approach of an expiry, or a new day. */
-const tickMs = 60_000;
+/** No event marks the approach of an expiry, a new day or time zone, or a program that hangs. */
+const tickMs = 10_000;
+/** A program that takes this long over its status is not to be relied on. */
+const answerMs = 3000;
 
 Object.assign(document.documentElement, { lang: locale, dir: words.direction });
 await untilUnlocked();
 
 /** @type {Pane | undefined} */
 let pane;
-const list = new List(showUnread);
-const search = new Search();
-const sender = new Sender(async () => {
+const sender = new Sender(() => {
+  list.draw();
   pane?.thread.draw();
-  await pane?.thread.refresh();
+  refreshStatus();
+  return Promise.all([list.refresh(), pane?.thread.refresh()]);
 });
+/** @type {List} */
+const list = new List(sender, showUnread);
+const search = new Search();
 
 const link = element("span", { id: "link", className: "last", role: "status" });
 const banner = element("div", { id: "banner", role: "alert" });
@@ -46,21 +52,36 @@ const main = element("main", {},
   element("p", { id: "choose", className: "hint" }, words.choose));
 
 const refreshStatus = paced(async () => {
+  const overdue = setTimeout(() => showLost(words.notAnswering, words.notAnswered), answerMs);
   try {
     await readStatus();
     showStatus();
-    sender.resume();
+    if (isLost) sender.stall("");
+    isLost = false;
+    pane?.thread.draw();
     if (mailHidden) list.refresh();
     mailHidden = false;
   } catch (error) {
     if (isLocked(error)) return forgetAll();
-    showLink(false);
-    showBanner(words.stopped, false);
+    showLost(words.stopped, words.notStored);
     if (!mailHidden) hideMail();
+  } finally {
+    clearTimeout(overdue);
   }
 });
 
-let mailHidden = false;
+let [isLost, mailHidden] = [false, false];
+
+/**
+ * @param {string} warning for the banner
+ * @param {string} reason for the messages that this tab is sending
+ */
+function showLost(warning, reason) {
+  isLost = true;
+  showLink(false);
+  showBanner(warning, false);
+  sender.stall(reason);
+}
 
 /** A tab that has lost the program would not hear of an erasure or of the lock. It keeps only what the user is writing. */
 function hideMail() {
@@ -137,6 +158,7 @@ function searchWithin(conversation) {
 
 document.body.replaceChildren(banner, main);
 showStatus();
+sender.recover();
 open();
 follow((news, leading) => {
   if (news.status) refreshStatus();
@@ -149,7 +171,6 @@ follow((news, leading) => {
   notify(news.arrived, leading);
 });
 list.refresh();
-sender.resume();
 
 addEventListener("hashchange", open);
 addEventListener("pagehide", () => pane?.composer.draft.flush());

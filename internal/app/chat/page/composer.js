@@ -2,17 +2,16 @@
 
 import { address, call, conversationPath, mailOf } from "./api.js";
 import { arrange, box, button, element, fileInput, icon, iconButton, text } from "./dom.js";
-import { DraftWriter, inTurn } from "./draft.js";
-import { author, count, duration, fill, gist, size } from "./format.js";
+import { DraftWriter, inTurn, merge } from "./draft.js";
+import { asLocation, author, coordinates, count, duration, fill, gist, size } from "./format.js";
 import { shrink } from "./photo.js";
-import { standsFor } from "./sender.js";
 import { attempt, choices, field, formSheet, sheet, toast } from "./sheet.js";
 import { explain, words } from "./words.js";
 
-/** @import {Draft, Message} from "./api.js" */
+/** @import {Draft, Message, Place} from "./api.js" */
 /** @import {Child, Part} from "./dom.js" */
 /** @import {Choice} from "./sheet.js" */
-/** @import {Sender, Unsent, Upload} from "./sender.js" */
+/** @import {Sender, Upload, Written} from "./sender.js" */
 
 /** The choices for the timer, as expires_in takes them. */
 const timers = ["300s", "3600s", "86400s", "604800s", "2419200s"];
@@ -59,11 +58,8 @@ class Composer {
   /** How many parts of the draft are in another tab, or went with one. */
   #missing = 0;
   timer = "";
-  /** Until the device's draft has been read, nothing may be written over it. */
-  #loaded = false;
-  #editedEarly = false;
-  /** @type {{shown: () => Message[], newest: () => number, sent: () => void}} */
-  #pane = { shown: () => [], newest: () => 0, sent: () => {} };
+  /** @type {{shown: () => Message[], sent: () => void}} */
+  #pane = { shown: () => [], sent: () => {} };
 
   /**
    * @param {string} id
@@ -72,7 +68,7 @@ class Composer {
   constructor(id, sender) {
     this.id = id;
     this.sender = sender;
-    this.draft = new DraftWriter(id);
+    this.draft = new DraftWriter(id, (theirs, base) => this.#adopt(theirs, base));
     this.view.onsubmit = (event) => {
       event.preventDefault();
       this.#submit();
@@ -92,15 +88,18 @@ class Composer {
     };
   }
 
-  /** @param {{shown: () => Message[], newest: () => number, sent: () => void}} pane */
+  /** @param {{shown: () => Message[], sent: () => void}} pane */
   open(pane) {
     this.#pane = pane;
-    this.#loaded = false;
     this.draw();
   }
 
-  /** @param {Unsent} refused goes ahead of whatever has been typed since */
-  takeBack({ body, files, location = "", reply_to = "", lostFiles = 0 }) {
+  /**
+   * Resolves once the device has the message as a draft, if it can keep one so long.
+   * @param {Written} refused goes ahead of whatever has been typed since
+   * @param {number} lostFiles
+   */
+  async takeBack({ body, files, location = "", reply_to = "" }, lostFiles) {
     const usable = files.filter(({ failure }) => !failure);
     this.#text.value = [body, this.#typed].filter(Boolean).join("\n");
     this.#uploads.push(...usable.map((upload) => Object.assign(upload, { id: crypto.randomUUID() })));
@@ -109,19 +108,18 @@ class Composer {
     this.#replyTo ||= reply_to;
     this.#edited();
     this.focus();
-  }
-
-  /** @param {Unsent} refused */
-  discard(refused) {
-    if (standsFor(this.draft.known, refused)) this.#edited();
-    this.sender.forget(refused);
+    await this.draft.save();
   }
 
   /** Follows the deletion of the conversation. */
   forget() {
+    this.clear();
+    this.sender.forgetFailed(this.id);
+  }
+
+  clear() {
     this.#empty();
     this.#edited();
-    this.sender.forgetRefused(this.id);
   }
 
   #empty() {
@@ -134,21 +132,19 @@ class Composer {
     this.#text.focus();
   }
 
-  /** @param {Draft} [draft] as the device has it, perhaps from another tab */
-  adopt(draft) {
-    const [isNews, editedEarly] = [this.draft.isNews(draft), this.#editedEarly];
-    this.#loaded = true;
-    this.#editedEarly = false;
-    if (isNews && !this.sender.isUnsent(this.id, draft)) {
-      this.draft.adopt(draft);
-      if (!draft && !editedEarly) this.#empty();
-      const { body = "", reply_to = "", unkept = 0 } = draft ?? {};
-      const typed = editedEarly ? [body, this.#typed].filter(Boolean).join("\n") : body;
-      if (this.#typed !== typed) this.#text.value = typed;
-      this.#replyTo = (editedEarly && this.#replyTo) || reply_to;
-      this.#missing = editedEarly ? unkept : Math.max(unkept - this.#held, 0);
-    }
-    if (editedEarly) this.#edited();
+  /**
+   * @param {Draft | undefined} theirs as the device has it, perhaps from another tab
+   * @param {string} [base] the text that this tab has changed meanwhile, if it has
+   */
+  #adopt(theirs, base) {
+    const { body = "", reply_to = "", unkept = 0 } = theirs ?? {};
+    const isChanged = base !== undefined;
+    if (!theirs && !isChanged) this.#empty();
+    const typed = isChanged ? merge(base, this.#typed, body) : body;
+    if (this.#typed !== typed) this.#text.value = typed;
+    this.#replyTo = (isChanged && this.#replyTo) || reply_to;
+    this.#missing = Math.max(unkept - this.#held, isChanged ? this.#missing : 0);
+    if (isChanged) this.#edited();
   }
 
   /** @param {Message} message */
@@ -197,6 +193,11 @@ class Composer {
     attempt(() => inTurn(() => call(address(`${conversationPath(this.id)}/timer`, { expires_in: timer }), { method: "PUT" })));
   }
 
+  get #place() {
+    const [lat, lon] = this.#location.split(",").map(Number);
+    return `\u2066${coordinates({ lat, lon })}\u2069`;
+  }
+
   get #typed() {
     return this.#text.value.trim() ? this.#text.value : "";
   }
@@ -212,8 +213,6 @@ class Composer {
   }
 
   #record() {
-    this.#editedEarly = !this.#loaded;
-    if (this.#editedEarly) return;
     this.draft.edit({ body: this.#typed, reply_to: this.#replyTo, unkept: this.#held + this.#missing });
   }
 
@@ -225,10 +224,9 @@ class Composer {
     if (this.#held || !this.draft.idOf(body)) this.#record();
     this.sender.add({
       to: this.id, body, files: this.#uploads, location: this.#location, reply_to: this.#replyTo, expires_in: this.timer,
-      after: this.#pane.newest(), id: this.#editedEarly ? undefined : this.draft.idOf(body), ends_draft: this.draft.known?.tag,
-    }, this.draft.handOver());
+      id: this.draft.idOf(body), drafts: this.draft.handOver(),
+    });
     this.#empty();
-    this.#editedEarly = false;
     this.draw();
     this.#pane.sent();
     this.focus();
@@ -261,7 +259,9 @@ class Composer {
       }, () => (note.textContent = words.noPosition), { enableHighAccuracy: true, timeout: 60_000 });
     };
     const take = async () => {
-      this.#location = input.value.trim();
+      /** @type {Place[]} */
+      const [place] = await call(address("v1/location", { location: input.value.trim() }));
+      this.#location = asLocation(place);
       this.#edited();
     };
     formSheet(words.location, words.attach, take, field(words.coordinates, input), button(words.myPosition, locate), note);
@@ -277,7 +277,7 @@ class Composer {
     arrange(this.#extras, [
       this.timer && this.#chip(["timer", this.timer], () => this.#setTimer(""), () => icon("timer"), fill(words.timerSet, { duration: duration(this.timer) })),
       this.#replyTo && this.#chip(["reply", this.#replyTo, replying], editing(() => (this.#replyTo = "")), () => icon("reply"), replying, answered && gist(answered)),
-      this.#location && this.#chip(["location", this.#location], editing(() => (this.#location = "")), () => icon("location"), words.location, this.#location),
+      this.#location && this.#chip(["location", this.#location], editing(() => (this.#location = "")), () => icon("location"), words.location, this.#place),
       this.#missing > 0 && this.#chip(["missing", this.#missing], editing(() => (this.#missing = 0)), () => icon("file"), count(words.missing, this.#missing), words.missingNote),
       ...this.#uploads.map(({ id, file, preview }) => this.#chip(
         [id, file.size, preview ?? ""], () => this.#drop(id),

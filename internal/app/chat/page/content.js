@@ -2,7 +2,7 @@
 
 import { download, erase, post, textOf } from "./api.js";
 import { arrange, box, button, element, icon, iconButton, setChildren, text } from "./dom.js";
-import { amount, coordinates, fill, size } from "./format.js";
+import { amount, boundary, coordinates, fill, size } from "./format.js";
 import { drawPreview } from "./photo.js";
 import { attempt, closeWith, confirmSheet, sheet } from "./sheet.js";
 import { fromDevice, words } from "./words.js";
@@ -12,14 +12,13 @@ import { fromDevice, words } from "./words.js";
 
 /** How many characters of a text are shown at first, and with each "Read more". */
 const [firstChars, moreChars] = [1500, 50_000];
-const characters = new Intl.Segmenter();
 const pictureTypes = ["image/jpeg", "image/png", "image/gif", "image/webp"];
 
 /** @param {string} content */
 export function textBody(content) {
   const made = box("body");
   const show = (/** @type {number} */ chars) => {
-    const end = characters.segment(content).containing(chars)?.index || chars;
+    const end = boundary(content, chars) || chars;
     setChildren(made, element("p", {}, content.slice(0, end)), content.length > chars && button(words.readMore, () => show(chars + moreChars)));
   };
   show(firstChars);

@@ -1,8 +1,10 @@
 // What there is to know and to do about a conversation as a whole.
 
 import { address, call, conversationPath, erase, post, teamPath } from "./api.js";
+import { textBody } from "./content.js";
 import { box, button, element, text } from "./dom.js";
 import { fill, headcount } from "./format.js";
+import { nameOf } from "./names.js";
 import { personRow } from "./people.js";
 import { go } from "./route.js";
 import { attempt, choices, confirmSheet, field, formSheet, sheet } from "./sheet.js";
@@ -19,25 +21,28 @@ export const canWrite = ({ team }) => !team || team.state === "accepted" || team
 /**
  * Makes the notice that stands above the message field, if one is due.
  * @param {Conversation} conversation
+ * @param {() => void} eraseDraft
  */
-export function notice(conversation) {
-  const { id, team, display_name: name } = conversation;
+export function notice(conversation, eraseDraft) {
+  const { id, team, draft } = conversation;
+  const name = nameOf(id, conversation.display_name);
   if (conversation.key_changed) return box("notice", fill(words.keyChanged, { name }), button(words.checkKey, () => checkKey(conversation)));
   if (team?.state === "invited") {
     return box("notice", fill(words.invited, { name: team.manager }),
       box("buttons", button(words.accept, () => attempt(() => post(`${teamPath(id)}/accept`))), button(words.leave, () => leave(id))));
   }
-  return canWrite(conversation) ? box("") : box("notice", words.notMember);
+  if (canWrite(conversation)) return box("");
+  return box("notice", words.notMember, draft && box("left-draft", text("drafted", fill(words.said, { name: words.draft })), textBody(draft.body), button(words.deleteDraft, eraseDraft)));
 }
 
 /**
  * The key is typed and not shown, so that confirming it takes asking for it.
  * @param {Conversation} conversation
  */
-function checkKey({ id, display_name: name }) {
+function checkKey({ id, display_name }) {
   const key = element("input", { id: "key", required: true, dir: "ltr", autocapitalize: "none", autocomplete: "off", spellcheck: false });
   formSheet(words.checkKey, words.confirm, () => post(address(`v1/contacts/${encodeURIComponent(id)}/confirm`, { key: key.value.trim() })),
-    element("p", {}, fill(words.checkKeyNote, { name })), field(words.key, key));
+    element("p", {}, fill(words.checkKeyNote, { name: nameOf(id, display_name) })), field(words.key, key));
 }
 
 /** @param {string} id of one that may have only what this tab holds */
@@ -57,7 +62,7 @@ export async function openDetails(conversation, deleted, ...more) {
   const [team] = conversation.team && canWrite(conversation) ? await call(teamPath(id)) : [];
   const managing = team?.manager === status.name;
   const about = box("");
-  sheet(conversation.display_name, about,
+  sheet(nameOf(id, conversation.display_name), about,
     choices(
       ...more,
       managing && ["team", words.editTeam, () => editTeam(team)],
@@ -67,7 +72,7 @@ export async function openDetails(conversation, deleted, ...more) {
     ),
     team && box("members",
       element("h3", {}, `${headcount(team)} · ${fill(words.managedBy, { name: team.manager })}`),
-      ...(team.members ?? []).map(({ name, display_name }) => personRow({ id: name, name: display_name, note: name }, () => go(name)))));
+      ...(team.members ?? []).map(({ name, display_name }) => personRow({ id: name, name: display_name }, () => go(name)))));
   if (conversation.team || conversation.key_changed) return;
   /** @type {Contact[]} */
   const contacts = await call(address("v1/contacts", { match: id }));

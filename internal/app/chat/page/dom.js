@@ -93,25 +93,6 @@ export function iconButton(name, label, onclick) {
 }
 
 /**
- * The colour comes from the id, which nobody can choose to look like another's display name.
- * @param {string} id
- * @param {string} name
- */
-export function avatar(id, name) {
-  const made = element("span", { className: "avatar", ariaHidden: "true" }, id.includes("@") ? icon("team") : [...name][0]?.toUpperCase());
-  return tinted(made, id);
-}
-
-/**
- * @param {HTMLElement} target
- * @param {string} id
- */
-export function tinted(target, id) {
-  target.style.setProperty("--hue", String([...id].reduce((hue, letter) => (hue * 37 + letter.charCodeAt(0) * 11) % 360, 0)));
-  return target;
-}
-
-/**
  * A part is made again only when something in its key changes.
  * @typedef {{key: unknown[], make: () => HTMLElement, update?: (made: HTMLElement) => void}} Part
  */

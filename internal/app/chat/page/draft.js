@@ -1,6 +1,7 @@
-// Keeps what is in the message field and the device's draft the same.
+// Keeps what is in the message field and the device's draft the same. A write names the draft that it
+// replaces, and a field with changes of its own is never overwritten, so no tab undoes another's work.
 
-import { address, call, conversationPath } from "./api.js";
+import { Refusal, address, call, conversationPath } from "./api.js";
 import { fill } from "./format.js";
 import { toast } from "./sheet.js";
 import { explain, words } from "./words.js";
@@ -10,7 +11,7 @@ import { explain, words } from "./words.js";
 const pauseMs = 300;
 /** A browser finishes a request after its page has closed only if the body is under 64 KiB. */
 const keepaliveChars = 16_000;
-const maxDraftBytes = 64 << 10;
+const maxDraftBytes = 1 << 20;
 
 /** @type {Promise<unknown>} */
 let writes = Promise.resolve();
@@ -29,24 +30,49 @@ export function inTurn(work) {
 /** Resolves once the device has answered every write so far. */
 export const draftsWritten = () => writes;
 
+/**
+ * Joins two texts that were made from one. It keeps all of theirs, and what mine has added.
+ * @param {string} base
+ * @param {string} mine
+ * @param {string} theirs
+ */
+export function merge(base, mine, theirs) {
+  if (theirs === base || theirs === mine) return mine;
+  const [was, is] = [[...base], [...mine]];
+  const shortest = Math.min(was.length, is.length);
+  let [head, tail] = [0, 0];
+  while (head < shortest && was[head] === is[head]) head++;
+  while (head + tail < shortest && was.at(-1 - tail) === is.at(-1 - tail)) tail++;
+  return [theirs, is.slice(head, is.length - tail).join("")].filter(Boolean).join("\n");
+}
+
 export class DraftWriter {
-  /** @type {Draft | undefined} */
+  /** @type {Draft | undefined} what the field holds */
+  #shown;
+  /** @type {Draft | undefined} the same, until the device has it */
   #unsaved;
+  /** @type {Draft | undefined} what the device was last known to have */
+  #known;
+  /** The text that the field's changes were made to. */
+  #base = "";
+  /** @type {Set<string | undefined>} the ids and tags of the drafts that the field has gone on from, any of which the device may have */
+  #past = new Set();
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
   #edits = 0;
-  #saved = 0;
-  /** @type {Draft | undefined} what the field holds */
-  #shown;
-  /** @type {Draft | undefined} what the device was last known to have */
-  known;
-  /** @type {(string | undefined)[]} the ids of later writes, any of which the device may have kept without saying so */
-  #unanswered = [];
+  #sends = 0;
   #tooLong = false;
 
-  /** @param {string} id */
-  constructor(id) {
+  /**
+   * @param {string} id
+   * @param {(theirs: Draft | undefined, base?: string) => void} take puts a draft that was written elsewhere in the field. With a base, the field has changes to keep
+   */
+  constructor(id, take) {
     this.id = id;
+    this.take = take;
+    addEventListener("beforeunload", (event) => {
+      if (this.#tooLong || (this.#unsaved?.body.length ?? 0) >= keepaliveChars) event.preventDefault();
+    });
   }
 
   /** @param {Draft} draft */
@@ -61,13 +87,20 @@ export class DraftWriter {
     this.#timer ??= setTimeout(() => this.flush(), pauseMs);
   }
 
-  async flush() {
-    await this.#write().catch((error) => toast(fill(words.draftNotSaved, { reason: explain(error) })));
+  /** Resolves once the device has the field's draft, and fails if it does not take it. */
+  save() {
+    clearTimeout(this.#timer);
+    this.#timer = undefined;
+    return inTurn(async () => {
+      while (this.#unsaved && !(await this.#write(this.#unsaved))) {
+        const [{ draft }] = await call(conversationPath(this.id));
+        this.#learn(draft);
+      }
+    });
   }
 
-  /** @param {Draft} [draft] the device's, which the field now holds */
-  adopt(draft) {
-    this.#shown = draft;
+  async flush() {
+    await this.save().catch((error) => toast(fill(words.draftNotSaved, { reason: explain(error) })));
   }
 
   /**
@@ -78,42 +111,53 @@ export class DraftWriter {
     return this.#shown?.body === body ? this.#shown.id : undefined;
   }
 
-  /** Writes the draft of a message that is being sent, which from now on stands for it. Resolves to what names the drafts that the device may have. */
-  async handOver() {
-    const edits = this.#edits;
-    if (this.#saved !== edits) this.#unsaved = this.#shown; // its last write may have failed
-    this.#shown = undefined;
-    await this.#write().catch(() => {});
-    this.#saved = Math.max(this.#saved, edits);
-    return { ends_draft: this.known?.tag, unanswered: this.#unanswered.splice(0) };
-  }
-
-  async #write() {
-    const [draft, edits] = [this.#unsaved, this.#edits];
-    clearTimeout(this.#timer);
-    this.#unsaved = this.#timer = undefined;
-    if (!draft) return writes;
-    const url = address(`${conversationPath(this.id)}/draft`, { id: draft.id, reply_to: draft.reply_to, unkept: draft.unkept || undefined });
-    return inTurn(async () => {
-      this.#unanswered.push(draft.id);
-      const [conversation] = await call(url, { method: "PUT", body: draft.body, keepalive: draft.body.length < keepaliveChars });
-      [this.#saved, this.known, this.#unanswered] = [edits, conversation.draft, []];
-    });
-  }
-
-  /** Call this before reading the device's draft. The result says whether what was read is still the newest. */
-  watch() {
-    const saved = this.#saved;
-    return () => saved === this.#edits;
+  /** Follows the sending of what the field held. Returns the ids and tags of the drafts that the message ends. */
+  handOver() {
+    this.#past.add(this.#known?.tag);
+    this.#shown = this.#unsaved = undefined;
+    this.#base = "";
+    this.#tooLong = false;
+    this.#sends++;
+    return [...this.#past].filter((name) => name !== undefined);
   }
 
   /**
-   * Notes the device's draft, and says whether something other than this writer has changed it.
-   * @param {Draft} [draft]
+   * Says whether the device took a draft. It does not if it has another than the one that is known here.
+   * @param {Draft} draft
    */
-  isNews(draft) {
-    const before = this.known;
-    this.known = draft;
-    return draft?.tag !== before?.tag;
+  async #write(draft) {
+    const { id, body, reply_to, unkept } = draft;
+    const url = address(`${conversationPath(this.id)}/draft`, { id, reply_to, unkept: unkept || undefined, replaces: this.#known?.tag ?? "none" });
+    const sends = this.#sends;
+    this.#past.add(id);
+    this.#edits++;
+    try {
+      [{ draft: this.#known }] = await call(url, { method: "PUT", body, keepalive: body.length < keepaliveChars });
+    } catch (error) {
+      if (error instanceof Refusal && error.code === "draft_changed") return false;
+      throw error;
+    }
+    this.#past = new Set([id]);
+    if (sends === this.#sends) this.#base = body;
+    if (draft === this.#unsaved) this.#unsaved = undefined;
+    return true;
+  }
+
+  /** Call this before reading the device's draft, and give the result what was read. */
+  watch() {
+    const edits = this.#edits;
+    return (/** @type {Draft | undefined} */ draft) => {
+      if (edits === this.#edits && !this.#unsaved && !this.#tooLong) this.#learn(draft);
+    };
+  }
+
+  /** @param {Draft} [theirs] */
+  #learn(theirs) {
+    if (theirs?.tag === this.#known?.tag) return;
+    this.#known = theirs;
+    if (theirs && [theirs.id, theirs.tag].some((name) => name && this.#past.has(name))) return;
+    const base = this.#base;
+    [this.#shown, this.#base] = [theirs, theirs?.body ?? ""];
+    this.take(theirs && { ...theirs, unkept: (theirs.unkept ?? 0) - Number(this.#tooLong) }, this.#unsaved && base);
   }
 }

@@ -8,10 +8,41 @@ import { locale, words } from "./words.js";
 
 const plurals = new Intl.PluralRules(locale);
 export const number = new Intl.NumberFormat(locale).format;
-export const clock = new Intl.DateTimeFormat(locale, { timeStyle: "short" }).format;
-export const moment = new Intl.DateTimeFormat(locale, { dateStyle: "medium", timeStyle: "short" }).format;
-const longDate = new Intl.DateTimeFormat(locale, { dateStyle: "full" }).format;
-const shortDate = new Intl.DateTimeFormat(locale, { dateStyle: "short" }).format;
+
+/** @type {Record<"clock" | "moment" | "longDate" | "shortDate", Intl.DateTimeFormat>} */
+let times;
+
+/** A formatter keeps the time zone that it was made in, so this makes them again if the machine has moved to another. */
+export function followZone() {
+  if (times?.clock.resolvedOptions().timeZone === new Intl.DateTimeFormat().resolvedOptions().timeZone) return;
+  times = {
+    clock: new Intl.DateTimeFormat(locale, { timeStyle: "short" }),
+    moment: new Intl.DateTimeFormat(locale, { dateStyle: "medium", timeStyle: "short" }),
+    longDate: new Intl.DateTimeFormat(locale, { dateStyle: "full" }),
+    shortDate: new Intl.DateTimeFormat(locale, { dateStyle: "short" }),
+  };
+}
+followZone();
+
+/** @param {number} at */
+export const clock = (at) => times.clock.format(at);
+/** @param {number} at */
+export const moment = (at) => times.moment.format(at);
+
+const characters = new Intl.Segmenter();
+
+/**
+ * Moves a place in a text back to the start of its character, so that a cut there leaves no half of an emoji.
+ * @param {string} content
+ * @param {number} at
+ */
+export const boundary = (content, at) => characters.segment(content).containing(at)?.index ?? Math.max(at, 0);
+
+/**
+ * Returns as much of a text as a line could show.
+ * @param {string} content
+ */
+export const firstLine = (content) => content.slice(0, boundary(content, 200));
 
 /**
  * Fills in a sentence. Each text is isolated, so that a name in another script cannot reorder the rest.
@@ -54,6 +85,12 @@ export function duration(seconds) {
 export const coordinates = ({ lat, lon }) => `${lat.toFixed(5)}, ${lon.toFixed(5)}`;
 
 /**
+ * Writes a place as the device reads it.
+ * @param {Place} place
+ */
+export const asLocation = ({ lat, lon, accuracy_m = 0 }) => `${lat.toFixed(7)}, ${lon.toFixed(7)}, ${accuracy_m}`;
+
+/**
  * When a message was sent. A sender's clock can give a time that no date can hold.
  * @param {Message} message
  */
@@ -72,13 +109,13 @@ function wasDaysAgo(at, days) {
 /** @param {number} at */
 export function day(at) {
   if (wasDaysAgo(at, 0)) return words.today;
-  return wasDaysAgo(at, 1) ? words.yesterday : longDate(at);
+  return wasDaysAgo(at, 1) ? words.yesterday : times.longDate.format(at);
 }
 
 /** @param {number} at */
 export function briefly(at) {
   if (wasDaysAgo(at, 0)) return clock(at);
-  return wasDaysAgo(at, 1) ? words.yesterday : shortDate(at);
+  return wasDaysAgo(at, 1) ? words.yesterday : times.shortDate.format(at);
 }
 
 /**
@@ -86,17 +123,20 @@ export function briefly(at) {
  * @param {Message} message
  */
 export function gist(message) {
-  const { body, location, attachments: [attachment] = [] } = mailOf(message);
-  if (body) return body.slice(0, 200);
+  const { body = message.excerpt, location, attachments: [attachment] = [] } = mailOf(message);
+  if (body) return firstLine(body);
   if (attachment) return attachment.type.startsWith("image/") ? words.photo : attachment.name;
   return location ? words.location : words.message;
 }
 
 /** @param {Message} message */
-export const author = (message) => (message.incoming ? message.display_name || message.incoming.from : words.you);
+export const author = (message) => message.incoming?.from ?? words.you;
 
 /**
  * A manager belongs to the team, listed or not.
  * @param {import("./api.js").Team} team
  */
-export const headcount = ({ size, unlisted_manager }) => count(words.members, size + Number(!!unlisted_manager));
+export function headcount({ size, unlisted_manager, state }) {
+  if (size > 0) return count(words.members, size + Number(!!unlisted_manager));
+  return state === "left" || state === "removed" ? words.notInTeam : words.noList;
+}

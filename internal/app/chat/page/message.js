@@ -3,18 +3,17 @@
 import { cancel, canCancel, openActions, readdress } from "./actions.js";
 import { mailOf, mailPath } from "./api.js";
 import { attachmentPart, fetchedBody, locationCard, textBody } from "./content.js";
-import { arrange, box, button, element, icon, iconButton, text, tinted } from "./dom.js";
-import { author, clock, fill, moment, timeOf } from "./format.js";
+import { arrange, box, button, element, icon, iconButton, text } from "./dom.js";
+import { clock, fill, moment, timeOf } from "./format.js";
+import { tinted, who } from "./names.js";
+import { openPost } from "./post.js";
 import { go } from "./route.js";
-import { attempt } from "./sheet.js";
 import { status } from "./status.js";
-import { openPost } from "./teams.js";
 import { fromDevice, words } from "./words.js";
 
 /** @import {Context} from "./actions.js" */
 /** @import {Message, State} from "./api.js" */
 /** @import {Part} from "./dom.js" */
-/** @import {Unsent} from "./sender.js" */
 
 /**
  * A post is only as far as its slowest copy.
@@ -24,6 +23,18 @@ import { fromDevice, words } from "./words.js";
 export function stateOf({ outgoing, post }) {
   if (!post) return outgoing?.state;
   return /** @type {const} */ (["queued", "saved", "abandoned", "delivered"]).find((state) => post[state] > 0) ?? "cancelled";
+}
+
+/**
+ * Says how a message's state is drawn. A post gets a tick only once everyone has it.
+ * @param {Message} message
+ * @returns {State | undefined}
+ */
+export function lookOf(message) {
+  const { post } = message;
+  const state = stateOf(message);
+  if (post && state === "saved") return "queued";
+  return post && state === "delivered" && post.delivered < post.recipients ? "abandoned" : state;
 }
 
 /**
@@ -47,27 +58,18 @@ export function messagePart(message, continues, context) {
       item.classList.toggle("continues", continues);
       item.classList.toggle("withdrawn", stateOf(message) === "cancelled");
       arrange(/** @type {HTMLElement} */ (item.firstElementChild), [
-        inTeam && !continues && { key: ["author", author(message)], make: () => byline(author(message), incoming.from) },
-        mail.reply_to && { key: ["quote", quote], make: () => quotation(message, context) },
+        inTeam && !continues && { key: ["author", message.display_name], make: () => tinted(box("author", who(incoming.from, message.display_name)), incoming.from) },
+        mail.reply_to && { key: ["quote", quote], make: () => quotation(message) },
         ...(mail.attachments ?? []).map((attachment, i) => attachmentPart(attachment, `${mailPath(message)}/attachments/${i}`, !!incoming)),
         location && { key: ["location"], make: () => locationCard(location) },
         (mail.size > 0 || incoming?.unreadable) && { key: ["body"], make: () => body(message) },
         incoming?.late && { key: ["late"], make: () => box("remark", words.late) },
         incoming?.unlisted && { key: ["unlisted"], make: () => box("remark", words.unlisted) },
         reason && { key: ["reason", reason, canCancel(message)], make: () => stuck(message, reason, context) },
-        { key: ["meta", stateOf(message), message.post, mail.expires, message.outgoing?.expires_in, mail.attachments?.length], make: () => meta(message, context) },
+        { key: ["meta", moment(timeOf(message)), stateOf(message), message.post, mail.expires, message.outgoing?.expires_in, mail.attachments?.length], make: () => meta(message, context) },
       ]);
     },
   };
-}
-
-/**
- * A manager chooses display names, so the device's own name stands beside it.
- * @param {string} shown
- * @param {string} name
- */
-function byline(shown, name) {
-  return tinted(box("author", text("", shown), shown !== name && text("name", name)), name);
 }
 
 /** @param {Message} message */
@@ -78,13 +80,10 @@ function body(message) {
   return content === undefined ? fetchedBody(`${mailPath(message)}/body`) : textBody(content);
 }
 
-/**
- * @param {Message} message
- * @param {Context} context
- */
-function quotation({ conversation, quote }, context) {
+/** @param {Message} message */
+function quotation({ conversation, quote }) {
   if (!quote) return box("quote absent", words.quoteGone);
-  const name = quote.from === status.name ? words.you : context.nameOf(quote.from);
+  const name = quote.from === status.name ? words.you : quote.from;
   return element("button", { className: "quote", onclick: () => go(conversation, quote.order) }, text("who", name), text("last", quote.body || words.message));
 }
 
@@ -117,34 +116,13 @@ function stuck(message, reason, context) {
 function meta(message, context) {
   const { post, outgoing } = message;
   const { expires } = mailOf(message);
-  const state = stateOf(message);
+  const [state, look] = [stateOf(message), lookOf(message)];
   const timer = expires ? fill(words.disappears, { when: moment(Date.parse(expires)) }) : outgoing?.expires_in && words.timer;
   const tally = post && state !== "cancelled" && fill(words.deliveredTo, { n: post.delivered, all: post.recipients });
   return box("meta",
     timer && element("span", { className: "timer", title: timer, role: "img", ariaLabel: timer }, icon("timer")),
     element("time", { title: moment(timeOf(message)) }, clock(timeOf(message))),
-    state && element(post ? "button" : "span", { className: `tick ${state}`, title: words.stateNotes[state], onclick: () => post && openPost(message) },
-      icon(state), tally || words.states[state]),
+    state && look && element(post ? "button" : "span", { className: `tick ${look}`, title: tally || words.stateNotes[state], onclick: () => post && openPost(message) },
+      icon(look), tally || words.states[state]),
     iconButton("more", words.actions, () => openActions(message, context)));
-}
-
-/**
- * Makes the bubble of a message that the device has not stored.
- * @param {Unsent} unsent
- * @param {Context} context
- * @returns {Part}
- */
-export function unsentPart(unsent, { sender, edit, discard }) {
-  const { refusal, stalled, files, location, body } = unsent;
-  const make = () => element("li", { className: "mine unsent" }, box("bubble",
-    ...files.map(({ file }) => box("card", icon("file"), text("who", file.name))),
-    location && box("card", icon("location"), text("who", location)),
-    body && textBody(body),
-    refusal && box("stuck", box("reason refused", fill(words.notSent, { reason: refusal.reason })),
-      box("buttons",
-        !unsent.lostFiles && button(words.tryAgain, () => sender.retry(unsent)), button(words.edit, () => edit(unsent)), button(words.delete, () => discard(unsent)))),
-    !refusal && stalled && box("stuck", box("reason refused", fill(words.notSent, { reason: stalled })),
-      body && box("buttons", button(words.copy, () => attempt(() => navigator.clipboard.writeText(body))))),
-    !refusal && !stalled && box("meta", element("span", { className: "tick" }, icon("queued"), words.sending))));
-  return { key: [unsent.id, refusal, stalled], make };
 }

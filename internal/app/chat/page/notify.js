@@ -1,8 +1,9 @@
 // Tells the user of new mail.
 
 import { call, conversationPath } from "./api.js";
-import { avatar, box, button, element, text } from "./dom.js";
+import { box, button, element, text } from "./dom.js";
 import { count } from "./format.js";
+import { avatar, nameOf, who } from "./names.js";
 import { paced, sleep } from "./pace.js";
 import { go, linkTo, route } from "./route.js";
 import { toast } from "./sheet.js";
@@ -42,11 +43,11 @@ const announce = paced(async () => {
     const body = count(words.unread, unread);
     const listIsHidden = !document.querySelector("nav")?.offsetParent;
     if (listIsHidden && route().id !== id) {
-      toast(element("a", { className: "row", href: linkTo(id) }, avatar(id, name), box("lines", text("who", name), text("last", body))));
+      toast(element("a", { className: "row", href: linkTo(id) }, avatar(id), box("lines", who(id, name), text("last", body))));
     }
     // The system keeps notifications where no deletion reaches, so they never hold the text.
     if (!leading || permission() !== "granted") continue;
-    new Notification(name, { body, tag: id }).onclick = () => {
+    new Notification(nameOf(id, name), { body, tag: id }).onclick = () => {
       focus();
       go(id);
     };

@@ -2,16 +2,17 @@
 
 import { composerFor } from "./composer.js";
 import { canWrite, notice, openDetails } from "./details.js";
-import { arrange, avatar, box, element, icon, iconButton, text } from "./dom.js";
+import { arrange, box, element, icon, iconButton, text } from "./dom.js";
 import { draftsWritten } from "./draft.js";
 import { headcount, number } from "./format.js";
+import { avatar, who } from "./names.js";
 import { attempt } from "./sheet.js";
 import { Thread } from "./thread.js";
 import { words } from "./words.js";
 
 /** @import {Context} from "./actions.js" */
 /** @import {Conversation} from "./api.js" */
-/** @import {Sender, Unsent} from "./sender.js" */
+/** @import {Sender} from "./sender.js" */
 
 export class Pane {
   #badge = element("span", { className: "unread", hidden: true });
@@ -29,11 +30,7 @@ export class Pane {
     this.sender = sender;
     this.search = search;
     this.composer = composerFor(id, sender);
-    this.composer.open({
-      shown: () => this.thread?.timeline.messages ?? [],
-      newest: () => (this.thread.timeline.conversation ? this.thread.timeline.conversation.last?.order ?? 0 : Number.MAX_SAFE_INTEGER),
-      sent: () => this.thread.toEnd(),
-    });
+    this.composer.open({ shown: () => this.thread?.timeline.messages ?? [], sent: () => this.thread.toEnd() });
     /** @type {Thread} */
     this.thread = this.#newThread(order);
     this.view = element("section", { ariaLabel: id },
@@ -51,18 +48,17 @@ export class Pane {
 
   /** @param {number} order */
   #newThread(order) {
-    const nameOf = (/** @type {string} */ name) => this.thread.timeline.messages.find(({ incoming }) => incoming?.from === name)?.display_name || name;
-    const edit = (/** @type {Unsent} */ unsent) => {
-      this.composer.takeBack(unsent);
-      this.sender.forget(unsent);
-    };
     /** @type {Context} */
-    const context = { sender: this.sender, nameOf, edit, discard: (unsent) => this.composer.discard(unsent), reply: (message) => this.composer.reply(message) };
+    const context = {
+      sender: this.sender,
+      takeBack: (written, lostFiles) => this.composer.takeBack(written, lostFiles),
+      reply: (message) => this.composer.reply(message),
+    };
     const thread = new Thread(this.id, order, context, async (read) => {
       await draftsWritten();
-      const isNewest = this.composer.draft.watch();
+      const noteDraft = this.composer.draft.watch();
       const conversation = await read();
-      if (conversation && isNewest()) this.composer.adopt(conversation.draft);
+      if (conversation) noteDraft(conversation.draft);
       if (conversation) this.#draw(conversation);
     });
     thread.refresh();
@@ -91,13 +87,13 @@ export class Pane {
 
   /** @param {Conversation} conversation */
   #draw(conversation) {
-    const { id, display_name: name, team, key_changed } = conversation;
-    const note = team ? headcount(team) : id !== name && id;
+    const { id, display_name: name, team, key_changed, draft } = conversation;
+    const note = team && headcount(team);
     arrange(this.#heading, [
-      { key: [name], make: () => avatar(id, name) },
-      { key: [name, note], make: () => box("lines", element("h2", { className: "who" }, text("", name)), note && text("last", note)) },
+      { key: [], make: () => avatar(id) },
+      { key: [name, note], make: () => box("lines", element("h2", {}, who(id, name)), note && text("last", note)) },
     ]);
-    arrange(this.#notice, [{ key: [name, team?.state, key_changed], make: () => notice(conversation) }]);
+    arrange(this.#notice, [{ key: [name, team?.state, key_changed, !canWrite(conversation) && draft], make: () => notice(conversation, () => this.composer.clear()) }]);
     this.composer.view.hidden = !canWrite(conversation);
     this.composer.timer = conversation.timer ?? "";
     this.composer.draw();

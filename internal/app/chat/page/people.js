@@ -1,12 +1,13 @@
 // Finds contacts and teams by what the user types.
 
 import { address, call } from "./api.js";
-import { avatar, box, element, setChildren, text } from "./dom.js";
+import { box, element, setChildren, text } from "./dom.js";
 import { fill, headcount } from "./format.js";
+import { avatar, who } from "./names.js";
 import { explain, words } from "./words.js";
 
 /** @import {Contact, Team} from "./api.js" */
-/** @typedef {{id: string, name: string, note: string, isNew?: boolean}} Person */
+/** @typedef {{id: string, name: string, note?: string, isNew?: boolean}} Person */
 
 const shown = 20;
 
@@ -28,23 +29,21 @@ export async function findPeople(typed, signal, withTeams) {
     withTeams ? call("v1/teams", { signal }) : [],
   ]);
   const found = [
-    ...teams.filter((team) => team.name.includes(name)).map((team) => ({ id: team.id, name: team.name, note: headcount(team) })),
-    ...contacts.map((c) => ({ id: c.name, name: c.display_name, note: [c.display_name !== c.name && c.name, ...c.teams].filter(Boolean).join(" · ") })),
+    ...teams.filter((team) => team.id.includes(name)).map((team) => ({ id: team.id, name: team.name, note: headcount(team) })),
+    ...contacts.map((c) => ({ id: c.name, name: c.display_name, note: c.teams.join(" · ") })),
   ];
   const isNew = /^[a-z0-9][a-z0-9._-]{0,63}$/.test(name) && !found.some(({ id }) => id === name);
   return isNew ? [...found, { id: name, name, note: fill(words.useName, { name }), isNew }] : found;
 }
 
 /**
- * Finds whom Enter chooses: the one who is called just that, and never one whose name only resembles it.
+ * Finds whom Enter chooses: the one whose device has just that name. Anyone could have given a display name.
  * @param {string} typed
- * @param {boolean} withTeams
+ * @param {boolean} [withTeams]
  */
-export async function findExactly(typed, withTeams) {
+export async function findExactly(typed, withTeams = false) {
   const found = typed.trim() ? await findPeople(typed, undefined, withTeams) : [];
-  const exact = found.filter(({ id, name }) => id === asName(typed) || asName(name) === asName(typed));
-  const known = exact.filter(({ isNew }) => !isNew);
-  return known.length > 1 ? undefined : exact[0];
+  return found.find(({ id }) => id === asName(typed));
 }
 
 /**
@@ -52,7 +51,7 @@ export async function findExactly(typed, withTeams) {
  * @param {() => unknown} onclick
  */
 export function personRow({ id, name, note }, onclick) {
-  return element("button", { type: "button", className: "row person", onclick }, avatar(id, name), box("lines", text("who", name), note && text("last", note)));
+  return element("button", { type: "button", className: "row person", onclick }, avatar(id), box("lines", who(id, name), note && text("last", note)));
 }
 
 /**
@@ -83,7 +82,7 @@ export function picker(label, pick) {
   input.onkeydown = async (event) => {
     if (event.key !== "Enter" || event.isComposing) return;
     event.preventDefault(); // it would submit the form around the field
-    const exact = await findExactly(input.value, false).catch(() => undefined); // the results show the error
+    const exact = await findExactly(input.value).catch(() => undefined); // the results show the error
     if (exact) choose(exact);
   };
   return box("", input, results);

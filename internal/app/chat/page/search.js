@@ -1,8 +1,9 @@
 // The search field above the list, which finds people, teams and messages.
 
 import { address, call, mailOf, maxBody } from "./api.js";
-import { avatar, box, button, element, icon, iconButton, setChildren, text } from "./dom.js";
-import { briefly, fill, gist, timeOf } from "./format.js";
+import { box, button, element, icon, iconButton, setChildren, text } from "./dom.js";
+import { boundary, briefly, fill, firstLine, gist, timeOf } from "./format.js";
+import { avatar, nameOf, who } from "./names.js";
 import { sleep } from "./pace.js";
 import { findExactly, findPeople, personRow } from "./people.js";
 import { go } from "./route.js";
@@ -38,14 +39,16 @@ export class Search {
   /** @param {Conversation} conversation */
   within(conversation) {
     this.#within = conversation;
-    setChildren(this.#scope, box("lines", fill(words.searchingIn, { name: conversation.display_name })), iconButton("close", words.close, () => this.clear()));
+    setChildren(this.#scope, box("lines", fill(words.searchingIn, { name: nameOf(conversation.id, conversation.display_name) })), iconButton("close", words.close, () => this.clear()));
     this.#run();
     this.#input.focus();
   }
 
   /** Drops the hits that the device no longer has. @param {Set<string>} removed conversation/order */
   forget(removed) {
-    for (const row of this.#messages.querySelectorAll("button")) if (removed.has(row.value)) row.remove();
+    const gone = [...this.#messages.querySelectorAll("button")].filter((row) => removed.has(row.value));
+    for (const row of gone) row.remove();
+    if (gone.length && !this.#messages.querySelector(".hit")) this.#run();
   }
 
   clear() {
@@ -61,9 +64,12 @@ export class Search {
     go(id);
   }
 
+  /** Any word could be a device's name. So Enter takes it for a new one only if it finds nothing else. */
   async #openTyped() {
-    const exact = await findExactly(this.#input.value, true);
-    if (exact) this.#open(exact.id);
+    const typed = this.#input.value;
+    const exact = await findExactly(typed, true);
+    const others = exact?.isNew ? await Promise.all([findPeople(typed, undefined, true), call(address("v1/search", { q: typed, limit: 1, max_body: 0 }))]) : [];
+    if (exact && others.flat().length <= 1 && typed === this.#input.value) this.#open(exact.id);
   }
 
   async #run() {
@@ -118,16 +124,15 @@ export class Search {
  */
 function hitRow(message, typed) {
   const id = message.conversation;
-  const name = (message.incoming?.from === id && message.display_name) || id.split("@")[0];
-  const body = mailOf(message).body || gist(message);
-  const word = typed.toLowerCase().split(/\s+/).find((each) => body.toLowerCase().includes(each)) ?? "";
-  const at = word ? body.toLowerCase().indexOf(word) : -1;
-  const excerpt = at < 0 ? [gist(message)] : [
-    (at > 16 ? "…" : "") + body.slice(Math.max(at - 16, 0), at),
-    element("mark", {}, body.slice(at, at + word.length)),
-    body.slice(at + word.length, at + 200),
+  const body = mailOf(message).body || message.excerpt || gist(message);
+  const found = new RegExp(typed.split(/\s+/).map((word) => word.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")).join("|"), "iu").exec(body);
+  const start = boundary(body, (found?.index ?? 0) - 16);
+  const excerpt = !found ? [firstLine(body)] : [
+    (start > 0 ? "…" : "") + body.slice(start, found.index),
+    element("mark", {}, found[0]),
+    firstLine(body.slice(found.index + found[0].length)),
   ];
   return element("button", { type: "button", className: "row hit", value: `${id}/${message.order}`, onclick: () => go(id, message.order) },
-    avatar(id, name),
-    box("lines", box("line", text("who", name), text("when", briefly(timeOf(message)))), element("bdi", { className: "last" }, ...excerpt)));
+    avatar(id),
+    box("lines", box("line", who(id, message.incoming?.from === id ? message.display_name : id), text("when", briefly(timeOf(message)))), element("bdi", { className: "last" }, ...excerpt)));
 }

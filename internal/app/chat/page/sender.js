@@ -1,246 +1,237 @@
-// Hands what the user writes to the device. Each message has an id, so the call can be repeated
-// until the device answers, even after a reload, and the message is still sent once.
-//
-// Until it is stored, a message is also its conversation's draft, unless the user has begun another.
-// The device erases that draft, and no other, as it stores the message, so it has exactly one of the two.
+// Hands what the user writes to the device. The device first keeps a message as unsent, then takes its
+// files, and then sends it. Each step is safe to repeat. So this tab has the only copy just while the
+// device does not answer, and whatever goes wrong later leaves the message unsent where every tab shows it.
 
-import { Refusal, address, call, conversationPath, erase, isTeam, post } from "./api.js";
+import { Refusal, address, call, conversationPath, erase, post, unsentPath } from "./api.js";
 import { inTurn } from "./draft.js";
 import { fill } from "./format.js";
 import { sleep } from "./pace.js";
 import { status } from "./status.js";
 import { explain, words } from "./words.js";
 
-/** @import {Conversation, Draft, Message} from "./api.js" */
+/** @import {Conversation, Unsent} from "./api.js" */
 /**
  * @typedef {{file: File, preview?: string, ready?: Promise<unknown>, failure?: string}} Upload ready ends its reduction
  * @typedef {{to: string, body: string, files: Upload[], location?: string, reply_to?: string, expires_in?: string,
- *   after: number, id?: string} & Drafts} Written after is the order of the conversation's newest message at the time
- * @typedef {{ends_draft?: string, unanswered?: (string | undefined)[]}} Drafts the tag of the last draft that the device confirmed, and the ids of later ones
- * @typedef {Written & {id: string, stored?: boolean, offered?: string[], lostFiles?: number, stalled?: string,
- *   refusal?: {code: string, reason: string}}} Unsent stalled says why a message that is still being tried has not gone,
- *   and offered has the names of its files once the device may have it
+ *   id?: string, drafts?: string[]}} Written drafts has the ids and tags of those that it was written in
+ * @typedef {Written & {id: string, unkept: number, keptAt?: number, isDone?: boolean, failure?: string}} Handover a message that this
+ *   tab is handing over. It has keptAt once the device has it, and a failure once the tab has given up
+ * @typedef {{to: string, id: string, kept?: Unsent, handover?: Handover}} Waiting an unsent message, as the device and this tab have it
  */
 
 const retryMs = 1000;
-/** How often a message may fail, while the device answers other calls, before it makes way. */
+/** How often a step may fail, while the device answers other calls, before its message makes way. */
 const mostFailures = 3;
 /** A tab's storage takes only a little text. */
 const mostRemembered = 200_000;
 
-/** @param {Unsent} message */
-const outlastsReload = ({ files, body }) => !files.length && body.length < mostRemembered;
-
-/**
- * Says whether a draft is the one that a message was sent from.
- * @param {Draft | undefined} draft
- * @param {Unsent} message
- */
-export const standsFor = (draft, { id, ends_draft, unanswered = [] }) => !!draft && (draft.id === id || draft.tag === ends_draft || unanswered.includes(draft.id));
-
-/**
- * Says whether a message that the device shows is one for which it has not answered.
- * @param {Message} message
- * @param {Unsent} unsent
- */
-function isSame({ order, outgoing }, { after, body, offered }) {
-  if (!offered || !outgoing || order <= after) return false;
-  const sameText = outgoing.body === undefined ? outgoing.size === new Blob([body]).size : outgoing.body === body;
-  return sameText && JSON.stringify(outgoing.attachments?.map(({ name }) => name) ?? []) === JSON.stringify(offered);
-}
+/** @param {unknown} error */
+const isGone = (error) => error instanceof Refusal && ["id_reused", "no_unsent"].includes(error.code);
 
 export class Sender {
   #storageKey = `unsent ${status.key}`;
-  /** @type {Unsent[]} the oldest first */
-  #unsent = JSON.parse(sessionStorage.getItem(this.#storageKey) ?? "[]");
-  #busy = false;
+  /** @type {Handover[]} the oldest first */
+  #handovers = [];
+  /** Messages are kept one at a time, and sent one at a time in each conversation, so that they keep their order. */
+  #keeping = Promise.resolve();
+  /** @type {Map<string, Promise<unknown>>} */
+  #sending = new Map();
+  /** Why nothing is getting through to the device, if that is so. */
+  stalled = "";
 
-  /** @param {() => Promise<void>} changed resolves once the page shows what the device has */
+  /** @param {() => Promise<unknown>} changed resolves once the page shows what the device has */
   constructor(changed) {
     this.changed = changed;
-    for (const message of this.#unsent) if (message.lostFiles) message.refusal = { code: "files_lost", reason: words.filesLost };
     addEventListener("beforeunload", (event) => {
-      if (this.#unsent.some((message) => !message.stored && !outlastsReload(message))) event.preventDefault();
+      if (this.#handovers.some(({ isDone }) => !isDone)) event.preventDefault();
     });
   }
 
-  /**
-   * Returns a conversation's unsent messages, but for any that the device shows before it has answered.
-   * @param {string} to
-   * @param {Message[]} shown
-   */
-  waiting(to, shown) {
-    const isShown = (/** @type {Unsent} */ unsent) => shown.some((message) => isSame(message, unsent));
-    for (const message of this.#unsent) if (message.to === to && (message.lostFiles || message.refusal) && isShown(message)) this.#drop(message);
-    return this.#unsent.filter((message) => message.to === to && (message.refusal || message.stalled || !isShown(message)));
+  /** Gives the device what this tab held when it was reloaded. That stays unsent, since the user may have sent it from another tab. */
+  recover() {
+    /** @type {Handover[]} */
+    const left = JSON.parse(sessionStorage.getItem(this.#storageKey) ?? "[]");
+    for (const message of left) this.#start(message, async () => {});
   }
 
-  /**
-   * @param {Written} written
-   * @param {Promise<Drafts>} [drafts] once its draft has been written, or has failed
-   */
-  add(written, drafts) {
-    /** @type {Unsent} */
-    const message = { ...written, id: written.id ?? crypto.randomUUID(), stalled: this.#unsent.find(({ stalled }) => stalled) && words.notStored };
-    drafts?.then((named) => {
-      Object.assign(message, named);
-      this.#remember();
-    });
-    this.#unsent.push(message);
-    this.resume(true);
+  /** @param {Written} written */
+  add(written) {
+    this.#send({ ...written, id: written.id ?? crypto.randomUUID(), unkept: written.files.length });
   }
 
-  /**
-   * Says whether a conversation's draft stands for a message that this tab is sending.
-   * @param {string} to
-   * @param {Draft} [draft]
-   */
-  isUnsent(to, draft) {
-    return this.#unsent.some((message) => message.to === to && standsFor(draft, message));
+  /** @param {Waiting} waiting */
+  retry({ to, id, kept, handover }) {
+    this.#handovers = this.#handovers.filter((other) => other !== handover);
+    this.#send(handover ? { ...handover, failure: undefined } : { to, id, body: kept?.body ?? "", files: [], unkept: 0, keptAt: 0 });
   }
 
-  /** @param {Unsent} message */
-  retry(message) {
-    message.refusal = undefined;
-    this.resume(true);
-  }
-
-  /** @param {Unsent} message */
-  forget(message) {
-    this.#drop(message);
-    this.changed();
-  }
-
-  /** @param {Unsent} message */
-  #drop(message) {
-    this.#unsent = this.#unsent.filter((other) => other !== message);
-    this.#remember();
+  /** @param {Waiting} waiting */
+  async discard({ to, id, handover }) {
+    await erase(unsentPath(to, id)).catch((error) => isGone(error) || Promise.reject(error));
+    if (handover) this.#drop(handover);
   }
 
   /** @param {string} to a conversation that has been deleted */
-  forgetRefused(to) {
-    for (const message of this.#unsent) if (message.to === to && message.refusal) this.forget(message);
+  forgetFailed(to) {
+    for (const message of this.#handovers) if (message.to === to && message.failure) this.#drop(message);
   }
 
   /**
-   * Sends what can go. A refusal for an expired roster ends with the expiry, and before any other message is tried.
-   * @param {boolean} [renewed] may be so
+   * Returns a conversation's unsent messages.
+   * @param {string} to
+   * @param {Unsent[]} kept those that the device had
+   * @param {number} readAt when it was asked for them
+   * @returns {Waiting[]}
    */
-  resume(renewed = !status.expired) {
-    for (const message of this.#unsent) if (renewed && message.refusal?.code === "expired") message.refusal = undefined;
-    if (!this.#busy) this.#sendAll();
+  waiting(to, kept, readAt) {
+    const handovers = new Map(this.#handovers.filter((message) => message.to === to).map((message) => [message.id, message]));
+    const listed = kept.map((each) => ({ to, id: each.id, kept: each, handover: handovers.get(each.id) }));
+    for (const { id } of kept) handovers.delete(id);
+    // One that the device had kept before it was asked, and did not list, has been sent or deleted.
+    for (const message of handovers.values()) if (message.failure && (message.keptAt ?? Infinity) < readAt) this.#drop(message);
+    const unlisted = [...handovers.values()].filter(({ keptAt = Infinity }) => keptAt >= readAt);
+    return [...listed, ...unlisted.map((handover) => ({ to, id: handover.id, handover }))];
+  }
+
+  /** @param {string} to */
+  countMoving(to) {
+    return this.#handovers.filter((message) => message.to === to && !message.failure).length;
+  }
+
+  /** The messages that the device's list of conversations may not tell of. */
+  get stranded() {
+    return this.#handovers.filter(({ keptAt, isDone, failure }) => (this.stalled && !isDone) || (failure && keptAt === undefined));
+  }
+
+  /** @param {string} reason or none, once the device answers again */
+  stall(reason) {
+    if (reason === this.stalled) return;
+    this.stalled = reason;
+    if (this.#handovers.length) this.changed();
+  }
+
+  /** @param {Handover} message */
+  #send(message) {
+    const before = this.#sending.get(message.to);
+    const done = this.#start(message, async () => {
+      await before;
+      if (message.files.length) await this.#persist(message, upload);
+      await this.#persist(message, release);
+    });
+    this.#sending.set(message.to, Promise.all([before, done]));
+  }
+
+  /**
+   * @param {Handover} message
+   * @param {() => Promise<void>} next follows once the device has kept it
+   */
+  async #start(message, next) {
+    this.#handovers.push(message);
+    this.#remember();
     this.changed();
+    const kept = this.#keeping.then(() => this.#keep(message));
+    this.#keeping = kept.catch(() => {});
+    try {
+      await kept;
+      await next();
+    } catch (error) {
+      if (!isGone(error)) message.failure = explain(error);
+    }
+    message.isDone = !message.failure;
+    const shown = this.changed();
+    if (message.isDone) shown.then(() => this.#drop(message));
+  }
+
+  /** @param {Handover} message */
+  async #keep(message) {
+    if (message.keptAt !== undefined) return;
+    await this.#persist(message, keep);
+    message.keptAt = performance.now();
     this.#remember();
   }
 
-  /** Sends one message at a time, so that they keep their order. */
-  async #sendAll() {
-    this.#busy = true;
-    for (let message; (message = this.#unsent.find(({ refusal, stored }) => !refusal && !stored)); ) {
-      await this.#sendOne(message);
-      // A renewal may come at any moment, and the later ones must not pass this one then.
-      if (message.refusal?.code === "expired") for (const later of this.#unsent) if (!later.stored && !later.offered) later.refusal ??= message.refusal;
-      this.#remember();
-    }
-    this.#busy = false;
-  }
-
-  /** @param {Unsent} message */
-  async #sendOne(message) {
-    for (let failures = 0; !message.stored && !message.refusal; ) {
-      let asked = false;
+  /**
+   * Repeats a step until it works, or throws why trying again would not help.
+   * @param {Handover} message
+   * @param {(message: Handover) => Promise<unknown>} step
+   */
+  async #persist(message, step) {
+    for (let failures = 0; ; await sleep(retryMs)) {
       try {
-        await submit(message, () => {
-          asked = true;
-          message.offered = message.files.map(({ file }) => file.name);
-          this.#remember();
-        });
-        message.stored = true;
+        await step(message);
+        return this.stall("");
       } catch (error) {
-        const refusal = await refusalOf(message, error);
-        if (refusal && asked) message.offered = undefined; // a refused file says nothing of an earlier try
-        const deviceAnswers = refusal || (!(error instanceof Refusal) && (await call("v1/status").then(() => true, () => false)));
-        if (refusal || (deviceAnswers && ++failures >= mostFailures)) message.refusal = refusal ?? { code: "failed", reason: words.sendFailed };
-        else await this.#stall(error, !deviceAnswers);
+        if (error instanceof Refusal ? error.final : error instanceof UnreadableFile) throw error;
+        const deviceAnswers = !(error instanceof Refusal) && (await call("v1/status").then(() => true, () => false));
+        if (!deviceAnswers) this.stall(error instanceof Refusal && error.code === "unwritten" ? explain(error) : words.notStored);
+        else if (++failures >= mostFailures) throw new Error(words.sendFailed);
       }
     }
-    for (const other of this.#unsent) other.stalled = undefined;
-    const shown = this.changed();
-    if (message.stored) shown.then(() => this.forget(message));
   }
 
-  /**
-   * @param {unknown} error
-   * @param {boolean} holdsUpAll
-   */
-  async #stall(error, holdsUpAll) {
-    if (holdsUpAll) for (const message of this.#unsent) message.stalled = error instanceof Refusal && error.code === "unwritten" ? explain(error) : words.notStored;
+  /** @param {Handover} message */
+  #drop(message) {
+    this.#handovers = this.#handovers.filter((other) => other !== message);
+    this.#remember();
     this.changed();
-    await sleep(retryMs);
   }
 
-  /** A reload loses files, so their message comes back as not sent. */
   #remember() {
-    const kept = this.#unsent.filter((message) => !message.stored && message.body.length < mostRemembered);
-    const records = kept.map((message) => ({ ...message, files: [], lostFiles: message.lostFiles ?? message.files.length, stalled: undefined }));
-    sessionStorage.setItem(this.#storageKey, JSON.stringify(records));
+    const onlyHere = this.#handovers.filter(({ keptAt, body }) => keptAt === undefined && body.length < mostRemembered);
+    try {
+      sessionStorage.setItem(this.#storageKey, JSON.stringify(onlyHere.map((message) => ({ ...message, files: [], failure: undefined }))));
+    } catch {
+      // The storage is full. The tab still warns before it is closed.
+    }
   }
 }
 
-/**
- * Says why trying again would not help, if that is so.
- * @param {Unsent} message
- * @param {unknown} error
- */
-async function refusalOf({ files }, error) {
-  if (error instanceof Refusal) return error.final ? { code: error.code, reason: explain(error) } : undefined;
-  for (const { file, failure } of files) {
-    // A browser reads a file only as it was when it was chosen.
-    const reason = failure ?? (await file.slice(0, 1).arrayBuffer().then(() => "", () => fill(words.fileChanged, { name: file.name })));
-    if (reason) return { code: "unreadable", reason };
-  }
-  return undefined;
-}
+class UnreadableFile extends Error {}
 
 /**
- * A message disappears by the timer that it was written under, or by its conversation's if that is shorter.
- * @param {Unsent} message
- * @param {string} [timer]
+ * Has the device keep a message in place of its draft.
+ * @param {Handover} message
  */
-function lifeOf({ expires_in }, timer) {
-  return [expires_in, timer].filter((life) => !!life).sort((a = "", b = "") => parseInt(a) - parseInt(b))[0];
+function keep({ id, to, body, location, reply_to, expires_in, unkept, drafts = [] }) {
+  return inTurn(async () => {
+    /** @type {Conversation[]} */
+    const [{ draft }] = await call(conversationPath(to));
+    const ends_draft = drafts.some((name) => name === draft?.id || name === draft?.tag) ? draft?.tag : undefined;
+    await post(address(`${conversationPath(to)}/unsent`, { id, location, reply_to, expires_in, unkept, ends_draft }), body);
+  });
 }
 
-/**
- * Resolves once the device has stored a message.
- * @param {Unsent} message
- * @param {() => void} offering is called before the call that may store it
- */
-async function submit(message, offering) {
-  const { id, to, body, files, location, reply_to } = message;
+/** @param {Handover} message */
+async function upload({ id, to, files }) {
+  /** @type {Unsent[]} */
+  const kept = await call(`${conversationPath(to)}/unsent`);
+  if (!kept.find((each) => each.id === id)?.unkept) return; // an earlier try got through
   /** @type {string[]} */
   const tokens = [];
   try {
-    for (const upload of files) {
-      await upload.ready;
-      if (upload.failure) throw new Error(upload.failure);
-      const { file, preview } = upload;
-      const init = { method: "POST", body: file, headers: { "Send-Id": encodeURIComponent(id) } }; // so that a repeat needs no room
-      const [{ token }] = await call(address("v1/attachments", { name: file.name, type: file.type, preview }), init);
-      tokens.push(token);
-    }
-    await inTurn(async () => {
-      /** @type {Conversation[]} */
-      const [{ timer, draft }] = await call(conversationPath(to));
-      const ends_draft = standsFor(draft, message) ? draft?.tag : message.ends_draft;
-      const terms = { id, attach: tokens.join(","), location, reply_to, expires_in: lifeOf(message, timer), wait: "queued", lookup: "false" };
-      offering();
-      const answer = await post(address("v1/send", { [isTeam(to) ? "team" : "to"]: to, ...terms, ends_draft }), body);
-      if (!answer.length) throw new Error("the answer was cut short");
-    });
+    for (const each of files) tokens.push(await uploadFile(each));
+    await call(address(`${unsentPath(to, id)}/attachments`, { attach: tokens.join(",") }), { method: "PUT" });
   } catch (error) {
     await Promise.allSettled(tokens.map((token) => erase(`v1/attachments/${token}`)));
-    // Only an earlier try, or another tab with the same draft, can have used the id. A try's files were sealed under other keys.
-    if (!(error instanceof Refusal && error.code === "id_reused")) throw error;
+    throw error;
   }
+}
+
+/** @param {Upload} upload */
+async function uploadFile(upload) {
+  await upload.ready;
+  const { file, preview, failure } = upload;
+  if (failure) throw new UnreadableFile(failure);
+  // A browser reads a file only as it was when it was chosen.
+  await file.slice(0, 1).arrayBuffer().catch(() => Promise.reject(new UnreadableFile(fill(words.fileChanged, { name: file.name }))));
+  const [{ token }] = await post(address("v1/attachments", { name: file.name, type: file.type, preview }), file);
+  return /** @type {string} */ (token);
+}
+
+/**
+ * Tells the device to send a message. The device notes a refusal itself, so the tab is then done with it too.
+ * @param {Handover} message
+ */
+async function release({ id, to }) {
+  await post(`${unsentPath(to, id)}/send`).catch((error) => (error instanceof Refusal && error.final) || Promise.reject(error));
 }

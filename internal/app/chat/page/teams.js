@@ -1,16 +1,15 @@
 // Making and changing teams, and seeing who has a post.
 
 import { address, call, teamPath } from "./api.js";
-import { arrange, avatar, box, button, element, fileInput, icon, iconButton, text } from "./dom.js";
+import { arrange, box, button, element, fileInput, iconButton, text } from "./dom.js";
 import { fill } from "./format.js";
-import { paced } from "./pace.js";
 import { asName, findExactly, picker } from "./people.js";
 import { go } from "./route.js";
-import { field, formSheet, sheet } from "./sheet.js";
+import { field, formSheet } from "./sheet.js";
 import { status } from "./status.js";
-import { fromDevice, words } from "./words.js";
+import { words } from "./words.js";
 
-/** @import {Member, Message, Outgoing, Team} from "./api.js" */
+/** @import {Member, Team} from "./api.js" */
 /** @import {Person} from "./people.js" */
 
 /** @param {Team} [team] with its members, or none for a new one */
@@ -40,7 +39,7 @@ export function editTeam(team) {
   const add = picker(words.addMember, addPerson);
   const save = async () => {
     const typed = add.querySelector("input")?.value.trim();
-    const person = typed ? await findExactly(typed, false) : undefined;
+    const person = typed ? await findExactly(typed) : undefined;
     if (typed && !person) throw new Error(fill(words.pickOrClear, { name: typed }));
     if (person) addPerson(person);
     if (!members.size) throw new Error(words.needsMember);
@@ -60,36 +59,4 @@ function memberEditor(member, remove) {
   const input = element("input", { value: member.display_name, dir: "auto", ariaLabel: label, title: label });
   input.oninput = () => (member.display_name = input.value);
   return box("row member", text("last", member.name), input, iconButton("close", words.remove, remove));
-}
-
-/** @type {(() => unknown) | undefined} */
-let refreshOpenPost;
-
-/** Brings "Who has it" up to date, if that is open. */
-export const refreshPost = () => refreshOpenPost?.();
-
-/**
- * Shows who has a post. Those who lack it come first.
- * @param {Message} message
- */
-export function openPost({ conversation, post }) {
-  const list = box("recipients");
-  const { dialog } = sheet(words.whoHasIt, list);
-  /** @type {Promise<Team[]>} */
-  const team = call(teamPath(conversation)).catch(() => []); // a team that was left has no names
-  const states = Object.keys(words.states);
-  refreshOpenPost = paced(async () => {
-    if (!dialog.open) return;
-    const names = new Map((await team)[0]?.members?.map((member) => [member.name, member.display_name]));
-    /** @type {Outgoing[]} */
-    const copies = await call(address("v1/outbox", { post: post?.id }));
-    copies.sort((a, b) => states.indexOf(a.state) - states.indexOf(b.state));
-    arrange(list, copies.map(({ to, state, reason }) => ({
-      key: [to, state, reason],
-      make: () => box("row", avatar(to, names.get(to) ?? to),
-        box("lines", text("who", names.get(to) ?? to), reason ? text("reason", fromDevice(reason)) : text("last", to)),
-        element("span", { className: `tick ${state}`, title: words.stateNotes[state] }, icon(state), words.states[state])),
-    })));
-  });
-  refreshOpenPost();
 }

@@ -2,10 +2,12 @@
 
 import { address, conversationPath, post } from "./api.js";
 import { arrange, box, element, iconButton } from "./dom.js";
-import { count, day, fill, timeOf } from "./format.js";
-import { messagePart, unsentPart } from "./message.js";
+import { count, day, fill, followZone, timeOf } from "./format.js";
+import { messagePart } from "./message.js";
+import { nameOf } from "./names.js";
 import { paced } from "./pace.js";
 import { Timeline } from "./timeline.js";
+import { unsentPart } from "./unsent.js";
 import { explain, words } from "./words.js";
 
 /** @import {Conversation, Gap, Message} from "./api.js" */
@@ -59,8 +61,7 @@ export class Thread {
 
   /** Takes the mail off the page until it is read again. */
   hide() {
-    this.timeline.messages = [];
-    this.timeline.gaps = [];
+    this.timeline.clear();
     this.#problem = words.stopped;
     this.draw();
   }
@@ -100,6 +101,7 @@ export class Thread {
 
   /** Draws, and keeps in place what the user is reading. */
   draw() {
+    followZone();
     this.#noteScroll();
     const anchors = this.#visible().map((item) => ({ item, top: item.getBoundingClientRect().top }));
     arrange(this.#list, this.#parts());
@@ -166,7 +168,7 @@ export class Thread {
   }
 
   #parts() {
-    const { id, conversation, messages, hasNewer, hasOlder } = this.timeline;
+    const { id, conversation, messages, unsent, readAt, hasNewer, hasOlder } = this.timeline;
     const { read, last } = this.#opened;
     const wereUnread = this.#opened.unread ? messages.filter(({ incoming, order }) => incoming && order > read && order <= last) : [];
     // Some may have been deleted since. Those beyond the page can't be counted again.
@@ -180,13 +182,13 @@ export class Thread {
         newDay && note("day", today, message.order),
         gapNote(gapsBefore.get(message), message.order),
         message === firstUnread && (i > 0 || !hasOlder) && note("divider", count(words.unread, unread), 0),
-        message.incoming?.key_changed && note("new-key", fill(words.newKey, { name: message.display_name || message.incoming.from }), message.order),
+        message.incoming?.key_changed && note("new-key", fill(words.newKey, { name: nameOf(message.incoming.from, message.display_name) }), message.order),
         messagePart(message, !newDay && previous.incoming?.from === message.incoming?.from, this.context),
       ];
     });
     if (hasNewer) return parts;
     parts.push(gapNote(gapsBefore.get(undefined), 0));
-    parts.push(...this.context.sender.waiting(id, messages).map((unsent) => unsentPart(unsent, this.context)));
+    parts.push(...this.context.sender.waiting(id, unsent, readAt).map((waiting) => unsentPart(waiting, this.context)));
     if (parts.some(Boolean)) return parts;
     return [this.#problem ? note("failed", this.#problem, 0) : conversation && note("empty", words.emptyConversation, 0)];
   }

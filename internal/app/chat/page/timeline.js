@@ -2,7 +2,7 @@
 
 import { address, call, conversationPath, isTeam, maxBody } from "./api.js";
 
-/** @import {Conversation, Gap, Message, Query} from "./api.js" */
+/** @import {Conversation, Gap, Message, Query, Unsent} from "./api.js" */
 
 const pageSize = 40;
 const mostShown = 4 * pageSize;
@@ -14,6 +14,10 @@ export class Timeline {
   messages = [];
   /** @type {Gap[]} */
   gaps = [];
+  /** @type {Unsent[]} */
+  unsent = [];
+  /** When the device was asked for those. */
+  readAt = 0;
   hasOlder = false;
   /** The order that the stretch ends before, or 0 if it follows the newest message. */
   #before = 0;
@@ -47,15 +51,22 @@ export class Timeline {
   }
 
   async read() {
-    const size = this.#size;
-    const [messages, gaps] = await Promise.all([
+    const [size, readAt] = [this.#size, performance.now()];
+    const [messages, gaps, unsent] = await Promise.all([
       this.#fetch({ before: this.#before, limit: size + 1, max_body: maxBody }),
       isTeam(this.id) ? [] : call("v1/gaps"),
+      call(`${conversationPath(this.id)}/unsent`),
       this.readConversation(),
     ]);
     this.hasOlder = messages.length > size;
     this.messages = messages.slice(0, size).reverse();
     this.gaps = gaps.filter((gap) => gap.from === this.id);
+    [this.unsent, this.readAt] = [unsent, readAt];
+  }
+
+  /** Forgets the mail until it is read again. */
+  clear() {
+    [this.messages, this.gaps, this.unsent, this.readAt] = [[], [], [], 0];
   }
 
   toEnd() {

@@ -17,6 +17,7 @@ export default {
   connected: "متصل",
   notConnected: "غير متصل",
   stopped: "توقف البرنامج، فلا يُرسَل شيء ولا يُستقبَل. شغّله من جديد، وافتح الرابط الجديد الذي يعرضه.",
+  notAnswering: "البرنامج لا يستجيب، فلا يُرسَل شيء ولا يُستقبَل.",
 
   conversations: "المحادثات",
   noConversations: "لا رسائل بعد. ابحث عن اسم زميل لتكتب إليه.",
@@ -30,6 +31,8 @@ export default {
   messages: "الرسائل",
   useName: "استخدام الاسم {name}",
   draft: "مسودة",
+  deleteDraft: "حذف المسودة",
+  attachment: "مرفق",
   said: "{name}: ",
   unread: { one: "رسالة غير مقروءة", two: "رسالتان غير مقروءتين", few: "{n} رسائل غير مقروءة", other: "{n} رسالة غير مقروءة" },
   toNewest: "الانتقال إلى أحدث رسالة",
@@ -63,9 +66,16 @@ export default {
 
   sending: "جارٍ الإرسال…",
   notSent: "لم تُرسل: {reason}",
+  notSentMark: "لم تُرسل",
+  unsentCount: { other: "رسائل لم تُرسل: {n}" },
+  writtenAt: "كُتبت في {when}",
+  unfinished: "لم يكتمل إرسالها. لن تغادر إلا إذا أعدت المحاولة.",
+  unconfirmed: "غير مؤكدة: {reason}",
+  unconfirmedMark: "غير مؤكدة",
+  notAnswered: "البرنامج لا يستجيب. أبقِ هذه الصفحة مفتوحة.",
   notStored: "توقف Driftwood قبل أن يؤكد هذه الرسالة. افتح رابطه الجديد، وإن لم تجدها فأرسلها من جديد.",
   sendFailed: "لم يقبلها Driftwood.",
-  filesLost: "ضاعت ملفاتها عند إعادة تحميل الصفحة.",
+  filesLost: "لم تصل ملفاتها إلى البرنامج. اختر «تعديل» وأرفقها من جديد.",
   fileChanged: "تغيّر الملف {name} أو نُقل. اختر «تعديل» وأرفقه من جديد.",
   partlyCancelled: "أُلغيت النسخ التي لم تغادر. يمكن حذف الرسالة بعد وصول البقية.",
   edit: "تعديل",
@@ -82,6 +92,12 @@ export default {
   waiting: "في الانتظار: {reason}",
   deliveredTo: "وصلت إلى {n} من {all}",
   whoHasIt: "من وصلته",
+  notReachedHeading: "لم تصلهم: {n}",
+  reachedHeading: "وصلتهم: {n}",
+  notReachedYet: "لم تصل بعد",
+  notReached: "لم تصل",
+  waitsForThem: "تنتظر جهازه على الخوادم",
+  erasedCopies: { other: "من مُحيت أسماؤهم هنا مع نسخهم: {n}" },
   actions: "إجراءات",
   reply: "رد",
   copy: "نسخ",
@@ -121,6 +137,8 @@ export default {
   newTeam: "فريق جديد",
   teamName: "اسم الفريق",
   members: { one: "عضو واحد", two: "عضوان", few: "{n} أعضاء", many: "{n} عضوًا", other: "{n} عضو" },
+  notInTeam: "لست في هذا الفريق",
+  noList: "لم تصل قائمته",
   addMember: "إضافة اسم",
   displayName: "الاسم المعروض بدل {name}",
   fromStaffList: "أخذ الأعضاء من قائمة الموظفين",
@@ -171,7 +189,7 @@ export default {
   },
 
   errors: {
-    expired: "انتهت صلاحية قائمة الخوادم. أبقِ هذه الصفحة مفتوحة، وستُرسل الرسالة عند وصول قائمة أحدث.",
+    expired: "انتهت صلاحية قائمة الخوادم.",
     left: "فات الأوان: ربما غادرت الرسالة هذا الجهاز.",
     other_key: "ليس هذا مفتاح صاحب هذا الاسم. أخبر مشغّل الشبكة.",
     team_changed: "تغيّر هذا الفريق منذ أن فتحته. أغلق هذه النافذة وافتحها من جديد.",
@@ -179,6 +197,8 @@ export default {
     wrong_passphrase: "عبارة المرور غير صحيحة.",
   },
   device: {
+    "the roster has expired, so this device sends nothing until it has a newer one":
+      "كانت صلاحية قائمة الخوادم منتهية. لن تغادر هذه الرسالة إلا إذا أعدت المحاولة بقائمة أحدث.",
     "This device may be cut off from the network. Messages wait here until they show as saved. Try another network.":
       "قد يكون هذا الجهاز مقطوعًا عن الشبكة. تبقى الرسائل هنا حتى تظهر «محفوظة». جرّب شبكة أخرى.",
     "This device's roster has expired, so it cannot send. Try another network, or import a newer roster from a colleague.":

@@ -19,6 +19,7 @@ export default {
   connected: "Connected",
   notConnected: "Not connected",
   stopped: "Driftwood has stopped, so nothing is sent or received. Start it again, and open the new link that it prints.",
+  notAnswering: "Driftwood is not answering, so nothing is sent or received.",
 
   conversations: "Conversations",
   noConversations: "No messages yet. Search for a colleague's name to write to them.",
@@ -32,6 +33,8 @@ export default {
   messages: "Messages",
   useName: "Use the name {name}",
   draft: "Draft",
+  deleteDraft: "Delete the draft",
+  attachment: "Attachment",
   said: "{name}: ",
   /** @type {Plural} */
   unread: { one: "{n} unread message", other: "{n} unread messages" },
@@ -67,9 +70,17 @@ export default {
 
   sending: "Sending…",
   notSent: "Not sent: {reason}",
+  notSentMark: "Not sent",
+  /** @type {Plural} */
+  unsentCount: { one: "{n} message not sent", other: "{n} messages not sent" },
+  writtenAt: "Written {when}",
+  unfinished: "Its sending was not finished. It leaves only if you try again.",
+  unconfirmed: "Not confirmed: {reason}",
+  unconfirmedMark: "Not confirmed",
+  notAnswered: "Driftwood is not answering. Keep this tab open.",
   notStored: "Driftwood stopped before it confirmed this. Open its new link, and if the message is not there, send it again.",
   sendFailed: "Driftwood did not take it.",
-  filesLost: "Its files were lost when the page was reloaded.",
+  filesLost: "Its files have not reached Driftwood. Choose Edit, and attach them again.",
   fileChanged: "{name} has been changed or moved. Choose Edit, and attach it again.",
   partlyCancelled: "The copies that had not left are cancelled. The message can be deleted once the others are delivered.",
   edit: "Edit",
@@ -86,6 +97,13 @@ export default {
   waiting: "Waiting: {reason}",
   deliveredTo: "Delivered to {n} of {all}",
   whoHasIt: "Who has it",
+  notReachedHeading: "Not reached: {n}",
+  reachedHeading: "Reached: {n}",
+  notReachedYet: "Not reached yet",
+  notReached: "Not reached",
+  waitsForThem: "It waits at the relays for their device",
+  /** @type {Plural} */
+  erasedCopies: { one: "{n} whose name has been erased here with their copy", other: "{n} whose names have been erased here with their copies" },
   actions: "Actions",
   reply: "Reply",
   copy: "Copy",
@@ -126,6 +144,8 @@ export default {
   teamName: "Team name",
   /** @type {Plural} */
   members: { one: "{n} member", other: "{n} members" },
+  notInTeam: "You are not in this team",
+  noList: "Its list has not come",
   addMember: "Add a name",
   displayName: "Name to show for {name}",
   fromStaffList: "Take the members from a staff list",
@@ -177,7 +197,7 @@ export default {
 
   /** @type {Record<string, string>} by the local API's error code */
   errors: {
-    expired: "The roster has expired. Keep this tab open, and the message goes when a newer one comes.",
+    expired: "The roster has expired.",
     left: "It is too late: the message may have left this device.",
     other_key: "That is not the key that holds this name. Tell your operator.",
     team_changed: "This team has been changed since you opened it. Close this, and open it again.",
@@ -185,5 +205,7 @@ export default {
     wrong_passphrase: "That is not the passphrase.",
   },
   /** @type {Record<string, string>} translations of the device's warnings and reasons, by their English text */
-  device: {},
+  device: {
+    "the roster has expired, so this device sends nothing until it has a newer one": "The roster had expired. This leaves only if you try again, with a newer one.",
+  },
 };

@@ -1,0 +1,167 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/team"
+)
+
+// UnsentMessage is one that its user has finished and the outbox has not taken: its Text; its Terms, whose
+// Key names it; how many of its files are still Unkept by the device; when it was Written; and the
+// Refusal that ended the last try to send it, if one did.
+type UnsentMessage = report.Unsent
+
+// Errors about unsent messages.
+var (
+	ErrNoUnsent     = report.ErrNoUnsent
+	ErrFilesMissing = report.ErrFilesMissing
+	ErrNoKey        = errors.New("an unsent message needs a key")
+)
+
+// Unsent is the messages that wait for their user's word. An app gives each one to Keep as soon as the user
+// has finished it, and then calls Send. If that is refused, or the app dies first, the message stays in its
+// conversation until a later Send or a Delete. The device never sends it unasked.
+type Unsent struct{ d *Device }
+
+// Unsent returns the calls about unsent messages.
+func (d *Device) Unsent() Unsent { return Unsent{d} }
+
+// write changes a conversation's unsent messages, and returns once that is on disk.
+func (u Unsent) write(ctx context.Context, conversation string, write func(id string) error) error {
+	id, err := u.d.Conversations().storedID(conversation)
+	if err != nil {
+		return err
+	}
+	_, err = change(ctx, u.d, func() (any, error) { return nil, write(id) })
+	return err
+}
+
+// Keep stores a message, whatever the roster's state, and ends its draft as a send does. A repeat changes nothing.
+// The error is ErrKeyReused if a message has been sent under its key, or another is kept under it.
+func (u Unsent) Keep(ctx context.Context, conversation string, m UnsentMessage) error {
+	if m.Terms.Key == "" {
+		return ErrNoKey
+	}
+	return u.write(ctx, conversation, func(id string) error {
+		if u.d.core.KeyUsed(m.Terms.Key) {
+			return ErrKeyReused
+		}
+		return u.d.core.Unsent().Keep(id, m)
+	})
+}
+
+// Complete gives a message all of its Unkept files.
+func (u Unsent) Complete(ctx context.Context, conversation, key string, files []File) error {
+	return u.write(ctx, conversation, func(id string) error { return u.d.core.Unsent().Complete(id, key, files) })
+}
+
+// List yields a conversation's unsent messages, the oldest first, and can be read once. An error is the last
+// thing that it yields.
+func (u Unsent) List(conversation string) iter.Seq2[UnsentMessage, error] {
+	id, err := u.d.Conversations().storedID(conversation)
+	if err != nil {
+		return failing[UnsentMessage](err)
+	}
+	keys, err := read(u.d, func() []string { return u.d.core.Unsent().Keys(id) })
+	if err != nil {
+		return failing[UnsentMessage](err)
+	}
+	return paged(u.d, func() (page []UnsentMessage) {
+		for ; len(keys) > 0 && page == nil; keys = keys[1:] {
+			if m, found := u.d.core.Unsent().Find(id, keys[0]); found {
+				page = append(page, m)
+			}
+		}
+		return page
+	})
+}
+
+// Find returns one, or ErrNoUnsent.
+func (u Unsent) Find(conversation, key string) (m UnsentMessage, err error) {
+	id, err := u.d.Conversations().storedID(conversation)
+	if err != nil {
+		return m, err
+	}
+	found, err := read(u.d, func() (ok bool) { m, ok = u.d.core.Unsent().Find(id, key); return ok })
+	if err == nil && !found {
+		err = ErrNoUnsent
+	}
+	return m, err
+}
+
+// Open reads one of a message's files, which are counted from 0.
+func (u Unsent) Open(m UnsentMessage, index int) (*io.SectionReader, error) {
+	if index < 0 || index >= len(m.Terms.Attachments) {
+		return nil, ErrNoAttachment
+	}
+	return u.d.Attachments().open(func() (label.Attachment, error) { return m.Terms.Attachments[index].Attachment, nil })
+}
+
+// Send moves a message to the outbox in one transaction, as SendWith or Teams.Post would store it. It expires by
+// its own terms, or by the conversation's timer if that is shorter. A message that is refused stays, with its
+// Refusal. One that has been sent or deleted gives ErrNoUnsent.
+func (u Unsent) Send(ctx context.Context, conversation, key string) (Outgoing, error) {
+	id, err := u.d.Conversations().storedID(conversation)
+	if err != nil {
+		return Outgoing{}, err
+	}
+	if _, isTeam := team.ParseID(id); isTeam {
+		return u.d.Teams().post(ctx, func(done func(Outgoing, error)) { u.move(id, key, u.d.core.Teams().Post, done) })
+	}
+	var sent Outgoing
+	err = u.d.awaitDisk(ctx, func(done func(error)) {
+		u.move(id, key, u.d.core.SendWith, func(o Outgoing, err error) { sent = o; done(err) })
+	})
+	if err != nil {
+		return Outgoing{}, err
+	}
+	return sent, nil
+}
+
+// move runs on the loop. It relies on send to store or refuse a message before it returns.
+func (u Unsent) move(id, key string, send func(to string, body []byte, terms Terms, done func(Outgoing, error)), done func(Outgoing, error)) {
+	store := u.d.core.Unsent()
+	m, found := store.Find(id, key)
+	switch {
+	case !found:
+		u.d.core.Sync(func() { done(Outgoing{}, ErrNoUnsent) }) // an earlier try may not be on disk yet
+		return
+	case m.Unkept > 0:
+		done(Outgoing{}, ErrFilesMissing)
+		return
+	}
+	timer := u.d.core.Conversation(id).Timer
+	if timer != 0 && (m.Terms.ExpiresIn == 0 || timer < m.Terms.ExpiresIn) {
+		m.Terms.ExpiresIn = timer
+	}
+	refused := false
+	send(id, []byte(m.Text), m.Terms, func(sent Outgoing, err error) {
+		refused = err != nil
+		if refused {
+			store.NoteRefusal(id, key, err.Error())
+		}
+		done(sent, err)
+	})
+	if !refused && u.d.core.KeyUsed(key) {
+		store.Remove(id, key)
+	}
+}
+
+// Delete erases a message, and returns once nothing of it can be had from the folder.
+func (u Unsent) Delete(ctx context.Context, conversation, key string) error {
+	err := u.write(ctx, conversation, func(id string) error {
+		if !u.d.core.Unsent().Remove(id, key) {
+			return ErrNoUnsent
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return u.d.scrub()
+}

@@ -1,0 +1,22 @@
+package report
+
+import (
+	"errors"
+	"time"
+)
+
+// Errors about unsent messages.
+var (
+	ErrNoUnsent     = errors.New("there is no such unsent message: it has been sent or deleted")
+	ErrFilesMissing = errors.New("the device does not have all of that message's files")
+)
+
+// An Unsent is a message that its user has finished and the device has not taken into its outbox. It
+// leaves only when it is sent by a call that names it.
+type Unsent struct {
+	Text    string
+	Terms   Terms // its Key names it, and is the one that it goes under
+	Unkept  int   // how many of its files the device has yet to be given
+	Written time.Time
+	Refusal string // why the last try to send it failed; empty if none has
+}

@@ -1,0 +1,33 @@
+# Who holds a message that is not sent
+
+## The problem
+
+Four faults of the chat page (C1 to C4) had one cause. Between the tap on Send and the outbox, a message lived in its tab, with the
+conversation's one draft as its only copy on disk. Three earlier rounds of fixes had each added a rule about which draft stands for which
+message (`bugs/chat-page-unsent-mail.md`). A second message had no copy at all, and a tab sent what it held whenever it could,
+even after its user had sent or corrected that text elsewhere.
+
+## Options
+
+These were weighed on paper. Only the last was built.
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep them in the browser's `localStorage` | Plain text outside the folder's passphrase and its wipe, and lost when the port changes. |
+| A state "held" in the outbox | Every rule about order, positions and restores would have to skip it. |
+| Queue it under an expired roster, and let it go at the renewal | "Meet at 5" may arrive days later, after its writer has made other plans. |
+| `send` keeps what it refuses | A text that waits behind a 60 MB upload has not been refused, and would still be only in the tab. Scripts that retry would pile up copies. |
+| **Every message is first kept, in a table of its own, and then sent by its key** | Chosen. One path serves a refusal, an upload and a crash. |
+
+The move to the outbox is one transaction, so a crash leaves the message in exactly one place. It costs the page one commit for each message, in
+place of the draft that it used to write at the tap. Another tab may show "Not sent" for the moment between the two calls.
+
+The tab still holds a message while the program does not answer, since nothing else can. It says so, and warns before it is closed. After a reload it hands
+that message over as unsent and does not send it, because its user was told to send it again and may have done so.
+
+## Drafts in two tabs
+
+The last write won, so a stale tab brought back a sent text (C8), and a tab with a text too long to store took another's draft for newer (C6).
+Now a write names the draft that it replaces. On a conflict the tab keeps the other text whole, and adds what it has itself inserted since their common
+ancestor. A real three-way merge would also apply deletions, and was not worth its size for one person in two tabs.
+The limit on a draft rose from 64 KiB to 1 MiB. It is not the message's 8 MiB, because each list of conversations carries the drafts.
