@@ -116,10 +116,7 @@ func (s *session) sightings() ([]listing, error) {
 			if item.Name <= after {
 				return nil, errors.New("it lists devices out of order")
 			}
-			after, all = item.Name, append(all, listing{Sighting: item})
-			if i < len(page.Enrolments) {
-				all[len(all)-1].Enrolment = page.Enrolments[i]
-			}
+			after, all = item.Name, append(all, listing{Sighting: item, Enrolment: page.Enrolments[i]})
 		}
 		// Pages of one name each would otherwise buy a relay all the time that it wants.
 		if len(all)-credited >= wire.MaxBatch/4 {

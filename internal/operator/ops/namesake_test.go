@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
 )
@@ -16,11 +15,7 @@ func TestANamesakeThatNeverHandedOverHoldsUpNoOther(t *testing.T) {
 		earlier, _ := rostertest.NewRelay(rand.Reader, "c01-a")
 		r.Removed = slices.Insert(r.Removed, 0, roster.Removed{Relay: earlier, Cell: "c01", Version: 1, At: r.Issued})
 	})
-	later := b.Roster.Removed[1]
-	witness := func(r *report) {
-		saw("c01-a")(r)
-		r.status.HandOvers = []wire.HandOver{{Relay: later.Key, Version: later.Version}}
-	}
+	witness := sawRemoval(b.Roster.Removed[1])
 	removed := surveyOf(b, words{"c01-a": unsettled, "c02-a": witness, "c02-b": witness}).RemovedRelays()
 	if removed[0].HandedOver || !removed[1].SafeToDestroy {
 		t.Errorf("the first is %s, and the second is %s", removed[0].Fate(), removed[1].Fate())

@@ -105,7 +105,7 @@ func TestTheVerdictOnAReplacedCellOutlivesItsRelays(t *testing.T) {
 		t.Errorf("publication: %+v", p)
 	}
 	watchUntil(t, c, first, func(s *ops.Survey) bool {
-		return s.Bundle.Roster.Version == 2 && s.Settled() && len(s.Relay("c02-a").Status.HandedOver) == 3 && len(s.Relay("c02-b").Status.HandedOver) == 3
+		return s.Bundle.Roster.Version == 2 && s.Settled() && len(s.Relay("c02-a").Status.HandOvers) == 3 && len(s.Relay("c02-b").Status.HandOvers) == 3
 	})
 	for _, name := range old {
 		n.Relays[name].Stop()
@@ -223,7 +223,7 @@ func TestALiarCannotForgeOrStall(t *testing.T) {
 		case *wire.DevicesRequest:
 			var last int
 			fmt.Sscanf(f.After, "ghost-%d", &last)
-			return &wire.Devices{Items: []wire.Sighting{{Name: fmt.Sprintf("ghost-%09d", last+1)}}}
+			return &wire.Devices{Items: []wire.Sighting{{Name: fmt.Sprintf("ghost-%09d", last+1)}}, Enrolments: make([]wire.Enrolment, 1)}
 		}
 		return nil
 	}}.replace(t, c, n.Relays["c01-a"])

@@ -35,7 +35,7 @@ type RelayState struct {
 	Title      string // the name, and what tells a removed relay from another that has it
 	Up         bool
 	Err        error // why it is not up; nil if it has not been reached yet
-	// Status is what it says, zero unless it is up. WaitingFor, HandedOver and Unreachable keep only the
+	// Status is what it says, zero unless it is up. WaitingFor and Unreachable keep only the
 	// names that the roster lists, so all of it is safe to print.
 	Status  wire.Status
 	Skew    time.Duration // its clock minus ours
@@ -178,7 +178,6 @@ func newSurvey(b *roster.Bundle, reports map[roster.Key]report, fork error) *Sur
 		if state.Up {
 			state.Status, state.Skew = *r.status, r.status.Clock.Sub(r.at).Round(time.Second)
 			state.Status.WaitingFor = slices.Compact(onlyListed(r.status.WaitingFor))
-			state.Status.HandedOver = onlyListed(r.status.HandedOver)
 			state.Status.Unreachable = slices.Compact(onlyListed(r.status.Unreachable))
 			forked := r.holds.Version == newest.Version && r.holds.Sum != newest.Sum
 			state.Current = r.status.Version == newest.Version && !forked

@@ -226,19 +226,9 @@ func (s *Survey) mendingWitnessed(gone roster.Removed) bool {
 
 // handOverWitnessed reports whether relays heard a removed relay say that it was settled. The
 // verdict thus outlives the relay.
-//
-// Witnesses of 2.0.0 give only names, and a replacement may take the name of the relay before it. So such a witness
-// must hold this roster, and give the name once for each removed relay that has it.
 func (s *Survey) handOverWitnessed(gone roster.Removed) bool {
-	name, bearers := gone.Name, 0
-	for _, relay := range s.RemovedRelays() {
-		if relay.Name == name {
-			bearers++
-		}
-	}
 	return s.witnessed(func(relay RelayState) bool {
-		byKey := slices.Contains(relay.Status.HandOvers, wire.HandOver{Relay: gone.Key, Version: gone.Version})
-		return relay.Current && (byKey || occurrences(relay.Status.HandedOver, name) >= bearers)
+		return relay.Current && slices.Contains(relay.Status.HandOvers, wire.HandOver{Relay: gone.Key, Version: gone.Version})
 	})
 }
 
@@ -256,15 +246,6 @@ func (s *Survey) witnessed(says func(RelayState) bool) bool {
 		}
 	}
 	return false
-}
-
-func occurrences(names []string, name string) (n int) {
-	for _, other := range names {
-		if other == name {
-			n++
-		}
-	}
-	return n
 }
 
 func (r RelayState) hasSoundStore() bool {

@@ -47,6 +47,11 @@ func surveyOf(b *roster.Bundle, says words) *Survey {
 		if change := says[t.Name]; change != nil {
 			change(&r)
 		}
+		for _, old := range b.Roster.Removed {
+			if r.status != nil && slices.Contains(r.status.HandOvers, wire.HandOver{Relay: nameAsKey(old.Name)}) {
+				r.status.HandOvers = append(r.status.HandOvers, wire.HandOver{Relay: old.Key, Version: old.Version})
+			}
+		}
 		reports[t.Key] = r
 	}
 	return newSurvey(b, reports, nil)
@@ -55,8 +60,23 @@ func surveyOf(b *roster.Bundle, says words) *Survey {
 func down(r *report)      { *r = report{err: errors.New("refused")} }
 func unsettled(r *report) { r.status.Settled = false }
 func behind(r *report)    { r.status.Version, r.holds.Version = 1, 1 }
+
+// saw is a witness of the hand-overs of relays with these names. Only surveyOf knows their keys.
 func saw(names ...string) func(*report) {
-	return func(r *report) { r.status.HandedOver = names }
+	return func(r *report) {
+		for _, name := range names {
+			r.status.HandOvers = append(r.status.HandOvers, wire.HandOver{Relay: nameAsKey(name)})
+		}
+	}
+}
+
+func nameAsKey(name string) (key roster.Key) {
+	copy(key[:], name)
+	return key
+}
+
+func sawRemoval(old roster.Removed) func(*report) {
+	return func(r *report) { r.status.HandOvers = []wire.HandOver{{Relay: old.Key, Version: old.Version}} }
 }
 
 func TestVerdict(t *testing.T) {
@@ -195,11 +215,12 @@ func TestAHandOverIsNotCreditedToANamesake(t *testing.T) {
 		earlier, _ := rostertest.NewRelay(rand.Reader, "c01-a")
 		r.Removed = slices.Insert(r.Removed, 0, roster.Removed{Relay: earlier, Cell: "c01", Version: 1, At: r.Issued})
 	})
-	lagging := func(r *report) { saw("c01-a", "c01-a")(r); behind(r) }
+	sawEarlier, sawLater := sawRemoval(b.Roster.Removed[0]), sawRemoval(b.Roster.Removed[1])
+	lagging := func(r *report) { sawLater(r); behind(r) }
 	for _, c := range []struct {
 		witness func(*report)
 		safe    bool
-	}{{saw("c01-a"), false}, {lagging, false}, {saw("c01-a", "c01-a"), true}} {
+	}{{sawEarlier, false}, {lagging, false}, {sawLater, true}} {
 		s := surveyOf(b, words{"c01-a": unsettled, "c02-a": c.witness, "c02-b": c.witness})
 		if later := s.RemovedRelays()[1]; later.SafeToDestroy != c.safe || !strings.Contains(later.Title, "version 2 removed") {
 			t.Errorf("with the witness %+v, the verdict is %+v", s.Relay("c02-a").Status, later)

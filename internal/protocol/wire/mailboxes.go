@@ -26,14 +26,13 @@ func (a *Adopted) Code(c *Coder) {
 // evidence outlives the relays that saw it.
 type Adoptions struct {
 	Items []Adopted
-	Keys  []KeyID // of each item's device, or zero if its name has had no other; none from 2.0.0
+	Keys  []KeyID // of each item's device, or zero if its name has had no other
 }
 
 func (f *Adoptions) Code(c *Coder) {
 	List(c, &f.Items, MaxBatch, (*Adopted).Code)
-	if c.More() {
-		List(c, &f.Keys, MaxBatch, func(id *KeyID, c *Coder) { c.Fixed(id[:]) })
-	}
+	List(c, &f.Keys, MaxBatch, func(id *KeyID, c *Coder) { c.Fixed(id[:]) })
+	c.Require(len(f.Keys) == len(f.Items))
 }
 
 // MailboxesRequest asks about some names of the relay's cell. Only a link whose key is an

@@ -91,22 +91,19 @@ type DevicesRequest struct {
 
 func (f *DevicesRequest) Code(c *Coder) {
 	c.Name(&f.After)
-	if c.More() {
-		c.Flags(&f.All)
-	}
+	c.Flags(&f.All)
 }
 
 // Devices answers a DevicesRequest, in order of name. An empty one is the last.
 type Devices struct {
 	Items      []Sighting
-	Enrolments []Enrolment // one for each item; none from 2.0.0, which lists only the enrolled
+	Enrolments []Enrolment // one for each item
 }
 
 func (f *Devices) Code(c *Coder) {
 	List(c, &f.Items, MaxBatch, (*Sighting).Code)
-	if c.More() {
-		List(c, &f.Enrolments, MaxBatch, func(e *Enrolment, c *Coder) { Int(c, &e.Standing, 255); c.Uint(&e.Since) })
-	}
+	List(c, &f.Enrolments, MaxBatch, func(e *Enrolment, c *Coder) { Int(c, &e.Standing, 255); c.Uint(&e.Since) })
+	c.Require(len(f.Enrolments) == len(f.Items))
 }
 
 // An Enrolment is what a relay's records say of a name.

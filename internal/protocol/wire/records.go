@@ -51,9 +51,7 @@ func (f *Records) Code(c *Coder) {
 	Int(c, &f.PastRosters, MaxPastRosters)
 	c.Bytes(&f.PastRoster)
 	List(c, &f.Uncarried, MaxBatch, func(enroller *[4]byte, c *Coder) { c.Fixed(enroller[:]) })
-	if c.More() {
-		c.Count(&f.Unadopted)
-	}
+	c.Count(&f.Unadopted)
 }
 
 // PastRoster gives a relay an older roster, by which it can check what a former enroller signed.

@@ -171,7 +171,5 @@ type Unknown struct {
 
 func (f *Unknown) Code(c *Coder) {
 	c.Name(&f.Name)
-	if c.reading && c.More() || f.Unadopted {
-		c.Flags(&f.Unadopted)
-	}
+	c.Flags(&f.Unadopted)
 }

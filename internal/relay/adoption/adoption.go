@@ -157,11 +157,7 @@ func (r *Register) Take(from *mesh.Contact, f *wire.Adoptions) {
 	}
 	r.mesh.Enqueue(from, len(f.Items)*wire.MaxAdoptions, func(done func()) {
 		for i, item := range f.Items {
-			d := node.Device{Name: item.Name}
-			if i < len(f.Keys) {
-				d.Key = f.Keys[i]
-			}
-			r.takeClaim(d, claim{key, item.Adoptions})
+			r.takeClaim(node.Device{Name: item.Name, Key: f.Keys[i]}, claim{key, item.Adoptions})
 		}
 		done()
 	})
