@@ -12,3 +12,27 @@ These scripts rely on the old exit status, and now stop in their set-up. Each pa
 
 A first copy of the last changed only the exit status. An independent check found that weaker, since relays that deliver nothing keep any phone out.
 A second copy had the other desk republish too, which a second check found weaker, since the first desk's ledger went untested. The third is that check's own.
+
+## The stand-in is gone
+
+`mail-disk-copied-to-stand-in-overwrites-saved-mail` copied an old disk into `stand-in/`. Its copy puts the disk over `data/`, where the relay now runs, and calls
+[`merge`](stores-named-by-id.md). The verdict is the same. The two other scripts that name a stand-in pass unchanged.
+
+```diff
+2c2
+< """An old disk that is copied to stand-in/, as relay.md says, must be merged without losing the mail that the relay has saved meanwhile."""
+---
+> """An old disk that is copied back must be merged without losing the mail that the relay has saved meanwhile."""
+16c16
+< need(all((WORK / relay / "stand-in/store").is_dir() for relay in lost), "set-up: no stand-ins")
+---
+> need(all(list((WORK / relay / "data").glob("store-*")) for relay in lost), "set-up: no new stores")
+22,23c22,25
+< for relay in lost:  # "To merge any other disk of that relay, copy it to stand-in/ while it is stopped."
+<     sh(f"cp -a {WORK}/disk-of-{relay}/. {WORK}/{relay}/{'data' if CONTROL else 'stand-in'}/")
+---
+> for relay in lost:  # the control merges the disk where it lies
+>     if not CONTROL:
+>         sh(f"cp -a {WORK}/disk-of-{relay}/. {WORK}/{relay}/data/")
+>     call("driftwood-relay", "merge", "--dir", relay, *([f"disk-of-{relay}"] if CONTROL else []))
+```

@@ -40,3 +40,5 @@ test met one run in eight. A folder that has had damage set aside now stays.
 
 The rule for hand-offs above stays, because a new volume can still be swapped for the old one. A relay now
 [waits longer](bugs/relays-trusted-their-folders.md) before it uses one, and stays on its stand-in if the volume has no room.
+
+The stand-in has since been [replaced by stores that are named by id](stores-named-by-id.md).

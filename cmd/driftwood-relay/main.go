@@ -20,8 +20,9 @@ import (
 )
 
 type commands struct {
-	Init initCommand `cmd:"" help:"Make a relay's folder and key, and print its public key."`
-	Run  runCommand  `cmd:"" help:"Run the relay until it is stopped."`
+	Init  initCommand  `cmd:"" help:"Make a relay's folder and key, and print its public key."`
+	Run   runCommand   `cmd:"" help:"Run the relay until it is stopped."`
+	Merge mergeCommand `cmd:"" help:"Add the mail of another of this relay's disks to its store."`
 }
 
 func (commands) Help() string { return initCommand{}.Help() }

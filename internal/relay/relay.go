@@ -67,7 +67,6 @@ type Config struct {
 
 	Note     Note       // the last that KeepNote was given
 	KeepNote func(Note) // keeps a note outside the store, without blocking; may be nil
-	Emptied  bool       // there is no note, but other signs that the relay has had a store
 
 	Ticket *firstboot.Ticket // the server's, if it still has one
 }
@@ -130,7 +129,7 @@ func New(config Config) (*Relay, error) {
 	r.mesh = mesh.New(r.node)
 	r.mail = mailstore.New(r.node, r.cards, config.Limits)
 	r.stamps = stamps.Open(stamps.Config{
-		Node: r.node, Mesh: r.mesh, Mail: r.mail, Key: config.Key, Note: config.Note, KeepNote: config.KeepNote, Emptied: config.Emptied,
+		Node: r.node, Mesh: r.mesh, Mail: r.mail, Key: config.Key, Note: config.Note, KeepNote: config.KeepNote,
 		Changed: r.stampsChanged,
 	})
 	r.adoptions = adoption.New(r.node, r.mesh)

@@ -40,8 +40,8 @@ func (r *Relay) LookedStatus(done func(wire.Status)) {
 	r.claims.Blobs().Look(func() { done(r.Status()) })
 }
 
-// MayLackAVolume reports whether the relay has started without its store, or without files that it had.
-func (r *Relay) MayLackAVolume() bool { return r.stamps.StoreLost() || r.claims.StartedWithoutFiles() }
+// AwaitMerge says whether another store of this relay waits to be merged into its own.
+func (r *Relay) AwaitMerge(waits bool) { r.stamps.AwaitMerge(waits) }
 
 // answerStatus answers once all that the link sent before is on disk.
 func (r *Relay) answerStatus(c *mesh.Contact) {

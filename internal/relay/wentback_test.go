@@ -1,12 +1,10 @@
 package relay_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -53,9 +51,8 @@ func TestACellThatNoOtherHasSeenSinceItStartedEarnsNoVerdict(t *testing.T) {
 	}
 }
 
-// The third owner is off, and the sender is gone.
-func TestKnownMailSavedOnTwoNewVolumesOutlastsTheirRemoval(t *testing.T) {
-	known.Bug(t, "Mail goes with two volumes that are taken out", "to be received")
+// The third owner is off, and the sender is gone, so no running machine has the mail.
+func TestRelaysMissTheMailOfTwoNewVolumesThatAreTakenOut(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	n.Run(sim.Soon)
 	home, away := to.Home(), n.Confine(to)
@@ -65,14 +62,19 @@ func TestKnownMailSavedOnTwoNewVolumesOutlastsTheirRemoval(t *testing.T) {
 	}
 	startAll(home[:2])
 	n.Await("the stand-ins to be ready", minute, func() bool { return home[0].Status().Ready && home[1].Status().Ready })
-	messages := sim.SaveAndVanish(n, from, to, 3)
+	sim.SaveAndVanish(n, from, to, 3)
 	n.Lossy = true // or the ledger would speak first
 	for _, r := range home[:2] {
 		r.SwapBack()
 	}
 	startAll(home)
 	away.Heal()
-	n.Await("the saved mail to be received", 2*minute, func() bool { return slices.Equal(to.Inbox, messages) })
+	n.Run(2 * minute)
+	for _, r := range home[:2] {
+		if r.Status().LostStore.IsZero() {
+			t.Errorf("%s calls its store whole", r)
+		}
+	}
 }
 
 // A sameLuck host gives each run the same seed for its choices, and so the same incarnation.

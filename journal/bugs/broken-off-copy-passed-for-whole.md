@@ -26,8 +26,8 @@ whose three whole stores were put back delivered nothing until the operator step
 in doubt, as if 2.0.0 had run on it. A start now skips to a round number, by which its checkpoint is known. No commit can have followed one that the end file has not reached.
 At first that also let a blank log pass beside an end file of an earlier start, so the logs are checked too. Only an older copy's own logs and end file, under newer tables, cannot be told from such a kill.
 
-**Open.** Three broken copies of a 2.0.0 store are byte for byte what 2.0.0 could have left: one whose size was set first, and that died between two records of the last 256 KiB; one with the newer log
+**Left open then.** Three broken copies of a 2.0.0 store are byte for byte what 2.0.0 could have left: one whose size was set first, and that died between two records of the last 256 KiB; one with the newer log
 empty, if 2.0.0 was killed in a checkpoint; and one that lacks only unused bytes. The first two lack mail. After any of them the relay takes the store back, and a second copy overwrites its live log. It reports
-that as a lost store. `TestKnownACopyThatSetsTheSizeFirstIsNotTakenForWhole` shows the first.
+that as a lost store. [Since fixed](relay-guessed-its-store.md).
 
 **Tests.** `pebblekv/copies_test.go`, `daemon/spliced_test.go` and `formats/halfcopied_test.go`.

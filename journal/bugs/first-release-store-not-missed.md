@@ -1,4 +1,4 @@
-# A relay of 1.0.0 does not miss its store at the upgrade (open)
+# A relay of 1.0.0 does not miss its store at the upgrade
 
 **Who found it.** An independent test of the relay's folder.
 
@@ -9,4 +9,4 @@ they report a lost store, since the new one is now missing, and deliver nothing 
 
 **Not made.** Counting a roster without a store as well. A new relay writes its roster before its store, so one that is killed between the two would report a loss that never was. Those steps would have to change places first.
 
-**Test.** `TestKnownARelayMissesItsStoreAtItsFirstStartAfterAnUpgrade`.
+**Since fixed:** see [the new rule](relay-guessed-its-store.md).

@@ -73,7 +73,7 @@ const (
 	noFalseAlarm  promise = "no device raises a false alarm"
 	trueVerdicts  promise = "no cell is safe to burn with a relay down"
 	lossHoldsUp   promise = "nor with two that lack their volumes"
-	standInMerged promise = "a stand-in is merged when its volume returns"
+	diskMerged    promise = "the disk that a relay used meanwhile is merged when its volume returns"
 	blunderStops  promise = "a stale roster, signer or desk is refused"
 	undamaged     promise = "a crash damages no relay's store"
 	secret        promise = "no body is in the clear on any disk"
@@ -82,7 +82,7 @@ const (
 
 var promises = []promise{onlySigned, onlyUp, savedArrives, onceIntact, inOrder, savedProven, rosterInTime, burnedLeft,
 	stopsExpired, refusalClean, allDelivered, trueStates, durable, statesStay, repeatable, cancelHolds, filesWhole, postsReach,
-	staysErased, staysOut, wipes, positionsRise, onceByName, gapsTold, newKeysTold, noFalseAlarm, trueVerdicts, lossHoldsUp, standInMerged,
+	staysErased, staysOut, wipes, positionsRise, onceByName, gapsTold, newKeysTold, noFalseAlarm, trueVerdicts, lossHoldsUp, diskMerged,
 	blunderStops, undamaged, secret, wholeRun}
 
 // A verdict counts the cases that it judged, so that a promise which was never tried doesn't look kept.

@@ -91,10 +91,10 @@ func newTale() *tale {
 	t.add("verdict", 10, "", verdicts, record{Relays: []string{"a"}})
 	for _, relay := range []string{"a", "c"} {
 		t.add(relay+" unmounted", 130, relay, volume, record{State: unmount})
-		t.add(relay+" on a stand-in", 131, relay, up, record{})
+		t.add(relay+" on a blank disk", 131, relay, up, record{})
 		t.add(relay+" mounted", 150, relay, volume, record{State: mount})
 	}
-	t.add("verdict on stand-ins", 140, "", verdicts, record{Relays: []string{"x"}})
+	t.add("verdict on blank disks", 140, "", verdicts, record{Relays: []string{"x"}})
 	t.add("blunder", 30, "operator", blundered, record{Code: "1"})
 	t.add("healthy", 200, "", healthy, record{})
 	t.add("disk", 210, "a", searched, record{Size: 1})
@@ -228,8 +228,8 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"a wiped folder opens", wipes, func(_ *tale, r labelled) { r["erased"].Code = "0" }},
 		{"a false alarm", noFalseAlarm, func(_ *tale, r labelled) { r["bo at 90"].State = "copied" }},
 		{"a false verdict", trueVerdicts, func(t *tale, _ labelled) { t.add("extra", 9, "a", down, record{Text: kill}) }},
-		{"two stand-ins are called safe", lossHoldsUp, func(_ *tale, r labelled) { r["verdict on stand-ins"].Relays = []string{"a", "c"} }},
-		{"a stand-in stays", standInMerged, func(_ *tale, r labelled) { r["disk"].State = "stand-in" }},
+		{"two blank disks are called safe", lossHoldsUp, func(_ *tale, r labelled) { r["verdict on blank disks"].Relays = []string{"a", "c"} }},
+		{"a disk is not merged", diskMerged, func(_ *tale, r labelled) { r["disk"].State = "unmerged" }},
 		{"a new key is not marked", newKeysTold, func(_ *tale, r labelled) { r["new key at di.heir"].NewKey = false }},
 		{"an old key is marked", newKeysTold, func(_ *tale, r labelled) { r["cy2 received"].NewKey = true }},
 		{"a deleted body is served", staysErased, func(_ *tale, r labelled) { r["reread"].Text = "inbox/1/body" }},

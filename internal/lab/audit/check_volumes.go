@@ -24,7 +24,7 @@ func (j *judgement) judgeVolumes() {
 			}
 		}
 		if len(moves) > 0 && moves[len(moves)-1].State == mount && len(s[searched]) > 0 {
-			j.expect(standInMerged, s[searched][0].State == "", "%s has its volume again, and still a stand-in", relay)
+			j.expect(diskMerged, s[searched][0].State == "", "%s has its volume again, and its other disk is not merged", relay)
 		}
 	}
 	seats := j.rosters[0].Seats

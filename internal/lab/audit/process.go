@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -76,7 +75,7 @@ func (p *process) doChore(how string) error {
 	case rewind:
 		return p.copyFolder(p.name+".image", p.name)
 	case empty:
-		return errors.Join(os.RemoveAll(p.path(p.name, "data")), os.RemoveAll(p.path(p.name, "stand-in")))
+		return os.RemoveAll(p.path(p.name, "data"))
 	case unmount, mount:
 		return p.moveVolume(how)
 	case destroy, destroyWhenSafe:

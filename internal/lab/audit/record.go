@@ -55,7 +55,7 @@ const (
 	blundered = "blundered" // a command that must be refused. State (the step), Code (the exit status), Text
 	verdicts  = "verdicts"  // Began, Version, Relays: those whose cells were safe to burn
 	healthy   = "healthy"   // at the end, every cell was safe to burn
-	searched  = "searched"  // a folder. Size (bytes), Text (a file with part of a body), Code (what a relay set aside as damaged), State (it has a stand-in)
+	searched  = "searched"  // a folder. Size (bytes), Text (a file with part of a body), Code (what a relay set aside as damaged), State (a disk of it is not merged)
 )
 
 // A record is one thing that was done or seen. At is when it was written down.

@@ -41,20 +41,29 @@ func (m *machine) playRelay(ctx context.Context, r relay) {
 			found.Code = filepath.Base(aside[0])
 		}
 	}
-	if _, err := os.Stat(m.path(r.name, "stand-in")); err == nil {
-		found.State = "stand-in"
+	if _, err := os.Stat(m.path(r.name + ".meanwhile")); err == nil {
+		found.State = "unmerged"
 	}
 	m.note(found)
 }
 
-// moveVolume does with renames what umount and mount do, and so needs no root. After a power cut it may be repeated.
+// moveVolume does with renames what umount and mount do, and so needs no root. The relay then sees a blank
+// disk in its volume's place, so the operator merges that once the volume is back. After a power cut it may be repeated.
 func (p *process) moveVolume(how string) error {
 	script := `[ -e "$1.volume" ] || mv "$1/data" "$1.volume"; mkdir -p "$1/data"`
 	if how == mount {
-		script = `if [ -e "$1.volume" ]; then rm -rf "$1/data"; mv "$1.volume" "$1/data"; fi`
+		script = `if [ -e "$1.volume" ]; then [ ! -e "$1/data" ] || mv -T "$1/data" "$1.meanwhile"; mv "$1.volume" "$1/data"; fi`
 	}
 	if err := p.shell(script+`; sync . "$1"`, p.name); err != nil {
 		return err
+	}
+	if _, err := os.Stat(p.path(p.name + ".meanwhile")); err == nil && how == mount {
+		if err := p.merge(p.name + ".meanwhile"); err != nil {
+			return err
+		}
+		if err := p.shell(`mv "$1.meanwhile" "$1.merged"; rm -rf "$1.merged"; sync .`, p.name); err != nil {
+			return err
+		}
 	}
 	p.note(record{Kind: volume, Who: p.name, State: how})
 	return nil
@@ -108,4 +117,16 @@ func (m *machine) search(folder string) record {
 		return err
 	}))
 	return found
+}
+
+// merge goes on trying for a while, since a scenario may have filled the disk.
+func (p *process) merge(disk string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	for {
+		_, err := p.run(ctx, "driftwood-relay merge --dir %s %s", p.name, disk)
+		if err == nil || !sleep(ctx, time.Second) {
+			return err
+		}
+	}
 }

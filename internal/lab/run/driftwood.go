@@ -60,13 +60,7 @@ func (d *driftwood) prepare(context.Context) error {
 	})
 }
 
-// data is the stand-in, once a relay has lost its disk.
-func (d *driftwood) data(disk string) string {
-	if _, err := os.Stat(filepath.Join(disk, "stand-in")); err == nil {
-		return filepath.Join(disk, "stand-in")
-	}
-	return filepath.Join(disk, "data")
-}
+func (d *driftwood) data(disk string) string { return filepath.Join(disk, "data") }
 
 // command keeps a relay's first roster for all its restarts, as a server's settings would.
 func (d *driftwood) command(m *member, modes []string) (system.Command, error) {

@@ -133,5 +133,9 @@ func (v *Volume) check() error {
 	return err
 }
 
-// Release hands over the folder that is held, or nil. The next to be found at the path takes its place.
-func (v *Volume) Release() *durable.Held { return v.held.Swap(nil) }
+// Release lets go of the folder that is held, if any. The next to be found at the path takes its place.
+func (v *Volume) Release() {
+	if held := v.held.Swap(nil); held != nil {
+		held.Close()
+	}
+}

@@ -52,7 +52,7 @@ func TestNothingIsSyncedInAFolderThatHasTakenTheFirstOnesPlace(t *testing.T) {
 	if err := errors.Join(save(), os.Rename(path, path+".old")); err != nil {
 		t.Fatal(err)
 	}
-	defer func() { v.Release().Close() }()
+	defer v.Release()
 	if err := save(); !errors.Is(err, durable.ErrGone) {
 		t.Errorf("a sync in another folder gave %v", err)
 	}

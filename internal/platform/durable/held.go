@@ -1,11 +1,8 @@
 package durable
 
-import (
-	"fmt"
-	"os"
-)
+import "os"
 
-// A Held is a folder that stays within reach after it is moved, unmounted or hidden by a mount.
+// A Held is an Anchor for a folder. It keeps the folder open, so that no other can take its number.
 type Held struct {
 	Anchor
 	dir *os.File
@@ -24,9 +21,6 @@ func Hold(path string) (*Held, error) {
 	}
 	return &Held{Anchor{path, info}, dir}, nil
 }
-
-// Path leads to the folder wherever it is now. Only on Linux does it lead anywhere.
-func (h *Held) Path() string { return fmt.Sprintf("/proc/self/fd/%d", h.dir.Fd()) }
 
 // Close lets the folder go.
 func (h *Held) Close() error { return h.dir.Close() }

@@ -52,9 +52,6 @@ func (c *Copy) Promised(wasWhole bool) {
 	}
 }
 
-// Absent reports, at the start, a copy that has no file.
-func (c *Copy) Absent() bool { return !c.synced && !c.isStray() && !c.store.unlisted }
-
 func (c *Copy) isStray() bool {
 	_, found := c.store.strays[c.cursor.Blob]
 	return found

@@ -19,8 +19,7 @@ func MergeFiles(into, from host.Files) error {
 	return eachBlob(from, func(b wire.Blob) error { _, err := mergeFile(into, from, b); return err })
 }
 
-// MoveFiles is MergeFiles for folders that are in use. Only checked chunks are written, so the relay may be running
-// on one. A file is removed from the other once it is whole in the first, so somebody may still be copying it there.
+// MoveFiles is MergeFiles for a disk that may have no room for both folders. Each file is removed once its copy is whole.
 func MoveFiles(ctx context.Context, into, from host.Files) error {
 	return eachBlob(from, func(b wire.Blob) error {
 		if ctx.Err() != nil {
@@ -32,6 +31,12 @@ func MoveFiles(ctx context.Context, into, from host.Files) error {
 		}
 		return err
 	})
+}
+
+// HasNoFiles reports whether a folder can be listed, and has no blob.
+func HasNoFiles(files host.Files) bool {
+	sizes, err := listBlobs(files)
+	return err == nil && len(sizes) == 0
 }
 
 // eachBlob goes on past a file that fails, and returns the first error.

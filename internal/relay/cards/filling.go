@@ -39,7 +39,7 @@ func (d *Directory) loadFilling() {
 // was. If a third store is still missing, the relay finds that out as it starts.
 func MergeFilling(into, from host.Store) {
 	var theirs filling
-	if record.Get(from, fillingKey, &theirs) && theirs.complete {
+	if record.Get(from, fillingKey, &theirs) && (theirs.complete || into.Get(fillingKey) == nil) {
 		record.Put(into, fillingKey, &theirs)
 	}
 }

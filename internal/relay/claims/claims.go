@@ -133,7 +133,6 @@ func Load(config Config) *Table {
 		c.copy.Promised(c.held)
 	}
 	for _, c := range promised {
-		t.startedWithoutFiles = t.startedWithoutFiles || c.copy.Absent()
 		if c.short {
 			t.short[c] = true
 		} else if !c.copy.Synced() {

@@ -18,11 +18,7 @@ type shortfall struct {
 	review   host.Alarm
 	reviewAt time.Duration // the earliest for the next
 
-	startedWithoutFiles bool
 }
-
-// StartedWithoutFiles reports whether a promised blob had no file at the start, as when a volume is not mounted.
-func (t *Table) StartedWithoutFiles() bool { return t.startedWithoutFiles }
 
 // BlobFailed implements blobstore.Observer.
 func (t *Table) BlobFailed(b wire.Blob) {

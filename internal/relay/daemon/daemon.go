@@ -10,17 +10,16 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tideline.example/driftwood/internal/platform/blobdir"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
@@ -29,7 +28,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/relay/mailstore"
-	"tideline.example/driftwood/internal/relay/stamps"
+	"tideline.example/driftwood/internal/relay/storedir"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
@@ -65,18 +64,32 @@ type Config struct {
 	OwnsProcess bool
 }
 
+func (c *Config) setDefaults() {
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	c.FS = cmp.Or(c.FS, vfs.Default)
+	c.ReadRetryTime = cmp.Or(c.ReadRetryTime, time.Minute)
+	c.HungTime = cmp.Or(c.HungTime, timers.HungDisk)
+	if c.Clock == nil {
+		c.Clock = live.SystemClock
+	}
+}
+
+func (c *Config) openFolder(key ed25519.PrivateKey) (*storedir.Folder, error) {
+	return storedir.Open(storedir.Config{Dir: c.Dir, Key: roster.KeyOf(key), FS: c.FS, Clock: c.Clock, HungTime: c.HungTime, Log: c.Log})
+}
+
 type daemon struct {
 	Config
-	key        ed25519.PrivateKey
-	given      *roster.Bundle
-	porch      *porch
-	notebook   *notebook
-	emptied    bool                     // see relay.Config
-	current    atomic.Pointer[instance] // nil while there is none
-	foundEmpty bool                     // the store's place had neither a store nor a roster, though the relay has run before
-	hasRun     bool
-	setAsides  atomic.Uint64
-	places
+	key     ed25519.PrivateKey
+	given   *roster.Bundle // nil once an instance has started from it
+	newest  *roster.Bundle // that the last instance held
+	porch   *porch
+	folder  *storedir.Folder
+	current atomic.Pointer[instance] // nil while there is none
+	hasRun  bool
+
+	waiting  atomic.Bool // for a volume
+	unmerged atomic.Bool // the folder has another store
 
 	lastBadSum time.Time // when a checksum failed in a store that then read as sound
 }
@@ -96,12 +109,7 @@ type instance struct {
 func Run(ctx context.Context, config Config) (err error) {
 	d := &daemon{Config: config, porch: newPorch(config.Listener)}
 	defer d.porch.Close()
-	d.Log = cmp.Or(d.Log, slog.New(slog.DiscardHandler))
-	d.FS = cmp.Or(d.FS, vfs.Default)
-	d.ReadRetryTime = cmp.Or(d.ReadRetryTime, time.Minute)
-	if d.Clock == nil {
-		d.Clock = live.SystemClock
-	}
+	d.setDefaults()
 	ticket, err := readTicket(d.Dir)
 	if err != nil {
 		return err
@@ -114,15 +122,10 @@ func Run(ctx context.Context, config Config) (err error) {
 			return fmt.Errorf("cannot start from the given roster: %w", err)
 		}
 	}
-	lock, err := durable.Lock(d.Dir)
-	if err != nil {
+	if d.folder, err = d.openFolder(d.key); err != nil {
 		return err
 	}
-	defer lock.Close()
-	if d.notebook, err = openNotebook(filepath.Join(d.Dir, noteFile), d.Log); err != nil {
-		return err
-	}
-	defer d.notebook.close()
+	defer d.folder.Close()
 	if d.Metrics != "" {
 		stop, err := d.serveMetrics()
 		if err != nil {
@@ -145,102 +148,94 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (d *daemon) supervise(ctx context.Context) error {
-	defer d.letGo()
-	retry := firstRetry
-	for {
+	for retry := firstRetry; ctx.Err() == nil; retry = min(2*retry, lastRetry) {
 		began := time.Now()
 		in, err := d.start(ctx)
 		if err == nil {
-			d.hasRun, d.given, d.emptied = true, nil, false
+			d.hasRun, d.given = true, nil
 			err = d.serve(ctx, in)
-		}
-		switch {
-		case errors.Is(err, context.Canceled), errors.Is(err, errMoves):
-			err = nil
-		case errors.Is(err, kv.ErrDamaged):
-			err = d.judgeStore(ctx, err)
-		case errors.Is(err, trust.ErrDamaged):
-			err = d.setAside(vfs.Default, vaultDir, trust.ErrDamaged)
 		}
 		if _, gone := LoadKey(d.Dir); errors.Is(gone, fs.ErrNotExist) {
 			return fmt.Errorf("%s has lost its key while the relay ran: if the folder was moved, start the relay there", d.Dir)
 		}
-		if err != nil {
-			if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-				d.makeRoom(0)
-			} else if !d.hasRun {
-				return err
-			}
-			d.Log.Error("the relay cannot use its disk", "error", err)
+		if err := d.mend(ctx, err); err != nil {
+			return err
 		}
 		if time.Since(began) > time.Minute {
 			retry = firstRetry
 		}
 		select {
 		case <-time.After(retry):
-			retry = min(2*retry, lastRetry)
 		case <-ctx.Done():
-			if d.left != nil { // no later process could reach it
-				if err := d.findStore(context.WithoutCancel(ctx)); err != nil {
-					return err
-				}
-			}
-			d.Log.Info("stopped")
-			return nil
 		}
 	}
+	d.Log.Info("stopped")
+	return nil
 }
 
-func (d *daemon) storePath() string { return filepath.Join(d.place, storeDir) }
+// mend deals with whatever ended an instance, or kept one from starting. It returns an error if the relay must stop.
+func (d *daemon) mend(ctx context.Context, err error) error {
+	switch {
+	case errors.Is(err, context.Canceled):
+		return nil
+	case errors.Is(err, durable.ErrGone):
+		d.Log.Error("files of the relay are gone, so it gives no receipts until it has caught up again", "error", err)
+		return nil
+	case errors.Is(err, kv.ErrDamaged):
+		err = d.judgeStore(ctx, err)
+	case errors.Is(err, trust.ErrDamaged):
+		err = d.folder.SetVaultAside(trust.ErrDamaged)
+	}
+	switch {
+	case err == nil:
+		return nil
+	case durable.Full(err):
+		d.folder.MakeRoom(math.MaxInt64) // a quota does not show in the free bytes
+	case !d.hasRun:
+		return err
+	}
+	d.Log.Error("the relay cannot use its disk", "error", err)
+	return nil
+}
 
-func (d *daemon) storeOptions() pebblekv.Options {
-	return pebblekv.Options{FS: d.FS, Log: d.Log, LossRow: stamps.LostCommitsRow}
+// prepareFolder waits for as long as a volume is away.
+func (d *daemon) prepareFolder(ctx context.Context) (host.Vault, error) {
+	defer d.waiting.Store(false)
+	for ctx.Err() == nil {
+		vault, err := d.folder.Prepare(ctx, d.given)
+		if !errors.Is(err, storedir.ErrVolumeAway) {
+			return vault, err
+		}
+		if !d.waiting.Swap(true) {
+			d.Log.Error("the relay waits, and serves nothing", "error", err)
+		}
+		d.porch.turnAway(ctx, time.Second)
+	}
+	return nil, context.Canceled
 }
 
 func (d *daemon) start(ctx context.Context) (*instance, error) {
-	if err := d.findStore(ctx); err != nil {
-		return nil, err
-	}
-	in, err := d.open()
+	vault, err := d.prepareFolder(ctx)
 	if err != nil {
 		return nil, err
 	}
-	hidden := d.mayBeHidden(in)
-	if d.homeward = !hidden && d.mayGoHome(in); !hidden && !d.homeward {
-		d.settleIn()
-		return in, nil
-	}
-	// It has taken no call yet, and so has promised nothing.
-	d.emptied = false
-	if err := errors.Join(awaitSync(ctx, in.host, in.store), in.close()); err != nil {
-		return nil, err
-	}
-	if hidden {
-		if err := d.moveToStandIn(); err != nil {
-			d.immovable = true
-			d.Log.Warn("the relay stays in its data folder, so mount no volume there while it is stopped", "error", err)
-		}
-	}
-	return d.start(ctx)
-}
-
-func (d *daemon) open() (*instance, error) {
-	vault, err := d.openVault()
+	d.folder.TakeRoster(d.newest) // the vault may have gone with the store
+	backend, err := d.folder.OpenStore()
 	if err != nil {
 		return nil, err
 	}
-	backend, err := pebblekv.Open(d.storePath(), d.storeOptions())
-	if err != nil {
-		return nil, fmt.Errorf("opening the store: %w", err)
-	}
+	d.findUnmerged()
 	in := &instance{host: live.New(live.Config{Key: d.key, Dial: d.Dial, Fronts: d.Fronts, AddressFile: filepath.Join(d.Dir, addressFile), Clock: d.Clock, Layer: d.Layer, Log: d.Log, Unhurried: unhurried, Crowded: true})}
 	in.disk, in.store = backend, kv.NewPaced(in.host, backend, commitGap)
 	err = in.host.Start(func(h host.Host) (_ host.Machine, err error) {
 		ticket, _ := loadTicket(d.Dir) // a relay that has a roster runs without one
 		in.relay, err = relay.New(relay.Config{
-			Host: h, Store: in.store, Files: d.filesIn(d.blobPlace), Vault: vault, Key: d.key, Limits: d.Limits, Log: d.Log,
-			Note: d.notebook.last(), KeepNote: d.notebook.keep, Emptied: d.emptied, Ticket: ticket,
+			Host: h, Store: in.store, Files: d.folder.Blobs, Vault: vault, Key: d.key, Limits: d.Limits, Log: d.Log,
+			Note: d.folder.Stamp.Last(), KeepNote: d.folder.Stamp.Keep, Ticket: ticket,
 		})
+		if err == nil {
+			in.relay.AwaitMerge(d.unmerged.Load())
+		}
 		return in.relay, err
 	})
 	if err != nil {
@@ -264,7 +259,7 @@ func (d *daemon) serve(ctx context.Context, in *instance) error {
 	var watcher sync.WaitGroup
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
-	watcher.Go(func() { d.watchPlaces(watching, in) })
+	watcher.Go(func() { d.watchFolder(watching, in) })
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for wasFailing := false; ; {
@@ -273,7 +268,6 @@ func (d *daemon) serve(ctx context.Context, in *instance) error {
 			if damage := in.disk.Damage(); damage != nil {
 				in.host.Fail(damage)
 			}
-			d.makeRoom(blobdir.Dir{FS: d.FS, Path: d.storePath()}.Room())
 			var failing error
 			in.host.Do(func() { in.watchDisk(); failing = in.failing() })
 			if failing != nil && !wasFailing {
@@ -288,10 +282,10 @@ func (d *daemon) serve(ctx context.Context, in *instance) error {
 		}
 		d.current.Store(nil)
 		closeErr := in.close()
-		d.notebook.keep(in.relay.LastNote())
+		d.folder.Stamp.Keep(in.relay.LastNote())
 		stopWatching()
 		watcher.Wait()
-		d.moveOut(in.relay.Bundle())
+		d.newest = in.relay.Bundle()
 		return cmp.Or(in.host.Err(), closeErr)
 	}
 }

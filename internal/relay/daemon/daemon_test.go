@@ -129,9 +129,9 @@ func TestDamageAtStartIsSetAsideAndRefilled(t *testing.T) {
 		files string
 		spoil func([]byte) []byte
 	}{
-		{"store/*.sst", flip},
-		{"store/*.sst", halve},
-		{"store/MANIFEST-*", flip},
+		{"store*/*.sst", flip},
+		{"store*/*.sst", halve},
+		{"store*/MANIFEST-*", flip},
 		{"trust/*", flip},
 	} {
 		victim.stop()
@@ -148,7 +148,7 @@ func TestDamageAtStartIsSetAsideAndRefilled(t *testing.T) {
 		victim.start(nil)
 		victim.awaitLetters(20)
 		after, _ := filepath.Glob(filepath.Join(data, asideDir, "*"))
-		if len(after) != min(i+1, keptAside) || slices.Equal(before, after) {
+		if len(after) != min(i+1, 3) || slices.Equal(before, after) {
 			t.Fatalf("after damage to %s, set aside: %q", damage.files, after)
 		}
 	}

@@ -14,7 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
+	"tideline.example/driftwood/internal/relay/node"
 )
 
 func TestAStoreRemovedUnderARunningRelayIsWrittenAgain(t *testing.T) {
@@ -31,8 +33,7 @@ func TestAStoreRemovedUnderARunningRelayIsWrittenAgain(t *testing.T) {
 	data := filepath.Join(victim.config.Dir, dataDir)
 	must(t, os.Rename(data, data+".old"))
 	eventually(t, "the store is made again", func() bool {
-		_, err := os.Stat(victim.path(standInDir, ownDir, storeDir, "commits-a"))
-		return err == nil
+		return len(victim.files(dataDir, "store-*", "commits-a")) > 0
 	})
 	victim.awaitLetters(20)
 }
@@ -135,4 +136,24 @@ type roomyDisk struct{ vfs.FS }
 
 func (roomyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 1 << 36, AvailBytes: 1 << 35}, nil
+}
+
+func TestAStoreWithMailOfNoSenderIsSetAside(t *testing.T) {
+	t.Parallel()
+	c, s := savedAlone(t)
+	db, err := pebblekv.Open(s.path(firstStore), pebblekv.Options{})
+	must(t, err)
+	var senders []kv.Write
+	must(t, db.Scan([]byte{node.SenderTable}, []byte{node.SenderTable + 1}, func(key, _ []byte) bool {
+		senders = append(senders, kv.Write{Key: []byte(string(key))})
+		return true
+	}))
+	must(t, db.Commit(senders))
+	must(t, db.Close())
+
+	c.restartAll(func(*seat) {})
+	s.awaitWhole(3)
+	if !exists(s.path(dataDir, asideDir)) {
+		t.Error("the store was not set aside")
+	}
 }

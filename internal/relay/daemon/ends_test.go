@@ -3,11 +3,7 @@ package daemon
 import (
 	"bytes"
 	"os"
-	"path/filepath"
-	"syscall"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tideline.example/driftwood/internal/protocol/firstboot"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -23,7 +19,7 @@ func TestARelayThatLostItsLastCommitsSaysSo(t *testing.T) {
 		s.stop()
 	}
 	victim := c.seats[1]
-	must(t, os.Remove(victim.path(noteFile)))
+	must(t, os.Remove(victim.path(stampFile)))
 	path := victim.path(dataDir, storeDir, "commits-b")
 	log, err := os.ReadFile(path)
 	must(t, err)
@@ -37,31 +33,6 @@ func TestARelayThatLostItsLastCommitsSaysSo(t *testing.T) {
 		}
 		return true
 	})
-}
-
-// A mountPointDisk cannot move the store's folder.
-type mountPointDisk struct{ vfs.FS }
-
-func (d mountPointDisk) Rename(from, to string) error {
-	if filepath.Base(from) == storeDir {
-		return &os.LinkError{Op: "rename", Old: from, New: to, Err: syscall.EBUSY}
-	}
-	return d.FS.Rename(from, to)
-}
-
-func TestADamagedStoreOnAVolumeOfItsOwnIsSetAside(t *testing.T) {
-	t.Parallel()
-	c := newCell(t)
-	c.restartAll(func(*seat) {})
-	c.save(c.join(0), 1, 3)
-	victim := c.seats[1]
-	victim.stop()
-	victim.spoilTables()
-	victim.start(mountPointDisk{vfs.Default})
-	victim.awaitWhole(3)
-	if kept, _ := filepath.Glob(victim.path(dataDir, storeDir, asideDir, "*", "commits-a")); len(kept) != 1 {
-		t.Errorf("set aside: %q", kept)
-	}
 }
 
 func TestARelayThatHasRunNeedsNeitherItsTicketNorItsFirstRoster(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/storedir"
 	"tideline.example/driftwood/roster"
 )
 
@@ -35,16 +36,7 @@ const (
 
 // NeedsNoRoster reports whether a relay has a roster of its own, or gets its first by itself.
 func NeedsNoRoster(dir string) bool {
-	return exists(filepath.Join(dir, firstboot.File)) || hasRoster(dir)
-}
-
-func hasRoster(dir string) bool {
-	for _, place := range []string{dataDir, standInDir, filepath.Join(standInDir, ownDir)} {
-		if held, _ := trust.Stored(vaultIn(filepath.Join(dir, place))); held != nil {
-			return true
-		}
-	}
-	return exists(filepath.Join(dir, startFile))
+	return exists(filepath.Join(dir, firstboot.File)) || storedir.HasRoster(dir)
 }
 
 func exists(path string) bool {
@@ -74,7 +66,7 @@ func loadTicket(dir string) (*firstboot.Ticket, error) {
 
 // readTicket returns nil if the relay has none, or has had its first roster. It makes the key.
 func readTicket(dir string) (*firstboot.Ticket, error) {
-	if hasRoster(dir) {
+	if storedir.HasRoster(dir) {
 		return nil, nil
 	}
 	ticket, err := loadTicket(dir)

@@ -14,22 +14,8 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// What a relay's folder holds. All that is under data can be rebuilt from the network.
-const (
-	keyFile   = "relay.key"    // PKCS #8 in PEM, unencrypted, so that a server can start unattended
-	startFile = "start.roster" // where to begin when data is empty
-	dataDir   = "data"
-	storeDir  = "store"
-	blobDir   = "blobs"
-	vaultDir  = "trust"
-	asideDir  = "damaged"
-
-	mergeDir   = "merge"    // has the same parts as data, and is taken in at the next start
-	standInDir = "stand-in" // and so is this: 2.0.0 ran in it, and had operators copy other disks there
-	ownDir     = "own"      // within that, where no such copy lands; the relay runs here while data will not do
-	probeDir   = ".probe"
-	spentDir   = "merged"
-)
+// keyFile is PKCS #8 in PEM, unencrypted, so that a server can start unattended. Package storedir has the rest of the folder.
+const keyFile = "relay.key"
 
 // Init makes a relay's folder and key, and returns its entry for a roster. A folder that has a
 // key keeps it.

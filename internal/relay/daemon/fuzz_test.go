@@ -1,7 +1,7 @@
 package daemon
 
 import (
-	"log/slog"
+	"crypto/ed25519"
 	"os"
 	"path/filepath"
 	"testing"
@@ -18,8 +18,15 @@ func FuzzFolder(f *testing.F) {
 		if ticket, err := readTicket(dir); err == nil && (ticket.Secret == "" || ticket.Network == "") {
 			t.Fatalf("the ticket is %+v", ticket)
 		}
-		if _, err := openNotebook(filepath.Join(dir, firstboot.File), slog.New(slog.DiscardHandler)); err != nil {
+		for _, name := range []string{stampFile, "stores.toml"} {
+			must(t, os.WriteFile(filepath.Join(dir, name), data, 0o600))
+		}
+		config := Config{Dir: dir}
+		config.setDefaults()
+		folder, err := config.openFolder(make([]byte, ed25519.PrivateKeySize))
+		if err != nil {
 			t.Fatalf("a damaged note stops the relay: %v", err)
 		}
+		folder.Close()
 	})
 }

@@ -1,9 +1,11 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"net"
 	"sync"
+	"time"
 )
 
 // A porch keeps the relay's address open while one host follows another.
@@ -42,6 +44,22 @@ func newPorch(listener net.Listener) *porch {
 func (p *porch) Close() error {
 	close(p.closed)
 	return p.Listener.Close()
+}
+
+// turnAway hangs up on every caller for a while, so that each goes to another relay at once.
+func (p *porch) turnAway(ctx context.Context, pause time.Duration) {
+	for end := time.After(pause); ; {
+		select {
+		case a := <-p.arrivals:
+			if a.err == nil {
+				a.conn.Close()
+			}
+		case <-end:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // lend returns a listener whose Close leaves the address open.

@@ -1,75 +1,94 @@
 package daemon
 
 import (
-	"crypto/rand"
-	"log/slog"
+	"errors"
 	"os"
-	"path/filepath"
+	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"tideline.example/driftwood/internal/platform/kv/pebblekv"
-	"tideline.example/driftwood/internal/protocol/blob"
-	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/relay/blobstore"
+	"tideline.example/driftwood/internal/platform/durable"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
-func makeStore(t *testing.T, place string) {
-	db, err := pebblekv.Open(filepath.Join(place, storeDir), pebblekv.Options{})
-	must(t, err)
-	must(t, db.Close())
-}
-
-// writeBlob makes the file of a blob of one chunk, and returns its name.
-func writeBlob(t *testing.T, files host.Files, text string) string {
-	var key blob.Key
-	rand.Read(key[:])
-	sealer, page := blob.NewSealer(key), []byte(text)
-	sealer.Seal(page)
-	sealed := sealer.Finish()
-	name := blobstore.FileName(sealed.Blob)
-	must(t, files.WriteAt(name, append(page, sealed.AfterPages[0][:]...), 0))
-	return name
-}
-
-func expectBlobs(t *testing.T, when string, files host.Files, names ...string) {
-	t.Helper()
-	sizes, err := files.Sizes()
-	must(t, err)
-	for _, name := range names {
-		if sizes[name] == 0 {
-			t.Errorf("%s, the store has the blobs %v, and lacks %s", when, sizes, name)
-		}
-	}
-}
-
-// Only the store's volume was away, so the stand-in has the files, and no row that names them.
-func TestAMergeKeepsFilesThatTheStandInsStoreDoesNotName(t *testing.T) {
-	for _, standInHasStore := range []bool{true, false} {
-		d := &daemon{Config: Config{Dir: t.TempDir(), FS: vfs.Default, Log: slog.New(slog.DiscardHandler)}, notebook: new(notebook)}
-		makeStore(t, d.dataPath())
-		if standInHasStore {
-			makeStore(t, d.standInPath())
-		}
-		one, other := writeBlob(t, d.filesIn(d.dataPath()), "photo"), writeBlob(t, d.filesIn(d.standInPath()), "map")
-		must(t, d.findStore(t.Context()))
-		expectBlobs(t, "after the merge", d.filesIn(d.dataPath()), one, other)
-	}
-}
-
-func TestAnOldDiskIsMergedIntoAStandInThatHasSavedMail(t *testing.T) {
+// Each relay saves mail on a new disk while its old one is away, and then gets the old one back.
+func TestMailSavedOnNewDisksIsMissedUntilTheyAreMerged(t *testing.T) {
 	t.Parallel()
-	c := newCell(t)
-	c.restartAll(func(*seat) {})
-	c.save(c.join(0), 1, 3)
-	c.restartAll((*seat).unmount)
+	c, _ := savedAlone(t)
+	c.restartAll(func(s *seat) { s.takeDisk("old") })
 	c.save(c.join(0), 1, 5)
-	c.restartAll(func(s *seat) { must(t, os.Rename(s.path("volume"), s.path("merge"))) })
+	c.restartAll(func(s *seat) { s.takeDisk("new"); s.putDisk("old") })
 	for _, s := range c.seats {
-		if s.awaitLetters(5); exists(s.path("merge")) {
-			t.Fatal("the old disk is not merged")
-		}
+		s.awaitStatus("has the old mail, and misses the new", func(status *wire.Status) bool { return status.Queued == 3 && !status.LostStore.IsZero() })
+	}
+	c.restartAll(func(s *seat) { s.merge(s.path("new")) })
+	for _, s := range c.seats {
 		s.awaitWhole(5)
 	}
+}
+
+func TestAMergeOnlyReadsAndCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	c, _ := savedAlone(t)
+	c.restartAll(func(s *seat) { s.takeDisk("old") })
+	c.save(c.join(0), 1, 5)
+	for range 2 {
+		c.restartAll(func(s *seat) {
+			photo := writeBlob(t, s.path("old", "blobs"), "photo")
+			must(t, os.RemoveAll(s.path("old", storeDir, "LOCK")))
+			before := describe(t, s.path("old"))
+			s.merge(s.path("old"))
+			if after := describe(t, s.path("old")); after != before {
+				t.Errorf("the disk was\n%s\nand is\n%s", before, after)
+			}
+			if !exists(s.path(blobFolder, photo)) {
+				t.Error("an attachment is left behind")
+			}
+		})
+		for _, s := range c.seats {
+			s.awaitWhole(5)
+		}
+	}
+}
+
+func TestAStoreThatIsCopiedBackOverwritesNothingAndWaitsForAMerge(t *testing.T) {
+	t.Parallel()
+	c, s := savedAlone(t)
+	s.takeDisk("old")
+	c.restartAll(func(*seat) {})
+	s.awaitWhole(3)
+	c.save(c.join(3), 4, 5)
+	c.seats[1].stop()
+	c.seats[2].stop()
+
+	must(t, os.CopyFS(s.path(firstStore), os.DirFS(s.path("old", storeDir))))
+	s.awaitLost()
+	if _, err := Merge(t.Context(), s.config, nil, false); !errors.Is(err, durable.ErrLocked) {
+		t.Errorf("a merge into a running relay: %v", err)
+	}
+	s.stop()
+	s.start(nil)
+	s.awaitStatus("still misses that store", func(status *wire.Status) bool { return status.Queued == 5 && !status.LostStore.IsZero() })
+	s.stop()
+	s.merge()
+	s.start(nil)
+	s.awaitOwnLetters(5)
+	if left := s.files(firstStore, "*"); len(left) > 0 {
+		t.Errorf("the merged store still has %q", left)
+	}
+}
+
+func TestOnlyTheRelaysOwnStoresAreMerged(t *testing.T) {
+	t.Parallel()
+	c, s := savedAlone(t)
+	_, foreign := savedAlone(t)
+	for path, want := range map[string]string{
+		c.seats[1].config.Dir: "another relay's", foreign.path(dataDir): roster.ErrOtherNetwork.Error(), t.TempDir(): "holds no store",
+	} {
+		if _, err := Merge(t.Context(), s.config, []string{path}, false); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("the error is %v, and should say %q", err, want)
+		}
+	}
+	s.start(nil)
+	s.awaitOwnLetters(3)
 }

@@ -89,12 +89,16 @@ func (d *daemon) serveMetrics() (stop func() error, err error) {
 func (d *daemon) health(w http.ResponseWriter, _ *http.Request) {
 	problem := ""
 	switch s, up := d.snapshot(); {
+	case !up && d.waiting.Load():
+		problem = "waiting for a volume that is not mounted"
 	case !up:
 		problem = "opening its store"
 	case s.failing != nil || s.Room < d.reserve():
 		problem = "its disk is full or failing"
 	case s.Copied:
 		problem = "its key runs on another machine too"
+	case d.unmerged.Load():
+		problem = "another store in its folder waits for driftwood-relay merge"
 	case !s.LostStore.IsZero():
 		problem = "it lost its store or files of attachments, and may lack saved mail"
 	case s.blobTrouble != nil:
@@ -138,7 +142,7 @@ func (d *daemon) Collect(out chan<- prometheus.Metric) {
 
 	s, up := d.snapshot()
 	flag("up", "Whether the relay has its store open and is running.", up)
-	counter("damage_set_aside", "Times that damaged data was set aside.", d.setAsides.Load())
+	counter("damage_set_aside", "Times that damaged data was set aside.", d.folder.SetAsides())
 	if !up {
 		return
 	}
@@ -147,7 +151,7 @@ func (d *daemon) Collect(out chan<- prometheus.Metric) {
 	flag("settled", "Whether the relay is settled at its roster version.", s.Settled)
 	flag("removed", "Whether the relay has lost its seat.", s.Removed)
 	flag("fork_alarm", "Whether it has seen two rosters under one version, or two key records under one number.", s.Alarm)
-	flag("store_lost", "Whether the store was emptied, went back or lacks attachments, so that saved mail may be missing.", !s.LostStore.IsZero())
+	flag("store_lost", "Whether the store was emptied, went back, lacks attachments or waits for a merge, so that saved mail may be missing.", !s.LostStore.IsZero())
 	flag("copied", "Whether the relay's key runs on another machine too.", s.Copied)
 	emit(prometheus.GaugeValue, "relay_info", "The relay's name and cell, as its roster has them.", 1, prometheus.Labels{"relay": s.name, "cell": s.cell})
 	gauge("unreachable_relays", "Seated relays to which it has had no link for a while.", int64(len(s.Unreachable)))

@@ -10,20 +10,6 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-func (s *seat) path(parts ...string) string {
-	return filepath.Join(append([]string{s.config.Dir}, parts...)...)
-}
-
-func (c *cell) restartAll(meanwhile func(*seat)) {
-	for _, s := range c.seats {
-		s.stop()
-	}
-	for _, s := range c.seats {
-		meanwhile(s)
-		s.start(nil)
-	}
-}
-
 func TestRelaysWithoutTheirVolumesSaySoUntilTheyReturn(t *testing.T) {
 	t.Parallel()
 	c := newCell(t)
@@ -41,8 +27,8 @@ func TestRelaysWithoutTheirVolumesSaySoUntilTheyReturn(t *testing.T) {
 		s.awaitStatus("is whole again", func(status *wire.Status) bool { return status.Queued == 3 && status.LostStore.IsZero() })
 	}
 
-	// A folder of the first release has no note.
-	c.restartAll(func(s *seat) { must(t, errors.Join(os.RemoveAll(s.path(dataDir)), os.Remove(s.path(noteFile)))) })
+	// A folder of the first release has no stamp.
+	c.restartAll(func(s *seat) { must(t, errors.Join(os.RemoveAll(s.path(dataDir)), os.Remove(s.path(stampFile)))) })
 	c.seats[0].awaitStatus("says that it lost its store", func(status *wire.Status) bool { return status.Settled && !status.LostStore.IsZero() })
 }
 

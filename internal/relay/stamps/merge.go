@@ -5,6 +5,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/stamp"
 	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/roster"
 )
 
 func bookIn(store host.Store) stamp.Closed { return stamp.Closed{Store: store, Table: node.StartTable} }
@@ -27,7 +28,13 @@ func Merge(into, from host.Store, note Note) {
 	record.Get(from, lossRow, &theirs)
 	switch {
 	case isMissing(into) && !isMissing(from):
-	case isMissing(from) && !isMissing(into), theirs.since.After(ours.since):
+	case isMissing(from) && !isMissing(into):
+		ours = theirs
+		if note.Swapped && bookIn(into).Has(note.Current) {
+			ours = loss{}
+		}
+		into.Delete(LostCommitsRow) // part of it may have been merged before
+	case theirs.since.After(ours.since):
 		ours = theirs
 	}
 	if ours.since.IsZero() {
@@ -36,4 +43,23 @@ func Merge(into, from host.Store, note Note) {
 		record.Put(into, lossRow, &ours)
 	}
 	bookIn(into).Absorb(bookIn(from))
+}
+
+// IsAnotherRelays reports whether a store has kept a relay's stamp, as only that relay's peers do.
+func IsAnotherRelays(store host.Store, relay roster.Key) bool {
+	return store.Get(record.Key(node.PeerStampTable, relay[:])) != nil
+}
+
+// AwaitMerge says whether another store of this relay lies in its folder. That may hold saved mail, so the relay
+// counts as having lost its store meanwhile.
+func (w *Watch) AwaitMerge(waits bool) {
+	switch waited := !w.unmerged.since.IsZero(); {
+	case waits == waited:
+		return
+	case waits:
+		w.unmerged = w.newLoss()
+	default:
+		w.unmerged = loss{}
+	}
+	w.config.Changed()
 }

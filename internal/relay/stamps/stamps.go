@@ -8,6 +8,7 @@ package stamps
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
@@ -29,10 +30,16 @@ type Note struct {
 	// lost, unless the other was holding mail and is gone itself.
 	Missing wire.Stamp
 	Holding bool
+	// Swapped says that the missing store had only taken the place of the one that runs now. Together they lack nothing.
+	Swapped bool
 }
 
 // Code lists the fields of a stored Note.
-func (n *Note) Code(c *wire.Coder) { n.Current.Code(c); n.Missing.Code(c); c.Flags(&n.Holding) }
+func (n *Note) Code(c *wire.Coder) {
+	n.Current.Code(c)
+	n.Missing.Code(c)
+	c.Flags(&n.Holding, &n.Swapped)
+}
 
 // Config is what a Watch is made of.
 type Config struct {
@@ -42,7 +49,6 @@ type Config struct {
 	Key  ed25519.PrivateKey
 
 	Note     Note       // as last kept
-	Emptied  bool       // there is no note, but other signs that the relay has had a store
 	KeepNote func(Note) // must not block; may be nil
 	// Changed is called when the first stamp can be shown, and when the store is found to be lost.
 	Changed func()
@@ -57,6 +63,7 @@ type Watch struct {
 	claims   Claims
 	loss     loss
 	blobLoss loss
+	unmerged loss                // not stored, since the folder shows it
 	met      map[roster.Key]bool // before this start
 	copied   bool
 
@@ -74,7 +81,7 @@ func (l *loss) Code(c *wire.Coder) { c.Time(&l.since) }
 
 var lossRow = []byte{node.LossTable}
 
-// LostCommitsRow is for the store itself to set, when it finds that its last commits are gone. No stamp need cover those.
+// LostCommitsRow is set from outside the relay, in a store that lacks what no stamp need cover, such as its last commits.
 var LostCommitsRow = []byte{node.LossTable, 'c'}
 
 // Open notes a new start, and compares the store with the note.
@@ -86,7 +93,7 @@ func Open(config Config) *Watch {
 	record.Get(n.Store, blobLossRow, &w.blobLoss)
 	w.book = stamp.Open(n.Store, node.StartTable, config.Key, n.Host.Random, w.show)
 	w.compareWithNote()
-	if config.Emptied || n.Store.Get(LostCommitsRow) != nil {
+	if n.Store.Get(LostCommitsRow) != nil {
 		n.Store.Delete(LostCommitsRow)
 		w.lose()
 	}
@@ -101,13 +108,17 @@ func (w *Watch) compareWithNote() {
 	switch {
 	case stoodIn && (continues || !last.Holding) && w.book.Has(last.Missing):
 		w.node.Log.Info("the store that was missing is back")
-		w.note.Missing, w.note.Holding = wire.Stamp{}, false
+		w.note = Note{Current: last.Current}
 		return
 	case continues:
 		return
+	case stoodIn && w.book.Has(last.Missing) && !w.StoreLost():
+		w.note.Missing, w.note.Swapped = last.Current, true
 	case stoodIn && last.Holding:
-		w.note.Missing = wire.Stamp{} // no one store has everything now
-	case !stoodIn:
+		w.note.Missing, w.note.Swapped = wire.Stamp{}, false // no one store has all that this one lacks
+	case stoodIn:
+		w.note.Swapped = false // this is a third store
+	default:
 		w.note.Missing = last.Current
 	}
 	w.lose()
@@ -119,15 +130,13 @@ func (w *Watch) LostSince() time.Time { return w.loss.since }
 // StoreLost reports whether there is such a time.
 func (w *Watch) StoreLost() bool { return !w.loss.since.IsZero() }
 
-// Lost reports whether the relay may lack mail that it once confirmed, in its store or in its files.
-func (w *Watch) Lost() bool { return w.StoreLost() || w.LacksBlobs() }
+// Lost reports whether the relay may lack mail that it once confirmed: in its store, in its files, or since another
+// store waits to be merged.
+func (w *Watch) Lost() bool { return !w.LastLoss().IsZero() }
 
-// LastLoss is the time of the later of those two losses, or zero.
+// LastLoss is the time of the latest of those losses, or zero.
 func (w *Watch) LastLoss() time.Time {
-	if w.blobLoss.since.After(w.loss.since) {
-		return w.blobLoss.since
-	}
-	return w.loss.since
+	return slices.MaxFunc([]time.Time{w.loss.since, w.blobLoss.since, w.unmerged.since}, time.Time.Compare)
 }
 
 // MetBefore reports whether the store had a stamp of a relay at this start. That relay then has one of this store.
@@ -158,7 +167,7 @@ func (w *Watch) Refilled(ended func()) {
 	w.node.Store.Delete(lossRow)
 	w.node.Store.Sync(func() {
 		if w.StoreLost() && w.loss.since.Equal(since) {
-			w.loss, w.note.Missing, w.note.Holding = loss{}, wire.Stamp{}, false
+			w.loss, w.note = loss{}, Note{Current: w.note.Current}
 			w.book.Renew() // which keeps the note
 			w.node.Log.Info("the lost store is made good")
 			ended()
@@ -294,12 +303,15 @@ func (w *Watch) Judge(from *mesh.Contact, kept wire.Stamp) {
 	w.config.Changed()
 }
 
+// NetworkRow holds the fingerprint of the store's network.
+var NetworkRow = []byte{node.NetworkTable}
+
 // ClaimFor marks a new store with the network's fingerprint, and refuses another network's.
 func ClaimFor(n *node.Node) error {
-	row, ours := []byte{node.NetworkTable}, n.Keeper.Bundle().Fingerprint()
-	switch found := n.Store.Get(row); {
+	ours := n.Keeper.Bundle().Fingerprint()
+	switch found := n.Store.Get(NetworkRow); {
 	case found == nil:
-		n.Store.Put(row, []byte(ours))
+		n.Store.Put(NetworkRow, []byte(ours))
 	case string(found) != ours:
 		return fmt.Errorf("%w than the store, which is of %s: put this relay's own disk in its place", roster.ErrOtherNetwork, found)
 	}

@@ -12,8 +12,8 @@ import (
 
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
+	"tideline.example/driftwood/internal/relay/daemon"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
-	"tideline.example/driftwood/internal/testkit/known"
 )
 
 var logNames = []string{"commits-a", "commits-b"}
@@ -27,7 +27,7 @@ func TestAHalfCopiedLogOfAnyReleaseIsNotTakenForWhole(t *testing.T) {
 			}
 		}
 		expect("as it was left", pebblekv.Complete)
-		if runtime.GOOS == "linux" && !pebblekv.WasInUse(vfs.Default, store) {
+		if _, noEnd := os.Stat(s.path("c01-a/data/store/commits-end")); runtime.GOOS == "linux" && noEnd != nil {
 			copier := dt.Must(os.OpenFile(s.path("c01-a/data/store/commits-b"), os.O_WRONLY, 0))
 			expect("while a copy has it open", pebblekv.ShortLog)
 			dt.Check(copier.Close())
@@ -64,52 +64,65 @@ func (s *site) move(from, to string) {
 	}
 }
 
-// standIn leaves every relay with a stand-in, and its own store back in the data folder.
-func (s *site) standIn() {
+// putBackLate has every relay run without its store, and then puts that back in the data folder.
+func (s *site) putBackLate() {
 	s.move("data/store", "away")
 	s.runUntilAll("misses its store", hasLostItsStore)
 	s.move("away", "data/store")
 }
 
-func TestTheRestOfACopyThatBrokeOffIsRead(t *testing.T) {
-	eachSiteWithATeam(t, func(s *site) {
-		s.standIn()
-		for _, name := range logNames {
-			s.move("data/store/"+name, name)
-			for _, relay := range relayNames {
-				s.write(relay+"/data/store/"+name, nil)
-			}
-		}
-		s.runUntilAll("misses its store", hasLostItsStore)
-		for _, name := range logNames {
-			s.move(name, "data/store/"+name)
-		}
-		s.runRelays(nil)
-		s.expect(s.device("bilal"), 1, received, halfReceived, saved)
-	})
+// merge reports whether every relay has found its other store whole.
+func (s *site) merge(trusted bool) (whole bool) {
+	whole = true
+	for _, relay := range relayNames {
+		outcomes := dt.Must(daemon.Merge(s.Context(), daemon.Config{Dir: s.path(relay), Clock: s.clock}, nil, trusted))
+		whole = whole && outcomes[0].Whole
+	}
+	return whole
+}
+
+// A copy whose size was set first cannot be told from a whole store of 2.0.0, and so is merged as one.
+func TestACopyThatBrokeOffCanBeRunAgain(t *testing.T) {
+	for name, spoil := range map[string]func(log []byte) []byte{
+		"empty logs": func([]byte) []byte { return nil },
+		"zeros for the last commit": func(log []byte) []byte {
+			clear(log[bytes.LastIndex(log, log[:min(16, len(log))]):]) // each record starts with the same salt
+			return log
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSiteWithATeam(t, func(s *site) {
+				s.putBackLate()
+				for _, relay := range relayNames {
+					dt.Check(os.CopyFS(s.path(relay+"/original"), os.DirFS(s.path(relay+"/data/store"))))
+					for _, name := range logNames {
+						s.write(relay+"/data/store/"+name, spoil(s.read(relay+"/data/store/"+name)))
+					}
+				}
+				s.merge(false)
+				s.runUntilAll("runs", func(ops.RelayState) bool { return true })
+				s.move("original", "data/store")
+				s.runUntilAll("waits for a merge", hasLostItsStore)
+				s.merge(false)
+				s.runRelays(nil)
+				s.expect(s.device("bilal"), 1, received, halfReceived, saved)
+			})
+		})
+	}
 }
 
 func TestTheOperatorsWordMakesAStoreWhole(t *testing.T) {
 	eachSiteWithATeam(t, func(s *site) {
-		s.standIn()
+		s.putBackLate()
 		for _, relay := range relayNames { // with no end file, a log of an odd size is in doubt
 			dt.Check(os.RemoveAll(s.path(relay + "/data/store/commits-end")))
 			s.write(relay+"/data/store/commits-b", append(s.read(relay+"/data/store/commits-b"), 0))
 		}
-		s.runUntilAll("misses its store", hasLostItsStore)
-		s.move("stand-in/own", "merge")
-		s.runUntilAll("has its store", func(r ops.RelayState) bool { return !hasLostItsStore(r) && r.Status.Queued > 0 })
-	})
-}
-
-func TestKnownACopyThatSetsTheSizeFirstIsNotTakenForWhole(t *testing.T) {
-	known.Bug(t, "A broken-off copy of a 2.0.0 store can pass for whole", "passes for whole")
-	eachSite(t, func(s *site, _ string) {
-		log := s.read("c01-a/data/store/commits-b")
-		clear(log[bytes.LastIndex(log, log[:16]):]) // each record starts with the same salt
-		s.write("c01-a/data/store/commits-b", log)
-		if pebblekv.Inspect(s.path("c01-a/data/store"), pebblekv.Options{FS: vfs.Default}) == pebblekv.Complete {
-			s.Error("a log with zeros for its last commit passes for whole")
+		if s.merge(false) {
+			s.Error("a store in doubt passes for whole")
 		}
+		s.runUntilAll("misses its store", hasLostItsStore)
+		s.merge(true)
+		s.runUntilAll("has its store", func(r ops.RelayState) bool { return !hasLostItsStore(r) && r.Status.Queued > 0 })
 	})
 }

@@ -8,6 +8,9 @@ import (
 )
 
 const (
+	// BallastFile holds room, and no data.
+	BallastFile = "ballast"
+
 	ballastSize = 64 << 20
 	reopenRoom  = mostYoung // for the table that the log is replayed into
 )
@@ -20,7 +23,7 @@ type ballast struct {
 	held atomic.Bool
 }
 
-func (b *ballast) path() string { return b.fs.PathJoin(b.dir, "ballast") }
+func (b *ballast) path() string { return b.fs.PathJoin(b.dir, BallastFile) }
 
 // free is ample on a file system that cannot say, such as ramfs and some on FUSE.
 func (b *ballast) free() int64 {

@@ -64,7 +64,8 @@ func (db *DB) resume() error {
 	if err != nil {
 		return err
 	}
-	if db.wentBack = end > db.commits.last || db.readOnly && db.mayBeCutShort(checkpointed, end); db.wentBack && db.lossRow != nil {
+	db.wentBack = end > db.commits.last || (!db.trustLog && db.mayBeCutShort(checkpointed, end))
+	if db.wentBack && db.lossRow != nil {
 		db.young.add(kv.Write{Key: db.lossRow, Value: []byte{1}})
 	}
 	if db.readOnly {

@@ -29,9 +29,6 @@ const (
 // LacksAName reports whether a whole file is missing.
 func (c Condition) LacksAName() bool { return c == LacksLog || c == LacksFiles }
 
-// ReadsInPart reports whether the store opens, and may lack its last commits.
-func (c Condition) ReadsInPart() bool { return c == LacksLog || c == ShortLog }
-
 // Inspect changes no file. Open would put new ones in the place of those that are missing, and remove
 // those that nothing names any more, and then the missing ones would be of no use if they came back.
 func Inspect(dir string, options Options) Condition {
@@ -102,12 +99,6 @@ func (db *DB) isBeingWritten(path string) bool {
 // a further step only for a record that reaches into it.
 func hasGrownBySteps(log []byte) bool {
 	return len(log)%growthStep == 0 && len(log)-len(bytes.TrimRight(log, "\x00")) < growthStep
-}
-
-// WasInUse reports whether a store has ever been ready for commits. One that a crash left half made has not.
-func WasInUse(disk vfs.FS, dir string) bool {
-	_, err := disk.Stat(disk.PathJoin(dir, endName))
-	return err == nil
 }
 
 // Exists reports whether a folder has any part of a store, or cannot be listed.

@@ -26,11 +26,8 @@ const (
 	headerSize = numberAt + 8
 )
 
-// FirstLog is the file by which a folder counts as having had a store.
-const FirstLog = "commits-a"
-
 var (
-	logNames = [2]string{FirstLog, "commits-b"}
+	logNames = [2]string{"commits-a", "commits-b"}
 	// endName is a file with one empty record, which has the number of the last commit that was confirmed. Each
 	// start writes it too, so it is behind the checkpoint only if a start was killed, or 2.0.0 has run since.
 	endName    = "commits-end"

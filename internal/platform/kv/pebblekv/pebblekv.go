@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"strings"
 	"sync"
@@ -39,6 +40,9 @@ type Options struct {
 	LossRow []byte
 	// ReadOnly leaves the files as they are, so that one which is missing can still be put back. Commits fail.
 	ReadOnly bool
+	// TrustLog is for a store that is only read, and is known to be no copy that broke off. Its log then counts as
+	// whole unless it shows that it is not, as it does for a store that is opened for writing.
+	TrustLog bool
 }
 
 // A DB is a kv.Backend. Keys from "\xff\xff\xff" on are its own.
@@ -48,6 +52,7 @@ type DB struct {
 	log      *slog.Logger
 	lossRow  []byte
 	readOnly bool
+	trustLog bool
 	wentBack bool // as it was last opened
 	hadEnd   bool // and whether it then had endKey
 	ballast  ballast
@@ -73,12 +78,15 @@ type DB struct {
 // Open opens the store in dir, or starts one. Damage is a kv.ErrDamaged. On a full disk the
 // store opens and can be read, and commits fail until there is room.
 func Open(dir string, options Options) (*DB, error) {
-	db := &DB{dir: dir, fs: options.FS, log: options.Log, lossRow: options.LossRow, readOnly: options.ReadOnly, dueAt: 1}
+	db := &DB{dir: dir, fs: options.FS, log: options.Log, lossRow: options.LossRow, readOnly: options.ReadOnly, trustLog: options.TrustLog || !options.ReadOnly, dueAt: 1}
 	if db.fs == nil {
 		db.fs = vfs.Default
 	}
 	if db.log == nil {
 		db.log = slog.New(slog.DiscardHandler)
+	}
+	if db.readOnly {
+		db.fs = unlocked{db.fs}
 	}
 	db.ballast = ballast{fs: db.fs, dir: dir}
 	if err := db.open(); err != nil {
@@ -240,6 +248,11 @@ func (db *DB) closePebble() error {
 	}
 	return p.Close()
 }
+
+// unlocked keeps Pebble from writing its lock file, so that a store can be read on a disk that is mounted read-only.
+type unlocked struct{ vfs.FS }
+
+func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 type logger struct{ log *slog.Logger }
 

@@ -1,6 +1,6 @@
 //go:build unix
 
-package main
+package cli
 
 import (
 	"fmt"
@@ -8,13 +8,13 @@ import (
 	"syscall"
 )
 
-// Validate keeps root out of a service's folder, where it would leave files that the service cannot read.
-func (f dirFlag) Validate() error {
-	info, err := os.Stat(f.Dir)
+// CheckOwner keeps root out of a service's folder, where it would leave files that the service cannot read.
+func CheckOwner(dir string) error {
+	info, err := os.Stat(dir)
 	if err != nil {
 		return nil
 	}
-	return checkOwner(f.Dir, int(info.Sys().(*syscall.Stat_t).Uid), os.Geteuid())
+	return checkOwner(dir, int(info.Sys().(*syscall.Stat_t).Uid), os.Geteuid())
 }
 
 func checkOwner(dir string, owner, user int) error {

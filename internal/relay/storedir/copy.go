@@ -1,0 +1,110 @@
+package storedir
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tideline.example/driftwood/internal/platform/kv"
+	"tideline.example/driftwood/internal/platform/kv/pebblekv"
+	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/relay/merge"
+	"tideline.example/driftwood/internal/relay/stamps"
+)
+
+var errUnreadable = errors.New("it lacks a file, or is damaged")
+
+// mergeStore adds one closed store to another, and only reads the first. It may be repeated, also after a kill. If
+// the source is trusted, its log counts as whole although it may not be able to show that.
+func (f *Folder) mergeStore(ctx context.Context, into, from string, trusted bool) (m merged, err error) {
+	// The list comes first, so whatever is written during the merge counts as new.
+	files, err := f.filesOf(from)
+	if err != nil {
+		return m, err
+	}
+	m.Files = listFiles(files)
+	options := f.storeOptions()
+	condition := pebblekv.Inspect(from, options)
+	if condition == pebblekv.LacksFiles || condition == pebblekv.Spoiled {
+		return m, fmt.Errorf("%s cannot be read: %w", from, errUnreadable)
+	}
+	if need, room := roomFor(files), f.room(into); need > room {
+		return m, fmt.Errorf("%w to copy %s: free %d MiB more, or give the relay a larger disk. That store has not been changed", errNoRoom, from, (need-room)>>20+1)
+	}
+	options.ReadOnly, options.TrustLog = true, trusted && condition != pebblekv.LacksLog
+	source, err := pebblekv.Open(from, options)
+	if errors.Is(err, kv.ErrDamaged) {
+		return m, fmt.Errorf("%s cannot be read: %w: %v", from, errUnreadable, err)
+	} else if err != nil {
+		return m, fmt.Errorf("%s: %w", from, err)
+	}
+	m.Whole, err = f.copyRows(ctx, into, source)
+	if err != nil && source.Damage() != nil {
+		return m, fmt.Errorf("%s cannot be read to its end: %w: %v", from, errUnreadable, err)
+	} else if err != nil {
+		return m, fmt.Errorf("merging %s: %w", from, err)
+	}
+	return m, nil
+}
+
+// copyRows closes the source.
+func (f *Folder) copyRows(ctx context.Context, into string, source kv.Backend) (whole bool, err error) {
+	target, err := pebblekv.Open(into, f.storeOptions())
+	if err != nil {
+		source.Close()
+		return false, err
+	}
+	loop := live.New(live.Config{Log: f.Log})
+	theirs, ours := kv.New(loop, source), kv.New(loop, untilFailure{target, loop})
+	defer theirs.Close()
+	defer ours.Close()
+	defer loop.Close()
+
+	var job *merge.Merge
+	loop.Do(func() {
+		whole = theirs.Get(stamps.LostCommitsRow) == nil
+		if stamps.IsAnotherRelays(theirs, f.Key) {
+			err = errors.New("it is another relay's store: move it away")
+			return
+		}
+		job, err = merge.New(merge.Disk{Store: ours}, merge.Disk{Store: theirs}, f.Stamp.Last())
+	})
+	for done := false; !done && err == nil; {
+		loop.Do(func() { done = job.Step() })
+		err = awaitSync(ctx, loop, ours)
+	}
+	return whole && err == nil, err
+}
+
+// untilFailure takes no commit after a read has failed, since its rows may rest on a wrong answer.
+type untilFailure struct {
+	kv.Backend
+	loop *live.Host
+}
+
+func (b untilFailure) Commit(writes []kv.Write) error {
+	if err := b.loop.Err(); err != nil {
+		return err
+	}
+	return b.Backend.Commit(writes)
+}
+
+// awaitSync gives up on a disk that takes no commit.
+func awaitSync(ctx context.Context, loop *live.Host, store *kv.Store) (err error) {
+	synced := make(chan struct{})
+	loop.Do(func() { store.Sync(func() { close(synced) }) })
+	for err == nil {
+		select {
+		case <-synced:
+			return loop.Err()
+		case <-loop.Done():
+			return loop.Err()
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(time.Second / 10):
+			loop.Do(func() { err = store.Failing() })
+		}
+	}
+	return err
+}

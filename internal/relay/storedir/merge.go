@@ -1,0 +1,94 @@
+package storedir
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tideline.example/driftwood/internal/platform/kv/pebblekv"
+	"tideline.example/driftwood/internal/relay/blobstore"
+)
+
+// placesInACopy allow for a copy of the data folder, as well as of the relay's whole folder.
+var placesInACopy = slices.Concat([]string{".", storeDir}, places)
+
+// An Outcome says how one store was merged.
+type Outcome struct {
+	Store string
+	Whole bool // or its last commits are missing, or it cannot show that they are not
+}
+
+// Merge adds to the relay's store all the mail that lies under a path, and only reads that. The path is a store, a
+// folder of attachments, a data folder or a relay's whole folder. It goes on past a store that fails. If the
+// operator trusts the stores to be whole, their logs need not show that.
+func (f *Folder) Merge(ctx context.Context, root string, trusted bool) (outcomes []Outcome, err error) {
+	if _, err := f.FS.Stat(root); err != nil {
+		return nil, err
+	}
+	stores, err := f.storesUnder(root, placesInACopy)
+	if err != nil {
+		return nil, err
+	}
+	if pebblekv.Exists(f.FS, root) {
+		stores = append(stores, ".")
+	}
+	folders := f.blobFoldersUnder(root)
+	if len(stores) == 0 && len(folders) == 0 && !isSame(root, f.Dir) {
+		return nil, fmt.Errorf("%s holds no store and no attachments", root)
+	}
+	var failures []error
+	for _, store := range stores {
+		from := filepath.Join(root, store)
+		if isSame(from, f.path(f.note.Store)) {
+			continue
+		}
+		m, err := f.mergeStore(ctx, f.path(f.note.Store), from, trusted)
+		if err == nil {
+			err = f.noteMerged(from, m)
+		}
+		if err != nil {
+			failures = append(failures, err)
+			continue
+		}
+		outcomes = append(outcomes, Outcome{from, m.Whole})
+	}
+	// Attachments are checked against their names, so they can come from a disk whose store cannot.
+	for _, folder := range folders {
+		failures = append(failures, blobstore.MergeFiles(f.Blobs, f.filesAt(folder)))
+	}
+	for _, place := range placesInACopy {
+		f.TakeRoster(rosterIn(filepath.Join(root, place)))
+	}
+	return outcomes, errors.Join(failures...)
+}
+
+func (f *Folder) blobFoldersUnder(root string) []string {
+	folders := []string{root}
+	for _, place := range placesInACopy {
+		folders = append(folders, filepath.Join(root, place, blobDir))
+	}
+	return slices.DeleteFunc(folders, func(folder string) bool {
+		return !exists(folder) || isSame(folder, f.Blobs.Path()) || blobstore.HasNoFiles(f.filesAt(folder))
+	})
+}
+
+// noteMerged stops a store within the relay's folder from waiting.
+func (f *Folder) noteMerged(from string, m merged) error {
+	within, err := f.stores()
+	at := slices.IndexFunc(within, func(store string) bool { return isSame(from, f.path(store)) })
+	if at < 0 {
+		return err
+	}
+	m.Store = within[at]
+	others := slices.DeleteFunc(slices.Clone(f.note.Merged), func(other merged) bool { return other.Store == m.Store })
+	return f.writeNote(note{Store: f.note.Store, Merged: append(others, m)})
+}
+
+func isSame(one, other string) bool {
+	a, errA := os.Stat(one)
+	b, errB := os.Stat(other)
+	return errA == nil && errB == nil && os.SameFile(a, b)
+}

@@ -1,0 +1,83 @@
+package storedir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tideline.example/driftwood/internal/platform/durable"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/trust"
+	"tideline.example/driftwood/roster"
+)
+
+// HasRoster reports whether the relay in a folder has ever been given one.
+func HasRoster(dir string) bool {
+	return exists(filepath.Join(dir, startFile)) || slices.ContainsFunc(places, func(place string) bool {
+		return rosterIn(filepath.Join(dir, place)) != nil
+	})
+}
+
+// openVault returns the relay's trust state, and the roster in it. It is pinned to the roster that an
+// earlier start left, if it is empty, and then advanced to the one that this start was given.
+func (f *Folder) openVault(given *roster.Bundle) (host.Vault, *roster.Bundle, error) {
+	if err := durable.MkdirAll(f.path(dataDir, vaultDir)); err != nil {
+		return nil, nil, err
+	}
+	vault, startPath := vaultIn(f.path(dataDir)), f.path(startFile)
+	held, err := trust.Stored(vault)
+	if err != nil && !errors.Is(err, trust.ErrUnpinned) {
+		return nil, nil, err
+	}
+	first, firstErr := readRoster(startPath)
+	switch {
+	case held != nil && firstErr == nil && held.Fingerprint() != first.Fingerprint():
+		return nil, nil, fmt.Errorf("%s is not this relay's: %w than %s does. Put the relay's own disk in its place", f.path(dataDir), roster.ErrOtherNetwork, startPath)
+	case held == nil && firstErr == nil:
+		if err := trust.Pin(vault, first, f.Clock()); err != nil {
+			return nil, nil, err
+		}
+	case held == nil && given == nil && errors.Is(firstErr, fs.ErrNotExist):
+		return nil, nil, errors.New("this relay has no roster yet: give it one with --roster")
+	case held == nil && given == nil:
+		return nil, nil, fmt.Errorf("give the relay a roster with --roster, since %s cannot be used: %w", startPath, firstErr)
+	}
+	if given != nil {
+		if err := trust.Pin(vault, given, f.Clock()); err != nil {
+			return nil, nil, fmt.Errorf("cannot start from the given roster: %w", err)
+		}
+	}
+	held, err = trust.Stored(vault)
+	if err == nil && firstErr != nil {
+		err = durable.WriteFile(startPath, held.Bytes(), 0o600)
+	}
+	return vault, held, err
+}
+
+// TakeRoster advances the vault to a roster, if that is newer and not nil. It is only a head start, so it may fail.
+func (f *Folder) TakeRoster(newer *roster.Bundle) {
+	if newer != nil {
+		trust.Pin(vaultIn(f.path(dataDir)), newer, f.Clock())
+	}
+}
+
+// rosterIn is nil if a place has none that can be read.
+func rosterIn(place string) *roster.Bundle {
+	held, _ := trust.Stored(vaultIn(place))
+	return held
+}
+
+func vaultIn(place string) host.Vault {
+	return trust.OpenFile(filepath.Join(place, vaultDir, "roster"))
+}
+
+func readRoster(path string) (*roster.Bundle, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return roster.Parse(data)
+}
