@@ -70,6 +70,35 @@ func TestADamagedAttachmentIsAnErrorAndShowsAsLost(t *testing.T) {
 	}
 }
 
+func TestMailWhoseFilesWereAwayIsWholeOnceTheyAreBack(t *testing.T) {
+	t.Parallel()
+	n, ctx, contents, body := dt.Start(t, 1), dt.Context(t), noise(600_000), noise(60_000)
+	dir, amina := n.Folder("bilal"), n.Device("amina")
+	bilal := openOn(t, nil, dir, nil)
+	dt.Must(amina.Wait(ctx, sendFile(t, amina, "bilal", contents).Pos, device.Delivered))
+	dt.Must(amina.Wait(ctx, dt.Must(amina.Send(ctx, "bilal", body, "")).Pos, device.Delivered))
+	dt.Check(bilal.Close())
+	for _, path := range bulkFiles(dir) {
+		away := filepath.Join(t.TempDir(), "away")
+		dt.Check(os.Rename(path, away))
+		bilal = offlineOn(t, nil, dir)
+		fileAt(bilal, 1)
+		bilal.Incoming(2)
+		dt.Check(bilal.Close())
+		dt.Check(os.Rename(away, path))
+	}
+	bilal = offlineOn(t, nil, dir)
+	if got, err := fileAt(bilal, 1); !bytes.Equal(got, contents) {
+		t.Errorf("the file has %d bytes, %v", len(got), err)
+	}
+	if text, err := bilal.Incoming(2); !bytes.Equal(text.Body, body) {
+		t.Errorf("the text has %d bytes, %v", len(text.Body), err)
+	}
+	if damage := dt.Must(bilal.Status()).Damage; len(damage.Inbox) > 0 || damage.Other {
+		t.Errorf("it still reports %+v", damage)
+	}
+}
+
 func TestAPageThatIsLostDuringADownloadIsFetchedAgain(t *testing.T) {
 	t.Parallel()
 	n, ctx, contents := dt.Start(t, 1), dt.Context(t), noise(12<<20) // more than may wait for the disk

@@ -109,7 +109,9 @@ func (c *restoreCommand) Run() error {
 		if waiting > 0 {
 			cli.Remarkf("Messages that were not delivered when the backup was made: %d. They go when this device connects, even any that were cancelled since. 'driftwood outbox --undelivered' lists them.", waiting)
 		}
-		cli.Remarkf("The device is restored. Make sure that the one that was backed up never runs again, and then run 'driftwood run'.")
+		cli.Remarkf("The device is restored. 'driftwood inbox', 'outbox', 'read' and 'search' show its mail without connecting.")
+		cli.Remarkf("If it was revoked with --wipe, use only those, and without --follow: a command that connects would erase this folder.")
+		cli.Remarkf("If it is to take over, make sure that the one that was backed up never runs again, and then run 'driftwood run'.")
 		return nil
 	})
 }

@@ -71,3 +71,18 @@ func TestARestoreWarnsOnlyOfDamageToWhatItTakes(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreSaysHowToReadTheMailOfAWipedPhone(t *testing.T) {
+	t.Parallel()
+	n, backup := dt.Start(t, 1), filepath.Join(t.TempDir(), "amina.backup")
+	amina, reader := user{t, n.Folder("amina")}, user{t, t.TempDir()}
+	amina.run(0, "send", "amina", "Road north", "--wait", "delivered")
+	amina.run(0, "backup", "--out", backup)
+	advice := reader.run(0, "restore", backup).remarks
+	contains(t, advice, "without connecting")
+	contains(t, advice, "revoked with --wipe")
+	n.StopRelays()
+	for _, command := range [][]string{{"inbox"}, {"read", "amina"}, {"search", "north"}} {
+		contains(t, reader.run(0, command...).out, "Road north")
+	}
+}

@@ -10,6 +10,6 @@
 
 **Cost.** A device whose folder is really gone stops until somebody makes an empty one.
 
-**Left.** One file that is taken out and put back, or an empty mount point in the folder's place, still looks like a loss.
+[One file that is away](a-file-that-was-away-lost-its-key.md) has its own rule.
 
 **Test.** `TestABulkFolderThatIsAwayCostsNoRow` in `sqlitekv`. Three tests that removed the folder to lose its files now leave it empty.

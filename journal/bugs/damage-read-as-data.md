@@ -26,8 +26,7 @@ A download is read once more, on the loop, and a file that the local API serves 
 
 **Dropped.** One sum over all pages, checked at each start: it reads the whole store for every command, and cannot name the page.
 
-**Left.** A whole earlier folder is still told only by the relays. A power cut together with a bad sector in the very last commit may pass
-for a torn write, since the log's length is not synced. Messages that were lost with the log, or lie below the last skip of positions
+**Left.** A whole earlier folder is still told only by the relays. Messages that were lost with the log, or lie below the last skip of positions
 when the index is lost too, are warned of and not named. The files of a lost message keep their room. A desk's ledger has no ages.
 
 [A list of ages that is out of date](stale-ages-destroyed-mail.md) was a bug of this fix.

@@ -16,3 +16,7 @@ when no other frame is left that a repair by 2.0.0 could apply. If the log is lo
 **Dropped.** A header that SQLite refuses: 2.0.0 shows it to SQLite only if a whole commit follows, and the write that puts one in the first slot could be torn.
 
 **Tests.** `backagain_test.go` in `sqlitekv`, which cuts the power at every step.
+
+**Since nobody goes back any more,** the store no longer keeps a witness page with each commit, which told a log that 2.0.0 had emptied from a lost one. That saves a read for each commit.
+A folder that has already gone back still opens: its ages are corrected, and the frames that 2.0.0 added to a log are read. At worst it warns of damage once, if it was killed just before it went back.
+The first page that 2.0.0 refuses stays. It also shows that a half-emptied log is lost, and a folder whose upgrade is refused must not lose mail under its old program.

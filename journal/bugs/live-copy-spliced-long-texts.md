@@ -1,6 +1,6 @@
 # A copy of a running folder spliced long texts
 
-Covers mail-live-copy-splices-long-texts.
+Covers mail-live-copy-splices-long-texts and N29.
 
 **Who found it.** An independent test of the store, on the real programs.
 
@@ -14,10 +14,15 @@ On the real programs 15 of 15 new copies were sound, and so were the 11 that wer
 
 **Cost.** Such a copy loses more long rows: about 5% more of all rows in the test.
 
-**Open.** A copy without a usable list has nothing to compare its pages with, and can still garble a row. So can one that passes SQLite's check by chance: one in about 3,000 copies, of a store with three rows.
-A garbled row that does not parse makes a command panic or hang. Only a checksum in each long row would close this. That changes `mail.db`, and was not tried.
-`TestKnownACopyOfARunningStoreWithoutItsAgesGarblesNoRow` shows the first case.
+**What that left (N29).** A copy without a usable list has nothing to compare its pages with, and could still garble a row. So could one that passed SQLite's check by chance.
+Reading the code showed a second way, which needs no long row: SQLite uses a row's id again, so an index of one moment can lead to a row of another.
+
+**Second fix.** A row that spans pages ends in a checksum of its key and value, and every read compares the row's key with the index's. Either mismatch is damage, and the repair follows.
+Older rows get their checksums once, in steps, after the store has the present format. Before that nothing changes, so that a release whose upgrade was refused can still use its folder.
+
+**Weighed.** A column for the checksum: earlier releases insert four values into `spares`, and would fail. A table of checksums: its pages can be of another moment too.
+A file for every long row: two more syncs for each text over 4 kB.
 
 **Dropped.** Discarding a log that is older than the newest page: beside a stale list, that log may hold confirmed commits.
 
-**Tests.** `livecopy_test.go` in `sqlitekv`.
+**Tests.** `livecopy_test.go` and `checksum_test.go` in `sqlitekv`.

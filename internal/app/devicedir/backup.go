@@ -125,7 +125,10 @@ func SaveBackup(path string, secret Secret, write func(draft *os.File) error) er
 	}
 	defer os.Remove(draft.Name())
 	if err = write(draft); err == nil {
-		err = cmp.Or(draft.Sync(), readBack(draft, secret))
+		err = draft.Sync()
+	}
+	if err == nil {
+		err = readBack(draft, secret)
 	}
 	if err = errors.Join(err, draft.Close()); err != nil {
 		return err
@@ -143,9 +146,11 @@ func readBack(file *os.File, secret Secret) error {
 		return err
 	}
 	if secret.protection() != Unprotected || b.record.Protection == Unprotected {
-		_, _, err = b.unlock(secret)
+		if _, _, err := b.unlock(secret); err != nil {
+			return err
+		}
 	}
-	return cmp.Or(err, b.checkAllBut(""))
+	return b.checkAllBut("")
 }
 
 // A Backup is a file that Files.Backup wrote.
@@ -282,7 +287,10 @@ func (f Folder) Restore(b *Backup) error {
 	if err := h.restoreMail(b); err != nil {
 		return err
 	}
-	if err := errors.Join(h.saveKey(b.record), trust.OpenFileOn(f.disk(), f.path(trustFile)).Save(sealed[trustFile])); err != nil {
+	if err := h.saveKey(b.record); err != nil {
+		return err
+	}
+	if err := trust.OpenFileOn(f.disk(), f.path(trustFile)).Save(sealed[trustFile]); err != nil {
 		return err
 	}
 	for _, name := range []string{cardFile, identityFile} {
@@ -294,7 +302,10 @@ func (f Folder) Restore(b *Backup) error {
 }
 
 func (h *held) restoreMail(b *Backup) error {
-	if err := cmp.Or(h.removeStores(), durable.EnsureDir(h.disk(), h.path(bulkDir))); err != nil {
+	if err := h.removeStores(); err != nil {
+		return err
+	}
+	if err := durable.EnsureDir(h.disk(), h.path(bulkDir)); err != nil {
 		return err
 	}
 	for _, entry := range b.archive.File {
@@ -332,5 +343,8 @@ func (h *held) checkRestored() error {
 	} else if err != nil {
 		return err
 	}
-	return cmp.Or(mail.Verify(), markRewound(mail, rows.Restored), mail.Close())
+	if err = mail.Verify(); err == nil {
+		err = markRewound(mail, rows.Restored)
+	}
+	return errors.Join(err, mail.Close())
 }

@@ -1,7 +1,6 @@
 package devicedir
 
 import (
-	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -125,7 +124,13 @@ func (h *held) convertMail(from, to string) error {
 		if losses.Unnamed || slices.ContainsFunc(losses.Keys, func(key []byte) bool { return !rows.Expendable(key) }) {
 			err = markRewound(mail, rows.Salvaged)
 		}
-		if err := cmp.Or(err, markRewound(mail, rows.Converted), h.copySent(mail)); err != nil {
+		if err != nil {
+			return err
+		}
+		if err := markRewound(mail, rows.Converted); err != nil {
+			return err
+		}
+		if err := h.copySent(mail); err != nil {
 			return err
 		}
 		// The first start must find nothing left to build, since there is then no way back.

@@ -30,7 +30,30 @@ func markRewound(mail kv.Backend, how rows.Rewind) error {
 // openMail never makes an empty store, which would pass for an outbox with nothing left to do.
 func (h *held) openMail() (*sqlitekv.DB, error) {
 	mail, err := sqlitekv.Open(h.path(mailFile), h.mailOptions())
-	return mail, adviseOnMail(err)
+	if err != nil {
+		return nil, adviseOnMail(err)
+	}
+	if err := addChecksums(mail); err != nil {
+		mail.Close()
+		if errors.Is(err, sqlitekv.ErrRestart) {
+			return h.openMail() // nobody has read a row yet
+		}
+		return nil, adviseOnMail(err)
+	}
+	return mail, nil
+}
+
+// addChecksums leaves a store of an earlier format as its own release can read it. A disk that cannot
+// take them now stops nothing, and the next start tries again.
+func addChecksums(mail *sqlitekv.DB) error {
+	format, err := mail.Get([]byte{0}) // see record.Claim
+	if err == nil && (format == nil || format[0] == rows.Format) {
+		err = mail.AddChecksums()
+	}
+	if errors.Is(err, kv.ErrDamaged) && !durable.Full(err) && !durable.ReadOnly(err) {
+		return err
+	}
+	return nil
 }
 
 func adviseOnMail(err error) error {
@@ -43,7 +66,7 @@ func adviseOnMail(err error) error {
 // repair follows damage that may have cost any row.
 func repair(salvaged *sqlitekv.DB) error {
 	err := withStore(salvaged, func(store host.Store) { salvaged.NoteLost(rows.Missing(store, sqlitekv.MostReported), true) })
-	return cmp.Or(err, markRewound(salvaged, rows.Salvaged))
+	return errors.Join(err, markRewound(salvaged, rows.Salvaged)) // the mark is due even if no loss could be named
 }
 
 // removeStores removes all of the store, and of any draft of one, but for mailFile itself.

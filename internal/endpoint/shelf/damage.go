@@ -82,6 +82,7 @@ func (s *Shelf) Sound(b wire.Blob) bool {
 }
 
 // NoteLost takes the keys of rows that the store has lost, so that their blobs do not pass for whole.
+// A blob whose file was only away, and is no longer among them, becomes whole again.
 func (s *Shelf) NoteLost(keys [][]byte) {
 	lost := make(map[place][]int)
 	for _, key := range keys {
@@ -89,9 +90,7 @@ func (s *Shelf) NoteLost(keys [][]byte) {
 			lost[place(key[1:])] = append(lost[place(key[1:])], int(record.Number(key)))
 		}
 	}
-	if len(lost) == 0 {
-		return
-	}
+	var setBack []entry
 	s.env.Store.Scan([]byte{rows.BlobTable, entryRow}, nil, func(key, value []byte) bool {
 		var e entry
 		record.Read(key[2:], &e.Blob)
@@ -99,6 +98,26 @@ func (s *Shelf) NoteLost(keys [][]byte) {
 		for _, page := range lost[e.place] {
 			s.Page(e.Blob, page)
 		}
+		if len(lost[e.place]) == 0 && e.reached > 0 && !e.Whole() {
+			setBack = append(setBack, e)
+		}
 		return true
 	})
+	for _, e := range setBack {
+		if s.hasEveryPage(&e) {
+			e.Have = e.Blob.Chunks()
+			s.save(&e)
+		}
+	}
+}
+
+// hasEveryPage goes by the rows, whatever the entry says. Each was checked before it was stored.
+func (s *Shelf) hasEveryPage(e *entry) bool {
+	for page := range pagesFor(e.Blob.Chunks()) {
+		size := min(e.Blob.Size-int64(page)*blob.PageSize, blob.PageSize)
+		if int64(len(s.env.Store.Get(e.place.pageKey(page)))) != size {
+			return false
+		}
+	}
+	return true
 }

@@ -3,7 +3,6 @@
 package durable
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -51,7 +50,8 @@ func lock(path string) (io.Closer, error) {
 		}
 	}
 	if err != nil {
-		return nil, cmp.Or(err, dir.Close())
+		dir.Close()
+		return nil, err
 	}
 	return append(file, dir...), nil
 }

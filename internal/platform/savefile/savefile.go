@@ -62,8 +62,10 @@ func Write(dir, givenName string, contents io.Reader) (string, error) {
 		return "", err
 	}
 	var named string
-	_, err = io.Copy(draft, contents)
-	if err = cmp.Or(err, draft.Sync(), draft.Close()); err == nil {
+	if _, err = io.Copy(draft, contents); err == nil {
+		err = draft.Sync()
+	}
+	if err = errors.Join(err, draft.Close()); err == nil {
 		named, err = giveName(draft.Name(), Name(givenName))
 	}
 	os.Remove(draft.Name())
@@ -98,7 +100,10 @@ func nameAnew(draft, named string) error {
 	if err != nil {
 		return err
 	}
-	if err = cmp.Or(holder.Close(), os.Rename(draft, named)); err != nil {
+	if err = holder.Close(); err == nil {
+		err = os.Rename(draft, named)
+	}
+	if err != nil {
 		os.Remove(named)
 	}
 	return err

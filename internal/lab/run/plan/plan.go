@@ -95,7 +95,10 @@ func New(w *workload.Workload, hosts Hosts, seed Seed, perProcess int) (*Plan, e
 		p.Steps = append(p.Steps, step)
 	}
 	p.packDevices(perProcess)
-	if err := cmp.Or(p.planRelayActions(), p.planPackActions()); err != nil {
+	if err := p.planRelayActions(); err != nil {
+		return nil, err
+	}
+	if err := p.planPackActions(); err != nil {
 		return nil, err
 	}
 	p.planCues()

@@ -20,7 +20,7 @@ import (
 // sound, but of different moments. So the logs are numbered, and every frame and page bears the number
 // of its log as its age. A file beside the store lists the age that each page should have.
 //
-// That file is sectors of numbers, each with a checksum. The first has the present log's age, length and witness,
+// That file is sectors of numbers, each with a checksum. The first has the present log's age and length,
 // and the others have the pages' entries. It holds no secret, and what it lacks is read from the pages again.
 const (
 	sectorSize    = 512
@@ -48,8 +48,6 @@ type ages struct {
 	unsure bool   // the file may not have those, and no log may grow until it has
 
 	stray uint32 // of a log that was found to be later than the list, or zero
-
-	witness witness // of the commit that ends at logged
 
 	pages     []entry
 	unsaved   map[int]bool // sectors of pages
@@ -137,7 +135,7 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 		}
 		a.pages = append(a.pages, values...)
 	}
-	newest, head := a.newest(), make([]uint32, 5)
+	newest, head := a.newest(), make([]uint32, 3)
 	headed := a.parseSector(data, 0, head)
 	switch {
 	case !headed && log.age > 0:
@@ -150,7 +148,6 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 		a.now, apart = head[0], true
 	default:
 		a.now, a.logged, a.unsure = head[0], int64(head[1])<<32|int64(head[2]), false
-		a.witness = witness{head[3], head[4]}
 		consumed = log.headed && log.age < a.now
 	}
 	a.used = newest >= a.now || log.age == a.now
@@ -236,14 +233,18 @@ func (a *ages) writeUnsaved(sectors int) error {
 }
 
 func (a *ages) writeHead() error {
-	return a.writeSector(0, []uint32{a.now, uint32(a.logged >> 32), uint32(a.logged), a.witness.page, a.witness.sum})
+	return a.writeSector(0, []uint32{a.now, uint32(a.logged >> 32), uint32(a.logged)})
 }
 
-// noteLogged follows a commit. It needs no sync, since an earlier length is no lie.
+// noteLogged comes between a commit's sync and its confirmation. Only a length that is on disk tells a confirmed commit
+// with a bad sector from one that a power cut has torn. If this fails the commit stands, since an earlier length is no lie.
 func (a *ages) noteLogged(size int64) {
-	if a.path != "" {
-		a.logged = size
-		a.writeHead()
+	if a.path == "" {
+		return
+	}
+	a.logged = size
+	if a.writeHead() == nil {
+		a.file.Sync()
 	}
 }
 

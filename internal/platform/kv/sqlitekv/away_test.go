@@ -1,9 +1,12 @@
 package sqlitekv
 
 import (
+	"bytes"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"tideline.example/driftwood/internal/platform/durable/durabletest"
@@ -25,5 +28,40 @@ func TestABulkFolderThatIsAwayCostsNoRow(t *testing.T) {
 	must(t, os.Rename(away, bulk))
 	if got, damage := repaired(t, dir); !maps.Equal(got, rows) || !damage.At.IsZero() {
 		t.Errorf("%d of %d rows are left, and it reports %+v", len(got), len(rows), damage)
+	}
+}
+
+func TestAFileThatIsAwayKeepsItsRowUntilTheDamageIsForgotten(t *testing.T) {
+	t.Parallel()
+	photo := noise("iphoto", 100<<10)
+	for name, takeAway := range map[string]func(path string) error{
+		"missing":   os.Remove,
+		"cut short": func(path string) error { return os.Truncate(path, 4096) },
+	} {
+		for _, forgotten := range []bool{false, true} {
+			dir := create(t)
+			db := open(t, dir, durabletest.Hasty{})
+			must(t, db.Commit([]kv.Write{photo}))
+			path := filepath.Join(dir, filesOf(t, dir)[2])
+			file := readFile(t, path)
+			must(t, takeAway(path))
+			got, err := db.Get(photo.Key)
+			if got != nil || err != nil || len(contents(t, db)) > 0 || len(db.Damage().Lost) != 1 {
+				t.Fatalf("%s: it gives %d bytes and %v, and reports %+v", name, len(got), err, db.Damage())
+			}
+			db.writing.Lock()
+			err = db.use(func() error { _, err := db.salvage(kv.ErrDamaged); return err })
+			db.writing.Unlock()
+			if forgotten {
+				db.ForgetDamage()
+			}
+			must(t, errors.Join(err, db.Close(), os.WriteFile(path, file, 0o600)))
+
+			db = open(t, dir, durabletest.Hasty{})
+			got, err = db.Get(photo.Key)
+			if bytes.Equal(got, photo.Value) == forgotten || err != nil || slices.ContainsFunc(db.Damage().Lost, func(key []byte) bool { return bytes.Equal(key, photo.Key) }) {
+				t.Errorf("%s, forgotten %v: once it is back it gives %d bytes and %v, and reports %+v", name, forgotten, len(got), err, db.Damage())
+			}
+		}
 	}
 }

@@ -91,7 +91,10 @@ func (db *DB) commitInSteps(writes []kv.Write) error {
 	intent := kv.Write{Key: binary.BigEndian.AppendUint64(slices.Clip(intentKeys), number), Value: packIntent(writes)}
 	var growth int64
 	err := db.salvaging(func() error {
-		return cmp.Or(db.checkpoint(), db.use(func() (err error) { growth, err = db.growthBy(writes); return err }))
+		if err := db.checkpoint(); err != nil {
+			return err
+		}
+		return db.use(func() (err error) { growth, err = db.growthBy(writes); return err })
 	})
 	if err == nil && growth > 0 {
 		err = db.mayGrow(growth+int64(len(intent.Value)), workingRoom/2)

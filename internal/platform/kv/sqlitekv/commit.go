@@ -3,6 +3,7 @@ package sqlitekv
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -98,8 +99,10 @@ func (db *DB) commit(rows []row, leaving int64) error {
 	}
 	var unnamed [][]byte
 	err := db.use(func() (err error) {
-		unnamed, err = db.apply(rows, leaving)
-		return cmp.Or(err, db.log.flush())
+		if unnamed, err = db.apply(rows, leaving); err != nil {
+			return err
+		}
+		return db.log.flush()
 	})
 	if err == nil {
 		err = db.log.Sync()
@@ -107,9 +110,8 @@ func (db *DB) commit(rows []row, leaving int64) error {
 	if err != nil {
 		return db.rollBack(err)
 	}
-	db.log.synced = db.log.size
+	db.log.synced, db.storedFormat = db.log.size, db.format
 	db.logged.Store(db.log.size)
-	db.main.ages.witness = db.main.witnessOf(db.log.changed)
 	db.main.ages.noteLogged(db.log.size)
 	db.damage.saved(version)
 	db.removeBulk(unnamed)
@@ -144,6 +146,11 @@ func (db *DB) apply(rows []row, leaving int64) (unnamed [][]byte, err error) {
 	if err := db.conn.run("BEGIN"); err != nil {
 		return nil, err
 	}
+	if db.format != db.storedFormat {
+		if err := db.conn.explain(db.conn.sql.Exec(fmt.Sprint("PRAGMA user_version = ", db.format))); err != nil {
+			return nil, err
+		}
+	}
 	left := make(map[string]bool)
 	for _, r := range rows {
 		if err := db.lend(); err != nil {
@@ -175,6 +182,7 @@ func (db *DB) apply(rows []row, leaving int64) (unnamed [][]byte, err error) {
 // set writes or deletes a row and its spare, and returns the file that it named before.
 func (db *DB) set(r row) (oldFile []byte, err error) {
 	var id int64
+	value := db.stored(r)
 	err = db.conn.query("SELECT id, file FROM rows WHERE key = ?", func(old *sqlite3.Stmt) bool {
 		id, oldFile = old.ColumnInt64(0), old.ColumnBlob(1, nil)
 		return false
@@ -188,16 +196,16 @@ func (db *DB) set(r row) (oldFile []byte, err error) {
 		}
 		return oldFile, db.conn.run("DELETE FROM spares WHERE id = ?", id)
 	case id == 0:
-		err = db.conn.run("INSERT INTO rows (key, value, file) VALUES (?, ?, ?)", r.key, r.value, r.file)
+		err = db.conn.run("INSERT INTO rows (key, value, file) VALUES (?, ?, ?)", r.key, value, r.file)
 		id = db.conn.sql.LastInsertRowID()
 	default:
-		err = db.conn.run("UPDATE rows SET value = ?, file = ? WHERE id = ?", r.value, r.file, id)
+		err = db.conn.run("UPDATE rows SET value = ?, file = ? WHERE id = ?", value, r.file, id)
 	}
 	if err != nil || db.expendable(r.key) {
 		return oldFile, err
 	}
 	return oldFile, db.conn.run(`INSERT INTO spares VALUES (?, ?, ?, ?)
-		ON CONFLICT (id) DO UPDATE SET key = excluded.key, value = excluded.value, file = excluded.file`, id, r.key, r.value, r.file)
+		ON CONFLICT (id) DO UPDATE SET key = excluded.key, value = excluded.value, file = excluded.file`, id, r.key, value, r.file)
 }
 
 func (db *DB) expendable(key []byte) bool { return string(key) < string(ownKeys) && db.Expendable(key) }

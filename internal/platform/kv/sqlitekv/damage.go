@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/ncruces/go-sqlite3"
 )
 
 // MostReported is how many lost keys a report lists.
@@ -28,9 +26,6 @@ func (db *DB) Damage() Damage {
 	return db.damage.Damage
 }
 
-// ForgetDamage starts the report afresh.
-func (db *DB) ForgetDamage() { db.damage.change(func(d *Damage) { *d = Damage{} }) }
-
 // NoteLost adds rows to the report that were lost before they reached this store.
 func (db *DB) NoteLost(keys [][]byte, unnamed bool) { db.damage.noteLost(keys, unnamed) }
 
@@ -51,6 +46,23 @@ func (r *damageRecord) noteMended() { r.noteLost(nil, false) }
 
 func (r *damageRecord) noteLost(keys [][]byte, unnamed bool) {
 	r.change(func(d *Damage) { d.add(Damage{time.Now(), keys, unnamed}) })
+}
+
+// noteAway is noteLost for a row that is met again and again, and must not renew the report each time.
+func (r *damageRecord) noteAway(key []byte) {
+	r.mu.Lock()
+	_, named := slices.BinarySearchFunc(r.Lost, key, slices.Compare)
+	covered := named || (r.Unnamed && len(r.Lost) == MostReported)
+	r.mu.Unlock()
+	if !covered {
+		r.noteLost([][]byte{key}, false)
+	}
+}
+
+func (r *damageRecord) noteFound(key []byte) {
+	r.change(func(d *Damage) {
+		d.Lost = slices.DeleteFunc(slices.Clone(d.Lost), func(lost []byte) bool { return slices.Equal(lost, key) })
+	})
 }
 
 func (d *Damage) add(more Damage) {
@@ -83,9 +95,10 @@ func (r *damageRecord) saved(version int) {
 // loadDamage adds the stored report to what has been found since the store was opened.
 func (db *DB) loadDamage() error {
 	var stored Damage
-	err := db.conn.query("SELECT value FROM rows WHERE key = ?", func(row *sqlite3.Stmt) bool {
-		return json.Unmarshal(row.ColumnRawBlob(0), &stored) == nil
-	}, damageKey)
+	err := db.find(damageKey, func(r row) error {
+		json.Unmarshal(r.value, &stored)
+		return nil
+	})
 	db.damage.mu.Lock()
 	defer db.damage.mu.Unlock()
 	db.damage.add(stored)

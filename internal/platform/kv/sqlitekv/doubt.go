@@ -1,9 +1,6 @@
 package sqlitekv
 
 import (
-	"hash/crc32"
-	"io"
-
 	"github.com/ncruces/go-sqlite3"
 
 	"tideline.example/driftwood/internal/platform/box"
@@ -11,7 +8,7 @@ import (
 
 // The list of ages can be the one that is wrong, and no sound page may be given up on its word alone.
 //
-//   - Release 2.0.0 writes pages with no age, and leaves the list as it was.
+//   - The folder may have gone back to release 2.0.0, which wrote pages with no age and left the list as it was.
 //   - All of the main file may be older than the list, as when that file alone is put back.
 //   - The list may be that of a copy of this folder, which has gone its own way.
 //   - A page that is newer than the list shows that the list has gone back (wreck.survey).
@@ -27,7 +24,7 @@ type census struct {
 
 func (f *mainFile) takeCensus() census {
 	c, page := census{behind: make(map[int64]uint32)}, make([]byte, pageRoom)
-	for number := int64(1); number <= f.count; number++ {
+	for number := range writtenPages(f.count) {
 		age, err := f.readAnyAge(number, page)
 		if err != nil {
 			c.unreadable = true
@@ -83,10 +80,8 @@ func (db *DB) correctAges() (sound bool) {
 	if db.foundLog > c.newest+1 && !f.hasLastWrite() {
 		return false // the log is built on pages that the file lacks
 	}
-	// One such page may be from before the upgrade, if the disk has lost its first write since. But
-	// a log that 2.0.0 has emptied shows its turn as well as a second page does.
-	emptied := db.log.size < f.ages.logged && f.overwrittenByLastRelease()
-	lastRelease := len(c.ageless) > 1 || len(c.ageless) == 1 && emptied
+	// One page without an age may be from before the upgrade, if the disk has lost its first write since.
+	lastRelease := len(c.ageless) > 1
 	// A page has missed a write only if the file has others of that moment, or of a later one. A page that
 	// cannot be read may be such a one, and so may those of a checkpoint that was cut short.
 	if c.unreadable || c.newest == db.foundLog {
@@ -96,7 +91,7 @@ func (db *DB) correctAges() (sound bool) {
 	for number := range c.behind {
 		parted = parted && f.ages.of(number) > c.shared
 	}
-	if !lastRelease && !parted || !c.unreadable && !f.coherent() {
+	if (!lastRelease && !parted) || (!c.unreadable && !f.coherent()) {
 		return false
 	}
 	for _, number := range c.ageless {
@@ -121,40 +116,6 @@ func (f *mainFile) saveCorrection() {
 	if a := f.ages; a.corrected && f.Sync() == nil && a.open() == nil && a.writeUnsaved(sectorsFor(f.count)) == nil {
 		a.corrected = a.file.Sync() != nil
 	}
-}
-
-// A witness is a page that the log's last commit has changed, and a checksum of what the main file had there. It tells a log
-// that was lost from one that release 2.0.0 has emptied, where the list has no age for the pages that this wrote.
-type witness struct{ page, sum uint32 }
-
-// witnessOf is zero if the disk does not give the page. One past the end counts as zeros.
-func (f *mainFile) witnessOf(page uint32) witness {
-	if page == 0 || f.ages.path == "" {
-		return witness{}
-	}
-	sealed := make([]byte, pageSize)
-	if _, err := f.ReadAt(sealed, int64(page-1)*pageSize); err != nil && err != io.EOF {
-		return witness{}
-	}
-	return witness{page, crc32.ChecksumIEEE(sealed)}
-}
-
-// witnessUntouched reports whether the main file still has the witness, so that no release has copied the log into it.
-func (f *mainFile) witnessUntouched() bool {
-	was := f.ages.witness
-	return was.page != 0 && int64(was.page) <= f.count && f.witnessOf(was.page) == was
-}
-
-// overwrittenByLastRelease reports whether release 2.0.0 has written the witness since its commit.
-func (f *mainFile) overwrittenByLastRelease() bool {
-	was := f.ages.witness
-	if was.page == 0 {
-		return false
-	}
-	if _, err := f.readAnyAge(int64(was.page), make([]byte, pageRoom)); err != nil || box.Numbered(f.buffer[:pageSize]) {
-		return false
-	}
-	return crc32.ChecksumIEEE(f.buffer[:pageSize]) != was.sum
 }
 
 // coherent reports whether the pages, whatever their ages, make one whole database.

@@ -37,3 +37,25 @@ func TestAStoreGrowsPast2GiB(t *testing.T) {
 		}
 	}
 }
+
+// SQLite never writes the page at byte 2^30.
+func TestAStorePast1GiBHasNoBadPage(t *testing.T) {
+	dir := create(t)
+	options := optionsIn(dir, durabletest.Hasty{})
+	options.BulkDir = ""
+	db, err := Open(storeIn(dir), options)
+	must(t, err)
+	defer db.Close()
+	for n := range uint32(1080) {
+		must(t, db.Commit([]kv.Write{{Key: binary.BigEndian.AppendUint32([]byte{'i'}, n), Value: make([]byte, 1_000_000)}}))
+		must(t, db.Erase())
+	}
+	must(t, db.Verify())
+	db.writing.Lock()
+	defer db.writing.Unlock()
+	wreck := &wreck{store: db, ahead: make(map[int64]bool)}
+	must(t, wreck.survey())
+	if db.main.count <= lockPage || db.salvaged > 0 || wreck.bad > 0 || db.main.takeCensus().unreadable {
+		t.Errorf("of %d pages %d count as bad, after %d salvages", db.main.count, wreck.bad, db.salvaged)
+	}
+}

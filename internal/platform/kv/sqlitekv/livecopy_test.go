@@ -11,7 +11,6 @@ import (
 
 	"tideline.example/driftwood/internal/platform/durable/durabletest"
 	"tideline.example/driftwood/internal/platform/kv"
-	"tideline.example/driftwood/internal/testkit/known"
 )
 
 func TestACopyOfARunningStoreGivesNoRowTheBytesOfAnother(t *testing.T) {
@@ -19,14 +18,14 @@ func TestACopyOfARunningStoreGivesNoRowTheBytesOfAnother(t *testing.T) {
 	copyWhileRunning(t, "store", "store"+LogSuffix, "ages")
 }
 
-func TestKnownACopyOfARunningStoreWithoutItsAgesGarblesNoRow(t *testing.T) {
-	known.Bug(t, "A copy of a running folder can garble a long text", "is garbled")
+func TestACopyOfARunningStoreWithoutItsAgesGarblesNoRow(t *testing.T) {
 	copyWhileRunning(t, "store", "store"+LogSuffix)
 }
 
 // copyWhileRunning takes the files in any order, the first perhaps in two halves. The store runs on between any two steps.
 func copyWhileRunning(t *testing.T, names ...string) {
 	chance, db := rand.New(rand.NewPCG(1, 2)), open(t, create(t), durabletest.Hasty{})
+	must(t, db.AddChecksums())
 	db.writing.Lock() // which keeps its upkeep from emptying the log
 	defer db.writing.Unlock()
 	var keys []string

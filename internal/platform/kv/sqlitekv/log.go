@@ -2,7 +2,6 @@ package sqlitekv
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -38,8 +37,6 @@ type logFile struct {
 
 	size   int64 // as SQLite sees it
 	synced int64 // the size after the last commit that is on disk
-
-	changed uint32 // the page in the first frame of the latest commit
 
 	// SQLite writes a frame in two parts, which are sealed together.
 	frame     [frameSize]byte
@@ -114,7 +111,7 @@ func (l *logFile) seek(at int64) ([]byte, error) {
 
 func (l *logFile) readFrame(at int64) error {
 	age, err := l.read(l.contents(), onDisk(at))
-	// Release 2.0.0 goes on with a log that it finds. Its frames have no age, but they repeat the header's salts.
+	// A folder may hold a log that release 2.0.0 has found and gone on with. Its frames have no age, but they repeat the header's salts.
 	continued := age == 0 && bytes.Equal(l.frame[frameSaltsAt:][:saltsSize], l.salts)
 	if err == nil && age != l.age && l.headed && !continued {
 		return kv.Damaged(errOtherAge)
@@ -147,9 +144,6 @@ func (l *logFile) writeAt(p []byte, at int64) error {
 		return err
 	}
 	copy(frame, p)
-	if l.frameAt == max(l.synced, logHeaderSize) {
-		l.changed = binary.BigEndian.Uint32(l.frame[:])
-	}
 	l.unwritten, l.size = true, max(l.size, l.frameAt+frameSize)
 	return nil
 }
@@ -172,7 +166,7 @@ func (l *logFile) trim(keep func() int64) error {
 	// The header goes last, since its age shows that the frames which a power cut leaves are spent.
 	for _, from := range []int64{max(end, onDisk(logHeaderSize)), end} {
 		if until := min(l.written, length); from < until {
-			if err := cmp.Or(fillWithZeros(l, from, until), l.Sync()); err != nil {
+			if err := l.zero(from, until); err != nil {
 				l.copying = l.copying || durable.Full(err)
 				return err
 			}
@@ -180,6 +174,14 @@ func (l *logFile) trim(keep func() int64) error {
 		}
 	}
 	l.written, l.headed = end, l.headed && end > 0
+	return l.Sync()
+}
+
+// zero overwrites part of the file, durably.
+func (l *logFile) zero(from, until int64) error {
+	if err := fillWithZeros(l, from, until); err != nil {
+		return err
+	}
 	return l.Sync()
 }
 

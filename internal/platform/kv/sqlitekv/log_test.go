@@ -25,3 +25,19 @@ func TestWhatTheLastReleaseAddedToALogIsKept(t *testing.T) {
 		t.Errorf("it has %d rows, and the damage %+v", len(got), after.Damage())
 	}
 }
+
+func TestABadSectorInTheLastCommitIsReportedAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	dir := create(t)
+	disk := durabletest.New(t, dir)
+	db := open(t, dir, disk)
+	db.writing.Lock() // which keeps its upkeep from emptying the log
+	must(t, db.commitWrites([]kv.Write{noise("i1", 100)}, 0))
+	must(t, db.commitWrites([]kv.Write{noise("i2", 100)}, 0))
+	image := disk.Cut(nil)
+	db.writing.Unlock()
+	got, damage := repaired(t, spoiled(t, image, "store"+LogSuffix, func(data []byte) []byte { clear(data[len(data)-512:]); return data }))
+	if got["i1"] == "" || got["i2"] != "" || got["repaired"] == "" || !damage.Unnamed {
+		t.Errorf("it has %d rows, and reports %+v", len(got), damage)
+	}
+}

@@ -1,7 +1,6 @@
 package sqlitekv
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -40,7 +39,10 @@ func (db *DB) salvageInMemory(unwritable error) error {
 	}
 	db.readFrom(copied, unwritable)
 	db.damage.change(func(d *Damage) { d.add(copied.Damage()) })
-	return cmp.Or(db.reconnect(), db.loadBacklog())
+	if err := db.reconnect(); err != nil {
+		return err
+	}
+	return db.loadBacklog()
 }
 
 func (db *DB) copyInMemory(logLength int64) (*DB, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -184,7 +185,21 @@ const (
 
 	// Every other page starts with a page's number, whose first byte is zero up to here.
 	mostPages = 1<<24 - 1
+
+	// SQLite keeps the page at byte 2^30 for file locks, and never writes it.
+	lockPage = 1<<30/pageSize + 1
 )
+
+// writtenPages yields the numbers of the pages that SQLite has written, in a file of so many.
+func writtenPages(count int64) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for number := int64(1); number <= count; number++ {
+			if number != lockPage && !yield(number) {
+				return
+			}
+		}
+	}
+}
 
 // kindOf is the first byte of a page of a tree, and otherwise zero.
 func kindOf(number int64, page []byte) byte {

@@ -20,15 +20,13 @@ func (db *DB) Get(key []byte) (value []byte, err error) {
 		if value, behind = db.backlog.Get(key); behind {
 			return nil
 		}
-		var unread error
-		err := db.conn.query("SELECT value, file FROM rows WHERE key = ?", func(s *sqlite3.Stmt) bool {
-			value = s.ColumnBlob(0, nil)
-			if s.ColumnType(1) != sqlite3.NULL {
-				value, unread = db.readBulk(row{key, value, s.ColumnRawBlob(1)})
+		return db.find(key, func(r row) (err error) {
+			if r.file == nil {
+				r.value = bytes.Clone(r.value)
 			}
-			return false
-		}, key)
-		return cmp.Or(err, unread)
+			value, err = db.valueOf(r)
+			return err
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -52,17 +50,45 @@ func (db *DB) Scan(from, limit []byte, visit func(key, value []byte) bool) error
 
 // scanPages leaves out the values that the backlog hides, which may be lost.
 func (db *DB) scanPages(from, limit []byte, visit func(key, value []byte) bool) error {
-	var unread error
-	err := db.conn.query("SELECT key, value, file FROM rows WHERE key >= ? AND key < ? ORDER BY key", func(s *sqlite3.Stmt) bool {
-		key, value := s.ColumnRawBlob(0), s.ColumnRawBlob(1)
-		if _, hidden := db.backlog.Get(key); !hidden && s.ColumnType(2) != sqlite3.NULL {
-			if value, unread = db.readBulk(row{key, value, s.ColumnRawBlob(2)}); unread != nil {
-				return false
-			}
+	return db.eachRow(selectRows+"listed.key >= ? AND listed.key < ? ORDER BY listed.key", func(r row) (more bool, err error) {
+		if _, hidden := db.backlog.Get(r.key); hidden {
+			return visit(r.key, r.value), nil
 		}
-		return visit(key, value)
+		value, err := db.valueOf(r)
+		if err != nil || (value == nil && r.file != nil) {
+			return true, err
+		}
+		return visit(r.key, value), nil
 	}, from, limit)
-	return cmp.Or(err, unread)
+}
+
+// selectRows gives each row beside the key under which the index lists it. Ids are used again, so in a
+// copy of a running store the index may lead to another row.
+const selectRows = `SELECT found.key, found.value, found.file, listed.key
+	FROM rows AS listed LEFT JOIN rows AS found ON found.id = listed.id WHERE `
+
+var errMisplaced = errors.New("the index leads to another row")
+
+// eachRow runs a statement that starts with selectRows. Visit must not keep the row.
+func (db *DB) eachRow(sql string, visit func(row) (more bool, err error), arguments ...any) error {
+	var stopped error
+	err := db.conn.query(sql, func(s *sqlite3.Stmt) (more bool) {
+		var r row
+		r, stopped = rowOf(s)
+		if stopped == nil && !bytes.Equal(r.key, s.ColumnRawBlob(3)) {
+			stopped = kv.Damaged(errMisplaced)
+		}
+		if stopped == nil {
+			more, stopped = visit(r)
+		}
+		return more && stopped == nil
+	}, arguments...)
+	return cmp.Or(err, stopped)
+}
+
+// find visits the row with a key, if there is one.
+func (db *DB) find(key []byte, visit func(row) error) error {
+	return db.eachRow(selectRows+"listed.key = ?", func(r row) (bool, error) { return false, visit(r) }, key)
 }
 
 // read runs f on the connection, and again after a salvage if it meets damage.

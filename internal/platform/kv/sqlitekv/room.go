@@ -1,7 +1,6 @@
 package sqlitekv
 
 import (
-	"cmp"
 	"io"
 	"io/fs"
 	"os"
@@ -209,7 +208,13 @@ func (db *DB) reserveAsLog() error {
 		db.log.File = file
 		db.anchors[1], err = durable.NewAnchor(path)
 	}
-	if err = cmp.Or(err, db.log.measureFile(), db.Disk.SyncDir(db.dir())); err != nil {
+	if err == nil {
+		err = db.log.measureFile()
+	}
+	if err == nil {
+		err = db.Disk.SyncDir(db.dir())
+	}
+	if err != nil {
 		db.closeFiles() // a commit might go to a file that no later start finds
 		return kv.Damaged(err)
 	}
@@ -270,7 +275,10 @@ func (db *DB) takePages(leaving int64) error {
 	if err := db.makeWay(growth, leaving); err != nil {
 		return err
 	}
-	return cmp.Or(db.main.ages.lengthen(count), db.main.lengthen(count))
+	if err := db.main.ages.lengthen(count); err != nil {
+		return err
+	}
+	return db.main.lengthen(count)
 }
 
 // fillWithZeros writes them, since a file that is only declared longer takes no room.

@@ -99,6 +99,7 @@ func (db *DB) salvageOnDisk(cause error) (changed bool, err error) {
 	}
 	changed = db.wentBack
 	wreck := &wreck{store: db, older: make(map[string]bool), ahead: make(map[int64]bool)}
+	wreck.mixed = errors.Is(cause, errChecksum) || errors.Is(cause, errMisplaced) // though no list of ages may show it
 	if err := wreck.survey(); err != nil {
 		return false, err
 	}
@@ -178,7 +179,10 @@ type leaf struct {
 func (w *wreck) survey() error {
 	page := make([]byte, pageRoom)
 	w.count = w.store.main.count
-	for number := int64(1); number <= w.count; number++ {
+	for number := range writtenPages(mostPages) {
+		if number > w.count { // which the first page may raise
+			break
+		}
 		age, err := w.store.main.readAnyAge(number, page)
 		switch {
 		case errors.Is(err, kv.ErrDamaged):
@@ -223,7 +227,7 @@ func (w *wreck) rescue(draft *DB) (repaired bool, err error) {
 	}
 	// If the index is damaged, it takes a second bad page to lose a row, and a third to lose a spare.
 	unnamed := !listed && w.bad != 1
-	repaired = !listed && w.bad > 2 || slices.ContainsFunc(lost, func(key []byte) bool { return !draft.expendable(key) })
+	repaired = (!listed && w.bad > 2) || slices.ContainsFunc(lost, func(key []byte) bool { return !draft.expendable(key) })
 	if repaired = repaired || w.mixed; repaired && draft.Repair == nil {
 		return false, errUnrepairable
 	}
@@ -256,8 +260,10 @@ func (w *wreck) copyRows(draft *DB) error {
 	for leaves := range slices.Chunk(w.leaves, 128) {
 		var rows []row
 		for _, leaf := range leaves {
-			_, err := w.store.main.readAnyAge(leaf.number, view.own[2])
-			if err := cmp.Or(err, c.sql.ReleaseMemory()); err != nil {
+			if _, err := w.store.main.readAnyAge(leaf.number, view.own[2]); err != nil {
+				return err
+			}
+			if err := c.sql.ReleaseMemory(); err != nil {
 				return err
 			}
 			view.check = func(number int64, age uint32) error { return w.continues(leaf, number, age) }
@@ -307,12 +313,14 @@ func (w *wreck) appendRows(rows []row, c *connection) ([]row, error) {
 	err := c.query("SELECT id FROM rows", func(s *sqlite3.Stmt) bool { ids = append(ids, s.ColumnInt64(0)); return true })
 	for _, id := range ids {
 		var r row
+		var garbled error
 		err := c.query("SELECT key, value, file FROM rows WHERE id = ?", func(s *sqlite3.Stmt) bool {
-			r = row{s.ColumnBlob(0, nil), s.ColumnBlob(1, nil), s.ColumnBlob(2, nil)}
+			r, garbled = rowOf(s)
+			r = row{bytes.Clone(r.key), bytes.Clone(r.value), bytes.Clone(r.file)}
 			return false
 		}, id)
-		if err == nil && r.file != nil {
-			_, err = w.store.readBulk(r)
+		if err = cmp.Or(err, garbled); err == nil {
+			_, err = w.store.valueOf(r)
 		}
 		if err == nil {
 			rows = append(rows, r)

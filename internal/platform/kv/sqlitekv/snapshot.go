@@ -57,15 +57,20 @@ func (db *DB) Verify() error {
 		return err
 	}
 	page := make([]byte, pageRoom)
-	for number, more := int64(1), true; more; number++ {
+	for number := range writtenPages(mostPages) {
+		var atEnd bool // the file may shrink or grow meanwhile
 		err := db.read(func() error {
-			if more = number <= db.main.count; !more {
+			atEnd = number > db.main.count
+			if atEnd {
 				return nil
 			}
 			return db.main.readPage(number, page)
 		})
 		if err != nil {
 			return err
+		}
+		if atEnd {
+			break
 		}
 	}
 	var keys [][]byte

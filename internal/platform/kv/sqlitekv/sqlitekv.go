@@ -5,7 +5,7 @@
 // write-ahead log, which Erase empties, as does the store itself within seconds. Large values lie in
 // other files, under keys that only their rows hold (bulk.go). Rows that the caller cannot do
 // without are kept twice, so that a damaged page costs none of them (salvage.go). A page from another
-// moment is damage too (ages.go). Deleting works on a full disk (room.go).
+// moment is damage too (ages.go, checksum.go). Deleting works on a full disk (room.go).
 package sqlitekv
 
 import (
@@ -92,6 +92,8 @@ type DB struct {
 	wentBack  bool         // the log has lost commits, and Repair has yet to run
 	foundLog  uint32       // the age of the commits that the log had at the start, or zero
 
+	format, storedFormat int64 // the one that the next commit writes, and the one on disk
+
 	reserve     reserve
 	backlogCost atomic.Int64
 
@@ -116,7 +118,7 @@ type DB struct {
 var _ kv.Backend = (*DB)(nil)
 
 func newDB(path string, options Options) *DB {
-	db := &DB{path: path, Options: options}
+	db := &DB{path: path, Options: options, format: formatPlain}
 	db.unfrozen = sync.NewCond(&db.writing)
 	if db.Disk == nil {
 		db.Disk = durable.System{}
@@ -170,6 +172,9 @@ func (db *DB) draft(fill func(*DB) error) (err error) {
 	options.ReservePath, options.AgesPath = "", ""
 	draft := newDB(db.draftPath(), options)
 	draft.salvaged, draft.inMemory = mostSalvages, db.inMemory
+	if db.format != formatPlain {
+		draft.format = formatChecksum
+	}
 	draft.swept = true // the bulk files are also those of the store that it will replace
 	defer func() {
 		db.Disk.Remove(draft.path + LogSuffix)
@@ -184,7 +189,10 @@ func (db *DB) draft(fill func(*DB) error) (err error) {
 		draft.main.ages.now = db.main.ages.next() // so that no list from before a salvage can blame its pages
 	}
 	if draft.conn, err = connect(draft.main, nil, schema); err == nil {
-		err = cmp.Or(draft.main.Sync(), draft.reconnect())
+		err = draft.main.Sync()
+	}
+	if err == nil {
+		err = draft.reconnect()
 	}
 	if err == nil && fill != nil {
 		err = fill(draft)
@@ -192,7 +200,7 @@ func (db *DB) draft(fill func(*DB) error) (err error) {
 	if err == nil {
 		err = draft.Erase()
 	}
-	return cmp.Or(err, draft.Close())
+	return errors.Join(err, draft.Close())
 }
 
 // Open opens a store, and salvages it if it must. One on a disk that takes no writes can be read.
@@ -237,6 +245,7 @@ func (db *DB) load() error {
 	if err := db.loadDamage(); err != nil {
 		return err
 	}
+	db.noteReturned()
 	return db.loadBacklog()
 }
 
@@ -262,7 +271,10 @@ func (db *DB) openFiles(flag int) error {
 			return err
 		}
 	}
-	return cmp.Or(db.main.measure(), db.log.measureFile())
+	if err := db.main.measure(); err != nil {
+		return err
+	}
+	return db.log.measureFile()
 }
 
 func (db *DB) openLog(flag int) (durable.File, error) {
@@ -338,7 +350,7 @@ func (db *DB) measureLog() error {
 	shorter, strange := db.log.size < db.main.ages.logged, !db.main.hasLastWrite()
 	sound := (shorter || strange) && db.correctAges()
 	strange = strange && db.wentBack
-	shorter = shorter && (!sound && !db.main.overwrittenByLastRelease() || db.main.witnessUntouched())
+	shorter = shorter && !sound
 	if wentBack || apart || shorter || strange {
 		db.wentBack = true
 		db.damage.noteLost(nil, true)
@@ -365,10 +377,14 @@ func (db *DB) reconnect() (err error) {
 	version, err := db.number("PRAGMA user_version")
 	if err == nil && version == squeezedVersion {
 		return kv.Damaged(errors.New("its log was lost while it was being emptied"))
-	} else if err == nil && version != 1 {
+	} else if err != nil {
+		return err
+	}
+	if version < formatPlain || version > formatChecksum {
 		return errNewerFormat
 	}
-	return err
+	db.format, db.storedFormat = max(db.format, version), version
+	return nil
 }
 
 func (db *DB) disconnect() {

@@ -20,8 +20,8 @@ import (
 // the main file has yet to get is in the last sound frame with its number. A move only copies that frame to an
 // earlier place, so this holds after any power cut.
 //
-// Release 2.0.0 would take such a log for empty, and discard it. So the main file first gets a first page
-// of a version that 2.0.0 refuses, and the true one comes last.
+// Without that log the main file would pass for a whole store, and release 2.0.0 would discard the log. So the main
+// file first gets a first page of a version that no program opens, and the true one comes last.
 type squeeze struct {
 	Mark  [16]byte
 	Done  int64 // the main file has the pages up to this turn
@@ -60,8 +60,11 @@ func (db *DB) unjam(wentBack bool) (bool, error) {
 		cause = db.squeeze(s, begun)
 	}
 	wentBack, err := db.measureLogSurely()
-	if s, begun = squeezeOf(db.log); err != nil || !begun {
-		return wentBack, cmp.Or(err, db.main.measure())
+	if err != nil {
+		return false, err
+	}
+	if s, begun = squeezeOf(db.log); !begun {
+		return wentBack, db.main.measure()
 	}
 	if !durable.Full(cause) && !durable.ReadOnly(cause) {
 		return false, cmp.Or(cause, errRecovered)
@@ -136,7 +139,10 @@ func (db *DB) squeeze(s squeeze, begun bool) error {
 			return err
 		}
 	}
-	if err := cmp.Or(db.main.keepPages(s.Count), db.main.Sync()); err != nil {
+	if err := db.main.keepPages(s.Count); err != nil {
+		return err
+	}
+	if err := db.main.Sync(); err != nil {
 		return err
 	}
 	// If the first page is torn, 2.0.0 repairs the store. It must then find no other frame to apply.
@@ -178,7 +184,10 @@ func (db *DB) writeFirstPage(live map[int64]int64, change func([]byte)) error {
 
 func (l *logFile) mark(s squeeze) error {
 	header, _ := binary.Append(nil, binary.BigEndian, s)
-	return cmp.Or(l.write(header, 0, 0), l.Sync())
+	if err := l.write(header, 0, 0); err != nil {
+		return err
+	}
+	return l.Sync()
 }
 
 // blank ends a squeeze, and keeps the log's room as the reserve. The header goes last, since it shows that the frames are spent.
@@ -186,10 +195,10 @@ func (l *logFile) blank(s squeeze) error {
 	if err := l.mark(s); err != nil {
 		return err
 	}
-	if err := cmp.Or(fillWithZeros(l, slotAt(0), l.length.Load()), l.Sync()); err != nil {
+	if err := l.zero(slotAt(0), l.length.Load()); err != nil {
 		return err
 	}
-	return cmp.Or(fillWithZeros(l, 0, slotAt(0)), l.Sync())
+	return l.zero(0, slotAt(0))
 }
 
 func slotAt(slot int64) int64 { return onDisk(logHeaderSize + slot*frameSize) }
@@ -275,5 +284,8 @@ func (l *logFile) cutTo(slots int64) error {
 	if slots == 0 {
 		length = 0
 	}
-	return cmp.Or(l.Truncate(length), l.Sync(), l.measureFile())
+	if err := l.Truncate(length); err != nil {
+		return err
+	}
+	return errors.Join(l.Sync(), l.measureFile()) // the file is shorter even if the sync fails
 }

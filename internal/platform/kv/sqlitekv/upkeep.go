@@ -83,7 +83,13 @@ func (db *DB) checkpoint() error {
 		return errClosed
 	}
 	if db.log.size == 0 {
-		if err := db.use(func() error { return cmp.Or(db.main.keepPages(db.main.count), db.main.ages.savePages(db.main.count)) }); err != nil {
+		err := db.use(func() error {
+			if err := db.main.keepPages(db.main.count); err != nil {
+				return err
+			}
+			return db.main.ages.savePages(db.main.count)
+		})
+		if err != nil {
 			return err
 		}
 		if db.logLength.Load() == 0 && db.main.ages.logged == 0 {
@@ -95,8 +101,11 @@ func (db *DB) checkpoint() error {
 	run := func(mode sqlite3.CheckpointMode) error {
 		return db.use(func() error {
 			_, _, err := db.conn.sql.WALCheckpoint("main", mode)
-			// Cached pages still have what writePage has cleared, and would bring it back to the log.
-			return db.conn.explain(cmp.Or(err, db.conn.sql.ReleaseMemory()))
+			if err == nil {
+				// Cached pages still have what writePage has cleared, and would bring it back to the log.
+				err = db.conn.sql.ReleaseMemory()
+			}
+			return db.conn.explain(err)
 		})
 	}
 	err := run(sqlite3.CHECKPOINT_PASSIVE)

@@ -74,20 +74,22 @@ func (c *connection) query(sql string, row func(*sqlite3.Stmt) bool, arguments .
 		}
 		c.statements[sql] = s
 	}
-	for i, argument := range arguments {
-		switch value := argument.(type) {
+	for i := 0; i < len(arguments) && err == nil; i++ {
+		switch value := arguments[i].(type) {
 		case int64:
-			err = cmp.Or(err, s.BindInt64(i+1, value))
+			err = s.BindInt64(i+1, value)
+		case checksummed:
+			err = s.BindRawText(i+1, value)
 		case []byte:
 			if value != nil {
-				err = cmp.Or(err, s.BindBlob(i+1, value))
+				err = s.BindBlob(i+1, value)
 			}
 		}
 	}
 	for more := err == nil; more && s.Step(); {
 		more = row(s)
 	}
-	return c.explain(cmp.Or(err, s.Err(), s.Reset(), s.ClearBindings()))
+	return c.explain(errors.Join(err, s.Err(), s.Reset(), s.ClearBindings()))
 }
 
 func (c *connection) run(sql string, arguments ...any) error {

@@ -1,0 +1,70 @@
+package sqlitekv
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+
+	"tideline.example/driftwood/internal/platform/kv"
+)
+
+// A bulk file that is missing or cut short may only be away, or on its way back, and its row has the only key
+// to it. So an expendable row then reads as absent and is reported as lost, but stays until ForgetDamage.
+
+// isAway reports whether an error of readBulk concerns such a row.
+func (db *DB) isAway(err error) bool {
+	lost, isLost := errors.AsType[*lostValue](err)
+	return isLost && db.expendable(lost.key) && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF))
+}
+
+// valueOf returns a row's value, from its file if it has one. It is nil while that file is away.
+func (db *DB) valueOf(r row) ([]byte, error) {
+	if r.file == nil {
+		return r.value, nil
+	}
+	value, err := db.readBulk(r)
+	if db.isAway(err) {
+		db.damage.noteAway(bytes.Clone(r.key))
+		return nil, nil
+	}
+	return value, err
+}
+
+// visitReported calls visit for each row with a file that is reported as lost and is still there, with
+// the outcome of reading that file. The caller holds db.mu, or is alone.
+func (db *DB) visitReported(visit func(key []byte, unread error)) {
+	for _, key := range db.Damage().Lost {
+		db.find(key, func(r row) error { // any other damage is dealt with when the row is asked for
+			if r.file != nil {
+				_, err := db.readBulk(r)
+				visit(key, err)
+			}
+			return nil
+		})
+	}
+}
+
+// noteReturned takes the rows whose files are back out of the report.
+func (db *DB) noteReturned() {
+	db.visitReported(func(key []byte, unread error) {
+		if unread == nil {
+			db.damage.noteFound(key)
+		}
+	})
+}
+
+// ForgetDamage starts the report afresh, and gives up the reported rows whose files are still away.
+func (db *DB) ForgetDamage() {
+	db.writing.Lock()
+	defer db.writing.Unlock()
+	db.use(func() error {
+		db.visitReported(func(key []byte, unread error) {
+			if _, rewritten := db.backlog.Get(key); db.isAway(unread) && !rewritten {
+				db.backlog.Set(kv.Write{Key: key})
+			}
+		})
+		return nil
+	})
+	db.damage.change(func(d *Damage) { *d = Damage{} })
+}
