@@ -30,6 +30,7 @@ import (
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/platform/logqueue"
 	"tideline.example/driftwood/internal/protocol/host"
 )
 
@@ -63,12 +64,15 @@ type Options struct {
 	Proxy string
 	// Dial opens every outgoing connection, to the proxy if there is one. The default is TCP.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// Log gets remarks, never a body or a key. The default is silence.
+	// Log gets remarks, never a body or a key, from a goroutine of their own. If its handler falls far
+	// behind, some are dropped and counted. The default is silence.
 	Log *slog.Logger
 }
 
 // A Device is an open device.
 type Device struct {
+	log *logqueue.Handler
+
 	host    *live.Host
 	store   devicedir.Store
 	files   *devicedir.Files // nil if the lab has given the device no folder
@@ -98,6 +102,8 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
+	log := logqueue.NewHandler(o.Log.Handler()) // the loop logs, and must never wait for the app
+	o.Log = slog.New(log)
 	if s.Clock == nil {
 		s.Clock = live.SystemClock
 	}
@@ -113,7 +119,7 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Device{started: make(chan struct{}), files: parts.Files, opened: time.Now(), offline: o.Offline, waiters: make(map[uint64][]*listener)}
+	d := &Device{started: make(chan struct{}), files: parts.Files, log: log, opened: time.Now(), offline: o.Offline, waiters: make(map[uint64][]*listener)}
 	d.neighbours = &neighbours{d: d, stopDiscovery: func() {}}
 	d.proxy = egress.Config{Proxy: o.Proxy, Dial: o.Dial}.ChosenProxy()
 	config := live.Config{Key: parts.Identity.Key, Dial: o.Dial, Proxy: o.Proxy, Clock: s.Clock, Layer: s.Layer, Log: o.Log}
@@ -147,11 +153,15 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 	if err != nil {
 		d.host.Close()
 		d.store.Close()
+		log.Flush(logTimeout)
 		return nil, err
 	}
 	openDevices.Store(d, nil)
 	return d, nil
 }
+
+// logTimeout is how long a device that ends waits for its last remarks to be taken.
+const logTimeout = 2 * time.Second
 
 func openParts(dir string, o Options, s seam.Seams) (*devicedir.Parts, error) {
 	if s.Parts != nil {
@@ -179,6 +189,7 @@ func (d *Device) Close() error {
 		if wiped {
 			d.closeErr = d.files.Wipe() // and then whatever the store still had open
 		}
+		d.log.Flush(logTimeout)
 	})
 	return d.closeErr
 }

@@ -48,6 +48,7 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	cli.BecomeDaemon(cli.LogFormat{})
 	ctx = cli.UntilStopped(ctx)
 	page := console.New(client)
 	page.Flags = fmt.Sprintf("--dir %q --roster %q", c.Dir, c.Roster)
@@ -63,6 +64,6 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 		return slices.Concat(c.rosterWarnings(s, own), c.outsideWarnings(ctx, client, s))
 	}
 	go page.Watch(ctx, b)
-	fmt.Println(site.URL())
+	fmt.Fprintln(cli.Stdout, site.URL())
 	return site.Serve(ctx, page)
 }

@@ -3,7 +3,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -69,9 +68,9 @@ type jsonFlag struct {
 // print writes one result, as the object or as the line of text.
 func (f jsonFlag) print(object any, format string, args ...any) error {
 	if f.JSON {
-		return cli.JSON(os.Stdout, object)
+		return cli.JSON(cli.Stdout, object)
 	}
-	_, err := fmt.Printf(format+"\n", args...)
+	_, err := fmt.Fprintf(cli.Stdout, format+"\n", args...)
 	return err
 }
 

@@ -34,6 +34,7 @@ func (*mirrorCommand) Help() string {
 }
 
 func (c *mirrorCommand) Run(ctx context.Context) error {
+	log := cli.BecomeDaemon(cli.LogFormat{})
 	b, err := c.read()
 	if err != nil {
 		return err
@@ -59,12 +60,12 @@ func (c *mirrorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%s://%s/\n", scheme, listener.Addr())
+	fmt.Fprintf(cli.Stdout, "%s://%s/\n", scheme, listener.Addr())
 
 	ctx = cli.UntilStopped(ctx)
 	parts, ctx := errgroup.WithContext(ctx)
 	parts.Go(func() error { mirror.Follow(ctx, c.client()); return nil })
-	parts.Go(func() error { keepNewest(ctx, mirror, path); return nil })
+	parts.Go(func() error { keepNewest(ctx, mirror, path, log); return nil })
 	parts.Go(func() error { return mirror.Serve(ctx, listener, certificate) })
 	return parts.Wait()
 }
@@ -99,8 +100,7 @@ func offerKept(mirror *ops.Mirror, path string) error {
 }
 
 // keepNewest goes on if the disk fails, since devices need the roster more than the next start does.
-func keepNewest(ctx context.Context, mirror *ops.Mirror, path string) {
-	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+func keepNewest(ctx context.Context, mirror *ops.Mirror, path string, log *slog.Logger) {
 	var announced *roster.Bundle
 	for ctx.Err() == nil {
 		b, changed := mirror.Current()

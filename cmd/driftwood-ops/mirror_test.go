@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"crypto/rand"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -19,7 +20,7 @@ func TestAMirrorKeepsItsRosterOnceTheDiskWorksAgain(t *testing.T) {
 		r := roster.Roster{Issued: rostertest.Epoch}
 		r.Cells, _ = rostertest.Cells(rand.Reader, 1)
 		b, path := rostertest.New(rand.Reader, "tideline").Sign(r), filepath.Join(t.TempDir(), "absent", "kept.roster")
-		go keepNewest(t.Context(), ops.NewMirror(b), path)
+		go keepNewest(t.Context(), ops.NewMirror(b), path, slog.Default())
 		synctest.Wait()
 		if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil {
 			t.Fatal(err)

@@ -42,7 +42,8 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("http://%s/metrics\n", listener.Addr())
+	cli.BecomeDaemon(cli.LogFormat{})
+	fmt.Fprintf(cli.Stdout, "http://%s/metrics\n", listener.Addr())
 	ctx = cli.UntilStopped(ctx)
 	client := c.client()
 	client.Memory = c.memory()

@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"log/slog"
-	"os"
 
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/platform/cli"
@@ -27,8 +25,8 @@ func (c *redeemCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	log := cli.BecomeDaemon(cli.LogFormat{})
 	ctx, extend := c.untilLocked(cli.UntilStopped(ctx))
-	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	e.Progress = nil
 	clerk := e.Clerk(func(r *desk.Redemption) {
 		switch {

@@ -103,7 +103,7 @@ func (runCommand) Help() string {
 }
 
 func (c *runCommand) Run(ctx context.Context) (err error) {
-	config := daemon.Config{Dir: c.Dir, Metrics: c.Metrics, Log: c.logger()}
+	config := daemon.Config{Dir: c.Dir, Metrics: c.Metrics, Log: cli.BecomeDaemon(c.logFormat())}
 	for _, front := range c.Behind {
 		network, err := parseNetwork(front)
 		if err != nil {
@@ -134,13 +134,10 @@ func parseNetwork(text string) (netip.Prefix, error) {
 	return netip.ParsePrefix(text)
 }
 
-func (c *runCommand) logger() *slog.Logger {
-	options := &slog.HandlerOptions{Level: slog.LevelInfo}
+func (c *runCommand) logFormat() cli.LogFormat {
+	format := cli.LogFormat{JSON: c.JSON}
 	if c.Verbose {
-		options.Level = slog.LevelDebug
+		format.Level = slog.LevelDebug
 	}
-	if c.JSON {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return format
 }

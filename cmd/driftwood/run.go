@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"runtime/debug"
 	"time"
@@ -38,9 +37,9 @@ func (c *runCommand) Run(ctx context.Context) error {
 
 func (c *runCommand) serve(ctx context.Context) error {
 	thin.Runtime()
+	log := cli.BecomeDaemon(cli.LogFormat{})
 	ctx, stop := context.WithCancel(cli.UntilStopped(ctx))
 	defer stop()
-	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	var hold *share.Hold
 	err := c.unlocking(func(o device.Options) (err error) {
 		o.Neighbours, o.GossipListen, o.Discover, o.Log = c.Neighbour, c.GossipListen, c.Discover, log
@@ -71,7 +70,7 @@ func (c *runCommand) serveChat(ctx context.Context, d *device.Device) error {
 		return err
 	}
 	cli.Remarkf("Open this link, and keep it to yourself:")
-	fmt.Println(site.URL())
+	fmt.Fprintln(cli.Stdout, site.URL())
 	return site.Serve(ctx, chat.Handler(d))
 }
 

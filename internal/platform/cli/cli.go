@@ -58,6 +58,7 @@ func Main(name, description string, grammar any, options ...kong.Option) {
 
 // Run is Main for given arguments, and returns the exit status.
 func Run(name, description string, grammar any, args []string, options ...kong.Option) int {
+	defer flushOutputs()
 	parser := kong.Must(grammar, append([]kong.Option{
 		kong.Name(name),
 		kong.Description(description),
@@ -66,7 +67,7 @@ func Run(name, description string, grammar any, args []string, options ...kong.O
 		kong.Embed(new(struct {
 			Version kong.VersionFlag `help:"Print the program's version."`
 		})),
-		durationsInDays,
+		durationsInDays, exactStrings, exactPaths,
 		kong.BindTo(context.Background(), (*context.Context)(nil)),
 	}, options...)...)
 	var command *kong.Context
@@ -89,7 +90,7 @@ func Run(name, description string, grammar any, args []string, options ...kong.O
 		return Done
 	}
 	for line := range strings.SplitSeq(name+": "+err.Error(), "\n") {
-		fmt.Fprintln(os.Stderr, text.Safe(line))
+		fmt.Fprintln(Stderr, text.Safe(line))
 	}
 	exit := exitError{status: Failed}
 	errors.As(err, &exit)

@@ -35,7 +35,7 @@ func JSON(w io.Writer, value any) error {
 }
 
 // Remarkf writes a line to standard error.
-func Remarkf(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }
+func Remarkf(format string, args ...any) { fmt.Fprintf(Stderr, format+"\n", args...) }
 
 // Confirm asks a question on standard error, and returns an error unless the answer is yes.
 func Confirm(question string) error {
