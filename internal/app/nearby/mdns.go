@@ -191,15 +191,18 @@ func (f *finder) handle(a arrival) {
 func receive(ctx context.Context, conn *net.UDPConn, arrivals chan<- arrival) {
 	for packet := make([]byte, maxPacket); ; {
 		n, from, err := conn.ReadFromUDPAddrPort(packet)
-		a := arrival{from: from}
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil:
 			time.Sleep(10 * time.Millisecond)
-		case a.message.Unpack(packet[:n]) == nil:
+		default:
+			message, err := unpack(packet[:n])
+			if err != nil {
+				continue
+			}
 			select {
-			case arrivals <- a:
+			case arrivals <- arrival{message, from}:
 			case <-ctx.Done():
 			}
 		}

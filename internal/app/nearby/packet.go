@@ -22,8 +22,7 @@ const (
 func same(a, b dnsmessage.Name) bool { return strings.EqualFold(a.String(), b.String()) }
 
 func ask(name dnsmessage.Name, kind dnsmessage.Type) []byte {
-	packet, _ := (&dnsmessage.Message{Questions: []dnsmessage.Question{{Name: name, Type: kind, Class: dnsmessage.ClassINET}}}).Pack()
-	return packet
+	return pack(dnsmessage.Message{Questions: []dnsmessage.Question{{Name: name, Type: kind, Class: dnsmessage.ClassINET}}})
 }
 
 func browse() []byte { return ask(dnsmessage.MustNewName(service), dnsmessage.TypePTR) }
@@ -52,8 +51,7 @@ func (a advert) records(address netip.Addr, life uint32, unique dnsmessage.Class
 
 // announcement tells everyone of the advert, or with a life of zero withdraws it.
 func (a advert) announcement(address netip.Addr, life uint32) []byte {
-	packet, _ := (&dnsmessage.Message{Header: dnsmessage.Header{Response: true, Authoritative: true}, Answers: a.records(address, life, topBit)}).Pack()
-	return packet
+	return pack(dnsmessage.Message{Header: dnsmessage.Header{Response: true, Authoritative: true}, Answers: a.records(address, life, topBit)})
 }
 
 // reply returns nil if the message asks nothing about the advert that it does not know. A one-shot
@@ -87,8 +85,7 @@ func (a advert) reply(query *dnsmessage.Message, address netip.Addr, oneShot boo
 	if len(reply.Answers) == 0 {
 		return nil, false
 	}
-	packet, _ = reply.Pack()
-	return packet, unicast
+	return pack(reply), unicast
 }
 
 // sightings returns the ports of the other instances in a response, and the instances that it names

@@ -81,7 +81,8 @@ func (b *book) update(address string, change func(*entry)) {
 
 // found records where a peer has proved itself.
 func (b *book) found(t target) {
-	if !t.ip.IsValid() || t.ip.String() == t.address || b.entry(t.address).IP == t.ip {
+	_, notAnIP := netip.ParseAddrPort(t.address)
+	if !t.ip.IsValid() || notAnIP == nil || b.entry(t.address).IP == t.ip {
 		return
 	}
 	b.update(t.address, func(e *entry) { e.IP = t.ip })

@@ -2,7 +2,8 @@
 //
 // It also copes with networks that are half broken. It remembers where each name was last found,
 // tries every address through to the caller's handshake, sends smaller packets on a path that
-// loses large ones, and notices when the machine moves to another network.
+// loses large ones, reaches IPv4 addresses from a network with only IPv6, and notices when the
+// machine moves to another network.
 package egress
 
 import (
@@ -43,6 +44,8 @@ type Dialer struct {
 	proxies     proxies
 	book        book
 	routes      routes
+	translators translators
+	appDials    appDials
 	connectTime atomic.Int64 // how long the last connection took to open
 
 	lookup func(ctx context.Context, network, host string) ([]netip.Addr, error)
@@ -73,6 +76,7 @@ func Connect[T io.Closer](ctx context.Context, d *Dialer, addresses []string, gr
 
 // ConnectWithin is Connect with a limit, unless that is zero, on how long the system repeats its first packet to
 // any one IP address. A proxy, a name server and the other addresses' turns take none of that time.
+// For Config.Dial, see appDials.
 func ConnectWithin[T io.Closer](ctx context.Context, d *Dialer, addresses []string, limit time.Duration, greet Greeting[T]) (T, error) {
 	targets := d.targets(addresses)
 	for i := range targets {
@@ -107,6 +111,9 @@ func (d *Dialer) DialUDP(ctx context.Context, address string) (net.Conn, error) 
 	case t.proxy != nil || t.err != nil:
 		return nil, errNoDatagrams
 	case t.ip.IsValid():
+		if translated := d.translated(ctx, t.ip); len(translated) > 0 {
+			t.ip = translated[0]
+		}
 		return new(net.Dialer).DialContext(ctx, "udp", t.ip.String())
 	case d.config.Dial == nil:
 		return new(net.Dialer).DialContext(ctx, "udp", address)

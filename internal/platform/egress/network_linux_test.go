@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strings"
@@ -48,18 +49,41 @@ func inOwnNetwork(t *testing.T) bool {
 	return false
 }
 
+func runIP(t *testing.T, commands ...string) {
+	batch := exec.Command("ip", "-batch", "-")
+	batch.Stdin = strings.NewReader(strings.Join(commands, "\n"))
+	if out, err := batch.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+}
+
+func TestAnIPv4AddressIsReachedThroughATranslator(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	direct(t)
+	runIP(t, "link set lo up", "addr add 2001:db8:64::192.0.2.1/128 dev lo nodad")
+	relay := serve(t, "[2001:db8:64::192.0.2.1]:0", says("relay"))
+	d, address := New(Config{}), fmt.Sprint("192.0.2.1:", relay.Port())
+	d.lookup = func(context.Context, string, string) ([]netip.Addr, error) {
+		return []netip.Addr{netip.MustParseAddr("2001:db8:64::192.0.0.170")}, nil
+	}
+	_, err := Connect(t.Context(), d, []string{address}, expectRelay)
+	must(t, err)
+	conn, err := d.DialUDP(t.Context(), address)
+	must(t, err)
+	defer conn.Close()
+	if conn.RemoteAddr().String() != relay.String() {
+		t.Errorf("datagrams go to %v", conn.RemoteAddr())
+	}
+}
+
 func TestAChangeOfNetworkIsNoticed(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
 	}
 	direct(t)
-	ip := func(commands ...string) {
-		batch := exec.Command("ip", "-batch", "-")
-		batch.Stdin = strings.NewReader(strings.Join(commands, "\n"))
-		if out, err := batch.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
-	}
+	ip := func(commands ...string) { runIP(t, commands...) }
 	join := func(network int) []string {
 		return []string{fmt.Sprintf("addr add 10.0.%d.2/32 dev lo", network), fmt.Sprintf("route replace 192.0.2.0/24 dev lo src 10.0.%d.2", network)}
 	}
@@ -76,6 +100,10 @@ func TestAChangeOfNetworkIsNoticed(t *testing.T) {
 		{"the route changes", join(2), true},
 		{"the network goes", []string{"route del 192.0.2.0/24"}, false},
 		{"it comes back", join(2)[1:], true},
+		{"it goes again", []string{"route del 192.0.2.0/24"}, false},
+		{"a network with only IPv6 comes", []string{"addr add 2001:db8::2/128 dev lo"}, true},
+		{"IPv4 comes beside it", join(2)[1:], true},
+		{"only IPv6 is left", []string{"route del 192.0.2.0/24"}, true},
 	} {
 		ip(step.commands...)
 		wait := 3 * settleTime

@@ -3,6 +3,10 @@ package egress
 import (
 	"bufio"
 	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +16,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func setEnvironment(t *testing.T, values map[string]string) {
@@ -160,4 +165,30 @@ func TestASOCKSTunnelOutlivesItsDial(t *testing.T) {
 			t.Errorf("the tunnel gave %q, %v", answer, err)
 		}
 	})
+}
+
+func TestAProxyWithAnExpiredCertificateGetsNoPassword(t *testing.T) {
+	for _, expired := range []bool{false, true} {
+		public, private, _ := ed25519.GenerateKey(nil)
+		template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotBefore: time.Now().AddDate(-6, 0, 0), NotAfter: time.Now().AddDate(1, 0, 0)}
+		if expired {
+			template.NotAfter = time.Now().AddDate(-5, 0, 0)
+		}
+		der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+		must(t, err)
+		certificate, err := x509.ParseCertificate(der)
+		must(t, err)
+		roots := x509.NewCertPool()
+		roots.AddCert(certificate)
+		proxy := serve(t, "127.0.0.1:0", func(conn net.Conn) {
+			httpProxy(tls.Server(conn, &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}}))
+		})
+		conn, err := New(Config{Proxy: "https://a:b@" + proxy.String(), Roots: roots}).DialContext(t.Context(), "tcp", "relay.test:443")
+		if _, refused := errors.AsType[*tls.CertificateVerificationError](err); refused != expired || (err == nil) == expired {
+			t.Errorf("expired %v: the dial gives %v", expired, err)
+		}
+		if err == nil {
+			conn.Close()
+		}
+	}
 }

@@ -150,6 +150,11 @@ func (c *contest[T]) run(ctx context.Context, t target) {
 	default:
 		o.value, o.err = c.try(ctx, t)
 		o.won = o.err == nil
+		if !o.won && ctx.Err() == nil {
+			for _, ip := range c.dialer.translated(ctx, t.ip) {
+				o.found = append(o.found, target{address: t.address, ip: ip, limit: t.limit, remembered: t.remembered})
+			}
+		}
 	}
 	select {
 	case c.outcomes <- o:
@@ -257,7 +262,7 @@ func noteTime(usual *atomic.Int64, took time.Duration) {
 
 func (d *Dialer) open(ctx context.Context, t target) (net.Conn, error) {
 	if d.config.Dial != nil {
-		conn, err := d.config.Dial(ctx, "tcp", t.address)
+		conn, err := d.appDials.dial(ctx, d.config.Dial, t)
 		if err == nil {
 			d.routes.noteOpened(conn)
 		}

@@ -16,7 +16,7 @@ type routes struct {
 	watched bool
 	local   bool         // some connection does not depend on the machine's routes
 	recent  []route      // the newest last
-	own     []netip.Addr // the machine's addresses, while no route is known
+	own     []netip.Addr // the machine's addresses, as last seen
 }
 
 type route struct {
@@ -40,6 +40,7 @@ func (d *Dialer) Watch(ctx context.Context, moved func()) error {
 
 // Moved forgets what held only for the last network.
 func (d *Dialer) Moved() {
+	d.translators.forget()
 	d.book.mu.Lock()
 	defer d.book.mu.Unlock()
 	for address, e := range d.book.entries {
@@ -54,6 +55,9 @@ func (r *routes) note(to netip.AddrPort) {
 	r.local = r.local || to.Addr().IsLoopback()
 	if !r.watched || to.Addr().IsLoopback() || slices.ContainsFunc(r.recent, func(old route) bool { return old.to == to }) {
 		return
+	}
+	if len(r.recent) == 0 {
+		r.own = ownAddresses()
 	}
 	r.recent = append(r.recent[max(len(r.recent)+1-maxRoutes, 0):], route{to, sourceFor(to)})
 }
@@ -72,21 +76,31 @@ func (r *routes) noteOpened(conn net.Conn) {
 }
 
 // changed reports whether a connection would now leave from another address than before. Losing a
-// route is not yet a change, because nothing can be done until one is back.
+// route is not yet a change, because nothing can be done until the machine has some other way out.
 func (r *routes) changed() (changed bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	var routed bool
+	var lost []netip.Addr // the sources of the routes that have just gone
 	for i, old := range r.recent {
-		r.recent[i].from = sourceFor(old.to)
-		changed = changed || r.recent[i].from.IsValid() && r.recent[i].from != old.from
+		from := sourceFor(old.to)
+		r.recent[i].from = from
+		if from.IsValid() {
+			routed, changed = true, changed || from != old.from
+		} else if old.from.IsValid() {
+			lost = append(lost, old.from)
+		}
 	}
-	if len(r.recent) > 0 || r.local {
-		return changed
-	}
-	// No name could be looked up yet. Any new address may be the network that was missing.
 	before := r.own
 	r.own = ownAddresses()
-	return slices.ContainsFunc(r.own, func(a netip.Addr) bool { return !slices.Contains(before, a) })
+	if routed || r.local {
+		return changed
+	}
+	// No peer can be reached where it was, if any was known. It may be from a new address of the machine,
+	// or from one of the other IP version, since names and translators then lead elsewhere.
+	return slices.ContainsFunc(r.own, func(own netip.Addr) bool {
+		return !slices.Contains(before, own) || (len(lost) > 0 && !slices.ContainsFunc(lost, func(from netip.Addr) bool { return from.Is4() == own.Is4() }))
+	})
 }
 
 // sourceFor asks the system's routing table. Connecting a UDP socket sends nothing.

@@ -239,7 +239,7 @@ func (w *Web) keep(address string, conn net.Conn) {
 func (w *Web) dialHTTPS(ctx context.Context, _, address string) (net.Conn, error) {
 	name, _, _ := net.SplitHostPort(address)
 	won, err := w.connect(ctx, address, func(ctx context.Context, conn net.Conn) (net.Conn, error) {
-		config := w.dialer.webTLS(name)
+		config := w.dialer.mirrorTLS(name)
 		config.NextProtos, config.ClientSessionCache = []string{"h2", "http/1.1"}, w.sessions
 		client := tls.Client(conn, config)
 		err := client.HandshakeContext(ctx)

@@ -9,9 +9,9 @@ import (
 // Curves leaves out the post-quantum key share, which would double a handshake's size.
 var Curves = []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521}
 
-// webTLS checks a server against the system's authorities. A certificate that our clock refuses is
+// mirrorTLS checks a mirror against the system's authorities. A certificate that our clock refuses is
 // checked at a date of its own, since a wrong clock must not keep a roster away (rule 4).
-func (d *Dialer) webTLS(name string) *tls.Config {
+func (d *Dialer) mirrorTLS(name string) *tls.Config {
 	return &tls.Config{
 		ServerName:         name,
 		CurvePreferences:   Curves,

@@ -1,0 +1,109 @@
+package egress
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+// A network with only IPv6 reaches an IPv4 address through a translator (NAT64), at an IPv6 address that embeds it. The
+// network's name server does that embedding for host names. For an address that is written out we must, so we ask
+// for a name whose IPv4 addresses are fixed, and see where the answer has them (RFC 7050).
+const (
+	ipv4OnlyName  = "ipv4only.arpa."
+	prefixLife    = time.Minute
+	noPrefixLife  = 5 * time.Second // a network that is coming up may not have its name server yet
+	lookupTimeout = 20 * time.Second
+)
+
+var ipv4OnlyAddresses = []netip.Addr{netip.AddrFrom4([4]byte{192, 0, 0, 170}), netip.AddrFrom4([4]byte{192, 0, 0, 171})}
+
+// translators remembers the prefixes of the present network's translators.
+type translators struct {
+	asking   singleflight.Group
+	mu       sync.Mutex
+	prefixes []netip.Prefix
+	until    time.Time
+}
+
+func (t *translators) forget() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.until = time.Time{}
+}
+
+// translated returns the IPv6 addresses that lead to an IPv4 address, if the machine has no route to that itself.
+func (d *Dialer) translated(ctx context.Context, to netip.AddrPort) (found []netip.AddrPort) {
+	if !to.Addr().Is4() || sourceFor(to).IsValid() {
+		return nil
+	}
+	for _, prefix := range d.translatorPrefixes(ctx) {
+		found = append(found, netip.AddrPortFrom(embed(prefix, to.Addr()), to.Port()))
+	}
+	return found
+}
+
+func (d *Dialer) translatorPrefixes(ctx context.Context) []netip.Prefix {
+	t := &d.translators
+	t.mu.Lock()
+	prefixes, known := t.prefixes, time.Now().Before(t.until)
+	t.mu.Unlock()
+	if known {
+		return prefixes
+	}
+	select {
+	case answer := <-t.asking.DoChan("", func() (any, error) { return d.findTranslators(), nil }):
+		return answer.Val.([]netip.Prefix)
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// findTranslators serves all the dials that wait for it, so it ends with none of them.
+func (d *Dialer) findTranslators() []netip.Prefix {
+	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+	defer cancel()
+	answers, _ := d.lookup(ctx, "ip6", ipv4OnlyName) // an error means that there is none
+	prefixes, life := prefixesIn(answers), prefixLife
+	if len(prefixes) == 0 {
+		life = noPrefixLife
+	}
+	t := &d.translators
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.prefixes, t.until = prefixes, time.Now().Add(life)
+	return prefixes
+}
+
+// prefixesIn reads the answers for ipv4OnlyName.
+func prefixesIn(answers []netip.Addr) (prefixes []netip.Prefix) {
+	for _, answer := range answers {
+		for _, bits := range []int{96, 64, 56, 48, 40, 32} {
+			prefix, err := answer.Prefix(bits)
+			if err != nil || !answer.Is6() || answer.Is4In6() || slices.Contains(prefixes, prefix) {
+				continue
+			}
+			if slices.ContainsFunc(ipv4OnlyAddresses, func(known netip.Addr) bool { return embed(prefix, known) == answer }) {
+				prefixes = append(prefixes, prefix)
+			}
+		}
+	}
+	return prefixes[:min(len(prefixes), maxLookedUp)]
+}
+
+// embed puts an IPv4 address after a prefix. It skips the ninth byte, which RFC 6052 keeps at zero.
+func embed(prefix netip.Prefix, ip netip.Addr) netip.Addr {
+	address, at := prefix.Addr().As16(), prefix.Bits()/8
+	for _, b := range ip.As4() {
+		if at == 8 {
+			at++
+		}
+		address[at] = b
+		at++
+	}
+	return netip.AddrFrom16(address)
+}
