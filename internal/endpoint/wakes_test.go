@@ -150,27 +150,43 @@ func (s *stage) wakesToSave(sleep sleep) (wakes int) {
 	return wakes
 }
 
-func TestShortWakesAddUpToTheWaitForTheSilent(t *testing.T) {
+func TestEveryWakeGivesTheSilentTheirWholeTime(t *testing.T) {
 	for name, c := range map[string]struct {
 		silent func(*stage) sim.Party
-		wakes  int
+		within time.Duration
 	}{
-		"another cell's relay": {func(s *stage) sim.Party { return s.foreign(s.from)[4] }, 3},
-		"a home relay":         {func(s *stage) sim.Party { return s.from.Home()[0] }, 3},
-		"a mirror":             {func(s *stage) sim.Party { return s.Mirror }, 6},
+		"another cell's relay": {func(s *stage) sim.Party { return s.foreign(s.from)[4] }, 20 * second},
+		"a mirror":             {func(s *stage) sim.Party { return s.Mirror }, 45 * second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSleep(t, sim.Config{Cells: 4}, func(s *stage, sleep sleep) {
 				sleep.begin(s.from)
 				s.Confine(c.silent(s))
-				s.Run(2 * minute)
-				first := s.wakesToSave(sleep)
-				if next := s.wakesToSave(sleep); first > c.wakes || next > 1 {
-					t.Errorf("it took %d wakes, and then %d", first, next)
+				for range 3 {
+					s.Run(2 * minute)
+					sleep.end(s.from)
+					m := s.from.Send(s.to, 100)
+					s.Never("it was saved early", 12*second, func() bool { return m.Saved })
+					s.Await("the message to be saved", c.within-12*second, func() bool { return m.Saved })
+					sleep.begin(s.from)
 				}
 			})
 		})
 	}
+}
+
+// Until it answers, such a mirror looks as it did in all the wakes before.
+func TestAWakeWaitsForAMirrorThatHasComeBackSlow(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		s.to.Kill()
+		s.from.Kill()
+		cut := s.Sever(s.from, s.Mirror)
+		s.wakesToSave(sleeps["killed"])
+		cut.Heal()
+		s.hideAtASlowMirrorAlone()
+		s.from.Start()
+		s.expectRosterFirst(100, minute)
+	})
 }
 
 func TestWhoeverWasSilentInEarlierWakesIsStillAsked(t *testing.T) {
@@ -187,21 +203,6 @@ func TestWhoeverWasSilentInEarlierWakesIsStillAsked(t *testing.T) {
 		s.Run(2 * minute)
 		sleep.end(s.from)
 		s.expectRosterFirst(100, 10*second)
-	})
-}
-
-func TestAMirrorThatAnswersAgainGetsItsWholeTimeBack(t *testing.T) {
-	play(t, sim.Config{Cells: 4}, func(s *stage) {
-		killed := sleeps["killed"]
-		s.to.Kill()
-		s.from.Kill()
-		cut := s.Sever(s.from, s.Mirror)
-		s.wakesToSave(killed)
-		cut.Heal()
-		s.wakesToSave(killed)
-		s.hideAtASlowMirrorAlone()
-		s.from.Start()
-		s.expectRosterFirst(100, minute)
 	})
 }
 
@@ -281,12 +282,13 @@ func TestWakesOnAThinLinkShowSavedBesideTheSilent(t *testing.T) {
 					s.to.Kill()
 					s.put(link{second, kbit}, d)
 					s.Confine(silent(s))
-					for wake := range 7 {
+					for wake := range 3 {
 						d.Kill()
 						s.Run(2 * minute)
 						d.Start()
 						m := d.Send(s.to, 100)
-						if s.Run(28 * second); wake >= 3 && !m.Saved {
+						s.Run(minute - 2*second)
+						if !m.Saved {
 							t.Errorf("wake %d showed nothing as saved", wake)
 						}
 					}

@@ -11,7 +11,8 @@ import (
 
 // A device that has just started may never run again. So it shows no mail as saved until its search is complete: every
 // mirror and relay has answered, failed, or kept silent for longer than P3 would leave it on a device that runs on. Only
-// a try on a link that works counts, and the search is of the roster that the device now holds.
+// a try on a link that works counts, and the search is of the roster that the device now holds. Silence in earlier searches
+// shortens no wait, since one who has come back slow looks just the same until it answers.
 
 // reopen makes the search incomplete again, and hurries what the search still lacks.
 func (m *Monitor) reopen() {
@@ -90,9 +91,6 @@ func (m *Monitor) tryOnceMore() {
 		if !slices.ContainsFunc(m.questions, func(q *question) bool { return q.at >= o.doubtedAt && !q.onlyTime }) {
 			m.ask(m.links.Lead())
 		}
-	case m.allSilentFor(timers.SecondPatience): // so these were the second tries already
-		o.retriedAt = o.renewedAt
-		m.reviewComplete()
 	default:
 		o.retriedAt = now
 		if !m.env.Keeper.Polling() { // a poll that is still open has lasted through any break, and gets no more time
@@ -105,9 +103,8 @@ func (m *Monitor) tryOnceMore() {
 }
 
 func (m *Monitor) allAnswered() bool {
-	all := true
-	m.eachSilent(func(string, bool) { all = false })
-	return all
+	return !slices.ContainsFunc(m.sweep.targets, func(t *target) bool { return t.unheard }) &&
+		!slices.ContainsFunc(m.mirrors.urls(), func(url string) bool { return !m.mirrors.answeredSince(url, m.opening.since) })
 }
 
 // visitsEnd is when the last dial to another cell will have had its time.
@@ -118,7 +115,7 @@ func (m *Monitor) visitsEnd() (at time.Duration, askedAll bool) {
 		case t.dials == 0:
 			return 0, false
 		case t.dials == 1 && t.guest != nil:
-			at = max(at, m.timeFor(t, t.dialledAt))
+			at = max(at, m.timeFor(t.dialledAt))
 		}
 	}
 	return at, m.mirrors.askedAll()
@@ -126,27 +123,21 @@ func (m *Monitor) visitsEnd() (at time.Duration, askedAll bool) {
 
 // patienceEnd is the same for the mirrors and the home relays.
 func (m *Monitor) patienceEnd() (at time.Duration) {
-	for _, url := range m.mirrors.urls() {
-		if m.env.Keeper.PollingAt(url) {
-			at = max(at, m.shorten(url, max(m.opening.renewedAt, m.mirrors.owedSince[url]), m.linkDelay(searchBytes), m.searchLimit()))
-		}
+	if slices.ContainsFunc(m.mirrors.urls(), m.env.Keeper.PollingAt) {
+		at = m.searchLimit()
 	}
 	for _, t := range m.sweep.targets {
 		if t.unheard && t.home && (m.links.HomeUntried() || m.linkedTo(t)) {
-			at = max(at, m.timeFor(t, m.opening.retriedAt))
+			at = max(at, m.timeFor(m.opening.retriedAt))
 		}
 	}
 	return at
 }
 
 // timeFor is when a relay that has been tried since some time has had long enough.
-func (m *Monitor) timeFor(t *target, since time.Duration) time.Duration {
+func (m *Monitor) timeFor(since time.Duration) time.Duration {
 	patient := since + timers.SecondPatience
-	end := max(patient, min(patient+m.linkDelay(rosterBytes), m.searchLimit()))
-	if t.answered || m.sweep.search.Fetching() || t.guest != nil && !t.guest.Dialling() || m.linkedTo(t) {
-		return end // it is silent no more, and its roster may be on the way
-	}
-	return m.shorten(t.id(), since, m.links.ConnectTime(), end)
+	return max(patient, min(patient+m.linkDelay(rosterBytes), m.searchLimit()))
 }
 
 func (m *Monitor) linkedTo(t *target) bool {

@@ -20,14 +20,13 @@ type opening struct {
 	over       bool
 	ending     host.Alarm
 
-	complete   bool                     // on a device that is not brief, it says only that no such search is under way (wakes.go)
-	since      time.Duration            // older answers do not count
-	silences   map[string]time.Duration // as the search began; see silence.go
-	linked     bool                     // some relay had welcomed the device, when it last looked
-	wokeAt     time.Duration            // the start, or the end of the latest gap in its proofs
-	renewedAt  time.Duration            // when the search last had more to ask
-	doubtedAt  time.Duration            // when its first tries had all ended, and some in vain
-	retriedAt  time.Duration            // when those were made once more
+	complete   bool          // on a device that is not brief, it says only that no such search is under way (wakes.go)
+	since      time.Duration // older answers do not count
+	linked     bool          // some relay had welcomed the device, when it last looked
+	wokeAt     time.Duration // the start, or the end of the latest gap in its proofs
+	renewedAt  time.Duration // when the search last had more to ask
+	doubtedAt  time.Duration // when its first tries had all ended, and some in vain
+	retriedAt  time.Duration // when those were made once more
 	completing host.Alarm
 }
 
@@ -100,7 +99,6 @@ func (m *Monitor) welcomed() bool {
 func (m *Monitor) reviewSearch() {
 	o := &m.opening
 	defer m.reviewComplete()
-	m.addSilence(0)
 	if !o.brief {
 		m.env.Keeper.NoteUnfinished(m.sweep.overdue() || !m.mirrors.askedAll())
 	}

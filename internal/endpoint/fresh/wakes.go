@@ -1,8 +1,6 @@
 package fresh
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -75,7 +73,7 @@ func (m *Monitor) searchIfWanted() {
 }
 
 func (m *Monitor) hurry() {
-	m.wakes.broken, m.opening.wokeAt, m.opening.silences = false, m.env.Now(), m.env.Keeper.Silences()
+	m.wakes.broken, m.opening.wokeAt = false, m.env.Now()
 	m.searchAfresh()
 	m.roll.begin(m.links.Lead())
 	if !m.links.Budget().Thin() {
@@ -89,7 +87,6 @@ func (m *Monitor) tickLater() {
 	w.tickAt = m.env.Now() + timers.SearchTick
 	w.ticking.Set(m.env.Host, w.tickAt, func() {
 		m.lookForSleep()
-		m.addSilence(timers.SearchTick)
 		m.tickLater()
 		m.ConsiderSweep()
 	})
@@ -107,19 +104,10 @@ func (m *Monitor) stopHurrying() {
 	m.hooks.Changed()
 }
 
-// takeSearch follows a search that is complete. If it has cut short its wait for a relay, it goes on for the whole time,
-// and Checked waits for that, as it does for mirrors. Otherwise a relay that has come back slow would never be heard.
+// takeSearch follows a search that is complete.
 func (m *Monitor) takeSearch() {
-	o := &m.opening
-	m.wakes.clearUntil = min(m.oldestAnswer(), o.wokeAt) + timers.RosterDue
-	if slices.ContainsFunc(m.sweep.targets, func(t *target) bool { return t.unheard && o.silences[t.id()] > 0 }) {
-		o.silences, o.retriedAt = maps.Clone(o.silences), 0
-		for _, t := range m.sweep.targets {
-			delete(o.silences, t.id())
-		}
-	} else {
-		m.stopHurrying()
-	}
+	m.wakes.clearUntil = min(m.oldestAnswer(), m.opening.wokeAt) + timers.RosterDue
+	m.stopHurrying()
 	m.env.After(&m.wakes.reviewing, 0, m.ConsiderSweep)
 }
 

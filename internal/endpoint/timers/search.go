@@ -17,11 +17,9 @@ const (
 	// LongestSilence bounds those waits on a slow link, from the start, so that a send still ends within its usual
 	// minute. LongestSearch does if the roster has expired, or a relay claims a newer one.
 	LongestSilence, LongestSearch = 40 * time.Second, time.Minute
-	// LongestPrompt bounds the wait for one who was silent in earlier searches, so that it fits a wake on a slow link.
-	LongestPrompt = 8 * time.Second
 	// Unbroken is how long a device must have run for its usual visits to stand in for such a search. It is P3's minute.
 	Unbroken = time.Minute
-	// SearchTick is how often a search notes who is still silent. An alarm that rings Overslept late shows a sleep.
+	// SearchTick is how often a search looks at the clock. An alarm that rings Overslept late shows a sleep.
 	SearchTick, Overslept = 2 * time.Second, 2 * time.Second
 	// Overdue is how long after a relay was last heard from the next run would be late, if it began afresh.
 	Overdue = KeepAlive + 4*time.Second

@@ -1,8 +1,6 @@
 package trust
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -13,11 +11,7 @@ type search struct {
 	unfinished bool
 	at         time.Duration // the uptime at which the last whole search began, or zero
 	completeAt time.Duration // the same for the oldest answer of the last complete one
-
-	silences map[string]time.Duration // never changed in place, since a save may be reading it
 }
-
-const mostSilent = 1 << 16
 
 func (s *search) Code(c *wire.Coder) {
 	c.Flags(&s.unfinished)
@@ -26,34 +20,22 @@ func (s *search) Code(c *wire.Coder) {
 		c.Count((*int64)(&s.completeAt))
 	}
 	if c.More() {
-		s.codeSilences(c)
+		skipSilences(c)
 	}
 }
 
-func (s *search) codeSilences(c *wire.Coder) {
-	ids, coded := slices.Sorted(maps.Keys(s.silences)), make(map[string]time.Duration)
-	wire.List(c, &ids, mostSilent, func(id *string, c *wire.Coder) {
-		name, silence := []byte(*id), s.silences[*id]
-		c.Bytes(&name)
-		c.Count((*int64)(&silence))
-		coded[string(name)] = silence
+// skipSilences passes over a list that release 2.1.0 stored: how long it had waited for each relay and mirror.
+func skipSilences(c *wire.Coder) {
+	const mostSilent = 1 << 16
+	var ids [][]byte
+	wire.List(c, &ids, mostSilent, func(id *[]byte, c *wire.Coder) {
+		c.Bytes(id)
+		c.Count(new(int64))
 	})
-	s.silences = coded
 }
 
 // voided is what is left after a reboot, or under a newer roster, which may name others to ask.
-func (s search) voided() search { return search{unfinished: s.unfinished, silences: s.silences} }
-
-// Silences is what was last given to NoteSilences, in this run or an earlier one. The caller must not change it.
-func (k *Keeper) Silences() map[string]time.Duration { return k.held.search.silences }
-
-// NoteSilences stores how long searches have waited for each relay and mirror since its last answer. It keeps the map.
-func (k *Keeper) NoteSilences(silences map[string]time.Duration) {
-	if !maps.Equal(k.held.search.silences, silences) {
-		k.held.search.silences, k.dirty = silences, true
-		k.persist()
-	}
-}
+func (s search) voided() search { return search{unfinished: s.unfinished} }
 
 // SearchUnfinished is what was last given to NoteUnfinished, in this run or an earlier one.
 func (k *Keeper) SearchUnfinished() bool { return k.held.search.unfinished }
