@@ -1,6 +1,4 @@
-# Dials through an app's own dialer have no limit
-
-**It is open.** It is new since 2.0.0.
+# Dials through an app's own dialer had no limit (N30)
 
 **Who found it.** The lab's `thin-roster`, run to check another fix.
 
@@ -10,6 +8,10 @@
 blocked relays stay open, and the kernel's repeats fill the link. The programs and package `mobile` use the system's dialer.
 
 **Tried.** With the limit put on every dialer, 4 of 4 runs passed, in at most 29 s. We did not keep that: an app's dialer may go through Tor or a proxy of its own, and would then never connect
-within the 3 to 5 s. A fix must let the app say which kind it has.
+within the 3 to 5 s.
+An option by which the app says which kind it has was weighed too. Whichever way its default went, some app that works today would fail.
 
-**Test.** `TestKnownAnAppsOwnDialerIsGivenTheDialsLimit`.
+**Fix.** Such a dial gets the limit, or twice what the last one that succeeded took, if that is more. After a timeout one dial at a time has no limit, so a slow dialer shows how slow it is.
+On a blocked thin link that leaves one dial repeating its first packet, where all did.
+
+**Tests.** `appdial_test.go` in `egress`.

@@ -1,7 +1,7 @@
 # A phone's short wake showed `saved` on burned relays
 
 Covers `roster-a-phones-short-wake-saves-on-burned-relays`, `roster-short-naps-skip-the-search`, `roster-waking-phone-skips-the-relays-of-a-roster-it-takes`,
-and `show-wakes` of `roster-search-made-before-the-link-is-up-counts-as-complete`. **One corner is open**: see the end.
+and `show-wakes` of `roster-search-made-before-the-link-is-up-counts-as-complete`. The waits no longer add up over wakes: see the end.
 
 **Who found it.** Independent tests of the 60 seconds, on real packets and package `mobile`.
 
@@ -46,11 +46,14 @@ It had three causes. `TestWakesOnAThinLinkShowSavedBesideTheSilent` shows it.
 
 In the simulation such a wake needs about 17 s beside the mirror, and 25 s beside the relay.
 
-## Open: a mirror or a relay that comes back slow
+## A mirror or a relay that came back slow (N16)
 
-A mirror that has been silent for 40 s of searching gets only time for a prompt answer, until it gives one. If it then is slow, and alone has the roster, mail shows as `saved` until it has answered.
-So it is with a relay after 13 s. The search still goes on for its whole time, and `SyncUntil` with it, so a long enough wake takes the roster and sends the mail again.
-At first it did so only for mirrors, and a slow relay was never heard again (`roster-relay-that-was-down-is-not-waited-for`, `TestAWakeGoesOnSearchingForARelayThatHasComeBackSlow`).
+A mirror that had been silent for 40 s of searching got only time for a prompt answer. If it then was slow, and alone had a burn, mail showed as `saved` on the burned cell.
+So it was with a relay after 13 s. Until it answers, such a mirror looks just like one that is still blocked, so no rule can shorten one wait and not the other.
 
-Until it answers, such a mirror looks just like one that is still blocked. So the only other rule is to give it 40 s in every wake, and a phone whose mirror is blocked would then never show `saved` in the background.
-`TestKnownAWakeWaitsForAMirrorThatHasComeBackSlow` shows it.
+**Fix.** Every wake gives the silent their whole time. The stored silences, and the second search that followed a shortened one, are gone.
+
+**Cost.** The table's first column now holds for every wake. Beside a dead relay a wake under 14 s shows `queued` until the mail is delivered, and beside a blocked mirror one under 40 s.
+The mail leaves and arrives as before. A late `saved` is safe, and a false one is not.
+
+**Tests.** `TestAWakeWaitsForAMirrorThatHasComeBackSlow`. `TestEveryWakeGivesTheSilentTheirWholeTime` replaces the test that the waits add up, and the thin link's wakes last 58 s and not 28.

@@ -130,8 +130,7 @@ func (w *mirrors) awaitAfresh() {
 	}
 }
 
-// checked does not wait for a mirror beyond timers.LongestSilence, since a silent one always has a poll open. Earlier
-// wakes take nothing off that, or one that has come back slow would never be heard.
+// checked does not wait for a mirror beyond timers.LongestSilence, since a silent one always has a poll open.
 func (w *mirrors) checked() bool {
 	awaited := func(url string) bool {
 		return w.env.Keeper.PollingAt(url) && w.env.Now() < w.owedSince[url]+timers.LongestSilence

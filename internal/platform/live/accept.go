@@ -1,9 +1,9 @@
 package live
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -219,14 +219,15 @@ func (a *admission) run() (session, error) {
 // shakeHands waits for its place in the queue first. The socket has read the start of a hello.
 func (a *admission) shakeHands(s *socket) (session, error) {
 	h := a.host
-	if from, ok := h.door.tickets.sourceOf(s.unread); ok {
+	note := bytes.Clone(offeredName(s.readHello()))
+	if from, ok := h.door.tickets.sourceOf(note); ok {
 		a.placed = true
 		a.standAs(from)
 	}
 	s.source = a.place.source
 	s.shrink()
 	arrived, config := elapsed(), a.config
-	if readNote(a.key, s.unread).kind == canWait {
+	if decodeNote(a.key, note).kind == canWait {
 		if wait, busy := h.door.queue.putOff(s.source); busy {
 			s.Write(helloNote{comeBack, wait}.refusal(a.key))
 			s.awaitDrained()
@@ -237,8 +238,7 @@ func (a *admission) shakeHands(s *socket) (session, error) {
 		return session{}, errCrowded
 	}
 	if queued := elapsed() - arrived; queued >= time.Millisecond && a.key != (roster.Key{}) {
-		config = config.Clone()
-		config.Rand = helloNote{wasQueued, queued}.source(a.key, rand.Reader)
+		config = stapleQueueTime(config, queued)
 	}
 	h.stats.greetings.Add(1)
 	began, waited := elapsed(), s.waited

@@ -230,7 +230,11 @@ func (c *call) shakeHands(s *socket, address string, ticket []byte) (session, er
 	var peer roster.Key
 	config := baseTLS()
 	config.ServerName, _, _ = net.SplitHostPort(address)
-	config.Rand = helloSource(c.want, c.note, ticket)
+	if ticket != nil || c.note.kind != noNote {
+		if err := offer(config, c.note.encode(c.want, ticket)); err != nil {
+			return session{}, err
+		}
+	}
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		peer, _, err = identify(state, c.speaks)
 		if peer != (roster.Key{}) && c.isStray(peer) && c.stray == nil {
@@ -253,11 +257,10 @@ func (c *call) shakeHands(s *socket, address string, ticket []byte) (session, er
 	}
 	s.budget = webHandshakeBytes
 	shaken, err := handshake(s, tls.Client(s, config), c.speaks)
-	switch n := readNote(c.want, s.opening); {
-	case n.kind == comeBack && err != nil:
-		return session{}, busyError(n.span)
-	case n.kind == wasQueued:
-		shaken.queued = n.span
+	if err == nil {
+		shaken.queued = shaken.queueTime()
+	} else if note := readRefusal(c.want, s.opening); note.kind == comeBack {
+		err = busyError(note.span)
 	}
 	return shaken, err
 }

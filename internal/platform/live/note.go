@@ -1,20 +1,18 @@
 package live
 
 import (
-	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/binary"
-	"io"
 	"time"
 
 	"tideline.example/driftwood/roster"
 )
 
-// A relay must choose among callers before it has paid for their handshakes, and must be able to turn
-// one away for less. So either hello may carry a note in the last 8 of its 32 random bytes, masked with
-// a hash of the other 24 and of the relay's key. It costs no bytes, and looks random to anyone who
-// lacks the roster. A note proves nothing: it only decides who waits.
+// A relay must choose among callers before it has paid for their handshakes, and must be able to turn one away
+// for less. So the two exchange notes. Each is 24 bytes of salt, and 8 that are masked with a hash of the salt and of
+// the relay's key, so it looks random to anyone who lacks the roster. A note proves nothing: it only decides who waits.
 type helloNote struct {
 	kind noteKind
 	span time.Duration
@@ -23,51 +21,43 @@ type helloNote struct {
 type noteKind uint8
 
 const (
-	noNote    noteKind = iota
-	canWait            // the caller would rather come back than stand in a long line
-	comeBack           // the relay is busy, and has room after the span
-	wasQueued          // the caller stood in line for the span
+	noNote   noteKind = iota
+	canWait           // the caller would rather come back than stand in a long line; see offer
+	comeBack          // the relay is busy, and has room after the span; see refusal
 )
 
 const (
 	noteLabel = "driftwood/2 note\x00"
 	saltSize  = 24
+	noteSize  = saltSize + 8
 
-	// The record's header, the message's and the version come before the random.
-	randomOffset = 5 + 4 + 2
-	helloStart   = randomOffset + 32
+	// In a server's hello, the record's header, the message's and the version come before the random.
+	randomOffset = recordHeaderSize + 4 + 2
+	refusalSize  = randomOffset + noteSize
 )
 
-// random returns a hello's 32 random bytes, with the note in them. Its span is kept to the millisecond.
-func (n helloNote) random(relay roster.Key) []byte {
-	random := make([]byte, 32)
-	rand.Read(random)
+// encode takes a salt that is used once, or nil for a random one. The span is kept to the millisecond.
+func (n helloNote) encode(relay roster.Key, salt []byte) []byte {
+	encoded := make([]byte, noteSize)
+	rand.Read(encoded)
+	copy(encoded[:saltSize], salt)
 	if n.kind == noNote {
-		return random // a masked zero would mark the hello, and for a neighbour's zero key anyone could find that mark
+		return encoded // a masked zero would mark the hello, and for a neighbour's zero key anyone could find that mark
 	}
-	salt := random[:saltSize]
-	plain := uint64(n.kind)<<16 | uint64(min(n.span.Milliseconds(), 1<<16-1))
-	return binary.BigEndian.AppendUint64(salt, plain^noteMask(relay, salt))
+	plain := uint64(n.kind)<<16 | uint64(milliseconds(n.span))
+	binary.BigEndian.PutUint64(encoded[saltSize:], plain^noteMask(relay, encoded[:saltSize]))
+	return encoded
 }
 
-// source is for a tls.Config's Rand, from which the hello's random is drawn first.
-func (n helloNote) source(relay roster.Key, rest io.Reader) io.Reader {
-	return io.MultiReader(bytes.NewReader(n.random(relay)), rest)
-}
+func milliseconds(span time.Duration) uint16 { return uint16(min(span.Milliseconds(), 1<<16-1)) }
 
-// refusal is the start of a ServerHello that has the note. The connection ends there.
-func (n helloNote) refusal(relay roster.Key) []byte {
-	return append([]byte{handshakeRecord, 3, 3, 0, 122, 2, 0, 0, 118, 3, 3}, n.random(relay)...)
-}
-
-// readNote takes the first bytes that a peer has sent. Random bytes pass for a note once in 2^46 times.
-func readNote(relay roster.Key, hello []byte) helloNote {
-	if len(hello) < helloStart {
+// decodeNote takes random bytes for a note once in 2^47 times.
+func decodeNote(relay roster.Key, encoded []byte) helloNote {
+	if len(encoded) != noteSize {
 		return helloNote{}
 	}
-	salt, masked := hello[randomOffset:][:saltSize], hello[randomOffset+saltSize:]
-	plain := binary.BigEndian.Uint64(masked) ^ noteMask(relay, salt)
-	if kind := plain >> 16; kind == uint64(noNote) || kind > uint64(wasQueued) {
+	plain := binary.BigEndian.Uint64(encoded[saltSize:]) ^ noteMask(relay, encoded[:saltSize])
+	if kind := plain >> 16; kind == uint64(noNote) || kind > uint64(comeBack) {
 		return helloNote{}
 	}
 	return helloNote{noteKind(plain >> 16), time.Duration(uint16(plain)) * time.Millisecond}
@@ -76,4 +66,39 @@ func readNote(relay roster.Key, hello []byte) helloNote {
 func noteMask(relay roster.Key, salt []byte) uint64 {
 	sum := sha256.Sum256(append(append([]byte(noteLabel), relay[:]...), salt...))
 	return binary.BigEndian.Uint64(sum[:])
+}
+
+// refusal looks like the start of a server's hello, with the note for its random. The connection ends there.
+func (n helloNote) refusal(relay roster.Key) []byte {
+	return append([]byte{handshakeRecord, 3, 3, 0, 122, 2, 0, 0, 118, 3, 3}, n.encode(relay, nil)...)
+}
+
+// readRefusal takes the first bytes that a relay has sent.
+func readRefusal(relay roster.Key, opening []byte) helloNote {
+	return decodeNote(relay, opening[min(randomOffset, len(opening)):])
+}
+
+// stapleQueueTime has a relay tell a caller how long it stood in line, which is no part of the link's round trip. That
+// goes in the place of the certificate's OCSP response, which is encrypted and which our certificates have no other use for.
+func stapleQueueTime(config *tls.Config, queued time.Duration) *tls.Config {
+	stapling := config.Clone()
+	stapling.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		certificate, err := config.GetCertificate(hello)
+		if err != nil {
+			return nil, err
+		}
+		stapled := *certificate
+		stapled.OCSPStaple = binary.BigEndian.AppendUint16(nil, milliseconds(queued))
+		return &stapled, nil
+	}
+	return stapling
+}
+
+// queueTime is what the peer has stapled, or zero.
+func (s session) queueTime() time.Duration {
+	staple := s.tls.OCSPResponse()
+	if len(staple) != 2 {
+		return 0
+	}
+	return time.Duration(binary.BigEndian.Uint16(staple)) * time.Millisecond
 }

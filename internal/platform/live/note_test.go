@@ -17,10 +17,10 @@ import (
 func TestANoteCanBeReadOnlyWithTheRelaysKey(t *testing.T) {
 	relay, other, want := roster.Key{1}, roster.Key{2}, helloNote{comeBack, 1234 * time.Millisecond}
 	hello := want.refusal(relay)
-	if got := readNote(relay, hello); got != want {
+	if got := readRefusal(relay, hello); got != want {
 		t.Errorf("read %+v", got)
 	}
-	if readNote(other, hello) != (helloNote{}) || readNote(relay, hello[:helloStart-1]) != (helloNote{}) {
+	if readRefusal(other, hello) != (helloNote{}) || readRefusal(relay, hello[:refusalSize-1]) != (helloNote{}) {
 		t.Error("found a note under another key, or in a hello that is cut short")
 	}
 }

@@ -71,7 +71,7 @@ type socket struct {
 	handshaking bool
 	budget      int           // bytes that TLS may still read before it yields text
 	waited      time.Duration // by the handshake, for the peer
-	opening     []byte        // the first helloStart bytes that TLS has read
+	opening     []byte        // the first refusalSize bytes that TLS has read
 	in          *buffer
 	unread      []byte
 	small       []byte // what a connection that is not raw waits on
@@ -161,6 +161,22 @@ func (s *socket) fill() error {
 	return s.readErr
 }
 
+// fillTo is fill for at least so many bytes, and reports whether they have come.
+func (s *socket) fillTo(size int) bool {
+	for len(s.unread) < size {
+		s.shrink()
+		earlier := s.unread
+		s.unread = nil
+		err := s.fill()
+		s.unread = append(earlier, s.unread...)
+		s.shrink()
+		if err != nil {
+			return false
+		}
+	}
+	return true
+}
+
 func (s *socket) readRaw(fd uintptr) bool {
 	in := readBuffers.get()
 	n, err := readNow(fd, in.spare())
@@ -222,7 +238,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	n := copy(p, s.unread)
 	s.unread = s.unread[n:]
 	if s.handshaking {
-		s.opening = append(s.opening, p[:min(n, helloStart-len(s.opening))]...)
+		s.opening = append(s.opening, p[:min(n, refusalSize-len(s.opening))]...)
 	}
 	if len(s.unread) == 0 {
 		s.shrink()

@@ -1,9 +1,6 @@
 package live
 
 import (
-	"bytes"
-	"crypto/rand"
-	"io"
 	"net/netip"
 	"sync"
 
@@ -14,26 +11,18 @@ import (
 // there would crowd out the rest. So a caller that has been served before shows a ticket in its first
 // packet, and then counts as a source of its own.
 //
-// Both ends export the ticket from the TLS of their last link, so it costs no bytes. It travels as
-// the hello's session id, which is otherwise 32 random bytes, and is shown once. It only
-// decides a place in line: whoever copies one can crowd that one caller, and nobody else.
+// Both ends export the ticket from the TLS of their last link, so it is never handed out. It travels as the
+// salt of the hello's note (note.go), and is shown once. It only decides a place in line: whoever copies
+// one can crowd that one caller, and nobody else.
 const (
-	ticketSize = 32
+	ticketSize = saltSize
 	maxTickets = 1 << 17
-
-	sessionIDOffset = helloStart + 1 // after its length
 )
 
 func (s session) ticket() []byte {
 	state := s.tls.ConnectionState()
 	ticket, _ := state.ExportKeyingMaterial("EXPORTER-driftwood-ticket", nil, ticketSize) // TLS 1.3 always can
 	return ticket
-}
-
-// helloSource returns a client's source of randomness, for a ticket that may be nil. Package tls draws
-// the hello's random and then its session id from that, and takes its keys from the system.
-func helloSource(relay roster.Key, n helloNote, ticket []byte) io.Reader {
-	return n.source(relay, io.MultiReader(bytes.NewReader(ticket), rand.Reader))
 }
 
 // tickets holds the newest of each caller. Both are cut to a size that is still too long to guess.
@@ -61,14 +50,14 @@ func (t *tickets) add(key roster.Key, ticket []byte) {
 	t.newest[caller], t.callers[[8]byte(ticket)] = [8]byte(ticket), caller
 }
 
-// sourceOf returns the source that the start of a TLS hello has earned, if any.
-func (t *tickets) sourceOf(hello []byte) (source, bool) {
-	if len(hello) < sessionIDOffset+ticketSize {
+// sourceOf returns the source that a hello's note has earned, if any.
+func (t *tickets) sourceOf(note []byte) (source, bool) {
+	if len(note) < ticketSize {
 		return source{}, false
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	caller, ok := t.callers[[8]byte(hello[sessionIDOffset:])]
+	caller, ok := t.callers[[8]byte(note)]
 	// No real source has these bits set, since an IPv6 address counts as its network.
 	var address [16]byte
 	copy(address[8:], caller[:])

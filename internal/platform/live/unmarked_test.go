@@ -2,7 +2,6 @@ package live
 
 import (
 	"encoding/binary"
-	"io"
 	"slices"
 	"testing"
 
@@ -11,9 +10,7 @@ import (
 
 // A dial to a neighbour expects no key, so anyone could take the mask off its hello.
 func TestAHelloWithNothingToSayHasNoMark(t *testing.T) {
-	random := make([]byte, 32)
-	_, err := io.ReadFull(helloSource(roster.Key{}, helloNote{}, nil), random)
-	must(t, err)
+	random := helloNote{}.encode(roster.Key{}, nil)
 	if slices.Equal(random[saltSize:], binary.BigEndian.AppendUint64(nil, noteMask(roster.Key{}, random[:saltSize]))) {
 		t.Error("the random ends in a hash of its start")
 	}

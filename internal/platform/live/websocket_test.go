@@ -153,17 +153,17 @@ func TestADeviceThatWasServedGetsPastAFloodFromItsOwnAddress(t *testing.T) {
 	}
 }
 
-func TestATicketIsTheSessionIDOfOneHello(t *testing.T) {
+func TestATicketIsInOneHello(t *testing.T) {
 	taps := make(chan *wiretap, 3)
 	server := start(t, Config{}, echo)
 	device := start(t, Config{Dial: tapped(server.route.Addresses[0], taps)}, echo)
 	ticket := device.dial(t, server.route).(*link).ticket()
 	next(t, taps)
-	for _, want := range []int{sessionIDOffset, -1} {
+	for _, want := range []bool{true, false} {
 		device.Do(func() { device.Dial(host.Route{Key: roster.Key{1}, Addresses: server.route.Addresses}) })
 		next(t, device.closed)
-		if writes, _ := next(t, taps).seen(); bytes.Index(writes[0], ticket) != want {
-			t.Errorf("the ticket is at %d, not %d", bytes.Index(writes[0], ticket), want)
+		if writes, _ := next(t, taps).seen(); bytes.HasPrefix(offeredName(writes[0]), ticket) != want || bytes.Contains(writes[0], ticket) != want {
+			t.Errorf("the ticket is at %d, and should be there: %v", bytes.Index(writes[0], ticket), want)
 		}
 	}
 }
