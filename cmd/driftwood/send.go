@@ -197,8 +197,7 @@ func readBody(words []string) ([]byte, error) {
 	switch {
 	case len(words) > 1:
 		return nil, cli.Usagef("put the text in quotes, so that it is one argument")
-	case len(words) == 1 && !utf8.ValidString(strings.Join(os.Args, "")):
-		// The parser has already replaced the bytes that it could not read.
+	case len(words) == 1 && !utf8.ValidString(words[0]):
 		return nil, cli.Usagef("the text is not UTF-8: set the terminal to UTF-8, or give the body on standard input")
 	case len(words) == 1:
 		return []byte(words[0]), nil

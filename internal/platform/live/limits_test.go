@@ -70,7 +70,7 @@ func TestMalformedFramesCloseOnlyTheirLink(t *testing.T) {
 			t.Errorf("%s: %v", name, c.err)
 		}
 	}
-	sendRaw(bystander, []byte{3, 100, 1, 2}) // a type from a later version
+	sendRaw(bystander, []byte{3, 127, 1, 2}) // a type from a later version
 	checkEcho(t, bystander)
 }
 
