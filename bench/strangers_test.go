@@ -80,7 +80,7 @@ func floods(n *dt.Network) map[string][]wire.Frame {
 		"Chunks, largest":         &wire.Chunks{Data: large[:wire.MaxRun*wire.ChunkSize]},
 		"ClaimManifest, largest":  &wire.ClaimManifest{Items: make([]wire.HandedClaim, wire.MaxBatch)},
 		"Lookup, known":           &wire.Lookup{Name: "amina"},
-		"Manifest, largest":       &wire.Manifest{Items: make([]wire.Holding, wire.MaxBatch)},
+		"Manifest, largest":       &wire.Manifest{Lists: make([]wire.LetterList, wire.MaxBatch)},
 	} {
 		all[name] = packetOf(f)
 	}

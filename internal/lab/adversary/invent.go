@@ -41,7 +41,7 @@ func (a *liar) pester(l *tapped) {
 		a.replayOne(l)
 	}
 	if upload, ok := a.letters.pick(a.Rand); ok && a.has(erase) {
-		a.claimDelivered(l, &upload.Letter)
+		a.claimDelivered(l, upload)
 	}
 }
 
@@ -50,7 +50,7 @@ func (a *liar) sawUpload(from *tapped, upload *wire.Upload) {
 		a.letters.add(clone(upload).(*wire.Upload))
 	}
 	if a.has(erase) {
-		a.claimDelivered(from, &upload.Letter)
+		a.claimDelivered(from, upload)
 	}
 }
 
@@ -79,13 +79,13 @@ func (a *liar) vouch(pair *proof.Pair, seat int, ref wire.Ref) wire.Vouch {
 	return wire.Vouch{Seat: seat, Version: version, Proof: pair.Receipt(ref, version, proof.Stamps{})}
 }
 
-func (a *liar) claimDelivered(l *tapped, of *wire.Letter) {
-	answer := a.falseAnswer(of)
+func (a *liar) claimDelivered(l *tapped, of *wire.Upload) {
+	answer := a.falseAnswer(&of.Letter)
 	switch toRelay := l.class == host.Relay; {
 	case toRelay && a.oneIn(2):
-		l.Link.Send(&wire.Acknowledge{Answer: answer, Date: of.Date})
+		l.Link.Send(&wire.Acknowledge{Answer: answer, Date: of.Letter.Date})
 	case toRelay:
-		l.Link.Send(handAnswer(answer))
+		l.Link.Send(handAnswer(answer, of))
 	case a.oneIn(2):
 		l.Link.Send(&wire.Delivered{Answer: answer})
 	default:

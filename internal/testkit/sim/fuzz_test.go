@@ -249,6 +249,8 @@ func addSeeds(f *testing.F) {
 				&wire.Deliver{Letter: wire.Letter{Form: wire.Boxed, Route: route, Date: ref.Date + 1, After: ref}, Behind: true},
 				&wire.Ask{From: "d0", To: "d1", IDs: ids, Before: wire.MaxDate}, &wire.Reply{Earlier: refs},
 				&wire.Dispute{From: "d0", To: "d1", Ref: ref}, &wire.Prefer{Rank: link % 3}, &wire.Desk{},
+				&wire.Manifest{Lists: []wire.LetterList{{From: "d0", To: "d1", Refs: refs}}}, &wire.Holdings{Version: 1, Items: []wire.LetterHolding{{Held: true}}},
+				&wire.Parcel{Letters: []wire.HandedLetter{{Letter: wire.Letter{Route: route, After: ref}}}}, &wire.AnswersRequest{Version: 1},
 			} {
 				lies = append(lies, move(inject, link, frame)...)
 			}

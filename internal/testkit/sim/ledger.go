@@ -14,14 +14,15 @@ import (
 // The ledger follows each letter and answer from the wire to the relays' disks. It reads letters with the
 // recipients' keys, and takes nothing from what the relays believe of themselves.
 type ledger struct {
-	Bearers map[string]*Device // the newest device of each name
-	Letters map[wire.Ref]*Letter
-	byID    map[wire.ID][]*Letter
-	acks    map[wire.ID][]*Ack // one for each key that has answered the id
-	boxes   map[[32]byte]*letter.Box
-	stolen  map[uint64]bool    // the versions that a thief signed
-	cursors map[string]*cursor // by name
-	audits  int
+	Bearers  map[string]*Device // the newest device of each name
+	Letters  map[wire.Ref]*Letter
+	byID     map[wire.ID][]*Letter
+	acks     map[wire.ID][]*Ack // one for each key that has answered the id
+	boxes    map[[32]byte]*letter.Box
+	handedOn map[[2]*world.Node][][]wire.Ref // the lists of letters that one honest relay has sent another
+	stolen   map[uint64]bool                 // the versions that a thief signed
+	cursors  map[string]*cursor              // by name
+	audits   int
 
 	slowRelays   bool // one has spoken while its clock was behind
 	skewedRelays bool // or while it was wrong in either way
@@ -35,6 +36,7 @@ func newLedger() ledger {
 	return ledger{
 		Bearers: make(map[string]*Device), Letters: make(map[wire.Ref]*Letter), byID: make(map[wire.ID][]*Letter),
 		acks: make(map[wire.ID][]*Ack), boxes: make(map[[32]byte]*letter.Box), stolen: make(map[uint64]bool), cursors: make(map[string]*cursor),
+		handedOn: make(map[[2]*world.Node][][]wire.Ref),
 	}
 }
 

@@ -94,14 +94,13 @@ func (a *sly) handIn(l host.Link) {
 	}
 	toRelay, acks := a.ByKey[l.Peer()] != nil, a.OneIn(3)
 	for _, letter := range letters {
-		card := letter.Message.From.Card.Bytes()
 		switch ack := letter.Ack(); {
 		case acks && ack != nil:
 			l.Send(a.showAck(pick(a.storm, ack.Sent), letter, l.Peer()))
 		case toRelay:
-			l.Send(handOn(&letter.Sent, card))
+			l.Send(a.parcelOf(letter))
 		default:
-			l.Send(&wire.Deliver{Letter: letter.Sent, Card: card, Behind: a.OneIn(8)})
+			l.Send(&wire.Deliver{Letter: letter.Sent, Card: letter.Message.From.Card.Bytes(), Behind: a.OneIn(8)})
 		}
 	}
 }
@@ -116,4 +115,11 @@ func (a *sly) showAck(ack wire.Answer, of *Letter, to roster.Key) wire.Frame {
 	return &wire.Delivered{Answer: ack}
 }
 
-func handOn(l *wire.Letter, card []byte) wire.Frame { return &wire.Upload{Letter: *l, Card: card} }
+// parcelOf hands on a letter with the ack that it follows, and says that this counts.
+func (a *sly) parcelOf(l *Letter) *wire.Parcel {
+	item := wire.HandedLetter{Letter: l.Sent}
+	if ack := a.ackOf(l.Sent.After.ID, l.Sent.ToKey); ack != nil {
+		item.Before = &wire.KeptAnswer{Answer: ack.Sent[0], Counts: true}
+	}
+	return &wire.Parcel{Letters: []wire.HandedLetter{item}, Cards: [][]byte{l.Message.From.Card.Bytes(), l.To.Card.Bytes()}}
+}
