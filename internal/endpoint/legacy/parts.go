@@ -105,9 +105,9 @@ func (r *Reader) read(m *partial) (start []byte, parts int) {
 	return start, parts
 }
 
-// whole is the message that a letter ends, if all its other parts are here.
-func (r *Reader) whole(o *opened, sender roster.Key) (m *rows.Message, complete bool) {
-	m = new(o.message)
+// whole is the message that a letter ends, if all its other parts are here. Last is what the letter itself has given.
+func (r *Reader) whole(o *opened, sender roster.Key, last *rows.Message) (m *rows.Message, complete bool) {
+	m = new(*last)
 	if o.label.parts <= 1 || !o.label.isLast() {
 		return m, o.label.isLast()
 	}

@@ -130,7 +130,7 @@ func (r *Reader) AskAbout(l *wire.Letter, sender *card.Card, m *rows.Message) (i
 		if before, exists := o.before(); exists {
 			ids = append(ids, before.ID(), r.expect(before.Segment.ID()))
 		}
-		if whole, ok := r.whole(o, sender.Key); ok {
+		if whole, ok := r.whole(o, sender.Key, m); ok {
 			ids = append(ids, fingerprintOf(sender.Key, whole))
 		}
 		return slices.Compact(ids)
@@ -166,22 +166,48 @@ func (r *Reader) Take(l *wire.Letter, sender *card.Card, m *rows.Message, ev inb
 	if l.Form == wire.Converted {
 		return r.takeConverted(l, sender, m, ev)
 	}
-	f, _ := formerIn(m.Fields)
-	written := f.asWritten(m)
-	m.ID, m.LongID, m.Fields = f.id, wire.ID{}, without(m.Fields, label.Former)
-	if ev.Mine(f.fingerprint) || hasTrace(r.env.Store, sender.Key, written, f.salt) || r.wasTakenHere(sender, &f) || r.predecessorHad(l, sender.Key, written, &f, ev) {
+	if r.IsRepeat(l, sender, m, ev) {
 		// Its fingerprint is not noted, or a thief could suppress the old letter by naming a place that was taken.
 		return inboxHide, nil
 	}
+	f, _ := formerIn(m.Fields)
+	written := f.asWritten(m)
+	m.ID, m.LongID, m.Fields = f.id, wire.ID{}, without(m.Fields, label.Former)
 	r.dropPartsOf(sender.Key, written)
 	return inboxShow, []wire.ID{fingerprintOf(sender.Key, written)}
 }
 
+// IsRepeat reports whether the message of such a letter has come before, in either form. If its large body is not
+// in m yet, a no is not final.
+func (r *Reader) IsRepeat(l *wire.Letter, sender *card.Card, m *rows.Message, ev inboxEvidence) bool {
+	if l.Form != wire.Converted {
+		f, _ := formerIn(m.Fields)
+		written := f.asWritten(m)
+		return ev.Mine(f.fingerprint) || hasTrace(r.env.Store, sender.Key, written, f.salt) ||
+			r.wasTakenHere(sender, written, &f) || r.predecessorHad(l, sender.Key, written, &f, ev)
+	}
+	o, err := r.open(l, sender)
+	if err != nil {
+		return false
+	}
+	whole, complete := r.whole(o, sender.Key, m)
+	if complete && (ev.Mine(fingerprintOf(sender.Key, whole)) || hasTrace(r.env.Store, sender.Key, whole, o.salt)) {
+		return true
+	}
+	if o.label.parts > 1 { // a part leaves no trace, so only its place tells
+		return r.placeTaken(sender.Name, o.place, ev)
+	}
+	if taken, sure := r.counted(sender, whole, o.place); sure {
+		return taken
+	}
+	return r.lostCopyTook(sender.Name, o.place.Segment.ID(), uint64(o.place.Number))
+}
+
 // wasTakenHere reports whether this phone, or a lost copy of it, took one of a resent message's old letters and
 // left no trace of it. A thief can forge runs, so they never hide an old letter itself.
-func (r *Reader) wasTakenHere(sender *card.Card, f *former) bool {
+func (r *Reader) wasTakenHere(sender *card.Card, written *rows.Message, f *former) bool {
 	return slices.ContainsFunc(f.sealings, func(s sealing) bool {
-		if taken, sure := r.counted(sender.Name, s.place); sure {
+		if taken, sure := r.counted(sender, written, s.place); sure {
 			return taken
 		}
 		var passed countRow
@@ -213,11 +239,8 @@ func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Messag
 	if !o.unguarded {
 		alsoAck = []wire.ID{o.place.ID()}
 	}
-	whole, complete := r.whole(o, sender.Key)
-	if complete && whole.Fields.Has(label.LargeBody) {
-		whole.Body = m.Body
-	}
-	if r.isRepeat(o, sender, whole, complete, ev) {
+	whole, complete := r.whole(o, sender.Key, m)
+	if r.IsRepeat(l, sender, m, ev) {
 		if complete {
 			r.dropPartsOf(sender.Key, whole)
 		}
@@ -242,20 +265,6 @@ func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Messag
 	return inboxShow, append(alsoAck, fingerprintOf(sender.Key, whole))
 }
 
-// isRepeat reports whether a converted letter has been taken before, in either form.
-func (r *Reader) isRepeat(o *opened, sender *card.Card, whole *rows.Message, complete bool, ev inboxEvidence) bool {
-	if complete && (ev.Mine(fingerprintOf(sender.Key, whole)) || hasTrace(r.env.Store, sender.Key, whole, o.salt)) {
-		return true
-	}
-	if o.label.parts > 1 { // a part leaves no trace, so only its place tells
-		return r.placeTaken(sender.Name, o.place, ev)
-	}
-	if taken, sure := r.counted(sender.Name, o.place); sure {
-		return taken
-	}
-	return r.lostCopyTook(sender.Name, o.place.Segment.ID(), uint64(o.place.Number))
-}
-
 // hasTurn reports whether the letter before has been taken, or can never come. A saved letter's predecessor is on
 // an honest owner until it is acknowledged, so one that all three owners lack is gone.
 func (r *Reader) hasTurn(o *opened, from string, ev inboxEvidence) bool {
@@ -278,9 +287,13 @@ func (r *Reader) placeTaken(from string, p old.Place, ev inboxEvidence) bool {
 // counted is for a message without a trace. It is sure if the store had passed that place before its conversion.
 // If the store still has a trace of every letter that it took there, this message was not among them. Another
 // copy of its sender had then used the same place.
-func (r *Reader) counted(from string, p old.Place) (taken, sure bool) {
+func (r *Reader) counted(sender *card.Card, m *rows.Message, p old.Place) (taken, sure bool) {
 	const day = 24 * 60 * 60
-	row := r.segmentRow(from, p.Segment.ID())
+	row := r.segmentRow(sender.Name, p.Segment.ID())
+	// A message's trace covers its body, which the relays may no longer have. But its blob left a trace too.
+	if body, large := m.Fields.LargeBody(); large && r.env.Store.Get(rows.BlobKey(sender.Key, body.Blob)) != nil {
+		return true, row.count >= p.Number
+	}
 	traced := row.summed >= p.Number && row.index+traceDays*day > uint64(max(r.env.Keeper.Now().Unix(), 0))
 	return !traced, row.count >= p.Number
 }
