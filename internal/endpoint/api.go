@@ -14,7 +14,7 @@ func (e *Endpoint) Import(data []byte, done func(error)) { e.env.Keeper.Offer(da
 // Stop stores the time floor. The host is closed after it, and the store after that.
 func (e *Endpoint) Stop(done func()) {
 	e.outbox.Stop()
-	e.inbox.Blobs().Downloads().Save()
+	e.inbox.Files().Downloads().Save()
 	e.env.Keeper.Stop(done)
 }
 
@@ -44,7 +44,7 @@ func (e *Endpoint) Searched() bool { return !e.offline && e.fresh.Searched() }
 func (e *Endpoint) WatchArrivals() func() (known, arriving bool) {
 	answered, last := e.links.AskLead(), e.inbox.Taken()
 	return func() (bool, bool) {
-		arriving := e.inbox.Taken() != last || e.inbox.Blobs().Downloads().Busy()
+		arriving := e.inbox.Taken() != last || e.inbox.Files().Downloads().Busy()
 		return arriving || answered(), arriving
 	}
 }
@@ -70,6 +70,9 @@ func (e *Endpoint) Inbox(after uint64, limit int) []Incoming { return e.inbox.Li
 // CheckPosition returns ErrVoidPosition unless a program may go on from a position of the inbox.
 // The id is that of the message which the program saw there, or empty.
 func (e *Endpoint) CheckPosition(pos uint64, id string) error { return e.inbox.CheckPosition(pos, id) }
+
+// CheckCursor returns the position of a message's cursor, or ErrVoidPosition if going on from there could skip mail.
+func (e *Endpoint) CheckCursor(cursor string) (uint64, error) { return e.inbox.CheckCursor(cursor) }
 
 // Delete takes a message out of the inbox. Its position is not used again.
 func (e *Endpoint) Delete(pos uint64, done func(found bool)) { e.inbox.Delete(pos, done) }

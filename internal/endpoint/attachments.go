@@ -28,15 +28,15 @@ func (e *Endpoint) Attachments() Attachments { return Attachments{e} }
 func (a Attachments) Shelf() *shelf.Shelf { return a.e.shelf }
 
 // SetLimit puts off the attachments that are larger than so many bytes, or with zero none.
-func (a Attachments) SetLimit(bytes int64) { a.e.inbox.Blobs().SetLimit(bytes) }
+func (a Attachments) SetLimit(bytes int64) { a.e.inbox.Files().SetLimit(bytes) }
 
 // Decline gives up an attachment in the inbox, and erases what has come of it. A Sync must follow.
 func (a Attachments) Decline(pos uint64, index int) error {
-	return a.e.inbox.Blobs().Decline(pos, index)
+	return a.e.inbox.Files().Decline(pos, index)
 }
 
 // Fetch asks for an attachment in the inbox, whatever the limit.
-func (a Attachments) Fetch(pos uint64, index int) error { return a.e.inbox.Blobs().Fetch(pos, index) }
+func (a Attachments) Fetch(pos uint64, index int) error { return a.e.inbox.Files().Fetch(pos, index) }
 
 // Received finds an attachment in the inbox that is whole.
 func (a Attachments) Received(pos uint64, index int) (label.Attachment, error) {

@@ -5,11 +5,10 @@
 //	fresh       makes sure that the roster is the newest
 //	directory   finds and keeps cards
 //	outbox      stores, seals and uploads messages until they are delivered
-//	receive     takes in and acknowledges what is delivered
+//	inbox       takes in and answers what is delivered, and finds out that the device went back
 //	shelf       keeps blobs: attachments and large bodies
 //	bulk        moves them over the link
 //	fetch       gets those that received letters name
-//	history     finds out that the device was restored, replaced or copied
 //	expiry      erases messages whose time is up
 //	index       finds mail by conversation, recipient, post or text
 //	teams       keeps and spreads the lists of teams
@@ -26,12 +25,11 @@ import (
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/expiry"
 	"tideline.example/driftwood/internal/endpoint/fresh"
-	"tideline.example/driftwood/internal/endpoint/history"
+	"tideline.example/driftwood/internal/endpoint/inbox"
 	"tideline.example/driftwood/internal/endpoint/index"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/neighbours"
 	"tideline.example/driftwood/internal/endpoint/outbox"
-	"tideline.example/driftwood/internal/endpoint/receive"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/endpoint/teams"
@@ -70,8 +68,7 @@ type Endpoint struct {
 	fresh      *fresh.Monitor
 	cards      *directory.Directory
 	outbox     *outbox.Outbox
-	inbox      *receive.Inbox
-	history    *history.History
+	inbox      *inbox.Inbox
 	expiry     *expiry.Schedule
 	neighbours *neighbours.Set
 	index      *index.Index
@@ -120,14 +117,13 @@ func New(config Config) (*Endpoint, error) {
 	e.index.Build(salvaged)
 	e.outbox.Load()
 	if salvaged || restored {
-		e.history.Rewound(restored)
+		e.inbox.History().Rewound(restored)
 	}
 	e.expiry.Start()
-	e.inbox.Blobs().SetLimit(config.FetchLimit)
+	e.inbox.Files().SetLimit(config.FetchLimit)
 	e.inbox.ReadKept()
 	if !e.offline {
-		e.history.Start()
-		e.history.SkipIfRewound()
+		e.inbox.Start()
 		e.fresh.Start(config.Brief)
 		e.links.FollowRoster()
 		e.links.Tend()
@@ -142,22 +138,22 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 	e.neighbours = neighbours.New(e.env)
 	e.shelf = shelf.Open(e.env)
 	e.links = links.New(e.env, links.Hooks{
-		Card:    func() *card.Card { return e.cards.Own() },
-		Revoked: func() bool { return e.cards.Revoked() },
-		Stamp:   func() *wire.Stamp { return e.history.Stamp() },
+		Card:     func() *card.Card { return e.cards.Own() },
+		Revoked:  func() bool { return e.cards.Revoked() },
+		Greeting: func(owner roster.Key) *wire.Greeting { return e.inbox.History().Greeting(owner) },
 		Opened: func(p *links.Path, first bool) {
 			if first {
 				e.cards.ResumeSearches()
 			}
 			e.fresh.AskThrough(p)
 			e.outbox.Resume()
-			e.inbox.Blobs().Downloads().PathsChanged()
+			e.inbox.PathsChanged()
 		},
 		Ready: func(p *links.Path) { e.fresh.AskThrough(p) },
 		Lost: func(lost []*links.Path) {
 			e.cards.PathsLost(lost...)
 			e.outbox.PathsLost(lost)
-			e.inbox.Blobs().Downloads().PathsChanged()
+			e.inbox.PathsChanged()
 		},
 		Demoted: func(p *links.Path) {
 			e.cards.PathsLost(p)
@@ -188,37 +184,25 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 	})
 	e.outbox = outbox.New(e.env, outbox.Parts{
 		Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Fresh: e.fresh,
-		Breaks: func() uint64 { return e.history.Breaks() },
+		Breaks: func() uint64 { return e.inbox.History().Breaks() },
 	})
 	e.teams = teams.New(e.env, e.cards, e.outbox, teams.Hooks{
-		Wrote: e.index.Wrote, Joined: e.index.Raise, WasRestored: func() bool { return e.history.WasRestored() },
-		RestoreUnconfirmed: func() bool { return e.history.Unconfirmed() },
+		Wrote: e.index.Wrote, Joined: e.index.Raise, WasRestored: func() bool { return e.inbox.History().WasRestored() },
+		RestoreUnconfirmed: func() bool { return e.inbox.History().Unconfirmed() },
 	})
-	e.history = history.New(e.env, e.links, counts, own, history.Hooks{
-		Skip: func(bound uint64, late bool) { e.inbox.Skip(bound, late) },
+	parts := inbox.Parts{Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf}
+	e.inbox = inbox.New(e.env, parts, inbox.Hooks{
 		WentBack: func() {
-			e.inbox.WentBack()
 			e.outbox.WentBack()
 			e.teams.WentBack()
 		},
-		Changed: e.reportStatus,
+		Changed:  e.reportStatus,
+		Report:   e.outbox.Report,
+		Reported: e.outbox.TakeReport,
+		Post:     e.teams.TakePost,
+		TeamNews: e.teams.TakeNews,
+		Annotate: e.teams.Annotate,
 	})
-	e.inbox = receive.New(e.env, e.links, e.cards, counts, e.expiry, e.index, receive.Hooks{
-		Cramped:        e.reportStatus,
-		Advancing:      e.history.BeforePosition,
-		Advanced:       e.history.KeepAhead,
-		Committing:     e.history.Renew,
-		Stamp:          e.history.Unshown,
-		Untraced:       e.history.Untraced,
-		FoundGap:       e.history.FoundGap,
-		RestoredWithin: e.history.RestoredWithin,
-		Report:         e.outbox.Report,
-		Reported:       e.outbox.TakeReport,
-		Post:           e.teams.TakePost,
-		TeamNews:       e.teams.TakeNews,
-		Annotate:       e.teams.Annotate,
-	})
-	e.inbox.UseShelf(e.shelf)
 }
 
 // trustChanged follows a new roster, or a change in what the clock allows.
@@ -275,15 +259,10 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	}
 	e.links.Heard(p)
 	e.outbox.Received(p, frame)
+	e.inbox.Received(p, frame)
 	switch f := frame.(type) {
-	case *wire.OldDeliver:
-		e.inbox.TakeLetter(p, f)
-	case *wire.Have:
-		e.inbox.TakeNotice(p, f)
 	case *wire.Chunks:
-		e.inbox.Blobs().Downloads().TakeChunks(p, f)
-	case *wire.OldClaimNotice:
-		e.inbox.Blobs().TakeNotice(p, f)
+		e.inbox.Files().Downloads().TakeChunks(p, f)
 	case *wire.FreshnessProofs:
 		e.fresh.TakeProofs(f)
 	case *wire.Roll:
@@ -292,18 +271,7 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 		e.links.Overload().TakeSlowDown(p, f)
 	case *wire.Welcome:
 		e.links.TakeWelcome(p, f)
-		e.history.TakeWelcome(p)
-		e.inbox.Survey()
-	case *wire.KeptStamp:
-		e.history.TakeKept(f.Stamp)
-	case *wire.DeviceStamps:
-		e.history.TakePredecessor(f)
-	case *wire.LastAcks:
-		e.inbox.TakeLastAcks(p, f)
-	case *wire.OldSenders:
-		e.inbox.TakeSenders(p, f)
-	case *wire.Earlier:
-		e.inbox.TakeEarlier(p, f)
+		e.inbox.TakeWelcome(p)
 	case *wire.Cards:
 		e.cards.TakeCards(p, f)
 	case *wire.Unknown:

@@ -46,6 +46,7 @@ var (
 	ErrUndelivered  = report.ErrUndelivered
 	ErrLeft         = report.ErrLeft
 	ErrVoidPosition = report.ErrVoidPosition
+	ErrBadCursor    = report.ErrBadCursor
 )
 
 // The kinds of event.

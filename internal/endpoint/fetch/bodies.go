@@ -9,15 +9,24 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A letter whose body is a blob is counted only once that is whole. Until then the blob is held for a
+// A letter whose body is a blob is taken only once that is whole. Until then the blob is held for a
 // message that no user can see or delete, so such blobs are bounded, in number and in age.
 
 // mostBodies is for one sender. An honest one has a body under way for each time that it was restored.
 const mostBodies = 8
 
+// Progress is what has become of a body.
+type Progress uint8
+
+const (
+	Partial Progress = iota // more of it has come
+	Whole
+	Stalled // two owners lack the rest, or the disk has no room for it
+)
+
 // Body returns a letter's body, or starts to fetch it and returns nil. BodyMoved follows.
-func (f *Fetcher) Body(l Letter, body blob.Secret) []byte {
-	b, from := body.Blob, l.From
+func (f *Fetcher) Body(from roster.Key, message wire.ID, body blob.Secret) []byte {
+	b := body.Blob
 	if f.shelf.Whole(b) {
 		if plain := f.shelf.Read(body); plain != nil {
 			return plain
@@ -29,7 +38,7 @@ func (f *Fetcher) Body(l Letter, body blob.Secret) []byte {
 		f.shelf.Hold(b)
 	}
 	w := f.wantFor(b)
-	w.bodyFrom, w.bodyIn, w.since = from, l.Ack, f.begin()
+	w.bodyFrom, w.bodyOf, w.since = from, message, f.begin()
 	f.save(w)
 	f.review(w)
 	return nil
@@ -44,14 +53,11 @@ func (f *Fetcher) BodyUsed(b wire.Blob) {
 	}
 }
 
-// BodyPassed lets go of a body if a segment's count has jumped over the letter that waited for it.
-func (f *Fetcher) BodyPassed(b wire.Blob, segment wire.SegmentID, count int) bool {
-	w := f.wants[b]
-	passed := w != nil && w.bodyIn.Segment == segment && w.bodyIn.Acked <= count
-	if passed {
+// BodyPassed lets go of a body whose message has become known without it.
+func (f *Fetcher) BodyPassed(b wire.Blob, message wire.ID) {
+	if w := f.wants[b]; w != nil && w.bodyOf == message {
 		f.BodyUsed(b)
 	}
-	return passed
 }
 
 // dropStaleBodies also makes room for one more from a sender. The newest makes way, since relays deliver
@@ -67,9 +73,6 @@ func (f *Fetcher) dropStaleBodies(from roster.Key) {
 		}
 	}
 }
-
-// Stranded reports whether a blob has stood still for a while, and two owners say that they lack the rest.
-func (f *Fetcher) Stranded(b wire.Blob) bool { return f.downloads.Stranded(b) }
 
 // Wants reports whether a blob is wanted, and is not in its message yet.
 func (f *Fetcher) Wants(b wire.Blob) bool { return f.wants[b] != nil }

@@ -3,83 +3,81 @@ package fetch
 import (
 	"slices"
 
-	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
-// mostClaims bounds those that wait for one blob. Any more are acknowledged on their owners' notices.
-const mostClaims = 16
+// mostClaims bounds those that wait for one blob. Any more are answered on their owners' notices.
+const mostClaims = 256
 
-// A Letter is one that this device has counted.
-type Letter struct {
-	From roster.Key
-	wire.Ack
+// A Claim is a sender's hold on a blob at the relays, for one message. It lasts until this device answers it.
+type Claim struct {
+	From        string
+	Message, ID wire.ID
 }
 
-// An owedAck is what it takes to acknowledge a claim.
-type owedAck struct {
-	claim  wire.ClaimID
-	letter wire.Token
+func (v *Claim) Code(c *wire.Coder) { c.Name(&v.From); c.Fixed(v.Message[:]); c.Fixed(v.ID[:]) }
+
+// Named leaves a trace of a blob that a message from a key has named.
+func (f *Fetcher) Named(from roster.Key, b wire.Blob) {
+	f.env.PutTrace(rows.BlobKey(from, b), rows.Trace{}, nil)
 }
 
-func (a *owedAck) Code(c *wire.Coder) { c.Fixed(a.claim[:]); c.Fixed(a.letter[:]) }
+// WasNamed tells a blob that this store has dealt with from one whose message fell in a gap.
+func (f *Fetcher) WasNamed(from roster.Key, b wire.Blob) bool {
+	return f.env.Store.Get(rows.BlobKey(from, b)) != nil
+}
 
-func (f *Fetcher) claimOn(l Letter, b wire.Blob) owedAck {
-	own := f.env.Identity
-	terms := wire.OldClaim{
-		From: l.From, To: own.Name, ToKey: own.KeyID(), Recipient: roster.KeyOf(own.Key),
-		Subject: wire.Subject{Blob: b, Segment: l.Segment, Seq: l.Acked},
+// Outcome is the answer to a claim on a blob that is no longer wanted. A sender must not hear that one came if it never came whole.
+func (f *Fetcher) Outcome(b wire.Blob) wire.AnswerKind {
+	if f.gaveUp(b) {
+		return wire.FileMissed
 	}
-	return owedAck{proof.ClaimID(&terms), l.Token}
+	return wire.FileCame
 }
 
-// Counted takes the claims of a letter, after its message has held what it wants of the blobs.
-func (f *Fetcher) Counted(l Letter, blobs []wire.Blob) {
-	for _, b := range blobs {
-		f.env.PutTrace(rows.BlobKey(l.From, b), rows.Trace{}, nil)
-		f.owe(f.claimOn(l, b), b, nil)
-	}
-}
-
-// owe acknowledges a claim now, or once its blob is no longer wanted.
-func (f *Fetcher) owe(claim owedAck, b wire.Blob, asker *links.Path) {
+// Owe answers a claim now, or once its blob is no longer wanted.
+func (f *Fetcher) Owe(claim Claim, b wire.Blob) {
 	switch w := f.wants[b]; {
 	case w == nil:
-		f.acknowledge(claim, f.gaveUp(b), asker)
-	case len(w.claims) < mostClaims && !slices.Contains(w.claims, claim):
-		w.claims = append(w.claims, claim)
+		f.hooks.Answer(claim, f.Outcome(b))
+	case len(w.claims) < mostClaims && f.owed[claim.ID] == nil:
+		w.claims, w.answered, f.owed[claim.ID] = append(w.claims, claim), false, w
 		f.save(w)
 	}
 }
 
-// TakeNotice answers an owner that has a claim on a letter which this device has counted.
-func (f *Fetcher) TakeNotice(from *links.Path, l Letter, b wire.Blob) {
-	claim, w := f.claimOn(l, b), f.wants[b]
-	if w == nil && f.env.Store.Get(rows.BlobKey(l.From, b)) == nil {
-		f.acknowledge(claim, true, from)
-		return
-	}
-	f.owe(claim, b, from)
-	if w != nil {
-		f.review(w)
-	}
+// Remind follows an owner's notice of a claim on a blob that is wanted. That owner has the blob, so it is asked for again.
+func (f *Fetcher) Remind(claim Claim, b wire.Blob) {
+	f.Owe(claim, b)
+	f.review(f.wants[b])
 }
 
-// acknowledge waits as a letter's ack does, since it carries one. Unless one relay has asked, it takes two
-// ways (rule 17).
-func (f *Fetcher) acknowledge(claim owedAck, missed bool, asker *links.Path) {
-	f.hooks.Commit(func() {
-		ack := &wire.ClaimAck{Claim: claim.claim, Missed: missed, Letter: claim.letter}
-		proof.SignClaimAck(f.env.Identity.Key, ack)
-		if asker != nil {
-			asker.Send(ack)
-			return
-		}
-		for _, p := range f.links.Ranked()[:min(len(f.links.Ranked()), 2)] {
-			p.Send(ack)
-		}
-	})
+// Owes reports whether a claim waits for its blob.
+func (f *Fetcher) Owes(claim wire.ID) bool { return f.owed[claim] != nil }
+
+// Claims lists all that do.
+func (f *Fetcher) Claims() (claims []Claim) {
+	for _, w := range f.order {
+		claims = append(claims, w.claims...)
+	}
+	return claims
+}
+
+// Answered takes the news that a lost store had answered a claim that is owed. The relays have then deleted the blob,
+// unless another claim keeps it. So it shows as lost at once, and is still fetched if they have it.
+func (f *Fetcher) Answered(id wire.ID) Claim {
+	w := f.owed[id]
+	at := slices.IndexFunc(w.claims, func(c Claim) bool { return c.ID == id })
+	claim := w.claims[at]
+	w.claims = slices.Delete(w.claims, at, at+1)
+	delete(f.owed, id)
+	if len(w.claims) == 0 && len(w.positions) > 0 {
+		w.answered = true
+		f.setLapsed(w, true)
+		f.show(w)
+	}
+	f.save(w)
+	return claim
 }

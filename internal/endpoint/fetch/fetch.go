@@ -1,7 +1,7 @@
-// Package fetch gets the blobs that a device's letters name, and acknowledges their claims (rule 20).
+// Package fetch gets the blobs that a device's letters name, and answers their claims.
 //
 // A blob is wanted from the moment that a letter names it until it is whole, or until every message that
-// names it has declined it or is deleted. Then its claims are acknowledged. A trace of each blob stays,
+// names it has declined it or is deleted. Then its claims are answered. A trace of each blob stays,
 // to tell one that was dealt with from one whose letter fell in a gap.
 package fetch
 
@@ -29,9 +29,8 @@ import (
 type Hooks struct {
 	Changed   func(pos uint64) // a message's attachments have another state, or more bytes
 	Awaited   func(pos uint64) // Awaits has another answer for one of them; it may write
-	Restored  func() bool      // the device has lately gone back to a backup
-	BodyMoved func(b wire.Blob, whole bool)
-	Commit    func(then func()) // syncs, and tells the user of all that is in the inbox
+	BodyMoved func(wire.Blob, Progress)
+	Answer    func(Claim, wire.AnswerKind) // once all that is written is on disk
 }
 
 // A Fetcher is the blobs that a device still wants.
@@ -45,6 +44,7 @@ type Fetcher struct {
 
 	wants    map[wire.Blob]*want
 	order    []*want
+	owed     map[wire.ID]*want  // by claim
 	unsynced map[wire.Blob]bool // whole, but not yet on disk
 	limit    int64
 	roomLook host.Alarm
@@ -52,14 +52,15 @@ type Fetcher struct {
 
 type want struct {
 	blob      wire.Blob
-	claims    []owedAck
+	claims    []Claim
 	positions []uint64   // of the messages that have it as an attachment
 	bodyFrom  roster.Key // the sender of a letter that waits for it as its body, or zero
-	bodyIn    wire.Ack   // that letter's segment and number
+	bodyOf    wire.ID    // that letter's
 	since     time.Time
 	home      roster.Key // stands for the home relays of that time
 	urged     bool       // the user has asked for it, whatever the limit
 	lapsed    bool       // it was shown as lost, and none of it has come since
+	answered  bool       // a lost store had answered its claims
 
 	wait     wait
 	shownAt  time.Duration
@@ -86,17 +87,21 @@ var waitReasons = [...]string{
 
 func (w *want) Code(c *wire.Coder) {
 	w.blob.Code(c)
-	wire.List(c, &w.claims, mostClaims, (*owedAck).Code)
+	// Releases before 3 kept claims here, and a segment below. The owners' notices stand in for those claims.
+	wire.List(c, new([][32]byte), 16, func(old *[32]byte, c *wire.Coder) { c.Fixed(old[:]) })
 	wire.List(c, &w.positions, 1<<24, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
 	c.Fixed(w.bodyFrom[:])
 	c.Time(&w.since)
-	c.Flags(&w.urged, &w.lapsed)
+	c.Flags(&w.urged, &w.lapsed, &w.answered)
 	if c.More() {
-		c.Fixed(w.bodyIn.Segment[:])
-		wire.Int(c, &w.bodyIn.Acked, wire.MaxSeq)
+		c.Fixed(w.bodyOf[:])
+		c.Uint(new(uint64))
 	}
 	if c.More() {
 		c.Fixed(w.home[:])
+	}
+	if c.More() {
+		wire.List(c, &w.claims, mostClaims, (*Claim).Code)
 	}
 }
 
@@ -106,7 +111,8 @@ func (w *want) isBody() bool { return w.bodyFrom != roster.Key{} }
 
 // New reads what is wanted. It fetches nothing until Start.
 func New(env *env.Env, links *links.Set, shelf *shelf.Shelf, lives *expiry.Schedule, hooks Hooks) *Fetcher {
-	f := &Fetcher{env: env, links: links, shelf: shelf, lives: lives, hooks: hooks, wants: make(map[wire.Blob]*want), unsynced: make(map[wire.Blob]bool)}
+	f := &Fetcher{env: env, links: links, shelf: shelf, lives: lives, hooks: hooks}
+	f.wants, f.owed, f.unsynced = make(map[wire.Blob]*want), make(map[wire.ID]*want), make(map[wire.Blob]bool)
 	f.downloads = bulk.NewDownloader(env, links, shelf, bulk.DownloadHooks{Moved: f.moved, Lacking: f.lacking})
 	record.Each(env.Store, rows.FetchTable, func(_, value []byte) {
 		w := new(want)
@@ -115,6 +121,9 @@ func New(env *env.Env, links *links.Set, shelf *shelf.Shelf, lives *expiry.Sched
 			w.wait = noLetter
 		}
 		f.wants[w.blob], f.order = w, append(f.order, w)
+		for _, claim := range w.claims {
+			f.owed[claim.ID] = w
+		}
 	})
 	f.dropStaleBodies(roster.Key{})
 	return f
@@ -176,7 +185,7 @@ func (f *Fetcher) Release(b wire.Blob, pos uint64) {
 	f.shelf.Release(b)
 }
 
-// gaveUp reports whether a blob that is no longer wanted never came whole. Its sender must not hear that it did.
+// gaveUp reports whether a blob that is no longer wanted never came whole.
 func (f *Fetcher) gaveUp(b wire.Blob) bool { return f.env.Store.Get(rows.GivenUpKey(b)) != nil }
 
 // Awaits reports whether an attachment is still to come: it is neither whole, nor given up, nor lost.
@@ -189,7 +198,7 @@ func (f *Fetcher) Awaits(b wire.Blob) bool {
 func (f *Fetcher) Urge(b wire.Blob) {
 	if w := f.wants[b]; w != nil {
 		w.urged = true
-		f.setLapsed(w, false)
+		f.setLapsed(w, w.answered && w.lapsed)
 		f.save(w)
 		f.review(w)
 	}
@@ -206,7 +215,8 @@ func (f *Fetcher) settle(w *want) {
 	delete(f.wants, w.blob)
 	f.order = slices.DeleteFunc(f.order, func(other *want) bool { return other == w })
 	for _, claim := range w.claims {
-		f.acknowledge(claim, f.gaveUp(w.blob), nil)
+		delete(f.owed, claim.ID)
+		f.hooks.Answer(claim, f.Outcome(w.blob))
 	}
 }
 
@@ -288,12 +298,15 @@ func (f *Fetcher) moved(b wire.Blob) {
 		f.settle(w)
 		f.tellAwaited(positions)
 		if w.isBody() {
-			f.hooks.BodyMoved(b, true)
+			f.hooks.BodyMoved(b, Whole)
 		}
 	case !f.roomFor(w) || !f.downloads.Started(b):
 		f.review(w) // what has come was not all stored, or damage has cost some
+		if w.isBody() {
+			f.hooks.BodyMoved(b, Stalled)
+		}
 	case w.isBody():
-		f.hooks.BodyMoved(b, false)
+		f.hooks.BodyMoved(b, Partial)
 	case f.env.Now()-w.shownAt >= timers.ShowProgress:
 		w.shownAt = f.env.Now()
 		for _, pos := range w.positions {
@@ -303,11 +316,14 @@ func (f *Fetcher) moved(b wire.Blob) {
 }
 
 // lacking shows an attachment as lost once an upload of it to the present owners would have expired. Until
-// then even a restored device can't tell one that it had fetched from one whose sender is away. That makes no ack:
-// two relays may be wrong, and a notice starts the download again.
+// then its sender may only be away. That makes no answer: two relays may be wrong, and a notice starts the download again.
 func (f *Fetcher) lacking(b wire.Blob) {
 	w := f.wants[b]
-	if w == nil || w.isBody() {
+	if w == nil || w.answered {
+		return
+	}
+	if w.isBody() {
+		f.hooks.BodyMoved(b, Stalled)
 		return
 	}
 	if home := f.homeSum(); w.home != home && !w.lapsed { // new owners may still be being filled
@@ -342,10 +358,10 @@ func (f *Fetcher) Describe(b wire.Blob, a *report.Attachment) {
 		a.State = report.Complete
 	case w == nil:
 		a.State, a.Reason = report.Lost, "this device's disk has damaged it: ask its sender for it again"
+	case w.lapsed && w.answered:
+		a.State, a.Reason = report.Lost, "this device had fetched or declined it before it was restored, so "+waitReasons[lost]
 	case w.lapsed:
 		a.State, a.Reason = report.Lost, waitReasons[lost]
-	case f.hooks.Restored() && f.Stranded(b):
-		a.Reason = "the relays lack it: its sender is away, or this device had fetched it before it was restored"
 	default:
 		a.Reason = waitReasons[w.wait]
 	}

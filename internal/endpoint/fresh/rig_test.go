@@ -56,7 +56,7 @@ func start(t *testing.T, cells int, trip time.Duration) *rig {
 	r := &rig{Rig: envtest.New(t, cells), trip: trip, accepts: all, answers: all, proves: all, rolls: all, absent: none, read: make(map[*envtest.Link]int)}
 	nothing := func() {}
 	r.set = links.New(r.Env, links.Hooks{
-		Card: func() *card.Card { return r.Card }, Revoked: func() bool { return r.revoked }, Stamp: func() *wire.Stamp { return nil },
+		Card: func() *card.Card { return r.Card }, Revoked: func() bool { return r.revoked }, Greeting: func(roster.Key) *wire.Greeting { return nil },
 		Opened: func(p *links.Path, _ bool) { r.AskThrough(p) }, Ready: func(*links.Path) {}, Lost: func([]*links.Path) {},
 		Demoted: func(*links.Path) {}, Detoured: func(string) {}, Tended: func() { r.ConsiderSweep() }, Changed: nothing,
 	})

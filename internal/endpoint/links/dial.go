@@ -194,7 +194,7 @@ func (l *Set) Fail(p *Path) {
 	}
 	if s := p.seat; s != nil {
 		a := p.attempt()
-		a.putOffUntil, a.dropped = 0, p.state == shakingHands
+		a.putOffUntil, a.dropped, a.unreachable = 0, p.state == shakingHands, !p.Opened()
 		if p.Welcomed() && l.env.Now()-p.since > timers.Steady {
 			a.failures = 0
 		}

@@ -53,12 +53,23 @@ const (
 )
 
 // Allow pays for what a relay has sent, or will send.
-func (g *grant) Allow(bytes int) { g.spent = max(g.spent-bytes, -2*wire.MaxPart) }
+func (g *grant) Allow(bytes int) {
+	g.spent = max(g.spent-bytes, -2*wire.MaxPart)
+	g.settled()
+}
+
+// settled ends the time to pay, once nothing is owed. Otherwise that time could run out just as the next bytes are
+// read, and before the frames in them have been looked at.
+func (g *grant) settled() {
+	if g.spent <= leastOverrun {
+		g.overrun.Stop()
+	}
+}
 
 // noteSent allows for a request's answers.
 func (p *Path) noteSent(frame wire.Frame) {
 	switch f := frame.(type) {
-	case *wire.OldUpload, *wire.OldOffer, *wire.OldOfferClaim, *wire.Lookup:
+	case *wire.Upload, *wire.Offer, *wire.OfferClaim, *wire.Ask, *wire.Lookup:
 		p.addDoubtful(carriedBytes)
 		p.Allow(answersBytes)
 	case *wire.FreshnessRequest:
@@ -95,32 +106,45 @@ func (p *Path) noteFetch(f *wire.Fetch) {
 // excusable leaves out any padding.
 func excusable(frame wire.Frame) int { return min(Cost(frame), 2*wire.MaxPart) }
 
-// Excuse pays for true mail that the device could not take yet.
-func (p *Path) Excuse(frame wire.Frame) { p.Allow(excusable(frame)) }
+// A Use is what the inbox made of a frame. One that it says nothing of is left unpaid.
+type Use uint8
 
-// Doubt is for a letter whose sender's card the device can't check. A relay that holds another roster may be right
-// to push it. But anyone can make up a card, so the letter is not paid for.
-func (p *Path) Doubt(f *wire.OldDeliver) {
-	if env := p.set.env; env.Keeper.PeerVersion(p.link) != env.Roster().Version {
-		p.addDoubtful(excusable(f))
+const (
+	NewLetter Use = iota // a letter that the device did not have
+	Needed               // true, and asked for or news
+	Copy                 // a letter that another way has just brought, or a notice of it
+	Stale                // a letter that the device answered long ago, which this relay may not know
+	Unchecked            // a letter that the device cannot check, for which the relay may not be to blame
+)
+
+// Account pays a relay for a frame, as far as it was of use.
+func (p *Path) Account(frame wire.Frame, use Use) {
+	l := p.set
+	switch use {
+	case NewLetter:
+		delivered, isLetter := frame.(*wire.Deliver)
+		l.Pushed(p, isLetter && len(delivered.Letter.Seal) <= pace.SmallSealed)
+	case Needed:
+		p.Allow(min(Cost(frame), 4*wire.MaxPart))
+	case Copy:
+		p.Allow(excusable(frame))
+		l.Repeated(p)
+	case Stale:
+		l.excuseRepeat(p, excusable(frame))
+		l.Repeated(p)
+	case Unchecked:
+		p.addDoubtful(excusable(frame))
 	}
 }
 
-// Unsure is for mail that a device which went back can't check, or must be shown again. It is not paid for either.
-func (p *Path) Unsure(frame wire.Frame) { p.addDoubtful(excusable(frame)) }
-
 func (g *grant) addDoubtful(bytes int) { g.doubtful = min(g.doubtful+bytes, 1<<30) }
 
-// Owes reports whether the relay has sent anything that is not paid for.
-func (p *Path) Owes() bool { return p.spent > 0 }
-
-// ExcuseRepeat is for a true letter that the device has already, from a relay that it has not told so.
+// excuseRepeat is for a letter that the device has already, from a relay that it has not told so.
 //
 // The lead was asked to push all that it holds, so its letter is paid for, and the standbys' copies too. But a lead
 // that has many loses its place, or a liar could fill the link with old mail. A standby may be pushing what comes
 // before a letter that it was asked for, so it is not paid, and not blamed either.
-func (l *Set) ExcuseRepeat(p *Path, f *wire.OldDeliver) {
-	cost := excusable(f)
+func (l *Set) excuseRepeat(p *Path, cost int) {
 	if p != l.mailLead() {
 		p.addDoubtful(cost)
 		return
@@ -216,4 +240,5 @@ func (p *Path) Earned() {
 		}
 	}
 	p.spent, p.latest = min(p.spent, 0), 0
+	p.settled()
 }

@@ -12,13 +12,14 @@ import (
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // Hooks connect a Set to the rest of the endpoint.
 type Hooks struct {
-	Card    func() *card.Card // this device's
-	Revoked func() bool
-	Stamp   func() *wire.Stamp // of this start of the device, for its home relays
+	Card     func() *card.Card // this device's
+	Revoked  func() bool
+	Greeting func(owner roster.Key) *wire.Greeting // for a home relay
 
 	Opened   func(p *Path, first bool) // first if the device had no other path
 	Ready    func(*Path)               // a relay that was catching up now serves
@@ -108,6 +109,13 @@ func (l *Set) HomeUntried() bool {
 	return slices.ContainsFunc(l.seats, func(s *seat) bool { return !s.direct.isOpen() && s.direct.failures == 0 })
 }
 
+// Unreachable reports whether the last dial to a home relay has failed, and no tunnel reaches it.
+func (l *Set) Unreachable(relay roster.Key) bool {
+	return slices.ContainsFunc(l.seats, func(s *seat) bool {
+		return s.relay.Key == relay && s.direct.failures > 0 && s.direct.unreachable && !s.tunnel.isOpen()
+	})
+}
+
 // HomeHolds reports whether a connected home relay holds at least that version of the roster.
 func (l *Set) HomeHolds(version uint64) bool {
 	return slices.ContainsFunc(l.ranked, func(p *Path) bool { return p.seat != nil && l.env.Keeper.PeerVersion(p.link) >= version })
@@ -121,8 +129,8 @@ func (l *Set) Opened(p *Path) {
 	l.env.Keeper.Greet(p.link)
 	hello := &wire.Hello{Card: l.hooks.Card().Bytes()}
 	if p.AtHome() {
-		hello.Stamp = l.hooks.Stamp()
-		p.attempt().putOffUntil = 0
+		hello.Greeting = l.hooks.Greeting(p.relay.Key)
+		p.attempt().putOffUntil, p.attempt().unreachable = 0, false
 	}
 	p.link.Send(hello)
 	p.awaitAnswer(p.slowAnswer())

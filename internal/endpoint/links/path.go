@@ -68,6 +68,9 @@ func (p *Path) Relay() roster.Relay { return p.relay }
 // AtHome reports whether the relay is in this device's cell. Otherwise it is a guest.
 func (p *Path) AtHome() bool { return p.seat != nil }
 
+// Owner is the relay's key, and whether it keeps this device's mailbox.
+func (p *Path) Owner() (key roster.Key, isOwner bool) { return p.relay.Key, p.AtHome() }
+
 func (p *Path) direct() bool { return p.via == roster.Key{} }
 
 // Dialling reports whether the relay has yet to accept the connection.
@@ -111,6 +114,7 @@ type attempt struct {
 	failures     int
 	failingSince time.Duration
 	retryAt      time.Duration
+	unreachable  bool // its last dial failed
 	dropped      bool // its last dial connected, and failed in the handshake
 	insisting    bool // so its next dial can't be put off
 

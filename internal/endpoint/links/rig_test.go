@@ -29,7 +29,7 @@ type rig struct {
 func start(t *testing.T) *rig {
 	r := &rig{Rig: envtest.New(t, 6)}
 	r.Set = New(r.Env, Hooks{
-		Card: func() *card.Card { return r.Card }, Revoked: func() bool { return r.revoked }, Stamp: func() *wire.Stamp { return nil },
+		Card: func() *card.Card { return r.Card }, Revoked: func() bool { return r.revoked }, Greeting: func(roster.Key) *wire.Greeting { return nil },
 		Opened: func(*Path, bool) {}, Ready: func(p *Path) { r.readied = append(r.readied, p) }, Lost: func([]*Path) {},
 		Demoted: func(*Path) {}, Detoured: func(string) {}, Tended: func() {}, Changed: func() { r.changes++ },
 	})

@@ -31,6 +31,7 @@ var (
 	ErrNoMessage    = errors.New("there is no message at that position")
 	ErrUndelivered  = errors.New("the message has not been delivered, so the device still needs it: wait, or cancel it")
 	ErrLeft         = errors.New("the message may have left this device, so it cannot be cancelled")
+	ErrBadCursor    = errors.New("a cursor is the 32 hexadecimal digits that came with a message")
 	ErrVoidPosition = errors.New("that position is not from this inbox, which may have been restored or replaced: read it from the start, and skip the ids that you have handled")
 )
 
@@ -112,11 +113,13 @@ type Outgoing struct {
 
 // Incoming is a message in the inbox.
 type Incoming struct {
-	Pos  uint64 // from 1
-	ID   string
-	From string
-	Sent time.Time // by the sender's clock
-	Body []byte    // nil unless it is Readable
+	Pos uint64 // from 1
+	ID  string
+	// Cursor names the message together with all that the inbox has had before it. Going on from it never skips mail.
+	Cursor string
+	From   string
+	Sent   time.Time // by the sender's clock
+	Body   []byte    // nil unless it is Readable
 
 	Expires time.Time // when it is erased; zero for never
 
@@ -145,8 +148,9 @@ type Gap struct {
 	From  string
 	After uint64 // the inbox's last position when it was found
 	At    time.Time
-	// Unsure says that mail may be missing. The sender was restored or replaced too, and no relay remembers.
+	// Unsure says that mail may be missing. This device was restored, and no relay remembers.
 	// Or this device replaces one that never took the sender's saved mail, which nobody has sent again.
+	// Or a letter did not open, and its sender may not have sealed it again.
 	Unsure bool
 }
 

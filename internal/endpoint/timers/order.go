@@ -2,9 +2,30 @@ package timers
 
 import "time"
 
-// LongestTurn is how long other names' mail may keep a name's earlier mail from arriving, before the time
-// counts towards LongestHold.
-const LongestTurn = 2 * time.Minute
+// Letters that wait for others, and for the owners' replies.
+const (
+	// LongestHold is how long a letter waits for earlier mail that makes no progress, or for a new sealing of the one before it.
+	LongestHold = 55 * time.Second
+	// HoldLook is how often those waits are counted.
+	HoldLook = 250 * time.Millisecond
+	// LongestTurn is how long other names' mail may keep a name's earlier mail from arriving, before that time counts.
+	LongestTurn = 2 * time.Minute
+	// An owner that has been overdue for AwayAfter in all is not waited for, until it has been prompt for BackAfter.
+	AwayAfter, BackAfter = 3 * time.Second, time.Minute
+	// SlowestWant is the longest time between two requests for a letter that another names.
+	SlowestWant = 10 * time.Minute
+)
 
-// StrandedLook is how often a replacement asks about mail that its predecessor never took.
-const StrandedLook = time.Hour
+// Devices that went back, replace another or run twice.
+const (
+	// Wary is how long such a device asks before it takes mail that may be a repeat. Owners keep answers as long.
+	Wary = 30 * 24 * time.Hour
+	// WaryMargin allows for senders whose time is a little ahead.
+	WaryMargin = 10 * time.Second
+	// Vigil is how long such a device at first waits for every owner, even one that is away.
+	Vigil = 10 * time.Second
+	// StrandedLook is how often a replacement asks about mail that its predecessor never took.
+	StrandedLook = time.Hour
+	// HistoryNotice is how long a device warns that it was restored or copied.
+	HistoryNotice = 24 * time.Hour
+)

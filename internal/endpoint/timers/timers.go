@@ -160,24 +160,3 @@ const (
 	// RoomLook is how often a device whose mail waits for room looks for some.
 	RoomLook = 2 * time.Second
 )
-
-// Restored and replaced devices.
-const (
-	// LongestHold is how long a message waits for what its sender's name sent before a break.
-	LongestHold = 55 * time.Second
-	HoldPoll    = time.Second
-	// HoldGrace, and a few retry timeouts, is how long it waits for the third owner's answer.
-	HoldGrace = 3 * time.Second
-
-	// LongestRecount is how long a sender waits for the third owner, when two differ on what a lost phone had.
-	LongestRecount = 30 * time.Second
-
-	// SecondWitness is how long a restored device that is offered mail waits for a silent owner's word.
-	SecondWitness = 10 * time.Second
-
-	// AcksSpread is how long after a restore an ack of the lost store may be at one owner alone.
-	AcksSpread = 10 * time.Minute
-
-	// HistoryNotice is how long a device warns that it was restored or copied.
-	HistoryNotice = 24 * time.Hour
-)

@@ -1,4 +1,4 @@
-package receive
+package inbox
 
 import (
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -7,7 +7,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// What is not understood is kept, and reported (rule 24). It takes a place in the inbox without its
+// What is not understood is kept, and reported. It takes a place in the inbox without its
 // body, and another, with it, at the first start that can read it.
 
 // One sender's kept messages are bounded, because their user cannot tell which are worth the space.
@@ -67,21 +67,20 @@ func (in *Inbox) ReadKept() {
 		read, ok := reread(m)
 		if ok {
 			in.admit(&read) // first, so that its attachments stay held
-			in.remove(pos, &m)
+			in.erase(pos, &m)
 			in.hooks.Report(m.Peer, label.Report{Message: m.ID, Fate: label.Readable})
 		}
 	}
-	in.commit()
+	in.answers.commit()
 }
 
 func reread(m rows.Message) (read rows.Message, ok bool) {
 	if m.Unparsed {
-		l, err := label.ParseOld(m.Body)
-		if err != nil || l.Parts > 1 {
+		l, err := label.Parse(m.Body)
+		if err != nil || m.LongID == [16]byte{} { // no release had another layout of the old labels
 			return m, false
 		}
-		// Without its label, the message was dated at the start of its segment.
-		m.SentMs, m.Body, m.Fields, m.Unparsed = l.Sent(uint64(m.SentMs/1000)), l.Data, l.Fields, false
+		m.SentMs, m.Body, m.Fields, m.Unparsed = l.Sent, l.Data, l.Fields, false
 	}
 	m.Fate = label.Readable
 	return m, readable(&m)

@@ -1,0 +1,257 @@
+package inbox
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// Ordinary mail is taken without a question. The device asks all its owners about a letter only if another store
+// of its own may have taken it, or another store of its sender's may have sealed mail before it.
+//
+// A reply holds only for letters that came before the question. So each owner has one question open about a name,
+// and the letters that come meanwhile share the next.
+
+// An inquiry is what the owners have been asked about one letter, and what they have said.
+type inquiry struct {
+	ids      []wire.ID // its own first, then those of its claims and Legacy's
+	isLegacy bool
+	replies  map[roster.Key]reply
+	formers  map[wire.ID]formerAck
+	// overruled says that its wait for earlier mail has run out.
+	overruled bool
+}
+
+// A reply is how much one owner has said about a letter.
+type reply struct {
+	ids     int      // how many of them it has been asked about
+	listing *listing // of earlier mail, or nil
+}
+
+// A formerAck is a true ack by an earlier phone of this name.
+type formerAck struct {
+	kind      wire.AnswerKind
+	countedBy []roster.Key
+}
+
+// A question is an Ask that has no reply yet.
+type question struct {
+	way     Way
+	frame   *wire.Ask
+	covers  map[*held]int // how many of each letter's ids it completes
+	askedAt time.Duration
+	retry   retry
+}
+
+func (h *held) listsEarlier() bool { return (h.letter.Break || h.behind) && !h.overruled }
+
+func (i *inquiry) askAbout(ids []wire.ID) {
+	for _, id := range ids {
+		if !slices.Contains(i.ids, id) {
+			i.ids = append(i.ids, id)
+		}
+	}
+}
+
+func (i *inquiry) forgetListings() {
+	for owner, r := range i.replies {
+		i.replies[owner] = reply{ids: r.ids}
+	}
+}
+
+func (h *held) hasReplyFrom(owner roster.Key) bool {
+	r := h.replies[owner]
+	return r.ids == len(h.ids) && (r.listing != nil || !h.listsEarlier())
+}
+
+func (in *Inbox) mustAsk(q *queue, h *held) bool {
+	return h.listsEarlier() || h.isLegacy || in.history.mayRepeat(h.letter) || in.mayHaveGap(q.name)
+}
+
+func (in *Inbox) countReplies(h *held) (count int) {
+	for _, owner := range in.env.Home().Relays {
+		if h.hasReplyFrom(owner.Key) {
+			count++
+		}
+	}
+	return count
+}
+
+// lacksReplies reports whether a letter still waits for an owner. It does not wait for one that is away. But earlier mail
+// may be on any two owners, so after a break it waits for two replies all the same, for as long as it would wait for that mail.
+// A relay's word alone, that the letter is behind others, needs only one: or a liar could hold back any letter.
+func (in *Inbox) lacksReplies(q *queue, h *held) (lacks bool) {
+	for _, owner := range in.env.Home().Relays {
+		if h.hasReplyFrom(owner.Key) {
+			continue
+		}
+		askedAt := h.since
+		if open := q.questions[owner.Key]; open != nil {
+			askedAt = open.askedAt
+		} else if in.owners.wayTo(owner.Key) != nil {
+			askedAt = in.env.Now() // the question leaves at the end of this review
+		}
+		lacks = in.owners.awaitReply(owner.Key, askedAt) || in.env.Now() < in.history.vigilUntil || lacks
+	}
+	if lacks || !h.listsEarlier() {
+		return lacks
+	}
+	enough := 1
+	if h.letter.Break {
+		enough = 2
+	}
+	if in.countReplies(h) >= enough || len(in.owners.ways()) == 0 {
+		return false
+	}
+	h.overruled = in.hasRunOut(q)
+	return !h.overruled
+}
+
+// ask sends each owner a question, if it has none open and a letter needs one.
+func (in *Inbox) ask(q *queue) {
+	now, timeout := in.env.Now(), 2*in.links.Budget().RetryTimeout()
+	for _, way := range in.owners.ways() {
+		owner, _ := way.Owner()
+		if open := q.questions[owner]; open != nil && open.way == way {
+			if !in.links.Queued() && open.retry.due(now, timeout) {
+				way.Send(open.frame)
+			}
+			continue
+		}
+		next := in.nextQuestion(q, owner)
+		if next == nil {
+			delete(q.questions, owner)
+			continue
+		}
+		next.way, next.askedAt = way, now+pace.Transfer(links.Cost(next.frame), in.links.Budget().Rate())
+		next.retry.at = next.askedAt + timeout + timers.HoldLook
+		if q.questions == nil {
+			q.questions = make(map[roster.Key]*question)
+		}
+		q.questions[owner] = next
+		in.owners.noteAsked(owner, next.frame.Question, next.askedAt)
+		way.Send(next.frame)
+	}
+}
+
+func (in *Inbox) nextQuestion(q *queue, owner roster.Key) *question {
+	f, covers := &wire.Ask{From: q.name, To: in.env.Identity.Name}, make(map[*held]int)
+	var others []wire.ID
+	for _, h := range q.letters {
+		if len(f.IDs) == wire.MaxRefs {
+			break
+		}
+		if h.hasReplyFrom(owner) || h.contents == unknownForm || !in.mustAsk(q, h) {
+			others = append(others, h.ref.ID)
+			continue
+		}
+		asked := h.replies[owner].ids % len(h.ids) // all again, if only the listing is missing
+		covers[h] = min(len(h.ids), asked+wire.MaxRefs-len(f.IDs))
+		f.IDs = append(f.IDs, h.ids[asked:covers[h]]...)
+		if h.listsEarlier() {
+			f.Before = h.ref.Date
+		}
+	}
+	if len(covers) == 0 {
+		return nil
+	}
+	if f.Before != 0 {
+		f.Done = slices.Concat(q.done, others)
+		f.Done = f.Done[max(len(f.Done)-wire.MaxRefs, 0):]
+	}
+	if in.mayHaveGap(q.name) {
+		f.Lost = wire.Leap{First: 1, Last: in.serials.noted}
+	}
+	f.Question = in.env.Chance.Uint64()
+	return &question{frame: f, covers: covers}
+}
+
+// takeReply takes an owner's reply. The device's own answers count from anyone, and the rest only as the reply to an open question.
+func (in *Inbox) takeReply(way Way, f *wire.Reply) {
+	answers := make([]wire.Answer, len(f.Answers))
+	for i, kept := range f.Answers {
+		answers[i] = kept.Answer
+	}
+	needed := in.believeAll(answers)
+	owner, isOwner := way.Owner()
+	if isOwner {
+		needed = in.owners.noteReply(owner, f.Question) || needed
+	}
+	if needed {
+		way.Account(f, links.Needed)
+	}
+	for _, q := range in.queues {
+		if open := q.questions[owner]; isOwner && open != nil && open.frame.Question == f.Question {
+			delete(q.questions, owner)
+			in.noteReply(q, owner, open, f)
+			in.reviewSoon(q)
+			return
+		}
+	}
+}
+
+func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.Reply) {
+	if asked.frame.Lost == (wire.Leap{}) && in.mayHaveGap(q.name) {
+		return // the device has learned since that it went back, and must ask more
+	}
+	var list *listing
+	if asked.frame.Before != 0 {
+		list = &listing{refs: f.Earlier, before: asked.frame.Before, at: in.env.Now()}
+	}
+	counted := in.formerAcks(q.name, f)
+	for h, ids := range asked.covers {
+		if h.replies == nil {
+			h.replies, h.formers = make(map[roster.Key]reply), make(map[wire.ID]formerAck)
+		}
+		r := reply{ids: ids}
+		if list != nil && h.ref.Date <= list.before {
+			r.listing = list
+		}
+		h.replies[owner] = r
+		for _, id := range h.ids {
+			if kind, counts := counted[id]; counts && !slices.Contains(h.formers[id].countedBy, owner) {
+				h.formers[id] = formerAck{max(kind, h.formers[id].kind), append(h.formers[id].countedBy, owner)}
+			}
+		}
+	}
+	if asked.frame.Lost != (wire.Leap{}) && !q.remembered {
+		q.remembered = slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool { return k.Answer.From == q.name && in.isOwn(&k.Answer) })
+	}
+}
+
+// formerAcks lists the true acks of earlier phones that an owner counts. Their cards need no enroller's word, which
+// may have been disowned: two owners must name the ack, and one of them is honest.
+func (in *Inbox) formerAcks(from string, f *wire.Reply) map[wire.ID]wire.AnswerKind {
+	keys, acks := make(map[wire.KeyID]roster.Key), make(map[wire.ID]wire.AnswerKind)
+	for _, data := range f.Cards {
+		if c, err := card.Parse(data); err == nil && c.KeyID() != in.keyID {
+			keys[c.KeyID()] = c.Key
+		}
+	}
+	for _, kept := range f.Answers {
+		a := &kept.Answer
+		key, known := keys[a.ToKey]
+		if known && kept.Counts && a.Kind != wire.Refused && a.From == from && a.To == in.env.Identity.Name && letter.AnswerSigned(key, a) {
+			acks[a.Ref.ID] = a.Kind
+		}
+	}
+	return acks
+}
+
+// isCounted reports whether two of the present owners count a former phone's ack of an id.
+func (in *Inbox) isCounted(h *held, id wire.ID) bool {
+	count := 0
+	for _, owner := range in.env.Home().Relays {
+		if slices.Contains(h.formers[id].countedBy, owner.Key) {
+			count++
+		}
+	}
+	return count >= 2
+}

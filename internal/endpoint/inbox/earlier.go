@@ -1,0 +1,184 @@
+package inbox
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A sender that was restored or replaced cannot name the letters that its lost store sealed. So its letter waits until
+// the owners list none with an earlier date. Every saved letter is on two owners, so one liar cannot hide it.
+//
+// Nobody may block the sender with this. The wait ends once the earlier mail has made no progress for timers.LongestHold,
+// and what is stuck is then passed over. It is still taken if it ever can be, and is marked late.
+
+// A listing is an owner's first few letters from a name, apart from those that the question named.
+type listing struct {
+	refs   []wire.Ref
+	before wire.Date
+	at     time.Duration // when it came
+	wanted time.Duration // when its letters were asked for, or zero
+	retry  retry
+}
+
+// hasEarlier reports whether a letter still waits for earlier mail, which it asks for.
+func (in *Inbox) hasEarlier(q *queue, h *held) bool {
+	var before []*held
+	for _, e := range q.letters {
+		if e.ref.Date >= h.ref.Date {
+			break
+		}
+		if e.state == awaitsBody && !e.passed && in.files.lacksBody(e) {
+			in.pass(q, e) // it was never saved, and its sender may be gone
+		}
+		if !e.passed && !e.known && e.ref.ID != h.ref.ID {
+			before = append(before, e)
+		}
+	}
+	listers := 0
+	for _, owner := range in.env.Home().Relays {
+		if in.listsMore(q, h, owner.Key) {
+			listers++
+		}
+	}
+	inState := func(states ...state) bool {
+		return slices.ContainsFunc(before, func(e *held) bool { return slices.Contains(states, e.state) })
+	}
+	switch {
+	case len(before) == 0 && listers == 0:
+		return false
+	case inState(awaitsRoom, awaitsReplies, awaitsEarlier):
+		return true // that wait has its own end
+	case listers >= 2 && in.takesTurns(q, in.arrivedAt):
+		return true
+	case !in.hasRunOut(q):
+		return true
+	}
+	for _, e := range before {
+		in.pass(q, e)
+	}
+	h.overruled = true
+	return false
+}
+
+// listsMore reports whether an owner that is not away has earlier mail which the device has yet to get.
+func (in *Inbox) listsMore(q *queue, h *held, owner roster.Key) bool {
+	list, way := h.replies[owner].listing, in.owners.wayTo(owner)
+	if list == nil {
+		return false
+	}
+	missing := in.missingFrom(q, h, list, way)
+	if len(missing) == 0 {
+		cutShort := len(list.refs) == wire.MaxEarlier && list.refs[len(list.refs)-1].Date < h.ref.Date
+		if cutShort {
+			h.replies[owner] = reply{ids: h.replies[owner].ids} // so it is asked again
+		}
+		return cutShort && !in.owners.isAway(owner)
+	}
+	// The lead is probably pushing them, so they are asked for only once the name's mail stands still.
+	now, timeout := in.env.Now(), in.links.Budget().RetryTimeout()
+	still := now >= max(q.movedAt, list.at)+timeout
+	if way != nil && still && (list.wanted == 0 || list.retry.due(now, 4*timeout)) {
+		in.want(way, q.name, missing)
+		if list.wanted == 0 {
+			list.wanted = now
+		}
+	}
+	since := max(list.wanted, list.at+timeout, q.movedAt)
+	if in.takesTurns(q, in.owners.of(owner).pushedAt) {
+		since = now
+	}
+	return in.owners.awaitReply(owner, since+in.links.Budget().PartTime())
+}
+
+// missingFrom lists the letters of a listing that come before h and are not here. It answers those that the owner need not keep.
+func (in *Inbox) missingFrom(q *queue, h *held, list *listing, way Way) (missing []wire.Ref) {
+	for _, ref := range list.refs {
+		switch {
+		case ref.Date >= h.ref.Date || ref.ID == h.ref.ID || slices.Contains(q.done, ref.ID):
+		case q.find(ref) != nil:
+			if e := q.find(ref); way != nil && !slices.Contains(e.carriers(), way) {
+				e.ways = append(e.ways, carrier{Way: way})
+			}
+		case in.ledger.knows(q.name, ref.ID):
+			q.noteDone(ref.ID)
+			if way != nil {
+				in.answers.ack(q.name, ref, way)
+			}
+		case in.ledger.refused(q.name, ref):
+			if way != nil && len(list.refs) == wire.MaxEarlier {
+				in.answers.refuse(q.name, ref, way)
+			}
+		case in.ledger.passed(q.name, ref.ID):
+			q.noteDone(ref.ID)
+		default:
+			missing = append(missing, ref)
+		}
+	}
+	return missing
+}
+
+// takesTurns reports whether a name's mail may only be waiting for its turn, behind other letters of which one came at a given time.
+func (in *Inbox) takesTurns(q *queue, arrivedAt time.Duration) bool {
+	now, link := in.env.Now(), in.links.Budget()
+	return arrivedAt > q.movedAt && now < arrivedAt+2*(link.RetryTimeout()+link.PartTime()) && now < q.movedAt+timers.LongestTurn
+}
+
+func (in *Inbox) pass(q *queue, h *held) {
+	h.passed = true
+	in.ledger.pass(q.name, h.ref.ID)
+	q.noteDone(h.ref.ID)
+}
+
+func (in *Inbox) stopwatchOf(q *queue) *stopwatch {
+	if q.stuck == nil {
+		q.stuck = loadStopwatch(in.env, record.Key(rows.StuckTable, q.name))
+	}
+	return q.stuck
+}
+
+// hasRunOut counts a moment of a wait that makes no progress, and reports whether it must end. Just after one has run out,
+// the next is short. Otherwise a liar could make each of a name's letters wait in turn.
+func (in *Inbox) hasRunOut(q *queue) bool {
+	limit := timers.LongestHold
+	if at, lately := in.overruledAt.Get(q.name); lately && in.env.Now() < at+timers.LongestHold {
+		limit = timers.AwayAfter
+	}
+	if in.stopwatchOf(q).tick() < limit {
+		return false
+	}
+	if limit == timers.LongestHold {
+		in.overruledAt.Put(q.name, in.env.Now())
+	}
+	return true
+}
+
+// noteProgress follows a letter that is taken, or more of its body. Once two owners lack it, another key's letter does
+// not count. Otherwise a liar and the thief of the old phone could go on making more.
+func (in *Inbox) noteProgress(q *queue, moved *held) {
+	at := slices.IndexFunc(q.letters, func(h *held) bool { return h.state == awaitsEarlier && h != moved })
+	if at >= 0 && q.letters[at].from.Key != moved.from.Key && in.lackedByTwo(q.letters[at], moved) {
+		return
+	}
+	q.movedAt = in.env.Now()
+	if q.stuck != nil || moved.letter.Break || moved.behind {
+		in.stopwatchOf(q).reset()
+	}
+}
+
+func (in *Inbox) lackedByTwo(blocked, earlier *held) bool {
+	lacking := 0
+	for _, owner := range in.env.Home().Relays {
+		list := blocked.replies[owner.Key].listing
+		has := slices.ContainsFunc(earlier.ways, func(c carrier) bool { key, _ := c.Owner(); return key == owner.Key })
+		if list != nil && len(list.refs) == 0 && !has {
+			lacking++
+		}
+	}
+	return lacking >= 2
+}

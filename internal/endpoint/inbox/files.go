@@ -1,0 +1,260 @@
+package inbox
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/fetch"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/shelf"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A message takes its place in the inbox without its attachments. A letter whose body is a blob is taken
+// only when that is whole, so such a body keeps its place in the order.
+
+// Files is the inbox's side of attachments and large bodies.
+type Files struct {
+	*fetch.Fetcher
+	in *Inbox
+	// checked is the way on which each owner was last asked whether a lost store had answered the awaited files.
+	checked map[roster.Key]Way
+}
+
+func newFiles(in *Inbox, s *shelf.Shelf) *Files {
+	f := &Files{in: in, checked: make(map[roster.Key]Way)}
+	f.Fetcher = fetch.New(in.env, in.links, s, in.expiry, fetch.Hooks{
+		Changed: f.changed, Awaited: in.reviewLife, BodyMoved: f.bodyMoved,
+		Answer: func(c fetch.Claim, kind wire.AnswerKind) { f.answer(c.From, c.ID, kind, nil) },
+	})
+	return f
+}
+
+// answer ends a claim. Unless one relay has asked, the answer takes two ways.
+func (f *Files) answer(from string, claim wire.ID, kind wire.AnswerKind, asker Way) {
+	ways := []Way{asker}
+	if asker == nil {
+		ways = f.in.owners.ways()
+	}
+	f.in.answers.give(subject{kind, from, wire.Ref{ID: claim}}, 0, ways[:min(len(ways), 2)])
+}
+
+// fillBody puts a large body into its message, and reports false while that is still to come.
+func (f *Files) fillBody(h *held) bool {
+	body, large := h.message.Fields.LargeBody()
+	if !large {
+		return true
+	}
+	if h.state == awaitsBody && f.Downloads().Started(body.Blob) {
+		return false
+	}
+	h.message.Body = f.Body(h.from.Key, h.ref.ID, body)
+	return h.message.Body != nil
+}
+
+// lacksBody reports whether a letter's body has stood still for a while, and two owners say that they lack the rest.
+func (f *Files) lacksBody(h *held) bool {
+	body, _ := h.message.Fields.LargeBody()
+	return f.Downloads().Stranded(body.Blob)
+}
+
+func (f *Files) dropBody(h *held) {
+	if body, large := h.message.Fields.LargeBody(); large {
+		f.BodyUsed(body.Blob)
+	}
+}
+
+// bodyMoved looks through all the queues, since several names may send one body.
+func (f *Files) bodyMoved(b wire.Blob, progress fetch.Progress) {
+	for _, q := range f.in.sortedQueues() {
+		for _, h := range q.letters {
+			if body, _ := h.message.Fields.LargeBody(); h.state != awaitsBody || body.Blob != b {
+				continue
+			}
+			if progress != fetch.Stalled {
+				f.in.noteProgress(q, h)
+			}
+			if progress != fetch.Partial {
+				f.in.reviewSoon(q)
+			}
+		}
+	}
+}
+
+// took takes on the claims of a letter, after its message has held what it wants of the blobs.
+func (f *Files) took(h *held, shown bool) {
+	for _, b := range h.message.Fields.Blobs() {
+		if shown {
+			f.Named(h.from.Key, b)
+		}
+		claim := fetch.Claim{From: h.letter.From, Message: h.ref.ID, ID: letter.ClaimID(h.from.Key, h.ref.ID, b)}
+		switch {
+		case h.letter.Form == wire.Converted: // its claims bear other ids, which their notices give
+		case shown || f.Wants(b) || f.WasNamed(h.from.Key, b):
+			f.Owe(claim, b)
+		default:
+			f.answer(claim.From, claim.ID, wire.FileMissed, nil)
+		}
+	}
+	f.dropBody(h)
+}
+
+// takeClaimNotice answers an owner that keeps a file for a message which the device has acknowledged.
+func (in *Inbox) takeClaimNotice(way Way, n *wire.ClaimNotice) {
+	f := in.files
+	if n.Ack != nil {
+		in.believe(n.Ack)
+	}
+	if !in.ledger.knows(n.From, n.Message) && (in.legacy == nil || !in.legacy.Knows(n.From, n.Message)) {
+		return
+	}
+	// The id is worked out here, or a liar could name one message, and have another's file given up.
+	claim := fetch.Claim{From: n.From, Message: n.Message, ID: letter.ClaimID(n.Sender, n.Message, n.Blob)}
+	named := f.WasNamed(n.Sender, n.Blob)
+	if named && in.isFirst(item{way, claim.ID, true}) {
+		way.Account(n, links.Needed)
+	}
+	f.BodyPassed(n.Blob, n.Message)
+	kind, answered := in.ledger.claimAnswer(n.From, claim.ID)
+	switch {
+	case answered:
+		f.answer(n.From, claim.ID, kind, way)
+	case f.Wants(n.Blob):
+		f.Remind(claim, n.Blob)
+	case named:
+		f.answer(n.From, claim.ID, f.Outcome(n.Blob), way)
+	default:
+		f.answer(n.From, claim.ID, wire.FileMissed, way) // its message fell in a gap
+	}
+}
+
+// checkAgain follows a rollback.
+func (f *Files) checkAgain() {
+	clear(f.checked)
+	for _, way := range f.in.owners.ways() {
+		f.check(way)
+	}
+}
+
+// check asks an owner about every file that a device which went back still waits for. The lost store may have fetched
+// it, and the relays have then deleted it.
+func (f *Files) check(way Way) {
+	in := f.in
+	owner, _ := way.Owner()
+	if in.history.rollbacks == 0 || !in.history.wary() || f.checked[owner] == way {
+		return
+	}
+	f.checked[owner] = way
+	var asks []*wire.Ask
+	for _, c := range f.Claims() {
+		at := slices.IndexFunc(asks, func(ask *wire.Ask) bool { return ask.From == c.From && len(ask.IDs) < wire.MaxRefs })
+		if at < 0 {
+			at, asks = len(asks), append(asks, &wire.Ask{Question: in.env.Chance.Uint64(), From: c.From, To: in.env.Identity.Name})
+		}
+		asks[at].IDs = append(asks[at].IDs, c.ID)
+	}
+	for _, ask := range asks {
+		in.owners.noteAsked(owner, ask.Question, in.env.Now())
+		way.Send(ask)
+	}
+}
+
+// answeredElsewhere takes the lost store's answer to a claim. It gives the owners that again with the message's ack, since
+// they keep a file until they have both.
+func (f *Files) answeredElsewhere(a *wire.Answer) {
+	c := f.Answered(a.Ref.ID)
+	f.in.ledger.noteClaimAnswer(c.From, c.ID, a.Kind)
+	f.answer(c.From, c.ID, a.Kind, nil)
+	if f.in.ledger.knows(c.From, c.Message) {
+		f.in.answers.ack(c.From, wire.Ref{ID: c.Message}, f.in.owners.ways()...)
+	}
+}
+
+func (f *Files) hold(pos uint64, m *rows.Message) {
+	for _, a := range m.Fields.Attachments() {
+		f.Hold(a.Blob, pos)
+	}
+}
+
+func (f *Files) release(pos uint64, m *rows.Message) {
+	for i, a := range m.Fields.Attachments() {
+		if !m.Skips(i) {
+			f.Release(a.Blob, pos)
+		}
+	}
+}
+
+// awaited reports whether any of a message's attachments is still to come.
+func (f *Files) awaited(m *rows.Message) bool {
+	for i, a := range m.Fields.Attachments() {
+		if !m.Skips(i) && f.Awaits(a.Blob) {
+			return true
+		}
+	}
+	return false
+}
+
+// describe lists a message's attachments as they stand.
+func (f *Files) describe(m *rows.Message) []report.Attachment {
+	if m.Fate != label.Readable {
+		return nil
+	}
+	list := report.Describe(m.Fields)
+	for i, a := range m.Fields.Attachments() {
+		if m.Skips(i) {
+			list[i].State = report.Declined
+		} else {
+			f.Describe(a.Blob, &list[i])
+		}
+	}
+	return list
+}
+
+func (f *Files) changed(pos uint64) {
+	var m rows.Message
+	in := f.in
+	if pos > in.synced {
+		in.answers.afterCommit(func() { f.changed(pos) }) // the message itself is told first
+	} else if in.find(pos, &m) {
+		in.env.Notify(report.Event{Kind: report.Transferring, Incoming: in.describe(pos, &m), Conversation: m.Conversation()})
+	}
+}
+
+func (f *Files) find(pos uint64, index int, m *rows.Message) (label.Attachment, error) {
+	if pos > f.in.synced || !f.in.find(pos, m) {
+		return label.Attachment{}, report.ErrNoMessage
+	}
+	return m.Attachment(index)
+}
+
+// Decline gives up an attachment, and erases what has come of it. A Sync must follow.
+func (f *Files) Decline(pos uint64, index int) error {
+	var m rows.Message
+	a, err := f.find(pos, index, &m)
+	if err != nil || m.Skips(index) {
+		return err
+	}
+	m.Skipped |= 1 << index
+	m.Fields = m.Fields.WithoutKey(index)
+	record.Put(f.in.env.Store, rows.PositionKey(rows.InboxTable, pos), &m)
+	f.Release(a.Blob, pos)
+	f.in.reviewLife(pos)
+	f.in.env.Store.Sync(func() { f.changed(pos) })
+	return nil
+}
+
+// Fetch asks for an attachment that was put off, or seemed lost.
+func (f *Files) Fetch(pos uint64, index int) error {
+	var m rows.Message
+	a, err := f.find(pos, index, &m)
+	if err == nil && m.Skips(index) {
+		return report.ErrDeclined
+	}
+	f.Urge(a.Blob)
+	return err
+}

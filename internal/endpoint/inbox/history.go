@@ -1,0 +1,330 @@
+package inbox
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A History is what a device knows of the other stores that have borne its name: that it went back to a backup or
+// a snapshot, that it replaces another phone, or that it runs twice.
+//
+// Such a store may have taken mail that this one does not know. So for a while the device is wary, and asks the
+// owners before it takes any letter that could be a repeat.
+type History struct {
+	in *Inbox
+	past
+
+	greeted, toldOfFormer, toldOfTwin []roster.Key // owners, in this run
+	learnedNow                        bool         // it has found in this run that it went back
+	// Until vigilUntil no owner counts as away. The lost store's last acks may still be at one owner alone.
+	vigilUntil time.Duration
+}
+
+// past is the part of a History that is stored.
+type past struct {
+	breaks     uint64 // see Breaks
+	rollbacks  uint64 // those of the breaks at which the store went back
+	replaces   bool
+	wariness   wariness
+	waryBefore wire.Date // when it became dated
+	leapDue    bool      // positions have yet to leap to the relays' time
+	reusedLate bool      // some that the lost store had used may have been used here too
+
+	restoredWhen, copiedWhen time.Time
+	unconfirmed              bool   // see Unconfirmed
+	untraced                 uint64 // the last position from the first release, which kept no id of a deleted message
+}
+
+// wariness says which letters the device asks the owners about.
+type wariness uint8
+
+const (
+	atEase  wariness = iota // none
+	undated                 // all, until two owners have answered its greeting and it knows the time
+	dated                   // for timers.Wary, those that are marked again or were sealed before it learned
+)
+
+func (p *past) Code(c *wire.Coder) {
+	c.Uint(&p.breaks)
+	c.Uint(&p.rollbacks)
+	c.Flags(&p.replaces, &p.leapDue, &p.reusedLate, &p.unconfirmed)
+	wire.Int(c, &p.wariness, dated)
+	p.waryBefore.Code(c)
+	c.Time(&p.restoredWhen)
+	c.Time(&p.copiedWhen)
+	c.Uint(&p.untraced)
+}
+
+// formerPast reads what still matters of the row that releases 2.0.0 and 2.1.0 kept.
+type formerPast past
+
+func (p *formerPast) Code(c *wire.Coder) {
+	var number uint64
+	c.Uint(&p.breaks)
+	c.Flags()
+	c.Uint(&number)
+	c.Uint(&number)
+	c.Time(&p.restoredWhen)
+	c.Time(&p.copiedWhen)
+	if c.More() {
+		var keys []roster.Key
+		wire.List(c, &keys, len(roster.Cell{}.Relays), func(key *roster.Key, c *wire.Coder) { c.Fixed(key[:]) })
+	}
+	if c.More() {
+		c.Flags(new(bool), new(bool), &p.unconfirmed)
+	}
+	if c.More() {
+		c.Uint(&p.untraced)
+	}
+}
+
+func loadHistory(in *Inbox) *History {
+	h, store := &History{in: in}, in.env.Store
+	if record.Get(store, []byte{rows.PastTable}, &h.past) {
+		return h
+	}
+	if !record.Get(store, []byte{rows.HistoryTable}, (*formerPast)(&h.past)) && store.Get(rows.Converted.Key()) != nil {
+		h.untraced = in.counts.Inbox()
+	}
+	// A store that has had mail has dealt with its predecessor. One that has not may write before it hears from any relay.
+	h.replaces = in.counts.LastMessage() > 0
+	if !h.replaces && in.cards.Own().Serial > 1 {
+		h.replaces = true
+		h.breakOff(false)
+	}
+	h.save()
+	return h
+}
+
+func (h *History) save() { record.Put(h.in.env.Store, []byte{rows.PastTable}, &h.past) }
+
+// Rewound follows the mark of a restore, or of a repair that may have cost rows. The lost store may run on until this
+// one first connects, so the rest waits for that start.
+func (h *History) Rewound(restored bool) {
+	h.breaks++
+	h.unconfirmed = true
+	if restored {
+		h.restoredWhen = h.in.env.Host.Clock().Wall
+	}
+	h.save()
+	h.in.env.Store.Put(rows.Unskipped.Key(), present)
+	h.in.hooks.WentBack()
+}
+
+func (h *History) start() {
+	in := h.in
+	if rows.Unskipped.Take(in.env.Store) {
+		h.rollBack(in.serials.note(in.serials.last+1, in.now(), in.env.Chance).lost, false)
+	}
+	if h.wariness == undated && in.serials.previous == (wire.StartID{}) {
+		h.vigilUntil = in.env.Now() + timers.Vigil
+	}
+	h.followTime()
+}
+
+// breakOff is common to going back and to replacing another.
+func (h *History) breakOff(reused bool) {
+	h.breaks++
+	h.wariness, h.leapDue, h.reusedLate = undated, true, h.reusedLate || reused
+	h.save()
+}
+
+func (h *History) rollBack(lost wire.Leap, reused bool) {
+	h.rollbacks++
+	h.learnedNow, h.vigilUntil = true, h.in.env.Now()+timers.Vigil
+	h.breakOff(reused)
+	h.in.lost.begin(lost)
+	h.in.files.checkAgain()
+}
+
+// wentBack follows the device's own answer that this store did not make.
+func (h *History) wentBack(serial wire.Serial) {
+	in := h.in
+	fork := in.serials.note(serial, in.now(), in.env.Chance)
+	if h.Copied() && h.learnedNow {
+		return // or two live copies would leap over each other for ever
+	}
+	in.env.Log.Warn("this device was restored from a backup, or copied")
+	h.restoredWhen = in.env.Host.Clock().Wall
+	h.rollBack(fork.lost, in.counts.LastMessage() > fork.position)
+	h.announce()
+}
+
+func (h *History) announce() {
+	h.followTime()
+	h.in.reviewAll()
+	h.in.hooks.WentBack()
+	h.in.hooks.Changed()
+}
+
+// followTime does what had to wait for the relays' time.
+func (h *History) followTime() {
+	now, known := h.in.env.Keeper.Agreed()
+	if !known {
+		return
+	}
+	if h.leapDue {
+		h.in.leapPositions(wire.DateOf(now), h.reusedLate)
+		h.leapDue, h.reusedLate = false, false
+		h.save()
+	}
+	if h.wariness == undated && len(h.greeted) >= 2 {
+		h.wariness, h.waryBefore, h.unconfirmed = dated, wire.DateOf(now.Add(timers.WaryMargin)), false
+		h.save()
+	}
+}
+
+// beforePosition leaps by the device's own clock, if a message cannot wait for the relays' time. That clock may
+// be slow, so the leap stays due.
+func (h *History) beforePosition() {
+	h.followTime()
+	if h.leapDue && !h.reusedLate {
+		h.in.leapPositions(h.in.now(), false)
+		h.reusedLate = true
+		h.save()
+	}
+}
+
+// wary reports whether another store may lately have taken this name's mail.
+func (h *History) wary() bool {
+	if h.wariness == dated {
+		now, known := h.in.env.Keeper.Agreed()
+		return !known || wire.DateOf(now) < h.waryBefore.Add(timers.Wary)
+	}
+	return h.wariness == undated
+}
+
+// mayRepeat reports whether another store may have taken a letter's message.
+func (h *History) mayRepeat(l *wire.Letter) bool {
+	return h.Copied() || (h.wary() && (h.wariness == undated || l.Again || l.Date < h.waryBefore))
+}
+
+// Greeting is for the Hello to an owner.
+func (h *History) Greeting(owner roster.Key) *wire.Greeting { return h.in.serials.greeting(owner) }
+
+// takeShown takes answers under the device's own key. An owner's first is its answer to the greeting.
+func (in *Inbox) takeShown(way Way, f *wire.Shown) {
+	h := in.history
+	if in.believeAll(f.Answers) {
+		way.Account(f, links.Needed)
+	}
+	owner, isOwner := way.Owner()
+	if !isOwner {
+		return
+	}
+	in.serials.clear(owner, f.Cleared, in.env.Home())
+	if f.Replaces && isSecond(&h.toldOfFormer, owner) && !h.replaces {
+		h.replaces, h.vigilUntil = true, in.env.Now()+timers.Vigil
+		h.breakOff(in.counts.LastMessage() > 0)
+		h.announce()
+	}
+	if len(h.greeted) == 0 && h.vigilUntil > 0 {
+		h.vigilUntil = in.env.Now() + timers.Vigil
+	}
+	if isSecond(&h.greeted, owner) {
+		// This leaves a serial of the run with the owners, so that a rollback shows even if no mail was lost.
+		// Any sooner, it could take the place of the lost store's.
+		in.answers.ack(in.env.Identity.Name, wire.Ref{}, in.owners.ways()...)
+		h.followTime()
+		in.stranded.resume()
+	}
+	in.files.check(way)
+}
+
+// isSecond adds an owner to a list, and reports whether that makes two. One of any two is honest.
+func isSecond(owners *[]roster.Key, owner roster.Key) bool {
+	if slices.Contains(*owners, owner) {
+		return false
+	}
+	*owners = append(*owners, owner)
+	return len(*owners) == 2
+}
+
+// takeTwin takes an owner's word that another copy of the device is running.
+func (in *Inbox) takeTwin(way Way) {
+	h := in.history
+	owner, isOwner := way.Owner()
+	if !isOwner || !isSecond(&h.toldOfTwin, owner) {
+		return
+	}
+	if !h.Copied() {
+		in.env.Log.Warn("a copy of this device runs on another machine")
+	}
+	h.toldOfTwin, h.copiedWhen = nil, in.env.Host.Clock().Wall
+	h.save()
+	in.hooks.Changed()
+}
+
+// believeAll takes the highest serial first, so that one rollback is noted once. It reports whether any answer was news.
+func (in *Inbox) believeAll(answers []wire.Answer) (news bool) {
+	answers = slices.Clone(answers)
+	slices.SortStableFunc(answers, func(a, b wire.Answer) int { return cmp.Compare(b.Serial, a.Serial) })
+	for i := range answers {
+		news = in.believe(&answers[i]) || news
+	}
+	return news
+}
+
+func (in *Inbox) isOwn(a *wire.Answer) bool {
+	return a.To == in.env.Identity.Name && a.ToKey == in.keyID && letter.AnswerSigned(roster.KeyOf(in.env.Identity.Key), a)
+}
+
+// believe takes an answer under the device's own key, whoever brings it, and reports whether it was news.
+func (in *Inbox) believe(a *wire.Answer) (news bool) {
+	lacked, claimLacked := false, false
+	switch a.Kind {
+	case wire.Acked:
+		lacked = a.Ref.ID != wire.ID{} && !in.ledger.knows(a.From, a.Ref.ID)
+	case wire.Refused:
+		lacked = !in.ledger.refused(a.From, a.Ref)
+	default:
+		claimLacked = in.files.Owes(a.Ref.ID)
+	}
+	wentBack := in.serials.isNews(a.Serial, lacked || claimLacked)
+	if (!wentBack && !lacked && !claimLacked) || !in.isOwn(a) {
+		return false
+	}
+	if wentBack {
+		in.history.wentBack(a.Serial)
+	}
+	switch {
+	case claimLacked:
+		in.files.answeredElsewhere(a)
+	case !lacked:
+	case a.Kind == wire.Acked:
+		in.noteKnown(a.From, a.Ref.ID)
+		in.reportLost(a.From)
+	default:
+		in.ledger.refuse(a.From, a.Ref)
+	}
+	in.Review(a.From)
+	return true
+}
+
+// Breaks counts the times that the device has found that it does not continue the last store under its name.
+func (h *History) Breaks() uint64 { return h.breaks }
+
+// Restored reports whether the device has lately found that it went back.
+func (h *History) Restored() bool { return h.lately(h.restoredWhen) }
+
+// WasRestored reports whether it has ever found that.
+func (h *History) WasRestored() bool { return !h.restoredWhen.IsZero() }
+
+// Unconfirmed reports whether the store was marked as having gone back, and two owners have yet to answer its greeting.
+func (h *History) Unconfirmed() bool { return h.unconfirmed }
+
+// Copied reports whether its folder is, or lately was, in use on another machine.
+func (h *History) Copied() bool { return h.lately(h.copiedWhen) }
+
+func (h *History) lately(when time.Time) bool {
+	return !when.IsZero() && h.in.env.Host.Clock().Wall.Sub(when).Abs() < timers.HistoryNotice
+}

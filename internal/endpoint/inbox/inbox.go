@@ -1,0 +1,162 @@
+// Package inbox is the recipient's side of the message layer. It takes each message once and in order, and answers
+// only what is on its disk.
+//
+// A letter arrives and is checked (arrive.go), and joins the queue of its sender's name (queue.go). Nearly always it is
+// taken at once. Otherwise it waits in a named state (turn.go): for the letter before it, for the owners' replies
+// (ask.go, owners.go), for earlier mail (earlier.go), for its body (files.go) or for room. Taking it stores its id
+// (known.go) and its message (messages.go, unreadable.go) in one transaction, and the answer follows the sync (answers.go).
+//
+// Answers have rising serials (serials.go), by which a device finds out that its store went back (history.go). It then
+// reports the mail that it has lost (gaps.go, survey.go), and gives no position a second meaning (positions.go).
+package inbox
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/directory"
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/expiry"
+	"tideline.example/driftwood/internal/endpoint/index"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/shelf"
+	"tideline.example/driftwood/internal/platform/recent"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// Parts are the other parts of the endpoint that an Inbox calls.
+type Parts struct {
+	Links  *links.Set
+	Cards  *directory.Directory
+	Counts *rows.Counts
+	Expiry *expiry.Schedule
+	Index  *index.Index
+	Shelf  *shelf.Shelf
+}
+
+// Hooks connect an Inbox to the rest of the endpoint.
+type Hooks struct {
+	WentBack func()                            // another store has run under the device's key, or under its name
+	Changed  func()                            // the device's status may have changed
+	Report   func(to string, r label.Report)   // tell a sender what became of its message
+	Reported func(from string, r label.Report) // a recipient has told this device
+
+	Post     func(from string, ref team.Ref) (unlisted bool)
+	TeamNews func(from string, ref team.Ref, list []byte)
+	Annotate func(*report.Incoming) // adds what teams say of a message
+}
+
+// An Inbox is a device's received mail.
+type Inbox struct {
+	env    *env.Env
+	links  *links.Set
+	cards  *directory.Directory
+	counts *rows.Counts
+	expiry *expiry.Schedule
+	index  *index.Index
+	hooks  Hooks
+	legacy Legacy // or nil
+
+	ledger  ledger
+	serials *serials
+	history *History
+	answers *answers
+	owners  *owners
+	files   *Files
+	arrivals
+	waiting
+	lost, stranded *survey
+
+	trail  trail
+	synced uint64 // the last position that is on disk
+	taken  uint64 // letters, in this run
+}
+
+// New opens the inbox. It sends nothing until Start.
+func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
+	in := &Inbox{
+		env: env, links: parts.Links, cards: parts.Cards, counts: parts.Counts, expiry: parts.Expiry, index: parts.Index, hooks: hooks,
+		ledger:   ledger{env.Store},
+		serials:  loadSerials(env.Store),
+		owners:   newOwners(env, parts.Links),
+		arrivals: newArrivals(env),
+		waiting:  waiting{queues: make(map[string]*queue), overruledAt: recent.New[string, time.Duration](64)},
+		trail:    loadTrail(env.Store),
+		synced:   parts.Counts.Inbox(),
+	}
+	in.history, in.answers, in.files = loadHistory(in), newAnswers(in), newFiles(in, parts.Shelf)
+	in.lost, in.stranded = loadLostSurvey(in), &survey{in: in, stranded: true}
+	return in
+}
+
+// Start begins a run in which the device connects.
+func (in *Inbox) Start() {
+	in.serials.start(in.now(), in.env.Chance, in.counts.Inbox())
+	in.history.start()
+}
+
+// History is what the device knows of other stores under its name.
+func (in *Inbox) History() *History { return in.history }
+
+// Files is the inbox's side of attachments and large bodies.
+func (in *Inbox) Files() *Files { return in.files }
+
+// Received takes the frames that are for a recipient, and ignores the rest.
+func (in *Inbox) Received(way Way, frame wire.Frame) {
+	switch f := frame.(type) {
+	case *wire.Deliver:
+		in.takeLetter(way, f)
+	case *wire.Offer:
+		in.takeNotice(way, f)
+	case *wire.Reply:
+		in.takeReply(way, f)
+	case *wire.ClaimNotice:
+		in.takeClaimNotice(way, f)
+	case *wire.Shown:
+		in.takeShown(way, f)
+	case *wire.Senders:
+		in.takeSenders(way, f)
+	case *wire.Twin:
+		in.takeTwin(way)
+	case *wire.Knock:
+		way.Send(f)
+	}
+}
+
+// TakeWelcome follows a relay's Welcome, which may make it ready and tells the time.
+func (in *Inbox) TakeWelcome(way Way) {
+	in.history.followTime()
+	if _, isOwner := way.Owner(); isOwner {
+		in.followOwners()
+	}
+}
+
+// PathsChanged follows a path that has opened or closed.
+func (in *Inbox) PathsChanged() {
+	in.files.Downloads().PathsChanged()
+	in.followOwners()
+}
+
+func (in *Inbox) followOwners() {
+	in.owners.pathsChanged()
+	in.reviewAll()
+	in.lost.resume()
+	in.stranded.resume()
+}
+
+// Last is the last position that is on disk.
+func (in *Inbox) Last() uint64 { return in.synced }
+
+// Taken counts the letters that this run has taken, whether or not they are on disk.
+func (in *Inbox) Taken() uint64 { return in.taken }
+
+// now is the relays' time or, while that is unknown, the device's best guess.
+func (in *Inbox) now() wire.Date {
+	if agreed, known := in.env.Keeper.Agreed(); known {
+		return wire.DateOf(agreed)
+	}
+	return wire.DateOf(in.env.Keeper.Latest())
+}

@@ -1,0 +1,99 @@
+package inbox
+
+import (
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A ledger is what the device has decided about each sender's mail. It is kept for good, and by the sender's name,
+// so that nobody can borrow another's id. An id hashes a salt that is not kept, so it says nothing of a deleted text.
+type ledger struct{ store host.Store }
+
+var present = []byte{1}
+
+func idKey(table byte, from string, id wire.ID) []byte {
+	return append(rows.NamePrefix(table, from), id[:]...)
+}
+
+// knows reports whether a message has been taken, by this store or by one before it.
+func (l ledger) knows(from string, id wire.ID) bool {
+	return l.store.Get(idKey(rows.KnownTable, from, id)) != nil
+}
+
+func (l ledger) note(from string, id wire.ID) { l.store.Put(idKey(rows.KnownTable, from, id), present) }
+
+// passed reports whether later mail has ceased to wait for a message.
+func (l ledger) passed(from string, id wire.ID) bool {
+	return l.store.Get(idKey(rows.PassedOverTable, from, id)) != nil
+}
+
+func (l ledger) pass(from string, id wire.ID) {
+	l.store.Put(idKey(rows.PassedOverTable, from, id), present)
+}
+
+func refusedKey(from string, ref wire.Ref) []byte {
+	return ref.Append(rows.NamePrefix(rows.RefusedTable, from))
+}
+
+func (l ledger) refused(from string, ref wire.Ref) bool {
+	return l.store.Get(refusedKey(from, ref)) != nil
+}
+
+// refuse makes a row that is also the stopwatch of the wait for a new sealing.
+func (l ledger) refuse(from string, ref wire.Ref) {
+	if !l.refused(from, ref) {
+		record.Put(l.store, refusedKey(from, ref), new(storedWait))
+	}
+}
+
+// claimAnswer is how another store answered a claim, or a former phone.
+func (l ledger) claimAnswer(from string, claim wire.ID) (kind wire.AnswerKind, answered bool) {
+	value := l.store.Get(idKey(rows.ClaimAnswerTable, from, claim))
+	if value == nil {
+		return 0, false
+	}
+	return wire.AnswerKind(value[0]), true
+}
+
+func (l ledger) noteClaimAnswer(from string, claim wire.ID, kind wire.AnswerKind) {
+	l.store.Put(idKey(rows.ClaimAnswerTable, from, claim), []byte{byte(kind)})
+}
+
+// A correspondent is how far one name's mail has come.
+type correspondent struct {
+	highest  wire.Date // of the letters that were taken
+	last     wire.ID
+	lastLate bool
+
+	// These hold History.rollbacks as it was when the owners were last asked about the name's lost mail, and when
+	// a gap was last reported.
+	askedAfter, gapAfter uint64
+}
+
+func (v *correspondent) Code(c *wire.Coder) {
+	v.highest.Code(c)
+	c.Fixed(v.last[:])
+	c.Flags(&v.lastLate)
+	c.Uint(&v.askedAfter)
+	c.Uint(&v.gapAfter)
+}
+
+func (l ledger) correspondent(name string) (v correspondent) {
+	record.Get(l.store, record.Key(rows.CorrespondentTable, name), &v)
+	return v
+}
+
+func (l ledger) putCorrespondent(name string, v correspondent) {
+	record.Put(l.store, record.Key(rows.CorrespondentTable, name), &v)
+}
+
+// take moves on to a letter, and reports whether it is dated below one that was taken before. One that follows a letter
+// which came in time is in time too. No date above now is remembered, or a thief's could make all true mail late.
+func (v *correspondent) take(l *wire.Letter, passed bool, now wire.Date) (late bool) {
+	follows := !l.After.IsZero() && l.After.ID == v.last && !v.lastLate
+	late = passed || (l.Date < min(v.highest, now) && !follows)
+	v.highest, v.last, v.lastLate = max(v.highest, min(l.Date, now)), l.ID, late
+	return late
+}

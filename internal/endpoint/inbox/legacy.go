@@ -1,0 +1,73 @@
+package inbox
+
+import (
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// Legacy deals with mail that was under way when the network left release 2.1.0. Such a message may come both
+// as a converted letter and sealed anew, under two ids.
+type Legacy interface {
+	// Open opens a converted letter, whose signature is true. An error has it refused.
+	Open(l *wire.Letter, from *card.Card) (rows.Message, error)
+	// AskAbout is called for each letter that opens, and again once its large body is in m. It returns nil for ordinary
+	// mail. Otherwise the letter waits until the owners have been asked about these ids too.
+	AskAbout(l *wire.Letter, from *card.Card, m *rows.Message) []wire.ID
+	// Take decides on such a letter in its turn, in the transaction that stores its id. It may change m. Unless the
+	// letter must wait, the inbox also notes and acknowledges the ids that it returns.
+	Take(l *wire.Letter, from *card.Card, m *rows.Message, evidence Evidence) (verdict Verdict, alsoAck []wire.ID)
+	// Knows reports whether an earlier release took the message that a claim names.
+	Knows(from string, id wire.ID) bool
+}
+
+// A Verdict is what becomes of a letter that Legacy has looked at.
+type Verdict uint8
+
+const (
+	Show Verdict = iota // it is new
+	Hide                // its id is noted and acknowledged, and nothing is shown
+	Wait                // the owners are asked again
+)
+
+// Evidence is what the device knows of the ids that it has asked about.
+type Evidence struct {
+	Mine       func(wire.ID) bool // this store knows the id, or has been shown its own key's ack
+	Formers    func(wire.ID) bool // two owners count a former key's ack
+	AllReplied bool               // no owner was passed over
+}
+
+// UseLegacy must come before Start. Without it, converted letters wait.
+func (in *Inbox) UseLegacy(l Legacy) { in.legacy = l }
+
+// Review looks again at a name's waiting letters, since Legacy may now have another verdict.
+func (in *Inbox) Review(from string) {
+	if q := in.queues[from]; q != nil {
+		in.reviewSoon(q)
+	}
+}
+
+// Add lists what is left of an old message.
+func (in *Inbox) Add(m *rows.Message) (pos uint64) {
+	pos = in.add(m)
+	in.answers.commit()
+	return pos
+}
+
+// Remove takes it out again, if it is still there.
+func (in *Inbox) Remove(pos uint64) {
+	var m rows.Message
+	if in.find(pos, &m) {
+		in.erase(pos, &m)
+	}
+}
+
+// ReportGap reports that some of a name's mail was delivered, and is not in this inbox.
+func (in *Inbox) ReportGap(from string) { in.reportLost(from) }
+
+// WentBack takes proof that the store went back, other than an answer with a serial.
+func (in *Inbox) WentBack() {
+	if !in.history.learnedNow {
+		in.history.wentBack(in.serials.last + 1)
+	}
+}

@@ -1,0 +1,156 @@
+package inbox
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// admit acts on a whole message that is new.
+func (in *Inbox) admit(m *rows.Message) {
+	news, isNews := m.Fields.Team(label.TeamNews)
+	switch value, isReport := m.Fields.Get(label.Unread); {
+	case !readable(m):
+		in.addUnreadable(m)
+	case isReport:
+		var r label.Report
+		record.Read(value, &r)
+		in.hooks.Reported(m.Peer, r)
+	case isNews:
+		in.hooks.TeamNews(m.Peer, news, m.Body)
+	default:
+		in.add(m)
+	}
+}
+
+// add gives a message the next position.
+func (in *Inbox) add(m *rows.Message) (pos uint64) {
+	m.ReceivedMs = max(in.env.Keeper.Now().UnixMilli(), 1)
+	if ref, isPost := m.Fields.Team(label.Post); isPost {
+		m.Unlisted = in.hooks.Post(m.Peer, ref)
+		namePost(m)
+	}
+	if !m.Unparsed {
+		m.Salt = proof.Salt{} // or a guess at the text could be tested against its id
+	}
+	pos = in.nextPosition(m)
+	in.index.Add(rows.InboxTable, pos, m)
+	in.files.hold(pos, m)
+	in.planExpiry(pos, m)
+	in.env.Store.Put(rows.PositionKey(rows.InboxTable, pos), wire.Marshal(make([]byte, 0, len(m.Body)+128), m))
+	in.answers.tell(report.Event{Kind: report.Received, Incoming: in.describe(pos, m), Conversation: m.Conversation()})
+	return pos
+}
+
+// namePost works out the id that all members give a post. Their letters share a salt or, before release 3, an id.
+func namePost(m *rows.Message) {
+	shared := proof.MessageID(m.Salt)
+	if m.LongID == [16]byte{} {
+		shared = m.ID
+	}
+	if m.PostID == (label.PostID{}) {
+		m.PostID = label.NamePost(m.Peer, shared, m.Fields, m.Body)
+	}
+}
+
+func (in *Inbox) find(pos uint64, m *rows.Message) bool {
+	return record.Get(in.env.Store, rows.PositionKey(rows.InboxTable, pos), m)
+}
+
+// List returns at most limit messages after a position. It shows only what is on disk, so a
+// position never changes its meaning.
+func (in *Inbox) List(after uint64, limit int) (received []report.Incoming) {
+	rows.Page(in.env.Store, rows.InboxTable, after, in.synced, limit, func(pos uint64, m *rows.Message) {
+		received = append(received, in.describe(pos, m))
+	})
+	return received
+}
+
+// Find returns one message.
+func (in *Inbox) Find(pos uint64) (report.Incoming, bool) {
+	var m rows.Message
+	if pos > in.synced || !in.find(pos, &m) {
+		return report.Incoming{}, false
+	}
+	return in.describe(pos, &m), true
+}
+
+func (in *Inbox) describe(pos uint64, m *rows.Message) report.Incoming {
+	described := m.Incoming(pos)
+	described.Cursor, described.Attachments, described.Expires = cursorOf(pos, m), in.files.describe(m), in.expiry.OnWall(described.Expires)
+	if life := m.Fields.Life(); life > 0 && m.ExpiresMs == 0 { // the soonest that it could go
+		described.Expires = in.env.Host.Clock().Wall.Add(life).Truncate(time.Millisecond)
+	}
+	in.hooks.Annotate(&described)
+	return described
+}
+
+// Delete takes a message out of the inbox. Its position is not used again.
+func (in *Inbox) Delete(pos uint64, done func(found bool)) {
+	var m rows.Message
+	found := pos <= in.synced && in.find(pos, &m)
+	if found {
+		in.erase(pos, &m)
+	}
+	in.env.Store.Sync(func() { done(found) })
+}
+
+// erase is the only way in which a message leaves the inbox.
+func (in *Inbox) erase(pos uint64, m *rows.Message) {
+	in.env.Store.Delete(rows.PositionKey(rows.InboxTable, pos))
+	in.leaveTrace(pos, m)
+	in.files.release(pos, m)
+	in.index.Remove(rows.InboxTable, pos, m)
+	if m.ExpiresMs != 0 {
+		in.expiry.Remove(m.ExpiresMs, rows.InboxTable, pos)
+	}
+	if m.Kept() {
+		in.env.Store.Delete(keptKey(m.Peer, pos))
+	}
+}
+
+// planExpiry starts a message's life, unless some of its attachments are still to come.
+func (in *Inbox) planExpiry(pos uint64, m *rows.Message) {
+	life := m.Fields.Life()
+	if life == 0 || in.files.awaited(m) {
+		m.ExpiresMs = 0
+		return
+	}
+	if m.ExpiresMs == 0 {
+		m.ExpiresMs = in.expiry.Begin(life)
+	}
+	in.expiry.Add(m.ExpiresMs, rows.InboxTable, pos)
+}
+
+// reviewLife follows an attachment that has ceased to be awaited, or is awaited again.
+func (in *Inbox) reviewLife(pos uint64) {
+	var m rows.Message
+	if !in.find(pos, &m) || m.Fields.Life() == 0 || (m.ExpiresMs != 0 && !in.files.awaited(&m)) {
+		return
+	}
+	if m.ExpiresMs != 0 {
+		in.expiry.Remove(m.ExpiresMs, rows.InboxTable, pos)
+	}
+	in.planExpiry(pos, &m)
+	record.Put(in.env.Store, rows.PositionKey(rows.InboxTable, pos), &m)
+}
+
+// Expire erases a message whose time is up. Release 2.0.0 started a life without waiting for attachments.
+func (in *Inbox) Expire(pos uint64) {
+	var m rows.Message
+	switch {
+	case !in.find(pos, &m):
+	case in.files.awaited(&m):
+		in.reviewLife(pos)
+	default:
+		in.erase(pos, &m)
+		in.env.Store.Sync(func() {
+			in.env.Notify(report.Event{Kind: report.Expired, Incoming: report.Incoming{Pos: pos, ID: m.Incoming(pos).ID, From: m.Peer}})
+		})
+	}
+}

@@ -1,0 +1,165 @@
+package inbox
+
+import (
+	"maps"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/roster"
+)
+
+// owners knows which of the mailbox's owners a letter must wait for. An owner is away if its dial has failed, or if it
+// has been overdue for timers.AwayAfter in all. It then stays away until it has been prompt for timers.BackAfter.
+// So a dead or lying owner delays the device's mail once, and not each letter.
+type owners struct {
+	env   *env.Env
+	links *links.Set
+	byKey map[roster.Key]*owner
+	alarm host.Alarm
+}
+
+type owner struct {
+	overdue, prompt *stopwatch
+	way             Way                      // on which these were asked:
+	owes            map[uint64]time.Duration // the questions that it has not replied to, and when each was asked
+	pushedAt        time.Duration            // when it last brought a new letter
+}
+
+// mostOwed bounds the questions that are remembered of an owner that never replies.
+const mostOwed = 1024
+
+func newOwners(env *env.Env, links *links.Set) *owners {
+	return &owners{env: env, links: links, byKey: make(map[roster.Key]*owner)}
+}
+
+func (os *owners) of(key roster.Key) *owner {
+	o := os.byKey[key]
+	if o == nil {
+		row := func(which byte) []byte { return append(record.Key(rows.OwnerTable, key[:]), which) }
+		o = &owner{overdue: loadStopwatch(os.env, row('o')), prompt: loadStopwatch(os.env, row('p')), owes: make(map[uint64]time.Duration)}
+		os.byKey[key] = o
+	}
+	return o
+}
+
+// ways lists the ways to owners that serve mail, the best first.
+func (os *owners) ways() (ways []Way) {
+	for _, p := range os.links.Ranked() {
+		if p.AtHome() && p.Ready() {
+			ways = append(ways, p)
+		}
+	}
+	return ways
+}
+
+func (os *owners) wayTo(key roster.Key) Way {
+	for _, p := range os.links.Ranked() {
+		if p.AtHome() && p.Ready() && p.Relay().Key == key {
+			return p
+		}
+	}
+	return nil
+}
+
+func (os *owners) isAway(key roster.Key) bool {
+	return os.links.Unreachable(key) || os.of(key).overdue.spent >= timers.AwayAfter
+}
+
+// awaitReply reports whether an owner that was asked for something at some time must still be waited for. It counts the
+// time for which that is overdue, so it must be called at every timers.HoldLook.
+func (os *owners) awaitReply(key roster.Key, askedAt time.Duration) bool {
+	if os.isAway(key) {
+		return false
+	}
+	if os.env.Now() > os.dueAt(key, askedAt) {
+		o := os.of(key)
+		o.overdue.tick()
+		o.prompt.reset()
+		os.alarm.NoLater(os.env.Host, os.env.Now()+timers.HoldLook, os.look)
+	}
+	return !os.isAway(key)
+}
+
+// dueAt allows for a link without room. On a thin one a reply waits behind letters, and a handshake for its turn.
+func (os *owners) dueAt(key roster.Key, askedAt time.Duration) time.Duration {
+	link := os.links.Budget()
+	allowed := 2 * link.RetryTimeout()
+	if os.links.Queued() {
+		return max(askedAt, os.env.Now()) + allowed
+	}
+	if link.Thin() {
+		allowed += 2 * link.PartTime()
+	}
+	if os.wayTo(key) == nil {
+		allowed += 2 * link.TurnLength()
+	}
+	return askedAt + allowed
+}
+
+func (os *owners) noteLetter(way Way) {
+	if key, isOwner := way.Owner(); isOwner {
+		os.of(key).pushedAt = os.env.Now()
+	}
+}
+
+func (os *owners) noteAsked(key roster.Key, question uint64, at time.Duration) {
+	o, way := os.of(key), os.wayTo(key)
+	if o.way != way || len(o.owes) >= mostOwed {
+		o.way = way
+		clear(o.owes)
+	}
+	o.owes[question] = at
+}
+
+// noteReply reports whether the owner owed that reply. Much older questions are forgotten then: a relay that was busy may have dropped them.
+func (os *owners) noteReply(key roster.Key, question uint64) (owed bool) {
+	o := os.of(key)
+	askedAt, owed := o.owes[question]
+	if !owed {
+		return false
+	}
+	maps.DeleteFunc(o.owes, func(number uint64, at time.Duration) bool { return number == question || at < askedAt-timers.BackAfter })
+	if os.env.Now() > os.dueAt(key, askedAt) {
+		o.prompt.reset()
+	}
+	os.pathsChanged()
+	return true
+}
+
+func (os *owners) pathsChanged() {
+	for _, relay := range os.env.Home().Relays {
+		if os.of(relay.Key).overdue.stored > 0 {
+			os.alarm.NoLater(os.env.Host, os.env.Now()+timers.HoldLook, os.look)
+		}
+	}
+}
+
+// look counts the time for which each owner that has been overdue is linked and owes nothing, and then forgives it.
+func (os *owners) look() {
+	for _, relay := range os.env.Home().Relays {
+		o, way := os.of(relay.Key), os.wayTo(relay.Key)
+		if o.overdue.stored == 0 || way == nil || (o.way == way && os.owesLate(relay.Key)) {
+			continue
+		}
+		if o.prompt.tick() < timers.BackAfter {
+			os.alarm.NoLater(os.env.Host, os.env.Now()+timers.HoldLook, os.look)
+			continue
+		}
+		o.overdue.reset()
+		o.prompt.reset()
+	}
+}
+
+func (os *owners) owesLate(key roster.Key) bool {
+	for _, askedAt := range os.of(key).owes {
+		if os.env.Now() > os.dueAt(key, askedAt) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,324 @@
+package inbox
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/platform/recent"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A letter that cannot be taken yet is held in memory, and stays with its relays until it is answered. So a crash
+// loses nothing. It is let go when every way that had it has closed, since they push it again on their next links.
+
+// mostHeld is several times what three owners have in flight.
+const mostHeld = 2048
+
+// waiting is all the letters that are held.
+type waiting struct {
+	queues map[string]*queue // by sender's name
+	count  int
+	shed   []*shedLetters
+	// overruledAt is when a name's wait for earlier mail last ran out.
+	overruledAt *recent.Map[string, time.Duration]
+	roomWanted  int64
+}
+
+// A queue is the held letters of one name.
+type queue struct {
+	name    string
+	letters []*held // by date
+	byID    map[wire.ID]*held
+	alarm   host.Alarm
+
+	questions map[roster.Key]*question // that each owner has yet to reply to
+	done      []wire.ID                // the latest that were taken or passed over, which questions name
+	stuck     *stopwatch               // how long no earlier mail has made progress; see stopwatchOf
+	movedAt   time.Duration            // when some last did
+	// remembered says that an owner has shown an ack of the name's mail, since the queue began.
+	remembered bool
+}
+
+// A held is a letter that its sender has signed, and that has no answer yet.
+type held struct {
+	letter   *wire.Letter
+	ref      wire.Ref
+	from     *card.Card
+	contents contents
+	message  rows.Message // if it is opened
+	ways     []carrier    // that have brought it, or given notice of it
+	since    time.Duration
+
+	state  state
+	behind bool // earlier mail from its name may be on another chain
+	known  bool // its id has become known meanwhile
+	passed bool // later letters no longer wait for it
+	// givenUp says that even the letter which names it goes on without it.
+	givenUp bool
+	inquiry
+	retry   retry      // of whatever its state asks for
+	refusal *stopwatch // of the wait for a new sealing of the letter before
+}
+
+// contents is what was found in a letter.
+type contents uint8
+
+const (
+	opened      contents = iota
+	falseSeal            // it is refused, in its turn
+	unknownForm          // it waits for an upgrade
+)
+
+// A carrier is a way that has a letter.
+type carrier struct {
+	Way
+	postponed bool
+}
+
+// shedLetters are those of a name that one way brought, and that found no room.
+type shedLetters struct {
+	way  Way
+	from string
+	refs []wire.Ref
+}
+
+func (q *queue) search(ref wire.Ref) (at int, found bool) {
+	return slices.BinarySearchFunc(q.letters, ref, func(h *held, ref wire.Ref) int { return h.ref.Compare(ref) })
+}
+
+// find may be called on nil.
+func (q *queue) find(ref wire.Ref) *held {
+	if q == nil {
+		return nil
+	}
+	if at, found := q.search(ref); found {
+		return q.letters[at]
+	}
+	return nil
+}
+
+func (h *held) carriers() (ways []Way) {
+	for _, c := range h.ways {
+		ways = append(ways, c.Way)
+	}
+	return ways
+}
+
+// enqueue takes a letter at once if it can. Letters that join others share one review.
+func (in *Inbox) enqueue(h *held) {
+	name := h.letter.From
+	q := in.queues[name]
+	if q == nil {
+		q = &queue{name: name, byID: make(map[wire.ID]*held), movedAt: in.env.Now()}
+		in.queues[name] = q
+	}
+	at, _ := q.search(h.ref)
+	if at > 0 && !q.letters[at-1].passed && q.letters[at-1].ref != h.letter.After {
+		h.behind = true // whatever the relay says
+	}
+	h.passed = in.ledger.passed(name, h.ref.ID)
+	q.letters, q.byID[h.ref.ID] = slices.Insert(q.letters, at, h), h
+	in.count++
+	if len(q.letters) == 1 {
+		in.review(q)
+	} else {
+		in.reviewSoon(q)
+	}
+}
+
+// heardAgain follows a copy of a held letter, or a notice of it.
+func (in *Inbox) heardAgain(h *held, way Way, behind bool) {
+	if at := slices.IndexFunc(h.ways, func(c carrier) bool { return c.Way == way }); at >= 0 {
+		h.ways[at].postponed = false
+	} else {
+		h.ways = append(h.ways, carrier{Way: way})
+	}
+	h.behind = h.behind || behind
+	if h.state == awaitsBody {
+		h.state = arrived // so that the relays are asked for the body again
+	}
+	in.Review(h.letter.From)
+}
+
+// noteKnown stores an id, and marks the letters that bear it.
+func (in *Inbox) noteKnown(from string, id wire.ID) {
+	in.ledger.note(from, id)
+	q := in.queues[from]
+	if q == nil {
+		return
+	}
+	q.noteDone(id)
+	for _, h := range q.letters {
+		h.known = h.known || h.ref.ID == id
+	}
+}
+
+func (q *queue) noteDone(id wire.ID) {
+	q.done = append(q.done[max(len(q.done)-wire.MaxRefs+1, 0):], id)
+}
+
+func (in *Inbox) reviewSoon(q *queue) { in.reviewIn(q, 0) }
+
+func (in *Inbox) reviewIn(q *queue, wait time.Duration) {
+	q.alarm.NoLater(in.env.Host, in.env.Now()+wait, func() { in.review(q) })
+}
+
+func (in *Inbox) reviewAll() {
+	for _, q := range in.sortedQueues() {
+		in.reviewSoon(q)
+	}
+}
+
+// sortedQueues has a fixed order, so that a simulation can be replayed.
+func (in *Inbox) sortedQueues() (queues []*queue) {
+	for _, name := range slices.Sorted(maps.Keys(in.queues)) {
+		queues = append(queues, in.queues[name])
+	}
+	return queues
+}
+
+// review is the only place where a queue's letters move on. Whatever else happens only calls for another review.
+func (in *Inbox) review(q *queue) {
+	q.alarm.Stop()
+	for moved := true; moved; {
+		moved = false
+		for at := 0; at < len(q.letters); {
+			h := q.letters[at]
+			h.ways = slices.DeleteFunc(h.ways, func(c carrier) bool { return c.Closed() })
+			if len(h.ways) > 0 && !in.advance(q, h) {
+				at++
+				continue
+			}
+			in.remove(q, at)
+			moved = moved || at > 0 // a letter before it may be a rival with the same id
+		}
+	}
+	if len(q.letters) == 0 {
+		q.alarm.Stop()
+		delete(in.queues, q.name)
+	} else {
+		in.ask(q)
+		in.postpone(q)
+		in.reviewIn(q, in.nextLook(q))
+	}
+	in.keepBound()
+	in.followRoom()
+}
+
+func (in *Inbox) remove(q *queue, at int) {
+	h := q.letters[at]
+	if at == 0 {
+		q.letters[0], q.letters = nil, q.letters[1:]
+	} else {
+		q.letters = slices.Delete(q.letters, at, at+1)
+	}
+	if q.byID[h.ref.ID] == h {
+		delete(q.byID, h.ref.ID)
+	}
+	in.count--
+}
+
+func (in *Inbox) nextLook(q *queue) time.Duration {
+	wait := timers.SlowestWant
+	for _, h := range q.letters {
+		switch h.state {
+		case awaitsReplies, awaitsEarlier, awaitsSealing, awaitsVerdict:
+			return timers.HoldLook
+		case awaitsRoom:
+			wait = min(wait, timers.RoomLook)
+		case awaitsAfter:
+			if q.byID[h.letter.After.ID] == nil {
+				wait = min(wait, h.retry.at-in.env.Now())
+			}
+		}
+		if slices.ContainsFunc(h.ways, func(c carrier) bool { return !c.postponed }) {
+			wait = min(wait, in.links.Budget().RetryTimeout())
+		}
+	}
+	return max(wait, time.Millisecond)
+}
+
+// postpone frees the relays' windows of letters that will not be answered soon, so that other names' mail can pass.
+func (in *Inbox) postpone(q *queue) {
+	var ways []Way
+	refs := make(map[Way][]wire.Ref)
+	long := false
+	for _, h := range q.letters {
+		long = long || h.state == awaitsBody || h.state == awaitsRoom || h.state == awaitsUpgrade
+		if !long && in.env.Now() < h.since+2*in.links.Budget().RetryTimeout() {
+			continue
+		}
+		for i := range h.ways {
+			c := &h.ways[i]
+			if c.postponed {
+				continue
+			}
+			if refs[c.Way] == nil {
+				ways = append(ways, c.Way)
+			}
+			c.postponed, refs[c.Way] = true, append(refs[c.Way], h.ref)
+		}
+	}
+	for _, way := range ways {
+		for some := range slices.Chunk(refs[way], wire.MaxRefs) {
+			way.Send(&wire.Postpone{From: q.name, Refs: some})
+		}
+	}
+}
+
+// keepBound sheds the last letters of the name that has the most, and asks for them again once there is room.
+func (in *Inbox) keepBound() {
+	for in.count > mostHeld {
+		q := slices.MaxFunc(in.sortedQueues(), func(a, b *queue) int { return len(a.letters) - len(b.letters) })
+		for range (len(q.letters) + 7) / 8 {
+			in.shedLast(q)
+		}
+		in.reviewSoon(q)
+	}
+	if in.count > mostHeld/2 {
+		return
+	}
+	for _, s := range in.shed {
+		slices.SortFunc(s.refs, wire.Ref.Compare)
+		for some := range slices.Chunk(slices.Compact(s.refs), wire.MaxRefs) {
+			in.want(s.way, s.from, some)
+		}
+	}
+	in.shed = nil
+}
+
+func (in *Inbox) shedLast(q *queue) {
+	h := q.letters[len(q.letters)-1]
+	in.remove(q, len(q.letters)-1)
+	for _, c := range h.ways {
+		if !c.postponed {
+			c.Send(&wire.Postpone{From: q.name, Refs: []wire.Ref{h.ref}})
+		}
+		at := slices.IndexFunc(in.shed, func(s *shedLetters) bool { return s.way == c.Way && s.from == q.name })
+		if at < 0 {
+			at, in.shed = len(in.shed), append(in.shed, &shedLetters{way: c.Way, from: q.name})
+		}
+		if s := in.shed[at]; len(s.refs) < mostHeld { // no honest relay pushes more, and its notices would bring them
+			s.refs = append(s.refs, h.ref)
+		}
+	}
+	in.shed = slices.DeleteFunc(in.shed, func(s *shedLetters) bool { return s.way.Closed() })
+}
+
+// Holding reports whether any letter waits, for a minute at most, for the owners' replies or for earlier mail.
+func (in *Inbox) Holding() bool {
+	for _, q := range in.queues {
+		if slices.ContainsFunc(q.letters, func(h *held) bool {
+			return h.state == arrived || h.state == awaitsReplies || h.state == awaitsEarlier || h.state == awaitsSealing
+		}) {
+			return true
+		}
+	}
+	return false
+}

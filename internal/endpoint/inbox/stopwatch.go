@@ -1,0 +1,52 @@
+package inbox
+
+import (
+	"math"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A stopwatch times a wait that adds up over a phone's wakes, which may all be short. It runs only while it is
+// ticked at every timers.HoldLook, so it needs no pause, and does not count a sleep.
+type stopwatch struct {
+	env      *env.Env
+	key      []byte
+	spent    time.Duration
+	stored   time.Duration
+	tickedAt time.Duration // or zero
+}
+
+type storedWait struct{ spent time.Duration }
+
+func (w *storedWait) Code(c *wire.Coder) { wire.Int(c, &w.spent, math.MaxInt64) }
+
+func loadStopwatch(env *env.Env, key []byte) *stopwatch {
+	var stored storedWait
+	record.Get(env.Store, key, &stored)
+	return &stopwatch{env: env, key: key, spent: stored.spent, stored: stored.spent}
+}
+
+// tick returns the time so far. It stores the next step before that is spent, or runs shorter than a step would never add up.
+func (w *stopwatch) tick() time.Duration {
+	now := w.env.Now()
+	if step := now - w.tickedAt; w.tickedAt != 0 && step <= 4*timers.HoldLook {
+		w.spent += step
+	}
+	w.tickedAt = now
+	if w.spent >= w.stored {
+		w.stored = w.spent + timers.HoldLook
+		record.Put(w.env.Store, w.key, &storedWait{w.stored})
+	}
+	return w.spent
+}
+
+func (w *stopwatch) reset() {
+	if w.stored > 0 {
+		w.env.Store.Delete(w.key)
+	}
+	w.spent, w.stored, w.tickedAt = 0, 0, 0
+}

@@ -1,0 +1,196 @@
+package inbox
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/budget"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A sender that never writes again would leave its gap unreported. So a device that went back has the owners list the lost
+// store's last ack for each name. A replacement has them list the names whose saved mail only its predecessor could have opened.
+//
+// Both go a page at a time, in the polls' share of the link, until two owners have listed all and the third has had its turn.
+
+// A survey is one of the two. That of lost acks is stored, since a phone may never run for long.
+type survey struct {
+	in       *Inbox
+	stranded bool
+
+	lost  wire.Leap // the serials to look among; zero when there is nothing to do
+	pages []page
+
+	asked   Way // that owes the next page
+	unheard int // questions in a row
+	turn    int
+	resting bool // until the next look for stranded mail
+	alarm   host.Alarm
+	place   budget.Place
+	said    map[strandedMail]roster.Key // that one owner has listed
+}
+
+// A page says how far one owner's list has been gone through.
+type page struct {
+	owner roster.Key
+	after string
+	last  bool
+}
+
+type strandedMail struct {
+	from string
+	key  wire.KeyID
+}
+
+func (s *survey) Code(c *wire.Coder) {
+	s.lost.Code(c)
+	wire.List(c, &s.pages, len(roster.Cell{}.Relays), func(p *page, c *wire.Coder) {
+		c.Fixed(p.owner[:])
+		c.Name(&p.after)
+		c.Flags(&p.last)
+	})
+}
+
+func loadLostSurvey(in *Inbox) *survey {
+	s := &survey{in: in}
+	record.Get(in.env.Store, []byte{rows.LostSurveyTable}, s)
+	return s
+}
+
+func (s *survey) save() {
+	if !s.stranded {
+		record.Put(s.in.env.Store, []byte{rows.LostSurveyTable}, s)
+	}
+}
+
+// begin starts afresh, and takes in what an earlier survey had left to do.
+func (s *survey) begin(lost wire.Leap) {
+	if s.lost != (wire.Leap{}) {
+		lost = wire.Leap{First: min(lost.First, s.lost.First), Last: max(lost.Last, s.lost.Last)}
+	}
+	s.lost, s.pages, s.asked, s.unheard = lost, nil, nil, 0
+	s.save()
+	s.resume()
+}
+
+func (s *survey) needed() bool {
+	if s.stranded {
+		return !s.resting && (s.in.cards.Own().Serial > 1 || len(s.in.history.toldOfFormer) >= 2)
+	}
+	return s.lost != wire.Leap{}
+}
+
+// resume follows each new path.
+func (s *survey) resume() {
+	if s.needed() && (s.asked == nil || s.asked.Closed()) {
+		s.in.env.After(&s.alarm, 0, s.next)
+	}
+}
+
+func (s *survey) pageOf(owner roster.Key) *page {
+	owners := s.in.env.Home().Relays
+	s.pages = slices.DeleteFunc(s.pages, func(p page) bool {
+		return !slices.ContainsFunc(owners[:], func(r roster.Relay) bool { return r.Key == p.owner })
+	})
+	at := slices.IndexFunc(s.pages, func(p page) bool { return p.owner == owner })
+	if at < 0 {
+		at, s.pages = len(s.pages), append(s.pages, page{owner: owner})
+	}
+	return &s.pages[at]
+}
+
+// next takes the owners in turn, so that a liar's endless list holds up no other.
+func (s *survey) next() {
+	in, link := s.in, s.in.links.Budget()
+	s.asked = nil
+	open := slices.DeleteFunc(in.owners.ways(), func(way Way) bool { owner, _ := way.Owner(); return s.pageOf(owner).last })
+	finished := len(slices.DeleteFunc(slices.Clone(s.pages), func(p page) bool { return !p.last }))
+	if finished >= 2 && (len(open) == 0 || s.unheard > 0 || s.stranded) {
+		s.finish()
+		return
+	}
+	if len(open) == 0 {
+		return
+	}
+	wait := link.WaitInLine(&s.place)
+	if wait > 0 {
+		in.env.After(&s.alarm, wait, s.next)
+		return
+	}
+	s.turn++
+	s.asked = open[s.turn%len(open)]
+	owner, _ := s.asked.Owner()
+	s.asked.Send(&wire.Senders{Stranded: s.stranded, Lost: s.lost, After: s.pageOf(owner).after})
+	in.env.After(&s.alarm, pace.Backoff(2*timers.HoldLook+link.RetryTimeout(), s.unheard, timers.StrandedLook), s.next)
+	s.unheard++
+}
+
+func (s *survey) finish() {
+	s.lost, s.pages, s.said, s.unheard = wire.Leap{}, nil, nil, 0
+	s.save()
+	if s.stranded {
+		s.resting = true
+		s.in.env.After(&s.alarm, timers.StrandedLook, func() {
+			s.resting = false
+			s.next()
+		})
+	}
+}
+
+// takeSenders takes an owner's page.
+func (in *Inbox) takeSenders(way Way, f *wire.Senders) {
+	s := in.lost
+	if f.Stranded {
+		s = in.stranded
+	}
+	owner, _ := way.Owner()
+	if way != s.asked || f.Lost != s.lost || f.After != s.pageOf(owner).after {
+		return
+	}
+	way.Account(f, links.Needed)
+	in.links.Budget().Charge(budget.Background, min(links.Cost(f), wire.MaxPart))
+	s.place.Leave()
+	s.asked, s.unheard = nil, 0
+	// A list that is out of order, or has a false ack, is at its end.
+	p := s.pageOf(owner)
+	p.last = len(f.Items) == 0
+	for _, item := range f.Items {
+		sound := s.stranded || (item.Answer != nil && item.Answer.From == item.From && in.isOwn(item.Answer))
+		if !sound || item.From < p.after || item.From == f.After || roster.CheckName(item.From) != nil {
+			p.last = true
+			break
+		}
+		p.after = item.From
+		if s.stranded {
+			s.takeStranded(owner, strandedMail{item.From, item.Key})
+		} else {
+			in.believe(item.Answer)
+		}
+	}
+	s.save()
+	s.next()
+}
+
+// takeStranded reports a key's stranded mail once, on the word of two owners.
+func (s *survey) takeStranded(lister roster.Key, mail strandedMail) {
+	const mostSaid = 1 << 12
+	store, key := s.in.env.Store, append(rows.NamePrefix(rows.SurveyTable, mail.from), mail.key[:]...)
+	switch first, said := s.said[mail]; {
+	case store.Get(key) != nil:
+	case said && first != lister:
+		store.Put(key, present)
+		delete(s.said, mail)
+		s.in.addGap(mail.from, true)
+	case len(s.said) < mostSaid:
+		if s.said == nil {
+			s.said = make(map[strandedMail]roster.Key)
+		}
+		s.said[mail] = lister
+	}
+}

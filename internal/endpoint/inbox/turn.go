@@ -1,0 +1,241 @@
+package inbox
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A state is what a held letter waits for. They are tested in this order, at each review.
+type state uint8
+
+const (
+	arrived       state = iota // its first review
+	awaitsUpgrade              // a version that knows its form
+	awaitsAfter                // the letter that it names, or an answer to that
+	awaitsSealing              // a new sealing of that letter, which was refused; or that letter's lost body
+	awaitsReplies              // the owners' word on whether another store has taken it, and on earlier mail
+	awaitsEarlier              // mail from its name that was sealed before it, by another store
+	awaitsRoom                 // free space on the disk
+	awaitsBody                 // its large body
+	awaitsVerdict              // Legacy's
+	ready                      // nothing
+)
+
+// A retry spaces out the requests of one state.
+type retry struct {
+	at    time.Duration // of the next
+	tries int
+}
+
+// due reports whether it is time for a request. The first is after one timeout.
+func (r *retry) due(now, timeout time.Duration) bool {
+	due := r.at != 0 && now >= r.at
+	if due {
+		r.tries++
+	}
+	if due || r.at == 0 {
+		r.at = now + pace.Backoff(timeout, r.tries, timers.SlowestWant)
+	}
+	return due
+}
+
+// advance answers a letter if it can, and reports whether it has. Otherwise it sets the letter's state.
+func (in *Inbox) advance(q *queue, h *held) (answered bool) {
+	if h.known {
+		in.files.dropBody(h)
+		in.answers.ack(q.name, h.ref, h.carriers()...)
+		return true
+	}
+	next := in.turnOf(q, h)
+	if next == ready {
+		next = in.decide(q, h)
+	}
+	if next != h.state && next != awaitsAfter && next != awaitsReplies && next != awaitsVerdict {
+		h.retry = retry{}
+	}
+	h.state = next
+	return next == ready
+}
+
+// turnOf is ready once all that must come before a letter has come, or has been passed over.
+func (in *Inbox) turnOf(q *queue, h *held) state {
+	if h.contents == unknownForm {
+		return awaitsUpgrade
+	}
+	if after := in.checkAfter(q, h); after != ready {
+		return after
+	}
+	switch {
+	case !in.mustAsk(q, h):
+		return ready
+	case in.lacksReplies(q, h):
+		return awaitsReplies
+	case h.listsEarlier() && in.hasEarlier(q, h):
+		return awaitsEarlier
+	}
+	return ready
+}
+
+// checkAfter is ready once the device is done with the letter that this one names.
+func (in *Inbox) checkAfter(q *queue, h *held) state {
+	after := h.letter.After
+	if after.IsZero() {
+		return ready
+	}
+	if before := q.byID[after.ID]; before != nil && before != h && !before.known {
+		return in.checkHeldAfter(q, before)
+	}
+	switch {
+	case in.ledger.knows(q.name, after.ID):
+		return ready
+	case !in.ledger.refused(q.name, after):
+		if h.retry.due(in.env.Now(), in.links.Budget().RetryTimeout()) {
+			for _, way := range in.owners.ways() {
+				in.want(way, q.name, []wire.Ref{after})
+			}
+		}
+		return awaitsAfter
+	case h.contents == falseSeal || in.ledger.passed(q.name, after.ID):
+		return ready
+	}
+	if h.refusal == nil {
+		h.refusal = loadStopwatch(in.env, refusedKey(q.name, after))
+	}
+	if h.refusal.tick() < timers.LongestHold {
+		return awaitsSealing
+	}
+	in.ledger.pass(q.name, after.ID)
+	in.addGap(q.name, true)
+	return ready
+}
+
+// checkHeldAfter waits for a letter that is here. But a store that went back may be pushed one whose body the lost store
+// had fetched, by an owner that missed the ack. That body is gone for good, and must not block what follows.
+func (in *Inbox) checkHeldAfter(q *queue, before *held) state {
+	switch {
+	case before.state != awaitsBody || !in.history.wary():
+		return awaitsAfter
+	case !in.files.lacksBody(before):
+		return awaitsAfter
+	case in.stopwatchOf(q).tick() < timers.LongestHold && !before.givenUp:
+		return awaitsSealing
+	}
+	if !before.givenUp {
+		before.givenUp = true
+		in.pass(q, before)
+		in.addGap(q.name, true)
+	}
+	return ready
+}
+
+// decide deals with a letter whose turn has come. It returns ready if it has answered it.
+func (in *Inbox) decide(q *queue, h *held) state {
+	switch {
+	case in.formerPhoneTook(h):
+		in.answerAsFormerPhone(q, h)
+		return ready
+	case h.contents == falseSeal:
+		in.refuse(q, h)
+		return ready
+	case !in.hasRoom(h):
+		return awaitsRoom
+	case !in.files.fillBody(h):
+		return awaitsBody
+	}
+	if h.isLegacy {
+		return in.decideLegacy(q, h)
+	}
+	in.take(q, h, true)
+	return ready
+}
+
+func (in *Inbox) refuse(q *queue, h *held) {
+	in.env.Log.Warn("a letter does not open", "from", q.name)
+	in.ledger.refuse(q.name, h.ref)
+	for _, other := range q.letters {
+		other.forgetListings() // they left out this id, which a sound letter may bear too
+	}
+	in.addGap(q.name, true)
+	in.answers.refuse(q.name, h.ref, h.carriers()...)
+}
+
+// take stores a letter's id and its message in one transaction, and acknowledges it once that is on disk.
+func (in *Inbox) take(q *queue, h *held, show bool) {
+	m, from := &h.message, in.ledger.correspondent(q.name)
+	in.suspectGap(q, h, &from)
+	in.noteKnown(q.name, h.ref.ID)
+	if show {
+		m.Late = from.take(h.letter, h.passed || in.ledger.passed(q.name, h.ref.ID), in.now()) || m.Late
+		m.KeyChanged = !m.Fields.Automatic() && in.cards.Heard(q.name, h.from.Key) // an automatic one is never shown
+		in.admit(m)
+	}
+	in.ledger.putCorrespondent(q.name, from)
+	in.taken++
+	in.noteProgress(q, h)
+	in.answers.ack(q.name, h.ref, h.carriers()...)
+	in.files.took(h, show)
+}
+
+// formerPhoneTook reports whether an earlier phone of this name acknowledged a message and each of its files.
+func (in *Inbox) formerPhoneTook(h *held) bool {
+	if !h.letter.Again || h.contents != opened || !in.isCounted(h, h.ref.ID) {
+		return false
+	}
+	for _, b := range h.message.Fields.Blobs() {
+		if !in.isCounted(h, letter.ClaimID(h.from.Key, h.ref.ID, b)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (in *Inbox) answerAsFormerPhone(q *queue, h *held) {
+	in.noteKnown(q.name, h.ref.ID)
+	in.noteProgress(q, h)
+	in.files.dropBody(h)
+	in.answers.ack(q.name, h.ref, h.carriers()...)
+	for _, b := range h.message.Fields.Blobs() {
+		claim := letter.ClaimID(h.from.Key, h.ref.ID, b)
+		in.ledger.noteClaimAnswer(q.name, claim, h.formers[claim].kind)
+		in.files.answer(q.name, claim, h.formers[claim].kind, nil)
+	}
+}
+
+func (in *Inbox) consultLegacy(h *held) {
+	if in.legacy == nil {
+		return
+	}
+	ids := in.legacy.AskAbout(h.letter, h.from, &h.message)
+	h.isLegacy = h.isLegacy || ids != nil || h.letter.Form == wire.Converted
+	h.askAbout(ids)
+}
+
+func (in *Inbox) decideLegacy(q *queue, h *held) state {
+	in.consultLegacy(h)
+	if in.lacksReplies(q, h) {
+		return awaitsReplies
+	}
+	verdict, alsoAck := in.legacy.Take(h.letter, h.from, &h.message, Evidence{
+		Mine:       func(id wire.ID) bool { return in.ledger.knows(q.name, id) },
+		Formers:    func(id wire.ID) bool { return in.isCounted(h, id) },
+		AllReplied: in.countReplies(h) == len(in.env.Home().Relays),
+	})
+	if verdict == Wait {
+		if h.retry.due(in.env.Now(), in.links.Budget().RetryTimeout()) {
+			clear(h.replies)
+		}
+		return awaitsVerdict
+	}
+	for _, id := range alsoAck {
+		in.noteKnown(q.name, id)
+	}
+	in.take(q, h, verdict == Show)
+	for _, id := range alsoAck {
+		in.answers.ack(q.name, wire.Ref{ID: id}, h.carriers()...)
+	}
+	return ready
+}
