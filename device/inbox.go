@@ -15,6 +15,24 @@ func (d *Device) CheckPosition(pos uint64, id string) error {
 	return cmp.Or(err, void)
 }
 
+// Resume returns the position of a message's Cursor, after which to go on reading or through which to delete. An empty
+// cursor is the start. It fails with ErrVoidPosition unless this inbox has had exactly the same messages up to there.
+// Unlike CheckPosition, that holds even if the device has gone back to a snapshot and does not know it.
+func (d *Device) Resume(cursor string) (pos uint64, err error) {
+	if cursor == "" {
+		return 0, nil
+	}
+	var void error
+	pos, err = read(d, func() (pos uint64) {
+		pos, void = d.core.CheckCursor(cursor)
+		return pos
+	})
+	if err != nil {
+		return 0, err
+	}
+	return pos, void
+}
+
 // Inbox returns up to limit messages, from the first whose position is above after. Positions rise,
 // never change and are never used again. The bodies must not be modified.
 func (d *Device) Inbox(after uint64, limit int) ([]Incoming, error) {

@@ -16,7 +16,7 @@ const LongestLife = label.LongestLife
 
 type (
 	// Incoming is a message in the inbox: its position Pos, from 1; its ID, which is the same
-	// at both ends; From; Sent, by the sender's clock; and Body. It is Late if it was sent before a
+	// at both ends; its Cursor, from which to go on; From; Sent, by the sender's clock; and Body. It is Late if it was sent before a
 	// message that is ahead of it, and has no Body if it is Unreadable. It also has when it was Received,
 	// its sender's DisplayName, and any ReplyTo and Location. A post has the id of its Team and the
 	// TeamState, and is Unlisted if its sender is not on that team's list.
@@ -101,8 +101,10 @@ var (
 	ErrNoMessage    = endpoint.ErrNoMessage
 	ErrLeft         = endpoint.ErrLeft
 	ErrVoidPosition = endpoint.ErrVoidPosition
-	ErrCancelled    = errors.New("the message was cancelled")
-	ErrAbandoned    = errors.New("this device's copy of the message was damaged, so it may or may not arrive")
-	ErrNoDevice     = errors.New("no device holds the recipient's name, so the message waits in the outbox until one does")
-	ErrLagged       = errors.New("events were not read fast enough: read the inbox and the outbox, and watch again")
+	// ErrBadCursor reports text that is not a message's Cursor.
+	ErrBadCursor = endpoint.ErrBadCursor
+	ErrCancelled = errors.New("the message was cancelled")
+	ErrAbandoned = errors.New("this device's copy of the message was damaged, so it may or may not arrive")
+	ErrNoDevice  = errors.New("no device holds the recipient's name, so the message waits in the outbox until one does")
+	ErrLagged    = errors.New("events were not read fast enough: read the inbox and the outbox, and watch again")
 )

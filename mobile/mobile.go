@@ -108,6 +108,16 @@ func (d *Device) CanResume(pos int64, messageID string) (bool, error) {
 	return err == nil, err
 }
 
+// Resume returns the position after which to go on, given the Cursor of the last message that an app handled. That is 0
+// if going on from there could skip mail, as after a restore: skip the ids that you have handled then.
+func (d *Device) Resume(cursor string) (int64, error) {
+	pos, err := d.device.Resume(cursor)
+	if errors.Is(err, device.ErrVoidPosition) {
+		return 0, nil
+	}
+	return int64(pos), err
+}
+
 // NextIncoming returns the first message whose position is above after, or nil. A position that the
 // inbox has not reached is an error.
 func (d *Device) NextIncoming(after int64) (*Incoming, error) {

@@ -11,6 +11,7 @@ import (
 type Incoming struct {
 	Pos        int64
 	MessageID  string // the same at both ends
+	Cursor     string // to store once it is handled; see Resume
 	From       string
 	Sent       int64 // by the sender's clock
 	Body       []byte
@@ -33,7 +34,7 @@ type Incoming struct {
 
 func incoming(m device.Incoming) *Incoming {
 	return &Incoming{
-		Pos: int64(m.Pos), MessageID: m.ID, From: m.From, Sent: m.Sent.UnixMilli(), Body: m.Body,
+		Pos: int64(m.Pos), MessageID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UnixMilli(), Body: m.Body,
 		Expires: millis(m.Expires), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String(),
 		Received: millis(m.Received), DisplayName: m.DisplayName, TeamID: m.Team, TeamState: m.TeamState.String(), Unlisted: m.Unlisted,
 		ReplyTo: m.ReplyTo, Location: (*Location)(m.Location),

@@ -19,6 +19,7 @@ type deleteCommand struct {
 	Positions []uint64 `arg:"" optional:"" name:"pos" help:"Positions in the inbox, or the outbox. Other messages keep theirs."`
 	Through   uint64   `placeholder:"POS" help:"Delete every message up to this position, that one included."`
 	ThroughID string   `placeholder:"ID" help:"Fail unless the message at --through has or had this id, which a restore can change."`
+	Cursor    string   `placeholder:"CURSOR" help:"Delete every message up to the one with this cursor. It fails if the inbox has had other mail before that."`
 	Outbox    bool     `help:"Delete from the outbox, where only what is delivered or cancelled can go."`
 	With      string   `placeholder:"NAME" help:"Delete the conversation with this name, or of this team's NAME@MANAGER, but for what is still to be delivered."`
 	Post      string   `placeholder:"ID" help:"Delete what this device has sent as this post, but for what is still to be delivered."`
@@ -32,8 +33,11 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 	if c.ThroughID != "" && c.Through == 0 {
 		return cli.Usagef("--through-id needs the message's position in --through")
 	}
-	if c.Outbox && (c.ThroughID != "" || c.With != "") {
+	if c.Outbox && (c.ThroughID != "" || c.Cursor != "" || c.With != "") {
 		return cli.Usagef("--outbox goes only with positions or --through")
+	}
+	if c.Cursor != "" && c.Through != 0 {
+		return cli.Usagef("give --cursor or --through, not both")
 	}
 	box := "/v1/inbox"
 	if c.Outbox {
@@ -51,6 +55,9 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 	}
 	if c.Through > 0 {
 		calls = append(calls, fmt.Sprint(box, "?through=", c.Through, idParameter("through_id", c.ThroughID)))
+	}
+	if c.Cursor != "" {
+		calls = append(calls, box+"?cursor="+url.QueryEscape(c.Cursor))
 	}
 	if len(calls) == 0 {
 		return cli.Usagef("give positions, --through, --with or --post")

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -26,6 +27,7 @@ type inboxCommand struct {
 	format
 	After   uint64  `placeholder:"POS" help:"Start after this position."`
 	AfterID string  `placeholder:"ID" help:"Fail unless the message at --after had this id, which a restore can change."`
+	Cursor  string  `placeholder:"CURSOR" help:"Start after the message with this cursor, which --json shows. It fails if that could skip mail."`
 	Follow  bool    `xor:"mode" help:"Connect, and go on printing messages as they arrive."`
 	Body    *uint64 `xor:"mode" placeholder:"POS" help:"Write just this message's body, byte for byte."`
 
@@ -54,7 +56,10 @@ func (c *inboxCommand) Run(ctx context.Context) error {
 	if c.AfterID != "" && c.After == 0 {
 		return cli.Usagef("--after-id needs the message's position in --after")
 	}
-	need, options, first := share.Disk, "", c.After
+	if c.Cursor != "" && c.After != 0 {
+		return cli.Usagef("give --cursor or --after, not both")
+	}
+	need, options, first := share.Disk, "", max(c.After, positionIn(c.Cursor))
 	if c.Follow {
 		ctx, need, options = cli.UntilStopped(ctx), share.Network, "&follow"
 	}
@@ -68,9 +73,12 @@ func (c *inboxCommand) Run(ctx context.Context) error {
 			return err
 		}
 		path := fmt.Sprint("/v1/inbox?after=", c.After, idParameter("after_id", c.AfterID), options)
+		if c.Cursor != "" {
+			path = "/v1/inbox?cursor=" + url.QueryEscape(c.Cursor) + options
+		}
 		defer reportDamage(ctx, client, first) // reading is what finds it
 		return localapi.Each(ctx, client, http.MethodGet, path, nil, func(m localapi.Incoming) error {
-			c.After, c.AfterID = m.Pos, m.ID
+			c.Cursor = m.Cursor
 			if err := c.printIncoming(out, m); err != nil || !c.Follow {
 				return err
 			}
@@ -91,6 +99,15 @@ func reportDamage(ctx context.Context, client *localapi.Client, after uint64) {
 	if status.Damage.Other {
 		cli.Remarkf("This device's disk has damaged its store, so mail may be missing here.")
 	}
+}
+
+// positionIn is the position with which a cursor starts. The device checks the rest.
+func positionIn(cursor string) uint64 {
+	pos, err := strconv.ParseUint(cursor[:min(len(cursor), 16)], 16, 64)
+	if err != nil {
+		return 0
+	}
+	return pos
 }
 
 func idParameter(name, id string) string {
@@ -144,7 +161,7 @@ func (c *inboxCommand) followGaps(ctx context.Context, client *localapi.Client, 
 func (c *inboxCommand) reportGap(gap localapi.Gap) {
 	remark := "Messages from %s are missing after position %d: they arrived before this device was restored from a backup. Ask for them again."
 	if gap.Unsure {
-		remark = "Messages from %s may be missing after position %d: this device was restored or replaced, and theirs has been too, or is away. Ask them."
+		remark = "Messages from %s may be missing after position %d: this device was restored or replaced, or a message of theirs did not open. Ask them."
 	}
 	if _, again := c.reported.LoadOrStore(fmt.Sprint(gap.From, " ", gap.After), true); !again {
 		cli.Remarkf(remark, text.Safe(gap.From), gap.After)

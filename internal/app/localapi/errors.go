@@ -72,6 +72,7 @@ var knownErrors = []struct {
 	{device.ErrNoUnsent, "no_unsent", http.StatusNotFound},
 	{device.ErrFilesMissing, "files_missing", http.StatusConflict},
 	{device.ErrBadTeam, "bad_request", http.StatusBadRequest},
+	{device.ErrBadCursor, "bad_request", http.StatusBadRequest},
 	{device.ErrBadID, "bad_request", http.StatusBadRequest},
 	{device.ErrBadLocation, "bad_request", http.StatusBadRequest},
 	{device.ErrBadLife, "bad_request", http.StatusBadRequest},

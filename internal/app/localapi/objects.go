@@ -33,6 +33,7 @@ func (b Body) Bytes() []byte {
 type Incoming struct {
 	Pos        uint64    `json:"pos"`
 	ID         string    `json:"id"`
+	Cursor     string    `json:"cursor"`
 	From       string    `json:"from"`
 	Sent       time.Time `json:"sent"`
 	Size       int       `json:"size"`
@@ -51,7 +52,7 @@ type Incoming struct {
 
 // incoming leaves out a body that is larger than maxBody.
 func incoming(m device.Incoming, maxBody uint64) Incoming {
-	in := Incoming{Pos: m.Pos, ID: m.ID, From: m.From, Sent: m.Sent.UTC(), Size: len(m.Body), Expires: m.Expires.UTC(), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String()}
+	in := Incoming{Pos: m.Pos, ID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UTC(), Size: len(m.Body), Expires: m.Expires.UTC(), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String()}
 	in.Received, in.DisplayName, in.Content = m.Received.UTC(), m.DisplayName, content(m.From, m.Team, m.Order, m.ReplyTo, m.Location)
 	in.Attachments = attachments(m.Attachments)
 	if m.Team != "" {

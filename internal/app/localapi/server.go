@@ -40,10 +40,10 @@ func Handler(d *device.Device) http.Handler {
 	mux.Handle("POST /v1/send", route(s.attaching(s.send), "attach", "to", "team", "id", "wait", "timeout", "lookup", "expires_in", "reply_to", "location", "ends_draft"))
 	mux.Handle("POST /v1/alert", route(s.attaching(s.alert), "attach", "id", "wait", "timeout", "expires_in", "location"))
 	mux.Handle("POST /v1/outbox/{pos}/cancel", route(s.cancel))
-	mux.Handle("GET /v1/inbox", route(s.inbox, "after", "after_id", "limit", "max_body", "follow"))
+	mux.Handle("GET /v1/inbox", route(s.inbox, "after", "after_id", "cursor", "limit", "max_body", "follow"))
 	mux.Handle("GET /v1/inbox/{pos}/body", route(s.inboxBody))
 	mux.Handle("DELETE /v1/inbox/{positions}", route(s.delete))
-	mux.Handle("DELETE /v1/inbox", route(s.deleteThrough, "through", "through_id"))
+	mux.Handle("DELETE /v1/inbox", route(s.deleteThrough, "through", "through_id", "cursor"))
 	mux.Handle("DELETE /v1/outbox/{positions}", route(s.deleteSent))
 	mux.Handle("DELETE /v1/outbox", route(s.deleteSentThrough, "through"))
 	mux.Handle("POST /v1/passphrase", route(s.protect))
@@ -91,7 +91,8 @@ func (s *server) inbox(c *call) error {
 	if err := errors.Join(spanErr, followErr, err); err != nil || limit == 0 {
 		return err
 	}
-	if err := s.device.CheckPosition(after, c.query.Get("after_id")); err != nil {
+	after, err = s.inboxPosition(c, after, "after", "after_id")
+	if err != nil {
 		return err
 	}
 	messages := s.device.Messages(after)
@@ -112,6 +113,17 @@ func (s *server) inbox(c *call) error {
 		}
 	}
 	return nil
+}
+
+// inboxPosition checks the place in the inbox that a call names: by a cursor, or by a position and perhaps an id.
+func (s *server) inboxPosition(c *call, pos uint64, posName, idName string) (uint64, error) {
+	if !c.query.Has("cursor") {
+		return pos, s.device.CheckPosition(pos, c.query.Get(idName))
+	}
+	if c.query.Has(posName) || c.query.Has(idName) {
+		return 0, badRequest("give cursor or " + posName + ", not both")
+	}
+	return s.device.Resume(c.query.Get("cursor"))
 }
 
 func (s *server) inboxBody(c *call) error {
@@ -153,10 +165,11 @@ func (s *server) delete(c *call) error {
 
 func (s *server) deleteThrough(c *call) error {
 	last, err := c.number("through", 0)
-	if err != nil || last == 0 {
-		return badRequest("through must be the last position to delete")
+	if err != nil || (last == 0 && c.query.Get("cursor") == "") {
+		return badRequest("through must be the last position to delete, or cursor that message's")
 	}
-	if err := s.device.CheckPosition(last, c.query.Get("through_id")); err != nil {
+	last, err = s.inboxPosition(c, last, "through", "through_id")
+	if err != nil {
 		return err
 	}
 	return s.device.DeleteThrough(c.Context(), last)
