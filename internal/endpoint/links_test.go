@@ -11,7 +11,7 @@ import (
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
-func TestALiarInEveryCellStopsNoSegment(t *testing.T) {
+func TestALiarInEveryCellStopsNoMail(t *testing.T) {
 	cases := [][]string{adversary.Modes}
 	for _, mode := range adversary.Modes {
 		cases = append(cases, []string{mode})

@@ -23,8 +23,8 @@ func TestMailThatWasRejectedInManyShortRunsIsSoonTriedAgain(t *testing.T) {
 	unusable := true
 	n.Garbling = true
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if letter, ok := f.(*wire.OldDeliver); ok && unusable {
-			letter.Body = make([]byte, len(letter.Body))
+		if letter, ok := f.(*wire.Deliver); ok && unusable {
+			letter.Letter.Seal = make([]byte, len(letter.Letter.Seal))
 		}
 		return 0
 	})
@@ -131,7 +131,7 @@ func TestARefusedFileFindsTheLivingCopyOfItsRecipient(t *testing.T) {
 		n.AwaitSaved(sim.Soon, from.SendFile(absent, 20_000))
 		muted := true
 		sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-			if offer, ok := f.(*wire.OldOfferClaim); ok && muted {
+			if offer, ok := f.(*wire.OfferClaim); ok && muted {
 				offer.Claim.Blob.Size++
 			}
 			return 0

@@ -2,9 +2,13 @@ package endpoint_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -31,7 +35,7 @@ func TestMailForARevokedNameRestsUntilTheNameHasADevice(t *testing.T) {
 		s.AwaitSaved(minute, m)
 		s.PublishCards(s.to.Revoke())
 		s.Run(minute)
-		lookups, offers := count[*wire.Lookup](s, s.from, nil), count[*wire.OldOffer](s, s.from, nil)
+		lookups, offers := count[*wire.Lookup](s, s.from, nil), count[*wire.Offer](s, s.from, nil)
 		s.Run(90 * minute)
 		if *lookups+*offers > 0 {
 			t.Errorf("%d look-ups and %d offers went for a revoked name", *lookups, *offers)
@@ -84,7 +88,7 @@ func TestAnAnswerFromACellEndsEveryWaitForIt(t *testing.T) {
 			r.Kill()
 		}
 		old := s.from.Send(s.to, 100)
-		offers := count[*wire.OldOffer](s, s.from, nil)
+		offers := count[*wire.Offer](s, s.from, nil)
 		s.Run(10 * minute)
 		seen := *offers
 		s.Await("a retry", 2*minute, func() bool { return *offers > seen })
@@ -102,7 +106,7 @@ func TestNewMailDoesNotInheritALongWait(t *testing.T) {
 			r.Kill()
 		}
 		s.from.Send(s.to, 100)
-		offers := count[*wire.OldOffer](s, s.from, nil)
+		offers := count[*wire.Offer](s, s.from, nil)
 		s.Run(10 * minute)
 		seen := *offers
 		s.Await("a retry", 2*minute, func() bool { return *offers > seen })
@@ -117,7 +121,7 @@ func TestAFullMailboxIsTriedEverLessOften(t *testing.T) {
 		away := s.Confine(s.to)
 		sim.SendSome(s.from, s.to, 10, 1000)
 		s.Run(time.Hour)
-		uploads := count[*wire.OldUpload](s, s.from, nil)
+		uploads := count[*wire.Upload](s, s.from, nil)
 		s.Run(time.Hour)
 		if *uploads > 5 {
 			t.Errorf("%d uploads were refused in the second hour", *uploads)
@@ -137,7 +141,7 @@ func TestAFirstRetryOfASmallLetterCarriesIt(t *testing.T) {
 				s.Run(5 * second)
 				d := map[string]*sim.Device{"sender": s.from, "recipient": s.to}[end]
 				s.lead(d).Pause()
-				wants := count[*wire.OldWant](s, d, nil)
+				wants := count[*wire.Want](s, d, nil)
 				s.AwaitReceived(5*second, s.from.Send(s.to, 1500))
 				if *wants > 0 {
 					t.Errorf("the letter had to be asked for %d times", *wants)
@@ -202,4 +206,107 @@ func TestMailIsNotSavedBehindLettersThatAReplacedCellTookWithIt(t *testing.T) {
 		away.Heal()
 		s.AwaitReceived(2*minute, s.Messages...)
 	})
+}
+
+// A refusal is believed after one timeout. A liar then answers every letter with another.
+func TestFalseRefusalsDoNotKeepASenderSlow(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	from.Delay = 150 * time.Millisecond
+	n.AwaitReceived(minute, from.Send(to, 100))
+	to.Kill()
+	liar, other := to.Home()[0], to.Home()[1]
+	liar.Disk.Latency, liar.Delay = time.Microsecond, time.Microsecond
+	sim.Meddle(liar, func(l host.Link, f wire.Frame) {
+		if back, ok := f.(*wire.Return); ok {
+			if receipts, ok := back.Frame.(*wire.Receipts); ok {
+				f = &wire.Return{Ticket: back.Ticket, Frame: &wire.Rejected{Ref: receipts.Ref, Reason: wire.SenderQuota}}
+			}
+		}
+		l.Send(f)
+	})
+	n.Run(minute)
+	other.Pause()
+	sim.AwaitReason(n, wire.SenderQuota, from.Send(to, 100))
+	other.Resume()
+	n.AwaitSaved(30*second, sim.SendSome(from, to, 300, 100)...) // one a round trip would take 90 s
+}
+
+func TestASavedMessageNoLongerSaysWhyItWaited(t *testing.T) {
+	n, from, _ := sim.Script(t, sim.Config{Cells: 1})
+	from.Unwatched = true
+	n.On(from, func() {
+		from.Endpoint.Send("newcomer", []byte("Welcome"), "", func(_ endpoint.Outgoing, err error) { n.Must(err) })
+	})
+	shown := func() endpoint.Outgoing { return from.Endpoint.Outbox(0, 1)[0] }
+	n.Await("a reason", minute, func() bool { return shown().Reason != "" })
+	n.PublishCards(n.NewDevice("newcomer", 1).Card)
+	n.Await("it to be saved", 10*minute, func() bool { return shown().State == report.Saved })
+	if reason := shown().Reason; reason != "" {
+		t.Errorf("it is saved, and says %q", reason)
+	}
+}
+
+func TestMailThatHasLongWaitedForACardGoesSoonAfterItsRelaysAreReplaced(t *testing.T) {
+	n, from, _ := sim.Script(t, sim.Config{Cells: 1})
+	late := n.NewDevice("late", 1)
+	m := from.Send(late, 100)
+	n.Run(3 * time.Hour)
+	for range 2 { // the first has it ask again, so that the denial is fresh at the second
+		n.ReplaceCell(from.Home()[0].Cell)
+		n.Publish()
+		sim.AwaitSettled(n)
+		n.Run(minute)
+	}
+	n.PublishCards(late.Card)
+	late.Start()
+	n.Await("the message", minute, func() bool { return len(late.Endpoint.Inbox(0, 1)) == 1 })
+	sim.AwaitDelivered(n, m)
+}
+
+// An entry relay adds the sender's card to each offer, so it can make honest owners refuse one.
+func TestAnEntryThatSpoilsOffersCannotKeepAFileFromBeingSaved(t *testing.T) {
+	for seat := range 3 {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2})
+		sim.Meddle(from.Home()[seat], func(l host.Link, f wire.Frame) {
+			if forward, ok := f.(*wire.Forward); ok {
+				if offer, ok := forward.Frame.(*wire.OfferClaim); ok {
+					spoiled, wrapped := *offer, *forward
+					spoiled.Card, wrapped.Frame = nil, &spoiled
+					f = &wrapped
+				}
+			}
+			l.Send(f)
+		})
+		n.Run(minute)
+		// The liar becomes the relay through which the last upload worked.
+		apart := n.Confine(from, from.Home()[seat])
+		first := from.SendFile(to, 2000)
+		n.Run(minute)
+		apart.Heal()
+		n.AwaitSaved(2*minute, first)
+		n.Run(minute)
+		n.AwaitSaved(minute, from.SendFile(to, 2_000_000))
+	}
+}
+
+// Each roster that an honest relay names and that never arrives makes the device shun it for longer.
+func TestADeviceWithNoLinkTriesARelayThatItHadBlamed(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.Confine(from, sim.Parties(n.Relays)...)
+	from.Hold.Set(true)
+	n.Renew()
+	n.Publish()
+	n.Run(10 * minute)
+	n.Confine(from, to.Home()[0])
+	n.Run(minute) // its other links time out
+	from.Hold.Set(false)
+	sim.AwaitRoster(n, minute, from)
+}
+
+func TestAStoreThatTakesNoWritesSaysWhy(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	n.Run(minute)
+	to.Disk.Failing = true
+	from.Send(to, 100)
+	n.Await("the store's error", minute, func() bool { return strings.Contains(to.Status().Cause, "the disk took no write") })
 }

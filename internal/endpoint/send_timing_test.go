@@ -40,11 +40,11 @@ func (s *stage) post(size int) (messages []*sim.Message) {
 }
 
 // answer lets a test decide what becomes of each receipt on its way from a relay to the sender.
-func (s *stage) answer(decide func(r *sim.Relay, l host.Link, f *wire.OldReceipts)) {
+func (s *stage) answer(decide func(r *sim.Relay, l host.Link, f *wire.Receipts)) {
 	for _, r := range s.from.Home() {
 		s.taps[r].Speak = func(l host.Link, f wire.Frame) {
-			_, delivered := f.(*wire.OldDelivered)
-			if receipts, ok := f.(*wire.OldReceipts); ok {
+			_, delivered := f.(*wire.Delivered)
+			if receipts, ok := f.(*wire.Receipts); ok {
 				decide(r, l, receipts)
 			} else if !delivered {
 				l.Send(f)
@@ -85,8 +85,8 @@ func (s *stage) silenceAll() {
 func (s *stage) retries() *[]time.Duration {
 	times := new([]time.Duration)
 	sim.Tally(s.Network, func(from, _ *world.Node, f wire.Frame) int {
-		up, isUpload := f.(*wire.OldUpload)
-		if _, isOffer := f.(*wire.OldOffer); from == s.from.Node && (isOffer || isUpload && up.All) {
+		up, isUpload := f.(*wire.Upload)
+		if _, isOffer := f.(*wire.Offer); from == s.from.Node && (isOffer || isUpload && up.All) {
 			*times = append(*times, s.Elapsed())
 		}
 		return 0
@@ -101,7 +101,7 @@ func (s *stage) timeoutsOver(limit time.Duration) *int {
 // uploadsPast counts the sender's uploads, but not its copies, that take another way than through a relay.
 func (s *stage) uploadsPast(r *sim.Relay) *int {
 	return sim.Tally(s.Network, func(from, to *world.Node, f wire.Frame) int {
-		if up, ok := f.(*wire.OldUpload); ok && !up.Copy && from == s.from.Node && to != r.Node {
+		if up, ok := f.(*wire.Upload); ok && !up.Copy && from == s.from.Node && to != r.Node {
 			return 1
 		}
 		return 0
@@ -127,7 +127,7 @@ func TestALinkThatKeepsChangingDoesNotPollEachTime(t *testing.T) {
 	sending(t, sim.Config{Cells: 2}, lte, func(s *stage) {
 		s.to.Kill()
 		s.AwaitSaved(second, s.from.Send(s.to, 100))
-		offers := count[*wire.OldOffer](s, s.from, nil)
+		offers := count[*wire.Offer](s, s.from, nil)
 		for range 15 {
 			s.from.NetworkChanged()
 			s.Run(3 * second)
@@ -152,7 +152,7 @@ func TestOneRetryThatShowsAFailedLeadMovesAllThatWentThroughIt(t *testing.T) {
 func TestFirstRetriesAreRationedWhileNoRelayAnswers(t *testing.T) {
 	sending(t, sim.Config{Cells: 1, Devices: 41}, short, func(s *stage) {
 		s.withholdAll()
-		retries := count(s, s.from, func(f *wire.OldUpload) bool { return f.All })
+		retries := count(s, s.from, func(f *wire.Upload) bool { return f.All })
 		s.post(100)
 		s.Await("a retry", second, func() bool { return *retries > 0 })
 		s.Run(10 * milli)
@@ -180,9 +180,9 @@ func TestLettersThatLaterOnesHaveOvertakenNeedNoRation(t *testing.T) {
 				}
 			}
 		}
-		count(s, s.from, func(f *wire.OldUpload) bool {
+		count(s, s.from, func(f *wire.Upload) bool {
 			if f.All {
-				retried[f.To] = true
+				retried[f.Letter.To] = true
 			}
 			return false
 		})
@@ -200,8 +200,8 @@ func TestLettersThatLaterOnesHaveOvertakenNeedNoRation(t *testing.T) {
 }
 
 func isFor(f wire.Frame, names map[string]bool) bool {
-	up, ok := f.(*wire.OldUpload)
-	return ok && names[up.To]
+	up, ok := f.(*wire.Upload)
+	return ok && names[up.Letter.To]
 }
 
 func TestRetriesSlowDownOnlyOnceEachRelayHasBeenTried(t *testing.T) {
@@ -244,7 +244,7 @@ func TestAFirstRetrySkipsTheRelayThatHadTheCopy(t *testing.T) {
 	sending(t, sim.Config{Cells: 2}, long, func(s *stage) {
 		s.taps[s.ranked(s.from, 2)].Speak = func(l host.Link, f wire.Frame) { // it is too busy for copies
 			if forward, ok := f.(*wire.Forward); ok {
-				if up, ok := forward.Frame.(*wire.OldUpload); ok && up.Copy {
+				if up, ok := forward.Frame.(*wire.Upload); ok && up.Copy {
 					return
 				}
 			}
@@ -260,8 +260,8 @@ func TestAFirstRetrySkipsTheRelayThatHadTheCopy(t *testing.T) {
 func TestAThinLinkOffersALateLetterAndDoesNotSendItAgain(t *testing.T) {
 	sending(t, sim.Config{Cells: 2}, thinnest, func(s *stage) {
 		s.Run(minute)
-		s.answer(func(*sim.Relay, host.Link, *wire.OldReceipts) {})
-		retries, uploads := s.retries(), count[*wire.OldUpload](s, s.from, nil)
+		s.answer(func(*sim.Relay, host.Link, *wire.Receipts) {})
+		retries, uploads := s.retries(), count[*wire.Upload](s, s.from, nil)
 		s.from.Send(s.to, 1200)
 		s.Await("a retry", 2*minute, func() bool { return len(*retries) > 0 })
 		if *uploads != 1 {
@@ -275,7 +275,7 @@ func TestNothingIsRetriedWhileHandshakesFillAThinLink(t *testing.T) {
 		s.to.Kill()
 		s.start(thinnest, s.from)
 		s.Await("a link", minute, func() bool { return len(s.from.Status().Connected) > 0 })
-		s.answer(func(*sim.Relay, host.Link, *wire.OldReceipts) {})
+		s.answer(func(*sim.Relay, host.Link, *wire.Receipts) {})
 		retries := s.retries()
 		s.from.Send(s.to, 100)
 		s.Await("a second link", 2*minute, func() bool { return len(s.from.Status().Connected) > 1 })
@@ -293,7 +293,7 @@ func TestMailThatARestartInterruptedGoesAsAFirstTry(t *testing.T) {
 		s.from.Kill()
 		s.Run(minute)
 		cut.Heal()
-		firstTries := count(s, s.from, func(f *wire.OldUpload) bool { return !f.All })
+		firstTries := count(s, s.from, func(f *wire.Upload) bool { return !f.All })
 		s.from.Start()
 		s.AwaitReceived(minute, m)
 		if *firstTries == 0 {
@@ -315,7 +315,7 @@ func refillAFullMailbox(t *testing.T, skippedSeeds uint64) {
 		s.to.Kill()
 		messages := sim.SendSome(s.from, s.to, letters, 1100)
 		s.Run(30 * second)
-		uploads := count[*wire.OldUpload](s, s.from, nil)
+		uploads := count[*wire.Upload](s, s.from, nil)
 		s.start(link{400 * milli, 8000}, s.to)
 		s.AwaitReceived(2*minute, messages...)
 		if *uploads > 2*letters {
@@ -329,10 +329,10 @@ func TestADeliverySendsARefusedLetterWithNoOffer(t *testing.T) {
 		s.to.Kill()
 		messages := sim.SendSome(s.from, s.to, 4, 1100)
 		s.Run(2 * minute)
-		refusals := count[*wire.Refusal](s, s.from, nil)
+		refusals := count[*wire.Rejected](s, s.from, nil)
 		s.Await("a refusal, so that the next try is far off", minute, func() bool { return *refusals > 0 })
 		s.Run(second)
-		offers, uploads := count[*wire.OldOffer](s, s.from, nil), count[*wire.OldUpload](s, s.from, nil)
+		offers, uploads := count[*wire.Offer](s, s.from, nil), count[*wire.Upload](s, s.from, nil)
 		s.to.Start()
 		s.Await("the letter", 5*second, func() bool { return *uploads > 0 })
 		if *offers > 0 {
@@ -347,7 +347,7 @@ func TestAnOfferToAFullMailboxNamesTheSavedLettersToo(t *testing.T) {
 	sending(t, sim.Config{Cells: 2, Limits: relay.Limits{MailboxBytes: 3000}}, lte, func(s *stage) {
 		s.to.Kill()
 		s.AwaitSaved(second, sim.SendSome(s.from, s.to, 2, 1100)...)
-		savedToo := count(s, s.from, func(f *wire.OldOffer) bool { return f.Unsaved != 0 && f.Held&^f.Unsaved != 0 })
+		savedToo := count(s, s.from, func(f *wire.Offer) bool { return f.Unsaved && f.Nonce != 0 })
 		s.from.Send(s.to, 1100)
 		s.Run(second)
 		s.from.Send(s.to, 1100)
@@ -358,9 +358,9 @@ func TestAnOfferToAFullMailboxNamesTheSavedLettersToo(t *testing.T) {
 func TestOneRefusalOfAFirstTryHoldsUpNoText(t *testing.T) {
 	sending(t, sim.Config{Cells: 2}, long, func(s *stage) {
 		refused := false
-		s.answer(func(_ *sim.Relay, l host.Link, f *wire.OldReceipts) {
+		s.answer(func(_ *sim.Relay, l host.Link, f *wire.Receipts) {
 			refused = true
-			l.Send(&wire.Refusal{Segment: f.Segment, Reason: wire.MailboxFull})
+			l.Send(&wire.Rejected{Ref: f.Ref, Reason: wire.MailboxFull})
 		})
 		s.from.Send(s.to, 1500)
 		s.Await("a refusal", second, func() bool { return refused })
@@ -373,7 +373,7 @@ func TestOneRefusalOfAFirstTryHoldsUpNoText(t *testing.T) {
 
 func TestABacklogDoesNotPassAFullWindow(t *testing.T) {
 	sending(t, sim.Config{Cells: 2}, long, func(s *stage) {
-		originals := count(s, s.from, func(f *wire.OldUpload) bool { return !f.Copy })
+		originals := count(s, s.from, func(f *wire.Upload) bool { return !f.Copy })
 		sim.SendSome(s.from, s.to, 100, 300)
 		s.Run(500 * milli)
 		if *originals > 22 {
@@ -384,7 +384,7 @@ func TestABacklogDoesNotPassAFullWindow(t *testing.T) {
 
 func TestATextBesideBulkHasOneCopyAtMost(t *testing.T) {
 	sending(t, sim.Config{Cells: 2}, long, func(s *stage) {
-		copies := count(s, s.from, func(f *wire.OldUpload) bool { return f.Copy })
+		copies := count(s, s.from, func(f *wire.Upload) bool { return f.Copy })
 		other := s.Devices[slices.IndexFunc(s.Devices, func(d *sim.Device) bool { return d != s.from && d != s.to })]
 		s.AwaitSaved(5*second, s.from.Send(other, 1500), s.from.Send(s.to, 100))
 		if *copies != 1 {
@@ -412,16 +412,16 @@ func TestLettersFollowThoseInFlightWhenTheLeadChanges(t *testing.T) {
 func TestAfterAFalseReceiptUploadsAskForAllThree(t *testing.T) {
 	sending(t, sim.Config{Cells: 2}, long, func(s *stage) {
 		forged := false
-		s.answer(func(_ *sim.Relay, l host.Link, f *wire.OldReceipts) {
+		s.answer(func(_ *sim.Relay, l host.Link, f *wire.Receipts) {
 			if !forged {
 				forged = true
-				l.Send(&wire.OldReceipts{Segment: f.Segment, Seq: f.Seq, Vouches: []wire.Vouch{{Version: 1, Proof: make([]byte, len(f.Vouches[0].Proof))}}})
+				l.Send(&wire.Receipts{Ref: f.Ref, Vouches: []wire.Vouch{{Version: 1, Proof: make([]byte, len(f.Vouches[0].Proof))}}})
 			}
 			l.Send(f)
 		})
 		s.AwaitSaved(5*second, s.from.Send(s.to, 1500))
 		s.Run(2 * second)
-		all := count(s, s.from, func(f *wire.OldUpload) bool { return f.All })
+		all := count(s, s.from, func(f *wire.Upload) bool { return f.All })
 		s.wait(s.from.Send(s.to, 100))
 		if *all == 0 {
 			t.Error("the next asked for two")
@@ -433,7 +433,7 @@ func TestSlowOwnersAreLearntFromWhicheverWayAnswersFirst(t *testing.T) {
 	sending(t, sim.Config{Cells: 2}, link{200 * milli, 8000}, func(s *stage) {
 		s.to.Kill()
 		var lead *sim.Relay
-		s.answer(func(r *sim.Relay, l host.Link, f *wire.OldReceipts) {
+		s.answer(func(r *sim.Relay, l host.Link, f *wire.Receipts) {
 			if r != lead {
 				s.After(second, func() { l.Send(f) })
 			}
@@ -466,7 +466,7 @@ func TestAnOverloadThatTwoRelaysReportCostsNoRetryAndNoLead(t *testing.T) {
 		links, lead := s.linksTo(), s.lead(s.from)
 		links[0].Send(&wire.SlowDown{Wait: 2 * second})
 		links[1].Send(&wire.SlowDown{Wait: 2 * second})
-		s.answer(func(_ *sim.Relay, l host.Link, f *wire.OldReceipts) { s.After(1905*milli, func() { l.Send(f) }) })
+		s.answer(func(_ *sim.Relay, l host.Link, f *wire.Receipts) { s.After(1905*milli, func() { l.Send(f) }) })
 		retries := s.retries()
 		s.Run(100 * milli)
 		m := s.from.Send(s.to, 100)
@@ -482,8 +482,8 @@ func TestALetterThatAnOwnerHasRefusedWaitsInNoOverloadedRelaysLine(t *testing.T)
 		for _, l := range s.linksTo() {
 			l.Send(&wire.SlowDown{Wait: 4 * second})
 		}
-		s.answer(func(_ *sim.Relay, l host.Link, f *wire.OldReceipts) {
-			l.Send(&wire.Refusal{Segment: f.Segment, Reason: wire.Gap})
+		s.answer(func(_ *sim.Relay, l host.Link, f *wire.Receipts) {
+			l.Send(&wire.Rejected{Ref: f.Ref, Reason: wire.Gap})
 		})
 		retries := s.retries()
 		s.Run(100 * milli)
@@ -497,9 +497,9 @@ func TestALetterThatAnOwnerHasRefusedGetsNoMoreTimeForItsBytes(t *testing.T) {
 	sending(t, sim.Config{Cells: 2}, thinnest, func(s *stage) {
 		s.Run(minute)
 		refused := false
-		s.answer(func(_ *sim.Relay, l host.Link, f *wire.OldReceipts) {
+		s.answer(func(_ *sim.Relay, l host.Link, f *wire.Receipts) {
 			refused = true
-			l.Send(&wire.Refusal{Segment: f.Segment, Reason: wire.Gap})
+			l.Send(&wire.Rejected{Ref: f.Ref, Reason: wire.Gap})
 		})
 		retries := s.retries()
 		s.from.Send(s.to, 3900)
@@ -513,7 +513,7 @@ func TestAWaitInARelaysLineTeachesNothingOfTheLink(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			sending(t, sim.Config{Cells: 2}, short, func(s *stage) {
 				lead, queue := s.lead(s.from), time.Duration(0)
-				s.answer(func(r *sim.Relay, l host.Link, f *wire.OldReceipts) {
+				s.answer(func(r *sim.Relay, l host.Link, f *wire.Receipts) {
 					if r == lead {
 						l.Send(&wire.SlowDown{Wait: 4 * second})
 						s.After(queue, func() { l.Send(f) })

@@ -10,8 +10,7 @@ import (
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
-// restartAndSend has a message delivered from each of several runs, so that relays forget the
-// acks from before.
+// restartAndSend has a message delivered from each of several runs.
 func restartAndSend(n *sim.Network, from, to *sim.Device, runs int) {
 	for range runs {
 		from.Kill()
@@ -34,11 +33,10 @@ func backUpWithMailWaiting(n *sim.Network, from, to *sim.Device, count int) (sen
 	return sender, recipient
 }
 
-// Relays that forgot the ack ask the sender for its old mail, and deliver that again.
 func TestARestoredSenderPutsNoOldMailBehindNew(t *testing.T) {
-	for _, runs := range []int{1, 8, wire.MaxRuns - 1} {
+	for _, runs := range []int{1, 8, 63} {
 		n, from, to := sim.Script(t, sim.Config{Cells: 2})
-		sender, recipient := backUpWithMailWaiting(n, from, to, wire.MaxSeq+2)
+		sender, recipient := backUpWithMailWaiting(n, from, to, 66)
 		restartAndSend(n, from, to, runs)
 		to.Restore(recipient)
 		n.AwaitReceived(minute, from.Send(to, 100))
@@ -58,12 +56,12 @@ func TestALiarPutsNoOldMailBehindNew(t *testing.T) {
 	var recorded []wire.Frame
 	var toDevice host.Link
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if _, ok := f.(*wire.OldDeliver); ok && toDevice == nil {
+		if _, ok := f.(*wire.Deliver); ok && toDevice == nil {
 			recorded = append(recorded, f)
 		}
 		return 0
 	})
-	n.AwaitReceived(minute, sim.SendSome(from, to, 7*wire.MaxSeq+1, 100)...)
+	n.AwaitReceived(minute, sim.SendSome(from, to, 449, 100)...)
 	n.Run(sim.Soon)
 	sim.Meddle(to.Home()[0], func(l host.Link, f wire.Frame) {
 		l.Send(f)
@@ -109,7 +107,7 @@ func TestMailIsNotSavedBehindWhatTheRelaysHaveForgotten(t *testing.T) {
 	n.Confine(to)
 	until := n.Elapsed() + sim.Soon
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if want, ok := f.(*wire.OldWant); ok && n.Elapsed() < until {
+		if want, ok := f.(*wire.Want); ok && n.Elapsed() < until {
 			want.Vouches = nil // so that the sender is slow to upload its old mail again
 		}
 		return 0
@@ -146,8 +144,8 @@ func TestMailIsNotSavedBehindAnAckThatOnlyALiarHas(t *testing.T) {
 	n.AwaitReceived(0, messages...)
 }
 
-// Rule 10: owners that have lost a segment can't tell which letter may use the reserve.
-func TestASenderPastItsQuotaShowsOwnersTheAckThatTheyLost(t *testing.T) {
+// A stream's next letter may use the reserve, though its owners know nothing of the mail before.
+func TestASenderPastItsQuotaWritesOnThoughOwnersHaveLostItsAcks(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1, Limits: relay.Limits{SenderBytes: 1000}})
 	sim.AwaitDelivered(n, from.Send(to, 100))
 	old := to.Home()
@@ -163,10 +161,9 @@ func TestASenderPastItsQuotaShowsOwnersTheAckThatTheyLost(t *testing.T) {
 	n.AwaitReceived(minute, from.Send(to, 100))
 }
 
-// A restored sender whose clock is behind goes on in a segment that sorts before an old one,
-// so the owners forget its ack first. The sender has not heard of that ack.
-func TestMailIsNotSavedBehindAnAckThatAForkHasPushedOut(t *testing.T) {
-	for _, before := range []int{3, wire.MaxSeq} {
+// A restored sender whose clock is behind has not heard of the acks of its new mail, and nor has the restored recipient.
+func TestMailIsNotLostBehindAcksThatNeitherEndKnows(t *testing.T) {
+	for _, before := range []int{3, 64} {
 		n, from, to := sim.Script(t, sim.Config{Cells: 2})
 		sim.AwaitDelivered(n, from.Send(to, 100))
 		n.Run(2 * second)
@@ -177,11 +174,11 @@ func TestMailIsNotSavedBehindAnAckThatAForkHasPushedOut(t *testing.T) {
 		from.Restore(sender)
 		refused := false // the owners have made the sender ask for that ack
 		sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-			if _, ok := f.(*wire.Refusal); ok && len(n.Messages) > 2+before {
+			if _, ok := f.(*wire.Rejected); ok && len(n.Messages) > 2+before {
 				refused = true
-			} else if delivered, ok := f.(*wire.OldDelivered); ok && !refused {
-				delivered.Token[0]++
-			} else if want, ok := f.(*wire.OldWant); ok && len(n.Messages) == 2+before {
+			} else if delivered, ok := f.(*wire.Delivered); ok && !refused {
+				delivered.Answer.Ref.ID[0]++
+			} else if want, ok := f.(*wire.Want); ok && len(n.Messages) == 2+before {
 				want.Vouches = nil
 			}
 			return 0

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -65,7 +66,7 @@ func TestMailBehindACancelledTextDoesNotComeAgain(t *testing.T) {
 }
 
 // Stores fork, cancel and deliver at random. Whatever the last backup holds must reach one phone or the other.
-func TestNotesOfCancelsLoseNoMail(t *testing.T) {
+func TestCancelsAndRestoresLoseNoMail(t *testing.T) {
 	type state struct {
 		backup        sim.Backup
 		held, offline []*sim.Message
@@ -125,13 +126,13 @@ func TestNotesOfCancelsLoseNoMail(t *testing.T) {
 	}
 }
 
-func TestMailBehindACancelledTextDoesNotComeAgainOnceOwnersKeepOnlyAnAck(t *testing.T) {
+func TestMailBehindACancelledTextDoesNotComeAgainAMinuteLater(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	acquainted(n, from, to)
 	from.Kill()
 	cut := n.Confine(from)
 	from.Start()
-	texts := sim.SendSome(from, to, 3, 100) // in one segment
+	texts := sim.SendSome(from, to, 3, 100)
 	backup := sim.BackUpAndRestart(from)
 	n.Must(cancel(from, texts[1]))
 	cut.Heal()
@@ -160,7 +161,7 @@ func cancelAroundABackup(t *testing.T, more int, cancels ...int) (got, owed []*s
 	return restoreForReplacement(t, n, from, to, backup), texts[cancels[0]:][:1]
 }
 
-func TestANoteThatCountsLaterTextsDoesNotRepeatTheBackupsOwn(t *testing.T) {
+func TestCancelsOfLaterTextsDoNotRepeatTheBackupsOwn(t *testing.T) {
 	for _, cancels := range [][]int{{1, 4}, {0, 4, 3}} {
 		if got, owed := cancelAroundABackup(t, 2, cancels...); !slices.Equal(got, owed) {
 			t.Errorf("after the cancels %v the new phone has %v, want %v", cancels, got, owed)
@@ -168,8 +169,8 @@ func TestANoteThatCountsLaterTextsDoesNotRepeatTheBackupsOwn(t *testing.T) {
 	}
 }
 
-// The old phone takes the first of two moved texts. A third, which the backup lacks, moved with them.
-func TestANoteDeliversExactlyTheTextsThatTheOldPhoneTook(t *testing.T) {
+// The old phone takes the first text behind a cancelled one, and none after it.
+func TestAReplacementGetsExactlyTheTextsThatTheOldPhoneLacked(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	acquainted(n, from, to)
 	texts, _, cut := queueOffline(n, from, to)
@@ -179,8 +180,8 @@ func TestANoteDeliversExactlyTheTextsThatTheOldPhoneTook(t *testing.T) {
 	n.Run(second)
 	n.Must(cancel(from, texts[0]))
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if letter, ok := f.(*wire.OldDeliver); ok && letter.Seq == 2 && !to.Revoked {
-			letter.Body = make([]byte, len(letter.Body))
+		if letter, ok := f.(*wire.Deliver); ok && !to.Revoked && letter.Letter.ID != texts[1].Letters[0].Ref.ID {
+			letter.Letter.Seal = make([]byte, len(letter.Letter.Seal))
 		}
 		return 0
 	})
@@ -190,5 +191,74 @@ func TestANoteDeliversExactlyTheTextsThatTheOldPhoneTook(t *testing.T) {
 	to.Kill()
 	if got, want := restoreForReplacement(t, n, from, to, backup), []*sim.Message{texts[0], texts[2]}; !slices.Equal(got, want) {
 		t.Errorf("the new phone has %v, want %v", got, want)
+	}
+}
+
+func TestFirstTextsBehindACancelledOneDoNotComeAgain(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	texts, backup, cut := queueOffline(n, from, to)
+	n.Must(cancel(from, texts[0]))
+	cut.Heal()
+	awaitAllDelivered(n, texts[1:])
+	if got := restoreForReplacement(t, n, from, to, backup); len(got) != 1 {
+		t.Errorf("the new phone has %v", got)
+	}
+}
+
+func TestTextsDoNotComeAgainAfterCancelsOfLaterOnes(t *testing.T) {
+	if got, owed := cancelAroundABackup(t, 3, 1, 3, 5); len(got) != len(owed) {
+		t.Errorf("the new phone has %v, want %v", got, owed)
+	}
+}
+
+func TestTextsDoNotComeAgainAfterTwoSalvages(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	acquainted(n, from, to)
+	_, backup, cut := queueOffline(n, from, to)
+	from.Unwatched, to.Unwatched = true, true
+	for range 2 {
+		damaged := sim.BackUpAndRestart(from)
+		damaged.Disk.Table()[string(rows.Salvaged.Key())] = []byte{1}
+		from.Restore(damaged)
+	}
+	cut.Heal()
+	n.Await("the deliveries", 2*minute, func() bool { return from.Status().Undelivered == 0 })
+	if got := restoreForReplacement(t, n, from, to, backup); len(got) != 0 {
+		t.Errorf("the new phone has %v", got)
+	}
+}
+
+func TestARestoredRecipientTakesNoTextFromItsGapAfterACancel(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	acquainted(n, from, to)
+	had, older := len(to.Inbox), sim.BackUpAndRestart(to)
+	texts, backup, cut := queueOffline(n, from, to)
+	n.Must(cancel(from, texts[0]))
+	cut.Heal()
+	awaitAllDelivered(n, texts[1:])
+	from.Unwatched, to.Unwatched = true, true
+	to.Restore(older)
+	n.Run(minute)
+	from.Restore(backup)
+	n.Run(3 * minute)
+	for _, m := range to.Endpoint.Inbox(0, 9)[had:] {
+		if n.Marked(m.Body) == texts[1] {
+			t.Errorf("the restored phone has %s again", texts[1])
+		}
+	}
+}
+
+func TestACancelledTextOfABackupGoesToOnlyOneReplacement(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	acquainted(n, from, to)
+	texts, backup, cut := queueOffline(n, from, to)
+	n.Must(cancel(from, texts[0]))
+	cut.Heal()
+	awaitAllDelivered(n, texts[1:])
+	if got := restoreForReplacement(t, n, from, to, backup); len(got) != 1 {
+		t.Fatalf("the second phone has %v", got)
+	}
+	if got := restoreForReplacement(t, n, from, n.Bearers[to.Identity.Name], backup); len(got) != 0 {
+		t.Errorf("the third phone has %v", got)
 	}
 }

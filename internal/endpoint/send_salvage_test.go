@@ -2,14 +2,13 @@ package endpoint_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
-
-// Mail that takes a new chain must still be known as delivered in the old one.
 
 var kindsOfMail = map[string]func(from, to *sim.Device) *sim.Message{
 	"text":       func(from, to *sim.Device) *sim.Message { return from.Send(to, 100) },
@@ -27,15 +26,6 @@ func startSalvaged(d *sim.Device, lost ...byte) {
 	d.Restore(backup)
 }
 
-func wantNothingRetired(t *testing.T, d *sim.Device) {
-	t.Helper()
-	for key := range d.Disk.Table() {
-		if key[0] == rows.RetiredTable {
-			t.Errorf("%s still keeps a retired segment", d)
-		}
-	}
-}
-
 func TestASalvagedSenderRepeatsNothingToAReplacement(t *testing.T) {
 	orders := map[string]func(n *sim.Network, from, to *sim.Device) *sim.Device{
 		"replaced first": func(n *sim.Network, from, to *sim.Device) *sim.Device {
@@ -45,7 +35,7 @@ func TestASalvagedSenderRepeatsNothingToAReplacement(t *testing.T) {
 		},
 		"replaced first, and the card is lost": func(n *sim.Network, from, to *sim.Device) *sim.Device {
 			next := replace(n, to)
-			startSalvaged(from, rows.CardTable, rows.StreamTable)
+			startSalvaged(from, rows.CardTable, rows.AddresseeTable)
 			return next
 		},
 		"salvaged first, twice": func(n *sim.Network, from, to *sim.Device) *sim.Device {
@@ -81,7 +71,7 @@ func TestASalvagedSenderRepeatsNothingToAReplacement(t *testing.T) {
 					if state := had.Outgoing().State; state != endpoint.Delivered || len(next.Gaps()) > 1 {
 						t.Errorf("it is %v, and the gaps are %v", state, next.Gaps())
 					}
-					wantNothingRetired(t, from)
+					wantNothingWaiting(t, from)
 				})
 			}
 		}
@@ -90,7 +80,7 @@ func TestASalvagedSenderRepeatsNothingToAReplacement(t *testing.T) {
 
 func TestASalvagedSenderGivesAReplacementWhatTheOldPhoneLacked(t *testing.T) {
 	for kind, send := range kindsOfMail {
-		for name, lost := range map[string][]byte{"card": {rows.CardTable}, "segments": {rows.CardTable, rows.OutSegmentTable}, "draft": nil} {
+		for name, lost := range map[string][]byte{"card": {rows.CardTable}, "letter": {rows.CardTable, rows.SealedTable}, "progress": {rows.WaitingTable}, "dates": {rows.AddresseeTable}} {
 			t.Run(kind+", without its "+name, func(t *testing.T) {
 				n, from, to := sim.Script(t, sim.Config{Cells: 2})
 				sim.AwaitDelivered(n, from.Send(to, 100))
@@ -114,9 +104,10 @@ func TestASalvagedSenderFollowsAFileToAReplacement(t *testing.T) {
 		fetched bool
 		lost    []byte
 	}{
-		"not fetched":                    {false, nil},
-		"not fetched, segments are lost": {false, []byte{rows.OutSegmentTable}},
-		"fetched":                        {true, nil},
+		"not fetched":                       {false, nil},
+		"not fetched, its progress is lost": {false, []byte{rows.WaitingTable}},
+		"fetched, its progress is lost":     {true, []byte{rows.WaitingTable}},
+		"fetched":                           {true, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, from, to := sim.Script(t, sim.Config{Cells: 2})
@@ -157,5 +148,62 @@ func TestASenderRestoredBetweenTwoReplacementsRepeatsNoText(t *testing.T) {
 	third := replace(n, second)
 	n.Settle()
 	sim.WantInbox(t, third, later)
-	wantNothingRetired(t, from)
+	wantNothingWaiting(t, from)
+}
+
+func wantNothingWaiting(t *testing.T, d *sim.Device) {
+	t.Helper()
+	for key := range d.Disk.Table() {
+		if key[0] == rows.WaitingTable || key[0] == rows.SealedTable {
+			t.Errorf("%s still keeps a row of a delivered message", d)
+		}
+	}
+}
+
+// The new phone is owed what the salvage lost, and nothing else.
+func TestABackupFromBeforeASalvageRepeatsNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		table byte
+		row   int // the one that is lost, from the table's end
+		owed  []int
+	}{
+		"no damage":              {},
+		"the last text's letter": {rows.SealedTable, 1, nil},
+		"the second's progress":  {rows.WaitingTable, 3, nil},
+		"the second's row":       {rows.OutboxTable, 3, []int{1}},
+		"the first's row":        {rows.OutboxTable, 4, []int{0}},
+		"the name's dates":       {rows.AddresseeTable, 1, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 1})
+			acquainted(n, from, to)
+			texts, _, cut := queueOffline(n, from, to)
+			texts = append(texts, sim.SendSome(from, to, 2, 100)...)
+			backup := sim.BackUpAndRestart(from)
+			from.Kill()
+			damaged := from.Snapshot()
+			var keys []string
+			for key := range damaged.Disk.Table() {
+				if key[0] == c.table {
+					keys = append(keys, key)
+				}
+			}
+			slices.Sort(keys)
+			if c.row > 0 {
+				delete(damaged.Disk.Table(), keys[len(keys)-c.row])
+			}
+			damaged.Disk.Table()[string(rows.Salvaged.Key())] = []byte{1}
+			from.Unwatched, to.Unwatched = true, true
+			from.Restore(damaged)
+			cut.Heal()
+			n.Await("the deliveries", 2*minute, func() bool { return from.Status().Undelivered == 0 })
+			var owed []*sim.Message
+			for _, i := range c.owed {
+				owed = append(owed, texts[i])
+			}
+			if got := restoreForReplacement(t, n, from, to, backup); !slices.Equal(got, owed) {
+				t.Errorf("the new phone has %v, want %v", got, owed)
+			}
+		})
+	}
 }

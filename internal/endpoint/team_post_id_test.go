@@ -1,12 +1,16 @@
 package endpoint_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -19,11 +23,7 @@ func TestAMemberCannotSendTwoTextsUnderOnePostsID(t *testing.T) {
 	w.a.Start()
 	w.post(w.a, asked)
 	w.a.Kill()
-	for key, value := range w.a.Disk.Table() {
-		if key[0] == rows.LetterTable && string(value) == asked && key == string(record.Numbered(rows.NamePrefix(rows.LetterTable, w.c.Identity.Name), record.Number([]byte(key)))) {
-			w.a.Disk.Table()[key] = []byte(other)
-		}
-	}
+	rewrite(w.a, w.c.Identity.Name, other)
 	away.Heal()
 	w.a.Start()
 	question, changed := w.awaitPost(asked, w.manager, w.b), w.awaitPost(other, w.c)
@@ -39,5 +39,22 @@ func TestAMemberCannotSendTwoTextsUnderOnePostsID(t *testing.T) {
 		if quote := d.Endpoint.Index().Messages(w.id, 0, 1)[0].Quote; quote.Text != want {
 			t.Errorf("%s shows the reply under %q", d, quote.Text)
 		}
+	}
+}
+
+// rewrite gives the last message to a name another text under the same salt, as a changed program could.
+func rewrite(d *sim.Device, to, text string) {
+	table := d.Disk.Table()
+	for _, key := range slices.Backward(slices.Sorted(maps.Keys(table))) {
+		var m rows.Message
+		if key[0] != rows.OutboxTable || wire.Unmarshal(table[key], &m) != nil || m.Peer != to {
+			continue
+		}
+		// A salvage names a message afresh if it has lost its progress, and has no long id.
+		m.Post, m.LongID = proof.MessageID{}, [16]byte{}
+		table[key], table[string(rows.CopyKey(m.ID))] = wire.Marshal(nil, &m), []byte(text)
+		delete(table, string(rows.PositionKey(rows.WaitingTable, record.Number([]byte(key)))))
+		table[string(rows.Salvaged.Key())] = []byte{1}
+		return
 	}
 }

@@ -4,8 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -13,7 +12,7 @@ import (
 
 // Delivered mail must not come again, whatever becomes of the owners that took its acks.
 
-// shortSends saves each text from a start of its own, and so in a segment of its own.
+// shortSends saves each text from a start of its own.
 func shortSends(n *sim.Network, from, to *sim.Device, count int) (texts []*sim.Message) {
 	for range count {
 		from.Kill()
@@ -51,7 +50,7 @@ func burnOwners(n *sim.Network, d *sim.Device, count int) {
 
 func uploads(n *sim.Network, d *sim.Device) *int {
 	return sim.Tally(n, func(from, _ *world.Node, f wire.Frame) int {
-		if _, ok := f.(*wire.OldUpload); ok && from == d.Node {
+		if _, ok := f.(*wire.Upload); ok && from == d.Node {
 			return 1
 		}
 		return 0
@@ -89,7 +88,6 @@ func TestALostPhonesFileDoesNotComeAgainAfterItsOwnersChange(t *testing.T) {
 	}
 }
 
-// Two bytes of a claim's id once named its row, so a few of 600 acks were overwritten.
 func TestNoFilesAckMakesWayForAnother(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	to.Kill()
@@ -131,7 +129,7 @@ func TestAnOwnerThatMissedTheAcksLearnsThemFromTheOtherTwo(t *testing.T) {
 	}
 }
 
-func TestARecountOfManySegmentsRepeatsNothingOnASlowLink(t *testing.T) {
+func TestAnInquiryAboutMuchMailRepeatsNothingOnASlowLink(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	to.Kill()
 	takeWhileAway(n, from, to, shortSends(n, from, to, 300)...)
@@ -143,7 +141,7 @@ func TestARecountOfManySegmentsRepeatsNothingOnASlowLink(t *testing.T) {
 	sim.WantInbox(t, next, text)
 }
 
-func TestARecountWaitsForASecondOwner(t *testing.T) {
+func TestAnInquiryWaitsForASecondOwner(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	to.Kill()
 	takeWhileAway(n, from, to, sim.SendSome(from, to, 3, 100)...)
@@ -202,43 +200,6 @@ func TestARelayThatWasDownHandsBackNoDeliveredMail(t *testing.T) {
 	}
 }
 
-// The thief has the lost phone's key, and one owner hands on what it signs.
-func TestOneRelaysWordKeepsNoFileFromAReplacement(t *testing.T) {
-	n, from, to := sim.Script(t, sim.Config{Cells: 1})
-	var claim wire.OldClaim
-	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if offer, ok := f.(*wire.OldOfferClaim); ok && claim.Seq == 0 {
-			claim = offer.Claim
-			claim.From = from.Key
-		}
-		return 0
-	})
-	to.SetFetchLimit(1)
-	file := from.SendFile(to, 20_000)
-	n.AwaitSaved(minute, file)
-	n.AwaitReceived(minute, file)
-	n.Run(sim.Soon)
-	from.Kill()
-	to.Destroy()
-	next := replace(n, to)
-	forged := wire.KeptClaimAck{Claim: claim, Ack: wire.ClaimAck{Claim: proof.ClaimID(&claim)}, At: n.Time()}
-	proof.SignClaimAck(to.Identity.Key, &forged.Ack)
-	handed := 0
-	sim.Meddle(to.Home()[0], func(l host.Link, f wire.Frame) {
-		l.Send(f)
-		if _, toMate := f.(*wire.Finished); toMate {
-			l.Send(&wire.KeptClaimAcks{Items: []wire.KeptClaimAck{forged}})
-			handed++
-		}
-	})
-	n.Run(minute)
-	from.Start()
-	n.Await("the replacement to have the file", 2*minute, func() bool { return len(next.Inbox) == 1 && next.HasFiles(file) })
-	if handed < 2 {
-		t.Errorf("the ack was handed on %d times", handed)
-	}
-}
-
 // The lost store sealed the text again, for a phone that the backup never knew.
 func TestARestoredSenderRepeatsNothingAfterTwoReplacements(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
@@ -252,4 +213,130 @@ func TestARestoredSenderRepeatsNothingAfterTwoReplacements(t *testing.T) {
 	from.Restore(backup)
 	n.Settle()
 	sim.WantInbox(t, third)
+}
+
+// retireHome destroys each relay of a device's cell as soon as it is called safe to destroy.
+func retireHome(n *sim.Network, d *sim.Device) {
+	old := d.Home()
+	n.RetireCell(old[0].Cell)
+	n.Publish()
+	n.Await("the old owners to hand over", 5*minute, func() bool {
+		survey, left := n.Survey(), 0
+		for _, r := range old {
+			if !r.Destroyed && survey.Relay(r.Name).SafeToDestroy {
+				r.Destroy()
+			}
+			if !r.Destroyed {
+				left++
+			}
+		}
+		return left == 0
+	})
+}
+
+func TestOldAcksFollowTheMailbox(t *testing.T) {
+	for name, change := range map[string]func(*sim.Network, *sim.Device){
+		"retired":     retireHome,
+		"replaced":    sim.ReplaceHome,
+		"three burns": func(n *sim.Network, d *sim.Device) { burnOwners(n, d, 1); burnRest(n, d) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 3})
+			to.Kill()
+			texts := shortSends(n, from, to, 3)
+			backup := sim.BackUpAndRestart(from)
+			takeWhileAway(n, from, to, append(texts, shortSends(n, from, to, 80)...)...)
+			change(n, to)
+			next := replace(n, to)
+			from.Restore(backup)
+			n.Settle()
+			sim.WantInbox(t, next)
+		})
+	}
+}
+
+func burnRest(n *sim.Network, d *sim.Device) {
+	for _, r := range d.Home()[1:] {
+		n.Run(sim.Soon)
+		n.Burn(r)
+		r.Destroy()
+		n.Publish()
+		sim.AwaitSettled(n)
+	}
+}
+
+func TestARetiredCellIsNotDestroyedWithTheAcksOfFiles(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 3})
+	to.Kill()
+	var files []*sim.Message
+	for range 600 {
+		files = append(files, from.SendFile(to, 100))
+	}
+	takeWhileAway(n, from, to, files...)
+	retireHome(n, to)
+	next := replace(n, to)
+	n.Settle()
+	sim.WantInbox(t, next)
+}
+
+// Each revocation makes the sender ask how far that phone got.
+func TestRevokingManyRecipientsDoesNotHoldUpTheirSender(t *testing.T) {
+	n, from, colleague := sim.Script(t, sim.Config{Cells: 1, Devices: 62})
+	var absent []*sim.Device
+	for _, d := range n.Devices {
+		if d != from && d != colleague {
+			d.Kill()
+			absent = append(absent, d)
+		}
+	}
+	for range 10 {
+		var alerts []*sim.Message
+		for _, d := range absent {
+			alerts = append(alerts, from.Send(d, 50))
+		}
+		n.AwaitSaved(minute, alerts...)
+		from.Kill()
+		from.Start()
+	}
+	sim.Thin(from)
+	n.Run(2 * minute)
+	n.AwaitSaved(sim.Soon, from.Send(colleague, 50))
+	var revocations []*card.Card
+	for _, d := range absent {
+		revocations = append(revocations, d.Revoke())
+	}
+	n.PublishCards(revocations...)
+	for range 20 {
+		n.Run(3 * second)
+		n.AwaitSaved(8*second, from.Send(colleague, 50))
+	}
+}
+
+// The name is known and nobody holds it, though its key has not ended.
+func TestAFileIsSeenDeliveredWhileItsRecipientsCardIsVoid(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	deaf := true
+	sim.Tally(n, func(_, receiver *world.Node, f wire.Frame) int {
+		if ack, ok := f.(*wire.Delivered); ok && ack.Answer.Kind == wire.FileCame && receiver == from.Node && deaf {
+			ack.Answer.Ref.ID[0]++
+		}
+		return 0
+	})
+	file := from.SendFile(to, 20_000)
+	n.Await("the file", sim.Soon, func() bool { return to.HasFiles(file) })
+	n.Run(2 * second)
+	n.ChangeEnroller(false)
+	n.Publish()
+	sim.AwaitRoster(n, minute, from)
+	n.PublishCards(from.Reissue(), card.Reissue(sim.NetworkName, n.Enroller, to.Card, 0)) // the name is known, and nobody's
+	n.Run(minute)
+	deaf = false
+	n.Await("the file to be seen delivered", 2*minute, func() bool { return file.Delivered })
+	for _, d := range n.Devices {
+		if d != from {
+			n.PublishCards(d.Reissue())
+		}
+	}
+	n.Settle()
+	n.AwaitRest()
 }

@@ -2,13 +2,53 @@ package endpoint_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
+
+func TestALetterThatItsSenderGarbledIsReportedAndHoldsUpNothing(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Unwatched = true
+	thief := sim.Steal(n, from)
+	garbled := thief.Write(to, wire.Ref{}, []byte("first")).Letter
+	garbled.Seal[0]++
+	first := thief.Sign(garbled)
+	thief.Say(first, thief.Write(to, letter.RefOf(&first.Letter), []byte("next")))
+	n.Await("the owners to be rid of both", 2*minute, func() bool { return to.Home()[0].Status().Queued == 0 })
+	inbox, gaps := to.Endpoint.Inbox(0, 9), to.Gaps()
+	if len(inbox) != 1 || string(inbox[0].Body) != "next" || len(gaps) != 1 || !gaps[0].Unsure {
+		t.Errorf("the inbox is %+v, and the gaps are %v", inbox, gaps)
+	}
+	told := slices.ContainsFunc(thief.Heard, func(f wire.Frame) bool {
+		answer, ok := f.(*wire.Delivered)
+		return ok && answer.Answer.Kind == wire.Refused
+	})
+	if !told {
+		t.Error("its sender is not told")
+	}
+}
+
+func TestALetterThatTheSendersDiskDamagedIsSealedAgain(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	acquainted(n, from, to)
+	cut := n.Confine(from)
+	texts := sim.SendSome(from, to, 3, 100)
+	n.Run(second)
+	from.Kill()
+	n.Run(2 * minute) // until what waited on the cut links is lost
+	row := from.Disk.Table()[string(rows.PositionKey(rows.SealedTable, 3))]
+	row[len(row)-100]++
+	cut.Heal()
+	n.Settle()
+	sim.WantInbox(t, to, append(to.Inbox[:1:1], texts...)...)
+}
 
 // loseBlobs restarts a device without the pages of its files and large bodies.
 func loseBlobs(n *sim.Network, d *sim.Device) {

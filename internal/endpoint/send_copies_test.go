@@ -57,8 +57,8 @@ func talkCalmly(t *testing.T, prepare func(*stage)) {
 		s.put(link{150 * milli, 1000}, s.from, s.to)
 		s.wait(s.from.Send(s.to, 100))
 		leads := [2]*sim.Relay{s.lead(s.from), s.lead(s.to)}
-		copies := count(s, s.from, func(f *wire.OldUpload) bool { return f.Copy })
-		refusals, pushes := count[*wire.Refusal](s, s.from, nil), count[*wire.OldDeliver](s, s.to, nil)
+		copies := count(s, s.from, func(f *wire.Upload) bool { return f.Copy })
+		refusals, pushes := count[*wire.Rejected](s, s.from, nil), count[*wire.Deliver](s, s.to, nil)
 		lastWay, restEnds := s.ranked(s.to, 2), time.Duration(0)
 		var lastPushes, whileResting int
 		var ended bool // the recipient has told the third relay to wait until an ack is overdue
@@ -68,7 +68,7 @@ func talkCalmly(t *testing.T, prepare func(*stage)) {
 				if from == s.to.Node {
 					ended, restEnds = ended || f.CopyDelay > f.RetryTimeout, s.Elapsed()+timers.PreferenceRest
 				}
-			case *wire.OldDeliver:
+			case *wire.Deliver:
 				if from == lastWay.Node {
 					lastPushes++
 				}
@@ -106,7 +106,7 @@ func TestATextBehindBulkOfItsOwnStreamHasNoCopy(t *testing.T) {
 		s.put(link{700 * milli, 8000}, s.from)
 		s.wait(s.from.Send(s.to, 100))
 		s.Run(5 * second)
-		copies := count(s, s.from, func(f *wire.OldUpload) bool { return f.Copy })
+		copies := count(s, s.from, func(f *wire.Upload) bool { return f.Copy })
 		s.AwaitReceived(10*second, s.from.Send(s.to, 3000), s.from.Send(s.to, 100))
 		if *copies > 0 {
 			t.Errorf("%d copies went", *copies)
@@ -147,7 +147,7 @@ func TestSlowRelaysAreNotSentACopyOfEveryText(t *testing.T) {
 			}
 		}
 		talk()
-		copies := count(s, s.from, func(f *wire.OldUpload) bool { return f.Copy })
+		copies := count(s, s.from, func(f *wire.Upload) bool { return f.Copy })
 		talk()
 		if *copies > 15 {
 			t.Errorf("50 texts had %d copies", *copies)
@@ -159,7 +159,7 @@ func TestAShortLinkSendsNoCopiesEvenWhenRelaysHiccup(t *testing.T) {
 	play(t, sim.Config{Cells: 2}, func(s *stage) {
 		s.put(link{4 * milli, 100_000}, s.from, s.to)
 		s.wait(s.from.Send(s.to, 100))
-		copies := count(s, s.from, func(f *wire.OldUpload) bool { return f.Copy })
+		copies := count(s, s.from, func(f *wire.Upload) bool { return f.Copy })
 		asked := count(s, s.to, func(f *wire.Prefer) bool { return f.CopyDelay > 0 })
 		for range 10 {
 			lead := s.lead(s.from)
@@ -180,7 +180,7 @@ func TestCopiesKeepToTheirShareOfABusyLink(t *testing.T) {
 		s.put(link{700 * milli, 30}, s.from)
 		s.wait(s.from.Send(s.to, 100))
 		copied := sim.Tally(s.Network, func(from, _ *world.Node, f wire.Frame) int {
-			if up, ok := f.(*wire.OldUpload); ok && up.Copy && from == s.from.Node {
+			if up, ok := f.(*wire.Upload); ok && up.Copy && from == s.from.Node {
 				return cost(f)
 			}
 			return 0
@@ -201,10 +201,144 @@ func TestBulkComesOneWayEvenIfAStandbyStepsIn(t *testing.T) {
 	play(t, sim.Config{Cells: 2}, func(s *stage) {
 		s.put(lte, s.to)
 		s.to.Radio.Rate = 8000
-		pushes := count[*wire.OldDeliver](s, s.to, nil)
+		pushes := count[*wire.Deliver](s, s.to, nil)
 		s.AwaitReceived(2*minute, s.from.Send(s.to, 150*wire.MaxPart))
 		if *pushes > 180 {
 			t.Errorf("150 parts took %d pushes", *pushes)
+		}
+	})
+}
+
+// Every disk stalls now and then, as on a host with other tenants. That is no overload, and the
+// relays must go on taking copies.
+func TestAWithholderCostsNoRoundTripWhileDisksStall(t *testing.T) {
+	play(t, sim.Config{Cells: 1, Devices: 40}, func(s *stage) {
+		phones := s.Devices[2:]
+		s.put(link{2 * second, 30}, phones...)
+		for _, d := range phones {
+			d.Send(s.to, 100)
+		}
+		s.AwaitReceived(minute, s.Messages...)
+		s.to.Delay = milli
+		for _, r := range s.Relays {
+			r.Disk.Latency = 60 * milli
+		}
+		for _, d := range phones {
+			s.AwaitReceived(minute, d.Send(s.to, 100))
+		}
+		s.Run(5 * second)
+		faults["withholding"](s, s.Relays[0])
+		var worst time.Duration
+		for range 3 {
+			var texts []*sim.Message
+			began := s.Elapsed()
+			for _, d := range phones {
+				texts = append(texts, d.Send(s.to, 100))
+			}
+			s.AwaitReceived(minute, texts...)
+			worst = max(worst, s.Elapsed()-began)
+		}
+		if worst > 2*second {
+			t.Errorf("a text took %v", worst)
+		}
+	})
+}
+
+// stall holds up a device's connections of some ranks for a while, as a lost packet on each would.
+func (s *stage) stall(d *sim.Device, pause time.Duration, ranks ...int) {
+	for _, rank := range ranks {
+		s.After(pause, s.Sever(d, s.ranked(d, rank)).Heal)
+	}
+}
+
+// talking plays a scenario for each end of a conversation, over a link whose rate hardly counts.
+func talking(t *testing.T, trip time.Duration, scenario func(s *stage, d *sim.Device)) {
+	for _, end := range []string{"sender", "recipient"} {
+		t.Run(end, func(t *testing.T) {
+			play(t, sim.Config{Cells: 2}, func(s *stage) {
+				d := map[string]*sim.Device{"sender": s.from, "recipient": s.to}[end]
+				s.quicken()
+				s.put(link{trip, 8000}, d)
+				s.proveClean()
+				scenario(s, d)
+			})
+		})
+	}
+}
+
+// proveClean carries enough texts for both ends to trust their links.
+func (s *stage) proveClean() {
+	for range 80 {
+		s.wait(s.from.Send(s.to, 100))
+		s.Run(2 * second)
+	}
+}
+
+// quicken takes away the delays that a test is not about.
+func (s *stage) quicken() {
+	for _, r := range s.Relays {
+		r.Disk.Latency = milli / 4
+	}
+	for _, d := range s.Devices {
+		d.Delay, d.Disk.Latency = milli, milli/4
+	}
+}
+
+func TestATextWhoseTwoWaysStallTakesTheThirdOnceItIsOverdue(t *testing.T) {
+	talking(t, 700*milli, func(s *stage, d *sim.Device) {
+		retries := s.retries()
+		s.stall(d, 5*second, 0, 1)
+		if took := s.wait(s.from.Send(s.to, 100)); took > 1800*milli {
+			s.t.Errorf("the text took %v", took)
+		}
+		s.Run(second)
+		if len(*retries) > 0 {
+			s.t.Error("a retry did not wait for the last copy's answer")
+		}
+	})
+}
+
+func TestAfterALostPacketTextsTakeAllThreeWaysUntilTheLinkProvesClean(t *testing.T) {
+	talking(t, 700*milli, func(s *stage, d *sim.Device) {
+		s.stall(d, 1300*milli, 0)
+		s.wait(s.from.Send(s.to, 100))
+		s.Run(30 * second)
+		s.stall(d, 5*second, 0, 1)
+		if took := s.wait(s.from.Send(s.to, 100)); took > 700*milli {
+			s.t.Errorf("with two ways stalled, the text took %v", took)
+		}
+		s.Run(minute)
+		s.proveClean()
+		uploads, pushes := count[*wire.Upload](s, d, nil), count[*wire.Deliver](s, d, nil)
+		for range 10 {
+			s.wait(s.from.Send(s.to, 100))
+			s.Run(2 * second)
+		}
+		if ways := *uploads + *pushes; ways > 22 {
+			s.t.Errorf("once the link was calm, ten texts crossed it %d times", ways)
+		}
+	})
+}
+
+// A radio's fade takes all that is sent within 50 ms, and TCP holds up what follows on each connection.
+func TestNewsOfADeliveryDoesNotComeDownTwoWaysAtOnce(t *testing.T) {
+	play(t, sim.Config{Cells: 2}, func(s *stage) {
+		s.quicken()
+		s.put(link{700 * milli, 8000}, s.from, s.to)
+		s.proveClean()
+		var sent []time.Duration
+		sim.Tally(s.Network, func(from, to *world.Node, f wire.Frame) int {
+			if back, ok := f.(*wire.Return); ok {
+				if _, ok := back.Frame.(*wire.Delivered); ok {
+					sent = append(sent, s.Elapsed())
+				}
+			}
+			return 0
+		})
+		s.from.Send(s.to, 100)
+		s.Run(5 * second)
+		if len(sent) != 2 || sent[1]-sent[0] < 30*milli {
+			t.Errorf("the news came at %v", sent)
 		}
 	})
 }
