@@ -18,7 +18,10 @@ func TestAnEntryRelayThatAltersARecountKeepsNoMailFromAReplacement(t *testing.T)
 	ackOf := func(s *sim.Segment) wire.Ack { return wire.Ack{Segment: s.ID, Acked: 1, Token: s.Secret.Token(1)} }
 	for name, lie := range map[string]lie{
 		"it leaves the letter out of the offer": {
-			func(offer wire.OldOffer, _ *sim.Segment) []*wire.OldOffer { offer.Held = 0; return []*wire.OldOffer{&offer} },
+			func(offer wire.OldOffer, _ *sim.Segment) []*wire.OldOffer {
+				offer.Held = 0
+				return []*wire.OldOffer{&offer}
+			},
 			func(want *wire.OldWant, stolen, later *sim.Segment) wire.Frame {
 				if want.Segment == later.ID {
 					return &wire.OldDelivered{Ack: ackOf(later)}

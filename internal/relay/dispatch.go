@@ -24,7 +24,6 @@ func (r *Relay) Received(link host.Link, frame wire.Frame) {
 	case c == nil:
 	case r.node.Keeper.Handle(link, frame):
 		if c.Peer() != nil {
-			r.deviceStamps.HandOn(c.Peer())
 			r.mesh.ReviewVersion(c.Peer())
 			r.adoptions.Share()
 		}
@@ -88,9 +87,9 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		if c.Role() == mesh.SeatedRelay {
 			r.owner.Serve(node.Origin{Entry: c.Link(), Ticket: f.Ticket}, f.Device, f.Frame)
 		}
-	case *wire.OldAcknowledge:
+	case *wire.Acknowledge:
 		if c.Role() == mesh.SeatedRelay {
-			r.replicator.TakeAck(c, f)
+			r.owner.TakeSpread(f)
 		}
 	case *wire.RollCall:
 		if c.Role() == mesh.SeatedRelay {
@@ -104,8 +103,6 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		r.replicator.TakeParcel(c, f)
 	case *wire.RecordsOffered:
 		r.cards.TakeOffered(c, f)
-	case *wire.DeviceStamps:
-		r.deviceStamps.TakeHandedOn(c, f)
 	case *wire.OwnStamp:
 		r.stamps.Keep(c, f.Stamp)
 	case *wire.Adoptions:
@@ -122,8 +119,6 @@ func (r *Relay) fromAnswerer(p *mesh.Peer, frame wire.Frame) {
 		r.ingress.PassBack(p, f.Ticket, f.Frame)
 	case *wire.RollAnswer:
 		r.roll.TakeAnswer(p, f)
-	case *wire.OldWant:
-		r.replicator.PeerLacks(p, f.Segment)
 	case *wire.Compared, *wire.Holdings:
 		r.replicator.Answered(p, frame)
 	}

@@ -9,15 +9,14 @@
 //	hashtree   how two relays find where they differ
 //	mesh       links, their roles, and a dialled link to every other relay
 //	cards      every name's records
-//	mailstore  mailboxes, their streams and segments, and the quotas
+//	mailbox    waiting letters, kept answers and the quotas
 //	deliver    pushing a mailbox to its device, or standing by
 //	stamps     finding out that the store was emptied, went back or runs twice
 //	adoption   when each device first held the rosters that removed relays
 //	replicate  keeping other owners filled; when this relay is ready and when it is settled
-//	devicestamps  what tells a device that it was restored, replaced or copied
 //	blobstore  one copy of each blob, and the chunks that come and go
 //	claims     which blobs are kept for whom, their quotas and their custody
-//	owner      uploads, offers, receipts and freshness proofs
+//	owner      uploads, receipts, answers, questions and freshness proofs
 //	roll       every relay's word to a device that it holds no newer roster
 //	admit      when a device's uploads go on to a cell, and whose first
 //	ingress    devices' sessions, and passing their requests to a cell
@@ -42,9 +41,8 @@ import (
 	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/claims"
 	"tideline.example/driftwood/internal/relay/deliver"
-	"tideline.example/driftwood/internal/relay/devicestamps"
 	"tideline.example/driftwood/internal/relay/ingress"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/owner"
@@ -73,7 +71,7 @@ type Config struct {
 
 type (
 	// Limits bound what a relay stores. Zero means the default.
-	Limits = mailstore.Limits
+	Limits = mailbox.Limits
 	// A Note is what a relay keeps outside its store, to find out that the store went back.
 	Note = stamps.Note
 	// Counters only rise.
@@ -82,21 +80,20 @@ type (
 
 // A Relay is a host.Machine. All its methods run on the loop.
 type Relay struct {
-	node         *node.Node
-	mesh         *mesh.Mesh
-	cards        *cards.Directory
-	mail         *mailstore.Store
-	claims       *claims.Table
-	replicator   *replicate.Replicator
-	deviceStamps *devicestamps.Table
-	owner        *owner.Owner
-	roll         *roll.Caller
-	gate         *admit.Gate
-	ingress      *ingress.Ingress
-	stamps       *stamps.Watch
-	adoptions    *adoption.Register
-	desks        desks
-	spares       spares
+	node       *node.Node
+	mesh       *mesh.Mesh
+	cards      *cards.Directory
+	mail       *mailbox.Store
+	claims     *claims.Table
+	replicator *replicate.Replicator
+	owner      *owner.Owner
+	roll       *roll.Caller
+	gate       *admit.Gate
+	ingress    *ingress.Ingress
+	stamps     *stamps.Watch
+	adoptions  *adoption.Register
+	desks      desks
+	spares     spares
 }
 
 // New loads a relay from its store and starts dialling.
@@ -127,7 +124,7 @@ func New(config Config) (*Relay, error) {
 		return nil, err
 	}
 	r.mesh = mesh.New(r.node)
-	r.mail = mailstore.New(r.node, r.cards, config.Limits)
+	r.mail = mailbox.New(mailbox.Config{Node: r.node, Cards: r.cards, Limits: config.Limits, Ready: func() bool { return r.replicator.Ready() }})
 	r.stamps = stamps.Open(stamps.Config{
 		Node: r.node, Mesh: r.mesh, Mail: r.mail, Key: config.Key, Note: config.Note, KeepNote: config.KeepNote,
 		Changed: r.stampsChanged,
@@ -137,14 +134,13 @@ func New(config Config) (*Relay, error) {
 	r.owner = owner.New(owner.Config{
 		Node: r.node, Mesh: r.mesh, Cards: r.cards, Mail: r.mail, Replicator: r.replicator, Key: config.Key,
 		Local:   func(ticket uint64, answer wire.Frame) { r.ingress.PassBack(nil, ticket, answer) },
-		Claimed: func(from node.Origin, device roster.Key, f *wire.OldOfferClaim) { r.claims.TakeOffer(from, device, f) },
+		Claimed: func(from node.Origin, device roster.Key, f *wire.OfferClaim) { r.claims.TakeOffer(from, device, f) },
 	})
 	r.roll = roll.New(r.node, r.mesh, config.Key)
 	r.gate = admit.New(r.node, r.mesh)
-	r.deviceStamps = devicestamps.New(r.node, r.mesh, r.cards, func(name string) { r.ingress.ShowStamps(name) })
 	r.ingress = ingress.New(ingress.Config{
 		Node: r.node, Mesh: r.mesh, Gate: r.gate, Cards: r.cards, Owner: r.owner, Feeds: deliver.New(r.node, r.mail), Ready: r.replicator.Ready,
-		Mail: r.mail, Stamps: r.deviceStamps, Roll: r.roll,
+		Mail: r.mail, Roll: r.roll,
 		Serves: func(name string, device *mesh.Contact) { r.claims.RecipientAsked(name, device) },
 	})
 	r.desks = desks{mesh: r.mesh, ticket: config.Ticket, key: r.node.Key}
@@ -206,7 +202,6 @@ func (r *Relay) adopt() {
 	r.ingress.FollowRoster()
 	r.mesh.MeetPeers()
 	r.gate.FollowRoster()
-	r.deviceStamps.FollowRoster()
 	r.replicator.FollowRoster()
 	r.stamps.FollowRoster()
 	r.adoptions.FollowRoster()

@@ -18,7 +18,7 @@ func (r *Relay) Status() wire.Status {
 		Devices:       int64(r.ingress.Devices()),
 		Queued:        letters,
 		QueuedBytes:   bytes,
-		CopiedDevices: int64(r.deviceStamps.Copies()),
+		CopiedDevices: int64(r.ingress.Copies()),
 		Cards:         int64(r.cards.Count()),
 		Room:          max(min(n.Store.Room(), r.claims.Blobs().Room()), 0),
 		WaitingFor:    r.replicator.WaitingFor(),

@@ -35,3 +35,13 @@ func (m *Map[K, V]) Delete(key K) {
 	delete(m.young, key)
 	delete(m.old, key)
 }
+
+// Has is Get that does not count as a use.
+func (m *Map[K, V]) Has(key K) bool {
+	_, young := m.young[key]
+	_, old := m.old[key]
+	return young || old
+}
+
+// Len counts the entries. One that was used again after it grew old counts twice.
+func (m *Map[K, V]) Len() int { return len(m.young) + len(m.old) }

@@ -118,6 +118,7 @@ var frameTypes = [...]func() Frame{
 	115: blank[ClaimStatus],
 	116: blank[ClaimNotice],
 	117: blank[Postpone],
+	118: blank[Knock],
 
 	120: blank[LegacyAcks],
 	121: blank[WantLegacyAcks],

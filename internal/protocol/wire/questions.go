@@ -13,6 +13,9 @@ type Ask struct {
 	// none. The owner leaves out those whose ids are in IDs or in Done.
 	Before Date
 	Done   []ID // the recipient knows these, or has passed them over
+
+	// A recipient that went back may also ask for its last ack of that name's mail among these serials.
+	Lost Leap
 }
 
 func (f *Ask) Code(c *Coder) {
@@ -22,10 +25,18 @@ func (f *Ask) Code(c *Coder) {
 	codeIDs(c, &f.IDs)
 	f.Before.Code(c)
 	codeIDs(c, &f.Done)
+	wentBack := f.Lost != Leap{}
+	c.Flags(&wentBack)
+	if wentBack {
+		f.Lost.Code(c)
+	}
 }
 
 // MaxEarlier is the most letters that a Reply lists.
 const MaxEarlier = 8
+
+// AnswersToAnID bounds a Reply, which has at most so many answers for each id of its question.
+const AnswersToAnID = 4
 
 // Reply answers an Ask.
 type Reply struct {

@@ -64,12 +64,20 @@ func (g *Greeting) Code(c *Coder) {
 type Shown struct {
 	Answers []Answer
 	Cleared []Leap // those of the Greeting from inside which the owner has no answer
+	// Replaces, in answer to a Greeting, says that the owner has a record of another key under the name, or an answer by one.
+	Replaces bool
 }
 
 func (f *Shown) Code(c *Coder) {
 	List(c, &f.Answers, MaxRefs, (*Answer).Code)
 	List(c, &f.Cleared, MaxLeaps, (*Leap).Code)
+	c.Flags(&f.Replaces)
 }
+
+// Knock asks whether a link is alive, when another start under the same key has one too. The device sends it straight back.
+type Knock struct{ Nonce uint64 }
+
+func (f *Knock) Code(c *Coder) { c.Uint(&f.Nonce) }
 
 // Twin tells a device that another start under its key has a link to this owner, and that both links answer.
 type Twin struct{ Start StartID }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
@@ -25,6 +26,9 @@ const (
 
 	requestOverhead = 256 // bytes of memory beyond a frame's
 	bytesAUnit      = 1024
+	// An owner looks for an offered letter's answer under a few days, and for an id's under all.
+	bytesARef = bytesAUnit / 8
+	bytesAnID = bytesAUnit
 )
 
 // A Device is a session, as the gate sees it.
@@ -55,15 +59,13 @@ type Sender struct {
 	toldUntil time.Duration
 }
 
-// A request is an upload, an offer, a claim or a look-up.
+// A request is an upload, an offer, a claim, a question or a look-up.
 type request struct {
-	frame   wire.Frame
-	to      string // the recipient; empty for a look-up
-	segment wire.SegmentID
-	seq     int // 0 unless it is an upload
-	size    int // of the letter's body
-	bytes   int // of the whole frame, if it has to wait
-	at      time.Duration
+	frame wire.Frame
+	to    string // the recipient; empty for a look-up
+	size  int    // of a letter's seal, or what other work is worth in such bytes
+	bytes int    // of the whole frame, if it has to wait
+	at    time.Duration
 }
 
 func (r *request) memory() int { return requestOverhead + r.bytes }
@@ -73,11 +75,28 @@ func (r *request) memory() int { return requestOverhead + r.bytes }
 func (r *request) forwarded() bool { return r.to != "" }
 
 func (r *request) repeats(earlier request) bool {
-	if f, isClaim := r.frame.(*wire.OldOfferClaim); isClaim {
-		other, _ := earlier.frame.(*wire.OldOfferClaim)
-		return other != nil && other.Claim == f.Claim
+	switch f := r.frame.(type) {
+	case *wire.Upload:
+		other, _ := earlier.frame.(*wire.Upload)
+		return other != nil && other.Letter.Sig == f.Letter.Sig
+	case *wire.OfferClaim:
+		other, _ := earlier.frame.(*wire.OfferClaim)
+		return other != nil && other.Claim.Sig == f.Claim.Sig
 	}
-	return r.seq > 0 && r.seq == earlier.seq && r.segment == earlier.segment
+	return false
+}
+
+// busy is what tells a sender that the request was refused, or nil if it can only wait for an answer in vain.
+func (r *request) busy() wire.Frame {
+	switch f := r.frame.(type) {
+	case *wire.Upload:
+		return &wire.Rejected{Ref: letter.RefOf(&f.Letter), Reason: wire.Busy}
+	case *wire.Offer:
+		if len(f.Refs) > 0 {
+			return &wire.Rejected{Ref: f.Refs[0], Reason: wire.Busy}
+		}
+	}
+	return nil
 }
 
 // units is the request's cost in a window, and in turns. A text is one, and bulk several.
@@ -133,9 +152,9 @@ func (s *Sender) Leave() {
 	}
 }
 
-// Upload admits a letter now, or later. A copy (rule 17) goes now or never.
-func (s *Sender) Upload(f *wire.OldUpload) {
-	r := request{frame: f, to: f.To, segment: f.Segment, seq: f.Letter.Seq, size: len(f.Letter.Body)}
+// Upload admits a letter now, or later. A copy goes now or never.
+func (s *Sender) Upload(f *wire.Upload) {
+	r := request{frame: f, to: f.Letter.To, size: len(f.Letter.Seal)}
 	if l := s.gate.lineFor(r); f.Copy && !l.roomForCopy() {
 		s.gate.node.Counters.Surplus++
 		l.warn(s)
@@ -145,11 +164,16 @@ func (s *Sender) Upload(f *wire.OldUpload) {
 }
 
 // Offer admits an offer now, or later.
-func (s *Sender) Offer(f *wire.OldOffer) { s.submit(request{frame: f, to: f.To, segment: f.Segment}) }
+func (s *Sender) Offer(f *wire.Offer) {
+	s.submit(request{frame: f, to: f.Route.To, size: len(f.Refs) * bytesARef})
+}
 
 // Claim admits a claim now, or later.
-func (s *Sender) Claim(f *wire.OldOfferClaim) {
-	s.submit(request{frame: f, to: f.Claim.To, segment: f.Claim.Segment})
+func (s *Sender) Claim(f *wire.OfferClaim) { s.submit(request{frame: f, to: f.Claim.Route.To}) }
+
+// Ask admits a question about some ids now, or later.
+func (s *Sender) Ask(question wire.Frame, to string, ids int) {
+	s.submit(request{frame: question, to: to, size: ids * bytesAnID})
 }
 
 // Lookup admits a look-up now, or later.
@@ -170,8 +194,8 @@ func (s *Sender) submit(r request) {
 	switch {
 	case s.queued > senderQueued || s.queued+r.bytes > leastQueued && g.queued > allQueued:
 		g.node.Counters.Refused[wire.Busy]++
-		if r.forwarded() {
-			s.device.Tell(&wire.Refusal{Segment: r.segment, Reason: wire.Busy})
+		if refusal := r.busy(); refusal != nil {
+			s.device.Tell(refusal)
 		}
 	default:
 		r.at = g.node.Host.Now()

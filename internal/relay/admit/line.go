@@ -38,7 +38,7 @@ const headStart = 4
 // repeatsSought is how far into a queue a repeat is looked for. The oldest requests are repeated first.
 const repeatsSought = 64
 
-// A queue is one sender's requests for one cell. Uploads keep their order, which rule 8 needs.
+// A queue is one sender's requests for one cell. Uploads keep their order, since an owner takes a letter only behind its after.
 // They mostly pass look-ups, which only lead to more work.
 type queue struct {
 	sender      *Sender

@@ -49,7 +49,7 @@ func TestBusySendersGoInOrderAfterABriefStallAndShareAfterALongOne(t *testing.T)
 			relay.Machine.Do(func() {
 				sender := gate.Join(device{initial, &admitted})
 				for seq := range letters {
-					sender.Upload(&wire.OldUpload{To: "amina", Letter: wire.OldLetter{Seq: seq + 1}})
+					sender.Upload(&wire.Upload{Letter: wire.Letter{Route: wire.Route{To: "amina"}, Sig: wire.Signature{byte(seq)}}})
 				}
 			})
 			relay.World.Run(time.Millisecond)

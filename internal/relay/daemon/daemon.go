@@ -27,7 +27,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/relay"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/storedir"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
@@ -240,7 +240,7 @@ func (d *daemon) start(ctx context.Context) (*instance, error) {
 	})
 	if err != nil {
 		in.close()
-		if errors.Is(err, mailstore.ErrNoSender) {
+		if errors.Is(err, mailbox.ErrNoSender) {
 			err = kv.Damaged(err)
 		}
 		return nil, err

@@ -7,7 +7,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/deliver"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/internal/testkit/relaytest"
 )
@@ -16,14 +16,15 @@ import (
 type quickDevice struct {
 	host.Link
 	relay    *relaytest.Lone
-	acks     map[wire.SegmentID]wire.Ack
 	received int
 }
 
 func (d *quickDevice) Send(frame wire.Frame) {
-	if f, ok := frame.(*wire.OldDeliver); ok {
+	if f, ok := frame.(*wire.Deliver); ok {
 		d.received++
-		d.relay.Node.Host.After(time.Millisecond, func() { d.relay.Mail.Segment(f.Segment).Acknowledge(d.acks[f.Segment]) })
+		d.relay.Node.Host.After(time.Millisecond, func() {
+			d.relay.Mail.TakeAnswer(d.relay.NewAck(&relaytest.Letter{Letter: f.Letter}), mailbox.Arrival{Date: f.Letter.Date})
+		})
 	}
 }
 
@@ -33,14 +34,13 @@ func TestLargeBacklogsShareABoundedRateAndHoldUpNoSmallOne(t *testing.T) {
 	feeds := deliver.New(relay.Node, relay.Mail)
 	var devices []*quickDevice
 	for to, letters := range []int{large, large, large, small} {
-		d, owner := &quickDevice{relay: relay, acks: make(map[wire.SegmentID]wire.Ack)}, relaytest.Card(to, 1)
+		d, owner := &quickDevice{relay: relay}, relaytest.Card(to, 1)
 		devices = append(devices, d)
+		for from := range letters {
+			relay.Write(from, to, nil)
+		}
 		relay.Machine.Do(func() {
-			for from := range letters {
-				seg, _ := relaytest.Write(relay.Mail, relaytest.Card(from, 1), owner, 1, relaytest.Ack(from, to, 1, 0))
-				d.acks[seg.ID()] = relaytest.Ack(from, to, 1, 1)
-			}
-			feeds.Start(d, mailstore.Address{Name: owner.Name, Key: owner.KeyID()}, wire.Prefer{RetryTimeout: time.Second, Rate: wire.MaxRate})
+			feeds.Start(d, mailbox.Address{Name: owner.Name, Key: owner.KeyID()}, wire.Prefer{RetryTimeout: time.Second, Rate: wire.MaxRate})
 		})
 	}
 	relay.World.Run(5 * time.Millisecond)

@@ -1,81 +1,104 @@
 // Package deliver takes a mailbox's letters to its connected device. The owner that the device
 // ranks first pushes every letter (push.go), and the second a copy of each text (copy.go). All
-// three watch for the acks, and step in for a letter whose ack is late (standby.go).
+// three watch for the answers, and step in for a letter whose answer is late (standby.go).
 package deliver
 
 import (
+	"time"
+
+	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/node"
 )
 
 // Feeds is what all of a relay's feeds have in common.
 type Feeds struct {
 	node     *node.Node
-	mail     *mailstore.Store
+	mail     *mailbox.Store
 	stepIns  pace.Ration
 	copies   pace.Ration
 	backlogs backlogs
+
+	watches, postponed int // in all feeds
+
+	// arriving is the letter that is being stored, which is pushed without being read back.
+	arriving    *wire.Letter
+	arrivingRef wire.Ref
 }
 
 // New returns the means to start feeds from a store.
-func New(n *node.Node, mail *mailstore.Store) *Feeds { return &Feeds{node: n, mail: mail} }
+func New(n *node.Node, mail *mailbox.Store) *Feeds { return &Feeds{node: n, mail: mail} }
 
-// A Feed delivers one mailbox over one link. It is the mailbox's mailstore.Reader.
+// A Feed delivers one mailbox over one link. It is the mailbox's mailbox.Reader.
 type Feed struct {
 	all     *Feeds
 	host    host.Host
 	link    host.Link
-	mailbox *mailstore.Mailbox
+	mailbox *mailbox.Mailbox
 	prefer  wire.Prefer
 	stopped bool
-	stalls  bool // the device has dropped a letter
 
-	window  pace.Window
-	turns   pace.Turns[*mailstore.Stream] // those that may have something to push; their note is the feed
-	flights []flight
-	granted int // parts of large bodies that a standby may still push, since the device last asked
-
-	backlog int64 // bytes that waited when the feed started, less those pushed since
-	inLine  bool  // among the backlogs
-
+	streams map[*mailbox.Queue]*stream
+	pusher
 	copier  copier
-	watches []watch
-	alarm   host.Alarm
-	stepIns pace.Ration
-	rescued int // bytes pushed unasked since the last ack
+	watcher watcher
 }
 
-// progress is one feed's note on a segment that has letters waiting.
-type progress struct {
-	feed    *Feed
-	pushed  wire.Numbers
-	asked   wire.Numbers // to be pushed whatever the rank and the order
-	stalled bool         // the device could not use what it was sent, and must ask for it again
-	attempts
+// A stream is a feed's progress through one queue. It ends when the queue empties.
+type stream struct {
+	queue *mailbox.Queue
+
+	passed wire.Ref   // the lead has looked at every letter up to this one
+	asked  []wire.Ref // to be pushed whatever the rank and the order
+	wanted bool       // the device asked for those itself, and may lack their card
+	flying int        // letters that are pushed and not yet answered
+	inTurn bool       // it is among the feed's turns
+
+	postponed map[wire.Ref]bool // the device has these, and cannot take them yet
+	heldBack  map[wire.Ref]bool // the last letters that were passed for following one of those
+	resume    host.Alarm        // goes back for them once a postponed letter is answered
+	search    host.Alarm        // goes on with a long search for a letter that is not held back
+
+	notices
 }
+
+func (st *stream) ended() bool { return st.queue.Len() == 0 }
 
 // Start begins to deliver a mailbox.
-func (all *Feeds) Start(link host.Link, to mailstore.Address, prefer wire.Prefer) *Feed {
+func (all *Feeds) Start(link host.Link, to mailbox.Address, prefer wire.Prefer) *Feed {
 	f := &Feed{all: all, host: all.node.Host, link: link, prefer: prefer}
 	f.window.Fit(f.rate(), prefer.RetryTimeout)
 	f.mailbox = all.mail.Open(to, f)
 	f.backlog = f.mailbox.Bytes()
-	for _, st := range f.mailbox.Streams() {
-		f.Resume(st)
+	for _, q := range f.mailbox.Queues() {
+		st := f.stream(q)
+		f.watchFront(st, f.host.Now())
+		f.enqueue(st)
 	}
+	f.pump()
 	return f
 }
 
 // Stop ends the feed for good.
 func (f *Feed) Stop() {
-	f.alarm.Stop()
+	f.watcher.alarm.Stop()
 	f.copier.alarm.Stop()
-	f.copier.pending = nil
-	f.stopped, f.turns, f.flights, f.watches = true, pace.Turns[*mailstore.Stream]{}, nil, nil
+	for _, st := range f.streams {
+		st.stopAlarms()
+	}
+	f.all.watches -= len(f.watcher.watches)
+	f.all.postponed -= f.postponed
+	f.stopped, f.streams, f.pusher, f.copier, f.watcher = true, nil, pusher{}, copier{}, watcher{}
 	f.mailbox.Close()
+}
+
+func (st *stream) stopAlarms() {
+	st.resume.Stop()
+	st.search.Stop()
+	st.wake.Stop()
 }
 
 // Prefer takes the device's new ranking of this relay.
@@ -84,8 +107,8 @@ func (f *Feed) Prefer(prefer wire.Prefer) {
 	f.prefer = prefer
 	f.window.Fit(f.rate(), prefer.RetryTimeout)
 	if promoted {
-		for _, st := range f.mailbox.Streams() {
-			f.enqueue(st)
+		for _, q := range f.mailbox.Queues() {
+			f.enqueue(f.stream(q))
 		}
 		f.pump()
 	}
@@ -97,96 +120,112 @@ func (f *Feed) leads() bool { return f.prefer.Rank == 0 }
 // rate is that of the device's downlink, in bytes a second.
 func (f *Feed) rate() int { return max(f.prefer.Rate, pace.LeastRate) }
 
-// Flying is the bytes that have been pushed and not yet acknowledged.
+// Flying is the bytes that have been pushed and not yet answered.
 func (f *Feed) Flying() int { return f.window.Flying() }
 
-// Segment returns nil unless the segment is stored and is for this feed's device.
-func (f *Feed) Segment(id wire.SegmentID) *mailstore.Segment {
-	if seg := f.all.mail.Segment(id); seg != nil && seg.Stream().Mailbox() == f.mailbox {
-		return seg
-	}
-	return nil
+// Waiting reports whether any mail waits, and when the last was answered through any owner.
+func (f *Feed) Waiting() (waiting bool, progressAt time.Duration) {
+	return f.mailbox.Bytes() > 0, f.window.ProgressAt
 }
 
-// noteOn returns nil if this feed has not touched the segment.
-func (f *Feed) noteOn(seg *mailstore.Segment) *progress {
-	if p, ok := seg.Note().(*progress); ok && p.feed == f {
-		return p
-	}
-	return nil
-}
-
-func (f *Feed) progress(seg *mailstore.Segment) *progress {
-	p := f.noteOn(seg)
-	if p == nil {
-		p = &progress{feed: f}
-		seg.SetNote(p)
-	}
-	return p
-}
-
-// Resume starts on mail that was here before the feed could take it.
-func (f *Feed) Resume(st *mailstore.Stream) {
-	if st.Letters() == 0 {
-		return
-	}
-	for _, seg := range st.Segments() {
-		if seg.Held() != 0 {
-			f.watch(seg, seg.Held(), seg.LetterSize())
+func (f *Feed) stream(q *mailbox.Queue) *stream {
+	st := f.streams[q]
+	if st == nil {
+		if f.streams == nil {
+			f.streams, f.flights = make(map[*mailbox.Queue]*stream), make(map[wire.Ref]pace.Flight)
 		}
+		st = &stream{queue: q}
+		f.streams[q] = st
 	}
-	f.enqueue(st)
+	return st
+}
+
+// Resume starts afresh on a queue whose sender has a better card.
+func (f *Feed) Resume(q *mailbox.Queue) {
+	st := f.stream(q)
+	f.countPostponed(-len(st.postponed))
+	f.boxes, st.postponed = nil, nil
+	st.tryAfresh()
+	f.watchFront(st, f.host.Now())
+	f.rewind(st, wire.Ref{})
 	f.pump()
 }
 
 // Arrived pushes a letter before it is on this relay's disk. That is safe because the recipient
-// decides once, whoever else has the letter.
-func (f *Feed) Arrived(seg *mailstore.Segment, seq, size int) {
-	if seq == seg.Acked()+1 {
-		tryAfresh(seg)
+// takes an id once, whoever else has the letter.
+func (f *Feed) Arrived(q *mailbox.Queue, e mailbox.Entry, l *wire.Letter) {
+	if e.Void() {
+		return
 	}
-	from := f.host.Now()
-	if f.planCopy(seg, seq, size) {
+	st, from := f.stream(q), f.host.Now()
+	if _, follows := q.Find(e.After); !follows {
+		st.tryAfresh()
+	}
+	if f.planCopy(st, e) {
 		from += f.copyDelay()
 	}
-	f.watchFrom(from, seg, wire.Only(seq), size)
+	f.watch(st, e, from)
+	if e.Ref.Compare(st.passed) <= 0 {
+		f.rewind(st, e.Ref)
+	}
 	if f.leads() {
-		f.enqueue(seg.Stream())
+		f.all.arriving, f.all.arrivingRef = l, e.Ref
+		f.enqueue(st)
 		f.pump()
+		f.all.arriving = nil
 	}
 }
 
-// Acknowledged frees room in the window, and may unblock the stream's next segment.
-func (f *Feed) Acknowledged(seg *mailstore.Segment) {
-	if tryAfresh(seg) && f.stalls && seg.Held() != 0 {
-		f.watch(seg, seg.Held(), seg.LetterSize())
+// Removed frees room in the window, and may let the letters behind go on.
+func (f *Feed) Removed(q *mailbox.Queue, e mailbox.Entry) {
+	st, now := f.stream(q), f.host.Now()
+	if flight, flying := f.flights[e.Ref]; flying {
+		f.window.Land(flight, now)
+		f.endFlight(st, e.Ref)
 	}
-	first := seg.Stream().FirstWaiting()
-	waiting := []*mailstore.Segment{first}
-	if f.stalls {
-		waiting = seg.Stream().Segments() // a restored sender's stream has several chains
+	f.window.ProgressAt, f.watcher.rescued, st.progressAt = now, 0, now
+	if f.unpostpone(st, e.Ref) && !st.ended() {
+		// The device may hold the letters behind this one too. Their answers get a moment to come.
+		st.resume.NoLater(f.host, now+wire.CopyDelay, func() { f.goOn(st) })
 	}
-	for _, next := range waiting {
-		// The first in line may be of another chain, and have been shelved behind this one.
-		nextInLine := seg.Held() == 0 && next == first
-		if next != nil && next.Held() != 0 && (nextInLine || next.Follows(seg)) && tryAfresh(next) {
-			f.watch(next, next.Held(), next.LetterSize())
-		}
+	if st.ended() {
+		f.endStream(st)
+	} else if st.tryAfresh() {
+		f.watchFront(st, now)
 	}
-	f.window.ProgressAt, f.rescued = f.host.Now(), 0
 	f.dropMetWatches()
-	if f.leads() {
-		f.enqueue(seg.Stream())
-	}
 	f.pump()
 }
 
-// tryAfresh resets a segment's backoff once the device has what it lacked, since the next notice
-// may be minutes away. It reports whether the segment was waiting.
-func tryAfresh(seg *mailstore.Segment) (waited bool) {
-	if p, ok := seg.Note().(*progress); ok {
-		waited = p.stalled || p.rounds > 0 && p.wake.IsSet()
-		p.stalled, p.rounds, p.backedOffUntil = false, 0, 0
+// largeMap is a size past which a map is not kept for the next letter, since maps never shrink.
+const largeMap = 8
+
+func (f *Feed) endStream(st *stream) {
+	st.stopAlarms()
+	f.mostAtOnce = max(f.mostAtOnce, len(f.streams))
+	delete(f.streams, st.queue)
+	if len(f.streams) == 0 && f.mostAtOnce > largeMap {
+		f.streams, f.flights, f.mostAtOnce = nil, nil, 0
 	}
-	return waited
+}
+
+// A box is what the letters that a recipient opens with one secret have in common.
+type box struct {
+	sender wire.KeyID
+	start  [8]byte
+}
+
+const rememberedBoxes = 32
+
+// opensBox reports whether a letter is the first of its box on this link.
+func (f *Feed) opensBox(l *wire.Letter) bool {
+	if f.boxes == nil {
+		f.boxes = recent.New[box, struct{}](rememberedBoxes)
+	}
+	key := box{l.FromKey, [8]byte(l.Box[:])}
+	_, known := f.boxes.Get(key)
+	if !known {
+		f.boxes.Put(key, struct{}{})
+	}
+	return !known || l.Form == wire.Converted
 }

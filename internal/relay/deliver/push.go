@@ -4,37 +4,54 @@ import (
 	"math"
 	"slices"
 
+	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/timers"
 )
 
-type flight struct {
-	pace.Flight
-	segment *mailstore.Segment
-	seq     int
+// A pusher is a feed's window, and the streams that take turns at it.
+type pusher struct {
+	window     pace.Window
+	turns      pace.Turns[*stream] // those that may have something to push
+	flights    map[wire.Ref]pace.Flight
+	mostAtOnce int // flights or streams, since their maps were made
+	boxes      *recent.Map[box, struct{}]
+	granted    int // large letters that a standby may still push, since the device last asked
+	postponed  int // letters, in all streams
+
+	backlog int64 // bytes that waited when the feed started, less those pushed since
+	inLine  bool  // among the backlogs
 }
 
 const (
-	largestText = pace.SmallSealed + mailstore.LetterOverhead
-	// partsForAWant keeps bulk to one way (rule 18). If a standby's part is the first to come, the
-	// device makes it the lead, and it pushes the rest. If not, the lead was only slow.
-	partsForAWant = 1
+	// largeForAWant keeps bulk to one way. If a standby's letter is the first to come, the device makes it the
+	// lead, and it pushes the rest. If not, the lead was only slow.
+	largeForAWant = 1
+	// skipsATurn bounds the search for a letter that does not follow a postponed one.
+	skipsATurn = 512
+	// mostPostponed is more than a full window of the smallest letters.
+	mostPostponed = 1 << 14
+	// Once all feeds together have allPostponed, only those with fewer than fewPostponed may add any.
+	allPostponed = 1 << 19
+	fewPostponed = 64
 )
 
-func (f *Feed) enqueue(st *mailstore.Stream) {
-	if st.Letters() > 0 && st.Note() != f && !st.Void() {
-		st.SetNote(f)
+// sizeOf is about what a letter takes of the link.
+func sizeOf(e mailbox.Entry) int { return e.Size - mailbox.LetterOverhead/2 }
+
+func isText(e mailbox.Entry) bool { return e.Size <= pace.SmallSealed+mailbox.LetterOverhead }
+
+func (f *Feed) enqueue(st *stream) {
+	if !st.inTurn && (f.leads() || len(st.asked) > 0) {
+		st.inTurn = true
 		f.turns.Add(st)
 	}
 }
 
 // pump pushes one letter from each stream in turn, while the window has room.
 func (f *Feed) pump() {
-	for len(f.flights) > 0 && !f.flights[0].segment.Held().Has(f.flights[0].seq) {
-		f.window.Land(f.flights[0].Flight, f.host.Now())
-		f.flights = pace.Shift(f.flights)
-	}
 	if f.hasBacklog() {
 		f.all.backlogs.await(f)
 	} else {
@@ -44,142 +61,240 @@ func (f *Feed) pump() {
 
 // pushSome returns how many letters it pushed.
 func (f *Feed) pushSome(most int) int {
-	var seg *mailstore.Segment
-	var seq int
-	return f.turns.ServeSome(most, &f.window, func(st *mailstore.Stream) (has, small bool) {
-		seg, seq = f.nextLetter(st)
-		if seg == nil {
-			st.SetNote(nil)
-			return false, false
+	var next mailbox.Entry
+	var asked bool
+	return f.turns.ServeSome(most, &f.window, func(st *stream) (has, small bool) {
+		next, asked = f.nextAsked(st)
+		has = asked
+		if !has && f.leads() {
+			next, has = f.nextInOrder(st)
 		}
-		return true, seg.LetterSize() <= pace.Small && (f.progress(seg).pushed&seg.Held()).Len() < pace.SmallAtOnce
-	}, func(*mailstore.Stream) { f.push(seg, seq) })
+		st.inTurn = has
+		return has, sizeOf(next) <= pace.Small && st.flying < pace.SmallAtOnce
+	}, func(st *stream) { f.push(st, next, asked) })
 }
 
-// nextLetter is the first of a stream that the device can use, as far as this relay knows.
-func (f *Feed) nextLetter(st *mailstore.Stream) (*mailstore.Segment, int) {
-	for _, seg := range st.Segments() {
-		if seg.Held() == 0 {
+func (f *Feed) isFlying(ref wire.Ref) bool {
+	_, flying := f.flights[ref]
+	return flying
+}
+
+// nextAsked is the first letter that is to go out of turn.
+func (f *Feed) nextAsked(st *stream) (mailbox.Entry, bool) {
+	for ; len(st.asked) > 0; st.asked = st.asked[1:] {
+		e, waits := st.queue.Find(st.asked[0])
+		if !waits || e.Void() || f.isFlying(e.Ref) {
 			continue
 		}
-		p := f.progress(seg)
-		unpushed := seg.Held() &^ p.pushed
-		switch {
-		case unpushed == 0 || p.stalled:
-		case unpushed&p.asked != 0 && !f.leads() && f.granted == 0 && seg.LetterSize() > largestText:
-			return nil, 0
-		case unpushed&p.asked != 0:
-			return seg, (unpushed & p.asked).First()
-		case f.leads() && !f.shelved(seg) && f.inOrder(seg, unpushed.First()):
-			return seg, unpushed.First()
+		if isText(e) || f.leads() || f.granted > 0 {
+			return e, true
 		}
+		break
 	}
-	return nil, 0
+	st.asked = nil
+	return mailbox.Entry{}, false
 }
 
-// inOrder reports whether the device has, or is about to have, the letter before this one.
-func (f *Feed) inOrder(seg *mailstore.Segment, seq int) bool {
-	if seq > 1 {
-		return f.reached(seg).Has(seq - 1)
+// nextInOrder is the first letter, by date, that the device has not been sent and could use.
+func (f *Feed) nextInOrder(st *stream) (next mailbox.Entry, found bool) {
+	next, found = st.queue.Next(st.passed)
+	if !found || f.mayPush(st, next) {
+		return next, found
 	}
-	prev, last := seg.Previous()
-	return prev == nil || f.reached(prev).Has(last)
-}
-
-func (f *Feed) reached(seg *mailstore.Segment) wire.Numbers {
-	letters := wire.UpTo(seg.Acked())
-	if p := f.noteOn(seg); p != nil {
-		letters |= p.pushed
-	}
-	return letters
-}
-
-func (f *Feed) push(seg *mailstore.Segment, seq int) {
-	var l wire.OldLetter
-	seg.ReadLetter(seq, &l)
-	frame := wire.DeliveryOf(seg.ID(), &l)
-	if seq == 1 {
-		frame.Opening, frame.Behind = seg.ReadOpening(), seg.Behind()
-	}
-	f.link.Send(frame)
-	if len(l.Body) > pace.SmallSealed {
-		f.granted = max(f.granted-1, 0)
-	}
-	f.progress(seg).pushed |= wire.Only(seq)
-	f.flights = append(f.flights, flight{f.window.Launch(len(l.Body)+mailstore.LetterOverhead, f.host.Now()), seg, seq})
-	f.backlog -= int64(len(l.Body) + mailstore.LetterOverhead)
-	f.all.node.Counters.Pushed++
-}
-
-// recall forgets that a segment's letters were pushed.
-func (f *Feed) recall(seg *mailstore.Segment, letters wire.Numbers) {
-	f.progress(seg).pushed &^= letters
-	f.flights = slices.DeleteFunc(f.flights, func(fl flight) bool {
-		recalled := fl.segment == seg && letters.Has(fl.seq)
-		if recalled {
-			f.window.Abandon(fl.Flight)
+	found = false
+	skips := 0
+	st.queue.Each(next.Ref, func(e mailbox.Entry) bool {
+		next, found = e, f.mayPush(st, e)
+		if found {
+			return false
 		}
-		return recalled
+		st.pass(e)
+		skips++
+		return skips < skipsATurn
 	})
+	if skips == skipsATurn {
+		st.search.NoLater(f.host, f.host.Now()+10*timers.Breather, func() {
+			f.enqueue(st)
+			f.pump()
+		})
+	}
+	return next, found
 }
 
-// Wants pushes the letters that the device asks for.
-func (f *Feed) Wants(want *wire.OldWant) {
-	if seg := f.Segment(want.Segment); seg != nil && seg.Held() != 0 {
-		f.granted = partsForAWant
-		f.recall(seg, want.Letters)
-		f.pushAsked(seg, want.Letters)
-	}
+func (f *Feed) mayPush(st *stream, e mailbox.Entry) bool {
+	return !e.Void() && !f.isFlying(e.Ref) && !st.holdsBack(e)
 }
 
-func (f *Feed) pushAsked(seg *mailstore.Segment, letters wire.Numbers) {
-	p := f.progress(seg)
-	p.asked, p.stalled = letters&seg.Held(), false
-	if letters.Has(1) {
-		f.askForEarlier(seg)
+// holdsBack reports whether a letter is postponed, or follows one that is. The letters before it must have been passed.
+func (st *stream) holdsBack(e mailbox.Entry) bool {
+	return st.postponed[e.Ref] || st.postponed[e.After] || st.heldBack[e.After]
+}
+
+// pass moves the lead past a letter that it does not push.
+func (st *stream) pass(e mailbox.Entry) {
+	if st.holdsBack(e) {
+		if st.heldBack == nil {
+			st.heldBack = make(map[wire.Ref]bool)
+		}
+		delete(st.heldBack, e.After)
+		st.heldBack[e.Ref] = true
 	}
-	f.enqueue(seg.Stream())
+	st.passed = e.Ref
+}
+
+// rewind has the lead look again at the letters from a ref on.
+func (f *Feed) rewind(st *stream, to wire.Ref) {
+	st.passed = wire.Ref{Date: min(to.Date, st.passed.Date)}
+	if len(st.heldBack) > 0 {
+		st.passed, st.heldBack = wire.Ref{}, nil // the chains that are held back must be traced from their starts
+	}
+	f.enqueue(st)
+}
+
+// goOn follows the end of a postponement.
+func (f *Feed) goOn(st *stream) {
+	f.rewind(st, wire.Ref{})
 	f.pump()
 }
 
-// askForEarlier makes the stream's earlier mail go before a segment's header, and reports whether
-// any has yet to go. A header can make the device skip that mail, and a phone's thief may have
-// made the header.
-func (f *Feed) askForEarlier(seg *mailstore.Segment) (unpushed bool) {
-	segments := seg.Stream().Segments()
-	for _, earlier := range segments[:slices.Index(segments, seg)] {
-		if earlier.Held() == 0 || f.shelved(earlier) {
-			continue
-		}
-		if p := f.progress(earlier); earlier.Held()&^p.pushed != 0 && !p.stalled {
-			p.asked, unpushed = earlier.Held(), true
-			f.enqueue(seg.Stream())
-		}
+func (f *Feed) push(st *stream, e mailbox.Entry, asked bool) {
+	l := f.all.arriving
+	if l == nil || f.all.arrivingRef != e.Ref {
+		l = st.queue.Read(e.Ref)
 	}
-	return unpushed
+	frame := &wire.Deliver{Letter: *l, Behind: st.queue.Behind(e)}
+	if f.opensBox(l) || (asked && st.wanted) {
+		frame.Card = e.Sender().Bytes()
+	}
+	f.link.Send(frame)
+	if !asked {
+		st.passed = e.Ref
+	}
+	if !isText(e) {
+		f.granted = max(f.granted-1, 0)
+	}
+	f.flights[e.Ref] = f.window.Launch(sizeOf(e), f.host.Now())
+	f.mostAtOnce = max(f.mostAtOnce, len(f.flights))
+	st.flying++
+	f.backlog -= int64(e.Size)
+	f.all.node.Counters.Pushed++
 }
 
-// Stuck hears that the device dropped the letters in Held or, with none, that it waits for this
-// segment. A device that was restored from a backup is shown its own later ack.
-func (f *Feed) Stuck(have *wire.Have) {
-	seg := f.Segment(have.Segment)
-	if seg == nil {
+func (f *Feed) endFlight(st *stream, ref wire.Ref) {
+	delete(f.flights, ref)
+	st.flying--
+}
+
+// recall forgets that a letter was pushed, and reports whether it was.
+func (f *Feed) recall(st *stream, ref wire.Ref) bool {
+	flight, flying := f.flights[ref]
+	if flying {
+		f.window.Abandon(flight)
+		f.endFlight(st, ref)
+	}
+	return flying
+}
+
+// Want pushes the letters that the device asks for, again if need be. It returns those that are not here.
+func (f *Feed) Want(from string, refs []wire.Ref) (absent []wire.Ref) {
+	q := f.mailbox.Queue(from)
+	if q == nil {
+		return refs
+	}
+	st, resumed := f.stream(q), false
+	for _, ref := range refs {
+		if _, waits := q.Find(ref); !waits {
+			absent = append(absent, ref)
+			continue
+		}
+		f.recall(st, ref)
+		resumed = f.unpostpone(st, ref) || resumed
+		st.ask(ref)
+	}
+	f.granted, st.wanted = largeForAWant, true
+	if resumed {
+		f.rewind(st, wire.Ref{})
+	}
+	f.enqueue(st)
+	f.pump()
+	return absent
+}
+
+// ask keeps the letters that go out of turn in order, so that each comes behind its after.
+func (st *stream) ask(ref wire.Ref) {
+	if len(st.asked) == 0 {
+		st.wanted = false
+	}
+	if at, listed := slices.BinarySearchFunc(st.asked, ref, wire.Ref.Compare); !listed && len(st.asked) < mostAsked {
+		st.asked = slices.Insert(st.asked, at, ref)
+	}
+}
+
+const mostAsked = 4 * wire.MaxRefs
+
+// Postpone hears that the device cannot take some letters yet. They leave the window with those that follow them,
+// so that they hold up no other mail.
+func (f *Feed) Postpone(from string, refs []wire.Ref) {
+	q := f.mailbox.Queue(from)
+	if q == nil {
 		return
 	}
-	f.granted = partsForAWant
-	if seg.Acked() > have.Acked {
-		// If earlier mail has to wait for room on the link, the next notice leads here again.
-		if f.askForEarlier(seg) {
-			f.pump()
+	st := f.stream(q)
+	for _, ref := range refs {
+		if _, waits := q.Find(ref); !waits || st.postponed[ref] || !f.mayPostpone() {
+			continue
 		}
-		if !f.askForEarlier(seg) {
-			f.link.Send(&wire.Have{Holding: seg.Holding(), Opening: seg.ReadOpening()})
+		if st.postponed == nil {
+			st.postponed = make(map[wire.Ref]bool)
+		}
+		st.postponed[ref] = true
+		f.countPostponed(1)
+		st.asked = slices.DeleteFunc(st.asked, func(other wire.Ref) bool { return other == ref })
+		if f.recall(st, ref) {
+			f.recallChain(st, ref)
 		}
 	}
-	if have.Held&seg.Held() != 0 {
-		f.recall(seg, seg.Held())
-		f.progress(seg).stalled, f.stalls = true, true
-		seg.Reject(have.Held, f.host.Now(), f.all.node.Keeper.PeerVersion(f.link))
-		f.pump()
+	f.pump()
+}
+
+// recallChain recalls the letters that were pushed behind one.
+func (f *Feed) recallChain(st *stream, last wire.Ref) {
+	first, others := last, 0
+	st.queue.Each(first, func(e mailbox.Entry) bool {
+		if e.After == last && f.recall(st, e.Ref) {
+			last = e.Ref
+		} else {
+			others++
+		}
+		return st.flying > 0 && others < skipsATurn
+	})
+	if last != first {
+		f.rewind(st, first)
 	}
+}
+
+// mayPostpone bounds memory. A letter that is not postponed merely stays in the window.
+func (f *Feed) mayPostpone() bool {
+	return f.postponed < fewPostponed || (f.postponed < mostPostponed && f.all.postponed < allPostponed)
+}
+
+func (f *Feed) countPostponed(letters int) {
+	f.postponed += letters
+	f.all.postponed += letters
+}
+
+// unpostpone reports whether the letter was postponed.
+func (f *Feed) unpostpone(st *stream, ref wire.Ref) bool {
+	was := st.postponed[ref]
+	if was {
+		delete(st.postponed, ref)
+		f.countPostponed(-1)
+	}
+	return was
+}
+
+// reaches reports whether the device has, or is about to have, the letter before this one.
+func (f *Feed) reaches(st *stream, e mailbox.Entry) bool {
+	_, waits := st.queue.Find(e.After)
+	return !waits || f.isFlying(e.After)
 }

@@ -1,27 +1,47 @@
 package deliver
 
 import (
+	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/timers"
 )
 
-// Every owner watches for the ack of every letter of a connected device, so a relay that stalls
-// or withholds costs about one round trip.
+// Every owner watches for the answers to a connected device's letters, so a relay that stalls or withholds costs
+// about one round trip. A letter that arrives gets a watch, and a stream that has none left gets one for its first.
+
+type watcher struct {
+	watches []watch
+	alarm   host.Alarm
+	stepIns pace.Ration
+	rescued int // bytes pushed unasked since the last answer
+}
 
 type watch struct {
 	pace.Flight
-	segment *mailstore.Segment
-	letters wire.Numbers
+	stream *stream
+	ref    wire.Ref
+}
+
+// notices is how far a stream has backed off, since its mail stays unanswered.
+type notices struct {
+	watches        int
+	progressAt     time.Duration // when one of its letters was last answered
+	rounds         int           // in which it was found late
+	backedOffUntil time.Duration
+	wake           host.Alarm
+	searched       wire.Ref // where the search for the starts of chains goes on
 }
 
 const (
 	noticesAtOnce = 8       // one is enough to make the device turn here
 	rescueBytes   = 2 << 10 // pushed unasked to a device that shows no sign of life
-	mostWatches   = 1 << 16
+	allWatches    = 1 << 18 // in all feeds, beyond one for each stream
+	refsANotice   = 4       // of the front of a queue, and as many starts of other chains
 )
 
 // retryTimeout is longest at rank 0, where a notice only repairs what the device has dropped.
@@ -33,57 +53,90 @@ func (f *Feed) retryTimeout() time.Duration {
 	return max(f.prefer.RetryTimeout, least) * [...]time.Duration{4, 1, 2}[f.prefer.Rank]
 }
 
-func (f *Feed) watch(seg *mailstore.Segment, letters wire.Numbers, size int) {
-	f.watchFrom(f.host.Now(), seg, letters, size)
-}
-
-func (f *Feed) watchFrom(from time.Duration, seg *mailstore.Segment, letters wire.Numbers, size int) {
-	if seg.Stream().Void() || len(f.watches) >= mostWatches {
+func (f *Feed) watch(st *stream, e mailbox.Entry, from time.Duration) {
+	w := &f.watcher
+	if st.watches > 0 && f.all.watches >= allWatches {
 		return
 	}
-	ahead := max(int(f.mailbox.Bytes())-size, 0)
-	f.watches = append(f.watches, watch{pace.Flight{At: from, Size: size, Ahead: ahead}, seg, letters})
-	if !f.alarm.IsSet() {
-		f.alarm.Set(f.host, f.due(f.watches[0]), f.checkWatches)
+	ahead := max(int(f.mailbox.Bytes())-e.Size, 0)
+	w.watches = append(w.watches, watch{pace.Flight{At: from, Size: sizeOf(e), Ahead: ahead}, st, e.Ref})
+	st.watches++
+	f.all.watches++
+	if !w.alarm.IsSet() {
+		w.alarm.Set(f.host, f.due(w.watches[0]), f.checkWatches)
 	}
+}
+
+// watchFront watches the first letter that the device could take, if there is one.
+func (f *Feed) watchFront(st *stream, from time.Duration) {
+	st.queue.Next(wire.Ref{}) // keeps the front in memory
+	if front := st.front(1); len(front) > 0 {
+		f.watch(st, front[0], from)
+	}
+}
+
+// front lists the first few letters that are not void.
+func (st *stream) front(most int) (letters []mailbox.Entry) {
+	if !st.queue.Deliverable() {
+		return nil
+	}
+	st.queue.Each(wire.Ref{}, func(e mailbox.Entry) bool {
+		if !e.Void() {
+			letters = append(letters, e)
+		}
+		return len(letters) < most
+	})
+	return letters
 }
 
 func (f *Feed) due(w watch) time.Duration {
 	return w.DueAt(f.retryTimeout(), f.rate(), f.window.ProgressAt)
 }
 
+func (f *Feed) takeWatch() watch {
+	first := f.watcher.watches[0]
+	f.watcher.watches = pace.Shift(f.watcher.watches)
+	first.stream.watches--
+	f.all.watches--
+	return first
+}
+
 func (f *Feed) dropMetWatches() {
-	for len(f.watches) > 0 && f.watches[0].letters&f.watches[0].segment.Held() == 0 {
-		f.watches = pace.Shift(f.watches)
+	for w := &f.watcher; len(w.watches) > 0; {
+		st := w.watches[0].stream
+		if _, waits := st.queue.Find(w.watches[0].ref); waits {
+			return
+		}
+		f.takeWatch()
+		if !st.ended() && st.watches == 0 && !st.wake.IsSet() {
+			f.watchFront(st, st.progressAt)
+		}
 	}
-	if len(f.watches) == 0 {
-		f.alarm.Stop()
-	}
+	f.watcher.alarm.Stop()
 }
 
 func (f *Feed) checkWatches() {
 	now := f.host.Now()
-	for notices := 0; ; {
+	for steps := 0; ; {
 		f.dropMetWatches()
-		if len(f.watches) == 0 {
+		if len(f.watcher.watches) == 0 {
 			return
 		}
-		w := f.watches[0]
-		due := f.due(w)
-		resting := now < f.nextAttempt(w.segment)
-		if notices == noticesAtOnce || due <= now && !resting && !f.mayStepIn() {
+		w := f.watcher.watches[0]
+		due, resting := f.due(w), now < w.stream.backedOffUntil
+		if steps == noticesAtOnce || (due <= now && !resting && !f.mayStepIn()) {
 			due = now + f.retryTimeout()
 		}
 		if due > now {
-			f.alarm.Set(f.host, due, f.checkWatches)
+			f.watcher.alarm.Set(f.host, due, f.checkWatches)
 			return
 		}
-		f.watches = pace.Shift(f.watches)
+		f.takeWatch()
 		if !resting {
 			f.stepIn(w)
-			notices++
+			f.backOff(w.stream)
+			steps++
 		}
-		f.watchLater(w.segment, !resting)
 	}
 }
 
@@ -92,21 +145,80 @@ func (f *Feed) checkWatches() {
 // relay's ration, so that no other relay can use that up and then withhold.
 func (f *Feed) mayStepIn() bool {
 	now := f.host.Now()
-	return f.stepIns.Take(now, timers.DeviceStepIn, 2) || f.all.stepIns.Take(now, timers.RelayStepIn, 500)
+	return f.watcher.stepIns.Take(now, timers.DeviceStepIn, 2) || f.all.stepIns.Take(now, timers.RelayStepIn, 500)
 }
 
 // stepIn sends a notice. If the letters are hardly larger than that, and nothing at all is being
-// acknowledged, it sends them instead, which saves the device a round trip.
+// answered, it sends them instead, which saves the device a round trip.
 func (f *Feed) stepIn(w watch) {
-	seg, p := w.segment, f.progress(w.segment)
-	if seg.Rejected() {
-		seg.Retried(f.host.Now()) // the rest stay shelved while this one is tried
+	st := w.stream
+	bytes := int(min(st.queue.Bytes(), 2*rescueBytes)) - st.queue.Len()*mailbox.LetterOverhead/2
+	untried := st.rounds == 0 && st.flying == 0 && len(st.postponed) == 0
+	if f.prefer.Rank != 1 || !untried || f.window.ProgressAt > w.At || st.queue.Bytes() >= 2*rescueBytes || f.watcher.rescued+bytes > rescueBytes {
+		f.sendNotice(st)
+		return
 	}
-	if f.prefer.Rank == 1 && p.rounds == 0 && f.window.ProgressAt <= w.At &&
-		f.rescued+seg.Bytes() <= rescueBytes && p.pushed&seg.Held() == 0 && f.inOrder(seg, seg.Held().First()) {
-		f.rescued, f.granted = f.rescued+seg.Bytes(), partsForAWant
-		f.pushAsked(seg, seg.Held())
-	} else {
-		f.link.Send(&wire.Have{Holding: seg.Holding()})
+	f.watcher.rescued, f.granted = f.watcher.rescued+bytes, largeForAWant
+	for _, e := range st.front(mostAsked) {
+		st.ask(e.Ref)
 	}
+	f.enqueue(st)
+	f.pump()
+}
+
+// sendNotice lists the letters that the device may be able to take at once: the first few, and those that start
+// other chains. A letter that is stuck for good thus hides none behind it.
+func (f *Feed) sendNotice(st *stream) {
+	letters := slices.Concat(st.front(refsANotice), st.chainStarts())
+	slices.SortFunc(letters, func(a, b mailbox.Entry) int { return a.Ref.Compare(b.Ref) })
+	to := f.mailbox.Address()
+	var offer *wire.Offer
+	for _, e := range slices.Compact(letters) {
+		route := wire.Route{From: st.queue.From(), FromKey: e.Sender().KeyID(), To: to.Name, ToKey: to.Key}
+		if offer != nil && offer.Route != route {
+			f.link.Send(offer)
+			offer = nil
+		}
+		if offer == nil {
+			offer = &wire.Offer{Route: route}
+		}
+		offer.Refs = append(offer.Refs, e.Ref)
+	}
+	if offer != nil {
+		f.link.Send(offer)
+	}
+}
+
+// chainStarts lists some letters that do not come straight behind their after. Each call searches another stretch of a long queue.
+func (st *stream) chainStarts() (starts []mailbox.Entry) {
+	from, before, looked := st.searched, st.searched, 0
+	st.searched = wire.Ref{}
+	st.queue.Each(from, func(e mailbox.Entry) bool {
+		if looked == skipsATurn || len(starts) == refsANotice {
+			st.searched = before
+			return false
+		}
+		if e.Ref != from && e.After != before && !e.Void() {
+			starts = append(starts, e)
+		}
+		before, looked = e.Ref, looked+1
+		return true
+	})
+	return starts
+}
+
+// backOff rests a late stream, and then watches it again.
+func (f *Feed) backOff(st *stream) {
+	st.rounds++
+	st.backedOffUntil = f.host.Now() + pace.Backoff(f.retryTimeout(), 2*st.rounds-1, timers.SlowestNotice)
+	st.wake.Set(f.host, st.backedOffUntil, func() { f.watchFront(st, f.host.Now()) })
+}
+
+// tryAfresh ends a stream's rest once the device may have what it lacked, since the next notice could be
+// minutes away. It reports whether the stream was resting, and the caller must then watch it.
+func (st *stream) tryAfresh() (rested bool) {
+	rested = st.wake.IsSet()
+	st.wake.Stop()
+	st.rounds, st.backedOffUntil = 0, 0
+	return rested
 }

@@ -2,72 +2,87 @@ package ingress
 
 import (
 	"bytes"
-	"fmt"
+	"maps"
 	"slices"
 	"time"
 
-	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/mailstore"
 	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/roster"
 )
 
-// A name has one session, since a device whose address changed leaves a link behind that only looks
-// alive. But two copies of one folder would then throw each other out for ever. So once a stamp says
-// that the device runs twice, each copy keeps a session. All may send. The mail goes to the one
-// with the lowest start id, on which the three owners agree without asking each other.
+// A device that restarts, or whose address changes, leaves a link behind that only looks alive. So a new link ends
+// those of its own start and of the start before. A link of any other start may be dead too, or may belong to a
+// second copy of the device's folder, and two copies must not throw each other out for ever. So the relay knocks at
+// each of them. Those that answer are twins. All may send, and the mail goes to the one with the lowest start id, on
+// which the three owners agree without asking each other. Until then it goes to the newest link.
 
-const mostCopies = 4
+const (
+	mostCopies = 4
+	// A copy loses its link after so many rounds of housekeeping in which it is knocked at and says nothing. If it lives, it dials again.
+	mostSilentRounds = 3
+)
 
-// A turn is a copy's part in passing the mail round.
-type turn struct {
-	sawWaiting bool          // mail waited at the last round of housekeeping
-	hadTurn    bool          // it left mail unacknowledged in this round
+// A twinning is a session's part among several of one name.
+type twinning struct {
+	knock    uint64        // the nonce that it has been asked to return since the last of the others came
+	answered bool          // it has returned that
+	isTwin   bool          // it has answered while another did
+	toldAt   time.Duration // when it was last told so
+	read     int64         // of the link's bytes, at the last round
+	silent   int           // rounds since it last spoke
+
+	sawWaiting bool          // mail waited at the last round
+	hadTurn    bool          // it left mail unanswered, since all copies last had a turn
 	passedOver bool          // another copy was chosen
 	inVain     int           // turns in a row, since mail last stopped waiting
 	turnAt     time.Duration // when its latest began
 }
 
-// sessionKey names a place for one of a name's sessions. No name has a space.
-func sessionKey(name string, place int) string {
-	if place == 0 {
-		return name
-	}
-	return fmt.Sprint(name, " ", place)
-}
-
-// sessionsOf lists a name's sessions.
-func (in *Ingress) sessionsOf(name string) (found []*session) {
-	for place := range mostCopies {
-		if s := in.sessions[sessionKey(name, place)]; s != nil {
-			found = append(found, s)
-		}
-		if in.extraSessions == 0 {
-			break
-		}
-	}
-	return found
-}
-
-// seat gives a new session a place, and closes those that it takes over from.
+// seat adds a new session to its name's, and closes those that it takes over from.
 func (in *Ingress) seat(s *session) {
-	for _, old := range in.sessionsOf(s.card.Name) {
-		if !s.runsBeside(old) || len(in.sessionsOf(s.card.Name)) == mostCopies {
+	name := s.card.Name
+	for _, old := range in.sessions[name] {
+		if s.supersedes(old) {
 			in.mesh.HangUp(old.contact)
 		}
 	}
-	for in.sessions[sessionKey(s.card.Name, s.place)] != nil {
-		s.place++
+	if others := in.sessions[name]; len(others) == mostCopies {
+		in.mesh.HangUp(others[0].contact)
 	}
-	in.sessions[sessionKey(s.card.Name, s.place)] = s
-	in.extraSessions += min(s.place, 1)
+	in.sessions[name] = append(slices.Clip(in.sessions[name]), s)
+	in.devices++
+	if len(in.sessions[name]) == 1 {
+		return
+	}
+	in.crowded[name] = true
+	for _, each := range in.sessions[name] {
+		each.knock, each.answered = in.node.Chance.Uint64(), false
+		each.contact.Send(&wire.Knock{Nonce: each.knock})
+	}
+}
+
+func (s *session) supersedes(old *session) bool {
+	ours, theirs := s.greeting.Greeting, old.greeting.Greeting
+	if ours == nil || theirs == nil || s.card.Key != old.card.Key {
+		return true
+	}
+	return ours.Start == theirs.Start || (ours.Previous == theirs.Start && !old.isTwin)
 }
 
 // unseat passes the mail to another copy, if there is one.
 func (in *Ingress) unseat(s *session) {
-	delete(in.sessions, sessionKey(s.card.Name, s.place))
-	in.extraSessions -= min(s.place, 1)
-	for _, other := range in.sessionsOf(s.card.Name) {
+	name := s.card.Name
+	others := slices.DeleteFunc(slices.Clone(in.sessions[name]), func(other *session) bool { return other == s })
+	in.sessions[name] = others
+	in.devices--
+	if len(others) == 0 {
+		delete(in.sessions, name)
+	}
+	if len(others) <= 1 {
+		delete(in.crowded, name)
+	}
+	for _, other := range others {
 		in.node.Host.After(0, func() {
 			if sessionOn(other.contact) == other {
 				other.review()
@@ -76,28 +91,39 @@ func (in *Ingress) unseat(s *session) {
 	}
 }
 
-func (s *session) runsBeside(old *session) bool {
-	if s.stamp == nil || old.stamp == nil || s.card.Key != old.card.Key || s.stamp.Start == old.stamp.Start {
-		return false
+// takeKnock hears that a link is alive. If another has answered too, each was alive after the other came.
+func (s *session) takeKnock(f *wire.Knock) {
+	if f.Nonce != s.knock {
+		return
 	}
-	restarted := s.stamp.Previous == old.stamp.Start
-	return s.stamp.Copied || old.stamp.Copied && !restarted
+	in, name, now := s.in, s.card.Name, s.in.node.Host.Now()
+	s.answered = true
+	alive := slices.DeleteFunc(slices.Clone(in.sessions[name]), func(c *session) bool { return !c.answered })
+	if len(alive) < 2 {
+		return
+	}
+	if !in.Copied(name) {
+		in.node.Log.Warn("a device runs on two machines", "device", name)
+	}
+	in.copied[name] = copied{s.card.Key, now + timers.CopiedDevice}
+	for i, c := range alive {
+		if !c.isTwin || now >= c.toldAt+timers.TwinNotice {
+			c.isTwin, c.toldAt = true, now
+			c.contact.Send(&wire.Twin{Start: alive[(i+1)%len(alive)].greeting.Start})
+		}
+	}
+	for _, c := range alive {
+		c.serveMail()
+	}
 }
-
-func (s *session) wantsMail() bool { return s.prefer != nil && !s.passedOver }
 
 // winsMail reports whether the session is the one to get its name's mail, and then takes it from the others.
 func (s *session) winsMail() bool {
-	others := s.in.sessionsOf(s.card.Name)
-	if s.passedOver && slices.ContainsFunc(others, (*session).wantsMail) {
+	copies := s.in.sessions[s.card.Name]
+	if len(copies) > 1 && chooseCopy(copies) != s {
 		return false
 	}
-	for _, other := range others {
-		if other != s && other.wantsMail() && bytes.Compare(other.stamp.Start[:], s.stamp.Start[:]) < 0 {
-			return false
-		}
-	}
-	for _, other := range others {
+	for _, other := range copies {
 		if other != s {
 			other.stopFeed()
 		}
@@ -106,31 +132,66 @@ func (s *session) winsMail() bool {
 	return true
 }
 
-// reviewCopies takes the mail from a copy that has acknowledged none of it for a whole round of
-// housekeeping: its machine may be off, though its link looks alive.
+// chooseCopy takes the sessions in the order in which they came. One of them must have asked for its mail.
+func chooseCopy(copies []*session) (chosen *session) {
+	asking := slices.DeleteFunc(slices.Clone(copies), func(c *session) bool { return c.prefer == nil })
+	for _, c := range slices.Backward(asking) {
+		switch {
+		case chosen == nil, chosen.passedOver && !c.passedOver:
+			chosen = c
+		case c.isTwin && !c.passedOver && bytes.Compare(c.greeting.Start[:], chosen.greeting.Start[:]) < 0:
+			chosen = c
+		}
+	}
+	return chosen
+}
+
+// reviewCopies is a round of housekeeping for the names that have several sessions.
 func (in *Ingress) reviewCopies() {
-	if in.extraSessions == 0 {
+	now := in.node.Host.Now()
+	maps.DeleteFunc(in.copied, func(_ string, c copied) bool { return now >= c.until })
+	for _, name := range slices.Sorted(maps.Keys(in.crowded)) {
+		for _, s := range in.sessions[name] {
+			s.knockAgain()
+		}
+		for _, s := range in.sessions[name] {
+			if s.feed != nil && in.crowded[name] {
+				s.reviewTurn()
+			}
+		}
+	}
+}
+
+// knockAgain closes a link that stays silent. While a dead copy has the feed, the living one gets no notices from
+// this relay, and so depends on one owner that may lie.
+func (s *session) knockAgain() {
+	s.silent++
+	if read := s.contact.Link().BytesRead(); read != s.read {
+		s.read, s.silent = read, 0
+	}
+	if s.silent >= mostSilentRounds {
+		s.in.mesh.HangUp(s.contact)
 		return
 	}
-	in.eachSession(func(s *session) {
-		copies := in.sessionsOf(s.card.Name)
-		if s.feed == nil || len(copies) < 2 {
-			return
-		}
-		waiting, progressAt := s.feed.Waiting()
-		if !waiting {
-			s.inVain = 0
-		}
-		if s.inVain > 0 {
-			progressAt = max(progressAt, s.turnAt)
-		}
-		// Each turn starts the notices afresh, so mail that no copy can take goes round more slowly.
-		stuck := waiting && s.sawWaiting && in.node.Host.Now()-progressAt > 2*timers.Housekeeping<<min(s.inVain, 2)
-		s.sawWaiting = waiting && !stuck
-		if stuck {
-			s.passOn(copies)
-		}
-	})
+	s.answered = false
+	s.contact.Send(&wire.Knock{Nonce: s.knock})
+}
+
+// reviewTurn takes the mail from a copy that has answered none of it for two rounds of housekeeping.
+func (s *session) reviewTurn() {
+	waiting, progressAt := s.feed.Waiting()
+	if !waiting {
+		s.inVain = 0
+	}
+	if s.inVain > 0 {
+		progressAt = max(progressAt, s.turnAt)
+	}
+	// Each turn starts the notices afresh, so mail that no copy can take goes round more slowly.
+	stuck := waiting && s.sawWaiting && s.in.node.Host.Now()-progressAt > 2*timers.Housekeeping<<min(s.inVain, 2)
+	s.sawWaiting = waiting && !stuck
+	if stuck {
+		s.passOn(s.in.sessions[s.card.Name])
+	}
 }
 
 // passOn gives the mail to the copy that was heard last, of those that have not had a turn. When all
@@ -156,35 +217,28 @@ func (s *session) passOn(copies []*session) {
 	}
 }
 
-// exchangeStamps keeps a device's stamp, if it has shown one, and shows it what that does not account for.
-func (s *session) exchangeStamps(shown *wire.Stamp) {
-	if shown != nil {
-		renewal := s.stamp != nil && s.stamp.Start == shown.Start && s.stamp.Rival == shown.Rival && s.stamp.Bound == shown.Bound
-		s.stamp = shown
-		s.in.stamps.Take(s.card, *shown, renewal)
+// copied notes a key that has lately run on two machines.
+type copied struct {
+	key   roster.Key
+	until time.Duration
+}
+
+// Copied reports whether the device that holds a name runs on two machines, or lately did.
+func (in *Ingress) Copied(name string) bool {
+	c, noted := in.copied[name]
+	if !noted || !in.node.Owns(name) {
+		return false
 	}
-	s.in.ShowStamps(s.card.Name)
+	holder := in.cards.View(name).Holder
+	return holder != nil && holder.Key == c.key
 }
 
-// ShowStamps follows a change in a name's stamps.
-func (in *Ingress) ShowStamps(name string) {
-	for _, s := range in.sessionsOf(name) {
-		in.stamps.Show(s.contact.Link(), s.card, s.stamp)
-	}
-}
-
-func addressOf(c *card.Card) mailstore.Address {
-	return mailstore.Address{Name: c.Name, Key: c.KeyID()}
-}
-
-// answerEarlier is silent until the relay has caught up, since it may lack the mail in question.
-func (s *session) answerEarlier(f *wire.AskEarlier) {
-	waiting := s.in.mail.HoldsEarlier(addressOf(s.card), f)
-	if !waiting {
-		// A former key's mail never goes on, so a restored device would not otherwise see what it has lost of it.
-		for _, seg := range s.in.mail.LastFromFormerKeys(addressOf(s.card), f) {
-			s.contact.Send(&wire.Have{Holding: seg.Holding(), Opening: seg.ReadOpening()})
+// Copies counts the names for which Copied is true.
+func (in *Ingress) Copies() (count int) {
+	for name := range in.copied {
+		if in.Copied(name) {
+			count++
 		}
 	}
-	s.contact.Send(&wire.Earlier{Segment: f.Segment, Waiting: waiting})
+	return count
 }

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -12,61 +13,61 @@ import (
 // and the device allows for as much (endpoint/links/grant.go). Otherwise one relay, in any cell, could fill every link of a
 // device through honest relays, and have it blame them.
 type credit struct {
-	answers, acks, openings int // frames
-	records                 int // may fall below zero, since a name's records come together
+	frames  int // other than those below
+	answers int // a recipient's, alone or in a Reply
+	refs    int // in a Want
+	records int // may fall below zero, since a name's records come together
 
-	spareAcksAt time.Duration // when acks may next be topped up
+	spareAnswersAt time.Duration // when answers may next be topped up
+	hasCard        *mesh.Contact // the link on which the relay has been sent the device's card
 }
+
+// spareAnswers is for the answers to letters that entered through another relay, or on an earlier link.
+const spareAnswers = wire.MaxRefs
 
 // expect credits a peer with the most that a request can bring.
 func (s *session) expect(p *mesh.Peer, request wire.Frame) {
-	c, acks := s.credits[p], 0
+	c, answers := s.credits[p], 0
 	switch f := request.(type) {
-	case *wire.OldUpload:
-		c.answers, c.records, acks = c.answers+2, c.records+2, 2
-		if f.Copy { // its original has earned the spare frames, which would otherwise pile up twice
-			c.answers, acks = c.answers-1, 1
-		}
-	case *wire.OldOffer:
-		c.answers, c.records, acks = c.answers+2, c.records+2, 4
-		if f.Nonce != 0 {
-			c.openings += 2
-		}
-	case *wire.OldOfferClaim: // what it lacks, its receipt, and the ack
-		c.answers, c.records = c.answers+3, c.records+2
+	case *wire.Upload:
+		c.frames, c.records, answers = c.frames+1, c.records+2, 1
+	case *wire.Offer:
+		c.frames, c.refs, c.records, answers = c.frames+2, c.refs+len(f.Refs), c.records+2, len(f.Refs)
+	case *wire.OfferClaim: // what it lacks, its receipt, and the acks of the claim and its message
+		c.frames, c.records, answers = c.frames+2, c.records+2, 2
+	case *wire.Ask:
+		c.frames, c.answers = c.frames+1, c.answers+len(f.IDs)*wire.AnswersToAnID
 	case *wire.Lookup:
-		c.answers, c.records = c.answers+1, max(c.records, 0)+1
-	default:
-		c.answers++
+		c.frames, c.records = c.frames+1, max(c.records, 0)+1
+	case *wire.FreshnessRequest:
+		c.frames++
 	}
-	c.acks += acks
-	// Acks also come for a segment's letters that entered through another relay, or on an earlier link.
-	if now := s.in.node.Host.Now(); acks > 0 && c.acks < wire.MaxSeq && now >= c.spareAcksAt {
-		c.acks, c.spareAcksAt = c.acks+wire.MaxSeq, now+timers.SpareAcks
+	c.answers += answers
+	if now := s.in.node.Host.Now(); answers > 0 && c.answers < spareAnswers && now >= c.spareAnswersAt {
+		c.answers, c.spareAnswersAt = c.answers+spareAnswers, now+timers.SpareAcks
 	}
 	s.credits[p] = c
 }
 
-// expected spends a peer's credit on a frame, and reports whether there was any. Records are paid for
+// expected spends a peer's credit on a frame, and reports whether there was enough. Records are paid for
 // only once they are passed on.
 func (s *session) expected(p *mesh.Peer, answer wire.Frame) bool {
 	c := s.credits[p]
-	left := &c.answers
 	switch f := answer.(type) {
 	case *wire.Cards:
 		return c.records > 0
-	case *wire.Taken:
-		left = &c.acks
-	case *wire.OldDelivered:
-		left = &c.acks
-		if f.Opening != nil {
-			left = &c.openings
-		}
+	case *wire.Delivered:
+		c.answers--
+	case *wire.Reply:
+		c.frames, c.answers = c.frames-1, c.answers-len(f.Answers)
+	case *wire.Want:
+		c.frames, c.refs = c.frames-1, c.refs-len(f.Refs)
+	default:
+		c.frames--
 	}
-	if *left == 0 {
+	if min(c.frames, c.answers, c.refs) < 0 {
 		return false
 	}
-	*left--
 	// In time a device asks every cell for freshness proofs, so spent credits must not pile up.
 	if c == (credit{}) {
 		delete(s.credits, p)
@@ -84,8 +85,25 @@ func (s *session) payForRecords(p *mesh.Peer, f *wire.Cards) {
 	}
 }
 
-// isPlain reports whether an ack has nothing beyond what an honest owner adds.
-func isPlain(f *wire.OldDelivered) bool {
-	const longestBox = 64
-	return f.Opening == nil || len(f.Opening.Card) == 0 && len(f.Opening.Header.Box) <= longestBox && oneVouch([]wire.Vouch{f.Vouch})
+// owesCard reports whether a relay of a cell has not been sent the device's card on its present link, and
+// notes that all now will be.
+func (s *session) owesCard(cell int) (owes bool) {
+	for _, p := range s.in.mesh.Cell(cell) {
+		if c := s.credits[p]; p != nil && p.Open() && c.hasCard != p.Contact() {
+			c.hasCard, owes = p.Contact(), true
+			s.credits[p] = c
+		}
+	}
+	return owes
 }
+
+// isPlain reports whether a reply has nothing beyond what an honest owner gives a sender.
+func isPlain(f *wire.Reply) bool {
+	if !oneVouch(f.Vouches) || len(f.Earlier) > 0 || len(f.Cards) > len(f.Answers) {
+		return false
+	}
+	return !slices.ContainsFunc(f.Cards, func(data []byte) bool { return len(data) > longestCard })
+}
+
+// longestCard has room for a card with all the terms that it may have.
+const longestCard = 4 << 10

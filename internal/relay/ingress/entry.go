@@ -6,12 +6,14 @@ import (
 	"tideline.example/driftwood/internal/relay/node"
 )
 
-// A gatherKey names one session's letter or, with seq 0, its freshness request or look-up.
+// A gatherKey names one session's letter, freshness request or look-up.
 type gatherKey struct {
 	ticket  uint64
-	subject wire.SegmentID
-	seq     int
+	subject [16]byte
 }
+
+// letterKey has the id and not the digest, which spares the entry relay a hash of the letter.
+func letterKey(ticket uint64, id wire.ID) gatherKey { return gatherKey{ticket, id} }
 
 // A gather holds a request's first answer until the second comes, so that a thin link carries one
 // frame and not three.
@@ -22,29 +24,43 @@ type gather struct {
 	unadopted bool // an answer to a lookup has said so, which the next must not hide
 }
 
-func (s *session) enterUpload(f *wire.OldUpload) {
+// Enter implements admit.Device. A device speaks only for the mail of its own name.
+func (s *session) Enter(request wire.Frame) {
+	roster, name := s.in.node.Roster(), s.card.Name
+	switch f := request.(type) {
+	case *wire.Upload:
+		s.enterUpload(f)
+	case *wire.Offer:
+		if f.Route.From == name {
+			s.fanOut(roster.Home(f.Route.To), f, true)
+		}
+	case *wire.OfferClaim:
+		f.Card = s.card.Bytes()
+		s.fanOut(roster.Home(f.Claim.Route.To), f, true)
+	case *wire.Ask:
+		if f.From == name {
+			s.fanOut(roster.Home(f.To), f, true)
+		}
+	case *wire.Dispute:
+		if f.From == name {
+			s.fanOut(roster.Home(f.To), f, true)
+		}
+	case *wire.Lookup:
+		s.enterLookup(f)
+	}
+}
+
+// enterUpload adds the sender's card only to its first upload to a cell, and to one that it tries again. An owner keeps the card.
+func (s *session) enterUpload(f *wire.Upload) {
+	cell := s.in.node.Roster().Home(f.Letter.To)
 	if !f.All {
-		s.in.gathering.Put(gatherKey{s.ticket, f.Segment, f.Letter.Seq}, new(gather))
+		s.in.gathering.Put(letterKey(s.ticket, f.Letter.ID), new(gather))
 	}
-	s.attachCard(f.Opening)
-	s.fanOut(s.in.node.Roster().Home(f.To), f, f.All)
-}
-
-func (s *session) enterOffer(f *wire.OldOffer) {
-	s.noteDrafts(f)
-	s.attachCard(f.Opening)
-	s.fanOut(s.in.node.Roster().Home(f.To), f, true)
-}
-
-func (s *session) enterClaim(f *wire.OldOfferClaim) {
-	f.Card = s.card.Bytes()
-	s.fanOut(s.in.node.Roster().Home(f.Claim.To), f, true)
-}
-
-func (s *session) attachCard(opening *wire.Opening) {
-	if opening != nil {
-		opening.Card = s.card.Bytes()
+	f.Card = nil
+	if s.owesCard(cell) || f.All {
+		f.Card = s.card.Bytes()
 	}
+	s.fanOut(cell, f, f.All)
 }
 
 // fanOut passes a request to the three relays of a cell. With all, each answer is passed back as
@@ -94,8 +110,8 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 	}
 	pass := true
 	switch f := frame.(type) {
-	case *wire.OldReceipts:
-		pass = oneVouch(f.Vouches) && (all || in.pairUp(gatherKey{s.ticket, f.Segment, f.Seq}, from, &f.Vouches))
+	case *wire.Receipts:
+		pass = oneVouch(f.Vouches) && (all || in.pairUp(letterKey(s.ticket, f.Ref.ID), from, &f.Vouches))
 	case *wire.FreshnessProofs:
 		pass = oneVouch(f.Vouches) && (all || in.pairUp(freshnessKey(s.ticket, f.Request), from, &f.Vouches)) && !s.holdForRoll(f)
 	case *wire.Unknown:
@@ -110,13 +126,13 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 		if pass {
 			s.payForRecords(from, f)
 		}
-	case *wire.OldWant:
+	case *wire.Want:
 		pass = len(f.Vouches) == 0 || oneVouch(f.Vouches)
-	case *wire.ClaimAck:
-		pass = s.isFirst(f)
-	case *wire.OldDelivered:
-		pass, frame = isPlain(f), s.withFormerCard(f)
-	case *wire.Refusal, *wire.OldClaimStatus, *wire.Taken:
+	case *wire.Delivered:
+		pass = !all || s.isFirst(&f.Answer)
+	case *wire.Reply:
+		pass = isPlain(f)
+	case *wire.Rejected, *wire.ClaimStatus:
 	default:
 		pass = false
 	}

@@ -23,7 +23,7 @@ func (s *session) enterFreshnessRequest(f *wire.FreshnessRequest) {
 }
 
 func freshnessKey(ticket uint64, request [2]byte) gatherKey {
-	return gatherKey{ticket: ticket, subject: wire.SegmentID{request[0], request[1]}}
+	return gatherKey{ticket: ticket, subject: [16]byte{request[0], request[1]}}
 }
 
 // mayWait reports whether a request may wait for mail that goes the same way.

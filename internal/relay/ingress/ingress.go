@@ -1,6 +1,6 @@
 // Package ingress is a relay's side of its devices' links. It admits a device by its card
 // (sessions.go), passes the device's requests to a cell and the answers back (entry.go), and
-// starts a feed if the device's mailbox is here.
+// serves the device's own mailbox if that is here (greeting.go, recipient.go).
 package ingress
 
 import (
@@ -10,8 +10,7 @@ import (
 	"tideline.example/driftwood/internal/relay/admit"
 	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/deliver"
-	"tideline.example/driftwood/internal/relay/devicestamps"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/owner"
@@ -20,15 +19,14 @@ import (
 
 // Config is what an Ingress works with.
 type Config struct {
-	Node   *node.Node
-	Mesh   *mesh.Mesh
-	Cards  *cards.Directory
-	Gate   *admit.Gate
-	Owner  *owner.Owner
-	Feeds  *deliver.Feeds
-	Mail   *mailstore.Store
-	Stamps *devicestamps.Table
-	Roll   *roll.Caller
+	Node  *node.Node
+	Mesh  *mesh.Mesh
+	Cards *cards.Directory
+	Gate  *admit.Gate
+	Owner *owner.Owner
+	Feeds *deliver.Feeds
+	Mail  *mailbox.Store
+	Roll  *roll.Caller
 	// Ready reports whether the relay has caught up, and may deliver mail.
 	Ready func() bool
 	// Serves is called when the relay starts to push a name's mail over a link. If the device runs twice, that
@@ -44,30 +42,37 @@ type Ingress struct {
 	gate   *admit.Gate
 	owner  *owner.Owner
 	feeds  *deliver.Feeds
-	mail   *mailstore.Store
-	stamps *devicestamps.Table
+	mail   *mailbox.Store
 	roll   *roll.Caller
 	ready  func() bool
 	serves func(string, *mesh.Contact)
 
-	sessions      map[string]*session // by sessionKey
-	extraSessions int                 // those that are not in their name's first place
-	awaiting      []*session          // that have looked up a name with no device
-	claimAcks     *recent.Map[passedAck, time.Duration]
-	gathering     *recent.Map[gatherKey, *gather]
-	shown         *recent.Map[showing, time.Duration] // when
+	sessions     map[string][]*session // by name, in the order in which they came; a list is replaced, and never changed
+	devices      int                   // counts them all
+	crowded      map[string]bool       // the names that have several; see copies.go
+	copied       map[string]copied
+	awaiting     []*session // that have looked up a name with no device
+	awaitedNames int        // in all their lists
+	surveys      []*survey
+	passed       *recent.Map[passedAnswer, time.Duration] // when
+	gathering    *recent.Map[gatherKey, *gather]
+	shown        *recent.Map[showing, time.Duration] // when
 }
 
 const rememberedRequests = 1 << 14
 
 // New returns an Ingress with no sessions.
 func New(c Config) *Ingress {
-	return &Ingress{
+	in := &Ingress{
 		node: c.Node, mesh: c.Mesh, gate: c.Gate, cards: c.Cards, owner: c.Owner, feeds: c.Feeds, ready: c.Ready, serves: c.Serves,
-		mail: c.Mail, stamps: c.Stamps, roll: c.Roll,
-		sessions:  make(map[string]*session),
-		claimAcks: recent.New[passedAck, time.Duration](rememberedClaimAcks),
+		mail: c.Mail, roll: c.Roll,
+		sessions:  make(map[string][]*session),
+		crowded:   make(map[string]bool),
+		copied:    make(map[string]copied),
+		passed:    recent.New[passedAnswer, time.Duration](rememberedAnswers),
 		gathering: recent.New[gatherKey, *gather](rememberedRequests),
 		shown:     recent.New[showing, time.Duration](rememberedRequests),
 	}
+	in.mail.Observe(lateAnswers{in: in})
+	return in
 }

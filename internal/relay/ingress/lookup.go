@@ -53,36 +53,5 @@ func (in *Ingress) anotherCell() (int, bool) {
 
 func lookupKey(ticket uint64, name string) gatherKey {
 	sum := sha256.Sum256([]byte(name))
-	return gatherKey{ticket: ticket, subject: wire.SegmentID(sum[:])}
-}
-
-// A restored sender that has only drafts offers a stand-in, which has no anchor. It then needs the card of each
-// earlier phone whose ack it is shown (endpoint/send/drafts.go). Other senders do not allow for those bytes.
-
-func draftsKey(ticket uint64, name string) gatherKey {
-	key := lookupKey(ticket, name)
-	key.seq = 1
-	return key
-}
-
-func (s *session) noteDrafts(f *wire.OldOffer) {
-	if f.Nonce != 0 && f.Token == (wire.Token{}) {
-		s.in.gathering.Put(draftsKey(s.ticket, f.To), new(gather))
-	}
-}
-
-func (s *session) withFormerCard(f *wire.OldDelivered) *wire.OldDelivered {
-	if f.Opening == nil {
-		return f
-	}
-	h := &f.Opening.Header
-	if _, asked := s.in.gathering.Get(draftsKey(s.ticket, h.To)); !asked {
-		return f
-	}
-	for _, c := range s.in.cards.View(h.To).Records() {
-		if !c.Revoked && c.HasKey() && c.KeyID() == h.ToKey {
-			return &wire.OldDelivered{Ack: f.Ack, Opening: &wire.Opening{Header: *h, Card: c.Bytes()}, Vouch: f.Vouch}
-		}
-	}
-	return f
+	return gatherKey{ticket: ticket, subject: [16]byte(sum[:])}
 }

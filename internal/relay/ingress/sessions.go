@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -22,17 +23,17 @@ type session struct {
 	contact   *mesh.Contact
 	ticket    uint64
 	card      *card.Card
+	key       wire.KeyID // of that card
 	sender    *admit.Sender
-	stamp     *wire.Stamp // nil until it has shown one
-	place     int         // among its name's sessions; see copies.go
-	turn                  // see copies.go
-	vigil                 // see deadcopies.go
-	rolling               // see roll.go
+	greeting  greeting
+	twinning  // see copies.go
+	rolling   // see roll.go
 	heardAt   time.Duration
 	heartbeat host.Alarm
 	beatAt    time.Duration                 // from which it counts
 	awaited   *recent.Map[uint32, struct{}] // see awaited.go
-	surveys   pace.Ration
+	pages     pace.Ration                   // of its senders
+	searches  pace.Ration                   // through its answers
 	credits   map[*mesh.Peer]credit
 	prefer    *wire.Prefer  // nil until the device asks for its mail
 	feed      *deliver.Feed // nil unless this relay serves its mailbox
@@ -45,7 +46,7 @@ func sessionOn(c *mesh.Contact) *session {
 }
 
 // Devices counts the sessions.
-func (in *Ingress) Devices() int { return len(in.sessions) }
+func (in *Ingress) Devices() int { return in.devices }
 
 // Hello starts a session, or answers a device that asks whether the relay is still there.
 func (in *Ingress) Hello(c *mesh.Contact, f *wire.Hello) {
@@ -53,6 +54,7 @@ func (in *Ingress) Hello(c *mesh.Contact, f *wire.Hello) {
 	if s := sessionOn(c); s != nil {
 		s.heardAt = now
 		s.beat()
+		s.greet(f.Greeting)
 		in.welcome(c, wire.None)
 		return
 	}
@@ -61,12 +63,13 @@ func (in *Ingress) Hello(c *mesh.Contact, f *wire.Hello) {
 		in.welcome(c, refused)
 		return
 	}
-	s := &session{in: in, contact: c, ticket: in.mesh.Ticket(c), card: device, stamp: f.Stamp, heardAt: now, credits: make(map[*mesh.Peer]credit)}
+	s := &session{in: in, contact: c, ticket: in.mesh.Ticket(c), card: device, key: device.KeyID(), heardAt: now, credits: make(map[*mesh.Peer]credit)}
+	s.greeting.Greeting = f.Greeting
 	in.seat(s)
 	s.sender = in.gate.Join(s)
 	in.mesh.SetSession(c, s)
 	s.beat()
-	s.exchangeStamps(f.Stamp)
+	s.greet(f.Greeting)
 	in.welcome(c, wire.None)
 }
 
@@ -115,14 +118,20 @@ func (in *Ingress) welcome(c *mesh.Contact, refused wire.Reason) {
 func (s *session) Receive(frame wire.Frame) {
 	s.heardAt = s.in.node.Host.Now()
 	switch f := frame.(type) {
-	case *wire.OwnStamp:
-		s.exchangeStamps(&f.Stamp)
-	case *wire.OldUpload:
+	case *wire.Upload:
 		s.sender.Upload(f)
-	case *wire.OldOffer:
+	case *wire.Acknowledge:
+		s.takeAnswer(f)
+	case *wire.Offer:
 		s.sender.Offer(f)
-	case *wire.OldOfferClaim:
+	case *wire.OfferClaim:
 		s.sender.Claim(f)
+	case *wire.Ask:
+		s.askOrPassOn(f, f.To, f.To == s.card.Name, len(f.IDs))
+	case *wire.Dispute:
+		s.askOrPassOn(f, f.To, !f.OfAnswer, 1)
+	case *wire.Knock:
+		s.takeKnock(f)
 	case *wire.FreshnessRequest:
 		s.enterFreshnessRequest(f)
 	case *wire.RollRequest:
@@ -136,23 +145,16 @@ func (s *session) Receive(frame wire.Frame) {
 			s.feed.Prefer(*f)
 		}
 	default:
-		if s.feed != nil {
-			s.fromRecipient(frame)
-		}
+		s.fromRecipient(frame)
 	}
 }
 
-// Enter implements admit.Device.
-func (s *session) Enter(request wire.Frame) {
-	switch f := request.(type) {
-	case *wire.OldUpload:
-		s.enterUpload(f)
-	case *wire.OldOffer:
-		s.enterOffer(f)
-	case *wire.OldOfferClaim:
-		s.enterClaim(f)
-	case *wire.Lookup:
-		s.enterLookup(f)
+// askOrPassOn takes a question that a device may put as a recipient, or as a sender.
+func (s *session) askOrPassOn(question wire.Frame, to string, asRecipient bool, ids int) {
+	if asRecipient {
+		s.fromRecipient(question)
+	} else {
+		s.sender.Ask(question, to, ids)
 	}
 }
 
@@ -160,34 +162,6 @@ func (s *session) Enter(request wire.Frame) {
 func (s *session) Tell(frame wire.Frame) {
 	if !s.congested() {
 		s.contact.Send(frame)
-	}
-}
-
-// fromRecipient takes a frame about the device's own mail.
-func (s *session) fromRecipient(frame wire.Frame) {
-	switch f := frame.(type) {
-	case *wire.OldAcknowledge:
-		if f.Stamp != nil {
-			s.exchangeStamps(f.Stamp)
-		}
-		s.takeAck(f)
-	case *wire.Have:
-		s.takeAck(&wire.OldAcknowledge{Ack: f.Ack})
-		s.feed.Stuck(f)
-	case *wire.LastAcks:
-		s.showLastAcks(f.From)
-	case *wire.OldSenders:
-		s.showSenders(f)
-	case *wire.AskEarlier:
-		s.answerEarlier(f)
-	case *wire.OldWant:
-		s.feed.Wants(f)
-	}
-}
-
-func (s *session) takeAck(ack *wire.OldAcknowledge) {
-	if seg := s.feed.Segment(ack.Segment); seg != nil {
-		s.in.owner.RecipientAcked(seg, ack)
 	}
 }
 
@@ -225,17 +199,21 @@ func (s *session) review() {
 // serveMail starts or stops the feed.
 func (s *session) serveMail() {
 	in := s.in
-	if !in.ready() || !in.cards.Complete() || s.prefer == nil || !in.node.Owns(s.card.Name) || !s.winsMail() {
+	serving := in.owner.Serving(s.card.Name)
+	if serving {
+		s.answerGreeting()
+	}
+	if !serving || s.prefer == nil || !s.winsMail() {
 		s.stopFeed()
 	} else if s.feed == nil {
-		s.feed = in.feeds.Start(s.contact.Link(), addressOf(s.card), *s.prefer)
+		s.feed = in.feeds.Start(s.contact.Link(), s.address(), *s.prefer)
 		in.serves(s.card.Name, s.contact)
 	}
 }
 
 // FollowCard reviews the session of a name whose card has changed, and tells those who await it.
 func (in *Ingress) FollowCard(name string) {
-	for _, s := range in.sessionsOf(name) {
+	for _, s := range in.sessions[name] {
 		s.review()
 	}
 	in.answerAwaited(name)
@@ -255,23 +233,27 @@ func (in *Ingress) AnnounceReady() {
 // eachSession goes by name, so that a simulation replays exactly.
 func (in *Ingress) eachSession(visit func(*session)) {
 	for _, name := range slices.Sorted(maps.Keys(in.sessions)) {
-		visit(in.sessions[name])
+		for _, s := range in.sessions[name] {
+			visit(s)
+		}
 	}
 }
 
 // DropSilent closes the links of devices that have stopped sending keep-alives.
 func (in *Ingress) DropSilent() {
-	in.dropDeadCopies()
 	in.reviewCopies()
-	var silent []string
-	for name, s := range in.sessions {
-		if in.node.Host.Now()-s.heardAt > timers.SilentDevice {
-			silent = append(silent, name)
+	in.dropOldSurveys()
+	var silent []*session
+	for _, sessions := range in.sessions {
+		for _, s := range sessions {
+			if in.node.Host.Now()-s.heardAt > timers.SilentDevice {
+				silent = append(silent, s)
+			}
 		}
 	}
-	slices.Sort(silent)
-	for _, name := range silent {
-		in.mesh.HangUp(in.sessions[name].contact)
+	slices.SortFunc(silent, func(a, b *session) int { return cmp.Compare(a.ticket, b.ticket) })
+	for _, s := range silent {
+		in.mesh.HangUp(s.contact)
 	}
 }
 

@@ -15,7 +15,7 @@ type showing struct {
 }
 
 // isNews reports whether an owner's checked answer is worth the device's link. Each of three owners
-// shows a revocation for every segment that a sender offers, which is many times the offer's bytes.
+// shows a revocation for every letter that a sender offers, which is many times the offer's bytes.
 func (s *session) isNews(f *wire.Cards) bool {
 	if _, asked := s.in.gathering.Get(lookupKey(s.ticket, string(card.NameIn(f.Cards[0])))); asked {
 		return true

@@ -57,12 +57,12 @@ func (in *Ingress) ListDevices(c *mesh.Contact, f *wire.DevicesRequest) {
 	})
 	for i := range answer.Items {
 		item := &answer.Items[i]
-		if sessions := in.sessionsOf(item.Name); len(sessions) > 0 {
-			*item = sessions[0].sighting()
+		if sessions := in.sessions[item.Name]; len(sessions) > 0 {
+			*item = sessions[len(sessions)-1].sighting()
 		} else if device, has := in.cards.PresentDevice(item.Name); has {
 			record.Get(in.node.Store, device.Row(node.SightingTable), item)
 		}
-		item.Copied = in.stamps.Copied(item.Name)
+		item.Copied = in.Copied(item.Name)
 	}
 	c.Send(&answer)
 }

@@ -180,13 +180,9 @@ const mostRefusals = 4
 // AnswerTo returns the ack or the refusal that ends a letter, or nil.
 func (s *Store) AnswerTo(p Place) *Kept { return s.answerSince(p, 0) }
 
-// answerToNew is AnswerTo for a letter that has just come. Unless it is marked again, it was sealed for the first
-// time at its date, and so can't have been answered earlier. If a wrong clock hides the answer, the letter is
-// merely stored, pushed and answered once more.
-func (s *Store) answerToNew(p Place, again bool) *Kept {
-	if again {
-		return s.AnswerTo(p)
-	}
+// LikelyAnswerTo is AnswerTo for a letter that can't have been answered before its date, and is much cheaper. If
+// it misses an answer, the letter is merely stored, pushed and answered once more.
+func (s *Store) LikelyAnswerTo(p Place) *Kept {
 	if s.recent.lacks(hashName(p.To.Name), p.Ref) {
 		return nil
 	}

@@ -20,7 +20,3 @@ func HandedBy(k *wire.KeptAnswer, relays ...roster.Key) Arrival {
 	}
 	return Arrival{CountedBy: relays}
 }
-
-// LikelyAnswerTo is AnswerTo at less cost, since it looks only at the days since the letter's date. It may
-// miss the answer to a letter that is marked again, which Add then finds.
-func (s *Store) LikelyAnswerTo(p Place) *Kept { return s.answerToNew(p, false) }

@@ -94,7 +94,12 @@ func (s *Store) Add(l *wire.Letter, ref wire.Ref, from *card.Card, allowed Allow
 	if _, held := q.Find(ref); held {
 		return Outcome{}
 	}
-	if kept := s.answerToNew(place, l.Again); kept != nil {
+	// A letter that is not marked again was sealed for the first time at its date.
+	answerTo := s.LikelyAnswerTo
+	if l.Again {
+		answerTo = s.AnswerTo
+	}
+	if kept := answerTo(place); kept != nil {
 		return Outcome{Answer: kept}
 	}
 	before, follows := q.Find(l.After)
@@ -145,6 +150,13 @@ func (q *Queue) store(l *wire.Letter, e Entry) {
 	}
 	if q.to.reader != nil {
 		q.to.reader.Arrived(q, e, l)
+	}
+}
+
+// CameAsCopy notes that the letter just added is a copy whose original has not come.
+func (s *Store) CameAsCopy(p Place) {
+	if m := s.Mailbox(p.To); m != nil && m.reader != nil {
+		m.reader.Overdue(p.Ref)
 	}
 }
 

@@ -17,6 +17,8 @@ type Address struct {
 type Reader interface {
 	// Arrived follows the storing of a letter, which may not be on disk yet.
 	Arrived(*Queue, Entry, *wire.Letter)
+	// Overdue follows Arrived, for a letter that came by its second way and so is already late.
+	Overdue(wire.Ref)
 	// Removed follows a letter's deletion. If the queue is now empty, later mail will have another Queue.
 	Removed(*Queue, Entry)
 	// Resume says that letters which were held back may be delivered.

@@ -1,6 +1,8 @@
 package mailbox
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -11,9 +13,12 @@ import (
 var Tables = []byte{node.LedgerTable, node.AnswerTable, node.SerialTable, node.IndexTable, node.LetterBodyTable, node.AsideTable}
 
 // MergeRow adds a row of one store to another store of the same relay. Neither is loaded. The senders' cards must
-// be copied first, and then the Tables in their order. The result has every letter and answer that either had. A
-// letter that the other store had seen answered goes when it is next pushed or compared.
+// be copied first, and then the Tables in their order. The result has every letter and answer that either had. The
+// letters that those answers end go when it is loaded.
 func MergeRow(into, from host.Store, key, value []byte) {
+	if into.Get(mergedRow) == nil {
+		into.Put(mergedRow, []byte{1})
+	}
 	ours := into.Get(key)
 	switch table := key[0]; {
 	case table == node.IndexTable:
@@ -42,6 +47,30 @@ func MergeRow(into, from host.Store, key, value []byte) {
 		own.refuses, own.count = own.refuses || theirs.refuses, max(own.count, theirs.count)
 		record.Put(into, key, &own)
 	}
+}
+
+var mergedRow = []byte{node.MergedTable}
+
+// finishMerge deletes the letters that waited in one of two merged stores, and were answered in the other.
+func (s *Store) finishMerge() {
+	if s.node.Store.Get(mergedRow) == nil {
+		return
+	}
+	for _, m := range slices.Collect(s.tree.All) {
+		for _, q := range slices.Clone(m.queues) {
+			var answered []Entry
+			q.Each(wire.Ref{}, func(e Entry) bool {
+				if k := s.AnswerTo(q.Place(e.Ref)); k != nil && (k.Counts || !m.Lost()) {
+					answered = append(answered, e)
+				}
+				return true
+			})
+			for _, e := range answered {
+				q.remove(e)
+			}
+		}
+	}
+	s.node.Store.Delete(mergedRow)
 }
 
 func mergeLetter(into, from host.Store, key, index []byte) {

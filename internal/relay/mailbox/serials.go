@@ -1,7 +1,9 @@
 package mailbox
 
 import (
+	"bytes"
 	"math"
+	"slices"
 
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -36,6 +38,26 @@ func (s *Store) Within(to Address, leap wire.Leap) (found *wire.Answer) {
 		}
 		return a.Serial > leap.Last
 	})
+	return found
+}
+
+// HasAnswers reports whether any of a device's answers is kept.
+func (s *Store) HasAnswers(to Address) bool {
+	book := s.ledger(to.Name)
+	return book != nil && s.newestSerial(book, to.Key) > 0
+}
+
+// HasAnswersOfOthers reports whether another key has answered under a device's name.
+func (s *Store) HasAnswersOfOthers(to Address) (found bool) {
+	own := serialRows(hashName(to.Name), to.Key)
+	name := own[:len(own)-len(to.Key)]
+	// The rows of other keys lie before the device's own, or behind them.
+	for _, from := range [][]byte{name, append(slices.Clone(own), bytes.Repeat([]byte{0xff}, 9)...)} {
+		s.node.Store.Scan(name, from, func(key, _ []byte) bool {
+			found = found || !bytes.HasPrefix(key, own)
+			return false
+		})
+	}
 	return found
 }
 

@@ -35,6 +35,11 @@ func (q *Queue) shareOf(from *sender) *share {
 	return nil
 }
 
+// Deliverable reports whether any of the queue's letters is not void.
+func (q *Queue) Deliverable() bool {
+	return slices.ContainsFunc(q.shares, func(s share) bool { return !s.from.void })
+}
+
 // account is the sender's usage that mail in this mailbox counts towards.
 func (m *Mailbox) account(from *sender) *usage {
 	if m.aside != nil {

@@ -108,6 +108,7 @@ func (s *Store) Load() error {
 	s.loadLedgers()
 	s.loadDays()
 	s.recent.begin(s.today())
+	s.node.Host.After(0, s.finishMerge) // once the claims have retained their mailboxes
 
 	var failure error
 	s.node.Store.Scan([]byte{node.IndexTable}, nil, func(key, value []byte) bool {

@@ -14,7 +14,7 @@ import (
 	"tideline.example/driftwood/internal/relay/blobstore"
 	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/claims"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/stamps"
 	"tideline.example/driftwood/roster"
@@ -60,8 +60,12 @@ func New(into, from Disk, note stamps.Note) (*Merge, error) {
 		return nil, errors.New("the two stores have different formats: use a newer Driftwood")
 	}
 	m := &Merge{into: into, from: from, note: note, fromIsNew: stamps.RanLater(from.Store, into.Store)}
-	// A segment needs its sender's card, and a claim its segment.
-	m.passes = []pass{{nil, m.takePlainRow}, {[]byte{node.HeaderTable}, m.takeSegment}, {[]byte{node.ClaimTable}, m.takeClaim}}
+	// A letter needs its sender's card, and a claim its letter.
+	m.passes = []pass{{nil, m.takePlainRow}}
+	for _, table := range mailbox.Tables {
+		m.passes = append(m.passes, pass{[]byte{table}, m.takeMailRow})
+	}
+	m.passes = append(m.passes, pass{[]byte{node.ClaimTable}, m.takeClaim})
 	if from.Files == nil {
 		return m, nil
 	}
@@ -98,10 +102,7 @@ const formatRow = 0
 
 // ownRules lists the tables in which one row cannot just replace another. Staged blobs are
 // promised to nobody, and are left behind.
-var ownRules = []byte{
-	node.SegmentTable, node.HeaderTable, node.LetterTable, node.AsideTable,
-	node.ClaimTable, node.StageTable, node.StartTable, node.LossTable, node.FillingTable,
-}
+var ownRules = append([]byte{node.ClaimTable, node.StageTable, node.StartTable, node.LossTable, node.FillingTable}, mailbox.Tables...)
 
 func (m *Merge) takePlainRow(key, value []byte) {
 	if !slices.Contains(ownRules, key[0]) && (m.fromIsNew || m.into.Store.Get(key) == nil) {
@@ -109,8 +110,8 @@ func (m *Merge) takePlainRow(key, value []byte) {
 	}
 }
 
-func (m *Merge) takeSegment(headerKey, header []byte) {
-	mailstore.MergeSegment(m.into.Store, m.from.Store, headerKey, header)
+func (m *Merge) takeMailRow(key, value []byte) {
+	mailbox.MergeRow(m.into.Store, m.from.Store, key, value)
 }
 
 // takeClaim keeps the relay's word from either store. Whether the file is whole is found out at the start.

@@ -4,46 +4,54 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/merge"
 	"tideline.example/driftwood/internal/relay/stamps"
 	"tideline.example/driftwood/internal/testkit/relaytest"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
-const segments, letters = 4, 4
+const senders, letters = 4, 4
+
+type mail [senders][letters]*relaytest.Letter
+
+// A state is what a store has of one letter.
+type state struct{ waits, answered bool }
+
+func compose(l *relaytest.Lone) (all mail) {
+	for from := range all {
+		var after *relaytest.Letter
+		for i := range all[from] {
+			after = l.NewLetter(relaytest.Card(from, 1), relaytest.Card(9, 1), after, 0)
+			all[from][i] = after
+		}
+	}
+	return all
+}
 
 // play has each step store or acknowledge one letter, and returns the disk and what it then holds.
-func play(l *relaytest.Lone, blank *world.Disk, steps []byte) (*world.Disk, [segments]wire.Holding) {
+func play(l *relaytest.Lone, blank *world.Disk, all mail, steps []byte) (*world.Disk, [senders][letters]state) {
 	l.Machine.Kill()
 	l.Machine.Disk = blank.Clone()
 	l.Restart()
 	for _, step := range steps {
-		from, seq, to := int(step%segments), 1+int(step/segments%letters), relaytest.Card(9, 1)
-		l.Machine.Do(func() {
-			anchor := relaytest.Ack(from, 9, 1, 0)
-			opening := &wire.Opening{Header: wire.Header{To: to.Name, ToKey: to.KeyID(), Index: 1, Anchor: anchor.Token}}
-			seg := l.Mail.Segment(anchor.Segment)
-			if seg == nil {
-				seg = l.Mail.Draft(anchor.Segment, &opening.Header, relaytest.Card(from, 1))
-			}
-			defer seg.Release()
-			if step >= 200 {
-				seg.TakeAck(opening, relaytest.Ack(from, 9, 1, seq))
-			} else if !seg.Covered().Has(seq) {
-				seg.Add(opening, &wire.OldLetter{Seq: seq, Body: []byte{byte(from), byte(seq)}})
-			}
-		})
+		if letter := all[step%senders][step/senders%letters]; step >= 200 {
+			l.Acknowledge(letter)
+		} else {
+			l.Add(letter)
+		}
 	}
 	l.World.Run(2 * time.Second) // for the disk
-	return l.Machine.Disk, holdings(l)
+	return l.Machine.Disk, states(l, all)
 }
 
-func holdings(l *relaytest.Lone) (all [segments]wire.Holding) {
+func states(l *relaytest.Lone, all mail) (found [senders][letters]state) {
 	for from := range all {
-		all[from] = l.Holding(relaytest.Ack(from, 9, 1, 0).Segment)
+		for i, letter := range all[from] {
+			found[from][i] = state{l.Mail.Holds(letter.Place()), l.Mail.AnswerTo(letter.Place()) != nil}
+		}
 	}
-	return all
+	return found
 }
 
 // run stops after so many steps, as a crash would.
@@ -62,41 +70,39 @@ func run(t *testing.T, into, from *world.Disk, steps int) {
 }
 
 func FuzzMerge(f *testing.F) {
-	for crashAfter := range uint8(5) {
+	for crashAfter := range uint8(10) {
 		f.Add([]byte{0, 4, 8, 1, 5, 209, 2}, []byte{12, 212, 1, 5, 9, 3, 7, 211}, crashAfter)
 	}
 	f.Fuzz(func(t *testing.T, onVolume, onStandIn []byte, crashAfter uint8) {
 		l := relaytest.New(t)
-		blank := l.Machine.Disk.Clone()
-		volume, one := play(l, blank, onVolume)
-		standIn, other := play(l, blank, onStandIn)
+		blank, all := l.Machine.Disk.Clone(), compose(l)
+		volume, one := play(l, blank, all, onVolume)
+		standIn, other := play(l, blank, all, onStandIn)
 		l.Machine.Kill()
-		run(t, volume, standIn, int(crashAfter%5))
+		run(t, volume, standIn, int(crashAfter%10))
 		l.Machine.Disk = volume.Clone()
 		l.Restart() // half a merge must load too
 		l.Machine.Kill()
 		run(t, volume, standIn, 100)
 		l.Machine.Disk = volume
 		l.Restart()
-		for from, got := range holdings(l) {
-			acked := max(one[from].Acked, other[from].Acked)
-			if got.Acked != acked || got.Held != (one[from].Held|other[from].Held)&^wire.UpTo(acked) {
-				t.Fatalf("%+v and %+v have become %+v", one[from], other[from], got)
-			}
-			if got.Covered() == 0 {
-				continue
-			}
-			l.Machine.Do(func() {
-				seg := l.Mail.Segment(got.Segment)
-				for seq := 1; seq <= letters; seq++ {
-					if stored := seg.ReadLetter(seq, new(wire.OldLetter)); stored != got.Held.Has(seq) {
-						t.Fatalf("of %+v, letter %d is stored: %v", got, seq, stored)
-					}
+		l.World.Run(time.Second)
+		var bytes int64
+		for from, chain := range states(l, all) {
+			for i, got := range chain {
+				answered := one[from][i].answered || other[from][i].answered
+				if want := (state{(one[from][i].waits || other[from][i].waits) && !answered, answered}); got != want {
+					t.Fatalf("%+v and %+v have become %+v", one[from][i], other[from][i], got)
 				}
-				if (seg.Bytes() == 0) != (got.Held == 0) || got.Ack != relaytest.Ack(from, 9, 1, acked) {
-					t.Fatalf("%+v has %d bytes", got, seg.Bytes())
+				if stored := l.Mail.Read(all[from][i].Place()); (stored != nil) != got.waits {
+					t.Fatalf("a letter that is %+v has the row %v", got, stored)
+				} else if stored != nil {
+					bytes += int64(mailbox.SizeOf(stored))
 				}
-			})
+			}
+		}
+		if _, counted := l.Mail.Queued(); counted != bytes {
+			t.Fatalf("%d bytes are counted, of %d", counted, bytes)
 		}
 	})
 }

@@ -42,6 +42,7 @@ const (
 	AnswerTable     = 0x82
 	SerialTable     = 0x83
 	LedgerTable     = 0x84
+	MergedTable     = 0x85 // its one row says that another store has been merged into this one
 )
 
 // The tables of package legacy.

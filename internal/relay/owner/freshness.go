@@ -26,8 +26,8 @@ func (o *Owner) proveFreshness(to node.Origin, device roster.Key, f *wire.Freshn
 	proofs := &wire.FreshnessProofs{Request: [2]byte(f.Nonce[:]), Vouches: []wire.Vouch{vouch}}
 	if f.Untimed && disk.Unsynced() > 0 && disk.Failing() == nil {
 		// It then shares a packet with the receipt for the letter that the request came with.
-		disk.Sync(func() { o.reply(to, proofs) })
+		disk.Sync(func() { o.Reply(to, proofs) })
 	} else {
-		o.reply(to, proofs)
+		o.Reply(to, proofs)
 	}
 }

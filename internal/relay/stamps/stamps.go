@@ -16,7 +16,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/stamp"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/timers"
@@ -45,7 +45,7 @@ func (n *Note) Code(c *wire.Coder) {
 type Config struct {
 	Node *node.Node
 	Mesh *mesh.Mesh
-	Mail *mailstore.Store
+	Mail *mailbox.Store
 	Key  ed25519.PrivateKey
 
 	Note     Note       // as last kept

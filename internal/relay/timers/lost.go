@@ -8,8 +8,14 @@ const SenderAway = 24 * time.Hour
 // SendersPage is the least time between two lists of its senders for one device.
 const SendersPage = time.Second
 
-// BusyStamps is how long a busy relay gathers devices' renewed stamps for its cellmates.
-const BusyStamps = time.Second / 4
+// SurveyLife is how long a relay keeps what it has found among the answers of a device that went back.
+const SurveyLife = 10 * time.Second
+
+// CopiedDevice is how long a relay tells operators of a device after its two copies last answered together.
+const CopiedDevice = time.Hour
+
+// TwinNotice is how often each of those copies is told of the other.
+const TwinNotice = time.Hour
 
 // AfterQuestion is how long a recipient has to ask for a refused blob, once it has been reminded of it.
 const AfterQuestion = 3 * time.Second

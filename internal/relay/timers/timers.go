@@ -33,7 +33,7 @@ const (
 	FullComparison = 10 * time.Minute
 	// SameRecords is how long an entry relay passes a device no second copy of the records of a name.
 	SameRecords = 5 * time.Second
-	// SpareAcks is how often an owner may send a device a segment's worth of acks that no request has earned.
+	// SpareAcks is how often an owner may send a device a batch of answers that no request has earned.
 	SpareAcks = time.Minute
 	// LostAcks is the pause between two batches of the acks that a peer may have lost.
 	LostAcks = 50 * time.Millisecond
@@ -59,17 +59,11 @@ const (
 
 // Stored mail.
 const (
-	// ColdAfter is how long an idle stream stays in memory, so a busy pair is not woken for each letter.
-	ColdAfter = time.Second
-	// SpareSegment is how long a finished segment outlives its trimming if it was just in use.
-	SpareSegment = 30 * time.Second
 	// PinnedAnswers is how often a relay looks whether the answers that have outlived their day are still needed.
 	PinnedAnswers = time.Hour
 	// CardDoubt is how long a relay keeps custody of mail for a key that it has seen on no card.
 	// The card that it holds may be the older one.
 	CardDoubt = 10 * time.Minute
-	// CensusPerThousand is how long a count of the waiting mail stands, for each 1,000 mailboxes.
-	CensusPerThousand = 100 * time.Millisecond
 )
 
 // Admission.
@@ -92,10 +86,8 @@ const (
 
 // Delivery.
 const (
-	// SlowestNotice is the longest wait before a recipient is reminded of a segment.
+	// SlowestNotice is the longest wait before a recipient is reminded of a letter.
 	SlowestNotice = 10 * time.Minute
-	// RestPerRejection is what each rejection adds to the rest of a segment at the front of its chain.
-	RestPerRejection = time.Second
 	// BacklogLetter is the average gap between a relay's pushes from large backlogs, and BacklogPause
 	// is how long they stop once they are ahead of that.
 	BacklogLetter = time.Second / 5000

@@ -62,6 +62,7 @@ func frames() map[string]wire.Frame {
 		"3.Acknowledge": &wire.Acknowledge{Answer: answer, Date: ref.Date, Tags: seats},
 		"3.Postpone":    &wire.Postpone{From: "amina", Refs: refs},
 		"3.Shown":       &wire.Shown{Answers: []wire.Answer{answer}, Cleared: []wire.Leap{leap}},
+		"3.Knock":       &wire.Knock{Nonce: 5},
 		"3.Twin":        &wire.Twin{Start: wire.StartID(run(1, 8))},
 		"3.Senders":     &wire.Senders{Lost: leap, After: "ada", Items: []wire.Sender{{From: "amina", Answer: &answer}}},
 		"3.Ask":         &wire.Ask{Question: 5, From: "amina", To: "bilal", IDs: []wire.ID{ref.ID}, Before: ref.Date, Done: []wire.ID{sealed.ID}},

@@ -7,7 +7,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/deliver"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/testkit/relaytest"
 )
 
@@ -23,7 +23,7 @@ type standby struct {
 }
 
 func (s *standby) Send(f wire.Frame) {
-	if _, ok := f.(*wire.OldDeliver); ok {
+	if _, ok := f.(*wire.Deliver); ok {
 		s.pushes++
 	} else {
 		s.notices++
@@ -37,21 +37,19 @@ func newStandby(t *testing.T, devices int, prefer wire.Prefer) *standby {
 		s.feeds = deliver.New(s.Node, s.Mail)
 		for device := range devices {
 			c := relaytest.Card(device, 1)
-			s.feeds.Start(s, mailstore.Address{Name: c.Name, Key: c.KeyID()}, prefer)
+			s.feeds.Start(s, mailbox.Address{Name: c.Name, Key: c.KeyID()}, prefer)
 		}
 	})
 	return s
 }
 
-// write stores texts for a device, each from a new sender, and returns the last one's segment.
-func (s *standby) write(to, texts int) (seg *mailstore.Segment) {
-	s.Machine.Do(func() {
-		for range texts {
-			s.senders++
-			seg, _ = relaytest.Write(s.Mail, relaytest.Card(s.senders, 1), relaytest.Card(to, 1), 1, relaytest.Ack(s.senders, to, 1, 0))
-		}
-	})
-	return seg
+// write stores texts for a device, each from a new sender, and returns the last.
+func (s *standby) write(to, texts int) (last *relaytest.Letter) {
+	for range texts {
+		s.senders++
+		last = s.Write(s.senders, to, nil)
+	}
+	return last
 }
 
 var second = wire.Prefer{Rank: 1, RetryTimeout: time.Second, CopyDelay: wire.CopyDelay, Rate: 1 << 20}
@@ -106,7 +104,8 @@ func TestARelayPushesAThousandCopiesAtOnceAtMost(t *testing.T) {
 func TestALetterThatCameAsACopyIsCopiedOnOneDelaySooner(t *testing.T) {
 	for rank, due := range map[int]time.Duration{1: 0, 2: wire.CopyDelay} {
 		s := newStandby(t, 1, wire.Prefer{Rank: rank, RetryTimeout: time.Second, CopyDelay: time.Second, Rate: 1 << 20})
-		s.Machine.Do(s.write(0, 1).CameAsCopy)
+		text := s.write(0, 1)
+		s.Machine.Do(func() { s.Mail.CameAsCopy(text.Place()) })
 		atOnce := s.pushes
 		s.World.Run(due + 20*milli)
 		if s.pushes != 1 || rank == 2 && atOnce > 0 {

@@ -1,0 +1,73 @@
+package ingress
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mailbox"
+)
+
+// A device can't tell by itself that its store went back. Its owners show it answers of its own, and one with a
+// serial that the store never used is the proof.
+
+// A greeting is what a session's device has said of its store.
+type greeting struct {
+	*wire.Greeting
+	answered bool
+	cleared  []wire.Leap // those that this relay has cleared on this link
+}
+
+// greet takes the greeting of a Hello, which may have none.
+func (s *session) greet(g *wire.Greeting) {
+	if g == nil {
+		return
+	}
+	s.greeting = greeting{Greeting: g}
+	if s.in.owner.Serving(s.card.Name) {
+		s.answerGreeting()
+	}
+}
+
+// answerGreeting goes before any mail, once the relay can speak for the mailbox.
+func (s *session) answerGreeting() {
+	g, mail, to := &s.greeting, s.in.mail, s.address()
+	if g.Greeting == nil || g.answered {
+		return
+	}
+	shown := &wire.Shown{Replaces: s.in.cards.Device(s.card).Key != wire.KeyID{} || mail.HasAnswersOfOthers(to)}
+	newest := mail.Newest(to)
+	if newest != nil && newest.Serial > g.Serial {
+		shown.Answers = append(shown.Answers, *newest)
+	}
+	for _, leap := range g.Leaps {
+		var inside *wire.Answer
+		if newest != nil && newest.Serial >= leap.First {
+			inside = mail.Within(to, leap)
+		}
+		if inside == nil {
+			shown.Cleared = append(shown.Cleared, leap)
+		} else {
+			shown.Answers = append(shown.Answers, *inside)
+		}
+	}
+	g.answered, g.cleared = true, shown.Cleared
+	s.contact.Send(shown)
+}
+
+// lateAnswers watches for answers that come only after a greeting, as they do to a relay that is being filled.
+type lateAnswers struct {
+	mailbox.NoObserver
+	in *Ingress
+}
+
+// AnswerChanged shows a device the first answer that comes from inside a leap which this relay had cleared.
+func (o lateAnswers) AnswerChanged(k mailbox.Kept) {
+	for _, s := range o.in.sessions[k.Answer.To] {
+		g := &s.greeting
+		at := slices.IndexFunc(g.cleared, func(leap wire.Leap) bool { return leap.Has(k.Answer.Serial) })
+		if at >= 0 && s.key == k.Answer.ToKey {
+			g.cleared = slices.Concat(g.cleared[:at], g.cleared[at+1:])
+			s.contact.Send(&wire.Shown{Answers: []wire.Answer{k.Answer}})
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package ingress
+
+import (
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/timers"
+)
+
+func (s *session) address() mailbox.Address { return mailbox.Address{Name: s.card.Name, Key: s.key} }
+
+// takeAnswer needs no tag or signature, since the link proves who speaks.
+func (s *session) takeAnswer(f *wire.Acknowledge) {
+	if f.Answer.To == s.card.Name && f.Answer.ToKey == s.key && s.in.node.Owns(s.card.Name) {
+		s.in.owner.RecipientAnswered(f)
+	}
+}
+
+// fromRecipient takes a request about the device's own mail, if this relay can speak for its mailbox.
+func (s *session) fromRecipient(frame wire.Frame) {
+	if !s.in.owner.Serving(s.card.Name) {
+		return
+	}
+	switch f := frame.(type) {
+	case *wire.Want:
+		s.serveWant(f)
+	case *wire.Postpone:
+		if s.feed != nil {
+			s.feed.Postpone(f.From, f.Refs)
+		}
+	case *wire.Ask:
+		s.serveAsk(f)
+	case *wire.Dispute:
+		f.To, f.ToKey = s.card.Name, s.key
+		s.in.owner.Settle(f)
+	case *wire.Senders:
+		s.serveSenders(f)
+	}
+}
+
+// serveWant pushes the letters that wait, and shows the answers to the others. A copy of the device that is not
+// being given the mail gets only the answers.
+func (s *session) serveWant(f *wire.Want) {
+	absent := f.Refs
+	if s.feed != nil {
+		absent = s.feed.Want(f.From, f.Refs)
+	}
+	var shown wire.Shown
+	for _, ref := range absent {
+		if kept := s.in.mail.AnswerTo(mailbox.Place{To: s.address(), From: f.From, Ref: ref}); kept != nil {
+			shown.Answers = append(shown.Answers, kept.Answer)
+		}
+	}
+	if len(shown.Answers) > 0 {
+		s.contact.Send(&shown)
+	}
+}
+
+// serveAsk adds the last lost ack of the name's mail, for a device that went back.
+func (s *session) serveAsk(f *wire.Ask) {
+	if f.Lost == (wire.Leap{}) {
+		s.contact.Send(s.in.owner.ReplyToRecipient(s.address(), f))
+		return
+	}
+	s.withSurvey(f.Lost, func(v *survey) {
+		reply := s.in.owner.ReplyToRecipient(s.address(), f)
+		if last := v.last[f.From]; last != nil {
+			reply.Answers = append(reply.Answers, wire.KeptAnswer{Answer: *last})
+		}
+		s.contact.Send(reply)
+	})
+}
+
+// serveSenders tells a device whose mail it may have missed. That is rationed, since it sorts all of a
+// mailbox's senders. The device asks again.
+func (s *session) serveSenders(f *wire.Senders) {
+	if !s.pages.Take(s.in.node.Host.Now(), timers.SendersPage, 4) {
+		return
+	}
+	page := &wire.Senders{Stranded: f.Stranded, Lost: f.Lost, After: f.After}
+	if !f.Stranded {
+		s.withSurvey(f.Lost, func(v *survey) {
+			page.Items = v.page(f.After)
+			s.contact.Send(page)
+		})
+		return
+	}
+	stranded := s.in.mail.Stranded(s.address(), f.After, wire.MaxSenders/2)
+	for _, c := range stranded[:min(len(stranded), wire.MaxSenders)] {
+		page.Items = append(page.Items, wire.Sender{From: c.Name, Key: c.KeyID()})
+	}
+	s.contact.Send(page)
+}

@@ -1,0 +1,199 @@
+package mailbox_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/internal/testkit/relaytest"
+	"tideline.example/driftwood/roster"
+	"tideline.example/driftwood/roster/rostertest"
+)
+
+const day = 24 * time.Hour
+
+// pass lets days go by, at the end of which the roster is renewed.
+func pass(l *relaytest.Lone, days int) {
+	l.Machine.Kill()
+	l.World.Run(time.Duration(days) * day)
+	l.Restart()
+	l.Publish(nil)
+	l.World.Run(time.Minute)
+}
+
+func isKept(l *relaytest.Lone, of *relaytest.Letter) bool { return l.Mail.AnswerTo(of.Place()) != nil }
+
+func rowsIn(l *relaytest.Lone, table byte) (rows int) {
+	l.Node.Store.Scan([]byte{table}, nil, func(_, _ []byte) bool { rows++; return true })
+	return rows
+}
+
+func TestAnAnswerGoesAfterThirtyDaysUnlessItIsTheNewestOrALetterNamesIt(t *testing.T) {
+	l := enrolled(t, 2, mailbox.Limits{})
+	plain, named, newest := l.Write(0, 1, nil), l.Write(0, 1, nil), l.Write(0, 1, nil)
+	waiting := l.Write(0, 1, named)
+	for _, each := range []*relaytest.Letter{plain, named, newest} {
+		l.LastSerial += 1 << 30
+		l.Acknowledge(each)
+	}
+	restart(l)
+	pass(l, 30)
+	if !isKept(l, plain) {
+		t.Error("an answer went early")
+	}
+	pass(l, 2)
+	if isKept(l, plain) || !isKept(l, named) || !isKept(l, newest) {
+		t.Errorf("kept: the plain %v, the named %v, the newest %v", isKept(l, plain), isKept(l, named), isKept(l, newest))
+	}
+	l.Acknowledge(waiting)
+	l.World.Run(timers.PinnedAnswers + time.Minute)
+	if answers, serials := rowsIn(l, node.AnswerTable), rowsIn(l, node.SerialTable); answers != 1 || serials != 1 {
+		t.Errorf("%d answers and %d serials are left", answers, serials)
+	}
+}
+
+func TestAnAnswerGoesOnlyWhenBothTheClockAndTheRosterCallItOld(t *testing.T) {
+	for _, wrong := range []string{"clock", "roster"} {
+		l := enrolled(t, 2, mailbox.Limits{})
+		first := l.Write(0, 1, nil)
+		l.Acknowledge(first)
+		l.Acknowledge(l.Write(0, 1, nil))
+		if wrong == "clock" {
+			l.Machine.Skew = 100 * day
+		} else {
+			restart(l)
+			l.Machine.Kill()
+			l.World.Run(100 * day)
+			l.Machine.Skew = -100 * day
+			l.Restart()
+			l.Publish(nil)
+		}
+		l.World.Run(2 * time.Hour)
+		if !isKept(l, first) {
+			t.Errorf("the answer went on the word of the %s alone", wrong)
+		}
+	}
+}
+
+func TestAnAnswerOfAWrongDayDeletesAndIsKeptOnlyIfALetterNamesIt(t *testing.T) {
+	for _, off := range []int{-40, 3} {
+		l := enrolled(t, 2, mailbox.Limits{})
+		alone, named := l.Write(0, 1, nil), l.Write(0, 1, nil)
+		waiting := l.Write(0, 1, named)
+		acks := map[*relaytest.Letter]*wire.Answer{alone: l.NewAck(alone), named: l.NewAck(named)}
+		l.Acknowledge(l.Write(0, 1, nil))
+		for of, ack := range acks {
+			ack.Day = wire.Day(int(ack.Day) + off)
+			l.Take(ack, mailbox.Arrival{Date: of.Date})
+		}
+		expectWaiting(t, l, waiting)
+		if isKept(l, alone) || !isKept(l, named) {
+			t.Errorf("%d days off, kept: the one alone %v, the named %v", off, isKept(l, alone), isKept(l, named))
+		}
+	}
+}
+
+func TestOfTwoAnswersToOneIDTheLaterStays(t *testing.T) {
+	l := enrolled(t, 2, mailbox.Limits{})
+	of := draft(l, nil)
+	earlier, later := l.NewAck(of), l.NewAck(of)
+	for _, a := range []*wire.Answer{earlier, later, earlier} {
+		l.Take(a, mailbox.Arrival{})
+	}
+	if got := l.Mail.AnswerTo(of.Place()).Answer; got != *later {
+		t.Errorf("the answer with serial %d stayed", got.Serial)
+	}
+}
+
+func TestAFormerKeysAckCountsOnTheWordOfTwoRelaysOfOneCell(t *testing.T) {
+	l := enrolled(t, 2, mailbox.Limits{})
+	cells, _ := rostertest.Cells(l.World, 2)
+	l.Publish(func(r *roster.Roster) { r.Cells = append(r.Cells, cells[1]) })
+	own, other := l.Node.Roster().Cells[0].Relays, l.Node.Roster().Cells[1].Relays
+	inTime, tooLate := l.Write(0, 1, nil), l.Write(0, 1, nil)
+	l.Acknowledge(inTime)
+	l.Machine.Do(func() { l.Cards.Learn(relaytest.Card(1, 2)) })
+	ack := l.NewAck(tooLate)
+	for _, witness := range []roster.Key{own[1].Key, own[1].Key, other[0].Key, {1}, {2}} {
+		l.Take(ack, mailbox.Arrival{CountedBy: []roster.Key{witness}})
+		restart(l)
+	}
+	if !l.Mail.AnswerTo(inTime.Place()).Counts || l.Mail.AnswerTo(tooLate.Place()).Counts {
+		t.Error("the wrong ack counts")
+	}
+	if !l.Mail.Holds(tooLate.Place()) {
+		t.Error("a thief's ack deleted the letter, of which the replacement must be told")
+	}
+	l.Take(ack, mailbox.Arrival{CountedBy: []roster.Key{other[1].Key}})
+	if !l.Mail.AnswerTo(tooLate.Place()).Counts || l.Mail.Holds(tooLate.Place()) {
+		t.Error("two relays' word did not count")
+	}
+}
+
+// It may have missed the news that the key has ended.
+func TestARelayThatIsCatchingUpCountsNoAckByItself(t *testing.T) {
+	l := enrolled(t, 2, mailbox.Limits{})
+	of := l.Write(0, 1, nil)
+	l.CatchingUp = true
+	ack := l.Acknowledge(of)
+	early := l.Mail.AnswerTo(of.Place()).Counts
+	l.CatchingUp = false
+	l.Take(ack, mailbox.Arrival{})
+	if late := l.Mail.AnswerTo(of.Place()).Counts; early || !late {
+		t.Errorf("it counted at first: %v, and later: %v", early, late)
+	}
+}
+
+func TestAnAnswerIsFoundInEachStretchOfSerialsThatHasOne(t *testing.T) {
+	l := enrolled(t, 2, mailbox.Limits{})
+	for _, serial := range []wire.Serial{1 << 40, 101, 1<<30 + 1, 100, 1 << 30} {
+		l.LastSerial = serial - 1
+		l.Acknowledge(draft(l, nil))
+	}
+	restart(l)
+	to := draft(l, nil).Place().To
+	for leap, want := range map[wire.Leap]wire.Serial{
+		{First: 101, Last: 1 << 20}: 101, {First: 102, Last: 1<<30 - 1}: 0, {First: 102, Last: 1 << 35}: 1<<30 + 1,
+		{First: 1<<40 + 1, Last: 1 << 50}: 0, {Last: wire.MaxSerial}: 1 << 40,
+	} {
+		if got := l.Mail.Within(to, leap); (got != nil) != (want != 0) || (got != nil && got.Serial != want) {
+			t.Errorf("in %v it found %+v", leap, got)
+		}
+	}
+	if l.Mail.HasAnswersOfOthers(to) || !l.Mail.HasAnswersOfOthers(mailbox.Address{Name: to.Name}) {
+		t.Error("it takes one key's answers for another's")
+	}
+}
+
+func TestAFloodOfAnswersCostsOnlyItsSendersOldest(t *testing.T) {
+	const most = 1000
+	l := enrolled(t, 3, mailbox.AnswerLimit(most))
+	var quiet, flood []*relaytest.Letter
+	var acks []*wire.Answer
+	for range 50 {
+		quiet = append(quiet, l.Write(2, 1, nil))
+		l.Acknowledge(quiet[len(quiet)-1])
+	}
+	for i := range 5 * most {
+		flood = append(flood, l.Write(0, 1, nil))
+		acks = append(acks, l.Acknowledge(flood[i]))
+		l.World.Run(time.Millisecond)
+		if i == 2*most {
+			restart(l)
+		}
+	}
+	restart(l)
+	l.Take(acks[0], mailbox.Arrival{})
+	expectWaiting(t, l)
+	lost := func(of *relaytest.Letter) bool { return !isKept(l, of) }
+	if rows := rowsIn(l, node.AnswerTable); rows > most*3/2 || isKept(l, flood[0]) {
+		t.Errorf("%d answers are kept, and the flood's first among them: %v", rows, isKept(l, flood[0]))
+	}
+	if slices.ContainsFunc(quiet, lost) || slices.ContainsFunc(flood[len(flood)-most/4:], lost) {
+		t.Error("an answer went that is another sender's, or new")
+	}
+}

@@ -1,0 +1,69 @@
+package mailbox_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/timers"
+)
+
+func TestPairsThatNoLongerWriteTakeNoMemory(t *testing.T) {
+	l := enrolled(t, 10, mailbox.Limits{})
+	for i := range 100 {
+		first := l.Write(i/10, i%10, nil)
+		second := l.Write(i/10, i%10, first)
+		l.Acknowledge(first)
+		l.Acknowledge(second)
+	}
+	l.World.Run(3 * timers.Housekeeping)
+	if left := l.Mail.Memory(); left != (mailbox.Memory{}) {
+		t.Errorf("%+v is in memory", left)
+	}
+}
+
+func TestMailForAnAbsentDeviceTakesOnlyItsQueuesInMemory(t *testing.T) {
+	l := enrolled(t, 3, mailbox.Limits{})
+	write(l, 1, 0, 500)
+	write(l, 2, 0, 500)
+	for _, step := range []func(){func() { l.World.Run(3 * timers.Housekeeping) }, l.Restart} {
+		step()
+		letters, _ := l.Mail.Queued()
+		if left := l.Mail.Memory(); letters != 1000 || left != (mailbox.Memory{Mailboxes: 1, Queues: 2}) {
+			t.Errorf("%+v is in memory for %d letters", left, letters)
+		}
+	}
+}
+
+// A countedStore counts reads.
+type countedStore struct {
+	host.Store
+	reads int
+}
+
+func (s *countedStore) Get(key []byte) []byte {
+	s.reads++
+	return s.Store.Get(key)
+}
+
+func (s *countedStore) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
+	s.reads++
+	s.Store.Scan(prefix, from, visit)
+}
+
+func TestAnOrdinaryMessageReadsNothingFromTheStore(t *testing.T) {
+	l := enrolled(t, 3, mailbox.Limits{})
+	l.Acknowledge(l.Write(0, 1, nil))
+	l.World.Run(time.Minute)
+	store := &countedStore{Store: l.Node.Store}
+	l.Node.Store = store
+	first := l.Write(2, 1, nil)
+	second := l.Write(2, 1, first)
+	l.Acknowledge(first)
+	l.Acknowledge(second)
+	expectWaiting(t, l)
+	if store.reads > 0 {
+		t.Errorf("it read %d times", store.reads)
+	}
+}

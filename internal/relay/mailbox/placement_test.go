@@ -1,0 +1,76 @@
+package mailbox_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/internal/testkit/relaytest"
+)
+
+// A purge goes in many steps. They must not use up the ten minutes for which another mailbox's
+// card is doubted, or a relay that is short of room would delete a new phone's mail with the rest.
+func TestALongPurgeShortensNoDoubt(t *testing.T) {
+	l := enrolled(t, 1, mailbox.Limits{})
+	for from := range mailbox.CardDoubts {
+		write(l, from, 0, mailbox.PurgedATurn)
+	}
+	forNewPhone := l.NewLetter(relaytest.Card(2, 1), relaytest.Card(1, 2), nil, 0)
+	l.Add(forNewPhone)
+	l.Machine.Do(func() {
+		l.Cards.Learn(relaytest.Card(0, 2))
+		l.Cards.Learn(relaytest.Card(1, 1))
+	})
+	l.Mail.SetDiskReserve(2 * l.Machine.Disk.Capacity)
+	l.World.Run(time.Minute)
+	if left := l.Mail.Memory().Mailboxes; left != 1 || !l.Mail.Holds(forNewPhone.Place()) {
+		t.Errorf("%d mailboxes are left, and the new phone's has its letter: %v", left, l.Mail.Holds(forNewPhone.Place()))
+	}
+}
+
+// No peer would take mail whose enroller is in no roster that it can be shown, so a relay that
+// offered it would never be settled.
+func TestASenderThatNoRosterProvesIsNotCompared(t *testing.T) {
+	l := relaytest.New(t)
+	disowned := relaytest.Card(1, 1)
+	disowned.Enroller[0]++
+	made := l.NewLetter(disowned, relaytest.Card(2, 1), nil, 0)
+	l.Add(made)
+	expectWaiting(t, l, made)
+	if relaytest.Digest(l.Mail) != (wire.Digest{}) {
+		t.Error("it is compared")
+	}
+}
+
+func TestAReplacementIsToldOnlyOfMailThatNobodyWillSendAgain(t *testing.T) {
+	const absent, revoked, resent, delivered = 1, 2, 3, 4
+	l := enrolled(t, 5, mailbox.Limits{})
+	old := make(map[int]*relaytest.Letter)
+	for from := absent; from <= delivered; from++ {
+		old[from] = l.Write(from, 0, nil)
+	}
+	next := relaytest.Card(0, 2)
+	l.Machine.Do(func() {
+		l.Cards.Learn(next)
+		l.Cards.Learn(relaytest.Card(revoked, 2))
+	})
+	forNext := func(l *wire.Letter) { l.Again, l.ToKey = true, next.KeyID() }
+	l.Add(old[resent].With(forNext))
+	l.Acknowledge(old[delivered].With(forNext))
+
+	expect := func(after string, want ...int) {
+		t.Helper()
+		got := l.Mail.Stranded(mailbox.Address{Name: next.Name, Key: next.KeyID()}, after, 10)
+		if !slices.EqualFunc(got, want, func(c *card.Card, from int) bool { return c.Name == old[from].From }) {
+			t.Errorf("%d senders are listed after %q, and not %v", len(got), after, want)
+		}
+	}
+	expect("", revoked)
+	l.World.Run(timers.SenderAway + time.Minute)
+	expect("", absent, revoked)
+	expect(old[absent].From, revoked)
+}

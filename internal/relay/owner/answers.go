@@ -1,0 +1,106 @@
+package owner
+
+import (
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/timers"
+)
+
+// RecipientAnswered takes an answer on its signer's own link, and passes it on to the other owners and to the sender.
+func (o *Owner) RecipientAnswered(f *wire.Acknowledge) {
+	taken := o.mail.TakeAnswer(&f.Answer, mailbox.Arrival{Date: f.Date})
+	if !taken.New {
+		return
+	}
+	f.Tags[o.node.Seat()] = wire.Tag{}
+	for _, mate := range o.mesh.Cell(o.node.Cell()) {
+		if mate != nil {
+			mate.Send(f)
+		}
+	}
+	if len(taken.Origins) == 0 {
+		return
+	}
+	delivered := &wire.Delivered{Answer: f.Answer}
+	o.Reply(taken.Origins[0], delivered)
+	// The answer goes back by the sender's other way a moment later. Sent together, both could be lost in one
+	// fade of the radio, and TCP would then hold up the next text on every way.
+	for _, second := range taken.Origins[1:] {
+		o.node.Host.After(wire.CopyDelay, func() { o.Reply(second, delivered) })
+	}
+}
+
+// TakeSpread takes an answer that another owner passes on. It may have overtaken its letter.
+func (o *Owner) TakeSpread(f *wire.Acknowledge) {
+	a := &f.Answer
+	signer := o.cardOf(a.To, a.ToKey)
+	if signer == nil || !o.node.Owns(a.To) {
+		return
+	}
+	pair := o.pairs.With(signer.Key)
+	tagged := pair != nil && pair.CheckAnswerTag(a, f.Tags[o.node.Seat()])
+	if tagged || o.checkAnswer(a) == wire.None {
+		o.mail.TakeAnswer(a, mailbox.Arrival{Date: f.Date})
+	}
+}
+
+// cardOf is a verified record that bears one of a name's keys, or nil.
+func (o *Owner) cardOf(name string, key wire.KeyID) *card.Card {
+	view := o.cards.View(name)
+	if view.Holds(key) {
+		return view.Holder
+	}
+	for _, c := range view.Records() {
+		if c.HasKey() && c.KeyID() == key {
+			return view.Proof(c.Key)
+		}
+	}
+	return nil
+}
+
+// maySpendOnSignature rations the slow check, so that a flood of bad tags or of disputes gets no more than this.
+func (o *Owner) maySpendOnSignature() bool {
+	return o.signatures.Take(o.node.Host.Now(), timers.SignatureCheck, 250)
+}
+
+// checkAnswer says Gap if it can't tell, for want of the signer's card.
+func (o *Owner) checkAnswer(a *wire.Answer) wire.Reason {
+	signer := o.cardOf(a.To, a.ToKey)
+	switch {
+	case signer == nil:
+		return wire.Gap
+	case !o.maySpendOnSignature():
+		return wire.Busy
+	case !letter.AnswerSigned(signer.Key, a):
+		return wire.BadProof
+	}
+	return wire.None
+}
+
+// Settle checks a signature that a device disputes. A letter or an answer is taken on its signer's tag, so its
+// signer can have a false one stored.
+func (o *Owner) Settle(f *wire.Dispute) {
+	place := mailbox.Place{To: mailbox.Address{Name: f.To, Key: f.ToKey}, From: f.From, Ref: f.Ref}
+	if f.OfAnswer {
+		o.settleAnswer(place)
+		return
+	}
+	q := o.mail.Queue(place.To, place.From)
+	if e, held := q.Find(f.Ref); held && o.maySpendOnSignature() && !letter.Signed(e.Sender().Key, q.Read(f.Ref)) {
+		o.mail.DropFalse(place)
+	}
+}
+
+func (o *Owner) settleAnswer(place mailbox.Place) {
+	suspects := o.mail.Refusals(place.To, place.From, place.Ref.ID)
+	if ack := o.mail.Ack(place.To, place.From, place.Ref.ID); ack != nil {
+		suspects = append(suspects, *ack)
+	}
+	for _, k := range suspects {
+		if k.Answer.Ref == place.Ref && o.checkAnswer(&k.Answer) == wire.BadProof {
+			o.mail.DropFalseAnswer(&k.Answer)
+		}
+	}
+}

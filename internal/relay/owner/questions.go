@@ -1,0 +1,93 @@
+package owner
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/roster"
+)
+
+const (
+	// mostFormerKeys bounds the cost of a question about a name that has had very many phones. The latest are asked about.
+	mostFormerKeys = 8
+	// earlierSearch bounds the letters that are looked at for one question.
+	earlierSearch = 4096
+)
+
+// Serving reports whether this relay may speak for a name's mailbox: it owns it, has caught up, and lacks no record.
+func (o *Owner) Serving(name string) bool {
+	return o.replicator.Ready() && o.cards.Complete() && o.node.Owns(name)
+}
+
+// serveAsk answers a sender, which asks before it seals its mail for a new key.
+func (o *Owner) serveAsk(from node.Origin, device roster.Key, f *wire.Ask) {
+	pair := o.pairs.With(device)
+	if pair == nil || !o.Serving(f.To) {
+		return
+	}
+	reply := o.answersTo(f)
+	reply.Vouches = []wire.Vouch{{Seat: o.node.Seat(), Proof: pair.Reply(f, reply)}}
+	o.Reply(from, reply)
+}
+
+// ReplyToRecipient answers the device that holds a name, which the relay must be Serving.
+func (o *Owner) ReplyToRecipient(to mailbox.Address, f *wire.Ask) *wire.Reply {
+	reply, looked := o.answersTo(f), 0
+	if f.Before == 0 {
+		return reply
+	}
+	o.mail.Queue(to, f.From).Each(wire.Ref{}, func(e mailbox.Entry) bool {
+		if e.Ref.Date >= f.Before {
+			return false
+		}
+		if !e.Void() && !slices.Contains(f.IDs, e.Ref.ID) && !slices.Contains(f.Done, e.Ref.ID) {
+			reply.Earlier = append(reply.Earlier, e.Ref)
+		}
+		looked++
+		return len(reply.Earlier) < wire.MaxEarlier && looked < earlierSearch
+	})
+	return reply
+}
+
+// answersTo lists the present key's answers to some ids, and the former keys' acks that count.
+func (o *Owner) answersTo(f *wire.Ask) *wire.Reply {
+	reply := &wire.Reply{Question: f.Question}
+	add := func(k *mailbox.Kept) {
+		if len(reply.Answers) < len(f.IDs)*wire.AnswersToAnID {
+			reply.Answers = append(reply.Answers, wire.KeptAnswer{Answer: k.Answer, Counts: k.Counts})
+		}
+	}
+	holder := o.cards.View(f.To).Holder
+	for _, c := range o.keysThatAnswered(f.To) {
+		signer, before := mailbox.Address{Name: f.To, Key: c.KeyID()}, len(reply.Answers)
+		isFormer := holder == nil || c.Key != holder.Key
+		for _, id := range f.IDs {
+			if k := o.mail.Ack(signer, f.From, id); k != nil && (k.Counts || !isFormer) {
+				add(k)
+			} else if !isFormer {
+				for _, refusal := range o.mail.Refusals(signer, f.From, id) {
+					add(&refusal)
+				}
+			}
+		}
+		if isFormer && len(reply.Answers) > before {
+			reply.Cards = append(reply.Cards, c.Bytes())
+		}
+	}
+	return reply
+}
+
+// keysThatAnswered lists a card for each of a name's keys of which answers are kept, the latest first.
+func (o *Owner) keysThatAnswered(name string) (keys []*card.Card) {
+	view := o.cards.View(name)
+	for _, c := range view.Records() {
+		listed := slices.ContainsFunc(keys, func(other *card.Card) bool { return other.Key == c.Key })
+		if c.HasKey() && !listed && len(keys) <= mostFormerKeys && o.mail.HasAnswers(mailbox.Address{Name: name, Key: c.KeyID()}) {
+			keys = append(keys, view.Proof(c.Key))
+		}
+	}
+	return keys
+}
