@@ -1,5 +1,7 @@
 package wire
 
+import "tideline.example/driftwood/roster"
+
 // A Claim asks a recipient's owners to keep a blob that one message names. Its id is a hash of the sender's key,
 // the message's id and the blob, and its ack is an Answer to that id. Package letter signs and checks it.
 type Claim struct {
@@ -54,7 +56,7 @@ const (
 	LacksBlob
 	LacksLetter
 	ClaimHeld
-	ClaimAcked
+	ClaimAcked // which only a relay is told, since a sender is shown the acks
 )
 
 // ClaimStatus is an owner's answer to a sender. For a claim that is held, the vouch is a receipt for the claim's ref.
@@ -73,21 +75,20 @@ func (f *ClaimStatus) Code(c *Coder) {
 	c.Require(len(f.Vouch.Proof) <= len(Signature{}))
 }
 
-// ClaimNotice reminds a recipient of a claim whose message it has acknowledged.
+// ClaimNotice reminds a recipient of a claim. It does not give the claim's id: the recipient works that out, or a
+// liar could have it acknowledge any id.
 type ClaimNotice struct {
 	From    string
-	FromKey KeyID
+	Sender  roster.Key
 	Message ID
-	Claim   ID
 	Blob    Blob
-	Ack     *Answer // of the message, which a restored recipient may not know; nil for a converted claim
+	Ack     *Answer // of the message, which a restored recipient may not know; nil if the owner has none
 }
 
 func (f *ClaimNotice) Code(c *Coder) {
 	c.Name(&f.From)
-	c.Fixed(f.FromKey[:])
+	c.Fixed(f.Sender[:])
 	c.Fixed(f.Message[:])
-	c.Fixed(f.Claim[:])
 	f.Blob.Code(c)
 	codeOptional(c, &f.Ack)
 }

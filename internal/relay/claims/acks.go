@@ -1,142 +1,148 @@
 package claims
 
 import (
-	"time"
+	"slices"
 
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/pace"
-	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/mailstore"
-	"tideline.example/driftwood/internal/relay/mesh"
-	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/internal/relay/mailbox"
 )
 
-// TakeAck takes an ack from the recipient, and passes it on to the other owners and the sender. It
-// also takes one that another owner passes on.
-func (t *Table) TakeAck(from *mesh.Contact, ack *wire.ClaimAck) {
-	c := t.claims[ack.Claim]
-	if c == nil {
-		c, _ = t.refused.Get(ack.Claim)
-		t.refused.Delete(ack.Claim)
+// A messageState is what the relay has of the message that a claim names.
+type messageState uint8
+
+const (
+	absent messageState = iota
+	waiting
+	acknowledged
+	// A converted claim stands alone, since its letter may have been delivered before the conversion.
+	notNeeded
+)
+
+func (t *Table) findMessage(c *claim) messageState {
+	switch {
+	case c.Form == wire.Converted:
+		return notNeeded
+	case t.Mail.HoldsMessage(mailbox.PlaceOf(&c.Route, wire.Ref{Date: c.Date, ID: c.Message})):
+		return waiting
+	case t.messageAck(c) != nil:
+		return acknowledged
 	}
-	if c == nil || !t.acknowledge(c, ack) {
-		return
-	}
-	if r := t.recipients[c.Recipient]; r != nil {
-		r.questions = pace.Ration{}
-	}
-	if from.Session() == nil {
-		return
-	}
-	for _, mate := range t.Mesh.Cell(t.Node.Roster().Home(c.To)) {
-		if mate != nil {
-			mate.Send(ack)
-		}
-	}
-	if c.heard {
-		t.Reply(c.origin, ack)
-	}
+	return absent
 }
 
-// acknowledge is the only way in which an owner gives up a held claim. A key that has lost its name
-// acknowledges nothing, or its thief could keep the blob from the replacement.
-func (t *Table) acknowledge(c *claim, ack *wire.ClaimAck) bool {
-	if t.Cards.View(c.To).Gone(c.ToKey) || !proof.CheckClaimAck(&c.OldClaim, ack) {
-		return false
-	}
-	t.keepAck(c.From, &keptAck{KeptClaimAck: wire.KeptClaimAck{Claim: c.OldClaim, Ack: *ack, At: t.Node.Host.Clock().Wall}, counts: true})
-	t.acknowledgeLetter(&c.OldClaim, ack)
-	if t.claims[c.id] == c {
-		t.drop(c)
-	}
-	return true
-}
-
-// acknowledgeLetter keeps a letter from waiting here without its blob.
-func (t *Table) acknowledgeLetter(c *wire.OldClaim, ack *wire.ClaimAck) {
-	if seg := t.Mail.Segment(c.Segment); seg != nil {
-		seg.Acknowledge(ack.Of(c))
-	} else {
-		t.Mail.RememberAck(ack.Of(c))
-	}
-}
-
-// A recipient learns of a blob from its letter. It needs a notice only if its ack was lost, or if it
-// was restored and has forgotten the letter.
-
-// A recipient is a device that has asked for its mail.
-type recipient struct {
-	*mesh.Contact
-	name      string
-	questions pace.Ration
-}
-
-// linkTo is the way to a claim's recipient, or nil.
-func (t *Table) linkTo(c *wire.OldClaim) *mesh.Contact {
-	if link := t.Serving(c.To); link != nil && link.Link().Peer() == c.Recipient {
-		return link
+func (t *Table) messageAck(c *claim) *mailbox.Kept {
+	if k := t.Mail.Ack(c.to(), c.Route.From, c.Message); k != nil && k.Answer.Kind == wire.Acked {
+		return k
 	}
 	return nil
 }
 
-func (t *Table) isAskedFor(c *wire.OldClaim) bool { return t.blobs.AskedOn(c.Blob, t.linkTo(c)) }
-
-// Questions take the recipient's link, so those that bring no ack are rationed.
-const questionGap, questionBurst = time.Second / 2, 8
-
-// askRecipient follows the refusal of a claim. Its recipient may have declined the blob, or have it
-// already, and then the claim needs no room.
-func (t *Table) askRecipient(c *claim) {
-	terms := &c.OldClaim
-	c.id = proof.ClaimID(terms)
-	t.refused.Put(c.id, c)
-	link := t.linkTo(terms)
-	if link == nil {
-		return
+// acksEnding returns nil unless both the message and the claim are acknowledged, and lists their acks in that order.
+// With the claim's ack alone, a liar could have the blob deleted and the letter kept. A recipient that was then
+// restored would wait for that blob for ever.
+func (t *Table) acksEnding(c *claim) (acks []wire.KeptAnswer) {
+	if c.message == absent {
+		return nil
 	}
-	if t.recipients[terms.Recipient] == nil {
-		t.RecipientAsked(terms.To, link) // it was forgotten while the mail passed from one copy of it to another
+	own := t.Mail.Ack(c.to(), c.Route.From, c.ref.ID)
+	if own == nil {
+		return nil
 	}
-	if t.letterOf(terms) == mailstore.LetterWaiting || !t.recipients[terms.Recipient].questions.Take(t.Node.Host.Now(), questionGap, questionBurst) {
-		return
-	}
-	c.asked = true
-	link.Send(&wire.OldClaimNotice{Subject: c.Subject})
-}
-
-// RecipientAsked follows a device's request for its mail.
-func (t *Table) RecipientAsked(name string, device *mesh.Contact) {
-	key := device.Link().Peer()
-	if known := t.recipients[key]; known != nil && known.Contact == device {
-		return
-	}
-	t.recipients[key] = &recipient{Contact: device, name: name}
-	for _, c := range t.byRecipient[key] {
-		t.noticeLater(c)
-	}
-}
-
-func (t *Table) noticeLater(c *claim) {
-	c.notices = 0
-	t.awaitAck(c)
-}
-
-func (t *Table) awaitAck(c *claim) {
-	h := t.Node.Host
-	// A long list is spread out, since notices have a small share of the device's link.
-	first := timers.FirstClaimNotice + time.Duration(len(t.byRecipient[c.Recipient]))*time.Second/4
-	wait := pace.Backoff(first, c.notices, timers.SlowestClaimNotice)
-	c.notice.Set(h, h.Now()+t.Node.Chance.Jitter(wait), func() {
-		device := t.linkTo(&c.OldClaim)
-		if device == nil && t.recipients[c.Recipient] == nil {
-			return
+	if c.message != notNeeded {
+		message := t.messageAck(c)
+		if message == nil {
+			return nil
 		}
-		if device != nil && t.letterOf(&c.OldClaim) == mailstore.LetterAcked && !t.isAskedFor(&c.OldClaim) {
-			device.Send(&wire.OldClaimNotice{Subject: c.Subject})
-			c.notices++
-		} else {
-			c.notices = min(c.notices+1, 2)
+		acks = append(acks, *message.Handed())
+	}
+	acks = append(acks, *own.Handed())
+	// Once a key has lost its name, an ack that does not count may be its thief's.
+	mayBeAThiefs := func(k wire.KeptAnswer) bool { return !k.Counts && t.Cards.View(c.Route.To).Excludes(c.Route.ToKey) }
+	if slices.ContainsFunc(acks, mayBeAThiefs) {
+		return nil
+	}
+	return acks
+}
+
+// PinsAck implements mailbox.Pins.
+func (t *Table) PinsAck(to mailbox.Address, id wire.ID) bool {
+	return slices.ContainsFunc(t.byID[id], func(c *claim) bool { return c.to() == to })
+}
+
+// LetterAdded implements mailbox.Observer.
+func (t *Table) LetterAdded(_ *mailbox.Queue, e mailbox.Entry) { t.followMessage(e.Ref.ID) }
+
+// LetterRemoved implements mailbox.Observer.
+func (t *Table) LetterRemoved(_ *mailbox.Queue, e mailbox.Entry) { t.followMessage(e.Ref.ID) }
+
+func (t *Table) followMessage(id wire.ID) {
+	for _, c := range t.byID[id] {
+		c.message, c.audited = t.findMessage(c), false
+		if c.promised() {
+			t.owe(c, t.cellOwed(c))
 		}
-		t.awaitAck(c)
-	})
+		t.tryToHold(c)
+	}
+}
+
+// AnswerChanged implements mailbox.Observer. It is how an owner gives up a claim whose message is here.
+func (t *Table) AnswerChanged(k mailbox.Kept) {
+	a := &k.Answer
+	if a.Kind == wire.FileCame || a.Kind == wire.FileMissed {
+		t.followRefused(a.Ref.ID)
+	}
+	t.followMessage(a.Ref.ID)
+	for _, c := range slices.Clone(t.byID[a.Ref.ID]) {
+		if acks := t.acksEnding(c); acks != nil && t.has(c) {
+			t.drop(c)
+			t.followEnd(c, acks)
+		}
+	}
+}
+
+// followRefused tells a sender that a claim for which there was no room needs none.
+func (t *Table) followRefused(id wire.ID) {
+	c, refused := t.refused.Get(id)
+	if !refused {
+		return
+	}
+	c.message = t.findMessage(c)
+	if acks := t.acksEnding(c); acks != nil {
+		t.refused.Delete(id)
+		t.followEnd(c, acks)
+	}
+}
+
+// followEnd shows a sender its claim's ack, and lets the recipient be asked about other claims.
+func (t *Table) followEnd(c *claim, acks []wire.KeptAnswer) {
+	if r := t.recipients[c.Route.To]; r != nil {
+		r.questions = pace.Ration{}
+	}
+	if c.origin != nil {
+		t.Reply(*c.origin, &wire.Delivered{Answer: acks[len(acks)-1].Answer})
+	}
+}
+
+// isMessageAck reports whether an answer, which may be nil, says that it acknowledges the claim's message.
+func (c *claim) isMessageAck(a *wire.Answer) bool {
+	return a != nil && a.Kind == wire.Acked && a.Ends(&c.Route, wire.Ref{ID: c.Message})
+}
+
+func (c *claim) isOwnAck(a *wire.Answer) bool {
+	return a.Kind != wire.Refused && a.Ref.ID == c.ref.ID && a.From == c.Route.From && a.To == c.Route.To && a.ToKey == c.Route.ToKey
+}
+
+// signed checks an answer on the loop. It is false for a key that no card bears.
+func (t *Table) signed(a *wire.Answer) bool {
+	signer := t.Cards.Bearing(a.To, a.ToKey)
+	return signer != nil && letter.AnswerSigned(signer.Key, a)
+}
+
+// takeAck stores a true ack that has come with a claim, which need not be admitted.
+func (t *Table) takeAck(c *claim, a *wire.Answer, came mailbox.Arrival) {
+	came.Date, came.Named = c.Date, true
+	t.Mail.TakeAnswer(a, came)
+	c.message = t.findMessage(c)
 }

@@ -1,11 +1,11 @@
-// Package claims decides which blobs an owner keeps, and for whom (rules 19 and 20).
+// Package claims decides which blobs an owner keeps, and for whom.
 //
-// A claim is admitted when its blob fits the quotas (quota.go), and held once the whole blob is synced
-// and the relay has the claim's letter or that letter's ack. Only a held claim earns a receipt
-// (offers.go) or is handed on (custody.go). It ends with its recipient's ack (acks.go), even if its
-// file fails (short.go). The ack is kept (keptacks.go) and handed on (handacks.go).
+// A claim is admitted when its blob fits the quotas (quota.go). It is held once the whole blob is synced and the
+// relay has the message's letter or its ack. Only a held claim earns a receipt (offers.go) or is handed on
+// (custody.go). It ends when its recipient has acknowledged both it and its message (acks.go), even if its file
+// fails (short.go). Those acks are ordinary answers, which package mailbox keeps.
 //
-// A claim pins its letter's segment. So it is owned, moved, set aside and purged with that mailbox.
+// A claim retains its recipient's mailbox. So it is owned, moved, set aside and purged with that.
 package claims
 
 import (
@@ -17,12 +17,13 @@ import (
 
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/blobstore"
 	"tideline.example/driftwood/internal/relay/cards"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/stamps"
@@ -35,71 +36,91 @@ type Config struct {
 	Node   *node.Node
 	Mesh   *mesh.Mesh
 	Cards  *cards.Directory
-	Mail   *mailstore.Store
+	Mail   *mailbox.Store
 	Stamps *stamps.Watch
 	Files  host.Files
 	Key    ed25519.PrivateKey
 
-	Ready       func() bool                      // the relay has caught up (rule 11)
+	Ready       func() bool                      // the relay has caught up
 	Serving     func(name string) *mesh.Contact  // the link on which a name is given its mail, or nil
 	Reply       func(node.Origin, wire.Frame)    // sends an answer towards a device
 	Confirmed   func(*mesh.Peer)                 // a peer has all that it was owed when its courier restarted
 	Settled     func() bool                      // others have confirmed what the relay holds, and so have checked its stamp
-	OfferLetter func(*mesh.Peer, wire.SegmentID) // a peer lacks a claim's letter, which it may have had before
-	AfterPeer   func(*mesh.Peer, func())         // waits until a peer has stored all that it was sent, unless its link ends first
+	OfferLetter func(*mesh.Peer, *mailbox.Queue) // a peer lacks a claim's letter, which it may have had before
 	Leeway      func(*mesh.Contact) int64        // multiplies the room for what a link hands in
 }
 
 // A Table is all of a relay's claims.
 type Table struct {
 	Config
+	mailbox.NoObserver
 	blobs *blobstore.Store
 	pairs *proof.Pairs
 
-	claims      map[wire.ClaimID]*claim
-	byBlob      index[wire.Blob]
-	bySegment   index[wire.SegmentID]
-	byRecipient index[roster.Key]
-	count       uint64 // of admissions, which gives claims an order
+	// A message that is sealed for another key, or under another date, has another claim with the same id.
+	claims map[wire.Ref]*claim
+	byID   index[wire.ID] // each claim is under its own id, and its message's
+	byBlob index[wire.Blob]
+	byName index[string] // the recipient's
+	count  uint64        // of admissions, which gives claims an order
 	quotas
 	couriers   map[*mesh.Peer]*courier
-	recipients map[roster.Key]*recipient
-	refused    *recent.Map[wire.ClaimID, *claim] // whose acks may still come
-	acks       ackPost
-	acksSwept  []byte // the row at which the sweep of old acks goes on
+	recipients map[string]*recipient
+	refused    *recent.Map[wire.ID, *claim] // whose acks may still come
 
 	promised int // claims that are held or short
 	everHeld uint64
 	shortfall
 }
 
-type claim struct {
-	wire.OldClaim
-	held      bool
-	short     bool      // it was held, and its file has failed
-	offeredAt time.Time // or when it fell short
+// A row is what is stored of a claim.
+type row struct {
+	wire.Claim
+	held       bool
+	short      bool // it was held, and its file has failed
+	sender     roster.Key
+	offeredAt  time.Time // or when it fell short
+	orphanedAt time.Time // when it was found to have neither its message's letter nor that ack, or zero
+}
 
-	id      wire.ClaimID
+func (r *row) Code(c *wire.Coder) {
+	r.Claim.Code(c)
+	c.Flags(&r.held, &r.short)
+	c.Fixed(r.sender[:])
+	c.Time(&r.offeredAt)
+	c.Time(&r.orphanedAt)
+}
+
+// promised reports whether the relay may have given a receipt for the claim.
+func (r *row) promised() bool { return r.held || r.short }
+
+func rowKey(ref wire.Ref) []byte { return ref.Append([]byte{node.ClaimTable}) }
+
+type claim struct {
+	row
+	ref     wire.Ref
+	message messageState
+
+	// These are set once it is admitted.
 	order   uint64
+	box     *mailbox.Mailbox
 	copy    *blobstore.Copy
 	charged bool
-	lent    bool        // it is past the quotas, so it is neither stored nor held
-	owedTo  int         // the cell whose relays must have it, or -1
-	origin  node.Origin // the way back to its sender
-	heard   bool        // there is one
-	asked   bool        // it was refused, and its recipient has just been reminded of it
+	lent    bool // it is past the quotas, so it is neither stored nor held
+	owedTo  int  // the cell whose relays must have it, or -1
+	audited bool // the signature on its message's ack has been checked since that last changed
+
+	origin  *node.Origin // the way back to its sender, if that has been heard
+	asked   bool         // it was refused, and its recipient has just been reminded of it
 	notice  host.Alarm
 	notices int
 }
 
-func (c *claim) Code(coder *wire.Coder) {
-	c.OldClaim.Code(coder)
-	coder.Flags(&c.held, &c.short)
-	coder.Time(&c.offeredAt)
+func newClaim(terms *wire.Claim, sender roster.Key) *claim {
+	return &claim{row: row{Claim: *terms, sender: sender}, ref: letter.ClaimRef(sender, terms)}
 }
 
-// promised reports whether the relay may have given a receipt for the claim.
-func (c *claim) promised() bool { return c.held || c.short }
+func (c *claim) to() mailbox.Address { return mailbox.Address{Name: c.Route.To, Key: c.Route.ToKey} }
 
 type index[K comparable] map[K][]*claim
 
@@ -116,15 +137,16 @@ func (x index[K]) remove(key K, c *claim) {
 func Load(config Config) *Table {
 	t := &Table{
 		Config: config, pairs: proof.NewPairs(config.Key, 1<<10), quotas: newQuotas(config.Mail.Limits()),
-		claims: make(map[wire.ClaimID]*claim), byBlob: make(index[wire.Blob]), bySegment: make(index[wire.SegmentID]), byRecipient: make(index[roster.Key]),
-		couriers: make(map[*mesh.Peer]*courier), recipients: make(map[roster.Key]*recipient), refused: recent.New[wire.ClaimID, *claim](1 << 10),
+		claims: make(map[wire.Ref]*claim), byID: make(index[wire.ID]), byBlob: make(index[wire.Blob]), byName: make(index[string]),
+		couriers: make(map[*mesh.Peer]*courier), recipients: make(map[string]*recipient), refused: recent.New[wire.ID, *claim](1 << 10),
 	}
 	t.short = make(map[*claim]bool)
 	t.blobs = blobstore.Open(t.Node, t.Mesh, t.Files, t.limits.DiskReserve, t)
-	t.Mail.KeptAcks().LoadNames()
 	record.Each(t.Node.Store, node.ClaimTable, func(_, value []byte) {
 		c := new(claim)
-		record.Read(value, c)
+		record.Read(value, &c.row)
+		c.ref = letter.ClaimRef(c.sender, &c.Claim)
+		c.message = t.findMessage(c)
 		t.enter(c)
 		t.charge(c, true)
 	})
@@ -142,10 +164,16 @@ func Load(config Config) *Table {
 	t.promised = len(promised)
 	t.blobs.Start()
 	for _, c := range t.inOrder() {
-		t.tryToHold(c)
+		// A store that was merged may have had the acks in one part, and the claim in the other.
+		if t.acksEnding(c) != nil {
+			t.drop(c)
+		} else {
+			t.tryToHold(c)
+		}
 	}
 	t.followShortfall()
 	t.Mail.Pin(t)
+	t.Mail.Observe(t)
 	t.Stamps.Include(t)
 	return t
 }
@@ -164,20 +192,24 @@ func byOrder(a, b *claim) int { return cmp.Compare(a.order, b.order) }
 
 func (t *Table) enter(c *claim) {
 	t.count++
-	c.id, c.order, c.owedTo, c.copy = proof.ClaimID(&c.OldClaim), t.count, -1, t.blobs.Use(c.Blob)
-	t.claims[c.id] = c
+	c.order, c.owedTo, c.copy, c.box = t.count, -1, t.blobs.Use(c.Blob), t.Mail.Retain(c.to())
+	t.claims[c.ref] = c
+	t.byID.add(c.ref.ID, c)
+	t.byID.add(c.Message, c)
 	t.byBlob.add(c.Blob, c)
-	t.bySegment.add(c.Segment, c)
-	t.byRecipient.add(c.Recipient, c)
+	t.byName.add(c.Route.To, c)
 }
 
-func (t *Table) save(c *claim) { record.Put(t.Node.Store, record.Key(node.ClaimTable, c.id[:]), c) }
+func (t *Table) has(c *claim) bool { return t.claims[c.ref] == c }
+
+func (t *Table) save(c *claim) { record.Put(t.Node.Store, rowKey(c.ref), &c.row) }
 
 func (t *Table) drop(c *claim) {
-	delete(t.claims, c.id)
+	delete(t.claims, c.ref)
+	t.byID.remove(c.ref.ID, c)
+	t.byID.remove(c.Message, c)
 	t.byBlob.remove(c.Blob, c)
-	t.bySegment.remove(c.Segment, c)
-	t.byRecipient.remove(c.Recipient, c)
+	t.byName.remove(c.Route.To, c)
 	t.charge(c, false)
 	t.endLoan(c)
 	if c.promised() {
@@ -185,23 +217,28 @@ func (t *Table) drop(c *claim) {
 	}
 	t.endShort(c)
 	c.notice.Stop()
-	t.Node.Store.Delete(record.Key(node.ClaimTable, c.id[:]))
+	t.Node.Store.Delete(rowKey(c.ref))
 	c.copy.Release()
 	t.owe(c, -1)
-	t.Mail.Unpinned(c.Segment)
+	c.box.Release()
 }
 
-func (t *Table) letterOf(c *wire.OldClaim) mailstore.LetterState {
-	return t.Mail.Letter(c.Segment, c.Seq, c.From, mailstore.Address{Name: c.To, Key: c.ToKey})
+// cellOwed is the cell whose relays must be given a promised claim, or -1. None would take one that they can't check,
+// or whose message is absent.
+func (t *Table) cellOwed(c *claim) int {
+	if c.message == absent || t.Mail.SenderCard(c.Route.From, c.Route.FromKey) == nil || t.Mail.Unproven(c.Route.From, c.Route.FromKey) {
+		return -1
+	}
+	return c.box.OwedTo()
 }
 
 // tryToHold checks and holds in one turn of the loop, and so in one transaction.
 func (t *Table) tryToHold(c *claim) {
-	if c.held || !c.short && !t.Node.Owns(c.To) || c.lent && !t.endLoanIfRoom(c) {
+	if c.held || (!c.short && !t.Node.Owns(c.Route.To)) || (c.lent && !t.endLoanIfRoom(c)) {
 		return
 	}
 	c.copy.Sync()
-	if !c.copy.Synced() || t.letterOf(&c.OldClaim) == mailstore.LetterAbsent {
+	if !c.copy.Synced() || c.message == absent {
 		return
 	}
 	if !c.short {
@@ -211,17 +248,17 @@ func (t *Table) tryToHold(c *claim) {
 	c.held = true
 	t.everHeld++
 	t.save(c)
-	t.owe(c, t.Mail.OwedTo(c.Segment))
+	t.owe(c, t.cellOwed(c))
 	t.giveReceipt(c)
 	t.noticeLater(c)
 }
 
-func (t *Table) state(c *claim) wire.ClaimState {
+func (c *claim) state() wire.ClaimState {
 	switch {
+	case c.message == absent:
+		return wire.LacksLetter
 	case c.held:
 		return wire.ClaimHeld
-	case t.letterOf(&c.OldClaim) == mailstore.LetterAbsent:
-		return wire.LacksLetter
 	}
 	return wire.LacksBlob
 }
@@ -240,7 +277,7 @@ func (t *Table) GiveUpRoom(bytes int64) (freed int64) {
 			break
 		}
 		sharers := t.byBlob[c.Blob]
-		if len(sharers) > 0 && sharers[0] == c && !slices.ContainsFunc(sharers, func(c *claim) bool { return !t.Mail.SetAside(c.Segment) }) {
+		if len(sharers) > 0 && sharers[0] == c && !slices.ContainsFunc(sharers, func(c *claim) bool { return !c.box.SetAside() }) {
 			freed += c.Blob.Size
 			for _, sharer := range slices.Clone(sharers) {
 				t.drop(sharer)
@@ -256,13 +293,12 @@ func (t *Table) fetchFromCell(c *claim, cell int) {
 	}
 }
 
-// Pinned implements mailstore.Pins.
-func (t *Table) Pinned(id wire.SegmentID) bool { return len(t.bySegment[id]) > 0 }
-
-// SegmentSaved implements mailstore.Pins.
-func (t *Table) SegmentSaved(id wire.SegmentID) {
-	for _, c := range t.bySegment[id] {
-		t.tryToHold(c)
+// Purged implements mailbox.Pins.
+func (t *Table) Purged(to mailbox.Address) {
+	for _, c := range slices.Clone(t.byName[to.Name]) {
+		if c.to() == to {
+			t.drop(c)
+		}
 	}
 }
 
@@ -271,8 +307,11 @@ func (t *Table) Housekeep() {
 	now := t.Node.Host.Clock().Wall
 	for _, c := range t.inOrder() {
 		// A restored sender may have forgotten the blob, and its recipient would ask for ever.
-		if c.lent && t.isAskedFor(&c.OldClaim) && !c.copy.Starved(timers.LentLife) {
+		if c.lent && t.isAskedFor(c) && !c.copy.Starved(timers.LentLife) {
 			c.offeredAt = now
+		}
+		if c.promised() && (c.message == absent) == c.orphanedAt.IsZero() {
+			t.noteOrphan(c, now)
 		}
 		if t.expired(c, now) {
 			t.drop(c)
@@ -280,12 +319,11 @@ func (t *Table) Housekeep() {
 		}
 		t.tryToHold(c)
 		if c.promised() {
-			t.charge(c, !t.Mail.SetAside(c.Segment))
-			t.owe(c, t.Mail.OwedTo(c.Segment))
+			t.charge(c, !c.box.SetAside())
+			t.owe(c, t.cellOwed(c))
 		}
 	}
-	maps.DeleteFunc(t.recipients, func(_ roster.Key, r *recipient) bool { return r.Closed() && t.Serving(r.name) == nil })
-	t.sweepAcks()
+	maps.DeleteFunc(t.recipients, func(name string, r *recipient) bool { return r.Closed() && t.Serving(name) == nil })
 	t.offerAgain()
 	t.followShortfall()
 	t.blobs.Housekeep()
@@ -294,14 +332,22 @@ func (t *Table) Housekeep() {
 	}
 }
 
-// expired is true of a held claim only once its letter was purged, or dropped as forged.
+// noteOrphan follows a promised claim whose message has gone, or has come back. A letter that was refused may be sealed again.
+func (t *Table) noteOrphan(c *claim, now time.Time) {
+	c.orphanedAt = time.Time{}
+	if c.message == absent {
+		c.orphanedAt = now
+	}
+	t.save(c)
+}
+
 func (t *Table) expired(c *claim, now time.Time) bool {
 	switch idle := now.Sub(c.offeredAt).Abs(); {
 	case c.promised():
-		return t.letterOf(&c.OldClaim) == mailstore.LetterAbsent || c.short && t.Node.Outlived(c.offeredAt)
+		return (c.message == absent && now.Sub(c.orphanedAt) > timers.AdmittedLife) || (c.short && t.Node.Outlived(c.offeredAt))
 	case c.lent && idle > timers.LentLife:
 		return true
 	default:
-		return idle > timers.AdmittedLife || !t.Node.Owns(c.To) || t.Cards.View(c.To).Gone(c.ToKey)
+		return idle > timers.AdmittedLife || !t.Node.Owns(c.Route.To) || t.Cards.View(c.Route.To).Gone(c.Route.ToKey)
 	}
 }

@@ -7,39 +7,42 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
-	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/keyring"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/roster"
 )
 
-// Rule 9 for claims. Each held claim is owed to the relays of one cell: this relay's, or the one to
+// Each held claim is owed to the relays of one cell: this relay's, or the one to
 // which its mailbox has moved. A courier offers a peer what it is owed until the peer holds it, and the
 // peer fetches the blobs. A relay is ready without them, but not settled.
 //
 // A short claim is offered too, to learn of its ack or of a whole copy. It holds up nothing here, since the
 // relay says that it lacks mail.
 
-const manifestItems = 256
+const manifestItems = 128
 
 type courier struct {
 	table *Table
 	peer  *mesh.Peer
 
-	debts    map[*claim]*debt
-	blocking int      // debts from before the last restart
-	queue    []*claim // what is left of the pass under way
-	offered  []*claim // in the manifest that awaits its answer
-	round    uint64   // of that manifest
-	passes   int      // in a row that have settled nothing
-	next     host.Alarm
-	listedAt time.Duration // when every claim last became a debt
+	debts       map[*claim]*debt
+	blocking    int      // debts from before the last restart
+	onLostStore int      // debts that are so
+	queue       []*claim // what is left of the pass under way
+	offered     []*claim // in the manifest that awaits its answer
+	round       uint64   // of that manifest
+	passes      int      // in a row that have settled nothing
+	next        host.Alarm
+	listedAt    time.Duration // when every claim last became a debt
 }
 
 type debt struct {
 	blocking    bool
 	since       time.Duration
+	onLostStore bool // the peer holds the claim, but in a store that may be a stand-in
 	lacksLetter bool
 }
 
@@ -53,7 +56,7 @@ func (t *Table) Restart(p *mesh.Peer) {
 	}
 	t.couriers[p] = x
 	for _, c := range t.claims {
-		if c.promised() && t.Mail.OwedTo(c.Segment) == p.Cell() {
+		if c.promised() && t.cellOwed(c) == p.Cell() {
 			x.debts[c] = &debt{blocking: c.held, since: -timers.Round}
 			if c.held {
 				x.blocking++
@@ -65,6 +68,11 @@ func (t *Table) Restart(p *mesh.Peer) {
 
 // Owes implements replicate.Custodian.
 func (t *Table) Owes(p *mesh.Peer) bool { return t.couriers[p] == nil || t.couriers[p].blocking > 0 }
+
+// OnLostStore implements replicate.Custodian.
+func (t *Table) OnLostStore(p *mesh.Peer) bool {
+	return t.couriers[p] != nil && t.couriers[p].onLostStore > 0
+}
 
 // owe follows a change in the cell that must have a claim, which is -1 for none.
 func (t *Table) owe(c *claim, cell int) {
@@ -117,11 +125,33 @@ func (x *courier) settle(c *claim) {
 	}
 	delete(x.debts, c)
 	x.passes = 0
+	x.unblock(d)
+	if d.onLostStore {
+		x.onLostStore--
+		x.reportIfLast(x.onLostStore)
+	}
+}
+
+// settleOnLostStore keeps offering a claim that is being handed off, until the peer's store is sound again.
+func (x *courier) settleOnLostStore(d *debt) {
+	x.unblock(d)
+	if !d.onLostStore {
+		d.onLostStore = true
+		x.onLostStore++
+	}
+}
+
+func (x *courier) unblock(d *debt) {
 	if d.blocking {
+		d.blocking = false
 		x.blocking--
-		if x.blocking == 0 {
-			x.table.Node.Host.After(0, func() { x.table.Confirmed(x.peer) })
-		}
+		x.reportIfLast(x.blocking)
+	}
+}
+
+func (x *courier) reportIfLast(left int) {
+	if left == 0 {
+		x.table.Node.Host.After(0, func() { x.table.Confirmed(x.peer) })
 	}
 }
 
@@ -143,21 +173,25 @@ func (x *courier) startPass() {
 func (x *courier) sendManifest() {
 	t, h := x.table, x.table.Node.Host
 	x.round++
-	manifest := &wire.ClaimManifest{Round: x.round}
+	manifest, signers := &wire.ClaimManifest{Round: x.round}, keyring.New(t.Cards, nil)
 	for x.offered = nil; len(x.queue) > 0 && len(x.offered) < manifestItems; x.queue = x.queue[1:] {
 		c := x.queue[0]
 		if x.debts[c] == nil {
 			continue
 		}
-		item := wire.HandedClaim{Claim: c.OldClaim}
-		// A letter that still waits comes with the rounds of mail. An ack may have been trimmed.
-		if x.debts[c].lacksLetter && t.letterOf(&c.OldClaim) == mailstore.LetterAcked {
-			seg := t.Mail.Segment(c.Segment)
-			item.Opening, item.Ack = seg.ReadOpening(), seg.Ack()
+		item := wire.HandedClaim{Claim: c.Claim}
+		signers.Add(t.Mail.SenderCard(c.Route.From, c.Route.FromKey))
+		// A letter that still waits comes with the rounds of mail. An ack may not have come yet.
+		if x.debts[c].lacksLetter {
+			item.Ack = t.messageAck(c).Handed()
+		}
+		if item.Ack != nil {
+			signers.AddSigner(&item.Ack.Answer)
 		}
 		manifest.Items, x.offered = append(manifest.Items, item), append(x.offered, c)
 	}
 	if x.offered != nil {
+		manifest.Cards = signers.Bytes()
 		x.peer.Send(manifest)
 		x.next.Set(h, h.Now()+timers.Round, x.startPass)
 	} else if len(x.debts) > 0 {
@@ -172,79 +206,92 @@ func (t *Table) TakeHoldings(p *mesh.Peer, f *wire.ClaimHoldings) {
 	if x == nil || f.Round != x.round || len(f.Items) != len(x.offered) {
 		return
 	}
+	var shown []shownAcks
 	for i, c := range x.offered {
-		switch item := &f.Items[i]; {
-		case x.debts[c] == nil:
-		case item.State == wire.ClaimAcked:
-			t.acknowledge(c, &item.Ack)
-		case item.State == wire.ClaimHeld && c.short:
-			c.copy.Offered(p.Contact())
-		case item.State == wire.ClaimHeld && f.Version == t.Node.Version():
-			x.settle(c)
-		default:
-			x.debts[c].lacksLetter = item.State == wire.LacksLetter
-			if item.State == wire.LacksLetter && t.letterOf(&c.OldClaim) == mailstore.LetterWaiting {
-				t.OfferLetter(p, c.Segment)
-			}
+		item := &f.Items[i]
+		if x.debts[c] == nil {
+			continue
 		}
+		if item.State == wire.ClaimAcked {
+			shown = append(shown, shownAcks{c, item.Acks})
+		}
+		x.takeHolding(c, item.State, f)
 	}
+	t.takeShown(p, shown)
 	x.sendManifest()
 }
 
-// TakeManifest admits what another relay hands on, and says what this one holds.
-func (t *Table) TakeManifest(from *mesh.Contact, f *wire.ClaimManifest) {
-	const itemSize, itemsATurn = 1 << 10, 16 // a new one takes a signature's check
-	answer := &wire.ClaimHoldings{Round: f.Round, Version: t.Node.Version()}
-	for items := range slices.Chunk(f.Items, itemsATurn) {
-		t.Mesh.Enqueue(from, len(items)*itemSize, func(done func()) {
-			for i := range items {
-				answer.Items = append(answer.Items, t.takeHanded(from, &items[i]))
-			}
-			if len(answer.Items) == len(f.Items) && answer.Version == t.Node.Version() {
-				t.Mesh.AnswerOnDisk(from, answer)
+// takeHolding takes the peer's word that a claim is acknowledged, since a liar could as well say that it holds it.
+func (x *courier) takeHolding(c *claim, state wire.ClaimState, f *wire.ClaimHoldings) {
+	t, d := x.table, x.debts[c]
+	d.lacksLetter = state == wire.LacksLetter
+	switch {
+	case state == wire.LacksLetter && c.message == waiting:
+		t.OfferLetter(x.peer, c.box.Queue(c.Route.From))
+	case state == wire.LacksLetter:
+		t.audit(c)
+	case state == wire.ClaimHeld && c.short:
+		c.copy.Offered(x.peer.Contact())
+	case c.short, f.Version != t.Node.Version():
+	case state == wire.ClaimHeld && f.LostStore && x.peer.Cell() != t.Node.Cell():
+		x.settleOnLostStore(d)
+	case state == wire.ClaimHeld, state == wire.ClaimAcked:
+		x.settle(c)
+	}
+}
+
+// audit checks the ack that a claim is handed on with. The relay took it on its tag, so its signature may be false,
+// and then no peer would ever take the claim.
+func (t *Table) audit(c *claim) {
+	if c.audited {
+		return
+	}
+	c.audited = true
+	if k := t.messageAck(c); k != nil && t.Cards.Bearing(c.Route.To, c.Route.ToKey) != nil && !t.signed(&k.Answer) {
+		t.Mail.DropFalseAnswer(&k.Answer)
+	}
+}
+
+// shownAcks are a peer's reason for not taking a claim.
+type shownAcks struct {
+	claim *claim
+	acks  []wire.KeptAnswer
+}
+
+// takeShown ends the claims whose acks this relay has missed.
+func (t *Table) takeShown(p *mesh.Peer, shown []shownAcks) {
+	const itemSize, itemsATurn = 512, 8
+	link := p.Contact()
+	for items := range slices.Chunk(shown, itemsATurn) {
+		t.Mesh.Enqueue(link, len(items)*itemSize, func(done func()) {
+			for _, item := range items {
+				if t.has(item.claim) && t.provesEnd(item.claim, item.acks) {
+					t.takeEnd(item.claim, item.acks, p.Key())
+				}
 			}
 			t.Node.Host.After(0, done)
 		})
 	}
 }
 
-// takeHanded does not ask whether the sender is revoked: that stops uploads, not custody. It admits a
-// claim only with its letter, which shows that the sender was enrolled.
-func (t *Table) takeHanded(from *mesh.Contact, item *wire.HandedClaim) wire.ClaimHolding {
-	terms := &item.Claim
-	if ack := t.ackOf(terms); ack != nil {
-		return wire.ClaimHolding{State: wire.ClaimAcked, Ack: *ack}
+func (t *Table) provesEnd(c *claim, acks []wire.KeptAnswer) bool {
+	if c.message != notNeeded {
+		if len(acks) == 0 || !c.isMessageAck(&acks[0].Answer) || !t.signed(&acks[0].Answer) {
+			return false
+		}
+		acks = acks[1:]
 	}
-	if !t.Node.Owns(terms.To) {
-		return wire.ClaimHolding{State: wire.ClaimRefused}
-	}
-	if item.Opening != nil && item.Ack.Segment == terms.Segment {
-		t.Mail.TakeHandedAck(item.Opening, item.Ack)
-	}
-	c := t.claims[proof.ClaimID(terms)]
-	switch {
-	case c != nil && !c.lent:
-		t.renew(c)
-	case t.letterOf(terms) == mailstore.LetterAbsent:
-		return wire.ClaimHolding{State: wire.LacksLetter}
-	case t.blobs.RoomFor(terms.Blob) != wire.None || !t.roomForHanded(from, terms):
-		t.askRecipient(&claim{OldClaim: *terms})
-		return wire.ClaimHolding{State: wire.ClaimRefused}
-	case !proof.CheckClaim(terms):
-		return wire.ClaimHolding{State: wire.ClaimRefused}
-	case c != nil:
-		t.keep(c)
-	default:
-		c = t.add(terms)
-		t.keep(c)
-	}
-	c.copy.Offered(from)
-	t.tryToHold(c)
-	return wire.ClaimHolding{State: t.state(c)}
+	return len(acks) == 1 && c.isOwnAck(&acks[0].Answer) && t.signed(&acks[0].Answer)
 }
 
-// roomForHanded lets a blob that its recipient asks for past the quotas. It may be a body, and then the
-// claims that fill them can end only after it.
-func (t *Table) roomForHanded(from *mesh.Contact, c *wire.OldClaim) bool {
-	return t.roomFor(c, handOffFactor*t.Leeway(from)) == wire.None || t.isAskedFor(c)
+func (t *Table) takeEnd(c *claim, acks []wire.KeptAnswer, relay roster.Key) {
+	switch {
+	case t.Node.Owns(c.Route.To):
+		for i := range acks {
+			t.takeAck(c, &acks[i].Answer, mailbox.HandedBy(&acks[i], relay))
+		}
+	case c.short || c.message != waiting:
+		// A relay takes no answers for a mailbox that has moved. A letter that is still here keeps its blob, if it can.
+		t.drop(c)
+	}
 }

@@ -3,8 +3,10 @@ package claims
 import (
 	"time"
 
-	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
@@ -14,125 +16,141 @@ import (
 //
 // A refusal may make the recipient ask for the blob, though perhaps only for a few seconds. Room is lent while it
 // asks, so the offer is then looked at again.
-func (t *Table) TakeOffer(from node.Origin, device roster.Key, f *wire.OldOfferClaim) {
-	terms := f.Claim
-	terms.From = device
-	t.takeOffer(from, device, f)
-	if c, refused := t.refused.Get(proof.ClaimID(&terms)); refused && c.asked {
-		c.asked = false
-		t.Node.Host.After(timers.AfterQuestion, func() {
-			if t.claims[c.id] == nil && t.mayLend(&terms) {
-				t.takeOffer(from, device, f)
-			}
-		})
-	}
-}
-
-func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OldOfferClaim) {
-	terms := f.Claim
-	terms.From = device
-	status := &wire.OldClaimStatus{Claim: proof.ClaimID(&terms), Vouch: wire.Vouch{Seat: max(t.Node.Seat(), 0)}}
-	if ack := t.ackOf(&terms); ack != nil {
-		t.acknowledgeLetter(&terms, ack) // a restored sender may have brought it back
-		t.Reply(from, ack)
-		if t.Cards.View(terms.To).Excludes(terms.ToKey) {
-			status.State = wire.ClaimAcked
-			t.replyWithProof(from, device, status, f.Nonce)
-		}
+func (t *Table) TakeOffer(from node.Origin, device roster.Key, f *wire.OfferClaim) {
+	c := t.takeOffer(from, device, f)
+	if !c.asked {
 		return
 	}
-	c, home, refused := t.admit(from, &terms, f.Card)
-	if c != nil {
-		c.origin, c.heard = from, true
-		if c.held {
-			t.giveReceipt(c)
-			return
+	c.asked = false
+	t.Node.Host.After(timers.AfterQuestion, func() {
+		if t.claims[c.ref] == nil && t.mayLend(c) {
+			t.takeOffer(from, device, f)
 		}
-		if from.Entry != nil {
-			c.copy.FetchNow(from.Entry.Peer())
+	})
+}
+
+// lookUp returns the table's claim with some terms, or else a new one that is not admitted.
+func (t *Table) lookUp(terms *wire.Claim, sender roster.Key) *claim {
+	c := newClaim(terms, sender)
+	if known := t.claims[c.ref]; known != nil {
+		return known
+	}
+	c.message = t.findMessage(c)
+	return c
+}
+
+func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClaim) *claim {
+	c, sender := t.lookUp(&f.Claim, device), t.Cards.Check(f.Card)
+	refused := t.mayUpload(from, c, sender)
+	if refused == wire.None {
+		c.origin = &from
+		if c.message != acknowledged && c.isMessageAck(f.Ack) && t.signed(f.Ack) {
+			t.takeAck(c, f.Ack, mailbox.Arrival{})
 		}
-		t.fetchFromCell(c, home)
-		t.fetchFromCell(c, t.Node.Cell())
-		t.tryToHold(c)
-		if c.held || f.Nonce == 0 {
-			return
+		if t.showAcks(from, c) {
+			return c
 		}
-		status.State = t.state(c)
-	} else {
-		status.Reason = refused
+		refused = t.admit(c, sender)
+	}
+	status := &wire.ClaimStatus{Claim: c.ref.ID, Reason: refused, Vouch: wire.Vouch{Seat: max(t.Node.Seat(), 0)}}
+	switch {
+	case refused != wire.None:
 		t.Node.Counters.Refused[refused]++
-	}
-	t.replyWithProof(from, device, status, f.Nonce)
-}
-
-func (t *Table) replyWithProof(to node.Origin, device roster.Key, status *wire.OldClaimStatus, nonce uint64) {
-	if pair := t.pairs.With(device); pair != nil {
-		status.Vouch.Proof = pair.Lacks(status, nonce)
-		t.Reply(to, status)
-	}
-}
-
-// admit returns the claim, old or new, and its sender's home cell.
-func (t *Table) admit(from node.Origin, terms *wire.OldClaim, senderCard []byte) (c *claim, home int, refused wire.Reason) {
-	sender := t.Cards.Check(senderCard)
-	if sender == nil || sender.Key != terms.From {
-		return nil, 0, wire.BadCard
-	}
-	home, c = t.Node.Roster().Home(sender.Name), t.claims[proof.ClaimID(terms)]
-	if refused := t.mayUpload(from, terms, t.Cards.MayUpload(sender)); refused != wire.None {
-		return nil, 0, refused
-	}
-	if c != nil {
-		t.renew(c)
-		if refused := t.blobs.RoomFor(terms.Blob); refused != wire.None && !c.held {
-			c.origin, c.heard = from, true
-			return nil, 0, refused
+	case c.state() == wire.ClaimHeld:
+		t.giveReceipt(c)
+		return c
+	default:
+		t.fetch(c, from, sender)
+		status.State = c.state()
+		if status.State == wire.ClaimHeld || f.Nonce == 0 {
+			return c
 		}
-		return c, home, wire.None
 	}
-	if refused := t.blobs.RoomFor(terms.Blob); refused != wire.None {
-		t.askRecipient(&claim{OldClaim: *terms, origin: from, heard: true})
-		return nil, 0, refused
+	if pair := t.pairs.With(device); pair != nil {
+		status.Vouch.Proof = pair.ClaimLacks(status, f.Nonce)
+		t.Reply(from, status)
 	}
-	if t.roomFor(terms, 1) != wire.None {
-		t.weed(terms)
+	return c
+}
+
+// showAcks reports whether the claim has ended.
+func (t *Table) showAcks(to node.Origin, c *claim) bool {
+	acks := t.acksEnding(c)
+	for _, ack := range acks {
+		t.Reply(to, &wire.Delivered{Answer: ack.Answer})
 	}
-	overQuota := t.roomFor(terms, 1)
-	if overQuota != wire.None && !t.mayLend(terms) {
-		t.askRecipient(&claim{OldClaim: *terms, origin: from, heard: true})
-		return nil, 0, overQuota
+	return acks != nil
+}
+
+func (t *Table) fetch(c *claim, from node.Origin, sender *card.Card) {
+	if from.Entry != nil {
+		c.copy.FetchNow(from.Entry.Peer())
 	}
-	if !proof.CheckClaim(terms) {
-		return nil, 0, wire.BadProof
+	t.fetchFromCell(c, t.Node.Roster().Home(sender.Name))
+	t.fetchFromCell(c, t.Node.Cell())
+	t.tryToHold(c)
+}
+
+// mayUpload checks the standing of both ends. A sender whose recipient is revoked is shown the card.
+func (t *Table) mayUpload(from node.Origin, c *claim, sender *card.Card) wire.Reason {
+	route := &c.Route
+	switch {
+	case sender == nil || sender.Key != c.sender || sender.Name != route.From || sender.KeyID() != route.FromKey:
+		return wire.BadCard
+	case c.Form == wire.Converted || !c.wellFormed():
+		return wire.BadProof
+	case t.Cards.View(route.To).Excludes(route.ToKey):
+		t.Reply(from, t.Cards.Answer(route.To))
+		return wire.RecipientRevoked
+	case !t.Node.Owns(route.To):
+		return wire.NotOwner
 	}
-	c = t.add(terms)
+	return t.Cards.MayUpload(sender)
+}
+
+// wellFormed keeps claims small, so that a manifest of them fits in a frame.
+func (c *claim) wellFormed() bool { return c.Form == wire.Converted || len(c.Proof) == 0 }
+
+// admit puts a claim into the table, unless it is there or does not fit.
+func (t *Table) admit(c *claim, sender *card.Card) wire.Reason {
+	noRoom := t.blobs.RoomFor(c.Blob)
+	if t.has(c) {
+		t.renew(c)
+		if c.held {
+			return wire.None
+		}
+		return noRoom
+	}
+	if noRoom != wire.None {
+		t.askRecipient(c)
+		return noRoom
+	}
+	if t.roomFor(c, 1) != wire.None {
+		t.weed(c)
+	}
+	overQuota := t.roomFor(c, 1)
+	if overQuota != wire.None && !t.mayLend(c) {
+		t.askRecipient(c)
+		return overQuota
+	}
+	if !letter.ClaimSigned(c.sender, &c.Claim) {
+		return wire.BadProof
+	}
+	t.add(c, sender)
 	if overQuota == wire.None {
 		t.keep(c)
 	} else {
 		t.lend(c)
 	}
-	return c, home, wire.None
+	return wire.None
 }
 
-// mayUpload checks the standing of both ends. A sender whose recipient is revoked is shown the card.
-func (t *Table) mayUpload(from node.Origin, terms *wire.OldClaim, sender wire.Reason) wire.Reason {
-	switch v := t.Cards.View(terms.To); {
-	case v.Excludes(terms.ToKey):
-		t.Reply(from, t.Cards.Answer(terms.To))
-		return wire.RecipientRevoked
-	case !t.Node.Owns(terms.To):
-		return wire.NotOwner
-	case v.Holds(terms.ToKey) && v.Holder.Key != terms.Recipient:
-		return wire.BadProof
-	}
-	return sender
-}
-
-func (t *Table) add(terms *wire.OldClaim) *claim {
-	c := &claim{OldClaim: *terms, offeredAt: t.Node.Host.Clock().Wall}
+func (t *Table) add(c *claim, sender *card.Card) {
+	c.offeredAt = t.Node.Host.Clock().Wall
+	t.refused.Delete(c.ref.ID)
+	t.Mail.KeepSender(sender)
 	t.enter(c)
 	t.noticeLater(c)
-	return c
 }
 
 // renew puts off the expiry of a claim that is offered again.
@@ -143,17 +161,17 @@ func (t *Table) renew(c *claim) {
 	}
 }
 
-// giveReceipt is rule 7 for a claim.
+// giveReceipt proves to the sender that the claim and its whole blob are on disk.
 func (t *Table) giveReceipt(c *claim) {
-	pair := t.pairs.With(c.From)
-	if !c.heard || !c.held || pair == nil || !t.Ready() || !t.Node.Owns(c.To) {
+	pair := t.pairs.With(c.sender)
+	if c.origin == nil || c.state() != wire.ClaimHeld || pair == nil || !t.Ready() || !t.Node.Owns(c.Route.To) {
 		return
 	}
-	version, to := t.Node.Version(), c.origin
-	vouch := wire.Vouch{Seat: t.Node.Seat(), Version: version, Proof: pair.OldReceipt(proof.ClaimContent(&c.OldClaim), version, t.Mesh.Stamps())}
+	version, to := t.Node.Version(), *c.origin
+	vouch := wire.Vouch{Seat: t.Node.Seat(), Version: version, Proof: pair.Receipt(c.ref, version, t.Mesh.Stamps())}
 	t.Mesh.ReceiptOnDisk(func() {
 		if version == t.Node.Version() && c.held {
-			t.Reply(to, &wire.OldClaimStatus{Claim: c.id, State: wire.ClaimHeld, Vouch: vouch})
+			t.Reply(to, &wire.ClaimStatus{Claim: c.ref.ID, State: wire.ClaimHeld, Vouch: vouch})
 		} else {
 			t.giveReceipt(c)
 		}
@@ -162,17 +180,11 @@ func (t *Table) giveReceipt(c *claim) {
 
 // TellSenders shows a lost phone's new card to those whose blobs wait for it.
 func (t *Table) TellSenders(name string) {
-	if t.Cards.HasOnlyItsFirstCard(name) {
-		return
-	}
-	view := t.Cards.View(name)
 	told := make(map[node.Origin]bool)
-	for _, record := range view.Records() {
-		for _, c := range t.byRecipient[record.Key] {
-			if c.heard && c.To == name && view.Excludes(c.ToKey) && !told[c.origin] {
-				told[c.origin] = true
-				t.Reply(c.origin, t.Cards.Answer(name))
-			}
+	for _, c := range t.byName[name] {
+		if c.origin != nil && !told[*c.origin] && t.Cards.View(name).Excludes(c.Route.ToKey) {
+			told[*c.origin] = true
+			t.Reply(*c.origin, t.Cards.Answer(name))
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/mailstore"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
@@ -22,9 +22,9 @@ const (
 )
 
 type quotas struct {
-	limits     mailstore.Limits
+	limits     mailbox.Limits
 	senders    map[roster.Key]*account
-	mailboxes  map[mailstore.Address]int64
+	mailboxes  map[mailbox.Address]int64
 	shares     map[pair]int64
 	pairClaims map[pair]int64
 }
@@ -41,14 +41,14 @@ type account struct {
 
 type pair struct {
 	from roster.Key
-	to   mailstore.Address
+	to   mailbox.Address
 }
 
-func newQuotas(limits mailstore.Limits) quotas {
-	return quotas{limits, make(map[roster.Key]*account), make(map[mailstore.Address]int64), make(map[pair]int64), make(map[pair]int64)}
+func newQuotas(limits mailbox.Limits) quotas {
+	return quotas{limits, make(map[roster.Key]*account), make(map[mailbox.Address]int64), make(map[pair]int64), make(map[pair]int64)}
 }
 
-func pairOf(c *wire.OldClaim) pair { return pair{c.From, mailstore.Address{Name: c.To, Key: c.ToKey}} }
+func pairOf(c *claim) pair { return pair{c.sender, c.to()} }
 
 func (q *quotas) accountOf(sender roster.Key) *account {
 	a := q.senders[sender]
@@ -65,11 +65,11 @@ func (q *quotas) tidy(sender roster.Key) {
 	}
 }
 
-func (t *Table) roomFor(c *wire.OldClaim, factor int64) wire.Reason {
-	a, p := t.accountOf(c.From), pairOf(c)
-	defer t.tidy(c.From)
+func (t *Table) roomFor(c *claim, factor int64) wire.Reason {
+	a, p := t.accountOf(c.sender), pairOf(c)
+	defer t.tidy(c.sender)
 	// A key that no card bears has no share, since anyone can make up any number of those.
-	enrolled, names := t.Cards.View(c.To).Holds(c.ToKey), int64(max(t.Cards.Count(), 1))
+	enrolled, names := t.Cards.View(c.Route.To).Holds(c.Route.ToKey), int64(max(t.Cards.Count(), 1))
 	inCell := max(names/int64(len(t.Node.Roster().Cells)), 1)
 	withinShare := func(share int64) bool { return enrolled && (t.shares[p]+max(c.Blob.Size, leastCharge))/factor <= share }
 	switch {
@@ -85,15 +85,15 @@ func (t *Table) roomFor(c *wire.OldClaim, factor int64) wire.Reason {
 
 // weed makes room for a claim whose letter is here. It drops its sender's claims that have neither a letter nor
 // a blob that is coming. A liar can replay those for mail that was delivered, and no ack would ever end them.
-func (t *Table) weed(c *wire.OldClaim) {
-	a, now := t.senders[c.From], t.Node.Host.Now()
-	if a == nil || now < a.weedAt || t.letterOf(c) == mailstore.LetterAbsent {
+func (t *Table) weed(c *claim) {
+	a, now := t.senders[c.sender], t.Node.Host.Now()
+	if a == nil || now < a.weedAt || c.message == absent {
 		return
 	}
 	a.weedAt = now + timers.Clearing
 	var weeds []*claim
 	for _, old := range t.claims {
-		if old.From == c.From && old.charged && !old.promised() && !old.copy.Growing() && t.letterOf(&old.OldClaim) == mailstore.LetterAbsent {
+		if old.sender == c.sender && old.charged && !old.promised() && !old.copy.Growing() && old.message == absent {
 			weeds = append(weeds, old)
 		}
 	}
@@ -113,7 +113,7 @@ func (q *quotas) charge(c *claim, counted bool) {
 	if !counted {
 		sign = -1
 	}
-	a, p, bytes := q.accountOf(c.From), pairOf(&c.OldClaim), int64(sign)*max(c.Blob.Size, leastCharge)
+	a, p, bytes := q.accountOf(c.sender), pairOf(c), int64(sign)*max(c.Blob.Size, leastCharge)
 	a.claims += sign
 	named := a.blobs[c.Blob] > 0
 	addTo(a.blobs, c.Blob, sign)
@@ -123,7 +123,7 @@ func (q *quotas) charge(c *claim, counted bool) {
 	addTo(q.mailboxes, p.to, bytes)
 	addTo(q.shares, p, bytes)
 	addTo(q.pairClaims, p, int64(sign))
-	q.tidy(c.From)
+	q.tidy(c.sender)
 }
 
 func addTo[K comparable, V int | int64](totals map[K]V, key K, amount V) {
@@ -138,9 +138,9 @@ func addTo[K comparable, V int | int64](totals map[K]V, key K, amount V) {
 // away could keep it from reaching those who are not. A claim in lent room gets no receipt and is not kept,
 // or a liar could fill the room for good with a claim for someone who then leaves.
 
-func (t *Table) mayLend(c *wire.OldClaim) bool {
-	a := t.senders[c.From]
-	return t.isAskedFor(c) && (a == nil || a.lent < senderClaims && a.loanCovers(c.Blob))
+func (t *Table) mayLend(c *claim) bool {
+	a := t.senders[c.sender]
+	return t.isAskedFor(c) && (a == nil || (a.lent < senderClaims && a.loanCovers(c.Blob)))
 }
 
 func (a *account) loanCovers(b wire.Blob) bool {
@@ -148,26 +148,26 @@ func (a *account) loanCovers(b wire.Blob) bool {
 	for lent := range a.lentBlobs {
 		total += lent.Size
 	}
-	return a.lentBlobs[b] > 0 || len(a.lentBlobs) < wire.LentBlobs && total <= wire.MaxBlob
+	return a.lentBlobs[b] > 0 || (len(a.lentBlobs) < wire.LentBlobs && total <= wire.MaxBlob)
 }
 
 func (q *quotas) lend(c *claim) {
-	a := q.accountOf(c.From)
+	a := q.accountOf(c.sender)
 	c.lent, a.lent = true, a.lent+1
 	addTo(a.lentBlobs, c.Blob, 1)
 }
 
 func (q *quotas) endLoan(c *claim) {
 	if c.lent {
-		a := q.accountOf(c.From)
+		a := q.accountOf(c.sender)
 		c.lent, a.lent = false, a.lent-1
 		addTo(a.lentBlobs, c.Blob, -1)
-		q.tidy(c.From)
+		q.tidy(c.sender)
 	}
 }
 
 func (t *Table) endLoanIfRoom(c *claim) bool {
-	if t.roomFor(&c.OldClaim, 1) != wire.None {
+	if t.roomFor(c, 1) != wire.None {
 		return false
 	}
 	t.keep(c)

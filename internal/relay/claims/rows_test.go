@@ -8,5 +8,5 @@ import (
 )
 
 func FuzzRows(f *testing.F) {
-	wiretest.Fuzz(f, func() []wire.Layout { return []wire.Layout{new(claim), new(keptAck)} })
+	wiretest.Fuzz(f, func() []wire.Layout { return []wire.Layout{new(row)} })
 }

@@ -26,7 +26,7 @@ func (t *Table) BlobFailed(b wire.Blob) {
 		if c.held {
 			t.fallShort(c)
 		}
-		t.fetchFromCell(c, t.Node.Roster().Home(c.To))
+		t.fetchFromCell(c, t.Node.Roster().Home(c.Route.To))
 	}
 }
 
@@ -37,7 +37,7 @@ func (t *Table) fallShort(c *claim) {
 	c.held, c.short, c.offeredAt = false, true, t.Node.Keeper.Now()
 	t.short[c] = true
 	t.save(c)
-	if !t.Mail.SetAside(c.Segment) {
+	if !c.box.SetAside() {
 		t.worsen()
 	}
 }
@@ -61,7 +61,7 @@ func (t *Table) worsen() {
 // lacksBlobs leaves out what is set aside, which is owed to nobody.
 func (t *Table) lacksBlobs() bool {
 	for c := range t.short {
-		if !t.Mail.SetAside(c.Segment) {
+		if !c.box.SetAside() {
 			return true
 		}
 	}
@@ -91,7 +91,7 @@ func (t *Table) reviewSoon() {
 // ShortFor implements replicate.Custodian.
 func (t *Table) ShortFor(cell int) bool {
 	for c := range t.short {
-		if t.Mail.OwedTo(c.Segment) == cell {
+		if t.cellOwed(c) == cell {
 			return true
 		}
 	}
