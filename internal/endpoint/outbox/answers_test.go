@@ -1,0 +1,120 @@
+package outbox
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+func TestSavedTakesTwoOwnersAndCoversTheLettersBefore(t *testing.T) {
+	r := start(t)
+	letters := r.write("one", "two", "three")
+	r.vouchFor(letters[2], 0, 0)
+	r.wantStates(queued, queued, queued)
+	r.vouchFor(letters[1], 2)
+	r.wantStates(saved, saved, queued)
+	owners := r.Home().Relays
+	r.Expect(slices.Equal(r.events[0].Relays, []string{owners[0].Name, owners[2].Name}), "the event names %v", r.events[0].Relays)
+	r.crash()
+	r.wantStates(saved, saved, queued)
+}
+
+func TestReceiptsWaitForAFreshnessProof(t *testing.T) {
+	r := start(t)
+	r.gate.unvouched = true
+	r.vouchFor(r.write("text")[0], 0, 1)
+	r.wantStates(queued)
+	r.gate.unvouched = false
+	r.CountReceipts()
+	r.wantStates(saved)
+}
+
+func TestReceiptsDoNotPairAcrossAnOwnersRestart(t *testing.T) {
+	var s transfer
+	s.takeReceipt(0, receipt{5, proof.Stamps{1, 0}})
+	s.takeReceipt(1, receipt{5, proof.Stamps{0, 2}})
+	if s.confirmed != 0 {
+		t.Error("receipts whose stamps differ make a pair")
+	}
+	s.takeReceipt(0, receipt{4, proof.Stamps{2, 0}})
+	if s.confirmed != 4 {
+		t.Errorf("%d letters are confirmed, want 4", s.confirmed)
+	}
+}
+
+func TestAFalseAckIsDisputedAndDeliversNothing(t *testing.T) {
+	r := start(t)
+	ack := r.bilal.sign(wire.Acked, refOf(r.write("text")[0]))
+	ack.Sig[0]++
+	r.hear(&wire.Delivered{Answer: ack})
+	r.Expect(await[*wire.Dispute](r, 0).OfAnswer, "the dispute is not of an answer")
+	r.wantStates(queued)
+}
+
+func TestAnAckDeliversOnlyItsOwnMessageAndTheLostOnesAreChased(t *testing.T) {
+	r := start(t)
+	letters := r.write("one", "two")
+	r.vouchFor(letters[1], 0, 1)
+	r.answer(r.bilal, wire.Acked, letters[1])
+	r.wantStates(saved, delivered)
+	offer := await[*wire.Offer](r, 3*second)
+	r.Expect(slices.Equal(offer.Refs, []wire.Ref{refOf(letters[0])}), "the offer is of %v", offer.Refs)
+}
+
+// saveMany has so many texts saved, and returns their letters.
+func (r *rig) saveMany(count int) (letters []*wire.Upload) {
+	for i := range count {
+		letters = append(letters, r.write(fmt.Sprint(i))...)
+		r.vouchFor(letters[i], 0, 1)
+	}
+	return letters
+}
+
+func TestAPollNamesTwoLettersAndGoesOnWhileAcksCome(t *testing.T) {
+	r := start(t)
+	r.saveMany(60)
+	var sizes []int
+	for offers := []*wire.Offer{await[*wire.Offer](r, 10*second)}; len(offers) > 0; offers = only[*wire.Offer](r.sent()) {
+		sizes = append(sizes, len(offers[0].Refs))
+		for _, ref := range offers[0].Refs {
+			r.hear(&wire.Delivered{Answer: r.bilal.sign(wire.Acked, ref)})
+		}
+	}
+	r.Expect(slices.Equal(sizes, []int{2, 4, 16, 24, 14}), "the offers had %v letters", sizes)
+	r.wantStates(slices.Repeat([]report.State{delivered}, 60)...)
+}
+
+func (r *rig) want(offer *wire.Offer, seat int, refs ...wire.Ref) {
+	f := &wire.Want{From: "amina", To: "bilal", Refs: refs}
+	f.Vouches = []wire.Vouch{{Seat: seat, Proof: r.pair(seat).Want(f, offer.Nonce)}}
+	r.hear(f)
+}
+
+func TestSavedLettersGoUpAgainOnlyForTwoOwnersAndWithTheAckBefore(t *testing.T) {
+	r := start(t)
+	letters := r.saveMany(4)
+	r.answer(r.bilal, wire.Acked, letters[0])
+	r.crash()
+	offer := await[*wire.Offer](r, second)
+	r.want(offer, 0, offer.Refs...)
+	r.want(offer, 0, offer.Refs...)
+	r.Expect(len(r.uploads()) == 0, "one owner's want is served")
+	r.want(offer, 1, offer.Refs...)
+	again := r.uploads()
+	r.wantChain(again, 3)
+	before := again[0].Before
+	r.Expect(refOf(again[0]) == refOf(letters[1]) && before != nil && before.Ref.ID == letters[0].Letter.ID, "the first to go again is %+v", again[0])
+}
+
+func TestOwnersThatLackOnlyTheLastOfferedLetterGetThoseThatTheOfferSkipped(t *testing.T) {
+	r := start(t)
+	letters := r.saveMany(4)
+	offer := await[*wire.Offer](r, 10*second)
+	r.want(offer, 1, offer.Refs[1])
+	r.want(offer, 2, offer.Refs[1])
+	r.wantChain(append(letters[:1], r.uploads()...), 4)
+}

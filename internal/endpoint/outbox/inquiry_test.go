@@ -1,0 +1,85 @@
+package outbox
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// reply has an owner say that it counts some of the first phone's answers.
+func (r *rig) reply(ask *wire.Ask, seat int, answers ...wire.Answer) {
+	f := &wire.Reply{Question: ask.Question, Cards: [][]byte{r.bilal.card.Bytes()}}
+	for _, a := range answers {
+		f.Answers = append(f.Answers, wire.KeptAnswer{Answer: a, Counts: true})
+	}
+	f.Vouches = []wire.Vouch{{Seat: seat, Proof: r.pair(seat).Reply(ask, f)}}
+	r.hear(f)
+}
+
+func TestAReplacementIsSentWhatTwoOwnersDoNotCallTaken(t *testing.T) {
+	r := start(t)
+	letters := r.saveMany(3)
+	next := r.enrol(2)
+	ask := await[*wire.Ask](r, second)
+	taken, stolen := r.bilal.sign(wire.Acked, refOf(letters[0])), r.bilal.sign(wire.Acked, refOf(letters[1]))
+	r.hear(&wire.Delivered{Answer: stolen})
+	r.reply(ask, 0, taken, stolen)
+	r.reply(ask, 0, taken, stolen)
+	r.reply(ask, 1, taken)
+	r.Expect(len(r.uploads()) == 0, "letters leave while two owners differ")
+	r.wantStates(saved, saved, saved)
+
+	r.reply(ask, 2, taken)
+	again := r.uploads()
+	r.wantChain(again, 2)
+	r.wantStates(delivered, queued, queued)
+	l := again[0].Letter
+	r.Expect(l.ToKey == next.KeyID() && l.Again && l.After.IsZero() && l.Date == letters[1].Letter.Date, "the first for the new phone is %+v", l)
+}
+
+func TestTwoOwnersThatDifferWaitForTheThirdOnlySoLong(t *testing.T) {
+	r := start(t)
+	letters := r.saveMany(1)
+	r.enrol(2)
+	ask := await[*wire.Ask](r, second)
+	r.reply(ask, 0, r.bilal.sign(wire.Acked, refOf(letters[0])))
+	r.reply(ask, 1)
+	for began := r.Now(); len(r.uploads()) == 0; r.Run(second) {
+		if r.Now() > began+thirdOwnerWait+10*second {
+			t.Fatal("nothing is sealed for the new phone")
+		}
+	}
+	r.wantStates(queued)
+}
+
+func TestAFalseAckCountsOnNobodysWord(t *testing.T) {
+	r := start(t)
+	ack := r.bilal.sign(wire.Acked, refOf(r.saveMany(1)[0]))
+	ack.Sig[0]++
+	r.enrol(2)
+	ask := await[*wire.Ask](r, second)
+	r.reply(ask, 0, ack)
+	r.reply(ask, 1, ack)
+	r.wantChain(r.uploads(), 1)
+}
+
+func TestAMessageGoesWholeToAReplacementUnlessItsClaimsWereAnsweredToo(t *testing.T) {
+	for _, fetched := range []bool{false, true} {
+		r := start(t)
+		body := r.write(string(make([]byte, 10_000)))[0]
+		r.answer(r.bilal, wire.Acked, body)
+		r.enrol(2)
+		ask := await[*wire.Ask](r, second)
+		var answers []wire.Answer
+		if fetched {
+			answers = append(answers, r.bilal.sign(wire.FileCame, wire.Ref{ID: letter.ClaimID(r.key(), body.Letter.ID, r.waiting[1].claims[0].blob)}))
+		}
+		r.reply(ask, 0, answers...)
+		r.reply(ask, 1, answers...)
+		again := r.uploads()
+		state := r.List(0, 1)[0].State
+		r.Expect((len(again) == 0) == fetched && (state == report.Delivered) == fetched, "fetched is %v, and it is %v after %d more letters", fetched, state, len(again))
+	}
+}
