@@ -1,4 +1,4 @@
-# Parts of a body stayed after everything was deleted
+# Parts of a body stayed after everything was deleted (N26)
 
 **Who found it.** An independent test of the core under load, once, in a network that was upgraded from 1.0.0.
 
@@ -10,10 +10,10 @@ The parts also stayed if the message came whole under a later sealing, and then 
 
 **Fix.** A body that comes whole takes with it the parts of its earlier sealings.
 
-**Open.** If the rest never comes, the parts stay, up to eight messages for each sender's key. No deleted message is among them.
-`TestKnownTheBeginningOfABodyThatCanNeverEndIsErased` shows it.
+**If the rest never comes (N26).** The parts used to stay for good, where no user could see or delete them. Now, once an hour has passed without a new part and the device
+is connected, they move into the inbox as a message that is `incomplete`. It shows no text, and deleting it erases them. If the rest comes after all, the whole message takes its place.
 
 **Dropped.** Erasing them after some time, or when their sender is revoked. They have been acknowledged, so this device has their only copy, and the rest may be saved at relays that it cannot reach yet.
 A revocation does not end saved mail, and a device can't know that no more of it will come.
 
-**Tests.** `leftparts_test.go` in `endpoint`.
+**Tests.** `parts_test.go` in `endpoint/legacy`.
