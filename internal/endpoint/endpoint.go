@@ -6,6 +6,7 @@
 //	directory   finds and keeps cards
 //	outbox      stores, seals and uploads messages until they are delivered
 //	inbox       takes in and answers what is delivered, and finds out that the device went back
+//	legacy      opens the mail of earlier releases for it
 //	shelf       keeps blobs: attachments and large bodies
 //	bulk        moves them over the link
 //	fetch       gets those that received letters name
@@ -13,6 +14,7 @@
 //	index       finds mail by conversation, recipient, post or text
 //	teams       keeps and spreads the lists of teams
 //	neighbours  passes rosters between devices
+//	versions    notes that the relays are too old or too new
 //
 // Each part owns its state. It may call the parts that it imports, and reaches the others only
 // through the hooks that assemble gives it. Packages env, report, rows and timers are shared by all.
@@ -27,12 +29,14 @@ import (
 	"tideline.example/driftwood/internal/endpoint/fresh"
 	"tideline.example/driftwood/internal/endpoint/inbox"
 	"tideline.example/driftwood/internal/endpoint/index"
+	"tideline.example/driftwood/internal/endpoint/legacy"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/neighbours"
 	"tideline.example/driftwood/internal/endpoint/outbox"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/endpoint/teams"
+	"tideline.example/driftwood/internal/endpoint/versions"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/proof"
@@ -69,6 +73,8 @@ type Endpoint struct {
 	cards      *directory.Directory
 	outbox     *outbox.Outbox
 	inbox      *inbox.Inbox
+	legacy     *legacy.Reader
+	versions   *versions.Watch
 	expiry     *expiry.Schedule
 	neighbours *neighbours.Set
 	index      *index.Index
@@ -124,6 +130,7 @@ func New(config Config) (*Endpoint, error) {
 	e.inbox.ReadKept()
 	if !e.offline {
 		e.inbox.Start()
+		e.legacy.Start()
 		e.fresh.Start(config.Brief)
 		e.links.FollowRoster()
 		e.links.Tend()
@@ -203,6 +210,11 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 		TeamNews: e.teams.TakeNews,
 		Annotate: e.teams.Annotate,
 	})
+	e.legacy = legacy.NewReader(e.env, legacy.Hooks{
+		Owners: e.inbox.Owners, Gap: e.inbox.ReportGap, WentBack: e.inbox.WentBack, Add: e.inbox.Add, Remove: e.inbox.Remove,
+	})
+	e.inbox.UseLegacy(e.legacy)
+	e.versions = versions.Load(e.env)
 }
 
 // trustChanged follows a new roster, or a change in what the clock allows.
@@ -232,6 +244,7 @@ func (e *Endpoint) trustChanged(former *roster.Bundle) {
 // Opened implements host.Machine.
 func (e *Endpoint) Opened(link host.Link) {
 	if p := e.links.Find(link); p != nil {
+		e.versions.Dialled(p.Relay().Key, nil)
 		e.links.Opened(p)
 	} else {
 		e.neighbours.Opened(link)
@@ -242,7 +255,9 @@ func (e *Endpoint) Opened(link host.Link) {
 func (e *Endpoint) Closed(link host.Link, err error) {
 	if p := e.links.Find(link); p != nil {
 		e.env.Log.Debug("lost a relay", "relay", p.Relay().Name, "error", err)
+		e.versions.Dialled(p.Relay().Key, err)
 		e.links.Fail(p)
+		e.reportStatus()
 	} else {
 		e.neighbours.Closed(link)
 	}
@@ -272,6 +287,11 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	case *wire.Welcome:
 		e.links.TakeWelcome(p, f)
 		e.inbox.TakeWelcome(p)
+		if p.Ready() {
+			e.legacy.Survey(p)
+		}
+	case *wire.LegacyAcks:
+		e.legacy.TakeAcks(p, f)
 	case *wire.Cards:
 		e.cards.TakeCards(p, f)
 	case *wire.Unknown:

@@ -85,6 +85,8 @@ func (e *Endpoint) Status() Status {
 	switch standing := e.cards.Own().Standing(e.env.Roster()); {
 	case e.cards.Revoked():
 		status.Cause = ErrRevoked.Error() + ": ask an operator to enrol it again"
+	case e.versions.Advice() != "":
+		status.CanSend, status.Cause = false, e.versions.Advice()
 	case gate.Advice() != "" && gate.Cause != trust.Storing:
 		status.Cause = gate.Advice()
 	case e.env.Store.Failing() != nil:

@@ -13,6 +13,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/index"
+	"tideline.example/driftwood/internal/endpoint/legacy"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
@@ -133,7 +134,10 @@ func (h *held) convertMail(from, to string) error {
 		if err := h.copySent(mail); err != nil {
 			return err
 		}
-		// The first start must find nothing left to build, since there is then no way back.
+		// The first start must find nothing left to convert or to build, since there is then no way back.
+		if err := h.upgradeFirstStore(mail); err != nil {
+			return err
+		}
 		err = withStore(mail, func(store host.Store) {
 			index.New(&env.Env{Store: store}, rows.LoadCounts(store), index.Hooks{}).Build(false)
 		})
@@ -156,7 +160,7 @@ type upgrading struct{ kv.Backend }
 func (u upgrading) Commit(writes []kv.Write) error {
 	var upgraded []kv.Write
 	for _, w := range writes {
-		rows.Upgrade(w.Key, w.Value, time.Now(), func(key, value []byte) { upgraded = append(upgraded, kv.Write{Key: key, Value: value}) })
+		legacy.UpgradeRow(w.Key, w.Value, time.Now(), func(key, value []byte) { upgraded = append(upgraded, kv.Write{Key: key, Value: value}) })
 	}
 	return u.Backend.Commit(upgraded)
 }

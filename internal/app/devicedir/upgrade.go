@@ -37,6 +37,20 @@ func upgradeStore(mail kv.Backend, own *card.Identity) (upgraded bool, err error
 	return err == nil, err
 }
 
+// upgradeFirstStore is for a folder of 1.0.0, whose identity is converted only after its mail.
+func (h *held) upgradeFirstStore(mail kv.Backend) error {
+	data, err := os.ReadFile(h.path(identityFile))
+	if err != nil {
+		return err
+	}
+	own, err := card.ParseIdentity(data)
+	if err != nil {
+		return h.lost(identityFile, err)
+	}
+	_, err = upgradeStore(mail, own)
+	return err
+}
+
 // openUpgraded is openMail for a device that is about to run.
 func (h *held) openUpgraded(own *card.Identity) (*sqlitekv.DB, error) {
 	mail, err := h.openMail()

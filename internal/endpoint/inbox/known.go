@@ -93,7 +93,8 @@ func (l ledger) putCorrespondent(name string, v correspondent) {
 // which came in time is in time too. No date above now is remembered, or a thief's could make all true mail late.
 func (v *correspondent) take(l *wire.Letter, passed bool, now wire.Date) (late bool) {
 	follows := !l.After.IsZero() && l.After.ID == v.last && !v.lastLate
-	late = passed || (l.Date < min(v.highest, now) && !follows)
+	// A converted letter may have been passed over only by its own new sealing. Its date tells whether it is late.
+	late = (passed && l.Form != wire.Converted) || (l.Date < min(v.highest, now) && !follows)
 	v.highest, v.last, v.lastLate = max(v.highest, min(l.Date, now)), l.ID, late
 	return late
 }

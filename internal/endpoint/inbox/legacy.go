@@ -14,6 +14,9 @@ type Legacy interface {
 	// AskAbout is called for each letter that opens, and again once its large body is in m. It returns nil for ordinary
 	// mail. Otherwise the letter waits until the owners have been asked about these ids too.
 	AskAbout(l *wire.Letter, from *card.Card, m *rows.Message) []wire.ID
+	// IsRepeat reports whether Take would hide such a letter. It is asked before the large body is fetched, which the
+	// relays may no longer have.
+	IsRepeat(l *wire.Letter, from *card.Card, m *rows.Message, evidence Evidence) bool
 	// Take decides on such a letter in its turn, in the transaction that stores its id. It may change m. Unless the
 	// letter must wait, the inbox also notes and acknowledges the ids that it returns.
 	Take(l *wire.Letter, from *card.Card, m *rows.Message, evidence Evidence) (verdict Verdict, alsoAck []wire.ID)
@@ -40,12 +43,8 @@ type Evidence struct {
 // UseLegacy must come before Start. Without it, converted letters wait.
 func (in *Inbox) UseLegacy(l Legacy) { in.legacy = l }
 
-// Review looks again at a name's waiting letters, since Legacy may now have another verdict.
-func (in *Inbox) Review(from string) {
-	if q := in.queues[from]; q != nil {
-		in.reviewSoon(q)
-	}
-}
+// Owners lists the ways to the owners that serve the device now.
+func (in *Inbox) Owners() []Way { return in.owners.ways() }
 
 // Add lists what is left of an old message.
 func (in *Inbox) Add(m *rows.Message) (pos uint64) {

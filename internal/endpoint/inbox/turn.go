@@ -141,6 +141,7 @@ func (in *Inbox) decide(q *queue, h *held) state {
 	case h.contents == falseSeal:
 		in.refuse(q, h)
 		return ready
+	case h.isLegacy && in.legacy.IsRepeat(h.letter, h.from, &h.message, in.evidenceFor(q, h)):
 	case !in.hasRoom(h):
 		return awaitsRoom
 	case !in.files.fillBody(h):
@@ -214,16 +215,20 @@ func (in *Inbox) consultLegacy(h *held) {
 	h.askAbout(ids)
 }
 
+func (in *Inbox) evidenceFor(q *queue, h *held) Evidence {
+	return Evidence{
+		Mine:       func(id wire.ID) bool { return in.ledger.knows(q.name, id) },
+		Formers:    func(id wire.ID) bool { return in.isCounted(h, id) },
+		AllReplied: in.countReplies(h) == len(in.env.Home().Relays),
+	}
+}
+
 func (in *Inbox) decideLegacy(q *queue, h *held) state {
 	in.consultLegacy(h)
 	if in.lacksReplies(q, h) {
 		return awaitsReplies
 	}
-	verdict, alsoAck := in.legacy.Take(h.letter, h.from, &h.message, Evidence{
-		Mine:       func(id wire.ID) bool { return in.ledger.knows(q.name, id) },
-		Formers:    func(id wire.ID) bool { return in.isCounted(h, id) },
-		AllReplied: in.countReplies(h) == len(in.env.Home().Relays),
-	})
+	verdict, alsoAck := in.legacy.Take(h.letter, h.from, &h.message, in.evidenceFor(q, h))
 	if verdict == Wait {
 		if h.retry.due(in.env.Now(), in.links.Budget().RetryTimeout()) {
 			clear(h.replies)

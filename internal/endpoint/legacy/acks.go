@@ -3,6 +3,7 @@ package legacy
 import (
 	"slices"
 
+	"tideline.example/driftwood/internal/endpoint/inbox"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
@@ -25,12 +26,12 @@ type word struct {
 // mostWordsEach is for one relay and one subject, which seldom has an ack by more than one key.
 const mostWordsEach = 4
 
-func (w *words) add(relay roster.Key, ack wire.LegacyAck) {
+func (w *words) add(relay roster.Key, ack wire.LegacyAck) (isFirst bool) {
 	own := 0
 	for i, earlier := range *w {
 		if earlier.relay == relay && earlier.toKey == ack.ToKey {
 			(*w)[i].count = max(earlier.count, ack.Count)
-			return
+			return false
 		} else if earlier.relay == relay {
 			own++
 		}
@@ -38,6 +39,7 @@ func (w *words) add(relay roster.Key, ack wire.LegacyAck) {
 	if own < mostWordsEach {
 		*w = append(*w, word{relay, ack.ToKey, ack.Count})
 	}
+	return own < mostWordsEach
 }
 
 // agreed is the highest count that two of a cell's relays give for one of some keys.
@@ -110,18 +112,25 @@ func (r *Reader) noteLost(from string, subject wire.ID, count uint64) {
 }
 
 // TakeAcks takes what an owner shows before a Reply, or a page of the survey.
-func (r *Reader) TakeAcks(p *links.Path, f *wire.LegacyAcks) {
-	if !p.AtHome() {
+func (r *Reader) TakeAcks(way inbox.Way, f *wire.LegacyAcks) {
+	relay, isOwner := way.Owner()
+	if !isOwner {
 		return
 	}
 	if f.Edition == surveyEdition {
-		r.takeSurveyPage(p, f)
+		r.takeSurveyPage(way, relay, f)
 		return
 	}
+	news := false
 	for _, ack := range f.Items {
-		if said, expected := r.words.Get(ack.Subject); expected {
-			said.add(p.Relay().Key, ack)
+		if said, expected := r.words.Get(ack.Subject); expected && said.add(relay, ack) {
+			news = true
 		}
+	}
+	if news {
+		way.Account(f, links.Needed)
+	} else {
+		way.Account(f, links.Stale)
 	}
 }
 
@@ -151,18 +160,19 @@ func (s *survey) start(store host.Store) {
 	}
 }
 
-// Survey follows a relay's welcome.
-func (r *Reader) Survey(p *links.Path) {
-	if r.survey.said != nil && p.AtHome() && p.Ready() && !slices.Contains(r.survey.done, p.Relay().Key) {
-		p.Send(&wire.WantLegacyAcks{Edition: surveyEdition})
+// Survey follows the welcome of a relay that is ready.
+func (r *Reader) Survey(way inbox.Way) {
+	if relay, isOwner := way.Owner(); isOwner && r.survey.said != nil && !slices.Contains(r.survey.done, relay) {
+		way.Send(&wire.WantLegacyAcks{Edition: surveyEdition})
 	}
 }
 
-func (r *Reader) takeSurveyPage(p *links.Path, f *wire.LegacyAcks) {
-	s, relay := &r.survey, p.Relay().Key
+func (r *Reader) takeSurveyPage(way inbox.Way, relay roster.Key, f *wire.LegacyAcks) {
+	s := &r.survey
 	if s.said == nil || slices.Contains(s.done, relay) {
 		return
 	}
+	way.Account(f, links.Needed)
 	s.listed[relay] += len(f.Items) + 1
 	for _, ack := range f.Items {
 		key := surveyed{ack.From, ack.Subject}
@@ -179,7 +189,7 @@ func (r *Reader) takeSurveyPage(p *links.Path, f *wire.LegacyAcks) {
 		}
 	}
 	if f.Next != nil && s.listed[relay] < mostSurveyed {
-		p.Send(&wire.WantLegacyAcks{Edition: surveyEdition, Next: f.Next})
+		way.Send(&wire.WantLegacyAcks{Edition: surveyEdition, Next: f.Next})
 		return
 	}
 	s.done = append(s.done, relay)

@@ -202,7 +202,7 @@ func (r *Reader) listStalled() {
 	for _, m := range all {
 		var stall stallRow
 		record.Get(r.env.Store, m.key(stalledTable), &stall)
-		stalled := r.env.Host.Clock().Wall.Sub(stall.movedAt).Abs() >= stalledAfter && r.hooks.Connected()
+		stalled := r.env.Host.Clock().Wall.Sub(stall.movedAt).Abs() >= stalledAfter && len(r.hooks.Owners()) > 0
 		if !stalled || isEmpty(r.env.Store, m.key(partTable)) {
 			continue
 		}

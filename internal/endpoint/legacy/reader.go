@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/inbox"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -25,12 +26,11 @@ import (
 
 // Hooks connect a Reader to the rest of the endpoint.
 type Hooks struct {
-	Connected func() bool        // some home relay serves the device
-	AskOwners func(f wire.Frame) // sends a frame to each that does
-	Gap       func(from string)  // some of a name's mail is missing from the inbox
-	WentBack  func()             // another copy of this store has taken mail
-	Add       func(m *rows.Message) (pos uint64)
-	Remove    func(pos uint64)
+	Owners   func() []inbox.Way // those that serve the device now
+	Gap      func(from string)  // some of a name's mail is missing from the inbox
+	WentBack func()             // another copy of this store has taken mail
+	Add      func(m *rows.Message) (pos uint64)
+	Remove   func(pos uint64)
 }
 
 // A Reader is an inbox.Legacy.
@@ -162,24 +162,24 @@ func claimIDs(l *wire.Letter, sender roster.Key, f *former, blob wire.Blob) []wi
 
 // Take decides on a letter for which AskAbout gave ids, in its turn and once the owners have replied. It gives the
 // message its old id.
-func (r *Reader) Take(l *wire.Letter, sender *card.Card, m *rows.Message, ev inboxEvidence) (v inboxVerdict, alsoAck []wire.ID) {
+func (r *Reader) Take(l *wire.Letter, sender *card.Card, m *rows.Message, ev inbox.Evidence) (v inbox.Verdict, alsoAck []wire.ID) {
 	if l.Form == wire.Converted {
 		return r.takeConverted(l, sender, m, ev)
 	}
 	if r.IsRepeat(l, sender, m, ev) {
 		// Its fingerprint is not noted, or a thief could suppress the old letter by naming a place that was taken.
-		return inboxHide, nil
+		return inbox.Hide, nil
 	}
 	f, _ := formerIn(m.Fields)
 	written := f.asWritten(m)
 	m.ID, m.LongID, m.Fields = f.id, wire.ID{}, without(m.Fields, label.Former)
 	r.dropPartsOf(sender.Key, written)
-	return inboxShow, []wire.ID{fingerprintOf(sender.Key, written)}
+	return inbox.Show, []wire.ID{fingerprintOf(sender.Key, written)}
 }
 
 // IsRepeat reports whether the message of such a letter has come before, in either form. If its large body is not
 // in m yet, a no is not final.
-func (r *Reader) IsRepeat(l *wire.Letter, sender *card.Card, m *rows.Message, ev inboxEvidence) bool {
+func (r *Reader) IsRepeat(l *wire.Letter, sender *card.Card, m *rows.Message, ev inbox.Evidence) bool {
 	if l.Form != wire.Converted {
 		f, _ := formerIn(m.Fields)
 		written := f.asWritten(m)
@@ -220,7 +220,7 @@ func (r *Reader) wasTakenHere(sender *card.Card, written *rows.Message, f *forme
 }
 
 // predecessorHad reports whether a former phone of this name had all of a resent message, its files included.
-func (r *Reader) predecessorHad(l *wire.Letter, sender roster.Key, written *rows.Message, f *former, ev inboxEvidence) bool {
+func (r *Reader) predecessorHad(l *wire.Letter, sender roster.Key, written *rows.Message, f *former, ev inbox.Evidence) bool {
 	hadLetter := ev.Formers(f.fingerprint) || slices.ContainsFunc(f.sealings, func(s sealing) bool {
 		return r.agreed(s.place.Segment.ID(), formerKeys) >= uint64(s.place.Number) || r.agreed(old.RunID(sender, s.run), formerKeys) >= s.run.Letters
 	})
@@ -230,10 +230,10 @@ func (r *Reader) predecessorHad(l *wire.Letter, sender roster.Key, written *rows
 	return hadLetter && !slices.ContainsFunc(written.Fields.Blobs(), lacked)
 }
 
-func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Message, ev inboxEvidence) (v inboxVerdict, alsoAck []wire.ID) {
+func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Message, ev inbox.Evidence) (v inbox.Verdict, alsoAck []wire.ID) {
 	o, err := r.open(l, sender)
 	if err != nil {
-		return inboxWait, nil // Open has passed it
+		return inbox.Wait, nil // Open has passed it
 	}
 	// The place's ack tells a restored phone that the next letter's turn has come. An old claim bears it too.
 	if !o.unguarded {
@@ -244,30 +244,30 @@ func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Messag
 		if complete {
 			r.dropPartsOf(sender.Key, whole)
 		}
-		return inboxHide, alsoAck
+		return inbox.Hide, alsoAck
 	}
 	if !r.hasTurn(o, sender.Name, ev) {
-		return inboxWait, nil
+		return inbox.Wait, nil
 	}
 	if !o.label.isLast() {
 		r.keepPart(o, sender)
-		return inboxHide, alsoAck
+		return inbox.Hide, alsoAck
 	}
 	if o.label.parts > 1 {
 		r.endParts(o, sender.Key)
 	}
 	if !complete {
 		r.hooks.Gap(sender.Name)
-		return inboxHide, alsoAck
+		return inbox.Hide, alsoAck
 	}
 	r.dropPartsOf(sender.Key, whole)
 	m.Body = whole.Body
-	return inboxShow, append(alsoAck, fingerprintOf(sender.Key, whole))
+	return inbox.Show, append(alsoAck, fingerprintOf(sender.Key, whole))
 }
 
 // hasTurn reports whether the letter before has been taken, or can never come. A saved letter's predecessor is on
 // an honest owner until it is acknowledged, so one that all three owners lack is gone.
-func (r *Reader) hasTurn(o *opened, from string, ev inboxEvidence) bool {
+func (r *Reader) hasTurn(o *opened, from string, ev inbox.Evidence) bool {
 	before, exists := o.before()
 	if !exists || r.placeTaken(from, before, ev) {
 		return true
@@ -280,7 +280,7 @@ func (r *Reader) hasTurn(o *opened, from string, ev inboxEvidence) bool {
 }
 
 // placeTaken reports whether this phone, or a lost copy of it, has taken some letter in a place.
-func (r *Reader) placeTaken(from string, p old.Place, ev inboxEvidence) bool {
+func (r *Reader) placeTaken(from string, p old.Place, ev inbox.Evidence) bool {
 	return ev.Mine(p.ID()) || r.segmentRow(from, p.Segment.ID()).count >= p.Number || r.lostCopyTook(from, p.Segment.ID(), uint64(p.Number))
 }
 
@@ -321,20 +321,11 @@ func (r *Reader) Knows(from string, id wire.ID) bool {
 	if r.segmentRow(from, segment).count >= number || r.lostCopyTook(from, segment, uint64(number)) {
 		return true
 	}
-	r.hooks.AskOwners(&wire.Ask{From: from, To: r.env.Identity.Name, IDs: []wire.ID{r.expect(segment)}})
+	if _, asked := r.words.Get(segment); asked {
+		return false
+	}
+	for _, way := range r.hooks.Owners() {
+		way.Send(&wire.Ask{From: from, To: r.env.Identity.Name, IDs: []wire.ID{r.expect(segment)}})
+	}
 	return false
 }
-
-type (
-	inboxEvidence struct {
-		Mine, Formers func(wire.ID) bool
-		AllReplied    bool
-	}
-	inboxVerdict int
-)
-
-const (
-	inboxShow inboxVerdict = iota
-	inboxHide
-	inboxWait
-)

@@ -2,15 +2,11 @@ package rows
 
 import (
 	"crypto/sha256"
-	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/label"
-	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/roster"
 )
 
 // A Trace is what lets a repeat be known after its message is deleted: a message's id, or the key
@@ -39,35 +35,6 @@ func (t *Trace) Code(c *wire.Coder) {
 func traceKey(table byte, of []byte) []byte {
 	sum := sha256.Sum256(of)
 	return record.Key(table, sum[:16])
-}
-
-// SeenKey names the trace of a received message.
-func SeenKey(from roster.Key, id proof.MessageID) []byte {
-	return traceKey(SeenTable, slices.Concat(from[:], id[:]))
-}
-
-// SeenPrefix begins both the SeenKey and the SaltedKey of every message with an id.
-func SeenPrefix(from roster.Key, id proof.MessageID) []byte { return SeenKey(from, id)[: 1+8 : 1+8] }
-
-// SaltedKey names the trace of a received message that has a salt. It covers all that the message says, but
-// for the mark of a break, which a cancellation may move.
-func SaltedKey(from roster.Key, m *Message) []byte {
-	fields := slices.DeleteFunc(slices.Clone(m.Fields), func(f label.Field) bool { return f.Kind == label.AfterBreak })
-	body := sha256.Sum256(m.Body)
-	said := Message{ID: m.ID, SentMs: m.SentMs, Body: body[:], Fields: fields, Unparsed: m.Unparsed}
-	sum := sha256.Sum256(wire.Marshal(slices.Concat(from[:], m.Salt[:]), (*saying)(&said)))
-	return append(SeenPrefix(from, m.ID), sum[:10]...)
-}
-
-// A saying is the layout that SaltedKey hashes, which can never change.
-type saying Message
-
-func (m *saying) Code(c *wire.Coder) {
-	c.Fixed(m.ID[:])
-	c.Count(&m.SentMs)
-	c.Bytes(&m.Body)
-	m.Fields.Code(c)
-	c.Flags(&m.Unparsed)
 }
 
 // SendKey names the trace of a send that was given a key.
@@ -101,30 +68,3 @@ func (t Trace) Put(store host.Store, key []byte, now, passed time.Time, keep fun
 		store.Delete(key)
 	}
 }
-
-// The first release kept these in place of traces, each with a hash of the body.
-const firstSeenTable, firstSendKeysTable = 's', 'y'
-
-// Upgrade gives put what this version keeps for a row of the first release.
-func Upgrade(key, value []byte, now time.Time, put func(key, value []byte)) {
-	const keySize, idSize = len(roster.Key{}), len(proof.MessageID{})
-	switch {
-	case key[0] == firstSeenTable && len(key) > keySize+idSize:
-		put(SeenKey(roster.Key(key[1:]), proof.MessageID(key[1+keySize:])), wire.Marshal(nil, &Trace{Day: dayOf(now)}))
-	case key[0] == firstSendKeysTable:
-		var first firstSendKey
-		if wire.Unmarshal(value, &first) == nil {
-			put(SendKey(string(key[1:])), wire.Marshal(nil, &Trace{Day: dayOf(now), Positions: []uint64{first.pos}}))
-			put(PositionKey(SentSumTable, first.pos), first.sum[:])
-		}
-	default:
-		put(key, value)
-	}
-}
-
-type firstSendKey struct {
-	pos uint64
-	sum [sha256.Size]byte
-}
-
-func (k *firstSendKey) Code(c *wire.Coder) { c.Uint(&k.pos); c.Fixed(k.sum[:]) }

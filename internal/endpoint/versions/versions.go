@@ -41,7 +41,7 @@ func Load(env *env.Env) *Watch {
 	return w
 }
 
-// Dialled takes the outcome of a dial, which is nil if the link has opened.
+// Dialled takes the error with which a dial or a link has ended, or nil for a link that has opened.
 func (w *Watch) Dialled(relay roster.Key, err error) {
 	mismatch := host.MismatchOf(err)
 	if err != nil && mismatch == host.NoMismatch {

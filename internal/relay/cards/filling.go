@@ -28,7 +28,6 @@ var fillingKey = []byte{node.FillingTable}
 
 func (d *Directory) loadFilling() {
 	d.witnesses.offers = make(map[roster.Key]wire.RecordsOffered)
-	d.witnesses.desks = make(map[roster.Key]bool)
 	if !record.Get(d.node.Store, fillingKey, &d.filling) {
 		d.filling.complete = d.table.names > 0 // the first release wrote no such row
 		record.Put(d.node.Store, fillingKey, &d.filling)
@@ -59,7 +58,7 @@ func (d *Directory) TakeOffered(from *mesh.Contact, f *wire.RecordsOffered) {
 	case from.MayHandIn():
 		d.witnesses.offers[key] = wire.RecordsOffered{Complete: d.witnesses.offers[key].Complete || f.Complete, Lost: f.Lost}
 	case from.Role() == mesh.Operator && !d.Complete():
-		d.witnesses.desks[key], d.witnesses.desk = true, d.witnesses.desk || f.Complete
+		d.witnesses.desk = d.witnesses.desk || f.Complete
 	}
 	d.ReviewFilling(d.filling.loss)
 }

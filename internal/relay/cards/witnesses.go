@@ -19,18 +19,12 @@ import (
 //     other cell. The third is all that is left. A replacement never goes by that alone: its operator can republish.
 //   - No seated relay can know, and relays that left earlier vouch.
 //   - A desk has offered on its operator's word that no other is left. It does so only if no cell can vouch, and adds
-//     all that the cell's relays still have. Desks of release 2.0.0 carry no such word, so every enroller's must offer.
+//     all that the cell's relays still have.
 //   - The network is starting, so nobody can vouch, and the relays that have sat in the cell have offered.
 //     That can be told only while the roster lists every relay that has ever left.
 type witnesses struct {
 	offers map[roster.Key]wire.RecordsOffered
-	desks  map[roster.Key]bool // the enrollers that have offered
-	desk   bool                // one of them is the last
-}
-
-func (w *witnesses) everyDesk(r *roster.Roster) bool {
-	silent := func(enroller roster.Key) bool { return !w.desks[enroller] }
-	return len(w.desks) > 0 && len(r.RetiredEnrollers) == 0 && !slices.ContainsFunc(r.Enrollers, silent)
+	desk   bool // the last desk has offered
 }
 
 // A tally counts the witnesses in a group of relays.
@@ -81,7 +75,7 @@ func (w *witnesses) suffice(r *roster.Roster, home int, lost bool) bool {
 		return lastKnown && d.vouched >= 2 && d.Version >= last.Version && !d.At.Before(cell.Added)
 	}
 	switch {
-	case w.desk, w.everyDesk(r), slices.ContainsFunc(seated, func(t tally) bool { return t.vouched >= 2 }):
+	case w.desk, slices.ContainsFunc(seated, func(t tally) bool { return t.vouched >= 2 }):
 		return true
 	case !lost && pastListed && original:
 		return mates.offered > 0

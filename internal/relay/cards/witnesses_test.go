@@ -40,8 +40,6 @@ func TestOneCellmateCannotFillAStoreWhosePredecessorIsNoLongerListed(t *testing.
 	type offers = map[roster.Key]wire.RecordsOffered
 	mate, otherMate, outsiders := cells[0].Relays[1].Key, cells[0].Relays[2].Key, cells[1].Relays
 	vouches, blank := wire.RecordsOffered{Complete: true}, wire.RecordsOffered{}
-	twoDesks := *later
-	twoDesks.Enrollers = []roster.Key{{1}, {2}}
 	for _, c := range []struct {
 		name   string
 		roster *roster.Roster
@@ -59,8 +57,6 @@ func TestOneCellmateCannotFillAStoreWhosePredecessorIsNoLongerListed(t *testing.
 		{"another cell vouches", later, witnesses{offers: offers{outsiders[0].Key: vouches, outsiders[1].Key: vouches}}, true},
 		{"relays vouch that may have left sooner", &withLeavers, witnesses{offers: offers{leavers[0].Key: vouches, leavers[1].Key: vouches}}, false},
 		{"relays vouch that left as the cell was added", &newCell, witnesses{offers: offers{leavers[0].Key: vouches, leavers[1].Key: vouches}}, true},
-		{"one of two desks of 2.0.0 has offered", &twoDesks, witnesses{desks: map[roster.Key]bool{{1}: true}}, false},
-		{"both have", &twoDesks, witnesses{desks: map[roster.Key]bool{{1}: true, {2}: true}}, true},
 		{"a desk has offered", later, witnesses{desk: true}, true},
 	} {
 		if got := c.heard.suffice(c.roster, 0, false); got != c.want {

@@ -178,7 +178,7 @@ func (c *Conversion) takeClaim(_, value []byte) {
 		return // it has earned no receipt
 	}
 	if _, sender, ok := c.segment(claim.Place.Segment); ok {
-		claims.Import(c.into, *claim.Wrap(old.SenderOn(sender)), claim.short, claim.offeredAt)
+		claims.Import(c.into, *claim.Wrap(old.SenderOn(sender)), sender.Key, claim.short, claim.offeredAt)
 	}
 }
 

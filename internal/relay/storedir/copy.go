@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
 	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/relay/legacy"
 	"tideline.example/driftwood/internal/relay/merge"
 	"tideline.example/driftwood/internal/relay/stamps"
 )
@@ -61,14 +62,18 @@ func (f *Folder) copyRows(ctx context.Context, into string, source kv.Backend) (
 	defer ours.Close()
 	defer loop.Close()
 
-	var job *merge.Merge
+	var job interface{ Step() (done bool) }
 	loop.Do(func() {
 		whole = theirs.Get(stamps.LostCommitsRow) == nil
 		if stamps.IsAnotherRelays(theirs, f.Key) {
 			err = errors.New("it is another relay's store: move it away")
 			return
 		}
-		job, err = merge.New(merge.Disk{Store: ours}, merge.Disk{Store: theirs}, f.Stamp.Last())
+		if legacy.Wrote(theirs) {
+			job, err = legacy.Convert(ours, theirs, f.Stamp.Last())
+		} else {
+			job, err = merge.New(merge.Disk{Store: ours}, merge.Disk{Store: theirs}, f.Stamp.Last())
+		}
 	})
 	for done := false; !done && err == nil; {
 		loop.Do(func() { done = job.Step() })
