@@ -17,8 +17,6 @@ func (r *Relay) aboutBlobs(c *mesh.Contact, frame wire.Frame) bool {
 		blobs.TakeChunks(c, f)
 	case *wire.Fetch:
 		blobs.Fetch(c, f)
-	case *wire.ClaimAck:
-		r.claims.TakeAck(c, f)
 	case *wire.Stage:
 		if isDevice {
 			blobs.Stage(c, f)
@@ -28,10 +26,6 @@ func (r *Relay) aboutBlobs(c *mesh.Contact, frame wire.Frame) bool {
 	case *wire.ClaimManifest:
 		if !isDevice {
 			r.claims.TakeManifest(c, f)
-		}
-	case *wire.KeptClaimAcks:
-		if !isDevice {
-			r.claims.TakeKeptAcks(c, f)
 		}
 	case *wire.ClaimHoldings:
 		r.claims.TakeHoldings(c.Peer(), f)

@@ -101,6 +101,10 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		r.replicator.AnswerManifest(c, f)
 	case *wire.Parcel:
 		r.replicator.TakeParcel(c, f)
+	case *wire.AnswerDigests:
+		r.replicator.Answers().TakeDigests(c, f)
+	case *wire.AnswersPage:
+		r.replicator.Answers().TakePage(c, f)
 	case *wire.RecordsOffered:
 		r.cards.TakeOffered(c, f)
 	case *wire.OwnStamp:
@@ -119,6 +123,10 @@ func (r *Relay) fromAnswerer(p *mesh.Peer, frame wire.Frame) {
 		r.ingress.PassBack(p, f.Ticket, f.Frame)
 	case *wire.RollAnswer:
 		r.roll.TakeAnswer(p, f)
+	case *wire.AnswersRequest:
+		r.replicator.Answers().Serve(p, f)
+	case *wire.AnswersCopied:
+		r.replicator.TakeCopied(p, f)
 	case *wire.Compared, *wire.Holdings:
 		r.replicator.Answered(p, frame)
 	}

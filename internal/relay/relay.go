@@ -13,6 +13,8 @@
 //	deliver    pushing a mailbox to its device, or standing by
 //	stamps     finding out that the store was emptied, went back or runs twice
 //	adoption   when each device first held the rosters that removed relays
+//	keyring    checking the signatures in what another relay hands on
+//	answersync copying recipients' answers between relays
 //	replicate  keeping other owners filled; when this relay is ready and when it is settled
 //	blobstore  one copy of each blob, and the chunks that come and go
 //	claims     which blobs are kept for whom, their quotas and their custody
@@ -150,7 +152,7 @@ func New(config Config) (*Relay, error) {
 	r.claims = claims.Load(claims.Config{
 		Node: r.node, Mesh: r.mesh, Cards: r.cards, Mail: r.mail, Stamps: r.stamps, Files: config.Files, Key: config.Key,
 		Ready: r.replicator.Ready, Settled: r.replicator.Settled, Serving: r.ingress.Serving, Reply: r.owner.Reply, Confirmed: r.replicator.BlobsConfirmed,
-		OfferLetter: r.replicator.OfferAgain, Leeway: r.replicator.Leeway, AfterPeer: r.replicator.AfterPeer,
+		OfferLetter: r.replicator.OfferAgain, Leeway: r.replicator.Leeway,
 	})
 	r.replicator.Include(r.claims)
 	r.adopt()

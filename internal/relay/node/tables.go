@@ -14,13 +14,6 @@ const (
 	MendedTable      = 'M' // replicate: cell and version of a removal after which the cell settled
 	NetworkTable     = 'N' // stamps: its one row is the network's fingerprint
 	PeerStampTable   = 'P' // stamps: key of another relay
-	ClaimTable       = 'b' // claims: claim
-	FormerAckTable   = 'm' // claims: the starts of a sender's key and of a claim; only 2.0.0 wrote it
-	ClaimAckTable    = 'n' // claims: recipient's name, and claim
-	KeptAckTable     = 'e' // mailstore: segment that has been trimmed
-	NamedAckTable    = 'E' // mailstore: recipient's name, and such a segment
-	AckWordTable     = 'w' // mailstore: segment that others have trimmed, and the key of one that has said so
-	AckOrderTable    = 'o' // keptacks: account, serial, and the key of a row in those four tables
 	StageTable       = 't' // blobstore: sender's key, and blob
 	SegmentTable     = 'c' // mailstore: segment
 	DeviceStampTable = 'd' // devicestamps: name
@@ -50,3 +43,6 @@ const (
 	LegacyAckTable  = 0xa0 // recipient's name, subject, key id and sender's name
 	LegacyPeerTable = 0xa1 // key of another relay, and one row for this one
 )
+
+// ClaimTable is package claims'. A row is named by the claim's ref.
+const ClaimTable = 0x90
