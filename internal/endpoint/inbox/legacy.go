@@ -43,6 +43,13 @@ type Evidence struct {
 // UseLegacy must come before Start. Without it, converted letters wait.
 func (in *Inbox) UseLegacy(l Legacy) { in.legacy = l }
 
+// Review looks again at a name's waiting letters.
+func (in *Inbox) Review(from string) {
+	if q := in.queues[from]; q != nil {
+		in.reviewSoon(q)
+	}
+}
+
 // Owners lists the ways to the owners that serve the device now.
 func (in *Inbox) Owners() []Way { return in.owners.ways() }
 
