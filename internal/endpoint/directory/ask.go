@@ -104,7 +104,7 @@ func (d *Directory) ask() {
 
 // roomForCard keeps the answers for a long list of new names from filling the disk.
 func (d *Directory) roomForCard(name string) bool {
-	const roomForOne = 4 << 10 // with the segment that is sealed to it
+	const roomForOne = 4 << 10 // with the letter that is sealed to it
 	return d.env.Store.Take(int64(d.window.Flying()/answerBytes+1)*roomForOne) || name == d.env.Identity.Name || d.Known(name)
 }
 

@@ -62,9 +62,13 @@ func (o *Outbox) dispute(p *links.Path, a *wire.Answer) {
 // that letter only with one of the two.
 func (o *Outbox) acknowledge(m *message, ack *wire.Answer) {
 	s := m.stream
-	if next := s.after(m.pos); next != nil && next.after == m.ref.ID && next.toKey == ack.ToKey {
+	switch next := s.after(m.pos); {
+	case next == nil || next.after != m.ref.ID:
+	case next.toKey == ack.ToKey:
 		next.beforeAck = new(*ack)
 		next.save(o.env.Store)
+	default: // an earlier phone's ack is no answer to a letter for a later one
+		o.unseal(s, next.pos)
 	}
 	if m.mends > s.mended && ack.ToKey == m.toKey {
 		s.mended = m.mends

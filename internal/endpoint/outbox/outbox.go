@@ -59,6 +59,7 @@ type Outbox struct {
 	claimer     *claimer
 	inquirer    *inquirer
 	dater       dater
+	sealing     sealing
 	bodies      bodies
 	boxes       *recent.Map[string, *box] // by recipient
 

@@ -109,8 +109,10 @@ func (r *rig) tellTime(relays int, skew time.Duration) {
 }
 
 // enrol gives the recipient's name to a new phone, and tells the device.
-func (r *rig) enrol(serial uint64) phone {
-	identity, err := card.NewIdentity("bilal", rand.Reader)
+func (r *rig) enrol(serial uint64) phone { return r.enrolAs("bilal", serial) }
+
+func (r *rig) enrolAs(name string, serial uint64) phone {
+	identity, err := card.NewIdentity(name, rand.Reader)
 	if err != nil {
 		r.t.Fatal(err)
 	}

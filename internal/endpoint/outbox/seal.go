@@ -2,11 +2,14 @@ package outbox
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -126,6 +129,10 @@ func (o *Outbox) sealNext(s *stream) {
 	if !due || s.standing != addressed || !o.transmitter.mayUpload() {
 		return
 	}
+	if o.sealing.mustPause(o.env.Now()) {
+		o.sealLater(s)
+		return
+	}
 	now, guessed, ok := o.dater.now()
 	if !ok {
 		o.transmitter.halted = true
@@ -140,11 +147,47 @@ func (o *Outbox) sealNext(s *stream) {
 		if m == nil || s.isHeldBack(m) || !o.seal(m, now) {
 			break
 		}
+		o.sealing.count++
 	}
 	if s.sealed > before {
 		s.guessed = s.guessed || guessed
 		s.save(o.env.Store)
 		o.noteSealed(s)
+	}
+}
+
+// sealing keeps a long list, which may all become sendable at once, from holding up the loop for seconds.
+type sealing struct {
+	count int // of the letters since the last pause
+	at    time.Duration
+	line  []*stream
+	alarm host.Alarm
+}
+
+func (s *sealing) mustPause(now time.Duration) bool {
+	const lettersAtOnce, pause = 512, 50 * time.Millisecond
+	if now-s.at > pause {
+		s.count = 0
+	}
+	s.at = now
+	return s.count >= lettersAtOnce
+}
+
+func (o *Outbox) sealLater(s *stream) {
+	o.sealing.line = append(o.sealing.line, s)
+	o.sealing.alarm.NoLater(o.env.Host, o.env.Now(), o.sealInLine)
+}
+
+func (o *Outbox) sealInLine() {
+	line := &o.sealing
+	for line.count = 0; len(line.line) > 0; {
+		if line.mustPause(o.env.Now()) {
+			line.alarm.NoLater(o.env.Host, o.env.Now(), o.sealInLine)
+			return
+		}
+		s := line.line[0]
+		line.line = pace.Shift(line.line)
+		o.sealNext(s)
 	}
 }
 

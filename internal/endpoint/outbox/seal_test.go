@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -212,4 +213,27 @@ func TestASalvageNeedsOneOfAMessagesTwoRows(t *testing.T) {
 	for i, f := range again {
 		r.Expect(f.Letter.ID == first[i].Letter.ID && f.Letter.Date == first[i].Letter.Date && f.Letter.Again, "letter %d has become %+v", i+1, f.Letter)
 	}
+}
+
+func TestManyLettersThatCanAllLeaveAtOnceAreSealedInSeveralTurns(t *testing.T) {
+	r := start(t)
+	r.gate.shut = true
+	const names = 600
+	for i := range names {
+		p := r.enrolAs(fmt.Sprint("staff", i), 1)
+		r.Send(noPost, p.Name, []byte("alert"), report.Terms{}, func(report.Outgoing, error) {})
+	}
+	countSealed := func() (count int) {
+		for _, m := range r.waiting {
+			if m.stage == sealed {
+				count++
+			}
+		}
+		return count
+	}
+	r.gate.shut = false
+	r.Resume()
+	first := countSealed()
+	r.settle()
+	r.Expect(first < names && countSealed() == names, "%d are sealed at once, and %d in the end", first, countSealed())
 }

@@ -13,7 +13,7 @@ const MaxDraft = 1 << 20
 
 // Errors for what a caller has given.
 var (
-	ErrBadID        = errors.New("a message's id is 16 hexadecimal digits, and a post's 32")
+	ErrBadID        = errors.New("a message's id is 32 hexadecimal digits, or 16 if it is from an older release")
 	ErrLongDraft    = errors.New("a draft may have at most 1 MiB")
 	ErrDraftChanged = errors.New("the draft has been changed or sent since it was read")
 	ErrLongKey      = fmt.Errorf("the id is longer than %d bytes", MaxKey)
