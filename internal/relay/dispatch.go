@@ -26,6 +26,7 @@ func (r *Relay) Received(link host.Link, frame wire.Frame) {
 		if c.Peer() != nil {
 			r.mesh.ReviewVersion(c.Peer())
 			r.adoptions.Share()
+			r.oldAcks.Offer()
 		}
 		r.noteAdoption(c)
 	case r.fromAnyone(c, frame), r.aboutBlobs(c, frame):
@@ -109,6 +110,8 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		r.cards.TakeOffered(c, f)
 	case *wire.OwnStamp:
 		r.stamps.Keep(c, f.Stamp)
+	case *wire.LegacyAcks:
+		r.oldAcks.TakePage(c, f)
 	case *wire.Adoptions:
 		r.adoptions.Take(c, f)
 	case *wire.Finished:
@@ -121,6 +124,8 @@ func (r *Relay) fromAnswerer(p *mesh.Peer, frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Return:
 		r.ingress.PassBack(p, f.Ticket, f.Frame)
+	case *wire.WantLegacyAcks:
+		r.oldAcks.HandOn(p, f)
 	case *wire.RollAnswer:
 		r.roll.TakeAnswer(p, f)
 	case *wire.AnswersRequest:

@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/relay/admit"
 	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/deliver"
+	"tideline.example/driftwood/internal/relay/legacy"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
@@ -19,14 +20,15 @@ import (
 
 // Config is what an Ingress works with.
 type Config struct {
-	Node  *node.Node
-	Mesh  *mesh.Mesh
-	Cards *cards.Directory
-	Gate  *admit.Gate
-	Owner *owner.Owner
-	Feeds *deliver.Feeds
-	Mail  *mailbox.Store
-	Roll  *roll.Caller
+	Node    *node.Node
+	Mesh    *mesh.Mesh
+	Cards   *cards.Directory
+	Gate    *admit.Gate
+	Owner   *owner.Owner
+	Feeds   *deliver.Feeds
+	Mail    *mailbox.Store
+	Roll    *roll.Caller
+	OldAcks *legacy.Acks
 	// Ready reports whether the relay has caught up, and may deliver mail.
 	Ready func() bool
 	// Serves is called when the relay starts to push a name's mail over a link. If the device runs twice, that
@@ -36,16 +38,17 @@ type Config struct {
 
 // An Ingress is all of a relay's sessions.
 type Ingress struct {
-	node   *node.Node
-	mesh   *mesh.Mesh
-	cards  *cards.Directory
-	gate   *admit.Gate
-	owner  *owner.Owner
-	feeds  *deliver.Feeds
-	mail   *mailbox.Store
-	roll   *roll.Caller
-	ready  func() bool
-	serves func(string, *mesh.Contact)
+	node    *node.Node
+	mesh    *mesh.Mesh
+	cards   *cards.Directory
+	gate    *admit.Gate
+	owner   *owner.Owner
+	feeds   *deliver.Feeds
+	mail    *mailbox.Store
+	roll    *roll.Caller
+	oldAcks *legacy.Acks
+	ready   func() bool
+	serves  func(string, *mesh.Contact)
 
 	sessions     map[string][]*session // by name, in the order in which they came; a list is replaced, and never changed
 	devices      int                   // counts them all
@@ -65,7 +68,7 @@ const rememberedRequests = 1 << 14
 func New(c Config) *Ingress {
 	in := &Ingress{
 		node: c.Node, mesh: c.Mesh, gate: c.Gate, cards: c.Cards, owner: c.Owner, feeds: c.Feeds, ready: c.Ready, serves: c.Serves,
-		mail: c.Mail, roll: c.Roll,
+		mail: c.Mail, roll: c.Roll, oldAcks: c.OldAcks,
 		sessions:  make(map[string][]*session),
 		crowded:   make(map[string]bool),
 		copied:    make(map[string]copied),

@@ -28,7 +28,10 @@ func (s *session) fromRecipient(frame wire.Frame) {
 			s.feed.Postpone(f.From, f.Refs)
 		}
 	case *wire.Ask:
+		s.in.oldAcks.Show(s.contact, f)
 		s.serveAsk(f)
+	case *wire.WantLegacyAcks:
+		s.in.oldAcks.ListLast(s.contact, s.card, f)
 	case *wire.Dispute:
 		f.To, f.ToKey = s.card.Name, s.key
 		s.in.owner.Settle(f)

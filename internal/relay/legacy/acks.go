@@ -34,7 +34,9 @@ func (v *ackRow) Code(c *wire.Coder) {
 // mostWords is more than the relays of all the cells that a mailbox is likely to pass through.
 const mostWords = 64
 
-func namePrefix(name string) []byte { return append([]byte{node.LegacyAckTable, byte(len(name))}, name...) }
+func namePrefix(name string) []byte {
+	return append([]byte{node.LegacyAckTable, byte(len(name))}, name...)
+}
 
 func ackKey(a wire.LegacyAck) []byte {
 	return slices.Concat(namePrefix(a.To), a.Subject[:], a.ToKey[:], []byte(a.From))
@@ -89,33 +91,11 @@ func LoadAcks(n *node.Node, m *mesh.Mesh) *Acks {
 	return &Acks{node: n, mesh: m, any: changesIn(n.Store) > 0, offered: make(map[*mesh.Contact]uint64)}
 }
 
-// Take reports whether a frame was for this package alone. It must see a recipient's Ask before the owner
-// replies to that. The device is the card of the link's session, or nil.
-func (a *Acks) Take(c *mesh.Contact, device *card.Card, frame wire.Frame) bool {
-	switch f := frame.(type) {
-	case *wire.Ask:
-		if a.any && device != nil && f.To == device.Name {
-			a.show(c, f)
-		}
-		return false
-	case *wire.WantLegacyAcks:
-		if device != nil {
-			a.listLast(c, device, f)
-		} else if c.Peer() != nil {
-			a.handOn(c, f)
-		}
-	case *wire.LegacyAcks:
-		if c.MayHandIn() {
-			a.takePage(c, f)
-		}
-	default:
-		return false
+// Show gives a recipient the acks of the ids that it asks about. It must come before the owner's reply.
+func (a *Acks) Show(c *mesh.Contact, f *wire.Ask) {
+	if !a.any {
+		return
 	}
-	return true
-}
-
-// show gives a recipient the acks of the ids that it asks about.
-func (a *Acks) show(c *mesh.Contact, f *wire.Ask) {
 	var page wire.LegacyAcks
 	for _, id := range f.IDs {
 		a.node.Store.Scan(append(namePrefix(f.To), id[:]...), nil, func(key, value []byte) bool {
@@ -134,8 +114,8 @@ func (a *Acks) show(c *mesh.Contact, f *wire.Ask) {
 	}
 }
 
-// listLast gives a phone its own last ack of each sender's mail, in pages that suit a thin link.
-func (a *Acks) listLast(c *mesh.Contact, device *card.Card, f *wire.WantLegacyAcks) {
+// ListLast gives a phone its own last ack of each sender's mail, in pages that suit a thin link.
+func (a *Acks) ListLast(c *mesh.Contact, device *card.Card, f *wire.WantLegacyAcks) {
 	const shortPage = 32
 	own := device.KeyID()
 	a.mesh.Enqueue(c, 0, func(done func()) {

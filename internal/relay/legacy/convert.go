@@ -1,13 +1,12 @@
 // Package legacy has all that a relay knows of releases 1.0.0 to 2.1.0.
 //
-// A Conversion copies one of their stores into a store of today. Each waiting letter and each held claim becomes
+// Convert copies one of their stores into a store of today. Each waiting letter and each held claim becomes
 // a converted one, which the rest of the relay treats like any other. Their acks cannot become answers, since no
 // recipient signed them. So Acks keeps those apart, hands them to new owners and shows them to recipients.
 package legacy
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -17,60 +16,38 @@ import (
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/claims"
 	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/merge"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/stamps"
-	"tideline.example/driftwood/roster"
 )
 
 // Wrote reports whether an earlier release wrote a store.
 func Wrote(store host.Store) bool { return bytes.Equal(store.Get(record.FormatKey), []byte{Format}) }
 
-// A Conversion adds all that an old store holds to a store of today, and never writes to the old one. Neither may
-// be loaded. Every step can be repeated after a crash.
-type Conversion struct {
+type conversion struct {
+	*merge.Merge
 	into, from host.Store
-	note       stamps.Note
 	first      bool // no other store has been copied in
-	fromIsNew  bool // its rows win where both have one
-	damaged    bool // some of its mail lacks a row
-
-	passes []pass
-	next   []byte // the key at which the first pass goes on
 }
 
-// A pass visits the old store's rows that have a prefix.
-type pass struct {
-	prefix []byte
-	take   func(key, value []byte)
-}
-
-const (
-	rowsAStep  = 1024
-	bytesAStep = 4 << 20
-)
-
-// Convert prepares a conversion. The note is the relay's last.
-func Convert(into, from host.Store, note stamps.Note) (*Conversion, error) {
-	ours, theirs := into.Get([]byte{node.NetworkTable}), from.Get([]byte{node.NetworkTable})
-	if ours != nil && theirs != nil && !bytes.Equal(ours, theirs) {
-		return nil, fmt.Errorf("%w than one of its stores: put this relay's own disk in its place", roster.ErrOtherNetwork)
-	}
-	if err := record.Claim(into, node.StoreFormat); err != nil {
+// Convert is merge.New for an old store. It leaves the files to the caller.
+func Convert(into, from host.Store, note stamps.Note) (*merge.Merge, error) {
+	m, err := merge.Converting(merge.Disk{Store: into}, merge.Disk{Store: from}, note)
+	if err != nil {
 		return nil, err
 	}
-	c := &Conversion{into: into, from: from, note: note, first: isEmpty(into, node.StartTable), fromIsNew: stamps.RanLater(from, into)}
+	c := &conversion{m, into, from, isEmpty(into, node.StartTable)}
 	// The senders' cards are plain rows, and must be there before their mail.
-	c.passes = []pass{
-		{nil, c.takePlainRow},
-		{[]byte{headerTable}, c.takeSegment},
-		{[]byte{claimTable}, c.takeClaim},
-		{[]byte{trimmedAckTable}, c.takeTrimmedAck},
-		{[]byte{claimAckTable}, c.takeClaimAck},
-	}
-	return c, nil
+	m.Add(
+		merge.Pass{Take: c.takePlainRow},
+		merge.Pass{Prefix: []byte{headerTable}, Take: c.takeSegment},
+		merge.Pass{Prefix: []byte{claimTable}, Take: c.takeClaim},
+		merge.Pass{Prefix: []byte{trimmedAckTable}, Take: c.takeTrimmedAck},
+		merge.Pass{Prefix: []byte{claimAckTable}, Take: c.takeClaimAck},
+	)
+	return m, record.Claim(into, node.StoreFormat)
 }
 
 func isEmpty(store host.Store, table byte) bool {
@@ -82,61 +59,34 @@ func isEmpty(store host.Store, table byte) bool {
 	return empty
 }
 
-// Step writes a few megabytes at most, and the caller should sync between two.
-func (c *Conversion) Step() (done bool) {
-	if len(c.passes) == 0 {
-		cards.MergeFilling(c.into, c.from)
-		stamps.Merge(c.into, c.from, c.note)
-		if c.damaged { // the relay then reports a loss, and its cellmates fill it again
-			c.into.Put(stamps.LostCommitsRow, []byte{1})
-		}
-		return true
-	}
-	pass, start, rows := c.passes[0], c.next, 0
-	c.next = nil
-	full := c.into.Unsynced() + bytesAStep
-	c.from.Scan(pass.prefix, start, func(key, value []byte) bool {
-		if rows == rowsAStep || c.into.Unsynced() > full {
-			c.next = key
-			return false
-		}
-		rows++
-		pass.take(key, value)
-		return true
-	})
-	if c.next == nil {
-		c.passes = c.passes[1:]
-	}
-	return false
-}
+// oldTables lists those whose rows are not copied as they are, and the format's row.
+var oldTables = uselessTables + string([]byte{0, segmentTable, headerTable, letterTable, claimTable, countedAckTable, trimmedAckTable, claimAckTable})
 
-// notPlain lists the tables whose rows are not copied as they are. Staged blobs were promised to nobody, and
-// their senders stage them again.
-var notPlain = uselessTables + string([]byte{
-	0, segmentTable, headerTable, letterTable, claimTable, countedAckTable, trimmedAckTable, claimAckTable,
-	node.StageTable, node.StartTable, node.LossTable, node.FillingTable,
-})
-
-func (c *Conversion) takePlainRow(key, value []byte) {
-	// A mailbox that is set aside is offered to no other relay, and another store's mail in it may need to be.
-	if strings.IndexByte(notPlain, key[0]) >= 0 || (key[0] == node.AsideTable && !c.first) {
-		return
-	}
-	if c.fromIsNew || c.into.Get(key) == nil {
+func (c *conversion) takePlainRow(key, value []byte) {
+	switch {
+	case strings.IndexByte(oldTables, key[0]) >= 0:
+	case key[0] != node.AsideTable:
+		c.TakePlainRow(key, value)
+	case c.first: // a mailbox that is set aside is offered to nobody, and another store's mail in it may need to be
 		c.into.Put(key, value)
 	}
 }
 
+// noteDamage follows mail that lacks a row. The relay then reports a loss, and its cellmates fill it again.
+func (c *conversion) noteDamage() { c.into.Put(stamps.LostCommitsRow, []byte{1}) }
+
 // segment reads a segment's row, and its sender's card.
-func (c *Conversion) segment(id old.Segment) (row segmentRow, sender *card.Card, ok bool) {
+func (c *conversion) segment(id old.Segment) (row segmentRow, sender *card.Card, ok bool) {
 	if record.Get(c.from, record.Key(segmentTable, id[:]), &row) {
 		sender, _ = card.Parse(c.from.Get(append(record.Key(node.SenderTable, row.fromKey[:]), row.from...)))
 	}
-	c.damaged = c.damaged || sender == nil
+	if sender == nil {
+		c.noteDamage()
+	}
 	return row, sender, sender != nil
 }
 
-func (c *Conversion) takeSegment(key, header []byte) {
+func (c *conversion) takeSegment(key, header []byte) {
 	id := old.Segment(key[len(key)-len(old.Segment{}):])
 	row, sender, ok := c.segment(id)
 	if !ok {
@@ -152,7 +102,7 @@ func (c *Conversion) takeSegment(key, header []byte) {
 		if record.Get(c.from, slices.Concat([]byte{letterTable}, key[1:], []byte{byte(number)}), &envelope.Letter) {
 			mailbox.Import(c.into, envelope.Wrap(old.SenderOn(sender)))
 		} else {
-			c.damaged = true
+			c.noteDamage()
 		}
 	}
 	if aside := append(record.Key(node.AsideTable, row.toKey[:]), row.to...); row.held != 0 && c.from.Get(aside) == nil {
@@ -171,7 +121,7 @@ func (c *Conversion) takeSegment(key, header []byte) {
 	}
 }
 
-func (c *Conversion) takeClaim(_, value []byte) {
+func (c *conversion) takeClaim(_, value []byte) {
 	var claim claimRow
 	record.Read(value, &claim)
 	if !claim.held && !claim.short {
@@ -182,13 +132,13 @@ func (c *Conversion) takeClaim(_, value []byte) {
 	}
 }
 
-func (c *Conversion) takeTrimmedAck(_, value []byte) {
+func (c *conversion) takeTrimmedAck(_, value []byte) {
 	var ack trimmedAckRow
 	record.Read(value, &ack)
 	keepAck(c.into, wire.LegacyAck{To: ack.to, Subject: ack.last.Segment.ID(), ToKey: ack.toKey, Count: uint64(ack.last.Number)})
 }
 
-func (c *Conversion) takeClaimAck(_, value []byte) {
+func (c *conversion) takeClaimAck(_, value []byte) {
 	var ack claimAckRow
 	record.Read(value, &ack)
 	if ack.counts {

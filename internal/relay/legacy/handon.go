@@ -58,9 +58,12 @@ func (a *Acks) editionFor(p *mesh.Peer) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// handOn sends one page, and passes over the names of other cells without reading their rows.
-func (a *Acks) handOn(c *mesh.Contact, f *wire.WantLegacyAcks) {
-	cell := c.Peer().Cell()
+// HandOn sends one page, and passes over the names of other cells without reading their rows.
+func (a *Acks) HandOn(p *mesh.Peer, f *wire.WantLegacyAcks) {
+	c, cell := p.Contact(), p.Cell()
+	if c == nil {
+		return
+	}
 	a.mesh.Enqueue(c, 0, func(done func()) {
 		defer done()
 		page := &wire.LegacyAcks{Edition: f.Edition, Next: f.Next}
@@ -97,7 +100,11 @@ func afterName(name string) []byte {
 	return key
 }
 
-func (a *Acks) takePage(c *mesh.Contact, f *wire.LegacyAcks) {
+// TakePage takes another relay's offer or page, and asks for the next.
+func (a *Acks) TakePage(c *mesh.Contact, f *wire.LegacyAcks) {
+	if !c.MayHandIn() {
+		return
+	}
 	a.mesh.Enqueue(c, 0, func(done func()) {
 		defer done()
 		store, relay := a.node.Store, c.Link().Peer()

@@ -32,14 +32,14 @@ type Merge struct {
 	note       stamps.Note
 	fromIsNew  bool // its rows win where both have one
 
-	passes []pass
+	passes []Pass
 	next   []byte // the key at which the first pass goes on
 }
 
-// A pass visits the source's rows that have a prefix.
-type pass struct {
-	prefix []byte
-	take   func(key, value []byte)
+// A Pass visits the source's rows that have a prefix.
+type Pass struct {
+	Prefix []byte
+	Take   func(key, value []byte)
 }
 
 const (
@@ -49,27 +49,39 @@ const (
 
 // New refuses disks of two networks or formats, and merges the files. The note is the relay's last.
 func New(into, from Disk, note stamps.Note) (*Merge, error) {
-	differ := func(key byte) bool {
-		one, other := into.Store.Get([]byte{key}), from.Store.Get([]byte{key})
-		return one != nil && other != nil && !bytes.Equal(one, other)
-	}
-	if differ(node.NetworkTable) {
-		return nil, fmt.Errorf("%w than one of its two stores: put this relay's own disk in its place", roster.ErrOtherNetwork)
-	}
-	if differ(formatRow) {
+	if differ(into, from, formatRow) {
 		return nil, errors.New("the two stores have different formats: use a newer Driftwood")
 	}
-	m := &Merge{into: into, from: from, note: note, fromIsNew: stamps.RanLater(from.Store, into.Store)}
-	// A letter needs its sender's card, and a claim its letter.
-	m.passes = []pass{{nil, m.takePlainRow}}
-	for _, table := range mailbox.Tables {
-		m.passes = append(m.passes, pass{[]byte{table}, m.takeMailRow})
+	m, err := Converting(into, from, note)
+	if err != nil {
+		return nil, err
 	}
-	m.passes = append(m.passes, pass{[]byte{node.ClaimTable}, m.takeClaim})
+	// A letter needs its sender's card, and a claim its letter.
+	m.passes = []Pass{{nil, m.TakePlainRow}}
+	for _, table := range mailbox.Tables {
+		m.passes = append(m.passes, Pass{[]byte{table}, m.takeMailRow})
+	}
+	m.passes = append(m.passes, Pass{[]byte{node.ClaimTable}, m.takeClaim})
 	if from.Files == nil {
 		return m, nil
 	}
 	return m, blobstore.MergeFiles(into.Files, from.Files)
+}
+
+// Converting is a Merge with no passes yet, for a source in another format.
+func Converting(into, from Disk, note stamps.Note) (*Merge, error) {
+	if differ(into, from, node.NetworkTable) {
+		return nil, fmt.Errorf("%w than one of its two stores: put this relay's own disk in its place", roster.ErrOtherNetwork)
+	}
+	return &Merge{into: into, from: from, note: note, fromIsNew: stamps.RanLater(from.Store, into.Store)}, nil
+}
+
+// Add has the merge make more passes.
+func (m *Merge) Add(passes ...Pass) { m.passes = append(m.passes, passes...) }
+
+func differ(one, other Disk, key byte) bool {
+	ours, theirs := one.Store.Get([]byte{key}), other.Store.Get([]byte{key})
+	return ours != nil && theirs != nil && !bytes.Equal(ours, theirs)
 }
 
 // Step writes a few megabytes at most, and the caller should sync between two. Once it reports that
@@ -83,13 +95,13 @@ func (m *Merge) Step() (done bool) {
 	pass, start, rows := m.passes[0], m.next, 0
 	m.next = nil
 	full := m.into.Store.Unsynced() + bytesAStep
-	m.from.Store.Scan(pass.prefix, start, func(key, value []byte) bool {
+	m.from.Store.Scan(pass.Prefix, start, func(key, value []byte) bool {
 		if rows == rowsAStep || m.into.Store.Unsynced() > full {
 			m.next = key
 			return false
 		}
 		rows++
-		pass.take(key, value)
+		pass.Take(key, value)
 		return true
 	})
 	if m.next == nil {
@@ -104,7 +116,8 @@ const formatRow = 0
 // promised to nobody, and are left behind.
 var ownRules = append([]byte{node.ClaimTable, node.StageTable, node.StartTable, node.LossTable, node.FillingTable}, mailbox.Tables...)
 
-func (m *Merge) takePlainRow(key, value []byte) {
+// TakePlainRow copies a row unless its table has rules of its own. The later store's row wins.
+func (m *Merge) TakePlainRow(key, value []byte) {
 	if !slices.Contains(ownRules, key[0]) && (m.fromIsNew || m.into.Store.Get(key) == nil) {
 		m.into.Store.Put(key, value)
 	}

@@ -62,7 +62,7 @@ func (f *Folder) copyRows(ctx context.Context, into string, source kv.Backend) (
 	defer ours.Close()
 	defer loop.Close()
 
-	var job interface{ Step() (done bool) }
+	var job *merge.Merge
 	loop.Do(func() {
 		whole = theirs.Get(stamps.LostCommitsRow) == nil
 		if stamps.IsAnotherRelays(theirs, f.Key) {
