@@ -78,7 +78,7 @@ func (d *Device) checkLife(m *Message, in endpoint.Incoming) {
 		d.lives.wholeAt[m] = d.Net.Elapsed()
 	}
 	switch whole, isWhole := d.lives.wholeAt[m]; {
-	case lost && most < timers.LostAfter && !d.lives.misled:
+	case d.gaveUpFile(m, in) && most < timers.LostAfter && !d.lives.misled:
 		d.Net.Failf("%s has given up a file of %s after %v", d, m, most)
 	case pending && !d.Restored && left < m.Life-time.Second:
 		d.Net.Failf("the life of %s has begun at %s before its files have come", m, d)
@@ -87,4 +87,16 @@ func (d *Device) checkLife(m *Message, in endpoint.Incoming) {
 	case had && isWhole && left > m.Life-(d.Net.Elapsed()-whole)+time.Second && !d.lives.misled && !d.lives.blind && !d.Restored:
 		d.Net.Failf("%s has had all of %s since %v, and shows %v of its life gone", d, m, whole, m.Life-left)
 	}
+}
+
+// gaveUpFile reports whether a file is shown as lost that relays still owe the device. One that a lost copy of
+// its store has answered for is gone, and a restored device should say so at once.
+func (d *Device) gaveUpFile(m *Message, in endpoint.Incoming) bool {
+	for i, a := range in.Attachments {
+		answered := func(c *claim) bool { return c.letter.To == d && c.file == i && c.acked() }
+		if a.State == report.Lost && !(d.Restored && slices.ContainsFunc(d.Net.claimsOf(m), answered)) {
+			return true
+		}
+	}
+	return false
 }
