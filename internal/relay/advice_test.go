@@ -17,7 +17,7 @@ func TestALiarCannotHideThatItsCellDeliversNothing(t *testing.T) {
 	home := to.Home()
 	sim.Meddle(home[0], func(l host.Link, f wire.Frame) {
 		switch f.(type) {
-		case *wire.RecordsOffered, *wire.OldDeliver:
+		case *wire.RecordsOffered, *wire.Deliver:
 		default:
 			l.Send(f)
 		}

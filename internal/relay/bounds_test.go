@@ -37,7 +37,7 @@ func TestWhatWaitsForARelayIsChargedInFull(t *testing.T) {
 	liar.Destroy()
 	victim.Work = minute
 	slow := &wire.Parcel{}
-	item := wire.HandedClaim{Claim: wire.OldClaim{Subject: wire.Subject{Blob: wire.Blob{Size: 1}, Seq: 1}}, Opening: &wire.Opening{Card: make([]byte, 900_000)}}
+	item := wire.HandedClaim{Claim: wire.Claim{Blob: wire.Blob{Size: 1}}, Card: make([]byte, 900_000)}
 	rogue := sim.DialAs(n, liar.Key, victim)
 	rogue.Say(slow)
 	for range 50 {

@@ -247,8 +247,8 @@ func TestMailSealedForAnImpostorAndThenForTheTrueDeviceAgainArrivesOnce(t *testi
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	sim.AwaitDelivered(n, from.Send(to, 100))
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if news, ok := f.(*wire.OldDelivered); ok && n.Bundle.Roster.Version == 1 {
-			news.Ack.Token[0]++
+		if news, ok := f.(*wire.Delivered); ok && n.Bundle.Roster.Version == 1 {
+			news.Answer.Sig[0]++
 		}
 		return 0
 	})
@@ -272,8 +272,8 @@ func TestMailSealedForAnImpostorAndThenForTheTrueDeviceAgainArrivesOnce(t *testi
 	}
 }
 
-// To an owner, mail under a card that the recipient cannot check yet looks like garbled mail.
-func TestMailThatWasRejectedUnderAnOldRosterIsNotShelvedUnderTheNew(t *testing.T) {
+// The recipient cannot check the card yet, and its owners back off.
+func TestMailThatWasPostponedUnderAnOldRosterComesUnderTheNew(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	to.Hold.Set(true)
 	n.ChangeEnroller(true)
@@ -281,7 +281,7 @@ func TestMailThatWasRejectedUnderAnOldRosterIsNotShelvedUnderTheNew(t *testing.T
 	sim.AwaitSettled(n)
 	n.PublishCards(from.Reissue())
 	n.Run(second)
-	messages := sim.SendSome(from, to, 5*wire.MaxSeq, 100)
+	messages := sim.SendSome(from, to, 320, 100)
 	n.AwaitSaved(minute, messages...)
 	n.Run(2 * minute)
 	to.Hold.Set(false)

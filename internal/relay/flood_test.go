@@ -91,7 +91,7 @@ func TestAFloodedCellKeepsItsRateAndServesQuietSenders(t *testing.T) {
 		uploads := 0
 		sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
 			switch f.(type) {
-			case *wire.OldUpload, *wire.OldOffer:
+			case *wire.Upload, *wire.Offer:
 				uploads++
 			}
 			return 0

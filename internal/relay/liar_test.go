@@ -15,9 +15,11 @@ import (
 // Any relay learns a device's tickets from its freshness requests, and could fill all of its links.
 func TestALiarCannotFloodADeviceThroughHonestRelays(t *testing.T) {
 	for name, junk := range map[string]wire.Frame{
-		"small frames": &wire.Refusal{Reason: wire.Busy},
+		"small frames": &wire.Rejected{Reason: wire.Busy},
+		"answers":      &wire.Reply{Answers: make([]wire.KeptAnswer, 100), Vouches: make([]wire.Vouch, 1)},
+		"refs":         &wire.Want{Refs: make([]wire.Ref, wire.MaxRefs)},
 		"a card":       &wire.Cards{Cards: [][]byte{make([]byte, 200_000)}},
-		"a proof":      &wire.OldReceipts{Seq: 1, Vouches: []wire.Vouch{{Proof: make([]byte, 200_000)}}},
+		"a proof":      &wire.Receipts{Vouches: []wire.Vouch{{Proof: make([]byte, 200_000)}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, d, other := sim.Script(t, sim.Config{Cells: 3})
@@ -56,7 +58,7 @@ func TestALiarCannotMakeASenderUploadSavedMailAgain(t *testing.T) {
 			var answer func(wire.Frame)
 			sim.Meddle(liar, func(l host.Link, f wire.Frame) {
 				if back, ok := f.(*wire.Return); ok && n.ByKey[l.Peer()].Cell != liar.Cell {
-					if _, ok := back.Frame.(*wire.OldReceipts); ok {
+					if _, ok := back.Frame.(*wire.Receipts); ok {
 						answer = func(f wire.Frame) { l.Send(&wire.Return{Ticket: back.Ticket, Frame: f}) }
 					}
 				} else if l.Peer() == from.Key {
@@ -70,11 +72,11 @@ func TestALiarCannotMakeASenderUploadSavedMailAgain(t *testing.T) {
 
 			uploads := sim.Tally(n, func(sender, _ *world.Node, f wire.Frame) int {
 				switch f := f.(type) {
-				case *wire.OldOffer:
+				case *wire.Offer:
 					for range 2 {
-						n.After(second/4, func() { answer(&wire.OldWant{Segment: f.Segment, Letters: f.Held}) })
+						n.After(second/4, func() { answer(&wire.Want{From: f.Route.From, To: f.Route.To, Refs: f.Refs}) })
 					}
-				case *wire.OldUpload:
+				case *wire.Upload:
 					return 1
 				}
 				return 0
@@ -100,8 +102,8 @@ func TestAnOldCardOnAnUploadDoesNotStrandItsSendersMail(t *testing.T) {
 	n.Run(sim.Soon)
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
 		if forward, ok := f.(*wire.Forward); ok {
-			if upload, ok := forward.Frame.(*wire.OldUpload); ok && upload.Opening != nil {
-				upload.Opening.Card = old
+			if upload, ok := forward.Frame.(*wire.Upload); ok {
+				upload.Card = old
 			}
 		}
 		return 0
@@ -177,7 +179,7 @@ func TestOneRelaysLateProofsDoNotRaiseTheRetryTimeout(t *testing.T) {
 	n.Never("the device would wait a second for a relay", 30*minute, func() bool { return *retryTimeout > second })
 }
 
-// retry timeoutOf follows what a device tells its relays.
+// retryTimeoutOf follows what a device tells its relays.
 func retryTimeoutOf(n *sim.Network, d *sim.Device) *time.Duration {
 	retryTimeout := new(time.Duration)
 	sim.Tally(n, func(from, _ *world.Node, f wire.Frame) int {

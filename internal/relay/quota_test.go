@@ -111,14 +111,14 @@ func TestATinyQuotaDrainsAtThePaceOfItsRecipient(t *testing.T) {
 }
 
 // A device whose disk takes no writes drops letters without a word, so its relays take them to be
-// on their way. Those of a later segment filled the window, and nobody asked for them again.
+// on their way. Later ones filled the window, and nobody asked for them again.
 func TestMailGoesOnAsSoonAsItsRecipientsDiskWorksAgain(t *testing.T) {
 	for _, outage := range []time.Duration{5 * second, 30 * minute} {
 		n, from, to := sim.Script(t, sim.Config{Cells: 3})
 		lead := slices.IndexFunc(to.Home(), func(r *sim.Relay) bool { return r.Name == to.Status().Connected[0] })
 		for _, standby := range slices.Delete(to.Home(), lead, lead+1) {
 			standby.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
-				if _, notice := f.(*wire.Have); !notice { // as if its window had filled too
+				if _, notice := f.(*wire.Offer); !notice { // as if its window had filled too
 					l.Send(f)
 				}
 			}}).Layer

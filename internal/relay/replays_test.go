@@ -3,12 +3,9 @@ package relay_test
 import (
 	"testing"
 
-	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
-// Each start of the sender begins a segment, so the owners have trimmed all but the last.
 func TestARemovedRelayCannotHandInDeliveredMailAgain(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	burned, away := to.Home()[0], n.Confine(to)
@@ -35,13 +32,4 @@ func TestARemovedRelayCannotHandInDeliveredMailAgain(t *testing.T) {
 	if !burned.Status().Settled {
 		t.Error("the burned relay has not handed over")
 	}
-}
-
-func TestKnownMailThatCannotBeOpenedGivesUpItsRoom(t *testing.T) {
-	known.Bug(t, "Mail that cannot be opened keeps its room", "the garbled letter to go")
-	n, from, to := sim.Script(t, sim.Config{Cells: 2})
-	thief, owner := sim.Steal(n, from), to.Home()[0]
-	thief.Say(thief.OpenGarbled(to, wire.Header{Index: 1}).Upload(1, 0, nil))
-	n.Await("an owner to take it", sim.Soon, func() bool { return owner.Status().Queued > 0 })
-	n.Await("the garbled letter to go", 10*minute, func() bool { return owner.Status().Queued == 0 })
 }

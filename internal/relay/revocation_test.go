@@ -105,8 +105,8 @@ func TestAReplacementDeliversOnlyWithBothCellmatesRecordsAndSavesMailMeanwhile(t
 		if cards, ok := f.(*wire.Cards); ok && source == liar.Node {
 			cards.Cards = nil
 		}
-		if deliver, ok := f.(*wire.OldDeliver); ok && source == liar.Node && to == stolen.Node {
-			deliver.Body = nil // nothing stops a liar from passing it on, so that is left out here
+		if deliver, ok := f.(*wire.Deliver); ok && source == liar.Node && to == stolen.Node {
+			deliver.Letter.Seal = nil // nothing stops a liar from passing it on, so that is left out here
 		}
 		return 0
 	})

@@ -1,167 +1,132 @@
 package relay_test
 
 import (
-	"encoding/binary"
-	"encoding/hex"
 	"slices"
 	"testing"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
-// A thief can open a segment that follows the phone's last, and acknowledge it itself.
-func TestAThiefCannotRecallSavedMail(t *testing.T) {
-	for name, recall := range map[string]func(sim.Thief, *sim.Device, *sim.Message){
-		"by acknowledging a successor": func(th sim.Thief, to *sim.Device, m *sim.Message) {
-			c := th.Open(to, sim.Successor(th.Net, m, false))
-			th.Say(c.Upload(1, 0, nil), c.Upload(2, 0, nil), c.Ack(1))
-		},
-		"by calling it delivered in a later segment": func(th sim.Thief, to *sim.Device, m *sim.Message) {
-			th.Say(th.Open(to, sim.Successor(th.Net, m, true)).Upload(1, 0, nil))
-		},
-		"by calling it delivered": func(th sim.Thief, to *sim.Device, m *sim.Message) {
-			header := sim.Successor(th.Net, m, true)
-			header.Index = 1 // so that it is pushed first
-			th.Say(th.Open(to, header).Upload(1, 0, nil))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n, from, to := sim.Script(t, sim.Config{Cells: 2})
-			n.AwaitReceived(sim.Soon, from.Send(to, 100))
-			n.Run(second)
-			to.Kill()
-			saved := sim.SendSome(from, to, 3, 100)
-			n.AwaitSaved(sim.Soon, saved...)
-			recall(sim.Steal(n, from), to, saved[2])
-			to.Restored = true // it can't tell this from a gap
-			to.Start()
-			n.AwaitReceived(minute, saved...)
-		})
-	}
+// garbled is a truly signed letter that does not open.
+func garbled(th sim.Thief, to *sim.Device, after wire.Ref, size int) *wire.Upload {
+	l := th.Write(to, after, make([]byte, size)).Letter
+	l.Seal[0]++
+	return th.Sign(l)
 }
 
-// The recipient has only a standby's notices to go by, and asks about the thief's first.
-func TestAThiefCannotRecallSavedMailWhileTheLeadIsSilent(t *testing.T) {
-	for _, acknowledged := range []bool{false, true} {
-		n, from, to := sim.Script(t, sim.Config{Cells: 2})
-		to.Kill()
-		saved := sim.SendSome(from, to, 3, 1000)
-		n.AwaitSaved(minute, saved...)
-		th := sim.Steal(n, from)
-		c := th.Open(to, sim.Successor(n, saved[2], true))
-		th.Say(c.Upload(1, 0, nil), c.Upload(2, 0, nil))
-		if acknowledged {
-			th.Say(c.Ack(1))
+// forged is a letter with true tags and a false signature.
+func forged(th sim.Thief, to *sim.Device, after wire.Ref) *wire.Upload {
+	f := th.Write(to, after, nil)
+	f.Letter.Sig[0]++
+	th.Tag(f)
+	return f
+}
+
+func refOf(f *wire.Upload) wire.Ref { return letter.RefOf(&f.Letter) }
+
+func heard[F wire.Frame](th sim.Thief) (frames []F) {
+	for _, frame := range th.Heard {
+		if f, ok := frame.(F); ok {
+			frames = append(frames, f)
 		}
-		// It tells every relay that it is a standby, and takes the notices of saved mail late.
-		late := n.Elapsed() + sim.Soon
-		to.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
-			if prefer, ok := f.(*wire.Prefer); ok {
-				f = &wire.Prefer{Rank: 2, RetryTimeout: prefer.RetryTimeout}
-			}
-			if want, ok := f.(*wire.OldWant); !ok || want.Segment == c.ID || n.Elapsed() > late {
-				l.Send(f)
-			}
-		}}).Layer
-		to.Restored = true
-		to.Start()
-		n.AwaitReceived(2*minute, saved...)
+	}
+	return frames
+}
+
+func queuedAtHome(d *sim.Device) (letters int64) {
+	for _, r := range d.Home() {
+		letters += r.Status().Queued
+	}
+	return letters
+}
+
+// recalls are ways in which the thief of a sender might try to keep a saved letter from being taken.
+var recalls = map[string]func(sim.Thief, *sim.Device, *sim.Letter){
+	"by a rival that is refused": func(th sim.Thief, _ *sim.Device, l *sim.Letter) { th.Say(th.Rival(l)) },
+	"by an earlier letter with its id": func(th sim.Thief, to *sim.Device, l *sim.Letter) {
+		early := th.Write(to, wire.Ref{}, []byte("a decoy")).Letter
+		early.ID, early.Date = l.Ref.ID, 1
+		th.Say(th.Sign(early))
+	},
+	"by acknowledging it with the sender's key": func(th sim.Thief, to *sim.Device, l *sim.Letter) {
+		ack := th.Ack(l.Sent.From, l.Ref)
+		ack.Answer.To, ack.Answer.ToKey = l.Sent.To, l.Sent.ToKey
+		next := garbled(th, to, l.Ref, 10)
+		next.Before = &ack.Answer
+		th.Say(ack, next)
+	},
+	"by disputing it": func(th sim.Thief, _ *sim.Device, l *sim.Letter) {
+		th.Say(&wire.Dispute{From: l.Sent.From, To: l.Sent.To, ToKey: l.Sent.ToKey, Ref: l.Ref})
+		th.Say(&wire.Dispute{From: l.Sent.From, To: l.Sent.To, ToKey: l.Sent.ToKey, Ref: l.Ref, OfAnswer: true})
+	},
+	"by a successor with a false signature": func(th sim.Thief, to *sim.Device, l *sim.Letter) { th.Say(forged(th, to, l.Ref)) },
+	"by crowding it out with letters that no phone can take": func(th sim.Thief, to *sim.Device, _ *sim.Letter) {
+		for i := range 12 {
+			unknown := th.Write(to, wire.Ref{}, make([]byte, wire.MaxPart)).Letter
+			unknown.Form, unknown.Date = 9, wire.Date(1+i)
+			th.Link.Send(th.Sign(unknown))
+		}
+		th.Say()
+	},
+}
+
+func TestAThiefCannotRecallSavedMail(t *testing.T) {
+	for name, recall := range recalls {
+		for _, lead := range []string{"pushes", "is silent"} {
+			t.Run(name+" while the lead "+lead, func(t *testing.T) {
+				n, from, to := sim.Script(t, sim.Config{Cells: 2})
+				n.AwaitReceived(sim.Soon, from.Send(to, 100))
+				n.Run(second)
+				to.Kill()
+				saved := sim.SendSome(from, to, 3, 1000)
+				n.AwaitSaved(sim.Soon, saved...)
+				th := sim.Steal(n, from)
+				recall(th, to, saved[0].Letters[0])
+				recall(th, to, saved[2].Letters[0])
+				if lead == "is silent" {
+					// The phone tells every relay that it is a standby, and so has only notices to go by.
+					to.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
+						if prefer, ok := f.(*wire.Prefer); ok {
+							f = &wire.Prefer{Rank: 2, RetryTimeout: prefer.RetryTimeout}
+						}
+						l.Send(f)
+					}}).Layer
+				}
+				to.Start()
+				n.AwaitReceived(2*minute, saved...)
+			})
+		}
 	}
 }
 
-// A replacement remembers the ids of messages, which the thief of their sender knows.
-func TestAThiefCannotUseUpAMessagesID(t *testing.T) {
-	n, from, old := sim.Script(t, sim.Config{Cells: 2})
-	old.Destroy()
-	to := old.Replace()
-	n.PublishCards(to.Card)
-	n.Run(sim.Soon)
-	to.Kill()
-	m := from.Send(to, 100)
-	n.AwaitSaved(sim.Soon, m)
-	id, err := hex.DecodeString(m.Outgoing().ID)
-	n.Must(err)
-
-	decoy := &sim.Message{Number: len(n.Messages), From: from, To: m.To, Size: 100}
-	n.Messages = append(n.Messages, decoy)
-	th := sim.Steal(n, from)
-	th.Say(th.Open(to, wire.Header{Index: 1}).Upload(1, 0, slices.Concat([]byte{1}, id, []byte{0, 100}, decoy.Body())))
-	to.Start()
-	n.AwaitReceived(minute, decoy, m)
-}
-
-// The thief knows the id of a saved message, and its mail is pushed first.
-func TestAThiefCannotSpoilAMessageOfSeveralLetters(t *testing.T) {
-	part := func(id []byte, part, parts byte, data []byte) []byte {
-		return slices.Concat([]byte{3}, id, []byte{parts, part, 0, byte(len(data))}, data)
-	}
-	for name, spoil := range map[string]func(th sim.Thief, to *sim.Device, id []byte, decoy *sim.Message){
-		"with a part too many": func(th sim.Thief, to *sim.Device, id []byte, _ *sim.Message) {
-			th.Say(th.Open(to, wire.Header{Index: 1}).Upload(1, 0, part(id, 30, 40, []byte("x"))))
-		},
-		"with another message under its id": func(th sim.Thief, to *sim.Device, id []byte, decoy *sim.Message) {
-			c := th.Open(to, wire.Header{Index: 1})
-			th.Say(c.Upload(1, 0, part(id, 0, 2, decoy.Body()[:50])), c.Upload(2, 0, part(id, 1, 2, decoy.Body()[50:])))
-		},
-		"by crowding it out": func(th sim.Thief, to *sim.Device, _ []byte, _ *sim.Message) {
-			sim.Thin(to)
-			to.Start()
-			th.Net.Await("a part to be acknowledged", minute, th.Net.Messages[0].Begun)
-			for i := range byte(12) {
-				th.Link.Send(th.Open(to, wire.Header{Index: 1}).Upload(1, 0, part([]byte{7: i}, 0, 2, []byte("x"))))
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n, from, to := sim.Script(t, sim.Config{Cells: 2})
-			to.Kill()
-			m := from.Send(to, 20*wire.MaxPart)
-			n.AwaitSaved(sim.Soon, m)
-			id, err := hex.DecodeString(m.Outgoing().ID)
-			n.Must(err)
-			decoy := &sim.Message{Number: len(n.Messages), From: from, To: m.To, Size: 100}
-			n.Messages = append(n.Messages, decoy)
-			spoil(sim.Steal(n, from), to, id, decoy)
-			to.Restored = true // it can't tell this from a gap
-			to.Start()
-			n.AwaitReceived(2*minute, m)
-		})
-	}
-}
-
-// Rule 10: an acknowledgement gives back only as much of the reserve as it has freed.
+// An answer gives back only as much of the reserve as it has freed.
 func TestTheReserveIsNoWayRoundAQuota(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2, Limits: relay.Limits{SenderBytes: 1000}})
-	n.Confine(to)
-	th := sim.Steal(n, from)
-	for i := range uint64(100) {
-		c := th.Open(to, wire.Header{Index: i})
-		th.Say(c.Upload(1, 0, make([]byte, 1000)))
+	sender, recipient := sim.Steal(n, from), sim.Steal(n, to)
+	for i := range 100 {
+		f := sender.Write(to, wire.Ref{}, make([]byte, 1000))
+		sender.Say(f)
 		if i%3 == 0 {
-			th.Say(c.Ack(1))
+			recipient.Say(recipient.Ack(f.Letter.From, refOf(f)))
 		}
 	}
-	if queued := to.Home()[0].Status().Queued; queued > 8 {
+	if queued := to.Home()[0].Status().Queued; queued == 0 || queued > 8 {
 		t.Errorf("%d letters of 1,000 bytes wait under a quota of 1,000 bytes", queued)
 	}
 }
 
-// A relay knows only the average size of a segment's letters, and of those that it once had.
-func TestMailThatIsLargerThanItSeemsIsHandedOn(t *testing.T) {
+func TestManyLettersOfTheLargestSizeAreHandedOn(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	n.Confine(to)
 	th := sim.Steal(n, from)
-	for i := range uint64(256) {
-		c := th.Open(to, wire.Header{Index: i})
-		for seq := 1; seq < 20; seq++ {
-			th.Link.Send(c.Upload(seq, 0, nil))
-		}
-		th.Say(c.Upload(20, 0, make([]byte, 5000)), c.Ack(19))
+	for range 256 {
+		th.Say(th.Seal(to, wire.Letter{Date: wire.DateOf(n.Time())}, make([]byte, wire.MaxSeal-32)))
 	}
 	n.Burn(to.Home()[0])
 	n.Publish()
@@ -171,38 +136,22 @@ func TestMailThatIsLargerThanItSeemsIsHandedOn(t *testing.T) {
 	}
 }
 
-// The fifth finished segment of a pair is about to be dropped, unless a letter needs it.
 func TestALetterIsHandedOnWithTheOldAckThatItNeeds(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
-	n.Confine(to)
-	th := sim.Steal(n, from)
-	for i := range uint64(4) {
-		th.Say(th.Open(to, wire.Header{Index: 10 + i}).Ack(1))
-	}
-	old := th.Open(to, wire.Header{Index: 1})
-	th.Say(old.Ack(1), th.Open(to, wire.Header{Index: 2, Prev: old.ID, PrevLast: 1}).Upload(1, 1, nil))
+	sender, recipient := sim.Steal(n, from), sim.Steal(n, to)
+	first := sender.Write(to, wire.Ref{}, nil)
+	old := recipient.Ack(first.Letter.From, refOf(first)).Answer
+	old.Day -= 100
+	letter.SignAnswer(to.Identity.Key, &old)
+	recipient.Say(recipient.Ack(to.Card.Name, wire.Ref{}))
+	second := sender.Write(to, refOf(first), nil)
+	second.Before = &old
+	sender.Say(second)
 	n.Burn(to.Home()[0])
 	n.Publish()
 	sim.AwaitSettled(n)
 	if queued := to.Home()[0].Status().Queued; queued != 1 {
 		t.Errorf("the replacement has %d letters, not one", queued)
-	}
-}
-
-// Parts are acknowledged as they come, so no quota counts them, and no user sees them.
-func TestMessagesThatNeverEndDoNotFillTheirRecipient(t *testing.T) {
-	n, from, to := sim.Script(t, sim.Config{Cells: 2})
-	th := sim.Steal(n, from)
-	for i := range uint64(4) {
-		c := th.Open(to, wire.Header{Index: i})
-		for seq := 1; seq <= wire.MaxSeq; seq++ {
-			label := binary.BigEndian.AppendUint64([]byte{3}, i<<8|uint64(seq))
-			th.Say(c.Upload(seq, 0, slices.Concat(label, []byte{2, 0, 0, 0x80, 0x20}, make([]byte, wire.MaxPart))))
-		}
-	}
-	n.Run(sim.Soon)
-	if to.Home()[0].Status().Queued > 0 || to.Disk.Used() > 100<<10 {
-		t.Errorf("%d letters wait, and the recipient's disk has %d bytes", to.Home()[0].Status().Queued, to.Disk.Used())
 	}
 }
 
@@ -218,7 +167,7 @@ func TestOneKeyUnderTwoNamesDoesNotHoldUpAHandOff(t *testing.T) {
 	identity.Name = "twin"
 	from.Identity, from.Card = &identity, card.Issue(sim.NetworkName, n.Enroller, identity.Public(), 1)
 	th := sim.Steal(n, from)
-	th.Say(th.Open(other, wire.Header{Index: 1}).Upload(1, 0, nil))
+	th.Say(th.Write(other, wire.Ref{}, nil))
 	n.RetireCell(to.Home()[0].Cell)
 	n.Publish()
 	sim.AwaitSettled(n)
@@ -232,26 +181,38 @@ func TestOneKeyUnderTwoNamesDoesNotHoldUpAHandOff(t *testing.T) {
 	}
 }
 
-// Mail that its recipient cannot open is never acknowledged, and outlasts its sender's revocation.
-func TestMailThatCannotBeOpenedCostsLittleToKeepRefusing(t *testing.T) {
+func TestMailThatCannotBeOpenedGivesUpItsRoom(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
-	th := sim.Steal(n, from)
-	for i := range uint64(200) {
-		c := th.OpenGarbled(to, wire.Header{Index: i})
-		th.Say(c.Upload(1, 0, make([]byte, wire.MaxPart)))
-	}
-	n.PublishCards(from.Revoke())
-	n.Run(10 * minute)
-	pushed := sim.Tally(n, func(_, receiver *world.Node, f wire.Frame) int {
-		if letter, ok := f.(*wire.OldDeliver); ok && receiver == to.Node {
-			return len(letter.Body)
+	away, th := n.Confine(to), sim.Steal(n, from)
+	th.Say(garbled(th, to, wire.Ref{}, 100))
+	n.Await("the owners to take it", sim.Soon, func() bool { return queuedAtHome(to) == 3 })
+	away.Heal()
+	n.Await("the garbled letter to go", 10*minute, func() bool { return queuedAtHome(to) == 0 })
+}
+
+// Such mail outlasts its sender's revocation. A letter of an unknown form is never answered.
+func TestMailThatCannotBeTakenCostsLittleToKeepRefusing(t *testing.T) {
+	for _, form := range []wire.Form{wire.Boxed, 9} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2})
+		th := sim.Steal(n, from)
+		for range 200 {
+			l := garbled(th, to, wire.Ref{}, wire.MaxPart).Letter
+			l.Form = form
+			th.Say(th.Sign(l))
 		}
-		return 0
-	})
-	to.NetworkChanged()
-	n.AwaitReceived(sim.Soon, sim.Bystander(n, from, to).Send(to, 100))
-	n.Run(30 * minute)
-	if *pushed > 100<<10 {
-		t.Errorf("%d bytes were pushed in half an hour", *pushed)
+		n.PublishCards(from.Revoke())
+		n.Run(10 * minute)
+		pushed := sim.Tally(n, func(_, receiver *world.Node, f wire.Frame) int {
+			if deliver, ok := f.(*wire.Deliver); ok && receiver == to.Node {
+				return len(deliver.Letter.Seal)
+			}
+			return 0
+		})
+		to.NetworkChanged()
+		n.AwaitReceived(sim.Soon, sim.Bystander(n, from, to).Send(to, 100))
+		n.Run(30 * minute)
+		if *pushed > 100<<10 {
+			t.Errorf("form %d: %d bytes were pushed in half an hour", form, *pushed)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"fmt"
 	"net"
 	"testing"
 	"time"
@@ -14,13 +15,13 @@ import (
 	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
 )
 
-// retry timeout only bounds a test that has gone wrong.
+// retryTimeout only bounds a test that has gone wrong.
 const retryTimeout = 5 * time.Minute
 
 var must = kvtest.Must
@@ -33,8 +34,8 @@ type cell struct {
 	seats     [3]*seat
 	sender    *card.Identity
 	card      *card.Card
-	segment   wire.SegmentID
-	opening   wire.Opening
+	box       *letter.Box
+	letters   []wire.Letter // a chain, as far as it has been sealed
 }
 
 type seat struct {
@@ -68,9 +69,8 @@ func newCell(t testing.TB) *cell {
 	}
 	c.sender, c.card = enrol("amina")
 	_, recipient := enrol("bilal")
-	c.opening.Header.Index = 1
 	var err error
-	c.segment, _, err = proof.SealHeader(&c.opening.Header, c.sender, recipient, proof.Draft{1})
+	c.box, err = letter.NewBox(c.sender, recipient, [32]byte{1})
 	must(t, err)
 	return c
 }
@@ -158,10 +158,18 @@ func (c *cell) join(letters int) *live.Conn {
 	return conn
 }
 
-func (c *cell) upload(seq int) *wire.OldUpload {
-	f := &wire.OldUpload{To: "bilal", Segment: c.segment, Opening: &c.opening, All: true, Letter: wire.OldLetter{Seq: seq, Body: make([]byte, 3000)}}
-	proof.SignLetter(c.sender.Key, c.segment, proof.ContentOf(c.segment, &f.Letter), &f.Letter)
-	return f
+// upload gives each letter its number as its date.
+func (c *cell) upload(seq int) *wire.Upload {
+	for len(c.letters) < seq {
+		l := wire.Letter{Date: wire.Date(len(c.letters) + 1)}
+		if len(c.letters) > 0 {
+			l.After = letter.RefOf(&c.letters[len(c.letters)-1])
+		}
+		c.box.Seal(&l, letter.Salt{}, fmt.Appendf(nil, "%3000d", l.Date))
+		letter.Sign(c.sender.Key, &l)
+		c.letters = append(c.letters, l)
+	}
+	return &wire.Upload{Letter: c.letters[seq-1], All: true}
 }
 
 // save returns once all three relays have given receipts for the letters from first to last.
@@ -169,7 +177,7 @@ func (c *cell) save(conn *live.Conn, first, last int) {
 	for seq := first; seq <= last; seq++ {
 		must(c.t, conn.Send(c.upload(seq)))
 		for range c.seats {
-			_, err := await[*wire.OldReceipts](conn)
+			_, err := await[*wire.Receipts](conn)
 			must(c.t, err)
 		}
 	}

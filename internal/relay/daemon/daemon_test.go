@@ -87,9 +87,9 @@ func TestAPowerCutAtAnyStepKeepsEveryReceiptedLetter(t *testing.T) {
 	for seq := 1; seq <= letters; seq++ {
 		must(t, conn.Send(c.upload(seq), c.upload(seq)))
 		for range 2 * len(c.seats) {
-			f, err := await[*wire.OldReceipts](conn)
+			f, err := await[*wire.Receipts](conn)
 			must(t, err)
-			receipted[f.Vouches[0].Seat].Store(int64(f.Seq))
+			receipted[f.Vouches[0].Seat].Store(int64(f.Ref.Date))
 		}
 	}
 	// Then all three lose power at once.
@@ -241,11 +241,11 @@ func TestAFullDiskRefusesShowsAndRecovers(t *testing.T) {
 		frame, err := conn.Receive()
 		must(t, err)
 		switch f := frame.(type) {
-		case *wire.OldReceipts:
+		case *wire.Receipts:
 			if f.Vouches[0].Seat == 1 {
-				t.Fatalf("a full disk gave a receipt for letter %d", f.Seq)
+				t.Fatalf("a full disk gave a receipt for letter %d", f.Ref.Date)
 			}
-		case *wire.Refusal:
+		case *wire.Rejected:
 			refused = f.Reason == wire.DiskFull
 		}
 	}
