@@ -85,7 +85,7 @@ func tables(store kv.Backend) string {
 	return string(slices.Compact(found))
 }
 
-// deviceTables reads the devices' stores without converting them.
+// deviceTables reads the devices' stores, and those of 1.0.0 without converting them.
 func (s *site) deviceTables(names ...string) (found string) {
 	for _, name := range names {
 		rows := new(diskless.Backend)
@@ -116,16 +116,20 @@ func (s *site) copyRows(name string, to kv.Backend) {
 func TestASetHasEveryTableAndCommitsToReplay(t *testing.T) {
 	eachSite(t, func(s *site, set string) {
 		has := func(what, got, want string) {
-			if strings.Trim(want, got) != "" {
+			if slices.ContainsFunc([]byte(want), func(table byte) bool { return strings.IndexByte(got, table) < 0 }) {
 				s.Errorf("%s have the tables %q, and not all of %q", what, got, want)
 			}
 		}
 		onDevices, atRelays := "cgijklmopqrstuy", "acfhklsv"
-		if s.hasTeam() {
-			onDevices, atRelays = "ABCDGHLPRSTXYabcdefgiklmoprt", "ABKNPabcdfhklmsv"
+		if s.hasTeam() { // whose devices' stores are converted as they open
+			onDevices, atRelays = "CDGHLPRSTXYabdfgikmor\x80\x81", "ABKNPabcdfhklmsv"
 		}
 		if filepath.Base(set) >= "2.1.0" { // which keeps acks of claims in other tables
 			atRelays = "ABEFIKMNPRabcdefhklnosv"
+		}
+		letters := "l"
+		if !hasOldMail(set) {
+			onDevices, atRelays, letters = "CDGLPRTXYabdfgikmo\x80\x81\x90", "ABFIKMNPRafksv\x80\x81\x82\x83\x90", "\x81"
 		}
 		has("the devices", s.deviceTables("amina", "bilal", "farid", "gita"), onDevices)
 
@@ -135,7 +139,7 @@ func TestASetHasEveryTableAndCommitsToReplay(t *testing.T) {
 		has("the relays", store("c01-a")+store("c01-b"), atRelays)
 		s.write("c01-c/data/store/commits-a", nil)
 		s.write("c01-c/data/store/commits-b", nil)
-		if old := store("c01-c"); strings.Contains(old, "l") || !strings.Contains(old, "k") {
+		if old := store("c01-c"); strings.Contains(old, letters) || !strings.Contains(old, "k") {
 			s.Errorf("without its log a relay has the tables %q: cards should be in Pebble, and letters only in the log", old)
 		}
 	})

@@ -5,12 +5,18 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"tideline.example/driftwood/internal/app/invite"
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/legacy"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
@@ -23,7 +29,6 @@ var (
 	recipient     = oneKeyIdentity("bilal", run(0x40, 32))
 	enrollerKey   = ed25519.NewKeyFromSeed(run(0x80, 32))
 	relayKey      = ed25519.NewKeyFromSeed(run(0xa0, 32))
-	draft         = proof.Draft(run(0xc0, 16))
 	senderCard    = card.Issue("formats", enrollerKey, sender.Public(), 1)
 	recipientCard = card.Issue("formats", enrollerKey, recipient.Public(), 2)
 )
@@ -36,53 +41,42 @@ func oneKeyIdentity(name string, seed []byte) *card.Identity {
 }
 
 func proofVectors() vectors {
-	h := &wire.Header{Index: 1_800_000_000, PrevLast: 64, Prev: wire.SegmentID(run(0xd0, 16)), PrevDone: true}
-	h.Runs = []wire.Run{{ID: [4]byte{1, 2, 3, 4}, Letters: 300}}
-	id, secret, err := proof.SealHeader(h, sender, recipientCard, draft)
-	dt.Check(err)
-	proof.SignHeader(sender.Key, id, h)
-	key := secret.Key()
-	letter := wire.OldLetter{Seq: 2, Unconfirmed: 1, Link: wire.Link(run(0x70, 16)), Body: key.Cipher().Seal(2, []byte(received))}
-	content := proof.ContentOf(id, &letter)
-	proof.SignLetter(sender.Key, id, content, &letter)
-	pair := proof.NewPairs(sender.Key, 2).With(roster.KeyOf(relayKey))
-	v := vectors{
-		"identity":        sender.Marshal(),
-		"request":         sender.Request(),
-		"card":            senderCard.Bytes(),
-		"card.revoked":    card.Revoke("formats", enrollerKey, senderCard, 3).Bytes(),
-		"secret":          secret[:],
-		"draft.key":       new(draft.Key())[:],
-		"key-id":          new(recipientCard.KeyID())[:],
-		"header":          wire.Marshal(nil, h),
-		"conversation-id": id[:],
-		"letter":          wire.Marshal(nil, &letter),
-		"letter.content":  content[:],
-		"letter.link":     new(proof.LinkTo(content, &letter))[:],
-		"letter.key":      key[:],
-		"message-id":      new(key.MessageID(2))[:],
-		"tag":             new(pair.OldUpload(content, &wire.OldUpload{Letter: letter}))[:],
-		"witness":         new(proof.HeaderSignatureOf(content, &letter).Digest)[:],
-		"receipt":         pair.OldReceipt(content, 7, proof.Stamps{1, 2}),
-		"stamp":           binary.BigEndian.AppendUint32(nil, proof.Stamp(2_000_000_000, 1_000_000_000)),
-		"want":            pair.OldWant(&wire.OldWant{Segment: id, Letters: 0b110}, 99),
-		"word":            pair.Freshness([12]byte(run(0xe0, 12)), 7),
-		"expiry":          pair.Expiry([12]byte(run(0xe0, 12)), 7),
-		"roll":            new(pair.Roll([12]byte(run(0xe0, 12)), 7))[:],
-		"claim.lacks":     pair.Lacks(&wire.OldClaimStatus{Claim: wire.ClaimID{1}, State: wire.ClaimAcked}, 99),
-		"invitation-id":   new(invite.Secret(run(0xf0, 16)).ID())[:],
-	}
-	for _, seq := range []int{0, 1, 2, wire.MaxSeq} {
-		v[fmt.Sprint("mark.", seq)] = new(secret.Token(seq))[:]
-	}
+	box, salt := dt.Must(letter.NewBox(sender, recipientCard, [32]byte(run(0xc0, 32)))), letter.Salt(run(0xd0, 12))
+	text := (&label.Label{Sent: storyTime.UnixMilli(), Data: []byte(received)}).Bytes()
+	sealed := wire.Letter{Date: wire.DateOf(storyTime), ID: letter.IDOf(senderCard.Key, "bilal", salt, text)}
+	box.Seal(&sealed, salt, text)
+	ref := letter.Sign(sender.Key, &sealed)
+	ack := wire.Answer{From: "amina", To: "bilal", ToKey: recipientCard.KeyID(), Ref: wire.Ref{ID: ref.ID}, Serial: 5, Day: wire.DayOf(storyTime)}
+	letter.SignAnswer(recipient.Key, &ack)
 	sealer, page := blob.NewSealer(blob.Key(run(0x10, 16))), run(0, 3000)
 	sealer.Seal(page)
-	claim := wire.OldClaim{From: roster.KeyOf(sender.Key), To: "bilal", ToKey: recipientCard.KeyID(), Recipient: recipientCard.Key}
-	claim.Subject = wire.Subject{Blob: sealer.Finish().Blob, Segment: id, Seq: 2}
-	proof.SignClaim(sender.Key, &claim)
-	claimAck := wire.ClaimAck{Claim: proof.ClaimID(&claim), Letter: secret.Token(2)}
-	proof.SignClaimAck(recipient.Key, &claimAck)
-	v["blob.sealed"], v["claim"], v["claim.ack"] = new(sha256.Sum256(page))[:], wire.Marshal(nil, &claim), wire.Marshal(nil, &claimAck)
+	claim := wire.Claim{Route: sealed.Route, Date: ref.Date, Message: ref.ID, Blob: sealer.Finish().Blob}
+	letter.SignClaim(sender.Key, &claim)
+	pair := proof.NewPairs(sender.Key, 2).With(roster.KeyOf(relayKey))
+	v := vectors{
+		"identity":      sender.Marshal(),
+		"request":       sender.Request(),
+		"card":          senderCard.Bytes(),
+		"card.revoked":  card.Revoke("formats", enrollerKey, senderCard, 3).Bytes(),
+		"key-id":        new(recipientCard.KeyID())[:],
+		"word":          pair.Freshness([12]byte(run(0xe0, 12)), 7),
+		"expiry":        pair.Expiry([12]byte(run(0xe0, 12)), 7),
+		"roll":          new(pair.Roll([12]byte(run(0xe0, 12)), 7))[:],
+		"invitation-id": new(invite.Secret(run(0xf0, 16)).ID())[:],
+		"blob.sealed":   new(sha256.Sum256(page))[:],
+
+		"mail.letter":      wire.Marshal(nil, &sealed),
+		"mail.ref":         ref.Append(nil),
+		"mail.ack":         wire.Marshal(nil, &ack),
+		"mail.claim":       wire.Marshal(nil, &claim),
+		"mail.claim.ref":   letter.ClaimRef(senderCard.Key, &claim).Append(nil),
+		"mail.claim.lacks": pair.ClaimLacks(&wire.ClaimStatus{Claim: ref.ID, State: wire.LacksBlob}, 99),
+		"mail.tag":         new(pair.LetterTag(ref))[:],
+		"mail.ack.tag":     new(pair.AnswerTag(&ack))[:],
+		"mail.receipt":     pair.Receipt(ref, 7, proof.Stamps{1, 2}),
+		"mail.want":        pair.Want(&wire.Want{From: "amina", To: "bilal", Refs: []wire.Ref{ref}}, 99),
+		"mail.stamp":       binary.BigEndian.AppendUint32(nil, proof.Stamp(2_000_000_000, 1_000_000_000)),
+	}
 	v["reasons"] = []byte{byte(wire.NotOwner), byte(wire.Gap), byte(wire.BadProof), byte(wire.SenderQuota), byte(wire.MailboxFull), byte(wire.DiskFull),
 		byte(wire.Busy), byte(wire.SenderRevoked), byte(wire.RecipientRevoked), byte(wire.EnrollerRetired), byte(wire.BadCard)}
 	var twenty roster.Roster
@@ -95,24 +89,53 @@ func proofVectors() vectors {
 	return v
 }
 
+// lasting names the answers that an old set shares with today's. Its others were of the old wire, or are of
+// mail that is now only read.
+var lasting = []string{"identity", "request", "card", "card.revoked", "key-id", "word", "expiry", "roll", "invitation-id", "blob.sealed", "reasons", "homes"}
+
 func TestProofsAreWhatTheyWere(t *testing.T) {
 	eachSet(t, func(t *testing.T, set string) {
-		old, h := readVectors(set, proofsName), new(wire.Header)
-		dt.Check(wire.Unmarshal(old["header"], h))
-		id := wire.SegmentID(old["conversation-id"])
-		if opened, err := proof.OpenHeader(id, *h, senderCard, recipient); err != nil || opened != proof.Secret(old["secret"]) || !proof.CheckHeader(id, h, senderCard) {
-			t.Errorf("the header no longer proves itself, or opens: %v", err)
-		}
 		today := proofVectors()
-		if _, first := old["protocol"]; first { // these were 1.0.0's wire, and nothing stored depends on them
-			delete(old, "protocol")
-			delete(old, "receipt")
-			delete(old, "stamp")
-		}
-		for name, want := range old {
-			if !bytes.Equal(today[name], want) {
+		for name, want := range readVectors(set, proofsName) {
+			if (!hasOldMail(set) || slices.Contains(lasting, name)) && !bytes.Equal(today[name], want) {
 				t.Errorf("%s is now %x, and was %x", name, today[name], want)
 			}
 		}
 	})
+}
+
+func TestOldLettersAndClaimsStillProveThemselves(t *testing.T) {
+	for _, release := range []string{"1.0.0", "2.0.0", "2.1.0"} {
+		old, from := readVectors(filepath.Join("testdata", release), proofsName), legacy.SenderOn(senderCard)
+		var envelope legacy.Envelope
+		dt.Check(errors.Join(wire.Unmarshal(old["header"], &envelope.Header), wire.Unmarshal(old["letter"], &envelope.Letter)))
+		converted := envelope.Wrap(from)
+		if place := envelope.Place(from); !bytes.Equal(place.Segment[:], old["conversation-id"]) || !letter.Signed(senderCard.Key, converted) {
+			t.Errorf("the letter of %s no longer proves itself", release)
+		}
+		// No byte may change, or a liar could make rivals without end.
+		whole := wire.Marshal(nil, converted)
+		for i := range whole {
+			var altered wire.Letter
+			data := slices.Clone(whole)
+			data[i] ^= 1
+			// The sender's key id is checked against the card that gives the key.
+			if wire.Unmarshal(data, &altered) == nil && altered.FromKey == from.KeyID && letter.Signed(senderCard.Key, &altered) {
+				t.Errorf("the letter of %s passes with a change to byte %d", release, i)
+			}
+		}
+		if old["claim"] == nil {
+			continue
+		}
+		var claim legacy.Claim
+		dt.Check(wire.Unmarshal(old["claim"], &claim))
+		if !letter.ClaimSigned(senderCard.Key, claim.Wrap(from)) {
+			t.Errorf("the claim of %s no longer proves itself", release)
+		}
+		moved := claim.Wrap(from)
+		moved.Message[0]++
+		if letter.ClaimSigned(senderCard.Key, moved) {
+			t.Errorf("the claim of %s passes for another message's", release)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
@@ -61,13 +62,17 @@ func eachSet(t *testing.T, check func(t *testing.T, set string)) {
 	}
 }
 
-// eachWireSet leaves out the releases whose peers can no longer connect. Their sets hold no frames.
+// eachWireSet leaves out the releases whose peers can no longer connect.
 func eachWireSet(t *testing.T, check func(t *testing.T, set string)) {
 	t.Parallel()
-	for _, file := range dt.Must(filepath.Glob(filepath.Join("testdata", "*", framesName))) {
-		set := filepath.Dir(file)
+	for _, set := range slices.DeleteFunc(sets(t), hasOldMail) {
 		t.Run(filepath.Base(set), func(t *testing.T) { check(t, set) })
 	}
+}
+
+// hasOldMail reports whether a set is from before version 3 of the protocol and format 2 of the stores.
+func hasOldMail(set string) bool {
+	return slices.Contains([]string{"1.0.0", "2.0.0", "2.1.0"}, filepath.Base(set))
 }
 
 // eachSite gives check a fresh copy of each set's files.

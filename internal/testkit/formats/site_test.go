@@ -100,7 +100,7 @@ func (s *site) runRelays(first []byte, removed ...string) (stop func()) {
 func (s *site) awaitHandOver() {
 	unaware := func(survey *ops.Survey) bool {
 		return slices.ContainsFunc(relayNames, func(name string) bool {
-			return !slices.Contains(survey.Relay(name).Status.HandedOver, "burned")
+			return len(survey.Relay(name).Status.HandOvers) == 0
 		})
 	}
 	dt.Check(ops.Client{Dial: s.dial, Patience: dt.Patience}.Watch(dt.Context(s), s.roster("newest.roster"), false, unaware))

@@ -2,7 +2,6 @@ package formats
 
 import (
 	"crypto/rand"
-	"fmt"
 	"os"
 	"strings"
 	"sync"
@@ -158,35 +157,28 @@ func (s *site) leaveMailAtRelays(amina *device.Device) {
 	s.send(amina, "bilal", halfReceived, "", device.Saved)
 	s.send(amina, "bilal", saved, "", device.Saved)
 	s.send(amina, "dara", "For a phone that is then revoked", "", device.Saved)
-	const letter = 2 // of the segment: that of halfReceived
 	arrived := make(chan struct{})
 	bilal := s.deviceBehind("bilal", func(h host.Host, start func(host.Host) host.Machine) host.Machine {
-		return &upTo{start(h), letter, sync.OnceFunc(func() { close(arrived) })}
+		return &chunkless{start(h), sync.OnceFunc(func() { close(arrived) })}
 	})
 	select {
 	case <-arrived:
 	case <-dt.Context(s).Done():
-		panic(fmt.Sprint("letter ", letter, " never came"))
+		panic("no chunk ever came")
 	}
 	dt.Check(bilal.Close())
 }
 
-// upTo is a device whose links lose every letter after some number, and every chunk.
-type upTo struct {
+// chunkless is a device whose links lose every chunk.
+type chunkless struct {
 	host.Machine
-	last    int
-	arrived func()
+	lost func()
 }
 
-func (u *upTo) Received(link host.Link, frame wire.Frame) {
+func (c *chunkless) Received(link host.Link, frame wire.Frame) {
 	if _, bulk := frame.(*wire.Chunks); bulk {
-		return
-	}
-	deliver, _ := frame.(*wire.OldDeliver)
-	if deliver == nil || deliver.Seq <= u.last {
-		u.Machine.Received(link, frame)
-	}
-	if deliver != nil && deliver.Seq == u.last {
-		u.arrived()
+		c.lost()
+	} else {
+		c.Machine.Received(link, frame)
 	}
 }
