@@ -29,8 +29,18 @@ func (l ledger) passed(from string, id wire.ID) bool {
 	return l.store.Get(idKey(rows.PassedOverTable, from, id)) != nil
 }
 
+// pass also notes which message from that name was the last to be shown.
 func (l ledger) pass(from string, id wire.ID) {
-	l.store.Put(idKey(rows.PassedOverTable, from, id), present)
+	if !l.passed(from, id) {
+		last := l.correspondent(from).last
+		l.store.Put(idKey(rows.PassedOverTable, from, id), last[:])
+	}
+}
+
+// overtaken reports whether a message was passed over, and another has been shown since.
+func (l ledger) overtaken(from string, id, last wire.ID) bool {
+	lastThen := l.store.Get(idKey(rows.PassedOverTable, from, id))
+	return lastThen != nil && wire.ID(lastThen) != last
 }
 
 func refusedKey(from string, ref wire.Ref) []byte {
@@ -91,10 +101,9 @@ func (l ledger) putCorrespondent(name string, v correspondent) {
 
 // take moves on to a letter, and reports whether it is dated below one that was taken before. One that follows a letter
 // which came in time is in time too. No date above now is remembered, or a thief's could make all true mail late.
-func (v *correspondent) take(l *wire.Letter, passed bool, now wire.Date) (late bool) {
+func (v *correspondent) take(l *wire.Letter, overtaken bool, now wire.Date) (late bool) {
 	follows := !l.After.IsZero() && l.After.ID == v.last && !v.lastLate
-	// A converted letter may have been passed over only by its own new sealing. Its date tells whether it is late.
-	late = (passed && l.Form != wire.Converted) || (l.Date < min(v.highest, now) && !follows)
+	late = overtaken || (l.Date < min(v.highest, now) && !follows)
 	v.highest, v.last, v.lastLate = max(v.highest, min(l.Date, now)), l.ID, late
 	return late
 }

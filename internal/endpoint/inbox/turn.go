@@ -170,7 +170,7 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	in.suspectGap(q, h, &from)
 	in.noteKnown(q.name, h.ref.ID)
 	if show {
-		m.Late = from.take(h.letter, h.passed || in.ledger.passed(q.name, h.ref.ID), in.now()) || m.Late
+		m.Late = from.take(h.letter, in.ledger.overtaken(q.name, h.ref.ID, from.last), in.now()) || m.Late
 		m.KeyChanged = !m.Fields.Automatic() && in.cards.Heard(q.name, h.from.Key) // an automatic one is never shown
 		in.admit(m)
 	}
