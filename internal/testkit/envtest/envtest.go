@@ -3,6 +3,7 @@
 package envtest
 
 import (
+	"crypto/ed25519"
 	"log/slog"
 	"testing"
 	"time"
@@ -35,6 +36,7 @@ type Rig struct {
 	t         *testing.T
 	world     *world.World
 	authority *rostertest.Authority
+	enroller  ed25519.PrivateKey
 	pairs     map[roster.Key]*proof.Pairs
 }
 
@@ -105,6 +107,7 @@ func New(t *testing.T, cells int) *Rig {
 	w := world.New(1)
 	r := &Rig{t: t, world: w, authority: rostertest.New(w, "test"), pairs: make(map[roster.Key]*proof.Pairs)}
 	enroller := rostertest.NewKey(w)
+	r.enroller = enroller
 	listed, keys := rostertest.Cells(w, cells)
 	for key, private := range keys {
 		r.pairs[key] = proof.NewPairs(private, 1)
@@ -147,6 +150,13 @@ func (r *Rig) trustChanged(old *roster.Bundle) {
 	if r.Changed != nil {
 		r.Changed(old)
 	}
+}
+
+// Enrol makes another device of the network.
+func (r *Rig) Enrol(name string, serial uint64) (*card.Identity, *card.Card) {
+	identity, err := card.NewIdentity(name, r.world)
+	r.must(err)
+	return identity, card.Issue("test", r.enroller, identity.Public(), serial)
 }
 
 // Run lets time pass.

@@ -1,0 +1,115 @@
+package inbox
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+func TestALetterAfterABreakWaitsForWhatOneOwnerLists(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	old, next := bilal.writes("old"), bilal.writes("new", broken)
+	r.a.says(next)
+	r.a.replies(wire.Reply{})
+	r.b.replies(wire.Reply{})
+	r.has()
+	r.c.replies(wire.Reply{Earlier: []wire.Ref{refOf(old)}})
+	r.wait(second)
+	r.has()
+	r.Expect(r.c.wasAskedFor(old), "the earlier letter was not asked for")
+	r.c.says(old)
+	r.has("old", "new")
+}
+
+func TestAFullListIsAskedForAgain(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	var refs []wire.Ref
+	var texts []string
+	for _, text := range "abcdefgh" {
+		f := bilal.writes(string(text))
+		r.a.says(f)
+		refs, texts = append(refs, refOf(f)), append(texts, string(text))
+	}
+	old, next := bilal.writes("old"), bilal.writes("new", broken)
+	r.a.says(next)
+	r.a.replies(wire.Reply{})
+	r.b.replies(wire.Reply{})
+	r.c.replies(wire.Reply{Earlier: refs})
+	r.has(texts...)
+	r.c.replies(wire.Reply{Earlier: []wire.Ref{refOf(old)}})
+	r.c.says(old)
+	r.has(append(texts, "old", "new")...)
+}
+
+func TestASilentOwnerDelaysOnlyTheFirstLetterUntilItHasBeenPromptForAMinute(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	r.a.says(bilal.writes("one", broken))
+	r.wait(2*second, r.a, r.b)
+	r.has()
+	r.wait(3*second, r.a, r.b)
+	r.has("one")
+
+	r.restart()
+	r.a.says(bilal.writes("two", broken))
+	r.wait(200*milli, r.owners()[:2]...)
+	r.wait(5*second, r.a, r.b)
+	r.has("one", "two")
+	r.wait(timers.BackAfter+2*second, r.owners()...)
+	r.a.says(bilal.writes("three", broken))
+	r.wait(2*second, r.a, r.b)
+	r.has("one", "two")
+}
+
+func TestAnOwnerThatListsWhatItDoesNotBringIsSoonAway(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	never := bilal.writes("never")
+	r.a.says(bilal.writes("new", broken))
+	r.c.replies(wire.Reply{Earlier: []wire.Ref{refOf(never)}})
+	r.wait(8*second, r.a, r.b)
+	r.has("new")
+	r.c.says(never)
+	r.has("new", "never*")
+}
+
+func TestABreakNeedsTwoRepliesAndARelaysMarkOnlyOne(t *testing.T) {
+	r := start(t)
+	marked := r.writer("carmen").writes("marked")
+	marked.Behind = true
+	r.a.says(r.writer("bilal").writes("new", broken), marked)
+	r.wait(timers.LongestHold-5*second, r.a)
+	r.has("marked")
+	r.wait(15*second, r.a)
+	r.has("marked", "new")
+}
+
+func TestEarlierMailThatIsStuckIsPassedOverOnce(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	first := bilal.writes("first")
+	stuck, next := bilal.writes("stuck", after(first)), bilal.writes("new", broken)
+	r.a.says(stuck, next)
+	r.wait(timers.LongestHold-2*second, r.owners()...)
+	r.has()
+	r.wait(4*second, r.owners()...)
+	r.has("new")
+	r.a.says(bilal.writes("newer", broken))
+	r.wait(second, r.owners()...)
+	r.has("new", "newer")
+	r.a.says(first)
+	r.wait(second, r.owners()...)
+	r.has("new", "newer", "first*", "stuck*")
+}
+
+func TestALetterIsLetGoWithItsLinksAndNotTakenUnasked(t *testing.T) {
+	r := start(t)
+	r.a.says(r.writer("bilal").writes("new", broken))
+	r.do(func() { r.links.Close(r.a.path, r.b.path, r.c.path) })
+	r.Run(2 * timers.LongestHold)
+	r.has()
+	r.Expect(!r.in.Holding(), "it is still held")
+}

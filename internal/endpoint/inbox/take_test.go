@@ -1,0 +1,180 @@
+package inbox
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/envtest"
+)
+
+func TestAnIDIsTakenOnceAndAcknowledgedToEachOwnerThatBringsIt(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	first, resealed := bilal.writes("one"), bilal.writes("one", again)
+	r.a.says(first)
+	r.b.says(first)
+	r.restart()
+	r.c.says(resealed)
+	r.has("one")
+	r.Expect(slices.Equal(r.c.answers(first.Letter.ID), []wire.AnswerKind{wire.Acked}), "the second sealing has no ack")
+	r.Expect(len(envtest.Sent[*wire.Ask](r.c.link)) == 0, "ordinary mail was asked about")
+}
+
+func TestNoAnswerLeavesBeforeTheSync(t *testing.T) {
+	r := start(t)
+	f := r.writer("bilal").writes("one")
+	r.do(func() {
+		r.in.Received(r.a.path, f)
+		r.in.Received(r.b.path, f)
+		r.Expect(r.a.answers(f.Letter.ID) == nil && r.b.answers(f.Letter.ID) == nil, "an ack left at once")
+		r.has()
+	})
+	r.Expect(r.a.answers(f.Letter.ID) != nil && r.b.answers(f.Letter.ID) != nil, "no ack followed")
+}
+
+func TestOneNameCannotBorrowAnothersID(t *testing.T) {
+	r := start(t)
+	bilal, thief := r.writer("bilal"), r.writer("mallory")
+	sound, borrowed := bilal.writes("one"), thief.writes("two")
+	borrowed.Letter.ID = sound.Letter.ID
+	r.a.says(thief.spoils(borrowed), sound)
+	r.has("one")
+}
+
+func TestALetterWaitsForTheOneThatItNamesAndAsksForIt(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	one := bilal.writes("one")
+	two := bilal.writes("two", after(one))
+	r.a.says(two)
+	r.wait(2 * timers.LongestHold)
+	r.has()
+	r.Expect(r.a.wasAskedFor(one) && r.b.wasAskedFor(one) && r.c.wasAskedFor(one), "not every owner was asked")
+	r.Expect(len(envtest.Sent[*wire.Postpone](r.a.link)) == 1, "the letter stays in its relay's window")
+	r.b.says(one)
+	r.has("one", "two")
+}
+
+func TestAFalseSignatureIsOnlyDisputed(t *testing.T) {
+	r := start(t)
+	f := r.writer("bilal").writes("one")
+	forged := *f
+	forged.Letter.Sig[0]++
+	r.a.says(&forged)
+	r.Expect(len(envtest.Sent[*wire.Dispute](r.a.link)) == 1, "it was not disputed")
+	r.Expect(r.a.answers(f.Letter.ID) == nil && r.in.Gaps() == nil && !r.in.Holding(), "it made an answer, a gap or a wait")
+	r.b.says(f)
+	r.has("one")
+}
+
+func TestALetterThatDoesNotOpenIsRefusedInItsTurnAndItsIDStaysFree(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	one := bilal.writes("one")
+	two := bilal.writes("two", after(one))
+	r.a.says(bilal.spoils(two))
+	r.Expect(r.a.answers(two.Letter.ID) == nil, "it was refused before its turn")
+	r.a.says(one)
+	r.Expect(slices.Equal(r.a.answers(two.Letter.ID), []wire.AnswerKind{wire.Refused}), "it was not refused")
+	r.Expect(len(r.in.Gaps()) == 1 && r.in.Gaps()[0].Unsure, "the gaps are %v", r.in.Gaps())
+	r.a.says(two)
+	r.has("one", "two")
+}
+
+func TestARefusedLetterIsPassedOverAfterAWaitThatAddsUpOverWakes(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	one := bilal.writes("one")
+	spoilt := bilal.spoils(one)
+	two := bilal.writes("two", after(spoilt))
+	r.a.says(spoilt)
+	for range 5 {
+		r.a.says(two)
+		r.wait(10 * second)
+		r.has()
+		r.restart()
+	}
+	r.a.says(two)
+	r.wait(6 * second)
+	r.has("two")
+	r.a.says(one)
+	r.has("two", "one*")
+}
+
+func TestALetterOfAnUnknownFormWaits(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	f := bilal.writes("one")
+	f.Letter.Form = wire.Boxed + 1
+	r.a.says(bilal.spoils(f))
+	r.wait(2 * timers.LongestHold)
+	r.Expect(r.a.answers(f.Letter.ID) == nil && len(envtest.Sent[*wire.Postpone](r.a.link)) == 1, "it was answered, or not postponed")
+}
+
+func TestANoticeBringsAcksAndWants(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	one, two := bilal.writes("one"), bilal.writes("two")
+	r.a.says(one)
+	r.b.says(&wire.Offer{Route: one.Letter.Route, Refs: []wire.Ref{refOf(one), refOf(two)}})
+	r.Expect(r.b.answers(one.Letter.ID) != nil && !r.b.wasAskedFor(one) && r.b.wasAskedFor(two), "the standby was sent %v", r.b.link.Sent)
+}
+
+func TestADateInTheFutureMakesNoLaterMailLate(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	r.a.says(bilal.writes("future", func(l *wire.Letter) { l.Date = l.Date.Add(1000 * second) }))
+	r.wait(10 * second)
+	r.a.says(bilal.writes("one"))
+	r.has("future", "one")
+}
+
+func TestLettersPastTheBoundAreAskedForAgain(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	chain := []*wire.Deliver{bilal.writes("0")}
+	texts := []string{"0"}
+	for i := range mostHeld + 100 {
+		texts = append(texts, fmt.Sprint(i+1))
+		chain = append(chain, bilal.writes(texts[i+1], after(chain[i])))
+	}
+	for _, f := range chain[1:] {
+		r.Host.After(0, func() { r.in.Received(r.a.path, f) })
+	}
+	r.Run(20 * milli)
+	r.Expect(r.in.count <= mostHeld, "%d letters are held", r.in.count)
+	r.a.says(r.writer("carmen").writes("other"))
+	r.a.says(chain[0])
+	wanted := make(map[wire.Ref]bool)
+	for _, w := range envtest.Sent[*wire.Want](r.a.link) {
+		for _, ref := range w.Refs {
+			wanted[ref] = true
+		}
+	}
+	for _, f := range chain {
+		if wanted[refOf(f)] {
+			r.a.says(f)
+		}
+	}
+	r.has(append([]string{"other"}, texts...)...)
+}
+
+func TestAWayThatIsNoOwnerMayBringALetterAndHasNoVote(t *testing.T) {
+	r := start(t)
+	n, bilal := new(neighbour), r.writer("bilal")
+	one, two := bilal.writes("one"), bilal.writes("two", broken)
+	r.do(func() { r.in.Received(n, one) })
+	r.has("one")
+	r.Expect(len(n.sent) == 1, "the neighbour was sent %v", n.sent)
+	r.do(func() { r.in.Received(n, two) })
+	for _, o := range r.owners() {
+		reply := &wire.Reply{Question: envtest.Sent[*wire.Ask](o.link)[0].Question}
+		r.do(func() { r.in.Received(n, reply) })
+	}
+	r.has("one")
+	r.wait(second, r.owners()...)
+	r.has("one", "two")
+}
