@@ -77,7 +77,8 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 	ref := letter.RefOf(l)
 	if h := in.queues[l.From].find(ref); h != nil {
 		in.accountRepeat(way, f, first, true)
-		in.heardAgain(h, way, f.Behind)
+		h.behind = h.behind || f.Behind
+		in.heardAgain(h, way, true)
 		return
 	}
 	from := in.senderOf(l.Route, f.Card)

@@ -166,7 +166,9 @@ func (in *Inbox) nextQuestion(q *queue, owner roster.Key) *question {
 		f.Done = slices.Concat(q.done, others)
 		f.Done = f.Done[max(len(f.Done)-wire.MaxRefs, 0):]
 	}
-	if in.mayHaveGap(q.name) {
+	if in.history.Copied() { // the other copy may have taken some of the name's mail at any time
+		f.Lost = wire.Leap{First: 1, Last: wire.MaxSerial}
+	} else if in.mayHaveGap(q.name) {
 		f.Lost = wire.Leap{First: 1, Last: in.serials.noted}
 	}
 	f.Question = in.env.Chance.Uint64()

@@ -173,7 +173,7 @@ func (h *History) followTime() {
 		return
 	}
 	if h.leapDue {
-		h.in.leapPositions(wire.DateOf(now), h.reusedLate)
+		h.in.leapPositions(h.refine(now), h.reusedLate)
 		h.leapDue, h.reusedLate = false, false
 		h.save()
 	}
@@ -181,6 +181,15 @@ func (h *History) followTime() {
 		h.wariness, h.waryBefore, h.unconfirmed = dated, wire.DateOf(now.Add(timers.WaryMargin)), false
 		h.save()
 	}
+}
+
+// refine gives the relays' time a fraction of a second, which they do not say. Two stores that leap in one second must still differ.
+func (h *History) refine(agreed time.Time) wire.Date {
+	fraction := h.in.env.Host.Clock().Wall.Sub(agreed)
+	if fraction < 0 || fraction > 2*time.Second {
+		fraction = time.Duration(h.in.env.Chance.Int64N(int64(time.Second)))
+	}
+	return wire.DateOf(agreed.Add(fraction))
 }
 
 // beforePosition leaps by the device's own clock, if a message cannot wait for the relays' time. That clock may

@@ -132,16 +132,12 @@ func (in *Inbox) enqueue(h *held) {
 	}
 }
 
-// heardAgain follows a copy of a held letter, or a notice of it.
-func (in *Inbox) heardAgain(h *held, way Way, behind bool) {
-	if at := slices.IndexFunc(h.ways, func(c carrier) bool { return c.Way == way }); at >= 0 {
-		h.ways[at].postponed = false
-	} else {
+// heardAgain follows a copy of a held letter, or a notice of it. Only a copy takes up its relay's window again.
+func (in *Inbox) heardAgain(h *held, way Way, pushed bool) {
+	if at := slices.IndexFunc(h.ways, func(c carrier) bool { return c.Way == way }); at < 0 {
 		h.ways = append(h.ways, carrier{Way: way})
-	}
-	h.behind = h.behind || behind
-	if h.state == awaitsBody {
-		h.state = arrived // so that the relays are asked for the body again
+	} else if pushed {
+		h.ways[at].postponed = false
 	}
 	in.Review(h.letter.From)
 }

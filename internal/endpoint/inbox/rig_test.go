@@ -53,7 +53,7 @@ func start(t *testing.T) *rig {
 // do runs f as a callback of the loop, and lets the disk follow.
 func (r *rig) do(f func()) {
 	r.Host.After(0, f)
-	r.Run(20 * milli)
+	r.Run(60 * milli)
 }
 
 // restart starts the device again on its store, and connects it. Its owners clear every leap.
@@ -126,6 +126,7 @@ func (o *relay) welcomes() {
 	o.rig.do(func() {
 		o.rig.links.Heard(o.path)
 		o.rig.links.TakeWelcome(o.path, &wire.Welcome{Ready: true, Clock: o.rig.Host.Clock().Wall})
+		o.rig.Keeper.HeardClocks([]time.Time{o.rig.Host.Clock().Wall, o.rig.Host.Clock().Wall})
 		o.rig.in.TakeWelcome(o.path)
 	})
 }

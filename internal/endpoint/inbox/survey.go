@@ -109,6 +109,7 @@ func (s *survey) pageOf(owner roster.Key) *page {
 func (s *survey) next() {
 	in, link := s.in, s.in.links.Budget()
 	s.asked = nil
+	s.alarm.Stop()
 	open := slices.DeleteFunc(in.owners.ways(), func(way Way) bool { owner, _ := way.Owner(); return s.pageOf(owner).last })
 	finished := len(slices.DeleteFunc(slices.Clone(s.pages), func(p page) bool { return !p.last }))
 	if finished >= 2 && (len(open) == 0 || s.unheard > 0 || s.stranded) {
