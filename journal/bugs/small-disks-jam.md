@@ -37,11 +37,13 @@ The first fix gave the whole reserve to the file system for a commit, and an ind
 The seeded test had spared the device those moments, and no longer does. With them in, it also found room that was counted in the log and then freed,
 and a checkpoint that could not lengthen `mail.db-ages`.
 
-**Open.** A damaged page of `mail.db` still needs room for a second copy before anything can be deleted (`TestKnownADamagedStoreOnAFullDiskCanBeDeletedFrom`).
+**Open (N2).** A damaged page of `mail.db` still needs room for a second copy before anything can be deleted (`TestKnownADamagedStoreOnAFullDiskCanBeDeletedFrom`).
 Moving the sound pages from the file's end was designed and not built: long rows span pages anywhere in it. A reserve as large as `mail.db` was weighed too:
 it would refuse all mail on sound phones that have less than that free.
 A repair that leaves out what is being deleted was built, and failed. A large deletion comes in commits of about 120 kB, each waiting for the last, so the copy of a 2.4 MB store never
 fitted the reserve. In one commit it would still have helped only a user who gave up nearly all mail. Overwriting the damaged file was dropped: it gives up the only copy, on a disk that has just lost data.
+Mending the page in its tree was weighed later. A lost leaf of rows can be rebuilt from the index, but a lost branch, index page or pointer map each needs its own surgery on SQLite's format.
+None of this shows that no design could do it, so it stays a known issue and is not called a limit. It loses nothing.
 
 **A folder that 2.0.0 has jammed** had a log whose pages had no room, and a backlog of texts was enough for that. The store now moves the live frames into spent ones, cuts the log,
 and repeats that until the main file has every page (`sqlitekv/unjam.go`). If another program takes the room midway, the store is read from memory and goes on at its next start. Six
@@ -51,8 +53,9 @@ An independent attack found two faults in it. The emptied log gave its room to a
 stays as zeros. And a store that was read from memory reported damage once room was made (wrong-half-unjammed-store-called-damaged): it now opens its files again.
 A program that takes each cut's room as it is freed can still leave the store to be read from memory.
 
-Still open: a log with under 16 spent frames, or a `mail.db` over 128 MiB, is left as it is (`TestKnownAStoreThatTheLastReleaseJammedInOneCommitCanDelete`).
-Emptying the first would leave no room to delete in, and the second could not be read from memory.
+**Two such folders stayed jammed (N3).** One with a `mail.db` over 128 MiB was left alone, because a squeeze that loses its room is finished in memory. The copy in memory now holds only the blocks that
+it changes, so that bound is gone. One whose log has under 16 spent frames needs room from elsewhere, and now gets the reserve's. With no spent frame, no reserve and no free block, nothing can be written
+safely, and the threat model lists that as a limit: 128 KiB is enough, with room for the list of ages.
 
 **Left.** A file system that never writes in place still gets the whole reserve back for a commit, where another program can take it.
 

@@ -272,7 +272,10 @@ func (c *call) readAlert() (names []string, body []byte, err error) {
 	}
 	var alert Alert
 	var fields map[string]unread
-	if err := cmp.Or(json.Unmarshal(data, &alert), json.Unmarshal(data, &fields)); err != nil {
+	if err := json.Unmarshal(data, &alert); err != nil {
+		return nil, nil, badRequest("%s: %v", expected, err)
+	}
+	if err := json.Unmarshal(data, &fields); err != nil {
 		return nil, nil, badRequest("%s: %v", expected, err)
 	}
 	for field := range fields {

@@ -51,8 +51,9 @@ func (db *DB) copyInMemory(logLength int64) (*DB, error) {
 	options.Disk, options.ReservePath, options.AgesPath, options.Repair = disk, "", "", nil
 	copied := newDB(db.path, options)
 	copied.swept, copied.inMemory = true, true
-	disk.load(db.path, db.main.File, db.main.length*pageSize)
-	disk.load(db.path+LogSuffix, db.log.File, logLength)
+	for path, size := range map[string]int64{db.path: db.main.length * pageSize, db.path + LogSuffix: logLength} {
+		disk.files[path] = &memoryFile{size: size, inBase: size}
+	}
 	return copied, copied.openFiles(0)
 }
 
@@ -71,15 +72,6 @@ type memoryDisk struct {
 	files  map[string]*memoryFile
 }
 
-// load leaves zeros where a file cannot be read.
-func (d *memoryDisk) load(path string, from io.ReaderAt, size int64) {
-	file := &memoryFile{data: make([]byte, size)}
-	for at := int64(0); at < size; at += pageSize {
-		durable.ReadAt(from, file.data[at:min(at+pageSize, size)], at)
-	}
-	d.files[path] = file
-}
-
 func (d *memoryDisk) Open(path string, flag int) (durable.File, error) {
 	switch {
 	case !strings.HasPrefix(path, d.prefix) && flag == os.O_RDONLY:
@@ -89,7 +81,13 @@ func (d *memoryDisk) Open(path string, flag int) (durable.File, error) {
 	case d.files[path] == nil || flag&os.O_TRUNC != 0:
 		d.files[path] = new(memoryFile)
 	}
-	return d.files[path], nil
+	file := &openFile{memoryFile: d.files[path]}
+	if file.inBase == 0 {
+		return file, nil
+	}
+	var err error
+	file.base, err = d.Disk.Open(path, os.O_RDONLY)
+	return file, err
 }
 
 func (d *memoryDisk) Rename(from, to string) error {
@@ -102,29 +100,76 @@ func (*memoryDisk) Mkdir(string) error         { return errors.ErrUnsupported }
 func (*memoryDisk) SyncDir(string) error       { return nil }
 func (*memoryDisk) Free(string) int64          { return math.MaxInt32 }
 
+// A memoryFile holds the blocks that were written to it. It reads the others from its base, the real file of that name.
 type memoryFile struct {
 	fs.FileInfo // only its size is asked for
-	data        []byte
+	size        int64
+	blocks      map[int64]*[pageSize]byte
+	inBase      int64 // how much of the base has never been cut off
 }
 
-func (f *memoryFile) ReadAt(p []byte, at int64) (int, error) {
-	if n := copy(p, f.data[min(at, f.Size()):]); n < len(p) {
-		return n, io.EOF
+// An openFile is a memoryFile with a handle of its own on the base.
+type openFile struct {
+	*memoryFile
+	base durable.File // nil if none of it is needed
+}
+
+// block has zeros where the base cannot be read.
+func (f *openFile) block(number int64) *[pageSize]byte {
+	if written := f.blocks[number]; written != nil {
+		return written
 	}
-	return len(p), nil
+	block := new([pageSize]byte)
+	if at := number * pageSize; at < f.inBase {
+		durable.ReadAt(f.base, block[:min(pageSize, f.inBase-at)], at)
+	}
+	return block
 }
 
-func (f *memoryFile) WriteAt(p []byte, at int64) (int, error) {
-	f.Truncate(max(f.Size(), at+int64(len(p))))
-	return copy(f.data[at:], p), nil
+func (f *openFile) ReadAt(p []byte, at int64) (n int, err error) {
+	if left := max(f.size-at, 0); left < int64(len(p)) {
+		p, err = p[:left], io.EOF
+	}
+	for n < len(p) {
+		from := at + int64(n)
+		n += copy(p[n:], f.block(from / pageSize)[from%pageSize:])
+	}
+	return n, err
+}
+
+func (f *openFile) WriteAt(p []byte, at int64) (n int, _ error) {
+	if f.blocks == nil {
+		f.blocks = make(map[int64]*[pageSize]byte)
+	}
+	for n < len(p) {
+		from := at + int64(n)
+		block := f.block(from / pageSize)
+		n += copy(block[from%pageSize:], p[n:])
+		f.blocks[from/pageSize] = block
+	}
+	f.size = max(f.size, at+int64(n))
+	return n, nil
 }
 
 func (f *memoryFile) Truncate(size int64) error {
-	f.data = append(f.data, make([]byte, max(size-f.Size(), 0))...)[:size]
+	for number, block := range f.blocks {
+		if at := number * pageSize; at >= size {
+			delete(f.blocks, number)
+		} else if at+pageSize > size {
+			clear(block[size-at:])
+		}
+	}
+	f.size, f.inBase = size, min(f.inBase, size)
 	return nil
 }
 
-func (f *memoryFile) Size() int64                { return int64(len(f.data)) }
+func (f *openFile) Close() error {
+	if f.base == nil {
+		return nil
+	}
+	return f.base.Close()
+}
+
+func (f *memoryFile) Size() int64                { return f.size }
 func (f *memoryFile) Stat() (fs.FileInfo, error) { return f, nil }
 func (*memoryFile) Sync() error                  { return nil }
-func (*memoryFile) Close() error                 { return nil }

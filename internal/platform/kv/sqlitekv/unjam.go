@@ -57,7 +57,7 @@ func (db *DB) unjam(wentBack bool) (bool, error) {
 	}
 	cause := db.readOnly
 	if cause == nil {
-		cause = db.squeeze(s, begun)
+		cause = db.withReserve(func() error { return db.squeeze(s, begun) })
 	}
 	wentBack, err := db.measureLogSurely()
 	if err != nil {
@@ -70,11 +70,11 @@ func (db *DB) unjam(wentBack bool) (bool, error) {
 		return false, cmp.Or(cause, errRecovered)
 	}
 	copied, err := db.copyInMemory(db.logLength.Load())
-	if err == nil {
-		err = copied.squeeze(s, true)
-	}
 	if err != nil {
 		return false, errors.Join(cause, err)
+	}
+	if err := copied.squeeze(s, true); err != nil {
+		return false, errors.Join(cause, err, copied.closeFiles())
 	}
 	db.readFrom(copied, cause)
 	db.sameRows = true
@@ -93,7 +93,7 @@ func (db *DB) jammed(s *squeeze) bool {
 	*s = squeeze{Mark: squeezeMark, Count: l.pagesAfter()}
 	const rounding = 4 * pageSize
 	need := max(s.Count-db.main.length, 0)*pageSize + db.main.ages.lacks(s.Count) + rounding
-	return db.Disk.Free(db.dir())+db.reserveOnDisk() < need && s.Count*pageSize <= mostInMemory
+	return db.Disk.Free(db.dir())+db.reserveOnDisk() < need
 }
 
 func (db *DB) squeeze(s squeeze, begun bool) error {

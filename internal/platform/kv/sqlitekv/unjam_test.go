@@ -15,12 +15,14 @@ import (
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/durable/durabletest"
 	"tideline.example/driftwood/internal/platform/kv"
-	"tideline.example/driftwood/internal/testkit/known"
 )
 
 // jammedByLastRelease leaves 600 rows in a log as release 2.0.0 does: with no age, and no room taken for their pages.
 func jammedByLastRelease(t *testing.T, commits int) (dir string, rows map[string]string) {
-	dir = create(t)
+	return jam(t, create(t), commits)
+}
+
+func jam(t *testing.T, dir string, commits int) (_ string, rows map[string]string) {
 	options := optionsIn(dir, durabletest.Hasty{})
 	options.AgesPath, options.ReservePath = "", ""
 	db, err := Open(storeIn(dir), options)
@@ -53,9 +55,12 @@ func expectWhole(t *testing.T, db *DB, rows map[string]string) {
 }
 
 func isMidway(t *testing.T, dir string) bool {
-	log := sealedFile{File: &memoryFile{data: readFile(t, storeIn(dir)+LogSuffix)}, key: &testKey, kind: 'l'}
+	file, err := os.Open(storeIn(dir) + LogSuffix)
+	must(t, err)
+	defer file.Close()
+	log := sealedFile{File: file, key: &testKey, kind: 'l'}
 	header := make([]byte, logHeaderSize)
-	_, err := log.read(header, 0)
+	_, err = log.read(header, 0)
 	return err == nil && bytes.HasPrefix(header, squeezeMark[:])
 }
 
@@ -101,10 +106,10 @@ func cutPowerWhileUnjamming(t *testing.T, commits int) {
 
 func TestAnUnjammingThatMeetsAFailureLosesNoRow(t *testing.T) {
 	t.Parallel()
-	jam, rows := jammedByLastRelease(t, 10)
+	jammed, rows := jammedByLastRelease(t, 10)
 	for failing, reached := 0, true; reached; failing++ {
 		dir := t.TempDir()
-		must(t, os.CopyFS(dir, os.DirFS(jam)))
+		must(t, os.CopyFS(dir, os.DirFS(jammed)))
 		disk, steps := fullDisk(t, dir), 0
 		reached = false
 		disk.Before(func(op, _ string) error {
@@ -178,12 +183,45 @@ func TestAnUnjammedStoreKeepsItsRoom(t *testing.T) {
 	must(t, deleteOne(db))
 }
 
-func TestKnownAStoreThatTheLastReleaseJammedInOneCommitCanDelete(t *testing.T) {
-	known.Bug(t, "A device that 2.0.0 has jammed can stay so", "no space left")
-	dir, rows := jammedByLastRelease(t, 1)
-	db := open(t, dir, fullDisk(t, dir))
-	expectWhole(t, db, rows)
-	if err := deleteOne(db); err != nil {
-		t.Error(err)
+// Such a log has no spent frame, so the room must come from elsewhere.
+func TestAStoreThatWasJammedInOneCommitDeletesGivenAnyLittleRoom(t *testing.T) {
+	t.Parallel()
+	const little = 128 << 10
+	for _, room := range []struct{ free, reserved int64 }{{0, 0}, {little, 0}, {0, little}} {
+		dir, rows := jammedByLastRelease(t, 1)
+		must(t, os.WriteFile(filepath.Join(dir, "reserve"), make([]byte, room.reserved), 0o600))
+		disk := durabletest.New(t, dir)
+		disk.Leave(room.free)
+		db := open(t, dir, disk)
+		expectWhole(t, db, rows)
+		if err := deleteOne(db); (err == nil) != (room.free+room.reserved > 0) {
+			t.Errorf("with %+v, deleting gives %v", room, err)
+		}
 	}
+}
+
+func TestAJammedStoreThatIsTooLargeForMemoryCanBeReadAndThenDeletes(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(t, Create(storeIn(dir), Options{Key: testKey, Disk: durabletest.Hasty{}}, func(db *DB) error {
+		var writes []kv.Write
+		for n := range 64 { // each of which is kept twice
+			writes = append(writes, kv.Write{Key: fmt.Append(nil, "large", n), Value: make([]byte, mostInMemory/128)})
+		}
+		return db.Commit(writes)
+	}))
+	dir, rows := jam(t, dir, 10)
+	disk := fullDisk(t, dir)
+	disk.Before(func(op, _ string) error {
+		if op != "read" {
+			disk.Leave(0)
+		}
+		return nil
+	})
+	db := open(t, dir, disk)
+	expectWhole(t, db, rows)
+	must(t, db.Close())
+	disk.Before(nil)
+	disk.Leave(128<<10 + mostInMemory/500) // the second part is for its list of ages
+	must(t, deleteOne(open(t, dir, disk)))
 }
