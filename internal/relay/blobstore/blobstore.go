@@ -47,12 +47,16 @@ type Store struct {
 	strays     map[wire.Blob]int64 // the files that were found at the start, and not known to be whole
 	jobs       list.List           // when each that is on the disk, or waits for it, was begun
 	readers    map[wire.Blob][]*reader
+	allReaders int
 	links      map[*mesh.Contact]*link
 	sources    map[uint64]*source // by handle
 	lastHandle uint64
+	lastLink   uint64
 	stages     map[roster.Key][]*stage // by sender, the oldest first
-	ration     pace.Account            // see shed.go
+	allStages  int
+	ration     pace.Account // see shed.go
 	started    bool
+	intake
 	turns
 	rooms
 	patrol
@@ -60,6 +64,7 @@ type Store struct {
 
 // A link is the transfers that the other end of a link has opened, by its handles.
 type link struct {
+	number  uint64 // tells links apart in a way that a simulation replays
 	readers map[uint64]*reader
 	uploads map[uint64]*upload
 	line
@@ -147,10 +152,22 @@ func (s *Store) Usage() (copies int, bytes int64) { return len(s.copies), s.byte
 func (s *Store) linkOf(c *mesh.Contact) *link {
 	l := s.links[c]
 	if l == nil {
-		l = &link{readers: make(map[uint64]*reader), uploads: make(map[uint64]*upload), line: line{contact: c}}
+		s.lastLink++
+		l = &link{number: s.lastLink, readers: make(map[uint64]*reader), uploads: make(map[uint64]*upload), line: line{contact: c}}
 		s.links[c] = l
 	}
 	return l
+}
+
+// forget ends the transfers of a link that is closed.
+func (s *Store) forget(l *link) {
+	for _, r := range l.readers {
+		s.stopReader(r)
+	}
+	for _, u := range l.uploads {
+		u.end()
+	}
+	delete(s.links, l.contact)
 }
 
 // TakeChunks takes a frame from a relay that was asked for it, or from a device that stages a blob.
@@ -166,13 +183,7 @@ func (s *Store) TakeChunks(from *mesh.Contact, f *wire.Chunks) {
 func (s *Store) Housekeep() {
 	for c, l := range s.links {
 		if c.Closed() {
-			for _, r := range l.readers {
-				s.stopReader(r)
-			}
-			for _, u := range l.uploads {
-				u.end()
-			}
-			delete(s.links, c)
+			s.forget(l)
 		}
 	}
 	s.expireStages()

@@ -17,6 +17,7 @@ type Copy struct {
 
 	cursor    blob.Cursor
 	unwritten []byte // the records from written up to the cursor that no job has taken
+	writing   int    // the bytes that a job has taken
 	written   int    // chunks that can be read
 	synced    bool   // all of them are on disk
 	needsSync bool   // a claim waits for that; a staged copy is never synced
@@ -83,6 +84,7 @@ func (c *Copy) setWritten(chunks int) {
 func (c *Copy) startAgain() {
 	c.book(0)
 	c.setWritten(0)
+	c.store.unwritten -= len(c.unwritten)
 	c.cursor, c.unwritten, c.synced = blob.Cursor{Blob: c.cursor.Blob}, nil, false
 	c.era++
 }
@@ -97,10 +99,11 @@ func (c *Copy) empty() {
 
 // add takes a frame's chunks, and reports whether the next ones can follow.
 func (c *Copy) add(f *wire.Chunks) bool {
-	if c.checking || len(c.unwritten) > mostUnwritten || !c.mayWrite() {
+	if c.checking || len(c.unwritten) > mostUnwritten || c.store.unwritten > dropAbove || !c.mayWrite() {
 		return false
 	}
 	fresh, ok := c.cursor.Take(f)
+	before := len(c.unwritten)
 	c.unwritten = slices.Grow(c.unwritten, len(fresh.After)*recordSize)
 	for i, after := range fresh.After {
 		c.unwritten = append(append(c.unwritten, blob.Slice(fresh.Data, i, i+1)...), after[:]...)
@@ -112,6 +115,7 @@ func (c *Copy) add(f *wire.Chunks) bool {
 	if c.cursor.Whole() {
 		c.stopSources()
 	}
+	c.store.tookIn(len(c.unwritten) - before)
 	c.work()
 	return ok
 }
@@ -125,7 +129,7 @@ func (c *Copy) work() {
 		c.remove()
 	case len(c.unwritten) > 0:
 		records, offset, have := c.unwritten, offsetOf(b, c.written), c.cursor.Have
-		c.unwritten = nil
+		c.unwritten, c.writing = nil, len(records)
 		c.run(func() error { return files.WriteAt(c.name, records, offset) }, func() { c.advance(have) })
 	case c.checkDue:
 		c.check()
@@ -173,7 +177,8 @@ func (c *Copy) run(job func() error, done func()) {
 	era := c.era
 	c.busy = true
 	c.store.offLoop(func() { err = job() }, func() {
-		c.busy = false
+		c.store.unwritten -= c.writing
+		c.busy, c.writing = false, 0
 		switch {
 		case c.era != era:
 		case err != nil:
@@ -186,6 +191,7 @@ func (c *Copy) run(job func() error, done func()) {
 			done()
 		}
 		c.work()
+		c.store.resumeCopies()
 	})
 }
 

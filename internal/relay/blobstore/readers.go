@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"container/list"
 	"maps"
 	"slices"
@@ -15,7 +16,10 @@ import (
 // Any device or relay that knows a blob's id may fetch it, even before it is here. It is ciphertext,
 // and only its recipients and their relays learn the id.
 
-const relayReaders = 1 << 14
+const (
+	relayReaders = 1 << 14
+	mostReaders  = 1 << 17 // of all links together
+)
 
 // A reader is one transfer from this relay.
 type reader struct {
@@ -53,6 +57,10 @@ func (s *Store) Fetch(from *mesh.Contact, f *wire.Fetch) {
 		}
 		r = &reader{contact: from, handle: f.Handle, blob: *f.Blob}
 		l.readers[f.Handle], s.readers[r.blob] = r, append(s.readers[r.blob], r)
+		s.allReaders++
+		if s.allReaders > mostReaders {
+			s.closeLargestLink()
+		}
 	}
 	if r != nil {
 		r.next, r.until, r.run, r.dueAt = max(r.next, f.From), f.Until, max(f.Run, 1), 0
@@ -60,7 +68,17 @@ func (s *Store) Fetch(from *mesh.Contact, f *wire.Fetch) {
 	}
 }
 
+// closeLargestLink hangs up on the link with the most readers. Its other end then knows that it must ask again.
+func (s *Store) closeLargestLink() {
+	largest := slices.MaxFunc(slices.Collect(maps.Values(s.links)), func(a, b *link) int {
+		return cmp.Or(len(a.readers)-len(b.readers), cmp.Compare(a.number, b.number))
+	})
+	s.forget(largest)
+	s.mesh.HangUp(largest.contact)
+}
+
 func (s *Store) stopReader(r *reader) {
+	s.allReaders--
 	r.stopped = true
 	l := s.links[r.contact]
 	l.leave(r)

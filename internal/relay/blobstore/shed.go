@@ -17,7 +17,10 @@ import (
 // overloadShare costs a relay about a fiftieth of a core.
 var overloadShare = pace.Share{OneIn: 1, Ceiling: 1 << 20, Burst: time.Second / 4}
 
-const mostDebt = 3 * time.Second
+const (
+	mostDebt  = 3 * time.Second
+	leastWait = time.Second // for an upload that is turned down
+)
 
 // wait is how long devices should send and ask for nothing more.
 func (s *Store) wait() time.Duration {
@@ -35,10 +38,10 @@ func (s *Store) charge(chunks int) time.Duration {
 	return s.wait()
 }
 
-func (s *Store) shedding() bool { return s.wait() > mostDebt }
+func (s *Store) shedding() bool { return s.wait() > mostDebt || s.diskIsBehind() }
 
 // busy is the answer to an upload that is shed.
 func (s *Store) busy(handle uint64) *wire.Staged {
 	s.node.Counters.Refused[wire.Busy]++
-	return &wire.Staged{Handle: handle, Refused: wire.Busy, Wait: s.wait()}
+	return &wire.Staged{Handle: handle, Refused: wire.Busy, Wait: max(s.wait(), leastWait)}
 }

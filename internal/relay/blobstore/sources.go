@@ -28,6 +28,7 @@ type supply struct {
 	gained   int           // chunks since the last review
 	activeAt time.Duration // of the last gain or offer
 	review   host.Alarm
+	paused   bool // its sources are granted nothing until the disk has caught up
 }
 
 type source struct {
@@ -43,11 +44,15 @@ type source struct {
 	heardAt time.Duration // when the transfer was opened, or last brought a frame
 }
 
-// FetchNow fetches what the copy lacks from a relay, besides any other.
+// FetchNow fetches what the copy lacks from a relay, besides any other. Somebody waits for the blob, so it
+// does not stand in line behind a refill.
 func (c *Copy) FetchNow(relay roster.Key) {
 	if src := c.sourceFor(relay); src != nil {
 		src.stopIfSilent()
 		c.ask(src)
+		if c.paused && c.store.unwritten+c.store.expected < pauseAbove {
+			c.resume()
+		}
 	}
 }
 
@@ -106,8 +111,11 @@ func (c *Copy) ask(src *source) bool {
 		return false
 	}
 	src.stop()
+	if s.diskIsBehind() || (len(s.paused) > 0 && !slices.ContainsFunc(c.sources, (*source).open)) {
+		c.pause()
+	}
 	s.lastHandle++
-	src.asked, src.handle, src.until = contact, s.lastHandle, c.cursor.Have+sourceWindow
+	src.asked, src.handle, src.until = contact, s.lastHandle, c.grantEnd()
 	s.sources[src.handle], src.heardAt = src, s.node.Host.Now()
 	contact.Send(c.grant(src, new(c.cursor.Blob)))
 	return true
@@ -120,7 +128,7 @@ func (c *Copy) grant(src *source, opens *wire.Blob) *wire.Fetch {
 // grantSources follows the disk, so that a slow one holds its sources back.
 func (c *Copy) grantSources() {
 	for _, src := range c.sources {
-		if src.open() && src.until < min(c.written+sourceWindow*3/4, c.cursor.Blob.Chunks()) {
+		if src.open() && !c.paused && src.until < min(c.written+sourceWindow*3/4, c.cursor.Blob.Chunks()) {
 			src.until = c.written + sourceWindow
 			src.asked.Send(c.grant(src, nil))
 		}
@@ -175,7 +183,7 @@ func (c *Copy) reviewLater() {
 func (c *Copy) reviewSources() {
 	h, gained := c.store.node.Host, c.gained
 	c.gained = 0
-	if gained > 0 {
+	if gained > 0 || c.paused {
 		c.activeAt = h.Now()
 	}
 	if h.Now()-c.activeAt > timers.SourcesIdle {
@@ -183,7 +191,8 @@ func (c *Copy) reviewSources() {
 		return
 	}
 	for _, src := range c.sources {
-		if (gained == 0 || gained < briskGain && src.whole) && !src.open() && c.mayWrite() && c.ask(src) {
+		tooLittle := gained == 0 || (gained < briskGain && src.whole)
+		if tooLittle && !c.paused && !src.open() && c.mayWrite() && c.ask(src) {
 			break
 		}
 	}

@@ -21,6 +21,9 @@ import (
 //
 // A stage promises nothing. It is charged to no quota: a sender's newer ones push out its older.
 
+// Once all senders together have mostStages, each may still have an album's worth.
+const mostStages, stagesAssured = 1 << 16, 16
+
 // A stage is one sender's use of a copy.
 type stage struct {
 	sender  roster.Key
@@ -51,13 +54,14 @@ func (s *Store) loadStages() {
 		st := new(stage)
 		record.Read(value, st)
 		st.copy = s.Use(st.blob)
+		s.allStages++
 		s.stages[st.sender] = append(s.stages[st.sender], st)
 	})
 }
 
 // Stage takes a request from a device that may upload.
 func (s *Store) Stage(from *mesh.Contact, f *wire.Stage) {
-	if s.shedding() {
+	if s.shedding() || !s.mayStage(from.Link().Peer(), f.Blob) {
 		from.Send(s.busy(f.Handle))
 		return
 	}
@@ -82,6 +86,11 @@ func (s *Store) Stage(from *mesh.Contact, f *wire.Stage) {
 	}
 }
 
+func (s *Store) mayStage(sender roster.Key, b wire.Blob) bool {
+	own := s.stages[sender]
+	return s.allStages < mostStages || len(own) < stagesAssured || slices.ContainsFunc(own, func(st *stage) bool { return st.blob == b })
+}
+
 func (s *Store) stageFor(sender roster.Key, b wire.Blob) *stage {
 	st := &stage{sender: sender, blob: b}
 	if at := slices.IndexFunc(s.stages[sender], func(old *stage) bool { return old.blob == b }); at >= 0 {
@@ -89,6 +98,7 @@ func (s *Store) stageFor(sender roster.Key, b wire.Blob) *stage {
 		s.stages[sender] = slices.Delete(s.stages[sender], at, at+1)
 	} else {
 		st.copy = s.Use(b)
+		s.allStages++
 	}
 	s.stages[sender] = append(s.stages[sender], st)
 	s.touch(st)
@@ -117,6 +127,7 @@ func (s *Store) dropStage(st *stage) {
 			u.end()
 		}
 	}
+	s.allStages--
 	s.node.Store.Delete(st.key())
 	st.copy.Release()
 }

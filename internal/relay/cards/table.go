@@ -21,11 +21,15 @@ type table struct {
 
 	signers map[[4]byte]card.Standing // every enroller whose records can be checked
 	signed  map[[4]byte]int           // bytes of records, by enroller
+	bytes   int                       // of all records
 }
 
 // The thief of an enroller can sign without end, so each enroller has a share of the relay. A full
-// one costs no other enroller anything, and the new ones that disown it start with none used.
+// one costs no other enroller anything, and the new ones that disown it start with none used. So that
+// several thieves cannot fill the memory, the shares shrink once all together pass mostBytes.
 const (
+	mostBytes           = 320 << 20
+	bytesAssured        = 16 << 20  // over a hundred thousand first cards
 	mostBytesAnEnroller = 256 << 20 // nearly two million first cards
 	mostRecordsAName    = 1024      // of each enroller
 )
@@ -42,7 +46,11 @@ func (t *table) hasRoom(c *card.Card) bool {
 			siblings++
 		}
 	}
-	return siblings < mostRecordsAName && t.signed[c.Enroller] < mostBytesAnEnroller
+	share := mostBytesAnEnroller
+	if t.bytes >= mostBytes {
+		share = bytesAssured
+	}
+	return siblings < mostRecordsAName && t.signed[c.Enroller] < share
 }
 
 type packedRecord struct {
@@ -170,6 +178,7 @@ func (t *table) put(c *card.Card) (p packedRecord, isNew, retired bool) {
 	}
 	t.tree.Add(p)
 	t.signed[p.enroller] += len(p.data)
+	t.bytes += len(p.data)
 	if n := t.opened[c.Name]; n != nil {
 		n.records, n.packed = append(n.records, c), append(n.packed, p.data)
 		t.judge(n)

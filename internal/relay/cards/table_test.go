@@ -78,3 +78,15 @@ func TestAnEnrollerThatFillsItsShareLeavesTheOthersTheirs(t *testing.T) {
 		t.Error("another enroller has no room")
 	}
 }
+
+func TestSeveralStolenEnrollersTogetherHaveABound(t *testing.T) {
+	cards, next := filledTable(0), unsignedCard("next", 1)
+	cards.bytes = mostBytes
+	if !cards.hasRoom(next) {
+		t.Error("the others' records keep out a new enroller's")
+	}
+	cards.signed[next.Enroller] = bytesAssured
+	if cards.hasRoom(next) {
+		t.Error("an enroller keeps its whole share in a full table")
+	}
+}
