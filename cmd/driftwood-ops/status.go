@@ -210,6 +210,12 @@ func verdict(s *ops.Survey) []string {
 	case safe > 0:
 		lines = append(lines, fmt.Sprintf("Safe to burn: the other %s.", count(safe, "cell")))
 	}
+	for i, cell := range s.Cells {
+		if copying := s.CopyingAcks(i); len(copying) > 0 {
+			lines = append(lines, fmt.Sprintf("Cell %s is still copying acks to %s. Burning it before that ends loses no mail, "+
+				"but a phone that is later restored or replaced may be sent some again.", cell.Name, strings.Join(copying, ", ")))
+		}
+	}
 	for _, relay := range s.RemovedRelays() {
 		lines = append(lines, fmt.Sprintf("Removed relay %s: %s.", relay.Title, relay.Fate()))
 	}

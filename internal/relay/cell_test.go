@@ -5,6 +5,7 @@ package relay
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -20,6 +21,7 @@ import (
 	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -144,27 +146,28 @@ type benchDevice struct {
 	lead     *pipe
 }
 
-type benchSegment struct {
-	header wire.Header
-	id     wire.SegmentID
-	last   int
+// upload makes a letter with true tags, and the ack for it. No relay checks a signature that has a tag, so neither has one.
+func (c *wiredCell) upload(from, to *benchDevice, number int) (*wire.Upload, *wire.Acknowledge) {
+	route := wire.Route{From: from.card.Name, FromKey: from.card.KeyID(), To: to.card.Name, ToKey: to.card.KeyID()}
+	// It is dated ahead, since it is sent later than it is made.
+	f := &wire.Upload{Letter: wire.Letter{Form: wire.Boxed, Route: route, Date: wire.DateOf(time.Now().Add(time.Minute)) + wire.Date(number), Seal: make([]byte, 300)}}
+	sum := sha256.Sum256(fmt.Append(nil, number))
+	f.Letter.ID = wire.ID(sum[:])
+	ack := &wire.Acknowledge{Date: f.Letter.Date, Answer: wire.Answer{
+		From: route.From, To: route.To, ToKey: route.ToKey, Ref: wire.Ref{ID: f.Letter.ID}, Serial: wire.Serial(number + 1), Day: wire.DayOf(time.Now()),
+	}}
+	for seat, owner := range c.seats {
+		f.Tags[seat] = from.pairs.With(owner.Key).LetterTag(letter.RefOf(&f.Letter))
+		ack.Tags[seat] = to.pairs.With(owner.Key).AnswerTag(&ack.Answer)
+	}
+	return f, ack
 }
 
-// upload makes a pair's next letter, and the ack for it.
-func (c *wiredCell) upload(b *testing.B, from, to *benchDevice, seg *benchSegment, chains map[wire.SegmentID]*proof.Chain) *wire.OldUpload {
-	f := &wire.OldUpload{To: to.card.Name}
-	if seg.last%wire.MaxSeq == 0 {
-		seg.header = wire.Header{Index: seg.header.Index + 1, Prev: seg.id, PrevLast: seg.last}
-		id, secret, err := proof.SealHeader(&seg.header, from.identity, to.card, proof.Draft{byte(seg.header.Index), byte(seg.header.Index >> 8)})
-		must(b, err)
-		seg.id, seg.last, chains[id], f.Opening = id, 0, secret.Chain(), &wire.Opening{Header: seg.header}
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
-	seg.last++
-	f.Segment, f.Letter = seg.id, wire.OldLetter{Seq: seg.last, Body: make([]byte, 280)}
-	for seat, owner := range c.seats {
-		f.Tags[seat] = from.pairs.With(owner.Key).OldUpload(proof.ContentOf(seg.id, &f.Letter), f)
-	}
-	return f
 }
 
 func cpuTime() time.Duration {
@@ -180,7 +183,7 @@ func BenchmarkCell(b *testing.B) {
 	random := rand.NewChaCha8([32]byte{})
 	enroller := rostertest.NewKey(random)
 	c := newWiredCell(b, enroller)
-	chains, delivered := make(map[wire.SegmentID]*proof.Chain), 0
+	acks, delivered := make(map[wire.ID]*wire.Acknowledge), 0
 	all := make([]*benchDevice, devices)
 	for i := range all {
 		identity, err := card.NewIdentity(fmt.Sprint("device", i), random)
@@ -192,13 +195,14 @@ func BenchmarkCell(b *testing.B) {
 				seat := c.seats[(i+rank)%3]
 				p := c.connect(d.card.Key, seat.Key)
 				p.receive = func(frame wire.Frame) {
-					if f, ok := frame.(*wire.OldDeliver); ok {
+					if f, ok := frame.(*wire.Deliver); ok && acks[f.Letter.ID] != nil {
 						delivered++
-						p.Send(&wire.OldAcknowledge{Ack: wire.Ack{Segment: f.Segment, Acked: f.Seq, Token: chains[f.Segment].Token(f.Seq)}})
+						p.Send(acks[f.Letter.ID])
+						delete(acks, f.Letter.ID)
 					}
 				}
 				c.relays[seat.Key].Opened(p.far)
-				p.Send(&wire.Hello{Card: d.card.Bytes()})
+				p.Send(&wire.Hello{Card: d.card.Bytes(), Greeting: &wire.Greeting{Start: wire.StartID{1}}})
 				p.Send(&wire.Prefer{Rank: rank, RetryTimeout: time.Second, Rate: wire.MaxRate})
 				if rank == 0 {
 					d.lead = p
@@ -209,14 +213,11 @@ func BenchmarkCell(b *testing.B) {
 	}
 
 	draw := rand.NewZipf(rand.New(random), 1.001, 1, devices-1)
-	streams := make(map[[2]*benchDevice]*benchSegment)
 	senders, uploads := make([]*pipe, b.N), make([][]byte, b.N)
 	for i := range uploads {
-		pair := [2]*benchDevice{all[draw.Uint64()], all[devices-1-draw.Uint64()]}
-		if streams[pair] == nil {
-			streams[pair] = new(benchSegment)
-		}
-		senders[i], uploads[i] = pair[0].lead.far, wire.Append(nil, c.upload(b, pair[0], pair[1], streams[pair], chains))
+		from := all[draw.Uint64()]
+		upload, ack := c.upload(from, all[devices-1-draw.Uint64()], i)
+		senders[i], uploads[i], acks[upload.Letter.ID] = from.lead.far, wire.Append(nil, upload), ack
 	}
 
 	b.ReportAllocs()

@@ -35,18 +35,18 @@ func TestAPowerCutOfAWholeCellAtAnyMomentLosesNothingSaved(t *testing.T) {
 	}
 }
 
-// Rule 8: an entry relay spoils one letter and passes on the next. If owners vouched for that, the
+// An entry relay spoils one letter and passes on the next. If owners vouched for that, the
 // sender could be gone with mail saved that waits for ever.
 func TestNoReceiptLeavesAGapBehindIt(t *testing.T) {
-	for _, missing := range []int{2, wire.MaxSeq} { // the second ends a segment
+	for _, missing := range []int{2, 64} { // the second ends a box
 		n, from, to := sim.Script(t, sim.Config{Cells: 2})
 		n.Confine(to)
 		n.AwaitSaved(sim.Soon, sim.SendSome(from, to, missing-1, 100)...)
-		var spoiled *wire.OldUpload
+		var spoiled *wire.Upload
 		watch := n.Watch
 		n.Watch = func(a, b *world.Node, f wire.Frame) {
 			if forward, ok := f.(*wire.Forward); ok && spoiled == nil {
-				spoiled, _ = forward.Frame.(*wire.OldUpload)
+				spoiled, _ = forward.Frame.(*wire.Upload)
 				if spoiled != nil {
 					spoiled.Letter.Sig[0]++
 				}
@@ -89,7 +89,7 @@ func TestAReplacementIsNotSettledWhileTheOnlyCopyIsPaused(t *testing.T) {
 	n.Settle()
 }
 
-// Rule 11: the first cellmate to finish may be empty, or lying.
+// The first cellmate to finish may be empty, or lying.
 func TestARelayThatLostItsDiskIsNotSettledBeforeBothCellmatesHaveFilledIt(t *testing.T) {
 	for _, disk := range []string{"empty", "old"} {
 		t.Run(disk, func(t *testing.T) {
@@ -176,7 +176,7 @@ func TestMailFollowsItsMailbox(t *testing.T) {
 	}
 }
 
-// Rule 9: owners that have not heard that a mailbox came back to them can't take custody of it.
+// Owners that have not heard that a mailbox came back to them can't take custody of it.
 func TestAMailboxMovesAwayAndBack(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	home := to.Home()
@@ -214,7 +214,7 @@ func TestAMailboxMovesAwayAndBack(t *testing.T) {
 	n.Settle()
 }
 
-// Rule 9: what a cell confirmed under one roster says nothing of the next.
+// What a cell confirmed under one roster says nothing of the next.
 func TestASecondHandOffToTheSameCellNeedsNewReceipts(t *testing.T) {
 	n, from, _ := sim.Script(t, sim.Config{Cells: 1, Devices: 8})
 	for _, d := range n.Devices[1:] {
@@ -233,7 +233,7 @@ func TestASecondHandOffToTheSameCellNeedsNewReceipts(t *testing.T) {
 	awaitHeldOwners(n, old, n.Seated())
 }
 
-// Rule 9: an owner that is behind may yet be told to give the mailbox up.
+// An owner that is behind may yet be told to give the mailbox up.
 func TestOwnersUnderAnOlderRosterCannotTakeCustody(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	n.Confine(to)
@@ -313,15 +313,14 @@ func TestARelayDestroyedBeforeItsBurnIsNotNeededOrDialled(t *testing.T) {
 	n.AwaitReceived(sim.Soon, from.Send(to, 100))
 }
 
-// Rule 14.
-// Rule 14: the recipient has long been turning down the later letters when the lost ones come again.
+// The recipient has long been turning down the later letters when the lost ones come again.
 func TestMailBehindLostLettersMovesAsSoonAsTheyComeAgain(t *testing.T) {
-	for _, c := range []struct{ lost, down int }{{7, 0}, {7, 1}, {7, 2}, {wire.MaxSeq, 0}, {wire.MaxSeq, 1}, {wire.MaxSeq, 2}} {
+	for _, c := range []struct{ lost, down int }{{7, 0}, {7, 1}, {7, 2}, {64, 0}, {64, 1}, {64, 2}} {
 		n, from, to := sim.Script(t, sim.Config{Cells: 2})
 		offersSaved := false
 		from.Kill()
 		from.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
-			if offer, ok := f.(*wire.OldOffer); !ok || offer.Held == offer.Unsaved || offersSaved {
+			if offer, ok := f.(*wire.Offer); !ok || offer.Nonce == 0 || offersSaved {
 				l.Send(f)
 			}
 		}}).Layer

@@ -115,6 +115,20 @@ func (s *Survey) Cautions() []string {
 	return warnings
 }
 
+// CopyingAcks names the relays of a safe cell that have yet to copy a cellmate's acks.
+func (s *Survey) CopyingAcks(cell int) (names []string) {
+	seats := s.Seats(cell)
+	for _, relay := range seats {
+		awaited := func(mate RelayState) bool {
+			return mate.Current && slices.Contains(mate.Status.CopyingAnswers, relay.Name)
+		}
+		if s.Cells[cell].Safe && slices.ContainsFunc(seats, awaited) {
+			names = append(names, relay.Name)
+		}
+	}
+	return names
+}
+
 // cuts names, for each cell, the relays that it cannot reach although they answer the operator.
 func (s *Survey) cuts() (warnings []string) {
 	for i := range s.Cells {

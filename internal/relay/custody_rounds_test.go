@@ -3,6 +3,7 @@ package relay_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -14,7 +15,7 @@ import (
 func starve(n *sim.Network, owner *sim.Relay) {
 	sim.Tally(n, func(_, to *world.Node, f wire.Frame) int {
 		if forward, ok := f.(*wire.Forward); ok && to == owner.Node {
-			if upload, ok := forward.Frame.(*wire.OldUpload); ok {
+			if upload, ok := forward.Frame.(*wire.Upload); ok {
 				spoiled := *upload
 				spoiled.Letter.Sig[0]++
 				forward.Frame = &spoiled
@@ -39,26 +40,26 @@ func TestWhatAnEntryRelayLeftOutIsRepairedInOneRound(t *testing.T) {
 	}
 }
 
-// Rule 11: with mail in flight the trees differ, but what is old is not listed again.
+// With mail in flight the trees differ, but what is old is not listed again.
 func TestARoundOffersOnlyWhatHasChanged(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	n.Confine(to)
-	n.AwaitSaved(minute, sim.SendSome(from, to, 5*wire.MaxSeq+1, 100)...)
+	n.AwaitSaved(minute, sim.SendSome(from, to, 321, 100)...)
 	n.Run(minute)
 	starve(n, to.Home()[2])
-	var offered []wire.SegmentID
+	var offered []wire.Ref
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
 		if manifest, ok := f.(*wire.Manifest); ok {
-			for _, item := range manifest.Items {
-				offered = append(offered, item.Segment)
+			for _, list := range manifest.Lists {
+				offered = append(offered, list.Refs...)
 			}
 		}
 		return 0
 	})
 	m := from.Send(to, 100)
 	n.Run(minute)
-	if !to.Home()[2].Holds(m) || !slices.Equal(slices.Compact(offered), []wire.SegmentID{m.Letters[0].Segment.ID}) {
-		t.Errorf("one segment changed, and %x were offered", slices.Compact(offered))
+	if !to.Home()[2].Holds(m) || !slices.Equal(slices.Compact(offered), []wire.Ref{m.Letters[0].Ref}) {
+		t.Errorf("one letter came, and %v were offered", slices.Compact(offered))
 	}
 }
 
@@ -80,7 +81,7 @@ func TestDeliveredMailCostsARoundNothing(t *testing.T) {
 	n.Run(minute)
 	offered := sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
 		if manifest, ok := f.(*wire.Manifest); ok {
-			return len(manifest.Items)
+			return len(manifest.Lists)
 		}
 		return 0
 	})
@@ -91,26 +92,48 @@ func TestDeliveredMailCostsARoundNothing(t *testing.T) {
 	}
 	// A round may meet a letter in flight.
 	if *offered > count/5 {
-		t.Errorf("%d segments were offered for %d delivered messages", *offered, count)
+		t.Errorf("%d queues were offered for %d delivered messages", *offered, count)
 	}
 }
 
-// Rule 13: a restored recipient needs the ack from whichever owner is left.
+// A restored recipient needs the ack from whichever owner is left.
 func TestAnOwnerThatWasLeftOutGetsTheAck(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	last := to.Home()[2]
 	n.Sever(to, last)
 	n.Run(minute)
 	starve(n, last)
-	acked := 0
-	sim.Tally(n, func(sender, _ *world.Node, f wire.Frame) int {
-		if holdings, ok := f.(*wire.Holdings); ok && sender == last.Node && len(holdings.Items) > 0 {
-			acked = holdings.Items[0].Acked
-		}
-		return 0
-	})
-	sim.AwaitDelivered(n, from.Send(to, 100))
-	n.Await("the third owner to vouch for the ack", 11*second, func() bool { return acked == 1 })
+	m := from.Send(to, 100)
+	sim.AwaitDelivered(n, m)
+	n.Await("the third owner to store the ack", 11*second, func() bool { return hasAck(last, m) })
+}
+
+// The entry relay keeps the letter from an owner, and the recipient's lead keeps the ack from it.
+func TestAnOwnerThatHeardNothingOfAMessageGetsItsAckInTheEnd(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	liar, last := to.Home()[0], to.Home()[2]
+	withhold[*wire.Acknowledge](liar, last)
+	n.Sever(to, last)
+	n.Run(minute)
+	starve(n, last)
+	n.Sever(to, to.Home()[1])
+	m := from.Send(to, 100)
+	n.Await("the message to be delivered", 2*minute, func() bool { return m.Delivered })
+	n.Await("the third owner to store the ack", 11*minute, func() bool { return hasAck(last, m) })
+}
+
+func TestALongQueueIsHandedOnInOrder(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.Confine(to)
+	messages := sim.SendSome(from, to, 3*wire.MaxBatch, 100)
+	n.AwaitSaved(minute, messages...)
+	from.Destroy()
+	replacement := n.Burn(to.Home()[0])
+	n.Publish()
+	sim.AwaitSettled(n)
+	if refused := replacement.Machine.Counters().Refused[wire.Gap]; refused > 0 || !replacement.Holds(messages[len(messages)-1]) {
+		t.Errorf("the replacement has %d letters, and refused %d for a gap", replacement.Status().Queued, refused)
+	}
 }
 
 func TestAnAckThatALiarKeptFromAnOwnerReachesItInTheEnd(t *testing.T) {
@@ -118,7 +141,7 @@ func TestAnAckThatALiarKeptFromAnOwnerReachesItInTheEnd(t *testing.T) {
 	liar, kept := to.Home()[0], to.Home()[2]
 	sim.Meddle(liar, func(l host.Link, f wire.Frame) {
 		switch f.(type) {
-		case *wire.OldAcknowledge, *wire.Manifest, *wire.Parcel, *wire.Holdings:
+		case *wire.Acknowledge, *wire.Manifest, *wire.Parcel, *wire.Holdings, *wire.AnswerDigests:
 			if l.Peer() == kept.Key {
 				return
 			}
@@ -134,4 +157,30 @@ func TestAnAckThatALiarKeptFromAnOwnerReachesItInTheEnd(t *testing.T) {
 	n.Confine(to, liar)
 	n.AwaitReceived(2*minute, m)
 	n.Await("the owner to drop the delivered letter", 11*minute, func() bool { return !kept.Holds(m) })
+}
+
+// A restarted sender wants its owners to have all its earlier mail, and only one living owner has.
+func TestALetterDoesNotWaitForTheNextRoundBehindOneThatAnOwnerLacks(t *testing.T) {
+	for wait := time.Duration(0); wait < 10*second; wait += 2 * second {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2})
+		to.Kill()
+		failing, lacking := to.Home()[0], to.Home()[1]
+		missing := true
+		for _, entry := range from.Home() {
+			entry.Tap().Speak = func(l host.Link, f wire.Frame) {
+				if _, forwarded := f.(*wire.Forward); !forwarded || !missing || l.Peer() != lacking.Key {
+					l.Send(f)
+				}
+			}
+			n.Run(5 * second)
+		}
+		n.Run(sim.Soon + wait)
+		n.AwaitSaved(sim.Soon, from.Send(to, 100))
+		n.Run(second / 5)
+		failing.Kill()
+		from.Kill()
+		from.Start()
+		missing = false
+		n.AwaitSaved(4*second, from.Send(to, 100))
+	}
 }

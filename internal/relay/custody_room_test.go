@@ -3,6 +3,7 @@ package relay_test
 import (
 	"testing"
 
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -21,12 +22,12 @@ func TestBurningALiarSettlesTheCellThatItHasOverfilled(t *testing.T) {
 		for _, owner := range home[:2] {
 			link := sim.DialAs(n, liar.Key, owner)
 			for range 4 {
-				segment := thief.Open(to, wire.Header{Index: n.Uint64N(1 << 30)})
-				packet := wire.Packet{Opening: wire.Opening{Header: segment.Header, Card: phone.Card.Bytes()}, Ack: wire.Ack{Segment: segment.ID}}
-				for seq := 1; seq <= 20; seq++ {
-					packet.Letters = append(packet.Letters, segment.Upload(seq, 0, make([]byte, 1000)).Letter)
+				parcel := &wire.Parcel{Cards: [][]byte{phone.Card.Bytes()}}
+				for last := (wire.Ref{}); len(parcel.Letters) < 20; {
+					next := thief.Write(to, last, make([]byte, 1000)).Letter
+					parcel.Letters, last = append(parcel.Letters, wire.HandedLetter{Letter: next}), letter.RefOf(&next)
 				}
-				link.Say(&wire.Parcel{Packets: []wire.Packet{packet}})
+				link.Say(parcel)
 			}
 		}
 	}

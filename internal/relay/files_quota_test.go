@@ -3,7 +3,7 @@ package relay_test
 import (
 	"testing"
 
-	"tideline.example/driftwood/internal/protocol/proof"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -30,10 +30,10 @@ func TestReplayedClaimsGiveWayToTheirSendersNewMail(t *testing.T) {
 	for _, owner := range to.Home() {
 		rogue := sim.DialAs(n, liar.Key, owner)
 		for i := range byte(11) {
-			old := wire.OldClaim{From: from.Key, To: to.Card.Name, ToKey: to.Card.KeyID(), Recipient: to.Key}
-			old.Subject = wire.Subject{Blob: wire.Blob{ID: [32]byte{i}, Size: wire.MaxBlob}, Segment: wire.SegmentID{i}, Seq: 1}
-			proof.SignClaim(from.Identity.Key, &old)
-			rogue.Say(&wire.Forward{Ticket: 1, Device: from.Key, Frame: &wire.OldOfferClaim{Claim: old, Card: from.Card.Bytes()}})
+			route := wire.Route{From: from.Card.Name, FromKey: from.Card.KeyID(), To: to.Card.Name, ToKey: to.Card.KeyID()}
+			old := wire.Claim{Route: route, Date: 1, Message: wire.ID{i}, Blob: wire.Blob{ID: [32]byte{i}, Size: wire.MaxBlob}}
+			letter.SignClaim(from.Identity.Key, &old)
+			rogue.Say(&wire.Forward{Ticket: 1, Device: from.Key, Frame: &wire.OfferClaim{Claim: old, Card: from.Card.Bytes()}})
 		}
 	}
 	n.Run(sim.Soon)

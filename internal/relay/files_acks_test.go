@@ -1,0 +1,140 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// A takenPhoto is one whose recipient has been stolen before it heard of it, so that a test can answer in its place.
+type takenPhoto struct {
+	*sim.Network
+	from, to *sim.Device
+	photo    *sim.Message
+	thief    sim.Thief
+}
+
+func takePhoto(t *testing.T) takenPhoto {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2, Life: 20 * day})
+	to.Kill()
+	photo := from.SendFile(to, sim.PhotoSize)
+	n.AwaitSaved(sim.Soon, photo)
+	n.Run(sim.Soon)
+	from.Destroy()
+	n.Lossy = true
+	return takenPhoto{n, from, to, photo, sim.Steal(n, to)}
+}
+
+func (p takenPhoto) answer(kind wire.AnswerKind, ref wire.Ref) {
+	f := p.thief.Ack(p.from.Card.Name, ref)
+	f.Answer.Kind, f.Tags = kind, wire.Tags{}
+	if kind == wire.Refused {
+		f.Answer.Ref = ref
+	}
+	letter.SignAnswer(p.to.Identity.Key, &f.Answer)
+	p.thief.Say(f)
+	p.Run(sim.Soon)
+}
+
+func (p takenPhoto) letter() wire.Ref { return p.photo.Letters[0].Ref }
+
+func (p takenPhoto) claim() wire.Ref {
+	return wire.Ref{ID: letter.ClaimID(p.from.Key, p.letter().ID, p.photo.Blobs()[0])}
+}
+
+// keepers counts the owners that have the file.
+func (p takenPhoto) keepers() (count int) {
+	for _, r := range p.to.Home() {
+		if blobs, _ := r.Machine.Blobs(); blobs > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAFileIsKeptUntilItsClaimAndItsMessageAreAcknowledged(t *testing.T) {
+	for _, claimFirst := range []bool{false, true} {
+		p := takePhoto(t)
+		acks := []func(){func() { p.answer(wire.Acked, p.letter()) }, func() { p.answer(wire.FileCame, p.claim()) }}
+		if claimFirst {
+			slices.Reverse(acks)
+		}
+		acks[0]()
+		if p.keepers() != 3 {
+			t.Errorf("%d owners keep the file after one ack", p.keepers())
+		}
+		acks[1]()
+		if p.keepers() != 0 {
+			t.Errorf("%d owners keep the file after both acks", p.keepers())
+		}
+	}
+}
+
+func TestAFileWhoseLetterWasRefusedIsGivenUpAfterThreeDays(t *testing.T) {
+	p := takePhoto(t)
+	p.answer(wire.Refused, p.letter())
+	p.Burn(p.to.Home()[0])
+	p.Publish()
+	sim.AwaitSettled(p.Network) // nobody would take the claim, so it is owed to nobody
+	p.Skip(2 * day)
+	p.Run(minute)
+	if p.keepers() != 2 {
+		t.Errorf("%d owners keep the file for a new sealing", p.keepers())
+	}
+	p.Skip(2 * day)
+	p.Run(minute)
+	if p.keepers() != 0 {
+		t.Errorf("%d owners keep the file", p.keepers())
+	}
+}
+
+func TestAFileOutlastsTheLifeOfItsMessagesAck(t *testing.T) {
+	p := takePhoto(t)
+	p.answer(wire.Acked, p.letter())
+	p.answer(wire.Acked, wire.Ref{ID: wire.ID{1}}) // a mailbox's newest ack would be kept anyway
+	for range 4 {
+		p.Skip(10 * day)
+		p.Renew()
+		p.Publish()
+		p.Run(minute)
+	}
+	for _, old := range p.to.Home() {
+		p.Burn(old)
+		p.Publish()
+		sim.AwaitSettled(p.Network)
+	}
+	if p.keepers() != 3 {
+		t.Errorf("%d of the new owners have the file", p.keepers())
+	}
+}
+
+func TestAnOwnerThatMissedAFilesAcksIsShownThem(t *testing.T) {
+	p := takePhoto(t)
+	absent := p.to.Home()[2]
+	absent.Kill()
+	p.answer(wire.Acked, p.letter())
+	p.answer(wire.FileMissed, p.claim())
+	withhold[*wire.AnswersRequest](absent, nil)
+	p.Await("the owner to drop the file", minute, func() bool { return p.keepers() == 0 })
+}
+
+// A lost store may stand in for a volume that is not mounted, whose return hides all that it took.
+func TestAFileThatIsHandedOffOnlyToLostStoresIsNotSettled(t *testing.T) {
+	p := takePhoto(t)
+	p.answer(wire.Acked, p.letter())
+	old := p.to.Home()
+	p.RetireCell(old[0].Cell)
+	for _, r := range p.to.Home() {
+		r.Unmount()
+		r.Start()
+	}
+	p.Publish()
+	p.Await("the file to be handed to the stand-ins", minute, func() bool { return p.keepers() == 3 })
+	p.Never("a former owner was settled", minute, func() bool { return old[0].Status().Settled })
+	if !old[0].Status().OnLostStores {
+		t.Errorf("it says %+v", old[0].Status())
+	}
+}
