@@ -1,7 +1,6 @@
 package endpoint_test
 
 import (
-	"encoding/hex"
 	"errors"
 	"slices"
 	"testing"
@@ -269,9 +268,16 @@ func TestDeliveredMailIsNotShownSavedByARelayKnownToBeBurned(t *testing.T) {
 func TestALaterReceiptDoesNotCoverMailWhoseSavingWasTakenBack(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 3})
 	a, b, c := to.Home()[0], to.Home()[1], to.Home()[2]
-	for range 2 { // the second begins the segment that the rest go on with
-		sim.AwaitDelivered(n, from.Send(to, 100))
-	}
+	drops := func(*wire.Upload) bool { return false }
+	from.Kill()
+	from.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
+		if upload, ok := f.(*wire.Upload); !ok || !drops(upload) {
+			l.Send(f)
+		}
+	}}).Layer
+	from.Start()
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	n.Run(2 * minute) // so that no search holds up "saved"
 	n.Confine(to)
 	n.Run(second)
 	n.Sever(c, a, b)
@@ -281,21 +287,16 @@ func TestALaterReceiptDoesNotCoverMailWhoseSavingWasTakenBack(t *testing.T) {
 	quick, room, garbled, burned := from.Disk.Latency, c.Disk.Capacity, true, false
 	uploads := 0
 	c.Disk.Capacity = c.Disk.Used()
-	number := func(f *wire.Upload) int {
-		return 1 + slices.IndexFunc(from.Endpoint.Outbox(0, 9), func(sent endpoint.Outgoing) bool { return sent.ID == hex.EncodeToString(f.Letter.ID[:]) })
-	}
-	sim.Tally(n, func(sender, _ *world.Node, f wire.Frame) int {
-		if upload, ok := f.(*wire.Upload); ok && sender == from.Node && number(upload) == 3 && garbled {
-			upload.Letter.Seal = make([]byte, len(upload.Letter.Seal))
-			from.Disk.Latency = slow
-		} else if ok && sender == from.Node && number(upload) == 2 && !burned {
+	drops = func(f *wire.Upload) bool {
+		if f.Letter.After.IsZero() {
 			uploads++
-			if uploads > 1 {
-				upload.Letter.Seal = make([]byte, len(upload.Letter.Seal)) // or the first would reach c by its second way, or by a retry
-			}
+			return uploads > 1 && !burned // or the first would reach c by its second way, or by a retry
 		}
-		return 0
-	})
+		if garbled {
+			from.Disk.Latency = slow
+		}
+		return garbled
+	}
 	first, later := from.Send(to, 100), from.Send(to, 100)
 	n.AwaitSaved(sim.Soon, first)
 	a.Destroy()

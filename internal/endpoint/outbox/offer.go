@@ -37,7 +37,7 @@ type offer struct {
 }
 
 // rewound reports whether uploads have been turned back to a letter since the offer.
-func (f *offer) rewound(pos uint64) bool { return f != nil && f.rewoundTo <= pos }
+func (f *offer) rewound(pos uint64) bool { return f.rewoundTo <= pos }
 
 // sample picks at most n of some letters, evenly, with the first and the last.
 func sample(letters []*message, n int) []*message {
@@ -95,8 +95,10 @@ func (x *transmitter) poll(s *stream) {
 // rewardPoll lets a poll that brought news pay for two more. So polls are quick while they are of
 // use, and otherwise keep to their share of the link.
 func (x *transmitter) rewardPoll(f *offer) {
-	x.links.Budget().Charge(budget.Background, -2*f.refund)
-	f.refund = 0
+	if f != nil && f.refund > 0 {
+		x.links.Budget().Charge(budget.Background, -2*f.refund)
+		f.refund = 0
+	}
 }
 
 // followOffer goes on through the backlog when an offer's whole run has proved to be acknowledged. Each run is longer
@@ -106,7 +108,6 @@ func (x *transmitter) followOffer(s *stream, p *links.Path, acked uint64) {
 	if last == nil {
 		return
 	}
-	x.rewardPoll(last)
 	linkTime := pace.Transfer(3*answerBytes*len(last.positions), x.links.Budget().Rate())
 	if acked != last.positions[last.run-1] || x.env.Now() > last.at+4*x.links.Budget().RetryTimeout()+linkTime {
 		return

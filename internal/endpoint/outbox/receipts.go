@@ -44,7 +44,8 @@ func (x *transmitter) takeReceipts(p *links.Path, f *wire.Receipts) {
 	if s.confirmed < first.pos {
 		return
 	}
-	if s.wait.latest.outcome >= rejected && s.wait.tries == 0 && !s.offer.rewound(first.pos) {
+	// The rejection may be of the try before, if the letter has gone up again.
+	if s.wait.latest.outcome >= rejected && s.wait.tries == 0 && s.retried != first.pos {
 		s.cramped = 0 // two owners took what was rejected, so that was one relay's doing
 	}
 	s.sent = max(s.sent, s.confirmed)
@@ -75,6 +76,7 @@ func (x *transmitter) takeAck(p *links.Path, m *message, ack *wire.Answer) {
 		s.flights = slices.Delete(s.flights, at, at+1)
 	}
 	s.roomMade = true
+	x.rewardPoll(s.offer)
 	x.outbox.acknowledge(m, ack)
 	if !isFirst {
 		x.chaseAcks(s, m.pos)

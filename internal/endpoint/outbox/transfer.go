@@ -20,6 +20,7 @@ type transfer struct {
 	flights   []flight
 	via       *links.Path // of the latest upload or offer
 	cramped   int         // after a rejection, this many letters go one at a time
+	retried   uint64      // the letter at which uploads last started again
 	roomMade  bool        // a letter has been delivered since the latest one left
 
 	wait  wait

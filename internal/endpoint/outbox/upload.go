@@ -65,6 +65,9 @@ func (x *transmitter) rewind(s *stream, from uint64) {
 	if from <= s.confirmed {
 		s.forgetReceipts(from)
 	}
+	if m := s.after(s.sent); m != nil {
+		s.retried = m.pos
+	}
 	if s.offer != nil {
 		s.offer.rewoundTo = min(s.offer.rewoundTo, from)
 	}
