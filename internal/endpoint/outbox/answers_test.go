@@ -118,3 +118,16 @@ func TestOwnersThatLackOnlyTheLastOfferedLetterGetThoseThatTheOfferSkipped(t *te
 	r.want(offer, 2, offer.Refs[1])
 	r.wantChain(append(letters[:1], r.uploads()...), 4)
 }
+
+func TestTheNextLetterBringsOwnersAnAckThatCameWithoutReceipts(t *testing.T) {
+	r := start(t)
+	hidden := r.write("through a liar")[0]
+	r.answer(r.bilal, wire.Acked, hidden)
+	r.crash()
+	next := r.write("next")[0]
+	r.Expect(next.Letter.After == refOf(hidden) && next.Before != nil, "the next upload is %+v", next)
+	r.vouchFor(next, 0, 1)
+	r.answer(r.bilal, wire.Acked, next)
+	last := r.write("last")[0]
+	r.Expect(last.Letter.After.IsZero() && last.Before == nil, "the one after that is %+v", last)
+}

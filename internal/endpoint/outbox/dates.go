@@ -74,7 +74,7 @@ func (d *dater) learntTime() bool {
 func (o *Outbox) checkGuesses(s *stream, now wire.Date) {
 	s.guessed = false
 	if s.lastDate > now.Add(breakLead+clockSlack) {
-		s.lastDate = 0
+		s.lastDate, s.unseenAck = 0, nil
 		o.unseal(s, 1)
 		for _, m := range s.queue {
 			m.ref.Date = 0

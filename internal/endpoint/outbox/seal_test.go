@@ -19,6 +19,7 @@ func TestALetterNamesTheLastOneThatIsUndelivered(t *testing.T) {
 	letters := r.write("one", "two", "three")
 	r.wantChain(letters, 3)
 	r.Expect(letters[0].Letter.After.IsZero(), "the first letter names another")
+	r.vouchFor(letters[2], 0, 1)
 	for _, f := range letters {
 		r.answer(r.bilal, wire.Acked, f)
 	}

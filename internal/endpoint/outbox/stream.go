@@ -50,6 +50,11 @@ type addresseeRow struct {
 	mended     uint64 // how many of the device's breaks the name has got over
 	lastReason string // of this run or, until that has learnt anything, of an earlier one
 	askedIn    uint64 // see turns.go
+
+	// unseen is the last letter, if its ack came before two owners had vouched for it. A liar may have carried both, and
+	// a restored recipient would then have no sign of its gap. So the next letter names it, and brings owners the ack.
+	unseen    wire.Ref
+	unseenAck *wire.Answer
 }
 
 func (r *addresseeRow) Code(c *wire.Coder) {
@@ -58,6 +63,10 @@ func (r *addresseeRow) Code(c *wire.Coder) {
 	c.Uint(&r.mended)
 	c.String(&r.lastReason, 1024)
 	c.Uint(&r.askedIn)
+	codeAnswer(c, &r.unseenAck)
+	if r.unseenAck != nil {
+		r.unseen.Code(c)
+	}
 }
 
 func (s *stream) save(store host.Store) {
