@@ -138,3 +138,31 @@ func TestMailGoesOnAsSoonAsItsRecipientsDiskWorksAgain(t *testing.T) {
 		n.AwaitReceived(sim.Soon, n.Messages...)
 	}
 }
+
+// No phone answers a letter of a form that it does not know.
+func TestMailThatNobodyWillTakeLeavesItsMailboxWhenItsSenderIsRevoked(t *testing.T) {
+	const quota = 44_000
+	for _, restart := range []bool{false, true} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2, Limits: relay.Limits{MailboxBytes: quota}})
+		other, thief := sim.Bystander(n, from, to), sim.Steal(n, from)
+		for range 12 {
+			l := thief.Write(to, wire.Ref{}, make([]byte, wire.MaxPart)).Letter
+			l.Form = 9
+			thief.Say(thief.Sign(l))
+		}
+		n.Run(minute)
+		to.Kill()
+		texts := sim.SendSome(other, to, 50, 500)
+		sim.AwaitReason(n, wire.MailboxFull, texts...)
+		n.PublishCards(from.Revoke())
+		n.Run(sim.Soon)
+		for _, r := range to.Home() {
+			if restart {
+				r.Kill()
+				r.Start()
+			}
+		}
+		n.AwaitSaved(10*minute, texts...)
+		sim.AwaitReason(n, wire.MailboxFull, sim.SendSome(other, to, 50, 500)...)
+	}
+}
