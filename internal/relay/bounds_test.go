@@ -37,11 +37,11 @@ func TestWhatWaitsForARelayIsChargedInFull(t *testing.T) {
 	liar.Destroy()
 	victim.Work = minute
 	slow := &wire.Parcel{}
-	item := wire.HandedClaim{Claim: wire.Claim{Blob: wire.Blob{Size: 1}}, Card: make([]byte, 900_000)}
+	item := wire.HandedClaim{Claim: wire.Claim{Blob: wire.Blob{Size: 1}}}
 	rogue := sim.DialAs(n, liar.Key, victim)
 	rogue.Say(slow)
 	for range 50 {
-		rogue.Say(&wire.ClaimManifest{Items: []wire.HandedClaim{item}})
+		rogue.Say(&wire.ClaimManifest{Items: []wire.HandedClaim{item}, Cards: [][]byte{make([]byte, 900_000)}})
 		n.Run(second / 10)
 	}
 	n.Await("the link with 45 MB waiting to be closed", sim.Soon, func() bool { return rogue.Dropped })

@@ -29,6 +29,7 @@ func (r *Relay) Received(link host.Link, frame wire.Frame) {
 			r.oldAcks.Offer()
 		}
 		r.noteAdoption(c)
+		r.ingress.FollowDevice(c)
 	case r.fromAnyone(c, frame), r.aboutBlobs(c, frame):
 	case c.Session() != nil:
 		c.Session().Receive(frame)

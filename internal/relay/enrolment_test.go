@@ -247,8 +247,8 @@ func TestMailSealedForAnImpostorAndThenForTheTrueDeviceAgainArrivesOnce(t *testi
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	sim.AwaitDelivered(n, from.Send(to, 100))
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if news, ok := f.(*wire.Delivered); ok && n.Bundle.Roster.Version == 1 {
-			news.Answer.Sig[0]++
+		if news, ok := f.(*wire.Acknowledge); ok && n.Bundle.Roster.Version == 1 {
+			news.Answer.ToKey[0]++ // so no owner takes it
 		}
 		return 0
 	})

@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -16,7 +17,15 @@ func TestAStolenEnrollerFillsOnlyItsShareOfARelay(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	filled, junk := n.Relays[:2], n.NewDevice("junk", 1)
 	junk.Destroy()
-	rows := func(r *sim.Relay) int { return len(r.Disk.Table()) }
+	// The devices' first answers come meanwhile.
+	rows := func(r *sim.Relay) (count int) {
+		for key := range r.Disk.Table() {
+			if !slices.Contains(mailbox.Tables, key[0]) {
+				count++
+			}
+		}
+		return count
+	}
 	before := rows(filled[0])
 	apart := n.Block(func(from, to *world.Node) bool { return n.ByKey[from.Key] != nil && n.ByKey[to.Key] != nil })
 	for i, r := range filled {

@@ -39,6 +39,7 @@ type Feed struct {
 	link    host.Link
 	mailbox *mailbox.Mailbox
 	prefer  wire.Prefer
+	version uint64 // of the device's roster
 	stopped bool
 
 	streams map[*mailbox.Queue]*stream
@@ -59,6 +60,7 @@ type stream struct {
 
 	postponed map[wire.Ref]bool // the device has these, and cannot take them yet
 	heldBack  map[wire.Ref]bool // the last letters that were passed for following one of those
+	shelved   wire.Ref          // the letters up to this one go only if they are asked for; see shelf.go
 	resume    host.Alarm        // goes back for them once a postponed letter is answered
 	search    host.Alarm        // goes on with a long search for a letter that is not held back
 
@@ -69,12 +71,13 @@ func (st *stream) ended() bool { return st.queue.Len() == 0 }
 
 // Start begins to deliver a mailbox.
 func (all *Feeds) Start(link host.Link, to mailbox.Address, prefer wire.Prefer) *Feed {
-	f := &Feed{all: all, host: all.node.Host, link: link, prefer: prefer}
+	f := &Feed{all: all, host: all.node.Host, link: link, prefer: prefer, version: all.node.Keeper.PeerVersion(link)}
 	f.window.Fit(f.rate(), prefer.RetryTimeout)
 	f.mailbox = all.mail.Open(to, f)
 	f.backlog = f.mailbox.Bytes()
 	for _, q := range f.mailbox.Queues() {
 		st := f.stream(q)
+		f.shelve(st)
 		f.watchFront(st, f.host.Now())
 		f.enqueue(st)
 	}
@@ -145,6 +148,7 @@ func (f *Feed) Resume(q *mailbox.Queue) {
 	st := f.stream(q)
 	f.countPostponed(-len(st.postponed))
 	f.boxes, st.postponed = nil, nil
+	st.unshelve(wire.Ref{})
 	st.tryAfresh()
 	f.watchFront(st, f.host.Now())
 	f.rewind(st, wire.Ref{})
@@ -158,14 +162,16 @@ func (f *Feed) Arrived(q *mailbox.Queue, e mailbox.Entry, l *wire.Letter) {
 		return
 	}
 	st, from := f.stream(q), f.host.Now()
-	if _, follows := q.Find(e.After); !follows {
+	if !st.follows(e) {
 		st.tryAfresh()
 	}
 	if f.planCopy(st, e) {
 		from += f.copyDelay()
 	}
 	f.watch(st, e, from)
-	if e.Ref.Compare(st.passed) <= 0 {
+	if st.isShelved(e.Ref) && f.leads() {
+		st.ask(e.Ref)
+	} else if e.Ref.Compare(st.passed) <= 0 {
 		f.rewind(st, e.Ref)
 	}
 	if f.leads() {
@@ -184,7 +190,8 @@ func (f *Feed) Removed(q *mailbox.Queue, e mailbox.Entry) {
 		f.endFlight(st, e.Ref)
 	}
 	f.window.ProgressAt, f.watcher.rescued, st.progressAt = now, 0, now
-	if f.unpostpone(st, e.Ref) && !st.ended() {
+	wasPostponed, wasShelved := f.unpostpone(st, e.Ref), st.unshelve(e.Ref)
+	if (wasPostponed || wasShelved) && !st.ended() {
 		// The device may hold the letters behind this one too. Their answers get a moment to come.
 		st.resume.NoLater(f.host, now+wire.CopyDelay, func() { f.goOn(st) })
 	}

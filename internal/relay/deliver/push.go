@@ -148,6 +148,9 @@ func (f *Feed) rewind(st *stream, to wire.Ref) {
 	if len(st.heldBack) > 0 {
 		st.passed, st.heldBack = wire.Ref{}, nil // the chains that are held back must be traced from their starts
 	}
+	if st.isShelved(st.passed) {
+		st.passed = st.shelved
+	}
 	f.enqueue(st)
 }
 
@@ -241,7 +244,8 @@ func (f *Feed) Postpone(from string, refs []wire.Ref) {
 	}
 	st := f.stream(q)
 	for _, ref := range refs {
-		if _, waits := q.Find(ref); !waits || st.postponed[ref] || !f.mayPostpone() {
+		e, waits := q.Find(ref)
+		if !waits || st.postponed[ref] || !f.mayPostpone() {
 			continue
 		}
 		if st.postponed == nil {
@@ -251,6 +255,7 @@ func (f *Feed) Postpone(from string, refs []wire.Ref) {
 		f.countPostponed(1)
 		st.asked = slices.DeleteFunc(st.asked, func(other wire.Ref) bool { return other == ref })
 		if f.recall(st, ref) {
+			f.notePostponed(st, e)
 			f.recallChain(st, ref)
 		}
 	}
@@ -295,6 +300,5 @@ func (f *Feed) unpostpone(st *stream, ref wire.Ref) bool {
 
 // reaches reports whether the device has, or is about to have, the letter before this one.
 func (f *Feed) reaches(st *stream, e mailbox.Entry) bool {
-	_, waits := st.queue.Find(e.After)
-	return !waits || f.isFlying(e.After)
+	return !st.follows(e) || f.isFlying(e.After)
 }

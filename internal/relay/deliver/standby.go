@@ -35,6 +35,7 @@ type notices struct {
 	backedOffUntil time.Duration
 	wake           host.Alarm
 	searched       wire.Ref // where the search for the starts of chains goes on
+	searchedAll    bool     // it has been through the whole queue
 }
 
 const (
@@ -155,7 +156,7 @@ func (f *Feed) stepIn(w watch) {
 	bytes := int(min(st.queue.Bytes(), 2*rescueBytes)) - st.queue.Len()*mailbox.LetterOverhead/2
 	untried := st.rounds == 0 && st.flying == 0 && len(st.postponed) == 0
 	if f.prefer.Rank != 1 || !untried || f.window.ProgressAt > w.At || st.queue.Bytes() >= 2*rescueBytes || f.watcher.rescued+bytes > rescueBytes {
-		f.sendNotice(st)
+		f.sendNotice(st, w.ref)
 		return
 	}
 	f.watcher.rescued, f.granted = f.watcher.rescued+bytes, largeForAWant
@@ -168,8 +169,15 @@ func (f *Feed) stepIn(w watch) {
 
 // sendNotice lists the letters that the device may be able to take at once: the first few, and those that start
 // other chains. A letter that is stuck for good thus hides none behind it.
-func (f *Feed) sendNotice(st *stream) {
-	letters := slices.Concat(st.front(refsANotice), st.chainStarts())
+func (f *Feed) sendNotice(st *stream, late wire.Ref) {
+	front, starts := refsANotice, refsANotice
+	if !st.shelved.IsZero() {
+		front, starts = 1, 1
+	}
+	letters := slices.Concat(st.front(front), st.chainStarts(starts))
+	if e, _ := st.queue.Find(late); !st.follows(e) && !e.Void() {
+		letters = append(letters, e)
+	}
 	slices.SortFunc(letters, func(a, b mailbox.Entry) int { return a.Ref.Compare(b.Ref) })
 	to := f.mailbox.Address()
 	var offer *wire.Offer
@@ -190,11 +198,11 @@ func (f *Feed) sendNotice(st *stream) {
 }
 
 // chainStarts lists some letters that do not come straight behind their after. Each call searches another stretch of a long queue.
-func (st *stream) chainStarts() (starts []mailbox.Entry) {
+func (st *stream) chainStarts(most int) (starts []mailbox.Entry) {
 	from, before, looked := st.searched, st.searched, 0
 	st.searched = wire.Ref{}
 	st.queue.Each(from, func(e mailbox.Entry) bool {
-		if looked == skipsATurn || len(starts) == refsANotice {
+		if looked == skipsATurn || len(starts) == most {
 			st.searched = before
 			return false
 		}
@@ -204,12 +212,21 @@ func (st *stream) chainStarts() (starts []mailbox.Entry) {
 		before, looked = e.Ref, looked+1
 		return true
 	})
+	st.searchedAll = st.searchedAll || st.searched.IsZero()
 	return starts
 }
 
-// backOff rests a late stream, and then watches it again.
+// follows reports whether a letter's after still waits.
+func (st *stream) follows(e mailbox.Entry) bool {
+	_, waits := st.queue.Find(e.After)
+	return waits
+}
+
+// backOff rests a late stream, and then watches it again. The rests grow only once every chain has been noticed.
 func (f *Feed) backOff(st *stream) {
-	st.rounds++
+	if st.searchedAll || st.rounds == 0 {
+		st.rounds++
+	}
 	st.backedOffUntil = f.host.Now() + pace.Backoff(f.retryTimeout(), 2*st.rounds-1, timers.SlowestNotice)
 	st.wake.Set(f.host, st.backedOffUntil, func() { f.watchFront(st, f.host.Now()) })
 }

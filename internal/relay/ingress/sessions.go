@@ -219,6 +219,13 @@ func (in *Ingress) FollowCard(name string) {
 	in.answerAwaited(name)
 }
 
+// FollowDevice follows a frame that may have shown that a link's device has a newer roster.
+func (in *Ingress) FollowDevice(c *mesh.Contact) {
+	if s := sessionOn(c); s != nil && s.feed != nil {
+		s.feed.FollowDevice()
+	}
+}
+
 // FollowRoster reviews every session.
 func (in *Ingress) FollowRoster() { in.eachSession((*session).review) }
 

@@ -44,6 +44,14 @@ type Queue struct {
 	reserved int     // letters taken past the quotas, less those that have gone since
 
 	cache
+	Shelf Shelf
+}
+
+// A Shelf is a Reader's note of the letters that its device has postponed. It outlasts the Reader, and the store never reads it.
+type Shelf struct {
+	Through wire.Ref // the last of them
+	Bytes   int64
+	Version uint64 // of the device's roster
 }
 
 // A cache holds the front of a queue's index. A queue starts with all its entries there, so mail that is soon
