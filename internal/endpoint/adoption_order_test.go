@@ -11,7 +11,6 @@ import (
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -126,16 +125,14 @@ func TestFormerPhonesMailInOrderIsNotLateAfterADisowning(t *testing.T) {
 }
 
 // The recipient has seen no card that outranks the first phone's, and so takes that for the name's holder.
-func TestKnownMailInOrderIsNotLateAfterOneOfTwoEnrollersIsDisowned(t *testing.T) {
-	known.Bug(t, "Disowning one of two enrollers can mark mail late", "is marked late")
+func TestMailInOrderIsNotLateAfterOneOfTwoEnrollersIsDisowned(t *testing.T) {
 	if takeInOrder(t, 0, 0) {
 		t.Error("a message is marked late")
 	}
 }
 
 // The recipient has only the two phones' dates to go by.
-func TestKnownMailInOrderIsNotLateAfterADisowningWithAWrongClock(t *testing.T) {
-	known.Bug(t, "Disowning one of two enrollers can mark mail late", "is marked late")
+func TestMailInOrderIsNotLateAfterADisowningWithAWrongClock(t *testing.T) {
 	if takeInOrder(t, 10*minute) {
 		t.Error("a message is marked late")
 	}

@@ -30,7 +30,7 @@ func TestAPhoneOnTheThinnestLinkGetsItsMailAndKeepsItsLinks(t *testing.T) {
 		s.awaitHome(s.to)
 		s.Run(minute)
 		*hellos = 0
-		pushes, uploads := count[*wire.OldDeliver](s, s.to, nil), count[*wire.OldUpload](s, s.to, nil)
+		pushes, uploads := count[*wire.Deliver](s, s.to, nil), count[*wire.Upload](s, s.to, nil)
 		for _, pair := range [][2]*sim.Device{{s.from, s.to}, {s.to, s.from}} {
 			large := pair[0].Send(pair[1], 5*wire.MaxPart)
 			s.Never("it called itself cut off", 3*minute, func() bool { return s.to.Status().CutOff })
@@ -65,7 +65,7 @@ func TestPollsForMuchWaitingMailTakeLittleOfTheLink(t *testing.T) {
 		s.wait(s.from.Send(s.to, 100))
 		s.start(throttled, s.from)
 		polled := sim.Tally(s.Network, func(from, _ *world.Node, f wire.Frame) int {
-			if _, ok := f.(*wire.OldOffer); ok && from == s.from.Node {
+			if _, ok := f.(*wire.Offer); ok && from == s.from.Node {
 				return cost(f)
 			}
 			return 0
@@ -198,7 +198,7 @@ func TestARelayThatFloodsTheDownlinkLosesItsLink(t *testing.T) {
 		flood = func() {
 			s.After(100*milli, flood)
 			if toDevice != nil && toDevice.Backlog() < 10_000 {
-				toDevice.Send(&wire.OldDeliver{Seq: 1, Body: make([]byte, 1000)})
+				toDevice.Send(&wire.Deliver{Letter: wire.Letter{Seal: make([]byte, 1000)}})
 			}
 		}
 		flood()

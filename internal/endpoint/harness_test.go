@@ -129,7 +129,7 @@ func isMail(f wire.Frame) bool {
 		return isMail(f.Frame)
 	case *wire.Return:
 		return isMail(f.Frame)
-	case *wire.OldUpload, *wire.OldOffer, *wire.OldReceipts, *wire.OldDeliver, *wire.Have, *wire.OldDelivered, *wire.Cards:
+	case *wire.Upload, *wire.Offer, *wire.Receipts, *wire.Deliver, *wire.Delivered, *wire.Cards:
 		return true
 	}
 	return false

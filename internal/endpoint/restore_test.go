@@ -10,7 +10,6 @@ import (
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
-// Rule 12.
 func TestARecipientThatLosesPowerAtAnyMomentDecidesOnce(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	to.Disk.Latency = 100 * time.Millisecond
@@ -24,8 +23,7 @@ func TestARecipientThatLosesPowerAtAnyMomentDecidesOnce(t *testing.T) {
 	n.Settle()
 }
 
-// Rule 13.
-func TestARestoredSenderUsesNoNumberTwice(t *testing.T) {
+func TestAllMailOfASenderThatIsRestoredTwiceArrives(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	n.AwaitReceived(sim.Soon, sim.SendSome(from, to, 2, 100)...)
 	away := n.Confine(from)
@@ -50,12 +48,12 @@ func TestARestoredSenderUsesNoNumberTwice(t *testing.T) {
 	n.AwaitReceived(0, n.Messages...)
 }
 
-func TestARestoredRecipientJumpsAndReportsTheGap(t *testing.T) {
+func TestARestoredRecipientGoesOnAndReportsTheGap(t *testing.T) {
 	for name, meanwhile := range map[string]func(n *sim.Network, from, to *sim.Device){
-		"within a segment": func(n *sim.Network, from, to *sim.Device) {
+		"within one run": func(n *sim.Network, from, to *sim.Device) {
 			n.AwaitReceived(sim.Soon, sim.SendSome(from, to, 3, 100)...)
 		},
-		"many segments on": func(n *sim.Network, from, to *sim.Device) {
+		"many runs on": func(n *sim.Network, from, to *sim.Device) {
 			for range 12 {
 				from.Kill()
 				from.Start()
@@ -145,10 +143,8 @@ func TestARelaysStateForAPairStaysBounded(t *testing.T) {
 			n.Run(minute)
 			for _, r := range to.Home() {
 				table := maps.Clone(r.Disk.Table())
-				// Kept acks have bounds of their own, which package keptacks tests.
-				maps.DeleteFunc(table, func(key string, _ []byte) bool {
-					return slices.Contains([]byte{node.KeptAckTable, node.NamedAckTable, node.AckOrderTable}, key[0])
-				})
+				// Kept answers have bounds of their own, which package mailbox tests.
+				maps.DeleteFunc(table, func(key string, _ []byte) bool { return key[0] == node.AnswerTable })
 				rows = max(rows, len(table))
 			}
 			return rows
@@ -157,4 +153,52 @@ func TestARelaysStateForAPairStaysBounded(t *testing.T) {
 			t.Errorf("restored=%v: a relay has %d rows after 20 restarts, and %d after 80", restored, early, late)
 		}
 	}
+}
+
+// breaks are the ways in which a name goes on from another folder. Each returns the device that bears it.
+var breaks = map[string]func(d *sim.Device, b sim.Backup) *sim.Device{
+	"restored": func(d *sim.Device, b sim.Backup) *sim.Device { d.Restore(b); return d },
+	"emptied":  func(d *sim.Device, _ sim.Backup) *sim.Device { d.Empty(); return d },
+	"replaced": func(d *sim.Device, _ sim.Backup) *sim.Device {
+		d.Destroy()
+		next := d.Replace()
+		d.Net.PublishCards(next.Card)
+		return next
+	},
+}
+
+func TestARestoredRecipientReportsAGapFromASenderThatWasReplacedSince(t *testing.T) {
+	for _, restored := range []bool{true, false} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2})
+		n.AwaitReceived(sim.Soon, from.Send(to, 100))
+		backup := sim.BackUpAndRestart(to)
+		sim.AwaitDelivered(n, sim.SendSome(from, to, 3, 100)[2])
+		n.Run(second)
+		from = breaks["replaced"](from, sim.Backup{})
+		if restored {
+			to.Restore(backup)
+		}
+		n.Run(sim.Soon)
+		n.AwaitReceived(minute, from.Send(to, 100))
+		if gaps := to.Gaps(); restored && (len(gaps) != 1 || gaps[0].From != from.Identity.Name) || !restored && len(gaps) > 0 {
+			t.Errorf("restored: %v, and the gaps are %v", restored, gaps)
+		}
+	}
+}
+
+// The survey and the polls have one share of the link, and the polls alone fill it for many minutes.
+func TestARestoredDevicesSurveyDoesNotWaitBehindItsPolls(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 1, Devices: 21})
+	senders := slices.DeleteFunc(slices.Clone(n.Devices), func(d *sim.Device) bool { return d == to })
+	var waiting []*sim.Message
+	for _, d := range absentees(n, 400) {
+		waiting = append(waiting, to.Send(d, 100))
+	}
+	n.AwaitSaved(5*minute, waiting...)
+	backup := sim.BackUpAndRestart(to)
+	for _, d := range senders {
+		sim.AwaitDelivered(n, d.Send(to, 100))
+	}
+	to.Restore(backup)
+	n.Await("every gap", 90*second, func() bool { return len(gapSenders(to, false)) == len(senders) })
 }

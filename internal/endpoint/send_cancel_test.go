@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -260,5 +261,49 @@ func TestACancelledTextOfABackupGoesToOnlyOneReplacement(t *testing.T) {
 	}
 	if got := restoreForReplacement(t, n, from, n.Bearers[to.Identity.Name], backup); len(got) != 0 {
 		t.Errorf("the third phone has %v", got)
+	}
+}
+
+func cancel(d *sim.Device, m *sim.Message) (err error) {
+	answered := false
+	d.Do(func() {
+		d.Endpoint.Cancel(m.Outgoing().Pos, func(_ endpoint.Outgoing, refusal error) { answered, err = true, refusal })
+	})
+	d.Net.Await("an answer to the cancellation", sim.Soon, func() bool { return answered })
+	return err
+}
+
+func TestAMessageThatHasNotLeftCanBeCancelled(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Kill()
+	left := from.Send(to, 100)
+	n.AwaitSaved(sim.Soon, left)
+	from.Kill()
+	away := n.Confine(from)
+	from.Start()
+	before, photo, after, last := from.Send(to, 100), from.Send(to, 300_000), from.Send(to, 9000), from.Send(to, 100)
+	n.Run(second)
+	backup := from.Backup()
+	for m, want := range map[*sim.Message]error{left: endpoint.ErrLeft, photo: nil, last: nil} {
+		if err := cancel(from, m); err != want {
+			t.Errorf("cancelling %s: %v", m, err)
+		}
+	}
+	from.CutPower()
+	from.Start()
+	next := from.Send(to, 100)
+	away.Heal()
+	to.Start()
+	n.AwaitReceived(minute, next)
+	sim.WantInbox(t, to, left, before, after, next)
+	if s := from.Status(); n.Within(sim.Soon, func() bool { s = from.Status(); return s.Undelivered == 0 }) && s.Unsaved != 0 {
+		t.Errorf("its status is %+v", s)
+	}
+
+	to.Unwatched = true
+	from.Restore(backup)
+	n.Run(sim.Soon)
+	if err := cancel(from, last); err != endpoint.ErrLeft {
+		t.Errorf("cancelling what may have left before a restore: %v", err)
 	}
 }

@@ -89,11 +89,21 @@ func (in *Inbox) listsMore(q *queue, h *held, owner roster.Key) bool {
 			list.wanted = now
 		}
 	}
+	if in.isListedByAnother(h, owner, missing[0]) {
+		return true // one of two owners is honest, so that letter is worth the whole wait
+	}
 	since := max(list.wanted, list.at+timeout, q.movedAt)
 	if in.takesTurns(q, in.owners.of(owner).pushedAt) {
 		since = now
 	}
 	return in.owners.awaitReply(owner, since+in.links.Budget().PartTime())
+}
+
+func (in *Inbox) isListedByAnother(h *held, lister roster.Key, ref wire.Ref) bool {
+	return slices.ContainsFunc(in.env.Home().Relays[:], func(other roster.Relay) bool {
+		list := h.replies[other.Key].listing
+		return other.Key != lister && list != nil && slices.Contains(list.refs, ref)
+	})
 }
 
 // missingFrom lists the letters of a listing that come before h and are not here. It answers those that the owner need not keep.

@@ -23,21 +23,21 @@ type History struct {
 	in *Inbox
 	past
 
-	greeted, toldOfFormer, toldOfTwin []roster.Key // owners, in this run
-	learnedNow                        bool         // it has found in this run that it went back
+	greeted, toldOfFormer, toldOfNoFormer, toldOfTwin []roster.Key // owners, in this run
+	learnedNow                                        bool         // it has found in this run that it went back
 	// Until vigilUntil no owner counts as away. The lost store's last acks may still be at one owner alone.
 	vigilUntil time.Duration
 }
 
 // past is the part of a History that is stored.
 type past struct {
-	breaks     uint64 // see Breaks
-	rollbacks  uint64 // those of the breaks at which the store went back
-	replaces   bool
-	wariness   wariness
-	waryBefore wire.Date // when it became dated
-	leapDue    bool      // positions have yet to leap to the relays' time
-	reusedLate bool      // some that the lost store had used may have been used here too
+	breaks      uint64 // see Breaks
+	rollbacks   uint64 // those of the breaks at which the store went back
+	formerKnown bool   // it has found out whether another phone had its name before
+	wariness    wariness
+	waryBefore  wire.Date // when it became dated
+	leapDue     bool      // positions have yet to leap to the relays' time
+	reusedLate  bool      // some that the lost store had used may have been used here too
 
 	restoredWhen, copiedWhen time.Time
 	unconfirmed              bool   // see Unconfirmed
@@ -56,7 +56,7 @@ const (
 func (p *past) Code(c *wire.Coder) {
 	c.Uint(&p.breaks)
 	c.Uint(&p.rollbacks)
-	c.Flags(&p.replaces, &p.leapDue, &p.reusedLate, &p.unconfirmed)
+	c.Flags(&p.formerKnown, &p.leapDue, &p.reusedLate, &p.unconfirmed)
 	wire.Int(c, &p.wariness, dated)
 	p.waryBefore.Code(c)
 	c.Time(&p.restoredWhen)
@@ -96,9 +96,9 @@ func loadHistory(in *Inbox) *History {
 		h.untraced = in.counts.Inbox()
 	}
 	// A store that has had mail has dealt with its predecessor. One that has not may write before it hears from any relay.
-	h.replaces = in.counts.LastMessage() > 0
-	if !h.replaces && in.cards.Own().Serial > 1 {
-		h.replaces = true
+	h.formerKnown = in.counts.LastMessage() > 0
+	if !h.formerKnown && in.cards.Own().Serial > 1 {
+		h.formerKnown = true
 		h.breakOff(false)
 	}
 	h.save()
@@ -231,10 +231,14 @@ func (in *Inbox) takeShown(way Way, f *wire.Shown) {
 		return
 	}
 	in.serials.clear(owner, f.Cleared, in.env.Home())
-	if f.Replaces && isSecond(&h.toldOfFormer, owner) && !h.replaces {
-		h.replaces, h.vigilUntil = true, in.env.Now()+timers.Vigil
+	if f.Replaces && isSecond(&h.toldOfFormer, owner) && !h.formerKnown {
+		h.formerKnown, h.vigilUntil = true, in.env.Now()+timers.Vigil
 		h.breakOff(in.counts.LastMessage() > 0)
 		h.announce()
+	}
+	if !f.Replaces && !slices.Contains(h.greeted, owner) && isSecond(&h.toldOfNoFormer, owner) && !h.formerKnown {
+		h.formerKnown = true
+		h.save()
 	}
 	if len(h.greeted) == 0 && h.vigilUntil > 0 {
 		h.vigilUntil = in.env.Now() + timers.Vigil

@@ -28,7 +28,7 @@ func wantGaps(t *testing.T, d, from *sim.Device, unsure ...bool) {
 
 // Only one owner has heard the lost folder's ack, and it is the last that the restored device reaches.
 func TestAnOwnerThatLacksAnAckGivesARestoredDeviceNothingTwice(t *testing.T) {
-	for _, count := range []int{2, wire.MaxSeq + 2} {
+	for _, count := range []int{2, 66} {
 		n, from, to := sim.Script(t, sim.Config{Cells: 2})
 		first := from.Send(to, 100)
 		sim.AwaitDelivered(n, first)
@@ -41,8 +41,8 @@ func TestAnOwnerThatLacksAnAckGivesARestoredDeviceNothingTwice(t *testing.T) {
 		informed, lagging := to.Home()[0], to.Home()[1:]
 		n.Sever(informed, sim.Parties(lagging)...)
 		sim.Tally(n, func(sender, receiver *world.Node, f wire.Frame) int {
-			if ack, ok := f.(*wire.OldAcknowledge); ok && sender == to.Node && receiver != informed.Node && !to.Restored {
-				ack.Token[0]++
+			if ack, ok := f.(*wire.Acknowledge); ok && sender == to.Node && receiver != informed.Node && !to.Restored {
+				ack.Answer.ToKey[0]++
 			}
 			return 0
 		})
@@ -73,7 +73,7 @@ func TestALiarGivesARestoredDeviceNothingTwice(t *testing.T) {
 		var recorded []wire.Frame
 		var toDevice host.Link
 		sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-			if _, ok := f.(*wire.OldDeliver); ok && !to.Restored {
+			if _, ok := f.(*wire.Deliver); ok && !to.Restored {
 				recorded = append(recorded, f)
 			}
 			return 0
@@ -81,9 +81,7 @@ func TestALiarGivesARestoredDeviceNothingTwice(t *testing.T) {
 		restartAndSend(n, from, to, 3)
 		n.Run(sim.Soon)
 		sim.Meddle(to.Home()[0], func(l host.Link, f wire.Frame) {
-			if answer, ok := f.(*wire.LastAcks); ok {
-				answer.Acks = nil
-			}
+			hideAnswers(f)
 			l.Send(f)
 			if _, welcomes := f.(*wire.Welcome); welcomes && l.Peer() == to.Key {
 				toDevice = l
@@ -229,8 +227,8 @@ func TestAReplacementGetsOnlyTheFilesThatTheOldPhoneHadNotFetched(t *testing.T) 
 	// The sender hears of the replacement before it hears any ack of a claim.
 	deafUntil := n.Elapsed() + 2*second
 	sim.Tally(n, func(_, receiver *world.Node, f wire.Frame) int {
-		if ack, ok := f.(*wire.ClaimAck); ok && receiver == from.Node && n.Elapsed() < deafUntil {
-			ack.Claim[0]++
+		if ack, ok := f.(*wire.Delivered); ok && ack.Answer.Kind != wire.Acked && receiver == from.Node && n.Elapsed() < deafUntil {
+			ack.Answer.Ref.ID[0]++
 		}
 		return 0
 	})
@@ -264,7 +262,7 @@ func TestALostPhonesAcksFollowItsName(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n, from, to := sim.Script(t, sim.Config{Cells: 2})
 			to.Kill()
-			had := append(sim.SendSome(from, to, wire.MaxSeq+5, 100), from.Send(to, 20_000))
+			had := append(sim.SendSome(from, to, 69, 100), from.Send(to, 20_000))
 			n.AwaitSaved(minute, had...)
 			from.Kill()
 			to.Start()
@@ -282,7 +280,7 @@ func TestALostPhonesAcksFollowItsName(t *testing.T) {
 	}
 }
 
-func TestAReceiptForMailThatARecountHasSettledDoesNoHarm(t *testing.T) {
+func TestAReceiptForMailThatAFormerPhoneTookDoesNoHarm(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	sim.AwaitDelivered(n, from.Send(to, 100))
 	away := n.Confine(from)
@@ -298,36 +296,11 @@ func TestAReceiptForMailThatARecountHasSettledDoesNoHarm(t *testing.T) {
 	from.Restore(backup)
 	n.Await("the sender to see it all delivered", minute, func() bool { return from.Status().Undelivered == 0 })
 	last := old[2].Letters[0]
-	toSender().Send(&wire.OldReceipts{Segment: last.Segment.ID, Seq: last.Seq})
+	toSender().Send(&wire.Receipts{Ref: last.Ref})
 	n.Run(second)
 	m := from.Send(next, 100)
 	n.AwaitReceived(minute, m)
 	sim.WantInbox(t, next, m)
-}
-
-func TestPositionsGoOnAboveThoseOfAFolderThatWasLostWithItsCell(t *testing.T) {
-	for _, how := range []string{"restored", "replaced"} {
-		t.Run(how, func(t *testing.T) {
-			n, from, to := sim.Script(t, sim.Config{Cells: 2})
-			n.ByCommand, n.Lossy = true, true
-			for range 2 {
-				backup := sim.BackUpAndRestart(to)
-				sim.AwaitDelivered(n, sim.SendSome(from, to, 180, 100)[179])
-				last := to.Places[len(to.Places)-1]
-				to.Kill()
-				old := to.Home()
-				sim.DestroyAll(old)
-				n.ReplaceCell(old[0].Cell)
-				n.Publish()
-				n.PublishCards(from.Card, to.Card)
-				to = breaks[how](to, backup)
-				n.AwaitReceived(2*minute, from.Send(to, 100))
-				if next := to.Places[len(to.Places)-1]; next <= last || to.Endpoint.CheckPosition(last, "") != nil {
-					t.Fatalf("the lost folder had reached %d, and a new message is at %d", last, next)
-				}
-			}
-		})
-	}
 }
 
 // The phone runs for only a few seconds at a time, as one in a pocket does.
@@ -349,13 +322,13 @@ func TestADeadOwnerDoesNotKeepMailFromARestoredPhoneThatOnlyWakesBriefly(t *test
 func TestAnOutageDoesNotCountAsTheOwnersSilence(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	backup := sim.BackUpAndRestart(to)
-	var recorded *wire.OldDeliver
+	var recorded *wire.Deliver
 	var outage *sim.Cut
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
 		switch f := f.(type) {
-		case *wire.OldDeliver:
+		case *wire.Deliver:
 			recorded = cmp.Or(recorded, f)
-		case *wire.LastAcks:
+		case *wire.Ask:
 			if outage == nil {
 				outage = n.Confine(to)
 				n.After(0, to.NetworkChanged)
@@ -380,9 +353,9 @@ func TestAnOutageDoesNotCountAsTheOwnersSilence(t *testing.T) {
 func TestARestoredDeviceWaitsAgainForOwnersThatHaveAnsweredLate(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	backup := sim.BackUpAndRestart(to)
-	var recorded *wire.OldDeliver
+	var recorded *wire.Deliver
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if letter, ok := f.(*wire.OldDeliver); ok {
+		if letter, ok := f.(*wire.Deliver); ok {
 			recorded = cmp.Or(recorded, letter)
 		}
 		return 0
@@ -391,9 +364,7 @@ func TestARestoredDeviceWaitsAgainForOwnersThatHaveAnsweredLate(t *testing.T) {
 	n.Run(sim.Soon)
 	var toDevice host.Link
 	sim.Meddle(to.Home()[0], func(l host.Link, f wire.Frame) {
-		if answer, ok := f.(*wire.LastAcks); ok {
-			answer.Acks = nil
-		}
+		hideAnswers(f)
 		if _, welcomes := f.(*wire.Welcome); welcomes && l.Peer() == to.Key {
 			toDevice = l
 		}
@@ -402,7 +373,7 @@ func TestARestoredDeviceWaitsAgainForOwnersThatHaveAnsweredLate(t *testing.T) {
 	delay := 12 * second
 	for _, honest := range to.Home()[1:] {
 		honest.Tap().Speak = func(l host.Link, f wire.Frame) {
-			if _, answers := f.(*wire.LastAcks); answers {
+			if _, answers := f.(*wire.Reply); answers {
 				n.After(delay, func() { honest.Do(func() { l.Send(f) }) })
 			} else {
 				l.Send(f)
@@ -444,4 +415,53 @@ func latestLink(r *sim.Relay, d *sim.Device) func() host.Link {
 		}
 	})
 	return func() host.Link { return latest }
+}
+
+// hideAnswers takes a device's own answers out of what a liar tells it.
+func hideAnswers(f wire.Frame) {
+	switch f := f.(type) {
+	case *wire.Reply:
+		f.Answers = nil
+	case *wire.Shown:
+		f.Answers = nil
+	case *wire.Senders:
+		f.Items = nil
+	}
+}
+
+func TestAReplacementGetsOnlyWhatTheOldPhoneHadNotAcknowledged(t *testing.T) {
+	for name, trouble := range map[string]func(n *sim.Network, to *sim.Device){
+		"calm":                  func(*sim.Network, *sim.Device) {},
+		"with an owner down":    func(_ *sim.Network, to *sim.Device) { to.Home()[0].CutPower() },
+		"after an owner's burn": func(n *sim.Network, to *sim.Device) { n.Burn(to.Home()[0]); n.Publish(); sim.AwaitSettled(n) },
+		"through a relay that drops acks": func(n *sim.Network, _ *sim.Device) {
+			sim.Meddle(n.Devices[0].Home()[0], func(l host.Link, f wire.Frame) {
+				if _, isAck := f.(*wire.Delivered); !isAck {
+					l.Send(f)
+				}
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 2})
+			to.Kill()
+			had := sim.SendSome(from, to, 69, 100)
+			n.AwaitSaved(minute, had...)
+			from.Kill()
+			to.Start()
+			n.AwaitReceived(minute, had...)
+			n.Run(2 * second)
+			to.Destroy()
+			away := n.Confine(from)
+			from.Start()
+			waiting := from.Send(to, 100)
+			next := breaks["replaced"](to, sim.Backup{})
+			n.Run(sim.Soon)
+			trouble(n, next)
+			away.Heal()
+			n.AwaitReceived(2*minute, waiting)
+			sim.WantInbox(t, next, waiting)
+			sim.AwaitDelivered(n, had[len(had)-1])
+		})
+	}
 }

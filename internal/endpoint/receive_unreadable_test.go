@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -22,7 +23,7 @@ func editRow(d *sim.Device, table byte, pos uint64, edit func(*rows.Message)) {
 	d.Disk.Table()[key] = wire.Marshal(nil, &m)
 }
 
-// Rule 24. The sender stands for a newer version by a field in its store, and the upgrade by the
+// The sender stands for a newer version by a field in its store, and the upgrade by the
 // removal of that field from the recipient's.
 func TestAMessageThatCannotBeReadIsKeptReportedAndReadOnceAfterAnUpgrade(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
@@ -68,15 +69,14 @@ func TestLabelsThatDoNotParseAreKeptUpToABoundAndAllReported(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	th := sim.Steal(n, from)
 	var ids []string
-	for i := range uint64(5) {
-		c := th.Open(to, wire.Header{Index: i})
-		for seq := 1; seq <= (kept+dropped)/5; seq++ {
-			th.Link.Send(c.Upload(seq, 0, []byte{1 << 6}))
-			id := c.Secret.Key().MessageID(seq)
-			ids = append(ids, hex.EncodeToString(id[:]))
-		}
-		n.Run(5 * second)
+	var last wire.Ref
+	for range kept + dropped {
+		up := th.Seal(to, wire.Letter{Date: max(wire.DateOf(n.Time()), last.Date+1), After: last}, []byte{1 << 6})
+		last = letter.RefOf(&up.Letter)
+		th.Link.Send(up)
+		ids = append(ids, hex.EncodeToString(last.ID[:]))
 	}
+	n.Run(25 * second)
 	inbox, reports := to.Endpoint.Inbox(0, 999), to.Endpoint.Outbox(0, 999)
 	if len(inbox) != len(ids) || len(reports) != len(ids) {
 		t.Fatalf("%d messages gave %d entries and %d reports", len(ids), len(inbox), len(reports))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -25,8 +24,8 @@ func loseAndReplace(n *sim.Network, lost, to *sim.Device, count int) (next *sim.
 func garble(n *sim.Network, m *sim.Message) (mend func()) {
 	mended := false
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if letter, ok := f.(*wire.OldDeliver); ok && !mended && letter.Segment == m.Letters[0].Segment.ID {
-			letter.Body = make([]byte, len(letter.Body))
+		if push, ok := f.(*wire.Deliver); ok && !mended && messageIn(n, push) == m {
+			push.Letter.Seal = make([]byte, len(push.Letter.Seal))
 		}
 		return 0
 	})
@@ -129,12 +128,7 @@ func TestALiarCannotMakeASendersHoldsAddUp(t *testing.T) {
 		t.Run(fmt.Sprint("with a clock ahead by ", skew), func(t *testing.T) {
 			n, from, to := sim.Script(t, sim.Config{Cells: 1, Life: day})
 			n.ByCommand = true
-			sim.Meddle(to.Home()[0], func(l host.Link, f wire.Frame) {
-				if answer, ok := f.(*wire.Earlier); ok {
-					answer.Waiting = true
-				}
-				l.Send(f)
-			})
+			listFalsely(n, to.Home()[0])
 			to.Kill()
 			from.Skew = skew
 			var texts []*sim.Message
@@ -150,12 +144,12 @@ func TestALiarCannotMakeASendersHoldsAddUp(t *testing.T) {
 	}
 }
 
-// Both restores branch off a segment whose next letter has a body that will never come.
+// Both restores branch off before a letter with a body that will never come.
 func TestMailThatBranchesOffBeforeAnUnsavedBodyKeepsItsOrder(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	n.ByCommand = true
 	var want []*sim.Message
-	for range 2 { // the first ack ends its segment, since it changes the form of the letters
+	for range 2 {
 		want = append(want, from.Send(to, 100))
 		sim.AwaitDelivered(n, want[len(want)-1])
 	}

@@ -13,15 +13,15 @@ import (
 
 // All three lose the acks, as when their disks took no writes, and push the mail again.
 func TestRelaysAreNotBlamedForMailWhoseAcksTheyLack(t *testing.T) {
-	t.Run("long segments", func(t *testing.T) { pushAgain(t, 8, wire.MaxSeq) })
-	t.Run("short segments", func(t *testing.T) { pushAgain(t, 500, 1) })
+	t.Run("long runs", func(t *testing.T) { pushAgain(t, 8, 64) })
+	t.Run("short runs", func(t *testing.T) { pushAgain(t, 500, 1) })
 }
 
-func pushAgain(t *testing.T, segments, letters int) {
+func pushAgain(t *testing.T, runs, letters int) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 1})
 	to.Kill()
 	var backlog []*sim.Message
-	for range segments {
+	for range runs {
 		from.Kill()
 		from.Start()
 		backlog = append(backlog, sim.SendSome(from, to, letters, 2000)...)
@@ -65,8 +65,8 @@ func TestAnOwnersPaddedAnswersDoNotReachTheSender(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	sim.Radio(from, 2000, 50*milli)
 	lieAsOwner(n, to, func(l host.Link, ticket uint64, _ wire.Frame) {
-		opening := &wire.Opening{Header: wire.Header{To: "x"}, Card: make([]byte, 200_000)}
-		l.Send(&wire.Return{Ticket: ticket, Frame: &wire.OldDelivered{Opening: opening}})
+		l.Send(&wire.Return{Ticket: ticket, Frame: &wire.Reply{Cards: [][]byte{make([]byte, 200_000)}}})
+		l.Send(&wire.Return{Ticket: ticket, Frame: &wire.Receipts{Vouches: []wire.Vouch{{Proof: make([]byte, 200_000)}}}})
 	})
 	brought := sim.Tally(n, func(_, receiver *world.Node, f wire.Frame) int {
 		if receiver == from.Node {
@@ -89,8 +89,8 @@ func TestAnOwnerThatHoardsItsAnswersGetsNobodyBanned(t *testing.T) {
 	var hoard []func()
 	lieAsOwner(n, to, func(l host.Link, ticket uint64, _ wire.Frame) {
 		hoard = append(hoard, func() {
-			l.Send(&wire.Return{Ticket: ticket, Frame: &wire.Refusal{Reason: wire.Busy}})
-			l.Send(&wire.Return{Ticket: ticket, Frame: &wire.OldDelivered{Ack: wire.Ack{Acked: 1}}})
+			l.Send(&wire.Return{Ticket: ticket, Frame: &wire.Rejected{Reason: wire.Busy}})
+			l.Send(&wire.Return{Ticket: ticket, Frame: &wire.Delivered{Answer: wire.Answer{Ref: wire.Ref{ID: wire.ID{byte(ticket), byte(len(hoard))}}}}})
 		})
 	})
 	n.AwaitReceived(5*minute, sim.SendSome(from, to, 3000, 50)...)
@@ -115,7 +115,7 @@ func TestNoBanOutlastsTheOtherWaysIn(t *testing.T) {
 	tap.Speak = func(l host.Link, f wire.Frame) {
 		l.Send(f)
 		if _, ok := f.(*wire.Welcome); ok && flooding && l.Peer() == to.Key {
-			l.Send(&wire.OldDeliver{Seq: 1, Opening: &wire.Opening{Card: make([]byte, 900_000)}})
+			l.Send(&wire.Deliver{Card: make([]byte, 900_000)})
 		}
 	}
 	sim.Radio(to, 2000, 50*milli)
@@ -129,7 +129,7 @@ func TestNoBanOutlastsTheOtherWaysIn(t *testing.T) {
 	n.AwaitReceived(sim.Soon, from.Send(to, 100))
 }
 
-// The relay takes the device to know a segment that only its lost store had begun, so the letters have no header.
+// The relay takes the device to know a card that only its lost store had seen.
 func TestARestoredDeviceBansNobodyForLettersThatItCannotCheck(t *testing.T) {
 	n, _, to := sim.Script(t, sim.Config{Cells: 1})
 	n.ByCommand = true
@@ -139,8 +139,9 @@ func TestARestoredDeviceBansNobodyForLettersThatItCannotCheck(t *testing.T) {
 		l.Send(f)
 		if _, ok := f.(*wire.Welcome); ok && l.Peer() == to.Key && !links[l] {
 			links[l] = true
-			for seq := 2; seq <= wire.MaxSeq; seq++ {
-				l.Send(&wire.OldDeliver{Segment: wire.SegmentID{1}, Seq: seq, Body: make([]byte, wire.MaxPart)})
+			route := wire.Route{From: "stranger", To: to.Identity.Name, ToKey: to.Card.KeyID()}
+			for i := range byte(63) {
+				l.Send(&wire.Deliver{Letter: wire.Letter{Route: route, ID: wire.ID{i}, Seal: make([]byte, wire.MaxPart)}})
 			}
 		}
 	}

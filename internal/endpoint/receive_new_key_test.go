@@ -22,7 +22,7 @@ func TestANewKeyIsMarkedThoughItsCardCameBeforeTheOldKeysMail(t *testing.T) {
 	withheld := true
 	for _, r := range to.Home() {
 		r.Tap().Speak = func(l host.Link, f wire.Frame) {
-			if _, isMail := f.(*wire.OldDeliver); !isMail || !withheld {
+			if _, isMail := f.(*wire.Deliver); !isMail || !withheld {
 				l.Send(f)
 			}
 		}

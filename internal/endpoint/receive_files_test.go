@@ -12,7 +12,7 @@ import (
 func TestAFalseNoticeErasesNoHalfFetchedBody(t *testing.T) {
 	const size = 4 * sim.PhotoSize
 	n, from, to, _ := sim.StartOnRadio(t, sim.Config{Cells: 2}, "recipient")
-	var notice wire.OldClaimNotice
+	var notice wire.ClaimNotice
 	lying := false
 	sim.Meddle(to.Home()[0], func(l host.Link, f wire.Frame) {
 		l.Send(f)
@@ -21,9 +21,9 @@ func TestAFalseNoticeErasesNoHalfFetchedBody(t *testing.T) {
 		}
 	})
 	n.Run(10 * second)
-	count(&stage{Network: n}, to, func(f *wire.OldDeliver) bool {
-		if notice.Seq == 0 {
-			notice.Segment, notice.Seq = f.Segment, f.Seq
+	count(&stage{Network: n}, to, func(f *wire.Deliver) bool {
+		if notice.From == "" {
+			notice.From, notice.Sender, notice.Message = f.Letter.From, from.Key, f.Letter.ID
 		}
 		return false
 	})
