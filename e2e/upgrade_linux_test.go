@@ -352,7 +352,7 @@ func TestReleaseChangesAServiceOverByItself(t *testing.T) {
 		u.phones["served"].programs = u.today
 		u.awaitDelivered("served", "hasty")
 		u.awaitMail("served", "friend")
-		if status := u.run("driftwood status --dir hasty"); strings.Contains(status, "older") {
+		if status := u.run("driftwood status --dir hasty"); strings.Contains(status, "older Driftwood") {
 			u.Errorf("with new relays, the status is\n%s", status)
 		}
 		service.stop()

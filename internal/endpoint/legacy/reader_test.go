@@ -1,0 +1,163 @@
+package legacy
+
+import (
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/inbox"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/blob"
+	"tideline.example/driftwood/internal/protocol/label"
+	old "tideline.example/driftwood/internal/protocol/legacy"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+var predecessor = wire.KeyID{9}
+
+func TestAMessageIsShownOnceWhicheverFormComesFirst(t *testing.T) {
+	for _, form := range []sealForm{bare, guarded, synthetic} {
+		p := newPhone(t)
+		s := p.segment(form, old.Header{})
+		p.gets(s.letter(1, "first"))
+		p.getsAgain(s.resent(1, "first"))
+		p.getsAgain(s.resent(2, "second"))
+		p.gets(s.letter(2, "second"))
+		p.gets(s.letter(3, "third"))
+		p.getsAgain(s.resent(2, "second")) // from another backup of its sender
+		p.expectShown(0, "first", "second", "third")
+	}
+}
+
+func TestWhatWasTakenBeforeTheUpgradeIsNotShownAgain(t *testing.T) {
+	p := newPhone(t)
+	s, untraced := p.segment(guarded, old.Header{}), p.segment(bare, old.Header{})
+	p.tookBefore(s, 1, 1)
+	p.traceOf(s, "traced")
+	p.tookBefore(untraced, 1, 0)
+	p.gets(s.letter(1, "traced"))
+	p.getsAgain(s.resent(1, "traced"))
+	p.gets(untraced.letter(1, "counted"))
+	p.getsAgain(untraced.resent(1, "counted"))
+	p.gets(s.letter(2, "new"))
+	p.expectShown(0, "new")
+}
+
+func TestACountStandsInForATraceThatMayHaveExpired(t *testing.T) {
+	p := newPhone(t)
+	s := p.segment(guarded, old.Header{})
+	p.tookBefore(s, 1, 1)
+	p.Run(181 * 24 * time.Hour)
+	p.getsAgain(s.resent(1, "long ago"))
+	p.expectShown(0)
+}
+
+func TestTwoTextsInOnePlaceAreBothShown(t *testing.T) {
+	p := newPhone(t)
+	s := p.segment(synthetic, old.Header{})
+	p.tookBefore(s, 1, 1)
+	p.traceOf(s, "the copy's")
+	p.gets(s.letter(1, "the original's"))
+	p.gets(s.letter(2, "one"))
+	p.gets(s.letter(2, "another"))
+	p.expectShown(0, "the original's", "one", "another")
+}
+
+func TestAThiefSuppressesNoOldLetter(t *testing.T) {
+	p := newPhone(t)
+	s, taken := p.segment(guarded, old.Header{}), p.segment(bare, old.Header{})
+	p.tookBefore(taken, 1, 0)
+	p.gets(s.unguarded(1, "forged"))
+	if p.Knows("bilal", s.place(1).ID()) || p.known[s.place(1).ID()] || p.gets(s.letter(2, "second")) != inbox.Wait {
+		t.Error("a letter without a guard has taken the true one's place")
+	}
+	taken.header.Index = s.header.Index
+	p.getsAgain(taken.resent(1, "first")) // the true message, with a place that was taken
+	p.ownersKeep(3, old.RunID(s.from.Key, s.header.RunThrough(s.place(2))), p.Card.KeyID(), 64)
+	p.gets(s.letter(1, "first"))
+	p.gets(s.letter(2, "second"))
+	p.expectShown(0, "forged", "first", "second")
+}
+
+func TestTheLettersOfASenderThatWentBackArrive(t *testing.T) {
+	p := newPhone(t)
+	p.allReply = true
+	s := p.segment(synthetic, old.Header{})
+	p.gets(s.unguarded(1, "first"))
+	p.gets(s.unguarded(2, "second"))
+	p.expectShown(0, "first", "second")
+}
+
+func TestALetterWaitsUntilItsPredecessorHasComeOrCannot(t *testing.T) {
+	p := newPhone(t)
+	s := p.segment(guarded, old.Header{})
+	next := p.segment(guarded, old.Header{Prev: s.id, PrevLast: 1})
+	if p.gets(next.letter(1, "second")) != inbox.Wait || p.gets(s.letter(2, "a fork")) != inbox.Wait {
+		t.Error("a letter has passed the one before it")
+	}
+	p.gets(s.letter(1, "first"))
+	p.gets(next.letter(1, "second"))
+	p.allReply = true
+	p.gets(next.letter(3, "fourth"))
+	p.expectShown(1, "first", "second", "fourth")
+}
+
+func TestARestoredPhoneBelievesTwoOwnersOldAcks(t *testing.T) {
+	p := newPhone(t)
+	s := p.segment(guarded, old.Header{})
+	p.ownersKeep(1, s.id.ID(), p.Card.KeyID(), 64)
+	p.gets(s.letter(1, "a liar calls it delivered"))
+	p.expectShown(0, "a liar calls it delivered")
+
+	p.ownersKeep(2, s.id.ID(), p.Card.KeyID(), 3)
+	p.gets(s.letter(2, "lost"))
+	p.getsAgain(s.resent(3, "lost too"))
+	p.gets(s.letter(4, "after the gap"))
+	p.expectShown(1, "a liar calls it delivered", "after the gap")
+	if p.rollbacks != 1 || !p.Knows("bilal", s.place(3).ID()) || p.Knows("bilal", s.place(5).ID()) {
+		t.Errorf("it has noted %d rollbacks, or answers the wrong claims", p.rollbacks)
+	}
+}
+
+func TestAReplacementIsShownWhatItsPredecessorLacked(t *testing.T) {
+	p := newPhone(t)
+	s := p.segment(guarded, old.Header{})
+	file := label.Attachment{Name: "map", Secret: blob.Secret{Blob: wire.Blob{Size: 5}}}
+	p.ownersKeep(2, old.RunID(s.from.Key, s.header.RunThrough(s.place(1))), predecessor, 3)
+	p.ownersKeep(2, letter.ClaimID(s.from.Key, s.place(2).ID(), file.Blob), predecessor, 1)
+	p.getsAgain(s.resent(1, "taken"))
+	p.getsAgain(s.resent(2, "taken with its file", label.Attach([]label.Attachment{file})))
+	p.getsAgain(s.resent(3, "its file never came", label.Attach([]label.Attachment{file})))
+	p.formers[fingerprintOf(s.from.Key, s.message("taken since"))] = true
+	p.getsAgain(s.resent(4, "taken since"))
+	p.getsAgain(s.resent(5, "never taken"))
+	p.expectShown(0, "its file never came", "never taken")
+}
+
+func TestAConvertedStoreLearnsWhatItsSuccessorTook(t *testing.T) {
+	p := newPhone(t)
+	had, lost := p.segment(guarded, old.Header{}), p.segment(guarded, old.Header{})
+	p.tookBefore(had, 2, 2)
+	p.Store.Put(surveyKey, []byte{1})
+	p.Start()
+	for i, owner := range p.owners {
+		p.Survey(owner)
+		if asked := owner.(*way).sent; len(asked) != 1 || p.gaps != i/2 {
+			t.Errorf("it has asked %v, and has %d gaps on the word of %d owners", asked, p.gaps, i)
+		}
+		p.TakeAcks(owner, &wire.LegacyAcks{Edition: surveyEdition, Items: []wire.LegacyAck{
+			{From: "bilal", Subject: had.id.ID(), ToKey: p.Card.KeyID(), Count: 2},
+			{From: "bilal", Subject: lost.id.ID(), ToKey: p.Card.KeyID(), Count: 1},
+		}})
+	}
+	if p.gaps != 1 || p.rollbacks != 1 || p.Store.Get(surveyKey) != nil {
+		t.Errorf("it has %d gaps and %d rollbacks, or will ask again", p.gaps, p.rollbacks)
+	}
+}
+
+func TestNewMailIsNoneOfTheReadersBusiness(t *testing.T) {
+	p := newPhone(t)
+	if ids := p.AskAbout(&wire.Letter{Form: wire.Boxed}, p.sender, &rows.Message{Body: []byte("new")}); ids != nil {
+		t.Errorf("it asks about %x", ids)
+	}
+}
