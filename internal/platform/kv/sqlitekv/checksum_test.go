@@ -58,7 +58,14 @@ func TestAnIndexOfAnotherMomentGivesNoKeyAnotherRowsValue(t *testing.T) {
 	must(t, db.Commit([]kv.Write{{Key: []byte("i1")}, {Key: []byte("i2"), Value: []byte("second")}})) // which takes the same id
 	must(t, errors.Join(db.Close(), os.Remove(filepath.Join(dir, "ages"))))
 	for at := 0; at < len(early); at += pageSize {
-		got, _ := repaired(t, spoiled(t, dir, "store", func(data []byte) []byte { copy(data[at:][:pageSize], early[at:]); return data }))
+		putBack := func(data []byte) []byte { copy(data[at:][:pageSize], early[at:]); return data }
+		db := open(t, spoiled(t, dir, "store", putBack), durabletest.Hasty{})
+		for key, own := range map[string]string{"i1": "first", "i2": "second"} {
+			if value, _ := db.Get([]byte(key)); value != nil && string(value) != own {
+				t.Errorf("with the page at %d put back, %s is %q", at, key, value)
+			}
+		}
+		got, _ := repaired(t, spoiled(t, dir, "store", putBack))
 		delete(got, "repaired")
 		if !maps.Equal(got, map[string]string{"i1": "first"}) && !maps.Equal(got, map[string]string{"i2": "second"}) {
 			t.Errorf("with the page at %d put back, it has %v", at, got)
