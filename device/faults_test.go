@@ -142,7 +142,7 @@ func TestAWriteThatMeetsAWipeReportsTheWipe(t *testing.T) {
 	}
 }
 
-func TestACancelThatCannotFitIsRefusedAndStopsNothing(t *testing.T) {
+func TestAnyMessageCanBeCancelledOnAFullDisk(t *testing.T) {
 	t.Parallel()
 	dir, ctx := dt.New(t, 1).Folder("amina"), dt.Context(t)
 	disk := durabletest.New(t, dir)
@@ -154,8 +154,8 @@ func TestACancelThatCannotFitIsRefusedAndStopsNothing(t *testing.T) {
 	dt.Check(d.Close())
 	disk.Leave(0)
 	d = offlineOn(t, disk, dir)
-	if _, err := d.Cancel(ctx, 1); !errors.Is(err, device.ErrNoRoom) {
-		t.Errorf("cancelling the oldest gave %v", err)
+	if oldest, err := d.Cancel(ctx, 1); err != nil || oldest.State != device.Cancelled {
+		t.Errorf("cancelling the oldest gave %v, %v", oldest.State, err)
 	}
 	dt.Must(d.Cancel(ctx, last.Pos))
 	dt.Check(d.DeleteSent(ctx, last.Pos))

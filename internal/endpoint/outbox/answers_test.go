@@ -131,3 +131,24 @@ func TestTheNextLetterBringsOwnersAnAckThatCameWithoutReceipts(t *testing.T) {
 	last := r.write("last")[0]
 	r.Expect(last.Letter.After.IsZero() && last.Before == nil, "the one after that is %+v", last)
 }
+
+func TestSavedLettersGoUpForOneOwnerThatNewMailCannotDoWithout(t *testing.T) {
+	r := start(t)
+	letters := r.saveMany(2)
+	next := r.write("next")[0]
+	// Each offer is met by one owner's receipt, and by another's word that it has nothing.
+	meet := func() []*wire.Upload {
+		offer := await[*wire.Offer](r, 10*second)
+		r.hear(&wire.Rejected{Ref: refOf(next), Reason: wire.Gap})
+		r.want(offer, 2, offer.Refs...)
+		return r.uploads()
+	}
+	r.Expect(len(meet()) == 1, "saved letters go again before the owner has proved that it lacks them")
+	r.wantChain(meet(), len(letters)+1)
+	for _, f := range letters {
+		r.vouchFor(f, 0, 2)
+	}
+	for range 3 {
+		r.Expect(len(meet()) == 1, "saved letters go again at once")
+	}
+}

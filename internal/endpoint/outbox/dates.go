@@ -11,7 +11,7 @@ import (
 
 // Dates order one name's letters across restores and replacements, so they come from the relays and not from a phone's
 // clock. But a device that has rebooted may reach only one of its home relays, and its mail must leave all the same.
-// It then guesses, by its own clock.
+// It then guesses.
 
 const (
 	// clockSlack is how far a clock may differ from the relays' and still count as right.
@@ -49,7 +49,14 @@ func (d *dater) now() (date wire.Date, guessed, ok bool) {
 		}
 	}
 	d.guessing = true
-	return wire.DateOf(d.env.Keeper.Latest()), true, true
+	return d.guess(), true, true
+}
+
+// guess takes the later of the device's clock and the relay's, since only a date that is too high can be put right. Mail
+// leaves only under a current roster, so that one's expiry bounds what a liar can add.
+func (d *dater) guess() wire.Date {
+	relays := wire.DateOf(d.env.Host.Clock().Wall.Add(d.links.ClockOffset()))
+	return max(wire.DateOf(d.env.Keeper.Latest()), min(relays, wire.DateOf(d.env.Roster().Expires)))
 }
 
 func (d *dater) heardAnyClock() bool {
@@ -73,12 +80,14 @@ func (d *dater) learntTime() bool {
 // store's mail behind that of the next. A guess that was too low stays, since its letter would still come before a new sealing.
 func (o *Outbox) checkGuesses(s *stream, now wire.Date) {
 	s.guessed = false
-	if s.lastDate > now.Add(breakLead+clockSlack) {
-		s.lastDate, s.unseenAck = 0, nil
-		o.unseal(s, 1)
+	if limit := now.Add(breakLead + clockSlack); s.lastDate > limit {
+		s.lastDate, s.unseenAck = now.Add(breakLead), nil // no true date so far is above this
 		for _, m := range s.queue {
-			m.ref.Date = 0
-			m.save(o.env.Store)
+			if m.ref.Date > limit {
+				o.unseal(s, m.pos)
+				m.ref.Date = 0
+				m.save(o.env.Store)
+			}
 		}
 	}
 	s.save(o.env.Store)

@@ -166,7 +166,8 @@ func (t *transfer) endChase() {
 	}
 }
 
-// takeWant answers an owner that lacks letters. Saved ones go again only for two owners: one alone is being repaired, or lying.
+// takeWant answers an owner that lacks letters. Saved ones mostly go again only for two owners: one alone is being
+// repaired, or lying.
 func (x *transmitter) takeWant(p *links.Path, f *wire.Want) {
 	s := x.outbox.streams[f.To]
 	if s == nil || s.offer == nil || f.From != x.env.Identity.Name || !x.mayUpload() {
@@ -184,14 +185,38 @@ func (x *transmitter) takeWant(p *links.Path, f *wire.Want) {
 			last.lacking[v.Seat] = saved
 		}
 	}
-	switch byTwo := last.lackedByTwo(); {
+	switch byOne, byTwo := last.lackedBy(1), last.lackedBy(2); {
 	case byTwo != 0 && !last.rewound(byTwo):
 		x.rewardPoll(last)
 		x.rewind(s, last.afterHeld(byTwo))
+	case byOne != 0 && !last.rewound(byOne) && x.mayFillGap(s):
+		x.rewind(s, last.afterHeld(byOne))
 	case unsaved != 0 && !last.rewound(unsaved):
 		x.rewind(s, max(last.afterHeld(unsaved), s.confirmed+1))
 	}
 	x.proceed(s)
+}
+
+// mayFillGap allows saved letters to go again for one owner, when new mail can't be saved without that owner. It does so
+// ever more seldom, so that a liar can't use it to fill the link.
+func (x *transmitter) mayFillGap(s *stream) bool {
+	now := x.env.Now()
+	if !s.wait.metGap || len(s.unconfirmed()) == 0 || now < s.gapFill.notBefore {
+		return false
+	}
+	if s.gapFill.behind != s.saved {
+		s.gapFill = gapFill{behind: s.saved}
+	}
+	s.gapFill.notBefore = now + pace.Backoff(timers.SlowestRetry, s.gapFill.count, timers.Refusal.Longest)
+	s.gapFill.count++
+	return true
+}
+
+// A gapFill counts the times that saved letters have gone again for one owner, with nothing new saved since.
+type gapFill struct {
+	behind    uint64 // the last saved letter
+	count     int
+	notBefore time.Duration
 }
 
 // firstWanted finds the first confirmed letter of the latest offer that is among some refs, and the first other. Zero stands for none.
@@ -209,14 +234,14 @@ func (x *transmitter) firstWanted(s *stream, refs []wire.Ref) (saved, unsaved ui
 	return saved, unsaved
 }
 
-// lackedByTwo is the first letter that two owners lack, or zero.
-func (f *offer) lackedByTwo() uint64 {
+// lackedBy is the first saved letter that so many owners lack, or zero.
+func (f *offer) lackedBy(owners int) uint64 {
 	lacking := slices.DeleteFunc(slices.Clone(f.lacking[:]), func(pos uint64) bool { return pos == 0 })
-	if len(lacking) < 2 {
+	if len(lacking) < owners {
 		return 0
 	}
 	slices.Sort(lacking)
-	return lacking[1]
+	return lacking[owners-1]
 }
 
 // afterHeld is where uploads must start again for an owner whose first want is at a position. It may lack any of the letters

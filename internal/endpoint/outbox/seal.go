@@ -89,6 +89,7 @@ func (o *Outbox) startAfresh(s *stream) {
 		for _, c := range m.claims {
 			o.claimer.reset(c)
 		}
+		o.retract(m)
 		o.requeue(m)
 	}
 	o.unseal(s, 1)
@@ -109,7 +110,7 @@ func (o *Outbox) unseal(s *stream, from uint64) {
 	o.transmitter.rewind(s, from)
 }
 
-// requeue takes back all that a message's letter has achieved.
+// requeue gives up a message's letter. One that is shown as saved stays so, since its owners still hold that letter.
 func (o *Outbox) requeue(m *message) {
 	m.stage, m.after, m.beforeAck = written, wire.ID{}, nil
 	if !m.left {
@@ -120,7 +121,11 @@ func (o *Outbox) requeue(m *message) {
 			o.claimer.reset(c)
 		}
 	}
-	o.retract(m)
+	if m.shown == report.Saved {
+		m.save(o.env.Store)
+	} else {
+		o.retract(m)
+	}
 }
 
 // sealNext seals the stream's next messages, if they can leave now.
@@ -259,6 +264,7 @@ func (o *Outbox) spoil(m *message) {
 	o.env.Log.Warn("a letter was damaged, and is sealed again", "to", m.row.Peer, "position", m.pos)
 	m.spoilt = true
 	o.boxes.Put(m.row.Peer, nil) // the fault may be in its secret
+	o.retract(m)
 	o.unseal(m.stream, m.pos)
 }
 

@@ -81,6 +81,15 @@ func TestOneRelayThatBearsOutTheClockIsEnough(t *testing.T) {
 	r.Expect(len(letters) == 1 && letters[0].Letter.Again, "with one relay the letters are %v", letters)
 }
 
+func TestAGuessIsNotBelowTheOneRelaysClock(t *testing.T) {
+	r := connect(t)
+	r.bilal = r.enrol(1)
+	r.tellTime(1, time.Hour)
+	r.write("text")
+	ahead := await[*wire.Upload](r, 15*second).Letter.Date.Time().Sub(r.Host.Clock().Wall)
+	r.Expect((ahead-time.Hour).Abs() < second, "the date is %v ahead of the device's clock", ahead)
+}
+
 func TestADateThatWasGuessedTooHighIsForgotten(t *testing.T) {
 	r := connect(t)
 	r.bilal = r.enrol(1)
@@ -92,6 +101,7 @@ func TestADateThatWasGuessedTooHighIsForgotten(t *testing.T) {
 	r.tellTime(2, -30*second)
 	next := r.uploads()[0].Letter
 	r.Expect(next.ID == guess.Letter.ID && next.Date < guess.Letter.Date.Add(-20*time.Second), "it is dated %v and then %v", guess.Letter.Date, next.Date)
+	r.wantStates(saved)
 }
 
 func TestAMessageCanBeCancelledUntilItsLetterLeaves(t *testing.T) {
@@ -148,11 +158,11 @@ func TestARefusedLetterIsSealedOnceMoreAndThenAbandoned(t *testing.T) {
 		r.Expect(f.Letter.ID == was.ID && f.Letter.Date == was.Date && f.Letter.Again && f.Letter.Box != was.Box, "letter %d has become %+v", i+1, f.Letter)
 	}
 	r.answer(r.bilal, wire.Refused, first[0]) // anybody can show that again
-	r.wantStates(queued, queued)
+	r.wantStates(queued, saved)
 	r.answer(r.bilal, wire.Refused, again[0])
 	last := r.uploads()
 	r.Expect(len(last) == 1 && last[0].Letter.After.IsZero(), "the letter behind it is now %v", last)
-	r.wantStates(abandoned, queued)
+	r.wantStates(abandoned, saved)
 }
 
 func TestAMessageWhoseTextIsDamagedIsAbandonedAndHoldsUpNothing(t *testing.T) {

@@ -46,7 +46,7 @@ type stream struct {
 // An addresseeRow is what the device remembers of a name that it writes to.
 type addresseeRow struct {
 	lastDate   wire.Date
-	guessed    bool   // some date up to that one is by the device's own clock; see dates.go
+	guessed    bool   // some date up to that one was guessed; see dates.go
 	mended     uint64 // how many of the device's breaks the name has got over
 	lastReason string // of this run or, until that has learnt anything, of an earlier one
 	askedIn    uint64 // see turns.go

@@ -23,9 +23,10 @@ type transfer struct {
 	retried   uint64      // the letter at which uploads last started again
 	roomMade  bool        // a letter has been delivered since the latest one left
 
-	wait  wait
-	offer *offer // the latest
-	chase *chase // nil unless an ack has overtaken an earlier one
+	wait    wait
+	offer   *offer // the latest
+	gapFill gapFill
+	chase   *chase // nil unless an ack has overtaken an earlier one
 
 	alarm  host.Alarm
 	inTurn bool // it is among the streams that take turns to upload

@@ -52,10 +52,21 @@ func (f *Hello) Code(c *Coder) {
 type Welcome struct {
 	Ready   bool      // the relay has caught up, and serves mailboxes
 	Refused Reason    // why the card is not good, if it is not
-	Clock   time.Time // to the second, and only for telling a user that a clock is wrong
+	Clock   time.Time // to the millisecond, since it dates letters
 }
 
-func (f *Welcome) Code(c *Coder) { c.Flags(&f.Ready); f.Refused.code(c); c.Time(&f.Clock) }
+func (f *Welcome) Code(c *Coder) {
+	c.Flags(&f.Ready)
+	f.Refused.code(c)
+	millis := f.Clock.Nanosecond() / int(time.Millisecond)
+	c.Time(&f.Clock)
+	if c.More() {
+		Int(c, &millis, 999)
+	}
+	if c.reading && !f.Clock.IsZero() {
+		f.Clock = f.Clock.Add(time.Duration(millis) * time.Millisecond)
+	}
+}
 
 // Prefer asks a relay for the device's mail. Rank 0 pushes at once. Ranks 1 and 2 step in for
 // mail that stays unacknowledged for that many times RetryTimeout. Each also pushes a copy of
