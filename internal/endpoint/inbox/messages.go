@@ -36,7 +36,7 @@ func (in *Inbox) add(m *rows.Message) (pos uint64) {
 		namePost(m)
 	}
 	if !m.Unparsed {
-		m.Salt = proof.Salt{} // or a guess at the text could be tested against its id
+		m.Salt = [8]byte{} // or a guess at the text could be tested against its id
 	}
 	pos = in.nextPosition(m)
 	in.index.Add(rows.InboxTable, pos, m)

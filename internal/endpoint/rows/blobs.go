@@ -12,14 +12,6 @@ func BlobKey(from roster.Key, b wire.Blob) []byte {
 	return traceKey(NamedTable, wire.Marshal(from[:], &b))
 }
 
-// Letters is how many carry a sent message. Only mail that the first release stored has more than one.
-func (m *Message) Letters() uint64 {
-	if m.Fields.Has(label.LargeBody) {
-		return 1
-	}
-	return uint64(label.Parts(m.Size))
-}
-
 // TextSize is how much of a sent message's body is in its letters.
 func (m *Message) TextSize() int {
 	if m.Fields.Has(label.LargeBody) {

@@ -177,7 +177,7 @@ type Message struct {
 
 	// In the outbox:
 	Post      proof.MessageID // zero unless it went to a team or a list
-	Salt      proof.Salt
+	Salt      [8]byte
 	Letter    proof.MessageID // by which its recipient reports it if it cannot be opened; zero if that is ID
 	Cancelled bool
 	Lost      bool // it is cancelled because damage has cost some of its letters
@@ -208,7 +208,7 @@ func (m *Message) Code(c *wire.Coder) {
 	if c.More() && m.Fields.Has(label.Post) {
 		c.Fixed(m.PostID[:])
 	}
-	salted := m.Salt != proof.Salt{}
+	salted := m.Salt != [8]byte{}
 	if c.More() {
 		c.Flags(&salted)
 	}

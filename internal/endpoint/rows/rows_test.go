@@ -11,7 +11,7 @@ func FuzzRows(f *testing.F) {
 	f.Add(wiretest.Ones)
 	f.Fuzz(func(t *testing.T, row []byte) {
 		wiretest.RoundTrip(t, row, func() []wire.Layout {
-			return []wire.Layout{new(Counts), new(Message), new(Trace), new(firstSendKey)}
+			return []wire.Layout{new(Counts), new(Message), new(Trace)}
 		})
 	})
 }

@@ -79,8 +79,7 @@ func (f Fields) blobsParse() bool {
 	return hasBody == f.Has(LargeBody) && (f.Attachments() != nil) == f.Has(Attachments)
 }
 
-// FitWith reports whether the fields fit in one letter beside so many bytes of body. There is then
-// room for AfterBreak too.
+// FitWith reports whether the fields fit in one letter beside so many bytes of body.
 func (f Fields) FitWith(body int) bool {
 	return body <= wire.MaxPart && body+len(wire.Marshal(nil, &f)) <= wire.MaxPart+MaxFieldBytes
 }

@@ -11,8 +11,7 @@ type Kind uint64
 
 // The kinds that this version knows. A new one is added here and to known.
 const (
-	// AfterBreak is empty. Its sender was restored or replaced, so earlier mail under the same name
-	// may still be on its way.
+	// AfterBreak is empty, and is found only in mail of release 2.1.0 or earlier. That release also used kind 16.
 	AfterBreak Kind = 2
 	// Unread holds a Report. Its message is from one program to another, and enters no inbox.
 	Unread Kind = 3
@@ -30,13 +29,11 @@ const (
 	Place Kind = 13
 	// LargeBody holds the blob.Secret of the body, and the letter itself has no text.
 	LargeBody Kind = 15
-	// NotBefore holds the time, in milliseconds, that the sender's home relays had told it when it wrote the message.
-	NotBefore Kind = 16
 	// Former says how release 2.1.0 or an earlier one had sent the message; see package endpoint/legacy.
 	Former Kind = 18
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, NotBefore}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }
@@ -63,7 +60,7 @@ func (f *Fields) Code(c *wire.Coder) {
 	})
 }
 
-// Fit reports whether the fields are within MaxFieldBytes. There is then room for AfterBreak too.
+// Fit reports whether the fields are within MaxFieldBytes.
 func (f Fields) Fit() bool { return len(wire.Marshal(nil, &f)) <= MaxFieldBytes }
 
 // Get finds the first field of a kind.

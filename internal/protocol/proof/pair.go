@@ -1,3 +1,5 @@
+// Package proof makes and checks the MACs that pass between one device and one relay: tags, receipts, and proofs of
+// freshness. It does no I/O.
 package proof
 
 import (
@@ -12,6 +14,13 @@ import (
 	"tideline.example/driftwood/internal/protocol/curve"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
+)
+
+// Every text that is tagged or hashed starts with a prefix of its own, so that none can stand for another.
+const (
+	freshnessLabel = "driftwood/1 word\x00"
+	expiryLabel    = "driftwood/2 expiry\x00"
+	pairLabel      = "driftwood/1 pair\x00"
 )
 
 // Pairs holds the keys that one party shares with others: a device with relays, or a relay
@@ -100,44 +109,7 @@ func (p *Pair) tag(label string, parts ...[]byte) wire.Tag {
 
 func number(n uint64) []byte { return binary.BigEndian.AppendUint64(make([]byte, 0, 8), n) }
 
-// OldUpload is the sender's tag on a letter, for one owner. The content covers the header, by its
-// id. The tag covers the signature too, so an owner that later finds it false knows that no
-// relay is to blame.
-func (p *Pair) OldUpload(content Content, up *wire.OldUpload) wire.Tag {
-	return p.tag(uploadLabel, appendSigned(make([]byte, 0, 64), content, &up.Letter), up.Letter.Sig[:])
-}
-
-// CheckOldUpload is the check of the owner in the given seat.
-func (p *Pair) CheckOldUpload(content Content, up *wire.OldUpload, seat int) bool {
-	return same(p.OldUpload(content, up), up.Tags[seat][:])
-}
-
 func same(tag wire.Tag, proof []byte) bool { return hmac.Equal(tag[:], proof) }
-
-// OldReceipt is an owner's proof that a letter is on its disk (rule 7). It starts with the stamps.
-func (p *Pair) OldReceipt(content Content, version uint64, stamps Stamps) []byte {
-	proof := stamps.append(make([]byte, 0, stampsSize+len(wire.Tag{})))
-	tag := p.tag(receiptLabel, content[:], number(version), proof)
-	return append(proof, tag[:]...)
-}
-
-// CheckOldReceipt is the sender's check of a Receipt.
-func (p *Pair) CheckOldReceipt(content Content, version uint64, proof []byte) (stamps Stamps, ok bool) {
-	if len(proof) < stampsSize {
-		return Stamps{}, false
-	}
-	return readStamps(proof), same(p.tag(receiptLabel, content[:], number(version), proof[:stampsSize]), proof[stampsSize:])
-}
-
-// OldWant is an owner's proof that it lacked letters when an offer came.
-func (p *Pair) OldWant(want *wire.OldWant, nonce uint64) []byte {
-	return new(p.tag(wantLabel, want.Segment[:], number(nonce), number(uint64(want.Letters))))[:]
-}
-
-// CheckOldWant is the sender's check of a Want.
-func (p *Pair) CheckOldWant(want *wire.OldWant, nonce uint64, proof []byte) bool {
-	return hmac.Equal(p.OldWant(want, nonce), proof)
-}
 
 // Freshness binds a relay's roster version to a device's request (rule 6).
 func (p *Pair) Freshness(nonce [12]byte, version uint64) []byte {

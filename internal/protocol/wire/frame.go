@@ -12,14 +12,10 @@ import (
 
 // Caps on untrusted input.
 const (
-	MaxFrame       = 1 << 20        // a roster with its key records is the largest
-	MaxPart        = 4096           // bytes of a body in one letter
-	MaxSeq         = 64             // letters in one segment
-	MaxUnconfirmed = 4096           // letters that a sender may have unsaved ahead of one
-	MaxRuns        = 64             // runs of its sender that a header looks back on
-	MaxBatch       = 512            // items in one frame's list
-	maxName        = 64             // bytes in a name
-	maxSeal        = MaxPart + 1024 // a part with its label and tag, and room for both to grow
+	MaxFrame = 1 << 20 // a roster with its key records is the largest
+	MaxPart  = 4096    // bytes of a body in one letter
+	MaxBatch = 512     // items in one frame's list
+	maxName  = 64      // bytes in a name
 )
 
 // A Frame is a pointer to one of the types in the table below.
@@ -39,14 +35,6 @@ var frameTypes = [...]func() Frame{
 	10: blank[Lookup],
 	11: blank[Cards],
 	12: blank[Unknown],
-	13: blank[OldUpload],
-	14: blank[OldOffer],
-	15: blank[OldReceipts],
-	16: blank[OldWant],
-	17: blank[Refusal],
-	18: blank[OldDeliver],
-	19: blank[Have],
-	20: blank[OldAcknowledge],
 	21: blank[Forward],
 	22: blank[Return],
 	23: blank[Compare],
@@ -58,14 +46,9 @@ var frameTypes = [...]func() Frame{
 	32: blank[Devices],
 	33: blank[Desk],
 	34: blank[Welcome],
-	35: blank[OldDelivered],
 	36: blank[Incarnation],
 	37: blank[OwnStamp],
 	38: blank[KeptStamp],
-	39: blank[DeviceStamps],
-	40: blank[AskEarlier],
-	41: blank[Earlier],
-	42: blank[LastAcks],
 	43: blank[RecordsRequest],
 	44: blank[Records],
 	45: blank[PastRoster],
@@ -79,10 +62,6 @@ var frameTypes = [...]func() Frame{
 	67: blank[MailboxesRequest],
 	68: blank[Mailboxes],
 	69: blank[Adoptions],
-	72: blank[OldOfferClaim],
-	73: blank[OldClaimStatus],
-	74: blank[ClaimAck],
-	75: blank[OldClaimNotice],
 	78: blank[Stage],
 	79: blank[Staged],
 	80: blank[Unstage],
@@ -97,8 +76,6 @@ var frameTypes = [...]func() Frame{
 	89: blank[AnswersCopied],
 	91: blank[ClaimManifest],
 	92: blank[ClaimHoldings],
-	95: blank[OldSenders],
-	99: blank[Taken],
 
 	100: blank[Upload],
 	101: blank[Receipts],

@@ -7,6 +7,16 @@ import (
 	"time"
 )
 
+type (
+	// A KeyID tells apart the devices that have borne one name.
+	KeyID [8]byte
+	// A Tag is a MAC between one device and one relay. It has 96 bits, as in IPsec, and can
+	// only be guessed online.
+	Tag [12]byte
+	// A Signature is Ed25519's.
+	Signature [64]byte
+)
+
 // An ID names a message. It is a hash of the sender's key, the recipient's name, a salt and the label, so it
 // stays the same however often the message is sealed. Claims have ids too, under another prefix.
 type ID [16]byte

@@ -95,6 +95,9 @@ type Senders struct {
 	Items    []Sender
 }
 
+// MaxSenders is the most items in one Senders.
+const MaxSenders = 32
+
 // A Sender is one item of Senders.
 type Sender struct {
 	From   string

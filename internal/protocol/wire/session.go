@@ -29,24 +29,11 @@ func (f *Roster) Code(c *Coder) { c.Bytes(&f.Data) }
 
 // Hello shows a device's card to a relay. Later, an empty one asks whether the relay is there.
 type Hello struct {
-	Card  []byte
-	Stamp *Stamp // for a home relay, which shows what it keeps against it before its Welcome
-
+	Card     []byte
 	Greeting *Greeting // for a home relay
 }
 
-func (f *Hello) Code(c *Coder) {
-	c.Bytes(&f.Card)
-	stamped, greets := f.Stamp != nil, f.Greeting != nil
-	c.Flags(&stamped, &greets)
-	if stamped && c.reading {
-		f.Stamp = new(Stamp)
-	}
-	if stamped {
-		f.Stamp.Code(c)
-	}
-	optional(c, &f.Greeting, greets)
-}
+func (f *Hello) Code(c *Coder) { c.Bytes(&f.Card); codeOptional(c, &f.Greeting) }
 
 // Welcome answers a Hello, and comes again when the relay becomes ready.
 type Welcome struct {

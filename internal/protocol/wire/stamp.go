@@ -3,7 +3,7 @@ package wire
 // A StartID names one start of a relay or a device. It is drawn at random.
 type StartID [8]byte
 
-// A Stamp is a relay's or a device's signed statement of which start it is in (rule 22).
+// A Stamp is a relay's signed statement of which start it is in (rule 22).
 // Package stamp makes and compares them.
 type Stamp struct {
 	Number   uint64 // above that of every stamp its signer has made or been shown
@@ -35,17 +35,3 @@ type OwnStamp struct{ Stamp }
 
 // KeptStamp shows its receiver a stamp under the receiver's own key, which its store may lack.
 type KeptStamp struct{ Stamp }
-
-// A DeviceStamp is a device's stamp with the card that ties its key to a name.
-type DeviceStamp struct {
-	Card  []byte
-	Stamp Stamp
-}
-
-func (s *DeviceStamp) Code(c *Coder) { c.Bytes(&s.Card); s.Stamp.Code(c) }
-
-// DeviceStamps takes devices' stamps to the owners of their mailboxes. To a device it brings the
-// last stamp of the one that bore its name before.
-type DeviceStamps struct{ Items []DeviceStamp }
-
-func (f *DeviceStamps) Code(c *Coder) { List(c, &f.Items, MaxBatch, (*DeviceStamp).Code) }

@@ -2,13 +2,13 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"math/rand/v2"
 	"reflect"
 	"runtime"
-	"slices"
 	"testing"
 	"time"
 )
@@ -24,15 +24,15 @@ func fill(v reflect.Value, random *rand.Rand) {
 		*target = time.Duration(1+random.IntN(5000)) * time.Millisecond
 		return
 	case *Frame:
-		*target = sample(typeBytes[reflect.TypeFor[*OldUpload]()], random)
+		*target = sample(typeBytes[reflect.TypeFor[*Upload]()], random)
 		return
 	case *Blob:
 		fill(v.Field(0), random)
 		target.Size = 1 + random.Int64N(MaxBlob)
 		return
 	case *ClaimHolding:
+		*target = ClaimHolding{State: ClaimAcked, Acks: make([]KeptAnswer, 2)}
 		fill(v.Field(1), random)
-		target.State = ClaimAcked
 		return
 	case *Date, *Serial:
 		v.SetUint(1 + random.Uint64N(uint64(MaxDate)))
@@ -86,19 +86,13 @@ func fill(v reflect.Value, random *rand.Rand) {
 func sample(number byte, random *rand.Rand) Frame {
 	f := frameTypes[number]()
 	fill(reflect.ValueOf(f).Elem(), random)
-	// These leave out the parts of a header that their readers work out.
 	switch f := f.(type) {
-	case *OldUpload:
-		f.Opening.Header.To, f.Opening.Header.HeaderSignature = f.To, HeaderSignature{}
-	case *OldDeliver:
-		h := &f.Opening.Header
-		h.To, h.ToKey, h.Anchor, h.HeaderSignature = "", KeyID{}, Token{}, HeaderSignature{}
-	case *OldOfferClaim:
-		clear(f.Claim.From[:])
-	case *OldClaimStatus:
-		f.Vouch.Proof = f.Vouch.Proof[:1]
 	case *ClaimStatus:
 		f.Vouch.Proof = f.Vouch.Proof[:1]
+	case *Devices:
+		f.Items, f.Enrolments = f.Items[:1], f.Enrolments[:1]
+	case *Adoptions:
+		f.Items, f.Keys = f.Items[:1], f.Keys[:1]
 	}
 	return f
 }
@@ -182,12 +176,11 @@ func TestUnknownTypesAreSkipped(t *testing.T) {
 func TestValuesOutOfRangeAreMalformed(t *testing.T) {
 	for name, f := range map[string]Frame{
 		"long name":      &Lookup{Name: string(make([]byte, maxName+1))},
-		"letter zero":    &OldDeliver{Seq: 0},
-		"letter 65":      &OldDeliver{Seq: MaxSeq + 1},
-		"negative":       &OldAcknowledge{Ack: Ack{Acked: -1}},
-		"large body":     &OldUpload{Letter: OldLetter{Seq: 1, Body: make([]byte, maxSeal+1)}},
+		"fifth kind":     &Acknowledge{Answer: Answer{Kind: FileMissed + 1}},
+		"large seal":     &Upload{Letter: Letter{Seal: make([]byte, MaxSeal+1)}},
+		"many refs":      &Offer{Refs: make([]Ref, MaxRefs+1)},
 		"fourth seat":    &FreshnessProofs{Vouches: []Vouch{{Seat: 3}}},
-		"long list":      &Manifest{Items: make([]Holding, MaxBatch+1)},
+		"long list":      &Manifest{Lists: []LetterList{{Refs: make([]Ref, MaxBatch)}, {Refs: make([]Ref, 1)}}},
 		"few buckets":    &Compared{Buckets: make([]Digest, Fanout-1)},
 		"long patience":  &Prefer{RetryTimeout: MaxRetryTimeout + time.Second},
 		"nested forward": &Return{Frame: &Forward{Frame: &Ping{}}},
@@ -199,13 +192,15 @@ func TestValuesOutOfRangeAreMalformed(t *testing.T) {
 	}
 }
 
-func TestNumbers(t *testing.T) {
-	set := UpTo(2) | Only(MaxSeq)
-	if got := slices.Collect(set.All); !slices.Equal(got, []int{1, 2, MaxSeq}) || set.Len() != 3 || set.Has(3) {
-		t.Error(got)
-	}
-	if UpTo(0) != 0 || UpTo(-1) != 0 || UpTo(MaxSeq).Len() != MaxSeq {
-		t.Error("an edge of UpTo is wrong")
+// Owners keep letters in the order of their keys, and phones take them in the order of Compare.
+func TestRefsSortAsTheirBytesDo(t *testing.T) {
+	refs := []Ref{{}, {Digest: [16]byte{1}}, {ID: ID{15: 1}}, {ID: ID{1}}, {Date: 1}, {Date: 256}, {Date: MaxDate}}
+	for i, a := range refs {
+		for j, b := range refs {
+			if want := cmp.Compare(i, j); a.Compare(b) != want || bytes.Compare(a.Append(nil), Marshal(nil, &b)) != want {
+				t.Errorf("%v and %v are out of order", a, b)
+			}
+		}
 	}
 }
 

@@ -14,7 +14,7 @@ const commitGap = 8 * time.Millisecond
 // and the wake-up at its other end cost far more than handling such a frame.
 func unhurried(frame wire.Frame) bool {
 	switch f := frame.(type) {
-	case *wire.OldAcknowledge, *wire.Taken, *wire.OldDelivered, *wire.Ping:
+	case *wire.Acknowledge, *wire.Delivered, *wire.Ping:
 		return true
 	case *wire.Return:
 		return unhurried(f.Frame)
