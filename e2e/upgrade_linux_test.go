@@ -138,10 +138,13 @@ func (u *upgrade) leaveMailAtEveryStage() {
 	u.switchOn("uploader")
 	u.cutShort("uploader", "c01-a", func() { u.send("uploader", "asleep", largest, "--wait queued") })
 
-	for _, size := range []int{0, 10 << 10, 700 << 10, 0} {
+	sizes := []int{0, 10 << 10, 700 << 10, 0}
+	for _, size := range sizes {
 		for _, from := range []string{"gone", "unaware", "stolen"} {
 			u.send(from, "asleep", size, "--wait saved")
 		}
+	}
+	for _, size := range sizes {
 		for _, to := range []string{"reader", "stolen", "swapped"} {
 			u.send("unaware", to, size, "--wait saved")
 		}
