@@ -83,3 +83,13 @@ func TestTheRestOfAListedBodyStillCompletesIt(t *testing.T) {
 		t.Error("it was never listed, or is still")
 	}
 }
+
+func TestAPhoneThatWasRestoredBetweenPartsShowsNoHalfOfABody(t *testing.T) {
+	p := newPhone(t)
+	s := p.segment(bare, old.Header{})
+	p.ownersKeep(2, s.id.ID(), p.Card.KeyID(), 1)
+	p.gets(s.part(2, long, 1, 2, ending))
+	if len(p.shown) > 0 || p.gaps == 0 {
+		t.Errorf("it has shown %q, with %d gaps", p.shown, p.gaps)
+	}
+}

@@ -236,8 +236,9 @@ func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Messag
 		return inbox.Wait, nil // Open has passed it
 	}
 	// The place's ack tells a restored phone that the next letter's turn has come. An old claim bears it too.
-	if !o.unguarded {
-		alsoAck = []wire.ID{o.place.ID()}
+	alsoAck = []wire.ID{o.place.ID()}
+	if o.unguarded {
+		alsoAck = []wire.ID{unguardedAt(o.place)}
 	}
 	whole, complete := r.whole(o, sender.Key, m)
 	if r.IsRepeat(l, sender, m, ev) {
@@ -273,10 +274,19 @@ func (r *Reader) hasTurn(o *opened, from string, ev inbox.Evidence) bool {
 		return true
 	}
 	gone := ev.AllReplied || (o.place.Number == 1 && o.header.PrevDone)
-	if gone && !o.unguarded {
+	if ev.Mine(unguardedAt(before)) { // a thief may have made that one, and then the true one can still come
+		return gone || o.unguarded
+	}
+	if gone {
 		r.hooks.Gap(from)
 	}
 	return gone
+}
+
+// unguardedAt is known in place of a place's own id, if the letter that was taken there had no guard.
+func unguardedAt(p old.Place) wire.ID {
+	p.Number += old.MaxNumber
+	return p.ID()
 }
 
 // placeTaken reports whether this phone, or a lost copy of it, has taken some letter in a place.

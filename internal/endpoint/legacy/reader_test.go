@@ -75,17 +75,41 @@ func TestAThiefSuppressesNoOldLetter(t *testing.T) {
 	p.getsAgain(taken.resent(1, "first")) // the true message, with a place that was taken
 	p.ownersKeep(3, old.RunID(s.from.Key, s.header.RunThrough(s.place(2))), p.Card.KeyID(), 64)
 	p.gets(s.letter(1, "first"))
-	p.gets(s.letter(2, "second"))
-	p.expectShown(0, "forged", "first", "second")
+	p.gets(s.unguarded(2, "second one, says a thief")) // it has the true one's id
+	p.gets(s.letter(2, "second one"))
+	p.expectShown(0, "forged", "first", "second one, says a thief", "second one")
 }
 
 func TestTheLettersOfASenderThatWentBackArrive(t *testing.T) {
 	p := newPhone(t)
-	p.allReply = true
 	s := p.segment(synthetic, old.Header{})
 	p.gets(s.unguarded(1, "first"))
 	p.gets(s.unguarded(2, "second"))
-	p.expectShown(0, "first", "second")
+	p.expectShown(0, "first", "second") // beside a dead relay
+	p.allReply = true
+	p.gets(p.segment(synthetic, old.Header{Prev: s.id, PrevLast: 2}).letter(1, "upgraded again"))
+	p.expectShown(0, "first", "second", "upgraded again")
+}
+
+// Release 2.0.0 passed over salts and guards, also in a segment that had them.
+func TestATextThatHadNoSaltDoesNotComeAgainOnceDeleted(t *testing.T) {
+	p := newPhone(t)
+	s := p.segment(guarded, old.Header{})
+	p.tookBefore(s, 1, 0)
+	p.getsAgain(s.resent(1, "deleted"))
+	p.gets(s.letter(1, "deleted"))
+	p.expectShown(0)
+}
+
+func TestALetterThatDoesNotOpenIsRefused(t *testing.T) {
+	p := newPhone(t)
+	s := p.segment(guarded, old.Header{})
+	garbled := (&old.Envelope{Header: s.header, Letter: old.Letter{Number: 1, Body: []byte("not sealed under the segment's key")}}).Wrap(s.from)
+	for _, l := range []*wire.Letter{garbled, s.part(1, "a thief's", 0, 2, "part")} {
+		if _, err := p.Open(l, p.sender); err == nil {
+			t.Errorf("%q opens", l.Seal)
+		}
+	}
 }
 
 func TestALetterWaitsUntilItsPredecessorHasComeOrCannot(t *testing.T) {
