@@ -83,13 +83,9 @@ func (f *Feed) isFlying(ref wire.Ref) bool {
 func (f *Feed) nextAsked(st *stream) (mailbox.Entry, bool) {
 	for ; len(st.asked) > 0; st.asked = st.asked[1:] {
 		e, waits := st.queue.Find(st.asked[0])
-		if !waits || e.Void() || f.isFlying(e.Ref) {
-			continue
-		}
-		if isText(e) || f.leads() || f.granted > 0 {
+		if waits && !e.Void() && !f.isFlying(e.Ref) && (isText(e) || f.leads() || f.granted > 0) {
 			return e, true
 		}
-		break
 	}
 	st.asked = nil
 	return mailbox.Entry{}, false
@@ -253,9 +249,9 @@ func (f *Feed) Postpone(from string, refs []wire.Ref) {
 		}
 		st.postponed[ref] = true
 		f.countPostponed(1)
+		f.notePostponed(st, e)
 		st.asked = slices.DeleteFunc(st.asked, func(other wire.Ref) bool { return other == ref })
 		if f.recall(st, ref) {
-			f.notePostponed(st, e)
 			f.recallChain(st, ref)
 		}
 	}

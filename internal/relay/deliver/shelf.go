@@ -12,7 +12,7 @@ import (
 // shelfAllowance is more than a window on a thin link, and about a second of a poor one.
 const shelfAllowance = 64 << 10
 
-// notePostponed follows the postponing of a letter that this feed had pushed.
+// notePostponed follows the postponing of a letter.
 func (f *Feed) notePostponed(st *stream, e mailbox.Entry) {
 	shelf := &st.queue.Shelf
 	shelf.Bytes, shelf.Version = shelf.Bytes+int64(e.Size), f.version

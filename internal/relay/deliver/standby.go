@@ -42,7 +42,8 @@ const (
 	noticesAtOnce = 8       // one is enough to make the device turn here
 	rescueBytes   = 2 << 10 // pushed unasked to a device that shows no sign of life
 	allWatches    = 1 << 18 // in all feeds, beyond one for each stream
-	refsANotice   = 4       // of the front of a queue, and as many starts of other chains
+	refsANotice   = 4       // of the front of a queue
+	startsANotice = 16      // of other chains, which few queues have
 )
 
 // retryTimeout is longest at rank 0, where a notice only repairs what the device has dropped.
@@ -170,7 +171,7 @@ func (f *Feed) stepIn(w watch) {
 // sendNotice lists the letters that the device may be able to take at once: the first few, and those that start
 // other chains. A letter that is stuck for good thus hides none behind it.
 func (f *Feed) sendNotice(st *stream, late wire.Ref) {
-	front, starts := refsANotice, refsANotice
+	front, starts := refsANotice, startsANotice
 	if !st.shelved.IsZero() {
 		front, starts = 1, 1
 	}
