@@ -183,7 +183,7 @@ func afterAGap(t *testing.T, starts int) {
 }
 
 func TestMailOnOneChainIsNotLateAfterAGap(t *testing.T) {
-	for _, starts := range []int{1, 3, wire.MaxRuns} {
+	for _, starts := range []int{1, 3, 64} {
 		t.Run(fmt.Sprint(starts), func(t *testing.T) { afterAGap(t, starts) })
 	}
 }

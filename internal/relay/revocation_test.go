@@ -303,7 +303,7 @@ func TestAThiefsMailHoldsUpNoBurnAndIsNeverDelivered(t *testing.T) {
 	backup := sim.OpenDesk(t, n)
 	to.Kill()
 	impostor := victim.Replace()
-	forged := sim.SendSome(impostor, to, 3*wire.MaxSeq, 3000)
+	forged := sim.SendSome(impostor, to, 3*64, 3000)
 	n.AwaitSaved(2*minute, forged...)
 	n.ChangeEnroller(false)
 	n.Publish()

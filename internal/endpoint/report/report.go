@@ -79,7 +79,9 @@ const (
 )
 
 // String is empty for Readable.
-func (u Unreadable) String() string { return [...]string{"", "kept", "dropped", "garbled", "incomplete"}[u] }
+func (u Unreadable) String() string {
+	return [...]string{"", "kept", "dropped", "garbled", "incomplete"}[u]
+}
 
 // Outgoing is a message in the outbox.
 type Outgoing struct {

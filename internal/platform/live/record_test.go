@@ -16,7 +16,9 @@ func TestATextSharesItsRecordWithNoChunksThatFollow(t *testing.T) {
 }
 
 func TestALongLetterSharesItsRecordWithNoOtherFrame(t *testing.T) {
-	letter := func(size int) []byte { return wire.Append(nil, &wire.Deliver{Letter: wire.Letter{Seal: make([]byte, size)}}) }
+	letter := func(size int) []byte {
+		return wire.Append(nil, &wire.Deliver{Letter: wire.Letter{Seal: make([]byte, size)}})
+	}
 	text, part := letter(100), letter(wire.MaxPart)
 	var got []int
 	for rest := slices.Concat(text, text, part, part, text); len(rest) > 0; rest = rest[got[len(got)-1]:] {

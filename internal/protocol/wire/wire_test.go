@@ -91,6 +91,10 @@ func sample(number byte, random *rand.Rand) Frame {
 		f.Vouch.Proof = f.Vouch.Proof[:1]
 	case *Devices:
 		f.Items, f.Enrolments = f.Items[:1], f.Enrolments[:1]
+	case *AnswersRequest:
+		f.From, f.Until = f.From[:1], f.Until[:1]
+	case *AnswersPage:
+		f.Until = f.Until[:1]
 	case *Adoptions:
 		f.Items, f.Keys = f.Items[:1], f.Keys[:1]
 	}
