@@ -45,6 +45,7 @@ type RelayState struct {
 	Awaited       bool // and its cell may depend on what it holds
 	HandedOver    bool // it has said that it is settled
 	Mended        bool // its cell settled after it left, and before any other relay did
+	Replaced      bool // its cell has settled since it left, if only after later removals
 	SafeToDestroy bool
 	WrittenOff    bool // the operator has stopped waiting for it
 

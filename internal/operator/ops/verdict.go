@@ -2,6 +2,7 @@ package ops
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -103,8 +104,10 @@ func (s *Survey) judge() {
 	}
 	for i, gone := range r.Removed {
 		relay := &removed[i]
+		relay.Replaced = s.mendedBetween(gone.Cell, gone.Version, math.MaxUint64)
 		relay.Awaited = gone.Awaited || s.sharesItsFault(i)
-		relay.SafeToDestroy = relay.SafeToDestroy || relay.HandedOver || !relay.Awaited && relay.Mended && !relay.hasSoundStore() || s.onlyItsStoreIsMissing(i)
+		notNeeded := !relay.Awaited && relay.Replaced && !relay.hasSoundStore()
+		relay.SafeToDestroy = relay.SafeToDestroy || relay.HandedOver || notNeeded || s.onlyItsStoreIsMissing(i)
 	}
 	s.judgeCells()
 }
@@ -176,7 +179,7 @@ func (s *Survey) sharesItsFault(i int) bool {
 		}
 	}
 	lostToo := func(mate RelayState) bool { return mate.Cell == gone.Cell && !mate.Removed && mate.lostStore() }
-	return !removed[i].Mended && slices.ContainsFunc(s.Relays, lostToo)
+	return !removed[i].Replaced && slices.ContainsFunc(s.Relays, lostToo)
 }
 
 // onlyItsStoreIsMissing reports whether a removed relay has handed over what it has, and its lost
@@ -188,14 +191,13 @@ func (s *Survey) onlyItsStoreIsMissing(i int) bool {
 		return false
 	}
 	retired := !slices.ContainsFunc(s.Bundle.Roster.Cells, func(c roster.Cell) bool { return c.Name == relay.Cell })
-	together, settledSince := 0, false
-	for j, other := range listed {
+	together := 0
+	for _, other := range listed {
 		if other.Cell == relay.Cell && other.Version == listed[i].Version {
 			together++
 		}
-		settledSince = settledSince || other.Cell == relay.Cell && other.Version >= listed[i].Version && removed[j].Mended
 	}
-	return together == len(roster.Cell{}.Relays) || retired || settledSince
+	return together == len(roster.Cell{}.Relays) || retired || relay.Replaced
 }
 
 // mendedBetween reports whether a cell settled after one of two removals, and before the other.
@@ -312,15 +314,15 @@ func (r RelayState) Fate() string {
 	case r.HandedOver:
 		return "safe to destroy"
 	case r.SafeToDestroy && !r.Up:
-		return "does not answer, and is not waited for: its cell's other two relays have filled its replacement, so it is safe to destroy"
+		return "does not answer, and is not waited for: the rest of its cell has filled its replacement, so it is safe to destroy"
 	case r.SafeToDestroy:
-		return "safe to destroy: whatever it held, its cell's other two relays have handed on"
+		return "safe to destroy: whatever it held, the rest of its cell has handed on"
 	case r.WrittenOff:
 		return "written off, so mail that only it held may be lost"
-	case !r.Awaited && r.Mended:
-		return "not settled, but not needed: its cell's other two relays have filled its replacement"
+	case !r.Awaited && r.Replaced:
+		return "not settled, but not needed: the rest of its cell has filled its replacement"
 	case !r.Awaited:
-		return "NOT safe to destroy yet: its cell's other two relays have still to fill its replacement"
+		return "NOT safe to destroy yet: the rest of its cell has still to fill its replacement"
 	case r.unsettled() == "":
 		return "NOT safe to destroy yet: it has handed over, but no whole cell answers that it knows who is revoked"
 	}

@@ -63,6 +63,9 @@ func (r *Replicator) checkMended() {
 		r.noteMended(last)
 		news = true
 	}
+	if matesSound && matesChecked && !r.stamps.Lost() && r.followLineup() {
+		news = true
+	}
 	if news {
 		r.tellMatesAgain()
 	}
@@ -96,10 +99,18 @@ func (r *Replicator) lastRemoval() (last wire.Removal, found bool) {
 	return last, found
 }
 
-func (r *Replicator) allHandedOver(removal wire.Removal) bool {
-	return !slices.ContainsFunc(r.node.Roster().Removed, func(old roster.Removed) bool {
-		return removalOf(old) == removal && !r.hasHandedOver(old)
-	})
+// allHandedOver reports whether every relay has that left the cell by its last removal, or since it was whole before that.
+func (r *Replicator) allHandedOver(last wire.Removal) bool {
+	for _, old := range slices.Backward(r.node.Roster().Removed) {
+		switch {
+		case old.Cell != last.Cell:
+		case old.Version < last.Version && r.isMended(removalOf(old)):
+			return true
+		case !r.hasHandedOver(old):
+			return false
+		}
+	}
+	return true
 }
 
 // Mended lists the removals after which this relay knows that the cell settled, before its next.
