@@ -30,7 +30,12 @@ func (statusCommand) Help() string { return cli.Example("driftwood status --json
 
 func (c *statusCommand) Run(ctx context.Context) error {
 	var s localapi.Status
+	var online bool
 	err := c.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
+		online, err = share.IsOnline(ctx, client)
+		if err != nil {
+			return err
+		}
 		s, err = localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
 		return err
 	})
@@ -44,9 +49,13 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if !s.CanSend {
 		sending = "no"
 	}
+	unconnected := "no, since the device is not running ('driftwood run' starts it)"
+	if online {
+		unconnected = "no, though the device is running ('driftwood doctor' says why)"
+	}
 	_, err = fmt.Printf("name       %s, on %s, in cell %s\nkey        %s\nroster     version %d, expires %s\ncan send   %s\nconnected  %s\noutbox     %d undelivered, %d of them not saved yet\ninbox      up to position %d\nfolder     %s\n",
 		s.Name, s.Network, s.Cell, s.Key, s.Version, s.Expires.Local().Format(time.RFC3339), sending,
-		cmp.Or(strings.Join(s.Connected, " "), "no ('driftwood run' connects, and 'driftwood doctor' says why it cannot)"),
+		cmp.Or(strings.Join(s.Connected, " "), unconnected),
 		s.Undelivered, s.Unsaved, s.InboxPos, protections[s.Protection])
 	if s.Warning != "" {
 		fmt.Printf("\n%s\n", s.Warning)

@@ -113,7 +113,7 @@ func placesOf(out *egress.Dialer, held *roster.Bundle, name string) (probes []Pr
 	}
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	add(OtherRelay, others[:min(len(others), otherRelays)])
-	for _, url := range slices.Concat(held.Roster.Mirrors, held.Head().Recovery) {
+	for _, url := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(held.Roster.Mirrors, held.Head().Recovery)))) {
 		probes = append(probes, Probe{Kind: Mirror, Name: url})
 		places = append(places, func(ctx context.Context, p *Probe) []byte { return p.mirror(ctx, out, url, held) })
 	}
