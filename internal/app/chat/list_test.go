@@ -25,6 +25,10 @@ func TestEnterLeavesTheResultsOfASearch(t *testing.T) {
 	p.press("#search", "\r")
 	p.until(`window.open_calls === 0`)
 	p.until(`location.hash === "#bilal" && find(".hit", "The bridge")`)
+
+	p.run(`find("#search").value = ""`)
+	p.press("#search", "chen\r") // which finds nothing else
+	p.shows("#peer", "chen")
 }
 
 func TestHitsShowTheirWordsInWholeCharacters(t *testing.T) {

@@ -198,9 +198,7 @@ func (p *page) home() {
 
 func (p *page) talkTo(name string) {
 	p.t.Helper()
-	p.home()
-	p.press("#search", name)
-	p.clickOn(`[...document.querySelectorAll(".person")].find((e) => e.querySelector(".named").firstChild.textContent === %s)`, name)
+	p.run(`location.hash = %s`, name)
 	p.shows("#peer", name)
 }
 

@@ -116,6 +116,7 @@ func TestATabSaysThatItsProgramHangsAndWarnsBeforeItIsClosed(t *testing.T) {
 	p.run(`location.hash = "chen"`)
 	p.shows("#banner", "not answering")
 	p.shows("#link", "Not connected")
+	p.shows("section h2", "chen")
 	p.shows("#conversations a", "Not confirmed: Do not cross")
 	p.until(warnsBeforeClosing)
 	p.look("hang")

@@ -17,6 +17,8 @@ import { words } from "./words.js";
 export class Pane {
   #badge = element("span", { className: "unread", hidden: true });
   #heading = element("button", { id: "peer", className: "row", title: words.details, onclick: () => this.#openDetails() });
+  /** Says whom the field writes to, even if the device never answers. */
+  #earlyHeading = box("row");
   #notice = element("div", { role: "status" });
 
   /**
@@ -33,10 +35,11 @@ export class Pane {
     this.composer.open({ shown: () => this.thread?.timeline.messages ?? [], sent: () => this.thread.toEnd() });
     /** @type {Thread} */
     this.thread = this.#newThread(order);
+    this.#earlyHeading.append(avatar(id), element("h2", {}, who(id)));
     this.view = element("section", { ariaLabel: id },
       element("header", {},
         element("a", { id: "back", href: "#", ariaLabel: words.back }, icon("back"), this.#badge),
-        this.#heading, iconButton("more", words.details, () => this.#openDetails())),
+        this.#earlyHeading, iconButton("more", words.details, () => this.#openDetails())),
       this.thread.view, this.#notice, this.composer.view);
     this.view.ondragover = (event) => event.preventDefault();
     this.view.ondrop = (event) => {
@@ -89,6 +92,7 @@ export class Pane {
   #draw(conversation) {
     const { id, display_name: name, team, key_changed, draft } = conversation;
     const note = team && headcount(team);
+    this.#earlyHeading.replaceWith(this.#heading);
     arrange(this.#heading, [
       { key: [], make: () => avatar(id) },
       { key: [name, note], make: () => box("lines", element("h2", {}, who(id, name)), note && text("last", note)) },

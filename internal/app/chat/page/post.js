@@ -37,9 +37,9 @@ export function openPost({ conversation, post }) {
     const [tally] = await call(`v1/posts/${post?.id}`);
     // The tally still counts the copies that have disappeared, though their names went with them.
     const erased = tally.recipients - copies.length;
-    const erasedCancelled = Math.min(tally.cancelled - copies.filter(({ state }) => state === "cancelled").length, erased);
+    const erasedUnreached = Math.min(tally.cancelled + (tally.abandoned ?? 0) - copies.filter(({ state }) => state === "cancelled" || state === "abandoned").length, erased);
     const rows = (/** @type {boolean} */ reached) => copies.filter((copy) => hasReached(copy) === reached).map((copy) => row(copy, names.get(copy.to)));
-    arrange(list, [...group(words.notReachedHeading, rows(false), erasedCancelled), ...group(words.reachedHeading, rows(true), erased - erasedCancelled)]);
+    arrange(list, [...group(words.notReachedHeading, rows(false), erasedUnreached), ...group(words.reachedHeading, rows(true), erased - erasedUnreached)]);
   };
   refreshOpenPost = paced(async () => {
     if (dialog.open) await draw().catch((error) => (error instanceof Refusal && error.code === "no_message" ? dialog.close() : Promise.reject(error)));
@@ -71,7 +71,7 @@ function group(heading, rows, erased) {
 function row(copy, displayName) {
   const { to, state, reason } = copy;
   const isOnItsWay = state === "queued" || state === "saved";
-  const why = reason ? text("reason", fromDevice(reason)) : !hasReached(copy) && text("last", state === "saved" ? words.waitsForThem : words.stateNotes[state]);
+  const why = reason ? text("reason", fromDevice(reason)) : !hasReached(copy) && text("hint", state === "saved" ? words.waitsForThem : words.stateNotes[state]);
   const mark = () => (hasReached(copy)
     ? element("span", { className: "tick delivered" }, icon("delivered"), words.states.delivered)
     : element("span", { className: "tick unreached" }, icon(isOnItsWay ? "queued" : "abandoned"), isOnItsWay ? words.notReachedYet : words.notReached));
