@@ -36,3 +36,15 @@ A second copy had the other desk republish too, which a second check found weake
 >         sh(f"cp -a {WORK}/disk-of-{relay}/. {WORK}/{relay}/data/")
 >     call("driftwood-relay", "merge", "--dir", relay, *([f"disk-of-{relay}"] if CONTROL else []))
 ```
+
+## `lib/record_rig.py`
+
+Its checker excuses a `status --check` that warns of a revocation which the desk still owes. Once the relays have that revocation, the
+[warning has other words](bugs/console-told-less-than-it-knew.md), so the copy excuses both.
+
+```diff
+1074c1074
+<         if e["code"] and ("--wait" in e["args"] or "--check" in e["args"] and "could NOT be revoked" not in e["said"]):
+---
+>         if e["code"] and ("--wait" in e["args"] or "--check" in e["args"] and "could NOT be revoked" not in e["said"] and "is NOT finished" not in e["said"]):
+```

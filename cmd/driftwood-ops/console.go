@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/operator/console"
+	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/localweb"
@@ -62,6 +64,18 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 			return []string{err.Error()}
 		}
 		return slices.Concat(c.rosterWarnings(s, own), c.outsideWarnings(ctx, client, s))
+	}
+	if folder := desk.Dir(c.Dir); folder.HasLedger() {
+		page.Invitations = func(b *roster.Bundle) map[string]string {
+			records, _ := desk.Invitations(folder, b) // the lookout reports a ledger that cannot be read
+			states := make(map[string]string)
+			for _, record := range records {
+				if state := record.State(time.Now()); state != "used" {
+					states[record.Name] = state
+				}
+			}
+			return states
+		}
 	}
 	go page.Watch(ctx, b)
 	fmt.Fprintln(cli.Stdout, site.URL())

@@ -42,6 +42,8 @@ type Console struct {
 	Lookout func(context.Context, *ops.Survey) []string
 	// Published, if set, returns the last roster that the operator has published, or nil.
 	Published func() *roster.Bundle
+	// Invitations, if set, returns the state of each invitation that is not used, by name. It is asked with each census.
+	Invitations func(*roster.Bundle) map[string]string
 	// Flags are those that the commands which the page suggests need, such as --roster FILE.
 	Flags string
 
@@ -57,6 +59,7 @@ type Console struct {
 type findings struct {
 	survey   *ops.Survey
 	census   *ops.Census
+	invited  map[string]string
 	warnings []string
 }
 
@@ -78,14 +81,14 @@ func (c *Console) Watch(ctx context.Context, b *roster.Bundle) {
 	var chores sync.WaitGroup
 	defer chores.Wait()
 	if c.client.Key != nil {
-		chores.Go(func() { c.repeat(ctx, censusPause, c.countDevices) })
+		chores.Go(func() { c.repeat(ctx, censusPause, censusIsOutdated, c.countDevices) })
 	}
 	if c.Lookout != nil {
-		chores.Go(func() { c.repeat(ctx, lookoutPause, c.lookOut) })
+		chores.Go(func() { c.repeat(ctx, lookoutPause, nil, c.lookOut) })
 	}
 	var onward atomic.Pointer[roster.Bundle]
 	chores.Go(func() {
-		c.repeat(ctx, onwardPause, func(ctx context.Context, known findings) { onward.Store(c.otherRoster(ctx, known.survey)) })
+		c.repeat(ctx, onwardPause, nil, func(ctx context.Context, known findings) { onward.Store(c.otherRoster(ctx, known.survey)) })
 	})
 	for ctx.Err() == nil {
 		c.client.Watch(ctx, b, false, func(s *ops.Survey) bool {
@@ -119,25 +122,50 @@ func (c *Console) update(change func(*findings)) {
 	change(&c.known)
 }
 
-// repeat does a chore while someone is reading the page.
-func (c *Console) repeat(ctx context.Context, least time.Duration, chore func(context.Context, findings)) {
-	const idlePoll = time.Second / 2
-	for pause := idlePoll; ; {
+// repeat does a chore while someone is reading the page. After a slow one it pauses for longer, but only
+// until isOutdated, which may be nil, says that its result is.
+func (c *Console) repeat(ctx context.Context, least time.Duration, isOutdated func(findings) bool, chore func(context.Context, findings)) {
+	const poll = time.Second / 2
+	var ended time.Time
+	var pause time.Duration
+	for {
 		select {
-		case <-time.After(pause):
+		case <-time.After(poll):
 		case <-ctx.Done():
 			return
 		}
 		c.mu.Lock()
 		known, read := c.known, time.Since(c.lastRead) < readerPatience
 		c.mu.Unlock()
-		pause = idlePoll
-		if known.survey != nil && read {
+		if known.survey == nil || !read {
+			continue
+		}
+		if isOutdated != nil && isOutdated(known) {
+			pause = min(pause, least)
+		}
+		if time.Since(ended) >= pause {
 			start := time.Now()
 			chore(ctx, known)
-			pause = min(max(least, 10*time.Since(start)), readerPatience)
+			ended = time.Now()
+			pause = min(max(least, 10*ended.Sub(start)), readerPatience)
 		}
 	}
+}
+
+// censusIsOutdated reports whether a cell that could not name its devices now can.
+func censusIsOutdated(known findings) bool {
+	for i, cell := range known.survey.Cells {
+		able := 0
+		for _, relay := range known.survey.Seats(i) {
+			if relay.Up && !relay.Status.LacksRecords {
+				able++
+			}
+		}
+		if able >= 2 && known.census != nil && !known.census.Knows(cell.Name) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Console) countDevices(ctx context.Context, known findings) {
@@ -146,7 +174,11 @@ func (c *Console) countDevices(ctx context.Context, known findings) {
 	}
 	census, _ := c.client.Devices(ctx, known.survey.Bundle) // it names the cells that did not answer
 	census.FillFrom(known.census)
-	c.update(func(f *findings) { f.census = census })
+	var invited map[string]string
+	if c.Invitations != nil {
+		invited = c.Invitations(known.survey.Bundle)
+	}
+	c.update(func(f *findings) { f.census, f.invited = census, invited })
 }
 
 func (c *Console) lookOut(ctx context.Context, known findings) {
@@ -166,7 +198,7 @@ func (c *Console) servePage(w http.ResponseWriter, r *http.Request) {
 	}
 	v := newView(known, time.Now())
 	v.SeesDevices, v.Retired, v.Flags = c.client.Key != nil, retired, c.Flags
-	v.find(r.URL.Query().Get("find"))
+	v.find(r.URL.Query().Get("find"), known.invited)
 	c.addMail(r.Context(), v)
 	var html bytes.Buffer
 	if err := page.Execute(&html, v); err != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,6 +31,7 @@ type room struct {
 	people  []*card.Identity
 	cards   []*card.Card
 
+	invited   map[string]string
 	published atomic.Pointer[roster.Bundle]
 	hang      atomic.Bool // the console's new connections get no answer
 }
@@ -76,6 +78,7 @@ func (r *room) open(b *roster.Bundle) {
 	}
 	console := New(client)
 	console.Published = r.published.Load
+	console.Invitations = func(*roster.Bundle) map[string]string { return r.invited }
 	var running sync.WaitGroup
 	r.t.Cleanup(running.Wait)
 	running.Go(func() { console.Watch(r.t.Context(), b) })
@@ -133,7 +136,7 @@ func TestNobodyIsBehindForWantOfAWitness(t *testing.T) {
 	r.shows("#adopted", "2 of 2")
 	r.stop("c01-a", "c01-b")
 	r.shows("#adopted", "at least 2")
-	r.shows("#adoption", "roster 1 at least 2 at least 0")
+	r.shows("#adoption", "roster 1 at least 2 unknown")
 	r.lacks("#devices", "behind")
 
 	r.open(r.Bundle) // during the outage
@@ -158,7 +161,7 @@ func TestTheConsoleFollowsTheOnlyCellsReplacement(t *testing.T) {
 	r.publish(r.Burn("c01-a", "c01-b", "c01-c"))
 	r.shows("#version", "2")
 	r.shows("#relays", "3 of 3")
-	r.shows("#adopted", "roster 2 at least 0")
+	r.shows("#adopted", "roster 2 unknown")
 	r.lacks("#devices", "No device is enrolled")
 }
 
@@ -209,4 +212,91 @@ func TestARetiredEnrollerIsNamedAsTheCause(t *testing.T) {
 	}))
 	r.shows("#devices", "enroller is no longer active")
 	r.lacks("#devices", "fewer than two")
+}
+
+// secondCell names a cell that would take amina's mailbox.
+func secondCell() string {
+	for cell := "c02"; ; cell += "0" {
+		if r := (roster.Roster{Cells: []roster.Cell{{Name: "c01"}, {Name: cell}}}); r.Home("amina") == 1 {
+			return cell
+		}
+	}
+}
+
+func TestMailIsUnknownWhileItsRelaysAreGone(t *testing.T) {
+	r := newRoom(t)
+	cell := secondCell()
+	r.publish(r.AddCell(cell))
+	r.open(r.Bundle)
+	r.shows("#safe", "2 of 2")
+	r.is(typing("amina"))
+	r.shows("#found", "amina .* none")
+	seats := []string{cell + "-a", cell + "-b", cell + "-c"}
+	r.stop(seats...)
+	r.publish(r.Burn(seats...))
+	r.shows("#alarms", "may be lost.* status .*--write-off "+strings.Join(seats, ","))
+	opstest.Eventually(t, "the new relays' answers", func() bool {
+		mail, _ := r.client.Mailboxes(t.Context(), r.Bundle, []string{"amina"})
+		return mail["amina"].Answers == 3 && r.client.PublishCards(t.Context(), r.Bundle, r.cards) == nil
+	})
+	r.is(typing("amin"))
+	r.shows("#found", "amina .* (none|unknown) ?$")
+	r.lacks("#found", "none")
+}
+
+func TestAPersonIsFoundAsTheStaffListNamesHer(t *testing.T) {
+	r := newRoom(t)
+	r.must(r.client.PublishCards(t.Context(), r.Bundle, r.Issue(opstest.Identity("zoe-oneil"))))
+	r.invited = map[string]string{"chen-wei": "open", "zoe-oneil": "used"}
+	r.open(r.Bundle)
+	r.shows("#adopted", "2 of 3")
+	r.is(typing("O'Neil, Zoë"))
+	r.shows("#found", "zoe-oneil c01 offline")
+	r.lacks("#found", "invit")
+	r.is(typing("Chen Wei"))
+	r.shows("#found", "chen-wei has not joined. The invitation is open")
+	r.lacks("#found", "No device has")
+}
+
+func TestOneDeadRelayAndNoSpareAreSaidAtTheTop(t *testing.T) {
+	r := newRoom(t)
+	r.publish(r.Burn("c01-a"))
+	r.open(r.Bundle)
+	r.shows("#alarms", "No spare is running")
+	r.stop("c01-b")
+	r.shows("#alarms", "c01-b does not answer")
+	r.shows("#removed", "c01-a")
+	if !r.is(`document.title.startsWith("(!)") && document.querySelector("#cell-c01").offsetTop < document.querySelector("#removed").offsetTop`) {
+		t.Error("the tab has no mark, or removed relays stand above the cells")
+	}
+}
+
+func TestAnExpiryStaysInSightOnAPhone(t *testing.T) {
+	r := newRoom(t)
+	r.publish(r.Sign(func(next *roster.Roster) { next.Expires = next.Issued.Add(time.Second) }))
+	r.open(r.Bundle)
+	r.must(chromedp.Do(r.browser, chromedp.EmulateViewport(340, 400)))
+	r.shows("#expiry", `Roster expired \d+ (s|min) ago`)
+	r.shows("#cell-c01", "iB")
+	if !r.is(`scrollTo(0, 9999), scrollY > 0 && document.querySelector("#alarms .alarm").getBoundingClientRect().top >= 0`) {
+		t.Error("the banner has scrolled away")
+	}
+	if !r.is(`[...document.querySelectorAll("td.name, td.size")].every((e) => { const r = new Range(); r.selectNodeContents(e); return r.getClientRects().length === 1; })`) {
+		t.Error("a name or a size breaks across lines")
+	}
+}
+
+func TestAnOfflinePersonIsStillKnownAfterANewCellTakesHerMailbox(t *testing.T) {
+	r := newRoom(t)
+	r.client.Survey(t.Context(), r.Bundle) // a status is given once all before it is on disk
+	r.stop("c01-a", "c01-b", "c01-c")
+	for _, relay := range r.Relays {
+		r.Resume(relay)
+	}
+	cell := secondCell()
+	r.publish(r.AddCell(cell))
+	r.open(r.Bundle)
+	r.shows("#adopted", `\d of 2`)
+	r.is(typing("amina"))
+	r.shows("#found", "amina "+cell+` offline; last seen \d+ (s|min) ago 1 `)
 }

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -32,6 +33,7 @@ type view struct {
 	Roster   *roster.Roster
 	Left     time.Duration
 	Expiring bool
+	Expiry   string     // the one of the alarms that is about that
 	Alarms   []string   // mail has stopped, or may be lost or read
 	Warnings []string   // the rest
 	Cells    []cellView // the worst first
@@ -47,6 +49,7 @@ type view struct {
 	Query      string
 	Found      []person // the first few
 	FoundCount int
+	Invited    []invitation // the first few who match, and have not joined
 }
 
 // A group is devices that are not known to hold the roster, for one reason.
@@ -62,6 +65,8 @@ type cellView struct {
 	down   int
 }
 
+type invitation struct{ Name, State string }
+
 type person struct {
 	ops.Device
 	Mail ops.Mailbox
@@ -75,14 +80,30 @@ func newView(known findings, now time.Time) *view {
 	// The wall clock runs on while a laptop sleeps.
 	v := &view{Survey: s, Roster: s.Bundle.Roster, Now: now.Round(0)}
 	v.Stale, v.Left = v.Ago(s.Taken) > staleAfter, v.Roster.Expires.Sub(now)
-	v.Expiring = v.Left < ops.ExpiryMargin
+	v.Expiring, v.Expiry = v.Left < ops.ExpiryMargin, ops.ExpiryWarning(v.Roster.Version, v.Roster.Expires, s.Taken)
 	v.addCells()
 	v.Alarms = slices.Concat(v.Alarms, s.Alarms(), s.Losses())
-	v.Warnings = slices.Concat(known.warnings, s.Cautions())
+	v.Warnings = slices.Concat(v.Warnings, known.warnings, s.Cautions())
+	if s.SparesInWords() == "0" {
+		v.Warnings = append(v.Warnings, "No spare is running, so the next burn must wait for a new server.")
+	}
 	if known.census != nil {
 		v.addCensus(known.census)
 	}
 	return v
+}
+
+func isDown(relay ops.RelayState) bool { return relay.Err != nil }
+
+// Gone names the removed relays that are waited for and do not answer, as --write-off takes them.
+func (v *view) Gone() string {
+	var names []string
+	for _, relay := range v.Survey.RemovedRelays() {
+		if relay.Gone() {
+			names = append(names, relay.Name)
+		}
+	}
+	return strings.Join(names, ",")
 }
 
 func (v *view) addCells() {
@@ -92,7 +113,7 @@ func (v *view) addCells() {
 			v.Seats++
 			if relay.Up {
 				v.Up++
-			} else if relay.Err != nil {
+			} else if isDown(relay) {
 				cell.down++
 			}
 			if relay.Current {
@@ -111,6 +132,8 @@ func (v *view) addCells() {
 	for _, cell := range v.Cells {
 		if cell.down > 1 {
 			dead = append(dead, cell.Name)
+		} else if at := slices.IndexFunc(cell.Relays, isDown); at >= 0 {
+			v.Warnings = append(v.Warnings, fmt.Sprintf("%s does not answer, so cell %s can afford no other fault: bring it back, or burn it.", cell.Relays[at].Name, cell.Name))
 		}
 	}
 	switch {
@@ -142,23 +165,59 @@ func (v *view) addCensus(census *ops.Census) {
 	v.Adoption, v.Adopted = census.Adoption(), len(census.Devices)-len(behind)
 }
 
-// find looks for a device's name, or for a person's as a staff list would spell it.
-func (v *view) find(query string) {
+// find looks for a device's name, or for a person's as a staff list would spell it, with its words in any order.
+func (v *view) find(query string, invited map[string]string) {
 	v.Query = strings.TrimSpace(query)
 	if v.Query == "" || v.Census == nil {
 		return
 	}
 	wanted := staff.DeviceName(v.Query)
+	words := strings.Split(wanted, "-")
+	matches := func(name string) bool {
+		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(name, word) })
+	}
 	var found []person
 	for _, d := range v.Census.Everyone() {
 		switch {
 		case d.Name == wanted:
 			found = slices.Insert(found, 0, person{Device: d})
-		case strings.Contains(d.Name, wanted):
+		case matches(d.Name):
 			found = append(found, person{Device: d})
 		}
 	}
 	v.Found, v.FoundCount = found[:min(len(found), listedFound)], len(found)
+	for _, name := range slices.Sorted(maps.Keys(invited)) {
+		hasDevice := func(p person) bool { return p.Name == name && p.Standing == wire.Enrolled }
+		if len(v.Invited) < listedFound && matches(name) && !slices.ContainsFunc(found, hasDevice) {
+			v.Invited = append(v.Invited, invitation{name, invited[name]})
+		}
+	}
+}
+
+// Waiting says how much mail waits for someone.
+func (v *view) Waiting(p person) string {
+	isExact := p.Mail.Answers >= 2 && v.Survey.HoldsAllMailOf(p.Cell)
+	amount := fmt.Sprintf("%d (%s)", p.Mail.Letters, ops.Size(p.Mail.Bytes))
+	switch {
+	case isExact && p.Mail.Letters == 0:
+		return "none"
+	case isExact:
+		return amount
+	case p.Mail.Answers >= 2 && p.Mail.Letters > 0:
+		return "at least " + amount
+	}
+	return "unknown"
+}
+
+// Count writes a number of devices, which lacks those of any cell that cannot say.
+func (v *view) Count(n int) string {
+	switch {
+	case v.Census.Unknown == nil:
+		return fmt.Sprint(n)
+	case n == 0:
+		return "unknown"
+	}
+	return fmt.Sprint("at least ", n)
 }
 
 // Ago is the time since t.
@@ -182,7 +241,7 @@ func (v *view) Presence(d ops.Device) string {
 	case d.Connected:
 		return "connected; last heard " + seen
 	case d.Seen.IsZero():
-		return "unheard from"
+		return "offline; unheard from by its present relays"
 	}
-	return seen
+	return "offline; last seen " + seen
 }

@@ -19,6 +19,7 @@ import (
 func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Relays) (warnings []string, err error) {
 	var noted, unwiped, unpublished []string
 	owed, done := make(map[string][]*card.Card), make(map[string][]*card.Card)
+	noteEnds := make(map[string][]*card.Card) // of the notes that leave no known device
 	err = inspect(folder, b, func(l *ledger) error {
 		names := l.names(entryPrefix)
 		l.expect(len(names))
@@ -28,6 +29,9 @@ func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Re
 				unwiped = append(unwiped, name)
 			case e.note != nil:
 				noted = append(noted, name)
+				if n := e.read(b.Roster); len(n.Live()) == 0 && len(onlyEnds(n.Records())) > 0 {
+					noteEnds[name] = onlyEnds(n.Records())
+				}
 			case e.inherited != nil, e.trial != nil && e.trial.record.Standing(b.Roster) != card.Void:
 				unpublished = append(unpublished, name)
 			case e.open():
@@ -46,6 +50,9 @@ func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Re
 			warnings = append(warnings, fmt.Sprintf(format, Some(slices.Compact(slices.Sorted(slices.Values(names))))))
 		}
 	}
+	shown := shownByTwoOwners(ctx, b, relays, noteEnds)
+	noted = slices.DeleteFunc(noted, func(name string) bool { return slices.Contains(shown, name) })
+	warn(shown, "revoking %s is NOT finished: the relays now refuse the devices that this desk knew of, but there may be another: run driftwood-ops republish")
 	warn(noted, "%s could NOT be revoked: run driftwood-ops republish or, if this enroller is no longer active, driftwood-ops adopt --from this folder at one that is")
 	warn(unwiped, "an order to wipe has NOT reached every device of %s: run driftwood-ops republish, which names the keys")
 	warn(unpublished, "what was signed for %s is NOT published: run driftwood-ops republish")
@@ -83,6 +90,26 @@ func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Re
 		}
 		return nil
 	})
+}
+
+// shownByTwoOwners lists the names of which two home relays show all of some records.
+func shownByTwoOwners(ctx context.Context, b *roster.Bundle, relays Relays, records map[string][]*card.Card) (names []string) {
+	if len(records) == 0 {
+		return nil
+	}
+	lacking, unknown := probe(ctx, b, relays, records, false)
+	for name := range records {
+		owners := 0
+		for _, relay := range b.Roster.Cells[b.Roster.Home(name)].Relays {
+			if !slices.Contains(lacking[relay.Name], name) && !slices.Contains(unknown[relay.Name], name) {
+				owners++
+			}
+		}
+		if owners >= 2 {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func onlyEnds(records []*card.Card) []*card.Card {

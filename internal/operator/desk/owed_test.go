@@ -35,6 +35,23 @@ func TestNothingIsRevokedOrWithdrawnOnTheWordOfANewCell(t *testing.T) {
 	}
 }
 
+func TestARevocationThatHasSinceSpreadIsNotSaidToHaveFailed(t *testing.T) {
+	s := newScene(t, 1)
+	home := s.home()
+	home[1].Kill()
+	home[2].Kill()
+	s.want(s.revoke(s.here, sim.Online, false), desk.ErrNoted)
+	if owed := s.owes(s.here); !strings.Contains(owed, "NOT be revoked") {
+		t.Errorf("while one relay has it, the desk says: %s", owed)
+	}
+	home[1].Start()
+	home[2].Start()
+	s.wantServed(s.first, false)
+	if owed := s.owes(s.here); strings.Contains(owed, "NOT be revoked") || !strings.Contains(owed, "republish") {
+		t.Errorf("once all have it, the desk says: %s", owed)
+	}
+}
+
 func TestRevokeFailsWhileAnOwnerThatMayBeRunningLacksIt(t *testing.T) {
 	s := newScene(t, 1)
 	apart := s.home()[0]

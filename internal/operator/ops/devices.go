@@ -94,13 +94,26 @@ func (c Client) Devices(ctx context.Context, b *roster.Bundle) (*Census, error) 
 	}
 	slices.SortFunc(census.Devices, byName)
 	slices.SortFunc(census.Former, byName)
+	for cell := range b.Roster.Cells {
+		census.addEarlier(cell, slices.Concat(lists[3*cell:3*cell+3]...), rosters.newest().Roster.Version)
+	}
 	return census, checkQuorum(b.Roster, targets, targets, errs)
 }
 
+// longestSilence is a little more than the time between a device's keep-alives.
+const longestSilence = 40 * time.Second
+
+// isConnected goes by the relay's own clock. A relay keeps a silent link for minutes, though its device may be frozen or gone.
+func isConnected(s wire.Sighting, relayClock time.Time) bool {
+	return s.Connected && relayClock.Sub(s.Seen) <= longestSilence
+}
+
 func (s *session) sightings() ([]listing, error) {
-	if status, err := s.status(); err != nil {
+	status, err := s.status()
+	if err != nil {
 		return nil, err
-	} else if status.LacksRecords {
+	}
+	if status.LacksRecords {
 		return nil, errors.New("it has yet to learn who is enrolled")
 	}
 	var all []listing
@@ -111,6 +124,9 @@ func (s *session) sightings() ([]listing, error) {
 		page, err := await[*wire.Devices](s)
 		if err != nil || len(page.Items) == 0 {
 			return all, err
+		}
+		for i := range page.Items {
+			page.Items[i].Connected = isConnected(page.Items[i], status.Clock)
 		}
 		for i, item := range page.Items {
 			if item.Name <= after {
@@ -179,6 +195,28 @@ func (c *Census) add(cell int, answers [][]listing, newest uint64) {
 		}
 	}
 	slices.Sort(c.Copied)
+}
+
+// addEarlier takes what one cell's relays say of names whose mailboxes have left it, for the devices that their present
+// relays have not heard from. One relay may lie, so it takes the second latest time, and the second newest roster.
+func (c *Census) addEarlier(cell int, said []listing, newest uint64) {
+	byDevice := make(map[int][]listing)
+	for _, item := range said {
+		at, found := slices.BinarySearchFunc(c.Devices, Device{Name: item.Name}, byName)
+		if found && c.Bundle.Roster.Home(item.Name) != cell && item.Version > 0 && item.Version <= newest && c.Devices[at].Version == 0 {
+			byDevice[at] = append(byDevice[at], item)
+		}
+	}
+	for at, items := range byDevice {
+		if len(items) < quorum {
+			continue
+		}
+		d := &c.Devices[at]
+		slices.SortFunc(items, func(a, b listing) int { return b.Seen.Compare(a.Seen) })
+		d.Seen = items[quorum-1].Seen
+		slices.SortFunc(items, func(a, b listing) int { return cmp.Compare(b.Version, a.Version) })
+		d.Version, d.Confirmed, d.Witnesses = items[quorum-1].Version, items[quorum-1].Version, quorum
+	}
 }
 
 // FillFrom takes the names of the unknown cells as an earlier census had them, since one relay's word,

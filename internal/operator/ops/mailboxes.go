@@ -94,3 +94,22 @@ func (s *session) mailboxes(names []string) (all []wire.Mailbox, err error) {
 	}
 	return all, nil
 }
+
+// HoldsAllMailOf reports whether a cell's relays can be taken at their word on how much mail waits: two of
+// them have caught up from sound stores, and no other relay may still have some to hand them.
+func (s *Survey) HoldsAllMailOf(name string) bool {
+	cell := slices.IndexFunc(s.Cells, func(c CellState) bool { return c.Name == name })
+	if cell < 0 {
+		return false
+	}
+	sound := 0
+	for _, seat := range s.Seats(cell) {
+		if seat.Current && seat.Status.Ready && !seat.lostStore() && !seat.Status.Copied {
+			sound++
+		}
+	}
+	isElsewhere := func(h Holdup) bool {
+		return !slices.ContainsFunc(s.Seats(cell), func(seat RelayState) bool { return seat.Key == h.key })
+	}
+	return sound >= quorum && !slices.ContainsFunc(s.Cells[cell].HeldUpBy, isElsewhere)
+}

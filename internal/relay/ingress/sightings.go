@@ -47,7 +47,7 @@ func (in *Ingress) ListDevices(c *mesh.Contact, f *wire.DevicesRequest) {
 	}
 	var answer wire.Devices
 	in.cards.NamesAfter(f.After, func(name string) bool {
-		if !in.node.Owns(name) {
+		if !in.node.Owns(name) && !in.sawEarlier(name) {
 			return true
 		}
 		if e, known := in.cards.Enrolment(name); known && (f.All || e.Standing == wire.Enrolled) {

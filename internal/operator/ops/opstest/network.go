@@ -136,6 +136,19 @@ func (n *Network) Burn(names ...string) *roster.Bundle {
 	})
 }
 
+// AddCell starts three more relays, and signs the roster that makes them a cell.
+func (n *Network) AddCell(name string) *roster.Bundle {
+	return n.Sign(func(r *roster.Roster) {
+		cell := roster.Cell{Name: name, Added: r.Issued}
+		for seat := range cell.Relays {
+			relay := n.reserve(name + "-" + string(rune('a'+seat)))
+			n.start(relay)
+			cell.Relays[seat] = relay.Relay
+		}
+		r.Cells = append(r.Cells, cell)
+	})
+}
+
 // Identity makes a device's keys.
 func Identity(name string) *card.Identity {
 	id, err := card.NewIdentity(name, rand.Reader)
@@ -170,6 +183,11 @@ func (n *Network) Appear(id *card.Identity, c *card.Card, b *roster.Bundle) {
 		if err != nil {
 			n.t.Fatal(err)
 		}
+		go func() {
+			for conn.Send(&wire.Prefer{}) == nil && n.t.Context().Err() == nil { // as a keep-alive
+				time.Sleep(5 * time.Second)
+			}
+		}()
 	}
 }
 
