@@ -2,9 +2,11 @@ package endpoint_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -339,4 +341,45 @@ func TestAFileIsSeenDeliveredWhileItsRecipientsCardIsVoid(t *testing.T) {
 	}
 	n.Settle()
 	n.AwaitRest()
+}
+
+// The thief has the lost phone's key, and one owner that has not heard of the loss counts what it signs.
+func TestOneRelaysWordKeepsNoMailFromAReplacement(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	var claim wire.ID
+	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		if offer, ok := f.(*wire.OfferClaim); ok {
+			claim = letter.ClaimID(from.Key, offer.Claim.Message, offer.Claim.Blob)
+		}
+		return 0
+	})
+	to.Kill()
+	mail := []*sim.Message{from.Send(to, 100), from.SendFile(to, 20_000)}
+	n.AwaitSaved(minute, mail...)
+	n.Run(second)
+	from.Kill()
+	thief, misled := sim.Steal(n, to), to.Home()[0]
+	others := slices.DeleteFunc(n.Seated(), func(r *sim.Relay) bool { return r == misled })
+	cut, next := n.Sever(misled, sim.Parties(others)...), to.Replace()
+	next.Kill()
+	n.PublishCardsVia(others, next.Card)
+	n.Run(sim.Soon)
+	fetched := thief.Ack(from.Identity.Name, wire.Ref{ID: claim})
+	fetched.Answer.Kind, fetched.Tags = wire.FileCame, wire.Tags{}
+	letter.SignAnswer(to.Identity.Key, &fetched.Answer)
+	thief.Say(thief.Ack(from.Identity.Name, mail[0].Letters[0].Ref), thief.Ack(from.Identity.Name, mail[1].Letters[0].Ref), fetched)
+	cut.Heal()
+	n.Run(15 * minute) // in which it hands the acks on
+	counted := sim.Tally(n, func(_, receiver *world.Node, f wire.Frame) int {
+		if reply, ok := f.(*wire.Reply); ok && receiver == from.Node && len(reply.Answers) == 3 {
+			return 1
+		}
+		return 0
+	})
+	next.Start()
+	from.Start()
+	n.Await("the replacement to have it all", 2*minute, func() bool { return len(next.Inbox) == 2 && next.HasFiles(mail[1]) })
+	if *counted == 0 {
+		t.Error("no owner has told the sender that the acks count")
+	}
 }

@@ -1,0 +1,56 @@
+# The outbox
+
+## The problem
+
+Package `send` numbered messages into segments, and an ack named a number. Whenever a number could come to mean another
+text, it needed a mechanism: guards, tallies, notes of cancels, endnotes, retired segments, stand-ins for drafts, and
+recounts over all of those. It had 5,721 lines, 17 lines of tests, and a `stream` of 58 fields. Seven of its known bugs were
+one bug, "a restored sender can repeat mail to a new phone", each by a route that the last repair had missed.
+
+## The design
+
+A message has one id from the moment that it is written. It goes through four stages: `written`, `sealed`, `vouchedFor` and
+`acknowledged`. A cancel, a refusal, damage, a salvage and a new phone all do one thing, `unseal`: the letters from some
+position on go back to `written`, and are sealed again in turn. Nothing is renumbered, so cancelling the oldest of 400
+messages writes only its own rows, and now fits on a full disk.
+
+The timing of uploads, copies, retries and polls was carried over unchanged, with its tests. It was tuned on thin links, and
+none of it depended on segments. That, the claims and the keys of repeated sends are most of the package.
+
+## Choices
+
+**Where a waiting message's text is kept.** A row for the label would have been simplest, but a third copy of each text. The
+label is built again from the sender's copy, and the id shows whether that is still true. The letter's row is written blank
+with the message. Otherwise a disk that had filled could not seal the mail whose delivery would free it.
+
+**Lost acks.** An ack no longer covers the letters before it. The first plan left lost ones to the polls, but a stream that
+sends steadily is never polled. So an ack that overtakes another starts a *chase*, on a timer of its own. A sender that was
+away offers its first and last letters, then 4, 16 and 24 at a time while each run proves delivered. A fixed run of 24 would
+cost a thin link 1 kB whenever a recipient had only just begun to take its mail.
+
+**A former phone's acks.** The sender asks 16 ids at a time, and stops after a stretch that the old phone never had. Asking
+about all would hold up a replacement's mail by a round trip for each 16, and the new phone asks about repeats itself.
+
+**Sealing a long list.** Sealing late means that 40,000 queued letters can all become due at once. They are sealed 512 to a
+turn of the loop.
+
+## Where the rules changed, and why
+
+None of these was tried in the model. The first two only reach states that it already has: an ack that had not come when
+the next letter was sealed, and a letter with a wrong date that others hold.
+
+| Rule | Change | How it was found |
+| --- | --- | --- |
+| 2 | A letter whose ack came with no receipts is named by the next, whose upload brings that ack. | A liar carried a letter and its ack past both honest owners, and the restored recipient reported no gap: `TestMailIsNotSavedBehindAnAckThatOnlyALiarHas`. Sending the last ack with every letter would also do, for 140 bytes a message. |
+| 3 | Without the time a letter still leaves by a relay, on a guessed date, marked `again`. | After a reboot with one home relay in reach, mail left before and would now have waited for ever. The guess is immediate if that relay bears out the clock, and otherwise follows a wait of 3 s. |
+| 3 | Only a guess that was too high is forgotten, so the guess is the later of the two clocks. | Owners keep the first sealing, and a low date still comes first. Guessing by the device's clock alone gave a false `late` (Harsh, seed 5337). |
+| 3 | Relays tell the time to the millisecond. | Two restores 0.2 s apart changed places (seed 4962). |
+| 5 | One owner's proved want for saved letters is served, if new mail has met a gap there. It backs off from 8 s to an hour. | With one owner down and the hand-on cut, the third could never give the second receipt. |
+| 6 | Mail that is sealed again for the same key stays `saved`, unless it was itself refused or damaged. | Taking it back was a wrong guess: the first letter is still at its owners (seeds 3693, 3952 and 4045). |
+
+## What went wrong on the way
+
+- A stream forgot its latest offer as it emptied, before the poll had been rewarded. 119 polls that each brought an ack then kept to
+  the background share, and took over 10 s.
+- "This letter has gone up again" was tested as "at or after the last rewind", which holds for all later letters. One
+  relay's false rejections kept a sender at one letter a round trip. Both were caught by the carried-over tests.
