@@ -19,7 +19,7 @@ import (
 func TestMailThatWasRejectedInManyShortRunsIsSoonTriedAgain(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	to.Kill()
-	messages := sim.SaveAndVanish(n, from, to, 5*wire.MaxSeq)
+	messages := sim.SaveAndVanish(n, from, to, 5*64)
 	unusable := true
 	n.Garbling = true
 	sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
