@@ -72,6 +72,7 @@ func TestMailAfterOneRestoreIsLateBehindMailAfterTheNext(t *testing.T) {
 	n.AwaitSaved(minute, latest)
 
 	// The owners hide the earlier chain until the latest message is in.
+	n.Lossy = true
 	watch := n.Watch
 	n.Watch = func(a, b *world.Node, f wire.Frame) {
 		if push, ok := f.(*wire.Deliver); ok && !latest.Received && slices.Contains(earlier, messageIn(n, push)) {
@@ -145,9 +146,8 @@ func TestAMessageWithTheRelaysTimeCanStillBeLate(t *testing.T) {
 	from.Restore(backup)
 	n.Run(sim.Soon)
 	cut := n.Confine(from)
-	from.Kill()
-	from.Start()
-	stuck := from.Send(to, 100)
+	stuck := from.Send(to, 100) // it is sealed and dated, since the link still seems to work
+	n.Run(second)
 	first := sim.BackUpAndRestart(from)
 	from.Restore(backup)
 	cut.Heal()

@@ -149,10 +149,11 @@ func TestAThiefCannotSpoilALetterThatMoves(t *testing.T) {
 		r.Start()
 	}
 	n.Run(minute)
+	forgeries := count(&stage{Network: n}, to, func(f *wire.Deliver) bool { return letter.RefOf(&f.Letter) != th.saved.Letters[0].Ref })
 	to.Start()
 	n.Run(5 * minute)
 	th.wantSaved(t)
-	if len(to.Gaps()) == 0 {
+	if *forgeries == 0 {
 		t.Error("the thief's letter never came")
 	}
 }
@@ -166,7 +167,7 @@ func TestAThiefCannotRecallSavedMail(t *testing.T) {
 	th := sim.Steal(n, from)
 	early := th.Rival(saved[0].Letters[0]).Letter
 	early.Date--
-	th.Say(th.Sign(early), th.Rival(saved[1].Letters[0]), th.Write(to, wire.Ref{}, []byte("that is all")))
+	th.Say(th.Sign(early), th.Rival(saved[1].Letters[0]), th.Seal(to, wire.Letter{Date: wire.DateOf(n.Time())}, unparsable))
 	to.Start()
 	n.AwaitReceived(minute, saved...)
 }
@@ -221,3 +222,6 @@ func TestNothingEntersAnInboxWithoutItsSendersSignature(t *testing.T) {
 	n.AwaitReceived(sim.Soon, second)
 	sim.WantInbox(t, to, first, second)
 }
+
+// unparsable is a label in a layout that no version has.
+var unparsable = []byte{1 << 6}

@@ -1,6 +1,7 @@
 package endpoint_test
 
 import (
+	"bytes"
 	"encoding/hex"
 	"testing"
 
@@ -23,28 +24,24 @@ func editRow(d *sim.Device, table byte, pos uint64, edit func(*rows.Message)) {
 	d.Disk.Table()[key] = wire.Marshal(nil, &m)
 }
 
-// The sender stands for a newer version by a field in its store, and the upgrade by the
-// removal of that field from the recipient's.
+// The sender stands for a newer version by a field that it adds, and the upgrade by the
+// removal of that field from the recipient's store.
 func TestAMessageThatCannotBeReadIsKeptReportedAndReadOnceAfterAnUpgrade(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
-	from.Kill()
-	away := n.Confine(from)
-	from.Start()
-	newer, plain := from.Send(to, 9000), from.Send(to, 100)
-	n.Run(second)
-	from.Kill()
-	editRow(from, rows.OutboxTable, 1, func(m *rows.Message) { m.Fields = append(m.Fields, label.Field{Kind: futureKind}) })
-	editRow(from, rows.OutboxTable, 2, func(m *rows.Message) { m.Fields = label.Fields{{Kind: futureKind + 1}} })
 	from.Unwatched, to.Unwatched = true, true
-	away.Heal()
-	from.Start()
-	n.Await("the sender to be told", sim.Soon, func() bool { return newer.Outgoing().Unreadable == endpoint.Kept && len(to.Endpoint.Inbox(0, 9)) > 1 })
+	newer, plain := bytes.Repeat([]byte("n"), 9000), []byte("plain")
+	n.On(from, func() {
+		from.Endpoint.Inject(to.Identity.Name, newer, label.Field{Kind: futureKind})
+		from.Endpoint.Inject(to.Identity.Name, plain, label.Field{Kind: futureKind + 1})
+	})
+	sent := func(pos uint64) endpoint.Outgoing { m, _ := from.Endpoint.Outgoing(pos); return m }
+	n.Await("the sender to be told", sim.Soon, func() bool { return sent(1).Unreadable == endpoint.Kept && len(to.Endpoint.Inbox(0, 9)) > 1 })
 	inbox := to.Endpoint.Inbox(0, 9)
-	if len(inbox) != 2 || inbox[0].Unreadable != endpoint.Kept || inbox[0].Body != nil || n.Marked(inbox[1].Body) != plain {
+	if len(inbox) != 2 || inbox[0].Unreadable != endpoint.Kept || inbox[0].Body != nil || !bytes.Equal(inbox[1].Body, plain) {
 		t.Fatalf("the inbox is %+v", inbox)
 	}
-	if len(from.Endpoint.Inbox(0, 9)) > 0 || newer.Outgoing().Reason == "" || plain.Outgoing().Reason != "" {
-		t.Errorf("the sender shows %+v and %+v", newer.Outgoing(), plain.Outgoing())
+	if len(from.Endpoint.Inbox(0, 9)) > 0 || sent(1).Reason == "" || sent(2).Reason != "" {
+		t.Errorf("the sender shows %+v and %+v", sent(1), sent(2))
 	}
 
 	n.Run(2 * second)
@@ -56,11 +53,11 @@ func TestAMessageThatCannotBeReadIsKeptReportedAndReadOnceAfterAnUpgrade(t *test
 		n.Run(sim.Soon)
 	}
 	inbox = to.Endpoint.Inbox(0, 9)
-	if len(inbox) != 2 || inbox[1].Pos != 3 || n.Marked(inbox[1].Body) != newer || inbox[1].ID != newer.Outgoing().ID {
+	if len(inbox) != 2 || inbox[1].Pos != 3 || !bytes.Equal(inbox[1].Body, newer) || inbox[1].ID != sent(1).ID {
 		t.Errorf("after the upgrade the inbox is %+v", inbox)
 	}
-	if sent := newer.Outgoing(); sent.Unreadable != endpoint.Readable || sent.Reason != "" {
-		t.Errorf("after the upgrade the sender shows %+v", sent)
+	if sent(1).Unreadable != endpoint.Readable || sent(1).Reason != "" {
+		t.Errorf("after the upgrade the sender shows %+v", sent(1))
 	}
 }
 
@@ -71,7 +68,7 @@ func TestLabelsThatDoNotParseAreKeptUpToABoundAndAllReported(t *testing.T) {
 	var ids []string
 	var last wire.Ref
 	for range kept + dropped {
-		up := th.Seal(to, wire.Letter{Date: max(wire.DateOf(n.Time()), last.Date+1), After: last}, []byte{1 << 6})
+		up := th.Seal(to, wire.Letter{Date: max(wire.DateOf(n.Time()), last.Date+1), After: last}, unparsable)
 		last = letter.RefOf(&up.Letter)
 		th.Link.Send(up)
 		ids = append(ids, hex.EncodeToString(last.ID[:]))

@@ -91,7 +91,7 @@ func TestNeitherAThiefNorALiarHoldsAReplacementsMailForOverAMinute(t *testing.T)
 			garbage := th.Write(to, wire.Ref{}, nil).Letter
 			clear(garbage.Seal)
 			first := th.Sign(garbage)
-			th.Say(first, th.Write(to, letter.RefOf(&first.Letter), []byte("next")))
+			th.Say(first, th.Seal(to, wire.Letter{Date: garbage.Date + 1, After: letter.RefOf(&first.Letter)}, unparsable))
 		},
 		"a thief's mail that a liar brings": func(n *sim.Network, from, to *sim.Device) {
 			stuck := stuckLetter(sim.Steal(n, from), from, to)

@@ -41,7 +41,7 @@ func TestAnOwnerThatLacksAnAckGivesARestoredDeviceNothingTwice(t *testing.T) {
 		informed, lagging := to.Home()[0], to.Home()[1:]
 		n.Sever(informed, sim.Parties(lagging)...)
 		sim.Tally(n, func(sender, receiver *world.Node, f wire.Frame) int {
-			if ack, ok := f.(*wire.Acknowledge); ok && sender == to.Node && receiver != informed.Node && !to.Restored {
+			if ack, ok := f.(*wire.Acknowledge); ok && ack.Date != 0 && sender == to.Node && receiver != informed.Node && !to.Restored {
 				ack.Answer.ToKey[0]++
 			}
 			return 0
@@ -328,6 +328,8 @@ func TestAnOutageDoesNotCountAsTheOwnersSilence(t *testing.T) {
 		switch f := f.(type) {
 		case *wire.Deliver:
 			recorded = cmp.Or(recorded, f)
+		case *wire.Senders:
+			f.Items = nil // so that only the question can find the lost ack
 		case *wire.Ask:
 			if outage == nil {
 				outage = n.Confine(to)

@@ -67,6 +67,7 @@ func TestARestoredRecipientGoesOnAndReportsTheGap(t *testing.T) {
 		"after its cell was lost": func(n *sim.Network, from, to *sim.Device) {
 			sim.AwaitDelivered(n, sim.SendSome(from, to, 3, 100)[2])
 			old := to.Home()
+			n.ByCommand = true // no other sign of the restore is left
 			sim.DestroyAll(old)
 			n.ReplaceCell(old[0].Cell)
 			n.Publish()
@@ -143,8 +144,8 @@ func TestARelaysStateForAPairStaysBounded(t *testing.T) {
 			n.Run(minute)
 			for _, r := range to.Home() {
 				table := maps.Clone(r.Disk.Table())
-				// Kept answers have bounds of their own, which package mailbox tests.
-				maps.DeleteFunc(table, func(key string, _ []byte) bool { return key[0] == node.AnswerTable })
+				// Kept answers, and the marks of their serials, have bounds of their own, which package mailbox tests.
+				maps.DeleteFunc(table, func(key string, _ []byte) bool { return key[0] == node.AnswerTable || key[0] == node.SerialTable })
 				rows = max(rows, len(table))
 			}
 			return rows

@@ -72,7 +72,11 @@ func (h *held) hasReplyFrom(owner roster.Key) bool {
 }
 
 func (in *Inbox) mustAsk(q *queue, h *held) bool {
-	return h.listsEarlier() || h.isLegacy || in.history.mayRepeat(h.letter) || in.mayHaveGap(q.name)
+	return h.listsEarlier() || in.mayBeKnownElsewhere(q, h)
+}
+
+func (in *Inbox) mayBeKnownElsewhere(q *queue, h *held) bool {
+	return h.isLegacy || in.history.mayRepeat(h.letter) || in.mayHaveGap(q.name)
 }
 
 func (in *Inbox) countReplies(h *held) (count int) {
@@ -88,6 +92,9 @@ func (in *Inbox) countReplies(h *held) (count int) {
 // may be on any two owners, so after a break it waits for two replies all the same, for as long as it would wait for that mail.
 // A relay's word alone, that the letter is behind others, needs only one: or a liar could hold back any letter.
 func (in *Inbox) lacksReplies(q *queue, h *held) (lacks bool) {
+	if in.isOnlyRumoured(h) && !in.mayBeKnownElsewhere(q, h) {
+		return false
+	}
 	for _, owner := range in.env.Home().Relays {
 		if h.hasReplyFrom(owner.Key) {
 			continue
@@ -110,7 +117,7 @@ func (in *Inbox) lacksReplies(q *queue, h *held) (lacks bool) {
 	if in.countReplies(h) >= enough || len(in.owners.ways()) == 0 {
 		return false
 	}
-	h.overruled = in.hasRunOut(q)
+	h.overruled = in.hasRunOut(q, false)
 	return !h.overruled
 }
 

@@ -46,6 +46,9 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 			listers++
 		}
 	}
+	if in.isOnlyRumoured(h) {
+		listers = 0
+	}
 	inState := func(states ...state) bool {
 		return slices.ContainsFunc(before, func(e *held) bool { return slices.Contains(states, e.state) })
 	}
@@ -56,7 +59,7 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 		return true // that wait has its own end
 	case listers >= 2 && in.takesTurns(q, in.arrivedAt):
 		return true
-	case !in.hasRunOut(q):
+	case !in.hasRunOut(q, inState(awaitsBody)):
 		return true
 	}
 	for _, e := range before {
@@ -64,6 +67,18 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 	}
 	h.overruled = true
 	return false
+}
+
+// isOnlyRumoured reports whether a letter's sender knows of no break, and two owners list nothing before it. The third
+// is then not heeded, or a liar could hold back any letter.
+func (in *Inbox) isOnlyRumoured(h *held) bool {
+	clear := 0
+	for _, owner := range in.env.Home().Relays {
+		if list := h.replies[owner.Key].listing; list != nil && (len(list.refs) == 0 || list.refs[0].Date >= h.ref.Date) {
+			clear++
+		}
+	}
+	return !h.letter.Break && clear >= 2
 }
 
 // listsMore reports whether an owner that is not away has earlier mail which the device has yet to get.
@@ -153,10 +168,10 @@ func (in *Inbox) stopwatchOf(q *queue) *stopwatch {
 }
 
 // hasRunOut counts a moment of a wait that makes no progress, and reports whether it must end. Just after one has run out,
-// the next is short. Otherwise a liar could make each of a name's letters wait in turn.
-func (in *Inbox) hasRunOut(q *queue) bool {
+// the next is short, unless it is for a body. Otherwise a liar could make each of a name's letters wait in turn.
+func (in *Inbox) hasRunOut(q *queue, forBody bool) bool {
 	limit := timers.LongestHold
-	if at, lately := in.overruledAt.Get(q.name); lately && in.env.Now() < at+timers.LongestHold {
+	if at, lately := in.overruledAt.Get(q.name); lately && !forBody && in.env.Now() < at+timers.LongestHold {
 		limit = timers.AwayAfter
 	}
 	if in.stopwatchOf(q).tick() < limit {
@@ -165,6 +180,7 @@ func (in *Inbox) hasRunOut(q *queue) bool {
 	if limit == timers.LongestHold {
 		in.overruledAt.Put(q.name, in.env.Now())
 	}
+	q.stuck.reset()
 	return true
 }
 

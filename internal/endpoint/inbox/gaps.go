@@ -41,15 +41,15 @@ func (in *Inbox) reportLost(name string) {
 	in.addGap(name, false)
 }
 
-// suspectGap comes before the first letter that is taken from a name after a rollback. If the name has written before,
+// suspectGap comes before the first letter that is taken from a name after a rollback. If the name may have written before,
 // and no owner has any ack of its mail, then they have lost those or let them expire, and nobody knows what is missing.
 func (in *Inbox) suspectGap(q *queue, h *held, from *correspondent) {
 	if !in.mayHaveGap(q.name) {
 		return
 	}
 	from.askedAfter = in.history.rollbacks
-	wroteBefore := from.highest > 0 || h.letter.Break
-	if wroteBefore && !q.remembered && !h.isLegacy && from.gapAfter != in.history.rollbacks {
+	mayHaveWritten := from.highest > 0 || h.letter.Break || in.history.forgotten
+	if mayHaveWritten && !q.remembered && !h.isLegacy && from.gapAfter != in.history.rollbacks {
 		in.addGap(q.name, true)
 	}
 }

@@ -23,8 +23,11 @@ type History struct {
 	in *Inbox
 	past
 
-	greeted, toldOfFormer, toldOfNoFormer, toldOfTwin []roster.Key // owners, in this run
-	learnedNow                                        bool         // it has found in this run that it went back
+	// These list owners, by what they have said in this run.
+	greeted, toldOfFormer, toldOfNoFormer, toldOfNothing, toldOfTwin []roster.Key
+
+	unmarked   []Way // see noteGreeted
+	learnedNow bool  // it has found in this run that it went back
 	// Until vigilUntil no owner counts as away. The lost store's last acks may still be at one owner alone.
 	vigilUntil time.Duration
 }
@@ -36,6 +39,7 @@ type past struct {
 	formerKnown bool   // it has found out whether another phone had its name before
 	wariness    wariness
 	waryBefore  wire.Date // when it became dated
+	forgotten   bool      // its owners had none of its answers when it was restored, so they cannot say what it has lost
 	leapDue     bool      // positions have yet to leap to the relays' time
 	reusedLate  bool      // some that the lost store had used may have been used here too
 
@@ -56,7 +60,7 @@ const (
 func (p *past) Code(c *wire.Coder) {
 	c.Uint(&p.breaks)
 	c.Uint(&p.rollbacks)
-	c.Flags(&p.formerKnown, &p.leapDue, &p.reusedLate, &p.unconfirmed)
+	c.Flags(&p.formerKnown, &p.leapDue, &p.reusedLate, &p.unconfirmed, &p.forgotten)
 	wire.Int(c, &p.wariness, dated)
 	p.waryBefore.Code(c)
 	c.Time(&p.restoredWhen)
@@ -111,7 +115,7 @@ func (h *History) save() { record.Put(h.in.env.Store, []byte{rows.PastTable}, &h
 // one first connects, so the rest waits for that start.
 func (h *History) Rewound(restored bool) {
 	h.breaks++
-	h.unconfirmed = true
+	h.unconfirmed, h.forgotten = true, false
 	if restored {
 		h.restoredWhen = h.in.env.Host.Clock().Wall
 	}
@@ -218,7 +222,16 @@ func (h *History) mayRepeat(l *wire.Letter) bool {
 }
 
 // Greeting is for the Hello to an owner.
-func (h *History) Greeting(owner roster.Key) *wire.Greeting { return h.in.serials.greeting(owner) }
+// After a restore it also asks whether the owner has any answer at all, if an earlier run has left some.
+func (h *History) Greeting(owner roster.Key) *wire.Greeting {
+	g := h.in.serials.greeting(owner)
+	if h.unconfirmed && g.Previous != (wire.StartID{}) {
+		g.Leaps = append(g.Leaps, h.allSerials())
+	}
+	return g
+}
+
+func (h *History) allSerials() wire.Leap { return wire.Leap{First: 1, Last: h.in.serials.noted} }
 
 // takeShown takes answers under the device's own key. An owner's first is its answer to the greeting.
 func (in *Inbox) takeShown(way Way, f *wire.Shown) {
@@ -243,14 +256,28 @@ func (in *Inbox) takeShown(way Way, f *wire.Shown) {
 	if len(h.greeted) == 0 && h.vigilUntil > 0 {
 		h.vigilUntil = in.env.Now() + timers.Vigil
 	}
-	if isSecond(&h.greeted, owner) {
-		// This leaves a serial of the run with the owners, so that a rollback shows even if no mail was lost.
-		// Any sooner, it could take the place of the lost store's.
-		in.answers.ack(in.env.Identity.Name, wire.Ref{}, in.owners.ways()...)
-		h.followTime()
-		in.stranded.resume()
+	if h.unconfirmed && slices.Contains(f.Cleared, h.allSerials()) && isSecond(&h.toldOfNothing, owner) {
+		h.forgotten = true
+		h.save()
 	}
+	h.noteGreeted(owner, way)
 	in.files.check(way)
+}
+
+// noteGreeted acknowledges the id zero, once two owners have answered. That leaves a serial of this run with them, so that
+// a rollback shows even if no mail was lost. Any sooner, it could take the place of the lost store's. Each owner is
+// told by itself, since one that was left to pass it on might not.
+func (h *History) noteGreeted(owner roster.Key, way Way) {
+	in := h.in
+	if slices.Contains(h.greeted, owner) {
+		return
+	}
+	h.greeted, h.unmarked = append(h.greeted, owner), append(h.unmarked, way)
+	if len(h.greeted) >= 2 {
+		in.answers.ack(in.env.Identity.Name, wire.Ref{}, h.unmarked...)
+		h.unmarked = nil
+		h.followTime()
+	}
 }
 
 // isSecond adds an owner to a list, and reports whether that makes two. One of any two is honest.

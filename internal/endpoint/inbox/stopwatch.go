@@ -30,7 +30,7 @@ func loadStopwatch(env *env.Env, key []byte) *stopwatch {
 	return &stopwatch{env: env, key: key, spent: stored.spent, stored: stored.spent}
 }
 
-// tick returns the time so far. It stores the next step before that is spent, or runs shorter than a step would never add up.
+// tick returns the time so far. It stores each second before it is spent, or shorter runs would never add up.
 func (w *stopwatch) tick() time.Duration {
 	now := w.env.Now()
 	if step := now - w.tickedAt; w.tickedAt != 0 && step <= 4*timers.HoldLook {
@@ -38,8 +38,9 @@ func (w *stopwatch) tick() time.Duration {
 	}
 	w.tickedAt = now
 	if w.spent >= w.stored {
-		w.stored = w.spent + timers.HoldLook
+		w.stored = w.spent + time.Second
 		record.Put(w.env.Store, w.key, &storedWait{w.stored})
+		w.env.Store.Sync(func() {})
 	}
 	return w.spent
 }
