@@ -148,8 +148,9 @@ func TestAMessageWithTheRelaysTimeCanStillBeLate(t *testing.T) {
 	cut := n.Confine(from)
 	stuck := from.Send(to, 100) // it is sealed and dated, since the link still seems to work
 	n.Run(second)
-	first := sim.BackUpAndRestart(from)
+	first := from.Snapshot()
 	from.Restore(backup)
+	n.Run(minute)
 	cut.Heal()
 	n.Run(sim.Soon)
 	n.AwaitReceived(minute, from.Send(to, 100))

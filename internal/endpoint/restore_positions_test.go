@@ -166,6 +166,7 @@ func TestStaleOwnersCannotMakeAReplacementUseOldPositions(t *testing.T) {
 				used := lastPlace(to)
 				to = breaks["replaced"](to, sim.Backup{})
 				n.Sever(to, current...)
+				n.Run(second) // a letter for the old key would need two owners' word before it is sealed again
 				n.AwaitReceived(2*minute, other.Send(to, 100))
 				if lastPlace(to) <= used {
 					t.Fatalf("the old phone had reached %d, and a new message is at %d", used, lastPlace(to))

@@ -121,7 +121,7 @@ func (s *server) inboxPosition(c *call, pos uint64, posName, idName string) (uin
 		return pos, s.device.CheckPosition(pos, c.query.Get(idName))
 	}
 	if c.query.Has(posName) || c.query.Has(idName) {
-		return 0, badRequest("give cursor or " + posName + ", not both")
+		return 0, badRequest("give cursor or %s, not both", posName)
 	}
 	return s.device.Resume(c.query.Get("cursor"))
 }

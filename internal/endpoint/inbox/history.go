@@ -26,8 +26,7 @@ type History struct {
 	// These list owners, by what they have said in this run.
 	greeted, toldOfFormer, toldOfNoFormer, toldOfNothing, toldOfTwin []roster.Key
 
-	unmarked   []Way // see noteGreeted
-	learnedNow bool  // it has found in this run that it went back
+	learnedNow bool // it has found in this run that it went back
 	// Until vigilUntil no owner counts as away. The lost store's last acks may still be at one owner alone.
 	vigilUntil time.Duration
 }
@@ -177,7 +176,7 @@ func (h *History) followTime() {
 		return
 	}
 	if h.leapDue {
-		h.in.leapPositions(h.refine(now), h.reusedLate)
+		h.in.leapPositions(wire.DateOf(now), h.reusedLate)
 		h.leapDue, h.reusedLate = false, false
 		h.save()
 	}
@@ -185,15 +184,6 @@ func (h *History) followTime() {
 		h.wariness, h.waryBefore, h.unconfirmed = dated, wire.DateOf(now.Add(timers.WaryMargin)), false
 		h.save()
 	}
-}
-
-// refine gives the relays' time a fraction of a second, which they do not say. Two stores that leap in one second must still differ.
-func (h *History) refine(agreed time.Time) wire.Date {
-	fraction := h.in.env.Host.Clock().Wall.Sub(agreed)
-	if fraction < 0 || fraction > 2*time.Second {
-		fraction = time.Duration(h.in.env.Chance.Int64N(int64(time.Second)))
-	}
-	return wire.DateOf(agreed.Add(fraction))
 }
 
 // beforePosition leaps by the device's own clock, if a message cannot wait for the relays' time. That clock may
@@ -260,24 +250,13 @@ func (in *Inbox) takeShown(way Way, f *wire.Shown) {
 		h.forgotten = true
 		h.save()
 	}
-	h.noteGreeted(owner, way)
-	in.files.check(way)
-}
-
-// noteGreeted acknowledges the id zero, once two owners have answered. That leaves a serial of this run with them, so that
-// a rollback shows even if no mail was lost. Any sooner, it could take the place of the lost store's. Each owner is
-// told by itself, since one that was left to pass it on might not.
-func (h *History) noteGreeted(owner roster.Key, way Way) {
-	in := h.in
-	if slices.Contains(h.greeted, owner) {
-		return
-	}
-	h.greeted, h.unmarked = append(h.greeted, owner), append(h.unmarked, way)
-	if len(h.greeted) >= 2 {
-		in.answers.ack(in.env.Identity.Name, wire.Ref{}, h.unmarked...)
-		h.unmarked = nil
+	if !slices.Contains(h.greeted, owner) {
+		h.greeted = append(h.greeted, owner)
+		// Each owner is given this start's mark by itself, since one that was left to pass it on might not.
+		in.answers.ack(in.env.Identity.Name, wire.Ref{ID: wire.MarkOf(in.serials.current)}, way)
 		h.followTime()
 	}
+	in.files.check(way)
 }
 
 // isSecond adds an owner to a list, and reports whether that makes two. One of any two is honest.
@@ -323,7 +302,7 @@ func (in *Inbox) believe(a *wire.Answer) (news bool) {
 	lacked, claimLacked := false, false
 	switch a.Kind {
 	case wire.Acked:
-		lacked = a.Ref.ID != wire.ID{} && !in.ledger.knows(a.From, a.Ref.ID)
+		lacked = !a.Ref.ID.IsMark() && !in.ledger.knows(a.From, a.Ref.ID)
 	case wire.Refused:
 		lacked = !in.ledger.refused(a.From, a.Ref)
 	default:

@@ -21,7 +21,7 @@ func TestARestartIsNoRollbackThoughTheOwnersShowItsAnswers(t *testing.T) {
 	for _, f := range envtest.Sent[*wire.Acknowledge](r.a.link) {
 		made = append(made, f.Answer)
 	}
-	r.Expect(len(made) == 2 && made[0].Ref.ID == wire.ID{} && made[0].Serial < made[1].Serial, "the answers are %v", made)
+	r.Expect(len(made) == 2 && made[0].Ref.ID.IsMark() && made[0].Serial < made[1].Serial, "the answers are %v", made)
 	r.restart()
 	r.a.says(&wire.Shown{Answers: made})
 	r.Expect(!r.in.History().Restored() && r.in.History().Breaks() == 0, "the device thinks that it went back")
@@ -58,9 +58,8 @@ func TestALeapIsKeptUntilAllThreeOwnersHaveClearedIt(t *testing.T) {
 	r.connect()
 	first := r.a.greeting().Leaps
 	r.a.says(&wire.Shown{Cleared: first})
-	r.Expect(r.a.answers(wire.ID{}) == nil, "the id zero was acknowledged on one owner's word")
+	r.Expect(r.a.answers(wire.MarkOf(r.a.greeting().Start)) != nil, "the start has left no mark")
 	r.b.says(&wire.Shown{Cleared: first})
-	r.Expect(r.a.answers(wire.ID{}) != nil, "the id zero was not acknowledged")
 	silent := r.c.path.Relay().Key
 	r.connect()
 	for _, o := range r.owners() {
@@ -136,7 +135,8 @@ func TestAFormerPhonesAckNeedsTwoOwnersAndTheAcksOfItsFiles(t *testing.T) {
 		"a false ack":      {owners: 3, counts: true, claim: true, forged: true, shown: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := start(t)
+			r := newRig(t)
+			r.connect()
 			r.a.says(&wire.Shown{Replaces: true})
 			r.Expect(r.in.History().Breaks() == 0, "one owner's word made it a replacement")
 			r.b.says(&wire.Shown{Replaces: true})

@@ -79,7 +79,7 @@ type Inbox struct {
 func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
 	in := &Inbox{
 		env: env, links: parts.Links, cards: parts.Cards, counts: parts.Counts, expiry: parts.Expiry, index: parts.Index, hooks: hooks,
-		ledger:   ledger{env.Store},
+		ledger:   newLedger(env.Store, env.Identity),
 		serials:  loadSerials(env.Store),
 		owners:   newOwners(env, parts.Links),
 		arrivals: newArrivals(env),

@@ -1,7 +1,13 @@
 package inbox
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"hash"
+
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -9,7 +15,23 @@ import (
 
 // A ledger is what the device has decided about each sender's mail. It is kept for good, and by the sender's name,
 // so that nobody can borrow another's id. An id hashes a salt that is not kept, so it says nothing of a deleted text.
-type ledger struct{ store host.Store }
+type ledger struct {
+	store host.Store
+	mac   hash.Hash // under a key that only this device has
+}
+
+func newLedger(store host.Store, own *card.Identity) ledger {
+	secret := sha256.Sum256(append([]byte("driftwood/3 known ids\x00"), own.Key.Seed()...))
+	return ledger{store, hmac.New(sha256.New, secret[:])}
+}
+
+// knownKey is short, since there is one for every message that the device has ever had. Nobody else can work it
+// out, so 80 bits need only rule out chance.
+func (l ledger) knownKey(from string, id wire.ID) []byte {
+	l.mac.Reset()
+	l.mac.Write(idKey(rows.KnownTable, from, id))
+	return l.mac.Sum([]byte{rows.KnownTable})[:1+10]
+}
 
 var present = []byte{1}
 
@@ -19,10 +41,10 @@ func idKey(table byte, from string, id wire.ID) []byte {
 
 // knows reports whether a message has been taken, by this store or by one before it.
 func (l ledger) knows(from string, id wire.ID) bool {
-	return l.store.Get(idKey(rows.KnownTable, from, id)) != nil
+	return l.store.Get(l.knownKey(from, id)) != nil
 }
 
-func (l ledger) note(from string, id wire.ID) { l.store.Put(idKey(rows.KnownTable, from, id), present) }
+func (l ledger) note(from string, id wire.ID) { l.store.Put(l.knownKey(from, id), present) }
 
 // passed reports whether later mail has ceased to wait for a message.
 func (l ledger) passed(from string, id wire.ID) bool {
@@ -100,8 +122,9 @@ func (l ledger) putCorrespondent(name string, v correspondent) {
 }
 
 // take moves on to a letter, and reports whether it is dated below one that was taken before. One that follows a letter
-// which came in time is in time too. No date above now is remembered, or a thief's could make all true mail late.
+// which came in time is in time too. No date well above now is remembered, or a thief's could make all true mail late.
 func (v *correspondent) take(l *wire.Letter, overtaken bool, now wire.Date) (late bool) {
+	now = now.Add(timers.DateMargin)
 	follows := !l.After.IsZero() && l.After.ID == v.last && !v.lastLate
 	late = overtaken || (l.Date < min(v.highest, now) && !follows)
 	v.highest, v.last, v.lastLate = max(v.highest, min(l.Date, now)), l.ID, late

@@ -44,8 +44,10 @@ type relay struct {
 	replied int // of the questions that it has been sent
 }
 
+func newRig(t *testing.T) *rig { return &rig{Rig: envtest.New(t, 1), t: t} }
+
 func start(t *testing.T) *rig {
-	r := &rig{Rig: envtest.New(t, 1), t: t}
+	r := newRig(t)
 	r.restart()
 	return r
 }

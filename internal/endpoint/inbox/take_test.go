@@ -127,7 +127,7 @@ func TestADateInTheFutureMakesNoLaterMailLate(t *testing.T) {
 	r := start(t)
 	bilal := r.writer("bilal")
 	r.a.says(bilal.writes("future", func(l *wire.Letter) { l.Date = l.Date.Add(1000 * second) }))
-	r.wait(10 * second)
+	r.wait(15 * second)
 	r.a.says(bilal.writes("one"))
 	r.has("future", "one")
 }

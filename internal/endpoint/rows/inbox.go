@@ -2,8 +2,8 @@ package rows
 
 // The inbox's tables of what it has decided. Package inbox declares their rows.
 const (
-	KnownTable         = 0x90 // name of a sender, and id of a message that has been taken
-	PassedOverTable    = 0x91 // the same, for one that later mail has ceased to wait for
+	KnownTable         = 0x90 // keyed hash of a sender's name and the id of a message that has been taken
+	PassedOverTable    = 0x91 // name of a sender, and id of a message that later mail has ceased to wait for
 	RefusedTable       = 0x92 // name of a sender, and ref of a letter that does not open
 	ClaimAnswerTable   = 0x93 // name of a sender, and id of a claim that another store has answered
 	CorrespondentTable = 0x94 // name of a sender

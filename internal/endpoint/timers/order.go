@@ -12,6 +12,8 @@ const (
 	LongestTurn = 2 * time.Minute
 	// An owner that has been overdue for AwayAfter in all is not waited for, until it has been prompt for BackAfter.
 	AwayAfter, BackAfter = 3 * time.Second, time.Minute
+	// DateMargin is how far ahead a true date may be. A sender adds some seconds after a break.
+	DateMargin = 6 * time.Second
 	// SlowestWant is the longest time between two requests for a letter that another names.
 	SlowestWant = 10 * time.Minute
 )

@@ -62,7 +62,7 @@ type Answer struct {
 	From  string // the name that wrote the message
 	To    string // the name that answers
 	ToKey KeyID  // the key that signs
-	// Ref is whole in a refusal. In the other kinds only its ID is set, and the zero id answers nothing.
+	// Ref is whole in a refusal. In the other kinds only its ID is set, and one that IsMark answers nothing.
 	Ref    Ref
 	Serial Serial
 	Day    Day

@@ -21,6 +21,16 @@ type (
 // stays the same however often the message is sealed. Claims have ids too, under another prefix.
 type ID [16]byte
 
+// MarkOf is the id that a device acknowledges at each start. It names no message. The ack leaves a serial of that run with
+// the owners, so that a rollback shows even if no mail was lost.
+func MarkOf(start StartID) (id ID) {
+	copy(id[len(id)-len(start):], start[:])
+	return id
+}
+
+// IsMark reports whether an id is a start's.
+func (id ID) IsMark() bool { return id == MarkOf(StartID(id[len(id)-len(StartID{}):])) }
+
 // A Date orders the letters from one name to another. It counts microseconds since 1970.
 type Date uint64
 

@@ -77,7 +77,7 @@ func (v *survey) ask(use func(*survey)) {
 
 func (v *survey) note(k *mailbox.Kept) {
 	a := &k.Answer
-	ofMessage := a.Kind == wire.Acked && a.Ref.ID != wire.ID{}
+	ofMessage := a.Kind == wire.Acked && !a.Ref.ID.IsMark()
 	if !ofMessage || a.ToKey != v.device.Key || !v.lost.Has(a.Serial) {
 		return
 	}
