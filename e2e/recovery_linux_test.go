@@ -1,13 +1,8 @@
 package e2e
 
-import (
-	"testing"
+import "testing"
 
-	"tideline.example/driftwood/internal/testkit/known"
-)
-
-func TestKnownAScriptMustDeclineARecoveryAddress(t *testing.T) {
-	known.Bug(t, "A script can start a network without a recovery address", "was started unasked")
+func TestAScriptMustDeclineARecoveryAddress(t *testing.T) {
 	n := newNetwork(t, programs(t), "amina")
 	successor := n.run("driftwood-root keygen --out s4.key" + unlocked)
 	if n.try("driftwood-root init --dir other --network other --successor "+successor+unlocked).status == 0 {

@@ -2,8 +2,9 @@ package e2e
 
 import "testing"
 
-// Two relays boot without their volumes while the third is off, and the sender is then lost.
-func TestMailSavedWithoutTheVolumesArrivesOnceTheyAreMounted(t *testing.T) {
+// Two relays boot without their volumes while the third is off, and the sender is then lost. These are no mount points,
+// so the relays take the empty folders for new disks.
+func TestMailSavedWithoutTheVolumesArrivesAfterAMerge(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, programs(t), "amina", "bilal")
 	amina := n.start("driftwood run --dir amina")
@@ -25,7 +26,7 @@ func TestMailSavedWithoutTheVolumesArrivesOnceTheyAreMounted(t *testing.T) {
 	amina.kill()
 	n.run("rm -r amina")
 
-	reboot("rm -r data; mv volume data")
+	reboot("mv data meanwhile; mv volume data; driftwood-relay merge --dir . meanwhile")
 	n.startRelay("c01-c")
 	n.start("driftwood run --dir bilal")
 	n.awaitInbox("bilal", "with the volumes", "without them")

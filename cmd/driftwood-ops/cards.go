@@ -31,6 +31,7 @@ type enrolCommand struct {
 	jsonFlag
 	Out      string   `default:"." placeholder:"DIR" help:"Write each NAME.pass here."`
 	Replace  bool     `help:"Give a known name to a new device. Its old device is cut off."`
+	Again    bool     `help:"With --replace, repeat a replacement that has written its pass. Its device keeps the name."`
 	Yes      bool     `help:"With --replace, do not ask about mail that waits for an old device."`
 	Trust    []string `placeholder:"KEY" help:"Enrol this key although a disowned enroller revoked or replaced it. May be repeated."`
 	Requests []string `arg:"" name:"request" help:"Request files, or folders of NAME.request files."`
@@ -75,7 +76,7 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 	if c.Replace {
 		e.Own = e.own
 	}
-	outcomes, err := e.Enrol(ctx, e.bundle, requests, desk.Leave{Replace: c.Replace, Trusted: trusted})
+	outcomes, err := e.Enrol(ctx, e.bundle, requests, desk.Leave{Replace: c.Replace, Again: c.Again, Trusted: trusted})
 	if err != nil {
 		return fmt.Errorf("nobody was enrolled:\n%w", err)
 	}

@@ -113,7 +113,7 @@ func (c *initCommand) Run() error {
 	if err := signer.CheckUnused(c.Dir); err != nil {
 		return err
 	}
-	if len(c.Recovery) == 0 && !c.NoRecovery && cli.Attended() {
+	if len(c.Recovery) == 0 && !c.NoRecovery {
 		return cli.Usagef("without --recovery URL, a thief of the root can keep a device for good, and adding one later takes the successors' keys: give one, or pass --no-recovery")
 	}
 	warn(warnings)

@@ -13,6 +13,7 @@ desk gave it the name with `--replace` within the hour, which is a command that 
 
 **Cost.** A list that mixes old requests with a replacement must be split.
 
-**What is left.** Within that hour the desk can't tell a rerun from a second theft.
+**The rest (N36).** Within that hour the desk could not tell a rerun from a second theft. Keys are in use once they have a pass, so the hour now holds only for a replacement that has given none.
+After that the same keys need `--again`. A command that gave its pass and exited with 1 says so.
 
 **Test.** `TestAKeyDoesNotReplaceItself`.

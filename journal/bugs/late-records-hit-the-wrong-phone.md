@@ -26,6 +26,8 @@ newest card. Records are now weighed oldest first (`TestADeskKeepsItsNewerRecord
 
 **What is left.** A revocation that reached only a relay that then went down is out of the desk's hands. If another desk enrols the name with
 the same serial meanwhile, they tie when that relay returns, and the new phone needs its request enrolled again. It is not wiped.
+That is N41, and is now a stated limit. Letting the card win the tie was tried in the model of names. In 3,285 states it finds a stolen invitation that is redeemed while its name is revoked, and
+still works after `revoke` has said that it is done. The tie loses nothing, so it stays.
 
 **Tests.** `TestARevocationThatFailedTwiceSparesTheNextPhone`, `TestWithdrawTakesBackACardThatReachedNobody`,
 `TestTheLoserOfARaceGivesWayWhenItIsRunAgain`, and the `Office` sequences.

@@ -1,4 +1,4 @@
-# A script can start a network without a recovery address (open)
+# A script can start a network without a recovery address (N20)
 
 Covers K40.
 
@@ -15,7 +15,6 @@ Covers K40.
 | Each device keeps the addresses of earlier rosters | The same: the thief's roster and an honest burn look alike to it. |
 | Refusing at the first `sign` | It stops the same scripts, and later, when the keys are already made. |
 
-**What is left.** Only a refusal, as at a terminal. It is one condition in `initCommand.Run`, but it stops every script that was written for 1.0.0 or 2.0.0 and starts a network without an address, drills included.
-Such a script would mostly get `--no-recovery`, and be no safer. It belongs in a major release. The runbook's command has `--recovery`.
+**Fix.** `init` refuses without `--recovery` or `--no-recovery`, in a script as at a terminal. That stops scripts which start a network without an address, and so it waited for a major release.
 
 **Test.** `e2e/recovery_linux_test.go`.

@@ -12,7 +12,8 @@ Covers what `trust-publish-outruns-the-mirror` left open.
 
 **Cost.** The first `publish` from a new folder fails while a mirror is down. So does a timer's, if it keeps no folder.
 
-**Open.** A folder that remembers only a roster from before the burn still passes it. Such a folder, the signer and the relays all agree, just as they do when nothing is wrong and the mirror is down.
-Refusing there would let one dead mirror stop every timer's renewal, and so the whole network within a week.
+**The rest (N24).** A folder that remembered only a roster from before the burn still passed it. Beside a silent mirror, such a folder now needs two relays in each of two cells, since
+a burned cell cannot hide its burn from another. A network of one cell therefore needs `--unchecked` while a mirror is down, and a timer's renewal fails there until the mirror is back.
+With every cell seized, what is seen is exactly what a sound network shows. That is a limit of the threat model.
 
-**Tests.** `ops/silentmirror_test.go`, which also shows what is open.
+**Tests.** `ops/silentmirror_test.go`.

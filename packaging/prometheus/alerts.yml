@@ -145,7 +145,7 @@ groups:
         annotations:
           summary: 'The live roster has changes that the monitor has not been told are yours.'
           action: >-
-            Read them with sudo -u driftwood driftwood-ops status --dir /var/lib/driftwood-monitor --roster /etc/driftwood/start.roster.
+            Read them with sudo -u driftwood-monitor driftwood-ops status --dir /var/lib/driftwood-monitor --roster /etc/driftwood/start.roster.
             Add --accept VERSION if they are yours, or follow "Lost root" in runbooks.md.
 
       - alert: DriftwoodRosterDatedAhead

@@ -55,7 +55,7 @@ func (c *prepareCmd) Run(ctx context.Context) error {
 	p.note(p.write("scenario.toml", string(text)))
 	p.note(p.write("passphrase", "these keys serve one test\n"))
 	successor := p.do("driftwood-root keygen --out successor.key" + unlocked)
-	fingerprint := p.do("driftwood-root init --dir root --network audit --successor %s"+unlocked, successor)
+	fingerprint := p.do("driftwood-root init --dir root --network audit --no-recovery --successor %s"+unlocked, successor)
 	p.note(p.write("fingerprint", fingerprint))
 	p.note(p.write(firstDesk+".public", p.do("driftwood-ops enroller --dir desk"+unlocked)))
 	for _, r := range s.relays() {

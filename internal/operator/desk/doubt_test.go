@@ -78,17 +78,21 @@ func TestAnOwnerThatTheOperatorDoesNotKnowConfirmsNothing(t *testing.T) {
 func TestAReplacementFailsWhileAnOwnerMayServeTheOldPhone(t *testing.T) {
 	s := newScene(t, 1)
 	line, next := s.isolate(s.home()[0]), s.newPhone()
-	for range 2 { // it is run again
-		outcomes, err := s.do(s.here, line, func(d *desk.Desk) ([]desk.Outcome, error) {
-			return d.Enrol(t.Context(), s.Bundle, []*card.Request{next.Identity.Public()}, desk.Leave{Replace: true})
+	replace := func(line func(*sim.Job), again bool) ([]desk.Outcome, error) {
+		return s.do(s.here, line, func(d *desk.Desk) ([]desk.Outcome, error) {
+			return d.Enrol(t.Context(), s.Bundle, []*card.Request{next.Identity.Public()}, desk.Leave{Replace: true, Again: again})
 		})
+	}
+	for _, again := range []bool{false, true} {
+		outcomes, err := replace(line, again)
 		s.want(err, desk.ErrServed)
 		if outcomes[0].Card == nil {
 			t.Error("the new phone gets no pass")
 		}
 	}
 	s.wantServed(s.first, true)
-	s.Must(s.replace(s.here, sim.Online, next))
+	_, err := replace(sim.Online, true)
+	s.Must(err)
 	s.wantServed(s.first, false)
 }
 

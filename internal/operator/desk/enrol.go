@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/card"
@@ -17,14 +18,15 @@ var ErrLost = errors.New("another desk gave out or revoked this name at the same
 
 // ErrSameKeys reports a replacement that would end nothing.
 var ErrSameKeys = errors.New("these are the keys that have the name already, so nothing would be replaced, and any copy of them would go on working: " +
-	"run driftwood init in an empty folder. To write their pass again, leave out --replace")
+	"run driftwood init in an empty folder. If you only mean to repeat the replacement that gave them the name, add --again")
 
-// rerunTime is for how long the same replacement again is taken for a command that was cut off.
+// rerunTime is for how long a replacement that gave no pass can be run again as it was.
 const rerunTime = time.Hour
 
 // Leave is what the operator allows an enrolment.
 type Leave struct {
 	Replace bool
+	Again   bool                // the replacement has been run before, so the name's holder may be the new device already
 	Trusted map[wire.KeyID]bool // keys that only void records have ended, and that are true all the same
 }
 
@@ -71,7 +73,7 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 				err = c.checkAccepted(c.roster)
 			}
 			if err == nil && leave.Replace {
-				err = c.noteReplacement(e, id)
+				err = c.noteReplacement(e, id, leave.Again)
 			}
 			if err != nil {
 				wrong.add(name, advise(err, id))
@@ -96,8 +98,30 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 		if result.Err == nil && leave.Replace {
 			result.Err = result.doubt()
 		}
+		if errors.Is(result.Err, ErrServed) {
+			result.Err = fmt.Errorf("%w. To repeat this command, add --again", result.Err)
+		}
+	}
+	if err := c.closeReplacements(names); err != nil {
+		return nil, err
 	}
 	return c.outcomes(names), nil
+}
+
+// closeReplacements comes before any pass is given. From then on the keys are in use, and may be stolen in their turn.
+func (c *command) closeReplacements(names []string) error {
+	isClosing := func(name string) bool { return c.results[name].Card != nil && c.entries[name].replaced != nil }
+	if !slices.ContainsFunc(names, isClosing) {
+		return nil
+	}
+	return c.transact(func(*ledger) error {
+		for _, name := range names {
+			if isClosing(name) {
+				c.entries[name].replaced = nil
+			}
+		}
+		return nil
+	})
 }
 
 // enrol returns the drafts that a request needs, and puts a new card on trial.
@@ -115,10 +139,11 @@ func (c *command) enrol(e *entry, request *card.Request, leave holder.Leave) ([]
 }
 
 // noteReplacement follows enrol, and refuses a key that held the name before the operator asked to replace it.
-func (c *command) noteReplacement(e *entry, id wire.KeyID) error {
+func (c *command) noteReplacement(e *entry, id wire.KeyID, again bool) error {
 	switch last := e.replaced; {
 	case !e.read(c.roster).Holds(id):
 		e.replaced = &replacement{by: id, at: c.Now()}
+	case again:
 	case last == nil || last.by != id || c.Now().Sub(last.at).Abs() > rerunTime:
 		return ErrSameKeys
 	}

@@ -28,7 +28,7 @@ type entry struct {
 	unconfirmed bool      // an owner has yet to confirm the records
 	inherited   *heritage // from a ledger of the first format
 
-	replaced *replacement // the last that Enrol was asked for
+	replaced *replacement // the last that Enrol was asked for, until it has given a pass
 }
 
 // A replacement tells a command that is run again from one that brings the old device's own keys.

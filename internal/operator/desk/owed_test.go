@@ -1,6 +1,7 @@
 package desk_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -271,11 +272,13 @@ func TestAKeyDoesNotReplaceItself(t *testing.T) {
 		t.Errorf("the invitation is spent: %+v", r)
 	}
 	last := s.replaced(s.here)
-	s.Must(s.replace(s.here, sim.Online, last)) // a command that was cut off is run again
-	s.Skip(2 * time.Hour)
-	if s.replace(s.here, sim.Online, last) == nil {
-		t.Error("a replacement replaced itself later")
+	if !errors.Is(s.replace(s.here, sim.Online, last), desk.ErrSameKeys) {
+		t.Error("a replacement that has its pass replaced itself")
 	}
+	_, err := s.do(s.here, sim.Online, func(d *desk.Desk) ([]desk.Outcome, error) {
+		return d.Enrol(t.Context(), s.Bundle, []*card.Request{last.Identity.Public()}, desk.Leave{Replace: true, Again: true})
+	})
+	s.Must(err)
 }
 
 func TestInvitingAgainDoesNotShortenAnInvitation(t *testing.T) {

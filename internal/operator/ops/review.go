@@ -49,17 +49,19 @@ func (c Client) Review(ctx context.Context, next, own *roster.Bundle, via ...str
 		vouched = true // it was published from here before
 	}
 	holdsOne := func(r RelayState) bool { return r.Status.Version > 0 }
-	vouched = vouched || asNext.witnessed(holdsOne) || review.isFirst(asNext)
+	cellsHeard := asNext.cellsWitnessing(holdsOne)
+	vouched = vouched || cellsHeard > 0 || review.isFirst(asNext)
 	if review.Live != nil && len(via) == 0 {
 		asLive := newSurvey(review.Live, reports, nil)
 		c.Memory.Reconcile(asLive)
 		review.Cautions = slices.Concat(review.Cautions, absentNewcomers(review.Live.Roster, asNext), spentFaults(asLive, next.Roster), givenUp(asLive, next.Roster))
-		vouched = vouched || asLive.witnessed(holdsOne)
+		cellsHeard = max(cellsHeard, asLive.cellsWitnessing(holdsOne))
+		vouched = vouched || cellsHeard > 0
 	}
 	if !vouched {
 		review.Unchecked = errors.New("no mirror, and no two relays of a cell, show which roster is live, so this one might undo it")
-	} else if url := review.unheardMirror(silent); url != "" {
-		review.Unchecked = fmt.Errorf("%s shows no roster, and this folder remembers none, so the relays that answer may have been burned", url)
+	} else if url := review.unheardMirror(silent, cellsHeard); url != "" {
+		review.Unchecked = fmt.Errorf("%s shows no roster, and the relays that answer may be hiding that they were burned", url)
 	} else if lead := asNext.DatedAhead(); lead > 0 {
 		review.Unchecked = fmt.Errorf("roster %d is dated %s ahead of the relays' clocks", next.Roster.Version, Span(lead))
 	}
@@ -67,9 +69,9 @@ func (c Client) Review(ctx context.Context, next, own *roster.Bundle, via ...str
 }
 
 // unheardMirror names a silent mirror of the live roster, if only it could show that the relays are hiding a burn.
-// A folder with a roster of its own goes on without one, since a mirror that is down must stop no renewal.
-func (r *Review) unheardMirror(silent []string) string {
-	if r.own != nil || r.Live == nil {
+// A folder with a roster of its own goes by two cells instead, since a burned cell cannot hide that from another.
+func (r *Review) unheardMirror(silent []string, cellsHeard int) string {
+	if r.Live == nil || (r.own != nil && cellsHeard > 1) {
 		return ""
 	}
 	for _, url := range webAddresses(r.Live) {
@@ -78,6 +80,17 @@ func (r *Review) unheardMirror(silent []string) string {
 		}
 	}
 	return ""
+}
+
+// cellsWitnessing counts the cells in which two relays, and so an honest one, say something.
+func (s *Survey) cellsWitnessing(says func(RelayState) bool) (cells int) {
+	for cell := range s.Bundle.Roster.Cells {
+		others := slices.DeleteFunc(slices.Clone(s.Seats(cell)), says)
+		if len(s.Seats(cell))-len(others) >= quorum {
+			cells++
+		}
+	}
+	return cells
 }
 
 // isFirst reports whether the network has had no roster yet, so that there is nothing to undo.
@@ -126,7 +139,8 @@ func (c Client) askForRosters(ctx context.Context, rosters *tracker, targets []t
 	}
 	answers, shown := make([]report, len(targets)), make([]*roster.Bundle, len(targets))
 	enough := func(succeeded []target) bool {
-		return 2*len(succeeded) > 3*len(next.Roster.Cells) && newcomers(succeeded, own) == newcomers(targets, own)
+		cells := len(next.Roster.Cells)
+		return 2*len(succeeded) > 3*cells && cellsWithQuorum(succeeded) >= min(cells, 2) && newcomers(succeeded, own) == newcomers(targets, own)
 	}
 	errs := c.fanOut(ctx, targets, enough, func(ctx context.Context, i int) error {
 		return c.visit(ctx, rosters, targets[i].Relay, false, func(s *session) (err error) {
@@ -149,6 +163,17 @@ func (c Client) askForRosters(ctx context.Context, rosters *tracker, targets []t
 		}
 	}
 	return reports, shown, silent, vouched
+}
+
+func cellsWithQuorum(targets []target) (cells int) {
+	relays := make(map[int]int)
+	for _, t := range targets {
+		relays[t.cell]++
+		if t.cell >= 0 && relays[t.cell] == quorum {
+			cells++
+		}
+	}
+	return cells
 }
 
 // newcomers counts the seated targets that had no seat in the operator's own roster.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/operator/ops"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
 )
@@ -37,21 +36,34 @@ func TestANewFolderDoesNotGoByRelaysAloneBesideASilentMirror(t *testing.T) {
 	}
 }
 
-func TestKnownAFolderThatIsBehindDoesNotUndoABurnBesideASilentMirror(t *testing.T) {
-	known.Bug(t, "A silent mirror shows `publish` nothing", "word is enough")
+func TestAFolderThatIsBehindDoesNotUndoABurnBesideASilentMirror(t *testing.T) {
 	if reviewBesideASilentMirror(t, true).Unchecked == nil {
 		t.Error("the seized relays' word is enough")
 	}
 }
 
-func TestKnownAMirrorThatHasLostItsRosterServesNoOlderOne(t *testing.T) {
-	known.Bug(t, "A mirror that loses both its files can go back", "serves the burned cell's roster")
+func TestAMirrorThatHasLostItsRosterGoesOnFromTheLiveOne(t *testing.T) {
 	n, _ := start(t, 1)
 	old := n.Bundle
 	n.Burn("c01-a", "c01-b", "c01-c")
 	mirror := ops.NewMirror(old)
 	mirror.Withhold()
-	if mirror.Offer(old.Bytes()); !mirror.Withholding() {
-		t.Error("on a stranger's word it serves the burned cell's roster")
+	for _, offered := range []*roster.Bundle{old, n.Bundle, old} { // anybody can bring the old one
+		mirror.Offer(offered.Bytes())
+	}
+	if served, _ := mirror.Current(); mirror.Withholding() || served.Sum() != n.Bundle.Sum() {
+		t.Error("it does not serve the live roster")
+	}
+}
+
+func TestASilentMirrorStopsNoRenewalThatTwoCellsBearOut(t *testing.T) {
+	n, c := start(t, 2)
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	live := n.Sign(func(r *roster.Roster) { r.Mirrors = []string{server.URL + "/r"} })
+	publish(t, c, live)
+	review, err := c.Review(t.Context(), n.Sign(func(*roster.Roster) {}), live)
+	if err != nil || review.Unchecked != nil {
+		t.Errorf("%+v, %v", review, err)
 	}
 }

@@ -15,8 +15,9 @@ import (
 //
 //   - Two relays of one cell vouch. The relay that was just replaced still counts in its cell, so a burn
 //     goes through while a cellmate is down, even if there is no other cell.
-//   - It has lost its store, both cellmates have offered, one of them has lost its records too, and there is no
-//     other cell. The third is all that is left. A replacement never goes by that alone: its operator can republish.
+//   - It has lost its store, both cellmates have offered, one of them has lost its records too, and no other cell
+//     has more to tell: there is none, or all its relays have offered. The third is all that is left.
+//     A replacement never goes by that alone: its operator can republish.
 //   - No seated relay can know, and relays that left earlier vouch.
 //   - A desk has offered on its operator's word that no other is left. It does so only if no cell can vouch, and adds
 //     all that the cell's relays still have. Desks of release 2.0.0 carry no such word, so every enroller's must offer.
@@ -90,9 +91,19 @@ func (w *witnesses) suffice(r *roster.Roster, home int, lost bool) bool {
 	case !lost && (ownCellVouches(mates, own) || slices.ContainsFunc(departures, leftSince)):
 		return true
 	case !allNew && !allBlank:
-		return mates.offered == 2 && lost && len(r.Cells) == 1
+		return mates.offered == 2 && lost && othersAllHeard(seated, home, departures, cell.Name)
 	}
 	return earlierWillDo(seated, departures)
+}
+
+// othersAllHeard reports whether every relay that sits in another cell, or is listed as having left one, has offered.
+func othersAllHeard(seated []tally, home int, departures []departure, homeName string) bool {
+	for cell, t := range seated {
+		if cell != home && t.offered < t.relays {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(departures, func(d departure) bool { return d.Cell != homeName && d.offered < d.relays })
 }
 
 // ownCellVouches reports whether two present or former relays of the cell vouch, and at most one that sat

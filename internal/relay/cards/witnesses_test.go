@@ -69,6 +69,14 @@ func TestOneCellmateCannotFillAStoreWhosePredecessorIsNoLongerListed(t *testing.
 	}
 	survivor := witnesses{offers: offers{mate: vouches, otherMate: blank}}
 	if !survivor.suffice(&alone, 0, true) || survivor.suffice(later, 0, true) {
-		t.Error("two lost stores must go by the third if, and only if, there is no other cell")
+		t.Error("two lost stores must go by the third if there is no other cell, and must wait for one that is silent")
+	}
+	survivor.offers[outsiders[0].Key], survivor.offers[outsiders[1].Key] = blank, blank
+	if survivor.suffice(later, 0, true) {
+		t.Error("they do not wait for the last relay of another cell")
+	}
+	survivor.offers[outsiders[2].Key] = blank
+	if !survivor.suffice(later, 0, true) || survivor.suffice(&withLeavers, 0, true) {
+		t.Error("they must go by the third once the other cell, and those that have left it, have nothing more to tell")
 	}
 }
