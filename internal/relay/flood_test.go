@@ -89,10 +89,12 @@ func TestAFloodedCellKeepsItsRateAndServesQuietSenders(t *testing.T) {
 		quiet, loud := others[0], others[1:1+senders]
 		recipients := slices.DeleteFunc(slices.Clone(others[1+senders:]), func(d *sim.Device) bool { return d.Home()[0] != to.Home()[0] })
 		uploads := 0
-		sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		sim.Tally(n, func(from, _ *world.Node, f wire.Frame) int {
 			switch f.(type) {
 			case *wire.Upload, *wire.Offer:
-				uploads++
+				if n.ByKey[from.Key] == nil { // a relay's Offer is a notice
+					uploads++
+				}
 			}
 			return 0
 		})

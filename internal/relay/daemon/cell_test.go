@@ -34,8 +34,11 @@ type cell struct {
 	seats     [3]*seat
 	sender    *card.Identity
 	card      *card.Card
-	box       *letter.Box
-	letters   []wire.Letter // a chain, as far as it has been sealed
+
+	recipient     *card.Identity
+	recipientCard *card.Card
+	box           *letter.Box
+	letters       []wire.Letter // a chain, as far as it has been sealed
 }
 
 type seat struct {
@@ -68,9 +71,9 @@ func newCell(t testing.TB) *cell {
 		return id, card.Issue("test", enroller, id.Public(), 1)
 	}
 	c.sender, c.card = enrol("amina")
-	_, recipient := enrol("bilal")
+	c.recipient, c.recipientCard = enrol("bilal")
 	var err error
-	c.box, err = letter.NewBox(c.sender, recipient, [32]byte{1})
+	c.box, err = letter.NewBox(c.sender, c.recipientCard, [32]byte{1})
 	must(t, err)
 	return c
 }

@@ -174,10 +174,12 @@ func TestDamageFoundWhileRunningIsSetAsideAndRefilled(t *testing.T) {
 		}
 		return nil
 	})))
-	conn := c.join(40)
+	c.join(40)
 	rotten.Store(true)
+	conn, err := victim.connect(c.recipient.Key)
+	must(t, err)
+	must(t, conn.Send(&wire.Hello{Card: c.recipientCard.Bytes()}, &wire.Prefer{})) // its mail is read from the disk
 	eventually(t, "the store is set aside", func() bool {
-		must(t, conn.Send(c.upload(20))) // a repeat is answered from the disk
 		aside, _ := disk.List(filepath.Join(victim.config.Dir, dataDir, asideDir))
 		return len(aside) == 1
 	})

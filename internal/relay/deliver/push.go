@@ -161,6 +161,10 @@ func (f *Feed) push(st *stream, e mailbox.Entry, asked bool) {
 	if l == nil || f.all.arrivingRef != e.Ref {
 		l = st.queue.Read(e.Ref)
 	}
+	if l == nil { // the store has found damage, and stops the relay after this turn
+		st.passed, st.asked = st.queue.Last(), nil
+		return
+	}
 	frame := &wire.Deliver{Letter: *l, Behind: st.queue.Behind(e)}
 	if f.opensBox(l) || (asked && st.wanted) {
 		frame.Card = e.Sender().Bytes()

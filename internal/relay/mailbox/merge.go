@@ -75,8 +75,12 @@ func (s *Store) finishMerge() {
 
 func mergeLetter(into, from host.Store, key, index []byte) {
 	bodyKey := inTable(node.LetterBodyTable, key)
+	body := from.Get(bodyKey)
+	if body == nil {
+		return // that store has found damage, which fails the merge
+	}
 	into.Put(key, index)
-	into.Put(bodyKey, from.Get(bodyKey))
+	into.Put(bodyKey, body)
 
 	// A mailbox that is set aside is offered to no other relay. This letter may not have been handed off yet,
 	// so the mailbox stays aside only if it was so in both stores.

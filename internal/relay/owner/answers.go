@@ -88,7 +88,11 @@ func (o *Owner) Settle(f *wire.Dispute) {
 		return
 	}
 	q := o.mail.Queue(place.To, place.From)
-	if e, held := q.Find(f.Ref); held && o.maySpendOnSignature() && !letter.Signed(e.Sender().Key, q.Read(f.Ref)) {
+	e, held := q.Find(f.Ref)
+	if !held || !o.maySpendOnSignature() {
+		return
+	}
+	if l := q.Read(f.Ref); l != nil && !letter.Signed(e.Sender().Key, l) {
 		o.mail.DropFalse(place)
 	}
 }

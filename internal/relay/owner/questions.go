@@ -43,13 +43,23 @@ func (o *Owner) ReplyToRecipient(to mailbox.Address, f *wire.Ask) *wire.Reply {
 		if e.Ref.Date >= f.Before {
 			return false
 		}
-		if !e.Void() && !slices.Contains(f.IDs, e.Ref.ID) && !slices.Contains(f.Done, e.Ref.ID) {
+		if o.mayBeTaken(e) && !slices.Contains(f.IDs, e.Ref.ID) && !slices.Contains(f.Done, e.Ref.ID) {
 			reply.Earlier = append(reply.Earlier, e.Ref)
 		}
 		looked++
 		return len(reply.Earlier) < wire.MaxEarlier && looked < earlierSearch
 	})
 	return reply
+}
+
+// mayBeTaken reports whether later mail should wait for a letter. A void one may yet be adopted, unless its card took
+// the name from the key that has it now, as a thief's does.
+func (o *Owner) mayBeTaken(e mailbox.Entry) bool {
+	if !e.Void() {
+		return true
+	}
+	holder := o.cards.View(e.Sender().Name).Holder
+	return holder == nil || !o.cards.CameAfter(e.Sender(), [8]byte(holder.Key[:]))
 }
 
 // answersTo lists the present key's answers to some ids, and the former keys' acks that count.
