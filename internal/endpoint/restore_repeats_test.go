@@ -339,6 +339,8 @@ func TestAnOutageDoesNotCountAsTheOwnersSilence(t *testing.T) {
 		return 0
 	})
 	sim.AwaitDelivered(n, from.Send(to, 100))
+	to.Kill()
+	to.Start() // so that the greeting shows a later answer than that ack
 	n.Run(sim.Soon)
 	toDevice := latestLink(to.Home()[0], to)
 	to.Restore(backup)

@@ -206,9 +206,15 @@ func (h *History) wary() bool {
 	return h.wariness == undated
 }
 
-// mayRepeat reports whether another store may have taken a letter's message.
+// mayRepeat reports whether another store may have taken a letter's message. A date in the future does not show when it was sealed.
 func (h *History) mayRepeat(l *wire.Letter) bool {
-	return h.Copied() || (h.wary() && (h.wariness == undated || l.Again || l.Date < h.waryBefore))
+	switch {
+	case h.Copied() || h.wariness == undated:
+		return true
+	case !h.wary():
+		return false
+	}
+	return l.Again || l.Date < h.waryBefore || l.Date > h.in.now().Add(timers.DateMargin)
 }
 
 // Greeting is for the Hello to an owner.
