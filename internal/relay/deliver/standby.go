@@ -198,17 +198,22 @@ func (f *Feed) sendNotice(st *stream, late wire.Ref) {
 	}
 }
 
-// chainStarts lists some letters that do not come straight behind their after. Each call searches another stretch of a long queue.
+// chainStarts lists letters that do not come straight behind their after, each with the next few of its chain.
+// Each call searches another stretch of a long queue.
 func (st *stream) chainStarts(most int) (starts []mailbox.Entry) {
 	from, before, looked := st.searched, st.searched, 0
 	st.searched = wire.Ref{}
+	left := 0 // of the present chain
 	st.queue.Each(from, func(e mailbox.Entry) bool {
 		if looked == skipsATurn || len(starts) == most {
 			st.searched = before
 			return false
 		}
-		if e.Ref != from && e.After != before && !e.Void() {
-			starts = append(starts, e)
+		if e.Ref != from && e.After != before {
+			left = refsANotice
+		}
+		if left > 0 && !e.Void() {
+			starts, left = append(starts, e), left-1
 		}
 		before, looked = e.Ref, looked+1
 		return true
