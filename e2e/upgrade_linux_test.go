@@ -272,12 +272,13 @@ func (u *upgrade) backUp(folder string) (restore func()) {
 	return func() { u.run("rm -r %[1]s && driftwood restore --dir %[1]s %[1]s.backup --passphrase-file passphrase && driftwood passphrase --dir %[1]s --none"+unlocked, folder) }
 }
 
-// A sender's old backup brings back mail that was delivered before the upgrade. No phone may show that
+// A sender's old backup brings back mail that was delivered before the upgrade, or after it. No phone may show that
 // again: not the one that took it, nor its own old backup, nor its replacement. By then every relay is new.
 func TestReleaseTakesOldBackupsAfterTheUpgrade(t *testing.T) {
 	recipients := []string{"steady", "rewound", "swapped"}
-	eachEarlierRelease(t, append(slices.Clone(recipients), "writer"), func(u *upgrade) {
-		for _, to := range recipients {
+	all := append(slices.Clone(recipients), "tardy") // which takes nothing before the upgrade
+	eachEarlierRelease(t, append(slices.Clone(all), "writer"), func(u *upgrade) {
+		for _, to := range all {
 			u.send("writer", to, 0, "--wait saved")
 			u.sendFile("writer", to, 100<<10, "saved")
 			u.send("writer", to, 0, "--wait saved")
@@ -299,7 +300,7 @@ func TestReleaseTakesOldBackupsAfterTheUpgrade(t *testing.T) {
 
 		u.changeRelaysOver()
 		u.run("rm -r writer && mkdir writer")
-		for _, to := range recipients {
+		for _, to := range all {
 			u.phones[to].programs = u.today
 			u.fetchMail(to)
 		}
@@ -309,13 +310,18 @@ func TestReleaseTakesOldBackupsAfterTheUpgrade(t *testing.T) {
 		}
 		restoreWriter()
 		restoreRecipient()
-		u.phones["swapped-new"] = &phone{}
-		u.replace("swapped", u.today)
+		for _, name := range []string{"swapped", "tardy"} {
+			u.phones[name+"-new"] = &phone{}
+			u.replace(name, u.today)
+			clear(u.sent[name])
+		}
 		clear(u.sent["rewound"])
-		clear(u.sent["swapped"])
-		returned := []string{"steady", "rewound", "swapped-new"}
-		u.upgrade(u.today, append(slices.Clone(returned), "writer")...)
-		for _, to := range recipients {
+		returned := []string{"steady", "rewound", "swapped-new", "tardy-new"}
+		for _, folder := range append(slices.Clone(returned), "writer") {
+			u.run("driftwood roster import --dir %s %s", folder, u.roster())
+			u.upgrade(u.today, folder)
+		}
+		for _, to := range all {
 			u.send("writer", to, 0, "--wait delivered")
 		}
 		u.awaitDelivered("writer")
