@@ -1,0 +1,96 @@
+package legacy_test
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/legacy"
+	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
+)
+
+// someAcks are more than one page holds.
+func someAcks(to string, count uint64) (acks []wire.LegacyAck) {
+	for i := range uint16(wire.MaxBatch + 10) {
+		acks = append(acks, wire.LegacyAck{To: to, Count: count})
+		binary.BigEndian.PutUint16(acks[i].Subject[:], i)
+	}
+	return acks
+}
+
+func convertedWith(acks []wire.LegacyAck, relays ...*sim.Relay) {
+	for _, r := range relays {
+		r.Kill()
+		r.Disk.Edit(func(store *world.Store) {
+			for _, ack := range acks {
+				legacy.KeepAck(store, ack)
+			}
+		})
+		r.Start()
+	}
+}
+
+func expectCounted(t *testing.T, acks []wire.LegacyAck, want uint64, relays ...*sim.Relay) {
+	t.Helper()
+	for _, r := range relays {
+		if slices.ContainsFunc(acks, func(a wire.LegacyAck) bool { return legacy.Counted(r.Disk.Table(), a) != want }) {
+			t.Errorf("%s does not count %d of each of the acks of %s", r.Name, want, acks[0].To)
+		}
+	}
+}
+
+func TestOldAcksOutliveEveryRelayThatHadThem(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	acks, others := someAcks(to.Name, 3), someAcks(from.Name, 5)
+	convertedWith(acks, to.Home()...)
+	convertedWith(others, from.Home()...)
+	for _, old := range to.Home() {
+		old.Destroy()
+		n.Burn(old)
+		n.Publish()
+		n.Run(time.Minute)
+	}
+	expectCounted(t, acks, 3, to.Home()...)
+
+	sim.AddHomeFor(n, to)
+	n.Publish()
+	n.Run(time.Minute)
+	expectCounted(t, acks, 3, to.Home()...)
+	if from.Home()[0] != to.Home()[0] {
+		expectCounted(t, others, 0, to.Home()...)
+	}
+}
+
+func TestOnlyWhatTwoRelaysGiveOfAnOldAckCounts(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 1})
+	home := to.Home()
+	convertedWith(someAcks(to.Name, 64), home[0])
+	n.Run(time.Minute)
+	expectCounted(t, someAcks(to.Name, 0), 0, home[1:]...)
+	convertedWith(someAcks(to.Name, 3), home[1])
+	n.Run(time.Minute)
+	expectCounted(t, someAcks(to.Name, 0), 3, home[1:]...)
+}
+
+func TestOldAcksAreReadOnlyOnce(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 1})
+	convertedWith(someAcks(to.Name, 3), to.Home()...)
+	n.Run(time.Minute)
+	offers := 0
+	n.Watch = func(_, _ *world.Node, frame wire.Frame) {
+		switch frame.(type) {
+		case *wire.LegacyAcks:
+			offers++
+		case *wire.WantLegacyAcks:
+			t.Error("a relay asks for them again")
+		}
+	}
+	to.Home()[0].Kill()
+	to.Home()[0].Start()
+	if n.Run(time.Minute); offers == 0 {
+		t.Error("none was offered")
+	}
+}
