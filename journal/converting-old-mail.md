@@ -37,6 +37,15 @@ never an old letter.
 An old count is not trusted where a trace is better. If the store took every letter up to some place within 170 days,
 and has no trace of this text, then a copy of the sender had used that place, and the text is shown.
 
+## What the tests on real programs found
+
+The first run that restored old backups showed a replacement phone a file that its predecessor had, in two ways.
+
+- Relays of 2.0.0 kept a file's ack with neither its claim nor its recipient's name, and I had meant to drop those. They
+  are now kept under no name, and the `Former` field gives each claim's old id.
+- A phone acknowledged an old claim only when a relay reminded it, so one that woke briefly never did. It now does so as
+  it takes the letter.
+
 ## Options that lost
 
 - **Both layers in one device.** 21,000 frozen lines, and two networks on each relay.
@@ -60,9 +69,7 @@ commands now talk to an old daemon until the hour.
 
 1. A sender's backup may hold a message that had no card yet. If the lost store delivered it before the upgrade, and
    the recipient has since been replaced or gone back, it is shown again, under its old id.
-2. Relays of 2.0.0 kept acks of files without their claims, and those are dropped. A replacement phone is shown a
-   message with such a file again, if its sender never heard of the delivery.
-3. Old letters are ordered by their senders' clocks. If a sender was restored on a slow clock, and mail of both
+2. Old letters are ordered by their senders' clocks. If a sender was restored on a slow clock, and mail of both
    its stores still waits at the upgrade, the later store's comes first.
-4. No verdict waits for old acks to be copied. A cell that is burned whole within seconds of the upgrade can lose
+3. No verdict waits for old acks to be copied. A cell that is burned whole within seconds of the upgrade can lose
    them, which costs a repeat as in 1.

@@ -89,9 +89,11 @@ func (f Folder) Outline() (Outline, error) {
 		return Outline{}, err
 	}
 	switch {
+	case h.record != nil && h.record.Converting:
+		return h.outlineFirstRelease()
 	case !f.has(cardFile):
 		return Outline{}, fmt.Errorf("%s: %w", f.Dir, ErrNotJoined)
-	case h.record == nil || h.record.Converting:
+	case h.record == nil:
 		return h.outlineFirstRelease()
 	}
 	if h.key, err = h.record.open(f.Secret); err != nil {

@@ -20,6 +20,8 @@ type Legacy interface {
 	// Take decides on such a letter in its turn, in the transaction that stores its id. It may change m. Unless the
 	// letter must wait, the inbox also notes and acknowledges the ids that it returns.
 	Take(l *wire.Letter, from *card.Card, m *rows.Message, evidence Evidence) (verdict Verdict, alsoAck []wire.ID)
+	// ClaimedAs is the id that the claims of a converted letter's message bear in place of the letter's own.
+	ClaimedAs(l *wire.Letter, from *card.Card) wire.ID
 	// Knows reports whether an earlier release took the message that a claim names.
 	Knows(from string, id wire.ID) bool
 }

@@ -203,6 +203,23 @@ func (c *conversion) sealings(m *waiting) (all []sealing, toKey wire.KeyID) {
 	return all[:min(len(all), mostSealings)], toKey
 }
 
+// oldClaims lists the old ids of a message's claims. They cover the recipient's key, which a segment still has.
+func (c *conversion) oldClaims(m *waiting) (ids []wire.ID) {
+	e, segments := m.enclosure, c.streamTo(m.Peer).segments
+	if e == nil || e.place.Number == 0 {
+		return nil
+	}
+	at := slices.IndexFunc(segments, func(seg outSegment) bool { return seg.header.ToKey == e.toKey })
+	if at < 0 {
+		return nil
+	}
+	for _, blob := range m.Fields.Blobs() {
+		claim := old.Claim{From: c.Key, To: m.Peer, ToKey: e.toKey, Recipient: segments[at].recipient, Blob: blob, Place: e.place}
+		ids = append(ids, claim.OldID())
+	}
+	return ids
+}
+
 func (c *conversion) convert(m *waiting) {
 	text, whole := c.text(m)
 	if !whole { // its old letter may still arrive
@@ -221,6 +238,7 @@ func (c *conversion) convert(m *waiting) {
 	written.Body = text
 	f := former{id: m.ID, salt: m.Salt, fingerprint: fingerprintOf(c.Key, &written), joined: m.letters() > 1}
 	f.sealings, to.ToKey = c.sealings(m)
+	f.claims = c.oldClaims(m)
 
 	// The outbox marks a break by itself, until the name has acknowledged newer mail.
 	to.Message = m.Message

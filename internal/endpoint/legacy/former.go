@@ -21,6 +21,7 @@ type former struct {
 	fingerprint wire.ID
 	joined      bool      // the body had several letters, and the conversion has made a blob of it
 	sealings    []sealing // the latest first; its claims were made for that one
+	claims      []wire.ID // their old ids, one for each blob, if they were made
 }
 
 // A sealing is where a message's last letter once was.
@@ -38,6 +39,7 @@ func (f *former) Code(c *wire.Coder) {
 	c.Fixed(f.fingerprint[:])
 	c.Flags(&f.joined)
 	wire.List(c, &f.sealings, mostSealings, func(s *sealing, c *wire.Coder) { s.place.Code(c); s.run.Code(c) })
+	wire.List(c, &f.claims, label.MaxAttachments+1, func(id *wire.ID, c *wire.Coder) { c.Fixed(id[:]) })
 }
 
 func formerIn(fields label.Fields) (f former, found bool) {

@@ -110,6 +110,15 @@ func (r *Reader) Open(l *wire.Letter, sender *card.Card) (rows.Message, error) {
 	return o.message, nil
 }
 
+// ClaimedAs is the id that the old claims of a converted letter's message bear.
+func (r *Reader) ClaimedAs(l *wire.Letter, sender *card.Card) wire.ID {
+	o, err := r.open(l, sender)
+	if err != nil {
+		return l.ID
+	}
+	return o.place.ID()
+}
+
 // before is the place of the letter before, if there is one.
 func (o *opened) before() (p old.Place, exists bool) {
 	if o.place.Number > 1 {
@@ -143,19 +152,22 @@ func (r *Reader) AskAbout(l *wire.Letter, sender *card.Card, m *rows.Message) (i
 	for _, s := range f.sealings {
 		ids = append(ids, r.expect(s.place.Segment.ID()), r.expect(old.RunID(sender.Key, s.run)))
 	}
-	for _, blob := range f.asWritten(m).Fields.Blobs() {
-		for _, id := range claimIDs(l, sender.Key, &f, blob) {
+	for i, blob := range f.asWritten(m).Fields.Blobs() {
+		for _, id := range f.claimIDs(l, sender.Key, i, blob) {
 			ids = append(ids, r.expect(id))
 		}
 	}
 	return ids
 }
 
-// claimIDs lists those that a resent message's blob has had.
-func claimIDs(l *wire.Letter, sender roster.Key, f *former, blob wire.Blob) []wire.ID {
+// claimIDs lists those that the claims on one of a resent message's blobs have had.
+func (f *former) claimIDs(l *wire.Letter, sender roster.Key, index int, blob wire.Blob) []wire.ID {
 	ids := []wire.ID{letter.ClaimID(sender, l.ID, blob)}
 	if len(f.sealings) > 0 {
 		ids = append(ids, letter.ClaimID(sender, f.sealings[0].place.ID(), blob))
+	}
+	if index < len(f.claims) {
+		ids = append(ids, f.claims[index])
 	}
 	return ids
 }
@@ -224,10 +236,13 @@ func (r *Reader) predecessorHad(l *wire.Letter, sender roster.Key, written *rows
 	hadLetter := ev.Formers(f.fingerprint) || slices.ContainsFunc(f.sealings, func(s sealing) bool {
 		return r.agreed(s.place.Segment.ID(), formerKeys) >= uint64(s.place.Number) || r.agreed(old.RunID(sender, s.run), formerKeys) >= s.run.Letters
 	})
-	lacked := func(blob wire.Blob) bool {
-		return !slices.ContainsFunc(claimIDs(l, sender, f, blob), func(id wire.ID) bool { return ev.Formers(id) || r.agreed(id, formerKeys) > 0 })
+	acked := func(id wire.ID) bool { return ev.Formers(id) || r.agreed(id, formerKeys) > 0 }
+	for i, blob := range written.Fields.Blobs() {
+		if !slices.ContainsFunc(f.claimIDs(l, sender, i, blob), acked) {
+			return false
+		}
 	}
-	return hadLetter && !slices.ContainsFunc(written.Fields.Blobs(), lacked)
+	return hadLetter
 }
 
 func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Message, ev inbox.Evidence) (v inbox.Verdict, alsoAck []wire.ID) {

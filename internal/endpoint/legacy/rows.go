@@ -67,11 +67,12 @@ func (v *streamRow) Code(c *wire.Coder) {
 
 // An outSegmentRow is a segment as its sender knew it.
 type outSegmentRow struct {
-	key     letterKey
-	sealed  bool // otherwise it waited for a card, and the rest is empty
-	header  old.Header
-	id      old.Segment
-	guarded int // so many of its letters had guards
+	key       letterKey
+	sealed    bool // otherwise it waited for a card, and the rest is empty
+	header    old.Header
+	id        old.Segment
+	recipient roster.Key
+	guarded   int // so many of its letters had guards
 }
 
 func (v *outSegmentRow) Code(c *wire.Coder) {
@@ -82,13 +83,12 @@ func (v *outSegmentRow) Code(c *wire.Coder) {
 	}
 	var acked int
 	var token [16]byte
-	var recipient roster.Key
 	v.header.Code(c)
 	c.Fixed(v.id[:])
 	wire.Int(c, &acked, old.MaxNumber)
 	c.Fixed(token[:])
 	if c.More() {
-		c.Fixed(recipient[:])
+		c.Fixed(v.recipient[:])
 	}
 	if c.More() {
 		wire.Int(c, &v.guarded, old.MaxNumber)
@@ -114,6 +114,7 @@ func (v *retiredRow) Code(c *wire.Coder) {
 type enclosureRow struct {
 	claims []claimState // one for each of the message's blobs, which the reader must make first
 	place  old.Place    // that the claims named; its number is 0 if the letter had not left
+	toKey  wire.KeyID
 
 	// Once the letter was delivered, its text moved here.
 	delivered bool
@@ -134,9 +135,8 @@ func (v *enclosureRow) Code(c *wire.Coder) {
 		v.vouched = v.vouched && v.claims[i].saved
 	}
 	var last uint64
-	var toKey wire.KeyID
 	c.Uint(&last)
-	c.Fixed(toKey[:])
+	c.Fixed(v.toKey[:])
 	c.Fixed(v.place.Segment[:])
 	wire.Int(c, &v.place.Number, old.MaxNumber)
 	if last == 0 {

@@ -49,13 +49,14 @@ func (v *Claim) Wrap(from Sender) *wire.Claim {
 	}
 }
 
-// SignedText is what the sender signed.
-func (v *Claim) SignedText() []byte {
+func (v *Claim) content() []byte {
 	terms := *v
 	terms.Sig = wire.Signature{}
-	content := sha256.Sum256(wire.Marshal([]byte("driftwood/2 claim\x00"), &terms))
-	return append([]byte("driftwood/2 claim signed\x00"), content[:]...)
+	return new(sha256.Sum256(wire.Marshal([]byte("driftwood/2 claim\x00"), &terms)))[:]
 }
+
+// OldID is what the old releases called the claim. Relays of 2.0.0 kept nothing else of one that was acknowledged.
+func (v *Claim) OldID() wire.ID { return wire.ID(v.content()) }
 
 // ClaimSigned reports whether a converted claim holds one that the key signed, and nothing else.
 func ClaimSigned(key roster.Key, c *wire.Claim) bool {
@@ -65,5 +66,5 @@ func ClaimSigned(key roster.Key, c *wire.Claim) bool {
 		return false
 	}
 	exact := bytes.Equal(wire.Marshal(nil, old.Wrap(from)), wire.Marshal(nil, c))
-	return exact && curve.Verify(from.Key, old.SignedText(), c.Sig[:])
+	return exact && curve.Verify(from.Key, append([]byte("driftwood/2 claim signed\x00"), old.content()...), c.Sig[:])
 }

@@ -3,8 +3,8 @@ package wire
 // A LegacyAck is what is left of an ack of release 2.1.0 or earlier. Nothing proves it, so it counts only
 // when two relays of one cell give the same. It keeps a restored or replaced phone from showing old mail again.
 type LegacyAck struct {
-	To      string
-	Subject ID // of a segment, a run or a claim; see package legacy
+	To      string // empty for a claim whose ack a relay of 2.0.0 kept, since that did not note the name
+	Subject ID     // of a segment, a run or a claim; see package legacy
 	ToKey   KeyID
 	From    string // set only for the last segments of a pair, which show a restored phone what it has lost
 	Count   uint64 // of the letters that were acknowledged; 1 for a claim

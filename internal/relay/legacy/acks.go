@@ -96,21 +96,19 @@ func (a *Acks) Show(c *mesh.Contact, f *wire.Ask) {
 	if !a.any {
 		return
 	}
-	var page wire.LegacyAcks
+	var found []wire.LegacyAck
 	for _, id := range f.IDs {
-		a.node.Store.Scan(append(namePrefix(f.To), id[:]...), nil, func(key, value []byte) bool {
-			if ack := readAck(key, value); ack.Count > 0 {
-				page.Items = append(page.Items, ack)
-			}
-			return len(page.Items) < wire.MaxBatch
-		})
-		if len(page.Items) == wire.MaxBatch {
-			c.Send(&wire.LegacyAcks{Items: page.Items})
-			page.Items = nil
+		for _, name := range []string{f.To, ""} {
+			a.node.Store.Scan(append(namePrefix(name), id[:]...), nil, func(key, value []byte) bool {
+				if ack := readAck(key, value); ack.Count > 0 {
+					found = append(found, ack)
+				}
+				return true
+			})
 		}
 	}
-	if len(page.Items) > 0 {
-		c.Send(&page)
+	for page := range slices.Chunk(found, wire.MaxBatch) {
+		c.Send(&wire.LegacyAcks{Items: page})
 	}
 }
 

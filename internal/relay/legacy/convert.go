@@ -46,6 +46,7 @@ func Convert(into, from host.Store, note stamps.Note) (*merge.Merge, error) {
 		merge.Pass{Prefix: []byte{claimTable}, Take: c.takeClaim},
 		merge.Pass{Prefix: []byte{trimmedAckTable}, Take: c.takeTrimmedAck},
 		merge.Pass{Prefix: []byte{claimAckTable}, Take: c.takeClaimAck},
+		merge.Pass{Prefix: []byte{namelessAckTable}, Take: c.takeNamelessAck},
 	)
 	return m, record.Claim(into, node.StoreFormat)
 }
@@ -60,7 +61,7 @@ func isEmpty(store host.Store, table byte) bool {
 }
 
 // oldTables lists those whose rows are not copied as they are, and the format's row.
-var oldTables = uselessTables + string([]byte{0, segmentTable, headerTable, letterTable, claimTable, countedAckTable, trimmedAckTable, claimAckTable})
+var oldTables = uselessTables + string([]byte{0, segmentTable, headerTable, letterTable, claimTable, countedAckTable, trimmedAckTable, claimAckTable, namelessAckTable})
 
 func (c *conversion) takePlainRow(key, value []byte) {
 	switch {
@@ -144,4 +145,9 @@ func (c *conversion) takeClaimAck(_, value []byte) {
 	if ack.counts {
 		keepAck(c.into, wire.LegacyAck{To: ack.To, Subject: letter.ClaimID(ack.From, ack.Place.ID(), ack.Blob), ToKey: ack.ToKey, Count: 1})
 	}
+}
+
+// takeNamelessAck reads a row that starts with the claim's old id.
+func (c *conversion) takeNamelessAck(_, value []byte) {
+	keepAck(c.into, wire.LegacyAck{Subject: wire.ID(value), Count: 1})
 }

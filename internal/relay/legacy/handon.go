@@ -69,7 +69,7 @@ func (a *Acks) HandOn(p *mesh.Peer, f *wire.WantLegacyAcks) {
 		page := &wire.LegacyAcks{Edition: f.Edition, Next: f.Next}
 		full := func(read int) bool { return read >= rowsAPage || len(page.Items) == wire.MaxBatch }
 		for read := 0; page.Next != nil && !full(read); {
-			from, name := page.Next, ""
+			from, name := page.Next, "?" // which is nobody's
 			page.Next = nil
 			a.node.Store.Scan([]byte{node.LegacyAckTable}, from, func(key, value []byte) bool {
 				if full(read) {
@@ -78,7 +78,7 @@ func (a *Acks) HandOn(p *mesh.Peer, f *wire.WantLegacyAcks) {
 				}
 				read++
 				ack := readAck(key, value)
-				if ack.To != name && a.node.Roster().Home(ack.To) != cell {
+				if ack.To != name && a.homeOf(ack.To) != cell {
 					page.Next = afterName(ack.To)
 					return false
 				}
@@ -91,6 +91,14 @@ func (a *Acks) HandOn(p *mesh.Peer, f *wire.WantLegacyAcks) {
 		}
 		c.Send(page)
 	})
+}
+
+// homeOf is this relay's own cell for the acks that have no name.
+func (a *Acks) homeOf(name string) (cell int) {
+	if name == "" {
+		return a.node.Cell()
+	}
+	return a.node.Roster().Home(name)
 }
 
 // afterName is above the keys of all a name's rows, and below those of the next. No name has a byte of 0xff.
@@ -115,7 +123,7 @@ func (a *Acks) TakePage(c *mesh.Contact, f *wire.LegacyAcks) {
 			return
 		}
 		for _, ack := range f.Items {
-			if roster.CheckName(ack.To) == nil && a.takeWord(relay, ack) {
+			if (ack.To == "" || roster.CheckName(ack.To) == nil) && a.takeWord(relay, ack) {
 				had.rows++
 			}
 		}

@@ -14,16 +14,17 @@ const Format = 1
 
 // The tables that only those stores have, each with what names a row.
 const (
-	segmentTable    = 'c' // segment
-	headerTable     = 'h' // hash of the pair, index and segment
-	letterTable     = 'l' // as for a header, and number
-	claimTable      = 'b' // claim
-	countedAckTable = 'z' // segment whose ack rose after its recipient had lost the name
-	trimmedAckTable = 'E' // recipient's name, and a segment that was delivered
-	claimAckTable   = 'n' // recipient's name, and claim
+	segmentTable     = 'c' // segment
+	headerTable      = 'h' // hash of the pair, index and segment
+	letterTable      = 'l' // as for a header, and number
+	claimTable       = 'b' // claim
+	countedAckTable  = 'z' // segment whose ack rose after its recipient had lost the name
+	trimmedAckTable  = 'E' // recipient's name, and a segment that was delivered
+	claimAckTable    = 'n' // recipient's name, and claim
+	namelessAckTable = 'm' // the starts of a sender's key and of a claim; only 2.0.0 wrote it
 
-	// These held device's stamps, words on acks that did not count, and indexes of the tables above.
-	uselessTables = "dwmeo"
+	// These held devices' stamps, words on acks that did not count, and indexes of the tables above.
+	uselessTables = "dweo"
 )
 
 // A segmentRow is the start of one. The rest served only the old relay's scheduling.
