@@ -163,13 +163,6 @@ func (c *wiredCell) upload(from, to *benchDevice, number int) (*wire.Upload, *wi
 	return f, ack
 }
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func cpuTime() time.Duration {
 	var usage syscall.Rusage
 	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -313,18 +312,10 @@ func TestARelayDestroyedBeforeItsBurnIsNotNeededOrDialled(t *testing.T) {
 	n.AwaitReceived(sim.Soon, from.Send(to, 100))
 }
 
-// The recipient has long been turning down the later letters when the lost ones come again.
-func TestMailBehindLostLettersMovesAsSoonAsTheyComeAgain(t *testing.T) {
+// The later letters can be saved only behind the lost ones, so the sender brings those again first.
+func TestMailBehindLostLettersIsSavedOnlyWithThem(t *testing.T) {
 	for _, c := range []struct{ lost, down int }{{7, 0}, {7, 1}, {7, 2}, {64, 0}, {64, 1}, {64, 2}} {
 		n, from, to := sim.Script(t, sim.Config{Cells: 2})
-		offersSaved := false
-		from.Kill()
-		from.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
-			if offer, ok := f.(*wire.Offer); !ok || offer.Nonce == 0 || offersSaved {
-				l.Send(f)
-			}
-		}}).Layer
-		from.Start()
 		to.Kill()
 		messages := sim.SendSome(from, to, c.lost, 100)
 		n.AwaitSaved(sim.Soon, messages...)
@@ -332,17 +323,14 @@ func TestMailBehindLostLettersMovesAsSoonAsTheyComeAgain(t *testing.T) {
 		for _, r := range to.Home() {
 			r.LoseDisk()
 		}
-		for _, r := range to.Home() {
-			r.Start()
-		}
+		startAll(to.Home())
 		n.Run(minute)
 		messages = append(messages, sim.SendSome(from, to, 70, 100)...)
 		n.AwaitSaved(minute, messages...)
+		from.Destroy()
 		to.Start()
-		n.Run(20 * minute)
+		n.Await("the recipient to connect", sim.Soon, func() bool { return len(to.Status().Connected) == 3 })
 		to.Home()[c.down].Kill()
-		offersSaved = true
-		n.Await("the lost letters to come again", 20*minute, func() bool { return len(messages[0].Letters[0].On) > 0 || messages[0].Received })
 		n.AwaitReceived(2*second, messages...)
 	}
 }

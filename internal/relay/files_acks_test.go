@@ -28,6 +28,19 @@ func takePhoto(t *testing.T) takenPhoto {
 	return takenPhoto{n, from, to, photo, sim.Steal(n, to)}
 }
 
+// readPhoto has the recipient itself acknowledge the message, and leave the file for later.
+func readPhoto(t *testing.T) takenPhoto {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2, Life: 20 * day})
+	to.SetFetchLimit(1)
+	photo := from.SendFile(to, sim.PhotoSize)
+	n.AwaitSaved(sim.Soon, photo)
+	sim.AwaitDelivered(n, from.Send(to, 100)) // a mailbox's newest ack is kept for good
+	n.Run(sim.Soon)
+	from.Destroy()
+	to.Kill()
+	return takenPhoto{Network: n, from: from, to: to, photo: photo}
+}
+
 func (p takenPhoto) answer(kind wire.AnswerKind, ref wire.Ref) {
 	f := p.thief.Ack(p.from.Card.Name, ref)
 	f.Answer.Kind, f.Tags = kind, wire.Tags{}
@@ -92,9 +105,7 @@ func TestAFileWhoseLetterWasRefusedIsGivenUpAfterThreeDays(t *testing.T) {
 }
 
 func TestAFileOutlastsTheLifeOfItsMessagesAck(t *testing.T) {
-	p := takePhoto(t)
-	p.answer(wire.Acked, p.letter())
-	p.answer(wire.Acked, wire.Ref{ID: wire.ID{1}}) // a mailbox's newest ack would be kept anyway
+	p := readPhoto(t)
 	for range 4 {
 		p.Skip(10 * day)
 		p.Renew()
@@ -109,6 +120,8 @@ func TestAFileOutlastsTheLifeOfItsMessagesAck(t *testing.T) {
 	if p.keepers() != 3 {
 		t.Errorf("%d of the new owners have the file", p.keepers())
 	}
+	p.to.Start()
+	sim.AwaitFiles(p.Network, 2*minute, p.photo)
 }
 
 func TestAnOwnerThatMissedAFilesAcksIsShownThem(t *testing.T) {
@@ -123,8 +136,7 @@ func TestAnOwnerThatMissedAFilesAcksIsShownThem(t *testing.T) {
 
 // A lost store may stand in for a volume that is not mounted, whose return hides all that it took.
 func TestAFileThatIsHandedOffOnlyToLostStoresIsNotSettled(t *testing.T) {
-	p := takePhoto(t)
-	p.answer(wire.Acked, p.letter())
+	p := readPhoto(t)
 	old := p.to.Home()
 	p.RetireCell(old[0].Cell)
 	for _, r := range p.to.Home() {

@@ -165,7 +165,10 @@ func TestMailDeliveredFromAStandInDoesNotComeBackWithTheVolume(t *testing.T) {
 	sim.AwaitDelivered(n, messages[4])
 	n.Run(minute)
 	home[0].Remount()
-	if len(home[0].Rows) > 0 {
+	n.Confine(home[0]) // so that nobody can show it the acks again
+	home[0].Start()
+	n.Run(2 * second)
+	if len(home[0].Rows) > 0 || home[0].Status().Queued > 0 {
 		t.Errorf("%d delivered letters are on the volume", len(home[0].Rows))
 	}
 }
