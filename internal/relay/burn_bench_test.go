@@ -73,7 +73,7 @@ func (r *liveRelay) start(b *testing.B) {
 		r.machine, err = New(Config{Host: h, Store: r.store, Files: blobdir.Dir{FS: vfs.Default, Path: b.TempDir()}, Vault: r.vault, Key: r.key})
 		return r.machine, err
 	}))
-	go r.loop.Serve(r.listener)
+	r.loop.Serve(r.listener)
 }
 
 func (r *liveRelay) stop(b *testing.B) {
@@ -105,12 +105,16 @@ func (r *liveRelay) countAnswers() (count int) {
 }
 
 // awaitAll returns when something holds of every relay's status, and says how long the slowest status took meanwhile.
-func awaitAll(relays []*liveRelay, holds func(wire.Status) bool) (longestTurn time.Duration) {
-	for done := false; !done; time.Sleep(5 * time.Millisecond) {
+func awaitAll(b *testing.B, limit time.Duration, relays []*liveRelay, holds func(wire.Status) bool) (longestTurn time.Duration) {
+	for began, done := time.Now(), false; !done; time.Sleep(5 * time.Millisecond) {
 		done = true
 		for _, r := range relays {
 			asked := time.Now()
-			done = holds(r.status()) && done
+			status := r.status()
+			done = done && holds(status)
+			if !holds(status) && time.Since(began) > limit {
+				b.Fatalf("after %v %s says %+v", limit, r.seat.Name, status)
+			}
 			longestTurn = max(longestTurn, time.Since(asked))
 		}
 	}
@@ -146,7 +150,7 @@ func benchmarkBurn(b *testing.B, kind string) {
 	}
 	burned, mates, stayers := relays[0], relays[1:3], relays[1:]
 	copied := func(s wire.Status) bool { return s.Settled && !s.LacksRecords && len(s.CopyingAnswers) == 0 }
-	awaitAll(relays[:3], func(s wire.Status) bool { return s.Settled })
+	awaitAll(b, 10*time.Second, relays[:3], func(s wire.Status) bool { return s.Settled })
 	burned.stop(b)
 
 	keepers := mates
@@ -168,14 +172,20 @@ func benchmarkBurn(b *testing.B, kind string) {
 	runtime.GC()
 
 	next := rostertest.Next(first, time.Now().Truncate(time.Second))
-	rostertest.Burn(&next, next.Version, 0, 0, relays[3].seat)
+	rostertest.Burn(&next, 2, 0, 0, relays[3].seat)
 	burn, began := signer.Sign(next).Bytes(), time.Now()
 	for _, r := range stayers {
-		r.loop.Do(func() { r.machine.Offer(burn, func(error) {}) })
+		r.loop.Do(func() {
+			r.machine.Offer(burn, func(err error) {
+				if err != nil {
+					b.Error(err)
+				}
+			})
+		})
 	}
-	longest := awaitAll(stayers, func(s wire.Status) bool { return s.Version == next.Version && s.Settled })
+	longest := awaitAll(b, 10*time.Second, stayers, func(s wire.Status) bool { return s.Version == 2 && s.Settled })
 	b.ReportMetric(time.Since(began).Seconds(), "s-to-safe")
-	longest = max(longest, awaitAll(stayers, copied))
+	longest = max(longest, awaitAll(b, 20*time.Minute, stayers, copied))
 	b.ReportMetric(time.Since(began).Seconds(), "s-to-copied")
 	b.ReportMetric(float64(longest.Milliseconds()), "ms-longest-wait")
 	b.ReportMetric(0, "ns/op")

@@ -146,13 +146,14 @@ type benchDevice struct {
 	lead     *pipe
 }
 
-// upload makes a letter with true tags, and the ack for it. No relay checks a signature that has a tag, so neither has one.
+// upload makes a letter with true tags, and the ack for it. No relay checks a signature that has a tag, so neither has a true one.
 func (c *wiredCell) upload(from, to *benchDevice, number int) (*wire.Upload, *wire.Acknowledge) {
 	route := wire.Route{From: from.card.Name, FromKey: from.card.KeyID(), To: to.card.Name, ToKey: to.card.KeyID()}
 	// It is dated ahead, since it is sent later than it is made.
 	f := &wire.Upload{Letter: wire.Letter{Form: wire.Boxed, Route: route, Date: wire.DateOf(time.Now().Add(time.Minute)) + wire.Date(number), Seal: make([]byte, 300)}}
 	sum := sha256.Sum256(fmt.Append(nil, number))
 	f.Letter.ID = wire.ID(sum[:])
+	copy(f.Letter.Sig[:], sum[:]) // an entry relay tells a repeat by it
 	ack := &wire.Acknowledge{Date: f.Letter.Date, Answer: wire.Answer{
 		From: route.From, To: route.To, ToKey: route.ToKey, Ref: wire.Ref{ID: f.Letter.ID}, Serial: wire.Serial(number + 1), Day: wire.DayOf(time.Now()),
 	}}

@@ -180,6 +180,7 @@ func newSurvey(b *roster.Bundle, reports map[roster.Key]report, fork error) *Sur
 			state.Status, state.Skew = *r.status, r.status.Clock.Sub(r.at).Round(time.Second)
 			state.Status.WaitingFor = slices.Compact(onlyListed(r.status.WaitingFor))
 			state.Status.Unreachable = slices.Compact(onlyListed(r.status.Unreachable))
+			state.Status.CopyingAnswers = slices.Compact(onlyListed(r.status.CopyingAnswers))
 			forked := r.holds.Version == newest.Version && r.holds.Sum != newest.Sum
 			state.Current = r.status.Version == newest.Version && !forked
 		}
