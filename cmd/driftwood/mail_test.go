@@ -63,3 +63,22 @@ func TestSendSaysWhenItsInputIsNotUTF8Text(t *testing.T) {
 		expect(t, fmt.Sprintf("%q %v", input, strings.Contains(remarks, "not UTF-8")), fmt.Sprintf("%q %v", input, told))
 	}
 }
+
+func TestAScriptReadsAndDeletesByCursor(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	amina, bilal := user{t, n.Folder("amina")}, user{t, n.Folder("bilal")}
+	bilal.start("inbox", "--follow")
+	amina.run(0, "send", "bilal", "one", "--wait", "delivered")
+	first := bilal.run(0, "inbox", "--json").column("cursor")
+	amina.run(0, "send", "bilal", "two", "--wait", "delivered")
+	other := first[:16] + strings.Repeat("0", 16)
+	for _, command := range []string{"inbox", "delete"} {
+		contains(t, bilal.run(1, command, "--cursor", other).remarks, "not from this inbox")
+	}
+	contains(t, bilal.run(2, "inbox", "--cursor", first, "--after", "1").remarks, "not both")
+	expect(t, bilal.run(0, "inbox", "--json").column("body"), "one two")
+	bilal.run(0, "delete", "--cursor", first)
+	expect(t, bilal.run(0, "inbox", "--json").column("body"), "two")
+	expect(t, bilal.run(0, "inbox", "--cursor", first, "--json").column("body"), "two")
+}

@@ -18,3 +18,15 @@ func TestASourceThatWasGivenUpMaySendWhatItWasAskedForAndNoMore(t *testing.T) {
 		r.Expect(a.closed != keepsLink, "after %d chunks, closed is %v", chunks, a.closed)
 	}
 }
+
+// A busy device reads far ahead of the frames that it has looked at, so the lead is always in debt just after a read.
+func TestARelayThatPaysForEachReadIsNeverBanned(t *testing.T) {
+	r, a, _, _ := atHome(t)
+	for range 1000 {
+		linkOf(a).Read += 1 << 20
+		r.Heard(a)
+		r.Run(milli)
+		a.Account(&wire.Deliver{}, NewLetter)
+	}
+	r.Expect(!a.closed, "the relay has lost its link")
+}
