@@ -13,5 +13,6 @@ An option by which the app says which kind it has was weighed too. Whichever way
 
 **Fix.** Such a dial gets the limit, or twice what the last one that succeeded took, if that is more. After a timeout one dial at a time has no limit, so a slow dialer shows how slow it is.
 On a blocked thin link that leaves one dial repeating its first packet, where all did.
+Two runs of `thin-roster` then passed, with the last device back from its break holding the roster after 35 and 26 s. One of 2.1.0 beside them failed, at 84 s.
 
 **Tests.** `appdial_test.go` in `egress`.
