@@ -54,3 +54,29 @@ the next letter was sealed, and a letter with a wrong date that others hold.
   the background share, and took over 10 s.
 - "This letter has gone up again" was tested as "at or after the last rewind", which holds for all later letters. One
   relay's false rejections kept a sender at one letter a round trip. Both were caught by the carried-over tests.
+- The blank row made a queued message larger, and 5,000 reports no longer fitted a 16 MB disk. The store kept that row
+  twice. It now keeps it once, since a lost letter is only sealed again.
+
+## Numbers
+
+The package has 4,800 lines and 900 of tests. That is less of a cut than was hoped. About 1,700 lines of segments,
+guards and recounts went, and about 800 came for dates, boxes, inquiries and offers. A `stream` has 12 fields of its own, and
+two named parts: its stored row, and its `transfer`.
+
+Time from `Send` to the inbox in the simulation, with both ends on a 60 ms link, in milliseconds. Each cell is the median and
+the second worst of 100 runs, so the second figure is rough. The failing relay is the first or second choice of either end.
+
+| Link | Fault | 2.1.0 | Now |
+| --- | --- | ---: | ---: |
+| open | none | 70, 120 | 75, 145 |
+| open | paused | 120, 180 | 120, 195 |
+| open | withholding | 120, 145 | 120, 190 |
+| open | killed | 90, 145 | 90, 155 |
+| new | none | 195, 245 | 195, 255 |
+| new | paused | 200, 295 | 200, 290 |
+| new | withholding | 205, 315 | 215, 325 |
+| new | killed | 200, 260 | 195, 220 |
+| after a reboot | none | 265, 290 | 270, 305 |
+| after a reboot | paused | 270, 350 | 275, 340 |
+| after a reboot | withholding | 270, 380 | 290, 380 |
+| after a reboot | killed | 265, 285 | 265, 310 |

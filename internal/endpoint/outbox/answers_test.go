@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -151,4 +152,20 @@ func TestSavedLettersGoUpForOneOwnerThatNewMailCannotDoWithout(t *testing.T) {
 	for range 3 {
 		r.Expect(len(meet()) == 1, "saved letters go again at once")
 	}
+}
+
+func TestALetterWhoseRowIsLostIsSealedAgainHoweverOften(t *testing.T) {
+	r := start(t)
+	last := r.saveMany(1)[0]
+	for range 3 {
+		r.Store.Delete(rows.PositionKey(rows.SealedTable, 1))
+		offer := await[*wire.Offer](r, 30*second)
+		r.want(offer, 0, offer.Refs...)
+		r.want(offer, 1, offer.Refs...)
+		next := r.uploads()[0]
+		r.Expect(next.Letter.ID == last.Letter.ID, "the letter has become %+v", next.Letter)
+		r.vouchFor(next, 0, 1)
+		last = next
+	}
+	r.wantStates(saved)
 }

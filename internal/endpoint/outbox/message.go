@@ -98,7 +98,8 @@ func (m *message) save(store host.Store) {
 }
 
 // A sealedRow holds a message's letter. It is there from the start, with blank bytes, so that mail can leave a device
-// whose disk has since filled. It has the salt too, so that damage must cost two rows before a message is forgotten.
+// whose disk has since filled. It has the salt too, so that a message outlives the loss of its waiting row. The store
+// keeps it only once, since the message can be sealed again.
 type sealedRow struct {
 	salt   letter.Salt
 	letter []byte

@@ -244,14 +244,19 @@ func (o *Outbox) seal(m *message, now wire.Date) bool {
 	return true
 }
 
-// storedLetter reads a message's letter into l, and reports whether it is sound. The signature is checked only for a
-// second upload, which may be wanted because owners have found it false.
-func (o *Outbox) storedLetter(m *message, l *wire.Letter) bool {
+// readLetter reads a message's letter into l. If that is lost or false it has the message sealed again, and reports
+// false. The signature is checked only for a second upload, which may be wanted because owners have found it false.
+func (o *Outbox) readLetter(m *message, l *wire.Letter) bool {
 	var row sealedRow
-	if !record.Get(o.env.Store, rows.PositionKey(rows.SealedTable, m.pos), &row) || wire.Unmarshal(row.letter, l) != nil {
+	if !record.Get(o.env.Store, rows.PositionKey(rows.SealedTable, m.pos), &row) {
+		o.unseal(m.stream, m.pos)
 		return false
 	}
-	return letter.RefOf(l) == m.ref && (!m.left || letter.Signed(o.key(), l))
+	sound := wire.Unmarshal(row.letter, l) == nil && letter.RefOf(l) == m.ref && (!m.left || letter.Signed(o.key(), l))
+	if !sound {
+		o.spoil(m)
+	}
+	return sound
 }
 
 // spoil follows a letter that its recipient has refused, or that the disk has damaged. A second sealing may mend that.

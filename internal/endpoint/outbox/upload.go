@@ -24,8 +24,7 @@ func (x *transmitter) entry(s *stream) *links.Path {
 func (x *transmitter) upload(s *stream) {
 	m, p, retrying := s.nextUpload(), x.entry(s), s.wait.tries > 0
 	frame := &wire.Upload{All: retrying || x.links.Suspicious(), Before: m.beforeAck}
-	if !x.outbox.storedLetter(m, &frame.Letter) {
-		x.outbox.spoil(m)
+	if !x.outbox.readLetter(m, &frame.Letter) {
 		return
 	}
 	for seat, owner := range x.env.CellOf(s.to).Relays {

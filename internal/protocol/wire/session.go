@@ -45,13 +45,10 @@ type Welcome struct {
 func (f *Welcome) Code(c *Coder) {
 	c.Flags(&f.Ready)
 	f.Refused.code(c)
-	millis := f.Clock.Nanosecond() / int(time.Millisecond)
-	c.Time(&f.Clock)
-	if c.More() {
-		Int(c, &millis, 999)
-	}
-	if c.reading && !f.Clock.IsZero() {
-		f.Clock = f.Clock.Add(time.Duration(millis) * time.Millisecond)
+	millis := max(f.Clock.UnixMilli(), 0)
+	Int(c, &millis, MaxDate.Time().UnixMilli())
+	if c.reading && millis > 0 {
+		f.Clock = time.UnixMilli(millis).UTC()
 	}
 }
 
