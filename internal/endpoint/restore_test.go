@@ -67,7 +67,6 @@ func TestARestoredRecipientGoesOnAndReportsTheGap(t *testing.T) {
 		"after its cell was lost": func(n *sim.Network, from, to *sim.Device) {
 			sim.AwaitDelivered(n, sim.SendSome(from, to, 3, 100)[2])
 			old := to.Home()
-			n.ByCommand = true // no other sign of the restore is left
 			sim.DestroyAll(old)
 			n.ReplaceCell(old[0].Cell)
 			n.Publish()

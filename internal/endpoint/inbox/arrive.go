@@ -98,6 +98,7 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 		in.answers.refuse(l.From, ref, way)
 	default:
 		h := &held{letter: l, ref: ref, from: from, behind: f.Behind, ways: []carrier{{Way: way}}, since: in.env.Now()}
+		h.followsUnknown = l.Follows != wire.ShortID{} && !in.ledger.knowsStart(l.From, l.Follows)
 		in.open(h)
 		in.arrivedAt = in.env.Now()
 		in.owners.noteLetter(way)

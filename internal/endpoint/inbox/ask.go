@@ -50,7 +50,10 @@ type question struct {
 	retry   retry
 }
 
-func (h *held) listsEarlier() bool { return (h.letter.Break || h.behind) && !h.overruled }
+// isAfterBreak reports whether the letter itself shows that one of the two stores is not the one that had the mail before it.
+func (h *held) isAfterBreak() bool { return h.letter.Break || h.followsUnknown }
+
+func (h *held) listsEarlier() bool { return (h.isAfterBreak() || h.behind) && !h.overruled }
 
 func (i *inquiry) askAbout(ids []wire.ID) {
 	for _, id := range ids {
@@ -71,12 +74,12 @@ func (h *held) hasReplyFrom(owner roster.Key) bool {
 	return r.ids == len(h.ids) && (r.listing != nil || !h.listsEarlier())
 }
 
-func (in *Inbox) mustAsk(q *queue, h *held) bool {
-	return h.listsEarlier() || in.mayBeKnownElsewhere(q, h)
+func (in *Inbox) mustAsk(h *held) bool {
+	return h.listsEarlier() || in.mayBeKnownElsewhere(h)
 }
 
-func (in *Inbox) mayBeKnownElsewhere(q *queue, h *held) bool {
-	return h.isLegacy || in.history.mayRepeat(h.letter) || in.mayHaveGap(q.name)
+func (in *Inbox) mayBeKnownElsewhere(h *held) bool {
+	return h.isLegacy || in.history.mayRepeat(h.letter)
 }
 
 func (in *Inbox) countReplies(h *held) (count int) {
@@ -92,7 +95,7 @@ func (in *Inbox) countReplies(h *held) (count int) {
 // may be on any two owners, so after a break it waits for two replies all the same, for as long as it would wait for that mail.
 // A relay's word alone, that the letter is behind others, needs only one: or a liar could hold back any letter.
 func (in *Inbox) lacksReplies(q *queue, h *held) (lacks bool) {
-	if in.isOnlyRumoured(h) && !in.mayBeKnownElsewhere(q, h) {
+	if in.isOnlyRumoured(h) && !in.mayBeKnownElsewhere(h) {
 		return false
 	}
 	for _, owner := range in.env.Home().Relays {
@@ -111,7 +114,7 @@ func (in *Inbox) lacksReplies(q *queue, h *held) (lacks bool) {
 		return lacks
 	}
 	enough := 1
-	if h.letter.Break {
+	if h.isAfterBreak() {
 		enough = 2
 	}
 	if in.countReplies(h) >= enough || len(in.owners.ways()) == 0 {
@@ -155,7 +158,7 @@ func (in *Inbox) nextQuestion(q *queue, owner roster.Key) *question {
 		if len(f.IDs) == wire.MaxRefs {
 			break
 		}
-		if h.hasReplyFrom(owner) || h.contents == unknownForm || !in.mustAsk(q, h) {
+		if h.hasReplyFrom(owner) || h.contents == unknownForm || !in.mustAsk(h) {
 			others = append(others, h.ref.ID)
 			continue
 		}
@@ -165,6 +168,9 @@ func (in *Inbox) nextQuestion(q *queue, owner roster.Key) *question {
 		if h.listsEarlier() {
 			f.Before = h.ref.Date
 		}
+		if in.mayFollowGap(h) {
+			f.Lost = wire.Leap{First: 1, Last: wire.MaxSerial}
+		}
 	}
 	if len(covers) == 0 {
 		return nil
@@ -172,11 +178,6 @@ func (in *Inbox) nextQuestion(q *queue, owner roster.Key) *question {
 	if f.Before != 0 {
 		f.Done = slices.Concat(q.done, others)
 		f.Done = f.Done[max(len(f.Done)-wire.MaxRefs, 0):]
-	}
-	if in.history.Copied() { // the other copy may have taken some of the name's mail at any time
-		f.Lost = wire.Leap{First: 1, Last: wire.MaxSerial}
-	} else if in.mayHaveGap(q.name) {
-		f.Lost = wire.Leap{First: 1, Last: in.serials.noted}
 	}
 	f.Question = in.env.Chance.Uint64()
 	return &question{frame: f, covers: covers}
@@ -207,9 +208,6 @@ func (in *Inbox) takeReply(way Way, f *wire.Reply) {
 }
 
 func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.Reply) {
-	if asked.frame.Lost == (wire.Leap{}) && in.mayHaveGap(q.name) {
-		return // the device has learned since that it went back, and must ask more
-	}
 	var list *listing
 	if asked.frame.Before != 0 {
 		list = &listing{refs: f.Earlier, before: asked.frame.Before, at: in.env.Now()}
@@ -218,6 +216,9 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 	for h, ids := range asked.covers {
 		if h.replies == nil {
 			h.replies, h.formers = make(map[roster.Key]reply), make(map[wire.ID]formerAck)
+		}
+		if in.mayFollowGap(h) && asked.frame.Lost == (wire.Leap{}) {
+			continue // the device has learned since that it went back, and must ask more
 		}
 		r := reply{ids: ids}
 		if list != nil && h.ref.Date <= list.before {

@@ -78,7 +78,7 @@ func (in *Inbox) isOnlyRumoured(h *held) bool {
 			clear++
 		}
 	}
-	return !h.letter.Break && clear >= 2
+	return !h.isAfterBreak() && clear >= 2
 }
 
 // listsMore reports whether an owner that is not away has earlier mail which the device has yet to get.
@@ -192,7 +192,7 @@ func (in *Inbox) noteProgress(q *queue, moved *held) {
 		return
 	}
 	q.movedAt = in.env.Now()
-	if q.stuck != nil || moved.letter.Break || moved.behind {
+	if q.stuck != nil || moved.isAfterBreak() || moved.behind {
 		in.stopwatchOf(q).reset()
 	}
 }

@@ -9,9 +9,9 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// A gap is mail that is not in the inbox and will not come, or may not. A store that went back finds its gaps by the
-// lost store's acks. It asks for the last of those before it takes anything more from a name, so that the gap
-// is reported before the mail that follows it. Names that write no more are found by the survey.
+// A gap is mail that is not in the inbox and will not come, or may not. A store that went back finds its gaps by the lost
+// store's acks. It asks for the last of those if a letter follows one that it does not know, or if the sender cannot say
+// what it follows. So the gap is reported before the mail behind it. Names that write no more are found by the survey.
 
 type gapRecord struct{ *report.Gap }
 
@@ -22,12 +22,6 @@ func (g gapRecord) Code(c *wire.Coder) {
 	if c.More() {
 		c.Flags(&g.Unsure)
 	}
-}
-
-// mayHaveGap reports whether the owners have yet to be asked about a name, since the store last went back.
-func (in *Inbox) mayHaveGap(name string) bool {
-	h := in.history
-	return h.rollbacks > 0 && h.wary() && in.ledger.correspondent(name).askedAfter != h.rollbacks
 }
 
 // reportLost reports a name's gap once for each rollback.
@@ -41,15 +35,22 @@ func (in *Inbox) reportLost(name string) {
 	in.addGap(name, false)
 }
 
-// suspectGap comes before the first letter that is taken from a name after a rollback. If the name may have written before,
-// and no owner has any ack of its mail, then they have lost those or let them expire, and nobody knows what is missing.
-func (in *Inbox) suspectGap(q *queue, h *held, from *correspondent) {
-	if !in.mayHaveGap(q.name) {
-		return
+// mayFollowGap reports whether mail that this store lacks may have come before a letter.
+func (in *Inbox) mayFollowGap(h *held) bool {
+	l := h.letter
+	if l.Follows != (wire.ShortID{}) {
+		return h.followsUnknown
 	}
-	from.askedAfter = in.history.rollbacks
-	mayHaveWritten := from.highest > 0 || h.letter.Break || in.history.forgotten
-	if mayHaveWritten && !q.remembered && !h.isLegacy && from.gapAfter != in.history.rollbacks {
+	return l.Break && l.After.IsZero() && !h.isLegacy && in.history.rollbacks > 0 && in.history.wary()
+}
+
+// suspectGap comes before such a letter is taken. If no owner has shown an ack that explains it, they have lost
+// those or let them expire. There is then only the sender's word, or nobody who knows.
+func (in *Inbox) suspectGap(q *queue, h *held) {
+	l := h.letter
+	switch {
+	case !in.mayFollowGap(h):
+	case l.Follows != (wire.ShortID{}) && !in.ledger.knowsStart(q.name, l.Follows), l.Follows == (wire.ShortID{}) && !q.remembered:
 		in.addGap(q.name, true)
 	}
 }

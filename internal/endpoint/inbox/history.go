@@ -24,7 +24,7 @@ type History struct {
 	past
 
 	// These list owners, by what they have said in this run.
-	greeted, toldOfFormer, toldOfNoFormer, toldOfNothing, toldOfTwin []roster.Key
+	greeted, toldOfFormer, toldOfNoFormer, toldOfTwin []roster.Key
 
 	learnedNow bool // it has found in this run that it went back
 	// Until vigilUntil no owner counts as away. The lost store's last acks may still be at one owner alone.
@@ -38,7 +38,6 @@ type past struct {
 	formerKnown bool   // it has found out whether another phone had its name before
 	wariness    wariness
 	waryBefore  wire.Date // when it became dated
-	forgotten   bool      // its owners had none of its answers when it was restored, so they cannot say what it has lost
 	leapDue     bool      // positions have yet to leap to the relays' time
 	reusedLate  bool      // some that the lost store had used may have been used here too
 
@@ -59,7 +58,7 @@ const (
 func (p *past) Code(c *wire.Coder) {
 	c.Uint(&p.breaks)
 	c.Uint(&p.rollbacks)
-	c.Flags(&p.formerKnown, &p.leapDue, &p.reusedLate, &p.unconfirmed, &p.forgotten)
+	c.Flags(&p.formerKnown, &p.leapDue, &p.reusedLate, &p.unconfirmed)
 	wire.Int(c, &p.wariness, dated)
 	p.waryBefore.Code(c)
 	c.Time(&p.restoredWhen)
@@ -114,7 +113,7 @@ func (h *History) save() { record.Put(h.in.env.Store, []byte{rows.PastTable}, &h
 // one first connects, so the rest waits for that start.
 func (h *History) Rewound(restored bool) {
 	h.breaks++
-	h.unconfirmed, h.forgotten = true, false
+	h.unconfirmed = true
 	if restored {
 		h.restoredWhen = h.in.env.Host.Clock().Wall
 	}
@@ -218,16 +217,7 @@ func (h *History) mayRepeat(l *wire.Letter) bool {
 }
 
 // Greeting is for the Hello to an owner.
-// After a restore it also asks whether the owner has any answer at all, if an earlier run has left some.
-func (h *History) Greeting(owner roster.Key) *wire.Greeting {
-	g := h.in.serials.greeting(owner)
-	if h.unconfirmed && g.Previous != (wire.StartID{}) {
-		g.Leaps = append(g.Leaps, h.allSerials())
-	}
-	return g
-}
-
-func (h *History) allSerials() wire.Leap { return wire.Leap{First: 1, Last: h.in.serials.noted} }
+func (h *History) Greeting(owner roster.Key) *wire.Greeting { return h.in.serials.greeting(owner) }
 
 // takeShown takes answers under the device's own key. An owner's first is its answer to the greeting.
 func (in *Inbox) takeShown(way Way, f *wire.Shown) {
@@ -251,10 +241,6 @@ func (in *Inbox) takeShown(way Way, f *wire.Shown) {
 	}
 	if len(h.greeted) == 0 && h.vigilUntil > 0 {
 		h.vigilUntil = in.env.Now() + timers.Vigil
-	}
-	if h.unconfirmed && slices.Contains(f.Cleared, h.allSerials()) && isSecond(&h.toldOfNothing, owner) {
-		h.forgotten = true
-		h.save()
 	}
 	if !slices.Contains(h.greeted, owner) {
 		h.greeted = append(h.greeted, owner)

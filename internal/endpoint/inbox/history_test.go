@@ -105,12 +105,31 @@ func TestAPhoneThatWentBackAsksBeforeItTakesAndReportsTheGapFirst(t *testing.T) 
 	r.Expect(len(envtest.Sent[*wire.Ask](r.a.link)) == asked+1, "only the letter that is marked again should be asked about")
 }
 
-func TestAGapIsSuspectedIfNoOwnerRemembersANameThatHasWritten(t *testing.T) {
+func TestALetterThatFollowsAnUnknownIDShowsTheGapWithNoOtherSign(t *testing.T) {
+	for _, remembered := range []bool{true, false} {
+		r := start(t)
+		bilal := r.writer("bilal")
+		one, lost := bilal.writes("one"), bilal.writes("lost")
+		r.a.says(one, bilal.writes("two"), bilal.writes("three", follows(one)))
+		r.has("one", "two", "three")
+		r.a.says(bilal.writes("four", follows(lost)))
+		r.has("one", "two", "three")
+		if remembered {
+			ack := answerBy(r.Identity, wire.Acked, "bilal", lost.Letter.ID, r.a.greeting().Serial+100)
+			r.c.replies(wire.Reply{Answers: []wire.KeptAnswer{{Answer: ack}}})
+		}
+		r.wait(second, r.owners()...)
+		r.has("one", "two", "three", "four")
+		gaps := r.in.Gaps()
+		r.Expect(len(gaps) == 1 && gaps[0].After == 3 && gaps[0].Unsure != remembered, "the gaps are %v", gaps)
+		r.Expect(r.in.History().Restored() == remembered, "only the device's own ack shows that it went back")
+	}
+}
+
+func TestAGapIsSuspectedIfBothEndsBrokeOffAndNoOwnerRemembers(t *testing.T) {
 	r := start(t)
-	bilal := r.writer("bilal")
-	r.a.says(bilal.writes("one"))
 	r.goBack()
-	r.a.says(bilal.writes("two"), r.writer("carmen").writes("first"))
+	r.a.says(r.writer("bilal").writes("one", broken), r.writer("carmen").writes("first"))
 	r.wait(second, r.owners()...)
 	gaps := r.in.Gaps()
 	r.Expect(len(gaps) == 1 && gaps[0].From == "bilal" && gaps[0].Unsure, "the gaps are %v", gaps)

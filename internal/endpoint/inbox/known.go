@@ -26,11 +26,28 @@ func newLedger(store host.Store, own *card.Identity) ledger {
 }
 
 // knownKey is short, since there is one for every message that the device has ever had. Nobody else can work it
-// out, so 80 bits need only rule out chance.
+// out, so 80 bits need only rule out chance. Its first 48 come from the id's start alone.
 func (l ledger) knownKey(from string, id wire.ID) []byte {
+	return append(l.knownPrefix(from, id.Short()), l.sum(from, id[:])[:4]...)
+}
+
+func (l ledger) knownPrefix(from string, start wire.ShortID) []byte {
+	return record.Key(rows.KnownTable, l.sum(from, start[:])[:6])
+}
+
+func (l ledger) sum(from string, id []byte) []byte {
 	l.mac.Reset()
-	l.mac.Write(idKey(rows.KnownTable, from, id))
-	return l.mac.Sum([]byte{rows.KnownTable})[:1+10]
+	l.mac.Write(append(rows.NamePrefix(rows.KnownTable, from), id...))
+	return l.mac.Sum(nil)
+}
+
+// knowsStart reports whether a message has been taken whose id starts so. That is nearly always the name's last.
+func (l ledger) knowsStart(from string, start wire.ShortID) (known bool) {
+	known = l.correspondent(from).last.Short() == start
+	if !known {
+		l.store.Scan(l.knownPrefix(from, start), nil, func(_, _ []byte) bool { known = true; return false })
+	}
+	return known
 }
 
 var present = []byte{1}
@@ -98,17 +115,13 @@ type correspondent struct {
 	highest  wire.Date // of the letters that were taken
 	last     wire.ID
 	lastLate bool
-
-	// These hold History.rollbacks as it was when the owners were last asked about the name's lost mail, and when
-	// a gap was last reported.
-	askedAfter, gapAfter uint64
+	gapAfter uint64 // History.rollbacks, as it was when a gap was last reported
 }
 
 func (v *correspondent) Code(c *wire.Coder) {
 	v.highest.Code(c)
 	c.Fixed(v.last[:])
 	c.Flags(&v.lastLate)
-	c.Uint(&v.askedAfter)
 	c.Uint(&v.gapAfter)
 }
 

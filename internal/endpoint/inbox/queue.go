@@ -57,8 +57,10 @@ type held struct {
 
 	state  state
 	behind bool // earlier mail from its name may be on another chain
-	known  bool // its id has become known meanwhile
-	passed bool // later letters no longer wait for it
+	// followsUnknown says that the device did not know the message that its sender last saw delivered.
+	followsUnknown bool
+	known          bool // its id has become known meanwhile
+	passed         bool // later letters no longer wait for it
 	// givenUp says that even the letter which names it goes on without it.
 	givenUp bool
 	inquiry

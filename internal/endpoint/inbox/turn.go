@@ -70,7 +70,7 @@ func (in *Inbox) turnOf(q *queue, h *held) state {
 		return after
 	}
 	switch {
-	case !in.mustAsk(q, h):
+	case !in.mustAsk(h):
 		return ready
 	case in.lacksReplies(q, h):
 		return awaitsReplies
@@ -166,15 +166,16 @@ func (in *Inbox) refuse(q *queue, h *held) {
 
 // take stores a letter's id and its message in one transaction, and acknowledges it once that is on disk.
 func (in *Inbox) take(q *queue, h *held, show bool) {
-	m, from := &h.message, in.ledger.correspondent(q.name)
-	in.suspectGap(q, h, &from)
+	m := &h.message
+	in.suspectGap(q, h)
 	in.noteKnown(q.name, h.ref.ID)
 	if show {
+		from := in.ledger.correspondent(q.name)
 		m.Late = from.take(h.letter, in.ledger.overtaken(q.name, h.ref.ID, from.last), in.now()) || m.Late
+		in.ledger.putCorrespondent(q.name, from)
 		m.KeyChanged = !m.Fields.Automatic() && in.cards.Heard(q.name, h.from.Key) // an automatic one is never shown
 		in.admit(m)
 	}
-	in.ledger.putCorrespondent(q.name, from)
 	in.taken++
 	in.noteProgress(q, h)
 	in.answers.ack(q.name, h.ref, h.carriers()...)

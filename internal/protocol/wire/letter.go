@@ -31,6 +31,12 @@ func MarkOf(start StartID) (id ID) {
 // IsMark reports whether an id is a start's.
 func (id ID) IsMark() bool { return id == MarkOf(StartID(id[len(id)-len(StartID{}):])) }
 
+// A ShortID is the start of an id.
+type ShortID [8]byte
+
+// Short is the start of the id.
+func (id ID) Short() ShortID { return ShortID(id[:]) }
+
 // A Date orders the letters from one name to another. It counts microseconds since 1970.
 type Date uint64
 
@@ -103,7 +109,7 @@ const (
 	Converted Form = iota // its seal holds a letter of release 2.1.0 or earlier, and its signature is that letter's
 	Boxed                 // sealed under the secret of its box
 
-	lastForm Form = 15
+	lastForm Form = 7
 )
 
 // A Route is who writes to whom: two names, and the keys that bore them when the letter was sealed.
@@ -135,13 +141,17 @@ type Letter struct {
 	Date  Date
 	ID    ID
 	After Ref // the last letter to that name that was undelivered when this one was sealed, or zero
-	Seal  []byte
-	Sig   Signature
+	// Follows, in a letter with no After, is the start of the last id that the same key has acknowledged to this sender, or
+	// zero. Relays ignore it. A recipient that does not know that id has lost mail.
+	Follows ShortID
+	Seal    []byte
+	Sig     Signature
 }
 
 // The bits of a letter's first byte, above its form.
 const (
-	againBit = 0x10 << iota
+	followsBit = 0x08 << iota
+	againBit
 	breakBit
 	afterBit
 )
@@ -157,10 +167,12 @@ func (l *Letter) CodeUnsigned(c *Coder) {
 
 // CodeHeader lists all that comes before the seal. Unknown bits are refused, since a relay must pass on exactly what was signed.
 func (l *Letter) CodeHeader(c *Coder) {
-	bits := uint8(l.Form&lastForm) | bitIf(againBit, l.Again) | bitIf(breakBit, l.Break) | bitIf(afterBit, !l.After.IsZero())
+	bits := uint8(l.Form&lastForm) | bitIf(againBit, l.Again) | bitIf(breakBit, l.Break) | bitIf(afterBit, !l.After.IsZero()) |
+		bitIf(followsBit, l.Follows != ShortID{})
 	Int(c, &bits, 0x7f)
 	if c.reading {
 		l.Form, l.Again, l.Break, l.After = Form(bits)&lastForm, bits&againBit != 0, bits&breakBit != 0, Ref{}
+		l.Follows = ShortID{}
 	}
 	c.routeAndBox(l)
 	l.Date.Code(c)
@@ -168,6 +180,10 @@ func (l *Letter) CodeHeader(c *Coder) {
 	if bits&afterBit != 0 {
 		l.After.Code(c)
 		c.Require(!l.After.IsZero())
+	}
+	if bits&followsBit != 0 {
+		c.Fixed(l.Follows[:])
+		c.Require(l.Follows != ShortID{})
 	}
 }
 
