@@ -366,7 +366,8 @@ func TestAPhotoThatWasFetchedAfterTheBackupIsShownAsLost(t *testing.T) {
 		t.Errorf("its sender shows %+v", shown)
 	}
 	to.Restore(backup)
-	n.Await("it to say why it waits", minute, func() bool { return to.Attachments(photo)[0].Reason != "" })
-	n.Skip(3 * day) // its sender might have been away
-	n.Await("it to be shown as lost", minute, func() bool { return to.Attachments(photo)[0].State == report.Lost })
+	n.Await("it to be shown as lost", 5*second, func() bool { return to.Attachments(photo)[0].State == report.Lost })
+	if reason := to.Attachments(photo)[0].Reason; !strings.Contains(reason, "before it was restored") {
+		t.Errorf("its reason is %q", reason)
+	}
 }

@@ -82,7 +82,9 @@ func (p *formerPast) Code(c *wire.Coder) {
 		wire.List(c, &keys, len(roster.Cell{}.Relays), func(key *roster.Key, c *wire.Coder) { c.Fixed(key[:]) })
 	}
 	if c.More() {
-		c.Flags(new(bool), new(bool), &p.unconfirmed)
+		var fromFirstRelease, leapt bool
+		c.Flags(&fromFirstRelease, &leapt, &p.unconfirmed)
+		p.leapDue = fromFirstRelease && !leapt
 	}
 	if c.More() {
 		c.Uint(&p.untraced)
@@ -95,7 +97,8 @@ func loadHistory(in *Inbox) *History {
 		return h
 	}
 	if !record.Get(store, []byte{rows.HistoryTable}, (*formerPast)(&h.past)) && store.Get(rows.Converted.Key()) != nil {
-		h.untraced = in.counts.Inbox()
+		// Nothing tells a folder of the first release from its backups, so a later one may have used the next positions.
+		h.untraced, h.leapDue = in.counts.Inbox(), true
 	}
 	// A store that has had mail has dealt with its predecessor. One that has not may write before it hears from any relay.
 	h.formerKnown = in.counts.LastMessage() > 0

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/label"
@@ -272,4 +274,34 @@ func TestACursorIsVoidInAnInboxThatHadOtherMailBeforeIt(t *testing.T) {
 	check()
 	_, err := r.in.CheckCursor("12")
 	r.Expect(errors.Is(err, report.ErrBadCursor), "nonsense gives %v", err)
+}
+
+func TestEachStandbyGoesOnAboveOneThatNobodyHeardOf(t *testing.T) {
+	var used uint64
+	for i := range 30 {
+		r := start(t)
+		r.Run(time.Duration(i) * second)
+		r.do(func() { r.in.History().Rewound(true) })
+		r.restart()
+		r.a.says(r.writer("bilal").writes("one"))
+		r.wait(second, r.owners()...)
+		r.has("one")
+		r.Expect(r.in.Last() > used, "a standby goes on at %d, and the one before had reached %d", r.in.Last(), used)
+		used = r.in.Last() + 1000
+	}
+}
+
+func TestAFolderOfTheFirstReleaseLeapsOnceAndWarnsOfNothing(t *testing.T) {
+	r := newRig(t)
+	r.do(func() {
+		r.Store.Put(rows.Converted.Key(), present)
+		rows.LoadCounts(r.Store).NextInbox()
+	})
+	r.restart()
+	bilal := r.writer("bilal")
+	r.a.says(bilal.writes("one"))
+	first := r.in.Last()
+	r.restart()
+	r.a.says(bilal.writes("two"))
+	r.Expect(first > 1<<32 && r.in.Last() == first+1 && !r.in.History().Restored(), "its positions are %d and %d", first, r.in.Last())
 }
