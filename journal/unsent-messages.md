@@ -31,3 +31,8 @@ The last write won, so a stale tab brought back a sent text (C8), and a tab with
 Now a write names the draft that it replaces. On a conflict the tab keeps the other text whole, and adds what it has itself inserted since their common
 ancestor. A real three-way merge would also apply deletions, and was not worth its size for one person in two tabs.
 The limit on a draft rose from 64 KiB to 1 MiB. It is not the message's 8 MiB, because each list of conversations carries the drafts.
+
+## On the real program
+
+A page in Chromium sent 100 texts, four at a time, and the program was killed within 20 ms of each fourth. The tab then opened the new link.
+53 were delivered, in order, and 47 were shown as unsent. None was in both places or in neither, and after "Try again" each had arrived once.

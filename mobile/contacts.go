@@ -8,7 +8,7 @@ import (
 // A Contact is a name that this device has written to, heard from or looked up, or shares a team with.
 type Contact struct {
 	Name        string
-	DisplayName string // if an accepted team gives one
+	DisplayName string // as colleagues have chosen it, so show it only beside Name
 	Teams       string // the ids of those that it is in, one a line
 	Key         string // as that device's Status has it; empty if the name has no device
 	KeyChanged  bool   // the name has passed to another device, and the user has not confirmed its key

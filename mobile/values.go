@@ -20,7 +20,7 @@ type Incoming struct {
 	Unreadable string // "kept", "dropped" or "garbled" if this version cannot read it; it then has no body
 
 	Received    int64     // by this device's clock; 0 for what the first release stored
-	DisplayName string    // of its sender, if an accepted team gives one
+	DisplayName string    // of its sender, as colleagues have chosen it, so show it only beside From
 	TeamID      string    // of the team that it was posted to
 	TeamState   string    // of that team
 	Unlisted    bool      // its sender is not on that team's list

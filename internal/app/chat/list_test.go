@@ -94,3 +94,10 @@ func TestTimesFollowTheMachineToAnotherZone(t *testing.T) {
 		p.until(`find("#messages time").textContent.startsWith(%s)`, shown)
 	}
 }
+
+func TestAnUnsentMessageHidesNoUnreadOne(t *testing.T) {
+	n, amina, _, p := pair(t)
+	say(t, n.Device("chen"), "amina", "HELP")
+	dt.Check(amina.Unsent().Keep(dt.Context(t), "chen", device.UnsentMessage{Text: "All well?", Terms: device.Terms{Key: "k"}}))
+	p.until(`find("#conversations a", "HELP").textContent.includes("Not sent")`)
+}

@@ -21,6 +21,9 @@ func TestAChosenNameNeverStandsWithoutTheDevicesOwn(t *testing.T) {
 		eventually(t, "the team", func() bool { return conversation(bilal, "chen").DisplayName == "Dispatch" })
 		eventually(t, "chen's list", func() bool { return conversation(chen, team.ID).Team.State == device.Invited })
 		p := open(t, bilal, width)
+		p.shows("#conversations a", "Lunch?")
+		say(t, bilal, "amina", "At one")
+		p.shows("#conversations a", "At one") // so the page is following the events
 		p.run(`window.titles = []; window.Notification = class { static permission = "granted"; constructor(title) { titles.push(title); } }; 0`)
 
 		say(t, chen, "bilal", "Evacuation cancelled")

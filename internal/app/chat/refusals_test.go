@@ -42,7 +42,7 @@ func TestRefusedMessagesOutliveTheirTabAndLeaveOnlyWhenAsked(t *testing.T) {
 	p.press("#text", "Take the north road\r")
 	p.upload("files", "map.pdf", []byte("the route"))
 	p.press("#text", "See the map\r")
-	p.until(`find(".unsent", "See the map").querySelector(".refused")`)
+	p.until(`find(".unsent", "See the map").textContent.includes("expired")`)
 
 	p.serve(amina) // on another port, so the browser has kept nothing
 	p.shows("#conversations a", "2 messages not sent")

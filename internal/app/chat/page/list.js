@@ -86,17 +86,20 @@ export class List {
 const speaker = (name, isUnsent) => element("span", { className: isUnsent ? "speaker drafted" : "speaker" }, fill(words.said, { name }));
 
 /**
- * Says what stands under a conversation's name: what has not left, or else its last message.
+ * Says what stands under a conversation's name: what has not left, unless there is unread mail, or else its last message.
  * @param {Conversation} conversation
  * @param {number} stuck how many of its messages are not sent
  */
 function preview({ team, last, draft, unread }, stuck) {
-  if (stuck > 0) return [text("last drafted", count(words.unsentCount, stuck))];
+  const unsent = stuck > 0 && count(words.unsentCount, stuck);
+  if (unsent && !unread) return [text("last drafted", unsent)];
   if (draft && !unread) return [speaker(words.draft, true), text("last", firstLine(draft.body) || (draft.unkept ? words.attachment : words.reply))];
   if (!last) return [text("last", team ? headcount(team) : "")];
   const [state, look] = [stateOf(last), lookOf(last)];
+  const said = [team && speaker(author(last), false), text("last", gist(last))];
+  if (unsent) return [...said, element("span", { className: "tick unreached", title: unsent }, icon("abandoned"), words.notSentMark)];
   const title = last.post ? fill(words.deliveredTo, { n: last.post.delivered, all: last.post.recipients }) : state && words.states[state];
-  return [team && speaker(author(last), false), text("last", gist(last)), look && element("span", { className: `tick ${look}`, title }, icon(look))];
+  return [...said, look && element("span", { className: `tick ${look}`, title }, icon(look))];
 }
 
 /**
