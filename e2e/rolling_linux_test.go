@@ -20,7 +20,7 @@ func buildNext(t *testing.T) string {
 	for _, edit := range [][3]string{
 		{"internal/protocol/wire/version.go", `NewestProtocol += \d+`, "$0 + 1"},
 		{"internal/protocol/label/fields.go", `var known = \[\]Kind\{`, "${0}1001, "},
-		{"internal/endpoint/send/post.go", `\tif terms.ExpiresIn `, "if terms.Key == `next` { p.fields = append(p.fields, label.Field{Kind: 1001}) }\n$0"},
+		{"internal/endpoint/outbox/accept.go", `\tif terms.ExpiresIn `, "if terms.Key == `next` { fields = append(fields, label.Field{Kind: 1001}) }\n$0"},
 	} {
 		path, _ := filepath.Abs("../" + edit[0])
 		text, _ := os.ReadFile(path)

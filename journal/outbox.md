@@ -36,12 +36,11 @@ turn of the loop.
 
 ## Where the rules changed, and why
 
-None of these was tried in the model. The first two only reach states that it already has: an ack that had not come when
-the next letter was sealed, and a letter with a wrong date that others hold.
+The changes to rules 3, 5 and 6 were not tried in the model. It already has letters with wrong dates that others hold.
 
 | Rule | Change | How it was found |
 | --- | --- | --- |
-| 2 | A letter whose ack came with no receipts is named by the next, whose upload brings that ack. | A liar carried a letter and its ack past both honest owners, and the restored recipient reported no gap: `TestMailIsNotSavedBehindAnAckThatOnlyALiarHas`. Sending the last ack with every letter would also do, for 140 bytes a message. |
+| 2 | A letter with no `after` has `follows`, the start of the last id that this key acknowledged. | A liar carried a letter and its ack past both honest owners, and the restored recipient reported no gap: `TestMailIsNotSavedBehindAnAckThatOnlyALiarHas`. The first cure named such a letter as `after` and sent its ack along, for 140 bytes in that case alone. `follows` costs 8 always, and also shows a gap that a live copy has made. |
 | 3 | Without the time a letter still leaves by a relay, on a guessed date, marked `again`. | After a reboot with one home relay in reach, mail left before and would now have waited for ever. The guess is immediate if that relay bears out the clock, and otherwise follows a wait of 3 s. |
 | 3 | Only a guess that was too high is forgotten, so the guess is the later of the two clocks. | Owners keep the first sealing, and a low date still comes first. Guessing by the device's clock alone gave a false `late` (Harsh, seed 5337). |
 | 3 | Relays tell the time to the millisecond. | Two restores 0.2 s apart changed places (seed 4962). |
@@ -59,7 +58,7 @@ the next letter was sealed, and a letter with a wrong date that others hold.
 
 ## Numbers
 
-The package has 4,800 lines and 900 of tests. That is less of a cut than was hoped. About 1,700 lines of segments,
+The package has 4,800 lines and 800 of tests. That is less of a cut than was hoped. About 1,700 lines of segments,
 guards and recounts went, and about 800 came for dates, boxes, inquiries and offers. A `stream` has 12 fields of its own, and
 two named parts: its stored row, and its `transfer`.
 

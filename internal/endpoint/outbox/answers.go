@@ -70,9 +70,11 @@ func (o *Outbox) acknowledge(m *message, ack *wire.Answer) {
 	default: // an earlier phone's ack is no answer to a letter for a later one
 		o.unseal(s, next.pos)
 	}
-	o.noteUnseen(m, ack)
-	if m.mends > s.mended && ack.ToKey == m.toKey {
-		s.mended = m.mends
+	if ack.ToKey == m.toKey {
+		s.mended = max(s.mended, m.mends)
+		if ack.ToKey != s.ackedBy || m.ref.Date > s.ackedDate {
+			s.ackedID, s.ackedDate, s.ackedBy = m.ref.ID.Short(), m.ref.Date, ack.ToKey
+		}
 		s.save(o.env.Store)
 	}
 	o.dequeue(m)
@@ -85,19 +87,4 @@ func (o *Outbox) acknowledge(m *message, ack *wire.Answer) {
 	}
 	o.claimer.start(m)
 	o.advance(m)
-}
-
-// noteUnseen keeps the ack of a letter that no honest owner may have seen, until a later letter has had receipts.
-func (o *Outbox) noteUnseen(m *message, ack *wire.Answer) {
-	s := m.stream
-	switch seen := m.stage == vouchedFor || m.pos <= s.confirmed; {
-	case m.stage == written || m.stage == acknowledged || ack.ToKey != m.toKey:
-	case s.unseenAck != nil && s.unseen.Date > m.ref.Date:
-	case !seen:
-		s.unseen, s.unseenAck = m.ref, new(*ack)
-		s.save(o.env.Store)
-	case s.unseenAck != nil:
-		s.unseen, s.unseenAck = wire.Ref{}, nil
-		s.save(o.env.Store)
-	}
 }

@@ -120,17 +120,18 @@ func TestOwnersThatLackOnlyTheLastOfferedLetterGetThoseThatTheOfferSkipped(t *te
 	r.wantChain(append(letters[:1], r.uploads()...), 4)
 }
 
-func TestTheNextLetterBringsOwnersAnAckThatCameWithoutReceipts(t *testing.T) {
+func TestALetterWithNoneBeforeItFollowsTheNewestThatItsKeyAcknowledged(t *testing.T) {
 	r := start(t)
-	hidden := r.write("through a liar")[0]
-	r.answer(r.bilal, wire.Acked, hidden)
+	letters := r.write("one", "two")
+	r.answer(r.bilal, wire.Acked, letters[1])
+	r.answer(r.bilal, wire.Acked, letters[0])
 	r.crash()
 	next := r.write("next")[0]
-	r.Expect(next.Letter.After == refOf(hidden) && next.Before != nil, "the next upload is %+v", next)
-	r.vouchFor(next, 0, 1)
+	r.Expect(next.Letter.Follows == letters[1].Letter.ID.Short(), "the next letter follows %x", next.Letter.Follows)
 	r.answer(r.bilal, wire.Acked, next)
-	last := r.write("last")[0]
-	r.Expect(last.Letter.After.IsZero() && last.Before == nil, "the one after that is %+v", last)
+	r.enrol(2)
+	first := r.write("to the new phone")[0].Letter
+	r.Expect(first.Follows == wire.ShortID{}, "the first letter to a new phone follows %x", first.Follows)
 }
 
 func TestSavedLettersGoUpForOneOwnerThatNewMailCannotDoWithout(t *testing.T) {

@@ -81,7 +81,7 @@ func (d *dater) learntTime() bool {
 func (o *Outbox) checkGuesses(s *stream, now wire.Date) {
 	s.guessed = false
 	if limit := now.Add(breakLead + clockSlack); s.lastDate > limit {
-		s.lastDate, s.unseenAck = now.Add(breakLead), nil // no true date so far is above this
+		s.lastDate, s.ackedDate = now.Add(breakLead), 0 // no true date so far is above this
 		for _, m := range s.queue {
 			if m.ref.Date > limit {
 				o.unseal(s, m.pos)

@@ -225,8 +225,8 @@ func (o *Outbox) seal(m *message, now wire.Date) bool {
 	}
 	if before := s.before(m.pos); before != nil {
 		l.After, l.Date = before.ref, max(l.Date, before.ref.Date+1)
-	} else if s.unseenAck != nil && s.unseenAck.ToKey == box.Route().ToKey && s.unseen.Date < l.Date {
-		l.After, m.beforeAck = s.unseen, s.unseenAck
+	} else if s.ackedBy == box.Route().ToKey {
+		l.Follows = s.ackedID
 	}
 	box.Seal(l, m.salt, m.label(m.text(o.env.Store)))
 	if l.ID != m.ref.ID { // the disk has damaged its text

@@ -51,10 +51,11 @@ type addresseeRow struct {
 	lastReason string // of this run or, until that has learnt anything, of an earlier one
 	askedIn    uint64 // see turns.go
 
-	// unseen is the last letter, if its ack came before two owners had vouched for it. A liar may have carried both, and
-	// a restored recipient would then have no sign of its gap. So the next letter names it, and brings owners the ack.
-	unseen    wire.Ref
-	unseenAck *wire.Answer
+	// The newest letter that is acknowledged, and the key that did so. A letter with no other before it names this
+	// one, so that a restored recipient finds its gap even if no owner has a sign of it.
+	ackedID   wire.ShortID
+	ackedDate wire.Date
+	ackedBy   wire.KeyID
 }
 
 func (r *addresseeRow) Code(c *wire.Coder) {
@@ -63,10 +64,9 @@ func (r *addresseeRow) Code(c *wire.Coder) {
 	c.Uint(&r.mended)
 	c.String(&r.lastReason, 1024)
 	c.Uint(&r.askedIn)
-	codeAnswer(c, &r.unseenAck)
-	if r.unseenAck != nil {
-		r.unseen.Code(c)
-	}
+	c.Fixed(r.ackedID[:])
+	r.ackedDate.Code(c)
+	c.Fixed(r.ackedBy[:])
 }
 
 func (s *stream) save(store host.Store) {
