@@ -107,7 +107,7 @@ func (s *Survey) judge() {
 		relay.Replaced = s.mendedBetween(gone.Cell, gone.Version, math.MaxUint64)
 		relay.Awaited = gone.Awaited || s.sharesItsFault(i)
 		notNeeded := !relay.Awaited && relay.Replaced && !relay.hasSoundStore()
-		relay.SafeToDestroy = relay.SafeToDestroy || relay.HandedOver || notNeeded || s.onlyItsStoreIsMissing(i)
+		relay.SafeToDestroy = relay.SafeToDestroy || relay.HandedOver || notNeeded
 	}
 	s.judgeCells()
 }
@@ -180,24 +180,6 @@ func (s *Survey) sharesItsFault(i int) bool {
 	}
 	lostToo := func(mate RelayState) bool { return mate.Cell == gone.Cell && !mate.Removed && mate.lostStore() }
 	return !removed[i].Replaced && slices.ContainsFunc(s.Relays, lostToo)
-}
-
-// onlyItsStoreIsMissing reports whether a removed relay has handed over what it has, and its lost
-// store is the cell's one fault: both its cellmates have handed over too, or have stayed and settled.
-func (s *Survey) onlyItsStoreIsMissing(i int) bool {
-	listed, removed := s.Bundle.Roster.Removed, s.RemovedRelays()
-	relay := removed[i]
-	if !relay.Current || !relay.Status.Settled || relay.Status.LostStore.IsZero() || relay.Status.Copied || s.sharesItsFault(i) {
-		return false
-	}
-	retired := !slices.ContainsFunc(s.Bundle.Roster.Cells, func(c roster.Cell) bool { return c.Name == relay.Cell })
-	together := 0
-	for _, other := range listed {
-		if other.Cell == relay.Cell && other.Version == listed[i].Version {
-			together++
-		}
-	}
-	return together == len(roster.Cell{}.Relays) || retired || relay.Replaced
 }
 
 // mendedBetween reports whether a cell settled after one of two removals, and before the other.

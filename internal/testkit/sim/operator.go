@@ -21,7 +21,8 @@ type operator struct {
 	errands map[host.Link]Errand
 	Memory  ops.Memory
 
-	givesUp bool
+	givesUp        bool
+	givesUpRemoved bool // only on the lost stores of removed relays
 }
 
 // An errand ends when a Status shows that its frames were taken in.
@@ -253,7 +254,8 @@ func (n *Network) Survey() *ops.Survey {
 	for _, r := range s.Relays {
 		// Writing off a removed relay gives up what it holds, so the operator lets it hand that on first.
 		lost := !r.Status.LostStore.IsZero() && (!r.StillHandsOn() || !n.ByKey[r.Key].Honest())
-		if n.Operator.givesUp && (lost || r.Gone() && n.ByKey[r.Key].Destroyed) {
+		gone := r.Gone() && n.ByKey[r.Key].Destroyed
+		if (n.Operator.givesUp && (lost || gone)) || (n.Operator.givesUpRemoved && lost && r.Removed) {
 			n.Must(s.WriteOff([]string{r.Name}))
 		}
 	}

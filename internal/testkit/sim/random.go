@@ -79,6 +79,7 @@ func (s *storm) rage(chosen []func(*storm)) {
 func (s *storm) calm() {
 	s.Settle()
 	if !slices.ContainsFunc(s.Relays, func(r *Relay) bool { return !r.Honest() && (r.Seated() || !r.Destroyed) }) && !s.crammed() {
+		s.Operator.givesUpRemoved = true // every disk that will come back has, and nobody refills a removed relay
 		s.Await("every cell to be safe to burn", settleBound, s.Settled)
 	}
 }
