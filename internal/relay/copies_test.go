@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -52,5 +53,41 @@ func TestSeveralDeadCopiesDoNotEachKeepTheLivingOneWaiting(t *testing.T) {
 			}
 		}
 		n.Await("the sender to hear that the file was missed", 100*second, func() bool { return from.Status().Undelivered == 0 })
+	}
+}
+
+func copiesAtHome(d *sim.Device) (copies int64) {
+	for _, r := range d.Home() {
+		copies += r.Status().CopiedDevices
+	}
+	return copies
+}
+
+func TestOwnersReportTwoCopiesWhileBothAnswerAndForAnHourAfter(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Unwatched = true
+	twin := to.Copy(sim.BackUpAndRestart(to))
+	n.Await("all owners to say so", minute, func() bool { return copiesAtHome(to) == 3 })
+	n.Never("an owner forgot it", 2*time.Hour, func() bool { return copiesAtHome(to) != 3 })
+	twin.Destroy()
+	n.Await("the owners to forget it", time.Hour+minute, func() bool { return copiesAtHome(to) == 0 })
+}
+
+// The link looks alive, and is of a start that the phone's store knows nothing of.
+func TestADeadLinkOfAnotherStartDelaysNoMailAndIsNoCopy(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	to.Kill()
+	var dead []*sim.Rogue
+	for _, r := range to.Home() {
+		dead = append(dead, sim.DialAs(n, to.Key, r))
+		dead[len(dead)-1].Say(&wire.Hello{Card: to.Card.Bytes(), Greeting: &wire.Greeting{Start: wire.StartID{7: 1}}}, &wire.Prefer{RetryTimeout: minute})
+	}
+	m := from.Send(to, 100)
+	n.AwaitSaved(sim.Soon, m)
+	to.Start()
+	n.AwaitReceived(2*second, m)
+	n.Never("a copy was reported", minute, func() bool { return copiesAtHome(to) > 0 || to.Status().Copied })
+	if slices.ContainsFunc(dead, func(r *sim.Rogue) bool { return !r.Dropped }) {
+		t.Error("a dead link is still open")
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/internal/relay/owner"
 	"tideline.example/driftwood/internal/relay/timers"
 )
 
@@ -98,12 +99,9 @@ func (s *session) owesCard(cell int) (owes bool) {
 }
 
 // isPlain reports whether a reply has nothing beyond what an honest owner gives a sender.
-func isPlain(f *wire.Reply) bool {
-	if !oneVouch(f.Vouches) || len(f.Earlier) > 0 || len(f.Cards) > len(f.Answers) {
+func (in *Ingress) isPlain(f *wire.Reply) bool {
+	if !oneVouch(f.Vouches) || len(f.Earlier) > 0 || len(f.Cards) > min(len(f.Answers), owner.MostFormerKeys+1) {
 		return false
 	}
-	return !slices.ContainsFunc(f.Cards, func(data []byte) bool { return len(data) > longestCard })
+	return !slices.ContainsFunc(f.Cards, func(data []byte) bool { return in.cards.Check(data) == nil })
 }
-
-// longestCard has room for a card with all the terms that it may have.
-const longestCard = 4 << 10

@@ -131,7 +131,7 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 	case *wire.Delivered:
 		pass = !all || s.isFirst(&f.Answer)
 	case *wire.Reply:
-		pass = isPlain(f)
+		pass = in.isPlain(f)
 	case *wire.Rejected, *wire.ClaimStatus:
 	default:
 		pass = false

@@ -10,7 +10,7 @@ import (
 	"tideline.example/driftwood/internal/relay/timers"
 )
 
-// A device that went back wants to know whose mail it has lost. That takes a look through all of its answers, and
+// A device that went back wants to know whose mail it has lost. That takes a look through its answers of those days, and
 // it asks about many names, so the result is kept for a while. The relay makes and keeps only a few at a time.
 
 const (
@@ -53,7 +53,7 @@ func (s *session) withSurvey(lost wire.Leap, use func(*survey)) {
 	}
 	v := &survey{surveyKey: key, last: make(map[string]*wire.Answer), askers: []func(*survey){use}}
 	in.surveys = append(in.surveys, v)
-	in.mail.EachAnswerOf(key.device.Name, v.note, func() {
+	in.mail.EachAnswerWithin(key.device, lost, v.note, func() {
 		askers := v.askers
 		v.askers, v.doneAt = nil, in.node.Host.Now()
 		for _, use := range askers {
@@ -75,10 +75,8 @@ func (v *survey) ask(use func(*survey)) {
 	}
 }
 
-func (v *survey) note(k *mailbox.Kept) {
-	a := &k.Answer
-	ofMessage := a.Kind == wire.Acked && !a.Ref.ID.IsMark()
-	if !ofMessage || a.ToKey != v.device.Key || !v.lost.Has(a.Serial) {
+func (v *survey) note(a *wire.Answer) {
+	if a.Kind != wire.Acked || a.Ref.ID == (wire.ID{}) {
 		return
 	}
 	if known := v.last[a.From]; (known == nil && len(v.last) < mostSurveyed) || (known != nil && known.Serial < a.Serial) {

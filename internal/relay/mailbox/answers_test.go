@@ -197,3 +197,22 @@ func TestAFloodOfAnswersCostsOnlyItsSendersOldest(t *testing.T) {
 		t.Error("an answer went that is another sender's, or new")
 	}
 }
+
+func TestTheAnswersOfALeapAreFoundUnderEveryDayThatItSpans(t *testing.T) {
+	l := enrolled(t, 2, mailbox.Limits{})
+	for _, serial := range []wire.Serial{1, 1 << 20, 1<<20 + 1, 1<<20 + 2, 1 << 21, 1 << 30} {
+		l.LastSerial = serial - 1
+		l.Acknowledge(draft(l, nil))
+		l.World.Run(2 * time.Second)
+		pass(l, 1)
+	}
+	var got []wire.Serial
+	done := false
+	l.Machine.Do(func() {
+		note := func(a *wire.Answer) { got = append(got, a.Serial) }
+		l.Mail.EachAnswerWithin(draft(l, nil).Place().To, wire.Leap{First: 1<<20 + 1, Last: 1 << 29}, note, func() { done = true })
+	})
+	if !done || !slices.Equal(got, []wire.Serial{1<<20 + 1, 1<<20 + 2, 1 << 21}) {
+		t.Errorf("it found %v", got)
+	}
+}

@@ -54,7 +54,7 @@ func (s *Store) trimFlood(book *ledger) {
 		book.count, book.trimming = kept+book.count-before, false
 		s.saveLedger(book)
 	}
-	s.EachAnswerOf(book.name, func(k *Kept) {
+	s.eachAnswerOf(book.name, s.days, func(k *Kept) {
 		g := &groups[groupOf(k.Answer.From)]
 		if g.count%sampled == 0 {
 			g.serials = append(g.serials, k.Answer.Serial)
@@ -68,7 +68,7 @@ func (s *Store) trimFlood(book *ledger) {
 		}
 		s.node.Log.Warn("a mailbox has too many answers, so the oldest for its busiest senders are dropped", "device", book.name)
 		needs := neededAnswers{store: s}
-		s.EachAnswerOf(book.name, func(k *Kept) {
+		s.eachAnswerOf(book.name, s.days, func(k *Kept) {
 			if book.floods(&k.Answer) && !needs.has(book, &k.Answer) {
 				s.forget(book, k)
 			}

@@ -14,7 +14,7 @@ type Limits struct {
 
 	senderQueues int64 // the mailboxes in which one sender has letters, which bounds memory
 	queueLetters int64 // one key's queue, which bounds the time to read its index
-	answers      int64 // one name's
+	answers      int64 // one name's; by default they take about as much disk as a sender's letters
 }
 
 func (l Limits) withDefaults() Limits {
@@ -25,7 +25,7 @@ func (l Limits) withDefaults() Limits {
 
 		senderQueues: cmp.Or(l.senderQueues, 1<<16),
 		queueLetters: cmp.Or(l.queueLetters, 1<<17),
-		answers:      cmp.Or(l.answers, 1<<21),
+		answers:      cmp.Or(l.answers, 1<<23),
 	}
 }
 
@@ -85,7 +85,10 @@ func (m *Mailbox) roomFor(from *sender, q *Queue, first bool, allowed Allowance)
 }
 
 // roomForAnswer is asked only for an answer that deletes nothing.
-func (s *Store) roomForAnswer() bool { return s.node.Store.Room() >= s.limits.DiskReserve/16 }
+func (s *Store) roomForAnswer() bool {
+	disk := s.node.Store
+	return disk.Failing() == nil && int64(disk.Unsynced()) <= mostUnsynced*ForHandOffs(1).disk && disk.Room() >= s.limits.DiskReserve/16
+}
 
 // A full quota refuses only the pairs that hold more than an equal share of it. So mail for people who never
 // return cannot lock a sender out, and a few senders cannot shut a mailbox. All shares together come to one more quota.

@@ -93,14 +93,36 @@ func (s *Store) forgetSerial(book *ledger, a *wire.Answer) {
 	}
 }
 
-// EachAnswerOf visits all that is kept of a name's answers, under any of its keys, and then calls done. It takes
-// several turns of the loop if there are many.
-func (s *Store) EachAnswerOf(name string, visit func(*Kept), done func()) {
-	var prefixes [][]byte
-	if book := s.ledger(name); book != nil {
-		for _, day := range s.days {
-			prefixes = append(prefixes, answerRows(day, book.hash))
+// EachAnswerWithin visits a device's answers among some serials, and then calls done. It takes several turns of
+// the loop if there are many.
+func (s *Store) EachAnswerWithin(to Address, leap wire.Leap, visit func(*wire.Answer), done func()) {
+	// Only the days of the stretches in the leap need be read, and that of the stretch before, in which the first may begin.
+	name := hashName(to.Name)
+	first, last, bounded := wire.Day(math.MaxUint16), wire.Day(0), false
+	s.node.Store.Scan(serialRows(name, to.Key), serialKey(name, to.Key, leap.Last), func(_, value []byte) bool {
+		var a wire.Answer
+		record.Read(value, &a)
+		first, bounded = min(first, a.Day), a.Serial < leap.First
+		if !bounded {
+			last = max(last, a.Day)
 		}
+		return !bounded
+	})
+	days := slices.DeleteFunc(slices.Clone(s.days), func(day wire.Day) bool {
+		return day != Pinned && (day > last || (bounded && day < first))
+	})
+	s.eachAnswerOf(to.Name, days, func(k *Kept) {
+		if k.Answer.ToKey == to.Key && leap.Has(k.Answer.Serial) {
+			visit(&k.Answer)
+		}
+	}, done)
+}
+
+// eachAnswerOf visits a name's answers under some days, by any of its keys.
+func (s *Store) eachAnswerOf(name string, days []wire.Day, visit func(*Kept), done func()) {
+	var prefixes [][]byte
+	for _, day := range days {
+		prefixes = append(prefixes, answerRows(day, hashName(name)))
 	}
 	s.walk(prefixes, func(key, value []byte) { visit(new(readAnswer(name, key, value))) }, done)
 }

@@ -45,7 +45,10 @@ func (q *Queue) stranded(from *sender) bool {
 	}
 	// A sender seals its messages again in order, so the last one speaks for all.
 	var last wire.Ref
-	q.Each(wire.Ref{}, func(e Entry) bool {
+	if e, waits := q.Find(q.last); waits && e.from == from {
+		last = e.Ref
+	}
+	q.Each(last, func(e Entry) bool {
 		if e.from == from {
 			last = e.Ref
 		}
@@ -65,7 +68,7 @@ func (q *Queue) sentAgain(from *sender, last wire.Ref) bool {
 		}
 	}
 	return slices.ContainsFunc(s.cards.View(name).Keys(), func(key wire.KeyID) bool {
-		k := s.Ack(Address{name, key}, q.from, last.ID)
-		return k != nil && k.Counts
+		k := s.LikelyAnswerTo(Place{Address{name, key}, q.from, last})
+		return k != nil && k.Counts && k.Answer.Kind == wire.Acked
 	})
 }

@@ -5,27 +5,22 @@ const StoreFormat = 2
 
 // The store's tables. Each comment gives the part that owns the table, and what names a row.
 const (
-	AsideTable       = 'a' // mailstore: key id and name of a mailbox
-	AdoptionTable    = 'A' // adoption: Device
-	StartTable       = 'B' // stamps: one of this store's starts
-	ArrivalTable     = 'F' // cards: name; the roster under which its first record came
-	TagTable         = 'I' // mesh: key of another relay
-	LossTable        = 'L' // stamps: its one row says since when the store is lost
-	MendedTable      = 'M' // replicate: cell and version of a removal after which the cell settled
-	NetworkTable     = 'N' // stamps: its one row is the network's fingerprint
-	PeerStampTable   = 'P' // stamps: key of another relay
-	StageTable       = 't' // blobstore: sender's key, and blob
-	SegmentTable     = 'c' // mailstore: segment
-	DeviceStampTable = 'd' // devicestamps: name
-	FinishedTable    = 'f' // replicate: key of a removed relay that has said that it is settled
-	HeaderTable      = 'h' // mailstore: hash of the stream, index and segment
-	CardTable        = 'k' // cards: name, and hash of the record
-	FillingTable     = 'K' // cards: its one row says whether the records are complete
-	RosterTable      = 'R' // cards: version and hash of a roster that first listed an enroller
-	LetterTable      = 'l' // mailstore: as for a header, and number
-	SenderTable      = 's' // mailstore: key and name
-	SightingTable    = 'v' // ingress: Device
-	TrustedAckTable  = 'z' // mailstore: segment whose ack came after its recipient lost the name
+	AsideTable     = 'a' // mailbox: key id and name of a mailbox
+	AdoptionTable  = 'A' // adoption: Device
+	StartTable     = 'B' // stamps: one of this store's starts
+	ArrivalTable   = 'F' // cards: name; the roster under which its first record came
+	TagTable       = 'I' // mesh: key of another relay
+	LossTable      = 'L' // stamps: its one row says since when the store is lost
+	MendedTable    = 'M' // replicate: cell and version of a removal after which the cell settled
+	NetworkTable   = 'N' // stamps: its one row is the network's fingerprint
+	PeerStampTable = 'P' // stamps: key of another relay
+	StageTable     = 't' // blobstore: sender's key, and blob
+	FinishedTable  = 'f' // replicate: key of a removed relay that has said that it is settled
+	CardTable      = 'k' // cards: name, and hash of the record
+	FillingTable   = 'K' // cards: its one row says whether the records are complete
+	RosterTable    = 'R' // cards: version and hash of a roster that first listed an enroller
+	SenderTable    = 's' // mailbox: key and name
+	SightingTable  = 'v' // ingress: Device
 )
 
 // The tables of package mailbox, whose rows.go gives their keys. It also has AsideTable and SenderTable.

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// mostFormerKeys bounds the cost of a question about a name that has had very many phones. The latest are asked about.
-	mostFormerKeys = 8
+	// MostFormerKeys bounds the cost of a question about a name that has had very many phones. The latest are asked about.
+	MostFormerKeys = 8
 	// earlierSearch bounds the letters that are looked at for one question.
 	earlierSearch = 4096
 )
@@ -95,7 +95,7 @@ func (o *Owner) keysThatAnswered(name string) (keys []*card.Card) {
 	view := o.cards.View(name)
 	for _, c := range view.Records() {
 		listed := slices.ContainsFunc(keys, func(other *card.Card) bool { return other.Key == c.Key })
-		if c.HasKey() && !listed && len(keys) <= mostFormerKeys && o.mail.HasAnswers(mailbox.Address{Name: name, Key: c.KeyID()}) {
+		if c.HasKey() && !listed && len(keys) <= MostFormerKeys && o.mail.HasAnswers(mailbox.Address{Name: name, Key: c.KeyID()}) {
 			keys = append(keys, view.Proof(c.Key))
 		}
 	}

@@ -19,10 +19,6 @@ const (
 	AdmittedLife = 72 * time.Hour
 	// LentLife is how long room stays lent after the recipient has stopped asking.
 	LentLife = 20 * time.Second
-	// AckLife is how long the ack of a claim, or of a trimmed segment, is kept.
-	AckLife = 30 * 24 * time.Hour
-	// AckFrame is the pause between two frames of kept acks, whichever peers they are for.
-	AckFrame = 50 * time.Millisecond
 	// FirstClaimNotice is how long a recipient has to acknowledge a claim before it is reminded.
 	FirstClaimNotice = 3 * time.Second
 	// SlowestClaimNotice is the longest wait between reminders.

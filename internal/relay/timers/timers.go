@@ -35,8 +35,6 @@ const (
 	SameRecords = 5 * time.Second
 	// SpareAcks is how often an owner may send a device a batch of answers that no request has earned.
 	SpareAcks = time.Minute
-	// LostAcks is the pause between two batches of the acks that a peer may have lost.
-	LostAcks = 50 * time.Millisecond
 	// Breather is the pause between slices of long work, in which live mail is served.
 	Breather = time.Millisecond
 )
@@ -59,6 +57,8 @@ const (
 
 // Stored mail.
 const (
+	// AckLife is how long an answer is kept after its day.
+	AckLife = 30 * 24 * time.Hour
 	// PinnedAnswers is how often a relay looks whether the answers that have outlived their day are still needed.
 	PinnedAnswers = time.Hour
 	// CardDoubt is how long a relay keeps custody of mail for a key that it has seen on no card.

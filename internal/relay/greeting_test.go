@@ -1,0 +1,85 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// These tests speak for a phone themselves, and so see exactly what one owner says.
+
+func TestAGreetingIsAnsweredBeforeAnyMail(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	phone := sim.Steal(n, to)
+	n.AwaitSaved(sim.Soon, from.Send(to, 100))
+	empty, used := wire.Leap{First: 1, Last: 1000}, wire.Leap{First: 1001, Last: wire.MaxSerial}
+	phone.Heard = nil
+	phone.Say(&wire.Hello{Greeting: &wire.Greeting{Serial: wire.MaxSerial, Leaps: []wire.Leap{empty, used}}}, &wire.Prefer{RetryTimeout: second})
+	shown, isFirst := phone.Heard[0].(*wire.Shown)
+	if !isFirst || len(heard[*wire.Deliver](phone)) != 1 {
+		t.Fatalf("the phone heard %v", phone.Heard)
+	}
+	if len(shown.Answers) != 1 || !used.Has(shown.Answers[0].Serial) || !slices.Equal(shown.Cleared, []wire.Leap{empty}) || shown.Replaces {
+		t.Errorf("it was shown %+v", shown)
+	}
+
+	newest := shown.Answers[0].Serial
+	for serial, want := range map[wire.Serial]int{newest - 1: 1, newest: 0} {
+		phone.Heard = nil
+		phone.Say(&wire.Hello{Greeting: &wire.Greeting{Serial: serial}})
+		if got := heard[*wire.Shown](phone); len(got) != 1 || len(got[0].Answers) != want {
+			t.Errorf("%d below its newest answer, it was shown %+v", newest-serial, got)
+		}
+	}
+}
+
+func TestAnAnswerThatComesLateToAClearedLeapIsShown(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	phone := sim.Steal(n, to)
+	lost := phone.Ack(from.Card.Name, wire.Ref{ID: wire.ID{1}})
+	serial := lost.Answer.Serial
+	phone.Say(&wire.Hello{Greeting: &wire.Greeting{Serial: wire.MaxSerial, Leaps: []wire.Leap{{First: serial, Last: serial}}}})
+	other := sim.DialAs(n, to.Key, to.Home()[1])
+	other.Say(&wire.Hello{Card: to.Card.Bytes()}, lost)
+	shown := heard[*wire.Shown](phone)
+	if len(shown) != 2 || len(shown[0].Cleared) != 1 || !slices.Equal(shown[1].Answers, []wire.Answer{lost.Answer}) {
+		t.Errorf("the phone was shown %+v", shown)
+	}
+}
+
+func TestAnOwnerListsTheFirstEightEarlierLettersThatThePhoneIsNotDoneWith(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	sender, phone := sim.Steal(n, from), sim.Steal(n, to)
+	var refs []wire.Ref
+	for range 12 {
+		f := sender.Write(to, wire.Ref{}, nil)
+		sender.Say(f)
+		refs = append(refs, refOf(f))
+	}
+	ack := phone.Ack(from.Card.Name, refs[0])
+	phone.Say(ack)
+	for before, want := range map[int][]wire.Ref{11: refs[2:10], 4: refs[2:4]} {
+		phone.Heard = nil
+		phone.Say(&wire.Ask{From: from.Card.Name, To: to.Card.Name, IDs: []wire.ID{refs[0].ID}, Before: refs[before].Date, Done: []wire.ID{refs[1].ID}})
+		reply := heard[*wire.Reply](phone)[0]
+		if !slices.Equal(reply.Earlier, want) || !slices.Equal(reply.Answers, []wire.KeptAnswer{{Answer: ack.Answer, Counts: true}}) {
+			t.Errorf("before letter %d the reply was %+v", before, reply)
+		}
+	}
+}
+
+func TestADeviceLearnsNothingOfOtherNamesMail(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	m := from.Send(to, 100)
+	sim.AwaitDelivered(n, m)
+	l, spy := m.Letters[0], sim.Steal(n, sim.Bystander(n, from, to))
+	refs := []wire.Ref{l.Ref}
+	spy.Say(&wire.Ask{From: l.Sent.From, To: l.Sent.To, IDs: []wire.ID{l.Ref.ID}}, &wire.Offer{Route: l.Sent.Route, Refs: refs},
+		&wire.Want{From: l.Sent.From, To: l.Sent.To, Refs: refs})
+	if told := len(heard[*wire.Reply](spy)) + len(heard[*wire.Delivered](spy)) + len(heard[*wire.Shown](spy)); told > 0 {
+		t.Errorf("it heard %v", spy.Heard)
+	}
+}
