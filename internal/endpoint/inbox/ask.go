@@ -23,8 +23,10 @@ import (
 type inquiry struct {
 	ids      []wire.ID // its own first, then those of its claims and Legacy's
 	isLegacy bool
-	replies  map[roster.Key]reply
-	formers  map[wire.ID]formerAck
+	// predecessorHad says that Legacy has found that an earlier phone had all of the message.
+	predecessorHad bool
+	replies        map[roster.Key]reply
+	formers        map[wire.ID]formerAck
 	// overruled says that its wait for earlier mail has run out.
 	overruled bool
 }

@@ -88,15 +88,21 @@ func (f *Files) bodyMoved(b wire.Blob, progress fetch.Progress) {
 
 // took takes on the claims of a letter, after its message has held what it wants of the blobs.
 func (f *Files) took(h *held, shown bool) {
+	id := h.ref.ID
+	if h.letter.Form == wire.Converted {
+		id = f.in.legacy.ClaimedAs(h.letter, h.from)
+	}
 	for _, b := range h.message.Fields.Blobs() {
 		if shown {
 			f.Named(h.from.Key, b)
 		}
-		claim := fetch.Claim{From: h.letter.From, Message: h.ref.ID, ID: letter.ClaimID(h.from.Key, h.ref.ID, b)}
+		claim := fetch.Claim{From: h.letter.From, Message: id, ID: letter.ClaimID(h.from.Key, id, b)}
 		switch {
-		case h.letter.Form == wire.Converted: // its claims bear other ids, which their notices give
 		case shown || f.Wants(b) || f.WasNamed(h.from.Key, b):
 			f.Owe(claim, b)
+		case h.predecessorHad:
+			f.in.ledger.noteClaimAnswer(claim.From, claim.ID, wire.FileCame)
+			f.answer(claim.From, claim.ID, wire.FileCame, nil)
 		default:
 			f.answer(claim.From, claim.ID, wire.FileMissed, nil)
 		}

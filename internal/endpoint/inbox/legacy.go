@@ -30,9 +30,10 @@ type Legacy interface {
 type Verdict uint8
 
 const (
-	Show Verdict = iota // it is new
-	Hide                // its id is noted and acknowledged, and nothing is shown
-	Wait                // the owners are asked again
+	Show           Verdict = iota // it is new
+	Hide                          // its id is noted and acknowledged, and nothing is shown
+	PredecessorHad                // so too, and its sender is told that its files came
+	Wait                          // the owners are asked again
 )
 
 // Evidence is what the device knows of the ids that it has asked about.

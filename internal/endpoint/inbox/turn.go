@@ -239,6 +239,7 @@ func (in *Inbox) decideLegacy(q *queue, h *held) state {
 	for _, id := range alsoAck {
 		in.noteKnown(q.name, id)
 	}
+	h.predecessorHad = verdict == PredecessorHad
 	in.take(q, h, verdict == Show)
 	for _, id := range alsoAck {
 		in.answers.ack(q.name, wire.Ref{ID: id}, h.carriers()...)

@@ -178,12 +178,15 @@ func (r *Reader) Take(l *wire.Letter, sender *card.Card, m *rows.Message, ev inb
 	if l.Form == wire.Converted {
 		return r.takeConverted(l, sender, m, ev)
 	}
-	if r.IsRepeat(l, sender, m, ev) {
-		// Its fingerprint is not noted, or a thief could suppress the old letter by naming a place that was taken.
-		return inbox.Hide, nil
-	}
+	// A repeat's fingerprint is not noted, or a thief could suppress the old letter by naming a place that was taken.
 	f, _ := formerIn(m.Fields)
 	written := f.asWritten(m)
+	if r.predecessorHad(l, sender.Key, written, &f, ev) {
+		return inbox.PredecessorHad, nil
+	}
+	if r.IsRepeat(l, sender, m, ev) {
+		return inbox.Hide, nil
+	}
 	m.ID, m.LongID, m.Fields = f.id, wire.ID{}, without(m.Fields, label.Former)
 	r.dropPartsOf(sender.Key, written)
 	return inbox.Show, []wire.ID{fingerprintOf(sender.Key, written)}
