@@ -129,6 +129,8 @@ func rehearse(t *testing.T, in installation) {
 		t.Error("the upgrade restarted no relay")
 	}
 	works("an upgrade", 1000000001)
+	r.play("Upgrade from 2.1.0 or earlier") // upgrade_linux_test.go does it with the old programs
+	works("a change-over", 1000000001)
 
 	r.play("Backup")
 	r.switchOff["bilal"]()

@@ -41,8 +41,19 @@ func (c *upgradeCommand) Run(ctx context.Context) error {
 	if len(c.Meanwhile) > 0 && !c.WhenReady {
 		return cli.Usagef("a command to run meanwhile needs --when-ready")
 	}
+	startedIn, err := os.Getwd()
+	if err != nil {
+		return err
+	}
+	if err := c.enter(); err != nil {
+		return err
+	}
+	if holderIsUpgraded(ctx) {
+		cli.Remarkf("The folder is upgraded.")
+		return nil
+	}
 	if c.WhenReady {
-		if err := c.await(cli.UntilStopped(ctx)); err != nil {
+		if err := c.await(cli.UntilStopped(ctx), startedIn); err != nil {
 			return err
 		}
 	}
@@ -50,11 +61,7 @@ func (c *upgradeCommand) Run(ctx context.Context) error {
 }
 
 // await returns at once for a folder that is upgraded already, so a service can run it at every start.
-func (c *upgradeCommand) await(ctx context.Context) error {
-	startedIn, err := os.Getwd()
-	if err != nil {
-		return err
-	}
+func (c *upgradeCommand) await(ctx context.Context, startedIn string) error {
 	if err := c.readOutline(); c.outline.Upgraded || (err != nil && !errors.Is(err, device.ErrInUse)) {
 		return err
 	}
@@ -69,7 +76,7 @@ func (c *upgradeCommand) await(ctx context.Context) error {
 		}()
 		defer func() { stop(nil); <-ended }()
 	}
-	err = changeover.Await(ctx, func() (changeover.Device, error) { return c.describe(ctx) })
+	err := changeover.Await(ctx, func() (changeover.Device, error) { return c.describe(ctx) })
 	if ctx.Err() != nil {
 		return fmt.Errorf("the folder is not upgraded yet: %w", context.Cause(ctx))
 	}
@@ -124,8 +131,18 @@ func (c *upgradeCommand) readOutline() error {
 	})
 }
 
+// holderPatience is for the program that has the folder open.
+const holderPatience = 10 * time.Second
+
+func holderIsUpgraded(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, holderPatience)
+	defer cancel()
+	status, err := localapi.One[localapi.Status](ctx, share.Client(), http.MethodGet, "/v1/status", nil)
+	return err == nil && status.Protocol > 0
+}
+
 func askHolder(ctx context.Context) (changeover.Device, error) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, holderPatience)
 	defer cancel()
 	client := share.Client()
 	status, err := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
@@ -158,7 +175,7 @@ func (c *upgradeCommand) upgrade(ctx context.Context) error {
 			return d.Close()
 		})
 		switch {
-		case err == nil:
+		case err == nil || (errors.Is(err, device.ErrInUse) && holderIsUpgraded(ctx)):
 			cli.Remarkf("The folder is upgraded.")
 			return nil
 		case !errors.Is(err, device.ErrInUse) || ctx.Err() != nil:

@@ -5,6 +5,7 @@ import (
 	"unicode/utf8"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // Body is a message's content in JSON: text if it is UTF-8, and otherwise base64.
@@ -39,7 +40,7 @@ type Incoming struct {
 	Size       int       `json:"size"`
 	Expires    time.Time `json:"expires,omitzero"`
 	Late       bool      `json:"late,omitempty"`
-	Unreadable string    `json:"unreadable,omitempty"` // kept, dropped or garbled
+	Unreadable string    `json:"unreadable,omitempty"` // kept, dropped, garbled or incomplete
 	KeyChanged bool      `json:"key_changed,omitempty"`
 
 	Received    time.Time `json:"received,omitzero"`
@@ -122,6 +123,7 @@ type Status struct {
 	Version       uint64    `json:"version"`
 	Expires       time.Time `json:"expires"`
 	CanSend       bool      `json:"can_send"`
+	Protocol      int       `json:"protocol"` // the newest version that the program speaks; releases before 3 leave it out
 	Cause         string    `json:"cause,omitempty"`
 	Cell          string    `json:"cell"`
 	Connected     []string  `json:"connected"`
@@ -175,7 +177,7 @@ func StatusOf(s device.Status) Status {
 		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,
 		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos,
 		Protection: s.Protection, RoomWanted: s.RoomWanted, Damage: Damage{s.Damage.At.UTC(), s.Damage.Inbox, s.Damage.Other},
-		Restored: s.Restored, Copied: s.Copied, Cause: s.Cause, Warning: device.Warning(s, time.Now()),
+		Restored: s.Restored, Copied: s.Copied, Cause: s.Cause, Warning: device.Warning(s, time.Now()), Protocol: wire.NewestProtocol,
 	}
 }
 

@@ -6,7 +6,7 @@
  *   state: "pending" | "complete" | "declined" | "lost"}} Attachment
  * @typedef {{pos: number, id: string, sent: string, size: number, body?: string, expires?: string,
  *   conversation?: string, reply_to?: string, location?: Place, attachments?: Attachment[],
- *   unreadable?: "kept" | "dropped" | "garbled"}} Mail
+ *   unreadable?: "kept" | "dropped" | "garbled" | "incomplete"}} Mail
  * @typedef {Mail & {from: string, received?: string, late?: boolean, key_changed?: boolean, unlisted?: boolean}} Incoming
  * @typedef {"queued" | "saved" | "delivered" | "cancelled" | "abandoned"} State
  * @typedef {Mail & {to: string, state: State, reason?: string, expires_in?: string}} Outgoing

@@ -122,6 +122,7 @@ export default {
     kept: "This version of Driftwood cannot read this message. It is kept, and comes again after an upgrade.",
     dropped: "This version of Driftwood cannot read this message, and had no room to keep it. Upgrade, and ask for it again.",
     garbled: "This message was damaged on its sender's device. Ask for it again.",
+    incomplete: "Only the start of this long message has come. Ask for it again.",
   },
   progress: "{done} of {all}",
   fetch: "Download",
