@@ -13,8 +13,8 @@ var core = [][]string{
 	{"roster"},
 	{"internal/protocol/wire"},
 	{"internal/protocol/host", "internal/protocol/card", "internal/protocol/blob", "internal/protocol/firstboot", "internal/protocol/pace"},
-	{"internal/protocol/trust", "internal/protocol/proof", "internal/protocol/record", "internal/protocol/holder", "internal/protocol/team", "internal/protocol/probe"},
-	{"internal/protocol/label", "internal/protocol/stamp"},
+	{"internal/protocol/trust", "internal/protocol/proof", "internal/protocol/record", "internal/protocol/holder", "internal/protocol/team", "internal/protocol/probe", "internal/protocol/legacy"},
+	{"internal/protocol/label", "internal/protocol/stamp", "internal/protocol/letter"},
 	{"internal/relay", "internal/endpoint"},
 }
 
@@ -30,7 +30,7 @@ func layerOf(pkg string) int {
 
 // isPart reports whether pkg is a part of one of the two cores.
 func isPart(pkg string) bool {
-	return strings.HasPrefix(pkg, "internal/endpoint/") || strings.HasPrefix(pkg, "internal/relay/") && pkg != "internal/relay/daemon"
+	return strings.HasPrefix(pkg, "internal/endpoint/") || (strings.HasPrefix(pkg, "internal/relay/") && pkg != "internal/relay/daemon" && pkg != "internal/relay/storedir")
 }
 
 func coreOf(pkg string) string { return strings.Split(pkg, "/")[1] }
