@@ -107,7 +107,9 @@ func TestAFileWhoseLetterWasRefusedIsGivenUpAfterThreeDays(t *testing.T) {
 func TestAFileOutlastsTheLifeOfItsMessagesAck(t *testing.T) {
 	p := readPhoto(t)
 	for range 4 {
+		p.Lossy = true // or the checks would look for the file every second of those days
 		p.Skip(10 * day)
+		p.Lossy = false
 		p.Renew()
 		p.Publish()
 		p.Run(minute)

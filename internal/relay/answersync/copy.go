@@ -105,7 +105,7 @@ type shardCopy struct {
 func (c *shardCopy) start(theirs wire.Digest) {
 	c.next, c.end = bounds(c.shard)
 	c.digests.refresh([]wire.Shard{c.shard}, c.node.Cell(), func() {
-		if c.digests.of(c.shard, c.node.Cell()) == theirs {
+		if theirs != unhashed && theirs == c.digests.of(c.shard, c.node.Cell()) {
 			c.next = c.end
 		}
 		c.askForPage()

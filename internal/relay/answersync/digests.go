@@ -87,10 +87,18 @@ func (d *digests) AnswerChanged(k mailbox.Kept) {
 	state.lately++
 }
 
+// busy reports whether live mail keeps changing a shard. Its digest would be costly, and out of date at once.
 func (d *digests) busy(shard wire.Shard) bool {
-	state := d.state(shard)
+	day := d.days[shard.Day]
+	if day == nil || shard.Day < wire.DayOf(d.node.Keeper.Now()) {
+		return false
+	}
+	state := &day[shard.Group]
 	return state.lately >= busyShard && d.node.Host.Now() <= state.since+timers.FullComparison
 }
+
+// unhashed stands for the digest of a busy shard. It is taken to differ from any other, so the shard is compared by pages.
+var unhashed = wire.Digest{1}
 
 // everyShard lists the shards that may have answers, the newest first.
 func (d *digests) everyShard(routine bool) (shards []wire.Shard) {
@@ -114,10 +122,14 @@ func (d *digests) everyShard(routine bool) (shards []wire.Shard) {
 
 // of is zero for a shard with no answers for the cell.
 func (d *digests) of(shard wire.Shard, cell int) wire.Digest {
-	if day := d.days[shard.Day]; day != nil {
-		return day[shard.Group].byCell[cell]
+	day := d.days[shard.Day]
+	switch {
+	case day == nil:
+		return wire.Digest{}
+	case cell == d.own && d.busy(shard):
+		return unhashed
 	}
-	return wire.Digest{}
+	return day[shard.Group].byCell[cell]
 }
 
 // refresh calls done in a later turn, once each shard has been hashed as it was at some time since the call.
@@ -146,7 +158,7 @@ func (d *digests) work() {
 }
 
 func (d *digests) stands(shard wire.Shard, cell int) bool {
-	if !slices.Contains(d.mail.Days(), shard.Day) {
+	if !slices.Contains(d.mail.Days(), shard.Day) || (cell == d.own && d.busy(shard)) {
 		return true
 	}
 	state := d.state(shard)
