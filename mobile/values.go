@@ -59,6 +59,7 @@ type Outgoing struct {
 	Size       int64
 	Reason     string // why it waits or was not read, if that is known
 	Unreadable string // "kept", "dropped" or "garbled" if its recipient cannot read it
+	NoDevice   bool   // it waits until a device holds its recipient's name
 	Expires    int64  // when it is erased; 0 for never, and until it is delivered
 	Automatic  bool   // the device wrote it: a team's list, or a report to the recipient's program
 
@@ -78,7 +79,7 @@ func outgoing(o device.Outgoing, err error) (*Outgoing, error) {
 	}
 	return &Outgoing{
 		Pos: int64(o.Pos), MessageID: o.ID, To: o.To, State: o.State.String(),
-		Sent: o.Sent.UnixMilli(), Size: int64(o.Size), Reason: o.Reason,
+		Sent: o.Sent.UnixMilli(), Size: int64(o.Size), Reason: o.Reason, NoDevice: o.NoDevice,
 		Unreadable: o.Unreadable.String(), Automatic: o.Automatic, Expires: millis(o.Expires),
 		TeamID: o.Team, PostID: o.Post, ReplyTo: o.ReplyTo, Location: (*Location)(o.Location),
 		Attachments: int64(len(o.Attachments)), attachments: o.Attachments,

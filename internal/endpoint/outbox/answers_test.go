@@ -7,6 +7,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -169,4 +170,37 @@ func TestALetterWhoseRowIsLostIsSealedAgainHoweverOften(t *testing.T) {
 		last = next
 	}
 	r.wantStates(saved)
+}
+
+func TestWantsForAnEarlierOfferBringNoSavedLetter(t *testing.T) {
+	r := start(t)
+	r.saveMany(1)
+	earlier := await[*wire.Offer](r, 30*second)
+	await[*wire.Offer](r, 30*second)
+	r.want(earlier, 0, earlier.Refs...)
+	r.want(earlier, 1, earlier.Refs...)
+	r.Expect(len(r.uploads()) == 0, "a relay can have saved letters sent again by replaying wants")
+}
+
+func TestReceiptsForAnEarlierSealingSaveNothing(t *testing.T) {
+	r := start(t)
+	first := r.write("text")[0]
+	r.answer(r.bilal, wire.Refused, first)
+	r.wantChain(r.uploads(), 1)
+	r.vouchFor(first, 0, 1)
+	r.Expect(!r.parts.Links.Suspicious(), "late receipts are taken for false ones")
+	r.wantStates(queued)
+}
+
+// Owners take a letter on its tags, and drop it when they find its signature false.
+func TestALetterThatWasSignedFalselyIsNotUploadedAgain(t *testing.T) {
+	r := start(t)
+	faulty := r.saveMany(1)[0].Letter
+	faulty.Sig[0]++
+	r.waiting[1].ref = letter.RefOf(&faulty)
+	r.waiting[1].putLetter(r.Store, wire.Marshal(nil, &faulty))
+	offer := await[*wire.Offer](r, 30*second)
+	r.want(offer, 0, offer.Refs...)
+	r.want(offer, 1, offer.Refs...)
+	r.Expect(letter.Signed(r.key(), &r.uploads()[0].Letter), "the false letter has gone again")
 }

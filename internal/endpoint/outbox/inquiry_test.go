@@ -83,3 +83,20 @@ func TestAMessageGoesWholeToAReplacementUnlessItsClaimsWereAnsweredToo(t *testin
 		r.Expect((len(again) == 0) == fetched && (state == report.Delivered) == fetched, "fetched is %v, and it is %v after %d more letters", fetched, state, len(again))
 	}
 }
+
+func TestOnlyAnOwnersProvedWordThatAnAckCountsDelivers(t *testing.T) {
+	r := start(t)
+	ack := r.bilal.sign(wire.Acked, refOf(r.saveMany(1)[0]))
+	r.enrol(2)
+	ask := await[*wire.Ask](r, second)
+	for seat := range 2 {
+		f := &wire.Reply{Question: ask.Question, Cards: [][]byte{r.bilal.card.Bytes()}, Answers: []wire.KeptAnswer{{Answer: ack}}}
+		f.Vouches = []wire.Vouch{{Seat: seat, Proof: r.pair(seat).Reply(ask, f)}}
+		altered := *f
+		altered.Answers = []wire.KeptAnswer{{Answer: ack, Counts: true}}
+		r.hear(&altered)
+		r.hear(f)
+	}
+	r.wantChain(r.uploads(), 1)
+	r.wantStates(queued)
+}

@@ -248,3 +248,27 @@ func TestManyLettersThatCanAllLeaveAtOnceAreSealedInSeveralTurns(t *testing.T) {
 	r.settle()
 	r.Expect(first < names && countSealed() == names, "%d are sealed at once, and %d in the end", first, countSealed())
 }
+
+func TestAMessageBehindAnUnsavedBodyCanBeCancelledAfterACrash(t *testing.T) {
+	r := start(t)
+	r.write(string(make([]byte, 10_000)), "next")
+	r.crash()
+	r.Expect(r.cancel(2) == nil, "it can't be cancelled")
+}
+
+func TestALetterThatHasNotLeftTellsOfABreakThatIsFoundMeanwhile(t *testing.T) {
+	r := start(t)
+	r.Send(noPost, "bilal", []byte("text"), report.Terms{}, func(report.Outgoing, error) {})
+	r.breaks = 1
+	r.WentBack()
+	letters := r.uploads()
+	r.Expect(len(letters) == 1 && letters[0].Letter.Break, "the letters are %v", letters)
+}
+
+func TestNoLetterLeavesBeforeItIsOnDisk(t *testing.T) {
+	r := start(t)
+	r.Send(noPost, "bilal", []byte("text"), report.Terms{}, func(report.Outgoing, error) {})
+	r.CountReceipts() // or any other event that gives the stream a turn
+	r.Expect(len(only[*wire.Upload](r.sent())) == 0, "it has left before its sync")
+	r.wantChain(r.uploads(), 1)
+}

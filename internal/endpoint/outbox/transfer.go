@@ -112,7 +112,7 @@ func (s *stream) unconfirmed() []*message { return s.between(s.confirmed, s.sent
 // nextUpload is the message whose letter may be uploaded now, or nil.
 func (s *stream) nextUpload() *message {
 	m := s.after(s.sent)
-	if m == nil || m.pos > s.durable || s.standing != addressed || s.isHeldBack(m) {
+	if m == nil || m.pos > s.durable || s.standing != addressed {
 		return nil
 	}
 	awaitsOwners := s.wait.latest.outcome != unanswered && len(s.unconfirmed()) > 0
