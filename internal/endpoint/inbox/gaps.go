@@ -35,22 +35,21 @@ func (in *Inbox) reportLost(name string) {
 	in.addGap(name, false)
 }
 
-// mayFollowGap reports whether mail that this store lacks may have come before a letter.
+// mayFollowGap reports whether mail that this store lacks may have come before a letter. If both ends have
+// broken off, the sender's word on what it follows is as old as its store.
 func (in *Inbox) mayFollowGap(h *held) bool {
-	l := h.letter
-	if l.Follows != (wire.ShortID{}) {
-		return h.followsUnknown
-	}
-	return l.Break && l.After.IsZero() && !h.isLegacy && in.history.rollbacks > 0 && in.history.wary()
+	wentBack := in.history.rollbacks > 0 && in.history.wary()
+	return h.followsUnknown || (wentBack && h.letter.Break && h.letter.After.IsZero() && !h.isLegacy)
 }
 
 // suspectGap comes before such a letter is taken. If no owner has shown an ack that explains it, they have lost
 // those or let them expire. There is then only the sender's word, or nobody who knows.
 func (in *Inbox) suspectGap(q *queue, h *held) {
-	l := h.letter
-	switch {
-	case !in.mayFollowGap(h):
-	case l.Follows != (wire.ShortID{}) && !in.ledger.knowsStart(q.name, l.Follows), l.Follows == (wire.ShortID{}) && !q.remembered:
+	explained := q.remembered
+	if h.followsUnknown {
+		explained = in.ledger.knowsStart(q.name, h.letter.Follows)
+	}
+	if !explained && in.mayFollowGap(h) {
 		in.addGap(q.name, true)
 	}
 }
