@@ -83,13 +83,13 @@ func (r *Reader) agreed(subject wire.ID, who signer) uint64 {
 	return said.agreed(r.env.Home(), r.by(who))
 }
 
-// lostCopyTook reports whether this phone's key had acknowledged so many of a subject's letters. The caller has
-// found that this store had not.
-func (r *Reader) lostCopyTook(from string, subject wire.ID, letters uint64) bool {
-	if agreed := r.agreed(subject, ownKey); agreed >= letters {
-		r.noteLost(from, subject, agreed)
+// lostCopyTook reports whether this phone's key had acknowledged so many of a segment's letters, and this store
+// had not. Anybody can name another sender's segment, so the store's count is taken whoever wrote it.
+func (r *Reader) lostCopyTook(from string, segment wire.ID, letters int) bool {
+	if agreed := r.agreed(segment, ownKey); agreed >= uint64(letters) && r.segmentRow(segment).count < letters {
+		r.noteLost(from, segment, agreed)
 	}
-	return r.knownLost(subject) >= letters
+	return r.knownLost(segment) >= uint64(letters)
 }
 
 func (r *Reader) knownLost(subject wire.ID) uint64 {
@@ -176,7 +176,7 @@ func (r *Reader) takeSurveyPage(way inbox.Way, relay roster.Key, f *wire.LegacyA
 	s.listed[relay] += len(f.Items) + 1
 	for _, ack := range f.Items {
 		key := surveyed{ack.From, ack.Subject}
-		had := uint64(r.segmentRow(ack.From, ack.Subject).count)
+		had := uint64(r.segmentRow(ack.Subject).count)
 		if ack.Count <= had {
 			continue
 		}

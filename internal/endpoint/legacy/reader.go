@@ -215,7 +215,7 @@ func (r *Reader) IsRepeat(l *wire.Letter, sender *card.Card, m *rows.Message, ev
 	if taken, sure := r.counted(sender, whole, o.place); sure {
 		return taken
 	}
-	return r.lostCopyTook(sender.Name, o.place.Segment.ID(), uint64(o.place.Number))
+	return r.lostCopyTook(sender.Name, o.place.Segment.ID(), o.place.Number)
 }
 
 // wasTakenHere reports whether this phone, or a lost copy of it, took one of a resent message's old letters and
@@ -227,10 +227,9 @@ func (r *Reader) wasTakenHere(sender *card.Card, written *rows.Message, f *forme
 		}
 		var passed countRow
 		record.Get(r.env.Store, slices.Concat([]byte{passedTable}, sender.Key[:], s.run.ID[:]), &passed)
-		if passed.count >= s.run.Letters || r.lostCopyTook(sender.Name, s.place.Segment.ID(), uint64(s.place.Number)) {
-			return true
-		}
-		return r.lostCopyTook(sender.Name, old.RunID(sender.Key, s.run), s.run.Letters)
+		// A run's ack is no proof that the store went back, since the sender says which run it was. The survey finds that gap.
+		inRun := max(passed.count, r.agreed(old.RunID(sender.Key, s.run), ownKey))
+		return r.lostCopyTook(sender.Name, s.place.Segment.ID(), s.place.Number) || inRun >= s.run.Letters
 	})
 }
 
@@ -309,7 +308,7 @@ func unguardedAt(p old.Place) wire.ID {
 
 // placeTaken reports whether this phone, or a lost copy of it, has taken some letter in a place.
 func (r *Reader) placeTaken(from string, p old.Place, ev inbox.Evidence) bool {
-	return ev.Mine(p.ID()) || r.segmentRow(from, p.Segment.ID()).count >= p.Number || r.lostCopyTook(from, p.Segment.ID(), uint64(p.Number))
+	return ev.Mine(p.ID()) || r.countOf(from, p.Segment.ID()) >= p.Number || r.lostCopyTook(from, p.Segment.ID(), p.Number)
 }
 
 // counted is for a message without a trace. It is sure if the store had passed that place before its conversion.
@@ -317,7 +316,10 @@ func (r *Reader) placeTaken(from string, p old.Place, ev inbox.Evidence) bool {
 // copy of its sender had then used the same place.
 func (r *Reader) counted(sender *card.Card, m *rows.Message, p old.Place) (taken, sure bool) {
 	const day = 24 * 60 * 60
-	row := r.segmentRow(sender.Name, p.Segment.ID())
+	row := r.segmentRow(p.Segment.ID())
+	if row.fromKey != sender.Key {
+		return false, false
+	}
 	// A message's trace covers its body, which the relays may no longer have. But its blob left a trace too.
 	if body, large := m.Fields.LargeBody(); large && r.env.Store.Get(rows.BlobKey(sender.Key, body.Blob)) != nil {
 		return true, row.count >= p.Number
@@ -326,17 +328,21 @@ func (r *Reader) counted(sender *card.Card, m *rows.Message, p old.Place) (taken
 	return !traced, row.count >= p.Number
 }
 
-// segmentRow is zero unless the store had begun such a segment from that name.
-func (r *Reader) segmentRow(from string, segment wire.ID) (found inSegmentRow) {
+// segmentRow is zero unless the store had begun the segment.
+func (r *Reader) segmentRow(segment wire.ID) (row inSegmentRow) {
 	r.env.Store.Scan(record.Key(inSegmentTable, segment[:len(segment)-1]), nil, func(_, value []byte) bool {
-		var row inSegmentRow
 		record.Read(value, &row)
-		if row.from == from && row.count > found.count {
-			found = row
-		}
-		return true
+		return false
 	})
-	return found
+	return row
+}
+
+// countOf is how many of a segment's letters the store had passed, if the segment is that name's.
+func (r *Reader) countOf(from string, segment wire.ID) int {
+	if row := r.segmentRow(segment); row.from == from {
+		return row.count
+	}
+	return 0
 }
 
 // Knows reports whether an id is that of a place which was taken before the upgrade. An old claim bears such an
@@ -346,7 +352,7 @@ func (r *Reader) Knows(from string, id wire.ID) bool {
 	if !isPlace {
 		return false
 	}
-	if r.segmentRow(from, segment).count >= number || r.lostCopyTook(from, segment, uint64(number)) {
+	if r.countOf(from, segment) >= number || r.lostCopyTook(from, segment, number) {
 		return true
 	}
 	if _, asked := r.words.Get(segment); asked {

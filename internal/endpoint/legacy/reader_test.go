@@ -143,6 +143,17 @@ func TestARestoredPhoneBelievesTwoOwnersOldAcks(t *testing.T) {
 	}
 }
 
+func TestNamingAnothersOldMailProvesNoRollback(t *testing.T) {
+	p := newPhone(t)
+	s := p.segment(guarded, old.Header{})
+	p.tookBefore(s, 2, 0)
+	p.ownersKeep(3, s.id.ID(), p.Card.KeyID(), 2)
+	p.gets(s.letter(3, "which has the owners show that ack"))
+	if p.Knows("mallory", s.place(1).ID()) || p.rollbacks > 0 || p.gaps > 0 {
+		t.Errorf("it answers the claim, or has %d rollbacks and %d gaps", p.rollbacks, p.gaps)
+	}
+}
+
 func TestAReplacementIsShownWhatItsPredecessorLacked(t *testing.T) {
 	p := newPhone(t)
 	s := p.segment(guarded, old.Header{})

@@ -16,11 +16,11 @@ const Format = 1
 
 // The old tables that a converted store keeps, each with what names a row.
 const (
-	inSegmentTable  = 'r' // segment
-	passedTable     = 'j' // sender's key and run
-	seenTable       = 'S' // hash of a sender's key and a message's id
-	partTable       = 'q' // a message's first segment, its id and the part
-	unfinishedTable = 'u' // sender's key
+	inSegmentTable  = 'r'            // segment
+	passedTable     = 'j'            // sender's key and run
+	seenTable       = rows.SeenTable // hash of a sender's key and a message's id
+	partTable       = rows.PartTable // a message's first segment, its id and the part
+	unfinishedTable = 'u'            // sender's key
 )
 
 // This package's own tables.

@@ -20,8 +20,6 @@ const Format = 2
 
 // The store's tables, each with what names a row.
 const (
-	StampTable        = 'A' // a start; see package stamp
-	LatestTable       = 'B' // name of a sender
 	ConversationTable = 'C' // id
 	DraftTable        = 'D' // id of a conversation
 	OldOrderTable     = 'E' // table and position of a message that has no Order
@@ -29,15 +27,13 @@ const (
 	RecipientTable    = 'G' // recipient, and position in the outbox
 	HistoryTable      = 'H' // one row
 	DeletedTable      = 'I' // position of a deleted message
-	ResumptionTable   = 'J' // name of a sender, and one row for all
 	VoidTable         = 'K' // the position that follows a void range
 	TimelineTable     = 'L' // conversation, and order downwards
 	CancelledTable    = 'M' // position
 	WantTable         = 'N' // name of a member, and id of a team whose newer list it holds
-	HoldTable         = 'O' // segment
 	PostTable         = 'P' // id
 	RankTable         = 'R' // rank downwards, and id of a conversation
-	SeenTable         = 'S' // hash of a sender's key and a message's id; see Trace
+	SeenTable         = 'S' // see package legacy
 	TeamTable         = 'T' // id
 	KeptTable         = 'U' // sender's name, and position of a message that waits for an upgrade
 	TimerTable        = 'V' // id of a conversation
@@ -51,18 +47,15 @@ const (
 	FetchTable        = 'f' // blob
 	GapTable          = 'g' // count
 	InboxTable        = 'i' // position
-	PassedTable       = 'j' // sender's key and run
 	CardTable         = 'k' // name
 	CountsTable       = 'm' // one row
 	NamedTable        = 'n' // hash of a sender's key and a blob that it has named; see Trace
 	OutboxTable       = 'o' // position
-	PartTable         = 'q' // a message's first segment, its id and the part
-	InSegmentTable    = 'r' // segment
-	UnfinishedTable   = 'u' // sender's key
+	PartTable         = 'q' // see package legacy
 	SurveyTable       = 'v' // name and key of a sender whose stranded mail was reported, and one row for a restore
 	LifeClockTable    = 'x' // one row
 
-	LegacyTables = 0xa0 // and those up to 0xa7; see package legacy
+	LegacyTables = 0xa0 // and those up to 0xa7; package legacy also lists the tables that earlier releases used
 	VersionTable = 0xa8
 )
 

@@ -12,7 +12,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
-	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -180,16 +179,6 @@ func blobsOf(files []report.File) (blobs []wire.Blob) {
 			blobs = append(blobs, f.Blob)
 		}
 	}
-	return blobs
-}
-
-// Blobs lists a blob once for each hold that an unsent message has on it.
-func Blobs(store host.Store) (blobs []wire.Blob) {
-	record.Each(store, rows.UnsentTable, func(_, value []byte) {
-		var r row
-		record.Read(value, &r)
-		blobs = append(blobs, blobsOf(r.files)...)
-	})
 	return blobs
 }
 
