@@ -71,5 +71,5 @@ commands now talk to an old daemon until the hour.
    the recipient has since been replaced or gone back, it is shown again, under its old id.
 2. Old letters are ordered by their senders' clocks. If a sender was restored on a slow clock, and mail of both
    its stores still waits at the upgrade, the later store's comes first.
-3. No verdict waits for old acks to be copied. A cell that is burned whole within seconds of the upgrade can lose
-   them, which costs a repeat as in 1.
+3. A cell that is removed whole is safe to destroy only once its old acks have moved. But "safe to burn again" does not
+   wait for them, so two burns that outrun their copying can lose some. That costs a repeat, as it does with new acks.

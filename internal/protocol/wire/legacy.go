@@ -33,7 +33,7 @@ func (f *LegacyAcks) Code(c *Coder) {
 }
 
 // WantLegacyAcks asks for a page. An owner gets the acks of its cell's names. A restored phone gets its own last
-// ack of each sender's mail.
+// ack of each sender's mail. From an owner, one with no Next says that it needs no more of that edition.
 type WantLegacyAcks struct {
 	Edition uint64 // repeated in the answer
 	Next    []byte

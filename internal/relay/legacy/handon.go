@@ -47,6 +47,44 @@ func (a *Acks) Offer() {
 	}
 }
 
+// Lacking names the relays that keep a removed relay from being destroyed, if its whole cell has gone. Two of each
+// cell that is home to some of its old acks must have them first.
+func (a *Acks) Lacking() (names []string) {
+	if gone := a.node.Removed(a.node.Key); !a.any || gone == nil || !gone.Awaited {
+		return nil
+	}
+	for cell, isHeir := range a.findHeirs() {
+		var lacking []string
+		for _, p := range a.mesh.Cell(cell) {
+			if isHeir && p != nil && a.taken[p.Key()] != a.editionFor(p) {
+				lacking = append(lacking, p.Name())
+			}
+		}
+		if len(lacking) > 1 {
+			names = append(names, lacking...)
+		}
+	}
+	return names
+}
+
+// findHeirs reads one row for each name, once for each roster.
+func (a *Acks) findHeirs() []bool {
+	if a.heirsUnder == a.node.Version() {
+		return a.heirs
+	}
+	a.heirs, a.heirsUnder = make([]bool, len(a.node.Roster().Cells)), a.node.Version()
+	for next := afterName(""); next != nil; {
+		from := next
+		next = nil
+		a.node.Store.Scan([]byte{node.LegacyAckTable}, from, func(key, value []byte) bool {
+			name := readAck(key, value).To
+			a.heirs[a.homeOf(name)], next = true, afterName(name)
+			return false
+		})
+	}
+	return a.heirs
+}
+
 // editionFor covers the cells' names too, since those say where each name is at home.
 func (a *Acks) editionFor(p *mesh.Peer) uint64 {
 	cells := a.node.Roster().Cells
@@ -61,7 +99,11 @@ func (a *Acks) editionFor(p *mesh.Peer) uint64 {
 // HandOn sends one page, and passes over the names of other cells without reading their rows.
 func (a *Acks) HandOn(p *mesh.Peer, f *wire.WantLegacyAcks) {
 	c, cell := p.Contact(), p.Cell()
-	if c == nil {
+	if f.Next == nil {
+		a.taken[p.Key()] = f.Edition
+		a.onTaken()
+	}
+	if c == nil || f.Next == nil {
 		return
 	}
 	a.mesh.Enqueue(c, 0, func(done func()) {
@@ -120,6 +162,7 @@ func (a *Acks) TakePage(c *mesh.Contact, f *wire.LegacyAcks) {
 		var had peerRow
 		record.Get(store, key, &had)
 		if had.edition == f.Edition || had.rows >= mostFromOne || a.node.WitnessCell(relay) == "" || store.Room() < leastRoom {
+			store.Sync(func() { c.Send(&wire.WantLegacyAcks{Edition: f.Edition}) })
 			return
 		}
 		for _, ack := range f.Items {
@@ -130,10 +173,9 @@ func (a *Acks) TakePage(c *mesh.Contact, f *wire.LegacyAcks) {
 		if f.Next == nil {
 			had.edition = f.Edition
 			a.Offer()
-		} else {
-			store.Sync(func() { c.Send(&wire.WantLegacyAcks{Edition: f.Edition, Next: f.Next}) })
 		}
 		record.Put(store, key, &had)
+		store.Sync(func() { c.Send(&wire.WantLegacyAcks{Edition: f.Edition, Next: f.Next}) })
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/legacy"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -64,6 +65,35 @@ func TestOldAcksOutliveEveryRelayThatHadThem(t *testing.T) {
 	}
 }
 
+func TestARetiredCellIsNotSettledBeforeItsOldAcksHaveMoved(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 2})
+	acks, former := someAcks(to.Name, 3), to.Home()
+	convertedWith(acks, former...)
+	n.Run(time.Minute)
+	var held []func()
+	holding := true
+	for _, r := range former {
+		r.Tap().Speak = func(l host.Link, f wire.Frame) {
+			if _, old := f.(*wire.LegacyAcks); old && holding {
+				held = append(held, func() { r.Do(func() { l.Send(f) }) })
+			} else {
+				l.Send(f)
+			}
+		}
+	}
+	n.RetireCell(former[0].Cell)
+	n.Publish()
+	n.Never("the retired cell is safe to destroy", time.Minute, n.Settled)
+	holding = false
+	for _, send := range held {
+		send()
+	}
+	sim.AwaitSettled(n)
+	sim.DestroyAll(former)
+	n.Run(time.Minute)
+	expectCounted(t, acks, 3, to.Home()...)
+}
+
 func TestOnlyWhatTwoRelaysGiveOfAnOldAckCounts(t *testing.T) {
 	n, _, to := sim.Script(t, sim.Config{Cells: 1})
 	home := to.Home()
@@ -81,11 +111,13 @@ func TestOldAcksAreReadOnlyOnce(t *testing.T) {
 	n.Run(time.Minute)
 	offers := 0
 	n.Watch = func(_, _ *world.Node, frame wire.Frame) {
-		switch frame.(type) {
+		switch f := frame.(type) {
 		case *wire.LegacyAcks:
 			offers++
 		case *wire.WantLegacyAcks:
-			t.Error("a relay asks for them again")
+			if f.Next != nil {
+				t.Error("a relay asks for them again")
+			}
 		}
 	}
 	to.Home()[0].Kill()

@@ -103,8 +103,14 @@ func (r *Replicator) lackingAnswers() (names []string) {
 			names = append(names, lacking...)
 		}
 	}
-	return names
+	return append(names, r.lackingOldAcks()...)
 }
+
+// IncludeOldAcks must be called before FollowRoster. Lacking names the relays that have yet to take the acks of earlier releases.
+func (r *Replicator) IncludeOldAcks(lacking func() []string) { r.lackingOldAcks = lacking }
+
+// OldAcksTaken follows a change in those.
+func (r *Replicator) OldAcksTaken() { r.checkSettled() }
 
 func (r *Replicator) copyingAnswersIn(cell int) (names []string) {
 	for _, p := range r.mesh.Cell(cell) {

@@ -32,6 +32,8 @@ type Replicator struct {
 	onReady func()
 	blobs   Custodian
 
+	lackingOldAcks func() []string
+
 	couriers map[*mesh.Peer]*courier
 	mates    []*courier // those to this relay's cellmates
 
