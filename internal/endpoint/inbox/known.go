@@ -138,7 +138,7 @@ func (l ledger) putCorrespondent(name string, v correspondent) {
 // which came in time is in time too. No date well above now is remembered, or a thief's could make all true mail late.
 func (v *correspondent) take(l *wire.Letter, overtaken bool, now wire.Date) (late bool) {
 	now = now.Add(timers.DateMargin)
-	follows := !l.After.IsZero() && l.After.ID == v.last && !v.lastLate
+	follows := v.last != wire.ID{} && (l.After.ID == v.last || l.Follows == v.last.Short()) && !v.lastLate
 	late = overtaken || (l.Date < min(v.highest, now) && !follows)
 	v.highest, v.last, v.lastLate = max(v.highest, min(l.Date, now)), l.ID, late
 	return late

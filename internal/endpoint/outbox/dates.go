@@ -19,6 +19,8 @@ const (
 	// breakLead is added to the dates that follow a break. The lost store heard the time at another moment, perhaps
 	// from other relays, and its last letter must still come first.
 	breakLead = 5 * time.Second
+	// relaysSlack is how far the time that relays agree on may move between two boots, and still be right.
+	relaysSlack = 2 * time.Minute
 	// secondOpinion, and two retry timeouts, is how long a device whose clock differs from one relay's waits for another.
 	secondOpinion = 3 * time.Second
 )
@@ -37,6 +39,7 @@ type dater struct {
 // now reports false while letters should wait for the time.
 func (d *dater) now() (date wire.Date, guessed, ok bool) {
 	if agreed, known := d.env.Keeper.Agreed(); known {
+		d.guessAt = 0
 		return wire.DateOf(agreed), false, true
 	}
 	if d.links.ClockOffset().Abs() > clockSlack || !d.heardAnyClock() {
@@ -76,9 +79,20 @@ func (d *dater) learntTime() bool {
 	return learnt
 }
 
-// checkGuesses forgets a stream's dates if the time shows that they were guessed too high. They would otherwise put this
-// store's mail behind that of the next. A guess that was too low stays, since its letter would still come before a new sealing.
-func (o *Outbox) checkGuesses(s *stream, now wire.Date) {
+// doubtDates follows a roster that disowns the time so far, as one does that undoes a thief's. All dates are then guesses.
+func (o *Outbox) doubtDates(s *stream) {
+	if _, known := o.env.Keeper.Agreed(); !known && s.lastDate != 0 && !s.guessed {
+		s.guessed, o.dater.guessing = true, true
+		s.save(o.env.Store)
+	}
+}
+
+// checkDates forgets a stream's dates if the time shows that they were too high. They would otherwise put this store's
+// mail behind that of the next. One that was too low stays, since its letter would still come before a new sealing.
+func (o *Outbox) checkDates(s *stream, now wire.Date) {
+	if !s.guessed && s.lastDate <= now.Add(relaysSlack) {
+		return
+	}
 	s.guessed = false
 	if limit := now.Add(breakLead + clockSlack); s.lastDate > limit {
 		s.lastDate, s.ackedDate = now.Add(breakLead), 0 // no true date so far is above this

@@ -114,6 +114,7 @@ func (o *Outbox) FollowRoster(old *roster.Roster) {
 			s.dropReceipt(seat)
 			s.wait.polls, s.wait.since, s.wait.latest.at = 0, now, now
 		}
+		o.doubtDates(s)
 		o.address(s)
 		o.sealNext(s)
 		x.hurry(s)

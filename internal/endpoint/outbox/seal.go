@@ -143,13 +143,13 @@ func (o *Outbox) sealNext(s *stream) {
 		o.transmitter.halted = true
 		return
 	}
-	if s.guessed && !guessed {
-		o.checkGuesses(s, now)
+	if !guessed {
+		o.checkDates(s, now)
 	}
 	before := s.sealed
 	for room := sealedAhead - len(s.between(s.sent, s.sealed)); room > 0; room-- {
 		m := s.after(s.sealed)
-		if m == nil || s.isHeldBack(m) || !o.seal(m, now) {
+		if m == nil || s.isHeldBack(m) || !o.seal(m, now, guessed) {
 			break
 		}
 		o.sealing.count++
@@ -209,14 +209,14 @@ func (o *Outbox) noteSealed(s *stream) {
 }
 
 // seal stores the letter of a stream's next message, and reports whether the stream may go on.
-func (o *Outbox) seal(m *message, now wire.Date) bool {
+func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 	s, breaks := m.stream, o.parts.Breaks()
 	box, err := o.boxFor(o.parts.Cards.Usable(s.to))
 	if err != nil {
 		o.explain(s, "the recipient's card needs a newer Driftwood: "+err.Error())
 		return false
 	}
-	l := &wire.Letter{Again: m.newFor != box.Route().ToKey, Break: s.mended < breaks, Date: m.ref.Date}
+	l := &wire.Letter{Again: guessed || m.newFor != box.Route().ToKey, Break: s.mended < breaks, Date: m.ref.Date}
 	if l.Break {
 		now = now.Add(breakLead)
 	}

@@ -104,6 +104,16 @@ func TestADateThatWasGuessedTooHighIsForgotten(t *testing.T) {
 	r.wantStates(saved)
 }
 
+func TestDatesDoNotStayAheadWithRelaysThatWereWrong(t *testing.T) {
+	r := connect(t)
+	r.tellTime(3, time.Hour)
+	r.bilal = r.enrol(1)
+	r.answer(r.bilal, wire.Acked, r.write("first")[0])
+	r.tellTime(3, 0)
+	ahead := r.write("next")[0].Letter.Date.Time().Sub(r.Host.Clock().Wall)
+	r.Expect(ahead < 10*second, "the next date is %v ahead", ahead)
+}
+
 func TestAMessageCanBeCancelledUntilItsLetterLeaves(t *testing.T) {
 	r := start(t)
 	long := strings.Repeat("x", 4000)
