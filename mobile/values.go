@@ -18,7 +18,7 @@ type Incoming struct {
 	Expires    int64  // when it is erased, or 0 for never
 	Late       bool   // it was sent before a message that is ahead of it
 	KeyChanged bool   // it is the first from this key, and the name had another before
-	Unreadable string // "kept", "dropped" or "garbled" if this version cannot read it; it then has no body
+	Unreadable string // "kept", "dropped", "garbled" or "incomplete" if this version cannot read it; it then has no body
 
 	Received    int64     // by this device's clock; 0 for what the first release stored
 	DisplayName string    // of its sender, as colleagues have chosen it, so show it only beside From

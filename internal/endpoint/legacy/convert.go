@@ -3,7 +3,6 @@ package legacy
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/outbox"
@@ -17,10 +16,9 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A Device is whose store is converted, and when.
+// A Device is whose store is converted.
 type Device struct {
 	Key    roster.Key
-	Now    time.Time
 	Random func([]byte)
 }
 
@@ -43,7 +41,6 @@ func Convert(store host.Store, d Device) (needs int64) {
 	for _, table := range append([]byte{pendingTable, enclosureTable, streamTable, outSegmentTable, retiredTable, textTable}, uselessTables...) {
 		deleteAll(store, []byte{table})
 	}
-	c.noteStalls()
 	store.Put(surveyKey, []byte{1})
 	store.Put(record.FormatKey, []byte{rows.Format})
 	return 0
@@ -288,24 +285,6 @@ func (c *conversion) countHolders() {
 	})
 	for _, b := range blobs {
 		c.shelf.HoldAtLeast(b, holders[b])
-	}
-}
-
-// noteStalls starts the wait for the missing parts of each message that has some.
-func (c *conversion) noteStalls() {
-	var all unfinished
-	record.Each(c.store, unfinishedTable, func(_, value []byte) {
-		var open unfinished
-		record.Read(value, &open)
-		all = append(all, open...)
-	})
-	for _, m := range all {
-		var segment inSegmentRow
-		c.store.Scan(record.Key(inSegmentTable, m.segment[:]), nil, func(_, value []byte) bool {
-			record.Read(value, &segment)
-			return false
-		})
-		record.Put(c.store, m.key(stalledTable), &stallRow{from: segment.from, sentMs: new(oldLabel).sentMs(m.index), movedAt: c.Now})
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 func convert(r *envtest.Rig, store host.Store) (needs int64) {
-	return Convert(store, Device{Key: r.Card.Key, Now: r.Keeper.Now(), Random: func(p []byte) { rand.Read(p) }})
+	return Convert(store, Device{Key: r.Card.Key, Random: func(p []byte) { rand.Read(p) }})
 }
 
 func TestEachBlobsHoldersAreCountedAgain(t *testing.T) {

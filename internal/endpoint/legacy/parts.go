@@ -185,6 +185,25 @@ func (r *Reader) erase(m *partial) {
 	deleteAll(r.env.Store, m.key(partTable))
 }
 
+func (r *Reader) allUnfinished() (all unfinished) {
+	record.Each(r.env.Store, unfinishedTable, func(_, value []byte) {
+		var open unfinished
+		record.Read(value, &open)
+		all = append(all, open...)
+	})
+	return all
+}
+
+// noteOldPartials starts the wait for those that an earlier release began.
+func (r *Reader) noteOldPartials() {
+	for _, m := range r.allUnfinished() {
+		if r.env.Store.Get(m.key(stalledTable)) == nil {
+			stall := stallRow{from: r.segmentRow(m.segment.ID()).from, sentMs: new(oldLabel).sentMs(m.index), movedAt: r.env.Host.Clock().Wall}
+			record.Put(r.env.Store, m.key(stalledTable), &stall)
+		}
+	}
+}
+
 func (r *Reader) watchStalls(wait time.Duration) {
 	if !r.stalls.IsSet() && !isEmpty(r.env.Store, []byte{partTable}) {
 		r.env.After(&r.stalls, wait, r.listStalled)
@@ -193,13 +212,7 @@ func (r *Reader) watchStalls(wait time.Duration) {
 
 // listStalled moves parts into the inbox if no more have come for a while, although they could have.
 func (r *Reader) listStalled() {
-	var all unfinished
-	record.Each(r.env.Store, unfinishedTable, func(_, value []byte) {
-		var open unfinished
-		record.Read(value, &open)
-		all = append(all, open...)
-	})
-	for _, m := range all {
+	for _, m := range r.allUnfinished() {
 		var stall stallRow
 		record.Get(r.env.Store, m.key(stalledTable), &stall)
 		stalled := r.env.Host.Clock().Wall.Sub(stall.movedAt).Abs() >= stalledAfter && len(r.hooks.Owners()) > 0

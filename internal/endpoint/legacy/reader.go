@@ -53,6 +53,7 @@ func NewReader(env *env.Env, hooks Hooks) *Reader {
 // Start follows the loading of a device that will connect.
 func (r *Reader) Start() {
 	r.survey.start(r.env.Store)
+	r.noteOldPartials()
 	r.watchStalls(firstStallLook)
 }
 

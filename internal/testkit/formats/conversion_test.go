@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/devicedir"
@@ -20,6 +21,8 @@ import (
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
 	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/legacy"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/stamps"
@@ -164,6 +167,37 @@ func TestAPositionWhoseMessageAnEarlierReleaseDeletedStaysGood(t *testing.T) {
 		s.expect(bilal, 1, received, halfReceived, saved)
 		if err := bilal.CheckPosition(1, deleted.ID); err != nil {
 			s.Error(err)
+		}
+	})
+}
+
+// deaf is a device whose links lose every letter.
+type deaf struct{ host.Machine }
+
+func (d deaf) Received(link host.Link, frame wire.Frame) {
+	if _, isLetter := frame.(*wire.Deliver); !isLetter {
+		d.Machine.Received(link, frame)
+	}
+}
+
+func TestHalfAMessageIsListedUntilItsRestComes(t *testing.T) {
+	eachSite(t, func(s *site, _ string) {
+		if s.hasTeam() {
+			s.Skip("this release sent no body in parts")
+		}
+		dt.Check(s.device("bilal").Close())
+		s.start = s.start.Add(2 * time.Hour)
+		s.runRelays(nil)
+		bilal := s.deviceBehind("bilal", func(h host.Host, start func(host.Host) host.Machine) host.Machine { return deaf{start(h)} })
+		half := dt.Next(s, bilal, 2)
+		if half.Unreadable != device.Incomplete || half.From != "amina" || half.Body != nil {
+			s.Errorf("it is listed as %+v", half)
+		}
+		dt.Check(bilal.Close())
+		bilal = s.device("bilal")
+		s.expect(bilal, half.Pos, halfReceived, saved)
+		if inbox := dt.Must(bilal.Inbox(2, 9)); len(inbox) != 2 || inbox[0].ID != half.ID {
+			s.Errorf("the inbox goes on with %d messages", len(inbox))
 		}
 	})
 }
