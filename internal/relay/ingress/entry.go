@@ -129,7 +129,7 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 	case *wire.Want:
 		pass = len(f.Vouches) == 0 || oneVouch(f.Vouches)
 	case *wire.Delivered:
-		pass = !all || s.isFirst(&f.Answer)
+		pass = s.isFirst(&f.Answer)
 	case *wire.Reply:
 		pass = in.isPlain(f)
 	case *wire.Rejected, *wire.ClaimStatus:

@@ -57,7 +57,7 @@ type Ingress struct {
 	awaiting     []*session // that have looked up a name with no device
 	awaitedNames int        // in all their lists
 	surveys      []*survey
-	passed       *recent.Map[passedAnswer, time.Duration] // when
+	passed       *recent.Map[uint64, time.Duration] // when
 	gathering    *recent.Map[gatherKey, *gather]
 	shown        *recent.Map[showing, time.Duration] // when
 }
@@ -72,7 +72,7 @@ func New(c Config) *Ingress {
 		sessions:  make(map[string][]*session),
 		crowded:   make(map[string]bool),
 		copied:    make(map[string]copied),
-		passed:    recent.New[passedAnswer, time.Duration](rememberedAnswers),
+		passed:    recent.New[uint64, time.Duration](rememberedAnswers),
 		gathering: recent.New[gatherKey, *gather](rememberedRequests),
 		shown:     recent.New[showing, time.Duration](rememberedRequests),
 	}

@@ -1,12 +1,13 @@
 package ingress
 
 import (
+	"hash/maphash"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// All three owners return the answers to an offer or a claim, and the sender needs each once. For a post to many,
+// All three owners return the answers to an offer, a claim or a late copy, and the sender needs each once. For a post to many,
 // the others would be a third of all that its downlink carries.
 
 const (
@@ -15,15 +16,17 @@ const (
 	sameAnswer = time.Second / 2
 )
 
-// A passedAnswer is the whole answer, so that a forged one cannot stand in for the true one.
+// A passedAnswer is hashed whole, so that a forged one cannot stand in for the true one.
 type passedAnswer struct {
 	ticket uint64
 	answer wire.Answer
 }
 
+var answerSeed = maphash.MakeSeed()
+
 // isFirst reports whether the device has not just been passed this answer.
 func (s *session) isFirst(a *wire.Answer) bool {
-	key, now := passedAnswer{s.ticket, *a}, s.in.node.Host.Now()
+	key, now := maphash.Comparable(answerSeed, passedAnswer{s.ticket, *a}), s.in.node.Host.Now()
 	if at, passed := s.in.passed.Get(key); passed && now-at < sameAnswer {
 		return false
 	}

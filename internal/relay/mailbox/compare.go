@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"crypto/sha256"
+	"hash"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/hashtree"
@@ -51,16 +52,36 @@ func (q *Queue) hasProvenLetters() bool {
 }
 
 func (q *Queue) hash() wire.Digest {
-	sum, text := sha256.New(), make([]byte, 0, wire.RefSize)
-	sum.Write(q.prefix[:])
+	var h hasher
+	h.begin(q)
 	q.Each(wire.Ref{}, func(e Entry) bool {
-		if !e.Unproven() {
-			sum.Write(e.Ref.Append(text))
-		}
+		h.add(e)
 		return true
 	})
-	return wire.Digest(sum.Sum(text))
+	return h.finish()
 }
+
+// A hasher works out a queue's digest from its letters, in order. It is a hash and not a sum, or one sender's letter could cancel another's.
+type hasher struct {
+	sum  hash.Hash
+	text [wire.RefSize]byte
+}
+
+func (h *hasher) begin(q *Queue) {
+	if h.sum == nil {
+		h.sum = sha256.New()
+	}
+	h.sum.Reset()
+	h.sum.Write(q.prefix[:])
+}
+
+func (h *hasher) add(e Entry) {
+	if !e.Unproven() {
+		h.sum.Write(e.Ref.Append(h.text[:0]))
+	}
+}
+
+func (h *hasher) finish() wire.Digest { return wire.Digest(h.sum.Sum(h.text[:0])) }
 
 // Bucket lists the queues that the owners compare in one bucket of the hash tree.
 func (s *Store) Bucket(group, bucket int) (queues []*Queue) {

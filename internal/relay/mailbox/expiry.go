@@ -12,6 +12,7 @@ import (
 
 // expiry is the state of the work that ends old answers.
 type expiry struct {
+	liveDay    wire.Day // was found within its life since the last housekeeping, which spares most answers the clock
 	busy       bool
 	pinsLookAt time.Duration // when the pinned answers are next looked through
 }
@@ -25,11 +26,19 @@ func (s *Store) expired(day wire.Day) bool {
 
 // withinLife reports whether answers are kept under a day.
 func (s *Store) withinLife(day wire.Day) bool {
-	return !s.expired(day) && int(day) <= int(wire.DayOf(s.node.Keeper.Now()))+1
+	if day != Pinned && day == s.expiry.liveDay {
+		return true
+	}
+	within := !s.expired(day) && int(day) <= int(wire.DayOf(s.node.Keeper.Now()))+1
+	if within {
+		s.expiry.liveDay = day
+	}
+	return within
 }
 
 // expireAnswers ends the oldest day if it is due, or else now and then looks through the pinned answers.
 func (s *Store) expireAnswers() {
+	s.expiry.liveDay = Pinned
 	if s.expiry.busy {
 		return
 	}

@@ -109,8 +109,18 @@ func (s *Store) Load() error {
 	s.loadDays()
 	s.recent.begin(s.today())
 	s.node.Host.After(0, s.finishMerge) // once the claims have retained their mailboxes
+	return s.loadIndex()
+}
 
-	var failure error
+// loadIndex also hashes each queue as it passes. The first comparison would otherwise search the disk once for each.
+func (s *Store) loadIndex() (failure error) {
+	var q *Queue
+	var h hasher
+	finishQueue := func() {
+		if q != nil {
+			q.digest = h.finish()
+		}
+	}
 	s.node.Store.Scan([]byte{node.IndexTable}, nil, func(key, value []byte) bool {
 		var row indexRow
 		record.Read(value, &row)
@@ -119,9 +129,17 @@ func (s *Store) Load() error {
 			failure = ErrNoSender
 			return false
 		}
-		s.mailboxAt(Address{row.To, row.ToKey}).queueFrom(row.From).countStored(row.entry(key, from))
+		if q == nil || queuePrefix(key[1:]) != q.prefix {
+			finishQueue()
+			q = s.mailboxAt(Address{row.To, row.ToKey}).queueFrom(row.From)
+			h.begin(q)
+		}
+		e := row.entry(key, from)
+		q.countStored(e)
+		h.add(e)
 		return true
 	})
+	finishQueue()
 	return failure
 }
 
