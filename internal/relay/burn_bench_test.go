@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"tideline.example/driftwood/internal/platform/blobdir"
 	"tideline.example/driftwood/internal/platform/kv"
@@ -157,7 +158,7 @@ func benchmarkBurn(b *testing.B, kind string) {
 	if kind == "alone" {
 		keepers = mates[:1]
 	}
-	fillWithAcks(b, random, enroller, keepers, kind == "alone")
+	fillWithAcks(b, random, enroller, keepers)
 	for _, r := range mates {
 		if kind == "cold" {
 			r.stop(b)
@@ -194,9 +195,9 @@ func benchmarkBurn(b *testing.B, kind string) {
 	}
 }
 
-// fillWithAcks gives some relays the same acks. Signing takes long, so they are signed only if someone will check.
-func fillWithAcks(b *testing.B, random *rand.ChaCha8, enroller ed25519.PrivateKey, relays []*liveRelay, signed bool) {
-	const devices, days, batch = 2000, 30, 4096
+// fillWithAcks gives some relays the same acks.
+func fillWithAcks(b *testing.B, random *rand.ChaCha8, enroller ed25519.PrivateKey, relays []*liveRelay) {
+	const devices, days, batch = 2000, 30, 16384
 	identities, cards := make([]*card.Identity, devices), make([]*card.Card, devices)
 	for i := range cards {
 		var err error
@@ -208,9 +209,11 @@ func fillWithAcks(b *testing.B, random *rand.ChaCha8, enroller ed25519.PrivateKe
 		}
 	}
 	draw, firstDay := rand.NewZipf(rand.New(random), 1.001, 10, devices-1), wire.DayOf(time.Now())-days+1
-	witnesses := mailbox.Arrival{CountedBy: []roster.Key{relays[0].machine.node.Roster().Cells[0].Relays[1].Key, relays[0].machine.node.Roster().Cells[0].Relays[2].Key}}
+	seats := relays[0].machine.Bundle().Roster.Cells[0].Relays
+	witnesses := mailbox.Arrival{CountedBy: []roster.Key{seats[1].Key, seats[2].Key}}
 	for start := 0; start < b.N; start += batch {
 		acks := make([]wire.Answer, min(batch, b.N-start))
+		var signing errgroup.Group
 		for i := range acks {
 			to, number := draw.Uint64(), uint64(start+i)
 			sum := sha256.Sum256(binary.BigEndian.AppendUint64(nil, number))
@@ -218,11 +221,9 @@ func fillWithAcks(b *testing.B, random *rand.ChaCha8, enroller ed25519.PrivateKe
 				From: cards[draw.Uint64()].Name, To: cards[to].Name, ToKey: cards[to].KeyID(), Ref: wire.Ref{ID: wire.ID(sum[:])},
 				Serial: wire.Serial(number/devices + 1), Day: firstDay + wire.Day(number*days/uint64(b.N)),
 			}
-			random.Read(acks[i].Sig[:])
-			if signed {
-				letter.SignAnswer(identities[to].Key, &acks[i])
-			}
+			signing.Go(func() error { letter.SignAnswer(identities[to].Key, &acks[i]); return nil })
 		}
+		signing.Wait()
 		synced := make(chan struct{}, len(relays))
 		for _, r := range relays {
 			r.loop.Later(func() {
