@@ -33,7 +33,8 @@ func (s *site) copyKeys(programs string) {
 		successors += " --successor " + s.run("driftwood-root keygen --out %s"+unlocked, name)
 		s.lockCheaply(name, keyfile.Successor)
 	}
-	s.run("driftwood-root init --dir root --network tideline --no-recovery%s >fingerprint"+unlocked, successors)
+	noRecovery := s.run("driftwood-root init --help | grep -om1 -e --no-recovery || true") // releases before 2.1.0 lack it
+	s.run("driftwood-root init --dir root --network tideline %s%s >fingerprint"+unlocked, noRecovery, successors)
 	s.lockCheaply("root/root.key", keyfile.Root)
 	s.run("driftwood-ops enroller --dir desk >enroller" + unlocked)
 	s.lockCheaply("desk/enroller.key", keyfile.Enroller)
