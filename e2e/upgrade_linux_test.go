@@ -349,11 +349,9 @@ func TestReleaseChangesAServiceOverByItself(t *testing.T) {
 
 		u.upgrade(u.today, "hasty")
 		u.send("hasty", "served", 0, "--wait queued")
-		if u.hasFiles() { // the relays of 1.0.0 say no version
-			u.eventually("a device that was upgraded too soon says why it waits", func() bool {
-				return strings.Contains(u.run("%s/driftwood status --dir hasty", u.today), "relays run an older Driftwood")
-			})
-		}
+		u.eventually("a device that was upgraded too soon says why it waits", func() bool {
+			return strings.Contains(u.run("%s/driftwood status --dir hasty", u.today), "relays run an older Driftwood")
+		})
 
 		u.changeRelaysOver()
 		u.upgrade(u.today, "friend", "hasty")

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -89,7 +90,21 @@ func (f *folder) enter() error {
 
 // use runs work on the device, perhaps more than once.
 func (f *folder) use(ctx context.Context, need share.Need, work func(*localapi.Client) error) error {
+	if need == share.Network {
+		work = remarkingOnMismatch(ctx, work)
+	}
 	return f.unlocking(func(options device.Options) error { return share.Use(ctx, need, options, work) })
+}
+
+// remarkingOnMismatch says why no mail has moved, if the relays run another release.
+func remarkingOnMismatch(ctx context.Context, work func(*localapi.Client) error) func(*localapi.Client) error {
+	return func(client *localapi.Client) error {
+		err := work(client)
+		if status, _ := localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil); status.Mismatch {
+			cli.Remarkf("%s", status.Warning)
+		}
+		return err
+	}
 }
 
 type format struct {

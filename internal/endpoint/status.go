@@ -29,6 +29,7 @@ type Status struct {
 	Checked    bool   // relays vouch for its roster, and no poll of a mirror or a recovery address is due
 	Searching  bool   // it has just started, and may be about to learn of a newer roster, or that its own has expired
 	Holding    bool   // a message waits, for up to a minute, for earlier ones from its sender
+	Mismatch   bool   // its relays run an older or a newer release, which it cannot talk to
 	Cause      string // what is wrong and the way back; empty if all is well
 
 	Connected            []string // relays, the preferred one first
@@ -73,6 +74,7 @@ func (e *Endpoint) Status() Status {
 		Copied:           e.inbox.History().Copied(),
 		Checked:          !e.offline && e.fresh.Checked(),
 		Searching:        !e.offline && e.fresh.Searching(),
+		Mismatch:         e.versions.Advice() != "",
 		Holding:          e.inbox.Holding(),
 		Unsaved:          unsaved,
 		Undelivered:      undelivered,
@@ -85,7 +87,7 @@ func (e *Endpoint) Status() Status {
 	switch standing := e.cards.Own().Standing(e.env.Roster()); {
 	case e.cards.Revoked():
 		status.Cause = ErrRevoked.Error() + ": ask an operator to enrol it again"
-	case e.versions.Advice() != "":
+	case status.Mismatch:
 		status.CanSend, status.Cause = false, e.versions.Advice()
 	case gate.Advice() != "" && gate.Cause != trust.Storing:
 		status.Cause = gate.Advice()

@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/roster"
 )
 
@@ -162,6 +163,8 @@ func (e Evidence) path() *Finding {
 	case unreached && byProxy:
 		return &Finding{"proxy", "No relay can be reached through the " + proxy.Error() + ".",
 			"Check that the proxy runs and allows these connections, and check HTTPS_PROXY or ALL_PROXY. Nothing is sent round it."}
+	case unreached && errors.Is(e.failures(), host.PeerTooOld):
+		return &Finding{"version", "The relays run an older release than this program.", "Messages wait in the outbox until your operator upgrades the relays. Ask when that will be."}
 	case unreached && errors.Is(e.failures(), live.ErrNoCommonVersion):
 		return &Finding{"version", "The relays and this program have no version of the protocol in common.", "Install the release that your operator runs."}
 	case unreached && e.count(Stray, HomeRelay, OtherRelay) > 0:

@@ -123,7 +123,8 @@ type Status struct {
 	Version       uint64    `json:"version"`
 	Expires       time.Time `json:"expires"`
 	CanSend       bool      `json:"can_send"`
-	Protocol      int       `json:"protocol"` // the newest version that the program speaks; releases before 3 leave it out
+	Mismatch      bool      `json:"mismatch,omitempty"` // the relays speak no version that it does
+	Protocol      int       `json:"protocol"`           // the newest version that the program speaks; releases before 3 leave it out
 	Cause         string    `json:"cause,omitempty"`
 	Cell          string    `json:"cell"`
 	Connected     []string  `json:"connected"`
@@ -177,7 +178,7 @@ func StatusOf(s device.Status) Status {
 		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,
 		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos,
 		Protection: s.Protection, RoomWanted: s.RoomWanted, Damage: Damage{s.Damage.At.UTC(), s.Damage.Inbox, s.Damage.Other},
-		Restored: s.Restored, Copied: s.Copied, Cause: s.Cause, Warning: device.Warning(s, time.Now()), Protocol: wire.NewestProtocol,
+		Restored: s.Restored, Copied: s.Copied, Cause: s.Cause, Warning: device.Warning(s, time.Now()), Protocol: wire.NewestProtocol, Mismatch: s.Mismatch,
 	}
 }
 

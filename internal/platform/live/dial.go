@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -261,6 +262,8 @@ func (c *call) shakeHands(s *socket, address string, ticket []byte) (session, er
 		shaken.queued = shaken.queueTime()
 	} else if note := readRefusal(c.want, s.opening); note.kind == comeBack {
 		err = busyError(note.span)
+	} else if strings.HasSuffix(err.Error(), "no application protocol") { // package tls has no type for an alert
+		err = fmt.Errorf("%w: %w (it answers as release 1.0.0 does)", ErrNoCommonVersion, host.PeerTooOld)
 	}
 	return shaken, err
 }
