@@ -112,18 +112,16 @@ func (in *Inbox) lacksReplies(q *queue, h *held) (lacks bool) {
 		}
 		lacks = in.owners.awaitReply(owner.Key, askedAt) || in.env.Now() < in.history.vigilUntil || lacks
 	}
-	if lacks || !h.listsEarlier() {
-		return lacks
-	}
 	enough := 1
 	if h.isAfterBreak() {
 		enough = 2
 	}
-	if in.countReplies(h) >= enough || len(in.owners.ways()) == 0 {
-		return false
+	lacks = lacks || (h.listsEarlier() && in.countReplies(h) < enough && len(in.owners.ways()) > 0)
+	if lacks && h.listsEarlier() && in.hasRunOut(q, true) {
+		h.overruled = true // as when every run ends before the replies come
+		return in.mayBeKnownElsewhere(h) && in.lacksReplies(q, h)
 	}
-	h.overruled = in.hasRunOut(q, false)
-	return !h.overruled
+	return lacks
 }
 
 // ask sends each owner a question, if it has none open and a letter needs one.

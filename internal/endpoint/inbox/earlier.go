@@ -168,10 +168,10 @@ func (in *Inbox) stopwatchOf(q *queue) *stopwatch {
 }
 
 // hasRunOut counts a moment of a wait that makes no progress, and reports whether it must end. Just after one has run out,
-// the next is short, unless it is for a body. Otherwise a liar could make each of a name's letters wait in turn.
-func (in *Inbox) hasRunOut(q *queue, forBody bool) bool {
+// the next is short, unless it is for a body or for replies. Otherwise a liar could make each of a name's letters wait in turn.
+func (in *Inbox) hasRunOut(q *queue, whole bool) bool {
 	limit := timers.LongestHold
-	if at, lately := in.overruledAt.Get(q.name); lately && !forBody && in.env.Now() < at+timers.LongestHold {
+	if at, lately := in.overruledAt.Get(q.name); lately && !whole && in.env.Now() < at+timers.LongestHold {
 		limit = timers.AwayAfter
 	}
 	if in.stopwatchOf(q).tick() < limit {

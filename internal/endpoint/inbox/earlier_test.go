@@ -113,3 +113,15 @@ func TestALetterIsLetGoWithItsLinksAndNotTakenUnasked(t *testing.T) {
 	r.has()
 	r.Expect(!r.in.Holding(), "it is still held")
 }
+
+func TestRunsThatEndBeforeTheRepliesAddUpToo(t *testing.T) {
+	r := start(t)
+	f := r.writer("bilal").writes("new", broken)
+	for range timers.LongestHold / second {
+		r.a.says(f)
+		r.has()
+		r.restart()
+	}
+	r.a.says(f)
+	r.has("new")
+}
