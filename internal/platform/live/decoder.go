@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -31,7 +32,12 @@ const mostPadding = 512
 type decoder struct {
 	shorthand wire.Shorthand // the writer uses it too
 
-	read atomic.Int64 // bytes
+	// A frame's bytes count as read only when the machine is handed it. A busy device would otherwise hold against a
+	// relay all the frames that it has yet to look at.
+	read    atomic.Int64
+	sizes   []int32 // of the frames of the last decode, each with what was skipped before it
+	handed  int
+	skipped int
 
 	mu      sync.Mutex
 	stopped bool
@@ -46,7 +52,10 @@ func (d *decoder) decode(frames []wire.Frame, data []byte) ([]wire.Frame, error)
 	if d.stopped {
 		return frames, nil
 	}
-	d.read.Add(int64(len(data)))
+	d.sizes, d.handed = d.sizes[:0], 0
+	if cap(d.sizes) > 64 { // an idle link must not keep what a burst needed
+		d.sizes = nil
+	}
 	continued := len(d.partial) > 0
 	if continued {
 		d.partial = append(d.partial, data...)
@@ -72,11 +81,18 @@ func (d *decoder) decode(frames []wire.Frame, data []byte) ([]wire.Frame, error)
 		if err != nil {
 			return frames, err
 		}
+		d.skipped = min(d.skipped+taken, math.MaxInt32/2)
 		if frame != nil {
-			frames = append(frames, frame)
+			frames, d.sizes, d.skipped = append(frames, frame), append(d.sizes, int32(d.skipped)), 0
 		}
 		data, continued = data[taken:], false
 	}
+}
+
+// handOver counts the next frame as read.
+func (d *decoder) handOver() {
+	d.read.Add(int64(d.sizes[d.handed]))
+	d.handed++
 }
 
 // held is the memory of the frame that has not wholly arrived.

@@ -126,6 +126,7 @@ func (l *link) turn(frames []wire.Frame, cost time.Duration) (handled int, pause
 		defer h.clock.resume()
 	}
 	for handled < len(frames) && !l.ended && !h.stopped.Load() {
+		l.decoder.handOver()
 		l.machine.Received(l, frames[handled])
 		handled++
 		if handled == allowances[l.class].framesATurn || h.contended() && elapsed()-began > turnLength {

@@ -31,3 +31,19 @@ func FuzzDecoder(f *testing.F) {
 		}
 	})
 }
+
+func TestAFramesBytesCountOnlyOnceItIsHandedOver(t *testing.T) {
+	short, long := wire.Append(nil, &wire.Lookup{Name: "amina"}), wire.Append(nil, &wire.Roster{Data: make([]byte, 3000)})
+	unknown := []byte{3, 0x7f, 0, 0}
+	var d decoder
+	frames, err := d.decode(nil, slices.Concat(short, unknown, long))
+	if err != nil || len(frames) != 2 {
+		t.Fatalf("%d frames and %v", len(frames), err)
+	}
+	for _, want := range []int{len(short), len(short) + len(unknown) + len(long)} {
+		d.handOver()
+		if got := d.read.Load(); got != int64(want) {
+			t.Errorf("%d bytes count as read, want %d", got, want)
+		}
+	}
+}

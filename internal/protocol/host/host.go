@@ -117,7 +117,7 @@ type Link interface {
 	Send(wire.Frame)
 	// Backlog is how many queued bytes the network has not taken yet.
 	Backlog() int
-	// BytesRead is how many bytes have come so far, those of frames that were skipped included.
+	// BytesRead is how many bytes have come up to the end of the last frame that was handed over, those of skipped frames included.
 	BytesRead() int64
 	// BytesArrived also counts those that can't be decrypted yet, so it grows while a long frame is on its way.
 	BytesArrived() int64
