@@ -126,20 +126,36 @@ func (q *Queue) Each(from wire.Ref, visit func(Entry) bool) {
 		return
 	}
 	at, _ := q.search(from)
-	for _, e := range q.front[at:] {
-		if !visit(e) {
-			return
-		}
-	}
-	if q.allCached() {
-		return
-	}
+	entries := q.front[at:]
+	more := !q.allCached()
 	if from.Compare(q.unread) < 0 {
 		from = q.unread
 	}
+	// The disk is read in runs, and visit is never handed to the store. That keeps callers' closures off the heap.
+	for run := 1; ; run = min(8*run, 1024) {
+		for _, e := range entries {
+			if !visit(e) {
+				return
+			}
+		}
+		if !more {
+			return
+		}
+		entries, from, more = q.readIndex(from, run)
+	}
+}
+
+// readIndex reads some entries from a ref on. If there are more, it also returns the ref of the next.
+func (q *Queue) readIndex(from wire.Ref, most int) (entries []Entry, next wire.Ref, more bool) {
 	q.disk().Scan(q.prefix.rows(node.IndexTable), q.prefix.key(node.IndexTable, from), func(key, value []byte) bool {
-		return visit(q.readEntry(key, value))
+		e := q.readEntry(key, value)
+		next, more = e.Ref, len(entries) == most
+		if !more {
+			entries = append(entries, e)
+		}
+		return !more
 	})
+	return entries, next, more
 }
 
 // Next is the first letter that sorts above a ref. It reads ahead, for a caller that goes through the queue in order.
@@ -171,16 +187,8 @@ func (q *Queue) Behind(e Entry) (behind bool) {
 }
 
 func (q *Queue) fillCache() {
-	room := readAhead
-	q.disk().Scan(q.prefix.rows(node.IndexTable), q.prefix.key(node.IndexTable, q.unread), func(key, value []byte) bool {
-		e := q.readEntry(key, value)
-		if room == 0 {
-			q.unread = e.Ref
-			return false
-		}
-		q.front, room = append(q.front, e), room-1
-		return true
-	})
+	entries, next, _ := q.readIndex(q.unread, readAhead)
+	q.front, q.unread = append(q.front, entries...), next
 }
 
 // Read returns nil for a letter that is not there. The letter must not be changed.
