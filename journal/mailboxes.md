@@ -1,0 +1,83 @@
+# A relay keeps queues on disk, and answers by day
+
+## The problem
+
+The old store kept a summary of every segment in memory, and the last ack of every pair that had ever written (N4).
+[Resting those pairs without pointers](idle-pairs.md) brought 549,000 of them down to 136 MB, but they still grew for as long as
+the network lived. With letters there are no segments to summarise: each letter has its own ref of 39 bytes, and its own answer.
+The same layout would now have cost an entry in memory for every waiting letter, and one sender's quota has room for three million.
+
+## Options for waiting letters
+
+Only the last was built. The others were turned down on the arithmetic given here.
+
+1. *An entry in memory for each letter.* About 100 bytes each, so 300 MB for one stolen phone's quota at each owner.
+2. *One row for each letter, and a summary row for each pair.* Memory is small, but listing a queue reads its letters. Hashing
+   one changed queue of 100,000 would read up to 400 MB on the loop.
+3. *An index row beside each letter's row.* Memory holds a count for each queue that is not empty, and a cache of its front.
+   Starting, listing and comparing read only the index. It takes as many writes as option 2. Chosen.
+
+A new queue has all its entries in the cache, so a message that is delivered at once reads nothing from the store. A test counts that.
+A cache that lies idle for ten seconds is dropped.
+
+`BenchmarkStart`, one run each on four cores of a busy machine. The heap includes the store's cache, and 10,000 to 40,000 senders' cards.
+
+| Store | Heap, MB | Start, ms | First comparison, ms |
+| --- | ---: | ---: | ---: |
+| 549,000 pairs, all delivered | 78 | 384 | 0 |
+| The same in the old store, as [measured then](idle-pairs.md) | 136 | 1,718 | 153 |
+| 1.2 million letters in 12,000 queues | 62 | 1,581 | 2 |
+| 549,000 queues of one letter | 330 | 2,848 | 53 |
+
+So a waiting letter costs no memory, and a pair with waiting mail costs about 460 bytes, where it cost 490.
+
+**Wrong guess.** That a queue's hash could wait until a cellmate asked. That searched the disk once for each queue, and the last
+row's comparison took 6,251 ms. Queues are now hashed as the index is loaded.
+
+**What it costs.** `BenchmarkCell` runs three relays with real stores on one loop. Three runs in turn with 2.1.0, on a busy machine:
+
+| | Relay µs a message | Allocations |
+| --- | --- | ---: |
+| 2.1.0 | 40, 36, 36 | 135 |
+| Letters | 56, 52, 55 | 183 |
+
+A message now makes six writes at each owner: two rows that are deleted again, its answer, and its serial. It also needs two more
+MACs, for the tags on its answer. The profile is flat, and the largest items are cache misses in maps. Keeping visitors off the heap took the allocations
+from 201 to 183, with no change in time that could be measured. The serial's row could be written lazily, for perhaps 4%. We did not,
+since a relay that stopped within that second would lose the sign by which a phone finds that it went back.
+
+## Answers
+
+Their keys begin with the day, so the store compacts only today's, owners compare them by day, and a day ends as one range. The price is
+that finding an id's answer takes up to 31 reads. Three things keep that off the usual path.
+
+- Memory knows which ids were answered in the last 10 to 20 s. A letter that is newer than that needs no read.
+- A letter that is not marked `again` can't have been answered before its date, so only the days since are read.
+- A refusal has a key of its own. A name's ledger says whether it has ever refused, and nearly none has.
+
+An answer that must outlive its day moves to day zero, and is looked at again each hour.
+
+## Where the design changed
+
+- **Finding an answer inside a leap.** The design had one row for a mailbox's newest answer. That can't show an answer from an
+  earlier leap once the phone has answered past it. A table now has the last answer in each stretch of 4,096 serials. It also tells
+  a restored phone's survey which days to read.
+- **An ack that does not count deletes nothing in a lost mailbox.** Otherwise a thief and a liar could hide from the replacement
+  that its predecessor left mail. Owners do not compare such mailboxes, so they need not agree. The model already deleted only under the present key.
+- **A relay that is catching up counts no ack by itself,** since it may have missed the key's end. It counts it when it next comes.
+- **The cap on answers** is 8 million for a name, about the disk of one sender's quota. A count for each sender would have cost a write for
+  each answer. So the ledger counts roughly, and past the cap the store reads that name's answers once and cuts the busiest senders down to one level.
+- **Two copies.** "Both links answer" needed a question, since what a dead process wrote can arrive long after. `Knock` is that. Until a second link
+  answers, mail goes to the newest, so the dead link of a start that a restored phone has forgotten delays nothing.
+- **Postponed letters.** Refusals free the room of garbled mail (N5), but a letter of an unknown form waits for good. With 200 of those, each new
+  link was pushed all 830 KB again. A queue now remembers that much of it was postponed, and new links then get only notices. Our first fix counted
+  only letters that the relay itself had pushed, so a standby that became the lead still pushed them all.
+- **A notice lists the starts of chains,** and not only the front of a queue. Otherwise a thief's stuck letters hid saved mail from a phone whose lead was silent.
+- **A void letter is listed as earlier mail,** as before, since its card may yet be adopted.
+
+## What is left
+
+- A new owner clears a leap while it is still copying answers. It shows one that comes later, but only while that link lasts.
+  If all three owners are new and the phone has left by then, it does not learn from them that it went back.
+- A changed queue is hashed in one turn of the loop, at about a microsecond a letter. One key may upload 131,072 letters to a queue.
+- Relays forget two copies of a device an hour after both last answered, or when they restart.
