@@ -74,3 +74,27 @@ func TestASenderCanDisputeAFalseAck(t *testing.T) {
 		t.Error("the sender believed it")
 	}
 }
+
+func TestACellmatePassesOnAnAckOnlyWithItsTagOrItsSignature(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil   func(*wire.Acknowledge)
+		deletes bool
+	}{
+		"as it was":             {func(*wire.Acknowledge) {}, true},
+		"without tags":          {func(f *wire.Acknowledge) { f.Tags = wire.Tags{} }, true},
+		"with another's serial": {func(f *wire.Acknowledge) { f.Answer.Serial++ }, false},
+	} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2})
+		sender, phone := sim.Steal(n, from), sim.Steal(n, to)
+		f := sender.Write(to, wire.Ref{}, nil)
+		sender.Say(f)
+		liar, honest := to.Home()[1], to.Home()[2]
+		liar.Destroy()
+		ack := phone.Ack(f.Letter.From, refOf(f))
+		c.spoil(ack)
+		sim.DialAs(n, liar.Key, honest).Say(ack)
+		if deleted := honest.Status().Queued == 0; deleted != c.deletes {
+			t.Errorf("an ack %s deleted the letter: %v", name, deleted)
+		}
+	}
+}
