@@ -12,7 +12,7 @@ import (
 	"tideline.example/driftwood/internal/relay/timers"
 )
 
-// A Row is a stream or a card.
+// A Row is a mailbox or a card.
 type Row interface {
 	comparable
 	// Order is a hash that every relay agrees on. It picks the row's group and bucket.
@@ -123,7 +123,7 @@ func (t *Tree[T]) Hash(index int, describe func(T, []byte) []byte) Hashes {
 					text = describe(row, text)
 				}
 				g.digests[bucket] = digestOf(text)
-				work += len(rows) + len(text)/64 // a stream may have thousands of segments
+				work += len(rows) + len(text)/64 // a mailbox may have thousands of senders
 			}
 		}
 		g.fresh, g.digest = ^uint64(0), Combine(g.digests[:])
