@@ -71,7 +71,7 @@ var recalls = map[string]func(sim.Thief, *sim.Device, *sim.Letter){
 	crowding: func(th sim.Thief, to *sim.Device, _ *sim.Letter) {
 		for i := range 12 {
 			unknown := th.Write(to, wire.Ref{}, make([]byte, 1000)).Letter
-			unknown.Form, unknown.Date = 9, wire.Date(1+i)
+			unknown.Form, unknown.Date = 5, wire.Date(1+i)
 			th.Link.Send(th.Sign(unknown))
 		}
 		th.Say()
@@ -198,7 +198,7 @@ func TestMailThatCannotBeOpenedGivesUpItsRoom(t *testing.T) {
 
 // Such mail outlasts its sender's revocation. A letter of an unknown form is never answered.
 func TestMailThatCannotBeTakenCostsLittleToKeepRefusing(t *testing.T) {
-	for _, form := range []wire.Form{wire.Boxed, 9} {
+	for _, form := range []wire.Form{wire.Boxed, 5} {
 		n, from, to := sim.Script(t, sim.Config{Cells: 2})
 		th := sim.Steal(n, from)
 		for range 200 {
