@@ -469,3 +469,20 @@ func TestAReplacementGetsOnlyWhatTheOldPhoneHadNotAcknowledged(t *testing.T) {
 		})
 	}
 }
+
+// The phone takes its mail before a second relay has told it the time.
+func TestOwnersKeepTheAcksOfAPhoneWhoseClockIsDaysFast(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2, Life: 30 * day})
+	to.CutPower()
+	had := sim.SendSome(from, to, 3, 100)
+	n.AwaitSaved(minute, had...)
+	from.Kill()
+	to.Skew = 3 * day
+	to.Start()
+	n.AwaitReceived(minute, had...)
+	n.Run(sim.Soon)
+	next := replace(n, to)
+	from.Start()
+	n.Settle()
+	sim.WantInbox(t, next)
+}

@@ -41,6 +41,7 @@ type item struct {
 	way    Way
 	id     wire.ID
 	notice bool
+	digest [16]byte // of a second sealing
 }
 
 func newArrivals(env *env.Env) arrivals {
@@ -68,7 +69,7 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 	if l.To != in.env.Identity.Name || l.ToKey != in.keyID {
 		return
 	}
-	first := in.isFirst(item{way: way, id: l.ID})
+	first := in.isFirst(item{way: way, id: l.ID}) || in.isAnotherSealing(way, f)
 	if in.ledger.knows(l.From, l.ID) {
 		in.accountRepeat(way, f, first, in.answers.isFresh(l.From, l.ID))
 		in.answers.ack(l.From, wire.Ref{Date: l.Date, ID: l.ID}, way)
@@ -109,6 +110,13 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 			way.Account(f, links.Needed)
 		}
 	}
+}
+
+// isAnotherSealing reports whether a letter whose id a way has brought before is a true one that is new to that way.
+func (in *Inbox) isAnotherSealing(way Way, f *wire.Deliver) bool {
+	l := &f.Letter
+	from := in.senderOf(l.Route, f.Card)
+	return from != nil && in.isFirst(item{way: way, id: l.ID, digest: letter.RefOf(l).Digest}) && letter.Signed(from.Key, l)
 }
 
 func (in *Inbox) accountRepeat(way Way, f *wire.Deliver, first, fresh bool) {
@@ -233,7 +241,7 @@ func (in *Inbox) takeNotice(way Way, f *wire.Offer) {
 			lacked = append(lacked, ref)
 			continue
 		}
-		borneOut = in.isFirst(item{way, ref.ID, true}) || borneOut
+		borneOut = in.isFirst(item{way: way, id: ref.ID, notice: true}) || borneOut
 	}
 	if borneOut {
 		way.Account(f, links.Copy)

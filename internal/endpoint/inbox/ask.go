@@ -53,7 +53,19 @@ type question struct {
 }
 
 // isAfterBreak reports whether the letter itself shows that one of the two stores is not the one that had the mail before it.
-func (h *held) isAfterBreak() bool { return h.letter.Break || h.followsUnknown }
+func (h *held) isAfterBreak() bool { return (h.letter.Break && !h.continues) || h.followsUnknown }
+
+// continuesBox reports whether a letter's break has been waited for already, or will be by the letter before it. A box's
+// secret ends with its sender's run, so no lost store has sealed anything between two of its letters.
+func (in *Inbox) continuesBox(q *queue, h *held) bool {
+	l := h.letter
+	if !l.Break || l.Form != wire.Boxed {
+		return false
+	}
+	_, waited := in.unbroken.Get(boxKey{l.Route, l.Box})
+	before := q.byID[l.After.ID]
+	return waited || (before != nil && before != h && before.letter.Break && before.letter.Box == l.Box)
+}
 
 func (h *held) listsEarlier() bool { return (h.isAfterBreak() || h.behind) && !h.overruled }
 
@@ -153,13 +165,13 @@ func (in *Inbox) ask(q *queue) {
 
 func (in *Inbox) nextQuestion(q *queue, owner roster.Key) *question {
 	f, covers := &wire.Ask{From: q.name, To: in.env.Identity.Name}, make(map[*held]int)
-	var others []wire.ID
+	var others []wire.Ref
 	for _, h := range q.letters {
 		if len(f.IDs) == wire.MaxRefs {
 			break
 		}
 		if h.hasReplyFrom(owner) || h.contents == unknownForm || !in.mustAsk(h) {
-			others = append(others, h.ref.ID)
+			others = append(others, h.ref)
 			continue
 		}
 		asked := h.replies[owner].ids % len(h.ids) // all again, if only the listing is missing
@@ -176,7 +188,12 @@ func (in *Inbox) nextQuestion(q *queue, owner roster.Key) *question {
 		return nil
 	}
 	if f.Before != 0 {
-		f.Done = slices.Concat(q.done, others)
+		for _, ref := range others {
+			if ref.Date < f.Before {
+				f.Done = append(f.Done, ref.ID)
+			}
+		}
+		f.Done = append(f.Done, q.done...)
 		f.Done = f.Done[max(len(f.Done)-wire.MaxRefs, 0):]
 	}
 	f.Question = in.env.Chance.Uint64()

@@ -132,7 +132,7 @@ func (in *Inbox) missingFrom(q *queue, h *held, list *listing, way Way) (missing
 			}
 		case in.ledger.knows(q.name, ref.ID):
 			q.noteDone(ref.ID)
-			if way != nil {
+			if way != nil && !in.answers.isFresh(q.name, ref.ID) {
 				in.answers.ack(q.name, ref, way)
 			}
 		case in.ledger.refused(q.name, ref):

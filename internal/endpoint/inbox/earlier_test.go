@@ -5,6 +5,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/envtest"
 )
 
 func TestALetterAfterABreakWaitsForWhatOneOwnerLists(t *testing.T) {
@@ -124,4 +125,18 @@ func TestRunsThatEndBeforeTheRepliesAddUpToo(t *testing.T) {
 	}
 	r.a.says(f)
 	r.has("new")
+}
+
+func TestOneQuestionServesAllTheLettersOfABox(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	bilal.oneBox = true
+	one := bilal.writes("one", broken)
+	two := bilal.writes("two", broken, after(one))
+	r.a.says(one, two)
+	r.wait(second, r.owners()...)
+	r.a.says(bilal.writes("three", broken, follows(two)))
+	r.has("one", "two", "three")
+	asks := envtest.Sent[*wire.Ask](r.b.link)
+	r.Expect(len(asks) == 1 && len(asks[0].IDs) == 1 && asks[0].Done == nil, "the questions were %v", asks)
 }

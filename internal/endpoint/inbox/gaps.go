@@ -39,7 +39,7 @@ func (in *Inbox) reportLost(name string) {
 // broken off, the sender's word on what it follows is as old as its store.
 func (in *Inbox) mayFollowGap(h *held) bool {
 	wentBack := in.history.rollbacks > 0 && in.history.wary()
-	return h.followsUnknown || (wentBack && h.letter.Break && h.letter.After.IsZero() && !h.isLegacy)
+	return h.followsUnknown || (wentBack && h.isAfterBreak() && h.letter.After.IsZero() && !h.isLegacy)
 }
 
 // suspectGap comes before such a letter is taken. If no owner has shown an ack that explains it, they have lost

@@ -193,7 +193,7 @@ func (h *History) followTime() {
 func (h *History) beforePosition() {
 	h.followTime()
 	if h.leapDue && !h.reusedLate {
-		h.in.leapPositions(h.in.now(), false)
+		h.in.leapPositions(wire.DateOf(h.in.env.Keeper.Latest()), false)
 		h.reusedLate = true
 		h.save()
 	}

@@ -11,8 +11,6 @@
 package inbox
 
 import (
-	"time"
-
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/expiry"
@@ -21,7 +19,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
-	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -83,7 +80,7 @@ func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
 		serials:  loadSerials(env.Store),
 		owners:   newOwners(env, parts.Links),
 		arrivals: newArrivals(env),
-		waiting:  waiting{queues: make(map[string]*queue), overruledAt: recent.New[string, time.Duration](64)},
+		waiting:  newWaiting(),
 		trail:    loadTrail(env.Store),
 		synced:   parts.Counts.Inbox(),
 	}
@@ -153,10 +150,15 @@ func (in *Inbox) Last() uint64 { return in.synced }
 // Taken counts the letters that this run has taken, whether or not they are on disk.
 func (in *Inbox) Taken() uint64 { return in.taken }
 
-// now is the relays' time or, while that is unknown, the device's best guess.
+// now is the relays' time. While that is unknown it is the earlier of the device's clock and a relay's, and not
+// below the roster's date. Owners do not keep an answer that is dated ahead, and one relay may lie.
 func (in *Inbox) now() wire.Date {
 	if agreed, known := in.env.Keeper.Agreed(); known {
 		return wire.DateOf(agreed)
 	}
-	return wire.DateOf(in.env.Keeper.Latest())
+	guess := wire.DateOf(in.env.Keeper.Latest())
+	if offset := in.links.ClockOffset(); offset < 0 {
+		guess = min(guess, wire.DateOf(in.env.Host.Clock().Wall.Add(offset)))
+	}
+	return max(guess, wire.DateOf(in.env.Roster().Issued))
 }

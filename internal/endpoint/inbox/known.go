@@ -134,12 +134,15 @@ func (l ledger) putCorrespondent(name string, v correspondent) {
 	record.Put(l.store, record.Key(rows.CorrespondentTable, name), &v)
 }
 
-// take moves on to a letter, and reports whether it is dated below one that was taken before. One that follows a letter
-// which came in time is in time too. No date well above now is remembered, or a thief's could make all true mail late.
+// take moves on to a letter, and reports whether it is dated below one that was taken before. One that comes straight after
+// a letter which came in time is in time too. No date above now is remembered, or a thief's could make all true mail late.
+// But a sender adds some seconds after a break.
 func (v *correspondent) take(l *wire.Letter, overtaken bool, now wire.Date) (late bool) {
-	now = now.Add(timers.DateMargin)
-	follows := v.last != wire.ID{} && (l.After.ID == v.last || l.Follows == v.last.Short()) && !v.lastLate
-	late = overtaken || (l.Date < min(v.highest, now) && !follows)
+	isNext := v.last != wire.ID{} && (l.After.ID == v.last || l.Follows == v.last.Short())
+	late = overtaken || (l.Date < min(v.highest, now.Add(timers.DateMargin)) && (!isNext || v.lastLate))
+	if l.Break {
+		now = now.Add(timers.DateMargin)
+	}
 	v.highest, v.last, v.lastLate = max(v.highest, min(l.Date, now)), l.ID, late
 	return late
 }

@@ -27,7 +27,13 @@ type waiting struct {
 	shed   []*shedLetters
 	// overruledAt is when a name's wait for earlier mail last ran out.
 	overruledAt *recent.Map[string, time.Duration]
-	roomWanted  int64
+	// unbroken has the boxes of letters after a break that have had their turn.
+	unbroken   *recent.Map[boxKey, bool]
+	roomWanted int64
+}
+
+func newWaiting() waiting {
+	return waiting{queues: make(map[string]*queue), overruledAt: recent.New[string, time.Duration](64), unbroken: recent.New[boxKey, bool](256)}
 }
 
 // A queue is the held letters of one name.
@@ -38,7 +44,7 @@ type queue struct {
 	alarm   host.Alarm
 
 	questions map[roster.Key]*question // that each owner has yet to reply to
-	done      []wire.ID                // the latest that were taken or passed over, which questions name
+	done      []wire.ID                // the latest that were passed over, or listed though known; questions name them
 	stuck     *stopwatch               // how long no earlier mail has made progress; see stopwatchOf
 	movedAt   time.Duration            // when some last did
 	// remembered says that an owner has shown an ack of the name's mail, since the queue began.
@@ -59,8 +65,10 @@ type held struct {
 	behind bool // earlier mail from its name may be on another chain
 	// followsUnknown says that the device did not know the message that its sender last saw delivered.
 	followsUnknown bool
-	known          bool // its id has become known meanwhile
-	passed         bool // later letters no longer wait for it
+	// continues says that another letter of its box has been, or will be, asked about in its place.
+	continues bool
+	known     bool // its id has become known meanwhile
+	passed    bool // later letters no longer wait for it
 	// givenUp says that even the letter which names it goes on without it.
 	givenUp bool
 	inquiry
@@ -151,7 +159,6 @@ func (in *Inbox) noteKnown(from string, id wire.ID) {
 	if q == nil {
 		return
 	}
-	q.noteDone(id)
 	for _, h := range q.letters {
 		h.known = h.known || h.ref.ID == id
 	}

@@ -172,11 +172,12 @@ type writer struct {
 	rig      *rig
 	identity *card.Identity
 	card     *card.Card
+	oneBox   bool // all its letters share one
 }
 
 func (r *rig) writer(name string) *writer {
 	identity, c := r.Enrol(name, 1)
-	return &writer{r, identity, c}
+	return &writer{rig: r, identity: identity, card: c}
 }
 
 func (r *rig) date() wire.Date { return wire.DateOf(r.Host.Clock().Wall) }
@@ -204,7 +205,9 @@ func (w *writer) seals(said label.Label, marks ...mark) *wire.Deliver {
 	}
 	var ephemeral [32]byte
 	var salt letter.Salt
-	w.rig.Host.Random(ephemeral[:])
+	if !w.oneBox {
+		w.rig.Host.Random(ephemeral[:])
+	}
 	copy(salt[:], said.Data)
 	box, err := letter.NewBox(w.identity, w.rig.Card, ephemeral)
 	if err != nil {
@@ -255,9 +258,12 @@ func (r *rig) has(texts ...string) {
 }
 
 // A neighbour is a way that is no owner.
-type neighbour struct{ sent []wire.Frame }
+type neighbour struct {
+	sent []wire.Frame
+	paid []links.Use
+}
 
-func (n *neighbour) Send(f wire.Frame)           { n.sent = append(n.sent, f) }
-func (*neighbour) Closed() bool                  { return false }
-func (*neighbour) Owner() (roster.Key, bool)     { return roster.Key{}, false }
-func (*neighbour) Account(wire.Frame, links.Use) {}
+func (n *neighbour) Send(f wire.Frame)                   { n.sent = append(n.sent, f) }
+func (*neighbour) Closed() bool                          { return false }
+func (*neighbour) Owner() (roster.Key, bool)             { return roster.Key{}, false }
+func (n *neighbour) Account(_ wire.Frame, use links.Use) { n.paid = append(n.paid, use) }

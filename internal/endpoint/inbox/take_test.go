@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/envtest"
@@ -177,4 +178,25 @@ func TestAWayThatIsNoOwnerMayBringALetterAndHasNoVote(t *testing.T) {
 	r.has("one")
 	r.wait(second, r.owners()...)
 	r.has("one", "two")
+}
+
+func TestMailThatFollowsADateThatWasTooHighIsNotLate(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	guessed := bilal.writes("guessed", func(l *wire.Letter) { l.Date = l.Date.Add(1000 * second) })
+	one := bilal.writes("one", follows(guessed))
+	r.a.says(guessed, one, bilal.writes("two", follows(one)))
+	r.has("guessed", "one", "two")
+}
+
+func TestAWayIsPaidOnceForEachTrueSealing(t *testing.T) {
+	r := start(t)
+	bilal, n := r.writer("bilal"), new(neighbour)
+	first, second := bilal.writes("one"), bilal.writes("one", again)
+	forged := *second
+	forged.Letter.Date++
+	for _, f := range []*wire.Deliver{first, second, second, &forged} {
+		r.do(func() { r.in.Received(n, f) })
+	}
+	r.Expect(slices.Equal(n.paid, []links.Use{links.NewLetter, links.Copy}), "it was paid for %v", n.paid)
 }

@@ -50,7 +50,13 @@ func (in *Inbox) advance(q *queue, h *held) (answered bool) {
 		in.answers.ack(q.name, h.ref, h.carriers()...)
 		return true
 	}
+	if h.state < awaitsRoom { // after that it may itself be the letter that was asked about
+		h.continues = in.continuesBox(q, h)
+	}
 	next := in.turnOf(q, h)
+	if next == ready && h.letter.Break && h.letter.Form == wire.Boxed {
+		in.unbroken.Put(boxKey{h.letter.Route, h.letter.Box}, true)
+	}
 	if next == ready {
 		next = in.decide(q, h)
 	}
