@@ -73,6 +73,8 @@ An answer that must outlive its day moves to day zero, and is looked at again ea
   link was pushed all 830 KB again. A queue now remembers that much of it was postponed, and new links then get only notices. Our first fix counted
   only letters that the relay itself had pushed, so a standby that became the lead still pushed them all.
 - **A notice lists the starts of chains,** and not only the front of a queue. Otherwise a thief's stuck letters hid saved mail from a phone whose lead was silent.
+- **In an overload a notice lists one letter.** Answers are not cumulative, so each ref brought a needless one. On four seeds the flood test's
+  cell took 35.6, 32.6, 33.9 and 32.3 s, and then 32.9, 31.7, 32.9 and 31.0. A standby that waits 2 s and not 0.5 gained more on three seeds, and failed on the fourth.
 - **A void letter is listed as earlier mail,** as before, since its card may yet be adopted.
 
 ## What is left

@@ -172,7 +172,8 @@ func (f *Feed) stepIn(w watch) {
 // other chains. A letter that is stuck for good thus hides none behind it.
 func (f *Feed) sendNotice(st *stream, late wire.Ref) {
 	front, starts := refsANotice, startsANotice
-	if !st.shelved.IsZero() {
+	// In an overload the answers are mostly on their way, and each ref would bring one more.
+	if !st.shelved.IsZero() || f.all.node.Overloaded() {
 		front, starts = 1, 1
 	}
 	letters := slices.Concat(st.front(front), st.chainStarts(starts))
