@@ -269,7 +269,9 @@ func (u *upgrade) backUp(folder string) (restore func()) {
 		return func() { u.run("rm -r %[1]s && cp -r %[1]s.backup %[1]s", folder) }
 	}
 	u.run("driftwood backup --dir %[1]s --out %[1]s.backup --new-passphrase-file passphrase", folder)
-	return func() { u.run("rm -r %[1]s && driftwood restore --dir %[1]s %[1]s.backup --passphrase-file passphrase && driftwood passphrase --dir %[1]s --none"+unlocked, folder) }
+	return func() {
+		u.run("rm -r %[1]s && driftwood restore --dir %[1]s %[1]s.backup --passphrase-file passphrase && driftwood passphrase --dir %[1]s --none"+unlocked, folder)
+	}
 }
 
 // A sender's old backup brings back mail that was delivered before the upgrade, or after it. No phone may show that

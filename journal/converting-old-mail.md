@@ -46,6 +46,17 @@ The first run that restored old backups showed a replacement phone a file that i
 - A phone acknowledged an old claim only when a relay reminded it, so one that woke briefly never did. It now does so as
   it takes the letter.
 
+## Costs
+
+Each figure is one run on a busy machine, over loopback.
+
+| What | Took |
+| --- | --- |
+| A relay's store with a million kept acks | 8 s to convert |
+| A device of 2.1.0 with 10,000 undelivered texts | 0.9 s. It was refused with 16 MiB free, and 2.1.0 then still opened it. With 24 MiB it grew from 9 to 15 MB. |
+| Receiving those 10,000 as old letters | 23 s. Each is asked about, and gets three acks: its own, its place's and its fingerprint's. I did not profile it. |
+| Sending them again, as repeats | 9 s |
+
 ## Options that lost
 
 - **Both layers in one device.** 21,000 frozen lines, and two networks on each relay.

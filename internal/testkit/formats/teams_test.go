@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -108,7 +109,14 @@ func TestALockedFolderAndItsBackupGoOn(t *testing.T) {
 				s.runRelays(renewed)
 				farid := s.device(name)
 				dt.Check(farid.ImportRoster(dt.Context(s), renewed))
-				s.expectFiles(s.device("gita"), fetchedFile, savedFile, queuedFile)
+				gita := s.device("gita")
+				s.expectFiles(gita, fetchedFile, savedFile, queuedFile)
+				sent := dt.Must(farid.Outbox(0, 9))
+				for _, m := range dt.Must(gita.Inbox(0, 9)) {
+					if !slices.ContainsFunc(sent, func(o device.Outgoing) bool { return o.ID == m.ID }) {
+						s.Errorf("the post %q has another id than its sender shows", m.Body)
+					}
+				}
 				if team := dt.Must(farid.Conversations().Find("north@farid")); team.Draft.Text != "Not sent yet" {
 					s.Errorf("the conversation is %+v", team)
 				}
