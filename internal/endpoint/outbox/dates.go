@@ -37,7 +37,7 @@ type dater struct {
 }
 
 // now reports false while letters should wait for the time.
-func (d *dater) now() (date wire.Date, guessed, ok bool) {
+func (d *dater) now(afterBreak bool) (date wire.Date, guessed, ok bool) {
 	if agreed, known := d.env.Keeper.Agreed(); known {
 		d.guessAt = 0
 		return wire.DateOf(agreed), false, true
@@ -52,14 +52,19 @@ func (d *dater) now() (date wire.Date, guessed, ok bool) {
 		}
 	}
 	d.guessing = true
-	return d.guess(), true, true
+	return d.guess(afterBreak), true, true
 }
 
-// guess takes the later of the device's clock and the relay's, since only a date that is too high can be put right. Mail
+// guess goes by the one relay's clock. A date that is too high would put the letter behind the next store's mail, if this
+// one were lost before it could put that right. After a break a low date is the danger, so the later clock counts. Mail
 // leaves only under a current roster, so that one's expiry bounds what a liar can add.
-func (d *dater) guess() wire.Date {
+func (d *dater) guess(afterBreak bool) wire.Date {
+	least := d.env.Keeper.Told()
+	if afterBreak || !d.heardAnyClock() {
+		least = d.env.Keeper.Latest()
+	}
 	relays := wire.DateOf(d.env.Host.Clock().Wall.Add(d.links.ClockOffset()))
-	return max(wire.DateOf(d.env.Keeper.Latest()), min(relays, wire.DateOf(d.env.Roster().Expires)))
+	return max(wire.DateOf(least), min(relays, wire.DateOf(d.env.Roster().Expires)))
 }
 
 func (d *dater) heardAnyClock() bool {

@@ -138,7 +138,7 @@ func (o *Outbox) sealNext(s *stream) {
 		o.sealLater(s)
 		return
 	}
-	now, guessed, ok := o.dater.now()
+	now, guessed, ok := o.dater.now(s.mended < o.parts.Breaks())
 	if !ok {
 		o.transmitter.halted = true
 		return

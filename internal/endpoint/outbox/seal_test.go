@@ -93,12 +93,12 @@ func TestAGuessIsNotBelowTheOneRelaysClock(t *testing.T) {
 func TestADateThatWasGuessedTooHighIsForgotten(t *testing.T) {
 	r := connect(t)
 	r.bilal = r.enrol(1)
-	r.tellTime(1, -30*second)
+	r.tellTime(1, 30*second)
 	r.write("text")
 	guess := await[*wire.Upload](r, 15*second)
 	r.vouchFor(guess, 0, 1)
 	r.sent()
-	r.tellTime(2, -30*second)
+	r.tellTime(2, 0)
 	next := r.uploads()[0].Letter
 	r.Expect(next.ID == guess.Letter.ID && next.Date < guess.Letter.Date.Add(-20*time.Second), "it is dated %v and then %v", guess.Letter.Date, next.Date)
 	r.wantStates(saved)
@@ -156,23 +156,49 @@ func TestNothingOfAStoreThatWentBackCanBeCancelled(t *testing.T) {
 	r.Expect(errors.Is(r.cancel(1), report.ErrLeft) && r.cancel(2) == nil, "the wrong message can be cancelled")
 }
 
+// A guess must not put a store's mail behind its successor's, nor a successor's ahead of the lost store's.
+func TestOnlyAGuessAfterABreakGoesByAClockThatIsAheadOfTheRelays(t *testing.T) {
+	for breaks, want := range []time.Duration{-time.Hour, breakLead} {
+		r := connect(t)
+		r.bilal, r.breaks = r.enrol(1), uint64(breaks)
+		r.tellTime(1, -time.Hour)
+		r.write("text")
+		ahead := await[*wire.Upload](r, 15*second).Letter.Date.Time().Sub(r.Host.Clock().Wall)
+		r.Expect((ahead-want).Abs() < second, "after %d breaks the date is %v ahead of the device's clock", breaks, ahead)
+	}
+}
+
 func TestARefusedLetterIsSealedOnceMoreAndThenAbandoned(t *testing.T) {
 	r := start(t)
 	first := r.write("one", "two")
 	r.vouchFor(first[1], 0, 1)
 	r.answer(r.bilal, wire.Refused, first[0])
 	again := r.uploads()
+	r.vouchFor(again[0], 0, 1)
+	again = append(again, r.uploads()...)
 	r.wantChain(again, 2)
 	for i, f := range again {
 		was := first[i].Letter
 		r.Expect(f.Letter.ID == was.ID && f.Letter.Date == was.Date && f.Letter.Again && f.Letter.Box != was.Box, "letter %d has become %+v", i+1, f.Letter)
 	}
 	r.answer(r.bilal, wire.Refused, first[0]) // anybody can show that again
-	r.wantStates(queued, saved)
+	r.wantStates(saved, saved)
 	r.answer(r.bilal, wire.Refused, again[0])
 	last := r.uploads()
 	r.Expect(len(last) == 1 && last[0].Letter.After.IsZero(), "the letter behind it is now %v", last)
 	r.wantStates(abandoned, saved)
+}
+
+// The recipient has passed over the first and acknowledged the second, so owners take the third without the first.
+func TestASecondSealingIsSavedOnlyByItsOwnReceipts(t *testing.T) {
+	r := start(t)
+	first := r.write("one", "two", "three")
+	r.vouchFor(first[2], 0, 1)
+	r.answer(r.bilal, wire.Refused, first[0])
+	for _, f := range r.uploads()[1:] {
+		r.vouchFor(f, 0, 1)
+	}
+	r.wantStates(queued, saved, saved)
 }
 
 func TestAMessageWhoseTextIsDamagedIsAbandonedAndHoldsUpNothing(t *testing.T) {

@@ -122,13 +122,11 @@ func (s *stream) all() []*message {
 	return slices.Compact(all)
 }
 
-// isHeldBack reports whether a message's letter must wait for the body of the one before.
+// isHeldBack reports whether a message's letter must wait for the one before: for its body, or for the receipts of its
+// second sealing. A recipient may have passed over the first, and owners then take later letters without it.
 func (s *stream) isHeldBack(m *message) bool {
-	if len(s.enclosed) == 0 {
-		return false
-	}
 	before := s.before(m.pos)
-	return before != nil && before.holdsBack()
+	return before != nil && (before.holdsBack() || (before.spoilt && before.pos > s.confirmed))
 }
 
 // savingLetters reports whether any letter is not yet known to be saved.

@@ -24,6 +24,7 @@ func TestThePromisesHoldUnderEachFault(t *testing.T) {
 		"both go back silently":        {messages: 2, letters: 3, senderRestore: true, phoneRestore: true, silently: true},
 		"a large body":                 {messages: 3, letters: 4, largeBody: true, senderRestore: true},
 		"a slow clock":                 {messages: 3, letters: 5, wrongDate: slow, outOfReach: true},
+		"a slow clock, and then lost":  {messages: 3, letters: 4, wrongDate: slow, senderRestore: true},
 		"a fast clock":                 {messages: 3, letters: 5, wrongDate: fast, outOfReach: true},
 		"a fast clock, restored":       {messages: 2, letters: 4, wrongDate: fast, phoneRestore: true},
 		"burns":                        {messages: 3, letters: 3, moves: true, burns: true},
