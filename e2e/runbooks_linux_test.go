@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -185,9 +186,17 @@ func TestAlertRules(t *testing.T) {
 func TestTheUsersUnitsNameRealCommands(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, programs(t))
-	for unit, lacks := range map[string]string{"driftwood": "driftwood join", "driftwood-redeem": "start.roster"} {
-		file, err := os.ReadFile("../packaging/debian/" + unit + ".service")
+	read := func(name string) string {
+		file, err := os.ReadFile("../packaging/debian/" + name)
 		s.must(err)
-		s.refuse(1, lacks, strings.NewReplacer("%E", s.dir, "%t", s.dir).Replace(string(execStart.FindSubmatch(file)[1])))
+		return string(file)
 	}
+	s.refuse(1, "start.roster", strings.NewReplacer("%E", s.dir, "%t", s.dir).Replace(execStart.FindStringSubmatch(read("driftwood-redeem.service"))[1]))
+
+	// The device's unit runs a script, which the package installs under another name.
+	if !strings.Contains(read("driftwood.service"), "\nExecStart=/usr/lib/driftwood/run\n") || !strings.Contains(read("nfpm.yaml"), "/usr/lib/driftwood/run") {
+		t.Fatal("the device's unit does not run the package's script")
+	}
+	s.must(os.WriteFile(filepath.Join(s.dir, "run.sh"), []byte(strings.ReplaceAll(read("run.sh"), "/usr/bin/", "")), 0o644))
+	s.refuse(1, "driftwood join", "DRIFTWOOD_DIR="+s.dir+"/device sh run.sh")
 }
