@@ -16,14 +16,14 @@ The manual was read claim by claim, and each was paired with a test, so that non
 | 10, refuse, never drop | `TestAFullQuotaRefusesAndHarmsNobodyElse`, `TestAFullMailboxStillTakesTheLetterThatItWaitsFor`, `TestTheReserveIsNoWayRoundAQuota`, `TestAFullDiskRefusesNewMailServesOldAndResumes`, `TestSavedMailHasNoTimeLimitAndWhatIsSetAsideHasOne`, the audit | |
 | 11, catch up first | `TestARelayThatLostItsDiskIsNotSettledBeforeBothCellmatesHaveFilledIt`, `TestDamageAtStartIsSetAsideAndRefilled`, `TestARoundOffersOnlyWhatHasChanged` | `bad-disks` |
 | 12, the recipient decides once | `TestARecipientThatLosesPowerAtAnyMomentDecidesOnce` | `burn-at-peak` |
-| 13, restored devices | `TestARestoredSenderUsesNoNumberTwice`, `TestARestoredRecipientJumpsAndReportsTheGap`, `TestARestoredSenderPutsNoOldMailBehindNew`, `TestALiarPutsNoOldMailBehindNew`, `TestAGapSwallowsNoMailThatOnlyLooksOld`, `TestARelaysStateForAPairStaysBounded` | `restore` |
-| 14, the sender's copy | `TestLosingAWholeCellCostsOnlyTimeIfTheSenderReturns`, `TestMailBehindLostLettersMovesAsSoonAsTheyComeAgain` | |
+| 13, restored devices | `TestAllMailOfASenderThatIsRestoredTwiceArrives`, `TestARestoredRecipientGoesOnAndReportsTheGap`, `TestARestoredSenderPutsNoOldMailBehindNew`, `TestALiarPutsNoOldMailBehindNew`, `TestAGapSwallowsNoMailThatOnlyLooksOld`, `TestARelaysStateForAPairStaysBounded` | `restore` |
+| 14, the sender's copy | `TestLosingAWholeCellCostsOnlyTimeIfTheSenderReturns`, `TestMailBehindLostLettersIsSavedOnlyWithThem` | |
 | 15, thin links | `TestALargeBodyOnAThinLinkHoldsUpNothingAndResumes`, `TestAStreamOfTextsThatFillsALinkStarvesNoLargerMessage`, `TestSavedMailIsNotUploadedAgain`, `TestTheLargestBodyArrives` | `photo`, `field-links` |
 | 16, one budget | `internal/endpoint/budget_test.go`, `retry_test.go` | `thin-start`, `thin-roster`, `full-outbox`, `silent-home` |
 | 17, two ways | `internal/endpoint/twoways_test.go` | `field-texts`, `field-loss` |
 | 21, deleted means gone | `TestASeizedFolderGivesAwayNothingDeletedOrExpired`, `TestWhatIsDeletedCannotBeRecoveredWithTheKey`, `TestADeletionSurvivesAPowerCutAtAnyStep`, `TestAConversionSurvivesAPowerCutAtAnyStepAndLeavesNoPlainText`, `TestAChangeOfSecretSurvivesAPowerCutAtAnyStep` | |
 | 22, files vanish, fill up or are damaged | `TestNothingIsConfirmedIntoFilesThatAreGone`, `TestReadsThatFailForAWhileCostNoStore`, `TestDamageCostsOnlyTheMailThatItHits`, `TestOnlyTheMessageThatDoesNotFitWaits`, `TestMailSavedOnStandInsOutlastsTheReturnOfTheVolumes`, `TestReadsThatFailForAWhileCostNoRow` | |
-| 22, a device's folder goes back or runs twice | `TestPositionsGoOnAboveThoseOfALostFolder`, `TestAScriptGetsAnErrorWhenLiarsHideTheBound`, `TestOrderHoldsAcrossAChangeOfFolder`, `TestAReplacementGetsOnlyWhatTheOldPhoneHadNotAcknowledged`, `TestTwoCopiesOfADeviceAreFoundWithoutAStorm` | `restore` |
+| 22, a device's folder goes back or runs twice | `TestPositionsGoOnAboveThoseOfALostFolder`, `TestAScriptGetsAnErrorWhenLiarsHideTheRollback`, `TestOrderHoldsAcrossAChangeOfFolder`, `TestAReplacementGetsOnlyWhatTheOldPhoneHadNotAcknowledged`, `TestTwoCopiesOfADeviceAreFoundWithoutAStorm` | `restore` |
 | 24, what is not understood | `TestAMessageThatCannotBeReadIsKeptReportedAndReadOnceAfterAnUpgrade`, `TestLabelsThatDoNotParseAreKeptUpToABoundAndAllReported` | |
 
 | The manual says | Tests |
@@ -46,8 +46,8 @@ The manual was read claim by claim, and each was paired with a test, so that non
 | Adding a cell moves only its share of mailboxes | `TestPlacementIsEvenAndMovesOnlyOneCellsShare` |
 | One relay of another cell is enough to work through | `TestADeviceWorksThroughAnotherCellsRelay`, `TestACarrierCannotStandInForTheFarRelay` |
 | A lost phone is cut off, and its mail goes to the replacement | `TestRevokingASenderStopsUploadsButNotWhatWasSaved`, `TestMailForALostPhoneIsSealedAgainForItsReplacement`, `TestAReplacementNeverSharesASecretWithTheLostPhone` |
-| A stolen phone cannot recall saved mail | `TestAThiefCannotRecallSavedMail`, `TestAThiefCannotRecallSavedMailWhileTheLeadIsSilent`, `TestAThiefCannotSpoilAMessageOfSeveralLetters` |
-| A sender that signs falsely harms only itself | `TestASenderThatTagsAFalseSignatureHarmsOnlyItself`, `TestAFalseHeaderSignatureThatOutlivesItsLetterHarmsOnlyItsSender` |
+| A stolen phone cannot recall saved mail | `TestAThiefCannotRecallSavedMail`, `TestAThiefCannotRecallSavedMail`, `TestAThiefCannotSpoilALetterThatMoves` |
+| A sender that signs falsely harms only itself | `TestASenderThatTagsAFalseSignatureHarmsOnlyItself`, `TestAFalseSignatureHarmsOnlyItsSendersLaterMail` |
 | Signatures are judged alike, alone or in a batch | `FuzzVerifyIsZIP215`, `TestABatchOfAnySizeFindsOneFalseSignature` |
 | A person is asked before a risky step | `TestAPersonIsAskedBeforeARiskyStep` |
 | Enrollers can be retired or disowned | `TestARetiredEnrollersDevicesReceiveAndSendAgainOnceReissued`, `TestADisownedEnrollersCardsAreVoidUntilReissued`, `TestMailUnderAVoidCardFollowsItsMailboxOnceTheCardIsAdopted`, `TestCardsThatCameBeforeTheirEnrollerAreShownAgainWithItsRoster` |
