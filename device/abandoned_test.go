@@ -1,10 +1,13 @@
 package device_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/device"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
@@ -12,7 +15,7 @@ import (
 
 var abandonedBody = noise(100_000)
 
-// abandonAPost sends a post, and takes away the sender's copy of its body.
+// abandonAPost sends a post, and spoils the sender's copy of its body.
 func abandonAPost(t *testing.T, to ...string) (*device.Device, device.Outgoing) {
 	n, ctx := dt.Start(t, 1), dt.Context(t)
 	for _, name := range to {
@@ -25,7 +28,10 @@ func abandonAPost(t *testing.T, to ...string) (*device.Device, device.Outgoing) 
 		dt.Check(errors.Join(err, r.Err))
 		sent = r.Outgoing
 	}
-	dt.Check(errors.Join(amina.Close(), os.RemoveAll(filepath.Join(dir, "mail.bulk")), os.Mkdir(filepath.Join(dir, "mail.bulk"), 0o700)))
+	dt.Check(amina.Close())
+	for _, path := range bulkFiles(dir) {
+		dt.Check(os.WriteFile(path, make([]byte, dt.Must(os.Stat(path)).Size()), 0o600))
+	}
 
 	amina = dt.Open(t, dir, device.Options{})
 	var errs []error
@@ -78,5 +84,100 @@ func TestAMessageThatIsGivenUpAfterItLeftIsNeverCalledCancelled(t *testing.T) {
 	dt.Check(amina.DeleteSentThrough(ctx, sent.Pos))
 	if _, err := amina.Outgoing(sent.Pos); !errors.Is(err, device.ErrNoMessage) {
 		t.Errorf("after its deletion it gives %v", err)
+	}
+}
+
+func TestMailWhoseOnlyCopiesWereAwayLeavesOnceTheyAreBack(t *testing.T) {
+	t.Parallel()
+	n, ctx, contents := dt.Start(t, 1), dt.Context(t), noise(600_000)
+	dir, bilal, chen := n.Folder("amina"), n.Device("bilal"), n.Device("chen")
+	amina := dt.Open(t, dir, device.Options{Offline: true})
+	sendFile(t, amina, "bilal", contents)
+	bodies := [][]byte{noise(100_000), noise(300_000)}
+	for _, body := range bodies {
+		dt.Must(amina.Send(ctx, "chen", body, ""))
+	}
+	dt.Check(amina.Close())
+	putBack := takeFilesAway(t, dir)
+
+	amina = dt.Open(t, dir, device.Options{})
+	awaitMissingFile(t, amina, 1)
+	awaitMissingFile(t, amina, 2)
+	dt.Check(amina.Close())
+	putBack()
+
+	dt.Open(t, dir, device.Options{})
+	dt.Must(bilal.Attachments().Wait(ctx, dt.Next(t, bilal, 0).Pos))
+	if got, err := fileAt(bilal, 1); !bytes.Equal(got, contents) {
+		t.Errorf("the file has %d bytes, %v", len(got), err)
+	}
+	for i, body := range bodies {
+		if got := dt.Next(t, chen, uint64(i)).Body; !bytes.Equal(got, body) {
+			t.Errorf("text %d has %d bytes", i, len(got))
+		}
+	}
+}
+
+func TestALongTextWhoseFilesAreAwayHoldsUpNoLaterMail(t *testing.T) {
+	t.Parallel()
+	n, ctx := dt.Start(t, 1), dt.Context(t)
+	dir, bilal := n.Folder("amina"), n.Device("bilal")
+	amina := dt.Open(t, dir, device.Options{Offline: true})
+	dt.Must(amina.Send(ctx, "bilal", abandonedBody, ""))
+	dt.Check(amina.Close())
+	putBack := takeFilesAway(t, dir)
+
+	amina = dt.Open(t, dir, device.Options{})
+	awaitMissingFile(t, amina, 1)
+	deliver(t, amina, "bilal", []byte("Help"))
+	if got := dt.Next(t, bilal, 0).Body; string(got) != "Help" {
+		t.Errorf("the recipient has %.20q", got)
+	}
+	dt.Check(amina.Close())
+	putBack()
+	amina = dt.Open(t, dir, device.Options{Offline: true})
+	if m := dt.Must(amina.Outgoing(1)); m.State != device.Abandoned {
+		t.Errorf("the long text is %v", m.State)
+	}
+}
+
+func TestAnUnsentMessageThatHasLostItsTextIsNotSentEmpty(t *testing.T) {
+	t.Parallel()
+	n, ctx := dt.Start(t, 1), dt.Context(t)
+	dir := n.Folder("amina")
+	amina := dt.Open(t, dir, device.Options{Offline: true})
+	dt.Check(amina.Unsent().Keep(ctx, "bilal", unsent("report", strings.Repeat("long ", 10_000))))
+	dt.Check(amina.Close())
+	takeFilesAway(t, dir)
+	amina = dt.Open(t, dir, device.Options{Offline: true})
+	amina.Unsent().Find("bilal", "report") // the repair stops the device once
+	amina.Close()
+
+	amina = dt.Open(t, dir, device.Options{Offline: true})
+	_, err := amina.Unsent().Send(ctx, "bilal", "report")
+	wantError(t, "sending it", err, device.ErrTextLost)
+	if m := dt.Must(amina.Unsent().Find("bilal", "report")); m.Refusal != device.ErrTextLost.Error() {
+		t.Errorf("it is shown as %+v", m)
+	}
+}
+
+// takeFilesAway leaves mail.bulk empty, as a mount point is without its volume.
+func takeFilesAway(t *testing.T, dir string) (putBack func()) {
+	bulk, away := filepath.Join(dir, "mail.bulk"), filepath.Join(t.TempDir(), "away")
+	dt.Check(os.Rename(bulk, away))
+	dt.Check(os.Mkdir(bulk, 0o700))
+	return func() { dt.Check(os.CopyFS(bulk, os.DirFS(away))) }
+}
+
+func awaitMissingFile(t *testing.T, d *device.Device, pos uint64) {
+	t.Helper()
+	for ctx := dt.Context(t); ; time.Sleep(10 * time.Millisecond) {
+		m := dt.Must(d.Outgoing(pos))
+		if m.State != device.Queued || ctx.Err() != nil {
+			t.Fatalf("message %d is %v: %s", pos, m.State, m.Reason)
+		}
+		if strings.Contains(m.Reason, "mail.bulk") {
+			return
+		}
 	}
 }

@@ -141,6 +141,10 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 			return nil, err
 		}
 		d.core, d.notify = core, s.Notify
+		if d.files != nil {
+			core.Attachments().Shelf().HasRow = d.files.HasRow
+			d.passOnDamage() // before an upload can take a file that is back for one that is lost
+		}
 		d.dispatch(Event{Kind: RosterChanged})
 		return core, nil
 	})

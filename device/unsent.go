@@ -13,13 +13,14 @@ import (
 
 // UnsentMessage is one that its user has finished and the outbox has not taken: its Text; its Terms, whose
 // Key names it; how many of its files are still Unkept by the device; when it was Written; and the
-// Refusal that ended the last try to send it, if one did.
+// Refusal that ended the last try to send it, if one did. One whose text the disk has lost has TextLost.
 type UnsentMessage = report.Unsent
 
 // Errors about unsent messages.
 var (
 	ErrNoUnsent     = report.ErrNoUnsent
 	ErrFilesMissing = report.ErrFilesMissing
+	ErrTextLost     = report.ErrTextLost
 	ErrNoKey        = errors.New("an unsent message needs a key")
 )
 
@@ -130,6 +131,9 @@ func (u Unsent) move(id, key string, send func(to string, body []byte, terms Ter
 	switch {
 	case !found:
 		u.d.core.Sync(func() { done(Outgoing{}, ErrNoUnsent) }) // an earlier try may not be on disk yet
+		return
+	case m.TextLost:
+		done(Outgoing{}, ErrTextLost)
 		return
 	case m.Unkept > 0:
 		done(Outgoing{}, ErrFilesMissing)

@@ -132,6 +132,9 @@ func (f *Files) Erase() error { return f.mail.Erase() }
 // Damage is what the store has found wrong with its files, and gone on from.
 func (f *Files) Damage() sqlitekv.Damage { return f.mail.Damage() }
 
+// HasRow reports whether the store still has a row, also if the row's file is away.
+func (f *Files) HasRow(key []byte) bool { return f.mail.HasRow(key) }
+
 // ForgetDamage starts that report afresh.
 func (f *Files) ForgetDamage() { f.mail.ForgetDamage() }
 

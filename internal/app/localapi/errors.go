@@ -70,6 +70,7 @@ var knownErrors = []struct {
 	{device.ErrLongDraft, "too_large", http.StatusRequestEntityTooLarge},
 	{device.ErrDraftChanged, "draft_changed", http.StatusConflict},
 	{device.ErrNoUnsent, "no_unsent", http.StatusNotFound},
+	{device.ErrTextLost, "text_lost", http.StatusConflict},
 	{device.ErrFilesMissing, "files_missing", http.StatusConflict},
 	{device.ErrBadTeam, "bad_request", http.StatusBadRequest},
 	{device.ErrBadCursor, "bad_request", http.StatusBadRequest},

@@ -149,7 +149,11 @@ func (o *Outbox) sealNext(s *stream) {
 	before := s.sealed
 	for room := sealedAhead - len(s.between(s.sent, s.sealed)); room > 0; room-- {
 		m := s.after(s.sealed)
-		if m == nil || s.isHeldBack(m) || !o.seal(m, now, guessed) {
+		if m != nil && s.isHeldBack(m) {
+			o.claimer.makeWay(s.before(m.pos))
+			break
+		}
+		if m == nil || !o.seal(m, now, guessed) {
 			break
 		}
 		o.sealing.count++

@@ -111,6 +111,17 @@ func (x *claimer) damaged(b wire.Blob) {
 	if sh := x.shipments[b]; sh != nil {
 		sh.damagedAt = x.env.Now()
 	}
+	x.abandonHopeless(b)
+}
+
+// makeWay follows a letter that waits for the body of the given message.
+func (x *claimer) makeWay(m *message) {
+	if c := m.body(); x.hopeless(c) {
+		x.abandonHopeless(c.blob)
+	}
+}
+
+func (x *claimer) abandonHopeless(b wire.Blob) {
 	x.env.Host.After(0, func() {
 		for x.shipments[b] != nil {
 			claims := x.shipments[b].claims
@@ -132,10 +143,26 @@ func (x *claimer) hopeless(c *claim) bool {
 	switch m := c.message; {
 	case c.need == secure || !x.uploads.Damaged(c.blob):
 		return false
+	case x.outbox.parts.Shelf.Away(c.blob) && !x.holdsUpMail(c):
+		return false
 	case c.state == report.Queued && !m.unspared: // it has never been saved
 		return true
 	case c != m.body() && m.stage < acknowledged: // giving up would take back a letter that holds up nothing
 		return false
 	}
 	return c.objecting(lacksPart) >= 2 && x.env.Now()-x.shipments[c.blob].damagedAt >= timers.DamagedPatience
+}
+
+// holdsUpMail reports a claim on a body, behind which waits a message that could go.
+func (x *claimer) holdsUpMail(c *claim) bool {
+	m, shelf := c.message, x.outbox.parts.Shelf
+	if c != m.body() {
+		return false
+	}
+	for later := m.stream.after(m.pos); later != nil; later = m.stream.after(later.pos) {
+		if body := later.body(); body == nil || shelf.Sound(body.blob) {
+			return true
+		}
+	}
+	return false
 }

@@ -9,6 +9,7 @@ import (
 var (
 	ErrNoUnsent     = errors.New("there is no such unsent message: it has been sent or deleted")
 	ErrFilesMissing = errors.New("the device does not have all of that message's files")
+	ErrTextLost     = errors.New("this device's disk has lost the message's text")
 )
 
 // An Unsent is a message that its user has finished and the device has not taken into its outbox. It
@@ -19,4 +20,6 @@ type Unsent struct {
 	Unkept  int   // how many of its files the device has yet to be given
 	Written time.Time
 	Refusal string // why the last try to send it failed; empty if none has
+
+	TextLost bool // so it cannot be sent
 }

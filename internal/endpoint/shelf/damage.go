@@ -55,7 +55,7 @@ func (s *Shelf) Sent(b wire.Blob) {
 // spare stands in for a page that is missing. It writes only later, since it may be called during a Scan.
 func (s *Shelf) spare(e *entry, page int) []byte {
 	b, p := e.Blob, e.place
-	data := s.env.Store.Get(p.spareKey(page, int(min(b.Size-int64(page)*blob.PageSize, blob.PageSize))))
+	data := s.env.Store.Get(p.spareKey(page, pageSize(b, page)))
 	if data == nil {
 		s.spoiled[b] = true
 	}
@@ -81,6 +81,24 @@ func (s *Shelf) Sound(b wire.Blob) bool {
 	return true
 }
 
+// Away reports whether a blob that was whole lacks only files, which somebody may yet put back.
+func (s *Shelf) Away(b wire.Blob) bool {
+	e, _ := s.find(b)
+	if s.HasRow == nil || e.Whole() {
+		return false
+	}
+	for page := range pagesFor(b.Chunks()) {
+		if !s.HasRow(e.place.pageKey(page)) && !s.HasRow(e.place.spareKey(page, pageSize(b, page))) {
+			return false
+		}
+	}
+	return true
+}
+
+func pageSize(b wire.Blob, page int) int {
+	return int(min(b.Size-int64(page)*blob.PageSize, blob.PageSize))
+}
+
 // NoteLost takes the keys of rows that the store has lost, so that their blobs do not pass for whole.
 // A blob whose file was only away, and is no longer among them, becomes whole again.
 func (s *Shelf) NoteLost(keys [][]byte) {
@@ -98,7 +116,7 @@ func (s *Shelf) NoteLost(keys [][]byte) {
 		for _, page := range lost[e.place] {
 			s.Page(e.Blob, page)
 		}
-		if len(lost[e.place]) == 0 && e.reached > 0 && !e.Whole() {
+		if e.reached > 0 && !e.Whole() {
 			setBack = append(setBack, e)
 		}
 		return true
@@ -114,8 +132,8 @@ func (s *Shelf) NoteLost(keys [][]byte) {
 // hasEveryPage goes by the rows, whatever the entry says. Each was checked before it was stored.
 func (s *Shelf) hasEveryPage(e *entry) bool {
 	for page := range pagesFor(e.Blob.Chunks()) {
-		size := min(e.Blob.Size-int64(page)*blob.PageSize, blob.PageSize)
-		if int64(len(s.env.Store.Get(e.place.pageKey(page)))) != size {
+		size := pageSize(e.Blob, page)
+		if len(s.env.Store.Get(e.place.pageKey(page))) != size && len(s.env.Store.Get(e.place.spareKey(page, size))) != size {
 			return false
 		}
 	}

@@ -18,6 +18,9 @@ import (
 type Shelf struct {
 	env     *env.Env
 	spoiled map[wire.Blob]bool // a page is missing, and the entry does not say so yet
+
+	// HasRow is set for a store that keeps rows in files. It finds a row also while its file is away.
+	HasRow func(key []byte) bool
 }
 
 // A place names a blob's pages, since a sender knows the id only after the last.
@@ -64,7 +67,7 @@ func pagesFor(chunks int) int { return (chunks + blob.PageChunks - 1) / blob.Pag
 
 // Open drops the drafts that the last run left.
 func Open(env *env.Env) *Shelf {
-	s := &Shelf{env, make(map[wire.Blob]bool)}
+	s := &Shelf{env: env, spoiled: make(map[wire.Blob]bool)}
 	var left []*Draft
 	env.Store.Scan([]byte{rows.BlobTable, draftRow}, nil, func(key, value []byte) bool {
 		d := &Draft{shelf: s, place: place(key[2:])}

@@ -37,6 +37,7 @@ type row struct {
 	files     []report.File
 	unkept    int
 	refusal   string
+	hasText   bool
 }
 
 func (r *row) Code(c *wire.Coder) {
@@ -48,6 +49,7 @@ func (r *row) Code(c *wire.Coder) {
 	wire.List(c, &r.files, label.MaxAttachments, codeFile)
 	wire.Int(c, &r.unkept, label.MaxAttachments)
 	c.String(&r.refusal, math.MaxInt32)
+	c.Flags(&r.hasText)
 }
 
 func codeFile(f *report.File, c *wire.Coder) {
@@ -94,13 +96,17 @@ func (s Store) Find(conversation, key string) (report.Unsent, bool) {
 	if !found {
 		return report.Unsent{}, false
 	}
-	return report.Unsent{
+	m := report.Unsent{
 		Text:    string(s.env.Store.Get(keyIn(rows.UnsentTextTable, conversation, key))),
 		Terms:   report.Terms{Key: key, ExpiresIn: r.expiresIn, ReplyTo: r.replyTo, Location: r.place.Location(), Attachments: r.files},
 		Unkept:  r.unkept,
 		Written: time.UnixMilli(r.writtenMs),
 		Refusal: r.refusal,
-	}, true
+	}
+	if r.hasText && m.Text == "" {
+		m.TextLost, m.Refusal = true, report.ErrTextLost.Error()
+	}
+	return m, true
 }
 
 func check(m report.Unsent) error {
@@ -143,7 +149,7 @@ func (s Store) Keep(conversation string, m report.Unsent) error {
 	}
 	r := row{
 		writtenMs: max(s.env.Host.Clock().Wall.UnixMilli(), 0), expiresIn: m.Terms.ExpiresIn, replyTo: m.Terms.ReplyTo,
-		files: m.Terms.Attachments, unkept: m.Unkept,
+		files: m.Terms.Attachments, unkept: m.Unkept, hasText: m.Text != "",
 	}
 	if m.Terms.Location != nil {
 		r.place = label.Fields{m.Terms.Location.Field()}

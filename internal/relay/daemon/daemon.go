@@ -75,7 +75,7 @@ func (c *Config) setDefaults() {
 }
 
 func (c *Config) openFolder(key ed25519.PrivateKey) (*storedir.Folder, error) {
-	return storedir.Open(storedir.Config{Dir: c.Dir, Key: roster.KeyOf(key), FS: c.FS, Clock: c.Clock, HungTime: c.HungTime, Log: c.Log})
+	return storedir.Open(storedir.Config{Dir: c.Dir, Key: roster.KeyOf(key), FS: c.FS, Clock: c.Clock, HungTime: c.HungTime, ReadRetryTime: c.ReadRetryTime, Log: c.Log})
 }
 
 type daemon struct {

@@ -36,13 +36,13 @@ func (f *Folder) mergeStore(ctx context.Context, into, from string, trusted bool
 	options.ReadOnly, options.TrustLog = true, trusted && condition != pebblekv.LacksLog
 	source, err := pebblekv.Open(from, options)
 	if errors.Is(err, kv.ErrDamaged) {
-		return m, fmt.Errorf("%s cannot be read: %w: %v", from, errUnreadable, err)
+		return m, fmt.Errorf("%s cannot be read: %w: %w", from, errUnreadable, err)
 	} else if err != nil {
 		return m, fmt.Errorf("%s: %w", from, err)
 	}
 	m.Whole, err = f.copyRows(ctx, into, source)
 	if err != nil && source.Damage() != nil {
-		return m, fmt.Errorf("%s cannot be read to its end: %w: %v", from, errUnreadable, err)
+		return m, fmt.Errorf("%s cannot be read to its end: %w: %w", from, errUnreadable, err)
 	} else if err != nil {
 		return m, fmt.Errorf("merging %s: %w", from, err)
 	}

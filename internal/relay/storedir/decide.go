@@ -55,7 +55,11 @@ func decide(s state) plan {
 
 // observe changes no store.
 func (f *Folder) observe() (s state, err error) {
-	s = state{away: f.volumesAway(), hasRun: HasRoster(f.Dir) || f.hasStamp(), noted: f.note.Store}
+	s = state{hasRun: HasRoster(f.Dir) || f.hasStamp(), noted: f.note.Store}
+	s.away, err = f.volumesAway()
+	if err != nil {
+		return s, err
+	}
 	if s.noted != "" {
 		// A rebuild that was killed at its last step has left its store under the draft's name.
 		s.condition = pebblekv.Inspect(f.path(s.noted+draftSuffix), f.storeOptions())

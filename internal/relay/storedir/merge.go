@@ -15,7 +15,7 @@ import (
 // placesInACopy allow for a copy of the data folder, as well as of the relay's whole folder.
 var placesInACopy = slices.Concat([]string{".", storeDir}, places)
 
-// An Outcome says how one store was merged.
+// An Outcome says how one store, or folder of attachments, was merged.
 type Outcome struct {
 	Store string
 	Whole bool // or its last commits are missing, or it cannot show that they are not
@@ -57,7 +57,12 @@ func (f *Folder) Merge(ctx context.Context, root string, trusted bool) (outcomes
 	}
 	// Attachments are checked against their names, so they can come from a disk whose store cannot.
 	for _, folder := range folders {
-		failures = append(failures, blobstore.MergeFiles(f.Blobs, f.filesAt(folder)))
+		err := blobstore.MergeFiles(f.Blobs, f.filesAt(folder))
+		if err != nil {
+			failures = append(failures, err)
+			continue
+		}
+		outcomes = append(outcomes, Outcome{folder, true})
 	}
 	for _, place := range placesInACopy {
 		f.TakeRoster(rosterIn(filepath.Join(root, place)))

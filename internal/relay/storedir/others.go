@@ -22,8 +22,8 @@ func (f *Folder) stores() ([]string, error) { return f.storesUnder(f.Dir, places
 // storesUnder lists the stores in some places of a folder, by their paths within it.
 func (f *Folder) storesUnder(root string, places []string) (found []string, err error) {
 	for _, place := range places {
-		names, err := f.FS.List(filepath.Join(root, place))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+		names, err := f.list(filepath.Join(root, place))
+		if err != nil {
 			return nil, err
 		}
 		for _, name := range slices.Sorted(slices.Values(names)) {
@@ -33,6 +33,15 @@ func (f *Folder) storesUnder(root string, places []string) (found []string, err 
 		}
 	}
 	return found, nil
+}
+
+// list takes a folder that is not there for an empty one.
+func (f *Folder) list(dir string) ([]string, error) {
+	names, err := f.FS.List(dir)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil, nil
+	}
+	return names, err
 }
 
 // filesOf leaves out folders: a volume at data/store has other stores within it.
@@ -64,22 +73,30 @@ func listFiles(files []fs.FileInfo) (lines []string) {
 
 // isUnchanged reports whether a store has gained nothing since it was merged. It may have lost files, as when
 // its removal was cut short.
-func (f *Folder) isUnchanged(m merged) bool {
+func (f *Folder) isUnchanged(m merged) (bool, error) {
 	files, err := f.filesOf(f.path(m.Store))
-	if err != nil {
-		return errors.Is(err, fs.ErrNotExist)
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	} else if err != nil {
+		return false, err
 	}
 	return !slices.ContainsFunc(listFiles(files), func(line string) bool {
 		_, found := slices.BinarySearch(m.Files, line)
 		return !found
-	})
+	}), nil
 }
 
 // Unmerged lists the stores in the folder that may hold mail which the relay's own lacks.
 func (f *Folder) Unmerged() ([]string, error) {
 	found, err := f.stores()
 	return slices.DeleteFunc(found, func(store string) bool {
-		return store == f.note.Store || slices.ContainsFunc(f.note.Merged, func(m merged) bool { return m.Store == store && f.isUnchanged(m) })
+		return store == f.note.Store || slices.ContainsFunc(f.note.Merged, func(m merged) bool {
+			if m.Store != store {
+				return false
+			}
+			unchanged, _ := f.isUnchanged(m)
+			return unchanged
+		})
 	}), err
 }
 
@@ -88,9 +105,10 @@ func (f *Folder) Unmerged() ([]string, error) {
 func (f *Folder) Tidy(mayLackMail bool) {
 	var left []merged
 	for _, m := range f.note.Merged {
-		var err error
+		unchanged, err := f.isUnchanged(m)
 		switch {
-		case !f.isUnchanged(m): // it waits for another merge
+		case err != nil: // the next call looks again
+		case !unchanged: // it waits for another merge
 		case m.Whole:
 			err = f.remove(m.Store)
 		case mayLackMail:

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
+	"time"
 
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
@@ -60,7 +62,7 @@ func (f *Folder) fillDraft(ctx context.Context, draft string, p plan, held *rost
 		return nil, err
 	}
 	for _, store := range p.sources {
-		m, err := f.mergeStore(ctx, draft, f.path(store), store == p.own)
+		m, err := f.mergePatiently(ctx, draft, f.path(store), store == p.own)
 		// A store that cannot be read whole is no reason to stay down. It is kept, and the loss is reported.
 		if errors.Is(err, errUnreadable) || (errors.Is(err, errNoRoom) && pebblekv.Inspect(f.path(store), f.storeOptions()).LacksAName()) {
 			f.Log.Error("a store is left out, or some of it: if you can make it whole, stop the relay and merge it", "error", err)
@@ -81,6 +83,25 @@ func (f *Folder) fillDraft(ctx context.Context, draft string, p plan, held *rost
 	return read, syncDirs(f.FS, filepath.Dir(draft), f.Dir)
 }
 
+// mergePatiently outlasts a passing fault of the disk, which cellmates on shared storage would all meet at once.
+func (f *Folder) mergePatiently(ctx context.Context, into, from string, trusted bool) (merged, error) {
+	var giveUpAt time.Time
+	for {
+		m, err := f.mergeStore(ctx, into, from, trusted)
+		if giveUpAt.IsZero() {
+			giveUpAt = time.Now().Add(f.ReadRetryTime)
+		}
+		if !errors.Is(err, errUnreadable) || !errors.Is(err, syscall.EIO) || time.Now().After(giveUpAt) {
+			return m, err
+		}
+		select {
+		case <-time.After(f.ReadRetryTime / 30):
+		case <-ctx.Done():
+			return m, ctx.Err()
+		}
+	}
+}
+
 func (f *Folder) put(store string, key, value []byte) error {
 	db, err := pebblekv.Open(store, f.storeOptions())
 	if err != nil {
@@ -93,7 +114,10 @@ func (f *Folder) put(store string, key, value []byte) error {
 // settleDrafts gives the draft that the note names its final name, and removes any other.
 func (f *Folder) settleDrafts() error {
 	for _, home := range []string{dataDir, firstStore} {
-		names, _ := f.FS.List(f.path(home))
+		names, err := f.list(f.path(home))
+		if err != nil { // a draft that went unseen would have an empty store made under its final name
+			return err
+		}
 		for _, name := range names {
 			store, isDraft := strings.CutSuffix(filepath.Join(home, name), draftSuffix)
 			if !isDraft || !strings.HasPrefix(name, storeDir+"-") || !storeName.MatchString(filepath.Base(store)) {

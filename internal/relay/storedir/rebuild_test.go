@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -49,7 +50,7 @@ func oldFolder(t *testing.T, disk vfs.FS) (dir string) {
 }
 
 func prepare(t *testing.T, dir string, disk vfs.FS) (*Folder, error) {
-	f, err := Open(Config{Dir: dir, FS: disk, Clock: live.SystemClock, HungTime: time.Hour, Log: slog.New(slog.DiscardHandler)})
+	f, err := Open(Config{Dir: dir, FS: disk, Clock: live.SystemClock, HungTime: time.Hour, ReadRetryTime: 10 * time.Second, Log: slog.New(slog.DiscardHandler)})
 	must(t, err)
 	defer f.Close()
 	_, err = f.Prepare(t.Context(), nil)
@@ -94,6 +95,57 @@ func TestAnUpgradeThatStopsAtAnyStepLosesNothing(t *testing.T) {
 			disk = disk.CrashClone(vfs.CrashCloneCfg{})
 		}
 		expectAllRows(t, dir, disk)
+	}
+}
+
+// The disk fails once, and then works again. The relay opens its store if it may.
+func TestAnUpgradeThatMeetsOnePassingErrorLosesNothing(t *testing.T) {
+	faults := map[string]func(errorfs.Op) bool{
+		"listing data":  func(op errorfs.Op) bool { return op.Kind == errorfs.OpList && filepath.Base(op.Path) == dataDir },
+		"reading a log": func(op errorfs.Op) bool { return op.Kind == errorfs.OpOpen && isInFirstStore(op, "commits-a") },
+		"sizing a log":  func(op errorfs.Op) bool { return op.Kind == errorfs.OpStat && isInFirstStore(op, "commits-a") },
+	}
+	for name, mayFail := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for failing, reached := int64(1), true; reached; failing++ {
+				disk := vfs.NewMem()
+				dir := oldFolder(t, disk)
+				var calls atomic.Int64
+				f, err := prepare(t, dir, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if mayFail(op) && calls.Add(1) == failing {
+						return syscall.EIO
+					}
+					return nil
+				})))
+				reached, f.FS = calls.Load() >= failing, disk
+				if failing == 1 && !reached {
+					t.Fatal("no call has failed")
+				}
+				if err == nil {
+					db, err := f.OpenStore()
+					must(t, err)
+					value, _ := db.Get(rowOf(firstStore))
+					must(t, db.Close())
+					if value == nil {
+						t.Fatal("the relay runs on a store that lacks its rows")
+					}
+				}
+				expectAllRows(t, dir, disk)
+			}
+		})
+	}
+}
+
+func isInFirstStore(op errorfs.Op, name string) bool {
+	return strings.HasSuffix(op.Path, filepath.Join(firstStore, name))
+}
+
+func TestARelayThatCannotReadItsListOfVolumesDoesNotStart(t *testing.T) {
+	dir := oldFolder(t, vfs.Default)
+	must(t, os.Mkdir(filepath.Join(dir, volumesFile), 0o700))
+	if _, err := prepare(t, dir, vfs.Default); err == nil {
+		t.Error("it may have started beneath a mount point")
 	}
 }
 

@@ -59,6 +59,8 @@ type Config struct {
 	Clock    func() host.Reading
 	HungTime time.Duration // how long the disk of attachments may take over one call
 	Log      *slog.Logger
+
+	ReadRetryTime time.Duration // how long a store whose reads fail is tried again, before a rebuild leaves it out
 }
 
 // A Folder is a relay's, and locked. Only one goroutine at a time may call it, apart from Stamp and SetAsides.
@@ -184,7 +186,8 @@ func (f *Folder) Check() error {
 	if err := f.Blobs.Check(); errors.Is(err, durable.ErrGone) {
 		return err
 	}
-	if away := f.volumesAway(); len(away) > 0 {
+	away, _ := f.volumesAway() // a list that cannot be read for now is no reason to stop
+	if len(away) > 0 {
 		return fmt.Errorf("%s: %w", f.path(away[0]), durable.ErrGone)
 	}
 	return nil

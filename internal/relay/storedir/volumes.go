@@ -2,6 +2,7 @@ package storedir
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -14,8 +15,11 @@ import (
 const probeDir = ".probe"
 
 // volumesAway lists the folders that have been mount points, and are none now. It notes any new ones.
-func (f *Folder) volumesAway() (away []string) {
-	data, _ := os.ReadFile(f.path(volumesFile))
+func (f *Folder) volumesAway() (away []string, err error) {
+	data, err := os.ReadFile(f.path(volumesFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	noted := strings.Fields(string(data))
 	var known []string
 	for _, folder := range []string{dataDir, blobFolder, firstStore} {
@@ -32,7 +36,7 @@ func (f *Folder) volumesAway() (away []string) {
 		// On a full disk the next look tries again.
 		durable.WriteFile(f.path(volumesFile), []byte(strings.Join(known, "\n")+"\n"), 0o600)
 	}
-	return away
+	return away, nil
 }
 
 // hasVolume takes a disk of attachments that hangs to be as it was, since texts go on without it.

@@ -68,3 +68,15 @@ func (db *DB) ForgetDamage() {
 	})
 	db.damage.change(func(d *Damage) { *d = Damage{} })
 }
+
+// HasRow reports whether the store still has a row, also if the row's file is away. It reads no file.
+func (db *DB) HasRow(key []byte) (found bool) {
+	db.read(func() error {
+		if value, behind := db.backlog.Get(key); behind {
+			found = value != nil
+			return nil
+		}
+		return db.find(key, func(row) error { found = true; return nil })
+	})
+	return found
+}
