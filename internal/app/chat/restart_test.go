@@ -95,7 +95,7 @@ func TestThePageAcrossAKillOfTheProgram(t *testing.T) {
 		p.talkTo("bilal")
 		p.run(`const real = fetch;
 			window.fetch = (url, init) => (init?.method === "PUT" ? real(url, init).then(() => Promise.reject(new TypeError("lost"))) : real(url, init));`)
-		p.press("#text", "Do not ")
+		p.typeAtOnce("Do not ") // in one write, since the page would not hear why a second is refused
 		p.shows("#conversations", "Draft: Do not")
 		amina.kill()
 		p.press("#text", "cross the bridge\r")
