@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/blobstore"
+	"tideline.example/driftwood/internal/relay/storedir"
 )
 
 // The folder's layout is documented, so the tests spell it out.
@@ -92,7 +94,8 @@ func (s *seat) merge(paths ...string) {
 	s.t.Helper()
 	outcomes, err := Merge(s.t.Context(), s.config, paths, false)
 	must(s.t, err)
-	if len(outcomes) != 1 || !outcomes[0].Whole {
+	stores := slices.DeleteFunc(slices.Clone(outcomes), func(o storedir.Outcome) bool { return filepath.Base(o.Store) == "blobs" })
+	if len(stores) != 1 || !stores[0].Whole {
 		s.t.Fatalf("merged: %+v", outcomes)
 	}
 }

@@ -92,3 +92,18 @@ func TestOnlyTheRelaysOwnStoresAreMerged(t *testing.T) {
 	s.start(nil)
 	s.awaitOwnLetters(3)
 }
+
+func TestAMergeNamesAFolderOfAttachmentsThatItHasTaken(t *testing.T) {
+	t.Parallel()
+	c, s := savedAlone(t)
+	c.restartAll(func(each *seat) {
+		if each != s {
+			return
+		}
+		writeBlob(t, s.path("volume"), "photo")
+		outcomes, err := Merge(t.Context(), s.config, []string{s.path("volume")}, false)
+		if err != nil || len(outcomes) != 1 || outcomes[0].Store != s.path("volume") {
+			t.Errorf("merged: %+v, %v", outcomes, err)
+		}
+	})
+}
