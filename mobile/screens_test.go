@@ -56,6 +56,8 @@ func TestAnInvitationToATeamIsAcceptedAndLeft(t *testing.T) {
 	members := NewMemberList()
 	members.Add("Amina", "Amina Yusuf")
 	members.Add("bilal", "Bilal Haddad")
+	members.Add("chen", "Chen Wei")
+	n.Absent("chen")
 	north := dt.Must(manager.Teams().Set("north", members))
 	dt.Must(manager.SendTo(north.TeamID, NewComposition("Welcome")))
 	dt.Next(t, phone.device, 0)
@@ -68,6 +70,9 @@ func TestAnInvitationToATeamIsAcceptedAndLeft(t *testing.T) {
 	contact := dt.Must(phone.NextContact("amina")) // nobody names himself
 	if contact.DisplayName != "" || contact.Teams != north.TeamID || dt.Must(phone.KeyChanged("bilal")) {
 		t.Errorf("the contact is %+v", contact)
+	}
+	if named := dt.Must(phone.NextContact("bilal")); named.DisplayName != "Chen Wei" {
+		t.Errorf("the other contact is %+v", named)
 	}
 	dt.Check(phone.ConfirmKey("bilal", dt.Must(manager.Status()).Key))
 	if phone.ConfirmKey("bilal", dt.Must(phone.Status()).Key) == nil {

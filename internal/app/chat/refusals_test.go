@@ -87,6 +87,7 @@ func TestAMessageWhoseAnswersAreLostGoesOnceAndIsNotCalledUnsent(t *testing.T) {
 	p.run(`const real = fetch, cut = new Set();
 		window.fetch = async (url, init) => {
 			const answer = await real(url, init), step = init?.method + url.split("?")[0];
+			if (url.startsWith("v1/attachments?")) window.uploads = (window.uploads ?? 0) + 1;
 			if (!url.includes("/unsent") || !init?.method || cut.has(step)) return answer;
 			cut.add(step);
 			await answer.text();
@@ -98,6 +99,7 @@ func TestAMessageWhoseAnswersAreLostGoesOnceAndIsNotCalledUnsent(t *testing.T) {
 	p.press("#text", "And another thing\r")
 	wantTexts(t, bilal, "See attached", "And another thing")
 	p.until(`!document.querySelector(".unsent") && document.querySelectorAll(".mine").length === 2 && !window.accused`)
+	p.until("window.uploads === 1") // a second one could be refused for want of room
 }
 
 func TestADroppedPhotoThatCannotBeReducedIsNotSentAsItIs(t *testing.T) {

@@ -2,6 +2,8 @@ package sqlitekv
 
 import (
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -33,5 +35,68 @@ func TestAKillAfterATurnOnTheLastReleaseIsToldFromALostLog(t *testing.T) {
 	}
 	if _, damage := repaired(t, lost); !damage.Unnamed {
 		t.Error("a lost log is not reported")
+	}
+}
+
+func TestATurnOnTheLastReleaseDoesNotExcuseALogThatItNeverHad(t *testing.T) {
+	t.Parallel()
+	dir, _ := filled(t, 0)
+	db := open(t, dir, durabletest.Hasty{})
+	killed, _ := killedAfter(t, db, noise("count", 2))
+	lost := spoiled(t, killed, "store"+LogSuffix, func([]byte) []byte { return nil })
+	before := readFile(t, storeIn(lost))
+	clear(before[len(before)-2*pageSize:]) // so that the last two pages count as rewritten
+	dropAges(t, lost, before)
+	if _, damage := repaired(t, lost); !damage.Unnamed {
+		t.Error("a lost log is not reported")
+	}
+}
+
+// The store is killed after its upgrade, before any page bears an age.
+func TestALogThatTheLastReleaseEmptiedCostsNoRowAndALostOneIsReported(t *testing.T) {
+	t.Parallel()
+	dir, _ := filled(t, 0)
+	dropAges(t, dir, nil)
+	must(t, os.Remove(filepath.Join(dir, "ages")))
+	db := open(t, dir, durabletest.Hasty{})
+	db.writing.Lock() // which keeps its upkeep from emptying the log
+	for _, w := range []kv.Write{noise("ilast", 9000), noise("count", 2)} {
+		must(t, db.commitWrites([]kv.Write{w}, 0))
+	}
+	emptied, lost := spoiled(t, dir, "ages", slices.Clone), spoiled(t, dir, "store"+LogSuffix, func([]byte) []byte { return nil })
+	db.writing.Unlock()
+
+	asLastRelease(t, emptied, func(*DB) {})
+	if got, _ := repaired(t, emptied); !maps.Equal(got, contents(t, db)) {
+		t.Errorf("a sound store has %d rows", len(got))
+	}
+	if _, damage := repaired(t, lost); !damage.Unnamed {
+		t.Error("a lost log is not reported")
+	}
+}
+
+func TestAStoreWithOneAgedPageKeepsItsRowsIfTheLastReleaseEmptiedTheLog(t *testing.T) {
+	t.Parallel()
+	dir, _ := filled(t, 0)
+	dropAges(t, dir, nil)
+	must(t, os.Remove(filepath.Join(dir, "ages")))
+	db := open(t, dir, durabletest.Hasty{})
+	db.writing.Lock()
+	first := make([]byte, pageRoom)
+	must(t, db.use(func() error { return db.main.readPage(1, first) }))
+	must(t, db.use(func() error { return db.main.writePage(1, first) }))
+	must(t, db.use(db.main.sync))
+	db.writing.Unlock()
+	must(t, db.Close())
+	db = open(t, dir, durabletest.Hasty{})
+	db.writing.Lock() // which keeps its upkeep from emptying the log
+	for _, w := range []kv.Write{noise("ilast", 9000), noise("count", 2)} {
+		must(t, db.commitWrites([]kv.Write{w}, 0))
+	}
+	killed := spoiled(t, dir, "ages", slices.Clone)
+	db.writing.Unlock()
+	asLastRelease(t, killed, func(*DB) {})
+	if got, _ := repaired(t, killed); !maps.Equal(got, contents(t, db)) {
+		t.Errorf("a sound store has %d rows", len(got))
 	}
 }
