@@ -28,10 +28,13 @@ has no pause and counts no sleep. It first stored a quarter of a second ahead, w
 | Each start acknowledges the id zero, once two owners have cleared its leap. | It had to wait, or it could replace the lost store's ack under the same key. A short command ended first in one run of five, and left no sign. | Each start acknowledges an id of its own, to each owner as that answers. It costs an owner one row a start. |
 | Each lost stretch of serials is noted. | Nothing, but it needed a list. | One number: all serials up to it are in doubt. |
 | Past eight leaps, one is dropped. | A phone that starts often out of reach would forget the oldest, which is the one that matters. | Leaps with no serial between them become one. |
-| An owner that is away is not waited for. | With two away, the earlier mail can be on exactly those two. | A break needs two replies, or 55 s. For 10 s after a rollback nobody is away. |
-| An owner that does not bring a listed letter is overdue. | Mail whose card waited to be adopted was overtaken in 4 s, and before in 55. | A letter that two owners list gets the whole wait. |
+| An owner that is away is not waited for. | With two away, the earlier mail can be on exactly those two. A busy phone with 150 restored senders and one dead relay took both the others for away, and reordered every sender's mail. | After a break two owners must list nothing more, or 55 s pass. A wary phone needs two replies if two owners are linked. For 10 s after a rollback nobody is away. |
+| The wait for earlier mail begins with the replies. | Commands of 14 ms ended before those came, and never added up. | It begins with the question. |
+| Each letter with `break` is asked about. | At 64 kbit/s, 500 texts took 236 kB up, and plain ones 90. | One question serves the letters of a box, apart from those marked `again`, which share another. Now 104 kB against 101. |
+| An answer has the phone's day. | A phone that was three days fast took mail before a second relay had told the time. Owners kept no ack, and its replacement got all again. | Without the relays' time it is the earlier of the phone's and one relay's. |
 | `behind` waits as `break` does. | One liar delayed ordinary mail by 3 s. | Two owners that list nothing end that wait. |
-| No date above the phone's time is remembered. | A break adds 5 s, so the letter that it overtook was not marked late. | Six seconds are allowed. |
+| No date above the phone's time is remembered. | A break adds 5 s, so the letter that it overtook was not marked late. | Six seconds are allowed for such a letter. |
+| A letter is in time if its `after` is the last one taken. | Mail behind a guessed date that was too high was all marked late. | So is one that follows the last. |
 | A wary phone asks about letters dated before it learned. | A letter dated under a thief's roster lay in the future, and came twice (Harsh 10504). | It asks about those too. |
 | A letter behind a refused one waits 55 s. | A chain of garbage would take 55 s a letter. | One that does not open either is refused at once. The model leaves that wait free. |
 | A replacement knows by its card's serial. | Serials start again after a disowning. | Two owners' word counts too, until two have said the opposite. |

@@ -55,16 +55,24 @@ type question struct {
 // isAfterBreak reports whether the letter itself shows that one of the two stores is not the one that had the mail before it.
 func (h *held) isAfterBreak() bool { return (h.letter.Break && !h.continues) || h.followsUnknown }
 
+// A stretch is the letters of one box that were first sealed in it, or those that may not have been and so may have older dates.
+type stretch struct {
+	boxKey
+	again bool
+}
+
+func stretchOf(l *wire.Letter) stretch { return stretch{boxKey{l.Route, l.Box}, l.Again} }
+
 // continuesBox reports whether a letter's break has been waited for already, or will be by the letter before it. A box's
-// secret ends with its sender's run, so no lost store has sealed anything between two of its letters.
+// secret ends with its sender's run, so no lost store has sealed anything between two letters of a stretch.
 func (in *Inbox) continuesBox(q *queue, h *held) bool {
 	l := h.letter
 	if !l.Break || l.Form != wire.Boxed {
 		return false
 	}
-	_, waited := in.unbroken.Get(boxKey{l.Route, l.Box})
+	_, waited := in.unbroken.Get(stretchOf(l))
 	before := q.byID[l.After.ID]
-	return waited || (before != nil && before != h && before.letter.Break && before.letter.Box == l.Box)
+	return waited || (before != nil && before != h && before.letter.Break && stretchOf(before.letter) == stretchOf(l))
 }
 
 func (h *held) listsEarlier() bool { return (h.isAfterBreak() || h.behind) && !h.overruled }
@@ -105,9 +113,8 @@ func (in *Inbox) countReplies(h *held) (count int) {
 	return count
 }
 
-// lacksReplies reports whether a letter still waits for an owner. It does not wait for one that is away. But earlier mail
-// may be on any two owners, so after a break it waits for two replies all the same, for as long as it would wait for that mail.
-// A relay's word alone, that the letter is behind others, needs only one: or a liar could hold back any letter.
+// lacksReplies reports whether a letter still waits for an owner. It does not wait for one that is away, once it has
+// enough replies. And no letter waits for those for longer than it would for earlier mail.
 func (in *Inbox) lacksReplies(q *queue, h *held) (lacks bool) {
 	if in.isOnlyRumoured(h) && !in.mayBeKnownElsewhere(h) {
 		return false
@@ -124,16 +131,25 @@ func (in *Inbox) lacksReplies(q *queue, h *held) (lacks bool) {
 		}
 		lacks = in.owners.awaitReply(owner.Key, askedAt) || in.env.Now() < in.history.vigilUntil || lacks
 	}
-	enough := 1
-	if h.isAfterBreak() {
-		enough = 2
-	}
-	lacks = lacks || (h.listsEarlier() && in.countReplies(h) < enough && len(in.owners.ways()) > 0)
-	if lacks && h.listsEarlier() && in.hasRunOut(q, true) {
+	short := !h.overruled && in.countReplies(h) < in.enoughReplies(h)
+	if (short || (lacks && h.listsEarlier())) && in.hasRunOut(q, false) {
 		h.overruled = true // as when every run ends before the replies come
-		return in.mayBeKnownElsewhere(h) && in.lacksReplies(q, h)
+		return lacks && in.mayBeKnownElsewhere(h)
 	}
-	return lacks
+	return lacks || short
+}
+
+// enoughReplies allows for one liar. A busy device may take honest owners for away, and earlier mail may be on any two. But
+// a relay's word alone, that a letter is behind others, needs only one: or a liar could hold back any letter.
+func (in *Inbox) enoughReplies(h *held) int {
+	linked := len(in.owners.ways())
+	switch {
+	case h.isAfterBreak() && linked > 0:
+		return 2
+	case in.mayBeKnownElsewhere(h):
+		return min(linked, 2)
+	}
+	return min(linked, 1)
 }
 
 // ask sends each owner a question, if it has none open and a letter needs one.

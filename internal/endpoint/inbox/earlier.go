@@ -40,24 +40,16 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 			before = append(before, e)
 		}
 	}
-	listers := 0
-	for _, owner := range in.env.Home().Relays {
-		if in.listsMore(q, h, owner.Key) {
-			listers++
-		}
-	}
-	if in.isOnlyRumoured(h) {
-		listers = 0
-	}
+	listed, byTwo := in.isListed(q, h)
 	inState := func(states ...state) bool {
 		return slices.ContainsFunc(before, func(e *held) bool { return slices.Contains(states, e.state) })
 	}
 	switch {
-	case len(before) == 0 && listers == 0:
+	case len(before) == 0 && !listed:
 		return false
 	case inState(awaitsRoom, awaitsReplies, awaitsEarlier):
 		return true // that wait has its own end
-	case listers >= 2 && in.takesTurns(q, in.arrivedAt):
+	case byTwo && in.takesTurns(q, in.arrivedAt):
 		return true
 	case !in.hasRunOut(q, inState(awaitsBody)):
 		return true
@@ -81,19 +73,43 @@ func (in *Inbox) isOnlyRumoured(h *held) bool {
 	return !h.isAfterBreak() && clear >= 2
 }
 
-// listsMore reports whether an owner that is not away has earlier mail which the device has yet to get.
+// isListed reports whether the owners' lists keep a letter waiting. After a break two must list nothing more, since
+// earlier mail may be on any two. The third is then heeded for as long as it is not away.
+func (in *Inbox) isListed(q *queue, h *held) (listed, byTwo bool) {
+	var listers []roster.Key
+	clear := 0
+	for _, owner := range in.env.Home().Relays {
+		switch {
+		case h.replies[owner.Key].listing == nil:
+		case in.listsMore(q, h, owner.Key):
+			listers = append(listers, owner.Key)
+		default:
+			clear++
+		}
+	}
+	switch {
+	case len(listers) == 0:
+		return false, false
+	case len(listers) >= 2:
+		return true, true
+	case !h.isAfterBreak() && clear >= 2:
+		return false, false // or a liar could hold back any letter
+	case h.isAfterBreak() && clear < 2:
+		return true, false
+	}
+	return in.awaitListed(q, h, listers[0]), false
+}
+
+// listsMore reports whether an owner has earlier mail which the device has yet to get, and asks for it.
 func (in *Inbox) listsMore(q *queue, h *held, owner roster.Key) bool {
 	list, way := h.replies[owner].listing, in.owners.wayTo(owner)
-	if list == nil {
-		return false
-	}
 	missing := in.missingFrom(q, h, list, way)
 	if len(missing) == 0 {
 		cutShort := len(list.refs) == wire.MaxEarlier && list.refs[len(list.refs)-1].Date < h.ref.Date
 		if cutShort {
 			h.replies[owner] = reply{ids: h.replies[owner].ids} // so it is asked again
 		}
-		return cutShort && !in.owners.isAway(owner)
+		return cutShort
 	}
 	// The lead is probably pushing them, so they are asked for only once the name's mail stands still.
 	now, timeout := in.env.Now(), in.links.Budget().RetryTimeout()
@@ -104,21 +120,16 @@ func (in *Inbox) listsMore(q *queue, h *held, owner roster.Key) bool {
 			list.wanted = now
 		}
 	}
-	if in.isListedByAnother(h, owner, missing[0]) {
-		return true // one of two owners is honest, so that letter is worth the whole wait
-	}
-	since := max(list.wanted, list.at+timeout, q.movedAt)
-	if in.takesTurns(q, in.owners.of(owner).pushedAt) {
-		since = now
-	}
-	return in.owners.awaitReply(owner, since+in.links.Budget().PartTime())
+	return true
 }
 
-func (in *Inbox) isListedByAnother(h *held, lister roster.Key, ref wire.Ref) bool {
-	return slices.ContainsFunc(in.env.Home().Relays[:], func(other roster.Relay) bool {
-		list := h.replies[other.Key].listing
-		return other.Key != lister && list != nil && slices.Contains(list.refs, ref)
-	})
+// awaitListed reports whether an owner that alone lists more must still be waited for.
+func (in *Inbox) awaitListed(q *queue, h *held, owner roster.Key) bool {
+	list, link := h.replies[owner].listing, in.links.Budget()
+	if list == nil || in.takesTurns(q, in.owners.of(owner).pushedAt) {
+		return !in.owners.isAway(owner)
+	}
+	return in.owners.awaitReply(owner, max(list.wanted, list.at+link.RetryTimeout(), q.movedAt)+link.PartTime())
 }
 
 // missingFrom lists the letters of a listing that come before h and are not here. It answers those that the owner need not keep.
@@ -168,10 +179,10 @@ func (in *Inbox) stopwatchOf(q *queue) *stopwatch {
 }
 
 // hasRunOut counts a moment of a wait that makes no progress, and reports whether it must end. Just after one has run out,
-// the next is short, unless it is for a body or for replies. Otherwise a liar could make each of a name's letters wait in turn.
-func (in *Inbox) hasRunOut(q *queue, whole bool) bool {
+// the next is short, unless it is for a body. Otherwise a liar could make each of a name's letters wait in turn.
+func (in *Inbox) hasRunOut(q *queue, forBody bool) bool {
 	limit := timers.LongestHold
-	if at, lately := in.overruledAt.Get(q.name); lately && !whole && in.env.Now() < at+timers.LongestHold {
+	if at, lately := in.overruledAt.Get(q.name); lately && !forBody && in.env.Now() < at+timers.LongestHold {
 		limit = timers.AwayAfter
 	}
 	if in.stopwatchOf(q).tick() < limit {

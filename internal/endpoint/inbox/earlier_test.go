@@ -140,3 +140,36 @@ func TestOneQuestionServesAllTheLettersOfABox(t *testing.T) {
 	asks := envtest.Sent[*wire.Ask](r.b.link)
 	r.Expect(len(asks) == 1 && len(asks[0].IDs) == 1 && asks[0].Done == nil, "the questions were %v", asks)
 }
+
+func TestTwoOwnersThatListMoreAreWaitedForThoughTheyAreAway(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	var refs []wire.Ref
+	var texts []string
+	for _, text := range "abcdefgh" {
+		f := bilal.writes(string(text))
+		r.a.says(f)
+		refs, texts = append(refs, refOf(f)), append(texts, string(text))
+	}
+	old := bilal.writes("old")
+	r.a.says(bilal.writes("new", broken))
+	r.wait(10 * second)
+	for _, earlier := range [][]wire.Ref{refs, {refOf(old)}} {
+		r.a.replies(wire.Reply{Earlier: earlier})
+		r.b.replies(wire.Reply{Earlier: earlier})
+		r.wait(10 * second)
+		r.has(texts...)
+	}
+	r.b.says(old)
+	r.has(append(texts, "old", "new")...)
+}
+
+func TestAWaryPhoneWaitsForTwoOwnersThatAreLinkedThoughTheyAreSlow(t *testing.T) {
+	r := start(t)
+	r.goBack()
+	r.a.says(r.writer("bilal").writes("one", again))
+	r.wait(30*second, r.a)
+	r.has()
+	r.b.replies(wire.Reply{})
+	r.has("one")
+}

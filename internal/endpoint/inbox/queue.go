@@ -27,13 +27,13 @@ type waiting struct {
 	shed   []*shedLetters
 	// overruledAt is when a name's wait for earlier mail last ran out.
 	overruledAt *recent.Map[string, time.Duration]
-	// unbroken has the boxes of letters after a break that have had their turn.
-	unbroken   *recent.Map[boxKey, bool]
+	// unbroken has the stretches of letters after a break that have had their turn.
+	unbroken   *recent.Map[stretch, bool]
 	roomWanted int64
 }
 
 func newWaiting() waiting {
-	return waiting{queues: make(map[string]*queue), overruledAt: recent.New[string, time.Duration](64), unbroken: recent.New[boxKey, bool](256)}
+	return waiting{queues: make(map[string]*queue), overruledAt: recent.New[string, time.Duration](64), unbroken: recent.New[stretch, bool](1024)}
 }
 
 // A queue is the held letters of one name.

@@ -55,7 +55,7 @@ func (in *Inbox) advance(q *queue, h *held) (answered bool) {
 	}
 	next := in.turnOf(q, h)
 	if next == ready && h.letter.Break && h.letter.Form == wire.Boxed {
-		in.unbroken.Put(boxKey{h.letter.Route, h.letter.Box}, true)
+		in.unbroken.Put(stretchOf(h.letter), true)
 	}
 	if next == ready {
 		next = in.decide(q, h)
