@@ -57,3 +57,7 @@ So it was with a relay after 13 s. Until it answers, such a mirror looks just li
 The mail leaves and arrives as before. A late `saved` is safe, and a false one is not.
 
 **Tests.** `TestAWakeWaitsForAMirrorThatHasComeBackSlow`. `TestEveryWakeGivesTheSilentTheirWholeTime` replaces the test that the waits add up, and the thin link's wakes last 58 s and not 28.
+
+**A relay of another cell got less than its 13 s.** It was dialled twice for 4.95 s, and the search ended with the second dial, 11.9 to 12.9 s after the wake.
+The test's 12 s held only by the luck of the round trips between. In a wake the second dial now lasts until 13 s after the first began. A relay that refuses it still ends the search at once.
+A short command keeps its two usual dials, since somebody sits waiting for it.

@@ -96,6 +96,9 @@ func (m *Monitor) tryOnceMore() {
 		if !m.env.Keeper.Polling() { // a poll that is still open has lasted through any break, and gets no more time
 			o.renewedAt = now
 		}
+		if !o.brief { // somebody sits waiting for a short command, which therefore makes do with two usual dials
+			m.sweep.oweWholeTime()
+		}
 		m.sweep.expectAgain(0)
 		m.mirrors.expectAgain(o.since)
 		m.links.RetryHome()

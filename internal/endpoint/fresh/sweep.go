@@ -115,6 +115,16 @@ func (s *sweep) expectAgain(since time.Duration) {
 	}
 }
 
+// oweWholeTime has the next dial to each silent relay last until SecondPatience after the one before began. Two dials
+// of the usual length would be over sooner.
+func (s *sweep) oweWholeTime() {
+	for _, t := range s.targets {
+		if t.unheard {
+			t.owedUntil = t.dialledAt + timers.SecondPatience
+		}
+	}
+}
+
 // pause gives the home relays and the roll their chance first.
 func (s *sweep) pause() { s.pausedUntil = s.env.Now() + timers.SweepPause + s.links.DialGrace() }
 
@@ -431,7 +441,7 @@ func (s *sweep) dial(t *target) {
 	if t.home {
 		defer s.links.Insist(t.relay.Key)
 	} else {
-		t.guest, t.rushed = s.links.DialGuest(*t.relay, yield), !s.links.Budget().Thin()
+		t.guest, t.rushed = s.links.DialGuest(*t.relay, yield, t.owedUntil-s.env.Now()), !s.links.Budget().Thin()
 	}
 	t.dialledAt, s.dialledAt = s.env.Now(), s.env.Now()
 	if t.asks > 0 {

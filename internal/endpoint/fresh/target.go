@@ -27,6 +27,7 @@ type target struct {
 	asks, dials        int // since it was last clear
 	askedAt, dialledAt time.Duration
 	silentAt           time.Duration // when its first datagram should have been answered
+	owedUntil          time.Duration // a dial that it does not answer lasts until then at least
 	answered           bool          // its last datagram
 	guest              *links.Path   // of its last dial, until that is judged
 	rushed             bool          // that dial left at a quick link's pace

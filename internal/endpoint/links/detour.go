@@ -51,7 +51,7 @@ func (l *Set) dialDetour(relay roster.Relay) *Path {
 	if l.hasPathTo(relay) {
 		return nil
 	}
-	return l.dial(relay, nil, nil, 0)
+	return l.dial(relay, nil, nil, host.Route{Limit: l.dialLimit()})
 }
 
 // to is the detour's path for a cell, once its relay has welcomed the device, or nil.

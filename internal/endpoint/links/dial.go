@@ -52,14 +52,14 @@ func (l *Set) allPaths(seats []*seat) []*Path {
 }
 
 // DialGuest dials a relay of another cell. It returns nil for one that the roster no longer lists (P3),
-// or that has a path already. For yield, see host.Route.
-func (l *Set) DialGuest(relay roster.Relay, yield time.Duration) *Path {
+// or that has a path already. For yield, see host.Route. A silent relay is given its usual time, or atLeast if that is longer.
+func (l *Set) DialGuest(relay roster.Relay, yield, atLeast time.Duration) *Path {
 	// A detour carries no proofs and no look-ups, and this relay may be the only one in reach.
 	l.detours.closeTo(relay)
 	if _, _, seated := l.env.Roster().Find(relay.Key); !seated || l.hasPathTo(relay) {
 		return nil
 	}
-	p := l.dial(relay, nil, nil, yield)
+	p := l.dial(relay, nil, nil, host.Route{Yield: yield, Limit: max(l.dialLimit(), atLeast)})
 	l.guests = append(l.guests, p)
 	return p
 }
@@ -69,14 +69,14 @@ func (l *Set) hasPathTo(relay roster.Relay) bool {
 	return slices.ContainsFunc(l.allPaths(l.seats), func(p *Path) bool { return p.relay.Key == relay.Key })
 }
 
-func (l *Set) dial(relay roster.Relay, s *seat, via *Path, yield time.Duration) *Path {
+func (l *Set) dialHome(s *seat) {
+	s.direct.path = l.dial(s.relay, s, nil, host.Route{Limit: l.limitIfBlocked(s)})
+}
+
+// dial completes a route that may already have a Yield and a Limit.
+func (l *Set) dial(relay roster.Relay, s *seat, via *Path, route host.Route) *Path {
 	p := &Path{set: l, relay: relay, seat: s, since: l.env.Now()}
-	route := host.Route{Key: relay.Key, Addresses: relay.Addresses, Yield: yield}
-	if s != nil && via == nil {
-		route.Limit = l.limitIfBlocked(s)
-	} else if s == nil {
-		route.Limit = l.dialLimit()
-	}
+	route.Key, route.Addresses = relay.Key, relay.Addresses
 	p.brief = route.Limit != 0
 	l.chargeDial()
 	route.Connected = func(proceed func()) { l.connected(p, proceed) }
@@ -128,14 +128,14 @@ func (l *Set) Tend() {
 			s.spareUntil = 0
 		}
 		if due(&s.direct, max(s.spareUntil, l.banEnd(s), turn, l.connectingUntil())) {
-			s.direct.path = l.dial(s.relay, s, nil, 0)
+			l.dialHome(s)
 		}
 		if p := s.tunnel.path; p != nil && !p.Opened() && !slices.ContainsFunc(carriers, func(c *Path) bool { return c.relay.Key == p.via }) {
 			l.Close(p) // its carrier is out of reach, and the dial would take a minute to fail
 		}
 		// With two home relays a device loses nothing, so a dead third is not chased.
 		if l.short && len(carriers) > 0 && !l.Queued() && s.direct.isStuck() && due(&s.tunnel, max(carriers[0].since+l.DialGrace(), l.banEnd(s), turn)) {
-			s.tunnel.path = l.dial(s.relay, s, carriers[s.tunnel.failures%len(carriers)], 0)
+			s.tunnel.path = l.dial(s.relay, s, carriers[s.tunnel.failures%len(carriers)], host.Route{})
 		}
 	}
 	if l.Queued() {

@@ -43,8 +43,8 @@ func TestNoGuestIsDialledTwiceOrAfterItsBurn(t *testing.T) {
 	linked, burned := r.Foreign()[0].Relays[0], r.Foreign()[0].Relays[1]
 	r.guest(linked)
 	r.Burn(burned.Key)
-	r.Expect(r.DialGuest(linked, 0) == nil, "it dialled a relay twice")
-	r.Expect(r.DialGuest(burned, 0) == nil, "it dialled a burned relay")
+	r.Expect(r.DialGuest(linked, 0, 0) == nil, "it dialled a relay twice")
+	r.Expect(r.DialGuest(burned, 0, 0) == nil, "it dialled a burned relay")
 }
 
 func TestRedialsSlowDownByWhatALinkIsWorth(t *testing.T) {
@@ -98,7 +98,7 @@ func TestAThinLinksTurnEndsOnlyWithItsOwnHandshake(t *testing.T) {
 	r, a, _, _ := atHome(t)
 	r.thin()
 	r.keep(20*second, r.ranked...)
-	r.DialGuest(r.Foreign()[0].Relays[0], 0)
+	r.DialGuest(r.Foreign()[0].Relays[0], 0, 0)
 	r.Run(2 * second)
 	r.connect(r.last())
 	wait := r.HandshakeWait()
@@ -254,7 +254,7 @@ func TestAThinLinksTurnEndsWithTheWelcome(t *testing.T) {
 	r, _, _, _ := atHome(t)
 	r.thin()
 	r.keep(20*second, r.ranked...)
-	r.DialGuest(r.Foreign()[0].Relays[0], 0)
+	r.DialGuest(r.Foreign()[0].Relays[0], 0, 0)
 	r.Run(2 * second)
 	r.connect(r.last())
 	r.keep(6*second, r.ranked...)
@@ -277,7 +277,7 @@ func TestARushOfHandshakesDoesNotMakeItsOwnLinkSeemThin(t *testing.T) {
 	r, _, _, _ := atHome(t)
 	rate := r.budget.Rate()
 	for _, relay := range r.Foreign()[0].Relays {
-		r.DialGuest(relay, 0)
+		r.DialGuest(relay, 0, 0)
 	}
 	r.Run(50 * milli)
 	for _, p := range r.guests {

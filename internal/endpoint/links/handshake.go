@@ -52,7 +52,7 @@ func (l *Set) timeAfresh() {
 			l.Close(p)
 		}
 		if s.direct.path == nil && l.env.Now() >= l.banEnd(s) {
-			s.direct.path = l.dial(s.relay, s, nil, 0)
+			l.dialHome(s)
 		}
 	}
 }

@@ -90,7 +90,7 @@ func (r *rig) welcome(p *Path, ready bool) {
 func (r *rig) last() *envtest.Link { return r.Dials[len(r.Dials)-1] }
 
 func (r *rig) guest(relay roster.Relay) *Path {
-	r.DialGuest(relay, 0)
+	r.DialGuest(relay, 0, 0)
 	r.Run(50 * milli)
 	return r.open(r.last())
 }
