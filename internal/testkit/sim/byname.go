@@ -177,9 +177,9 @@ func (n *Network) namesakes(d *Device) (count int) {
 }
 
 // fillsUnprovenGap reports whether a message that the lost folder had comes again, marked late, after its gap was reported.
-// A device with no other proof of its restore must take it, since a thief could have faked that gap to have it dropped.
+// A device must take it while it has no proof of its restore, or no honest owner has the ack: to drop it could lose it.
 func (d *Device) fillsUnprovenGap(m *Message, in endpoint.Incoming) bool {
-	if !d.Restored || d.Status().Restored || !m.Received || !in.Late {
+	if !d.Restored || !m.Received || !in.Late || (d.Status().Restored && d.honestOwnerHasAck(m)) {
 		return false
 	}
 	var since uint64 // a gap that was found before an earlier message came in order is not this one's
@@ -189,4 +189,11 @@ func (d *Device) fillsUnprovenGap(m *Message, in endpoint.Incoming) bool {
 		}
 	}
 	return slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == in.From && g.After >= since })
+}
+
+// honestOwnerHasAck reports whether the device's own ack of a message is on the disk of an honest owner in its roster.
+func (d *Device) honestOwnerHasAck(m *Message) bool {
+	l := m.Letters[0]
+	ack := d.Net.ackOf(l.Ref.ID, d.Card.KeyID())
+	return ack != nil && slices.ContainsFunc(ack.On, func(r *Relay) bool { return r.Honest() && r.owns(l, d.Endpoint.Bundle()) })
 }

@@ -32,7 +32,11 @@ func (s *storm) stealPhone() {
 		if s.OneIn(2) { // the thief may then reach new owners before the true mail does
 			s.after(s.Between(0, time.Second), pick(s, []func(){s.addCell, s.retireCell, s.replaceCell, s.burn}))
 		}
-		s.mend(func() { s.PublishCards(from.Replace().Card) })
+		s.mend(func() {
+			if s.Bearers[from.Identity.Name] == from { // another fault may have replaced it already
+				s.PublishCards(from.Replace().Card)
+			}
+		})
 	})
 }
 
