@@ -202,3 +202,14 @@ func TestARestoredDevicesSurveyDoesNotWaitBehindItsPolls(t *testing.T) {
 	to.Restore(backup)
 	n.Await("every gap", 90*second, func() bool { return len(gapSenders(to, false)) == len(senders) })
 }
+
+// Each start's mark is filed under the device's own name, and must not hide the mail that it wrote to itself.
+func TestARestoredDeviceReportsTheMailThatItSentItself(t *testing.T) {
+	n, _, d := sim.Script(t, sim.Config{Cells: 1, Devices: 2})
+	backup := sim.BackUpAndRestart(d)
+	sim.AwaitDelivered(n, d.Send(d, 100))
+	sim.BackUpAndRestart(d)
+	n.Run(5 * second)
+	d.Restore(backup)
+	n.Await("the gap", 90*second, func() bool { return len(gapSenders(d, false)) == 1 })
+}

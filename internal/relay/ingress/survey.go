@@ -76,7 +76,7 @@ func (v *survey) ask(use func(*survey)) {
 }
 
 func (v *survey) note(a *wire.Answer) {
-	if a.Kind != wire.Acked || a.Ref.ID == (wire.ID{}) {
+	if a.Kind != wire.Acked || a.Ref.ID.IsMark() {
 		return
 	}
 	if known := v.last[a.From]; (known == nil && len(v.last) < mostSurveyed) || (known != nil && known.Serial < a.Serial) {
