@@ -69,10 +69,32 @@ func (d *Device) checkOrderByName(m *Message, in endpoint.Incoming) {
 		if resealed := m.Letters[0].To != d; later.AfterBreak && !waitedOut && !resealed && m.savedIn.intact(n, m.To) && m.savedIn.onlyHome(n, m.To) {
 			n.Failf("P2: %s received %s after %s, which was sent under the same name once that was saved", d, m, later)
 		}
-		if !in.Late && !n.skewedRelays {
+		if misdated := n.skewedRelays && m.datedAbove(later); !in.Late && !misdated {
 			n.Failf("P2: %s received %s after %s, and does not show it as late", d, m, later)
 		}
 	}
+}
+
+// checkBreak fails if a device that was told of its restore hides that from a name that has had nothing from it since.
+// checkOrderByName excuses a letter without the flag, so that alone would not notice.
+func (d *Device) checkBreak(l *Letter) {
+	isNew := func(m *Message) bool { return m.From == d && m.To == l.Sent.To && m.sentAt > d.restoredAt }
+	if l.Sent.Break || !d.toldOfRestore || !isNew(l.Message) {
+		return
+	}
+	for _, other := range d.Net.Letters {
+		if other.Message.From == d && other.Sent.To == l.Sent.To && other.leftAt > d.restoredAt && other.acknowledged() {
+			return
+		}
+	}
+	d.Net.Failf("P2: %s does not say that %s was restored", l, d)
+}
+
+// datedAbove reports whether some letter of the message is dated no earlier than some letter of another.
+func (m *Message) datedAbove(other *Message) bool {
+	return slices.ContainsFunc(m.Letters, func(l *Letter) bool {
+		return slices.ContainsFunc(other.Letters, func(o *Letter) bool { return l.Ref.Date >= o.Ref.Date })
+	})
 }
 
 // checkLate fails if a message is shown as late though its sender has had one folder and one key, and its recipient

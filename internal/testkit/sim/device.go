@@ -40,6 +40,9 @@ type Device struct {
 	early    []endpoint.Outgoing         // news of messages that the user has not yet seen accepted
 	doomed   bool                        // to be destroyed once all that it sent is saved
 	Restored bool
+
+	toldOfRestore bool // of its latest, by the command
+
 	stolen   bool                  // a thief writes under its key
 	copies   int                   // of its folder that have run elsewhere
 	writesTo map[string]wire.KeyID // the key to which it last sent each name's mail
@@ -251,7 +254,8 @@ func (d *Device) Restore(b Backup) {
 	d.CutPower()
 	disk := b.Disk.Clone()
 	d.noteLost(b)
-	if d.Net.ByCommand && len(disk.Table()) > 0 {
+	d.toldOfRestore = d.Net.ByCommand && len(disk.Table()) > 0
+	if d.toldOfRestore {
 		disk.Table()[string(rows.Restored.Key())] = []byte{1}
 	}
 	d.Disk, d.memory, d.pending, d.Restored = disk, b.memory.clone(), nil, true

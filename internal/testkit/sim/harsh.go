@@ -79,7 +79,7 @@ var rareFaults = []func(*storm){
 	(*storm).restorePair, (*storm).restoreOften, (*storm).restartOften, (*storm).slowWork,
 	(*storm).revoke, (*storm).replaceOften, (*storm).replaceDuringMove, (*storm).enrolLate, (*storm).disownEnroller,
 	(*storm).die, (*storm).notice, (*storm).replaceTwo, (*storm).failFiles, (*storm).failFiles, (*storm).rotFiles,
-	(*storm).stealPhone, (*storm).stealPhone,
+	(*storm).stealPhone, (*storm).stealPhone, (*storm).splitMail, (*storm).splitMail,
 }
 
 // disasters lose saved mail.
@@ -149,6 +149,30 @@ func (s *storm) restoreOften() {
 			s.skew(d.Node)
 		}
 		s.burst(ends[0], ends[1])
+	})
+}
+
+// splitMail leaves a lost store's mail on two owners, and its successor's on the third too. The recipient comes back
+// before the third has caught up, and may hear from it first.
+func (s *storm) splitMail() {
+	from, to := s.anyDevice(), s.anyDevice()
+	if from == to || len(from.pending) > 0 {
+		return
+	}
+	backup, third := s.backUp(from), pick(s, to.Home())
+	away, apart, hidden := s.Confine(to), s.Sever(third, Parties(to.Home())...), s.Confine(third)
+	s.burst(from, to)
+	s.after(s.Between(time.Second, 4*time.Second), func() {
+		hidden.Heal()
+		if !from.Destroyed {
+			from.Restore(backup)
+		}
+		s.after(s.Between(0, 2*time.Second), func() { s.burst(from, to) })
+		s.after(s.Between(2*time.Second, 5*time.Second), func() {
+			away.Heal()
+			to.NetworkChanged()
+			s.later(apart.Heal)
+		})
 	})
 }
 

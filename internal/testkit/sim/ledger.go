@@ -158,6 +158,7 @@ func (n *Network) enter(from *Device, sent *wire.Letter) {
 	}
 	l.Message = n.messageIn(from, l)
 	l.Message.AfterBreak = sent.Break
+	from.checkBreak(l)
 	n.Letters[ref], n.byID[ref.ID], l.Message.Letters = l, append(n.byID[ref.ID], l), append(l.Message.Letters, l)
 }
 

@@ -13,6 +13,7 @@ type Meddler struct {
 	inner host.Machine
 	open  []meddledLink
 	Speak func(host.Link, wire.Frame)
+	Hear  func(host.Link, wire.Frame) // if it is set, it sees each frame before the machine does
 }
 
 func (m *Meddler) Layer(h host.Host, start func(host.Host) host.Machine) host.Machine {
@@ -28,7 +29,12 @@ func (m *Meddler) Opened(l host.Link) {
 	m.inner.Opened(meddledLink{l, m})
 }
 
-func (m *Meddler) Received(l host.Link, f wire.Frame) { m.inner.Received(meddledLink{l, m}, f) }
+func (m *Meddler) Received(l host.Link, f wire.Frame) {
+	if m.Hear != nil {
+		m.Hear(l, f)
+	}
+	m.inner.Received(meddledLink{l, m}, f)
+}
 
 func (m *Meddler) Closed(l host.Link, err error) {
 	meddledLink{l, m}.forget()

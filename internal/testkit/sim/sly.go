@@ -10,14 +10,15 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A sly relay forges nothing. It keeps some kinds of frame from some peers, and repeats, at any
+// A sly relay forges no signature. It keeps some kinds of frame from some peers, and repeats, at any
 // later time, what it said or kept back. It also has every letter and ack that was ever sent, as it
-// could from liars in other cells.
+// could from liars in other cells, and the keys of every phone that has been replaced.
 type sly struct {
 	Meddler
 	*storm
-	muted map[audience]bool
-	said  map[roster.Key][][]byte
+	muted      map[audience]bool
+	said       map[roster.Key][][]byte
+	accomplice accomplice
 }
 
 type audience struct {
@@ -28,7 +29,8 @@ type audience struct {
 func (s *storm) turnSly(r *Relay) {
 	s.Logf("%s turns sly", r)
 	a := &sly{storm: s, muted: make(map[audience]bool), said: make(map[roster.Key][][]byte)}
-	a.Speak = a.censor
+	a.accomplice = accomplice{relay: r, asked: make(map[uint64]question)}
+	a.Speak, a.Hear = a.censor, a.accomplice.hear
 	r.Kill()
 	r.Modes, r.Layer = []string{}, func(h host.Host, start func(host.Host) host.Machine) host.Machine {
 		h.After(0, a.pester)
@@ -47,6 +49,9 @@ func (a *sly) censor(l host.Link, f wire.Frame) {
 		inner = f.Frame
 	case *wire.Return:
 		inner = f.Frame
+	}
+	if reply, ok := inner.(*wire.Reply); ok {
+		a.accomplice.addStolenAcks(reply)
 	}
 	to := audience{l.Peer(), reflect.TypeOf(inner)}
 	if _, decided := a.muted[to]; !decided || a.OneIn(32) {
