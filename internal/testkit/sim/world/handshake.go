@@ -10,6 +10,7 @@ import (
 const (
 	synBytes         = 60
 	clientHelloBytes = 330
+	offerBytes       = 89 // more in a hello that has a ticket from an earlier link, or a note that it can wait
 	serverHelloBytes = 620
 	finishedBytes    = 400
 )
@@ -22,14 +23,22 @@ func (p *Process) shakeHands(dialler *link, far *Process, n *Node, hooks host.Ro
 		p.After(p.node.occupy(up, true)+w.Between(trip, trip*3/2), func() { p.After(p.node.occupy(down, false), then) })
 	}
 	proceed := func() {
+		hello := clientHelloBytes
+		if p.node.tickets[n] || hooks.PutOff != nil {
+			hello += offerBytes
+		}
+		delete(p.node.tickets, n)
 		far.queue(dialler, hooks.PutOff != nil, func(queued time.Duration, err error) {
-			exchange(clientHelloBytes, serverHelloBytes, func() {
+			exchange(hello, serverHelloBytes, func() {
 				p.node.occupy(finishedBytes, true)
 				if busy, ok := err.(busyError); ok && !dialler.closed {
 					hooks.PutOff(time.Duration(busy))
 				}
 				if queued > 0 && hooks.Queued != nil && !dialler.closed {
 					hooks.Queued(queued)
+				}
+				if err == nil {
+					p.node.keepTicket(n)
 				}
 				done(err)
 			})
@@ -54,6 +63,13 @@ func (p *Process) shakeHands(dialler *link, far *Process, n *Node, hooks host.Ro
 			hooks.Connected(proceed)
 		}
 	})
+}
+
+func (n *Node) keepTicket(peer *Node) {
+	if n.tickets == nil {
+		n.tickets = make(map[*Node]bool)
+	}
+	n.tickets[peer] = true
 }
 
 // occupy gives bytes to one direction of the node's link, and returns how long they will take to pass.

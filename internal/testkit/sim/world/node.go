@@ -42,7 +42,8 @@ type Node struct {
 	heir    *Node // that has taken its address
 	boots   int
 	booted  time.Duration
-	dark    bool // it has no power, so it does not even refuse connections
+	dark    bool           // it has no power, so it does not even refuse connections
+	tickets map[*Node]bool // whom it has one for; each is used once, and outlasts a restart
 }
 
 // Add makes a node with an empty disk.
