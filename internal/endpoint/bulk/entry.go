@@ -31,7 +31,7 @@ func (x *Uploader) enter(u *upload, entry *links.Path) {
 		delete(x.byHandle, u.former.handle)
 	}
 	u.former, u.ports, u.flights, u.next = u.entry, nil, nil, u.acked
-	u.doubled = u.sent
+	u.doubled, u.verdict = u.sent, fastEnough
 	u.stall.end(x.env.Now())
 	u.audit.at, u.audit.chunks = x.env.Now(), u.acked
 	u.clearAt = min(x.window.ClearAt(x.sentAt), x.sentAt+mostStallWait)
@@ -125,8 +125,19 @@ func (x *Uploader) leave(u *upload, to *port) {
 	x.turnTo(u, to.path)
 }
 
-// slow is true of an entry that takes much less than the link can carry.
-func (x *Uploader) slow(u *upload) bool {
+// A verdict is what an audit makes of an entry's pace.
+type verdict uint8
+
+const (
+	fastEnough verdict = iota
+	// doubtful may be the link's own pace. The entry is left once its flights have landed, so that none is sent twice.
+	doubtful
+	// tooSlow is much less than the link can carry. The entry is left at once.
+	tooSlow
+)
+
+// judge renews the verdict on the entry, at the end of each audit's period.
+func (x *Uploader) judge(u *upload) {
 	sharing := 1
 	for _, other := range x.waiting {
 		if other != u && len(other.flights) > 0 {
@@ -136,10 +147,16 @@ func (x *Uploader) slow(u *upload) bool {
 	share := x.links.Budget().Rate() / sharing
 	period, moved := x.env.Now()-u.audit.at, (u.acked-u.audit.chunks+1)*wire.ChunkSize
 	due, slow := u.audit.review(x.env.Now(), x.window.Timeout(x.links.Budget().RetryTimeout()), u.acked, share)
-	// Handshakes show only the least that a fast link carries, and its rate may be a hundred times that. So an entry
-	// that falls short even of that is compared with another now and then.
-	if due && !slow && !x.window.Crowded() && pace.Transfer(moved, share) < period*2/3 {
-		slow = x.comparisons.Take(x.env.Now(), slowestAudit, 2)
+	switch {
+	case !due || len(x.links.Ranked()) < 2:
+	case slow:
+		u.verdict = tooSlow
+	// Handshakes show the link's rate only roughly, and a fast one's may be a hundred times that. So an entry
+	// that falls short of it is compared with another now and then.
+	case !x.window.Crowded() && pace.Transfer(moved, share) < period*2/3 && x.comparisons.Take(x.env.Now(), slowestAudit, 2):
+		u.verdict = doubtful
 	}
-	return slow && len(x.links.Ranked()) > 1
 }
+
+// draining reports whether the upload sends no more until its flights have landed.
+func (u *upload) draining() bool { return u.verdict == doubtful && len(u.flights) > 0 }

@@ -133,11 +133,14 @@ func (x *Uploader) advance(u *upload, have int, timed bool) {
 		u.stuck = false
 		x.hooks.Stuck(u.blob, "")
 	}
+	if !u.whole() {
+		x.judge(u)
+	}
 	switch {
 	case u.whole():
 		u.wholeAt, u.neededAt = cmp.Or(u.wholeAt, now), now
 		x.retire(u)
-	case x.slow(u):
+	case u.verdict != fastEnough && !u.draining():
 		u.audit.turns++
 		x.turn(u)
 	case x.hooks.MayUpload():

@@ -43,7 +43,7 @@ type Uploader struct {
 	unheld     host.Alarm
 	sentAt     time.Duration // of the last chunks
 
-	comparisons pace.Ration // see slow
+	comparisons pace.Ration // see judge
 }
 
 type upload struct {
@@ -69,6 +69,7 @@ type upload struct {
 	clearAt     time.Duration // when what went to earlier entries has left the link
 	refusals    int
 	audit       audit
+	verdict     verdict
 	misers      int         // entries that were left for keeping the blob from their cellmates
 	miser       *links.Path // the last of them
 	alarm       host.Alarm
@@ -222,7 +223,7 @@ func (x *Uploader) mostUrgent() (first *upload) {
 			continue
 		}
 		left := u.blob.Chunks() - u.next
-		if !u.resting && (left > 0 || u.entry == nil) && (first == nil || left < first.blob.Chunks()-first.next) {
+		if !u.resting && !u.draining() && (left > 0 || u.entry == nil) && (first == nil || left < first.blob.Chunks()-first.next) {
 			first = u
 		}
 	}
