@@ -114,9 +114,9 @@ func (x *claimer) damaged(b wire.Blob) {
 	x.abandonHopeless(b)
 }
 
-// makeWay follows a letter that waits for the body of the given message.
+// makeWay follows a letter that waits for the given message, which may have a large body.
 func (x *claimer) makeWay(m *message) {
-	if c := m.body(); x.hopeless(c) {
+	if c := m.body(); c != nil && x.hopeless(c) {
 		x.abandonHopeless(c.blob)
 	}
 }
