@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -152,11 +153,12 @@ func (s *stage) wakesToSave(sleep sleep) (wakes int) {
 
 func TestEveryWakeGivesTheSilentTheirWholeTime(t *testing.T) {
 	for name, c := range map[string]struct {
-		silent func(*stage) sim.Party
-		within time.Duration
+		silent        func(*stage) sim.Party
+		after, within time.Duration
 	}{
-		"another cell's relay": {func(s *stage) sim.Party { return s.foreign(s.from)[4] }, 20 * second},
-		"a mirror":             {func(s *stage) sim.Party { return s.Mirror }, 45 * second},
+		"another cell's relay": {func(s *stage) sim.Party { return s.foreign(s.from)[4] }, 2 * timers.LossyDial, 20 * second},
+		"a home relay":         {func(s *stage) sim.Party { return s.from.Home()[0] }, 12 * second, 20 * second},
+		"a mirror":             {func(s *stage) sim.Party { return s.Mirror }, 38 * second, 45 * second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSleep(t, sim.Config{Cells: 4}, func(s *stage, sleep sleep) {
@@ -166,8 +168,8 @@ func TestEveryWakeGivesTheSilentTheirWholeTime(t *testing.T) {
 					s.Run(2 * minute)
 					sleep.end(s.from)
 					m := s.from.Send(s.to, 100)
-					s.Never("it was saved early", 12*second, func() bool { return m.Saved })
-					s.Await("the message to be saved", c.within-12*second, func() bool { return m.Saved })
+					s.Never("it was saved early", c.after, func() bool { return m.Saved })
+					s.Await("the message to be saved", c.within-c.after, func() bool { return m.Saved })
 					sleep.begin(s.from)
 				}
 			})
@@ -203,6 +205,21 @@ func TestWhoeverWasSilentInEarlierWakesIsStillAsked(t *testing.T) {
 		s.Run(2 * minute)
 		sleep.end(s.from)
 		s.expectRosterFirst(100, 10*second)
+	})
+}
+
+func TestAMirrorThatAnswersAgainGetsItsWholeTimeBack(t *testing.T) {
+	play(t, sim.Config{Cells: 4}, func(s *stage) {
+		killed := sleeps["killed"]
+		s.to.Kill()
+		s.from.Kill()
+		cut := s.Sever(s.from, s.Mirror)
+		s.wakesToSave(killed)
+		cut.Heal()
+		s.wakesToSave(killed)
+		s.hideAtASlowMirrorAlone()
+		s.from.Start()
+		s.expectRosterFirst(100, minute)
 	})
 }
 
