@@ -34,7 +34,7 @@ func TestFindings(t *testing.T) {
 		e := Evidence{
 			Probes: []Probe{{Kind: HomeRelay, Name: "c01-b"}, {Kind: HomeRelay, Name: "c01-c"}, {Kind: OtherRelay}},
 			Newest: &roster.Bundle{Roster: &roster.Roster{Issued: now}}, Now: now,
-			Status: localapi.Status{Version: 7, CanSend: true, Connected: []string{"c01-a"}},
+			Status: localapi.Status{Protocol: 3, Version: 7, CanSend: true, Connected: []string{"c01-a"}},
 		}
 		for i := range e.Probes {
 			e.Probes[i].Outcome, e.Probes[i].Version = Genuine, 7
@@ -46,6 +46,28 @@ func TestFindings(t *testing.T) {
 		}
 		if got := strings.Join(codes, " "); got != c.codes {
 			t.Errorf("%s: %s", c.name, got)
+		}
+	}
+}
+
+func TestAnOldProgramIsNotJudgedByProbesOfAnotherProtocol(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		relays    Outcome
+		connected []string
+		advice    string
+	}{
+		{"before the relays change", Silent, []string{"c01-a"}, "Leave it running"},
+		{"after they have", Genuine, nil, "Stop that program"},
+		{"with no network", Silent, nil, "that release's own doctor"},
+	} {
+		e := Evidence{
+			Probes: []Probe{{Kind: HomeRelay, Name: "c01-b", Outcome: c.relays}, {Kind: HomeRelay, Name: "c01-c", Outcome: c.relays}},
+			Newest: &roster.Bundle{Roster: &roster.Roster{}},
+			Status: localapi.Status{CanSend: true, Connected: c.connected},
+		}
+		if got := e.Findings(); len(got) != 1 || got[0].Code != "old_program" || !strings.Contains(got[0].Advice, c.advice) {
+			t.Errorf("%s: %v", c.name, got)
 		}
 	}
 }
