@@ -85,9 +85,13 @@ func (i *inquiry) askAbout(ids []wire.ID) {
 	}
 }
 
-func (i *inquiry) forgetListings() {
-	for owner, r := range i.replies {
-		i.replies[owner] = reply{ids: r.ids}
+// listAfresh follows a letter that leaves the queue with its id unknown. Questions have named it, so the owners' lists leave it out.
+func (q *queue) listAfresh() {
+	clear(q.questions)
+	for _, h := range q.letters {
+		for owner, r := range h.replies {
+			h.replies[owner] = reply{ids: r.ids}
+		}
 	}
 }
 

@@ -173,3 +173,21 @@ func TestAWaryPhoneWaitsForTwoOwnersThatAreLinkedThoughTheyAreSlow(t *testing.T)
 	r.b.replies(wire.Reply{})
 	r.has("one")
 }
+
+func TestEarlierMailThatIsLetGoWithItsRelayIsAskedAboutAgain(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	first := bilal.writes("first")
+	old, next := bilal.writes("old", after(first)), bilal.writes("new", broken)
+	r.a.says(old, next)
+	r.b.says(next)
+	r.wait(second, r.owners()...)
+	r.do(func() { r.links.Close(r.a.path) })
+	r.has()
+	for _, o := range []*relay{r.b, r.c} {
+		o.replies(wire.Reply{Earlier: []wire.Ref{refOf(first), refOf(old)}})
+	}
+	r.b.says(first, old)
+	r.wait(5*second, r.b, r.c)
+	r.has("first", "old", "new")
+}

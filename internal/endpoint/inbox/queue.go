@@ -196,7 +196,9 @@ func (in *Inbox) review(q *queue) {
 		for at := 0; at < len(q.letters); {
 			h := q.letters[at]
 			h.ways = slices.DeleteFunc(h.ways, func(c carrier) bool { return c.Closed() })
-			if len(h.ways) > 0 && !in.advance(q, h) {
+			if len(h.ways) == 0 {
+				q.listAfresh()
+			} else if !in.advance(q, h) {
 				at++
 				continue
 			}
@@ -300,7 +302,7 @@ func (in *Inbox) keepBound() {
 
 func (in *Inbox) shedLast(q *queue) {
 	h := q.letters[len(q.letters)-1]
-	in.remove(q, len(q.letters)-1)
+	in.remove(q, len(q.letters)-1) // no letter that stays can be waiting for it
 	for _, c := range h.ways {
 		if !c.postponed {
 			c.Send(&wire.Postpone{From: q.name, Refs: []wire.Ref{h.ref}})

@@ -163,9 +163,7 @@ func (in *Inbox) decide(q *queue, h *held) state {
 func (in *Inbox) refuse(q *queue, h *held) {
 	in.env.Log.Warn("a letter does not open", "from", q.name)
 	in.ledger.refuse(q.name, h.ref)
-	for _, other := range q.letters {
-		other.forgetListings() // they left out this id, which a sound letter may bear too
-	}
+	q.listAfresh() // a sound letter may bear the same id
 	in.addGap(q.name, true)
 	in.answers.refuse(q.name, h.ref, h.carriers()...)
 }
