@@ -50,6 +50,50 @@ func TestAnAnswerThatComesLateToAClearedLeapIsShown(t *testing.T) {
 	}
 }
 
+// A phone forgets a leap that all its owners have cleared, and could then never learn that it went back.
+func TestNewOwnersClearNoLeapUntilTheyHaveTheirAnswers(t *testing.T) {
+	for name, change := range map[string]func(*sim.Network, *sim.Device){
+		"a replacement":   func(n *sim.Network, d *sim.Device) { n.Burn(d.Home()[0]) },
+		"a replaced cell": func(n *sim.Network, d *sim.Device) { n.ReplaceCell(d.Home()[0].Cell) },
+		"a retired cell":  func(n *sim.Network, d *sim.Device) { n.RetireCell(d.Home()[0].Cell) },
+		"an added cell":   func(n *sim.Network, d *sim.Device) { sim.AddHomeFor(n, d) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 2})
+			sim.AwaitDelivered(n, from.Send(to, 100))
+			to.Kill()
+			old := to.Home()
+			for _, r := range old {
+				withhold[*wire.AnswersPage](r, nil)
+			}
+			n.Run(sim.Soon)
+			change(n, to)
+			n.Publish()
+			n.Run(sim.Soon)
+			empty, used := wire.Leap{First: 1, Last: 1000}, wire.Leap{First: 1001, Last: wire.MaxSerial}
+			greet := func() *wire.Shown {
+				phone := sim.DialAs(n, to.Key, to.Home()[0])
+				phone.Say(&wire.Hello{Card: to.Card.Bytes(), Greeting: &wire.Greeting{Serial: wire.MaxSerial, Leaps: []wire.Leap{empty, used}}})
+				at := slices.IndexFunc(phone.Heard, func(f wire.Frame) bool { _, ok := f.(*wire.Shown); return ok })
+				return phone.Heard[at].(*wire.Shown)
+			}
+			if shown := greet(); len(shown.Cleared) > 0 {
+				t.Errorf("an owner without the answers cleared %v", shown.Cleared)
+			}
+
+			for _, r := range old {
+				r.Layer = nil
+				r.Kill()
+				r.Start()
+			}
+			n.Run(minute)
+			if shown := greet(); len(shown.Answers) != 1 || !slices.Equal(shown.Cleared, []wire.Leap{empty}) {
+				t.Errorf("once it had them it showed %+v", shown)
+			}
+		})
+	}
+}
+
 func TestAnOwnerListsTheFirstEightEarlierLettersThatThePhoneIsNotDoneWith(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	sender, phone := sim.Steal(n, from), sim.Steal(n, to)

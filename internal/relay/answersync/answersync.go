@@ -13,6 +13,7 @@ import (
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/roster"
 )
 
 // A Syncer is both ends of the copying at one relay.
@@ -23,8 +24,9 @@ type Syncer struct {
 	mail    *mailbox.Store
 	digests *digests
 
-	sources  []*source // one for each relay that has offered its answers under this roster
-	requests uint64    // that have been sent, which numbers them
+	sources  []*source           // one for each relay that has offered its answers under this roster
+	copied   map[roster.Key]bool // those of them of which a whole offer has been copied
+	requests uint64              // that have been sent, which numbers them
 }
 
 // New returns a syncer that needs FollowRoster before anything else.
@@ -36,9 +38,12 @@ func New(n *node.Node, links *mesh.Mesh, directory *cards.Directory, mail *mailb
 
 // FollowRoster ends all copying. Each giver offers again once it holds the same roster.
 func (s *Syncer) FollowRoster() {
-	s.sources = nil
+	s.sources, s.copied = nil, make(map[roster.Key]bool)
 	s.digests.followRoster()
 }
+
+// HasCopied reports whether this relay has taken all that another offered under this roster, which may have been nothing.
+func (s *Syncer) HasCopied(relay roster.Key) bool { return s.copied[relay] }
 
 // Survey works out what this relay has for a cell, and calls done in a later turn of the loop unless the roster
 // changes first. A routine survey leaves out the shards that live mail keeps changing, which would always differ.

@@ -85,7 +85,7 @@ func (s *Syncer) advance(from *source) {
 		(&shardCopy{Syncer: s, from: from, shard: offered.Shard}).start(offered.Digest)
 	}
 	if len(from.copying) == 0 {
-		from.pending = nil
+		from.pending, s.copied[from.key()] = nil, true
 		s.mesh.AnswerOnDisk(from.link, &wire.AnswersCopied{Version: s.node.Version()})
 	}
 }

@@ -53,6 +53,9 @@ func (s *session) Enter(request wire.Frame) {
 // enterUpload adds the sender's card only to its first upload to a cell, and to one that it tries again. An owner keeps the card.
 func (s *session) enterUpload(f *wire.Upload) {
 	cell := s.in.node.Roster().Home(f.Letter.To)
+	if s.showAnswer(f) {
+		return
+	}
 	if !f.All {
 		s.in.gathering.Put(letterKey(s.ticket, f.Letter.ID), new(gather))
 	}
@@ -61,6 +64,19 @@ func (s *session) enterUpload(f *wire.Upload) {
 		f.Card = s.card.Bytes()
 	}
 	s.fanOut(cell, f, f.All)
+}
+
+// showAnswer ends an upload here, if this relay owns its letter and has the answer. In an overload most retries wait
+// in line until their letters are delivered, and each would otherwise cost the cell as much again.
+func (s *session) showAnswer(f *wire.Upload) (shown bool) {
+	if !s.in.node.Overloaded() || f.Letter.From != s.card.Name {
+		return false
+	}
+	answer := s.in.owner.PresentAnswer(&f.Letter)
+	if answer != nil {
+		s.in.PassBack(nil, s.ticket<<1, &wire.Delivered{Answer: *answer})
+	}
+	return answer != nil
 }
 
 // fanOut passes a request to the three relays of a cell. With all, each answer is passed back as

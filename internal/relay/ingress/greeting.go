@@ -14,7 +14,7 @@ import (
 type greeting struct {
 	*wire.Greeting
 	answered bool
-	cleared  []wire.Leap // those that this relay has cleared on this link
+	empty    []wire.Leap // those in which this relay has found no answer so far
 }
 
 // greet takes the greeting of a Hello, which may have none.
@@ -28,7 +28,8 @@ func (s *session) greet(g *wire.Greeting) {
 	}
 }
 
-// answerGreeting goes before any mail, once the relay can speak for the mailbox.
+// answerGreeting goes before any mail, once the relay can speak for the mailbox. A device forgets a leap that all its
+// owners have cleared, so a relay that may yet be given older answers clears none. The next greeting asks again.
 func (s *session) answerGreeting() {
 	g, mail, to := &s.greeting, s.in.mail, s.address()
 	if g.Greeting == nil || g.answered {
@@ -45,12 +46,15 @@ func (s *session) answerGreeting() {
 			inside = mail.Within(to, leap)
 		}
 		if inside == nil {
-			shown.Cleared = append(shown.Cleared, leap)
+			g.empty = append(g.empty, leap)
 		} else {
 			shown.Answers = append(shown.Answers, *inside)
 		}
 	}
-	g.answered, g.cleared = true, shown.Cleared
+	if s.in.owner.HasAllAnswers() {
+		shown.Cleared = g.empty
+	}
+	g.answered = true
 	s.contact.Send(shown)
 }
 
@@ -60,13 +64,13 @@ type lateAnswers struct {
 	in *Ingress
 }
 
-// AnswerChanged shows a device the first answer that comes from inside a leap which this relay had cleared.
+// AnswerChanged shows a device the first answer that comes from inside a leap in which this relay had found none.
 func (o lateAnswers) AnswerChanged(k mailbox.Kept) {
 	for _, s := range o.in.sessions[k.Answer.To] {
 		g := &s.greeting
-		at := slices.IndexFunc(g.cleared, func(leap wire.Leap) bool { return leap.Has(k.Answer.Serial) })
+		at := slices.IndexFunc(g.empty, func(leap wire.Leap) bool { return leap.Has(k.Answer.Serial) })
 		if at >= 0 && s.key == k.Answer.ToKey {
-			g.cleared = slices.Concat(g.cleared[:at], g.cleared[at+1:])
+			g.empty = slices.Concat(g.empty[:at], g.empty[at+1:])
 			s.contact.Send(&wire.Shown{Answers: []wire.Answer{k.Answer}})
 		}
 	}

@@ -25,6 +25,9 @@ func (o *Owner) RecipientAnswered(f *wire.Acknowledge) {
 	}
 	delivered := &wire.Delivered{Answer: f.Answer}
 	o.Reply(taken.Origins[0], delivered)
+	if o.node.Overloaded() {
+		return // nearly every sender has then tried a second way, and its first still works
+	}
 	// The answer goes back by the sender's other way a moment later. Sent together, both could be lost in one
 	// fade of the radio, and TCP would then hold up the next text on every way.
 	for _, second := range taken.Origins[1:] {

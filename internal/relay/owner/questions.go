@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/node"
@@ -20,6 +21,21 @@ const (
 // Serving reports whether this relay may speak for a name's mailbox: it owns it, has caught up, and lacks no record.
 func (o *Owner) Serving(name string) bool {
 	return o.replicator.Ready() && o.cards.Complete() && o.node.Owns(name)
+}
+
+// HasAllAnswers reports whether this relay can also say that an answer was never given. It serves mail before that.
+func (o *Owner) HasAllAnswers() bool { return o.replicator.HasAllAnswers() }
+
+// PresentAnswer returns the answer to a letter, if this relay is Serving its name and its key still holds that. A sender
+// must be shown that a key has ended, and not what a thief may have signed with it.
+func (o *Owner) PresentAnswer(l *wire.Letter) *wire.Answer {
+	if !o.Serving(l.To) || !o.cards.View(l.To).Holds(l.ToKey) {
+		return nil
+	}
+	if kept := o.mail.LikelyAnswerTo(mailbox.PlaceOf(&l.Route, letter.RefOf(l))); kept != nil {
+		return &kept.Answer
+	}
+	return nil
 }
 
 // serveAsk answers a sender, which asks before it seals its mail for a new key.

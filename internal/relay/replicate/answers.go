@@ -1,6 +1,9 @@
 package replicate
 
 import (
+	"maps"
+	"slices"
+
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
@@ -48,9 +51,11 @@ func (c *courier) offerAnswers() {
 	a.due, a.surveying = noOccasion, true
 	c.owner.answers.Survey(c.peer.Cell(), isRoutine, func(offer *wire.AnswerDigests) {
 		a.surveying = false
-		if len(offer.Shards) > 0 {
+		// Even an empty offer is news on a new link or roster; see HasAllAnswers.
+		if len(offer.Shards) > 0 || !isRoutine {
 			link.Send(offer)
-		} else if !isRoutine {
+		}
+		if len(offer.Shards) == 0 && !isRoutine {
 			c.owner.TakeCopied(c.peer, &wire.AnswersCopied{Version: version})
 		}
 		if c.round == nil {
@@ -70,6 +75,7 @@ func (r *Replicator) TakeCopied(p *mesh.Peer, f *wire.AnswersCopied) {
 // followRosterWithAnswers works out which cells must have this relay's answers before it is settled. Until it knows, all must.
 func (r *Replicator) followRosterWithAnswers() {
 	r.answers.FollowRoster()
+	r.hasAllAnswers = false
 	for _, c := range r.couriers {
 		c.answers.surveying = false
 		c.answers.patience.Stop()
@@ -104,6 +110,37 @@ func (r *Replicator) lackingAnswers() (names []string) {
 		}
 	}
 	return append(names, r.lackingOldAcks()...)
+}
+
+// HasAllAnswers reports whether this relay has been given the answers that others took for its names, before it owned
+// them or while it was down. Either cellmate may lie, so it needs both. A mailbox may have come from any other cell, so
+// it needs two relays of each. Of a removed cell it is enough that they have handed over, since two owners then have them.
+func (r *Replicator) HasAllAnswers() bool {
+	if r.hasAllAnswers {
+		return true
+	}
+	unheard := make(map[string]int)
+	for _, old := range r.node.Roster().Removed {
+		if old.Awaited && !r.hasHandedOver(old) && !r.answers.HasCopied(old.Key) {
+			unheard[old.Cell]++
+		}
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(unheard)), func(relays int) bool { return relays > 1 }) {
+		return false
+	}
+	for cell := range r.node.Roster().Cells {
+		heard := 0
+		for _, p := range r.mesh.Cell(cell) {
+			if p != nil && r.answers.HasCopied(p.Key()) {
+				heard++
+			}
+		}
+		if heard < 2 {
+			return false
+		}
+	}
+	r.hasAllAnswers = true
+	return true
 }
 
 // IncludeOldAcks must be called before FollowRoster. Lacking names the relays that have yet to take the acks of earlier releases.

@@ -43,6 +43,7 @@ type Replicator struct {
 	reminded    []*mesh.Contact // the removed relays that are being shown the roster
 	remindAt    int             // where in the list of those awaited the next turn starts
 
+	hasAllAnswers bool // HasAllAnswers has been true under this roster
 	checked       bool // both cellmates have seen this relay's stamp, and answered since
 	witnessed     bool // and so has another cell
 	unsyncedMends int
