@@ -185,7 +185,9 @@ func TestALiarsForgedAckDeletesNoLetter(t *testing.T) {
 				f.Items[i], shown["in holdings"] = wire.LetterHolding{Answer: &forged}, true
 			}
 		case *wire.AnswerDigests:
-			f.Shards[0].Digest[0]++
+			for i := range f.Shards {
+				f.Shards[i].Digest[0]++
+			}
 		case *wire.AnswersPage:
 			f.Same, f.Answers, f.Cards = false, []wire.KeptAnswer{forged}, [][]byte{to.Card.Bytes()}
 			shown["in a page"] = true

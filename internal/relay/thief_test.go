@@ -46,8 +46,6 @@ func queuedAtHome(d *sim.Device) (letters int64) {
 	return letters
 }
 
-const crowding = "by crowding it out with letters that no phone can take"
-
 // recalls are ways in which the thief of a sender might try to keep a saved letter from being taken.
 var recalls = map[string]func(sim.Thief, *sim.Device, *sim.Letter){
 	"by a rival that is refused": func(th sim.Thief, _ *sim.Device, l *sim.Letter) { th.Say(th.Rival(l)) },
@@ -68,9 +66,9 @@ var recalls = map[string]func(sim.Thief, *sim.Device, *sim.Letter){
 		th.Say(&wire.Dispute{From: l.Sent.From, To: l.Sent.To, ToKey: l.Sent.ToKey, Ref: l.Ref, OfAnswer: true})
 	},
 	"by a successor with a false signature": func(th sim.Thief, to *sim.Device, l *sim.Letter) { th.Say(forged(th, to, l.Ref)) },
-	crowding: func(th sim.Thief, to *sim.Device, _ *sim.Letter) {
+	"by crowding it out with letters that no phone can take": func(th sim.Thief, to *sim.Device, _ *sim.Letter) {
 		for i := range 12 {
-			unknown := th.Write(to, wire.Ref{}, make([]byte, 1000)).Letter
+			unknown := th.Write(to, wire.Ref{}, make([]byte, wire.MaxPart)).Letter
 			unknown.Form, unknown.Date = 5, wire.Date(1+i)
 			th.Link.Send(th.Sign(unknown))
 		}
@@ -101,13 +99,40 @@ func TestAThiefCannotRecallSavedMail(t *testing.T) {
 					}}).Layer
 				}
 				to.Start()
-				limit := 2 * minute
-				if name == crowding {
-					limit += 55 * second // for which a phone waits for earlier letters that are stuck
-				}
-				n.AwaitReceived(limit, saved...)
+				n.AwaitReceived(2*minute, saved...)
 			})
 		}
+	}
+}
+
+// A phone holds only so many letters that it cannot take yet.
+func TestAThiefCannotFillAPhoneWithLettersThatWaitForGood(t *testing.T) {
+	for name, follows := range map[string]bool{"of an unknown form": false, "behind one of an unknown form": true} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 2})
+			to.Kill()
+			saved := sim.SendSome(from, to, 3, 100)
+			n.AwaitSaved(sim.Soon, saved...)
+			th := sim.Steal(n, from)
+			var first wire.Ref
+			for i := range 3000 {
+				l := th.Write(to, first, nil).Letter
+				l.Date = wire.Date(1 + i)
+				if first.IsZero() {
+					l.Form = 5
+				}
+				f := th.Sign(l)
+				if follows && i%10 == 0 {
+					first = refOf(f)
+				} else if i%10 == 9 {
+					first = wire.Ref{}
+				}
+				th.Link.Send(f)
+			}
+			n.Await("the owners to take them", minute, func() bool { return queuedAtHome(to) == 3*3003 })
+			to.Start()
+			n.AwaitReceived(2*minute, saved...)
+		})
 	}
 }
 

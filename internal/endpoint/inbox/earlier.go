@@ -23,6 +23,7 @@ type listing struct {
 	before wire.Date
 	at     time.Duration // when it came
 	wanted time.Duration // when its letters were asked for, or zero
+	lacked int           // how many of them were missing at the last look
 	retry  retry
 }
 
@@ -35,6 +36,9 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 		}
 		if e.state == awaitsBody && !e.passed && in.files.lacksBody(e) {
 			in.pass(q, e) // it was never saved, and its sender may be gone
+		}
+		if e.contents == unknownForm && !e.passed {
+			in.pass(q, e) // no wait brings the version that can open it
 		}
 		if !e.passed && !e.known && e.ref.ID != h.ref.ID {
 			before = append(before, e)
@@ -113,6 +117,10 @@ func (in *Inbox) listsMore(q *queue, h *held, owner roster.Key) bool {
 	}
 	// The lead is probably pushing them, so they are asked for only once the name's mail stands still.
 	now, timeout := in.env.Now(), in.links.Budget().RetryTimeout()
+	if len(missing) < list.lacked {
+		list.retry = retry{} // a standby pushes one large letter for each request, so it must not be asked ever more slowly
+	}
+	list.lacked = len(missing)
 	still := now >= max(q.movedAt, list.at)+timeout
 	if way != nil && still && (list.wanted == 0 || list.retry.due(now, 4*timeout)) {
 		in.want(way, q.name, missing)
