@@ -23,6 +23,21 @@ func (c Closed) head() (h head) {
 	return h
 }
 
+// Continues reports whether the book has every stamp of another one that has any.
+func (c Closed) Continues(other Closed) bool {
+	continues := other.Number() > 0
+	record.Each(other.Store, other.Table, func(start, value []byte) {
+		if len(start) == 0 {
+			return
+		}
+		var ours, theirs startRow
+		found := record.Get(c.Store, record.Key(c.Table, start), &ours)
+		record.Read(value, &theirs)
+		continues = continues && found && ours.number >= theirs.number
+	})
+	return continues
+}
+
 // Absorb makes the book continue another one too, for a store that now holds all that the other did.
 func (c Closed) Absorb(other Closed) {
 	record.Each(other.Store, other.Table, func(start, value []byte) {

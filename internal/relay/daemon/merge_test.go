@@ -21,9 +21,11 @@ func TestMailSavedOnNewDisksIsMissedUntilTheyAreMerged(t *testing.T) {
 	for _, s := range c.seats {
 		s.awaitStatus("has the old mail, and misses the new", func(status *wire.Status) bool { return status.Queued == 3 && !status.LostStore.IsZero() })
 	}
-	c.restartAll(func(s *seat) { s.merge(s.path("new")) })
-	for _, s := range c.seats {
-		s.awaitWhole(5)
+	for range 2 { // a repeat must not bring back the loss that the new disk had noted
+		c.restartAll(func(s *seat) { s.merge(s.path("new")) })
+		for _, s := range c.seats {
+			s.awaitWhole(5)
+		}
 	}
 }
 

@@ -27,6 +27,7 @@ func Merge(into, from host.Store, note Note) {
 	record.Get(into, lossRow, &ours)
 	record.Get(from, lossRow, &theirs)
 	switch {
+	case bookIn(into).Continues(bookIn(from)): // an older copy, or one that was merged before, whose loss may have ended since
 	case isMissing(into) && !isMissing(from):
 	case isMissing(from) && !isMissing(into):
 		ours = theirs
