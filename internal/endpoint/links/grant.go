@@ -22,6 +22,7 @@ type grant struct {
 	readAt   time.Duration
 	latest   int           // bytes in the last read
 	spent    int           // bytes that nothing has paid for yet
+	owedFrom time.Duration // none of those had come by then
 	doubtful int           // useless bytes for which an honest relay may not be to blame
 	repeats  int           // bytes that were excused, since the relay was last penalised for them
 	timeout  time.Duration // the retry timeout from before those bytes, since a flood lengthens it
@@ -166,7 +167,7 @@ func (p *Path) meter() {
 		p.spent = max(p.spent-int((now-p.readAt).Seconds()*float64(max(min(l.budget.BestRate()/4, slowGrant), l.budget.BestRate()/32))), 0)
 	}
 	if p.spent <= 0 {
-		p.timeout = min(l.budget.RetryTimeout(), timers.LongestTrip)
+		p.timeout, p.owedFrom = min(l.budget.RetryTimeout(), timers.LongestTrip), p.readAt
 	}
 	p.latest = int(read - p.read)
 	p.spent, p.read, p.readAt = p.spent+p.latest, read, now
@@ -210,7 +211,9 @@ func (p *Path) enforceGrant() {
 		l.env.Log.Info("a relay passes on much that is of no use", "relay", p.relay.Name)
 	}
 	if s := p.seat; s != nil {
-		rest := min(timers.RestPerFlood*pace.Transfer(p.spent, l.budget.BestRate()), timers.LongestBan)
+		// A fast link's rate is often underrated, but the bytes cannot have taken longer than they did.
+		took := min(pace.Transfer(p.spent, l.budget.BestRate()), now-p.owedFrom)
+		rest := min(timers.RestPerFlood*took, timers.LongestBan)
 		bans := p.recentBans()
 		s.ban = ban{overruns: bans, bannedUntil: now + rest}
 		if blamed {
