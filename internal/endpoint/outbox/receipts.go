@@ -69,7 +69,9 @@ func (x *transmitter) countReceipts(s *stream) {
 func (x *transmitter) takeAck(p *links.Path, m *message, ack *wire.Answer) {
 	s, now := m.stream, x.env.Now()
 	isFirst := m == s.queue[0]
-	if m == s.after(s.confirmed) {
+	if m.pos <= s.confirmed {
+		x.links.Repeated(p) // owners that have the ack give it in the place of receipts, so this may be p's only answer
+	} else if m == s.after(s.confirmed) {
 		x.moved(s, p, m.pos)
 	} else if at, flying := s.flightOf(m.pos); flying {
 		x.window.Land(s.flights[at].Flight, now)
