@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -16,17 +18,30 @@ import (
 func TestAFileThatShowsAsLostPassesAFullQuota(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2, Devices: 12, Limits: relay.Limits{SenderBytes: sim.PhotoSize}})
 	away := n.Devices[slices.IndexFunc(n.Devices, func(d *sim.Device) bool { return d != to && d.Home()[0] == to.Home()[0] })]
+	hushed := false // an offer that came while the recipient still asked would bring the file
+	for _, r := range from.Home() {
+		r.Tap().Speak = func(l host.Link, f wire.Frame) {
+			if forward, ok := f.(*wire.Forward); ok && hushed {
+				if _, offers := forward.Frame.(*wire.OfferClaim); offers {
+					return
+				}
+			}
+			l.Send(f)
+		}
+	}
 	away.Kill()
 	to.Kill()
 	n.AwaitSaved(minute, from.SendFile(away, 2*sim.PhotoSize))
 	photo := from.SendFile(to, sim.PhotoSize)
 	n.Run(30 * minute) // its offers are then far apart
+	hushed = true
 	to.Start()
 	n.AwaitReceived(minute, photo)
 	to.CutPower()
 	to.Skew = 3 * day // as if it had been off so long
 	to.Start()
 	n.Await("the file to be given up", 5*minute, func() bool { return to.Attachments(photo)[0].State == report.Lost })
+	hushed = false
 	sim.AwaitFiles(n, 15*minute, photo)
 }
 

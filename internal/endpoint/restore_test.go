@@ -115,6 +115,7 @@ func TestBothEndsAreRestored(t *testing.T) {
 		from.Start()
 		n.AwaitReceived(minute, from.Send(to, 100))
 	}
+	n.Await("all to be delivered", minute, func() bool { return from.Status().Undelivered == 0 })
 	from.Restore(backups[0])
 	to.Restore(backups[1])
 	n.Confine(to)

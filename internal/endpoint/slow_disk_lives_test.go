@@ -1,8 +1,6 @@
 package endpoint_test
 
 import (
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -56,11 +54,18 @@ func TestALifeThatWasNeverShownRunsFromTheNextStart(t *testing.T) {
 	to.Disk.Latency = 3 * second
 	from.Send(to, 100)
 	to.Unwatched = true
-	n.Await("the message to be written", minute, func() bool {
-		return slices.ContainsFunc(slices.Collect(maps.Keys(to.Disk.Table())), func(key string) bool { return key[0] == rows.ExpiryTable })
-	})
+	stored := to.Stored
+	to.Stored = func(key string, value []byte) {
+		if stored != nil {
+			stored(key, value)
+		}
+		if key[0] == rows.ExpiryTable {
+			to.Disk.Failing = true // so that nothing written after the message outlasts the power cut
+		}
+	}
+	n.Await("the message to be written", minute, func() bool { return to.Disk.Failing })
 	to.CutPower()
-	to.Disk.Latency = time.Millisecond
+	to.Stored, to.Disk.Failing, to.Disk.Latency = stored, false, time.Millisecond
 	from.Unwatched = true
 	n.Run(2 * life)
 	to.Start()

@@ -126,9 +126,9 @@ func Script(t *testing.T, config Config) (n *Network, from, to *Device) {
 	return n, from, n.Devices[1+max(i, 0)]
 }
 
-// Bystander is a device that is none of the others.
+// Bystander is a device that is none of the others, and has not been destroyed.
 func Bystander(n *Network, others ...*Device) *Device {
-	return n.Devices[slices.IndexFunc(n.Devices, func(d *Device) bool { return !slices.Contains(others, d) })]
+	return n.Devices[slices.IndexFunc(n.Devices, func(d *Device) bool { return !d.Destroyed && !slices.Contains(others, d) })]
 }
 
 func SendSome(from, to *Device, count, size int) (messages []*Message) {
