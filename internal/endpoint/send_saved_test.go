@@ -218,7 +218,7 @@ func TestSavedIsNotShownOnTheReceiptOfARelayKnownToBeBurned(t *testing.T) {
 	m := from.Send(to, 100)
 	n.Run(second)
 	quick := from.Disk.Latency
-	from.Disk.Latency = minute
+	from.Disk.Latency, n.Steady = minute, true // a stall could make that twenty minutes
 	away.Heal()
 	n.AwaitSaved(sim.Soon, m)
 	a.Destroy()

@@ -68,7 +68,7 @@ func TestMailThatIsCrossingASlowLinkCountsAsArriving(t *testing.T) {
 			m := s.from.Send(s.to, size)
 			s.AwaitSaved(minute, m)
 			for !m.Received {
-				if !arriving() {
+				if !arriving() && !m.Received { // it may come while the question is on its way
 					t.Fatalf("nothing is said to be on its way, though %d bytes are", size)
 				}
 				s.Run(second)

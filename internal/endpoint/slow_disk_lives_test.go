@@ -36,7 +36,7 @@ func TestALifeDoesNotRunWhileTheDiskHasYetToTakeTheDelivery(t *testing.T) {
 				}
 			}
 			to.Start()
-			slow.Disk.Latency = 2 * life
+			slow.Disk.Latency, n.Steady = 2*life, true // a stall could outlast the wait below
 			n.Await("the delivery to be shown", 3*minute, func() bool { return !expires().IsZero() })
 			if left := expires().Sub(slow.Wall()); left < life-second {
 				t.Errorf("it shows %v left", left)
