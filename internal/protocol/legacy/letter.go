@@ -69,6 +69,9 @@ func (e *Envelope) content(from Sender) [sha256.Size]byte {
 // lastIndex keeps the date of any old letter far below that of all new mail.
 const lastIndex = 1 << 40
 
+// LastDate is the highest that a converted letter can have.
+const LastDate wire.Date = MaxNumber*lastIndex + MaxNumber
+
 // Wrap makes the converted letter, which is the same on every relay. Its id is a hash of the old content, so
 // two letters in one place are both kept. It names no letter before it, since a relay may lack that one's ref.
 // The recipient finds the order from the dates and the header.

@@ -216,3 +216,20 @@ func TestTheAnswersOfALeapAreFoundUnderEveryDayThatItSpans(t *testing.T) {
 		t.Errorf("it found %v", got)
 	}
 }
+
+func TestTheAckOfAConvertedLetterDoesNotGoToItsSender(t *testing.T) {
+	l := enrolled(t, 2, mailbox.Limits{})
+	resent := l.Write(0, 1, nil)
+	converted := draft(l, nil).With(func(l *wire.Letter) { l.Form, l.Date = wire.Converted, 64*1_700_000_000+1 })
+	l.Add(converted)
+	expectWaiting(t, l, converted, resent)
+	q := l.Mail.Queue(resent.Place().To, resent.From)
+	e, _ := q.Find(resent.Ref)
+	q.HeardFrom(e, node.Origin{Ticket: 2})
+	if taken := l.Take(l.NewAck(converted), mailbox.Arrival{Date: converted.Date}); !taken.New || len(taken.Origins) != 0 {
+		t.Errorf("the converted letter's ack: %+v", taken)
+	}
+	if taken := l.Take(l.NewAck(resent), mailbox.Arrival{Date: resent.Date}); len(taken.Origins) != 1 {
+		t.Errorf("the new letter's ack: %+v", taken)
+	}
+}

@@ -3,6 +3,7 @@ package mailbox
 import (
 	"slices"
 
+	"tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/relay/node"
 )
 
@@ -106,8 +107,14 @@ func (q *Queue) HeardFrom(e Entry, origin node.Origin) {
 }
 
 // Origins lists the ways back to the key that sent a waiting letter, the latest first. There are two if its
-// letters took two, and none if they all came from other relays.
-func (q *Queue) Origins(e Entry) []node.Origin { return q.shareOf(e.from).knownOrigins() }
+// letters took two, and none if they all came from other relays. A converted letter has none either. Its sender
+// does not know its id, and would close a link that brought many such acks.
+func (q *Queue) Origins(e Entry) []node.Origin {
+	if e.Ref.Date <= legacy.LastDate {
+		return nil
+	}
+	return q.shareOf(e.from).knownOrigins()
+}
 
 func (s *share) knownOrigins() []node.Origin {
 	return slices.DeleteFunc(slices.Clone(s.origins[:]), func(o node.Origin) bool { return o == node.Origin{} })
