@@ -207,7 +207,7 @@ func (in *Inbox) hasRunOut(q *queue, forBody bool) bool {
 // not count. Otherwise a liar and the thief of the old phone could go on making more.
 func (in *Inbox) noteProgress(q *queue, moved *held) {
 	at := slices.IndexFunc(q.letters, func(h *held) bool { return h.state == awaitsEarlier && h != moved })
-	if at >= 0 && q.letters[at].from.Key != moved.from.Key && in.lackedByTwo(q.letters[at], moved) {
+	if at >= 0 && moved.turn == nil && q.letters[at].from.Key != moved.from.Key && in.lackedByTwo(q.letters[at], moved) {
 		return
 	}
 	q.movedAt = in.env.Now()

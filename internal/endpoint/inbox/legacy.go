@@ -1,6 +1,8 @@
 package inbox
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -14,6 +16,9 @@ type Legacy interface {
 	// AskAbout is called for each letter that opens, and again once its large body is in m. It returns nil for ordinary
 	// mail. Otherwise the letter waits until the owners have been asked about these ids too.
 	AskAbout(l *wire.Letter, from *card.Card, m *rows.Message) []wire.ID
+	// Follows is asked about a converted letter once the owners have replied. If they have given it a turn, it waits
+	// for that letter, or for none if that is zero, and not for those with earlier dates.
+	Follows(l *wire.Letter, from *card.Card) (before wire.ShortID, given bool)
 	// IsRepeat reports whether Take would hide such a letter. It is asked before the large body is fetched, which the
 	// relays may no longer have.
 	IsRepeat(l *wire.Letter, from *card.Card, m *rows.Message, evidence Evidence) bool
@@ -45,6 +50,36 @@ type Evidence struct {
 
 // UseLegacy must come before Start. Without it, converted letters wait.
 func (in *Inbox) UseLegacy(l Legacy) { in.legacy = l }
+
+// hasGivenTurn reports whether a letter's place in the order is the owners' word, and not its date.
+func (in *Inbox) hasGivenTurn(h *held) bool {
+	if h.turn == nil && h.letter.Form == wire.Converted && h.contents == opened {
+		if before, given := in.legacy.Follows(h.letter, h.from); given {
+			h.turn = &before
+		}
+	}
+	return h.turn != nil
+}
+
+// awaitsGivenTurn is hasEarlier for such a letter. Its wait always has an end of its own, since two owners that
+// differ and a liar could give turns that form a ring.
+func (in *Inbox) awaitsGivenTurn(q *queue, h *held) bool {
+	switch {
+	case h.overruled || *h.turn == (wire.ShortID{}) || in.ledger.knowsStart(q.name, *h.turn):
+		return false
+	case in.roomWanted > 0 && slices.ContainsFunc(q.letters, func(e *held) bool { return e.state == awaitsRoom }):
+		return true
+	case in.takesTurns(q, in.arrivedAt) || !in.hasRunOut(q, true):
+		return true
+	}
+	for _, e := range q.letters {
+		if e.ref.ID.Short() == *h.turn {
+			in.pass(q, e)
+		}
+	}
+	h.overruled = true
+	return false
+}
 
 // Review looks again at a name's waiting letters.
 func (in *Inbox) Review(from string) {

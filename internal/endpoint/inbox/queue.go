@@ -71,6 +71,8 @@ type held struct {
 	passed    bool // later letters no longer wait for it
 	// givenUp says that even the letter which names it goes on without it.
 	givenUp bool
+	// turn is the letter before a converted one, if the owners have given that.
+	turn *wire.ShortID
 	inquiry
 	retry   retry      // of whatever its state asks for
 	refusal *stopwatch // of the wait for a new sealing of the letter before

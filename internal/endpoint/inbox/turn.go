@@ -80,6 +80,10 @@ func (in *Inbox) turnOf(q *queue, h *held) state {
 		return ready
 	case in.lacksReplies(q, h):
 		return awaitsReplies
+	case in.hasGivenTurn(h):
+		if in.awaitsGivenTurn(q, h) {
+			return awaitsEarlier
+		}
 	case h.listsEarlier() && in.hasEarlier(q, h):
 		return awaitsEarlier
 	}
@@ -175,7 +179,9 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	in.noteKnown(q.name, h.ref.ID)
 	if show {
 		from := in.ledger.correspondent(q.name)
-		m.Late = from.take(h.letter, in.ledger.overtaken(q.name, h.ref.ID, from.last), in.now()) || m.Late
+		overtaken := in.ledger.overtaken(q.name, h.ref.ID, from.last)
+		late := from.take(h.letter, overtaken, in.now())
+		m.Late = m.Late || overtaken || (late && h.turn == nil)
 		in.ledger.putCorrespondent(q.name, from)
 		m.KeyChanged = !m.Fields.Automatic() && in.cards.Heard(q.name, h.from.Key) // an automatic one is never shown
 		in.admit(m)

@@ -6,6 +6,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/inbox"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/protocol/host"
+	old "tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -81,6 +82,20 @@ func (r *Reader) agreed(subject wire.ID, who signer) uint64 {
 		return 0
 	}
 	return said.agreed(r.env.Home(), r.by(who))
+}
+
+// turnAt is zero unless two owners give the same turn for a place.
+func (r *Reader) turnAt(p old.Place) (turn old.Turn) {
+	said, found := r.words.Get(p.ID())
+	if !found {
+		return turn
+	}
+	for _, w := range *said {
+		if proof := said.agreed(r.env.Home(), func(key wire.KeyID) bool { return key == w.toKey }); proof > uint64(turn.Proof) {
+			turn = old.Turn{After: wire.ShortID(w.toKey), Proof: old.TurnProof(proof)}
+		}
+	}
+	return turn
 }
 
 // lostCopyTook reports whether this phone's key had acknowledged so many of a segment's letters, and this store

@@ -1,6 +1,7 @@
 package legacy
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -38,9 +39,13 @@ func Convert(store host.Store, d Device) (needs int64) {
 	for _, m := range waiting {
 		c.convert(m)
 	}
-	for _, table := range append([]byte{pendingTable, enclosureTable, streamTable, outSegmentTable, retiredTable, textTable}, uselessTables...) {
+	for _, table := range append([]byte{pendingTable, enclosureTable, streamTable, retiredTable, textTable}, uselessTables...) {
 		deleteAll(store, []byte{table})
 	}
+	deleteUnless(store, []byte{outSegmentTable}, func(key []byte) bool {
+		name, _, _ := bytes.Cut(key[1:], []byte{0})
+		return c.streams[string(name)] != nil && c.streams[string(name)].drafted
+	})
 	store.Put(surveyKey, []byte{1})
 	store.Put(record.FormatKey, []byte{rows.Format})
 	return 0
@@ -67,7 +72,8 @@ type stream struct {
 	streamRow
 	known    bool // it has its row
 	segments []outSegment
-	retired  map[uint64][]sealing // by position, the oldest first
+	retired  map[uint64][]spot // by position, the oldest first
+	drafted  bool              // some waiting message is in a draft
 }
 
 type outSegment struct {
@@ -75,23 +81,27 @@ type outSegment struct {
 	base uint64 // the stream's letters before it
 }
 
+func segmentsTo(store host.Store, name string) (segments []outSegment) {
+	store.Scan(rows.NamePrefix(outSegmentTable, name), nil, func(key, value []byte) bool {
+		segments = append(segments, outSegment{base: record.Number(key)})
+		record.Read(value, &segments[len(segments)-1].outSegmentRow)
+		return true
+	})
+	return segments
+}
+
 func (c *conversion) streamTo(name string) *stream {
 	if s := c.streams[name]; s != nil {
 		return s
 	}
-	s := &stream{retired: make(map[uint64][]sealing)}
+	s := &stream{segments: segmentsTo(c.store, name), retired: make(map[uint64][]spot)}
 	c.streams[name] = s
 	s.known = record.Get(c.store, record.Key(streamTable, name), &s.streamRow)
-	c.store.Scan(rows.NamePrefix(outSegmentTable, name), nil, func(key, value []byte) bool {
-		s.segments = append(s.segments, outSegment{base: record.Number(key)})
-		record.Read(value, &s.segments[len(s.segments)-1].outSegmentRow)
-		return true
-	})
 	c.store.Scan(rows.NamePrefix(retiredTable, name), nil, func(_, value []byte) bool {
 		var row retiredRow
 		record.Read(value, &row)
 		for i, pos := range row.carried {
-			s.retired[pos] = append(s.retired[pos], sealingAt(&row.header, old.Place{Segment: row.id, Number: i + 1}))
+			s.retired[pos] = append(s.retired[pos], spot{&row.segmentTerms, i + 1})
 		}
 		return true
 	})
@@ -101,16 +111,29 @@ func (c *conversion) streamTo(name string) *stream {
 	return s
 }
 
-func sealingAt(h *old.Header, p old.Place) sealing { return sealing{p, h.RunThrough(p)} }
+// A spot is a number in a sealed segment.
+type spot struct {
+	*segmentTerms
+	number int
+}
 
-// segmentOf finds the segment of the letter with a number in the stream, if that is sealed.
-func (s *stream) segmentOf(number uint64) (seg *outSegment, p old.Place, sealed bool) {
-	at, _ := slices.BinarySearchFunc(s.segments, number, func(seg outSegment, n uint64) int { return cmp.Compare(seg.base, n) })
-	if at == 0 || !s.segments[at-1].sealed || number-s.segments[at-1].base > old.MaxNumber {
-		return nil, old.Place{}, false
+func (s spot) sealingOf(m *rows.Message, sender roster.Key) sealing {
+	place := old.Place{Segment: s.id, Number: s.number}
+	found := sealing{place: place, run: s.header.RunThrough(place)}
+	for _, blob := range m.Fields.Blobs() {
+		claim := old.Claim{From: sender, To: m.Peer, ToKey: s.header.ToKey, Recipient: s.recipient, Blob: blob, Place: place}
+		found.claims = append(found.claims, claim.OldID())
 	}
-	seg = &s.segments[at-1]
-	return seg, old.Place{Segment: seg.id, Number: int(number - seg.base)}, true
+	return found
+}
+
+// segmentOf finds the segment of the letter with a number in the stream, and its number there. It is nil if there is none.
+func segmentOf(segments []outSegment, letter uint64) (seg *outSegment, number int) {
+	at, _ := slices.BinarySearchFunc(segments, letter, func(seg outSegment, n uint64) int { return cmp.Compare(seg.base, n) })
+	if at == 0 || letter-segments[at-1].base > old.MaxNumber {
+		return nil, 0
+	}
+	return &segments[at-1], int(letter - segments[at-1].base)
 }
 
 // A waiting message is one whose letter, or one of whose claims, was not delivered.
@@ -179,42 +202,42 @@ func (c *conversion) text(m *waiting) (text []byte, whole bool) {
 // sealings lists where the message's last letter has been, and gives the key of the latest.
 func (c *conversion) sealings(m *waiting) (all []sealing, toKey wire.KeyID) {
 	s := c.streamTo(m.Peer)
-	if m.delivered {
-		e := m.enclosure
-		// The ack may have been of a later letter, which stands for this one. The claims named their own place.
-		all, toKey = append(all, sealing{e.place, e.header.RunThrough(e.acked)}), e.header.ToKey
-		if e.place.Segment == e.acked.Segment {
-			all[0].run = e.header.RunThrough(e.place)
+	seg, number := segmentOf(s.segments, m.Last)
+	switch {
+	case m.delivered:
+		all, toKey = c.deliveredAt(m), m.enclosure.header.ToKey
+	case seg == nil:
+	case !seg.sealed:
+		if !c.salvaged { // a draft's place rests on all the rows before it
+			s.drafted, toKey = true, outbox.AnyKey
 		}
-		all = slices.DeleteFunc(all, func(s sealing) bool { return s.place.Number == 0 })
-	} else if seg, place, sealed := s.segmentOf(m.Last); sealed {
-		// A segment whose successor's row is lost would seem to have that one's letters too.
-		proven := place.Number <= seg.guarded || seg.key.messageID(bare, place.Number, salt{}) == m.ID
-		if proven || !c.salvaged {
-			all, toKey = append(all, sealingAt(&seg.header, place)), seg.header.ToKey
-		}
+	// A segment whose successor's row is lost would seem to have that one's letters too.
+	case !c.salvaged || number <= seg.guarded || seg.key.messageID(bare, number, salt{}) == m.ID:
+		all, toKey = append(all, spot{&seg.segmentTerms, number}.sealingOf(&m.Message, c.Key)), seg.header.ToKey
 	}
 	for _, earlier := range slices.Backward(s.retired[m.pos]) {
-		all = append(all, earlier)
+		all = append(all, earlier.sealingOf(&m.Message, c.Key))
 	}
-	return all[:min(len(all), mostSealings)], toKey
+	return all, toKey
 }
 
-// oldClaims lists the old ids of a message's claims. They cover the recipient's key, which a segment still has.
-func (c *conversion) oldClaims(m *waiting) (ids []wire.ID) {
-	e, segments := m.enclosure, c.streamTo(m.Peer).segments
-	if e == nil || e.place.Number == 0 {
+// deliveredAt is the place that the claims of a delivered letter named, if they did.
+func (c *conversion) deliveredAt(m *waiting) []sealing {
+	e := m.enclosure
+	if e.place.Number == 0 {
 		return nil
 	}
-	at := slices.IndexFunc(segments, func(seg outSegment) bool { return seg.header.ToKey == e.toKey })
-	if at < 0 {
-		return nil
+	terms := &segmentTerms{header: e.header, id: e.place.Segment}
+	for _, seg := range c.streamTo(m.Peer).segments {
+		if seg.header.ToKey == e.toKey {
+			terms.recipient = seg.recipient
+		}
 	}
-	for _, blob := range m.Fields.Blobs() {
-		claim := old.Claim{From: c.Key, To: m.Peer, ToKey: e.toKey, Recipient: segments[at].recipient, Blob: blob, Place: e.place}
-		ids = append(ids, claim.OldID())
+	found := spot{terms, e.place.Number}.sealingOf(&m.Message, c.Key)
+	if e.place.Segment != e.acked.Segment { // the ack was of a later letter, which stands for this one
+		found.run = e.header.RunThrough(e.acked)
 	}
-	return ids
+	return []sealing{found}
 }
 
 func (c *conversion) convert(m *waiting) {
@@ -235,11 +258,10 @@ func (c *conversion) convert(m *waiting) {
 	written.Body = text
 	f := former{id: m.ID, salt: m.Salt, fingerprint: fingerprintOf(c.Key, &written), joined: m.letters() > 1}
 	f.sealings, to.ToKey = c.sealings(m)
-	f.claims = c.oldClaims(m)
 
 	// The outbox marks a break by itself, until the name has acknowledged newer mail.
 	to.Message = m.Message
-	to.Message.Fields = append(without(m.Fields, label.AfterBreak), label.Field{Kind: label.Former, Value: wire.Marshal(nil, &f)})
+	to.Message.Fields = append(without(m.Fields, label.AfterBreak), f.field())
 	if f.joined {
 		body, draft := c.shelf.Seal(text)
 		c.shelf.HoldToSend(body.Blob)
@@ -289,9 +311,15 @@ func (c *conversion) countHolders() {
 }
 
 func deleteAll(store host.Store, prefix []byte) {
+	deleteUnless(store, prefix, func([]byte) bool { return false })
+}
+
+func deleteUnless(store host.Store, prefix []byte, keep func(key []byte) bool) {
 	var keys [][]byte
 	store.Scan(prefix, nil, func(key, _ []byte) bool {
-		keys = append(keys, key)
+		if !keep(key) {
+			keys = append(keys, key)
+		}
 		return true
 	})
 	for _, key := range keys {

@@ -20,14 +20,20 @@ type former struct {
 	salt        salt
 	fingerprint wire.ID
 	joined      bool      // the body had several letters, and the conversion has made a blob of it
-	sealings    []sealing // the latest first; its claims were made for that one
-	claims      []wire.ID // their old ids, one for each blob, if they were made
+	sealings    []sealing // the latest first
 }
 
-// A sealing is where a message's last letter once was.
+// A sealing is where a message's last letter once was, or may have been.
 type sealing struct {
-	place old.Place
-	run   old.Run // up to and including that letter
+	place  old.Place
+	run    old.Run   // up to and including that letter
+	claims []wire.ID // the old ids of those that named the place, one for each blob
+}
+
+func (s *sealing) Code(c *wire.Coder) {
+	s.place.Code(c)
+	s.run.Code(c)
+	wire.List(c, &s.claims, label.MaxAttachments+1, func(id *wire.ID, c *wire.Coder) { c.Fixed(id[:]) })
 }
 
 // mostSealings bounds the field. A message has more than one only after a replacement or damage.
@@ -38,8 +44,12 @@ func (f *former) Code(c *wire.Coder) {
 	c.Fixed(f.salt[:])
 	c.Fixed(f.fingerprint[:])
 	c.Flags(&f.joined)
-	wire.List(c, &f.sealings, mostSealings, func(s *sealing, c *wire.Coder) { s.place.Code(c); s.run.Code(c) })
-	wire.List(c, &f.claims, label.MaxAttachments+1, func(id *wire.ID, c *wire.Coder) { c.Fixed(id[:]) })
+	wire.List(c, &f.sealings, mostSealings, (*sealing).Code)
+}
+
+func (f *former) field() label.Field {
+	f.sealings = f.sealings[:min(len(f.sealings), mostSealings)]
+	return label.Field{Kind: label.Former, Value: wire.Marshal(nil, f)}
 }
 
 func formerIn(fields label.Fields) (f former, found bool) {

@@ -145,7 +145,7 @@ func (s *segment) place(number int) old.Place { return old.Place{Segment: s.id, 
 func (s *segment) resent(number int, text oldText, fields ...label.Field) *rows.Message {
 	m := s.message(text)
 	m.Fields = fields
-	f := former{id: m.ID, salt: text.salt(), fingerprint: fingerprintOf(s.from.Key, m), sealings: []sealing{sealingAt(&s.header, s.place(number))}}
+	f := former{id: m.ID, salt: text.salt(), fingerprint: fingerprintOf(s.from.Key, m), sealings: []sealing{{place: s.place(number), run: s.header.RunThrough(s.place(number))}}}
 	m.Fields = append(m.Fields, label.Field{Kind: label.Former, Value: wire.Marshal(nil, &f)})
 	rand.Read(m.LongID[:])
 	m.ID = messageID(m.LongID[:])

@@ -47,7 +47,7 @@ type Reader struct {
 
 // NewReader reads nothing yet.
 func NewReader(env *env.Env, hooks Hooks) *Reader {
-	return &Reader{env: env, hooks: hooks, secrets: recent.New[old.Segment, secret](256), words: recent.New[wire.ID, *words](1 << 13)}
+	return &Reader{env: env, hooks: hooks, secrets: recent.New[old.Segment, secret](256), words: recent.New[wire.ID, *words](1 << 14)}
 }
 
 // Start follows the loading of a device that will connect.
@@ -136,7 +136,7 @@ func (r *Reader) AskAbout(l *wire.Letter, sender *card.Card, m *rows.Message) (i
 		if err != nil {
 			return nil
 		}
-		ids = append(ids, o.place.ID(), r.expect(o.place.Segment.ID()))
+		ids = append(ids, r.expect(o.place.ID()), r.expect(o.place.Segment.ID()))
 		if before, exists := o.before(); exists {
 			ids = append(ids, before.ID(), r.expect(before.Segment.ID()))
 		}
@@ -164,11 +164,11 @@ func (r *Reader) AskAbout(l *wire.Letter, sender *card.Card, m *rows.Message) (i
 // claimIDs lists those that the claims on one of a resent message's blobs have had.
 func (f *former) claimIDs(l *wire.Letter, sender roster.Key, index int, blob wire.Blob) []wire.ID {
 	ids := []wire.ID{letter.ClaimID(sender, l.ID, blob)}
-	if len(f.sealings) > 0 {
-		ids = append(ids, letter.ClaimID(sender, f.sealings[0].place.ID(), blob))
-	}
-	if index < len(f.claims) {
-		ids = append(ids, f.claims[index])
+	for _, s := range f.sealings {
+		ids = append(ids, letter.ClaimID(sender, s.place.ID(), blob))
+		if index < len(s.claims) {
+			ids = append(ids, s.claims[index])
+		}
 	}
 	return ids
 }
@@ -282,6 +282,22 @@ func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Messag
 	r.dropPartsOf(sender.Key, whole)
 	m.Body = whole.Body
 	return inbox.Show, append(alsoAck, fingerprintOf(sender.Key, whole))
+}
+
+// Follows gives the converted letter that comes before one, if two owners say that the dates are no guide.
+func (r *Reader) Follows(l *wire.Letter, sender *card.Card) (before wire.ShortID, given bool) {
+	envelope, exact := old.Unwrap(l, old.SenderOn(sender))
+	if !exact {
+		return before, false
+	}
+	turn, marked := r.turnAt(envelope.Place(old.SenderOn(sender))), record.Key(markedTable, sender.Name)
+	if turn.Proof == old.IfMarked {
+		o, err := r.open(l, sender)
+		if err == nil && o.label.fields.Has(label.AfterBreak) {
+			r.env.Store.Put(marked, []byte{1})
+		}
+	}
+	return turn.After, turn.Proof == old.Certain || (turn.Proof > 0 && r.env.Store.Get(marked) != nil)
 }
 
 // hasTurn reports whether the letter before has been taken, or can never come. A saved letter's predecessor is on

@@ -28,6 +28,7 @@ const (
 	lostTable    = rows.LegacyTables + iota // segment of which a lost copy of the store had taken more
 	surveyTable                             // one row, until the owners have listed their last old acks
 	stalledTable                            // a message's first segment and its id, while some of its parts are missing
+	markedTable                             // sender whose suspected letter was marked; see old.TurnProof
 )
 
 // The old tables that the conversion deletes.
@@ -35,7 +36,7 @@ const (
 	pendingTable    = 'p' // position of a message whose letter is not delivered
 	enclosureTable  = 'e' // position of a message with blobs that is not delivered
 	streamTable     = 't' // recipient
-	outSegmentTable = 'c' // recipient, and the letters before the segment
+	outSegmentTable = 'c' // recipient, and the letters before the segment; but see drafts.go
 	retiredTable    = 'Q' // recipient, and a count
 	textTable       = 'l' // recipient, and the letter's number in the stream
 
@@ -65,20 +66,32 @@ func (v *streamRow) Code(c *wire.Coder) {
 	}
 }
 
-// An outSegmentRow is a segment as its sender knew it.
-type outSegmentRow struct {
-	key       letterKey
-	sealed    bool // otherwise it waited for a card, and the rest is empty
+// segmentTerms are what a sealed segment's letters and claims were bound to.
+type segmentTerms struct {
 	header    old.Header
 	id        old.Segment
 	recipient roster.Key
-	guarded   int // so many of its letters had guards
+}
+
+// An outSegmentRow is a segment as its sender knew it.
+type outSegmentRow struct {
+	key    letterKey
+	sealed bool // otherwise it waited for a card, and has only its draft and the start of its header
+	draft  draft
+	segmentTerms
+	guarded int // so many of its letters had guards
 }
 
 func (v *outSegmentRow) Code(c *wire.Coder) {
 	c.Fixed(v.key[:])
 	c.Flags(&v.sealed)
 	if !v.sealed {
+		c.Fixed(v.draft.seed[:])
+		c.Uint(&v.header.Index)
+		c.Flags(&v.header.PrevDone, &v.header.SameRun, &v.draft.guarded)
+		if v.draft.guarded {
+			c.Fixed(v.draft.reader[:])
+		}
 		return
 	}
 	var acked int
@@ -97,16 +110,14 @@ func (v *outSegmentRow) Code(c *wire.Coder) {
 
 // A retiredRow is a segment whose messages had since been given other numbers.
 type retiredRow struct {
-	header  old.Header
-	id      old.Segment
+	segmentTerms
 	carried []uint64 // by letter: the position of the message that it ended, or zero
 }
 
 func (v *retiredRow) Code(c *wire.Coder) {
-	var recipient roster.Key
 	v.header.Code(c)
 	c.Fixed(v.id[:])
-	c.Fixed(recipient[:])
+	c.Fixed(v.recipient[:])
 	wire.List(c, &v.carried, old.MaxNumber, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
 }
 

@@ -48,9 +48,13 @@ type (
 // guardSize is that of a MAC under a key that the sender had erased, which a thief of its phone cannot make.
 const guardSize = 12
 
+func boxTerms(h *old.Header, from old.Sender) []byte {
+	return h.Terms([]byte("driftwood/1 box\x00"), from.Name, from.Key)
+}
+
 // openBox derives a segment's secret. The sender has signed the box, so a wrong secret just opens no letter.
 func openBox(h *old.Header, from old.Sender, own *card.Identity) (secret, error) {
-	enc, info := h.Box, h.Terms([]byte("driftwood/1 box\x00"), from.Name, from.Key)
+	enc, info := h.Box, boxTerms(h, from)
 	if formOf(h.Box) == synthetic {
 		enc, info = enc[:curve.EncSize], append(info, byte(synthetic))
 	}

@@ -49,6 +49,7 @@ type inquiry struct {
 	stream *stream
 	next   wire.KeyID // that now holds the name, or zero for none
 	step   inquiryStep
+	cards  []*card.Card // of former keys; see AnyKey
 
 	question *wire.Ask
 	messages []*message           // that it is about
@@ -95,6 +96,7 @@ func (x *inquirer) settled(s *stream, next wire.KeyID) bool {
 func (x *inquirer) prepare(q *inquiry, after uint64) (more bool) {
 	s := q.stream
 	ask := &wire.Ask{Question: 1 + x.env.Chance.Uint64N(1<<63-1), From: x.env.Identity.Name, To: s.to}
+	ask.FormerCards = after == 0 && slices.ContainsFunc(s.queue, (*message).isDraft)
 	q.messages = nil
 	for m := s.nextOfAll(after); m != nil && m.toKey != (wire.KeyID{}); m = s.nextOfAll(m.pos) {
 		if len(ask.IDs) > 0 && len(ask.IDs)+1+len(m.claims) > idsInAQuestion {
@@ -184,6 +186,7 @@ func (x *inquirer) takeReply(p *links.Path, f *wire.Reply) {
 		pair := x.env.Pairs.With(owner)
 		if q.replies[owner] == nil && pair != nil && pair.CheckReply(q.question, f, v.Proof) {
 			q.replies[owner] = countedAcks(q.question, f)
+			q.noteCards(f, x.env.Roster())
 			p.Allow(replyBytes)
 		}
 	}

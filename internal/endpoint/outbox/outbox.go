@@ -22,6 +22,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/platform/recent"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -48,6 +49,8 @@ type Parts struct {
 	Fresh  Freshness
 	// Breaks counts the times that the device has found that it went back, or replaces another.
 	Breaks func() uint64
+	// PlaceDrafts adds to the fields of converted drafts, given the cards that their recipient has had. See AnyKey.
+	PlaceDrafts func(to string, drafts []*rows.Message, cards []*card.Card)
 }
 
 // An Outbox is a device's sent mail.

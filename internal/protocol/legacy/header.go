@@ -17,6 +17,9 @@ import (
 // MaxNumber is the most letters in one segment.
 const MaxNumber = 64
 
+// MostRuns is how many a header looks back on.
+const MostRuns = 64
+
 // A Segment is the id of one, which is a hash of its header.
 type Segment [16]byte
 
@@ -36,7 +39,6 @@ type Header struct {
 
 // Code lists the header as both ends stored it. A relay's row goes on with a signature, which nobody needs any more.
 func (h *Header) Code(c *wire.Coder) {
-	const mostRuns = 64
 	c.Name(&h.To)
 	c.Fixed(h.ToKey[:])
 	c.Fixed(h.Anchor[:])
@@ -45,7 +47,7 @@ func (h *Header) Code(c *wire.Coder) {
 	if h.PrevLast > 0 {
 		c.Fixed(h.Prev[:])
 		c.Flags(&h.PrevDone, &h.SameRun)
-		wire.List(c, &h.Runs, mostRuns, (*Run).Code)
+		wire.List(c, &h.Runs, MostRuns, (*Run).Code)
 		c.Require(len(h.Runs) > 0 || !h.SameRun)
 	}
 	c.Bytes(&h.Box)

@@ -4,7 +4,7 @@ package wire
 // when two relays of one cell give the same. It keeps a restored or replaced phone from showing old mail again.
 type LegacyAck struct {
 	To      string // empty for a claim whose ack a relay of 2.0.0 kept, since that did not note the name
-	Subject ID     // of a segment, a run or a claim; see package legacy
+	Subject ID     // of a segment, a run or a claim, or of a place whose turn this gives; see package legacy
 	ToKey   KeyID
 	From    string // set only for the last segments of a pair, which show a restored phone what it has lost
 	Count   uint64 // of the letters that were acknowledged; 1 for a claim

@@ -16,6 +16,9 @@ type Ask struct {
 
 	// A recipient that went back may also ask for its last ack of that name's mail among these serials.
 	Lost Leap
+
+	// A sender with drafts of an earlier release may also ask for the cards of all the name's former keys.
+	FormerCards bool
 }
 
 func (f *Ask) Code(c *Coder) {
@@ -26,7 +29,7 @@ func (f *Ask) Code(c *Coder) {
 	f.Before.Code(c)
 	codeIDs(c, &f.Done)
 	wentBack := f.Lost != Leap{}
-	c.Flags(&wentBack)
+	c.Flags(&wentBack, &f.FormerCards)
 	if wentBack {
 		f.Lost.Code(c)
 	}

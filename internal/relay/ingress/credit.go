@@ -100,7 +100,7 @@ func (s *session) owesCard(cell int) (owes bool) {
 
 // isPlain reports whether a reply has nothing beyond what an honest owner gives a sender.
 func (in *Ingress) isPlain(f *wire.Reply) bool {
-	if !oneVouch(f.Vouches) || len(f.Earlier) > 0 || len(f.Cards) > min(len(f.Answers), owner.MostFormerKeys+1) {
+	if !oneVouch(f.Vouches) || len(f.Earlier) > 0 || len(f.Cards) > owner.MostFormerKeys+1 {
 		return false
 	}
 	return !slices.ContainsFunc(f.Cards, func(data []byte) bool { return in.cards.Check(data) == nil })

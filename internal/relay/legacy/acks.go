@@ -86,6 +86,7 @@ type Acks struct {
 	offered map[*mesh.Contact]uint64 // editions
 	taken   map[roster.Key]uint64
 	onTaken func()
+	stalled host.Alarm
 
 	heirs      []bool // by cell: some of its names have acks here
 	heirsUnder uint64 // the roster's version

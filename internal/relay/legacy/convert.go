@@ -29,7 +29,8 @@ func Wrote(store host.Store) bool { return bytes.Equal(store.Get(record.FormatKe
 type conversion struct {
 	*merge.Merge
 	into, from host.Store
-	first      bool // no other store has been copied in
+	first      bool                         // no other store has been copied in
+	waiting    map[string][]*waitingSegment // by sender's name, until their turns are noted
 }
 
 // Convert is merge.New for an old store. It leaves the files to the caller.
@@ -38,11 +39,12 @@ func Convert(into, from host.Store, note stamps.Note) (*merge.Merge, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conversion{m, into, from, isEmpty(into, node.StartTable)}
+	c := &conversion{m, into, from, isEmpty(into, node.StartTable), make(map[string][]*waitingSegment)}
 	// The senders' cards are plain rows, and must be there before their mail.
 	m.Add(
 		merge.Pass{Take: c.takePlainRow},
 		merge.Pass{Prefix: []byte{headerTable}, Take: c.takeSegment},
+		merge.Pass{Prefix: []byte{node.SenderTable}, Take: c.noteTurns},
 		merge.Pass{Prefix: []byte{claimTable}, Take: c.takeClaim},
 		merge.Pass{Prefix: []byte{trimmedAckTable}, Take: c.takeTrimmedAck},
 		merge.Pass{Prefix: []byte{claimAckTable}, Take: c.takeClaimAck},
@@ -95,16 +97,22 @@ func (c *conversion) takeSegment(key, header []byte) {
 	}
 	var envelope old.Envelope
 	record.Read(header, &envelope.Header)
+	seg := &waitingSegment{segmentRow: row, id: id, serial: sender.Serial, sameRun: envelope.Header.SameRun}
 	for number := 1; number <= old.MaxNumber; number++ {
 		if row.held&(1<<(number-1)) == 0 {
 			continue
 		}
 		envelope.Letter = old.Letter{}
 		if record.Get(c.from, slices.Concat([]byte{letterTable}, key[1:], []byte{byte(number)}), &envelope.Letter) {
-			mailbox.Import(c.into, envelope.Wrap(old.SenderOn(sender)))
+			l := envelope.Wrap(old.SenderOn(sender))
+			mailbox.Import(c.into, l)
+			seg.letters = append(seg.letters, waitingLetter{number, l.Date, l.ID.Short()})
 		} else {
 			c.noteDamage()
 		}
+	}
+	if len(seg.letters) > 0 {
+		c.waiting[row.from] = append(c.waiting[row.from], seg)
 	}
 	if aside := append(record.Key(node.AsideTable, row.toKey[:]), row.to...); row.held != 0 && c.from.Get(aside) == nil {
 		c.into.Delete(aside)

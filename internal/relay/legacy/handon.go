@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -18,7 +19,8 @@ import (
 // link is all that old acks cost.
 
 const (
-	rowsAPage = 2048
+	rowsAPage    = 2048
+	pagePatience = 10 * time.Second
 	// mostFromOne bounds the rows that a liar can have stored. It is more than a busy cell's acks of 30 days.
 	mostFromOne = 1 << 23
 	// leastRoom keeps the disk for mail, since old acks only save repeats.
@@ -42,15 +44,17 @@ func (a *Acks) Offer() {
 	for _, p := range a.mesh.Peers() {
 		if edition := a.editionFor(p); p.Open() && a.offered[p.Contact()] != edition {
 			a.offered[p.Contact()] = edition
+			delete(a.taken, p.Key()) // it may have lost its disk
 			p.Send(&wire.LegacyAcks{Edition: edition, Next: []byte{node.LegacyAckTable}})
 		}
 	}
 }
 
-// Lacking names the relays that keep a removed relay from being destroyed, if its whole cell has gone. Two of each
-// cell that is home to some of its old acks must have them first.
+// Lacking names the relays that keep this one from being settled, since they have yet to take its old acks. An old
+// ack counts on two relays' word, so a burn that came sooner could lose it for good. Every cellmate is waited for,
+// and every new owner if the whole cell has gone. Of other cells that names have moved to, two relays will do.
 func (a *Acks) Lacking() (names []string) {
-	if gone := a.node.Removed(a.node.Key); !a.any || gone == nil || !gone.Awaited {
+	if !a.any || a.node.WitnessCell(a.node.Key) == "" {
 		return nil
 	}
 	for cell, isHeir := range a.findHeirs() {
@@ -60,25 +64,28 @@ func (a *Acks) Lacking() (names []string) {
 				lacking = append(lacking, p.Name())
 			}
 		}
-		if len(lacking) > 1 {
+		if len(lacking) > 1 || cell == a.node.Cell() || !a.node.Seated() {
 			names = append(names, lacking...)
 		}
 	}
 	return names
 }
 
-// findHeirs reads one row for each name, once for each roster.
+// findHeirs reads one row for each name, once for each roster. A name that is counted later is of this relay's own cell.
 func (a *Acks) findHeirs() []bool {
 	if a.heirsUnder == a.node.Version() {
 		return a.heirs
 	}
 	a.heirs, a.heirsUnder = make([]bool, len(a.node.Roster().Cells)), a.node.Version()
+	if a.node.Seated() {
+		a.heirs[a.node.Cell()] = true
+	}
 	for next := afterName(""); next != nil; {
 		from := next
 		next = nil
 		a.node.Store.Scan([]byte{node.LegacyAckTable}, from, func(key, value []byte) bool {
 			name := readAck(key, value).To
-			a.heirs[a.homeOf(name)], next = true, afterName(name)
+			a.heirs[a.node.Roster().Home(name)], next = true, afterName(name)
 			return false
 		})
 	}
@@ -120,7 +127,7 @@ func (a *Acks) HandOn(p *mesh.Peer, f *wire.WantLegacyAcks) {
 				}
 				read++
 				ack := readAck(key, value)
-				if ack.To != name && a.homeOf(ack.To) != cell {
+				if ack.To != name && !a.concerns(ack.To, cell) {
 					page.Next = afterName(ack.To)
 					return false
 				}
@@ -135,12 +142,12 @@ func (a *Acks) HandOn(p *mesh.Peer, f *wire.WantLegacyAcks) {
 	})
 }
 
-// homeOf is this relay's own cell for the acks that have no name.
-func (a *Acks) homeOf(name string) (cell int) {
+// concerns reports whether a cell should have a name's acks. Those without a name may be any of this relay's names'.
+func (a *Acks) concerns(name string, cell int) bool {
 	if name == "" {
-		return a.node.Cell()
+		return a.findHeirs()[cell]
 	}
-	return a.node.Roster().Home(name)
+	return a.node.Roster().Home(name) == cell
 }
 
 // afterName is above the keys of all a name's rows, and below those of the next. No name has a byte of 0xff.
@@ -173,6 +180,8 @@ func (a *Acks) TakePage(c *mesh.Contact, f *wire.LegacyAcks) {
 		if f.Next == nil {
 			had.edition = f.Edition
 			a.Offer()
+		} else { // the rest may never come, and others wait for what has
+			a.stalled.Set(a.node.Host, a.node.Host.Now()+pagePatience, a.Offer)
 		}
 		record.Put(store, key, &had)
 		store.Sync(func() { c.Send(&wire.WantLegacyAcks{Edition: f.Edition, Next: f.Next}) })

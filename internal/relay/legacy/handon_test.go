@@ -65,32 +65,74 @@ func TestOldAcksOutliveEveryRelayThatHadThem(t *testing.T) {
 	}
 }
 
-func TestARetiredCellIsNotSettledBeforeItsOldAcksHaveMoved(t *testing.T) {
-	n, _, to := sim.Script(t, sim.Config{Cells: 2})
-	acks, former := someAcks(to.Name, 3), to.Home()
-	convertedWith(acks, former...)
-	n.Run(time.Minute)
+// holdOldAcks keeps some relays' old acks from some others, until release is called.
+func holdOldAcks(n *sim.Network, relays []*sim.Relay, to func(*sim.Relay) bool) (release func()) {
 	var held []func()
 	holding := true
-	for _, r := range former {
+	for _, r := range relays {
 		r.Tap().Speak = func(l host.Link, f wire.Frame) {
-			if _, old := f.(*wire.LegacyAcks); old && holding {
+			if _, old := f.(*wire.LegacyAcks); old && holding && to(n.ByKey[l.Peer()]) {
 				held = append(held, func() { r.Do(func() { l.Send(f) }) })
 			} else {
 				l.Send(f)
 			}
 		}
 	}
+	return func() {
+		holding = false
+		for _, send := range held {
+			send()
+		}
+	}
+}
+
+func TestARetiredCellIsNotSettledBeforeItsOldAcksHaveMoved(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	acks, former := slices.Concat(someAcks(to.Name, 3), someAcks("", 3)), to.Home()
+	convertedWith(acks, former...)
+	n.Run(time.Minute)
+	expectCounted(t, acks, 0, from.Home()...)
+	slowest := from.Home()[0]
+	release := holdOldAcks(n, former, func(r *sim.Relay) bool { return r == slowest })
 	n.RetireCell(former[0].Cell)
 	n.Publish()
 	n.Never("the retired cell is safe to destroy", time.Minute, n.Settled)
-	holding = false
-	for _, send := range held {
-		send()
-	}
+	release()
 	sim.AwaitSettled(n)
 	sim.DestroyAll(former)
+	expectCounted(t, acks, 3, to.Home()...)
+}
+
+func TestACellIsNotSafeToBurnAgainBeforeItsOldAcksAreCopied(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 1})
+	acks, former := someAcks(to.Name, 3), to.Home()
+	convertedWith(acks, former...)
 	n.Run(time.Minute)
+	release := holdOldAcks(n, former[1:2], func(*sim.Relay) bool { return true })
+	for i, old := range former {
+		old.Destroy()
+		n.Burn(old)
+		n.Publish()
+		if i == 0 {
+			n.Never("the cell is safe to burn again", time.Minute, n.Settled)
+			release()
+		}
+		sim.AwaitSettled(n)
+	}
+	expectCounted(t, acks, 3, to.Home()...)
+}
+
+func TestACellThatNamesHaveLeftIsNotSettledBeforeTheirOldAcksHaveMoved(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 1})
+	acks, former := slices.Concat(someAcks(to.Name, 3), someAcks("", 3)), to.Home()
+	convertedWith(acks, former...)
+	n.Run(time.Minute)
+	release := holdOldAcks(n, former, func(r *sim.Relay) bool { return !slices.Contains(former, r) })
+	sim.AddHomeFor(n, to)
+	n.Publish()
+	n.Never("the cells are safe to burn", time.Minute, n.Settled)
+	release()
+	sim.AwaitSettled(n)
 	expectCounted(t, acks, 3, to.Home()...)
 }
 

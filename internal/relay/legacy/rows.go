@@ -27,32 +27,42 @@ const (
 	uselessTables = "dweo"
 )
 
-// A segmentRow is the start of one. The rest served only the old relay's scheduling.
 type segmentRow struct {
-	from    string
-	fromKey roster.Key
-	to      string
-	toKey   wire.KeyID
-	acked   int
-	held    uint64 // bit n-1 stands for letter n
+	from     string
+	fromKey  roster.Key
+	to       string
+	toKey    wire.KeyID
+	index    uint64
+	prevLast int
+	prev     old.Segment
+	acked    int
+	held     uint64 // bit n-1 stands for letter n
+	arrived  uint64 // an index above those of the mail that waited when it came, if 2.1.0 found its own too low
 }
 
 func (v *segmentRow) Code(c *wire.Coder) {
-	var index uint64
-	var prevLast int
-	var skipped [16]byte
+	var token [16]byte
+	var bytes int64
+	var afterAck bool
 	c.Name(&v.from)
 	c.Fixed(v.fromKey[:])
 	c.Name(&v.to)
 	c.Fixed(v.toKey[:])
-	c.Uint(&index)
-	wire.Int(c, &prevLast, old.MaxNumber)
-	if prevLast > 0 {
-		c.Fixed(skipped[:])
+	c.Uint(&v.index)
+	wire.Int(c, &v.prevLast, old.MaxNumber)
+	if v.prevLast > 0 {
+		c.Fixed(v.prev[:])
 	}
 	wire.Int(c, &v.acked, old.MaxNumber)
-	c.Fixed(skipped[:]) // the ack's token
+	c.Fixed(token[:])
 	c.Uint(&v.held)
+	c.Count(&bytes)
+	if c.More() {
+		c.Flags(&afterAck)
+	}
+	if c.More() {
+		c.Uint(&v.arrived)
+	}
 }
 
 // A countedAckRow starts with as much of a segment's ack as counts. The rest may be a thief's.

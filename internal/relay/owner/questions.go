@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"bytes"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/card"
@@ -45,8 +46,24 @@ func (o *Owner) serveAsk(from node.Origin, device roster.Key, f *wire.Ask) {
 		return
 	}
 	reply := o.answersTo(f)
+	if f.FormerCards {
+		o.addFormerCards(reply, f.To)
+	}
 	reply.Vouches = []wire.Vouch{{Seat: o.node.Seat(), Proof: pair.Reply(f, reply)}}
 	o.Reply(from, reply)
+}
+
+func (o *Owner) addFormerCards(reply *wire.Reply, name string) {
+	view := o.cards.View(name)
+	for _, c := range view.Records() {
+		if !c.HasKey() || view.Holds(c.KeyID()) || len(reply.Cards) >= MostFormerKeys {
+			continue
+		}
+		data := view.Proof(c.Key).Bytes()
+		if !slices.ContainsFunc(reply.Cards, func(listed []byte) bool { return bytes.Equal(listed, data) }) {
+			reply.Cards = append(reply.Cards, data)
+		}
+	}
 }
 
 // ReplyToRecipient answers the device that holds a name, which the relay must be Serving.
