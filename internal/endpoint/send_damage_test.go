@@ -13,7 +13,7 @@ import (
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
-func TestALetterThatItsSenderGarbledIsReportedAndHoldsUpNothing(t *testing.T) {
+func TestALetterThatItsSenderGarbledIsReportedAndPassedOverInAMinute(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	to.Unwatched = true
 	thief := sim.Steal(n, from)
@@ -21,7 +21,7 @@ func TestALetterThatItsSenderGarbledIsReportedAndHoldsUpNothing(t *testing.T) {
 	garbled.Seal[0]++
 	first := thief.Sign(garbled)
 	thief.Say(first, thief.Write(to, letter.RefOf(&first.Letter), []byte("next")))
-	n.Await("the owners to be rid of both", 2*minute, func() bool { return to.Home()[0].Status().Queued == 0 })
+	n.Await("the owners to be rid of both", minute, func() bool { return to.Home()[0].Status().Queued == 0 })
 	inbox, gaps := to.Endpoint.Inbox(0, 9), to.Gaps()
 	if len(inbox) != 1 || string(inbox[0].Body) != "next" || len(gaps) != 1 || !gaps[0].Unsure {
 		t.Errorf("the inbox is %+v, and the gaps are %v", inbox, gaps)

@@ -6,7 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -20,7 +20,7 @@ func TestAStolenEnrollerFillsOnlyItsShareOfARelay(t *testing.T) {
 	// The devices' first answers come meanwhile.
 	rows := func(r *sim.Relay) (count int) {
 		for key := range r.Disk.Table() {
-			if !slices.Contains(mailbox.Tables, key[0]) {
+			if key[0] != node.AnswerTable && key[0] != node.SerialTable {
 				count++
 			}
 		}
