@@ -1,0 +1,87 @@
+# A second reading of the message layer's checks and tests
+
+The simulation's checks and the tests were ported by those who wrote the new layer. Somebody who wrote none of it then
+compared both with release 2.1.0 (b97365ab). `Test` is left off the names.
+
+## The simulation's checks
+
+| Check or excuse | Change | Verdict |
+| --- | --- | --- |
+| A receipt follows the sync | It is of that very sealing. | The same. |
+| What counts as acknowledged | One id, and no longer all letters before it. | Stricter. |
+| `saved` is on two owners | Any sealing for that phone counts. The excuse for a restored sender's later letters is gone. | The same: each sealing brings the message, and the run's end checks that it came. |
+| No number is used twice | Gone with the numbers. | `TwoTextsNeverShareAKeyStream` holds its promise. |
+| A hand-on is confirmed after the sync | The frame names no letters, so it need only be true of some list of its length. | **Weaker.** The mutation still fails 70 of 120 seeds. |
+| A sound letter is never refused | New. | Stricter. |
+| No repeat after a restore | It also covers restored senders, and mail that was sealed twice. | Stricter. |
+| No false `late` | The excuse of a skewed sender is gone. | Stricter. |
+| Overtaken mail is marked `late` | Excused by any relay's wrong clock at any time, where it was by the sender's. | **Was weaker.** It now also needs dates that hide the order. |
+| No gap without a restore | Any phone may report an unsure one for a name that a thief has had. Before, only a replacement. | **Weaker,** by design: a letter that does not open is now a gap. |
+| A repeat inside a reported gap | Also allowed to a phone that knows of its restore, if no honest owner has the ack. It must be marked `late`. | **Weaker.** That phone used to drop it. It is the limit of an ack that went with its store. |
+| A thief's text in an inbox | Excused, as his garbled mail was. | Needed, since `Harsh` now has thieves. |
+| A claim is acknowledged only when fetched or declined | Excused if a former phone did so, and the message is not shown. | Right: that is a repeat. |
+| No file is given up early | Excused if a restored phone's lost store answered for it. | Right: it was asked for. |
+| Every cell ends safe to burn | The operator first writes off removed relays' lost stores. | **Weaker** for liveness only. The product now asks for that step (N37). |
+| The waits of 55, 30 and 10 s | The checks have their own figures. | The same values, and safer. |
+| Liars | Each mode has its new frames. A sly relay also replays acks. | No weaker. |
+
+## Mutations
+
+Each was one change to the product. The figures are failing seeds of `Random` and `Harsh` together.
+
+| Mutation | Failures | Mutation | Failures |
+| --- | ---: | --- | ---: |
+| A receipt before the sync | 120 of 120 | A known id is shown again | 6 of 120 |
+| A hand-on confirmed before the sync | 70 of 120 | No `follows` | 4 of 120 |
+| One receipt saves | 68 of 120 | Letters leave behind an unsaved body | 2 of 120 |
+| A receipt before catching up | 29 of 120 | An ack before the sync | 1 of 120 |
+| No gap is reported | 23 of 120 | Nobody heeds a former phone's acks | 1 of 120 |
+| No gap rule at owners | 18 of 120 | A restored phone is not wary | 10 of 1,000 |
+| The phone ignores `after` | 16 of 120 | An upload lacks the ack before it | 2 of 1,000 |
+| An ack's signature is not checked | 12 of 120 | An ended key's ack delivers | 1 of 1,000 |
+| Nothing is marked `late` | 1 of 1,000 | | |
+
+Four failed none of 1,000. Three do now, of 250 `Harsh` seeds.
+
+| Mutation | Why it passed | Now |
+| --- | --- | ---: |
+| The sender believes one owner | No liar had a replaced phone's key. A sly one now has (`stolenacks.go`). | 5 |
+| The phone believes one owner | The same. | 8 |
+| No letter is marked `break` | The check of order excuses any letter without the flag, as it did in 2.1.0. `checkBreak` now requires it. | 41 |
+| No letter is marked `again` | Probably because a wary phone also asks by date. Seven tests of the outbox fail. | not tried again |
+
+A first guess for `break` was that the right faults were missing. `splitMail` adds them, and alone changed nothing.
+
+## The tests
+
+Every test function of `internal/{endpoint,relay,protocol}` was compared by name and by text, and their helpers by the
+durations that they use. The `replaced-tests-*.md` files account for all that went, but for these.
+
+| Old test | What stands in its place |
+| --- | --- |
+| `proof`: `AHeaderOpensOnlyAsItWasMade`, `AHeaderOpensOnlyInItsOwnForm`, `ALetterOpensOnlyUnderItsNumber` | `letter`: `OnlyItsRecipientOpensALetter`, `NoBitOfALetterCanChangeUnseen` |
+| `proof`: `ALetterSignsOnlyItsOwnSegmentsHeader`, `NoPartOfALinkedLetterCanBeChanged` | The last, and `NobodyCanSignAnothersLetterAsHisOwn`. For old letters, `OldLettersAndClaimsStillProveThemselves`. |
+| `proof`: `AGuardHoldsOneTextToOneNumber`, `LettersWithoutASaltHaveIDsOfTheirOwn` | `AThiefCannotPutAnotherTextUnderAnID`; `legacy`: `ALetterThatDoesNotOpenIsRefused`, `ATextThatHadNoSaltDoesNotComeAgainOnceDeleted` |
+| `proof`: `ADraftGivesOneSegmentForEachRecipient` | `AMessageKeepsItsIDWhenItIsSealedAgain`, `AReplacementNeverSharesASecretWithTheLostPhone` |
+| `proof`: `AnAckProvesNoMoreThanItsNumber`, `AChainGivesItsSecretsTokens` | `NoBitOfAnAnswerOrAClaimCanChangeUnseen` |
+| `proof`: `GoodLettersEndAtTheFirstFalseOne`, `TheLastSignatureVouchesForARun`, `FuzzGoodLetters` | Each letter is checked alone: `ALiarCannotSpoilALetterThatItHandsOn`. |
+| `proof`: `FuzzHeader` | **Was lost,** though relays still read old headers. `FuzzConvertedLetter` is new. |
+| `proof`: `BenchmarkOwner`, `BenchmarkOpening` | `BenchmarkLetter` |
+| `wire`: `ASegmentIsNamedOnceOnALink`, `Numbers` | `ARouteAndALetterAreNamedOnceOnALink`. There are no sets of numbers. |
+| `label`: `LabelsWithoutFieldsKeepTheirBytes`, `ANewerLayoutStillGivesItsID` | `LabelsKeepTheirBytes`, `ANewerLayoutIsNotMisread`. The id is now in the letter. |
+| `mailstore`: `FuzzRows` | **Was lost.** `mailbox` has one again. |
+| `daemon`: 17 tests of stand-in stores | There are no stand-ins. `incomplete_test.go`, `merge_test.go` and `volumes_test.go` test what replaced them. They were matched by name only. |
+
+These had been loosened. Other changes only followed the new frames, or were stricter.
+
+| Test | Loosened | Verdict |
+| --- | --- | --- |
+| `ALetterThatItsSenderGarbledIsReportedAndHoldsUpNothing` | From 5 s to 2 minutes | Mail behind a refused letter does now wait 55 s. It has one minute, and a true name: `...AndPassedOverInAMinute`. |
+| `AThiefCannotRecallSavedMail` | From 1 minute to 2 while the lead pushes, and 55 s more for crowding | The old limits are back. Only crowding with no lead, a new case, keeps the 55 s. |
+| `AStolenEnrollerFillsOnlyItsShareOfARelay` | It left out all six tables of mail. | It leaves out only answers and serials. |
+| `ARelaysStateForAPairStaysBounded` | It leaves out serials. | Accepted: `mailbox` tests that they expire. |
+| `ALaterReceiptDoesNotCoverMailWhoseSavingWasTakenBack` | Other steps | Accepted: it fails without `retractUntold`. |
+| `MailAfterOneRestoreIsLateBehindMailAfterTheNext` | `Lossy` | Accepted: three owners lie in it, and its own verdict is unchanged. |
+| `StaleOwnersCannotMakeAReplacementUseOldPositions` | A second's wait | Accepted: it tests positions, and `AnInquiryWaitsForASecondOwner` tests that wait. |
+| `AbsentRecipientsNeverLockASenderOut` | One case no longer requires that its quota is reached. | Accepted: its last check shows that. |
+| `WakesOnAThinLinkShowSavedBesideTheSilent` | Wakes of 58 s, not 28 | Not restored. It is a real cost of the fix of N16: short wakes beside a silent relay or mirror show `queued`. |
