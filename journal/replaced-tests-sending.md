@@ -7,7 +7,7 @@ All other tests of sending were kept, with the new frames, in `internal/endpoint
 | --- | --- | --- |
 | `ATextAfterALostLinkTakesANewKey`, `TwoTextsUnderOneNumberStaySecret` | `TwoTextsInOneBoxStaySecret`, `TwoTextsToANewRecipientStaySecret` | No key seals two texts, so a lost link needs no new one. |
 | `ASenderHearsThatItsLetterWasGarbled` | `ARefusedLetterIsSealedOnceMoreAndThenAbandoned` (o), `ALetterThatTheSendersDiskDamagedIsSealedAgain` | A refusal replaces the report, and the text now arrives. |
-| `ALetterThatItsSenderGarbledIsReportedAndHoldsUpNothing` | The same name | It expects an unsure gap and a refusal, and allows the 55 s that a new sealing is given. |
+| `ALetterThatItsSenderGarbledIsReportedAndHoldsUpNothing` | `ALetterThatItsSenderGarbledIsReportedAndPassedOverInAMinute` | It expects an unsure gap and a refusal, and allows the 55 s that a new sealing is given. |
 | `AMessageThatBothReleasesSendComesOnce` | `AConvertedMessageKeepsItsIDAndStateAndMayBeARepeat` (o), and the tests of `endpoint/legacy` | Old programs no longer send. |
 | `OneRelaysWordKeepsNoFileFromAReplacement`, `OneRelaysWordForATrimmedAckKeepsNoTextFromAReplacement` | `OneRelaysWordKeepsNoMailFromAReplacement`, `AReplacementIsSentWhatTwoOwnersDoNotCallTaken` (o) | Files and texts have one kind of ack. |
 | `AReplacementNeverSharesASecretWithTheLostPhone` | The same name | It compares boxes, since there are no anchors. |
