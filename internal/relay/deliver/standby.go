@@ -15,10 +15,11 @@ import (
 // about one round trip. A letter that arrives gets a watch, and a stream that has none left gets one for its first.
 
 type watcher struct {
-	watches []watch
-	alarm   host.Alarm
-	stepIns pace.Ration
-	rescued int // bytes pushed unasked since the last answer
+	watches       []watch
+	alarm         host.Alarm
+	stepIns       pace.Ration
+	needlessUntil time.Duration // see AnsweredAgain
+	rescued       int           // bytes pushed unasked since the last answer
 }
 
 type watch struct {
@@ -147,8 +148,15 @@ func (f *Feed) checkWatches() {
 // relay's ration, so that no other relay can use that up and then withhold.
 func (f *Feed) mayStepIn() bool {
 	now := f.host.Now()
-	return f.watcher.stepIns.Take(now, timers.DeviceStepIn, 2) || f.all.stepIns.Take(now, timers.RelayStepIn, 500)
+	if f.watcher.stepIns.Take(now, timers.DeviceStepIn, 2) {
+		return true
+	}
+	return now >= f.watcher.needlessUntil && f.all.stepIns.Take(now, timers.RelayStepIn, 500)
 }
+
+// AnsweredAgain follows an answer that this relay had already. So its letter was not lost, and this relay is only
+// behind with its reading. More steps would bring more such answers, and put it further behind.
+func (f *Feed) AnsweredAgain() { f.watcher.needlessUntil = f.host.Now() + timers.DeviceStepIn }
 
 // stepIn sends a notice. If the letters are hardly larger than that, and nothing at all is being
 // answered, it sends them instead, which saves the device a round trip.

@@ -10,8 +10,12 @@ func (s *session) address() mailbox.Address { return mailbox.Address{Name: s.car
 
 // takeAnswer needs no tag or signature, since the link proves who speaks.
 func (s *session) takeAnswer(f *wire.Acknowledge) {
-	if f.Answer.To == s.card.Name && f.Answer.ToKey == s.key && s.in.node.Owns(s.card.Name) {
-		s.in.owner.RecipientAnswered(f)
+	if f.Answer.To != s.card.Name || f.Answer.ToKey != s.key || !s.in.node.Owns(s.card.Name) {
+		return
+	}
+	news := s.in.owner.RecipientAnswered(f)
+	if !news && s.feed != nil {
+		s.feed.AnsweredAgain()
 	}
 }
 

@@ -5,32 +5,38 @@ import (
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/timers"
 )
 
 // RecipientAnswered takes an answer on its signer's own link, and passes it on to the other owners and to the sender.
-func (o *Owner) RecipientAnswered(f *wire.Acknowledge) {
+// It reports whether the answer was news.
+func (o *Owner) RecipientAnswered(f *wire.Acknowledge) (news bool) {
 	taken := o.mail.TakeAnswer(&f.Answer, mailbox.Arrival{Date: f.Date})
-	if !taken.New {
-		return
+	if taken.New {
+		o.passOn(f, taken.Origins)
 	}
+	return taken.New
+}
+
+func (o *Owner) passOn(f *wire.Acknowledge, origins []node.Origin) {
 	f.Tags[o.node.Seat()] = wire.Tag{}
 	for _, mate := range o.mesh.Cell(o.node.Cell()) {
 		if mate != nil {
 			mate.Send(f)
 		}
 	}
-	if len(taken.Origins) == 0 {
+	if len(origins) == 0 {
 		return
 	}
 	delivered := &wire.Delivered{Answer: f.Answer}
-	o.Reply(taken.Origins[0], delivered)
+	o.Reply(origins[0], delivered)
 	if o.node.Overloaded() {
 		return // nearly every sender has then tried a second way, and its first still works
 	}
 	// The answer goes back by the sender's other way a moment later. Sent together, both could be lost in one
 	// fade of the radio, and TCP would then hold up the next text on every way.
-	for _, second := range taken.Origins[1:] {
+	for _, second := range origins[1:] {
 		o.node.Host.After(wire.CopyDelay, func() { o.Reply(second, delivered) })
 	}
 }
