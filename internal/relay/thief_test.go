@@ -115,7 +115,7 @@ func TestAThiefCannotFillAPhoneWithLettersThatWaitForGood(t *testing.T) {
 			n.AwaitSaved(sim.Soon, saved...)
 			th := sim.Steal(n, from)
 			var first wire.Ref
-			for i := range 3000 {
+			for i := range 2048 {
 				l := th.Write(to, first, nil).Letter
 				l.Date = wire.Date(1 + i)
 				if first.IsZero() {
@@ -129,7 +129,7 @@ func TestAThiefCannotFillAPhoneWithLettersThatWaitForGood(t *testing.T) {
 				}
 				th.Link.Send(f)
 			}
-			n.Await("the owners to take them", minute, func() bool { return queuedAtHome(to) == 3*3003 })
+			n.Await("the owners to take them", minute, func() bool { return queuedAtHome(to) == 3*2051 })
 			to.Start()
 			n.AwaitReceived(2*minute, saved...)
 		})

@@ -101,7 +101,9 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 		h := &held{letter: l, ref: ref, from: from, behind: f.Behind, ways: []carrier{{Way: way}}, since: in.env.Now()}
 		h.followsUnknown = l.Follows != wire.ShortID{} && !in.ledger.knowsStart(l.From, l.Follows)
 		in.open(h)
-		in.arrivedAt = in.env.Now()
+		if h.contents != unknownForm { // or a thief's could prolong the wait for earlier mail
+			in.arrivedAt = in.env.Now()
+		}
 		in.owners.noteLetter(way)
 		in.enqueue(h)
 		if first {

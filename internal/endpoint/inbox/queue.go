@@ -285,8 +285,10 @@ func (in *Inbox) postpone(q *queue) {
 func (in *Inbox) keepBound() {
 	for in.count > mostHeld {
 		q := slices.MaxFunc(in.sortedQueues(), func(a, b *queue) int { return len(a.letters) - len(b.letters) })
-		for range (len(q.letters) + 7) / 8 {
-			in.shedLast(q)
+		if !in.dropStuck(q) {
+			for range (len(q.letters) + 7) / 8 {
+				in.shedLast(q)
+			}
 		}
 		in.reviewSoon(q)
 	}
@@ -302,13 +304,40 @@ func (in *Inbox) keepBound() {
 	in.shed = nil
 }
 
+// dropStuck lets go of the letters that may wait for good, and reports whether there were any. Otherwise a thief could
+// fill the queue with those, and the saved mail behind them would always be shed. Their relays' notices bring them again.
+func (in *Inbox) dropStuck(q *queue) bool {
+	stuck := make(map[wire.Ref]bool)
+	for at := 0; at < len(q.letters); {
+		h := q.letters[at]
+		if h.contents != unknownForm && !h.passed && !stuck[h.letter.After] {
+			at++
+			continue
+		}
+		stuck[h.ref] = true
+		in.remove(q, at)
+		h.postponeAtOnce(q.name)
+	}
+	if len(stuck) > 0 {
+		q.listAfresh()
+	}
+	return len(stuck) > 0
+}
+
+// postponeAtOnce frees the relays' windows of a letter that is let go.
+func (h *held) postponeAtOnce(from string) {
+	for _, c := range h.ways {
+		if !c.postponed {
+			c.Send(&wire.Postpone{From: from, Refs: []wire.Ref{h.ref}})
+		}
+	}
+}
+
 func (in *Inbox) shedLast(q *queue) {
 	h := q.letters[len(q.letters)-1]
 	in.remove(q, len(q.letters)-1) // no letter that stays can be waiting for it
+	h.postponeAtOnce(q.name)
 	for _, c := range h.ways {
-		if !c.postponed {
-			c.Send(&wire.Postpone{From: q.name, Refs: []wire.Ref{h.ref}})
-		}
 		at := slices.IndexFunc(in.shed, func(s *shedLetters) bool { return s.way == c.Way && s.from == q.name })
 		if at < 0 {
 			at, in.shed = len(in.shed), append(in.shed, &shedLetters{way: c.Way, from: q.name})
