@@ -36,7 +36,7 @@ turn of the loop.
 
 ## Where the rules changed, and why
 
-The changes to rules 3, 5 and 6 were not tried in the model. It already has letters with wrong dates that others hold.
+They were tried in the model only afterwards: see the next section.
 
 | Rule | Change | How it was found |
 | --- | --- | --- |
@@ -47,6 +47,25 @@ The changes to rules 3, 5 and 6 were not tried in the model. It already has lett
 | 3 | Relays tell the time to the millisecond. | Two restores 0.2 s apart changed places (seed 4962). |
 | 5 | One owner's proved want for saved letters is served, if new mail has met a gap there. It backs off from 8 s to an hour. | With one owner down and the hand-on cut, the third could never give the second receipt. |
 | 6 | Mail that is sealed again for the same key stays `saved`, unless it was itself refused or damaged. | Taking it back was a wrong guess: the first letter is still at its owners (seeds 3693, 3952 and 4045). |
+
+## What the model then showed
+
+| Change | Result |
+| --- | --- |
+| 3: a letter leaves on a guessed date, and a low one stays | It holds with a slow clock, also if that store is then lost (2.1 million states), and with either clock when the phone is restored or replaced. |
+| 3: the guess is the later of two clocks | **Wrong.** If a store with a fast clock is lost before it hears the time, its successor's mail comes first, unmarked. So the guess is now the one relay's clock. Only after a break, when a low date is the danger, is it the later of the two. What remains needs that relay to be ahead or lying, or a fast clock between two breaks. It is in `TestLimits`. |
+| 5: one owner's want is served | The model's sender always served any owner. It has no timers, so the backoff is not tried. |
+| 6: mail that is sealed again stays saved | The model never took `saved` back, and it holds. |
+| 4: a receipt covers the letters before | The model lacked this, and called a letter saved only when an owner held it. With it, **saved mail is lost**, as below. |
+
+A phone refuses the first of three letters, passes it over, and acknowledges the second. The sender seals all three again. Owners
+take the third on that ack, without the first, whose upload may have been dropped. Their receipts then called the first
+saved. Now nothing is sealed behind a second sealing until that has its own receipts
+(`TestASecondSealingIsSavedOnlyByItsOwnReceipts`). Checking the chain at each receipt would not do, since the owners may have the
+ack before the sender does.
+
+The same can still happen to a message that another copy of the store cancelled, or had refused. A sender that lives uploads
+it again at its next poll.
 
 ## What went wrong on the way
 

@@ -15,7 +15,7 @@ The others were kept, with the new frames. Tests marked (m) are in `internal/rel
 | `AnAckCountsOnTheWordOfTwoRelaysOfACell` | `AFormerKeysAckCountsOnTheWordOfTwoRelaysOfOneCell` (m) | |
 | `AnOfferWithAFalseHeaderSignatureOpensNothing` | `AnUploadIsTakenOnItsTagOrElseOnItsSignature` | An offer stores nothing now. |
 | `AFalseHeaderSignatureThatOutlivesItsLetterHarmsOnlyItsSender` | `AFalseSignatureHarmsOnlyItsSendersLaterMail` | There are no headers. |
-| `AThiefCannotRecallSavedMail`, `...WhileTheLeadIsSilent`, `AThiefCannotUseUpAMessagesID`, `AThiefCannotSpoilAMessageOfSeveralLetters` | `AThiefCannotRecallSavedMail` | Six ways that fit letters, each with and without a lead. Crowding is allowed the 55 s that a phone waits for earlier letters. Its letters are texts: with 24 large ones and no lead at all, it takes longer. |
+| `AThiefCannotRecallSavedMail`, `...WhileTheLeadIsSilent`, `AThiefCannotUseUpAMessagesID`, `AThiefCannotSpoilAMessageOfSeveralLetters` | `AThiefCannotRecallSavedMail` | Six ways that fit letters, each with and without a lead. |
 | `MessagesThatNeverEndDoNotFillTheirRecipient` | `MailThatCannotBeOpenedGivesUpItsRoom`, `MailThatCannotBeTakenCostsLittleToKeepRefusing` | A message has no parts, so a phone stores none of one that it does not show. |
 | `MailThatCannotBeOpenedCostsLittleToKeepRefusing` | `MailThatCannotBeTakenCostsLittleToKeepRefusing` | It also tries a form that is never answered. |
 | `MailThatIsLargerThanItSeemsIsHandedOn` | `ManyLettersOfTheLargestSizeAreHandedOn` | Sizes are exact now. |

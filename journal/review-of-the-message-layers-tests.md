@@ -77,7 +77,7 @@ These had been loosened. Other changes only followed the new frames, or were str
 | Test | Loosened | Verdict |
 | --- | --- | --- |
 | `ALetterThatItsSenderGarbledIsReportedAndHoldsUpNothing` | From 15 s to 2 minutes | Mail behind a refused letter does now wait 55 s. It has one minute, and a true name: `...AndPassedOverInAMinute`. |
-| `AThiefCannotRecallSavedMail` | From 1 minute to 2 while the lead pushes, and 55 s more for crowding | The old limits are back. Only crowding with no lead, a new case, keeps the 55 s. |
+| `AThiefCannotRecallSavedMail` | From 1 minute to 2 while the lead pushes, and 55 s more for crowding | The old limits are back. The 55 s went when a phone ceased to wait for a letter of an unknown form. |
 | `AStolenEnrollerFillsOnlyItsShareOfARelay` | It left out all six tables of mail. | It leaves out only answers and serials. |
 | `ARelaysStateForAPairStaysBounded` | It leaves out serials. | Accepted: `mailbox` tests that they expire. |
 | `ALaterReceiptDoesNotCoverMailWhoseSavingWasTakenBack` | Other steps | Accepted: it fails without `retractUntold`. |

@@ -99,7 +99,11 @@ func TestAThiefCannotRecallSavedMail(t *testing.T) {
 					}}).Layer
 				}
 				to.Start()
-				n.AwaitReceived(2*minute, saved...)
+				limit := minute
+				if lead == "is silent" {
+					limit = 2 * minute
+				}
+				n.AwaitReceived(limit, saved...)
 			})
 		}
 	}
