@@ -19,8 +19,9 @@ type arrivals struct {
 	keyID   wire.KeyID // the device's own
 	senders *recent.Map[wire.Route, sender]
 	boxes   *recent.Map[boxKey, *letter.Box]
-	// A relay cannot know what the device has had from another. So each way may bring each thing once, or once for each Want.
-	brought     *recent.Map[item, bool]
+	// A relay cannot know what the device has had from another. So each way may bring each letter once, and once
+	// more for each Want. This counts how often it has, less those.
+	brought     *recent.Map[item, int]
 	arrivedAt   time.Duration // when a new letter last came
 	repeatBytes uint64
 }
@@ -49,15 +50,16 @@ func newArrivals(env *env.Env) arrivals {
 		keyID:   env.Identity.KeyID(),
 		senders: recent.New[wire.Route, sender](2048),
 		boxes:   recent.New[boxKey, *letter.Box](1024),
-		brought: recent.New[item, bool](8192),
+		brought: recent.New[item, int](16384),
 	}
 }
 
-// isFirst notes an item, and reports whether its way has not brought it before.
-func (a *arrivals) isFirst(it item) bool {
-	_, before := a.brought.Get(it)
-	a.brought.Put(it, true)
-	return !before
+// allows notes an item, and reports whether its way has not brought it too often. Notices come again, ever more slowly.
+func (a *arrivals) allows(it item) bool {
+	const mostNotices = 6
+	times, _ := a.brought.Get(it)
+	a.brought.Put(it, min(times+1, mostNotices))
+	return times < 1 || (it.notice && times < mostNotices)
 }
 
 // RepeatBytes is what notices and repeated letters have cost the link.
@@ -69,9 +71,11 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 	if l.To != in.env.Identity.Name || l.ToKey != in.keyID {
 		return
 	}
-	first := in.isFirst(item{way: way, id: l.ID}) || in.isAnotherSealing(way, f)
+	times, _ := in.brought.Get(item{way: way, id: l.ID})
+	wanted := times < 0
+	first := in.allows(item{way: way, id: l.ID}) || in.isAnotherSealing(way, f)
 	if in.ledger.knows(l.From, l.ID) {
-		in.accountRepeat(way, f, first, in.answers.isFresh(l.From, l.ID))
+		in.accountRepeat(way, f, first, wanted || in.answers.isFresh(l.From, l.ID))
 		in.answers.ack(l.From, wire.Ref{Date: l.Date, ID: l.ID}, way)
 		return
 	}
@@ -118,7 +122,7 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 func (in *Inbox) isAnotherSealing(way Way, f *wire.Deliver) bool {
 	l := &f.Letter
 	from := in.senderOf(l.Route, f.Card)
-	return from != nil && in.isFirst(item{way: way, id: l.ID, digest: letter.RefOf(l).Digest}) && letter.Signed(from.Key, l)
+	return from != nil && in.allows(item{way: way, id: l.ID, digest: letter.RefOf(l).Digest}) && letter.Signed(from.Key, l)
 }
 
 func (in *Inbox) accountRepeat(way Way, f *wire.Deliver, first, fresh bool) {
@@ -243,7 +247,7 @@ func (in *Inbox) takeNotice(way Way, f *wire.Offer) {
 			lacked = append(lacked, ref)
 			continue
 		}
-		borneOut = in.isFirst(item{way: way, id: ref.ID, notice: true}) || borneOut
+		borneOut = in.allows(item{way: way, id: ref.ID, notice: true}) || borneOut
 	}
 	if borneOut {
 		way.Account(f, links.Copy)
@@ -257,7 +261,9 @@ func (in *Inbox) want(way Way, from string, refs []wire.Ref) {
 		return
 	}
 	for _, ref := range refs {
-		in.brought.Delete(item{way: way, id: ref.ID})
+		const mostOpen = 4
+		times, _ := in.brought.Get(item{way: way, id: ref.ID})
+		in.brought.Put(item{way: way, id: ref.ID}, max(min(times, 0)-1, -mostOpen))
 	}
 	way.Send(&wire.Want{From: from, To: in.env.Identity.Name, Refs: refs})
 }

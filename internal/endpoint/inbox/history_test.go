@@ -131,7 +131,8 @@ func TestALetterThatFollowsAnUnknownIDShowsTheGapWithNoOtherSign(t *testing.T) {
 func TestAGapIsSuspectedIfBothEndsBrokeOffAndNoOwnerRemembers(t *testing.T) {
 	r := start(t)
 	r.goBack()
-	r.a.says(r.writer("bilal").writes("one", broken), r.writer("carmen").writes("first"))
+	carmen := r.writer("carmen")
+	r.a.says(r.writer("bilal").writes("one", broken), carmen.writes("first"), carmen.writes("second", broken))
 	r.wait(second, r.owners()...)
 	gaps := r.in.Gaps()
 	r.Expect(len(gaps) == 1 && gaps[0].From == "bilal" && gaps[0].Unsure, "the gaps are %v", gaps)

@@ -47,7 +47,7 @@ type queue struct {
 	done      []wire.ID                // the latest that were passed over, or listed though known; questions name them
 	stuck     *stopwatch               // how long no earlier mail has made progress; see stopwatchOf
 	movedAt   time.Duration            // when some last did
-	// remembered says that an owner has shown an ack of the name's mail, since the queue began.
+	// remembered says that some of the name's mail has been taken since the queue began, or an owner has shown an ack of it.
 	remembered bool
 }
 

@@ -200,3 +200,13 @@ func TestAWayIsPaidOnceForEachTrueSealing(t *testing.T) {
 	}
 	r.Expect(slices.Equal(n.paid, []links.Use{links.NewLetter, links.Copy}), "it was paid for %v", n.paid)
 }
+
+func TestALetterIsPaidForOnceForEachWant(t *testing.T) {
+	r := start(t)
+	f, n := r.writer("bilal").writes("one"), new(neighbour)
+	notice := &wire.Offer{Route: f.Letter.Route, Refs: []wire.Ref{refOf(f)}}
+	for _, frame := range []wire.Frame{notice, notice, notice, f, f, f, f, f, f, f, f} {
+		r.do(func() { r.in.Received(n, frame) })
+	}
+	r.Expect(len(n.paid) >= 4 && len(n.paid) < 8, "three Wants and a push were paid as %v", n.paid)
+}

@@ -176,6 +176,7 @@ func (in *Inbox) refuse(q *queue, h *held) {
 func (in *Inbox) take(q *queue, h *held, show bool) {
 	m := &h.message
 	in.suspectGap(q, h)
+	q.remembered = true
 	in.noteKnown(q.name, h.ref.ID)
 	if show {
 		from := in.ledger.correspondent(q.name)

@@ -49,6 +49,8 @@ const (
 	answersBytes = 512
 	// carriedBytes is the most that an entry relay passes on from one owner for one request (relay/ingress/credit.go).
 	carriedBytes = 3 << 10
+	// noticeBytes is what the notice costs that may have had the device ask for a copy.
+	noticeBytes = 400
 	// leastOverrun is what any relay may send unpaid.
 	leastOverrun = 3 * wire.MaxPart
 )
@@ -113,7 +115,7 @@ type Use uint8
 const (
 	NewLetter Use = iota // a letter that the device did not have
 	Needed               // true, and asked for or news
-	Copy                 // a letter that another way has just brought, or a notice of it
+	Copy                 // a letter that another way has just brought or that was asked for, or a notice of a true one
 	Stale                // a letter that the device answered long ago, which this relay may not know
 	Unchecked            // a letter that the device cannot check, for which the relay may not be to blame
 )
@@ -128,7 +130,7 @@ func (p *Path) Account(frame wire.Frame, use Use) {
 	case Needed:
 		p.Allow(min(Cost(frame), 4*wire.MaxPart))
 	case Copy:
-		p.Allow(excusable(frame))
+		p.Allow(excusable(frame) + noticeBytes)
 		l.Repeated(p)
 	case Stale:
 		l.excuseRepeat(p, excusable(frame))
