@@ -46,7 +46,7 @@ func (x *transmitter) takeReceipts(p *links.Path, f *wire.Receipts) {
 	}
 	// The rejection may be of the try before, if the letter has gone up again.
 	if s.wait.latest.outcome >= rejected && s.wait.tries == 0 && s.retried != first.pos {
-		s.cramped = 0 // two owners took what was rejected, so that was one relay's doing
+		s.cramped = s.wait.latest.crampedBefore // two owners took what was rejected, so that was one relay's doing
 	}
 	s.sent = max(s.sent, s.confirmed)
 	x.countReceipts(s)

@@ -57,6 +57,8 @@ type try struct {
 	outcome outcome
 	// heardAt is when an owner first rejected it, or zero. It has then crossed the link, and waits at no overloaded relay.
 	heardAt time.Duration
+	// crampedBefore is what the stream's count of that name was, until a rejection of this try raised it.
+	crampedBefore int
 }
 
 // An outcome is what is known of a try that has brought no receipts.
