@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -327,14 +328,14 @@ func TestNewsOfADeliveryDoesNotComeDownTwoWaysAtOnce(t *testing.T) {
 		s.put(link{700 * milli, 8000}, s.from, s.to)
 		s.proveClean()
 		var sent []time.Duration
-		sim.Tally(s.Network, func(from, to *world.Node, f wire.Frame) int {
-			if back, ok := f.(*wire.Return); ok {
-				if _, ok := back.Frame.(*wire.Delivered); ok {
+		for _, tap := range s.taps {
+			tap.Speak = func(l host.Link, f wire.Frame) {
+				if _, ok := f.(*wire.Delivered); ok {
 					sent = append(sent, s.Elapsed())
 				}
+				l.Send(f)
 			}
-			return 0
-		})
+		}
 		s.from.Send(s.to, 100)
 		s.Run(5 * second)
 		if len(sent) != 2 || sent[1]-sent[0] < 30*milli {

@@ -10,11 +10,11 @@ import (
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
-// A slowDisk does one job on a file at a time, and counts the bytes that its relay is sent.
+// A slowDisk does one job on a file at a time, and notes the chunks that its relay is sent.
 type slowDisk struct {
 	host.Host
 	freeAt   time.Duration
-	received int
+	received map[[16]byte]bool // by their first bytes; one that comes again from a second source is not kept
 }
 
 func (d *slowDisk) InLane(lane host.Lane, work, done func()) {
@@ -33,7 +33,9 @@ type chunkCounter struct {
 
 func (c chunkCounter) Received(link host.Link, frame wire.Frame) {
 	if chunks, ok := frame.(*wire.Chunks); ok {
-		c.disk.received += len(chunks.Data)
+		for chunk := range slices.Chunk(chunks.Data, wire.ChunkSize) {
+			c.disk.received[[16]byte(chunk)] = true
+		}
 	}
 	c.Machine.Received(link, frame)
 }
@@ -48,7 +50,7 @@ func TestARefillGoesAtThePaceOfTheDisk(t *testing.T) {
 	n.Run(sim.Soon)
 	from.Destroy()
 
-	burned, disk := to.Home()[0], new(slowDisk)
+	burned, disk := to.Home()[0], &slowDisk{received: make(map[[16]byte]bool)}
 	burned.Destroy()
 	fresh := n.Burn(burned)
 	fresh.Kill()
@@ -61,7 +63,7 @@ func TestARefillGoesAtThePaceOfTheDisk(t *testing.T) {
 	most := 0
 	n.Await("the refill", 10*time.Minute, func() bool {
 		_, written := fresh.Machine.Blobs()
-		most = max(most, disk.received-int(written))
+		most = max(most, len(disk.received)*wire.ChunkSize-int(written))
 		return len(fresh.Disk.Files().Synced()) == files
 	})
 	if most < 32<<20 || most > 64<<20 {
