@@ -221,7 +221,7 @@ func (d *Device) DestroyWhenSaved() {
 }
 
 func (d *Device) meetDoom() {
-	if d.doomed && len(d.pending) == 0 && !slices.ContainsFunc(d.outbox, func(m *Message) bool { return !m.Saved }) {
+	if d.doomed && len(d.pending) == 0 && !slices.ContainsFunc(d.outbox, func(m *Message) bool { return !m.Saved && !m.cancelled }) {
 		d.doomed = false
 		d.Net.After(0, d.Destroy)
 	}

@@ -92,7 +92,7 @@ func (n *Network) living() []*Device {
 func (n *Network) outstanding(messages []*Message) (debts []string) {
 	for _, m := range messages {
 		to, from := n.Bearers[m.To], m.From
-		if to.Destroyed || to.Revoked {
+		if to.Destroyed || to.Revoked || m.cancelled {
 			continue
 		}
 		sending := !from.Destroyed && !from.Revoked
