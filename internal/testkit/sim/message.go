@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // A Message is one send, and what the users at both ends have seen of it.
@@ -220,11 +221,18 @@ func (d *Device) checkSkipped(missing, next *Message) {
 	n := d.Net
 	switch {
 	case n.replaced(d) && (missing.Received || missing.lostToRestore() || missing.diedUnseen()):
-	case !d.Restored || !missing.Begun():
+	case !(d.Restored && missing.Begun()) && !n.mayHaveLostBody(missing):
 		n.Failf("P2: %s received %s without %s", d, next, missing)
 	case !slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == next.From.Identity.Name }):
 		n.Failf("P2: %s skipped %s and reports no gap", d, missing)
 	}
+}
+
+// mayHaveLostBody reports whether a disaster can have taken a large body that its sender no longer has. Its letter
+// must then be passed over, or it would hold up that name's mail for good.
+func (n *Network) mayHaveLostBody(m *Message) bool {
+	kept := !m.From.Destroyed && !m.From.Revoked && slices.Contains(m.From.outbox, m)
+	return m.Size > wire.MaxPart && n.mayBeLost(m) && !kept
 }
 
 // replaced reports whether another device bore the name before d.
