@@ -73,15 +73,14 @@ func floods(n *dt.Network) map[string][]wire.Frame {
 		"RecordsRequest, names":   &wire.RecordsRequest{Names: slices.Repeat([]string{"a"}, wire.MaxBatch), WholeCell: true},
 		"Desk, largest":           &wire.Desk{Payload: large},
 		"KeptStamp, forged":       &wire.KeptStamp{Stamp: wire.Stamp{Number: 1 << 40, Start: wire.StartID{1}, Sig: dt.Must(card.Parse(forged[0])).Sig}},
-		"DeviceStamps, forged":    &wire.DeviceStamps{Items: slices.Repeat([]wire.DeviceStamp{{Card: forged[0]}}, wire.MaxBatch)},
 		"MailboxesRequest, names": &wire.MailboxesRequest{Names: slices.Repeat([]string{"a"}, wire.MaxBatch)},
 		"Stage, largest":          &wire.Stage{Blob: wire.Blob{Size: wire.MaxBlob}},
 		"Fetch, largest":          &wire.Fetch{Blob: &wire.Blob{Size: wire.MaxBlob}, Until: wire.MaxBlob / wire.ChunkSize},
-		"OfferClaim, forged":      &wire.OldOfferClaim{Card: forged[0], Claim: wire.OldClaim{To: "amina", Subject: wire.Subject{Blob: wire.Blob{Size: 1}, Seq: 1}}},
+		"OfferClaim, forged":      &wire.OfferClaim{Card: forged[0], Claim: wire.Claim{Route: wire.Route{To: "amina"}, Blob: wire.Blob{Size: 1}}},
 		"Chunks, largest":         &wire.Chunks{Data: large[:wire.MaxRun*wire.ChunkSize]},
 		"ClaimManifest, largest":  &wire.ClaimManifest{Items: make([]wire.HandedClaim, wire.MaxBatch)},
 		"Lookup, known":           &wire.Lookup{Name: "amina"},
-		"Manifest, largest":       &wire.Manifest{Items: make([]wire.Holding, wire.MaxBatch)},
+		"Manifest, largest":       &wire.Manifest{Lists: make([]wire.LetterList, wire.MaxBatch)},
 	} {
 		all[name] = packetOf(f)
 	}

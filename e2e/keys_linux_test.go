@@ -33,7 +33,7 @@ func (s *site) copyKeys(programs string) {
 		successors += " --successor " + s.run("driftwood-root keygen --out %s"+unlocked, name)
 		s.lockCheaply(name, keyfile.Successor)
 	}
-	noRecovery := s.run("driftwood-root init --help | grep -om1 -e --no-recovery || true") // releases before 2.1.0 lack it
+	noRecovery := s.run("driftwood-root init --help | grep -o -- --no-recovery | sort -u || true") // which releases before 2.1.0 lack
 	s.run("driftwood-root init --dir root --network tideline %s%s >fingerprint"+unlocked, noRecovery, successors)
 	s.lockCheaply("root/root.key", keyfile.Root)
 	s.run("driftwood-ops enroller --dir desk >enroller" + unlocked)

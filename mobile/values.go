@@ -11,13 +11,14 @@ import (
 type Incoming struct {
 	Pos        int64
 	MessageID  string // the same at both ends
+	Cursor     string // to store once it is handled; see Resume
 	From       string
 	Sent       int64 // by the sender's clock
 	Body       []byte
 	Expires    int64  // when it is erased, or 0 for never
 	Late       bool   // it was sent before a message that is ahead of it
 	KeyChanged bool   // it is the first from this key, and the name had another before
-	Unreadable string // "kept", "dropped" or "garbled" if this version cannot read it; it then has no body
+	Unreadable string // "kept", "dropped", "garbled" or "incomplete" if this version cannot read it; it then has no body
 
 	Received    int64     // by this device's clock; 0 for what the first release stored
 	DisplayName string    // of its sender, as colleagues have chosen it, so show it only beside From
@@ -33,7 +34,7 @@ type Incoming struct {
 
 func incoming(m device.Incoming) *Incoming {
 	return &Incoming{
-		Pos: int64(m.Pos), MessageID: m.ID, From: m.From, Sent: m.Sent.UnixMilli(), Body: m.Body,
+		Pos: int64(m.Pos), MessageID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UnixMilli(), Body: m.Body,
 		Expires: millis(m.Expires), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String(),
 		Received: millis(m.Received), DisplayName: m.DisplayName, TeamID: m.Team, TeamState: m.TeamState.String(), Unlisted: m.Unlisted,
 		ReplyTo: m.ReplyTo, Location: (*Location)(m.Location),
@@ -58,6 +59,7 @@ type Outgoing struct {
 	Size       int64
 	Reason     string // why it waits or was not read, if that is known
 	Unreadable string // "kept", "dropped" or "garbled" if its recipient cannot read it
+	NoDevice   bool   // it waits until a device holds its recipient's name
 	Expires    int64  // when it is erased; 0 for never, and until it is delivered
 	Automatic  bool   // the device wrote it: a team's list, or a report to the recipient's program
 
@@ -77,7 +79,7 @@ func outgoing(o device.Outgoing, err error) (*Outgoing, error) {
 	}
 	return &Outgoing{
 		Pos: int64(o.Pos), MessageID: o.ID, To: o.To, State: o.State.String(),
-		Sent: o.Sent.UnixMilli(), Size: int64(o.Size), Reason: o.Reason,
+		Sent: o.Sent.UnixMilli(), Size: int64(o.Size), Reason: o.Reason, NoDevice: o.NoDevice,
 		Unreadable: o.Unreadable.String(), Automatic: o.Automatic, Expires: millis(o.Expires),
 		TeamID: o.Team, PostID: o.Post, ReplyTo: o.ReplyTo, Location: (*Location)(o.Location),
 		Attachments: int64(len(o.Attachments)), attachments: o.Attachments,

@@ -4,16 +4,17 @@
 //	links       dials, ranks and measures the links to relays
 //	fresh       makes sure that the roster is the newest
 //	directory   finds and keeps cards
-//	send        stores, seals and uploads messages until they are delivered
-//	receive     takes in and acknowledges what is delivered
+//	outbox      stores, seals and uploads messages until they are delivered
+//	inbox       takes in and answers what is delivered, and finds out that the device went back
+//	legacy      opens the mail of earlier releases for it
 //	shelf       keeps blobs: attachments and large bodies
 //	bulk        moves them over the link
 //	fetch       gets those that received letters name
-//	history     finds out that the device was restored, replaced or copied
 //	expiry      erases messages whose time is up
 //	index       finds mail by conversation, recipient, post or text
 //	teams       keeps and spreads the lists of teams
 //	neighbours  passes rosters between devices
+//	versions    notes that the relays are too old or too new
 //
 // Each part owns its state. It may call the parts that it imports, and reaches the others only
 // through the hooks that assemble gives it. Packages env, report, rows and timers are shared by all.
@@ -26,15 +27,16 @@ import (
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/expiry"
 	"tideline.example/driftwood/internal/endpoint/fresh"
-	"tideline.example/driftwood/internal/endpoint/history"
+	"tideline.example/driftwood/internal/endpoint/inbox"
 	"tideline.example/driftwood/internal/endpoint/index"
+	"tideline.example/driftwood/internal/endpoint/legacy"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/neighbours"
-	"tideline.example/driftwood/internal/endpoint/receive"
+	"tideline.example/driftwood/internal/endpoint/outbox"
 	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/endpoint/send"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/endpoint/teams"
+	"tideline.example/driftwood/internal/endpoint/versions"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/proof"
@@ -66,18 +68,18 @@ type Endpoint struct {
 	offline bool
 	shown   Status // as last reported
 
-	links       *links.Set
-	fresh       *fresh.Monitor
-	cards       *directory.Directory
-	outbox      *send.Outbox
-	transmitter *send.Transmitter
-	inbox       *receive.Inbox
-	history     *history.History
-	expiry      *expiry.Schedule
-	neighbours  *neighbours.Set
-	index       *index.Index
-	teams       *teams.Set
-	shelf       *shelf.Shelf
+	links      *links.Set
+	fresh      *fresh.Monitor
+	cards      *directory.Directory
+	outbox     *outbox.Outbox
+	inbox      *inbox.Inbox
+	legacy     *legacy.Reader
+	versions   *versions.Watch
+	expiry     *expiry.Schedule
+	neighbours *neighbours.Set
+	index      *index.Index
+	teams      *teams.Set
+	shelf      *shelf.Shelf
 }
 
 // New loads an endpoint from its store and starts dialling.
@@ -119,16 +121,16 @@ func New(config Config) (*Endpoint, error) {
 		e.outbox.Salvage()
 	}
 	e.index.Build(salvaged)
-	e.outbox.Load(e.history.Breaks)
+	e.outbox.Load()
 	if salvaged || restored {
-		e.history.Rewound(restored)
+		e.inbox.History().Rewound(restored)
 	}
 	e.expiry.Start()
-	e.inbox.Blobs().SetLimit(config.FetchLimit)
+	e.inbox.Files().SetLimit(config.FetchLimit)
 	e.inbox.ReadKept()
 	if !e.offline {
-		e.history.Start()
-		e.history.SkipIfRewound()
+		e.inbox.Start()
+		e.legacy.Start()
 		e.fresh.Start(config.Brief)
 		e.links.FollowRoster()
 		e.links.Tend()
@@ -143,36 +145,35 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 	e.neighbours = neighbours.New(e.env)
 	e.shelf = shelf.Open(e.env)
 	e.links = links.New(e.env, links.Hooks{
-		Card:    func() *card.Card { return e.cards.Own() },
-		Revoked: func() bool { return e.cards.Revoked() },
-		Stamp:   func() *wire.Stamp { return e.history.Stamp() },
+		Card:     func() *card.Card { return e.cards.Own() },
+		Revoked:  func() bool { return e.cards.Revoked() },
+		Greeting: func(owner roster.Key) *wire.Greeting { return e.inbox.History().Greeting(owner) },
 		Opened: func(p *links.Path, first bool) {
 			if first {
 				e.cards.ResumeSearches()
-				e.outbox.Connected()
 			}
 			e.fresh.AskThrough(p)
-			e.transmitter.Resume()
-			e.inbox.Blobs().Downloads().PathsChanged()
+			e.outbox.Resume()
+			e.inbox.PathsChanged()
 		},
 		Ready: func(p *links.Path) { e.fresh.AskThrough(p) },
 		Lost: func(lost []*links.Path) {
 			e.cards.PathsLost(lost...)
-			e.transmitter.PathsLost(lost)
-			e.inbox.Blobs().Downloads().PathsChanged()
+			e.outbox.PathsLost(lost)
+			e.inbox.PathsChanged()
 		},
 		Demoted: func(p *links.Path) {
 			e.cards.PathsLost(p)
-			e.transmitter.Demoted(p)
+			e.outbox.Demoted(p)
 		},
-		Detoured: func(cell string) { e.transmitter.Wake(cell) },
+		Detoured: func(cell string) { e.outbox.Wake(cell) },
 		Tended:   func() { e.fresh.ConsiderSweep() },
 		Changed:  e.reportStatus,
 	})
 	e.fresh = fresh.New(e.env, e.links, fresh.Hooks{
 		KeepingAlive: func(*links.Path) { e.neighbours.Ping() },
-		Regained:     func() { e.transmitter.CountReceipts() },
-		MayResume:    func() { e.transmitter.Resume() },
+		Regained:     func() { e.outbox.CountReceipts() },
+		MayResume:    func() { e.outbox.Resume() },
 		Changed:      e.reportStatus,
 	})
 	e.cards = directory.New(e.env, e.links, own, directory.Hooks{
@@ -188,36 +189,35 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 		Outgoing:  e.Outgoing,
 		LargeBody: e.shelf.Read,
 	})
-	e.outbox, e.transmitter = send.New(e.env, e.links, e.cards, counts, e.expiry, e.index, e.shelf, e.fresh)
-	e.teams = teams.New(e.env, e.cards, e.outbox, teams.Hooks{
-		Wrote: e.index.Wrote, Joined: e.index.Raise, WasRestored: func() bool { return e.history.WasRestored() },
-		RestoreUnconfirmed: func() bool { return e.history.Unconfirmed() },
+	e.outbox = outbox.New(e.env, outbox.Parts{
+		Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Fresh: e.fresh,
+		Breaks: func() uint64 { return e.inbox.History().Breaks() },
+		PlaceDrafts: func(to string, drafts []*rows.Message, cards []*card.Card) {
+			legacy.PlaceDrafts(e.env, to, drafts, cards)
+		},
 	})
-	e.history = history.New(e.env, e.links, counts, own, history.Hooks{
-		Skip: func(bound uint64, late bool) { e.inbox.Skip(bound, late) },
+	e.teams = teams.New(e.env, e.cards, e.outbox, teams.Hooks{
+		Wrote: e.index.Wrote, Joined: e.index.Raise, WasRestored: func() bool { return e.inbox.History().WasRestored() },
+		RestoreUnconfirmed: func() bool { return e.inbox.History().Unconfirmed() },
+	})
+	parts := inbox.Parts{Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf}
+	e.inbox = inbox.New(e.env, parts, inbox.Hooks{
 		WentBack: func() {
-			e.inbox.WentBack()
 			e.outbox.WentBack()
 			e.teams.WentBack()
 		},
-		Changed: e.reportStatus,
+		Changed:  e.reportStatus,
+		Report:   e.outbox.Report,
+		Reported: e.outbox.TakeReport,
+		Post:     e.teams.TakePost,
+		TeamNews: e.teams.TakeNews,
+		Annotate: e.teams.Annotate,
 	})
-	e.inbox = receive.New(e.env, e.links, e.cards, counts, e.expiry, e.index, receive.Hooks{
-		Cramped:        e.reportStatus,
-		Advancing:      e.history.BeforePosition,
-		Advanced:       e.history.KeepAhead,
-		Committing:     e.history.Renew,
-		Stamp:          e.history.Unshown,
-		Untraced:       e.history.Untraced,
-		FoundGap:       e.history.FoundGap,
-		RestoredWithin: e.history.RestoredWithin,
-		Report:         e.outbox.Report,
-		Reported:       e.outbox.TakeReport,
-		Post:           e.teams.TakePost,
-		TeamNews:       e.teams.TakeNews,
-		Annotate:       e.teams.Annotate,
+	e.legacy = legacy.NewReader(e.env, legacy.Hooks{
+		Owners: e.inbox.Owners, Gap: e.inbox.ReportGap, WentBack: e.inbox.WentBack, Add: e.inbox.Add, Remove: e.inbox.Remove,
 	})
-	e.inbox.UseShelf(e.shelf)
+	e.inbox.UseLegacy(e.legacy)
+	e.versions = versions.Load(e.env)
 }
 
 // trustChanged follows a new roster, or a change in what the clock allows.
@@ -235,18 +235,19 @@ func (e *Endpoint) trustChanged(former *roster.Bundle) {
 		}
 		e.env.Notify(Event{Kind: RosterChanged})
 		e.cards.ReviewOwnCard()
-		e.transmitter.FollowRoster(old)
+		e.outbox.FollowRoster(old)
 	}
 	if !e.offline {
 		e.fresh.ConsiderSweep()
 	}
-	e.transmitter.Resume()
+	e.outbox.Resume()
 	e.reportStatus()
 }
 
 // Opened implements host.Machine.
 func (e *Endpoint) Opened(link host.Link) {
 	if p := e.links.Find(link); p != nil {
+		e.versions.Dialled(p.Relay().Key, nil)
 		e.links.Opened(p)
 	} else {
 		e.neighbours.Opened(link)
@@ -257,7 +258,9 @@ func (e *Endpoint) Opened(link host.Link) {
 func (e *Endpoint) Closed(link host.Link, err error) {
 	if p := e.links.Find(link); p != nil {
 		e.env.Log.Debug("lost a relay", "relay", p.Relay().Name, "error", err)
+		e.versions.Dialled(p.Relay().Key, err)
 		e.links.Fail(p)
+		e.reportStatus()
 	} else {
 		e.neighbours.Closed(link)
 	}
@@ -273,40 +276,11 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 		return
 	}
 	e.links.Heard(p)
+	e.outbox.Received(p, frame)
+	e.inbox.Received(p, frame)
 	switch f := frame.(type) {
-	case *wire.OldDeliver:
-		e.inbox.TakeLetter(p, f)
-	case *wire.Have:
-		e.inbox.TakeNotice(p, f)
-	case *wire.OldReceipts:
-		e.transmitter.TakeReceipts(p, f)
-	case *wire.Taken:
-		e.outbox.TakeTaken(f)
-	case *wire.OldDelivered:
-		if f.Opening != nil {
-			e.outbox.Recounts().TakeForgotten(f)
-		} else if !e.outbox.Recounts().TakeDelivered(f.Ack) {
-			e.transmitter.TakeDelivered(p, f.Ack)
-		}
-	case *wire.OldWant:
-		if !e.outbox.Recounts().TakeWant(p, f) {
-			e.transmitter.TakeWant(p, f)
-		}
 	case *wire.Chunks:
-		e.inbox.Blobs().Downloads().TakeChunks(p, f)
-	case *wire.OldClaimNotice:
-		e.inbox.Blobs().TakeNotice(p, f)
-	case *wire.Staged:
-		e.transmitter.Claims().Uploads().TakeStaged(p, f)
-	case *wire.OldClaimStatus:
-		if !e.outbox.Recounts().TakeClaimStatus(f) {
-			e.transmitter.Claims().TakeStatus(p, f)
-		}
-	case *wire.ClaimAck:
-		e.outbox.Recounts().TakeClaimAck(f)
-		e.transmitter.Claims().TakeAck(p, f)
-	case *wire.Refusal:
-		e.transmitter.TakeRefusal(f)
+		e.inbox.Files().Downloads().TakeChunks(p, f)
 	case *wire.FreshnessProofs:
 		e.fresh.TakeProofs(f)
 	case *wire.Roll:
@@ -315,18 +289,12 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 		e.links.Overload().TakeSlowDown(p, f)
 	case *wire.Welcome:
 		e.links.TakeWelcome(p, f)
-		e.history.TakeWelcome(p)
-		e.inbox.Survey()
-	case *wire.KeptStamp:
-		e.history.TakeKept(f.Stamp)
-	case *wire.DeviceStamps:
-		e.history.TakePredecessor(f)
-	case *wire.LastAcks:
-		e.inbox.TakeLastAcks(p, f)
-	case *wire.OldSenders:
-		e.inbox.TakeSenders(p, f)
-	case *wire.Earlier:
-		e.inbox.TakeEarlier(p, f)
+		e.inbox.TakeWelcome(p)
+		if p.Ready() {
+			e.legacy.Survey(p)
+		}
+	case *wire.LegacyAcks:
+		e.legacy.TakeAcks(p, f)
 	case *wire.Cards:
 		e.cards.TakeCards(p, f)
 	case *wire.Unknown:

@@ -33,10 +33,11 @@ const (
 
 // What became of a message in an unknown format.
 const (
-	Readable = report.Readable
-	Kept     = report.Kept
-	Dropped  = report.Dropped
-	Garbled  = report.Garbled
+	Readable   = report.Readable
+	Kept       = report.Kept
+	Dropped    = report.Dropped
+	Garbled    = report.Garbled
+	Incomplete = report.Incomplete
 )
 
 // Errors of calls other than Send.
@@ -45,6 +46,7 @@ var (
 	ErrUndelivered  = report.ErrUndelivered
 	ErrLeft         = report.ErrLeft
 	ErrVoidPosition = report.ErrVoidPosition
+	ErrBadCursor    = report.ErrBadCursor
 )
 
 // The kinds of event.

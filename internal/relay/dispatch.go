@@ -24,11 +24,12 @@ func (r *Relay) Received(link host.Link, frame wire.Frame) {
 	case c == nil:
 	case r.node.Keeper.Handle(link, frame):
 		if c.Peer() != nil {
-			r.deviceStamps.HandOn(c.Peer())
 			r.mesh.ReviewVersion(c.Peer())
 			r.adoptions.Share()
+			r.oldAcks.Offer()
 		}
 		r.noteAdoption(c)
+		r.ingress.FollowDevice(c)
 	case r.fromAnyone(c, frame), r.aboutBlobs(c, frame):
 	case c.Session() != nil:
 		c.Session().Receive(frame)
@@ -88,9 +89,9 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		if c.Role() == mesh.SeatedRelay {
 			r.owner.Serve(node.Origin{Entry: c.Link(), Ticket: f.Ticket}, f.Device, f.Frame)
 		}
-	case *wire.OldAcknowledge:
+	case *wire.Acknowledge:
 		if c.Role() == mesh.SeatedRelay {
-			r.replicator.TakeAck(c, f)
+			r.owner.TakeSpread(f)
 		}
 	case *wire.RollCall:
 		if c.Role() == mesh.SeatedRelay {
@@ -102,12 +103,16 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		r.replicator.AnswerManifest(c, f)
 	case *wire.Parcel:
 		r.replicator.TakeParcel(c, f)
+	case *wire.AnswerDigests:
+		r.replicator.Answers().TakeDigests(c, f)
+	case *wire.AnswersPage:
+		r.replicator.Answers().TakePage(c, f)
 	case *wire.RecordsOffered:
 		r.cards.TakeOffered(c, f)
-	case *wire.DeviceStamps:
-		r.deviceStamps.TakeHandedOn(c, f)
 	case *wire.OwnStamp:
 		r.stamps.Keep(c, f.Stamp)
+	case *wire.LegacyAcks:
+		r.oldAcks.TakePage(c, f)
 	case *wire.Adoptions:
 		r.adoptions.Take(c, f)
 	case *wire.Finished:
@@ -120,10 +125,14 @@ func (r *Relay) fromAnswerer(p *mesh.Peer, frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Return:
 		r.ingress.PassBack(p, f.Ticket, f.Frame)
+	case *wire.WantLegacyAcks:
+		r.oldAcks.HandOn(p, f)
 	case *wire.RollAnswer:
 		r.roll.TakeAnswer(p, f)
-	case *wire.OldWant:
-		r.replicator.PeerLacks(p, f.Segment)
+	case *wire.AnswersRequest:
+		r.replicator.Answers().Serve(p, f)
+	case *wire.AnswersCopied:
+		r.replicator.TakeCopied(p, f)
 	case *wire.Compared, *wire.Holdings:
 		r.replicator.Answered(p, frame)
 	}

@@ -111,14 +111,14 @@ func TestATinyQuotaDrainsAtThePaceOfItsRecipient(t *testing.T) {
 }
 
 // A device whose disk takes no writes drops letters without a word, so its relays take them to be
-// on their way. Those of a later segment filled the window, and nobody asked for them again.
+// on their way. Later ones filled the window, and nobody asked for them again.
 func TestMailGoesOnAsSoonAsItsRecipientsDiskWorksAgain(t *testing.T) {
 	for _, outage := range []time.Duration{5 * second, 30 * minute} {
 		n, from, to := sim.Script(t, sim.Config{Cells: 3})
 		lead := slices.IndexFunc(to.Home(), func(r *sim.Relay) bool { return r.Name == to.Status().Connected[0] })
 		for _, standby := range slices.Delete(to.Home(), lead, lead+1) {
 			standby.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
-				if _, notice := f.(*wire.Have); !notice { // as if its window had filled too
+				if _, notice := f.(*wire.Offer); !notice { // as if its window had filled too
 					l.Send(f)
 				}
 			}}).Layer
@@ -136,5 +136,33 @@ func TestMailGoesOnAsSoonAsItsRecipientsDiskWorksAgain(t *testing.T) {
 		n.Run(outage)
 		to.Disk.Failing = false
 		n.AwaitReceived(sim.Soon, n.Messages...)
+	}
+}
+
+// No phone answers a letter of a form that it does not know.
+func TestMailThatNobodyWillTakeLeavesItsMailboxWhenItsSenderIsRevoked(t *testing.T) {
+	const quota = 44_000
+	for _, restart := range []bool{false, true} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2, Limits: relay.Limits{MailboxBytes: quota}})
+		other, thief := sim.Bystander(n, from, to), sim.Steal(n, from)
+		for range 12 {
+			l := thief.Write(to, wire.Ref{}, make([]byte, wire.MaxPart)).Letter
+			l.Form = 5
+			thief.Say(thief.Sign(l))
+		}
+		n.Run(minute)
+		to.Kill()
+		texts := sim.SendSome(other, to, 50, 500)
+		sim.AwaitReason(n, wire.MailboxFull, texts...)
+		n.PublishCards(from.Revoke())
+		n.Run(sim.Soon)
+		for _, r := range to.Home() {
+			if restart {
+				r.Kill()
+				r.Start()
+			}
+		}
+		n.AwaitSaved(10*minute, texts...)
+		sim.AwaitReason(n, wire.MailboxFull, sim.SendSome(other, to, 50, 500)...)
 	}
 }

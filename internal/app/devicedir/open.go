@@ -59,7 +59,7 @@ func (f Folder) Open() (_ *Parts, err error) {
 	if files.vault, err = h.pinnedVault(); err != nil {
 		return nil, err
 	}
-	if files.mail, err = h.openMail(); err != nil {
+	if files.mail, err = h.openUpgraded(p.Identity); err != nil {
 		return nil, err
 	}
 	p.Vault, p.Files = files.vault, files
@@ -131,6 +131,9 @@ func (f *Files) Erase() error { return f.mail.Erase() }
 
 // Damage is what the store has found wrong with its files, and gone on from.
 func (f *Files) Damage() sqlitekv.Damage { return f.mail.Damage() }
+
+// HasRow reports whether the store still has a row, also if the row's file is away.
+func (f *Files) HasRow(key []byte) bool { return f.mail.HasRow(key) }
 
 // ForgetDamage starts that report afresh.
 func (f *Files) ForgetDamage() { f.mail.ForgetDamage() }

@@ -5,6 +5,7 @@ import (
 	"unicode/utf8"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // Body is a message's content in JSON: text if it is UTF-8, and otherwise base64.
@@ -33,12 +34,13 @@ func (b Body) Bytes() []byte {
 type Incoming struct {
 	Pos        uint64    `json:"pos"`
 	ID         string    `json:"id"`
+	Cursor     string    `json:"cursor"`
 	From       string    `json:"from"`
 	Sent       time.Time `json:"sent"`
 	Size       int       `json:"size"`
 	Expires    time.Time `json:"expires,omitzero"`
 	Late       bool      `json:"late,omitempty"`
-	Unreadable string    `json:"unreadable,omitempty"` // kept, dropped or garbled
+	Unreadable string    `json:"unreadable,omitempty"` // kept, dropped, garbled or incomplete
 	KeyChanged bool      `json:"key_changed,omitempty"`
 
 	Received    time.Time `json:"received,omitzero"`
@@ -51,7 +53,7 @@ type Incoming struct {
 
 // incoming leaves out a body that is larger than maxBody.
 func incoming(m device.Incoming, maxBody uint64) Incoming {
-	in := Incoming{Pos: m.Pos, ID: m.ID, From: m.From, Sent: m.Sent.UTC(), Size: len(m.Body), Expires: m.Expires.UTC(), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String()}
+	in := Incoming{Pos: m.Pos, ID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UTC(), Size: len(m.Body), Expires: m.Expires.UTC(), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String()}
 	in.Received, in.DisplayName, in.Content = m.Received.UTC(), m.DisplayName, content(m.From, m.Team, m.Order, m.ReplyTo, m.Location)
 	in.Attachments = attachments(m.Attachments)
 	if m.Team != "" {
@@ -121,6 +123,8 @@ type Status struct {
 	Version       uint64    `json:"version"`
 	Expires       time.Time `json:"expires"`
 	CanSend       bool      `json:"can_send"`
+	Mismatch      bool      `json:"mismatch,omitempty"` // the relays speak no version that it does
+	Protocol      int       `json:"protocol"`           // the newest version that the program speaks; releases before 3 leave it out
 	Cause         string    `json:"cause,omitempty"`
 	Cell          string    `json:"cell"`
 	Connected     []string  `json:"connected"`
@@ -174,7 +178,7 @@ func StatusOf(s device.Status) Status {
 		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,
 		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos,
 		Protection: s.Protection, RoomWanted: s.RoomWanted, Damage: Damage{s.Damage.At.UTC(), s.Damage.Inbox, s.Damage.Other},
-		Restored: s.Restored, Copied: s.Copied, Cause: s.Cause, Warning: device.Warning(s, time.Now()),
+		Restored: s.Restored, Copied: s.Copied, Cause: s.Cause, Warning: device.Warning(s, time.Now()), Protocol: wire.NewestProtocol, Mismatch: s.Mismatch,
 	}
 }
 

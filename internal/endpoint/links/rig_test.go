@@ -29,7 +29,7 @@ type rig struct {
 func start(t *testing.T) *rig {
 	r := &rig{Rig: envtest.New(t, 6)}
 	r.Set = New(r.Env, Hooks{
-		Card: func() *card.Card { return r.Card }, Revoked: func() bool { return r.revoked }, Stamp: func() *wire.Stamp { return nil },
+		Card: func() *card.Card { return r.Card }, Revoked: func() bool { return r.revoked }, Greeting: func(roster.Key) *wire.Greeting { return nil },
 		Opened: func(*Path, bool) {}, Ready: func(p *Path) { r.readied = append(r.readied, p) }, Lost: func([]*Path) {},
 		Demoted: func(*Path) {}, Detoured: func(string) {}, Tended: func() {}, Changed: func() { r.changes++ },
 	})
@@ -90,7 +90,7 @@ func (r *rig) welcome(p *Path, ready bool) {
 func (r *rig) last() *envtest.Link { return r.Dials[len(r.Dials)-1] }
 
 func (r *rig) guest(relay roster.Relay) *Path {
-	r.DialGuest(relay, 0)
+	r.DialGuest(relay, 0, 0)
 	r.Run(50 * milli)
 	return r.open(r.last())
 }

@@ -16,12 +16,10 @@ import (
 )
 
 // Format is the version of the store's layout.
-const Format = 1
+const Format = 2
 
 // The store's tables, each with what names a row.
 const (
-	StampTable        = 'A' // a start; see package stamp
-	LatestTable       = 'B' // name of a sender
 	ConversationTable = 'C' // id
 	DraftTable        = 'D' // id of a conversation
 	OldOrderTable     = 'E' // table and position of a message that has no Order
@@ -29,16 +27,13 @@ const (
 	RecipientTable    = 'G' // recipient, and position in the outbox
 	HistoryTable      = 'H' // one row
 	DeletedTable      = 'I' // position of a deleted message
-	ResumptionTable   = 'J' // name of a sender, and one row for all
 	VoidTable         = 'K' // the position that follows a void range
 	TimelineTable     = 'L' // conversation, and order downwards
 	CancelledTable    = 'M' // position
 	WantTable         = 'N' // name of a member, and id of a team whose newer list it holds
-	HoldTable         = 'O' // segment
 	PostTable         = 'P' // id
-	RetiredTable      = 'Q' // recipient, and a count
 	RankTable         = 'R' // rank downwards, and id of a conversation
-	SeenTable         = 'S' // hash of a sender's key and a message's id; see Trace
+	SeenTable         = 'S' // see package legacy
 	TeamTable         = 'T' // id
 	KeptTable         = 'U' // sender's name, and position of a message that waits for an upgrade
 	TimerTable        = 'V' // id of a conversation
@@ -48,25 +43,20 @@ const (
 	SentSumTable      = 'Z' // position of a message that was sent under a key
 	BlobTable         = 'a' // see package shelf
 	CopyTable         = 'b' // id of a sent message, or of its post
-	OutSegmentTable   = 'c' // recipient, and the letters before the segment
 	PageTable         = 'd' // place of a blob, and the page
-	EnclosureTable    = 'e' // position of a message with blobs that is not delivered
 	FetchTable        = 'f' // blob
 	GapTable          = 'g' // count
 	InboxTable        = 'i' // position
-	PassedTable       = 'j' // sender's key and run
 	CardTable         = 'k' // name
-	LetterTable       = 'l' // recipient and number
 	CountsTable       = 'm' // one row
 	NamedTable        = 'n' // hash of a sender's key and a blob that it has named; see Trace
 	OutboxTable       = 'o' // position
-	PendingTable      = 'p' // position of a message that is not delivered
-	PartTable         = 'q' // a message's first segment, its id and the part
-	InSegmentTable    = 'r' // segment
-	StreamTable       = 't' // recipient
-	UnfinishedTable   = 'u' // sender's key
+	PartTable         = 'q' // see package legacy
 	SurveyTable       = 'v' // name and key of a sender whose stranded mail was reported, and one row for a restore
 	LifeClockTable    = 'x' // one row
+
+	LegacyTables = 0xa0 // and those up to 0xa7; package legacy also lists the tables that earlier releases used
+	VersionTable = 0xa8
 )
 
 // PositionKey names a row of a table that is ordered by position.
@@ -174,7 +164,7 @@ type Message struct {
 
 	// In the outbox:
 	Post      proof.MessageID // zero unless it went to a team or a list
-	Salt      proof.Salt
+	Salt      [8]byte
 	Letter    proof.MessageID // by which its recipient reports it if it cannot be opened; zero if that is ID
 	Cancelled bool
 	Lost      bool // it is cancelled because damage has cost some of its letters
@@ -189,7 +179,7 @@ func (m *Message) Code(c *wire.Coder) {
 	c.Bytes(&m.Body)
 	if c.More() {
 		m.Fields.Code(c)
-		wire.Int(c, &m.Fate, label.Garbled)
+		wire.Int(c, &m.Fate, label.Incomplete)
 		c.Flags(&m.Unparsed, &m.Late, &m.Cancelled, &m.KeyChanged, &m.Lost)
 		c.Count(&m.ExpiresMs)
 	}
@@ -205,7 +195,7 @@ func (m *Message) Code(c *wire.Coder) {
 	if c.More() && m.Fields.Has(label.Post) {
 		c.Fixed(m.PostID[:])
 	}
-	salted := m.Salt != proof.Salt{}
+	salted := m.Salt != [8]byte{}
 	if c.More() {
 		c.Flags(&salted)
 	}

@@ -17,6 +17,9 @@ import (
 // MaxNumber is the most letters in one segment.
 const MaxNumber = 64
 
+// MostRuns is how many a header looks back on.
+const MostRuns = 64
+
 // A Segment is the id of one, which is a hash of its header.
 type Segment [16]byte
 
@@ -36,7 +39,6 @@ type Header struct {
 
 // Code lists the header as both ends stored it. A relay's row goes on with a signature, which nobody needs any more.
 func (h *Header) Code(c *wire.Coder) {
-	const mostRuns = 64
 	c.Name(&h.To)
 	c.Fixed(h.ToKey[:])
 	c.Fixed(h.Anchor[:])
@@ -45,7 +47,7 @@ func (h *Header) Code(c *wire.Coder) {
 	if h.PrevLast > 0 {
 		c.Fixed(h.Prev[:])
 		c.Flags(&h.PrevDone, &h.SameRun)
-		wire.List(c, &h.Runs, mostRuns, (*Run).Code)
+		wire.List(c, &h.Runs, MostRuns, (*Run).Code)
 		c.Require(len(h.Runs) > 0 || !h.SameRun)
 	}
 	c.Bytes(&h.Box)
@@ -119,10 +121,16 @@ func (p Place) ID() wire.ID {
 	return id
 }
 
-// SplitPlaceID undoes Place.ID, but for the segment's last byte.
-func SplitPlaceID(id wire.ID) (segmentStart []byte, number int) {
-	return id[:len(id)-1], int(id[len(id)-1])
+// SplitPlace splits the id of a place into its number, and the id that stands for its segment in a wire.LegacyAck.
+// It reports false for an id that is no place's.
+func SplitPlace(id wire.ID) (segment wire.ID, number int, ok bool) {
+	segment, number = id, int(id[len(id)-1])
+	segment[len(segment)-1] = 0
+	return segment, number, 1 <= number && number <= MaxNumber
 }
+
+// ID stands for the segment in a wire.LegacyAck.
+func (s Segment) ID() wire.ID { return Place{Segment: s}.ID() }
 
 // RunID stands for one key's run in a wire.LegacyAck.
 func RunID(sender roster.Key, run Run) wire.ID {

@@ -69,6 +69,9 @@ func (e *Envelope) content(from Sender) [sha256.Size]byte {
 // lastIndex keeps the date of any old letter far below that of all new mail.
 const lastIndex = 1 << 40
 
+// LastDate is the highest that a converted letter can have.
+const LastDate wire.Date = MaxNumber*lastIndex + MaxNumber
+
 // Wrap makes the converted letter, which is the same on every relay. Its id is a hash of the old content, so
 // two letters in one place are both kept. It names no letter before it, since a relay may lack that one's ref.
 // The recipient finds the order from the dates and the header.
@@ -96,8 +99,8 @@ func Unwrap(l *wire.Letter, from Sender) (*Envelope, bool) {
 	return e, bytes.Equal(wire.Marshal(nil, e.Wrap(from)), wire.Marshal(nil, l))
 }
 
-// SignedText is what the sender signed. It covers the header too, by the segment's id.
-func (e *Envelope) SignedText(from Sender) []byte {
+// signedText is what the sender signed. It covers the header too, by the segment's id.
+func (e *Envelope) signedText(from Sender) []byte {
 	content, segment := e.content(from), e.Place(from).Segment
 	text := binary.BigEndian.AppendUint16(append([]byte("driftwood/1 letter\x00"), content[:]...), uint16(e.Letter.Unconfirmed))
 	digest := sha256.Sum256(append(text, e.Letter.Link[:]...))
@@ -108,5 +111,5 @@ func (e *Envelope) SignedText(from Sender) []byte {
 func LetterSigned(key roster.Key, l *wire.Letter) bool {
 	from := Sender{l.From, key, l.FromKey}
 	e, exact := Unwrap(l, from)
-	return exact && curve.Verify(from.Key, e.SignedText(from), l.Sig[:])
+	return exact && curve.Verify(from.Key, e.signedText(from), l.Sig[:])
 }

@@ -62,7 +62,7 @@ type Answer struct {
 	From  string // the name that wrote the message
 	To    string // the name that answers
 	ToKey KeyID  // the key that signs
-	// Ref is whole in a refusal. In the other kinds only its ID is set, and the zero id answers nothing.
+	// Ref is whole in a refusal. In the other kinds only its ID is set, and one that IsMark answers nothing.
 	Ref    Ref
 	Serial Serial
 	Day    Day
@@ -74,13 +74,21 @@ func (a *Answer) Code(c *Coder) { a.CodeUnsigned(c); c.Fixed(a.Sig[:]) }
 // CodeUnsigned lists what the signature covers.
 func (a *Answer) CodeUnsigned(c *Coder) {
 	Int(c, &a.Kind, FileMissed)
-	c.Name(&a.From)
-	c.Name(&a.To)
-	c.Fixed(a.ToKey[:])
-	if a.Kind == Refused {
+	omits := c.omitted()
+	if omits == omitsNothing {
+		c.Name(&a.From)
+		c.Name(&a.To)
+		c.Fixed(a.ToKey[:])
+	} else if c.reading {
+		a.From, a.To, a.ToKey = c.about.route.From, c.about.route.To, c.about.route.ToKey
+	}
+	switch {
+	case a.Kind == Refused:
 		a.Ref.Code(c)
-	} else {
+	case omits != omitsLetter:
 		c.Fixed(a.Ref.ID[:])
+	case c.reading:
+		a.Ref.ID = c.about.id
 	}
 	a.Serial.Code(c)
 	a.Day.Code(c)

@@ -1,5 +1,7 @@
 package wire
 
+import "tideline.example/driftwood/roster"
+
 // A Claim asks a recipient's owners to keep a blob that one message names. Its id is a hash of the sender's key,
 // the message's id and the blob, and its ack is an Answer to that id. Package letter signs and checks it.
 type Claim struct {
@@ -39,16 +41,23 @@ type OfferClaim struct {
 func (f *OfferClaim) Code(c *Coder) {
 	f.Claim.Code(c)
 	c.Uint(&f.Nonce)
-	codeAck(c, &f.Ack)
+	codeOptional(c, &f.Ack)
 	c.Bytes(&f.Card)
 }
 
-// codeAck lists an answer that may be absent.
-func codeAck(c *Coder, ack **Answer) {
-	present := *ack != nil
-	c.Flags(&present)
-	optional(c, ack, present)
-}
+// LentBlobs is how many of one sender's blobs an owner takes at a time past a full quota.
+const LentBlobs = 16
+
+// A ClaimState is how far an owner has come with a claim.
+type ClaimState uint8
+
+const (
+	ClaimRefused ClaimState = iota
+	LacksBlob
+	LacksLetter
+	ClaimHeld
+	ClaimAcked // which only a relay is told, since a sender is shown the acks
+)
 
 // ClaimStatus is an owner's answer to a sender. For a claim that is held, the vouch is a receipt for the claim's ref.
 type ClaimStatus struct {
@@ -66,21 +75,66 @@ func (f *ClaimStatus) Code(c *Coder) {
 	c.Require(len(f.Vouch.Proof) <= len(Signature{}))
 }
 
-// ClaimNotice reminds a recipient of a claim whose message it has acknowledged.
+// ClaimNotice reminds a recipient of a claim. It does not give the claim's id: the recipient works that out, or a
+// liar could have it acknowledge any id.
 type ClaimNotice struct {
 	From    string
-	FromKey KeyID
+	Sender  roster.Key
 	Message ID
-	Claim   ID
 	Blob    Blob
-	Ack     *Answer // of the message, which a restored recipient may not know; nil for a converted claim
+	Ack     *Answer // of the message, which a restored recipient may not know; nil if the owner has none
 }
 
 func (f *ClaimNotice) Code(c *Coder) {
 	c.Name(&f.From)
-	c.Fixed(f.FromKey[:])
+	c.Fixed(f.Sender[:])
 	c.Fixed(f.Message[:])
-	c.Fixed(f.Claim[:])
 	f.Blob.Code(c)
-	codeAck(c, &f.Ack)
+	codeOptional(c, &f.Ack)
+}
+
+// ClaimManifest offers held claims to another owner, which fetches the blobs that it lacks on the same link.
+type ClaimManifest struct {
+	Round uint64
+	Items []HandedClaim
+	Cards [][]byte // of the keys that signed the claims and the acks
+}
+
+// A HandedClaim is one item of a ClaimManifest.
+type HandedClaim struct {
+	Claim Claim
+	Ack   *KeptAnswer // of its message, if the letter no longer waits
+}
+
+func (f *ClaimManifest) Code(c *Coder) {
+	c.Uint(&f.Round)
+	List(c, &f.Items, MaxBatch, func(item *HandedClaim, c *Coder) {
+		item.Claim.Code(c)
+		codeOptional(c, &item.Ack)
+	})
+	codeCards(c, &f.Cards)
+}
+
+// ClaimHoldings answers a ClaimManifest item for item, once what it describes is on disk.
+type ClaimHoldings struct {
+	Round     uint64
+	Version   uint64
+	LostStore bool // as in Holdings
+	Items     []ClaimHolding
+}
+
+// A ClaimHolding is one item of ClaimHoldings.
+type ClaimHolding struct {
+	State ClaimState
+	Acks  []KeptAnswer // if the state is ClaimAcked, those of the message and of the claim
+}
+
+func (f *ClaimHoldings) Code(c *Coder) {
+	c.Uint(&f.Round)
+	c.Uint(&f.Version)
+	c.Flags(&f.LostStore)
+	List(c, &f.Items, MaxBatch, func(item *ClaimHolding, c *Coder) {
+		Int(c, &item.State, ClaimAcked)
+		List(c, &item.Acks, 2, (*KeptAnswer).Code)
+	})
 }

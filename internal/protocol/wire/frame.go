@@ -12,14 +12,10 @@ import (
 
 // Caps on untrusted input.
 const (
-	MaxFrame       = 1 << 20        // a roster with its key records is the largest
-	MaxPart        = 4096           // bytes of a body in one letter
-	MaxSeq         = 64             // letters in one segment
-	MaxUnconfirmed = 4096           // letters that a sender may have unsaved ahead of one
-	MaxRuns        = 64             // runs of its sender that a header looks back on
-	MaxBatch       = 512            // items in one frame's list
-	maxName        = 64             // bytes in a name
-	maxSeal        = MaxPart + 1024 // a part with its label and tag, and room for both to grow
+	MaxFrame = 1 << 20 // a roster with its key records is the largest
+	MaxPart  = 4096    // bytes of a body in one letter
+	MaxBatch = 512     // items in one frame's list
+	maxName  = 64      // bytes in a name
 )
 
 // A Frame is a pointer to one of the types in the table below.
@@ -39,21 +35,10 @@ var frameTypes = [...]func() Frame{
 	10: blank[Lookup],
 	11: blank[Cards],
 	12: blank[Unknown],
-	13: blank[OldUpload],
-	14: blank[OldOffer],
-	15: blank[OldReceipts],
-	16: blank[OldWant],
-	17: blank[Refusal],
-	18: blank[OldDeliver],
-	19: blank[Have],
-	20: blank[OldAcknowledge],
 	21: blank[Forward],
 	22: blank[Return],
 	23: blank[Compare],
 	24: blank[Compared],
-	25: blank[Manifest],
-	26: blank[Holdings],
-	27: blank[Parcel],
 	28: blank[Finished],
 	29: blank[StatusRequest],
 	30: blank[Status],
@@ -61,14 +46,9 @@ var frameTypes = [...]func() Frame{
 	32: blank[Devices],
 	33: blank[Desk],
 	34: blank[Welcome],
-	35: blank[OldDelivered],
 	36: blank[Incarnation],
 	37: blank[OwnStamp],
 	38: blank[KeptStamp],
-	39: blank[DeviceStamps],
-	40: blank[AskEarlier],
-	41: blank[Earlier],
-	42: blank[LastAcks],
 	43: blank[RecordsRequest],
 	44: blank[Records],
 	45: blank[PastRoster],
@@ -82,20 +62,20 @@ var frameTypes = [...]func() Frame{
 	67: blank[MailboxesRequest],
 	68: blank[Mailboxes],
 	69: blank[Adoptions],
-	72: blank[OldOfferClaim],
-	73: blank[OldClaimStatus],
-	74: blank[ClaimAck],
-	75: blank[OldClaimNotice],
-	76: blank[ClaimManifest],
-	77: blank[ClaimHoldings],
 	78: blank[Stage],
 	79: blank[Staged],
 	80: blank[Unstage],
 	81: blank[Fetch],
 	82: blank[Chunks],
-	90: blank[KeptClaimAcks],
-	95: blank[OldSenders],
-	99: blank[Taken],
+	83: blank[Manifest],
+	84: blank[Holdings],
+	85: blank[Parcel],
+	86: blank[AnswerDigests],
+	87: blank[AnswersRequest],
+	88: blank[AnswersPage],
+	89: blank[AnswersCopied],
+	91: blank[ClaimManifest],
+	92: blank[ClaimHoldings],
 
 	100: blank[Upload],
 	101: blank[Receipts],
@@ -115,6 +95,7 @@ var frameTypes = [...]func() Frame{
 	115: blank[ClaimStatus],
 	116: blank[ClaimNotice],
 	117: blank[Postpone],
+	118: blank[Knock],
 
 	120: blank[LegacyAcks],
 	121: blank[WantLegacyAcks],
@@ -138,16 +119,16 @@ var typeBytes = func() map[reflect.Type]byte {
 }()
 
 // Append appends a frame, its length first.
-func Append(dst []byte, f Frame) []byte { return appendFrame(dst, noPrefix, f, false) }
+func Append(dst []byte, f Frame) []byte { return appendFrame(dst, noPrefix, f) }
 
-func appendFrame(dst []byte, p prefix, f Frame, short bool) []byte {
+func appendFrame(dst []byte, p prefix, f Frame) []byte {
 	// Most frames are short, so write for a one-byte length and shift if it is longer.
 	start := len(dst)
 	dst = append(dst, 0)
 	if p != noPrefix {
 		dst = append(dst, byte(p))
 	}
-	dst, _ = Coder{buf: append(dst, typeBytes[reflect.TypeOf(f)]), short: short}.run(f)
+	dst, _ = Coder{buf: append(dst, typeBytes[reflect.TypeOf(f)]), omits: p.omits()}.run(f)
 	size := len(dst) - start - 1
 	var length [binary.MaxVarintLen32]byte
 	n := binary.PutUvarint(length[:], uint64(size))
@@ -161,9 +142,9 @@ func appendFrame(dst []byte, p prefix, f Frame, short bool) []byte {
 
 // Decode reads what follows a frame's length. The frame shares memory with data. It is nil,
 // with no error, for a type that this version does not know.
-func Decode(data []byte) (Frame, error) { return decode(data, false, subject{}) }
+func Decode(data []byte) (Frame, error) { return decode(data, omitsNothing, subject{}) }
 
-func decode(data []byte, short bool, about subject) (Frame, error) {
+func decode(data []byte, omits omission, about subject) (Frame, error) {
 	if len(data) == 0 || data[0] == 0 || prefix(data[0]) >= firstPrefix {
 		return nil, ErrMalformed
 	}
@@ -171,7 +152,7 @@ func decode(data []byte, short bool, about subject) (Frame, error) {
 		return nil, nil
 	}
 	f := frameTypes[data[0]]()
-	if _, failed := (Coder{buf: data[1:], reading: true, short: short, about: about}).run(f); failed {
+	if _, failed := (Coder{buf: data[1:], reading: true, omits: omits, about: about}).run(f); failed {
 		return nil, ErrMalformed
 	}
 	return f, nil

@@ -3,8 +3,8 @@ package wire
 // A LegacyAck is what is left of an ack of release 2.1.0 or earlier. Nothing proves it, so it counts only
 // when two relays of one cell give the same. It keeps a restored or replaced phone from showing old mail again.
 type LegacyAck struct {
-	To      string
-	Subject ID // of a segment, a run or a claim; see package legacy
+	To      string // empty for a claim whose ack a relay of 2.0.0 kept, since that did not note the name
+	Subject ID     // of a segment, a run or a claim, or of a place whose turn this gives; see package legacy
 	ToKey   KeyID
 	From    string // set only for the last segments of a pair, which show a restored phone what it has lost
 	Count   uint64 // of the letters that were acknowledged; 1 for a claim
@@ -33,7 +33,7 @@ func (f *LegacyAcks) Code(c *Coder) {
 }
 
 // WantLegacyAcks asks for a page. An owner gets the acks of its cell's names. A restored phone gets its own last
-// ack of each sender's mail.
+// ack of each sender's mail. From an owner, one with no Next says that it needs no more of that edition.
 type WantLegacyAcks struct {
 	Edition uint64 // repeated in the answer
 	Next    []byte

@@ -7,9 +7,35 @@ import (
 	"time"
 )
 
+type (
+	// A KeyID tells apart the devices that have borne one name.
+	KeyID [8]byte
+	// A Tag is a MAC between one device and one relay. It has 96 bits, as in IPsec, and can
+	// only be guessed online.
+	Tag [12]byte
+	// A Signature is Ed25519's.
+	Signature [64]byte
+)
+
 // An ID names a message. It is a hash of the sender's key, the recipient's name, a salt and the label, so it
 // stays the same however often the message is sealed. Claims have ids too, under another prefix.
 type ID [16]byte
+
+// MarkOf is the id that a device acknowledges at each start. It names no message. The ack leaves a serial of that run with
+// the owners, so that a rollback shows even if no mail was lost.
+func MarkOf(start StartID) (id ID) {
+	copy(id[len(id)-len(start):], start[:])
+	return id
+}
+
+// IsMark reports whether an id is a start's.
+func (id ID) IsMark() bool { return id == MarkOf(StartID(id[len(id)-len(StartID{}):])) }
+
+// A ShortID is the start of an id.
+type ShortID [8]byte
+
+// Short is the start of the id.
+func (id ID) Short() ShortID { return ShortID(id[:]) }
 
 // A Date orders the letters from one name to another. It counts microseconds since 1970.
 type Date uint64
@@ -83,7 +109,7 @@ const (
 	Converted Form = iota // its seal holds a letter of release 2.1.0 or earlier, and its signature is that letter's
 	Boxed                 // sealed under the secret of its box
 
-	lastForm Form = 15
+	lastForm Form = 7
 )
 
 // A Route is who writes to whom: two names, and the keys that bore them when the letter was sealed.
@@ -115,13 +141,17 @@ type Letter struct {
 	Date  Date
 	ID    ID
 	After Ref // the last letter to that name that was undelivered when this one was sealed, or zero
-	Seal  []byte
-	Sig   Signature
+	// Follows, in a letter with no After, is the start of the last id that the same key has acknowledged to this sender, or
+	// zero. Relays ignore it. A recipient that does not know that id has lost mail.
+	Follows ShortID
+	Seal    []byte
+	Sig     Signature
 }
 
 // The bits of a letter's first byte, above its form.
 const (
-	againBit = 0x10 << iota
+	followsBit = 0x08 << iota
+	againBit
 	breakBit
 	afterBit
 )
@@ -137,18 +167,23 @@ func (l *Letter) CodeUnsigned(c *Coder) {
 
 // CodeHeader lists all that comes before the seal. Unknown bits are refused, since a relay must pass on exactly what was signed.
 func (l *Letter) CodeHeader(c *Coder) {
-	bits := uint8(l.Form&lastForm) | bitIf(againBit, l.Again) | bitIf(breakBit, l.Break) | bitIf(afterBit, !l.After.IsZero())
+	bits := uint8(l.Form&lastForm) | bitIf(againBit, l.Again) | bitIf(breakBit, l.Break) | bitIf(afterBit, !l.After.IsZero()) |
+		bitIf(followsBit, l.Follows != ShortID{})
 	Int(c, &bits, 0x7f)
 	if c.reading {
 		l.Form, l.Again, l.Break, l.After = Form(bits)&lastForm, bits&againBit != 0, bits&breakBit != 0, Ref{}
+		l.Follows = ShortID{}
 	}
-	l.Route.Code(c)
-	c.Fixed(l.Box[:])
+	c.routeAndBox(l)
 	l.Date.Code(c)
 	c.Fixed(l.ID[:])
 	if bits&afterBit != 0 {
 		l.After.Code(c)
 		c.Require(!l.After.IsZero())
+	}
+	if bits&followsBit != 0 {
+		c.Fixed(l.Follows[:])
+		c.Require(l.Follows != ShortID{})
 	}
 }
 

@@ -25,7 +25,16 @@ type Acknowledge struct {
 	Tags   Tags // the owner that the recipient tells needs none
 }
 
-func (f *Acknowledge) Code(c *Coder) { f.Answer.Code(c); f.Date.Code(c); f.Tags.code(c) }
+func (f *Acknowledge) Code(c *Coder) {
+	dated := c.omits == omitsLetter
+	f.Answer.Code(c)
+	if !dated {
+		f.Date.Code(c)
+	} else if c.reading {
+		f.Date = c.about.date
+	}
+	f.Tags.code(c)
+}
 
 // Postpone tells an owner that the recipient has these letters, and cannot take them yet. The owner takes them out of
 // its window, pushes neither them nor what follows them until they are answered or wanted, and goes on sending notices.
@@ -55,12 +64,20 @@ func (g *Greeting) Code(c *Coder) {
 type Shown struct {
 	Answers []Answer
 	Cleared []Leap // those of the Greeting from inside which the owner has no answer
+	// Replaces, in answer to a Greeting, says that the owner has a record of another key under the name, or an answer by one.
+	Replaces bool
 }
 
 func (f *Shown) Code(c *Coder) {
 	List(c, &f.Answers, MaxRefs, (*Answer).Code)
 	List(c, &f.Cleared, MaxLeaps, (*Leap).Code)
+	c.Flags(&f.Replaces)
 }
+
+// Knock asks whether a link is alive, when another start under the same key has one too. The device sends it straight back.
+type Knock struct{ Nonce uint64 }
+
+func (f *Knock) Code(c *Coder) { c.Uint(&f.Nonce) }
 
 // Twin tells a device that another start under its key has a link to this owner, and that both links answer.
 type Twin struct{ Start StartID }
@@ -77,6 +94,9 @@ type Senders struct {
 	After    string
 	Items    []Sender
 }
+
+// MaxSenders is the most items in one Senders.
+const MaxSenders = 32
 
 // A Sender is one item of Senders.
 type Sender struct {

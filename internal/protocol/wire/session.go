@@ -29,33 +29,28 @@ func (f *Roster) Code(c *Coder) { c.Bytes(&f.Data) }
 
 // Hello shows a device's card to a relay. Later, an empty one asks whether the relay is there.
 type Hello struct {
-	Card  []byte
-	Stamp *Stamp // for a home relay, which shows what it keeps against it before its Welcome
-
+	Card     []byte
 	Greeting *Greeting // for a home relay
 }
 
-func (f *Hello) Code(c *Coder) {
-	c.Bytes(&f.Card)
-	stamped, greets := f.Stamp != nil, f.Greeting != nil
-	c.Flags(&stamped, &greets)
-	if stamped && c.reading {
-		f.Stamp = new(Stamp)
-	}
-	if stamped {
-		f.Stamp.Code(c)
-	}
-	optional(c, &f.Greeting, greets)
-}
+func (f *Hello) Code(c *Coder) { c.Bytes(&f.Card); codeOptional(c, &f.Greeting) }
 
 // Welcome answers a Hello, and comes again when the relay becomes ready.
 type Welcome struct {
 	Ready   bool      // the relay has caught up, and serves mailboxes
 	Refused Reason    // why the card is not good, if it is not
-	Clock   time.Time // to the second, and only for telling a user that a clock is wrong
+	Clock   time.Time // to the millisecond, since it dates letters
 }
 
-func (f *Welcome) Code(c *Coder) { c.Flags(&f.Ready); f.Refused.code(c); c.Time(&f.Clock) }
+func (f *Welcome) Code(c *Coder) {
+	c.Flags(&f.Ready)
+	f.Refused.code(c)
+	millis := max(f.Clock.UnixMilli(), 0)
+	Int(c, &millis, MaxDate.Time().UnixMilli())
+	if c.reading && millis > 0 {
+		f.Clock = time.UnixMilli(millis).UTC()
+	}
+}
 
 // Prefer asks a relay for the device's mail. Rank 0 pushes at once. Ranks 1 and 2 step in for
 // mail that stays unacknowledged for that many times RetryTimeout. Each also pushes a copy of
@@ -171,7 +166,5 @@ type Unknown struct {
 
 func (f *Unknown) Code(c *Coder) {
 	c.Name(&f.Name)
-	if c.reading && c.More() || f.Unadopted {
-		c.Flags(&f.Unadopted)
-	}
+	c.Flags(&f.Unadopted)
 }

@@ -21,9 +21,11 @@ func TestMailSavedOnNewDisksIsMissedUntilTheyAreMerged(t *testing.T) {
 	for _, s := range c.seats {
 		s.awaitStatus("has the old mail, and misses the new", func(status *wire.Status) bool { return status.Queued == 3 && !status.LostStore.IsZero() })
 	}
-	c.restartAll(func(s *seat) { s.merge(s.path("new")) })
-	for _, s := range c.seats {
-		s.awaitWhole(5)
+	for range 2 { // a repeat must not bring back the loss that the new disk had noted
+		c.restartAll(func(s *seat) { s.merge(s.path("new")) })
+		for _, s := range c.seats {
+			s.awaitWhole(5)
+		}
 	}
 }
 
@@ -91,4 +93,19 @@ func TestOnlyTheRelaysOwnStoresAreMerged(t *testing.T) {
 	}
 	s.start(nil)
 	s.awaitOwnLetters(3)
+}
+
+func TestAMergeNamesAFolderOfAttachmentsThatItHasTaken(t *testing.T) {
+	t.Parallel()
+	c, s := savedAlone(t)
+	c.restartAll(func(each *seat) {
+		if each != s {
+			return
+		}
+		writeBlob(t, s.path("volume"), "photo")
+		outcomes, err := Merge(t.Context(), s.config, []string{s.path("volume")}, false)
+		if err != nil || len(outcomes) != 1 || outcomes[0].Store != s.path("volume") {
+			t.Errorf("merged: %+v, %v", outcomes, err)
+		}
+	})
 }

@@ -1,7 +1,9 @@
 package mailbox
 
 import (
+	"bytes"
 	"math"
+	"slices"
 
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -39,6 +41,26 @@ func (s *Store) Within(to Address, leap wire.Leap) (found *wire.Answer) {
 	return found
 }
 
+// HasAnswers reports whether any of a device's answers is kept.
+func (s *Store) HasAnswers(to Address) bool {
+	book := s.ledger(to.Name)
+	return book != nil && s.newestSerial(book, to.Key) > 0
+}
+
+// HasAnswersOfOthers reports whether another key has answered under a device's name.
+func (s *Store) HasAnswersOfOthers(to Address) (found bool) {
+	own := serialRows(hashName(to.Name), to.Key)
+	name := own[:len(own)-len(to.Key)]
+	// The rows of other keys lie before the device's own, or behind them.
+	for _, from := range [][]byte{name, append(slices.Clone(own), bytes.Repeat([]byte{0xff}, 9)...)} {
+		s.node.Store.Scan(name, from, func(key, _ []byte) bool {
+			found = found || !bytes.HasPrefix(key, own)
+			return false
+		})
+	}
+	return found
+}
+
 // newestSerial is 0 for a key that has given no answer. It reads the disk once for each key.
 func (s *Store) newestSerial(book *ledger, key wire.KeyID) wire.Serial {
 	serial, known := book.newest[key]
@@ -71,14 +93,36 @@ func (s *Store) forgetSerial(book *ledger, a *wire.Answer) {
 	}
 }
 
-// EachAnswerOf visits all that is kept of a name's answers, under any of its keys, and then calls done. It takes
-// several turns of the loop if there are many.
-func (s *Store) EachAnswerOf(name string, visit func(*Kept), done func()) {
-	var prefixes [][]byte
-	if book := s.ledger(name); book != nil {
-		for _, day := range s.days {
-			prefixes = append(prefixes, answerRows(day, book.hash))
+// EachAnswerWithin visits a device's answers among some serials, and then calls done. It takes several turns of
+// the loop if there are many.
+func (s *Store) EachAnswerWithin(to Address, leap wire.Leap, visit func(*wire.Answer), done func()) {
+	// Only the days of the stretches in the leap need be read, and that of the stretch before, in which the first may begin.
+	name := hashName(to.Name)
+	first, last, bounded := wire.Day(math.MaxUint16), wire.Day(0), false
+	s.node.Store.Scan(serialRows(name, to.Key), serialKey(name, to.Key, leap.Last), func(_, value []byte) bool {
+		var a wire.Answer
+		record.Read(value, &a)
+		first, bounded = min(first, a.Day), a.Serial < leap.First
+		if !bounded {
+			last = max(last, a.Day)
 		}
+		return !bounded
+	})
+	days := slices.DeleteFunc(slices.Clone(s.days), func(day wire.Day) bool {
+		return day != Pinned && (day > last || (bounded && day < first))
+	})
+	s.eachAnswerOf(to.Name, days, func(k *Kept) {
+		if k.Answer.ToKey == to.Key && leap.Has(k.Answer.Serial) {
+			visit(&k.Answer)
+		}
+	}, done)
+}
+
+// eachAnswerOf visits a name's answers under some days, by any of its keys.
+func (s *Store) eachAnswerOf(name string, days []wire.Day, visit func(*Kept), done func()) {
+	var prefixes [][]byte
+	for _, day := range days {
+		prefixes = append(prefixes, answerRows(day, hashName(name)))
 	}
 	s.walk(prefixes, func(key, value []byte) { visit(new(readAnswer(name, key, value))) }, done)
 }

@@ -1,38 +1,26 @@
 package node
 
 // StoreFormat is the version of the store's layout.
-const StoreFormat = 1
+const StoreFormat = 2
 
 // The store's tables. Each comment gives the part that owns the table, and what names a row.
 const (
-	AsideTable       = 'a' // mailstore: key id and name of a mailbox
-	AdoptionTable    = 'A' // adoption: Device
-	StartTable       = 'B' // stamps: one of this store's starts
-	ArrivalTable     = 'F' // cards: name; the roster under which its first record came
-	TagTable         = 'I' // mesh: key of another relay
-	LossTable        = 'L' // stamps: its one row says since when the store is lost
-	MendedTable      = 'M' // replicate: cell and version of a removal after which the cell settled
-	NetworkTable     = 'N' // stamps: its one row is the network's fingerprint
-	PeerStampTable   = 'P' // stamps: key of another relay
-	ClaimTable       = 'b' // claims: claim
-	FormerAckTable   = 'm' // claims: the starts of a sender's key and of a claim; only 2.0.0 wrote it
-	ClaimAckTable    = 'n' // claims: recipient's name, and claim
-	KeptAckTable     = 'e' // mailstore: segment that has been trimmed
-	NamedAckTable    = 'E' // mailstore: recipient's name, and such a segment
-	AckWordTable     = 'w' // mailstore: segment that others have trimmed, and the key of one that has said so
-	AckOrderTable    = 'o' // keptacks: account, serial, and the key of a row in those four tables
-	StageTable       = 't' // blobstore: sender's key, and blob
-	SegmentTable     = 'c' // mailstore: segment
-	DeviceStampTable = 'd' // devicestamps: name
-	FinishedTable    = 'f' // replicate: key of a removed relay that has said that it is settled
-	HeaderTable      = 'h' // mailstore: hash of the stream, index and segment
-	CardTable        = 'k' // cards: name, and hash of the record
-	FillingTable     = 'K' // cards: its one row says whether the records are complete
-	RosterTable      = 'R' // cards: version and hash of a roster that first listed an enroller
-	LetterTable      = 'l' // mailstore: as for a header, and number
-	SenderTable      = 's' // mailstore: key and name
-	SightingTable    = 'v' // ingress: Device
-	TrustedAckTable  = 'z' // mailstore: segment whose ack came after its recipient lost the name
+	AsideTable     = 'a' // mailbox: key id and name of a mailbox
+	AdoptionTable  = 'A' // adoption: Device
+	StartTable     = 'B' // stamps: one of this store's starts
+	ArrivalTable   = 'F' // cards: name; the roster under which its first record came
+	TagTable       = 'I' // mesh: key of another relay
+	LossTable      = 'L' // stamps: its one row says since when the store is lost
+	MendedTable    = 'M' // replicate: cell and version of a removal after which the cell settled
+	NetworkTable   = 'N' // stamps: its one row is the network's fingerprint
+	PeerStampTable = 'P' // stamps: key of another relay
+	StageTable     = 't' // blobstore: sender's key, and blob
+	FinishedTable  = 'f' // replicate: key of a removed relay that has said that it is settled
+	CardTable      = 'k' // cards: name, and hash of the record
+	FillingTable   = 'K' // cards: its one row says whether the records are complete
+	RosterTable    = 'R' // cards: version and hash of a roster that first listed an enroller
+	SenderTable    = 's' // mailbox: key and name
+	SightingTable  = 'v' // ingress: Device
 )
 
 // The tables of package mailbox, whose rows.go gives their keys. It also has AsideTable and SenderTable.
@@ -42,4 +30,14 @@ const (
 	AnswerTable     = 0x82
 	SerialTable     = 0x83
 	LedgerTable     = 0x84
+	MergedTable     = 0x85 // its one row says that another store has been merged into this one
 )
+
+// The tables of package legacy.
+const (
+	LegacyAckTable  = 0xa0 // recipient's name, subject, key id and sender's name
+	LegacyPeerTable = 0xa1 // key of another relay, and one row for this one
+)
+
+// ClaimTable is package claims'. A row is named by the claim's ref.
+const ClaimTable = 0x90

@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
 	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/relay/legacy"
 	"tideline.example/driftwood/internal/relay/merge"
 	"tideline.example/driftwood/internal/relay/stamps"
 )
@@ -35,13 +36,13 @@ func (f *Folder) mergeStore(ctx context.Context, into, from string, trusted bool
 	options.ReadOnly, options.TrustLog = true, trusted && condition != pebblekv.LacksLog
 	source, err := pebblekv.Open(from, options)
 	if errors.Is(err, kv.ErrDamaged) {
-		return m, fmt.Errorf("%s cannot be read: %w: %v", from, errUnreadable, err)
+		return m, fmt.Errorf("%s cannot be read: %w: %w", from, errUnreadable, err)
 	} else if err != nil {
 		return m, fmt.Errorf("%s: %w", from, err)
 	}
 	m.Whole, err = f.copyRows(ctx, into, source)
 	if err != nil && source.Damage() != nil {
-		return m, fmt.Errorf("%s cannot be read to its end: %w: %v", from, errUnreadable, err)
+		return m, fmt.Errorf("%s cannot be read to its end: %w: %w", from, errUnreadable, err)
 	} else if err != nil {
 		return m, fmt.Errorf("merging %s: %w", from, err)
 	}
@@ -68,7 +69,11 @@ func (f *Folder) copyRows(ctx context.Context, into string, source kv.Backend) (
 			err = errors.New("it is another relay's store: move it away")
 			return
 		}
-		job, err = merge.New(merge.Disk{Store: ours}, merge.Disk{Store: theirs}, f.Stamp.Last())
+		if legacy.Wrote(theirs) {
+			job, err = legacy.Convert(ours, theirs, f.Stamp.Last())
+		} else {
+			job, err = merge.New(merge.Disk{Store: ours}, merge.Disk{Store: theirs}, f.Stamp.Last())
+		}
 	})
 	for done := false; !done && err == nil; {
 		loop.Do(func() { done = job.Step() })

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // A Message is one send, and what the users at both ends have seen of it.
@@ -27,7 +28,7 @@ type Message struct {
 
 	handed  bool
 	after   *Message // the one before it from the same device to the same name
-	Letters []*letter
+	Letters []*Letter
 
 	sentAt, receivedAt time.Duration
 	sentUnder          uint64   // the version that its sender held
@@ -94,7 +95,7 @@ func (d *Device) notify(e endpoint.Event) {
 		d.sawRoster()
 	case endpoint.GapFound:
 		d.Net.Logf("%s reports a gap from %s", d, e.Gap.From)
-		if !d.Restored && !(e.Gap.Unsure && d.mayLackMailFrom(e.Gap.From)) {
+		if !d.Restored && !(e.Gap.Unsure && (d.mayLackMailFrom(e.Gap.From) || d.Net.robbed(e.Gap.From))) {
 			d.Net.Failf("%s reports a gap from %s, and was never restored", d, e.Gap.From)
 		}
 	}
@@ -117,9 +118,9 @@ func (d *Device) sawRoster() {
 // reread compares what a device has on starting with what its user saw before.
 func (d *Device) reread() {
 	inbox, outbox := d.Endpoint.Inbox(0, math.MaxInt), d.Endpoint.Outbox(0, len(d.outbox))
-	inbox = slices.DeleteFunc(inbox, d.Net.garbledByThief)
+	inbox = slices.DeleteFunc(inbox, d.Net.byThief)
 	if len(inbox) < len(d.Inbox) || len(outbox) < len(d.outbox) {
-		d.Net.Failf("rule 12: %s showed %d messages in and %d out, and now has %d and %d", d, len(d.Inbox), len(d.outbox), len(inbox), len(outbox))
+		d.Net.Failf("P2: %s showed %d messages in and %d out, and now has %d and %d", d, len(d.Inbox), len(d.outbox), len(inbox), len(outbox))
 	}
 	for i, in := range inbox {
 		if i >= len(d.Inbox) {
@@ -144,9 +145,9 @@ func (d *Device) read(in endpoint.Incoming) {
 	if len(d.Places) > 0 {
 		last = d.Places[len(d.Places)-1]
 	}
-	maySkip := d.Restored || n.namesakes(d) > 1 || d.onlyGarbledBetween(last, in.Pos)
+	maySkip := d.Restored || n.namesakes(d) > 1 || d.onlyThiefsBetween(last, in.Pos)
 	switch {
-	case n.garbledByThief(in):
+	case n.byThief(in):
 		return
 	case m == nil || !bytes.Equal(in.Body, m.Body()) || in.From != m.From.Identity.Name || m.To != d.Identity.Name:
 		n.Failf("P2: %s received %d bytes from %s that were never sent to it (%v)", d, len(in.Body), in.From, m)
@@ -156,8 +157,8 @@ func (d *Device) read(in endpoint.Incoming) {
 		n.Failf("P2: %s received %s twice", d, m)
 	}
 	for _, earlier := range d.Inbox {
-		// A replacement can't tell what a restored sender had given to the device before it.
-		if late := m.Begun() && m.From.Restored && n.replaced(d) || d.fillsUnprovenGap(m, in); earlier.follows(m) && !late {
+		// A replacement can't always tell what a restored sender had given to the device before it.
+		if repeat := m.Begun() && m.From.Restored && n.replaced(d); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}
@@ -183,31 +184,35 @@ func (d *Device) read(in endpoint.Incoming) {
 	d.Inbox, d.Places, m.Received = append(d.Inbox, m), append(d.Places, in.Pos), true
 }
 
-// garbledByThief reports whether an entry of an inbox is unreadable, and may be a thief's.
-func (n *Network) garbledByThief(in endpoint.Incoming) bool {
-	return in.Unreadable != endpoint.Readable &&
-		slices.ContainsFunc(n.Devices, func(d *Device) bool { return d.stolen && d.Identity.Name == in.From })
+// byThief reports whether an entry of an inbox is unreadable or has a thief's text, and may be a thief's.
+func (n *Network) byThief(in endpoint.Incoming) bool {
+	return (in.Unreadable != endpoint.Readable || string(in.Body) == thiefsText) && n.robbed(in.From)
 }
 
-func (d *Device) hasGarbledMail() bool {
+// robbed reports whether a thief has had one of a name's keys.
+func (n *Network) robbed(name string) bool {
+	return slices.ContainsFunc(n.Devices, func(d *Device) bool { return d.stolen && d.Identity.Name == name })
+}
+
+func (d *Device) hasThiefsMail() bool {
 	return slices.ContainsFunc(d.Net.Devices, func(d *Device) bool { return d.stolen }) &&
-		slices.ContainsFunc(d.Endpoint.Inbox(0, math.MaxInt), d.Net.garbledByThief)
+		slices.ContainsFunc(d.Endpoint.Inbox(0, math.MaxInt), d.Net.byThief)
 }
 
-// onlyGarbledBetween reports whether a thief's garbled mail fills every place between two.
-func (d *Device) onlyGarbledBetween(last, next uint64) bool {
+// onlyThiefsBetween reports whether a thief's mail fills every place between two.
+func (d *Device) onlyThiefsBetween(last, next uint64) bool {
 	if next <= last+1 {
 		return false
 	}
 	between := slices.DeleteFunc(d.Endpoint.Inbox(last, math.MaxInt), func(in endpoint.Incoming) bool {
-		return in.Pos >= next || !d.Net.garbledByThief(in)
+		return in.Pos >= next || !d.Net.byThief(in)
 	})
 	return uint64(len(between)) == next-last-1
 }
 
 // diedUnseen reports whether a phone stored and acknowledged the message, and was destroyed before it told its user.
 func (m *Message) diedUnseen() bool {
-	return m.Delivered && slices.ContainsFunc(m.Letters, func(l *letter) bool { return l.acknowledged() && l.Segment.To.Destroyed })
+	return m.Delivered && slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.acknowledged() && l.To.Destroyed })
 }
 
 // checkSkipped allows a message to be missing only if the recipient had it, or had begun to take
@@ -216,11 +221,18 @@ func (d *Device) checkSkipped(missing, next *Message) {
 	n := d.Net
 	switch {
 	case n.replaced(d) && (missing.Received || missing.lostToRestore() || missing.diedUnseen()):
-	case !d.Restored || !missing.Begun():
+	case !(d.Restored && missing.Begun()) && !n.mayHaveLostBody(missing):
 		n.Failf("P2: %s received %s without %s", d, next, missing)
 	case !slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == next.From.Identity.Name }):
-		n.Failf("rule 13: %s skipped %s and reports no gap", d, missing)
+		n.Failf("P2: %s skipped %s and reports no gap", d, missing)
 	}
+}
+
+// mayHaveLostBody reports whether a disaster can have taken a large body that its sender no longer has. Its letter
+// must then be passed over, or it would hold up that name's mail for good.
+func (n *Network) mayHaveLostBody(m *Message) bool {
+	kept := !m.From.Destroyed && !m.From.Revoked && slices.Contains(m.From.outbox, m)
+	return m.Size > wire.MaxPart && n.mayBeLost(m) && !kept
 }
 
 // replaced reports whether another device bore the name before d.
@@ -234,7 +246,7 @@ func (m *Message) follows(other *Message) bool {
 }
 
 func (m *Message) Begun() bool {
-	return m.Received || slices.ContainsFunc(m.Letters, (*letter).acknowledged)
+	return m.Received || slices.ContainsFunc(m.Letters, (*Letter).acknowledged)
 }
 
 // automatic stands for a report that a device writes by itself. No promise is checked for it.
@@ -267,11 +279,9 @@ func (d *Device) vouched(m *Message, relays []string) {
 		d.Net.Logf("%s is seen saved by %v", m, relays)
 		m.Saved, m.savedIn = true, d.Net.keepingFor(m.To)
 		if !d.Endpoint.Searched() {
-			d.Net.Failf("rule 7: %s is called saved before its sender has searched for a newer roster", m)
+			d.Net.Failf("P2: %s is called saved before its sender has searched for a newer roster", m)
 		}
-		if !d.Net.checkSavedWithBlobs(m, relays) {
-			d.Net.checkSaved(m, relays)
-		}
+		d.Net.checkSaved(m, relays)
 		d.meetDoom()
 	}
 }
@@ -298,7 +308,7 @@ func (d *Device) progressed(m *Message, out endpoint.Outgoing) {
 		n.Logf("%s is seen delivered", m)
 		m.Saved, m.Delivered = true, true
 	case out.State == endpoint.Saved && !m.Saved && !m.Begun():
-		n.Failf("rule 7: %s is called saved on nobody's word", m)
+		n.Failf("P2: %s is called saved on nobody's word", m)
 	}
 	d.meetDoom()
 }

@@ -10,14 +10,15 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A sly relay forges nothing. It keeps some kinds of frame from some peers, and repeats, at any
-// later time, what it said or kept back. It also has every letter that was ever uploaded, as it
-// could from liars in the senders' cells.
+// A sly relay forges no signature. It keeps some kinds of frame from some peers, and repeats, at any
+// later time, what it said or kept back. It also has every letter and ack that was ever sent, as it
+// could from liars in other cells, and the keys of every phone that has been replaced.
 type sly struct {
 	Meddler
 	*storm
-	muted map[audience]bool
-	said  map[roster.Key][][]byte
+	muted      map[audience]bool
+	said       map[roster.Key][][]byte
+	accomplice accomplice
 }
 
 type audience struct {
@@ -28,7 +29,8 @@ type audience struct {
 func (s *storm) turnSly(r *Relay) {
 	s.Logf("%s turns sly", r)
 	a := &sly{storm: s, muted: make(map[audience]bool), said: make(map[roster.Key][][]byte)}
-	a.Speak = a.censor
+	a.accomplice = accomplice{relay: r, asked: make(map[uint64]question)}
+	a.Speak, a.Hear = a.censor, a.accomplice.hear
 	r.Kill()
 	r.Modes, r.Layer = []string{}, func(h host.Host, start func(host.Host) host.Machine) host.Machine {
 		h.After(0, a.pester)
@@ -47,6 +49,9 @@ func (a *sly) censor(l host.Link, f wire.Frame) {
 		inner = f.Frame
 	case *wire.Return:
 		inner = f.Frame
+	}
+	if reply, ok := inner.(*wire.Reply); ok {
+		a.accomplice.addStolenAcks(reply)
 	}
 	to := audience{l.Peer(), reflect.TypeOf(inner)}
 	if _, decided := a.muted[to]; !decided || a.OneIn(32) {
@@ -77,27 +82,49 @@ func (a *sly) pester() {
 	}
 }
 
-// handIn offers some letters of any segment: to a relay, or to its recipient.
+// handIn offers a run of any pair's letters, or of their acks: to a relay, or to a device.
 func (a *sly) handIn(l host.Link) {
-	m := pick(a.storm, a.Messages)
-	if m == nil || len(m.Letters) == 0 {
+	first := pick(a.storm, a.Messages)
+	if first == nil {
 		return
 	}
-	first := pick(a.storm, m.Letters)
-	c, seq := first.Segment, pick(a.storm, []int{1, first.Seq})
-	packet := wire.Packet{Opening: wire.Opening{Header: c.Header, Card: m.From.Card.Bytes()}, Ack: wire.Ack{Segment: c.ID}}
-	for ; seq <= wire.MaxSeq && c.Letters[seq] != nil && !a.OneIn(8); seq++ {
-		packet.Letters = append(packet.Letters, c.Letters[seq].Sent)
-	}
-	if a.ByKey[l.Peer()] != nil {
-		l.Send(&wire.Parcel{Packets: []wire.Packet{packet}})
-		return
-	}
-	for _, letter := range packet.Letters {
-		deliver := wire.DeliveryOf(c.ID, &letter)
-		if letter.Seq == 1 {
-			deliver.Opening, deliver.Behind = &packet.Opening, a.OneIn(2)
+	var letters []*Letter
+	for _, m := range a.Messages[first.Number:] {
+		if m.From == first.From && m.To == first.To && len(m.Letters) > 0 {
+			letters = append(letters, pick(a.storm, m.Letters))
+			if a.OneIn(8) {
+				break
+			}
 		}
-		l.Send(deliver)
 	}
+	toRelay, acks := a.ByKey[l.Peer()] != nil, a.OneIn(3)
+	for _, letter := range letters {
+		switch ack := letter.Ack(); {
+		case acks && ack != nil:
+			l.Send(a.showAck(pick(a.storm, ack.Sent), letter, l.Peer()))
+		case toRelay:
+			l.Send(a.parcelOf(letter))
+		default:
+			l.Send(&wire.Deliver{Letter: letter.Sent, Card: letter.Message.From.Card.Bytes(), Behind: a.OneIn(8)})
+		}
+	}
+}
+
+func (a *sly) showAck(ack wire.Answer, of *Letter, to roster.Key) wire.Frame {
+	switch {
+	case a.ByKey[to] != nil:
+		return &wire.Acknowledge{Answer: ack, Date: of.Ref.Date}
+	case to == of.To.Key:
+		return &wire.Shown{Answers: []wire.Answer{ack}}
+	}
+	return &wire.Delivered{Answer: ack}
+}
+
+// parcelOf hands on a letter with the ack that it follows, and says that this counts.
+func (a *sly) parcelOf(l *Letter) *wire.Parcel {
+	item := wire.HandedLetter{Letter: l.Sent}
+	if ack := a.ackOf(l.Sent.After.ID, l.Sent.ToKey); ack != nil {
+		item.Before = &wire.KeptAnswer{Answer: ack.Sent[0], Counts: true}
+	}
+	return &wire.Parcel{Letters: []wire.HandedLetter{item}, Cards: [][]byte{l.Message.From.Card.Bytes(), l.To.Card.Bytes()}}
 }

@@ -1,0 +1,229 @@
+package inbox
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A sender that was restored or replaced cannot name the letters that its lost store sealed. So its letter waits until
+// the owners list none with an earlier date. Every saved letter is on two owners, so one liar cannot hide it.
+//
+// Nobody may block the sender with this. The wait ends once the earlier mail has made no progress for timers.LongestHold,
+// and what is stuck is then passed over. It is still taken if it ever can be, and is marked late.
+
+// A listing is an owner's first few letters from a name, apart from those that the question named.
+type listing struct {
+	refs   []wire.Ref
+	before wire.Date
+	at     time.Duration // when it came
+	wanted time.Duration // when its letters were asked for, or zero
+	lacked int           // how many of them were missing at the last look
+	retry  retry
+}
+
+// hasEarlier reports whether a letter still waits for earlier mail, which it asks for.
+func (in *Inbox) hasEarlier(q *queue, h *held) bool {
+	var before []*held
+	for _, e := range q.letters {
+		if e.ref.Date >= h.ref.Date {
+			break
+		}
+		if e.state == awaitsBody && !e.passed && in.files.lacksBody(e) {
+			in.pass(q, e) // it was never saved, and its sender may be gone
+		}
+		if e.contents == unknownForm && !e.passed {
+			in.pass(q, e) // no wait brings the version that can open it
+		}
+		if !e.passed && !e.known && e.ref.ID != h.ref.ID {
+			before = append(before, e)
+		}
+	}
+	listed, byTwo := in.isListed(q, h)
+	inState := func(states ...state) bool {
+		return slices.ContainsFunc(before, func(e *held) bool { return slices.Contains(states, e.state) })
+	}
+	switch {
+	case len(before) == 0 && !listed:
+		return false
+	case inState(awaitsRoom, awaitsReplies, awaitsEarlier):
+		return true // that wait has its own end
+	case byTwo && in.takesTurns(q, in.arrivedAt):
+		return true
+	case !in.hasRunOut(q, inState(awaitsBody)):
+		return true
+	}
+	for _, e := range before {
+		in.pass(q, e)
+	}
+	h.overruled = true
+	return false
+}
+
+// isOnlyRumoured reports whether a letter's sender knows of no break, and two owners list nothing before it. The third
+// is then not heeded, or a liar could hold back any letter.
+func (in *Inbox) isOnlyRumoured(h *held) bool {
+	clear := 0
+	for _, owner := range in.env.Home().Relays {
+		if list := h.replies[owner.Key].listing; list != nil && (len(list.refs) == 0 || list.refs[0].Date >= h.ref.Date) {
+			clear++
+		}
+	}
+	return !h.isAfterBreak() && clear >= 2
+}
+
+// isListed reports whether the owners' lists keep a letter waiting. After a break two must list nothing more, since
+// earlier mail may be on any two. The third is then heeded for as long as it is not away.
+func (in *Inbox) isListed(q *queue, h *held) (listed, byTwo bool) {
+	var listers []roster.Key
+	clear := 0
+	for _, owner := range in.env.Home().Relays {
+		switch {
+		case h.replies[owner.Key].listing == nil:
+		case in.listsMore(q, h, owner.Key):
+			listers = append(listers, owner.Key)
+		default:
+			clear++
+		}
+	}
+	switch {
+	case len(listers) == 0:
+		return false, false
+	case len(listers) >= 2:
+		return true, true
+	case !h.isAfterBreak() && clear >= 2:
+		return false, false // or a liar could hold back any letter
+	case h.isAfterBreak() && clear < 2:
+		return true, false
+	}
+	return in.awaitListed(q, h, listers[0]), false
+}
+
+// listsMore reports whether an owner has earlier mail which the device has yet to get, and asks for it.
+func (in *Inbox) listsMore(q *queue, h *held, owner roster.Key) bool {
+	list, way := h.replies[owner].listing, in.owners.wayTo(owner)
+	missing := in.missingFrom(q, h, list, way)
+	if len(missing) == 0 {
+		cutShort := len(list.refs) == wire.MaxEarlier && list.refs[len(list.refs)-1].Date < h.ref.Date
+		if cutShort {
+			h.replies[owner] = reply{ids: h.replies[owner].ids} // so it is asked again
+		}
+		return cutShort
+	}
+	// The lead is probably pushing them, so they are asked for only once the name's mail stands still.
+	now, timeout := in.env.Now(), in.links.Budget().RetryTimeout()
+	if len(missing) < list.lacked {
+		list.retry = retry{} // a standby pushes one large letter for each request, so it must not be asked ever more slowly
+	}
+	list.lacked = len(missing)
+	still := now >= max(q.movedAt, list.at)+timeout
+	if way != nil && still && (list.wanted == 0 || list.retry.due(now, 4*timeout)) {
+		in.want(way, q.name, missing)
+		if list.wanted == 0 {
+			list.wanted = now
+		}
+	}
+	return true
+}
+
+// awaitListed reports whether an owner that alone lists more must still be waited for.
+func (in *Inbox) awaitListed(q *queue, h *held, owner roster.Key) bool {
+	list, link := h.replies[owner].listing, in.links.Budget()
+	if list == nil || in.takesTurns(q, in.owners.of(owner).pushedAt) {
+		return !in.owners.isAway(owner)
+	}
+	return in.owners.awaitReply(owner, max(list.wanted, list.at+link.RetryTimeout(), q.movedAt)+link.PartTime())
+}
+
+// missingFrom lists the letters of a listing that come before h and are not here. It answers those that the owner need not keep.
+func (in *Inbox) missingFrom(q *queue, h *held, list *listing, way Way) (missing []wire.Ref) {
+	for _, ref := range list.refs {
+		switch {
+		case ref.Date >= h.ref.Date || ref.ID == h.ref.ID || slices.Contains(q.done, ref.ID):
+		case q.find(ref) != nil:
+			if e := q.find(ref); way != nil && !slices.Contains(e.carriers(), way) {
+				e.ways = append(e.ways, carrier{Way: way})
+			}
+		case in.ledger.knows(q.name, ref.ID):
+			q.noteDone(ref.ID)
+			if way != nil && !in.answers.isFresh(q.name, ref.ID) {
+				in.answers.ack(q.name, ref, way)
+			}
+		case in.ledger.refused(q.name, ref):
+			if way != nil && len(list.refs) == wire.MaxEarlier {
+				in.answers.refuse(q.name, ref, way)
+			}
+		case in.ledger.passed(q.name, ref.ID):
+			q.noteDone(ref.ID)
+		default:
+			missing = append(missing, ref)
+		}
+	}
+	return missing
+}
+
+// takesTurns reports whether a name's mail may only be waiting for its turn, behind other letters of which one came at a given time.
+func (in *Inbox) takesTurns(q *queue, arrivedAt time.Duration) bool {
+	now, link := in.env.Now(), in.links.Budget()
+	return arrivedAt > q.movedAt && now < arrivedAt+2*(link.RetryTimeout()+link.PartTime()) && now < q.movedAt+timers.LongestTurn
+}
+
+func (in *Inbox) pass(q *queue, h *held) {
+	h.passed = true
+	in.ledger.pass(q.name, h.ref.ID)
+	q.noteDone(h.ref.ID)
+}
+
+func (in *Inbox) stopwatchOf(q *queue) *stopwatch {
+	if q.stuck == nil {
+		q.stuck = loadStopwatch(in.env, record.Key(rows.StuckTable, q.name))
+	}
+	return q.stuck
+}
+
+// hasRunOut counts a moment of a wait that makes no progress, and reports whether it must end. Just after one has run out,
+// the next is short, unless it is for a body. Otherwise a liar could make each of a name's letters wait in turn.
+func (in *Inbox) hasRunOut(q *queue, forBody bool) bool {
+	limit := timers.LongestHold
+	if at, lately := in.overruledAt.Get(q.name); lately && !forBody && in.env.Now() < at+timers.LongestHold {
+		limit = timers.AwayAfter
+	}
+	if in.stopwatchOf(q).tick() < limit {
+		return false
+	}
+	if limit == timers.LongestHold {
+		in.overruledAt.Put(q.name, in.env.Now())
+	}
+	q.stuck.reset()
+	return true
+}
+
+// noteProgress follows a letter that is taken, or more of its body. Once two owners lack it, another key's letter does
+// not count. Otherwise a liar and the thief of the old phone could go on making more.
+func (in *Inbox) noteProgress(q *queue, moved *held) {
+	at := slices.IndexFunc(q.letters, func(h *held) bool { return h.state == awaitsEarlier && h != moved })
+	if at >= 0 && moved.turn == nil && q.letters[at].from.Key != moved.from.Key && in.lackedByTwo(q.letters[at], moved) {
+		return
+	}
+	q.movedAt = in.env.Now()
+	if q.stuck != nil || moved.isAfterBreak() || moved.behind {
+		in.stopwatchOf(q).reset()
+	}
+}
+
+func (in *Inbox) lackedByTwo(blocked, earlier *held) bool {
+	lacking := 0
+	for _, owner := range in.env.Home().Relays {
+		list := blocked.replies[owner.Key].listing
+		has := slices.ContainsFunc(earlier.ways, func(c carrier) bool { key, _ := c.Owner(); return key == owner.Key })
+		if list != nil && len(list.refs) == 0 && !has {
+			lacking++
+		}
+	}
+	return lacking >= 2
+}

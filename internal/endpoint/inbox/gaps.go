@@ -1,0 +1,77 @@
+package inbox
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A gap is mail that is not in the inbox and will not come, or may not. A store that went back finds its gaps by the lost
+// store's acks. It asks for the last of those if a letter follows one that it does not know, or if the sender cannot say
+// what it follows. So the gap is reported before the mail behind it. Names that write no more are found by the survey.
+
+type gapRecord struct{ *report.Gap }
+
+func (g gapRecord) Code(c *wire.Coder) {
+	c.Name(&g.From)
+	c.Uint(&g.After)
+	c.Time(&g.At)
+	if c.More() {
+		c.Flags(&g.Unsure)
+	}
+}
+
+// reportLost reports a name's gap once for each rollback.
+func (in *Inbox) reportLost(name string) {
+	from := in.ledger.correspondent(name)
+	if from.gapAfter == in.history.rollbacks && from.gapAfter > 0 {
+		return
+	}
+	from.gapAfter = in.history.rollbacks
+	in.ledger.putCorrespondent(name, from)
+	in.addGap(name, false)
+}
+
+// mayFollowGap reports whether mail that this store lacks may have come before a letter. If both ends have
+// broken off, the sender's word on what it follows is as old as its store.
+func (in *Inbox) mayFollowGap(h *held) bool {
+	wentBack := in.history.rollbacks > 0 && in.history.wary()
+	return h.followsUnknown || (wentBack && h.isAfterBreak() && h.letter.After.IsZero() && !h.isLegacy)
+}
+
+// suspectGap comes before such a letter is taken. If no owner has shown an ack that explains it, they have lost
+// those or let them expire. There is then only the sender's word, or nobody who knows.
+func (in *Inbox) suspectGap(q *queue, h *held) {
+	explained := q.remembered
+	if h.followsUnknown {
+		explained = in.ledger.knowsStart(q.name, h.letter.Follows)
+	}
+	if !explained && in.mayFollowGap(h) {
+		in.addGap(q.name, true)
+	}
+}
+
+func (in *Inbox) addGap(from string, unsure bool) {
+	gap := report.Gap{From: from, After: in.counts.LastMessage(), At: in.env.Host.Clock().Wall.Truncate(time.Second), Unsure: unsure}
+	var last report.Gap
+	record.Get(in.env.Store, rows.PositionKey(rows.GapTable, in.counts.Gaps()), gapRecord{&last})
+	if last.From == from && last.After == gap.After && (unsure || !last.Unsure) {
+		return // it would say nothing new
+	}
+	record.Put(in.env.Store, rows.PositionKey(rows.GapTable, in.counts.NextGap()), gapRecord{&gap})
+	in.answers.tell(report.Event{Kind: report.GapFound, Gap: gap})
+	in.answers.commit()
+}
+
+// Gaps lists the gaps found so far.
+func (in *Inbox) Gaps() (gaps []report.Gap) {
+	record.Each(in.env.Store, rows.GapTable, func(_, value []byte) {
+		var gap report.Gap
+		record.Read(value, gapRecord{&gap})
+		gaps = append(gaps, gap)
+	})
+	return gaps
+}

@@ -1,0 +1,148 @@
+package inbox
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"hash"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A ledger is what the device has decided about each sender's mail. It is kept for good, and by the sender's name,
+// so that nobody can borrow another's id. An id hashes a salt that is not kept, so it says nothing of a deleted text.
+type ledger struct {
+	store host.Store
+	mac   hash.Hash // under a key that only this device has
+}
+
+func newLedger(store host.Store, own *card.Identity) ledger {
+	secret := sha256.Sum256(append([]byte("driftwood/3 known ids\x00"), own.Key.Seed()...))
+	return ledger{store, hmac.New(sha256.New, secret[:])}
+}
+
+// knownKey is short, since there is one for every message that the device has ever had. Nobody else can work it
+// out, so 80 bits need only rule out chance. Its first 48 come from the id's start alone.
+func (l ledger) knownKey(from string, id wire.ID) []byte {
+	return append(l.knownPrefix(from, id.Short()), l.sum(from, id[:])[:4]...)
+}
+
+func (l ledger) knownPrefix(from string, start wire.ShortID) []byte {
+	return record.Key(rows.KnownTable, l.sum(from, start[:])[:6])
+}
+
+func (l ledger) sum(from string, id []byte) []byte {
+	l.mac.Reset()
+	l.mac.Write(append(rows.NamePrefix(rows.KnownTable, from), id...))
+	return l.mac.Sum(nil)
+}
+
+// knowsStart reports whether a message has been taken whose id starts so. That is nearly always the name's last.
+func (l ledger) knowsStart(from string, start wire.ShortID) (known bool) {
+	known = l.correspondent(from).last.Short() == start
+	if !known {
+		l.store.Scan(l.knownPrefix(from, start), nil, func(_, _ []byte) bool { known = true; return false })
+	}
+	return known
+}
+
+var present = []byte{1}
+
+func idKey(table byte, from string, id wire.ID) []byte {
+	return append(rows.NamePrefix(table, from), id[:]...)
+}
+
+// knows reports whether a message has been taken, by this store or by one before it.
+func (l ledger) knows(from string, id wire.ID) bool {
+	return l.store.Get(l.knownKey(from, id)) != nil
+}
+
+func (l ledger) note(from string, id wire.ID) { l.store.Put(l.knownKey(from, id), present) }
+
+// passed reports whether later mail has ceased to wait for a message.
+func (l ledger) passed(from string, id wire.ID) bool {
+	return l.store.Get(idKey(rows.PassedOverTable, from, id)) != nil
+}
+
+// pass also notes which message from that name was the last to be shown.
+func (l ledger) pass(from string, id wire.ID) {
+	if !l.passed(from, id) {
+		last := l.correspondent(from).last
+		l.store.Put(idKey(rows.PassedOverTable, from, id), last[:])
+	}
+}
+
+// overtaken reports whether a message was passed over, and another has been shown since.
+func (l ledger) overtaken(from string, id, last wire.ID) bool {
+	lastThen := l.store.Get(idKey(rows.PassedOverTable, from, id))
+	return lastThen != nil && wire.ID(lastThen) != last
+}
+
+func refusedKey(from string, ref wire.Ref) []byte {
+	return ref.Append(rows.NamePrefix(rows.RefusedTable, from))
+}
+
+func (l ledger) refused(from string, ref wire.Ref) bool {
+	return l.store.Get(refusedKey(from, ref)) != nil
+}
+
+// refuse makes a row that is also the stopwatch of the wait for a new sealing.
+func (l ledger) refuse(from string, ref wire.Ref) {
+	if !l.refused(from, ref) {
+		record.Put(l.store, refusedKey(from, ref), new(storedWait))
+	}
+}
+
+// claimAnswer is how another store answered a claim, or a former phone.
+func (l ledger) claimAnswer(from string, claim wire.ID) (kind wire.AnswerKind, answered bool) {
+	value := l.store.Get(idKey(rows.ClaimAnswerTable, from, claim))
+	if value == nil {
+		return 0, false
+	}
+	return wire.AnswerKind(value[0]), true
+}
+
+func (l ledger) noteClaimAnswer(from string, claim wire.ID, kind wire.AnswerKind) {
+	l.store.Put(idKey(rows.ClaimAnswerTable, from, claim), []byte{byte(kind)})
+}
+
+// A correspondent is how far one name's mail has come.
+type correspondent struct {
+	highest  wire.Date // of the letters that were taken
+	last     wire.ID
+	lastLate bool
+	gapAfter uint64 // History.rollbacks, as it was when a gap was last reported
+}
+
+func (v *correspondent) Code(c *wire.Coder) {
+	v.highest.Code(c)
+	c.Fixed(v.last[:])
+	c.Flags(&v.lastLate)
+	c.Uint(&v.gapAfter)
+}
+
+func (l ledger) correspondent(name string) (v correspondent) {
+	record.Get(l.store, record.Key(rows.CorrespondentTable, name), &v)
+	return v
+}
+
+func (l ledger) putCorrespondent(name string, v correspondent) {
+	record.Put(l.store, record.Key(rows.CorrespondentTable, name), &v)
+}
+
+// take moves on to a letter, and reports whether it is dated below one that was taken before. One that comes straight after
+// a letter which came in time is in time too. No date above now is remembered, or a thief's could make all true mail late.
+// But a sender adds some seconds after a break.
+func (v *correspondent) take(l *wire.Letter, overtaken bool, now wire.Date) (late bool) {
+	isNext := v.last != wire.ID{} && (l.After.ID == v.last || l.Follows == v.last.Short())
+	late = overtaken || (l.Date < min(v.highest, now.Add(timers.DateMargin)) && (!isNext || v.lastLate))
+	if l.Break {
+		now = now.Add(timers.DateMargin)
+	}
+	v.highest, v.last, v.lastLate = max(v.highest, min(l.Date, now)), l.ID, late
+	return late
+}

@@ -1,0 +1,113 @@
+package outbox
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// Dates order one name's letters across restores and replacements, so they come from the relays and not from a phone's
+// clock. But a device that has rebooted may reach only one of its home relays, and its mail must leave all the same.
+// It then guesses.
+
+const (
+	// clockSlack is how far a clock may differ from the relays' and still count as right.
+	clockSlack = 2 * time.Second
+	// breakLead is added to the dates that follow a break. The lost store heard the time at another moment, perhaps
+	// from other relays, and its last letter must still come first.
+	breakLead = 5 * time.Second
+	// relaysSlack is how far the time that relays agree on may move between two boots, and still be right.
+	relaysSlack = 2 * time.Minute
+	// secondOpinion, and two retry timeouts, is how long a device whose clock differs from one relay's waits for another.
+	secondOpinion = 3 * time.Second
+)
+
+// A dater tells the date for new letters.
+type dater struct {
+	env    *env.Env
+	links  *links.Set
+	resume func() // follows the end of a wait
+
+	guessAt  time.Duration // when it stops waiting for the time; zero until it has had to wait
+	alarm    host.Alarm
+	guessing bool // it has guessed, and has not had the time since
+}
+
+// now reports false while letters should wait for the time.
+func (d *dater) now(afterBreak bool) (date wire.Date, guessed, ok bool) {
+	if agreed, known := d.env.Keeper.Agreed(); known {
+		d.guessAt = 0
+		return wire.DateOf(agreed), false, true
+	}
+	if d.links.ClockOffset().Abs() > clockSlack || !d.heardAnyClock() {
+		if d.guessAt == 0 {
+			d.guessAt = d.env.Now() + secondOpinion + 2*d.links.Budget().RetryTimeout()
+			d.alarm.Set(d.env.Host, d.guessAt, d.resume)
+		}
+		if d.env.Now() < d.guessAt {
+			return 0, false, false
+		}
+	}
+	d.guessing = true
+	return d.guess(afterBreak), true, true
+}
+
+// guess goes by the one relay's clock. A date that is too high would put the letter behind the next store's mail, if this
+// one were lost before it could put that right. After a break a low date is the danger, so the later clock counts. Mail
+// leaves only under a current roster, so that one's expiry bounds what a liar can add.
+func (d *dater) guess(afterBreak bool) wire.Date {
+	least := d.env.Keeper.Told()
+	if afterBreak || !d.heardAnyClock() {
+		least = d.env.Keeper.Latest()
+	}
+	relays := wire.DateOf(d.env.Host.Clock().Wall.Add(d.links.ClockOffset()))
+	return max(wire.DateOf(least), min(relays, wire.DateOf(d.env.Roster().Expires)))
+}
+
+func (d *dater) heardAnyClock() bool {
+	for _, p := range d.links.Ranked() {
+		if p.Welcomed() {
+			return true
+		}
+	}
+	return false
+}
+
+// learntTime reports, once, that the time has come since the last guess.
+func (d *dater) learntTime() bool {
+	_, known := d.env.Keeper.Agreed()
+	learnt := d.guessing && known
+	d.guessing = d.guessing && !known
+	return learnt
+}
+
+// doubtDates follows a roster that disowns the time so far, as one does that undoes a thief's. All dates are then guesses.
+func (o *Outbox) doubtDates(s *stream) {
+	if _, known := o.env.Keeper.Agreed(); !known && s.lastDate != 0 && !s.guessed {
+		s.guessed, o.dater.guessing = true, true
+		s.save(o.env.Store)
+	}
+}
+
+// checkDates forgets a stream's dates if the time shows that they were too high. They would otherwise put this store's
+// mail behind that of the next. One that was too low stays, since its letter would still come before a new sealing.
+func (o *Outbox) checkDates(s *stream, now wire.Date) {
+	if !s.guessed && s.lastDate <= now.Add(relaysSlack) {
+		return
+	}
+	s.guessed = false
+	if limit := now.Add(breakLead + clockSlack); s.lastDate > limit {
+		s.lastDate, s.ackedDate = now.Add(breakLead), 0 // no true date so far is above this
+		for _, m := range s.queue {
+			if m.ref.Date > limit {
+				o.unseal(s, m.pos)
+				m.ref.Date = 0
+				m.save(o.env.Store)
+			}
+		}
+	}
+	s.save(o.env.Store)
+}

@@ -1,0 +1,212 @@
+package legacy
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/roster"
+)
+
+// A relay offers each other relay the old acks of that one's cell, under an edition that changes with the list.
+// The other reads the pages unless it has read that edition. So once a network has settled, an offer on each new
+// link is all that old acks cost.
+
+const (
+	rowsAPage    = 2048
+	pagePatience = 10 * time.Second
+	// mostFromOne bounds the rows that a liar can have stored. It is more than a busy cell's acks of 30 days.
+	mostFromOne = 1 << 23
+	// leastRoom keeps the disk for mail, since old acks only save repeats.
+	leastRoom = 768 << 20
+)
+
+// A peerRow is what this relay has had from another.
+type peerRow struct {
+	edition uint64 // the last that it read to the end
+	rows    uint64 // that it made on the other's word alone
+}
+
+func (v *peerRow) Code(c *wire.Coder) { c.Uint(&v.edition); c.Uint(&v.rows) }
+
+// Offer makes an offer on each link that has not had the present edition. Call it when a link opens, and at each roster.
+func (a *Acks) Offer() {
+	if !a.any {
+		return
+	}
+	maps.DeleteFunc(a.offered, func(c *mesh.Contact, _ uint64) bool { return c.Closed() })
+	for _, p := range a.mesh.Peers() {
+		if edition := a.editionFor(p); p.Open() && a.offered[p.Contact()] != edition {
+			a.offered[p.Contact()] = edition
+			delete(a.taken, p.Key()) // it may have lost its disk
+			p.Send(&wire.LegacyAcks{Edition: edition, Next: []byte{node.LegacyAckTable}})
+		}
+	}
+}
+
+// Lacking names the relays that keep this one from being settled, since they have yet to take its old acks. An old
+// ack counts on two relays' word, so a burn that came sooner could lose it for good. Every cellmate is waited for,
+// and every new owner if the whole cell has gone. Of other cells that names have moved to, two relays will do.
+func (a *Acks) Lacking() (names []string) {
+	if !a.any || a.node.WitnessCell(a.node.Key) == "" {
+		return nil
+	}
+	for cell, isHeir := range a.findHeirs() {
+		var lacking []string
+		for _, p := range a.mesh.Cell(cell) {
+			if isHeir && p != nil && a.taken[p.Key()] != a.editionFor(p) {
+				lacking = append(lacking, p.Name())
+			}
+		}
+		if len(lacking) > 1 || cell == a.node.Cell() || !a.node.Seated() {
+			names = append(names, lacking...)
+		}
+	}
+	return names
+}
+
+// findHeirs reads one row for each name, once for each roster. A name that is counted later is of this relay's own cell.
+func (a *Acks) findHeirs() []bool {
+	if a.heirsUnder == a.node.Version() {
+		return a.heirs
+	}
+	a.heirs, a.heirsUnder = make([]bool, len(a.node.Roster().Cells)), a.node.Version()
+	if a.node.Seated() {
+		a.heirs[a.node.Cell()] = true
+	}
+	for next := afterName(""); next != nil; {
+		from := next
+		next = nil
+		a.node.Store.Scan([]byte{node.LegacyAckTable}, from, func(key, value []byte) bool {
+			name := readAck(key, value).To
+			a.heirs[a.node.Roster().Home(name)], next = true, afterName(name)
+			return false
+		})
+	}
+	return a.heirs
+}
+
+// editionFor covers the cells' names too, since those say where each name is at home.
+func (a *Acks) editionFor(p *mesh.Peer) uint64 {
+	cells := a.node.Roster().Cells
+	text := append(binary.BigEndian.AppendUint64(nil, changesIn(a.node.Store)), cells[p.Cell()].Name...)
+	for _, cell := range cells {
+		text = append(append(text, 0), cell.Name...)
+	}
+	sum := sha256.Sum256(text)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// HandOn sends one page, and passes over the names of other cells without reading their rows.
+func (a *Acks) HandOn(p *mesh.Peer, f *wire.WantLegacyAcks) {
+	c, cell := p.Contact(), p.Cell()
+	if f.Next == nil {
+		a.taken[p.Key()] = f.Edition
+		a.onTaken()
+	}
+	if c == nil || f.Next == nil {
+		return
+	}
+	a.mesh.Enqueue(c, 0, func(done func()) {
+		defer done()
+		page := &wire.LegacyAcks{Edition: f.Edition, Next: f.Next}
+		full := func(read int) bool { return read >= rowsAPage || len(page.Items) == wire.MaxBatch }
+		for read := 0; page.Next != nil && !full(read); {
+			from, name := page.Next, "?" // which is nobody's
+			page.Next = nil
+			a.node.Store.Scan([]byte{node.LegacyAckTable}, from, func(key, value []byte) bool {
+				if full(read) {
+					page.Next = key
+					return false
+				}
+				read++
+				ack := readAck(key, value)
+				if ack.To != name && !a.concerns(ack.To, cell) {
+					page.Next = afterName(ack.To)
+					return false
+				}
+				name = ack.To
+				if ack.Count > 0 {
+					page.Items = append(page.Items, ack)
+				}
+				return true
+			})
+		}
+		c.Send(page)
+	})
+}
+
+// concerns reports whether a cell should have a name's acks. Those without a name may be any of this relay's names'.
+func (a *Acks) concerns(name string, cell int) bool {
+	if name == "" {
+		return a.findHeirs()[cell]
+	}
+	return a.node.Roster().Home(name) == cell
+}
+
+// afterName is above the keys of all a name's rows, and below those of the next. No name has a byte of 0xff.
+func afterName(name string) []byte {
+	key := namePrefix(name)
+	key[len(key)-1]++
+	return key
+}
+
+// TakePage takes another relay's offer or page, and asks for the next.
+func (a *Acks) TakePage(c *mesh.Contact, f *wire.LegacyAcks) {
+	if !c.MayHandIn() {
+		return
+	}
+	a.mesh.Enqueue(c, 0, func(done func()) {
+		defer done()
+		store, relay := a.node.Store, c.Link().Peer()
+		key := record.Key(node.LegacyPeerTable, relay[:])
+		var had peerRow
+		record.Get(store, key, &had)
+		if had.edition == f.Edition || had.rows >= mostFromOne || a.node.WitnessCell(relay) == "" || store.Room() < leastRoom {
+			store.Sync(func() { c.Send(&wire.WantLegacyAcks{Edition: f.Edition}) })
+			return
+		}
+		for _, ack := range f.Items {
+			if (ack.To == "" || roster.CheckName(ack.To) == nil) && a.takeWord(relay, ack) {
+				had.rows++
+			}
+		}
+		if f.Next == nil {
+			had.edition = f.Edition
+			a.Offer()
+		} else { // the rest may never come, and others wait for what has
+			a.stalled.Set(a.node.Host, a.node.Host.Now()+pagePatience, a.Offer)
+		}
+		record.Put(store, key, &had)
+		store.Sync(func() { c.Send(&wire.WantLegacyAcks{Edition: f.Edition, Next: f.Next}) })
+	})
+}
+
+// takeWord counts as much of an ack as two relays of one cell have given, since one of those is honest.
+func (a *Acks) takeWord(relay roster.Key, ack wire.LegacyAck) (isNewRow bool) {
+	store, cell := a.node.Store, a.node.WitnessCell(relay)
+	var row ackRow
+	known := record.Get(store, ackKey(ack), &row)
+	if ack.Count <= row.count || slices.Contains(row.words, word{relay, ack.Count}) {
+		return false
+	}
+	row.words = slices.DeleteFunc(row.words, func(w word) bool { return w.relay == relay })
+	agreed := ack
+	agreed.Count = 0
+	for _, other := range row.words {
+		if a.node.WitnessCell(other.relay) == cell {
+			agreed.Count = max(agreed.Count, min(other.count, ack.Count))
+		}
+	}
+	row.words = append(row.words[max(len(row.words)+1-mostWords, 0):], word{relay, ack.Count})
+	record.Put(store, ackKey(ack), &row)
+	keepAck(store, agreed)
+	a.any = a.any || agreed.Count > 0
+	return !known
+}
