@@ -36,15 +36,15 @@ func TestReceiptsWaitForAFreshnessProof(t *testing.T) {
 }
 
 func TestReceiptsDoNotPairAcrossAnOwnersRestart(t *testing.T) {
-	var s transfer
-	s.takeReceipt(0, receipt{5, proof.Stamps{1, 0}})
-	s.takeReceipt(1, receipt{5, proof.Stamps{0, 2}})
-	if s.confirmed != 0 {
+	var rs receipts
+	rs.take(0, receipt{5, proof.Stamps{1, 0}})
+	rs.take(1, receipt{5, proof.Stamps{0, 2}})
+	if rs.paired() != 0 {
 		t.Error("receipts whose stamps differ make a pair")
 	}
-	s.takeReceipt(0, receipt{4, proof.Stamps{2, 0}})
-	if s.confirmed != 4 {
-		t.Errorf("%d letters are confirmed, want 4", s.confirmed)
+	rs.take(0, receipt{4, proof.Stamps{2, 0}})
+	if rs.paired() != 4 {
+		t.Errorf("%d letters are confirmed, want 4", rs.paired())
 	}
 }
 

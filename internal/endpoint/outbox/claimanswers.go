@@ -6,7 +6,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/roster"
 )
 
 // takeStatus takes an owner's answer, which counts only with its proof.
@@ -15,28 +14,28 @@ func (x *claimer) takeStatus(p *links.Path, f *wire.ClaimStatus) {
 	if c == nil || !c.open() || c.terms == nil {
 		return
 	}
-	to, owner := c.terms.Route.To, &c.owners[f.Vouch.Seat]
+	to, seat := c.terms.Route.To, f.Vouch.Seat
 	if f.State == wire.ClaimHeld {
 		if stamps, ok := x.outbox.transmitter.checkReceipt(to, letter.ClaimRef(x.outbox.key(), c.terms), f.Vouch); ok {
-			owner.vouched, owner.stamps = true, stamps
+			c.receipts.take(seat, receipt{c.message.pos, stamps})
 			x.countReceipts(c)
 		}
 		return
 	}
-	pair := x.env.Pairs.With(x.env.CellOf(to).Relays[f.Vouch.Seat].Key)
+	pair := x.env.Pairs.With(x.env.CellOf(to).Relays[seat].Key)
 	switch {
 	case pair == nil || !pair.CheckClaimLacks(f, c.nonce):
 	case f.State == wire.LacksBlob || f.State == wire.LacksLetter:
-		x.takeLack(p, c, owner, f.State)
+		x.takeLack(p, c, seat, f.State)
 	case f.State != wire.ClaimRefused:
 	case f.Reason == wire.BadCard || f.Reason == wire.BadProof:
 		// The upload goes on, and the next offer takes another way.
-		owner.latest = findsFalse
+		c.objections[seat] = findsFalse
 		if c.objecting(findsFalse) >= 2 && c.need != secure {
 			x.explain(c, f.Reason.String())
 		}
 	default:
-		owner.latest = refuses
+		c.objections[seat] = refuses
 		if c.objecting(refuses) >= 2 && c.objecting(lacksPart) == 0 && c.need != secure {
 			x.setNeed(c, paused)
 			x.explain(c, f.Reason.String())
@@ -47,19 +46,17 @@ func (x *claimer) takeStatus(p *links.Path, f *wire.ClaimStatus) {
 
 // takeLack answers an owner that has admitted a claim, and cannot hold it yet. A saved blob goes up again
 // only for two owners: one alone is being repaired, or lying.
-func (x *claimer) takeLack(p *links.Path, c *claim, owner *ownersWord, state wire.ClaimState) {
-	if owner.latest == lacksPart || !x.outbox.transmitter.mayUpload() {
+func (x *claimer) takeLack(p *links.Path, c *claim, seat int, state wire.ClaimState) {
+	if c.objections[seat] == lacksPart || !x.outbox.transmitter.mayUpload() {
 		return
 	}
 	if state == wire.LacksLetter && c.message.ack != nil && !c.showedAck {
 		x.outbox.transmitter.repeat(p, x.frameFor(c))
 	}
-	owner.latest, owner.vouched = lacksPart, false
+	c.objections[seat], c.receipts[seat] = lacksPart, receipt{}
 	switch lacking := c.objecting(lacksPart); {
 	case c.need == secure && lacking == 2:
-		for seat := range c.owners {
-			c.owners[seat].vouched = false
-		}
+		c.receipts = receipts{}
 		c.current, c.tries, c.since = false, 0, x.env.Now()
 		x.setNeed(c, paused)
 	case c.need == secure || lacking > 1:
@@ -70,35 +67,15 @@ func (x *claimer) takeLack(p *links.Path, c *claim, owner *ownersWord, state wir
 	x.review(c)
 }
 
-// vouchers names the owners that have given receipts.
-func (c *claim) vouchers(owners *roster.Cell) (names []string) {
-	for seat, owner := range c.owners {
-		if owner.vouched {
-			names = append(names, owners.Relays[seat].Name)
-		}
-	}
-	return names
-}
-
-// paired reports whether two owners have given receipts, with no restart of either in between.
-func (c *claim) paired() bool {
-	for seat, owner := range c.owners {
-		if next := c.owners[(seat+1)%len(c.owners)]; owner.vouched && next.vouched && owner.stamps.Agree(next.stamps) {
-			return true
-		}
-	}
-	return false
-}
-
 // countReceipts counts none without a good freshness proof, as for a letter.
 func (x *claimer) countReceipts(c *claim) {
 	m, now := c.message, x.env.Now()
-	if !c.open() || !c.paired() || m.stream.standing != addressed || !x.outbox.parts.Fresh.Vouched() {
+	if !c.open() || c.receipts.paired() == 0 || m.stream.standing != addressed || !x.outbox.parts.Fresh.Vouched() {
 		return
 	}
 	c.current = true
 	if !m.saved {
-		m.relays = c.vouchers(x.env.CellOf(m.row.Peer))
+		m.relays = c.receipts.vouchers(x.env.CellOf(m.row.Peer), m.pos)
 	}
 	if c.need != secure {
 		x.answeredAt, x.answeredOfferAt = now, c.offeredAt

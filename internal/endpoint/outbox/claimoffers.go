@@ -117,9 +117,7 @@ func (x *claimer) termsOf(c *claim) *wire.Claim {
 // offer returns what it has cost the link.
 func (x *claimer) offer(c *claim, p *links.Path) (cost int) {
 	c.line, c.offeredAt, c.via, c.nonce = noLine, x.env.Now(), p, 0
-	for seat := range c.owners {
-		c.owners[seat].latest = noObjection
-	}
+	clear(c.objections[:])
 	if c.message.stream.standing != addressed {
 		if c.need == staging {
 			x.setNeed(c, paused)
@@ -157,9 +155,11 @@ func (x *claimer) hurry(due func(*claim) bool) {
 }
 
 func (x *claimer) each(visit func(*claim)) {
-	for _, sh := range x.order {
-		for _, c := range sh.claims {
-			visit(c)
+	for _, s := range x.outbox.active {
+		for _, m := range s.enclosed {
+			for _, c := range m.claims {
+				visit(c)
+			}
 		}
 	}
 }
@@ -188,7 +188,7 @@ func (x *claimer) forgetOwners(old *roster.Roster) {
 			return
 		}
 		for _, seat := range seats {
-			c.owners[seat] = ownersWord{}
+			c.receipts[seat], c.objections[seat] = receipt{}, noObjection
 		}
 		c.current, c.since = false, x.env.Now()
 		if c.state == report.Saved && c.shown < report.Saved {
@@ -196,7 +196,7 @@ func (x *claimer) forgetOwners(old *roster.Roster) {
 			x.setNeed(c, paused)
 			c.message.save(x.env.Store)
 		}
-		if len(c.vouchers(x.env.CellOf(c.message.row.Peer))) < 2 {
+		if len(c.receipts.vouchers(x.env.CellOf(c.message.row.Peer), c.message.pos)) < 2 {
 			c.doubt()
 		}
 	})

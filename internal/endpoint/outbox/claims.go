@@ -11,7 +11,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
-	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -28,7 +27,6 @@ type claimer struct {
 
 	byID      map[wire.ID]*claim
 	shipments map[wire.Blob]*shipment
-	order     []*shipment
 	retries   []*claim // whose deadlines have passed
 	polls     []*claim
 	nextFlush host.Alarm
@@ -80,14 +78,8 @@ type offering struct {
 	via              *links.Path
 	nonce            uint64
 	showedAck        bool // the latest offer had the letter's ack, without which an owner that lacks the letter holds no claim
-	owners           [3]ownersWord
-}
-
-// An ownersWord is what one owner has said of a claim.
-type ownersWord struct {
-	vouched bool
-	stamps  proof.Stamps
-	latest  objection // to the latest offer
+	receipts         receipts
+	objections       [3]objection // by seat, to the latest offer
 }
 
 // An objection is why an owner gives no receipt.
@@ -111,8 +103,8 @@ func (c *claim) ackKind() wire.AnswerKind {
 
 // objecting counts the owners that have given one objection to the latest offer.
 func (c *claim) objecting(why objection) (count int) {
-	for _, owner := range c.owners {
-		if owner.latest == why {
+	for _, given := range c.objections {
+		if given == why {
 			count++
 		}
 	}

@@ -18,7 +18,7 @@ func (o *Outbox) markSaved(s *stream, upTo uint64) {
 	for _, m := range letters {
 		m.stage = vouchedFor
 		if len(m.claims) == 0 {
-			m.relays = s.vouchers(o.env.CellOf(s.to), m.pos)
+			m.relays = s.receipts.vouchers(o.env.CellOf(s.to), m.pos)
 		}
 		if !o.vouch(m) {
 			m.save(o.env.Store)

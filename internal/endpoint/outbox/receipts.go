@@ -7,7 +7,44 @@ import (
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
+
+// A receipt is an owner's latest for a stream or a claim. Pos is its message's position, or zero for no receipt. That of
+// a letter covers the letters before too, since an owner leaves no gaps.
+type receipt struct {
+	pos    uint64
+	stamps proof.Stamps
+}
+
+// receipts has one for each seat.
+type receipts [3]receipt
+
+func (rs *receipts) take(seat int, r receipt) {
+	if r.stamps != rs[seat].stamps || r.pos > rs[seat].pos {
+		rs[seat] = r
+	}
+}
+
+// paired is the last position that two owners have vouched for, with no restart of either in between.
+func (rs *receipts) paired() (pos uint64) {
+	for seat, r := range rs {
+		if next := rs[(seat+1)%len(rs)]; r.stamps.Agree(next.stamps) {
+			pos = max(pos, min(r.pos, next.pos))
+		}
+	}
+	return pos
+}
+
+// vouchers names the owners whose receipts cover a position.
+func (rs *receipts) vouchers(owners *roster.Cell, pos uint64) (names []string) {
+	for seat, r := range rs {
+		if r.pos >= pos {
+			names = append(names, owners.Relays[seat].Name)
+		}
+	}
+	return names
+}
 
 // sentWith finds the message whose present letter a ref names, if that can have left.
 func (x *transmitter) sentWith(ref wire.Ref) *message {
@@ -36,7 +73,8 @@ func (x *transmitter) takeReceipts(p *links.Path, f *wire.Receipts) {
 	s, first := m.stream, m.stream.after(m.stream.confirmed)
 	for _, v := range f.Vouches {
 		if stamps, ok := x.checkReceipt(s.to, m.ref, v); ok {
-			s.takeReceipt(v.Seat, receipt{m.pos, stamps})
+			s.receipts.take(v.Seat, receipt{m.pos, stamps})
+			s.confirmed = max(s.confirmed, s.receipts.paired())
 		} else {
 			x.links.Suspect()
 		}

@@ -25,7 +25,7 @@ func (x *claimer) ship(c *claim) {
 	sh := x.shipments[c.blob]
 	if sh == nil {
 		sh = new(shipment)
-		x.shipments[c.blob], x.order = sh, append(x.order, sh)
+		x.shipments[c.blob] = sh
 	}
 	c.place, sh.claims = len(sh.claims), append(sh.claims, c)
 	sh.needs[secure]++
@@ -40,7 +40,6 @@ func (x *claimer) unship(c *claim) {
 	sh.needs[secure]--
 	if len(sh.claims) == 0 {
 		delete(x.shipments, c.blob)
-		x.order = slices.DeleteFunc(x.order, func(other *shipment) bool { return other == sh })
 	}
 }
 

@@ -7,16 +7,14 @@ import (
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
-	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/roster"
 )
 
 // A transfer is how far a stream's letters have gone towards the owners. None of it is stored.
 type transfer struct {
 	sent      uint64 // the letters up to this position have been uploaded, or may have been by an earlier run
 	confirmed uint64 // and these have two receipts, which may be waiting for a freshness proof
-	receipts  [3]receipt
+	receipts  receipts
 	flights   []flight
 	via       *links.Path // of the latest upload or offer
 	cramped   int         // after a rejection, this many letters go one at a time
@@ -31,12 +29,6 @@ type transfer struct {
 	alarm  host.Alarm
 	inTurn bool // it is among the streams that take turns to upload
 	line   line // that it is in, since its deadline has passed
-}
-
-// A receipt is an owner's latest. It covers the letters before its own too, since an owner leaves no gaps.
-type receipt struct {
-	pos    uint64
-	stamps proof.Stamps
 }
 
 // A wait is what has happened since the stream last made progress.
@@ -126,33 +118,11 @@ func (s *stream) nextUpload() *message {
 
 func (t *transfer) beginWait(now time.Duration) { t.wait = wait{since: now, latest: try{at: now}} }
 
-// takeReceipt confirms the letters that two owners have vouched for, unless one of them restarted in between.
-func (t *transfer) takeReceipt(seat int, r receipt) {
-	if r.stamps != t.receipts[seat].stamps || r.pos > t.receipts[seat].pos {
-		t.receipts[seat] = r
-	}
-	for seat, r := range t.receipts {
-		if next := t.receipts[(seat+1)%len(t.receipts)]; r.stamps.Agree(next.stamps) {
-			t.confirmed = max(t.confirmed, min(r.pos, next.pos))
-		}
-	}
-}
-
 // dropReceipt follows the replacement of an owner. What was confirmed and is not yet saved needs two others' word.
 func (s *stream) dropReceipt(seat int) {
 	s.receipts[seat] = receipt{}
 	others := min(s.receipts[(seat+1)%3].pos, s.receipts[(seat+2)%3].pos)
 	s.confirmed = min(s.confirmed, max(s.saved, others))
-}
-
-// vouchers names the owners whose receipts cover a letter.
-func (t *transfer) vouchers(owners *roster.Cell, pos uint64) (names []string) {
-	for seat, r := range t.receipts {
-		if r.pos >= pos {
-			names = append(names, owners.Relays[seat].Name)
-		}
-	}
-	return names
 }
 
 // took reports whether the letter or a copy of it went through p.

@@ -54,7 +54,9 @@ func (o *Outbox) takeTurns() {
 // takeTurns is the same for the claims that are due. Those that are not saved keep the order of sending.
 func (x *claimer) takeTurns() {
 	longestWaiting := func(a, b *claim) int { return cmp.Compare(a.message.askedIn, b.message.askedIn) }
-	slices.SortStableFunc(x.retries, longestWaiting)
+	slices.SortStableFunc(x.retries, func(a, b *claim) int {
+		return cmp.Or(longestWaiting(a, b), cmp.Compare(a.message.pos, b.message.pos))
+	})
 	slices.SortStableFunc(x.polls, func(a, b *claim) int {
 		return cmp.Or(longestWaiting(a, b), cmp.Compare(b.message.pos, a.message.pos))
 	})
