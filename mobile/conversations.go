@@ -20,6 +20,7 @@ type Conversation struct {
 	Last           *Message // or nil
 	Draft          string
 	DraftReplyTo   string
+	Unsent         int64 // how many messages wait for their user's word
 	TimerMs        int64 // after which what the user writes here is to expire, or 0
 }
 
@@ -27,6 +28,7 @@ func conversation(c device.Conversation) *Conversation {
 	shown := &Conversation{
 		ConversationID: c.ID, Order: int64(c.Order), DisplayName: c.DisplayName, KeyChanged: c.KeyChanged,
 		Unread: int64(c.Unread), Read: int64(c.Read), Draft: c.Draft.Text, DraftReplyTo: c.Draft.ReplyTo, TimerMs: c.Timer.Milliseconds(),
+		Unsent: int64(c.Unsent),
 	}
 	shown.Team, _ = team(c.Team, nil)
 	if c.Last.Order != 0 {
