@@ -2,6 +2,7 @@ package device_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -9,9 +10,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/seam"
 	"tideline.example/driftwood/internal/platform/durable/durabletest"
+	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/protocol/host"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
@@ -96,6 +101,50 @@ func TestMailWhoseFilesWereAwayIsWholeOnceTheyAreBack(t *testing.T) {
 	}
 	if damage := dt.Must(bilal.Status()).Damage; len(damage.Inbox) > 0 || damage.Other {
 		t.Errorf("it still reports %+v", damage)
+	}
+}
+
+func TestMailThatIsErasedWhileItsFileIsAwayDoesNotComeBackWithIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		life  time.Duration
+		erase func(context.Context, *device.Device) error
+	}{
+		"by its timer":          {time.Hour, nil},
+		"by its position":       {0, func(ctx context.Context, d *device.Device) error { return d.Delete(ctx, 1) }},
+		"up to a position":      {0, func(ctx context.Context, d *device.Device) error { return d.DeleteThrough(ctx, 1) }},
+		"with its conversation": {0, func(ctx context.Context, d *device.Device) error { return d.Conversations().Delete(ctx, "amina") }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, ctx := dt.Start(t, 1), dt.Context(t)
+			dir, amina := n.Folder("bilal"), n.Device("amina")
+			bilal := dt.Open(t, dir, device.Options{})
+			sent := dt.Must(amina.SendWith(ctx, "bilal", noise(60_000), device.Terms{ExpiresIn: c.life}))
+			dt.Must(amina.Wait(ctx, sent.Pos, device.Delivered))
+			dt.Check(bilal.Close())
+			putBack := takeFilesAway(t, dir)
+
+			later := seam.Seams{Clock: func() host.Reading {
+				r := live.SystemClock()
+				r.Wall, r.Uptime = r.Wall.Add(2*c.life), r.Uptime+2*c.life
+				return r
+			}}
+			bilal = dt.Must(device.OpenWith(dir, device.Options{Offline: true}, later))
+			if c.erase != nil {
+				err := c.erase(ctx, bilal)
+				if err != nil && !errors.Is(err, device.ErrNoMessage) {
+					t.Fatal(err)
+				}
+			}
+			dt.Check(bilal.Close())
+			putBack()
+
+			bilal = dt.Must(device.OpenWith(dir, device.Options{Offline: true}, later))
+			defer bilal.Close()
+			if back := dt.Must(bilal.Inbox(0, 10)); len(back) > 0 {
+				t.Error("the message is back")
+			}
+		})
 	}
 }
 

@@ -96,6 +96,15 @@ func (d *Device) DeleteThrough(ctx context.Context, last uint64) error {
 		}
 		positions = append(positions, message.Pos)
 	}
+	status, err := d.Status()
+	if err != nil {
+		return err
+	}
+	for _, pos := range status.Damage.Inbox { // whose files may come back
+		if pos <= last {
+			positions = append(positions, pos)
+		}
+	}
 	return unlessGone(d.Delete(ctx, positions...))
 }
 

@@ -1,8 +1,11 @@
 package device_test
 
 import (
+	"bytes"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -107,4 +110,21 @@ func TestADraftReplacesOnlyTheOneThatItWasMadeFrom(t *testing.T) {
 	dt.Must(amina.Conversations().ReplaceDraft(ctx, "bilal", first.Tag(), device.Draft{}))
 	_, err = amina.Conversations().ReplaceDraft(ctx, "bilal", first.Tag(), device.Draft{Text: "One more"})
 	wantError(t, "a change to an erased draft", err, device.ErrDraftChanged)
+}
+
+func TestARestoredDeviceSaysThatAnUnsentMessageMayHaveBeenSent(t *testing.T) {
+	t.Parallel()
+	n, ctx := dt.Start(t, 1), dt.Context(t)
+	amina := dt.Open(t, n.Folder("amina"), device.Options{Offline: true})
+	dt.Check(amina.Unsent().Keep(ctx, "bilal", unsent("a", "Send the truck")))
+	var backup bytes.Buffer
+	dt.Check(amina.Folder().Backup(&backup, device.Secret{}, device.Secret{}))
+	path, dir := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "restored")
+	dt.Check(os.WriteFile(path, backup.Bytes(), 0o600))
+	dt.Check(device.WithBackup(path, func(b *device.Backup) error { return device.Restore(dir, b, device.Secret{}) }))
+
+	restored := dt.Open(t, dir, device.Options{Offline: true})
+	if m := dt.Must(restored.Unsent().Find("bilal", "a")); !strings.Contains(m.Refusal, "may have been sent") {
+		t.Errorf("it is shown as %+v", m)
+	}
 }

@@ -205,6 +205,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 		WentBack: func() {
 			e.outbox.WentBack()
 			e.teams.WentBack()
+			e.Unsent().WentBack()
 		},
 		Changed:  e.reportStatus,
 		Report:   e.outbox.Report,

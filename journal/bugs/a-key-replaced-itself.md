@@ -17,3 +17,6 @@ desk gave it the name with `--replace` within the hour, which is a command that 
 After that the same keys need `--again`. A command that gave its pass and exited with 1 says so.
 
 **Test.** `TestAKeyDoesNotReplaceItself`.
+
+**`--again` replaced nothing too.** With it, a name's first keys passed for a replacement that was being repeated, and the command succeeded in silence. It now counts only
+for a name that has had other keys.

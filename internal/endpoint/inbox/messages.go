@@ -96,11 +96,16 @@ func (in *Inbox) Delete(pos uint64, done func(found bool)) {
 	found := pos <= in.synced && in.find(pos, &m)
 	if found {
 		in.erase(pos, &m)
+	} else if pos <= in.synced {
+		in.eraseUnread(pos)
 	}
 	in.env.Store.Sync(func() { done(found) })
 }
 
-// erase is the only way in which a message leaves the inbox.
+// eraseUnread is for a row that reads as absent. Its file may only be away, and must be of no use when it comes back.
+func (in *Inbox) eraseUnread(pos uint64) { in.env.Store.Delete(rows.PositionKey(rows.InboxTable, pos)) }
+
+// erase is the only way in which a message that can be read leaves the inbox.
 func (in *Inbox) erase(pos uint64, m *rows.Message) {
 	in.env.Store.Delete(rows.PositionKey(rows.InboxTable, pos))
 	in.leaveTrace(pos, m)
@@ -145,6 +150,8 @@ func (in *Inbox) Expire(pos uint64) {
 	var m rows.Message
 	switch {
 	case !in.find(pos, &m):
+		in.eraseUnread(pos)
+		in.env.Store.Sync(func() {})
 	case in.files.awaited(&m):
 		in.reviewLife(pos)
 	default:

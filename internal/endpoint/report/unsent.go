@@ -10,6 +10,7 @@ var (
 	ErrNoUnsent     = errors.New("there is no such unsent message: it has been sent or deleted")
 	ErrFilesMissing = errors.New("the device does not have all of that message's files")
 	ErrTextLost     = errors.New("this device's disk has lost the message's text")
+	ErrMayHaveLeft  = errors.New("this device was restored, copied or repaired, so the message may have been sent already")
 )
 
 // An Unsent is a message that its user has finished and the device has not taken into its outbox. It

@@ -5,6 +5,7 @@ package unsent
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/env"
@@ -212,6 +213,16 @@ func (s Store) NoteRefusal(conversation, key, refusal string) {
 	if r, found := s.get(conversation, key); found && r.refusal != refusal {
 		r.refusal = refusal
 		s.put(conversation, key, &r)
+	}
+}
+
+// WentBack follows the news that the store was restored or copied. The folder that it came from may have sent any of these.
+func (s Store) WentBack() {
+	var names []string
+	record.Each(s.env.Store, rows.UnsentTable, func(name, _ []byte) { names = append(names, string(name)) })
+	for _, name := range names {
+		conversation, key, _ := strings.Cut(name, "\x00")
+		s.NoteRefusal(conversation, key, report.ErrMayHaveLeft.Error())
 	}
 }
 

@@ -143,7 +143,7 @@ func (c *command) noteReplacement(e *entry, id wire.KeyID, again bool) error {
 	switch last := e.replaced; {
 	case !e.read(c.roster).Holds(id):
 		e.replaced = &replacement{by: id, at: c.Now()}
-	case again:
+	case again && e.hasHadOtherKeys(id):
 	case last == nil || last.by != id || c.Now().Sub(last.at).Abs() > rerunTime:
 		return ErrSameKeys
 	}

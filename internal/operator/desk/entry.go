@@ -31,6 +31,12 @@ type entry struct {
 	replaced *replacement // the last that Enrol was asked for, until it has given a pass
 }
 
+// hasHadOtherKeys reports whether the name's holder can have come by a replacement.
+func (e *entry) hasHadOtherKeys(holder wire.KeyID) bool {
+	isAnothers := func(record *card.Card) bool { return record.Revoked || record.KeyID() != holder }
+	return len(e.ended) > 0 || slices.ContainsFunc(e.records, isAnothers)
+}
+
 // A replacement tells a command that is run again from one that brings the old device's own keys.
 type replacement struct {
 	by wire.KeyID

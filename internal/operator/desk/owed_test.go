@@ -264,6 +264,15 @@ func TestAKeyDoesNotReplaceItself(t *testing.T) {
 	if s.replace(s.here, sim.Online, s.first) == nil {
 		t.Error("the first phone replaced itself")
 	}
+	again := func(request *card.Request) error {
+		_, err := s.do(s.here, sim.Online, func(d *desk.Desk) ([]desk.Outcome, error) {
+			return d.Enrol(t.Context(), s.Bundle, []*card.Request{request}, desk.Leave{Replace: true, Again: true})
+		})
+		return err
+	}
+	if !errors.Is(again(s.first.Identity.Public()), desk.ErrSameKeys) {
+		t.Error("a replacement that never was has been repeated")
+	}
 	made, next := s.invite(s.here, time.Hour), s.newPhone()
 	if r := s.redeem(s.here, sim.Online, made, s.first); r.Refusal != invite.OldKeys {
 		t.Errorf("the first phone's call came to %+v", r)
@@ -275,10 +284,7 @@ func TestAKeyDoesNotReplaceItself(t *testing.T) {
 	if !errors.Is(s.replace(s.here, sim.Online, last), desk.ErrSameKeys) {
 		t.Error("a replacement that has its pass replaced itself")
 	}
-	_, err := s.do(s.here, sim.Online, func(d *desk.Desk) ([]desk.Outcome, error) {
-		return d.Enrol(t.Context(), s.Bundle, []*card.Request{last.Identity.Public()}, desk.Leave{Replace: true, Again: true})
-	})
-	s.Must(err)
+	s.Must(again(last.Identity.Public()))
 }
 
 func TestInvitingAgainDoesNotShortenAnInvitation(t *testing.T) {

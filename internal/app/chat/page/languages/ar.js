@@ -198,6 +198,9 @@ export default {
     wrong_passphrase: "عبارة المرور غير صحيحة.",
   },
   device: {
+    "this device was restored, copied or repaired, so the message may have been sent already":
+      "استُعيد هذا الجهاز أو نُسخ أو أُصلح، لذا ربما أُرسلت هذه الرسالة من قبل. اسأل قبل أن تعيد المحاولة.",
+    "this device's disk has lost the message's text": "فقد القرص نص هذه الرسالة.",
     "the roster has expired, so this device sends nothing until it has a newer one":
       "كانت صلاحية قائمة الخوادم منتهية. لن تغادر هذه الرسالة إلا إذا أعدت المحاولة بقائمة أحدث.",
     "This device may be cut off from the network. Messages wait here until they show as saved. Try another network.":

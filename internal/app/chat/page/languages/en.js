@@ -208,5 +208,8 @@ export default {
   /** @type {Record<string, string>} translations of the device's warnings and reasons, by their English text */
   device: {
     "the roster has expired, so this device sends nothing until it has a newer one": "The roster had expired. This leaves only if you try again, with a newer one.",
+    "this device was restored, copied or repaired, so the message may have been sent already":
+      "This device was restored, copied or repaired, so this may have been sent already. Ask before you try again.",
+    "this device's disk has lost the message's text": "The disk has lost its text.",
   },
 };
