@@ -99,8 +99,8 @@ func Unwrap(l *wire.Letter, from Sender) (*Envelope, bool) {
 	return e, bytes.Equal(wire.Marshal(nil, e.Wrap(from)), wire.Marshal(nil, l))
 }
 
-// signedText is what the sender signed. It covers the header too, by the segment's id.
-func (e *Envelope) signedText(from Sender) []byte {
+// SignedText is what the sender signed. It covers the header too, by the segment's id.
+func (e *Envelope) SignedText(from Sender) []byte {
 	content, segment := e.content(from), e.Place(from).Segment
 	text := binary.BigEndian.AppendUint16(append([]byte("driftwood/1 letter\x00"), content[:]...), uint16(e.Letter.Unconfirmed))
 	digest := sha256.Sum256(append(text, e.Letter.Link[:]...))
@@ -111,5 +111,5 @@ func (e *Envelope) signedText(from Sender) []byte {
 func LetterSigned(key roster.Key, l *wire.Letter) bool {
 	from := Sender{l.From, key, l.FromKey}
 	e, exact := Unwrap(l, from)
-	return exact && curve.Verify(from.Key, e.signedText(from), l.Sig[:])
+	return exact && curve.Verify(from.Key, e.SignedText(from), l.Sig[:])
 }

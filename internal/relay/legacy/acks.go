@@ -82,11 +82,10 @@ func keepAck(store host.Store, a wire.LegacyAck) {
 type Acks struct {
 	node    *node.Node
 	mesh    *mesh.Mesh
-	any     bool                     // some count
-	offered map[*mesh.Contact]uint64 // editions
-	taken   map[roster.Key]uint64
+	any     bool // some count
+	offers  map[*mesh.Contact]offer
+	again   host.Alarm
 	onTaken func()
-	stalled host.Alarm
 
 	heirs      []bool // by cell: some of its names have acks here
 	heirsUnder uint64 // the roster's version
@@ -94,10 +93,7 @@ type Acks struct {
 
 // LoadAcks reads one row. OnTaken follows a change to Lacking.
 func LoadAcks(n *node.Node, m *mesh.Mesh, onTaken func()) *Acks {
-	return &Acks{
-		node: n, mesh: m, any: changesIn(n.Store) > 0, onTaken: onTaken,
-		offered: make(map[*mesh.Contact]uint64), taken: make(map[roster.Key]uint64),
-	}
+	return &Acks{node: n, mesh: m, any: changesIn(n.Store) > 0, onTaken: onTaken, offers: make(map[*mesh.Contact]offer)}
 }
 
 // Show gives a recipient the acks of the ids that it asks about. It must come before the owner's reply.

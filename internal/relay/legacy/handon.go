@@ -19,8 +19,8 @@ import (
 // link is all that old acks cost.
 
 const (
-	rowsAPage    = 2048
-	pagePatience = 10 * time.Second
+	rowsAPage  = 2048
+	offerAgain = 5 * time.Second
 	// mostFromOne bounds the rows that a liar can have stored. It is more than a busy cell's acks of 30 days.
 	mostFromOne = 1 << 23
 	// leastRoom keeps the disk for mail, since old acks only save repeats.
@@ -35,32 +35,53 @@ type peerRow struct {
 
 func (v *peerRow) Code(c *wire.Coder) { c.Uint(&v.edition); c.Uint(&v.rows) }
 
-// Offer makes an offer on each link that has not had the present edition. Call it when a link opens, and at each roster.
+// An offer is how far the relay at the end of one link has read. On a new link it may have lost its disk.
+type offer struct {
+	taken     uint64        // the edition that it has
+	busyUntil time.Duration // it is reading pages, unless it stays silent so long
+}
+
+// Offer makes an offer on each link that lacks the present edition, and again until that is taken: a relay ignores
+// one that it does not know yet. Call it when a link opens, and at each roster.
 func (a *Acks) Offer() {
-	if !a.any {
+	if !a.hasSay() {
 		return
 	}
-	maps.DeleteFunc(a.offered, func(c *mesh.Contact, _ uint64) bool { return c.Closed() })
+	maps.DeleteFunc(a.offers, func(c *mesh.Contact, _ offer) bool { return c.Closed() })
 	for _, p := range a.mesh.Peers() {
-		if edition := a.editionFor(p); p.Open() && a.offered[p.Contact()] != edition {
-			a.offered[p.Contact()] = edition
-			delete(a.taken, p.Key()) // it may have lost its disk
-			p.Send(&wire.LegacyAcks{Edition: edition, Next: []byte{node.LegacyAckTable}})
-		}
+		a.offerTo(p)
 	}
 }
+
+// hasSay reports whether this relay has old acks, and others would count its word on them.
+func (a *Acks) hasSay() bool { return a.any && a.node.WitnessCell(a.node.Key) != "" }
+
+func (a *Acks) offerTo(p *mesh.Peer) {
+	if !p.Open() || a.hasTaken(p) {
+		return
+	}
+	if now := a.node.Host.Now(); now >= a.offers[p.Contact()].busyUntil {
+		a.offers[p.Contact()] = offer{busyUntil: now + offerAgain}
+		p.Send(&wire.LegacyAcks{Edition: a.editionFor(p), Next: []byte{node.LegacyAckTable}})
+	}
+	a.offerLater()
+}
+
+func (a *Acks) offerLater() { a.again.NoLater(a.node.Host, a.node.Host.Now()+offerAgain, a.Offer) }
+
+func (a *Acks) hasTaken(p *mesh.Peer) bool { return a.offers[p.Contact()].taken == a.editionFor(p) }
 
 // Lacking names the relays that keep this one from being settled, since they have yet to take its old acks. An old
 // ack counts on two relays' word, so a burn that came sooner could lose it for good. Every cellmate is waited for,
 // and every new owner if the whole cell has gone. Of other cells that names have moved to, two relays will do.
 func (a *Acks) Lacking() (names []string) {
-	if !a.any || a.node.WitnessCell(a.node.Key) == "" {
+	if !a.hasSay() {
 		return nil
 	}
 	for cell, isHeir := range a.findHeirs() {
 		var lacking []string
 		for _, p := range a.mesh.Cell(cell) {
-			if isHeir && p != nil && a.taken[p.Key()] != a.editionFor(p) {
+			if isHeir && p != nil && !a.hasTaken(p) {
 				lacking = append(lacking, p.Name())
 			}
 		}
@@ -106,13 +127,16 @@ func (a *Acks) editionFor(p *mesh.Peer) uint64 {
 // HandOn sends one page, and passes over the names of other cells without reading their rows.
 func (a *Acks) HandOn(p *mesh.Peer, f *wire.WantLegacyAcks) {
 	c, cell := p.Contact(), p.Cell()
-	if f.Next == nil {
-		a.taken[p.Key()] = f.Edition
-		a.onTaken()
-	}
-	if c == nil || f.Next == nil {
+	if c == nil {
 		return
 	}
+	if f.Next == nil {
+		a.offers[c] = offer{taken: f.Edition}
+		a.offerTo(p) // the list may have grown meanwhile
+		a.onTaken()
+		return
+	}
+	a.offers[c] = offer{busyUntil: a.node.Host.Now() + offerAgain}
 	a.mesh.Enqueue(c, 0, func(done func()) {
 		defer done()
 		page := &wire.LegacyAcks{Edition: f.Edition, Next: f.Next}
@@ -159,7 +183,7 @@ func afterName(name string) []byte {
 
 // TakePage takes another relay's offer or page, and asks for the next.
 func (a *Acks) TakePage(c *mesh.Contact, f *wire.LegacyAcks) {
-	if !c.MayHandIn() {
+	if !c.MayHandIn() || a.node.WitnessCell(c.Link().Peer()) == "" {
 		return
 	}
 	a.mesh.Enqueue(c, 0, func(done func()) {
@@ -168,7 +192,7 @@ func (a *Acks) TakePage(c *mesh.Contact, f *wire.LegacyAcks) {
 		key := record.Key(node.LegacyPeerTable, relay[:])
 		var had peerRow
 		record.Get(store, key, &had)
-		if had.edition == f.Edition || had.rows >= mostFromOne || a.node.WitnessCell(relay) == "" || store.Room() < leastRoom {
+		if had.edition == f.Edition || had.rows >= mostFromOne || store.Room() < leastRoom {
 			store.Sync(func() { c.Send(&wire.WantLegacyAcks{Edition: f.Edition}) })
 			return
 		}
@@ -180,9 +204,8 @@ func (a *Acks) TakePage(c *mesh.Contact, f *wire.LegacyAcks) {
 		if f.Next == nil {
 			had.edition = f.Edition
 			a.Offer()
-		} else { // the rest may never come, and others wait for what has
-			a.stalled.Set(a.node.Host, a.node.Host.Now()+pagePatience, a.Offer)
 		}
+		a.offerLater() // in case the rest never comes
 		record.Put(store, key, &had)
 		store.Sync(func() { c.Send(&wire.WantLegacyAcks{Edition: f.Edition, Next: f.Next}) })
 	})

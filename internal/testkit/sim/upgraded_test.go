@@ -1,0 +1,189 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/protocol/label"
+	old "tideline.example/driftwood/internal/protocol/legacy"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay"
+	"tideline.example/driftwood/internal/testkit/sim/world"
+)
+
+// TestUpgraded is TestRandom with one more pair, whose mail was under way when the network left 2.1.0.
+func TestUpgraded(t *testing.T) {
+	runSeeds(t, func(t *testing.T, config Config) *Network {
+		s := newStorm(t, config)
+		if s.Config.Limits != (relay.Limits{}) { // the old relays would have refused so much mail
+			return s.Network
+		}
+		p := newOldPair(s.Network, fork(s.IntN(int(forks))))
+		p.convert(s.OneIn(2))
+		p.writer.Start()
+		woken := []*Device{p.writer, p.reader}[:1+s.IntN(2)]
+		s.after(s.Between(0, 20*time.Second), woken[len(woken)-1].Start)
+		for range s.IntN(6) {
+			d := pick(s, woken)
+			s.after(s.Between(0, 20*time.Second), func() { s.crash(d.Node); s.later(d.Start) })
+		}
+		if s.OneIn(3) {
+			p.reader.Delay, p.reader.Rate = s.Between(50*time.Millisecond, 600*time.Millisecond), 3000<<s.IntN(6)
+		}
+		s.rage(s.some(faults))
+		s.calm()
+		p.check(!slices.Contains(woken, p.reader) && !p.hadLiar())
+		return s.Network
+	})
+}
+
+// A fork is how a sender's old mail came to be from two stores. The later one's clock was behind.
+type fork uint8
+
+const (
+	noFork          fork = iota
+	restoredUnder21      // relays noted the arrivals
+	restoredUnder20      // only the sender's mark tells
+	replacedSender
+	forks
+)
+
+// An oldPair is outside the ledger, which follows only mail that it has seen leave.
+type oldPair struct {
+	*Network
+	writer, reader *Device
+	common         *oldSegment   // that both stores had, if the sender was restored
+	lost, living   []*oldSegment // each store's own
+}
+
+func (n *Network) outsider(name string, serial uint64) *Device {
+	d := n.NewDevice(name, serial)
+	n.Devices, d.Unwatched, d.Role = n.Devices[:len(n.Devices)-1], true, nil
+	n.PublishCards(d.Card)
+	return d
+}
+
+func newOldPair(n *Network, kind fork) *oldPair {
+	p := &oldPair{Network: n, writer: n.outsider("writer", 1), reader: n.outsider("reader", 1)}
+	now := uint64(n.Time().Unix())
+	p.common = p.chain(now-9000, nil)[0]
+	p.common.acked = n.IntN(len(p.common.letters) + 1)
+	if kind != noFork {
+		p.lost = p.chain(now-5000, p.common)
+	}
+	switch kind {
+	case noFork:
+		p.living = p.chain(now-1000, p.common)
+	case restoredUnder21:
+		p.living = p.chain(now-7000, p.common)
+		for _, seg := range p.living {
+			seg.arrived = now - 1000
+		}
+	case restoredUnder20:
+		p.living = p.chain(p.common.header.Index+1, p.common, label.Field{Kind: label.AfterBreak})
+	case replacedSender:
+		p.writer = n.outsider("writer", 2)
+		p.living = p.chain(now-20000, nil)
+	}
+	return p
+}
+
+// chain writes a few segments. The very first letter has the fields.
+func (p *oldPair) chain(index uint64, prev *oldSegment, fields ...label.Field) (chain []*oldSegment) {
+	for range 1 + p.IntN(3) {
+		seg := newOldSegment(p.writer, p.reader, index, prev)
+		for range 1 + p.IntN(old.MaxNumber>>p.IntN(6)) {
+			seg.add(fields...)
+			fields = nil
+		}
+		chain, prev, index = append(chain, seg), seg, index+1+uint64(p.IntN(2))
+	}
+	return chain
+}
+
+func (p *oldPair) segments() []*oldSegment {
+	return slices.Concat([]*oldSegment{p.common}, p.lost, p.living)
+}
+
+// convert upgrades a cell that has settled. The sender sends its own mail again, unless it has lost it.
+func (p *oldPair) convert(sendsAgain bool) {
+	for _, r := range p.reader.Home() {
+		r.convertFrom(p.segments())
+	}
+	p.reader.convert(p.common.putInInbox)
+	p.writer.convert(func(store *world.Store) {
+		for _, seg := range slices.Concat([]*oldSegment{p.common}, p.living) {
+			if sendsAgain && seg.from == p.writer {
+				seg.putInOutbox(store)
+			}
+		}
+	})
+	AwaitSettled(p.Network)
+}
+
+func (p *oldPair) hadLiar() bool {
+	return slices.ContainsFunc(p.Relays, func(r *Relay) bool { return !r.Honest() })
+}
+
+func waitingIn(segments ...*oldSegment) (texts []string) {
+	for _, seg := range segments {
+		texts = append(texts, seg.texts[seg.acked:]...)
+	}
+	return texts
+}
+
+// check requires each message once, whole and in order. The order of one store's mail against the other's rests on
+// two owners' word, so it is required only if the recipient has had honest owners that had settled.
+func (p *oldPair) check(soundOwners bool) {
+	want := waitingIn(p.segments()...)
+	for _, d := range []*Device{p.writer, p.reader} {
+		d.Unthrottle()
+		d.Start()
+		d.Import(p.Bundle)
+	}
+	inbox := func() []endpoint.Incoming { return p.reader.Endpoint.Inbox(0, math.MaxInt) }
+	p.Await("the old mail", 2*settleBound, func() bool { return len(inbox()) >= len(want) && p.writer.Status().Undelivered == 0 })
+	p.Run(restSpan)
+	var got []string
+	for _, in := range inbox() {
+		got = append(got, string(in.Body))
+		if in.Late && (soundOwners || p.lost == nil) {
+			p.Failf("P2: the old message %s is marked late", in.Body)
+		}
+	}
+	hasInOrder := func(other []*oldSegment) bool {
+		isOthers := func(text string) bool { return slices.Contains(waitingIn(other...), text) }
+		return slices.Equal(slices.DeleteFunc(slices.Clone(got), isOthers), slices.DeleteFunc(slices.Clone(want), isOthers))
+	}
+	firstStore := p.lost
+	if p.common.from != p.writer {
+		firstStore = append([]*oldSegment{p.common}, p.lost...)
+	}
+	if !hasInOrder(firstStore) || !hasInOrder(p.living) || (soundOwners && !slices.Equal(got, want)) || len(p.reader.Gaps()) > 0 {
+		p.Failf("P2: the old mail came with the gaps %v as\n%s\nand not as\n%s", p.reader.Gaps(), got, want)
+	}
+	p.checkOldAcks()
+}
+
+// checkOldAcks requires each owner to show the old ack. Beside a liar, a burn leaves too few to vouch for it.
+func (p *oldPair) checkOldAcks() {
+	if p.common.acked == 0 || p.hadLiar() {
+		return
+	}
+	showing, watch := make(map[*world.Node]bool), p.Watch
+	p.Watch = func(from, to *world.Node, frame wire.Frame) {
+		watch(from, to, frame)
+		if f, ok := frame.(*wire.LegacyAcks); ok && to == p.reader.Node {
+			showing[from] = showing[from] || slices.ContainsFunc(f.Items, func(a wire.LegacyAck) bool { return a.Subject == p.common.id.ID() })
+		}
+	}
+	p.reader.Kill()
+	p.reader.convert(func(*world.Store) {}) // which has it ask for them
+	p.reader.Start()
+	p.Await("every owner to show the old ack", settleBound, func() bool {
+		return !slices.ContainsFunc(p.reader.Home(), func(r *Relay) bool { return !showing[r.Node] })
+	})
+}
