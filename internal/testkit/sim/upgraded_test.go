@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/label"
 	old "tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -38,6 +39,37 @@ func TestUpgraded(t *testing.T) {
 		p.check(!slices.Contains(woken, p.reader) && !p.hadLiar())
 		return s.Network
 	})
+}
+
+func TestOldMailOfTwoStoresComesInTheOrderOfWriting(t *testing.T) {
+	for kind := restoredUnder21; kind < forks; kind++ {
+		n, _, _ := Script(t, Config{Cells: 1})
+		p := newOldPair(n, kind)
+		p.convert(true)
+		ReplaceHome(n, p.reader)
+		p.check(true)
+	}
+}
+
+// The lost store began a run within a second of the backup, and the restored one's clock was right.
+func TestASuspectedOldLetterThatIsNotMarkedKeepsItsDate(t *testing.T) {
+	n, _, _ := Script(t, Config{Cells: 1})
+	p := newOldPair(n, noFork)
+	p.lost = p.chain(p.common.header.Index+1, p.common)
+	p.convert(false)
+	p.check(true)
+}
+
+func TestOldMailDoesNotWaitForGoodForATurnThatNeverComes(t *testing.T) {
+	n, _, _ := Script(t, Config{Cells: 1})
+	p := newOldPair(n, replacedSender)
+	last := p.lost[len(p.lost)-1]
+	last.key[0]++
+	last.add()
+	p.convert(false)
+	p.reader.Start()
+	want := len(waitingIn(p.segments()...)) - 1
+	n.Await("all the letters that open", 2*timers.LongestHold, func() bool { return len(p.reader.Endpoint.Inbox(0, math.MaxInt)) == want })
 }
 
 // A fork is how a sender's old mail came to be from two stores. The later one's clock was behind.
@@ -143,9 +175,14 @@ func (p *oldPair) check(soundOwners bool) {
 		d.Unthrottle()
 		d.Start()
 		d.Import(p.Bundle)
+		if len(p.Bundle.Roster.RetiredEnrollers) > 0 {
+			p.PublishCards(d.Reissue())
+		}
 	}
 	inbox := func() []endpoint.Incoming { return p.reader.Endpoint.Inbox(0, math.MaxInt) }
-	p.Await("the old mail", 2*settleBound, func() bool { return len(inbox()) >= len(want) && p.writer.Status().Undelivered == 0 })
+	if !p.Within(2*settleBound, func() bool { return len(inbox()) >= len(want) && p.writer.Status().Undelivered == 0 }) {
+		p.Failf("P2: %d of %d old messages have come, and the sender has %d undelivered\n%s", len(inbox()), len(want), p.writer.Status().Undelivered, p.describe())
+	}
 	p.Run(restSpan)
 	var got []string
 	for _, in := range inbox() {
