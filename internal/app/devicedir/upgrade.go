@@ -28,7 +28,7 @@ func upgradeStore(mail kv.Backend, own *card.Identity) (upgraded bool, err error
 		return false, err
 	}
 	var needs int64
-	device := legacy.Device{Key: roster.KeyOf(own.Key), Random: func(p []byte) { rand.Read(p) }}
+	device := legacy.Device{Key: own.Key, Random: func(p []byte) { rand.Read(p) }}
 	err = withStore(mail, func(store host.Store) { needs = legacy.Convert(store, device) })
 	if needs > 0 {
 		return false, fmt.Errorf("its undelivered mail needs %d MiB free: %w", needs>>20+1, syscall.ENOSPC)

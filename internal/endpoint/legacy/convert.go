@@ -3,6 +3,10 @@ package legacy
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/env"
@@ -12,6 +16,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
 	old "tideline.example/driftwood/internal/protocol/legacy"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -19,14 +24,14 @@ import (
 
 // A Device is whose store is converted.
 type Device struct {
-	Key    roster.Key
+	Key    ed25519.PrivateKey
 	Random func([]byte)
 }
 
 // Convert brings an old store that no device has open to today's format. All its writes must reach the disk as one
 // commit. If the disk lacks room it writes nothing, and returns the free bytes that it needs.
 func Convert(store host.Store, d Device) (needs int64) {
-	c := &conversion{Device: d, store: store, salvaged: store.Get(rows.Salvaged.Key()) != nil, streams: make(map[string]*stream)}
+	c := &conversion{Device: d, sender: roster.KeyOf(d.Key), store: store, salvaged: store.Get(rows.Salvaged.Key()) != nil, streams: make(map[string]*stream)}
 	waiting := c.undelivered()
 	for _, m := range waiting {
 		needs += m.room()
@@ -53,6 +58,7 @@ func Convert(store host.Store, d Device) (needs int64) {
 
 type conversion struct {
 	Device
+	sender   roster.Key
 	store    host.Store
 	shelf    *shelf.Shelf
 	salvaged bool // any row may be missing, or older than the rest
@@ -213,10 +219,10 @@ func (c *conversion) sealings(m *waiting) (all []sealing, toKey wire.KeyID) {
 		}
 	// A segment whose successor's row is lost would seem to have that one's letters too.
 	case !c.salvaged || number <= seg.guarded || seg.key.messageID(bare, number, salt{}) == m.ID:
-		all, toKey = append(all, spot{&seg.segmentTerms, number}.sealingOf(&m.Message, c.Key)), seg.header.ToKey
+		all, toKey = append(all, spot{&seg.segmentTerms, number}.sealingOf(&m.Message, c.sender)), seg.header.ToKey
 	}
 	for _, earlier := range slices.Backward(s.retired[m.pos]) {
-		all = append(all, earlier.sealingOf(&m.Message, c.Key))
+		all = append(all, earlier.sealingOf(&m.Message, c.sender))
 	}
 	return all, toKey
 }
@@ -233,7 +239,7 @@ func (c *conversion) deliveredAt(m *waiting) []sealing {
 			terms.recipient = seg.recipient
 		}
 	}
-	found := spot{terms, e.place.Number}.sealingOf(&m.Message, c.Key)
+	found := spot{terms, e.place.Number}.sealingOf(&m.Message, c.sender)
 	if e.place.Segment != e.acked.Segment { // the ack was of a later letter, which stands for this one
 		found.run = e.header.RunThrough(e.acked)
 	}
@@ -253,11 +259,11 @@ func (c *conversion) convert(m *waiting) {
 		Saved: (m.delivered || m.Last <= s.saved) && (m.enclosure == nil || m.enclosure.vouched) && !c.salvaged,
 		Left:  m.delivered || m.Last-m.letters() < max(s.saved, s.released, min(s.backedUp, s.numbered)) || c.salvaged,
 	}
-	c.Random(to.Salt[:])
 	written := m.Message
 	written.Body = text
-	f := former{id: m.ID, salt: m.Salt, fingerprint: fingerprintOf(c.Key, &written), joined: m.letters() > 1}
+	f := former{id: m.ID, salt: m.Salt, fingerprint: fingerprintOf(c.sender, &written), joined: m.letters() > 1}
 	f.sealings, to.ToKey = c.sealings(m)
+	to.Salt = c.saltFor(m.pos, f.fingerprint)
 
 	// The outbox marks a break by itself, until the name has acknowledged newer mail.
 	to.Message = m.Message
@@ -268,7 +274,15 @@ func (c *conversion) convert(m *waiting) {
 		draft.Close()
 		to.Message.Fields, to.Text, to.Unspared = append(to.Message.Fields, label.BodyIn(body.Secret)), nil, false
 	}
-	outbox.Convert(c.store, c.Key, to)
+	outbox.Convert(c.store, c.sender, to)
+}
+
+// saltFor is secret, and the same in every copy of the store. So a backup that is converted later gives a message the
+// id that it has had, and the acks of that id's claims tell a replacement that its predecessor had the files.
+func (c *conversion) saltFor(pos uint64, fingerprint wire.ID) letter.Salt {
+	mac := hmac.New(sha256.New, c.Key.Seed())
+	mac.Write(binary.BigEndian.AppendUint64(append([]byte("driftwood/3 converted salt\x00"), fingerprint[:]...), pos))
+	return letter.Salt(mac.Sum(nil))
 }
 
 // countHolders mends what 2.0.0 miscounted. Two tiny files can be one blob, and it then forgot the first one's

@@ -15,7 +15,7 @@ import (
 )
 
 func convert(r *envtest.Rig, store host.Store) (needs int64) {
-	return Convert(store, Device{Key: r.Card.Key, Random: func(p []byte) { rand.Read(p) }})
+	return Convert(store, Device{Key: r.Env.Identity.Key, Random: func(p []byte) { rand.Read(p) }})
 }
 
 func TestEachBlobsHoldersAreCountedAgain(t *testing.T) {
@@ -87,5 +87,23 @@ func TestADamagedOutboxIsConvertedAsFarAsItIsLeft(t *testing.T) {
 		if waiting := r.Store.Get(rows.PositionKey(rows.WaitingTable, pos)) != nil; waiting != waits || m.Lost == waits {
 			t.Errorf("message %d is %+v, and waits: %v", pos, m, waiting)
 		}
+	}
+}
+
+func TestEveryCopyOfAStoreGivesAMessageTheSameID(t *testing.T) {
+	r := envtest.New(t, 1)
+	queue(r.Store, 1, "Road north is open")
+	backup := contents(r.Store)
+	convert(r, r.Store)
+	first := contents(r.Store)
+
+	deleteAll(r.Store, nil)
+	for key, value := range backup {
+		r.Store.Put([]byte(key), []byte(value))
+	}
+	convert(r, r.Store)
+	row := rows.PositionKey(rows.WaitingTable, 1)
+	if again := string(r.Store.Get(row)); again == "" || again != first[string(row)] {
+		t.Errorf("the message waits as %x, and waited as %x", again, first[string(row)])
 	}
 }
