@@ -42,7 +42,7 @@ They were tried in the model only afterwards: see the next section.
 | --- | --- | --- |
 | 2 | A letter with no `after` has `follows`, the start of the last id that this key acknowledged. | A liar carried a letter and its ack past both honest owners, and the restored recipient reported no gap: `TestMailIsNotSavedBehindAnAckThatOnlyALiarHas`. The first cure named such a letter as `after` and sent its ack along, for 140 bytes in that case alone. `follows` costs 8 always, and also shows a gap that a live copy has made. |
 | 3 | Without the time a letter still leaves by a relay, on a guessed date, marked `again`. | After a reboot with one home relay in reach, mail left before and would now have waited for ever. The guess is immediate if that relay bears out the clock, and otherwise follows a wait of 3 s. |
-| 3 | Only a guess that was too high is forgotten, so the guess is the later of the two clocks. | Owners keep the first sealing, and a low date still comes first. Guessing by the device's clock alone gave a false `late` (Harsh, seed 5337). |
+| 3 | Only a guess that was too high is forgotten. The guess is the earlier of the two clocks, or the later while a break is undated. | Owners keep the first sealing, and a low date still comes first. The later clock, and then the relay's, were tried first: with either, [one fast clock reordered mail](bugs/one-fast-relay-reordered-mail.md). A low guess once gave a false `late` (Harsh, seed 5337), which `follows` now prevents. |
 | 3 | Any date over two minutes ahead of the time is forgotten, guessed or not. | A thief's relays agreed on the year 2100, and a name's dates would have stayed there (seed 30301). |
 | 3 | Relays tell the time to the millisecond. | Two restores 0.2 s apart changed places (seed 4962). |
 | 5 | One owner's proved want for saved letters is served, if new mail has met a gap there. It backs off from 8 s to an hour. | With one owner down and the hand-on cut, the third could never give the second receipt. |

@@ -191,7 +191,8 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 	})
 	e.outbox = outbox.New(e.env, outbox.Parts{
 		Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Fresh: e.fresh,
-		Breaks: func() uint64 { return e.inbox.History().Breaks() },
+		Breaks:       func() uint64 { return e.inbox.History().Breaks() },
+		BreakUndated: func() bool { return e.inbox.History().BreakUndated() },
 		PlaceDrafts: func(to string, drafts []*rows.Message, cards []*card.Card) {
 			legacy.PlaceDrafts(e.env, to, drafts, cards)
 		},

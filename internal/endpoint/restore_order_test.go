@@ -11,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/roster"
 )
 
 func TestOrderHoldsAcrossAChangeOfFolder(t *testing.T) {
@@ -38,6 +39,56 @@ func TestOrderHoldsAcrossAChangeOfFolder(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The sender has rebooted, and hears the time from that relay alone. It may itself be a replacement.
+func TestOneFastClockCannotPutSavedMailBehindTheNextStores(t *testing.T) {
+	for how, lose := range breaks {
+		for _, fast := range []string{"relay", "phone", "replacement's relay"} {
+			t.Run(how+" with a fast "+fast, func(t *testing.T) {
+				n, from, to := sim.Script(t, sim.Config{Cells: 1})
+				if fast == "replacement's relay" {
+					from = breaks["replaced"](from, sim.Backup{})
+					n.Run(minute)
+				}
+				backup, only := sim.BackUpAndRestart(from), from.Home()[0]
+				to.Kill()
+				from.CutPower()
+				if fast == "phone" {
+					from.Skew = time.Hour
+				} else {
+					only.Skew = time.Hour
+				}
+				openNoTunnels(n, only)
+				cut := n.Confine(from, only)
+				from.Start()
+				old := from.Send(to, 100)
+				n.AwaitSaved(2*minute, old)
+				from.Kill()
+				cut.Heal()
+				from.Skew = 0
+				from = lose(from, backup)
+				n.Run(10 * second)
+				latest := from.Send(to, 100)
+				n.AwaitSaved(minute, latest)
+				to.Start()
+				n.AwaitReceived(minute, old, latest)
+				sim.WantInbox(t, to, old, latest)
+			})
+		}
+	}
+}
+
+func openNoTunnels(n *sim.Network, r *sim.Relay) {
+	r.Kill()
+	r.Modes = []string{}
+	r.Layer = (&sim.Meddler{Speak: host.Link.Send, Hear: func(_ host.Link, f wire.Frame) {
+		if tunnel, ok := f.(*wire.Tunnel); ok {
+			tunnel.To = roster.Key{}
+		}
+	}}).Layer
+	r.Start()
+	n.Run(5 * second)
 }
 
 // hideOldMail has the relay that is nearest to the device push only the latest message, and deny the rest.

@@ -327,6 +327,9 @@ func (in *Inbox) believe(a *wire.Answer) (news bool) {
 // Breaks counts the times that the device has found that it does not continue the last store under its name.
 func (h *History) Breaks() uint64 { return h.breaks }
 
+// BreakUndated reports whether it has yet to hear the time since the last of those.
+func (h *History) BreakUndated() bool { return h.wariness == undated }
+
 // Restored reports whether the device has lately found that it went back.
 func (h *History) Restored() bool { return h.lately(h.restoredWhen) }
 

@@ -37,7 +37,7 @@ type dater struct {
 }
 
 // now reports false while letters should wait for the time.
-func (d *dater) now(afterBreak bool) (date wire.Date, guessed, ok bool) {
+func (d *dater) now(breakUndated bool) (date wire.Date, guessed, ok bool) {
 	if agreed, known := d.env.Keeper.Agreed(); known {
 		d.guessAt = 0
 		return wire.DateOf(agreed), false, true
@@ -52,19 +52,21 @@ func (d *dater) now(afterBreak bool) (date wire.Date, guessed, ok bool) {
 		}
 	}
 	d.guessing = true
-	return d.guess(afterBreak), true, true
+	return d.guess(breakUndated), true, true
 }
 
-// guess goes by the one relay's clock. A date that is too high would put the letter behind the next store's mail, if this
-// one were lost before it could put that right. After a break a low date is the danger, so the later clock counts. Mail
-// leaves only under a current roster, so that one's expiry bounds what a liar can add.
-func (d *dater) guess(afterBreak bool) wire.Date {
-	least := d.env.Keeper.Told()
-	if afterBreak || !d.heardAnyClock() {
-		least = d.env.Keeper.Latest()
+// guess takes the earlier of the device's clock and the one relay's, so that neither alone can make it too high. Such a date
+// would put the letter behind the next store's mail, if this one were lost before it could put that right.
+//
+// A store that has not heard the time since a break has nothing that keeps its dates above the lost store's, so for it the
+// later clock counts. Mail leaves only under a current roster, whose expiry bounds what a liar can add.
+func (d *dater) guess(breakUndated bool) wire.Date {
+	own := wire.DateOf(d.env.Keeper.Latest())
+	relays := min(wire.DateOf(d.env.Host.Clock().Wall.Add(d.links.ClockOffset())), wire.DateOf(d.env.Roster().Expires))
+	if breakUndated || !d.heardAnyClock() {
+		return max(own, relays)
 	}
-	relays := wire.DateOf(d.env.Host.Clock().Wall.Add(d.links.ClockOffset()))
-	return max(wire.DateOf(least), min(relays, wire.DateOf(d.env.Roster().Expires)))
+	return max(wire.DateOf(d.env.Keeper.Told()), min(own, relays))
 }
 
 func (d *dater) heardAnyClock() bool {

@@ -49,6 +49,8 @@ type Parts struct {
 	Fresh  Freshness
 	// Breaks counts the times that the device has found that it went back, or replaces another.
 	Breaks func() uint64
+	// BreakUndated reports whether it has yet to hear the time since the last of those.
+	BreakUndated func() bool
 	// PlaceDrafts adds to the fields of converted drafts, given the cards that their recipient has had. See AnyKey.
 	PlaceDrafts func(to string, drafts []*rows.Message, cards []*card.Card)
 }

@@ -33,6 +33,7 @@ type rig struct {
 	enroller ed25519.PrivateKey
 	bilal    phone
 	breaks   uint64
+	undated  bool // it has not had the time since the last of them
 	gate     gate
 	read     []int // of each link's frames, by sent
 	events   []report.Outgoing
@@ -76,7 +77,8 @@ func connect(t *testing.T) *rig {
 	})
 	r.Outbox = New(r.Env, Parts{
 		Links: set, Counts: counts, Shelf: shelved, Fresh: &r.gate, Breaks: func() uint64 { return r.breaks },
-		Expiry: expiry.New(r.Env, func(byte, uint64) {}), Index: index.New(r.Env, counts, index.Hooks{}),
+		BreakUndated: func() bool { return r.undated },
+		Expiry:       expiry.New(r.Env, func(byte, uint64) {}), Index: index.New(r.Env, counts, index.Hooks{}),
 		Cards: directory.New(r.Env, set, r.Card, directory.Hooks{
 			OwnCardChanged: func() {}, CardChanged: func(name string) { r.FollowCard(name) },
 			Denied: func(name, reason string) bool { return r.Denied(name, reason) },

@@ -139,7 +139,7 @@ func (o *Outbox) sealNext(s *stream) {
 		o.sealLater(s)
 		return
 	}
-	now, guessed, ok := o.dater.now(s.mended < o.parts.Breaks())
+	now, guessed, ok := o.dater.now(o.parts.BreakUndated())
 	if !ok {
 		o.transmitter.halted = true
 		return

@@ -81,18 +81,9 @@ func TestOneRelayThatBearsOutTheClockIsEnough(t *testing.T) {
 	r.Expect(len(letters) == 1 && letters[0].Letter.Again, "with one relay the letters are %v", letters)
 }
 
-func TestAGuessIsNotBelowTheOneRelaysClock(t *testing.T) {
-	r := connect(t)
-	r.bilal = r.enrol(1)
-	r.tellTime(1, time.Hour)
-	r.write("text")
-	ahead := await[*wire.Upload](r, 15*second).Letter.Date.Time().Sub(r.Host.Clock().Wall)
-	r.Expect((ahead-time.Hour).Abs() < second, "the date is %v ahead of the device's clock", ahead)
-}
-
 func TestADateThatWasGuessedTooHighIsForgotten(t *testing.T) {
 	r := connect(t)
-	r.bilal = r.enrol(1)
+	r.bilal, r.breaks, r.undated = r.enrol(1), 1, true
 	r.tellTime(1, 30*second)
 	r.write("text")
 	guess := await[*wire.Upload](r, 15*second)
@@ -157,14 +148,24 @@ func TestNothingOfAStoreThatWentBackCanBeCancelled(t *testing.T) {
 }
 
 // A guess must not put a store's mail behind its successor's, nor a successor's ahead of the lost store's.
-func TestOnlyAGuessAfterABreakGoesByAClockThatIsAheadOfTheRelays(t *testing.T) {
-	for breaks, want := range []time.Duration{-time.Hour, breakLead} {
+func TestAGuessGoesByTheEarlierClockUnlessABreakIsUndated(t *testing.T) {
+	for _, c := range []struct {
+		breaks      uint64
+		undated     bool
+		relay, want time.Duration // ahead of the device's clock
+	}{
+		{0, false, time.Hour, 0},
+		{0, false, -time.Hour, -time.Hour},
+		{1, false, time.Hour, breakLead},
+		{1, true, time.Hour, time.Hour + breakLead},
+		{1, true, -time.Hour, breakLead},
+	} {
 		r := connect(t)
-		r.bilal, r.breaks = r.enrol(1), uint64(breaks)
-		r.tellTime(1, -time.Hour)
+		r.bilal, r.breaks, r.undated = r.enrol(1), c.breaks, c.undated
+		r.tellTime(1, c.relay)
 		r.write("text")
 		ahead := await[*wire.Upload](r, 15*second).Letter.Date.Time().Sub(r.Host.Clock().Wall)
-		r.Expect((ahead-want).Abs() < second, "after %d breaks the date is %v ahead of the device's clock", breaks, ahead)
+		r.Expect((ahead-c.want).Abs() < second, "with %+v the date is %v ahead", c, ahead)
 	}
 }
 
