@@ -115,7 +115,7 @@ func (x *transmitter) phaseEnd(s *stream, phase phase) time.Duration {
 	case phase == probing:
 		return x.window.Due(pace.Flight{At: w.latest.at, Ahead: x.window.Flying()}, patience)
 	case phase == blocked && w.latest.outcome == overQuota:
-		return w.latest.at + timers.Refusal.Wait(timeout, doublings, waited)
+		return w.latest.at + timers.Refusal.Wait(max(timeout, timers.FirstAfterRefusal), doublings, waited)
 	case phase == blocked:
 		return w.latest.at + patience
 	}

@@ -79,6 +79,9 @@ const (
 	FirstPoll    = 4 * time.Second
 	// ReconnectPoll is the least time between two polls that reconnecting causes.
 	ReconnectPoll = time.Minute
+	// FirstAfterRefusal is the least wait before a letter that met a quota is tried again, unless an ack has made room.
+	// A quota empties at the pace of the recipient's link, of which the sender's own round trip says nothing.
+	FirstAfterRefusal = time.Second
 	// FirstAfterDenial is the least wait before a name that two relays have denied is looked up again.
 	FirstAfterDenial = 2 * time.Hour
 

@@ -49,7 +49,8 @@ type Store struct {
 	readers    map[wire.Blob][]*reader
 	allReaders int
 	links      map[*mesh.Contact]*link
-	sources    map[uint64]*source // by handle
+	sources    map[uint64]*source  // by handle
+	lastGains  map[roster.Key]gain // by the relay that brought it
 	lastHandle uint64
 	lastLink   uint64
 	stages     map[roster.Key][]*stage // by sender, the oldest first
@@ -80,7 +81,7 @@ func Open(n *node.Node, links *mesh.Mesh, files host.Files, reserve int64, obser
 	s := &Store{
 		node: n, mesh: links, files: files, observer: observer, reserve: reserve, strays: found,
 		copies: make(map[wire.Blob]*Copy), readers: make(map[wire.Blob][]*reader), links: make(map[*mesh.Contact]*link),
-		sources: make(map[uint64]*source), stages: make(map[roster.Key][]*stage),
+		sources: make(map[uint64]*source), lastGains: make(map[roster.Key]gain), stages: make(map[roster.Key][]*stage),
 	}
 	s.scrubAt = n.Host.Now() + timers.ScrubRest/12
 	s.unlisted = err != nil

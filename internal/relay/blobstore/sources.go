@@ -28,6 +28,7 @@ type supply struct {
 	gained   int           // chunks since the last review
 	activeAt time.Duration // of the last gain or offer
 	review   host.Alarm
+	urgent   bool // somebody waits for the blob
 	paused   bool // its sources are granted nothing until the disk has caught up
 }
 
@@ -41,13 +42,15 @@ type source struct {
 	handle uint64
 	until  int
 
-	heardAt time.Duration // when the transfer was opened, or last brought a frame
+	openedAt time.Duration
+	heardAt  time.Duration // when the transfer was opened, or last brought a frame
 }
 
 // FetchNow fetches what the copy lacks from a relay, besides any other. Somebody waits for the blob, so it
 // does not stand in line behind a refill.
 func (c *Copy) FetchNow(relay roster.Key) {
 	if src := c.sourceFor(relay); src != nil {
+		c.urgent = true
 		src.stopIfSilent()
 		c.ask(src)
 		if c.paused && c.store.unwritten+c.store.expected < pauseAbove {
@@ -116,7 +119,7 @@ func (c *Copy) ask(src *source) bool {
 	}
 	s.lastHandle++
 	src.asked, src.handle, src.until = contact, s.lastHandle, c.grantEnd()
-	s.sources[src.handle], src.heardAt = src, s.node.Host.Now()
+	s.sources[src.handle], src.openedAt, src.heardAt = src, s.node.Host.Now(), s.node.Host.Now()
 	contact.Send(c.grant(src, new(c.cursor.Blob)))
 	return true
 }
@@ -153,7 +156,12 @@ func (src *source) stop() {
 
 func (c *Copy) takeFrom(src *source, f *wire.Chunks) {
 	src.whole, src.heardAt = f.Have >= c.cursor.Blob.Chunks(), c.store.node.Host.Now()
-	if len(f.Data) > 0 && !c.add(f) {
+	before := c.gained
+	follows := len(f.Data) == 0 || c.add(f)
+	if c.gained > before {
+		c.store.lastGains[src.key] = gain{c.cursor.Blob, src.heardAt}
+	}
+	if !follows {
 		src.stop()
 		// It is asked again after the others.
 		c.sources = append(slices.DeleteFunc(c.sources, func(other *source) bool { return other == src }), src)
@@ -180,6 +188,22 @@ func (c *Copy) reviewLater() {
 	}
 }
 
+// A gain is a frame that brought new chunks.
+type gain struct {
+	blob wire.Blob
+	at   time.Duration
+}
+
+// awaitsTurn reports whether the copy's source is only busy with this relay's other blobs, as in a refill. A second
+// source would then bring the same chunks again. That excuse soon ends, since a liar could keep itself busy.
+func (c *Copy) awaitsTurn() bool {
+	now := c.store.node.Host.Now()
+	return !c.urgent && slices.ContainsFunc(c.sources, func(src *source) bool {
+		last := c.store.lastGains[src.key]
+		return src.open() && last.blob != c.cursor.Blob && now < last.at+timers.SourceReview && now < src.openedAt+timers.BusySource
+	})
+}
+
 func (c *Copy) reviewSources() {
 	h, gained := c.store.node.Host, c.gained
 	c.gained = 0
@@ -192,7 +216,7 @@ func (c *Copy) reviewSources() {
 	}
 	for _, src := range c.sources {
 		tooLittle := gained == 0 || (gained < briskGain && src.whole)
-		if tooLittle && !c.paused && !src.open() && c.mayWrite() && c.ask(src) {
+		if tooLittle && !c.paused && !c.awaitsTurn() && !src.open() && c.mayWrite() && c.ask(src) {
 			break
 		}
 	}
