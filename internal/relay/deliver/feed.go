@@ -22,7 +22,8 @@ type Feeds struct {
 	copies   pace.Ration
 	backlogs backlogs
 
-	watches, postponed int // in all feeds
+	watches, postponed         int // in all feeds
+	mostWatches, mostPostponed int
 
 	// arriving is the letter that is being stored, which is pushed without being read back.
 	arriving    *wire.Letter
@@ -30,7 +31,9 @@ type Feeds struct {
 }
 
 // New returns the means to start feeds from a store.
-func New(n *node.Node, mail *mailbox.Store) *Feeds { return &Feeds{node: n, mail: mail} }
+func New(n *node.Node, mail *mailbox.Store) *Feeds {
+	return &Feeds{node: n, mail: mail, mostWatches: allWatches, mostPostponed: allPostponed}
+}
 
 // A Feed delivers one mailbox over one link. It is the mailbox's mailbox.Reader.
 type Feed struct {

@@ -245,15 +245,11 @@ func (f *Feed) Postpone(from string, refs []wire.Ref) {
 	st := f.stream(q)
 	for _, ref := range refs {
 		e, waits := q.Find(ref)
-		if !waits || st.postponed[ref] || !f.mayPostpone() {
+		if !waits || st.postponed[ref] {
 			continue
 		}
-		if st.postponed == nil {
-			st.postponed = make(map[wire.Ref]bool)
-		}
-		st.postponed[ref] = true
-		f.countPostponed(1)
 		f.notePostponed(st, e)
+		f.remember(st, ref)
 		st.asked = slices.DeleteFunc(st.asked, func(other wire.Ref) bool { return other == ref })
 		if f.recall(st, ref) {
 			f.recallChain(st, ref)
@@ -278,9 +274,20 @@ func (f *Feed) recallChain(st *stream, last wire.Ref) {
 	}
 }
 
-// mayPostpone bounds memory. A letter that is not postponed merely stays in the window.
-func (f *Feed) mayPostpone() bool {
-	return f.postponed < fewPostponed || (f.postponed < mostPostponed && f.all.postponed < allPostponed)
+// remember notes a postponed letter. Past the bounds on memory it goes on the shelf, with all before it. If it stayed
+// in the window, a thief's letters could stop the mailbox's other mail for good.
+func (f *Feed) remember(st *stream, ref wire.Ref) {
+	if f.postponed >= fewPostponed && (f.postponed >= mostPostponed || f.all.postponed >= f.all.mostPostponed) {
+		if !st.isShelved(ref) && ref.Compare(st.passed) <= 0 {
+			st.shelved = ref
+		}
+		return
+	}
+	if st.postponed == nil {
+		st.postponed = make(map[wire.Ref]bool)
+	}
+	st.postponed[ref] = true
+	f.countPostponed(1)
 }
 
 func (f *Feed) countPostponed(letters int) {

@@ -15,6 +15,7 @@ import (
 type phone struct {
 	*relaytest.Lone
 	host.Link
+	feeds   *deliver.Feeds
 	feed    *deliver.Feed
 	pushed  []*wire.Deliver
 	noticed []wire.Ref
@@ -32,7 +33,8 @@ func (p *phone) Send(frame wire.Frame) {
 func (p *phone) connect(rank int) {
 	to := p.NewLetter(relaytest.Card(1, 1), relaytest.Card(0, 1), nil, 0).Place().To
 	p.Machine.Do(func() {
-		p.feed = deliver.New(p.Node, p.Mail).Start(p, to, wire.Prefer{Rank: rank, RetryTimeout: time.Second, Rate: 1 << 20})
+		p.feeds = deliver.New(p.Node, p.Mail)
+		p.feed = p.feeds.Start(p, to, wire.Prefer{Rank: rank, RetryTimeout: time.Second, Rate: 1 << 20})
 	})
 }
 

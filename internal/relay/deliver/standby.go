@@ -58,8 +58,8 @@ func (f *Feed) retryTimeout() time.Duration {
 
 func (f *Feed) watch(st *stream, e mailbox.Entry, from time.Duration) {
 	w := &f.watcher
-	if st.watches > 0 && f.all.watches >= allWatches {
-		return
+	if st.watches > 0 && f.all.watches >= f.all.mostWatches {
+		return // the letter gets its watch when it comes to the front
 	}
 	ahead := max(int(f.mailbox.Bytes())-e.Size, 0)
 	w.watches = append(w.watches, watch{pace.Flight{At: from, Size: sizeOf(e), Ahead: ahead}, st, e.Ref})

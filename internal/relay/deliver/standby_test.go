@@ -136,6 +136,21 @@ func TestAFewNoticesAtATimeAreEnoughToTurnADevice(t *testing.T) {
 	}
 }
 
+func TestADeviceWhoseAnswersAreOnlyUnreadGetsFewNotices(t *testing.T) {
+	p := &phone{Lone: relaytest.New(t)}
+	p.connect(2)
+	for from := range 200 {
+		p.Write(1+from, 0, nil)
+	}
+	for range 100 {
+		p.Machine.Do(p.feed.AnsweredAgain)
+		p.World.Run(100 * milli)
+	}
+	if len(p.noticed) == 0 || len(p.noticed) > 12 {
+		t.Errorf("%d notices went in ten seconds", len(p.noticed))
+	}
+}
+
 // Overload makes every letter late at once.
 func TestStepsAreRationedButForEachDevicesFirst(t *testing.T) {
 	const devices = 300

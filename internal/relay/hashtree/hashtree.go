@@ -103,6 +103,8 @@ type Hashes struct {
 	Digest  wire.Digest
 	Buckets []wire.Digest // valid until the group is next hashed
 	Work    int           // about how many rows had to be hashed
+	// Unfinished says that some rows were too much work for one turn, and differ from every other relay's for now.
+	Unfinished bool
 }
 
 // Hash brings a group's digests up to date. Describe appends a row's state to a text, or nothing
@@ -128,7 +130,7 @@ func (t *Tree[T]) Hash(index int, describe func(T, []byte) []byte) Hashes {
 		}
 		g.fresh, g.digest = ^uint64(0), Combine(g.digests[:])
 	}
-	return Hashes{g.digest, g.digests[:], work}
+	return Hashes{Digest: g.digest, Buckets: g.digests[:], Work: work}
 }
 
 var noDigests [wire.Fanout]wire.Digest
@@ -159,17 +161,26 @@ type Table interface {
 	Hash(group int) Hashes
 }
 
-// Survey collects the digests of a table's groups, with pauses so that mail is not held up.
-func Survey(h host.Host, table Table, done func([]wire.Digest)) { survey(h, table, nil, done) }
+// extraTurns is how often one survey goes on with unfinished groups. Rows that keep changing would never be finished.
+const extraTurns = 256
 
-func survey(h host.Host, table Table, digests []wire.Digest, done func([]wire.Digest)) {
+// Survey collects the digests of a table's groups, with pauses so that mail is not held up.
+func Survey(h host.Host, table Table, done func([]wire.Digest)) {
+	survey(h, table, nil, extraTurns, done)
+}
+
+func survey(h host.Host, table Table, digests []wire.Digest, spareTurns int, done func([]wire.Digest)) {
 	for budget := 2000; len(digests) < wire.Fanout; {
 		if budget <= 0 {
-			h.After(timers.Breather, func() { survey(h, table, digests, done) })
+			h.After(timers.Breather, func() { survey(h, table, digests, spareTurns, done) })
 			return
 		}
 		hashes := table.Hash(len(digests))
-		digests, budget = append(digests, hashes.Digest), budget-hashes.Work
+		if hashes.Unfinished && spareTurns > 0 {
+			budget, spareTurns = 0, spareTurns-1
+		} else {
+			digests, budget = append(digests, hashes.Digest), budget-hashes.Work
+		}
 	}
 	done(digests)
 }

@@ -11,13 +11,11 @@ import (
 // the question for as long as the session lasts, and answers it again when the name's card changes.
 // Each session has its own list, so that no device's questions push out another's.
 
-const (
-	// mostAwaited is more than the longest list of recipients. Past it a session's oldest names are forgotten.
-	mostAwaited = 1 << 16
-	// Once all sessions together await allAwaited names, only those with fewer than fewAwaited may add any.
-	allAwaited = 1 << 21
-	fewAwaited = 32
-)
+// mostAwaited is more than the longest list of recipients. Past it a session's oldest names are forgotten.
+const mostAwaited = 1 << 16
+
+// allAwaited bounds the names of all sessions together. Only tests change it.
+var allAwaited = 1 << 21
 
 // awaitedName is short, since two names that share one cost only a needless answer.
 func awaitedName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
@@ -29,10 +27,19 @@ func (s *session) await(name string) {
 		s.in.awaiting = append(s.in.awaiting, s)
 	}
 	before := s.awaited.Len()
-	if before < fewAwaited || s.in.awaitedNames < allAwaited {
-		s.awaited.Put(awaitedName(name), struct{}{})
-		s.in.awaitedNames += s.awaited.Len() - before
+	s.awaited.Put(awaitedName(name), struct{}{})
+	s.in.awaitedNames += s.awaited.Len() - before
+	if s.in.awaitedNames > allAwaited {
+		s.in.closeMostAwaiting()
 	}
+}
+
+// closeMostAwaiting hangs up on the session with the longest list. Its device then knows that it must ask again.
+func (in *Ingress) closeMostAwaiting() {
+	s := slices.MaxFunc(in.awaiting, func(a, b *session) int { return a.awaited.Len() - b.awaited.Len() })
+	in.node.Log.Warn("devices await too many names that nobody has, so a link is closed", "device", s.card.Name)
+	s.stopAwaiting()
+	in.node.Host.After(0, func() { in.mesh.HangUp(s.contact) }) // the gate may be serving it now
 }
 
 func (s *session) stopAwaiting() {

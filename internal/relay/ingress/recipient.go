@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/timers"
@@ -62,18 +63,27 @@ func (s *session) serveWant(f *wire.Want) {
 	}
 }
 
-// serveAsk adds the last lost ack of the name's mail, for a device that went back.
+// serveAsk adds the last lost ack of the name's mail, for a device that went back. That only tells it of a gap
+// sooner, so the reply does not wait long for it. A device that has no replies takes its mail, repeats and all.
 func (s *session) serveAsk(f *wire.Ask) {
 	if f.Lost == (wire.Leap{}) {
 		s.contact.Send(s.in.owner.ReplyToRecipient(s.address(), f))
 		return
 	}
-	s.withSurvey(f.Lost, func(v *survey) {
-		reply := s.in.owner.ReplyToRecipient(s.address(), f)
-		if last := v.last[f.From]; last != nil {
-			reply.Answers = append(reply.Answers, wire.KeptAnswer{Answer: *last})
+	var patience host.Alarm
+	reply := func(last *wire.Answer) {
+		r := s.in.owner.ReplyToRecipient(s.address(), f)
+		if last != nil {
+			r.Answers = append(r.Answers, wire.KeptAnswer{Answer: *last})
 		}
-		s.contact.Send(reply)
+		s.contact.Send(r)
+	}
+	patience.Set(s.in.node.Host, s.in.node.Host.Now()+timers.SurveyWait, func() { reply(nil) })
+	s.withSurvey(f.Lost, func(v *survey) {
+		if patience.IsSet() {
+			patience.Stop()
+			reply(v.last[f.From])
+		}
 	})
 }
 

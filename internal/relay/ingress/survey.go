@@ -14,10 +14,12 @@ import (
 // it asks about many names, so the result is kept for a while. The relay makes and keeps only a few at a time.
 
 const (
-	mostSurveys      = 8
 	mostSurveyed     = 1 << 16 // names in one survey, which is more than a network has
 	mostSurveyAskers = 256
 )
+
+// mostSurveys is for all devices together. Only tests change it.
+var mostSurveys = 8
 
 type surveyKey struct {
 	device mailbox.Address
@@ -32,7 +34,8 @@ type survey struct {
 	doneAt time.Duration
 }
 
-// withSurvey calls use now or later. It does nothing if the relay is too busy, and the device then asks again.
+// withSurvey calls use now or later. It does nothing if the relay is too busy, so a device must ask again, or be
+// answered without the survey.
 func (s *session) withSurvey(lost wire.Leap, use func(*survey)) {
 	in, key, now := s.in, surveyKey{s.address(), lost}, s.in.node.Host.Now()
 	in.dropOldSurveys()

@@ -19,26 +19,37 @@ func (m *Mailbox) Shared() bool { return m.shared }
 
 // changed follows a letter's coming or going.
 func (q *Queue) changed() {
-	q.digest, q.changes = wire.Digest{}, q.changes+1
+	q.digest, q.hashing, q.changes = wire.Digest{}, nil, q.changes+1
 	q.to.store.tree.Touch(q.to)
 }
 
-// Hash implements hashtree.Table.
+// hashedATurn is how many letters one call of Hash reads at most, which takes about 2 ms.
+const hashedATurn = 2048
+
+// Hash implements hashtree.Table. A queue that is not hashed yet stands under this relay's own key. It then differs
+// from any other relay's, so at worst it is offered without need.
 func (s *Store) Hash(group int) hashtree.Hashes {
 	read := 0
+	var unfinished []*Mailbox
 	hashes := s.tree.Hash(group, func(m *Mailbox, text []byte) []byte {
 		for _, q := range m.queues {
 			if !m.shared || !q.hasProvenLetters() {
 				continue
 			}
+			if q.digest == (wire.Digest{}) && read < hashedATurn {
+				read += q.hashSome(hashedATurn - read)
+			}
 			if q.digest == (wire.Digest{}) {
-				q.digest, read = q.hash(), read+q.Len()
+				text, unfinished = append(text, s.node.Key[:]...), append(unfinished, m)
 			}
 			text = append(text, q.digest[:]...)
 		}
 		return text
 	})
-	hashes.Work += read
+	for _, m := range unfinished {
+		s.tree.Touch(m)
+	}
+	hashes.Work, hashes.Unfinished = hashes.Work+read, len(unfinished) > 0
 	return hashes
 }
 
@@ -51,19 +62,32 @@ func (q *Queue) hasProvenLetters() bool {
 	return false
 }
 
-func (q *Queue) hash() wire.Digest {
-	var h hasher
-	h.begin(q)
-	q.Each(wire.Ref{}, func(e Entry) bool {
+// hashSome goes on with the queue's digest, and returns how many letters it has read.
+func (q *Queue) hashSome(most int) (read int) {
+	if q.hashing == nil {
+		q.hashing = new(hasher)
+		q.hashing.begin(q)
+	}
+	h, ended := q.hashing, true
+	q.Each(h.next, func(e Entry) bool {
+		if read == most {
+			h.next, ended = e.Ref, false
+			return false
+		}
 		h.add(e)
+		read++
 		return true
 	})
-	return h.finish()
+	if ended {
+		q.digest, q.hashing = h.finish(), nil
+	}
+	return read
 }
 
 // A hasher works out a queue's digest from its letters, in order. It is a hash and not a sum, or one sender's letter could cancel another's.
 type hasher struct {
 	sum  hash.Hash
+	next wire.Ref // where it goes on, if it takes several turns
 	text [wire.RefSize]byte
 }
 

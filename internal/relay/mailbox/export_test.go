@@ -3,6 +3,7 @@ package mailbox
 const (
 	CardDoubts  = int(cardDoubts)
 	PurgedATurn = purgedATurn
+	HashedATurn = hashedATurn
 	MostCached  = mostCached
 )
 

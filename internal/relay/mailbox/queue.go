@@ -37,6 +37,7 @@ type Queue struct {
 	last   wire.Ref // no letter sorts above it
 
 	digest  wire.Digest // of the refs that owners compare; zero until it is next worked out
+	hashing *hasher     // while that is under way
 	changes uint32      // counts the letters that have come and gone
 
 	tally

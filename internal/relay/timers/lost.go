@@ -19,3 +19,6 @@ const TwinNotice = time.Hour
 
 // AfterQuestion is how long a recipient has to ask for a refused blob, once it has been reminded of it.
 const AfterQuestion = 3 * time.Second
+
+// SurveyWait is how long the reply to a device's question waits for that search.
+const SurveyWait = time.Second

@@ -1,0 +1,70 @@
+package ingress_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/ingress"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+func heard[F wire.Frame](th sim.Thief) (frames []F) {
+	for _, frame := range th.Heard {
+		if f, ok := frame.(F); ok {
+			frames = append(frames, f)
+		}
+	}
+	return frames
+}
+
+func lookUpNobody(th sim.Thief, names int) {
+	for i := range names {
+		th.Link.Send(&wire.Lookup{Name: fmt.Sprint("nobody", i)})
+	}
+	th.Say()
+}
+
+func TestPastTheBoundOnAwaitedNamesTheLongestListLosesItsLink(t *testing.T) {
+	ingress.LimitAwaited(t, 100)
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	greedy, modest := sim.Steal(n, from), sim.Steal(n, to)
+	lookUpNobody(greedy, 60)
+	lookUpNobody(modest, 40)
+	if greedy.Dropped || modest.Dropped {
+		t.Fatal("a link was closed within the bound")
+	}
+	modest.Say(&wire.Lookup{Name: "newcomer"})
+	modest.Heard = nil
+	n.PublishCards(n.NewDevice("newcomer", 1).Card)
+	n.Run(sim.Soon)
+	if told := len(heard[*wire.Cards](modest)); told == 0 || modest.Dropped || !greedy.Dropped {
+		t.Errorf("the shorter list was told of %d cards; its link closed: %v, and the longer one's: %v", told, modest.Dropped, greedy.Dropped)
+	}
+}
+
+// A phone that has gone back counts a silent owner as away, and then takes a repeat.
+func TestARelayWithNoRoomForASurveyStillReplies(t *testing.T) {
+	for _, surveys := range []int{1, 0} {
+		ingress.LimitSurveys(t, surveys)
+		n, from, to := sim.Script(t, sim.Config{Cells: 1})
+		messages := sim.SendSome(from, to, 2, 100)
+		sim.AwaitDelivered(n, messages[1])
+		first, last := messages[0].Letters[0].Ref.ID, messages[1].Letters[0].Ref.ID
+		phone := sim.Steal(n, to)
+		phone.Say(&wire.Ask{From: from.Card.Name, To: to.Card.Name, IDs: []wire.ID{first}, Lost: wire.Leap{First: 1, Last: wire.MaxSerial}})
+		n.Run(2 * time.Second)
+		var shown []wire.ID
+		for _, reply := range heard[*wire.Reply](phone) {
+			for _, k := range reply.Answers {
+				shown = append(shown, k.Answer.Ref.ID)
+			}
+		}
+		if want := []wire.ID{first, last}[:1+surveys]; !slices.Equal(shown, want) {
+			t.Errorf("with room for %d surveys the phone was shown the acks of %x, and not %x", surveys, shown, want)
+		}
+	}
+}
+func TestMain(m *testing.M) { sim.Main(m) }
