@@ -199,3 +199,56 @@ func TestALiarsForgedAckDeletesNoLetter(t *testing.T) {
 		t.Errorf("the liar showed the ack only %v", shown)
 	}
 }
+
+// A page of answers is copied unchecked on the word of two relays. It must not be just any two.
+func TestNoTwoRelaysButItsOwnersCanDeleteALetterWithAForgedAck(t *testing.T) {
+	for name, choose := range map[string]func(n *sim.Network, to *sim.Device) []*sim.Relay{
+		"two of another cell": func(n *sim.Network, to *sim.Device) []*sim.Relay {
+			return slices.DeleteFunc(n.Seated(), func(r *sim.Relay) bool { return slices.Contains(to.Home(), r) })[:2]
+		},
+		"an owner and one of the cell that it replaced": func(n *sim.Network, to *sim.Device) []*sim.Relay {
+			former := to.Home()[0]
+			n.ReplaceCell(former.Cell)
+			n.Publish()
+			sim.AwaitSettled(n)
+			return []*sim.Relay{former, to.Home()[0]}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 2})
+			sim.AwaitDelivered(n, from.Send(to, 100))
+			n.Confine(to)
+			liars := choose(n, to)
+			m, honest := sim.SaveAndVanish(n, from, to, 1)[0], to.Home()[1]
+			forged := wire.KeptAnswer{Answer: n.Messages[0].Letters[0].Ack().Sent[0], Counts: true}
+			forged.Answer.Ref.ID = m.Letters[0].Ref.ID
+			offer := &wire.AnswerDigests{Version: n.Bundle.Roster.Version, Shards: []wire.ShardDigest{{Shard: wire.Shard{Day: forged.Answer.Day}, Digest: wire.Digest{9}}}}
+			var links []*sim.Rogue
+			for _, liar := range liars {
+				liar.Kill()
+				links = append(links, sim.DialAs(n, liar.Key, honest))
+			}
+			for _, link := range links {
+				link.Link.Send(offer)
+			}
+			pages := 0
+			n.Never("an honest owner dropped the letter", sim.Soon, func() bool {
+				for _, link := range links {
+					for _, frame := range link.Heard {
+						if f, ok := frame.(*wire.AnswersRequest); ok && f.OnlyCompare {
+							link.Link.Send(&wire.AnswersPage{Number: f.Number, Same: true})
+						} else if ok {
+							link.Link.Send(&wire.AnswersPage{Number: f.Number, Answers: []wire.KeptAnswer{forged}})
+							pages++
+						}
+					}
+					link.Heard = nil
+				}
+				return honest.Status().Queued != 1
+			})
+			if pages < 2 {
+				t.Errorf("the liars gave %d pages", pages)
+			}
+		})
+	}
+}

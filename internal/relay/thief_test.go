@@ -140,6 +140,28 @@ func TestAThiefCannotFillAPhoneWithLettersThatWaitForGood(t *testing.T) {
 	}
 }
 
+// Letters that a phone keeps postponing are not pushed on its later links.
+func TestAThiefsStuckLettersDoNotKeepItsReplacementsFromBeingPushed(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	th := sim.Steal(n, from)
+	for i := range 100 {
+		l := th.Write(to, wire.Ref{}, make([]byte, wire.MaxPart)).Letter
+		l.Form, l.Date = 5, wire.Date(1+i)
+		if i == 0 {
+			l.Date = wire.DateOf(n.Time().Add(365 * day))
+		}
+		th.Say(th.Sign(l))
+	}
+	n.Run(minute)
+	to.Kill()
+	next := from.Replace()
+	n.PublishCards(next.Card)
+	n.Run(sim.Soon)
+	m := sim.SaveAndVanish(n, next, to, 1)[0]
+	to.Start()
+	n.AwaitReceived(2*minute, m)
+}
+
 // An answer gives back only as much of the reserve as it has freed.
 func TestTheReserveIsNoWayRoundAQuota(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2, Limits: relay.Limits{SenderBytes: 1000}})

@@ -3,7 +3,8 @@
 // A relay offers a peer the digest of each shard, that is, of one day's answers for a group of names (digests.go).
 // The peer goes through the shards that differ, a page at a time, and asks for each page in which they
 // differ (copy.go, pages.go). A signature's check costs more than all the rest of the work. So a page is taken unchecked
-// if another relay of the giver's cell has the same, since one of the two is honest.
+// if both of this relay's cellmates have the same, since one of the two is honest. No other cell has that trust:
+// a forged answer deletes mail, and a cell that is captured whole must harm only its own.
 package answersync
 
 import (

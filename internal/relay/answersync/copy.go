@@ -157,8 +157,13 @@ func (c *shardCopy) newsIn(theirs *wire.AnswersPage, own []wire.KeptAnswer) (new
 	return news
 }
 
-// seekSecondWord asks the other sources of the giver's cell whether they have the same page. It calls then with
-// the giver, and with one of those if it says so in time.
+func (s *Syncer) isCellmate(from *source) bool {
+	cell, _, seated := s.node.Roster().Find(from.key())
+	return seated && cell == s.node.Cell()
+}
+
+// seekSecondWord asks one cellmate whether it has the page that the other has given. It calls then with
+// the giver, and with that one if it says so in time.
 func (c *shardCopy) seekSecondWord(until mailbox.Cursor, digest wire.Digest, then func(witnesses []roster.Key)) {
 	var patience host.Alarm
 	asked := make(map[*source]uint64)
@@ -169,9 +174,8 @@ func (c *shardCopy) seekSecondWord(until mailbox.Cursor, digest wire.Digest, the
 		}
 		then(append(others, c.from.key()))
 	}
-	cell := c.node.WitnessCell(c.from.key())
 	for _, other := range c.sources {
-		if cell == "" || other.key() == c.from.key() || other.link.Closed() || c.node.WitnessCell(other.key()) != cell {
+		if other.key() == c.from.key() || other.link.Closed() || !c.isCellmate(c.from) || !c.isCellmate(other) {
 			continue
 		}
 		request := &wire.AnswersRequest{Day: c.shard.Day, From: c.next, Until: until, Digest: digest, OnlyCompare: true}
@@ -198,7 +202,7 @@ type stored struct {
 	refused bool // the disk had no room for one
 }
 
-// takeNews checks the signatures unless two relays vouch for the page. One that is false is left out: its device
+// takeNews checks the signatures unless both cellmates vouch for the page. One that is false is left out: its device
 // tagged it so, or the giver lies.
 func (c *shardCopy) takeNews(news []*wire.KeptAnswer, cards [][]byte, witnesses []roster.Key, then func(stored)) {
 	const answerSize = 256

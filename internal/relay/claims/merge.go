@@ -6,18 +6,23 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/roster"
 )
 
 // These work on stores that are not loaded.
 
-// Promises reports whether a stored claim, which may be nil, has been held. It is for a relay that joins two stores.
-func Promises(stored []byte) bool {
-	var r row
-	if stored != nil {
-		record.Read(stored, &r)
+// MergeRow adds a claim of one store to another store of the same relay. It keeps the relay's word from either.
+// Whether the file is whole is found out at the start.
+func MergeRow(into, from host.Store, key, value []byte) {
+	var ours, theirs row
+	record.Read(value, &theirs)
+	if !record.Get(into, key, &ours) || (theirs.promised() && !ours.promised()) {
+		into.Put(key, value)
 	}
-	return r.promised()
+	if theirs.promised() {
+		mailbox.MergeCustody(into, from, mailbox.Address{Name: theirs.Route.To, Key: theirs.Route.ToKey})
+	}
 }
 
 // Import writes a claim that the relay has held. A short one is one whose file had failed. The store must get the

@@ -61,11 +61,11 @@ type stream struct {
 	flying int        // letters that are pushed and not yet answered
 	inTurn bool       // it is among the feed's turns
 
-	postponed map[wire.Ref]bool // the device has these, and cannot take them yet
-	heldBack  map[wire.Ref]bool // the last letters that were passed for following one of those
-	shelved   wire.Ref          // the letters up to this one go only if they are asked for; see shelf.go
-	resume    host.Alarm        // goes back for them once a postponed letter is answered
-	search    host.Alarm        // goes on with a long search for a letter that is not held back
+	postponed map[wire.Ref]bool       // the device has these, and cannot take them yet
+	heldBack  map[wire.Ref]bool       // the last letters that were passed for following one of those
+	shelved   map[wire.KeyID]wire.Ref // a key's letters up to this one go only if they are asked for; see shelf.go
+	resume    host.Alarm              // goes back for them once a postponed letter is answered
+	search    host.Alarm              // goes on with a long search for a letter that is not held back
 
 	notices
 }
@@ -151,7 +151,7 @@ func (f *Feed) Resume(q *mailbox.Queue) {
 	st := f.stream(q)
 	f.countPostponed(-len(st.postponed))
 	f.boxes, st.postponed = nil, nil
-	st.unshelve(wire.Ref{})
+	st.unshelveAll()
 	st.tryAfresh()
 	f.watchFront(st, f.host.Now())
 	f.rewind(st, wire.Ref{})
@@ -172,7 +172,7 @@ func (f *Feed) Arrived(q *mailbox.Queue, e mailbox.Entry, l *wire.Letter) {
 		from += f.copyDelay()
 	}
 	f.watch(st, e, from)
-	if st.isShelved(e.Ref) && f.leads() {
+	if st.isShelved(e) && f.leads() {
 		st.ask(e.Ref)
 	} else if e.Ref.Compare(st.passed) <= 0 {
 		f.rewind(st, e.Ref)
@@ -193,7 +193,7 @@ func (f *Feed) Removed(q *mailbox.Queue, e mailbox.Entry) {
 		f.endFlight(st, e.Ref)
 	}
 	f.window.ProgressAt, f.watcher.rescued, st.progressAt = now, 0, now
-	wasPostponed, wasShelved := f.unpostpone(st, e.Ref), st.unshelve(e.Ref)
+	wasPostponed, wasShelved := f.unpostpone(st, e.Ref), st.unshelve(e)
 	if (wasPostponed || wasShelved) && !st.ended() {
 		// The device may hold the letters behind this one too. Their answers get a moment to come.
 		st.resume.NoLater(f.host, now+wire.CopyDelay, func() { f.goOn(st) })

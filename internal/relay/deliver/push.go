@@ -118,7 +118,7 @@ func (f *Feed) nextInOrder(st *stream) (next mailbox.Entry, found bool) {
 }
 
 func (f *Feed) mayPush(st *stream, e mailbox.Entry) bool {
-	return !e.Void() && !f.isFlying(e.Ref) && !st.holdsBack(e)
+	return !e.Void() && !f.isFlying(e.Ref) && !st.holdsBack(e) && !st.isShelved(e)
 }
 
 // holdsBack reports whether a letter is postponed, or follows one that is. The letters before it must have been passed.
@@ -143,9 +143,6 @@ func (f *Feed) rewind(st *stream, to wire.Ref) {
 	st.passed = wire.Ref{Date: min(to.Date, st.passed.Date)}
 	if len(st.heldBack) > 0 {
 		st.passed, st.heldBack = wire.Ref{}, nil // the chains that are held back must be traced from their starts
-	}
-	if st.isShelved(st.passed) {
-		st.passed = st.shelved
 	}
 	f.enqueue(st)
 }
@@ -249,7 +246,7 @@ func (f *Feed) Postpone(from string, refs []wire.Ref) {
 			continue
 		}
 		f.notePostponed(st, e)
-		f.remember(st, ref)
+		f.remember(st, e)
 		st.asked = slices.DeleteFunc(st.asked, func(other wire.Ref) bool { return other == ref })
 		if f.recall(st, ref) {
 			f.recallChain(st, ref)
@@ -274,19 +271,19 @@ func (f *Feed) recallChain(st *stream, last wire.Ref) {
 	}
 }
 
-// remember notes a postponed letter. Past the bounds on memory it goes on the shelf, with all before it. If it stayed
+// remember notes a postponed letter. Past the bounds on memory it goes on the shelf, with its key's before it. If it stayed
 // in the window, a thief's letters could stop the mailbox's other mail for good.
-func (f *Feed) remember(st *stream, ref wire.Ref) {
+func (f *Feed) remember(st *stream, e mailbox.Entry) {
 	if f.postponed >= fewPostponed && (f.postponed >= mostPostponed || f.all.postponed >= f.all.mostPostponed) {
-		if !st.isShelved(ref) && ref.Compare(st.passed) <= 0 {
-			st.shelved = ref
+		if !st.isShelved(e) && e.Ref.Compare(st.passed) <= 0 {
+			st.shelveThrough(e.FromKey(), e.Ref)
 		}
 		return
 	}
 	if st.postponed == nil {
 		st.postponed = make(map[wire.Ref]bool)
 	}
-	st.postponed[ref] = true
+	st.postponed[e.Ref] = true
 	f.countPostponed(1)
 }
 

@@ -181,7 +181,7 @@ func (f *Feed) stepIn(w watch) {
 func (f *Feed) sendNotice(st *stream, late wire.Ref) {
 	front, starts := refsANotice, startsANotice
 	// In an overload the answers are mostly on their way, and each ref would bring one more.
-	if !st.shelved.IsZero() || f.all.node.Overloaded() {
+	if len(st.shelved) > 0 || f.all.node.Overloaded() {
 		front, starts = 1, 1
 	}
 	letters := slices.Concat(st.front(front), st.chainStarts(starts))

@@ -198,6 +198,22 @@ func TestAFloodOfAnswersCostsOnlyItsSendersOldest(t *testing.T) {
 	}
 }
 
+func TestAThiefsFloodOfAnswersCostsItsReplacementNone(t *testing.T) {
+	const most = 100
+	l := enrolled(t, 2, mailbox.AnswerLimit(most))
+	l.LastSerial = wire.MaxSerial / 2
+	for range 3 * most {
+		l.Acknowledge(l.Write(0, 1, nil))
+		l.World.Run(time.Millisecond)
+	}
+	l.LastSerial = 0
+	next := l.NewLetter(relaytest.Card(0, 1), relaytest.Card(1, 2), nil, 0)
+	l.Acknowledge(next)
+	if !isKept(l, next) {
+		t.Error("the next key's first answer was taken for part of the flood")
+	}
+}
+
 func TestTheAnswersOfALeapAreFoundUnderEveryDayThatItSpans(t *testing.T) {
 	l := enrolled(t, 2, mailbox.Limits{})
 	for _, serial := range []wire.Serial{1, 1 << 20, 1<<20 + 1, 1<<20 + 2, 1 << 21, 1 << 30} {

@@ -27,7 +27,7 @@ func (l *ledger) Code(c *wire.Coder) {
 	c.Name(&l.name)
 	c.Flags(&l.refuses)
 	c.Count(&l.count)
-	wire.List(c, &l.floors, senderGroups, (*floodMark).Code)
+	wire.List(c, &l.floors, mostFloors, (*floodMark).Code)
 }
 
 // ledger returns nil for a name that has given no answer.

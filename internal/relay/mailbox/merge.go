@@ -81,12 +81,15 @@ func mergeLetter(into, from host.Store, key, index []byte) {
 	}
 	into.Put(key, index)
 	into.Put(bodyKey, body)
-
-	// A mailbox that is set aside is offered to no other relay. This letter may not have been handed off yet,
-	// so the mailbox stays aside only if it was so in both stores.
 	var row indexRow
 	record.Read(index, &row)
-	if aside := (Address{row.To, row.ToKey}).asideKey(); from.Get(aside) == nil {
-		into.Delete(aside)
+	MergeCustody(into, from, Address{row.To, row.ToKey})
+}
+
+// MergeCustody follows the merging of a letter or a claim. A mailbox that is set aside is offered to no other relay. That
+// mail may not have been handed off yet, so the mailbox stays aside only if it was so in both stores.
+func MergeCustody(into, from host.Store, to Address) {
+	if from.Get(to.asideKey()) == nil {
+		into.Delete(to.asideKey())
 	}
 }

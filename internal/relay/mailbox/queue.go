@@ -22,6 +22,9 @@ type Entry struct {
 // Sender is the card that proves the letter, even after its device is revoked.
 func (e Entry) Sender() *card.Card { return e.from.card }
 
+// FromKey is that card's key.
+func (e Entry) FromKey() wire.KeyID { return e.from.id }
+
 // Void reports whether that card's enroller is disowned, so that no recipient would take the letter.
 func (e Entry) Void() bool { return e.from.void }
 
@@ -45,14 +48,6 @@ type Queue struct {
 	reserved int     // letters taken past the quotas, less those that have gone since
 
 	cache
-	Shelf Shelf
-}
-
-// A Shelf is a Reader's note of the letters that its device has postponed. It outlasts the Reader, and the store never reads it.
-type Shelf struct {
-	Through wire.Ref // the last of them
-	Bytes   int64
-	Version uint64 // of the device's roster
 }
 
 // A cache holds the front of a queue's index. A queue starts with all its entries there, so mail that is soon

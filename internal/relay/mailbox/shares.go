@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/legacy"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
 )
 
@@ -13,6 +14,32 @@ type share struct {
 	tally
 	place   int            // of the queue in the sender's list
 	origins [2]node.Origin // the last two entry relays that the sender was heard through, the latest first
+	shelf   *Shelf         // nil until it is asked for
+}
+
+// A Shelf is a Reader's note of one key's letters that its device has postponed. It outlasts the Reader, and the store never reads it.
+type Shelf struct {
+	Through wire.Ref // the last of them
+	Bytes   int64
+	Version uint64 // of the device's roster
+}
+
+// ShelfOf is the shelf of the key that sent a waiting letter.
+func (q *Queue) ShelfOf(e Entry) *Shelf {
+	own := q.shareOf(e.from)
+	if own.shelf == nil {
+		own.shelf = new(Shelf)
+	}
+	return own.shelf
+}
+
+// Shelves visits the shelves that have been asked for, each with its key.
+func (q *Queue) Shelves(visit func(wire.KeyID, *Shelf) bool) {
+	for _, s := range q.shares {
+		if s.shelf != nil && !visit(s.from.id, s.shelf) {
+			return
+		}
+	}
 }
 
 // usage is what a sender's mail takes of its quota.

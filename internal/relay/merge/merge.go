@@ -127,9 +127,4 @@ func (m *Merge) takeMailRow(key, value []byte) {
 	mailbox.MergeRow(m.into.Store, m.from.Store, key, value)
 }
 
-// takeClaim keeps the relay's word from either store. Whether the file is whole is found out at the start.
-func (m *Merge) takeClaim(key, row []byte) {
-	if ours := m.into.Store.Get(key); ours == nil || claims.Promises(row) && !claims.Promises(ours) {
-		m.into.Store.Put(key, row)
-	}
-}
+func (m *Merge) takeClaim(key, value []byte) { claims.MergeRow(m.into.Store, m.from.Store, key, value) }

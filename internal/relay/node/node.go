@@ -3,6 +3,7 @@
 package node
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -93,13 +94,14 @@ func (n *Node) Removed(key roster.Key) *roster.Removed {
 }
 
 // WitnessCell is the cell for which a relay speaks, or empty if its word does not count. A relay that was
-// burned alone has no say, since each of several may be a liar.
+// burned alone has no say, since each of several may be a liar. A cell that was replaced whole is another than its
+// successor of the same name, since each may have a liar.
 func (n *Node) WitnessCell(key roster.Key) string {
 	if cell, _, seated := n.roster.Find(key); seated {
 		return n.roster.Cells[cell].Name
 	}
 	if old := n.Removed(key); old != nil && old.Awaited {
-		return old.Cell
+		return fmt.Sprint(old.Cell, " until ", old.Version)
 	}
 	return ""
 }
