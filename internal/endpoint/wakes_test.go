@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
-	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -156,7 +155,7 @@ func TestEveryWakeGivesTheSilentTheirWholeTime(t *testing.T) {
 		silent        func(*stage) sim.Party
 		after, within time.Duration
 	}{
-		"another cell's relay": {func(s *stage) sim.Party { return s.foreign(s.from)[4] }, 2 * timers.LossyDial, 20 * second},
+		"another cell's relay": {func(s *stage) sim.Party { return s.foreign(s.from)[4] }, 12 * second, 20 * second},
 		"a home relay":         {func(s *stage) sim.Party { return s.from.Home()[0] }, 12 * second, 20 * second},
 		"a mirror":             {func(s *stage) sim.Party { return s.Mirror }, 38 * second, 45 * second},
 	} {
