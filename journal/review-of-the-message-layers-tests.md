@@ -85,3 +85,14 @@ These had been loosened. Other changes only followed the new frames, or were str
 | `StaleOwnersCannotMakeAReplacementUseOldPositions` | A second's wait | Accepted: it tests positions, and `AnInquiryWaitsForASecondOwner` tests that wait. |
 | `AbsentRecipientsNeverLockASenderOut` | One case no longer requires that its quota is reached. | Accepted: its last check shows that. |
 | `WakesOnAThinLinkShowSavedBesideTheSilent` | Wakes of 58 s, not 28 | Not restored. It is a real cost of the fix of N16: short wakes beside a silent relay or mirror show `queued`. |
+
+Seven more were changed later, so that they pass on any seed. Their verdicts and limits are the same, and each change only
+makes sure of the situation that the test is about: `BothEndsAreRestored` (the acks have left before the restore),
+`AFileThatShowsAsLostPassesAFullQuota`, `NewsOfADeliveryDoesNotComeDownTwoWaysAtOnce`, `MailThatIsCrossingASlowLinkCountsAsArriving`,
+`SavedIsNotShownOnTheReceiptOfARelayKnownToBeBurned`, and the two of lives on a slow disk. They were read, and not mutated.
+
+## What the storms never did
+
+No storm cancelled a message or damaged a letter, so sealing again for the same key met no other fault. `Fickle` does both.
+It found nothing in 4,100 seeds, of which 2,000 had damage. A cancel that leaves the letters behind it sealed fails 9 of 40.
+No storm yet has a true sender's letter refused.

@@ -10,7 +10,7 @@ import (
 	"tideline.example/driftwood/internal/relay"
 )
 
-// Fickle is [Random] with senders that cancel mail, and whose disks lose letters, so that much is sealed
+// Fickle is [Random] with senders that cancel mail, and whose disks lose or damage letters, so that much is sealed
 // again. No store goes back, since that could bring back a cancelled message.
 func Fickle(t *testing.T, config Config) *Network {
 	s := newStorm(t, config)
@@ -46,7 +46,7 @@ func (s *storm) cancelOften() {
 	})
 }
 
-// loseLetters takes some letters' rows from a sender's disk.
+// loseLetters removes or damages some letters on a sender's disk.
 func (s *storm) loseLetters() {
 	from, to := s.anyDevice(), s.anyDevice()
 	s.later(s.Confine(to).Heal)
@@ -58,9 +58,15 @@ func (s *storm) loseLetters() {
 			return
 		}
 		from.CutPower()
-		for pos := range from.outbox {
-			if s.OneIn(3) {
-				delete(from.Disk.Table(), string(rows.PositionKey(rows.SealedTable, uint64(pos+1))))
+		for i, m := range from.outbox {
+			table, key := from.Disk.Table(), string(rows.PositionKey(rows.SealedTable, uint64(i+1)))
+			switch row := slices.Clone(table[key]); {
+			case row == nil || !s.OneIn(3):
+			case m.damaged || s.OneIn(2): // a second damage would have it abandoned
+				delete(table, key)
+			default:
+				row[len(row)-1]++
+				table[key], m.damaged = row, true
 			}
 		}
 		from.Start()

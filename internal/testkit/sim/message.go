@@ -38,6 +38,7 @@ type Message struct {
 	filesHad           []fileAt // that were shown complete, or declined
 	filesDeclined      []fileAt
 	cancelled          bool
+	damaged            bool // its letter was, on its sender's disk, which may then take back "saved"
 	handled            bool // by its recipient's script
 }
 
@@ -289,7 +290,7 @@ func (d *Device) vouched(m *Message, relays []string) {
 // progressed checks what the sender is told.
 func (d *Device) progressed(m *Message, out endpoint.Outgoing) {
 	n := d.Net
-	if out.State < d.States[m] && !n.replaced(n.Bearers[m.To]) {
+	if out.State < d.States[m] && !n.replaced(n.Bearers[m.To]) && !(m.damaged && d.States[m] == endpoint.Saved) {
 		n.Failf("%s went back from %v to %v", m, d.States[m], out.State)
 	}
 	d.States[m] = out.State
