@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/index"
@@ -193,9 +194,12 @@ func (c Conversations) SetDraft(ctx context.Context, id string, draft Draft) (Co
 
 // ReplaceDraft is SetDraft for a text that was made from the draft with a Tag, unless that is empty. If the
 // conversation has another by now, it fails with ErrDraftChanged, since it would undo another window's work.
-func (c Conversations) ReplaceDraft(ctx context.Context, id, tag string, draft Draft) (Conversation, error) {
+// It also replaces a draft with one of some keys: those of the window's own writes that have had no answer.
+func (c Conversations) ReplaceDraft(ctx context.Context, id, tag string, draft Draft, ownKeys ...string) (Conversation, error) {
 	changed, err := c.write(ctx, id, func(x *index.Index, id string) error {
-		if tag != "" && tag != x.Conversation(id).Draft.Tag() {
+		present := x.Conversation(id).Draft
+		isOwn := present.Key != "" && slices.Contains(ownKeys, present.Key)
+		if tag != "" && tag != present.Tag() && !isOwn {
 			return ErrDraftChanged
 		}
 		return x.SetDraft(id, draft)

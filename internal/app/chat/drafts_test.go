@@ -112,3 +112,23 @@ func TestTypingInAnotherTabOverwritesNoLongDraft(t *testing.T) {
 		})
 	}
 }
+
+func TestAReloadKeepsWhatWasTypedDuringAWrite(t *testing.T) {
+	for name, stall := range map[string]string{
+		"that has no answer yet": `real(url, init).then(() => new Promise(() => {}))`,
+		"that has not left yet":  `new Promise(() => {})`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, amina, _, p := pair(t)
+			p.shows("#messages", "No messages")
+			p.run(`const real = fetch;
+				window.fetch = (url, init) => (init?.method === "PUT" && !window.stalled ? ((window.stalled = true), ` + stall + `) : real(url, init));`)
+			p.typeAtOnce("Do not")
+			p.until("window.stalled")
+			p.typeAtOnce("Do not cross")
+			p.reload()
+			draftOf(t, amina, "Do not cross")
+			p.draftIs("Do not cross")
+		})
+	}
+}

@@ -119,7 +119,7 @@ func (s *server) routeConversations(mux *http.ServeMux) {
 		return c.messages(func(before uint64) iter.Seq2[device.Message, error] { return all.Messages(id, before) })
 	}), "before", "after", "limit", "max_body"))
 	mux.Handle("POST /v1/conversations/{id}/read", route(about(s.markRead), "through"))
-	mux.Handle("PUT /v1/conversations/{id}/draft", route(about(s.setDraft), "reply_to", "unkept", "id", "replaces"))
+	mux.Handle("PUT /v1/conversations/{id}/draft", route(about(s.setDraft), "reply_to", "unkept", "id", "replaces", "or_id"))
 	mux.Handle("PUT /v1/conversations/{id}/timer", route(about(s.setTimer), "expires_in"))
 	mux.Handle("GET /v1/search", route(s.search, "q", "conversation", "before", "limit", "max_body"))
 }
@@ -222,5 +222,5 @@ func (s *server) setDraft(c *call, id string) error {
 		return err
 	}
 	draft := device.Draft{Text: string(typed), ReplyTo: c.query.Get("reply_to"), Unkept: int(min(unkept, math.MaxInt32)), Key: c.query.Get("id")}
-	return c.conversation(s.device.Conversations().ReplaceDraft(c.Context(), id, c.query.Get("replaces"), draft))
+	return c.conversation(s.device.Conversations().ReplaceDraft(c.Context(), id, c.query.Get("replaces"), draft, c.query.Get("or_id")))
 }

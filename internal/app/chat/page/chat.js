@@ -173,7 +173,7 @@ follow((news, leading) => {
 list.refresh();
 
 addEventListener("hashchange", open);
-addEventListener("pagehide", () => pane?.composer.draft.flush());
+addEventListener("pagehide", () => pane?.composer.draft.leave());
 addEventListener("focus", () => pane?.thread.markRead());
 document.addEventListener("visibilitychange", () => pane?.composer.draft.flush());
 setInterval(() => {

@@ -57,6 +57,8 @@ export class DraftWriter {
   #base = "";
   /** @type {Set<string | undefined>} the ids and tags of the drafts that the field has gone on from, any of which the device may have */
   #past = new Set();
+  /** @type {string | undefined} the id of the last write, until the device is known to have taken it */
+  #unanswered;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
   #edits = 0;
@@ -103,6 +105,11 @@ export class DraftWriter {
     await this.save().catch((error) => toast(fill(words.draftNotSaved, { reason: explain(error) })));
   }
 
+  /** Gives the device the field's draft at once, since a page that is closing can wait for no earlier write. */
+  leave() {
+    if (this.#unsaved) this.#write(this.#unsaved).catch(() => {});
+  }
+
   /**
    * Returns the id under which a text goes from any tab, if it is the draft's.
    * @param {string} body
@@ -127,7 +134,8 @@ export class DraftWriter {
    */
   async #write(draft) {
     const { id, body, reply_to, unkept } = draft;
-    const url = address(`${conversationPath(this.id)}/draft`, { id, reply_to, unkept: unkept || undefined, replaces: this.#known?.tag ?? "none" });
+    const url = address(`${conversationPath(this.id)}/draft`, { id, reply_to, unkept: unkept || undefined, replaces: this.#known?.tag ?? "none", or_id: this.#unanswered });
+    this.#unanswered = id;
     const sends = this.#sends;
     this.#past.add(id);
     this.#edits++;
@@ -137,6 +145,7 @@ export class DraftWriter {
       if (error instanceof Refusal && error.code === "draft_changed") return false;
       throw error;
     }
+    if (this.#unanswered === id) this.#unanswered = undefined;
     this.#past = new Set([id]);
     if (sends === this.#sends) this.#base = body;
     if (draft === this.#unsaved) this.#unsaved = undefined;
