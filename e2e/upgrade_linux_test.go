@@ -206,6 +206,16 @@ func TestReleaseUpgradesEachEarlierOneUnderLoad(t *testing.T) {
 		once := "driftwood send --dir amina --id once --json --wait delivered chen 'said once'"
 		first := objects[outgoing](u.site, "%s", once)
 		u.expect("amina", "chen", digest("said once"))
+		alert := func(names, text string, status int) {
+			u.write("names.txt", names)
+			if r := u.try(fmt.Sprintf("driftwood send --dir amina --id alert --to-file names.txt --wait queued %q", text)); r.status != status {
+				u.Errorf("the alert %q gave %+v", text, r)
+			}
+		}
+		if u.hasFiles() {
+			alert("chen\n", "to all", 0)
+			u.expect("amina", "chen", digest("to all"))
+		}
 		stopLoad := u.load(ring...)
 		u.eventually("the load runs", func() bool { return len(u.list("bilal", "inbox")) > 100 })
 
@@ -217,6 +227,9 @@ func TestReleaseUpgradesEachEarlierOneUnderLoad(t *testing.T) {
 		u.Logf("four devices were upgraded, and one pair had caught up, after %v", time.Since(began))
 		if again := objects[outgoing](u.site, "%s", once); !slices.Equal(again, first) {
 			u.Errorf("a repeat gave %v, and the first send %v", again, first)
+		}
+		if u.hasFiles() {
+			alert("chen\nbilal\n", "another text", 1) // which bilal must not get under that id
 		}
 
 		redeem := u.start("driftwood-ops redeem --dir desk --roster %s"+unlocked, u.roster())

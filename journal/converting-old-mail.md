@@ -28,7 +28,7 @@ sender, and that phone, its lost copy or its predecessor may have taken it alrea
 | Old acks answer those ids, in the owners' store. | They have a table and two frames of their own, and delete nothing. | An answer with no signature, no serial and no day would have been a special case in the store, the hash trees, the inbox and the checks. Now deleting two packages removes all of it. A letter that a lagging relay brings back is acknowledged anew by its phone. |
 | An old ack proves itself with its header. | Two owners' word, always. | One rule. It costs a repeat only if a phone goes back while one honest owner has lost its disk and the liar keeps silent. |
 | An old claim belongs to its letter. | It stands alone, and ends with its own ack. | Its letter may have been delivered before the upgrade, and no answer shows that. The rule for a claim with neither letter nor ack would have deleted the file after 72 hours. |
-| Drafts are sealed the old way, to learn their places. | They are not. | That needs the card of the time, which such a backup lacks. The same phone knows them by its traces. See the limits. |
+| Drafts are sealed the old way at the conversion. | They are sealed when the recipient's cards have come. | A backup with drafts has no card. See below. |
 
 Relays of 1.0.0 and 2.0.0 kept only each pair's last ack, so a segment's ack would not have been enough: the runs in
 that segment's header are kept too. A thief can forge runs, so they hide only mail that its sender sends again, and
@@ -76,11 +76,54 @@ ten minutes while the old program is connected, since three handshakes take a th
 The header `Send-Id` of the local API was on the list of things kept only for old programs. It stays, because new
 commands now talk to an old daemon until the hour.
 
+## The order of two stores' mail
+
+A converted letter must be the same on every relay, so its date can only be its sender's. The old relays knew more. Release 2.1.0
+noted when a segment arrived out of its dates' order, and all three took a former key's mail first. They also knew that each start
+dates its segment a second after the last, so that a burst of commands runs ahead of the clock. At first I took this for a matter of
+slow clocks. But 90 sends, a restore and two more came out of order on all three releases with every clock right.
+
+| Option | Why not |
+| --- | --- |
+| A relay corrects the date. | Relays that differ would hold rivals, and the lowest date would win. A liar could give any letter any date. |
+| The date has a small rank in it, and the phone refuses copies with a wrong one. | The copy that it refuses may be the only honest one. |
+| The phone asks what is earlier than a corrected date. | Owners list by date, so the later store's own letters fill every listing. |
+| **Each letter gets a turn: the id of the one before.** | Built. |
+
+A relay sorts each name's letters to a mailbox as the old one would have. Only if the dates differ from that does it note turns, as
+rows among the old acks. So they need no table, frame or hand-over of their own, and count on two relays' word. A letter with a turn
+waits for that letter alone, for 55 s without progress at most.
+
+Relays of 2.0.0 noted no arrivals. Their recipients put a letter last if its sender had marked it and its date was the least
+possible. The relay sees the date and only the phone the mark, so such turns hold on condition.
+
+## Drafts
+
+A draft and a card always give the same segment, and the lost store may have sealed it to any key that the name has had. The
+recipient could do that sealing, and already waits for its owners. But the draft would then travel, and stay in the sender's outbox,
+and it opens whatever else the lost store put in that segment. So the sender does it. Its stream waits as for a replaced phone, that
+inquiry brings the former keys' cards, and each message lists a place for each card. It costs such a stream one round trip.
+
+A sealing also gives the old ids of its claims. Before, a message that was queued and never claimed had none, and came again to a
+replacement on a network of 2.0.0.
+
+## Settling
+
+New acks hold a cell up for 2 s at most, since each proves itself. An old one needs two relays, so a second burn that outruns the copy
+loses it for good. So a relay is settled only when its cellmates have its old acks, and a retired one when all three new owners do.
+Acks without a name go to every cell that gets any name's. The first settling after the upgrade waits while cellmates compare theirs.
+
+The simulation (`TestUpgraded`) then left 12 of 800 seeds unsettled. A relay that got an offer before the roster which named its
+sender dropped it, and it was never made again: until then that had silently lost the acks. Offering only when the peer's version
+matched made it worse, at 47 of 800, because a relay does not hear of every change in that. Offers are now repeated every 5 s until taken.
+
 ## Limits
 
-1. A sender's backup may hold a message that had no card yet. If the lost store delivered it before the upgrade, and
-   the recipient has since been replaced or gone back, it is shown again, under its old id.
-2. Old letters are ordered by their senders' clocks. If a sender was restored on a slow clock, and mail of both
-   its stores still waits at the upgrade, the later store's comes first.
-3. A cell that is removed whole is safe to destroy only once its old acks have moved. But "safe to burn again" does not
-   wait for them, so two burns that outrun their copying can lose some. That costs a repeat, as it does with new acks.
+1. Turns and old acks need two owners' word. In 3 of 1,200 seeds a phone took two stores' mail by its dates: twice just after its
+   cell had moved, when the letters had come and the turns had not, and once beside a liar. An owner that said "I am still copying" could close the first, at the price
+   of delaying all old mail after each move. Release 2.1.0 lost its arrivals in every such move. So the simulation requires that
+   order only of honest owners that have settled, and each store's own order always.
+2. A phone holds 2,048 letters. If more than that wait for their turn, it may never see the earlier store's, and goes on after 55 s.
+3. If a lost store sealed its mail anew for a replacement, no backup knows those places. The mail is shown again if that
+   replacement too is then restored or replaced.
+4. A converted text costs the phone about 2 kB of acks and questions, where 2.1.0 spent 50 bytes.

@@ -195,8 +195,12 @@ func (in *Inbox) nextQuestion(q *queue, owner roster.Key) *question {
 			continue
 		}
 		asked := h.replies[owner].ids % len(h.ids) // all again, if only the listing is missing
-		covers[h] = min(len(h.ids), asked+wire.MaxRefs-len(f.IDs))
-		f.IDs = append(f.IDs, h.ids[asked:covers[h]]...)
+		for ; asked < len(h.ids) && len(f.IDs) < wire.MaxRefs; asked++ {
+			if !slices.Contains(f.IDs, h.ids[asked]) { // old letters share many with their neighbours
+				f.IDs = append(f.IDs, h.ids[asked])
+			}
+		}
+		covers[h] = asked
 		if h.listsEarlier() {
 			f.Before = h.ref.Date
 		}

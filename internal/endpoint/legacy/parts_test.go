@@ -2,6 +2,7 @@ package legacy
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,7 +90,9 @@ func TestAPhoneThatWasRestoredBetweenPartsShowsNoHalfOfABody(t *testing.T) {
 	s := p.segment(bare, old.Header{})
 	p.ownersKeep(2, s.id.ID(), p.Card.KeyID(), 1)
 	p.gets(s.part(2, long, 1, 2, ending))
-	if len(p.shown) > 0 || p.gaps == 0 {
+	p.gets(s.part(3, "Take the south road", 0, 2, "Take the "))
+	p.gets(s.part(4, "Take the south road", 1, 2, "south road"))
+	if !slices.Equal(p.shown, []string{"Take the south road"}) || p.gaps == 0 {
 		t.Errorf("it has shown %q, with %d gaps", p.shown, p.gaps)
 	}
 }

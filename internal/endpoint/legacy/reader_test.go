@@ -80,6 +80,14 @@ func TestAThiefSuppressesNoOldLetter(t *testing.T) {
 	p.expectShown(0, "forged", "first", "second one, says a thief", "second one")
 }
 
+func TestAThiefsHeaderSkipsNoOldLetter(t *testing.T) {
+	p := newPhone(t)
+	s := p.segment(guarded, old.Header{})
+	p.gets(p.segment(bare, old.Header{Prev: s.id, PrevLast: 1, PrevDone: true}).letter(1, "it was delivered, says a thief"))
+	p.gets(s.letter(1, "saved"))
+	p.expectShown(1, "it was delivered, says a thief", "saved")
+}
+
 func TestTheLettersOfASenderThatWentBackArrive(t *testing.T) {
 	p := newPhone(t)
 	s := p.segment(synthetic, old.Header{})
