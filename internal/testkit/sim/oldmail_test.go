@@ -127,7 +127,7 @@ func (r *Relay) convertFrom(segments []*oldSegment) {
 func (d *Device) convert(write func(*world.Store)) {
 	d.Disk.Edit(func(store *world.Store) {
 		write(store)
-		devicelegacy.Convert(store, devicelegacy.Device{Key: d.Card.Key, Random: func(p []byte) { d.Net.Read(p) }})
+		devicelegacy.Convert(store, devicelegacy.Device{Key: d.Identity.Key, Random: func(p []byte) { d.Net.Read(p) }})
 	})
 }
 
