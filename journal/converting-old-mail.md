@@ -46,6 +46,10 @@ The first run that restored old backups showed a replacement phone a file that i
 - A phone acknowledged an old claim only when a relay reminded it, so one that woke briefly never did. It now does so as
   it takes the letter.
 
+A later run gave a replacement phone a false gap for each sender whose old mail was set aside. An owner looks for an ack of that
+letter's id, and a message that is sent again has another. So the owner says that the mail is converted, and the phone goes by
+the rule of 2.1.0: no gap if that key has written to it.
+
 ## Costs
 
 Each figure is one run on a busy machine, over loopback.
@@ -112,6 +116,9 @@ replacement on a network of 2.0.0.
 New acks hold a cell up for 2 s at most, since each proves itself. An old one needs two relays, so a second burn that outruns the copy
 loses it for good. So a relay is settled only when its cellmates have its old acks, and a retired one when all three new owners do.
 Acks without a name go to every cell that gets any name's. The first settling after the upgrade waits while cellmates compare theirs.
+
+A relay takes a cell's word only about names that the cell can have been home to. A false old ack hides an old letter, so before that,
+two seized relays of any cell could have kept such mail from anybody whose segments they had seen.
 
 The simulation (`TestUpgraded`) then left 12 of 800 seeds unsettled. A relay that got an offer before the roster which named its
 sender dropped it, and it was never made again: until then that had silently lost the acks. Offering only when the peer's version

@@ -27,6 +27,8 @@ type Legacy interface {
 	Take(l *wire.Letter, from *card.Card, m *rows.Message, evidence Evidence) (verdict Verdict, alsoAck []wire.ID)
 	// ClaimedAs is the id that the claims of a converted letter's message bear in place of the letter's own.
 	ClaimedAs(l *wire.Letter, from *card.Card) wire.ID
+	// HasHeardFrom reports whether this phone has had old mail, in either form, from the key that starts so.
+	HasHeardFrom(from string, keyStart [8]byte) bool
 	// Knows reports whether an earlier release took the message that a claim names.
 	Knows(from string, id wire.ID) bool
 }

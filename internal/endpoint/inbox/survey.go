@@ -168,10 +168,11 @@ func (in *Inbox) takeSenders(way Way, f *wire.Senders) {
 			break
 		}
 		p.after = item.From
-		if s.stranded {
-			s.takeStranded(owner, strandedMail{item.From, item.Key})
-		} else {
+		switch {
+		case !s.stranded:
 			in.believe(item.Answer)
+		case !item.Converted || in.legacy == nil || !in.legacy.HasHeardFrom(item.From, item.Key):
+			s.takeStranded(owner, strandedMail{item.From, item.Key})
 		}
 	}
 	s.save()

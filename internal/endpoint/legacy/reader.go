@@ -176,6 +176,9 @@ func (f *former) claimIDs(l *wire.Letter, sender roster.Key, index int, blob wir
 // Take decides on a letter for which AskAbout gave ids, in its turn and once the owners have replied. It gives the
 // message its old id.
 func (r *Reader) Take(l *wire.Letter, sender *card.Card, m *rows.Message, ev inbox.Evidence) (v inbox.Verdict, alsoAck []wire.ID) {
+	if heard := heardKey(sender.Name, [8]byte(sender.Key[:])); r.env.Store.Get(heard) == nil {
+		r.env.Store.Put(heard, []byte{1})
+	}
 	if l.Form == wire.Converted {
 		return r.takeConverted(l, sender, m, ev)
 	}
@@ -360,6 +363,25 @@ func (r *Reader) countOf(from string, segment wire.ID) int {
 		return row.count
 	}
 	return 0
+}
+
+func heardKey(from string, keyStart [8]byte) []byte {
+	return append(rows.NamePrefix(heardTable, from), keyStart[:]...)
+}
+
+// HasHeardFrom shows that a sender has turned to this phone, and so sent again what its predecessor left untaken.
+func (r *Reader) HasHeardFrom(from string, keyStart [8]byte) bool {
+	heard := r.env.Store.Get(heardKey(from, keyStart)) != nil
+	if heard {
+		return true
+	}
+	r.env.Store.Scan([]byte{inSegmentTable}, nil, func(_, value []byte) bool {
+		var row inSegmentRow
+		record.Read(value, &row)
+		heard = row.from == from && [8]byte(row.fromKey[:]) == keyStart
+		return !heard
+	})
+	return heard
 }
 
 // Knows reports whether an id is that of a place which was taken before the upgrade. An old claim bears such an

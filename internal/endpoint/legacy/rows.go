@@ -29,6 +29,7 @@ const (
 	surveyTable                             // one row, until the owners have listed their last old acks
 	stalledTable                            // a message's first segment and its id, while some of its parts are missing
 	markedTable                             // sender whose suspected letter was marked; see old.TurnProof
+	heardTable                              // sender, and the start of a key whose old mail has come since the conversion
 )
 
 // The old tables that the conversion deletes.

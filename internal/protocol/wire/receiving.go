@@ -103,6 +103,9 @@ type Sender struct {
 	From   string
 	Key    KeyID   // that wrote the stranded mail
 	Answer *Answer // nil for stranded mail
+	// Converted says that the stranded mail is of an earlier release, so the owner can't tell whether it has been
+	// sent again. Key is then the start of the sender's signing key, as that release noted it.
+	Converted bool
 }
 
 func (f *Senders) Code(c *Coder) {
@@ -113,7 +116,7 @@ func (f *Senders) Code(c *Coder) {
 		c.Name(&s.From)
 		c.Fixed(s.Key[:])
 		answered := s.Answer != nil
-		c.Flags(&answered)
+		c.Flags(&answered, &s.Converted)
 		optional(c, &s.Answer, answered)
 	})
 }

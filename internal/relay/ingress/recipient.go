@@ -102,8 +102,6 @@ func (s *session) serveSenders(f *wire.Senders) {
 		return
 	}
 	stranded := s.in.mail.Stranded(s.address(), f.After, wire.MaxSenders/2)
-	for _, c := range stranded[:min(len(stranded), wire.MaxSenders)] {
-		page.Items = append(page.Items, wire.Sender{From: c.Name, Key: c.KeyID()})
-	}
+	page.Items = stranded[:min(len(stranded), wire.MaxSenders)]
 	s.contact.Send(page)
 }

@@ -196,8 +196,9 @@ func (a *Acks) TakePage(c *mesh.Contact, f *wire.LegacyAcks) {
 			store.Sync(func() { c.Send(&wire.WantLegacyAcks{Edition: f.Edition}) })
 			return
 		}
+		mayHaveHad := a.formerNamesOf(relay)
 		for _, ack := range f.Items {
-			if (ack.To == "" || roster.CheckName(ack.To) == nil) && a.takeWord(relay, ack) {
+			if (ack.To == "" || mayHaveHad(ack.To)) && a.takeWord(relay, ack) {
 				had.rows++
 			}
 		}
@@ -209,6 +210,24 @@ func (a *Acks) TakePage(c *mesh.Contact, f *wire.LegacyAcks) {
 		record.Put(store, key, &had)
 		store.Sync(func() { c.Send(&wire.WantLegacyAcks{Edition: f.Edition, Next: f.Next}) })
 	})
+}
+
+// formerNamesOf tells which names a relay's cell can ever have been home to. A false old ack hides an old letter, so
+// a cell that is seized whole must have no say about other mail. The cells of the first roster that are still there
+// always were, so a former home beats them all.
+func (a *Acks) formerNamesOf(relay roster.Key) func(name string) bool {
+	newest, past := a.node.Roster(), &roster.Roster{Cells: make([]roster.Cell, 1)}
+	if cell, _, seated := newest.Find(relay); seated {
+		past.Cells[0].Name = newest.Cells[cell].Name
+	} else if gone := a.node.Removed(relay); gone != nil {
+		past.Cells[0].Name = gone.Cell
+	}
+	for _, cell := range newest.Cells {
+		if cell.Added.IsZero() {
+			past.Cells = append(past.Cells, cell)
+		}
+	}
+	return func(name string) bool { return roster.CheckName(name) == nil && past.Home(name) == 0 }
 }
 
 // takeWord counts as much of an ack as two relays of one cell have given, since one of those is honest.

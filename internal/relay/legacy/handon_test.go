@@ -147,6 +147,14 @@ func TestOnlyWhatTwoRelaysGiveOfAnOldAckCounts(t *testing.T) {
 	expectCounted(t, someAcks(to.Name, 0), 3, home[1:]...)
 }
 
+func TestACellHasNoSayAboutNamesThatWereNeverItsOwn(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	forged := someAcks(to.Name, 64)
+	convertedWith(forged, from.Home()...)
+	n.Run(time.Minute)
+	expectCounted(t, forged, 0, to.Home()...)
+}
+
 func TestOldAcksAreReadOnlyOnce(t *testing.T) {
 	n, _, to := sim.Script(t, sim.Config{Cells: 1})
 	convertedWith(someAcks(to.Name, 3), to.Home()...)

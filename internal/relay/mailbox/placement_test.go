@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/timers"
@@ -65,7 +64,7 @@ func TestAReplacementIsToldOnlyOfMailThatNobodyWillSendAgain(t *testing.T) {
 	expect := func(after string, want ...int) {
 		t.Helper()
 		got := l.Mail.Stranded(mailbox.Address{Name: next.Name, Key: next.KeyID()}, after, 10)
-		if !slices.EqualFunc(got, want, func(c *card.Card, from int) bool { return c.Name == old[from].From }) {
+		if !slices.EqualFunc(got, want, func(s wire.Sender, from int) bool { return s.From == old[from].From }) {
 			t.Errorf("%d senders are listed after %q, and not %v", len(got), after, want)
 		}
 	}

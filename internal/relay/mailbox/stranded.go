@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/timers"
 )
@@ -12,7 +11,7 @@ import (
 // Stranded lists the senders whose mail a device's predecessors left untaken, and who have not sent it again and
 // are unlikely to. Nobody else can: only the lost phone could open what the owners hold. The list is in the order
 // of the names, starts after one, and ends with the name that takes it to the given length.
-func (s *Store) Stranded(to Address, after string, most int) (senders []*card.Card) {
+func (s *Store) Stranded(to Address, after string, most int) (senders []wire.Sender) {
 	var queues []*Queue
 	for _, m := range s.mailboxes[to.Name] {
 		if m.Lost() {
@@ -25,23 +24,24 @@ func (s *Store) Stranded(to Address, after string, most int) (senders []*card.Ca
 	}
 	slices.SortStableFunc(queues, func(a, b *Queue) int { return cmp.Compare(a.from, b.from) })
 	for _, q := range queues {
-		if len(senders) >= most && senders[len(senders)-1].Name != q.from {
+		if len(senders) >= most && senders[len(senders)-1].From != q.from {
 			break
 		}
 		for _, share := range q.shares {
-			if !slices.Contains(senders, share.from.card) && q.stranded(share.from) {
-				senders = append(senders, share.from.card)
+			item, stranded := q.stranded(share.from)
+			if stranded && !slices.Contains(senders, item) {
+				senders = append(senders, item)
 			}
 		}
 	}
 	return senders
 }
 
-func (q *Queue) stranded(from *sender) bool {
+func (q *Queue) stranded(from *sender) (item wire.Sender, stranded bool) {
 	s := q.to.store
 	away := q.to.aside != nil && s.node.Host.Clock().Wall.Sub(q.to.aside.since) > timers.SenderAway
 	if from.void || !(away || s.cards.View(q.from).Gone(from.id)) {
-		return false
+		return item, false
 	}
 	// A sender seals its messages again in order, so the last one speaks for all.
 	var last wire.Ref
@@ -54,7 +54,11 @@ func (q *Queue) stranded(from *sender) bool {
 		}
 		return true
 	})
-	return !q.sentAgain(from, last)
+	item = wire.Sender{From: q.from, Key: from.id}
+	if l := s.Read(Place{q.to.address, q.from, last}); l != nil && l.Form == wire.Converted {
+		item.Key, item.Converted = wire.KeyID(from.card.Key[:]), true
+	}
+	return item, !q.sentAgain(from, last)
 }
 
 // sentAgain reports whether a sender has gone on to another of the name's keys, with a letter or what came after it.

@@ -72,6 +72,24 @@ func TestOldMailDoesNotWaitForGoodForATurnThatNeverComes(t *testing.T) {
 	n.Await("all the letters that open", 2*timers.LongestHold, func() bool { return len(p.reader.Endpoint.Inbox(0, math.MaxInt)) == want })
 }
 
+func TestAReplacementIsWarnedOnlyOfOldMailThatIsNotSentAgain(t *testing.T) {
+	for sendsAgain, gaps := range map[bool]int{true: 0, false: 1} {
+		n, _, _ := Script(t, Config{Cells: 1})
+		p := newOldPair(n, noFork)
+		p.convert(sendsAgain)
+		next := n.outsider("reader", 2)
+		p.writer.Start()
+		next.Start()
+		n.Run(minute)
+		n.outsider("writer", 2)
+		next.Kill()
+		next.Start()
+		if n.Run(minute); len(next.Gaps()) != gaps {
+			t.Errorf("it has %d messages, and the gaps %v", len(next.Endpoint.Inbox(0, math.MaxInt)), next.Gaps())
+		}
+	}
+}
+
 // A fork is how a sender's old mail came to be from two stores. The later one's clock was behind.
 type fork uint8
 
