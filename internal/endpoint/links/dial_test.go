@@ -1,7 +1,9 @@
 package links
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/envtest"
@@ -289,4 +291,28 @@ func TestARushOfHandshakesDoesNotMakeItsOwnLinkSeemThin(t *testing.T) {
 		finish(r.guests[1])
 	}
 	r.Expect(r.budget.Rate() == rate, "the rate fell from %d to %d", rate, r.budget.Rate())
+}
+
+// P3. A link of 30 kbit/s that is given a little too much builds a queue too, and its last handshakes must not go at a thin link's pace.
+func TestARushThatHasMadeAQueueIsJudgedByThePaceOfItsHandshakes(t *testing.T) {
+	for gap, thin := range map[time.Duration]bool{300 * milli: false, second: true} {
+		r, _, _, _ := atHome(t)
+		for _, cell := range r.Foreign() {
+			for _, relay := range cell.Relays {
+				r.connect(linkOf(r.DialGuest(relay, 0, 0)))
+			}
+		}
+		r.keep(second, r.ranked...)
+		r.gauge.setRoundTrip(2 * second)
+		r.budget.ObserveHandshake(2*second + 200*milli)
+		guests := slices.Clone(r.guests)
+		for i, p := range guests {
+			if i >= len(guests)-4 {
+				p.trip = 4 * second // its connection has met the queue
+			}
+			r.keep(gap, r.ranked...)
+			r.Opened(p)
+		}
+		r.Expect(r.budget.Thin() == thin, "with a handshake every %v, the rate is %d", gap, r.budget.Rate())
+	}
 }

@@ -64,6 +64,7 @@ func (p *Path) observeHandshake() {
 	if p.state == shakingHands && p.direct() && !p.inRush() {
 		l.budget.ObserveHandshake(took)
 	}
+	l.turns.noteOpened()
 	l.budget.Guess(cmp.Or(p.trip, took/2))
 }
 
@@ -79,11 +80,14 @@ func (p *Path) observeWelcome() {
 }
 
 // inRush reports whether a guest's handshake shares the link with other handshakes, so that its time says
-// little of the link's rate. Once they have made a long queue the link is clearly thin, and the time counts
-// again.
+// little of the link's rate. Once they have made a long queue the time counts again, since the link is then
+// likely thin. It is not, if the others have been getting through all the while.
 func (p *Path) inRush() bool {
 	overlaps := func(other *Path) bool { return other != p && (other.state == shakingHands || other.state == greeting) }
-	return !p.AtHome() && p.trip <= timers.LongestTrip && slices.ContainsFunc(p.set.guests, overlaps)
+	if p.AtHome() || !slices.ContainsFunc(p.set.guests, overlaps) {
+		return false
+	}
+	return p.trip <= timers.LongestTrip || p.set.turns.brisk()
 }
 
 // ConnectTime is the longest that a home relay's latest connection took to open. Unlike a round trip it includes a

@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
 )
 
@@ -20,6 +21,8 @@ type turns struct {
 	latest    *Path   // to have had its turn
 	nextTurn  host.Alarm
 	heldUntil time.Duration // for a roster that is on its way
+
+	openedAt [8]time.Duration // when the latest handshakes ended, the oldest first
 }
 
 // at is when the next handshake with a home relay, or with a guest, may begin.
@@ -55,6 +58,17 @@ func (t *turns) give() {
 		p.state, p.since = shakingHands, now
 		p.proceed()
 	}
+}
+
+func (t *turns) noteOpened() {
+	copy(t.openedAt[:], t.openedAt[1:])
+	t.openedAt[len(t.openedAt)-1] = t.env.Now()
+}
+
+// brisk reports whether handshakes are ending twice as fast as a thin link could carry them.
+func (t *turns) brisk() bool {
+	oldest := t.openedAt[0]
+	return oldest != 0 && t.env.Now()-oldest < time.Duration(len(t.openedAt))*timers.ThinTurn/2
 }
 
 // end frees the link for the next handshake, if it was this path's turn.
