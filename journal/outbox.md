@@ -64,8 +64,10 @@ saved. Now nothing is sealed behind a second sealing until that has its own rece
 (`TestASecondSealingIsSavedOnlyByItsOwnReceipts`). Checking the chain at each receipt would not do, since the owners may have the
 ack before the sender does.
 
-The same can still happen to a message that another copy of the store cancelled, or had refused. A sender that lives uploads
-it again at its next poll.
+The same can still happen when the sender does not know that a message was skipped: another copy of the store cancelled it, or
+it is sealed again for its date before its refusal is heard. The long random walks found the second case, and the model now
+leaves both out. The first sealing's receipts would have called that message saved too, and a sender that lives uploads it
+again at its next poll. To close this, every letter that is sealed again would need its own round trip.
 
 ## What went wrong on the way
 
