@@ -123,6 +123,7 @@ two seized relays of any cell could have kept such mail from anybody whose segme
 The simulation (`TestUpgraded`) then left 12 of 800 seeds unsettled. A relay that got an offer before the roster which named its
 sender dropped it, and it was never made again: until then that had silently lost the acks. Offering only when the peer's version
 matched made it worse, at 47 of 800, because a relay does not hear of every change in that. Offers are now repeated every 5 s until taken.
+Two of 1,500 more seeds found that a relay with a full disk declined them, and said that it needed no more. It now stays silent.
 
 ## Limits
 

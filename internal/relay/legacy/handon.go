@@ -23,8 +23,8 @@ const (
 	offerAgain = 5 * time.Second
 	// mostFromOne bounds the rows that a liar can have stored. It is more than a busy cell's acks of 30 days.
 	mostFromOne = 1 << 23
-	// leastRoom keeps the disk for mail, since old acks only save repeats.
-	leastRoom = 768 << 20
+	// A relay takes more only while it has as much room left as it has spent, up to a limit, since mail needs room too.
+	rowBytes, leastRoom, ampleRoom = 128, 4 << 20, 768 << 20
 )
 
 // A peerRow is what this relay has had from another.
@@ -192,9 +192,12 @@ func (a *Acks) TakePage(c *mesh.Contact, f *wire.LegacyAcks) {
 		key := record.Key(node.LegacyPeerTable, relay[:])
 		var had peerRow
 		record.Get(store, key, &had)
-		if had.edition == f.Edition || had.rows >= mostFromOne || store.Room() < leastRoom {
+		if had.edition == f.Edition || had.rows >= mostFromOne {
 			store.Sync(func() { c.Send(&wire.WantLegacyAcks{Edition: f.Edition}) })
 			return
+		}
+		if store.Room() < min(leastRoom+int64(had.rows)*rowBytes, ampleRoom) {
+			return // the other stays unsettled, and offers them again
 		}
 		mayHaveHad := a.formerNamesOf(relay)
 		for _, ack := range f.Items {

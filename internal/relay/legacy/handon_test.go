@@ -122,6 +122,20 @@ func TestACellIsNotSafeToBurnAgainBeforeItsOldAcksAreCopied(t *testing.T) {
 	expectCounted(t, acks, 3, to.Home()...)
 }
 
+func TestARelayWithAFullDiskTakesOldAcksOnceItHasRoom(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	acks, disk := someAcks(to.Name, 3), from.Home()[0].Disk
+	convertedWith(acks, to.Home()...)
+	n.Run(time.Minute)
+	disk.Capacity = disk.Used() + 1<<20
+	n.RetireCell(to.Home()[0].Cell)
+	n.Publish()
+	n.Never("the retired cell is safe to destroy", time.Minute, n.Settled)
+	disk.Capacity += 64 << 20
+	sim.AwaitSettled(n)
+	expectCounted(t, acks, 3, to.Home()...)
+}
+
 func TestACellThatNamesHaveLeftIsNotSettledBeforeTheirOldAcksHaveMoved(t *testing.T) {
 	n, _, to := sim.Script(t, sim.Config{Cells: 1})
 	acks, former := slices.Concat(someAcks(to.Name, 3), someAcks("", 3)), to.Home()
