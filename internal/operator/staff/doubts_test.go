@@ -69,3 +69,13 @@ func TestATeamIsEverybodyOnlyIfNoColumnSaysOtherwise(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyIsLeftOutOfATeamForAFullStopOrWideLetters(t *testing.T) {
+	list, err := Read([]byte("Name,Team\namina,north\nbilal,North.\nchen,ｎｏｒｔｈ。\ndara,north.east\n"), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if members, err := list.Team("north"); len(members) != 3 {
+		t.Errorf("north has %v (%v)", members, err)
+	}
+}

@@ -8,6 +8,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"tideline.example/driftwood/internal/protocol/team"
 )
 
@@ -66,12 +68,18 @@ func (l *List) teamColumns(name string) (columns []int, err error) {
 
 func inTeam(field, name string, seen map[string]bool) bool {
 	for _, part := range strings.FieldsFunc(field, func(r rune) bool { return strings.ContainsRune(";,|،؛、，；\n", r) }) {
-		if team.Name(part) == name {
+		if isSameTeam(part, name) {
 			return true
 		}
 		seen[team.Name(part)] = true
 	}
-	return team.Name(field) == name
+	return isSameTeam(field, name)
+}
+
+// isSameTeam overlooks wide letters and a full stop, which keyboards bring unasked.
+func isSameTeam(one, other string) bool {
+	plain := func(typed string) string { return strings.TrimRight(team.Name(norm.NFKC.String(typed)), ". 。") }
+	return plain(one) == plain(other)
 }
 
 // displayName is empty if the list has only the device's name.
