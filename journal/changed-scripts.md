@@ -48,3 +48,35 @@ Its checker excuses a `status --check` that warns of a revocation which the desk
 ---
 >         if e["code"] and ("--wait" in e["args"] or "--check" in e["args"] and "could NOT be revoked" not in e["said"] and "is NOT finished" not in e["said"]):
 ```
+
+## `lying-relay.patch`
+
+The mock relay of four scripts no longer compiled with letters. A claim cannot be a map's key any more, and an ack has no card to pad, so the mock pads a `Reply`, which has.
+62 is the old `MaxSeq-2`. No script's fault or verdict is changed.
+
+```diff
+34c34
+< +	claims map[wire.Claim]*wire.Forward // every offer of a claim that it has seen
+---
+> +	claims map[string]*wire.Forward     // every offer of a claim that it has seen
+74c74
+< +				l.claims[inner.Claim] = f
+---
+> +				l.claims[string(wire.Marshal(nil, &inner.Claim))] = f
+79c79
+< +				l.pad(to, wire.MaxSeq-2)
+---
+> +				l.pad(to, 62)
+91c91
+< +// pad answers a device's request with acks that prove nothing, each with a large "card".
+---
+> +// pad answers a device's request with replies that prove nothing, each with a large "card".
+98c98
+< +		to.entry.Send(&wire.Return{Ticket: to.ticket, Frame: &wire.Delivered{Opening: &wire.Opening{Card: make([]byte, number("PAD", 200_000))}}})
+---
+> +		to.entry.Send(&wire.Return{Ticket: to.ticket, Frame: &wire.Reply{Cards: [][]byte{make([]byte, number("PAD", 200_000))}}})
+167c167
+< +				relays: map[host.Link]bool{}, padded: map[way]bool{}, claims: map[wire.Claim]*wire.Forward{}, boasts: map[transfer]int{},
+---
+> +				relays: map[host.Link]bool{}, padded: map[way]bool{}, claims: map[string]*wire.Forward{}, boasts: map[transfer]int{},
+```

@@ -94,3 +94,27 @@ before the mend of its clock. `TestNoRunOfWrongClocksAndRebootsErasesALongLivedM
 | A life's length (`Harsh` 63003512 and 63003608 at eee9615) | A device that dies before it has stored that a message was shown cannot know that it was. | That life runs from the next start, if the device died within 15 s. That bound is fitted: the second seed took 9.7 s to store it, which we have not explained. |
 | The sign of a relay that reorders | An honest relay also answers a text's copies, which may come after later letters. | Only the first receipt for each letter is compared, for the liar too. |
 | A device's counts (`Harsh` 33) | They were compared with only as much of the outbox as the user had written. An automatic message now follows mail that is sealed again. | Nothing more: all of the outbox is counted. |
+
+## Checks that changed with the fixes after 2.1.0
+
+A second reader compared each with its original at b97365ab.
+
+| Check | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| Chat: a refused message goes by itself and in order; three scenes across a kill; a waiting message that another tab sends | Yes. An unsent message now leaves only on its user's word. | As strict: the new ones check every text that arrives, in order. |
+| Chat: a stored message whose file is refused in a repeat | Its step is gone, since a repeat uploads nothing. | Nothing checked that. **Restored:** the file must be uploaded once. |
+| Chat: the location step, a post's tick, `talkTo`, the long draft | Yes, they asserted the old faults or limits. | As strict. `load` and `reload` now agree to any warning, so only one test would see a needless one. |
+| Chat: a draft that was stored without an answer | Yes. It hid refusals too, so it failed when typing took over 300 ms. | It types at once. Its checks are unchanged. |
+| The dispatch example, a team's count, `foreign.txtar`, the console's "at least 0" | Yes. | As strict, or stricter. |
+| `mobile`: a manager's own display name | Yes. | It no longer showed that any display name reaches an app. **Restored**, with a third member. |
+| Wakes: short ones add up; three of 58 s on a thin link, not seven of 28 s | Yes. Adding up was the bug (N16). | The longer wakes are a real cost of the fix. The home relay's case and the mirror that answers again had been dropped for no need: **restored**. A mirror must get 38 s, not 12. |
+| Wakes: 12 s for a silent relay | No. | The second reader lowered it to two dials when it failed, which was wrong: the manual promised 13 s. The product was mended, and the bound is **restored**. |
+| `sqlitekv`: two tests of a log that 2.0.0 had emptied | In part. A needless warning is now allowed. | They also showed that no row is lost. That part is **restored**. |
+| `sqlitekv`: a turn on 2.0.0 does not excuse a log that it never had | No. | **Lost.** It fails without the witness page. If a folder lost its log and then ran on 2.0.0, the upgrade no longer reports that loss. The rows were gone by then either way. |
+| `sqlitekv`: the live copy, the jammed store; `live`: the ticket's place, the unknown frame | They followed the format. | As strict. A jammed store with no room at all is now asserted to stay so, as the threat model says. |
+| Volumes in `e2e` and the audit: the interim disk is merged, not deleted | Yes. Mail used to lie beside the key, and now lies on that disk. | As strict for the new rule, which needs a command. Real mount points were tried on the programs. |
+| The simulated operator writes off removed relays' lost stores | Yes. "Safe" beside such a store was the bug (N37). | Only after all mail has been settled and checked, so it can hide no loss. |
+| The desk: a replacement that is run again | Yes (N36). | As strict. `--again` with a name's first keys was [a hole](bugs/a-key-replaced-itself.md), and now has a check. |
+| The known tests of N1 and N25 | No. | They now assert less, since both became limits of the threat model. Neither is fixed. |
+| The daemon's tests of the stand-in | They tested what is gone. | Compared by name only. Most have a successor. The rescue of a folder that is mounted over has none, since it was dropped on purpose. |
+| The [copies of scripts](changed-scripts.md): the old disk, and `record_rig.py` | Yes. | As strict. The second excuses new words for the same state, and `status` has no other warning with them. It was read, not run. |
