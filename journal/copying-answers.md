@@ -33,12 +33,17 @@ These options were reasoned through. Only the last was built.
 
 The giver sends a digest for each shard, which is a day and a 64th of the names. The receiver walks a shard that differs with the digest of
 its own next page, and gets that page only if it differs. So one missing ack among 6,000 costs a page or two, and no cut-off is needed.
-It then asks the giver's cellmate whether it has the same page. That second word is waited for 250 ms and no more, or a liar that
+If the giver is a cellmate, it then asks the other whether it has the same page. That second word is waited for 250 ms and no more, or a liar that
 answered slowly could make copying slower than checking. The same code serves a cellmate, a former owner and a retired cell.
 
 A liar can offer pages without end. So sources are copied side by side, and a page that brings nothing is followed by a rest.
 A first version hashed today's shards whenever anyone asked, which a liar could have repeated for half of the loop's time. A shard that live mail
 keeps changing is now never hashed, and the comparison every ten minutes leaves it until it is quiet or the day is over.
+
+**A wrong guess that could lose mail.** At first the second word could come from any two relays of one cell, so that moved mailboxes were copied quickly too.
+But an unchecked ack deletes a letter. So two relays of a captured cell could delete other cells' mail, whose ids they see as its entry relays. And a cell that is
+replaced whole keeps its name, so one liar in the old three and one in the new passed for two of one cell. Now only both cellmates are believed, and answers
+from other cells have their signatures checked, as in "alone" below. For counting an ack, a replaced cell is now another than its successor.
 
 ## Measured
 

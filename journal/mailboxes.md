@@ -77,9 +77,27 @@ An answer that must outlive its day moves to day zero, and is looked at again ea
   cell took 35.6, 32.6, 33.9 and 32.3 s, and then 32.9, 31.7, 32.9 and 31.0. A standby that waits 2 s and not 0.5 gained more on three seeds, and failed on the fourth.
 - **A void letter is listed as earlier mail,** as before, since its card may yet be adopted.
 
+## What a second reading found
+
+Each has a test that fails without its fix.
+
+| Fault | Fix |
+| --- | --- |
+| A new owner cleared a leap while it was still copying answers. If all three were new, the phone forgot the leap and never learned that it had gone back. | It clears none until it has copied the offers of both cellmates and of two relays of every other cell. Relays now send an empty offer too. Waiting a fixed time was simpler, but is wrong when the former cell is cut off. |
+| 24 large letters of an unknown form held a name's saved mail for minutes. | The phone passes those over at once, since no wait brings a new version. It also no longer asks a standby ever more slowly while each request brings a letter. |
+| 2,048 such letters filled the phone's queue, and the saved mail behind them was shed each time that it came. With 3,000 it passed by luck. | Letters that may wait for good are let go first. |
+| One such letter with a late date put all the name's mail on the shelf, its replacement's too, which then had only a notice every ten minutes. | Each key has its own shelf. |
+| Past the bound on postponed letters, the rest stayed in the window and stopped every other name's mail. | They go on the shelf. |
+| A stolen key's flood of answers with high serials made owners drop all its replacement's. | The cap's floors are by key. |
+| Past the bound on awaited names, a name was denied and not remembered, so its device asked again only hours later. | The link with the longest list is closed, and its device asks again. |
+| A question that found no room for its survey got no reply, so a restored phone counted the owner as away. | The reply waits a second for the survey, and then goes without it. |
+| A changed queue was hashed in one turn: 130 ms at the limit. | 2,048 letters a turn. Until it is done the queue differs from every other relay's. |
+| A merge could put a claim into a mailbox that only the other store had handed off. | A claim brings its mailbox back into custody, as a letter does. |
+
 ## What is left
 
-- A new owner clears a leap while it is still copying answers. It shows one that comes later, but only while that link lasts.
-  If all three owners are new and the phone has left by then, it does not learn from them that it went back.
-- A changed queue is hashed in one turn of the loop, at about a microsecond a letter. One key may upload 131,072 letters to a queue.
+- A thief can put a quota's worth of letters that wait for good before the saved mail of its own key. If the saved letters are postponed and their link
+  then breaks, they share the thief's shelf, and come only by notices, one for each round. Pushing by arrival, and not by date, would end that.
+- A purge for room deletes a queue from its front, and may stop halfway. If that mailbox then comes back with no other copy, the rest waits behind a gap.
+- While a whole other cell is silent, an owner that has started or taken a roster clears no leaps, so a `Hello` may carry up to eight.
 - Relays forget two copies of a device an hour after both last answered, or when they restart.

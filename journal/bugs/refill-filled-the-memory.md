@@ -13,6 +13,10 @@ sender is waiting for goes first. Devices' uploads are turned down as busy above
 | Only drop what does not fit | The sources would send at the network's pace, and most of it twice. |
 | Stop the transfers, and open them again later | Each stop wastes what is under way. |
 
+**Chunks that came twice.** The test failed on two of three other seeds, with up to 74 MiB. A blob that only waited its turn at a busy source was asked of a second, so
+133 MiB came for 96. Ending the second transfer at a pause left about 120, and restarting the review at a resume changed nothing. Now a source that is bringing other blobs
+gets 5 s before another is asked, unless a sender waits for the blob. On six seeds 96 or 97 MiB came, and 47 to 49 waited.
+
 **The same kind.** These sums had only a bound for each part too.
 
 | Sum | Now |

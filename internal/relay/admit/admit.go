@@ -200,6 +200,7 @@ func (s *Sender) submit(r request) {
 	default:
 		r.at = g.node.Host.Now()
 		l.add(s, r)
+		l.serve()
 		g.reviewSoon()
 	}
 }

@@ -25,7 +25,7 @@ type line struct {
 	turn    int64      // the latest that has been served
 	joined  uint64     // breaks ties in order of arrival
 
-	spareCopies pace.Ration
+	spareCopies, spareTurns pace.Ration
 
 	// The present or the last spell of overload, in which requests were found waiting.
 	slowSince, slowUntil time.Duration
@@ -134,11 +134,22 @@ func (l *line) take(q *queue) request {
 
 // serve admits requests while the cell has room.
 func (l *line) serve() {
-	for len(l.queues) > 0 && l.open() {
+	for len(l.queues) > 0 && (l.open() || l.letsQuietPass()) {
 		q := l.queues[0]
 		l.turn = max(l.turn, q.turn)
 		l.admit(q.sender, l.take(q))
 	}
+}
+
+// A few requests of quiet senders pass full windows. On a slow cell, the next echo may be a large part of a second away.
+const (
+	spareTurnGap     = time.Second / 20
+	spareTurnsAtOnce = 8
+)
+
+// letsQuietPass reports whether, in an overload, the first in line has some of its head start left and the ration allows it.
+func (l *line) letsQuietPass() bool {
+	return l.overloaded() && l.queues[0].turn < l.turn && l.spareTurns.Take(l.gate.node.Host.Now(), spareTurnGap, spareTurnsAtOnce)
 }
 
 func (l *line) admit(s *Sender, r request) {

@@ -104,7 +104,11 @@ func (w *window) echoed() {
 	default:
 		w.size += e.units / 8
 	}
-	w.size = min(max(w.size, leastWindow), mostWindow)
+	least := leastWindow
+	if w.node.Overloaded() {
+		least /= 2 // no copies go then, and a quiet sender waits behind all that is in the window
+	}
+	w.size = min(max(w.size, least), mostWindow)
 	w.flying -= e.units
 	w.opened()
 }

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
@@ -31,9 +32,7 @@ func (s *session) Enter(request wire.Frame) {
 	case *wire.Upload:
 		s.enterUpload(f)
 	case *wire.Offer:
-		if f.Route.From == name {
-			s.fanOut(roster.Home(f.Route.To), f, true)
-		}
+		s.enterOffer(f)
 	case *wire.OfferClaim:
 		f.Card = s.card.Bytes()
 		s.fanOut(roster.Home(f.Claim.Route.To), f, true)
@@ -53,7 +52,7 @@ func (s *session) Enter(request wire.Frame) {
 // enterUpload adds the sender's card only to its first upload to a cell, and to one that it tries again. An owner keeps the card.
 func (s *session) enterUpload(f *wire.Upload) {
 	cell := s.in.node.Roster().Home(f.Letter.To)
-	if s.showAnswer(f) {
+	if s.in.node.Overloaded() && s.showAnswers(&f.Letter.Route, letter.RefOf(&f.Letter)) {
 		return
 	}
 	if !f.All {
@@ -66,17 +65,24 @@ func (s *session) enterUpload(f *wire.Upload) {
 	s.fanOut(cell, f, f.All)
 }
 
-// showAnswer ends an upload here, if this relay owns its letter and has the answer. In an overload most retries wait
-// in line until their letters are delivered, and each would otherwise cost the cell as much again.
-func (s *session) showAnswer(f *wire.Upload) (shown bool) {
-	if !s.in.node.Overloaded() || f.Letter.From != s.card.Name {
+func (s *session) enterOffer(f *wire.Offer) {
+	if f.Route.From != s.card.Name || (s.in.node.Overloaded() && s.showAnswers(&f.Route, f.Refs...)) {
+		return
+	}
+	s.fanOut(s.in.node.Roster().Home(f.Route.To), f, true)
+}
+
+// showAnswers ends a request here, if this relay owns its letters and has the answers to all. In an overload most
+// retries wait in line until their letters are delivered, and each would otherwise cost the cell as much again.
+func (s *session) showAnswers(route *wire.Route, refs ...wire.Ref) (shown bool) {
+	if route.From != s.card.Name {
 		return false
 	}
-	answer := s.in.owner.PresentAnswer(&f.Letter)
-	if answer != nil {
-		s.in.PassBack(nil, s.ticket<<1, &wire.Delivered{Answer: *answer})
+	answers := s.in.owner.PresentAnswers(route, refs)
+	for _, a := range answers {
+		s.in.PassBack(nil, s.ticket<<1, &wire.Delivered{Answer: a})
 	}
-	return answer != nil
+	return answers != nil
 }
 
 // fanOut passes a request to the three relays of a cell. With all, each answer is passed back as

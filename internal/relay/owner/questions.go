@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/card"
-	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/node"
@@ -27,16 +26,20 @@ func (o *Owner) Serving(name string) bool {
 // HasAllAnswers reports whether this relay can also say that an answer was never given. It serves mail before that.
 func (o *Owner) HasAllAnswers() bool { return o.replicator.HasAllAnswers() }
 
-// PresentAnswer returns the answer to a letter, if this relay is Serving its name and its key still holds that. A sender
-// must be shown that a key has ended, and not what a thief may have signed with it.
-func (o *Owner) PresentAnswer(l *wire.Letter) *wire.Answer {
-	if !o.Serving(l.To) || !o.cards.View(l.To).Holds(l.ToKey) {
+// PresentAnswers returns the answers to all of some letters, or nil. It does so only while the key holds its name: a
+// sender must be shown that a key has ended, and not what a thief may have signed with it.
+func (o *Owner) PresentAnswers(route *wire.Route, refs []wire.Ref) (answers []wire.Answer) {
+	if !o.Serving(route.To) || !o.cards.View(route.To).Holds(route.ToKey) {
 		return nil
 	}
-	if kept := o.mail.LikelyAnswerTo(mailbox.PlaceOf(&l.Route, letter.RefOf(l))); kept != nil {
-		return &kept.Answer
+	for _, ref := range refs {
+		kept := o.mail.LikelyAnswerTo(mailbox.PlaceOf(route, ref))
+		if kept == nil {
+			return nil
+		}
+		answers = append(answers, kept.Answer)
 	}
-	return nil
+	return answers
 }
 
 // serveAsk answers a sender, which asks before it seals its mail for a new key.
