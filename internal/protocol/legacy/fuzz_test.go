@@ -14,7 +14,7 @@ func FuzzConvertedLetter(f *testing.F) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	from := Sender{Name: "amina", Key: roster.KeyOf(key)}
 	made := &Envelope{Header: Header{To: "bilal", Index: 7}, Letter: Letter{Number: 3, Body: []byte("a sealed text")}}
-	made.Letter.Sig = wire.Signature(ed25519.Sign(key, made.signedText(from)))
+	made.Letter.Sig = wire.Signature(ed25519.Sign(key, made.SignedText(from)))
 	signed := made.Wrap(from)
 	f.Add(signed.Seal)
 	f.Fuzz(func(t *testing.T, seal []byte) {
