@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/letter"
@@ -203,4 +204,14 @@ func TestALetterThatWasSignedFalselyIsNotUploadedAgain(t *testing.T) {
 	r.want(offer, 0, offer.Refs...)
 	r.want(offer, 1, offer.Refs...)
 	r.Expect(letter.Signed(r.key(), &r.uploads()[0].Letter), "the false letter has gone again")
+}
+
+func TestAnAckDoesNotPutOffTheRetryOfLettersWhosePathIsGone(t *testing.T) {
+	r := start(t)
+	letters, lead := r.write("one", "two"), r.parts.Links.Lead()
+	r.parts.Links.Close(lead)
+	r.PathsLost([]*links.Path{lead})
+	r.answer(r.bilal, wire.Acked, letters[0])
+	again := r.uploads()
+	r.Expect(len(again) == 1 && refOf(again[0]) == refOf(letters[1]), "%d letters have gone again at once", len(again))
 }

@@ -138,6 +138,9 @@ func (x *transmitter) moved(s *stream, p *links.Path, upTo uint64) {
 	s.cramped = max(s.cramped-1, 0)
 	x.outbox.setReason(s, "")
 	s.beginWait(now)
+	if len(s.flights) > 0 && s.flights[0].path.Closed() {
+		x.reroute(s) // the new wait must not forget that the rest went with a path that is gone
+	}
 	switch first := ended.firstTry; {
 	case ended.tries == 0 && landed.pos == upTo:
 		x.learnFromFlight(landed, p)
