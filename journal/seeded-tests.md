@@ -1,0 +1,40 @@
+# Scripted tests on other seeds
+
+**Problem.** A scripted test runs on seed 1 unless it is given `-seed`. `TestAPhotoResumesThroughAnotherRelay` failed on 3 of 8 other seeds, so others
+might pass by luck too, and hide a fault. We ran each of about 750 scripted tests on 40 other seeds, one process for each test and seed. That takes about five core-minutes a seed.
+
+## Faults in the product
+
+| Test, and seeds that failed | Cause | Fix |
+| --- | --- | --- |
+| `TestALetterThatTheSendersDiskDamagedIsSealedAgain`, all | A letter that waited behind a resealed text made the device look for that text's large body, and panic. | It looks only if there is one. |
+| `TestABurnDuringAFloodReachesEveryoneAndLosesNothing`, 1 of 40 | Letters were in flight through the burned relay, so their stream was due for a retry. An ack of the first began a new wait, and the last letter sat out 35 s. | Progress does not put off the retry of flights whose path has closed. `TestAnAckDoesNotPutOffTheRetryOfLettersWhosePathIsGone`. |
+| `TestNoBanOutlastsTheOtherWaysIn`, 9 of 40 | The last way in rests for four times as long as its flood took. That time came from a rate that was far too low, so a flood of 4 s cost about three minutes without mail. | The time is at most what has passed since the flood began. |
+| `TestTheOneHonestRelayIsFoundThoughAllOthersVouchForAStaleRoster`, at 30 kbit/s without datagrams, 2 of 65 | In one, a rush of dials made a queue. Each late handshake then counted as if it had had the link to itself, the link seemed thin, and the last eight relays were tried 5 s apart. For the other, see the end. | A queue does not make a link thin while handshakes end twice as fast as a thin one could carry them. That seed takes 51 s. `TestARushThatHasMadeAQueueIsJudgedByThePaceOfItsHandshakes`. |
+| `TestAPhotoResumesThroughAnotherRelay`, 7 of 60 | Not the fault that it injects. Handshakes had overrated the link, 39 kB/s for 16, so the upload twice tried another relay for speed. Each time it sent its window again. | For such a comparison it first lets its flights land. An entry that is far too slow is still left at once. None of 80 seeds fails. |
+| `TestAfterALostPacketTextsTakeAllThreeWaysUntilTheLinkProvesClean`, 15 of 40 | Owners that have the ack show it, and give no receipts. A relay that a copy had overtaken, and that then brought the ack first, still seemed to owe an answer. It lost the lead, and its next answer counted as a lost packet. | The ack counts as its answer. |
+| `TestAFullMailboxIsRefilledOneLetterAtATimeAsItDrains`, 3 of 9 (each is 40 runs) | As a mailbox drains, the third owner may reject a letter that two take. The sender took that for a lie, forgot all earlier rejections too, and sent whole windows in vain. | It forgets only that rejection. |
+| `TestEveryWakeGivesTheSilentTheirWholeTime`, seed 1 | See [short wakes](bugs/short-wakes-saved-on-burned-relays.md). | A silent relay gets its 13 s. |
+
+The simulation also counts the 89 bytes of a hello with a ticket or a note now. No test needed a change for that.
+
+## Tests that were changed
+
+No limit, workload or seed was changed.
+
+| Test, and seeds that failed | Why it was wrong | Now |
+| --- | --- | --- |
+| `TestASecondRestoreOfOneBackupGoesOnAboveTheFirst`, 9 of 40 | `sim.Bystander` gave it the replaced phone, which is destroyed, so the new message was never sent. Other seeds passed on leftover mail. | `Bystander` skips destroyed devices, in every test. |
+| `TestALifeThatWasNeverShownRunsFromTheNextStart`, 14 of 40 | A power cut keeps some unsynced writes one time in three. The note that the life had begun then survived, so the case was another. | The disk takes no write after the message's own. |
+| `TestBothEndsAreRestored`, 8 of 40 | The restore could come before the tenth message's ack had reached an owner. That message then came again, between the lost mail and the new, and a second gap was rightly reported as unsure. | It waits until all ten are delivered. |
+| `TestAFileThatShowsAsLostPassesAFullQuota`, 4 of 40 | An offer could come in the seconds in which the recipient still asked. The file then arrived, and was never given up. | Offers are dropped until it is given up. |
+| `TestALifeDoesNotRunWhileTheDiskHasYetToTakeTheDelivery`, 5 of 40, and `TestSavedIsNotShownOnTheReceiptOfARelayKnownToBeBurned`, 1 of 40 | One simulated commit in 32 takes twenty times as long. On these slow disks that was longer than the test waited. | The disks are as slow as before, and do not stall. |
+| `TestMailThatIsCrossingASlowLinkCountsAsArriving`, 1 of 40 | The message arrived while the question was on its way, so "nothing is coming" was true. | That answer is an error only while the message has not come. |
+| `TestNewsOfADeliveryDoesNotComeDownTwoWaysAtOnce`, 2 of 40 | It timed what owners send to entry relays. Two owners may both hear the ack first, and the entry passes on only one. | It times what the entry relays send to the device. |
+| `TestARefillGoesAtThePaceOfTheDisk`, 6 of 9 | It counted a chunk that a second source sent again as waiting for the disk, and so saw up to 74 MiB. The store's own count peaked at 48 to 51. | It counts each chunk once, and sees 46 to 50 MiB. Without the pause it sees 95. |
+
+## Open
+
+**A link of 30 kbit/s can be taken for thin from its first handshakes.** A rate starts at the least that they prove, and with a round trip of 2 s and much jitter that can be 1,000 bytes a second.
+The device then dials at a thin link's pace until those dials correct it. With no datagrams, 60 relays, a home cell that drops the roll and one honest relay, the roster took 63.6 s on one seed of 65
+(`-run 'TestTheOneHonestRelayIsFoundThoughAll/30_kbit' -seed 29`, at 54fe88a1). The others took 32 to 53 s. We tried no fix: a bolder first estimate would have links that really are thin fill their own buffers.
