@@ -118,3 +118,4 @@ A second reader compared each with its original at b97365ab.
 | The known tests of N1 and N25 | No. | They now assert less, since both became limits of the threat model. Neither is fixed. |
 | The daemon's tests of the stand-in | They tested what is gone. | Compared by name only. Most have a successor. The rescue of a folder that is mounted over has none, since it was dropped on purpose. |
 | The [copies of scripts](changed-scripts.md): the old disk, and `record_rig.py` | Yes. | As strict. The second excuses new words for the same state, and `status` has no other warning with them. It was read, not run. |
+| The copy of `lying-relay.patch` | It no longer compiled. | Its lie still bites: with the entry relay's filter taken out, the phone gets 1,446 kB, not 33, and bans honest relays. The script's verdict passes even so, since it judges only delays. |
