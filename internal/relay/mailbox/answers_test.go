@@ -134,6 +134,29 @@ func TestAFormerKeysAckCountsOnTheWordOfTwoRelaysOfOneCell(t *testing.T) {
 	}
 }
 
+// Each of the two may have a liar.
+func TestACellAndItsSuccessorAreNotOneCellForCountingAnAck(t *testing.T) {
+	l := enrolled(t, 2, mailbox.Limits{})
+	cells, _ := rostertest.Cells(l.World, 3)
+	former, present := cells[1], cells[2]
+	present.Name = former.Name
+	l.Publish(func(r *roster.Roster) {
+		r.Cells = append(r.Cells, present)
+		for _, relay := range former.Relays {
+			r.Removed = append(r.Removed, roster.Removed{Relay: relay, Cell: former.Name, Version: r.Version, At: r.Issued, Awaited: true})
+		}
+	})
+	tooLate := l.Write(0, 1, nil)
+	l.Machine.Do(func() { l.Cards.Learn(relaytest.Card(1, 2)) })
+	ack := l.NewAck(tooLate)
+	for i, witness := range []roster.Relay{former.Relays[0], present.Relays[0], former.Relays[1]} {
+		l.Take(ack, mailbox.Arrival{CountedBy: []roster.Key{witness.Key}})
+		if counts := l.Mail.AnswerTo(tooLate.Place()).Counts; counts != (i == 2) {
+			t.Errorf("after %d words it counts: %v", i+1, counts)
+		}
+	}
+}
+
 // It may have missed the news that the key has ended.
 func TestARelayThatIsCatchingUpCountsNoAckByItself(t *testing.T) {
 	l := enrolled(t, 2, mailbox.Limits{})
