@@ -162,6 +162,9 @@ func (f *Feed) push(st *stream, e mailbox.Entry, asked bool) {
 		st.passed, st.asked = st.queue.Last(), nil
 		return
 	}
+	if l.Again && l != f.all.arriving && !asked && f.dropIfAnswered(st, e) {
+		return
+	}
 	frame := &wire.Deliver{Letter: *l, Behind: st.queue.Behind(e)}
 	if f.opensBox(l) || (asked && st.wanted) {
 		frame.Card = e.Sender().Bytes()
@@ -178,6 +181,17 @@ func (f *Feed) push(st *stream, e mailbox.Entry, asked bool) {
 	st.flying++
 	f.backlog -= int64(e.Size)
 	f.all.node.Counters.Pushed++
+}
+
+// dropIfAnswered is for a second sealing. The ack of the first gave another date, and so did not find it.
+func (f *Feed) dropIfAnswered(st *stream, e mailbox.Entry) bool {
+	mail := f.all.mail
+	kept := mail.LikelyAnswerTo(st.queue.Place(e.Ref))
+	if kept != nil {
+		st.passed = e.Ref
+		f.host.After(0, func() { mail.TakeAnswer(&kept.Answer, mailbox.Arrival{Date: e.Ref.Date}) }) // it is not pushing then
+	}
+	return kept != nil
 }
 
 func (f *Feed) endFlight(st *stream, ref wire.Ref) {

@@ -105,6 +105,22 @@ func TestAPostponedLetterHoldsUpOnlyThoseThatFollowIt(t *testing.T) {
 	p.expect(t, stuck[1:1+len(p.pushed)]...)
 }
 
+// A sender that was restored seals its waiting messages again, under new dates.
+func TestASecondSealingOfAnAcknowledgedMessageIsDeletedAndNotPushed(t *testing.T) {
+	p := &phone{Lone: relaytest.New(t)}
+	first := p.Write(1, 0, nil)
+	second := first.With(func(l *wire.Letter) { l.Date, l.Again = l.Date+1, true })
+	p.Add(second)
+	p.World.Run(milli)
+	next := p.Write(1, 0, second)
+	p.Acknowledge(first)
+	p.connect(0)
+	p.expect(t, next)
+	if p.Mail.Holds(second.Place()) {
+		t.Error("the second sealing still waits")
+	}
+}
+
 func TestAWantedLetterComesAgainWithItsCard(t *testing.T) {
 	for rank := range 2 {
 		p := &phone{Lone: relaytest.New(t)}
