@@ -90,6 +90,21 @@ func TestAReplacementIsWarnedOnlyOfOldMailThatIsNotSentAgain(t *testing.T) {
 	}
 }
 
+func TestMoreOldLettersThanAPhoneHoldsWaitForTheirTurn(t *testing.T) {
+	n, _, _ := Script(t, Config{Cells: 1})
+	p := newOldPair(n, replacedSender)
+	for range 36 {
+		prev := p.living[len(p.living)-1]
+		seg := newOldSegment(p.writer, p.reader, prev.header.Index+2, prev)
+		for range old.MaxNumber {
+			seg.add()
+		}
+		p.living = append(p.living, seg)
+	}
+	p.convert(false)
+	p.check(true)
+}
+
 // A fork is how a sender's old mail came to be from two stores. The later one's clock was behind.
 type fork uint8
 
