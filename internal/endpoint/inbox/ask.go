@@ -63,16 +63,25 @@ type stretch struct {
 
 func stretchOf(l *wire.Letter) stretch { return stretch{boxKey{l.Route, l.Box}, l.Again} }
 
+// isInStretch requires a letter to open, since anyone can copy a box who lacks its secret.
+func (h *held) isInStretch() bool {
+	return h.letter.Break && h.letter.Form == wire.Boxed && h.contents == opened
+}
+
 // continuesBox reports whether a letter's break has been waited for already, or will be by the letter before it. A box's
-// secret ends with its sender's run, so no lost store has sealed anything between two letters of a stretch.
+// secret ends with its sender's run, so no lost store has sealed anything between two letters of a stretch. But one that is
+// marked again may bear a date from before the break, so it stands in only for those that are dated just after it.
 func (in *Inbox) continuesBox(q *queue, h *held) bool {
-	l := h.letter
-	if !l.Break || l.Form != wire.Boxed {
+	if !h.isInStretch() {
 		return false
 	}
-	_, waited := in.unbroken.Get(stretchOf(l))
+	l := h.letter
+	covers := func(date wire.Date) bool { return !l.Again || l.Date <= date.Add(time.Second) }
+	if latest, waited := in.unbroken.Get(stretchOf(l)); waited && covers(latest) {
+		return true
+	}
 	before := q.byID[l.After.ID]
-	return waited || (before != nil && before != h && before.letter.Break && stretchOf(before.letter) == stretchOf(l))
+	return before != nil && before != h && before.isInStretch() && stretchOf(before.letter) == stretchOf(l) && covers(before.ref.Date)
 }
 
 func (h *held) listsEarlier() bool { return (h.isAfterBreak() || h.behind) && !h.overruled }

@@ -203,7 +203,7 @@ func (in *Inbox) hasRunOut(q *queue, forBody bool) bool {
 	return true
 }
 
-// noteProgress follows a letter that is taken, or more of its body. Once two owners lack it, another key's letter does
+// noteProgress follows a letter that is answered, or more of its body. Once two owners lack it, another key's letter does
 // not count. Otherwise a liar and the thief of the old phone could go on making more.
 func (in *Inbox) noteProgress(q *queue, moved *held) {
 	at := slices.IndexFunc(q.letters, func(h *held) bool { return h.state == awaitsEarlier && h != moved })

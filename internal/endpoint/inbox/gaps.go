@@ -24,7 +24,7 @@ func (g gapRecord) Code(c *wire.Coder) {
 	}
 }
 
-// reportLost reports a name's gap once for each rollback.
+// reportLost reports a name's gap once for each rollback, and once more after each message that a live copy has left to this one.
 func (in *Inbox) reportLost(name string) {
 	from := in.ledger.correspondent(name)
 	if from.gapAfter == in.history.rollbacks && from.gapAfter > 0 {

@@ -214,7 +214,7 @@ func (h *History) mayRepeat(l *wire.Letter) bool {
 	case h.Copied() || h.wariness == undated:
 		return true
 	case !h.wary():
-		return false
+		return l.Again && !h.formerKnown
 	}
 	return l.Again || l.Date < h.waryBefore || l.Date > h.in.now().Add(timers.DateMargin)
 }
@@ -241,6 +241,7 @@ func (in *Inbox) takeShown(way Way, f *wire.Shown) {
 	if !f.Replaces && !slices.Contains(h.greeted, owner) && isSecond(&h.toldOfNoFormer, owner) && !h.formerKnown {
 		h.formerKnown = true
 		h.save()
+		in.reviewAll()
 	}
 	if len(h.greeted) == 0 && h.vigilUntil > 0 {
 		h.vigilUntil = in.env.Now() + timers.Vigil
@@ -301,9 +302,10 @@ func (in *Inbox) believe(a *wire.Answer) (news bool) {
 	case wire.Refused:
 		lacked = !in.ledger.refused(a.From, a.Ref)
 	default:
-		claimLacked = in.files.Owes(a.Ref.ID)
+		// A claim that this store has answered can be owed again, so only the serial shows that another store did.
+		claimLacked = in.files.Owes(a.Ref.ID) && in.serials.mayBeAnothers(a.Serial)
 	}
-	wentBack := in.serials.isNews(a.Serial, lacked || claimLacked)
+	wentBack := in.serials.isNews(a.Serial, lacked)
 	if (!wentBack && !lacked && !claimLacked) || !in.isOwn(a) {
 		return false
 	}

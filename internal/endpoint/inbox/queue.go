@@ -27,13 +27,13 @@ type waiting struct {
 	shed   []*shedLetters
 	// overruledAt is when a name's wait for earlier mail last ran out.
 	overruledAt *recent.Map[string, time.Duration]
-	// unbroken has the stretches of letters after a break that have had their turn.
-	unbroken   *recent.Map[stretch, bool]
+	// unbroken has the stretches of letters after a break that have had their turn, and the date of the latest to have it.
+	unbroken   *recent.Map[stretch, wire.Date]
 	roomWanted int64
 }
 
 func newWaiting() waiting {
-	return waiting{queues: make(map[string]*queue), overruledAt: recent.New[string, time.Duration](64), unbroken: recent.New[stretch, bool](1024)}
+	return waiting{queues: make(map[string]*queue), overruledAt: recent.New[string, time.Duration](64), unbroken: recent.New[stretch, wire.Date](1024)}
 }
 
 // A queue is the held letters of one name.
@@ -286,9 +286,7 @@ func (in *Inbox) keepBound() {
 	for in.count > mostHeld {
 		q := slices.MaxFunc(in.sortedQueues(), func(a, b *queue) int { return len(a.letters) - len(b.letters) })
 		if !in.dropStuck(q) {
-			for range (len(q.letters) + 7) / 8 {
-				in.shedLast(q)
-			}
+			in.shedLast(q)
 		}
 		in.reviewSoon(q)
 	}
@@ -333,18 +331,59 @@ func (h *held) postponeAtOnce(from string) {
 	}
 }
 
+// busiestWay is the one that has the most of a queue's letters.
+func (q *queue) busiestWay() (busiest Way, most int) {
+	counts := make(map[Way]int)
+	for _, h := range q.letters {
+		for _, c := range h.ways {
+			counts[c.Way]++
+			if counts[c.Way] > most {
+				busiest, most = c.Way, counts[c.Way]
+			}
+		}
+	}
+	return busiest, most
+}
+
+// shedLast gives the busiest way back the last eighth of its letters. Those that another way has too stay. So a
+// liar with a stolen key crowds out only what it has brought itself, however early it dates that.
 func (in *Inbox) shedLast(q *queue) {
-	h := q.letters[len(q.letters)-1]
-	in.remove(q, len(q.letters)-1) // no letter that stays can be waiting for it
-	h.postponeAtOnce(q.name)
-	for _, c := range h.ways {
-		at := slices.IndexFunc(in.shed, func(s *shedLetters) bool { return s.way == c.Way && s.from == q.name })
-		if at < 0 {
-			at, in.shed = len(in.shed), append(in.shed, &shedLetters{way: c.Way, from: q.name})
+	way, count := q.busiestWay()
+	var refs, unpostponed []wire.Ref
+	fromAmongOthers := false
+	for at := len(q.letters) - 1; len(refs) < (count+7)/8; at-- {
+		h := q.letters[at]
+		i := slices.IndexFunc(h.ways, func(c carrier) bool { return c.Way == way })
+		if i < 0 {
+			continue
 		}
-		if s := in.shed[at]; len(s.refs) < mostHeld { // no honest relay pushes more, and its notices would bring them
-			s.refs = append(s.refs, h.ref)
+		refs = append(refs, h.ref)
+		if !h.ways[i].postponed {
+			unpostponed = append(unpostponed, h.ref)
 		}
+		h.ways = slices.Delete(h.ways, i, i+1)
+		if len(h.ways) == 0 {
+			in.remove(q, at)
+			fromAmongOthers = fromAmongOthers || at < len(q.letters)
+		}
+	}
+	if fromAmongOthers {
+		q.listAfresh()
+	}
+	slices.Reverse(unpostponed)
+	for some := range slices.Chunk(unpostponed, wire.MaxRefs) {
+		way.Send(&wire.Postpone{From: q.name, Refs: some})
+	}
+	in.noteShed(way, q.name, refs)
+}
+
+func (in *Inbox) noteShed(way Way, from string, refs []wire.Ref) {
+	at := slices.IndexFunc(in.shed, func(s *shedLetters) bool { return s.way == way && s.from == from })
+	if at < 0 {
+		at, in.shed = len(in.shed), append(in.shed, &shedLetters{way: way, from: from})
+	}
+	if s := in.shed[at]; len(s.refs) < mostHeld { // no honest relay pushes more, and its notices would bring them
+		s.refs = append(s.refs, refs...)
 	}
 	in.shed = slices.DeleteFunc(in.shed, func(s *shedLetters) bool { return s.way.Closed() })
 }

@@ -143,6 +143,11 @@ func (s *serials) isNews(serial wire.Serial, lacked bool) bool {
 	return serial > s.noted && (lacked || serial > s.last || s.leapWith(serial) >= 0)
 }
 
+// mayBeAnothers reports whether a serial is one that this store has not used, or one that is in doubt.
+func (s *serials) mayBeAnothers(serial wire.Serial) bool {
+	return serial <= s.noted || s.isNews(serial, false)
+}
+
 // A fork is what a device can tell of where its store and a lost one parted.
 type fork struct {
 	lost wire.Leap // the serials among which the lost store's answers are

@@ -46,6 +46,7 @@ func (r *retry) due(now, timeout time.Duration) bool {
 // advance answers a letter if it can, and reports whether it has. Otherwise it sets the letter's state.
 func (in *Inbox) advance(q *queue, h *held) (answered bool) {
 	if h.known {
+		in.noteProgress(q, h)
 		in.files.dropBody(h)
 		in.answers.ack(q.name, h.ref, h.carriers()...)
 		return true
@@ -54,8 +55,8 @@ func (in *Inbox) advance(q *queue, h *held) (answered bool) {
 		h.continues = in.continuesBox(q, h)
 	}
 	next := in.turnOf(q, h)
-	if next == ready && h.letter.Break && h.letter.Form == wire.Boxed {
-		in.unbroken.Put(stretchOf(h.letter), true)
+	if next == ready && h.isInStretch() {
+		in.unbroken.Put(stretchOf(h.letter), h.ref.Date)
 	}
 	if next == ready {
 		next = in.decide(q, h)
@@ -167,6 +168,7 @@ func (in *Inbox) decide(q *queue, h *held) state {
 func (in *Inbox) refuse(q *queue, h *held) {
 	in.env.Log.Warn("a letter does not open", "from", q.name)
 	in.ledger.refuse(q.name, h.ref)
+	in.noteProgress(q, h)
 	q.listAfresh() // a sound letter may bear the same id
 	in.addGap(q.name, true)
 	in.answers.refuse(q.name, h.ref, h.carriers()...)
@@ -183,6 +185,9 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 		overtaken := in.ledger.overtaken(q.name, h.ref.ID, from.last)
 		late := from.take(h.letter, overtaken, in.now())
 		m.Late = m.Late || overtaken || (late && h.turn == nil)
+		if in.history.Copied() {
+			from.gapAfter = 0 // the copy may take the next one
+		}
 		in.ledger.putCorrespondent(q.name, from)
 		m.KeyChanged = !m.Fields.Automatic() && in.cards.Heard(q.name, h.from.Key) // an automatic one is never shown
 		in.admit(m)
