@@ -13,7 +13,7 @@ downloads only call for another review. The old inbox dropped such a letter, tol
 | --- | --- |
 | Drop it, and have it pushed again | Each large body cost a window of letters twice. A phone that asks before it takes would pay for every letter twice. |
 | Store it | A disk write for mail that two relays already keep, and a second kind of row to erase. |
-| **Hold it in memory** | Chosen. It is let go when its last link closes, since the next link brings it again. That also means that an outage is never taken for the owners' silence. Past 2,048 the name with the most sheds its last, and asks for them again. |
+| **Hold it in memory** | Chosen. It is let go when its last link closes, since the next link brings it again. That also means that an outage is never taken for the owners' silence. Past 2,048 the name with the most sheds the last of its busiest way, and asks for them again. |
 
 The inbox answers through a `Way` of four methods, and counts votes by an owner's key. A test brings a letter by a way that is no relay.
 
@@ -30,7 +30,7 @@ has no pause and counts no sleep. It first stored a quarter of a second ahead, w
 | Past eight leaps, one is dropped. | A phone that starts often out of reach would forget the oldest, which is the one that matters. | Leaps with no serial between them become one. |
 | An owner that is away is not waited for. | With two away, the earlier mail can be on exactly those two. A busy phone with 150 restored senders and one dead relay took both the others for away, and reordered every sender's mail. | After a break two owners must list nothing more, or 55 s pass. A wary phone needs two replies if two owners are linked. For 10 s after a rollback nobody is away. |
 | The wait for earlier mail begins with the replies. | Commands of 14 ms ended before those came, and never added up. | It begins with the question. |
-| Each letter with `break` is asked about. | At 64 kbit/s, 500 texts took 236 kB up, and plain ones 90. | One question serves the letters of a box, apart from those marked `again`, which share another. Now 104 kB against 101. |
+| Each letter with `break` is asked about. | At 64 kbit/s, 500 texts took 236 kB up, and plain ones 90. | One question serves the letters of a box, apart from those marked `again`, which share another while their dates are under a second apart. Now 104 kB against 101. |
 | An answer has the phone's day. | A phone that was three days fast took mail before a second relay had told the time. Owners kept no ack, and its replacement got all again. | Without the relays' time it is the earlier of the phone's and one relay's. |
 | `behind` waits as `break` does. | One liar delayed ordinary mail by 3 s. | Two owners that list nothing end that wait. |
 | No date above the phone's time is remembered. | A break adds 5 s, so the letter that it overtook was not marked late. | Six seconds are allowed for such a letter. |
@@ -43,6 +43,12 @@ The first row was added to the model, and all its promises hold. The others conc
 
 **Tried and removed.** Before `follows`, a restored phone asked the owners once about each name, and asked in its greeting whether they had any answer at all. That found gaps
 only once it knew of the restore. `follows` made both needless.
+
+## What one owner's word is worth
+
+Release 2.1.0 held a letter for 55 s if one owner said that earlier mail waited. Now an owner that alone lists a letter has two retry timeouts and 3 s to bring it, and more while
+the link is busy. So a liar delays such mail by seconds and not by a minute. The price is one case: a liar is one of the earlier letter's two holders and hides it, and the other lists it and
+then stalls. That letter comes after its successor, marked `late`. An owner that stalled a moment sooner, before its reply, is not waited for either, so the longer wait would close little.
 
 ## Positions and cursors
 

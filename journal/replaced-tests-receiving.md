@@ -35,7 +35,7 @@ All are in `internal/endpoint`. Those not listed kept their names and their verd
 | Test | Change |
 | --- | --- |
 | `PositionsGoOnAboveThoseOfALostFolder` | An id at a position that the inbox never gave now fails for every kind of loss. Before, only after a restore. |
-| `NeitherAThiefNorALiarHoldsAReplacementsMailForOverAMinute` | A liar that lists what it cannot bring is now left after 3 s. So the test requires a hold of 2 s, not 45. It has a third case, of a thief's letter that is stuck. |
+| `NeitherAThiefNorALiarHoldsAReplacementsMailForOverAMinute` | A liar that lists what it cannot bring is now left after 3 s. So that case requires a hold of 2 s. The thief's cases, of which one is new, still require 45. The promise is the upper limit, which is as it was. The price is in [the inbox's file](inbox.md#what-one-owners-word-is-worth). |
 | `AMessageWithTheRelaysTimeCanStillBeLate` | The overtaken message has been sealed. One that was only written is dated when it first leaves, and is not late. |
 | `MailAfterOneRestoreIsLateBehindMailAfterTheNext` | All three owners hide the earlier mail, which the simulation is now told. The later letter may bear `break`, since it is sealed later. |
 | `StaleOwnersCannotMakeAReplacementUseOldPositions` | The sender writes a second after the new card. A letter for the old key needs two owners' word before it is sealed again, and only one is in reach. |

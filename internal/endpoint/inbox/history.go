@@ -44,6 +44,7 @@ type past struct {
 	restoredWhen, copiedWhen time.Time
 	unconfirmed              bool   // see Unconfirmed
 	untraced                 uint64 // the last position from the first release, which kept no id of a deleted message
+	inherited                uint64 // the position of the last message that an earlier release took
 }
 
 // wariness says which letters the device asks the owners about.
@@ -64,6 +65,9 @@ func (p *past) Code(c *wire.Coder) {
 	c.Time(&p.restoredWhen)
 	c.Time(&p.copiedWhen)
 	c.Uint(&p.untraced)
+	if c.More() {
+		c.Uint(&p.inherited)
+	}
 }
 
 // formerPast reads what still matters of the row that releases 2.0.0 and 2.1.0 kept.
@@ -101,7 +105,8 @@ func loadHistory(in *Inbox) *History {
 		h.untraced, h.leapDue = in.counts.Inbox(), true
 	}
 	// A store that has had mail has dealt with its predecessor. One that has not may write before it hears from any relay.
-	h.formerKnown = in.counts.LastMessage() > 0
+	h.inherited = in.counts.LastMessage()
+	h.formerKnown = h.inherited > 0
 	if !h.formerKnown && in.cards.Own().Serial > 1 {
 		h.formerKnown = true
 		h.breakOff(false)

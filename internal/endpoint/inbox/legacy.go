@@ -6,6 +6,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // Legacy deals with mail that was under way when the network left release 2.1.0. Such a message may come both
@@ -31,6 +32,8 @@ type Legacy interface {
 	HasHeardFrom(from string, keyStart [8]byte) bool
 	// Knows reports whether an earlier release took the message that a claim names.
 	Knows(from string, id wire.ID) bool
+	// Surveys reports whether an owner has yet to say what this key had acknowledged before the upgrade.
+	Surveys(owner roster.Key) bool
 }
 
 // A Verdict is what becomes of a letter that Legacy has looked at.
@@ -52,6 +55,20 @@ type Evidence struct {
 
 // UseLegacy must come before Start. Without it, converted letters wait.
 func (in *Inbox) UseLegacy(l Legacy) { in.legacy = l }
+
+// awaitsOldAcks holds a converted store's first message for each owner that is not away. The store may be a copy that was
+// put back by hand. Nothing else would show that in time for its positions to leap.
+func (in *Inbox) awaitsOldAcks(h *held) (awaits bool) {
+	if in.legacy == nil || in.counts.LastMessage() > in.history.inherited {
+		return false
+	}
+	for _, owner := range in.env.Home().Relays {
+		if in.legacy.Surveys(owner.Key) && in.owners.awaitReply(owner.Key, h.since) {
+			awaits = true
+		}
+	}
+	return awaits
+}
 
 // hasGivenTurn reports whether a letter's place in the order is the owners' word, and not its date.
 func (in *Inbox) hasGivenTurn(h *held) bool {
@@ -111,9 +128,10 @@ func (in *Inbox) Remove(pos uint64) {
 // ReportGap reports that some of a name's mail was delivered, and is not in this inbox.
 func (in *Inbox) ReportGap(from string) { in.reportLost(from) }
 
-// WentBack takes proof that the store went back, other than an answer with a serial.
+// WentBack takes proof that another copy of the store went on before the upgrade.
 func (in *Inbox) WentBack() {
-	if !in.history.learnedNow {
-		in.history.wentBack(in.serials.last + 1)
+	if h := in.history; !h.learnedNow {
+		h.reusedLate = h.reusedLate || in.counts.LastMessage() > h.inherited
+		h.wentBack(in.serials.last + 1)
 	}
 }

@@ -33,6 +33,7 @@ type rig struct {
 	in        *Inbox
 	links     *links.Set
 	a, b, c   *relay
+	legacy    Legacy // or nil
 	wentBacks int
 }
 
@@ -102,6 +103,7 @@ func (r *rig) assemble() {
 		Index: index.New(r.Env, counts, index.Hooks{Incoming: func(pos uint64) (report.Incoming, bool) { return in.Find(pos) }}),
 	}, Hooks{WentBack: func() { r.wentBacks++ }, Changed: func() {}, Annotate: func(*report.Incoming) {}})
 	r.in = in
+	in.UseLegacy(r.legacy)
 	in.Files().SetLimit(0)
 	in.Start()
 	r.links.FollowRoster()

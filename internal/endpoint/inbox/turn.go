@@ -77,6 +77,8 @@ func (in *Inbox) turnOf(q *queue, h *held) state {
 		return after
 	}
 	switch {
+	case in.awaitsOldAcks(h):
+		return awaitsReplies
 	case !in.mustAsk(h):
 		return ready
 	case in.lacksReplies(q, h):

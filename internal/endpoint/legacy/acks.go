@@ -175,16 +175,21 @@ func (s *survey) start(store host.Store) {
 	}
 }
 
+// Surveys reports whether an owner has yet to list its old acks.
+func (r *Reader) Surveys(owner roster.Key) bool {
+	return r.survey.said != nil && !slices.Contains(r.survey.done, owner)
+}
+
 // Survey follows the welcome of a relay that is ready.
 func (r *Reader) Survey(way inbox.Way) {
-	if relay, isOwner := way.Owner(); isOwner && r.survey.said != nil && !slices.Contains(r.survey.done, relay) {
+	if relay, isOwner := way.Owner(); isOwner && r.Surveys(relay) {
 		way.Send(&wire.WantLegacyAcks{Edition: surveyEdition})
 	}
 }
 
 func (r *Reader) takeSurveyPage(way inbox.Way, relay roster.Key, f *wire.LegacyAcks) {
 	s := &r.survey
-	if s.said == nil || slices.Contains(s.done, relay) {
+	if !r.Surveys(relay) {
 		return
 	}
 	way.Account(f, links.Needed)
