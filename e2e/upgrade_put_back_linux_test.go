@@ -2,7 +2,10 @@
 
 package e2e
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // Nothing marks a folder that is copied back by hand. Only the old acks show that its successor took more, and the
 // relays push new mail at once.
@@ -31,9 +34,18 @@ func TestReleaseFindsThatAnOldFolderWasPutBackByHand(t *testing.T) {
 		if next := u.list("reader", "inbox")[1]; next.Pos <= lostUpTo {
 			u.Errorf("new mail has position %d, and the lost folder had reached %d", next.Pos, lostUpTo)
 		}
-		gaps := objects[struct{ After int }](u.site, "cd reader && curl -sf --unix-socket local/api.sock http://localhost/v1/gaps")
-		if len(gaps) != 1 || gaps[0].After != 1 {
-			u.Errorf("the gaps are %v, and there should be one, before the new mail", gaps)
+		type gap struct {
+			From   string
+			After  int
+			Unsure bool
+		}
+		gaps := objects[gap](u.site, "cd reader && curl -sf --unix-socket local/api.sock http://localhost/v1/gaps")
+		want := []gap{{"writer", 1, false}}
+		if u.release == "1.0.0" { // its cards do not show that a phone is the first of its name, so this one marks a break
+			want = append(want, gap{"other", 1, true})
+		}
+		if !slices.Equal(gaps, want) {
+			u.Errorf("the gaps are %v, not %v", gaps, want)
 		}
 	})
 }
