@@ -5,6 +5,7 @@
 //	fresh       makes sure that the roster is the newest
 //	directory   finds and keeps cards
 //	outbox      stores, seals and uploads messages until they are delivered
+//	unsent      keeps finished messages that the outbox has not taken
 //	inbox       takes in and answers what is delivered, and finds out that the device went back
 //	legacy      opens the mail of earlier releases for it
 //	shelf       keeps blobs: attachments and large bodies

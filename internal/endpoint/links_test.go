@@ -106,7 +106,7 @@ func TestTheLargestBodyArrives(t *testing.T) {
 	n.AwaitReceived(minute, from.Send(to, 8<<20), from.Send(to, 16))
 }
 
-// Rule 15: a second offer is numbers, not bodies.
+// Rule 14: a second offer is refs, not bodies.
 func TestSavedMailIsNotUploadedAgain(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	n.Confine(to)

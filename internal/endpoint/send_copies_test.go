@@ -101,7 +101,7 @@ func talkCalmly(t *testing.T, prepare func(*stage)) {
 	})
 }
 
-// Rule 8: the text's copy would arrive before the parts, which have none.
+// Rule 8: the text's copy would arrive before the larger letter, which has none.
 func TestATextBehindBulkOfItsOwnStreamHasNoCopy(t *testing.T) {
 	play(t, sim.Config{Cells: 2}, func(s *stage) {
 		s.put(link{700 * milli, 8000}, s.from)

@@ -46,7 +46,7 @@ func TestALiarCannotFloodADeviceThroughHonestRelays(t *testing.T) {
 	}
 }
 
-// Rule 15: saved letters go again only if two owners lack them.
+// Rule 14: saved letters go again only if two owners lack them.
 func TestALiarCannotMakeASenderUploadSavedMailAgain(t *testing.T) {
 	for _, part := range []string{"owner", "entry"} {
 		t.Run(part, func(t *testing.T) {

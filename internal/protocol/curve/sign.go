@@ -1,4 +1,4 @@
-// Package curve is the Curve25519 arithmetic that each message and each new segment pay for.
+// Package curve is the Curve25519 arithmetic that each message pays for.
 // It gives the standard library's results from libraries that take half the time on amd64.
 // Rosters are rare, and stay with the standard library.
 package curve

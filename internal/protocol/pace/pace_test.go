@@ -33,7 +33,7 @@ func TestAFlightIsLateForLackOfProgressNotForTime(t *testing.T) {
 		t.Errorf("a link that moves is given only %v", due)
 	}
 	if due := (Flight{Size: 300}).Due(retryTimeout, time.Hour); due > 2*retryTimeout {
-		t.Errorf("progress in other segments hides a withheld letter for %v", due)
+		t.Errorf("progress in other streams hides a withheld letter for %v", due)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// Turns shares a Window among segments, a letter each, so a photo holds up no other.
+// Turns shares a Window among streams, a letter each, so a photo holds up no other.
 type Turns[T any] struct {
 	queue []T
 	// owed counts the bytes of small letters that have passed a full window. Enough of them would

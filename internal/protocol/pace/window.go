@@ -41,12 +41,12 @@ const (
 	Small = 1024
 	// SmallSealed is the most that such a letter comes to with its label and seal.
 	SmallSealed = Small + 128
-	// SmallAtOnce is how many of one segment's letters may, so that a backlog does not.
+	// SmallAtOnce is how many of one stream's letters may, so that a backlog does not.
 	SmallAtOnce = 4
 )
 
 // A Window keeps about one round trip of bytes in flight, so that the queue in front of a thin
-// link stays short and rosters, receipts and other segments get through it.
+// link stays short and rosters, receipts and other streams get through it.
 type Window struct {
 	extra      int // beyond the least size
 	flying     int

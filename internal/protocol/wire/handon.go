@@ -62,7 +62,7 @@ func (f *Parcel) Code(c *Coder) {
 // receipt that relays give each other.
 type Holdings struct {
 	Version   uint64
-	LostStore bool // the sender's store may be a stand-in, which the return of its disk would hide
+	LostStore bool // the sender's store replaces a lost one, whose disk may return and hide it
 	Items     []LetterHolding
 }
 

@@ -42,7 +42,7 @@ type courier struct {
 type debt struct {
 	blocking    bool
 	since       time.Duration
-	onLostStore bool // the peer holds the claim, but in a store that may be a stand-in
+	onLostStore bool // the peer holds the claim, but in a store that replaces a lost one
 	lacksLetter bool
 }
 

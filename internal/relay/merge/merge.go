@@ -1,5 +1,5 @@
-// Package merge joins two stores of one relay: its own disk's, and the stand-in that it ran on
-// while that disk was away. Each may hold mail that the relay has given receipts for (rule 22).
+// Package merge joins two stores of one relay: its present one, and one that it ran on at another
+// time, such as while its disk was away. Each may hold mail that the relay has given receipts for (rule 22).
 //
 // Every step leaves a store that a relay can load, and may be repeated after a crash.
 package merge

@@ -14,7 +14,7 @@ type Custodian interface {
 	Restart(*mesh.Peer)
 	// Owes reports whether the peer has yet to confirm some of that.
 	Owes(*mesh.Peer) bool
-	// OnLostStore reports whether the peer has confirmed some from a store that may be a stand-in.
+	// OnLostStore reports whether the peer has confirmed some from a store that replaces a lost one.
 	OnLostStore(*mesh.Peer) bool
 	// ShortFor reports whether the relay lacks a blob that it owes to a cell.
 	ShortFor(cell int) bool

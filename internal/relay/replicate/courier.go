@@ -29,7 +29,7 @@ type courier struct {
 	pastSent int // how many past rosters the peer has been sent, under this roster and on this link
 
 	confirmed   uint64 // the version under which the peer had all that a round offered
-	onLostStore bool   // and it kept some of that in a store that may be a stand-in
+	onLostStore bool   // and it kept some of that in a store that replaces a lost one
 	finished    uint64 // the version under which the peer last offered all that it holds
 
 	sawStamp bool // see witness.go
@@ -63,7 +63,7 @@ type round struct {
 	vouches  bool    // this relay lacked no record when the round began to compare them
 	custody  bool    // the round can confirm that the peer has this relay's mail
 
-	onLostStore bool // the peer answered for waiting mail from a store that may be a stand-in
+	onLostStore bool // the peer answered for waiting mail from a store that replaces a lost one
 }
 
 const (
