@@ -96,3 +96,37 @@ makes sure of the situation that the test is about: `BothEndsAreRestored` (the a
 No storm cancelled a message or damaged a letter, so sealing again for the same key met no other fault. `Fickle` does both.
 It found nothing in 4,100 seeds, of which 2,000 had damage. A cancel that leaves the letters behind it sealed fails 9 of 40.
 No storm yet has a true sender's letter refused.
+
+## Changes after that reading
+
+Another reader, who wrote none of them, read every later commit that changes or removes a line of a test or of the simulation, up to d5440d07, and
+some earlier ones that nobody had checked. The verdicts come from reading: nothing was mutated.
+
+### Weaker
+
+| Test or check | Change | Was the old one wrong? |
+| --- | --- | --- |
+| `sqlitekv`: `ATurnOnTheLastReleaseDoesNotExcuseALogThatItNeverHad` (808c0967) | Deleted, with no successor. | **No.** It failed because the product no longer reports that loss: the witness page went. It needs a folder that lost its log and then went back to 2.0.0. The threat model now says so. |
+| `sqlitekv`: the two tests that use `expectRows` (808c0967) | A sound store whose log 2.0.0 emptied may be repaired for no need. | **No,** and the cause is the same. Every row must still be there, and a lost log is still reported. |
+| `Upgraded` | The order across a sender's two stores is checked only if the reader slept through the storm and no relay lies at the end. | **Partly.** The runs that failed show a real fault, which is a known issue. But the excuse also covers every run in which the reader is awake, about half, though no mailbox moves. Once, whole, and each store's own order are always checked. |
+| `checkSkipped`, by `mayHaveLostBody` (89ef5cbf) | A phone that was not restored may pass over a large body. | **Yes:** if the body and its sender are both gone, waiting would stop that name's mail for good. It needs a fault beyond the promises, a sender without the message, and a reported gap. It does not ask whether an honest owner still has the body, and any gap for that name will do, so it is wider than it need be. |
+| A state never goes back (d59736d1) | `saved` may become `queued` if the sender's disk damaged that letter. | **Yes,** as the manual allows that. Only `Fickle` has such damage, so no earlier run is excused. `delivered` still never goes back. |
+| `ReleaseFindsThatAnOldFolderWasPutBackByHand` (d5440d07) | From 1.0.0 it expects a second, `unsure` gap, where nothing is missing. | **Yes:** that release's cards do not show a name's first phone. It now also checks each gap's name and certainty, so it is stricter for 2.0.0 and 2.1.0. |
+
+### As strict, or stricter
+
+| Test or check | Verdict |
+| --- | --- |
+| `AGuessGoesByTheEarlierClockUnlessABreakIsUndated`, for two tests (f91a990f) | One old test required the very date that reordered mail. Both cases of the other remain, within the same second, and there are two more. A dated break beside a slow relay has no case. The new rule has a price, which the threat model gives. |
+| `ADateThatWasGuessedTooHighIsForgotten` | The same verdict. It starts from an undated break, since one fast clock no longer gives a high guess otherwise. Two fast clocks are not tried. |
+| `NewsOfADeliveryDoesNotComeDownTwoWaysAtOnce`, `ARefillGoesAtThePaceOfTheDisk` (e16c74c3) | The same limits, on what reaches the device and on what waits for the disk. The second no longer counts a chunk that comes twice, which was never its subject. |
+| `EveryWakeGivesTheSilentTheirWholeTime` (808c0967) | Stricter: 12 s for 9.9. |
+| `NeitherAThiefNorALiarHoldsAReplacementsMailForOverAMinute` (c9ded7c2) | Stricter: the hold must last 47 s, unless it rests on a liar's mere word. |
+| A cancelled message is not owed, and does not keep a doomed sender alive (36419bab) | Right, since its sender was told that it is cancelled. |
+| `AKeyDoesNotReplaceItself`, `APhoneThatWasRestoredBetweenPartsShowsNoHalfOfABody`, `AGapIsSuspectedIfBothEndsBrokeOffAndNoOwnerRemembers` | Stricter: each has one more case. |
+| `ALifeThatWasNeverShownRunsFromTheNextStart`, and `Bystander` (a872c972) | The same verdicts. They only make sure of the situation. |
+| `ALiarsForgedAckDeletesNoLetter` | The same. It still requires that the forgery was shown both ways. |
+| `abandonAPost` zeroes files, and no longer removes them (b5303031) | The same. Files that are away are now waited for, so they no longer bring about the case. |
+| `daemon`'s `merge` leaves out folders of attachments (92a30608) | The same for stores. Those folders were not listed before. |
+| The page's draft is typed in one write (f491d906) | The same verdict, but several writes in a row whose answers are all lost are no longer tried there. |
+| `BusySendersGoInOrder...`, `ReceiptsDoNotPairAcrossAnOwnersRestart`, `AReplacementIsToldOnlyOfMail...`, `FuzzConvertedLetter`, and the rigs | They only follow new names and types. |
