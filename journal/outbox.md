@@ -53,7 +53,7 @@ They were tried in the model only afterwards: see the next section.
 | Change | Result |
 | --- | --- |
 | 3: a letter leaves on a guessed date, and a low one stays | It holds with a slow clock, also if that store is then lost (2.1 million states), and with either clock when the phone is restored or replaced. |
-| 3: the guess is the later of two clocks | **Wrong.** If a store with a fast clock is lost before it hears the time, its successor's mail comes first, unmarked. So the guess is now the one relay's clock. Only after a break, when a low date is the danger, is it the later of the two. What remains needs that relay to be ahead or lying, or a fast clock between two breaks. It is in `TestLimits`. |
+| 3: the guess is the later of two clocks | **Wrong.** If a store with a fast clock is lost before it hears the time, its successor's mail comes first, unmarked. The one relay's clock, which came next, did the same if that was fast. So the guess is now the earlier of the two. Only for a store that has not heard the time since a break, when a low date is the danger, is it the later. What remains needs two fast clocks, one between two breaks, or a slow one after an unnoticed restore. It is in `TestLimits`. |
 | 5: one owner's want is served | The model's sender always served any owner. It has no timers, so the backoff is not tried. |
 | 6: mail that is sealed again stays saved | The model never took `saved` back, and it holds. |
 | 4: a receipt covers the letters before | The model lacked this, and called a letter saved only when an owner held it. With it, **saved mail is lost**, as below. |

@@ -9,7 +9,7 @@ The manual was read claim by claim, and each was paired with a test, so that non
 | 3, verify, store, act | `TestNothingUsesARosterBeforeItIsStored`, `TestRejectedInputLeavesNoTrace`, `TestDamageIsNeverAFreshStart` | |
 | 4, time | `TestClockTurnedBackGainsNothing`, `TestFloorOutlastsReboots`, `TestSleepPastExpiryWithTheClockSetBack`, `TestARebootWithTheClockBehindSendsNothingBeforeAFreshnessProof`, `TestNoWrongClockBlocksMailForGood` | `clocks` |
 | 5, the signer | `TestSignerLinksNoNetwork`, `TestOneVersionIsNeverSignedTwice`, `TestNothingIsReleasedUnloggedOrUnverified`, `TestRemovedKeysNeverReturn` | |
-| 6, freshness proofs | `TestAFrozenDeviceKnowsItAndStopsAtExpiry`, `TestARosterFindsAnyHonestPath`, `TestASweepStillFindsOneRelayAmongMany`, `TestLiarsThatDoleOutRostersDoNotRestartASweep`, `TestMailIsSavedWhileTheOtherOfTwoCellsIsDown` | `freeze`, `seized-cell` |
+| 6, freshness proofs | `TestAFrozenDeviceKnowsItAndStopsAtExpiry`, `TestARosterFindsAnyHonestPath`, `TestASweepStillFindsOneRelayAmongMany`, `TestLiarsThatDoleOutRostersDoNotRestartASweep`, `TestMailIsDeliveredButNotSavedWhileTheOtherOfTwoCellsIsDown` | `freeze`, `seized-cell` |
 | 7, saved is proven | `TestTwoBurnedKeysCannotShowSaved`, `TestAReceiptFromTheFutureWaitsForItsRoster`, `TestAFailingDiskGivesNoReceipt`, `TestSavedIsNotShownOnTheReceiptOfARelayKnownToBeBurned`, `TestAReceiptFromBeforeALostDiskPairsWithNoneFromAfter`, `TestProofsHoldOnlyBetweenTheirPair` | `seized-cell` |
 | 8, no gaps | `TestNoReceiptLeavesAGapBehindIt`, `TestMailIsNotSavedBehindWhatTheRelaysHaveForgotten`, `TestMailIsNotSavedBehindAnAckThatOnlyALiarHas`, `TestALaterReceiptDoesNotCoverMailWhoseSavingWasTakenBack` | `hostile` |
 | 9, custody | `TestMailFollowsItsMailbox`, `TestAMailboxMovesAwayAndBack`, `TestASecondHandOffToTheSameCellNeedsNewReceipts`, `TestOwnersUnderAnOlderRosterCannotTakeCustody`, `TestMixedVersionsStrandNothing`, `TestSavedMailHasNoTimeLimitAndWhatIsSetAsideHasOne`, `TestWhatAnEntryRelayLeftOutIsRepairedInOneRound` | `away-and-back`, `mixed-window` |
