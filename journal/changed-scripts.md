@@ -80,3 +80,17 @@ The mock relay of four scripts no longer compiled with letters. A claim cannot b
 ---
 > +				relays: map[host.Link]bool{}, padded: map[way]bool{}, claims: map[string]*wire.Forward{}, boasts: map[transfer]int{},
 ```
+
+## `fault-positions-start-again`
+
+After a restore it sends as many messages as its stored position, so that the new mail passes that position. Positions now leap to the time in microseconds, so it
+tried to list 10¹⁵ messages and used up the machine's memory. The copy sends at most 1,040, and checks instead that they have passed the stored position. Its verdict is unchanged.
+
+```diff
+45c45
+<     stored, new = cursor, deliver(cursor + 40)  # enough to pass the stored position
+---
+>     stored, new = cursor, deliver(min(cursor, 1000) + 40)  # enough to pass the stored position, unless that is a time
+46a47
+>     need(places[-1] > stored, "set-up: the new mail has not passed the stored position")
+```

@@ -53,8 +53,9 @@ type Device struct {
 	copyDiedAt time.Duration // its last copy, whose links then look alive
 
 	// See repeats.go.
-	restoredAt time.Duration
-	lost       map[*Message]*witness
+	restoredAt   time.Duration
+	takenUnaware map[uint64]bool // by position
+	lost         map[*Message]*witness
 }
 
 // memory is what the user has seen on the device, and so what its disk must hold.

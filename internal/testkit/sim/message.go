@@ -177,7 +177,7 @@ func (d *Device) read(in endpoint.Incoming) {
 	d.checkLate(m, in)
 	d.checkOnceByName(m)
 	d.checkPositionByName(m, in.Pos)
-	d.checkOnceAcrossRestore(m)
+	d.checkOnceAcrossRestore(m, in.Pos)
 	d.checkFiles(m, in)
 	n.Logf("%s is received", m)
 	script := n.cursorOf(m.To)

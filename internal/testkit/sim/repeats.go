@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
 )
@@ -26,6 +27,7 @@ func (n *Network) noteWitness(r *Relay, a *wire.Answer) {
 // noteLost follows a restore. It notes the mail that must not come again.
 // A running device's backup can hold mail that its user has not seen yet, which is not lost either.
 func (d *Device) noteLost(b Backup) {
+	d.takenUnaware, d.Put = make(map[uint64]bool), d.noteTaken
 	d.restoredAt, d.lost = d.Net.Elapsed(), make(map[*Message]*witness)
 	for i, m := range d.Inbox {
 		_, kept := b.Disk.Table()[string(rows.PositionKey(rows.InboxTable, d.Places[i]))]
@@ -35,11 +37,23 @@ func (d *Device) noteLost(b Backup) {
 	}
 }
 
+// noteTaken notes whether a restored device had found that out when it wrote a message's row. Its user is told
+// only after the sync, and the first sign may come in between.
+func (d *Device) noteTaken(key string) {
+	if key[0] != rows.InboxTable || d.Endpoint == nil {
+		return
+	}
+	pos := record.Number([]byte(key))
+	if _, noted := d.takenUnaware[pos]; !noted {
+		d.takenUnaware[pos] = !d.Status().Restored
+	}
+}
+
 // checkOnceAcrossRestore fails if the device takes such mail before it has waited for the witness.
 // A device that was not told must first have found out.
-func (d *Device) checkOnceAcrossRestore(m *Message) {
+func (d *Device) checkOnceAcrossRestore(m *Message, pos uint64) {
 	w := d.lost[m]
-	if w == nil || !d.Status().Restored || d.Net.Elapsed()-d.restoredAt >= secondWitness {
+	if w == nil || !d.Status().Restored || d.takenUnaware[pos] || d.Net.Elapsed()-d.restoredAt >= secondWitness {
 		return
 	}
 	if r := w.relay; r.Machine == w.machine && r.Honest() && r.owns(m.Letters[0], d.Endpoint.Bundle()) && r.owns(m.Letters[0], r.Machine.Bundle()) {
