@@ -44,4 +44,4 @@ and asks the missing relays by datagram. The test counts those as dials, and see
 
 **`TestAnOverloadedCellRationsChunksAndSaysWhenToReturn`, 1 of 40** (seed 127 at b16613c6). A relay passed 10.4 MB for a limit of 9.4. Its queue seems to have emptied for a moment, and only an overloaded relay rations. We did not confirm that.
 
-**`TestAFloodedCellKeepsItsRateAndServesQuietSenders`, 1 of 40** (seed 106 at b16613c6). The flood was not all through in time.
+**`TestAFloodedCellKeepsItsRateAndServesQuietSenders`, 1 of 40** (seed 106 at b16613c6). The flood was not all through in time. At d5440d07 it is, but takes 13,393 uploads and offers for a limit of 12,000. The other 19 seeds that we ran there pass.
