@@ -133,5 +133,5 @@ Two of 1,500 more seeds found that a relay with a full disk declined them, and s
    order only of honest owners that have settled, and each store's own order always. The move is a known issue in the README.
 2. I expected more letters than a phone holds (2,048) to starve the earlier store's. With 2,300 the order held; I tried no more.
 3. If a lost store sealed its mail anew for a replacement, no backup knows those places. The mail is shown again if that
-   replacement too is then restored or replaced.
+   replacement too is then restored or replaced. That is [an open bug](bugs/old-mail-sealed-anew-repeats.md).
 4. A converted text costs the phone about 2 kB of acks and questions, where 2.1.0 spent 50 bytes.

@@ -18,3 +18,6 @@ long as the store has its rows. The shelf is told of returned files before any u
 do without, such as a draft or an unsent text of over 32 KiB, are given up by the repair if both their files are away, and the device warns of that.
 
 **Tests.** `away_test.go` in `sqlitekv`, and `damage_test.go` and `abandoned_test.go` in `device`.
+
+**Open.** The abandoned long text is a known issue in the README: it should follow the later mail once its files are back.
+`TestKnownALongTextThatLaterMailHasPassedLeavesOnceItsFilesAreBack` in `device` shows it.

@@ -20,3 +20,6 @@ when no other frame is left that a repair by 2.0.0 could apply. If the log is lo
 **Since nobody goes back any more,** the store no longer keeps a witness page with each commit, which told a log that 2.0.0 had emptied from a lost one. That saves a read for each commit.
 A folder that has already gone back still opens: its ages are corrected, and the frames that 2.0.0 added to a log are read. At worst it warns of damage once, if it was killed just before it went back.
 The first page that 2.0.0 refuses stays. It also shows that a half-emptied log is lost, and a folder whose upgrade is refused must not lose mail under its old program.
+
+**Open.** Without the witness page, any turn on 2.0.0 excuses a missing log. So a folder that lost its log and then ran on 2.0.0 does not report that loss.
+`TestKnownATurnOnAnOldReleaseDoesNotExcuseALogThatItNeverHad` in `sqlitekv` shows it, with pages rewritten as 2.0.0 would write them.
