@@ -3,7 +3,9 @@ package relay_test
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -125,5 +127,44 @@ func TestADeviceLearnsNothingOfOtherNamesMail(t *testing.T) {
 		&wire.Want{From: l.Sent.From, To: l.Sent.To, Refs: refs})
 	if told := len(heard[*wire.Reply](spy)) + len(heard[*wire.Delivered](spy)) + len(heard[*wire.Shown](spy)); told > 0 {
 		t.Errorf("it heard %v", spy.Heard)
+	}
+}
+
+// A phone that is told of no ack takes the message again.
+func TestANewOwnerRepliesToNoQuestionWhileItsAnswersAreOnTheirWay(t *testing.T) {
+	const lag = 3 * time.Second
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	m := from.Send(to, 100)
+	sim.AwaitDelivered(n, m)
+	to.Kill()
+	for _, r := range to.Home() {
+		sim.Meddle(r, func(l host.Link, f wire.Frame) {
+			if _, isPage := f.(*wire.AnswersPage); isPage {
+				n.After(lag, func() { r.Do(func() { l.Send(f) }) })
+			} else {
+				l.Send(f)
+			}
+		})
+	}
+	n.Run(sim.Soon)
+	n.RetireCell(to.Home()[0].Cell)
+	n.Publish()
+	n.Run(time.Second)
+	phone := sim.DialAs(n, to.Key, to.Home()[0])
+	phone.Say(&wire.Hello{Card: to.Card.Bytes()})
+	replies := 0
+	for range 30 {
+		phone.Say(&wire.Ask{From: from.Card.Name, To: to.Card.Name, IDs: []wire.ID{m.Letters[0].Ref.ID}})
+	}
+	for _, f := range phone.Heard {
+		if reply, ok := f.(*wire.Reply); ok {
+			replies++
+			if len(reply.Answers) != 1 {
+				t.Fatalf("reply %d has %d answers", replies, len(reply.Answers))
+			}
+		}
+	}
+	if replies == 0 {
+		t.Error("no question got a reply")
 	}
 }

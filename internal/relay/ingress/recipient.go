@@ -33,8 +33,10 @@ func (s *session) fromRecipient(frame wire.Frame) {
 			s.feed.Postpone(f.From, f.Refs)
 		}
 	case *wire.Ask:
-		s.in.oldAcks.Show(s.contact, f)
-		s.serveAsk(f)
+		if s.in.owner.MayReply(s.card.Name) {
+			s.in.oldAcks.Show(s.contact, f)
+			s.serveAsk(f)
+		}
 	case *wire.WantLegacyAcks:
 		s.in.oldAcks.ListLast(s.contact, s.card, f)
 	case *wire.Dispute:

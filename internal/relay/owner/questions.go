@@ -26,6 +26,9 @@ func (o *Owner) Serving(name string) bool {
 // HasAllAnswers reports whether this relay can also say that an answer was never given. It serves mail before that.
 func (o *Owner) HasAllAnswers() bool { return o.replicator.HasAllAnswers() }
 
+// MayReply reports whether this relay may answer a question about a name's answers. Whoever gets no reply asks again.
+func (o *Owner) MayReply(name string) bool { return o.Serving(name) && !o.replicator.AwaitsAnswers() }
+
 // PresentAnswers returns the answers to all of some letters, or nil. It does so only while the key holds its name: a
 // sender must be shown that a key has ended, and not what a thief may have signed with it.
 func (o *Owner) PresentAnswers(route *wire.Route, refs []wire.Ref) (answers []wire.Answer) {
@@ -45,7 +48,7 @@ func (o *Owner) PresentAnswers(route *wire.Route, refs []wire.Ref) (answers []wi
 // serveAsk answers a sender, which asks before it seals its mail for a new key.
 func (o *Owner) serveAsk(from node.Origin, device roster.Key, f *wire.Ask) {
 	pair := o.pairs.With(device)
-	if pair == nil || !o.Serving(f.To) {
+	if pair == nil || !o.MayReply(f.To) {
 		return
 	}
 	reply := o.answersTo(f)

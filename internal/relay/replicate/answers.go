@@ -75,7 +75,7 @@ func (r *Replicator) TakeCopied(p *mesh.Peer, f *wire.AnswersCopied) {
 // followRosterWithAnswers works out which cells must have this relay's answers before it is settled. Until it knows, all must.
 func (r *Replicator) followRosterWithAnswers() {
 	r.answers.FollowRoster()
-	r.hasAllAnswers = false
+	r.hasAllAnswers, r.rosterAt = false, r.node.Host.Now()
 	for _, c := range r.couriers {
 		c.answers.surveying = false
 		c.answers.patience.Stop()
@@ -110,6 +110,11 @@ func (r *Replicator) lackingAnswers() (names []string) {
 		}
 	}
 	return append(names, r.lackingOldAcks()...)
+}
+
+// AwaitsAnswers reports whether answers are likely to be on their way, so that it is too soon to say that one was never given.
+func (r *Replicator) AwaitsAnswers() bool {
+	return r.node.Host.Now() < r.rosterAt+timers.SilentWithoutAnswers && !r.HasAllAnswers()
 }
 
 // HasAllAnswers reports whether this relay has been given the answers that others took for its names, before it owned

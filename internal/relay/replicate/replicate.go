@@ -8,6 +8,7 @@ package replicate
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/answersync"
@@ -43,9 +44,10 @@ type Replicator struct {
 	reminded    []*mesh.Contact // the removed relays that are being shown the roster
 	remindAt    int             // where in the list of those awaited the next turn starts
 
-	hasAllAnswers bool // HasAllAnswers has been true under this roster
-	checked       bool // both cellmates have seen this relay's stamp, and answered since
-	witnessed     bool // and so has another cell
+	rosterAt      time.Duration // when it began to run under this roster
+	hasAllAnswers bool          // HasAllAnswers has been true under this roster
+	checked       bool          // both cellmates have seen this relay's stamp, and answered since
+	witnessed     bool          // and so has another cell
 	unsyncedMends int
 	wholeAt       uint64                        // the roster under which the lineup was last noted
 	saidMended    map[roster.Key][]wire.Removal // what each relay last said
