@@ -99,19 +99,20 @@ No storm yet has a true sender's letter refused.
 
 ## Changes after that reading
 
-Another reader, who wrote none of them, read every later commit that changes or removes a line of a test or of the simulation, up to d5440d07, and
+Another reader, who wrote none of them, read every later commit that changes or removes a line of a test or of the simulation, up to c9757da4, and
 some earlier ones that nobody had checked. The verdicts come from reading: nothing was mutated.
 
 ### Weaker
 
 | Test or check | Change | Was the old one wrong? |
 | --- | --- | --- |
-| `sqlitekv`: `ATurnOnTheLastReleaseDoesNotExcuseALogThatItNeverHad` (808c0967) | Deleted, with no successor. | **No.** It failed because the product no longer reports that loss: the witness page went. It needs a folder that lost its log and then went back to 2.0.0. The threat model now says so. |
+| `sqlitekv`: `ATurnOnTheLastReleaseDoesNotExcuseALogThatItNeverHad` (808c0967) | Deleted, with no successor. | **No.** It failed because the product no longer reports that loss: the witness page went. It needs a folder that lost its log and then went back to 2.0.0. It is now a known issue, with a test. |
 | `sqlitekv`: the two tests that use `expectRows` (808c0967) | A sound store whose log 2.0.0 emptied may be repaired for no need. | **No,** and the cause is the same. Every row must still be there, and a lost log is still reported. |
 | `Upgraded` | The order across a sender's two stores is checked only if the reader slept through the storm and no relay lies at the end. | **Partly.** The runs that failed show a real fault, which is a known issue. But the excuse also covers every run in which the reader is awake, about half, though no mailbox moves. Once, whole, and each store's own order are always checked. |
 | `checkSkipped`, by `mayHaveLostBody` (89ef5cbf) | A phone that was not restored may pass over a large body. | **Yes:** if the body and its sender are both gone, waiting would stop that name's mail for good. It needs a fault beyond the promises, a sender without the message, and a reported gap. It does not ask whether an honest owner still has the body, and any gap for that name will do, so it is wider than it need be. |
 | A state never goes back (d59736d1) | `saved` may become `queued` if the sender's disk damaged that letter. | **Yes,** as the manual allows that. Only `Fickle` has such damage, so no earlier run is excused. `delivered` still never goes back. |
 | `ReleaseFindsThatAnOldFolderWasPutBackByHand` (d5440d07) | From 1.0.0 it expects a second, `unsure` gap, where nothing is missing. | **Yes:** that release's cards do not show a name's first phone. It now also checks each gap's name and certainty, so it is stricter for 2.0.0 and 2.1.0. |
+| `checkOnceAcrossRestore`, by `noteTaken` (22ab5663) | A repeat is judged by whether the phone knew of its restore when it wrote the row, and no longer when its user saw it. | **Yes.** The check always excused a phone that had not found out, and the first sign can come during the sync. Only that interval is newly excused. |
 
 ### As strict, or stricter
 
@@ -124,7 +125,11 @@ some earlier ones that nobody had checked. The verdicts come from reading: nothi
 | `NeitherAThiefNorALiarHoldsAReplacementsMailForOverAMinute` (c9ded7c2) | Stricter: the hold must last 47 s, unless it rests on a liar's mere word. |
 | A cancelled message is not owed, and does not keep a doomed sender alive (36419bab) | Right, since its sender was told that it is cancelled. |
 | `AKeyDoesNotReplaceItself`, `APhoneThatWasRestoredBetweenPartsShowsNoHalfOfABody`, `AGapIsSuspectedIfBothEndsBrokeOffAndNoOwnerRemembers` | Stricter: each has one more case. |
-| `ALifeThatWasNeverShownRunsFromTheNextStart`, and `Bystander` (a872c972) | The same verdicts. They only make sure of the situation. |
+| `ALifeThatWasNeverShownRunsFromTheNextStart`, `AFileThatShowsAsLostPassesAFullQuota`, and `ASecondRestoreOfOneBackupGoesOnAboveTheFirst` through `Bystander` (a872c972) | The same verdicts and limits. They only make sure of the situation. |
+| `BothEndsAreRestored` (a872c972) | The same verdict, of exactly one gap. It no longer meets a restore that outruns an ack, where a second gap is right. |
+| `ALifeDoesNotRunWhileTheDiskHasYetToTakeTheDelivery`, `SavedIsNotShownOnTheReceiptOfARelayKnownToBeBurned` (dfcd378b) | The same limits. Random stalls are off, since one took longer than the wait for the case to come about. |
+| `MailThatIsCrossingASlowLinkCountsAsArriving` (dfcd378b) | It excuses only the last answer, if the message has come by then. The old test failed a true answer. |
+| The copy of [`fault-positions-start-again`](changed-scripts.md#fault-positions-start-again) | The same verdict. Below position 1,000 it sends as before. Above, it stops unless the new mail has passed the stored position, so positions that start again cannot pass it. |
 | `ALiarsForgedAckDeletesNoLetter` | The same. It still requires that the forgery was shown both ways. |
 | `abandonAPost` zeroes files, and no longer removes them (b5303031) | The same. Files that are away are now waited for, so they no longer bring about the case. |
 | `daemon`'s `merge` leaves out folders of attachments (92a30608) | The same for stores. Those folders were not listed before. |
