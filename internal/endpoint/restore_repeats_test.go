@@ -486,3 +486,41 @@ func TestOwnersKeepTheAcksOfAPhoneWhoseClockIsDaysFast(t *testing.T) {
 	n.Settle()
 	sim.WantInbox(t, next)
 }
+
+// The restored sender's new letter names one that its backup had not seen delivered, and that the restored recipient has.
+func TestAGapIsReportedBeforeALetterThatNamesMailFromBeforeIt(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.ByCommand = true
+	to.Kill()
+	first := from.Send(to, 100)
+	n.AwaitSaved(minute, first)
+	sender := sim.BackUpAndRestart(from)
+	to.Start()
+	sim.AwaitDelivered(n, first)
+	recipient := sim.BackUpAndRestart(to)
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	to.Kill()
+
+	from.Layer = without[*wire.Offer]()
+	from.Restore(sender)
+	next := from.Send(to, 100)
+	n.AwaitSaved(minute, next)
+	if next.Letters[0].Sent.After.ID != first.Letters[0].Ref.ID {
+		t.Fatal("the new letter does not name the first")
+	}
+	to.Layer = without[*wire.Senders]() // the survey would find the gap too, but it can take long
+	to.Restore(recipient)
+	n.AwaitReceived(minute, next)
+	if gaps := to.Gaps(); len(gaps) != 1 || gaps[0].From != from.Card.Name || gaps[0].After != to.Places[0] {
+		t.Errorf("the gaps are %+v, and the inbox's positions %v", gaps, to.Places)
+	}
+}
+
+// without is a layer that keeps a device from sending one type of frame.
+func without[F wire.Frame]() host.Layer {
+	return (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
+		if _, isThatType := f.(F); !isThatType {
+			l.Send(f)
+		}
+	}}).Layer
+}

@@ -213,7 +213,7 @@ func (in *Inbox) nextQuestion(q *queue, owner roster.Key) *question {
 		if h.listsEarlier() {
 			f.Before = h.ref.Date
 		}
-		if in.mayFollowGap(h) {
+		if in.needsLostAck(q, h) {
 			f.Lost = wire.Leap{First: 1, Last: wire.MaxSerial}
 		}
 	}
@@ -267,7 +267,7 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 		if h.replies == nil {
 			h.replies, h.formers = make(map[roster.Key]reply), make(map[wire.ID]formerAck)
 		}
-		if in.mayFollowGap(h) && asked.frame.Lost == (wire.Leap{}) {
+		if in.needsLostAck(q, h) && asked.frame.Lost == (wire.Leap{}) {
 			continue // the device has learned since that it went back, and must ask more
 		}
 		r := reply{ids: ids}

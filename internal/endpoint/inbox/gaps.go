@@ -38,8 +38,17 @@ func (in *Inbox) reportLost(name string) {
 // mayFollowGap reports whether mail that this store lacks may have come before a letter. If both ends have
 // broken off, the sender's word on what it follows is as old as its store.
 func (in *Inbox) mayFollowGap(h *held) bool {
-	wentBack := in.history.rollbacks > 0 && in.history.wary()
-	return h.followsUnknown || (wentBack && h.isAfterBreak() && h.letter.After.IsZero() && !h.isLegacy)
+	return h.followsUnknown || (in.bothBrokeOff(h) && h.letter.After.IsZero())
+}
+
+func (in *Inbox) bothBrokeOff(h *held) bool {
+	return in.history.rollbacks > 0 && in.history.wary() && h.isAfterBreak() && !h.isLegacy
+}
+
+// needsLostAck reports whether a question about a letter must ask for the lost store's last ack. A sender that went back
+// may name a letter from before the gap, whose ack it has yet to see again.
+func (in *Inbox) needsLostAck(q *queue, h *held) bool {
+	return in.mayFollowGap(h) || (in.bothBrokeOff(h) && !q.remembered)
 }
 
 // suspectGap comes before such a letter is taken. If no owner has shown an ack that explains it, they have lost

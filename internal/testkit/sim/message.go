@@ -233,7 +233,10 @@ func (d *Device) checkSkipped(missing, next *Message) {
 // must then be passed over, or it would hold up that name's mail for good.
 func (n *Network) mayHaveLostBody(m *Message) bool {
 	kept := !m.From.Destroyed && !m.From.Revoked && slices.Contains(m.From.outbox, m)
-	return m.Size > wire.MaxPart && n.mayBeLost(m) && !kept
+	held := slices.ContainsFunc(n.claimsOf(m), func(c *claim) bool {
+		return slices.ContainsFunc(c.on, func(r *Relay) bool { return r.Honest() && r.Seated() && r.owns(c.letter, n.Bundle) })
+	})
+	return m.Size > wire.MaxPart && n.mayBeLost(m) && !kept && !held
 }
 
 // replaced reports whether another device bore the name before d.
