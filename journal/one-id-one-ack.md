@@ -52,3 +52,18 @@ claims, which all stay, and the inbox's waits and questions take more than its o
 The ledger finds letters and acks on a relay's disk by their bytes, so it does not depend on the store's layout. It treats all sealings of a message for one phone as one thing that is owed.
 Three excuses went: a restored sender no longer excuses a repeat to a replacement or to a restored phone, and a phone's wrong clock no longer excuses unmarked disorder.
 `Harsh` now draws thieves of phones, who write rivals of saved letters. [The review](review-of-the-message-layers-tests.md) lists each check that is weaker than it was.
+
+## Seeds that still fail
+
+Of 20,000 `Random` and `Harsh` seeds at 22ab5663, three failed. One was [a bug](bugs/a-gap-was-reported-after-the-mail-behind-it.md). The checks were not widened for the other two.
+
+| `Harsh` seed | What happened | Reading |
+| --- | --- | --- |
+| 400738 | A phone showed an earlier message of its own after a later one. | A live copy of it had acknowledged a message between the two, and roots were stolen. The earlier one had been sealed again, and no owner had it yet. That is the threat model's limit on two copies. |
+| 409893 | The same, after a wait of about 55 s and a reported gap. | The phone's whole cell was destroyed, and it was restored twice. This was not traced. |
+
+## What is slower
+
+Acks are no longer cumulative, and each is signed. On a link of 64 kbit/s, in single runs on a busy machine, 500 waiting texts took 35 s where 2.1.0 took 24. A sender that came back
+took 110 s and 400 kB to learn of 2,000 deliveries, where 2.1.0 took under 10 s and 35 kB. Converted mail is dearer still: 200 texts took 75 s at 50 kbit/s, against 20.
+Nothing has been tried against these yet. An ack of the last letter could stand for those that it follows, as a receipt does.
