@@ -6,14 +6,28 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"tideline.example/driftwood/internal/platform/logqueue"
 )
 
-// Stdout and Stderr are the program's outputs. BecomeDaemon replaces them.
-var Stdout, Stderr io.Writer = os.Stdout, os.Stderr
+// Stdout and Stderr are the program's outputs. Any goroutine may write to them, also while BecomeDaemon runs.
+var Stdout, Stderr = &Stream{file: os.Stdout}, &Stream{file: os.Stderr}
+
+// A Stream writes straight to its file, until BecomeDaemon gives it a queue.
+type Stream struct {
+	file  *os.File
+	queue atomic.Pointer[logqueue.Writer]
+}
+
+func (o *Stream) Write(p []byte) (int, error) {
+	if queue := o.queue.Load(); queue != nil {
+		return queue.Write(p)
+	}
+	return o.file.Write(p)
+}
 
 // LogFormat says how a daemon logs. The zero value is text, without routine events.
 type LogFormat struct {
@@ -30,8 +44,7 @@ func (f LogFormat) logger(to io.Writer) *slog.Logger {
 }
 
 // BecomeDaemon is for a command that serves until it is stopped, and returns its log. From then on no output can hold
-// the program up or end it, whether its terminal is paused or its pipe's reader has stalled or gone. Call it before
-// starting any goroutine.
+// the program up or end it, whether its terminal is paused or its pipe's reader has stalled or gone.
 func BecomeDaemon(format LogFormat) *slog.Logger {
 	signal.Ignore(syscall.SIGPIPE)
 	stderr := logqueue.NewWriter(os.Stderr, func(lines int) { format.logger(os.Stderr).Warn(logqueue.DroppedMessage, "lines", lines) })
@@ -39,7 +52,8 @@ func BecomeDaemon(format LogFormat) *slog.Logger {
 	stdout := logqueue.NewWriter(after{stderr, os.Stdout}, func(lines int) {
 		logger.Warn("standard output could not be written for a while, and lacks some lines", "lines", lines)
 	})
-	Stdout, Stderr = stdout, stderr
+	Stdout.queue.Store(stdout)
+	Stderr.queue.Store(stderr)
 	log.SetOutput(stderr) // where package net/http reports its callers' mistakes
 	return logger
 }
@@ -59,9 +73,9 @@ func (a after) Write(p []byte) (int, error) {
 }
 
 func flushOutputs() {
-	for _, output := range []io.Writer{Stdout, Stderr} {
-		if queued, isQueued := output.(*logqueue.Writer); isQueued {
-			queued.Flush(flushTimeout)
+	for _, output := range []*Stream{Stdout, Stderr} {
+		if queue := output.queue.Load(); queue != nil {
+			queue.Flush(flushTimeout)
 		}
 	}
 }
