@@ -144,25 +144,31 @@ func (in *Inbox) lacksReplies(q *queue, h *held) (lacks bool) {
 		}
 		lacks = in.owners.awaitReply(owner.Key, askedAt) || in.env.Now() < in.history.vigilUntil || lacks
 	}
-	short := !h.overruled && in.countReplies(h) < in.enoughReplies(h)
+	short := !h.overruled && !in.hasEnoughReplies(h)
 	if (short || (lacks && h.listsEarlier())) && in.hasRunOut(q, false) {
 		h.overruled = true // as when every run ends before the replies come
+		if short && in.countReplies(h) > 0 {
+			in.owners.giveUpOnAllBut(h.hasReplyFrom)
+		}
 		return lacks && in.mayBeKnownElsewhere(h)
 	}
 	return lacks || short
 }
 
-// enoughReplies allows for one liar. A busy device may take honest owners for away, and earlier mail may be on any two. But
-// a relay's word alone, that a letter is behind others, needs only one: or a liar could hold back any letter.
-func (in *Inbox) enoughReplies(h *held) int {
-	linked := len(in.owners.ways())
+// hasEnoughReplies allows for one liar. A busy device may take honest owners for away, and earlier mail may be on any two. But
+// a relay's word alone, that a letter is behind others, needs only one: or a liar could hold back any letter. One must
+// also do while the other two are mute, or each letter would wait for them in turn.
+func (in *Inbox) hasEnoughReplies(h *held) bool {
+	replies, linked := in.countReplies(h), len(in.owners.ways())
 	switch {
+	case replies > 0 && in.owners.allMuteBut(h.hasReplyFrom):
+		return true
 	case h.isAfterBreak() && linked > 0:
-		return 2
+		return replies >= 2
 	case in.mayBeKnownElsewhere(h):
-		return min(linked, 2)
+		return replies >= min(linked, 2)
 	}
-	return min(linked, 1)
+	return replies >= min(linked, 1)
 }
 
 // ask sends each owner a question, if it has none open and a letter needs one.

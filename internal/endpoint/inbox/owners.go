@@ -27,6 +27,7 @@ type owner struct {
 	overdue, prompt *stopwatch
 	way             Way                      // on which these were asked:
 	owes            map[uint64]time.Duration // the questions that it has not replied to, and when each was asked
+	mute            bool                     // a whole wait for its reply has run out, and it has given none on that way since
 	pushedAt        time.Duration            // when it last brought a new letter
 }
 
@@ -108,12 +109,37 @@ func (os *owners) noteLetter(way Way) {
 }
 
 func (os *owners) noteAsked(key roster.Key, question uint64, at time.Duration) {
-	o, way := os.of(key), os.wayTo(key)
-	if o.way != way || len(o.owes) >= mostOwed {
-		o.way = way
+	o := os.onPresentWay(key)
+	if len(o.owes) >= mostOwed {
 		clear(o.owes)
 	}
 	o.owes[question] = at
+}
+
+// onPresentWay returns an owner, and forgets what it left unanswered on an earlier way.
+func (os *owners) onPresentWay(key roster.Key) *owner {
+	o, way := os.of(key), os.wayTo(key)
+	if o.way != way {
+		o.way, o.mute = way, false
+		clear(o.owes)
+	}
+	return o
+}
+
+// giveUpOnAllBut follows a wait for replies that has run out.
+func (os *owners) giveUpOnAllBut(replied func(roster.Key) bool) {
+	for _, relay := range os.env.Home().Relays {
+		os.onPresentWay(relay.Key).mute = !replied(relay.Key)
+	}
+}
+
+func (os *owners) allMuteBut(replied func(roster.Key) bool) bool {
+	for _, relay := range os.env.Home().Relays {
+		if !replied(relay.Key) && !os.onPresentWay(relay.Key).mute {
+			return false
+		}
+	}
+	return true
 }
 
 // noteReply reports whether the owner owed that reply. Much older questions are forgotten then: a relay that was busy may have dropped them.
@@ -123,6 +149,7 @@ func (os *owners) noteReply(key roster.Key, question uint64) (owed bool) {
 	if !owed {
 		return false
 	}
+	o.mute = false
 	maps.DeleteFunc(o.owes, func(number uint64, at time.Duration) bool { return number == question || at < askedAt-timers.BackAfter })
 	if os.env.Now() > os.dueAt(key, askedAt) {
 		o.prompt.reset()
