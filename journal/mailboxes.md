@@ -98,6 +98,5 @@ Each has a test that fails without its fix.
 
 - A thief can put a quota's worth of letters that wait for good before the saved mail of its own key. If the saved letters are postponed and their link
   then breaks, they share the thief's shelf, and come only by notices, one for each round. Pushing by arrival, and not by date, would end that.
-- A purge for room deletes a queue from its front, and may stop halfway. If that mailbox then comes back with no other copy, the rest waits behind a gap.
 - While a whole other cell is silent, an owner that has started or taken a roster clears no leaps, so a `Hello` may carry up to eight.
 - Relays forget two copies of a device an hour after both last answered, or when they restart.

@@ -185,40 +185,46 @@ func (s *Store) resolveDoubts() {
 
 const purgedATurn = 1024
 
-// purge deletes what has been set aside for a roster's longest life, or sooner for room.
+// purge deletes what has been set aside for a roster's longest life, or sooner for room. It may stop after any turn, and
+// the mailbox may then come back. So what is left must be whole: a queue goes from its end, and claims after their letters.
 func (s *Store) purge() {
 	cramped := s.node.Store.Room() < s.limits.DiskReserve
-	type doomed struct {
-		queue *Queue
-		entry Entry
-	}
-	var letters []doomed
-	var claimed []Address
+	var doomed []*Mailbox
 	for m := range s.tree.All {
-		if m.aside == nil || !(cramped || s.node.Outlived(m.aside.since)) {
-			continue
+		if m.aside != nil && (cramped || s.node.Outlived(m.aside.since)) {
+			doomed = append(doomed, m)
+		}
+	}
+	read := 0
+	for _, m := range doomed {
+		for len(m.queues) > 0 {
+			if read >= purgedATurn {
+				s.node.Host.After(10*timers.Breather, s.purge)
+				return
+			}
+			read += s.purgeStretch(m.queues[0])
 		}
 		if m.retained > 0 {
-			claimed = append(claimed, m.address)
-		}
-		for _, q := range m.queues {
-			q.Each(wire.Ref{}, func(e Entry) bool {
-				letters = append(letters, doomed{q, e})
-				return len(letters) < purgedATurn
-			})
-			if len(letters) == purgedATurn {
-				break
-			}
-		}
-		if len(letters) == purgedATurn {
-			s.node.Host.After(10*timers.Breather, s.purge)
-			break
+			s.pins.Purged(m.address)
 		}
 	}
-	for _, l := range letters {
-		l.queue.remove(l.entry)
+}
+
+// purgeStretch deletes some letters if they are the last of their queue, and returns how many it has read. The
+// index can only be read forwards, so it marks the start of each stretch on its way to the end, and goes back by those.
+func (s *Store) purgeStretch(q *Queue) (read int) {
+	var from wire.Ref
+	if len(s.purgeMarks) > 0 {
+		from = s.purgeMarks[len(s.purgeMarks)-1]
 	}
-	for _, address := range claimed {
-		s.pins.Purged(address)
+	entries, next, more := q.readIndex(from, purgedATurn)
+	if more {
+		s.purgeMarks = append(s.purgeMarks, next)
+		return len(entries)
 	}
+	s.purgeMarks = s.purgeMarks[:max(len(s.purgeMarks)-1, 0)]
+	for _, e := range slices.Backward(entries) {
+		q.remove(e)
+	}
+	return len(entries)
 }

@@ -73,3 +73,30 @@ func TestAReplacementIsToldOnlyOfMailThatNobodyWillSendAgain(t *testing.T) {
 	expect("", absent, revoked)
 	expect(old[absent].From, revoked)
 }
+
+// The mailbox may yet come back, and nobody would take the letters behind a gap.
+func TestAPurgeThatStopsHalfwayLeavesNoGap(t *testing.T) {
+	const letters = 3*mailbox.PurgedATurn + 10
+	l := enrolled(t, 1, mailbox.Limits{})
+	write(l, 1, 0, letters)
+	old := relaytest.Card(0, 1)
+	q := l.Mail.Queue(mailbox.Address{Name: old.Name, Key: old.KeyID()}, relaytest.Card(1, 1).Name)
+	l.Machine.Do(func() { l.Cards.Learn(relaytest.Card(0, 2)) })
+	for left := letters; left > 0; left = q.Len() {
+		l.Mail.SetDiskReserve(2 * l.Machine.Disk.Capacity)
+		for waited := time.Duration(0); q.Len() == left; waited += time.Millisecond {
+			if waited > time.Minute {
+				t.Fatalf("%d letters are not purged", left)
+			}
+			l.World.Run(time.Millisecond)
+		}
+		l.Mail.SetDiskReserve(0)
+		l.World.Run(time.Minute)
+		q.Each(wire.Ref{}, func(e mailbox.Entry) bool {
+			if !e.After.IsZero() && !l.Mail.Holds(q.Place(e.After)) {
+				t.Fatalf("%d letters are left behind a gap", q.Len())
+			}
+			return true
+		})
+	}
+}

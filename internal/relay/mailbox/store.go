@@ -69,6 +69,8 @@ type Store struct {
 	cached    []*Queue             // those that were found at the last housekeeping to have entries in memory
 	waiting   tally                // in mailboxes that are not set aside
 
+	purgeMarks []wire.Ref // see purgeStretch
+
 	ledgers map[nameHash]*ledger
 	days    []wire.Day // those that have answers, in order
 	recent  recentAnswers
