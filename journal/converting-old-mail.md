@@ -132,6 +132,6 @@ Two of 1,500 more seeds found that a relay with a full disk declined them, and s
    of delaying all old mail after each move. Release 2.1.0 lost its arrivals in every such move. So the simulation requires that
    order only of honest owners that have settled, and each store's own order always. The move is a known issue in the README.
 2. I expected more letters than a phone holds (2,048) to starve the earlier store's. With 2,300 the order held; I tried no more.
-3. If a lost store sealed its mail anew for a replacement, no backup knows those places. The mail is shown again if that
-   replacement too is then restored or replaced. That is [an open bug](bugs/old-mail-sealed-anew-repeats.md).
+3. If a lost store sealed its mail anew for a replacement, no backup knows those places. Unless that phone took an endnote of 2.1.0, the mail is
+   shown again, marked `late`, once it too is restored or replaced. [No design could avoid that](bugs/old-mail-sealed-anew-repeats.md).
 4. A converted text costs the phone about 2 kB of acks and questions, where 2.1.0 spent 50 bytes.

@@ -24,6 +24,8 @@ type word struct {
 	count uint64
 }
 
+func (w word) hasKey(key wire.KeyID) bool { return key == w.toKey }
+
 // mostWordsEach is for one relay and one subject, which seldom has an ack by more than one key.
 const mostWordsEach = 4
 
@@ -91,7 +93,7 @@ func (r *Reader) turnAt(p old.Place) (turn old.Turn) {
 		return turn
 	}
 	for _, w := range *said {
-		if proof := said.agreed(r.env.Home(), func(key wire.KeyID) bool { return key == w.toKey }); proof > uint64(turn.Proof) {
+		if proof := said.agreed(r.env.Home(), w.hasKey); proof > uint64(turn.Proof) {
 			turn = old.Turn{After: wire.ShortID(w.toKey), Proof: old.TurnProof(proof)}
 		}
 	}

@@ -125,7 +125,7 @@ type spot struct {
 
 func (s spot) sealingOf(m *rows.Message, sender roster.Key) sealing {
 	place := old.Place{Segment: s.id, Number: s.number}
-	found := sealing{place: place, run: s.header.RunThrough(place)}
+	found := sealing{place: place, toKey: s.header.ToKey, index: s.header.Index, run: s.header.RunThrough(place)}
 	for _, blob := range m.Fields.Blobs() {
 		claim := old.Claim{From: sender, To: m.Peer, ToKey: s.header.ToKey, Recipient: s.recipient, Blob: blob, Place: place}
 		found.claims = append(found.claims, claim.OldID())

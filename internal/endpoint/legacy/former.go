@@ -26,12 +26,16 @@ type former struct {
 // A sealing is where a message's last letter once was, or may have been.
 type sealing struct {
 	place  old.Place
+	toKey  wire.KeyID
+	index  uint64    // of its segment
 	run    old.Run   // up to and including that letter
 	claims []wire.ID // the old ids of those that named the place, one for each blob
 }
 
 func (s *sealing) Code(c *wire.Coder) {
 	s.place.Code(c)
+	c.Fixed(s.toKey[:])
+	c.Uint(&s.index)
 	s.run.Code(c)
 	wire.List(c, &s.claims, label.MaxAttachments+1, func(id *wire.ID, c *wire.Coder) { c.Fixed(id[:]) })
 }

@@ -149,7 +149,7 @@ func (r *Reader) AskAbout(l *wire.Letter, sender *card.Card, m *rows.Message) (i
 	if !resent {
 		return nil
 	}
-	ids = append(ids, f.fingerprint)
+	ids = append(ids, f.fingerprint, r.expect(old.LatestID(sender.Key)))
 	for _, s := range f.sealings {
 		ids = append(ids, r.expect(s.place.Segment.ID()), r.expect(old.RunID(sender.Key, s.run)))
 	}
@@ -192,6 +192,7 @@ func (r *Reader) Take(l *wire.Letter, sender *card.Card, m *rows.Message, ev inb
 		return inbox.Hide, nil
 	}
 	m.ID, m.LongID, m.Fields = f.id, wire.ID{}, without(m.Fields, label.Former)
+	m.Late = r.wasOvertaken(sender.Key, written, &f)
 	r.dropPartsOf(sender.Key, written)
 	return inbox.Show, []wire.ID{fingerprintOf(sender.Key, written)}
 }
@@ -249,6 +250,30 @@ func (r *Reader) predecessorHad(l *wire.Letter, sender roster.Key, written *rows
 		}
 	}
 	return hadLetter
+}
+
+// wasOvertaken reports whether a former phone, or a lost copy of this one, took mail that was sealed after all that the
+// sender's store knows of a resent message. That store may be a backup, whose lost copy sealed the message anew. So it
+// is either a repeat or out of its turn, and no old ack says which.
+func (r *Reader) wasOvertaken(sender roster.Key, written *rows.Message, f *former) bool {
+	said, found := r.words.Get(old.LatestID(sender))
+	if !found {
+		return false
+	}
+	return slices.ContainsFunc(*said, func(w word) bool {
+		known := uint64(max(written.SentMs/1000-1, 0))
+		for _, s := range f.sealings {
+			if s.toKey == w.toKey {
+				known = max(known, s.index)
+			}
+		}
+		return said.agreed(r.env.Home(), w.hasKey) > known && (w.toKey != r.env.Identity.KeyID() || r.hasLostMail())
+	})
+}
+
+// hasLostMail reports whether another copy of this store took old mail, of which this one has no trace.
+func (r *Reader) hasLostMail() bool {
+	return !isEmpty(r.env.Store, []byte{lostTable}) || !isEmpty(r.env.Store, []byte{passedTable})
 }
 
 func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Message, ev inbox.Evidence) (v inbox.Verdict, alsoAck []wire.ID) {

@@ -137,3 +137,10 @@ func RunID(sender roster.Key, run Run) wire.ID {
 	sum := sha256.Sum256(append(append([]byte("driftwood/3 old run\x00"), sender[:]...), run.ID[:]...))
 	return wire.ID(sum[:])
 }
+
+// LatestID stands for all of one key's mail in a wire.LegacyAck, whose count is then the highest index among the
+// segments that were acknowledged.
+func LatestID(sender roster.Key) wire.ID {
+	sum := sha256.Sum256(append([]byte("driftwood/3 old latest\x00"), sender[:]...))
+	return wire.ID(sum[:])
+}

@@ -125,6 +125,7 @@ func (c *conversion) takeSegment(key, header []byte) {
 		return
 	}
 	keepAck(c.into, wire.LegacyAck{To: row.to, Subject: id.ID(), ToKey: row.toKey, From: row.from, Count: uint64(last.Number)})
+	keepAck(c.into, wire.LegacyAck{To: row.to, Subject: old.LatestID(row.fromKey), ToKey: row.toKey, Count: row.index})
 	for _, run := range append(envelope.Header.Runs, envelope.Header.RunThrough(last)) {
 		keepAck(c.into, wire.LegacyAck{To: row.to, Subject: old.RunID(row.fromKey, run), ToKey: row.toKey, Count: run.Letters})
 	}
