@@ -110,7 +110,7 @@ A second reader compared each with its original at b97365ab.
 | Wakes: short ones add up; three of 58 s on a thin link, not seven of 28 s | Yes. Adding up was the bug (N16). | The longer wakes are a real cost of the fix. The home relay's case and the mirror that answers again had been dropped for no need: **restored**. A mirror must get 38 s, not 12. |
 | Wakes: 12 s for a silent relay | No. | The second reader lowered it to two dials when it failed, which was wrong: the manual promised 13 s. The product was mended, and the bound is **restored**. |
 | `sqlitekv`: two tests of a log that 2.0.0 had emptied | In part. A needless warning is now allowed. | They also showed that no row is lost. That part is **restored**. |
-| `sqlitekv`: a turn on 2.0.0 does not excuse a log that it never had | No. | **Lost.** It fails without the witness page. If a folder lost its log and then ran on 2.0.0, the upgrade no longer reports that loss. The rows were gone by then either way. |
+| `sqlitekv`: a turn on 2.0.0 does not excuse a log that it never had | No. | It failed without the witness page. It is back, since [nothing excuses a missing log](bugs/going-back-midway-lost-mail.md) any more. |
 | `sqlitekv`: the live copy, the jammed store; `live`: the ticket's place, the unknown frame | They followed the format. | As strict. A jammed store with no room at all is now asserted to stay so, as the threat model says. |
 | Volumes in `e2e` and the audit: the interim disk is merged, not deleted | Yes. Mail used to lie beside the key, and now lies on that disk. | As strict for the new rule, which needs a command. Real mount points were tried on the programs. |
 | The simulated operator writes off removed relays' lost stores | Yes. "Safe" beside such a store was the bug (N37). | Only after all mail has been settled and checked, so it can hide no loss. |

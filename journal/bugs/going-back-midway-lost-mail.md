@@ -21,5 +21,7 @@ when no other frame is left that a repair by 2.0.0 could apply. If the log is lo
 A folder that has already gone back still opens: its ages are corrected, and the frames that 2.0.0 added to a log are read. At worst it warns of damage once, if it was killed just before it went back.
 The first page that 2.0.0 refuses stays. It also shows that a half-emptied log is lost, and a folder whose upgrade is refused must not lose mail under its old program.
 
-**Open.** Without the witness page, any turn on 2.0.0 excuses a missing log. So a folder that lost its log and then ran on 2.0.0 does not report that loss.
-`TestKnownATurnOnAnOldReleaseDoesNotExcuseALogThatItNeverHad` in `sqlitekv` shows it, with pages rewritten as 2.0.0 would write them.
+**A turn on 2.0.0 then hid a lost log.** Without the witness page, any pages that 2.0.0 had written excused a missing log. So did a log of its own, which it leaves when it is killed.
+Now nothing excuses one: if the list of ages tells of commits that the log lacks, the store says that rows may be gone. Reading the witness that 2.1.0 stored would not have been enough,
+since 2.0.0 may write that same page for its own reasons. The price is the needless warning above, which costs no row.
+`TestATurnOnTheLastReleaseDoesNotExcuseALogThatItNeverHad` holds both cases, and `TestAStoreThatTheLastReleaseHasUsedSinceIsSound` now expects the warning after a kill.

@@ -47,7 +47,8 @@ type ages struct {
 	logged int64  // the log was this long after a sync, so less is damage and not a torn write
 	unsure bool   // the file may not have those, and no log may grow until it has
 
-	stray uint32 // of a log that was found to be later than the list, or zero
+	stray       uint32 // of a log that was found to be later than the list, or zero
+	logReplaced bool   // the list tells of commits in a log, and one of release 2.0.0 was found in its place
 
 	pages     []entry
 	unsaved   map[int]bool // sectors of pages
@@ -124,7 +125,9 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 	}
 	data, _ := os.ReadFile(a.path)
 	a.size = int64(len(data))
+	head := make([]uint32, 3)
 	if log.headed && log.age == 0 {
+		a.logReplaced = a.parseSector(data, 0, head) && (head[1] > 0 || head[2] > 0)
 		data, a.corrected = nil, len(data) > 0 // an earlier release has had the store since
 	}
 	a.unsaved, a.unsure = make(map[int]bool), true
@@ -135,7 +138,7 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 		}
 		a.pages = append(a.pages, values...)
 	}
-	newest, head := a.newest(), make([]uint32, 3)
+	newest := a.newest()
 	headed := a.parseSector(data, 0, head)
 	switch {
 	case !headed && log.age > 0:

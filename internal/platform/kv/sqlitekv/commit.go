@@ -112,7 +112,9 @@ func (db *DB) commit(rows []row, leaving int64) error {
 	}
 	db.log.synced, db.storedFormat = db.log.size, db.format
 	db.logged.Store(db.log.size)
-	db.main.ages.noteLogged(db.log.size)
+	if db.log.age > 0 { // the list cannot name a log that release 2.0.0 began
+		db.main.ages.noteLogged(db.log.size)
+	}
 	db.damage.saved(version)
 	db.removeBulk(unnamed)
 	return db.checkAnchors()

@@ -48,6 +48,7 @@ func dropAges(t *testing.T, dir string, before []byte) {
 	must(t, os.WriteFile(storeIn(dir), data, 0o600))
 }
 
+// After a kill, nothing shows whether that release found the log, so the store must say that it may lack rows.
 func TestAStoreThatTheLastReleaseHasUsedSinceIsSound(t *testing.T) {
 	t.Parallel()
 	uses := map[string]func(*DB){
@@ -67,7 +68,11 @@ func TestAStoreThatTheLastReleaseHasUsedSinceIsSound(t *testing.T) {
 			var truth map[string]string
 			asLastRelease(t, dir, func(db *DB) { use(db); truth = contents(t, db) })
 			for range 2 {
-				if got, damage := repaired(t, dir); !maps.Equal(got, truth) || !damage.At.IsZero() {
+				got, damage := repaired(t, dir)
+				if killed {
+					delete(got, "repaired")
+				}
+				if !maps.Equal(got, truth) || damage.At.IsZero() == killed || len(damage.Lost) > 0 {
 					t.Errorf("%s, killed %v: it has %d of %d rows, and reports damage: %v", name, killed, len(got), len(truth), !damage.At.IsZero())
 				}
 			}

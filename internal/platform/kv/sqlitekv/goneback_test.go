@@ -92,3 +92,35 @@ func TestAStoreWithOneAgedPageKeepsItsRowsIfTheLastReleaseEmptiedTheLog(t *testi
 	asLastRelease(t, killed, func(*DB) {})
 	expectRows(t, killed, contents(t, db))
 }
+
+func TestATurnOnTheLastReleaseDoesNotExcuseALogThatItNeverHad(t *testing.T) {
+	t.Parallel()
+	for name, turn := range map[string]func(dir string) string{
+		"closed": func(dir string) string {
+			asLastRelease(t, dir, func(db *DB) { churn(t, db, "old") })
+			return dir
+		},
+		"killed, with a longer log of its own": func(dir string) (killed string) {
+			asLastRelease(t, dir, func(db *DB) { killed, _ = killedAfter(t, db, noise("iold", 9000)) })
+			return killed
+		},
+	} {
+		dir, _ := filled(t, 0)
+		killed, _ := killedAfter(t, open(t, dir, durabletest.Hasty{}), noise("count", 2))
+		lost := turn(spoiled(t, killed, "store"+LogSuffix, func([]byte) []byte { return nil }))
+		if _, damage := repaired(t, lost); !damage.Unnamed {
+			t.Errorf("%s: a lost log is not reported", name)
+		}
+	}
+}
+
+func TestAKillWhileTheLastReleasesLogGoesOnIsNoDamage(t *testing.T) {
+	t.Parallel()
+	dir, _ := filled(t, 0)
+	var theirs string
+	asLastRelease(t, dir, func(db *DB) { theirs, _ = killedAfter(t, db, noise("iold", 9000)) })
+	killed, rows := killedAfter(t, open(t, theirs, durabletest.Hasty{}), noise("count", 2))
+	if got, damage := repaired(t, killed); !maps.Equal(got, rows) || !damage.At.IsZero() {
+		t.Errorf("a sound store has %d of %d rows, and reports %+v", len(got), len(rows), damage)
+	}
+}

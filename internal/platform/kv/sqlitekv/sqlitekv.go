@@ -346,11 +346,12 @@ func (db *DB) measureLog() error {
 	if db.foundLog = 0; db.log.size > 0 {
 		db.foundLog = db.log.age
 	}
-	// A list that is not this file's must be found out before a commit adds to it.
-	shorter, strange := db.log.size < db.main.ages.logged, !db.main.hasLastWrite()
-	sound := (shorter || strange) && db.correctAges()
+	// A turn on release 2.0.0 excuses no missing commits: nothing shows whether it ever saw them.
+	shorter, strange := db.log.size < db.main.ages.logged || db.main.ages.logReplaced, !db.main.hasLastWrite()
+	if shorter || strange {
+		db.correctAges() // a list that is not this file's must be found out before a commit adds to it
+	}
 	strange = strange && db.wentBack
-	shorter = shorter && !sound
 	if wentBack || apart || shorter || strange {
 		db.wentBack = true
 		db.damage.noteLost(nil, true)
