@@ -7,6 +7,7 @@ import (
 
 	"tideline.example/driftwood/internal/app/devicedir"
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/trust"
 )
@@ -16,8 +17,9 @@ type Seams struct {
 	// Parts stand in for the folder.
 	Parts *devicedir.Parts
 
-	Clock func() host.Reading
-	Layer host.Layer
+	Clock   func() host.Reading
+	Layer   host.Layer
+	Sockets egress.DialFunc
 
 	// Verifier lets the devices of one process share the work of reading a roster.
 	Verifier trust.Verifier

@@ -28,6 +28,8 @@ type Config struct {
 	Proxy string
 	// Dial replaces the system's TCP. It is given host names as they are.
 	Dial DialFunc
+	// Sockets replaces only the system's sockets and routes, for the lab. The dialer chooses addresses and limits as it does without it.
+	Sockets DialFunc
 	// File keeps what the dialer has learnt about addresses for its next start.
 	File string
 	// Cipher, if set, encrypts File.
@@ -102,6 +104,13 @@ func (d *Dialer) DialContext(ctx context.Context, _, address string) (net.Conn, 
 
 func noGreeting(_ context.Context, conn net.Conn, _ string) (net.Conn, error) { return conn, nil }
 
+func (d *Dialer) sockets(system net.Dialer) DialFunc {
+	if d.config.Sockets != nil {
+		return d.config.Sockets
+	}
+	return system.DialContext
+}
+
 var errNoDatagrams = errors.New("datagrams cannot take this way")
 
 // DialUDP fails if connections to the address take a proxy, since a datagram would go round it.
@@ -114,9 +123,9 @@ func (d *Dialer) DialUDP(ctx context.Context, address string) (net.Conn, error) 
 		if translated := d.translated(ctx, t.ip); len(translated) > 0 {
 			t.ip = translated[0]
 		}
-		return new(net.Dialer).DialContext(ctx, "udp", t.ip.String())
+		return d.sockets(net.Dialer{})(ctx, "udp", t.ip.String())
 	case d.config.Dial == nil:
-		return new(net.Dialer).DialContext(ctx, "udp", address)
+		return d.sockets(net.Dialer{})(ctx, "udp", address)
 	}
 	conn, err := d.config.Dial(ctx, "udp", address)
 	if err != nil {

@@ -38,7 +38,7 @@ func (t *translators) forget() {
 
 // translated returns the IPv6 addresses that lead to an IPv4 address, if the machine has no route to that itself.
 func (d *Dialer) translated(ctx context.Context, to netip.AddrPort) (found []netip.AddrPort) {
-	if !to.Addr().Is4() || sourceFor(to).IsValid() {
+	if !to.Addr().Is4() || d.config.Sockets != nil || sourceFor(to).IsValid() {
 		return nil
 	}
 	for _, prefix := range d.translatorPrefixes(ctx) {

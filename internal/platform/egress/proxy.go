@@ -58,7 +58,7 @@ func chooseProxies(config Config) (p proxies) {
 		p.plain = p.fixed
 		return p
 	}
-	if config.Dial != nil {
+	if config.Dial != nil || config.Sockets != nil {
 		return p
 	}
 	secure, secureErr := fromEnvironment("HTTPS_PROXY", "ALL_PROXY")

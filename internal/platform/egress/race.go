@@ -269,9 +269,13 @@ func (d *Dialer) open(ctx context.Context, t target) (net.Conn, error) {
 		return conn, err
 	}
 	d.routes.note(t.ip)
+	if t.limit > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, t.limit)
+		defer cancel()
+	}
 	// The protocols have their own keep-alives, and TCP's would wake a phone's radio.
-	system := net.Dialer{KeepAlive: -1, Timeout: t.limit, Control: limitSegments(d.segmentSize(t))}
-	return system.DialContext(ctx, "tcp", t.ip.String())
+	return d.sockets(net.Dialer{KeepAlive: -1, Control: limitSegments(d.segmentSize(t))})(ctx, "tcp", t.ip.String())
 }
 
 func (d *Dialer) resolve(ctx context.Context, address string) ([]target, error) {

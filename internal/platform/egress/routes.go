@@ -29,7 +29,7 @@ type route struct {
 // dial.
 func (d *Dialer) Watch(ctx context.Context, moved func()) error {
 	d.routes.mu.Lock()
-	d.routes.watched = true
+	d.routes.watched, d.routes.local = d.config.Sockets == nil, d.config.Sockets != nil
 	d.routes.mu.Unlock()
 	return watchSystem(ctx, func() {
 		if d.routes.changed() {

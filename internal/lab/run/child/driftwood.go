@@ -40,7 +40,7 @@ func openDriftwood(d *device, with system.Device) (system.Client, error) {
 	if len(job.Devices) == 1 {
 		thin.Runtime() // as "driftwood run", whose memory this process stands for
 	}
-	seams := seam.Seams{Notify: c.notify, Clock: func() host.Reading {
+	seams := seam.Seams{Notify: c.notify, Sockets: with.Dial, Clock: func() host.Reading {
 		now := live.SystemClock()
 		now.Wall = now.Wall.Add(time.Duration(d.skew.Load()))
 		return now
@@ -71,7 +71,7 @@ func openDriftwood(d *device, with system.Device) (system.Client, error) {
 			return nil, err
 		}
 	}
-	c.Device, err = product.OpenWith(job.Folder(d.number), product.Options{Neighbours: d.state.Neighbours, Dial: with.Dial, Log: with.Log}, seams)
+	c.Device, err = product.OpenWith(job.Folder(d.number), product.Options{Neighbours: d.state.Neighbours, Log: with.Log}, seams)
 	if err != nil {
 		return nil, err
 	}
