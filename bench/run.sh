@@ -130,6 +130,14 @@ drain() {
 	show drain '\(.returns[0] | .drained.max_ms - .served.max_ms | ms) ms from first to last'
 }
 
+# returning WORKLOAD [FAULT]: from a link's return until the mail has arrived both ways, as median/p90/worst.
+returning() {
+	local name=$1-${2:-none}
+	play "$name" "$1" --fault "${2:-none}" -- "${packed[@]}"
+	# shellcheck disable=SC2016
+	show "$name" '\(.exchanges | "\(.completed) of \(.count), " + ([.by_link[] | "rtt \(.link.rtt_ms): \(.p50_ms | ms)/\(.p90_ms | ms)/\(.max_ms | ms)"] | join(", "))), \($cost.device_wire_bytes / $cost.devices | round) B a device'
+}
+
 broadcast() {
 	play broadcast broadcast -- --devices-per-process 250
 	show broadcast 'saved \(.to_saved | waits), received \(.waits | waits)'
@@ -144,7 +152,7 @@ peak() {
 }
 
 everything() {
-	local system fault seat
+	local system fault seat workload
 	for system in nats driftwood; do
 		cell $system none
 		pairs $system running
@@ -167,6 +175,9 @@ everything() {
 	blocked
 	photo
 	drain
+	for workload in short-break long-break break-backlog wakes; do
+		returning $workload cut
+	done
 	broadcast
 	peak
 }

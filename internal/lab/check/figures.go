@@ -50,6 +50,8 @@ type Figures struct {
 	Returns []Return `json:"returns,omitempty"`
 	Start   Start    `json:"start"`
 
+	Exchanges Exchanges `json:"exchanges"`
+
 	// WritesAfterRoster counts writes to a removed relay by devices that had known for 2 s.
 	WritesAfterRoster int `json:"writes_after_roster"`
 	GapsReported      int `json:"gaps_reported"`
@@ -160,7 +162,7 @@ func (j *judge) measure(spreads []*spread) {
 	f.Workload, f.Events, f.Devices = j.header.Name, j.events, len(j.devices)
 	f.Length, f.Settling, f.Skew = j.since(j.end), millis(max(j.end-j.settling, 0)), millis(j.skew())
 	j.count()
-	f.Start = j.startFigures()
+	f.Start, f.Exchanges = j.startFigures(), j.exchanges()
 	present := j.flow()
 	f.Waits, f.AllWaits = present.times(), flow(j.sent).times()
 	byLink := map[Link][]int64{}

@@ -64,6 +64,7 @@ func TestFigures(t *testing.T) {
 	near(t, "the time to settled", f.Rosters[0].Settled, 3000)
 	near(t, "the time to be served again", f.Returns[0].Served.Max, 400)
 	near(t, "the time to drain", f.Returns[0].Drained.Max, 900)
+	near(t, "the time until all had arrived", f.Exchanges.ByLink[0].Max, 900)
 	if f.Faults[0].Waits.Count != 200 || f.Rosters[0].Prompt.Count != 5 || f.SustainedRate != 20 {
 		t.Errorf("wrong counts: %+v", f)
 	}

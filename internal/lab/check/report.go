@@ -172,6 +172,12 @@ func (f Figures) writeReturns(t table) {
 			t.times("until all of it had", r.Drained)
 		}
 	}
+	if e := f.Exchanges; len(e.ByLink) > 1 {
+		t.heading("All waiting mail arrived in %d of %d returns", e.Completed, e.Count)
+		for _, class := range e.ByLink {
+			t.times(class.Link.String(), class.Times)
+		}
+	}
 }
 
 func (v *Verdict) writeJudgement(b *strings.Builder) {

@@ -9,6 +9,7 @@ import (
 func Catalogue() []Entry {
 	const s = time.Second
 	relayFaults := []string{"kill", "pause", "cut", "slow", "withhold", "burn"}
+	returnFaults := []string{"none", "cut", "burn"}
 	fieldFaults := []string{"pause", "cut", "slow", "withhold", "kill", "burn"}
 	benchFaults := slices.Concat([]string{"none"}, relayFaults)
 	modes := slices.Concat([]string{"all"}, Modes)
@@ -56,6 +57,10 @@ func Catalogue() []Entry {
 		{"field-busy", "everyday traffic on the same links, first contacts included", 600, 3, 60, 60 * s, nil, 1, fieldBusy},
 		{"full-outbox", "two devices at 64 kbit/s each have 10,000 messages waiting for absent people", 2000, 3, 2000, 100 * s, nil, 1, fullOutbox},
 		{"network-change", "every phone's address changes, unannounced, as a text comes or goes", 41, 1, 0, 90 * s, nil, 1, networkChange},
+		{"short-break", "phones lose their links for 10 s, unannounced, and a text waits each way", 128, 3, 0, 80 * s, returnFaults, 1, returning(1.0/8, 1)},
+		{"long-break", "the same for two minutes", 128, 3, 0, 200 * s, returnFaults, 1, returning(0.6, 1)},
+		{"break-backlog", "a break of 10 s, and 200 texts wait each way", 32, 3, 0, 200 * s, returnFaults, 1, returning(1.0/20, 200)},
+		{"wakes", "phones regain their links for 1 to 5 s, with a text waiting each way", 256, 3, 0, 100 * s, returnFaults, 1, wakes},
 		{"silent-home", "a home relay of idle devices falls silent", 100, 1, 0, 120 * s, nil, 1, silentHome},
 		{"team-photo", "a phone on 256 kbit/s posts a text, and then a photo, to everyone else", 13, 3, 0, 30 * s, nil, 1, teamPhoto},
 		{"photo-links", "a photo and then a text go up, down and between links from LTE to satellite", 56, 3, 0, 90 * s, []string{"none", "loss", "fall", "shared", "break", "pause", "cut", "withhold", "burn"}, 1, photoLinks},
