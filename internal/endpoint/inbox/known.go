@@ -11,6 +11,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // A ledger is what the device has decided about each sender's mail. It is kept for good, and by the sender's name,
@@ -112,7 +113,8 @@ func (l ledger) noteClaimAnswer(from string, claim wire.ID, kind wire.AnswerKind
 
 // A correspondent is how far one name's mail has come.
 type correspondent struct {
-	highest  wire.Date // of the letters that were taken
+	highest  wire.Date  // of the letters that came in time
+	phone    roster.Key // that sealed the last of those
 	last     wire.ID
 	lastLate bool
 	gapAfter uint64 // History.rollbacks, as it was when a gap was last reported
@@ -120,6 +122,7 @@ type correspondent struct {
 
 func (v *correspondent) Code(c *wire.Coder) {
 	v.highest.Code(c)
+	c.Fixed(v.phone[:])
 	c.Fixed(v.last[:])
 	c.Flags(&v.lastLate)
 	c.Uint(&v.gapAfter)
@@ -137,12 +140,15 @@ func (l ledger) putCorrespondent(name string, v correspondent) {
 // take moves on to a letter, and reports whether it is dated below one that was taken before. One that comes straight after
 // a letter which came in time is in time too. No date above now is remembered, or a thief's could make all true mail late.
 // But a sender adds some seconds after a break.
-func (v *correspondent) take(l *wire.Letter, overtaken bool, now wire.Date) (late bool) {
+func (v *correspondent) take(l *wire.Letter, phone roster.Key, overtaken bool, now wire.Date) (late bool) {
 	isNext := v.last != wire.ID{} && (l.After.ID == v.last || l.Follows == v.last.Short())
 	late = overtaken || (l.Date < min(v.highest, now.Add(timers.DateMargin)) && (!isNext || v.lastLate))
 	if l.Break {
 		now = now.Add(timers.DateMargin)
 	}
-	v.highest, v.last, v.lastLate = max(v.highest, min(l.Date, now)), l.ID, late
+	v.last, v.lastLate = l.ID, late
+	if !late {
+		v.highest, v.phone = max(v.highest, min(l.Date, now)), phone
+	}
 	return late
 }

@@ -4,9 +4,11 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // A state is what a held letter waits for. They are tested in this order, at each review.
@@ -184,8 +186,8 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	in.noteKnown(q.name, h.ref.ID)
 	if show {
 		from := in.ledger.correspondent(q.name)
-		overtaken := in.ledger.overtaken(q.name, h.ref.ID, from.last)
-		late := from.take(h.letter, overtaken, in.now())
+		overtaken := in.precedes(h.from, from.phone) || in.ledger.overtaken(q.name, h.ref.ID, from.last)
+		late := from.take(h.letter, h.from.Key, overtaken, in.now())
 		m.Late = m.Late || overtaken || (late && h.turn == nil)
 		if in.history.Copied() {
 			from.gapAfter = 0 // the copy may take the next one
@@ -198,6 +200,15 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	in.noteProgress(q, h)
 	in.answers.ack(q.name, h.ref, h.carriers()...)
 	in.files.took(h, show)
+}
+
+// precedes reports whether a phone had its name before another did. Their cards say so, whatever the dates of their letters.
+func (in *Inbox) precedes(phone *card.Card, other roster.Key) bool {
+	if phone.Key == other || phone.Serial == 0 {
+		return false
+	}
+	next := in.cards.View(phone.Name).Proof(other)
+	return next != nil && !next.Revoked && next.Serial > phone.Serial
 }
 
 // formerPhoneTook reports whether an earlier phone of this name acknowledged a message and each of its files.
