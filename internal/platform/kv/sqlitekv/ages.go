@@ -35,6 +35,14 @@ var errOtherAge = errors.New("it is from another moment than the rest of the sto
 // mark tells their writes apart. It is zero if the age was only copied from the page.
 type entry struct{ Age, Mark uint32 }
 
+// An agesHead is the file's first sector.
+type agesHead struct {
+	Now    uint32
+	Logged int64
+	_      uint64 // release 2.1.0 used these bytes
+	Lost   bool
+}
+
 type ages struct {
 	disk durable.Disk
 	path string // empty if no ages are kept, and all are zero
@@ -47,8 +55,8 @@ type ages struct {
 	logged int64  // the log was this long after a sync, so less is damage and not a torn write
 	unsure bool   // the file may not have those, and no log may grow until it has
 
-	stray       uint32 // of a log that was found to be later than the list, or zero
-	logReplaced bool   // the list tells of commits in a log, and one of release 2.0.0 was found in its place
+	stray uint32 // of a log that was found to be later than the list, or zero
+	lost  bool   // a log has lost commits. The file says so until the repair is stored, since a trim ends all other signs of it
 
 	pages     []entry
 	unsaved   map[int]bool // sectors of pages
@@ -125,10 +133,12 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 	}
 	data, _ := os.ReadFile(a.path)
 	a.size = int64(len(data))
-	head := make([]uint32, 3)
-	if log.headed && log.age == 0 {
-		a.logReplaced = a.parseSector(data, 0, head) && (head[1] > 0 || head[2] > 0)
-		data, a.corrected = nil, len(data) > 0 // an earlier release has had the store since
+	var head agesHead
+	headed := a.parseSector(data, 0, &head)
+	a.lost = headed && head.Lost
+	if log.headed && log.age == 0 { // an earlier release has had the store since, and begun a log of its own
+		a.lost = a.lost || (headed && head.Logged > 0)
+		data, headed, a.corrected = nil, false, len(data) > 0
 	}
 	a.unsaved, a.unsure = make(map[int]bool), true
 	for sector := 1; int64(len(a.pages)) < main.count; sector++ {
@@ -139,18 +149,17 @@ func (a *ages) load(main *mainFile, log *logFile) (consumed, apart bool) {
 		a.pages = append(a.pages, values...)
 	}
 	newest := a.newest()
-	headed := a.parseSector(data, 0, head)
 	switch {
 	case !headed && log.age > 0:
 		a.now = log.age
 	case !headed:
 		a.now = newest + 1
-	case log.age > head[0]:
+	case log.age > head.Now:
 		a.now, a.stray, apart = log.age, log.age, true
-	case log.age < head[0] && log.synced > 0 && main.predates(log.age):
-		a.now, apart = head[0], true
+	case log.age < head.Now && log.synced > 0 && main.predates(log.age):
+		a.now, apart = head.Now, true
 	default:
-		a.now, a.logged, a.unsure = head[0], int64(head[1])<<32|int64(head[2]), false
+		a.now, a.logged, a.unsure = head.Now, head.Logged, false
 		consumed = log.headed && log.age < a.now
 	}
 	a.used = newest >= a.now || log.age == a.now
@@ -236,7 +245,7 @@ func (a *ages) writeUnsaved(sectors int) error {
 }
 
 func (a *ages) writeHead() error {
-	return a.writeSector(0, []uint32{a.now, uint32(a.logged >> 32), uint32(a.logged)})
+	return a.writeSector(0, agesHead{Now: a.now, Logged: a.logged, Lost: a.lost})
 }
 
 // noteLogged comes between a commit's sync and its confirmation. Only a length that is on disk tells a confirmed commit
@@ -248,6 +257,14 @@ func (a *ages) noteLogged(size int64) {
 	a.logged = size
 	if a.writeHead() == nil {
 		a.file.Sync()
+	}
+}
+
+// noteRepaired may fail, and then the next start repairs once more.
+func (a *ages) noteRepaired() {
+	if a.lost {
+		a.lost = false
+		a.noteLogged(a.logged)
 	}
 }
 

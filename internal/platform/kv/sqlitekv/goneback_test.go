@@ -1,6 +1,7 @@
 package sqlitekv
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -123,4 +124,23 @@ func TestAKillWhileTheLastReleasesLogGoesOnIsNoDamage(t *testing.T) {
 	if got, damage := repaired(t, killed); !maps.Equal(got, rows) || !damage.At.IsZero() {
 		t.Errorf("a sound store has %d of %d rows, and reports %+v", len(got), len(rows), damage)
 	}
+}
+
+func TestALostLogIsStillReportedIfTheStartThatFoundItWasCutShort(t *testing.T) {
+	t.Parallel()
+	dir, _ := filled(t, 0)
+	killed, _ := killedAfter(t, open(t, dir, durabletest.Hasty{}), noise("count", 2))
+	lost := spoiled(t, killed, "store"+LogSuffix, func([]byte) []byte { return nil })
+	options := optionsIn(lost, durabletest.Hasty{})
+	options.Repair = func(db *DB) error { return errors.Join(db.trimLog(), db.full()) } // as a commit that fails after its first step
+	if _, err := Open(storeIn(lost), options); err == nil {
+		t.Fatal("the start was not cut short")
+	}
+	if got, damage := repaired(t, lost); !damage.Unnamed || got["repaired"] == "" {
+		t.Error("the loss is forgotten")
+	}
+	options.Repair = func(*DB) error { return errors.New("the same loss is repaired again") }
+	db, err := Open(storeIn(lost), options)
+	must(t, err)
+	must(t, db.Close())
 }

@@ -143,8 +143,7 @@ func (db *DB) emptyLog() error {
 		}
 		db.log.synced = min(db.log.synced, before)
 		if db.log.synced < before {
-			db.wentBack = true
-			db.damage.noteLost(nil, true)
+			db.noteLostCommits()
 		}
 	}
 	if err := db.log.copyInto(db.main); err != nil {

@@ -221,6 +221,9 @@ func Open(path string, options Options) (*DB, error) {
 		db.closeFiles()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	if !db.wentBack || db.Repair == nil {
+		db.main.ages.noteRepaired()
+	}
 	db.planUpkeep()
 	return db, nil
 }
@@ -347,14 +350,13 @@ func (db *DB) measureLog() error {
 		db.foundLog = db.log.age
 	}
 	// A turn on release 2.0.0 excuses no missing commits: nothing shows whether it ever saw them.
-	shorter, strange := db.log.size < db.main.ages.logged || db.main.ages.logReplaced, !db.main.hasLastWrite()
+	shorter, strange := db.log.size < db.main.ages.logged || db.main.ages.lost, !db.main.hasLastWrite()
 	if shorter || strange {
 		db.correctAges() // a list that is not this file's must be found out before a commit adds to it
 	}
 	strange = strange && db.wentBack
 	if wentBack || apart || shorter || strange {
-		db.wentBack = true
-		db.damage.noteLost(nil, true)
+		db.noteLostCommits()
 	}
 	if strange {
 		return kv.Damaged(fmt.Errorf("its list of ages: %w", errOtherAge))
@@ -366,6 +368,11 @@ func (db *DB) measureLog() error {
 		return nil
 	}
 	return db.log.Sync()
+}
+
+func (db *DB) noteLostCommits() {
+	db.wentBack, db.main.ages.lost = true, true
+	db.damage.noteLost(nil, true)
 }
 
 // reconnect starts SQLite afresh from what is synced. The caller holds both locks, or is alone.
