@@ -40,6 +40,9 @@ type Options struct {
 	// JoinWith or JoinByInvitationWith, and from Open if the secret is a key.
 	Secret Secret
 
+	// OnUpgrade, if set, is called when the folder of an earlier release has been converted, which cannot be undone.
+	OnUpgrade func()
+
 	// Offline opens the folder without connecting to anything.
 	Offline bool
 	// Brief is for a program that closes the device as soon as its work is done. The device then searches for a

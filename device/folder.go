@@ -48,7 +48,7 @@ type Folder struct{ d *Device }
 func (d *Device) Folder() Folder { return Folder{d} }
 
 func (o Options) folder(dir string) devicedir.Folder {
-	return devicedir.Folder{Dir: dir, Secret: o.Secret}
+	return devicedir.Folder{Dir: dir, Secret: o.Secret, OnUpgrade: o.OnUpgrade}
 }
 
 // LockOf tells how the folder dir is protected. It needs no secret, and works while the folder is open.

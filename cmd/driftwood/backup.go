@@ -117,7 +117,7 @@ func (c *restoreCommand) Run() error {
 }
 
 func undelivered(dir string, secret device.Secret) (int, error) {
-	d, err := device.Open(dir, device.Options{Secret: secret, Offline: true})
+	d, err := openOffline(dir, secret)
 	if err != nil {
 		return 0, err
 	}

@@ -29,7 +29,7 @@ func (c *initCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	request, err := device.InitWith(dir, c.Name, device.Options{Secret: secret})
+	request, err := device.InitWith(dir, c.Name, optionsWith(secret))
 	if err != nil {
 		return err
 	}

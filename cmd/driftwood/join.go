@@ -76,7 +76,7 @@ func (c *joinCommand) join(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	return device.JoinWith(dir, file, c.Root, device.Options{Secret: secret})
+	return device.JoinWith(dir, file, c.Root, optionsWith(secret))
 }
 
 // confirmNetwork asks before a network is pinned for good: anyone who has seen a device's request
@@ -97,12 +97,12 @@ func (c *joinCommand) redeem(ctx context.Context, dir, invitation string) error 
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	defer remarkIfSlow("Waiting for the enroller to answer, for up to %v.", c.Timeout)()
-	return device.JoinByInvitationWith(ctx, dir, invitation, c.Root, device.Options{Secret: secret})
+	return device.JoinByInvitationWith(ctx, dir, invitation, c.Root, optionsWith(secret))
 }
 
 // announce says what was joined, so that a user without --root can still compare it.
 func announce(dir string, secret device.Secret) error {
-	d, err := device.Open(dir, device.Options{Secret: secret, Offline: true})
+	d, err := openOffline(dir, secret)
 	if err != nil {
 		return err
 	}

@@ -96,6 +96,21 @@ func (f *folder) use(ctx context.Context, need share.Need, work func(*localapi.C
 	return f.unlocking(func(options device.Options) error { return share.Use(ctx, need, options, work) })
 }
 
+// optionsWith is where every command's options start, so that none upgrades a folder in silence.
+func optionsWith(secret device.Secret) device.Options {
+	return device.Options{Secret: secret, OnUpgrade: remarkOnUpgrade}
+}
+
+func remarkOnUpgrade() {
+	cli.Remarkf("This folder was of an earlier release, and has been upgraded. Earlier releases can no longer open it, and its mail moves only through upgraded relays.")
+}
+
+func openOffline(dir string, secret device.Secret) (*device.Device, error) {
+	options := optionsWith(secret)
+	options.Offline = true
+	return device.Open(dir, options)
+}
+
 // remarkingOnMismatch says why no mail has moved, if the relays run another release.
 func remarkingOnMismatch(ctx context.Context, work func(*localapi.Client) error) func(*localapi.Client) error {
 	return func(client *localapi.Client) error {

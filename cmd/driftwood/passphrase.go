@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/devicedir"
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/app/share"
 	"tideline.example/driftwood/internal/platform/cli"
@@ -44,7 +45,8 @@ func (c *passphraseCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err = device.Protect(dir, present, next); errors.Is(err, device.ErrInUse) {
+	err = devicedir.Folder{Dir: dir, Secret: present, OnUpgrade: remarkOnUpgrade}.Protect(next)
+	if errors.Is(err, device.ErrInUse) {
 		err = c.use(ctx, share.Disk, func(client *localapi.Client) error {
 			return client.Stream(ctx, http.MethodPost, "/v1/passphrase", localapi.SecretsOf(present, next), nil)
 		})

@@ -60,13 +60,15 @@ func (f *folder) unlocking(try func(device.Options) error) error {
 	if err != nil {
 		return err
 	}
-	if err = try(device.Options{Secret: secret, FetchLimit: int64(f.FetchLimit)}); !errors.Is(err, device.ErrLocked) {
+	options := optionsWith(secret)
+	options.FetchLimit = int64(f.FetchLimit)
+	if err = try(options); !errors.Is(err, device.ErrLocked) {
 		return err
 	}
-	if secret, err = f.ownSecret("."); err != nil {
+	if options.Secret, err = f.ownSecret("."); err != nil {
 		return err
 	}
-	return try(device.Options{Secret: secret, FetchLimit: int64(f.FetchLimit)})
+	return try(options)
 }
 
 func keyFromStore(lock device.Lock) (device.Secret, error) {

@@ -64,6 +64,7 @@ func (h *held) convert() error {
 			return adviseOnMail(err)
 		}
 	}
+	h.tellOfUpgrade()
 	done := *h.record
 	done.Converting = false
 	return h.saveKey(&done)

@@ -50,6 +50,8 @@ type Folder struct {
 	Secret Secret
 	Disk   durable.Disk        // nil: the real one
 	Clock  func() host.Reading // nil: the real one
+
+	OnUpgrade func() // if set, it is called once the folder of an earlier release has been converted
 }
 
 func (f Folder) path(name string) string { return filepath.Join(f.Dir, name) }

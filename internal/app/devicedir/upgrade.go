@@ -63,11 +63,18 @@ func (h *held) openUpgraded(own *card.Identity) (*sqlitekv.DB, error) {
 	mail.Close()
 	switch {
 	case upgraded:
+		h.tellOfUpgrade()
 		return h.openMail() // which may now change the files in ways that earlier releases refuse
 	case durable.Full(err) || durable.ReadOnly(err):
 		return nil, fmt.Errorf("%s must be upgraded before this version can use it, and until then the old program still works: %w", h.Dir, err)
 	}
 	return nil, err
+}
+
+func (f Folder) tellOfUpgrade() {
+	if f.OnUpgrade != nil {
+		f.OnUpgrade()
+	}
 }
 
 // An Outline is what can be read from the folder of any release without upgrading it.
