@@ -2,14 +2,12 @@ package share
 
 import (
 	"context"
-	"fmt"
-	"net/http"
 
 	"tideline.example/driftwood/internal/app/localapi"
 )
 
 // IsOnline reports whether the program that holds the folder connects to relays, or tries to.
 func IsOnline(ctx context.Context, client *localapi.Client) (bool, error) {
-	offered, err := localapi.One[Need](ctx, client, http.MethodPost, fmt.Sprint("/claim/", int(Disk)), nil)
+	offered, err := claim(ctx, client, Disk)
 	return offered > Disk, err
 }

@@ -43,6 +43,8 @@ const (
 	poll     = 10 * time.Millisecond
 )
 
+var errSilentHolder = errors.New("another program has this device open and does not answer: stop it, or resume it if it is suspended")
+
 // A Hold is an open device whose socket is being served.
 type Hold struct {
 	Device *device.Device
@@ -145,30 +147,44 @@ func Client() *localapi.Client { return localapi.NewClient(sockets()...) }
 
 // Attach makes sure that the socket is served as need asks. It returns nil if another program
 // does that, which for a Daemon is an error.
+//
+// A holder is silent while it opens, upgrades or closes the folder, which on a busy disk can take any time.
+// So a Daemon, which nobody may be there to start again, waits for as long as that lasts, and needs a log to say so.
 func Attach(ctx context.Context, need Need, options device.Options) (*Hold, error) {
-	limited, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
 	client := Client()
-	for ; limited.Err() == nil; time.Sleep(poll) {
+	for silentSince := time.Now(); ctx.Err() == nil; time.Sleep(poll) {
 		// Opening comes first, so that only a folder in use makes us trust its socket.
 		if h, err := hold(need, options); !errors.Is(err, device.ErrInUse) {
 			return h, err
 		}
-		offered, err := localapi.One[Need](limited, client, http.MethodPost, fmt.Sprint("/claim/", int(need)), nil)
-		if err == nil && offered >= need {
-			if need == Daemon {
-				return nil, errors.New("this device is running already")
+		if time.Since(silentSince) >= patience {
+			if need != Daemon {
+				return nil, errSilentHolder
 			}
-			if options.Secret.Passphrase != "" { // none is needed, but a wrong one must not pass for right
-				return nil, device.CheckSecret(".", options.Secret)
-			}
+			options.Log.Warn("waiting for the folder", "reason", errSilentHolder)
+			silentSince = time.Now()
+		}
+		offered, err := claim(ctx, client, need)
+		switch {
+		case err != nil:
+		case offered < need: // it is making way
+			silentSince = time.Now()
+		case need == Daemon:
+			return nil, errors.New("this device is running already")
+		case options.Secret.Passphrase != "": // none is needed, but a wrong one must not pass for right
+			return nil, device.CheckSecret(".", options.Secret)
+		default:
 			return nil, nil
 		}
 	}
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-	return nil, errors.New("another program has this device open and does not answer: stop it, or resume it if it is suspended")
+	return nil, ctx.Err()
+}
+
+// claim tells the holder of a need, and returns the need that it serves.
+func claim(ctx context.Context, client *localapi.Client, need Need) (Need, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return localapi.One[Need](ctx, client, http.MethodPost, fmt.Sprint("/claim/", int(need)), nil)
 }
 
 // Use calls work with a client of the device, and again whenever a change of holder breaks it.

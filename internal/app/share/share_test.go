@@ -1,0 +1,37 @@
+package share
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/platform/durable"
+)
+
+// The folder has no device, so the error that says so shows that it was opened at last.
+func TestADaemonOutwaitsASilentHolderAndACommandDoesNot(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for need, want := range map[Need]error{Daemon: device.ErrNotJoined, Network: errSilentHolder} {
+		synctest.Test(t, func(t *testing.T) {
+			holder, err := durable.Lock(".")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer holder.Close()
+			defer time.AfterFunc(3*patience, func() { holder.Close() }).Stop()
+			var log bytes.Buffer
+			_, err = Attach(t.Context(), need, device.Options{Log: slog.New(slog.NewTextHandler(&log, nil))})
+			if !errors.Is(err, want) {
+				t.Errorf("need %d ends with: %v", need, err)
+			}
+			if need == Daemon && !strings.Contains(log.String(), errSilentHolder.Error()) {
+				t.Errorf("the daemon does not say why it waits: %q", &log)
+			}
+		})
+	}
+}
