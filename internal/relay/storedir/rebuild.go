@@ -46,6 +46,7 @@ func (f *Folder) rebuild(ctx context.Context, p plan, held *roster.Bundle) error
 		}
 		return err
 	}
+	f.barOldReleases(next.Store) // first, or after a kill one could take mail into the store that has been copied
 	if err := f.writeNote(next); err != nil {
 		return err
 	}

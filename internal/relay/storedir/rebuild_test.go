@@ -199,3 +199,22 @@ func TestAStoreIsFoundAgainWithoutItsNote(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(dir, stampFile), wire.Marshal(nil, &stamps.Note{Current: wire.Stamp{Number: 1}}), 0o600))
 	expectAllRows(t, dir, vfs.Default)
 }
+
+// An old release that ran once the note is written would take mail into a store that the relay has left.
+func TestOldReleasesAreBarredWheneverAnUpgradeHasWrittenItsNote(t *testing.T) {
+	disk := vfs.NewMem()
+	dir := oldFolder(t, disk)
+	f, err := prepare(t, dir, errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+		if exists(filepath.Join(dir, noteFile)) {
+			return syscall.EROFS
+		}
+		return nil
+	})))
+	if err == nil {
+		t.Fatal("the upgrade was not cut short")
+	}
+	if !f.barsOldReleases() && runtime.GOOS != "windows" {
+		t.Error("an older release can start on the old store")
+	}
+	expectAllRows(t, dir, disk)
+}

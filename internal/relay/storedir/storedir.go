@@ -160,9 +160,7 @@ func (f *Folder) Prepare(ctx context.Context, given *roster.Bundle) (host.Vault,
 			return nil, err
 		}
 	}
-	if err := f.barOldReleases(); err != nil {
-		f.Log.Warn("an older release could still start in this folder, and would not find the store", "error", err)
-	}
+	f.barOldReleases(f.note.Store)
 	f.Tidy(true)
 	f.emptyOldPlaces(ctx)
 	f.Blobs.Check() // takes hold of the folder in which the relay is about to give receipts

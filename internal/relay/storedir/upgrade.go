@@ -58,10 +58,16 @@ func (f *Folder) barsOldReleases() bool {
 
 // barOldReleases puts a folder in the place of the file that they lock, and so they refuse to start. They would
 // not find a store that is named by an id, and would run on an empty one.
-func (f *Folder) barOldReleases() error {
-	if f.note.Store == firstStore || f.barsOldReleases() {
-		return nil
+func (f *Folder) barOldReleases(store string) {
+	if store == firstStore || f.barsOldReleases() {
+		return
 	}
+	if err := f.lockByFolder(); err != nil {
+		f.Log.Warn("an older release could still start in this folder, and would not find the store", "error", err)
+	}
+}
+
+func (f *Folder) lockByFolder() error {
 	if err := os.RemoveAll(f.path(durable.LockFile)); err != nil {
 		return err
 	}
