@@ -10,10 +10,16 @@ import (
 // A state is all that a start goes by. Paths are within the relay's folder.
 type state struct {
 	away      []string           // mount points whose volumes are not there
+	empty     string             // an empty folder in the first store's place, which may be one more
 	hasRun    bool               // the folder has a roster or a stamp
 	noted     string             // the store that the note names; a folder of an older release has no note
 	condition pebblekv.Condition // of that store
 	found     []string           // every store in the folder
+}
+
+// isOfAnOldRelease tells that from a folder which has only lost its note.
+func (s state) isOfAnOldRelease() bool {
+	return s.noted == "" && !slices.ContainsFunc(s.found, func(store string) bool { return !slices.Contains(oldStores, store) })
 }
 
 type action uint8
@@ -38,6 +44,8 @@ func decide(s state) plan {
 		return plan{action: wait}
 	case !s.hasRun && (s.noted != "" || len(s.found) == 0):
 		return plan{action: begin, own: cmp.Or(s.noted, firstStore)}
+	case s.isOfAnOldRelease() && s.empty != "": // releases up to 2.0.0 kept no list of their volumes
+		return plan{action: wait}
 	case s.noted != "" && s.condition != pebblekv.Absent && !s.condition.LacksAName():
 		return plan{action: resume, own: s.noted}
 	}
@@ -55,7 +63,7 @@ func decide(s state) plan {
 
 // observe changes no store.
 func (f *Folder) observe() (s state, err error) {
-	s = state{hasRun: HasRoster(f.Dir) || f.hasStamp(), noted: f.note.Store}
+	s = state{hasRun: HasRoster(f.Dir) || f.hasStamp(), noted: f.note.Store, empty: f.emptyMountPoint()}
 	s.away, err = f.volumesAway()
 	if err != nil {
 		return s, err

@@ -27,6 +27,8 @@ func TestWhatAStartDecides(t *testing.T) {
 		"an upgrade":                          {state{hasRun: true, found: first}, plan{rebuild, firstStore, first}},
 		"an upgrade without its roster":       {state{found: first}, plan{rebuild, firstStore, first}},
 		"an upgrade without its store":        {state{hasRun: true}, plan{rebuild, "", nil}},
+		"an upgrade without its volume":       {state{hasRun: true, empty: dataDir, found: []string{standIn}}, plan{action: wait}},
+		"an emptied folder":                   {state{hasRun: true, empty: dataDir, noted: later}, plan{rebuild, "", nil}},
 		"an upgrade on a stand-in":            {state{hasRun: true, found: []string{firstStore, standIn}}, plan{rebuild, standIn, []string{firstStore, standIn}}},
 	} {
 		if got := decide(c.state); !reflect.DeepEqual(got, c.want) {

@@ -218,3 +218,26 @@ func TestOldReleasesAreBarredWheneverAnUpgradeHasWrittenItsNote(t *testing.T) {
 	}
 	expectAllRows(t, dir, disk)
 }
+
+// Release 2.0.0 kept no list of its volumes.
+func TestAnUpgradeWaitsAtAnEmptyFolderWhereItsStoreShouldBe(t *testing.T) {
+	for _, folder := range []string{dataDir, firstStore} {
+		for _, comesBack := range []bool{true, false} {
+			dir := oldFolder(t, vfs.Default)
+			must(t, os.Mkdir(filepath.Join(dir, dataDir, vaultDir), 0o700))
+			mountPoint, volume := filepath.Join(dir, folder), filepath.Join(t.TempDir(), "volume")
+			must(t, os.Rename(mountPoint, volume))
+			must(t, os.Mkdir(mountPoint, 0o700))
+			if _, err := prepare(t, dir, vfs.Default); !errors.Is(err, ErrVolumeAway) {
+				t.Fatalf("without the volume at %s, the error is %v", folder, err)
+			}
+			must(t, os.Remove(mountPoint)) // which fails if anything was put beneath it
+			if comesBack {
+				must(t, os.Rename(volume, mountPoint))
+				expectAllRows(t, dir, vfs.Default)
+			}
+			_, err := prepare(t, dir, vfs.Default)
+			must(t, err)
+		}
+	}
+}

@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -137,8 +136,7 @@ func (f *Folder) Prepare(ctx context.Context, given *roster.Bundle) (host.Vault,
 	}
 	plan := decide(seen)
 	if plan.action == wait {
-		return nil, fmt.Errorf("%w at %s: mount it or a new one there or, if there is to be none, delete %s",
-			ErrVolumeAway, strings.Join(seen.away, " and "), f.path(volumesFile))
+		return nil, f.whyWaiting(seen)
 	}
 	if err := f.settleDrafts(); err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package storedir
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -37,6 +38,25 @@ func (f *Folder) volumesAway() (away []string, err error) {
 		durable.WriteFile(f.path(volumesFile), []byte(strings.Join(known, "\n")+"\n"), 0o600)
 	}
 	return away, nil
+}
+
+// emptyMountPoint returns a folder on the way to the first store that looks as if its volume were away, if any does.
+func (f *Folder) emptyMountPoint() string {
+	for _, folder := range []string{dataDir, firstStore} {
+		names, err := f.FS.List(f.path(folder))
+		if err == nil && len(names) == 0 && !f.isMountPoint(folder) {
+			return folder
+		}
+	}
+	return ""
+}
+
+func (f *Folder) whyWaiting(s state) error {
+	const advice = "mount it or a new one there or, if there is to be none, delete"
+	if len(s.away) > 0 {
+		return fmt.Errorf("%w at %s: %s %s", ErrVolumeAway, strings.Join(s.away, " and "), advice, f.path(volumesFile))
+	}
+	return fmt.Errorf("the store to upgrade is missing, so it seems that %w at %s: %s the empty folder %s", ErrVolumeAway, s.empty, advice, f.path(s.empty))
 }
 
 // hasVolume takes a disk of attachments that hangs to be as it was, since texts go on without it.

@@ -1,0 +1,11 @@
+# A relay's upgrade ran beneath a mount point
+
+**How it showed.** A relay of 2.0.0 that was upgraded while its volume was away made a new store in the empty mount point, moved its stand-in's mail there, and served. The volume's return hid all of that.
+
+**Cause.** A relay waits only for the volumes on its list, and 2.0.0 kept no list.
+
+**Fix.** In the folder of an earlier release, an empty `data` or `data/store` that is no mount point counts as a volume that is away. The operator mounts one, or removes the empty folder.
+
+**Left.** An empty `data/blobs` is also what a relay without attachments has, so it shows nothing. Nor can a relay of 1.0.0 without its `data` be told from a new one. The upgrade's steps say to mount the volumes first.
+
+**Test.** `TestAnUpgradeWaitsAtAnEmptyFolderWhereItsStoreShouldBe`.
