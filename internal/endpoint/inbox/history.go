@@ -258,6 +258,7 @@ func (in *Inbox) takeShown(way Way, f *wire.Shown) {
 		h.followTime()
 	}
 	in.files.check(way)
+	in.stranded.resume()
 }
 
 // isSecond adds an owner to a list, and reports whether that makes two. One of any two is honest.

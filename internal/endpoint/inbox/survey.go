@@ -17,7 +17,8 @@ import (
 // A sender that never writes again would leave its gap unreported. So a device that went back has the owners list the lost
 // store's last ack for each name. A replacement has them list the names whose saved mail only its predecessor could have opened.
 //
-// Both go a page at a time, in the polls' share of the link, until two owners have listed all and the third has had its turn.
+// Both go a page at a time, in the polls' share of the link, until two owners have listed all. An ack proves itself, so the third
+// then has its turn. Stranded mail needs two owners' word, so the third is asked for as long as the two disagree.
 
 // A survey is one of the two. That of lost acks is stored, since a phone may never run for long.
 type survey struct {
@@ -27,13 +28,12 @@ type survey struct {
 	lost  wire.Leap // the serials to look among; zero when there is nothing to do
 	pages []page
 
-	asked   Way // that owes the next page
+	asked   Way // that was asked last, until it replies
 	unheard int // questions in a row
 	turn    int
-	resting bool // until the next look for stranded mail
 	alarm   host.Alarm
 	place   budget.Place
-	said    map[strandedMail]roster.Key // that one owner has listed
+	again   host.Alarm // for the next look for stranded mail
 }
 
 // A page says how far one owner's list has been gone through.
@@ -41,6 +41,9 @@ type page struct {
 	owner roster.Key
 	after string
 	last  bool
+
+	asked bool
+	alone map[strandedMail]bool // that no other owner has listed
 }
 
 type strandedMail struct {
@@ -81,7 +84,7 @@ func (s *survey) begin(lost wire.Leap) {
 
 func (s *survey) needed() bool {
 	if s.stranded {
-		return !s.resting && (s.in.cards.Own().Serial > 1 || len(s.in.history.toldOfFormer) >= 2)
+		return s.in.cards.Own().Serial > 1 || len(s.in.history.toldOfFormer) >= 2
 	}
 	return s.lost != wire.Leap{}
 }
@@ -100,7 +103,7 @@ func (s *survey) pageOf(owner roster.Key) *page {
 	})
 	at := slices.IndexFunc(s.pages, func(p page) bool { return p.owner == owner })
 	if at < 0 {
-		at, s.pages = len(s.pages), append(s.pages, page{owner: owner})
+		at, s.pages = len(s.pages), append(s.pages, page{owner: owner, alone: make(map[strandedMail]bool)})
 	}
 	return &s.pages[at]
 }
@@ -110,13 +113,17 @@ func (s *survey) next() {
 	in, link := s.in, s.in.links.Budget()
 	s.asked = nil
 	s.alarm.Stop()
+	if s.stranded {
+		s.again.NoLater(in.env.Host, in.env.Now()+timers.StrandedLook, s.lookAgain)
+	}
 	open := slices.DeleteFunc(in.owners.ways(), func(way Way) bool { owner, _ := way.Owner(); return s.pageOf(owner).last })
-	finished := len(slices.DeleteFunc(slices.Clone(s.pages), func(p page) bool { return !p.last }))
-	if finished >= 2 && (len(open) == 0 || s.unheard > 0 || s.stranded) {
-		s.finish()
+	finished := len(slices.DeleteFunc(slices.Clone(s.pages), func(p page) bool { return !p.last || len(p.alone) > 0 }))
+	if finished >= 2 && !s.stranded && (len(open) == 0 || s.unheard > 0) {
+		s.lost, s.pages, s.unheard = wire.Leap{}, nil, 0
+		s.save()
 		return
 	}
-	if len(open) == 0 {
+	if len(open) == 0 || (finished >= 2 && s.stranded) {
 		return
 	}
 	wait := link.WaitInLine(&s.place)
@@ -127,21 +134,17 @@ func (s *survey) next() {
 	s.turn++
 	s.asked = open[s.turn%len(open)]
 	owner, _ := s.asked.Owner()
-	s.asked.Send(&wire.Senders{Stranded: s.stranded, Lost: s.lost, After: s.pageOf(owner).after})
+	p := s.pageOf(owner)
+	p.asked = true
+	s.asked.Send(&wire.Senders{Stranded: s.stranded, Lost: s.lost, After: p.after})
 	in.env.After(&s.alarm, pace.Backoff(2*timers.HoldLook+link.RetryTimeout(), s.unheard, timers.StrandedLook), s.next)
 	s.unheard++
 }
 
-func (s *survey) finish() {
-	s.lost, s.pages, s.said, s.unheard = wire.Leap{}, nil, nil, 0
-	s.save()
-	if s.stranded {
-		s.resting = true
-		s.in.env.After(&s.alarm, timers.StrandedLook, func() {
-			s.resting = false
-			s.next()
-		})
-	}
+func (s *survey) lookAgain() {
+	s.pages = slices.DeleteFunc(s.pages, func(p page) bool { return p.last })
+	s.unheard = 0
+	s.next()
 }
 
 // takeSenders takes an owner's page.
@@ -150,8 +153,12 @@ func (in *Inbox) takeSenders(way Way, f *wire.Senders) {
 	if f.Stranded {
 		s = in.stranded
 	}
-	owner, _ := way.Owner()
-	if way != s.asked || f.Lost != s.lost || f.After != s.pageOf(owner).after {
+	owner, isOwner := way.Owner()
+	if !isOwner {
+		return
+	}
+	p := s.pageOf(owner)
+	if !p.asked || f.Lost != s.lost || f.After != p.after {
 		return
 	}
 	way.Account(f, links.Needed)
@@ -159,8 +166,7 @@ func (in *Inbox) takeSenders(way Way, f *wire.Senders) {
 	s.place.Leave()
 	s.asked, s.unheard = nil, 0
 	// A list that is out of order, or has a false ack, is at its end.
-	p := s.pageOf(owner)
-	p.last = len(f.Items) == 0
+	p.asked, p.last = false, len(f.Items) == 0
 	for _, item := range f.Items {
 		sound := s.stranded || (item.Answer != nil && item.Answer.From == item.From && in.isOwn(item.Answer))
 		if !sound || item.From < p.after || item.From == f.After || roster.CheckName(item.From) != nil {
@@ -172,7 +178,7 @@ func (in *Inbox) takeSenders(way Way, f *wire.Senders) {
 		case !s.stranded:
 			in.believe(item.Answer)
 		case !item.Converted || in.legacy == nil || !in.legacy.HasHeardFrom(item.From, item.Key):
-			s.takeStranded(owner, strandedMail{item.From, item.Key})
+			s.takeStranded(p, strandedMail{item.From, item.Key})
 		}
 	}
 	s.save()
@@ -180,19 +186,19 @@ func (in *Inbox) takeSenders(way Way, f *wire.Senders) {
 }
 
 // takeStranded reports a key's stranded mail once, on the word of two owners.
-func (s *survey) takeStranded(lister roster.Key, mail strandedMail) {
-	const mostSaid = 1 << 12
+func (s *survey) takeStranded(lister *page, mail strandedMail) {
 	store, key := s.in.env.Store, append(rows.NamePrefix(rows.SurveyTable, mail.from), mail.key[:]...)
-	switch first, said := s.said[mail]; {
-	case store.Get(key) != nil:
-	case said && first != lister:
-		store.Put(key, present)
-		delete(s.said, mail)
-		s.in.addGap(mail.from, true)
-	case len(s.said) < mostSaid:
-		if s.said == nil {
-			s.said = make(map[strandedMail]roster.Key)
+	switch {
+	case store.Get(key) != nil || lister.alone[mail]:
+	case slices.ContainsFunc(s.pages, func(p page) bool { return p.alone[mail] }):
+		for _, p := range s.pages {
+			delete(p.alone, mail)
 		}
-		s.said[mail] = lister
+		store.Put(key, present)
+		s.in.addGap(mail.from, true)
+	default:
+		const mostAlone = 1 << 12 // a liar's list has no end
+		lister.alone[mail] = true
+		lister.last = len(lister.alone) >= mostAlone
 	}
 }
