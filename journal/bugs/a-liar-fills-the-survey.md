@@ -1,11 +1,13 @@
-# A liar can fill the survey of stranded mail (open)
+# A liar could hide a new phone's warning of lost mail
 
-**How it shows.** A replacement phone reports an `unsure` gap when two owners list mail that only its predecessor could open. If a liar lists 4,096 invented senders
-before either honest owner has listed the true one, that survey ends without the gap. Owners take turns at 32 senders a page, so the liar needs 128 turns first,
-as when the other two are out of reach. The next survey, an hour later, starts afresh.
+**How it showed.** A replacement reports mail that only its predecessor could open, once two owners have listed it. One liar could prevent that, hour after hour.
 
-**Cause.** `takeStranded` in `endpoint/inbox/survey.go` keeps what one owner has said in a map of 4,096 entries, which all three share.
+| The liar | Cause | Now |
+| --- | --- | --- |
+| listed 4,096 invented senders | All owners shared the room for what only one had listed. | Each has its own, and a list that fills it is at its end. |
+| listed nothing | Any two finished lists ended the survey. | Two end it only if they agree. |
+| answered sooner than the others | Only the owner that was asked last could reply. | Each may reply to its own last question. |
 
-**A possible fix.** Give each owner its own share.
+A phone that learned that it was a replacement only after its owners' welcomes began no survey until a path changed. It now begins at once.
 
-**Test.** `TestKnownALiarsLongListHidesNoStrandedMail` in `internal/endpoint/inbox`. With 100 invented senders the gap is reported.
+**Tests.** `survey_test.go` in `internal/endpoint/inbox`.

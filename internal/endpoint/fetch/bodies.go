@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/blob"
@@ -34,12 +35,14 @@ func (f *Fetcher) Body(from roster.Key, message wire.ID, body blob.Secret) []byt
 		f.BodyUsed(b) // damage has cost a page
 	}
 	if w := f.wants[b]; w == nil || !w.isBody() {
-		f.dropStaleBodies(from)
+		f.makeRoomForBody(from)
 		f.shelf.Hold(b)
+		f.wantFor(b).since = f.begin()
 	}
-	w := f.wantFor(b)
-	w.bodyFrom, w.bodyOf, w.since = from, message, f.begin()
+	w := f.wants[b]
+	w.bodyFrom, w.bodyOf = from, message
 	f.save(w)
+	f.watchBody(w)
 	f.review(w)
 	return nil
 }
@@ -48,6 +51,7 @@ func (f *Fetcher) Body(from roster.Key, message wire.ID, body blob.Secret) []byt
 func (f *Fetcher) BodyUsed(b wire.Blob) {
 	if w := f.wants[b]; w != nil && w.isBody() {
 		w.bodyFrom = roster.Key{}
+		w.staleLook.Stop()
 		f.settle(w)
 		f.shelf.Release(b)
 	}
@@ -60,17 +64,23 @@ func (f *Fetcher) BodyPassed(b wire.Blob, message wire.ID) {
 	}
 }
 
-// dropStaleBodies also makes room for one more from a sender. The newest makes way, since relays deliver
-// a thief's letters after saved mail.
-func (f *Fetcher) dropStaleBodies(from roster.Key) {
-	count := 0
-	for _, w := range slices.Clone(f.order) {
-		if w.isBody() && w.bodyFrom == from {
-			count++
+// watchBody erases a body that has stood still for too long. Relays may deliver its letter for ever, so that does not count.
+func (f *Fetcher) watchBody(w *want) {
+	w.staleLook.Set(f.env.Host, f.env.Now()+min(timers.UnclaimedBody-f.age(w), time.Hour), func() {
+		if f.age(w) < timers.UnclaimedBody {
+			f.watchBody(w)
+			return
 		}
-		if w.isBody() && (f.age(w) > timers.UnclaimedBody || w.bodyFrom == from && count >= mostBodies) {
-			f.BodyUsed(w.blob)
-		}
+		f.BodyUsed(w.blob)
+		f.env.Store.Sync(func() {})
+	})
+}
+
+// makeRoomForBody has a sender's newest make way, since relays deliver a thief's letters after saved mail.
+func (f *Fetcher) makeRoomForBody(from roster.Key) {
+	bodies := slices.DeleteFunc(slices.Clone(f.order), func(w *want) bool { return w.bodyFrom != from })
+	if len(bodies) >= mostBodies {
+		f.BodyUsed(bodies[len(bodies)-1].blob)
 	}
 }
 

@@ -56,15 +56,15 @@ type want struct {
 	positions []uint64   // of the messages that have it as an attachment
 	bodyFrom  roster.Key // the sender of a letter that waits for it as its body, or zero
 	bodyOf    wire.ID    // that letter's
-	since     time.Time
+	since     time.Time  // for a body, about when some of it last came
 	home      roster.Key // stands for the home relays of that time
 	urged     bool       // the user has asked for it, whatever the limit
 	lapsed    bool       // it was shown as lost, and none of it has come since
 	answered  bool       // a lost store had answered its claims
 
-	wait     wait
-	shownAt  time.Duration
-	lostLook host.Alarm
+	wait                wait
+	shownAt             time.Duration
+	lostLook, staleLook host.Alarm
 }
 
 // A wait is why a blob is not being fetched.
@@ -124,8 +124,10 @@ func New(env *env.Env, links *links.Set, shelf *shelf.Shelf, lives *expiry.Sched
 		for _, claim := range w.claims {
 			f.owed[claim.ID] = w
 		}
+		if w.isBody() {
+			f.watchBody(w)
+		}
 	})
-	f.dropStaleBodies(roster.Key{})
 	return f
 }
 
@@ -285,6 +287,10 @@ func (f *Fetcher) moved(b wire.Blob) {
 		return
 	}
 	f.setLapsed(w, false)
+	if w.isBody() && f.age(w) > time.Hour {
+		w.since = f.begin()
+		f.save(w)
+	}
 	switch {
 	case f.downloads.Fetched(b) == b.Size && f.shelf.Sound(b): // its ack will erase every other copy
 		f.unsynced[b] = true

@@ -11,8 +11,8 @@ const (
 	// DamagedPatience is how long owners may lack a blob that they once had, and that its sender can no longer
 	// read. Each start counts it afresh, so it must fit a phone's wake.
 	DamagedPatience = 5 * time.Second
-	// UnclaimedBody is how long part of a body is kept after its letter was last delivered.
-	UnclaimedBody = 14 * 24 * time.Hour
+	// UnclaimedBody is how long part of a body is kept once no more of it comes. Relays have dropped theirs by then.
+	UnclaimedBody = LostAfter + 24*time.Hour
 	// SameBody is how long a large body's blob is remembered, in case it is sent to another name.
 	SameBody = 10 * time.Second
 	// OwnersFetch is how long owners may take to fetch and sync a staged blob, beyond its bytes' time.
