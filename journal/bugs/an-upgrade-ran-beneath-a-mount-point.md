@@ -6,6 +6,6 @@
 
 **Fix.** In the folder of an earlier release, an empty `data` or `data/store` that is no mount point counts as a volume that is away. The operator mounts one, or removes the empty folder.
 
-**Left.** An empty `data/blobs` is also what a relay without attachments has, so it shows nothing. Nor can a relay of 1.0.0 without its `data` be told from a new one. The upgrade's steps say to mount the volumes first.
+**Left.** An empty `data/blobs` is also what a relay has once all its attachments are delivered, so it shows nothing. The upgrade's steps say to mount the volumes first.
 
 **Test.** `TestAnUpgradeWaitsAtAnEmptyFolderWhereItsStoreShouldBe`.

@@ -43,6 +43,9 @@ it would refuse all mail on sound phones that have less than that free.
 A repair that leaves out what is being deleted was built, and failed. A large deletion comes in commits of about 120 kB, each waiting for the last, so the copy of a 2.4 MB store never
 fitted the reserve. In one commit it would still have helped only a user who gave up nearly all mail. Overwriting the damaged file was dropped: it gives up the only copy, on a disk that has just lost data.
 Mending the page in its tree was weighed later. A lost leaf of rows can be rebuilt from the index, but a lost branch, index page or pointer map each needs its own surgery on SQLite's format.
+Making the device's own writes leave room for a copy was weighed as well. It does nothing once another program has filled the disk, and it too refuses mail on sound phones.
+A repair that frees as it goes could work, by building the new trees in the old file's spent pages. It would have to write SQLite's free list and pointer maps by hand, on the only copy, and
+a store that it left midway could not even be read. That risks mail to cure a fault that costs none.
 None of this shows that no design could do it, so it stays a known issue and is not called a limit. It loses nothing.
 
 **A folder that 2.0.0 has jammed** had a log whose pages had no room, and a backlog of texts was enough for that. The store now moves the live frames into spent ones, cuts the log,
