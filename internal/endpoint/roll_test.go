@@ -160,9 +160,9 @@ func TestARollSharesItsPacketsWithTheKeepAlive(t *testing.T) {
 	})
 }
 
-// growPastTheRoll adds cells until the roster is too large for every device to call the roll.
-func (s *stage) growPastTheRoll() {
-	for i := range wire.MaxRollCells {
+// growLarge adds cells until the roster has 99 relays.
+func (s *stage) growLarge() {
+	for i := range 32 {
 		s.AddCell(fmt.Sprint("more", i))
 	}
 	s.Publish()
@@ -183,10 +183,10 @@ func (s *stage) hideAtOneRelay(d *sim.Device, honest *sim.Relay) {
 }
 
 // P3.
-func TestInARosterTooLargeForARollDatagramsFindTheOneHonestRelay(t *testing.T) {
+func TestInALargeRosterDatagramsFindTheOneHonestRelay(t *testing.T) {
 	play(t, sim.Config{Cells: 1}, func(s *stage) {
 		visits := s.watch(lte, s.from)
-		s.growPastTheRoll()
+		s.growLarge()
 		*visits = nil
 		s.Never("it dialled a relay", 30*second, func() bool { return dials(*visits) > 0 })
 		s.hideAtOneRelay(s.from, s.foreign(s.from)[40])
@@ -201,7 +201,7 @@ func TestInALargeRosterADeviceWithoutDatagramsFindsTheOneHonestRelay(t *testing.
 			play(t, sim.Config{Cells: 1}, func(s *stage) {
 				s.from.NoDatagrams = true
 				visits := s.watch(lte, s.from)
-				s.growPastTheRoll()
+				s.growLarge()
 				*visits = nil
 				s.Never("it dialled a relay", minute, func() bool { return dials(*visits) > 0 })
 				if withheld {
@@ -217,11 +217,12 @@ func TestInALargeRosterADeviceWithoutDatagramsFindsTheOneHonestRelay(t *testing.
 	}
 }
 
-func TestInALargeRosterADeviceWithDatagramsCallsNoRoll(t *testing.T) {
+func TestInALargeRosterADeviceThatStartsVisitsNoRelay(t *testing.T) {
 	play(t, sim.Config{Cells: 1}, func(s *stage) {
-		s.growPastTheRoll()
-		rolls := count[*wire.RollRequest](s, s.from, nil)
+		visits := s.watch(lte, s.from)
+		s.growLarge()
+		*visits = nil
 		s.start(lte, s.from)
-		s.Never("it called the roll", 2*minute, func() bool { return *rolls > 0 })
+		s.Never("it did more than dial its home", 2*minute, func() bool { return len(*visits) > 3 })
 	})
 }

@@ -75,7 +75,7 @@ func (m *Monitor) judgeExpiry(q *question) {
 func (m *Monitor) takeCurrent(q *question) {
 	m.deciding.Stop()
 	m.currentUntil = max(m.currentUntil, q.at+timers.ProofLife)
-	m.reviewSearch()
+	m.search.step()
 	m.hooks.MayResume()
 	m.hooks.Changed()
 }

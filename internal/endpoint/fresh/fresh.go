@@ -1,14 +1,19 @@
 // Package fresh makes sure that a device's roster is the newest (rule 6).
 //
 // Each keep-alive asks another cell for a freshness proof (proofs.go), which also says whether the
-// roster has expired (expiry.go). It also calls the roll of all relays (roll.go), and the device visits
-// those that are missing (sweep.go). Without a proof it looks for another way into the network
-// (guests.go). It watches the mirrors in any case (mirrors.go). A device that runs only
-// briefly hurries all that (opening.go), and shows nothing as saved before it is done (complete.go). Nor does one that
-// has just started or woken (wakes.go, silence.go).
+// roster has expired (expiry.go). One cell may be seized too, so the device also searches every relay
+// and mirror for a newer roster. That search is one state machine (search.go) with these parts:
+//
+//	roll.go     hears from nearly all relays at once, through one of them
+//	target.go   says what the device knows of each relay, and what it tries next
+//	sweep.go    times the datagrams and dials to the relays that the roll has missed
+//	guests.go   judges those dials, and finds another way in for a device without a proof
+//	mirrors.go  polls the mirrors
+//	linger.go   says how long a short command stays for the search
 package fresh
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/env"
@@ -25,7 +30,7 @@ type Hooks struct {
 	Changed      func()            // the device's status may have changed
 }
 
-// A Monitor knows whether relays have lately vouched for the roster, and looks for a newer one if not.
+// A Monitor knows whether relays have lately vouched for the roster, and looks for a newer one.
 type Monitor struct {
 	env   *env.Env
 	links *links.Set
@@ -33,52 +38,28 @@ type Monitor struct {
 
 	proofs
 	expiry
-	opening opening
-	wakes   wakes
-	roll    *roll
-	sweep   *sweep
-	guests  *guests
-	mirrors *mirrors
-
-	considering bool
+	search *search
 }
 
 // New returns a Monitor that does nothing until it is started.
 func New(env *env.Env, set *links.Set, hooks Hooks) *Monitor {
 	m := &Monitor{env: env, links: set, hooks: hooks}
-	m.sweep = newSweep(env, set, m.ConsiderSweep)
-	m.roll = &roll{env: env, links: set, sweep: m.sweep}
-	m.guests = &guests{env: env, links: set, proofs: &m.proofs, sweep: m.sweep}
-	m.hooks.KeepingAlive = func(p *links.Path) {
-		hooks.KeepingAlive(p)
-		m.roll.begin(p)
-		m.sweep.visitAhead()
-		m.sweep.scout(p)
-	}
-	m.mirrors = &mirrors{
-		env: env, links: set, adrift: m.guests.adrift, gaveUp: hooks.Changed, asking: m.lookForSleep,
-		askedAt: make(map[string]time.Duration), owedSince: make(map[string]time.Duration),
-	}
+	m.search = newSearch(m)
 	return m
 }
 
 // Start begins the waits that count from the device's start. Brief says that it will stop as soon as it can.
 func (m *Monitor) Start(brief bool) {
-	m.open(brief)
-	m.noteBreak()
 	m.startProofs()
-	m.roll.round = m.env.Now()
-	m.sweep.followRoster(true)
+	m.search.start(brief)
 	m.env.Keeper.Polled = m.polled
-	m.mirrors.start()
-	m.reviewSearch()
 }
 
 func (m *Monitor) polled() {
 	if m.doubtsClock() && m.mirrorStandsIn() && m.links.Connected() {
 		m.askHomeTheTime(m.links.Lead())
 	}
-	m.reviewSearch()
+	m.search.step()
 	m.hooks.Changed()
 }
 
@@ -90,60 +71,45 @@ func (m *Monitor) Vouched() bool { return m.proved() }
 
 // Checked reports whether the device is vouched for, has lately asked every mirror, and awaits no search.
 func (m *Monitor) Checked() bool {
-	return m.proved() && m.opening.complete && !m.wakes.wanted && m.mirrors.checked() && !m.Searching()
+	return m.proved() && m.search.phase == routine && m.search.mirrors.checked() && !m.Searching()
 }
 
-// ConsiderSweep makes the visits that are due, after a change to the links or the proofs.
-func (m *Monitor) ConsiderSweep() {
-	if m.considering { // closing a guest is such a change too
-		return
-	}
-	m.considering = true
-	defer func() { m.considering = false }()
-	m.lookForSleep()
-	if m.sweep.version != m.env.Roster().Version {
-		// Its new relays may have a newer one still.
-		if m.wakes.clearUntil = 0; m.opening.brief {
-			m.reopen()
-		} else if !m.steady() {
-			m.noteBreak()
-		}
-		m.sweep.followRoster(!m.opening.complete)
-		m.roll.followRoster()
-	}
-	m.followLinks()
-	m.sweep.wake()
-	m.sweep.hearLinks()
-	m.searchIfWanted()
-	if len(m.roll.calls) > 0 {
-		m.sweep.awaitFirstRoll(m.roll.calls[0])
-	}
-	m.guests.review()
-	m.guests.seek()
-	m.sweep.step()
-	m.roll.schedule()
-	m.mirrors.schedule()
-	m.reviewSearch()
-}
+// Searched reports whether the device has looked everywhere for a newer roster, lately enough for P3. If not it
+// does so, and then calls Hooks.Regained.
+func (m *Monitor) Searched() bool { return m.search.demand() }
 
-// RestartPass has the sweep try every silent relay afresh, after a change of network.
+// Searching reports whether a device that has just started should stay, since it may yet learn of a roster, or the time.
+func (m *Monitor) Searching() bool { return m.search.lingering() }
+
+// ConsiderSweep moves the search on, after a change to the links or the roster.
+func (m *Monitor) ConsiderSweep() { m.search.step() }
+
+// RestartPass has the search try every silent relay afresh, after a change of network.
 func (m *Monitor) RestartPass() {
-	m.noteBreak()
-	m.sweep.restart()
+	m.search.wake()
+	m.search.sweep.changeNetwork()
 }
 
 // TakeRoll takes the answer to a roll call.
 func (m *Monitor) TakeRoll(from *links.Path, f *wire.Roll) {
-	m.roll.take(from, f)
-	m.ConsiderSweep()
+	m.search.roll.take(from, f)
+	m.search.step()
 }
+
+func (m *Monitor) welcomed() bool {
+	return slices.ContainsFunc(m.links.Ranked(), (*links.Path).Welcomed)
+}
+
+// adrift reports whether the device may have no way into the network. One failed request for a freshness
+// proof does not show that, since the cell that was picked may just be down.
+func (m *Monitor) adrift() bool { return m.failures >= 2 || !m.welcomed() }
 
 // HoldRosterBack sets how long a new roster waits before it is sent on. If a home relay brought it
 // in good time, the whole cell has it, and a relay that is really behind hears from the quickest
 // device. Otherwise this device may be the only one, and P3 has little time left.
 func (m *Monitor) HoldRosterBack() {
 	forRelays := time.Second
-	if !m.guests.adrift() && m.links.HomeHolds(m.env.Roster().Version) {
+	if !m.adrift() && m.links.HomeHolds(m.env.Roster().Version) {
 		forRelays = 4*time.Second + time.Duration(m.env.Chance.Int64N(int64(12*time.Second)))
 	}
 	// A short buffer would drop a roster that followed the announcements closely, and on a link

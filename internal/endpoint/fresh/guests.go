@@ -13,25 +13,19 @@ import (
 // home relays. P3 does not rest on that, so it goes at a pace that relays can bear from all devices at
 // once. It also closes the sweep's guests when they have had their chance.
 type guests struct {
-	env    *env.Env
-	links  *links.Set
-	proofs *proofs // only read
-	sweep  *sweep
+	env     *env.Env
+	links   *links.Set
+	monitor *Monitor // only read
+	sweep   *sweep
 
 	sought   int           // dials since the device last had a way in
 	soughtAt time.Duration // of the last
 }
 
-// adrift reports whether the device may have no way into the network. One failed request for a freshness
-// proof does not show that, since the cell that was picked may just be down.
-func (g *guests) adrift() bool {
-	return g.proofs.failures >= 2 || !slices.ContainsFunc(g.links.Ranked(), (*links.Path).Welcomed)
-}
-
 func (g *guests) wanted() bool {
 	short, _ := g.links.Short()
 	short = short && !(g.links.Budget().Thin() && g.links.HomeUntried()) // the next home relay only awaits its turn
-	return g.adrift() || short && !slices.ContainsFunc(g.links.Guests(), (*links.Path).Welcomed)
+	return g.monitor.adrift() || (short && !slices.ContainsFunc(g.links.Guests(), (*links.Path).Welcomed))
 }
 
 // review judges each guest, and closes all that are of no more use.
@@ -42,18 +36,18 @@ func (g *guests) review() {
 	var done []*links.Path
 	for _, t := range g.sweep.targets {
 		if t.guest != nil && g.judge(t, g.chanceEnds(t.guest, chance)) {
-			t.guest = nil
+			t.endDial(silent)
 		}
 	}
 	for _, p := range g.links.Guests() {
-		t := g.sweep.find(p.Relay().Key)
-		visiting := t != nil && t.guest == p && t.asks > 0
+		t := g.sweep.byKey[p.Relay().Key]
+		visiting := t != nil && t.guest == p && t.state != unvisited
 		switch {
 		case p == keep:
-		case g.env.Now() >= g.chanceEnds(p, chance) || !wanted && !visiting:
+		case g.env.Now() >= g.chanceEnds(p, chance) || (!wanted && !visiting):
 			done = append(done, p)
 		default:
-			g.sweep.wakeAt(g.chanceEnds(p, chance))
+			g.sweep.stepBy(g.chanceEnds(p, chance))
 		}
 	}
 	g.links.Close(done...)
@@ -64,7 +58,7 @@ func (g *guests) review() {
 func (g *guests) takeBackRush() {
 	for _, t := range g.sweep.targets {
 		if p := t.guest; p != nil && t.rushed && !p.Opened() && g.links.Budget().Jammed() {
-			t.guest, t.dials = nil, max(t.dials-1, 0)
+			t.endDial(asked)
 			g.links.Close(p)
 		}
 	}
@@ -99,12 +93,12 @@ func (g *guests) judge(t *target, chanceEnds time.Duration) (over bool) {
 // needed returns the guest to keep open, or nil: the one that brings the proofs, or that gives a second way
 // in beside a lone home relay.
 func (g *guests) needed() *links.Path {
-	if carrier := g.proofs.carrier; g.env.Now() < g.proofs.goodUntil && carrier != nil && !carrier.AtHome() && !carrier.Closed() {
+	if carrier := g.monitor.carrier; g.monitor.proved() && carrier != nil && !carrier.AtHome() && !carrier.Closed() {
 		return carrier
 	}
 	short, _ := g.links.Short()
 	at := slices.IndexFunc(g.links.Ranked(), func(p *links.Path) bool { return !p.AtHome() })
-	if at >= 0 && (short || at == 0 && !g.adrift()) {
+	if at >= 0 && (short || (at == 0 && !g.monitor.adrift())) {
 		return g.links.Nth(at)
 	}
 	return nil
@@ -121,17 +115,17 @@ func (g *guests) seek() {
 	if g.soughtAt == 0 {
 		at = now
 	}
-	if _, since := g.links.Short(); g.proofs.failures < 2 && g.links.HomeUntried() {
+	if _, since := g.links.Short(); g.monitor.failures < 2 && g.links.HomeUntried() {
 		at = max(at, since+2*time.Second+g.links.DialGrace())
 	}
 	at = max(at, g.links.RestUntil())
 	if g.links.Budget().Thin() {
 		at = max(at, g.sweep.dialledAt+g.sweep.dialGap())
 	}
-	if at <= now && !g.sweep.holdsDial(g.sweep.nextAsk(g.sweep.owed())) {
+	if at <= now && !g.sweep.holdsDial(g.sweep.nextAsk()) {
 		g.dialNext()
 	}
-	g.sweep.wakeAt(max(at, now+time.Second))
+	g.sweep.stepBy(max(at, now+time.Second))
 }
 
 // dialNext takes the relay that was dialled longest ago. One that answers datagrams comes sooner.
@@ -139,7 +133,7 @@ func (g *guests) dialNext() {
 	var visits []visit
 	for _, t := range g.sweep.targets {
 		switch {
-		case t.home || t.guest != nil || t.dials > 0: // the sweep is dialling it anyway
+		case t.home || t.guest != nil || t.state == silent: // the sweep is dialling it anyway
 		case t.answered:
 			visits = append(visits, visit{t, t.dialledAt - timers.LaterPass})
 		default:
@@ -156,10 +150,10 @@ func (g *guests) dialNext() {
 func (g *guests) gap(relays int) time.Duration {
 	gap := timers.LingerGap
 	switch {
-	case g.proofs.behindAsOf(g.env.Now()) && g.links.Alive():
+	case g.monitor.behindAsOf(g.env.Now()) && g.links.Alive():
 		gap = timers.IdlePass
 	case g.sought < relays:
-	case !g.adrift() || g.links.Revoked():
+	case !g.monitor.adrift() || g.links.Revoked():
 		gap = timers.IdlePass / time.Duration(relays)
 	case g.links.Alive():
 		gap = timers.LaterPass

@@ -34,7 +34,7 @@ func TestAGuestThatHungUpIsDialledAgain(t *testing.T) {
 	}
 	r.set.Fail(r.set.Guests()[0])
 	r.run(10 * second)
-	r.Expect(r.sweep.find(missing.Key).falseClaims == 0, "that counted as a false claim")
+	r.Expect(r.sweep.byKey[missing.Key].falseClaims == 0, "that counted as a false claim")
 	r.run(46 * second)
 	r.Expect(len(r.guestDials(began)) == 2, "%d dials", len(r.guestDials(began)))
 }
@@ -83,9 +83,9 @@ func TestARelayThatAnswersDatagramsIsTheFirstWayInToBeTried(t *testing.T) {
 	r := settled(t, 20, quick)
 	way := r.Foreign()[9].Relays[1]
 	r.rolls, r.answers, r.accepts = none, only(way), only(way)
-	r.sweep.find(way.Key).lot = ^uint32(0)
-	r.sweep.find(way.Key).dialledAt = r.Now()
-	r.sweep.find(way.Key).answered = true
+	r.sweep.byKey[way.Key].lot = ^uint32(0)
+	r.sweep.byKey[way.Key].dialledAt = r.Now()
+	r.sweep.byKey[way.Key].answered = true
 	for _, t := range r.sweep.targets {
 		t.dialledAt = max(t.dialledAt, r.Now()-10*second)
 	}

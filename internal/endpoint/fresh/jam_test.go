@@ -17,7 +17,7 @@ func TestARushOfDialsIsTakenBackWhenADatagramShowsAJam(t *testing.T) {
 	r.sweep.timed(5 * second)
 	r.ConsiderSweep()
 	r.Expect(!slices.ContainsFunc(rush, func(p *links.Path) bool { return !p.Closed() }), "some of %d dials go on", len(rush))
-	r.Expect(!slices.ContainsFunc(r.sweep.targets, func(t *target) bool { return !t.home && t.dials > 0 }), "they count as made")
+	r.Expect(!slices.ContainsFunc(r.sweep.targets, func(t *target) bool { return !t.home && t.state >= dialling }), "they count as made")
 	dials, _ := r.during(2 * minute)
 	r.Expect(dials > 0 && dials <= 26, "%d dials followed, where 2 kbit/s carry 26", dials)
 }

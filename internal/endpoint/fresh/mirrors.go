@@ -1,31 +1,44 @@
 package fresh
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/roster"
 )
+
+// A mirrorState says what the search knows of a mirror.
+type mirrorState uint8
+
+const (
+	unpolled mirrorState = iota // it is yet to be polled in this run, or in this try
+	polling                     // its answer is awaited
+	overdue                     // its next poll should have left
+	resting                     // it has answered, failed or had its time, and is polled again in P3's minute
+)
+
+type mirror struct {
+	url       string
+	polled    bool
+	polledAt  time.Duration
+	owedSince time.Duration // the first poll after its last answer, or the device's last sleep
+}
 
 // mirrors polls the roster's mirrors and the key record's recovery addresses. It does so even when
 // all seems well, since seized relays, or a thief's, would say just that.
 type mirrors struct {
-	env    *env.Env
-	links  *links.Set
-	adrift func() bool
-	asking func() // polls are about to be made, and may be late
-	gaveUp func() // a poll may have been silent for too long to wait for
+	env      *env.Env
+	links    *links.Set
+	monitor  *Monitor
+	progress *progress
 
-	hurried   bool // the first polls do not wait for a keep-alive
-	awaited   bool // a short run waits for a silent one, and the others' answers must not grow old meanwhile
-	askedAt   map[string]time.Duration
-	owedSince map[string]time.Duration // the first poll after a mirror's last answer, or the device's last sleep
+	all       []*mirror
+	bundle    *roster.Bundle // that lists them
 	startedAt time.Duration
-	polling   host.Alarm
+	renewedAt time.Duration // when a try last gave them more time
 }
 
 const (
@@ -34,10 +47,42 @@ const (
 	relayBytes = 70
 )
 
-func (w *mirrors) urls() []string {
-	urls := slices.Concat(w.env.Roster().Mirrors, w.env.Keeper.Bundle().Head().Recovery)
+func (w *mirrors) followBundle() {
+	held, known := w.env.Keeper.Bundle(), w.all
+	if held == w.bundle {
+		return
+	}
+	w.bundle, w.all = held, nil
+	urls := slices.Concat(w.env.Keeper.Roster().Mirrors, held.Head().Recovery)
 	slices.Sort(urls)
-	return slices.Compact(urls)
+	for _, url := range slices.Compact(urls) {
+		m := &mirror{url: url}
+		if at := slices.IndexFunc(known, func(m *mirror) bool { return m.url == url }); at >= 0 {
+			m = known[at]
+		}
+		w.all = append(w.all, m)
+	}
+}
+
+// state does not await a mirror beyond timers.LongestSilence, since a silent one always has a poll open.
+func (w *mirrors) state(m *mirror) mirrorState {
+	switch {
+	case !m.polled:
+		return unpolled
+	case w.env.Keeper.PollingAt(m.url) && w.env.Now() < m.owedSince+timers.LongestSilence:
+		return polling
+	case w.dueAt(m) < w.env.Now():
+		return overdue
+	}
+	return resting
+}
+
+func (w *mirrors) any(state mirrorState) bool {
+	return slices.ContainsFunc(w.all, func(m *mirror) bool { return w.state(m) == state })
+}
+
+func (w *mirrors) checked() bool {
+	return !w.env.Keeper.Storing() && !slices.ContainsFunc(w.all, func(m *mirror) bool { return w.state(m) != resting })
 }
 
 // period is the longest that still brings a roster within P3's minute. Polls take at most a quarter
@@ -45,99 +90,86 @@ func (w *mirrors) urls() []string {
 func (w *mirrors) period() time.Duration {
 	fetch := 2*w.links.Budget().RetryTimeout() + linkTime(w.links, 3*relayBytes*len(w.env.Roster().Cells))
 	period := max(timers.RosterDue-fetch, timers.MirrorEvery)
-	if w.adrift() || w.awaited {
+	if w.monitor.adrift() || w.progress.hurried() { // answers must not grow old while a silent one is awaited
 		period = timers.MirrorEvery
 	}
-	return max(period, linkTime(w.links, 4*pollBytes*len(w.urls())))
-}
-
-func (w *mirrors) start() {
-	w.startedAt = w.env.Now()
-	w.schedule()
+	return max(period, linkTime(w.links, 4*pollBytes*len(w.all)))
 }
 
 // dueAt lets the first poll wait while a home relay may be shaking hands, which a thin link must do alone.
-func (w *mirrors) dueAt(url string) time.Duration {
-	if at, asked := w.askedAt[url]; asked {
-		return at + w.period()
-	}
-	switch {
-	case w.adrift() && !w.links.HomeUntried(), w.hurried && !w.adrift():
+func (w *mirrors) dueAt(m *mirror) time.Duration {
+	switch adrift, hurried := w.monitor.adrift(), w.progress.hurried(); {
+	case m.polled:
+		return m.polledAt + w.period()
+	case adrift && !w.links.HomeUntried(), hurried && !adrift:
 		return w.startedAt
-	case w.hurried && !w.links.Budget().Measured():
+	case hurried && !w.links.Budget().Measured():
 		return w.startedAt + timers.HomeFirst
 	}
 	return w.startedAt + timers.FirstMirrorPoll
 }
 
-// lastChance is when the next poll must leave to be in P3's minute, or zero before the first.
-func (w *mirrors) lastChance() time.Duration {
-	if len(w.askedAt) == 0 {
-		return 0
-	}
-	return slices.Min(slices.Collect(maps.Values(w.askedAt))) + max(w.period(), timers.RosterDue)
-}
-
-// pollAhead polls whatever would fall due within the given time.
-func (w *mirrors) pollAhead(ahead time.Duration) {
-	w.asking()
-	now, urls := w.env.Now(), w.urls()
-	maps.DeleteFunc(w.askedAt, func(url string, _ time.Duration) bool { return !slices.Contains(urls, url) })
-	maps.DeleteFunc(w.owedSince, func(url string, _ time.Duration) bool { return !slices.Contains(urls, url) })
-	due := slices.DeleteFunc(urls, func(url string) bool { return w.dueAt(url) > now+ahead })
-	for _, url := range due {
-		w.askedAt[url] = now
-		if since, owed := w.owedSince[url]; !owed || w.answeredSince(url, since) {
-			w.owedSince[url] = now
+// poll makes the polls that are due, or would be within some time.
+func (w *mirrors) poll(ahead time.Duration) {
+	now := w.env.Now()
+	for _, m := range w.all {
+		if w.dueAt(m) > now+ahead {
+			continue
 		}
-	}
-	w.env.Keeper.Poll(due)
-	if len(due) > 0 {
-		w.env.Host.After(timers.LongestSilence, w.gaveUp)
-	}
-	w.polling.Stop()
-	w.schedule()
-}
-
-// schedule sets an alarm, which rings only if no keep-alive takes the poll along first.
-func (w *mirrors) schedule() {
-	for _, url := range w.urls() {
-		w.polling.NoLater(w.env.Host, w.dueAt(url), func() { w.pollAhead(0) })
+		if _, answered := w.answerSince(m, m.owedSince); answered || m.owedSince == 0 {
+			m.owedSince = now
+		}
+		m.polled, m.polledAt = true, now
+		w.env.Keeper.Poll([]string{m.url})
+		w.env.Host.After(timers.LongestSilence, w.monitor.hooks.Changed)
 	}
 }
 
-// expectAgain takes each mirror that has not answered since some time for one that has yet to be asked.
-func (w *mirrors) expectAgain(since time.Duration) {
-	maps.DeleteFunc(w.askedAt, func(url string, _ time.Duration) bool { return !w.answeredSince(url, since) })
+// answerSince returns the time as of which a mirror had nothing newer, and whether that is late enough.
+func (w *mirrors) answerSince(m *mirror, since time.Duration) (asOf time.Duration, answered bool) {
+	asOf, answered = w.env.Keeper.NothingNewerAt(m.url)
+	return asOf, answered && asOf >= since
 }
 
-func (w *mirrors) answeredSince(url string, since time.Duration) bool {
-	askedAt, answered := w.env.Keeper.NothingNewerAt(url)
-	return answered && askedAt >= since
+func (w *mirrors) unheard(m *mirror) bool {
+	_, answered := w.answerSince(m, w.progress.since)
+	return !answered
 }
 
-func (w *mirrors) askedAll() bool {
-	return !slices.ContainsFunc(w.urls(), func(url string) bool {
-		_, asked := w.askedAt[url]
-		return !asked
-	})
+func (w *mirrors) heardAll() bool { return !slices.ContainsFunc(w.all, w.unheard) }
+
+// open reports whether some mirror has yet to answer its poll, however old that is.
+func (w *mirrors) open() bool {
+	return slices.ContainsFunc(w.all, func(m *mirror) bool { return w.env.Keeper.PollingAt(m.url) })
+}
+
+// expectAgain takes each mirror whose word a complete search lacks for one that has yet to be polled.
+func (w *mirrors) expectAgain() {
+	// A poll that is still open at the second try has lasted through any break, and gets no more time.
+	if w.progress.phase == firstTry || !w.open() {
+		w.renewedAt = w.env.Now()
+	}
+	for _, m := range w.all {
+		m.polled = m.polled && !w.unheard(m)
+	}
 }
 
 // awaitAfresh follows a sleep, in which no poll could go on.
 func (w *mirrors) awaitAfresh() {
-	for url := range w.owedSince {
-		w.owedSince[url] = w.env.Now()
+	for _, m := range w.all {
+		if m.owedSince != 0 {
+			m.owedSince = w.env.Now()
+		}
 	}
 }
 
-// checked does not wait for a mirror beyond timers.LongestSilence, since a silent one always has a poll open.
-func (w *mirrors) checked() bool {
-	awaited := func(url string) bool {
-		return w.env.Keeper.PollingAt(url) && w.env.Now() < w.owedSince[url]+timers.LongestSilence
+// oldestAnswer is the time as of which all that answered had nothing newer.
+func (w *mirrors) oldestAnswer() time.Duration {
+	oldest := w.env.Now()
+	for _, m := range w.all {
+		if asOf, answered := w.answerSince(m, w.progress.since); answered {
+			oldest = min(oldest, asOf)
+		}
 	}
-	if w.env.Keeper.Storing() || slices.ContainsFunc(w.urls(), awaited) {
-		return false
-	}
-	overdue := func(url string) bool { return w.dueAt(url) < w.env.Now() }
-	return w.askedAll() && !slices.ContainsFunc(w.urls(), overdue)
+	return oldest
 }

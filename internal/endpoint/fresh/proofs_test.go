@@ -43,19 +43,6 @@ func TestTheSameVouchesAgainChangeNothing(t *testing.T) {
 	r.Expect(r.Vouched() && r.vouched == vouched, "they counted twice")
 }
 
-// Each answer is a guess at the tags, which are short when they are itemised.
-func TestOnlySoManyAnswersToOneRollCallAreRead(t *testing.T) {
-	r := settled(t, 4, quick)
-	r.rolls = none
-	r.run(27 * second)
-	call := r.roll.calls[len(r.roll.calls)-1]
-	for range wire.MaxRolls {
-		r.TakeRoll(call.path, &wire.Roll{Request: [2]byte(call.Nonce[:])})
-	}
-	r.TakeRoll(call.path, r.rollFor(&call.RollRequest))
-	r.Expect(r.sweep.targets[0].rolledAt < call.at, "a fourth was read")
-}
-
 // expire turns some of an answer's vouches into proofs that the roster has expired.
 func (r *rig) expire(request *wire.FreshnessRequest, seats ...int) *wire.FreshnessProofs {
 	answer := r.proofsFor(request)

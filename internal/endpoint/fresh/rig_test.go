@@ -9,7 +9,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/probe"
-	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/envtest"
@@ -26,8 +25,10 @@ const (
 type rig struct {
 	*envtest.Rig
 	*Monitor
-	set  *links.Set
-	trip time.Duration
+	sweep *sweep
+	roll  *roll
+	set   *links.Set
+	trip  time.Duration
 
 	accepts, answers func(roster.Key) bool // dials, and datagrams
 	proves, rolls    func(through roster.Key) bool
@@ -61,6 +62,7 @@ func start(t *testing.T, cells int, trip time.Duration) *rig {
 		Demoted: func(*links.Path) {}, Detoured: func(string) {}, Tended: func() { r.ConsiderSweep() }, Changed: nothing,
 	})
 	r.Monitor = New(r.Env, r.set, Hooks{KeepingAlive: func(*links.Path) { r.keepAlives++ }, Regained: nothing, MayResume: nothing, Changed: nothing})
+	r.sweep, r.roll = r.search.sweep, r.search.roll
 	r.Changed = func(*roster.Bundle) {
 		r.HoldRosterBack()
 		r.set.FollowRoster()
@@ -203,20 +205,6 @@ func (r *rig) proofsFor(f *wire.FreshnessRequest) *wire.FreshnessProofs {
 		}
 	}
 	return answer
-}
-
-func (r *rig) rollFor(f *wire.RollRequest) *wire.Roll {
-	roll := &wire.Roll{Request: [2]byte(f.Nonce[:])}
-	var tags []wire.Tag
-	for _, t := range r.sweep.targets {
-		if r.absent(t.relay.Key) {
-			roll.MarkAbsent(t.place)
-		} else {
-			tags = append(tags, r.PairOf(t.relay.Key).Roll(f.Nonce, f.Version))
-		}
-	}
-	roll.Tags = proof.SumRoll(tags, f.Itemised)
-	return roll
 }
 
 func (r *rig) home() []roster.Relay { return r.Home().Relays[:] }

@@ -93,11 +93,11 @@ func TestWithOneCellTheLinksThemselvesVouch(t *testing.T) {
 func TestARelayThatIsSilentIsDialledBeforeThoseThatLie(t *testing.T) {
 	r, began := hidden(t, 20, quick)
 	silent := r.Foreign()[7].Relays[0]
-	r.sweep.find(silent.Key).lot = ^uint32(0)
+	r.sweep.byKey[silent.Key].lot = ^uint32(0)
 	r.answers, r.claims = func(key roster.Key) bool { return key != silent.Key }, make([]byte, 100)
 	r.run(35 * second)
-	r.sweep.dialledAt = began + 43*second
-	r.run(9 * second)
+	r.sweep.dialledAt = began + 46*second // by then the silent one has had its repeats
+	r.run(12 * second)
 	r.Expect(r.guestDials(began)[0].Key == silent.Key, "a liar came first")
 }
 
@@ -150,10 +150,10 @@ func TestDialsWaitWhileASlowLinkFetchesClaims(t *testing.T) {
 	for len(r.asksOf(r.Foreign()[0].Relays[0], began)) == 0 {
 		r.run(10 * milli)
 	}
-	for r.sweep.search.Busy() {
+	for r.sweep.probes.Busy() {
 		before := len(r.guestDials(began))
 		r.run(10 * milli)
-		r.Expect(!r.sweep.search.Busy() || len(r.guestDials(began)) == before, "a dial competes with them")
+		r.Expect(!r.sweep.probes.Busy() || len(r.guestDials(began)) == before, "a dial competes with them")
 	}
 }
 
@@ -161,40 +161,6 @@ func TestAThinLinkIsTakenForTheThinnestWhileItAsks(t *testing.T) {
 	r := settled(t, 4, thin)
 	r.set.Budget().ObserveHandshake(3 * second)
 	r.Expect(r.set.Budget().Rate() > 500 && r.sweep.askGap() > 200*milli, "a datagram every %v", r.sweep.askGap())
-}
-
-func TestAFalseSumIsFollowedAtOnceByAnItemisedCall(t *testing.T) {
-	r := settled(t, 4, quick)
-	r.accepts = only(r.home()[0])
-	r.run(minute)
-	r.rolls = none
-	for calls := len(sent[*wire.RollRequest](r)); calls == len(sent[*wire.RollRequest](r)); {
-		r.run(10 * milli)
-	}
-	call := r.roll.calls[len(r.roll.calls)-1]
-	r.TakeRoll(call.path, &wire.Roll{Request: [2]byte(call.Nonce[:]), Tags: make([]byte, 12)})
-	r.run(6 * second)
-	r.Expect(r.roll.calls[len(r.roll.calls)-1].Itemised, "its only path was not asked again")
-}
-
-// Tags are placed by the seats of the roster that was asked about.
-func TestARollOfAnOlderRosterIsIgnored(t *testing.T) {
-	r, _ := hidden(t, 4, quick)
-	r.run(27 * second)
-	call := r.roll.calls[len(r.roll.calls)-1]
-	late := r.rollFor(&call.RollRequest)
-	r.Burn(r.Foreign()[0].Relays[0].Key)
-	r.TakeRoll(call.path, late)
-	r.Expect(r.roll.itemisedUntil == 0, "it was taken for a false one")
-}
-
-func TestAKeepAliveThroughARelayThatIsAheadLeavesTheRollToAnother(t *testing.T) {
-	r := settled(t, 4, quick)
-	ahead := r.set.Lead()
-	r.Keeper.Handle(r.linkOf(ahead), &wire.Version{Version: r.Roster().Version + 1})
-	r.roll.begin(ahead)
-	call := r.roll.calls[len(r.roll.calls)-1]
-	r.Expect(call.at == r.Now() && call.path != ahead, "the roll was not called")
 }
 
 // P3.
@@ -205,16 +171,6 @@ func TestALinkThatWasNeverMeasuredIsNotTakenForTheThinnest(t *testing.T) {
 	r.Expect(!slices.ContainsFunc(r.sweep.targets, func(t *target) bool { return !t.home && t.dialledAt == 0 }), "some relays were not dialled")
 }
 
-func TestTheFirstRollIsTriedThroughAnotherPathIfItLacksARelay(t *testing.T) {
-	r := start(t, 4, quick)
-	r.absent = only(r.Foreign()[0].Relays[0])
-	for len(r.roll.calls) == 0 {
-		r.run(10 * milli)
-	}
-	r.run(6 * second)
-	r.Expect(len(r.roll.calls) == 2, "%d calls", len(r.roll.calls))
-}
-
 // P3, where only TCP passes.
 func TestOnALinkThatIsNotThinDialsKeepUpWithTheDatagrams(t *testing.T) {
 	r, _ := hidden(t, 20, quick)
@@ -223,11 +179,33 @@ func TestOnALinkThatIsNotThinDialsKeepUpWithTheDatagrams(t *testing.T) {
 	r.Expect(dials == 57, "%d dials", dials)
 }
 
-func TestAThinLinkCallsItsFirstRollAsSoonAsItIsWelcomed(t *testing.T) {
-	r := start(t, 4, thin)
-	for r.guests.adrift() {
-		r.run(10 * milli)
+// A relay that sheds datagrams would otherwise be sent a handshake for each.
+func TestLostDatagramsCauseNoDialWhileOtherRelaysAnswer(t *testing.T) {
+	for lost, want := range map[int]int{quickAsks - 1: 0, quickAsks: 1} {
+		r, began := hidden(t, 4, quick)
+		busy := r.Foreign()[0].Relays[0]
+		r.answers = func(key roster.Key) bool { return key != busy.Key || len(r.asksOf(busy, began)) > lost }
+		dials, _ := r.during(46 * second)
+		r.Expect(dials == want, "%d lost datagrams caused %d dials", lost, dials)
 	}
-	r.run(10 * milli)
-	r.Expect(len(r.roll.calls) == 1, "it waits for a keep-alive")
+}
+
+func TestTheFirstPassAfterAStartIsSpread(t *testing.T) {
+	r := start(t, 20, quick)
+	r.rolls = none
+	_, asked := r.during(20 * second)
+	took := r.Datagrams[len(r.Datagrams)-1].At - r.Datagrams[0].At
+	r.Expect(asked == 57 && took > 4*second, "it asked %d relays within %v", asked, took)
+}
+
+func TestARelayGoesThroughItsStatesUntilItSpeaks(t *testing.T) {
+	r := settled(t, 4, quick)
+	dead := r.sweep.byKey[r.Foreign()[0].Relays[0].Key]
+	r.kill(*dead.relay)
+	state := func() targetState { return dead.state }
+	seen := changes(r, 3*minute, state)
+	r.Expect(slices.Equal(seen, []targetState{unvisited, asked, dialling, silent}), "a dead one went through %v", seen)
+	r.absent = none
+	seen = changes(r, minute, state)
+	r.Expect(slices.Equal(seen, []targetState{silent, unvisited}), "one that came back went through %v", seen)
 }

@@ -1,8 +1,6 @@
 package fresh
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/links"
@@ -11,26 +9,36 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A target is a relay, as the sweep knows it. A new roster keeps all of this, or liars could put off an
+// A targetState says how far the visits to a relay have come since it last had nothing newer. Word of that, by the
+// roll, a datagram or a link, takes it back to unvisited from any state.
+type targetState uint8
+
+const (
+	unvisited targetState = iota // the roll should speak for it; if that is late, it is sent a datagram
+	asked                        // the datagram is repeated, and then it is dialled, since many networks pass only TCP
+	claiming                     // it has claimed a roster that did not come, and is dialled after those that are asked
+	dialling                     // its first dial is under way
+	silent                       // that brought nothing, so it gets a datagram and a dial in each of P3's minutes
+)
+
+// A target is a relay, as the search knows it. A new roster keeps all of this, or liars could put off an
 // honest relay's turn with each roster that they dole out.
 type target struct {
 	relay *roster.Relay
-	place int    // in the roster, by cell and seat
 	lot   uint32 // orders targets that are due together, differently on each device
 	home  bool
 
-	clearAt  time.Duration // as of then it had nothing newer, or was not yet listed
-	rolledAt time.Duration // the same, by the roll alone
-	spoke    bool          // in this run
-	unheard  bool          // since the search began, so both are only that beginning
+	state   targetState
+	heardAt time.Duration // as of then it had nothing newer; zero if it has not said so in this run
+	clearAt time.Duration // its visits count from then: heardAt, or when it was listed or a search began
 
-	asks, dials        int // since it was last clear
+	asks               int // since it was unvisited
 	askedAt, dialledAt time.Duration
-	silentAt           time.Duration // when its first datagram should have been answered
-	owedUntil          time.Duration // a dial that it does not answer lasts until then at least
+	firstAskedAt       time.Duration
 	answered           bool          // its last datagram
 	guest              *links.Path   // of its last dial, until that is judged
 	rushed             bool          // that dial left at a quick link's pace
+	owedUntil          time.Duration // a dial that it does not answer lasts until then at least
 
 	falseClaims         int // of a newer roster, in a row
 	askAfter, dialAfter time.Duration
@@ -38,9 +46,20 @@ type target struct {
 
 // clear notes that the relay had nothing newer at some time.
 func (t *target) clear(asOf time.Duration) {
-	if asOf > t.clearAt {
-		t.clearAt, t.spoke, t.unheard, t.asks, t.dials = asOf, true, false, 0, 0
+	if asOf > t.heardAt && asOf >= t.clearAt {
+		t.heardAt, t.clearAt = asOf, asOf
+		t.restart()
 		t.forgive()
+	}
+}
+
+func (t *target) restart() { t.state, t.asks = unvisited, 0 }
+
+// endDial lets go of the guest, and moves on to the next state if that was the first dial.
+func (t *target) endDial(next targetState) {
+	t.guest = nil
+	if t.state == dialling {
+		t.state = next
 	}
 }
 
@@ -50,31 +69,7 @@ func (t *target) forgive() { t.falseClaims, t.askAfter, t.dialAfter = 0, 0, 0 }
 func (t *target) blame(now time.Duration) {
 	t.askAfter = now + pace.Backoff(timers.LaterPass, 2*t.falseClaims, timers.SlowestReprobe)
 	t.falseClaims++
-}
-
-// A visit is a datagram or a dial that must leave by some time.
-type visit struct {
-	*target
-	by time.Duration
-}
-
-// firstOf returns the most urgent of some visits, and when it must leave for all to be in time with a
-// gap between each two. It returns a nil target if there is none.
-func firstOf(visits []visit, gap time.Duration) visit {
-	if len(visits) == 0 {
-		return visit{}
+	if t.state == asked {
+		t.state = claiming
 	}
-	first := visits[0]
-	for _, v := range visits {
-		if v.by < first.by || v.by == first.by && v.lot < first.lot {
-			first = v
-		}
-	}
-	if gap > 0 {
-		slices.SortFunc(visits, func(a, b visit) int { return cmp.Compare(a.by, b.by) })
-		for i, v := range visits {
-			first.by = min(first.by, v.by-time.Duration(i)*gap)
-		}
-	}
-	return first
 }

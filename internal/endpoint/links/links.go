@@ -109,6 +109,11 @@ func (l *Set) HomeUntried() bool {
 	return slices.ContainsFunc(l.seats, func(s *seat) bool { return !s.direct.isOpen() && s.direct.failures == 0 })
 }
 
+// Trying reports whether a home relay may yet speak: it has an open path, or the dials to the home cell are not over.
+func (l *Set) Trying(relay roster.Key) bool {
+	return l.HomeUntried() || slices.ContainsFunc(l.ranked, func(p *Path) bool { return p.relay.Key == relay })
+}
+
 // Unreachable reports whether the last dial to a home relay has failed, and no tunnel reaches it.
 func (l *Set) Unreachable(relay roster.Key) bool {
 	return slices.ContainsFunc(l.seats, func(s *seat) bool {

@@ -129,6 +129,10 @@ const (
 	ProbeGap  = 20 * time.Millisecond  // between datagrams
 	RushGap   = 100 * time.Millisecond // between dials; less, if they would not all fit into FirstPass
 	FirstPass = 11 * time.Second
+	// FirstSpread is the time over which a device that has just started asks the relays that its first roll lacks.
+	FirstSpread = 5 * time.Second
+	// LongestRepeats is how long a dial waits for the repeats of a datagram. P3 has no more time on a long link.
+	LongestRepeats = 3 * time.Second
 
 	LingerGap = 4 * time.Second  // between dials for a way in; relays can bear this from all devices at once
 	IdlePass  = 10 * time.Minute // the device has a proof, and only looks for a spare relay

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"net/netip"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -56,5 +58,38 @@ func TestAProbeIsNotWrittenIntoAStream(t *testing.T) {
 	client.Do(func() { client.Probe("relay.test:7443", []byte("any news"), func([]byte) {}) })
 	if n, err := far.Read(make([]byte, 8)); err == nil {
 		t.Fatalf("%d bytes were written", n)
+	}
+}
+
+// A burst is a socket on which so many datagrams of one size have come at once.
+type burst struct {
+	size, left, answered int
+	drained              func()
+}
+
+func (b *burst) ReadMsgUDPAddrPort(_, _ []byte) (n, oobn, flags int, from netip.AddrPort, err error) {
+	b.left--
+	if b.left == 0 {
+		b.drained()
+	}
+	return b.size, 0, 0, from, nil
+}
+
+func (b *burst) WriteMsgUDPAddrPort(answer, _ []byte, _ netip.AddrPort) (n, oobn int, err error) {
+	b.answered++
+	return len(answer), 0, nil
+}
+
+func TestAFleetsQuestionsAreAllAnsweredAndAFloodOfLongOnesIsNot(t *testing.T) {
+	const count = 30_000
+	for size, want := range map[int]int{24: count, 1024: answerRate / 10 / 1024} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, drained := context.WithCancel(t.Context())
+			b, began := &burst{size: size, left: count, drained: drained}, time.Now()
+			answerDatagrams(ctx, b, bytes.Clone)
+			if b.answered != want || time.Since(began) > 0 {
+				t.Errorf("%d datagrams of %d bytes were answered, in %v", b.answered, size, time.Since(began))
+			}
+		})
 	}
 }

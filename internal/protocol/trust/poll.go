@@ -60,9 +60,6 @@ func (k *Keeper) NothingNewerAt(url string) (askedAt time.Duration, answered boo
 	return answer.askedAt, answered && !answer.foreign && k.newest == k.held.bundle
 }
 
-// Polling reports whether a mirror has yet to answer, or the roster that one gave has yet to be stored.
-func (k *Keeper) Polling() bool { return len(k.polling) > 0 || k.Storing() }
-
 // PollingAt reports whether one mirror has yet to answer.
 func (k *Keeper) PollingAt(url string) bool {
 	_, pending := k.polling[url]

@@ -10,9 +10,6 @@ import (
 const (
 	// RollWait is the longest that an entry relay takes to send a device its first Roll.
 	RollWait = 2 * FreshnessWait
-	// MaxRollCells is the largest roster in which devices that can send datagrams call the roll too. Each relay must derive a key for each device,
-	// and in a larger fleet a relay that starts could not do that before the devices all came to visit it.
-	MaxRollCells = 32
 	// MaxRolls is how many may answer one request. The later ones add the relays that were slow.
 	MaxRolls = 3
 	// ShortTag is the size of each relay's tag in an itemised Roll. A guess wins only one keep-alive.

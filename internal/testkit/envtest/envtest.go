@@ -29,7 +29,9 @@ type Rig struct {
 
 	Dials     []*Link
 	Datagrams []*Datagram
-	Polls     []time.Duration // of any mirror; none ever ends
+	Polls     []time.Duration // of any mirror
+	// Mirror, if set, is given the end of each poll. Otherwise none ever ends.
+	Mirror func(done func(body []byte, err error))
 	// Answer is what the part gave to AnswerProbes.
 	Answer func([]byte) []byte
 
@@ -97,8 +99,11 @@ func (s scripted) Probe(address string, data []byte, answered func([]byte)) host
 
 func (s scripted) AnswerProbes(answer func([]byte) []byte) { s.rig.Answer = answer }
 
-func (s scripted) Fetch(string, string, func([]byte, error)) {
+func (s scripted) Fetch(_, _ string, done func([]byte, error)) {
 	s.rig.Polls = append(s.rig.Polls, s.Now())
+	if s.rig.Mirror != nil {
+		s.rig.Mirror(done)
+	}
 }
 
 // New returns a device in a network of so many cells, with a mirror. It has been up for a minute.

@@ -1,0 +1,297 @@
+package fresh
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
+)
+
+// A phase is the state of the search as a whole.
+//
+// A device that has run for P3's minute without a break has found any roster that was out before. A phone or a
+// command seldom runs so long. Until then, whatever rests on the roster being the newest waits for the search to
+// go through these phases in order. Only a try on a link that works counts, so a break sends it back to awaitingLink.
+// Silence in earlier searches shortens no wait, since one who has come back slow looks the same until it answers.
+type phase uint8
+
+const (
+	routine      phase = iota // nothing waits, so each visit is as late as P3 allows
+	awaitingLink              // something waits, but no try could count yet
+	firstTry                  // whoever has not answered lately is tried at once
+	checkingLink              // some stayed silent, and a new proof must show that the link still works
+	secondTry                 // they are tried once more, since no one short break can fail both tries
+	complete                  // those who wait are about to be told
+)
+
+// progress is how far the search has come. The sweep and the mirrors only read it.
+type progress struct {
+	phase phase
+	since time.Duration // only later answers count towards a complete search
+	// A device that keeps stopping would never make a visit that is as late as P3 allows. So a run is eager if it
+	// is to be brief, or if the last one left visits undone. It then searches from its start, even without a link.
+	eager bool
+}
+
+func (p *progress) hurried() bool {
+	return p.phase > awaitingLink || (p.phase == awaitingLink && p.eager)
+}
+
+// A search keeps P3: it hears from every relay and mirror, or tries it, often enough to fetch a roster within the minute.
+type search struct {
+	env     *env.Env
+	links   *links.Set
+	monitor *Monitor
+	roll    *roll
+	sweep   *sweep
+	guests  *guests
+	mirrors *mirrors
+
+	progress
+	linger
+	brief      bool          // the device stops once its work is done, and somebody sits waiting for that
+	phaseAt    time.Duration // when the phase began
+	brokenAt   time.Duration // the latest start, sleep, change of network or gap in the proofs
+	wokeAt     time.Duration // silent mirrors' time counts from then
+	clearUntil time.Duration // by the last complete search
+
+	stepping   bool
+	stepAt     time.Duration // when the alarm is to ring, or zero
+	alarm      host.Alarm
+	announcing host.Alarm
+}
+
+func newSearch(m *Monitor) *search {
+	s := &search{env: m.env, links: m.links, monitor: m}
+	s.sweep = newSweep(m.env, m.links, &s.progress, s.stepBy)
+	s.roll = &roll{env: m.env, links: m.links, listener: s.sweep}
+	s.guests = &guests{env: m.env, links: m.links, monitor: m, sweep: s.sweep}
+	s.mirrors = &mirrors{env: m.env, links: m.links, monitor: m, progress: &s.progress}
+	return s
+}
+
+func (s *search) start(brief bool) {
+	now := s.env.Now()
+	s.brief, s.since, s.brokenAt, s.wokeAt = brief, now, now, now
+	s.startLinger()
+	s.sweep.followRoster()
+	s.roll.start()
+	s.mirrors.startedAt = now
+	s.eager = brief || s.stay != stayForLink
+	if brief && s.stay == stayForLink && s.env.Keeper.CompleteWithin(timers.SearchLife) {
+		s.clearUntil = now + timers.RosterDue - timers.SearchLife // commands in a row share one search
+	} else if s.eager {
+		s.enter(awaitingLink)
+	}
+}
+
+func (s *search) enter(next phase) { s.phase, s.phaseAt = next, s.env.Now() }
+
+func (s *search) steady() bool { return s.env.Now() >= s.brokenAt+timers.Unbroken }
+
+func (s *search) clear() bool { return s.steady() || s.env.Now() < s.clearUntil }
+
+// demand reports whether the device has looked everywhere lately, and makes it do so if not.
+func (s *search) demand() bool {
+	s.lookForSleep()
+	if !s.clear() && s.phase == routine {
+		s.enter(awaitingLink)
+		s.stepBy(s.env.Now())
+	}
+	return s.clear()
+}
+
+// noteBreak voids the tries that are under way, which may not have had their time.
+func (s *search) noteBreak() {
+	s.brokenAt = s.env.Now()
+	if s.phase != routine || s.brief {
+		s.enter(awaitingLink)
+	}
+}
+
+// wake follows a sleep, a change of network or a time without proofs. The device is then as one that has just started.
+func (s *search) wake() {
+	s.wokeAt = s.env.Now()
+	s.noteBreak()
+}
+
+// regainProof is called when a device that had no good proof gets one. A prompt first proof ends no gap.
+func (s *search) regainProof(first bool) {
+	s.brokenAt = s.env.Now()
+	if !first || s.env.Now() > s.wokeAt+timers.SearchLife {
+		s.wake()
+	}
+}
+
+// lookForSleep goes by the alarm, since a sleep in which nothing fell due has cost the search nothing.
+func (s *search) lookForSleep() {
+	late := s.env.Now() - s.stepAt
+	if s.stepAt == 0 || late <= timers.Overslept {
+		return
+	}
+	s.stepAt = s.env.Now()
+	s.wake()
+	s.mirrors.awaitAfresh()
+	if late > timers.SweepPause {
+		s.sweep.pause()
+	}
+}
+
+// keepAlive does whatever would fall due before the next keep-alive, while this one has the radio awake.
+func (s *search) keepAlive(p *links.Path) {
+	s.lookForSleep()
+	s.roll.begin(p)
+	s.sweep.keepAlive(p)
+	s.mirrors.poll(s.links.KeepAlive())
+}
+
+// stepBy makes sure of a step no later than some time.
+func (s *search) stepBy(at time.Duration) {
+	if s.stepAt == 0 || at < s.stepAt {
+		s.stepAt = max(at, s.env.Now())
+		s.alarm.Set(s.env.Host, at, s.step)
+	}
+}
+
+// step does all that is due. Each part then says when it next needs a step.
+func (s *search) step() {
+	if s.stepping { // closing a guest changes the links, which calls for a step too
+		return
+	}
+	s.stepping = true
+	defer func() { s.stepping = false }()
+	s.lookForSleep()
+	s.alarm.Stop()
+	s.stepAt = 0
+	s.followRoster()
+	s.followLink()
+	s.sweep.hearLinks()
+	s.guests.review()
+	s.guests.seek()
+	s.sweep.visit()
+	s.roll.schedule()
+	s.mirrors.poll(0)
+	for _, m := range s.mirrors.all {
+		s.stepBy(s.mirrors.dueAt(m))
+	}
+	s.reviewLinger()
+	s.advance()
+}
+
+func (s *search) followRoster() {
+	s.mirrors.followBundle()
+	if s.sweep.version == s.env.Roster().Version {
+		return
+	}
+	s.clearUntil = 0 // its new relays may have a newer one still
+	if !s.steady() {
+		s.noteBreak()
+	}
+	s.sweep.followRoster()
+	s.roll.followRoster()
+}
+
+// followLink begins the first tries once there is a link on which they count, and voids them when it is lost.
+func (s *search) followLink() {
+	switch {
+	case s.phase == routine || s.phase == complete:
+	case s.clear():
+		s.finish()
+	case !s.monitor.welcomed() || s.monitor.lapsed():
+		s.enter(awaitingLink)
+	case s.phase == awaitingLink:
+		s.since = max(s.since, s.env.Now()-timers.SearchLife)
+		if !s.brief { // a command counts from its start, so as to end within its usual minute
+			s.wokeAt = s.env.Now()
+		}
+		s.try(firstTry)
+		s.sweep.awaitRoll()
+		s.roll.hurry()
+	}
+}
+
+// try has everybody who has not answered tried anew.
+func (s *search) try(which phase) {
+	s.enter(which)
+	s.sweep.expectAgain()
+	s.mirrors.expectAgain()
+	s.stepBy(s.env.Now())
+}
+
+// advance ends a phase whose tries have all been answered, have failed, or have had their time.
+func (s *search) advance() {
+	if s.phase < firstTry || s.phase == complete {
+		return
+	}
+	s.stepBy(s.env.Now() + timers.SearchTick) // so that a sleep is noticed
+	if s.env.Keeper.Storing() || s.lingering() {
+		return
+	}
+	switch end, begun := s.triesEnd(); {
+	case !begun:
+	case s.env.Now() < end:
+		s.stepBy(end)
+	case s.phase == secondTry || (s.sweep.heardAll() && s.mirrors.heardAll()):
+		oldest := min(s.sweep.oldestAnswer(), s.mirrors.oldestAnswer())
+		s.clearUntil = min(oldest, s.wokeAt) + timers.RosterDue
+		if s.brief {
+			s.env.Keeper.NoteComplete(s.env.Now() - oldest)
+			s.env.Keeper.NoteUnfinished(false)
+		}
+		s.finish()
+	case s.phase == checkingLink && s.monitor.askedAt >= s.phaseAt:
+		if !s.brief { // a command makes do with two usual dials
+			s.sweep.oweWholeTime()
+		}
+		s.try(secondTry)
+		s.links.RetryHome()
+	default:
+		if s.phase == firstTry {
+			s.enter(checkingLink)
+		}
+		s.monitor.askUnlessAskedSince(s.phaseAt)
+	}
+}
+
+// triesEnd reports whether every try has begun, and when the last that is still open will have had its time. Polls
+// and the links to home relays go on through both tries, so only the second waits for them.
+func (s *search) triesEnd() (end time.Duration, begun bool) {
+	last := s.phase == secondTry
+	limit := max(s.wokeAt+timers.LongestSilence, s.mirrors.renewedAt+timers.SecondPatience)
+	timeFor := func(triedAt time.Duration) time.Duration {
+		least := triedAt + timers.SecondPatience
+		return max(least, min(least+s.linkDelay(rosterBytes), limit))
+	}
+	for t := range s.sweep.unheard {
+		switch {
+		case t.home:
+			if last && s.links.Trying(t.relay.Key) {
+				end = max(end, timeFor(s.phaseAt))
+			}
+		case t.state < dialling:
+			return 0, false
+		case t.state == dialling:
+			end = max(end, timeFor(t.dialledAt))
+		}
+	}
+	if last && s.mirrors.open() {
+		end = max(end, limit)
+	}
+	return end, !s.mirrors.any(unpolled)
+}
+
+func (s *search) finish() {
+	s.enter(complete)
+	// A roster may be coming in this very turn, and the sender must first drop its old owners' receipts.
+	s.env.After(&s.announcing, 0, func() {
+		// The status is reported twice, so that whoever waits sees a change however short the search was.
+		s.monitor.hooks.Changed()
+		if s.phase == complete {
+			s.enter(routine)
+			s.monitor.hooks.Regained()
+			s.monitor.hooks.Changed()
+		}
+	})
+}

@@ -1,0 +1,307 @@
+package fresh
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A device cannot tell a captured home from an overloaded network, and if a whole fleet sweeps, its
+// handshakes cause an overload. So unless something waits for the search, each visit is as late as P3 allows.
+
+const (
+	usualRelays    = 64 // lists of that length stay on the stack
+	probeBytes     = 52
+	handshakeBytes = 1150 // what a dial sends, if the relay answers
+	// A silent relay is sent quickAsks datagrams before it is left for a later pass, or blindAsks if no other
+	// relay is answering them either.
+	quickAsks, blindAsks = 4, 2
+)
+
+// A visit is a datagram or a dial that must leave by some time.
+type visit struct {
+	*target
+	by time.Duration
+}
+
+// firstOf returns the most urgent of some visits, and when it must leave for all to be in time with a
+// gap between each two. It returns a nil target if there is none.
+func firstOf(visits []visit, gap time.Duration) visit {
+	if len(visits) == 0 {
+		return visit{}
+	}
+	first := visits[0]
+	for _, v := range visits {
+		if v.by < first.by || (v.by == first.by && v.lot < first.lot) {
+			first = v
+		}
+	}
+	if gap > 0 {
+		slices.SortFunc(visits, func(a, b visit) int { return cmp.Compare(a.by, b.by) })
+		for i, v := range visits {
+			first.by = min(first.by, v.by-time.Duration(i)*gap)
+		}
+	}
+	return first
+}
+
+// soonest returns the visit that is due first. Of those that are due already, it prefers the one that is listed first.
+func (s *sweep) soonest(visits ...visit) (next visit) {
+	for _, v := range visits {
+		if v.target != nil && (next.target == nil || next.by > max(v.by, s.env.Now())) {
+			next = v
+		}
+	}
+	return next
+}
+
+// visit sends the datagram and makes the dial that are due.
+func (s *sweep) visit() {
+	now := s.env.Now()
+	if s.dialGap() <= timers.RushGap {
+		s.quickAt = now
+	}
+	ask, dial := s.nextAsk(), s.nextDial()
+	if ask.target != nil && ask.by <= now {
+		s.ask(ask.target)
+		ask = s.nextAsk()
+		s.stepBy(now + s.askGap()) // that relay's dial is yet to be timed
+	}
+	if dial.target != nil && dial.by <= now && !s.holdsDial(ask) {
+		s.dial(dial.target)
+	}
+	if ask.target != nil {
+		s.stepBy(ask.by)
+	}
+	if dial.target != nil || s.probes.Busy() || s.probes.Fetching() {
+		s.stepBy(max(dial.by, now+min(s.dialGap(), time.Second)))
+	}
+}
+
+// keepAlive brings routine visits forward. A thin link also finds out beforehand whether datagrams pass, from a relay
+// that is known to be there.
+func (s *sweep) keepAlive(p *links.Path) {
+	s.aheadUntil = s.env.Now() + timers.KeepAlive
+	if s.links.Budget().Thin() && s.timedAt == 0 && s.scouted < quickAsks {
+		s.probes.Ask(p.Relay(), s.scouted)
+		s.scouted++
+	}
+}
+
+func (s *sweep) nextAsk() visit {
+	first, quick, later := make([]visit, 0, usualRelays), make([]visit, 0, usualRelays), make([]visit, 0, usualRelays)
+	// The first datagrams leave early enough that each relay could still be dialled in time. A thin link has
+	// no time for so many dials, and so allows only for the datagrams.
+	due, again, gap := timers.SweepDue, timers.LaterPass, s.dialGap()
+	if s.links.Budget().Thin() {
+		due, gap = timers.ThinSweepDue, s.askGap()
+	} else if s.links.Alive() {
+		again = timers.KeepAlive // or a short break at one visit would cost most of a minute
+	}
+	for _, t := range s.targets {
+		switch {
+		case s.probes.Pending(t.relay.Key):
+		case t.state == unvisited:
+			first = append(first, visit{t, t.clearAt + due})
+			if at, early := s.earlyAsk(t); early {
+				quick = append(quick, visit{t, at})
+			}
+		case s.repeats(t) && s.links.Queued():
+			quick = append(quick, visit{t, s.env.Now() + time.Second})
+		case s.repeats(t):
+			quick = append(quick, visit{t, t.askedAt + s.answerWait()})
+		default:
+			later = append(later, s.routine(t, t.askedAt+again, t.askAfter))
+		}
+	}
+	next := firstOf(first, gap)
+	if next.target != nil {
+		next.by = max(next.by, s.rollDue(next.target))
+	}
+	next = s.soonest(next, s.spread(firstOf(later, s.askGap()), s.askedAt, timers.LaterPass), firstOf(quick, 0))
+	next.by = max(next.by, s.askedAt+s.askGap(), s.pausedUntil, s.links.DiallingUntil())
+	return next
+}
+
+// earlyAsk reports whether a relay is asked before its usual time, and when. A search in a hurry waits for one
+// answer to the roll, and no more. Any other device that has just started cannot tell how much of P3's minute is
+// left, so it gives the roll time for two paths. A fleet may have started together, so those datagrams are spread.
+func (s *sweep) earlyAsk(t *target) (at time.Duration, early bool) {
+	budget := s.links.Budget()
+	switch {
+	case t.heardAt > s.progress.since:
+		return 0, false
+	case !s.progress.hurried():
+		at = s.calledAt + s.rollTime() + timers.RollRetry + budget.RetryTimeout()
+		at += timers.FirstSpread / 1024 * time.Duration(t.lot%1024)
+		// A thin link has no time for a pass that a late roll would have spared it.
+		return at, s.calledAt != 0 && t.clearAt <= s.progress.since && !budget.Thin()
+	case s.calledAt != 0 && s.rolledAt >= s.calledAt:
+		return s.calledAt, true
+	case s.calledAt != 0:
+		return s.calledAt + s.rollTime(), true
+	case budget.Measured():
+		return t.clearAt + timers.HomeFirst + 2*s.links.DialGrace(), true
+	}
+	return t.clearAt + timers.HomeFirst, true
+}
+
+// repeats reports whether a silent relay is soon asked again, in case its datagram was lost.
+func (s *sweep) repeats(t *target) bool {
+	return t.falseClaims == 0 && (t.asks < blindAsks || (t.asks < quickAsks && s.trusted()))
+}
+
+func (s *sweep) ask(t *target) {
+	t.state, t.asks, t.answered, s.askedAt = max(t.state, asked), t.asks+1, false, s.env.Now()
+	s.probes.Ask(*t.relay, t.asks-1)
+}
+
+// asked follows ask, when the datagram has had its turn on the link.
+func (s *sweep) asked(relay roster.Relay) {
+	s.links.Budget().Spend(probeBytes)
+	if t := s.byKey[relay.Key]; t != nil {
+		t.askedAt = s.env.Now()
+		if t.asks == 1 {
+			t.firstAskedAt = t.askedAt
+		}
+	}
+}
+
+func (s *sweep) nextDial() visit {
+	var claimants []visit
+	first, later := make([]visit, 0, usualRelays), make([]visit, 0, usualRelays)
+	period := timers.DialDue - min(s.links.DialGrace(), timers.DialDue-timers.SweepDue)
+	if s.links.Revoked() {
+		period = timers.IdlePass
+	}
+	for _, t := range s.targets {
+		switch {
+		case t.state == unvisited || t.guest != nil || s.probes.Pending(t.relay.Key):
+		case t.home && !s.links.Awaits(t.relay.Key):
+		case t.state == asked:
+			first = append(first, visit{t, s.firstDial(t)})
+		case t.state == claiming:
+			claimants = append(claimants, visit{t, s.firstDial(t)})
+		default:
+			later = append(later, s.routine(t, t.dialledAt+period, t.dialAfter))
+		}
+	}
+	next := s.soonest(firstOf(first, 0), s.spread(firstOf(later, s.dialGap()), s.dialledAt, period), firstOf(claimants, 0))
+	next.by = max(next.by, s.dialledAt+s.dialGap(), s.pausedUntil)
+	return next
+}
+
+// firstDial is when a relay has had its time to answer by datagram. A dial costs a relay a hundred times as much, so
+// while datagrams pass it waits for the repeats, as far as P3 allows. A slow link on which only TCP may pass has
+// no time to wait at all.
+func (s *sweep) firstDial(t *target) time.Duration {
+	at := t.firstAskedAt
+	if s.working() {
+		at += max(s.answerWait(), min(quickAsks*s.answerWait(), timers.LongestRepeats))
+	} else if s.dialGap() <= timers.RushGap {
+		at += s.answerWait()
+	}
+	if !s.progress.hurried() && t.clearAt <= s.progress.since {
+		at = max(at, s.rollDue(t)) // it was asked early, and its dial keeps the usual time
+	}
+	return at
+}
+
+// routine times a later visit, which is brought forward to the latest keep-alive if it would fall before the next.
+// A device with no link shuns nobody: the roster may have been lost on its way, and that relay may be the only one in reach.
+func (s *sweep) routine(t *target, at, shunnedUntil time.Duration) visit {
+	if s.links.Alive() {
+		at = max(at, shunnedUntil)
+	}
+	if at < s.aheadUntil {
+		at = min(at, s.aheadUntil-timers.KeepAlive)
+	}
+	return visit{t, at}
+}
+
+// spread has a device with no link make its routine visits evenly, to notice soon that the network is back.
+func (s *sweep) spread(v visit, lastAt, period time.Duration) visit {
+	if v.target != nil && !s.links.Alive() && v.falseClaims == 0 {
+		v.by = min(v.by, lastAt+period/time.Duration(len(s.targets)))
+	}
+	return v
+}
+
+// holdsDial reports whether a dial must wait. On a slow link datagrams go first, since they try twenty
+// relays for the bytes of one handshake. On a thin link a dial also waits while datagrams are soon due, a
+// queue drains, or another handshake has its turn.
+func (s *sweep) holdsDial(ask visit) bool {
+	if s.links.AwaitsRoster() {
+		return true
+	}
+	if !s.links.Budget().Thin() {
+		return s.dialGap() > timers.RushGap && s.probes.Busy()
+	}
+	asking := ask.target != nil && ask.by < s.env.Now()+timers.FirstPass &&
+		(ask.state == unvisited || (s.repeats(ask.target) && s.trusted() && !s.hurriesToFew()))
+	return asking || s.probes.Fetching() || s.links.Queued() || s.links.HandshakeWait() > 0
+}
+
+// hurriesToFew reports whether a search waits for so few relays that their datagrams leave room for a dial.
+func (s *sweep) hurriesToFew() bool {
+	const few = 3
+	visited := slices.DeleteFunc(slices.Clone(s.targets), func(t *target) bool { return t.state == unvisited })
+	return s.progress.hurried() && len(visited) <= few
+}
+
+func (s *sweep) dial(t *target) {
+	// When a device's link returns, all the dials of a later pass get through within seconds.
+	var yield time.Duration
+	if t.state == silent {
+		yield = timers.SweepYield
+	}
+	if t.home {
+		defer s.links.Insist(t.relay.Key)
+	} else {
+		t.guest, t.rushed = s.links.DialGuest(*t.relay, yield, t.owedUntil-s.env.Now()), !s.links.Budget().Thin()
+	}
+	t.dialledAt, s.dialledAt = s.env.Now(), s.env.Now()
+	if t.state == asked || t.state == claiming {
+		t.state = dialling
+	}
+	if t.guest == nil { // the links to that relay are not the sweep's to judge
+		t.endDial(silent)
+	}
+}
+
+// answerWait is how long a datagram's answer takes.
+func (s *sweep) answerWait() time.Duration {
+	return min(s.links.Budget().RetryTimeout(), timers.LongestTrip) + timers.QuietLink
+}
+
+// rollTime is how long the roll's answer takes.
+func (s *sweep) rollTime() time.Duration { return wire.RollWait + s.answerWait() }
+
+// rollDue is when the next roll should have spoken for a relay, which is not visited before that. If the
+// link was quick at the last roll, a late one more likely means overloaded relays than a slow link. Visits
+// would add to their load, so the device waits as long as P3 allows.
+func (s *sweep) rollDue(t *target) time.Duration {
+	if s.quickAt > t.clearAt {
+		return t.clearAt + timers.LateRoll
+	}
+	return t.clearAt + s.links.KeepAlive() + s.rollTime()
+}
+
+// askGap is the time between two datagrams. Any thin link is paced as the thinnest, since its rate is known
+// only roughly, and even at that pace every relay is asked in time.
+func (s *sweep) askGap() time.Duration {
+	if s.links.Budget().Thin() {
+		return pace.Transfer(probeBytes, pace.LeastRate)
+	}
+	return max(timers.ProbeGap, linkTime(s.links, probeBytes))
+}
+
+func (s *sweep) dialGap() time.Duration {
+	return max(min(timers.FirstPass/time.Duration(len(s.targets)), timers.RushGap), linkTime(s.links, handshakeBytes))
+}
