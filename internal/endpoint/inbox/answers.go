@@ -1,6 +1,8 @@
 package inbox
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/letter"
@@ -30,6 +32,9 @@ type batch struct {
 	events []report.Event
 	then   []func()
 }
+
+// mostOwedAnswers is reached only by repeats, while the disk refuses to sync. The oldest go, since relays ask again.
+const mostOwedAnswers = 8 * mostHeld
 
 type owedAnswer struct {
 	way    Way
@@ -64,6 +69,9 @@ func (as *answers) give(s subject, date wire.Date, ways []Way) {
 		a = &wire.Answer{Kind: s.kind, From: s.from, To: in.env.Identity.Name, ToKey: in.keyID, Ref: s.ref, Serial: in.serials.next(), Day: today}
 		letter.SignAnswer(in.env.Identity.Key, a)
 		as.made.Put(s, a)
+	}
+	if len(as.next.owed) >= mostOwedAnswers {
+		as.next.owed = slices.Delete(as.next.owed, 0, mostOwedAnswers/2)
 	}
 	for _, way := range ways {
 		as.next.owed = append(as.next.owed, owedAnswer{way, a, date})

@@ -112,6 +112,7 @@ func (in *Inbox) listsMore(q *queue, h *held, owner roster.Key) bool {
 		cutShort := len(list.refs) == wire.MaxEarlier && list.refs[len(list.refs)-1].Date < h.ref.Date
 		if cutShort {
 			h.replies[owner] = reply{ids: h.replies[owner].ids} // so it is asked again
+			in.notePageTurned(q, owner)
 		}
 		return cutShort
 	}
@@ -212,6 +213,15 @@ func (in *Inbox) noteProgress(q *queue, moved *held) {
 	}
 	q.movedAt = in.env.Now()
 	if q.stuck != nil || moved.isAfterBreak() || moved.behind {
+		in.stopwatchOf(q).reset()
+	}
+}
+
+// notePageTurned follows a full list with nothing new in it, as when a restored sender repeats its mail. Earlier mail may lie
+// behind many of those, so they are progress. It takes two owners, since a liar could list known letters for ever.
+func (in *Inbox) notePageTurned(q *queue, owner roster.Key) {
+	if isSecond(&q.turnedPage, owner) {
+		q.turnedPage = nil
 		in.stopwatchOf(q).reset()
 	}
 }

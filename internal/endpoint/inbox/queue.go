@@ -43,10 +43,11 @@ type queue struct {
 	byID    map[wire.ID]*held
 	alarm   host.Alarm
 
-	questions map[roster.Key]*question // that each owner has yet to reply to
-	done      []wire.ID                // the latest that were passed over, or listed though known; questions name them
-	stuck     *stopwatch               // how long no earlier mail has made progress; see stopwatchOf
-	movedAt   time.Duration            // when some last did
+	questions  map[roster.Key]*question // that each owner has yet to reply to
+	done       []wire.ID                // the latest that were passed over, or listed though known; questions name them
+	stuck      *stopwatch               // how long no earlier mail has made progress; see stopwatchOf
+	movedAt    time.Duration            // when some last did
+	turnedPage []roster.Key             // see notePageTurned
 	// remembered says that some of the name's mail has been taken since the queue began, or an owner has shown an ack of it.
 	remembered bool
 }
