@@ -69,25 +69,19 @@ func (d *Device) checkOrderByName(m *Message, in endpoint.Incoming) {
 		if resealed := m.Letters[0].To != d; later.AfterBreak && !waitedOut && !resealed && m.savedIn.intact(n, m.To) && m.savedIn.onlyHome(n, m.To) {
 			n.Failf("P2: %s received %s after %s, which was sent under the same name once that was saved", d, m, later)
 		}
-		if misdated := n.skewedRelays && m.datedAbove(later); !in.Late && !misdated {
+		if !in.Late && !n.clocksHideOrder(m, later) {
 			n.Failf("P2: %s received %s after %s, and does not show it as late", d, m, later)
 		}
 	}
 }
 
-// checkBreak fails if a device that was told of its restore hides that from a name that has had nothing from it since.
-// checkOrderByName excuses a letter without the flag, so that alone would not notice.
-func (d *Device) checkBreak(l *Letter) {
-	isNew := func(m *Message) bool { return m.From == d && m.To == l.Sent.To && m.sentAt > d.restoredAt }
-	if l.Sent.Break || !d.toldOfRestore || !isNew(l.Message) {
-		return
-	}
-	for _, other := range d.Net.Letters {
-		if other.Message.From == d && other.Sent.To == l.Sent.To && other.leftAt > d.restoredAt && other.acknowledged() {
-			return
-		}
-	}
-	d.Net.Failf("P2: %s does not say that %s was restored", l, d)
+// clocksHideOrder reports whether wrong clocks have dated a message above a later one. That takes two of them: a relay's
+// and a sender's, or those of two relays of one cell.
+func (n *Network) clocksHideOrder(m, later *Message) bool {
+	return m.datedAbove(later) && slices.ContainsFunc(n.Relays, func(r *Relay) bool {
+		skewedMate := func(mate *Relay) bool { return mate != r && mate.Cell == r.Cell && mate.skewed }
+		return r.skewed && (m.From.skewed || later.From.skewed || slices.ContainsFunc(n.Relays, skewedMate))
+	})
 }
 
 // datedAbove reports whether some letter of the message is dated no earlier than some letter of another.
@@ -128,14 +122,6 @@ func (d *Device) checkOnceByName(m *Message) {
 	if gaveUp := m.Letters[len(m.Letters)-1].leftAt-k.at >= longestQuestion; !gaveUp {
 		n.Failf("P2: %s received %s, which the phone before it had acknowledged", d, m)
 	}
-}
-
-// mayLackMailFrom reports whether a name has sealed mail to a phone that bore the device's name before.
-func (d *Device) mayLackMailFrom(name string) bool {
-	elsewhere := func(l *Letter) bool { return l.To != d }
-	return slices.ContainsFunc(d.Net.Messages, func(m *Message) bool {
-		return m.To == d.Identity.Name && m.From.Identity.Name == name && slices.ContainsFunc(m.Letters, elsewhere)
-	})
 }
 
 // A cursor is a script that follows one name's inbox by the manual's recipe. It runs only now and
@@ -196,26 +182,4 @@ func (n *Network) namesakes(d *Device) (count int) {
 		}
 	}
 	return count
-}
-
-// fillsUnprovenGap reports whether a message that the lost folder had comes again, marked late, after its gap was reported.
-// A device must take it while it has no proof of its restore, or no honest owner has the ack: to drop it could lose it.
-func (d *Device) fillsUnprovenGap(m *Message, in endpoint.Incoming) bool {
-	if !d.Restored || !m.Received || !in.Late || (d.Status().Restored && d.honestOwnerHasAck(m)) {
-		return false
-	}
-	var since uint64 // a gap that was found before an earlier message came in order is not this one's
-	for i, before := range d.Inbox {
-		if m.follows(before) && !d.Endpoint.Inbox(d.Places[i]-1, 1)[0].Late {
-			since = d.Places[i]
-		}
-	}
-	return slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == in.From && g.After >= since })
-}
-
-// honestOwnerHasAck reports whether the device's own ack of a message is on the disk of an honest owner in its roster.
-func (d *Device) honestOwnerHasAck(m *Message) bool {
-	l := m.Letters[0]
-	ack := d.Net.ackOf(l.Ref.ID, d.Card.KeyID())
-	return ack != nil && slices.ContainsFunc(ack.On, func(r *Relay) bool { return r.Honest() && r.owns(l, d.Endpoint.Bundle()) })
 }

@@ -41,7 +41,10 @@ type Device struct {
 	doomed   bool                        // to be destroyed once all that it sent is saved
 	Restored bool
 
-	toldOfRestore bool // of its latest, by the command
+	toldOfRestore bool            // of its latest, by the command
+	skewed        bool            // it has written with a wrong clock
+	sealedBefore  [][]byte        // the rows of letters that this run began with
+	gotGarbled    map[string]bool // by the sender's name
 
 	stolen   bool                  // a thief writes under its key
 	copies   int                   // of its folder that have run elsewhere
@@ -82,6 +85,7 @@ func (n *Network) NewDevice(name string, serial uint64) *Device {
 	d.Card = card.Issue(NetworkName, n.Enroller, id.Public(), serial)
 	d.Role, d.Disk, d.Delay = d, n.Pinned(n.Bundle), n.Between(time.Millisecond, 40*time.Millisecond)
 	d.lastTo, d.States = make(map[string]*Message), make(map[*Message]endpoint.State)
+	d.gotGarbled = make(map[string]bool)
 	n.Devices, n.Bearers[name] = append(n.Devices, d), d
 	return d
 }
@@ -114,7 +118,9 @@ func (d *Device) Start() {
 	d.Node.Start(func(p *world.Process) host.Machine {
 		d.lives.started(p, d.Skew)
 		d.beginUnmarkedLives()
-		return adversary.Stack(d.Hold.Layer, d.Layer)(p, func(h host.Host) host.Machine {
+		d.noteSealed()
+		watch := &Meddler{Hear: d.noteArrival, Speak: host.Link.Send}
+		return adversary.Stack(d.Hold.Layer, d.Layer, watch.Layer)(p, func(h host.Host) host.Machine {
 			var err error
 			d.Endpoint, err = endpoint.New(endpoint.Config{
 				Host: h, Store: p.Store, Vault: d.Disk, Identity: d.Identity, Card: d.Card, Brief: d.Brief, Notify: d.notify, Log: n.logger(d.Node),
@@ -173,7 +179,7 @@ func (d *Device) send(to *Device, size int, files []*File) *Message {
 func (d *Device) handOver(m *Message) {
 	d.Do(func() {
 		late := !m.handed && d.pastExpiry()
-		m.handed = true
+		m.handed, d.skewed = true, d.skewed || d.Skew != 0
 		files, drafts := d.storeFiles(m)
 		for _, draft := range drafts {
 			defer draft.Close()

@@ -78,7 +78,7 @@ func (r *Relay) stored(key string, value []byte) {
 	if l := r.Net.letterInRow(key, value); l != nil {
 		r.storedLetter(key, l)
 	} else if ack := r.Net.ackInRow(key, value); ack != nil {
-		r.ackRows[key], ack.On = ack, append(ack.On, r)
+		r.ackRows[key], ack.On, ack.reached = ack, append(ack.On, r), append(ack.reached, r.Disk)
 	} else {
 		r.storedClaim(key, value)
 	}

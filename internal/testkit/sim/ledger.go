@@ -14,18 +14,18 @@ import (
 // The ledger follows each letter and answer from the wire to the relays' disks. It reads letters with the
 // recipients' keys, and takes nothing from what the relays believe of themselves.
 type ledger struct {
-	Bearers  map[string]*Device // the newest device of each name
-	Letters  map[wire.Ref]*Letter
-	byID     map[wire.ID][]*Letter
-	acks     map[wire.ID][]*Ack // one for each key that has answered the id
-	boxes    map[[32]byte]*letter.Box
-	handedOn map[[2]*world.Node][][]wire.Ref // the lists of letters that one honest relay has sent another
-	stolen   map[uint64]bool                 // the versions that a thief signed
-	cursors  map[string]*cursor              // by name
-	audits   int
+	Bearers map[string]*Device // the newest device of each name
+	Letters map[wire.Ref]*Letter
+	byID    map[wire.ID][]*Letter
+	acks    map[wire.ID][]*Ack // one for each key that has answered the id
+	boxes   map[[32]byte]*letter.Box
+	stolen  map[uint64]bool    // the versions that a thief signed
+	cursors map[string]*cursor // by name
+	audits  int
 
-	slowRelays   bool // one has spoken while its clock was behind
-	skewedRelays bool // or while it was wrong in either way
+	thievesRoutes []wire.Route // of the letters that they have signed
+
+	slowRelays bool // one has spoken while its clock was behind
 
 	// Lossy is for scripts that go beyond the fault model: relays may then lose saved mail.
 	Lossy bool
@@ -36,7 +36,6 @@ func newLedger() ledger {
 	return ledger{
 		Bearers: make(map[string]*Device), Letters: make(map[wire.Ref]*Letter), byID: make(map[wire.ID][]*Letter),
 		acks: make(map[wire.ID][]*Ack), boxes: make(map[[32]byte]*letter.Box), stolen: make(map[uint64]bool), cursors: make(map[string]*cursor),
-		handedOn: make(map[[2]*world.Node][][]wire.Ref),
 	}
 }
 
@@ -76,7 +75,8 @@ func (l *Letter) owed() bool { return !l.acknowledged() && !l.Message.Received &
 // An Ack is one key's word on a message or a claim, however often it has signed that.
 type Ack struct {
 	Sent    []wire.Answer
-	On      []*Relay // on whose synced disks it is
+	On      []*Relay      // on whose synced disks it is
+	reached []*world.Disk // or has been
 	witness *witness
 }
 
@@ -95,13 +95,13 @@ func (n *Network) watch(from, to *world.Node, f wire.Frame) {
 	case *Device:
 		n.watchDevice(sender, to, f)
 	case *Relay:
-		n.slowRelays, n.skewedRelays = n.slowRelays || sender.Skew < 0, n.skewedRelays || sender.Skew != 0
+		n.slowRelays, sender.skewed = n.slowRelays || sender.Skew < 0, sender.skewed || sender.Skew != 0
 		if mate, ok := to.Role.(*Relay); ok && mate.Cell == sender.Cell {
 			_, finished := f.(*wire.Finished)
 			mate.caughtUp = mate.caughtUp || finished
 		}
 		if sender.Honest() {
-			n.watchRelay(sender, from, to, f)
+			n.watchRelay(sender, f)
 		}
 	}
 }
@@ -159,6 +159,7 @@ func (n *Network) enter(from *Device, sent *wire.Letter) {
 	l.Message = n.messageIn(from, l)
 	l.Message.AfterBreak = sent.Break
 	from.checkBreak(l)
+	from.checkAgain(l)
 	n.Letters[ref], n.byID[ref.ID], l.Message.Letters = l, append(n.byID[ref.ID], l), append(l.Message.Letters, l)
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
-	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // A Message is one send, and what the users at both ends have seen of it.
@@ -29,6 +28,8 @@ type Message struct {
 	handed  bool
 	after   *Message // the one before it from the same device to the same name
 	Letters []*Letter
+
+	acceptedIn *endpoint.Endpoint // a run of its sender
 
 	sentAt, receivedAt time.Duration
 	sentUnder          uint64   // the version that its sender held
@@ -95,10 +96,7 @@ func (d *Device) notify(e endpoint.Event) {
 	case endpoint.RosterChanged:
 		d.sawRoster()
 	case endpoint.GapFound:
-		d.Net.Logf("%s reports a gap from %s", d, e.Gap.From)
-		if !d.Restored && !(e.Gap.Unsure && (d.mayLackMailFrom(e.Gap.From) || d.Net.robbed(e.Gap.From))) {
-			d.Net.Failf("%s reports a gap from %s, and was never restored", d, e.Gap.From)
-		}
+		d.checkGap(e.Gap)
 	}
 }
 
@@ -216,29 +214,6 @@ func (m *Message) diedUnseen() bool {
 	return m.Delivered && slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.acknowledged() && l.To.Destroyed })
 }
 
-// checkSkipped allows a message to be missing only if the recipient had it, or had begun to take
-// it, before it was restored or replaced. A restored one must say so.
-func (d *Device) checkSkipped(missing, next *Message) {
-	n := d.Net
-	switch {
-	case n.replaced(d) && (missing.Received || missing.lostToRestore() || missing.diedUnseen()):
-	case !(d.Restored && missing.Begun()) && !n.mayHaveLostBody(missing):
-		n.Failf("P2: %s received %s without %s", d, next, missing)
-	case !slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == next.From.Identity.Name }):
-		n.Failf("P2: %s skipped %s and reports no gap", d, missing)
-	}
-}
-
-// mayHaveLostBody reports whether a disaster can have taken a large body that its sender no longer has. Its letter
-// must then be passed over, or it would hold up that name's mail for good.
-func (n *Network) mayHaveLostBody(m *Message) bool {
-	kept := !m.From.Destroyed && !m.From.Revoked && slices.Contains(m.From.outbox, m)
-	held := slices.ContainsFunc(n.claimsOf(m), func(c *claim) bool {
-		return slices.ContainsFunc(c.on, func(r *Relay) bool { return r.Honest() && r.Seated() && r.owns(c.letter, n.Bundle) })
-	})
-	return m.Size > wire.MaxPart && n.mayBeLost(m) && !kept && !held
-}
-
 // replaced reports whether another device bore the name before d.
 func (n *Network) replaced(d *Device) bool { return d.Card.Serial > 1 }
 
@@ -268,7 +243,7 @@ func (d *Device) accepted(m *Message, out endpoint.Outgoing) {
 		d.Net.Failf("%s put %s in place %d of an outbox of %d", d, m, out.Pos, len(d.outbox))
 	}
 	m.Accepted, m.after, d.lastTo[m.To] = true, d.lastTo[m.To], m
-	d.outbox = append(d.outbox, m)
+	d.outbox, m.acceptedIn = append(d.outbox, m), d.Endpoint
 	for _, seen := range d.early {
 		if seen.Pos == out.Pos && seen.Relays != nil {
 			m.Saved = true

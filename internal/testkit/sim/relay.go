@@ -36,6 +36,7 @@ type Relay struct {
 	Note     relay.Note // which a new disk leaves alone
 	volume   *Relay     // see Unmount
 	copies   int
+	skewed   bool // it has spoken while its clock was wrong
 	caughtUp bool // a cellmate has told it since it started that it has offered everything
 	heldRows
 	putUnder map[string]uint64 // the roster that it held when it last wrote each row
@@ -90,7 +91,9 @@ func (r *Relay) Start() {
 	n.Logf("%s starts", r)
 	r.caughtUp = false
 	layer := adversary.Stack(r.Hold.Layer, r.Layer)
-	if !r.Honest() {
+	if r.Honest() {
+		layer = adversary.Stack(layer, r.watchHandOns())
+	} else {
 		liar, err := adversary.Hostile(r.key, r.Modes, adversary.Options{Known: n.Bundles, FloodRate: floodRate})
 		n.Must(err)
 		layer = adversary.Stack(layer, liar)

@@ -5,36 +5,20 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
-	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/sim/world"
 	"tideline.example/driftwood/roster"
 )
 
 // These checks hold relays to their receipts and verdicts, and senders to the word "saved".
 
 // watchRelay checks that an honest relay promises only what it has synced.
-func (n *Network) watchRelay(r *Relay, from, to *world.Node, f wire.Frame) {
+func (n *Network) watchRelay(r *Relay, f wire.Frame) {
 	switch f := f.(type) {
 	case *wire.Return:
-		n.watchRelay(r, from, to, f.Frame)
+		n.watchRelay(r, f.Frame)
 	case *wire.Acknowledge:
 		n.noteWitness(r, &f.Answer)
-	case *wire.Manifest:
-		var refs []wire.Ref
-		for _, list := range f.Lists {
-			refs = append(refs, list.Refs...)
-		}
-		n.noteHandOn(from, to, refs)
-	case *wire.Parcel:
-		var refs []wire.Ref
-		for i := range f.Letters {
-			refs = append(refs, letter.RefOf(&f.Letters[i].Letter))
-		}
-		n.noteHandOn(from, to, refs)
-	case *wire.Holdings:
-		n.checkHoldings(r, to, f)
 	case *wire.Receipts:
 		l := n.Letters[f.Ref]
 		if l == nil {
@@ -46,35 +30,6 @@ func (n *Network) watchRelay(r *Relay, from, to *world.Node, f wire.Frame) {
 			n.Failf("P2: %s gave a receipt for %s before a cellmate had finished with it", r, l)
 		}
 	}
-}
-
-func (n *Network) noteHandOn(from, to *world.Node, refs []wire.Ref) {
-	if len(refs) > 0 {
-		n.handedOn[[2]*world.Node{from, to}] = append(n.handedOn[[2]*world.Node{from, to}], refs)
-	}
-}
-
-// checkHoldings fails if a relay confirms to an honest one what it has not synced. The frame does not name its letters,
-// so it is enough that it is true of one list of its length that the other has sent.
-func (n *Network) checkHoldings(r *Relay, to *world.Node, f *wire.Holdings) {
-	asker, isRelay := to.Role.(*Relay)
-	if !isRelay || !asker.Honest() || asker.Layer != nil || len(f.Items) == 0 {
-		return
-	}
-	trueOf := func(refs []wire.Ref) bool {
-		for i, ref := range refs {
-			if l := n.Letters[ref]; f.Items[i].Held && l != nil && !l.acknowledged() && !slices.Contains(l.synced, r) {
-				return false
-			}
-		}
-		return true
-	}
-	for _, refs := range slices.Backward(n.handedOn[[2]*world.Node{to, r.Node}]) {
-		if len(refs) == len(f.Items) && trueOf(refs) {
-			return
-		}
-	}
-	n.Failf("custody: %s vouched to %s for a letter before it was on its disk", r, asker)
 }
 
 // gave reports whether one of the receipts is the relay's own, and not one that it passes on.

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// These checks say when a phone may report a gap, leave one, or fill one.
+
+// noteArrival notes each truly signed letter that reaches the device and does not open.
+func (d *Device) noteArrival(_ host.Link, f wire.Frame) {
+	deliver, ok := f.(*wire.Deliver)
+	if !ok {
+		return
+	}
+	l := &deliver.Letter
+	for _, from := range d.Net.Devices {
+		if from.stolen && from.Card.KeyID() == l.FromKey && l.ToKey == d.Card.KeyID() && letter.Signed(from.Key, l) && !d.opens(l, from) {
+			d.gotGarbled[l.From] = true
+		}
+	}
+}
+
+func (d *Device) opens(l *wire.Letter, from *Device) bool {
+	box, err := letter.OpenBox(l, from.Card, d.Identity)
+	if err == nil {
+		_, _, err = box.Open(l)
+	}
+	return err == nil
+}
+
+// checkGap fails if a phone that was never restored reports a gap. It may suspect one if it replaces another, or if
+// a letter from that name did not open.
+func (d *Device) checkGap(g endpoint.Gap) {
+	d.Net.Logf("%s reports a gap from %s", d, g.From)
+	if !d.Restored && !(g.Unsure && (d.mayLackMailFrom(g.From) || d.gotGarbled[g.From])) {
+		d.Net.Failf("%s reports a gap from %s, and was never restored", d, g.From)
+	}
+}
+
+// mayLackMailFrom reports whether a name, or its thief, has sealed mail to a phone that bore the device's name before.
+func (d *Device) mayLackMailFrom(name string) bool {
+	elsewhere := func(l *Letter) bool { return l.To != d }
+	toFormer := func(r wire.Route) bool { return r.From == name && r.To == d.Identity.Name && r.ToKey != d.Card.KeyID() }
+	return slices.ContainsFunc(d.Net.thievesRoutes, toFormer) || slices.ContainsFunc(d.Net.Messages, func(m *Message) bool {
+		return m.To == d.Identity.Name && m.From.Identity.Name == name && slices.ContainsFunc(m.Letters, elsewhere)
+	})
+}
+
+// checkSkipped allows a message to be missing only if the recipient had it, or had begun to take
+// it, before it was restored or replaced. A restored one must say so.
+func (d *Device) checkSkipped(missing, next *Message) {
+	n := d.Net
+	switch {
+	case n.replaced(d) && (missing.Received || missing.lostToRestore() || missing.diedUnseen()):
+	case d.waitedForLostBody(missing) && d.reportsGapAt(missing):
+	case !d.Restored || !missing.Begun():
+		n.Failf("P2: %s received %s without %s", d, next, missing)
+	case !slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == next.From.Identity.Name }):
+		n.Failf("P2: %s skipped %s and reports no gap", d, missing)
+	}
+}
+
+// waitedForLostBody reports whether a disaster has taken a large body from every honest relay, its sender no longer has it, and
+// the phone has had time to wait for it. Its letter must then be passed over, or it would hold up that name's mail for good.
+func (d *Device) waitedForLostBody(m *Message) bool {
+	n := d.Net
+	kept := !m.From.Destroyed && !m.From.Revoked && slices.Contains(m.From.outbox, m)
+	gone := slices.ContainsFunc(n.claimsOf(m), func(c *claim) bool {
+		return c.file < 0 && c.letter.To == d && !slices.ContainsFunc(c.on, (*Relay).Honest)
+	})
+	return gone && n.mayBeLost(m) && !kept && n.Elapsed()-m.sentAt >= longestHold
+}
+
+// reportsGapAt reports whether the phone shows a gap in a message's place. One that was found before an earlier
+// message came in order is not this one's.
+func (d *Device) reportsGapAt(m *Message) bool {
+	var since uint64
+	for i, before := range d.Inbox {
+		if m.follows(before) && !d.Endpoint.Inbox(d.Places[i]-1, 1)[0].Late {
+			since = d.Places[i]
+		}
+	}
+	return slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == m.From.Identity.Name && g.After >= since })
+}
+
+// fillsUnprovenGap reports whether a message that the lost folder had comes again, marked late, after its gap was reported.
+// A device must take it while it has no proof of its restore, or if its ack is lost: to drop it could lose it.
+func (d *Device) fillsUnprovenGap(m *Message, in endpoint.Incoming) bool {
+	return d.Restored && m.Received && in.Late && (!d.Status().Restored || d.ackIsLost(m)) && d.reportsGapAt(m)
+}
+
+// ackIsLost reports whether the device's ack of a message reached no honest disk, or only disks that faults have since taken.
+// A relay that deletes an ack, or fails to hand it on, excuses nothing.
+func (d *Device) ackIsLost(m *Message) bool {
+	ack := d.Net.ackOf(m.Letters[0].Ref.ID, d.Card.KeyID())
+	return ack == nil || !slices.ContainsFunc(d.Net.Relays, func(r *Relay) bool { return r.Honest() && slices.Contains(ack.reached, r.Disk) })
+}
