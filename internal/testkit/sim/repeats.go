@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -27,7 +28,7 @@ func (n *Network) noteWitness(r *Relay, a *wire.Answer) {
 // noteLost follows a restore. It notes the mail that must not come again.
 // A running device's backup can hold mail that its user has not seen yet, which is not lost either.
 func (d *Device) noteLost(b Backup) {
-	d.takenUnaware, d.Put = make(map[uint64]bool), d.noteTaken
+	d.takenUnaware, d.Put = make(map[uint64]bool), func(key string) { d.noteTaken(key, b) }
 	d.restoredAt, d.lost = d.Net.Elapsed(), make(map[*Message]*witness)
 	for i, m := range d.Inbox {
 		_, kept := b.Disk.Table()[string(rows.PositionKey(rows.InboxTable, d.Places[i]))]
@@ -38,15 +39,24 @@ func (d *Device) noteLost(b Backup) {
 }
 
 // noteTaken notes whether a restored device had found that out when it wrote a message's row. Its user is told
-// only after the sync, and the first sign may come in between.
-func (d *Device) noteTaken(key string) {
+// only after the sync, and the first sign may come in between. Its status does not tell, since the backup may
+// hold the warning of an earlier restore.
+func (d *Device) noteTaken(key string, b Backup) {
 	if key[0] != rows.InboxTable || d.Endpoint == nil {
 		return
 	}
 	pos := record.Number([]byte(key))
 	if _, noted := d.takenUnaware[pos]; !noted {
-		d.takenUnaware[pos] = !d.Status().Restored
+		past := []byte{rows.PastTable}
+		d.takenUnaware[pos] = !d.toldOfRestore && rollbacksIn(d.Row(past)) == rollbacksIn(b.Disk.Table()[string(past)])
 	}
+}
+
+// rollbacksIn reads how often a store has found that it went back. That is the second number in its row of the past.
+func rollbacksIn(past []byte) uint64 {
+	_, size := binary.Uvarint(past)
+	count, _ := binary.Uvarint(past[size:])
+	return count
 }
 
 // checkOnceAcrossRestore fails if the device takes such mail before it has waited for the witness.

@@ -87,6 +87,9 @@ func (n *Node) Start(build func(*Process) host.Machine) {
 	p.Store.seal()
 }
 
+// Row is what the running program would read from its store, synced or not.
+func (n *Node) Row(key []byte) []byte { return n.process.Store.Get(key) }
+
 // Do runs f on the node's loop: now, or when it wakes if it is paused, or never if it is down.
 func (n *Node) Do(f func()) {
 	if n.Up() {
