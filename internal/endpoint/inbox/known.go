@@ -137,18 +137,18 @@ func (l ledger) putCorrespondent(name string, v correspondent) {
 	record.Put(l.store, record.Key(rows.CorrespondentTable, name), &v)
 }
 
-// take moves on to a letter, and reports whether it is dated below one that was taken before. One that comes straight after
+// take moves on to a letter, and reports whether it was written before one that has been taken. One that comes straight after
 // a letter which came in time is in time too. No date above now is remembered, or a thief's could make all true mail late.
 // But a sender adds some seconds after a break.
 func (v *correspondent) take(l *wire.Letter, phone roster.Key, overtaken bool, now wire.Date) (late bool) {
 	isNext := v.last != wire.ID{} && (l.After.ID == v.last || l.Follows == v.last.Short())
-	late = overtaken || (l.Date < min(v.highest, now.Add(timers.DateMargin)) && (!isNext || v.lastLate))
+	late = overtaken || (l.Written() < min(v.highest, now.Add(timers.DateMargin)) && (!isNext || v.lastLate))
 	if l.Break {
 		now = now.Add(timers.DateMargin)
 	}
 	v.last, v.lastLate = l.ID, late
 	if !late {
-		v.highest, v.phone = max(v.highest, min(l.Date, now)), phone
+		v.highest, v.phone = max(v.highest, min(l.Written(), now)), phone
 	}
 	return late
 }

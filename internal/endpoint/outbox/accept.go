@@ -130,6 +130,7 @@ func (o *Outbox) enter(to string, p parcel) *message {
 	}
 	release()
 	o.track(m)
+	o.noteWriting(m)
 	o.parts.Index.Add(rows.OutboxTable, m.pos, &m.row)
 	m.insert(o.env.Store, text, labelSize)
 	o.env.Store.Sync(func() { o.synced = m.pos })

@@ -113,3 +113,39 @@ func (o *Outbox) checkDates(s *stream, now wire.Date) {
 	}
 	s.save(o.env.Store)
 }
+
+// A letter also says when its message was written. That orders nothing, so it may rest on the device's own clock. But only
+// it shows that a message which is first sealed after a restore, or after it was set aside, is older than mail that has gone.
+
+// noteWriting gives a new message its time of writing.
+func (o *Outbox) noteWriting(m *message) {
+	now, agreed := o.env.Keeper.Agreed()
+	if !agreed && o.parts.BreakUndated() {
+		return // it is newer than all of the lost store's mail, which a clock that is about to be set might deny
+	}
+	if !agreed {
+		now = o.env.Host.Clock().Wall
+	}
+	if m.stream.mended < o.parts.Breaks() {
+		now = now.Add(breakLead)
+	}
+	m.writtenAt, m.byOwnClock = wire.DateOf(now), !agreed
+	if before := m.stream.before(m.pos); before != nil && before.byOwnClock == m.byOwnClock {
+		m.writtenAt = max(m.writtenAt, before.writtenAt+1)
+	}
+}
+
+// settleWriting returns a message's time of writing by the relays' clocks, for its next letter.
+func (o *Outbox) settleWriting(m *message, l *wire.Letter) wire.Date {
+	if m.byOwnClock {
+		// The offset is rounded so that two copies of a store come to the same time.
+		m.writtenAt, m.byOwnClock = m.writtenAt.Add(o.parts.Links.ClockOffset().Round(2*clockSlack)), false
+	}
+	if sinceBreak := l.Break && m.pos > o.loaded; sinceBreak || m.writtenAt == 0 || m.writtenAt > l.Date {
+		m.writtenAt = l.Date
+	}
+	if before := m.stream.before(m.pos); before != nil {
+		m.writtenAt = max(m.writtenAt, before.writtenAt)
+	}
+	return m.writtenAt
+}

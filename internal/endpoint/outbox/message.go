@@ -50,6 +50,9 @@ type waitingRow struct {
 	toKey wire.KeyID // that it was last sealed to
 	stage stage
 
+	writtenAt  wire.Date // or zero if it can't be told; see dates.go
+	byOwnClock bool      // that is not by the relays' time yet
+
 	left     bool // a letter of it may have left the device
 	saved    bool // its letter and all its claims have had receipts from one set of owners
 	spoilt   bool // a letter of it to this key was refused or damaged
@@ -67,7 +70,8 @@ func (m *message) Code(c *wire.Coder) {
 	m.ref.Code(c)
 	c.Fixed(m.toKey[:])
 	wire.Int(c, &m.stage, acknowledged)
-	c.Flags(&m.left, &m.saved, &m.spoilt, &m.unspared)
+	c.Flags(&m.left, &m.saved, &m.spoilt, &m.unspared, &m.byOwnClock)
+	m.writtenAt.Code(c)
 	c.Fixed(m.after[:])
 	codeAnswer(c, &m.beforeAck)
 	codeAnswer(c, &m.ack)

@@ -22,7 +22,7 @@ func (o *Outbox) Salvage() {
 		// Spares that are let go twice would leave another message's blob without any.
 		m := &message{pos: record.Number(row), waitingRow: waitingRow{salt: stored.salt, unspared: true}}
 		if wire.Unmarshal(stored.letter, &l) == nil && l.Form != wire.Converted {
-			m.ref, m.toKey = wire.Ref{Date: l.Date, ID: l.ID}, l.ToKey
+			m.ref, m.toKey, m.writtenAt = wire.Ref{Date: l.Date, ID: l.ID}, l.ToKey, l.Written()
 		}
 		found[m.pos] = m
 	})

@@ -233,6 +233,7 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 	} else if s.ackedBy == box.Route().ToKey {
 		l.Follows = s.ackedID
 	}
+	l.Waited = l.Date - o.settleWriting(m, l)
 	box.Seal(l, m.salt, m.label(m.text(o.env.Store)))
 	if l.ID != m.ref.ID { // the disk has damaged its text
 		o.abandon(m)

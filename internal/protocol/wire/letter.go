@@ -144,8 +144,10 @@ type Letter struct {
 	// Follows, in a letter with no After, is the start of the last id that the same key has acknowledged to this sender, or
 	// zero. Relays ignore it. A recipient that does not know that id has lost mail.
 	Follows ShortID
-	Seal    []byte
-	Sig     Signature
+	// Waited is how long before Date the message was written. Relays ignore it. By it a recipient tells what comes out of turn.
+	Waited Date
+	Seal   []byte
+	Sig    Signature
 }
 
 // The bits of a letter's first byte, above its form.
@@ -154,7 +156,11 @@ const (
 	againBit
 	breakBit
 	afterBit
+	waitedBit
 )
+
+// Written is when the letter's message was written, by the clocks that dated the letter.
+func (l *Letter) Written() Date { return l.Date - min(l.Waited, l.Date) }
 
 func (l *Letter) Code(c *Coder) { l.CodeUnsigned(c); c.Fixed(l.Sig[:]) }
 
@@ -168,11 +174,11 @@ func (l *Letter) CodeUnsigned(c *Coder) {
 // CodeHeader lists all that comes before the seal. Unknown bits are refused, since a relay must pass on exactly what was signed.
 func (l *Letter) CodeHeader(c *Coder) {
 	bits := uint8(l.Form&lastForm) | bitIf(againBit, l.Again) | bitIf(breakBit, l.Break) | bitIf(afterBit, !l.After.IsZero()) |
-		bitIf(followsBit, l.Follows != ShortID{})
-	Int(c, &bits, 0x7f)
+		bitIf(followsBit, l.Follows != ShortID{}) | bitIf(waitedBit, l.Waited != 0)
+	Int(c, &bits, 0xff)
 	if c.reading {
 		l.Form, l.Again, l.Break, l.After = Form(bits)&lastForm, bits&againBit != 0, bits&breakBit != 0, Ref{}
-		l.Follows = ShortID{}
+		l.Follows, l.Waited = ShortID{}, 0
 	}
 	c.routeAndBox(l)
 	l.Date.Code(c)
@@ -184,6 +190,10 @@ func (l *Letter) CodeHeader(c *Coder) {
 	if bits&followsBit != 0 {
 		c.Fixed(l.Follows[:])
 		c.Require(l.Follows != ShortID{})
+	}
+	if bits&waitedBit != 0 {
+		c.Uint((*uint64)(&l.Waited))
+		c.Require(l.Waited != 0)
 	}
 }
 

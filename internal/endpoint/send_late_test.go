@@ -1,0 +1,53 @@
+package endpoint_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+func TestOnlyTheCancelledTextThatABackupSendsIsMarkedLate(t *testing.T) {
+	for _, skew := range []time.Duration{0, -time.Hour, time.Hour} {
+		for i := range 4 {
+			byCommand, rebooted := i&1 != 0, i&2 != 0
+			t.Run(fmt.Sprintf("clock %v, by command %v, rebooted %v", skew, byCommand, rebooted), func(t *testing.T) {
+				n, from, to := sim.Script(t, sim.Config{Cells: 1})
+				n.ByCommand, from.Skew = byCommand, skew
+				acquainted(n, from, to)
+				n.Run(minute)
+				from.Kill()
+				if rebooted {
+					from.CutPower()
+				}
+				cut := n.Confine(from)
+				from.Start()
+				texts := sim.SendSome(from, to, 4, 100)
+				backup := sim.BackUpAndRestart(from)
+				for _, i := range []int{0, 1, 3} {
+					n.Must(cancel(from, texts[i]))
+				}
+				cut.Heal()
+				sim.AwaitDelivered(n, texts[2])
+
+				// The simulation's checks don't know that a restore undoes a cancel.
+				from.Unwatched, to.Unwatched = true, true
+				from.Restore(backup)
+				fresh := from.Send(to, 100)
+				n.Run(3 * minute)
+				var got, late []*sim.Message
+				for _, m := range to.Endpoint.Inbox(1, 999) {
+					got = append(got, n.Marked(m.Body))
+					if m.Late {
+						late = append(late, n.Marked(m.Body))
+					}
+				}
+				if !slices.Equal(got, []*sim.Message{texts[2], texts[0], texts[1], texts[3], fresh}) || !slices.Equal(late, texts[:2]) {
+					t.Errorf("the inbox has %v, of which %v are marked late", got, late)
+				}
+			})
+		}
+	}
+}
