@@ -118,26 +118,50 @@ func TestMailWhoseOnlyCopiesWereAwayLeavesOnceTheyAreBack(t *testing.T) {
 	}
 }
 
-func TestALongTextWhoseFilesAreAwayHoldsUpNoLaterMail(t *testing.T) {
+func TestALongTextWhoseFilesAreAwayLetsLaterMailPassAndFollowsIt(t *testing.T) {
 	t.Parallel()
-	n, ctx := dt.Start(t, 1), dt.Context(t)
-	dir, bilal := n.Folder("amina"), n.Device("bilal")
-	amina := dt.Open(t, dir, device.Options{Offline: true})
-	dt.Must(amina.Send(ctx, "bilal", abandonedBody, ""))
-	dt.Check(amina.Close())
-	putBack := takeFilesAway(t, dir)
+	for name, recipientAway := range map[string]bool{"delivered": false, "saved": true} {
+		t.Run("the later mail is "+name, func(t *testing.T) {
+			t.Parallel()
+			n, ctx := dt.Start(t, 1), dt.Context(t)
+			dir, bilalsDir := n.Folder("amina"), n.Folder("bilal")
+			bilal := dt.Open(t, bilalsDir, device.Options{Offline: recipientAway})
+			amina := dt.Open(t, dir, device.Options{Offline: true})
+			dt.Must(amina.Send(ctx, "bilal", abandonedBody, ""))
+			dt.Check(amina.Close())
+			putBack := takeFilesAway(t, dir)
 
-	amina = dt.Open(t, dir, device.Options{})
-	awaitMissingFile(t, amina, 1)
-	deliver(t, amina, "bilal", []byte("Help"))
-	if got := dt.Next(t, bilal, 0).Body; string(got) != "Help" {
-		t.Errorf("the recipient has %.20q", got)
-	}
-	dt.Check(amina.Close())
-	putBack()
-	amina = dt.Open(t, dir, device.Options{Offline: true})
-	if m := dt.Must(amina.Outgoing(1)); m.State != device.Abandoned {
-		t.Errorf("the long text is %v", m.State)
+			for i, text := range []string{"Help", "Hurry"} {
+				amina = dt.Open(t, dir, device.Options{})
+				awaitMissingFile(t, amina, 1)
+				sent := dt.Must(amina.Send(ctx, "bilal", []byte(text), ""))
+				dt.Must(amina.Wait(ctx, sent.Pos, device.Saved))
+				if !recipientAway {
+					dt.Next(t, bilal, uint64(i))
+				}
+				dt.Check(amina.Close())
+			}
+			putBack()
+			amina = dt.Open(t, dir, device.Options{})
+			dt.Must(amina.Wait(ctx, 1, device.Saved))
+			dt.Check(bilal.Close())
+			bilal = dt.Open(t, bilalsDir, device.Options{})
+			longs := 0
+			for pos := range uint64(3) {
+				dt.Must(amina.Wait(ctx, pos+1, device.Delivered))
+				m := dt.Next(t, bilal, pos)
+				isLong := bytes.Equal(m.Body, abandonedBody)
+				if isLong {
+					longs++
+				}
+				if m.Late != (isLong && pos > 0) {
+					t.Errorf("message %d has %d bytes, and is late: %v", pos+1, len(m.Body), m.Late)
+				}
+			}
+			if longs != 1 {
+				t.Errorf("the long text came %d times", longs)
+			}
+		})
 	}
 }
 
@@ -149,9 +173,6 @@ func TestAnUnsentMessageThatHasLostItsTextIsNotSentEmpty(t *testing.T) {
 	dt.Check(amina.Unsent().Keep(ctx, "bilal", unsent("report", strings.Repeat("long ", 10_000))))
 	dt.Check(amina.Close())
 	takeFilesAway(t, dir)
-	amina = dt.Open(t, dir, device.Options{Offline: true})
-	amina.Unsent().Find("bilal", "report") // the repair stops the device once
-	amina.Close()
 
 	amina = dt.Open(t, dir, device.Options{Offline: true})
 	_, err := amina.Unsent().Send(ctx, "bilal", "report")
@@ -180,4 +201,27 @@ func awaitMissingFile(t *testing.T, d *device.Device, pos uint64) {
 			return
 		}
 	}
+}
+
+func TestAnUnsentTextAndADraftReturnWithTheirFiles(t *testing.T) {
+	t.Parallel()
+	n, ctx, text := dt.Start(t, 1), dt.Context(t), strings.Repeat("long ", 10_000)
+	dir := n.Folder("amina")
+	amina := dt.Open(t, dir, device.Options{Offline: true})
+	dt.Check(amina.Unsent().Keep(ctx, "bilal", unsent("report", text)))
+	dt.Must(amina.Conversations().SetDraft(ctx, "chen", device.Draft{Text: text}))
+	dt.Check(amina.Close())
+	expect := func(want string) {
+		t.Helper()
+		amina := dt.Open(t, dir, device.Options{Offline: true})
+		kept, draft := dt.Must(amina.Unsent().Find("bilal", "report")), dt.Must(amina.Conversations().Find("chen")).Draft
+		if kept.Text != want || draft.Text != want {
+			t.Errorf("the unsent text has %d bytes and the draft %d, not %d", len(kept.Text), len(draft.Text), len(want))
+		}
+		dt.Check(amina.Close())
+	}
+	putBack := takeFilesAway(t, dir)
+	expect("")
+	putBack()
+	expect(text)
 }

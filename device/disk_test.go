@@ -177,7 +177,10 @@ func TestAnOutboxGoesOnWithoutItsDamagedMessage(t *testing.T) {
 	for _, body := range [][]byte{noise(100_000), []byte("queued")} {
 		dt.Must(amina.Send(ctx, "bilal", body, ""))
 	}
-	dt.Check(errors.Join(amina.Close(), os.RemoveAll(filepath.Join(dir, "mail.bulk")), os.Mkdir(filepath.Join(dir, "mail.bulk"), 0o700)))
+	dt.Check(amina.Close())
+	for _, file := range dt.Must(filepath.Glob(filepath.Join(dir, "mail.bulk", "*"))) {
+		dt.Check(os.WriteFile(file, noise(int(dt.Must(os.Stat(file)).Size())), 0o600))
+	}
 
 	amina = dt.Open(t, dir, device.Options{})
 	if _, err := amina.Wait(ctx, 2, device.Delivered); !errors.Is(err, device.ErrAbandoned) {

@@ -14,10 +14,10 @@ The row is now erased unread.
 **Outgoing mail** is kept in two files. With both away, as beneath an empty mount point, it was `abandoned` within milliseconds. It now stays `queued`, with that reason, for as
 long as the store has its rows. The shelf is told of returned files before any upload starts.
 
-**Left.** A long text holds up later mail to its recipient, which may be a call for help. So it is still `abandoned` once a message that could go waits behind it. Rows that the device cannot
-do without, such as a draft or an unsent text of over 32 KiB, are given up by the repair if both their files are away, and the device warns of that.
+**A long text** holds up later mail to its recipient, which may be a call for help. At first it was still `abandoned` once such mail waited. It is now set aside: it leaves
+its queue, and a start that finds its files puts it back and seals again what follows it. Its time of writing shows the recipient that it is late.
+
+**Rows that are kept twice** were given up by the repair if both their files were away. A draft or an unsent text now reads as absent and stays, as received mail does.
+Other such rows of under 32 KiB, such as the texts of a burst of waiting mail, no longer go to a shared file at all. Any other of 32 KiB or more still goes with the repair.
 
 **Tests.** `away_test.go` in `sqlitekv`, and `damage_test.go` and `abandoned_test.go` in `device`.
-
-**Open.** The abandoned long text is a known issue in the README: it should follow the later mail once its files are back.
-`TestKnownALongTextThatLaterMailHasPassedLeavesOnceItsFilesAreBack` in `device` shows it.

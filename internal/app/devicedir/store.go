@@ -18,7 +18,7 @@ import (
 func (h *held) mailOptions() sqlitekv.Options {
 	return sqlitekv.Options{
 		Key: box.Derive(h.key[:], "mail"), Disk: h.Disk, BulkDir: h.path(bulkDir), ReservePath: h.path(reserveFile),
-		AgesPath: h.path(agesFile), Expendable: rows.Expendable, Repair: repair,
+		AgesPath: h.path(agesFile), Expendable: rows.Expendable, MayBeAway: rows.MayBeAway, Repair: repair,
 	}
 }
 

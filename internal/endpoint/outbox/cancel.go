@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/endpoint/report"
 )
 
@@ -41,10 +43,35 @@ func (o *Outbox) abandon(m *message) {
 	o.end(m, row)
 }
 
-// withdraw comes before a message ends undelivered. The letters behind it name its own, so they are sealed again.
+// setAside lets later mail pass a long text whose files are away. It waits outside the queue for a start that finds them.
+func (o *Outbox) setAside(m *message) {
+	o.withdraw(m)
+	o.dequeue(m)
+	o.retract(m)
+	o.requeue(m)
+	o.announce(m, report.Progressed)
+}
+
+func (o *Outbox) bodyIsAway(m *message) bool {
+	return m.body() != nil && o.parts.Shelf.Away(m.body().blob)
+}
+
+// takeBackReturned gives messages that were set aside their places again, once their files are back or lost for good.
+func (o *Outbox) takeBackReturned() {
+	for _, s := range o.active {
+		for _, m := range s.enclosed {
+			if m.stage == written && !s.queues(m) && !o.bodyIsAway(m) {
+				s.queue, o.byID[m.ref.ID] = slices.Insert(s.queue, search(s.queue, m.pos), m), m
+				o.unseal(s, m.pos)
+			}
+		}
+	}
+}
+
+// withdraw comes before a message leaves the queue undelivered. The letters behind it name its own, so they are sealed again.
 func (o *Outbox) withdraw(m *message) {
 	m.era++
-	if s := m.stream; m.stage != acknowledged {
+	if s := m.stream; s.queues(m) {
 		o.unseal(s, m.pos+1)
 		o.transmitter.abandonFlights(s, m.pos)
 	}

@@ -42,7 +42,7 @@ func (x *claimer) review(c *claim) {
 		case c.need == staging && c.offeredAt >= x.answeredOfferAt && x.answeredAt > from:
 			x.review(c) // its answers may be queued behind those of the claims before it, which are still coming
 		case x.hopeless(c):
-			x.outbox.abandon(c.message)
+			x.giveUp(c)
 		default:
 			c.tries++
 			x.enqueue(c)

@@ -238,7 +238,7 @@ func (x *claimer) reason(c *claim) string {
 	switch {
 	case c.need == secure:
 		return c.reason
-	case x.uploads.Damaged(c.blob) && x.outbox.parts.Shelf.Away(c.blob):
+	case x.outbox.parts.Shelf.Away(c.blob):
 		return "files of mail.bulk are missing: put them back, and start the device again"
 	case x.uploads.Damaged(c.blob):
 		return cmp.Or(c.reason, "this device's copy is damaged, so it waits for relays that have theirs")

@@ -98,7 +98,7 @@ func (x *inquirer) prepare(q *inquiry, after uint64) (more bool) {
 	ask := &wire.Ask{Question: 1 + x.env.Chance.Uint64N(1<<63-1), From: x.env.Identity.Name, To: s.to}
 	ask.FormerCards = after == 0 && slices.ContainsFunc(s.queue, (*message).isDraft)
 	q.messages = nil
-	for m := s.nextOfAll(after); m != nil && m.toKey != (wire.KeyID{}); m = s.nextOfAll(m.pos) {
+	for m := s.nextOfAll(after); m != nil && (m.toKey != wire.KeyID{} || !s.queues(m)); m = s.nextOfAll(m.pos) {
 		if len(ask.IDs) > 0 && len(ask.IDs)+1+len(m.claims) > idsInAQuestion {
 			break
 		}

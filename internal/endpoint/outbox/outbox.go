@@ -110,12 +110,13 @@ func (o *Outbox) Load() {
 	}
 	o.takeTurns()
 	for _, s := range o.active {
-		s.inherit()
+		o.inherit(s)
 		o.address(s)
 		for _, m := range s.enclosed {
 			o.claimer.start(m)
 		}
 	}
+	o.env.Host.After(0, o.takeBackReturned) // by then the shelf has been told which files are back
 }
 
 // Last is the last position that is on disk.

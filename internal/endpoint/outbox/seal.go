@@ -216,6 +216,10 @@ func (o *Outbox) noteSealed(s *stream) {
 // seal stores the letter of a stream's next message, and reports whether the stream may go on.
 func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 	s, breaks := m.stream, o.parts.Breaks()
+	if !m.saved && o.bodyIsAway(m) {
+		o.setAside(m)
+		return true
+	}
 	box, err := o.boxFor(o.parts.Cards.Usable(s.to))
 	if err != nil {
 		o.explain(s, "the recipient's card needs a newer Driftwood: "+err.Error())

@@ -132,9 +132,18 @@ func (x *claimer) abandonHopeless(b wire.Blob) {
 				}
 				return
 			}
-			x.outbox.abandon(claims[at].message)
+			x.giveUp(claims[at])
 		}
 	})
+}
+
+// giveUp follows a claim that is hopeless. That is final unless its files are only away.
+func (x *claimer) giveUp(c *claim) {
+	if x.outbox.parts.Shelf.Away(c.blob) {
+		x.outbox.setAside(c.message)
+	} else {
+		x.outbox.abandon(c.message)
+	}
 }
 
 // hopeless reports a claim whose blob neither this device nor its owners can supply.
@@ -155,7 +164,7 @@ func (x *claimer) hopeless(c *claim) bool {
 // holdsUpMail reports a claim on a body, behind which waits a message that could go.
 func (x *claimer) holdsUpMail(c *claim) bool {
 	m, shelf := c.message, x.outbox.parts.Shelf
-	if c != m.body() {
+	if c != m.body() || !m.stream.queues(m) {
 		return false
 	}
 	for later := m.stream.after(m.pos); later != nil; later = m.stream.after(later.pos) {

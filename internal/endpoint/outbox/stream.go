@@ -27,7 +27,7 @@ const (
 type stream struct {
 	addresseeRow
 	to       string
-	queue    []*message // those whose letters are not acknowledged, by position
+	queue    []*message // those that are neither acknowledged nor set aside, by position
 	enclosed []*message // those that have claims, by position; they may outlast their letters
 
 	sealed  uint64
@@ -140,7 +140,7 @@ func (s *stream) savingLetters() bool {
 
 // inherit sets the marks of a stream that was read from the disk. What is sealed may have been uploaded, so it
 // is offered before it is sent again.
-func (s *stream) inherit() {
+func (o *Outbox) inherit(s *stream) {
 	for _, m := range s.queue {
 		if m.stage >= sealed {
 			s.sealed = m.pos
@@ -150,6 +150,11 @@ func (s *stream) inherit() {
 		}
 	}
 	s.durable, s.sent, s.confirmed = s.sealed, s.sealed, s.saved
+	for _, m := range s.enclosed {
+		if m.stage == written && m.pos < s.sealed {
+			o.dequeue(m) // it was set aside
+		}
+	}
 }
 
 // track puts a message at the end of its stream.
@@ -218,6 +223,9 @@ func (s *stream) nextOfAll(pos uint64) *message {
 	}
 	return next
 }
+
+// queues reports whether a message is in the queue. One that is acknowledged or set aside is not.
+func (s *stream) queues(m *message) bool { return s.after(m.pos-1) == m }
 
 // has reports whether a message has yet to end.
 func (s *stream) has(m *message) bool { return s.nextOfAll(m.pos-1) == m }

@@ -9,7 +9,7 @@ import (
 var (
 	ErrNoUnsent     = errors.New("there is no such unsent message: it has been sent or deleted")
 	ErrFilesMissing = errors.New("the device does not have all of that message's files")
-	ErrTextLost     = errors.New("this device's disk has lost the message's text")
+	ErrTextLost     = errors.New("this device's disk lacks the message's text: if files of mail.bulk are missing, put them back")
 	ErrMayHaveLeft  = errors.New("this device was restored, copied or repaired, so the message may have been sent already")
 )
 

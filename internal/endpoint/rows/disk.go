@@ -16,6 +16,10 @@ func Expendable(key []byte) bool {
 	return false
 }
 
+// MayBeAway reports the other rows that a device can go on without, until their files are put back. They hold
+// what its user has written, so they are still kept twice.
+func MayBeAway(key []byte) bool { return key[0] == DraftTable || key[0] == UnsentTextTable }
+
 // A Rewind is a way in which a store may have lost what its last run knew. Whoever causes one leaves
 // its row, for the device's next start.
 type Rewind byte

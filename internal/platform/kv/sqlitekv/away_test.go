@@ -65,3 +65,18 @@ func TestAFileThatIsAwayKeepsItsRowUntilTheDamageIsForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestMiddlingRowsThatCannotBeDoneWithoutNeedNoFile(t *testing.T) {
+	t.Parallel()
+	dir := create(t)
+	db := open(t, dir, durabletest.Hasty{})
+	var texts []kv.Write
+	for name := 'a'; name <= 'z'; name++ {
+		texts = append(texts, noise("text "+string(name), 4<<10))
+	}
+	must(t, db.Commit(texts))
+	must(t, os.RemoveAll(filepath.Join(dir, "bulk")))
+	if got := contents(t, db); len(got) != len(texts) {
+		t.Errorf("%d of %d rows are left", len(got), len(texts))
+	}
+}

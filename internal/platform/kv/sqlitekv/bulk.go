@@ -21,7 +21,8 @@ import (
 
 // In SQLite a large value would be written twice, and twice more to delete it, which a full disk
 // cannot afford. So it goes to a file, under a key of its own that is erased with its row.
-// Middling values of one table and one commit, such as a photo's letters, share a file.
+// Middling values of one table and one commit, such as a photo's letters, share a file. Those that the
+// caller cannot do without stay in their pages, since files may be away.
 const (
 	leastBulk = 1 << 10
 	leastFile = 32 << 10 // less is not worth two more syncs
@@ -71,7 +72,7 @@ func (db *DB) writeBulk(writes []kv.Write, leaving int64) (rows []row, files [][
 		case db.BulkDir == "" || len(w.Value) < leastBulk:
 		case len(w.Value) >= leastFile:
 			groups = append(groups, []*row{&rows[i]})
-		default:
+		case db.expendable(w.Key) || isIntent(w.Key):
 			if size >= mostShare || size > 0 && shared[0].key[0] != w.Key[0] {
 				closeShared()
 			}

@@ -10,12 +10,15 @@ import (
 )
 
 // A bulk file that is missing or cut short may only be away, or on its way back, and its row has the only key
-// to it. So an expendable row then reads as absent and is reported as lost, but stays until ForgetDamage.
+// to it. So a row that the caller can do without reads as absent and is reported as lost, but stays until ForgetDamage.
 
 // isAway reports whether an error of readBulk concerns such a row.
 func (db *DB) isAway(err error) bool {
 	lost, isLost := errors.AsType[*lostValue](err)
-	return isLost && db.expendable(lost.key) && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF))
+	if !isLost || (!errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF)) {
+		return false
+	}
+	return db.expendable(lost.key) || (db.MayBeAway != nil && db.MayBeAway(lost.key))
 }
 
 // valueOf returns a row's value, from its file if it has one. It is nil while that file is away.

@@ -35,6 +35,8 @@ type Options struct {
 
 	// Expendable reports the rows that the caller can go on without, which are kept once.
 	Expendable func(key []byte) bool
+	// MayBeAway, if set, reports other rows that the caller can go on without while both their files are missing.
+	MayBeAway func(key []byte) bool
 	// Repair makes what was salvaged consistent, when damage may have cost other rows. Without
 	// it such a store is left as it is, and does not open.
 	Repair func(salvaged *DB) error
