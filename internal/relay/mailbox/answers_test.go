@@ -111,14 +111,14 @@ func TestOfTwoAnswersToOneIDTheLaterStays(t *testing.T) {
 
 func TestAFormerKeysAckCountsOnTheWordOfTwoRelaysOfOneCell(t *testing.T) {
 	l := enrolled(t, 2, mailbox.Limits{})
-	cells, _ := rostertest.Cells(l.World, 2)
-	l.Publish(func(r *roster.Roster) { r.Cells = append(r.Cells, cells[1]) })
+	cells, _ := rostertest.Cells(l.World, 3)
+	l.Publish(func(r *roster.Roster) { r.Cells = append(r.Cells, cells[1:]...) })
 	own, other := l.Node.Roster().Cells[0].Relays, l.Node.Roster().Cells[1].Relays
 	inTime, tooLate := l.Write(0, 1, nil), l.Write(0, 1, nil)
 	l.Acknowledge(inTime)
 	l.Machine.Do(func() { l.Cards.Learn(relaytest.Card(1, 2)) })
 	ack := l.NewAck(tooLate)
-	for _, witness := range []roster.Key{own[1].Key, own[1].Key, other[0].Key, {1}, {2}} {
+	for _, witness := range []roster.Key{own[1].Key, own[1].Key, other[0].Key, cells[2].Relays[0].Key, {1}, {2}} {
 		l.Take(ack, mailbox.Arrival{CountedBy: []roster.Key{witness}})
 		restart(l)
 	}
