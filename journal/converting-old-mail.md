@@ -128,9 +128,7 @@ Two of 1,500 more seeds found that a relay with a full disk declined them, and s
 ## Limits
 
 1. Turns and old acks need two owners' word. In 3 of 1,200 seeds a phone took two stores' mail by its dates: twice just after its
-   cell had moved, when the letters had come and the turns had not, and once beside a liar. An owner that said "I am still copying" could close the first, at the price
-   of delaying all old mail after each move. Release 2.1.0 lost its arrivals in every such move. So the simulation requires that
-   order only of honest owners that have settled, and each store's own order always. The move is a known issue in the README.
+   cell had moved, and once beside a liar. It [now waits for that word](bugs/old-mail-outran-its-turns.md), for 55 s at most, and then marks what may be late.
 2. I expected more letters than a phone holds (2,048) to starve the earlier store's. With 2,300 the order held; I tried no more.
 3. If a lost store sealed its mail anew for a replacement, no backup knows those places. Unless that phone took an endnote of 2.1.0, the mail is
    shown again, marked `late`, once it too is restored or replaced. [No design could avoid that](bugs/old-mail-sealed-anew-repeats.md).

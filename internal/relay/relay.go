@@ -143,8 +143,8 @@ func New(config Config) (*Relay, error) {
 	})
 	r.roll = roll.New(r.node, r.mesh, config.Key)
 	r.gate = admit.New(r.node, r.mesh)
-	r.oldAcks = legacy.LoadAcks(r.node, r.mesh, r.replicator.OldAcksTaken)
-	r.replicator.IncludeOldAcks(r.oldAcks.Lacking)
+	r.oldAcks = legacy.LoadAcks(r.node, r.mesh, r.replicator)
+	r.replicator.IncludeOldAcks(r.oldAcks)
 	r.ingress = ingress.New(ingress.Config{
 		Node: r.node, Mesh: r.mesh, Gate: r.gate, Cards: r.cards, Owner: r.owner, Feeds: deliver.New(r.node, r.mail), Ready: r.replicator.Ready,
 		Mail: r.mail, Roll: r.roll, OldAcks: r.oldAcks,

@@ -35,6 +35,7 @@ type inquiry struct {
 type reply struct {
 	ids     int      // how many of them it has been asked about
 	listing *listing // of earlier mail, or nil
+	partial bool     // it was still being handed the mailbox
 }
 
 // A formerAck is a true ack by an earlier phone of this name.
@@ -53,7 +54,10 @@ type question struct {
 }
 
 // isAfterBreak reports whether the letter itself shows that one of the two stores is not the one that had the mail before it.
-func (h *held) isAfterBreak() bool { return (h.letter.Break && !h.continues) || h.followsUnknown }
+// A sender of old mail may have forgotten its break.
+func (h *held) isAfterBreak() bool {
+	return (h.letter.Break && !h.continues) || h.followsUnknown || (h.isLegacy && h.letter.After.IsZero())
+}
 
 // A stretch is the letters of one box that were first sealed in it, or those that may not have been and so may have older dates.
 type stretch struct {
@@ -276,7 +280,7 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 		if in.needsLostAck(q, h) && asked.frame.Lost == (wire.Leap{}) {
 			continue // the device has learned since that it went back, and must ask more
 		}
-		r := reply{ids: ids}
+		r := reply{ids: ids, partial: f.Partial}
 		if list != nil && h.ref.Date <= list.before {
 			r.listing = list
 		}

@@ -2,9 +2,11 @@ package inbox
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/card"
+	old "tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -20,6 +22,10 @@ type Legacy interface {
 	// Follows is asked about a converted letter once the owners have replied. If they have given it a turn, it waits
 	// for that letter, or for none if that is zero, and not for those with earlier dates.
 	Follows(l *wire.Letter, from *card.Card) (before wire.ShortID, given bool)
+	// AwaitsOrder reports whether the replies leave such a letter's place in the order in doubt. GuessOrder follows when
+	// the wait for better ones has run out.
+	AwaitsOrder(l *wire.Letter, from *card.Card, evidence Evidence) bool
+	GuessOrder(from string)
 	// IsRepeat reports whether Take would hide such a letter. It is asked before the large body is fetched, which the
 	// relays may no longer have.
 	IsRepeat(l *wire.Letter, from *card.Card, m *rows.Message, evidence Evidence) bool
@@ -51,6 +57,8 @@ type Evidence struct {
 	Mine       func(wire.ID) bool // this store knows the id, or has been shown its own key's ack
 	Formers    func(wire.ID) bool // two owners count a former key's ack
 	AllReplied bool               // no owner was passed over
+	Complete   []roster.Key       // the owners that have replied, and were no longer being handed the mailbox
+	Overruled  bool               // a wait for the owners, or for earlier mail, has run out
 }
 
 // UseLegacy must come before Start. Without it, converted letters wait.
@@ -70,6 +78,32 @@ func (in *Inbox) awaitsOldAcks(h *held) (awaits bool) {
 	return awaits
 }
 
+// awaitsOrder holds old mail while its owners may yet be handed earlier letters or their turns, and asks them again.
+func (in *Inbox) awaitsOrder(q *queue, h *held) bool {
+	if !h.isLegacy || h.contents != opened || !in.legacy.AwaitsOrder(h.letter, h.from, in.evidenceFor(q, h)) {
+		return false
+	}
+	if len(in.owners.ways()) > 0 && in.hasRunOut(q, false) {
+		in.legacy.GuessOrder(q.name)
+		return false
+	}
+	if h.retry.due(in.env.Now(), max(in.links.Budget().RetryTimeout(), time.Second)) {
+		clear(h.replies)
+		h.retry.tries = min(h.retry.tries, 1) // or the wait could run out on stale replies
+	}
+	return true
+}
+
+// completeOwners lists those whose reply about a letter was not partial.
+func (in *Inbox) completeOwners(h *held) (owners []roster.Key) {
+	for _, owner := range in.env.Home().Relays {
+		if h.hasReplyFrom(owner.Key) && !h.replies[owner.Key].partial {
+			owners = append(owners, owner.Key)
+		}
+	}
+	return owners
+}
+
 // hasGivenTurn reports whether a letter's place in the order is the owners' word, and not its date.
 func (in *Inbox) hasGivenTurn(h *held) bool {
 	if h.turn == nil && h.letter.Form == wire.Converted && h.contents == opened {
@@ -79,6 +113,9 @@ func (in *Inbox) hasGivenTurn(h *held) bool {
 	}
 	return h.turn != nil
 }
+
+// goesByDate reports whether a letter's date says if it was written before one with another date. A turn orders only converted letters.
+func (h *held) goesByDate(other wire.Date) bool { return h.turn == nil || other > old.LastDate }
 
 // awaitsGivenTurn is hasEarlier for such a letter. Its wait always has an end of its own, since two owners that
 // differ and a liar could give turns that form a ring.

@@ -83,7 +83,7 @@ func (in *Inbox) turnOf(q *queue, h *held) state {
 		return awaitsReplies
 	case !in.mustAsk(h):
 		return ready
-	case in.lacksReplies(q, h):
+	case in.lacksReplies(q, h), in.awaitsOrder(q, h):
 		return awaitsReplies
 	case in.hasGivenTurn(h):
 		if in.awaitsGivenTurn(q, h) {
@@ -188,7 +188,7 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 		from := in.ledger.correspondent(q.name)
 		overtaken := in.precedes(h.from, from.phone) || in.ledger.overtaken(q.name, h.ref.ID, from.last)
 		late := from.take(h.letter, h.from.Key, overtaken, in.now())
-		m.Late = m.Late || overtaken || (late && h.turn == nil)
+		m.Late = m.Late || overtaken || (late && h.goesByDate(from.highest))
 		if in.history.Copied() {
 			from.gapAfter = 0 // the copy may take the next one
 		}
@@ -250,6 +250,8 @@ func (in *Inbox) evidenceFor(q *queue, h *held) Evidence {
 		Mine:       func(id wire.ID) bool { return in.ledger.knows(q.name, id) },
 		Formers:    func(id wire.ID) bool { return in.isCounted(h, id) },
 		AllReplied: in.countReplies(h) == len(in.env.Home().Relays),
+		Complete:   in.completeOwners(h),
+		Overruled:  h.overruled,
 	}
 }
 

@@ -2,11 +2,11 @@ package legacy
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/inbox"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/protocol/host"
-	old "tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -86,20 +86,6 @@ func (r *Reader) agreed(subject wire.ID, who signer) uint64 {
 	return said.agreed(r.env.Home(), r.by(who))
 }
 
-// turnAt is zero unless two owners give the same turn for a place.
-func (r *Reader) turnAt(p old.Place) (turn old.Turn) {
-	said, found := r.words.Get(p.ID())
-	if !found {
-		return turn
-	}
-	for _, w := range *said {
-		if proof := said.agreed(r.env.Home(), w.hasKey); proof > uint64(turn.Proof) {
-			turn = old.Turn{After: wire.ShortID(w.toKey), Proof: old.TurnProof(proof)}
-		}
-	}
-	return turn
-}
-
 // lostCopyTook reports whether this phone's key had acknowledged so many of a segment's letters, and this store
 // had not. Anybody can name another sender's segment, so the store's count is taken whoever wrote it.
 func (r *Reader) lostCopyTook(from string, segment wire.ID, letters int) bool {
@@ -157,6 +143,7 @@ type survey struct {
 	said   map[surveyed]*words // of acks that the store lacks; nil if there is no survey
 	listed map[roster.Key]int
 	done   []roster.Key
+	pauses map[roster.Key]time.Duration // of the owners whose list was partial, before they are asked again
 }
 
 type surveyed struct {
@@ -167,31 +154,37 @@ type surveyed struct {
 const (
 	surveyEdition = 1
 	mostSurveyed  = 1 << 17 // more than a network has names
+
+	shortestPause, longestPause = 10 * time.Second, 24 * time.Hour
 )
 
 var surveyKey = []byte{surveyTable}
 
 func (s *survey) start(store host.Store) {
 	if store.Get(surveyKey) != nil {
-		s.said, s.listed = make(map[surveyed]*words), make(map[roster.Key]int)
+		s.said, s.listed, s.pauses = make(map[surveyed]*words), make(map[roster.Key]int), make(map[roster.Key]time.Duration)
 	}
 }
 
-// Surveys reports whether an owner has yet to list its old acks.
+func (s *survey) lacks(owner roster.Key) bool {
+	return s.said != nil && !slices.Contains(s.done, owner)
+}
+
+// Surveys reports whether an owner has yet to list the old acks that it has.
 func (r *Reader) Surveys(owner roster.Key) bool {
-	return r.survey.said != nil && !slices.Contains(r.survey.done, owner)
+	return r.survey.lacks(owner) && r.survey.pauses[owner] == 0
 }
 
 // Survey follows the welcome of a relay that is ready.
 func (r *Reader) Survey(way inbox.Way) {
-	if relay, isOwner := way.Owner(); isOwner && r.Surveys(relay) {
+	if relay, isOwner := way.Owner(); isOwner && !way.Closed() && r.survey.lacks(relay) {
 		way.Send(&wire.WantLegacyAcks{Edition: surveyEdition})
 	}
 }
 
 func (r *Reader) takeSurveyPage(way inbox.Way, relay roster.Key, f *wire.LegacyAcks) {
 	s := &r.survey
-	if !r.Surveys(relay) {
+	if !s.lacks(relay) {
 		return
 	}
 	way.Account(f, links.Needed)
@@ -212,6 +205,11 @@ func (r *Reader) takeSurveyPage(way inbox.Way, relay roster.Key, f *wire.LegacyA
 	}
 	if f.Next != nil && s.listed[relay] < mostSurveyed {
 		way.Send(&wire.WantLegacyAcks{Edition: surveyEdition, Next: f.Next})
+		return
+	}
+	if f.Partial && s.listed[relay] < mostSurveyed {
+		s.pauses[relay] = min(max(2*s.pauses[relay], shortestPause), longestPause)
+		r.env.Host.After(s.pauses[relay], func() { r.Survey(way) })
 		return
 	}
 	s.done = append(s.done, relay)

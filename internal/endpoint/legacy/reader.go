@@ -296,6 +296,7 @@ func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Messag
 	if !r.hasTurn(o, sender.Name, ev) {
 		return inbox.Wait, nil
 	}
+	m.Late = r.noteOrder(l, o, sender, ev)
 	if !o.label.isLast() {
 		r.keepPart(o, sender)
 		return inbox.Hide, alsoAck
@@ -310,22 +311,6 @@ func (r *Reader) takeConverted(l *wire.Letter, sender *card.Card, m *rows.Messag
 	r.dropPartsOf(sender.Key, whole)
 	m.Body = whole.Body
 	return inbox.Show, append(alsoAck, fingerprintOf(sender.Key, whole))
-}
-
-// Follows gives the converted letter that comes before one, if two owners say that the dates are no guide.
-func (r *Reader) Follows(l *wire.Letter, sender *card.Card) (before wire.ShortID, given bool) {
-	envelope, exact := old.Unwrap(l, old.SenderOn(sender))
-	if !exact {
-		return before, false
-	}
-	turn, marked := r.turnAt(envelope.Place(old.SenderOn(sender))), record.Key(markedTable, sender.Name)
-	if turn.Proof == old.IfMarked {
-		o, err := r.open(l, sender)
-		if err == nil && o.label.fields.Has(label.AfterBreak) {
-			r.env.Store.Put(marked, []byte{1})
-		}
-	}
-	return turn.After, turn.Proof == old.Certain || (turn.Proof > 0 && r.env.Store.Get(marked) != nil)
 }
 
 // hasTurn reports whether the letter before has been taken, or can never come. A saved letter's predecessor is on

@@ -30,6 +30,7 @@ const (
 	stalledTable                            // a message's first segment and its id, while some of its parts are missing
 	markedTable                             // sender whose suspected letter was marked; see old.TurnProof
 	heardTable                              // sender, and the start of a key whose old mail has come since the conversion
+	guessTable                              // sender whose old mail was taken in an order that the owners had not confirmed
 )
 
 // The old tables that the conversion deletes.

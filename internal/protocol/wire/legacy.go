@@ -24,12 +24,14 @@ type LegacyAcks struct {
 	Edition uint64 // changes whenever the list does; zero before a Reply
 	Items   []LegacyAck
 	Next    []byte // where the list goes on, or nil at its end
+	Partial bool   // as in a Reply, for a phone's list
 }
 
 func (f *LegacyAcks) Code(c *Coder) {
 	c.Uint(&f.Edition)
 	List(c, &f.Items, MaxBatch, (*LegacyAck).Code)
 	c.Bytes(&f.Next)
+	c.Flags(&f.Partial)
 }
 
 // WantLegacyAcks asks for a page. An owner gets the acks of its cell's names. A restored phone gets its own last

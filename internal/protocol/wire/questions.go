@@ -47,6 +47,7 @@ type Reply struct {
 	Answers  []KeptAnswer
 	Cards    [][]byte // of the former keys that signed any of the answers, so that the asker can check those
 	Earlier  []Ref
+	Partial  bool    // to a recipient: a former home of its mailbox may have more to hand over
 	Vouches  []Vouch // for a sender, the owner's own proof of the question and of all the fields above
 }
 
@@ -66,6 +67,7 @@ func (f *Reply) CodeUnproved(c *Coder) {
 	List(c, &f.Answers, MaxBatch, (*KeptAnswer).Code)
 	List(c, &f.Cards, MaxRefs, func(card *[]byte, c *Coder) { c.Bytes(card) })
 	List(c, &f.Earlier, MaxEarlier, (*Ref).Code)
+	c.Flags(&f.Partial)
 }
 
 // Dispute tells an owner that a signature is false: a recipient says so of a letter, and a sender of an answer. It

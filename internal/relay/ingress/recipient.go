@@ -34,7 +34,6 @@ func (s *session) fromRecipient(frame wire.Frame) {
 		}
 	case *wire.Ask:
 		if s.in.owner.MayReply(s.card.Name) {
-			s.in.oldAcks.Show(s.contact, f)
 			s.serveAsk(f)
 		}
 	case *wire.WantLegacyAcks:
@@ -68,18 +67,19 @@ func (s *session) serveWant(f *wire.Want) {
 // serveAsk adds the last lost ack of the name's mail, for a device that went back. That only tells it of a gap
 // sooner, so the reply does not wait long for it. A device that has no replies takes its mail, repeats and all.
 func (s *session) serveAsk(f *wire.Ask) {
-	if f.Lost == (wire.Leap{}) {
-		s.contact.Send(s.in.owner.ReplyToRecipient(s.address(), f))
-		return
-	}
-	var patience host.Alarm
 	reply := func(last *wire.Answer) {
 		r := s.in.owner.ReplyToRecipient(s.address(), f)
+		r.Partial = s.in.oldAcks.Show(s.contact, f)
 		if last != nil {
 			r.Answers = append(r.Answers, wire.KeptAnswer{Answer: *last})
 		}
 		s.contact.Send(r)
 	}
+	if f.Lost == (wire.Leap{}) {
+		reply(nil)
+		return
+	}
+	var patience host.Alarm
 	patience.Set(s.in.node.Host, s.in.node.Host.Now()+timers.SurveyWait, func() { reply(nil) })
 	s.withSurvey(f.Lost, func(v *survey) {
 		if patience.IsSet() {

@@ -83,38 +83,58 @@ type Acks struct {
 	node    *node.Node
 	mesh    *mesh.Mesh
 	any     bool // some count
+	anyWord bool // some are stored, if only on one relay's word
 	offers  map[*mesh.Contact]offer
 	again   host.Alarm
-	onTaken func()
+	rounds  Rounds
 
 	heirs      []bool // by cell: some of its names have acks here
 	heirsUnder uint64 // the roster's version
 }
 
-// LoadAcks reads one row. OnTaken follows a change to Lacking.
-func LoadAcks(n *node.Node, m *mesh.Mesh, onTaken func()) *Acks {
-	return &Acks{node: n, mesh: m, any: changesIn(n.Store) > 0, onTaken: onTaken, offers: make(map[*mesh.Contact]offer)}
+// Rounds is the part of a relay that hands letters and answers to other relays.
+type Rounds interface {
+	// OldAcksTaken follows a change to Lacking, or to Owes for a peer.
+	OldAcksTaken(p *mesh.Peer)
+	// HasAllFrom reports whether another relay has handed over all that it has for this one, its old acks included.
+	HasAllFrom(relay roster.Key) bool
 }
 
-// Show gives a recipient the acks of the ids that it asks about. It must come before the owner's reply.
-func (a *Acks) Show(c *mesh.Contact, f *wire.Ask) {
-	if !a.any {
-		return
+// LoadAcks reads one row.
+func LoadAcks(n *node.Node, m *mesh.Mesh, rounds Rounds) *Acks {
+	return &Acks{node: n, mesh: m, any: changesIn(n.Store) > 0, anyWord: !isEmpty(n.Store, node.LegacyAckTable), rounds: rounds, offers: make(map[*mesh.Contact]offer)}
+}
+
+// Show gives a recipient the acks of the ids that it asks about, and reports whether the relay may yet be handed more
+// of those, or of its letters. It must come before the owner's reply.
+func (a *Acks) Show(c *mesh.Contact, f *wire.Ask) (partial bool) {
+	found, unconfirmed := a.find(f)
+	for page := range slices.Chunk(found, wire.MaxBatch) {
+		c.Send(&wire.LegacyAcks{Items: page})
 	}
-	var found []wire.LegacyAck
+	// Two relays of a cell will do unless they differ. One of them may then be a liar, and the third decides.
+	unheard := a.unheardOfFormerHome(f.To)
+	return unheard > 1 || (unheard == 1 && unconfirmed)
+}
+
+// find also reports whether some ack has only one relay's word so far.
+func (a *Acks) find(f *wire.Ask) (found []wire.LegacyAck, unconfirmed bool) {
+	if !a.anyWord {
+		return nil, false
+	}
 	for _, id := range f.IDs {
 		for _, name := range []string{f.To, ""} {
 			a.node.Store.Scan(append(namePrefix(name), id[:]...), nil, func(key, value []byte) bool {
 				if ack := readAck(key, value); ack.Count > 0 {
 					found = append(found, ack)
+				} else {
+					unconfirmed = true
 				}
 				return true
 			})
 		}
 	}
-	for page := range slices.Chunk(found, wire.MaxBatch) {
-		c.Send(&wire.LegacyAcks{Items: page})
-	}
+	return found, unconfirmed
 }
 
 // ListLast gives a phone its own last ack of each sender's mail, in pages that suit a thin link.
@@ -135,6 +155,7 @@ func (a *Acks) ListLast(c *mesh.Contact, device *card.Card, f *wire.WantLegacyAc
 			}
 			return true
 		})
+		page.Partial = a.unheardOfFormerHome(device.Name) > 1
 		c.Send(page)
 	})
 }

@@ -71,6 +71,9 @@ func (a *Acks) offerLater() { a.again.NoLater(a.node.Host, a.node.Host.Now()+off
 
 func (a *Acks) hasTaken(p *mesh.Peer) bool { return a.offers[p.Contact()].taken == a.editionFor(p) }
 
+// Owes reports whether a peer has yet to take this relay's old acks.
+func (a *Acks) Owes(p *mesh.Peer) bool { return a.hasSay() && !a.hasTaken(p) }
+
 // Lacking names the relays that keep this one from being settled, since they have yet to take its old acks. An old
 // ack counts on two relays' word, so a burn that came sooner could lose it for good. Every cellmate is waited for,
 // and every new owner if the whole cell has gone. Of other cells that names have moved to, two relays will do.
@@ -133,7 +136,7 @@ func (a *Acks) HandOn(p *mesh.Peer, f *wire.WantLegacyAcks) {
 	if f.Next == nil {
 		a.offers[c] = offer{taken: f.Edition}
 		a.offerTo(p) // the list may have grown meanwhile
-		a.onTaken()
+		a.rounds.OldAcksTaken(p)
 		return
 	}
 	a.offers[c] = offer{busyUntil: a.node.Host.Now() + offerAgain}
@@ -196,7 +199,7 @@ func (a *Acks) TakePage(c *mesh.Contact, f *wire.LegacyAcks) {
 			store.Sync(func() { c.Send(&wire.WantLegacyAcks{Edition: f.Edition}) })
 			return
 		}
-		if store.Room() < min(leastRoom+int64(had.rows)*rowBytes, ampleRoom) {
+		if len(f.Items) > 0 && store.Room() < min(leastRoom+int64(had.rows)*rowBytes, ampleRoom) {
 			return // the other stays unsettled, and offers them again
 		}
 		mayHaveHad := a.formerNamesOf(relay)
@@ -233,6 +236,30 @@ func (a *Acks) formerNamesOf(relay roster.Key) func(name string) bool {
 	return func(name string) bool { return roster.CheckName(name) == nil && past.Home(name) == 0 }
 }
 
+// unheardOfFormerHome is the most relays that have yet to hand over, in any other cell that a name may have come from.
+func (a *Acks) unheardOfFormerHome(name string) (most int) {
+	unheard := make(map[string]int)
+	count := func(relay roster.Key) {
+		if a.rounds.HasAllFrom(relay) || !a.formerNamesOf(relay)(name) {
+			return
+		}
+		cell := a.node.WitnessCell(relay)
+		unheard[cell]++
+		most = max(most, unheard[cell])
+	}
+	for _, p := range a.mesh.Peers() {
+		if p.Cell() != a.node.Cell() {
+			count(p.Key())
+		}
+	}
+	for _, gone := range a.node.Roster().Removed {
+		if gone.Awaited {
+			count(gone.Key)
+		}
+	}
+	return most
+}
+
 // takeWord counts as much of an ack as two relays of one cell have given, since one of those is honest.
 func (a *Acks) takeWord(relay roster.Key, ack wire.LegacyAck) (isNewRow bool) {
 	store, cell := a.node.Store, a.node.WitnessCell(relay)
@@ -252,6 +279,6 @@ func (a *Acks) takeWord(relay roster.Key, ack wire.LegacyAck) (isNewRow bool) {
 	row.words = append(row.words[max(len(row.words)+1-mostWords, 0):], word{relay, ack.Count})
 	record.Put(store, ackKey(ack), &row)
 	keepAck(store, agreed)
-	a.any = a.any || agreed.Count > 0
+	a.any, a.anyWord = a.any || agreed.Count > 0, true
 	return !known
 }

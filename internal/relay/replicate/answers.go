@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/roster"
 )
 
 // A name's answers keep a restored or replaced phone from being sent its mail again. They go to the name's present
@@ -39,6 +40,10 @@ const (
 func (c *courier) offerAnswers() {
 	a, version, link := &c.answers, c.node.Version(), c.peer.Contact()
 	if a.due == noOccasion || a.surveying || c.peer.Version() != version {
+		return
+	}
+	// The answers come last, so that they tell another cell that it has everything.
+	if !c.toMate() && c.owner.oldAcks.Owes(c.peer) {
 		return
 	}
 	if c.toMate() && a.copied != version && !a.patience.IsSet() {
@@ -109,7 +114,7 @@ func (r *Replicator) lackingAnswers() (names []string) {
 			names = append(names, lacking...)
 		}
 	}
-	return append(names, r.lackingOldAcks()...)
+	return append(names, r.oldAcks.Lacking()...)
 }
 
 // AwaitsAnswers reports whether answers are likely to be on their way, so that it is too soon to say that one was never given.
@@ -126,7 +131,7 @@ func (r *Replicator) HasAllAnswers() bool {
 	}
 	unheard := make(map[string]int)
 	for _, old := range r.node.Roster().Removed {
-		if old.Awaited && !r.hasHandedOver(old) && !r.answers.HasCopied(old.Key) {
+		if old.Awaited && !r.HasAllFrom(old.Key) {
 			unheard[old.Cell]++
 		}
 	}
@@ -148,11 +153,31 @@ func (r *Replicator) HasAllAnswers() bool {
 	return true
 }
 
-// IncludeOldAcks must be called before FollowRoster. Lacking names the relays that have yet to take the acks of earlier releases.
-func (r *Replicator) IncludeOldAcks(lacking func() []string) { r.lackingOldAcks = lacking }
+// HasAllFrom reports whether a relay of another cell has given this one all it has under this roster, or has been removed and has handed over.
+func (r *Replicator) HasAllFrom(relay roster.Key) bool {
+	if r.answers.HasCopied(relay) {
+		return true
+	}
+	old := r.node.Removed(relay)
+	return old != nil && r.hasHandedOver(*old)
+}
 
-// OldAcksTaken follows a change in those.
-func (r *Replicator) OldAcksTaken() { r.checkSettled() }
+// OldAcks are the acks of earlier releases, which travel apart from the rounds.
+type OldAcks interface {
+	Lacking() []string // the relays that must take them before this one is settled
+	Owes(p *mesh.Peer) bool
+}
+
+// IncludeOldAcks must be called before FollowRoster.
+func (r *Replicator) IncludeOldAcks(acks OldAcks) { r.oldAcks = acks }
+
+// OldAcksTaken follows a peer's word that it has those.
+func (r *Replicator) OldAcksTaken(p *mesh.Peer) {
+	if c := r.couriers[p]; c != nil && c.round == nil {
+		c.offerAnswers()
+	}
+	r.checkSettled()
+}
 
 func (r *Replicator) copyingAnswersIn(cell int) (names []string) {
 	for _, p := range r.mesh.Cell(cell) {

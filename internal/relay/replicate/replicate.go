@@ -32,8 +32,7 @@ type Replicator struct {
 	stamps  *stamps.Watch
 	onReady func()
 	blobs   Custodian
-
-	lackingOldAcks func() []string
+	oldAcks OldAcks
 
 	couriers map[*mesh.Peer]*courier
 	mates    []*courier // those to this relay's cellmates

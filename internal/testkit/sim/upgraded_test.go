@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
 	old "tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -36,7 +38,7 @@ func TestUpgraded(t *testing.T) {
 		}
 		s.rage(s.some(faults))
 		s.calm()
-		p.check(!slices.Contains(woken, p.reader) && !p.hadLiar())
+		p.check(true)
 		return s.Network
 	})
 }
@@ -49,6 +51,48 @@ func TestOldMailOfTwoStoresComesInTheOrderOfWriting(t *testing.T) {
 		ReplaceHome(n, p.reader)
 		p.check(true)
 	}
+}
+
+// moves are the ways in which a mailbox gets new owners.
+var moves = map[string]func(*oldPair){
+	"replaced": func(p *oldPair) { p.ReplaceCell(p.reader.Home()[0].Cell) },
+	"retired":  func(p *oldPair) { p.RetireCell(p.reader.Home()[0].Cell) },
+	"added":    func(p *oldPair) { AddHomeFor(p.Network, p.reader) },
+}
+
+// whileMoving runs a check for each move and each fork. Each former owner's old acks, and so its turns, take some time longer than its letters.
+func whileMoving(t *testing.T, delays [3]time.Duration, check func(*oldPair)) {
+	for name, move := range moves {
+		for kind := restoredUnder21; kind < forks; kind++ {
+			t.Run(fmt.Sprint(name, kind), func(t *testing.T) {
+				n, _, _ := Script(t, Config{Cells: 2})
+				p := newOldPair(n, kind)
+				p.convert(n.OneIn(2))
+				for seat, r := range p.reader.Home() {
+					r.Tap().Speak = func(l host.Link, f wire.Frame) {
+						if _, slow := f.(*wire.LegacyAcks); slow {
+							n.After(delays[seat], func() { r.Do(func() { l.Send(f) }) })
+						} else {
+							l.Send(f)
+						}
+					}
+				}
+				move(p)
+				n.Publish()
+				check(p)
+			})
+		}
+	}
+}
+
+func TestOldMailKeepsItsOrderWhileItsMailboxMoves(t *testing.T) {
+	for _, delays := range [][3]time.Duration{{3 * second, 3 * second, 3 * second}, {0, 15 * second, 60 * minute}} {
+		whileMoving(t, delays, func(p *oldPair) { p.check(true) })
+	}
+}
+
+func TestOldMailWhoseTurnsComeTooLateIsMarked(t *testing.T) {
+	whileMoving(t, [3]time.Duration{50 * second, 50 * second, 50 * second}, func(p *oldPair) { p.check(false) })
 }
 
 // The lost store began a run within a second of the backup, and the restored one's clock was right.
@@ -201,8 +245,8 @@ func waitingIn(segments ...*oldSegment) (texts []string) {
 }
 
 // check requires each message once, whole and in order. The order of one store's mail against the other's rests on
-// two owners' word, so it is required only if the recipient has had honest owners that had settled.
-func (p *oldPair) check(soundOwners bool) {
+// two owners' word. If that cannot come in time, what is overtaken must be marked late.
+func (p *oldPair) check(inTime bool) {
 	want := waitingIn(p.segments()...)
 	for _, d := range []*Device{p.writer, p.reader} {
 		d.Unthrottle()
@@ -218,11 +262,14 @@ func (p *oldPair) check(soundOwners bool) {
 	}
 	p.Run(restSpan)
 	var got []string
+	latest := 0
 	for _, in := range inbox() {
 		got = append(got, string(in.Body))
-		if in.Late && (soundOwners || p.lost == nil) {
-			p.Failf("P2: the old message %s is marked late", in.Body)
+		written := slices.Index(want, string(in.Body))
+		if (in.Late && inTime) || (!in.Late && written < latest) {
+			p.Failf("P2: old message %d came after %d, and its mark of late is %v", written, latest, in.Late)
 		}
+		latest = max(latest, written)
 	}
 	hasInOrder := func(other []*oldSegment) bool {
 		isOthers := func(text string) bool { return slices.Contains(waitingIn(other...), text) }
@@ -232,7 +279,7 @@ func (p *oldPair) check(soundOwners bool) {
 	if p.common.from != p.writer {
 		firstStore = append([]*oldSegment{p.common}, p.lost...)
 	}
-	if !hasInOrder(firstStore) || !hasInOrder(p.living) || (soundOwners && !slices.Equal(got, want)) || len(p.reader.Gaps()) > 0 {
+	if !hasInOrder(firstStore) || !hasInOrder(p.living) || (inTime && !slices.Equal(got, want)) || len(p.reader.Gaps()) > 0 {
 		p.Failf("P2: the old mail came with the gaps %v as\n%s\nand not as\n%s", p.reader.Gaps(), got, want)
 	}
 	p.checkOldAcks()
