@@ -108,7 +108,7 @@ some earlier ones that nobody had checked. The verdicts come from reading: nothi
 | --- | --- | --- |
 | `sqlitekv`: `ATurnOnTheLastReleaseDoesNotExcuseALogThatItNeverHad` (808c0967) | Deleted, with no successor. | **No.** It failed because the product no longer reports that loss: the witness page went. It needs a folder that lost its log and then went back to 2.0.0. That is fixed, and the test is back. |
 | `sqlitekv`: the two tests that use `expectRows` (808c0967) | A sound store whose log 2.0.0 emptied may be repaired for no need. | **No,** and the cause is the same. Every row must still be there, and a lost log is still reported. |
-| `Upgraded` | The order across a sender's two stores is checked only if the reader slept through the storm and no relay lies at the end. | **Partly.** The runs that failed show a real fault, which is a known issue. But the excuse also covers every run in which the reader is awake, about half, though no mailbox moves. Once, whole, and each store's own order are always checked. |
+| `Upgraded` | The order across a sender's two stores is checked only if the reader slept through the storm and no relay lies at the end. | **Partly.** The runs that failed show a real fault. But the excuse also covers every run in which the reader is awake, about half, though no mailbox moves. The fault has [since been fixed](bugs/old-mail-outran-its-turns.md), and both excuses are gone. |
 | `checkSkipped`, by `mayHaveLostBody` (89ef5cbf) | A phone that was not restored may pass over a large body. | **Yes:** if the body and its sender are both gone, waiting would stop that name's mail for good. It needs a fault beyond the promises, a sender without the message, and a reported gap. It does not ask whether an honest owner still has the body, and any gap for that name will do, so it is wider than it need be. |
 | A state never goes back (d59736d1) | `saved` may become `queued` if the sender's disk damaged that letter. | **Yes,** as the manual allows that. Only `Fickle` has such damage, so no earlier run is excused. `delivered` still never goes back. |
 | `ReleaseFindsThatAnOldFolderWasPutBackByHand` (d5440d07) | From 1.0.0 it expects a second, `unsure` gap, where nothing is missing. | **Yes:** that release's cards do not show a name's first phone. It now also checks each gap's name and certainty, so it is stricter for 2.0.0 and 2.1.0. |

@@ -12,7 +12,7 @@ each possible former home have said so, or all three if an ack in question has o
 have replied in full. A survey goes on after a partial list. A message that is sent again also asks for earlier mail, since its sender may have forgotten its break.
 
 The wait ends after 55 s, once for the name and not for each letter. From then on, the first converted letter that does not follow the last is marked `late`, and so are those after it.
-No design can wait for good: a former home that is silent looks the same whether it will return with a turn or has been destroyed. Release 2.1.0 lost this order in every move, and marked nothing.
+No design can wait for good: a former home that is silent looks the same whether it will return with a turn or has been destroyed. Release 2.1.0 lost a restored sender's order in every move, and marked nothing.
 
 | Option | Why not |
 | --- | --- |
