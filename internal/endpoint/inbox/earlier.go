@@ -40,7 +40,7 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 		if e.contents == unknownForm && !e.passed {
 			in.pass(q, e) // no wait brings the version that can open it
 		}
-		if !e.passed && !e.known && e.ref.ID != h.ref.ID {
+		if !e.passed && !e.known && e.state != awaitsQuorum && e.ref.ID != h.ref.ID {
 			before = append(before, e)
 		}
 	}
