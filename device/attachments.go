@@ -14,7 +14,6 @@ import (
 	"sync"
 	"unicode/utf8"
 
-	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/platform/savefile"
@@ -32,11 +31,11 @@ const (
 type (
 	// Attachment describes a file of a message: its Name, Type, Size and Preview, which are its sender's
 	// word; its State; the Bytes that have been fetched or uploaded; and the Reason why it waits, if any.
-	Attachment = endpoint.Attachment
+	Attachment = report.Attachment
 	// AttachmentState is how far an attachment has come.
-	AttachmentState = endpoint.AttachmentState
+	AttachmentState = report.AttachmentState
 	// File is what Terms.Attachments lists. It comes from a StoredFile.
-	File = endpoint.File
+	File = report.File
 )
 
 // The states of an attachment.

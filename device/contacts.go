@@ -4,17 +4,17 @@ import (
 	"context"
 	"iter"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/platform/text"
 )
 
 // Contact is a name that this device has written to, heard from or looked up, or is in an accepted
 // team with: its Name, the DisplayName and the ids of the Teams that those give it, the id of
 // its device's Key, and whether that has changed (KeyChanged) since the user last confirmed it.
-type Contact = endpoint.Contact
+type Contact = report.Contact
 
 // ErrOtherKey is the error of ConfirmKey for a key that does not hold the name.
-var ErrOtherKey = endpoint.ErrOtherKey
+var ErrOtherKey = report.ErrOtherKey
 
 // Contacts is the people whom a device knows.
 type Contacts struct{ d *Device }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 )
 
 // A listener hears events on the loop.
@@ -19,7 +19,7 @@ func (d *Device) dispatch(e Event) {
 	if d.core != nil && (e.Kind == StatusChanged || e.Kind == RosterChanged) {
 		d.obeyWipe()
 	}
-	if e.Kind == endpoint.Vouched {
+	if e.Kind == report.Vouched {
 		return
 	}
 	for _, l := range d.listeners {

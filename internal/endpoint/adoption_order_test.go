@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -115,7 +115,7 @@ func takeInOrder(t *testing.T, ahead time.Duration, keep ...int) (late bool) {
 	to.Start()
 	n.AwaitReceived(timers.LongestHold, mail...)
 	sim.WantInbox(t, to, mail...)
-	return slices.ContainsFunc(to.Endpoint.Inbox(0, 9), func(m endpoint.Incoming) bool { return m.Late })
+	return slices.ContainsFunc(to.Endpoint.Inbox(0, 9), func(m report.Incoming) bool { return m.Late })
 }
 
 func TestFormerPhonesMailInOrderIsNotLateAfterADisowning(t *testing.T) {

@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/roster"
 )
@@ -20,17 +21,17 @@ func (e *Endpoint) Stop(done func()) {
 
 // Send queues a message, and calls done once it is on disk or refused. It keeps body. A key
 // that is not empty makes a repeated call send nothing new.
-func (e *Endpoint) Send(to string, body []byte, key string, done func(Outgoing, error)) {
-	e.SendWith(to, body, Terms{Key: key}, done)
+func (e *Endpoint) Send(to string, body []byte, key string, done func(report.Outgoing, error)) {
+	e.SendWith(to, body, report.Terms{Key: key}, done)
 }
 
 // SendWith is Send with more terms than a key.
-func (e *Endpoint) SendWith(to string, body []byte, terms Terms, done func(Outgoing, error)) {
+func (e *Endpoint) SendWith(to string, body []byte, terms report.Terms, done func(report.Outgoing, error)) {
 	e.outbox.Send(proof.MessageID{}, to, body, terms, done)
 }
 
 // Cancel takes back a message that has not left the device, and calls done once that is on disk.
-func (e *Endpoint) Cancel(pos uint64, done func(Outgoing, error)) { e.outbox.Cancel(pos, done) }
+func (e *Endpoint) Cancel(pos uint64, done func(report.Outgoing, error)) { e.outbox.Cancel(pos, done) }
 
 // Saving reports whether any message is not saved yet, and has no known reason to wait.
 func (e *Endpoint) Saving() bool { return e.outbox.Saving() }
@@ -58,14 +59,18 @@ func (e *Endpoint) SentUnder(key, to string, listed bool) bool {
 func (e *Endpoint) KeyUsed(key string) bool { return e.outbox.KeyUsed(key) }
 
 // Outbox lists at most limit sent messages after a position.
-func (e *Endpoint) Outbox(after uint64, limit int) []Outgoing { return e.outbox.List(after, limit) }
+func (e *Endpoint) Outbox(after uint64, limit int) []report.Outgoing {
+	return e.outbox.List(after, limit)
+}
 
 // Outgoing finds one sent message.
-func (e *Endpoint) Outgoing(pos uint64) (Outgoing, bool) { return e.outbox.Find(pos) }
+func (e *Endpoint) Outgoing(pos uint64) (report.Outgoing, bool) { return e.outbox.Find(pos) }
 
 // Inbox lists at most limit messages after a position. It shows only what is on disk, so a
 // position never changes its meaning.
-func (e *Endpoint) Inbox(after uint64, limit int) []Incoming { return e.inbox.List(after, limit) }
+func (e *Endpoint) Inbox(after uint64, limit int) []report.Incoming {
+	return e.inbox.List(after, limit)
+}
 
 // CheckPosition returns ErrVoidPosition unless a program may go on from a position of the inbox.
 // The id is that of the message which the program saw there, or empty.
@@ -78,7 +83,7 @@ func (e *Endpoint) CheckCursor(cursor string) (uint64, error) { return e.inbox.C
 func (e *Endpoint) Delete(pos uint64, done func(found bool)) { e.inbox.Delete(pos, done) }
 
 // Gaps lists the gaps found so far.
-func (e *Endpoint) Gaps() []Gap { return e.inbox.Gaps() }
+func (e *Endpoint) Gaps() []report.Gap { return e.inbox.Gaps() }
 
 // Lookup says whether a name can be sent to: ErrUnknownName once two relays say that it
 // cannot. It gives no answer while no relay can be asked.

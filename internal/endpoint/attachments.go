@@ -8,16 +8,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/record"
 )
 
-// These are declared, and documented, in package report.
-type (
-	Attachment      = report.Attachment
-	AttachmentState = report.AttachmentState
-	File            = report.File
-)
-
-// Transferring is the kind of event for attachments.
-const Transferring = report.Transferring
-
 // Attachments is what a program does with the files of its messages.
 type Attachments struct{ e *Endpoint }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -277,7 +276,7 @@ func TestARestoredSenderFinishesItsPhoto(t *testing.T) {
 	n.Await("its delivery", minute, func() bool { return photo.Delivered })
 	uploaded := sim.ChunkBytes(n, from)
 	from.Restore(backup)
-	n.Await("the sender to know again", sim.Soon, func() bool { return photo.Outgoing().State == endpoint.Delivered })
+	n.Await("the sender to know again", sim.Soon, func() bool { return photo.Outgoing().State == report.Delivered })
 	if *uploaded > sim.PhotoSize/5 {
 		t.Errorf("%d bytes went up again", *uploaded)
 	}
@@ -329,7 +328,7 @@ func TestAStolenPhoneCannotFillTheRelaysDisks(t *testing.T) {
 			t.Errorf("%s keeps %d bytes", r, r.BlobBytes())
 		}
 	}
-	if last := flood[len(flood)-1].Outgoing(); last.State != endpoint.Queued || last.Reason != wire.MailboxFull.String() {
+	if last := flood[len(flood)-1].Outgoing(); last.State != report.Queued || last.Reason != wire.MailboxFull.String() {
 		t.Errorf("the last one is %+v", last)
 	}
 	n.AwaitSaved(sim.Soon, other.SendFile(to, size), thief.Send(to, 100))

@@ -7,15 +7,9 @@ import (
 	"tideline.example/driftwood/internal/platform/text"
 )
 
-// Contact is declared, and documented, in package report.
-type Contact = report.Contact
-
-// ErrOtherKey is the refusal of ConfirmKey.
-var ErrOtherKey = report.ErrOtherKey
-
 // MatchContacts looks at up to limit names after a name, and returns the contacts that match and the last
 // name that it looked at. It reads a card only for a match.
-func (e *Endpoint) MatchContacts(query text.Query, after string, limit int) (found []Contact, last string) {
+func (e *Endpoint) MatchContacts(query text.Query, after string, limit int) (found []report.Contact, last string) {
 	names := slices.Concat(e.cards.Names(after, limit), e.teams.Names(after, limit))
 	slices.Sort(names)
 	names = slices.Compact(names)

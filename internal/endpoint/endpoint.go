@@ -34,6 +34,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/neighbours"
 	"tideline.example/driftwood/internal/endpoint/outbox"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/endpoint/teams"
@@ -55,9 +56,9 @@ type Config struct {
 	Verifier trust.Verifier // nil but in the lab
 	Identity *card.Identity
 	Card     *card.Card
-	Offline  bool        // it dials nobody
-	Brief    bool        // it stops as soon as its work is done and Status.Searching is false
-	Notify   func(Event) // on the loop; it may read the endpoint, and must not change it
+	Offline  bool               // it dials nobody
+	Brief    bool               // it stops as soon as its work is done and Status.Searching is false
+	Notify   func(report.Event) // on the loop; it may read the endpoint, and must not change it
 	Log      *slog.Logger
 
 	FetchLimit int64 // see Attachments.SetLimit
@@ -95,7 +96,7 @@ func New(config Config) (*Endpoint, error) {
 		Log:      config.Log,
 	}}
 	if e.env.Notify == nil {
-		e.env.Notify = func(Event) {}
+		e.env.Notify = func(report.Event) {}
 	}
 	if e.env.Log == nil {
 		e.env.Log = slog.New(slog.DiscardHandler)
@@ -186,7 +187,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 	})
 	e.expiry = expiry.New(e.env, e.expire)
 	e.index = index.New(e.env, counts, index.Hooks{
-		Incoming:  func(pos uint64) (Incoming, bool) { return e.inbox.Find(pos) },
+		Incoming:  func(pos uint64) (report.Incoming, bool) { return e.inbox.Find(pos) },
 		Outgoing:  e.Outgoing,
 		LargeBody: e.shelf.Read,
 	})
@@ -236,7 +237,7 @@ func (e *Endpoint) trustChanged(former *roster.Bundle) {
 			e.cards.FollowEnrollers(old)
 			e.fresh.FollowRoster()
 		}
-		e.env.Notify(Event{Kind: RosterChanged})
+		e.env.Notify(report.Event{Kind: report.RosterChanged})
 		e.cards.ReviewOwnCard()
 		e.outbox.FollowRoster(old)
 	}

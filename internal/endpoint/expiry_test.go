@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -41,7 +41,7 @@ func TestAPhoneThatWasOffAtTheExpirySendsNothing(t *testing.T) {
 				d.Start()
 				late := d.Send(to, 100)
 				n.Run(second)
-				if !errors.Is(late.Err, endpoint.ErrExpired) || !d.Status().Expired {
+				if !errors.Is(late.Err, report.ErrExpired) || !d.Status().Expired {
 					t.Fatalf("a send gave %v, with the status %+v", late.Err, d.Status())
 				}
 				n.Renew()
@@ -126,7 +126,7 @@ func TestNoProofUndoesATrueExpiry(t *testing.T) {
 	n.Run(3 * minute)
 	m := d.Send(to, 100)
 	n.Run(second)
-	if d.Status().CutOff || !errors.Is(m.Err, endpoint.ErrExpired) {
+	if d.Status().CutOff || !errors.Is(m.Err, report.ErrExpired) {
 		t.Fatalf("a send gave %v, with the status %+v", m.Err, d.Status())
 	}
 }
@@ -147,7 +147,7 @@ func TestAClockThatJumpsAheadAndThenBackGainsNothing(t *testing.T) {
 		n.Run(n.Bundle.Roster.Expires.Sub(n.Time()) + second)
 		m := d.Send(to, 100)
 		n.Run(second)
-		if !errors.Is(m.Err, endpoint.ErrExpired) {
+		if !errors.Is(m.Err, report.ErrExpired) {
 			t.Errorf("with a roster that came %v late, a send gave %v", late, m.Err)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/roster"
@@ -139,7 +138,7 @@ func TestARosterFromTheFutureMakesNoDeviceForgetItsKeys(t *testing.T) {
 	send := func(prefix string) {
 		n.On(from, func() {
 			for i := range texts {
-				from.Endpoint.Send(to.Identity.Name, []byte("Stock report"), fmt.Sprint(prefix, i), func(_ endpoint.Outgoing, err error) { n.Must(err) })
+				from.Endpoint.Send(to.Identity.Name, []byte("Stock report"), fmt.Sprint(prefix, i), func(_ report.Outgoing, err error) { n.Must(err) })
 			}
 		})
 		n.Await("the delivery", minute, func() bool { return from.Status().Undelivered == 0 })

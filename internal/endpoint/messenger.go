@@ -30,20 +30,20 @@ func (e *Endpoint) Conversation(id string) report.Conversation {
 }
 
 // PostFor returns the id for SendListed, or ErrKeyReused.
-func (e *Endpoint) PostFor(names []string, body []byte, terms Terms) (proof.MessageID, error) {
+func (e *Endpoint) PostFor(names []string, body []byte, terms report.Terms) (proof.MessageID, error) {
 	return e.outbox.PostFor(names, body, terms)
 }
 
 // SendListed is SendWith for some of the recipients of a list, who share the sender's copy of the body.
 // It answers for each, and then calls done.
-func (e *Endpoint) SendListed(post proof.MessageID, names []string, body []byte, terms Terms, answer func(name string, sent Outgoing, err error), done func()) {
+func (e *Endpoint) SendListed(post proof.MessageID, names []string, body []byte, terms report.Terms, answer func(name string, sent report.Outgoing, err error), done func()) {
 	e.outbox.PrepareEach(names, func(name string) {
-		e.outbox.Send(post, name, body, terms, func(sent Outgoing, err error) { answer(name, sent, err) })
+		e.outbox.Send(post, name, body, terms, func(sent report.Outgoing, err error) { answer(name, sent, err) })
 	}, func() { e.Sync(done) })
 }
 
 // Contact finds one.
-func (e *Endpoint) Contact(name string) (Contact, bool) {
+func (e *Endpoint) Contact(name string) (report.Contact, bool) {
 	contact, met := e.cards.Contact(name)
 	person := e.teams.Person(name)
 	contact.DisplayName, contact.Teams = person.DisplayName, person.Teams

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/letter"
@@ -70,7 +70,7 @@ func (th theft) hearFirst(r *sim.Relay) {
 func (th theft) wantSaved(t *testing.T) {
 	t.Helper()
 	inbox := th.to.Endpoint.Inbox(0, 10)
-	if !slices.ContainsFunc(inbox, func(m endpoint.Incoming) bool { return bytes.Equal(m.Body, th.saved.Body()) }) {
+	if !slices.ContainsFunc(inbox, func(m report.Incoming) bool { return bytes.Equal(m.Body, th.saved.Body()) }) {
 		t.Errorf("the saved text never came, and the inbox is %+v", inbox)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"encoding/hex"
 	"testing"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/letter"
@@ -34,10 +34,10 @@ func TestAMessageThatCannotBeReadIsKeptReportedAndReadOnceAfterAnUpgrade(t *test
 		from.Endpoint.Inject(to.Identity.Name, newer, label.Field{Kind: futureKind})
 		from.Endpoint.Inject(to.Identity.Name, plain, label.Field{Kind: futureKind + 1})
 	})
-	sent := func(pos uint64) endpoint.Outgoing { m, _ := from.Endpoint.Outgoing(pos); return m }
-	n.Await("the sender to be told", sim.Soon, func() bool { return sent(1).Unreadable == endpoint.Kept && len(to.Endpoint.Inbox(0, 9)) > 1 })
+	sent := func(pos uint64) report.Outgoing { m, _ := from.Endpoint.Outgoing(pos); return m }
+	n.Await("the sender to be told", sim.Soon, func() bool { return sent(1).Unreadable == report.Kept && len(to.Endpoint.Inbox(0, 9)) > 1 })
 	inbox := to.Endpoint.Inbox(0, 9)
-	if len(inbox) != 2 || inbox[0].Unreadable != endpoint.Kept || inbox[0].Body != nil || !bytes.Equal(inbox[1].Body, plain) {
+	if len(inbox) != 2 || inbox[0].Unreadable != report.Kept || inbox[0].Body != nil || !bytes.Equal(inbox[1].Body, plain) {
 		t.Fatalf("the inbox is %+v", inbox)
 	}
 	if len(from.Endpoint.Inbox(0, 9)) > 0 || sent(1).Reason == "" || sent(2).Reason != "" {
@@ -56,7 +56,7 @@ func TestAMessageThatCannotBeReadIsKeptReportedAndReadOnceAfterAnUpgrade(t *test
 	if len(inbox) != 2 || inbox[1].Pos != 3 || !bytes.Equal(inbox[1].Body, newer) || inbox[1].ID != sent(1).ID {
 		t.Errorf("after the upgrade the inbox is %+v", inbox)
 	}
-	if sent(1).Unreadable != endpoint.Readable || sent(1).Reason != "" {
+	if sent(1).Unreadable != report.Readable || sent(1).Reason != "" {
 		t.Errorf("after the upgrade the sender shows %+v", sent(1))
 	}
 }
@@ -79,9 +79,9 @@ func TestLabelsThatDoNotParseAreKeptUpToABoundAndAllReported(t *testing.T) {
 		t.Fatalf("%d messages gave %d entries and %d reports", len(ids), len(inbox), len(reports))
 	}
 	for i, in := range inbox {
-		want := endpoint.Kept
+		want := report.Kept
 		if i >= kept {
-			want = endpoint.Dropped
+			want = report.Dropped
 		}
 		if in.Unreadable != want || in.ID != ids[i] || !reports[i].Automatic || reports[i].To != in.From {
 			t.Fatalf("message %d is %+v, and its report %+v", i, in, reports[i])

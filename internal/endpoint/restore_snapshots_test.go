@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -106,7 +106,7 @@ func TestAReplacementIsToldOfSavedMailThatNobodyWillSendAgain(t *testing.T) {
 	want := func(devices ...*sim.Device) {
 		t.Helper()
 		gaps := next.Gaps()
-		if !slices.EqualFunc(gaps, devices, func(gap endpoint.Gap, d *sim.Device) bool { return gap.Unsure && gap.From == d.Identity.Name }) {
+		if !slices.EqualFunc(gaps, devices, func(gap report.Gap, d *sim.Device) bool { return gap.Unsure && gap.From == d.Identity.Name }) {
 			t.Errorf("the gaps are %+v, want them from %v", gaps, devices)
 		}
 	}

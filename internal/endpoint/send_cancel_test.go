@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -267,7 +267,7 @@ func TestACancelledTextOfABackupGoesToOnlyOneReplacement(t *testing.T) {
 func cancel(d *sim.Device, m *sim.Message) (err error) {
 	answered := false
 	d.Do(func() {
-		d.Endpoint.Cancel(m.Outgoing().Pos, func(_ endpoint.Outgoing, refusal error) { answered, err = true, refusal })
+		d.Endpoint.Cancel(m.Outgoing().Pos, func(_ report.Outgoing, refusal error) { answered, err = true, refusal })
 	})
 	d.Net.Await("an answer to the cancellation", sim.Soon, func() bool { return answered })
 	return err
@@ -284,7 +284,7 @@ func TestAMessageThatHasNotLeftCanBeCancelled(t *testing.T) {
 	before, photo, after, last := from.Send(to, 100), from.Send(to, 300_000), from.Send(to, 9000), from.Send(to, 100)
 	n.Run(second)
 	backup := from.Backup()
-	for m, want := range map[*sim.Message]error{left: endpoint.ErrLeft, photo: nil, last: nil} {
+	for m, want := range map[*sim.Message]error{left: report.ErrLeft, photo: nil, last: nil} {
 		if err := cancel(from, m); err != want {
 			t.Errorf("cancelling %s: %v", m, err)
 		}
@@ -303,7 +303,7 @@ func TestAMessageThatHasNotLeftCanBeCancelled(t *testing.T) {
 	to.Unwatched = true
 	from.Restore(backup)
 	n.Run(sim.Soon)
-	if err := cancel(from, last); err != endpoint.ErrLeft {
+	if err := cancel(from, last); err != report.ErrLeft {
 		t.Errorf("cancelling what may have left before a restore: %v", err)
 	}
 }

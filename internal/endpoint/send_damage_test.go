@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -74,14 +74,14 @@ func TestSavedMailIsNotGivenUpForDamageWhileItsMailboxMoves(t *testing.T) {
 			sim.AddHomeFor(n, to)
 			n.Publish()
 			n.Run(map[string]time.Duration{"a file": 10 * minute, "a body": 3 * second}[name]) // a body holds up later mail
-			if shown := m.Outgoing(); shown.State != endpoint.Saved {
+			if shown := m.Outgoing(); shown.State != report.Saved {
 				t.Fatalf("it is shown as %v: %s", shown.State, shown.Reason)
 			}
 			for _, r := range old {
 				r.Start()
 			}
 			to.Start()
-			n.Await("its delivery", 5*minute, func() bool { return m.Outgoing().State == endpoint.Delivered })
+			n.Await("its delivery", 5*minute, func() bool { return m.Outgoing().State == report.Delivered })
 			n.AwaitRest()
 		})
 	}
@@ -94,7 +94,7 @@ func TestANewPhoneGetsASavedFileWhoseSendersCopyIsDamaged(t *testing.T) {
 	n.AwaitSaved(sim.Soon, photo)
 	loseBlobs(n, from)
 	n.PublishCards(to.Replace().Card)
-	n.Await("its delivery", minute, func() bool { return photo.Outgoing().State == endpoint.Delivered })
+	n.Await("its delivery", minute, func() bool { return photo.Outgoing().State == report.Delivered })
 	n.AwaitRest()
 }
 
@@ -115,8 +115,8 @@ func TestABodyThatNobodyHasAnyMoreDoesNotHoldUpANewPhone(t *testing.T) {
 	from.Unwatched, next.Unwatched = true, true
 	from.Start()
 	sent := from.Send(next, 100)
-	n.Await("the later text", 10*minute, func() bool { return sent.Outgoing().State == endpoint.Delivered })
-	if shown := body.Outgoing(); shown.State != endpoint.Abandoned {
+	n.Await("the later text", 10*minute, func() bool { return sent.Outgoing().State == report.Delivered })
+	if shown := body.Outgoing(); shown.State != report.Abandoned {
 		t.Errorf("the body is shown as %v", shown.State)
 	}
 }
@@ -144,7 +144,7 @@ func TestSavedMailThatNobodyHasAnyMoreIsGivenUpInShortWakes(t *testing.T) {
 			}
 			from.Start()
 			n.Run(second)
-			if m.Outgoing().State != endpoint.Abandoned || urgent.Outgoing().State != endpoint.Delivered {
+			if m.Outgoing().State != report.Abandoned || urgent.Outgoing().State != report.Delivered {
 				t.Errorf("it is %v, and the later text %v", m.Outgoing().State, urgent.Outgoing().State)
 			}
 		})

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -157,7 +157,7 @@ func TestARestoreBringsBackAnEarlierSealing(t *testing.T) {
 	n.Run(sim.Soon)
 	from.Layer = nil
 	from.Restore(newer)
-	n.Await("the file to be saved", minute, func() bool { return file.Outgoing().State == endpoint.Saved })
+	n.Await("the file to be saved", minute, func() bool { return file.Outgoing().State == report.Saved })
 }
 
 // A lost phone that knew its replacement's secret could read mail in its place.

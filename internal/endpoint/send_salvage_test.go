@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -68,7 +68,7 @@ func TestASalvagedSenderRepeatsNothingToAReplacement(t *testing.T) {
 					owed = append(owed, from.Send(next, 100))
 					n.Settle()
 					sim.WantInbox(t, next, owed...)
-					if state := had.Outgoing().State; state != endpoint.Delivered || len(next.Gaps()) > 1 {
+					if state := had.Outgoing().State; state != report.Delivered || len(next.Gaps()) > 1 {
 						t.Errorf("it is %v, and the gaps are %v", state, next.Gaps())
 					}
 					wantNothingWaiting(t, from)
@@ -125,7 +125,7 @@ func TestASalvagedSenderFollowsAFileToAReplacement(t *testing.T) {
 			}
 			next := replace(n, to)
 			startSalvaged(from, c.lost...)
-			n.Await("the file to be delivered", 10*minute, func() bool { return file.Outgoing().State == endpoint.Delivered })
+			n.Await("the file to be delivered", 10*minute, func() bool { return file.Outgoing().State == report.Delivered })
 			sim.WantInbox(t, next, want...)
 		})
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -71,7 +71,7 @@ func TestAFrozenDeviceKnowsItAndStopsAtExpiry(t *testing.T) {
 		d.Start()
 		late := d.Send(to, 100)
 		n.Run(5 * second)
-		if !errors.Is(late.Err, endpoint.ErrExpired) || !d.Status().Expired {
+		if !errors.Is(late.Err, report.ErrExpired) || !d.Status().Expired {
 			t.Fatalf("past the expiry a send gave %v, with the status %+v", late.Err, d.Status())
 		}
 	}
@@ -227,7 +227,7 @@ func TestSavedIsNotShownOnTheReceiptOfARelayKnownToBeBurned(t *testing.T) {
 	n.Publish()
 	sim.AwaitRoster(n, sim.Soon, from)
 	from.Disk.Latency = quick
-	shown := func() bool { return from.States[m] >= endpoint.Saved }
+	shown := func() bool { return from.States[m] >= report.Saved }
 	n.Never("it was shown as saved, with one owner's receipt", 10*minute, shown)
 	cut.Heal()
 	n.Await("it to be saved anew", 2*minute, shown)
@@ -257,7 +257,7 @@ func TestDeliveredMailIsNotShownSavedByARelayKnownToBeBurned(t *testing.T) {
 	n.Publish()
 	sim.AwaitRoster(n, minute, from)
 	from.Disk.Latency = quick
-	if from.States[m] != endpoint.Queued {
+	if from.States[m] != report.Queued {
 		t.Fatal("the sender told before the burn")
 	}
 	n.Await("the sender to tell", 20*minute, func() bool { return m.Delivered })
@@ -303,7 +303,7 @@ func TestALaterReceiptDoesNotCoverMailWhoseSavingWasTakenBack(t *testing.T) {
 	c.Disk.Capacity, garbled = room, false
 	n.Await("the second to reach an owner", sim.Soon, func() bool { return b.Holds(later) })
 	n.Run(second)
-	if from.States[first] != endpoint.Queued || c.Holds(first) {
+	if from.States[first] != report.Queued || c.Holds(first) {
 		t.Fatal("the first was shown, or reached c, before the burn")
 	}
 
@@ -316,7 +316,7 @@ func TestALaterReceiptDoesNotCoverMailWhoseSavingWasTakenBack(t *testing.T) {
 	committed, stored := false, from.Stored
 	from.Stored = func(string, []byte) { committed, from.Stored = true, stored }
 	n.Await("the slow commit", 20*slow, func() bool { return committed })
-	n.Await("both to be shown as saved", minute, func() bool { return from.States[later] == endpoint.Saved })
+	n.Await("both to be shown as saved", minute, func() bool { return from.States[later] == report.Saved })
 	if !c.Holds(first) {
 		t.Error("the first is shown as saved, and only one owner has it")
 	}

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
@@ -17,7 +16,7 @@ import (
 )
 
 func cancelAt(n *sim.Network, d *sim.Device, pos uint64) (err error) {
-	n.On(d, func() { d.Endpoint.Cancel(pos, func(_ endpoint.Outgoing, refusal error) { err = refusal }) })
+	n.On(d, func() { d.Endpoint.Cancel(pos, func(_ report.Outgoing, refusal error) { err = refusal }) })
 	return err
 }
 
@@ -53,7 +52,7 @@ func TestACancelIsShownOnlyOnceItIsOnDisk(t *testing.T) {
 	m := from.Send(to, 100)
 	n.Run(2 * second)
 	from.Disk.Failing = true
-	from.Do(func() { from.Endpoint.Cancel(1, func(endpoint.Outgoing, error) {}) })
+	from.Do(func() { from.Endpoint.Cancel(1, func(report.Outgoing, error) {}) })
 	n.Never("a state that a crash would take back", sim.Soon, func() bool { return m.Outgoing().State != report.Queued })
 	from.Disk.Failing = false
 	n.Await("the cancel", minute, func() bool { return m.Outgoing().State == report.Cancelled })
@@ -64,9 +63,9 @@ func TestARepeatThatMeetsADeletionIsNotCalledCancelled(t *testing.T) {
 	m := from.Send(to, 100)
 	sim.AwaitDelivered(n, m)
 	from.Unwatched = true
-	var again endpoint.Outgoing
+	var again report.Outgoing
 	n.On(from, func() {
-		from.Endpoint.Send(m.To, m.Body(), fmt.Sprint(m.Number), func(sent endpoint.Outgoing, err error) { again = sent; n.Must(err) })
+		from.Endpoint.Send(m.To, m.Body(), fmt.Sprint(m.Number), func(sent report.Outgoing, err error) { again = sent; n.Must(err) })
 		from.Endpoint.DeleteSent(1, n.Must)
 	})
 	if again.State != report.Delivered {
@@ -116,7 +115,7 @@ func TestALaterRunShowsWhyMailWaits(t *testing.T) {
 	n, from, _ := sim.Script(t, sim.Config{Cells: 1})
 	from.Unwatched = true
 	n.On(from, func() {
-		from.Endpoint.Send("nobody", []byte("Leave"), "", func(_ endpoint.Outgoing, err error) { n.Must(err) })
+		from.Endpoint.Send("nobody", []byte("Leave"), "", func(_ report.Outgoing, err error) { n.Must(err) })
 	})
 	reason := func() string { return from.Endpoint.Outbox(0, 1)[0].Reason }
 	n.Await("a reason", minute, func() bool { return reason() != "" })
@@ -150,8 +149,8 @@ func TestAListThatTravelsAsABlobIsAnnouncedAsDelivered(t *testing.T) {
 		members = append(members, team.Member{Name: fmt.Sprint("absent", i), DisplayName: fmt.Sprintf("%x", []byte(strings.Repeat(fmt.Sprint(n.Uint64()), 2)))})
 	}
 	delivered := false
-	from.Hear = func(e endpoint.Event) {
-		delivered = delivered || e.Kind == endpoint.Progressed && e.Outgoing.To == to.Identity.Name && e.Outgoing.State == report.Delivered
+	from.Hear = func(e report.Event) {
+		delivered = delivered || e.Kind == report.Progressed && e.Outgoing.To == to.Identity.Name && e.Outgoing.State == report.Delivered
 	}
 	n.On(from, func() {
 		_, err := from.Endpoint.Teams().Set("north", members)
@@ -161,9 +160,9 @@ func TestAListThatTravelsAsABlobIsAnnouncedAsDelivered(t *testing.T) {
 }
 
 func TestACrashTakesBackNothingThatTheOutboxShowed(t *testing.T) {
-	for _, state := range []endpoint.State{endpoint.Saved, endpoint.Delivered} {
+	for _, state := range []report.State{report.Saved, report.Delivered} {
 		n, from, to := sim.Script(t, sim.Config{Cells: 2})
-		if state == endpoint.Saved {
+		if state == report.Saved {
 			to.Kill()
 		}
 		m := from.Send(to, 100)

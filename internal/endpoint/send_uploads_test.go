@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -92,10 +92,10 @@ func TestALongTextToManyGoesUpOnce(t *testing.T) {
 	body := make([]byte, size)
 	body[size-1] = 1
 	n.On(from, func() {
-		post, err := from.Endpoint.PostFor(names, body, endpoint.Terms{})
+		post, err := from.Endpoint.PostFor(names, body, report.Terms{})
 		n.Must(err)
-		answer := func(_ string, _ endpoint.Outgoing, err error) { n.Must(err) }
-		from.Endpoint.SendListed(post, names, body, endpoint.Terms{}, answer, func() {})
+		answer := func(_ string, _ report.Outgoing, err error) { n.Must(err) }
+		from.Endpoint.SendListed(post, names, body, report.Terms{}, answer, func() {})
 	})
 	n.Await("its delivery", sim.Soon, func() bool { return from.Status().Undelivered == 0 })
 	for _, d := range n.Devices[1:] {
@@ -154,7 +154,7 @@ func TestALargeBodyIsStoredOnceWhateverIsSentBetweenItsCopies(t *testing.T) {
 	for i := range 5 {
 		n.On(from, func() {
 			for _, body := range [][]byte{alert, bytes.Repeat([]byte{byte(i)}, 700)} {
-				from.Endpoint.Send(to.Identity.Name, body, "", func(_ endpoint.Outgoing, err error) { n.Must(err) })
+				from.Endpoint.Send(to.Identity.Name, body, "", func(_ report.Outgoing, err error) { n.Must(err) })
 			}
 		})
 	}

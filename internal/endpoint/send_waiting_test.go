@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -149,11 +149,11 @@ func TestAMessageWithOneFileSavedDoesNotWaitAmongThePolls(t *testing.T) {
 			sim.Radio(from, 2000, second/20)
 			m := from.SendFiles([]int{2000, 2_000_000}, to)[0]
 			n.Run(3 * second)
-			if out := m.Outgoing(); out.State != endpoint.Queued || out.Attachments[0].Bytes != 2000 {
+			if out := m.Outgoing(); out.State != report.Queued || out.Attachments[0].Bytes != 2000 {
 				t.Fatalf("one file should be under way: %+v", out)
 			}
 			doubt(n, from, to)
-			n.Await("the message to be saved", 25*second, func() bool { return m.Outgoing().State == endpoint.Saved })
+			n.Await("the message to be saved", 25*second, func() bool { return m.Outgoing().State == report.Saved })
 		})
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 )
 
@@ -28,7 +28,7 @@ func TestALifeDoesNotRunWhileTheDiskHasYetToTakeTheDelivery(t *testing.T) {
 			if end == "sender" {
 				slow, expires = from, func() (at time.Time) {
 					for _, m := range from.Endpoint.Outbox(0, 9) {
-						if m.State == endpoint.Delivered {
+						if m.State == report.Delivered {
 							at = m.Expires
 						}
 					}

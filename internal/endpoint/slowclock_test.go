@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -23,7 +23,7 @@ func rebootSlow(n *sim.Network, d *sim.Device, days int) {
 func refusesAsExpired(n *sim.Network, from, to *sim.Device) bool {
 	m := from.Send(to, 100)
 	n.Run(second)
-	return errors.Is(m.Err, endpoint.ErrExpired)
+	return errors.Is(m.Err, report.ErrExpired)
 }
 
 // P4: the relays said what time it was while the roster was still good.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/trust"
 )
@@ -86,7 +87,7 @@ func (e *Endpoint) Status() Status {
 	}
 	switch standing := e.cards.Own().Standing(e.env.Roster()); {
 	case e.cards.Revoked():
-		status.Cause = ErrRevoked.Error() + ": ask an operator to enrol it again"
+		status.Cause = report.ErrRevoked.Error() + ": ask an operator to enrol it again"
 	case status.Mismatch:
 		status.CanSend, status.Cause = false, e.versions.Advice()
 	case gate.Advice() != "" && gate.Cause != trust.Storing:
@@ -117,7 +118,7 @@ func (e *Endpoint) reportStatus() {
 	}
 	if flags(now) != flags(was) || now.Cause != was.Cause || !slices.Equal(now.Connected, was.Connected) {
 		e.shown = now
-		e.env.Notify(Event{Kind: StatusChanged})
+		e.env.Notify(report.Event{Kind: report.StatusChanged})
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -68,7 +68,7 @@ func TestWhatATeamOfAThousandCostsALink(t *testing.T) {
 	}
 	post := func(size int) func() {
 		return func() {
-			manager.Endpoint.Teams().Post("north", make([]byte, size), endpoint.Terms{}, func(_ endpoint.Outgoing, err error) { n.Must(err) })
+			manager.Endpoint.Teams().Post("north", make([]byte, size), report.Terms{}, func(_ report.Outgoing, err error) { n.Must(err) })
 		}
 	}
 	set := func(members []team.Member) func() {

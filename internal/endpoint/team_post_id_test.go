@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/proof"
@@ -32,7 +32,7 @@ func TestAMemberCannotSendTwoTextsUnderOnePostsID(t *testing.T) {
 	}
 
 	w.On(w.b, func() {
-		w.b.Endpoint.Teams().Post("north", []byte("yes"), endpoint.Terms{ReplyTo: question.ID}, func(_ endpoint.Outgoing, err error) { w.Must(err) })
+		w.b.Endpoint.Teams().Post("north", []byte("yes"), report.Terms{ReplyTo: question.ID}, func(_ report.Outgoing, err error) { w.Must(err) })
 	})
 	w.awaitPost("yes", w.manager, w.a, w.c)
 	for d, want := range map[*sim.Device]string{w.manager: asked, w.a: asked, w.b: asked, w.c: ""} {

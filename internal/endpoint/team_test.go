@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/lab/adversary"
 	"tideline.example/driftwood/internal/protocol/label"
@@ -76,7 +75,7 @@ func (w *crew) awaitList(of *sim.Device, at ...*sim.Device) {
 
 func (w *crew) post(from *sim.Device, text string) (id string) {
 	w.On(from, func() {
-		from.Endpoint.Teams().Post("north", []byte(text), endpoint.Terms{}, func(first endpoint.Outgoing, err error) {
+		from.Endpoint.Teams().Post("north", []byte(text), report.Terms{}, func(first report.Outgoing, err error) {
 			w.Must(err)
 			id = first.Post
 		})
@@ -84,7 +83,7 @@ func (w *crew) post(from *sim.Device, text string) (id string) {
 	return id
 }
 
-func received(d *sim.Device, text string) (in endpoint.Incoming, count int) {
+func received(d *sim.Device, text string) (in report.Incoming, count int) {
 	for _, m := range d.Endpoint.Inbox(0, math.MaxInt) {
 		if string(m.Body) == text {
 			in, count = m, count+1
@@ -94,7 +93,7 @@ func received(d *sim.Device, text string) (in endpoint.Incoming, count int) {
 }
 
 // awaitPost returns the post as the last of the devices has it.
-func (w *crew) awaitPost(text string, at ...*sim.Device) (in endpoint.Incoming) {
+func (w *crew) awaitPost(text string, at ...*sim.Device) (in report.Incoming) {
 	for _, d := range at {
 		w.Await(fmt.Sprintf("%q at %s", text, d), minute, func() bool {
 			m, count := received(d, text)
@@ -269,7 +268,7 @@ func TestAReplacedManagerOverrulesTheThiefOfItsLastPhone(t *testing.T) {
 	w.post(w.b, "hello")
 	w.Await("the list at the new phone", spread, func() bool { return w.team(w.manager).State == report.Invited })
 	w.On(w.manager, func() {
-		w.manager.Endpoint.Send(w.c.Identity.Name, []byte("new phone"), "", func(endpoint.Outgoing, error) {})
+		w.manager.Endpoint.Send(w.c.Identity.Name, []byte("new phone"), "", func(report.Outgoing, error) {})
 	})
 	w.awaitPost("new phone", w.c)
 	w.offer(w.outsider, w.c, w.signAs(stolen, name, thiefs.Stamp, w.c, w.outsider))

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -20,7 +19,7 @@ func (w *crew) lists(at, member *sim.Device) bool {
 
 func (w *crew) tryPost(from *sim.Device) (err error) {
 	w.On(from, func() {
-		from.Endpoint.Teams().Post("north", []byte("Gate code"), endpoint.Terms{}, func(_ endpoint.Outgoing, refusal error) { err = refusal })
+		from.Endpoint.Teams().Post("north", []byte("Gate code"), report.Terms{}, func(_ report.Outgoing, refusal error) { err = refusal })
 	})
 	return err
 }
@@ -137,7 +136,7 @@ func TestAReplacedMemberGetsTheListsOfAllItsTeams(t *testing.T) {
 	w.b.Delay = 300 * milli
 	for i := range teams {
 		w.On(w.a, func() {
-			w.a.Endpoint.Teams().Post(fmt.Sprint("team", i), []byte("Report in"), endpoint.Terms{}, func(_ endpoint.Outgoing, err error) { w.Must(err) })
+			w.a.Endpoint.Teams().Post(fmt.Sprint("team", i), []byte("Report in"), report.Terms{}, func(_ report.Outgoing, err error) { w.Must(err) })
 		})
 	}
 	w.Await("the posts", minute, func() bool { return len(w.b.Endpoint.Inbox(0, teams)) == teams })
@@ -161,7 +160,7 @@ func TestARemovalThatWasSavedOutlivesTheManagersPhone(t *testing.T) {
 	w.c.Kill()
 	w.On(w.manager, func() {
 		for _, d := range []*sim.Device{w.a, w.c} { // it holds the list back until they know of the new phone
-			w.manager.Endpoint.Send(d.Identity.Name, make([]byte, 100_000), "", func(_ endpoint.Outgoing, err error) { w.Must(err) })
+			w.manager.Endpoint.Send(d.Identity.Name, make([]byte, 100_000), "", func(_ report.Outgoing, err error) { w.Must(err) })
 		}
 	})
 	w.Must(w.setNamed("north", w.a, w.b))
@@ -170,7 +169,7 @@ func TestARemovalThatWasSavedOutlivesTheManagersPhone(t *testing.T) {
 	w.manager = w.replace(w.manager)
 	w.On(w.manager, func() {
 		for _, d := range []*sim.Device{w.a, w.c} {
-			w.manager.Endpoint.Send(d.Identity.Name, []byte("New phone"), "", func(_ endpoint.Outgoing, err error) { w.Must(err) })
+			w.manager.Endpoint.Send(d.Identity.Name, []byte("New phone"), "", func(_ report.Outgoing, err error) { w.Must(err) })
 		}
 	})
 	w.Run(sim.Soon)
@@ -192,7 +191,7 @@ func TestAManagersNewPhoneTellsThoseWhomItLeavesOff(t *testing.T) {
 func TestAManagerIsNoStrangerBecauseTheMailToHerHasGone(t *testing.T) {
 	w := startCrew(t)
 	w.On(w.outsider, func() {
-		w.outsider.Endpoint.Send(w.manager.Identity.Name, []byte("Ready"), "", func(_ endpoint.Outgoing, err error) { w.Must(err) })
+		w.outsider.Endpoint.Send(w.manager.Identity.Name, []byte("Ready"), "", func(_ report.Outgoing, err error) { w.Must(err) })
 	})
 	w.Await("the delivery", minute, func() bool { return w.outsider.Status().Undelivered == 0 })
 	w.On(w.outsider, func() { w.outsider.Endpoint.DeleteSent(1, w.Must) }) // as its timer would

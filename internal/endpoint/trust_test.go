@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/roster"
@@ -92,7 +92,7 @@ func TestTheWholeNetworkExpiresAndOneRosterRestoresIt(t *testing.T) {
 	n.Run(second)
 	refused := from.Send(to, 100)
 	n.Run(second)
-	if !last.Saved || !errors.Is(refused.Err, endpoint.ErrExpired) {
+	if !last.Saved || !errors.Is(refused.Err, report.ErrExpired) {
 		t.Fatalf("a second before the expiry saved is %v; at the expiry a send gave %v", last.Saved, refused.Err)
 	}
 	away.Heal()
@@ -113,7 +113,7 @@ func TestSleepPastExpiryCountsThoughTheClockIsTurnedBack(t *testing.T) {
 	m := d.Send(to, 100)
 	d.Resume()
 	n.Run(second)
-	if !errors.Is(m.Err, endpoint.ErrExpired) {
+	if !errors.Is(m.Err, report.ErrExpired) {
 		t.Fatalf("the first send on waking gave %v", m.Err)
 	}
 }

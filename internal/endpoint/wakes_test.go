@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
@@ -318,7 +318,7 @@ func TestWakesOnAThinLinkShowSavedBesideTheSilent(t *testing.T) {
 func TestTheEndOfASearchBesideADeadRelayIsReported(t *testing.T) {
 	play(t, sim.Config{Cells: 4}, func(s *stage) {
 		d, told := s.from, false
-		d.Hear = func(endpoint.Event) { told = d.Status().Checked }
+		d.Hear = func(report.Event) { told = d.Status().Checked }
 		s.Confine(s.foreign(d)[4])
 		for range 3 {
 			d.Kill()

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -25,7 +25,7 @@ func TestOnlyItsOwnersDenyAName(t *testing.T) {
 	n.Run(second)
 	answer := errors.New("no answer")
 	from.Do(func() { from.Endpoint.Lookup(name, func(err error) { answer = err }) })
-	n.Never("a cell that is cut off denied an enrolled name", minute, func() bool { return errors.Is(answer, endpoint.ErrUnknownName) })
+	n.Never("a cell that is cut off denied an enrolled name", minute, func() bool { return errors.Is(answer, report.ErrUnknownName) })
 	apart.Heal()
 	n.Await("the card", 2*minute, func() bool { return answer == nil })
 }
@@ -42,7 +42,7 @@ func TestOwnersThatHaveLostTheirRecordsDenyNoName(t *testing.T) {
 	n.Run(minute)
 	answer := errors.New("no answer")
 	from.Do(func() { from.Endpoint.Lookup("absent", func(err error) { answer = err }) })
-	n.Never("an enrolled name was denied", minute, func() bool { return errors.Is(answer, endpoint.ErrUnknownName) })
+	n.Never("an enrolled name was denied", minute, func() bool { return errors.Is(answer, report.ErrUnknownName) })
 	n.Republish()
 	n.Await("the card", 2*minute, func() bool { return answer == nil })
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -19,7 +19,7 @@ func TestRelaysThatLackACardAskAnotherCell(t *testing.T) {
 		from.Do(func() { from.Endpoint.Lookup(name, func(err error) { answers[name] = err }) })
 	}
 	n.Await("both answers", sim.Soon, func() bool { return len(answers) == 2 })
-	if answers["newcomer"] != nil || !errors.Is(answers["nobody"], endpoint.ErrUnknownName) {
+	if answers["newcomer"] != nil || !errors.Is(answers["nobody"], report.ErrUnknownName) {
 		t.Errorf("the answers are %v", answers)
 	}
 }

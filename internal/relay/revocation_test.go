@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/app/invite"
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
@@ -354,7 +354,7 @@ func TestARevokedNameCanBeWrittenToAndItsContactsHearOfItsNewKey(t *testing.T) {
 		from.Do(func() { from.Endpoint.ConfirmKey(name, key, func(err error) { refusal = err }) })
 		n.Run(second)
 		wrong := key != next.Status().Key
-		if contacts, _ := from.Endpoint.MatchContacts(nil, "", 9); len(contacts) != 1 || contacts[0].KeyChanged != wrong || errors.Is(refusal, endpoint.ErrOtherKey) != wrong {
+		if contacts, _ := from.Endpoint.MatchContacts(nil, "", 9); len(contacts) != 1 || contacts[0].KeyChanged != wrong || errors.Is(refusal, report.ErrOtherKey) != wrong {
 			t.Errorf("confirming %s gave %v, and left %+v", key, refusal, contacts)
 		}
 	}

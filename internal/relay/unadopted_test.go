@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -39,7 +39,7 @@ func TestANameThatWaitsToBeAdoptedIsNotCalledUnknown(t *testing.T) {
 				for _, c := range []struct {
 					name string
 					want error
-				}{{"absent", nil}, {"nobody", endpoint.ErrUnknownName}} {
+				}{{"absent", nil}, {"nobody", report.ErrUnknownName}} {
 					var answers []error
 					from.Do(func() { from.Endpoint.Lookup(c.name, func(err error) { answers = append(answers, err) }) })
 					n.Await("an answer", minute, func() bool { return len(answers) > 0 })

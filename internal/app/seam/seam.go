@@ -7,6 +7,7 @@ import (
 
 	"tideline.example/driftwood/internal/app/devicedir"
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/trust"
@@ -31,5 +32,5 @@ type Seams struct {
 
 	// Notify gets every event in order, the first being a RosterChanged. It runs on the
 	// device's loop, so it may read the endpoint but must not block or call the Device.
-	Notify func(*endpoint.Endpoint, endpoint.Event)
+	Notify func(*endpoint.Endpoint, report.Event)
 }

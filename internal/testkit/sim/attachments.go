@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/protocol/label"
@@ -19,8 +18,8 @@ type File struct {
 	Size int
 
 	name    string
-	sealed  endpoint.File // as its sender last stored it
-	wholeAt []*Device     // when they declined it, or since
+	sealed  report.File // as its sender last stored it
+	wholeAt []*Device   // when they declined it, or since
 }
 
 func (f *File) cameTo(d *Device) bool {
@@ -55,12 +54,12 @@ func (d *Device) SendFiles(sizes []int, to ...*Device) (messages []*Message) {
 func (d *Device) SendFile(to *Device, size int) *Message { return d.SendFiles([]int{size}, to)[0] }
 
 // storeFiles puts a message's files on the shelf, unless they are there. The drafts must be closed.
-func (d *Device) storeFiles(m *Message) (files []endpoint.File, drafts []*shelf.Draft) {
+func (d *Device) storeFiles(m *Message) (files []report.File, drafts []*shelf.Draft) {
 	store := d.Endpoint.Attachments().Shelf()
 	for _, f := range m.Files {
 		if f.sealed.Name == "" || !store.Whole(f.sealed.Blob) {
 			sealed, draft := store.Seal(f.contents())
-			f.sealed, drafts = endpoint.File{Attachment: label.Attachment{Name: f.name, Secret: sealed.Secret}, Sum: sealed.Sum}, append(drafts, draft)
+			f.sealed, drafts = report.File{Attachment: label.Attachment{Name: f.name, Secret: sealed.Secret}, Sum: sealed.Sum}, append(drafts, draft)
 		}
 		files = append(files, f.sealed)
 	}
@@ -68,7 +67,7 @@ func (d *Device) storeFiles(m *Message) (files []endpoint.File, drafts []*shelf.
 }
 
 // Attachments is how a device that has received the message shows its files just now.
-func (d *Device) Attachments(m *Message) []endpoint.Attachment {
+func (d *Device) Attachments(m *Message) []report.Attachment {
 	at := slices.Index(d.Inbox, m)
 	if at < 0 {
 		return nil
@@ -78,7 +77,7 @@ func (d *Device) Attachments(m *Message) []endpoint.Attachment {
 
 // HasFiles reports whether the message is in the device's inbox, and each file is there or declined.
 func (d *Device) HasFiles(m *Message) bool {
-	return slices.Contains(d.Inbox, m) && !slices.ContainsFunc(d.Attachments(m), func(a endpoint.Attachment) bool {
+	return slices.Contains(d.Inbox, m) && !slices.ContainsFunc(d.Attachments(m), func(a report.Attachment) bool {
 		return a.State != report.Complete && a.State != report.Declined
 	})
 }
@@ -116,7 +115,7 @@ func (m *Message) noteFile(d *Device, index int) {
 }
 
 // checkFiles is P2 for what a recipient shows of a message's attachments.
-func (d *Device) checkFiles(m *Message, in endpoint.Incoming) {
+func (d *Device) checkFiles(m *Message, in report.Incoming) {
 	n := d.Net
 	if len(in.Attachments) != len(m.Files) {
 		n.Failf("P2: %s shows %s with %d attachments", d, m, len(in.Attachments))
@@ -141,7 +140,7 @@ func (d *Device) checkFiles(m *Message, in endpoint.Incoming) {
 }
 
 // checkFilesDelivered fails if a sender is told of a delivery that no one phone has had whole.
-func (d *Device) checkFilesDelivered(m *Message, out endpoint.Outgoing) {
+func (d *Device) checkFilesDelivered(m *Message, out report.Outgoing) {
 	if len(m.Files) == 0 {
 		return
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
@@ -55,7 +55,7 @@ func (k *keeping) onlyHome(n *Network, name string) bool {
 // checkOrderByName fails if a saved message comes after one that its name sent later. That may
 // happen only if the later one's sender did not know of the break, the wait ran out, or the owners could
 // not know. The message must then be shown as late, unless the relays' clocks hide that.
-func (d *Device) checkOrderByName(m *Message, in endpoint.Incoming) {
+func (d *Device) checkOrderByName(m *Message, in report.Incoming) {
 	n := d.Net
 	for _, later := range d.Inbox {
 		sameName := later.From.Identity.Name == in.From
@@ -93,7 +93,7 @@ func (m *Message) datedAbove(other *Message) bool {
 
 // checkLate fails if a message is shown as late though its sender has had one folder and one key, and its recipient
 // one key and nothing later.
-func (d *Device) checkLate(m *Message, in endpoint.Incoming) {
+func (d *Device) checkLate(m *Message, in report.Incoming) {
 	n, from := d.Net, m.From
 	overtook := func(other *Message) bool { return other.follows(m) }
 	excused := d.Restored && slices.ContainsFunc(d.Inbox, overtook)

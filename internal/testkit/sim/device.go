@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/lab/adversary"
@@ -24,21 +25,21 @@ type Device struct {
 	Identity   *card.Identity
 	Card       *card.Card
 	Hold       adversary.Hold
-	Neighbours []*Device            // given to it at each start
-	Layer      host.Layer           // a script's own
-	Hear       func(endpoint.Event) // if set, gets every event
-	Unwatched  bool                 // a script makes up its mail, so what it shows is not checked
-	Brief      bool                 // it runs for one short command
+	Neighbours []*Device          // given to it at each start
+	Layer      host.Layer         // a script's own
+	Hear       func(report.Event) // if set, gets every event
+	Unwatched  bool               // a script makes up its mail, so what it shows is not checked
+	Brief      bool               // it runs for one short command
 	Destroyed  bool
 	Revoked    bool
 
 	Net      *Network
 	Endpoint *endpoint.Endpoint
 	memory
-	pending  []*Message                  // handed over and not yet answered; they are handed over again after a crash
-	States   map[*Message]endpoint.State // as shown since it was last restored
-	early    []endpoint.Outgoing         // news of messages that the user has not yet seen accepted
-	doomed   bool                        // to be destroyed once all that it sent is saved
+	pending  []*Message                // handed over and not yet answered; they are handed over again after a crash
+	States   map[*Message]report.State // as shown since it was last restored
+	early    []report.Outgoing         // news of messages that the user has not yet seen accepted
+	doomed   bool                      // to be destroyed once all that it sent is saved
 	Restored bool
 
 	toldOfRestore bool            // of its latest, by the command
@@ -84,7 +85,7 @@ func (n *Network) NewDevice(name string, serial uint64) *Device {
 	d := &Device{Node: n.Add(label, roster.KeyOf(id.Key)), Identity: id, Net: n}
 	d.Card = card.Issue(NetworkName, n.Enroller, id.Public(), serial)
 	d.Role, d.Disk, d.Delay = d, n.Pinned(n.Bundle), n.Between(time.Millisecond, 40*time.Millisecond)
-	d.lastTo, d.States = make(map[string]*Message), make(map[*Message]endpoint.State)
+	d.lastTo, d.States = make(map[string]*Message), make(map[*Message]report.State)
 	d.gotGarbled = make(map[string]bool)
 	n.Devices, n.Bearers[name] = append(n.Devices, d), d
 	return d
@@ -94,7 +95,7 @@ func (n *Network) NewDevice(name string, serial uint64) *Device {
 func (d *Device) Status() endpoint.Status { return d.Endpoint.Status() }
 
 // Gaps are those that the device reports.
-func (d *Device) Gaps() []endpoint.Gap { return d.Endpoint.Gaps() }
+func (d *Device) Gaps() []report.Gap { return d.Endpoint.Gaps() }
 
 // Version is the newest roster that the device has shown.
 func (d *Device) Version() uint64 { return d.version }
@@ -184,7 +185,7 @@ func (d *Device) handOver(m *Message) {
 		for _, draft := range drafts {
 			defer draft.Close()
 		}
-		d.Endpoint.SendWith(m.To, m.Body(), endpoint.Terms{Key: fmt.Sprint(m.Number), Attachments: files, ExpiresIn: m.Life}, func(out endpoint.Outgoing, err error) {
+		d.Endpoint.SendWith(m.To, m.Body(), report.Terms{Key: fmt.Sprint(m.Number), Attachments: files, ExpiresIn: m.Life}, func(out report.Outgoing, err error) {
 			d.pending = slices.DeleteFunc(d.pending, func(other *Message) bool { return other == m })
 			m.Err = err
 			switch {
@@ -192,8 +193,8 @@ func (d *Device) handOver(m *Message) {
 				d.Net.Failf("P4: %s took %s under an expired roster", d, m)
 			case err == nil:
 				d.accepted(m, out)
-			case errors.Is(err, endpoint.ErrExpired), errors.Is(err, endpoint.ErrRevoked) && d.Revoked,
-				errors.Is(err, world.ErrDisk), errors.Is(err, endpoint.ErrNoRoom) && d.Disk.Capacity < world.NewDisk().Capacity:
+			case errors.Is(err, report.ErrExpired), errors.Is(err, report.ErrRevoked) && d.Revoked,
+				errors.Is(err, world.ErrDisk), errors.Is(err, report.ErrNoRoom) && d.Disk.Capacity < world.NewDisk().Capacity:
 				d.Net.Logf("%s is refused: %v", m, err)
 			default:
 				d.Net.Failf("%s was refused: %v", m, err)

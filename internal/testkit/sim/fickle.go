@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/relay"
 )
@@ -40,7 +40,7 @@ func (s *storm) cancelOften() {
 		s.after(s.Between(0, 100*time.Millisecond), func() {
 			if from.Up() && len(from.outbox) > 0 {
 				pos := uint64(len(from.outbox) - s.IntN(min(len(from.outbox), 4)))
-				from.Do(func() { from.Endpoint.Cancel(pos, func(endpoint.Outgoing, error) {}) })
+				from.Do(func() { from.Endpoint.Cancel(pos, func(report.Outgoing, error) {}) })
 			}
 		})
 	})

@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -35,7 +35,7 @@ func (d *Device) opens(l *wire.Letter, from *Device) bool {
 
 // checkGap fails if a phone that was never restored reports a gap. It may suspect one if it replaces another, or if
 // a letter from that name did not open.
-func (d *Device) checkGap(g endpoint.Gap) {
+func (d *Device) checkGap(g report.Gap) {
 	d.Net.Logf("%s reports a gap from %s", d, g.From)
 	if !d.Restored && !(g.Unsure && (d.mayLackMailFrom(g.From) || d.gotGarbled[g.From])) {
 		d.Net.Failf("%s reports a gap from %s, and was never restored", d, g.From)
@@ -60,7 +60,7 @@ func (d *Device) checkSkipped(missing, next *Message) {
 	case d.waitedForLostBody(missing) && d.reportsGapAt(missing):
 	case !d.Restored || !missing.Begun():
 		n.Failf("P2: %s received %s without %s", d, next, missing)
-	case !slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == next.From.Identity.Name }):
+	case !slices.ContainsFunc(d.Gaps(), func(g report.Gap) bool { return g.From == next.From.Identity.Name }):
 		n.Failf("P2: %s skipped %s and reports no gap", d, missing)
 	}
 }
@@ -85,12 +85,12 @@ func (d *Device) reportsGapAt(m *Message) bool {
 			since = d.Places[i]
 		}
 	}
-	return slices.ContainsFunc(d.Gaps(), func(g endpoint.Gap) bool { return g.From == m.From.Identity.Name && g.After >= since })
+	return slices.ContainsFunc(d.Gaps(), func(g report.Gap) bool { return g.From == m.From.Identity.Name && g.After >= since })
 }
 
 // fillsUnprovenGap reports whether a message that the lost folder had comes again, marked late, after its gap was reported.
 // A device must take it while it has no proof of its restore, or if its ack is lost: to drop it could lose it.
-func (d *Device) fillsUnprovenGap(m *Message, in endpoint.Incoming) bool {
+func (d *Device) fillsUnprovenGap(m *Message, in report.Incoming) bool {
 	return d.Restored && m.Received && in.Late && (!d.Status().Restored || d.ackIsLost(m)) && d.reportsGapAt(m)
 }
 

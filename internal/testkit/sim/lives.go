@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -64,16 +63,16 @@ func (d *Device) beginUnmarkedLives() {
 	}
 }
 
-func (d *Device) checkLife(m *Message, in endpoint.Incoming) {
+func (d *Device) checkLife(m *Message, in report.Incoming) {
 	if m.Life == 0 {
 		return
 	}
 	in = d.Endpoint.Inbox(in.Pos-1, 1)[0] // an event may be from before the wall clock jumped
-	pending := slices.ContainsFunc(in.Attachments, func(a endpoint.Attachment) bool { return a.State == report.Pending && a.Bytes < a.Size })
-	had := !slices.ContainsFunc(in.Attachments, func(a endpoint.Attachment) bool { return a.State == report.Pending })
+	pending := slices.ContainsFunc(in.Attachments, func(a report.Attachment) bool { return a.State == report.Pending && a.Bytes < a.Size })
+	had := !slices.ContainsFunc(in.Attachments, func(a report.Attachment) bool { return a.State == report.Pending })
 	d.lives.blind = d.lives.blind || d.Skew != 0 && d.lives.wholeAt[m] == 0
 	left, most := in.Expires.Sub(d.Wall()), d.Net.Elapsed()-m.sentAt
-	lost := slices.ContainsFunc(in.Attachments, func(a endpoint.Attachment) bool { return a.State == report.Lost })
+	lost := slices.ContainsFunc(in.Attachments, func(a report.Attachment) bool { return a.State == report.Lost })
 	if _, noted := d.lives.wholeAt[m]; had && !lost && !noted { // a lost file may yet come
 		d.lives.wholeAt[m] = d.Net.Elapsed()
 	}
@@ -91,7 +90,7 @@ func (d *Device) checkLife(m *Message, in endpoint.Incoming) {
 
 // gaveUpFile reports whether a file is shown as lost that relays still owe the device. One that a lost copy of
 // its store has answered for is gone, and a restored device should say so at once.
-func (d *Device) gaveUpFile(m *Message, in endpoint.Incoming) bool {
+func (d *Device) gaveUpFile(m *Message, in report.Incoming) bool {
 	for i, a := range in.Attachments {
 		answered := func(c *claim) bool { return c.letter.To == d && c.file == i && c.acked() }
 		if a.State == report.Lost && !(d.Restored && slices.ContainsFunc(d.Net.claimsOf(m), answered)) {

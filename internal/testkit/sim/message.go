@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 )
 
 // A Message is one send, and what the users at both ends have seen of it.
@@ -68,7 +69,7 @@ func (n *Network) Marked(text []byte) *Message {
 }
 
 // notify checks each thing that a device tells its user.
-func (d *Device) notify(e endpoint.Event) {
+func (d *Device) notify(e report.Event) {
 	if d.Hear != nil {
 		d.Hear(e)
 	}
@@ -76,26 +77,26 @@ func (d *Device) notify(e endpoint.Event) {
 		return
 	}
 	switch e.Kind {
-	case endpoint.Received:
+	case report.Received:
 		d.read(e.Incoming)
-	case endpoint.Vouched:
+	case report.Vouched:
 		if int(e.Outgoing.Pos) <= len(d.outbox) {
 			d.vouched(d.outbox[e.Outgoing.Pos-1], e.Outgoing.Relays)
 		} else { // a send that was handed over again is under way, and not yet answered
 			d.early = append(d.early, e.Outgoing)
 		}
-	case endpoint.Progressed:
+	case report.Progressed:
 		if int(e.Outgoing.Pos) <= len(d.outbox) {
 			d.progressed(d.outbox[e.Outgoing.Pos-1], e.Outgoing)
 		}
 		d.checkVouchers(e.Outgoing)
-	case endpoint.Transferring:
+	case report.Transferring:
 		if at := slices.Index(d.Places, e.Incoming.Pos); at >= 0 {
 			d.checkFiles(d.Inbox[at], e.Incoming)
 		}
-	case endpoint.RosterChanged:
+	case report.RosterChanged:
 		d.sawRoster()
-	case endpoint.GapFound:
+	case report.GapFound:
 		d.checkGap(e.Gap)
 	}
 }
@@ -138,7 +139,7 @@ func (d *Device) reread() {
 }
 
 // read checks P2 at the recipient: intact, once and in order.
-func (d *Device) read(in endpoint.Incoming) {
+func (d *Device) read(in report.Incoming) {
 	n, m := d.Net, d.Net.Marked(in.Body)
 	last := uint64(0)
 	if len(d.Places) > 0 {
@@ -184,8 +185,8 @@ func (d *Device) read(in endpoint.Incoming) {
 }
 
 // byThief reports whether an entry of an inbox is unreadable or has a thief's text, and may be a thief's.
-func (n *Network) byThief(in endpoint.Incoming) bool {
-	return (in.Unreadable != endpoint.Readable || string(in.Body) == thiefsText) && n.robbed(in.From)
+func (n *Network) byThief(in report.Incoming) bool {
+	return (in.Unreadable != report.Readable || string(in.Body) == thiefsText) && n.robbed(in.From)
 }
 
 // robbed reports whether a thief has had one of a name's keys.
@@ -203,7 +204,7 @@ func (d *Device) onlyThiefsBetween(last, next uint64) bool {
 	if next <= last+1 {
 		return false
 	}
-	between := slices.DeleteFunc(d.Endpoint.Inbox(last, math.MaxInt), func(in endpoint.Incoming) bool {
+	between := slices.DeleteFunc(d.Endpoint.Inbox(last, math.MaxInt), func(in report.Incoming) bool {
 		return in.Pos >= next || !d.Net.byThief(in)
 	})
 	return uint64(len(between)) == next-last-1
@@ -233,7 +234,7 @@ func (d *Device) automatic(to string) *Message {
 	return &Message{Number: -1, From: d, To: to, Accepted: true, Saved: true, Delivered: true, Received: true}
 }
 
-func (d *Device) accepted(m *Message, out endpoint.Outgoing) {
+func (d *Device) accepted(m *Message, out report.Outgoing) {
 	for _, before := range d.Endpoint.Outbox(uint64(len(d.outbox)), int(out.Pos)-len(d.outbox)-1) {
 		if before.Automatic {
 			d.outbox = append(d.outbox, d.automatic(before.To))
@@ -266,9 +267,9 @@ func (d *Device) vouched(m *Message, relays []string) {
 }
 
 // progressed checks what the sender is told.
-func (d *Device) progressed(m *Message, out endpoint.Outgoing) {
+func (d *Device) progressed(m *Message, out report.Outgoing) {
 	n := d.Net
-	if out.State < d.States[m] && !n.replaced(n.Bearers[m.To]) && !(m.damaged && d.States[m] == endpoint.Saved) {
+	if out.State < d.States[m] && !n.replaced(n.Bearers[m.To]) && !(m.damaged && d.States[m] == report.Saved) {
 		n.Failf("%s went back from %v to %v", m, d.States[m], out.State)
 	}
 	d.States[m] = out.State
@@ -276,9 +277,9 @@ func (d *Device) progressed(m *Message, out endpoint.Outgoing) {
 		m.Vouchers = out.Relays
 	}
 	switch {
-	case out.State == endpoint.Cancelled:
+	case out.State == report.Cancelled:
 		m.cancelled = true
-	case out.State == endpoint.Delivered && !m.Delivered:
+	case out.State == report.Delivered && !m.Delivered:
 		// A notice can carry an acknowledgement, which is on disk, ahead of the user's event.
 		if !m.Begun() {
 			n.Failf("%s is called delivered, and its recipient never had it", m)
@@ -286,7 +287,7 @@ func (d *Device) progressed(m *Message, out endpoint.Outgoing) {
 		d.checkFilesDelivered(m, out)
 		n.Logf("%s is seen delivered", m)
 		m.Saved, m.Delivered = true, true
-	case out.State == endpoint.Saved && !m.Saved && !m.Begun():
+	case out.State == report.Saved && !m.Saved && !m.Begun():
 		n.Failf("P2: %s is called saved on nobody's word", m)
 	}
 	d.meetDoom()

@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	old "tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -40,7 +40,7 @@ func (r *resealing) endnote() *oldSegment {
 }
 
 // shownTo upgrades the network, with one segment in the sender's outbox.
-func (r *resealing) shownTo(phone *Device, stored *oldSegment, acked ...*oldSegment) []endpoint.Incoming {
+func (r *resealing) shownTo(phone *Device, stored *oldSegment, acked ...*oldSegment) []report.Incoming {
 	for _, owner := range phone.Home() {
 		owner.convertFrom(acked)
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -155,7 +155,7 @@ func (n *Network) auditLetter(l *Letter, safe func(cell int) bool) {
 }
 
 // checkVouchers is the rule for "saved" as the user sees it, which is a sync after the sender's decision.
-func (d *Device) checkVouchers(out endpoint.Outgoing) {
+func (d *Device) checkVouchers(out report.Outgoing) {
 	held := d.Endpoint.Bundle().Roster
 	owners := held.Cells[held.Home(out.To)].Relays
 	for _, name := range out.Relays {

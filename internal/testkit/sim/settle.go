@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -105,7 +105,7 @@ func (n *Network) outstanding(messages []*Message) (debts []string) {
 			debts = append(debts, fmt.Sprintf("%s is not received (saved: %v, reason: %q, %s)", m, m.Saved, m.Outgoing().Reason, m.whereabouts()))
 		case n.owesFiles(m, to, kept):
 			debts = append(debts, fmt.Sprintf("%s lacks its files (saved: %v): %+v, and at its sender %+v", m, m.Saved, to.Attachments(m), m.Outgoing()))
-		case kept && m.Outgoing().State != endpoint.Delivered:
+		case kept && m.Outgoing().State != report.Delivered:
 			debts = append(debts, fmt.Sprintf("%s is received, and its sender does not know (reason: %q)", m, m.Outgoing().Reason))
 		}
 	}
@@ -118,7 +118,7 @@ func (m *Message) lostToRestore() bool {
 }
 
 // Outgoing is how the sender shows the message just now.
-func (m *Message) Outgoing() endpoint.Outgoing {
+func (m *Message) Outgoing() report.Outgoing {
 	out, _ := m.From.Endpoint.Outgoing(uint64(slices.Index(m.From.outbox, m) + 1))
 	return out
 }
@@ -181,10 +181,10 @@ func (n *Network) AwaitRest() {
 func (d *Device) miscounts() bool {
 	status := d.Status()
 	for _, out := range d.Endpoint.Outbox(0, math.MaxInt) {
-		if out.State < endpoint.Saved {
+		if out.State < report.Saved {
 			status.Unsaved--
 		}
-		if out.State < endpoint.Delivered {
+		if out.State < report.Delivered {
 			status.Undelivered--
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
@@ -256,7 +256,7 @@ func (p *oldPair) check(inTime bool) {
 			p.PublishCards(d.Reissue())
 		}
 	}
-	inbox := func() []endpoint.Incoming { return p.reader.Endpoint.Inbox(0, math.MaxInt) }
+	inbox := func() []report.Incoming { return p.reader.Endpoint.Inbox(0, math.MaxInt) }
 	if !p.Within(2*settleBound, func() bool { return len(inbox()) >= len(want) && p.writer.Status().Undelivered == 0 }) {
 		p.Failf("P2: %d of %d old messages have come, and the sender has %d undelivered\n%s", len(inbox()), len(want), p.writer.Status().Undelivered, p.describe())
 	}

@@ -8,6 +8,7 @@ import (
 
 	product "tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/lab/history"
 	"tideline.example/driftwood/internal/lab/run/plan"
 	"tideline.example/driftwood/internal/lab/workload"
@@ -75,7 +76,7 @@ func (c *driftwood) refuseAll(sends []plan.Send, why error) {
 }
 
 // noteAttachment records an attachment that is whole. After a restart it may do so again.
-func (c *driftwood) noteAttachment(e *endpoint.Endpoint, in endpoint.Incoming) {
+func (c *driftwood) noteAttachment(e *endpoint.Endpoint, in report.Incoming) {
 	if len(in.Attachments) == 0 || in.Attachments[0].State != product.Complete {
 		return
 	}

@@ -14,6 +14,7 @@ import (
 	"tideline.example/driftwood/internal/app/seam"
 	"tideline.example/driftwood/internal/app/thin"
 	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/lab/diskless"
 	"tideline.example/driftwood/internal/lab/history"
 	"tideline.example/driftwood/internal/lab/run/plan"
@@ -121,20 +122,20 @@ func (c *driftwood) answered(id int, o product.Outgoing, err error) {
 // RosterSum is how a history identifies a roster's signed text.
 func RosterSum(sum [32]byte) string { return hex.EncodeToString(sum[:8]) }
 
-func (c *driftwood) notify(e *endpoint.Endpoint, event endpoint.Event) {
+func (c *driftwood) notify(e *endpoint.Endpoint, event report.Event) {
 	switch event.Kind {
-	case endpoint.Received:
+	case report.Received:
 		c.received(event.Incoming)
 		c.noteAttachment(e, event.Incoming)
-	case endpoint.Transferring:
+	case report.Transferring:
 		c.noteAttachment(e, event.Incoming)
-	case endpoint.Progressed:
+	case report.Progressed:
 		c.progressed(event.Outgoing)
-	case endpoint.GapFound:
+	case report.GapFound:
 		c.lab.record(history.Event{Kind: history.Gap, From: plan.DeviceNumber(event.Gap.From)})
-	case endpoint.StatusChanged:
+	case report.StatusChanged:
 		c.statusChanged(e.Status())
-	case endpoint.RosterChanged:
+	case report.RosterChanged:
 		status := e.Status()
 		c.lab.record(history.Event{Kind: history.Roster, Version: status.Version, Sum: RosterSum(status.Sum)})
 		c.statusChanged(status)
@@ -162,21 +163,21 @@ func (c *driftwood) catchUp(e *endpoint.Endpoint) {
 	}
 }
 
-func (c *driftwood) received(in endpoint.Incoming) {
+func (c *driftwood) received(in report.Incoming) {
 	c.lab.read = in.Pos
 	c.lab.Received(plan.DeviceNumber(in.From), in.Pos, in.Body)
 }
 
-func (c *driftwood) progressed(o endpoint.Outgoing) {
+func (c *driftwood) progressed(o report.Outgoing) {
 	known, ok := c.lab.outbox[o.Pos]
-	if !ok || o.State == endpoint.Queued {
+	if !ok || o.State == report.Queued {
 		return
 	}
 	if !known.saved {
 		c.lab.outbox[o.Pos] = outgoing{id: known.id, saved: true}
 		c.lab.Saved(known.id, o.Relays)
 	}
-	if o.State == endpoint.Delivered {
+	if o.State == report.Delivered {
 		delete(c.lab.outbox, o.Pos)
 		c.lab.record(history.Event{Kind: history.Delivered, ID: known.id})
 	}
