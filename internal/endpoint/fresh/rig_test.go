@@ -8,6 +8,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/probe"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -52,9 +53,21 @@ func only(relays ...roster.Relay) func(roster.Key) bool {
 	}
 }
 
+// A creepingHost never gives the same time twice, as a real one does not.
+type creepingHost struct {
+	host.Host
+	crept time.Duration
+}
+
+func (h *creepingHost) Now() time.Duration {
+	h.crept++
+	return h.Host.Now() + h.crept
+}
+
 // start returns a device whose relays all work, before it has heard from any.
 func start(t *testing.T, cells int, trip time.Duration) *rig {
 	r := &rig{Rig: envtest.New(t, cells), trip: trip, accepts: all, answers: all, proves: all, rolls: all, absent: none, read: make(map[*envtest.Link]int)}
+	r.Host = &creepingHost{Host: r.Host}
 	nothing := func() {}
 	r.set = links.New(r.Env, links.Hooks{
 		Card: func() *card.Card { return r.Card }, Revoked: func() bool { return r.revoked }, Greeting: func(roster.Key) *wire.Greeting { return nil },

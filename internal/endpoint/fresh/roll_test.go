@@ -65,7 +65,7 @@ func TestAKeepAliveThroughARelayThatIsAheadLeavesTheRollToAnother(t *testing.T) 
 	r.Keeper.Handle(r.linkOf(ahead), &wire.Version{Version: r.Roster().Version + 1})
 	r.roll.begin(ahead)
 	call := r.roll.calls[len(r.roll.calls)-1]
-	r.Expect(call.at == r.Now() && call.path != ahead, "the roll was not called")
+	r.Expect(r.Now()-call.at < milli && call.path != ahead, "the roll was not called")
 }
 
 func TestTheFirstRollIsTriedThroughAnotherPathIfItLacksARelay(t *testing.T) {

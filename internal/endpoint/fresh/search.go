@@ -73,10 +73,10 @@ func newSearch(m *Monitor) *search {
 }
 
 func (s *search) start(brief bool) {
+	s.sweep.followRoster() // first, so that no relay seems to have been listed since the start
 	now := s.env.Now()
 	s.brief, s.since, s.brokenAt, s.wokeAt = brief, now, now, now
 	s.startLinger()
-	s.sweep.followRoster()
 	s.roll.start()
 	s.mirrors.startedAt = now
 	s.eager = brief || s.stay != stayForLink

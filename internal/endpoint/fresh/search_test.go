@@ -99,3 +99,19 @@ func TestAnUnbrokenMinuteStandsInForACompleteSearch(t *testing.T) {
 	r.Expect(r.phase() == routine, "it hurries though nothing waits")
 	r.Expect(!r.Searched(), "its visits on the last network count")
 }
+
+func TestARunThatHasNotDialledAnAbsentRelayLeavesItsSearchUnfinished(t *testing.T) {
+	r := start(t, 4, quick)
+	r.kill(r.Foreign()[0].Relays[0])
+	r.run(28 * second)
+	r.Expect(r.Keeper.SearchUnfinished(), "the next run would begin afresh")
+	r.run(20 * second)
+	r.Expect(!r.Keeper.SearchUnfinished(), "the next run would hurry")
+}
+
+func TestASearchInAHurryAsksTheAbsentAsSoonAsTheRollIsAnswered(t *testing.T) {
+	r := woken(t)
+	r.absent = only(r.Foreign()[0].Relays[0])
+	took := r.until(routine)
+	r.Expect(took < 8*quick, "it took %v", took)
+}

@@ -142,7 +142,7 @@ func (s *sweep) earlyAsk(t *target) (at time.Duration, early bool) {
 		at += timers.FirstSpread / 1024 * time.Duration(t.lot%1024)
 		// A thin link has no time for a pass that a late roll would have spared it.
 		return at, s.calledAt != 0 && t.clearAt <= s.progress.since && !budget.Thin()
-	case s.calledAt != 0 && s.rolledAt >= s.calledAt:
+	case s.calledAt != 0 && s.rolled:
 		return s.calledAt, true
 	case s.calledAt != 0:
 		return s.calledAt + s.rollTime(), true
