@@ -51,3 +51,19 @@ func TestOnlyTheCancelledTextThatABackupSendsIsMarkedLate(t *testing.T) {
 		}
 	}
 }
+
+// The date of a letter that follows a break is some seconds ahead, and the next store may not know of its own break.
+func TestABreakDoesNotMoveTheTimeOfWriting(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	acquainted(n, from, to)
+	backup := sim.BackUpAndRestart(from)
+	n.Run(minute)
+	n.ByCommand = true
+	from.Restore(backup)
+	m, wroteAt := from.Send(to, 100), n.Time()
+	sim.AwaitDelivered(n, m)
+	l := m.Letters[0].Sent
+	if !l.Break || l.Written().Time().Sub(wroteAt).Abs() > second {
+		t.Errorf("a message of %v says that it was written at %v; break: %v", wroteAt, l.Written().Time(), l.Break)
+	}
+}

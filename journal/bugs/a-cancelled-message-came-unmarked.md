@@ -15,6 +15,8 @@ Otherwise it is the phone's clock, corrected at sealing by its distance from the
 | Compare a time of writing with the last date | A whole backlog is written before its first letter is dated, so all that followed the cancelled text would be marked. |
 | Let later letters list what was cancelled | It needs no clock, but tells the recipient of every cancel, and has no bound. |
 
+The time of writing at first had the 5 s that a date has after a break. A store that was lost within those then had its mail come after the next store's, unmarked (`Random`, seed 3001380).
+
 **Left.** If a phone writes after a reboot with no relay in reach, and its clock is changed before the message is sealed, the time of writing is wrong by that change.
 That matters only if its store has also gone back. The model of letters does not have the field.
 

@@ -126,24 +126,24 @@ func (o *Outbox) noteWriting(m *message) {
 	if !agreed {
 		now = o.env.Host.Clock().Wall
 	}
-	if m.stream.mended < o.parts.Breaks() {
-		now = now.Add(breakLead)
-	}
 	m.writtenAt, m.byOwnClock = wire.DateOf(now), !agreed
 	if before := m.stream.before(m.pos); before != nil && before.byOwnClock == m.byOwnClock {
 		m.writtenAt = max(m.writtenAt, before.writtenAt+1)
 	}
 }
 
-// settleWriting returns a message's time of writing by the relays' clocks, for its next letter.
-func (o *Outbox) settleWriting(m *message, l *wire.Letter) wire.Date {
+// settleWriting returns a message's time of writing by the relays' clocks, for its next letter. It has no part of
+// breakLead, or mail that the next store wrote within that would hide that this is late.
+func (o *Outbox) settleWriting(m *message, l *wire.Letter, now wire.Date) wire.Date {
+	latest, sinceBreak := min(now, l.Date), l.Break && m.pos > o.loaded
+	if m.writtenAt == 0 || (m.byOwnClock && sinceBreak) {
+		m.writtenAt, m.byOwnClock = latest, false
+	}
 	if m.byOwnClock {
 		// The offset is rounded so that two copies of a store come to the same time.
 		m.writtenAt, m.byOwnClock = m.writtenAt.Add(o.parts.Links.ClockOffset().Round(2*clockSlack)), false
 	}
-	if sinceBreak := l.Break && m.pos > o.loaded; sinceBreak || m.writtenAt == 0 || m.writtenAt > l.Date {
-		m.writtenAt = l.Date
-	}
+	m.writtenAt = min(m.writtenAt, l.Date)
 	if before := m.stream.before(m.pos); before != nil {
 		m.writtenAt = max(m.writtenAt, before.writtenAt)
 	}

@@ -226,10 +226,9 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 		return false
 	}
 	l := &wire.Letter{Again: guessed || m.newFor != box.Route().ToKey, Break: s.mended < breaks, Date: m.ref.Date}
-	if l.Break {
-		now = now.Add(breakLead)
-	}
-	if l.Date == 0 {
+	if l.Date == 0 && l.Break {
+		l.Date = max(now.Add(breakLead), s.lastDate+1)
+	} else if l.Date == 0 {
 		l.Date = max(now, s.lastDate+1)
 	}
 	if before := s.before(m.pos); before != nil {
@@ -237,7 +236,7 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 	} else if s.ackedBy == box.Route().ToKey {
 		l.Follows = s.ackedID
 	}
-	l.Waited = l.Date - o.settleWriting(m, l)
+	l.Waited = l.Date - o.settleWriting(m, l, now)
 	box.Seal(l, m.salt, m.label(m.text(o.env.Store)))
 	if l.ID != m.ref.ID { // the disk has damaged its text
 		o.abandon(m)
