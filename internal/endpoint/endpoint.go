@@ -284,6 +284,7 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	e.inbox.Received(p, frame)
 	switch f := frame.(type) {
 	case *wire.Chunks:
+		p.NoteChunks(f)
 		e.inbox.Files().Downloads().TakeChunks(p, f)
 	case *wire.FreshnessProofs:
 		e.fresh.TakeProofs(f)

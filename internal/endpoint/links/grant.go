@@ -27,12 +27,14 @@ type grant struct {
 	repeats  int           // bytes that were excused, since the relay was last penalised for them
 	timeout  time.Duration // the retry timeout from before those bytes, since a flood lengthens it
 
-	fetching      map[uint64]int // by handle: the bytes of chunks that were last asked for
-	unwanted      int            // those of downloads that have stopped
+	fetching      map[uint64]chunkRange // by handle: what was asked for, and may still come
+	unwanted      int                   // the bytes of such chunks, for downloads that have stopped
 	unwantedUntil time.Duration
 
 	overrun host.Alarm
 }
+
+type chunkRange struct{ from, until int }
 
 // A ban keeps a home relay from being dialled.
 type ban struct {
@@ -91,18 +93,27 @@ func (p *Path) noteSent(frame wire.Frame) {
 
 // noteFetch allows for the chunks that may be on their way when a download stops, turns away or starts afresh.
 func (p *Path) noteFetch(f *wire.Fetch) {
-	if now := p.set.env.Now(); f.Stop || f.Blob != nil || f.Until <= f.From {
+	asked, open := p.fetching[f.Handle]
+	if now := p.set.env.Now(); !open || f.Stop || f.Blob != nil || f.Until <= f.From {
 		if now > p.unwantedUntil {
 			p.unwanted = 0
 		}
-		p.unwanted, p.unwantedUntil = p.unwanted+p.fetching[f.Handle], now+timers.LongestQueue
+		p.unwanted += max(asked.until-asked.from, 0) * wire.ChunkSize * 9 / 8
+		p.unwantedUntil, asked.from = now+timers.LongestQueue, f.From
 	}
 	if p.fetching == nil {
-		p.fetching = make(map[uint64]int)
+		p.fetching = make(map[uint64]chunkRange)
 	}
-	p.fetching[f.Handle] = max(f.Until-f.From, 0) * wire.ChunkSize * 9 / 8
+	p.fetching[f.Handle] = chunkRange{asked.from, f.Until}
 	if f.Stop {
 		delete(p.fetching, f.Handle)
+	}
+}
+
+// NoteChunks takes chunks that have come. A relay sends them in order, so no earlier one is on its way.
+func (p *Path) NoteChunks(f *wire.Chunks) {
+	if asked, open := p.fetching[f.Handle]; open {
+		p.fetching[f.Handle] = chunkRange{max(asked.from, f.First), asked.until}
 	}
 }
 

@@ -30,3 +30,19 @@ func TestARelayThatPaysForEachReadIsNeverBanned(t *testing.T) {
 	}
 	r.Expect(!a.closed, "the relay has lost its link")
 }
+
+// Another relay's chunks can move the download on by many grants while this one's are all still on their way.
+func TestASourceThatWasOvertakenMaySendEveryGrantThatItHadNotFilled(t *testing.T) {
+	for brought, keepsLink := range map[int]bool{0: true, 150: false} {
+		r, a, b, c := atHome(t)
+		r.thin()
+		for from := 0; from < 200; from += 20 {
+			a.Send(&wire.Fetch{Handle: 1, From: from, Until: from + 20})
+		}
+		a.NoteChunks(&wire.Chunks{Handle: 1, First: brought})
+		a.Send(&wire.Fetch{Handle: 1, Stop: true})
+		r.bring(a, 200*wire.ChunkSize)
+		r.keep(4*second, b, c)
+		r.Expect(a.closed != keepsLink, "with %d chunks brought before, closed is %v", brought, a.closed)
+	}
+}
