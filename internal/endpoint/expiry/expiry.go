@@ -132,12 +132,11 @@ func (s *Schedule) Remove(ms int64, table byte, pos uint64) { s.env.Store.Delete
 // Start erases all that expired while the device was off, before anything can be read.
 func (s *Schedule) Start() {
 	var entries, values [][]byte
-	s.env.Store.Scan([]byte{rows.ExpiryTable}, nil, func(key, value []byte) bool {
+	for key, value := range record.Rows(s.env.Store, []byte{rows.ExpiryTable}, nil) {
 		if value[0] == unshown {
 			entries, values = append(entries, key), append(values, value)
 		}
-		return true
-	})
+	}
 	for i, entry := range entries {
 		s.run(entry, values[i])
 	}

@@ -66,7 +66,7 @@ func (f *Fetcher) BodyPassed(b wire.Blob, message wire.ID) {
 
 // watchBody erases a body that has stood still for too long. Relays may deliver its letter for ever, so that does not count.
 func (f *Fetcher) watchBody(w *want) {
-	w.staleLook.Set(f.env.Host, f.env.Now()+min(timers.UnclaimedBody-f.age(w), time.Hour), func() {
+	f.env.After(&w.staleLook, min(timers.UnclaimedBody-f.age(w), time.Hour), func() {
 		if f.age(w) < timers.UnclaimedBody {
 			f.watchBody(w)
 			return

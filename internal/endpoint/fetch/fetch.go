@@ -36,7 +36,6 @@ type Hooks struct {
 // A Fetcher is the blobs that a device still wants.
 type Fetcher struct {
 	env       *env.Env
-	links     *links.Set
 	shelf     *shelf.Shelf
 	lives     *expiry.Schedule
 	downloads *bulk.Downloader
@@ -78,11 +77,10 @@ const (
 	noLetter // a body's letter has not been delivered again since the start
 )
 
-var waitReasons = [...]string{
-	putOff:   "it is larger than this device fetches unasked",
-	noRoom:   "this device's disk has no room for it: free some space, or delete some mail",
-	lost:     "the relays no longer have it: ask its sender for it again",
-	noLetter: "",
+var waitReasons = map[wait]string{
+	putOff: "it is larger than this device fetches unasked",
+	noRoom: "this device's disk has no room for it: free some space, or delete some mail",
+	lost:   "the relays no longer have it: ask its sender for it again",
 }
 
 func (w *want) Code(c *wire.Coder) {
@@ -111,12 +109,10 @@ func (w *want) isBody() bool { return w.bodyFrom != roster.Key{} }
 
 // New reads what is wanted. It fetches nothing until Start.
 func New(env *env.Env, links *links.Set, shelf *shelf.Shelf, lives *expiry.Schedule, hooks Hooks) *Fetcher {
-	f := &Fetcher{env: env, links: links, shelf: shelf, lives: lives, hooks: hooks}
+	f := &Fetcher{env: env, shelf: shelf, lives: lives, hooks: hooks}
 	f.wants, f.owed, f.unsynced = make(map[wire.Blob]*want), make(map[wire.ID]*want), make(map[wire.Blob]bool)
 	f.downloads = bulk.NewDownloader(env, links, shelf, bulk.DownloadHooks{Moved: f.moved, Lacking: f.lacking})
-	record.Each(env.Store, rows.FetchTable, func(_, value []byte) {
-		w := new(want)
-		record.Read(value, w)
+	for _, w := range record.Values[want](env.Store, []byte{rows.FetchTable}, nil) {
 		if len(w.positions) == 0 {
 			w.wait = noLetter
 		}
@@ -127,7 +123,7 @@ func New(env *env.Env, links *links.Set, shelf *shelf.Shelf, lives *expiry.Sched
 		if w.isBody() {
 			f.watchBody(w)
 		}
-	})
+	}
 	return f
 }
 
@@ -224,9 +220,8 @@ func (f *Fetcher) settle(w *want) {
 
 // roomFor leaves room for texts, since a write that the disk refuses holds up every later one.
 func (f *Fetcher) roomFor(w *want) bool {
-	const forTexts = 512 << 10
 	left := w.blob.Size - f.downloads.Fetched(w.blob)
-	return f.env.Store.Room() >= left*9/8+forTexts && f.env.Store.Take(min(w.blob.Size, blob.PageSize))
+	return f.env.Store.Room() >= left*9/8+shelf.ForTexts && f.env.Store.Take(min(w.blob.Size, blob.PageSize))
 }
 
 // review starts or stops the download.
@@ -337,7 +332,7 @@ func (f *Fetcher) lacking(b wire.Blob) {
 		f.save(w)
 	}
 	if wait := timers.LostAfter - f.age(w); wait > 0 {
-		w.lostLook.Set(f.env.Host, f.env.Now()+wait+time.Second, func() {
+		f.env.After(&w.lostLook, wait+time.Second, func() {
 			if f.wants[b] == w && w.wait == fetching {
 				f.review(w)
 			}

@@ -31,11 +31,9 @@ func (x *Index) Build(salvaged bool) {
 		return
 	}
 	read := make(map[string]uint64)
-	record.Each(x.store, rows.ConversationTable, func(id, value []byte) {
-		var s summary
-		record.Read(value, &s)
-		read[string(id)] = s.read
-	})
+	for key, s := range record.Values[summary](x.store, []byte{rows.ConversationTable}, nil) {
+		read[string(key[1:])] = s.read
+	}
 	x.clear()
 	var old uint64
 	for _, e := range x.allEntries() {
@@ -78,13 +76,11 @@ type dated struct {
 func (x *Index) allEntries() (all []dated) {
 	for _, table := range []byte{rows.OutboxTable, rows.InboxTable} {
 		latest := make(map[string]int64)
-		record.Each(x.store, table, func(row, value []byte) {
-			var m rows.Message
-			record.Read(value, &m)
-			e := entryOf(table, record.Number(row), &m)
+		for key, m := range record.Values[rows.Message](x.store, []byte{table}, nil) {
+			e := entryOf(table, record.Number(key), m)
 			latest[e.conversation] = max(latest[e.conversation], m.SentMs)
 			all = append(all, dated{e, latest[e.conversation]})
-		})
+		}
 	}
 	slices.SortStableFunc(all, func(a, b dated) int { return cmp.Compare(a.sentMs, b.sentMs) })
 	return all

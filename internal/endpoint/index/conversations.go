@@ -7,7 +7,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/record"
-	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -62,19 +61,18 @@ func (x *Index) save(id string, s summary, rank uint64) {
 	if rank != s.rank && s.rank != 0 {
 		x.store.Delete(rankKey(s.rank, id))
 	}
-	if _, isTeam := team.ParseID(id); rank == 0 && s.wrote && !isTeam {
-		record.Put(x.store, record.Key(rows.ConversationTable, id), &summary{wrote: true})
-		return
-	}
-	if rank == 0 {
-		x.store.Delete(record.Key(rows.ConversationTable, id))
-		return
-	}
-	if rank != s.rank {
+	if rank != s.rank && rank != 0 {
 		x.store.Put(rankKey(rank, id), []byte{1})
 	}
-	s.rank = rank
-	record.Put(x.store, record.Key(rows.ConversationTable, id), &s)
+	switch key := record.Key(rows.ConversationTable, id); {
+	case rank != 0:
+		s.rank = rank
+		record.Put(x.store, key, &s)
+	case s.wrote && !isTeam(id):
+		record.Put(x.store, key, &summary{wrote: true})
+	default:
+		x.store.Delete(key)
+	}
 }
 
 // noteMessage reports false for a message to a list, if there is no conversation with that recipient.
@@ -116,10 +114,9 @@ func (x *Index) isBeingWritten(id string) bool {
 }
 
 func (x *Index) countUnsent(id string) (n int) {
-	x.store.Scan(rows.NamePrefix(rows.UnsentTable, id), nil, func(_, _ []byte) bool {
+	for range record.Rows(x.store, rows.NamePrefix(rows.UnsentTable, id), nil) {
 		n++
-		return true
-	})
+	}
 	return n
 }
 
@@ -197,12 +194,14 @@ func (x *Index) markRead(id string, through uint64) (moved bool) {
 	if through == s.last {
 		s.unread = 0
 	} else {
-		x.walk(id, through+1, func(order uint64, p place) bool {
-			if order > s.read && p.table == rows.InboxTable {
+		for order, p := range x.timeline(id, through+1) {
+			if order <= s.read {
+				break
+			}
+			if p.table == rows.InboxTable {
 				s.unread = max(s.unread-1, 0)
 			}
-			return order > s.read
-		})
+		}
 	}
 	s.read = through
 	x.save(id, s, s.rank)
@@ -271,12 +270,11 @@ func (x *Index) Tidy(id string) {
 // ForgetLost erases what a conversation still has of received messages that damage has cost.
 func (x *Index) ForgetLost(id string) {
 	var lost []entry
-	x.walk(id, 0, func(order uint64, p place) bool {
+	for order, p := range x.timeline(id, 0) {
 		if p.table == rows.InboxTable && x.store.Get(rows.PositionKey(p.table, p.pos)) == nil {
 			lost = append(lost, entry{table: p.table, pos: p.pos, order: order, conversation: id})
 		}
-		return true
-	})
+	}
 	for _, e := range lost {
 		x.store.Delete(timelineKey(id, e.order))
 		x.noteRemoval(&e)
@@ -284,10 +282,9 @@ func (x *Index) ForgetLost(id string) {
 	}
 }
 
-func (x *Index) newest(id string) (last uint64) {
-	x.walk(id, 0, func(order uint64, _ place) bool {
-		last = order
-		return false
-	})
-	return last
+func (x *Index) newest(id string) uint64 {
+	for order := range x.timeline(id, 0) {
+		return order
+	}
+	return 0
 }

@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"encoding/hex"
+	"math"
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -121,15 +122,11 @@ func (x *Index) FirstOfPost(id proof.MessageID) (first uint64) {
 
 // NextOfPost is FirstOfPost for the post to a team whose first message was at a position.
 func (x *Index) NextOfPost(first uint64) (next uint64) {
-	var m rows.Message
-	x.store.Scan([]byte{rows.OutboxTable}, rows.PositionKey(rows.OutboxTable, first), func(key, value []byte) bool {
-		record.Read(value, &m)
-		next = record.Number(key)
-		return false
+	rows.Page(x.store, rows.OutboxTable, first-1, math.MaxUint64, 1, func(pos uint64, m *rows.Message) {
+		if p, found := x.post(m.Post); found && p.first == first && m.Fields.Has(label.Post) {
+			next = pos
+		}
 	})
-	if p, found := x.post(m.Post); !found || p.first != first || !m.Fields.Has(label.Post) {
-		return 0
-	}
 	return next
 }
 

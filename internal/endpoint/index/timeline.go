@@ -2,6 +2,9 @@ package index
 
 import (
 	"bytes"
+	"cmp"
+	"iter"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -47,26 +50,30 @@ func timelineKey(conversation string, order uint64) []byte {
 	return record.Numbered(rows.NamePrefix(rows.TimelineTable, conversation), ^order)
 }
 
-// walk visits a conversation's places below an order, the newest first. Order 0 stands for no bound.
-func (x *Index) walk(conversation string, before uint64, visit func(order uint64, p place) bool) {
-	x.store.Scan(rows.NamePrefix(rows.TimelineTable, conversation), timelineKey(conversation, before-1), func(key, value []byte) bool {
-		var p place
-		record.Read(value, &p)
-		return visit(^record.Number(key), p)
-	})
+// timeline yields a conversation's places below an order, the newest first. Order 0 stands for no bound.
+func (x *Index) timeline(conversation string, before uint64) iter.Seq2[uint64, place] {
+	return func(yield func(order uint64, p place) bool) {
+		x.store.Scan(rows.NamePrefix(rows.TimelineTable, conversation), timelineKey(conversation, before-1), func(key, value []byte) bool {
+			var p place
+			record.Read(value, &p)
+			return yield(^record.Number(key), p)
+		})
+	}
 }
 
 // Messages returns a conversation's messages below an order, the newest first. It may return fewer
 // than limit, but none only at the end.
 func (x *Index) Messages(conversation string, before uint64, limit int) (page []report.Message) {
 	size := 0
-	x.walk(conversation, before, func(order uint64, p place) bool {
+	for order, p := range x.timeline(conversation, before) {
 		if m, found := x.message(conversation, order, p); found {
 			m.Quote = x.quote(&m)
 			page, size = append(page, m), size+len(m.Body)
 		}
-		return len(page) < limit && size < pageBytes
-	})
+		if len(page) >= limit || size >= pageBytes {
+			break
+		}
+	}
 	return page
 }
 
@@ -80,10 +87,7 @@ func (x *Index) message(conversation string, order uint64, p place) (m report.Me
 	}
 	if isTeam(conversation) {
 		m.Post, _ = x.Post(p.longID.Short())
-		x.eachOfPost(p.longID.Short(), 0, func(pos uint64) bool {
-			p.pos = pos
-			return false
-		})
+		p.pos = cmp.Or(x.FirstOfPost(p.longID.Short()), p.pos)
 	}
 	m.Outgoing, found = x.hooks.Outgoing(p.pos)
 	m.Outgoing.Order, m.Body = order, x.Body(m.Outgoing)
@@ -100,13 +104,15 @@ func (x *Index) quote(reply *report.Message) (q report.Quote) {
 	}
 	var at place
 	looked := 0
-	x.walk(reply.Conversation, reply.Order, func(order uint64, p place) bool {
-		if bytes.Equal(id, p.longID[:]) || bytes.Equal(id, p.id[:]) && !isTeam(reply.Conversation) {
+	for order, p := range x.timeline(reply.Conversation, reply.Order) {
+		if bytes.Equal(id, p.longID[:]) || (bytes.Equal(id, p.id[:]) && !isTeam(reply.Conversation)) {
 			q.Order, at = order, p
 		}
 		looked++
-		return looked < quoteReach && q.Order == 0
-	})
+		if looked == quoteReach || q.Order != 0 {
+			break
+		}
+	}
 	m, found := x.message(reply.Conversation, q.Order, at)
 	if q.Order == 0 || !found {
 		return report.Quote{}
@@ -124,12 +130,11 @@ func (x *Index) quote(reply *report.Message) (q report.Quote) {
 // Positions lists a conversation's messages in the inbox and the outbox, the oldest first.
 func (x *Index) Positions(conversation string) (inbox, outbox []uint64) {
 	var places []place
-	x.walk(conversation, 0, func(_ uint64, p place) bool {
+	for _, p := range x.timeline(conversation, 0) {
 		places = append(places, p)
-		return true
-	})
-	for i := len(places) - 1; i >= 0; i-- {
-		switch p := places[i]; {
+	}
+	for _, p := range slices.Backward(places) {
+		switch {
 		case p.table == rows.InboxTable:
 			inbox = append(inbox, p.pos)
 		case isTeam(conversation):

@@ -52,10 +52,9 @@ func (r Rewind) Take(store host.Store) bool {
 func (v *Counts) Recount() {
 	for count, tables := range map[*uint64][]byte{&v.inbox: {InboxTable, DeletedTable}, &v.outbox: {OutboxTable}, &v.gaps: {GapTable}} {
 		for _, table := range tables {
-			v.store.Scan([]byte{table}, PositionKey(table, *count+1), func(key, _ []byte) bool {
+			for key := range record.Rows(v.store, []byte{table}, PositionKey(table, *count+1)) {
 				*count = record.Number(key)
-				return true
-			})
+			}
 		}
 	}
 	record.Put(v.store, []byte{CountsTable}, v)

@@ -15,58 +15,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// Format is the version of the store's layout.
-const Format = 2
-
-// The store's tables, each with what names a row.
-const (
-	ConversationTable = 'C' // id
-	DraftTable        = 'D' // id of a conversation
-	OldOrderTable     = 'E' // table and position of a message that has no Order
-	FateTable         = 'F' // hash of the recipient and id of a message that it could not read
-	RecipientTable    = 'G' // recipient, and position in the outbox
-	HistoryTable      = 'H' // one row
-	DeletedTable      = 'I' // position of a deleted message
-	VoidTable         = 'K' // the position that follows a void range
-	TimelineTable     = 'L' // conversation, and order downwards
-	CancelledTable    = 'M' // position
-	WantTable         = 'N' // name of a member, and id of a team whose newer list it holds
-	PostTable         = 'P' // id
-	RankTable         = 'R' // rank downwards, and id of a conversation
-	SeenTable         = 'S' // see package legacy
-	TeamTable         = 'T' // id
-	KeptTable         = 'U' // sender's name, and position of a message that waits for an upgrade
-	TimerTable        = 'V' // id of a conversation
-	RewindTable       = 'W' // a Rewind
-	ExpiryTable       = 'X' // time, table and position of a message
-	SendKeysTable     = 'Y' // hash of the key given to Send; see Trace
-	SentSumTable      = 'Z' // position of a message that was sent under a key
-	BlobTable         = 'a' // see package shelf
-	CopyTable         = 'b' // id of a sent message, or of its post
-	PageTable         = 'd' // place of a blob, and the page
-	FetchTable        = 'f' // blob
-	GapTable          = 'g' // count
-	InboxTable        = 'i' // position
-	CardTable         = 'k' // name
-	CountsTable       = 'm' // one row
-	NamedTable        = 'n' // hash of a sender's key and a blob that it has named; see Trace
-	OutboxTable       = 'o' // position
-	PartTable         = 'q' // see package legacy
-	SurveyTable       = 'v' // name and key of a sender whose stranded mail was reported, and one row for a restore
-	LifeClockTable    = 'x' // one row
-
-	LegacyTables = 0xa0 // and those up to 0xa7; package legacy also lists the tables that earlier releases used
-	VersionTable = 0xa8
-)
-
-// PositionKey names a row of a table that is ordered by position.
-func PositionKey(table byte, pos uint64) []byte {
-	return record.Numbered(record.Key(table, ""), pos)
-}
-
-// NamePrefix starts the keys of one name's rows. It ends in a byte that no name contains.
-func NamePrefix(table byte, name string) []byte { return append(record.Key(table, name), 0) }
-
 // Counts is the last position used in the inbox, the outbox and the list of gaps. They share a row.
 type Counts struct {
 	store               host.Store

@@ -34,8 +34,8 @@ func (s *Shelf) eraseSpares(p place, pages int) {
 
 // HoldToSend is Hold for a message that this device sends. Sent must come before Release.
 func (s *Shelf) HoldToSend(b wire.Blob) {
-	s.Hold(b)
-	e, _ := s.find(b)
+	e := s.findOrPlace(b)
+	e.holders++
 	e.senders++
 	s.save(&e)
 }
@@ -108,23 +108,20 @@ func (s *Shelf) NoteLost(keys [][]byte) {
 			lost[place(key[1:])] = append(lost[place(key[1:])], int(record.Number(key)))
 		}
 	}
-	var setBack []entry
-	s.env.Store.Scan([]byte{rows.BlobTable, entryRow}, nil, func(key, value []byte) bool {
-		var e entry
+	var setBack []*entry
+	for key, e := range record.Values[entry](s.env.Store, []byte{rows.BlobTable, entryRow}, nil) {
 		record.Read(key[2:], &e.Blob)
-		record.Read(value, &e)
 		for _, page := range lost[e.place] {
 			s.Page(e.Blob, page)
 		}
 		if e.reached > 0 && !e.Whole() {
 			setBack = append(setBack, e)
 		}
-		return true
-	})
+	}
 	for _, e := range setBack {
-		if s.hasEveryPage(&e) {
+		if s.hasEveryPage(e) {
 			e.Have = e.Blob.Chunks()
-			s.save(&e)
+			s.save(e)
 		}
 	}
 }

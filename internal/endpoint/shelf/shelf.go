@@ -69,12 +69,10 @@ func pagesFor(chunks int) int { return (chunks + blob.PageChunks - 1) / blob.Pag
 func Open(env *env.Env) *Shelf {
 	s := &Shelf{env: env, spoiled: make(map[wire.Blob]bool)}
 	var left []*Draft
-	env.Store.Scan([]byte{rows.BlobTable, draftRow}, nil, func(key, value []byte) bool {
-		d := &Draft{shelf: s, place: place(key[2:])}
-		record.Read(value, d)
+	for key, d := range record.Values[Draft](env.Store, []byte{rows.BlobTable, draftRow}, nil) {
+		d.shelf, d.place = s, place(key[2:])
 		left = append(left, d)
-		return true
-	})
+	}
 	for _, d := range left {
 		d.Close()
 	}
@@ -95,14 +93,31 @@ func (s *Shelf) save(e *entry) {
 	record.Put(s.env.Store, entryKey(e.Blob), e)
 }
 
-// Hold keeps a blob, or makes a place for it, until Release.
-func (s *Shelf) Hold(b wire.Blob) {
+// findOrPlace makes a place for a blob that has none.
+func (s *Shelf) findOrPlace(b wire.Blob) entry {
 	e, found := s.find(b)
 	if !found {
 		s.env.Host.Random(e.place[:])
 	}
+	return e
+}
+
+// Hold keeps a blob, or makes a place for it, until Release.
+func (s *Shelf) Hold(b wire.Blob) {
+	e := s.findOrPlace(b)
 	e.holders++
 	s.save(&e)
+}
+
+// HoldAtLeast raises a blob's count of holders to what the caller has counted. It never lowers one, since damage
+// may have hidden a holder from the caller. A blob that is gone gets a place again, or the same bytes in a later
+// message would be erased with the earlier one.
+func (s *Shelf) HoldAtLeast(b wire.Blob, holders uint64) {
+	e := s.findOrPlace(b)
+	if e.holders < holders {
+		e.holders = holders
+		s.save(&e)
+	}
 }
 
 // Release erases a blob that nothing else holds.
@@ -185,8 +200,8 @@ type Filling struct {
 	cramped bool // a page had no room, so none after it is stored
 }
 
-// forTexts is the room that no page may take, however many blobs are coming at once.
-const forTexts = 512 << 10
+// ForTexts is the room that no page may take, however many blobs are coming at once.
+const ForTexts = 512 << 10
 
 // saveEvery bounds what a crash costs a thin link.
 const saveEvery = 5 * time.Second
@@ -229,7 +244,7 @@ func (f *Filling) Save() {
 
 func (f *Filling) save(have int, next wire.ChunkLink) {
 	e, held := f.shelf.find(f.Blob)
-	if f.cramped = f.cramped || !f.shelf.env.Store.Take(int64(len(f.tail))+forTexts); !held || f.cramped || e.Whole() {
+	if f.cramped = f.cramped || !f.shelf.env.Store.Take(int64(len(f.tail))+ForTexts); !held || f.cramped || e.Whole() {
 		return
 	}
 	e.Have, e.Next, f.savedAt = have, next, f.shelf.env.Now()

@@ -83,11 +83,9 @@ func (s *Set) askAround(h *held) {
 }
 
 func (s *Set) wants() (all []want) {
-	record.Each(s.env.Store, rows.WantTable, func(_, value []byte) {
-		var w want
-		record.Read(value, &w)
-		all = append(all, w)
-	})
+	for _, w := range record.Values[want](s.env.Store, []byte{rows.WantTable}, nil) {
+		all = append(all, *w)
+	}
 	return all
 }
 

@@ -97,14 +97,12 @@ func (s *Set) self() string { return s.env.Identity.Name }
 func (s *Set) load() map[team.ID]*held {
 	if s.teams == nil {
 		s.teams = make(map[team.ID]*held)
-		record.Each(s.env.Store, rows.TeamTable, func(_, value []byte) {
-			h := new(held)
-			record.Read(value, h)
+		for _, h := range record.Values[held](s.env.Store, []byte{rows.TeamTable}, nil) {
 			if h.packed != nil {
 				h.list, _ = team.Parse(h.packed)
 			}
 			s.teams[h.ref.ID] = h
-		})
+		}
 	}
 	return s.teams
 }

@@ -80,13 +80,10 @@ func (s Store) Keys(conversation string) []string {
 	var keys []string
 	numbers := make(map[string]uint64)
 	prefix := rows.NamePrefix(rows.UnsentTable, conversation)
-	s.env.Store.Scan(prefix, nil, func(rowKey, value []byte) bool {
-		var r row
-		record.Read(value, &r)
+	for rowKey, r := range record.Values[row](s.env.Store, prefix, nil) {
 		key := string(rowKey[len(prefix):])
 		keys, numbers[key] = append(keys, key), r.number
-		return true
-	})
+	}
 	slices.SortFunc(keys, func(a, b string) int { return int(numbers[a] - numbers[b]) })
 	return keys
 }

@@ -4,6 +4,7 @@ package record
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -64,4 +65,23 @@ func Each(store host.Store, table byte, visit func(row, value []byte)) {
 		visit(key[1:], value)
 		return true
 	})
+}
+
+// Rows is a Scan to range over.
+func Rows(store host.Store, prefix, from []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) { store.Scan(prefix, from, yield) }
+}
+
+// Values is Rows with each value read into a new T.
+func Values[T any, P interface {
+	*T
+	wire.Layout
+}](store host.Store, prefix, from []byte) iter.Seq2[[]byte, *T] {
+	return func(yield func([]byte, *T) bool) {
+		store.Scan(prefix, from, func(key, value []byte) bool {
+			v := new(T)
+			Read(value, P(v))
+			return yield(key, v)
+		})
+	}
 }

@@ -115,15 +115,13 @@ func (r *Register) FollowRoster() {
 func (r *Register) sendAfter(to *mesh.Contact, from []byte) {
 	var page wire.Adoptions
 	var next []byte
-	r.node.Store.Scan([]byte{node.AdoptionTable}, from, func(key, value []byte) bool {
+	for key, adopted := range record.Values[wire.Adopted](r.node.Store, []byte{node.AdoptionTable}, from) {
 		if len(page.Items) == wire.MaxBatch {
-			next = slices.Clone(key)
-			return false
+			next = key
+			break
 		}
-		page.Items, page.Keys = append(page.Items, wire.Adopted{}), append(page.Keys, node.KeyInRow(key))
-		record.Read(value, &page.Items[len(page.Items)-1])
-		return true
-	})
+		page.Items, page.Keys = append(page.Items, *adopted), append(page.Keys, node.KeyInRow(key))
+	}
 	if len(page.Items) > 0 {
 		to.Send(&page)
 	}

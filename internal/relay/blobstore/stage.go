@@ -50,13 +50,11 @@ type upload struct {
 }
 
 func (s *Store) loadStages() {
-	record.Each(s.node.Store, node.StageTable, func(_, value []byte) {
-		st := new(stage)
-		record.Read(value, st)
+	for _, st := range record.Values[stage](s.node.Store, []byte{node.StageTable}, nil) {
 		st.copy = s.Use(st.blob)
 		s.allStages++
 		s.stages[st.sender] = append(s.stages[st.sender], st)
-	})
+	}
 }
 
 // Stage takes a request from a device that may upload.

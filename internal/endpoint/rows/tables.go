@@ -1,0 +1,83 @@
+package rows
+
+import "tideline.example/driftwood/internal/protocol/record"
+
+// Format is the version of the store's layout.
+const Format = 2
+
+// The store's tables, each with what names a row.
+const (
+	ConversationTable = 'C' // id
+	DraftTable        = 'D' // id of a conversation
+	OldOrderTable     = 'E' // table and position of a message that has no Order
+	FateTable         = 'F' // hash of the recipient and id of a message that it could not read
+	RecipientTable    = 'G' // recipient, and position in the outbox
+	HistoryTable      = 'H' // one row
+	DeletedTable      = 'I' // position of a deleted message
+	VoidTable         = 'K' // the position that follows a void range
+	TimelineTable     = 'L' // conversation, and order downwards
+	CancelledTable    = 'M' // position
+	WantTable         = 'N' // name of a member, and id of a team whose newer list it holds
+	PostTable         = 'P' // id
+	RankTable         = 'R' // rank downwards, and id of a conversation
+	SeenTable         = 'S' // see package legacy
+	TeamTable         = 'T' // id
+	KeptTable         = 'U' // sender's name, and position of a message that waits for an upgrade
+	TimerTable        = 'V' // id of a conversation
+	RewindTable       = 'W' // a Rewind
+	ExpiryTable       = 'X' // time, table and position of a message
+	SendKeysTable     = 'Y' // hash of the key given to Send; see Trace
+	SentSumTable      = 'Z' // position of a message that was sent under a key
+	BlobTable         = 'a' // see package shelf
+	CopyTable         = 'b' // id of a sent message, or of its post
+	PageTable         = 'd' // place of a blob, and the page
+	FetchTable        = 'f' // blob
+	GapTable          = 'g' // count
+	InboxTable        = 'i' // position
+	CardTable         = 'k' // name
+	CountsTable       = 'm' // one row
+	NamedTable        = 'n' // hash of a sender's key and a blob that it has named; see Trace
+	OutboxTable       = 'o' // position
+	PartTable         = 'q' // see package legacy
+	SurveyTable       = 'v' // name and key of a sender whose stranded mail was reported, and one row for a restore
+	LifeClockTable    = 'x' // one row
+
+	LegacyTables = 0xa0 // and those up to 0xa7; package legacy also lists the tables that earlier releases used
+	VersionTable = 0xa8
+)
+
+// The outbox's tables of mail that is under way. Package outbox declares their rows.
+const (
+	WaitingTable   = 0x80 // position of a message that is not delivered
+	SealedTable    = 0x81 // the same; it holds the message's letter
+	AddresseeTable = 0x82 // name of a recipient
+)
+
+// The inbox's tables of what it has decided. Package inbox declares their rows.
+const (
+	KnownTable         = 0x90 // keyed hash of a sender's name and the id of a message that has been taken
+	PassedOverTable    = 0x91 // name of a sender, and id of a message that later mail has ceased to wait for
+	RefusedTable       = 0x92 // name of a sender, and ref of a letter that does not open
+	ClaimAnswerTable   = 0x93 // name of a sender, and id of a claim that another store has answered
+	CorrespondentTable = 0x94 // name of a sender
+	StuckTable         = 0x95 // name of a sender whose letters wait for earlier mail
+	OwnerTable         = 0x96 // key of an owner that has been overdue
+	SerialTable        = 0x97 // one row
+	PastTable          = 0x98 // one row
+	LostSurveyTable    = 0x99 // one row
+	TrailTable         = 0x9a // position of a deleted message, and one row for the inbox's end
+)
+
+// The tables of package unsent. A row of each is named by the id of a conversation and a message's key.
+const (
+	UnsentTable     = 0xb0
+	UnsentTextTable = 0xb1
+)
+
+// PositionKey names a row of a table that is ordered by position.
+func PositionKey(table byte, pos uint64) []byte {
+	return record.Numbered(record.Key(table, ""), pos)
+}
+
+// NamePrefix starts the keys of one name's rows. It ends in a byte that no name contains.
+func NamePrefix(table byte, name string) []byte { return append(record.Key(table, name), 0) }
