@@ -11,10 +11,35 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
+
+// A mover is what an Uploader and a Downloader have in common: one direction of the link.
+type mover struct {
+	env   *env.Env
+	links *links.Set
+	shelf *shelf.Shelf
+
+	window     pace.Bulk
+	lastHandle uint64
+	favourite  *links.Path // the last entry or source that worked
+	unheld     host.Alarm
+}
+
+// A transfer is what an upload and a download have in common.
+type transfer struct {
+	ports   []*port
+	former  *port       // the entry or source that it last gave up
+	probed  *links.Path // the last that was asked besides the present one
+	flights []flight
+	stall   stall
+	audit   audit
+	alarm   host.Alarm
+}
 
 // A port is one blob's transfer on one path.
 type port struct {
@@ -33,17 +58,19 @@ type port struct {
 	busyUntil time.Duration // it has said that it is overloaded
 }
 
-func portOn(ports []*port, path *links.Path) *port {
-	if at := slices.IndexFunc(ports, func(p *port) bool { return p.path == path }); at >= 0 {
-		return ports[at]
-	}
-	return nil
+func (t *transfer) portOn(path *links.Path) *port {
+	return lists.Find(t.ports, func(p *port) bool { return p.path == path })
+}
+
+// addressee is the port that a relay's frame is for, or nil.
+func (t *transfer) addressee(from *links.Path, handle uint64) *port {
+	return lists.Find(t.ports, func(p *port) bool { return p.path == from && p.handle == handle })
 }
 
 // postponed is the time until which two relays have asked for a transfer to wait. One may be lying.
-func postponed(ports []*port) time.Duration {
+func (t *transfer) postponed() time.Duration {
 	var latest, second time.Duration
-	for _, p := range ports {
+	for _, p := range t.ports {
 		latest, second = max(latest, p.busyUntil), max(second, min(latest, p.busyUntil))
 	}
 	return second
@@ -55,18 +82,43 @@ type flight struct {
 	end int
 }
 
-func bytesOf(flights []flight) (bytes int) {
-	for _, f := range flights {
+func (t *transfer) flying() (bytes int) {
+	for _, f := range t.flights {
 		bytes += f.Size
 	}
 	return bytes
 }
 
 // pause goes on at a time, if that is still to come.
-func pause(env *env.Env, until time.Duration, alarm *host.Alarm, resume func()) {
-	if until > env.Now() {
-		alarm.NoLater(env.Host, until, resume)
+func (m *mover) pause(until time.Duration, resume func()) {
+	if until > m.env.Now() {
+		m.unheld.NoLater(m.env.Host, until, resume)
 	}
+}
+
+// land ends the flights that have arrived. The window learns from those that can be timed.
+func (m *mover) land(t *transfer, have int, timed func(flight) bool) {
+	for ; len(t.flights) > 0 && t.flights[0].end <= have; t.flights = pace.Shift(t.flights) {
+		if f := t.flights[0]; timed(f) {
+			m.window.Land(f.BulkFlight, m.env.Now())
+		} else {
+			m.window.Pass(f.BulkFlight, m.env.Now())
+		}
+	}
+}
+
+// sharers counts a transfer, and the others that are using the link.
+func sharers[T interface {
+	comparable
+	flying() int
+}](all []T, t T) int {
+	count := 1
+	for _, other := range all {
+		if other != t && other.flying() > 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // An audit judges a relay that keeps a transfer moving, but perhaps too slowly.

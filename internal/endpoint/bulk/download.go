@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,8 +9,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/protocol/blob"
-	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -26,39 +26,25 @@ type DownloadHooks struct {
 // dry, or is dry while others wait for their turn, is parked: no relay is granted anything, and each says
 // when it has more (listen.go).
 type Downloader struct {
-	env   *env.Env
-	links *links.Set
-	shelf *shelf.Shelf
+	mover
 	hooks DownloadHooks
 
-	window     pace.Bulk
-	downloads  map[wire.Blob]*download
-	running    []*download
-	parked     []*download
-	opened     []*download // that have ports, the oldest first
-	rota       rota
-	byHandle   map[uint64]*download
-	lastHandle uint64
-	favourite  *links.Path // the last source that worked
-	unheld     host.Alarm
-	flushing   bool // it waits for the disk
+	downloads map[wire.Blob]*download
+	running   []*download
+	parked    []*download
+	opened    []*download // that have ports, the oldest first
+	rota      rota
+	flushing  bool // it waits for the disk
 }
 
 type download struct {
 	*shelf.Filling
-	ports   []*port
-	source  *port
-	probed  *links.Path // the last that was asked besides the source
-	flights []flight
-	urgent  bool // it is the body of a text, and goes before any attachment
-	parked  bool
-
-	stall  stall
-	former *port         // the source that it last gave up
-	askAt  time.Duration // when another relay may next be asked whether it is overloaded too
+	transfer
+	source *port
+	urgent bool // it is the body of a text, and goes before any attachment
+	parked bool
 	stale  bool          // it is parked, and has stood still for a while
-	audit  audit
-	alarm  host.Alarm
+	askAt  time.Duration // when another relay may next be asked whether it is overloaded too
 }
 
 const (
@@ -72,7 +58,7 @@ const (
 
 // NewDownloader returns one with nothing to do.
 func NewDownloader(env *env.Env, links *links.Set, shelf *shelf.Shelf, hooks DownloadHooks) *Downloader {
-	return &Downloader{env: env, links: links, shelf: shelf, hooks: hooks, downloads: make(map[wire.Blob]*download), byHandle: make(map[uint64]*download)}
+	return &Downloader{mover: mover{env: env, links: links, shelf: shelf}, hooks: hooks, downloads: make(map[wire.Blob]*download)}
 }
 
 func (d *download) dry() bool { return d.source != nil && d.source.answered && d.source.have <= d.Have }
@@ -117,13 +103,9 @@ func (x *Downloader) Stop(b wire.Blob) {
 	d.alarm.Stop()
 	x.hangUp(d)
 	delete(x.downloads, b)
-	x.running, x.parked = without(x.running, d), without(x.parked, d)
+	x.running, x.parked = lists.Without(x.running, d), lists.Without(x.parked, d)
 	x.fillPlaces()
 	x.pump()
-}
-
-func without(list []*download, d *download) []*download {
-	return slices.DeleteFunc(list, func(other *download) bool { return other == d })
 }
 
 // Save stores all that has come, for a device that is stopping.
@@ -158,12 +140,7 @@ func (x *Downloader) owners() []*links.Path {
 // PathsChanged follows a path that has opened or closed.
 func (x *Downloader) PathsChanged() {
 	for _, d := range slices.Concat(x.running, x.parked) {
-		d.ports = slices.DeleteFunc(d.ports, func(p *port) bool {
-			if p.path.Closed() {
-				delete(x.byHandle, p.handle)
-			}
-			return p.path.Closed()
-		})
+		d.ports = slices.DeleteFunc(d.ports, func(p *port) bool { return p.path.Closed() })
 		if d.source != nil && d.source.path.Closed() {
 			d.source, d.flights = nil, nil
 			d.alarm.Stop()
@@ -181,24 +158,17 @@ func (x *Downloader) PathsChanged() {
 	x.pump()
 }
 
-func (d *download) portOn(path *links.Path) *port { return portOn(d.ports, path) }
-
-func (x *Downloader) portFor(d *download, path *links.Path) *port {
-	p := d.portOn(path)
+// open starts a transfer afresh, with a grant of so many chunks. The relay always answers.
+func (x *Downloader) open(d *download, path *links.Path, chunks int) {
 	if !d.isOpen() {
 		x.admit(d)
 	}
+	p := d.portOn(path)
 	if p == nil {
 		x.lastHandle++
 		p = &port{path: path, handle: x.lastHandle}
-		d.ports, x.byHandle[p.handle] = append(d.ports, p), d
+		d.ports = append(d.ports, p)
 	}
-	return p
-}
-
-// open starts a transfer afresh, with a grant of so many chunks. The relay always answers.
-func (x *Downloader) open(d *download, path *links.Path, chunks int) {
-	p := x.portFor(d, path)
 	if p.answered || p.askedAt == 0 { // or else the next answer may be to the earlier question
 		p.askedAt = x.env.Now()
 	}
@@ -214,17 +184,12 @@ func (x *Downloader) pump() {
 		return
 	}
 	x.window.Begin(x.env.Now(), x.links.Budget().RoundTrip(), x.links.Budget().DownRate())
-	slices.SortStableFunc(x.running, func(a, b *download) int {
-		if a.urgent != b.urgent {
-			return byUrgency(a, b)
-		}
-		return a.left() - b.left()
-	})
+	slices.SortStableFunc(x.running, func(a, b *download) int { return cmp.Or(byUrgency(a, b), a.left()-b.left()) })
 	x.makeWay()
 	flying := 0
 	for _, d := range x.running {
 		if !d.dry() && !d.doubted() {
-			flying += bytesOf(d.flights)
+			flying += d.flying()
 		}
 	}
 	places := mostAtOnce
@@ -235,17 +200,17 @@ func (x *Downloader) pump() {
 		if places < 0 {
 			break
 		}
-		switch until := postponed(d.ports); {
+		switch until := d.postponed(); {
 		case until > x.env.Now():
 			d.audit.at, d.audit.chunks = until, d.Have
-			pause(x.env, until, &x.unheld, x.pump)
+			x.pause(until, x.pump)
 		case d.dry() || d.doubted():
-			x.grant(d, owners, bytesOf(d.flights))
+			x.grant(d, owners, d.flying())
 		default:
 			flying = x.grant(d, owners, flying)
 		}
 	}
-	pause(x.env, x.window.HeldUntil(), &x.unheld, x.pump)
+	x.pause(x.window.HeldUntil(), x.pump)
 }
 
 func (x *Downloader) waitsForDisk() bool {
@@ -295,8 +260,8 @@ func (x *Downloader) grant(d *download, owners []*links.Path, flying int) int {
 
 // TakeChunks takes true chunks from any relay that was asked.
 func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
-	d := x.byHandle[f.Handle]
-	if d == nil || d.portOn(from) == nil || d.portOn(from).handle != f.Handle {
+	d := lists.Find(x.opened, func(d *download) bool { return d.addressee(from, f.Handle) != nil })
+	if d == nil {
 		return
 	}
 	p, end := d.portOn(from), f.First+blob.Count(f.Data)
@@ -321,9 +286,10 @@ func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
 	if fresh > 0 {
 		x.rota.quiet = 0
 	}
+	timed := func(flight) bool { return p == d.source && !f.Waited }
 	switch parked := d.parked; {
 	case d.Whole():
-		x.land(d, p, f)
+		x.land(&d.transfer, d.Have, timed)
 		x.favourite = from
 		x.Stop(d.Blob)
 	case parked && (p.have > d.Have || fresh > 0):
@@ -331,7 +297,8 @@ func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
 	case d.stranded():
 		x.hooks.Lacking(d.Blob)
 	case fresh > 0:
-		x.advance(d, p, f)
+		x.land(&d.transfer, d.Have, timed)
+		x.advance(d, p)
 	case !first || parked || !d.stall.blamesRelay(p, &x.window, now) || f.Wait > 0:
 	case p.have > d.Have:
 		x.turn(d, p)
@@ -340,7 +307,7 @@ func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
 		d.source.have = d.Have // its sender may have withdrawn the blob, so it counts as dry
 	}
 	// One overloaded relay holds nothing up, so a second is asked.
-	if p == d.source && f.Wait > 0 && !d.Whole() && postponed(d.ports) <= now && now >= d.askAt {
+	if p == d.source && f.Wait > 0 && !d.Whole() && d.postponed() <= now && now >= d.askAt {
 		d.askAt = now + max(f.Wait/2, x.links.Budget().RetryTimeout())
 		x.probe(d)
 	}
@@ -360,20 +327,8 @@ func (d *download) stranded() bool {
 	return d.stale && denials >= 2
 }
 
-func (x *Downloader) land(d *download, from *port, f *wire.Chunks) {
-	for len(d.flights) > 0 && d.flights[0].end <= d.Have {
-		if from == d.source && !f.Waited {
-			x.window.Land(d.flights[0].BulkFlight, x.env.Now())
-		} else {
-			x.window.Pass(d.flights[0].BulkFlight, x.env.Now())
-		}
-		d.flights = pace.Shift(d.flights)
-	}
-}
-
 // advance follows new chunks.
-func (x *Downloader) advance(d *download, from *port, f *wire.Chunks) {
-	x.land(d, from, f)
+func (x *Downloader) advance(d *download, from *port) {
 	if from == d.source {
 		x.review(d)
 	}
@@ -382,4 +337,9 @@ func (x *Downloader) advance(d *download, from *port, f *wire.Chunks) {
 	}
 	d.stall.end(x.env.Now())
 	x.watch(d)
+}
+
+// Busy reports whether a relay has, or may have, more of a blob that is being fetched.
+func (x *Downloader) Busy() bool {
+	return slices.ContainsFunc(x.running, func(d *download) bool { return !d.dry() })
 }

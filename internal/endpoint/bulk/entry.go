@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -22,14 +23,6 @@ func (x *Uploader) firstChoice() *links.Path {
 // it has less than the last entry.
 func (x *Uploader) enter(u *upload, entry *links.Path) {
 	u.beganAt = cmp.Or(u.beganAt, x.env.Now())
-	for _, p := range u.ports {
-		if p != u.entry {
-			delete(x.byHandle, p.handle)
-		}
-	}
-	if u.former != nil {
-		delete(x.byHandle, u.former.handle)
-	}
 	u.former, u.ports, u.flights, u.next = u.entry, nil, nil, u.acked
 	u.doubled, u.verdict = u.sent, fastEnough
 	u.stall.end(x.env.Now())
@@ -41,14 +34,13 @@ func (x *Uploader) enter(u *upload, entry *links.Path) {
 
 // open asks a relay to stage the blob, which it always answers. Asked again, it keeps its port under a new handle.
 func (x *Uploader) open(u *upload, path, entry *links.Path) *port {
-	p := portOn(u.ports, path)
+	p := u.portOn(path)
 	if p == nil {
 		p = &port{path: path}
 		u.ports = append(u.ports, p)
 	}
-	delete(x.byHandle, p.handle)
 	x.lastHandle++
-	p.handle, p.askedAt, x.byHandle[x.lastHandle] = x.lastHandle, x.env.Now(), u
+	p.handle, p.askedAt = x.lastHandle, x.env.Now()
 	key := entry.Relay().Key
 	path.Send(&wire.Stage{Handle: p.handle, Blob: u.blob, Entry: [8]byte(key[:])})
 	return p
@@ -58,7 +50,7 @@ func (x *Uploader) open(u *upload, path, entry *links.Path) *port {
 func (x *Uploader) openHome(u *upload) {
 	const mostPorts = 8 // however often links come and go
 	for _, path := range x.links.Ranked() {
-		if path.AtHome() && len(u.ports) < mostPorts && portOn(u.ports, path) == nil {
+		if path.AtHome() && len(u.ports) < mostPorts && u.portOn(path) == nil {
 			x.open(u, path, u.entry.path)
 		}
 	}
@@ -82,7 +74,7 @@ func (x *Uploader) probe(u *upload) {
 		x.turn(u)
 		return
 	}
-	others := slices.DeleteFunc(slices.Clone(x.links.Ranked()), func(p *links.Path) bool { return p == u.entry.path })
+	others := lists.Without(slices.Clone(x.links.Ranked()), u.entry.path)
 	u.probed = after(others, u.probed)
 	if u.probed == u.miser && u.stall.probes == 0 {
 		u.probed = after(others, u.probed)
@@ -138,13 +130,7 @@ const (
 
 // judge renews the verdict on the entry, at the end of each audit's period.
 func (x *Uploader) judge(u *upload) {
-	sharing := 1
-	for _, other := range x.waiting {
-		if other != u && len(other.flights) > 0 {
-			sharing++
-		}
-	}
-	share := x.links.Budget().Rate() / sharing
+	share := x.links.Budget().Rate() / sharers(x.waiting, u)
 	period, moved := x.env.Now()-u.audit.at, (u.acked-u.audit.chunks+1)*wire.ChunkSize
 	due, slow := u.audit.review(x.env.Now(), x.window.Timeout(x.links.Budget().RetryTimeout()), u.acked, share)
 	switch {

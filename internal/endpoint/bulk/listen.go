@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -43,10 +44,9 @@ func (x *Downloader) listen(d *download) {
 func (x *Downloader) hangUp(d *download) {
 	for _, p := range d.ports {
 		p.path.Send(&wire.Fetch{Handle: p.handle, Stop: true})
-		delete(x.byHandle, p.handle)
 	}
 	d.ports, d.source, d.former, d.flights = nil, nil, nil, nil
-	x.opened = without(x.opened, d)
+	x.opened = lists.Without(x.opened, d)
 }
 
 // admit comes before a download opens its first transfer. One that is running and has no grant may hang up too:
@@ -60,7 +60,7 @@ func (x *Downloader) admit(d *download) {
 		leaving := x.opened[at]
 		x.hangUp(leaving)
 		if leaving.parked {
-			x.parked = append(without(x.parked, leaving), leaving)
+			x.parked = append(lists.Without(x.parked, leaving), leaving)
 			x.planTurn()
 		}
 	}

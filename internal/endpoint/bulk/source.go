@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -51,7 +51,7 @@ func (x *Downloader) expire(d *download) {
 	case len(d.flights) == 0:
 	case x.env.Now() < x.deadline(d):
 		x.watch(d)
-	case postponed(d.ports) > x.env.Now():
+	case d.postponed() > x.env.Now():
 		d.flights = nil // the relays have turned the grant down
 		x.pump()
 	case d.stall.probes >= parkAfter && (d.dry() || x.env.Now()-d.stall.since > mostStallWait):
@@ -69,7 +69,7 @@ func (x *Downloader) expire(d *download) {
 
 // probe asks the next relay besides the source how much it has, and returns its port, or nil.
 func (x *Downloader) probe(d *download) *port {
-	others := slices.DeleteFunc(x.owners(), func(p *links.Path) bool { return p == d.source.path })
+	others := lists.Without(x.owners(), d.source.path)
 	if len(others) == 0 {
 		return nil
 	}
@@ -81,14 +81,14 @@ func (x *Downloader) probe(d *download) *port {
 func (x *Downloader) park(d *download) {
 	d.Save()
 	d.source, d.flights, d.parked = nil, nil, true
-	x.running, x.parked = without(x.running, d), append(x.parked, d)
+	x.running, x.parked = lists.Without(x.running, d), append(x.parked, d)
 	x.listen(d)
 }
 
 func (x *Downloader) unpark(d *download, source *port) {
 	d.stale, d.parked = false, false
 	d.alarm.Stop()
-	x.parked, x.running = without(x.parked, d), append(x.running, d)
+	x.parked, x.running = lists.Without(x.parked, d), append(x.running, d)
 	x.turn(d, source)
 }
 
@@ -102,13 +102,7 @@ func (x *Downloader) turn(d *download, to *port) {
 
 // review leaves a source that is slow or dry for a relay that had more at the last review.
 func (x *Downloader) review(d *download) {
-	sharing := 1
-	for _, other := range x.running {
-		if other != d && len(other.flights) > 0 {
-			sharing++
-		}
-	}
-	share := x.links.Budget().DownRate() / sharing
+	share := x.links.Budget().DownRate() / sharers(x.running, d)
 	due, slow := d.audit.review(x.env.Now(), x.window.Timeout(x.links.Budget().RetryTimeout()), d.Have, share)
 	if !due || !d.dry() && !slow {
 		return

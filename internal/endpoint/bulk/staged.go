@@ -33,20 +33,21 @@ func (x *Uploader) witnessed(u *upload) int {
 
 // TakeStaged takes a relay's word of how much it has.
 func (x *Uploader) TakeStaged(from *links.Path, f *wire.Staged) {
-	u := x.byHandle[f.Handle]
-	if u == nil || f.Have > u.blob.Chunks() {
-		return
-	}
-	at := slices.IndexFunc(u.ports, func(p *port) bool { return p.handle == f.Handle && p.path == from })
-	if at < 0 {
-		if u.former != nil && u.former.path == from && f.Have > u.former.have {
+	for _, u := range x.uploads {
+		switch p, old := u.addressee(from, f.Handle), u.former; {
+		case f.Have > u.blob.Chunks():
+		case p != nil:
+			x.takeStaged(u, p, f)
+			return
+		case old != nil && old.path == from && old.handle == f.Handle && f.Have > old.have:
 			u.stall.mistakes++
-			delete(x.byHandle, f.Handle)
+			old.have = u.blob.Chunks() // so that it counts once
 		}
-		return
 	}
-	p, now := u.ports[at], x.env.Now()
-	first := !p.answered
+}
+
+func (x *Uploader) takeStaged(u *upload, p *port, f *wire.Staged) {
+	from, first, now := p.path, !p.answered, x.env.Now()
 	if first || p == u.stall.probe || f.Have > p.most {
 		from.Earned()
 	}

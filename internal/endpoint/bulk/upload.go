@@ -8,7 +8,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/protocol/blob"
-	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -26,35 +26,25 @@ type UploadHooks struct {
 // how far they have got. The entry's word counts only a little beyond theirs, so one that keeps the blob to
 // itself stalls the upload, as one that has failed does.
 type Uploader struct {
-	env   *env.Env
-	links *links.Set
-	shelf *shelf.Shelf
+	mover
 	hooks UploadHooks
 
-	window     pace.Bulk
-	uploads    map[wire.Blob]*upload
-	waiting    []*upload // those that are wanted and not whole
-	byHandle   map[uint64]*upload
-	lastHandle uint64
-	favourite  *links.Path // the last entry that worked
-	page       blob.Run    // of pageOf
-	pageOf     wire.Blob
-	pumping    bool
-	unheld     host.Alarm
-	sentAt     time.Duration // of the last chunks
-
-	comparisons pace.Ration // see judge
+	uploads     map[wire.Blob]*upload
+	waiting     []*upload // those that are wanted and not whole
+	page        blob.Run  // of pageOf
+	pageOf      wire.Blob
+	pumping     bool
+	sentAt      time.Duration // of the last chunks
+	comparisons pace.Ration   // see judge
 }
 
 type upload struct {
+	transfer
 	blob        wire.Blob
-	ports       []*port
 	entry       *port // nil until it has begun, and after its path is lost
-	former      *port // the entry that it last gave up
 	next, acked int
-	sent        int // how far chunks have gone to any entry, since the last rewind
-	doubled     int // the same, when this entry was entered
-	flights     []flight
+	sent        int  // how far chunks have gone to any entry, since the last rewind
+	doubled     int  // the same, when this entry was entered
 	trial       bool // the entry is new, and gets part of the window until it has answered
 	resting     bool
 	stuck       bool
@@ -63,21 +53,17 @@ type upload struct {
 	beganAt     time.Duration // when it first had an entry
 	wholeAt     time.Duration // when it was first staged whole
 	neededAt    time.Duration // and last, which follows each owner's word that it lacks it
-	stall       stall
-	probed      *links.Path   // the last that was asked in a stall
 	saidAtProbe int           // how much the entry had said by then that it had
 	clearAt     time.Duration // when what went to earlier entries has left the link
 	refusals    int
-	audit       audit
 	verdict     verdict
 	misers      int         // entries that were left for keeping the blob from their cellmates
 	miser       *links.Path // the last of them
-	alarm       host.Alarm
 }
 
 // NewUploader returns one with nothing to do.
 func NewUploader(env *env.Env, links *links.Set, shelf *shelf.Shelf, hooks UploadHooks) *Uploader {
-	return &Uploader{env: env, links: links, shelf: shelf, hooks: hooks, uploads: make(map[wire.Blob]*upload), byHandle: make(map[uint64]*upload)}
+	return &Uploader{mover: mover{env: env, links: links, shelf: shelf}, hooks: hooks, uploads: make(map[wire.Blob]*upload)}
 }
 
 func (u *upload) whole() bool { return u.acked == u.blob.Chunks() }
@@ -127,7 +113,7 @@ func (x *Uploader) retire(u *upload) {
 	if !u.whole() {
 		u.entry = nil
 	}
-	x.waiting = slices.DeleteFunc(x.waiting, func(other *upload) bool { return other == u })
+	x.waiting = lists.Without(x.waiting, u)
 	if len(x.waiting) == 0 {
 		x.page = blob.Run{}
 	}
@@ -141,7 +127,6 @@ func (x *Uploader) Release(b wire.Blob) {
 	}
 	for _, p := range u.ports {
 		p.path.Send(&wire.Unstage{Handle: p.handle})
-		delete(x.byHandle, p.handle)
 	}
 	delete(x.uploads, b)
 	x.retire(u)
@@ -149,9 +134,7 @@ func (x *Uploader) Release(b wire.Blob) {
 }
 
 // Busy reports whether a blob is being sent, or waits for its turn.
-func (x *Uploader) Busy(b wire.Blob) bool {
-	return x.uploads[b] != nil && slices.Contains(x.waiting, x.uploads[b])
-}
+func (x *Uploader) Busy(b wire.Blob) bool { return slices.Contains(x.waiting, x.uploads[b]) }
 
 // Damaged reports whether a blob's upload has ended at a page that cannot be read.
 func (x *Uploader) Damaged(b wire.Blob) bool { return x.uploads[b] != nil && x.uploads[b].damaged }
@@ -193,10 +176,10 @@ func (x *Uploader) Resume() {
 	for u := x.mostUrgent(); u != nil; u = x.mostUrgent() {
 		flying := 0
 		for _, other := range x.waiting {
-			flying += bytesOf(other.flights)
+			flying += other.flying()
 		}
 		if room := x.window.Room(flying, x.env.Now()); room <= 0 || u.trial && 3*flying > room {
-			pause(x.env, x.window.HeldUntil(), &x.unheld, x.Resume)
+			x.pause(x.window.HeldUntil(), x.Resume)
 			return
 		}
 		// Owners stop asking for a blob that has long stood still, until they are offered it again.
@@ -214,12 +197,12 @@ func (x *Uploader) mostUrgent() (first *upload) {
 	staged := x.stagedLoad()
 	for _, u := range x.waiting {
 		if u.ports == nil && !staged.takes(u.blob) {
-			pause(x.env, x.env.Now()+stagesReview, &x.unheld, x.Resume)
+			x.pause(x.env.Now()+stagesReview, x.Resume)
 			continue
 		}
-		if until := postponed(u.ports); until > x.env.Now() {
+		if until := u.postponed(); until > x.env.Now() {
 			u.audit.at, u.audit.chunks = until, u.acked
-			pause(x.env, until, &x.unheld, x.Resume)
+			x.pause(until, x.Resume)
 			continue
 		}
 		left := u.blob.Chunks() - u.next

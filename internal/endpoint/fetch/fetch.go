@@ -20,6 +20,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -211,7 +212,7 @@ func (f *Fetcher) settle(w *want) {
 	f.downloads.Stop(w.blob)
 	f.env.Store.Delete(w.key())
 	delete(f.wants, w.blob)
-	f.order = slices.DeleteFunc(f.order, func(other *want) bool { return other == w })
+	f.order = lists.Without(f.order, w)
 	for _, claim := range w.claims {
 		delete(f.owed, claim.ID)
 		f.hooks.Answer(claim, f.Outcome(w.blob))

@@ -9,6 +9,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -112,10 +113,7 @@ func (s *Set) Redial() {
 }
 
 func (s *Set) neighbourOn(link host.Link) *neighbour {
-	if at := slices.IndexFunc(s.neighbours, func(n *neighbour) bool { return n.link == link || n.patient == link }); at >= 0 {
-		return s.neighbours[at]
-	}
-	return nil
+	return lists.Find(s.neighbours, func(n *neighbour) bool { return n.link == link || n.patient == link })
 }
 
 // Opened takes a link that is not to a relay.
@@ -154,7 +152,7 @@ func (s *Set) Ping() {
 // Closed takes the end of a link that was not to a relay.
 func (s *Set) Closed(link host.Link) {
 	s.env.Keeper.Forget(link)
-	s.visitors = slices.DeleteFunc(s.visitors, func(other host.Link) bool { return other == link })
+	s.visitors = lists.Without(s.visitors, link)
 	n := s.neighbourOn(link)
 	switch {
 	case n == nil:

@@ -8,12 +8,14 @@
 package blobstore
 
 import (
+	"cmp"
 	"container/list"
 	"maps"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
@@ -46,16 +48,14 @@ type Store struct {
 	bytes      int64               // in their files
 	strays     map[wire.Blob]int64 // the files that were found at the start, and not known to be whole
 	jobs       list.List           // when each that is on the disk, or waits for it, was begun
-	readers    map[wire.Blob][]*reader
-	allReaders int
+	readers    lists.Map[wire.Blob, *reader]
 	links      map[*mesh.Contact]*link
 	sources    map[uint64]*source  // by handle
 	lastGains  map[roster.Key]gain // by the relay that brought it
 	lastHandle uint64
 	lastLink   uint64
-	stages     map[roster.Key][]*stage // by sender, the oldest first
-	allStages  int
-	ration     pace.Account // see shed.go
+	stages     lists.Map[roster.Key, *stage] // by sender, the oldest first
+	ration     pace.Account                  // see shed.go
 	started    bool
 	intake
 	turns
@@ -65,10 +65,12 @@ type Store struct {
 
 // A link is the transfers that the other end of a link has opened, by its handles.
 type link struct {
+	contact *mesh.Contact
 	number  uint64 // tells links apart in a way that a simulation replays
 	readers map[uint64]*reader
 	uploads map[uint64]*upload
-	line
+	queue   list.List // the readers that wait for the disk; see turns.go
+	active  bool      // it waits for its turn at the disk, has it, or rests
 }
 
 // Open lists the files. The caller must Use every copy that it needs, and then call Start. A folder that
@@ -80,8 +82,8 @@ func Open(n *node.Node, links *mesh.Mesh, files host.Files, reserve int64, obser
 	}
 	s := &Store{
 		node: n, mesh: links, files: files, observer: observer, reserve: reserve, strays: found,
-		copies: make(map[wire.Blob]*Copy), readers: make(map[wire.Blob][]*reader), links: make(map[*mesh.Contact]*link),
-		sources: make(map[uint64]*source), lastGains: make(map[roster.Key]gain), stages: make(map[roster.Key][]*stage),
+		copies: make(map[wire.Blob]*Copy), links: make(map[*mesh.Contact]*link),
+		sources: make(map[uint64]*source), lastGains: make(map[roster.Key]gain),
 	}
 	s.scrubAt = n.Host.Now() + timers.ScrubRest/12
 	s.unlisted = err != nil
@@ -127,10 +129,7 @@ func (s *Store) inOrder() []*Copy {
 func compareCopies(a, b *Copy) int { return compareBlobs(a.cursor.Blob, b.cursor.Blob) }
 
 func compareBlobs(a, b wire.Blob) int {
-	if order := slices.Compare(a.ID[:], b.ID[:]); order != 0 {
-		return order
-	}
-	return int(a.Size - b.Size)
+	return cmp.Or(slices.Compare(a.ID[:], b.ID[:]), cmp.Compare(a.Size, b.Size))
 }
 
 // Use returns a blob's copy, which may be empty. Release must follow.
@@ -154,7 +153,7 @@ func (s *Store) linkOf(c *mesh.Contact) *link {
 	l := s.links[c]
 	if l == nil {
 		s.lastLink++
-		l = &link{number: s.lastLink, readers: make(map[uint64]*reader), uploads: make(map[uint64]*upload), line: line{contact: c}}
+		l = &link{contact: c, number: s.lastLink, readers: make(map[uint64]*reader), uploads: make(map[uint64]*upload)}
 		s.links[c] = l
 	}
 	return l

@@ -201,7 +201,7 @@ func (c *Copy) advance(written int) {
 	for _, u := range c.uploads {
 		u.report()
 	}
-	for _, r := range slices.Clone(c.store.readers[c.cursor.Blob]) {
+	for _, r := range slices.Clone(c.store.readers.Of(c.cursor.Blob)) {
 		c.store.serve(r)
 	}
 	c.grantSources()

@@ -35,7 +35,7 @@ func (c *Copy) doubt(why error) {
 	c.startAgain()
 	c.endDoubts()
 	c.checking = true
-	c.recheck.Set(n.Host, n.Host.Now()+pace.Backoff(timers.FirstRecheck, c.faults, timers.SlowestRecheck), c.checkNow)
+	n.After(&c.recheck, pace.Backoff(timers.FirstRecheck, c.faults, timers.SlowestRecheck), c.checkNow)
 	c.faults, c.faultAt = c.faults+1, n.Host.Now()
 	if wasSynced {
 		c.store.observer.BlobFailed(c.cursor.Blob)
@@ -73,8 +73,8 @@ func (c *Copy) check() {
 }
 
 func (c *Copy) checkWhenStalled() {
-	h, had := c.store.node.Host, c.cursor.Have
-	c.recheck.Set(h, h.Now()+pace.Backoff(timers.StalledRecheck, c.stalls, timers.SlowestRecheck), func() {
+	had := c.cursor.Have
+	c.store.node.After(&c.recheck, pace.Backoff(timers.StalledRecheck, c.stalls, timers.SlowestRecheck), func() {
 		switch {
 		case c.cursor.Whole():
 		case c.cursor.Have > had:
@@ -88,7 +88,6 @@ func (c *Copy) checkWhenStalled() {
 }
 
 func (c *Copy) syncLater() {
-	h := c.store.node.Host
-	c.resync.Set(h, h.Now()+pace.Backoff(timers.StalledRecheck, c.stalls, timers.SlowestRecheck), c.work)
+	c.store.node.After(&c.resync, pace.Backoff(timers.StalledRecheck, c.stalls, timers.SlowestRecheck), c.work)
 	c.stalls++
 }

@@ -90,7 +90,7 @@ func (s *Store) resumeCopies() {
 
 func (s *Store) resumeLater() {
 	if len(s.paused) > 0 && !s.lapse.IsSet() {
-		s.lapse.Set(s.node.Host, s.node.Host.Now()+timers.SourceReview, func() {
+		s.node.After(&s.lapse, timers.SourceReview, func() {
 			s.expected = 0
 			s.resumeCopies()
 		})

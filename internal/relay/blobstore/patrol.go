@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -19,9 +20,8 @@ const (
 
 type patrol struct {
 	looking  bool
-	lookedAt time.Duration // when the last look began
 	restEnds time.Duration
-	unlisted bool // that look failed
+	unlisted bool // the last look failed
 
 	scrubbing bool
 	scrubAt   time.Duration
@@ -39,13 +39,8 @@ func (s *Store) Look(done func()) {
 		done()
 		return
 	}
-	finish := func() {
-		if f := done; f != nil {
-			done = nil
-			f()
-		}
-	}
-	patience := h.After(timers.LongestLook, finish)
+	finish := sync.OnceFunc(done)
+	began, patience := h.Now(), h.After(timers.LongestLook, finish)
 	eras := make(map[*Copy]int)
 	for _, c := range s.copies {
 		if c.synced {
@@ -54,7 +49,7 @@ func (s *Store) Look(done func()) {
 	}
 	var sizes map[wire.Blob]int64
 	var err error
-	s.looking, s.lookedAt = true, h.Now()
+	s.looking = true
 	s.offLoop(func() { sizes, err = listBlobs(s.files) }, func() {
 		var gone []*Copy
 		for c, era := range eras {
@@ -65,7 +60,7 @@ func (s *Store) Look(done func()) {
 		for _, c := range slices.SortedFunc(slices.Values(gone), compareCopies) {
 			c.doubt(errMissing)
 		}
-		s.looking, s.restEnds = false, h.Now()+min(lookRest*(h.Now()-s.lookedAt), timers.Housekeeping)
+		s.looking, s.restEnds = false, h.Now()+min(lookRest*(h.Now()-began), timers.Housekeeping)
 		if s.unlisted != (err != nil) {
 			s.unlisted = err != nil
 			s.observer.ListingChanged()

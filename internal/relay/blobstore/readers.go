@@ -23,7 +23,7 @@ const (
 
 // A reader is one transfer from this relay.
 type reader struct {
-	contact     *mesh.Contact
+	link        *link
 	handle      uint64
 	blob        wire.Blob
 	next, until int
@@ -55,10 +55,10 @@ func (s *Store) Fetch(from *mesh.Contact, f *wire.Fetch) {
 				s.stopReader(l.readers[oldest])
 			}
 		}
-		r = &reader{contact: from, handle: f.Handle, blob: *f.Blob}
-		l.readers[f.Handle], s.readers[r.blob] = r, append(s.readers[r.blob], r)
-		s.allReaders++
-		if s.allReaders > mostReaders {
+		r = &reader{link: l, handle: f.Handle, blob: *f.Blob}
+		l.readers[f.Handle] = r
+		s.readers.Add(r.blob, r)
+		if s.readers.Total() > mostReaders {
 			s.closeLargestLink()
 		}
 	}
@@ -78,22 +78,17 @@ func (s *Store) closeLargestLink() {
 }
 
 func (s *Store) stopReader(r *reader) {
-	s.allReaders--
 	r.stopped = true
-	l := s.links[r.contact]
-	l.leave(r)
-	delete(l.readers, r.handle)
-	s.readers[r.blob] = slices.DeleteFunc(s.readers[r.blob], func(other *reader) bool { return other == r })
-	if len(s.readers[r.blob]) == 0 {
-		delete(s.readers, r.blob)
-	}
+	r.link.leave(r)
+	delete(r.link.readers, r.handle)
+	s.readers.Remove(r.blob, r)
 }
 
 // AskedOn reports whether a blob is being asked for on a link. A reader that leaves what is here does not
 // count: the link of a phone that has gone can stay open for minutes.
 func (s *Store) AskedOn(b wire.Blob, link *mesh.Contact) bool {
-	return slices.ContainsFunc(s.readers[b], func(r *reader) bool {
-		return r.contact == link && (r.dueAt == 0 || s.node.Host.Now() < r.dueAt)
+	return slices.ContainsFunc(s.readers.Of(b), func(r *reader) bool {
+		return r.link.contact == link && (r.dueAt == 0 || s.node.Host.Now() < r.dueAt)
 	})
 }
 
@@ -107,7 +102,7 @@ func (s *Store) readable(b wire.Blob) int {
 
 // serve puts a reader in line for what it has granted, or tells it why not.
 func (s *Store) serve(r *reader) {
-	if r.busy || r.stopped || r.contact.Closed() {
+	if r.busy || r.stopped || r.link.contact.Closed() {
 		return
 	}
 	have := s.readable(r.blob)
@@ -117,7 +112,7 @@ func (s *Store) serve(r *reader) {
 		r.dueAt = s.node.Host.Now() + timers.LentLife
 	}
 	var wait time.Duration
-	if r.contact.Session() != nil {
+	if r.link.contact.Session() != nil {
 		wait = s.wait()
 	}
 	if wait > mostDebt && r.until > r.next {
@@ -128,7 +123,7 @@ func (s *Store) serve(r *reader) {
 		s.joinLine(r)
 	} else if !r.answered || have > r.next && r.toldOf <= r.next {
 		r.answered, r.toldOf = true, have
-		r.contact.Send(&wire.Chunks{Handle: r.handle, Have: have, Wait: wait})
+		r.link.contact.Send(&wire.Chunks{Handle: r.handle, Have: have, Wait: wait})
 	}
 }
 
@@ -148,10 +143,10 @@ func (s *Store) read(r *reader, done func()) {
 			f := run.Frame(r.handle, r.next, min(r.next+r.run, until, r.until))
 			f.Have, f.Waited = max(c.written, until), r.next < r.waitedUntil
 			r.next, r.answered, r.toldOf = f.First+blob.Count(f.Data), true, f.Have
-			if r.contact.Session() != nil {
+			if r.link.contact.Session() != nil {
 				f.Wait = s.charge(blob.Count(f.Data))
 			}
-			r.contact.Send(f)
+			r.link.contact.Send(f)
 		}
 		s.serve(r)
 		done()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/timers"
@@ -164,7 +165,7 @@ func (c *Copy) takeFrom(src *source, f *wire.Chunks) {
 	if !follows {
 		src.stop()
 		// It is asked again after the others.
-		c.sources = append(slices.DeleteFunc(c.sources, func(other *source) bool { return other == src }), src)
+		c.sources = append(lists.Without(c.sources, src), src)
 	}
 }
 
@@ -181,11 +182,8 @@ func (c *Copy) forgetSources() {
 }
 
 func (c *Copy) reviewLater() {
-	h := c.store.node.Host
-	c.activeAt = h.Now()
-	if !c.review.IsSet() {
-		c.review.Set(h, h.Now()+timers.SourceReview, c.reviewSources)
-	}
+	c.activeAt = c.store.node.Host.Now()
+	c.review.NoLater(c.store.node.Host, c.activeAt+timers.SourceReview, c.reviewSources)
 }
 
 // A gain is a frame that brought new chunks.

@@ -2,10 +2,10 @@ package blobstore
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
@@ -52,8 +52,7 @@ type upload struct {
 func (s *Store) loadStages() {
 	for _, st := range record.Values[stage](s.node.Store, []byte{node.StageTable}, nil) {
 		st.copy = s.Use(st.blob)
-		s.allStages++
-		s.stages[st.sender] = append(s.stages[st.sender], st)
+		s.stages.Add(st.sender, st)
 	}
 }
 
@@ -84,26 +83,26 @@ func (s *Store) Stage(from *mesh.Contact, f *wire.Stage) {
 	}
 }
 
+func (s *Store) findStage(sender roster.Key, b wire.Blob) *stage {
+	return lists.Find(s.stages.Of(sender), func(st *stage) bool { return st.blob == b })
+}
+
 func (s *Store) mayStage(sender roster.Key, b wire.Blob) bool {
-	own := s.stages[sender]
-	return s.allStages < mostStages || len(own) < stagesAssured || slices.ContainsFunc(own, func(st *stage) bool { return st.blob == b })
+	return s.stages.Total() < mostStages || len(s.stages.Of(sender)) < stagesAssured || s.findStage(sender, b) != nil
 }
 
 func (s *Store) stageFor(sender roster.Key, b wire.Blob) *stage {
-	st := &stage{sender: sender, blob: b}
-	if at := slices.IndexFunc(s.stages[sender], func(old *stage) bool { return old.blob == b }); at >= 0 {
-		st = s.stages[sender][at]
-		s.stages[sender] = slices.Delete(s.stages[sender], at, at+1)
-	} else {
-		st.copy = s.Use(b)
-		s.allStages++
+	st := s.findStage(sender, b)
+	if st == nil {
+		st = &stage{sender: sender, blob: b, copy: s.Use(b)}
 	}
-	s.stages[sender] = append(s.stages[sender], st)
+	s.stages.Remove(sender, st)
+	s.stages.Add(sender, st)
 	s.touch(st)
 	total := int64(0)
-	for i, other := range slices.Backward(slices.Clone(s.stages[sender])) {
+	for i, other := range slices.Backward(slices.Clone(s.stages.Of(sender))) {
 		total += other.blob.Size
-		if total > wire.MaxStagedBytes || len(s.stages[sender])-i > wire.MaxStages {
+		if total > wire.MaxStagedBytes || len(s.stages.Of(sender))-i > wire.MaxStages {
 			s.dropStage(other)
 		}
 	}
@@ -116,16 +115,12 @@ func (s *Store) touch(st *stage) {
 }
 
 func (s *Store) dropStage(st *stage) {
-	s.stages[st.sender] = slices.DeleteFunc(s.stages[st.sender], func(other *stage) bool { return other == st })
-	if len(s.stages[st.sender]) == 0 {
-		delete(s.stages, st.sender)
-	}
+	s.stages.Remove(st.sender, st)
 	for _, u := range slices.Clone(st.copy.uploads) {
 		if u.stage == st {
 			u.end()
 		}
 	}
-	s.allStages--
 	s.node.Store.Delete(st.key())
 	st.copy.Release()
 }
@@ -139,8 +134,8 @@ func (s *Store) Unstage(from *mesh.Contact, f *wire.Unstage) {
 
 func (s *Store) expireStages() {
 	now, cramped := s.node.Host.Clock().Wall, s.spare(s.reserve*3/2) < 0
-	for _, sender := range slices.SortedFunc(maps.Keys(s.stages), func(a, b roster.Key) int { return bytes.Compare(a[:], b[:]) }) {
-		for _, st := range slices.Clone(s.stages[sender]) {
+	for _, sender := range slices.SortedFunc(s.stages.Keys(), func(a, b roster.Key) int { return bytes.Compare(a[:], b[:]) }) {
+		for _, st := range slices.Clone(s.stages.Of(sender)) {
 			life := timers.StagedPart
 			if st.copy.cursor.Whole() || cramped {
 				life = timers.StagedWhole
@@ -156,7 +151,7 @@ func (s *Store) expireStages() {
 
 func (u *upload) end() {
 	c := u.stage.copy
-	c.uploads = slices.DeleteFunc(c.uploads, func(other *upload) bool { return other == u })
+	c.uploads = lists.Without(c.uploads, u)
 	if l := c.store.links[u.contact]; l.uploads[u.handle] == u {
 		delete(l.uploads, u.handle)
 	}

@@ -9,9 +9,12 @@ import (
 
 func TestAllSendersStagesTogetherHaveABound(t *testing.T) {
 	greedy, modest := roster.Key{1}, roster.Key{2}
-	s := &Store{allStages: mostStages, stages: make(map[roster.Key][]*stage)}
+	s := new(Store)
+	for range mostStages - stagesAssured {
+		s.stages.Add(roster.Key{3}, new(stage))
+	}
 	for size := range int64(stagesAssured) {
-		s.stages[greedy] = append(s.stages[greedy], &stage{blob: wire.Blob{Size: 1 + size}})
+		s.stages.Add(greedy, &stage{blob: wire.Blob{Size: 1 + size}})
 	}
 	staged, another := wire.Blob{Size: 1}, wire.Blob{Size: 1000}
 	if s.mayStage(greedy, another) {

@@ -1,10 +1,7 @@
 package blobstore
 
 import (
-	"container/list"
-
 	"tideline.example/driftwood/internal/protocol/pace"
-	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/timers"
 )
 
@@ -18,18 +15,11 @@ const (
 )
 
 type turns struct {
-	waiting []*line
+	waiting []*link
 	reads   int
 }
 
-// A line is the readers of one link that wait for the disk.
-type line struct {
-	contact *mesh.Contact
-	queue   list.List
-	active  bool // it waits for its turn, has it, or rests
-}
-
-func (l *line) leave(r *reader) {
+func (l *link) leave(r *reader) {
 	if r.place != nil {
 		l.queue.Remove(r.place)
 		r.place = nil
@@ -37,7 +27,7 @@ func (l *line) leave(r *reader) {
 }
 
 func (s *Store) joinLine(r *reader) {
-	l := &s.links[r.contact].line
+	l := r.link
 	if r.place == nil {
 		r.place = l.queue.PushBack(r)
 	}
@@ -46,7 +36,7 @@ func (s *Store) joinLine(r *reader) {
 	}
 }
 
-func (s *Store) awaitTurn(l *line) {
+func (s *Store) awaitTurn(l *link) {
 	l.active = true
 	s.waiting = append(s.waiting, l)
 	s.giveTurns()
@@ -60,7 +50,7 @@ func (s *Store) giveTurns() {
 	}
 }
 
-func (s *Store) takeTurn(l *line) {
+func (s *Store) takeTurn(l *link) {
 	for l.queue.Len() > 0 && !l.contact.Closed() {
 		if l.contact.Link().Backlog() > mostBacklog {
 			s.node.Host.After(timers.CrowdedLink, func() { s.awaitTurn(l) })

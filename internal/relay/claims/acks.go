@@ -68,7 +68,7 @@ func (t *Table) acksEnding(c *claim) (acks []wire.KeptAnswer) {
 
 // PinsAck implements mailbox.Pins.
 func (t *Table) PinsAck(to mailbox.Address, id wire.ID) bool {
-	return slices.ContainsFunc(t.byID[id], func(c *claim) bool { return c.to() == to })
+	return slices.ContainsFunc(t.byID.Of(id), func(c *claim) bool { return c.to() == to })
 }
 
 // LetterAdded implements mailbox.Observer.
@@ -78,7 +78,7 @@ func (t *Table) LetterAdded(_ *mailbox.Queue, e mailbox.Entry) { t.followMessage
 func (t *Table) LetterRemoved(_ *mailbox.Queue, e mailbox.Entry) { t.followMessage(e.Ref.ID) }
 
 func (t *Table) followMessage(id wire.ID) {
-	for _, c := range t.byID[id] {
+	for _, c := range t.byID.Of(id) {
 		c.message, c.audited = t.findMessage(c), false
 		if c.promised() {
 			t.owe(c, t.cellOwed(c))
@@ -94,7 +94,7 @@ func (t *Table) AnswerChanged(k mailbox.Kept) {
 		t.followRefused(a.Ref.ID)
 	}
 	t.followMessage(a.Ref.ID)
-	for _, c := range slices.Clone(t.byID[a.Ref.ID]) {
+	for _, c := range slices.Clone(t.byID.Of(a.Ref.ID)) {
 		if acks := t.acksEnding(c); acks != nil && t.has(c) {
 			t.drop(c)
 			t.followEnd(c, acks)

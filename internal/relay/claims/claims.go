@@ -11,6 +11,7 @@ package claims
 import (
 	"cmp"
 	"crypto/ed25519"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -59,16 +61,15 @@ type Table struct {
 
 	// A message that is sealed for another key, or under another date, has another claim with the same id.
 	claims map[wire.Ref]*claim
-	byID   index[wire.ID] // each claim is under its own id, and its message's
-	byBlob index[wire.Blob]
-	byName index[string] // the recipient's
-	count  uint64        // of admissions, which gives claims an order
+	byID   lists.Map[wire.ID, *claim] // each claim is under its own id, and its message's
+	byBlob lists.Map[wire.Blob, *claim]
+	byName lists.Map[string, *claim] // the recipient's
+	count  uint64                    // of admissions, which gives claims an order
 	quotas
 	couriers   map[*mesh.Peer]*courier
 	recipients map[string]*recipient
 	refused    *recent.Map[wire.ID, *claim] // whose acks may still come
 
-	promised int // claims that are held or short
 	everHeld uint64
 	shortfall
 }
@@ -110,10 +111,9 @@ type claim struct {
 	owedTo  int  // the cell whose relays must have it, or -1
 	audited bool // the signature on its message's ack has been checked since that last changed
 
-	origin  *node.Origin // the way back to its sender, if that has been heard
-	asked   bool         // it was refused, and its recipient has just been reminded of it
-	notice  host.Alarm
-	notices int
+	origin *node.Origin // the way back to its sender, if that has been heard
+	asked  bool         // it was refused, and its recipient has just been reminded of it
+	notice host.Alarm
 }
 
 func newClaim(terms *wire.Claim, sender roster.Key) *claim {
@@ -122,34 +122,21 @@ func newClaim(terms *wire.Claim, sender roster.Key) *claim {
 
 func (c *claim) to() mailbox.Address { return mailbox.Address{Name: c.Route.To, Key: c.Route.ToKey} }
 
-type index[K comparable] map[K][]*claim
-
-func (x index[K]) add(key K, c *claim) { x[key] = append(x[key], c) }
-
-func (x index[K]) remove(key K, c *claim) {
-	x[key] = slices.DeleteFunc(x[key], func(other *claim) bool { return other == c })
-	if len(x[key]) == 0 {
-		delete(x, key)
-	}
-}
-
 // Load reads the claims, and opens their blobs. The mail must be loaded first.
 func Load(config Config) *Table {
 	t := &Table{
 		Config: config, pairs: proof.NewPairs(config.Key, 1<<10), quotas: newQuotas(config.Mail.Limits()),
-		claims: make(map[wire.Ref]*claim), byID: make(index[wire.ID]), byBlob: make(index[wire.Blob]), byName: make(index[string]),
+		claims:   make(map[wire.Ref]*claim),
 		couriers: make(map[*mesh.Peer]*courier), recipients: make(map[string]*recipient), refused: recent.New[wire.ID, *claim](1 << 10),
 	}
-	t.short = make(map[*claim]bool)
+	t.short = make(claimSet)
 	t.blobs = blobstore.Open(t.Node, t.Mesh, t.Files, t.limits.DiskReserve, t)
-	record.Each(t.Node.Store, node.ClaimTable, func(_, value []byte) {
-		c := new(claim)
-		record.Read(value, &c.row)
-		c.ref = letter.ClaimRef(c.sender, &c.Claim)
+	for _, stored := range record.Values[row](t.Node.Store, []byte{node.ClaimTable}, nil) {
+		c := &claim{row: *stored, ref: letter.ClaimRef(stored.sender, &stored.Claim)}
 		c.message = t.findMessage(c)
 		t.enter(c)
 		t.charge(c, true)
-	})
+	}
 	promised := slices.DeleteFunc(t.inOrder(), func(c *claim) bool { return !c.promised() })
 	for _, c := range promised {
 		c.copy.Promised(c.held)
@@ -161,7 +148,6 @@ func Load(config Config) *Table {
 			t.fallShort(c)
 		}
 	}
-	t.promised = len(promised)
 	t.blobs.Start()
 	for _, c := range t.inOrder() {
 		// A store that was merged may have had the acks in one part, and the claim in the other.
@@ -181,8 +167,20 @@ func Load(config Config) *Table {
 // Blobs is the store of the claims' blobs.
 func (t *Table) Blobs() *blobstore.Store { return t.blobs }
 
-// Promised implements stamps.Claims.
-func (t *Table) Promised() (now int, ever uint64) { return t.promised, t.everHeld }
+// HasPromised implements stamps.Claims.
+func (t *Table) HasPromised() bool { return anyOf(maps.Values(t.claims), (*claim).promised) }
+
+// EverHeld implements stamps.Claims.
+func (t *Table) EverHeld() uint64 { return t.everHeld }
+
+func anyOf(claims iter.Seq[*claim], matches func(*claim) bool) bool {
+	for c := range claims {
+		if matches(c) {
+			return true
+		}
+	}
+	return false
+}
 
 func (t *Table) inOrder() []*claim {
 	return slices.SortedFunc(maps.Values(t.claims), byOrder)
@@ -194,10 +192,10 @@ func (t *Table) enter(c *claim) {
 	t.count++
 	c.order, c.owedTo, c.copy, c.box = t.count, -1, t.blobs.Use(c.Blob), t.Mail.Retain(c.to())
 	t.claims[c.ref] = c
-	t.byID.add(c.ref.ID, c)
-	t.byID.add(c.Message, c)
-	t.byBlob.add(c.Blob, c)
-	t.byName.add(c.Route.To, c)
+	t.byID.Add(c.ref.ID, c)
+	t.byID.Add(c.Message, c)
+	t.byBlob.Add(c.Blob, c)
+	t.byName.Add(c.Route.To, c)
 }
 
 func (t *Table) has(c *claim) bool { return t.claims[c.ref] == c }
@@ -206,15 +204,12 @@ func (t *Table) save(c *claim) { record.Put(t.Node.Store, rowKey(c.ref), &c.row)
 
 func (t *Table) drop(c *claim) {
 	delete(t.claims, c.ref)
-	t.byID.remove(c.ref.ID, c)
-	t.byID.remove(c.Message, c)
-	t.byBlob.remove(c.Blob, c)
-	t.byName.remove(c.Route.To, c)
+	t.byID.Remove(c.ref.ID, c)
+	t.byID.Remove(c.Message, c)
+	t.byBlob.Remove(c.Blob, c)
+	t.byName.Remove(c.Route.To, c)
 	t.charge(c, false)
 	t.endLoan(c)
-	if c.promised() {
-		t.promised--
-	}
 	t.endShort(c)
 	c.notice.Stop()
 	t.Node.Store.Delete(rowKey(c.ref))
@@ -234,15 +229,15 @@ func (t *Table) cellOwed(c *claim) int {
 
 // tryToHold checks and holds in one turn of the loop, and so in one transaction.
 func (t *Table) tryToHold(c *claim) {
-	if c.held || (!c.short && !t.Node.Owns(c.Route.To)) || (c.lent && !t.endLoanIfRoom(c)) {
+	if c.held || (!c.short && !t.Node.Owns(c.Route.To)) || (c.lent && t.roomFor(c, 1) != wire.None) {
 		return
+	}
+	if c.lent {
+		t.keep(c)
 	}
 	c.copy.Sync()
 	if !c.copy.Synced() || c.message == absent {
 		return
-	}
-	if !c.short {
-		t.promised++
 	}
 	t.endShort(c)
 	c.held = true
@@ -265,7 +260,7 @@ func (c *claim) state() wire.ClaimState {
 
 // BlobSynced implements blobstore.Observer.
 func (t *Table) BlobSynced(b wire.Blob) {
-	for _, c := range t.byBlob[b] {
+	for _, c := range t.byBlob.Of(b) {
 		t.tryToHold(c)
 	}
 }
@@ -276,7 +271,7 @@ func (t *Table) GiveUpRoom(bytes int64) (freed int64) {
 		if freed >= bytes {
 			break
 		}
-		sharers := t.byBlob[c.Blob]
+		sharers := t.byBlob.Of(c.Blob)
 		if len(sharers) > 0 && sharers[0] == c && !slices.ContainsFunc(sharers, func(c *claim) bool { return !c.box.SetAside() }) {
 			freed += c.Blob.Size
 			for _, sharer := range slices.Clone(sharers) {
@@ -295,7 +290,7 @@ func (t *Table) fetchFromCell(c *claim, cell int) {
 
 // Purged implements mailbox.Pins.
 func (t *Table) Purged(to mailbox.Address) {
-	for _, c := range slices.Clone(t.byName[to.Name]) {
+	for _, c := range slices.Clone(t.byName.Of(to.Name)) {
 		if c.to() == to {
 			t.drop(c)
 		}

@@ -29,8 +29,8 @@ type courier struct {
 	peer  *mesh.Peer
 
 	debts       map[*claim]*debt
-	blocking    int      // debts from before the last restart
-	onLostStore int      // debts that are so
+	blocking    claimSet // the debts from before the last restart
+	onLostStore claimSet // those that the peer holds, but in a store that replaces a lost one
 	queue       []*claim // what is left of the pass under way
 	offered     []*claim // in the manifest that awaits its answer
 	round       uint64   // of that manifest
@@ -39,17 +39,17 @@ type courier struct {
 	listedAt    time.Duration // when every claim last became a debt
 }
 
+type claimSet map[*claim]bool
+
 type debt struct {
-	blocking    bool
 	since       time.Duration
-	onLostStore bool // the peer holds the claim, but in a store that replaces a lost one
 	lacksLetter bool
 }
 
 // Restart implements replicate.Custodian.
 func (t *Table) Restart(p *mesh.Peer) {
 	old := t.couriers[p]
-	x := &courier{table: t, peer: p, debts: make(map[*claim]*debt), listedAt: t.Node.Host.Now()}
+	x := &courier{table: t, peer: p, debts: make(map[*claim]*debt), blocking: make(claimSet), onLostStore: make(claimSet), listedAt: t.Node.Host.Now()}
 	if old != nil {
 		old.next.Stop()
 		x.round = old.round + 1
@@ -57,9 +57,9 @@ func (t *Table) Restart(p *mesh.Peer) {
 	t.couriers[p] = x
 	for _, c := range t.claims {
 		if c.promised() && t.cellOwed(c) == p.Cell() {
-			x.debts[c] = &debt{blocking: c.held, since: -timers.Round}
+			x.debts[c] = &debt{since: -timers.Round}
 			if c.held {
-				x.blocking++
+				x.blocking[c] = true
 			}
 		}
 	}
@@ -67,11 +67,13 @@ func (t *Table) Restart(p *mesh.Peer) {
 }
 
 // Owes implements replicate.Custodian.
-func (t *Table) Owes(p *mesh.Peer) bool { return t.couriers[p] == nil || t.couriers[p].blocking > 0 }
+func (t *Table) Owes(p *mesh.Peer) bool {
+	return t.couriers[p] == nil || len(t.couriers[p].blocking) > 0
+}
 
 // OnLostStore implements replicate.Custodian.
 func (t *Table) OnLostStore(p *mesh.Peer) bool {
-	return t.couriers[p] != nil && t.couriers[p].onLostStore > 0
+	return t.couriers[p] != nil && len(t.couriers[p].onLostStore) > 0
 }
 
 // owe follows a change in the cell that must have a claim, which is -1 for none.
@@ -119,40 +121,20 @@ func (x *courier) owe(c *claim) {
 }
 
 func (x *courier) settle(c *claim) {
-	d := x.debts[c]
-	if d == nil {
-		return
-	}
-	delete(x.debts, c)
-	x.passes = 0
-	x.unblock(d)
-	if d.onLostStore {
-		x.onLostStore--
-		x.reportIfLast(x.onLostStore)
+	if x.debts[c] != nil {
+		delete(x.debts, c)
+		x.passes = 0
+		x.strike(x.blocking, c)
+		x.strike(x.onLostStore, c)
 	}
 }
 
-// settleOnLostStore keeps offering a claim that is being handed off, until the peer's store is sound again.
-func (x *courier) settleOnLostStore(d *debt) {
-	x.unblock(d)
-	if !d.onLostStore {
-		d.onLostStore = true
-		x.onLostStore++
-	}
-}
-
-func (x *courier) unblock(d *debt) {
-	if d.blocking {
-		d.blocking = false
-		x.blocking--
-		x.reportIfLast(x.blocking)
-	}
-}
-
-func (x *courier) reportIfLast(left int) {
-	if left == 0 {
+// strike takes a claim out of a set, and reports to the relay if it was the last.
+func (x *courier) strike(set claimSet, c *claim) {
+	if set[c] && len(set) == 1 {
 		x.table.Node.Host.After(0, func() { x.table.Confirmed(x.peer) })
 	}
+	delete(set, c)
 }
 
 // startPass leaves out young claims, most of which are delivered, or held by all, before long.
@@ -171,7 +153,7 @@ func (x *courier) startPass() {
 }
 
 func (x *courier) sendManifest() {
-	t, h := x.table, x.table.Node.Host
+	t := x.table
 	x.round++
 	manifest, signers := &wire.ClaimManifest{Round: x.round}, keyring.New(t.Cards, nil)
 	for x.offered = nil; len(x.queue) > 0 && len(x.offered) < manifestItems; x.queue = x.queue[1:] {
@@ -193,9 +175,9 @@ func (x *courier) sendManifest() {
 	if x.offered != nil {
 		manifest.Cards = signers.Bytes()
 		x.peer.Send(manifest)
-		x.next.Set(h, h.Now()+timers.Round, x.startPass)
+		t.Node.After(&x.next, timers.Round, x.startPass)
 	} else if len(x.debts) > 0 {
-		x.next.Set(h, h.Now()+pace.Backoff(timers.FirstRoundRetry/4, x.passes, timers.Round), x.startPass)
+		t.Node.After(&x.next, pace.Backoff(timers.FirstRoundRetry/4, x.passes, timers.Round), x.startPass)
 		x.passes++
 	}
 }
@@ -223,8 +205,8 @@ func (t *Table) TakeHoldings(p *mesh.Peer, f *wire.ClaimHoldings) {
 
 // takeHolding takes the peer's word that a claim is acknowledged, since a liar could as well say that it holds it.
 func (x *courier) takeHolding(c *claim, state wire.ClaimState, f *wire.ClaimHoldings) {
-	t, d := x.table, x.debts[c]
-	d.lacksLetter = state == wire.LacksLetter
+	t := x.table
+	x.debts[c].lacksLetter = state == wire.LacksLetter
 	switch {
 	case state == wire.LacksLetter && c.message == waiting:
 		t.OfferLetter(x.peer, c.box.Queue(c.Route.From))
@@ -234,7 +216,9 @@ func (x *courier) takeHolding(c *claim, state wire.ClaimState, f *wire.ClaimHold
 		c.copy.Offered(x.peer.Contact())
 	case c.short, f.Version != t.Node.Version():
 	case state == wire.ClaimHeld && f.LostStore && x.peer.Cell() != t.Node.Cell():
-		x.settleOnLostStore(d)
+		// A claim that is being handed off is still offered, until the peer's store is sound again.
+		x.strike(x.blocking, c)
+		x.onLostStore[c] = true
 	case state == wire.ClaimHeld, state == wire.ClaimAcked:
 		x.settle(c)
 	}

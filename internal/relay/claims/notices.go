@@ -70,32 +70,27 @@ func (t *Table) RecipientAsked(name string, device *mesh.Contact) {
 		return
 	}
 	t.recipients[name] = &recipient{Contact: device}
-	for _, c := range t.byName[name] {
+	for _, c := range t.byName.Of(name) {
 		t.noticeLater(c)
 	}
 }
 
-func (t *Table) noticeLater(c *claim) {
-	c.notices = 0
-	t.awaitAck(c)
-}
+func (t *Table) noticeLater(c *claim) { t.awaitAck(c, 0) }
 
-func (t *Table) awaitAck(c *claim) {
-	h := t.Node.Host
+func (t *Table) awaitAck(c *claim, notices int) {
 	// A long list is spread out, since notices have a small share of the device's link.
-	first := timers.FirstClaimNotice + time.Duration(len(t.byName[c.Route.To]))*time.Second/4
-	wait := pace.Backoff(first, c.notices, timers.SlowestClaimNotice)
-	c.notice.Set(h, h.Now()+t.Node.Chance.Jitter(wait), func() {
+	first := timers.FirstClaimNotice + time.Duration(len(t.byName.Of(c.Route.To)))*time.Second/4
+	wait := pace.Backoff(first, notices, timers.SlowestClaimNotice)
+	t.Node.After(&c.notice, t.Node.Chance.Jitter(wait), func() {
 		device := t.linkTo(c)
 		if device == nil && (t.recipients[c.Route.To] == nil || c.box.Lost()) {
 			return
 		}
 		if device != nil && (c.message == acknowledged || c.message == notNeeded) && !t.isAskedFor(c) {
 			t.sendNotice(device, c)
-			c.notices++
+			t.awaitAck(c, notices+1)
 		} else {
-			c.notices = min(c.notices+1, 2)
+			t.awaitAck(c, min(notices+1, 2))
 		}
-		t.awaitAck(c)
 	})
 }

@@ -47,7 +47,10 @@ func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 		if c.message != acknowledged && c.isMessageAck(f.Ack) && t.signed(f.Ack) {
 			t.takeAck(c, f.Ack, mailbox.Arrival{})
 		}
-		if t.showAcks(from, c) {
+		if acks := t.acksEnding(c); acks != nil {
+			for _, ack := range acks {
+				t.Reply(from, &wire.Delivered{Answer: ack.Answer})
+			}
 			return c
 		}
 		refused = t.admit(c, sender)
@@ -71,15 +74,6 @@ func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 		t.Reply(from, status)
 	}
 	return c
-}
-
-// showAcks reports whether the claim has ended.
-func (t *Table) showAcks(to node.Origin, c *claim) bool {
-	acks := t.acksEnding(c)
-	for _, ack := range acks {
-		t.Reply(to, &wire.Delivered{Answer: ack.Answer})
-	}
-	return acks != nil
 }
 
 func (t *Table) fetch(c *claim, from node.Origin, sender *card.Card) {
@@ -181,7 +175,7 @@ func (t *Table) giveReceipt(c *claim) {
 // TellSenders shows a lost phone's new card to those whose blobs wait for it.
 func (t *Table) TellSenders(name string) {
 	told := make(map[node.Origin]bool)
-	for _, c := range t.byName[name] {
+	for _, c := range t.byName.Of(name) {
 		if c.origin != nil && !told[*c.origin] && t.Cards.View(name).Excludes(c.Route.ToKey) {
 			told[*c.origin] = true
 			t.Reply(*c.origin, t.Cards.Answer(name))

@@ -166,14 +166,6 @@ func (q *quotas) endLoan(c *claim) {
 	}
 }
 
-func (t *Table) endLoanIfRoom(c *claim) bool {
-	if t.roomFor(c, 1) != wire.None {
-		return false
-	}
-	t.keep(c)
-	return true
-}
-
 // keep charges and stores a claim that fits.
 func (t *Table) keep(c *claim) {
 	t.charge(c, true)

@@ -1,6 +1,7 @@
 package claims
 
 import (
+	"maps"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
@@ -13,16 +14,15 @@ import (
 // or after a roster's longest life.
 
 type shortfall struct {
-	short    map[*claim]bool
+	short    claimSet
 	worsened bool // since the last review
 	review   host.Alarm
 	reviewAt time.Duration // the earliest for the next
-
 }
 
 // BlobFailed implements blobstore.Observer.
 func (t *Table) BlobFailed(b wire.Blob) {
-	for _, c := range t.byBlob[b] {
+	for _, c := range t.byBlob.Of(b) {
 		if c.held {
 			t.fallShort(c)
 		}
@@ -60,12 +60,8 @@ func (t *Table) worsen() {
 
 // lacksBlobs leaves out what is set aside, which is owed to nobody.
 func (t *Table) lacksBlobs() bool {
-	for c := range t.short {
-		if !c.box.SetAside() {
-			return true
-		}
-	}
-	return t.blobs.Unlisted() && t.promised > 0
+	isOwed := func(c *claim) bool { return !c.box.SetAside() }
+	return anyOf(maps.Keys(t.short), isOwed) || (t.blobs.Unlisted() && t.HasPromised())
 }
 
 // followShortfall catches up with mailboxes that were set aside or came back.
@@ -90,10 +86,5 @@ func (t *Table) reviewSoon() {
 
 // ShortFor implements replicate.Custodian.
 func (t *Table) ShortFor(cell int) bool {
-	for c := range t.short {
-		if t.cellOwed(c) == cell {
-			return true
-		}
-	}
-	return false
+	return anyOf(maps.Keys(t.short), func(c *claim) bool { return t.cellOwed(c) == cell })
 }

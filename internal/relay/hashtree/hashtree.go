@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/timers"
 )
@@ -70,7 +71,7 @@ func (t *Tree[T]) Add(row T) {
 // Remove deletes a row.
 func (t *Tree[T]) Remove(row T) {
 	g, bucket := t.locate(row)
-	g.rows[bucket] = slices.DeleteFunc(g.rows[bucket], func(other T) bool { return other == row })
+	g.rows[bucket] = lists.Without(g.rows[bucket], row)
 	t.Touch(row)
 }
 

@@ -133,10 +133,11 @@ const mostArrivals = 16
 // relayArrived waits briefly for a link's first frame, since it may only be asking for a tunnel.
 func (m *Mesh) relayArrived(c *Contact) {
 	key := c.link.Peer()
-	if len(m.arrivals[key]) == mostArrivals {
-		m.HangUp(m.arrivals[key][0])
+	if len(m.arrivals.Of(key)) == mostArrivals {
+		m.HangUp(m.arrivals.Of(key)[0])
 	}
-	c.arriving, m.arrivals[key] = true, append(m.arrivals[key], c)
+	c.arriving = true
+	m.arrivals.Add(key, c)
 	m.node.Host.After(timers.FirstFrame, func() {
 		if c.arriving {
 			m.relayCalled(c)
@@ -145,8 +146,8 @@ func (m *Mesh) relayArrived(c *Contact) {
 }
 
 func (m *Mesh) endArrival(c *Contact) {
-	key := c.link.Peer()
-	c.arriving, m.arrivals[key] = false, slices.DeleteFunc(m.arrivals[key], func(other *Contact) bool { return other == c })
+	c.arriving = false
+	m.arrivals.Remove(c.link.Peer(), c)
 }
 
 // Heard returns the contact that a frame came from, or nil if its link has been forgotten.
@@ -166,19 +167,21 @@ func (m *Mesh) Heard(link host.Link, frame wire.Frame) *Contact {
 func (m *Mesh) relayCalled(c *Contact) {
 	m.endArrival(c)
 	old := m.callers[c.link.Peer()]
-	if old != nil {
-		m.HangUp(old)
-	}
+	m.HangUp(old)
 	m.callers[c.link.Peer()] = c
 	if p := m.PeerAt(c); p != nil {
 		m.peerCalled(p, old != nil)
 	}
 }
 
-// HangUp closes a link and forgets it.
-func (m *Mesh) HangUp(c *Contact) {
-	c.link.Close()
-	m.Forget(c)
+// HangUp closes links and forgets them. It passes over nil.
+func (m *Mesh) HangUp(contacts ...*Contact) {
+	for _, c := range contacts {
+		if c != nil {
+			c.link.Close()
+			m.Forget(c)
+		}
+	}
 }
 
 // Forget drops all state for a link that has closed or been spliced.
@@ -194,9 +197,7 @@ func (m *Mesh) Forget(c *Contact) {
 	m.node.Keeper.Forget(c.link)
 	delete(m.contacts, c.link)
 	delete(m.tickets, c.ticket)
-	if c.arriving {
-		m.endArrival(c)
-	}
+	m.endArrival(c)
 	if key := c.link.Peer(); m.callers[key] == c {
 		delete(m.callers, key)
 	}

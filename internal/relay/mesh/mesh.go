@@ -4,6 +4,7 @@ package mesh
 
 import (
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/roster"
@@ -30,8 +31,8 @@ type Mesh struct {
 	incarnation wire.Incarnation // tells this run of the relay from the last
 
 	contacts   map[host.Link]*Contact
-	callers    map[roster.Key]*Contact   // the links that other relays have dialled
-	arrivals   map[roster.Key][]*Contact // and those of theirs that have sent nothing yet
+	callers    map[roster.Key]*Contact         // the links that other relays have dialled
+	arrivals   lists.Map[roster.Key, *Contact] // and those of theirs that have sent nothing yet
 	tickets    map[uint64]*Contact
 	lastTicket uint64
 
@@ -47,7 +48,6 @@ func New(n *node.Node) *Mesh {
 		node:     n,
 		contacts: make(map[host.Link]*Contact),
 		callers:  make(map[roster.Key]*Contact),
-		arrivals: make(map[roster.Key][]*Contact),
 		tickets:  make(map[uint64]*Contact),
 		// Owners remember tickets, so those of an earlier run must not name the links of this one.
 		lastTicket:  n.Chance.Uint64N(1 << 26),

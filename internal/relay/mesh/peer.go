@@ -125,11 +125,7 @@ func (m *Mesh) MeetPeers() {
 			known[p.listed.Key] = p
 			continue
 		}
-		for _, c := range [...]*Contact{p.direct, p.detour} {
-			if c != nil {
-				m.HangUp(c)
-			}
-		}
+		m.HangUp(p.direct, p.detour)
 		p.redial.Stop()
 	}
 	m.peers, m.cells = nil, make([][3]*Peer, len(current.Cells))
@@ -158,10 +154,8 @@ func (m *Mesh) dialPeer(p *Peer) {
 }
 
 func (m *Mesh) peerOpened(p *Peer, c *Contact) {
-	if c == p.direct && p.detour != nil {
-		m.HangUp(p.detour)
-	}
 	if c == p.direct {
+		m.HangUp(p.detour)
 		p.apart = 0
 	}
 	p.contact, p.quiet, p.openedAt = c, 0, m.node.Host.Now()

@@ -19,11 +19,7 @@ func (m *Mesh) shuns(key roster.Key) bool {
 func (m *Mesh) Shun() {
 	for _, p := range m.peers {
 		if m.shuns(p.listed.Key) {
-			for _, c := range [...]*Contact{p.direct, p.detour, m.callers[p.listed.Key]} {
-				if c != nil {
-					m.HangUp(c)
-				}
-			}
+			m.HangUp(p.direct, p.detour, m.callers[p.listed.Key])
 		}
 	}
 }

@@ -80,9 +80,7 @@ func (m *Mesh) Unreachable() (names []string) {
 // dialDetour tries another relay each time, since any one of them may be cut off too, or may lie.
 // It picks a relay of a third cell: a cut between two relays most likely parts their cells.
 func (m *Mesh) dialDetour(p *Peer) {
-	if p.detour != nil {
-		m.HangUp(p.detour)
-	}
+	m.HangUp(p.detour)
 	n := m.node
 	carriers := slices.DeleteFunc(slices.Clone(m.peers), func(via *Peer) bool {
 		return !via.Direct() || via.cell == p.cell || via.cell == n.Cell()

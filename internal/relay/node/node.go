@@ -61,6 +61,11 @@ func (n *Node) Adopt() {
 // Roster is the roster that the relay acts on.
 func (n *Node) Roster() *roster.Roster { return n.roster }
 
+// After sets an alarm to run f after a wait, in place of whatever it was set to.
+func (n *Node) After(alarm *host.Alarm, wait time.Duration, f func()) {
+	alarm.Set(n.Host, n.Host.Now()+wait, f)
+}
+
 // Version is that roster's version.
 func (n *Node) Version() uint64 { return n.roster.Version }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
@@ -106,7 +107,7 @@ func (c *Caller) reportAt(call *call, sentAt time.Duration, times []time.Duratio
 
 func (c *Caller) end(ended *call) {
 	ended.reporting.Stop()
-	c.open = slices.DeleteFunc(c.open, func(other *call) bool { return other == ended })
+	c.open = lists.Without(c.open, ended)
 }
 
 // TakeAnswer takes a relay's answer to a call.

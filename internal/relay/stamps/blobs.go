@@ -12,8 +12,8 @@ var blobLossRow = []byte{node.LossTable, 'b'}
 
 // Claims are what a relay has promised besides letters.
 type Claims interface {
-	// Promised counts those that it keeps now, and those that it has come to hold since it started.
-	Promised() (now int, ever uint64)
+	HasPromised() bool // it keeps any now
+	EverHeld() uint64  // how many it has come to hold since it started
 }
 
 // Include must be called before the loop runs on.

@@ -215,8 +215,7 @@ func (w *Watch) renewLater() {
 
 // renewIfChanged makes a stamp after new mail, so that a copy taken before it is found out.
 func (w *Watch) renewIfChanged() {
-	_, held := w.claims.Promised()
-	stored, holding := w.node.Counters.Stored+held, w.holding()
+	stored, holding := w.node.Counters.Stored+w.claims.EverHeld(), w.holding()
 	if w.node.Store.Failing() == nil && (stored != w.stored || holding != w.note.Holding) {
 		w.stored, w.note.Holding = stored, holding
 		w.book.Renew()
@@ -229,8 +228,7 @@ func (w *Watch) holding() bool {
 		return false
 	}
 	letters, _ := w.config.Mail.Queued()
-	claims, _ := w.claims.Promised()
-	return letters > 0 || claims > 0
+	return letters > 0 || w.claims.HasPromised()
 }
 
 // RenewSoon makes a stamp after a revocation, so that a copy taken before it is found out at once.
