@@ -33,7 +33,8 @@ type survey struct {
 	turn    int
 	alarm   host.Alarm
 	place   budget.Place
-	again   host.Alarm // for the next look for stranded mail
+	again   host.Alarm // for the next look at the lists that can grow
+	looks   int        // in this run
 }
 
 // A page says how far one owner's list has been gone through.
@@ -41,6 +42,8 @@ type page struct {
 	owner roster.Key
 	after string
 	last  bool
+	// partial says that the owner was still being given answers, so its list must be gone through again.
+	partial bool
 
 	asked bool
 	alone map[strandedMail]bool // that no other owner has listed
@@ -56,13 +59,14 @@ func (s *survey) Code(c *wire.Coder) {
 	wire.List(c, &s.pages, len(roster.Cell{}.Relays), func(p *page, c *wire.Coder) {
 		c.Fixed(p.owner[:])
 		c.Name(&p.after)
-		c.Flags(&p.last)
+		c.Flags(&p.last, &p.partial)
 	})
 }
 
 func loadLostSurvey(in *Inbox) *survey {
 	s := &survey{in: in}
 	record.Get(in.env.Store, []byte{rows.LostSurveyTable}, s)
+	s.reopen()
 	return s
 }
 
@@ -77,7 +81,7 @@ func (s *survey) begin(lost wire.Leap) {
 	if s.lost != (wire.Leap{}) {
 		lost = wire.Leap{First: min(lost.First, s.lost.First), Last: max(lost.Last, s.lost.Last)}
 	}
-	s.lost, s.pages, s.asked, s.unheard = lost, nil, nil, 0
+	s.lost, s.pages, s.asked, s.unheard, s.looks = lost, nil, nil, 0, 0
 	s.save()
 	s.resume()
 }
@@ -116,8 +120,11 @@ func (s *survey) next() {
 	if s.stranded {
 		s.again.NoLater(in.env.Host, in.env.Now()+timers.StrandedLook, s.lookAgain)
 	}
+	if slices.ContainsFunc(s.pages, func(p page) bool { return p.last && p.partial }) {
+		s.again.NoLater(in.env.Host, in.env.Now()+pace.Backoff(timers.Vigil, s.looks, timers.StrandedLook), s.lookAgain)
+	}
 	open := slices.DeleteFunc(in.owners.ways(), func(way Way) bool { owner, _ := way.Owner(); return s.pageOf(owner).last })
-	finished := len(slices.DeleteFunc(slices.Clone(s.pages), func(p page) bool { return !p.last || len(p.alone) > 0 }))
+	finished := len(slices.DeleteFunc(slices.Clone(s.pages), func(p page) bool { return !p.last || p.partial || len(p.alone) > 0 }))
 	if finished >= 2 && !s.stranded && (len(open) == 0 || s.unheard > 0) {
 		s.lost, s.pages, s.unheard = wire.Leap{}, nil, 0
 		s.save()
@@ -141,10 +148,14 @@ func (s *survey) next() {
 	s.unheard++
 }
 
+func (s *survey) canGrow(p page) bool { return p.last && (s.stranded || p.partial) }
+
+func (s *survey) reopen() { s.pages = slices.DeleteFunc(s.pages, s.canGrow) }
+
 func (s *survey) lookAgain() {
-	s.pages = slices.DeleteFunc(s.pages, func(p page) bool { return p.last })
-	s.unheard = 0
-	s.next()
+	s.looks, s.asked, s.unheard = s.looks+1, nil, 0
+	s.reopen()
+	s.resume()
 }
 
 // takeSenders takes an owner's page.
@@ -165,6 +176,7 @@ func (in *Inbox) takeSenders(way Way, f *wire.Senders) {
 	in.links.Budget().Charge(budget.Background, min(links.Cost(f), wire.MaxPart))
 	s.place.Leave()
 	s.asked, s.unheard = nil, 0
+	p.partial = (p.partial || f.Partial) && in.history.wary() // after that the acks have expired
 	// A list that is out of order, or has a false ack, is at its end.
 	p.asked, p.last = false, len(f.Items) == 0
 	for _, item := range f.Items {

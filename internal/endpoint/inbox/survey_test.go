@@ -16,6 +16,7 @@ type lister struct {
 	*relay
 	senders     []wire.Sender
 	silent, lag time.Duration // it answers nothing at first, and each later question after a while
+	partial     bool
 	answered    int
 }
 
@@ -48,7 +49,7 @@ func (r *rig) survey(d time.Duration, listers []lister) {
 				}
 				page := *ask
 				rest := slices.DeleteFunc(slices.Clone(l.senders), func(s wire.Sender) bool { return s.From <= ask.After })
-				page.Items = rest[:min(len(rest), wire.MaxSenders)]
+				page.Items, page.Partial = rest[:min(len(rest), wire.MaxSenders)], l.partial
 				r.Host.After(l.lag, func() { r.in.Received(l.path, &page) })
 			}
 		}
@@ -79,6 +80,15 @@ func TestTwoOwnersThatAgreeEndTheSurveyForAnHour(t *testing.T) {
 	asked := listers[0].answered + listers[1].answered + listers[2].answered
 	r.Expect(asked <= 3 && len(r.in.Gaps()) == 0, "it asked %d times, and the gaps are %v", asked, r.in.Gaps())
 	listers[1].senders, listers[2].senders = []wire.Sender{{From: "bilal"}}, []wire.Sender{{From: "bilal"}}
+	r.survey(2*time.Minute, listers)
+	r.Expect(len(r.in.Gaps()) == 1, "the gaps are %v", r.in.Gaps())
+}
+
+func TestPartialListsOfStrandedMailAreSoonAskedForAgain(t *testing.T) {
+	listers := []lister{{partial: true}, {partial: true}, {}}
+	r := startReplacement(t, listers)
+	r.survey(time.Minute, listers)
+	listers[0].senders, listers[1].senders = []wire.Sender{{From: "bilal"}}, []wire.Sender{{From: "bilal"}}
 	r.survey(2*time.Minute, listers)
 	r.Expect(len(r.in.Gaps()) == 1, "the gaps are %v", r.in.Gaps())
 }

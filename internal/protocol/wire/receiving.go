@@ -93,6 +93,8 @@ type Senders struct {
 	Lost     Leap
 	After    string
 	Items    []Sender
+	// Partial says that the owner may yet be given older answers, so its list is not the last word.
+	Partial bool
 }
 
 // MaxSenders is the most items in one Senders.
@@ -109,7 +111,7 @@ type Sender struct {
 }
 
 func (f *Senders) Code(c *Coder) {
-	c.Flags(&f.Stranded)
+	c.Flags(&f.Stranded, &f.Partial)
 	f.Lost.Code(c)
 	c.Name(&f.After)
 	List(c, &f.Items, MaxSenders, func(s *Sender, c *Coder) {

@@ -95,10 +95,10 @@ func (s *session) serveSenders(f *wire.Senders) {
 	if !s.pages.Take(s.in.node.Host.Now(), timers.SendersPage, 4) {
 		return
 	}
-	page := &wire.Senders{Stranded: f.Stranded, Lost: f.Lost, After: f.After}
+	page := &wire.Senders{Stranded: f.Stranded, Lost: f.Lost, After: f.After, Partial: !s.in.owner.HasAllAnswers()}
 	if !f.Stranded {
 		s.withSurvey(f.Lost, func(v *survey) {
-			page.Items = v.page(f.After)
+			page.Items, page.Partial = v.page(f.After), v.partial
 			s.contact.Send(page)
 		})
 		return

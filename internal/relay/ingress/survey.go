@@ -22,8 +22,9 @@ const (
 var mostSurveys = 8
 
 type surveyKey struct {
-	device mailbox.Address
-	lost   wire.Leap
+	device  mailbox.Address
+	lost    wire.Leap
+	partial bool // the relay may have lacked some answers when it began
 }
 
 // A survey is a device's last ack of each name's mail, among some serials.
@@ -37,7 +38,7 @@ type survey struct {
 // withSurvey calls use now or later. It does nothing if the relay is too busy, so a device must ask again, or be
 // answered without the survey.
 func (s *session) withSurvey(lost wire.Leap, use func(*survey)) {
-	in, key, now := s.in, surveyKey{s.address(), lost}, s.in.node.Host.Now()
+	in, key, now := s.in, surveyKey{s.address(), lost, !s.in.owner.HasAllAnswers()}, s.in.node.Host.Now()
 	in.dropOldSurveys()
 	if at := slices.IndexFunc(in.surveys, func(v *survey) bool { return v.surveyKey == key }); at >= 0 {
 		in.surveys[at].ask(use)
