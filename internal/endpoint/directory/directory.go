@@ -101,14 +101,14 @@ func (d *Directory) verified(c *card.Card) *card.Card {
 // FollowEnrollers reconnects to the home relays if the device has rejected a card whose enroller the
 // new roster may list. They then send its own card and its mail again at once, not minutes later.
 func (d *Directory) FollowEnrollers(old *roster.Roster) {
-	if !old.SameEnrollers(d.env.Roster()) {
-		d.wakeAll()
-	}
-	if old.SameEnrollers(d.env.Roster()) || !d.metUnknownEnroller {
+	if old.SameEnrollers(d.env.Roster()) {
 		return
 	}
-	d.metUnknownEnroller = false
-	d.links.ReconnectHome()
+	d.wakeAll()
+	if d.metUnknownEnroller {
+		d.metUnknownEnroller = false
+		d.links.ReconnectHome()
+	}
 }
 
 // learn takes verified records of one name. They count together, so that no mail is sealed to a key

@@ -45,12 +45,9 @@ func (in *Inbox) addUnreadable(m *rows.Message) {
 
 func (in *Inbox) mayKeep(from string, size int64) bool {
 	count := 1
-	in.env.Store.Scan(rows.NamePrefix(rows.KeptTable, from), nil, func(_, value []byte) bool {
-		var kept keptRow
-		record.Read(value, &kept)
+	for _, kept := range record.Values[keptRow](in.env.Store, rows.NamePrefix(rows.KeptTable, from), nil) {
 		count, size = count+1, size+kept.size
-		return true
-	})
+	}
 	return count <= mostKept && size <= mostKeptBytes
 }
 

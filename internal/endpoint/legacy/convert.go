@@ -103,14 +103,11 @@ func (c *conversion) streamTo(name string) *stream {
 	s := &stream{segments: segmentsTo(c.store, name), retired: make(map[uint64][]spot)}
 	c.streams[name] = s
 	s.known = record.Get(c.store, record.Key(streamTable, name), &s.streamRow)
-	c.store.Scan(rows.NamePrefix(retiredTable, name), nil, func(_, value []byte) bool {
-		var row retiredRow
-		record.Read(value, &row)
+	for _, row := range record.Values[retiredRow](c.store, rows.NamePrefix(retiredTable, name), nil) {
 		for i, pos := range row.carried {
 			s.retired[pos] = append(s.retired[pos], spot{&row.segmentTerms, i + 1})
 		}
-		return true
-	})
+	}
 	if len(s.segments) == 0 || !s.segments[0].sealed {
 		s.released = min(s.released, s.saved) // 1.0.0 stored no such count, and these never had a card
 	}
@@ -296,29 +293,25 @@ func (c *conversion) countHolders() {
 		}
 	}
 	for _, table := range []byte{rows.OutboxTable, rows.InboxTable} {
-		record.Each(c.store, table, func(_, value []byte) {
-			var m rows.Message
-			record.Read(value, &m)
+		for _, m := range record.Values[rows.Message](c.store, []byte{table}, nil) {
 			if table == rows.OutboxTable {
 				for _, b := range m.Fields.Blobs() {
 					hold(b)
 				}
-				return
+				continue
 			}
 			for i, a := range m.Fields.Attachments() {
 				if a.Blob.Size > 0 && !m.Skips(i) {
 					hold(a.Blob)
 				}
 			}
-		})
+		}
 	}
-	record.Each(c.store, rows.FetchTable, func(_, value []byte) {
-		var want wantRow
-		record.Read(value, &want)
+	for _, want := range record.Values[wantRow](c.store, []byte{rows.FetchTable}, nil) {
 		if want.bodyFrom != (roster.Key{}) {
 			hold(want.blob)
 		}
-	})
+	}
 	for _, b := range blobs {
 		c.shelf.HoldAtLeast(b, holders[b])
 	}

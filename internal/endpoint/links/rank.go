@@ -2,11 +2,11 @@ package links
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/pace"
 )
 
@@ -125,17 +125,9 @@ func (l *Set) penalise(p *Path, misses float64) {
 }
 
 // mailLead is the home relay that pushes mail, or nil.
-func (l *Set) mailLead() *Path {
-	if at := slices.IndexFunc(l.ranked, (*Path).AtHome); at >= 0 {
-		return l.ranked[at]
-	}
-	return nil
-}
+func (l *Set) mailLead() *Path { return lists.Find(l.ranked, (*Path).AtHome) }
 
 // Another is the best of some paths besides one, or nil.
 func Another(paths []*Path, besides *Path) *Path {
-	if at := slices.IndexFunc(paths, func(p *Path) bool { return p != besides && p.Welcomed() }); at >= 0 {
-		return paths[at]
-	}
-	return nil
+	return lists.Find(paths, func(p *Path) bool { return p != besides && p.Welcomed() })
 }

@@ -79,7 +79,7 @@ func (h *Host) serve(listener net.Listener, key roster.Key, certificate func() *
 				return
 			default:
 				h.config.Log.Warn("cannot accept a connection", "error", err)
-				sleep(h.ctx, time.Second/4)
+				Sleep(h.ctx, time.Second/4)
 			}
 		}
 	})
@@ -247,8 +247,8 @@ func (a *admission) shakeHands(s *socket) (session, error) {
 	return shaken, err
 }
 
-// sleep reports whether the time passed before the context ended.
-func sleep(ctx context.Context, d time.Duration) bool {
+// Sleep reports whether the time has passed before the context ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	select {

@@ -137,7 +137,7 @@ func (d *dialer) yield(ctx context.Context, span time.Duration) bool {
 	if now >= time.Duration(until) && d.yieldUntil.CompareAndSwap(until, int64(now+span)) {
 		return true
 	}
-	return sleep(ctx, time.Duration(d.yieldUntil.Load())-now)
+	return Sleep(ctx, time.Duration(d.yieldUntil.Load())-now)
 }
 
 // A call is one dial, which may try several addresses.

@@ -206,9 +206,7 @@ func (s *Sender) submit(r request) {
 }
 
 func (g *Gate) reviewSoon() {
-	if !g.review.IsSet() {
-		g.review.Set(g.node.Host, g.node.Host.Now()+timers.AdmissionReview, g.reviewLines)
-	}
+	g.review.NoLater(g.node.Host, g.node.Host.Now()+timers.AdmissionReview, g.reviewLines)
 }
 
 // reviewLines looks for overload. It also serves lines whose

@@ -5,6 +5,7 @@ package cards
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -251,3 +252,15 @@ func (d *Directory) Bucket(group, bucket int) (records []string) {
 }
 
 func isFirstCard(c *card.Card) bool { return c.Serial == 1 && !c.Revoked && len(c.Terms().Ends) == 0 }
+
+// Bearing returns a record by which any relay can check what one of a name's keys has signed, or nil. The key may
+// have ended, and the record may be void.
+func (d *Directory) Bearing(name string, key wire.KeyID) *card.Card {
+	entry := d.table.open(name)
+	for _, c := range entry.records {
+		if c.KeyID() == key && d.Provable(c) {
+			return cmp.Or(entry.View.Proof(c.Key), c)
+		}
+	}
+	return nil
+}

@@ -2,7 +2,6 @@ package cards
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"strings"
 
@@ -86,7 +85,7 @@ type carryCheck struct {
 
 type leftOver struct {
 	uncarried [][4]byte // the retired enrollers that cannot be dropped yet
-	unadopted int64
+	unadopted int64     // the names whose devices have only cards of disowned enrollers
 }
 
 func (c *carryCheck) forget() { c.changes, c.valid = c.changes+1, false }
@@ -101,39 +100,31 @@ func (d *Directory) checkCarried(done func(leftOver)) {
 	default:
 		rows := slices.Collect(d.table.tree.All)
 		var found leftOver
-		d.node.Host.Background(func() {
-			slices.SortFunc(rows, byName)
-			found = leftOver{uncarriedIn(rows, current), unadoptedIn(rows, current)}
-		}, func() {
+		d.node.Host.Background(func() { found = leftOverIn(rows, current) }, func() {
 			d.carry.leftOver, d.carry.valid = found, changes == d.carry.changes
 			done(found)
 		})
 	}
 }
 
-// eachName yields the records of one name at a time, from rows that are sorted byName.
-func eachName(rows []packedRecord) iter.Seq[[]*card.Card] {
-	return func(yield func([]*card.Card) bool) {
-		for rest := rows; len(rest) > 0; {
-			var records []*card.Card
-			for name := card.NameIn(rest[0].data); len(rest) > 0 && card.NameIn(rest[0].data) == name; rest = rest[1:] {
-				records = append(records, rest[0].parse())
-			}
-			if !yield(records) {
-				return
-			}
+// leftOverIn judges one name at a time. It sorts the rows.
+func leftOverIn(rows []packedRecord, r *roster.Roster) (found leftOver) {
+	slices.SortFunc(rows, byName)
+	for len(rows) > 0 {
+		var records []*card.Card
+		name := card.NameIn(rows[0].data)
+		for ; len(rows) > 0 && card.NameIn(rows[0].data) == name; rows = rows[1:] {
+			records = append(records, rows[0].parse())
 		}
-	}
-}
-
-func uncarriedIn(rows []packedRecord, r *roster.Roster) (enrollers [][4]byte) {
-	for records := range eachName(rows) {
 		v := holder.Judge(records, r)
 		for _, c := range v.Uncarried() {
-			if !slices.Contains(enrollers, c.Enroller) {
-				enrollers = append(enrollers, c.Enroller)
+			if !slices.Contains(found.uncarried, c.Enroller) {
+				found.uncarried = append(found.uncarried, c.Enroller)
 			}
 		}
+		if standing, _ := standingOf(holder.Read(name, records, r)); standing == wire.Unadopted {
+			found.unadopted++
+		}
 	}
-	return enrollers
+	return found
 }

@@ -9,7 +9,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
-	"tideline.example/driftwood/roster"
 )
 
 // What operators are told of names. Nothing here decides who is served.
@@ -66,14 +65,4 @@ func (d *Directory) PresentDevice(name string) (node.Device, bool) {
 		return d.Device(c), true
 	}
 	return node.Device{}, false
-}
-
-// unadoptedIn counts the names whose devices have only cards of disowned enrollers.
-func unadoptedIn(rows []packedRecord, r *roster.Roster) (names int64) {
-	for records := range eachName(rows) {
-		if standing, _ := standingOf(holder.Read(records[0].Name, records, r)); standing == wire.Unadopted {
-			names++
-		}
-	}
-	return names
 }

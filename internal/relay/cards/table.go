@@ -3,6 +3,7 @@ package cards
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
@@ -154,12 +155,7 @@ func (t *table) known(data []byte) *card.Card {
 
 // has is known for a name that need not be opened.
 func (t *table) has(data []byte) bool {
-	for _, p := range t.rows(string(card.NameIn(data))) {
-		if p.data == string(data) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(t.rows(string(card.NameIn(data))), func(p packedRecord) bool { return p.data == string(data) })
 }
 
 // put reports whether the record is new, and whether a retired enroller has signed for its name.

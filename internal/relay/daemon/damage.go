@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/platform/kv"
+	"tideline.example/driftwood/internal/platform/live"
 )
 
 // judgeStore follows a sign of damage to the store. The sign may be a passing fault of the disk,
@@ -15,9 +16,7 @@ func (d *daemon) judgeStore(ctx context.Context, sign error) error {
 	d.Log.Warn("the store may be damaged, and is being read again", "error", sign)
 	err := d.folder.VerifyStore()
 	for began := time.Now(); errors.Is(err, syscall.EIO) && time.Since(began) < d.ReadRetryTime; err = d.folder.VerifyStore() {
-		select {
-		case <-time.After(d.ReadRetryTime / 30):
-		case <-ctx.Done():
+		if !live.Sleep(ctx, d.ReadRetryTime/30) {
 			return nil
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"slices"
 	"time"
+
+	"tideline.example/driftwood/internal/platform/live"
 )
 
 const (
@@ -30,17 +32,10 @@ func (d *daemon) sizeHeap(ctx context.Context) {
 		return
 	}
 	debug.SetGCPercent(leastPercent)
-	ticker := time.NewTicker(tunePeriod)
-	defer ticker.Stop()
 	const aSecond = uint64(time.Second / tunePeriod)
 	var last heap
 	var rate, tidied, lastHandshakes uint64
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	for live.Sleep(ctx, tunePeriod) {
 		now, handshakes := readHeap(), uint64(0)
 		if in := d.current.Load(); in != nil {
 			handshakes = in.host.Stats().Greetings

@@ -5,6 +5,8 @@ import (
 	"context"
 	"strings"
 	"time"
+
+	"tideline.example/driftwood/internal/platform/live"
 )
 
 // With less room than this a relay refuses mail, unless its limits say otherwise.
@@ -14,12 +16,7 @@ func (d *daemon) reserve() int64 { return cmp.Or(d.Limits.DiskReserve, defaultRe
 
 // watchFolder has the folder to itself while an instance serves. It runs beside the loop, since a disk may hang.
 func (d *daemon) watchFolder(ctx context.Context, in *instance) {
-	for {
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
-			return
-		}
+	for live.Sleep(ctx, time.Second) {
 		if err := d.folder.Check(); err != nil {
 			in.host.Fail(err)
 			return

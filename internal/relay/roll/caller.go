@@ -5,7 +5,6 @@ package roll
 
 import (
 	"crypto/ed25519"
-	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
@@ -112,11 +111,10 @@ func (c *Caller) end(ended *call) {
 
 // TakeAnswer takes a relay's answer to a call.
 func (c *Caller) TakeAnswer(from *mesh.Peer, f *wire.RollAnswer) {
-	at := slices.IndexFunc(c.open, func(open *call) bool { return open.Number == f.Number })
-	if at < 0 {
+	call := lists.Find(c.open, func(open *call) bool { return open.Number == f.Number })
+	if call == nil {
 		return
 	}
-	call := c.open[at]
 	place, awaited := call.awaited[from]
 	if !awaited {
 		return

@@ -233,9 +233,7 @@ func (w *Watch) holding() bool {
 
 // RenewSoon makes a stamp after a revocation, so that a copy taken before it is found out at once.
 func (w *Watch) RenewSoon() {
-	if !w.renewal.IsSet() {
-		w.renewal.Set(w.node.Host, w.node.Host.Now(), w.book.Renew)
-	}
+	w.renewal.NoLater(w.node.Host, w.node.Host.Now(), w.book.Renew)
 }
 
 // FollowRoster notes the store as soon as the relay gets its first seat.

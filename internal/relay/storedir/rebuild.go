@@ -15,6 +15,7 @@ import (
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
+	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/relay/stamps"
 	"tideline.example/driftwood/roster"
 )
@@ -95,9 +96,7 @@ func (f *Folder) mergePatiently(ctx context.Context, into, from string, trusted 
 		if !errors.Is(err, errUnreadable) || !errors.Is(err, syscall.EIO) || time.Now().After(giveUpAt) {
 			return m, err
 		}
-		select {
-		case <-time.After(f.ReadRetryTime / 30):
-		case <-ctx.Done():
+		if !live.Sleep(ctx, f.ReadRetryTime/30) {
 			return m, ctx.Err()
 		}
 	}
