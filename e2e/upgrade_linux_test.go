@@ -255,6 +255,12 @@ func TestReleaseUpgradesEachEarlierOneUnderLoad(t *testing.T) {
 		u.upgrade(u.today, late...)
 		u.replace("stolen", u.today)
 		u.upgrade(u.today, "stolen-new", "swapped-new")
+		// With no mirror, a phone that has yet to hear of a burn knows no relay but this one.
+		for _, name := range append(slices.Clone(late), "swapped-new") {
+			u.eventually(name+" has heard of a burn", func() bool {
+				return objects[struct{ Version int }](u.site, "driftwood status --dir %s --json", name)[0].Version > 1
+			})
+		}
 		u.destroy("c01-c")
 		u.burn("c01-c", "c01-f")
 		stopLoad()
