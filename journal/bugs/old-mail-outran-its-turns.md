@@ -19,5 +19,8 @@ No design can wait for good: a former home that is silent looks the same whether
 | Every segment gets a turn, if only "by date", and the phone waits for two. | A letter that only one relay held at the upgrade would always wait 55 s. |
 | An owner stays silent until it has everything. | The phone would take it for away, and lack its acks. One dead cell would slow every letter. |
 
+Seed 7401112 of the stricter `TestUpgraded` then lost its turns for good. A relay with an empty disk called its store made good while it had only one cellmate's old acks,
+and the next burn left one relay that counted them. A round to a cellmate is now incomplete until that has taken them (`TestALostStoreIsNotMadeGoodBeforeItsOldAcksAreCopied`).
+
 **Tests.** `TestOldMailKeepsItsOrderWhileItsMailboxMoves` and `TestOldMailWhoseTurnsComeTooLateIsMarked` in `internal/testkit/sim`. `TestUpgraded` now requires
 the whole order, and no mark, in every run: it excuses neither a reader that is awake nor a liar.

@@ -122,6 +122,20 @@ func TestACellIsNotSafeToBurnAgainBeforeItsOldAcksAreCopied(t *testing.T) {
 	expectCounted(t, acks, 3, to.Home()...)
 }
 
+func TestALostStoreIsNotMadeGoodBeforeItsOldAcksAreCopied(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 1})
+	acks, home := someAcks(to.Name, 3), to.Home()
+	convertedWith(acks, home...)
+	n.Run(time.Minute)
+	release := holdOldAcks(n, home[1:2], func(*sim.Relay) bool { return true })
+	home[0].LoseDisk()
+	home[0].Start()
+	n.Never("the relay is settled", time.Minute, func() bool { return home[0].Status().Settled })
+	release()
+	sim.AwaitSettled(n)
+	expectCounted(t, acks, 3, home...)
+}
+
 func TestARelayWithAFullDiskTakesOldAcksOnceItHasRoom(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	acks, disk := someAcks(to.Name, 3), from.Home()[0].Disk

@@ -170,10 +170,13 @@ func (c *courier) sendPastRosters() {
 // still serve the rest, but is not settled.
 func (c *courier) tellFinished(rd *round) {
 	if !rd.behind {
-		c.told = c.owner.finished(rd.version, !rd.lacking.empty() || c.owner.blobs.Owes(c.peer))
+		c.told = c.owner.finished(rd.version, !rd.lacking.empty() || c.owner.blobs.Owes(c.peer) || c.mateLacksOldAcks())
 		c.peer.Contact().Send(c.told)
 	}
 }
+
+// mateLacksOldAcks keeps a cellmate that lost its store from being settled. This relay may have been settled before that loss.
+func (c *courier) mateLacksOldAcks() bool { return c.toMate() && c.owner.oldAcks.Owes(c.peer) }
 
 func (c *courier) advance() {
 	for rd := c.round; rd != nil && c.round == rd && !rd.busy && len(c.awaiting) < parcelsInFlight; {
@@ -210,7 +213,7 @@ func (c *courier) endRound(rd *round) {
 	if rd.behind || rd.ahead {
 		c.changes.end()
 	}
-	flawless := rd.lacking.empty() && !rd.behind && !rd.ahead
+	flawless := rd.lacking.empty() && !rd.behind && !rd.ahead && !c.mateLacksOldAcks()
 	for _, s := range rd.lacking.take() {
 		c.changes.note(s)
 	}
