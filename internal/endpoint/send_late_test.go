@@ -66,4 +66,16 @@ func TestABreakDoesNotMoveTheTimeOfWriting(t *testing.T) {
 	if !l.Break || l.Written().Time().Sub(wroteAt).Abs() > second {
 		t.Errorf("a message of %v says that it was written at %v; break: %v", wroteAt, l.Written().Time(), l.Break)
 	}
+
+	n.ByCommand = false
+	from.Kill()
+	cut := n.Confine(from)
+	from.Restore(backup)
+	next := from.Send(to, 100)
+	sim.BackUpAndRestart(from)
+	cut.Heal()
+	n.AwaitReceived(minute, next)
+	if to.Endpoint.Inbox(2, 1)[0].Late {
+		t.Error("the next store's message came in order, and is marked late")
+	}
 }
