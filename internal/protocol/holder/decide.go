@@ -45,7 +45,7 @@ func Read(name string, records []*card.Card, r *roster.Roster) *Name {
 // over a number that no true desk reaches, by which a thief could use up the name.
 func (n *Name) Pass(records []*card.Card, r *roster.Roster) {
 	likely := func(number uint64) bool {
-		return number < mostRanks/2 || firstDated < number && number < pastDated+mostRanks/2
+		return number < mostSerials/2 || firstDated < number && number < pastDated+mostSerials/2
 	}
 	for _, c := range records {
 		if withdrawal := c.Terms().Withdrawal; c.Standing(r) != card.Void && likely(c.Serial) && likely(withdrawal) {
@@ -206,3 +206,6 @@ func (v *View) AdmitsUndated(replaces wire.KeyID) bool {
 	later := func(e entry) bool { return e.id != replaces || len(e.Extra) > 0 || e.Revoked }
 	return v.Withdrawal == 0 && !slices.ContainsFunc(v.top(), later)
 }
+
+// mostSerials is far more records than one name gets.
+const mostSerials = 1 << 10

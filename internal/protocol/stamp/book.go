@@ -1,6 +1,6 @@
 // Package stamp finds out a store that went back, vanished or runs twice (rule 22).
 //
-// At each start a relay or a device notes a random start id in its [Book], and then shows a
+// At each start a relay notes a random start id in its [Book], and then shows a
 // signed stamp. Its peers hold the newest in a [Kept], and show it back when a later stamp does
 // not follow from it. Only a stamp under the store's own key counts, so a liar cannot accuse
 // it. A stamp is on disk before it is shown, so a power cut is no rewind.
@@ -39,20 +39,18 @@ type Book struct {
 }
 
 type head struct {
-	number     uint64
-	start      wire.StartID
-	bound      uint64
-	reported   uint64 // the highest number among the foreign stamps that were reported
-	restoredAt uint64 // the number at which the store was last known to be restored
+	number   uint64
+	start    wire.StartID
+	reported uint64 // the highest number among the foreign stamps that were reported
 }
 
 func (h *head) Code(c *wire.Coder) {
 	c.Uint(&h.number)
 	c.Fixed(h.start[:])
-	c.Uint(&h.bound)
+	c.Uint(new(uint64)) // this and the last were only for devices, before release 3
 	c.Uint(&h.reported)
 	if c.More() {
-		c.Uint(&h.restoredAt)
+		c.Uint(new(uint64))
 	}
 }
 
@@ -90,7 +88,7 @@ func (b *Book) row(start wire.StartID) []byte { return record.Key(b.table, start
 // stamps made since, so a process that runs for long renews now and then.
 func (b *Book) Renew() {
 	b.head.number++
-	b.newest.Number, b.newest.Bound = b.head.number, b.head.bound
+	b.newest.Number = b.head.number
 	record.Put(b.store, b.row(b.newest.Start), &startRow{b.head.number, b.newest.Rival != wire.StartID{}})
 	record.Put(b.store, []byte{b.table}, &b.head)
 	minted := b.newest
@@ -103,21 +101,6 @@ func (b *Book) Renew() {
 
 // Has reports whether a stamp is one of the store's own.
 func (b *Book) Has(s wire.Stamp) bool { return s.Number <= b.startOf(s.Start).number }
-
-// Copied reports whether this start has found that another store is in use under the key.
-func (b *Book) Copied() bool { return b.newest.Copied }
-
-// Headroom is how far above its inbox's last position a device sets its bound.
-const Headroom = 100
-
-// Bound is the inbox position that the stamps promise to stay within.
-func (b *Book) Bound() uint64 { return b.head.bound }
-
-// Raise makes a stamp with a higher bound.
-func (b *Book) Raise(bound uint64) {
-	b.head.bound = bound
-	b.Renew()
-}
 
 // Judge looks at a stamp that a peer has kept. After a finding the book makes a higher stamp that
 // names the rival, so that a rival which still runs learns of this store too. Each start of a
@@ -152,15 +135,7 @@ const maxNumber = 1 << 62
 // had itself met a rival. Naming any other earlier start proves nothing: two restores in a row, the
 // second from a later backup, look like that.
 func (b *Book) answersThisStore(foreign wire.Stamp) bool {
-	named := b.startOf(foreign.Rival)
-	return b.namesThisProcess(foreign) || named.rivalled && named.number >= b.head.restoredAt
-}
-
-// ForgetRivals is for a store that knows that it has just been restored. An earlier restore of the same backup names
-// the backup's last start too, and is no copy of this one.
-func (b *Book) ForgetRivals() {
-	b.head.restoredAt = b.head.number
-	record.Put(b.store, []byte{b.table}, &b.head)
+	return b.namesThisProcess(foreign) || b.startOf(foreign.Rival).rivalled
 }
 
 // namesThisProcess reports whether a foreign stamp was made after the book was opened.

@@ -279,12 +279,6 @@ type Cursor []byte
 // CursorAt is the start of a bucket's answers.
 func CursorAt(bucket int) Cursor { return binary.BigEndian.AppendUint16(nil, uint16(bucket<<4)) }
 
-// Bucket is the one that the cursor is in.
-func (c Cursor) Bucket() int { return int(binary.BigEndian.Uint16(c) >> 4) }
-
-// Cursor is the answer's place among those of the day that it is kept under.
-func (k *Kept) Cursor() Cursor { return k.key(hashName(k.Answer.To))[nameInKey:] }
-
 // EachAnswer visits a day's answers from a cursor on, bucket by bucket, until visit returns false. They include
 // those of names that this relay no longer owns. Visit must not write to the store.
 func (s *Store) EachAnswer(day wire.Day, from Cursor, visit func(at Cursor, k *Kept) bool) {

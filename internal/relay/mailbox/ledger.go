@@ -1,9 +1,6 @@
 package mailbox
 
 import (
-	"maps"
-	"slices"
-
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
@@ -73,14 +70,4 @@ func (s *Store) countAnswer(book *ledger, a *wire.Answer, isNew bool) {
 		book.trimming = true
 		s.node.Host.After(0, func() { s.trimFlood(book) })
 	}
-}
-
-// NamesWithAnswers lists, in order, the names of which this relay has kept any answer, whether or not it still owns them.
-func (s *Store) NamesWithAnswers() []string {
-	names := make([]string, 0, len(s.ledgers))
-	for book := range maps.Values(s.ledgers) {
-		names = append(names, book.name)
-	}
-	slices.Sort(names)
-	return names
 }

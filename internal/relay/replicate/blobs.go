@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/timers"
@@ -41,9 +40,4 @@ func (r *Replicator) OfferAgain(p *mesh.Peer, q *mailbox.Queue) {
 	if c.handingOff() && c.round == nil {
 		c.next.NoLater(r.node.Host, r.node.Host.Now()+timers.Round, c.startRound)
 	}
-}
-
-// AfterPeer calls then once a peer has stored all that it was sent, unless the link ends first. A peer answers in order.
-func (r *Replicator) AfterPeer(p *mesh.Peer, then func()) {
-	r.couriers[p].request(new(wire.Manifest), func(wire.Frame) { then() })
 }
