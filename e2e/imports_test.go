@@ -9,7 +9,7 @@ import (
 // core lists the protocol's packages from the bottom up. Each may import only those on earlier
 // lines, so none can reach a real socket, a store, a command or the lab.
 var core = [][]string{
-	{"internal/platform/text", "internal/platform/durable", "internal/platform/recent", "internal/protocol/curve"},
+	{"internal/platform/text", "internal/platform/durable", "internal/platform/recent", "internal/protocol/lists", "internal/protocol/curve"},
 	{"roster"},
 	{"internal/protocol/wire"},
 	{"internal/protocol/host", "internal/protocol/card", "internal/protocol/blob", "internal/protocol/firstboot", "internal/protocol/pace"},
