@@ -324,12 +324,23 @@ func (in *Inbox) believe(a *wire.Answer) (news bool) {
 	case !lacked:
 	case a.Kind == wire.Acked:
 		in.noteKnown(a.From, a.Ref.ID)
+		in.unlink(a.From, a.Ref.ID)
 		in.reportLost(a.From)
 	default:
 		in.ledger.refuse(a.From, a.Ref)
 	}
 	in.Review(a.From)
 	return true
+}
+
+// unlink follows a lost store's ack of a letter. That says nothing of what this store has taken, so the held
+// letter that names it may still be behind others.
+func (in *Inbox) unlink(from string, id wire.ID) {
+	if q := in.queues[from]; q != nil {
+		for _, h := range q.letters {
+			h.behind = h.behind || h.letter.After.ID == id
+		}
+	}
 }
 
 // Breaks counts the times that the device has found that it does not continue the last store under its name.
