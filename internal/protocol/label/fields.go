@@ -29,11 +29,15 @@ const (
 	Place Kind = 13
 	// LargeBody holds the blob.Secret of the body, and the letter itself has no text.
 	LargeBody Kind = 15
+	// RollCall holds a note of package app/rollcall, in a message that people read too.
+	RollCall Kind = 17
 	// Former says how release 2.1.0 or an earlier one had sent the message; see package endpoint/legacy.
 	Former Kind = 18
+	// RollCallNote holds the same as RollCall, in a message from one program to another.
+	RollCallNote Kind = 19
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }
