@@ -10,7 +10,7 @@ import (
 	"tideline.example/driftwood/internal/relay"
 )
 
-// Fickle is [Random] with senders that cancel mail, and whose disks lose or damage letters, so that much is sealed
+// Fickle is [Random] with senders that cancel or garble mail, and whose disks lose or damage letters, so that much is sealed
 // again. No store goes back, since that could bring back a cancelled message.
 func Fickle(t *testing.T, config Config) *Network {
 	s := newStorm(t, config)
@@ -23,7 +23,7 @@ func Fickle(t *testing.T, config Config) *Network {
 		(*storm).goOffline, (*storm).confine, (*storm).skewClock, (*storm).loseDevice, (*storm).turnOne, (*storm).loseDisk,
 		(*storm).burn, (*storm).replaceCell, (*storm).addCell, (*storm).retireCell, (*storm).hold, (*storm).destroySender,
 	})
-	s.rage(append(chosen, slices.Repeat([]func(*storm){(*storm).cancelOften, (*storm).loseLetters}, 1+len(chosen)/3)...))
+	s.rage(append(chosen, slices.Repeat([]func(*storm){(*storm).cancelOften, (*storm).loseLetters, (*storm).garble}, 1+len(chosen)/3)...))
 	s.calm()
 	s.AwaitRest()
 	return s.Network

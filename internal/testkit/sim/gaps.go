@@ -18,6 +18,11 @@ func (d *Device) noteArrival(_ host.Link, f wire.Frame) {
 		return
 	}
 	l := &deliver.Letter
+	for _, known := range d.Net.byID[l.ID] {
+		if _, came := known.Message.garbledAt[d]; !came && known.garbled() && known.Sent.Sig == l.Sig {
+			d.gotGarbled[l.From], known.Message.garbledAt[d] = true, d.Net.Elapsed()
+		}
+	}
 	for _, from := range d.Net.Devices {
 		if from.stolen && from.Card.KeyID() == l.FromKey && l.ToKey == d.Card.KeyID() && letter.Signed(from.Key, l) && !d.opens(l, from) {
 			d.gotGarbled[l.From] = true
@@ -57,7 +62,7 @@ func (d *Device) checkSkipped(missing, next *Message) {
 	n := d.Net
 	switch {
 	case n.replaced(d) && (missing.Received || missing.lostToRestore() || missing.diedUnseen()):
-	case d.waitedForLostBody(missing) && d.reportsGapAt(missing):
+	case (d.waitedForLostBody(missing) || d.waitedForSealing(missing)) && d.reportsGapAt(missing):
 	case !d.Restored || !missing.Begun():
 		n.Failf("P2: %s received %s without %s", d, next, missing)
 	case !slices.ContainsFunc(d.Gaps(), func(g report.Gap) bool { return g.From == next.From.Identity.Name }):

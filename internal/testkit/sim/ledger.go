@@ -54,12 +54,13 @@ type Letter struct {
 
 // A parcel is a message on its way to one phone. Any of its sealings for that phone will bring it there.
 type parcel struct {
-	saved  bool
-	On     []*Relay          // on whose synced disks it is, once for each sealing
-	ever   []*Relay          // or has been
-	since  map[*Relay]uint64 // the lowest roster version under which each has had it
-	taken  map[*Relay]uint64 // the same, as they wrote it: a hand-off need not wait for the sync
-	claims []*claim
+	saved   bool
+	refused bool              // one sealing was, so relays may have nothing left of it
+	On      []*Relay          // on whose synced disks it is, once for each sealing
+	ever    []*Relay          // or has been
+	since   map[*Relay]uint64 // the lowest roster version under which each has had it
+	taken   map[*Relay]uint64 // the same, as they wrote it: a hand-off need not wait for the sync
+	claims  []*claim
 }
 
 func (l *Letter) String() string { return fmt.Sprintf("letter %.2x of %s", l.Ref.Digest, l.Message) }
@@ -160,7 +161,11 @@ func (n *Network) enter(from *Device, sent *wire.Letter) {
 	l.Message.AfterBreak = sent.Break
 	from.checkBreak(l)
 	from.checkAgain(l)
-	n.Letters[ref], n.byID[ref.ID], l.Message.Letters = l, append(n.byID[ref.ID], l), append(l.Message.Letters, l)
+	n.add(l)
+}
+
+func (n *Network) add(l *Letter) {
+	n.Letters[l.Ref], n.byID[l.Ref.ID], l.Message.Letters = l, append(n.byID[l.Ref.ID], l), append(l.Message.Letters, l)
 }
 
 func (n *Network) unseal(from *Device, l *Letter) (text []byte) {
@@ -197,7 +202,9 @@ func (n *Network) messageIn(from *Device, l *Letter) *Message {
 // enterAnswer notes an answer as it leaves its signer.
 func (n *Network) enterAnswer(d *Device, a wire.Answer) {
 	if a.Kind == wire.Refused {
-		if l := n.Letters[a.Ref]; l != nil && !n.Garbling {
+		if l := n.Letters[a.Ref]; l != nil && l.garbled() {
+			l.refused = true
+		} else if l != nil && !n.Garbling {
 			n.Failf("P2: %s refuses %s, which is sound", d, l)
 		}
 		return

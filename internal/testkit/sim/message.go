@@ -10,6 +10,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // A Message is one send, and what the users at both ends have seen of it.
@@ -29,6 +30,9 @@ type Message struct {
 	handed  bool
 	after   *Message // the one before it from the same device to the same name
 	Letters []*Letter
+
+	garbled   wire.Ref                  // of a letter that its sender spoilt and then signed
+	garbledAt map[*Device]time.Duration // when that first reached a phone
 
 	acceptedIn *endpoint.Endpoint // a run of its sender
 
@@ -158,7 +162,7 @@ func (d *Device) read(in report.Incoming) {
 	}
 	for _, earlier := range d.Inbox {
 		// A replacement can't always tell what a restored sender had given to the device before it.
-		if repeat := m.Begun() && m.From.Restored && n.replaced(d); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) {
+		if repeat := m.Begun() && m.From.Restored && n.replaced(d); earlier.follows(m) && !repeat && !d.fillsUnprovenGap(m, in) && !(in.Late && d.waitedForSealing(m)) {
 			n.Failf("P2: %s received %s after %s", d, m, earlier)
 		}
 	}

@@ -66,7 +66,7 @@ func (n *Network) checkSaved(m *Message, names []string) {
 	if l == nil {
 		n.Failf("P2: %s is called saved, and never left its sender", m)
 	}
-	l.saved = true
+	l.saved, l.refused = true, l.refused && l.garbled()
 	if len(l.claims) > 0 {
 		n.checkSavedWithBlobs(l, names)
 		return
@@ -108,7 +108,7 @@ func (n *Network) audit() {
 			}
 		}
 		for _, l := range m.Letters {
-			if l.saved && l.owed() {
+			if l.saved && l.owed() && !l.refused {
 				n.auditLetter(l, safe)
 				n.checkDestroyable(l, destroyable)
 			}

@@ -97,7 +97,7 @@ func (n *Network) outstanding(messages []*Message) (debts []string) {
 		}
 		sending := !from.Destroyed && !from.Revoked
 		kept := sending && slices.Contains(from.outbox, m)
-		saved := !n.mayBeLost(m) && slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.saved && l.To == to })
+		saved := !n.mayBeLost(m) && slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.saved && l.To == to && !l.refused })
 		switch {
 		case sending && slices.Contains(from.pending, m):
 			debts = append(debts, fmt.Sprint(m, " is not answered"))

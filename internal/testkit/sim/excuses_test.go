@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"maps"
+	"testing"
+	"time"
+)
+
+// Storms very seldom need these excuses, so only a direct test shows where each ends.
+
+func TestOnlyAFaultExcusesALostAck(t *testing.T) {
+	n, from, to := Script(t, Config{Cells: 2})
+	m := from.Send(to, 100)
+	n.Settle()
+	n.Run(5 * time.Second)
+	for _, r := range to.Home() {
+		for key := range maps.Clone(r.ackRows) {
+			r.stored(key, nil)
+		}
+	}
+	if to.ackIsLost(m) {
+		t.Error("an ack that its owners have deleted excuses a repeat")
+	}
+	for _, r := range to.Home() {
+		r.LoseDisk()
+	}
+	if !to.ackIsLost(m) {
+		t.Error("an ack that went with all its disks does not")
+	}
+}
+
+func TestOnlyABodyThatIsGoneAndWasWaitedForMayBeSkipped(t *testing.T) {
+	n, from, to := Script(t, Config{Cells: 2})
+	to.Kill()
+	old := from.Send(to, PhotoSize)
+	n.Run(longestHold)
+	recent := from.Send(to, PhotoSize)
+	n.AwaitSaved(Soon, old, recent)
+	from.Destroy()
+	n.Lossy = true
+	former := to.Home()
+	for _, r := range former {
+		r.Kill()
+	}
+	n.ReplaceCell(former[0].Cell)
+	if to.waitedForLostBody(old) {
+		t.Error("a body that former owners have yet to hand on may be skipped")
+	}
+	DestroyAll(former)
+	if !to.waitedForLostBody(old) || to.waitedForLostBody(recent) {
+		t.Errorf("the old body is excused: %v, and the recent one: %v", to.waitedForLostBody(old), to.waitedForLostBody(recent))
+	}
+}
+
+func TestOneWrongClockExcusesNoDisorder(t *testing.T) {
+	n, from, to := Script(t, Config{Cells: 2})
+	low, high := from.Send(to, 100), from.Send(to, 100)
+	n.Settle()
+	for i, r := range from.Home()[:2] {
+		r.Skew = time.Minute
+		n.Run(time.Minute)
+		if excused := n.clocksHideOrder(high, low); excused != (i == 1) {
+			t.Errorf("with %d wrong clocks it is excused: %v", i+1, excused)
+		}
+	}
+}
