@@ -1,6 +1,6 @@
 # A link that slows and drops nothing holds a minute of bytes
 
-**It is open.**
+This is N9. It is a limit, which the threat model states.
 
 **Who found it.** `fleet-mixed-window` at 0.05, on links shaped above TCP. One of 20 devices at 2 kbit/s missed the minute in two runs of three, at 60.5 and 66 s.
 
@@ -24,5 +24,3 @@ We let a link of 8 Mbit/s and 60 ms fall to 2 kbit/s on real packets, once for e
 One text can fill the minute, and eight do no worse than three. A seized relay can fill the downlink in any case. Letters far smaller than today's, or a transport that paces its own repeats, would need another protocol.
 
 **Not tried.** Polling one mirror at a time on a thin link, which would only make it rarer.
-
-**Test.** `TestKnownALinkThatSlowsUnderMailGetsTheRosterInAMinute` shows the uplink's part.

@@ -1,6 +1,6 @@
 # A storm of calls never ended
 
-Covers K32.
+Covers K32 and N39.
 
 **Who found it.** A fleet run of 500,000 devices. It was shown again in the simulation, with handshakes priced as for 25,000 devices a cell: after 12 minutes 119 of 1,200 links were open.
 
@@ -20,5 +20,16 @@ The simulated handshakes are few and long, so these times are only for comparing
 **Cost.** On a network that resets handshakes, a device notices the end of that up to a minute late.
 
 **Left.** Rests of two minutes ended the storm of 50,000 too, but retries are promised within one. It was not run on real processes, and the storm that fell to 185 messages a second was not looked for.
+
+**50,000 a cell (N39).** At the end of each rest a device called three home relays and a guest at once. By arithmetic those refusals took nine tenths of a relay's time. The four now follow each other
+by a handshake's time, so the first that is turned away begins the next rest for all. Each rest lets another go first.
+
+| Devices a cell, one seed | First links and all three, before | After |
+| --- | --- | --- |
+| 12,500 | 6 and 36 s | the same |
+| 25,000 | 187 and 207 s | 112 and 145 s |
+| 50,000 | not in 15 and 20 min | 455 and 755 s |
+
+The handshakes alone would take 125 s, so such a storm now ends, but not well.
 
 **Test.** `TestAStormOfCallsEndsByItself`.

@@ -1,6 +1,6 @@
-# Datagrams that are late or lost can cost the minute
+# Datagrams that are late or lost can cost the minute (N10)
 
-Covers `roster-one-late-datagram-slows-a-quick-links-search`, and the misses of `roster-one-honest-relay-on-a-lossy-thin-link`. **Both are open**, with tests in `known_datagrams_test.go`.
+Covers `roster-one-late-datagram-slows-a-quick-links-search`, and the misses of `roster-one-honest-relay-on-a-lossy-thin-link`. The first is fixed. The second is a limit, in the threat model's table.
 
 ## One relay's late answers
 
@@ -25,6 +25,12 @@ Covers `roster-one-late-datagram-slows-a-quick-links-search`, and the misses of 
 | The same with 30 s of buffer | 46 of 60 | | 51 of 60 |
 
 By reading, neither rule stops a liar that makes a large false claim, or keeps a slow connection open. The last two rows belong with [the link that drops nothing](a-slowed-link-that-drops-nothing.md).
+
+**Fix.** A slow answer makes a link thin only if a cellmate's has been slow too. The threat model allows a liar in every cell, which is why two cells were not enough, but not two in one.
+A link that is measured as thin already believes any answer, as before. `search_pace_test.go` has one liar, and one in every cell.
+
+**Cost.** A link that falls to 2 kbit/s, and reaches one relay by UDP alone, no longer learns its rate from that relay. In eight simulated runs with 60 relays, a fall during a block took 9 to 36 s, as before.
+A fall at the very start of the block missed the minute in four, against six or seven of twelve before, and at worst took 93 s against 79. The rule was not tried on the real links of the table above.
 
 ## Losses on a thin link
 

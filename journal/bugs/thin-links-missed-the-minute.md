@@ -1,6 +1,6 @@
 # Thin links missed the minute
 
-Covers `roster-link-falls-to-2-kbit-with-mail-on-it`, `roster-one-honest-relay-on-a-lossy-thin-link`, K19, K20, K22, K25, K28, K33 and K41. **Part of it is open.**
+Covers `roster-link-falls-to-2-kbit-with-mail-on-it`, `roster-one-honest-relay-on-a-lossy-thin-link`, K19, K20, K22, K25, K28, K33 and K41.
 
 **Who found it.** Fleet runs and the audit of 2.0.0. An independent test of the 60 seconds showed K19 on real packets.
 
@@ -19,9 +19,9 @@ Covers `roster-link-falls-to-2-kbit-with-mail-on-it`, `roster-one-honest-relay-o
 
 Tests: `thinlinks_test.go` and `roll_test.go` in `internal/endpoint`, and `TestEveryRelayIsAskedInTimeAndNoSoonerThanNeedBe`.
 
-## Open
+## Limits
 
-Each has a test in `known_rosters_test.go`.
+These are N6 and N7. They are now [rows of a table](liars-cost-a-thin-link-more-than-their-bytes.md) in the threat model.
 
 - **K20, liars.** A device must refute each false claim, and can't tell the honest one first. That is 335 bytes up, so 57 claims take 76 s at 250 bytes a second.
   Without the padding that keeps relays from amplifying a flood, the same bytes still come down. The root signs the roster's text, so no part of an update proves anything before the whole has come.

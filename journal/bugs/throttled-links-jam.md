@@ -1,6 +1,4 @@
-# A throttled link jammed itself
-
-**It is open.**
+# A throttled link jammed itself (N8)
 
 **Who found it.** The audit's `one-honest-relay`, in which the device at 2 kbit/s took 174 s on virtual machines, and 146 s on one machine. A packet trace of
 18 devices behind token buckets showed why.
@@ -23,7 +21,13 @@ But `link-roster-on-a-thin-link` then failed on a loaded machine, and a break lo
 forged rosters shared the link, by datagram and by TCP. The bucket counts Ethernet's headers, so it carries only 1.6 kbit/s of small packets.
 
 **Why it is hard.** Until something answers, a jam looks just like a block, in which P3 needs
-those dials at once. `TestKnownADeviceDialsNoMoreThanAThrottledLinkCarries` shows it.
+those dials at once.
+
+**Fix.** Only a late datagram tells them apart, and the first left 36 s after the trouble began, behind a dozen dials. A device that starts to look for another way in now first sends each home relay
+one. A path that has not been welcomed no longer outweighs their answers. In the simulation the jam is known after 16 s and not 51, and the device makes 7 to 9 dials in 45 s over 40 seeds, where it
+made 11 or 12. That is within half of the link, with nothing to spare. It was not measured behind real token buckets, and a network without UDP gains nothing.
+
+**Test.** `TestADeviceDialsNoMoreThanAThrottledLinkCarries`.
 
 ## A short break cost most of a minute
 

@@ -141,6 +141,9 @@ func (g *guests) dialNext() {
 		}
 	}
 	if next := firstOf(visits, 0); next.target != nil {
+		if g.sought == 0 && g.monitor.adrift() {
+			g.sweep.timeLink()
+		}
 		g.sought, g.soughtAt = g.sought+1, g.env.Now()
 		g.sweep.dial(next.target)
 	}

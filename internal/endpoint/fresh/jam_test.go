@@ -14,7 +14,10 @@ func TestARushOfDialsIsTakenBackWhenADatagramShowsAJam(t *testing.T) {
 		r.run(10 * milli)
 	}
 	rush := slices.Clone(r.set.Guests())
-	r.sweep.timed(5 * second)
+	r.sweep.timed(r.home()[0], 5*second)
+	r.sweep.timed(r.Foreign()[0].Relays[0], 5*second)
+	r.Expect(!r.set.Budget().Thin(), "relays that may both be lying were believed")
+	r.sweep.timed(r.home()[1], 5*second)
 	r.ConsiderSweep()
 	r.Expect(!slices.ContainsFunc(rush, func(p *links.Path) bool { return !p.Closed() }), "some of %d dials go on", len(rush))
 	r.Expect(!slices.ContainsFunc(r.sweep.targets, func(t *target) bool { return !t.home && t.state >= dialling }), "they count as made")

@@ -73,13 +73,13 @@ func TestALostDatagramIsSoonRepeatedUnlessItMayBeInAQueue(t *testing.T) {
 
 func TestTheQuickestDatagramOfAWhileTimesTheLink(t *testing.T) {
 	r := settled(t, 4, thin)
-	r.sweep.timed(2 * second)
-	r.sweep.timed(20 * second)
+	r.sweep.timed(r.home()[0], 2*second)
+	r.sweep.timed(r.home()[0], 20*second)
 	r.Expect(!r.set.Queued(), "one slow relay was believed")
 	r.run(12 * second)
-	r.sweep.timed(20 * second)
+	r.sweep.timed(r.home()[0], 20*second)
 	r.Expect(r.set.Queued(), "an old answer was believed")
-	r.sweep.timed(4 * second)
+	r.sweep.timed(r.home()[0], 4*second)
 	r.run(5 * second)
 	r.Expect(!r.set.Queued(), "a quicker answer was ignored")
 }

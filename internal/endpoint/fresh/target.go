@@ -26,6 +26,7 @@ const (
 type target struct {
 	relay *roster.Relay
 	lot   uint32 // orders targets that are due together, differently on each device
+	cell  int    // its place in the roster
 	home  bool
 
 	state   targetState
@@ -36,6 +37,7 @@ type target struct {
 	askedAt, dialledAt time.Duration
 	firstAskedAt       time.Duration
 	answered           bool          // its last datagram
+	slowUntil          time.Duration // how long its last slow answer bears out a cellmate's
 	guest              *links.Path   // of its last dial, until that is judged
 	rushed             bool          // that dial left at a quick link's pace
 	owedUntil          time.Duration // a dial that it does not answer lasts until then at least

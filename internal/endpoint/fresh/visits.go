@@ -64,7 +64,7 @@ func (s *sweep) soonest(visits ...visit) (next visit) {
 // visit sends the datagram and makes the dial that are due.
 func (s *sweep) visit() {
 	now := s.env.Now()
-	if s.dialGap() <= timers.RushGap {
+	if !s.slow() {
 		s.quickAt = now
 	}
 	ask, dial := s.nextAsk(), s.nextDial()
@@ -84,13 +84,23 @@ func (s *sweep) visit() {
 	}
 }
 
-// keepAlive brings routine visits forward. A thin link also finds out beforehand whether datagrams pass, from a relay
+// keepAlive brings routine visits forward. A slow link also finds out beforehand whether datagrams pass, from a relay
 // that is known to be there.
 func (s *sweep) keepAlive(p *links.Path) {
 	s.aheadUntil = s.env.Now() + timers.KeepAlive
-	if s.links.Budget().Thin() && s.timedAt == 0 && s.scouted < quickAsks {
+	if s.slow() && s.answeredAt == 0 && s.scouted < quickAsks {
 		s.probes.Ask(p.Relay(), s.scouted)
 		s.scouted++
+	}
+}
+
+// timeLink sends the home relays a datagram each. A throttle that passes bursts makes a link seem quick until it
+// jams, and a jam looks like a block. Only a late datagram tells them apart, and it must leave ahead of the dials.
+func (s *sweep) timeLink() {
+	for _, t := range s.targets {
+		if t.home && !s.links.Budget().Thin() {
+			s.probes.Ask(*t.relay, 0)
+		}
 	}
 }
 
@@ -115,7 +125,7 @@ func (s *sweep) nextAsk() visit {
 		case s.repeats(t) && s.links.Queued():
 			quick = append(quick, visit{t, s.env.Now() + time.Second})
 		case s.repeats(t):
-			quick = append(quick, visit{t, t.askedAt + s.answerWait()})
+			quick = append(quick, visit{t, t.askedAt + s.repeatWait()})
 		default:
 			later = append(later, s.routine(t, t.askedAt+again, t.askAfter))
 		}
@@ -202,9 +212,9 @@ func (s *sweep) nextDial() visit {
 // no time to wait at all.
 func (s *sweep) firstDial(t *target) time.Duration {
 	at := t.firstAskedAt
-	if s.working() {
+	if s.trusted() {
 		at += max(s.answerWait(), min(quickAsks*s.answerWait(), timers.LongestRepeats))
-	} else if s.dialGap() <= timers.RushGap {
+	} else if !s.slow() {
 		at += s.answerWait()
 	}
 	if !s.progress.hurried() && t.clearAt <= s.progress.since {
@@ -241,11 +251,13 @@ func (s *sweep) holdsDial(ask visit) bool {
 		return true
 	}
 	if !s.links.Budget().Thin() {
-		return s.dialGap() > timers.RushGap && s.probes.Busy()
+		return s.slow() && s.probes.Busy()
 	}
 	asking := ask.target != nil && ask.by < s.env.Now()+timers.FirstPass &&
 		(ask.state == unvisited || (s.repeats(ask.target) && s.trusted() && !s.hurriesToFew()))
-	return asking || s.probes.Fetching() || s.links.Queued() || s.links.HandshakeWait() > 0
+	// Datagrams go at the thinnest link's pace. One that is well above that, and on which none has passed, dials beside them.
+	hasRoom := !s.trusted() && s.links.Budget().SweepRate() >= 3*pace.LeastRate
+	return (asking && !hasRoom) || s.probes.Fetching() || s.links.Queued() || s.links.HandshakeWait() > 0
 }
 
 // hurriesToFew reports whether a search waits for so few relays that their datagrams leave room for a dial.
@@ -280,6 +292,15 @@ func (s *sweep) answerWait() time.Duration {
 	return min(s.links.Budget().RetryTimeout(), timers.LongestTrip) + timers.QuietLink
 }
 
+// repeatWait is how long a datagram may take before it counts as lost. A pass fills a thin link, so each answer
+// comes a little later than the one before, and repeats would make the rest later still.
+func (s *sweep) repeatWait() time.Duration {
+	if !s.links.Budget().Thin() {
+		return s.answerWait()
+	}
+	return max(s.answerWait(), min(s.lastTrip+timers.ThinTurn, 2*s.answerWait()))
+}
+
 // rollTime is how long the roll's answer takes.
 func (s *sweep) rollTime() time.Duration { return wire.RollWait + s.answerWait() }
 
@@ -305,3 +326,6 @@ func (s *sweep) askGap() time.Duration {
 func (s *sweep) dialGap() time.Duration {
 	return max(min(timers.FirstPass/time.Duration(len(s.targets)), timers.RushGap), linkTime(s.links, handshakeBytes))
 }
+
+// slow reports whether the link's rate sets the pace of a rush of dials.
+func (s *sweep) slow() bool { return s.dialGap() > timers.RushGap }

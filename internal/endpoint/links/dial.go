@@ -112,10 +112,10 @@ func (l *Set) Tend() {
 	if short := reached < 2; short != l.short {
 		l.short, l.shortSince = short, now
 	}
-	due := func(a *attempt, at time.Duration) bool {
+	due := func(way int, a *attempt, at time.Duration) bool {
 		at = max(at, a.retryAt, l.comeBackAt(a))
 		if !a.insisting && (a.dropped || a.putOffUntil != 0) {
-			at = max(at, l.RestUntil())
+			at = max(at, l.restEnd(way))
 		}
 		if a.path == nil && at > now {
 			l.tending.NoLater(l.env.Host, at, l.Tend)
@@ -123,18 +123,18 @@ func (l *Set) Tend() {
 		return a.path == nil && at <= now
 	}
 	turn := max(l.turns.at(true)-l.budget.RoundTrip(), l.turns.heldUntil)
-	for _, s := range l.seats {
+	for way, s := range l.seats {
 		if l.short {
 			s.spareUntil = 0
 		}
-		if due(&s.direct, max(s.spareUntil, l.banEnd(s), turn, l.connectingUntil())) {
+		if due(way, &s.direct, max(s.spareUntil, l.banEnd(s), turn, l.connectingUntil())) {
 			l.dialHome(s)
 		}
 		if p := s.tunnel.path; p != nil && !p.Opened() && !slices.ContainsFunc(carriers, func(c *Path) bool { return c.relay.Key == p.via }) {
 			l.Close(p) // its carrier is out of reach, and the dial would take a minute to fail
 		}
 		// With two home relays a device loses nothing, so a dead third is not chased.
-		if l.short && len(carriers) > 0 && !l.Queued() && s.direct.isStuck() && due(&s.tunnel, max(carriers[0].since+l.DialGrace(), l.banEnd(s), turn)) {
+		if l.short && len(carriers) > 0 && !l.Queued() && s.direct.isStuck() && due(way, &s.tunnel, max(carriers[0].since+l.DialGrace(), l.banEnd(s), turn)) {
 			s.tunnel.path = l.dial(s.relay, s, carriers[s.tunnel.failures%len(carriers)], host.Route{})
 		}
 	}

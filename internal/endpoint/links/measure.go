@@ -11,7 +11,9 @@ func (l *Set) Queued() bool { return l.gauge.queued() }
 
 // ObserveDatagram takes the time in which a datagram was answered. If the device has filled its link's
 // queue and so lost all its paths, nothing else can time the link.
-func (l *Set) ObserveDatagram(trip time.Duration) { l.gauge.observeDatagram(trip, l.Alive()) }
+func (l *Set) ObserveDatagram(trip time.Duration) {
+	l.gauge.observeDatagram(trip, l.Alive() && slices.ContainsFunc(l.ranked, (*Path).Welcomed))
+}
 
 // checkBytes is what the answer to a check costs the link.
 const checkBytes = 83

@@ -17,8 +17,18 @@ type turnedAway struct {
 	restUntil time.Duration
 }
 
-// RestUntil is the earliest time for a dial that only looks for a way in.
-func (l *Set) RestUntil() time.Duration { return l.turnedAway.restUntil }
+// RestUntil is the earliest time for a dial that only looks for a way in through another cell.
+func (l *Set) RestUntil() time.Duration { return l.restEnd(len(l.seats)) }
+
+// restEnd is when a way in may be tried again: a seat, or after those a guest. They follow each other, so the first
+// that is turned away begins a new rest for the others too. Each rest lets another go first.
+func (l *Set) restEnd(way int) time.Duration {
+	t := &l.turnedAway
+	if t.times < 2 { // one relay alone may be broken, or lying
+		return t.restUntil
+	}
+	return t.restUntil + time.Duration((way+t.times)%(len(l.seats)+1))*l.DialGrace()
+}
 
 func (l *Set) noteTurnedAway(by roster.Key) {
 	t, now := &l.turnedAway, l.env.Now()

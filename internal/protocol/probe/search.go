@@ -49,7 +49,7 @@ type Config struct {
 	// Asked is called as each question leaves.
 	Asked func(roster.Relay)
 	// Timed is given the time in which each question was answered.
-	Timed func(time.Duration)
+	Timed func(roster.Relay, time.Duration)
 	// Learnt is given the time of the question. It is not called for a relay that stays silent.
 	Learnt func(relay roster.Relay, outcome Outcome, asOf time.Duration)
 }
@@ -100,8 +100,11 @@ func (s *Search) Ask(relay roster.Relay, try int) {
 
 // Pending reports whether a relay's question waits for the link, or its claim is being fetched.
 func (s *Search) Pending(relay roster.Key) bool {
-	return slices.ContainsFunc(s.questions, func(q question) bool { return q.relay.Key == relay }) ||
-		slices.ContainsFunc(s.claims, func(c *claim) bool { return c.relay.Key == relay })
+	return slices.ContainsFunc(s.questions, func(q question) bool { return q.relay.Key == relay }) || s.claimed(relay)
+}
+
+func (s *Search) claimed(relay roster.Key) bool {
+	return slices.ContainsFunc(s.claims, func(c *claim) bool { return c.relay.Key == relay })
 }
 
 // Busy reports whether datagrams are waiting for the link.
@@ -206,11 +209,13 @@ func (s *Search) askForSize(q question) {
 	rank, askedAt := s.Rank(), s.Host.Now()
 	s.Asked(q.relay)
 	s.send(q, wire.Probe{Rank: rank}, 0, func(answer wire.ProbeAnswer) {
-		s.Timed(s.Host.Now() - askedAt)
+		s.Timed(q.relay, s.Host.Now() - askedAt)
+		// On a full link answers are late, and a repeat may be waiting for its turn already.
+		s.questions = slices.DeleteFunc(s.questions, func(repeat question) bool { return repeat.relay.Key == q.relay.Key })
 		switch {
 		case rank != s.Rank():
 			s.Ask(q.relay, q.try)
-		case s.Pending(q.relay.Key): // an earlier answer has come
+		case s.claimed(q.relay.Key): // an earlier answer has come
 		case answer.Size == 0:
 			s.Learnt(q.relay, NothingNewer, askedAt)
 		case answer.Size > largestUpdate:

@@ -217,3 +217,14 @@ func TestClaimsAreMadeAfreshOnceARosterHasComeByAnotherWay(t *testing.T) {
 		t.Errorf("%d honest relays are blamed", len(b.outcomes))
 	}
 }
+
+func TestALateAnswerCountsAndWithdrawsTheRepeatThatWaits(t *testing.T) {
+	b := newBench()
+	b.ask(1)
+	b.ask(1)
+	b.sent[0].answer(nil)
+	b.world.Run(time.Minute)
+	if len(b.sent) != 1 || !slices.Equal(b.outcomes, []Outcome{NothingNewer}) {
+		t.Errorf("it asked %d times, and learnt %v", len(b.sent), b.outcomes)
+	}
+}

@@ -1,12 +1,13 @@
 package endpoint_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/testkit/known"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -39,8 +40,7 @@ func (f filteredHost) layer(h host.Host, start func(host.Host) host.Machine) hos
 }
 
 // A device with no path can time its link by nothing else.
-func TestKnownOneRelaysLateDatagramsDoNotSlowAQuickLinksSearch(t *testing.T) {
-	known.Bug(t, "Late or lost datagrams can cost the minute", "in vain for the roster")
+func TestOneRelaysLateDatagramsDoNotSlowAQuickLinksSearch(t *testing.T) {
 	for _, place := range []int{4, 24, 44} {
 		play(t, sim.Config{Cells: 20}, func(s *stage) {
 			d, liar, honest := s.from, s.foreign(s.from)[0], s.foreign(s.from)[place]
@@ -59,20 +59,46 @@ func TestKnownOneRelaysLateDatagramsDoNotSlowAQuickLinksSearch(t *testing.T) {
 	}
 }
 
-// A pass over 60 relays takes 12 s at 2 kbit/s.
-func TestKnownAThinLinkThatLosesThreeDatagramsGetsTheRosterInAMinute(t *testing.T) {
-	known.Bug(t, "Late or lost datagrams can cost the minute", "in vain for the roster")
-	for _, place := range []int{4, 24, 44} {
+// The link passes a first burst at full speed. The kernel has then timed it as quick, fills its buffer with repeats, and
+// repeats each dial's packets until they come to 600 bytes. The simulation does neither, so the queue is given as a delay.
+func TestADeviceDialsNoMoreThanAThrottledLinkCarries(t *testing.T) {
+	play(t, sim.Config{Cells: 5}, func(s *stage) {
+		const rate, dialBytes, span = 250, 600, 45
+		visits := s.watch(lte, s.from)
+		hellos := count[*wire.Hello](s, s.from, nil)
+		s.start(lte, s.from)
+		for *hellos == 0 {
+			s.Run(milli)
+		}
+		s.from.Radio.Rate, s.from.Delay = rate, 6*second
+		*visits = nil
+		s.Run(span * second)
+		if dials := dials(*visits); dials*dialBytes > rate*span/2 {
+			t.Errorf("%d dials are more than the link carries beside its handshakes", dials)
+		}
+	})
+}
+
+func TestLateDatagramsFromOneRelayInEveryCellDoNotSlowAQuickLinksSearch(t *testing.T) {
+	for _, delay := range []time.Duration{second, 8 * second} {
 		play(t, sim.Config{Cells: 20}, func(s *stage) {
-			d, honest, toLose := s.from, s.foreign(s.from)[place], 0
+			d, honest := s.from, s.foreign(s.from)[4]
+			var liars []*sim.Relay
+			for cell := range slices.Chunk(s.foreign(d), 3) {
+				liars = append(liars, cell[0])
+			}
 			d.Layer = filteredHost{
-				blocksDial: func(string) bool { return false },
-				answer:     func(string) (time.Duration, bool) { toLose--; return 0, toLose >= 0 },
+				blocksDial: func(relay string) bool {
+					return slices.ContainsFunc(liars, func(r *sim.Relay) bool { return r.Name == relay })
+				},
+				answer: func(relay string) (time.Duration, bool) { return delay, relay == honest.Name },
 			}.layer
-			s.put(thinnest, d)
-			s.publishToOne(d, honest)
-			s.Confine(d, honest)
-			toLose = 3
+			s.put(lte, d)
+			cut := s.Confine(d, sim.Parties(liars)...)
+			s.Run(2 * minute)
+			s.hideAtOneRelay(d, honest)
+			cut.Heal()
+			s.Confine(d, sim.Parties(append(liars, honest))...)
 			s.Await("the roster", minute, d.Current)
 		})
 	}

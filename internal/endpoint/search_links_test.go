@@ -1,0 +1,136 @@
+package endpoint_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/probe"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// These tests hold the table in docs/threat-model.md: which link promise 3 needs when one relay is the only honest path.
+
+// A plight is a row of that table. In each, the device's home relays keep the roll from it.
+type plight struct {
+	name        string
+	at60, at300 link
+	liarsInCell int  // that claim an update a little smaller than the true one, so that theirs are fetched first
+	lost        int  // datagrams to the honest relay
+	blocked     bool // from all other relays
+	noDatagrams bool
+}
+
+var plights = []plight{
+	{name: "nobody lies", at60: thinnest, at300: link{2 * second, 30}},
+	{name: "one datagram is lost", lost: 1, blocked: true, at60: thinnest, at300: link{2 * second, 30}},
+	{name: "three datagrams are lost", lost: 3, blocked: true, at60: link{2 * second, 30}, at300: satellite},
+	{name: "one in each cell lies", liarsInCell: 1, at60: link{2 * second, 4}, at300: satellite},
+	{name: "all others lie", liarsInCell: 3, at60: link{2 * second, 16}, at300: satellite},
+	{name: "no datagrams pass", noDatagrams: true, at60: link{2 * second, 30}, at300: link{100 * milli, 1000}},
+}
+
+func TestTheOneHonestRelayOf60IsFoundOnTheLinkThatIsPromised(t *testing.T) {
+	for _, p := range plights {
+		t.Run(p.name, func(t *testing.T) { p.play(t, 20, p.at60) })
+	}
+}
+
+func TestTheOneHonestRelayOf300IsFoundOnTheLinkThatIsPromised(t *testing.T) {
+	for _, p := range plights {
+		t.Run(p.name, func(t *testing.T) { p.play(t, 100, p.at300) })
+	}
+}
+
+func (p plight) play(t *testing.T, cells int, l link) {
+	t.Parallel()
+	play(t, sim.Config{Cells: 1}, func(s *stage) {
+		var falseUpdate []byte
+		d, toLose := s.from, 0
+		honest := s.growAround(d, cells, p.liarsInCell, &falseUpdate)
+		d.NoDatagrams = p.noDatagrams
+		d.Layer = filteredHost{
+			blocksDial: func(relay string) bool { return relay == honest.Name && !p.noDatagrams },
+			answer: func(relay string) (delay time.Duration, lost bool) {
+				if relay != honest.Name {
+					return 0, false
+				}
+				toLose--
+				return 0, toLose >= 0
+			},
+		}.layer
+		s.put(l, d)
+		rolls := count[*wire.Roll](s, d, nil)
+		s.Await("a roll", minute, func() bool { return *rolls > 0 })
+		change(s, d.Home(), func(*wire.Roll) bool { return false })
+		if p.blocked {
+			s.After(2*l.trip, func() { s.Confine(d, honest) }) // once that roll has arrived
+		}
+
+		old := s.Bundle.Base()
+		s.Burn(d.Home()[0])
+		for _, r := range s.Relays {
+			r.Hold.Set(r != honest)
+		}
+		s.Publish(honest)
+		falseUpdate, toLose = make([]byte, len(s.Bundle.Difference(old))-1), p.lost
+		published := s.Elapsed()
+		s.Await("the roster", minute, d.Current)
+		t.Log("it took", (s.Elapsed() - published).Round(second))
+	})
+}
+
+// growAround leaves a device alone in a network of so many cells, and returns a relay of another cell that does not lie.
+// Other cells have links only to its home, since a full mesh of 300 relays takes minutes to simulate.
+func (s *stage) growAround(d *sim.Device, cells, liarsInCell int, falseUpdate *[]byte) (honest *sim.Relay) {
+	for len(s.Bundle.Roster.Cells) < cells {
+		s.AddCell("")
+	}
+	home, foreign := d.Home(), s.foreign(d)
+	honest = foreign[4]
+	for i, r := range foreign {
+		r.Kill()
+		r.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
+			spoke := spokeHost{Host: h, relay: r, hub: home[0].Cell}
+			if i%3 < liarsInCell && r != honest {
+				spoke.falseUpdate = falseUpdate
+			}
+			return start(spoke)
+		}
+		r.Start()
+	}
+	for _, r := range home {
+		s.taps[r] = r.Tap()
+	}
+	s.Publish()
+	s.Await("the roster", minute, d.Current)
+	for _, each := range s.Devices {
+		each.Kill()
+	}
+	return honest
+}
+
+// A spokeHost is that of a relay which dials only its own cell and the hub.
+type spokeHost struct {
+	host.Host
+	relay       *sim.Relay
+	hub         string
+	falseUpdate *[]byte // what it serves by datagram, if it lies
+}
+
+// Dial closes any other link at once, of which the relay is not told, so it does not try again.
+func (h spokeHost) Dial(route host.Route) host.Link {
+	l := h.Host.Dial(route)
+	if cell := h.relay.Net.ByKey[route.Key].Cell; cell != h.hub && cell != h.relay.Cell {
+		l.Close()
+	}
+	return l
+}
+
+func (h spokeHost) AnswerProbes(answer func([]byte) []byte) {
+	if h.falseUpdate != nil {
+		answer = probe.Answerer(h.relay.Key, func(uint64) []byte { return *h.falseUpdate }, h.Random)
+	}
+	h.Host.AnswerProbes(answer)
+}
