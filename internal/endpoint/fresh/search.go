@@ -55,6 +55,7 @@ type search struct {
 	phaseAt    time.Duration // when the phase began
 	brokenAt   time.Duration // the latest start, sleep, change of network or gap in the proofs
 	wokeAt     time.Duration // silent mirrors' time counts from then
+	triedAt    time.Duration // when the first tries began
 	clearUntil time.Duration // by the last complete search
 
 	stepping   bool
@@ -202,7 +203,8 @@ func (s *search) followLink() {
 	case !s.monitor.welcomed() || s.monitor.lapsed():
 		s.enter(awaitingLink)
 	case s.phase == awaitingLink:
-		s.since = max(s.since, s.env.Now()-timers.SearchLife)
+		s.triedAt = s.env.Now()
+		s.since = max(s.since, s.triedAt-timers.SearchLife)
 		if !s.brief { // a command counts from its start, so as to end within its usual minute
 			s.wokeAt = s.env.Now()
 		}
@@ -235,7 +237,7 @@ func (s *search) advance() {
 		s.stepBy(end)
 	case s.phase == secondTry || (s.sweep.heardAll() && s.mirrors.heardAll()):
 		oldest := min(s.sweep.oldestAnswer(), s.mirrors.oldestAnswer())
-		s.clearUntil = min(oldest, s.wokeAt) + timers.RosterDue
+		s.clearUntil = min(oldest, s.triedAt) + timers.RosterDue
 		if s.brief {
 			s.env.Keeper.NoteComplete(s.env.Now() - oldest)
 			s.env.Keeper.NoteUnfinished(false)

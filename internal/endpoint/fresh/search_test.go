@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -114,4 +115,13 @@ func TestASearchInAHurryAsksTheAbsentAsSoonAsTheRollIsAnswered(t *testing.T) {
 	r.absent = only(r.Foreign()[0].Relays[0])
 	took := r.until(routine)
 	r.Expect(took < 8*quick, "it took %v", took)
+}
+
+func TestACommandsSearchCountsThoughARosterHasMadeItLate(t *testing.T) {
+	r := woken(t)
+	r.search.brief = true
+	r.run(58 * second)
+	r.Publish(nil)
+	r.run(2 * second)
+	r.Expect(r.Searched(), "it has called the roll %d times, and goes on", len(sent[*wire.RollRequest](r)))
 }
