@@ -2,10 +2,13 @@ package relay_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"unicode"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
@@ -136,6 +139,43 @@ func TestAThiefCannotFillAPhoneWithLettersThatWaitForGood(t *testing.T) {
 			n.Await("the owners to take them", minute, func() bool { return queuedAtHome(to) == 3*2051 })
 			to.Start()
 			n.AwaitReceived(2*minute, saved...)
+		})
+	}
+}
+
+// Each pattern makes the phone wait once. In it s is a sound letter, g a garbled one and u one of an unknown form. A
+// capital starts a chain, and a small one names the letter before it.
+func TestTheWaitsThatAThiefCausesDoNotAddUp(t *testing.T) {
+	for _, pattern := range []string{"Gs", "gs", "UsS", "US", "Gsgs"} {
+		t.Run(pattern, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 2})
+			to.Kill()
+			saved := sim.SendSome(from, to, 3, 100)
+			n.AwaitSaved(sim.Soon, saved...)
+			th := sim.Steal(n, from)
+			var after wire.Ref
+			for i, kind := range strings.Repeat(pattern, 100) {
+				if unicode.IsUpper(kind) {
+					after = wire.Ref{}
+				}
+				text := label.Label{Data: []byte("written by a thief")}
+				l := th.Seal(to, wire.Letter{Date: wire.Date(1 + i), After: after}, text.Bytes()).Letter
+				switch unicode.ToLower(kind) {
+				case 'g':
+					l.Seal[0]++
+				case 'u':
+					l.Form = 5
+				}
+				f := th.Sign(l)
+				th.Say(f)
+				after = refOf(f)
+			}
+			next := from.Replace()
+			n.PublishCards(next.Card)
+			n.Run(sim.Soon)
+			saved = append(saved, sim.SaveAndVanish(n, next, to, 1)...)
+			to.Start()
+			n.AwaitReceived(70*second, saved...)
 		})
 	}
 }

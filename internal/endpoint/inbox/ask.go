@@ -133,7 +133,7 @@ func (in *Inbox) countReplies(h *held) (count int) {
 // lacksReplies reports whether a letter still waits for an owner. It does not wait for one that is away, once it has
 // enough replies. And no letter waits for those for longer than it would for earlier mail.
 func (in *Inbox) lacksReplies(q *queue, h *held) (lacks bool) {
-	if in.isOnlyRumoured(h) && !in.mayBeKnownElsewhere(h) {
+	if (in.isOnlyRumoured(h) || h.hasWaitedEnough()) && !in.mayBeKnownElsewhere(h) {
 		return false
 	}
 	for _, owner := range in.env.Home().Relays {

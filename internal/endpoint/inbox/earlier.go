@@ -53,6 +53,7 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 		return false
 	case inState(awaitsRoom, awaitsReplies, awaitsEarlier):
 		return true // that wait has its own end
+	case h.hasWaitedEnough():
 	case byTwo && in.takesTurns(q, in.arrivedAt):
 		return true
 	case !in.hasRunOut(q, inState(awaitsBody)):
@@ -112,7 +113,7 @@ func (in *Inbox) listsMore(q *queue, h *held, owner roster.Key) bool {
 		cutShort := len(list.refs) == wire.MaxEarlier && list.refs[len(list.refs)-1].Date < h.ref.Date
 		if cutShort {
 			h.replies[owner] = reply{ids: h.replies[owner].ids} // so it is asked again
-			in.notePageTurned(q, owner)
+			in.notePageTurned(q, owner, list.refs[len(list.refs)-1])
 		}
 		return cutShort
 	}
@@ -201,8 +202,15 @@ func (in *Inbox) hasRunOut(q *queue, forBody bool) bool {
 		in.overruledAt.Put(q.name, in.env.Now())
 	}
 	q.stuck.reset()
+	for _, h := range q.letters {
+		h.vainWaits++
+	}
 	return true
 }
+
+// hasWaitedEnough reports whether a letter no longer waits for mail that may never come. A stolen key can put any number
+// of such waits in a row. After only one, the mail behind it still keeps its order, which covers any single fault.
+func (h *held) hasWaitedEnough() bool { return h.vainWaits >= 2 }
 
 // noteProgress follows a letter that is answered, or more of its body. Once two owners lack it, another key's letter does
 // not count. Otherwise a liar and the thief of the old phone could go on making more.
@@ -219,7 +227,15 @@ func (in *Inbox) noteProgress(q *queue, moved *held) {
 
 // notePageTurned follows a full list with nothing new in it, as when a restored sender repeats its mail. Earlier mail may lie
 // behind many of those, so they are progress. It takes two owners, since a liar could list known letters for ever.
-func (in *Inbox) notePageTurned(q *queue, owner roster.Key) {
+// And the list must go further than before: a question can name only so many stuck letters, so those come round again.
+func (in *Inbox) notePageTurned(q *queue, owner roster.Key, last wire.Ref) {
+	if last.Compare(q.listedTo[owner]) <= 0 {
+		return
+	}
+	if q.listedTo == nil {
+		q.listedTo = make(map[roster.Key]wire.Ref)
+	}
+	q.listedTo[owner] = last
 	if isSecond(&q.turnedPage, owner) {
 		q.turnedPage = nil
 		in.stopwatchOf(q).reset()

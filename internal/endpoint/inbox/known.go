@@ -91,12 +91,7 @@ func (l ledger) refused(from string, ref wire.Ref) bool {
 	return l.store.Get(refusedKey(from, ref)) != nil
 }
 
-// refuse makes a row that is also the stopwatch of the wait for a new sealing.
-func (l ledger) refuse(from string, ref wire.Ref) {
-	if !l.refused(from, ref) {
-		record.Put(l.store, refusedKey(from, ref), new(storedWait))
-	}
-}
+func (l ledger) refuse(from string, ref wire.Ref) { l.store.Put(refusedKey(from, ref), []byte{0}) }
 
 // claimAnswer is how another store answered a claim, or a former phone.
 func (l ledger) claimAnswer(from string, claim wire.ID) (kind wire.AnswerKind, answered bool) {

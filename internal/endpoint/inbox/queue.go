@@ -48,6 +48,7 @@ type queue struct {
 	stuck      *stopwatch               // how long no earlier mail has made progress; see stopwatchOf
 	movedAt    time.Duration            // when some last did
 	turnedPage []roster.Key             // see notePageTurned
+	listedTo   map[roster.Key]wire.Ref  // likewise
 	// remembered says that some of the name's mail has been taken since the queue began, or an owner has shown an ack of it.
 	remembered bool
 }
@@ -75,8 +76,8 @@ type held struct {
 	// turn is the letter before a converted one, if the owners have given that.
 	turn *wire.ShortID
 	inquiry
-	retry   retry      // of whatever its state asks for
-	refusal *stopwatch // of the wait for a new sealing of the letter before
+	retry     retry // of whatever its state asks for
+	vainWaits int   // how many of its name's waits have run out while it was held
 }
 
 // contents is what was found in a letter.

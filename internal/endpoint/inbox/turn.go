@@ -105,7 +105,7 @@ func (in *Inbox) checkAfter(q *queue, h *held) state {
 		return ready
 	}
 	if before := q.byID[after.ID]; before != nil && before != h && !before.known {
-		return in.checkHeldAfter(q, before)
+		return in.checkHeldAfter(q, h, before)
 	}
 	switch {
 	case in.ledger.knows(q.name, after.ID):
@@ -120,10 +120,7 @@ func (in *Inbox) checkAfter(q *queue, h *held) state {
 	case h.contents == falseSeal || in.ledger.passed(q.name, after.ID):
 		return ready
 	}
-	if h.refusal == nil {
-		h.refusal = loadStopwatch(in.env, refusedKey(q.name, after))
-	}
-	if h.refusal.tick() < timers.LongestHold {
+	if !h.hasWaitedEnough() && !in.hasRunOut(q, false) {
 		return awaitsSealing
 	}
 	in.ledger.pass(q.name, after.ID)
@@ -133,13 +130,13 @@ func (in *Inbox) checkAfter(q *queue, h *held) state {
 
 // checkHeldAfter waits for a letter that is here. But a store that went back may be pushed one whose body the lost store
 // had fetched, by an owner that missed the ack. That body is gone for good, and must not block what follows.
-func (in *Inbox) checkHeldAfter(q *queue, before *held) state {
+func (in *Inbox) checkHeldAfter(q *queue, h, before *held) state {
 	switch {
 	case before.state != awaitsBody || !in.history.wary():
 		return awaitsAfter
 	case !in.files.lacksBody(before):
 		return awaitsAfter
-	case in.stopwatchOf(q).tick() < timers.LongestHold && !before.givenUp:
+	case !before.givenUp && !h.hasWaitedEnough() && !in.hasRunOut(q, true):
 		return awaitsSealing
 	}
 	if !before.givenUp {
@@ -185,6 +182,9 @@ func (in *Inbox) refuse(q *queue, h *held) {
 func (in *Inbox) take(q *queue, h *held, show bool) {
 	m := &h.message
 	in.suspectGap(q, h)
+	if h.isAfterBreak() && in.stranded.needed() { // the sender's lost store may have left mail for this phone's predecessor
+		in.stranded.again.NoLater(in.env.Host, in.env.Now()+timers.AwayAfter, in.stranded.lookAgain)
+	}
 	q.remembered = true
 	in.noteKnown(q.name, h.ref.ID)
 	if show {
