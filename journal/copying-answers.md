@@ -58,8 +58,8 @@ replacement counts every ack. The machine was badly overloaded (a load of 50 to 
 | 4,500,000 | warm | 2.2 s | 72 s | 40 ms |
 | 4,500,000 | cold | 2.6 s | 97 s | 59 ms |
 
-"Safe to burn" is almost all the 2 s for which a relay waits for its answers to be copied. It does not mean that they have been. Two more burns
-within that minute or so, or one beside a liar, can lose acks. That repeats mail to a restored phone and loses none, and `status` says while it lasts.
+"Safe to burn" is almost all the 2 s for which a relay waits for its answers to be copied. It does not mean that they have been. At first two more burns
+within that minute could lose acks. The verdict now [waits until two owners have them](bugs/safe-burns-could-lose-acks.md). These figures are from before that.
 
 The guess was that hashing and the network would set the pace. They do not: the replacement's loop does, at about 12 µs an answer. About half of that
 is reads of its store, for an earlier copy of the answer and for its stretch of serials. An eighth was reading the clock, which has since been

@@ -120,6 +120,46 @@ func TestACellIsSafeToBurnWhileItsAcksAreStillBeingCopied(t *testing.T) {
 	}
 }
 
+// Each burn that is called safe would take away one of the relays that have them.
+func TestACellIsNotSafeToBurnUntilTwoOwnersHaveItsAcks(t *testing.T) {
+	for name, newOwners := range map[string]func(*sim.Network, *sim.Device) []*sim.Relay{
+		"in an added cell": func(n *sim.Network, d *sim.Device) []*sim.Relay {
+			sim.AddHomeFor(n, d)
+			return d.Home()[1:]
+		},
+		"after two burns": func(n *sim.Network, d *sim.Device) []*sim.Relay {
+			first := n.Burn(d.Home()[0])
+			withhold[*wire.AnswersRequest](first, nil)
+			n.Publish()
+			sim.AwaitSettled(n)
+			return []*sim.Relay{n.Burn(d.Home()[1])}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 2})
+			m := from.Send(to, 100)
+			sim.AwaitDelivered(n, m)
+			to.Kill()
+			keeper := to.Home()[2]
+			full, room := newOwners(n, to), keeper.Disk.Capacity
+			for _, r := range full {
+				r.Disk.Capacity = 1 << 20
+			}
+			n.Publish()
+			isSafe := func() bool {
+				cell, _, _ := n.Bundle.Roster.Find(keeper.Key)
+				return n.Survey().Cells[cell].Safe
+			}
+			n.Never("the cell was safe to burn though one owner has its acks", minute, isSafe)
+			full[0].Disk.Capacity = room
+			n.Await("it to be safe", minute, isSafe)
+			if !hasAck(full[0], m) {
+				t.Error("the second owner lacks the ack")
+			}
+		})
+	}
+}
+
 // Only a relay that checks no signature can have a false one, so that shows how it was copied.
 func TestAnswersAreCopiedUncheckedOnlyWhereBothCellmatesAgree(t *testing.T) {
 	for _, agree := range []bool{true, false} {

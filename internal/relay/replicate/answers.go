@@ -14,9 +14,8 @@ import (
 // A name's answers keep a restored or replaced phone from being sent its mail again. They go to the name's present
 // owners behind the letters: on each link, under each roster, and whenever cellmates compare all their mail.
 //
-// There may be millions, and a cellmate has them too. So a relay with a seat waits only briefly for them to be
-// copied. A cell that is removed whole has no cellmate to leave them with, so its relays are not settled until
-// two of the new owners have them.
+// A relay is not settled until two of their owners have them, of which it may be one. There may be millions, so it waits
+// only briefly for the third.
 
 // answerOffer is how far a peer has come with this relay's answers.
 type answerOffer struct {
@@ -86,9 +85,6 @@ func (r *Replicator) followRosterWithAnswers() {
 		c.answers.patience.Stop()
 	}
 	r.answerHeirs = make([]bool, len(r.node.Roster().Cells))
-	if old := r.node.Removed(r.node.Key); old == nil || !old.Awaited {
-		return
-	}
 	for cell := range r.answerHeirs {
 		r.answerHeirs[cell] = true
 		r.answers.Survey(cell, false, func(offer *wire.AnswerDigests) {
@@ -114,7 +110,9 @@ func (r *Replicator) lackingAnswers() (names []string) {
 			names = append(names, lacking...)
 		}
 	}
-	return append(names, r.oldAcks.Lacking()...)
+	names = append(names, r.oldAcks.Lacking()...)
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // AwaitsAnswers reports whether answers are likely to be on their way, so that it is too soon to say that one was never given.
