@@ -20,8 +20,7 @@ A replacement asks once in each start and each hour.
 **Failed attempts.** Skipping positions after every crash would break their promise to be consecutive. Stamps in frames of their own, passed on one by one, made the
 flooded cell's test miss its limit. They now ride in the ack, and a busy relay passes them on together.
 
-**What is left.** A snapshot still goes unseen if the lost run's acks reached no honest owner. A sender that is only away is reported after a day, and one that was
-restored without the mail, and writes again, never. Owners that are new since the loss know of no stranded mail.
+**What is left.** A snapshot still goes unseen if the lost run's acks reached no honest owner. A sender that is only away is reported after a day. [Two other holes](stranded-mail-went-unreported.md) were closed later.
 
 **Tests.** `internal/endpoint/snapshots_test.go`. The simulation's excuse B4 is gone, and its check for repeats covers restores that nobody announces (B7), once the
 device has found them out. That check still ends after the 10 s for which a device awaits a silent owner.

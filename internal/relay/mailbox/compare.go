@@ -9,7 +9,7 @@ import (
 )
 
 // Owners compare their waiting letters through a hash tree of mailboxes. It leaves out mailboxes that this relay
-// does not own or whose device is gone, and letters that no other relay could check.
+// does not own or whose key is made up, and letters that no other relay could check.
 
 // Order implements hashtree.Row.
 func (m *Mailbox) Order() uint64 { return m.order }

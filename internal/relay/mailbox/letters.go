@@ -30,6 +30,23 @@ func (s *Store) Holds(p Place) bool {
 	return found
 }
 
+// Holding is the reply to a relay that offers a letter. It confirms only one that this relay owns, since what has been
+// handed off may be deleted. A lost phone's mail is not wanted back once it is purged, or it would go round for ever.
+func (s *Store) Holding(p Place) wire.LetterHolding {
+	if s.Holds(p) {
+		return wire.LetterHolding{Held: s.Mailbox(p.To).Owned()}
+	}
+	if kept := s.LikelyAnswerTo(p); s.endsLetters(kept) {
+		return wire.LetterHolding{Answer: kept.Handed()}
+	}
+	return wire.LetterHolding{Held: s.cards.View(p.To.Name).Gone(p.To.Key) && s.node.Store.Get(p.To.row(node.PurgedTable)) != nil}
+}
+
+// endsLetters reports whether there is an answer, and it cannot be that of a thief who hides a lost phone's mail.
+func (s *Store) endsLetters(k *Kept) bool {
+	return k != nil && (k.Counts || !s.cards.View(k.Answer.To).Gone(k.Answer.ToKey))
+}
+
 // HoldsMessage reports whether any sealing of a message waits here. The place's digest is ignored. A sealing
 // with another date is found only near the front of its queue.
 func (s *Store) HoldsMessage(p Place) bool {
@@ -99,7 +116,7 @@ func (s *Store) Add(l *wire.Letter, ref wire.Ref, from *card.Card, allowed Allow
 	if l.Again {
 		answerTo = s.AnswerTo
 	}
-	if kept := answerTo(place); kept != nil {
+	if kept := answerTo(place); s.endsLetters(kept) {
 		return Outcome{Answer: kept}
 	}
 	before, follows := q.Find(l.After)
@@ -122,6 +139,9 @@ func (s *Store) Add(l *wire.Letter, ref wire.Ref, from *card.Card, allowed Allow
 		q.reserved++
 	}
 	q.store(l, Entry{Ref: ref, After: l.After, Size: SizeOf(l), from: sender})
+	if l.Break {
+		q.noteBreak(sender, l.Date)
+	}
 	return Outcome{New: true}
 }
 

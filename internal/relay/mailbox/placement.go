@@ -13,13 +13,16 @@ import (
 )
 
 // A mailbox is owned by this relay, or is being handed off to another cell, or is set aside.
-// Rosters and cards move it between these.
+// Rosters and cards move it between these. That of a lost phone is set aside, and yet goes to each new owner
+// until it is purged, since the phone's replacement must be told what it has missed (stranded.go).
 type placement struct {
-	home    int    // its cell in the roster
-	revoked bool   // the name's card is revoked, or is another device's
-	doubts  uint8  // rounds of housekeeping that are left before that is believed
-	shared  bool   // the owners compare its mail
-	aside   *aside // set once it is handed off, or lost
+	home      int    // its cell in the roster
+	revoked   bool   // the name's card is revoked, or is another device's
+	doubts    uint8  // rounds of housekeeping that are left before that is believed
+	gone      bool   // a record says that its key has lost the name, so it was no made-up key
+	handedOff bool   // in this run, its present home has confirmed it
+	shared    bool   // the owners compare its mail
+	aside     *aside // set once it is handed off, or lost
 }
 
 // An aside says since when, and under which key record, a mailbox has been set aside. It is kept
@@ -31,7 +34,9 @@ type aside struct {
 
 func (a *aside) Code(c *wire.Coder) { c.Time(&a.since); c.Uint(&a.generation) }
 
-func (a Address) asideKey() []byte { return append(record.Key(node.AsideTable, a.Key[:]), a.Name...) }
+func (a Address) row(table byte) []byte { return append(record.Key(table, a.Key[:]), a.Name...) }
+
+func (a Address) asideKey() []byte { return a.row(node.AsideTable) }
 
 func (s *Store) loadAsides() {
 	record.Each(s.node.Store, node.AsideTable, func(key, value []byte) {
@@ -50,27 +55,33 @@ const cardDoubts = uint8(timers.CardDoubt / timers.Housekeeping)
 // Owned reports whether the mailbox's home is this relay's cell.
 func (m *Mailbox) Owned() bool { return m.home == m.store.node.Cell() }
 
-// Lost reports whether the mailbox's device is surely gone, so that its mail is owed to nobody.
+// Lost reports whether the mailbox's device is surely gone, so that nobody can open its mail.
 func (m *Mailbox) Lost() bool { return m.revoked && m.doubts == 0 }
+
+// ForNobody reports whether no record has turned up that gave the mailbox's key its name.
+func (m *Mailbox) ForNobody() bool { return m.Lost() && !m.gone }
 
 // SetAside reports whether the mailbox is kept only in case a thief took it away. It may be nil.
 func (m *Mailbox) SetAside() bool { return m != nil && m.aside != nil }
 
-// OwedTo is the cell whose relays must be given the mailbox's letters, or -1. The mailbox may be nil.
+// OwedTo is the cell whose relays must be given the mailbox's claims, or -1. The mailbox may be nil.
 func (m *Mailbox) OwedTo() (cell int) {
-	if m != nil && (m.shared || m.mustHandOff()) {
+	if m != nil && !m.Lost() && (m.shared || m.mustHandOff()) {
 		return m.home
 	}
 	return -1
 }
 
-func (m *Mailbox) shouldShare() bool { return m.Owned() && !m.Lost() }
+func (m *Mailbox) shouldShare() bool { return m.Owned() && !m.ForNobody() }
 
-func (m *Mailbox) mustHandOff() bool { return !m.Owned() && m.aside == nil && m.hasMail() }
+func (m *Mailbox) mustHandOff() bool {
+	return !m.Owned() && m.hasMail() && (m.aside == nil || (m.gone && !m.handedOff))
+}
 
 // FollowRoster places every mailbox under a new roster.
 func (s *Store) FollowRoster() {
 	for _, m := range slices.Collect(s.tree.All) {
+		m.handedOff = m.handedOff && m.home == s.node.Roster().Home(m.address.Name) && !m.Owned()
 		m.place()
 		m.forgetIfUnused()
 	}
@@ -95,8 +106,8 @@ func (s *Store) FollowCard(c *card.Card) {
 func (m *Mailbox) locate() {
 	m.home = m.store.node.Roster().Home(m.address.Name)
 	v := m.store.cards.View(m.address.Name)
-	m.revoked = v.Excludes(m.address.Key)
-	if v.Holds(m.address.Key) || v.Gone(m.address.Key) {
+	m.revoked, m.gone = v.Excludes(m.address.Key), v.Gone(m.address.Key)
+	if v.Holds(m.address.Key) || m.gone {
 		m.doubts = 0
 	}
 }
@@ -169,6 +180,7 @@ func (s *Store) HandedOff(cell int) {
 	for m := range s.tree.All {
 		if m.home == cell && m.mustHandOff() {
 			m.putAside()
+			m.handedOff = true
 		}
 	}
 }
@@ -197,6 +209,9 @@ func (s *Store) purge() {
 	}
 	read := 0
 	for _, m := range doomed {
+		if m.gone {
+			s.node.Store.Put(m.address.row(node.PurgedTable), []byte{1})
+		}
 		for len(m.queues) > 0 {
 			if read >= purgedATurn {
 				s.node.Host.After(10*timers.Breather, s.purge)

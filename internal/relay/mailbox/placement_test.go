@@ -100,3 +100,15 @@ func TestAPurgeThatStopsHalfwayLeavesNoGap(t *testing.T) {
 		})
 	}
 }
+
+// Owners purge at different times, and would otherwise give each other the mail back for ever.
+func TestALostPhonesMailIsNotWantedAgainOnceItIsPurged(t *testing.T) {
+	l := enrolled(t, 1, mailbox.Limits{})
+	left := l.Write(1, 0, nil)
+	l.Machine.Do(func() { l.Cards.Learn(relaytest.Card(0, 2)) })
+	l.Mail.SetDiskReserve(2 * l.Machine.Disk.Capacity)
+	l.World.Run(time.Minute)
+	if held, confirmed := l.Mail.Holds(left.Place()), l.Mail.Holding(left.Place()).Held; held || !confirmed {
+		t.Errorf("it is held: %v, and confirmed: %v", held, confirmed)
+	}
+}

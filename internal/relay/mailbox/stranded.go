@@ -23,12 +23,13 @@ func (s *Store) Stranded(to Address, after string, most int) (senders []wire.Sen
 		}
 	}
 	slices.SortStableFunc(queues, func(a, b *Queue) int { return cmp.Compare(a.from, b.from) })
+	budget := strandedSearch
 	for _, q := range queues {
 		if len(senders) >= most && senders[len(senders)-1].From != q.from {
 			break
 		}
 		for _, share := range q.shares {
-			item, stranded := q.stranded(share.from)
+			item, stranded := q.stranded(share, &budget)
 			if stranded && !slices.Contains(senders, item) {
 				senders = append(senders, item)
 			}
@@ -37,42 +38,74 @@ func (s *Store) Stranded(to Address, after string, most int) (senders []wire.Sen
 	return senders
 }
 
-func (q *Queue) stranded(from *sender) (item wire.Sender, stranded bool) {
-	s := q.to.store
-	away := q.to.aside != nil && s.node.Host.Clock().Wall.Sub(q.to.aside.since) > timers.SenderAway
-	if from.void || !(away || s.cards.View(q.from).Gone(from.id)) {
-		return item, false
-	}
-	// A sender seals its messages again in order, so the last one speaks for all.
-	var last wire.Ref
-	if e, waits := q.Find(q.last); waits && e.from == from {
-		last = e.Ref
-	}
-	q.Each(last, func(e Entry) bool {
-		if e.from == from {
-			last = e.Ref
+// strandedSearch is how many letters are looked through for one list. After that a sender's last letter stands for all.
+const strandedSearch = 1 << 14
+
+// noteBreak follows a letter from a sender that was restored, and so may lack some that it left for the name's former phones.
+// It sends in order, so it has now sent again all that it has from before this date.
+func (q *Queue) noteBreak(from *sender, date wire.Date) {
+	for _, m := range q.to.store.mailboxes[q.to.address.Name] {
+		if left := m.Queue(q.from).shareOf(from); left != nil && m.revoked && !q.to.revoked {
+			left.passedBy = max(left.passedBy, date)
 		}
-		return true
-	})
-	item = wire.Sender{From: q.from, Key: from.id}
-	if l := s.Read(Place{q.to.address, q.from, last}); l != nil && l.Form == wire.Converted {
-		item.Key, item.Converted = wire.KeyID(from.card.Key[:]), true
 	}
-	return item, !q.sentAgain(from, last)
 }
 
-// sentAgain reports whether a sender has gone on to another of the name's keys, with a letter or what came after it.
-func (q *Queue) sentAgain(from *sender, last wire.Ref) bool {
-	s, name := q.to.store, q.to.address.Name
-	for _, m := range s.mailboxes[name] {
-		if other := m.Queue(q.from); m != q.to && other.shareOf(from) != nil && other.last.Date >= last.Date {
-			if !m.Lost() || other.last.Date > last.Date || m.order > q.to.order {
-				return true // of two lost mailboxes that have the message, one reports it
-			}
+func (q *Queue) stranded(left share, budget *int) (item wire.Sender, stranded bool) {
+	s, from := q.to.store, left.from
+	away := q.to.aside != nil && s.node.Host.Clock().Wall.Sub(q.to.aside.since) > timers.SenderAway
+	silent := away || s.cards.View(q.from).Gone(from.id)
+	if from.void || (!silent && left.passedBy == 0) {
+		return item, false
+	}
+	for _, last := range q.chainEnds(from, budget) {
+		if (!silent && left.passedBy < last.Date) || q.sentAgain(last) {
+			continue
+		}
+		if l := q.Read(last); l == nil || l.Form != wire.Converted {
+			return wire.Sender{From: q.from, Key: from.id}, true
+		}
+		// A converted letter is sent again under another id, so any mail for the present phone must stand for it.
+		if q.presentQueue().shareOf(from) == nil {
+			return wire.Sender{From: q.from, Key: wire.KeyID(from.card.Key[:]), Converted: true}, true
 		}
 	}
+	return item, false
+}
+
+// chainEnds lists a key's letters that no other names. A sender seals its messages again in order, so each speaks for its chain.
+func (q *Queue) chainEnds(from *sender, budget *int) (ends []wire.Ref) {
+	const mostChains = 16
+	q.Each(wire.Ref{}, func(e Entry) bool {
+		if e.from == from {
+			ends = append(slices.DeleteFunc(ends, func(end wire.Ref) bool { return end == e.After }), e.Ref)
+		}
+		*budget--
+		return *budget > 0 && len(ends) < mostChains
+	})
+	if e, waits := q.Find(q.last); waits && e.from == from && !slices.Contains(ends, e.Ref) {
+		ends = append(ends, e.Ref)
+	}
+	return ends
+}
+
+// presentQueue is the same name's mail for the phone that now has the recipient's name, or nil.
+func (q *Queue) presentQueue() *Queue {
+	s, name := q.to.store, q.to.address.Name
+	if holder := s.cards.View(name).Holder; holder != nil {
+		return s.Queue(Address{name, holder.KeyID()}, q.from)
+	}
+	return nil
+}
+
+// sentAgain reports whether a letter's message waits for the present phone, or one of the name's phones has taken it.
+func (q *Queue) sentAgain(ref wire.Ref) bool {
+	s, name := q.to.store, q.to.address.Name
+	if present := q.presentQueue(); present != nil && s.HoldsMessage(present.Place(ref)) {
+		return true
+	}
 	return slices.ContainsFunc(s.cards.View(name).Keys(), func(key wire.KeyID) bool {
-		k := s.LikelyAnswerTo(Place{Address{name, key}, q.from, last})
+		k := s.Ack(Address{name, key}, q.from, ref.ID)
 		return k != nil && k.Counts && k.Answer.Kind == wire.Acked
 	})
 }

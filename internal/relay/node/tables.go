@@ -31,6 +31,7 @@ const (
 	SerialTable     = 0x83
 	LedgerTable     = 0x84
 	MergedTable     = 0x85 // its one row says that another store has been merged into this one
+	PurgedTable     = 0x86 // key id and name of a lost phone whose mail has been deleted
 )
 
 // The tables of package legacy.

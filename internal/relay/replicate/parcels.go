@@ -40,7 +40,7 @@ func (c *courier) sendManifest(rd *round) {
 
 // list takes refs off the front of a span. It leaves out mail that is owed to nobody, or that no relay could check.
 func (s *span) list(most int) (refs []wire.Ref, more bool) {
-	if s.queue.Mailbox().Lost() {
+	if s.queue.Mailbox().ForNobody() {
 		return nil, false
 	}
 	s.queue.Each(s.first, func(e mailbox.Entry) bool {
@@ -155,8 +155,11 @@ func (c *courier) sendParcel(rd *round) {
 		c.node.Counters.HandedOn += uint64(len(sent))
 		c.ask(rd, parcel, func(answer wire.Frame) {
 			for _, o := range c.stillOwed(rd, sent, answer) {
-				// A letter is refused for want of those before it, so a retry offers the whole queue.
-				rd.lacking.add(wholeOf(o.queue))
+				// A letter is refused for want of those before it, so a retry offers the whole queue. A lost phone's
+				// mail is the first to go from a full disk, and so must not hold up a verdict.
+				if !o.queue.Mailbox().Lost() {
+					rd.lacking.add(wholeOf(o.queue))
+				}
 			}
 		})
 		// Without a pause, reading and its garbage would take both cores of a small relay from live mail.
@@ -173,7 +176,7 @@ func (c *courier) pack(rd *round) *packing {
 	for size := 0; len(rd.owed) > 0 && size < parcelBytes && len(p.letters) < wire.MaxBatch/2; rd.owed = rd.owed[1:] {
 		o := rd.owed[0]
 		e, waits := o.queue.Find(o.ref)
-		if !waits || o.queue.Mailbox().Lost() {
+		if !waits || o.queue.Mailbox().ForNobody() {
 			continue
 		}
 		var before *wire.KeptAnswer

@@ -45,7 +45,7 @@ func (r *Replicator) AnswerManifest(c *mesh.Contact, f *wire.Manifest) {
 		var items []wire.LetterHolding
 		for _, list := range f.Lists {
 			for i := 0; i < len(list.Refs) && c.MayHandIn(); i++ {
-				items = append(items, r.holding(mailbox.Place{To: mailbox.Address{Name: list.To, Key: list.ToKey}, From: list.From, Ref: list.Refs[i]}))
+				items = append(items, r.mail.Holding(mailbox.Place{To: mailbox.Address{Name: list.To, Key: list.ToKey}, From: list.From, Ref: list.Refs[i]}))
 			}
 		}
 		r.answerHoldings(c, items)
@@ -59,14 +59,6 @@ func (r *Replicator) answerHoldings(c *mesh.Contact, items []wire.LetterHolding)
 		answer = &wire.Holdings{Version: r.node.Version(), LostStore: r.stamps.Lost(), Items: items}
 	}
 	r.mesh.AnswerOnDisk(c, answer)
-}
-
-// holding confirms only a letter that this relay owns, since what is set aside may be deleted.
-func (r *Replicator) holding(p mailbox.Place) wire.LetterHolding {
-	if r.mail.Holds(p) {
-		return wire.LetterHolding{Held: r.mail.Mailbox(p.To).Owned()}
-	}
-	return wire.LetterHolding{Answer: r.mail.LikelyAnswerTo(p).Handed()}
 }
 
 // An unpacking is a parcel on its way through the checks.
@@ -128,7 +120,7 @@ func (r *Replicator) needingChecks(u *unpacking) (letters []*wire.Letter, before
 func (r *Replicator) takeLetter(c *mesh.Contact, u *unpacking, i int, allowed mailbox.Allowance) wire.LetterHolding {
 	l, before := &u.Letters[i].Letter, u.Letters[i].Before
 	if !u.letterSigned[i] || !r.node.Owns(l.To) {
-		return r.holding(mailbox.PlaceOf(&l.Route, u.refs[i]))
+		return r.mail.Holding(mailbox.PlaceOf(&l.Route, u.refs[i]))
 	}
 	if u.beforeSigned[i] {
 		came := mailbox.HandedBy(before, c.Link().Peer())
