@@ -11,13 +11,13 @@ compared both with release 2.1.0 (b97365ab). `Test` is left off the names.
 | What counts as acknowledged | One id, and no longer all letters before it. | Stricter. |
 | `saved` is on two owners | Any sealing for that phone counts. The excuse for a restored sender's later letters is gone. | The same: each sealing brings the message, and the run's end checks that it came. |
 | No number is used twice | Gone with the numbers. | `TwoTextsNeverShareAKeyStream` holds its promise. |
-| A hand-on is confirmed after the sync | The frame names no letters, so it need only be true of some list of its length. | **Weaker.** The mutation still fails 70 of 120 seeds. |
+| A hand-on is confirmed after the sync | The frame names no letters, so the check pairs it with the list that it answers (`handon.go`). | The same. |
 | A sound letter is never refused | New. | Stricter. |
 | No repeat after a restore | It also covers restored senders, and mail that was sealed twice. | Stricter. |
 | No false `late` | The excuse of a skewed sender is gone. | Stricter. |
-| Overtaken mail is marked `late` | Excused by any relay's wrong clock at any time, where it was by the sender's. | **Was weaker.** It now also needs dates that hide the order. |
-| No gap without a restore | Any phone may report an unsure one for a name that a thief has had. Before, only a replacement. | **Weaker,** by design: a letter that does not open is now a gap. |
-| A repeat inside a reported gap | Also allowed to a phone that knows of its restore, if no honest owner has the ack. It must be marked `late`. | **Weaker.** That phone used to drop it. It is the limit of an ack that went with its store. |
+| Overtaken mail is marked `late` | Excused only by dates that hide the order, and two wrong clocks: a sender's and a relay's, or those of two relays of one cell. A sender's alone used to do. | Stricter for senders. **Weaker** for two relays, since dates now come from them. |
+| No gap without a restore | A phone may report an unsure one for a name once a truly signed letter from it has reached that phone, and does not open. A replacement may for a robbed name only if the thief wrote to a former phone. | The same in effect: that letter used to be an excused `garbled` message. Stricter for a replacement. |
+| A repeat inside a reported gap | Also allowed to a phone that knows of its restore, if the ack reached no honest relay's disk that is still in use. It must be marked `late`. An ack that a relay deleted, or did not hand on, excuses nothing. | **Weaker** in that one case. That phone used to drop the message. An ack now covers one id, so nothing shows that it is a repeat. |
 | A thief's text in an inbox | Excused, as his garbled mail was. | Needed, since `Harsh` now has thieves. |
 | A claim is acknowledged only when fetched or declined | Excused if a former phone did so, and the message is not shown. | Right: that is a repeat. |
 | No file is given up early | Excused if a restored phone's lost store answered for it. | Right: it was asked for. |
@@ -41,16 +41,28 @@ Each was one change to the product. The figures are failing seeds of `Random` an
 | An ack's signature is not checked | 12 of 120 | An ended key's ack delivers | 1 of 1,000 |
 | Nothing is marked `late` | 1 of 1,000 | | |
 
-Four failed none of 1,000. Three do now, of 250 `Harsh` seeds.
+Four failed none of 1,000. All do now, of 250 `Harsh` seeds.
 
 | Mutation | Why it passed | Now |
 | --- | --- | ---: |
 | The sender believes one owner | No liar had a replaced phone's key. A sly one now has (`stolenacks.go`). | 5 |
 | The phone believes one owner | The same. | 8 |
 | No letter is marked `break` | The check of order excuses any letter without the flag, as it did in 2.1.0. `checkBreak` now requires it. | 41 |
-| No letter is marked `again` | Probably because a wary phone also asks by date. Seven tests of the outbox fail. | not tried again |
+| No letter is marked `again` | Probably because a wary phone also asks by date. `checkAgain` now requires it. | 28 of 60 |
 
 A first guess for `break` was that the right faults were missing. `splitMail` adds them, and alone changed nothing.
+
+The first reading found five checks wider than they had to be. They were narrowed as the tables say, and tried so:
+
+| Mutation | Failures |
+| --- | ---: |
+| A hand-on confirmed before the sync | 44 of 60 `Harsh` |
+| An unsure gap before a thief's text that does open | 3 of 600 `Harsh` |
+| Only a message that has left is marked `again` | 8 of 60 `Harsh` |
+| The sender ignores a refusal | 19 of 40 `Fickle` |
+
+None of 1,200 runs needed the excuses for a lost ack, a lost body or wrong clocks, so the product was not mutated for those.
+`excuses_test.go` shows where each ends.
 
 ## The tests
 
@@ -95,7 +107,8 @@ makes sure of the situation that the test is about: `BothEndsAreRestored` (the a
 
 No storm cancelled a message or damaged a letter, so sealing again for the same key met no other fault. `Fickle` does both.
 It found nothing in 4,100 seeds, of which 2,000 had damage. A cancel that leaves the letters behind it sealed fails 9 of 40.
-No storm yet has a true sender's letter refused.
+It also has true senders sign letters that do not open (`garble.go`), about one in a seed. Relays then owe neither that letter nor its
+files until it is saved again. After 55 s the phone may pass it over with a gap, and take it `late`. No other storm has those excuses.
 
 ## Changes after that reading
 
@@ -109,10 +122,11 @@ some earlier ones that nobody had checked. The verdicts come from reading: nothi
 | `sqlitekv`: `ATurnOnTheLastReleaseDoesNotExcuseALogThatItNeverHad` (808c0967) | Deleted, with no successor. | **No.** It failed because the product no longer reports that loss: the witness page went. It needs a folder that lost its log and then went back to 2.0.0. That is fixed, and the test is back. |
 | `sqlitekv`: the two tests that use `expectRows` (808c0967) | A sound store whose log 2.0.0 emptied may be repaired for no need. | **No,** and the cause is the same. Every row must still be there, and a lost log is still reported. |
 | `Upgraded` | The order across a sender's two stores is checked only if the reader slept through the storm and no relay lies at the end. | **Partly.** The runs that failed show a real fault. But the excuse also covers every run in which the reader is awake, about half, though no mailbox moves. The fault has [since been fixed](bugs/old-mail-outran-its-turns.md), and both excuses are gone. |
-| `checkSkipped`, by `mayHaveLostBody` (89ef5cbf) | A phone that was not restored may pass over a large body. | **Yes:** if the body and its sender are both gone, waiting would stop that name's mail for good. It needs a fault beyond the promises, a sender without the message, and a reported gap. It does not ask whether an honest owner still has the body, and any gap for that name will do, so it is wider than it need be. |
+| `checkSkipped`, by `waitedForLostBody` (89ef5cbf) | A phone that was not restored may pass over a large body. | **Yes:** if the body and its sender are both gone, waiting would stop that name's mail for good. It needs a fault beyond the promises, a sender without the message, no honest relay with the body, 55 s, and a gap reported in that very place. |
 | A state never goes back (d59736d1) | `saved` may become `queued` if the sender's disk damaged that letter. | **Yes,** as the manual allows that. Only `Fickle` has such damage, so no earlier run is excused. `delivered` still never goes back. |
 | `ReleaseFindsThatAnOldFolderWasPutBackByHand` (d5440d07) | From 1.0.0 it expects a second, `unsure` gap, where nothing is missing. | **Yes:** that release's cards do not show a name's first phone. It now also checks each gap's name and certainty, so it is stricter for 2.0.0 and 2.1.0. |
 | `checkOnceAcrossRestore`, by `noteTaken` (22ab5663) | A repeat is judged by whether the phone knew of its restore when it wrote the row, and no longer when its user saw it. | **Yes.** The check always excused a phone that had not found out, and the first sign can come during the sync. Only that interval is newly excused. |
+| `checkOnceAcrossRestore` (0f60f350) | A phone knows of a restore only if it has found the latest. The warning of an earlier one, which its backup holds, used to count. | **Yes.** That phone has had no sign, which is the limit of going back unseen. |
 
 ### As strict, or stricter
 

@@ -180,7 +180,7 @@ func (n *Network) auditClaims() {
 	n.After(auditEvery, n.auditClaims)
 	var owed []*claim
 	for _, m := range n.Messages {
-		owed = append(owed, slices.DeleteFunc(n.claimsOf(m), func(c *claim) bool { return !c.saved || !c.owed() || n.mayBeLost(m) })...)
+		owed = append(owed, slices.DeleteFunc(n.claimsOf(m), func(c *claim) bool { return !c.saved || !c.owed() || c.letter.refused || n.mayBeLost(m) })...)
 	}
 	if len(owed) == 0 {
 		return
