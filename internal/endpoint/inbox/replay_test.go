@@ -17,6 +17,7 @@ func TestALateLetterThatALostStoreMayHaveTakenWaitsForTwoOwners(t *testing.T) {
 	r.has("one")
 
 	r.a.says(had, missed)
+	r.Expect(r.in.Holding(), "a short run would end before the owners could reply")
 	r.wait(5*timers.LongestHold, r.a)
 	r.has("one")
 	r.a.says(bilal.writes("two", broken))

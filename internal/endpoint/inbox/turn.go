@@ -19,8 +19,8 @@ const (
 	awaitsUpgrade              // a version that knows its form
 	awaitsAfter                // the letter that it names, or an answer to that
 	awaitsSealing              // a new sealing of that letter, which was refused; or that letter's lost body
-	awaitsQuorum               // a second owner's reply, since it is late and may be a replay
 	awaitsReplies              // the owners' word on whether another store has taken it, and on earlier mail
+	awaitsQuorum               // a second owner's reply, since it is late and may be a replay
 	awaitsEarlier              // mail from its name that was sealed before it, by another store
 	awaitsRoom                 // free space on the disk
 	awaitsBody                 // its large body
@@ -84,10 +84,10 @@ func (in *Inbox) turnOf(q *queue, h *held) state {
 		return awaitsReplies
 	case !in.mustAsk(h):
 		return ready
-	case in.mayBeReplayed(q, h):
-		return awaitsQuorum
 	case in.lacksReplies(q, h), in.awaitsOrder(q, h):
 		return awaitsReplies
+	case in.mayBeReplayed(q, h):
+		return awaitsQuorum
 	case in.hasGivenTurn(h):
 		if in.awaitsGivenTurn(q, h) {
 			return awaitsEarlier
