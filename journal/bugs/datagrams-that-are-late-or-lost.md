@@ -30,7 +30,7 @@ By reading, neither rule stops a liar that makes a large false claim, or keeps a
 A link that is measured as thin already believes any answer, as before. `search_pace_test.go` has one liar, and one in every cell.
 
 **Cost.** A link that falls to 2 kbit/s, and reaches one relay by UDP alone, no longer learns its rate from that relay. In eight simulated runs with 60 relays, a fall during a block took 9 to 36 s, as before.
-A fall at the very start of the block missed the minute in four, against six or seven of twelve before, and at worst took 93 s against 79. The rule was not tried on the real links of the table above.
+A fall at the very start of the block missed the minute on the same 12 seeds of 20 as before, but six of those now take about 92 s and not 64. The rule was not tried on the real links of the table above.
 
 ## Losses on a thin link
 
