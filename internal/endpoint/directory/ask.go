@@ -21,11 +21,11 @@ const answerBytes = 300
 
 // asker is the state that all searches share.
 type asker struct {
-	window            pace.Window
-	queue             []*search // that wait for room in the window
-	resting           []*search // that were denied, and wait for the link's background share
-	nextAsk, nextWake host.Alarm
-	wakePlace         budget.Place
+	window             pace.Window
+	urgentQueue, queue []*search // that wait for room in the window
+	resting            []*search // that were denied, and wait for the link's background share
+	nextAsk, nextWake  host.Alarm
+	wakePlace          budget.Place
 }
 
 // asking is the state of one search's questions.
@@ -60,9 +60,29 @@ const (
 func (d *Directory) askForCard(s *search) {
 	if s.step != queued {
 		d.stopAsking(s)
-		s.step, d.queue = queued, append(d.queue, s)
+		d.enqueue(s)
 	}
 	d.ask()
+}
+
+func (d *Directory) enqueue(s *search) {
+	s.step = queued
+	if s.urgent {
+		d.urgentQueue = append(d.urgentQueue, s)
+	} else {
+		d.queue = append(d.queue, s)
+	}
+}
+
+func (d *Directory) dequeue() (s *search) {
+	if len(d.urgentQueue) > 0 {
+		s = d.urgentQueue[0]
+		d.urgentQueue = pace.Shift(d.urgentQueue)
+	} else {
+		s = d.queue[0]
+		d.queue = pace.Shift(d.queue)
+	}
+	return s
 }
 
 func (d *Directory) stopAsking(s *search) {
@@ -75,9 +95,8 @@ func (d *Directory) stopAsking(s *search) {
 
 func (d *Directory) ask() {
 	d.window.Fit(d.links.Budget().DownRate(), d.links.Budget().RetryTimeout())
-	for len(d.queue) > 0 && d.links.Connected() && d.window.Open() {
-		s := d.queue[0]
-		d.queue = pace.Shift(d.queue)
+	for len(d.urgentQueue)+len(d.queue) > 0 && d.links.Connected() && d.window.Open() {
+		s := d.dequeue()
 		if s.step != queued {
 			continue
 		}
@@ -231,7 +250,8 @@ func (d *Directory) PathsLost(lost ...*links.Path) {
 			d.wakeLater(s)
 		case s.step == flying && len(s.asked) == 0:
 			d.stopAsking(s)
-			s.tries, s.step, d.queue = 0, queued, append(d.queue, s)
+			s.tries = 0
+			d.enqueue(s)
 		}
 	}
 	d.env.After(&d.nextAsk, 0, d.ask)

@@ -14,6 +14,7 @@ import (
 // A search asks one relay after another for a card, until there is one that can be used.
 type search struct {
 	name     string
+	urgent   bool
 	checking bool          // an answer is among the finds
 	deniers  []*links.Path // the relays that know no such device
 	denial   string        // the reason, once two have said so
@@ -46,8 +47,16 @@ func (d *Directory) exists(name string) bool {
 }
 
 // Search starts looking for a name's card, unless that is under way. New mail hears the last denial at once.
-func (d *Directory) Search(name string) {
-	if s := d.searchFor(name); s.denial != "" {
+// An urgent search goes ahead of the others.
+func (d *Directory) Search(name string, urgent bool) {
+	s := d.searchFor(name)
+	if urgent && !s.urgent {
+		s.urgent = true
+		if s.step == queued {
+			d.enqueue(s)
+		}
+	}
+	if s.denial != "" {
 		d.hooks.Denied(name, s.denial)
 	}
 }

@@ -59,7 +59,7 @@ func (x *transmitter) sendCopies(q *copyQueue, rank int) {
 }
 
 func (x *transmitter) sendCopy(c pendingCopy) {
-	if x.turns.Len() > 1 { // others wait for the link, as in a post to many, so it has no time to spare
+	if x.turns[ahead].Len() > 1 || x.turns[c.stream.priority()].Len() > 1 { // others wait for the link, as in a post to many, so it has no time to spare
 		return
 	}
 	s := c.stream

@@ -60,7 +60,7 @@ func (o *Outbox) address(s *stream) {
 			o.explain(s, wire.RecipientRevoked.String())
 			o.inquirer.settled(s, wire.KeyID{})
 		}
-		o.parts.Cards.Search(s.to)
+		o.parts.Cards.Search(s.to, s.priority() == ahead)
 		return
 	}
 	key := to.KeyID()

@@ -27,8 +27,8 @@ type transfer struct {
 	chase   *chase // nil unless an ack has overtaken an earlier one
 
 	alarm  host.Alarm
-	inTurn bool // it is among the streams that take turns to upload
-	line   line // that it is in, since its deadline has passed
+	inTurn [priorities]bool // it is among the streams that take turns to upload
+	line   line             // that it is in, since its deadline has passed
 }
 
 // A wait is what has happened since the stream last made progress.

@@ -24,7 +24,7 @@ type transmitter struct {
 	outbox *Outbox
 
 	window       pace.Window
-	turns        pace.Turns[*stream] // that have letters to upload
+	turns        [priorities]pace.Turns[*stream] // that have letters to upload
 	lines        [lines][]*stream
 	firstRetries pace.Ration
 	nextFlush    host.Alarm
@@ -64,9 +64,9 @@ func (x *transmitter) proceed(s *stream) {
 
 // review gives the stream a turn if it has letters to upload, and sets its alarm.
 func (x *transmitter) review(s *stream) {
-	if !s.inTurn && s.nextUpload() != nil {
-		s.inTurn = true
-		x.turns.Add(s)
+	if p := s.priority(); !s.inTurn[p] && s.nextUpload() != nil {
+		s.inTurn[p] = true
+		x.turns[p].Add(s)
 	}
 	if deadline, waits := x.deadline(s); waits {
 		s.alarm.NoLater(x.env.Host, deadline, func() { x.expire(s) })
@@ -159,7 +159,7 @@ func (x *transmitter) expire(s *stream) {
 
 // flush is the one place from which retries, polls and uploads leave.
 func (x *transmitter) flush() {
-	waiting := x.turns.Len() > 0 || slices.ContainsFunc(x.lines[:], func(l []*stream) bool { return len(l) > 0 })
+	waiting := x.turns[ahead].Len()+x.turns[ordinary].Len() > 0 || slices.ContainsFunc(x.lines[:], func(l []*stream) bool { return len(l) > 0 })
 	if !waiting || !x.mayUpload() {
 		return
 	}
@@ -168,11 +168,13 @@ func (x *transmitter) flush() {
 		x.serve(l)
 	}
 	x.servePolls()
-	x.turns.Serve(&x.window, func(s *stream) (has, small bool) {
-		m := s.nextUpload()
-		s.inTurn = m != nil
-		return s.inTurn, s.inTurn && len(s.flights) < pace.SmallAtOnce && m.row.TextSize() <= pace.Small
-	}, x.upload)
+	for p := range priorities {
+		x.turns[p].Serve(&x.window, func(s *stream) (has, small bool) {
+			m := s.nextUpload()
+			s.inTurn[p] = m != nil
+			return m != nil, m != nil && len(s.flights) < pace.SmallAtOnce && m.row.TextSize() <= pace.Small
+		}, x.upload)
+	}
 }
 
 // serve retries the streams of a line, for as long as the line's budget lasts.
