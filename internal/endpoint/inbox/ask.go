@@ -6,7 +6,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -272,7 +271,12 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 	if asked.frame.Before != 0 {
 		list = &listing{refs: f.Earlier, before: asked.frame.Before, at: in.env.Now()}
 	}
-	counted := in.formerAcks(q.name, f)
+	counted := make(map[wire.ID]wire.AnswerKind)
+	for _, a := range letter.CountedAcks(asked.frame, f) {
+		if a.ToKey != in.keyID {
+			counted[a.Ref.ID] = a.Kind
+		}
+	}
 	for h, ids := range asked.covers {
 		if h.replies == nil {
 			h.replies, h.formers = make(map[roster.Key]reply), make(map[wire.ID]formerAck)
@@ -294,25 +298,6 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 	if asked.frame.Lost != (wire.Leap{}) && !q.remembered {
 		q.remembered = slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool { return k.Answer.From == q.name && in.isOwn(&k.Answer) })
 	}
-}
-
-// formerAcks lists the true acks of earlier phones that an owner counts. Their cards need no enroller's word, which
-// may have been disowned: two owners must name the ack, and one of them is honest.
-func (in *Inbox) formerAcks(from string, f *wire.Reply) map[wire.ID]wire.AnswerKind {
-	keys, acks := make(map[wire.KeyID]roster.Key), make(map[wire.ID]wire.AnswerKind)
-	for _, data := range f.Cards {
-		if c, err := card.Parse(data); err == nil && c.KeyID() != in.keyID {
-			keys[c.KeyID()] = c.Key
-		}
-	}
-	for _, kept := range f.Answers {
-		a := &kept.Answer
-		key, known := keys[a.ToKey]
-		if known && kept.Counts && a.Kind != wire.Refused && a.From == from && a.To == in.env.Identity.Name && letter.AnswerSigned(key, a) {
-			acks[a.Ref.ID] = a.Kind
-		}
-	}
-	return acks
 }
 
 // isCounted reports whether two of the present owners count a former phone's ack of an id.

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -52,19 +51,20 @@ type inquiry struct {
 	cards  []*card.Card // of former keys; see AnyKey
 
 	question *wire.Ask
-	messages []*message           // that it is about
-	replies  map[roster.Key]reply // by owner
+	messages []*message                   // that it is about
+	replies  map[roster.Key][]wire.Answer // the true acks that each owner counts
 	tries    int
 	deadline time.Duration // for the third owner; zero until two have replied
 	alarm    host.Alarm
 }
 
-// A reply is the true acks that one owner counts.
-type reply map[signedID]wire.Answer
-
-type signedID struct {
-	id  wire.ID
-	key wire.KeyID
+// ackAmong returns a key's ack of an id, or nil.
+func ackAmong(acks []wire.Answer, key wire.KeyID, id wire.ID) *wire.Answer {
+	at := slices.IndexFunc(acks, func(a wire.Answer) bool { return a.ToKey == key && a.Ref.ID == id })
+	if at < 0 {
+		return nil
+	}
+	return &acks[at]
 }
 
 // An inquirer runs the inquiries.
@@ -111,7 +111,7 @@ func (x *inquirer) prepare(q *inquiry, after uint64) (more bool) {
 		q.step = finished
 		return false
 	}
-	q.step, q.question, q.replies, q.tries = inLine, ask, make(map[roster.Key]reply), 0
+	q.step, q.question, q.replies, q.tries = inLine, ask, make(map[roster.Key][]wire.Answer), 0
 	x.asked[ask.Question] = q
 	return true
 }
@@ -184,8 +184,9 @@ func (x *inquirer) takeReply(p *links.Path, f *wire.Reply) {
 	for _, v := range f.Vouches {
 		owner := x.env.CellOf(q.stream.to).Relays[v.Seat].Key
 		pair := x.env.Pairs.With(owner)
-		if q.replies[owner] == nil && pair != nil && pair.CheckReply(q.question, f, v.Proof) {
-			q.replies[owner] = countedAcks(q.question, f)
+		_, replied := q.replies[owner]
+		if !replied && pair != nil && pair.CheckReply(q.question, f, v.Proof) {
+			q.replies[owner] = letter.CountedAcks(q.question, f)
 			q.noteCards(f, x.env.Roster())
 			p.Allow(replyBytes)
 		}
@@ -193,39 +194,26 @@ func (x *inquirer) takeReply(p *links.Path, f *wire.Reply) {
 	x.decide(q)
 }
 
-// countedAcks checks a reply's signatures. A card only has to supply the key, since it is the owners who say that the key had the name.
-func countedAcks(ask *wire.Ask, f *wire.Reply) reply {
-	keys := make(map[wire.KeyID]roster.Key)
-	for _, data := range f.Cards {
-		if c, err := card.Parse(data); err == nil && c.HasKey() {
-			keys[c.KeyID()] = c.Key
-		}
-	}
-	counted := make(reply)
-	for _, kept := range f.Answers {
-		a := kept.Answer
-		key, known := keys[a.ToKey]
-		relevant := a.Kind != wire.Refused && a.From == ask.From && a.To == ask.To && slices.Contains(ask.IDs, a.Ref.ID)
-		if kept.Counts && known && relevant && letter.AnswerSigned(key, &a) {
-			counted[signedID{a.Ref.ID, a.ToKey}] = a
-		}
-	}
-	return counted
-}
-
 // decide closes a question once two owners agree, all three have replied, or the third has had its time.
 func (x *inquirer) decide(q *inquiry) (closed bool) {
-	var replies []reply
+	var byOne, byTwo []wire.Answer
+	replies := 0
 	for _, owner := range x.env.CellOf(q.stream.to).Relays {
-		if r := q.replies[owner.Key]; r != nil {
-			replies = append(replies, r)
+		acks, replied := q.replies[owner.Key]
+		for _, a := range acks {
+			if ackAmong(byOne, a.ToKey, a.Ref.ID) != nil {
+				byTwo = append(byTwo, a)
+			}
+		}
+		if replied {
+			byOne, replies = append(byOne, acks...), replies+1
 		}
 	}
-	if len(replies) < 2 {
+	if replies < 2 {
 		return false
 	}
-	byTwo := countedByTwo(replies)
-	if len(replies) == 2 && len(byTwo) < max(len(replies[0]), len(replies[1])) {
+	disputed := func(a wire.Answer) bool { return ackAmong(byTwo, a.ToKey, a.Ref.ID) == nil }
+	if replies == 2 && slices.ContainsFunc(byOne, disputed) {
 		if q.deadline == 0 {
 			q.deadline = x.env.Now() + thirdOwnerWait
 		}
@@ -250,45 +238,28 @@ func (x *inquirer) decide(q *inquiry) (closed bool) {
 	return true
 }
 
-func countedByTwo(replies []reply) reply {
-	byTwo := make(reply)
-	for i, r := range replies {
-		for _, other := range replies[:i] {
-			for id, ack := range r {
-				if _, agreed := other[id]; agreed {
-					byTwo[id] = ack
-				}
-			}
-		}
-	}
-	return byTwo
-}
-
 // deliverIfTaken ends a message if one phone has acknowledged all of it: its letter and each of its claims.
-func (x *inquirer) deliverIfTaken(m *message, counted reply) {
-	if !m.stream.has(m) {
-		return
-	}
-	acks := make(reply)
-	maps.Copy(acks, counted)
+func (x *inquirer) deliverIfTaken(m *message, counted []wire.Answer) {
+	var acks []wire.Answer
 	if m.ack != nil {
-		acks[signedID{m.ref.ID, m.toKey}] = *m.ack
+		acks = append(acks, *m.ack)
 	}
 	for _, c := range m.claims {
 		if !c.open() {
-			acks[signedID{c.id, m.toKey}] = wire.Answer{Kind: c.ackKind()}
+			acks = append(acks, wire.Answer{Kind: c.ackKind(), ToKey: m.toKey, Ref: wire.Ref{ID: c.id}})
 		}
 	}
-	for _, signed := range slices.SortedFunc(maps.Keys(acks), func(a, b signedID) int { return slices.Compare(a.key[:], b.key[:]) }) {
-		lacks := func(c *claim) bool { return !isClaimAck(new(acks[signedID{c.id, signed.key}])) }
-		if signed.id != m.ref.ID || slices.ContainsFunc(m.claims, lacks) {
-			continue
-		}
-		for _, c := range m.claims {
-			c.state, c.missed = report.Delivered, acks[signedID{c.id, signed.key}].Kind == wire.FileMissed
-		}
-		m.left = true
-		x.outbox.acknowledge(m, new(acks[signed]))
+	acks = append(acks, counted...)
+	whole := slices.IndexFunc(acks, func(a wire.Answer) bool {
+		lacks := func(c *claim) bool { ack := ackAmong(acks, a.ToKey, c.id); return ack == nil || !isClaimAck(ack) }
+		return a.Ref.ID == m.ref.ID && !slices.ContainsFunc(m.claims, lacks)
+	})
+	if whole < 0 || !m.stream.has(m) {
 		return
 	}
+	for _, c := range m.claims {
+		c.state, c.missed = report.Delivered, ackAmong(acks, acks[whole].ToKey, c.id).Kind == wire.FileMissed
+	}
+	m.left = true
+	x.outbox.acknowledge(m, &acks[whole])
 }

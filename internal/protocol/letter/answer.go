@@ -2,7 +2,9 @@ package letter
 
 import (
 	"crypto/ed25519"
+	"slices"
 
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/curve"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -29,4 +31,24 @@ func AllAnswersSigned(recipient roster.Key, answers []*wire.Answer) bool {
 	return len(answers) == 0 || curve.VerifyAll(recipient, len(answers), func(i int) (text, sig []byte) {
 		return answerText(answers[i]), answers[i].Sig[:]
 	})
+}
+
+// CountedAcks lists the true acks that an owner counts in its reply to a question. Their cards need no enroller's
+// word, which may have been disowned: an ack is believed only if two owners list it, and one of those is honest.
+func CountedAcks(ask *wire.Ask, f *wire.Reply) (acks []wire.Answer) {
+	keys := make(map[wire.KeyID]roster.Key)
+	for _, data := range f.Cards {
+		if c, err := card.Parse(data); err == nil && c.HasKey() {
+			keys[c.KeyID()] = c.Key
+		}
+	}
+	for _, kept := range f.Answers {
+		a := kept.Answer
+		key, known := keys[a.ToKey]
+		relevant := a.Kind != wire.Refused && a.From == ask.From && a.To == ask.To && slices.Contains(ask.IDs, a.Ref.ID)
+		if kept.Counts && known && relevant && AnswerSigned(key, &a) {
+			acks = append(acks, a)
+		}
+	}
+	return acks
 }
