@@ -64,7 +64,7 @@ An answer that must outlive its day moves to day zero, and is looked at again ea
   a restored phone's survey which days to read.
 - **An ack that does not count deletes nothing in a lost mailbox.** Otherwise a thief and a liar could hide from the replacement
   that its predecessor left mail. Owners do not compare such mailboxes, so they need not agree. The model already deleted only under the present key.
-- **A relay that is catching up counts no ack by itself,** since it may have missed the key's end. It counts it when it next comes.
+- **A relay that is catching up counts no ack by itself,** since it may have missed the key's end. It [decides once it has caught up](bugs/an-early-ack-never-counted.md).
 - **The cap on answers** is 8 million for a name, about the disk of one sender's quota. A count for each sender would have cost a write for
   each answer. So the ledger counts roughly, and past the cap the store reads that name's answers once and cuts the busiest senders down to one level.
 - **Two copies.** "Both links answer" needed a question, since what a dead process wrote can arrive long after. `Knock` is that. Until a second link

@@ -135,7 +135,7 @@ func New(config Config) (*Relay, error) {
 		Changed: r.stampsChanged,
 	})
 	r.adoptions = adoption.New(r.node, r.mesh)
-	r.replicator = replicate.New(r.node, r.mesh, r.cards, r.mail, r.stamps, func() { r.ingress.AnnounceReady() })
+	r.replicator = replicate.New(r.node, r.mesh, r.cards, r.mail, r.stamps, r.caughtUp)
 	r.owner = owner.New(owner.Config{
 		Node: r.node, Mesh: r.mesh, Cards: r.cards, Mail: r.mail, Replicator: r.replicator, Key: config.Key,
 		Local:   func(ticket uint64, answer wire.Frame) { r.ingress.PassBack(nil, ticket, answer) },
@@ -183,6 +183,11 @@ func (r *Relay) trustChanged(*roster.Bundle) {
 		r.adopt()
 	}
 	r.mesh.Shun()
+}
+
+func (r *Relay) caughtUp() {
+	r.mail.DecideAnswers()
+	r.ingress.AnnounceReady()
 }
 
 func (r *Relay) stampsChanged() {
@@ -251,6 +256,7 @@ func (r cardObserver) CardChanged(c *card.Card) {
 func (r cardObserver) EnrollersChanged() { r.mail.FollowPastRoster() }
 
 func (r cardObserver) FillingChanged() {
+	r.mail.DecideAnswers()
 	r.ingress.FollowRoster()
 	r.replicator.Vouch()
 }

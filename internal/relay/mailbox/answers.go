@@ -132,6 +132,7 @@ func (k *Kept) join(old *Kept) (differs bool) {
 
 func (s *Store) keep(book *ledger, k *Kept, isNew bool) {
 	s.node.Store.Put(k.key(book.hash), k.value())
+	s.noteUndecided(book, k)
 	s.noteDay(k.Under)
 	s.noteSerial(book, &k.Answer)
 	s.recent.note(book.hash, k.Answer.Ref.ID)

@@ -171,6 +171,22 @@ func TestARelayThatIsCatchingUpCountsNoAckByItself(t *testing.T) {
 	}
 }
 
+func TestAnAckThatCameEarlyCountsOnceItsKeyProvesToHaveTheNameStill(t *testing.T) {
+	l := enrolled(t, 3, mailbox.Limits{})
+	toKept, toEnded := l.Write(0, 1, nil), l.Write(0, 2, nil)
+	l.CatchingUp = true
+	l.Acknowledge(toKept)
+	l.Acknowledge(toEnded)
+	restart(l)
+	l.World.Run(time.Minute)
+	l.Machine.Do(func() { l.Cards.Learn(relaytest.Card(2, 2)) })
+	l.CatchingUp = false
+	l.World.Run(time.Minute)
+	if kept, ended := l.Mail.AnswerTo(toKept.Place()).Counts, l.Mail.AnswerTo(toEnded.Place()).Counts; !kept || ended {
+		t.Errorf("the present key's ack counts: %v, and the ended key's: %v", kept, ended)
+	}
+}
+
 func TestAnAnswerIsFoundInEachStretchOfSerialsThatHasOne(t *testing.T) {
 	l := enrolled(t, 2, mailbox.Limits{})
 	for _, serial := range []wire.Serial{1 << 40, 101, 1<<30 + 1, 100, 1 << 30} {

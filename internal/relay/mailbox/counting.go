@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/roster"
 )
 
@@ -26,7 +27,7 @@ func (s *Store) count(k *Kept, countedBy []roster.Key) (changed bool) {
 	if k.Counts {
 		return false
 	}
-	k.Counts = s.ready() && s.cards.Complete() && s.cards.View(k.Answer.To).Holds(k.Answer.ToKey)
+	k.Counts = s.knowsEveryRecord() && s.cards.View(k.Answer.To).Holds(k.Answer.ToKey)
 	for _, relay := range countedBy {
 		cell := s.node.WitnessCell(relay)
 		if k.Counts || cell == "" || slices.Contains(k.witnesses, relay) {
@@ -40,4 +41,42 @@ func (s *Store) count(k *Kept, countedBy []roster.Key) (changed bool) {
 		k.witnesses = nil
 	}
 	return changed || k.Counts
+}
+
+func (s *Store) knowsEveryRecord() bool { return s.ready() && s.cards.Complete() }
+
+// noteUndecided lists an answer that fails to count only because this relay may lack a record.
+func (s *Store) noteUndecided(book *ledger, k *Kept) {
+	if !k.Counts && !s.cards.View(k.Answer.To).Gone(k.Answer.ToKey) {
+		s.node.Store.Put(inTable(node.UndecidedTable, k.key(book.hash)), []byte{1})
+	}
+}
+
+// DecideAnswers counts the undecided answers whose key turns out to have its name still, if the relay can tell by now.
+func (s *Store) DecideAnswers() {
+	if s.deciding || !s.knowsEveryRecord() {
+		return
+	}
+	s.deciding = true
+	s.walk([][]byte{{node.UndecidedTable}}, func(key, _ []byte) {
+		if s.decide(inTable(node.AnswerTable, key)) {
+			s.node.Store.Delete(key)
+		}
+	}, func() { s.deciding = false })
+}
+
+func (s *Store) decide(key []byte) (decided bool) {
+	book := s.ledgers[nameHash(key[nameInKey:])]
+	if book == nil {
+		return true
+	}
+	k := s.get(book, key)
+	if k == nil || k.Counts {
+		return true
+	}
+	if s.count(k, nil) {
+		s.node.Store.Put(key, k.value())
+		s.answerChanged(k)
+	}
+	return k.Counts || s.cards.View(book.name).Gone(k.Answer.ToKey)
 }

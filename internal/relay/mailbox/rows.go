@@ -160,5 +160,5 @@ func readAnswer(to string, key, value []byte) (k Kept) {
 	return k
 }
 
-// inTable returns a key of the index or of the letters as one of the other table.
+// inTable returns a key as that of another table whose rows are named alike.
 func inTable(table byte, key []byte) []byte { return slices.Concat([]byte{table}, key[1:]) }

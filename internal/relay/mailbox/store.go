@@ -71,10 +71,11 @@ type Store struct {
 
 	purgeMarks []wire.Ref // see purgeStretch
 
-	ledgers map[nameHash]*ledger
-	days    []wire.Day // those that have answers, in order
-	recent  recentAnswers
-	expiry  expiry
+	ledgers  map[nameHash]*ledger
+	days     []wire.Day // those that have answers, in order
+	recent   recentAnswers
+	expiry   expiry
+	deciding bool // DecideAnswers is under way
 }
 
 // A tally is an amount of mail.
@@ -152,6 +153,7 @@ func (s *Store) Housekeep() {
 	s.resolveDoubts()
 	s.purge()
 	s.expireAnswers()
+	s.DecideAnswers()
 }
 
 // today is the relay's time as a date.

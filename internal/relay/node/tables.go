@@ -32,6 +32,7 @@ const (
 	LedgerTable     = 0x84
 	MergedTable     = 0x85 // its one row says that another store has been merged into this one
 	PurgedTable     = 0x86 // key id and name of a lost phone whose mail has been deleted
+	UndecidedTable  = 0x87 // the key of an answer that may yet come to count
 )
 
 // The tables of package legacy.
