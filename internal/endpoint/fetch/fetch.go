@@ -166,6 +166,9 @@ func (f *Fetcher) Hold(b wire.Blob, pos uint64) {
 	f.shelf.Hold(b)
 	if !f.shelf.Whole(b) {
 		w := f.wantFor(b)
+		// The message has a claim of its own, so the wait begins again, whatever became of the earlier ones.
+		w.since, w.answered = f.begin(), false
+		f.setLapsed(w, false)
 		w.positions = append(w.positions, pos)
 		f.save(w)
 		f.review(w)

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -77,4 +79,21 @@ func TestALongTextKeepsItsTransfersWhileVeryManyFilesTakeTurns(t *testing.T) {
 		}
 		r.Expect(listening, "a relay would not say that the body has come")
 	}
+}
+
+func TestALostStoresAnswerToOneClaimDoesNotLoseTheFileOfTheNextMessage(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	said, file := photo("first")
+	first := bilal.seals(said)
+	r.a.says(first)
+	r.goBack()
+	claim := letter.ClaimID(bilal.card.Key, first.Letter.ID, file)
+	r.b.says(&wire.Shown{Answers: []wire.Answer{answerBy(r.Identity, wire.FileMissed, "bilal", claim, r.a.greeting().Leaps[0].First+1)}})
+	r.Expect(r.in.List(0, 1)[0].Attachments[0].State == report.Lost, "the first message's file is not lost")
+	said.Data = []byte("second")
+	r.a.says(bilal.seals(said))
+	r.wait(second, r.owners()...)
+	got := r.in.List(0, 2)[1].Attachments[0]
+	r.Expect(got.State == report.Pending, "the second message's file is %v: %s", got.State, got.Reason)
 }
