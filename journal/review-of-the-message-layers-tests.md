@@ -149,3 +149,14 @@ some earlier ones that nobody had checked. The verdicts come from reading: nothi
 | `daemon`'s `merge` leaves out folders of attachments (92a30608) | The same for stores. Those folders were not listed before. |
 | The page's draft is typed in one write (f491d906) | The same verdict, but several writes in a row whose answers are all lost are no longer tried there. |
 | `BusySendersGoInOrder...`, `ReceiptsDoNotPairAcrossAnOwnersRestart`, `AReplacementIsToldOnlyOfMail...`, `FuzzConvertedLetter`, and the rigs | They only follow new names and types. |
+
+## Runs in which the storm's operator or a check was wrong
+
+Each was one seed in about 30,000. With its change, the first three pass on the commit where they failed.
+
+| Seed | What happened | Change |
+| --- | --- | --- |
+| `Harsh` 4003021 at 0557dd41 | The only cell lost all three volumes, and then cells were added. No relay could know who is revoked, so all held their mail, and `status` said to republish. The storm's operator did that only in a network of one cell. | She does it if `status` says so of every cell. |
+| `Harsh` 4010045 at 0557dd41 | The one copy of an unsaved file rotted, and its sender was destroyed. Its relay rightly went on saying that it lacks it. | She writes off a loss in just that case. |
+| `Harsh` 4000640 at 0557dd41 | A whole cell lost power, two of its seats were filled anew, and a liar of another cell replayed a letter. The restored phone took it again, marked `late`, inside its reported gap. | An ack also counts as lost if two or more honest relays have it and all of them are down. That is beyond promise 2. |
+| `Random` 3035621 at 0576e6bb | A commit took 15.8 s. The check allowed 15 s, and the simulated disk may take 20 s. | The allowance follows the disk. |

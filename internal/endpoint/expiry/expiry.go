@@ -142,6 +142,8 @@ func (s *Schedule) Start() {
 	}
 	// In one pass, since each scan would have to step over all that is erased and not yet on disk.
 	s.eraseDue(math.MaxInt)
+	// Until the clock of this boot is on disk, each start must ask the wall clock again, which may by then be wrong.
+	s.env.Store.Sync(func() {})
 }
 
 func (s *Schedule) lookAt(ms int64) {

@@ -30,3 +30,25 @@ func TestAStartErasesAllThatIsDueInOnePass(t *testing.T) {
 	const forUnshown = 1
 	rig.Expect(erased == count && store.scans == forUnshown+1, "it has erased %d in %d scans", erased, store.scans)
 }
+
+// syncedClock notes whether the clock's row had been written when a sync was last asked for.
+type syncedClock struct {
+	host.Store
+	synced bool
+}
+
+func (s *syncedClock) Sync(done func()) {
+	s.synced = s.Get(clockRow) != nil
+	s.Store.Sync(done)
+}
+
+// A disk that fails a moment later would otherwise leave the next start to trust a wall clock that has jumped since.
+func TestAStartStoresTheClockOfItsBootAtOnce(t *testing.T) {
+	rig := envtest.New(t, 1)
+	store := &syncedClock{Store: rig.Store}
+	rig.Store = store
+	s := New(rig.Env, nil)
+	store.Put(key(s.Now().AddDate(0, 0, 1).UnixMilli(), rows.InboxTable, 1), []byte{running})
+	s.Start()
+	rig.Expect(store.synced, "the clock waits for some later commit")
+}

@@ -100,8 +100,13 @@ func (d *Device) fillsUnprovenGap(m *Message, in report.Incoming) bool {
 }
 
 // ackIsLost reports whether the device's ack of a message reached no honest disk, or only disks that faults have since taken.
-// A relay that deletes an ack, or fails to hand it on, excuses nothing.
+// A relay that deletes an ack, or fails to hand it on, excuses nothing. Nor does one relay that is down, but two are
+// beyond the promises if no other has the ack.
 func (d *Device) ackIsLost(m *Message) bool {
 	ack := d.Net.ackOf(m.Letters[0].Ref.ID, d.Card.KeyID())
-	return ack == nil || !slices.ContainsFunc(d.Net.Relays, func(r *Relay) bool { return r.Honest() && slices.Contains(ack.reached, r.Disk) })
+	if ack == nil {
+		return true
+	}
+	holders := slices.DeleteFunc(slices.Clone(d.Net.Relays), func(r *Relay) bool { return !r.Honest() || !slices.Contains(ack.reached, r.Disk) })
+	return len(holders) != 1 && !slices.ContainsFunc(holders, (*Relay).Up)
 }

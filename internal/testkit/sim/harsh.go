@@ -38,18 +38,18 @@ func Harsh(t *testing.T, config Config) *Network {
 	for i := 0; i < len(s.mends); i++ { // one may add another
 		s.mends[i]()
 	}
-	if s.storesLost || s.hadDisaster() {
+	if s.storesLost || s.hadDisaster() || s.onlyCopyRotted() {
 		s.WriteOffLosses()
 	}
 	if s.cardsLost { // the enroller has them all
 		s.Republish()
 	}
 	// After lost stores she does it once, and only if status says so and no other cell can know the records.
-	if (s.cardsLost || s.storesLost) && len(s.Bundle.Roster.Cells) == 1 {
+	if s.cardsLost || s.storesLost {
 		republish := sync.OnceFunc(s.Republish)
 		for _, wait := range []time.Duration{0, 10 * time.Second, 30 * time.Second} { // a loss may be found late
 			s.After(wait, func() {
-				if s.Survey().Undelivering() != nil {
+				if len(s.Survey().Undelivering()) == len(s.Bundle.Roster.Cells) {
 					republish()
 				}
 			})

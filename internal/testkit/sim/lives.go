@@ -50,7 +50,7 @@ func (w *lifeWatch) started(p *world.Process, skew time.Duration) {
 // beginUnmarkedLives is for a device that died after it showed a message, and before the commit that says so.
 // It cannot tell that from dying just before, so that life runs from this start.
 func (d *Device) beginUnmarkedLives() {
-	const longestCommit = 15 * time.Second
+	longestCommit := max(15*time.Second, 2*20*d.Disk.Latency) // its own and the one before it, if both stall
 	for key, value := range d.Disk.Table() {
 		if unmarked := key[0] == rows.ExpiryTable && key[9] == rows.InboxTable && value[0] == 0; !unmarked {
 			continue

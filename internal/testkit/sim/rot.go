@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -45,4 +46,14 @@ func (r *Relay) findsRot(b wire.Blob) {
 func (r *Relay) mayOverlookRot(b wire.Blob) bool {
 	file := r.lostToRot(b)
 	return file != nil && (!file.removed || r.Net.Time().Sub(r.Net.rotAt) < 2*timers.Housekeeping)
+}
+
+// onlyCopyRotted reports whether a file rotted that no other relay ever had, and whose sender is gone. It was never
+// saved, but its relay rightly says that it lacks it, until the operator writes that off.
+func (n *Network) onlyCopyRotted() bool {
+	return slices.ContainsFunc(n.Messages, func(m *Message) bool {
+		return (m.From.Destroyed || m.From.Revoked || m.From.Restored) && slices.ContainsFunc(n.claimsOf(m), func(c *claim) bool {
+			return n.rotted[blobstore.FileName(c.blob)] != nil && !c.acked() && slices.Equal(c.ever, []*Relay{n.rotten})
+		})
+	})
 }
