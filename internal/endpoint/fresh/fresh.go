@@ -60,7 +60,6 @@ func (m *Monitor) polled() {
 		m.askHomeTheTime(m.links.Lead())
 	}
 	m.search.step()
-	m.releaseOnQuorum()
 	m.hooks.Changed()
 }
 
@@ -77,7 +76,7 @@ func (m *Monitor) Checked() bool {
 
 // Searched reports whether the device has looked everywhere for a newer roster, lately enough for P3. If not it
 // does so, and then calls Hooks.Regained.
-func (m *Monitor) Searched() bool { return m.search.demand() || m.search.hasQuorum() }
+func (m *Monitor) Searched() bool { return m.search.demand() }
 
 // Searching reports whether a device that has just started should stay, since it may yet learn of a roster, or the time.
 func (m *Monitor) Searching() bool { return m.search.lingering() }
@@ -95,7 +94,6 @@ func (m *Monitor) RestartPass() {
 func (m *Monitor) TakeRoll(from *links.Path, f *wire.Roll) {
 	m.search.roll.take(from, f)
 	m.search.step()
-	m.releaseOnQuorum()
 }
 
 func (m *Monitor) welcomed() bool {
