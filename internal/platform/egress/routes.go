@@ -28,8 +28,11 @@ type route struct {
 // one. Its open connections are then probably dead, and new ones may work. Call it before the first
 // dial.
 func (d *Dialer) Watch(ctx context.Context, moved func()) error {
+	if d.config.Sockets != nil { // and thousands of watches on one machine take the kernel minutes to close
+		return nil
+	}
 	d.routes.mu.Lock()
-	d.routes.watched, d.routes.local = d.config.Sockets == nil, d.config.Sockets != nil
+	d.routes.watched = true
 	d.routes.mu.Unlock()
 	return watchSystem(ctx, func() {
 		if d.routes.changed() {
