@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/app/devicedir"
+	"tideline.example/driftwood/internal/app/rollcall"
 	"tideline.example/driftwood/internal/app/seam"
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/platform/durable"
@@ -90,6 +91,7 @@ type Device struct {
 
 	// The rest belongs to the host's loop.
 	core      *endpoint.Endpoint
+	rollCalls rollcall.Set
 	damagedAt time.Time // of the last damage that the core was told of
 	notify    func(*endpoint.Endpoint, Event)
 	listeners []*listener
@@ -137,7 +139,7 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 	d.store = parts.OpenStore(d.host)
 	err = d.host.Start(func(h host.Host) (host.Machine, error) {
 		core, err := endpoint.New(endpoint.Config{
-			Host: h, Store: d.store, Vault: parts.Vault, Identity: parts.Identity, Card: parts.Card,
+			Host: h, Store: d.store, Vault: parts.Vault, Identity: parts.Identity, Card: parts.Card, RollCalls: &d.rollCalls,
 			Verifier: s.Verifier, Offline: o.Offline, Brief: o.Brief, Notify: d.dispatch, Log: o.Log, FetchLimit: o.FetchLimit,
 		})
 		if err != nil {

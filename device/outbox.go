@@ -138,7 +138,9 @@ func (d *Device) Cancel(ctx context.Context, pos uint64) (Outgoing, error) {
 
 // Saving reports whether any message is not saved yet, leaving out those that have a Reason to
 // wait, such as an unknown name or a full mailbox.
-func (d *Device) Saving() (bool, error) { return read(d, d.core.Saving) }
+func (d *Device) Saving() (bool, error) {
+	return read(d, func() bool { return d.core.Saving() || d.rollCalls.Busy() })
+}
 
 // Outgoing returns the message at an outbox position.
 func (d *Device) Outgoing(pos uint64) (o Outgoing, err error) {

@@ -220,7 +220,13 @@ func shownMessage(m localapi.Message) string {
 
 func shownIncoming(m localapi.Incoming) string {
 	absent := fmt.Sprintf("(%d bytes that are not text: save them with --body %d)", m.Size, m.Pos)
-	return shownContent(m.Text, cmp.Or(unreadableNotes[m.Unreadable], absent), m.Content)
+	shown := shownContent(m.Text, cmp.Or(unreadableNotes[m.Unreadable], absent), m.Content)
+	if r := m.RollCall; r.Kind == "question" && r.State == "open" {
+		shown += "\n    ! a roll call: driftwood rollcall answer " + r.ID + " safe (or help)"
+	} else if r.ID != "" {
+		shown += "\n    ! in roll call " + r.ID + ", which is " + r.State
+	}
+	return shown
 }
 
 // shownContent indents further lines, so that none can pass for another sender's message.
@@ -229,11 +235,8 @@ func shownContent(body *string, absent string, c localapi.Content) string {
 	if body != nil {
 		shown = safeLines(*body, "\n    | ")
 	}
-	if l := c.Location; l != nil {
-		shown += fmt.Sprintf("\n    @ geo:%s,%s", degrees(l.Latitude), degrees(l.Longitude))
-		if l.Accuracy > 0 {
-			shown += fmt.Sprintf(";u=%.0f", l.Accuracy)
-		}
+	if c.Location != nil {
+		shown += "\n    @ " + geoLink(c.Location)
 	}
 	return shown + describeAttachments(c.Attachments)
 }

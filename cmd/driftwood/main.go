@@ -31,6 +31,7 @@ type commands struct {
 	Doctor   doctorCommand   `cmd:"" help:"Find out why messages do not move, and what to do."`
 	Roster   rosterCommand   `cmd:"" help:"Carry a roster by hand."`
 
+	Rollcall      rollCallCommand      `cmd:"" help:"Ask many people whether they are safe, or answer."`
 	Team          teamCommand          `cmd:"" help:"Set, list, accept or leave teams."`
 	Conversations conversationsCommand `cmd:"" help:"Print the conversations, the newest first, with what is unread."`
 	Read          readCommand          `cmd:"" help:"Print the end of one conversation, both ways, and mark it read."`

@@ -22,6 +22,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"log/slog"
 
 	"tideline.example/driftwood/internal/endpoint/directory"
@@ -61,7 +62,8 @@ type Config struct {
 	Notify   func(report.Event) // on the loop; it may read the endpoint, and must not change it
 	Log      *slog.Logger
 
-	FetchLimit int64 // see Attachments.SetLimit
+	FetchLimit int64     // see Attachments.SetLimit
+	RollCalls  RollCalls // nil for a device that takes no part in them
 }
 
 // An Endpoint is a host.Machine. All its methods run on the loop.
@@ -82,11 +84,12 @@ type Endpoint struct {
 	index      *index.Index
 	teams      *teams.Set
 	shelf      *shelf.Shelf
+	rollCalls  RollCalls
 }
 
 // New loads an endpoint from its store and starts dialling.
 func New(config Config) (*Endpoint, error) {
-	e := &Endpoint{offline: config.Offline, env: &env.Env{
+	e := &Endpoint{offline: config.Offline, rollCalls: cmp.Or[RollCalls](config.RollCalls, noRollCalls{}), env: &env.Env{
 		Host:     config.Host,
 		Store:    config.Store,
 		Identity: config.Identity,
@@ -119,6 +122,7 @@ func New(config Config) (*Endpoint, error) {
 		counts.Recount()
 	}
 	e.assemble(config.Card, counts)
+	e.rollCalls.Open(Mail{e.env, e.outbox, e.cards, e.links, e.offline})
 	if salvaged {
 		e.outbox.Salvage()
 	}
@@ -193,6 +197,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 	})
 	e.outbox = outbox.New(e.env, outbox.Parts{
 		Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Fresh: e.fresh,
+		Ended:        e.rollCalls.Ended,
 		Breaks:       func() uint64 { return e.inbox.History().Breaks() },
 		BreakUndated: func() bool { return e.inbox.History().BreakUndated() },
 		PlaceDrafts: func(to string, drafts []*rows.Message, cards []*card.Card) {
@@ -208,6 +213,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 		WentBack: func() {
 			e.outbox.WentBack()
 			e.teams.WentBack()
+			e.rollCalls.WentBack()
 			e.Unsent().WentBack()
 		},
 		Changed:  e.reportStatus,
@@ -216,6 +222,9 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 		Post:     e.teams.TakePost,
 		TeamNews: e.teams.TakeNews,
 		Annotate: e.teams.Annotate,
+		Taking:   e.rollCalls.Take,
+		Gap:      e.rollCalls.Gap,
+		RollCall: e.rollCalls.Mark,
 	})
 	e.legacy = legacy.NewReader(e.env, legacy.Hooks{
 		Owners: e.inbox.Owners, Gap: e.inbox.ReportGap, WentBack: e.inbox.WentBack, Add: e.inbox.Add, Remove: e.inbox.Remove,

@@ -46,6 +46,12 @@ func (s *server) event(c *call, e device.Event, maxBody uint64) error {
 			return err
 		}
 		c.line(Event{Event: "team", Team: new(wholeTeam(changed.Team))})
+	case device.RollCallChanged:
+		changed, err := s.rollCallEvent(e.RollCall)
+		if err != nil {
+			return err
+		}
+		c.line(changed)
 	case device.Transferring:
 		c.line(transfer(e))
 	case device.Progressed:

@@ -47,6 +47,8 @@ type Incoming struct {
 	DisplayName string    `json:"display_name,omitempty"`
 	TeamState   string    `json:"team_state,omitempty"`
 	Unlisted    bool      `json:"unlisted,omitempty"`
+
+	RollCall RollCallMark `json:"rollcall,omitzero"`
 	Content
 	Body
 }
@@ -55,7 +57,7 @@ type Incoming struct {
 func incoming(m device.Incoming, maxBody uint64) Incoming {
 	in := Incoming{Pos: m.Pos, ID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UTC(), Size: len(m.Body), Expires: m.Expires.UTC(), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String()}
 	in.Received, in.DisplayName, in.Content = m.Received.UTC(), m.DisplayName, content(m.From, m.Team, m.Order, m.ReplyTo, m.Location)
-	in.Attachments = attachments(m.Attachments)
+	in.Attachments, in.RollCall = attachments(m.Attachments), RollCallMark(m.RollCall)
 	if m.Team != "" {
 		in.TeamState, in.Unlisted = m.TeamState.String(), m.Unlisted
 	}
@@ -194,6 +196,7 @@ type Event struct {
 	Conversation *Conversation `json:"conversation,omitempty"`
 	Removed      []uint64      `json:"removed,omitempty"` // the orders of the messages that it has lost
 	Team         *Team         `json:"team,omitempty"`
+	RollCall     *RollCall     `json:"rollcall,omitempty"`
 }
 
 // Alert is one body for many recipients.

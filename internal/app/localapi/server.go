@@ -35,6 +35,7 @@ func Handler(d *device.Device) http.Handler {
 	s.routeConversations(mux)
 	s.routeUnsent(mux)
 	s.routeTeams(mux)
+	s.routeRollCalls(mux)
 	s.routeAttachments(mux)
 	mux.Handle("GET /v1/status", route(s.status))
 	mux.Handle("POST /v1/send", route(s.attaching(s.send), "attach", "to", "team", "id", "wait", "timeout", "lookup", "expires_in", "reply_to", "location", "ends_draft"))

@@ -64,6 +64,7 @@ func (in *Inbox) suspectGap(q *queue, h *held) {
 }
 
 func (in *Inbox) addGap(from string, unsure bool) {
+	in.hooks.Gap(from)
 	gap := report.Gap{From: from, After: in.counts.LastMessage(), At: in.env.Host.Clock().Wall.Truncate(time.Second), Unsure: unsure}
 	var last report.Gap
 	record.Get(in.env.Store, rows.PositionKey(rows.GapTable, in.counts.Gaps()), gapRecord{&last})

@@ -44,6 +44,10 @@ type Hooks struct {
 	Post     func(from string, ref team.Ref) (unlisted bool)
 	TeamNews func(from string, ref team.Ref, list []byte)
 	Annotate func(*report.Incoming) // adds what teams say of a message
+
+	Taking   func(m *rows.Message, by wire.KeyID) // a new message that can be read; it may cease to be automatic
+	Gap      func(from string)
+	RollCall func(*rows.Message) report.RollCallMark
 }
 
 // An Inbox is a device's received mail.

@@ -23,7 +23,7 @@ func (in *Inbox) admit(m *rows.Message) {
 		in.hooks.Reported(m.Peer, r)
 	case isNews:
 		in.hooks.TeamNews(m.Peer, news, m.Body)
-	default:
+	case !m.Fields.Automatic():
 		in.add(m)
 	}
 }
@@ -87,6 +87,7 @@ func (in *Inbox) describe(pos uint64, m *rows.Message) report.Incoming {
 		described.Expires = in.env.Host.Clock().Wall.Add(life).Truncate(time.Millisecond)
 	}
 	in.hooks.Annotate(&described)
+	described.RollCall = in.hooks.RollCall(m)
 	return described
 }
 

@@ -101,7 +101,10 @@ func (r *rig) assemble() {
 		Links: r.links, Counts: counts, Shelf: blobs, Expiry: expiry.New(r.Env, func(byte, uint64) {}),
 		Cards: directory.New(r.Env, r.links, r.Card, directory.Hooks{OwnCardChanged: func() {}, CardChanged: func(string) {}}),
 		Index: index.New(r.Env, counts, index.Hooks{Incoming: func(pos uint64) (report.Incoming, bool) { return in.Find(pos) }}),
-	}, Hooks{WentBack: func() { r.wentBacks++ }, Changed: func() {}, Annotate: func(*report.Incoming) {}})
+	}, Hooks{
+		WentBack: func() { r.wentBacks++ }, Changed: func() {}, Annotate: func(*report.Incoming) {}, Gap: func(string) {},
+		Taking: func(*rows.Message, wire.KeyID) {}, RollCall: func(*rows.Message) (none report.RollCallMark) { return none },
+	})
 	r.in = in
 	in.UseLegacy(r.legacy)
 	in.Files().SetLimit(0)

@@ -20,7 +20,9 @@ func (o *Outbox) Delete(pos uint64) error {
 }
 
 // isTransient reports whether a message leaves the outbox as soon as it is delivered.
-func isTransient(row *rows.Message) bool { return row.Fields.Has(label.TeamNews) && !row.Cancelled }
+func isTransient(row *rows.Message) bool {
+	return row.Fields.Automatic() && !row.Fields.Has(label.Unread) && !row.Cancelled
+}
 
 func (o *Outbox) remove(pos uint64, row *rows.Message) {
 	o.env.Store.Delete(rows.PositionKey(rows.OutboxTable, pos))

@@ -47,6 +47,8 @@ type Parts struct {
 	Index  *index.Index
 	Shelf  *shelf.Shelf
 	Fresh  Freshness
+	// Ended follows a message that is delivered, cancelled or abandoned, in the same transaction.
+	Ended func(pos uint64, row *rows.Message)
 	// Breaks counts the times that the device has found that it went back, or replaces another.
 	Breaks func() uint64
 	// BreakUndated reports whether it has yet to hear the time since the last of those.

@@ -60,3 +60,8 @@ func (o *Outbox) SendAutomatic(to []string, body []byte, field label.Field) {
 		o.enter(name, parcel{body: body, fields: label.Fields{field}})
 	}
 }
+
+// SendFields queues a message that MayAccept has allowed, and returns its position. The post is as in Send.
+func (o *Outbox) SendFields(post proof.MessageID, to string, body []byte, fields label.Fields) (pos uint64) {
+	return o.enter(to, parcel{body: body, fields: fields, post: post}).pos
+}

@@ -153,6 +153,7 @@ func (o *Outbox) end(m *message, row rows.Message) {
 		o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: o.describeRow(m.pos, &row)})
 	})
 	o.parts.Index.Ended(m.pos)
+	o.parts.Ended(m.pos, &row)
 }
 
 // unspare follows a message of whose blobs this device no longer has the only copy, or that needs none.

@@ -142,6 +142,15 @@ type Incoming struct {
 	Team      string    // the id of the team that it was posted to
 	TeamState TeamState // as it is now
 	Unlisted  bool      // its sender was not on that team's list when it came, and is not now
+
+	RollCall RollCallMark // zero unless it is part of one
+}
+
+// A RollCallMark says what a message is to a roll call.
+type RollCallMark struct {
+	ID    string
+	Kind  string // question, close, safe or help
+	State string // of the roll call, as it is now: open, closed or expired
 }
 
 // A Gap is mail that was delivered to this device and is not in its inbox, because the device
@@ -175,6 +184,8 @@ const (
 
 	// Transferring is for progress, or a new state, of the attachments of Incoming or Outgoing, whichever has a Pos.
 	Transferring
+
+	RollCallChanged // the one whose id is in RollCall
 )
 
 // An Event is something that the program may want to show.
@@ -186,4 +197,5 @@ type Event struct {
 
 	Conversation string   // an id
 	Removed      []uint64 // the Order of each message that it has lost
+	RollCall     string   // an id
 }

@@ -74,6 +74,13 @@ const (
 	UnsentTextTable = 0xb1
 )
 
+// The tables of package app/rollcall.
+const (
+	RollCallTable     = 0xc0 // id
+	RollCallPeerTable = 0xc1 // id, and name
+	RollCallDutyTable = 0xc2 // the same
+)
+
 // PositionKey names a row of a table that is ordered by position.
 func PositionKey(table byte, pos uint64) []byte {
 	return record.Numbered(record.Key(table, ""), pos)

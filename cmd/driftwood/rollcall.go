@@ -1,0 +1,227 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/internal/app/localapi"
+	"tideline.example/driftwood/internal/app/share"
+	"tideline.example/driftwood/internal/platform/cli"
+)
+
+type rollCallCommand struct {
+	Start  rollCallStart  `cmd:"" help:"Ask a team or a list whether they are safe, and print the roll call's id."`
+	List   rollCallList   `cmd:"" help:"Print the roll calls that you started, and those that you were asked in."`
+	Answer rollCallAnswer `cmd:"" help:"Tell the caller alone that you are safe, or need help."`
+	Show   rollCallShow   `cmd:"" help:"Print a row for each person, with those who need help first."`
+	Remind rollCallRemind `cmd:"" help:"Ask again those who have not answered."`
+	Close  rollCallClose  `cmd:"" help:"Tell everyone that the roll call is over."`
+	Delete rollCallDelete `cmd:"" help:"Erase a roll call and its table from this device."`
+}
+
+// namedRollCall is the argument of each command about one.
+type namedRollCall struct {
+	ID string `arg:"" help:"The roll call's id, or its first four or more digits."`
+}
+
+func (n namedRollCall) path() string { return "/v1/rollcalls/" + url.PathEscape(n.ID) }
+
+// rollCallChange is the flags of the commands that send.
+type rollCallChange struct {
+	folder
+	format
+	Wait    string        `enum:"queued,saved,delivered" default:"saved" help:"Return once every message is queued, saved or delivered."`
+	Timeout time.Duration `default:"1m" help:"Stop waiting after this long, with exit status 4. The messages stay in the outbox."`
+}
+
+// change makes a call, prints the roll call, and waits for its messages. A call that has answered is not repeated.
+func (c *rollCallChange) change(ctx context.Context, what, path string, body []byte, shown func(localapi.RollCall) string) error {
+	ctx, deadline := cli.UntilStopped(ctx), time.Now().Add(c.Timeout)
+	defer remarkIfSlow("Waiting until %s is %s, for up to %v.", what, c.Wait, c.Timeout)()
+	var stored, waited localapi.RollCall
+	err := c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
+		if stored.ID == "" {
+			stored, err = localapi.One[localapi.RollCall](ctx, client, http.MethodPost, path, body)
+			if err != nil {
+				return err
+			}
+			if err := c.printRollCall(os.Stdout, stored, shown); err != nil {
+				return err
+			}
+		}
+		wait := url.Values{"wait": {c.Wait}, "timeout": {time.Until(deadline).String()}}
+		waited, err = localapi.One[localapi.RollCall](ctx, client, http.MethodGet, namedRollCall{stored.ID}.path()+"?"+wait.Encode(), nil)
+		return err
+	})
+	switch code := localapi.CodeOf(err); {
+	case err != nil && stored.ID != "":
+		return unwaited(what+" is stored", err)
+	case code == localapi.CodeExpired:
+		return cli.WithStatus(cli.Expired, err)
+	case code == localapi.CodeStopped, code == localapi.CodeUnwritten, err != nil && ctx.Err() != nil:
+		return cli.WithStatus(cli.Unknown, fmt.Errorf("%s may be stored, which 'driftwood rollcall list' shows: %v", what, err))
+	case waited.Code == localapi.CodeTimeout:
+		return cli.WithStatus(cli.TimedOut, fmt.Errorf("%s is stored, but not %s yet. It goes on whenever the device is connected, as with 'driftwood run'", what, c.Wait))
+	}
+	return err
+}
+
+// audience is the flags that say whom to ask.
+type audience struct {
+	Team   string `xor:"to" placeholder:"TEAM" help:"Ask every other member of this team."`
+	ToFile string `xor:"to" type:"path" placeholder:"FILE" help:"Ask every name in this file, which is read as by 'driftwood send'."`
+}
+
+func (a audience) read() (localapi.Audience, error) {
+	if a.ToFile == "" {
+		return localapi.Audience{Team: a.Team}, nil
+	}
+	names, err := cli.ReadAs(a.ToFile, 8<<20, parseNames)
+	if err != nil {
+		return localapi.Audience{}, fmt.Errorf("nothing was sent: %w", err)
+	}
+	return localapi.Audience{To: slices.Collect(maps.Keys(names))}, nil
+}
+
+// optionalText never reads standard input, since someone who needs help must not be left at a prompt.
+func optionalText(words []string) ([]byte, error) {
+	if len(words) == 0 {
+		return nil, nil
+	}
+	return readBody(words)
+}
+
+type rollCallStart struct {
+	rollCallChange
+	audience
+	Question []string       `arg:"" help:"The question, in quotes."`
+	ValidFor *time.Duration `placeholder:"DURATION" help:"End the roll call after this long, such as 6h. A phone that gets it later says that it has expired."`
+	ID       string         `placeholder:"KEY" help:"Makes a repeated call start nothing new."`
+}
+
+func (rollCallStart) Help() string {
+	return cli.Example(`driftwood rollcall start --team north "Flooding. Are you safe?"`, `driftwood rollcall start --to-file staff.txt --valid-for 6h "Are you safe?"`)
+}
+
+func (c *rollCallStart) Run(ctx context.Context) error {
+	if c.audience == (audience{}) {
+		return cli.Usagef("say whom to ask, with --team or --to-file")
+	}
+	// Every start has a key, because a change of the folder's holder repeats the call.
+	query := url.Values{"id": {cmp.Or(c.ID, rand.Text())}}
+	if c.ValidFor != nil && *c.ValidFor < time.Second {
+		return cli.Usagef("--valid-for must be a second or more")
+	} else if c.ValidFor != nil {
+		query.Set("valid_for", c.ValidFor.String())
+	}
+	question, err := readBody(c.Question)
+	if err != nil {
+		return err
+	}
+	asked, err := c.read()
+	if err != nil {
+		return err
+	}
+	body, err := json.Marshal(localapi.Question{Text: string(question), Audience: asked})
+	if err != nil {
+		return err
+	}
+	return c.change(ctx, "the roll call", "/v1/rollcalls?"+query.Encode(), body, func(r localapi.RollCall) string { return r.ID })
+}
+
+type rollCallAnswer struct {
+	rollCallChange
+	namedRollCall
+	Answer   string   `arg:"" name:"safe-or-help" help:"The word safe, or the word help."`
+	Text     []string `arg:"" optional:"" help:"What the caller should know, in quotes."`
+	Location string   `placeholder:"LAT,LON" help:"Where you are, as for 'driftwood send'."`
+}
+
+func (rollCallAnswer) Help() string {
+	return cli.Example("driftwood rollcall answer 5c0f9e21d7b3a648 safe", `driftwood rollcall answer 5c0f help "two injured" --location 33.5138,36.2765`)
+}
+
+func (c *rollCallAnswer) Run(ctx context.Context) error {
+	state := strings.ToLower(c.Answer)
+	if state != "safe" && state != "help" {
+		return cli.Usagef("the answer is safe or help, and any text comes after that")
+	}
+	query := url.Values{"state": {state}}
+	if c.Location != "" {
+		if _, err := localapi.ParseLocation(c.Location); err != nil {
+			return cli.Usagef("--location: %v", err)
+		}
+		query.Set("location", c.Location)
+	}
+	body, err := optionalText(c.Text)
+	if err != nil {
+		return err
+	}
+	return c.change(ctx, "your answer", c.namedRollCall.path()+"/answer?"+query.Encode(), body, func(r localapi.RollCall) string {
+		r.Delivery = "" // the exit status will say
+		return shownRollCall(r)
+	})
+}
+
+type rollCallRemind struct {
+	rollCallChange
+	namedRollCall
+	audience
+}
+
+func (rollCallRemind) Help() string {
+	return "With --team or --to-file, it also asks those of them who have no row yet.\n\n" + cli.Example("driftwood rollcall remind 5c0f9e21d7b3a648")
+}
+
+func (c *rollCallRemind) Run(ctx context.Context) error {
+	more, err := c.read()
+	if err != nil {
+		return err
+	}
+	body, err := json.Marshal(more)
+	if err != nil {
+		return err
+	}
+	return c.change(ctx, "the reminder", c.namedRollCall.path()+"/remind", body, shownRollCall)
+}
+
+type rollCallClose struct {
+	rollCallChange
+	namedRollCall
+	Text []string `arg:"" optional:"" help:"What everyone should know, in quotes."`
+}
+
+func (rollCallClose) Help() string {
+	return cli.Example(`driftwood rollcall close 5c0f9e21d7b3a648 "Stand down"`)
+}
+
+func (c *rollCallClose) Run(ctx context.Context) error {
+	body, err := optionalText(c.Text)
+	if err != nil {
+		return err
+	}
+	return c.change(ctx, "the end of the roll call", c.namedRollCall.path()+"/close", body, shownRollCall)
+}
+
+type rollCallDelete struct {
+	folder
+	namedRollCall
+}
+
+func (rollCallDelete) Help() string { return cli.Example("driftwood rollcall delete 5c0f9e21d7b3a648") }
+
+func (c *rollCallDelete) Run(ctx context.Context) error {
+	return c.use(ctx, share.Disk, func(client *localapi.Client) error {
+		return client.Stream(ctx, http.MethodDelete, c.namedRollCall.path(), nil, nil)
+	})
+}

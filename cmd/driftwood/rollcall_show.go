@@ -1,0 +1,252 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/internal/app/localapi"
+	"tideline.example/driftwood/internal/app/share"
+	"tideline.example/driftwood/internal/platform/cli"
+	"tideline.example/driftwood/internal/platform/text"
+)
+
+func (f format) printRollCall(w io.Writer, r localapi.RollCall, shown func(localapi.RollCall) string) error {
+	if f.JSON {
+		return cli.JSON(w, r)
+	}
+	_, err := fmt.Fprintln(w, shown(r))
+	return err
+}
+
+func shownRollCall(r localapi.RollCall) string {
+	state := r.State
+	if r.State == "open" && !r.ValidUntil.IsZero() {
+		state += " until " + localTime(r.ValidUntil)
+	}
+	shown := fmt.Sprintf("%s  %s  %s  %s: %s", r.ID, localTime(r.Started), state, text.Safe(r.Caller), safeLines(r.Text, "\n    | "))
+	if r.ClosingText != "" {
+		shown += "\n    closed with: " + safeLines(r.ClosingText, "\n    | ")
+	}
+	if n := r.Counts; n != nil {
+		shown += fmt.Sprintf("\n    %d help, %d not reached, %d reached, %d seen, %d safe, %d revoked", n.Help, n.NotReached, n.Reached, n.Seen, n.Safe, n.Revoked)
+		if n.Unknown > 0 {
+			shown += fmt.Sprintf("\n    %d of the %d who were asked are UNKNOWN, because this device was restored or replaced. To ask them again, give 'driftwood rollcall remind' the same --team or --to-file.", n.Unknown, r.Asked)
+		}
+	}
+	if len(r.Answers) > 0 {
+		shown += "\n    you answered " + shownAnswer(r.Answers[len(r.Answers)-1])
+	}
+	if r.Delivery != "" {
+		shown += " (" + r.Delivery + ")"
+	}
+	if r.Owed {
+		shown += "\n    you owe an answer: driftwood rollcall answer " + r.ID + " safe (or help)"
+	}
+	return shown
+}
+
+func shownAnswer(a localapi.Answer) string { return a.State + shownDetails(a.Details) }
+
+func shownDetails(d localapi.Details) (shown string) {
+	if !d.Time.IsZero() {
+		shown = "  " + localTime(d.Time)
+	}
+	if d.Location != nil {
+		shown += "  " + geoLink(d.Location)
+	}
+	if d.Text != "" {
+		shown += `  "` + safeLines(d.Text, " / ") + `"`
+	}
+	return shown
+}
+
+// geoLink is empty for no location.
+func geoLink(l *localapi.Location) (link string) {
+	if l != nil {
+		link = fmt.Sprintf("geo:%s,%s", degrees(l.Latitude), degrees(l.Longitude))
+	}
+	if l != nil && l.Accuracy > 0 {
+		link += fmt.Sprintf(";u=%.0f", l.Accuracy)
+	}
+	return link
+}
+
+// display prints roll calls, and notes that the user has seen their questions. JSON is taken to be for a program.
+func (f format) display(ctx context.Context, at *folder, calls []localapi.RollCall) error {
+	for _, r := range calls {
+		if err := f.printRollCall(os.Stdout, r, shownRollCall); err != nil {
+			return err
+		}
+	}
+	unseen := slices.DeleteFunc(calls, func(r localapi.RollCall) bool { return f.JSON || r.Mine || r.Seen })
+	if len(unseen) == 0 {
+		return nil
+	}
+	return at.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
+		for _, r := range unseen {
+			err = errors.Join(err, client.Stream(ctx, http.MethodPost, namedRollCall{r.ID}.path()+"/seen", nil, nil))
+		}
+		return err
+	})
+}
+
+func getAll[T any](ctx context.Context, client *localapi.Client, path string) (all []T, err error) {
+	err = localapi.Each(ctx, client, http.MethodGet, path, nil, func(one T) error { all = append(all, one); return nil })
+	return all, err
+}
+
+type rollCallList struct {
+	folder
+	format
+}
+
+func (rollCallList) Help() string { return cli.Example("driftwood rollcall list") }
+
+func (c *rollCallList) Run(ctx context.Context) error {
+	var calls []localapi.RollCall
+	err := c.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
+		calls, err = getAll[localapi.RollCall](ctx, client, "/v1/rollcalls")
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.display(ctx, &c.folder, calls)
+}
+
+type rollCallShow struct {
+	folder
+	format
+	namedRollCall
+	CSV bool `help:"Print a table for a spreadsheet."`
+}
+
+func (rollCallShow) Help() string {
+	return cli.Example("driftwood rollcall show 5c0f9e21d7b3a648", "driftwood rollcall show 5c0f --csv > flood.csv")
+}
+
+func (c *rollCallShow) Run(ctx context.Context) error {
+	if c.CSV && c.JSON {
+		return cli.Usagef("give --json or --csv, not both")
+	}
+	var call localapi.RollCall
+	var people []localapi.Person
+	var status localapi.Status
+	err := c.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
+		call, err = localapi.One[localapi.RollCall](ctx, client, http.MethodGet, c.namedRollCall.path(), nil)
+		if err != nil || !call.Mine {
+			return err
+		}
+		status, _ = localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
+		people, err = getAll[localapi.Person](ctx, client, c.namedRollCall.path()+"/people")
+		return err
+	})
+	switch {
+	case err != nil:
+		return err
+	case !call.Mine && c.CSV:
+		return errors.New("only the caller of a roll call has its table")
+	case !call.Mine:
+		return c.display(ctx, &c.folder, []localapi.RollCall{call})
+	}
+	out := bufio.NewWriter(os.Stdout)
+	c.printTable(out, people)
+	err = out.Flush()
+	for line := range strings.SplitSeq(shownRollCall(call), "\n") {
+		cli.Remarkf("%s", line)
+	}
+	if len(status.Connected) == 0 {
+		cli.Remarkf("This device is not connected, so there may be newer answers. 'driftwood run' takes them in.")
+	}
+	return err
+}
+
+// printTable leaves any error to the writer's Flush.
+func (c *rollCallShow) printTable(out *bufio.Writer, people []localapi.Person) {
+	if c.CSV {
+		printSheet(out, people)
+		return
+	}
+	for _, p := range people {
+		if c.JSON {
+			cli.JSON(out, p)
+			continue
+		}
+		name := p.Name
+		if p.DisplayName != "" && p.DisplayName != p.Name {
+			name += " (" + p.DisplayName + ")"
+		}
+		fmt.Fprintf(out, "%-11s  %s%s\n", p.State, text.Safe(name), shownDetails(p.Details))
+		for _, remark := range remarksOn(p) {
+			fmt.Fprintf(out, "%13s%s\n", "", remark)
+		}
+	}
+}
+
+var doubtRemarks = map[string]string{
+	"mail_lost":     "an answer may have been lost in a restore, and their phone has yet to confirm the latest",
+	"new_phone":     "the answer is from a phone that has since been replaced",
+	"order_unknown": "their phone was restored or replaced, so nothing shows which answer is the latest",
+}
+
+// remarksOn is all that a person's state leaves out.
+func remarksOn(p localapi.Person) []string {
+	remarks := []string{doubtRemarks[p.Doubt], text.Safe(p.Reason)}
+	if p.Revoked && p.State != "revoked" {
+		remarks = append(remarks, "their phone has been revoked")
+	}
+	if p.Unasked {
+		remarks = append(remarks, "they were not on the list")
+	}
+	if len(p.Answers) > 1 || (len(p.Answers) == 1 && p.Answers[0].State != p.State) {
+		for _, a := range p.Answers {
+			remarks = append(remarks, "answered "+shownAnswer(a))
+		}
+	}
+	return slices.DeleteFunc(remarks, func(remark string) bool { return remark == "" })
+}
+
+// printSheet marks the file as UTF-8 only if a spreadsheet needs that, since the mark trips up simple scripts.
+func printSheet(out *bufio.Writer, people []localapi.Person) {
+	var sheet strings.Builder
+	w := csv.NewWriter(&sheet)
+	w.Write([]string{"name", "state", "time", "text", "place", "display_name", "remarks"})
+	for _, p := range people {
+		when := ""
+		if !p.Time.IsZero() {
+			when = p.Time.Format(time.RFC3339)
+		}
+		w.Write([]string{textCell(p.Name), p.State, when, textCell(p.Text), geoLink(p.Location), textCell(p.DisplayName), textCell(strings.Join(remarksOn(p), " | "))})
+	}
+	w.Flush()
+	if strings.ContainsFunc(sheet.String(), func(r rune) bool { return r > 127 }) {
+		out.WriteString("\ufeff")
+	}
+	out.WriteString(sheet.String())
+}
+
+var (
+	// convertible matches what a spreadsheet would take for a formula, a number, a date or a truth value.
+	convertible = regexp.MustCompile(`(?i)^(\PL|(true|false)\s*$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[ ./-]*\d[\d ,./-]*$)`)
+	// innerFormula matches where a formula would start if a spreadsheet split the row at semicolons, as some countries' do.
+	innerFormula = regexp.MustCompile(`([;\n])([ "]*[=+@-])`)
+)
+
+// textCell puts an apostrophe before whatever would not stay text.
+func textCell(cell string) string {
+	cell = innerFormula.ReplaceAllString(safeLines(cell, "\n"), "$1'$2")
+	if convertible.MatchString(cell) {
+		return "'" + cell
+	}
+	return cell
+}

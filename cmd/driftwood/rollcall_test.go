@@ -1,0 +1,86 @@
+package main
+
+import (
+	"encoding/csv"
+	"strings"
+	"testing"
+	"time"
+
+	dt "tideline.example/driftwood/internal/testkit/devicetest"
+)
+
+// awaitColumn repeats a command until one field of its JSON lines is as wanted.
+func (u user) awaitColumn(field, want string, args ...string) {
+	u.t.Helper()
+	for ctx := dt.Context(u.t); ; time.Sleep(50 * time.Millisecond) {
+		got := u.run(0, append(args, "--json")...).column(field)
+		if got == want {
+			return
+		}
+		if ctx.Err() != nil || u.t.Failed() {
+			u.t.Fatalf("%q gives %q, want %q", args, got, want)
+		}
+	}
+}
+
+func TestARollCallFromItsStartToItsEnd(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	desk, amina, bilal, chen := user{t, n.Folder("desk")}, user{t, n.Folder("amina")}, user{t, n.Folder("bilal")}, user{t, n.Folder("chen")}
+	for _, u := range []user{amina, bilal} {
+		u.start("run").await("running")
+	}
+	desk.run(0, "team", "set", "north", "amina", "bilal", "chen")
+	start := []string{"rollcall", "start", "--team", "north", "--id", "flood", "--valid-for", "2d", "Flooding. Are you safe?"}
+	id := strings.TrimSpace(desk.run(0, start...).out)
+	expect(t, desk.run(0, start...).out, id+"\n")
+	contains(t, desk.run(0, "rollcall", "show", id).remarks, "not connected")
+	desk.start("run").await("running")
+	desk.awaitColumn("state", "not_reached reached reached", "rollcall", "show", id)
+
+	expect(t, bilal.run(0, "rollcall", "list", "--json").column("owed"), "true")
+	contains(t, amina.run(0, "rollcall", "list").out, "you owe an answer")
+	desk.awaitColumn("state", "not_reached reached seen", "rollcall", "show", id)
+
+	amina.run(0, "rollcall", "answer", id[:6], "SAFE", "--wait", "delivered")
+	bilal.run(0, "rollcall", "answer", id, "safe")
+	bilal.run(0, "rollcall", "answer", id, "help", "=2 injured\x1b[2J\nsafe", "--location=-1.28,36.82")
+	bilal.run(0, "send", "desk", "SAFE", "--wait", "delivered")
+	contains(t, desk.run(0, "inbox").out, "bilal: HELP: =2 injured")
+	desk.run(0, "delete", "1", "2")
+	table := desk.run(0, "rollcall", "show", id, "--json")
+	expect(t, table.column("name")+", "+table.column("state"), "bilal chen amina, help not_reached safe")
+	shown := desk.run(0, "rollcall", "show", id).out
+	contains(t, shown, "answered safe")
+	if strings.Contains(shown, "\x1b") || strings.Count(shown, "\nsafe") != 1 {
+		t.Errorf("an answer's text controls the terminal, or passes for a row: %q", shown)
+	}
+	sheet := dt.Must(csv.NewReader(strings.NewReader(desk.run(0, "rollcall", "show", id, "--csv").out)).ReadAll())
+	expect(t, sheet[1][3][:3]+" "+sheet[1][4], "'=2 geo:-1.28,36.82")
+	expect(t, amina.run(0, "inbox", "--json").column("from"), "desk")
+
+	contains(t, bilal.run(1, "rollcall", "close", id).remarks, "only the caller")
+	bilal.run(2, "rollcall", "answer", id, "fine")
+	desk.run(0, "rollcall", "remind", id, "--to-file", file(t, []byte("\ufeffNobody\r\n")))
+	desk.run(1, "rollcall", "delete", id)
+	desk.run(0, "rollcall", "close", id, "Stand down")
+	desk.run(1, "rollcall", "remind", id)
+	chen.start("run").await("running")
+	chen.awaitColumn("body", "Flooding. Are you safe? Stand down", "inbox")
+	contains(t, chen.run(0, "inbox").out, "safe?\n    ! in roll call "+id+", which is closed")
+	amina.awaitColumn("body", "Flooding. Are you safe? Stand down", "inbox")
+	chen.run(0, "rollcall", "answer", id, "help", "--wait", "delivered")
+	expect(t, desk.run(0, "rollcall", "show", id, "--json").column("state"), "help help not_reached safe")
+	desk.run(0, "rollcall", "delete", id)
+	expect(t, desk.run(0, "rollcall", "list").out, "")
+}
+
+func TestTextStaysTextInASpreadsheet(t *testing.T) {
+	for cell, want := range map[string]string{
+		"": "", "two injured": "two injured", "بخير": "بخير", "陈伟": "陈伟", "maria": "maria", "mark2": "mark2",
+		"=1+1": "'=1+1", " =1": "' =1", "+963 11": "'+963 11", "-x": "'-x", "@SUM(A1)": "'@SUM(A1)", "＝1": "'＝1",
+		"007": "'007", "3/4": "'3/4", "1e5": "'1e5", "٣": "'٣", "TRUE": "'TRUE", "jan-2": "'jan-2", "ok;=1+1": "ok;'=1+1",
+	} {
+		expect(t, textCell(cell), want)
+	}
+}

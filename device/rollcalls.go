@@ -1,0 +1,240 @@
+package device
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/app/rollcall"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/platform/text"
+)
+
+// MaxRollCallText is the most bytes in a question, an answer's text or a closing text.
+const MaxRollCallText = rollcall.MaxText
+
+// RollCallChanged is the kind of an Event that has the id of a RollCall. Each has at most five a second.
+const RollCallChanged = report.RollCallChanged
+
+type (
+	// Question starts a roll call. Its Text goes To some names, or to the other members of a Team. It may be
+	// ValidFor only so long, and have a Key that makes Start safe to repeat.
+	Question = rollcall.Question
+	// RollCall has an ID, a Caller, the question's Text, perhaps a Team, when it Started and is ValidUntil, its Phase,
+	// any ClosingText, and how many were Asked. One that is Mine has Counts by PersonState, and how many more are Unknown
+	// because it was Recovered from its answers. Any other says whether an answer is Owed, whether the user
+	// has Seen it, her Answers, and the Delivery of the last.
+	RollCall = rollcall.Call
+	// RollCallPhase says whether a roll call is over.
+	RollCallPhase = rollcall.Phase
+	// Person is a row of a caller's table: a Name and DisplayName, her State, the Answer that counts, all her Answers, any
+	// Doubt about those, whether she is Revoked or was Unasked, and any Reason why she is NotReached.
+	Person = rollcall.Person
+	// PersonState is how one person stands in a roll call.
+	PersonState = rollcall.State
+	// Answer has a State, which is Safe or Help, a Time, and perhaps a Text and a Location.
+	Answer = rollcall.Answer
+)
+
+// The states of a person, in the order of a table.
+const (
+	Help       = rollcall.Help
+	NotReached = rollcall.NotReached // her phone does not have the question
+	Reached    = rollcall.Reached    // it does
+	Seen       = rollcall.Seen       // she has been shown it
+	Safe       = rollcall.Safe       // she has said so, and nothing casts doubt on that
+	Revoked    = rollcall.Revoked    // unless she has called for help
+)
+
+// ParsePersonState reads what a state's String gives, such as "not_reached".
+func ParsePersonState(name string) (state PersonState, known bool) { return rollcall.ParseState(name) }
+
+// The phases of a roll call.
+const (
+	RollCallOpen    = rollcall.Open
+	RollCallClosed  = rollcall.Closed
+	RollCallExpired = rollcall.Expired
+)
+
+// Errors of roll calls.
+var (
+	ErrNoRollCall    = rollcall.ErrNotFound
+	ErrNotCaller     = rollcall.ErrNotCaller
+	ErrNotAsked      = rollcall.ErrNotAsked
+	ErrRollCallEnded = rollcall.ErrEnded
+	ErrRollCallOpen  = rollcall.ErrOpen
+	ErrBadRollCall   = rollcall.ErrInvalid
+)
+
+// RollCalls asks people whether they are safe, and answers. Its methods take a roll call's id, or the start of it.
+// Those that change something return once that is on disk, and Wait then follows the messages.
+type RollCalls struct{ d *Device }
+
+// RollCalls returns the calls about roll calls.
+func (d *Device) RollCalls() RollCalls { return RollCalls{d} }
+
+// Start asks a question. A team's list must be one that could be posted to.
+func (r RollCalls) Start(ctx context.Context, q Question) (RollCall, error) {
+	if (q.Team == "") == (len(q.To) == 0) {
+		return RollCall{}, fmt.Errorf("%w: give either a team or names", ErrBadRollCall)
+	}
+	var id string
+	start := func() (err error) {
+		resolved := q
+		if q.Team != "" {
+			resolved.Team, resolved.To, err = r.d.core.Teams().Audience(q.Team)
+		}
+		if err == nil {
+			id, err = r.d.rollCalls.Start(resolved)
+		}
+		return err
+	}
+	var err error
+	if q.Team == "" {
+		r.d.awaitWord(ctx)
+		_, err = change(ctx, r.d, func() (any, error) { return nil, start() })
+	} else {
+		_, err = r.d.Teams().post(ctx, func(done func(Outgoing, error)) {
+			refusal := start()
+			r.d.core.Sync(func() { done(Outgoing{}, refusal) })
+		})
+	}
+	if err != nil {
+		return RollCall{}, err
+	}
+	return r.Find(id)
+}
+
+// List returns them all, the newest first.
+func (r RollCalls) List() ([]RollCall, error) { return read(r.d, r.d.rollCalls.List) }
+
+// Find returns one.
+func (r RollCalls) Find(id string) (RollCall, error) {
+	return tryRead(r.d, func() (RollCall, error) { return r.d.rollCalls.Find(id) })
+}
+
+func tryRead[T any](d *Device, get func() (T, error)) (T, error) {
+	var refusal error
+	value, stopped := read(d, func() (value T) {
+		value, refusal = get()
+		return value
+	})
+	return value, cmp.Or(stopped, refusal)
+}
+
+// A Selection chooses rows of a table. The zero value chooses all.
+type Selection struct {
+	States        []PersonState
+	Match         string // part of a name
+	Offset, Limit int
+}
+
+// People returns rows of the table of a roll call that this device started, by state and then by name.
+func (r RollCalls) People(id string, chosen Selection) (people []Person, err error) {
+	names, err := tryRead(r.d, func() ([]string, error) { return r.d.rollCalls.Names(id, chosen.States) })
+	if err != nil {
+		return nil, err
+	}
+	if query := text.NewQuery(chosen.Match); len(query) > 0 {
+		names = slices.DeleteFunc(names, func(name string) bool { return !query.Matches(name) })
+	}
+	names = names[min(max(chosen.Offset, 0), len(names)):]
+	if chosen.Limit > 0 {
+		names = names[:min(chosen.Limit, len(names))]
+	}
+	const atOnce = 256 // answers go on coming in between
+	for some := range slices.Chunk(names, atOnce) {
+		rows, err := tryRead(r.d, func() ([]Person, error) {
+			rows, err := r.d.rollCalls.People(id, some)
+			for i, row := range rows {
+				contact, _ := r.d.core.Contact(row.Name)
+				rows[i].DisplayName = contact.DisplayName
+			}
+			return rows, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		people = append(people, rows...)
+	}
+	people = slices.DeleteFunc(people, func(p Person) bool { return len(chosen.States) > 0 && !slices.Contains(chosen.States, p.State) })
+	slices.SortStableFunc(people, func(a, b Person) int { return cmp.Compare(a.State, b.State) })
+	return people, nil
+}
+
+func (r RollCalls) change(ctx context.Context, id string, write func() error) (RollCall, error) {
+	r.d.awaitWord(ctx)
+	return change(ctx, r.d, func() (RollCall, error) {
+		if err := write(); err != nil {
+			return RollCall{}, err
+		}
+		return r.d.rollCalls.Find(id)
+	})
+}
+
+// See tells the caller that the user has been shown the question. It is for when she has, and not for when it arrives.
+func (r RollCalls) See(ctx context.Context, id string) (RollCall, error) {
+	return r.change(ctx, id, func() error { return r.d.rollCalls.See(id) })
+}
+
+// Answer sends the caller alone an answer, whose Time is ignored. A roll call that has ended still takes one.
+func (r RollCalls) Answer(ctx context.Context, id string, a Answer) (RollCall, error) {
+	if a.State != Safe && a.State != Help {
+		return RollCall{}, fmt.Errorf("%w: an answer is safe or help", ErrBadRollCall)
+	}
+	return r.change(ctx, id, func() error { return r.d.rollCalls.Answer(id, a.State == Help, a.Text, a.Location) })
+}
+
+// Remind asks again those who have not answered. It also asks any of some names that have no row, which
+// is how a table that was Recovered gets its Unknown people back.
+func (r RollCalls) Remind(ctx context.Context, id string, names ...string) (RollCall, error) {
+	return r.change(ctx, id, func() error { return r.d.rollCalls.Remind(id, names) })
+}
+
+// RemindTeam is Remind with the names of a team's members.
+func (r RollCalls) RemindTeam(ctx context.Context, id, team string) (RollCall, error) {
+	return r.change(ctx, id, func() error {
+		_, names, err := r.d.core.Teams().Audience(team)
+		if err != nil {
+			return err
+		}
+		return r.d.rollCalls.Remind(id, names)
+	})
+}
+
+// Close tells everyone that the roll call is over, perhaps with a text.
+func (r RollCalls) Close(ctx context.Context, id, text string) (RollCall, error) {
+	return r.change(ctx, id, func() error { return r.d.rollCalls.Close(id, text) })
+}
+
+// Delete erases a roll call and its table from this device, but not its messages. Its caller must have ended it.
+func (r RollCalls) Delete(ctx context.Context, id string) error {
+	if _, err := change(ctx, r.d, func() (any, error) { return nil, r.d.rollCalls.Delete(id) }); err != nil {
+		return err
+	}
+	return r.d.scrub()
+}
+
+// Wait returns once all that this device has to say in a roll call has come as far as a state. A caller does
+// not wait for a name that no device holds.
+func (r RollCalls) Wait(ctx context.Context, id string, state State) error {
+	const lookEvery = 20 * time.Millisecond
+	for from := ""; state != Queued; {
+		lags, err := tryRead(r.d, func() (lags bool, err error) {
+			from, lags, err = r.d.rollCalls.Lagging(id, from, state)
+			return lags, err
+		})
+		if err != nil || from == "" {
+			return err
+		}
+		if lags && ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if lags {
+			time.Sleep(lookEvery)
+		}
+	}
+	return nil
+}

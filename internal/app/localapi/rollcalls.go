@@ -1,0 +1,266 @@
+package localapi
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/http"
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/platform/text"
+)
+
+// RollCall is one that the device has started, or has been asked in.
+type RollCall struct {
+	ID          string    `json:"id"`
+	Caller      string    `json:"caller"`
+	DisplayName string    `json:"display_name,omitempty"`
+	Mine        bool      `json:"mine"`
+	Text        string    `json:"text"`
+	Team        string    `json:"team,omitempty"`
+	Started     time.Time `json:"started"`
+	ValidUntil  time.Time `json:"valid_until,omitzero"`
+	State       string    `json:"state"` // open, closed or expired
+	ClosingText string    `json:"closing_text,omitempty"`
+	Asked       int       `json:"asked"`
+
+	Counts    *Counts `json:"counts,omitempty"`
+	Recovered bool    `json:"recovered,omitempty"`
+
+	Owed     bool     `json:"owed"`
+	Seen     bool     `json:"seen"`
+	Answers  []Answer `json:"answers,omitempty"`
+	Delivery string   `json:"delivery,omitempty"` // of the last of those
+
+	Code string `json:"code,omitempty"` // CodeTimeout, if a wait ran out
+}
+
+// Counts says how many people are in each state.
+type Counts struct {
+	Help       int `json:"help"`
+	NotReached int `json:"not_reached"`
+	Reached    int `json:"reached"`
+	Seen       int `json:"seen"`
+	Safe       int `json:"safe"`
+	Revoked    int `json:"revoked"`
+	Unknown    int `json:"unknown"` // they were asked, and have no row
+}
+
+// Answer is safe or help.
+type Answer struct {
+	State string `json:"state"`
+	Details
+}
+
+// Details are the rest of an answer.
+type Details struct {
+	Time     time.Time `json:"time,omitzero"`
+	Text     string    `json:"text,omitempty"`
+	Location *Location `json:"location,omitempty"`
+}
+
+// Person is a row of a roll call's table.
+type Person struct {
+	Name        string `json:"name"`
+	DisplayName string `json:"display_name,omitempty"`
+	State       string `json:"state"`
+	Details
+	Answers []Answer `json:"answers,omitempty"`
+	Doubt   string   `json:"doubt,omitempty"`
+	Revoked bool     `json:"revoked,omitempty"`
+	Unasked bool     `json:"unasked,omitempty"`
+	Reason  string   `json:"reason,omitempty"`
+}
+
+// RollCallMark says which part of a roll call a received message is.
+type RollCallMark struct {
+	ID    string `json:"id"`
+	Kind  string `json:"kind"`
+	State string `json:"state"`
+}
+
+// Audience is a team, or else some names.
+type Audience struct {
+	Team string   `json:"team,omitempty"`
+	To   []string `json:"to,omitempty"`
+}
+
+// Question starts a roll call.
+type Question struct {
+	Text string `json:"text"`
+	Audience
+}
+
+const maxQuestionJSON = 6*device.MaxRollCallText + 80*MaxRecipients
+
+func (s *server) rollCall(r device.RollCall) RollCall {
+	shown := RollCall{
+		ID: r.ID, Caller: r.Caller, Mine: r.Mine, Text: r.Text, Team: r.Team, Started: r.Started.UTC(), ValidUntil: r.ValidUntil.UTC(),
+		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: r.Asked, Recovered: r.Recovered,
+		Owed: r.Owed, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
+	}
+	if n := r.Counts; r.Mine {
+		shown.Counts = &Counts{n[device.Help], n[device.NotReached], n[device.Reached], n[device.Seen], n[device.Safe], n[device.Revoked], r.Unknown}
+	} else if caller, err := s.device.Conversations().Find(r.Caller); err == nil {
+		shown.DisplayName = caller.DisplayName
+	}
+	if len(r.Answers) > 0 {
+		shown.Delivery = r.Delivery.String()
+	}
+	return shown
+}
+
+func rollCallAnswer(a device.Answer) Answer {
+	return Answer{a.State.String(), Details{a.Time.UTC(), a.Text, (*Location)(a.Location)}}
+}
+
+func rollCallPerson(p device.Person) Person {
+	shown := Person{
+		Name: p.Name, DisplayName: p.DisplayName, State: p.State.String(), Answers: mapped(p.Answers, rollCallAnswer),
+		Doubt: p.Doubt.String(), Revoked: p.Revoked, Unasked: p.Unasked, Reason: p.Reason,
+	}
+	if p.Answer != nil {
+		shown.Details = rollCallAnswer(*p.Answer).Details
+	}
+	return shown
+}
+
+func (s *server) routeRollCalls(mux *http.ServeMux) {
+	calls := s.device.RollCalls()
+	mux.Handle("GET /v1/rollcalls", route(s.rollCalls))
+	mux.Handle("GET /v1/rollcalls/{call}/people", route(s.people, "state", "match", "offset", "limit"))
+	mux.Handle("GET /v1/rollcalls/{call}", s.oneRollCall(func(_ *call, id string, _ terms) (device.RollCall, error) { return calls.Find(id) }))
+	mux.Handle("POST /v1/rollcalls", s.oneRollCall(s.startRollCall, "id", "valid_for"))
+	mux.Handle("POST /v1/rollcalls/{call}/seen", s.oneRollCall(func(c *call, id string, _ terms) (device.RollCall, error) { return calls.See(c.Context(), id) }))
+	mux.Handle("POST /v1/rollcalls/{call}/answer", s.oneRollCall(s.answerRollCall, "state", "location"))
+	mux.Handle("POST /v1/rollcalls/{call}/remind", s.oneRollCall(s.remind))
+	mux.Handle("POST /v1/rollcalls/{call}/close", s.oneRollCall(s.closeRollCall))
+	mux.Handle("DELETE /v1/rollcalls/{call}", route(func(c *call) error { return calls.Delete(c.Context(), c.PathValue("call")) }))
+}
+
+// oneRollCall serves a call that answers with a roll call, once its messages have come as far as was asked.
+func (s *server) oneRollCall(act func(c *call, id string, t terms) (device.RollCall, error), parameters ...string) http.Handler {
+	return route(func(c *call) error {
+		t, err := c.terms()
+		if err != nil {
+			return err
+		}
+		r, err := act(c, c.PathValue("call"), t)
+		if err != nil {
+			return err
+		}
+		if !c.query.Has("wait") {
+			return c.line(s.rollCall(r))
+		}
+		ctx, cancel := context.WithDeadline(c.Context(), t.deadline)
+		defer cancel()
+		waited := s.device.RollCalls().Wait(ctx, r.ID, t.wait)
+		if waited != nil && !errors.Is(waited, context.DeadlineExceeded) {
+			return waited
+		}
+		r, err = s.device.RollCalls().Find(r.ID)
+		if err != nil {
+			return err
+		}
+		shown := s.rollCall(r)
+		shown.Code = CodeFor(waited)
+		return c.line(shown)
+	}, append(parameters, "wait", "timeout")...)
+}
+
+func (s *server) rollCalls(c *call) error {
+	calls, err := s.device.RollCalls().List()
+	for _, r := range calls {
+		c.line(s.rollCall(r))
+	}
+	return err
+}
+
+func (s *server) people(c *call) error {
+	offset, offsetErr := c.number("offset", 0)
+	limit, limitErr := c.number("limit", math.MaxInt32)
+	if err := errors.Join(offsetErr, limitErr); err != nil || limit == 0 {
+		return err
+	}
+	chosen := device.Selection{Match: c.query.Get("match"), Offset: int(min(offset, math.MaxInt32)), Limit: int(min(limit, math.MaxInt32))}
+	for name := range strings.SplitSeq(c.query.Get("state"), ",") {
+		if state, known := device.ParsePersonState(name); known {
+			chosen.States = append(chosen.States, state)
+		} else if c.query.Has("state") {
+			return badRequest("a state is help, not_reached, reached, seen, safe or revoked, not %q", name)
+		}
+	}
+	people, err := s.device.RollCalls().People(c.PathValue("call"), chosen)
+	for _, p := range people {
+		c.line(rollCallPerson(p))
+	}
+	return err
+}
+
+func (s *server) startRollCall(c *call, _ string, t terms) (none device.RollCall, err error) {
+	var validFor time.Duration
+	if c.query.Has("valid_for") {
+		validFor, err = time.ParseDuration(c.query.Get("valid_for"))
+		if err != nil || validFor <= 0 {
+			return none, badRequest("valid_for must be a duration such as 6h")
+		}
+	}
+	var q Question
+	if err := c.readJSON(maxQuestionJSON, &q, `{"text":"Are you safe?","to":["amina","bilal"]}`); err != nil {
+		return none, err
+	}
+	return s.device.RollCalls().Start(c.Context(), device.Question{Text: q.Text, Team: q.Team, To: mapped(q.To, text.Name), ValidFor: validFor, Key: t.Key})
+}
+
+func (s *server) answerRollCall(c *call, id string, t terms) (device.RollCall, error) {
+	state, known := device.ParsePersonState(c.query.Get("state"))
+	if !known {
+		return device.RollCall{}, badRequest("state must be safe or help")
+	}
+	body, err := c.body(device.MaxBody)
+	if err != nil {
+		return device.RollCall{}, err
+	}
+	return s.device.RollCalls().Answer(c.Context(), id, device.Answer{State: state, Text: string(body), Location: t.Location})
+}
+
+func (s *server) remind(c *call, id string, _ terms) (none device.RollCall, err error) {
+	var more Audience
+	if c.ContentLength != 0 {
+		err = c.readJSON(maxQuestionJSON, &more, `{"to":["amina","bilal"]}`)
+	}
+	switch {
+	case err != nil:
+		return none, err
+	case more.Team == "":
+		return s.device.RollCalls().Remind(c.Context(), id, mapped(more.To, text.Name)...)
+	case len(more.To) > 0:
+		return none, badRequest("give either to or team")
+	}
+	return s.device.RollCalls().RemindTeam(c.Context(), id, more.Team)
+}
+
+func (s *server) closeRollCall(c *call, id string, _ terms) (device.RollCall, error) {
+	body, err := c.body(device.MaxBody)
+	if err != nil {
+		return device.RollCall{}, err
+	}
+	return s.device.RollCalls().Close(c.Context(), id, string(body))
+}
+
+func (s *server) rollCallEvent(id string) (Event, error) {
+	r, err := s.device.RollCalls().Find(id)
+	if errors.Is(err, device.ErrNoRollCall) {
+		return Event{Event: "rollcall", RollCall: &RollCall{ID: id, State: "deleted"}}, nil
+	}
+	return Event{Event: "rollcall", RollCall: new(s.rollCall(r))}, err
+}
+
+func mapped[From, To any](all []From, convert func(From) To) (converted []To) {
+	for _, one := range all {
+		converted = append(converted, convert(one))
+	}
+	return converted
+}

@@ -1,0 +1,72 @@
+package rollcall
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/label"
+)
+
+func (s *Set) findAsked(typed string) (*call, *peer, error) {
+	c, err := s.find(typed)
+	if err != nil {
+		return nil, nil, err
+	}
+	if c.mine {
+		return nil, nil, ErrNotAsked
+	}
+	return c, s.peer(c, c.caller), nil
+}
+
+// Answer queues an answer to the caller alone. A call that has ended still takes one.
+func (s *Set) Answer(typed string, help bool, text string, place *label.Location) error {
+	c, p, err := s.findAsked(typed)
+	if err != nil {
+		return err
+	}
+	if err := checkText(text); err != nil {
+		return err
+	}
+	a := answer{help: help, text: text, follows: slices.Concat(p.helps, p.answers.ids(func(answer) bool { return true }))}
+	if place != nil {
+		if err := place.Check(); err != nil {
+			return err
+		}
+		a.place = label.Fields{place.Field()}
+	}
+	if err := s.Outbox.MayAccept(len(text), 1); err != nil {
+		return err
+	}
+	s.Env.Host.Random(a.id[:])
+	a.atMs, a.timed = s.nowMs()
+	p.answers = append(p.answers[max(len(p.answers)+1-mostKept, 0):], a)
+	p.seen, p.unsure = true, false
+	s.followCard(c, p)
+	s.sendAnswer(c, p, a, true, aloudIf(help || text != ""))
+	s.savePeer(c, p)
+	if d := (duty{c.id, p.name}); len(p.answers) == 1 {
+		s.settle(d) // the answer says that she has seen it
+	}
+	return nil
+}
+
+// See notes that the user has been shown a call's question, and tells the caller once.
+func (s *Set) See(typed string) error {
+	c, p, err := s.findAsked(typed)
+	if err != nil || p.seen {
+		return err
+	}
+	p.seen = true
+	s.savePeer(c, p)
+	if s.phase(c) == Open {
+		s.oweAfter(duty{c.id, p.name}, quietly, seenDelay(c.asked))
+	}
+	return nil
+}
+
+// seenDelay lets a prompt answer take the place of the note. In a large call the notes would otherwise double
+// the caller's work just as the answers come.
+func seenDelay(asked int) time.Duration {
+	const few, each = 1000, time.Millisecond
+	return time.Duration(max(min(asked, MaxPeople)-few, 0)) * each
+}

@@ -1,0 +1,165 @@
+package rollcall
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// mendFor is how long after its end a call is still put right after a restore or a replacement.
+const mendFor = 48 * time.Hour
+
+func (s *Set) mends(c *call) bool {
+	return !c.deleted && (s.phase(c) == Open || s.earliestMs() < cmp.Or(c.closedMs, c.untilMs)+mendFor.Milliseconds())
+}
+
+// shared yields the calls that are still mended and have a name as a peer.
+func (s *Set) shared(name string) iter.Seq2[*call, *peer] {
+	return func(yield func(*call, *peer) bool) {
+		for _, c := range s.calls {
+			if !s.mends(c) || (!c.mine && c.caller != name) {
+				continue
+			}
+			if p := s.peer(c, name); p.stored && !yield(c, p) {
+				return
+			}
+		}
+	}
+}
+
+// Gap implements endpoint.RollCalls. The lost mail may have been of a call that this store has never heard of, so its sender is always told.
+func (s *Set) Gap(from string) {
+	for c, p := range s.shared(from) {
+		if c.mine {
+			p.unsure = true
+			s.savePeer(c, p)
+		}
+	}
+	if from != s.Env.Identity.Name {
+		s.oweSparingly(duty{name: from})
+	}
+}
+
+// restateTo follows a name's word that it has lost mail.
+func (s *Set) restateTo(name string) {
+	for c := range s.shared(name) {
+		s.oweSparingly(duty{c.id, name})
+	}
+}
+
+// oweSparingly is for a duty that another device has caused. Two live copies of one phone each lose what the other
+// takes, and would otherwise ask for it as fast as the network allows.
+func (s *Set) oweSparingly(d duty) {
+	const gap, atOnce = 30 * time.Second, 3
+	if s.duties[d] != 0 {
+		return
+	}
+	free, _ := s.mended.Get(d)
+	free = max(free, s.Env.Now()) + gap
+	s.mended.Put(d, free)
+	s.oweAfter(d, quietly, free-s.Env.Now()-atOnce*gap)
+}
+
+// WentBack implements endpoint.RollCalls. The lost store may have had later answers, so no answer is sure until it is
+// confirmed: a caller's by each device, and an answerer's own by her.
+func (s *Set) WentBack() {
+	for _, c := range s.calls {
+		if !s.mends(c) {
+			continue
+		}
+		c.counts = [states]int{} // a repair may have cost rows
+		for _, p := range slices.Collect(s.peers(c, "")) {
+			p.unsure, p.stored = true, false
+			s.savePeer(c, p)
+			if c.mine {
+				s.owe(duty{c.id, p.name}, quietly)
+			}
+		}
+	}
+}
+
+// CardChanged implements endpoint.RollCalls.
+func (s *Set) CardChanged(name string) {
+	if holder := s.Cards.Usable(name); holder != nil && holder.Serial == 1 && len(s.Cards.View(name).Keys()) == 1 {
+		return // a name's first card, of which a large call fetches thousands
+	}
+	for c, p := range s.shared(name) {
+		s.followCard(c, p)
+		s.savePeer(c, p)
+	}
+}
+
+// followCard notes who holds a peer's name. A new phone has none of the old one's mail, so it is told again.
+func (s *Set) followCard(c *call, p *peer) {
+	view := s.Cards.View(p.name)
+	p.revoked = view.Holder == nil && len(view.EndedKeys()) > 0
+	if view.Holder == nil || view.Holder.KeyID() == p.key {
+		return
+	}
+	if p.key != (wire.KeyID{}) || (p.pos != 0 && (view.Holder.Serial > 1 || len(view.Keys()) > 1)) {
+		s.owe(duty{c.id, p.name}, quietly)
+		if c.mine {
+			p.reached, p.seen, p.askedAt = false, false, 0
+		}
+	}
+	p.key = view.Holder.KeyID()
+}
+
+// A watch looks up the peers of an open call, in rounds. Otherwise a device hears of a revocation or a new phone only when it
+// next writes to that name.
+type watch struct {
+	alarm host.Alarm
+	next  int // in the call's listing
+	width int // how many are looked up at once
+}
+
+const (
+	widestWatch = 64
+	watchShare  = 20 // a batch is followed by a rest of this many times its length, which leaves the link to mail
+)
+
+func (s *Set) startWatch(c *call) {
+	// Each answerer looks up one name, so the pause grows with their number. It also grows with the call's age.
+	const shortest, forEach, longest = 10 * time.Second, 3 * time.Millisecond, 15 * time.Minute
+	if s.Offline {
+		return
+	}
+	pause := shortest + time.Duration(min(c.asked, MaxPeople))*forEach
+	if c.watch.next > 0 {
+		pause += time.Duration(min(max(s.earliestMs()-c.startMs, 0)/10, longest.Milliseconds())) * time.Millisecond
+	}
+	c.watch.next = 0
+	s.Env.After(&c.watch.alarm, s.Env.Chance.Jitter(pause), func() { s.lookUp(c) })
+}
+
+func (s *Set) lookUp(c *call) {
+	if s.phase(c) != Open {
+		return
+	}
+	w, began, people := &c.watch, s.Env.Now(), s.listing(c)
+	if w.next >= len(people) || !s.Links.Connected() {
+		s.startWatch(c)
+		return
+	}
+	batch := people[w.next:min(w.next+max(w.width, 1), len(people))]
+	w.next += len(batch)
+	left := len(batch)
+	for _, p := range batch {
+		s.Cards.Refresh(p.name, func(bool) {
+			left--
+			if left > 0 {
+				return
+			}
+			took := s.Env.Now() - began
+			w.width = min(2*len(batch), widestWatch)
+			if took > time.Second {
+				w.width = len(batch) / 2
+			}
+			s.Env.After(&w.alarm, min(watchShare*took, time.Minute), func() { s.lookUp(c) })
+		})
+	}
+}

@@ -1,0 +1,162 @@
+package rollcall
+
+import (
+	"cmp"
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// noteOf returns a message's note and the field that holds it. The note is nil if it does not parse.
+func noteOf(m *rows.Message) (*note, *label.Field) {
+	at := slices.IndexFunc(m.Fields, func(f label.Field) bool { return f.Kind == label.RollCall || f.Kind == label.RollCallNote })
+	if at < 0 {
+		return nil, nil
+	}
+	n := new(note)
+	if wire.Unmarshal(m.Fields[at].Value, n) != nil {
+		n = nil
+	}
+	return n, &m.Fields[at]
+}
+
+// Take implements endpoint.RollCalls. A quiet message enters the inbox after all if it has news for the user.
+func (s *Set) Take(m *rows.Message, by wire.KeyID) {
+	n, field := noteOf(m)
+	news := false
+	switch {
+	case field == nil:
+	case n == nil || m.Peer == s.Env.Identity.Name:
+		news = len(m.Body) > 0
+	case n.kind == lostNote:
+		s.restateTo(m.Peer)
+	case n.fromCaller():
+		news = s.takeFromCaller(m, n)
+	default:
+		news = s.takeFromAnswerer(m, n, by)
+	}
+	if news {
+		field.Kind = label.RollCall
+	}
+}
+
+func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
+	text, c := shorten(string(m.Body), MaxText), s.byID[idOf(m.Peer, n.salt)]
+	if c == nil {
+		c, news = s.hold(&call{caller: m.Peer, header: n.header, question: n.topic}), true
+	}
+	if n.kind == questionNote && c.question == "" {
+		c.question, c.topic = text, shorten(text, mostTopic)
+	}
+	if n.kind == closeNote && c.closedMs == 0 {
+		c.closedMs, _ = s.nowMs()
+		c.closingText, news = text, true
+	}
+	p := s.peer(c, m.Peer)
+	s.followCard(c, p)
+	// A call for help that this store knows nothing of stands at the caller until she answers again.
+	if !m.Late {
+		p.helps = slices.DeleteFunc(n.helps, p.answers.has)
+	}
+	if len(p.answers) > 0 && !p.unsure {
+		latest := p.answers[len(p.answers)-1]
+		p.unsure = slices.ContainsFunc(p.helps, func(help answerID) bool { return !slices.Contains(latest.follows, help) })
+		news = news || p.unsure
+	}
+	s.savePeer(c, p)
+	if n.again {
+		s.oweSparingly(duty{c.id, p.name})
+	}
+	return news && text != ""
+}
+
+func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bool) {
+	c := s.byID[idOf(s.Env.Identity.Name, n.salt)]
+	switch {
+	case c == nil:
+		c = s.hold(&call{caller: s.Env.Identity.Name, header: n.header, question: n.topic, recovered: true})
+	case c.deleted && !n.answer.help:
+		return false
+	case c.deleted:
+		c.header, c.question, c.recovered, c.deleted = n.header, n.topic, true, false
+	case c.recovered: // no one answer can make the call look smaller or shorter than it was
+		c.asked = max(c.asked, n.asked)
+		if c.untilMs != 0 && (n.untilMs == 0 || n.untilMs > c.untilMs) {
+			c.untilMs = n.untilMs
+		}
+	}
+	p := s.peer(c, m.Peer)
+	p.unasked = p.unasked || (!p.stored && !c.recovered)
+	s.followCard(c, p)
+	inTurn := by == p.key && !m.Late
+	if by == p.key {
+		p.reached, p.seen = true, p.seen || n.seen || n.kind == answerNote
+	}
+	if a := n.answer; n.kind == answerNote && !p.answers.has(a.id) {
+		a.by, a.text = by, shorten(answerText(a.help, string(m.Body)), MaxText)
+		if place := m.Fields.Location(); place != nil {
+			a.place = label.Fields{place.Field()}
+		}
+		if now, _ := s.nowMs(); !a.timed {
+			a.atMs = now
+		}
+		p.answers.add(a, inTurn)
+		news = slices.Contains(p.answers.ids(answer.standingHelp), a.id)
+		if p.answers.contested() {
+			s.owe(duty{c.id, p.name}, quietly)
+		}
+	}
+	// A device that has no answer cannot vouch for one that it once gave.
+	if inTurn && n.current && (n.kind == answerNote || len(p.answers) == 0) {
+		p.unsure = false
+	} else if n.kind == answerNote && p.answers.counting() != nil && p.answers.counting().id == n.answer.id && p.state != Safe {
+		p.unsure = true
+	}
+	s.savePeer(c, p)
+	return news
+}
+
+// Ended implements endpoint.RollCalls.
+func (s *Set) Ended(pos uint64, m *rows.Message) {
+	n, _ := noteOf(m)
+	c := s.callOf(n, s.Env.Identity.Name, m.Peer)
+	if c == nil {
+		return
+	}
+	p := s.peer(c, m.Peer)
+	if !p.stored {
+		return
+	}
+	s.followCard(c, p)
+	if c.mine {
+		p.reached = p.reached || (!m.Cancelled && p.askedAt != 0 && pos >= p.askedAt)
+	} else if m.Cancelled && pos == p.pos {
+		p.unsure = true // the caller lacks her answer, so she owes one
+	}
+	s.savePeer(c, p)
+}
+
+// callOf finds the call of a note between two names, or returns nil.
+func (s *Set) callOf(n *note, from, to string) *call {
+	switch {
+	case n == nil || n.kind == lostNote:
+		return nil
+	case n.fromCaller():
+		return s.byID[idOf(from, n.salt)]
+	}
+	return s.byID[idOf(to, n.salt)]
+}
+
+// Mark implements endpoint.RollCalls.
+func (s *Set) Mark(m *rows.Message) report.RollCallMark {
+	n, _ := noteOf(m)
+	c := s.callOf(n, m.Peer, s.Env.Identity.Name)
+	if c == nil || c.deleted || n.kind == silenceNote {
+		return report.RollCallMark{}
+	}
+	kind := cmp.Or(map[noteKind]string{questionNote: "question", closeNote: "close"}[n.kind], n.answer.state().String())
+	return report.RollCallMark{ID: c.id.String(), Kind: kind, State: s.phase(c).String()}
+}

@@ -1,0 +1,154 @@
+// Package rollcall asks many people whether they are safe, and keeps the table of their answers.
+//
+// It is built on a device's ordinary messages, which carry a note (note.go), and it runs on that device's loop. Each row
+// (rows.go) changes in the transaction that stores the message which changes it, so a crash loses nothing.
+//
+// Users start, remind and close (caller.go), answer (answerer.go) and look (view.go). Messages leave through send.go and
+// come in through receive.go. Which answer counts is decided in answers.go. After a restore or a replacement, each
+// end asks the other to say again what stands between them (mend.go).
+package rollcall
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"tideline.example/driftwood/internal/endpoint"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/record"
+)
+
+// Limits of a call.
+const (
+	MaxText   = 2000 // bytes, so that every message fits in one letter
+	MaxPeople = 50_000
+)
+
+// Errors for which nothing is stored.
+var (
+	ErrNotFound  = errors.New("this device has no roll call with that id")
+	ErrNotCaller = errors.New("only the caller of a roll call can do that")
+	ErrNotAsked  = errors.New("this device started that roll call, so it has nobody to answer")
+	ErrEnded     = errors.New("the roll call is closed or has expired: start another")
+	ErrOpen      = errors.New("the roll call is still open: close it first")
+	ErrInvalid   = errors.New("the roll call cannot take that")
+)
+
+// A Set is a device's roll calls. The zero value is given to endpoint.New, which opens it.
+type Set struct {
+	endpoint.Mail
+	calls []*call // in the order in which they were loaded or came
+	byID  map[id]*call
+	sending
+
+	changed      []*call // since the last events
+	announcement host.Alarm
+	nextAnnounce time.Duration
+}
+
+// Open implements endpoint.RollCalls.
+func (s *Set) Open(mail endpoint.Mail) {
+	s.Mail, s.byID = mail, make(map[id]*call)
+	for _, c := range record.Values[call](s.Env.Store, []byte{rows.RollCallTable}, nil) {
+		s.hold(c)
+	}
+	s.loadDuties()
+}
+
+func (s *Set) hold(c *call) *call {
+	c.id, c.mine = idOf(c.caller, c.salt), c.caller == s.Env.Identity.Name
+	s.calls, s.byID[c.id] = append(s.calls, c), c
+	s.startWatch(c)
+	s.awaitExpiry(c)
+	return c
+}
+
+// find takes an id as a person types it: in any case, and perhaps only its start.
+func (s *Set) find(typed string) (found *call, err error) {
+	const shortest = 4
+	typed = strings.ToLower(strings.TrimSpace(typed))
+	for _, c := range s.calls {
+		if c.deleted || len(typed) < shortest || !strings.HasPrefix(c.id.String(), typed) {
+			continue
+		}
+		if found != nil {
+			return nil, fmt.Errorf("%w: two start with %s, so give all of it", ErrNotFound, typed)
+		}
+		found = c
+	}
+	if found == nil {
+		return nil, ErrNotFound
+	}
+	return found, nil
+}
+
+func checkText(text string) error {
+	if len(text) > MaxText || !utf8.ValidString(text) {
+		return fmt.Errorf("%w: a text is UTF-8 of at most %d bytes", ErrInvalid, MaxText)
+	}
+	return nil
+}
+
+// nowMs is the relays' time, or else the device's best guess.
+func (s *Set) nowMs() (ms int64, timed bool) {
+	now, timed := s.Env.Keeper.Agreed()
+	if !timed {
+		now = s.Env.Keeper.Latest()
+	}
+	return min(max(now.UnixMilli(), 1), lastMs), timed
+}
+
+// earliestMs is a time that has surely come. The device's own clock has no say, or a fast one would hide an open call.
+func (s *Set) earliestMs() int64 {
+	return max(s.Env.Keeper.Told().UnixMilli(), s.Env.Roster().Issued.UnixMilli())
+}
+
+func (s *Set) phase(c *call) Phase {
+	switch {
+	case c.closedMs != 0:
+		return Closed
+	case c.untilMs != 0 && !c.undated && s.earliestMs() >= c.untilMs:
+		return Expired
+	}
+	return Open
+}
+
+// awaitExpiry has an event follow the end of a call's time.
+func (s *Set) awaitExpiry(c *call) {
+	if c.untilMs == 0 || s.phase(c) != Open {
+		return
+	}
+	wait := 10 * time.Second
+	if now, timed := s.nowMs(); timed {
+		wait = time.Duration(min(max(c.untilMs-now, 100), time.Minute.Milliseconds())) * time.Millisecond // a sleep stops timers
+	}
+	s.Env.After(&c.expiring, wait, func() {
+		if s.phase(c) == Expired {
+			s.announce(c)
+		}
+		s.awaitExpiry(c)
+	})
+}
+
+// announce reports a change once it is on disk. Thousands of answers a second share a few events.
+func (s *Set) announce(c *call) {
+	const gap = 200 * time.Millisecond
+	if slices.Contains(s.changed, c) {
+		return
+	}
+	s.changed = append(s.changed, c)
+	s.announcement.NoLater(s.Env.Host, max(s.Env.Now(), s.nextAnnounce), func() {
+		changed := s.changed
+		s.changed, s.nextAnnounce = nil, s.Env.Now()+gap
+		s.Env.Store.Sync(func() {
+			for _, c := range changed {
+				s.Env.Notify(report.Event{Kind: report.RollCallChanged, RollCall: c.id.String()})
+			}
+		})
+	})
+}

@@ -1,0 +1,174 @@
+package rollcall
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A call is a roll call that this device's name has started, or has been asked in.
+type call struct {
+	header
+	caller      string
+	question    string
+	closingText string
+	closedMs    int64    // zero while it is not closed
+	undated     bool     // its times are by this device's clock, and have yet to be set by the relays'
+	recovered   bool     // its caller knows it only from the answers
+	deleted     bool     // its caller keeps only that it has ended
+	keySum      [16]byte // of the key that makes its start safe to repeat
+	counts      [states]int
+
+	// These are not stored.
+	id       id
+	mine     bool
+	listing  []listed // in order of name; nil until it is needed
+	watch    watch
+	expiring host.Alarm
+}
+
+func (c *call) Code(w *wire.Coder) {
+	c.header.Code(w)
+	w.Name(&c.caller)
+	w.String(&c.question, MaxText)
+	w.String(&c.closingText, MaxText)
+	w.Count(&c.closedMs)
+	w.Flags(&c.undated, &c.recovered, &c.deleted)
+	w.Fixed(c.keySum[:])
+	for state := range c.counts {
+		wire.Int(w, &c.counts[state], math.MaxInt32)
+	}
+}
+
+// A peer is the other end of a call. A caller has one for each row of its table, and an answerer has one, for the caller.
+// It holds its own copy of each answer, so deleting messages changes no state.
+type peer struct {
+	key     wire.KeyID // of the phone that last held the name
+	pos     uint64     // in the outbox, of the last message to it
+	answers answers    // of whichever end is asked
+	seen    bool       // by whichever end is asked
+	unsure  bool       // there may be a later answer than these
+
+	// At the caller:
+	state   State  // under which it is counted
+	askedAt uint64 // the position of the first question to its present phone
+	reached bool
+	revoked bool
+	unasked bool
+
+	// At an answerer:
+	helps []answerID // hers that stood at the caller, when it last said
+
+	// These are not stored.
+	name   string
+	stored bool
+}
+
+func (p *peer) Code(c *wire.Coder) {
+	c.Fixed(p.key[:])
+	c.Uint(&p.pos)
+	wire.List(c, (*[]answer)(&p.answers), mostKept, (*answer).Code)
+	c.Flags(&p.seen, &p.unsure, &p.reached, &p.revoked, &p.unasked)
+	wire.Int(c, &p.state, states-1)
+	c.Uint(&p.askedAt)
+	codeIDs(c, &p.helps)
+}
+
+// doubt says why the answer that counts may not be her latest.
+func (p *peer) doubt() Doubt {
+	switch counting := p.answers.counting(); {
+	case p.answers.contested():
+		return OrderUnknown
+	case counting != nil && counting.by != p.key && !p.revoked:
+		return NewPhone
+	case p.unsure:
+		return MailLost
+	}
+	return NoDoubt
+}
+
+// judge gives a person her state. A doubt takes away safety, and never a call for help.
+func (p *peer) judge() State {
+	switch counting := p.answers.counting(); {
+	case counting != nil && counting.help:
+		return Help
+	case p.revoked:
+		return Revoked
+	case counting != nil && p.doubt() == NoDoubt:
+		return Safe
+	case p.seen:
+		return Seen
+	case p.reached:
+		return Reached
+	}
+	return NotReached
+}
+
+// listed is what paging needs of a peer, so that a page of a large table reads only its own rows.
+type listed struct {
+	name  string
+	state State
+}
+
+func callKey(i id) []byte { return record.Key(rows.RollCallTable, i[:]) }
+
+func peerKey(i id, name string) []byte {
+	return append(record.Key(rows.RollCallPeerTable, i[:]), name...)
+}
+
+// peer returns a new one, which is not stored, if the call has none of that name.
+func (s *Set) peer(c *call, name string) *peer {
+	p := &peer{name: name}
+	p.stored = record.Get(s.Env.Store, peerKey(c.id, name), p)
+	return p
+}
+
+// peers yields a call's, from a name on. The store must not be written meanwhile.
+func (s *Set) peers(c *call, from string) iter.Seq[*peer] {
+	return func(yield func(*peer) bool) {
+		prefix := peerKey(c.id, "")
+		for key, p := range record.Values[peer](s.Env.Store, prefix, peerKey(c.id, from)) {
+			p.name, p.stored = string(key[len(prefix):]), true
+			if !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Set) listing(c *call) []listed {
+	if c.listing == nil {
+		for p := range s.peers(c, "") {
+			c.listing = append(c.listing, listed{p.name, p.state})
+		}
+	}
+	return c.listing
+}
+
+// savePeer is the only place where a state or a count changes.
+func (s *Set) savePeer(c *call, p *peer) {
+	if p.stored {
+		c.counts[p.state] = max(c.counts[p.state]-1, 0)
+	}
+	p.state, p.stored = p.judge(), true
+	c.counts[p.state]++
+	at, found := slices.BinarySearchFunc(c.listing, p.name, func(l listed, name string) int { return strings.Compare(l.name, name) })
+	if found {
+		c.listing[at].state = p.state
+	} else {
+		c.listing = nil
+	}
+	record.Put(s.Env.Store, peerKey(c.id, p.name), p)
+	s.save(c)
+}
+
+func (s *Set) save(c *call) {
+	record.Put(s.Env.Store, callKey(c.id), c)
+	s.announce(c)
+}

@@ -1,0 +1,225 @@
+package rollcall
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/label"
+)
+
+// A State is how one person stands in a call. A table lists them in this order.
+type State uint8
+
+const (
+	Help       State = iota
+	NotReached       // her phone does not have the question
+	Reached          // it does
+	Seen             // she has been shown it
+	Safe
+	Revoked
+	states
+)
+
+func (s State) String() string {
+	return [...]string{"help", "not_reached", "reached", "seen", "safe", "revoked"}[s]
+}
+
+// ParseState is the reverse of String.
+func ParseState(name string) (State, bool) {
+	for state := range states {
+		if state.String() == name {
+			return state, true
+		}
+	}
+	return 0, false
+}
+
+// A Phase says whether a call is over.
+type Phase uint8
+
+const (
+	Open Phase = iota
+	Closed
+	Expired
+)
+
+func (p Phase) String() string { return [...]string{"open", "closed", "expired"}[p] }
+
+// A Doubt is why a person's row may lack her latest answer.
+type Doubt uint8
+
+const (
+	NoDoubt      Doubt = iota
+	MailLost           // one end was restored, and her device has yet to confirm her latest answer
+	NewPhone           // her answer is from a phone that has since been replaced
+	OrderUnknown       // she has said both "help" and "safe", and nothing shows that "safe" was later
+)
+
+// String is empty for NoDoubt.
+func (d Doubt) String() string { return [...]string{"", "mail_lost", "new_phone", "order_unknown"}[d] }
+
+// A Call describes a roll call.
+type Call struct {
+	ID          string
+	Caller      string
+	Mine        bool
+	Text        string
+	Team        string
+	Started     time.Time
+	ValidUntil  time.Time // zero for no end
+	Phase       Phase
+	ClosingText string
+	Asked       int
+
+	// If it is Mine:
+	Counts    [states]int // by State
+	Unknown   int         // people who were asked, and have no row
+	Recovered bool        // this device knows the call only from its answers, and Text may be cut short
+
+	// Otherwise:
+	Owed     bool // the user should answer
+	Seen     bool
+	Answers  []Answer
+	Delivery report.State // of the last of those
+}
+
+// An Answer is Help or Safe.
+type Answer struct {
+	State    State
+	Time     time.Time
+	Text     string
+	Location *label.Location
+}
+
+// A Person is a row of a caller's table.
+type Person struct {
+	Name        string
+	DisplayName string
+	State       State
+	Answer      *Answer  // that counts, or would but for a Doubt or a revocation
+	Answers     []Answer // the oldest first
+	Doubt       Doubt
+	Revoked     bool   // also if her State is Help
+	Unasked     bool   // she has answered a call that did not go to her
+	Reason      string // why she is NotReached, if anything is known
+}
+
+func (a *answer) state() State {
+	if a.help {
+		return Help
+	}
+	return Safe
+}
+
+func (a *answer) describe() Answer {
+	return Answer{a.state(), time.UnixMilli(a.atMs), a.text, a.place.Location()}
+}
+
+func (all answers) describe() (described []Answer) {
+	for i := range all {
+		described = append(described, all[i].describe())
+	}
+	return described
+}
+
+func (s *Set) describe(c *call) Call {
+	d := Call{
+		ID: c.id.String(), Caller: c.caller, Mine: c.mine, Text: c.question, Team: c.team, Started: time.UnixMilli(c.startMs),
+		Phase: s.phase(c), ClosingText: c.closingText, Asked: c.asked,
+	}
+	if c.untilMs != 0 {
+		d.ValidUntil = time.UnixMilli(c.untilMs)
+	}
+	if c.mine {
+		d.Counts, d.Unknown, d.Recovered = c.counts, max(c.asked-c.rows(), 0), c.recovered
+		return d
+	}
+	p := s.peer(c, c.caller)
+	d.Owed = d.Phase == Open && (len(p.answers) == 0 || p.unsure)
+	d.Seen, d.Answers, d.Delivery = p.seen, p.answers.describe(), s.progress(p).State
+	return d
+}
+
+// Find describes one call.
+func (s *Set) Find(typed string) (Call, error) {
+	c, err := s.find(typed)
+	if err != nil {
+		return Call{}, err
+	}
+	return s.describe(c), nil
+}
+
+// List describes them all, the newest first.
+func (s *Set) List() (calls []Call) {
+	for _, c := range s.calls {
+		if !c.deleted {
+			calls = append(calls, s.describe(c))
+		}
+	}
+	slices.SortStableFunc(calls, func(a, b Call) int { return b.Started.Compare(a.Started) })
+	return calls
+}
+
+// Names lists the people who are in some states, or in any if none is given, by state and then by name.
+func (s *Set) Names(typed string, wanted []State) (names []string, err error) {
+	c, err := s.findMine(typed)
+	if err != nil {
+		return nil, err
+	}
+	for state := range states {
+		if len(wanted) > 0 && !slices.Contains(wanted, state) {
+			continue
+		}
+		for _, p := range s.listing(c) {
+			if p.state == state {
+				names = append(names, p.name)
+			}
+		}
+	}
+	return names, nil
+}
+
+// People describes some of those, but for their display names.
+func (s *Set) People(typed string, names []string) (people []Person, err error) {
+	c, err := s.findMine(typed)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		p := s.peer(c, name)
+		row := Person{Name: name, State: p.judge(), Answers: p.answers.describe(), Doubt: p.doubt(), Revoked: p.revoked, Unasked: p.unasked}
+		if counting := p.answers.counting(); counting != nil {
+			row.Answer = new(counting.describe())
+		}
+		if row.State == NotReached {
+			row.Reason = s.progress(p).Reason
+		}
+		people = append(people, row)
+	}
+	return people, nil
+}
+
+// Lagging looks at some of a call's peers, from a name on, for one whose last message has yet to come as far as a state. It
+// returns the name to go on from, which is empty at the end. A name that no device holds is not waited for.
+func (s *Set) Lagging(typed, from string, state report.State) (next string, lags bool, err error) {
+	c, err := s.find(typed)
+	if err != nil {
+		return "", false, err
+	}
+	var some []*peer
+	for p := range s.peers(c, from) {
+		if len(some) == batchSize {
+			next = p.name
+			break
+		}
+		some = append(some, p)
+	}
+	for _, p := range some {
+		sent := s.progress(p)
+		if s.duties[duty{c.id, p.name}] != 0 || (sent.State < state && !(c.mine && sent.NoDevice)) {
+			return p.name, true, nil
+		}
+	}
+	return next, false, nil
+}
