@@ -27,6 +27,7 @@ type Incoming struct {
 	Unlisted    bool      // its sender is not on that team's list
 	ReplyTo     string    // the id of the message that it answers
 	Location    *Location // or nil
+	RollCallID  string    // of the roll call that it is part of
 
 	Attachments int64 // how many; see AttachmentAt
 	attachments []device.Attachment
@@ -37,7 +38,7 @@ func incoming(m device.Incoming) *Incoming {
 		Pos: int64(m.Pos), MessageID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UnixMilli(), Body: m.Body,
 		Expires: millis(m.Expires), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String(),
 		Received: millis(m.Received), DisplayName: m.DisplayName, TeamID: m.Team, TeamState: m.TeamState.String(), Unlisted: m.Unlisted,
-		ReplyTo: m.ReplyTo, Location: (*Location)(m.Location),
+		ReplyTo: m.ReplyTo, Location: (*Location)(m.Location), RollCallID: m.RollCall.ID,
 		Attachments: int64(len(m.Attachments)), attachments: m.Attachments,
 	}
 }

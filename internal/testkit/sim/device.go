@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/app/rollcall"
 	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -33,8 +34,9 @@ type Device struct {
 	Destroyed  bool
 	Revoked    bool
 
-	Net      *Network
-	Endpoint *endpoint.Endpoint
+	Net       *Network
+	Endpoint  *endpoint.Endpoint
+	RollCalls *rollcall.Set // if the Config asks for them
 	memory
 	pending  []*Message                // handed over and not yet answered; they are handed over again after a crash
 	States   map[*Message]report.State // as shown since it was last restored
@@ -82,7 +84,7 @@ func (n *Network) NewDevice(name string, serial uint64) *Device {
 	if serial > 1 {
 		label = fmt.Sprint(name, "-", serial)
 	}
-	d := &Device{Node: n.Add(label, roster.KeyOf(id.Key)), Identity: id, Net: n}
+	d := &Device{Node: n.Add(label, roster.KeyOf(id.Key)), Identity: id, Net: n, Unwatched: n.Config.RollCalls}
 	d.Card = card.Issue(NetworkName, n.Enroller, id.Public(), serial)
 	d.Role, d.Disk, d.Delay = d, n.Pinned(n.Bundle), n.Between(time.Millisecond, 40*time.Millisecond)
 	d.lastTo, d.States = make(map[string]*Message), make(map[*Message]report.State)
@@ -122,10 +124,15 @@ func (d *Device) Start() {
 		d.noteSealed()
 		watch := &Meddler{Hear: d.noteArrival, Speak: host.Link.Send}
 		return adversary.Stack(d.Hold.Layer, d.Layer, watch.Layer)(p, func(h host.Host) host.Machine {
-			var err error
-			d.Endpoint, err = endpoint.New(endpoint.Config{
+			config := endpoint.Config{
 				Host: h, Store: p.Store, Vault: d.Disk, Identity: d.Identity, Card: d.Card, Brief: d.Brief, Notify: d.notify, Log: n.logger(d.Node),
-			})
+			}
+			if n.Config.RollCalls {
+				d.RollCalls = new(rollcall.Set)
+				config.RollCalls = d.RollCalls
+			}
+			var err error
+			d.Endpoint, err = endpoint.New(config)
 			n.Must(err)
 			return d.Endpoint
 		})

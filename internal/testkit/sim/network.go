@@ -38,6 +38,7 @@ type Config struct {
 	Cells, Devices int
 	Life           time.Duration // of each roster; zero is a week
 	Limits         relay.Limits
+	RollCalls      bool      // devices take part in them, and are Unwatched
 	Trace          io.Writer // gets what happens, if set
 	Frames         bool      // and every frame
 }

@@ -1,0 +1,196 @@
+package mobile
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/platform/text"
+)
+
+// A RollCall is one that this device has started, or has been asked in.
+type RollCall struct {
+	RollCallID          string
+	Caller, Text        string
+	TeamID              string
+	Started, ValidUntil int64  // the second is 0 for no end
+	State               string // open, closed or expired
+	ClosingText         string
+	Asked               int64
+	Mine                bool
+
+	// If it is Mine, how many people are in each state, and how many have no row.
+	Help, NotReached, Reached, Seen, Safe, Revoked, Unknown int64
+
+	// Otherwise:
+	Owed     bool // the user should answer
+	Answers  *AnswerList
+	Delivery string // of the last of those: queued, saved, delivered, cancelled or abandoned
+}
+
+func rollCall(r device.RollCall, err error) (*RollCall, error) {
+	if err != nil {
+		return nil, err
+	}
+	in := func(state device.PersonState) int64 { return int64(r.Counts[state]) }
+	return &RollCall{
+		RollCallID: r.ID, Caller: r.Caller, Text: r.Text, TeamID: r.Team, Started: millis(r.Started), ValidUntil: millis(r.ValidUntil),
+		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: int64(r.Asked), Mine: r.Mine,
+		Help: in(device.Help), NotReached: in(device.NotReached), Reached: in(device.Reached), Seen: in(device.Seen),
+		Safe: in(device.Safe), Revoked: in(device.Revoked), Unknown: int64(r.Unknown),
+		Owed: r.Owed, Answers: answerList(r.Answers...), Delivery: r.Delivery.String(),
+	}, nil
+}
+
+// An Answer is what someone has said in a roll call.
+type Answer struct {
+	State    string // safe or help
+	Time     int64
+	Text     string
+	Location *Location // or nil
+}
+
+// An AnswerList has the oldest first.
+type AnswerList struct{ items []*Answer }
+
+func answerList(answers ...device.Answer) *AnswerList {
+	list := new(AnswerList)
+	for _, a := range answers {
+		list.items = append(list.items, &Answer{a.State.String(), millis(a.Time), a.Text, (*Location)(a.Location)})
+	}
+	return list
+}
+
+// Len is how many there are.
+func (l *AnswerList) Len() int64 { return int64(len(l.items)) }
+
+// At returns one, from 0, or nil past the last.
+func (l *AnswerList) At(index int64) *Answer { return at(l.items, index) }
+
+// A Person is a row of a roll call's table.
+type Person struct {
+	Name, DisplayName string
+	State             string  // help, not_reached, reached, seen, safe or revoked
+	Answer            *Answer // that counts, or would but for a doubt or a revocation; or nil
+	Answers           *AnswerList
+	Doubt             string // mail_lost, new_phone, order_unknown or empty
+	Revoked, Unasked  bool
+	Reason            string // why she is not reached, if anything is known
+}
+
+// A PersonList is some rows.
+type PersonList struct{ items []*Person }
+
+// Len is how many there are.
+func (l *PersonList) Len() int64 { return int64(len(l.items)) }
+
+// At returns one, from 0, or nil past the last.
+func (l *PersonList) At(index int64) *Person { return at(l.items, index) }
+
+// A RollCallList has the newest first.
+type RollCallList struct{ items []*RollCall }
+
+// Len is how many there are.
+func (l *RollCallList) Len() int64 { return int64(len(l.items)) }
+
+// At returns one, from 0, or nil past the last.
+func (l *RollCallList) At(index int64) *RollCall { return at(l.items, index) }
+
+// RollCalls asks people whether they are safe, and answers.
+type RollCalls struct {
+	device *device.Device
+	calls  device.RollCalls
+}
+
+// RollCalls returns the calls about roll calls.
+func (d *Device) RollCalls() *RollCalls { return &RollCalls{d.device, d.device.RollCalls()} }
+
+// Start asks a team, or else some names that have spaces between them. It ends after validFor milliseconds,
+// unless that is 0. A key that is not empty makes the call safe to repeat.
+func (r *RollCalls) Start(question, team, names string, validFor int64, key string) (*RollCall, error) {
+	life := min(max(validFor, -1), device.LongestLife.Milliseconds()+1) // beyond the limits, but no overflow
+	return rollCall(r.calls.Start(context.Background(), device.Question{
+		Text: question, Team: team, To: strings.Fields(text.Name(names)), ValidFor: time.Duration(life) * time.Millisecond, Key: key,
+	}))
+}
+
+// List returns them all.
+func (r *RollCalls) List() (*RollCallList, error) {
+	calls, err := r.calls.List()
+	list := new(RollCallList)
+	for _, found := range calls {
+		call, _ := rollCall(found, nil)
+		list.items = append(list.items, call)
+	}
+	return list, err
+}
+
+// Find returns one.
+func (r *RollCalls) Find(rollCallID string) (*RollCall, error) {
+	return rollCall(r.calls.Find(rollCallID))
+}
+
+// People returns a page of the table, by state and then by name. State and match may be empty, and a limit of 0 means all.
+func (r *RollCalls) People(rollCallID, state, match string, offset, limit int32) (*PersonList, error) {
+	chosen := device.Selection{Match: match, Offset: int(offset), Limit: int(limit)}
+	if parsed, known := device.ParsePersonState(state); known {
+		chosen.States = []device.PersonState{parsed}
+	} else if state != "" {
+		return nil, fmt.Errorf("%w: %q is not a state", device.ErrBadRollCall, state)
+	}
+	people, err := r.calls.People(rollCallID, chosen)
+	list := new(PersonList)
+	for _, p := range people {
+		row := &Person{p.Name, p.DisplayName, p.State.String(), nil, answerList(p.Answers...), p.Doubt.String(), p.Revoked, p.Unasked, p.Reason}
+		if p.Answer != nil {
+			row.Answer = answerList(*p.Answer).At(0)
+		}
+		list.items = append(list.items, row)
+	}
+	return list, err
+}
+
+// See is for when the user has been shown the question.
+func (r *RollCalls) See(rollCallID string) (*RollCall, error) {
+	return rollCall(r.calls.See(context.Background(), rollCallID))
+}
+
+// Answer tells the caller "safe" or "help". The text may be empty, and the location nil.
+func (r *RollCalls) Answer(rollCallID, state, text string, location *Location) (*RollCall, error) {
+	parsed, known := device.ParsePersonState(state)
+	if !known {
+		return nil, fmt.Errorf("%w: an answer is safe or help", device.ErrBadRollCall)
+	}
+	return rollCall(r.calls.Answer(context.Background(), rollCallID, device.Answer{State: parsed, Text: text, Location: (*device.Location)(location)}))
+}
+
+// Remind asks again those who have not answered, and any of some names that have no row.
+func (r *RollCalls) Remind(rollCallID, names string) (*RollCall, error) {
+	return rollCall(r.calls.Remind(context.Background(), rollCallID, strings.Fields(text.Name(names))...))
+}
+
+// Close tells everyone that the roll call is over. The text may be empty.
+func (r *RollCalls) Close(rollCallID, text string) (*RollCall, error) {
+	return rollCall(r.calls.Close(context.Background(), rollCallID, text))
+}
+
+// Delete erases a roll call from this device. Its caller must have ended it.
+func (r *RollCalls) Delete(rollCallID string) error {
+	return r.calls.Delete(context.Background(), rollCallID)
+}
+
+// A RollCallListener is told which roll call to read again. An empty id means all of them.
+type RollCallListener interface {
+	OnRollCall(rollCallID string)
+}
+
+// Listen tells a listener of each change from now until the device is closed.
+func (r *RollCalls) Listen(listener RollCallListener) {
+	watch(r.device, func() { listener.OnRollCall("") }, func(e device.Event) {
+		if e.Kind == device.RollCallChanged {
+			listener.OnRollCall(e.RollCall)
+		}
+	})
+}
