@@ -196,6 +196,9 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 			from.gapAfter = 0 // the copy may take the next one
 		}
 		in.ledger.putCorrespondent(q.name, from)
+		if readable(m) {
+			in.hooks.Taking(m, h.from.KeyID())
+		}
 		m.KeyChanged = !m.Fields.Automatic() && in.cards.Heard(q.name, h.from.Key) // an automatic one is never shown
 		in.admit(m)
 	}
