@@ -94,6 +94,8 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bo
 	inTurn := by == p.key && !m.Late
 	if by == p.key {
 		p.reached, p.seen = true, p.seen || n.seen || n.kind == answerNote
+	} else if !p.stored {
+		s.owe(duty{c.id, p.name}, quietly) // she has a newer phone, which may never have been asked
 	}
 	if a := n.answer; n.kind == answerNote && !p.answers.has(a.id) {
 		a.by, a.text = by, shorten(answerText(a.help, string(m.Body)), MaxText)
