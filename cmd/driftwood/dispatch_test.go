@@ -38,19 +38,21 @@ func TestTheDispatchExampleDropsNoMessageAndInventsNoAnswer(t *testing.T) {
 		}
 	}
 
-	dt.Next(t, chen, 0)
-	dt.Must(chen.Send(ctx, "desk", []byte("SAFE"), ""))
-	await(`chen replied: "SAFE"`)
+	id := dt.Next(t, chen, 0).RollCall.ID
+	dt.Next(t, bilal, 0)
+	dt.Must(chen.RollCalls().Answer(ctx, id, device.Answer{State: device.Safe}))
+	await("chen: safe")
 	dt.Must(bilal.Teams().Set(ctx, "lunch", []device.Member{{Name: "desk"}}))
 	dt.Must(bilal.Teams().Post(ctx, "lunch", []byte("Anyone have a charger?"), device.Terms{}))
-	await(`not an answer: bilal to "lunch@bilal": "Anyone have a charger?"`)
-	dt.Must(bilal.SendWith(ctx, "desk", []byte("Here"), device.Terms{Location: &device.Location{Latitude: 9.5, Longitude: 38.5}}))
-	await(`bilal replied: "Here" at 9.5, 38.5`)
-	await("Everyone has replied")
-	dt.Must(chen.Send(ctx, "desk", []byte("Correction: HELP"), ""))
-	await(`chen replied AGAIN: "Correction: HELP"`)
+	await(`not an answer: bilal: "Anyone have a charger?"`)
+	await("bilal: reached")
+	dt.Must(chen.RollCalls().Answer(ctx, id, device.Answer{State: device.Help, Text: "Here", Location: &device.Location{Latitude: 9.5, Longitude: 38.5}}))
+	await(`chen: HELP "Here" at 9.5, 38.5`)
 
 	dt.Check(script.Process.Signal(os.Interrupt))
-	await(`  chen: "Correction: HELP"`)
-	dt.Check(script.Wait())
+	await(`  chen: HELP "Here"`)
+	await("  bilal: reached")
+	if script.Wait() == nil {
+		t.Error("it exits with 0, though nobody is safe")
+	}
 }

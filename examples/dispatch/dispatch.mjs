@@ -1,10 +1,10 @@
-// Alerts a list of people through the local API, and prints all the mail that comes from then on.
+// Takes a roll call through the local API, and prints each change to its table.
 //
 //   driftwood run --dir d &
-//   node dispatch.mjs d/local/api.sock "Evacuate sector 4" amina bilal
+//   node dispatch.mjs d/local/api.sock "Flooding. Are you safe?" amina bilal
 //
-// Anyone may correct an answer, so it listens until Ctrl-C. It then prints each person's last answer, and
-// exits with 0 only if everyone has given one.
+// Anyone may correct an answer, so it listens until Ctrl-C. It then prints the table, and exits with 0
+// only if everyone is safe. The roll call stays open until `driftwood rollcall close`.
 
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
@@ -38,59 +38,54 @@ async function* call(method, path, body) {
 }
 
 /**
- * Says all that a message holds. The quotes keep what a sender wrote from passing for a line of this program's.
- * @param {any} message
+ * Says all that a row of the table holds. The quotes keep what someone wrote from passing for a line of this program's.
+ * @param {any} person
  */
-function contents({ pos, body, location, attachments = [], late, key_changed }) {
+function describe({ name, state, text, location, doubt, reason }) {
   return [
-    body === undefined ? `(no text that can be shown: see message ${pos} of the inbox)` : JSON.stringify(body),
+    `${name}: ${state === "help" ? "HELP" : state}`,
+    text && JSON.stringify(text),
     location && `at ${location.lat}, ${location.lon}`,
-    attachments.length > 0 && `with ${attachments.length} file(s) in message ${pos} of the inbox`,
-    late && "(LATE: written before their message above)",
-    key_changed && "(FROM A NEW DEVICE)",
+    (doubt || reason) && `(${doubt || reason})`,
   ].filter(Boolean).join(" ");
 }
 
-/** @type {Map<string, string>} each person's last answer, or none */
-const answers = new Map(names.map((name) => [name, ""]));
-const silent = () => [...answers.keys()].filter((name) => !answers.get(name));
+/** @type {Map<string, any>} each person's row, by name */
+const table = new Map();
+let id = "";
 
-async function alert() {
-  // Repeating this call with the same id would alert nobody twice.
-  for await (const { to, state, reason } of call("POST", `/v1/alert?wait=saved&id=${randomUUID()}`, { to: names, body: text })) {
-    console.log(`alert to ${to}: ${state}${reason ? ` (${reason})` : ""}`);
+async function refresh() {
+  for await (const person of call("GET", `/v1/rollcalls/${id}/people`)) {
+    const before = table.get(person.name);
+    if (!before || describe(before) !== describe(person)) console.log(describe(person));
+    table.set(person.name, person);
   }
 }
 
-/**
- * Only a private message from someone who was alerted is an answer. All other mail is printed too, since it may be a call for help.
- * @param {number} after
- */
-async function listen(after) {
-  for await (const message of call("GET", `/v1/inbox?follow&after=${after}`)) {
-    const { from, team_id, late } = message;
-    if (team_id || !answers.has(from)) {
-      console.log(`not an answer: ${from}${team_id ? ` to ${JSON.stringify(team_id)}` : ""}: ${contents(message)}`);
-      continue;
+async function takeRollCall() {
+  for await (const { rollcall, incoming } of call("GET", "/v1/events")) {
+    if (!id) {
+      // The events have begun, so none can be missed. Repeating this call with the same id would ask nobody twice.
+      for await (const started of call("POST", `/v1/rollcalls?id=${randomUUID()}`, { to: names, text })) id = started.id;
+      console.log(`Roll call ${id} has started.`);
+      await refresh();
+    } else if (rollcall?.id === id) {
+      await refresh();
+    } else if (incoming && incoming.rollcall?.id !== id) {
+      // Other mail changes nobody's state, but it may be a call for help.
+      console.log(`not an answer: ${incoming.from}: ${JSON.stringify(incoming.body ?? "")} (message ${incoming.pos} of the inbox)`);
     }
-    const isFirst = !answers.get(from);
-    if (isFirst || !late) answers.set(from, contents(message));
-    console.log(`${from} replied${isFirst ? "" : " AGAIN"}: ${contents(message)}`);
-    if (isFirst && silent().length === 0) console.log("Everyone has replied. Corrections are printed until Ctrl-C.");
   }
-  throw new Error("the device has stopped, so no more replies are read");
+  throw new Error("the device has stopped, so no more answers are read");
 }
 
 /** @param {unknown} [failure] */
 function end(failure) {
   if (failure) console.error(String(failure));
-  const lines = [...answers].map(([name, answer]) => `  ${name}: ${answer || "NO ANSWER"}\n`);
-  process.stdout.write(`Last answers:\n${lines.join("")}`, () => process.exit(failure || silent().length > 0 ? 1 : 0));
+  const people = [...table.values()];
+  const allSafe = !failure && people.length >= new Set(names).size && people.every(({ state }) => state === "safe");
+  process.stdout.write(`The table:\n${people.map((person) => `  ${describe(person)}\n`).join("")}`, () => process.exit(allSafe ? 0 : 1));
 }
 
-for (const signal of ["SIGINT", "SIGTERM"]) process.once(signal, () => end());
-
-// Replies are whatever lands in the inbox after its present end. They are read while the alert is still going out.
-let after = 0;
-for await (const status of call("GET", "/v1/status")) after = status.inbox_pos;
-await Promise.all([listen(after), alert()]).catch(end);
+for (const signal of ["SIGINT", "SIGTERM"]) process.once(signal, () => refresh().then(end, end));
+await takeRollCall().catch(end);

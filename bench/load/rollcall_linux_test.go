@@ -1,0 +1,177 @@
+package load
+
+import (
+	"bufio"
+	"crypto/ed25519"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	library "tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/seam"
+	"tideline.example/driftwood/internal/lab/diskless"
+	"tideline.example/driftwood/internal/lab/run/proc"
+	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/protocol/card"
+	dt "tideline.example/driftwood/internal/testkit/devicetest"
+	"tideline.example/driftwood/roster"
+)
+
+var asked = flag.Int("asked", 4000, "the people of BenchmarkRollCall")
+
+const (
+	packSize  = 2000 // devices in one process, which has only so many descriptors
+	asPack    = "DRIFTWOOD_BENCH_AS_PACK"
+	answering = 10 * time.Second
+)
+
+// BenchmarkRollCall has one device, with its real store, call the roll of many that are all connected and have never met it.
+// A relay of its cell is burned as the questions leave. Once all are reached, each sees the question, and answers within ten
+// seconds. Meanwhile the first page of the table is read five times a second, as the chat page would.
+func BenchmarkRollCall(b *testing.B) {
+	if os.Getenv(asPack) != "" {
+		runPack(b)
+	}
+	cores := dt.Must(proc.Cores())
+	cells := max(2, *asked/10_000)
+	n := newNetwork(b, cells, cells)
+	dt.Check(proc.Confine(cores)) // whole devices need more than the relays leave
+	packs := startPacks(n, *asked)
+	calls, names := openCaller(n).RollCalls(), make([]string, *asked)
+	for i := range names {
+		names[i] = personName(i)
+	}
+
+	began := time.Now()
+	id := dt.Must(calls.Start(b.Context(), library.Question{Text: "Flooding. Are you safe?", To: names})).ID
+	b.ReportMetric(time.Since(began).Seconds(), "stored-s")
+	n.burn()
+	var pages []time.Duration
+	await := func(figure string, done func(library.RollCall) bool) {
+		for call := dt.Must(calls.Find(id)); !done(call); call = dt.Must(calls.Find(id)) {
+			if time.Since(began) > 3*time.Minute {
+				b.Fatalf("waiting for %s, the counts are %v", figure, call.Counts)
+			}
+			opened := time.Now()
+			dt.Must(calls.People(id, library.Selection{Limit: 100}))
+			pages = append(pages, time.Since(opened))
+			if testing.Verbose() && len(pages)%5 == 0 {
+				fmt.Printf("%.1f s: %v\n", time.Since(began).Seconds(), call.Counts)
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+		b.ReportMetric(time.Since(began).Seconds(), figure)
+	}
+	await("reached-s", func(call library.RollCall) bool { return call.Counts[library.Reached] == *asked })
+
+	began = time.Now().Add(answering)
+	for _, pack := range packs {
+		dt.Check(json.NewEncoder(pack).Encode(id))
+	}
+	await("exact-s-later", func(call library.RollCall) bool { return call.Counts[library.Safe]+call.Counts[library.Help] == *asked })
+
+	began = time.Now()
+	table := dt.Must(calls.People(id, library.Selection{}))
+	b.ReportMetric(time.Since(began).Seconds(), "whole-table-s")
+	wrong := slices.IndexFunc(table, func(p library.Person) bool {
+		return p.State != answerOf(p.Name).State || len(p.Answers) != 1 || p.Answer.Text != answerOf(p.Name).Text
+	})
+	if len(table) != *asked || wrong >= 0 {
+		b.Fatalf("the table has %d rows, and the first wrong one is %d", len(table), wrong)
+	}
+	slices.Sort(pages)
+	b.ReportMetric(pages[len(pages)/2].Seconds()*1000, "page-p50-ms")
+	b.ReportMetric(slices.Max(pages).Seconds()*1000, "page-worst-ms")
+	b.ReportMetric(0, "ns/op")
+}
+
+func personName(i int) string { return fmt.Sprintf("person%05d", i) }
+
+// answerOf has one person in ten call for help.
+func answerOf(name string) library.Answer {
+	if name[len(name)-1] == '7' {
+		return library.Answer{State: library.Help, Text: "this is " + name, Location: &library.Location{Latitude: 33.5, Longitude: 36.3}}
+	}
+	return library.Answer{State: library.Safe}
+}
+
+// openCaller gives the caller a name whose home is the cell that burn strikes.
+func openCaller(n *network) *library.Device {
+	dir, name := filepath.Join(n.dir, "caller"), "desk"
+	for i := 0; n.bundle.Roster.Home(name) != 0; i++ {
+		name = fmt.Sprint("desk", i)
+	}
+	request := dt.Must(card.ParseRequest(dt.Must(library.Init(dir, name))))
+	pass := card.Pass{Card: card.Issue(n.bundle.Roster.Network, n.enroller, request, 1), Bundle: n.bundle}
+	n.publish([]*card.Card{pass.Card})
+	dt.Check(library.Join(dir, pass.Bytes(), n.bundle.Fingerprint()))
+	caller := dt.Open(n.b, dir, library.Options{})
+	awaitConnections(n.b, caller)
+	return caller
+}
+
+func awaitConnections(b *testing.B, d *library.Device) {
+	dt.Must(d.WaitStatus(dt.Context(b), func(s library.Status) bool { return len(s.Connected) >= 3 }))
+}
+
+// A packOrder tells a process which devices to run.
+type packOrder struct {
+	Roster       []byte
+	Enroller     ed25519.PrivateKey
+	First, Count int
+}
+
+// startPacks returns each process's input, once all their devices are connected.
+func startPacks(n *network, devices int) (inputs []io.Writer) {
+	var ready sync.WaitGroup
+	for first := 0; first < devices; first += packSize {
+		pack := exec.CommandContext(n.b.Context(), os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkRollCall$", "-test.benchtime=1x")
+		pack.Env, pack.Stderr = append(os.Environ(), asPack+"=1", "GOMAXPROCS=2"), os.Stderr
+		input, output := dt.Must(pack.StdinPipe()), dt.Must(pack.StdoutPipe())
+		dt.Check(pack.Start())
+		n.b.Cleanup(func() { pack.Wait() })
+		dt.Check(json.NewEncoder(input).Encode(packOrder{n.bundle.Bytes(), n.enroller, first, min(packSize, devices-first)}))
+		inputs = append(inputs, input)
+		ready.Go(func() {
+			for lines := bufio.NewReader(output); dt.Must(lines.ReadString('\n')) != "ready\n"; {
+			}
+		})
+	}
+	ready.Wait()
+	return inputs
+}
+
+// runPack runs devices in memory, answers the roll call whose id it reads, and ends with its input.
+func runPack(b *testing.B) {
+	var order packOrder
+	input := json.NewDecoder(os.Stdin)
+	dt.Check(input.Decode(&order))
+	n := &network{b: b, enroller: order.Enroller, bundle: dt.Must(roster.Parse(order.Roster))}
+	n.relays = make([]*proc.Process, 3*len(n.bundle.Roster.Cells))
+	identities, cards, devices := make([]*card.Identity, order.Count), make([]*card.Card, order.Count), make([]*library.Device, order.Count)
+	inParallel(order.Count, func(i int) { identities[i], cards[i] = n.enrol(personName(order.First + i)) })
+	n.publish(cards)
+	inParallel(order.Count, func(i int) {
+		parts := dt.Must(diskless.Parts(identities[i], &card.Pass{Card: cards[i], Bundle: n.bundle}, live.SystemClock()))
+		devices[i] = dt.Must(library.OpenWith("", library.Options{}, seam.Seams{Parts: parts}))
+		awaitConnections(b, devices[i])
+	})
+	fmt.Println("ready")
+	for id := ""; input.Decode(&id) == nil; {
+		for i, d := range devices {
+			wait := rand.N(answering)
+			time.AfterFunc(wait/2, func() { dt.Must(d.RollCalls().See(b.Context(), id)) })
+			time.AfterFunc(wait, func() { dt.Must(d.RollCalls().Answer(b.Context(), id, answerOf(cards[i].Name))) })
+		}
+	}
+	os.Exit(0)
+}
