@@ -57,6 +57,23 @@ func rehearse(t *testing.T, in installation) {
 		t.Fatalf("the devices live in %v, so a cell's loss would go unnoticed", cells)
 	}
 
+	r.play("Evacuation")
+	if table := r.run("cut -d, -f1,2,4 flood.csv"); table != "name,state,text\namina,safe,at the school\nchen,safe,at the school" {
+		t.Errorf("the evacuation's table is:\n%s", table)
+	}
+	for name := range devices { // a reminder goes only to a phone that already has the question, so the inboxes vary
+		r.eventually(name+" is stood down", func() bool {
+			return strings.Contains(r.run("driftwood rollcall list --dir %s", folder(name)), "Stand down")
+		})
+		r.eventually(name+" shows the last of it", func() bool {
+			mail[name] = nil
+			for _, m := range r.inbox(folder(name)) {
+				mail[name] = append(mail[name], m.Body)
+			}
+			return slices.Contains(mail[name], "Everyone is out. Stand down.") || slices.Contains(mail[name], "HELP: two injured")
+		})
+	}
+
 	r.play("Renewal")
 	works("a renewal", 2)
 
