@@ -93,14 +93,17 @@ func (s *Set) CardChanged(name string) {
 	}
 }
 
-// followCard notes who holds a peer's name. A new phone has none of the old one's mail, so it is told again.
+// followCard notes who holds a peer's name. A new phone has none of the old one's mail, so it is told
+// again of an open call, or of a call for help.
 func (s *Set) followCard(c *call, p *peer) {
 	view := s.Cards.View(p.name)
 	p.revoked = view.Holder == nil && len(view.EndedKeys()) > 0
 	if view.Holder == nil || view.Holder.KeyID() == p.key {
 		return
 	}
-	if p.key != (wire.KeyID{}) || (p.pos != 0 && (view.Holder.Serial > 1 || len(view.Keys()) > 1)) {
+	replaced := p.key != (wire.KeyID{}) || (p.pos != 0 && (view.Holder.Serial > 1 || len(view.Keys()) > 1))
+	needsHelp := !c.mine && len(p.answers) > 0 && p.answers[len(p.answers)-1].help
+	if replaced && (s.phase(c) == Open || needsHelp) {
 		s.owe(duty{c.id, p.name}, quietly)
 		if c.mine {
 			p.reached, p.seen, p.askedAt = false, false, 0
