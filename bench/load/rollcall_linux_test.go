@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -160,9 +161,10 @@ func runPack(b *testing.B) {
 	identities, cards, devices := make([]*card.Identity, order.Count), make([]*card.Card, order.Count), make([]*library.Device, order.Count)
 	inParallel(order.Count, func(i int) { identities[i], cards[i] = n.enrol(personName(order.First + i)) })
 	n.publish(cards)
+	sockets := new(net.Dialer).DialContext // or each would watch the machine's routes, which jams the kernel
 	inParallel(order.Count, func(i int) {
 		parts := dt.Must(diskless.Parts(identities[i], &card.Pass{Card: cards[i], Bundle: n.bundle}, live.SystemClock()))
-		devices[i] = dt.Must(library.OpenWith("", library.Options{}, seam.Seams{Parts: parts}))
+		devices[i] = dt.Must(library.OpenWith("", library.Options{}, seam.Seams{Parts: parts, Sockets: sockets}))
 		awaitConnections(b, devices[i])
 	})
 	fmt.Println("ready")
