@@ -17,6 +17,7 @@ import (
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/app/share"
 	"tideline.example/driftwood/internal/platform/cli"
+	"tideline.example/driftwood/internal/platform/text"
 )
 
 type rollCallCommand struct {
@@ -42,29 +43,31 @@ type rollCallChange struct {
 	format
 	Wait    string        `enum:"queued,saved,delivered" default:"saved" help:"Return once every message is queued, saved or delivered."`
 	Timeout time.Duration `default:"1m" help:"Stop waiting after this long, with exit status 4. The messages stay in the outbox."`
+
+	stored localapi.RollCall
 }
 
 // change makes a call, prints the roll call, and waits for its messages. A call that has answered is not repeated.
 func (c *rollCallChange) change(ctx context.Context, what, path string, body []byte, shown func(localapi.RollCall) string) error {
 	ctx, deadline := cli.UntilStopped(ctx), time.Now().Add(c.Timeout)
 	defer remarkIfSlow("Waiting until %s is %s, for up to %v.", what, c.Wait, c.Timeout)()
-	var stored, waited localapi.RollCall
+	var waited localapi.RollCall
 	err := c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
-		if stored.ID == "" {
-			stored, err = localapi.One[localapi.RollCall](ctx, client, http.MethodPost, path, body)
+		if c.stored.ID == "" {
+			c.stored, err = localapi.One[localapi.RollCall](ctx, client, http.MethodPost, path, body)
 			if err != nil {
 				return err
 			}
-			if err := c.printRollCall(os.Stdout, stored, shown); err != nil {
+			if err := c.printRollCall(os.Stdout, c.stored, shown); err != nil {
 				return err
 			}
 		}
 		wait := url.Values{"wait": {c.Wait}, "timeout": {time.Until(deadline).String()}}
-		waited, err = localapi.One[localapi.RollCall](ctx, client, http.MethodGet, namedRollCall{stored.ID}.path()+"?"+wait.Encode(), nil)
+		waited, err = localapi.One[localapi.RollCall](ctx, client, http.MethodGet, namedRollCall{c.stored.ID}.path()+"?"+wait.Encode(), nil)
 		return err
 	})
 	switch code := localapi.CodeOf(err); {
-	case err != nil && stored.ID != "":
+	case err != nil && c.stored.ID != "":
 		return unwaited(what+" is stored", err)
 	case code == localapi.CodeExpired:
 		return cli.WithStatus(cli.Expired, err)
@@ -136,7 +139,31 @@ func (c *rollCallStart) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.change(ctx, "the roll call", "/v1/rollcalls?"+query.Encode(), body, func(r localapi.RollCall) string { return r.ID })
+	err = c.change(ctx, "the roll call", "/v1/rollcalls?"+query.Encode(), body, func(r localapi.RollCall) string { return r.ID })
+	if err != nil {
+		return err
+	}
+	return c.reportStuck(ctx)
+}
+
+// reportStuck names those who were not waited for. As with a post, a team's leavers do not fail the command.
+func (c *rollCallStart) reportStuck(ctx context.Context) error {
+	var people []localapi.Person
+	err := c.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
+		people, err = getAll[localapi.Person](ctx, client, namedRollCall{c.stored.ID}.path()+"/people?state=not_reached,revoked")
+		return err
+	})
+	if err != nil {
+		return unwaited("the roll call is stored", err)
+	}
+	stuck := slices.DeleteFunc(people, func(p localapi.Person) bool { return p.Reason == "" && !p.Revoked })
+	for _, p := range stuck {
+		cli.Remarkf("The question for %s waits: %s", p.Name, text.Safe(cmp.Or(p.Reason, "that device has been revoked")))
+	}
+	if len(stuck) > 0 && (c.ToFile != "" || len(stuck) == c.stored.Asked) && c.Wait != "queued" {
+		return cli.WithStatus(cli.TimedOut, fmt.Errorf("the roll call has started, but %d of the %d cannot be asked yet", len(stuck), c.stored.Asked))
+	}
+	return nil
 }
 
 type rollCallAnswer struct {

@@ -159,6 +159,11 @@ func (c *rollCallShow) Run(ctx context.Context) error {
 	case !call.Mine:
 		return c.display(ctx, &c.folder, []localapi.RollCall{call})
 	}
+	if unknown := call.Counts.Unknown; unknown > 0 { // or the rows alone could read as if everyone were safe
+		rest := localapi.Person{Name: fmt.Sprintf("(%d unknown)", unknown), State: "not_reached", Reason: "this device has lost the list of who was asked"}
+		helps := slices.IndexFunc(append(people, rest), func(p localapi.Person) bool { return p.State != "help" })
+		people = slices.Insert(people, helps, rest)
+	}
 	out := bufio.NewWriter(os.Stdout)
 	c.printTable(out, people)
 	err = out.Flush()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/csv"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -73,6 +74,27 @@ func TestARollCallFromItsStartToItsEnd(t *testing.T) {
 	expect(t, desk.run(0, "rollcall", "show", id, "--json").column("state"), "help help not_reached safe")
 	desk.run(0, "rollcall", "delete", id)
 	expect(t, desk.run(0, "rollcall", "list").out, "")
+}
+
+func TestARestoredCallersTableSaysWhomItLacks(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	desk, standby, amina := user{t, n.Folder("desk")}, user{t, t.TempDir()}, user{t, n.Folder("amina")}
+	amina.start("run").await("running")
+	backup, list := filepath.Join(t.TempDir(), "desk.backup"), file(t, []byte("amina\nnobody\n"))
+	desk.run(0, "backup", "--out", backup)
+	started := desk.run(4, "rollcall", "start", "--to-file", list, "Are you safe?", "--wait", "delivered")
+	contains(t, started.remarks, "The question for nobody waits")
+	id, running := strings.TrimSpace(started.out), desk.start("run")
+	amina.run(0, "rollcall", "answer", id, "safe", "--wait", "delivered")
+	running.interrupt()
+
+	standby.run(0, "restore", backup)
+	standby.start("run").await("running")
+	standby.awaitColumn("id", id, "rollcall", "list")
+	standby.awaitColumn("state", "not_reached safe", "rollcall", "show", id)
+	standby.run(0, "rollcall", "remind", id, "--to-file", list)
+	standby.awaitColumn("name", "nobody amina", "rollcall", "show", id)
 }
 
 func TestTextStaysTextInASpreadsheet(t *testing.T) {

@@ -199,11 +199,15 @@ func (s *Set) Delete(typed string) error {
 	if c.mine && s.phase(c) == Open {
 		return ErrOpen
 	}
-	people := s.listing(c)
-	if slices.ContainsFunc(people, func(p listed) bool { return s.duties[duty{c.id, p.name}] == aloud }) {
+	if slices.ContainsFunc(s.listing(c), func(p listed) bool { return s.duties[duty{c.id, p.name}] == aloud }) {
 		return report.ErrUndelivered
 	}
-	for _, p := range people {
+	s.erase(c)
+	return nil
+}
+
+func (s *Set) erase(c *call) {
+	for _, p := range s.listing(c) {
 		s.Env.Store.Delete(peerKey(c.id, p.name))
 	}
 	c.watch.alarm.Stop()
@@ -216,5 +220,4 @@ func (s *Set) Delete(typed string) error {
 		s.calls = slices.DeleteFunc(s.calls, func(other *call) bool { return other == c })
 		delete(s.byID, c.id)
 	}
-	return nil
 }

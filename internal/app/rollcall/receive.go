@@ -33,6 +33,8 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 		news = len(m.Body) > 0
 	case n.kind == lostNote:
 		s.restateTo(m.Peer)
+	case s.callOf(n, m.Peer, s.Env.Identity.Name) == nil && !s.makeRoom(m.Peer):
+		news = len(m.Body) > 0 // it is shown as an ordinary message
 	case n.fromCaller():
 		news = s.takeFromCaller(m, n)
 	default:
@@ -43,10 +45,26 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 	}
 }
 
+// mostOfOne bounds the calls that one name can make this device hold in memory, and watch.
+const mostOfOne = 256
+
+// makeRoom reports whether a name may bring another call. Its oldest makes way, unless that one has a table.
+func (s *Set) makeRoom(source string) bool {
+	brought := slices.DeleteFunc(slices.Clone(s.calls), func(c *call) bool { return c.source != source })
+	if len(brought) < mostOfOne {
+		return true
+	}
+	brought = slices.DeleteFunc(brought, func(c *call) bool { return c.mine })
+	if len(brought) > 0 {
+		s.erase(slices.MinFunc(brought, func(a, b *call) int { return cmp.Compare(a.startMs, b.startMs) }))
+	}
+	return len(brought) > 0
+}
+
 func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 	text, c := shorten(string(m.Body), MaxText), s.byID[idOf(m.Peer, n.salt)]
 	if c == nil {
-		c, news = s.hold(&call{caller: m.Peer, header: n.header, question: n.topic}), true
+		c, news = s.hold(&call{caller: m.Peer, source: m.Peer, header: n.header, question: n.topic}), true
 	}
 	if n.kind == questionNote && c.question == "" {
 		c.question, c.topic = text, shorten(text, mostTopic)
@@ -77,7 +95,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bo
 	c := s.byID[idOf(s.Env.Identity.Name, n.salt)]
 	switch {
 	case c == nil:
-		c = s.hold(&call{caller: s.Env.Identity.Name, header: n.header, question: n.topic, recovered: true})
+		c = s.hold(&call{caller: s.Env.Identity.Name, source: m.Peer, header: n.header, question: n.topic, recovered: true})
 	case c.deleted && !n.answer.help:
 		return false
 	case c.deleted:

@@ -253,3 +253,49 @@ func TestABadQuestionStoresNothing(t *testing.T) {
 		})
 	}
 }
+
+// copyAll has a third device send copies of all that one device has sent.
+func (s *scene) copyAll(third, of, to *sim.Device) {
+	s.Run(5 * time.Second)
+	s.On(third, func() {
+		for _, m := range s.Letters {
+			if m.Sent.From == of.Identity.Name {
+				third.RollCalls.Outbox.SendFields([8]byte{}, to.Identity.Name, m.Label.Data, m.Label.Fields)
+			}
+		}
+	})
+	s.Run(5 * time.Second)
+}
+
+func TestNobodyClosesOrAnswersForAnother(t *testing.T) {
+	s := newScene(t)
+	third := sim.Bystander(s.Network, s.caller, s.her)
+	s.start(0)
+	s.awaitOwed()
+	s.answer(rollcall.Help)
+	s.copyAll(third, s.her, s.caller)
+	people, _ := s.caller.RollCalls.People(s.id, []string{third.Identity.Name})
+	if people[0].State != rollcall.Help || !people[0].Unasked || len(s.row().Answers) != 1 {
+		t.Errorf("a copy of her answer gives the rows %+v and %+v", people[0], s.row())
+	}
+
+	s.her.CutPower()
+	s.On(s.caller, func() { s.Must(s.caller.RollCalls.Close(s.id, "")) })
+	s.copyAll(third, s.caller, s.caller)
+	if calls := s.caller.RollCalls.List(); len(calls) != 2 || calls[0].ID == calls[1].ID || calls[0].Caller == calls[1].Caller {
+		t.Errorf("copies of the caller's messages are not a call of their own: %+v", calls)
+	}
+}
+
+func TestOneCallerCannotFillAPhoneWithCalls(t *testing.T) {
+	s := newScene(t)
+	for range 300 {
+		s.On(s.caller, func() {
+			s.id, _ = s.caller.RollCalls.Start(rollcall.Question{Text: "?", To: []string{s.her.Identity.Name}})
+		})
+	}
+	s.awaitOwed()
+	if held := len(s.her.RollCalls.List()); held != 256 {
+		t.Errorf("she holds %d calls", held)
+	}
+}

@@ -16,6 +16,7 @@ import (
 type call struct {
 	header
 	caller      string
+	source      string // the name whose message first told of it, unless it was started here
 	question    string
 	closingText string
 	closedMs    int64    // zero while it is not closed
@@ -36,6 +37,7 @@ type call struct {
 func (c *call) Code(w *wire.Coder) {
 	c.header.Code(w)
 	w.Name(&c.caller)
+	w.Name(&c.source)
 	w.String(&c.question, MaxText)
 	w.String(&c.closingText, MaxText)
 	w.Count(&c.closedMs)
