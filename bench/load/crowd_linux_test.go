@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -26,9 +27,10 @@ func now() time.Duration { return time.Since(began) }
 type crowd struct {
 	network *network
 	devices []*device
-	streams sync.Map // by their two devices' numbers
+	watch   func(wire.Frame) // sees all that devices send
+	streams sync.Map         // by their two devices' numbers
 
-	sent, saved, received, surplus atomic.Int64
+	sent, saved, received, delivered, surplus atomic.Int64
 
 	mu    sync.Mutex
 	waits map[int][]time.Duration // by phase
@@ -41,6 +43,8 @@ type worker struct {
 
 	joined []*device
 	dirty  []*device // that have frames to send
+	kept   int       // keep-alives so far
+	keptAt time.Duration
 }
 
 // An event is something for a device to do.
@@ -57,7 +61,7 @@ type event struct {
 
 // newCrowd enrols devices. Each takes its time to answer a frame, which stands for its link's round trip.
 func newCrowd(n *network, devices int, roundTrip time.Duration) *crowd {
-	c := &crowd{network: n, devices: make([]*device, devices), waits: make(map[int][]time.Duration)}
+	c := &crowd{network: n, devices: make([]*device, devices), watch: func(wire.Frame) {}, waits: make(map[int][]time.Duration)}
 	var all [workers]worker
 	cards := make([]*card.Card, devices)
 	inParallel(devices, func(i int) {
@@ -95,7 +99,6 @@ func (w *worker) post(e event) {
 
 func (w *worker) run(c *crowd, roundTrip time.Duration) {
 	var events, frames []event
-	greet := time.Tick(time.Minute) // or standbys would drop the devices for their silence
 	for b := c.network.b; b.Context().Err() == nil; time.Sleep(time.Millisecond) {
 		w.mu.Lock()
 		events, w.events = w.events, events[:0]
@@ -120,16 +123,20 @@ func (w *worker) run(c *crowd, roundTrip time.Duration) {
 			d.flush()
 		}
 		w.dirty = w.dirty[:0]
-		select {
-		case <-greet:
-			for _, d := range w.joined {
-				d.links[1].Send(&wire.Hello{})
-				d.links[2].Send(&wire.Hello{})
-				d.keepAlive(0)
-			}
-		default:
-		}
+		w.keepAlive()
 	}
+}
+
+// keepAlive gives each device its turn once a period. Standbys would drop a device that they never heard.
+func (w *worker) keepAlive() {
+	if len(w.joined) == 0 || now() < w.keptAt+timers.KeepAlive/time.Duration(len(w.joined)) {
+		return
+	}
+	w.keptAt = now()
+	w.kept++
+	d := w.joined[w.kept%len(w.joined)]
+	d.keepAlive(0)
+	d.links[1+w.kept/len(w.joined)%2].Send(&wire.Hello{})
 }
 
 func (c *crowd) send(from, to *device, m message) {

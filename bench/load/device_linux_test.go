@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/letter"
@@ -25,11 +26,26 @@ type device struct {
 	identity *card.Identity
 	card     *card.Card
 	pairs    *proof.Pairs
-	links    [3]*live.Conn // by rank
-	unsent   []wire.Frame  // for the lead
+	links    [3]link      // by rank
+	unsent   []wire.Frame // for the lead
 	streams  map[string]*stream
 	requests int // for freshness proofs
 	serial   wire.Serial
+
+	preferredAt time.Duration
+}
+
+// A link is a connection to a home relay, whose frames a test may watch.
+type link struct {
+	*live.Conn
+	watch func(wire.Frame)
+}
+
+func (l link) Send(frames ...wire.Frame) error {
+	for _, f := range frames {
+		l.watch(f)
+	}
+	return l.Conn.Send(frames...)
 }
 
 // A stream is the letters from one device to another.
@@ -76,13 +92,22 @@ type message struct {
 	phase int
 }
 
-// filler brings a body to the size of a sealed 256-byte text.
-var filler = bytes.Repeat([]byte("road"), 68)
+const textSize = 256
+
+// filler brings a body to the size of a sealed text.
+var filler = bytes.Repeat([]byte("r"), textSize+27)
+
+// firstSpares is how much shorter a stream's first seal is, since it names no earlier message.
+const firstSpares = 7
 
 func (m message) body(number int) []byte {
 	body := binary.BigEndian.AppendUint64(make([]byte, 0, 20+len(filler)), uint64(m.due))
 	body = binary.BigEndian.AppendUint32(body, uint32(m.phase))
-	return append(binary.BigEndian.AppendUint64(body, uint64(number)), filler...)
+	body = append(binary.BigEndian.AppendUint64(body, uint64(number)), filler...)
+	if number == 0 {
+		return body[:len(body)-firstSpares]
+	}
+	return body
 }
 
 func messageIn(body []byte) message {
@@ -94,22 +119,31 @@ func (d *device) connect() {
 	n := d.crowd.network
 	r := n.bundle.Roster
 	for rank := range d.links {
-		conn := n.connect(d.identity.Key, r.Cells[r.Home(d.card.Name)].Relays[(d.number+rank)%3])
+		conn := link{n.connect(d.identity.Key, r.Cells[r.Home(d.card.Name)].Relays[(d.number+rank)%3]), d.crowd.watch}
 		dt.Check(conn.Send(trust.VersionOf(n.bundle), &wire.Hello{Card: d.card.Bytes(), Greeting: &wire.Greeting{Start: wire.StartID{1}, Serial: d.serial}}))
-		next[*wire.Welcome](conn)
+		next[*wire.Welcome](conn.Conn)
 		d.links[rank] = conn
 	}
 	d.worker.post(event{device: d, joined: true})
 }
 
 func (d *device) askForMail() {
-	for rank, conn := range d.links {
-		dt.Check(conn.Send(&wire.Prefer{Rank: rank, RetryTimeout: time.Second, Rate: wire.MaxRate}))
+	d.prefer()
+	d.keepAlive(0)
+	for _, conn := range d.links {
 		go func() {
 			for frame, err := conn.Receive(); err == nil; frame, err = conn.Receive() {
 				d.worker.post(event{device: d, frame: frame})
 			}
 		}()
+	}
+}
+
+// prefer tells each relay its rank, and the retry timeout of a real device whose waits are near the benchmarks' limit.
+func (d *device) prefer() {
+	d.preferredAt = now()
+	for rank, conn := range d.links {
+		conn.Send(&wire.Prefer{Rank: rank, RetryTimeout: 100 * time.Millisecond, Rate: wire.MaxRate})
 	}
 }
 
@@ -194,7 +228,9 @@ func (d *device) take(frame wire.Frame, at time.Duration) error {
 		if st.from != d || f.Answer.Kind != wire.Acked {
 			return fmt.Errorf("a false ack: %+v", f)
 		}
-		st.acked = max(st.acked, number+1)
+		more := max(number+1-st.acked, 0)
+		st.acked += more
+		d.crowd.delivered.Add(int64(more))
 		d.noteSaved(st, number)
 	case *wire.Rejected, *wire.Unknown:
 		return fmt.Errorf("%T: %+v", f, f)
@@ -232,6 +268,9 @@ func (d *device) acknowledge(l *wire.Letter) {
 		}
 	}
 	d.queue(f)
+	if now() > d.preferredAt+2*timers.PreferenceRest { // about as often as jitter moves a real device's timeout
+		d.prefer()
+	}
 }
 
 func (d *device) takeReceipts(f *wire.Receipts) error {

@@ -3,4 +3,5 @@
 // A real device spends four times a relay's CPU on each message, mostly in public-key operations. The
 // devices here send the same frames over the same TLS links, and check every letter, receipt and ack.
 // But they seal nothing, verify no signature, keep no disk and never retry.
+// TestLightDevicesSendWhatRealOnesDo keeps their frames like those of real devices.
 package load

@@ -32,20 +32,21 @@ const relayCores = 2
 
 // A network is relays in processes of their own, on loopback.
 type network struct {
-	b         *testing.B
+	b         testing.TB
 	program   string
 	dir       string
 	authority *rostertest.Authority
 	enroller  ed25519.PrivateKey
 	bundle    *roster.Bundle
+	running   int // cells, from the first
 	relays    []*proc.Process
 	cores     []int // that the next relays take; they take them again when all are taken
 }
 
 // newNetwork signs a roster of some cells, and runs the relays of the first few. Each has two cores,
 // and the devices have those that are left, or else the first half.
-func newNetwork(b *testing.B, cells, running int) *network {
-	n := &network{b: b, program: *program, dir: b.TempDir(), authority: rostertest.New(rand.Reader, "load"), enroller: rostertest.NewKey(rand.Reader)}
+func newNetwork(b testing.TB, cells, running int) *network {
+	n := &network{b: b, running: running, program: *program, dir: b.TempDir(), authority: rostertest.New(rand.Reader, "load"), enroller: rostertest.NewKey(rand.Reader)}
 	if n.program == "" {
 		n.program = filepath.Join(n.dir, "driftwood-relay")
 		dt.Check(exec.Command("go", "build", "-o", n.program, "../../cmd/driftwood-relay").Run())
@@ -142,7 +143,7 @@ func (n *network) enrol(name string) (*card.Identity, *card.Card) {
 
 // publish gives cards to every relay that runs.
 func (n *network) publish(cards []*card.Card) {
-	inParallel(len(n.relays), func(i int) {
+	inParallel(3*n.running, func(i int) {
 		conn := n.connect(n.enroller, n.bundle.Roster.Cells[i/3].Relays[i%3])
 		defer conn.Close()
 		for rest := cards; len(rest) > 0; {

@@ -120,7 +120,7 @@ func openCaller(n *network) *library.Device {
 	return caller
 }
 
-func awaitConnections(b *testing.B, d *library.Device) {
+func awaitConnections(b testing.TB, d *library.Device) {
 	dt.Must(d.WaitStatus(dt.Context(b), func(s library.Status) bool { return len(s.Connected) >= 3 }))
 }
 
