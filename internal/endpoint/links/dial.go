@@ -16,6 +16,7 @@ func (l *Set) FollowRoster() {
 	home, old := l.env.Home(), l.seats
 	l.crowd.count(l.ranked)
 	l.stopListening(func(*Path) bool { return true })
+	l.stopKnocking()
 	var doomed []*Path
 	l.seats = nil
 	for _, i := range l.env.Chance.Perm(len(home.Relays)) {
@@ -75,26 +76,30 @@ func (l *Set) dialHome(s *seat) {
 
 // dial completes a route that may already have a Yield and a Limit.
 func (l *Set) dial(relay roster.Relay, s *seat, via *Path, route host.Route) *Path {
-	p := &Path{set: l, relay: relay, seat: s, since: l.env.Now()}
-	route.Key, route.Addresses = relay.Key, relay.Addresses
-	p.brief = route.Limit != 0
+	p := &Path{set: l, relay: relay, seat: s, since: l.env.Now(), brief: route.Limit != 0}
 	l.chargeDial()
-	route.Connected = func(proceed func()) { l.connected(p, proceed) }
-	route.Queued = func(span time.Duration) { p.queued = span }
 	if via != nil {
 		p.via = via.relay.Key
 		route.Via = &host.Route{Key: via.relay.Key, Addresses: via.relay.Addresses}
 		route.Tunnel = &wire.Tunnel{Card: l.hooks.Card().Bytes(), To: relay.Key}
 	}
-	if s != nil && l.env.Now() < l.patientUntil(p.attempt()) {
-		p.patient, route.PutOff = true, func(wait time.Duration) { l.putOff(p, wait) }
-	}
 	if s != nil {
+		p.patient = l.env.Now() < l.patientUntil(p.attempt())
 		p.attempt().insisting = false
 	}
-	p.link = l.env.Host.Dial(route)
+	p.link = l.env.Host.Dial(l.routeFor(p, route))
 	l.byLink[p.link] = p
 	return p
+}
+
+func (l *Set) routeFor(p *Path, route host.Route) host.Route {
+	route.Key, route.Addresses = p.relay.Key, p.relay.Addresses
+	route.Connected = func(proceed func()) { l.connected(p, proceed) }
+	route.Queued = func(span time.Duration) { p.queued = span }
+	if p.patient {
+		route.PutOff = func(wait time.Duration) { l.putOff(p, wait) }
+	}
+	return route
 }
 
 // Tend dials whatever is due.
@@ -141,6 +146,9 @@ func (l *Set) Tend() {
 	if l.Queued() {
 		l.tending.NoLater(l.env.Host, l.gauge.queueEnd(), l.Tend)
 	}
+	if !l.Connected() {
+		l.doubtLink()
+	}
 	l.turns.give()
 	l.hooks.Tended()
 }
@@ -176,6 +184,7 @@ func (l *Set) Reset() {
 	l.Close(l.allPaths(l.seats)...)
 	l.stopListening(func(*Path) bool { return true })
 	l.redial(func(*Path) bool { return true })
+	l.stopKnocking()
 	l.turns.forgetLatest()
 	l.turnedAway = turnedAway{}
 	l.budget.Forget()

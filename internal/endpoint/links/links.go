@@ -52,6 +52,7 @@ type Set struct {
 
 	diallingUntil time.Duration
 	turnedAway    turnedAway
+	knocker       knocker
 	newest        struct{ dialledAt, trip time.Duration } // of the dials that have connected
 
 	lateAt          time.Duration // when a relay last spoke after its heartbeat was due

@@ -35,6 +35,7 @@ func (l *Set) Ahead(p *Path) bool {
 func (l *Set) Heard(p *Path) {
 	p.silence.Stop()
 	p.meter()
+	l.noteLinkWorks(p)
 	was := p.beatDue
 	p.overdue, p.heardAt = false, l.env.Now()
 	if was != 0 && p.heardAt > was+timers.QuietLink {
@@ -53,6 +54,7 @@ func (p *Path) awaitHeartbeat() {
 		p.heartbeat.Set(l.env.Host, p.beatDue, p.awaitHeartbeat)
 	} else {
 		p.silence.Stop() // a Probe would allow longer
+		l.doubtLink()
 		p.check(max(timers.PromptAnswer, l.budget.RetryTimeout()+timers.QuietLink))
 		p.heartbeat.Set(l.env.Host, p.heardAt+timers.DeadLink, p.closeIfAllSilent)
 	}
@@ -78,6 +80,7 @@ func (p *Path) closeIfAllSilent() {
 // Probe finds out whether a path is dead, if it stays quiet for a little longer. It is slow to
 // conclude that, since a relay's hiccup makes all its busy devices probe at once.
 func (l *Set) Probe(p *Path) {
+	l.doubtLink()
 	if !p.closed && !p.silence.IsSet() {
 		l.env.After(&p.silence, timers.QuietLink+2*l.budget.RetryTimeout(), func() { p.check(p.slowAnswer()) })
 	}
