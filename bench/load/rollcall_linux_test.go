@@ -47,7 +47,8 @@ func BenchmarkRollCall(b *testing.B) {
 	n := newNetwork(b, cells, cells)
 	dt.Check(proc.Confine(cores)) // whole devices need more than the relays leave
 	packs := startPacks(n, *asked)
-	calls, names := openCaller(n).RollCalls(), make([]string, *asked)
+	caller := openCaller(n)
+	calls, names := caller.RollCalls(), make([]string, *asked)
 	for i := range names {
 		names[i] = personName(i)
 	}
@@ -66,7 +67,9 @@ func BenchmarkRollCall(b *testing.B) {
 			dt.Must(calls.People(id, library.Selection{Limit: 100}))
 			pages = append(pages, time.Since(opened))
 			if testing.Verbose() && len(pages)%5 == 0 {
-				fmt.Printf("%.1f s: %v\n", time.Since(began).Seconds(), call.Counts)
+				status := dt.Must(caller.Status())
+				fmt.Printf("%.1f s: %v; %d of %d unsaved through %v; relays have used %.0f s\n",
+					time.Since(began).Seconds(), call.Counts, status.Unsaved, status.OutboxPos, status.Connected, n.cpu().Seconds())
 			}
 			time.Sleep(200 * time.Millisecond)
 		}
