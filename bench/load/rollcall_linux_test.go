@@ -45,8 +45,10 @@ func BenchmarkRollCall(b *testing.B) {
 	cores := dt.Must(proc.Cores())
 	cells := max(2, *asked/10_000)
 	n := newNetwork(b, cells, cells)
-	dt.Check(proc.Confine(cores)) // whole devices need more than the relays leave
+	forCaller := max(len(cores)/8, 1) // the other devices share the rest with the relays
+	dt.Check(proc.Confine(cores[forCaller:]))
 	packs := startPacks(n, *asked)
+	dt.Check(proc.Confine(cores[:forCaller]))
 	caller := openCaller(n)
 	calls, names := caller.RollCalls(), make([]string, *asked)
 	for i := range names {
