@@ -1,5 +1,7 @@
 package roster
 
+import "slices"
+
 // index makes Home and Find fast. A roster that was never signed has none, and builds one at
 // each call.
 type index struct {
@@ -33,6 +35,28 @@ func (r *Roster) Home(name string) int {
 		}
 	}
 	return home
+}
+
+// KeepingCells is how many cells keep a name's first card, so that it outlives the loss of any two.
+const KeepingCells = 3
+
+// Keepers returns the places of those cells: the name's home, and then the cells that would be its
+// home if those before them were retired.
+func (r *Roster) Keepers(name string) []int {
+	var scores [KeepingCells + 1]uint64
+	hash, places := fnv(name), make([]int, 0, KeepingCells+1)
+	for i, seed := range r.indexed().seeds {
+		score, at := mix(hash^seed), len(places)
+		for at > 0 && score > scores[at-1] {
+			at--
+		}
+		if at < KeepingCells {
+			copy(scores[at+1:], scores[at:])
+			scores[at], places = score, slices.Insert(places, at, i)
+			places = places[:min(len(places), KeepingCells)]
+		}
+	}
+	return places
 }
 
 // Find returns the seat of the relay that has a key. Removed relays have none.

@@ -103,7 +103,7 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		var s *ops.Survey
 		s, err = c.wait(ctx, client, unasked)
 		line.Settled = new(err == nil)
-		for _, warning := range s.Undelivering() {
+		for _, warning := range append(s.Undelivering(), s.LackingCards()...) {
 			cli.Remarkf("Warning: %s.", warning)
 		}
 		for _, relay := range s.RemovedRelays() {

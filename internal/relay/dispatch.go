@@ -65,11 +65,11 @@ func (r *Relay) fromAnyone(c *mesh.Contact, frame wire.Frame) bool {
 	case *wire.Lookup:
 		r.ingress.Lookup(c, f)
 	case *wire.Cards:
-		r.cards.Take(r.mesh, c, f)
+		r.cards.Take(c, f)
 	case *wire.PastRoster:
-		r.cards.TakePastRoster(r.mesh, c, f)
+		r.cards.TakePastRoster(c, f)
 	case *wire.RecordsRequest:
-		r.cards.AnswerRequest(r.mesh, c, f, r.replicator.Ready)
+		r.cards.AnswerRequest(c, f, r.replicator.Ready)
 	case *wire.StatusRequest:
 		r.answerStatus(c)
 	case *wire.DevicesRequest:
@@ -109,6 +109,12 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		r.replicator.Answers().TakePage(c, f)
 	case *wire.RecordsOffered:
 		r.cards.TakeOffered(c, f)
+	case *wire.CardList:
+		r.cards.AnswerList(c, f)
+	case *wire.FirstCardsOffered:
+		r.cards.TakeFirstCardsOffered(c, f)
+	case *wire.WantCards:
+		r.cards.TakeWants(c, f)
 	case *wire.OwnStamp:
 		r.stamps.Keep(c, f.Stamp)
 	case *wire.LegacyAcks:
@@ -133,7 +139,7 @@ func (r *Relay) fromAnswerer(p *mesh.Peer, frame wire.Frame) {
 		r.replicator.Answers().Serve(p, f)
 	case *wire.AnswersCopied:
 		r.replicator.TakeCopied(p, f)
-	case *wire.Compared, *wire.Holdings:
+	case *wire.Compared, *wire.Holdings, *wire.CardsLacking:
 		r.replicator.Answered(p, frame)
 	}
 }

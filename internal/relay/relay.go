@@ -8,7 +8,7 @@
 //	node       the host, the store, and this relay's place in the roster
 //	hashtree   how two relays find where they differ
 //	mesh       links, their roles, and a dialled link to every other relay
-//	cards      every name's records
+//	cards      every end, and this cell's part of the first cards
 //	mailbox    waiting letters, kept answers and the quotas
 //	deliver    pushing a mailbox to its device, or standing by
 //	stamps     finding out that the store was emptied, went back or runs twice
@@ -124,11 +124,11 @@ func New(config Config) (*Relay, error) {
 	if err := stamps.ClaimFor(r.node); err != nil {
 		return nil, err
 	}
-	r.cards, err = cards.Load(r.node, cardObserver{r})
+	r.mesh = mesh.New(r.node)
+	r.cards, err = cards.Load(r.node, r.mesh, cardObserver{r})
 	if err != nil {
 		return nil, err
 	}
-	r.mesh = mesh.New(r.node)
 	r.mail = mailbox.New(mailbox.Config{Node: r.node, Cards: r.cards, Limits: config.Limits, Ready: func() bool { return r.replicator.Ready() }})
 	r.stamps = stamps.Open(stamps.Config{
 		Node: r.node, Mesh: r.mesh, Mail: r.mail, Key: config.Key, Note: config.Note, KeepNote: config.KeepNote,
@@ -255,6 +255,8 @@ func (r cardObserver) CardChanged(c *card.Card) {
 
 func (r cardObserver) EnrollersChanged() { r.mail.FollowPastRoster() }
 
+func (r cardObserver) FirstCardsChanged() { r.replicator.OfferFirstCards() }
+
 func (r cardObserver) FillingChanged() {
 	r.mail.DecideAnswers()
 	r.ingress.FollowRoster()
@@ -270,7 +272,9 @@ func (r *Relay) housekeep() {
 	r.housekeepLater()
 	r.mesh.Shun()
 	r.mesh.Housekeep()
+	r.cards.Housekeep()
 	r.replicator.GossipCards()
+	r.replicator.OfferFirstCards()
 	// A device with a good freshness proof asks no mirror, so a roster that is put only there starts here.
 	r.node.Keeper.Poll(slices.Concat(r.node.Roster().Mirrors, r.Bundle().Head().Recovery))
 	r.replicator.Remind()

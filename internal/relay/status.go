@@ -19,7 +19,7 @@ func (r *Relay) Status() wire.Status {
 		Queued:         letters,
 		QueuedBytes:    bytes,
 		CopiedDevices:  int64(r.ingress.Copies()),
-		Cards:          int64(r.cards.Count()),
+		Cards:          int64(r.cards.Stored()),
 		Room:           max(min(n.Store.Room(), r.claims.Blobs().Room()), 0),
 		WaitingFor:     r.replicator.WaitingFor(),
 		OnLostStores:   r.replicator.OnLostStores(),
@@ -30,6 +30,7 @@ func (r *Relay) Status() wire.Status {
 		LostStore:      r.stamps.LastLoss(),
 		Copied:         r.stamps.Copied(),
 		LacksRecords:   n.Seated() && !r.cards.CompleteOnDisk(),
+		LacksCards:     n.Seated() && !r.cards.StockedOnDisk(),
 		Spares:         r.countSpares(),
 		Clock:          n.Host.Clock().Wall,
 	}

@@ -157,7 +157,7 @@ func censusIsOutdated(known findings) bool {
 	for i, cell := range known.survey.Cells {
 		able := 0
 		for _, relay := range known.survey.Seats(i) {
-			if relay.Up && !relay.Status.LacksRecords {
+			if relay.Up && !relay.Status.LacksRecords && !relay.Status.LacksCards {
 				able++
 			}
 		}

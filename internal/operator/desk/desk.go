@@ -32,7 +32,7 @@ type Relays interface {
 	// Visit runs talk with each of the seated relays, once that holds the roster or a newer one,
 	// and returns each one's error. It need not wait long for the last of a cell.
 	Visit(ctx context.Context, b *roster.Bundle, relays []roster.Relay, talk func(i int, ask Ask) error) []error
-	// PublishCards gives records to every relay.
+	// PublishCards gives ends to every relay, and first cards to their owners.
 	PublishCards(ctx context.Context, b *roster.Bundle, records []*card.Card) error
 }
 

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/holder"
+	"tideline.example/driftwood/roster"
 )
 
 // This file keeps a revocation alive even if its name's whole cell is lost.
@@ -53,7 +55,7 @@ func (c *command) confirmEverywhere(ending map[string][]*card.Card) error {
 var errNoWitness = errors.New("no cell that answers has caught up with the revocations")
 
 // ErrOtherDesks reports relays that had lost their records, and now have this desk's.
-var ErrOtherDesks = errors.New("the relays had lost their records. They now have this desk's, and deliver NOTHING yet, since another desk or a copy of this one may have revoked more. " +
+var ErrOtherDesks = errors.New("the relays had lost their records. They now have this desk's, and deliver NOTHING yet (or, beside a sound cell, only cannot say who is enrolled), since another desk or a copy of this one may have revoked more. " +
 	"Run driftwood-ops republish at each of those that is left. Then, or if there is none, run it with --last-desk")
 
 // refillNetwork makes the desk the witness that new stores need, if no cell has two relays whose records
@@ -69,7 +71,11 @@ func (c *command) refillNetwork() error {
 		return errands
 	}
 	states := c.visit(everywhere(errand{names: []string{}}))
-	if states.hasWitness() {
+	if states.hasWitness() && !c.fillsItself(states) {
+		c.look(everywhere(errand{names: []string{}})) // several new cells may still be copying
+		states = c.last
+	}
+	if c.fillsItself(states) {
 		return nil
 	}
 	if !slices.ContainsFunc(slices.Collect(maps.Values(states.answered)), seats.quorate) {
@@ -87,20 +93,29 @@ func (c *command) refillNetwork() error {
 		}
 	}
 	read := c.visit(everywhere(errand{}))
-	var records []*card.Card
+	refills := make(map[int]*errand)
+	for cell := range c.roster.Cells {
+		refills[cell] = &errand{names: []string{}, all: c.LastDesk}
+	}
 	for _, name := range c.everyName() {
-		records = append(records, c.learned[name]...)
+		records := slices.Clone(c.learned[name])
 		if e := c.entries[name]; e != nil {
 			mayBeTakenBack := func(record *card.Card) bool {
 				return e.trial != nil && e.trial.record.Sig == record.Sig && read.shown[c.roster.Home(name)][record.Sig] == 0
 			}
 			records = append(records, slices.DeleteFunc(slices.Clone(e.records), mayBeTakenBack)...)
 		}
+		plain, keepers := holder.Plain(records...), c.roster.Keepers(name)
+		for cell, refill := range refills {
+			if !plain || slices.Contains(keepers, cell) {
+				refill.give = append(refill.give, records...)
+			}
+		}
 	}
-	refills := everywhere(errand{give: records, names: []string{}, all: c.LastDesk})
 	maps.DeleteFunc(refills, func(cell int, _ *errand) bool { return read.answered[cell] != allSeats })
 	given := c.visit(refills)
-	if c.look(everywhere(errand{names: []string{}})); c.last.hasWitness() {
+	c.look(everywhere(errand{names: []string{}}))
+	if c.fillsItself(c.last) {
 		return nil
 	}
 	for cell, seated := range c.roster.Cells {
@@ -116,4 +131,16 @@ func (c *command) refillNetwork() error {
 
 func (s *sight) hasWitness() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(s.complete)), seats.quorate)
+}
+
+// fillsItself reports whether the cells that lack records can get them all from other cells.
+func (c *command) fillsItself(s *sight) bool {
+	short, waiting := 0, false
+	for cell := range c.roster.Cells {
+		if !s.complete[cell].quorate() {
+			short++
+			waiting = waiting || s.answered[cell].quorate()
+		}
+	}
+	return s.hasWitness() && (short < roster.KeepingCells || !waiting)
 }

@@ -144,7 +144,7 @@ func (v *visit) request(give []wire.Frame, request *wire.RecordsRequest) (*wire.
 	if answer.Version != v.roster.Version {
 		return nil, fmt.Errorf("it holds roster %d, and this command began under %d", answer.Version, v.roster.Version)
 	}
-	v.complete = v.complete && answer.Complete
+	v.complete = v.complete && answer.Complete && !answer.LacksCards
 	return answer, nil
 }
 

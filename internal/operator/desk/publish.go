@@ -116,8 +116,12 @@ func absent(cell roster.Cell, there seats) (names []string) {
 	return names
 }
 
-// spread hurries records to the other cells. They would get there anyway, so it cannot fail.
+// forOwnersOnly reports whether a record is a first card or a notice. Owners pass those to whoever needs them.
+func forOwnersOnly(record *card.Card) bool { return holder.Plain(record) }
+
+// spread hurries ends to the other cells. They would get there anyway, so it cannot fail.
 func (c *command) spread(records []*card.Card) {
+	records = slices.DeleteFunc(records, forOwnersOnly)
 	if len(c.roster.Cells) > 1 && len(records) > 0 {
 		_ = c.relays.PublishCards(c.ctx, c.bundle, records)
 	}
@@ -141,6 +145,6 @@ func (c *command) spreadStored() {
 	c.Meanwhile(func() { c.spread(stored) })
 }
 
-func (c *command) storedRecords() []*card.Card {
-	return slices.DeleteFunc(slices.Clone(c.signed), func(record *card.Card) bool { return c.results[record.Name].Err != nil })
+func (c *command) storedEnds() []*card.Card {
+	return slices.DeleteFunc(slices.Clone(c.signed), func(record *card.Card) bool { return forOwnersOnly(record) || c.results[record.Name].Err != nil })
 }

@@ -50,7 +50,7 @@ func (d *Desk) caller(l *ledger, payload []byte) *caller {
 }
 
 // Redeem answers calls. A call that is not about one of this desk's invitations, or does not prove
-// its secret, gets nil: it may be another desk's. It also returns the new records, which only
+// its secret, gets nil: it may be another desk's. It also returns the new ends, which only
 // their owners have been given.
 func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) ([]*Redemption, []*card.Card, error) {
 	redemptions, callers := make([]*Redemption, len(payloads)), make([]*caller, len(payloads))
@@ -101,7 +101,7 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 			c.answer(redemptions[i], callers[i])
 		}
 	})
-	return redemptions, c.storedRecords(), nil
+	return redemptions, c.storedEnds(), nil
 }
 
 // readForCalls does not wait for a cell whose relays the operator does not know, which would hold up the other calls.

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -45,32 +46,47 @@ func checkQuorum(r *roster.Roster, needed, targets []target, errs []error) error
 	return &short
 }
 
-func cardFrames(cards []*card.Card) (frames []*wire.Cards, names []string) {
+func cardFrames(cards []*card.Card) (frames []*wire.Cards) {
 	for batch := range slices.Chunk(cards, wire.MaxBatch/2) { // half, so that the largest cards fit a frame
 		frame := &wire.Cards{Cards: make([][]byte, len(batch))}
 		for i, c := range batch {
-			frame.Cards[i], names = c.Bytes(), append(names, c.Name)
+			frame.Cards[i] = c.Bytes()
 		}
 		frames = append(frames, frame)
 	}
-	return frames, names
+	return frames
 }
 
-// PublishCards gives the cards to every relay. It succeeds if two relays of each card's home cell
-// have it on disk; a relay that was missed gets it from the others.
+// PublishCards gives first cards to their owners, and other records to every relay. It succeeds if two relays of
+// each record's home cell have it on disk; a relay that was missed gets it from the others.
 func (c Client) PublishCards(ctx context.Context, b *roster.Bundle, cards []*card.Card) error {
-	if len(cards) == 0 {
+	var ends []*card.Card
+	firsts, isHome := make([][]*card.Card, len(b.Roster.Cells)), make([]bool, len(b.Roster.Cells))
+	for _, record := range cards {
+		home := b.Roster.Home(record.Name)
+		isHome[home] = true
+		if holder.Plain(record) {
+			firsts[home] = append(firsts[home], record)
+		} else {
+			ends = append(ends, record)
+		}
+	}
+	forAll, frames, total := cardFrames(ends), make([][]*wire.Cards, len(firsts)), 0
+	for cell := range frames {
+		frames[cell] = slices.Concat(forAll, cardFrames(firsts[cell]))
+		total += 3 * len(frames[cell])
+	}
+	if total == 0 {
 		return nil
 	}
-	frames, names := cardFrames(cards)
-	homes, _ := homeRelays(b.Roster, names)
-	targets := seated(b.Roster)
+	targets := slices.DeleteFunc(seated(b.Roster), func(t target) bool { return len(frames[t.cell]) == 0 })
+	homes := slices.DeleteFunc(slices.Clone(targets), func(t target) bool { return !isHome[t.cell] })
 	rosters, published := newTracker(b), quorumInEachCell(homes)
 	enough := func(succeeded []target) bool { return 2*len(succeeded) > len(targets) && published(succeeded) }
-	step := c.counter(len(frames) * len(targets))
+	step := c.counter(total)
 	errs := c.fanOut(ctx, targets, enough, func(ctx context.Context, i int) error {
 		return c.visitUnder(ctx, rosters, b, targets[i].Relay, func(s *session) error {
-			for _, frame := range frames {
+			for _, frame := range frames[targets[i].cell] {
 				if _, err := s.status(frame); err != nil {
 					return err
 				}

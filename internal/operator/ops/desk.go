@@ -75,8 +75,7 @@ func (c Client) ServeDesk(ctx context.Context, b *roster.Bundle, clerk Clerk, lo
 		if err != nil {
 			return err
 		}
-		frames, _ := cardFrames(cards)
-		desk.broadcast(frames)
+		desk.broadcast(cardFrames(cards))
 		for i, answer := range answers {
 			if answer != nil {
 				post(batch[i].outbox, &wire.Desk{Ticket: batch[i].frame.Ticket, Payload: answer})

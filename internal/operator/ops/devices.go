@@ -113,7 +113,7 @@ func (s *session) sightings() ([]listing, error) {
 	if err != nil {
 		return nil, err
 	}
-	if status.LacksRecords {
+	if status.LacksRecords || status.LacksCards {
 		return nil, errors.New("it has yet to learn who is enrolled")
 	}
 	var all []listing

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"tideline.example/driftwood/roster"
 )
 
 const (
@@ -97,7 +99,7 @@ func (s *Survey) Alarms() []string {
 		warnings = append(warnings, fmt.Sprintf("roster %d is dated %s in the future, so devices will refuse to send before it says: "+
 			"set the signer's clock, sign the next with driftwood-root renew --new-clock-epoch, and publish it", r.Version, Span(lead)))
 	}
-	warnings = slices.Concat(warnings, s.LostStores(), s.Undelivering())
+	warnings = slices.Concat(warnings, s.LostStores(), s.Undelivering(), s.LackingCards())
 	if copied := s.CopiedDevices(); copied > 0 {
 		warnings = append(warnings, fmt.Sprintf("devices that run on two machines, so that each copy misses mail: %d. driftwood-ops devices names them: give each name to one new device", copied))
 	}
@@ -145,6 +147,34 @@ func (s *Survey) cuts() (warnings []string) {
 		}
 	}
 	return warnings
+}
+
+// LackingCards warns if so many cells lack their first cards, or are down, that the others cannot supply them.
+func (s *Survey) LackingCards() []string {
+	var waiting []string
+	short := 0
+	for i, cell := range s.Cells {
+		lacking, stocked := 0, 0
+		for _, r := range s.Seats(i) {
+			switch {
+			case r.Up && !r.Status.LacksCards:
+				stocked++
+			case r.Up && r.Status.Ready && !r.Status.LacksRecords:
+				lacking++
+			}
+		}
+		if stocked < quorum {
+			short++
+		}
+		if lacking > stocked {
+			waiting = append(waiting, cell.Name)
+		}
+	}
+	if waiting == nil || short < roster.KeepingCells {
+		return nil
+	}
+	return []string{fmt.Sprintf("the relays of %s deliver mail, and cannot yet say who is enrolled: if that lasts, bring back the relays that are down or, "+
+		"if they are gone, run driftwood-ops republish at every desk, and at the last with --last-desk", strings.Join(waiting, ", "))}
 }
 
 // Undelivering names the cells that have caught up and may still deliver nothing, since their relays do not

@@ -67,7 +67,7 @@ func (c Client) unadopted(ctx context.Context, s *Survey) (warnings []string) {
 	for cell := range slices.Chunk(said, 3) {
 		counts := []int64{cell[0].Unadopted, cell[1].Unadopted, cell[2].Unadopted}
 		slices.Sort(counts)
-		cutOff = max(cutOff, counts[1])
+		cutOff += counts[1]
 	}
 	if cutOff > 0 {
 		warnings = append(warnings, fmt.Sprintf("devices that can neither send nor receive, since their enroller is disowned: %d. "+

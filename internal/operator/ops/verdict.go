@@ -120,15 +120,21 @@ func (s *Survey) handsOverAgain(relay RelayState, gone roster.Removed) bool {
 	return gone.Version/roster.Window < generation && relay.hasSoundStore() && !settled
 }
 
-// recordsSeated reports whether all three relays of some cell know who is revoked. Until then the removed
-// relays may be needed: a new store needs two witnesses, and one of a cell's three may lie.
+// recordsSeated reports whether all three relays of some cell know who is revoked, and one of each name's keepers
+// has its card. Until then the removed relays may be needed: a new store needs two witnesses, and one of a cell's three may lie.
 func (s *Survey) recordsSeated() bool {
+	whole, short := 0, 0
 	for cell := range s.Bundle.Roster.Cells {
-		if !slices.ContainsFunc(s.Seats(cell), func(relay RelayState) bool { return !relay.Current || relay.Status.LacksRecords }) {
-			return true
+		current := slices.DeleteFunc(slices.Clone(s.Seats(cell)), func(relay RelayState) bool { return !relay.Current })
+		lacking := slices.ContainsFunc(current, func(relay RelayState) bool { return relay.Status.LacksRecords || relay.Status.LacksCards })
+		switch {
+		case lacking || len(current) < quorum:
+			short++
+		case len(current) == len(s.Seats(cell)):
+			whole++
 		}
 	}
-	return false
+	return whole > 0 && short < roster.KeepingCells
 }
 
 func (s *Survey) judgeCells() {

@@ -45,3 +45,17 @@ func (m *Map[K, V]) Has(key K) bool {
 
 // Len counts the entries. One that was used again after it grew old counts twice.
 func (m *Map[K, V]) Len() int { return len(m.young) + len(m.old) }
+
+// Keys visits each key once, in no order.
+func (m *Map[K, V]) Keys(visit func(K) bool) {
+	for key := range m.young {
+		if !visit(key) {
+			return
+		}
+	}
+	for key := range m.old {
+		if _, young := m.young[key]; !young && !visit(key) {
+			return
+		}
+	}
+}

@@ -52,6 +52,24 @@ func Ends(c *card.Card) []wire.KeyID {
 	return ends
 }
 
+// Plain reports whether a name's records are only notices, and first cards for one key. Several enrollers may have signed those.
+// Whoever is shown one of the cards then needs none of the others to tell who holds the name.
+func Plain(records ...*card.Card) bool {
+	var first *card.Card
+	for _, c := range records {
+		switch {
+		case len(Ends(c)) > 0:
+			return false
+		case IsNotice(c) && c.Serial == 0 && !c.HasKey():
+		case c.Revoked || c.Serial != 1 || (first != nil && first.KeyID() != c.KeyID()):
+			return false
+		default:
+			first = c
+		}
+	}
+	return true
+}
+
 // Judge applies the rule. The order of the records makes no difference.
 func Judge(records []*card.Card, r *roster.Roster) View {
 	return judge(records, func(c *card.Card) card.Standing { return c.Standing(r) }, nil)

@@ -209,7 +209,7 @@ func (s *Search) askForSize(q question) {
 	rank, askedAt := s.Rank(), s.Host.Now()
 	s.Asked(q.relay)
 	s.send(q, wire.Probe{Rank: rank}, 0, func(answer wire.ProbeAnswer) {
-		s.Timed(q.relay, s.Host.Now() - askedAt)
+		s.Timed(q.relay, s.Host.Now()-askedAt)
 		// On a full link answers are late, and a repeat may be waiting for its turn already.
 		s.questions = slices.DeleteFunc(s.questions, func(repeat question) bool { return repeat.relay.Key == q.relay.Key })
 		switch {

@@ -76,6 +76,10 @@ var frameTypes = [...]func() Frame{
 	89: blank[AnswersCopied],
 	91: blank[ClaimManifest],
 	92: blank[ClaimHoldings],
+	93: blank[CardList],
+	94: blank[CardsLacking],
+	95: blank[FirstCardsOffered],
+	96: blank[WantCards],
 
 	100: blank[Upload],
 	101: blank[Receipts],

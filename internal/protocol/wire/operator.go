@@ -36,6 +36,8 @@ type Status struct {
 	OnLostStores bool
 	// LacksRecords says that it has a seat, and delivers nothing until it has been offered every revocation.
 	LacksRecords bool
+	// LacksCards says that it has a seat, and may lack first cards that its cell should keep.
+	LacksCards bool
 	// HandOvers are the removed relays that it knows to have settled.
 	HandOvers []HandOver
 	// CopyingAnswers are the cellmates that have yet to copy its recipients' answers. It may be settled all the same.
@@ -58,7 +60,7 @@ func (f *Status) Code(c *Coder) {
 	c.Count(&f.Spares)
 	c.Count(&f.CopiedDevices)
 	List(c, &f.Unreachable, 4096, func(name *string, c *Coder) { c.Name(name) })
-	c.Flags(&f.OnLostStores, &f.LacksRecords)
+	c.Flags(&f.OnLostStores, &f.LacksRecords, &f.LacksCards)
 	codeHandOvers(c, &f.HandOvers)
 }
 

@@ -33,19 +33,20 @@ const MaxPastRosters = 1024
 // Records answers a RecordsRequest.
 type Records struct {
 	Version     uint64 // of the relay's roster
-	Complete    bool   // the relay has copied the records of those that it must catch up with
+	Complete    bool   // the relay has copied the ends of those that it must catch up with
+	LacksCards  bool   // but it may lack some of its own names' first cards
 	Cards       [][]byte
 	More        bool // ask again from Next
 	Next        Cursor
 	PastRosters int       // how many it has that list an enroller that its own roster does not
 	PastRoster  []byte    // the one that was asked for
 	Uncarried   [][4]byte // the retired enrollers with a record that no active one has signed again
-	Unadopted   int64     // the names whose devices have only cards of disowned enrollers
+	Unadopted   int64     // the cell's names whose devices have only cards of disowned enrollers
 }
 
 func (f *Records) Code(c *Coder) {
 	c.Uint(&f.Version)
-	c.Flags(&f.Complete, &f.More)
+	c.Flags(&f.Complete, &f.More, &f.LacksCards)
 	List(c, &f.Cards, MaxBatch, func(record *[]byte, c *Coder) { c.Bytes(record) })
 	f.Next.code(c)
 	Int(c, &f.PastRosters, MaxPastRosters)
@@ -60,10 +61,56 @@ type PastRoster struct{ Data []byte }
 
 func (f *PastRoster) Code(c *Coder) { c.Bytes(&f.Data) }
 
-// RecordsOffered tells a relay that the sender, a relay or a desk, has offered it every record that it holds.
+// RecordsOffered tells a relay that a desk has offered it every record, or a relay those of every name that is not plain.
 type RecordsOffered struct {
 	Complete bool // the sender lacked none itself when it began; from a desk, that no other is left to offer
 	Lost     bool // it may lack some that it has confirmed, since it has lost a store
 }
 
 func (f *RecordsOffered) Code(c *Coder) { c.Flags(&f.Complete, &f.Lost) }
+
+// FirstCardsOffered tells a relay that another has offered it all the first cards that it has for the relay's cell.
+type FirstCardsOffered struct {
+	RecordsOffered
+	Version uint64
+	Retired []string // the cells of whose cards the sender has yet to take up its part
+}
+
+func (f *FirstCardsOffered) Code(c *Coder) {
+	f.RecordsOffered.Code(c)
+	c.Uint(&f.Version)
+	CellNames(c, &f.Retired)
+}
+
+// CellNames codes a list of them.
+func CellNames(c *Coder, names *[]string) {
+	List(c, names, MaxBatch, func(name *string, c *Coder) { c.Name(name) })
+}
+
+// MaxListed is the most records in a CardList.
+const MaxListed = 2048
+
+// CardList names records that the sender has. CardsLacking answers it.
+type CardList struct{ IDs []Digest }
+
+func (f *CardList) Code(c *Coder) {
+	List(c, &f.IDs, MaxListed, func(id *Digest, c *Coder) { c.Fixed(id[:]) })
+}
+
+// CardsLacking asks for some of a CardList's records, once all that the link sent before is on disk.
+type CardsLacking struct {
+	Version uint64
+	Places  []int
+}
+
+func (f *CardsLacking) Code(c *Coder) {
+	c.Uint(&f.Version)
+	List(c, &f.Places, MaxListed, func(place *int, c *Coder) { Int(c, place, MaxListed-1) })
+}
+
+// WantCards asks some names' owner for each one's card, now or as soon as an active enroller has signed one.
+type WantCards struct{ Names []string }
+
+func (f *WantCards) Code(c *Coder) {
+	List(c, &f.Names, MaxBatch, func(name *string, c *Coder) { c.Name(name) })
+}

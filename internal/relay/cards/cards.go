@@ -1,6 +1,7 @@
-// Package cards keeps every record that enrollers have signed, and asks package holder what they
-// mean (rule 23). Every relay has them all, so that a look-up or a revocation never waits for
-// another cell. Void records are kept too: desks read them, and saved mail is checked by them.
+// Package cards keeps the records that enrollers have signed, and asks package holder what they
+// mean (rule 23). Every relay has all records of each name that is not plain, so a revocation never waits
+// for another cell. A plain name's first card is stored by three cells, and cached by any other that meets it.
+// Void records are kept too: desks read them, and saved mail is checked by them.
 package cards
 
 import (
@@ -14,6 +15,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/hashtree"
+	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/roster"
 )
@@ -26,13 +28,18 @@ type Observer interface {
 	EnrollersChanged()
 	// FillingChanged follows a change of what Complete reports.
 	FillingChanged()
+	// FirstCardsChanged says that there is more to offer to peers.
+	FirstCardsChanged()
 }
 
 // A Directory is a relay's records, in memory and in its store.
 type Directory struct {
 	node     *node.Node
+	mesh     *mesh.Mesh
 	observer Observer
 	table    table
+	placed   placement
+	wants    wants
 
 	history  holder.History
 	wide     *roster.Roster // the roster with every former enroller
@@ -43,22 +50,27 @@ type Directory struct {
 	unsyncedFillings int
 	witnesses        witnesses
 	carry            carryCheck
+
+	stock          stock
+	unsyncedStocks int
+	suppliers      suppliers
 }
 
 // Load reads the stored records and rosters.
-func Load(n *node.Node, observer Observer) (*Directory, error) {
-	d := &Directory{node: n, observer: observer, table: newTable()}
+func Load(n *node.Node, links *mesh.Mesh, observer Observer) (*Directory, error) {
+	d := &Directory{node: n, mesh: links, observer: observer, table: newTable(), wants: newWants()}
 	if err := d.loadHistory(); err != nil {
 		return nil, err
 	}
 	err := d.loadRecords()
+	d.placeAll()
 	d.loadFilling()
 	return d, err
 }
 
 func (d *Directory) loadRecords() error {
 	return EachStored(d.node, node.CardTable, func(c *card.Card) {
-		if d.genuine(c) {
+		if d.genuine(c) && !d.table.has(c.Bytes()) {
 			d.table.put(c)
 		}
 	})
@@ -81,30 +93,21 @@ func EachStored(n *node.Node, table byte, visit func(*card.Card)) (failure error
 	return failure
 }
 
-// Count is the number of names.
-func (d *Directory) Count() int { return d.table.names }
+// Count is the number of names in the network, as judged from the part that this relay's cell keeps.
+func (d *Directory) Count() int {
+	return d.placed.kept * max(len(d.placed.cells), roster.KeepingCells) / roster.KeepingCells
+}
+
+// Stored is the number of names of which the relay stores records.
+func (d *Directory) Stored() int { return d.table.names }
 
 // View is what a name's records mean just now. It must not be changed, or kept.
 func (d *Directory) View(name string) *holder.View { return &d.table.open(name).View }
 
-// HasOnlyItsFirstCard reports whether nothing has befallen a name. Unlike View it leaves the name
-// packed, which matters when a whole staff is enrolled.
-func (d *Directory) HasOnlyItsFirstCard(name string) bool {
-	firsts := 0
-	for _, row := range d.table.rows(name) {
-		if c := row.parse(); isFirstCard(c) {
-			firsts++
-		} else if !holder.IsNotice(c) {
-			return false
-		}
-	}
-	return firsts <= 1
-}
-
 // CanAnswer reports whether the relay's Answer is worth having. Only an owner that has caught up may say that a name has never
 // had a device: any other relay may be the last to get its card. Ready is as for AnswerRequest.
 func (d *Directory) CanAnswer(name string, ready bool) bool {
-	return d.View(name).Known() || ready && d.Complete() && d.node.Owns(name)
+	return d.View(name).Known() || (ready && d.HasOwnNames() && d.node.Owns(name))
 }
 
 // Answer is the frame that shows a name's deciding records, or says that it has never had a device.
@@ -199,29 +202,54 @@ func (d *Directory) Check(data []byte) *card.Card {
 }
 
 // Learn takes a verified record, and reports whether it was news.
-func (d *Directory) Learn(c *card.Card) bool {
-	isNew := d.Keep(c)
+func (d *Directory) Learn(c *card.Card) bool { return d.learn(c, false) }
+
+func (d *Directory) learn(c *card.Card, inCustody bool) bool {
+	isNew := d.keep(c, inCustody)
 	if isNew && d.counts(c) {
+		d.meetWants(c)
 		d.observer.CardChanged(c)
 	}
 	return isNew
 }
 
-// Keep is Learn for a relay that is still loading, and tells nobody.
-func (d *Directory) Keep(c *card.Card) bool {
-	if !d.table.hasRoom(c) || !d.genuine(c) {
+// Keep is Learn for a record that the relay has acted on before, and tells nobody.
+func (d *Directory) Keep(c *card.Card) { d.keep(c, false) }
+
+// keep stores a record, or only caches it if it is another cell's first card. One that is in custody is always stored.
+func (d *Directory) keep(c *card.Card, inCustody bool) (isNew bool) {
+	data := c.Bytes()
+	if d.table.has(data) || !d.genuine(c) {
 		return false
 	}
-	p, isNew, retired := d.table.put(c)
-	if isNew {
-		// The first release kept one row for a name, with nothing after the name.
-		d.node.Store.Put(record.Numbered(append(record.Key(node.CardTable, c.Name), 0), hashOf(p.data)), []byte(p.data))
-		d.noteArrival(c.Name)
+	isNew = !d.table.cached.Has(c.Name) || d.table.known(data) == nil
+	foreign := !inCustody && d.table.rows(c.Name) == nil && !d.Keeps(c.Name)
+	if foreign && (!isNew || d.table.cache(c, data)) {
+		return isNew
 	}
-	if retired || isNew && len(d.node.Roster().FormerEnrollers) > 0 {
-		d.carry.forget()
+	if !d.table.hasRoom(c) {
+		return false
+	}
+	for _, earlier := range d.table.uncache(c.Name) {
+		d.store(earlier)
+	}
+	if isNew {
+		d.store(c)
 	}
 	return isNew
+}
+
+func (d *Directory) store(c *card.Card) {
+	p, earlier, plain := d.table.put(c)
+	// The first release kept one row for a name, with nothing after the name.
+	d.node.Store.Put(record.Numbered(append(record.Key(node.CardTable, c.Name), 0), hashOf(p.data)), []byte(p.data))
+	d.place(p, earlier == nil, plain)
+	if earlier == nil {
+		d.noteArrival(c.Name)
+	}
+	if slices.ContainsFunc(append(earlier, p), func(row packedRecord) bool { return d.table.signers[row.enroller] != card.Active }) {
+		d.carry.forget()
+	}
 }
 
 // NamesAfter visits the names that have a record, in order, until visit returns false.
@@ -236,22 +264,20 @@ func (d *Directory) NamesAfter(after string, visit func(name string) bool) {
 	})
 }
 
-// Hash implements hashtree.Table.
+// Hash implements hashtree.Table, for the names that are not plain.
 func (d *Directory) Hash(group int) hashtree.Hashes {
-	return d.table.tree.Hash(group, d.table.describe)
+	return d.table.ends.Hash(group, d.table.describe)
 }
 
-// Bucket lists the encoded records in one bucket of the hash tree.
-func (d *Directory) Bucket(group, bucket int) (records []string) {
-	for _, p := range d.table.tree.Bucket(group, bucket) {
+// Bucket lists the records in one bucket of that tree.
+func (d *Directory) Bucket(group, bucket int) (records []Listed) {
+	for _, p := range d.table.ends.Bucket(group, bucket) {
 		if d.table.provable(p.enroller) {
-			records = append(records, p.data)
+			records = append(records, Listed{p.id(), p.data})
 		}
 	}
 	return records
 }
-
-func isFirstCard(c *card.Card) bool { return c.Serial == 1 && !c.Revoked && len(c.Terms().Ends) == 0 }
 
 // Bearing returns a record by which any relay can check what one of a name's keys has signed, or nil. The key may
 // have ended, and the record may be void.

@@ -32,18 +32,27 @@ func (d *Directory) loadFilling() {
 		d.filling.complete = d.table.names > 0 // the first release wrote no such row
 		record.Put(d.node.Store, fillingKey, &d.filling)
 	}
+	d.stock, d.suppliers.offers = storedStock(d.node.Store), make(map[roster.Key]*wire.FirstCardsOffered)
+	if d.node.Store.Get(stockKey) == nil {
+		record.Put(d.node.Store, stockKey, &d.stock)
+	}
 }
 
 // MergeFilling is called once two stores' records have been merged. The result is complete if either store
 // was. If a third store is still missing, the relay finds that out as it starts.
 func MergeFilling(into, from host.Store) {
+	merged := storedStock(into)
+	if !merged.stocked {
+		merged = storedStock(from)
+	}
 	var theirs filling
 	if record.Get(from, fillingKey, &theirs) && (theirs.complete || into.Get(fillingKey) == nil) {
 		record.Put(into, fillingKey, &theirs)
+		record.Put(into, stockKey, &merged)
 	}
 }
 
-// Complete reports whether the relay has copied the records that it was not there for.
+// Complete reports whether the relay has copied the ends that it was not there for.
 func (d *Directory) Complete() bool { return d.filling.complete }
 
 // CompleteOnDisk reports whether the relay would need no witness after a power cut.
@@ -57,8 +66,9 @@ func (d *Directory) TakeOffered(from *mesh.Contact, f *wire.RecordsOffered) {
 	switch key := from.Link().Peer(); {
 	case from.MayHandIn():
 		d.witnesses.offers[key] = wire.RecordsOffered{Complete: d.witnesses.offers[key].Complete || f.Complete, Lost: f.Lost}
-	case from.Role() == mesh.Operator && !d.Complete():
-		d.witnesses.desk = d.witnesses.desk || f.Complete
+	case from.Role() == mesh.Operator && f.Complete:
+		d.witnesses.desk = d.witnesses.desk || !d.Complete()
+		d.suppliers.desk = d.suppliers.desk || !d.StockedOnDisk()
 	}
 	d.ReviewFilling(d.filling.loss)
 }
@@ -70,14 +80,18 @@ func (d *Directory) ReviewFilling(lostSince time.Time) {
 	if !lostSince.IsZero() && !lostSince.Equal(next.loss) {
 		next = filling{loss: lostSince}
 	}
+	defer d.reviewStock()
 	if !next.complete && d.node.Seated() {
 		next.complete = d.witnesses.suffice(d.node.Roster(), d.node.Cell(), !next.loss.IsZero())
 	}
 	if next == d.filling {
 		return
 	}
-	changed := next.complete != d.filling.complete
+	changed, lost := next.complete != d.filling.complete, next.loss != d.filling.loss
 	d.filling = next
+	if lost {
+		d.setStock(stock{})
+	}
 	record.Put(d.node.Store, fillingKey, &d.filling)
 	d.unsyncedFillings++
 	d.node.Store.Sync(func() { d.unsyncedFillings-- })

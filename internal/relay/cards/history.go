@@ -43,12 +43,13 @@ func (d *Directory) followEnrollers() {
 		d.past = append(d.past, b.Bytes())
 	}
 	d.table.follow(current, d.wide)
-	d.carry.forget()
 }
 
 // FollowRoster judges the names under a new roster, and reports whether its enrollers differ from
 // the last one's.
 func (d *Directory) FollowRoster() bool {
+	d.followCells()
+	d.repeatAllWants()
 	if d.table.roster.SameEnrollers(d.node.Roster()) {
 		return false
 	}
@@ -59,6 +60,7 @@ func (d *Directory) FollowRoster() bool {
 		d.table.follow(d.node.Roster(), d.wide)
 		_ = d.loadRecords() // every row has been parsed before
 	}
+	d.placeAll()
 	return true
 }
 
@@ -68,17 +70,18 @@ func (d *Directory) PastRosters() [][]byte { return d.past }
 func bringsVoid(c *mesh.Contact) bool { return c.MayHandIn() || c.Role() == mesh.Operator }
 
 // TakePastRoster checks one off the loop, before whatever its link sends next.
-func (d *Directory) TakePastRoster(links *mesh.Mesh, from *mesh.Contact, f *wire.PastRoster) {
+func (d *Directory) TakePastRoster(from *mesh.Contact, f *wire.PastRoster) {
 	if !bringsVoid(from) {
 		return
 	}
-	links.Enqueue(from, len(f.Data), func(done func()) {
+	d.mesh.Enqueue(from, len(f.Data), func(done func()) {
 		held := d.node.Keeper.Bundle()
 		var past *roster.Bundle
 		var err error
 		d.node.Host.Background(func() { past, err = holder.ParsePast(f.Data, held) }, func() {
 			if err == nil && d.remember(past) {
 				d.followEnrollers()
+				d.placeAll()
 				d.observer.EnrollersChanged()
 			}
 			done()

@@ -17,15 +17,15 @@ const recordsAPage = wire.MaxBatch / 2
 
 // AnswerRequest answers a desk, after all that its link has brought before. Ready says whether the
 // relay has caught up with a cellmate since it started.
-func (d *Directory) AnswerRequest(links *mesh.Mesh, from *mesh.Contact, f *wire.RecordsRequest, ready func() bool) {
+func (d *Directory) AnswerRequest(from *mesh.Contact, f *wire.RecordsRequest, ready func() bool) {
 	size := 64 * len(f.Names)
 	for _, data := range f.Probe {
 		size += len(data)
 	}
-	links.Enqueue(from, size, func(done func()) {
-		answer := &wire.Records{Version: d.node.Version(), Complete: d.Complete() && ready()}
+	d.mesh.Enqueue(from, size, func(done func()) {
+		answer := &wire.Records{Version: d.node.Version(), Complete: d.Complete() && ready(), LacksCards: !d.HasOwnNames()}
 		finish := func() {
-			links.AnswerOnDisk(from, answer)
+			d.mesh.AnswerOnDisk(from, answer)
 			done()
 		}
 		switch {
@@ -53,7 +53,8 @@ func (d *Directory) answerDesk(f *wire.RecordsRequest, answer *wire.Records) {
 	if f.WholeCell {
 		elsewhere := func(p packedRecord) bool { return !d.node.Owns(card.NameIn(p.data)) }
 		parts, rowsOf = wire.Fanout*wire.Fanout, func(part int) []packedRecord {
-			return slices.DeleteFunc(slices.Clone(d.table.tree.Bucket(part/wire.Fanout, part%wire.Fanout)), elsewhere)
+			group, bucket := part/wire.Fanout, part%wire.Fanout
+			return slices.DeleteFunc(slices.Concat(d.table.firsts.Bucket(group, bucket), d.table.ends.Bucket(group, bucket)), elsewhere)
 		}
 	}
 	// Records are never deleted, so one that comes between two pages can only make another repeat.
@@ -85,7 +86,7 @@ type carryCheck struct {
 
 type leftOver struct {
 	uncarried [][4]byte // the retired enrollers that cannot be dropped yet
-	unadopted int64     // the names whose devices have only cards of disowned enrollers
+	unadopted int64     // the cell's names whose devices have only cards of disowned enrollers
 }
 
 func (c *carryCheck) forget() { c.changes, c.valid = c.changes+1, false }
@@ -98,9 +99,9 @@ func (d *Directory) checkCarried(done func(leftOver)) {
 	case d.carry.valid:
 		done(d.carry.leftOver)
 	default:
-		rows := slices.Collect(d.table.tree.All)
+		rows, own := slices.AppendSeq(slices.Collect(d.table.firsts.All), d.table.ends.All), d.placed.own
 		var found leftOver
-		d.node.Host.Background(func() { found = leftOverIn(rows, current) }, func() {
+		d.node.Host.Background(func() { found = leftOverIn(rows, current, own) }, func() {
 			d.carry.leftOver, d.carry.valid = found, changes == d.carry.changes
 			done(found)
 		})
@@ -108,7 +109,7 @@ func (d *Directory) checkCarried(done func(leftOver)) {
 }
 
 // leftOverIn judges one name at a time. It sorts the rows.
-func leftOverIn(rows []packedRecord, r *roster.Roster) (found leftOver) {
+func leftOverIn(rows []packedRecord, r *roster.Roster, own int) (found leftOver) {
 	slices.SortFunc(rows, byName)
 	for len(rows) > 0 {
 		var records []*card.Card
@@ -116,13 +117,17 @@ func leftOverIn(rows []packedRecord, r *roster.Roster) (found leftOver) {
 		for ; len(rows) > 0 && card.NameIn(rows[0].data) == name; rows = rows[1:] {
 			records = append(records, rows[0].parse())
 		}
+		home := r.Home(name) == own
+		if !home && holder.Plain(records...) {
+			continue // it ends nothing, and its owners speak for it
+		}
 		v := holder.Judge(records, r)
 		for _, c := range v.Uncarried() {
 			if !slices.Contains(found.uncarried, c.Enroller) {
 				found.uncarried = append(found.uncarried, c.Enroller)
 			}
 		}
-		if standing, _ := standingOf(holder.Read(name, records, r)); standing == wire.Unadopted {
+		if standing, _ := standingOf(holder.Read(name, records, r)); home && standing == wire.Unadopted {
 			found.unadopted++
 		}
 	}

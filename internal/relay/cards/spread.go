@@ -1,24 +1,26 @@
 package cards
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 )
 
-// urgentCards is the most replacements and revocations that are passed to every relay at
-// once. A larger batch spreads by comparison.
+// urgentCards is the most records of a frame that are passed on unasked. A larger batch spreads by comparison.
 const urgentCards = 8
 
 // Take verifies a link's cards off the loop, and learns them. Cards prove themselves, so anyone
 // may bring them. Void ones come only from relays and desks: a thief can sign those for ever.
-func (d *Directory) Take(links *mesh.Mesh, from *mesh.Contact, f *wire.Cards) {
+func (d *Directory) Take(from *mesh.Contact, f *wire.Cards) {
 	size := 0
 	for _, data := range f.Cards {
 		size += len(data)
 	}
-	links.Enqueue(from, size, func(done func()) {
+	d.mesh.Enqueue(from, size, func(done func()) {
 		var news []*card.Card
 		for _, data := range f.Cards {
 			if d.table.has(data) {
@@ -34,22 +36,67 @@ func (d *Directory) Take(links *mesh.Mesh, from *mesh.Contact, f *wire.Cards) {
 		}
 		wide := d.wide
 		d.node.Host.InLane(host.TrustLane, func() { news = card.Good(news, wide) }, func() {
-			d.spread(links, from, news)
+			d.spread(from, news)
 			done()
 		})
 	})
 }
 
-func (d *Directory) spread(links *mesh.Mesh, from *mesh.Contact, news []*card.Card) {
-	var urgent wire.Cards
+// spread learns verified records. It passes an end to every relay, and a first card to its keepers.
+func (d *Directory) spread(from *mesh.Contact, news []*card.Card) {
+	inCustody := from.Role() == mesh.Operator || d.sharesCellWith(from.Link().Peer())
+	news = slices.DeleteFunc(news, func(c *card.Card) bool { return !d.learn(c, inCustody) || !d.counts(c) })
+	if from.Role() == mesh.SeatedRelay {
+		return
+	}
+	var ends wire.Cards
+	var firsts []*card.Card
 	for _, c := range news {
-		if d.Learn(c) && d.counts(c) && (c.Serial > 1 || c.Revoked) {
-			urgent.Cards = append(urgent.Cards, c.Bytes())
+		switch rows := rowsIn(&d.table.ends, c.Name); {
+		case !holder.Plain(c):
+			ends.Cards = append(ends.Cards, c.Bytes())
+		case rows != nil && !isNotice(c):
+			for _, row := range rows { // alone, a rival would pass for the name's only card
+				ends.Cards = append(ends.Cards, []byte(row.data))
+			}
+		case from.Role() == mesh.Operator:
+			firsts = append(firsts, c)
 		}
 	}
-	if from.Role() != mesh.SeatedRelay && len(urgent.Cards) > 0 && len(urgent.Cards) <= urgentCards {
-		for _, p := range links.Peers() {
-			p.Send(&urgent)
+	if len(ends.Cards) > 0 && len(ends.Cards) <= urgentCards {
+		for _, p := range d.mesh.Peers() {
+			p.Send(&ends)
 		}
 	}
+	if len(firsts) > urgentCards {
+		d.observer.FirstCardsChanged()
+		return
+	}
+	for _, c := range firsts {
+		frame := &wire.Cards{Cards: [][]byte{c.Bytes()}}
+		for _, cell := range d.node.Roster().Keepers(c.Name) {
+			for _, p := range d.mesh.Cell(cell) {
+				if p != nil {
+					p.Send(frame)
+				}
+			}
+		}
+	}
+}
+
+// AnswerList says which of the listed records this relay lacks. A stranger is answered under no version.
+func (d *Directory) AnswerList(from *mesh.Contact, f *wire.CardList) {
+	d.mesh.Enqueue(from, len(f.IDs)*len(wire.Digest{}), func(done func()) {
+		answer := new(wire.CardsLacking)
+		if from.MayHandIn() {
+			answer.Version = d.node.Version()
+			for place, id := range f.IDs {
+				if !d.table.hasID(id) {
+					answer.Places = append(answer.Places, place)
+				}
+			}
+		}
+		d.mesh.AnswerOnDisk(from, answer)
+		done()
+	})
 }

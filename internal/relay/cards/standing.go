@@ -49,7 +49,7 @@ func (d *Directory) noteArrival(name string) {
 
 // Device names one of a name's devices, so that what was seen of it is not credited to the next.
 func (d *Directory) Device(c *card.Card) node.Device {
-	if d.HasOnlyItsFirstCard(c.Name) {
+	if holder.Plain(d.table.open(c.Name).records...) {
 		return node.Device{Name: c.Name}
 	}
 	n := d.read(c.Name)

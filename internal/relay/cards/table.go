@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -12,12 +13,14 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A table has every record of every name in memory. In a large network a relay uses few of them,
-// so a name's records stay packed until it is first asked for.
+// A table has the relay's stored records in memory, and a cache of other cells' first cards. Stored records stay
+// packed, but for those of the names that were lately asked for. A name is stored or cached, never both.
 type table struct {
-	tree   hashtree.Tree[packedRecord]
+	ends   hashtree.Tree[packedRecord] // of the names that are not plain, which every relay has
+	firsts hashtree.Tree[packedRecord] // of the plain names, and all notices
 	names  int
-	opened map[string]*openedName
+	opened *recent.Map[string, *openedName]
+	cached *recent.Map[string, *openedName]
 	roster *roster.Roster // under which names are judged
 
 	signers map[[4]byte]card.Standing // every enroller whose records can be checked
@@ -35,8 +38,17 @@ const (
 	mostRecordsAName    = 1024      // of each enroller
 )
 
+const (
+	recentNames = 1 << 15
+	// A name with more than this is stored, and so charged to its enroller's share. A card has about 140 bytes.
+	mostCachedBytes = 1 << 10
+)
+
 func newTable() table {
-	return table{opened: make(map[string]*openedName), signed: make(map[[4]byte]int)}
+	return table{
+		opened: recent.New[string, *openedName](recentNames), cached: recent.New[string, *openedName](recentNames),
+		signed: make(map[[4]byte]int),
+	}
 }
 
 // hasRoom reports whether a new record fits its enroller's share.
@@ -64,12 +76,26 @@ type packedRecord struct {
 
 type openedName struct {
 	holder.View
-	standing card.Standing // of Holder
+	standing card.Standing  // of Holder
+	under    *roster.Roster // by which those two were worked out
 	records  []*card.Card
 	packed   []string // the same, in the same order
 }
 
+func (n *openedName) add(c *card.Card, data string) {
+	n.records, n.packed, n.under = append(n.records, c), append(n.packed, data), nil
+}
+
 func (p packedRecord) Order() uint64 { return p.order }
+
+// id names a record to another relay. The start of the signature keeps a thief from making one that passes for another.
+func (p packedRecord) id() (id wire.Digest) {
+	binary.BigEndian.PutUint64(id[:], p.order)
+	copy(id[8:], p.signature())
+	return id
+}
+
+func (p packedRecord) signature() string { return p.data[len(p.data)-len(wire.Signature{}):] }
 
 func hashOf(text string) uint64 {
 	sum := sha256.Sum256([]byte(text))
@@ -87,6 +113,13 @@ func (p packedRecord) parse() *card.Card {
 	return c
 }
 
+func parseAll(rows []packedRecord) (records []*card.Card) {
+	for _, p := range rows {
+		records = append(records, p.parse())
+	}
+	return records
+}
+
 // provable is false for a record that was stored before the relay kept past rosters, and whose
 // enroller was gone by then. No peer would take it.
 func (t *table) provable(enroller [4]byte) bool {
@@ -98,13 +131,12 @@ func (t *table) describe(p packedRecord, text []byte) []byte {
 	if !t.provable(p.enroller) {
 		return text
 	}
-	return append(text, p.data[len(p.data)-len(wire.Signature{}):]...)
+	return append(text, p.signature()...)
 }
 
-// rows lists a name's records.
-func (t *table) rows(name string) (rows []packedRecord) {
+func rowsIn(tree *hashtree.Tree[packedRecord], name string) (rows []packedRecord) {
 	hash := hashOf(name)
-	for _, p := range t.tree.Near(hash) {
+	for _, p := range tree.Near(hash) {
 		if p.order>>32 == hash>>32 && card.NameIn(p.data) == name {
 			rows = append(rows, p)
 		}
@@ -112,39 +144,42 @@ func (t *table) rows(name string) (rows []packedRecord) {
 	return rows
 }
 
+// rows lists a name's stored records.
+func (t *table) rows(name string) []packedRecord {
+	return append(rowsIn(&t.firsts, name), rowsIn(&t.ends, name)...)
+}
+
 // nobody is the view of a name that has no record.
 var nobody = new(openedName)
 
 func (t *table) open(name string) *openedName {
-	if n := t.opened[name]; n != nil {
-		return n
+	n, found := t.opened.Get(name)
+	if !found {
+		n, found = t.cached.Get(name)
 	}
-	rows := t.rows(name)
-	if rows == nil {
-		return nobody
+	if !found {
+		rows := t.rows(name)
+		if rows == nil {
+			return nobody
+		}
+		n = new(openedName)
+		for _, p := range rows {
+			n.add(p.parse(), p.data)
+		}
+		t.opened.Put(n.records[0].Name, n)
 	}
-	n := new(openedName)
-	for _, p := range rows {
-		n.records, n.packed = append(n.records, p.parse()), append(n.packed, p.data)
+	if n.under != t.roster {
+		n.View, n.standing, n.under = holder.Judge(n.records, t.roster), card.Void, t.roster
+		if n.Holder != nil {
+			n.standing = t.signers[n.Holder.Enroller]
+		}
 	}
-	t.judge(n)
-	t.opened[n.records[0].Name] = n
 	return n
 }
 
-func (t *table) judge(n *openedName) {
-	n.View, n.standing = holder.Judge(n.records, t.roster), card.Void
-	if n.Holder != nil {
-		n.standing = t.signers[n.Holder.Enroller]
-	}
-}
-
-// known returns the table's copy of a record, if it has these very bytes.
+// known returns the table's copy of a record, stored or cached, if it has these very bytes.
 func (t *table) known(data []byte) *card.Card {
-	n := t.opened[string(card.NameIn(data))]
-	if n == nil {
-		n = t.open(string(card.NameIn(data)))
-	}
+	n := t.open(string(card.NameIn(data)))
 	for i, own := range n.packed {
 		if own == string(data) {
 			return n.records[i]
@@ -153,36 +188,74 @@ func (t *table) known(data []byte) *card.Card {
 	return nil
 }
 
-// has is known for a name that need not be opened.
+// has reports whether a record is stored.
 func (t *table) has(data []byte) bool {
 	return slices.ContainsFunc(t.rows(string(card.NameIn(data))), func(p packedRecord) bool { return p.data == string(data) })
 }
 
-// put reports whether the record is new, and whether a retired enroller has signed for its name.
-func (t *table) put(c *card.Card) (p packedRecord, isNew, retired bool) {
-	p = pack(c)
-	rows := t.rows(c.Name)
-	retired = t.signers[p.enroller] == card.Retired
-	for _, other := range rows {
-		if other.data == p.data {
-			return p, false, false
-		}
-		retired = retired || t.signers[other.enroller] == card.Retired
-	}
-	if rows == nil {
-		t.names++
-	}
-	t.tree.Add(p)
-	t.signed[p.enroller] += len(p.data)
-	t.bytes += len(p.data)
-	if n := t.opened[c.Name]; n != nil {
-		n.records, n.packed = append(n.records, c), append(n.packed, p.data)
-		t.judge(n)
-	}
-	return p, true, retired
+func (t *table) hasID(id wire.Digest) bool {
+	order := binary.BigEndian.Uint64(id[:])
+	matches := func(p packedRecord) bool { return p.order == order && p.id() == id }
+	return slices.ContainsFunc(t.firsts.Near(order), matches) || slices.ContainsFunc(t.ends.Near(order), matches)
 }
 
-// follow judges the names under a roster. Wide is that roster with every former enroller too.
+// cache takes a record of a name that has none stored. It reports false if the name must be stored after all.
+func (t *table) cache(c *card.Card, data []byte) bool {
+	n, found := t.cached.Get(c.Name)
+	if !found {
+		n = new(openedName)
+	}
+	size := len(data)
+	for _, other := range n.packed {
+		size += len(other)
+	}
+	if size > mostCachedBytes || !holder.Plain(append(slices.Clip(n.records), c)...) {
+		return false
+	}
+	n.add(c, string(data))
+	t.cached.Put(c.Name, n)
+	return true
+}
+
+// uncache takes a name's records out of the cache.
+func (t *table) uncache(name string) []*card.Card {
+	n, found := t.cached.Get(name)
+	if !found {
+		return nil
+	}
+	t.cached.Delete(name)
+	return n.records
+}
+
+// put adds a record that is not stored yet. It returns the name's earlier ones too, and whether only its keepers need it.
+func (t *table) put(c *card.Card) (p packedRecord, earlier []packedRecord, plain bool) {
+	p, earlier = pack(c), t.rows(c.Name)
+	plain = isNotice(c) || (len(rowsIn(&t.ends, c.Name)) == 0 && holder.Plain(append(parseAll(earlier), c)...))
+	if plain {
+		t.firsts.Add(p)
+	} else {
+		for _, other := range rowsIn(&t.firsts, c.Name) {
+			if !isNotice(other.parse()) {
+				t.firsts.Remove(other)
+				t.ends.Add(other)
+			}
+		}
+		t.ends.Add(p)
+	}
+	if earlier == nil {
+		t.names++
+	}
+	t.signed[p.enroller] += len(p.data)
+	t.bytes += len(p.data)
+	if n, found := t.opened.Get(c.Name); found {
+		n.add(c, p.data)
+	}
+	return p, earlier, plain
+}
+
+func isNotice(c *card.Card) bool { return !c.HasKey() && holder.Plain(c) }
+
+// follow has names judged under a roster. Wide is that roster with every former enroller too.
 func (t *table) follow(r, wide *roster.Roster) {
 	t.roster, t.signers = r, make(map[[4]byte]card.Standing)
 	for _, keys := range [][]roster.Key{wide.Enrollers, wide.RetiredEnrollers} {
@@ -191,8 +264,5 @@ func (t *table) follow(r, wide *roster.Roster) {
 			t.signers[claim.Enroller] = claim.Standing(r)
 		}
 	}
-	t.tree.TouchAll()
-	for _, n := range t.opened {
-		t.judge(n)
-	}
+	t.ends.TouchAll()
 }

@@ -32,8 +32,8 @@ func TestCardsStayPackedUntilTheyAreUsed(t *testing.T) {
 	if !cards.has(unsignedCard("d7", 1).Bytes()) || cards.has(unsignedCard("d7", 2).Bytes()) || cards.has(unsignedCard("other", 1).Bytes()) {
 		t.Error("a packed card is taken for another")
 	}
-	if cards.open("other").Holder != nil || len(cards.opened) > 0 {
-		t.Errorf("%d cards were opened", len(cards.opened))
+	if cards.open("other").Holder != nil || cards.opened.Len() > 0 {
+		t.Errorf("%d cards were opened", cards.opened.Len())
 	}
 	if cards.known(unsignedCard("d7", 1).Bytes()) == nil || cards.known(unsignedCard("d7", 2).Bytes()) != nil {
 		t.Error("a card is known by other than its bytes")

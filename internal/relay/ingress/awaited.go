@@ -20,8 +20,12 @@ var allAwaited = 1 << 21
 // awaitedName is short, since two names that share one cost only a needless answer.
 func awaitedName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
 
-// await remembers a session's look-up of a name that has no device.
+// await remembers a session's look-up of a name, if that has no device.
 func (s *session) await(name string) {
+	if s.in.cards.View(name).Holder != nil {
+		return
+	}
+	s.in.cards.Want(name)
 	if s.awaited == nil {
 		s.awaited = recent.New[uint32, struct{}](mostAwaited)
 		s.in.awaiting = append(s.in.awaiting, s)

@@ -21,6 +21,7 @@ type credit struct {
 
 	spareAnswersAt time.Duration // when answers may next be topped up
 	hasCard        *mesh.Contact // the link on which the relay has been sent the device's card
+	cardUntil      time.Duration // after which that may have left its cache
 }
 
 // spareAnswers is for the answers to letters that entered through another relay, or on an earlier link.
@@ -86,12 +87,13 @@ func (s *session) payForRecords(p *mesh.Peer, f *wire.Cards) {
 	}
 }
 
-// owesCard reports whether a relay of a cell has not been sent the device's card on its present link, and
+// owesCard reports whether a relay of a cell has not lately been sent the device's card on its present link, and
 // notes that all now will be.
 func (s *session) owesCard(cell int) (owes bool) {
+	now := s.in.node.Host.Now()
 	for _, p := range s.in.mesh.Cell(cell) {
-		if c := s.credits[p]; p != nil && p.Open() && c.hasCard != p.Contact() {
-			c.hasCard, owes = p.Contact(), true
+		if c := s.credits[p]; p != nil && p.Open() && (c.hasCard != p.Contact() || now >= c.cardUntil) {
+			c.hasCard, c.cardUntil, owes = p.Contact(), now+timers.CachedCard, true
 			s.credits[p] = c
 		}
 	}

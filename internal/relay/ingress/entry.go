@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
@@ -143,10 +144,17 @@ func (in *Ingress) PassBack(from *mesh.Peer, ticket uint64, frame wire.Frame) {
 			frame = &wire.Unknown{Name: f.Name, Unadopted: g.unadopted}
 		}
 		pass = in.pairUp(key, from, &[]wire.Vouch{{}})
+		if pass {
+			s.await(f.Name)
+		}
+		if in.cards.View(f.Name).Known() {
+			frame = in.cards.Answer(f.Name) // it has come meanwhile
+		}
 	case *wire.Cards:
 		pass = in.cards.CheckAnswer(f) && s.isNews(f)
 		if pass {
 			s.payForRecords(from, f)
+			s.await(string(card.NameIn(f.Cards[0])))
 		}
 	case *wire.Want:
 		pass = len(f.Vouches) == 0 || oneVouch(f.Vouches)

@@ -21,12 +21,13 @@ func (in *Ingress) Lookup(c *mesh.Contact, f *wire.Lookup) {
 // hears nothing, and keeps its mail queued.
 func (s *session) enterLookup(f *wire.Lookup) {
 	in := s.in
-	if in.cards.View(f.Name).Holder == nil {
+	cell, asks := in.node.Roster().Home(f.Name), !in.cards.View(f.Name).Known()
+	// Most names that other cells keep do have a device, so those are awaited only once their owners have answered.
+	if !asks || in.cards.Keeps(f.Name) {
 		s.await(f.Name)
 	}
-	cell, asks := in.node.Roster().Home(f.Name), !in.cards.View(f.Name).Known()
 	if asks && in.cards.CanAnswer(f.Name, in.ready()) {
-		cell, asks = in.anotherCell()
+		cell, asks = in.anotherKeeper(f.Name)
 	}
 	if !asks {
 		s.contact.Send(in.cards.Answer(f.Name))
@@ -36,13 +37,13 @@ func (s *session) enterLookup(f *wire.Lookup) {
 	s.fanOut(cell, f, false)
 }
 
-// anotherCell is for an owner that would deny a name, whose card may have reached other cells first. It reports
+// anotherKeeper is for an owner that would deny a name, whose card may have reached other cells first. It reports
 // whether one can be reached.
-func (in *Ingress) anotherCell() (int, bool) {
-	cells := len(in.node.Roster().Cells)
-	first := in.node.Chance.IntN(cells)
+func (in *Ingress) anotherKeeper(name string) (int, bool) {
+	cells := in.node.Roster().Keepers(name)
+	first := in.node.Chance.IntN(len(cells))
 	for i := range cells {
-		cell := (first + i) % cells
+		cell := cells[(first+i)%len(cells)]
 		peers := in.mesh.Cell(cell)
 		if cell != in.node.Cell() && !slices.ContainsFunc(peers[:], func(p *mesh.Peer) bool { return !p.Open() }) {
 			return cell, true

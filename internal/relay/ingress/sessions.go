@@ -85,6 +85,7 @@ func (in *Ingress) admit(c *mesh.Contact, data []byte) (*card.Card, wire.Reason)
 		}
 		shown = claimed
 		if v := in.cards.View(shown.Name); !v.Holds(shown.KeyID()) && !v.Ended(shown.KeyID()) && v.Proof(key) == nil {
+			in.cards.Want(shown.Name)
 			return nil, wire.BadCard
 		}
 	}
@@ -97,6 +98,9 @@ func (in *Ingress) admit(c *mesh.Contact, data []byte) (*card.Card, wire.Reason)
 // newestCard also shows a device that is behind what has been signed since.
 func (in *Ingress) newestCard(c *mesh.Contact, shown *card.Card) (*card.Card, wire.Reason) {
 	refused := in.cards.MayUpload(shown)
+	if refused == wire.BadCard || refused == wire.EnrollerRetired {
+		in.cards.Want(shown.Name)
+	}
 	if refused == wire.BadCard {
 		return nil, refused
 	}
@@ -186,6 +190,9 @@ func (s *session) stopFeed() {
 // review follows a change of the device's card, of the roster, or of the relay's readiness.
 func (s *session) review() {
 	in := s.in
+	if !in.cards.View(s.card.Name).Holds(s.key) {
+		in.cards.Keep(s.card) // a guest's card may have left the cache
+	}
 	device, refused := in.newestCard(s.contact, s.card)
 	if device == nil {
 		s.End()

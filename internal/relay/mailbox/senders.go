@@ -89,6 +89,9 @@ func (s *Store) addSender(c *card.Card) *sender {
 // judgeSender works out what follows from a sender's card.
 func (s *Store) judgeSender(from *sender) {
 	from.void = from.card.Standing(s.node.Roster()) == card.Void
+	if from.card.Standing(s.node.Roster()) != card.Active {
+		s.cards.Need(from.card.Name)
+	}
 	s.judgeEnd(from)
 	if unproven := !s.cards.Provable(from.card); unproven != from.unproven {
 		from.unproven = unproven

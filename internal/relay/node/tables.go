@@ -17,7 +17,7 @@ const (
 	StageTable     = 't' // blobstore: sender's key, and blob
 	FinishedTable  = 'f' // replicate: key of a removed relay that has said that it is settled
 	CardTable      = 'k' // cards: name, and hash of the record
-	FillingTable   = 'K' // cards: its one row says whether the records are complete
+	FillingTable   = 'K' // cards: one row says whether it has every end, and one which first cards
 	RosterTable    = 'R' // cards: version and hash of a roster that first listed an enroller
 	SenderTable    = 's' // mailbox: key and name
 	SightingTable  = 'v' // ingress: Device

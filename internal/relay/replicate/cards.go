@@ -48,20 +48,17 @@ func (c *courier) vouchAfter(last *round) {
 	}
 }
 
-// offerCards takes a bucket in which the peer's cards differ. None may wait, not even another cell's: the peer
-// will vouch to others that it lacks no record, and may be the only supplier of that very cell.
+// offerCards takes a bucket in which the peer's ends differ.
 func (c *courier) offerCards(rd *round, group, bucket int) {
 	rd.cards = append(rd.cards, c.owner.cards.Bucket(group, bucket)...)
 }
 
-// sendCards sends a frame of them. The answer to the empty manifest says that they are stored.
+// sendCards lists some of them, and sends what the peer lacks. The answer to the empty list says that those are stored.
 func (c *courier) sendCards(rd *round) {
-	var frame wire.Cards
-	count := min(len(rd.cards), cardsAtOnce)
-	for _, data := range rd.cards[:count] {
-		frame.Cards = append(frame.Cards, []byte(data))
-	}
-	rd.cards = rd.cards[count:]
-	c.peer.Contact().Send(&frame)
-	c.ask(rd, &wire.Manifest{}, func(wire.Frame) {})
+	listed := rd.cards[:min(len(rd.cards), cardsAtOnce)]
+	rd.cards = rd.cards[len(listed):]
+	c.ask(rd, listOf(listed), func(answer wire.Frame) {
+		rd.noteVersion(c.sendLacking(listed, answer))
+		c.ask(rd, new(wire.CardList), func(wire.Frame) {})
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
@@ -38,6 +39,7 @@ type courier struct {
 	told  *wire.Finished // the last that it was sent on this link
 
 	cardsOffered cardComparison // by the last round on this link, and under this roster
+	firstCards   firstCardOffer
 	answers      answerOffer
 	changes      changes
 	comparedAt   time.Duration // when all the mail was last compared
@@ -52,7 +54,7 @@ type round struct {
 	groups []wire.Compare
 	spans  []span
 	owed   []offered
-	cards  []string
+	cards  []cards.Listed
 
 	cardsCompared cardComparison
 
@@ -70,14 +72,14 @@ const (
 	requestsInFlight = 6
 	parcelsInFlight  = 24
 	parcelBytes      = 64 << 10 // small, since live mail may wait for one to be read or sent
-	cardsAtOnce      = 256
+	cardsAtOnce      = wire.MaxListed
 )
 
 func (c *courier) toMate() bool { return c.peer.Cell() == c.node.Cell() }
 
 func (c *courier) handingOff() bool { return c.owner.handOffs[c.peer.Cell()] }
 
-// suppliesCards reports whether the peer relies on this relay's cards. A new cell gets them from
+// suppliesCards reports whether the peer relies on this relay for ends. A new cell gets them from
 // the cell before it in the roster, or from the relays that it replaces.
 func (c *courier) suppliesCards() bool {
 	n, p := c.node, c.peer
@@ -87,6 +89,7 @@ func (c *courier) suppliesCards() bool {
 
 func (c *courier) abandon() {
 	c.round, c.awaiting, c.told = nil, nil, nil
+	c.firstCards = firstCardOffer{}
 	c.deadline.Stop()
 	c.next.Stop()
 	c.changes.end()
@@ -100,6 +103,7 @@ func (c *courier) restart() {
 	c.owner.blobs.Restart(c.peer)
 	c.answers.due = newLinkOrRoster
 	c.startRound()
+	c.offerFirstCards()
 }
 
 func (c *courier) startRound() {

@@ -88,6 +88,7 @@ func (r *Replicator) PeerOpened(p *mesh.Peer) { r.stamps.ShowTo(p) }
 // PeerSaidVersion implements mesh.Observer.
 func (r *Replicator) PeerSaidVersion(p *mesh.Peer) {
 	r.tellIfSettled(p)
+	r.cards.RepeatWants(p)
 	r.couriers[p].restart()
 }
 
@@ -100,7 +101,7 @@ func (r *Replicator) Answered(p *mesh.Peer, answer wire.Frame) { r.couriers[p].a
 // Answers is the part that copies recipients' answers, and takes its own frames.
 func (r *Replicator) Answers() *answersync.Syncer { return r.answers }
 
-// GossipCards compares cards with one relay of another cell that is up, so that they spread like a rumour.
+// GossipCards compares ends with one relay of another cell that is up, so that they spread like a rumour.
 func (r *Replicator) GossipCards() {
 	peers := slices.DeleteFunc(slices.Clone(r.mesh.Peers()), func(p *mesh.Peer) bool {
 		return p.Version() == 0 || r.couriers[p].round != nil || r.couriers[p].toMate()

@@ -22,6 +22,10 @@ const (
 const (
 	// Housekeeping is the period of pings, mirror polls and purges.
 	Housekeeping = 10 * time.Second
+	// GatherWants is the wait before a relay asks other cells for many cards, and RepeatWants the time until it asks again.
+	GatherWants, RepeatWants = 100 * time.Millisecond, 2 * time.Minute
+	// CachedCard is how long a sender's card is taken to stay in another relay's cache.
+	CachedCard = 30 * time.Second
 	// Round is the wait between two rounds with a cellmate.
 	Round = 10 * time.Second
 	// FirstRoundRetry is the wait after a round that left the peer lacking something.

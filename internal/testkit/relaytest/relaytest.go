@@ -18,6 +18,7 @@ import (
 	"tideline.example/driftwood/internal/relay/cards"
 	"tideline.example/driftwood/internal/relay/hashtree"
 	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -79,7 +80,7 @@ func (l *Lone) Restart() {
 		})
 		l.Node.Adopt()
 		p.Store.Put([]byte{node.FillingTable}, []byte{1, 0}) // it lacks no record
-		l.Cards, err = cards.Load(l.Node, alone{l})
+		l.Cards, err = cards.Load(l.Node, mesh.New(l.Node), alone{l})
 		l.must(err)
 		l.Mail = mailbox.New(mailbox.Config{Node: l.Node, Cards: l.Cards, Limits: l.Limits, Ready: func() bool { return !l.CatchingUp }})
 		l.must(l.Mail.Load())
@@ -116,6 +117,7 @@ type alone struct{ *Lone }
 
 func (a alone) CardChanged(c *card.Card)     { a.Mail.FollowCard(c) }
 func (alone) EnrollersChanged()              {}
+func (alone) FirstCardsChanged()             {}
 func (alone) FillingChanged()                {}
 func (alone) Opened(host.Link)               {}
 func (alone) Received(host.Link, wire.Frame) {}

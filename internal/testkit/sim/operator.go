@@ -7,6 +7,7 @@ import (
 
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim/world"
@@ -79,11 +80,20 @@ func (o *operator) retry(e Errand) {
 	}
 }
 
-// PublishCards gives cards to the relays, or to all that are seated, trying until each has them.
-func (n *Network) PublishCards(cards ...*card.Card) { n.PublishCardsVia(n.Seated(), cards...) }
+// PublishCards gives first cards to their owners, and other records to all seated relays, trying until each has them.
+func (n *Network) PublishCards(cards ...*card.Card) {
+	n.Published = append(n.Published, cards...)
+	current := n.Bundle.Roster
+	for _, r := range n.Seated() {
+		elsewhere := func(c *card.Card) bool { return holder.Plain(c) && current.Cells[current.Home(c.Name)].Name != r.Cell }
+		if its := slices.DeleteFunc(slices.Clone(cards), elsewhere); len(its) > 0 {
+			n.Operator.Run(Errand{r, cardsFrames(its), current.Version})
+		}
+	}
+}
 
 // Republish gives every seated relay every card that was published, as the manual says to after a
-// cell is lost whole. Like the last desk, it offers them as all that there are only if no cell can vouch.
+// cell is lost whole. Like the last desk, it offers them as all that there are only if no cell can vouch, or status says so.
 func (n *Network) Republish() {
 	n.Logf("the cards are published again")
 	frames, vouching, vouched := cardsFrames(n.Published), make(map[string]int), false
@@ -93,7 +103,7 @@ func (n *Network) Republish() {
 		}
 		vouched = vouched || vouching[r.Cell] == 2
 	}
-	if !vouched {
+	if !vouched || n.Survey().LackingCards() != nil {
 		frames = append(frames, &wire.RecordsOffered{Complete: true})
 	}
 	for _, r := range n.Seated() {

@@ -21,6 +21,8 @@ func TestRandom(t *testing.T) { runSeeds(t, Random) }
 
 func TestHarsh(t *testing.T) { runSeeds(t, Harsh) }
 
+func TestKeepers(t *testing.T) { runSeeds(t, Keepers) }
+
 func TestFickle(t *testing.T) { runSeeds(t, Fickle) }
 
 func runSeeds(t *testing.T, scenario func(*testing.T, Config) *Network) {

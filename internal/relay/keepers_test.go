@@ -1,0 +1,151 @@
+package relay_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
+	"tideline.example/driftwood/roster"
+)
+
+// nameKeptAwayFrom finds a name whose first card a device's cell does not keep.
+func nameKeptAwayFrom(d *sim.Device) string {
+	for r, i := d.Net.Bundle.Roster, 0; ; i++ {
+		if name := fmt.Sprint("far", i); !slices.Contains(r.Keepers(name), r.Home(d.Identity.Name)) {
+			return name
+		}
+	}
+}
+
+func absentStaff(d *sim.Device, count int) (cards []*card.Card) {
+	for i := range count {
+		request := &card.Request{Name: fmt.Sprint("absent", i), Key: d.Card.Key, Suite: d.Card.Suite}
+		cards = append(cards, card.Issue(sim.NetworkName, d.Net.Enroller, request, 1))
+	}
+	return cards
+}
+
+func TestAFirstCardIsStoredByThreeCells(t *testing.T) {
+	n, from, _ := sim.Script(t, sim.Config{Cells: 8})
+	n.PublishCards(absentStaff(from, 600)...)
+	n.Run(minute)
+	n.Burn(from.Home()[0])
+	n.Publish()
+	n.Run(minute)
+	stored := 0
+	for _, r := range n.Seated() {
+		stored += int(r.Status().Cards)
+	}
+	if want := 3 * roster.KeepingCells * len(n.Published); stored != want {
+		t.Errorf("the relays store %d cards, not %d", stored, want)
+	}
+}
+
+func TestAReplacementDeliversBeforeItHasFirstCardsAndSaysSo(t *testing.T) {
+	n, from, _ := sim.Script(t, sim.Config{Cells: 5})
+	n.PublishCards(absentStaff(from, 50)...)
+	n.Run(minute)
+	fresh := n.Burn(from.Home()[0])
+	fresh.Tap().Speak = func(l host.Link, f wire.Frame) {
+		if lacking, asks := f.(*wire.CardsLacking); asks {
+			*lacking = wire.CardsLacking{}
+		}
+		l.Send(f)
+	}
+	n.Publish()
+	n.Await("the replacement to serve", minute, func() bool { return n.Serves(fresh, from.Card) })
+	if !fresh.Status().LacksCards {
+		t.Errorf("it speaks for its names with %d cards", fresh.Status().Cards)
+	}
+}
+
+func TestMailGoesWhenANameThatOtherCellsKeepIsEnrolled(t *testing.T) {
+	for _, ownersRestart := range []bool{false, true} {
+		n, from, _ := sim.Script(t, sim.Config{Cells: 6})
+		name := nameKeptAwayFrom(from)
+		answer := errors.New("no answer")
+		from.Do(func() { from.Endpoint.Lookup(name, func(err error) { answer = err }) })
+		n.Await("the denial", minute, func() bool { return errors.Is(answer, report.ErrUnknownName) })
+		late := n.NewDevice(name, 1)
+		m := from.Send(late, 100)
+		n.Run(10 * minute)
+		for i := 0; ownersRestart && i < 3; i++ {
+			late.Home()[i].Kill()
+			late.Home()[i].Start()
+		}
+		n.PublishCards(late.Card)
+		n.AwaitSaved(30*second, m)
+	}
+}
+
+func TestSavedMailIsDeliveredOnceItsFarSenderIsAdopted(t *testing.T) {
+	n, _, to := sim.Script(t, sim.Config{Cells: 6})
+	from := n.NewDevice(nameKeptAwayFrom(to), 1)
+	n.PublishCards(from.Card)
+	from.Start()
+	to.Kill()
+	m := from.Send(to, 100)
+	n.AwaitSaved(2*minute, m)
+	from.Kill()
+	n.ChangeEnroller(false)
+	n.Publish()
+	n.Run(minute)
+	n.PublishCards(from.Reissue(), to.Reissue())
+	n.Run(second)
+	to.Start()
+	n.AwaitReceived(30*second, m)
+}
+
+func TestThreeLostCellsDenyNoNameUntilTheDeskRepublishes(t *testing.T) {
+	n, from, _ := sim.Script(t, sim.Config{Cells: 6})
+	name, r := nameKeptAwayFrom(from), n.Bundle.Roster
+	n.PublishCards(n.NewDevice(name, 1).Card)
+	n.Run(10 * second)
+	n.Lossy = true
+	for _, cell := range r.Keepers(name) {
+		sim.DestroyAll(n.Cell(r.Cells[cell].Name))
+		n.ReplaceCell(r.Cells[cell].Name)
+	}
+	n.Publish()
+	n.Run(minute)
+	answer := errors.New("no answer")
+	from.Do(func() { from.Endpoint.Lookup(name, func(err error) { answer = err }) })
+	n.Never("an enrolled name was denied", minute, func() bool { return errors.Is(answer, report.ErrUnknownName) })
+	if n.Survey().LackingCards() == nil {
+		t.Error("status does not say what to do")
+	}
+	n.Republish()
+	n.Await("the card", 2*minute, func() bool { return answer == nil && n.Survey().LackingCards() == nil })
+}
+
+func TestOnlyTheEndsThatARelayLacksAreSentToIt(t *testing.T) {
+	n, from, _ := sim.Script(t, sim.Config{Cells: 1})
+	var ends []*card.Card
+	for serial := range uint64(200) { // one name's records share a bucket
+		ends = append(ends, card.Revoke(sim.NetworkName, n.Enroller, absentStaff(from, 1)[0], serial+2))
+	}
+	n.PublishCards(ends[1:]...)
+	n.Run(minute)
+	late := n.Relays[2]
+	late.Kill()
+	n.PublishCardsVia(n.Relays[:2], ends[0])
+	n.Run(10 * second)
+	sent := sim.Tally(n, func(_, to *world.Node, f wire.Frame) int {
+		if cards, ok := f.(*wire.Cards); ok && to == late.Node {
+			return len(cards.Cards)
+		}
+		return 0
+	})
+	late.Start()
+	n.Run(minute)
+	if *sent == 0 || *sent > 2 {
+		t.Errorf("it was sent %d records", *sent)
+	}
+}
