@@ -13,14 +13,24 @@ func (r *Roster) indexed() *index {
 	if r.index != nil {
 		return r.index
 	}
-	x := &index{seeds: make([]uint64, len(r.Cells)), seats: make(map[Key]int32, 3*len(r.Cells))}
+	x := &index{seeds: r.seeds(), seats: make(map[Key]int32, 3*len(r.Cells))}
 	for i, cell := range r.Cells {
-		x.seeds[i] = mix(fnv(cell.Name))
 		for seat, relay := range cell.Relays {
 			x.seats[relay.Key] = int32(3*i + seat)
 		}
 	}
 	return x
+}
+
+func (r *Roster) seeds() []uint64 {
+	if r.index != nil {
+		return r.index.seeds
+	}
+	seeds := make([]uint64, len(r.Cells))
+	for i := range r.Cells {
+		seeds[i] = mix(fnv(r.Cells[i].Name))
+	}
+	return seeds
 }
 
 // Home returns the place in Cells of the cell that holds a name's mailbox. This is rendezvous
@@ -29,7 +39,7 @@ func (r *Roster) indexed() *index {
 func (r *Roster) Home(name string) int {
 	hash := fnv(name)
 	home, best := 0, uint64(0)
-	for i, seed := range r.indexed().seeds {
+	for i, seed := range r.seeds() {
 		if score := mix(hash ^ seed); score > best {
 			home, best = i, score
 		}
@@ -45,7 +55,7 @@ const KeepingCells = 3
 func (r *Roster) Keepers(name string) []int {
 	var scores [KeepingCells + 1]uint64
 	hash, places := fnv(name), make([]int, 0, KeepingCells+1)
-	for i, seed := range r.indexed().seeds {
+	for i, seed := range r.seeds() {
 		score, at := mix(hash^seed), len(places)
 		for at > 0 && score > scores[at-1] {
 			at--

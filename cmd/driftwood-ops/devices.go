@@ -11,12 +11,14 @@ import (
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 type devicesCommand struct {
 	deskFlags
 	jsonFlag
-	Behind uint64 `placeholder:"VERSION" help:"List only the devices that two relays have not seen with this roster or a newer one."`
+	Behind uint64 `placeholder:"VERSION" help:"List only the devices that two relays have not seen with this roster or a newer one." xor:"which"`
+	Count  bool   `help:"Print only how many devices hold each roster, as the relays count them. It is quick in a network of any size." xor:"which"`
 }
 
 func (*devicesCommand) Help() string {
@@ -40,7 +42,10 @@ func (c *devicesCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	census, missed := e.reporting("Listing devices").Devices(ctx, e.bundle)
+	if c.Count {
+		return c.count(ctx, e.reporting("Counting devices"), e.bundle)
+	}
+	census, missed := c.list(ctx, e.reporting("Listing devices"), e.bundle)
 	devices := census.Devices
 	if c.Behind > 0 {
 		devices = census.Behind(c.Behind)
@@ -73,9 +78,38 @@ func (c *devicesCommand) Run(ctx context.Context) error {
 	return errors.Join(err, missed)
 }
 
+func (c *devicesCommand) list(ctx context.Context, client ops.Client, b *roster.Bundle) (*ops.Census, error) {
+	if c.Behind > 0 {
+		return client.SomeDevices(ctx, b, ops.Choice{Behind: c.Behind})
+	}
+	return client.Devices(ctx, b)
+}
+
+type shareLine struct {
+	Version   uint64 `json:"version"`
+	Devices   int    `json:"devices"`
+	Connected int    `json:"connected"`
+}
+
+func (c *devicesCommand) count(ctx context.Context, client ops.Client, b *roster.Bundle) error {
+	counts, missed := client.Count(ctx, b, wire.CensusRequest{})
+	out := newTable(c.JSON, "ROSTER", "DEVICES", "CONNECTED")
+	for _, share := range counts.Shares {
+		version := fmt.Sprint(share.Version)
+		if share.Version == 0 {
+			version = "unheard from"
+		}
+		out.row(shareLine(share), version, fmt.Sprint(share.Devices), fmt.Sprint(share.Connected))
+	}
+	if missed != nil {
+		missed = fmt.Errorf("the count is incomplete: %w", missed)
+	}
+	return errors.Join(out.flush(), missed)
+}
+
 func remarkAdoption(census *ops.Census) {
 	for _, share := range census.Adoption() {
-		part := fmt.Sprintf("%d of %s", share.Devices, count(len(census.Devices), "device"))
+		part := fmt.Sprintf("%d of %s", share.Devices, count(census.Total(), "device"))
 		if share.Version == 0 {
 			cli.Remarkf("Unheard from by their present relays: %s.", part)
 		} else {

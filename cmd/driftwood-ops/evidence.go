@@ -11,13 +11,14 @@ import (
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/text"
-	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 type evidenceCommand struct {
 	deskFlags
 	jsonFlag
-	Name string `arg:"" help:"A removed relay, or a cell for its latest removal."`
+	Name  string `arg:"" help:"A removed relay, or a cell for its latest removal."`
+	Count bool   `help:"Print only the totals, as the relays count them. It is quick in a network of any size."`
 }
 
 func (*evidenceCommand) Help() string {
@@ -47,6 +48,11 @@ func (c *evidenceCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return cli.WithStatus(cli.WrongCall, err)
 	}
+	if c.Count {
+		evidence, missed := e.reporting("Counting devices").CountEvidence(ctx, e.bundle, removed)
+		totals := totalsOf(evidence)
+		return errors.Join(c.print(totals, "%s", strings.Join(totals.inWords(removed), "\n")), incomplete(missed))
+	}
 	evidence, missed := e.reporting("Listing devices").Evidence(ctx, e.bundle, removed)
 	burn := removed[0]
 	out := newTable(c.JSON, "DEVICE", "CELL", fmt.Sprintf("HELD ROSTER %d BY", burn.Version), "MAILBOX EXPOSED", "LAST SEEN")
@@ -62,41 +68,53 @@ func (c *evidenceCommand) Run(ctx context.Context) error {
 		out.row(line, d.Name, d.Cell, held, exposureWords[d.Exposure], moment(d.Seen))
 	}
 	err = out.flush()
-	remarkEvidence(evidence)
-	if missed != nil {
-		missed = fmt.Errorf("the evidence is incomplete: %w", missed)
+	for _, sentence := range totalsOf(evidence).inWords(removed) {
+		cli.Remarkf("%s", sentence)
 	}
-	return errors.Join(err, missed)
+	return errors.Join(err, incomplete(missed))
 }
 
-func remarkEvidence(e *ops.Evidence) {
+func incomplete(missed error) error {
+	if missed == nil {
+		return nil
+	}
+	return fmt.Errorf("the evidence is incomplete: %w", missed)
+}
+
+type evidenceTotals struct {
+	Burn    uint64    `json:"burn_version"`
+	Devices int       `json:"devices"`
+	Held    int       `json:"held"`
+	HeldBy  time.Time `json:"held_by,omitzero"`
+	Exposed int       `json:"mailboxes_exposed"`
+	Perhaps int       `json:"mailboxes_perhaps_exposed"`
+}
+
+func totalsOf(e *ops.Evidence) evidenceTotals {
+	t := evidenceTotals{Burn: e.Removed[0].Version, Devices: e.Total, Held: e.Held, HeldBy: e.HeldBy}
+	for _, d := range e.Devices {
+		switch d.Exposure {
+		case ops.Exposed:
+			t.Exposed++
+		case ops.ExposedIfEnrolled, ops.MaybeExposed:
+			t.Perhaps++
+		}
+	}
+	return t
+}
+
+func (t evidenceTotals) inWords(removed []roster.Removed) []string {
 	var names []string
-	for _, old := range e.Removed {
+	for _, old := range removed {
 		names = append(names, old.Name)
 	}
-	var devices, held int
-	exposures := make(map[ops.Exposure]int)
-	var last time.Time
-	for _, d := range e.Devices {
-		exposures[d.Exposure]++
-		if d.Standing <= wire.Unadopted {
-			devices++
-		}
-		if !d.HeldBy.IsZero() {
-			held++
-		}
-		if d.HeldBy.After(last) {
-			last = d.HeldBy
-		}
+	exposed := count(t.Exposed, "device")
+	if t.Perhaps > 0 {
+		exposed += fmt.Sprintf(" for certain, and perhaps of %d more", t.Perhaps)
 	}
-	burn := e.Removed[0]
-	exposed := count(exposures[ops.Exposed], "device")
-	if doubtful := exposures[ops.ExposedIfEnrolled] + exposures[ops.MaybeExposed]; doubtful > 0 {
-		exposed += fmt.Sprintf(" for certain, and perhaps of %d more", doubtful)
+	sentences := []string{fmt.Sprintf("Roster %d, signed at %s, removed %s, which held the mailboxes of %s.", t.Burn, moment(removed[0].At), strings.Join(names, ", "), exposed)}
+	if t.Held > 0 {
+		sentences = append(sentences, fmt.Sprintf("%d of %s held it by %s.", t.Held, count(t.Devices, "device"), moment(t.HeldBy)))
 	}
-	cli.Remarkf("Roster %d, signed at %s, removed %s, which held the mailboxes of %s.", burn.Version, moment(burn.At), strings.Join(names, ", "), exposed)
-	if held > 0 {
-		cli.Remarkf("%d of %s held it by %s.", held, count(devices, "device"), moment(last))
-	}
-	cli.Remarkf("Not yet seen with it by two of their relays: %s.", count(devices-held, "device"))
+	return append(sentences, fmt.Sprintf("Not yet seen with it by two of their relays: %s.", count(t.Devices-t.Held, "device")))
 }

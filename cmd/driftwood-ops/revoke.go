@@ -140,12 +140,12 @@ func (c *revocationsCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	register, err := e.Register(ctx, e.bundle)
+	endings, err := e.Endings(ctx, e.bundle)
 	if err != nil {
 		return err
 	}
 	out := newTable(c.JSON, "NAME", "WHAT", "WHEN", "BY ENROLLER", "ENDED KEYS")
-	for _, end := range register.Endings {
+	for _, end := range endings {
 		line := revocationLine{Name: end.Name, Kind: "revoked", Signed: end.At, Enrollers: end.By, Void: end.Void}
 		if end.Replaced {
 			line.Kind = "replaced"

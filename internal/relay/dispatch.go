@@ -74,6 +74,8 @@ func (r *Relay) fromAnyone(c *mesh.Contact, frame wire.Frame) bool {
 		r.answerStatus(c)
 	case *wire.DevicesRequest:
 		r.ingress.ListDevices(c, f)
+	case *wire.CensusRequest:
+		r.answerCensus(c, f)
 	case *wire.Desk:
 		r.desks.pass(c, f, r.node.Host.Now())
 	default:

@@ -9,6 +9,7 @@ import (
 	"html/template"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,7 @@ type Console struct {
 	mu       sync.Mutex
 	known    findings
 	lastRead time.Time
+	search   *search // the last
 }
 
 // findings are never changed once they are here, only replaced.
@@ -172,7 +174,8 @@ func (c *Console) countDevices(ctx context.Context, known findings) {
 	if c.retired(known.survey) {
 		return
 	}
-	census, _ := c.client.Devices(ctx, known.survey.Bundle) // it names the cells that did not answer
+	b := known.survey.Bundle
+	census, _ := c.client.SomeDevices(ctx, b, ops.Choice{Behind: b.Roster.Version, Few: fewOf(listedBehind, b)}) // it names the cells that did not answer
 	census.FillFrom(known.census)
 	var invited map[string]string
 	if c.Invitations != nil {
@@ -198,7 +201,10 @@ func (c *Console) servePage(w http.ResponseWriter, r *http.Request) {
 	}
 	v := newView(known, time.Now())
 	v.SeesDevices, v.Retired, v.Flags = c.client.Key != nil, retired, c.Flags
-	v.find(r.URL.Query().Get("find"), known.invited)
+	v.Query = strings.TrimSpace(r.URL.Query().Get("find"))
+	if v.Query != "" && v.Census != nil {
+		v.find(c.searchable(r.Context(), v), known.invited)
+	}
 	c.addMail(r.Context(), v)
 	var html bytes.Buffer
 	if err := page.Execute(&html, v); err != nil {

@@ -47,6 +47,7 @@ type view struct {
 	Groups   []group // of the others
 
 	Query      string
+	Searched   *ops.Census
 	Found      []person // the first few
 	FoundCount int
 	Invited    []invitation // the first few who match, and have not joined
@@ -163,12 +164,17 @@ func (v *view) addCensus(census *ops.Census) {
 		}
 	}
 	v.Adoption, v.Adopted = census.Adoption(), len(census.Devices)-len(behind)
+	if census.Counts != nil {
+		heard := ops.Reached(v.Adoption, 1).Devices
+		v.Adopted = ops.Reached(v.Adoption, v.Counted).Devices
+		v.Groups[0].Count, v.Groups[1].Count = heard-v.Adopted, census.Total()-heard
+	}
 }
 
 // find looks for a device's name, or for a person's as a staff list would spell it, with its words in any order.
-func (v *view) find(query string, invited map[string]string) {
-	v.Query = strings.TrimSpace(query)
-	if v.Query == "" || v.Census == nil {
+func (v *view) find(in *ops.Census, invited map[string]string) {
+	v.Searched = in
+	if in == nil {
 		return
 	}
 	wanted := staff.DeviceName(v.Query)
@@ -177,7 +183,7 @@ func (v *view) find(query string, invited map[string]string) {
 		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(name, word) })
 	}
 	var found []person
-	for _, d := range v.Census.Everyone() {
+	for _, d := range in.Everyone() {
 		switch {
 		case d.Name == wanted:
 			found = slices.Insert(found, 0, person{Device: d})
@@ -186,6 +192,9 @@ func (v *view) find(query string, invited map[string]string) {
 		}
 	}
 	v.Found, v.FoundCount = found[:min(len(found), listedFound)], len(found)
+	if in.Counts != nil {
+		v.FoundCount = max(v.FoundCount, in.Counts.Chosen)
+	}
 	for _, name := range slices.Sorted(maps.Keys(invited)) {
 		hasDevice := func(p person) bool { return p.Name == name && p.Standing == wire.Enrolled }
 		if len(v.Invited) < listedFound && matches(name) && !slices.ContainsFunc(found, hasDevice) {

@@ -60,7 +60,7 @@ func (d *Desk) Adopt(ctx context.Context, b *roster.Bundle, backup map[string]ho
 	if err := d.checkAccepted(b.Roster); err != nil {
 		return nil, nil, err
 	}
-	c, err := d.readAll(ctx, b)
+	c, err := d.readAll(ctx, b, false)
 	if err != nil {
 		return nil, nil, err
 	}

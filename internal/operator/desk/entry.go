@@ -176,4 +176,5 @@ func (l *ledger) putEntry(e *entry) {
 	}
 	l.set(entryPrefix+e.name, row)
 	l.set(openPrefix+e.name, open)
+	l.indexEnd(e.name, whole.records)
 }

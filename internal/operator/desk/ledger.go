@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tideline.example/driftwood/internal/platform/kv"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -21,12 +22,16 @@ const (
 	enrollerKey      = "enroller"    // the desk's public key
 	entryPrefix      = "name/"       // name: its entry
 	openPrefix       = "open/"       // name: there is work left in its entry
+	endPrefix        = "end/"        // name: its entry has a record that ends something
 	invitationPrefix = "invitation/" // name: its latest invitation
 	idPrefix         = "id/"         // an invitation's id: its salt, then the name
 	rosterPrefix     = "roster/"     // version: a roster that first listed an enroller
 )
 
-const ledgerFormat = "2"
+const (
+	ledgerFormat    = "3"
+	unindexedFormat = "2" // it has no rows under endPrefix
+)
 
 // A ledger is one transaction. Damage that a read finds fails the whole of it.
 type ledger struct {
@@ -82,14 +87,37 @@ func (l *ledger) claim(folder Folder, fingerprint string) error {
 	switch format, network := string(l.get(formatKey)), string(l.get(networkKey)); {
 	case format == "":
 		l.written[formatKey], l.written[networkKey] = []byte(ledgerFormat), []byte(fingerprint)
-	case format != ledgerFormat && format != firstFormat:
+	case format != ledgerFormat && format != unindexedFormat && format != firstFormat:
 		return fmt.Errorf("a newer Driftwood wrote the ledger in %s: use that version", folder)
 	case network != fingerprint:
 		return fmt.Errorf("the enroller in %s serves the network %s, and this roster belongs to %s", folder, network, fingerprint)
 	case format == firstFormat:
 		l.upgrade()
+	case format == unindexedFormat:
+		l.indexEnds()
 	}
 	return nil
+}
+
+func (l *ledger) indexEnds() {
+	names := l.names(entryPrefix)
+	l.expect(len(names))
+	for _, name := range names {
+		e := l.entry(name)
+		l.indexEnd(name, slices.Concat(e.records, e.twins))
+	}
+	l.written[formatKey] = []byte(ledgerFormat)
+}
+
+func (l *ledger) indexEnd(name string, records []*card.Card) {
+	if slices.ContainsFunc(records, endsSomething) {
+		l.set(endPrefix+name, []byte{1})
+	}
+}
+
+// openOrEnded lists, in order, the few names that have work left or an end.
+func (l *ledger) openOrEnded() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.names(openPrefix), l.names(endPrefix)))))
 }
 
 func (l *ledger) get(key string) []byte {
@@ -112,7 +140,7 @@ func (l *ledger) expect(names int) {
 	if names < manyNames || l.preloaded != nil {
 		return
 	}
-	l.preloaded, l.prefixes = make(map[string][]byte, names), []string{entryPrefix, openPrefix}
+	l.preloaded, l.prefixes = make(map[string][]byte, names), []string{entryPrefix, openPrefix, endPrefix}
 	for _, prefix := range l.prefixes {
 		err := l.store.Scan([]byte(prefix), nil, func(key, value []byte) bool {
 			within := bytes.HasPrefix(key, []byte(prefix))

@@ -21,9 +21,7 @@ func Outstanding(ctx context.Context, folder Folder, b *roster.Bundle, relays Re
 	owed, done := make(map[string][]*card.Card), make(map[string][]*card.Card)
 	noteEnds := make(map[string][]*card.Card) // of the notes that leave no known device
 	err = inspect(folder, b, func(l *ledger) error {
-		names := l.names(entryPrefix)
-		l.expect(len(names))
-		for _, name := range names {
+		for _, name := range l.openOrEnded() {
 			switch e := l.entry(name); {
 			case len(e.unwiped(b.Roster)) > 0 && len(e.read(b.Roster).Live()) == 0 && e.trial == nil:
 				unwiped = append(unwiped, name)

@@ -55,9 +55,10 @@ func (s *sight) showing(cell int, records []*card.Card) seats {
 
 // An errand is what to give the owners of one cell, and to ask them.
 type errand struct {
-	give  []*card.Card
-	names []string // nil asks for every name of the cell
-	all   bool     // with give, the relay has all that any desk knows, and need wait no more
+	give      []*card.Card
+	names     []string // nil asks for every name of the cell
+	endedOnly bool     // but for the plain ones
+	all       bool     // with give, the relay has all that any desk knows, and need wait no more
 }
 
 // visit runs errands, by cell. It adds each good record that it is shown to c.learned.
@@ -168,7 +169,7 @@ func (v *visit) run(relay roster.Key, e *errand) error {
 		}
 	}
 	if e.names == nil {
-		return v.list(&wire.RecordsRequest{WholeCell: true})
+		return v.list(&wire.RecordsRequest{WholeCell: true, EndedOnly: e.endedOnly})
 	}
 	for batch := range slices.Chunk(e.names, wire.MaxBatch) {
 		if err := v.list(&wire.RecordsRequest{Names: batch}); err != nil {

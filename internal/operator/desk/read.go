@@ -39,13 +39,18 @@ func (d *Desk) readOnly(ctx context.Context, b *roster.Bundle, names []string) (
 	return c, nil
 }
 
-// readAll starts a command by asking every cell for all its names.
-func (d *Desk) readAll(ctx context.Context, b *roster.Bundle) (*command, error) {
-	c, err := d.begin(ctx, b, func(l *ledger) []string { return l.names(entryPrefix) })
+// readAll starts a command by asking every cell for all its names, or only for those that have more than a first card.
+func (d *Desk) readAll(ctx context.Context, b *roster.Bundle, endedOnly bool) (*command, error) {
+	c, err := d.begin(ctx, b, func(l *ledger) []string {
+		if endedOnly {
+			return l.openOrEnded()
+		}
+		return l.names(entryPrefix)
+	})
 	if err != nil {
 		return nil, err
 	}
-	c.look(c.wholeCells())
+	c.look(c.wholeCells(endedOnly))
 	for cell := range c.roster.Cells {
 		if !c.heard(c.last, cell).quorate() {
 			return nil, c.last.failure[cell]
@@ -54,10 +59,10 @@ func (d *Desk) readAll(ctx context.Context, b *roster.Bundle) (*command, error) 
 	return c, nil
 }
 
-func (c *command) wholeCells() map[int]*errand {
+func (c *command) wholeCells(endedOnly bool) map[int]*errand {
 	errands := make(map[int]*errand)
 	for cell := range c.roster.Cells {
-		errands[cell] = new(errand)
+		errands[cell] = &errand{endedOnly: endedOnly}
 	}
 	return errands
 }

@@ -33,12 +33,25 @@ type Ending struct {
 
 // Register reads every name from its owners. What only the ledger has is not published, and does not count.
 func (d *Desk) Register(ctx context.Context, b *roster.Bundle) (*Register, error) {
-	c, err := d.readAll(ctx, b)
+	return d.register(ctx, b, false)
+}
+
+// Endings is the Register's, and reads only the names that have any.
+func (d *Desk) Endings(ctx context.Context, b *roster.Bundle) ([]Ending, error) {
+	register, err := d.register(ctx, b, true)
+	if err != nil {
+		return nil, err
+	}
+	return register.Endings, nil
+}
+
+func (d *Desk) register(ctx context.Context, b *roster.Bundle, endedOnly bool) (*Register, error) {
+	c, err := d.readAll(ctx, b, endedOnly)
 	if err != nil {
 		return nil, err
 	}
 	if c.Own != nil {
-		c.insist(c.last, c.wholeCells()) // the caller will act on it
+		c.insist(c.last, c.wholeCells(endedOnly)) // the caller will act on it
 	}
 	register, wide := &Register{Unconfirmed: make(map[string][]string)}, c.history.Widen(c.roster)
 	restored := c.restored()

@@ -16,9 +16,7 @@ import (
 func (d *Desk) HandIn(ctx context.Context, b *roster.Bundle) (outcomes []Outcome, err error) {
 	var ends []*card.Card
 	err = transact(d.folder, b, func(l *ledger) error {
-		names := l.names(entryPrefix)
-		l.expect(len(names))
-		for _, name := range names {
+		for _, name := range l.openOrEnded() {
 			e, outcome := l.entry(name), Outcome{Name: name}
 			if e.trial == nil {
 				ends = append(ends, onlyEnds(e.read(b.Roster).Records())...)

@@ -40,6 +40,7 @@ type Client struct {
 	// Published, if set, returns the operator's newest published roster, or nil. An open desk follows it.
 	Published func() *roster.Bundle
 
+	MostListed    int      // zero means DefaultMostListed
 	FormerMirrors []string // that earlier rosters name; Publish hands the next one to them too
 }
 

@@ -41,6 +41,8 @@ type Census struct {
 	Former  []Device // the names that have no device now, in order
 	Unknown []string // the cells of which fewer than two relays could answer
 
+	Counts *Counts // if set, only some names are listed, and these are the numbers
+
 	arrivals map[string][]arrival
 }
 
@@ -64,13 +66,30 @@ func (c *Census) Everyone() []Device {
 // Devices asks every relay about the devices of its cell. With a *QuorumError it returns what it
 // did learn.
 func (c Client) Devices(ctx context.Context, b *roster.Bundle) (*Census, error) {
+	return c.census(ctx, b, func(int) ([]string, bool) { return nil, true })
+}
+
+// census asks each cell about all its devices, or about some names, which must be in order.
+func (c Client) census(ctx context.Context, b *roster.Bundle, about func(cell int) (names []string, all bool)) (*Census, error) {
 	rosters, targets := newTracker(b), seated(b.Roster)
 	lists := make([][]listing, len(targets))
+	names, all := make([][]string, len(b.Roster.Cells)), make([]bool, len(b.Roster.Cells))
+	for cell := range names {
+		names[cell], all[cell] = about(cell)
+	}
 	step := c.counter(len(targets))
 	errs := c.fanOut(ctx, targets, quorumInEachCell(targets), func(ctx context.Context, i int) error {
 		defer step(1)
+		cell := targets[i].cell
+		if !all[cell] && len(names[cell]) == 0 {
+			return nil
+		}
 		return c.visitUnder(ctx, rosters, b, targets[i].Relay, func(s *session) (err error) {
-			lists[i], err = s.sightings()
+			if all[cell] {
+				lists[i], err = s.sightings()
+			} else {
+				lists[i], err = s.sightingsOf(names[cell])
+			}
 			return err
 		})
 	})
@@ -100,40 +119,64 @@ func (c Client) Devices(ctx context.Context, b *roster.Bundle) (*Census, error) 
 	return census, checkQuorum(b.Roster, targets, targets, errs)
 }
 
-// longestSilence is a little more than the time between a device's keep-alives.
-const longestSilence = 40 * time.Second
-
-// isConnected goes by the relay's own clock. A relay keeps a silent link for minutes, though its device may be frozen or gone.
-func isConnected(s wire.Sighting, relayClock time.Time) bool {
-	return s.Connected && relayClock.Sub(s.Seen) <= longestSilence
+func (s *session) statusWithCards() (*wire.Status, error) {
+	status, err := s.status()
+	if err == nil && (status.LacksRecords || status.LacksCards) {
+		err = errors.New("it has yet to learn who is enrolled")
+	}
+	return status, err
 }
 
-func (s *session) sightings() ([]listing, error) {
-	status, err := s.status()
+func (s *session) page(request *wire.DevicesRequest, relayClock time.Time) (items []listing, err error) {
+	if err := s.conn.Send(request); err != nil {
+		return nil, err
+	}
+	page, err := await[*wire.Devices](s)
 	if err != nil {
 		return nil, err
 	}
-	if status.LacksRecords || status.LacksCards {
-		return nil, errors.New("it has yet to learn who is enrolled")
+	after := request.After
+	for i, item := range page.Items {
+		if item.Name <= after {
+			return nil, errors.New("it lists devices out of order")
+		}
+		item.Connected = item.IsConnected(relayClock)
+		after, items = item.Name, append(items, listing{Sighting: item, Enrolment: page.Enrolments[i]})
+	}
+	return items, nil
+}
+
+func (s *session) sightingsOf(names []string) (all []listing, err error) {
+	status, err := s.statusWithCards()
+	if err != nil {
+		return nil, err
+	}
+	after := ""
+	for batch := range slices.Chunk(names, wire.MaxBatch) {
+		items, err := s.page(&wire.DevicesRequest{After: after, Names: batch, All: true}, status.Clock)
+		if err != nil {
+			return nil, err
+		}
+		for _, item := range items {
+			after, all = item.Name, append(all, item)
+		}
+		s.progressed()
+	}
+	return all, nil
+}
+
+func (s *session) sightings() ([]listing, error) {
+	status, err := s.statusWithCards()
+	if err != nil {
+		return nil, err
 	}
 	var all []listing
 	for after, credited := "", 0; len(all) <= maxCellDevices; {
-		if err := s.conn.Send(&wire.DevicesRequest{After: after, All: true}); err != nil {
-			return nil, err
-		}
-		page, err := await[*wire.Devices](s)
-		if err != nil || len(page.Items) == 0 {
+		items, err := s.page(&wire.DevicesRequest{After: after, All: true}, status.Clock)
+		if err != nil || len(items) == 0 {
 			return all, err
 		}
-		for i := range page.Items {
-			page.Items[i].Connected = isConnected(page.Items[i], status.Clock)
-		}
-		for i, item := range page.Items {
-			if item.Name <= after {
-				return nil, errors.New("it lists devices out of order")
-			}
-			after, all = item.Name, append(all, listing{Sighting: item, Enrolment: page.Enrolments[i]})
-		}
+		after, all = items[len(items)-1].Name, append(all, items...)
 		// Pages of one name each would otherwise buy a relay all the time that it wants.
 		if len(all)-credited >= wire.MaxBatch/4 {
 			credited = len(all)
@@ -253,14 +296,14 @@ func (c *Census) Behind(version uint64) []Device {
 	return slices.DeleteFunc(slices.Clone(c.Devices), func(d Device) bool { return d.Confirmed >= version })
 }
 
-// A Share is how many devices were last seen with one version. Version 0 is the unheard from.
-type Share struct {
-	Version            uint64
-	Devices, Connected int
-}
+// A Share is how many devices were last seen with one version.
+type Share = wire.Share
 
 // Adoption counts the devices by version, newest first.
 func (c *Census) Adoption() []Share {
+	if c.Counts != nil {
+		return c.Counts.Shares
+	}
 	shares := make(map[uint64]Share)
 	for _, d := range c.Devices {
 		share := shares[d.Version]
@@ -272,4 +315,12 @@ func (c *Census) Adoption() []Share {
 		shares[d.Version] = share
 	}
 	return slices.SortedFunc(maps.Values(shares), func(a, b Share) int { return cmp.Compare(b.Version, a.Version) })
+}
+
+// Total is the number of devices, listed or not.
+func (c *Census) Total() int {
+	if c.Counts != nil {
+		return c.Counts.Devices
+	}
+	return len(c.Devices)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -13,6 +14,9 @@ import (
 type Evidence struct {
 	Removed []roster.Removed // all of one roster
 	Devices []DeviceEvidence // in order of name, with the names that have none now
+
+	Total, Held int       // all devices, and those that have held the roster of the burn
+	HeldBy      time.Time // by when those did
 }
 
 // DeviceEvidence says how a burn touched one device.
@@ -44,12 +48,45 @@ func (c Client) Evidence(ctx context.Context, b *roster.Bundle, removed []roster
 	if missed == nil {
 		missed = err
 	}
+	e := c.exposures(census, removed)
+	e.Total = census.Total()
+	for i := range e.Devices {
+		d := &e.Devices[i]
+		d.HeldBy = mailboxes[d.Name].HeldBy(removed[0].Version, b.Roster.Version)
+		if !d.HeldBy.IsZero() {
+			e.Held++
+		}
+		if d.HeldBy.After(e.HeldBy) {
+			e.HeldBy = d.HeldBy
+		}
+	}
+	return e, missed
+}
+
+// CountEvidence is Evidence by the relays' own counts. It lists only the cells that can have an exposed mailbox, and no device's time.
+func (c Client) CountEvidence(ctx context.Context, b *roster.Bundle, removed []roster.Removed) (*Evidence, error) {
+	burn, cells := removed[0], b.Roster.Cells
+	counts, missed := c.Count(ctx, b, wire.CensusRequest{Burn: burn.Version})
+	older, _ := c.Memory.cellsBefore(b, burn)
+	retired := !slices.ContainsFunc(cells, func(cell roster.Cell) bool { return cell.Name == burn.Cell })
+	census, err := c.census(ctx, b, func(cell int) ([]string, bool) {
+		return nil, retired || cells[cell].Name == burn.Cell || !slices.Contains(older, cells[cell].Name)
+	})
+	if missed == nil {
+		missed = err
+	}
+	e := c.exposures(census, removed)
+	e.Total, e.Held, e.HeldBy = counts.Devices, counts.Held, counts.HeldBy
+	return e, missed
+}
+
+func (c Client) exposures(census *Census, removed []roster.Removed) *Evidence {
 	burn := removed[0]
-	sure, possible := c.Memory.cellsBefore(b, burn)
+	sure, possible := c.Memory.cellsBefore(census.Bundle, burn)
 	exposed, enrolled := exposure(sure, possible, burn), census.enrolledBefore(burn.Version)
 	e := &Evidence{Removed: removed}
-	for _, d := range devices {
-		found := DeviceEvidence{d, mailboxes[d.Name].HeldBy(burn.Version, b.Roster.Version), exposed(d.Name)}
+	for _, d := range census.Everyone() {
+		found := DeviceEvidence{Device: d, Exposure: exposed(d.Name)}
 		if before, known := enrolled(d); known && !before {
 			found.Exposure = NotExposed
 		} else if !known && found.Exposure == Exposed {
@@ -57,7 +94,7 @@ func (c Client) Evidence(ctx context.Context, b *roster.Bundle, removed []roster
 		}
 		e.Devices = append(e.Devices, found)
 	}
-	return e, missed
+	return e
 }
 
 // enrolledBefore tells whether a name is older than a roster. Only a relay that had some name before

@@ -80,6 +80,8 @@ var frameTypes = [...]func() Frame{
 	94: blank[CardsLacking],
 	95: blank[FirstCardsOffered],
 	96: blank[WantCards],
+	97: blank[CensusRequest],
+	98: blank[Census],
 
 	100: blank[Upload],
 	101: blank[Receipts],

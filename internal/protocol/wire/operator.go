@@ -88,12 +88,16 @@ func codeHandOvers(c *Coder, handOvers *[]HandOver) {
 // After. Only a link whose key is an enroller's is answered; any other is closed.
 type DevicesRequest struct {
 	After string
-	All   bool // also the names that have no device now
+	All   bool     // also the names that have no device now
+	Names []string // if set, only these
 }
 
 func (f *DevicesRequest) Code(c *Coder) {
 	c.Name(&f.After)
 	c.Flags(&f.All)
+	if c.More() {
+		List(c, &f.Names, MaxBatch, func(name *string, c *Coder) { c.Name(name) })
+	}
 }
 
 // Devices answers a DevicesRequest, in order of name. An empty one is the last.

@@ -6,17 +6,18 @@ package wire
 type RecordsRequest struct {
 	Names      []string
 	WholeCell  bool     // in place of Names: every name that lives in the relay's cell
+	EndedOnly  bool     // with WholeCell: but for the plain names
 	From       Cursor   // where the last answer stopped
 	PastRoster int      // which of the relay's past rosters to show, from 1
 	Probe      [][]byte // records to be shown back, if the relay has them
 }
 
 // MaxProbe is the most records in one probe.
-const MaxProbe = 16
+const MaxProbe = 128
 
 func (f *RecordsRequest) Code(c *Coder) {
 	List(c, &f.Names, MaxBatch, func(name *string, c *Coder) { c.Name(name) })
-	c.Flags(&f.WholeCell)
+	c.Flags(&f.WholeCell, &f.EndedOnly)
 	f.From.code(c)
 	Int(c, &f.PastRoster, MaxPastRosters)
 	List(c, &f.Probe, MaxProbe, func(record *[]byte, c *Coder) { c.Bytes(record) })

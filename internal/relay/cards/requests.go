@@ -54,7 +54,11 @@ func (d *Directory) answerDesk(f *wire.RecordsRequest, answer *wire.Records) {
 		elsewhere := func(p packedRecord) bool { return !d.node.Owns(card.NameIn(p.data)) }
 		parts, rowsOf = wire.Fanout*wire.Fanout, func(part int) []packedRecord {
 			group, bucket := part/wire.Fanout, part%wire.Fanout
-			return slices.DeleteFunc(slices.Concat(d.table.firsts.Bucket(group, bucket), d.table.ends.Bucket(group, bucket)), elsewhere)
+			rows := slices.Clone(d.table.ends.Bucket(group, bucket))
+			if !f.EndedOnly {
+				rows = append(rows, d.table.firsts.Bucket(group, bucket)...)
+			}
+			return slices.DeleteFunc(rows, elsewhere)
 		}
 	}
 	// Records are never deleted, so one that comes between two pages can only make another repeat.

@@ -45,16 +45,27 @@ func (in *Ingress) ListDevices(c *mesh.Contact, f *wire.DevicesRequest) {
 		in.mesh.HangUp(c)
 		return
 	}
+	c.Send(in.Sightings(f, in.sawEarlier))
+}
+
+// Sightings is a page of the cell's names, and of any others for which also is true.
+func (in *Ingress) Sightings(f *wire.DevicesRequest, also func(name string) bool) *wire.Devices {
 	var answer wire.Devices
-	in.cards.NamesAfter(f.After, func(name string) bool {
-		if !in.node.Owns(name) && !in.sawEarlier(name) {
+	list := func(name string) bool {
+		if !in.node.Owns(name) && !also(name) {
 			return true
 		}
 		if e, known := in.cards.Enrolment(name); known && (f.All || e.Standing == wire.Enrolled) {
 			answer.Items, answer.Enrolments = append(answer.Items, wire.Sighting{Name: name}), append(answer.Enrolments, e)
 		}
 		return len(answer.Items) < wire.MaxBatch
-	})
+	}
+	for _, name := range f.Names {
+		list(name)
+	}
+	if len(f.Names) == 0 {
+		in.cards.NamesAfter(f.After, list)
+	}
 	for i := range answer.Items {
 		item := &answer.Items[i]
 		if sessions := in.sessions[item.Name]; len(sessions) > 0 {
@@ -64,5 +75,5 @@ func (in *Ingress) ListDevices(c *mesh.Contact, f *wire.DevicesRequest) {
 		}
 		item.Copied = in.Copied(item.Name)
 	}
-	c.Send(&answer)
+	return &answer
 }

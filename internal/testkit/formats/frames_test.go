@@ -93,6 +93,8 @@ func frames() map[string]wire.Frame {
 		"CardList":                 &wire.CardList{IDs: []wire.Digest{{1, 2}}},
 		"CardsLacking":             &wire.CardsLacking{Version: 48, Places: []int{0, 7}},
 		"WantCards":                &wire.WantCards{Names: []string{"bilal"}},
+		"CensusRequest":            &wire.CensusRequest{Behind: 48, Words: []string{"bil"}, MostNames: 8, Burn: 47},
+		"Census":                   &wire.Census{Shares: []wire.Share{{Version: 48, Devices: 9, Connected: 2}}, Chosen: 1, Names: []string{"bilal"}, Held: 9},
 		"Forward":                  &wire.Forward{Ticket: 5, Device: key, Frame: &wire.Lookup{Name: "bilal"}},
 		"Return":                   &wire.Return{Ticket: 5, Frame: &wire.Unknown{Name: "bilal"}},
 		"Compare":                  &wire.Compare{Table: wire.CardTable, Group: wire.WholeTable, Digest: digest},

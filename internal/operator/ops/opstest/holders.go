@@ -2,6 +2,8 @@ package opstest
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 
 	"tideline.example/driftwood/internal/operator/ops"
@@ -31,4 +33,20 @@ func Records(ctx context.Context, c ops.Client, b *roster.Bundle, name string) h
 		return nil
 	})
 	return holder.Judge(records, b.Roster)
+}
+
+// Give hands records to some relays, whether or not those own the names.
+func Give(ctx context.Context, c ops.Client, b *roster.Bundle, relays []roster.Relay, records []*card.Card) error {
+	return errors.Join(c.Visit(ctx, b, relays, func(_ int, ask func([]wire.Frame, *wire.RecordsRequest) (*wire.Records, error)) error {
+		for batch := range slices.Chunk(records, wire.MaxBatch) {
+			frame := new(wire.Cards)
+			for _, record := range batch {
+				frame.Cards = append(frame.Cards, record.Bytes())
+			}
+			if _, err := ask([]wire.Frame{frame}, new(wire.RecordsRequest)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})...)
 }

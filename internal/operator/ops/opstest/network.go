@@ -7,7 +7,10 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,8 +37,10 @@ type Network struct {
 	Bundle    *roster.Bundle // the last that was signed, published or not
 	Relays    map[string]*Relay
 
-	t     testing.TB
-	first *roster.Bundle
+	t      testing.TB
+	first  *roster.Bundle
+	apart  bool
+	cellAt sync.Map // a cell's name, by the address of each of its relays
 }
 
 // A Relay is one server of the network.
@@ -50,8 +55,13 @@ type Relay struct {
 }
 
 // New starts the cells c01, c02 and so on, with the relays c01-a to c01-c in the first.
-func New(t testing.TB, cells int) *Network {
-	n := &Network{t: t, Authority: rostertest.New(rand.Reader, "tideline"), Enroller: rostertest.NewKey(rand.Reader), Relays: make(map[string]*Relay)}
+func New(t testing.TB, cells int) *Network { return start(t, cells, false) }
+
+// NewApart is New for relays that reach only their own cell.
+func NewApart(t testing.TB, cells int) *Network { return start(t, cells, true) }
+
+func start(t testing.TB, cells int, apart bool) *Network {
+	n := &Network{t: t, apart: apart, Authority: rostertest.New(rand.Reader, "tideline"), Enroller: rostertest.NewKey(rand.Reader), Relays: make(map[string]*Relay)}
 	r := roster.Roster{Issued: time.Now().Truncate(time.Second), Enrollers: []roster.Key{roster.KeyOf(n.Enroller)}, Cells: make([]roster.Cell, cells)}
 	for i := range r.Cells {
 		r.Cells[i].Name = fmt.Sprintf("c%02d", i+1)
@@ -71,6 +81,8 @@ func (n *Network) reserve(name string) *Relay {
 	relay := &Relay{Private: rostertest.NewKey(rand.Reader), listener: porttest.Listen(n.t)}
 	relay.Relay = roster.Relay{Name: name, Key: roster.KeyOf(relay.Private), Addresses: []string{relay.listener.Addr().String()}}
 	n.Relays[name] = relay
+	cell, _, _ := strings.Cut(name, "-")
+	n.cellAt.Store(relay.Addresses[0], cell)
 	return relay
 }
 
@@ -97,11 +109,56 @@ func (r *Relay) clock() host.Reading {
 	return now
 }
 
+func (n *Network) dialFor(relay *Relay) live.DialFunc {
+	if !n.apart {
+		return nil
+	}
+	own, _ := n.cellAt.Load(relay.Addresses[0])
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if cell, _ := n.cellAt.Load(address); cell != own {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+}
+
+// Status gives a relay a roster, and asks how it is.
+func (r *Relay) Status(t testing.TB, b *roster.Bundle) *wire.Status {
+	conn, err := live.Connect(t.Context(), rostertest.NewKey(rand.Reader), host.Route{Key: r.Key, Addresses: r.Addresses})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	for err = conn.Send(&wire.Roster{Data: b.Bytes()}, new(wire.StatusRequest)); err == nil; {
+		var frame wire.Frame
+		frame, err = conn.Receive()
+		if status, ok := frame.(*wire.Status); ok {
+			return status
+		}
+	}
+	t.Fatal(err)
+	return nil
+}
+
+// DiskBytes is the size of a relay's tables and logs.
+func (r *Relay) DiskBytes() (size int64) {
+	for _, kind := range []string{"*.sst", "*.log"} {
+		paths, _ := filepath.Glob(filepath.Join(r.dir, "data", "store*", kind))
+		for _, path := range paths {
+			if info, err := os.Stat(path); err == nil {
+				size += info.Size()
+			}
+		}
+	}
+	return size
+}
+
 func (n *Network) run(relay *Relay) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := daemon.Run(ctx, daemon.Config{FS: sparse.FS, Dir: relay.dir, Listener: relay.listener, Clock: relay.clock, Roster: n.first.Bytes()}); err != nil {
+		if err := daemon.Run(ctx, daemon.Config{FS: sparse.FS, Dir: relay.dir, Listener: relay.listener, Dial: n.dialFor(relay), Clock: relay.clock, Roster: n.first.Bytes()}); err != nil {
 			n.t.Errorf("relay %s: %v", relay.Name, err)
 		}
 	})
