@@ -92,6 +92,9 @@ func BenchmarkSectorReplacement(b *testing.B) {
 	b.ReportMetric(float64(held), "records")
 	b.ReportMetric(float64(heap()-before)/1e6, "heap-MB")
 	fresh.Stop()
+	n.Resume(fresh) // which writes its log into tables
+	fresh.Status(b, next)
+	fresh.Stop()
 	b.ReportMetric(float64(fresh.DiskBytes())/1e6, "disk-MB")
 }
 

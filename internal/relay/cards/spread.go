@@ -2,12 +2,14 @@ package cards
 
 import (
 	"slices"
+	"sync"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/roster"
 )
 
 // urgentCards is the most records of a frame that are passed on unasked. A larger batch spreads by comparison.
@@ -34,12 +36,26 @@ func (d *Directory) Take(from *mesh.Contact, f *wire.Cards) {
 			done()
 			return
 		}
-		wide := d.wide
-		d.node.Host.InLane(host.TrustLane, func() { news = card.Good(news, wide) }, func() {
+		wide, good := d.wide, card.Good
+		if !d.Complete() && from.MayHandIn() {
+			good = goodOnTwoCores
+		}
+		d.node.Host.InLane(host.TrustLane, func() { news = good(news, wide) }, func() {
 			d.spread(from, news)
 			done()
 		})
 	})
+}
+
+// goodOnTwoCores is for a relay that delivers nothing until it has checked every end.
+func goodOnTwoCores(records []*card.Card, r *roster.Roster) []*card.Card {
+	half := len(records) / 2
+	var first []*card.Card
+	var checking sync.WaitGroup
+	checking.Go(func() { first = card.Good(records[:half], r) })
+	second := card.Good(records[half:], r)
+	checking.Wait()
+	return slices.Concat(first, second)
 }
 
 // spread learns verified records. It passes an end to every relay, and a first card to its keepers.

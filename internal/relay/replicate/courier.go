@@ -210,6 +210,7 @@ func (c *courier) advance() {
 func (c *courier) endRound(rd *round) {
 	c.round = nil
 	c.offerAnswers()
+	c.offerFirstCards()
 	if !rd.custody {
 		c.vouchAfter(rd)
 		return

@@ -7,7 +7,7 @@ import (
 	"tideline.example/driftwood/internal/relay/cards"
 )
 
-// First cards go beside the rounds, since no mail waits for them. Each is listed to a peer once on a link, and sent
+// First cards go between the rounds, since no mail waits for them. Each is listed to a peer once on a link, and sent
 // only if the peer lacks it.
 type firstCardOffer struct {
 	edition uint64 // of the list
@@ -27,7 +27,7 @@ func (r *Replicator) OfferFirstCards() {
 
 func (c *courier) offerFirstCards() {
 	o, version := &c.firstCards, c.node.Version()
-	if o.busy || c.peer.Version() != version {
+	if o.busy || c.round != nil || c.peer.Version() != version {
 		return
 	}
 	list, edition := c.owner.cards.FirstCardsFor(c.peer)

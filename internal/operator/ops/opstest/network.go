@@ -143,14 +143,12 @@ func (r *Relay) Status(t testing.TB, b *roster.Bundle) *wire.Status {
 
 // DiskBytes is the size of a relay's tables and logs.
 func (r *Relay) DiskBytes() (size int64) {
-	for _, kind := range []string{"*.sst", "*.log"} {
-		paths, _ := filepath.Glob(filepath.Join(r.dir, "data", "store*", kind))
-		for _, path := range paths {
-			if info, err := os.Stat(path); err == nil {
-				size += info.Size()
-			}
+	filepath.Walk(r.dir, func(path string, info os.FileInfo, err error) error {
+		if err == nil && (filepath.Ext(path) == ".sst" || filepath.Ext(path) == ".log") {
+			size += info.Size()
 		}
-	}
+		return nil
+	})
 	return size
 }
 
