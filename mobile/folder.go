@@ -59,7 +59,7 @@ func (f *Folder) Open(gossipListen string) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Device{d}, nil
+	return &Device{device: d}, nil
 }
 
 // Accepts reports whether this secret is the folder's.

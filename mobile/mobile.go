@@ -34,13 +34,19 @@ func until(deadline int64) (context.Context, context.CancelFunc) {
 }
 
 // A Device is an open device. It is safe for concurrent use.
-type Device struct{ device *device.Device }
+type Device struct {
+	device *device.Device
+	page   chatPage
+}
 
 // Open is Folder.Open for an unprotected folder.
 func Open(dir, gossipListen string) (*Device, error) { return NewFolder(dir, nil).Open(gossipListen) }
 
 // Close stops the device. Queued messages go on at the next Open.
-func (d *Device) Close() error { return d.device.Close() }
+func (d *Device) Close() error {
+	d.StopChat()
+	return d.device.Close()
+}
 
 // NetworkChanged makes the device try its connections again at once.
 func (d *Device) NetworkChanged() { d.device.NetworkChanged() }
