@@ -87,7 +87,7 @@ func TestAnInvitationToATeamIsAcceptedAndLeft(t *testing.T) {
 func TestAPhoneWithNoLinkTakesBackWhatItWrote(t *testing.T) {
 	t.Parallel()
 	n := dt.New(t, 1)
-	phone := &Device{dt.Open(t, n.Folder("amina"), device.Options{Offline: true})}
+	phone := &Device{device: dt.Open(t, n.Folder("amina"), device.Options{Offline: true})}
 	list := dt.Must(phone.SendToList("bilal chen", NewComposition("Road closed")))
 	postID := list.At(0).PostID
 	if body := dt.Must(phone.SentBody(list.At(1).Pos)); string(body) != "Road closed" || dt.Must(phone.FindPost(postID)).Queued != 2 {
