@@ -3,7 +3,6 @@ package roster
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 )
@@ -123,5 +122,5 @@ func (r *Roster) lists(key Key) bool {
 		return false
 	}
 	_, _, seated := r.Find(key)
-	return seated || slices.ContainsFunc(r.Removed, func(gone Removed) bool { return gone.Key == key })
+	return seated || r.indexed().removed[key]
 }

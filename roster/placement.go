@@ -5,8 +5,9 @@ import "slices"
 // index makes Home and Find fast. A roster that was never signed has none, and builds one at
 // each call.
 type index struct {
-	seeds []uint64 // of each cell's name
-	seats map[Key]int32
+	seeds   []uint64 // of each cell's name
+	seats   map[Key]int32
+	removed map[Key]bool
 }
 
 func (r *Roster) indexed() *index {
@@ -18,6 +19,10 @@ func (r *Roster) indexed() *index {
 		for seat, relay := range cell.Relays {
 			x.seats[relay.Key] = int32(3*i + seat)
 		}
+	}
+	x.removed = make(map[Key]bool, len(r.Removed))
+	for _, gone := range r.Removed {
+		x.removed[gone.Key] = true
 	}
 	return x
 }

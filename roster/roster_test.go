@@ -202,7 +202,7 @@ func TestFullestBundleFits(t *testing.T) {
 	for range roster.MaxCells {
 		r.Cells = append(r.Cells, roster.Cell{Name: name(), Added: r.Issued, Relays: [3]roster.Relay{relay(), relay(), relay()}})
 	}
-	for range roster.MaxRemoved {
+	for range 300 {
 		r.Removed = append(r.Removed, roster.Removed{Relay: relay(), Cell: name(), Version: r.Version, At: r.Issued})
 	}
 	for range roster.MaxEnrollers {
@@ -220,6 +220,13 @@ func TestFullestBundleFits(t *testing.T) {
 	}
 	if _, err := roster.Parse(b.Update(0)); err != nil {
 		t.Error(err)
+	}
+	for r.Cells = r.Cells[:100]; !r.Overfull(); {
+		r.Removed = append(r.Removed, roster.Removed{Relay: relay(), Cell: name(), Version: r.Version, At: r.Issued})
+	}
+	r.Removed = r.Removed[1:]
+	if _, err := roster.Parse(must(roster.Sign(chain, &r, root)).Update(0)); err != nil || !r.Crowded() {
+		t.Errorf("with %d removed relays: %v", len(r.Removed), err)
 	}
 	r.Mirrors = urls(roster.MaxMirrors + 1)
 	_, err = roster.Sign(chain, &r, root)

@@ -33,7 +33,7 @@ func misdated(next, live *roster.Bundle, now time.Time) error {
 		return fmt.Errorf("roster %d is dated %s before version %d, so its removed relays would be forgotten too soon", r.Version, Span(lag), live.Roster.Version)
 	}
 	for _, gone := range droppedFrom(live.Roster, r) {
-		if now.Sub(gone.At) < next.Head().MaxLife-roster.ClockSlack && len(r.Removed) < roster.MaxRemoved {
+		if now.Sub(gone.At) < next.Head().MaxLife-roster.ClockSlack && !r.Crowded() {
 			return fmt.Errorf("roster %d drops the removed relay %s before its time, with any mail that it still holds", r.Version, gone.Name)
 		}
 	}

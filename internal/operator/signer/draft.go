@@ -263,7 +263,7 @@ func removed(last, next *roster.Roster, maxLife time.Duration) []roster.Removed 
 			list = append(list, roster.Removed{Relay: relay, Cell: cell.Name, Version: next.Version, At: next.Issued, Awaited: len(left) > 1})
 		}
 	}
-	for ; len(list) > roster.MaxRemoved; earlier = max(earlier-1, 0) {
+	for ; (&roster.Roster{Cells: next.Cells, Removed: list}).Overfull(); earlier = max(earlier-1, 0) {
 		i := max(slices.IndexFunc(list[:earlier], func(r roster.Removed) bool { return !r.Awaited }), 0)
 		list = slices.Delete(list, i, i+1)
 	}

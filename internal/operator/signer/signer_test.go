@@ -180,13 +180,37 @@ func TestRelaysKeepTheirSeatsAndCellsTheirDates(t *testing.T) {
 	}
 }
 
+func TestEveryRelayOf100CellsIsReplacedTenTimesAndABurnStaysSmall(t *testing.T) {
+	o := newOffice(t, 100)
+	for round := range 10 {
+		before := o.last
+		o.sign(o.plan(func(p *Plan) {
+			for i := range 300 {
+				p.Cells[i/3].Relays[i%3] = newRelay(fmt.Sprint("r", round, "-", i))
+			}
+		}))
+		t.Logf("%d removed: %d bytes whole, %d as a difference", len(o.last.Roster.Removed), len(o.last.Update(before.Rank())), len(o.last.Difference(before.Base())))
+	}
+	held := o.last
+	r, difference := o.burn("r9-7"), o.last.Difference(held.Base())
+	t.Logf("a burn then takes %d bytes", len(difference))
+	if _, err := held.Advance(difference); err != nil || len(r.Removed) != 3001 || len(difference) > 600 {
+		t.Errorf("%d relays are listed as removed: %v", len(r.Removed), err)
+	}
+}
+
 func TestBurnSignsWithEveryListFull(t *testing.T) {
 	o := newOffice(t, roster.MaxCells)
 	o.burn("c01-a")
+	const eachTime = roster.MaxRemoved / 4
+	for from := 0; from < roster.MaxRemoved; from += eachTime {
+		o.sign(o.plan(func(p *Plan) {
+			for i := range min(eachTime, roster.MaxRemoved-1-from) {
+				p.Cells[1+i/3].Relays[i%3] = newRelay(fmt.Sprint("n", from+i))
+			}
+		}))
+	}
 	o.sign(o.plan(func(p *Plan) {
-		for i := range roster.MaxRemoved - 1 {
-			p.Cells[1+i/3].Relays[i%3] = newRelay(fmt.Sprint("n", i))
-		}
 		for i := range roster.MaxMirrors {
 			p.Mirrors = append(p.Mirrors, fmt.Sprint("https://mirror.test/", i))
 		}

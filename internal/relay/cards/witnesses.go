@@ -158,10 +158,13 @@ func (w *witnesses) bySeat(r *roster.Roster) []tally {
 
 // byDeparture tallies the removed relays by the roster and cell that they left, oldest first.
 func (w *witnesses) byDeparture(r *roster.Roster) (departures []departure) {
+	places := make(map[wire.Removal]int)
 	for _, old := range unbroken(r) {
-		i := slices.IndexFunc(departures, func(d departure) bool { return d.Cell == old.Cell && d.Version == old.Version })
-		if i < 0 {
-			i, departures = len(departures), append(departures, departure{Removed: old})
+		removal := wire.Removal{Cell: old.Cell, Version: old.Version}
+		i, met := places[removal]
+		if !met {
+			i, places[removal] = len(departures), len(departures)
+			departures = append(departures, departure{Removed: old})
 		}
 		departures[i].add(w, old.Key)
 	}

@@ -1,6 +1,8 @@
 package replicate
 
 import (
+	"cmp"
+	"math/bits"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/record"
@@ -19,7 +21,7 @@ func (r *Replicator) noteHandOver(old roster.Removed) {
 
 // HandOvers lists the removed relays that are known here to have settled.
 func (r *Replicator) HandOvers() (known []wire.HandOver) {
-	for _, old := range r.node.Roster().Removed {
+	for _, old := range r.nearestRemovals() {
 		if r.hasHandedOver(old) {
 			known = append(known, handOverOf(old))
 		}
@@ -36,15 +38,37 @@ func (r *Replicator) learnHandOvers(key roster.Key, said []wire.HandOver) {
 		return
 	}
 	r.saidHandOvers[key] = said
-	for _, old := range current.Removed {
-		witnesses := 0
-		for _, relay := range current.Cells[cell].Relays {
-			if slices.Contains(r.saidHandOvers[relay.Key], handOverOf(old)) {
-				witnesses++
-			}
+	witnesses := make(map[wire.HandOver]uint8) // a bit for each seat
+	for seat, relay := range current.Cells[cell].Relays {
+		for _, handOver := range r.saidHandOvers[relay.Key] {
+			witnesses[handOver] |= 1 << seat
 		}
-		if witnesses >= 2 && !r.hasHandedOver(old) {
+	}
+	for _, old := range current.Removed {
+		if bits.OnesCount8(witnesses[handOverOf(old)]) >= 2 && !r.hasHandedOver(old) {
 			r.noteHandOver(old)
 		}
 	}
+}
+
+// mostReported keeps a status small when thousands of relays are listed as removed.
+const mostReported = 300
+
+// nearestRemovals are those that this relay reports on: its own cell's, and then those of the cells after it.
+func (r *Replicator) nearestRemovals() []roster.Removed {
+	current := r.node.Roster()
+	if len(current.Removed) <= mostReported {
+		return current.Removed
+	}
+	if r.nearestUnder != current {
+		own, cells, distance := max(r.node.Cell(), r.ownHeir()), len(current.Cells), make(map[string]int)
+		for _, old := range current.Removed {
+			distance[old.Cell] = (r.heir(&old) - own + cells) % cells
+		}
+		sorted := slices.SortedStableFunc(slices.Values(current.Removed), func(a, b roster.Removed) int {
+			return cmp.Or(cmp.Compare(distance[a.Cell], distance[b.Cell]), cmp.Compare(b.Version, a.Version))
+		})
+		r.nearest, r.nearestUnder = sorted[:mostReported], current
+	}
+	return r.nearest
 }

@@ -115,7 +115,7 @@ func (r *Replicator) allHandedOver(last wire.Removal) bool {
 
 // Mended lists the removals after which this relay knows that the cell settled, before its next.
 func (r *Replicator) Mended() (mended []wire.Removal) {
-	for _, old := range r.node.Roster().Removed {
+	for _, old := range r.nearestRemovals() {
 		if removal := removalOf(old); !slices.Contains(mended, removal) && r.isMended(removal) {
 			mended = append(mended, removal)
 		}
@@ -131,9 +131,13 @@ func (r *Replicator) learnMended(key roster.Key, said []wire.Removal) {
 		return
 	}
 	r.saidMended[key] = said
+	isSaid := make(map[wire.Removal]bool, len(said))
+	for _, removal := range said {
+		isSaid[removal] = true
+	}
 	for _, old := range r.node.Roster().Removed {
 		removal := removalOf(old)
-		if !slices.Contains(said, removal) || r.isMended(removal) {
+		if !isSaid[removal] || r.isMended(removal) {
 			continue
 		}
 		for other, too := range r.saidMended {

@@ -51,6 +51,8 @@ type Replicator struct {
 	wholeAt       uint64                        // the roster under which the lineup was last noted
 	saidMended    map[roster.Key][]wire.Removal // what each relay last said
 	saidHandOvers map[roster.Key][]wire.HandOver
+	nearest       []roster.Removed // see nearestRemovals
+	nearestUnder  *roster.Roster
 }
 
 // New returns a replicator that starts no round until FollowRoster. It calls onReady when the
