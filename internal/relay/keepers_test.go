@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 	"tideline.example/driftwood/roster"
@@ -147,5 +148,43 @@ func TestOnlyTheEndsThatARelayLacksAreSentToIt(t *testing.T) {
 	n.Run(minute)
 	if *sent == 0 || *sent > 2 {
 		t.Errorf("it was sent %d records", *sent)
+	}
+}
+
+// A desk can list and revoke only what a name's owners have.
+func TestACardThatIsShownOnlyFarFromHomeReachesItsOwners(t *testing.T) {
+	n, from, _ := sim.Script(t, sim.Config{Cells: 6})
+	unpublished := n.NewDevice(nameKeptAwayFrom(from), 1)
+	owner := unpublished.Home()[0]
+	before := owner.Status().Cards
+	n.Serves(from.Home()[0], unpublished.Card)
+	n.Await("its owner to have it", minute, func() bool { return owner.Status().Cards == before+1 })
+}
+
+func TestAStoreThatHasEveryCardSuppliesNewCells(t *testing.T) {
+	n, from, _ := sim.Script(t, sim.Config{Cells: 5})
+	n.PublishCardsVia(n.Seated(), absentStaff(from, 200)...)
+	n.Run(minute)
+	old := n.Seated()
+	for _, r := range old {
+		r.Kill()
+		r.Disk.Edit(func(s *world.Store) { s.Delete([]byte{node.FillingTable, 's'}) }) // as releases before 3.0.0 left it
+	}
+	startAll(old)
+	for range 4 {
+		n.AddCell("")
+	}
+	n.Publish()
+	n.Await("every relay to have its cards", minute, func() bool {
+		return !slices.ContainsFunc(n.Seated(), func(r *sim.Relay) bool { return r.Status().LacksCards })
+	})
+	for _, r := range n.Seated() {
+		cell, _, _ := n.Bundle.Roster.Find(r.Key)
+		its := slices.DeleteFunc(absentStaff(from, 200), func(c *card.Card) bool {
+			return !slices.Contains(old, r) && !slices.Contains(n.Bundle.Roster.Keepers(c.Name), cell)
+		})
+		if has := r.Status().Cards; has < int64(len(its)) {
+			t.Errorf("%s has %d of %d cards", r, has, len(its))
+		}
 	}
 }

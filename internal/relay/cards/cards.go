@@ -41,6 +41,8 @@ type Directory struct {
 	placed   placement
 	wants    wants
 
+	unreported [][]byte // cached cards that their owners have not been shown
+
 	history  holder.History
 	wide     *roster.Roster // the roster with every former enroller
 	past     [][]byte       // the rosters that list those
@@ -224,8 +226,12 @@ func (d *Directory) keep(c *card.Card, inCustody bool) (isNew bool) {
 	}
 	isNew = !d.table.cached.Has(c.Name) || d.table.known(data) == nil
 	foreign := !inCustody && d.table.rows(c.Name) == nil && !d.Keeps(c.Name)
-	if foreign && (!isNew || d.table.cache(c, data)) {
-		return isNew
+	if foreign && !isNew {
+		return false
+	}
+	if foreign && len(d.unreported) < mostUnreported && d.table.cache(c, data) {
+		d.unreported = append(d.unreported, data)
+		return true
 	}
 	if !d.table.hasRoom(c) {
 		return false

@@ -116,3 +116,30 @@ func (d *Directory) AnswerList(from *mesh.Contact, f *wire.CardList) {
 		done()
 	})
 }
+
+// mostUnreported is far more than a relay meets between two reports. Past it, cards are stored instead.
+const mostUnreported = 1 << 16
+
+// reportCached shows owners the cards that this relay has cached. Otherwise an enroller's thief could use a
+// first card away from its home, where no desk would ever list it.
+func (d *Directory) reportCached() {
+	byHome := make([][][]byte, len(d.placed.cells))
+	for _, data := range d.unreported {
+		home := d.node.Roster().Home(string(card.NameIn(data)))
+		byHome[home] = append(byHome[home], data)
+	}
+	d.unreported = nil
+	for home, records := range byHome {
+		for batch := range slices.Chunk(records, recordsAPage) {
+			told := 0
+			for _, p := range d.mesh.Cell(home) {
+				if p != nil && p.Send(&wire.Cards{Cards: batch}) {
+					told++
+				}
+			}
+			if told < 2 {
+				d.unreported = append(d.unreported, batch...)
+			}
+		}
+	}
+}

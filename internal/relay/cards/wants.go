@@ -104,8 +104,9 @@ func (d *Directory) sendWants() {
 	}
 }
 
-// Housekeep now and then repeats all wants, since owners remember only so many.
+// Housekeep reports cached cards. Now and then it repeats all wants, since owners remember only so many.
 func (d *Directory) Housekeep() {
+	d.reportCached()
 	d.wants.askers = slices.DeleteFunc(d.wants.askers, asker.Closed)
 	if now := d.node.Host.Now(); now >= d.wants.repeatAt {
 		d.wants.repeatAt = now + timers.RepeatWants
