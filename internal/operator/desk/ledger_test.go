@@ -88,3 +88,21 @@ func FuzzLedgerRows(f *testing.F) {
 		}
 	})
 }
+
+func TestALedgerWithoutAnIndexOfEndsGetsOne(t *testing.T) {
+	o := newOffice(t)
+	o.enrol(o.first, phone("bilal"), false, nil)
+	o.enrol(o.first, phone("amina"), false, nil)
+	must(o.first.Revoke(t.Context(), o.Bundle, []string{"amina"}, false))
+	must(0, o.first.folder.Use(func(store kv.Backend) error {
+		return store.Commit([]kv.Write{{Key: []byte(endPrefix + "amina")}, {Key: []byte(formatKey), Value: []byte(unindexedFormat)}})
+	}))
+	for range 2 { // the second time it is stored
+		must(0, transact(o.first.folder, o.Bundle, func(l *ledger) error {
+			if got := strings.Join(l.names(endPrefix), " "); got != "amina" {
+				t.Errorf("the ended names are %q", got)
+			}
+			return nil
+		}))
+	}
+}
