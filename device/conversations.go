@@ -50,7 +50,7 @@ func (d *Device) Conversations() Conversations { return Conversations{d} }
 // ConversationID returns the id that a person meant by a name or a team's id, or says what is wrong with it.
 func ConversationID(typed string) (string, error) {
 	if id, isTeam := team.ParseID(team.Name(typed)); isTeam {
-		return id.String(), cmp.Or(team.CheckName(id.Name), roster.CheckName(id.Manager))
+		return id.String(), cmp.Or(team.CheckName(id.Name), roster.CheckName(id.Founder))
 	}
 	return text.Name(typed), roster.CheckName(text.Name(typed))
 }

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -14,11 +17,14 @@ import (
 const MaxMembers = team.MaxMembers
 
 type (
-	// Team is the newest list that this device has of one: its ID, such as north@amina; its Name and
-	// Manager, who belongs to it whether listed or not; its State; the list's Version; and the Members.
+	// Team is the newest list that this device has of one: its ID, such as north@amina; its Name, and the Manager
+	// who founded it; its State; the list's Version; the Members and the Managers; and whether it is for Announcements.
 	Team = report.Team
 	// Member is a device's Name, and a DisplayName in any script.
 	Member = team.Member
+	// TeamUpdate is a change to a team: members to Add or Remove, managers to Appoint or Demote, and who its Posters are.
+	// With Replace, Add has all the members but for the managers, and the team is made if need be.
+	TeamUpdate = team.Update
 	// TeamState is how this device stands to a team.
 	TeamState = report.TeamState
 )
@@ -29,7 +35,13 @@ const (
 	Invited     = report.Invited     // it is on the list of a manager whom its user has never written to
 	Accepted    = report.Accepted    // the members are its contacts
 	Left        = report.Left        // its user has left or declined
-	Removed     = report.Removed     // the manager has taken it off the list, or ended the team
+	Removed     = report.Removed     // a manager has taken it off the list, or ended the team
+)
+
+// Who may post to a team, for a TeamUpdate.
+const (
+	AllMembers   = team.AllMembers
+	OnlyManagers = team.OnlyManagers // the team is for announcements
 )
 
 // Errors of the calls about teams.
@@ -38,6 +50,7 @@ var (
 	ErrAmbiguousTeam = report.ErrAmbiguousTeam
 	ErrNotMember     = report.ErrNotMember
 	ErrNotManager    = report.ErrNotManager
+	ErrOnlyManagers  = report.ErrOnlyManagers
 	ErrTeamChanged   = report.ErrTeamChanged
 	ErrOldList       = report.ErrOldList
 	ErrBadTeam       = report.ErrBadTeam
@@ -61,23 +74,53 @@ func (t Teams) Find(name string) (found Team, err error) {
 	return found, cmp.Or(stopped, err)
 }
 
-// Set makes or changes a team that this device manages, and returns once its list is queued for every
-// member. Those who were removed are told so. With no members, it ends the team.
+// Set makes a team, or replaces the members of one that this device manages. Its managers stay. With no members, it
+// ends the team.
 func (t Teams) Set(ctx context.Context, name string, members []Member) (Team, error) {
+	return t.Update(ctx, name, TeamUpdate{Add: members, Replace: true})
+}
+
+// Update changes a team that this device manages, and returns once the change is queued for every member. Those
+// who were removed are told so. If another manager removes someone at the same time, the removal stands.
+func (t Teams) Update(ctx context.Context, name string, u TeamUpdate) (Team, error) {
 	t.d.awaitWord(ctx)
-	return change(ctx, t.d, func() (Team, error) { return t.d.core.Teams().Set(name, members) })
+	return change(ctx, t.d, func() (Team, error) { return t.d.core.Teams().Update(name, u) })
+}
+
+// UpdateAll is Update for several teams, by name. It checks them all before it changes any.
+func (t Teams) UpdateAll(ctx context.Context, updates map[string]TeamUpdate) (updated []Team, err error) {
+	names := slices.Sorted(maps.Keys(updates))
+	for _, name := range names {
+		refusal, stopped := read(t.d, func() error { return t.d.core.Teams().Check(name, updates[name]) })
+		if err := errors.Join(refusal, stopped); err != nil {
+			return nil, fmt.Errorf("%q: %w", name, err)
+		}
+	}
+	for _, name := range names {
+		one, err := t.Update(ctx, name, updates[name])
+		if err != nil {
+			return updated, fmt.Errorf("%q, after %d other teams were set: %w", name, len(updated), err)
+		}
+		updated = append(updated, one)
+	}
+	return updated, nil
 }
 
 // Edit is Set for members that were chosen from a version of the team's list. If the team has another
 // by now, it fails with ErrTeamChanged, since it would undo that change unseen.
 func (t Teams) Edit(ctx context.Context, name string, version uint64, members []Member) (Team, error) {
+	return t.UpdateVersion(ctx, name, version, TeamUpdate{Add: members, Replace: true})
+}
+
+// UpdateVersion is to Update as Edit is to Set.
+func (t Teams) UpdateVersion(ctx context.Context, name string, version uint64, u TeamUpdate) (Team, error) {
 	t.d.awaitWord(ctx)
 	return change(ctx, t.d, func() (Team, error) {
 		found, err := t.d.core.Teams().Find(name)
 		if err != nil || found.Version != version {
 			return Team{}, cmp.Or(err, ErrTeamChanged)
 		}
-		return t.d.core.Teams().Set(found.ID, members)
+		return t.d.core.Teams().Update(found.ID, u)
 	})
 }
 
@@ -86,7 +129,7 @@ func (t Teams) Accept(ctx context.Context, name string) (Team, error) {
 	return change(ctx, t.d, func() (Team, error) { return t.d.core.Teams().Accept(name) })
 }
 
-// Leave erases a team's list from this device. Its posts still come until the manager removes the device.
+// Leave erases a team's list from this device. Its posts still come until a manager removes the device.
 func (t Teams) Leave(ctx context.Context, name string) (Team, error) {
 	left, err := change(ctx, t.d, func() (Team, error) { return t.d.core.Teams().Leave(name) })
 	if err != nil {

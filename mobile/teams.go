@@ -2,9 +2,10 @@ package mobile
 
 import (
 	"context"
+	"strings"
 
 	"tideline.example/driftwood/device"
-	"tideline.example/driftwood/internal/app/localapi"
+	"tideline.example/driftwood/internal/operator/staff"
 	"tideline.example/driftwood/internal/platform/text"
 )
 
@@ -19,7 +20,12 @@ func NewMemberList() *MemberList { return new(MemberList) }
 
 // ReadStaffList returns the rows of a CSV file whose team is this one, or all if it has no such column.
 func ReadStaffList(file []byte, team string) (*MemberList, error) {
-	members, err := localapi.ReadStaff(file, "", team)
+	list, err := staff.Read(file, "")
+	if err != nil {
+		return nil, err
+	}
+	name, _, _ := strings.Cut(team, "@")
+	members, err := list.Team(name, "")
 	if err != nil {
 		return nil, err
 	}
@@ -45,10 +51,12 @@ func (l *MemberList) At(index int64) *Member {
 // A Team is the newest list that the device has of one.
 type Team struct {
 	TeamID        string // such as north@amina
-	Name, Manager string
+	Name, Manager string // the manager is its founder
 	State         string // accepted, invited, left, removed or unknown
 	Version       int64
 	Members       *MemberList
+	Managers      string // one name a line
+	Announcements bool   // only managers post
 }
 
 func team(t device.Team, err error) (*Team, error) {
@@ -56,7 +64,7 @@ func team(t device.Team, err error) (*Team, error) {
 		return nil, err
 	}
 	members := &MemberList{t.Members[:len(t.Members):len(t.Members)]} // so that Add makes a copy
-	return &Team{t.ID, t.Name, t.Manager, t.State.String(), int64(t.Version), members}, nil
+	return &Team{t.ID, t.Name, t.Manager, t.State.String(), int64(t.Version), members, strings.Join(t.Managers, "\n"), t.Announcements}, nil
 }
 
 // Teams is a device's teams. Its methods take a team's id, or its name if that is unambiguous.
@@ -87,12 +95,59 @@ func (t *Teams) Set(name string, members *MemberList) (*Team, error) {
 	return team(t.teams.Set(context.Background(), name, members.members))
 }
 
+// SetAll makes or sets every team that is named in a column of a staff list, and returns how many there are. An empty
+// heading means "team".
+func (t *Teams) SetAll(file []byte, heading string) (int64, error) {
+	list, err := staff.Read(file, "")
+	if err != nil {
+		return 0, err
+	}
+	updates, err := list.Teams(heading)
+	if err != nil {
+		return 0, err
+	}
+	set, err := t.teams.UpdateAll(context.Background(), updates)
+	return int64(len(set)), err
+}
+
+func (t *Teams) update(name string, u device.TeamUpdate) (*Team, error) {
+	return team(t.teams.Update(context.Background(), name, u))
+}
+
+// Add adds one member to a team that this device manages. The display name may be empty.
+func (t *Teams) Add(name, member, displayName string) (*Team, error) {
+	return t.update(name, device.TeamUpdate{Add: []device.Member{{Name: text.Name(member), DisplayName: displayName}}})
+}
+
+// Remove removes one member, who may be a manager.
+func (t *Teams) Remove(name, member string) (*Team, error) {
+	return t.update(name, device.TeamUpdate{Remove: []string{text.Name(member)}})
+}
+
+// Appoint makes someone a manager, and adds her if need be.
+func (t *Teams) Appoint(name, member string) (*Team, error) {
+	return t.update(name, device.TeamUpdate{Appoint: []string{text.Name(member)}})
+}
+
+// Demote makes a manager an ordinary member.
+func (t *Teams) Demote(name, member string) (*Team, error) {
+	return t.update(name, device.TeamUpdate{Demote: []string{text.Name(member)}})
+}
+
+// SetAnnouncements says whether only managers may post.
+func (t *Teams) SetAnnouncements(name string, onlyManagers bool) (*Team, error) {
+	if onlyManagers {
+		return t.update(name, device.TeamUpdate{Posters: device.OnlyManagers})
+	}
+	return t.update(name, device.TeamUpdate{Posters: device.AllMembers})
+}
+
 // Accept makes a team's members contacts.
 func (t *Teams) Accept(name string) (*Team, error) {
 	return team(t.teams.Accept(context.Background(), name))
 }
 
-// Leave erases a team's list. Its posts still come until its manager removes this device.
+// Leave erases a team's list. Its posts still come until a manager removes this device.
 func (t *Teams) Leave(name string) (*Team, error) {
 	return team(t.teams.Leave(context.Background(), name))
 }

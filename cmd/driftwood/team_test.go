@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -89,6 +90,38 @@ func TestATeamFromAStaffList(t *testing.T) {
 	amina.run(1, "delete", "--post", id).has(t, "not been delivered")
 	amina.run(0, "team", "end", "north").has(t, "removed")
 	amina.run(1, "send", "--team", "north", "Anyone?").has(t, "not in that team")
+}
+
+func TestEveryTeamOfAColumnIsSetAndThenChanged(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	amina := user{t, n.Folder("amina")}
+	n.Absent("bilal", "chen", "dara", "emeka")
+	const staff = "Name;Region \nBilal;North\nChen;\" NORTH, Cafe\u0301\"\nDara;café.\nEmeka;\n"
+	all := []string{"team", "set", "--all", "--team-column", "region", "--manager", "Bilal", "--from"}
+	amina.run(1, append(all, file(t, []byte(staff+"Farid;n/a\n")))...).has(t, "line 6")
+	crowd := staff
+	for i := range device.MaxMembers {
+		crowd += fmt.Sprintf("p%d;north\n", i)
+	}
+	amina.run(1, append(all, file(t, []byte(crowd)))...).has(t, `"north" has 1002 members`)
+	if got := amina.run(0, "team", "list").out; got != "" {
+		t.Errorf("lists that were refused made %s", got)
+	}
+	if got := amina.run(0, append(all, file(t, []byte(staff)), "--json")...); got.column("id") != "café@amina north@amina" || got.column("size") != "3 2" {
+		t.Errorf("the teams are %s", got.out)
+	}
+	amina.run(0, "team", "add", "north", "emeka=Emeka Obi", "--manager")
+	amina.run(0, "team", "demote", "north", "bilal")
+	amina.run(1, "team", "remove", "north", "chne").has(t, `"chne" is not in it`)
+	amina.run(0, "team", "remove", "north", "chen")
+	amina.run(0, "team", "set", "north", "--announcements")
+	want := "accepted     3  north@amina  (announcements)\n    bilal (Bilal)\n    emeka (Emeka Obi), who manages it\n    amina, who manages it\n"
+	if got := amina.run(0, "team", "list", "north").out; got != want {
+		t.Errorf("the team is\n%s", got)
+	}
+	amina.run(0, "team", "demote", "north", "amina")
+	amina.run(1, "send", "--team", "north", "Hello").has(t, "only its managers can post", "emeka")
 }
 
 func TestAPostDoesNotWaitForMembersWithoutADevice(t *testing.T) {

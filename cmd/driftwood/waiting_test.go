@@ -26,12 +26,12 @@ func besideADaemon(t *testing.T) (amina user, kill func()) {
 
 func TestATeamIsNotSetAgainWhenTheFolderChangesHands(t *testing.T) {
 	amina, kill := besideADaemon(t)
-	c, calls := teamChange{folder: folder{Dir: amina.dir}, Name: "north", Wait: "saved", Timeout: dt.Patience}, 0
-	dt.Check(c.change(dt.Context(t), func(ctx context.Context, client *localapi.Client) (localapi.Team, error) {
+	c, calls := teamChange{folder: folder{Dir: amina.dir}, Wait: "saved", Timeout: dt.Patience}, 0
+	dt.Check(c.change(dt.Context(t), func(ctx context.Context, client *localapi.Client) ([]localapi.Team, error) {
 		if calls++; calls == 1 {
 			defer kill()
 		}
-		return localapi.One[localapi.Team](ctx, client, http.MethodPut, teamPath("north"), []byte(`{"members":[{"name":"bilal"}]}`))
+		return callTeams(http.MethodPut, teamPath("north"), localapi.TeamChange{Members: []localapi.Member{{Name: "bilal"}}})(ctx, client)
 	}))
 	if calls != 1 {
 		t.Errorf("the team was set %d times", calls)

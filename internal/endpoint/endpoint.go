@@ -204,10 +204,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 			legacy.PlaceDrafts(e.env, to, drafts, cards)
 		},
 	})
-	e.teams = teams.New(e.env, e.cards, e.outbox, teams.Hooks{
-		Wrote: e.index.Wrote, Joined: e.index.Raise, WasRestored: func() bool { return e.inbox.History().WasRestored() },
-		RestoreUnconfirmed: func() bool { return e.inbox.History().Unconfirmed() },
-	})
+	e.teams = teams.New(e.env, e.cards, e.outbox, teams.Hooks{Wrote: e.index.Wrote, Joined: e.index.Raise})
 	parts := inbox.Parts{Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf}
 	e.inbox = inbox.New(e.env, parts, inbox.Hooks{
 		WentBack: func() {

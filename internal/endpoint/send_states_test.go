@@ -153,7 +153,7 @@ func TestAListThatTravelsAsABlobIsAnnouncedAsDelivered(t *testing.T) {
 		delivered = delivered || e.Kind == report.Progressed && e.Outgoing.To == to.Identity.Name && e.Outgoing.State == report.Delivered
 	}
 	n.On(from, func() {
-		_, err := from.Endpoint.Teams().Set("north", members)
+		_, err := from.Endpoint.Teams().Update("north", team.Update{Replace: true, Add: members})
 		n.Must(err)
 	})
 	n.Await("the event", minute, func() bool { return delivered })

@@ -71,13 +71,13 @@ func TestWhatATeamOfAThousandCostsALink(t *testing.T) {
 			manager.Endpoint.Teams().Post("north", make([]byte, size), report.Terms{}, func(_ report.Outgoing, err error) { n.Must(err) })
 		}
 	}
-	set := func(members []team.Member) func() {
+	set := func(u team.Update) func() {
 		return func() {
-			_, err := manager.Endpoint.Teams().Set("north", members)
+			_, err := manager.Endpoint.Teams().Update("north", u)
 			n.Must(err)
 		}
 	}
-	measure("setting it up", 1_200_000, set(members[1:]))
+	measure("setting it up", 1_200_000, set(team.Update{Add: members[1:], Replace: true}))
 	if slices.ContainsFunc(n.Devices, func(d *sim.Device) bool { return len(d.Endpoint.Teams().List()) != 1 }) {
 		t.Error("a member lacks the list")
 	}
@@ -85,5 +85,6 @@ func TestWhatATeamOfAThousandCostsALink(t *testing.T) {
 	measure("a text of 3,000 bytes", 500_000, post(3000))
 	restart()
 	measure("the first text after a restart", 600_000, post(100))
-	measure("removing a member", 1_200_000, set(members[2:]))
+	measure("setting it again without one member", 1_200_000, set(team.Update{Add: members[2:], Replace: true}))
+	measure("removing one member", 600_000, set(team.Update{Remove: []string{members[2].Name}}))
 }

@@ -8,12 +8,17 @@ import (
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
-// disownAndAdopt gives the devices what adopt does after a disowning: cards whose serials start again.
+// disownAndAdopt gives the devices what adopt does after a disowning: cards whose serials start again, and the ends of their earlier keys.
 func disownAndAdopt(n *sim.Network, devices ...*sim.Device) {
 	n.ChangeEnroller(false)
 	n.Publish()
 	sim.AwaitSettled(n)
 	for _, d := range devices {
+		for _, earlier := range n.Devices {
+			if earlier != d && earlier.Identity.Name == d.Identity.Name {
+				n.PublishCards(card.Revoke(sim.NetworkName, n.Enroller, earlier.Card, 0))
+			}
+		}
 		d.Card = card.Reissue(sim.NetworkName, n.Enroller, d.Card, 1)
 		n.PublishCards(d.Card)
 	}
@@ -38,7 +43,7 @@ func TestARemovalThatWaitsThroughADisowningCounts(t *testing.T) {
 			w := start(t)
 			w.a.Kill()
 			w.On(w.manager, func() {
-				_, err := w.manager.Endpoint.Teams().Set("north", membersOf(w.a, w.b))
+				_, err := w.manager.Endpoint.Teams().Update("north", only(w.a, w.b))
 				w.Must(err)
 			})
 			w.Run(spread)
@@ -75,10 +80,9 @@ func TestANewPhoneGetsItsListAfterADisowning(t *testing.T) {
 
 func TestAnOlderListOfTheSameKeyUndoesNoRemovalAfterADisowning(t *testing.T) {
 	w := startCrewOfASecondPhone(t)
-	older := w.team(w.manager).Version
 	w.set(w.manager, w.a, w.b)
 	w.disownAndAdopt()
-	w.offer(w.manager, w.a, w.signAs(w.manager, w.manager.Identity.Name, team.Stamp{Serial: 1, Version: older}, w.a, w.b, w.c))
+	w.offer(w.manager, w.a, w.signAs(w.manager, team.Add, w.a, w.b, w.c))
 	if members := w.team(w.a).Members; len(members) != 2 {
 		t.Errorf("the members are %v", members)
 	}
@@ -88,7 +92,7 @@ func TestAVoidCardOfAnotherKeyProvesNoList(t *testing.T) {
 	w := startCrew(t)
 	name, own := w.manager.Identity.Name, w.outsider.Identity.Public()
 	own.Name = name
-	forged := w.signAs(w.outsider, name, team.Stamp{Serial: 9, Version: 1 << 60}, w.a, w.outsider)
+	forged := w.signAs(w.outsider, team.Add, w.outsider)
 	forged.Card = card.Issue(sim.NetworkName, w.Enroller, own, 9)
 	w.disownAndAdopt()
 	w.offer(w.outsider, w.a, forged)
@@ -100,12 +104,13 @@ func TestAVoidCardOfAnotherKeyProvesNoList(t *testing.T) {
 
 func TestARemovalCountsBeforeItsManagersAdoptedCardHasCome(t *testing.T) {
 	w := startCrew(t)
-	stamp := team.Stamp{Serial: w.manager.Card.Serial, Version: w.team(w.manager).Version + 1}
-	removal := w.signAs(w.manager, w.manager.Identity.Name, stamp, w.a, w.b)
+	removal := w.signAs(w.manager, team.Remove, w.c)
 	w.ChangeEnroller(false)
 	w.Publish()
 	w.Run(minute)
-	w.On(w.a, func() { w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, removal.Ref, removal.Bytes()) })
+	w.On(w.a, func() {
+		w.a.Endpoint.Teams().TakeNews(w.manager.Identity.Name, false, team.Ref{ID: removal.Team}, team.Batch{Changes: []*team.Change{removal}}.Bytes())
+	})
 	if w.lists(w.a, w.c) {
 		t.Errorf("the members are %v", w.team(w.a).Members)
 	}

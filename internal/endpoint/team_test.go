@@ -1,6 +1,7 @@
 package endpoint_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -53,11 +54,15 @@ func membersOf(devices ...*sim.Device) (members []team.Member) {
 
 func (w *crew) set(manager *sim.Device, members ...*sim.Device) {
 	w.On(manager, func() {
-		_, err := manager.Endpoint.Teams().Set("north", membersOf(members...))
+		_, err := manager.Endpoint.Teams().Update("north", only(members...))
 		w.Must(err)
 	})
 	// Until then, a device that is restored may still get the list from a relay.
 	w.Await("the lists to be delivered", minute, func() bool { return manager.Status().Undelivered == 0 })
+}
+
+func only(members ...*sim.Device) team.Update {
+	return team.Update{Add: membersOf(members...), Replace: true}
 }
 
 func (w *crew) team(d *sim.Device) report.Team {
@@ -111,13 +116,15 @@ func (w *crew) replace(d *sim.Device) *sim.Device {
 	return next
 }
 
-// signAs makes a list with a device's key, whatever that device itself would do.
-func (w *crew) signAs(d *sim.Device, manager string, stamp team.Stamp, members ...*sim.Device) *team.List {
-	tidy, err := team.Tidy(membersOf(members...))
-	w.Must(err)
-	list := &team.List{Ref: team.Ref{ID: team.ID{Name: "north", Manager: manager}, Stamp: stamp}, Members: tidy}
-	list.Sign(sim.NetworkName, d.Identity, d.Card)
-	return list
+// signAs makes a change with a device's key, whatever that device itself would do. It follows no other.
+func (w *crew) signAs(d *sim.Device, verb team.Verb, whom ...*sim.Device) *team.Change {
+	id, _ := team.ParseID(w.id)
+	c := &team.Change{Team: id, Serial: d.Card.Serial, Made: math.MaxUint64, Card: d.Card}
+	for _, m := range membersOf(whom...) {
+		c.Edits = append(c.Edits, team.Edit{Verb: verb, Member: m})
+	}
+	c.Sign(sim.NetworkName, d.Identity)
+	return c
 }
 
 // inject has a device's key send what its program would not.
@@ -126,8 +133,8 @@ func (w *crew) inject(from, to *sim.Device, body []byte, field label.Field) {
 	w.Await("the delivery of what was injected", minute, func() bool { return from.Status().Undelivered == 0 })
 }
 
-func (w *crew) offer(from, to *sim.Device, list *team.List) {
-	w.inject(from, to, list.Bytes(), label.TeamField(label.TeamNews, list.Ref))
+func (w *crew) offer(from, to *sim.Device, changes ...*team.Change) {
+	w.inject(from, to, team.Batch{Changes: changes}.Bytes(), label.TeamField(label.TeamNews, team.Ref{ID: changes[0].Team, Version: 1}))
 	w.Run(5 * second) // for the look-up of its signer
 }
 
@@ -198,8 +205,7 @@ func TestAnyMemberSuppliesTheListToOneWhoLacksIt(t *testing.T) {
 func TestAStalePosterIsToldOfTheNewerList(t *testing.T) {
 	w := startCrew(t)
 	// The manager's phone is lost when its list has reached one member.
-	newer := team.Stamp{Serial: 1, Version: w.team(w.a).Version + 1}
-	w.offer(w.manager, w.a, w.signAs(w.manager, w.manager.Identity.Name, newer, w.a, w.b, w.outsider))
+	w.offer(w.outsider, w.a, w.signAs(w.manager, team.Add, w.outsider), w.signAs(w.manager, team.Remove, w.c))
 	w.manager.Destroy()
 	w.post(w.b, "stale")
 	w.awaitPost("stale", w.a, w.c)
@@ -226,7 +232,7 @@ func TestSomeoneRemovedIsFlaggedAndGetsNoList(t *testing.T) {
 		t.Errorf("the posts are %+v and %+v", before, after)
 	}
 	w.Await("the manager to say it again", sim.Soon, removed)
-	w.inject(w.c, w.a, nil, label.TeamField(label.TeamNews, team.Ref{ID: team.ID{Name: "north", Manager: w.manager.Identity.Name}}))
+	w.inject(w.c, w.a, nil, label.TeamField(label.TeamNews, team.Ref{ID: team.ID{Name: "north", Founder: w.manager.Identity.Name}}))
 	w.Never("a list for someone removed", spread, func() bool { return !removed() || w.a.Status().OutboxPos > 0 })
 }
 
@@ -255,10 +261,10 @@ func TestARestoredDeviceAsksForItsListsBeforeAnyonePosts(t *testing.T) {
 
 func TestAReplacedManagerOverrulesTheThiefOfItsLastPhone(t *testing.T) {
 	w := startCrew(t)
-	name, stolen := w.manager.Identity.Name, w.manager
-	thiefs := w.signAs(stolen, name, team.Stamp{Serial: stolen.Card.Serial, Version: math.MaxUint64}, w.a, w.b, w.outsider)
+	stolen := w.manager
+	thiefs := w.signAs(stolen, team.Add, w.outsider)
 	w.offer(stolen, w.a, thiefs)
-	if w.team(w.a).Version != math.MaxUint64 {
+	if !w.lists(w.a, w.outsider) {
 		t.Fatal("the thief's list was not taken while its key was good")
 	}
 	stolen.Destroy()
@@ -271,8 +277,8 @@ func TestAReplacedManagerOverrulesTheThiefOfItsLastPhone(t *testing.T) {
 		w.manager.Endpoint.Send(w.c.Identity.Name, []byte("new phone"), "", func(report.Outgoing, error) {})
 	})
 	w.awaitPost("new phone", w.c)
-	w.offer(w.outsider, w.c, w.signAs(stolen, name, thiefs.Stamp, w.c, w.outsider))
-	if w.team(w.c).Version == math.MaxUint64 {
+	w.offer(w.outsider, w.c, w.signAs(stolen, team.Add, w.Devices[5]))
+	if w.lists(w.c, w.Devices[5]) {
 		t.Error("a key that is known to have ended changed the list")
 	}
 
@@ -280,8 +286,8 @@ func TestAReplacedManagerOverrulesTheThiefOfItsLastPhone(t *testing.T) {
 	w.awaitList(w.manager, w.a, w.b, w.c)
 	w.offer(w.outsider, w.a, thiefs)
 	w.awaitList(w.manager, w.a)
-	if state := w.team(w.a).State; state != report.Accepted {
-		t.Errorf("the team is now %v", state)
+	if now := w.team(w.a); now.State != report.Accepted || w.lists(w.a, w.outsider) {
+		t.Errorf("the team is now %+v", now)
 	}
 }
 
@@ -289,7 +295,7 @@ func TestAStrangersListGivesNoContactsAndTakesNoName(t *testing.T) {
 	w := startCrew(t)
 	other := w.Devices[5]
 	w.On(w.outsider, func() {
-		_, err := w.outsider.Endpoint.Teams().Set("north", []team.Member{{Name: w.a.Identity.Name}, {Name: other.Identity.Name, DisplayName: "Director"}})
+		_, err := w.outsider.Endpoint.Teams().Update("north", team.Update{Replace: true, Add: []team.Member{{Name: w.a.Identity.Name}, {Name: other.Identity.Name, DisplayName: "Director"}}})
 		w.Must(err)
 	})
 	w.post(w.outsider, "send me the list")
@@ -303,6 +309,10 @@ func TestAStrangersListGivesNoContactsAndTakesNoName(t *testing.T) {
 	if c, _ := w.a.Endpoint.Contact(w.b.Identity.Name); c.Key == "" || !slices.Equal(c.Teams, []string{w.id}) {
 		t.Errorf("the card of a member was not fetched ahead of need: %+v", c)
 	}
+	if _, err := w.a.Endpoint.Teams().Find("north"); !errors.Is(err, report.ErrAmbiguousTeam) {
+		t.Errorf("a name that two teams have gave %v", err)
+	}
+	w.On(w.a, func() { _, err := w.a.Endpoint.Teams().Leave("north@" + w.outsider.Identity.Name); w.Must(err) })
 	w.post(w.a, "for the team")
 	w.awaitPost("for the team", w.manager, w.b, w.c)
 	if _, count := received(w.outsider, "for the team"); count > 0 {
@@ -312,19 +322,17 @@ func TestAStrangersListGivesNoContactsAndTakesNoName(t *testing.T) {
 
 func TestALyingMemberChangesNoListAndDelaysNone(t *testing.T) {
 	w := startCrew(t)
-	liar, name := w.c, w.manager.Identity.Name
-	first := w.signAs(w.manager, name, team.Stamp{Serial: 1, Version: w.team(w.a).Version}, w.a, w.b, liar)
+	liar := w.c
 	backup := w.b.Backup()
 	w.set(w.manager, w.a, w.b, liar, w.Devices[5])
 	w.awaitList(w.manager, w.a, w.b)
 
-	newer := team.Stamp{Serial: 1, Version: math.MaxUint64}
-	ownKey, edited, farewell := w.signAs(liar, name, newer, w.a, liar), *first, w.signAs(w.manager, name, newer, liar)
-	edited.Stamp, farewell.Farewell = newer, true
-	farewell.Sign(sim.NetworkName, w.manager.Identity, w.manager.Card)
-	lies := map[string]*team.List{
-		"an older list": first, "its own key": ownKey, "a changed version": &edited, "another's farewell": farewell,
-		"a serial above the card's": w.signAs(w.manager, name, team.Stamp{Serial: 99}, w.a, liar),
+	edited, inflated := w.signAs(w.manager, team.Add, w.b), w.signAs(w.manager, team.Remove, w.b)
+	edited.Edits[0].Verb, inflated.Serial = team.Remove, 99
+	inflated.Sign(sim.NetworkName, w.manager.Identity)
+	lies := map[string]*team.Change{
+		"its own appointment": w.signAs(liar, team.Appoint, liar), "its own key": w.signAs(liar, team.Remove, w.b),
+		"a changed verb": edited, "a serial above the card's": inflated,
 	}
 	for _, lie := range slices.Sorted(maps.Keys(lies)) {
 		w.offer(liar, w.a, lies[lie])
@@ -336,7 +344,7 @@ func TestALyingMemberChangesNoListAndDelaysNone(t *testing.T) {
 	// It claims a list that it never supplies.
 	w.manager.Destroy()
 	w.b.Restore(backup)
-	w.inject(liar, w.b, []byte("a claim"), label.TeamField(label.Post, team.Ref{ID: first.ID, Stamp: newer}))
+	w.inject(liar, w.b, []byte("a claim"), label.TeamField(label.Post, team.Ref{ID: edited.Team, Version: 1 << 60}))
 	liar.Destroy()
 	w.Run(minute)
 	w.post(w.a, "honest")

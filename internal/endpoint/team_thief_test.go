@@ -15,8 +15,8 @@ func TestARevokedManagersKeyAddsNobodyThroughAnotherPhone(t *testing.T) {
 	w.PublishCards(stolen.Revoke())
 	w.a.Home()[0].Turn(adversary.Modes...)
 	w.Run(spread)
-	stamp := team.Stamp{Serial: stolen.Card.Serial, Version: 1 << 60}
-	w.offer(w.outsider, w.a, w.signAs(stolen, stolen.Identity.Name, stamp, w.a, w.b, w.c, w.outsider))
+	w.offer(w.outsider, w.a, w.signAs(stolen, team.Add, w.outsider))
+	w.offer(w.c, w.a, w.signAs(stolen, team.Add, w.outsider))
 	w.Run(spread)
 	w.post(w.a, "the convoy leaves at six")
 	w.awaitPost("the convoy leaves at six", w.b)

@@ -25,7 +25,7 @@ func (w *crew) tryPost(from *sim.Device) (err error) {
 }
 
 func (w *crew) setNamed(name string, members ...*sim.Device) (err error) {
-	w.On(w.manager, func() { _, err = w.manager.Endpoint.Teams().Set(name, membersOf(members...)) })
+	w.On(w.manager, func() { _, err = w.manager.Endpoint.Teams().Update(name, only(members...)) })
 	return err
 }
 
@@ -259,7 +259,14 @@ func TestARestoredManagerCanTakeBackWhomAFastPhoneRemoved(t *testing.T) {
 	w.manager.Restore(backup)
 	w.set(w.manager, w.a, w.b)
 	w.Run(spread)
+	if w.lists(w.manager, w.a) {
+		t.Error("a removal was undone by a manager who had forgotten it")
+	}
+	w.set(w.manager, w.a, w.b)
 	w.awaitList(w.manager, w.a, w.b)
+	if !w.lists(w.a, w.b) {
+		t.Error("she could not undo it once she had seen it")
+	}
 }
 
 func TestARemovedMemberStaysOutThoughTheManagersBackupOwedItAList(t *testing.T) {

@@ -64,6 +64,7 @@ var knownErrors = []struct {
 	{device.ErrAmbiguousTeam, "ambiguous_team", http.StatusConflict},
 	{device.ErrNotMember, "not_member", http.StatusConflict},
 	{device.ErrNotManager, "not_manager", http.StatusForbidden},
+	{device.ErrOnlyManagers, "only_managers_post", http.StatusForbidden},
 	{device.ErrTeamChanged, "team_changed", http.StatusConflict},
 	{device.ErrOldList, "old_list", http.StatusConflict},
 	{device.ErrNoRollCall, "no_rollcall", http.StatusNotFound},

@@ -17,13 +17,15 @@ const MaxStaffList = 32 << 20
 type Team struct {
 	ID      string   `json:"id"`
 	Name    string   `json:"name"`
-	Manager string   `json:"manager"`
-	State   string   `json:"state"` // accepted, invited, left, removed or unknown
+	Manager string   `json:"manager"` // its founder
+	State   string   `json:"state"`   // accepted, invited, left, removed or unknown
 	Version uint64   `json:"version"`
 	Size    int      `json:"size"`
 	Members []Member `json:"members,omitzero"` // left out of a conversation
 
-	UnlistedManager bool `json:"unlisted_manager,omitempty"` // who belongs to it all the same
+	Managers        []string `json:"managers"`
+	Announcements   bool     `json:"announcements"`              // only managers post
+	UnlistedManager bool     `json:"unlisted_manager,omitempty"` // who belongs to it all the same
 }
 
 // Member is one of a team.
@@ -32,14 +34,48 @@ type Member struct {
 	DisplayName string `json:"display_name"`
 }
 
-// Members is what a team is set to.
-type Members struct {
-	Members []Member `json:"members"`
+// TeamChange is what a team is set to, or how it is changed.
+type TeamChange struct {
+	Members       []Member `json:"members,omitempty"` // all of them, for PUT
+	Add           []Member `json:"add,omitempty"`     // for PATCH
+	Remove        []string `json:"remove,omitempty"`
+	Appoint       []string `json:"appoint,omitempty"`
+	Demote        []string `json:"demote,omitempty"`
+	Announcements *bool    `json:"announcements,omitempty"`
+}
+
+func (t TeamChange) update(replace bool) (device.TeamUpdate, error) {
+	u := device.TeamUpdate{Replace: replace, Remove: deviceNames(t.Remove), Appoint: deviceNames(t.Appoint), Demote: deviceNames(t.Demote)}
+	for _, m := range slices.Concat(t.Members, t.Add) {
+		u.Add = append(u.Add, device.Member{Name: text.Name(m.Name), DisplayName: m.DisplayName})
+	}
+	switch {
+	case t.Announcements == nil:
+	case *t.Announcements:
+		u.Posters = device.OnlyManagers
+	default:
+		u.Posters = device.AllMembers
+	}
+	switch {
+	case replace && len(t.Members) == 0:
+		return u, badRequest("a team needs a member: to end it, use DELETE")
+	case !replace && t.Members != nil:
+		return u, badRequest("PATCH takes add and remove: to replace the members, use PUT")
+	}
+	return u, nil
+}
+
+func deviceNames(typed []string) (names []string) {
+	for _, name := range typed {
+		names = append(names, text.Name(name))
+	}
+	return names
 }
 
 func briefTeam(t device.Team) Team {
 	brief := Team{ID: t.ID, Name: t.Name, Manager: t.Manager, State: t.State.String(), Version: t.Version, Size: len(t.Members)}
-	brief.UnlistedManager = brief.Size > 0 && !slices.ContainsFunc(t.Members, func(m device.Member) bool { return m.Name == t.Manager })
+	brief.Managers, brief.Announcements = append([]string{}, t.Managers...), t.Announcements
+	brief.UnlistedManager = slices.Contains(t.Managers, t.Manager) && !slices.ContainsFunc(t.Members, func(m device.Member) bool { return m.Name == t.Manager })
 	return brief
 }
 
@@ -78,7 +114,9 @@ func (s *server) routeTeams(mux *http.ServeMux) {
 	}
 	mux.Handle("GET /v1/teams", route(s.teams))
 	mux.Handle("GET /v1/teams/{team}", one(func(_ *call, name string) (device.Team, error) { return teams.Find(name) }))
-	mux.Handle("PUT /v1/teams/{team}", one(s.setTeam, "format", "column", "version"))
+	mux.Handle("PUT /v1/teams/{team}", one(s.setTeam, "format", "column", "team_column", "version"))
+	mux.Handle("PATCH /v1/teams/{team}", one(s.setTeam, "version"))
+	mux.Handle("PUT /v1/teams", route(s.setTeams, "format", "column", "team_column"))
 	mux.Handle("DELETE /v1/teams/{team}", one(func(c *call, name string) (device.Team, error) { return teams.Set(c.Context(), name, nil) }))
 	mux.Handle("POST /v1/teams/{team}/accept", one(func(c *call, name string) (device.Team, error) { return teams.Accept(c.Context(), name) }))
 	mux.Handle("POST /v1/teams/{team}/leave", one(func(c *call, name string) (device.Team, error) { return teams.Leave(c.Context(), name) }))
@@ -93,53 +131,99 @@ func (s *server) teams(c *call) error {
 }
 
 func (s *server) setTeam(c *call, name string) (device.Team, error) {
-	members, err := c.readMembers(name)
+	u, err := c.readUpdate(name)
 	if err != nil {
 		return device.Team{}, err
 	}
-	if len(members) == 0 {
-		return device.Team{}, badRequest("a team needs a member: to end it, use DELETE")
-	}
 	if !c.query.Has("version") {
-		return s.device.Teams().Set(c.Context(), name, members)
+		return s.device.Teams().Update(c.Context(), name, u)
 	}
 	version, err := c.number("version", 0)
 	if err != nil {
 		return device.Team{}, err
 	}
-	return s.device.Teams().Edit(c.Context(), name, version, members)
+	return s.device.Teams().UpdateVersion(c.Context(), name, version, u)
 }
 
-func (c *call) readMembers(team string) (members []device.Member, err error) {
+func (s *server) setTeams(c *call) error {
+	updates, err := c.readUpdates()
+	if err != nil {
+		return err
+	}
+	teams, err := s.device.Teams().UpdateAll(c.Context(), updates)
+	for _, t := range teams {
+		c.line(wholeTeam(t))
+	}
+	return err
+}
+
+const exampleTeam = `{"members":[{"name":"bilal","display_name":"Bilal Haddad"}]}`
+
+func (c *call) readUpdate(name string) (u device.TeamUpdate, err error) {
+	list, err := c.readStaff()
+	if err != nil {
+		return u, err
+	}
+	if list != nil {
+		members, err := list.Team(teamName(name), c.query.Get("team_column"))
+		if err != nil {
+			return u, badRequest("%v", err)
+		}
+		return device.TeamUpdate{Add: members, Replace: true}, nil
+	}
+	example := exampleTeam
+	if c.Method == http.MethodPatch {
+		example = `{"add":[{"name":"bilal"}],"remove":["chen"]}`
+	}
+	var given TeamChange
+	if err := c.readJSON(MaxStaffList, &given, example); err != nil {
+		return u, err
+	}
+	return given.update(c.Method == http.MethodPut)
+}
+
+func (c *call) readUpdates() (map[string]device.TeamUpdate, error) {
+	list, err := c.readStaff()
+	if err != nil {
+		return nil, err
+	}
+	if list != nil {
+		updates, err := list.Teams(c.query.Get("team_column"))
+		if err != nil {
+			return nil, badRequest("%v", err)
+		}
+		return updates, nil
+	}
+	var given map[string]TeamChange
+	if err := c.readJSON(MaxStaffList, &given, `{"north":`+exampleTeam+`}`); err != nil {
+		return nil, err
+	}
+	updates := make(map[string]device.TeamUpdate)
+	for name, change := range given {
+		updates[name], err = change.update(true)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return updates, nil
+}
+
+// readStaff returns nil if the body is JSON.
+func (c *call) readStaff() (*staff.List, error) {
 	format := c.query.Get("format")
-	if !slices.Contains([]string{"", "json", "csv"}, format) {
-		return nil, badRequest("format must be json or csv, not %q", format)
+	if format == "" || format == "json" {
+		return nil, nil
 	}
 	if format != "csv" {
-		var given Members
-		err := c.readJSON(MaxStaffList, &given, `{"members":[{"name":"bilal","display_name":"Bilal Haddad"}]}`)
-		for _, m := range given.Members {
-			members = append(members, device.Member{Name: text.Name(m.Name), DisplayName: m.DisplayName})
-		}
-		return members, err
+		return nil, badRequest("format must be json or csv, not %q", format)
 	}
 	data, err := c.body(MaxStaffList)
 	if err != nil {
 		return nil, badRequest("the staff list is larger than %d MiB, or was cut short", MaxStaffList>>20)
 	}
-	members, err = ReadStaff(data, c.query.Get("column"), team)
+	list, err := staff.Read(data, c.query.Get("column"))
 	if err != nil {
 		return nil, badRequest("%v", err)
 	}
-	return members, nil
-}
-
-// ReadStaff returns a team's members in a staff list. Column is the heading of the devices' names, or
-// empty for the usual ones.
-func ReadStaff(data []byte, column, team string) ([]device.Member, error) {
-	list, err := staff.Read(data, column)
-	if err != nil {
-		return nil, err
-	}
-	return list.Team(teamName(team))
+	return list, nil
 }

@@ -42,7 +42,7 @@ type past struct {
 	reusedLate  bool      // some that the lost store had used may have been used here too
 
 	restoredWhen, copiedWhen time.Time
-	unconfirmed              bool   // see Unconfirmed
+	unconfirmed              bool   // it is marked as having gone back, and two owners have yet to answer its greeting
 	untraced                 uint64 // the last position from the first release, which kept no id of a deleted message
 	inherited                uint64 // the position of the last message that an earlier release took
 }
@@ -351,12 +351,6 @@ func (h *History) BreakUndated() bool { return h.wariness == undated }
 
 // Restored reports whether the device has lately found that it went back.
 func (h *History) Restored() bool { return h.lately(h.restoredWhen) }
-
-// WasRestored reports whether it has ever found that.
-func (h *History) WasRestored() bool { return !h.restoredWhen.IsZero() }
-
-// Unconfirmed reports whether the store was marked as having gone back, and two owners have yet to answer its greeting.
-func (h *History) Unconfirmed() bool { return h.unconfirmed }
 
 // Copied reports whether its folder is, or lately was, in use on another machine.
 func (h *History) Copied() bool { return h.lately(h.copiedWhen) }

@@ -41,8 +41,8 @@ type Hooks struct {
 	Report   func(to string, r label.Report)   // tell a sender what became of its message
 	Reported func(from string, r label.Report) // a recipient has told this device
 
-	Post     func(from string, ref team.Ref) (unlisted bool)
-	TeamNews func(from string, ref team.Ref, list []byte)
+	Post     func(from string, ref team.Ref) (unlisted, private bool)
+	TeamNews func(from string, senderEnded bool, ref team.Ref, changes []byte)
 	Annotate func(*report.Incoming) // adds what teams say of a message
 
 	Taking   func(m *rows.Message, by wire.KeyID) // a new message that can be read; it may cease to be automatic

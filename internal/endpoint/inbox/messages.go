@@ -5,14 +5,15 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
-// admit acts on a whole message that is new.
-func (in *Inbox) admit(m *rows.Message) {
+// admit acts on a whole message that is new. The card of its sender may be nil.
+func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 	news, isNews := m.Fields.Team(label.TeamNews)
 	switch value, isReport := m.Fields.Get(label.Unread); {
 	case !readable(m):
@@ -22,7 +23,7 @@ func (in *Inbox) admit(m *rows.Message) {
 		record.Read(value, &r)
 		in.hooks.Reported(m.Peer, r)
 	case isNews:
-		in.hooks.TeamNews(m.Peer, news, m.Body)
+		in.hooks.TeamNews(m.Peer, sender != nil && in.cards.View(m.Peer).Excludes(sender.KeyID()), news, m.Body)
 	case !m.Fields.Automatic():
 		in.add(m)
 	}
@@ -32,7 +33,7 @@ func (in *Inbox) admit(m *rows.Message) {
 func (in *Inbox) add(m *rows.Message) (pos uint64) {
 	m.ReceivedMs = max(in.env.Keeper.Now().UnixMilli(), 1)
 	if ref, isPost := m.Fields.Team(label.Post); isPost {
-		m.Unlisted = in.hooks.Post(m.Peer, ref)
+		m.Unlisted, m.Private = in.hooks.Post(m.Peer, ref)
 		namePost(m)
 	}
 	if !m.Unparsed {

@@ -200,7 +200,7 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 			in.hooks.Taking(m, h.from.KeyID())
 		}
 		m.KeyChanged = !m.Fields.Automatic() && in.cards.Heard(q.name, h.from.Key) // an automatic one is never shown
-		in.admit(m)
+		in.admit(m, h.from)
 	}
 	in.taken++
 	in.noteProgress(q, h)

@@ -63,7 +63,7 @@ func (in *Inbox) ReadKept() {
 		}
 		read, ok := reread(m)
 		if ok {
-			in.admit(&read) // first, so that its attachments stay held
+			in.admit(&read, nil) // first, so that its attachments stay held
 			in.erase(pos, &m)
 			in.hooks.Report(m.Peer, label.Report{Message: m.ID, Fate: label.Readable})
 		}

@@ -11,9 +11,10 @@ var (
 	ErrNoTeam        = errors.New("this device knows no such team")
 	ErrAmbiguousTeam = errors.New("several teams have that name")
 	ErrNotMember     = errors.New("this device is not in that team, or has yet to get its list")
-	ErrNotManager    = errors.New("only its manager can change a team")
+	ErrNotManager    = errors.New("only its managers can change a team")
+	ErrOnlyManagers  = errors.New("that team is for announcements, so only its managers can post")
 	ErrTeamChanged   = errors.New("the team has been changed since that version")
-	ErrOldList       = errors.New("the team's list may be old, since this device was restored or the manager's was lost: wait for the present one, or check the members and accept the team again")
+	ErrOldList       = errors.New("the team's list may be old, since this device was restored: wait for the present one, or check the members and accept the team again")
 	ErrBadTeam       = errors.New("the team was not set")
 )
 
@@ -25,7 +26,7 @@ const (
 	Invited                      // it is on the list of a manager whom its user has never written to
 	Accepted                     // the members are its contacts
 	Left                         // its user has left or declined
-	Removed                      // the manager has taken it off the list, or ended the team
+	Removed                      // a manager has taken it off the list, or ended the team
 )
 
 func (s TeamState) String() string {
@@ -36,10 +37,14 @@ func (s TeamState) String() string {
 type Team struct {
 	ID      string // such as north@amina
 	Name    string
-	Manager string // belongs to the team, listed or not
+	Manager string // its founder, who may have ceased to manage it
 	State   TeamState
 	Version uint64
-	Members []team.Member // in order of name; none once it is Left or Removed; must not be changed
+
+	// These are empty once it is Left or Removed. They are in order of name, and must not be changed.
+	Members       []team.Member
+	Managers      []string // the founder belongs to the team while she is one, listed or not
+	Announcements bool     // only managers post
 }
 
 // A Post is how far a message to many has come. It counts those that have been erased too, as they ended.

@@ -48,7 +48,7 @@ func (m *Message) Conversation() string {
 }
 
 func (m *Message) team() string {
-	if ref, isPost := m.Fields.Team(label.Post); isPost {
+	if ref, isPost := m.Fields.Team(label.Post); isPost && !m.Private {
 		return ref.String()
 	}
 	return ""

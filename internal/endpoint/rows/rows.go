@@ -104,6 +104,7 @@ type Message struct {
 	// In the inbox:
 	ReceivedMs int64
 	Unlisted   bool // it is a post, and its sender was not on the team's list
+	Private    bool // it is a post to a team that takes none from its sender, so it is shown as her own message
 	Fate       label.Fate
 	Unparsed   bool // Body is a whole label that did not parse
 	Late       bool
@@ -134,7 +135,7 @@ func (m *Message) Code(c *wire.Coder) {
 	if c.More() {
 		c.Uint(&m.Order)
 		c.Count(&m.ReceivedMs)
-		c.Flags(&m.Unlisted)
+		c.Flags(&m.Unlisted, &m.Private)
 		c.Fixed(m.Post[:])
 	}
 	if c.More() {

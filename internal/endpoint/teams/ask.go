@@ -32,8 +32,8 @@ func (w *want) Code(c *wire.Coder) {
 	}
 }
 
-// anyList is the stamp of a want that whatever list a member holds will meet.
-var anyList = team.Stamp{Serial: math.MaxUint64}
+// anyList is the version of a want that whatever list a member holds will meet.
+const anyList uint64 = math.MaxUint64
 
 // patience is the longest that the want waits before it is next asked for.
 func (w *want) patience() time.Duration {
@@ -43,42 +43,36 @@ func (w *want) patience() time.Duration {
 	return min(askAfter<<min(w.asked, 16), longestAsk)
 }
 
-func (s *Set) met(w *want, h *held) bool {
-	if w.ref.Stamp == anyList {
-		return !h.unsure && !h.overrules && (h.list != nil || h.state != report.Accepted)
+func (w *want) met(h *held) bool {
+	if w.ref.Version == anyList || w.ref.Serial == anyList { // release 2 marked the serial
+		return !h.unsure && (h.open() || h.state != report.Accepted)
 	}
-	return !s.behind(h, w.ref.Stamp)
+	return !h.behind(w.ref)
 }
 
 func (w *want) key() []byte {
 	return append(rows.NamePrefix(rows.WantTable, w.from), w.ref.String()...)
 }
 
-// WentBack follows a restore. Any list may be old by now, so the manager and a few members are asked.
+// WentBack follows a restore. Any list may be old by now, so the managers and a few members are asked.
 func (s *Set) WentBack() {
 	for _, h := range s.all() {
-		if h.list == nil {
+		if h.list.Changes == nil {
 			continue
 		}
-		// What was set before this start is part of the backup or the copy, and overrules nothing. But the relays
-		// may only be confirming a restore that the user has set it since.
-		h.overrules = h.overrules && (h.justSet || s.started && s.hooks.RestoreUnconfirmed())
-		h.unsure = len(h.list.Others(s.self())) > 0 && !h.overrules
-		s.store(h)
-		s.askAround(h)
-	}
-}
-
-// askAround wants whatever list the manager and a few members hold.
-func (s *Set) askAround(h *held) {
-	others := h.list.Others(s.self())
-	newest := team.Ref{ID: h.ref.ID, Stamp: anyList}
-	for i := range min(len(others), 1+hinters) {
-		if others[i] != h.ref.Manager { // who comes first
-			pick := i + int(s.env.Chance.Uint64N(uint64(len(others)-i)))
-			others[i], others[pick] = others[pick], others[i]
+		h.unsure = !h.justSet
+		if h.justSet { // the user set it before the device knew, and it is to stand
+			s.publishOrLog(h, team.Update{}, s.cutoff(true))
 		}
-		s.want(newest, others[i], time.Duration(i)*time.Millisecond)
+		s.store(h)
+		others := h.list.Others(s.self())
+		for i := range min(len(others), len(h.list.Managers)+hinters) {
+			if !h.list.Manages(others[i]) { // they come first
+				pick := i + int(s.env.Chance.Uint64N(uint64(len(others)-i)))
+				others[i], others[pick] = others[pick], others[i]
+			}
+			s.want(team.Ref{ID: h.ref.ID, Version: anyList}, others[i], time.Duration(i)*time.Millisecond)
+		}
 	}
 }
 
@@ -94,10 +88,10 @@ func (s *Set) want(ref team.Ref, from string, wait time.Duration) {
 	w := want{ref: ref, from: from, dueMs: s.nowMs() + wait.Milliseconds()}
 	var earlier want
 	if record.Get(s.env.Store, w.key(), &earlier) {
-		if earlier.asked == 0 && ref.Stamp != anyList {
+		if earlier.asked == 0 && ref.Version != anyList {
 			return
 		}
-	} else if ref.Stamp != anyList && !s.mayWant(from) {
+	} else if ref.Version != anyList && !s.mayWant(from) {
 		return
 	}
 	record.Put(s.env.Store, w.key(), &w)
@@ -106,7 +100,7 @@ func (s *Set) want(ref team.Ref, from string, wait time.Duration) {
 
 // mayWant bounds what others can make the device store. If need be, the claim that has been asked for most often makes way.
 func (s *Set) mayWant(from string) bool {
-	rivals := slices.DeleteFunc(s.wants(), func(w want) bool { return w.ref.Stamp == anyList })
+	rivals := slices.DeleteFunc(s.wants(), func(w want) bool { return w.ref.Version == anyList })
 	if own := slices.DeleteFunc(slices.Clone(rivals), func(w want) bool { return w.from != from }); len(own) >= mostWantsOfOne {
 		rivals = own
 	} else if len(rivals) < mostWants {
@@ -126,8 +120,8 @@ func (s *Set) isWanted(id team.ID, from string) bool {
 func (s *Set) nowMs() int64 { return max(s.env.Keeper.Now().UnixMilli(), 0) }
 
 // askDelay is for a list that a post has named.
-func (s *Set) askDelay(ref team.Ref, poster string) time.Duration {
-	if ref.Manager == poster || ref.Manager == s.self() { // no copy can be on its way
+func (s *Set) askDelay(h *held, poster string) time.Duration {
+	if slices.Equal(h.list.Managers, []string{poster}) || slices.Equal(h.list.Managers, []string{s.self()}) { // no copy can be on its way
 		return 0
 	}
 	return askAfter + time.Duration(s.env.Chance.Uint64N(uint64(2*askAfter)))
@@ -142,7 +136,7 @@ func (s *Set) askIfDue() {
 		h := s.get(w.ref.ID)
 		wait := time.Duration(w.dueMs-now) * time.Millisecond
 		switch {
-		case s.met(&w, h):
+		case w.met(h):
 			s.env.Store.Delete(w.key())
 		case s.env.Now() < s.awaited[w.ref.ID] && !h.unsure: // posts wait for that answer
 			s.nextAsk.NoLater(s.env.Host, s.awaited[w.ref.ID], s.askIfDue)
@@ -158,12 +152,12 @@ func (s *Set) askIfDue() {
 
 func (s *Set) ask(h *held, w *want) {
 	ref := h.ref
-	if s.unproven(h) || h.unsure || h.overrules {
-		ref.Stamp = team.Stamp{}
+	if h.unsure {
+		ref.Version = 0
 	}
 	// A question that is still on its way needs no second.
 	if (w.asked == 0 || !s.outbox.Owes(w.from)) && s.maySay(saying{to: w.from, ref: ref}) {
-		s.tell([]string{w.from}, ref, nil)
+		s.tell(ref, nil, w.from)
 		maps.DeleteFunc(s.awaited, func(_ team.ID, until time.Duration) bool { return until <= s.env.Now() })
 		s.awaited[ref.ID] = s.env.Now() + askAfter
 	}

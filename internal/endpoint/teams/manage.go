@@ -1,126 +1,174 @@
 package teams
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
-	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/team"
 )
 
-// Set makes or changes a team that this device manages, and sends the list to its members. With no
-// members it ends the team. A Sync must follow.
-func (s *Set) Set(name string, members []team.Member) (report.Team, error) {
-	id, hasManager := team.ParseID(team.Name(name))
-	if hasManager && id.Manager != s.self() {
-		return report.Team{}, report.ErrNotManager
-	}
-	id = s.Spelled(team.ID{Name: id.Name, Manager: s.self()})
-	members, err := team.Tidy(members)
-	if err = cmp.Or(team.CheckName(id.Name), err); err != nil {
-		return report.Team{}, fmt.Errorf("%w: %w", report.ErrBadTeam, err)
-	}
-	before := s.get(id)
-	if len(members) == 0 && before.state == report.UnknownTeam {
-		return report.Team{}, fmt.Errorf("%w: %s", report.ErrNoTeam, id)
-	}
-	if full := s.fullMember(id, members); full != "" {
-		return report.Team{}, fmt.Errorf("%w: %s is in %d of your teams, which is the most: end one", report.ErrBadTeam, full, mostTeamsOfOne)
-	}
-	// A list that says nothing new goes too: the one held may be from a backup, and a member may have a new phone.
-	h, err := s.publish(before, members, s.nextStamp(before))
+// lostClockLead is how far ahead the clock of a store that has been lost is taken to have been, at most.
+const lostClockLead = 24 * time.Hour
+
+// Update changes a team that this device manages, and tells the members. One that replaces the members may also
+// make a team or, with no members, end it. A Sync must follow.
+func (s *Set) Update(typed string, u team.Update) (report.Team, error) {
+	h, err := s.findToUpdate(typed, u)
 	if err != nil {
 		return report.Team{}, err
 	}
-	h.justSet = true
-	mayHaveForgotten := before.list == nil && h.list != nil && s.hooks.WasRestored() && len(h.list.Others(s.self())) > 0
-	if before.unsure || before.overrules || mayHaveForgotten {
-		h.overrules = true
-		s.store(h)
+	if ends(u) {
+		u.Remove = h.list.Others(s.self())
 	}
-	if mayHaveForgotten {
-		s.askAround(h)
+	var cutoff uint64
+	if u.Replace && (h.unsure || h.list.Changes == nil) {
+		cutoff = s.cutoff(h.unsure)
+	}
+	if err := s.publish(h.list, u, cutoff); err != nil {
+		return report.Team{}, err
+	}
+	h = s.get(h.ref.ID)
+	switch {
+	case ends(u):
+		s.save(report.Removed, h.list)
+	case u.Replace && h.open():
+		h.unsure, h.justSet = false, true
+		s.store(h)
 	}
 	return h.describe(), nil
 }
 
-// publish signs the list that follows another, and sends it to the members of both.
-func (s *Set) publish(before *held, members []team.Member, stamp team.Stamp) (*held, error) {
-	list := s.sign(&team.List{Ref: team.Ref{ID: before.ref.ID, Stamp: stamp}, Members: members})
-	packed, recipients := list.Bytes(), list.Others(s.self())
-	var removed []string
-	if before.list != nil {
-		removed = slices.DeleteFunc(before.list.Others(s.self()), list.Has)
+func ends(u team.Update) bool { return u.Replace && len(u.Add)+len(u.Appoint) == 0 }
+
+// Check says why Update would refuse, and changes nothing.
+func (s *Set) Check(typed string, u team.Update) error {
+	h, err := s.findToUpdate(typed, u)
+	if err == nil {
+		_, err = s.plan(h.list, u, 0)
 	}
-	if err := s.outbox.MayAccept(len(packed), len(recipients)+len(removed)); err != nil {
+	return err
+}
+
+func (s *Set) plan(list *team.List, u team.Update, cutoff uint64) ([]*team.Change, error) {
+	changes, err := list.Plan(u, s.cards.Own(), uint64(s.nowMs()), cutoff)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", report.ErrBadTeam, err)
+	}
+	return changes, nil
+}
+
+func (s *Set) findToUpdate(typed string, u team.Update) (*held, error) {
+	find := s.find
+	if u.Replace {
+		find = s.findToSet
+	}
+	h, err := find(typed)
+	switch {
+	case err != nil:
 		return nil, err
+	case h.hasFarewell() || !h.list.Manages(s.self()):
+		return nil, fmt.Errorf("%w, and this device does not manage %s", report.ErrNotManager, h.ref.ID)
+	case h.list.Changes == nil && (ends(u) || !u.Replace):
+		return nil, fmt.Errorf("%w: %s", report.ErrNoTeam, h.ref.ID)
 	}
-	s.tell(recipients, list.Ref, packed)
-	s.sayFarewell(list.Ref, removed)
-	if len(members) == 0 {
-		return s.save(list.Ref, report.Removed, nil), nil
-	}
-	return s.save(list.Ref, report.Accepted, list), nil
+	return h, s.checkRoom(h.ref.ID, u.Add)
 }
 
-// overrule signs what the manager last set again, above a list that its lost store had signed.
-func (s *Set) overrule(h *held, lost *team.List) {
-	theirs := &held{ref: lost.Ref, list: lost}
-	if _, err := s.publish(theirs, h.describe().Members, s.nextStamp(theirs)); err != nil {
-		s.env.Log.Warn("could not send a team's list again", "error", err)
+// cutoff is for a list that the user sets, when the device may have forgotten whom she had added.
+func (s *Set) cutoff(restored bool) uint64 {
+	if restored {
+		return uint64(s.nowMs() + lostClockLead.Milliseconds())
+	}
+	return uint64(max(s.nowMs(), 1))
+}
+
+// findToSet returns the team of a name that this device manages, or else a new one of its own. A stranger's
+// invitation to manage a team is not taken for it, since she would get the list.
+func (s *Set) findToSet(typed string) (*held, error) {
+	id, isID := team.ParseID(team.Name(typed))
+	if err := team.CheckName(id.Name); err != nil {
+		return nil, fmt.Errorf("%w: %w", report.ErrBadTeam, err)
+	}
+	if isID {
+		return s.get(s.Spelled(id)), nil
+	}
+	own := s.get(s.Spelled(team.ID{Name: id.Name, Founder: s.self()}))
+	others := slices.DeleteFunc(s.named(typed), func(h *held) bool { return h == own || !h.open() || !h.list.Manages(s.self()) })
+	switch {
+	case len(others) == 0:
+		return own, nil
+	case len(others) == 1 && others[0].state == report.Accepted && !own.open():
+		return others[0], nil
+	}
+	return nil, ambiguous(append(others, own))
+}
+
+// publish signs an update. Those who stay get just its changes, unless it sets the whole list: that is how a
+// manager reaches members' new phones.
+func (s *Set) publish(before *team.List, u team.Update, cutoff uint64) error {
+	changes, err := s.plan(before, u, cutoff)
+	if err != nil || (changes == nil && !u.Replace) {
+		return err
+	}
+	for _, c := range changes {
+		c.Sign(s.env.Roster().Network, s.env.Identity)
+	}
+	list := before.With(changes...)
+	whole, members := team.Batch{Changes: list.Changes}.Bytes(), list.Others(s.self())
+	removed := slices.DeleteFunc(before.Others(s.self()), list.Has)
+	if err := s.outbox.MayAccept(len(whole), len(members)+len(removed)); err != nil {
+		return err
+	}
+	var staying, joining []string
+	for _, name := range members {
+		if before.Has(name) && !u.Replace {
+			staying = append(staying, name)
+		} else {
+			joining = append(joining, name)
+		}
+	}
+	s.tell(list.Ref, team.Batch{Changes: changes, Partial: true}.Bytes(), staying...)
+	s.tell(list.Ref, whole, joining...)
+	for _, name := range removed {
+		s.sayFarewell(list, name)
+	}
+	if list.Has(s.self()) {
+		s.save(report.Accepted, list)
+	} else {
+		s.save(report.Removed, list)
+	}
+	return nil
+}
+
+// publishOrLog is for an update that the device makes by itself.
+func (s *Set) publishOrLog(h *held, u team.Update, cutoff uint64) {
+	if err := s.publish(h.list, u, cutoff); err != nil {
+		s.env.Log.Warn("could not send a change to a team", "error", err)
+		h.unsure = true
+		s.store(h)
 	}
 }
 
-// fullMember names one who would have no room for another team of this manager's.
-func (s *Set) fullMember(id team.ID, members []team.Member) string {
-	teams := make(map[string]int)
-	for other, h := range s.load() {
-		if other != id && other.Manager == s.self() && h.list != nil {
-			for _, name := range h.list.Others(s.self()) {
-				teams[name]++
+// checkRoom refuses a member who would have no room for another team of this founder's.
+func (s *Set) checkRoom(id team.ID, members []team.Member) error {
+	for _, m := range members {
+		teams := 0
+		for other, h := range s.load() {
+			if other != id && other.Founder == id.Founder && h.has(m.Name) {
+				teams++
 			}
 		}
-	}
-	for _, m := range members {
-		if teams[m.Name] >= mostTeamsOfOne {
-			return m.Name
+		if teams >= mostTeamsOfOne && m.Name != s.self() {
+			return fmt.Errorf("%w: %s is in %d teams of %s, which is the most: end one", report.ErrBadTeam, m.Name, teams, id.Founder)
 		}
 	}
-	return ""
+	return nil
 }
 
-// nextStamp takes its version from the clock, so that a manager who was restored from a backup still
-// goes on above the lists that it has forgotten.
-func (s *Set) nextStamp(h *held) team.Stamp {
-	next := team.Stamp{Serial: s.cards.Own().Serial, Version: uint64(max(s.env.Keeper.Now().UnixMilli(), 1))}
-	if h.ref.Stamp.Serial == next.Serial || h.signedBy(s.cards.Own().Key) {
-		next.Version = max(next.Version, h.ref.Stamp.Version+1)
-	}
-	return next
-}
-
-func (s *Set) sign(list *team.List) *team.List {
-	list.Sign(s.env.Roster().Network, s.env.Identity, s.cards.Own())
-	return list
-}
-
-// sayFarewell gives each a list of her own name alone, which is small and tells her nothing else.
-func (s *Set) sayFarewell(ref team.Ref, removed []string) {
-	for _, name := range removed {
-		s.tell([]string{name}, ref, s.sign(&team.List{Ref: ref, Farewell: true, Members: []team.Member{{Name: name}}}).Bytes())
-	}
-}
-
-// tell says which list this device holds, and may send it too.
-func (s *Set) tell(to []string, ref team.Ref, packed []byte) {
-	s.outbox.SendAutomatic(to, packed, label.TeamField(label.TeamNews, ref))
-}
-
-// Accept makes a team's members contacts. A team that was left asks its manager for the list again.
-// After a restore, it says that the list which the device holds will do.
-// A Sync must follow.
+// Accept makes a team's members contacts. A team that was left asks for the list again. After a restore, it
+// says that the list which the device holds will do. A Sync must follow.
 func (s *Set) Accept(typed string) (report.Team, error) {
 	h, err := s.find(typed)
 	switch {
@@ -128,54 +176,65 @@ func (s *Set) Accept(typed string) (report.Team, error) {
 		return report.Team{}, err
 	case h.state == report.Removed:
 		return report.Team{}, report.ErrNotMember
-	case h.list == nil:
-		h = s.save(team.Ref{ID: h.ref.ID}, report.Accepted, nil)
-		s.want(team.Ref{ID: h.ref.ID, Stamp: anyList}, h.ref.Manager, 0)
+	}
+	h.unsure = false
+	s.save(report.Accepted, h.list)
+	if !h.open() {
+		s.want(team.Ref{ID: h.ref.ID, Version: anyList}, h.ref.Founder, 0)
 		s.askIfDue()
-	case h.state == report.Invited || h.unsure:
-		h = s.save(h.ref, report.Accepted, h.list)
 	}
 	return h.describe(), nil
 }
 
-// Leave erases a team's list, and takes no new one. Posts still come until the manager removes this
+// Leave erases a team's list, and takes no new one. Posts still come until a manager removes this
 // device. A Sync must follow.
 func (s *Set) Leave(typed string) (report.Team, error) {
 	h, err := s.find(typed)
 	switch {
 	case err != nil:
 		return report.Team{}, err
-	case h.list == nil && h.state != report.Accepted:
+	case h.state == report.Left || h.state == report.Removed:
 		return h.describe(), nil
-	case h.ref.Manager == s.self():
-		return report.Team{}, fmt.Errorf("%w: its manager can end it, but not leave it", report.ErrBadTeam)
+	case h.state == report.Accepted && h.list.Manages(s.self()):
+		return report.Team{}, fmt.Errorf("%w: a manager can end it or remove herself, but not leave it", report.ErrBadTeam)
 	}
-	return s.save(h.ref, report.Left, nil).describe(), nil
+	return s.save(report.Left, team.Merge(h.ref.ID)).describe(), nil
 }
 
 // Post sends one message to every other member, which also accepts an invitation. It calls done with
 // the first of them, once all are on disk.
 func (s *Set) Post(typed string, body []byte, terms report.Terms, done func(report.Outgoing, error)) {
 	h, err := s.find(typed)
+	if err == nil && !s.outbox.SentUnder(terms.Key, h.ref.String(), false) {
+		err = s.mayPost(h)
+	}
 	if err != nil {
 		done(report.Outgoing{}, err)
 		return
 	}
-	var recipients []string
-	if h.list != nil {
-		recipients = h.list.Others(s.self())
-	}
-	repeat := s.outbox.SentUnder(terms.Key, h.ref.String(), false)
-	if h.unsure && !repeat {
-		done(report.Outgoing{}, report.ErrOldList)
-		return
-	}
-	if len(recipients) == 0 && !repeat {
-		done(report.Outgoing{}, fmt.Errorf("%w, or is alone in it: %s is %s", report.ErrNotMember, h.ref.ID, h.state))
-		return
-	}
 	if h.state == report.Invited {
-		s.save(h.ref, report.Accepted, h.list)
+		s.save(report.Accepted, h.list)
 	}
-	s.outbox.Post(h.ref, recipients, body, terms, done)
+	s.outbox.Post(h.ref, h.list.Others(s.self()), body, terms, done)
+}
+
+// Audience returns a team's id and its other members, for a roll call. It refuses what Post would.
+func (s *Set) Audience(typed string) (id string, others []string, err error) {
+	h, err := s.find(typed)
+	if err != nil {
+		return "", nil, err
+	}
+	return h.ref.String(), h.list.Others(s.self()), s.mayPost(h)
+}
+
+func (s *Set) mayPost(h *held) error {
+	switch {
+	case !h.open() || len(h.list.Others(s.self())) == 0:
+		return fmt.Errorf("%w, or is alone in it: %s is %s", report.ErrNotMember, h.ref.ID, h.state)
+	case h.unsure:
+		return report.ErrOldList
+	case h.list.Announcements && !h.list.Manages(s.self()):
+		return fmt.Errorf("%w: write to one of %v", report.ErrOnlyManagers, h.list.Managers)
+	}
+	return nil
 }

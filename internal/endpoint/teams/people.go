@@ -52,19 +52,19 @@ func (s *Set) everyone() *people {
 	}
 	byName, namings := make(map[string]Person), make(map[string]naming)
 	for _, h := range s.all() {
-		if h.state != report.Accepted || h.list == nil {
+		if h.state != report.Accepted || !h.open() {
 			continue
 		}
 		id := h.ref.String()
 		for _, name := range h.list.Others(s.self()) {
 			member, _ := h.list.Find(name)
 			given := namings[name]
-			switch h.ref.Manager {
+			switch namer := h.list.NamedBy(name); namer {
 			case name: // nobody names herself
 			case s.self():
 				given.own = cmp.Or(given.own, member.DisplayName)
 			default:
-				given.add(h.ref.Manager, member.DisplayName)
+				given.add(namer, member.DisplayName)
 			}
 			namings[name] = given
 			byName[name] = Person{given.displayName(), append(byName[name].Teams, id)}

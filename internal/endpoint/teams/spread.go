@@ -1,21 +1,21 @@
 package teams
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/team"
 )
 
-// The manager sends each list to every member. The rest is for a member that was restored or replaced,
-// or whose manager's phone was lost halfway. Each post says which list its sender holds. A member that
-// is behind says which it holds, and gets the newer one. No list is sent unasked, since a thousand
-// members would otherwise each send it to one stale poster.
+// A manager sends each change to every member. The rest is for a member that was restored or replaced, or
+// whose manager's phone was lost halfway. Each post says which list its sender holds. Of two members that
+// differ, the one with the lower version asks, and merges what it gets. If it then has more, the other asks.
+// No list is sent unasked, since a thousand members would otherwise each send it to one stale poster.
 
 const (
 	// A member waits from one to three times this before it asks: the manager's copy is mostly on its way.
@@ -57,65 +57,94 @@ type saying struct {
 	withList bool
 }
 
-// TakePost follows a post that enters the inbox, and reports whether its sender is unlisted.
-func (s *Set) TakePost(from string, ref team.Ref) (unlisted bool) {
+// TakePost follows a post that enters the inbox. It reports whether its sender is not on the list, and
+// whether the team takes no posts from her. Such a post is shown as a message to this device alone.
+func (s *Set) TakePost(from string, ref team.Ref) (unlisted, private bool) {
 	h := s.get(ref.ID)
-	switch {
-	case s.behind(h, ref.Stamp):
-		s.want(ref, from, s.askDelay(ref, from))
-	case !h.has(from):
-		s.dismiss(h, from, ref.Stamp)
-	case !h.ref.Stamp.After(ref.Stamp):
-	case s.mayHint(h.list, from) && s.maySay(saying{to: from, ref: h.ref}):
-		s.tell([]string{from}, h.ref, nil)
+	if h.behind(ref) {
+		s.want(ref, from, s.askDelay(h, from))
+	} else {
+		s.correct(h, from, ref)
 	}
-	return from != ref.Manager && !h.has(from)
+	return !h.list.Has(from), h.list.Announcements && !h.list.Manages(from)
 }
 
-// mayHint picks a few members to tell a poster that its list is old: the manager, those who follow the
+// TakeNews takes changes to a team, or hears which list a member holds. SenderEnded says that the message is
+// from a phone that has been revoked or replaced since.
+func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byte) {
+	h := s.get(ref.ID)
+	switch {
+	case len(packed) > 0:
+		s.takeChanges(from, senderEnded, ref, packed)
+	case h.behind(ref):
+		if h.state != report.UnknownTeam || ref.Founder == s.self() {
+			s.want(ref, from, 0)
+		}
+	case h.ref.Version > ref.Version || ref.Serial != 0:
+		s.answer(h, from)
+	}
+}
+
+// behind reports whether it is for this device to ask for another's list. Any list that it has may be later
+// than one of release 2.
+func (h *held) behind(ref team.Ref) bool {
+	if h.state == report.Left || h.hasFarewell() {
+		return false
+	}
+	return ref.Version > h.ref.Version && (ref.Serial == 0 || h.ref.Version == 0)
+}
+
+func (h *held) hasFarewell() bool { return h.ref.Version == 0 && h.packed != nil }
+
+// correct is for someone who has sent the whole team a post or a change, and may lack what this device has.
+func (s *Set) correct(h *held, from string, theirs team.Ref) {
+	switch {
+	case h.hasFarewell(): // she has not heard of the removal, or else she answers with the list that undoes it
+		s.answer(h, from)
+	case h.ref.Version <= theirs.Version || !s.mayHint(h.list, from):
+	case !h.has(from):
+		s.answer(h, from)
+	case theirs.Serial == 0 && s.maySay(saying{to: from, ref: h.ref}):
+		s.tell(h.ref, nil, from)
+	}
+}
+
+// mayHint picks a few members to tell a poster that its list is old: the managers, those who follow the
 // poster in the list, and as many again by chance, in case all of those are away.
 func (s *Set) mayHint(list *team.List, poster string) bool {
 	everyone := list.Others("")
 	distance := (slices.Index(everyone, s.self()) - slices.Index(everyone, poster) + len(everyone)) % len(everyone)
-	return list.Manager == s.self() || distance <= hinters || s.env.Chance.Uint64N(uint64(len(everyone))) < hinters
+	return list.Manages(s.self()) || distance <= hinters || s.env.Chance.Uint64N(uint64(len(everyone))) < hinters
 }
 
-// TakeNews takes a list, or hears which one a member holds.
-func (s *Set) TakeNews(from string, ref team.Ref, packed []byte) {
-	h := s.get(ref.ID)
+// answer gives a member the list. If this device is out, it gives the changes that show that, and so does
+// a manager if the other is.
+func (s *Set) answer(h *held, to string) {
+	share := mostSupplied / max(len(h.packed), 1)
+	// Two restored members would confirm each other's lists. And others take a manager's word, which she has not given to an invitation.
+	vouches := !h.unsure && (h.state != report.Invited || !h.list.Manages(s.self()))
 	switch {
-	case len(packed) > 0:
-		s.takeList(from, packed)
-	case s.behind(h, ref.Stamp):
-		if h.state != report.UnknownTeam || ref.Manager == s.self() {
-			s.want(ref, from, 0)
+	case h.packed == nil || (h.has(to) && !vouches) || !s.maySay(saying{to, h.ref, true}):
+	case !h.hasFarewell() && !h.has(to):
+		if h.list.Manages(s.self()) || h.list.Managers == nil {
+			s.sayFarewell(h.list, to)
 		}
-	case !h.has(from):
-		s.dismiss(h, from, ref.Stamp)
-	case h.ref.Stamp.After(ref.Stamp) && !h.unsure: // or two restored members would confirm each other
-		s.supply(h, from)
+	case s.supplied.Take(s.env.Now(), period/time.Duration(share), share):
+		s.tell(h.ref, h.packed, to)
 	}
 }
 
-// dismiss is the manager's answer to someone who was removed, and has missed or forgotten that.
-func (s *Set) dismiss(h *held, name string, theirs team.Stamp) {
-	ours := h.ref.Manager == s.self() && (h.state == report.Accepted || h.state == report.Removed)
-	if ours && !h.has(name) && h.ref.Stamp.After(theirs) && s.maySay(saying{name, h.ref, true}) {
-		s.sayFarewell(h.ref, []string{name})
+func (s *Set) sayFarewell(list *team.List, name string) {
+	if changes := list.Farewell(name); changes != nil {
+		s.tell(team.Ref{ID: list.ID}, team.Batch{Changes: changes}.Bytes(), name)
 	}
 }
 
-func (s *Set) supply(h *held, to string) {
-	share := mostSupplied / len(h.packed)
-	if !s.maySay(saying{to, h.ref, true}) || !s.supplied.Take(s.env.Now(), period/time.Duration(share), share) {
-		return
+// tell says which list this device holds, and may send changes too.
+func (s *Set) tell(ref team.Ref, packed []byte, to ...string) {
+	if len(to) > 0 {
+		s.outbox.SendAutomatic(to, packed, label.TeamField(label.TeamNews, ref))
 	}
-	if s.signAgain(h) {
-		return
-	}
-	list := *h.list
-	list.Card = cmp.Or(s.renewedCard(h.list), list.Card)
-	s.tell([]string{to}, h.ref, list.Bytes())
 }
 
 func (s *Set) maySay(what saying) bool {

@@ -1,7 +1,6 @@
 package teams
 
 import (
-	"cmp"
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -10,134 +9,210 @@ import (
 	"tideline.example/driftwood/internal/protocol/team"
 )
 
-// takeList checks a list that has come, from its manager or from anyone else.
-func (s *Set) takeList(from string, packed []byte) {
-	list, err := team.Parse(packed)
-	if err != nil || !list.Has(s.self()) {
+// takeChanges checks changes that have come, from their signer or from anyone else.
+func (s *Set) takeChanges(from string, senderEnded bool, theirs team.Ref, packed []byte) {
+	h := s.get(theirs.ID)
+	batch, err := team.Parse(theirs.ID, packed)
+	if err != nil || h.state == report.Left {
 		return
 	}
-	h := s.get(list.ID)
-	if (h.unsure || h.overrules) && list.Stamp == h.ref.Stamp && h.has(from) {
-		s.save(h.ref, h.state, h.list) // no later list is about
+	if batch.Partial && !h.list.Precedes(batch.Changes[0]) {
+		theirs.Version = max(theirs.Version, h.ref.Version+1)
+		s.want(theirs, from, 0)
+		s.correct(h, from, theirs)
+		return
 	}
-	if list.Manager == s.self() && h.state == report.Accepted && h.has(from) && list.Stamp.Serial < h.ref.Stamp.Serial && list.Verify(s.env.Roster()) == nil {
-		for _, name := range list.Others(s.self()) {
-			s.dismiss(h, name, list.Stamp)
+	fresh := slices.DeleteFunc(batch.Changes, func(c *team.Change) bool {
+		return h.list.Holds(c.Hash()) || !c.Signed(s.env.Roster().Network)
+	})
+	// Relays stop a revoked key's own mail, but its thief could send changes from another phone.
+	var signers []string
+	for _, c := range h.list.With(fresh...).Changes {
+		if !h.list.Holds(c.Hash()) && (!s.proven(h, c) || c.Signer() != from) && !slices.Contains(signers, c.Signer()) {
+			signers = append(signers, c.Signer())
 		}
 	}
-	if !s.replaces(list, h) && !s.invitesBack(from, list, h) || !s.proven(from, list) {
-		return
-	}
-	s.cards.Check(list.Card)
-	if from == list.Manager {
-		s.adopt(from, list)
-		return
-	}
-	// Relays stop a revoked key's own mail, but its thief could send a list from another phone.
-	if n := s.checking[from]; n >= mostCheckedOfOne && (n >= mostCheckedOfOne+mostWantsOfOne || !s.isWanted(list.ID, from)) {
+	waiting := s.checking[from]
+	if signers != nil && waiting >= mostCheckedOfOne && (waiting >= mostCheckedOfOne+mostWantsOfOne || !s.isWanted(theirs.ID, from)) {
 		return
 	}
 	s.checking[from]++
-	s.cards.Refresh(list.Manager, func(fresh bool) {
+	s.refresh(signers, func(answered bool) {
 		s.checking[from]--
 		if s.checking[from] == 0 {
 			delete(s.checking, from)
 		}
-		if fresh && s.replaces(list, s.get(list.ID)) {
-			s.adopt(from, list)
+		if h := s.get(theirs.ID); answered && h.state != report.Left {
+			s.merge(h, from, theirs, slices.DeleteFunc(fresh, func(c *team.Change) bool { return !s.proven(h, c) }), senderEnded)
 		}
 	})
 }
 
-// adopt takes a list that is newer than the one held, and signed by a key that has held the manager's name.
-func (s *Set) adopt(from string, list *team.List) {
-	h := s.get(list.ID)
-	// A key that has lost the name may be a thief's, so it adds nobody to a list. It may still give a first
-	// one, or a team would end with its manager's phone, but the user must then accept that.
-	ended := s.cards.View(list.Manager).Excludes(list.Card.KeyID())
-	switch {
-	case ended && h.ref.Stamp.Serial > 0:
-		s.takeLastWord(from, h, list)
-	case h.overrules && !list.Farewell:
-		s.overrule(h, list)
-	case list.Farewell:
-		if h.state != report.UnknownTeam && list.Manager != s.self() {
-			s.save(list.Ref, report.Removed, nil)
-			s.forgetOldEnds(list.Manager)
+// refresh asks the relays who holds each of some names now.
+func (s *Set) refresh(names []string, done func(answered bool)) {
+	if len(names) == 0 {
+		done(true)
+		return
+	}
+	s.cards.Refresh(names[0], func(answered bool) {
+		if answered {
+			s.refresh(names[1:], done)
+		} else {
+			done(false)
 		}
-	case h.list == nil && h.state != report.Accepted && !s.hasRoom(list.ID):
-		s.env.Log.Warn("ignored a new team, as this device has too many", "from", from)
-	case !ended && (h.state == report.Accepted || s.trusts(list.ID)):
-		s.save(list.Ref, report.Accepted, list)
-	default:
-		s.save(list.Ref, report.Invited, list)
-	}
-	if s.get(list.ID).list == list && h.list != nil && h.ref.Stamp.Serial < list.Stamp.Serial {
-		s.showFormerList(h, list)
-	}
+	})
 }
 
-// takeLastWord is for a list whose key has ended. If it is that phone's own mail, it may be a true removal
-// that was saved before the phone was lost. So it may take members away, and never add one.
-func (s *Set) takeLastWord(from string, h *held, list *team.List) {
-	adds := slices.ContainsFunc(list.Members, func(m team.Member) bool { return !h.has(m.Name) })
+// proven reports whether a change's key has held its signer's name. Its card is void once the enroller is
+// dropped, but the desk that takes over either adopts that key or ends it.
+func (s *Set) proven(h *held, c *team.Change) bool {
+	sameKey := func(earlier *team.Change) bool {
+		return earlier.Signer() == c.Signer() && earlier.Card.KeyID() == c.Card.KeyID()
+	}
+	return s.cards.Check(c.Card) != nil || slices.Contains(s.cards.View(c.Signer()).Keys(), c.Card.KeyID()) ||
+		slices.ContainsFunc(h.list.Changes, sameKey)
+}
+
+func (s *Set) hasEndedKey(c *team.Change) bool {
+	return s.cards.View(c.Signer()).Excludes(c.Card.KeyID())
+}
+
+// merge acts on changes whose signatures are good.
+func (s *Set) merge(h *held, from string, theirs team.Ref, fresh []*team.Change, senderEnded bool) {
+	before := h.list
+	merged := team.Merge(before.ID, slices.Concat(fresh, h.changes())...)
 	switch {
-	case from != list.Manager || h.list == nil:
-		s.env.Log.Warn("ignored a team's list from a key that has ended", "from", from)
-	case list.Farewell:
-		s.save(list.Ref, report.Removed, nil)
-	case !adds:
-		s.save(list.Ref, h.state, list)
-	case slices.ContainsFunc(h.list.Members, func(m team.Member) bool { return !list.Has(m.Name) }):
-		h.unsure = true
-		s.store(h)
+	case !merged.Fits():
+	case before.Changes == nil:
+		s.join(h, from, merged)
+		if h.hasFarewell() && theirs.Version != 0 {
+			s.answer(h, from)
+		}
+	case slices.ContainsFunc(fresh, (*team.Change).IsLegacyFarewell):
+		if before.Manages(from) && !slices.ContainsFunc(before.Changes, func(c *team.Change) bool { return c.Made > fresh[0].Made }) {
+			s.save(report.Removed, team.Merge(before.ID))
+		}
+	case senderEnded && !before.Manages(s.self()) && merged.Exceeds(before):
+		// It may be a true removal that was saved before the phone was lost, so what it takes away still counts.
+		taken := before.With(slices.DeleteFunc(fresh, (*team.Change).Gives)...)
+		s.advance(h, from, theirs, taken, senderEnded)
+		if h.open() && before.Manages(from) && taken.Exceeds(merged) { // a list of release 2 does both in one
+			h.unsure = true
+			s.store(h)
+		}
+	default:
+		s.advance(h, from, theirs, merged, senderEnded)
 	}
 }
 
-// showFormerList lets a manager's new phone say farewell to members that it has never known. A few of those
-// who stay do this.
-func (s *Set) showFormerList(former *held, list *team.List) {
-	everyone := former.list.Others(list.Manager)
-	staying := slices.DeleteFunc(slices.Clone(everyone), func(name string) bool { return !list.Has(name) })
-	if len(staying) < len(everyone) && slices.Contains(staying[:min(len(staying), hinters)], s.self()) {
-		s.tell([]string{list.Manager}, former.ref, former.packed)
+// advance goes from the list that is held to a merged one, if its sender's word is enough for that.
+func (s *Set) advance(h *held, from string, theirs team.Ref, merged *team.List, senderEnded bool) {
+	before := h.list
+	ended := slices.ContainsFunc(merged.Changes, func(c *team.Change) bool { return !before.Holds(c.Hash()) && s.hasEndedKey(c) })
+	verdict := before.Judge(merged, s.self(), team.Source{Name: from, Ended: senderEnded}, ended)
+	if verdict == team.Refuse {
+		s.env.Log.Warn("ignored changes to a team that no manager has passed on", "from", from)
+		for _, manager := range before.Managers {
+			if before.Has(from) && manager != s.self() && s.cards.Usable(manager) != nil {
+				s.want(merged.Ref, manager, 0)
+			}
+		}
+		if !before.Has(from) && theirs.Version != 0 && s.mayHint(before, from) && s.maySay(saying{from, h.ref, true}) {
+			s.sayFarewell(before, from) // she may have removed the managers, and would not believe them
+		}
+		return
+	}
+	// A manager who has lost her store cannot tell a thief's changes from true ones. The user, or the next member, must confirm them.
+	unchecked := verdict == team.TakeBack && ((h.unsure && s.isWanted(before.ID, from)) || s.startedAnew(before, merged))
+	h.unsure = h.unsure && (theirs.Version == 0 || unchecked)
+	switch {
+	case !merged.Has(s.self()):
+		s.save(report.Removed, merged)
+		s.forgetOldEnds(before.ID)
+	case h.state == report.Removed && len(merged.Others(s.self())) > 0: // this manager had ended it
+		s.save(report.Accepted, merged)
+	default:
+		s.save(h.state, merged)
+	}
+	if verdict == team.TakeBack && !unchecked {
+		s.publishOrLog(h, merged.Undoing(before), 0)
+		return
+	}
+	for _, name := range merged.Overlooked(s.self(), before) {
+		if !merged.Has(name) {
+			s.sayFarewell(merged, name)
+		} else if h.open() {
+			s.tell(h.ref, nil, name)
+		}
+	}
+	switch {
+	case theirs.Version != 0:
+		s.correct(h, from, theirs)
+	case h.has(from): // she has sent a farewell that has been undone
+		s.answer(h, from)
 	}
 }
 
-// trusts reports whether a new team needs no accepting: the user already deals with its manager, and it
+// startedAnew reports whether this is the founder's new phone, which set the team before it had the list of the last
+// one. All that it then gets is as a first list.
+func (s *Set) startedAnew(before, merged *team.List) bool {
+	byAnotherKey := func(c *team.Change) bool { return !s.env.Identity.Owns(c.Card) }
+	byLastPhone := func(c *team.Change) bool { return c.Signer() == s.self() && byAnotherKey(c) }
+	return !slices.ContainsFunc(before.Changes, byAnotherKey) && slices.ContainsFunc(merged.Changes, byLastPhone)
+}
+
+// join takes a first list. One whose last change has an ended key may be a thief's, so the user must accept
+// it. It cannot be refused, or a team would end with its manager's phone.
+func (s *Set) join(h *held, from string, list *team.List) {
+	switch {
+	case list.Changes == nil || !list.Has(s.self()) || !list.Has(from):
+	case h.hasFarewell() && !list.Holds(h.changes()[0].Hash()): // the list is from before its signer was appointed
+	case h.state == report.Removed && !h.hasFarewell() && !list.Manages(from): // release 2 left nothing to tell an old list by
+	case h.state != report.Accepted && !s.hasRoom(list.ID):
+		s.env.Log.Warn("ignored a new team, as this device has too many", "from", from)
+	case slices.ContainsFunc(list.Heads(), s.hasEndedKey):
+		s.save(report.Invited, list)
+	case h.state == report.Accepted || s.trusts(list.ID, list.Founder) || (list.Manages(from) && s.trusts(list.ID, from)):
+		s.save(report.Accepted, list)
+	default:
+		s.save(report.Invited, list)
+	}
+}
+
+// trusts reports whether a new team needs no accepting: the user already deals with a manager of it, and it
 // can't be taken for another.
-func (s *Set) trusts(id team.ID) bool {
-	known := id.Manager == s.self() || s.hooks.Wrote(id.Manager)
+func (s *Set) trusts(id team.ID, manager string) bool {
+	known := manager == s.self() || s.hooks.Wrote(manager)
 	for other, h := range s.load() {
 		if h.state != report.Invited && other.Name == id.Name && other != id {
 			return false
 		}
-		known = known || h.state == report.Accepted && other.Manager == id.Manager
+		known = known || (h.state == report.Accepted && h.list.Manages(manager))
 	}
 	return known
 }
 
-// hasRoom counts only teams that hold a list. A manager keeps within its own share, in Set.
+// hasRoom counts only teams that are open. A manager keeps within the founder's share, in Update.
 func (s *Set) hasRoom(id team.ID) bool {
 	theirs, invitations := 0, 0
 	for other, h := range s.load() {
-		if h.list != nil && other.Manager == id.Manager {
+		if h.open() && other.Founder == id.Founder {
 			theirs++
 		}
 		if h.state == report.Invited {
 			invitations++
 		}
 	}
-	return theirs < mostTeamsOfOne && (invitations < mostInvitations || s.trusts(id))
+	return theirs < mostTeamsOfOne && (invitations < mostInvitations || s.trusts(id, id.Founder))
 }
 
-// forgetOldEnds bounds the rows that only keep an ended team's old lists out.
-func (s *Set) forgetOldEnds(manager string) {
-	ended := slices.DeleteFunc(s.all(), func(h *held) bool { return h.ref.Manager != manager || h.state != report.Removed })
-	if len(ended) <= mostEndedOfOne {
-		return
+// forgetOldEnds bounds the rows that only keep an ended team's old lists out, when one more has ended.
+func (s *Set) forgetOldEnds(latest team.ID) {
+	others := slices.DeleteFunc(s.all(), func(h *held) bool {
+		return h.ref.ID == latest || h.ref.Founder != latest.Founder || h.state != report.Removed
+	})
+	if len(others) >= mostEndedOfOne {
+		s.env.Store.Delete(record.Key(rows.TeamTable, others[0].ref.String()))
+		delete(s.teams, others[0].ref.ID)
 	}
-	oldest := slices.MinFunc(ended, func(a, b *held) int { return cmp.Compare(a.ref.Stamp.Version, b.ref.Stamp.Version) })
-	s.env.Store.Delete(record.Key(rows.TeamTable, oldest.ref.String()))
-	delete(s.teams, oldest.ref.ID)
 }

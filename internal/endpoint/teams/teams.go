@@ -1,6 +1,6 @@
 // Package teams keeps a device's teams: their lists (teams.go), what its user does with them
-// (manage.go), how lists spread between members (spread.go), are asked for (ask.go) and are checked
-// (take.go), which of two counts (proof.go), and the contacts that they give (people.go).
+// (manage.go), how lists spread between members (spread.go), are asked for (ask.go) and are taken
+// (take.go), and the contacts that they give (people.go). Package protocol/team has the rule that merges two lists.
 package teams
 
 import (
@@ -17,17 +17,12 @@ import (
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/roster"
 )
 
 // Hooks connect a Set to the user's conversations.
 type Hooks struct {
 	Wrote  func(name string) bool    // the user has written to the name
 	Joined func(conversation string) // the device is new to a team
-	// WasRestored reports whether the device has ever gone back, so that it may have forgotten a team of its own.
-	WasRestored func() bool
-	// RestoreUnconfirmed reports whether the relays have yet to say all that they know of the last restore.
-	RestoreUnconfirmed func() bool
 }
 
 // A Set is a device's teams.
@@ -37,26 +32,23 @@ type Set struct {
 	outbox *outbox.Outbox
 	hooks  Hooks
 
-	teams   map[team.ID]*held // nil until one is needed
-	people  *people           // nil after a change
-	started bool
+	teams  map[team.ID]*held // nil until one is needed
+	people *people           // nil after a change
 	spreading
 }
 
 // held is a team's row.
 type held struct {
-	ref    team.Ref
+	ref    team.Ref // what the device tells others that it holds
 	state  report.TeamState
-	packed []byte     // the list, unless the team is left or removed
-	list   *team.List // read from that
+	packed []byte     // the team's changes or, once the device is removed, those that removed it
+	list   *team.List // what they make; empty unless the device is on it
 
 	// unsure marks a list that may have members who were removed, as after a restore. No post goes until
-	// a newer list or a member confirms it, or the user does.
+	// another member has sent its list, or the user has said that this one will do.
 	unsure bool
-	// overrules marks a list that the manager set while unsure. Until a member has shown that it holds
-	// that list, it also stands against a later one of the lost store.
-	overrules bool
-	justSet   bool // by the user, since this start
+	// justSet marks a list that the user has set since this start, perhaps before the device knew that it was restored.
+	justSet bool
 }
 
 func (h *held) Code(c *wire.Coder) {
@@ -64,18 +56,27 @@ func (h *held) Code(c *wire.Coder) {
 	wire.Int(c, &h.state, report.Removed)
 	c.Bytes(&h.packed)
 	if c.More() {
-		c.Flags(&h.unsure, &h.overrules)
+		c.Flags(&h.unsure)
 	}
 }
 
-func (h *held) has(name string) bool { return h.list != nil && h.list.Has(name) }
+func (h *held) changes() []*team.Change {
+	if h.list.Changes != nil {
+		return h.list.Changes
+	}
+	batch, _ := team.Parse(h.ref.ID, h.packed)
+	return batch.Changes
+}
 
-func (h *held) signedBy(key roster.Key) bool { return h.list != nil && h.list.Card.Key == key }
+// open reports whether the device has the list of a team that has not ended.
+func (h *held) open() bool { return h.list.Changes != nil && h.state != report.Removed }
+
+func (h *held) has(name string) bool { return h.open() && h.list.Has(name) }
 
 func (h *held) describe() report.Team {
-	t := report.Team{ID: h.ref.String(), Name: h.ref.Name, Manager: h.ref.Manager, State: h.state, Version: h.ref.Stamp.Version}
-	if h.list != nil {
-		t.Members = h.list.Members
+	t := report.Team{ID: h.ref.String(), Name: h.ref.Name, Manager: h.ref.Founder, State: h.state, Version: h.ref.Version}
+	if h.open() {
+		t.Members, t.Managers, t.Announcements = h.list.Members, h.list.Managers, h.list.Announcements
 	}
 	return t
 }
@@ -87,7 +88,6 @@ func New(env *env.Env, cards *directory.Directory, outbox *outbox.Outbox, hooks 
 
 // Start goes on with the work that needs a link.
 func (s *Set) Start() {
-	s.started = true
 	s.prefetch()
 	s.askIfDue()
 }
@@ -98,9 +98,11 @@ func (s *Set) load() map[team.ID]*held {
 	if s.teams == nil {
 		s.teams = make(map[team.ID]*held)
 		for _, h := range record.Values[held](s.env.Store, []byte{rows.TeamTable}, nil) {
-			if h.packed != nil {
-				h.list, _ = team.Parse(h.packed)
+			h.list = team.Merge(h.ref.ID)
+			if h.ref.Version != 0 {
+				h.list = h.list.With(h.changes()...)
 			}
+			h.ref = h.list.Ref
 			s.teams[h.ref.ID] = h
 		}
 	}
@@ -112,26 +114,31 @@ func (s *Set) get(id team.ID) *held {
 	if h := s.load()[id]; h != nil {
 		return h
 	}
-	return &held{ref: team.Ref{ID: id}}
+	return &held{ref: team.Ref{ID: id}, list: team.Merge(id)}
 }
 
 func (s *Set) all() []*held {
 	return slices.SortedFunc(maps.Values(s.load()), func(a, b *held) int { return strings.Compare(a.ref.String(), b.ref.String()) })
 }
 
-// save stores a team in a state, with a list or none.
-func (s *Set) save(ref team.Ref, state report.TeamState, list *team.List) *held {
-	before, h := s.get(ref.ID), &held{ref: ref, state: state, list: list}
-	if list != nil {
-		h.packed = list.Bytes()
+// save stores a team in a state. Of a list that the device is not on, it keeps only what shows that.
+func (s *Set) save(state report.TeamState, list *team.List) *held {
+	h, kept := s.get(list.ID), list.Changes
+	if !list.Has(s.self()) {
+		kept, list = list.Farewell(s.self()), team.Merge(list.ID)
+	}
+	wasOpen := h.open()
+	h.ref, h.state, h.list, h.packed = list.Ref, state, list, team.Batch{Changes: kept}.Bytes()
+	if !h.open() {
+		h.unsure, h.justSet = false, false
 	}
 	s.store(h)
-	s.teams[ref.ID], s.people = h, nil
-	if before.list == nil && list != nil {
-		s.hooks.Joined(ref.String())
+	s.teams[list.ID], s.people = h, nil
+	if h.open() && !wasOpen {
+		s.hooks.Joined(list.String())
 	}
 	s.prefetch()
-	s.env.Store.Sync(func() { s.env.Notify(report.Event{Kind: report.TeamChanged, Conversation: ref.String()}) })
+	s.env.Store.Sync(func() { s.env.Notify(report.Event{Kind: report.TeamChanged, Conversation: list.String()}) })
 	return h
 }
 
@@ -165,39 +172,41 @@ func (s *Set) Spelled(id team.ID) team.ID {
 		return id
 	}
 	for _, h := range s.all() {
-		if h.ref.Manager == id.Manager && team.Name(h.ref.Name) == id.Name {
+		if h.ref.Founder == id.Founder && team.Name(h.ref.Name) == id.Name {
 			return h.ref.ID
 		}
 	}
 	return id
 }
 
-// find takes a bare name for an invitation only if no other team has it. So a stranger's list can't
-// take the name of a team that the user is in, or was in.
-func (s *Set) find(typed string) (*held, error) {
+// named lists the teams that have an id, or a name.
+func (s *Set) named(typed string) []*held {
 	name := team.Name(typed)
-	closeness := [...]int{report.Invited: 1, report.Left: 2, report.Removed: 2, report.Accepted: 3}
-	var best []*held
-	for _, h := range s.all() {
-		switch {
-		case team.Name(h.ref.Name) != name && team.Name(h.ref.String()) != name:
-		case best == nil || closeness[h.state] > closeness[best[0].state]:
-			best = []*held{h}
-		case closeness[h.state] == closeness[best[0].state]:
-			best = append(best, h)
-		}
+	return slices.DeleteFunc(s.all(), func(h *held) bool { return team.Name(h.ref.Name) != name && team.Name(h.ref.String()) != name })
+}
+
+// find never chooses between two teams of one name, except that an accepted one has it rather than one that
+// the user is out of. An invitation does not, or a stranger could take the name of a team that has ended.
+func (s *Set) find(typed string) (*held, error) {
+	found := s.named(typed)
+	if slices.ContainsFunc(found, func(h *held) bool { return h.state == report.Accepted }) {
+		found = slices.DeleteFunc(found, func(h *held) bool { return h.state == report.Left || h.state == report.Removed })
 	}
-	switch len(best) {
+	switch len(found) {
 	case 0:
-		return nil, fmt.Errorf("%w: %q", report.ErrNoTeam, name)
+		return nil, fmt.Errorf("%w: %q", report.ErrNoTeam, team.Name(typed))
 	case 1:
-		return best[0], nil
+		return found[0], nil
 	}
+	return nil, ambiguous(found)
+}
+
+func ambiguous(teams []*held) error {
 	var ids []string
-	for _, h := range best {
+	for _, h := range teams {
 		ids = append(ids, h.ref.String())
 	}
-	return nil, fmt.Errorf("%w: give one of %s", report.ErrAmbiguousTeam, strings.Join(ids, ", "))
+	return fmt.Errorf("%w: give one of %s", report.ErrAmbiguousTeam, strings.Join(ids, ", "))
 }
 
 // Annotate adds what the teams say of a message's sender, and of the team that it was posted to.

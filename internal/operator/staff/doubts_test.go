@@ -39,7 +39,7 @@ func TestListsThatOnlyLookDoubtfulAreRead(t *testing.T) {
 			t.Errorf("%q: %v", text, err)
 			continue
 		}
-		north, err := list.Team("north")
+		north, err := list.Team("north", "")
 		if len(list.People) != 3 || len(north) != 2 || north[1].Name != "chen" {
 			t.Errorf("%q has %v, and north has %v (%v)", text, list.People, north, err)
 		}
@@ -64,7 +64,7 @@ func TestATeamIsEverybodyOnlyIfNoColumnSaysOtherwise(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if members, err := list.Team("north"); len(members) != want || (err != nil) != (want == 0) {
+		if members, err := list.Team("north", ""); len(members) != want || (err != nil) != (want == 0) {
 			t.Errorf("under %q north has %v (%v)", header, members, err)
 		}
 	}
@@ -75,7 +75,7 @@ func TestNobodyIsLeftOutOfATeamForAFullStopOrWideLetters(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if members, err := list.Team("north"); len(members) != 3 {
+	if members, err := list.Team("north", ""); len(members) != 3 {
 		t.Errorf("north has %v (%v)", members, err)
 	}
 }

@@ -229,7 +229,7 @@ func (l *List) name(row []string) (string, error) {
 		return "", fmt.Errorf("the column %s is empty: fill it in, or delete the row", l.Source())
 	}
 	if !utf8.ValidString(typed) {
-		return "", fmt.Errorf(`%q is not UTF-8, and the file does not say which code page it is in: save the sheet as "CSV UTF-8"`, typed)
+		return "", notUTF8(typed)
 	}
 	name := DeviceName(typed)
 	if strings.HasPrefix(typed, "#") || isFooter(name) {

@@ -117,7 +117,7 @@ func FuzzRead(f *testing.F) {
 			}
 			seen[person.Name] = true
 		}
-		members, _ := l.Team("north")
+		members, _ := l.Team("north", "")
 		for _, m := range members {
 			if !seen[m.Name] {
 				t.Errorf("the team has %+v", m)

@@ -1,6 +1,7 @@
 package staff
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,24 +20,33 @@ var (
 	displayNameColumns = []string{"display name", "displayname", "full name", "fullname", "name"}
 )
 
-// Team returns the people whose team has this name, or everyone if the list has no column for that. A
-// field may name several teams, with semicolons, commas or line breaks between them.
-func (l *List) Team(name string) (members []team.Member, err error) {
-	name = team.Name(name)
-	columns, err := l.teamColumns(name)
+// mostTeamsOfOne is how many teams one founder can have a person in.
+const mostTeamsOfOne = 64
+
+// Team returns the people who have a team's name in the column with a heading. With no heading that is the column
+// "team", and a list that lacks it gives everyone. A field may name several teams, with semicolons, commas or line breaks between them.
+func (l *List) Team(name, heading string) (members []team.Member, err error) {
+	name = plainTeam(name)
+	columns, err := l.teamColumns(heading)
+	if err == nil && columns == nil {
+		err = l.checkIsOneTeam(name)
+	}
 	if err != nil {
 		return nil, err
 	}
 	seen := make(map[string]bool)
 	for _, p := range l.People {
-		if columns != nil && !slices.ContainsFunc(columns, func(column int) bool { return inTeam(p.Fields[column], name, seen) }) {
+		for _, other := range teamsOf(p, columns...) {
+			seen[plainTeam(other)] = true
+		}
+		if columns != nil && !slices.ContainsFunc(columns, func(column int) bool { return inTeam(p, column, name) }) {
 			continue
 		}
-		display := l.displayName(p)
-		if !utf8.ValidString(display) {
-			return nil, fmt.Errorf(`%q is not UTF-8, and the file does not say which code page it is in: save the sheet as "CSV UTF-8"`, display)
+		member, err := l.Member(p)
+		if err != nil {
+			return nil, err
 		}
-		members = append(members, team.Member{Name: p.Name, DisplayName: display})
+		members = append(members, member)
 	}
 	if members == nil {
 		const mostShown = 20
@@ -46,40 +56,126 @@ func (l *List) Team(name string) (members []team.Member, err error) {
 	return members, nil
 }
 
-// teamColumns is nil for a list that is all one team. It refuses one that only may be, or everybody would get the team's posts.
-func (l *List) teamColumns(name string) (columns []int, err error) {
-	words := func(column int) []string {
-		return strings.FieldsFunc(strings.ReplaceAll(fold(l.Header[column]), "(s)", ""), func(r rune) bool { return !unicode.IsLetter(r) })
+// Teams is Team for every name in the column. It returns, by name, the update that sets each team. Someone whose field is
+// blank is in none.
+func (l *List) Teams(heading string) (map[string]team.Update, error) {
+	columns, err := l.teamColumns(heading)
+	if err != nil {
+		return nil, err
 	}
-	for column := range l.Header {
-		if slices.Contains(teamColumns, strings.Join(words(column), " ")) {
+	if columns == nil {
+		return nil, fmt.Errorf(`no column is headed "team": give the heading of one of %q with --team-column`, l.Header)
+	}
+	var problems []error
+	teams, spellings := make(map[string]team.Update), make(map[string]string)
+	for _, p := range l.People {
+		member, err := l.Member(p)
+		var names []string
+		for _, typed := range teamsOf(p, columns...) {
+			// The least spelling stands for them all, so that the order of the rows cannot change a team's id.
+			name, spelling := plainTeam(typed), strings.TrimRight(team.Name(typed), fullStops)
+			if spellings[name] == "" || spelling < spellings[name] {
+				spellings[name] = spelling
+			}
+			if !slices.Contains(names, name) {
+				names, err = append(names, name), errors.Join(err, team.CheckName(spelling))
+				teams[name] = team.Update{Add: append(teams[name].Add, member), Replace: true}
+			}
+		}
+		if len(names) > mostTeamsOfOne {
+			err = fmt.Errorf("%s is in %d teams, and may be in %d", p.Name, len(names), mostTeamsOfOne)
+		}
+		if err != nil && names != nil {
+			problems = append(problems, fmt.Errorf("line %d: %w", p.line, err))
+		}
+	}
+	updates := make(map[string]team.Update)
+	for _, name := range slices.Sorted(maps.Keys(teams)) {
+		updates[spellings[name]] = teams[name]
+		if size := len(teams[name].Add); size > team.MaxMembers {
+			problems = append(problems, fmt.Errorf("%q has %d members, and a team may have %d: split it", spellings[name], size, team.MaxMembers))
+		}
+	}
+	if len(teams) == 0 {
+		problems = append(problems, fmt.Errorf("the column %q names no team", l.Header[columns[0]]))
+	}
+	return updates, errors.Join(problems...)
+}
+
+// teamColumns also takes "Team(s)", or "Region 1" and "Region 2". It is nil only if no heading was asked for.
+func (l *List) teamColumns(heading string) (columns []int, err error) {
+	wanted := teamColumns
+	if heading != "" {
+		wanted = []string{strings.ReplaceAll(fold(heading), "-", " ")}
+	}
+	for column, header := range l.Header {
+		if header != "" && (slices.Contains(wanted, strings.Join(words(header), " ")) || (heading != "" && headed(heading)(header))) {
 			columns = append(columns, column)
 		}
 	}
-	for column := 0; columns == nil && column < len(l.Header); column++ {
-		in := func(p Person) bool { return inTeam(p.Fields[column], name, make(map[string]bool)) }
-		divides := slices.ContainsFunc(l.People, in) && slices.ContainsFunc(l.People, func(p Person) bool { return !in(p) })
-		if divides || slices.Contains(words(column), "team") || slices.Contains(words(column), "teams") {
-			return nil, fmt.Errorf(`the column %q may say who is in the team: if so, head it "team", and if not, delete it`, l.Header[column])
+	if columns == nil && heading != "" {
+		return nil, fmt.Errorf("no column is headed %q: the headings are %q", heading, l.Header)
+	}
+	for _, p := range l.People {
+		for _, column := range columns {
+			if !utf8.ValidString(p.Fields[column]) {
+				return nil, fmt.Errorf("line %d: %w", p.line, notUTF8(p.Fields[column]))
+			}
 		}
 	}
 	return columns, nil
 }
 
-func inTeam(field, name string, seen map[string]bool) bool {
-	for _, part := range strings.FieldsFunc(field, func(r rune) bool { return strings.ContainsRune(";,|،؛、，；\n", r) }) {
-		if isSameTeam(part, name) {
-			return true
-		}
-		seen[team.Name(part)] = true
-	}
-	return isSameTeam(field, name)
+func words(heading string) []string {
+	return strings.FieldsFunc(strings.ReplaceAll(fold(heading), "(s)", ""), func(r rune) bool { return !unicode.IsLetter(r) })
 }
 
-// isSameTeam overlooks wide letters and a full stop, which keyboards bring unasked.
-func isSameTeam(one, other string) bool {
-	plain := func(typed string) string { return strings.TrimRight(team.Name(norm.NFKC.String(typed)), ". 。") }
-	return plain(one) == plain(other)
+// checkIsOneTeam refuses a list that only may be all one team, or everybody would get the team's posts.
+func (l *List) checkIsOneTeam(name string) error {
+	for column, header := range l.Header {
+		in := func(p Person) bool { return inTeam(p, column, name) }
+		divides := slices.ContainsFunc(l.People, in) && slices.ContainsFunc(l.People, func(p Person) bool { return !in(p) })
+		if divides || slices.Contains(words(header), "team") || slices.Contains(words(header), "teams") {
+			return fmt.Errorf(`the column %q may say who is in the team: if so, head it "team" or give --team-column %[1]q, and if not, delete it`, header)
+		}
+	}
+	return nil
+}
+
+// teamsOf lists the names in some of a person's fields, as they are typed. A dash stands for none.
+func teamsOf(p Person, columns ...int) (names []string) {
+	for _, column := range columns {
+		names = append(names, strings.FieldsFunc(p.Fields[column], func(r rune) bool { return strings.ContainsRune(";,|،؛、，；\n", r) })...)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return strings.Trim(plainTeam(name), "-–—") == "" })
+}
+
+func inTeam(p Person, column int, name string) bool {
+	return slices.ContainsFunc(append(teamsOf(p, column), p.Fields[column]), func(typed string) bool { return plainTeam(typed) == name })
+}
+
+const fullStops = ". 。"
+
+// plainTeam overlooks wide letters and a full stop, which keyboards bring unasked.
+func plainTeam(typed string) string {
+	return strings.TrimRight(team.Name(norm.NFKC.String(typed)), fullStops)
+}
+
+// Member is a person with her display name.
+func (l *List) Member(p Person) (team.Member, error) {
+	m := team.Member{Name: p.Name, DisplayName: l.displayName(p)}
+	if !utf8.ValidString(m.DisplayName) {
+		return m, notUTF8(m.DisplayName)
+	}
+	tidy, err := team.Tidy([]team.Member{m})
+	if err != nil {
+		return m, err
+	}
+	return tidy[0], nil
+}
+
+func notUTF8(field string) error {
+	return fmt.Errorf(`%q is not UTF-8, and the file does not say which code page it is in: save the sheet as "CSV UTF-8"`, field)
 }
 
 // displayName is empty if the list has only the device's name.

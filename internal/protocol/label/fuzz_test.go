@@ -14,7 +14,7 @@ func FuzzFields(f *testing.F) {
 	secret := blob.Secret{Blob: wire.Blob{Size: 5000}}
 	for _, field := range []Field{
 		Attach([]Attachment{{Name: "a.jpg", Type: "image/jpeg", Preview: []byte("x"), Secret: secret}}), BodyIn(secret),
-		Location{Latitude: 33.5, Longitude: 36.2, Accuracy: 12}.Field(), TeamField(TeamNews, team.Ref{ID: team.ID{Name: "north", Manager: "amina"}}),
+		Location{Latitude: 33.5, Longitude: 36.2, Accuracy: 12}.Field(), TeamField(TeamNews, team.Ref{ID: team.ID{Name: "north", Founder: "amina"}}),
 	} {
 		f.Add(wire.Marshal(nil, &Fields{field}))
 	}

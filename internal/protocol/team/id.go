@@ -1,9 +1,9 @@
-// Package team defines a team's id and its signed list of members. It does no I/O, and relays know
-// nothing of it: lists and posts are sealed mail.
+// Package team defines a team: its id, the changes that its managers sign (change.go, plan.go), and the
+// rule by which any set of changes gives one list (list.go). It does no I/O, and relays know nothing of
+// it: changes and posts are sealed mail.
 package team
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -19,53 +19,39 @@ import (
 // Limits on a list. Sizes are in bytes.
 const (
 	MaxMembers     = 1000
+	MaxManagers    = 16
 	MaxName        = 64
 	MaxDisplayName = 128
 )
 
-// An ID names a team. It has the manager's name in it, so nobody else can sign that team's list, and
-// the manager's next phone can.
-type ID struct{ Name, Manager string }
+// An ID names a team. It has the name of the first manager in it, from whom every other has her authority.
+type ID struct{ Name, Founder string }
 
 // String is "north@amina". No device's name has an @ in it.
-func (id ID) String() string { return id.Name + "@" + id.Manager }
+func (id ID) String() string { return id.Name + "@" + id.Founder }
 
 // ParseID reads what String wrote. It does not check the two parts.
 func ParseID(text string) (id ID, ok bool) {
-	id.Name, id.Manager, ok = strings.Cut(text, "@")
+	id.Name, id.Founder, ok = strings.Cut(text, "@")
 	return id, ok
 }
 
 // Code fails to read an id that is not valid.
 func (id *ID) Code(c *wire.Coder) {
 	c.String(&id.Name, MaxName)
-	c.Name(&id.Manager)
-	c.Require(CheckName(id.Name) == nil && roster.CheckName(id.Manager) == nil)
+	c.Name(&id.Founder)
+	c.Require(CheckName(id.Name) == nil && roster.CheckName(id.Founder) == nil)
 }
 
-// A Stamp orders a team's lists. The serial comes first, so that the manager's next phone overrules
-// anything that a thief of the last one has signed.
-type Stamp struct {
-	Serial  uint64 // of the manager's card
-	Version uint64
-}
-
-// After reports whether s is the newer.
-func (s Stamp) After(other Stamp) bool {
-	return cmp.Or(cmp.Compare(s.Serial, other.Serial), cmp.Compare(s.Version, other.Version)) > 0
-}
-
-// Code lists the stamp's fields.
-func (s *Stamp) Code(c *wire.Coder) { c.Uint(&s.Serial); c.Uint(&s.Version) }
-
-// A Ref says which list of which team a message's sender holds. Its stamp is zero for none.
+// A Ref says which list of which team a message's sender holds.
 type Ref struct {
 	ID
-	Stamp Stamp
+	Serial  uint64 // zero, except from release 2, whose versions cannot be compared with today's
+	Version uint64 // zero for no list
 }
 
 // Code lists the reference's fields.
-func (r *Ref) Code(c *wire.Coder) { r.ID.Code(c); r.Stamp.Code(c) }
+func (r *Ref) Code(c *wire.Coder) { r.ID.Code(c); c.Uint(&r.Serial); c.Uint(&r.Version) }
 
 // Name returns the team's name that a person meant, whatever its case and spacing. A small letter may
 // have a composed form that its capital lacks.

@@ -2,168 +2,277 @@ package team
 
 import (
 	"bytes"
-	"compress/flate"
-	"errors"
-	"fmt"
-	"io"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"math/big"
 	"slices"
 	"strings"
-
-	"tideline.example/driftwood/internal/protocol/card"
-	"tideline.example/driftwood/internal/protocol/curve"
-	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/roster"
 )
 
-// maxSize bounds a list, compressed or not.
-const maxSize = MaxMembers*(roster.MaxName+MaxDisplayName+3) + card.MaxSize + 1024
-
-// Why a list is not good.
-var (
-	ErrMalformed = errors.New("the team's list is malformed")
-	ErrForged    = errors.New("the team's manager did not sign the list")
-)
-
-// A Member is a device's name, and what people call its user.
-type Member struct {
-	Name        string
-	DisplayName string // may be empty
-}
-
-// A List is a team's members at one time. The manager belongs to the team, listed or not.
+// A List is what a set of changes makes of a team. It depends on the set alone, so devices that have the
+// same changes agree, in whatever order those came. The rule is:
+//
+//   - What a manager, past or present, has taken away always counts.
+//   - A right is held only through a change that gave it after seeing every change that took it away.
+//   - What a manager gave counts only if whoever dismissed her had seen it.
+//
+// So changes that are made at the same time bring nobody back. Package testkit/model/teams checks that.
 type List struct {
+	// Ref has a version that rises with the number of changes, and tells sets of one size apart by a hash.
 	Ref
-	// Farewell marks a list of those who have been removed. They are not shown who remains.
-	Farewell bool
-	Members  []Member // in order of name
+	Changes       []*Change // parents first
+	Members       []Member  // in order of name; the founder may be a manager without being listed
+	Managers      []string  // in order
+	Announcements bool      // only managers post
 
-	Signature wire.Signature
-	Card      *card.Card // of the key that signed; any card of that key will do, if its serial is high enough
+	places    map[Hash]int
+	ancestors []big.Int         // for each change, a bit for itself and for each that it follows
+	did       map[action][]int  // the changes that have an edit
+	cutoffs   []int             // the changes that have a cutoff
+	namedBy   map[string]string // who gave each member her display name
+	gives     []bool            // whether what each change gives counts
+	size      int
 }
 
-// Tidy puts members as people give them into a list's form, or says what is wrong with them.
-func Tidy(given []Member) ([]Member, error) {
-	members := slices.Clone(given)
-	for i, m := range members {
-		if err := roster.CheckName(m.Name); err != nil {
-			return nil, err
-		}
-		members[i].DisplayName = DisplayName(m.DisplayName)
-		if len(members[i].DisplayName) > MaxDisplayName {
-			return nil, fmt.Errorf("the display name of %s is longer than %d bytes: shorten it", m.Name, MaxDisplayName)
+type action struct {
+	verb Verb
+	name string
+}
+
+// founding stands for a change before all others, which made the founder a manager and let every member post.
+const founding = -1
+
+// Merge applies the rule. It leaves out changes by anyone who was never made a manager.
+func Merge(id ID, changes ...*Change) *List {
+	l := &List{Ref: Ref{ID: id}, places: make(map[Hash]int), did: make(map[action][]int), namedBy: make(map[string]string)}
+	byHash, digest := byManagers(id.Founder, changes), sha256.New()
+	for _, hash := range slices.SortedFunc(maps.Keys(byHash), func(a, b Hash) int { return bytes.Compare(a[:], b[:]) }) {
+		l.place(byHash[hash], byHash)
+		digest.Write(hash[:])
+	}
+	if len(l.Changes) > 0 {
+		const hashBits = 40 // so that a version fits a number of JavaScript
+		l.Version = uint64(len(l.Changes))<<hashBits | binary.BigEndian.Uint64(digest.Sum(nil))>>(64-hashBits)
+	}
+	listed := make(map[string]string) // with their display names
+	managers := map[string]bool{id.Founder: l.followsAll(founding, l.dismissals(id.Founder))}
+	if !managers[id.Founder] && l.did[action{Remove, id.Founder}] == nil {
+		listed[id.Founder] = ""
+	}
+	for at, c := range l.Changes {
+		l.gives = append(l.gives, l.inOffice(at))
+		cancelled := slices.ContainsFunc(l.cutoffs, func(by int) bool { return l.cancels(by, at) })
+		for _, e := range c.Edits {
+			switch {
+			case !l.gives[at]:
+			case e.Verb == Add && !cancelled && l.followsAll(at, l.did[action{Remove, e.Name}]):
+				listed[e.Name], l.namedBy[e.Name] = e.DisplayName, c.Signer()
+			case e.Verb == Appoint && l.followsAll(at, l.did[action{Remove, e.Name}]):
+				displayName := listed[e.Name] // she is a member, whatever became of the edit that added her
+				listed[e.Name] = displayName
+				managers[e.Name] = managers[e.Name] || l.followsAll(at, l.did[action{Demote, e.Name}])
+			}
 		}
 	}
-	slices.SortStableFunc(members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
-	members = slices.CompactFunc(members, func(a, b Member) bool { return a.Name == b.Name })
-	if len(members) > MaxMembers {
-		return nil, fmt.Errorf("a team may have %d members, and this has %d: split it", MaxMembers, len(members))
+	for _, name := range slices.Sorted(maps.Keys(listed)) {
+		l.Members = append(l.Members, Member{name, listed[name]})
 	}
-	return members, nil
+	maps.DeleteFunc(managers, func(_ string, is bool) bool { return !is })
+	l.Managers = slices.Sorted(maps.Keys(managers))
+	restrictions := l.did[action{verb: Restrict}]
+	opens := func(at int) bool { return l.gives[at] && l.followsAll(at, restrictions) }
+	l.Announcements = restrictions != nil && !slices.ContainsFunc(l.did[action{verb: Open}], opens)
+	return l
+}
+
+// byManagers picks the changes whose signers go back to the founder by appointments.
+func byManagers(founder string, changes []*Change) map[Hash]*Change {
+	picked, bySigner := make(map[Hash]*Change), make(map[string][]*Change)
+	for _, c := range changes {
+		bySigner[c.Signer()] = append(bySigner[c.Signer()], c)
+	}
+	for queue := []string{founder}; len(queue) > 0; queue = queue[1:] {
+		for _, c := range bySigner[queue[0]] {
+			picked[c.Hash()] = c
+			for _, e := range c.Edits {
+				if e.Verb == Appoint {
+					queue = append(queue, e.Name)
+				}
+			}
+		}
+		delete(bySigner, queue[0])
+	}
+	return picked
+}
+
+// place puts a change into the list after its parents, and returns where it is.
+func (l *List) place(c *Change, byHash map[Hash]*Change) int {
+	if at, placed := l.places[c.Hash()]; placed {
+		return at
+	}
+	var ancestors big.Int
+	for _, hash := range c.Parents {
+		if parent := byHash[hash]; parent != nil {
+			at := l.place(parent, byHash)
+			ancestors.Or(&ancestors, &l.ancestors[at])
+		}
+	}
+	at := len(l.Changes)
+	l.places[c.Hash()], l.Changes = at, append(l.Changes, c)
+	l.ancestors = append(l.ancestors, *ancestors.SetBit(&ancestors, at, 1))
+	l.size += c.size
+	for _, e := range c.Edits {
+		l.did[action{e.Verb, e.Name}] = append(l.did[action{e.Verb, e.Name}], at)
+	}
+	if c.Cutoff > 0 {
+		l.cutoffs = append(l.cutoffs, at)
+	}
+	return at
+}
+
+// follows reports whether a change is another, or was made after seeing it.
+func (l *List) follows(later, earlier int) bool {
+	return later != founding && l.ancestors[later].Bit(earlier) == 1
+}
+
+func (l *List) concurrent(a, b int) bool { return !l.follows(a, b) && !l.follows(b, a) }
+
+func (l *List) followsAll(later int, earlier []int) bool {
+	return !slices.ContainsFunc(earlier, func(at int) bool { return !l.follows(later, at) })
+}
+
+func (l *List) cancels(by, at int) bool {
+	return l.concurrent(by, at) && l.Changes[by].overrules(l.Changes[at])
+}
+
+func (l *List) dismissals(name string) []int {
+	return slices.Concat(l.did[action{Remove, name}], l.did[action{Demote, name}])
+}
+
+// inOffice reports whether a change follows an appointment of its signer, such that each of her dismissals
+// came either before that appointment or after the change.
+func (l *List) inOffice(at int) bool {
+	signer := l.Changes[at].Signer()
+	against := slices.DeleteFunc(l.dismissals(signer), func(dismissal int) bool { return l.follows(dismissal, at) })
+	stands := func(appointment int) bool {
+		return appointment < at && l.gives[appointment] && l.follows(at, appointment) && l.followsAll(appointment, against)
+	}
+	return (signer == l.Founder && len(against) == 0) || slices.ContainsFunc(l.did[action{Appoint, signer}], stands)
+}
+
+// With returns the list that more changes make of this one.
+func (l *List) With(changes ...*Change) *List {
+	return Merge(l.ID, slices.Concat(changes, l.Changes)...)
+}
+
+// Holds reports whether the list has a change.
+func (l *List) Holds(hash Hash) bool {
+	_, held := l.places[hash]
+	return held
+}
+
+// Precedes reports whether the list has all of a change's parents.
+func (l *List) Precedes(c *Change) bool {
+	return !slices.ContainsFunc(c.Parents, func(parent Hash) bool { return !l.Holds(parent) })
+}
+
+// Fits reports whether the list's changes can travel as one batch.
+func (l *List) Fits() bool { return len(l.Changes) <= maxChanges && l.size <= maxSize }
+
+// Heads returns the changes that no other follows.
+func (l *List) Heads() []*Change {
+	followed := make(map[Hash]bool)
+	for _, c := range l.Changes {
+		for _, parent := range c.Parents {
+			followed[parent] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(l.Changes), func(c *Change) bool { return followed[c.Hash()] })
 }
 
 // Find returns a listed member.
 func (l *List) Find(name string) (Member, bool) {
 	at, found := slices.BinarySearchFunc(l.Members, name, func(m Member, name string) int { return strings.Compare(m.Name, name) })
 	if !found {
-		return Member{}, false
+		return Member{Name: name}, false
 	}
 	return l.Members[at], true
 }
 
-// Has reports whether a name is a member's or the manager's.
+// NamedBy is the manager who gave a member her display name.
+func (l *List) NamedBy(name string) string { return l.namedBy[name] }
+
+// Manages reports whether a name is a manager's.
+func (l *List) Manages(name string) bool { return slices.Contains(l.Managers, name) }
+
+// Has reports whether a name is a member's or a manager's.
 func (l *List) Has(name string) bool {
 	_, listed := l.Find(name)
-	return listed || name == l.Manager
+	return listed || l.Manages(name)
 }
 
-// Others lists the members and the manager, but for one.
+// Others lists the managers and then the members, but for one.
 func (l *List) Others(but string) []string {
-	names := make([]string, 0, len(l.Members)+1)
-	if l.Manager != but {
-		names = append(names, l.Manager)
-	}
+	names := slices.Clone(l.Managers)
 	for _, m := range l.Members {
-		if m.Name != but && m.Name != l.Manager {
+		if !l.Manages(m.Name) {
 			names = append(names, m.Name)
 		}
 	}
-	return names
+	return slices.DeleteFunc(names, func(name string) bool { return name == but })
 }
 
-// statement is the part of a list that is signed.
-type statement List
-
-func (s *statement) Code(c *wire.Coder) {
-	s.Ref.Code(c)
-	c.Flags(&s.Farewell)
-	previous := ""
-	wire.List(c, &s.Members, MaxMembers, func(m *Member, c *wire.Coder) {
-		c.Name(&m.Name)
-		c.String(&m.DisplayName, MaxDisplayName)
-		c.Require(m.Name > previous && roster.CheckName(m.Name) == nil && printable(m.DisplayName))
-		previous = m.Name
-	})
-}
-
-func (l *List) signed(network string) []byte {
-	return wire.Marshal([]byte("driftwood team 1\x00"+network+"\x00"), (*statement)(l))
-}
-
-// Sign signs the list as the manager, whose card must have the stamp's serial.
-func (l *List) Sign(network string, manager *card.Identity, own *card.Card) {
-	l.Signature, l.Card = curve.Sign(manager.Key, l.signed(network)), own
-}
-
-// Verify checks that a device which has held the manager's name signed the list. Whether it still
-// holds the name is for the caller to find out.
-func (l *List) Verify(r *roster.Roster) error {
-	if err := l.Card.Verify(r); err != nil {
-		return err
+// Farewell returns the changes that show someone that she is out. They give nothing, so she learns of nobody new.
+func (l *List) Farewell(name string) (changes []*Change) {
+	reasons := slices.Clone(l.did[action{Remove, name}])
+	for _, added := range slices.Concat(l.did[action{Add, name}], l.did[action{Appoint, name}]) {
+		if l.removedSince(added, name) {
+			continue
+		}
+		for at := range l.Changes {
+			if l.concurrent(at, added) {
+				reasons = append(reasons, at)
+			}
+		}
 	}
-	return l.VerifySignature(r.Network)
-}
-
-// VerifySignature is Verify for a caller that has other proof that the card's key is the manager's.
-func (l *List) VerifySignature(network string) error {
-	c := l.Card
-	if c.Name != l.Manager || c.Revoked || l.Stamp.Serial == 0 || l.Stamp.Serial > c.Serial {
-		return ErrForged
+	slices.Sort(reasons)
+	for _, at := range slices.Compact(reasons) {
+		if !l.Changes[at].Gives() {
+			changes = append(changes, l.Changes[at])
+		}
 	}
-	if !curve.Verify(c.Key, l.signed(network), l.Signature[:]) {
-		return ErrForged
+	return changes
+}
+
+func (l *List) removedSince(added int, name string) bool {
+	return slices.ContainsFunc(l.did[action{Remove, name}], func(at int) bool { return l.follows(at, added) })
+}
+
+// Overlooked names those whom a manager added while another change was being made, if an earlier list did
+// not have both. That change's signer did not know of them, so it was not sent to them.
+func (l *List) Overlooked(manager string, earlier *List) (names []string) {
+	var all, fresh []int
+	for at, c := range l.Changes {
+		all = append(all, at)
+		if !earlier.Holds(c.Hash()) {
+			fresh = append(fresh, at)
+		}
 	}
-	return nil
-}
-
-type encoding struct {
-	list *List
-	card []byte
-}
-
-func (e *encoding) Code(c *wire.Coder) {
-	(*statement)(e.list).Code(c)
-	c.Fixed(e.list.Signature[:])
-	c.Bytes(&e.card)
-}
-
-// Bytes encodes the list. It is compressed, which more than halves what each member downloads.
-func (l *List) Bytes() []byte {
-	var packed bytes.Buffer
-	w, _ := flate.NewWriter(&packed, flate.BestCompression)
-	w.Write(wire.Marshal(nil, &encoding{l, l.Card.Bytes()}))
-	w.Close()
-	return packed.Bytes()
-}
-
-// Parse reads a list without checking its signature.
-func Parse(packed []byte) (*List, error) {
-	data, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), maxSize))
-	e := encoding{list: new(List)}
-	if err != nil || wire.Unmarshal(data, &e) != nil {
-		return nil, ErrMalformed
+	for at, c := range l.Changes {
+		rivals := all
+		if earlier.Holds(c.Hash()) {
+			rivals = fresh
+		}
+		if c.Signer() != manager || !slices.ContainsFunc(rivals, func(rival int) bool { return l.concurrent(at, rival) }) {
+			continue
+		}
+		for _, e := range c.Edits {
+			if e.Verb == Add && e.Name != manager && (l.Has(e.Name) || !l.removedSince(at, e.Name)) {
+				names = append(names, e.Name)
+			}
+		}
 	}
-	if e.list.Card, err = card.Parse(e.card); err != nil {
-		return nil, ErrMalformed
-	}
-	return e.list, nil
+	slices.Sort(names)
+	return slices.Compact(names)
 }

@@ -15,12 +15,16 @@ import (
 	"tideline.example/driftwood/roster/rostertest"
 )
 
-func signed(members []team.Member) (*team.List, *roster.Roster) {
-	enroller := rostertest.NewKey(rand.Reader)
+var north = team.ID{Name: "شمال", Founder: "amina"}
+
+func signed(members []team.Member) []byte {
 	manager, _ := card.NewIdentity("amina", rand.Reader)
-	list := &team.List{Ref: team.Ref{ID: team.ID{Name: "شمال", Manager: "amina"}, Stamp: team.Stamp{Serial: 1, Version: 7}}, Members: members}
-	list.Sign("net", manager, card.Issue("net", enroller, manager.Public(), 1))
-	return list, &roster.Roster{Network: "net", Enrollers: []roster.Key{roster.KeyOf(enroller)}}
+	c := &team.Change{Team: north, Serial: 1, Card: card.Issue("net", rostertest.NewKey(rand.Reader), manager.Public(), 1)}
+	for _, m := range members {
+		c.Edits = append(c.Edits, team.Edit{Verb: team.Add, Member: m})
+	}
+	c.Sign("net", manager)
+	return team.Batch{Changes: []*team.Change{c}}.Bytes()
 }
 
 func TestTheLargestListTravelsAndOneMoreMemberIsRefused(t *testing.T) {
@@ -31,34 +35,32 @@ func TestTheLargestListTravelsAndOneMoreMemberIsRefused(t *testing.T) {
 	if _, err := team.Tidy(given); err == nil {
 		t.Error("too many were taken")
 	}
-	list, r := signed(given[1:])
-	read, err := team.Parse(list.Bytes())
-	if err != nil || read.Verify(r) != nil || !reflect.DeepEqual(read.Members, list.Members) {
+	read, err := team.Parse(north, signed(given[1:]))
+	if err != nil || !read.Changes[0].Signed("net") || !reflect.DeepEqual(team.Merge(north, read.Changes...).Members, given[1:]) {
 		t.Fatalf("the list came back with %v", err)
 	}
-	r.Network = "another"
-	if read.Verify(r) == nil {
+	if read.Changes[0].Signed("another") {
 		t.Error("it is good on another network")
 	}
 }
 
 func TestListsThatCouldMisleadDoNotParse(t *testing.T) {
 	for what, members := range map[string][]team.Member{
-		"out of order": {{Name: "chen"}, {Name: "bilal"}},
-		"twice":        {{Name: "bilal"}, {Name: "bilal"}},
-		"a bad name":   {{Name: "../x"}},
-		"a reversal":   {{Name: "bilal", DisplayName: "\u202eanima"}},
+		"a bad name": {{Name: "../x"}},
+		"a reversal": {{Name: "bilal", DisplayName: "\u202eanima"}},
 	} {
-		list, _ := signed(members)
-		if _, err := team.Parse(list.Bytes()); err == nil {
+		if _, err := team.Parse(north, signed(members)); err == nil {
 			t.Errorf("%s parsed", what)
 		}
+	}
+	if _, err := team.Parse(team.ID{Name: "south", Founder: "amina"}, signed(nil)); err == nil {
+		t.Error("another team's change parsed")
 	}
 	var bomb bytes.Buffer
 	w, _ := flate.NewWriter(&bomb, flate.BestSpeed)
 	w.Write(make([]byte, 16<<20))
 	w.Close()
-	if _, err := team.Parse(bomb.Bytes()); err == nil {
+	if _, err := team.Parse(north, bomb.Bytes()); err == nil {
 		t.Error("zeros parsed")
 	}
 }
@@ -73,11 +75,14 @@ func TestNamesAreTidied(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	list, r := signed([]team.Member{{Name: "bilal", DisplayName: "بلال"}})
-	f.Add(list.Bytes())
+	members := []team.Member{{Name: "bilal", DisplayName: "بلال"}}
+	f.Add(signed(members))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if read, err := team.Parse(data); err == nil && read.Verify(r) == nil && !reflect.DeepEqual(read.Members, list.Members) {
-			t.Errorf("other members passed: %+v", read.Members)
+		read, _ := team.Parse(north, data)
+		for _, c := range team.Merge(north, read.Changes...).Changes {
+			if got := team.Merge(north, c).Members; c.Signed("net") && !reflect.DeepEqual(got, members) {
+				t.Errorf("other members passed: %+v", got)
+			}
 		}
 	})
 }

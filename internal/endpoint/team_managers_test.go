@@ -1,0 +1,266 @@
+package endpoint_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+func just(d *sim.Device) []string { return []string{d.Identity.Name} }
+
+func (w *crew) update(by *sim.Device, u team.Update) (err error) {
+	w.On(by, func() {
+		_, err = by.Endpoint.Teams().Update(w.id, u)
+		by.Endpoint.Sync(func() {})
+	})
+	return err
+}
+
+// startCrewOfTwoManagers has a as the second.
+func startCrewOfTwoManagers(t *testing.T) *crew {
+	w := startCrew(t)
+	w.Must(w.update(w.manager, team.Update{Appoint: just(w.a)}))
+	w.awaitList(w.manager, w.a, w.b, w.c)
+	return w
+}
+
+func (w *crew) expectOut(out *sim.Device, at ...*sim.Device) {
+	w.Await(out.Name+" to be out", spread, func() bool {
+		return !slices.ContainsFunc(append(at, out), func(d *sim.Device) bool { return w.includes(d, out) })
+	})
+}
+
+func (w *crew) includes(at, member *sim.Device) bool {
+	return w.lists(at, member) || slices.Contains(w.team(at).Managers, member.Identity.Name)
+}
+
+func TestChangesAtTheSameTimeBringNobodyBackAndReachTheNewcomer(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	if err := w.update(w.b, team.Update{Remove: just(w.c)}); !errors.Is(err, report.ErrNotManager) {
+		t.Errorf("a member's change gave %v", err)
+	}
+	away := w.Confine(w.a)
+	w.Must(w.update(w.manager, team.Update{Remove: just(w.c)}))
+	w.Must(w.update(w.a, team.Update{Replace: true, Add: append(membersOf(w.b, w.outsider), team.Member{Name: w.c.Identity.Name, DisplayName: "Renamed"})}))
+	away.Heal()
+	w.awaitList(w.manager, w.a, w.b, w.outsider)
+	w.expectOut(w.c, w.manager)
+
+	w.Must(w.update(w.a, team.Update{Add: membersOf(w.c)}))
+	w.awaitList(w.a, w.manager, w.b, w.c, w.outsider)
+}
+
+func TestWhomAManagerAddsWhileBeingRemovedIsOutToo(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	away := w.Confine(w.manager)
+	w.Must(w.update(w.manager, team.Update{Remove: just(w.a)}))
+	w.Must(w.update(w.a, team.Update{Appoint: just(w.outsider)}))
+	w.awaitList(w.a, w.b, w.outsider)
+	away.Heal()
+	w.expectOut(w.outsider, w.manager, w.b, w.c)
+	w.expectOut(w.a, w.manager, w.b, w.c)
+}
+
+func TestARemovedManagerWhoIsRestoredChangesNothing(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	backup := sim.BackUpAndRestart(w.a)
+	w.Must(w.update(w.manager, team.Update{Remove: just(w.a)}))
+	w.expectOut(w.a, w.b, w.c)
+	w.a.Restore(backup)
+	w.Must(w.update(w.a, team.Update{Remove: just(w.manager), Appoint: just(w.outsider)}))
+	w.Never("a change by her", spread, func() bool {
+		return !w.includes(w.b, w.manager) || !w.includes(w.manager, w.manager) || w.includes(w.b, w.outsider)
+	})
+	w.expectOut(w.a, w.b, w.c)
+}
+
+func TestATeamOutlivesItsFounder(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.manager.Destroy()
+	w.PublishCards(w.manager.Revoke())
+	w.Must(w.update(w.a, team.Update{Remove: just(w.manager), Add: membersOf(w.outsider)}))
+	w.awaitList(w.a, w.b, w.c, w.outsider)
+	w.post(w.outsider, "I am new")
+	if in := w.awaitPost("I am new", w.a, w.b, w.c); in.Team != w.id || in.Unlisted {
+		t.Errorf("the post is %+v", in)
+	}
+	if err := w.update(w.a, team.Update{Demote: just(w.a)}); !errors.Is(err, report.ErrBadTeam) {
+		t.Errorf("the last manager stepped down with %v", err)
+	}
+	w.Must(w.update(w.a, team.Update{Remove: just(w.a), Appoint: just(w.b)}))
+	w.expectOut(w.a, w.b, w.c)
+	w.Must(w.update(w.b, team.Update{Remove: just(w.c)}))
+	w.expectOut(w.c, w.outsider)
+}
+
+func TestAFoundersNewPhoneThatSetsTheTeamKeepsItsManagersAndItsRemovals(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.Must(w.update(w.a, team.Update{Remove: just(w.c)}))
+	w.awaitList(w.a, w.manager, w.b)
+	w.manager.Destroy()
+	w.manager = w.replace(w.manager)
+	w.set(w.manager, w.a, w.b, w.c)
+	w.Run(spread)
+	w.post(w.manager, "New phone")
+	w.awaitList(w.manager, w.a, w.b)
+	w.expectOut(w.c, w.manager)
+	if managers := w.team(w.b).Managers; len(managers) != 2 {
+		t.Errorf("the managers are %v", managers)
+	}
+}
+
+func TestAManagerTakesBackWhatARevokedKeyGave(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	thiefs := w.signAs(w.manager, team.Appoint, w.outsider)
+	w.offer(w.c, w.b, thiefs) // in secret, while the key is still good
+	w.manager.Destroy()
+	w.PublishCards(w.manager.Revoke())
+	w.post(w.b, "Hello")
+	w.Run(spread)
+	w.awaitList(w.a, w.b, w.c)
+	w.expectOut(w.outsider, w.a, w.b, w.c)
+}
+
+func TestOnlyManagersPostAnnouncementsAndALatePostIsNotLost(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	away := w.Confine(w.b)
+	w.Must(w.update(w.a, team.Update{Posters: team.OnlyManagers}))
+	w.awaitList(w.a, w.manager, w.c)
+	w.post(w.b, "Help")
+	away.Heal()
+	if in := w.awaitPost("Help", w.manager, w.c); in.Team != "" || w.c.Endpoint.Conversation(in.From).Unread != 1 || w.c.Endpoint.Conversation(w.id).Unread != 0 {
+		t.Errorf("the post is shown as %+v", in)
+	}
+	w.awaitList(w.a, w.b)
+	if err := w.tryPost(w.b); !errors.Is(err, report.ErrOnlyManagers) {
+		t.Errorf("a member's post gave %v", err)
+	}
+	w.post(w.a, "Notice")
+	if in := w.awaitPost("Notice", w.b); in.Team != w.id {
+		t.Errorf("a manager's post is %+v", in)
+	}
+	w.Must(w.update(w.manager, team.Update{Posters: team.AllMembers}))
+	w.awaitList(w.manager, w.b)
+	w.Must(w.tryPost(w.b))
+}
+
+// Managers change a team at random while devices are cut off, restored and replaced.
+func TestRandomChangesToATeamBringNobodyBackAndEndInAgreement(t *testing.T) {
+	for i := range uint64(20) {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			r := &teamRun{crew: startCrewOfTwoManagers(t), t: t, chance: rand.New(rand.NewPCG(*sim.FirstSeed, i)), seenOut: make(map[[2]int]bool)}
+			r.ByCommand, r.people = true, []*sim.Device{r.manager, r.a, r.b, r.c, r.outsider}
+			for _, d := range r.people {
+				r.backups = append(r.backups, sim.BackUpAndRestart(d))
+			}
+			for range 30 {
+				r.step()
+				r.Never("someone who comes back", time.Duration(r.chance.IntN(3))*4*second, r.cameBack)
+			}
+			r.settle()
+		})
+	}
+}
+
+type teamRun struct {
+	*crew
+	t       *testing.T
+	chance  *rand.Rand
+	people  []*sim.Device
+	backups []sim.Backup
+	heals   []func()
+
+	removed, readded [5]bool         // readded is by a manager who showed that person as out
+	seenOut          map[[2]int]bool // by device and person: it has listed her, and then ceased to
+	seenIn           [5][5]bool
+}
+
+func (r *teamRun) step() {
+	i, j := r.chance.IntN(len(r.people)), r.chance.IntN(len(r.people))
+	d, whom := r.people[i], r.people[j]
+	switch kind := r.chance.IntN(12); kind {
+	case 0:
+		r.heals = append(r.heals, r.Confine(d).Heal)
+	case 1:
+		r.heal()
+	case 2, 3:
+		if kind == 2 {
+			d.Restore(r.backups[i])
+		} else {
+			d.Destroy()
+			r.people[i] = r.replace(d)
+			r.backups[i] = sim.BackUpAndRestart(r.people[i])
+		}
+		for j := range r.people {
+			r.seenIn[i][j], r.seenOut[[2]int{i, j}] = false, false
+		}
+	case 4, 5:
+		r.removed[j] = r.update(d, team.Update{Remove: just(whom)}) == nil || r.removed[j]
+	case 6:
+		r.update(d, team.Update{Demote: just(whom)})
+	default: // it gives everyone a new display name, and so adds each again
+		u := team.Update{Replace: kind == 7 && r.includes(d, d)}
+		for _, m := range r.team(d).Members {
+			u.Add = append(u.Add, team.Member{Name: m.Name, DisplayName: fmt.Sprint(r.chance.Int())})
+		}
+		if kind > 9 {
+			u.Appoint = just(whom)
+		}
+		wasOut := !r.includes(d, whom)
+		r.readded[j] = (r.update(d, u) == nil && wasOut && kind > 9) || r.readded[j]
+	}
+}
+
+func (r *teamRun) heal() {
+	for _, heal := range r.heals {
+		heal()
+	}
+	r.heals = nil
+}
+
+func (r *teamRun) cameBack() bool {
+	for i, d := range r.people {
+		for j, whom := range r.people {
+			switch pair := [2]int{i, j}; {
+			case !r.includes(d, d): // it has erased what it knew
+				r.seenIn[i][j], r.seenOut[pair] = false, r.seenOut[pair] && i == j || (i == j && r.seenIn[i][j])
+			case !r.includes(d, whom):
+				r.seenOut[pair] = r.seenIn[i][j] && r.removed[j]
+			case r.seenOut[pair] && r.removed[j] && !r.readded[j]:
+				r.t.Logf("%s lists %s again", d, whom)
+				return true
+			default:
+				r.seenIn[i][j] = true
+			}
+		}
+	}
+	return false
+}
+
+// settle has everyone post a few times, since that is how lists that differ are found.
+func (r *teamRun) settle() {
+	r.heal()
+	for range 4 {
+		for _, d := range r.people {
+			if r.includes(d, d) {
+				r.On(d, func() { d.Endpoint.Teams().Accept(r.id) })
+				r.tryPost(d)
+			}
+		}
+		r.Never("someone who comes back", spread, r.cameBack)
+	}
+	for _, a := range r.people {
+		for _, b := range r.people {
+			if r.includes(a, b) && r.includes(b, a) && r.team(a).Version != r.team(b).Version {
+				r.t.Fatalf("%s has %+v, and %s has %+v", a, r.team(a), b, r.team(b))
+			}
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package team
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/roster"
+)
+
+// Posters says who may post to a team.
+type Posters uint8
+
+const (
+	SamePosters  Posters = iota // as before; in a new team, all members
+	AllMembers                  // the team is for conversation
+	OnlyManagers                // the team is for announcements
+)
+
+// An Update is what a manager asks for. What is so already is passed over.
+type Update struct {
+	Add     []Member // one who is a member keeps her display name, unless another is given
+	Replace bool     // Add has all the members and their display names; the managers stay too
+	Remove  []string
+	Appoint []string // as managers, which adds them if need be
+	Demote  []string // they stay as members
+	Posters Posters
+}
+
+// Tidy puts members as people give them into a list's form, or says what is wrong with them.
+func Tidy(given []Member) ([]Member, error) {
+	members := slices.Clone(given)
+	for i, m := range members {
+		if err := roster.CheckName(m.Name); err != nil {
+			return nil, err
+		}
+		members[i].DisplayName = DisplayName(m.DisplayName)
+		if len(members[i].DisplayName) > MaxDisplayName {
+			return nil, fmt.Errorf("the display name of %s is longer than %d bytes: shorten it", m.Name, MaxDisplayName)
+		}
+	}
+	slices.SortStableFunc(members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
+	members = slices.CompactFunc(members, func(a, b Member) bool { return a.Name == b.Name })
+	if len(members) > MaxMembers {
+		return nil, fmt.Errorf("a team may have %d members, and this has %d: split it", MaxMembers, len(members))
+	}
+	return members, nil
+}
+
+// Plan returns the unsigned changes by which a manager makes an update, or says what is wrong with it.
+// A cutoff of zero is none.
+func (l *List) Plan(u Update, manager *card.Card, now, cutoff uint64) ([]*Change, error) {
+	edits, err := l.edits(u)
+	if err != nil {
+		return nil, err
+	}
+	// What is taken has a change of its own, which those who are removed may see. A manager steps down last,
+	// or she could appoint no successor.
+	var taken, given, resigned []Edit
+	for _, e := range edits {
+		switch {
+		case e.Verb >= Add:
+			given = append(given, e)
+		case e.Name == manager.Name:
+			resigned = append(resigned, e)
+		default:
+			taken = append(taken, e)
+		}
+	}
+	var changes []*Change
+	parents := l.Heads()
+	for _, part := range [][]Edit{taken, given, resigned} {
+		if part == nil && cutoff == 0 {
+			continue
+		}
+		c := &Change{Team: l.ID, Serial: manager.Serial, Made: now, Cutoff: cutoff, Edits: part, Card: manager}
+		for _, parent := range parents {
+			c.Parents = append(c.Parents, parent.Hash())
+		}
+		changes, parents, cutoff = append(changes, c), []*Change{c}, 0
+	}
+	switch next := l.With(changes...); {
+	case len(next.Managers) == 0:
+		return nil, errors.New("it would have no manager: appoint another first, or end it")
+	case given == nil && next.Fits():
+	case len(next.Members) > MaxMembers:
+		return nil, fmt.Errorf("a team may have %d members, and this would have %d: split it", MaxMembers, len(next.Members))
+	case len(next.Managers) > MaxManagers:
+		return nil, fmt.Errorf("a team may have %d managers, and this would have %d", MaxManagers, len(next.Managers))
+	case len(next.Changes) > maxChanges/2 || next.size > maxSize/2:
+		return nil, errors.New("it has been changed so often that members can only be removed: make a team with another name")
+	}
+	return changes, nil
+}
+
+// edits lists how an update differs from the list.
+func (l *List) edits(u Update) (edits []Edit, err error) {
+	wanted := slices.Clone(u.Add)
+	for _, name := range u.Appoint {
+		present, _ := l.Find(name)
+		wanted = append(wanted, present)
+	}
+	wanted, err = Tidy(wanted)
+	if err != nil {
+		return nil, err
+	}
+	stays := make(map[string]bool)
+	for _, m := range wanted {
+		stays[m.Name] = true
+		present, listed := l.Find(m.Name)
+		if m.DisplayName == "" && !u.Replace {
+			m = present
+		}
+		if !listed || m != present {
+			edits = append(edits, Edit{Add, m})
+		}
+		if slices.Contains(u.Appoint, m.Name) && !l.Manages(m.Name) {
+			edits = append(edits, Edit{Appoint, Member{Name: m.Name}})
+		}
+	}
+	for _, name := range slices.Concat(u.Remove, u.Demote) {
+		switch {
+		case slices.Contains(u.Appoint, name) || (stays[name] && slices.Contains(u.Remove, name)):
+			return nil, fmt.Errorf("%q is both added and removed", name)
+		case !l.Has(name) && name != l.Founder && l.did[action{Add, name}] == nil: // or a slip of the finger would pass for a removal
+			return nil, fmt.Errorf("%q is not in it", name)
+		}
+	}
+	for _, name := range l.Others("") {
+		switch {
+		case slices.Contains(u.Remove, name) || (u.Replace && !stays[name] && !l.Manages(name)):
+			edits = append(edits, Edit{Remove, Member{Name: name}})
+		case slices.Contains(u.Demote, name) && l.Manages(name):
+			edits = append(edits, Edit{Demote, Member{Name: name}})
+		}
+	}
+	switch {
+	case u.Posters == OnlyManagers && !l.Announcements:
+		edits = append(edits, Edit{Verb: Restrict})
+	case u.Posters == AllMembers && l.Announcements:
+		edits = append(edits, Edit{Verb: Open})
+	}
+	return edits, nil
+}
