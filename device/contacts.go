@@ -9,7 +9,7 @@ import (
 )
 
 // Contact is a name that this device has written to, heard from or looked up, or is in an accepted
-// team with: its Name, the DisplayName and the ids of the Teams that those give it, the id of
+// team with: its Name, its DisplayName, which is also in DeskName if the desk signed it, the ids of its Teams, the id of
 // its device's Key, and whether that has changed (KeyChanged) since the user last confirmed it.
 type Contact = report.Contact
 

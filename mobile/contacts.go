@@ -8,7 +8,8 @@ import (
 // A Contact is a name that this device has written to, heard from or looked up, or shares a team with.
 type Contact struct {
 	Name        string
-	DisplayName string // as colleagues have chosen it, so show it only beside Name
+	DisplayName string // a colleague may have chosen it, so show it only beside Name
+	DeskName    string // the same if the desk signed it, and otherwise empty
 	Teams       string // the ids of those that it is in, one a line
 	Key         string // as that device's Status has it; empty if the name has no device
 	KeyChanged  bool   // the name has passed to another device, and the user has not confirmed its key
@@ -20,7 +21,7 @@ func (d *Device) NextContact(after string) (*Contact, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &Contact{contact.Name, contact.DisplayName, strings.Join(contact.Teams, "\n"), contact.Key, contact.KeyChanged}, nil
+		return &Contact{contact.Name, contact.DisplayName, contact.DeskName, strings.Join(contact.Teams, "\n"), contact.Key, contact.KeyChanged}, nil
 	}
 	return nil, nil
 }

@@ -13,6 +13,7 @@ type Conversation struct {
 	ConversationID string // the name, or the team's id
 	Order          int64  // its place in the list; 0 if it is not there
 	DisplayName    string
+	DeskName       string // the same if the desk signed it, and otherwise empty
 	KeyChanged     bool
 	Team           *Team // nil if it is with a person
 	Unread         int64
@@ -26,7 +27,7 @@ type Conversation struct {
 
 func conversation(c device.Conversation) *Conversation {
 	shown := &Conversation{
-		ConversationID: c.ID, Order: int64(c.Order), DisplayName: c.DisplayName, KeyChanged: c.KeyChanged,
+		ConversationID: c.ID, Order: int64(c.Order), DisplayName: c.DisplayName, DeskName: c.DeskName, KeyChanged: c.KeyChanged,
 		Unread: int64(c.Unread), Read: int64(c.Read), Draft: c.Draft.Text, DraftReplyTo: c.Draft.ReplyTo, TimerMs: c.Timer.Milliseconds(),
 		Unsent: int64(c.Unsent),
 	}

@@ -21,7 +21,8 @@ type Incoming struct {
 	Unreadable string // "kept", "dropped", "garbled" or "incomplete" if this version cannot read it; it then has no body
 
 	Received    int64     // by this device's clock; 0 for what the first release stored
-	DisplayName string    // of its sender, as colleagues have chosen it, so show it only beside From
+	DisplayName string    // of its sender; a colleague may have chosen it, so show it only beside From
+	DeskName    string    // the same if the desk signed it, and otherwise empty
 	TeamID      string    // of the team that it was posted to
 	TeamState   string    // of that team
 	Unlisted    bool      // its sender is not on that team's list
@@ -37,7 +38,7 @@ func incoming(m device.Incoming) *Incoming {
 	return &Incoming{
 		Pos: int64(m.Pos), MessageID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UnixMilli(), Body: m.Body,
 		Expires: millis(m.Expires), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String(),
-		Received: millis(m.Received), DisplayName: m.DisplayName, TeamID: m.Team, TeamState: m.TeamState.String(), Unlisted: m.Unlisted,
+		Received: millis(m.Received), DisplayName: m.DisplayName, DeskName: m.DeskName, TeamID: m.Team, TeamState: m.TeamState.String(), Unlisted: m.Unlisted,
 		ReplyTo: m.ReplyTo, Location: (*Location)(m.Location), RollCallID: m.RollCall.ID,
 		Attachments: int64(len(m.Attachments)), attachments: m.Attachments,
 	}

@@ -14,6 +14,7 @@ import (
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/protocol/holder"
+	"tideline.example/driftwood/roster"
 )
 
 type inviteCommand struct {
@@ -95,6 +96,9 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 		return err
 	}
 	invitations = slices.DeleteFunc(invitations, func(inv *invite.Invitation) bool { return inv == nil })
+	if err := noteDisplayNames(e.Desk, e.bundle, list, invitations); err != nil {
+		return err
+	}
 	if err := forEach("Drawing QR codes", len(invitations), func(i int) error { return c.write(invitations[i]) }); err != nil {
 		return err
 	}
@@ -107,6 +111,21 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 		err = cli.JSON(os.Stdout, invitationLine{Name: inv.Name, Invitation: inv.Text(), Expires: inv.Expires})
 	}
 	return err
+}
+
+// noteDisplayNames leaves out one that cannot be used, since that is no reason to keep its bearer off the network.
+func noteDisplayNames(d *desk.Desk, b *roster.Bundle, list *staff.List, invitations []*invite.Invitation) error {
+	all, err := list.DisplayNames()
+	if err != nil {
+		cli.Remarkf("Warning: some people get no display name until you mend the list and run driftwood-ops names: %v", err)
+	}
+	invited := make(map[string]string)
+	for _, inv := range invitations {
+		if all[inv.Name] != "" {
+			invited[inv.Name] = all[inv.Name]
+		}
+	}
+	return d.NoteDisplayNames(b, invited)
 }
 
 // replace shows the operator whom the list would cut off or let back in. Two people can have one

@@ -29,6 +29,7 @@ type commands struct {
 	Invite      inviteCommand      `cmd:"" group:"Enrolment" help:"Make one-use invitations from a staff list."`
 	Redeem      redeemCommand      `cmd:"" group:"Enrolment" help:"Stay online and enrol the devices that present an invitation."`
 	Invitations invitationsCommand `cmd:"" group:"Enrolment" help:"Show which invitations have been used."`
+	Names       namesCommand       `cmd:"" group:"Enrolment" help:"Sign the display names in a staff list, or change them."`
 	Revoke      revokeCommand      `cmd:"" group:"Enrolment" help:"Cut off a lost device, and withdraw its name's invitations."`
 	Withdraw    withdrawCommand    `cmd:"" group:"Enrolment" help:"Withdraw a name's invitations, and leave its device alone."`
 	Revocations revocationsCommand `cmd:"" group:"Enrolment" help:"List the revocations and replacements, with when and by which enroller."`

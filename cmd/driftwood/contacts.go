@@ -51,7 +51,7 @@ func (c *contactsCommand) Run(ctx context.Context) error {
 			if c.JSON {
 				return cli.JSON(out, contact)
 			}
-			line := fmt.Sprintf("%-16s  %s", cmp.Or(contact.Key, "no key known"), withDisplayName(contact.Name, contact.DisplayName))
+			line := fmt.Sprintf("%-16s  %s", cmp.Or(contact.Key, "no key known"), withDisplayName(contact.Name, contact.DisplayName, contact.DeskName))
 			if len(contact.Teams) > 0 {
 				line += "  [" + text.Safe(strings.Join(contact.Teams, ", ")) + "]"
 			}

@@ -67,7 +67,7 @@ func (c *conversationsCommand) Run(ctx context.Context) error {
 			cli.JSON(out, found)
 			continue
 		}
-		line := withDisplayName(found.ID, found.DisplayName)
+		line := withDisplayName(found.ID, found.DisplayName, found.DeskName)
 		if found.Team != nil {
 			line = text.Safe(found.ID)
 		}
@@ -257,7 +257,7 @@ func safeLines(body, between string) string {
 func shownSender(m localapi.Incoming) string {
 	from := text.Safe(m.From)
 	if m.TeamState == device.Accepted.String() {
-		from = withDisplayName(m.From, m.DisplayName) + " to " + text.Safe(m.Team)
+		from = withDisplayName(m.From, m.DisplayName, m.DeskName) + " to " + text.Safe(m.Team)
 	} else if m.Team != "" {
 		from += " to " + text.Safe(m.TeamID) + " (team " + m.TeamState + ")"
 	}

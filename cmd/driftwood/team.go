@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strings"
 
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/app/share"
@@ -69,7 +70,7 @@ func (c *teamListCommand) Run(ctx context.Context) error {
 			continue
 		}
 		for _, m := range t.Members {
-			line := withDisplayName(m.Name, m.DisplayName)
+			line := withDisplayName(m.Name, m.DisplayName, "")
 			if slices.Contains(t.Managers, m.Name) {
 				line += ", who manages it"
 			}
@@ -82,12 +83,15 @@ func (c *teamListCommand) Run(ctx context.Context) error {
 	return errors.Join(err, out.Flush())
 }
 
-// withDisplayName puts the name first, since a manager may give any display name to anyone.
-func withDisplayName(name, displayName string) string {
+// withDisplayName puts the name first, since a manager may give any display name to anyone. Only the desk's is in square brackets.
+func withDisplayName(name, displayName, deskName string) string {
+	if deskName != "" {
+		return text.Safe(name + " [" + deskName + "]")
+	}
 	if displayName == "" || displayName == name {
 		return text.Safe(name)
 	}
-	return text.Safe(name + " (" + displayName + ")")
+	return text.Safe(name + " (" + strings.NewReplacer("[", "(", "]", ")").Replace(displayName) + ")")
 }
 
 // listAll reads a whole answer, so that a change of the folder's holder prints nothing twice.

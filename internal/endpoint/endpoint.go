@@ -24,6 +24,7 @@ package endpoint
 import (
 	"cmp"
 	"log/slog"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/env"
@@ -153,6 +154,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 	e.links = links.New(e.env, links.Hooks{
 		Card:     func() *card.Card { return e.cards.Own() },
 		Revoked:  func() bool { return e.cards.Revoked() },
+		Named:    func() time.Time { return e.cards.Nameplate(e.env.Identity.Name).Signed },
 		Greeting: func(owner roster.Key) *wire.Greeting { return e.inbox.History().Greeting(owner) },
 		Opened: func(p *links.Path, first bool) {
 			if first {

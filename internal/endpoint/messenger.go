@@ -24,7 +24,7 @@ func (e *Endpoint) Conversation(id string) report.Conversation {
 		c.Team = e.teams.Describe(teamID)
 	} else {
 		contact, _ := e.Contact(id)
-		c.DisplayName, c.KeyChanged = contact.DisplayName, contact.KeyChanged
+		c.DisplayName, c.DeskName, c.KeyChanged = contact.DisplayName, contact.DeskName, contact.KeyChanged
 	}
 	return c
 }

@@ -6,6 +6,7 @@ import "tideline.example/driftwood/internal/platform/text"
 type Contact struct {
 	Name        string   `json:"name"`
 	DisplayName string   `json:"display_name"`
+	DeskName    string   `json:"desk_name,omitempty"`
 	Teams       []string `json:"teams"`
 	Key         string   `json:"key,omitempty"`
 	KeyChanged  bool     `json:"key_changed"`
@@ -14,7 +15,7 @@ type Contact struct {
 func (s *server) contacts(c *call) error {
 	for contact, err := range s.device.Contacts().Find(c.query.Get("match"), "") {
 		if err == nil {
-			shown := Contact{contact.Name, shownAs(contact.Name, contact.DisplayName), []string{}, contact.Key, contact.KeyChanged}
+			shown := Contact{contact.Name, shownAs(contact.Name, contact.DisplayName), contact.DeskName, []string{}, contact.Key, contact.KeyChanged}
 			for _, id := range contact.Teams {
 				shown.Teams = append(shown.Teams, teamName(id))
 			}

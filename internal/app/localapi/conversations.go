@@ -24,6 +24,7 @@ type Conversation struct {
 	Order       uint64   `json:"order"` // 0 if it is not in the list
 	Name        string   `json:"name"`
 	DisplayName string   `json:"display_name"`
+	DeskName    string   `json:"desk_name,omitempty"`
 	Team        *Team    `json:"team,omitempty"`
 	Unread      int      `json:"unread"`
 	Read        uint64   `json:"read"`
@@ -48,7 +49,8 @@ type Message struct {
 	Order        uint64    `json:"order"`
 	Conversation string    `json:"conversation"`
 	DisplayName  string    `json:"display_name,omitempty"` // of its sender
-	Excerpt      string    `json:"excerpt,omitempty"`      // of a text that is too long to be given whole
+	DeskName     string    `json:"desk_name,omitempty"`
+	Excerpt      string    `json:"excerpt,omitempty"` // of a text that is too long to be given whole
 	Incoming     *Incoming `json:"incoming,omitempty"`
 	Outgoing     *Outgoing `json:"outgoing,omitempty"`
 	Post         *Post     `json:"post,omitempty"`
@@ -64,7 +66,7 @@ type Quote struct {
 
 func conversation(c device.Conversation) Conversation {
 	shown := Conversation{ID: c.ID, Order: c.Order, Name: teamName(c.ID), Unread: c.Unread, Read: c.Read, KeyChanged: c.KeyChanged, Unsent: c.Unsent}
-	shown.DisplayName, shown.Timer = shownAs(shown.Name, c.DisplayName), seconds(c.Timer)
+	shown.DisplayName, shown.DeskName, shown.Timer = shownAs(shown.Name, c.DisplayName), c.DeskName, seconds(c.Timer)
 	if c.Team.ID != "" {
 		shown.Team = new(briefTeam(c.Team))
 	}
@@ -78,7 +80,7 @@ func conversation(c device.Conversation) Conversation {
 }
 
 func message(m device.Message, maxBody uint64, sought text.Query) Message {
-	shown := Message{Order: m.Order, Conversation: m.Conversation, DisplayName: m.Incoming.DisplayName}
+	shown := Message{Order: m.Order, Conversation: m.Conversation, DisplayName: m.Incoming.DisplayName, DeskName: m.Incoming.DeskName}
 	if m.Incoming.Pos != 0 {
 		shown.Incoming = new(incoming(m.Incoming, maxBody))
 	} else {

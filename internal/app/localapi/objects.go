@@ -45,6 +45,7 @@ type Incoming struct {
 
 	Received    time.Time `json:"received,omitzero"`
 	DisplayName string    `json:"display_name,omitempty"`
+	DeskName    string    `json:"desk_name,omitempty"`
 	TeamState   string    `json:"team_state,omitempty"`
 	Unlisted    bool      `json:"unlisted,omitempty"`
 
@@ -56,6 +57,7 @@ type Incoming struct {
 // incoming leaves out a body that is larger than maxBody.
 func incoming(m device.Incoming, maxBody uint64) Incoming {
 	in := Incoming{Pos: m.Pos, ID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UTC(), Size: len(m.Body), Expires: m.Expires.UTC(), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String()}
+	in.DeskName = m.DeskName
 	in.Received, in.DisplayName, in.Content = m.Received.UTC(), m.DisplayName, content(m.From, m.Team, m.Order, m.ReplyTo, m.Location)
 	in.Attachments, in.RollCall = attachments(m.Attachments), RollCallMark(m.RollCall)
 	if m.Team != "" {

@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
+	"tideline.example/driftwood/internal/protocol/nameplate"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/roster"
 )
@@ -36,6 +37,7 @@ type Directory struct {
 	wiped   bool
 
 	names     *recent.Map[string, *entry]
+	plates    *recent.Map[string, heldPlate]
 	epoch     holder.Epoch
 	searches  map[string]*search
 	searching []*search // in the order in which they began
@@ -51,6 +53,7 @@ type Directory struct {
 func New(env *env.Env, links *links.Set, own *card.Card, hooks Hooks) *Directory {
 	d := &Directory{env: env, links: links, hooks: hooks, card: own, refreshes: make(map[string]*refresh)}
 	d.names, d.searches = recent.New[string, *entry](4096), make(map[string]*search)
+	d.plates = recent.New[string, heldPlate](4096)
 	record.Get(env.Store, epochKey, &d.epoch)
 	d.ReviewOwnCard()
 	return d
@@ -115,6 +118,9 @@ func (d *Directory) FollowEnrollers(old *roster.Roster) {
 // that one of them gives the name to and another ends.
 func (d *Directory) learn(records ...*card.Card) {
 	name := records[0].Name
+	if name == d.env.Identity.Name {
+		d.TakeNameplate(name, nameplate.Open(records[0], d.env.Identity))
+	}
 	e := d.entry(name)
 	if e.Learn(records, d.env.Roster(), &d.epoch, d.env.Identity.KeyID()) {
 		e.judge(d.env.Roster(), &d.epoch)

@@ -14,6 +14,9 @@ import (
 
 // admit acts on a whole message that is new. The card of its sender may be nil.
 func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
+	if plate, found := m.Fields.Get(label.Nameplate); found {
+		in.cards.TakeNameplate(m.Peer, plate)
+	}
 	news, isNews := m.Fields.Team(label.TeamNews)
 	switch value, isReport := m.Fields.Get(label.Unread); {
 	case !readable(m):

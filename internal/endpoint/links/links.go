@@ -18,6 +18,7 @@ import (
 // Hooks connect a Set to the rest of the endpoint.
 type Hooks struct {
 	Card     func() *card.Card // this device's
+	Named    func() time.Time  // when its nameplate was signed; may be nil
 	Revoked  func() bool
 	Greeting func(owner roster.Key) *wire.Greeting // for a home relay
 
@@ -134,6 +135,9 @@ func (l *Set) Opened(p *Path) {
 	l.stopListening(func(old *Path) bool { return old.relay.Key == p.relay.Key })
 	l.env.Keeper.Greet(p.link)
 	hello := &wire.Hello{Card: l.hooks.Card().Bytes()}
+	if l.hooks.Named != nil {
+		hello.Named = l.hooks.Named()
+	}
 	if p.AtHome() {
 		hello.Greeting = l.hooks.Greeting(p.relay.Key)
 		p.attempt().putOffUntil, p.attempt().unreachable = 0, false

@@ -3,6 +3,7 @@ package outbox
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -119,6 +120,13 @@ func fieldsOf(terms report.Terms) (fields label.Fields) {
 // enter stores a message. If it can leave now its letter is in the same transaction, and so costs no sync of its own.
 func (o *Outbox) enter(to string, p parcel) *message {
 	text, fields, release := o.bodies.split(p.body, p.fields)
+	o.parts.Cards.ShowNameplate(to, func(plate []byte) bool {
+		named := append(slices.Clip(fields), label.Field{Kind: label.Nameplate, Value: plate})
+		if named.FitWith(len(text)) {
+			fields = named
+		}
+		return len(fields) == len(named)
+	})
 	m := &message{pos: o.parts.Counts.NextOutbox(), row: rows.Message{
 		Peer: to, SentMs: max(o.env.Host.Clock().Wall.UnixMilli(), 0), Size: len(p.body), Fields: fields, Post: p.post, PostID: p.postID,
 	}}

@@ -6,7 +6,8 @@ import "errors"
 // team with.
 type Contact struct {
 	Name        string
-	DisplayName string   // if an accepted team gives one
+	DisplayName string   // the desk's, or else one that an accepted team gives
+	DeskName    string   // the same if the desk signed it, and otherwise empty
 	Teams       []string // the ids of those that it is in; must not be changed
 	Key         string   // the id of its device's key, as that device's Status has it; empty if none is known
 	// KeyChanged says that the name has passed to another device, and that the user has not

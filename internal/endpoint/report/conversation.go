@@ -23,7 +23,8 @@ var (
 type Conversation struct {
 	ID          string // the name, or the team's id
 	Order       uint64 // its place in the list, the highest first; 0 if it is not there
-	DisplayName string // of a person, if an accepted team gives one
+	DisplayName string // of a person, as in Contact
+	DeskName    string // the same if the desk signed it, and otherwise empty
 	KeyChanged  bool
 	Team        Team // without an ID if it is with a person
 	Unread      int

@@ -134,7 +134,8 @@ type Incoming struct {
 
 	Received    time.Time // by this device's clock; zero for what the first release stored
 	Order       uint64    // its place in its conversation; 0 in a listing of what the first release stored
-	DisplayName string    // of its sender, if an accepted team gives one
+	DisplayName string    // of its sender, as in Contact
+	DeskName    string    // the same if the desk signed it, and otherwise empty
 	ReplyTo     string    // the id of the message that it answers
 	Location    *label.Location
 	Attachments []Attachment

@@ -81,6 +81,12 @@ const (
 	RollCallDutyTable = 0xc2 // the same
 )
 
+// The directory's tables of display names.
+const (
+	NameplateTable = 0xd0 // name
+	ShowingTable   = 0xd1 // name of one who has been sent this device's nameplate
+)
+
 // PositionKey names a row of a table that is ordered by position.
 func PositionKey(table byte, pos uint64) []byte {
 	return record.Numbered(record.Key(table, ""), pos)

@@ -74,8 +74,12 @@ func (s *Set) everyone() *people {
 	return s.people
 }
 
-// Person is empty for a name that is in no accepted team.
-func (s *Set) Person(name string) Person { return s.everyone().byName[name] }
+// Person has no teams for a name that is in no accepted one. The desk's display name comes before any manager's.
+func (s *Set) Person(name string) Person {
+	person := s.everyone().byName[name]
+	person.DisplayName = cmp.Or(s.cards.Nameplate(name).Text, person.DisplayName)
+	return person
+}
 
 // Names lists at most limit members of accepted teams, in order, from the first that comes after after.
 func (s *Set) Names(after string, limit int) []string {

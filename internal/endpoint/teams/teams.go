@@ -211,7 +211,7 @@ func ambiguous(teams []*held) error {
 
 // Annotate adds what the teams say of a message's sender, and of the team that it was posted to.
 func (s *Set) Annotate(in *report.Incoming) {
-	in.DisplayName = s.Person(in.From).DisplayName
+	in.DisplayName, in.DeskName = s.Person(in.From).DisplayName, s.cards.Nameplate(in.From).Text
 	if id, isPost := team.ParseID(in.Team); isPost {
 		h := s.get(id)
 		// A post may come ahead of the list that adds its sender.

@@ -135,6 +135,9 @@ func (c *command) enrol(e *entry, request *card.Request, leave holder.Leave) ([]
 		return nil, err
 	}
 	e.trial, c.results[e.name].CutOff = &trial{record: drafts[0]}, n.Holder != nil
+	if e.displayName != "" {
+		drafts = append(drafts, c.nameplate(e, drafts[0])...)
+	}
 	return drafts, nil
 }
 

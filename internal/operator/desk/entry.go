@@ -8,6 +8,7 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
+	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -29,6 +30,9 @@ type entry struct {
 	inherited   *heritage // from a ledger of the first format
 
 	replaced *replacement // the last that Enrol was asked for, until it has given a pass
+
+	displayName string    // for each device that this desk gives the name to
+	namedAt     time.Time // when it last signed that
 }
 
 // hasHadOtherKeys reports whether the name's holder can have come by a replacement.
@@ -76,6 +80,10 @@ func (e *entry) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		optional(c, &e.replaced, func(r *replacement, c *wire.Coder) { c.Fixed(r.by[:]); c.Time(&r.at) })
+	}
+	if c.More() {
+		c.String(&e.displayName, team.MaxDisplayName)
+		c.Time(&e.namedAt)
 	}
 }
 
@@ -171,7 +179,7 @@ func (l *ledger) putEntry(e *entry) {
 	}
 	whole := *e
 	whole.records = slices.Concat(e.records, e.twins)
-	if e.open() || len(whole.records) > 0 {
+	if e.open() || len(whole.records) > 0 || e.displayName != "" {
 		row = wire.Marshal(nil, &whole)
 	}
 	l.set(entryPrefix+e.name, row)

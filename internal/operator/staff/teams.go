@@ -14,11 +14,8 @@ import (
 	"tideline.example/driftwood/internal/protocol/team"
 )
 
-// The headings that are looked for, best first.
-var (
-	teamColumns        = []string{"team", "teams", "team name"}
-	displayNameColumns = []string{"display name", "displayname", "full name", "fullname", "name"}
-)
+// teamColumns are the headings that are looked for.
+var teamColumns = []string{"team", "teams", "team name"}
 
 // mostTeamsOfOne is how many teams one founder can have a person in.
 const mostTeamsOfOne = 64
@@ -42,7 +39,7 @@ func (l *List) Team(name, heading string) (members []team.Member, err error) {
 		if columns != nil && !slices.ContainsFunc(columns, func(column int) bool { return inTeam(p, column, name) }) {
 			continue
 		}
-		member, err := l.Member(p)
+		member, err := l.member(p)
 		if err != nil {
 			return nil, err
 		}
@@ -69,7 +66,7 @@ func (l *List) Teams(heading string) (map[string]team.Update, error) {
 	var problems []error
 	teams, spellings := make(map[string]team.Update), make(map[string]string)
 	for _, p := range l.People {
-		member, err := l.Member(p)
+		member, err := l.member(p)
 		var names []string
 		for _, typed := range teamsOf(p, columns...) {
 			// The least spelling stands for them all, so that the order of the rows cannot change a team's id.
@@ -159,37 +156,4 @@ const fullStops = ". 。"
 // plainTeam overlooks wide letters and a full stop, which keyboards bring unasked.
 func plainTeam(typed string) string {
 	return strings.TrimRight(team.Name(norm.NFKC.String(typed)), fullStops)
-}
-
-// Member is a person with her display name.
-func (l *List) Member(p Person) (team.Member, error) {
-	m := team.Member{Name: p.Name, DisplayName: l.displayName(p)}
-	if !utf8.ValidString(m.DisplayName) {
-		return m, notUTF8(m.DisplayName)
-	}
-	tidy, err := team.Tidy([]team.Member{m})
-	if err != nil {
-		return m, err
-	}
-	return tidy[0], nil
-}
-
-func notUTF8(field string) error {
-	return fmt.Errorf(`%q is not UTF-8, and the file does not say which code page it is in: save the sheet as "CSV UTF-8"`, field)
-}
-
-// displayName is empty if the list has only the device's name.
-func (l *List) displayName(p Person) string {
-	for _, heading := range displayNameColumns {
-		if column := findColumn(l.Header, heading); column >= 0 && p.Fields[column] != "" && p.Fields[column] != p.Name {
-			return p.Fields[column]
-		}
-	}
-	var parts []string
-	for _, headings := range [][]string{firstNameColumns, lastNameColumns} {
-		if column := findColumn(l.Header, headings...); column >= 0 {
-			parts = append(parts, p.Fields[column])
-		}
-	}
-	return strings.TrimSpace(strings.Join(parts, " "))
 }

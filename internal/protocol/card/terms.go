@@ -19,19 +19,25 @@ type Terms struct {
 	Ends       []wire.KeyID // keys that may never hold the name again
 	Wipe       bool         // the devices that have those keys are to erase themselves
 	Withdrawal uint64       // invitations that were made under a lower number are dead
-	Signed     time.Time    // by the desk's clock, and only for people to read
+	Signed     time.Time    // by the desk's clock, for people to read and to order nameplates
 	Invites    uint64       // in a notice of an invitation, the serial that its card will have
+	Nameplate  []byte       // a display name that only one device can open; see package nameplate
+	SealedTo   wire.KeyID   // that device
 }
 
 // Code lists the fields.
 func (t *Terms) Code(c *wire.Coder) {
 	wire.List(c, &t.Ends, MaxEnds, func(id *wire.KeyID, c *wire.Coder) { c.Fixed(id[:]) })
-	notice := t.Invites != 0
-	c.Flags(&t.Wipe, &notice)
+	notice, named := t.Invites != 0, t.Nameplate != nil
+	c.Flags(&t.Wipe, &notice, &named)
 	c.Uint(&t.Withdrawal)
 	c.Time(&t.Signed)
 	if notice {
 		c.Uint(&t.Invites)
+	}
+	if named {
+		c.Bytes(&t.Nameplate)
+		c.Fixed(t.SealedTo[:])
 	}
 }
 

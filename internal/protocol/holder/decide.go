@@ -189,8 +189,11 @@ func (n *Name) Notice() *card.Card {
 	return draft
 }
 
-// IsNotice reports whether a record is one that Notice drafted.
-func IsNotice(c *card.Card) bool { return c.Terms().Invites != 0 }
+// IsNotice reports whether a record decides nothing: Notice drafted it, or it carries a nameplate.
+func IsNotice(c *card.Card) bool {
+	terms := c.Terms()
+	return terms.Invites != 0 || terms.Nameplate != nil
+}
 
 // MayBeInvited reports whether some desk has invited the name, and nothing has been signed for it since.
 func (v *View) MayBeInvited() bool {

@@ -35,9 +35,11 @@ const (
 	Former Kind = 18
 	// RollCallNote holds the same as RollCall, in a message from one program to another.
 	RollCallNote Kind = 19
+	// Nameplate holds the sender's nameplate.Plate.
+	Nameplate Kind = 20
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }

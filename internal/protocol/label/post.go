@@ -15,8 +15,8 @@ type PostID [16]byte
 // NamePost works out a post's id. The id in its letters is random and is erased with the post, so no
 // guess at a deleted text can be tested against a reply.
 func NamePost(from string, inLetters proof.MessageID, fields Fields, body []byte) PostID {
-	// These two say how one member's letter travelled.
-	common := slices.DeleteFunc(slices.Clone(fields), func(f Field) bool { return f.Kind == AfterBreak || f.Kind == LargeBody })
+	// These differ from one member's letter to another's.
+	common := slices.DeleteFunc(slices.Clone(fields), func(f Field) bool { return f.Kind == AfterBreak || f.Kind == LargeBody || f.Kind == Nameplate })
 	sum := sha256.New()
 	sum.Write(wire.Marshal(slices.Concat([]byte("driftwood/2 post\x00"+from+"\x00"), inLetters[:]), &common))
 	sum.Write(body)

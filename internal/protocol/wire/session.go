@@ -31,9 +31,16 @@ func (f *Roster) Code(c *Coder) { c.Bytes(&f.Data) }
 type Hello struct {
 	Card     []byte
 	Greeting *Greeting // for a home relay
+	Named    time.Time // when the nameplate that the device has was signed
 }
 
-func (f *Hello) Code(c *Coder) { c.Bytes(&f.Card); codeOptional(c, &f.Greeting) }
+func (f *Hello) Code(c *Coder) {
+	c.Bytes(&f.Card)
+	codeOptional(c, &f.Greeting)
+	if c.More() && (c.reading || !f.Named.IsZero()) {
+		c.Time(&f.Named)
+	}
+}
 
 // Welcome answers a Hello, and comes again when the relay becomes ready.
 type Welcome struct {

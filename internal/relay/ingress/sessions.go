@@ -24,6 +24,7 @@ type session struct {
 	ticket    uint64
 	card      *card.Card
 	key       wire.KeyID // of that card
+	named     time.Time  // when the newest nameplate that it has was signed
 	sender    *admit.Sender
 	greeting  greeting
 	twinning  // see copies.go
@@ -64,10 +65,11 @@ func (in *Ingress) Hello(c *mesh.Contact, f *wire.Hello) {
 		return
 	}
 	s := &session{in: in, contact: c, ticket: in.mesh.Ticket(c), card: device, key: device.KeyID(), heardAt: now, credits: make(map[*mesh.Peer]credit)}
-	s.greeting.Greeting = f.Greeting
+	s.greeting.Greeting, s.named = f.Greeting, f.Named
 	in.seat(s)
 	s.sender = in.gate.Join(s)
 	in.mesh.SetSession(c, s)
+	s.giveNameplate()
 	s.beat()
 	s.greet(f.Greeting)
 	in.welcome(c, wire.None)
@@ -200,6 +202,7 @@ func (s *session) review() {
 		return
 	}
 	s.card = device
+	s.giveNameplate()
 	s.serveMail()
 }
 

@@ -1,0 +1,103 @@
+// Package nameplate defines a desk's signed statement of what a person is called.
+//
+// The desk seals it to that person's device, in a record that relays keep and cannot read. The device
+// puts it in its own sealed mail. So a phone has the names of those who have written to it, and no others.
+package nameplate
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/curve"
+	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A Plate is a display name. It is signed for a device's name and not for a key, so it outlasts a phone.
+type Plate struct {
+	Text     string    // empty once the desk has withdrawn it
+	Signed   time.Time // the later of two counts
+	Enroller [4]byte   // the start of the signer's key
+	Sig      wire.Signature
+}
+
+// Code lists the fields.
+func (p *Plate) Code(c *wire.Coder) {
+	c.String(&p.Text, team.MaxDisplayName)
+	c.Time(&p.Signed)
+	c.Fixed(p.Enroller[:])
+	c.Fixed(p.Sig[:])
+}
+
+func (p *Plate) statement(network, name string) []byte {
+	return wire.Marshal([]byte("driftwood nameplate 1\x00"+network+"\x00"+name+"\x00"), &Plate{Text: p.Text, Signed: p.Signed, Enroller: p.Enroller})
+}
+
+// Sign makes the plate of a device's name.
+func Sign(network string, enroller ed25519.PrivateKey, name, text string, at time.Time) Plate {
+	key := roster.KeyOf(enroller)
+	p := Plate{Text: text, Signed: at, Enroller: [4]byte(key[:])}
+	p.Sig = curve.Sign(enroller, p.statement(network, name))
+	return p
+}
+
+// Signer returns the enroller that signed the plate for a name, if the roster lists it.
+func (p *Plate) Signer(r *roster.Roster, name string) (roster.Key, bool) {
+	for _, key := range slices.Concat(r.Enrollers, r.RetiredEnrollers) {
+		if [4]byte(key[:]) == p.Enroller {
+			return key, p.Text == team.DisplayName(p.Text) && curve.Verify(key, p.statement(r.Network, name), p.Sig[:])
+		}
+	}
+	return roster.Key{}, false
+}
+
+// paddedSize holds the longest plate, so that relays cannot tell names apart by their lengths.
+const paddedSize = team.MaxDisplayName + 80
+
+func sealInfo(name string) []byte { return []byte("driftwood sealed nameplate 1\x00" + name) }
+
+// cipherFor is for a secret that seals one text, so the nonce can be zero.
+func cipherFor(secret curve.Shared) (aead cipher.AEAD, nonce []byte) {
+	block, _ := aes.NewCipher(secret[:]) // the key's length is fixed
+	aead, _ = cipher.NewGCM(block)
+	return aead, make([]byte, aead.NonceSize())
+}
+
+// Record returns the draft of the record that carries the plate to a device. The ephemeral key must be fresh random bytes.
+func (p *Plate) Record(to *card.Card, ephemeral [32]byte) (*card.Card, error) {
+	sealKey, err := to.SealPublicKey()
+	if err != nil {
+		return nil, err
+	}
+	encapsulated, secret, err := curve.Encapsulate(ephemeral, sealKey, sealInfo(to.Name))
+	if err != nil {
+		return nil, err
+	}
+	padded := make([]byte, paddedSize)
+	copy(padded, append(wire.Marshal(nil, p), 1)) // the 1 marks where the padding starts
+	aead, nonce := cipherFor(secret)
+	draft := &card.Card{Name: to.Name, Revoked: true}
+	draft.SetTerms(card.Terms{Signed: p.Signed, SealedTo: to.KeyID(), Nameplate: aead.Seal(encapsulated[:], nonce, padded, nil)})
+	return draft, nil
+}
+
+// Open returns the encoded plate in a record, or nil if it is not sealed to this device.
+func Open(record *card.Card, device *card.Identity) []byte {
+	sealed := record.Terms().Nameplate
+	if len(sealed) < curve.EncSize {
+		return nil
+	}
+	secret, err := device.Decapsulate(sealed[:curve.EncSize], sealInfo(device.Name))
+	if err != nil {
+		return nil
+	}
+	aead, nonce := cipherFor(secret)
+	padded, _ := aead.Open(nil, nonce, sealed[curve.EncSize:], nil)
+	return bytes.TrimSuffix(bytes.TrimRight(padded, "\x00"), []byte{1})
+}
