@@ -6,7 +6,7 @@ replaced and stolen. Every step is multiplied by 1,000 on a thin link.
 **The id** is the name and the manager in clear, `north@amina`. A hash would be 16 bytes in every post against about 12,
 and a post that came ahead of its list could not be shown under a name. The manager's next phone gets the same id for free.
 
-**Versions come from the clock.** With a counter, a restored manager signs a number that members have passed, and its change
+**Versions came from the clock,** until [changes were merged](team-merging.md). With a counter, a restored manager signs a number that members have passed, and its change
 is lost without a word. Having members tell it to sign again was weighed and dropped: a removed member could then roll the
 team back to the backup's list. The card's serial is inside the signature, or a member could lift an old list over a new one
 by attaching a later card of the same key.

@@ -221,12 +221,31 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 				ts.Fatalf("%v: %+v", err, sent)
 			}
 		},
+		// named FROM TO DISPLAYNAME has one running device write to another until that knows it by the desk's name.
+		"named": func(ts *testscript.TestScript, _ bool, args []string) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*opstest.Patience)
+			defer cancel()
+			for {
+				sent, err := running[args[0]].Send(ctx, args[1], []byte("Hello"), "")
+				ts.Check(err)
+				_, err = running[args[0]].Wait(ctx, sent.Pos, device.Delivered)
+				ts.Check(err)
+				if c, _ := running[args[1]].Conversations().Find(devices[args[0]].Name); c.DeskName == args[2] {
+					return
+				}
+			}
+		},
 		// join LABEL INVITATION
 		"join": func(ts *testscript.TestScript, refused bool, args []string) {
 			inv, err := invite.Parse(ts.ReadFile(args[1]))
 			ts.Check(err)
 			for start := time.Now(); time.Since(start) < opstest.Patience; {
-				if _, err = invite.Redeem(t.Context(), inv, identity(args[0], inv.Name)); err != invite.ErrNoDesk {
+				var pass *card.Pass
+				pass, err = invite.Redeem(t.Context(), inv, identity(args[0], inv.Name))
+				if err == nil {
+					write(ts, args[0]+".pass", pass.Bytes())
+				}
+				if err != invite.ErrNoDesk {
 					break
 				}
 			}

@@ -105,11 +105,11 @@ func (s *Set) findToSet(typed string) (*held, error) {
 	return nil, ambiguous(append(others, own))
 }
 
-// publish signs an update. Those who stay get just its changes, unless it sets the whole list: that is how a
-// manager reaches members' new phones.
+// publish signs an update. Those who stay get just its changes, unless it sets the whole list or adds them again: that is
+// how a manager reaches members' new phones.
 func (s *Set) publish(before *team.List, u team.Update, cutoff uint64) error {
 	changes, err := s.plan(before, u, cutoff)
-	if err != nil || (changes == nil && !u.Replace) {
+	if err != nil || (changes == nil && u.Add == nil) {
 		return err
 	}
 	for _, c := range changes {
@@ -123,10 +123,10 @@ func (s *Set) publish(before *team.List, u team.Update, cutoff uint64) error {
 	}
 	var staying, joining []string
 	for _, name := range members {
-		if before.Has(name) && !u.Replace {
-			staying = append(staying, name)
-		} else {
+		if u.Replace || !before.Has(name) || slices.ContainsFunc(u.Add, func(m team.Member) bool { return m.Name == name }) {
 			joining = append(joining, name)
+		} else if changes != nil {
+			staying = append(staying, name)
 		}
 	}
 	s.tell(list.Ref, team.Batch{Changes: changes, Partial: true}.Bytes(), staying...)

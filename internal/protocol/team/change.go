@@ -102,6 +102,8 @@ func (c *Change) overrules(other *Change) bool {
 		return false
 	case c.Card.Key != other.Card.Key && c.Serial != other.Serial:
 		return c.Serial > other.Serial
+	case other.legacy && !c.legacy: // it has all the members, and has cancelled the list that the manager remembers
+		return false
 	}
 	return c.Cutoff > other.Made
 }

@@ -1,0 +1,37 @@
+# A team is a set of changes, and a removal beats whatever did not see it
+
+**Problem.** A team had one manager, and the list with the latest stamp won. It could not be changed once she was revoked. With two managers that
+rule brings people back: one removes Chen, the other edits anything a moment later, and Chen is on the winning list. The model finds that in two changes.
+
+| Option | Why not |
+| --- | --- |
+| The latest whole list wins | Brings people back, and needed special cases for restores, new phones and disownings. |
+| A counter for each name, odd for in | Needs no history. But a stale manager who removes and re-adds someone passes a removal that she never saw, and a newcomer cannot tell who made the signer a manager. |
+| Lists made at the same time are intersected | A founder's new phone is concurrent with every list there has been, so its team would be empty. Additions made at the same time are all lost. |
+| **Signed changes that name their parents** | Built. The history grows by a signature a change, is capped, and shows former members to new ones. |
+
+Only the first and the last were run. `protocol/team/list.go` has the rule.
+
+**What no rule can know.** A dismissed manager can date a change before her dismissal, and it then looks like an honest one made at the same time. What it
+gives never counts. What it takes has to, or an honest removal would be undone. So the rest is decided by who is listened to: nobody outside the team, and for a revoked key's
+changes only a manager. A manager who gets those from a member takes back what they gave, which makes all agree again.
+
+**Forgotten additions.** `team set` after a restore must drop whom the lost store had added. That was a stored mark, which twice came back out of a backup. It is now a signed
+cutoff that only cancels the same manager's unseen additions, so it cannot bring anyone back. It is no removal, though: someone whom another manager also added stays.
+
+**The model** (`testkit/model/teams`) runs the shipped rule, and judges it by its own record of who had seen what. It has three devices and four names.
+
+| World | States |
+| --- | ---: |
+| 3 changes and a restore | 12,610,088 |
+| 2 changes, a restore, and a revoked key's thief who has two other phones | 1,095,964 |
+
+**What was found.**
+
+- The model: a manager whose addition a cutoff had cancelled left the team when she was merely demoted. An appointment now gives membership by itself.
+- The simulation: a removed manager who had removed the others believed no farewell from them, so members send one too. A thief's appointee could not be
+  removed, because no change had added her. A restored manager never learned that her lost store had ended the team, so a removed device keeps the change that removed it, and shows it.
+
+**Cost.** Removing one of 1,000 at 256 kbit/s takes 522 kB up and 201 kB down, and 19 s. The whole list as one blob took 477 and 442 kB, and 28 s. The guess that a small change would
+spare the manager's uplink was wrong, since each letter has the signature and the card. The gain is each member's, who gets one small letter and not 15 kB.
+Leaving the card out would save about 140 kB, but the sender's present card does not prove a change that waited through a disowning.
