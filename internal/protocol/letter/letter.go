@@ -12,6 +12,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
+	"sync"
 
 	"tideline.example/driftwood/internal/protocol/curve"
 	"tideline.example/driftwood/internal/protocol/legacy"
@@ -58,9 +59,14 @@ func (u *unsigned) Code(c *wire.Coder) { (*wire.Letter)(u).CodeUnsigned(c) }
 // A digest stands for all of a letter but its signature.
 type digest [sha256.Size]byte
 
+// encodings spares every owner a copy of each letter on the heap.
+var encodings = sync.Pool{New: func() any { return new([]byte) }}
+
 func digestOf(l *wire.Letter) digest {
-	text := append(make([]byte, 0, 320+len(l.Seal)), letterPrefix...)
-	return sha256.Sum256(wire.Marshal(text, (*unsigned)(l)))
+	text := encodings.Get().(*[]byte)
+	defer encodings.Put(text)
+	*text = wire.Marshal(append((*text)[:0], letterPrefix...), (*unsigned)(l))
+	return sha256.Sum256(*text)
 }
 
 func (d digest) signedText() []byte {

@@ -45,7 +45,6 @@ type Feed struct {
 	version uint64 // of the device's roster
 	stopped bool
 
-	streams map[*mailbox.Queue]*stream
 	pusher
 	copier  copier
 	watcher watcher
@@ -92,12 +91,13 @@ func (all *Feeds) Start(link host.Link, to mailbox.Address, prefer wire.Prefer) 
 func (f *Feed) Stop() {
 	f.watcher.alarm.Stop()
 	f.copier.alarm.Stop()
-	for _, st := range f.streams {
-		st.stopAlarms()
+	for _, q := range f.mailbox.Queues() {
+		f.stream(q).stopAlarms()
+		q.Progress = nil
 	}
 	f.all.watches -= len(f.watcher.watches)
 	f.all.postponed -= f.postponed
-	f.stopped, f.streams, f.pusher, f.copier, f.watcher = true, nil, pusher{}, copier{}, watcher{}
+	f.stopped, f.pusher, f.copier, f.watcher = true, pusher{}, copier{}, watcher{}
 	f.mailbox.Close()
 }
 
@@ -135,15 +135,10 @@ func (f *Feed) Waiting() (waiting bool, progressAt time.Duration) {
 }
 
 func (f *Feed) stream(q *mailbox.Queue) *stream {
-	st := f.streams[q]
-	if st == nil {
-		if f.streams == nil {
-			f.streams, f.flights = make(map[*mailbox.Queue]*stream), make(map[wire.Ref]pace.Flight)
-		}
-		st = &stream{queue: q}
-		f.streams[q] = st
+	if q.Progress == nil {
+		q.Progress = &stream{queue: q}
 	}
-	return st
+	return q.Progress.(*stream)
 }
 
 // Resume starts afresh on a queue whose sender has a better card.
@@ -199,24 +194,12 @@ func (f *Feed) Removed(q *mailbox.Queue, e mailbox.Entry) {
 		st.resume.NoLater(f.host, now+wire.CopyDelay, func() { f.goOn(st) })
 	}
 	if st.ended() {
-		f.endStream(st)
+		st.stopAlarms()
 	} else if st.tryAfresh() {
 		f.watchFront(st, now)
 	}
 	f.dropMetWatches()
 	f.pump()
-}
-
-// largeMap is a size past which a map is not kept for the next letter, since maps never shrink.
-const largeMap = 8
-
-func (f *Feed) endStream(st *stream) {
-	st.stopAlarms()
-	f.mostAtOnce = max(f.mostAtOnce, len(f.streams))
-	delete(f.streams, st.queue)
-	if len(f.streams) == 0 && f.mostAtOnce > largeMap {
-		f.streams, f.flights, f.mostAtOnce = nil, nil, 0
-	}
 }
 
 // A box is what the letters that a recipient opens with one secret have in common.

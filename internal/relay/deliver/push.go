@@ -16,7 +16,7 @@ type pusher struct {
 	window     pace.Window
 	turns      pace.Turns[*stream] // those that may have something to push
 	flights    map[wire.Ref]pace.Flight
-	mostAtOnce int // flights or streams, since their maps were made
+	mostAtOnce int // flights, since their map was made
 	boxes      *recent.Map[box, struct{}]
 	granted    int // large letters that a standby may still push, since the device last asked
 	postponed  int // letters, in all streams
@@ -176,6 +176,9 @@ func (f *Feed) push(st *stream, e mailbox.Entry, asked bool) {
 	if !isText(e) {
 		f.granted = max(f.granted-1, 0)
 	}
+	if f.flights == nil {
+		f.flights = make(map[wire.Ref]pace.Flight)
+	}
 	f.flights[e.Ref] = f.window.Launch(sizeOf(e), f.host.Now())
 	f.mostAtOnce = max(f.mostAtOnce, len(f.flights))
 	st.flying++
@@ -197,6 +200,9 @@ func (f *Feed) dropIfAnswered(st *stream, e mailbox.Entry) bool {
 func (f *Feed) endFlight(st *stream, ref wire.Ref) {
 	delete(f.flights, ref)
 	st.flying--
+	if len(f.flights) == 0 && f.mostAtOnce > 8 { // maps never shrink
+		f.flights, f.mostAtOnce = nil, 0
+	}
 }
 
 // recall forgets that a letter was pushed, and reports whether it was.

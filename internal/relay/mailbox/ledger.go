@@ -9,7 +9,7 @@ import (
 // A ledger is what the store knows, without the disk, of one name's answers.
 type ledger struct {
 	hash   nameHash
-	newest map[wire.KeyID]wire.Serial // filled as keys are asked about
+	newest []newestOfKey // filled as keys are asked about
 
 	// These are stored.
 	name    string
@@ -18,6 +18,11 @@ type ledger struct {
 	floors  []floodMark // see flood.go
 
 	trimming bool
+}
+
+type newestOfKey struct {
+	key    wire.KeyID
+	serial wire.Serial
 }
 
 func (l *ledger) Code(c *wire.Coder) {
@@ -34,7 +39,7 @@ func (s *Store) ledgerFor(name string) *ledger {
 	hash := hashName(name)
 	book := s.ledgers[hash]
 	if book == nil {
-		book = &ledger{hash: hash, name: name, newest: make(map[wire.KeyID]wire.Serial)}
+		book = &ledger{hash: hash, name: name}
 		s.ledgers[hash] = book
 		s.saveLedger(book)
 	}
@@ -47,7 +52,7 @@ func (s *Store) saveLedger(book *ledger) {
 
 func (s *Store) loadLedgers() {
 	record.Each(s.node.Store, node.LedgerTable, func(key, value []byte) {
-		book := &ledger{hash: nameHash(key), newest: make(map[wire.KeyID]wire.Serial)}
+		book := &ledger{hash: nameHash(key)}
 		record.Read(value, book)
 		s.ledgers[book.hash] = book
 	})

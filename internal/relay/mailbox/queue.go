@@ -48,6 +48,9 @@ type Queue struct {
 	reserved int     // letters taken past the quotas, less those that have gone since
 
 	cache
+
+	// Progress belongs to the mailbox's Reader, which must clear it when it closes.
+	Progress any
 }
 
 // A cache holds the front of a queue's index. A queue starts with all its entries there, so mail that is soon

@@ -61,24 +61,37 @@ func (s *Store) HasAnswersOfOthers(to Address) (found bool) {
 	return found
 }
 
-// newestSerial is 0 for a key that has given no answer. It reads the disk once for each key.
+// newestSerial is 0 for a key that has given no answer.
 func (s *Store) newestSerial(book *ledger, key wire.KeyID) wire.Serial {
-	serial, known := book.newest[key]
-	if !known {
+	return s.newestOf(book, key).serial
+}
+
+// newestOf reads the disk once for each key.
+func (s *Store) newestOf(book *ledger, key wire.KeyID) *newestOfKey {
+	at := slices.IndexFunc(book.newest, func(n newestOfKey) bool { return n.key == key })
+	if at < 0 {
+		at, book.newest = len(book.newest), append(book.newest, newestOfKey{key: key})
 		if a := s.Newest(Address{book.name, key}); a != nil {
-			serial = a.Serial
+			book.newest[at].serial = a.Serial
 		}
-		book.newest[key] = serial
 	}
-	return serial
+	return &book.newest[at]
+}
+
+// lastOfStretch returns nil for a stretch that has no row.
+func (s *Store) lastOfStretch(key []byte) *wire.Answer {
+	last := new(wire.Answer)
+	if !record.Get(s.node.Store, key, last) {
+		return nil
+	}
+	return last
 }
 
 func (s *Store) noteSerial(book *ledger, a *wire.Answer) {
 	key := serialKey(book.hash, a.ToKey, a.Serial)
-	var last wire.Answer
-	if a.Serial > s.newestSerial(book, a.ToKey) {
-		book.newest[a.ToKey] = a.Serial
-	} else if record.Get(s.node.Store, key, &last) && last.Serial >= a.Serial {
+	if newest := s.newestOf(book, a.ToKey); a.Serial > newest.serial {
+		newest.serial = a.Serial
+	} else if last := s.lastOfStretch(key); last != nil && last.Serial >= a.Serial {
 		return
 	}
 	record.Put(s.node.Store, key, a)
@@ -86,10 +99,9 @@ func (s *Store) noteSerial(book *ledger, a *wire.Answer) {
 
 func (s *Store) forgetSerial(book *ledger, a *wire.Answer) {
 	key := serialKey(book.hash, a.ToKey, a.Serial)
-	var last wire.Answer
-	if record.Get(s.node.Store, key, &last) && last == *a {
+	if last := s.lastOfStretch(key); last != nil && *last == *a {
 		s.node.Store.Delete(key)
-		delete(book.newest, a.ToKey)
+		book.newest = nil
 	}
 }
 
