@@ -153,3 +153,41 @@ func TestOneOwnerCannotThrottleItsCell(t *testing.T) {
 		t.Errorf("the mail took %v, but %v with no echoes and %v with late ones", honest, silent, late)
 	}
 }
+
+func TestOneSlowDiskCostsNoMoreThanOneDeadRelay(t *testing.T) {
+	const step = 20 * time.Millisecond
+	// It returns the 99th percentile of the wait until a text is seen delivered, at 1,000 a second.
+	waitBeside := func(fault func(*sim.Relay)) time.Duration {
+		n, _, to := sim.Script(t, sim.Config{Cells: 1, Devices: 40})
+		n.AwaitReceived(sim.Soon, floodFrom(n.Devices[:20], n.Devices[20:], 1)...)
+		n.Run(sim.Soon)
+		fault(to.Home()[0])
+		var waits []time.Duration
+		sentAt := make(map[*sim.Message]time.Duration)
+		for began := n.Elapsed(); n.Elapsed() < began+4*second || (len(sentAt) > 0 && n.Elapsed() < began+minute); {
+			if n.Elapsed() < began+4*second {
+				for _, m := range floodFrom(n.Devices[:20], n.Devices[20:], 1) {
+					sentAt[m] = n.Elapsed()
+				}
+			}
+			n.Run(step)
+			for m, at := range sentAt {
+				if m.Delivered {
+					waits = append(waits, n.Elapsed()-at)
+					delete(sentAt, m)
+				}
+			}
+		}
+		if len(sentAt) > 0 {
+			t.Fatalf("%d texts are not delivered", len(sentAt))
+		}
+		slices.Sort(waits)
+		return waits[len(waits)*99/100]
+	}
+	dead := waitBeside(func(r *sim.Relay) { r.Kill() })
+	for _, latency := range []time.Duration{100 * time.Millisecond, second, minute} {
+		if slow := waitBeside(func(r *sim.Relay) { r.Disk.Latency = latency }); slow > dead+2*step {
+			t.Errorf("the p99 is %v beside a disk that takes %v, and %v beside a dead relay", slow, latency, dead)
+		}
+	}
+}
