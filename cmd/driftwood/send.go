@@ -90,8 +90,14 @@ func (c *sendCommand) Run(ctx context.Context) error {
 	}
 	stopRemark := remarkIfSlow("Waiting until the message is %s, for up to %v.", c.Wait, c.Timeout)
 	var sent localapi.Outgoing
+	var unprinted error
 	err = c.attempt(ctx, func(ctx context.Context, client *localapi.Client) (err error) {
 		sent, err = localapi.One[localapi.Outgoing](ctx, client, http.MethodPost, "/v1/send?to="+to+"&"+c.query(), body)
+		if err == nil { // the device may now stay for seconds to look for a roster, and the answer need not wait for that
+			stopRemark()
+			warnOfNewKey(sent)
+			unprinted = c.printOutgoing(os.Stdout, sent)
+		}
 		return err
 	})
 	stopRemark()
@@ -100,9 +106,8 @@ func (c *sendCommand) Run(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("to %s: %w", to, err)
 	}
-	warnOfNewKey(sent)
-	if err := c.printOutgoing(os.Stdout, sent); err != nil {
-		return unwaited(doNotRepeat, err)
+	if unprinted != nil {
+		return unwaited(doNotRepeat, unprinted)
 	} else if sent.Code == "" {
 		return nil
 	}

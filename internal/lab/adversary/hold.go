@@ -26,6 +26,9 @@ type Hold struct{ on atomic.Bool }
 // Set starts or ends the hold. Any goroutine may call it.
 func (h *Hold) Set(on bool) { h.on.Store(on) }
 
+// On reports what was last given to Set.
+func (h *Hold) On() bool { return h.on.Load() }
+
 // Layer is a host.Layer.
 func (h *Hold) Layer(below host.Host, start func(host.Host) host.Machine) host.Machine {
 	g := &gate{Host: below, hold: h, links: make(map[host.Link]*gated)}

@@ -14,6 +14,8 @@ import (
 // The ledger follows each letter and answer from the wire to the relays' disks. It reads letters with the
 // recipients' keys, and takes nothing from what the relays believe of themselves.
 type ledger struct {
+	pathsSince map[honestPath]time.Duration // see searches.go
+
 	Bearers map[string]*Device // the newest device of each name
 	Letters map[wire.Ref]*Letter
 	byID    map[wire.ID][]*Letter

@@ -62,6 +62,7 @@ func (n *Network) checkSaved(m *Message, names []string) {
 	if n.stolen[m.From.version] { // a thief's relays may vouch even for earlier letters that never left
 		return
 	}
+	n.checkSearched(m)
 	l := m.current()
 	if l == nil {
 		n.Failf("P2: %s is called saved, and never left its sender", m)
@@ -92,6 +93,7 @@ const auditEvery = 500 * time.Millisecond
 func (n *Network) audit() {
 	n.After(auditEvery, n.audit)
 	n.runScripts()
+	n.notePaths()
 	var safe func(cell int) bool
 	var destroyable []*Relay
 	for _, m := range n.Messages {

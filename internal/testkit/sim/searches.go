@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+
+	"tideline.example/driftwood/internal/testkit/sim/world"
+)
+
+// This check holds a sender to rule 7 by what it could have found, and not by its own word that it has searched.
+
+// An honestPath is a relay or a mirror from which a device could get a newer roster than the version that it holds.
+type honestPath struct {
+	device  *Device
+	version uint64
+	source  *world.Node
+}
+
+// notePaths keeps since when each has been open without a break, whether or not its device was running. Paths that a
+// script has slowed or filtered are left out, since P3 needs enough of a link.
+func (n *Network) notePaths() {
+	const longestDelay = time.Second / 2
+	open := make(map[honestPath]time.Duration)
+	for _, d := range n.Devices {
+		if d.version >= n.Bundle.Roster.Version || d.Hold.On() || d.Layer != nil || d.Radio != nil || d.Rate != 0 || d.Delay > longestDelay {
+			continue
+		}
+		note := func(source *world.Node) {
+			path := honestPath{d, d.version, source}
+			since, wasOpen := n.pathsSince[path]
+			if !wasOpen {
+				since = n.Elapsed()
+			}
+			if !n.blocked(d.Node, source) && !n.blocked(source, d.Node) {
+				open[path] = since
+			}
+		}
+		for _, r := range n.Relays {
+			if r.Honest() && r.Up() && !r.Paused() && r.Delay <= longestDelay && r.Machine.Bundle().Roster.Version > d.version {
+				note(r.Node)
+			}
+		}
+		if bytes.Equal(n.Mirror.Page, n.Bundle.Bytes()) {
+			note(n.Mirror)
+		}
+	}
+	n.pathsSince = open
+}
+
+// checkSearched fails if a message is called saved after its sender has had an honest path for P3's minute.
+func (n *Network) checkSearched(m *Message) {
+	d, sources := m.From, []*world.Node{n.Mirror}
+	for _, r := range n.Relays {
+		if _, _, seated := d.Endpoint.Bundle().Roster.Find(r.Key); seated {
+			sources = append(sources, r.Node)
+		}
+	}
+	for _, source := range sources {
+		if since, open := n.pathsSince[honestPath{d, d.version, source}]; open && n.Elapsed() > since+RosterBound {
+			n.Failf("P2: %s is called saved, though %s has had a newer roster for %v", m, source, n.Elapsed()-since)
+		}
+	}
+}
