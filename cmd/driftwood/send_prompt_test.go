@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,13 +18,23 @@ func TestSendPrintsBeforeItGivesUpOnASilentMirror(t *testing.T) {
 	out := dt.Must(os.Create(filepath.Join(t.TempDir(), "out")))
 	defer out.Close()
 	printed := make(chan string, 100)
-	mirror := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		<-r.Context().Done()
-		printed <- string(dt.Must(os.ReadFile(out.Name())))
+	var silent atomic.Bool
+	mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if silent.Load() {
+			<-r.Context().Done()
+			printed <- string(dt.Must(os.ReadFile(out.Name())))
+		}
+		w.WriteHeader(http.StatusNotFound)
 	}))
-	n := dt.New(t, 1) // no relay runs, so only the device polls
+	n := dt.Start(t, 1)
 	n.Renew(72*time.Hour, func(r *roster.Roster) { r.Mirrors = []string{mirror.URL} })
-	send := user{t, n.Folder("amina")}.command("send", "bilal", "Two trucks", "--wait", "queued")
+	n.Publish()
+	n.Absent("bilal")
+	amina := user{t, n.Folder("amina")}
+	amina.run(0, "send", "bilal", "This one learns the time")
+	n.StopRelays() // so that only the device polls
+	silent.Store(true)
+	send := amina.command("send", "bilal", "Two trucks", "--wait", "queued")
 	send.Stdout = out
 	dt.Check(send.Run())
 	mirror.Close()

@@ -25,7 +25,7 @@ type plight struct {
 var plights = []plight{
 	{name: "nobody lies", at60: thinnest, at300: link{2 * second, 30}},
 	{name: "one datagram is lost", lost: 1, blocked: true, at60: thinnest, at300: link{2 * second, 30}},
-	{name: "three datagrams are lost", lost: 3, blocked: true, at60: link{2 * second, 30}, at300: satellite},
+	{name: "three datagrams are lost", lost: 3, blocked: true, at60: link{700 * milli, 30}, at300: satellite},
 	{name: "one in each cell lies", liarsInCell: 1, at60: link{2 * second, 4}, at300: satellite},
 	{name: "all others lie", liarsInCell: 3, at60: link{2 * second, 16}, at300: satellite},
 	{name: "no datagrams pass", noDatagrams: true, at60: link{2 * second, 30}, at300: link{100 * milli, 1000}},

@@ -57,6 +57,7 @@ type Budget struct {
 	sinceLoss   int           // texts, on this network
 	heldUntil   time.Duration // by overloaded relays
 	drainedAt   time.Duration // when the queue that made the round trip longer than any link's will be gone
+	needsRush   bool
 	jammedUntil time.Duration // see NoteJam
 	bulkUntil   time.Duration // when the part that is on the link will have passed
 	datagramsAt time.Duration // when the uplink will have sent the sweep's datagrams
@@ -167,7 +168,19 @@ func (b *Budget) Backlog() time.Duration {
 
 // Thin reports whether the link is so slow that a handshake takes it for seconds. It then has no
 // room for guesses: whatever is sent on top of a queue only makes the timeouts that follow.
-func (b *Budget) Thin() bool { return b.TurnLength() > timers.ThinTurn }
+func (b *Budget) Thin() bool { return b.TurnLength() > b.thinTurn() }
+
+// NeedRush says whether only a rush could keep P3, because a thin link has no time for so many relays.
+func (b *Budget) NeedRush(needed bool) { b.needsRush = needed }
+
+// thinTurn gives a link that needs a rush the benefit of the doubt. Its rate comes from a few handshakes, whose
+// jitter passes for the time of their bytes. If it is thin after all, the rush soon shows that.
+func (b *Budget) thinTurn() time.Duration {
+	if b.needsRush {
+		return max(timers.ThinTurn, min(b.roundTrip, 2*timers.ThinTurn))
+	}
+	return timers.ThinTurn
+}
 
 // PartTime is how long one part of a large body takes the link. Nothing can pass it meanwhile.
 func (b *Budget) PartTime() time.Duration {

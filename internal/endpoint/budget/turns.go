@@ -55,7 +55,7 @@ func (b *Budget) measuredTurn() time.Duration {
 }
 
 // MeasuredThin is Thin by the link's latest times alone.
-func (b *Budget) MeasuredThin() bool { return b.measuredTurn() > timers.ThinTurn }
+func (b *Budget) MeasuredThin() bool { return b.measuredTurn() > b.thinTurn() }
 
 // GuestTurn is when a guest's handshake may begin. A sweep may use all of the link.
 func (b *Budget) GuestTurn() time.Duration {

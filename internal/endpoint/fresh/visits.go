@@ -16,9 +16,10 @@ import (
 // handshakes cause an overload. So unless something waits for the search, each visit is as late as P3 allows.
 
 const (
-	usualRelays    = 64 // lists of that length stay on the stack
-	probeBytes     = 52
-	handshakeBytes = 1150 // what a dial sends, if the relay answers
+	usualRelays         = 64 // lists of that length stay on the stack
+	probeBytes          = 52
+	handshakeBytes      = 1150   // what a dial sends, if the relay answers
+	thinAsks, thinDials = 160, 8 // are what the minute has room for, at a thin link's pace
 	// A silent relay is sent quickAsks datagrams before it is left for a later pass, or blindAsks if no other
 	// relay is answering them either.
 	quickAsks, blindAsks = 4, 2
@@ -67,6 +68,7 @@ func (s *sweep) visit() {
 	if !s.slow() {
 		s.quickAt = now
 	}
+	s.links.Budget().NeedRush(s.needsRush())
 	ask, dial := s.nextAsk(), s.nextDial()
 	if ask.target != nil && ask.by <= now {
 		s.ask(ask.target)
@@ -82,6 +84,11 @@ func (s *sweep) visit() {
 	if dial.target != nil || s.probes.Busy() || s.probes.Fetching() {
 		s.stepBy(max(dial.by, now+min(s.dialGap(), time.Second)))
 	}
+}
+
+func (s *sweep) needsRush() bool {
+	onlyDialsPass := s.scouted >= blindAsks && s.answeredAt == 0
+	return len(s.targets) > thinAsks || (onlyDialsPass && len(s.targets)-3 > thinDials)
 }
 
 // keepAlive brings routine visits forward. A slow link also finds out beforehand whether datagrams pass, from a relay
@@ -255,9 +262,7 @@ func (s *sweep) holdsDial(ask visit) bool {
 	}
 	asking := ask.target != nil && ask.by < s.env.Now()+timers.FirstPass &&
 		(ask.state == unvisited || (s.repeats(ask.target) && s.trusted() && !s.hurriesToFew()))
-	// Datagrams go at the thinnest link's pace. One that is well above that, and on which none has passed, dials beside them.
-	hasRoom := !s.trusted() && s.links.Budget().SweepRate() >= 3*pace.LeastRate
-	return (asking && !hasRoom) || s.probes.Fetching() || s.links.Queued() || s.links.HandshakeWait() > 0
+	return asking || s.probes.Fetching() || s.links.Queued() || s.links.HandshakeWait() > 0
 }
 
 // hurriesToFew reports whether a search waits for so few relays that their datagrams leave room for a dial.

@@ -34,8 +34,7 @@ const dialBytes = 5 * 60
 
 func (l *Set) chargeDial() {
 	if l.budget.Thin() {
-		rate := max(l.budget.SweepRate()/2, pace.LeastRate) // it is known only roughly
-		l.diallingUntil = max(l.diallingUntil, l.env.Now()) + pace.Transfer(dialBytes, rate)
+		l.diallingUntil = max(l.diallingUntil, l.env.Now()) + pace.Transfer(dialBytes, pace.LeastRate)
 	}
 }
 

@@ -120,6 +120,8 @@ type attempt struct {
 
 	// When a busy relay first put it off, and until when it last did. Both end when it opens or fails.
 	putOffSince, putOffUntil time.Duration
+	// When it first and last did, in a run that only a long pause ends.
+	busySince, busyAt time.Duration
 }
 
 // attempt is the one that dialled a path to a home relay.

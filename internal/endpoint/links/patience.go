@@ -23,10 +23,20 @@ func (l *Set) NoteProof(askedAt time.Duration) { l.proofAskedAt = askedAt }
 // putOff takes a relay's word that it is busy. That is no failure: the relay is there.
 func (l *Set) putOff(p *Path, wait time.Duration) {
 	a, now := p.attempt(), l.env.Now()
+	wait = min(max(wait, timers.FirstRedial), host.LongestPutOff)
+	if a.busyAt == 0 || now > a.busyAt+2*timers.LongestPatience {
+		a.busySince = now
+	}
+	a.busyAt = now
+	// A relay that is still short of appointments after minutes has far more callers than it can take. If they all
+	// kept coming back at its word, refusing them would take all its time.
+	if wait >= host.LongestPutOff/2 && now > a.busySince+timers.LongestPatience {
+		wait *= timers.LongestPatience / host.LongestPutOff
+	}
 	if a.putOffUntil == 0 {
 		a.putOffSince = now
 	}
-	a.putOffUntil = now + min(max(wait, timers.FirstRedial), host.LongestPutOff)
+	a.putOffUntil = now + wait
 	if p.direct() {
 		a.failures = 0
 	}
