@@ -33,7 +33,7 @@ Seconds until the device held it, in the simulation, over two or three seeds:
 | --- | ---: | ---: |
 | Nobody lies | 31 to 39 | 34 to 36 |
 | The others are blocked, and one datagram is lost | 48 to 55 | 36 to 47 |
-| Three are lost | 42 to 52 | 47 to 53 |
+| Three are lost (60 relays at a round trip of 2 s) | 42 to 52 | 47 to 53 |
 | One in each cell lies | 29 to 46 | 34 to 40 |
 | All others lie | 39 to 50 | 41 to 43 |
 | No datagrams | 40 to 53 | 45 to 48 |

@@ -37,7 +37,8 @@ No limit, workload or seed was changed.
 
 **A link of 30 kbit/s can be taken for thin from its first handshakes.** A rate starts at the least that they prove, and with a round trip of 2 s and much jitter that can be 1,000 bytes a second.
 The device then dials at a thin link's pace until those dials correct it. With no datagrams, 60 relays, a home cell that drops the roll and one honest relay, the roster took 63.6 s on one seed of 65
-(`-run 'TestTheOneHonestRelayIsFoundThoughAll/30_kbit' -seed 29`, at 54fe88a1). The others took 32 to 53 s. We tried no fix: a bolder first estimate would have links that really are thin fill their own buffers.
+(`-run 'TestTheOneHonestRelayIsFoundThoughAll/30_kbit' -seed 29`, at 54fe88a1). The others took 32 to 53 s.
+Both this and the next are [fixed since](bugs/jitter-made-a-link-seem-thin.md).
 
 **`TestFreshnessProofsThatStayLateStartNoRush`, 3 of 40** (seeds 125, 126 and 132 at b16613c6). The test delays the relays, so a device may take its own link for a slow one. It then does not wait for a late roll,
 and asks the missing relays by datagram. The test counts those as dials, and sees 76 for its limit of 30. In the seed that we traced, one device did this and no connection was opened.

@@ -30,6 +30,7 @@ by a handshake's time, so the first that is turned away begins the next rest for
 | 25,000 | 187 and 207 s | 112 and 145 s |
 | 50,000 | not in 15 and 20 min | 455 and 755 s |
 
-The handshakes alone would take 125 s, so such a storm now ends, but not well.
+That seed was lucky, and on about half of the others a third of the devices still lacked a link after 15 minutes. They had one, so the other relays put them off every 15 to 30 s, and those refusals
+took the time. A device that is still put off for long after two minutes now stays away for its whole patience. Doing so from the second or the fourth refusal made a cell of 12,500 miss its minute.
 
 **Test.** `TestAStormOfCallsEndsByItself`.
