@@ -189,6 +189,7 @@ func (t *Table) inOrder() []*claim {
 func byOrder(a, b *claim) int { return cmp.Compare(a.order, b.order) }
 
 func (t *Table) enter(c *claim) {
+	t.Mail.RetainSender(c.Route.From, c.Route.FromKey)
 	t.count++
 	c.order, c.owedTo, c.copy, c.box = t.count, -1, t.blobs.Use(c.Blob), t.Mail.Retain(c.to())
 	t.claims[c.ref] = c

@@ -26,3 +26,5 @@ func (s *Store) Memory() (count Memory) {
 	}
 	return count
 }
+
+func (s *Store) SetIdleSenders(most int) { s.limits.idleSenders = most }

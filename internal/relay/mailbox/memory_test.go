@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/internal/testkit/relaytest"
 )
 
 func TestPairsThatNoLongerWriteTakeNoMemory(t *testing.T) {
@@ -65,5 +66,29 @@ func TestAnOrdinaryMessageReadsNothingFromTheStore(t *testing.T) {
 	expectWaiting(t, l)
 	if store.reads > 0 {
 		t.Errorf("it read %d times", store.reads)
+	}
+}
+
+func TestSendersWhoseMailIsDeliveredAreForgottenOnceThereAreMany(t *testing.T) {
+	const delivered, waiting, claiming = 1, 2, 3
+	l := enrolled(t, 4, mailbox.Limits{})
+	l.Acknowledge(l.Write(delivered, 0, nil))
+	left := l.Write(waiting, 0, nil)
+	l.Machine.Do(func() {
+		c := relaytest.Card(claiming, 1)
+		l.Mail.KeepSender(c)
+		l.Mail.RetainSender(c.Name, c.KeyID())
+	})
+	l.Mail.SetIdleSenders(2)
+	l.World.Run(time.Minute)
+	restart(l)
+	for from := delivered; from <= claiming; from++ {
+		c := relaytest.Card(from, 1)
+		if kept := l.Mail.SenderCard(c.Name, c.KeyID()) != nil; kept != (from != delivered) {
+			t.Errorf("the card of sender %d is kept: %v", from, kept)
+		}
+	}
+	if next := l.Write(delivered, 0, nil); !l.Mail.Holds(next.Place()) || !l.Mail.Holds(left.Place()) {
+		t.Error("a letter is missing")
 	}
 }

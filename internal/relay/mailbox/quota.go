@@ -14,6 +14,7 @@ type Limits struct {
 
 	senderQueues int64 // the mailboxes in which one sender has letters, which bounds memory
 	queueLetters int64 // one key's queue, which bounds the time to read its index
+	idleSenders  int   // names that are remembered though none of their mail waits
 	answers      int64 // one name's; by default they take about as much disk as a sender's letters
 }
 
@@ -25,6 +26,7 @@ func (l Limits) withDefaults() Limits {
 
 		senderQueues: cmp.Or(l.senderQueues, 1<<16),
 		queueLetters: cmp.Or(l.queueLetters, 1<<17),
+		idleSenders:  cmp.Or(l.idleSenders, 1<<16),
 		answers:      cmp.Or(l.answers, 1<<23),
 	}
 }

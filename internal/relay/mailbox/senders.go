@@ -20,6 +20,7 @@ type sender struct {
 	unproven bool       // and no past roster lists that enroller, so no relay would take it either
 	ended    bool       // it is void, or has lost its name
 	forged   bool       // it has tagged a false signature
+	claims   bool       // its card has been needed for a claim in this run
 
 	queues  []*Queue // those in which it has letters, in no order
 	waiting usage    // in mailboxes that are not set aside
@@ -35,7 +36,7 @@ func (s *Store) sender(name string, key wire.KeyID) *sender {
 	return nil
 }
 
-// SenderCard is the card that proves a key's mail, or nil if the key has never sent any here.
+// SenderCard is the card that proves a key's mail, or nil if the store has none.
 func (s *Store) SenderCard(name string, key wire.KeyID) *card.Card {
 	if from := s.sender(name, key); from != nil {
 		return from.card
@@ -45,6 +46,13 @@ func (s *Store) SenderCard(name string, key wire.KeyID) *card.Card {
 
 // KeepSender stores a verified card as the proof of its key's mail, unless the store has one. SenderCard then returns it.
 func (s *Store) KeepSender(c *card.Card) { s.senderFor(c) }
+
+// RetainSender keeps a key's card for the rest of this run, since a claim needs it.
+func (s *Store) RetainSender(name string, key wire.KeyID) {
+	if from := s.sender(name, key); from != nil {
+		from.claims = true
+	}
+}
 
 // Unproven reports whether no other relay could check the mail of a key that has sent some here.
 func (s *Store) Unproven(name string, key wire.KeyID) bool {
@@ -63,8 +71,27 @@ func (s *Store) senderFor(c *card.Card) *sender {
 	return from
 }
 
-func (s *Store) saveSender(from *sender) {
-	s.node.Store.Put(append(record.Key(node.SenderTable, from.card.Key[:]), from.card.Name...), from.card.Bytes())
+func (from *sender) row() []byte {
+	return append(record.Key(node.SenderTable, from.card.Key[:]), from.card.Name...)
+}
+
+func (s *Store) saveSender(from *sender) { s.node.Store.Put(from.row(), from.card.Bytes()) }
+
+// forgetIdleSenders keeps memory from growing with all who have ever written to the cell. It waits until there are many,
+// since most write again.
+func (s *Store) forgetIdleSenders() {
+	if len(s.senders) <= s.busySenders+s.limits.idleSenders {
+		return
+	}
+	busy := make(map[string][]*sender)
+	s.eachSender(func(from *sender) {
+		if len(from.queues) > 0 || from.claims {
+			busy[from.card.Name] = append(busy[from.card.Name], from)
+		} else {
+			s.node.Store.Delete(from.row())
+		}
+	})
+	s.senders, s.busySenders = busy, len(busy)
 }
 
 // loadSenders also gives their cards to the directory. The first release kept a replaced phone's

@@ -69,7 +69,8 @@ type Store struct {
 	cached    []*Queue             // those that were found at the last housekeeping to have entries in memory
 	waiting   tally                // in mailboxes that are not set aside
 
-	purgeMarks []wire.Ref // see purgeStretch
+	busySenders int        // names that forgetIdleSenders last left
+	purgeMarks  []wire.Ref // see purgeStretch
 
 	ledgers  map[nameHash]*ledger
 	days     []wire.Day // those that have answers, in order
@@ -152,6 +153,7 @@ func (s *Store) Housekeep() {
 	s.recent.rotate(s.today())
 	s.resolveDoubts()
 	s.purge()
+	s.forgetIdleSenders()
 	s.expireAnswers()
 	s.DecideAnswers()
 }
