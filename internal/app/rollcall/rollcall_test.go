@@ -123,7 +123,9 @@ func TestAnOldSafeFromABackupHidesNoLaterHelp(t *testing.T) {
 	s.start(0)
 	s.awaitRow(rollcall.Reached, rollcall.NoDoubt)
 	silent, away := sim.BackUpAndRestart(s.her), s.cutOff(s.her)
+	s.her.Skew = time.Hour // so that the answer looks like the later one, and is not marked late
 	s.answer(rollcall.Safe)
+	s.her.Skew = 0
 	unsent := sim.BackUpAndRestart(s.her)
 	s.ByCommand = true
 	s.her.Restore(silent)
@@ -165,6 +167,19 @@ func TestARestoredCallerShowsNobodyAsSafeOnItsBackupsWord(t *testing.T) {
 		t.Errorf("from before the call, it recovers %+v with %+v", call, s.row())
 	}
 	s.wantInbox(s.her, "Are you safe?")
+}
+
+func TestAGapMakesSafetyDoubtfulUntilHerPhoneConfirmsIt(t *testing.T) {
+	s := newScene(t)
+	s.start(0)
+	s.awaitOwed()
+	s.answer(rollcall.Safe)
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+	away := s.cutOff(s.her)
+	s.On(s.caller, func() { s.caller.RollCalls.Gap(s.her.Identity.Name) })
+	s.awaitRow(rollcall.Seen, rollcall.MailLost)
+	away.Heal()
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
 }
 
 func TestWrongClocksNeitherEndNorProlongACall(t *testing.T) {
