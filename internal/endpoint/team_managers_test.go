@@ -264,3 +264,13 @@ func (r *teamRun) settle() {
 		}
 	}
 }
+
+func TestSomeoneAddedAndRemovedWhileAwayEndsUpOut(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.outsider.Kill()
+	w.Must(w.update(w.a, team.Update{Add: membersOf(w.outsider)}))
+	w.Must(w.update(w.a, team.Update{Remove: just(w.outsider)}))
+	w.Run(sim.Soon)
+	w.outsider.Start()
+	w.Await("the farewell", spread, func() bool { return w.team(w.outsider).State == report.Removed })
+}

@@ -36,7 +36,8 @@ const (
 	mostInvitations           = 256
 	mostTeamsOfOne            = 64 // that have not ended
 	mostEndedOfOne            = 256
-	mostCheckedOfOne          = 8 // besides the lists that were asked for
+	mostNewsOfOne             = 8 << 20 // bytes that wait to be checked, counting newsOverhead for each message
+	newsOverhead              = 16 << 10
 )
 
 type spreading struct {
@@ -44,11 +45,11 @@ type spreading struct {
 	supplied pace.Ration
 	nextAsk  host.Alarm
 	awaited  map[team.ID]time.Duration // until when an answer is waited for
-	checking map[string]int            // by sender, the lists that wait for news of their signer
+	checking map[string][]news         // by sender; the first waits for the relays' word on its signers, and the rest for their turn
 }
 
 func newSpreading() spreading {
-	return spreading{said: recent.New[saying, pace.Ration](4096), awaited: make(map[team.ID]time.Duration), checking: make(map[string]int)}
+	return spreading{said: recent.New[saying, pace.Ration](4096), awaited: make(map[team.ID]time.Duration), checking: make(map[string][]news)}
 }
 
 type saying struct {
@@ -61,28 +62,55 @@ type saying struct {
 // whether the team takes no posts from her. Such a post is shown as a message to this device alone.
 func (s *Set) TakePost(from string, ref team.Ref) (unlisted, private bool) {
 	h := s.get(ref.ID)
-	if h.behind(ref) {
-		s.want(ref, from, s.askDelay(h, from))
-	} else {
-		s.correct(h, from, ref)
-	}
+	s.compare(h, from, ref, s.askDelay(h, from))
 	return !h.list.Has(from), h.list.Announcements && !h.list.Manages(from)
 }
 
-// TakeNews takes changes to a team, or hears which list a member holds. SenderEnded says that the message is
-// from a phone that has been revoked or replaced since.
+// compare follows word of which list a sender holds. Whichever of the two is behind will ask the other.
+func (s *Set) compare(h *held, from string, theirs team.Ref, wait time.Duration) {
+	if h.behind(theirs) {
+		s.want(theirs, from, wait)
+	} else {
+		s.correct(h, from, theirs)
+	}
+}
+
+// TakeNews takes changes to a team, or hears which list a member holds. One sender's news keeps its order.
 func (s *Set) TakeNews(from string, senderEnded bool, ref team.Ref, packed []byte) {
-	h := s.get(ref.ID)
-	switch {
-	case len(packed) > 0:
-		s.takeChanges(from, senderEnded, ref, packed)
-	case h.behind(ref):
-		if h.state != report.UnknownTeam || ref.Founder == s.self() {
-			s.want(ref, from, 0)
+	waiting := 0
+	for _, n := range s.checking[from] {
+		waiting += newsOverhead + len(n.packed)
+	}
+	if waiting < mostNewsOfOne {
+		s.checking[from] = append(s.checking[from], news{from, senderEnded, ref, slices.Clone(packed)})
+	}
+	if waiting == 0 {
+		s.takeNextNews(from)
+	}
+}
+
+func (s *Set) takeNextNews(from string) {
+	if len(s.checking[from]) == 0 {
+		delete(s.checking, from)
+		return
+	}
+	n := s.checking[from][0]
+	done := func() {
+		s.checking[from] = s.checking[from][1:]
+		s.takeNextNews(from)
+	}
+	switch h := s.get(n.ref.ID); {
+	case len(n.packed) > 0:
+		s.takeChanges(n, done)
+		return
+	case h.behind(n.ref):
+		if h.state != report.UnknownTeam || n.ref.Founder == s.self() {
+			s.want(n.ref, from, 0)
 		}
-	case h.ref.Version > ref.Version || ref.Serial != 0:
+	case h.ref.Version > n.ref.Version || n.ref.Serial != 0:
 		s.answer(h, from)
 	}
+	done()
 }
 
 // behind reports whether it is for this device to ask for another's list. Any list that it has may be later

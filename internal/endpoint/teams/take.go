@@ -9,17 +9,22 @@ import (
 	"tideline.example/driftwood/internal/protocol/team"
 )
 
-// takeChanges checks changes that have come, from their signer or from anyone else.
-func (s *Set) takeChanges(from string, senderEnded bool, theirs team.Ref, packed []byte) {
-	h := s.get(theirs.ID)
-	batch, err := team.Parse(theirs.ID, packed)
-	if err != nil || h.state == report.Left {
-		return
-	}
-	if batch.Partial && !h.list.Precedes(batch.Changes[0]) {
-		theirs.Version = max(theirs.Version, h.ref.Version+1)
-		s.want(theirs, from, 0)
-		s.correct(h, from, theirs)
+// news is one message about a team.
+type news struct {
+	from        string
+	senderEnded bool // it is from a phone that has been revoked or replaced since
+	ref         team.Ref
+	packed      []byte
+}
+
+// takeChanges checks changes that have come, from their signer or from anyone else. It may ask relays before it calls done.
+func (s *Set) takeChanges(n news, done func()) {
+	h := s.get(n.ref.ID)
+	batch, err := team.Parse(n.ref.ID, n.packed)
+	if err != nil || (batch.Partial && !h.list.Precedes(batch.Changes[0])) {
+		n.ref.Version = max(n.ref.Version, h.ref.Version+1)
+		s.compare(h, n.from, n.ref, 0)
+		done()
 		return
 	}
 	fresh := slices.DeleteFunc(batch.Changes, func(c *team.Change) bool {
@@ -28,23 +33,15 @@ func (s *Set) takeChanges(from string, senderEnded bool, theirs team.Ref, packed
 	// Relays stop a revoked key's own mail, but its thief could send changes from another phone.
 	var signers []string
 	for _, c := range h.list.With(fresh...).Changes {
-		if !h.list.Holds(c.Hash()) && (!s.proven(h, c) || c.Signer() != from) && !slices.Contains(signers, c.Signer()) {
+		if !h.list.Holds(c.Hash()) && (!s.proven(h, c) || c.Signer() != n.from) && !slices.Contains(signers, c.Signer()) {
 			signers = append(signers, c.Signer())
 		}
 	}
-	waiting := s.checking[from]
-	if signers != nil && waiting >= mostCheckedOfOne && (waiting >= mostCheckedOfOne+mostWantsOfOne || !s.isWanted(theirs.ID, from)) {
-		return
-	}
-	s.checking[from]++
 	s.refresh(signers, func(answered bool) {
-		s.checking[from]--
-		if s.checking[from] == 0 {
-			delete(s.checking, from)
+		if h := s.get(n.ref.ID); answered && h.state != report.Left {
+			s.merge(h, n, slices.DeleteFunc(fresh, func(c *team.Change) bool { return !s.proven(h, c) }))
 		}
-		if h := s.get(theirs.ID); answered && h.state != report.Left {
-			s.merge(h, from, theirs, slices.DeleteFunc(fresh, func(c *team.Change) bool { return !s.proven(h, c) }), senderEnded)
-		}
+		done()
 	})
 }
 
@@ -78,38 +75,38 @@ func (s *Set) hasEndedKey(c *team.Change) bool {
 }
 
 // merge acts on changes whose signatures are good.
-func (s *Set) merge(h *held, from string, theirs team.Ref, fresh []*team.Change, senderEnded bool) {
-	before := h.list
+func (s *Set) merge(h *held, n news, fresh []*team.Change) {
+	before, from := h.list, n.from
 	merged := team.Merge(before.ID, slices.Concat(fresh, h.changes())...)
 	switch {
 	case !merged.Fits():
 	case before.Changes == nil:
 		s.join(h, from, merged)
-		if h.hasFarewell() && theirs.Version != 0 {
+		if h.hasFarewell() && n.ref.Version != 0 {
 			s.answer(h, from)
 		}
 	case slices.ContainsFunc(fresh, (*team.Change).IsLegacyFarewell):
 		if before.Manages(from) && !slices.ContainsFunc(before.Changes, func(c *team.Change) bool { return c.Made > fresh[0].Made }) {
 			s.save(report.Removed, team.Merge(before.ID))
 		}
-	case senderEnded && !before.Manages(s.self()) && merged.Exceeds(before):
+	case n.senderEnded && !before.Manages(s.self()) && merged.Exceeds(before):
 		// It may be a true removal that was saved before the phone was lost, so what it takes away still counts.
 		taken := before.With(slices.DeleteFunc(fresh, (*team.Change).Gives)...)
-		s.advance(h, from, theirs, taken, senderEnded)
+		s.advance(h, n, taken)
 		if h.open() && before.Manages(from) && taken.Exceeds(merged) { // a list of release 2 does both in one
 			h.unsure = true
 			s.store(h)
 		}
 	default:
-		s.advance(h, from, theirs, merged, senderEnded)
+		s.advance(h, n, merged)
 	}
 }
 
 // advance goes from the list that is held to a merged one, if its sender's word is enough for that.
-func (s *Set) advance(h *held, from string, theirs team.Ref, merged *team.List, senderEnded bool) {
-	before := h.list
+func (s *Set) advance(h *held, n news, merged *team.List) {
+	before, from, theirs := h.list, n.from, n.ref
 	ended := slices.ContainsFunc(merged.Changes, func(c *team.Change) bool { return !before.Holds(c.Hash()) && s.hasEndedKey(c) })
-	verdict := before.Judge(merged, s.self(), team.Source{Name: from, Ended: senderEnded}, ended)
+	verdict := before.Judge(merged, s.self(), team.Source{Name: from, Ended: n.senderEnded}, ended)
 	if verdict == team.Refuse {
 		s.env.Log.Warn("ignored changes to a team that no manager has passed on", "from", from)
 		for _, manager := range before.Managers {
@@ -142,7 +139,7 @@ func (s *Set) advance(h *held, from string, theirs team.Ref, merged *team.List, 
 		if !merged.Has(name) {
 			s.sayFarewell(merged, name)
 		} else if h.open() {
-			s.tell(h.ref, nil, name)
+			s.tell(h.ref, h.packed, name)
 		}
 	}
 	switch {
