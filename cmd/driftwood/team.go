@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"unicode"
 
 	"tideline.example/driftwood/internal/app/localapi"
 	"tideline.example/driftwood/internal/app/share"
@@ -91,7 +92,17 @@ func withDisplayName(name, displayName, deskName string) string {
 	if displayName == "" || displayName == name {
 		return text.Safe(name)
 	}
-	return text.Safe(name + " (" + strings.NewReplacer("[", "(", "]", ")").Replace(displayName) + ")")
+	return text.Safe(name + " (" + strings.Map(roundBracket, displayName) + ")")
+}
+
+func roundBracket(r rune) rune {
+	switch {
+	case unicode.Is(unicode.Ps, r):
+		return '('
+	case unicode.Is(unicode.Pe, r):
+		return ')'
+	}
+	return r
 }
 
 // listAll reads a whole answer, so that a change of the folder's holder prints nothing twice.

@@ -16,7 +16,10 @@ import { words } from "./words.js";
 /** @import {Choice} from "./sheet.js" */
 
 /** @param {Conversation} conversation */
-export const canWrite = ({ team }) => !team || team.state === "accepted" || team.state === "invited";
+export const canWrite = ({ team }) => !team || (isIn(team) && (!team.announcements || team.managers.includes(status.name)));
+
+/** @param {Team} team */
+const isIn = ({ state }) => state === "accepted" || state === "invited";
 
 /**
  * Makes the notice that stands above the message field, if one is due.
@@ -32,7 +35,7 @@ export function notice(conversation, eraseDraft) {
       box("buttons", button(words.accept, () => attempt(() => post(`${teamPath(id)}/accept`))), button(words.leave, () => leave(id))));
   }
   if (canWrite(conversation)) return box("");
-  return box("notice", words.notMember, draft && box("left-draft", text("drafted", fill(words.said, { name: words.draft })), textBody(draft.body), button(words.deleteDraft, eraseDraft)));
+  return box("notice", team && isIn(team) ? words.onlyManagersPost : words.notMember, draft && box("left-draft", text("drafted", fill(words.said, { name: words.draft })), textBody(draft.body), button(words.deleteDraft, eraseDraft)));
 }
 
 /**
@@ -59,9 +62,9 @@ const leave = (id) => confirmSheet(words.leave, words.leaveNote, () => post(`${t
 export async function openDetails(conversation, deleted, ...more) {
   const { id } = conversation;
   /** @type {Team[]} */
-  const [team] = conversation.team && canWrite(conversation) ? await call(teamPath(id)) : [];
-  const managing = team?.manager === status.name;
-  const about = box("");
+  const [team] = conversation.team && isIn(conversation.team) ? await call(teamPath(id)) : [];
+  const managing = !!team?.managers.includes(status.name);
+  const about = box("", conversation.desk_name && fact(words.deskName, conversation.desk_name));
   sheet(nameOf(id, conversation.display_name), about,
     choices(
       ...more,
@@ -71,7 +74,7 @@ export async function openDetails(conversation, deleted, ...more) {
       ["delete", words.deleteConversation, () => confirmSheet(words.delete, words.deleteConversationNote, () => eraseConversation(id).then(deleted).then(() => go("")))],
     ),
     team && box("members",
-      element("h3", {}, `${headcount(team)} · ${fill(words.managedBy, { name: team.manager })}`),
+      element("h3", {}, `${headcount(team)} · ${fill(words.managedBy, { name: team.managers.join(", ") })}`),
       ...(team.members ?? []).map(({ name, display_name }) => personRow({ id: name, name: display_name }, () => go(name)))));
   if (conversation.team || conversation.key_changed) return;
   /** @type {Contact[]} */

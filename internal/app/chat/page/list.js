@@ -109,7 +109,7 @@ function preview({ team, last, draft, unread }, stuck) {
 function summary(conversation, stuck) {
   const { id, display_name, last, unread } = conversation;
   return box("lines",
-    box("line", who(id, display_name), last && text("when", briefly(timeOf(last)))),
+    box("line", who(id, display_name, conversation.desk_name), last && text("when", briefly(timeOf(last)))),
     box("line", ...preview(conversation, stuck),
       unread > 0 && element("span", { className: "unread", ariaLabel: count(words.unread, unread) }, number(unread))));
 }

@@ -4,16 +4,20 @@
 import { isTeam } from "./api.js";
 import { element, icon, text } from "./dom.js";
 
+/** @param {string} chosen */
+const unbracketed = (chosen) => chosen.replace(/\p{Ps}/gu, "(").replace(/\p{Pe}/gu, ")");
+
 /**
  * Makes the label of a person or a team.
  * @param {string} id
  * @param {string} [displayName]
+ * @param {string} [deskName] which alone is shown in square brackets
  */
-export function who(id, displayName = id) {
+export function who(id, displayName = id, deskName = "") {
   const [name, manager] = id.split("@");
   if (manager) return element("span", { className: "named" }, text("chosen who", name), element("bdi", { className: "device", dir: "ltr" }, `@${manager}`));
   const isNamed = !!displayName && displayName !== id;
-  return element("span", { className: "named" }, text("device who", id), isNamed && " ", isNamed && text("chosen", displayName));
+  return element("span", { className: "named" }, text("device who", id), isNamed && " ", isNamed && text("chosen", deskName ? `[${deskName}]` : unbracketed(displayName)));
 }
 
 /**
@@ -24,7 +28,7 @@ export function who(id, displayName = id) {
 export function nameOf(id, displayName = id) {
   const [name, manager] = id.split("@");
   if (manager) return `${manager} › \u2068${name}\u2069`;
-  return displayName && displayName !== id ? `${id} (\u2068${displayName}\u2069)` : id;
+  return displayName && displayName !== id ? `${id} (\u2068${unbracketed(displayName)}\u2069)` : id;
 }
 
 /** @param {string} id */

@@ -90,14 +90,14 @@ export class Pane {
 
   /** @param {Conversation} conversation */
   #draw(conversation) {
-    const { id, display_name: name, team, key_changed, draft } = conversation;
+    const { id, display_name: name, desk_name, team, key_changed, draft } = conversation;
     const note = team && headcount(team);
     this.#earlyHeading.replaceWith(this.#heading);
     arrange(this.#heading, [
       { key: [], make: () => avatar(id) },
-      { key: [name, note], make: () => box("lines", element("h2", {}, who(id, name)), note && text("last", note)) },
+      { key: [name, desk_name, note], make: () => box("lines", element("h2", {}, who(id, name, desk_name)), note && text("last", note)) },
     ]);
-    arrange(this.#notice, [{ key: [name, team?.state, key_changed, !canWrite(conversation) && draft], make: () => notice(conversation, () => this.composer.clear()) }]);
+    arrange(this.#notice, [{ key: [name, team?.state, key_changed, canWrite(conversation), !canWrite(conversation) && draft], make: () => notice(conversation, () => this.composer.clear()) }]);
     this.composer.view.hidden = !canWrite(conversation);
     this.composer.timer = conversation.timer ?? "";
     this.composer.draw();
