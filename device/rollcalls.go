@@ -150,7 +150,7 @@ func (r RollCalls) People(id string, chosen Selection) (people []Person, err err
 			rows, err := r.d.rollCalls.People(id, some)
 			for i, row := range rows {
 				contact, _ := r.d.core.Contact(row.Name)
-				rows[i].DisplayName = contact.DisplayName
+				rows[i].DisplayName, rows[i].DeskName = contact.DisplayName, contact.DeskName
 			}
 			return rows, err
 		})

@@ -31,6 +31,7 @@ cutoff that only cancels the same manager's unseen additions, so it cannot bring
 - The model: a manager whose addition a cutoff had cancelled left the team when she was merely demoted. An appointment now gives membership by itself.
 - The simulation: a removed manager who had removed the others believed no farewell from them, so members send one too. A thief's appointee could not be
   removed, because no change had added her. A restored manager never learned that her lost store had ended the team, so a removed device keeps the change that removed it, and shows it.
+- Fresh seeds: a first list waits for the relays' word on its signers, and a farewell overtook it. One sender's news now keeps its order.
 
 **Cost.** Removing one of 1,000 at 256 kbit/s takes 522 kB up and 201 kB down, and 19 s. The whole list as one blob took 477 and 442 kB, and 28 s. The guess that a small change would
 spare the manager's uplink was wrong, since each letter has the signature and the card. The gain is each member's, who gets one small letter and not 15 kB.

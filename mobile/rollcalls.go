@@ -72,6 +72,7 @@ func (l *AnswerList) At(index int64) *Answer { return at(l.items, index) }
 // A Person is a row of a roll call's table.
 type Person struct {
 	Name, DisplayName string
+	DeskName          string  // the display name, if the desk signed it
 	State             string  // help, not_reached, reached, seen, safe or revoked
 	Answer            *Answer // that counts, or would but for a doubt or a revocation; or nil
 	Answers           *AnswerList
@@ -143,7 +144,7 @@ func (r *RollCalls) People(rollCallID, state, match string, offset, limit int32)
 	people, err := r.calls.People(rollCallID, chosen)
 	list := new(PersonList)
 	for _, p := range people {
-		row := &Person{p.Name, p.DisplayName, p.State.String(), nil, answerList(p.Answers...), p.Doubt.String(), p.Revoked, p.Unasked, p.Reason}
+		row := &Person{p.Name, p.DisplayName, p.DeskName, p.State.String(), nil, answerList(p.Answers...), p.Doubt.String(), p.Revoked, p.Unasked, p.Reason}
 		if p.Answer != nil {
 			row.Answer = answerList(*p.Answer).At(0)
 		}

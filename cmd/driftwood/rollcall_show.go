@@ -187,10 +187,7 @@ func (c *rollCallShow) printTable(out *bufio.Writer, people []localapi.Person) {
 			cli.JSON(out, p)
 			continue
 		}
-		name := p.Name
-		if p.DisplayName != "" && p.DisplayName != p.Name {
-			name += " (" + p.DisplayName + ")"
-		}
+		name := withDisplayName(p.Name, p.DisplayName, p.DeskName)
 		fmt.Fprintf(out, "%-11s  %s%s\n", p.State, text.Safe(name), shownDetails(p.Details))
 		for _, remark := range remarksOn(p) {
 			fmt.Fprintf(out, "%13s%s\n", "", remark)

@@ -17,6 +17,7 @@ type RollCall struct {
 	ID          string    `json:"id"`
 	Caller      string    `json:"caller"`
 	DisplayName string    `json:"display_name,omitempty"`
+	DeskName    string    `json:"desk_name,omitempty"`
 	Mine        bool      `json:"mine"`
 	Text        string    `json:"text"`
 	Team        string    `json:"team,omitempty"`
@@ -65,6 +66,7 @@ type Details struct {
 type Person struct {
 	Name        string `json:"name"`
 	DisplayName string `json:"display_name,omitempty"`
+	DeskName    string `json:"desk_name,omitempty"`
 	State       string `json:"state"`
 	Details
 	Answers []Answer `json:"answers,omitempty"`
@@ -104,7 +106,7 @@ func (s *server) rollCall(r device.RollCall) RollCall {
 	if n := r.Counts; r.Mine {
 		shown.Counts = &Counts{n[device.Help], n[device.NotReached], n[device.Reached], n[device.Seen], n[device.Safe], n[device.Revoked], r.Unknown}
 	} else if caller, err := s.device.Conversations().Find(r.Caller); err == nil {
-		shown.DisplayName = caller.DisplayName
+		shown.DisplayName, shown.DeskName = caller.DisplayName, caller.DeskName
 	}
 	if len(r.Answers) > 0 {
 		shown.Delivery = r.Delivery.String()
@@ -118,7 +120,7 @@ func rollCallAnswer(a device.Answer) Answer {
 
 func rollCallPerson(p device.Person) Person {
 	shown := Person{
-		Name: p.Name, DisplayName: p.DisplayName, State: p.State.String(), Answers: mapped(p.Answers, rollCallAnswer),
+		Name: p.Name, DisplayName: p.DisplayName, DeskName: p.DeskName, State: p.State.String(), Answers: mapped(p.Answers, rollCallAnswer),
 		Doubt: p.Doubt.String(), Revoked: p.Revoked, Unasked: p.Unasked, Reason: p.Reason,
 	}
 	if p.Answer != nil {

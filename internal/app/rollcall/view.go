@@ -96,6 +96,7 @@ type Answer struct {
 type Person struct {
 	Name        string
 	DisplayName string
+	DeskName    string // the same, if the desk signed it
 	State       State
 	Answer      *Answer  // that counts, or would but for a Doubt or a revocation
 	Answers     []Answer // the oldest first
