@@ -127,3 +127,23 @@ func TestALockedFolderAndItsBackupGoOn(t *testing.T) {
 		})
 	}
 }
+
+// Gita erases her copy, so she has to check the old list's signature when it comes again.
+func TestAStoredTeamGetsASecondManager(t *testing.T) {
+	eachSiteWithATeam(t, func(s *site) {
+		ctx, renewed := dt.Context(s), s.renew()
+		s.runRelays(renewed)
+		farid, gita := s.device("farid"), s.device("gita")
+		dt.Check(farid.ImportRoster(ctx, renewed))
+		s.expectFiles(gita, fetchedFile, savedFile, queuedFile)
+		last := dt.Must(gita.Status()).InboxPos
+		dt.Must(gita.Teams().Leave(ctx, "north"))
+		dt.Must(gita.Teams().Accept(ctx, "north"))
+		dt.Must(farid.Teams().Update(ctx, "north", device.TeamUpdate{Add: []device.Member{{Name: "gita"}}, Appoint: []string{"gita"}}))
+		dt.Must(farid.Send(ctx, "gita", []byte("This follows the list"), ""))
+		dt.Next(s, gita, last)
+		if team := dt.Must(gita.Teams().Find("north@farid")); len(team.Managers) != 2 || team.Members[0].DisplayName != "गीता" {
+			s.Errorf("the team is %+v", team)
+		}
+	})
+}
