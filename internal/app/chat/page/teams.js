@@ -1,7 +1,7 @@
 // Making and changing teams, and seeing who has a post.
 
 import { address, call, teamPath } from "./api.js";
-import { arrange, box, button, element, fileInput, iconButton, text } from "./dom.js";
+import { arrange, box, button, element, fileInput, iconButton } from "./dom.js";
 import { fill } from "./format.js";
 import { asName, findExactly, picker } from "./people.js";
 import { go } from "./route.js";
@@ -72,6 +72,7 @@ function memberEditor(member, managers, remove) {
   input.oninput = () => (member.display_name = input.value);
   const role = element("select", { ariaLabel: fill(words.roleOf, { name: member.name }) },
     element("option", {}, words.member), element("option", { selected: managers.has(member.name) }, words.manager));
+  role.style.cssText = "flex: none; width: auto; align-self: end";
   role.onchange = () => (role.selectedIndex ? managers.add(member.name) : managers.delete(member.name));
-  return box("row member", text("last", member.name), input, role, iconButton("close", words.remove, remove));
+  return box("row member", field(member.name, input), role, iconButton("close", words.remove, remove));
 }
