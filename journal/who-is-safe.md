@@ -56,4 +56,7 @@ that is 39 s, so prompt answerers send none.
 The last misses both targets, of 30 s and 20 s. The load average was over 100. The caller used 45 s of CPU: 15 to take frames on its loop, 13 to commit, and 7 in
 background cryptography. Reading the table's rows was 1.7 s of that.
 
+On an idle machine, one run at 19116f83 met both: all 40,000 were reached in 25.1 s, and the table was exact 13.4 s after the answers. A page took 4 ms, and
+183 ms at worst. From 8 s on it reached 2,400 people a second, and it took 1,900 answers a second. What fills the first 8 s was not found.
+
 The first try at 40,000 never started. Each device opened a netlink watch, and those stalled the whole machine for minutes. Packed devices now open none.
