@@ -26,7 +26,7 @@ func splitFrame(data []byte) (body []byte, taken int, err error) {
 }
 
 // mostPadding is how many bytes that it does not use a frame may keep in memory.
-const mostPadding = 512
+const mostPadding = 1024
 
 // A decoder turns a stream into frames.
 type decoder struct {

@@ -21,7 +21,7 @@ func (h *Host) leave() {
 	h.complete()
 	var room [32]*link
 	dirty := room[:0]
-	if !h.inRound.Load() || h.pollerWaits.Load() {
+	if !h.inRound.Load() {
 		dirty = h.takeDirty(dirty)
 	}
 	h.loop.Unlock()

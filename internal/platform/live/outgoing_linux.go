@@ -28,9 +28,9 @@ type unwritten struct {
 	since time.Duration
 }
 
-// write may return before the links are written.
-func (o *outgoing) write(links []*link) {
-	if len(links) <= ownWrites {
+// write may return before the links are written, if the poller is pressed for time.
+func (o *outgoing) write(links []*link, pressed bool) {
+	if !pressed || len(links) <= ownWrites {
 		for _, l := range links {
 			l.flush()
 		}

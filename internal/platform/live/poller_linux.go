@@ -12,27 +12,22 @@ import (
 )
 
 const (
-	// Changes in a tick, on average, from which a poller is steady or busy.
-	steadyChanges = 1
-	busyChanges   = 8
+	// Changes in a tick, on average, from which a poller is busy.
+	busyChanges = 1
 
 	// What one round may spend on reading. Devices bring new work and relays finish it, so devices
 	// get only a short turn while relays are behind.
 	relaysTime  = 4 * time.Millisecond
 	devicesTime = 2 * time.Millisecond
-
-	longestWait = 2 * tick // of a steady poller, and so of an answer that does not wake it
 )
 
 // A poller reads all of a host's plain TCP links, in rounds: each link that has something gets a
 // turn, and then each link that was sent something gets one write. How it waits follows the load.
 //
-//   - Quiet: it parks, and timers and other goroutines write for themselves.
-//   - Steady: it waits in the kernel until the next timer, and rings the timers for all. Only accepted
-//     links end that wait: dialled ones bring answers, for which no letter waits. While other
-//     goroutines need its processor, it parks instead.
-//   - Busy: it also lets a tick pass between rounds, so that many packets share a wake-up.
-//     Helpers on another core read ahead of it, and write behind it.
+//   - Quiet: it parks, and each packet wakes it at once. Timers and other goroutines write for themselves.
+//   - Busy: it sleeps through packets until roundGap has passed, so that many share a wake-up and a
+//     write. It rings the timers and writes for all.
+//   - Pressed, when rounds take most of that time: helpers on another core read ahead of it, and write behind it.
 type poller struct {
 	host  *Host
 	epoll *epoll
@@ -47,6 +42,7 @@ type poller struct {
 	relays, devices []*polled     // that wait for a turn
 	load            gauge         // of changes
 	began           time.Duration // this round
+	took            time.Duration // a recent round, on average
 	dirty           []*link
 	outgoing        outgoing
 	ahead           readAhead
@@ -93,7 +89,7 @@ func (p *poller) adopt(l *link) bool {
 	entry, key := &polled{link: l, buffered: true}, int32(0)
 	entry.descriptor = l.socket.detach(func(fd int) error {
 		key = int32(fd)
-		return p.epoll.add(fd, l.accepted)
+		return p.epoll.add(fd)
 	}, func() {
 		p.mu.Lock()
 		if p.links[key] == entry {
@@ -112,44 +108,39 @@ func (p *poller) run() {
 	defer p.stop()
 	h := p.host
 	context.AfterFunc(h.ctx, p.epoll.nudge)
-	look := func(uintptr) bool { return p.collect(0) || h.ctx.Err() != nil }
+	look := func(uintptr) bool { return p.collect() || h.ctx.Err() != nil }
 	for {
 		keep := p.epoll.mayKeepProcessor()
 		p.began = elapsed()
 		h.inRound.Store(true)
-		p.ahead.start(p.devices)
+		pressed := p.took > roundGap/2
+		if pressed {
+			p.ahead.start(p.relays, p.devices)
+		}
 		if p.serve(&p.relays, relaysTime) {
 			p.serve(&p.devices, devicesTime)
 		} else {
 			p.serve(&p.devices, turnLength)
 		}
 		p.noteLag()
-		load := p.load.aTick()
-		quiet := (load < steadyChanges || load < busyChanges && !keep) && !p.hasWork()
-		wait, running := p.endRound(quiet)
-		if !running {
+		quiet := p.load.aTick() < busyChanges && !p.hasWork()
+		if !p.endRound(quiet) {
 			return
 		}
+		p.outgoing.write(p.dirty, pressed)
+		clear(p.dirty)
+		p.took += (elapsed() - p.began - p.took) / 8
 		p.epoll.mute(!quiet)
 		switch {
 		case quiet:
 			p.epoll.park(look)
 		case p.hasWork():
-			p.collect(0)
-		case load < busyChanges:
-			p.await(wait)
+			p.collect()
 		default:
-			nap(p.began+tick-elapsed(), keep)
-			p.collect(0)
+			nap(p.began+roundGap-elapsed(), keep)
+			p.collect()
 		}
 	}
-}
-
-// await waits for a packet. Other goroutines write for themselves meanwhile.
-func (p *poller) await(wait time.Duration) {
-	p.host.pollerWaits.Store(true)
-	p.collect(wait + tick - 1) // which is rounded down to whole ticks
-	p.host.pollerWaits.Store(false)
 }
 
 func (p *poller) stop() {
@@ -163,8 +154,8 @@ func (p *poller) stop() {
 func (p *poller) hasWork() bool { return len(p.relays)+len(p.devices) > 0 }
 
 // collect queues the links that have something new, and reports whether there is work.
-func (p *poller) collect(wait time.Duration) bool {
-	changes := p.epoll.changes(wait)
+func (p *poller) collect() bool {
+	changes := p.epoll.changes()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, l := range p.resumed {
@@ -174,7 +165,7 @@ func (p *poller) collect(wait time.Duration) bool {
 	}
 	p.resumed = nil
 	// More changes than links would mean that a flood is bringing the same ones round again.
-	for left := len(p.links); ; changes = p.epoll.changes(0) {
+	for left := len(p.links); ; changes = p.epoll.changes() {
 		p.load.count += len(changes)
 		for _, change := range changes {
 			if l := p.links[change.Fd]; l != nil {
@@ -182,8 +173,8 @@ func (p *poller) collect(wait time.Duration) bool {
 			}
 		}
 		left -= len(changes)
-		if len(changes) < len(p.epoll.events)/2 || left < 0 {
-			return p.hasWork() || len(changes) >= len(p.epoll.events)/2
+		if len(changes) < len(p.epoll.events) || left < 0 {
+			return p.hasWork() || len(changes) >= len(p.epoll.events)
 		}
 	}
 }
@@ -264,26 +255,22 @@ func (p *poller) resume(l *polled) {
 	p.epoll.nudge()
 }
 
-// endRound rings the timers and writes. It returns how long the poller may then wait for a packet.
-// Unless it is about to park, it also rings the timers that other goroutines set from now on.
-func (p *poller) endRound(parking bool) (wait time.Duration, running bool) {
+// endRound rings the timers, and takes the links that need a write.
+// Unless the poller is about to park, it also rings the timers that other goroutines set from now on.
+func (p *poller) endRound(parking bool) (running bool) {
 	h := p.host
 	if !h.enter() {
-		return 0, false
+		return false
 	}
 	h.ring()
 	h.complete()
-	now := h.Now()
 	if parking {
 		h.inRound.Store(false)
-		h.arm(now)
+		h.arm(h.Now())
 	}
-	wait = h.timers.untilNext(now, longestWait)
 	p.dirty = h.takeDirty(p.dirty[:0])
 	h.loop.Unlock()
-	p.outgoing.write(p.dirty)
-	clear(p.dirty)
-	return wait, true
+	return true
 }
 
 // lag is how long the first in the devices' line has waited for a turn. It may be called anywhere.
@@ -300,12 +287,4 @@ func (p *poller) noteLag() {
 		lag = elapsed() - p.devices[0].queuedAt
 	}
 	p.lagging.Store(int64(lag))
-}
-
-// untilNext is the time to the next call, but no more than most.
-func (ts *timers) untilNext(now, most time.Duration) time.Duration {
-	if len(ts.heap) == 0 {
-		return most
-	}
-	return min(max(ts.heap[0].due-now, 0), most)
 }
