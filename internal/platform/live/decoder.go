@@ -25,9 +25,6 @@ func splitFrame(data []byte) (body []byte, taken int, err error) {
 	return data[n : n+int(size)], n + int(size), nil
 }
 
-// mostPadding is how many bytes that it does not use a frame may keep in memory.
-const mostPadding = 1024
-
 // A decoder turns a stream into frames.
 type decoder struct {
 	shorthand wire.Shorthand // the writer uses it too
@@ -73,11 +70,6 @@ func (d *decoder) decode(frames []wire.Frame, data []byte) ([]wire.Frame, error)
 			return frames, nil
 		}
 		frame, err := d.shorthand.Decode(bytes.Clone(body))
-		if frame != nil && len(body) > mostPadding {
-			// Its fields point into the body, so they would keep all that follows them, in nobody's account.
-			body, _, _ = splitFrame(wire.Append(nil, frame))
-			frame, err = wire.Decode(body)
-		}
 		if err != nil {
 			return frames, err
 		}

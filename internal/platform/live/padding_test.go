@@ -2,6 +2,7 @@ package live
 
 import (
 	"encoding/binary"
+	"reflect"
 	"runtime"
 	"testing"
 
@@ -10,24 +11,29 @@ import (
 
 func TestAFrameThatIsKeptKeepsNoPadding(t *testing.T) {
 	const count, padding = 100, 500_000
-	body, _, _ := splitFrame(wire.Append(nil, &wire.Roster{Data: []byte("short")}))
-	body = append(body, make([]byte, padding)...)
-	padded := append(binary.AppendUvarint(nil, uint64(len(body))), body...)
+	withLength := func(body []byte) []byte { return append(binary.AppendUvarint(nil, uint64(len(body))), body...) }
+	short := &wire.Roster{Data: []byte("short")}
+	body, innerSize, _ := splitFrame(wire.Append(nil, short))
+	padded := withLength(append(body, make([]byte, padding)...))
+	outer, _, _ := splitFrame(wire.Append(nil, &wire.Return{Frame: short}))
+	paddedInside := withLength(append(outer[:len(outer)-innerSize], padded...))
 	heap := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()
 		runtime.ReadMemStats(&stats)
 		return int64(stats.HeapAlloc)
 	}
-	var d decoder
-	var frames []wire.Frame
-	before := heap()
-	for range count {
-		var err error
-		frames, err = d.decode(frames, padded)
-		must(t, err)
-	}
-	if kept := heap() - before; kept > count*padding/2 || string(frames[count-1].(*wire.Roster).Data) != "short" {
-		t.Errorf("%d frames keep %d bytes", len(frames), kept)
+	for want, data := range map[wire.Frame][]byte{short: padded, &wire.Return{Frame: short}: paddedInside} {
+		var d decoder
+		var frames []wire.Frame
+		before := heap()
+		for range count {
+			var err error
+			frames, err = d.decode(frames, data)
+			must(t, err)
+		}
+		if kept := heap() - before; kept > count*padding/2 || !reflect.DeepEqual(frames[count-1], want) {
+			t.Errorf("%d frames of type %T keep %d bytes", len(frames), want, kept)
+		}
 	}
 }

@@ -6,6 +6,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"reflect"
 )
@@ -16,6 +17,8 @@ const (
 	MaxPart  = 4096    // bytes of a body in one letter
 	MaxBatch = 512     // items in one frame's list
 	maxName  = 64      // bytes in a name
+
+	mostPadding = 512 // bytes after its last known field that a frame may keep in memory
 )
 
 // A Frame is a pointer to one of the types in the table below.
@@ -158,8 +161,13 @@ func decode(data []byte, omits omission, about subject) (Frame, error) {
 		return nil, nil
 	}
 	f := frameTypes[data[0]]()
-	if _, failed := (Coder{buf: data[1:], reading: true, omits: omits, about: about}).run(f); failed {
+	unread, failed := Coder{buf: data[1:], reading: true, omits: omits, about: about}.run(f)
+	switch {
+	case failed:
 		return nil, ErrMalformed
+	case len(unread) > mostPadding:
+		// The frame's fields point into data, so they would keep all that follows them, in nobody's account.
+		return decode(bytes.Clone(data[:len(data)-len(unread)]), omits, about)
 	}
 	return f, nil
 }
