@@ -11,6 +11,11 @@ const (
 	// The runtime's timers stand still while the machine sleeps, so look up now and then.
 	longestNap  = 10 * time.Second
 	timersATurn = 256
+
+	// A crowded host has a heartbeat for each link, and waking up costs far more than sending one.
+	// So its long timers may ring a little late, together.
+	longTimer      = 10 * time.Second
+	longTimerSlack = 100 * time.Millisecond
 )
 
 // timers holds all pending calls behind one runtime timer.
@@ -36,6 +41,9 @@ func (h *Host) After(d time.Duration, f func()) host.Timer {
 	now := h.Now()
 	h.timers.serial++
 	t := &timer{heap: &h.timers.heap, due: now + min(max(d, 0), century), serial: h.timers.serial, call: f}
+	if h.config.Crowded && d >= longTimer {
+		t.due = t.due.Truncate(longTimerSlack) + longTimerSlack
+	}
 	heap.Push(t.heap, t)
 	h.arm(now)
 	return t
