@@ -9,6 +9,12 @@ import (
 // Unlike Linux's clock of the same name, this one runs during sleep.
 const sleepCountingClock = unix.CLOCK_MONOTONIC_RAW
 
+func uptime() time.Duration {
+	var t unix.Timespec
+	unix.ClockGettime(sleepCountingClock, &t)
+	return time.Duration(t.Nano())
+}
+
 func readBootID() string {
 	id, err := unix.Sysctl("kern.bootsessionuuid")
 	if err != nil {

@@ -9,7 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const sleepCountingClock = unix.CLOCK_BOOTTIME
+// uptime counts sleep. Like transfer, it does not tell the runtime of its call.
+func uptime() time.Duration {
+	var t unix.Timespec
+	unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&t)), 0)
+	return time.Duration(t.Nano())
+}
 
 func readBootID() string {
 	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")

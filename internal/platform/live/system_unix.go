@@ -5,19 +5,12 @@ package live
 import (
 	"io"
 	"os"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // directIO says whether sockets can be read and written without waiting.
 const directIO = true
-
-func uptime() time.Duration {
-	var t unix.Timespec
-	unix.ClockGettime(sleepCountingClock, &t)
-	return time.Duration(t.Nano())
-}
 
 func openFileLimit() int64 {
 	limit := unix.Rlimit{Cur: 1024}
