@@ -13,15 +13,11 @@ type readAhead struct {
 	running atomic.Bool
 }
 
-func (a *readAhead) start(relays, devices []*polled) {
+func (a *readAhead) start(devices []*polled) {
 	if len(devices) < leastAhead || a.running.Swap(true) {
 		return
 	}
-	a.links = a.links[:0]
-	if knob("K_AHEAD", 1) == 1 {
-		a.links = append(a.links[:0], relays[min(len(relays), 1):]...) // the poller is about to read the first
-	}
-	a.links = append(a.links, devices[:min(len(devices), mostAhead)]...)
+	a.links = append(a.links[:0], devices[:min(len(devices), mostAhead)]...)
 	go a.read()
 }
 

@@ -14,6 +14,8 @@ import (
 const (
 	// Changes in a tick, on average, from which a poller is busy.
 	busyChanges = 1
+	// A busy poller's rounds begin this far apart, so a frame waits half as long on average.
+	roundGap = 2 * tick
 
 	// What one round may spend on reading. Devices bring new work and relays finish it, so devices
 	// get only a short turn while relays are behind.
@@ -115,7 +117,7 @@ func (p *poller) run() {
 		h.inRound.Store(true)
 		pressed := p.took > roundGap/2
 		if pressed {
-			p.ahead.start(p.relays, p.devices)
+			p.ahead.start(p.devices)
 		}
 		if p.serve(&p.relays, relaysTime) {
 			p.serve(&p.devices, devicesTime)

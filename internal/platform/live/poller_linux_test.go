@@ -147,3 +147,25 @@ func TestTimersAndWritesGoOnAsTheLoadComesAndGoes(t *testing.T) {
 		check()
 	}
 }
+
+func TestLongTimersRingTogetherAndNeverEarly(t *testing.T) {
+	server := start(t, Config{Crowded: true}, echo)
+	server.Do(func() {
+		server.clock.stop(server.Now())
+		defer server.clock.resume()
+		moments := make(map[time.Duration]bool)
+		for wait := longTimer; wait < longTimer+time.Second; wait += tick {
+			due := server.After(wait, func() {}).(*timer).due
+			if late := due - server.Now() - wait; late < 0 || late > longTimerSlack {
+				t.Errorf("a timer of %v rings %v late", wait, late)
+			}
+			moments[due] = true
+		}
+		if len(moments) > int(time.Second/longTimerSlack)+1 {
+			t.Errorf("a second's timers ring at %d moments", len(moments))
+		}
+		if due := server.After(tick, func() {}).(*timer).due; due != server.Now()+tick {
+			t.Errorf("a timer of %v rings after %v", tick, due-server.Now())
+		}
+	})
+}

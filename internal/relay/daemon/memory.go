@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
@@ -33,9 +32,6 @@ func (d *daemon) sizeHeap(ctx context.Context) {
 		return
 	}
 	debug.SetGCPercent(leastPercent)
-	if os.Getenv("K_P") != "" {
-		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
-	}
 	const aSecond = uint64(time.Second / tunePeriod)
 	var last heap
 	var rate, tidied, lastHandshakes uint64
