@@ -7,25 +7,33 @@
  * @typedef {{pos: number, id: string, sent: string, size: number, body?: string, expires?: string,
  *   conversation?: string, reply_to?: string, location?: Place, attachments?: Attachment[],
  *   unreadable?: "kept" | "dropped" | "garbled" | "incomplete"}} Mail
- * @typedef {Mail & {from: string, received?: string, late?: boolean, key_changed?: boolean, unlisted?: boolean}} Incoming
+ * @typedef {Mail & {from: string, received?: string, late?: boolean, key_changed?: boolean, unlisted?: boolean,
+ *   rollcall?: {id: string, kind: "question" | "close" | "safe" | "help", state: RollCall["state"]}}} Incoming
  * @typedef {"queued" | "saved" | "delivered" | "cancelled" | "abandoned"} State
  * @typedef {Mail & {to: string, state: State, reason?: string, expires_in?: string}} Outgoing
  * @typedef {{id: string, recipients: number} & Record<State, number>} Post
- * @typedef {{order: number, conversation: string, display_name?: string, excerpt?: string, incoming?: Incoming,
+ * @typedef {{order: number, conversation: string, display_name?: string, desk_name?: string, excerpt?: string, incoming?: Incoming,
  *   outgoing?: Outgoing, post?: Post, quote?: {order: number, from: string, body: string}}} Message
  * @typedef {{name: string, display_name: string}} Member
  * @typedef {Member & {teams: string[], key?: string}} Contact
- * @typedef {{id: string, name: string, manager: string, version: number, size: number, unlisted_manager?: boolean, members?: Member[],
+ * @typedef {{id: string, name: string, manager: string, managers: string[], announcements: boolean, version: number, size: number, unlisted_manager?: boolean, members?: Member[],
  *   state: "accepted" | "invited" | "left" | "removed" | "unknown"}} Team
  * @typedef {{body: string, reply_to?: string, unkept?: number, id?: string, tag?: string}} Draft
  * @typedef {{id: string, body: string, written: string, reply_to?: string, location?: Place, expires_in?: string,
  *   attachments?: Attachment[], unkept?: number, reason?: string}} Unsent
- * @typedef {{id: string, order: number, name: string, display_name: string, team?: Team, unread: number,
+ * @typedef {{id: string, order: number, name: string, display_name: string, desk_name?: string, team?: Team, unread: number,
  *   read: number, key_changed: boolean, draft?: Draft, unsent?: number, timer?: string, last?: Message}} Conversation
  * @typedef {{from: string, after: number, at: string, unsure?: boolean}} Gap
  * @typedef {{name: string, key: string, network: string, version: number, expires: string, connected: string[],
  *   can_send: boolean, expired: boolean, cut_off: boolean, protection: "none" | "passphrase" | "key",
  *   warning?: string}} Status
+ * @typedef {"help" | "not_reached" | "reached" | "seen" | "safe" | "revoked"} PersonState
+ * @typedef {{state: "safe" | "help", time?: string, text?: string, location?: Place}} Answer
+ * @typedef {{name: string, display_name?: string, state: PersonState, time?: string, text?: string, answers?: Answer[],
+ *   doubt?: "mail_lost" | "new_phone" | "order_unknown", revoked?: boolean, unasked?: boolean, reason?: string}} Person
+ * @typedef {{id: string, caller: string, display_name?: string, mine: boolean, text: string, started: string, asked: number,
+ *   state: "open" | "closed" | "expired", closing_text?: string, counts?: Record<PersonState | "unknown", number>,
+ *   recovered?: boolean, owed: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
  * @typedef {Record<string, string | number | undefined>} Query
  */
 
@@ -62,6 +70,8 @@ export const conversationPath = (id) => `v1/conversations/${encodeURIComponent(i
 export const unsentPath = (conversation, id) => `${conversationPath(conversation)}/unsent/${encodeURIComponent(id)}`;
 /** @param {string} id */
 export const teamPath = (id) => `v1/teams/${encodeURIComponent(id)}`;
+/** @param {string} id */
+export const rollCallPath = (id) => `v1/rollcalls/${id}`;
 /** @param {Message} message */
 export const mailOf = (message) => /** @type {Mail} */ (message.incoming ?? message.outgoing);
 /** @param {Message} message */

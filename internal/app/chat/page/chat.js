@@ -10,6 +10,7 @@ import { notify, offerNotifications } from "./notify.js";
 import { paced } from "./pace.js";
 import { Pane } from "./pane.js";
 import { refreshPost } from "./post.js";
+import { RollCalls } from "./rollcalls.js";
 import { route } from "./route.js";
 import { Search } from "./search.js";
 import { Sender } from "./sender.js";
@@ -38,6 +39,7 @@ const sender = new Sender(() => {
 /** @type {List} */
 const list = new List(sender, showUnread);
 const search = new Search();
+const rollCalls = new RollCalls();
 
 const link = element("span", { id: "link", className: "last", role: "status" });
 const banner = element("div", { id: "banner", role: "alert" });
@@ -46,6 +48,7 @@ const main = element("main", {},
   element("nav", { ariaLabel: words.conversations },
     element("header", {},
       box("lines", element("h1", { id: "me", className: "who" }, status.name), link),
+      iconButton("rollcall", words.rollCalls, () => rollCalls.openAll()),
       iconButton("team", words.newTeam, () => editTeam()), lockButton,
       iconButton("settings", words.settings, () => openSettings(refreshStatus))),
     search.field, search.results, list.view, offerNotifications()),
@@ -60,6 +63,7 @@ const refreshStatus = paced(async () => {
     isLost = false;
     pane?.thread.draw();
     if (mailHidden) list.refresh();
+    rollCalls.refresh(); // no event marks the end of its time
     mailHidden = false;
   } catch (error) {
     if (isLocked(error)) return forgetAll();
@@ -89,6 +93,7 @@ function hideMail() {
   closeSheet();
   search.clear();
   list.hide();
+  rollCalls.hide();
   pane?.thread.hide();
   showUnread();
 }
@@ -156,12 +161,13 @@ function searchWithin(conversation) {
   search.within(conversation);
 }
 
-document.body.replaceChildren(banner, main);
+document.body.replaceChildren(banner, rollCalls.view, main);
 showStatus();
 sender.recover();
 open();
 follow((news, leading) => {
   if (news.status) refreshStatus();
+  if (news.all || news.rollCalls) rollCalls.refresh();
   if (news.all || news.changed.size) list.refresh();
   if (pane && (news.all || news.changed.has(pane.id))) {
     pane.thread.refresh();
@@ -174,7 +180,10 @@ list.refresh();
 
 addEventListener("hashchange", open);
 addEventListener("pagehide", () => pane?.composer.draft.leave());
-addEventListener("focus", () => pane?.thread.markRead());
+addEventListener("focus", () => {
+  pane?.thread.markRead();
+  rollCalls.refresh();
+});
 document.addEventListener("visibilitychange", () => pane?.composer.draft.flush());
 setInterval(() => {
   refreshStatus();

@@ -1,14 +1,16 @@
 // The message field, with what is to go with the text.
 
 import { address, call, conversationPath, mailOf } from "./api.js";
-import { arrange, box, button, element, fileInput, icon, iconButton, text } from "./dom.js";
+import { arrange, box, element, fileInput, icon, iconButton, text } from "./dom.js";
 import { DraftWriter, inTurn, merge } from "./draft.js";
-import { asLocation, author, coordinates, count, duration, fill, gist, size } from "./format.js";
+import { author, coordinates, count, duration, fill, gist, size } from "./format.js";
 import { shrink } from "./photo.js";
-import { attempt, choices, field, formSheet, sheet, toast } from "./sheet.js";
+import { placeField } from "./place.js";
+import { attempt, choices, formSheet, sheet, toast } from "./sheet.js";
+import { recordVoice } from "./voice.js";
 import { explain, words } from "./words.js";
 
-/** @import {Draft, Message, Place} from "./api.js" */
+/** @import {Draft, Message} from "./api.js" */
 /** @import {Child, Part} from "./dom.js" */
 /** @import {Choice} from "./sheet.js" */
 /** @import {Sender, Upload, Written} from "./sender.js" */
@@ -235,6 +237,7 @@ class Composer {
   #offer() {
     sheet(words.attach, choices(
       ["photo", words.photo, () => this.#photos.click()],
+      ["voice", words.voiceNote, () => attempt(() => recordVoice((note) => this.attach([note], false)))],
       ["file", words.fileAsItIs, () => this.#files.click()],
       ["location", words.location, () => this.#askLocation()],
       ["timer", words.timer, () => this.askTimer()],
@@ -249,22 +252,12 @@ class Composer {
   }
 
   #askLocation() {
-    const input = element("input", { id: "place", required: true, dir: "ltr", placeholder: "33.5138, 36.2765", autocomplete: "off" });
-    const note = element("p", { className: "hint", role: "status" });
-    const locate = () => {
-      note.textContent = words.locating;
-      navigator.geolocation.getCurrentPosition(({ coords }) => {
-        input.value = `${coords.latitude.toFixed(6)}, ${coords.longitude.toFixed(6)}, ${Math.ceil(coords.accuracy)}`;
-        note.textContent = "";
-      }, () => (note.textContent = words.noPosition), { enableHighAccuracy: true, timeout: 60_000 });
-    };
+    const place = placeField(true);
     const take = async () => {
-      /** @type {Place[]} */
-      const [place] = await call(address("v1/location", { location: input.value.trim() }));
-      this.#location = asLocation(place);
+      this.#location = await place.read();
       this.#edited();
     };
-    formSheet(words.location, words.attach, take, field(words.coordinates, input), button(words.myPosition, locate), note);
+    formSheet(words.location, words.attach, take, ...place.parts);
   }
 
   draw() {

@@ -5,6 +5,7 @@ import { arrange, box, button, element, icon, iconButton, setChildren, text } fr
 import { amount, boundary, coordinates, fill, size } from "./format.js";
 import { drawPreview } from "./photo.js";
 import { attempt, closeWith, confirmSheet, sheet } from "./sheet.js";
+import { player } from "./voice.js";
 import { fromDevice, words } from "./words.js";
 
 /** @import {Attachment, Place} from "./api.js" */
@@ -93,6 +94,7 @@ export function attachmentPart(attachment, url, received) {
   const isUnfinished = state !== "complete" && (received || state !== "pending" || attachment.bytes !== attachment.size);
   const content = () => {
     const blurred = preview ? drawPreview(preview) : undefined;
+    if (isHere && type.startsWith("audio/")) return player(url, () => fileLink(url, name, attachment.size));
     if (isHere) return pictureTypes.includes(type) ? picture(url, name, blurred) : fileLink(url, name, attachment.size);
     return blurred ? box("picture", blurred) : box("card", icon("file"), text("who", name));
   };

@@ -55,12 +55,14 @@ const drawings = {
   plus: "M12 5v14M5 12h14",
   queued: "M12 4a8 8 0 1 0 .01 0M12 8v4l3 2",
   reply: "M9 5l-6 6 6 6M3 11h11a6 6 0 0 1 6 6v2",
+  rollcall: "M5 21V4M5 4h13l-3 4.5 3 4.5H5",
   saved: "M5 13l4 4L19 7",
   search: "M10 4a6 6 0 1 0 .01 0M15 15l6 6",
   send: "M4 4l17 8-17 8 3-8zM7 12h7",
   settings: "M4 7h9M19 7h1M4 17h1M11 17h9M16 4a3 3 0 1 0 .01 0M8 14a3 3 0 1 0 .01 0",
   team: "M9 4a3.5 3.5 0 1 0 .01 0M2 20a7 6 0 0 1 14 0M16 4a3.5 3.5 0 0 1 0 7M18 14.5a6 6 0 0 1 4 5.5",
   timer: "M12 6a7.5 7.5 0 1 0 .01 0M12 10v4M9 2h6",
+  voice: "M9 6a3 3 0 0 1 6 0v5a3 3 0 0 1-6 0zM5 11a7 7 0 0 0 14 0M12 18v3",
 };
 
 /** @typedef {keyof typeof drawings} Icon */

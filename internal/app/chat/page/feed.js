@@ -7,7 +7,7 @@
 import { batches } from "./api.js";
 import { sleep } from "./pace.js";
 
-/** @typedef {{status: boolean, all: boolean, changed: Set<string>, arrived: Set<string>, removed: Set<string>}} News */
+/** @typedef {{status: boolean, rollCalls: boolean, all: boolean, changed: Set<string>, arrived: Set<string>, removed: Set<string>}} News */
 
 const retryMs = 1000;
 
@@ -16,10 +16,11 @@ const retryMs = 1000;
  * @returns {News}
  */
 function digest(events) {
-  const news = { status: false, all: false, changed: new Set(), arrived: new Set(), removed: new Set() };
-  for (const { status, incoming, outgoing, conversation, team, gap, event, removed = [] } of events) {
+  const news = { status: false, rollCalls: false, all: false, changed: new Set(), arrived: new Set(), removed: new Set() };
+  for (const { status, incoming, outgoing, conversation, team, gap, rollcall, event, removed = [] } of events) {
     const id = (incoming ?? outgoing)?.conversation ?? (conversation ?? team)?.id ?? gap?.from;
     if (status) news.status = true;
+    else if (rollcall) news.rollCalls = true;
     else if (id) news.changed.add(id);
     else news.all = true;
     if (event === "incoming" && id) news.arrived.add(id);

@@ -124,7 +124,10 @@ export function briefly(at) {
  */
 export function gist(message) {
   const { body = message.excerpt, location, attachments: [attachment] = [] } = mailOf(message);
+  const { kind, state = "open" } = message.incoming?.rollcall ?? {};
+  if (kind === "question" && state !== "open") return words.rollCallEnded[state];
   if (body) return firstLine(body);
+  if (attachment?.type.startsWith("audio/")) return words.voiceNote;
   if (attachment) return attachment.type.startsWith("image/") ? words.photo : attachment.name;
   return location ? words.location : words.message;
 }

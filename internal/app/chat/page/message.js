@@ -1,6 +1,7 @@
 // A message's bubble.
 
 import { cancel, canCancel, openActions, readdress } from "./actions.js";
+import { ending } from "./answering.js";
 import { mailOf, mailPath } from "./api.js";
 import { attachmentPart, fetchedBody, locationCard, textBody } from "./content.js";
 import { arrange, box, button, element, icon, iconButton, text } from "./dom.js";
@@ -47,6 +48,7 @@ export function messagePart(message, continues, context) {
   const mail = mailOf(message);
   const { incoming, quote } = message;
   const { location } = mail;
+  const rollcall = incoming?.rollcall;
   const inTeam = incoming && incoming.from !== message.conversation;
   const reason = reasonOf(message);
   return {
@@ -59,6 +61,7 @@ export function messagePart(message, continues, context) {
       item.classList.toggle("withdrawn", stateOf(message) === "cancelled");
       arrange(/** @type {HTMLElement} */ (item.firstElementChild), [
         inTeam && !continues && { key: ["author", message.display_name], make: () => tinted(box("author", who(incoming.from, message.display_name)), incoming.from) },
+        rollcall && { key: ["rollcall", rollcall.state], make: () => box("", text("hint", words.rollCall), ending(rollcall)) },
         mail.reply_to && { key: ["quote", quote], make: () => quotation(message) },
         ...(mail.attachments ?? []).map((attachment, i) => attachmentPart(attachment, `${mailPath(message)}/attachments/${i}`, !!incoming)),
         location && { key: ["location"], make: () => locationCard(location) },

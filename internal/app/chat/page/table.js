@@ -1,0 +1,142 @@
+// What the caller of a roll call sees: the form that starts one, and its live table.
+
+import { address, call, erase, post, rollCallPath } from "./api.js";
+import { ending } from "./answering.js";
+import { locationCard, textBody } from "./content.js";
+import { arrange, box, button, element, text } from "./dom.js";
+import { clock, duration, fill, moment, number } from "./format.js";
+import { nameOf, who } from "./names.js";
+import { paced } from "./pace.js";
+import { linkTo } from "./route.js";
+import { confirmSheet, field, formSheet, sheet } from "./sheet.js";
+import { status } from "./status.js";
+import { fromDevice, words } from "./words.js";
+
+/** @import {Answer, Person, PersonState, RollCall, Team} from "./api.js" */
+
+/** The worst comes first, as in the table. */
+const states = /** @type {const} */ (["help", "unknown", "not_reached", "reached", "seen", "safe", "revoked"]);
+const rowsAtOnce = 50;
+const lives = ["3600s", "21600s", "86400s", "259200s"];
+
+/** @type {(() => unknown) | undefined} */
+let refreshOpenTable;
+
+/** Brings the table up to date, if one is open. */
+export const refreshTable = () => refreshOpenTable?.();
+
+export async function startRollCall() {
+  /** @type {Team[]} */
+  const teams = (await call("v1/teams")).filter(({ state }) => state === "accepted");
+  if (!teams.length) throw new Error(words.needsTeam);
+  // With several teams none is chosen in advance, so that the wrong one is not alarmed by haste.
+  const team = element("select", { id: "roll-team", required: true },
+    teams.length > 1 && element("option", { value: "" }), ...teams.map(({ id }) => element("option", { value: id }, nameOf(id))));
+  const asked = element("textarea", { id: "roll-text", rows: 3, dir: "auto", required: true, value: words.areYouSafe });
+  const life = element("select", {}, element("option", { value: "" }, words.untilClosed), ...lives.map((value) => element("option", { value }, duration(value))));
+  let key = crypto.randomUUID(); // so that trying again starts no second roll call
+  /** @type {RollCall | undefined} */
+  let started;
+  const start = async () => {
+    [started] = await post(address("v1/rollcalls", { id: key, valid_for: life.value }), JSON.stringify({ text: asked.value, team: team.value }));
+  };
+  const { dialog } = formSheet(words.newRollCall, words.askEveryone, start, field(words.whom, team), field(words.question, asked), field(words.validFor, life));
+  dialog.oninput = () => (key = crypto.randomUUID());
+  dialog.addEventListener("close", () => started && openTable(started.id));
+}
+
+/**
+ * Says in a line how a roll call stands.
+ * @param {RollCall} roll
+ */
+export function summary({ counts, asked }) {
+  const { help = 0, safe = 0 } = counts ?? {};
+  return [help > 0 && text("state help", fill(words.needHelp, { n: help })), text("last", fill(words.safeOf, { n: safe, all: asked }))];
+}
+
+/** @param {string} id */
+export function openTable(id) {
+  const [top, filters, rows, actions] = [box("about"), box("counts"), box("people"), box("buttons")];
+  const match = element("input", { id: "roll-match", type: "search", dir: "auto", placeholder: words.findName, ariaLabel: words.findName, autocomplete: "off" });
+  const { dialog } = sheet(words.rollCall, top, filters, actions, match, rows);
+  dialog.classList.add("table");
+  /** @type {PersonState | ""} */
+  let only = "";
+  let limit = rowsAtOnce;
+  const choose = (/** @type {PersonState} */ state) => {
+    [only, limit] = [only === state ? "" : state, rowsAtOnce];
+    refresh();
+  };
+  const showMore = () => {
+    limit += rowsAtOnce;
+    refresh();
+  };
+  const draw = async () => {
+    /** @type {[RollCall[], Person[]]} */
+    const [[roll], people] = await Promise.all([call(rollCallPath(id)), call(address(`${rollCallPath(id)}/people`, { state: only, match: match.value.trim(), limit: limit + 1 }))]);
+    const countOf = (/** @type {typeof states[number]} */ state) => roll.counts?.[state] ?? 0;
+    const isComplete = !roll.recovered && !countOf("unknown");
+    arrange(top, [
+      { key: [roll.state, roll.text], make: () => box("", textBody(roll.text), ending(roll)) },
+      !isComplete && { key: ["recovered"], make: () => box("reason", words.tableRecovered) },
+      !status.connected.length && { key: ["offline"], make: () => box("reason offline", words.tableOffline) },
+    ]);
+    arrange(filters, states.map((state) => (countOf(state) > 0 || (state !== "unknown" && state !== "revoked")) && {
+      key: [state],
+      make: () => element("button", { type: "button", disabled: state === "unknown", onclick: () => state !== "unknown" && choose(state) }, element("b", {}), words.personStates[state]),
+      update: (made) => {
+        made.className = countOf(state) ? `state ${state}` : "state";
+        made.ariaPressed = String(only === state);
+        made.children[0].textContent = number(countOf(state));
+      },
+    }));
+    arrange(actions, [
+      roll.state === "open" && { key: ["remind"], make: () => button(words.remind, () => remind(roll)) },
+      roll.state !== "closed" && { key: ["close"], make: () => button(words.closeRollCall, () => close(id)) },
+      roll.state !== "open" && { key: ["delete"], make: () => button(words.delete, () => confirmSheet(words.delete, words.deleteRollCallNote, () => erase(rollCallPath(id)))) },
+    ]);
+    arrange(rows, [
+      ...people.slice(0, limit).map((person) => ({ key: [person], make: () => row(person) })),
+      people.length > limit && { key: ["more"], make: () => button(words.showMore, showMore) },
+    ]);
+  };
+  const refresh = paced(async () => {
+    if (dialog.open) await draw().catch((error) => (error.code === "no_rollcall" ? dialog.close() : Promise.reject(error)));
+  });
+  refreshOpenTable = match.oninput = refresh;
+  refresh();
+}
+
+/** @param {RollCall} roll */
+function remind({ id }) {
+  formSheet(words.remind, words.remind, () => post(`${rollCallPath(id)}/remind`).then(() => openTable(id)), element("p", {}, words.remindNote));
+}
+
+/** @param {string} id */
+function close(id) {
+  const last = element("input", { id: "roll-closing", dir: "auto", autocomplete: "off" });
+  formSheet(words.closeRollCall, words.closeRollCall, () => post(`${rollCallPath(id)}/close`, last.value.trim()).then(() => openTable(id)), field(words.closingText, last));
+}
+
+/** @param {Person} person */
+function row(person) {
+  const { name, state, answers = [], doubt, reason } = person;
+  const isCurrent = (/** @type {Answer} */ answer) => answer.state === state && answer.time === person.time && answer.text === person.text;
+  return box("respondent",
+    box("line", element("a", { href: linkTo(name) }, who(name, person.display_name)), text(`state ${state}`, words.personStates[state])),
+    doubt && box("reason", words.doubts[doubt] ?? doubt),
+    person.revoked && state !== "revoked" && box("reason", words.phoneRevoked),
+    person.unasked && box("hint", words.unasked),
+    reason && text("hint", fromDevice(reason)),
+    ...answers.toReversed().map((answer) => said(answer, isCurrent(answer))));
+}
+
+/**
+ * @param {Answer} answer
+ * @param {boolean} counts
+ */
+function said({ state, time = "", text: note, location }, counts) {
+  const at = Date.parse(time) || 0;
+  const heading = counts ? clock(at) : fill(words.otherAnswer, { when: clock(at), answer: words.personStates[state] });
+  return box(counts ? "said" : "said earlier", element("time", { className: "when", title: moment(at) }, heading), note && textBody(note), location && locationCard(location));
+}
