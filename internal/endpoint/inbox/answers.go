@@ -67,6 +67,9 @@ func (as *answers) give(s subject, date wire.Date, ways []Way) {
 	a, made := as.made.Get(s)
 	if !made || a.Day != today {
 		a = &wire.Answer{Kind: s.kind, From: s.from, To: in.env.Identity.Name, ToKey: in.keyID, Ref: s.ref, Serial: in.serials.next(), Day: today}
+		if from := in.ledger.correspondent(s.from); s.kind == wire.Acked && from.last == s.ref.ID {
+			a.RunSum = from.runSum
+		}
 		letter.SignAnswer(in.env.Identity.Key, a)
 		as.made.Put(s, a)
 	}

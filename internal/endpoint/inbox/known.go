@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"hash"
@@ -9,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -111,6 +113,7 @@ type correspondent struct {
 	highest  wire.Date  // of the letters that came in time
 	phone    roster.Key // that sealed the last of those
 	last     wire.ID
+	runSum   wire.ID // of the letters up to that one that each named the one before; zero if it did not
 	lastLate bool
 	gapAfter uint64 // History.rollbacks, as it was when a gap was last reported
 }
@@ -119,6 +122,7 @@ func (v *correspondent) Code(c *wire.Coder) {
 	v.highest.Code(c)
 	c.Fixed(v.phone[:])
 	c.Fixed(v.last[:])
+	c.Fixed(v.runSum[:])
 	c.Flags(&v.lastLate)
 	c.Uint(&v.gapAfter)
 }
@@ -140,6 +144,11 @@ func (v *correspondent) take(l *wire.Letter, phone roster.Key, overtaken bool, n
 	late = overtaken || (l.Written() < min(v.highest, now.Add(timers.DateMargin)) && (!isNext || v.lastLate))
 	if l.Break {
 		now = now.Add(timers.DateMargin)
+	}
+	if isNext && !l.After.IsZero() {
+		v.runSum = letter.ExtendRun(cmp.Or(v.runSum, v.last), l.ID)
+	} else {
+		v.runSum = wire.ID{}
 	}
 	v.last, v.lastLate = l.ID, late
 	if !late {

@@ -1,6 +1,9 @@
 package outbox
 
 import (
+	"cmp"
+	"slices"
+
 	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/protocol/letter"
@@ -56,6 +59,39 @@ func (o *Outbox) dispute(p *links.Path, a *wire.Answer) {
 	if link := o.parts.Links.Budget(); link.Wait(budget.Retries) == 0 {
 		link.Charge(budget.Retries, o.transmitter.repeat(p, &wire.Dispute{From: a.From, To: a.To, ToKey: a.ToKey, Ref: a.Ref, OfAnswer: true}))
 	}
+}
+
+// coveredBy lists the messages just before m that its ack proves to be delivered too. One with claims ends the list: its
+// owners may need its own ack, and then that of the letter before.
+func (s *stream) coveredBy(m *message, ack *wire.Answer) []*message {
+	run := s.between(0, m.pos)
+	if ack.RunSum == (wire.ID{}) || len(run) == 1 {
+		return nil
+	}
+	first := len(run) - 1
+	for first > 0 && run[first].after == run[first-1].ref.ID {
+		first--
+	}
+	sum := run[first].ref.ID
+	if before := run[first].beforeAck; before != nil {
+		sum = letter.ExtendRun(cmp.Or(before.RunSum, before.Ref.ID), sum)
+	}
+	for i := first; i < len(run)-1; i++ {
+		sum = letter.ExtendRun(sum, run[i+1].ref.ID)
+		if len(run[i].claims) > 0 {
+			first = i + 1
+		}
+	}
+	if sum != ack.RunSum {
+		return nil
+	}
+	return slices.Clone(run[first : len(run)-1])
+}
+
+// acknowledgeCovered ends a message that coveredBy has listed. Nothing needs its own ack, since the next letter ends too.
+func (o *Outbox) acknowledgeCovered(m *message) {
+	m.stage = acknowledged
+	o.advance(m)
 }
 
 // acknowledge follows a true ack of a message's letter. The letter that names it keeps the ack, since an owner takes

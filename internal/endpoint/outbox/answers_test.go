@@ -86,9 +86,38 @@ func TestAPollNamesTwoLettersAndGoesOnWhileAcksCome(t *testing.T) {
 		for _, ref := range offers[0].Refs {
 			r.hear(&wire.Delivered{Answer: r.bilal.sign(wire.Acked, ref)})
 		}
+		for r.streams["bilal"].offer != nil && r.streams["bilal"].offer.followUp.IsSet() {
+			r.Run(second / 1000)
+		}
 	}
 	r.Expect(slices.Equal(sizes, []int{2, 4, 16, 24, 14}), "the offers had %v letters", sizes)
 	r.wantStates(slices.Repeat([]report.State{delivered}, 60)...)
+}
+
+// ackOfRun acknowledges the last of some letters, as a phone does that has taken just those in a row.
+func (p phone) ackOfRun(letters ...*wire.Upload) *wire.Delivered {
+	a := p.sign(wire.Acked, refOf(letters[len(letters)-1]))
+	for sum, i := letters[0].Letter.ID, 1; i < len(letters); i++ {
+		sum = letter.ExtendRun(sum, letters[i].Letter.ID)
+		a.RunSum = sum
+	}
+	letter.SignAnswer(p.Key, &a)
+	return &wire.Delivered{Answer: a}
+}
+
+func TestAnAckCoversOnlyTheLettersInItsSum(t *testing.T) {
+	r := start(t)
+	l := r.saveMany(6)
+	r.hear(r.bilal.ackOfRun(l[0], l[2], l[3], l[4], l[5]))
+	r.wantStates(saved, saved, saved, saved, saved, delivered)
+	forged := r.bilal.ackOfRun(l[4])
+	forged.Answer.RunSum = r.bilal.ackOfRun(l[:5]...).Answer.RunSum
+	r.hear(forged)
+	r.hear(r.bilal.ackOfRun(l[:2]...))
+	r.wantStates(delivered, delivered, saved, saved, saved, delivered)
+	r.crash()
+	r.hear(r.bilal.ackOfRun(l[:4]...))
+	r.wantStates(delivered, delivered, delivered, delivered, saved, delivered)
 }
 
 func (r *rig) want(offer *wire.Offer, seat int, refs ...wire.Ref) {

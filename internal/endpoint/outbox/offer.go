@@ -31,6 +31,8 @@ type offer struct {
 	upTo      uint64 // the last letter that had left, and was not in flight
 	refund    int    // what a poll has cost, until it brings news
 
+	followUp host.Alarm
+
 	lacking   [3]uint64 // by seat, the first saved letter that the owner has proved that it lacks
 	rewoundTo uint64    // where uploads have been turned back to since, so that a second owner's want repeats nothing
 	wants     int
@@ -101,21 +103,38 @@ func (x *transmitter) rewardPoll(f *offer) {
 	}
 }
 
-// followOffer goes on through the backlog when an offer's whole run has proved to be acknowledged. Each run is longer
-// than the last, so a recipient that is only just taking its mail costs little.
-func (x *transmitter) followOffer(s *stream, p *links.Path, acked uint64) {
+// awaitRestOfAnswers follows an ack that the latest offer may have brought. The next offer should know what the others say.
+func (x *transmitter) awaitRestOfAnswers(s *stream, p *links.Path) {
+	last, link := s.offer, x.links.Budget()
+	linkTime := pace.Transfer(3*answerBytes*len(last.positions), link.Rate())
+	if len(s.between(0, last.positions[last.run-1])) > 0 || x.env.Now() > last.at+4*link.RetryTimeout()+linkTime {
+		return
+	}
+	x.env.After(&last.followUp, pace.Transfer(2*answerBytes, link.DownRate())+link.RoundTrip()/8, func() {
+		if s.offer == last && s.standing == addressed && x.mayUpload() {
+			x.followOffer(s, p)
+		}
+	})
+}
+
+// followOffer goes on through the backlog when an offer's whole run has proved to be acknowledged. If the acks have sums, samples
+// close in on the last letter that the recipient has taken. Otherwise each needs its own ack, and each run is longer than the last.
+func (x *transmitter) followOffer(s *stream, p *links.Path) {
 	last := s.offer
-	if last == nil {
+	rest := s.between(0, min(last.upTo, s.sent))
+	if len(rest) == 0 {
 		return
 	}
-	linkTime := pace.Transfer(3*answerBytes*len(last.positions), x.links.Budget().Rate())
-	if acked != last.positions[last.run-1] || x.env.Now() > last.at+4*x.links.Budget().RetryTimeout()+linkTime {
-		return
-	}
-	rest := s.between(acked, min(last.upTo, s.sent))
-	if run := min(len(rest), 4*last.run, longestRun); run > 0 && x.mayUpload() {
+	run := min(len(rest), 4*last.run, longestRun)
+	hasClaims := func(m *message) bool { return len(m.claims) > 0 }
+	if before := rest[0].beforeAck; before == nil || before.RunSum == (wire.ID{}) || slices.ContainsFunc(rest[:run], hasClaims) {
 		x.sendOffer(s, p, rest[:run], run)
+		return
 	}
+	if unanswered, _ := slices.BinarySearch(last.positions, rest[0].pos); unanswered < len(last.positions) {
+		rest = rest[:search(rest, last.positions[unanswered])]
+	}
+	x.sendOffer(s, p, sample(rest, x.sampleSize()), 1)
 }
 
 // A chase looks for acks that were lost. It is apart from the stream's phase, which steady sending never leaves.

@@ -103,27 +103,39 @@ func (x *transmitter) countReceipts(s *stream) {
 	}
 }
 
-// takeAck takes a true ack of a message's letter. It says nothing of the letters before, whose own acks may be lost.
+// takeAck takes a true ack of a message's letter. Only its sum says anything of the letters before.
 func (x *transmitter) takeAck(p *links.Path, m *message, ack *wire.Answer) {
 	s, now := m.stream, x.env.Now()
-	isFirst := m == s.queue[0]
+	covered, first := s.coveredBy(m, ack), m
+	if len(covered) > 0 {
+		first = covered[0]
+	}
 	if m.pos <= s.confirmed {
 		x.links.Repeated(p) // owners that have the ack give it in the place of receipts, so this may be p's only answer
-	} else if m == s.after(s.confirmed) {
+	} else if first.pos <= s.after(s.confirmed).pos {
 		x.moved(s, p, m.pos)
-	} else if at, flying := s.flightOf(m.pos); flying {
-		x.window.Land(s.flights[at].Flight, now)
-		s.flights = slices.Delete(s.flights, at, at+1)
+	} else {
+		from, _ := s.flightOf(first.pos)
+		to, _ := s.flightOf(m.pos + 1)
+		for _, f := range s.flights[from:to] {
+			x.window.Land(f.Flight, now)
+		}
+		s.flights = slices.Delete(s.flights, from, to)
 	}
 	s.roomMade = true
 	x.rewardPoll(s.offer)
+	for _, earlier := range covered {
+		x.outbox.acknowledgeCovered(earlier)
+	}
 	x.outbox.acknowledge(m, ack)
-	if !isFirst {
+	if s.before(m.pos) != nil {
 		x.chaseAcks(s, m.pos)
 	} else if s.phase() == awaitingAck {
 		s.beginWait(now)
 	}
-	x.followOffer(s, p, m.pos)
+	if last := s.offer; last != nil && m.pos <= max(last.upTo, last.positions[0]) {
+		x.awaitRestOfAnswers(s, p)
+	}
 }
 
 // moved follows receipts or an ack for the first letters that were unconfirmed, up to a position. They came through p.

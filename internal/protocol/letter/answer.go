@@ -2,6 +2,7 @@ package letter
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/card"
@@ -31,6 +32,15 @@ func AllAnswersSigned(recipient roster.Key, answers []*wire.Answer) bool {
 	return len(answers) == 0 || curve.VerifyAll(recipient, len(answers), func(i int) (text, sig []byte) {
 		return answerText(answers[i]), answers[i].Sig[:]
 	})
+}
+
+// ExtendRun returns the sum of a run of ids, given that of all but the last. The sum of one id is that id.
+//
+// A recipient signs the sum of the ids that it has taken in a row. So a sender that comes to the same sum has
+// the recipient's signature on every id that it put in.
+func ExtendRun(sum, next wire.ID) wire.ID {
+	hash := sha256.Sum256(slices.Concat([]byte("driftwood/3 run\x00"), sum[:], next[:]))
+	return wire.ID(hash[:])
 }
 
 // CountedAcks lists the true acks that an owner counts in its reply to a question. Their cards need no enroller's

@@ -63,7 +63,9 @@ type Answer struct {
 	To    string // the name that answers
 	ToKey KeyID  // the key that signs
 	// Ref is whole in a refusal. In the other kinds only its ID is set, and one that IsMark answers nothing.
-	Ref    Ref
+	Ref Ref
+	// RunSum, if an ack has one, is a hash of the ids that were taken in a row up to this one. See letter.ExtendRun.
+	RunSum ID
 	Serial Serial
 	Day    Day
 	Sig    Signature
@@ -73,7 +75,7 @@ func (a *Answer) Code(c *Coder) { a.CodeUnsigned(c); c.Fixed(a.Sig[:]) }
 
 // CodeUnsigned lists what the signature covers.
 func (a *Answer) CodeUnsigned(c *Coder) {
-	Int(c, &a.Kind, FileMissed)
+	a.CodeKindAndSum(c)
 	omits := c.omitted()
 	if omits == omitsNothing {
 		c.Name(&a.From)
@@ -92,6 +94,20 @@ func (a *Answer) CodeUnsigned(c *Coder) {
 	}
 	a.Serial.Code(c)
 	a.Day.Code(c)
+}
+
+// CodeKindAndSum lists those two fields. A zero sum takes no room.
+func (a *Answer) CodeKindAndSum(c *Coder) {
+	const sumBit = 4
+	bits := uint8(a.Kind) | bitIf(sumBit, a.RunSum != ID{})
+	Int(c, &bits, sumBit|uint8(FileMissed))
+	if c.reading {
+		a.Kind, a.RunSum = AnswerKind(bits&^sumBit), ID{}
+	}
+	if bits&sumBit != 0 {
+		c.Fixed(a.RunSum[:])
+		c.Require(a.RunSum != ID{})
+	}
 }
 
 // Ends reports whether the answer is to the letter with this route and ref.

@@ -130,7 +130,7 @@ type answerRow Kept
 
 func (r *answerRow) Code(c *wire.Coder) {
 	a := &r.Answer
-	wire.Int(c, &a.Kind, wire.FileMissed)
+	a.CodeKindAndSum(c)
 	c.Name(&a.From)
 	a.Serial.Code(c)
 	a.Day.Code(c)
