@@ -45,7 +45,7 @@ func (x *transmitter) upload(s *stream) {
 	s.flights = append(s.flights, flight{Flight: x.window.Launch(size+uploadOverhead, x.env.Now()), pos: m.pos, path: p})
 	if size > pace.SmallSealed {
 		x.links.Budget().NoteBulk()
-	} else if !retrying && s.cramped == 0 && m.row.TextSize() <= pace.Small {
+	} else if !retrying && s.cramped == 0 && m.row.TextSize() <= pace.Small && !s.hasBacklog() {
 		x.planCopies(s, frame)
 	}
 	if len(s.flights) == 1 {
@@ -56,6 +56,9 @@ func (x *transmitter) upload(s *stream) {
 		x.outbox.claimer.stageEarly(next)
 	}
 }
+
+// hasBacklog reports whether the stream is sending as fast as its window lets it. The link then has no time to spare.
+func (s *stream) hasBacklog() bool { return len(s.flights) > pace.SmallAtOnce && s.after(s.sent) != nil }
 
 // rewind uploads again from a position on. One owner's receipt for an unconfirmed letter stays good.
 func (x *transmitter) rewind(s *stream, from uint64) {
