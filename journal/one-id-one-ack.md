@@ -66,4 +66,4 @@ Of 20,000 `Random` and `Harsh` seeds at 22ab5663, three failed. One was [a bug](
 
 Acks are no longer cumulative, and each is signed. On a link of 64 kbit/s, in single runs on a busy machine, 500 waiting texts took 35 s where 2.1.0 took 24. A sender that came back
 took 110 s and 400 kB to learn of 2,000 deliveries, where 2.1.0 took under 10 s and 35 kB. Converted mail is dearer still: 200 texts took 75 s at 50 kbit/s, against 20.
-Nothing has been tried against these yet. An ack of the last letter could stand for those that it follows, as a receipt does.
+[Backlogs on thin links](backlogs-on-thin-links.md) has what was done about the first two.
