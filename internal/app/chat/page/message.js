@@ -60,7 +60,7 @@ export function messagePart(message, continues, context) {
       item.classList.toggle("continues", continues);
       item.classList.toggle("withdrawn", stateOf(message) === "cancelled");
       arrange(/** @type {HTMLElement} */ (item.firstElementChild), [
-        inTeam && !continues && { key: ["author", message.display_name], make: () => tinted(box("author", who(incoming.from, message.display_name)), incoming.from) },
+        inTeam && !continues && { key: ["author", message.display_name, message.desk_name], make: () => tinted(box("author", who(incoming.from, message.display_name, message.desk_name)), incoming.from) },
         rollcall && { key: ["rollcall", rollcall.state], make: () => box("", text("hint", words.rollCall), ending(rollcall)) },
         mail.reply_to && { key: ["quote", quote], make: () => quotation(message) },
         ...(mail.attachments ?? []).map((attachment, i) => attachmentPart(attachment, `${mailPath(message)}/attachments/${i}`, !!incoming)),
