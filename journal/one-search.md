@@ -38,5 +38,7 @@ Seconds until the device held it, in the simulation, over two or three seeds:
 | All others lie | 39 to 50 | 41 to 43 |
 | No datagrams | 40 to 53 | 45 to 48 |
 
+Later, 40 seeds of each other row at 60 relays took 56 s at most, and 16 seeds of the first two at 300 took 49.
+
 These are rates that suffice, and not the least that could. With 300 relays one run took 81 s at 16 kbit/s with no liar, and 67 s at 256 kbit/s and 300 ms without datagrams, though the bytes
 would fit. We did not trace those. A device knows its rate only from a few handshakes, so it probably overfills the first link and underuses the second.

@@ -19,10 +19,11 @@ type honestPath struct {
 // notePaths keeps since when each has been open without a break, whether or not its device was running. Paths that a
 // script has slowed or filtered are left out, since P3 needs enough of a link.
 func (n *Network) notePaths() {
-	const longestDelay = time.Second / 2
+	const longestDelay, leastRate = time.Second / 2, 100_000 / 8
 	open := make(map[honestPath]time.Duration)
 	for _, d := range n.Devices {
-		if d.version >= n.Bundle.Roster.Version || d.Hold.On() || d.Layer != nil || d.Radio != nil || d.Rate != 0 || d.Delay > longestDelay {
+		slowed := d.Delay > longestDelay || d.Rate != 0 || (d.Radio != nil && (d.Radio.Rate < leastRate || d.Radio.Loss > 0))
+		if d.version >= n.Bundle.Roster.Version || slowed || d.Hold.On() || d.Layer != nil {
 			continue
 		}
 		note := func(source *world.Node) {
