@@ -35,10 +35,8 @@ func (f Flight) DueAt(retryTimeout time.Duration, rate int, progressAt time.Dura
 const (
 	leastWindow  = 2 * wire.MaxPart
 	mostWindow   = 2 << 20
-	longestQueue = 300 * time.Millisecond  // that the window grows into
-	slowPart     = 4 * time.Second         // a link on which one part takes this long is thin, whatever its round trip
-	longestBurst = 1250 * time.Millisecond // that a link's buffer is trusted to hold
-	leastBurst   = 5 << 10                 // since a thin link's rate is often underrated
+	longestQueue = 300 * time.Millisecond // that the window grows into
+	slowPart     = 4 * time.Second        // a link on which one part takes this long is thin, whatever its round trip
 	// Small is the size up to which a letter may pass a full window.
 	Small = 1024
 	// SmallSealed is the most that such a letter comes to with its label and seal.
@@ -106,11 +104,8 @@ func (w *Window) least() (bytes int, thin bool) {
 		// A letter that another relay had already delivered lands at once, and long ones would never correct that.
 		trip = min(trip, max(w.quickest[0], w.retryTimeout/4))
 	}
-	if trip == 0 {
+	if trip == 0 || onePart < min(max(4*trip, longestQueue), slowPart) {
 		return leastWindow, false
-	}
-	if onePart < min(max(4*trip, longestQueue), slowPart) {
-		return int(min(max(wire.MaxPart*longestBurst/max(onePart, 1), leastBurst), leastWindow)), false
 	}
 	return max(int(wire.MaxPart*w.retryTimeout/onePart), Small), true
 }
@@ -161,7 +156,7 @@ func (w *Window) Land(f Flight, now time.Duration) {
 	}
 	least, _ := w.least()
 	// This many bytes in flight would have taken just as long as is tolerable.
-	tolerable := max(*quickest+min(*quickest/2+30*time.Millisecond, max(longestQueue, *quickest/3)), 120*time.Millisecond)
+	tolerable := max(*quickest+min(*quickest/2+30*time.Millisecond, longestQueue), 120*time.Millisecond)
 	fitting := int(min(float64(f.Ahead+f.Size)*float64(tolerable)/float64(delay+1), mostWindow)) - least
 	if f.long() && delay > tolerable && w.extra == 0 {
 		w.slowParts++
