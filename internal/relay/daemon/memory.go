@@ -44,9 +44,6 @@ func (d *daemon) sizeHeap(ctx context.Context) {
 		wasted := min(allocated, (handshakes-min(handshakes, lastHandshakes))*handshakeWaste)
 		last, lastHandshakes, rate = now, handshakes, (7*rate+(allocated-wasted)*aSecond)/8
 		debug.SetGCPercent(gcPercent(now.live, rate))
-		if rate > quietRate {
-			useHugePages()
-		}
 		if allocated*aSecond < quietRate && now.held > tidied+max(leastSlack, tidied/4) {
 			debug.FreeOSMemory()
 			tidied = readHeap().held
