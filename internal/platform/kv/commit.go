@@ -2,6 +2,7 @@ package kv
 
 import (
 	"errors"
+	"runtime"
 	"time"
 
 	"tideline.example/driftwood/internal/platform/durable"
@@ -37,6 +38,9 @@ func (s *Store) commitAll() {
 			rest.Reset(0)
 			continue
 		}
+		// A goroutine that is woken shares its processor's last time slice. The runtime's monitor would take each sync
+		// for a hog, and then poll every 20 µs, which costs a tenth of a relay's CPU. Yielding starts a new slice.
+		runtime.Gosched()
 		began := time.Now()
 		s.mu.RLock()
 		writes = s.sealed.AppendRows(writes[:0])
