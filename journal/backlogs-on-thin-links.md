@@ -35,20 +35,20 @@ Seconds until the last of 120 bytes has arrived. The target is 1.5 times the tim
 | | 300 ms, 700 kbit/s | 700 ms, 100 kbit/s | 2 s, 30 kbit/s | kB down on that last |
 | --- | --- | --- | --- | --- |
 | Target | 2.3 | 11.5 | 38 | |
-| 2.1.0 | 2.6 | 10.5 | 49, 58, 63, 67 | 109 to 147 |
+| 2.1.0 | 2.6, 2.7, 2.7, 2.7 | 10.5, 10.5, 10.5, 11.5 | 49, 58, 63, 67 | 109 to 147 |
 | With sums | 3.1, 3.2 | 12.6, 13.4 | 62, 79 | 135, 154 |
-| And no copies of a backlog | 2.7, 3.0 | 12.8, 13.2 | 61, 68, 72, 73, 78 | 117 to 172 |
-| And a window of 1.25 s, at least 5 KiB | see below | see below | 58, 59, 61, 71 | 115 to 117 |
+| **And no copies of a backlog** (kept) | 2.7, 3.0 | 12.8, 13.2 | 61, 68, 72, 73, 78 | 117 to 172 |
+| And a window of 1.25 s, at least 5 KiB | 2.8, 2.8, 2.9 | 12.9, 14.5, 16.5 | 58, 59, 61, 71 | 115 to 117 |
 
 Copies were meant for a link with time to spare, but a backlog sent up to 48. Without them it takes 110 kB up in place of 123 on the quickest of these links.
-The last row's runs on the quicker links met a load of over 300, and took 3.3 to 8 s and 15 to 24 s, beside 2.7 to 15 s and 18 to 25 s for 2.1.0. They show nothing.
+The smaller window (86c3e885) gained on the slowest link about what it lost on the middle one, so it was taken out again (bdaa4cc3).
 
-These lost, on the slowest link. Each differs from the last row only in a constant of `pace/window.go`.
+These did no better on the slowest link. Each differs from the last row only in a constant of `pace/window.go`.
 
 | Window | Time | Why |
 | --- | --- | --- |
 | 1.25 s of the measured rate, with no least size | 66, 76 | It loses no packet, but the rate is underrated by up to two thirds, and the link stands idle. |
-| The same, growing into a third of a round trip's queue, as now | 63, 71 | The same. |
+| The same, growing into a third of a round trip's queue, as the last row does | 63, 71 | The same. |
 | 2 s | 60, 63, 79 | One run in three still lost a burst, and standbys then pushed the mail again. |
 | 2.75 s | 58, 65, 70 | The same. |
 

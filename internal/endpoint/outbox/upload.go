@@ -58,7 +58,9 @@ func (x *transmitter) upload(s *stream) {
 }
 
 // hasBacklog reports whether the stream is sending as fast as its window lets it. The link then has no time to spare.
-func (s *stream) hasBacklog() bool { return len(s.flights) > pace.SmallAtOnce && s.after(s.sent) != nil }
+func (s *stream) hasBacklog() bool {
+	return len(s.flights) > pace.SmallAtOnce && s.after(s.sent) != nil
+}
 
 // rewind uploads again from a position on. One owner's receipt for an unconfirmed letter stays good.
 func (x *transmitter) rewind(s *stream, from uint64) {
