@@ -161,3 +161,4 @@ Each was one seed in about 30,000. With its change, the first three pass on the 
 | `Harsh` 4000640 at 0557dd41 | A whole cell lost power, two of its seats were filled anew, and a liar of another cell replayed a letter. The restored phone took it again, marked `late`, inside its reported gap. | An ack also counts as lost if two or more honest relays have it and all of them are down. That is beyond promise 2. |
 | `Random` 3035621 at 0576e6bb | A commit took 15.8 s. The check allowed 15 s, and the simulated disk may take 20 s. | The allowance follows the disk. |
 | `Harsh` 3014976 and 3025477 at 971443d2 | A live copy of the phone had taken the letter. It came again, marked `late`, inside a reported gap. The excuse for that asked whether the phone had received it, which a copy never records. | It asks whether the phone's key has acknowledged it. |
+| `Harsh` 3021838 at 971443d2 | An ack reached two owners just after its phone's enroller was disowned, and the phone was replaced before anyone adopted it. By rule 25 that ack may be a thief's, so the replacement rightly got the message. | Such an ack does not make its message final. |

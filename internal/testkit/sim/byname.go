@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
@@ -107,10 +109,20 @@ func (n *Network) noteFinal(old *Device) {
 	for _, m := range old.Inbox {
 		k, ack := n.keepingFor(m.To), n.ackOf(m.Letters[0].Ref.ID, old.Card.KeyID())
 		allKnow := ack != nil && !slices.ContainsFunc(k.owners, func(r *Relay) bool { return !slices.Contains(ack.On, r) })
-		if m.finalIn == nil && !old.Revoked && allKnow && (m.Delivered || len(n.claimsOf(m)) == 0) {
+		// A void key may be a thief's, so its ack counts only if the key is adopted.
+		uncounted := allKnow && ack.whileVoid && n.isVoid(old.Card.KeyID())
+		if m.finalIn == nil && !old.Revoked && allKnow && !uncounted && (m.Delivered || len(n.claimsOf(m)) == 0) {
 			m.finalIn, m.finalAt = k, old
 		}
 	}
+}
+
+// isVoid reports whether the newest roster accepts none of the cards that were published for a key.
+func (n *Network) isVoid(key wire.KeyID) bool {
+	if !n.disownedSome {
+		return false
+	}
+	return !slices.ContainsFunc(n.Published, func(c *card.Card) bool { return c.HasKey() && c.KeyID() == key && c.Verify(n.Bundle.Roster) == nil })
 }
 
 // checkOnceByName fails if a replacement gets what the owners knew that the old phone had.

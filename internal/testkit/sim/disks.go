@@ -79,6 +79,7 @@ func (r *Relay) stored(key string, value []byte) {
 		r.storedLetter(key, l)
 	} else if ack := r.Net.ackInRow(key, value); ack != nil {
 		r.ackRows[key], ack.On, ack.reached = ack, append(ack.On, r), append(ack.reached, r.Disk)
+		ack.whileVoid = ack.whileVoid || r.Net.isVoid(ack.Sent[0].ToKey)
 	} else {
 		r.storedClaim(key, value)
 	}

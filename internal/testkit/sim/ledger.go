@@ -81,6 +81,8 @@ type Ack struct {
 	On      []*Relay      // on whose synced disks it is
 	reached []*world.Disk // or has been
 	witness *witness
+	// whileVoid says that it reached some disk after the operator had disowned the enroller of its phone.
+	whileVoid bool
 }
 
 func (n *Network) ackOf(id wire.ID, key wire.KeyID) *Ack {

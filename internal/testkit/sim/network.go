@@ -60,16 +60,17 @@ type Network struct {
 	Garbling         bool                         // a script spoils frames on their way, so honest relays may be banned
 	Life             func(*Message) time.Duration // if set, after how long each new message disappears
 
-	T          *testing.T
-	Operator   *operator
-	Bundles    []*roster.Bundle
-	Published  []*card.Card
-	Signed     map[[32]byte]bool
-	ByKey      map[roster.Key]*Relay
-	Cuts       []*Cut
-	writtenOff []string
-	cells      int // how many have been named
-	jobs       int // and how many of those
+	T            *testing.T
+	Operator     *operator
+	Bundles      []*roster.Bundle
+	Published    []*card.Card
+	Signed       map[[32]byte]bool
+	ByKey        map[roster.Key]*Relay
+	Cuts         []*Cut
+	writtenOff   []string
+	disownedSome bool // an enroller has been dropped, so a card may be void
+	cells        int  // how many have been named
+	jobs         int  // and how many of those
 	ledger
 	claimLedger
 }

@@ -245,6 +245,7 @@ func Unseat(r *roster.Roster, name string) int {
 func (n *Network) ChangeEnroller(retire bool) (old ed25519.PrivateKey) {
 	old, n.Enroller = n.Enroller, rostertest.NewKey(n)
 	n.Operator.Key = roster.KeyOf(n.Enroller)
+	n.disownedSome = n.disownedSome || !retire
 	n.Logf("the enroller is changed; retired: %v", retire)
 	n.Sign(func(r *roster.Roster) {
 		r.Enrollers = []roster.Key{n.Operator.Key}
