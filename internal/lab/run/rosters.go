@@ -2,6 +2,7 @@ package run
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -26,6 +27,7 @@ import (
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/protocol/signedroll"
 	"tideline.example/driftwood/roster"
 )
 
@@ -228,7 +230,8 @@ func (d *driftwood) sign(ctx context.Context, r *plan.Roster) (*roster.Bundle, e
 		cell := signer.PlanCell{Name: plan.CellName(number)}
 		for _, relay := range relays {
 			key := roster.KeyOf(d.plan.Seed.RelayKey(relay.Name))
-			cell.Relays = append(cell.Relays, roster.Relay{Name: relay.Name, Key: key, Addresses: []string{relay.Address}})
+			rollKey := hex.EncodeToString(signedroll.NewWitness(d.plan.Seed.RelayKey(relay.Name)).ProvenKey())
+			cell.Relays = append(cell.Relays, roster.Relay{Name: relay.Name, Key: key, RollKey: rollKey, Addresses: []string{relay.Address}})
 		}
 		job.Plan.Cells = append(job.Plan.Cells, cell)
 	}
