@@ -22,8 +22,6 @@ type Relay struct {
 	Name      string   `toml:"name" json:"name"`
 	Key       Key      `toml:"key" json:"key"`
 	Addresses []string `toml:"addresses" json:"addresses"`
-	// RollKey is the BLS key and its proof of possession, in hex. Only the signer reads it.
-	RollKey string `toml:"roll_key,omitempty" json:"roll_key,omitempty"`
 }
 
 // A Cell is three relays that hold the same mailboxes.
@@ -61,8 +59,6 @@ type Roster struct {
 	FormerSpares []KeyStart
 	// The latest changes that its signer knew of, oldest first. Releases before 2.1.0 wrote none.
 	Lineage []Change
-	// The root of the tree of the relays' roll keys, or zero.
-	RollKeys [32]byte
 
 	index *index
 }
@@ -133,9 +129,6 @@ func (r *Roster) text(record [32]byte) []byte {
 	for _, change := range r.Lineage {
 		l.add("change", formatNumber(change.Version), change.Hash.String())
 	}
-	if r.RollKeys != [32]byte{} {
-		l.add("roll", hex.EncodeToString(r.RollKeys[:]))
-	}
 	return l
 }
 
@@ -201,8 +194,6 @@ func readRoster(text []byte) (r *Roster, record [32]byte, err error) {
 			r.FormerSpares = append(r.FormerSpares, read(v, parseKeyStart))
 		case "change":
 			r.Lineage = append(r.Lineage, Change{v.number(), read(v, parseKeyStart)})
-		case "roll":
-			copy(r.RollKeys[:], read(v, hex.DecodeString))
 		default:
 			return false
 		}

@@ -7,7 +7,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
-	"tideline.example/driftwood/internal/protocol/signedroll"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -82,7 +81,11 @@ func (p *Path) noteSent(frame wire.Frame) {
 		p.Allow(answersBytes)
 	case *wire.RollRequest:
 		relays := 3 * len(p.set.env.Roster().Cells)
-		p.Allow(answersBytes + wire.MaxRolls*(relays+1)*signedroll.ShownSize(relays))
+		answer := relays / 8
+		if f.Itemised {
+			answer += relays * wire.ShortTag
+		}
+		p.Allow(answersBytes + wire.MaxRolls*answer)
 	case *wire.Fetch:
 		p.noteFetch(f)
 	}

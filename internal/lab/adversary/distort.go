@@ -33,7 +33,7 @@ func (a *liar) distort(l *tapped, f wire.Frame) wire.Frame {
 		}
 	case *wire.RollAnswer:
 		if a.has(tamper) {
-			clear(f.Share)
+			clear(f.Tags)
 		}
 	case *wire.Receipts:
 		f.Vouches = a.censor(f.Vouches)

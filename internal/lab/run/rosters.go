@@ -2,7 +2,6 @@ package run
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +26,6 @@ import (
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/live"
-	"tideline.example/driftwood/internal/protocol/signedroll"
 	"tideline.example/driftwood/roster"
 )
 
@@ -230,8 +228,7 @@ func (d *driftwood) sign(ctx context.Context, r *plan.Roster) (*roster.Bundle, e
 		cell := signer.PlanCell{Name: plan.CellName(number)}
 		for _, relay := range relays {
 			key := roster.KeyOf(d.plan.Seed.RelayKey(relay.Name))
-			rollKey := hex.EncodeToString(signedroll.NewWitness(d.plan.Seed.RelayKey(relay.Name)).ProvenKey())
-			cell.Relays = append(cell.Relays, roster.Relay{Name: relay.Name, Key: key, RollKey: rollKey, Addresses: []string{relay.Address}})
+			cell.Relays = append(cell.Relays, roster.Relay{Name: relay.Name, Key: key, Addresses: []string{relay.Address}})
 		}
 		job.Plan.Cells = append(job.Plan.Cells, cell)
 	}

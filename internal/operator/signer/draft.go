@@ -153,9 +153,6 @@ func (d *drafter) Plan(plan Plan, t Terms) (*Draft, error) {
 	next.Removed = removed(redated, next, d.head.MaxLife)
 	next.NoteFormer(last)
 	d.noteLoggedKeys(next)
-	if err := d.noteRollKeys(next); err != nil {
-		return nil, err
-	}
 	next.NoteLineage(last)
 	if err := d.checkSpares(next, plan.Spares); err != nil {
 		return nil, err

@@ -185,9 +185,6 @@ func (s *Signer) Sign(d *Draft) (*roster.Bundle, error) {
 	if err != nil {
 		return nil, fmt.Errorf("devices would refuse this roster, so it was not released: %w", err)
 	}
-	if err := s.keepRollKeys(&d.Roster); err != nil {
-		return nil, err
-	}
 	if err := s.dropPlannedSpares(); err != nil {
 		return nil, err
 	}

@@ -1,5 +1,9 @@
 package wire
 
+import (
+	"tideline.example/driftwood/roster"
+)
+
 // A roll call has every relay of the roster tell one device that it holds no newer roster (rule 6).
 // The entry relay gathers the answers for all its devices together, and adds up each device's.
 
@@ -8,89 +12,72 @@ const (
 	RollWait = 2 * FreshnessWait
 	// MaxRolls is how many may answer one request. The later ones add the relays that were slow.
 	MaxRolls = 3
+	// ShortTag is the size of each relay's tag in an itemised Roll. A guess wins only one keep-alive.
+	ShortTag = 4
 )
-
-// Places has a bit for each relay, by cell and seat, the lowest bit first. Zeros at its end are left out.
-type Places []byte
-
-// Has reports whether a place is marked.
-func (p Places) Has(place int) bool { return place/8 < len(p) && p[place/8]&(1<<(place%8)) != 0 }
-
-// Mark marks a place.
-func (p *Places) Mark(place int) {
-	for len(*p) <= place/8 {
-		*p = append(*p, 0)
-	}
-	(*p)[place/8] |= 1 << (place % 8)
-}
 
 // RollRequest asks an entry relay which relays hold nothing newer than Version.
 type RollRequest struct {
-	Version  uint64
-	Nonce    [12]byte
-	Hurried  bool // somebody waits, so the call leaves as soon as the relay can afford it
-	KnowsSum bool
-	Knows    Places // the relays whose keys it has
+	Version uint64
+	Nonce   [12]byte
+	// Itemised asks for the tags one by one, since one false tag spoils their sum.
+	Itemised bool
 }
 
-func (f *RollRequest) Code(c *Coder) {
-	c.Uint(&f.Version)
-	c.Fixed(f.Nonce[:])
-	c.Flags(&f.Hurried, &f.KnowsSum)
-	c.Bytes((*[]byte)(&f.Knows))
-}
-
-// Lacks lists the places whose keys an answer must show. The place after the last has their sum.
-func (f *RollRequest) Lacks(absent Places, relays int) (places []int) {
-	for place := range relays {
-		if absent.Has(place) && !f.Knows.Has(place) {
-			places = append(places, place)
-		}
-	}
-	if !f.KnowsSum {
-		places = append(places, relays)
-	}
-	return places
-}
+func (f *RollRequest) Code(c *Coder) { c.Uint(&f.Version); c.Fixed(f.Nonce[:]); c.Flags(&f.Itemised) }
 
 // Roll answers the RollRequest whose nonce starts with Request.
 type Roll struct {
-	Request   [2]byte
-	Absent    Places
-	Signature []byte // of all the others, on the root to which Path leads from the nonce at Index
-	Index     int
-	Path      []byte
-	Keys      []byte // see RollRequest.Lacks
+	Request [2]byte
+	// Absent has a bit for each relay, by cell and seat, the lowest bit first. Zeros at its end are left out.
+	Absent []byte
+	// Tags is the XOR of the other relays' tags or, if itemised, the start of each in turn.
+	Tags []byte
 }
 
-func (f *Roll) Code(c *Coder) {
-	c.Fixed(f.Request[:])
-	c.Bytes((*[]byte)(&f.Absent))
-	c.Bytes(&f.Signature)
-	Int(c, &f.Index, 1<<20)
-	c.Bytes(&f.Path)
-	c.Bytes(&f.Keys)
+func (f *Roll) Code(c *Coder) { c.Fixed(f.Request[:]); c.Bytes(&f.Absent); c.Bytes(&f.Tags) }
+
+// Lacks reports whether the relay in that place is marked absent.
+func (f *Roll) Lacks(place int) bool {
+	return place/8 < len(f.Absent) && f.Absent[place/8]&(1<<(place%8)) != 0
 }
 
-// RollCall takes the root of the nonces of an entry relay's devices to another relay.
+// MarkAbsent marks the relay in that place.
+func (f *Roll) MarkAbsent(place int) {
+	for len(f.Absent) <= place/8 {
+		f.Absent = append(f.Absent, 0)
+	}
+	f.Absent[place/8] |= 1 << (place % 8)
+}
+
+// RollCall takes the requests of an entry relay's devices to another relay.
 type RollCall struct {
-	Number   uint64
-	Version  uint64
-	Root     [16]byte
-	WantsKey bool
+	Number  uint64
+	Version uint64
+	Askers  []Asker
 }
 
 func (f *RollCall) Code(c *Coder) {
 	c.Uint(&f.Number)
 	c.Uint(&f.Version)
-	c.Fixed(f.Root[:])
-	c.Flags(&f.WantsKey)
+	List(c, &f.Askers, MaxBatch, (*Asker).Code)
 }
 
-// RollAnswer has a relay's share, or none if it holds a newer roster.
+// An Asker is one device's part of a RollCall.
+type Asker struct {
+	Device roster.Key
+	Nonce  [12]byte
+}
+
+func (a *Asker) Code(c *Coder) { c.Fixed(a.Device[:]); c.Fixed(a.Nonce[:]) }
+
+// RollAnswer has a tag for each Asker of a RollCall, or none if the relay holds a newer roster.
 type RollAnswer struct {
-	Number     uint64
-	Share, Key []byte
+	Number uint64
+	Tags   []Tag
 }
 
-func (f *RollAnswer) Code(c *Coder) { c.Uint(&f.Number); c.Bytes(&f.Share); c.Bytes(&f.Key) }
+func (f *RollAnswer) Code(c *Coder) {
+	c.Uint(&f.Number)
+	List(c, &f.Tags, MaxBatch, func(t *Tag, c *Coder) { c.Fixed(t[:]) })
+}

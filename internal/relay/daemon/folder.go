@@ -3,7 +3,6 @@ package daemon
 import (
 	"crypto/ed25519"
 	"crypto/x509"
-	"encoding/hex"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"path/filepath"
 
 	"tideline.example/driftwood/internal/platform/durable"
-	"tideline.example/driftwood/internal/protocol/signedroll"
 	"tideline.example/driftwood/roster"
 )
 
@@ -34,7 +32,7 @@ func Init(dir, name string, addresses []string) (roster.Relay, error) {
 
 // InitWithKey is Init for a given key. It never replaces another.
 func InitWithKey(dir, name string, addresses []string, key ed25519.PrivateKey) (roster.Relay, error) {
-	entry := roster.Relay{Name: name, Key: roster.KeyOf(key), Addresses: addresses, RollKey: hex.EncodeToString(signedroll.NewWitness(key).ProvenKey())}
+	entry := roster.Relay{Name: name, Key: roster.KeyOf(key), Addresses: addresses}
 	if err := entry.Check(); err != nil {
 		return roster.Relay{}, err
 	}

@@ -22,7 +22,7 @@ type rolling struct {
 }
 
 func (s *session) enterRollRequest(f *wire.RollRequest) {
-	if s.rolls.Take(s.in.node.Host.Now(), rollEvery, rollBurst) && s.in.roll.Ask(f, s.passRoll) {
+	if s.rolls.Take(s.in.node.Host.Now(), rollEvery, rollBurst) && s.in.roll.Ask(s.card.Key, f, s.passRoll) {
 		s.awaitsRoll = true
 	}
 }

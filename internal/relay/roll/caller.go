@@ -5,13 +5,11 @@ package roll
 
 import (
 	"crypto/ed25519"
-	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/lists"
-	"tideline.example/driftwood/internal/protocol/pace"
-	"tideline.example/driftwood/internal/protocol/signedroll"
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
@@ -28,58 +26,47 @@ type Caller struct {
 	mesh    *mesh.Mesh
 	witness *witness
 
-	keyOf map[roster.Key][]byte // as each relay has said
-	keys  *signedroll.Keys      // once those have matched a roster
-
 	forming *call
 	leaving host.Alarm
-	freeAt  time.Duration // when the next call may leave
-	open    []*call       // that await answers
+	open    []*call // that await answers
 	calls   uint64
 }
 
 type call struct {
 	wire.RollCall
-	roster   *roster.Roster
-	requests []request
-	batch    *signedroll.Batch
+	requests []request // one for each Asker
 
 	awaited   map[*mesh.Peer]int // their places in the roster; nil is this relay
-	shares    [][]byte           // by place; those that are not yet added
+	tags      [][]wire.Tag       // by place, and then by Asker
 	news      bool               // there is something to report
-	adding    bool
 	reporting host.Alarm
 }
 
 type request struct {
-	*wire.RollRequest
-	reply func(*wire.Roll)
+	itemised bool
+	reply    func(*wire.Roll)
 }
 
 // New returns the Caller of the relay that has the key.
 func New(n *node.Node, m *mesh.Mesh, key ed25519.PrivateKey) *Caller {
-	w := &witness{signedroll.NewWitness(key), n, make(map[roster.Key]*pace.Ration)}
-	return &Caller{node: n, mesh: m, witness: w, keyOf: make(map[roster.Key][]byte)}
+	return &Caller{node: n, mesh: m, witness: newWitness(n, key)}
 }
 
-// Ask takes a device's request, and reports whether it will reply.
-func (c *Caller) Ask(f *wire.RollRequest, reply func(*wire.Roll)) bool {
+// Ask takes a device's request, and reports whether it will reply. It does so within wire.RollWait.
+func (c *Caller) Ask(device roster.Key, f *wire.RollRequest, reply func(*wire.Roll)) bool {
 	if f.Version != c.node.Version() {
 		return false
 	}
-	if c.forming != nil && c.forming.Version != f.Version {
+	if c.forming != nil && (c.forming.Version != f.Version || len(c.forming.Askers) == wire.MaxBatch) {
 		c.send()
 	}
 	if c.forming == nil {
 		c.calls++
-		c.forming = &call{RollCall: wire.RollCall{Number: c.calls, Version: f.Version}, roster: c.node.Roster()}
+		c.forming = &call{RollCall: wire.RollCall{Number: c.calls, Version: f.Version}}
+		c.leaving.Set(c.node.Host, c.node.Host.Now()+wire.FreshnessWait, c.send)
 	}
-	c.forming.requests = append(c.forming.requests, request{f, reply})
-	by := c.node.Host.Now()
-	if !f.Hurried {
-		by += wire.FreshnessWait
-	}
-	c.leaving.NoLater(c.node.Host, max(by, c.freeAt), c.send)
+	c.forming.Askers = append(c.forming.Askers, wire.Asker{Device: device, Nonce: f.Nonce})
+	c.forming.requests = append(c.forming.requests, request{f.Itemised, reply})
 	return true
 }
 
@@ -87,19 +74,13 @@ func (c *Caller) send() {
 	call := c.forming
 	c.forming = nil
 	c.leaving.Stop()
+	call.awaited, call.news = make(map[*mesh.Peer]int), true
 	if call.Version != c.node.Version() {
-		call.reply(nil) // the seats have changed, so it names nobody
+		call.report() // the seats have changed, so it names nobody
 		return
 	}
-	c.freeAt = c.node.Host.Now() + callGap(c.node)
-	var nonces [][]byte
-	for _, r := range call.requests {
-		nonces = append(nonces, r.Nonce[:])
-	}
-	call.batch = signedroll.NewBatch(c.node.Keeper.Bundle().Sum(), nonces)
-	call.Root, call.WantsKey = call.batch.Root(), c.keys == nil || c.keys.Root() != call.roster.RollKeys
-	call.awaited, call.shares = make(map[*mesh.Peer]int), make([][]byte, 3*len(call.roster.Cells))
-	for place := range call.shares {
+	call.tags = make([][]wire.Tag, 3*len(c.node.Roster().Cells))
+	for place := range call.tags {
 		peer := c.mesh.Cell(place / 3)[place%3]
 		if peer == nil {
 			call.awaited[nil] = place
@@ -118,7 +99,7 @@ func (c *Caller) reportAt(call *call, sentAt time.Duration, times []time.Duratio
 		return
 	}
 	call.reporting.Set(c.node.Host, sentAt+times[0], func() {
-		c.report(call)
+		call.report()
 		c.reportAt(call, sentAt, times[1:])
 	})
 }
@@ -139,68 +120,40 @@ func (c *Caller) TakeAnswer(from *mesh.Peer, f *wire.RollAnswer) {
 		return
 	}
 	delete(call.awaited, from)
-	call.shares[place], call.news = f.Share, true
-	if call.WantsKey {
-		c.keyOf[call.roster.Cells[place/3].Relays[place%3].Key] = f.Key
+	if len(f.Tags) == len(call.Askers) {
+		call.tags[place], call.news = f.Tags, true
 	}
 	if len(call.awaited) == 0 {
-		c.report(call)
+		call.report()
 		c.end(call)
 	}
 }
 
-// report adds the new shares off the loop, and then tells each device.
-func (c *Caller) report(call *call) {
-	if !call.news || call.adding {
+// report tells each device of all the answers so far.
+func (c *call) report() {
+	if !c.news {
 		return
 	}
-	shares, keys := call.shares, c.keys
-	call.shares, call.news, call.adding = make([][]byte, len(shares)), false, true
-	said := make([][]byte, len(shares))
-	for place := range said {
-		said[place] = c.keyOf[call.roster.Cells[place/3].Relays[place%3].Key]
-	}
-	proven := func() bool { return keys != nil && keys.Root() == call.roster.RollKeys }
-	c.node.Host.Background(func() {
-		if !proven() {
-			keys, _ = signedroll.NewKeys(said)
-		}
-		if proven() {
-			call.batch.Add(keys, shares)
+	c.news = false
+	var roll wire.Roll
+	var present [][]wire.Tag
+	for place, tags := range c.tags {
+		if tags == nil {
+			roll.MarkAbsent(place)
 		} else {
-			keys = nil
-		}
-	}, func() {
-		c.keys, call.adding = keys, false
-		call.reply(keys)
-		if len(call.awaited) == 0 {
-			c.report(call)
-		}
-	})
-}
-
-// reply names nobody if the relay lacks the keys.
-func (c *call) reply(keys *signedroll.Keys) {
-	relays := 3 * len(c.roster.Cells)
-	var common wire.Roll
-	if keys != nil {
-		common.Signature = c.batch.Signature()
-		for place := range relays {
-			if !slices.Contains(c.batch.Present, place) {
-				common.Absent.Mark(place)
-			}
+			present = append(present, tags)
 		}
 	}
+	own := make([]wire.Tag, len(present))
 	for i, r := range c.requests {
-		roll := common
-		roll.Request = [2]byte(r.Nonce[:])
-		if keys != nil {
-			roll.Index, roll.Path = i, c.batch.Path(i)
-			for _, place := range r.Lacks(roll.Absent, relays) {
-				roll.Keys = append(roll.Keys, keys.Show(place)...)
-			}
+		for j, tags := range present {
+			own[j] = tags[i]
 		}
-		r.reply(&roll)
+		reply := &wire.Roll{Request: [2]byte(c.Askers[i].Nonce[:]), Absent: roll.Absent}
+		if len(own) > 0 {
+			reply.Tags = proof.SumRoll(own, r.itemised)
+		}
+		r.reply(reply)
 	}
 }
 
