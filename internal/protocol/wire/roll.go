@@ -4,7 +4,7 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// A roll call has every relay of the roster tell one device that it holds no newer roster (rule 6).
+// The roll has every relay of the roster tell one device that it holds no newer roster (rule 6).
 // The entry relay gathers the answers for all its devices together, and adds up each device's.
 
 const (
@@ -22,9 +22,15 @@ type RollRequest struct {
 	Nonce   [12]byte
 	// Itemised asks for the tags one by one, since one false tag spoils their sum.
 	Itemised bool
+	// Hurried says that somebody waits, so the entry relay should not first gather other requests.
+	Hurried bool
 }
 
-func (f *RollRequest) Code(c *Coder) { c.Uint(&f.Version); c.Fixed(f.Nonce[:]); c.Flags(&f.Itemised) }
+func (f *RollRequest) Code(c *Coder) {
+	c.Uint(&f.Version)
+	c.Fixed(f.Nonce[:])
+	c.Flags(&f.Itemised, &f.Hurried)
+}
 
 // Roll answers the RollRequest whose nonce starts with Request.
 type Roll struct {

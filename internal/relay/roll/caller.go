@@ -28,7 +28,8 @@ type Caller struct {
 
 	forming *call
 	leaving host.Alarm
-	open    []*call // that await answers
+	sentAt  time.Duration // of the last call
+	open    []*call       // that await answers
 	calls   uint64
 }
 
@@ -67,12 +68,15 @@ func (c *Caller) Ask(device roster.Key, f *wire.RollRequest, reply func(*wire.Ro
 	}
 	c.forming.Askers = append(c.forming.Askers, wire.Asker{Device: device, Nonce: f.Nonce})
 	c.forming.requests = append(c.forming.requests, request{f.Itemised, reply})
+	if f.Hurried { // calls are still no closer together, since each costs every relay two packets
+		c.leaving.NoLater(c.node.Host, c.sentAt+wire.FreshnessWait, c.send)
+	}
 	return true
 }
 
 func (c *Caller) send() {
 	call := c.forming
-	c.forming = nil
+	c.forming, c.sentAt = nil, c.node.Host.Now()
 	c.leaving.Stop()
 	call.awaited, call.news = make(map[*mesh.Peer]int), true
 	if call.Version != c.node.Version() {
