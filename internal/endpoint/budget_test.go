@@ -83,7 +83,7 @@ func TestPollsForMuchWaitingMailTakeLittleOfTheLink(t *testing.T) {
 	})
 }
 
-func TestASilentHomeLinkIsReplacedFourSecondsAfterItsHeartbeatWasDue(t *testing.T) {
+func TestASilentHomeLinkIsReplacedInThirtySeconds(t *testing.T) {
 	for _, silent := range []string{"one", "all"} {
 		t.Run(silent, func(t *testing.T) {
 			play(t, sim.Config{Cells: 3}, func(s *stage) {
@@ -95,7 +95,7 @@ func TestASilentHomeLinkIsReplacedFourSecondsAfterItsHeartbeatWasDue(t *testing.
 						relays = relays[round%3:][:1]
 					}
 					renewed := s.silence(s.from, relays)
-					s.Await("new links", 43*second, func() bool { return *renewed >= len(relays) })
+					s.Await("new links", 30*second, func() bool { return *renewed >= len(relays) })
 				}
 			})
 		})

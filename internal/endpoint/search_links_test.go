@@ -20,8 +20,6 @@ type plight struct {
 	lost        int  // datagrams to the honest relay
 	blocked     bool // from all other relays
 	noDatagrams bool
-	rests       bool // the device has run for long enough to keep a quick link's times
-	fallsTo     link // just after the last roll
 }
 
 var plights = []plight{
@@ -63,15 +61,9 @@ func (p plight) play(t *testing.T, cells int, l link) {
 			},
 		}.layer
 		s.put(l, d)
-		if p.rests {
-			s.awaitRest(d)
-		}
 		rolls := count[*wire.Roll](s, d, nil)
 		s.Await("a roll", minute, func() bool { return *rolls > 0 })
 		change(s, d.Home(), func(*wire.Roll) bool { return false })
-		if p.fallsTo != (link{}) {
-			s.After(2*l.trip, func() { d.Delay, d.Radio.Rate = p.fallsTo.trip/2*4/5, p.fallsTo.kbit*125 })
-		}
 		if p.blocked {
 			s.After(2*l.trip, func() { s.Confine(d, honest) }) // once that roll has arrived
 		}

@@ -16,7 +16,7 @@ func TestLinksThatFallSilentTogetherAreAllReplacedWheneverTheFirstOpens(t *testi
 			for round := range 60 {
 				s.Run(30*second + time.Duration(round)*milli*470)
 				renewed := s.silence(s.from, s.from.Home())
-				s.Await("new links", 43*second, func() bool { return *renewed >= 3 })
+				s.Await("new links", 30*second, func() bool { return *renewed >= 3 })
 			}
 		})
 	}

@@ -78,11 +78,6 @@ func (b *Budget) SweepRate() int {
 	return max(b.Rate(), GuessedRate)
 }
 
-// Quick reports whether the link could dial every relay, and fetch a roster, in the last quarter of P3's minute.
-func (b *Budget) Quick() bool {
-	return b.roundTrip <= timers.QuickTrip && pace.Transfer(handshakeBytes, b.SweepRate()) <= timers.QuickGap
-}
-
 // HomeTurn is the same for a home relay. One after another leaves most of the link to the mail, and
 // to the roster that an open one may be about to send.
 func (b *Budget) HomeTurn(connected, rosterComing bool) time.Duration {

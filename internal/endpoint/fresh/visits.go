@@ -66,9 +66,6 @@ func (s *sweep) soonest(visits ...visit) (next visit) {
 func (s *sweep) visit() {
 	now := s.env.Now()
 	if !s.slow() {
-		s.roomyAt = now
-	}
-	if s.links.Quick() {
 		s.quickAt = now
 	}
 	s.links.Budget().NeedRush(s.needsRush())
@@ -174,7 +171,7 @@ func (s *sweep) earlyAsk(t *target) (at time.Duration, early bool) {
 
 // repeats reports whether a silent relay is soon asked again, in case its datagram was lost.
 func (s *sweep) repeats(t *target) bool {
-	return t.falseClaims == 0 && (t.asks < blindAsks || (t.asks < quickAsks && (s.trusted() || !s.slow())))
+	return t.falseClaims == 0 && (t.asks < blindAsks || (t.asks < quickAsks && s.trusted()))
 }
 
 func (s *sweep) ask(t *target) {
@@ -281,7 +278,6 @@ func (s *sweep) dial(t *target) {
 	if t.state == silent {
 		yield = timers.SweepYield
 	}
-	s.links.NoteSilentRelay()
 	if t.home {
 		defer s.links.Insist(t.relay.Key)
 	} else {
@@ -314,13 +310,10 @@ func (s *sweep) repeatWait() time.Duration {
 func (s *sweep) rollTime() time.Duration { return wire.RollWait + s.answerWait() }
 
 // rollDue is when the next roll should have spoken for a relay, which is not visited before that. If the
-// link had room at the last roll, a late one more likely means overloaded relays than a slow link. Visits
+// link was quick at the last roll, a late one more likely means overloaded relays than a slow link. Visits
 // would add to their load, so the device waits as long as P3 allows.
 func (s *sweep) rollDue(t *target) time.Duration {
-	if s.quickAt > t.clearAt && !s.links.Budget().Thin() {
-		return t.clearAt + min(timers.QuickLateRoll, timers.DialDue-time.Duration(len(s.targets))*s.dialGap())
-	}
-	if s.roomyAt > t.clearAt {
+	if s.quickAt > t.clearAt {
 		return t.clearAt + timers.LateRoll
 	}
 	return t.clearAt + s.links.KeepAlive() + s.rollTime()
@@ -336,11 +329,7 @@ func (s *sweep) askGap() time.Duration {
 }
 
 func (s *sweep) dialGap() time.Duration {
-	gap := timers.RushGap
-	if s.quickAt != 0 && s.env.Now() < s.quickAt+timers.Unbroken {
-		gap = timers.QuickGap
-	}
-	return max(min(timers.FirstPass/time.Duration(len(s.targets)), gap), linkTime(s.links, handshakeBytes))
+	return max(min(timers.FirstPass/time.Duration(len(s.targets)), timers.RushGap), linkTime(s.links, handshakeBytes))
 }
 
 // slow reports whether the link's rate sets the pace of a rush of dials.

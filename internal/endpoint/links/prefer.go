@@ -18,9 +18,8 @@ type preferences struct {
 	ranked *ranking
 	crowd  *crowd
 
-	toldAt   time.Duration // when a relay was last told its rank
-	silentAt time.Duration // when the sweep last had to dial a relay
-	telling  host.Alarm    // see tellOfLoss
+	toldAt  time.Duration // when a relay was last told its rank
+	telling host.Alarm    // see tellOfLoss
 }
 
 // TellPreference tells each home relay its rank, the retry timeout and the downlink's rate, if one
@@ -40,7 +39,7 @@ func (pr *preferences) tell() {
 func (pr *preferences) tellBelow(share float64) {
 	// Only handshakes and look-ups time the downlink, and two lost packets would make it seem thin for
 	// good. It is hardly ever slower than the uplink.
-	now := wire.Prefer{RetryTimeout: min(pr.budget.AckTimeout(), wire.MaxRetryTimeout), Rate: pr.budget.BestRate(), Quick: pr.quick()}
+	now := wire.Prefer{RetryTimeout: min(pr.budget.AckTimeout(), wire.MaxRetryTimeout), Rate: pr.budget.BestRate()}
 	for _, p := range *pr.ranked {
 		if p.seat == nil {
 			continue
@@ -49,7 +48,7 @@ func (pr *preferences) tellBelow(share float64) {
 			now.CopyDelay = pr.budget.CopyDelayAt(now.Rank)
 		}
 		was := p.prefer
-		if was == nil || was.Rank != now.Rank || was.Quick != now.Quick || now.Rank == 1 && (was.CopyDelay == 0) != (now.CopyDelay == 0) ||
+		if was == nil || was.Rank != now.Rank || now.Rank == 1 && (was.CopyDelay == 0) != (now.CopyDelay == 0) ||
 			now.RetryTimeout > was.RetryTimeout*5/4 || now.RetryTimeout.Seconds() < was.RetryTimeout.Seconds()*share ||
 			share > 0 && (now.Rate > 4*was.Rate || now.Rate < was.Rate/2 || (now.CopyDelay-was.CopyDelay).Abs() > was.CopyDelay/4) {
 			p.prefer, pr.toldAt = new(now), pr.env.Now()
@@ -57,25 +56,6 @@ func (pr *preferences) tellBelow(share float64) {
 		}
 		now.Rank = min(now.Rank+1, 2)
 	}
-}
-
-// NoteSilentRelay ends a quick link's long rests, since a relay that gives no word must be tried more often.
-func (l *Set) NoteSilentRelay() {
-	l.preferences.silentAt = l.env.Now()
-	if l.Quick() {
-		l.preferences.tell()
-	}
-}
-
-// quick reports whether the link is quick, and for a while has had a path to each home relay and word from all others.
-func (pr *preferences) quick() bool {
-	steady := 0
-	for _, p := range *pr.ranked {
-		if p.direct() && pr.env.Now() > max(p.since, pr.silentAt)+timers.Unbroken {
-			steady++
-		}
-	}
-	return steady == len(pr.env.Home().Relays) && pr.budget.Quick()
 }
 
 // tellOfLoss tells the home relays their new ranks after a path has closed. When a relay dies, all its

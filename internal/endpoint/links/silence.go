@@ -16,18 +16,11 @@ func (l *Set) KeepAlive() time.Duration {
 	period := timers.KeepAlive
 	if l.budget.Thin() {
 		period = timers.ThinKeepAlive
-	} else if l.Quick() {
-		period = timers.QuickKeepAlive
 	}
 	for _, p := range l.ranked {
 		period = min(period, p.prefer.Heartbeat()) // so that both wake the radio together
 	}
 	return period
-}
-
-// Quick reports whether the device keeps a quick link's times. It does so only with a link to each home relay.
-func (l *Set) Quick() bool {
-	return len(l.ranked) == len(l.seats) && !slices.ContainsFunc(l.ranked, func(p *Path) bool { return p.prefer == nil || !p.prefer.Quick })
 }
 
 // HeardAt is when a frame last came over the path.
@@ -101,7 +94,7 @@ func (p *Path) slowAnswer() time.Duration {
 // Alive reports whether any open path has been heard within a heartbeat.
 func (l *Set) Alive() bool {
 	return slices.ContainsFunc(l.ranked, func(p *Path) bool {
-		return l.env.Now() < max(p.heardAt, p.since, p.flowedAt)+max(wire.Heartbeat, p.prefer.Heartbeat())+timers.PromptAnswer
+		return l.env.Now() < max(p.heardAt, p.since, p.flowedAt)+wire.Heartbeat+timers.PromptAnswer
 	})
 }
 

@@ -31,15 +31,6 @@ const (
 	ThinSweepDue  = 34 * time.Second
 )
 
-// A quick link needs little of P3's minute to try every relay, so it starts later and wakes its radio less.
-const (
-	// It has a round trip of QuickTrip at most, and carries a handshake in each QuickGap.
-	QuickTrip, QuickGap = 300 * time.Millisecond, 40 * time.Millisecond
-	QuickKeepAlive      = 39 * time.Second
-	// It waits for the roll until QuickLateRoll, unless its last dial would then leave after DialDue.
-	QuickLateRoll = QuickKeepAlive + LateRoll - KeepAlive
-)
-
 // JamMemory is how long a link counts as thin once a datagram has met a queue on it.
 const JamMemory = 3 * time.Minute
 

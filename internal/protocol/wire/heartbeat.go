@@ -8,8 +8,5 @@ func (f *Prefer) Heartbeat() time.Duration {
 	if f == nil {
 		return Heartbeat
 	}
-	if f.Quick {
-		return QuickHeartbeat
-	}
 	return Heartbeat - min(max(f.RetryTimeout*3/2-2*time.Second, 0), 4*time.Second)
 }

@@ -66,8 +66,7 @@ type Prefer struct {
 	Rank         int
 	RetryTimeout time.Duration
 	CopyDelay    time.Duration
-	Rate         int  // of the device's downlink, in bytes a second, from which the relay works out its share
-	Quick        bool // its link is quick enough for QuickHeartbeat
+	Rate         int // of the device's downlink, in bytes a second, from which the relay works out its share
 }
 
 func (f *Prefer) Code(c *Coder) {
@@ -80,7 +79,6 @@ func (f *Prefer) Code(c *Coder) {
 		}
 	}
 	Int(c, &f.Rate, MaxRate)
-	c.Flags(&f.Quick)
 }
 
 // MaxRate is the highest rate that a device may claim.
@@ -96,9 +94,6 @@ const MaxRetryTimeout = time.Minute
 // often after that. It is just longer than the device's keep-alives are apart, so that both wake
 // the radio together.
 const Heartbeat = 26 * time.Second
-
-// QuickHeartbeat is the same on a link that needs less of P3's minute to search, so its radio can rest longer.
-const QuickHeartbeat = 39 * time.Second
 
 // Ping keeps a link, and the address translators along it, alive. It has no answer.
 type Ping struct{}
