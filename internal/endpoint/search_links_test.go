@@ -37,6 +37,12 @@ func TestTheOneHonestRelayOf60IsFoundOnTheLinkThatIsPromised(t *testing.T) {
 	}
 }
 
+func TestTheOneHonestRelayIsFoundOnAQuickLinkToo(t *testing.T) {
+	for _, p := range plights {
+		t.Run(p.name, func(t *testing.T) { p.play(t, 20, lte) })
+	}
+}
+
 func TestTheOneHonestRelayOf300IsFoundOnTheLinkThatIsPromised(t *testing.T) {
 	for _, p := range plights {
 		t.Run(p.name, func(t *testing.T) { p.play(t, 100, p.at300) })
@@ -126,6 +132,14 @@ func (h spokeHost) Dial(route host.Route) host.Link {
 		l.Close()
 	}
 	return l
+}
+
+// After puts off the relay's housekeeping, which would seek a detour to each of the others.
+func (h spokeHost) After(wait time.Duration, f func()) host.Timer {
+	if wait >= 5*second {
+		wait = day
+	}
+	return h.Host.After(wait, f)
 }
 
 func (h spokeHost) AnswerProbes(answer func([]byte) []byte) {

@@ -20,8 +20,8 @@ const (
 	probeBytes          = 52
 	handshakeBytes      = 1150   // what a dial sends, if the relay answers
 	thinAsks, thinDials = 160, 8 // are what the minute has room for, at a thin link's pace
-	// A silent relay is sent quickAsks datagrams before it is left for a later pass, or blindAsks if no other
-	// relay is answering them either.
+	// A silent relay is sent quickAsks datagrams before it is left for a later pass, or blindAsks on a slow
+	// link on which no other relay has answered them.
 	quickAsks, blindAsks = 4, 2
 )
 
@@ -171,7 +171,7 @@ func (s *sweep) earlyAsk(t *target) (at time.Duration, early bool) {
 
 // repeats reports whether a silent relay is soon asked again, in case its datagram was lost.
 func (s *sweep) repeats(t *target) bool {
-	return t.falseClaims == 0 && (t.asks < blindAsks || (t.asks < quickAsks && s.trusted()))
+	return t.falseClaims == 0 && (t.asks < blindAsks || (t.asks < quickAsks && (s.trusted() || !s.slow())))
 }
 
 func (s *sweep) ask(t *target) {
