@@ -39,6 +39,9 @@ func shownRollCall(r localapi.RollCall) string {
 	}
 	if n := r.Counts; n != nil {
 		shown += fmt.Sprintf("\n    %d help, %d not reached, %d reached, %d seen, %d safe, %d revoked", n.Help, n.NotReached, n.Reached, n.Seen, n.Safe, n.Revoked)
+		if r.Recovered {
+			shown += "\n    recovered from others' phones: if you never asked this, close it and remind nobody"
+		}
 		if n.Unknown > 0 {
 			shown += fmt.Sprintf("\n    %d of the %d who were asked are UNKNOWN, because this device was restored or replaced. To ask them again, give 'driftwood rollcall remind' the same --team or --to-file.", n.Unknown, r.Asked)
 		}

@@ -45,7 +45,7 @@ func TestARollCallFromItsStartToItsEnd(t *testing.T) {
 
 	amina.run(0, "rollcall", "answer", id[:6], "SAFE", "--wait", "delivered")
 	bilal.run(0, "rollcall", "answer", id, "safe")
-	bilal.run(0, "rollcall", "answer", id, "help", "=2 injured\x1b[2J\nsafe", "--location=-1.28,36.82")
+	bilal.run(0, "rollcall", "answer", id, "help", "=2 injured\x1b[2J\nsafe", "--location", "-1.28,36.82")
 	bilal.run(0, "send", "desk", "SAFE", "--wait", "delivered")
 	contains(t, desk.run(0, "inbox").out, "bilal: HELP: =2 injured")
 	desk.run(0, "delete", "1", "2")

@@ -39,7 +39,7 @@ type sendCommand struct {
 
 	Attach   []string `type:"path" sep:"none" placeholder:"FILE" help:"Attach a file of up to 100 MiB. Repeatable. The text may then be left out."`
 	ReplyTo  string   `placeholder:"ID" help:"The id of the message that this one answers, as 'driftwood read' prints it."`
-	Location string   `placeholder:"LAT,LON" help:"A place, in degrees north and east, and perhaps ,METRES of accuracy. Write --location=-1.28,36.82 for one in the south. The text may then be left out."`
+	Location string   `placeholder:"LAT,LON" help:"A place, in degrees north and east, and perhaps ,METRES of accuracy. The text may then be left out."`
 
 	key      string
 	drafts   []string // of the attachments, as the device names them

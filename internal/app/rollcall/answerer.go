@@ -50,6 +50,28 @@ func (s *Set) Answer(typed string, help bool, text string, place *label.Location
 	return nil
 }
 
+// withdraw forgets an answer whose message was cancelled, so that it is never repeated. If that was her latest she owes
+// another, and meanwhile the caller is told what stands.
+func (s *Set) withdraw(c *call, p *peer, cancelled answerID) {
+	at := slices.IndexFunc(p.answers, func(a answer) bool { return a.id == cancelled })
+	if at < 0 {
+		return
+	}
+	p.answers = slices.Delete(p.answers, at, at+1)
+	if at < len(p.answers) {
+		return
+	}
+	p.unsure = true
+	if len(p.answers) > 0 {
+		s.owe(duty{c.id, p.name}, quietly)
+	}
+}
+
+// needsHelp reports whether this device's user last answered a call with a call for help.
+func needsHelp(c *call, p *peer) bool {
+	return !c.mine && len(p.answers) > 0 && p.answers[len(p.answers)-1].help
+}
+
 // See notes that the user has been shown a call's question, and tells the caller once.
 func (s *Set) See(typed string) error {
 	c, p, err := s.findAsked(typed)

@@ -1,6 +1,7 @@
 package rollcall
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -53,6 +54,7 @@ func (s *Set) Start(q Question) (string, error) {
 		return "", err
 	}
 	s.Env.Host.Random(c.salt[:])
+	c.salt = c.boundSalt()
 	now, timed := s.nowMs()
 	if !timed {
 		now = s.wallMs()
@@ -160,8 +162,22 @@ func (s *Set) Remind(typed string, names []string) error {
 			s.owe(duty{c.id, p.name}, aloud)
 		}
 	}
+	if len(added) > 0 && c.rows()+len(added) > c.asked {
+		s.tellWitnesses(c)
+	}
 	s.enlist(c, added)
 	return nil
+}
+
+// tellWitnesses has a few of those who were asked first keep the new number of people. A caller that loses its
+// store would otherwise take their answers for everyone's.
+func (s *Set) tellWitnesses(c *call) {
+	const enough = 16
+	asked := slices.DeleteFunc(slices.Collect(s.peers(c, "")), func(p *peer) bool { return p.revoked })
+	slices.SortStableFunc(asked, func(a, b *peer) int { return cmp.Compare(a.askedAt, b.askedAt) })
+	for _, p := range asked[:min(len(asked), enough)] {
+		s.owe(duty{c.id, p.name}, quietly)
+	}
 }
 
 // Close tells everyone that a call is over. Answers are still taken. Closing it again changes nothing.

@@ -71,6 +71,7 @@ func (s *Set) WentBack() {
 		if !s.mends(c) {
 			continue
 		}
+		c.restored = c.mine
 		c.counts = [states]int{} // a repair may have cost rows
 		for _, p := range slices.Collect(s.peers(c, "")) {
 			p.unsure, p.stored = true, false
@@ -102,8 +103,7 @@ func (s *Set) followCard(c *call, p *peer) {
 		return
 	}
 	replaced := p.key != (wire.KeyID{}) || (p.pos != 0 && (view.Holder.Serial > 1 || len(view.Keys()) > 1))
-	needsHelp := !c.mine && len(p.answers) > 0 && p.answers[len(p.answers)-1].help
-	if replaced && (s.phase(c) == Open || needsHelp) {
+	if replaced && (s.phase(c) == Open || needsHelp(c, p)) {
 		s.owe(duty{c.id, p.name}, quietly)
 		if c.mine {
 			p.reached, p.seen, p.askedAt = false, false, 0
@@ -112,7 +112,7 @@ func (s *Set) followCard(c *call, p *peer) {
 	p.key = view.Holder.KeyID()
 }
 
-// A watch looks up the peers of an open call, in rounds. Otherwise a device hears of a revocation or a new phone only when it
+// A watch looks up the peers of a call, in rounds. Otherwise a device hears of a revocation or a new phone only when it
 // next writes to that name.
 type watch struct {
 	alarm host.Alarm
@@ -139,11 +139,28 @@ func (s *Set) startWatch(c *call) {
 	s.Env.After(&c.watch.alarm, s.Env.Chance.Jitter(pause), func() { s.lookUp(c) })
 }
 
+// watched reports whether a new phone at a call's other end would have to be told of it.
+func (s *Set) watched(c *call) bool {
+	return s.phase(c) == Open || (s.mends(c) && needsHelp(c, s.peer(c, c.caller)))
+}
+
+// covered reports whether a call that came later looks up the same caller, so that many cost no more than one.
+func (s *Set) covered(c *call) bool {
+	later := s.calls[slices.Index(s.calls, c)+1:]
+	return !c.mine && slices.ContainsFunc(later, func(other *call) bool { return other.caller == c.caller && s.watched(other) })
+}
+
 func (s *Set) lookUp(c *call) {
-	if s.phase(c) != Open {
+	if !s.mends(c) {
 		return
 	}
-	w, began, people := &c.watch, s.Env.Now(), s.listing(c)
+	w, began := &c.watch, s.Env.Now()
+	if !s.watched(c) || s.covered(c) {
+		w.next = 1 // as after a round
+		s.startWatch(c)
+		return
+	}
+	people := s.listing(c)
 	if w.next >= len(people) || !s.Links.Connected() {
 		s.startWatch(c)
 		return

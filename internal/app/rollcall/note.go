@@ -45,6 +45,17 @@ func (h *header) Code(c *wire.Coder) {
 	c.String(&h.topic, mostTopic)
 }
 
+// boundSalt keeps the random half of the salt, and makes the other half a hash of the topic and the team. A caller that has
+// lost a call takes those from an answer, and so nobody can put other words under its id.
+func (h *header) boundSalt() [16]byte {
+	const half = len(h.salt) / 2
+	bound := header{team: h.team, topic: h.topic}
+	copy(bound.salt[:half], h.salt[:])
+	sum := sha256.Sum256(wire.Marshal(nil, &bound))
+	copy(bound.salt[half:], sum[:])
+	return bound.salt
+}
+
 type noteKind uint8
 
 const (

@@ -33,7 +33,8 @@ func (s *Set) Take(m *rows.Message, by wire.KeyID) {
 		news = len(m.Body) > 0
 	case n.kind == lostNote:
 		s.restateTo(m.Peer)
-	case s.callOf(n, m.Peer, s.Env.Identity.Name) == nil && !s.makeRoom(m.Peer):
+	case !n.fromCaller() && n.salt != n.boundSalt(),
+		s.callOf(n, m.Peer, s.Env.Identity.Name) == nil && !s.makeRoom(m.Peer):
 		news = len(m.Body) > 0 // it is shown as an ordinary message
 	case n.fromCaller():
 		news = s.takeFromCaller(m, n)
@@ -66,6 +67,7 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 	if c == nil {
 		c, news = s.hold(&call{caller: m.Peer, source: m.Peer, header: n.header, question: n.topic}), true
 	}
+	c.asked = max(c.asked, n.asked)
 	if n.kind == questionNote && c.question == "" {
 		c.question, c.topic = text, shorten(text, mostTopic)
 	}
@@ -105,9 +107,11 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bo
 		if c.untilMs != 0 && (n.untilMs == 0 || n.untilMs > c.untilMs) {
 			c.untilMs = n.untilMs
 		}
+	case c.restored: // the lost store may have added people
+		c.asked = max(c.asked, n.asked)
 	}
 	p := s.peer(c, m.Peer)
-	p.unasked = p.unasked || (!p.stored && !c.recovered)
+	p.unasked = p.unasked || (!p.stored && !c.recovered && c.rows() >= c.asked)
 	s.followCard(c, p)
 	inTurn := by == p.key && !m.Late
 	if by == p.key {
@@ -153,8 +157,8 @@ func (s *Set) Ended(pos uint64, m *rows.Message) {
 	s.followCard(c, p)
 	if c.mine {
 		p.reached = p.reached || (!m.Cancelled && p.askedAt != 0 && pos >= p.askedAt)
-	} else if m.Cancelled && pos == p.pos {
-		p.unsure = true // the caller lacks her answer, so she owes one
+	} else if m.Cancelled && n.kind == answerNote {
+		s.withdraw(c, p, n.answer.id)
 	}
 	s.savePeer(c, p)
 }

@@ -9,6 +9,7 @@
 package rollcall
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -42,7 +43,7 @@ var (
 // A Set is a device's roll calls. The zero value is given to endpoint.New, which opens it.
 type Set struct {
 	endpoint.Mail
-	calls []*call // in the order in which they were loaded or came
+	calls []*call // the oldest first, as far as this run knows
 	byID  map[id]*call
 	sending
 
@@ -57,6 +58,7 @@ func (s *Set) Open(mail endpoint.Mail) {
 	for _, c := range record.Values[call](s.Env.Store, []byte{rows.RollCallTable}, nil) {
 		s.hold(c)
 	}
+	slices.SortStableFunc(s.calls, func(a, b *call) int { return cmp.Compare(a.startMs, b.startMs) })
 	s.loadDuties()
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -32,7 +33,12 @@ func gather(command *kong.Node, args []string) ([]string, error) {
 				if i == len(args) {
 					return nil, fmt.Errorf("%s needs a value", name)
 				}
-				value, ahead = args[i], append(ahead, args[i])
+				value = args[i]
+				if negative.MatchString(value) {
+					ahead[len(ahead)-1] += "=" + value
+				} else {
+					ahead = append(ahead, value)
+				}
 			}
 			if strings.TrimSpace(value) == "" && !flag.Tag.Has("blank") {
 				return nil, fmt.Errorf("the value of %s is empty", name)
@@ -52,6 +58,9 @@ func gather(command *kong.Node, args []string) ([]string, error) {
 	}
 	return slices.Concat(ahead, []string{"--"}, words), nil
 }
+
+// negative matches a value that the parser would take for a flag, such as a place south of the equator.
+var negative = regexp.MustCompile(`^-[\d.]`)
 
 // isFlag tells "-y" and "--id=two words" from "-" and "-5 degrees".
 func isFlag(arg string) bool {
