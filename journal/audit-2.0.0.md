@@ -22,7 +22,7 @@ They ran on loopback, with 17 devices.
 
 | What happened | Cause | Now |
 | --- | --- | --- |
-| A device that crashed twice took 64 s to find a hidden burn. | [A start counted as word from every relay.](roll-call.md#a-start-is-not-word-from-anybody) | Mended. The same seed's longest wait is 43 s. |
+| A device that crashed twice took 64 s to find a hidden burn. | [A start counted as word from every relay.](roll.md#a-start-is-not-word-from-anybody) | Mended. The same seed's longest wait is 43 s. |
 | The old phone's first message had `key_changed`, and the new one's did not. | The recipient had first met the name by its new card. | Both are marked. |
 | After the first mend, `TestAQuickLinkIsBackSoonAfterABlackout` failed. It had done so before on three of six seeds. | Two guests that opened together kept each other from ending the stale dials home. | Mended, and 40 seeds pass. |
 | A retired cell never settled. | The audit destroyed a relay just before that roster. The manual then asks for a write-off. | The audit waits. |

@@ -66,7 +66,7 @@ We tried five changes, each in one or two runs of 84 phones on a busy host, and 
 
 We would next limit what a relay can send before it has proved a claim, with a small receive window.
 
-[The roll](roll-call.md) closed the other corner, in which stale relays gave valid proofs and no search began.
+[The roll](roll.md) closed the other corner, in which stale relays gave valid proofs and no search began.
 
 ## What a search costs a day
 

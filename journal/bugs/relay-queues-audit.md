@@ -19,7 +19,7 @@ Part of R1 and K34.
 | Requests at the gate | 6 MiB and 32 MiB | The device, for the whole frame | In turns; refused |
 | Unsent bytes, unfinished frames | By link and by class | The link | The largest is closed |
 | Handshakes, strangers, tunnels, tickets | Counts | The address or key | The oldest go |
-| Roll calls | 1,024 askers for an entry relay, and 12 s | The entry relay | By time |
+| The roll | 1,024 askers for an entry relay, and 12 s | The entry relay | By time |
 | Gathered answers, early acks, awaited names, adoptions, pair keys | Fixed counts | Nobody, or the session | The oldest go, or new ones are refused |
 | Datagrams | 8,000 a second | Nobody, since their source can be forged | The kernel drops them, and devices dial |
 | Pairs' last marks | None: see [the open limits](relay-limits-from-the-journal.md) | | |

@@ -90,7 +90,7 @@ func (m *Monitor) RestartPass() {
 	m.search.sweep.changeNetwork()
 }
 
-// TakeRoll takes the answer to a roll call.
+// TakeRoll takes the answer to a request for the roll.
 func (m *Monitor) TakeRoll(from *links.Path, f *wire.Roll) {
 	m.search.roll.take(from, f)
 	m.search.step()

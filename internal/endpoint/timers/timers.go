@@ -108,7 +108,7 @@ const (
 
 // The sweep, mirrors and recovery addresses.
 const (
-	// RollRetry is how long a roll call that lacks relays waits for them, before another path is tried.
+	// RollRetry is how long a roll that lacks relays waits for them, before another path is tried.
 	RollRetry = 5 * time.Second
 	// RollGrudge is how long a false tag, or a path that left out relays, is remembered.
 	RollGrudge = 10 * time.Minute

@@ -13,7 +13,7 @@ const (
 	rollBurst = 3
 )
 
-// rolling is a session's part in roll calls.
+// rolling is a session's part in the roll.
 type rolling struct {
 	rolls      pace.Ration
 	awaitsRoll bool
