@@ -161,6 +161,14 @@ func TestACellThatNamesHaveLeftIsNotSettledBeforeTheirOldAcksHaveMoved(t *testin
 	n.Never("the cells are safe to burn", time.Minute, n.Settled)
 	release()
 	sim.AwaitSettled(n)
+	// The former cell keeps its own copies, so it waits for two of the new owners, and the third follows.
+	lacks := func(r *sim.Relay) bool {
+		return slices.ContainsFunc(acks, func(a wire.LegacyAck) bool { return legacy.Counted(r.Disk.Table(), a) != 3 })
+	}
+	if counting := slices.DeleteFunc(slices.Clone(to.Home()), lacks); len(counting) < 2 {
+		t.Errorf("the cells are settled, and only %v count the acks", counting)
+	}
+	n.Run(time.Second)
 	expectCounted(t, acks, 3, to.Home()...)
 }
 
