@@ -38,6 +38,7 @@ func (c *census) countAfter(name string) {
 			c.chosen = c.chosen[:min(len(c.chosen), c.request.MostNames)]
 		}
 		if len(page.Items) > 0 {
+			c.to.Send(&wire.Census{Counting: true})
 			c.countAfter(page.Items[len(page.Items)-1].Name)
 		} else {
 			c.send()

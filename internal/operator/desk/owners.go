@@ -254,19 +254,16 @@ func (v *visit) list(request *wire.RecordsRequest) error {
 // take verifies the records that the command has not met.
 func (v *visit) take(page [][]byte) error {
 	var news []*card.Card
-	v.mu.Lock()
-	wide := v.history.Widen(v.roster)
 	for _, data := range page {
 		c, err := card.Parse(data)
 		if err != nil {
-			v.mu.Unlock()
 			return fmt.Errorf("it showed a false record: %w", err)
 		}
-		v.shown = append(v.shown, c.Sig)
-		if !v.met[c.Sig] && c.Standing(wide) != card.Void {
-			news = append(news, c)
-		}
+		v.shown, news = append(v.shown, c.Sig), append(news, c)
 	}
+	v.mu.Lock()
+	wide := v.history.Widen(v.roster)
+	news = slices.DeleteFunc(news, func(c *card.Card) bool { return v.met[c.Sig] || c.Standing(wide) == card.Void })
 	v.mu.Unlock()
 	good := card.Good(news, wide)
 

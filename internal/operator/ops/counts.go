@@ -3,6 +3,7 @@ package ops
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -61,7 +62,14 @@ func (s *session) census(request *wire.CensusRequest) (*wire.Census, error) {
 	if err := s.conn.Send(request); err != nil {
 		return nil, err
 	}
-	return await[*wire.Census](s)
+	for range maxCellDevices / wire.MaxBatch {
+		answer, err := await[*wire.Census](s)
+		if err != nil || !answer.Counting {
+			return answer, err
+		}
+		s.progressed()
+	}
+	return nil, errors.New("it counts more devices than a cell can have")
 }
 
 func secondHighest(answers []*wire.Census, figure func(*wire.Census) int64) int {

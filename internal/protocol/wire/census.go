@@ -27,14 +27,16 @@ func (f *CensusRequest) Code(c *Coder) {
 
 // Census answers a CensusRequest.
 type Census struct {
-	Shares []Share
-	Chosen int64
-	Names  []string  // of the chosen that were seen last, and of devices that run on two machines
-	Held   int64     // the devices that have been seen with the request's Burn, or a newer roster
-	HeldBy time.Time // when the last of them first was
+	Counting bool // it has counted another page of names, and says nothing else yet
+	Shares   []Share
+	Chosen   int64
+	Names    []string  // of the chosen that were seen last, and of devices that run on two machines
+	Held     int64     // the devices that have been seen with the request's Burn, or a newer roster
+	HeldBy   time.Time // when the last of them first was
 }
 
 func (f *Census) Code(c *Coder) {
+	c.Flags(&f.Counting)
 	List(c, &f.Shares, MaxBatch, func(s *Share, c *Coder) { c.Uint(&s.Version); Int(c, &s.Devices, 1<<21); Int(c, &s.Connected, 1<<21) })
 	c.Count(&f.Chosen)
 	List(c, &f.Names, MaxChosen+MaxBatch, func(name *string, c *Coder) { c.Name(name) })

@@ -32,12 +32,16 @@ func standingOf(n *holder.Name) (wire.Standing, *card.Card) {
 
 // Enrolment says whether a name has a device. It is false for one that has never had any.
 func (d *Directory) Enrolment(name string) (e wire.Enrolment, known bool) {
-	n := d.read(name)
-	e.Standing, _ = standingOf(n)
+	known = d.View(name).Holder != nil
+	if !known {
+		n := d.read(name)
+		e.Standing, _ = standingOf(n)
+		known = n.Taken()
+	}
 	if noted := d.node.Store.Get(record.Key(node.ArrivalTable, name)); noted != nil {
 		e.Since = binary.BigEndian.Uint64(noted)
 	}
-	return e, n.Taken()
+	return e, known
 }
 
 // noteArrival keeps the roster under which a name's first record came. No row means the first, or an earlier release.
@@ -61,6 +65,9 @@ func (d *Directory) Device(c *card.Card) node.Device {
 
 // PresentDevice is the device that has a name, or would have it if it were adopted. It is false if there is none.
 func (d *Directory) PresentDevice(name string) (node.Device, bool) {
+	if c := d.View(name).Holder; c != nil {
+		return d.Device(c), true
+	}
 	if _, c := standingOf(d.read(name)); c != nil {
 		return d.Device(c), true
 	}
