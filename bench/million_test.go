@@ -20,6 +20,7 @@ import (
 	"tideline.example/driftwood/internal/operator/ops/opstest"
 	"tideline.example/driftwood/internal/platform/keyfile"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/wire"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
@@ -91,6 +92,10 @@ func BenchmarkSectorReplacement(b *testing.B) {
 	}
 	b.ReportMetric(float64(held), "records")
 	b.ReportMetric(float64(heap()-before)/1e6, "heap-MB")
+	began = time.Now()
+	counts, _ := client.Count(b.Context(), next, wire.CensusRequest{Burn: next.Roster.Version}) // the other cells are down
+	b.ReportMetric(time.Since(began).Seconds(), "s-to-count")
+	b.ReportMetric(float64(counts.Devices), "counted")
 	fresh.Stop()
 	n.Resume(fresh) // which writes its log into tables
 	fresh.Status(b, next)
@@ -103,6 +108,7 @@ func BenchmarkSectorCommands(b *testing.B) {
 	bin := b.TempDir()
 	dt.Check(exec.Command("go", "build", "-o", bin, "../cmd/driftwood-ops").Run())
 	b.Setenv("PATH", bin)
+	b.Setenv("DRIFTWOOD_PATIENCE", opstest.Patience.String()) // 300 relays that count at once share a few cores here
 	b.Chdir(b.TempDir())
 	n, client := sector(b)
 	staff := *sectorNames

@@ -18,7 +18,7 @@ type devicesCommand struct {
 	deskFlags
 	jsonFlag
 	Behind uint64 `placeholder:"VERSION" help:"List only the devices that two relays have not seen with this roster or a newer one." xor:"which"`
-	Count  bool   `help:"Print only how many devices hold each roster, as the relays count them. It is quick in a network of any size." xor:"which"`
+	Count  bool   `help:"Print only how many devices hold each roster, as the relays count them." xor:"which"`
 }
 
 func (*devicesCommand) Help() string {

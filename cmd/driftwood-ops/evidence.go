@@ -18,7 +18,7 @@ type evidenceCommand struct {
 	deskFlags
 	jsonFlag
 	Name  string `arg:"" help:"A removed relay, or a cell for its latest removal."`
-	Count bool   `help:"Print only the totals, as the relays count them. It is quick in a network of any size."`
+	Count bool   `help:"Print only the totals, as the relays count them."`
 }
 
 func (*evidenceCommand) Help() string {
