@@ -191,3 +191,23 @@ func TestOneSlowDiskCostsNoMoreThanOneDeadRelay(t *testing.T) {
 		}
 	}
 }
+
+// A sync takes as long for one letter as for thousands, so admitting fewer would not shorten it.
+func TestACellKeepsItsRateWhenAllItsSyncsGetSlow(t *testing.T) {
+	n, _, _ := sim.Script(t, sim.Config{Cells: 1, Devices: 80})
+	var flood []*sim.Message
+	for step := range 120 { // 2,000 texts a second
+		if step == 20 {
+			for _, r := range n.Relays {
+				r.Disk.Latency = 150 * time.Millisecond
+			}
+		}
+		flood = append(flood, floodFrom(n.Devices[:40], n.Devices[40:], 1)...)
+		n.Run(20 * time.Millisecond)
+	}
+	began := n.Elapsed()
+	n.AwaitReceived(minute, flood...)
+	if behind := n.Elapsed() - began; behind > second {
+		t.Errorf("the cell fell %v behind", behind)
+	}
+}

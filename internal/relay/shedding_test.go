@@ -13,7 +13,7 @@ import (
 // overload keeps letters waiting at every relay of one cell, until the function that it returns is called.
 func overload(n *sim.Network, senders []*sim.Device, to *sim.Device) (end func()) {
 	for _, r := range n.Relays {
-		r.Disk.Latency = 300 * time.Millisecond
+		r.Disk.Latency, r.Disk.Backlog = 300*time.Millisecond, 9<<20
 	}
 	flooding := true
 	var flood func()
@@ -30,7 +30,7 @@ func overload(n *sim.Network, senders []*sim.Device, to *sim.Device) (end func()
 	return func() {
 		flooding = false
 		for _, r := range n.Relays {
-			r.Disk.Latency = time.Millisecond
+			r.Disk.Latency, r.Disk.Backlog = time.Millisecond, 0
 		}
 	}
 }

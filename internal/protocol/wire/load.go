@@ -20,8 +20,8 @@ func (c *Coder) wait(d *time.Duration) {
 	}
 }
 
-// Echo goes from the relay that dialled a link to the other, which sends one back once all that
-// came before it is on disk. That shows that the link is alive, and how far behind the other is.
+// Echo goes from the relay that dialled a link to the other, which sends one back once it has read all that came before,
+// and synced it if its disk is behind. That shows that the link is alive, and how far behind the other is.
 type Echo struct{}
 
 func (*Echo) Code(*Coder) {}

@@ -12,13 +12,15 @@ import (
 	"tideline.example/driftwood/internal/testkit/relaytest"
 )
 
-// A stalledDisk answers no Sync until the test does.
+// A stalledDisk is far behind, and answers no Sync until the test does.
 type stalledDisk struct {
 	host.Store
 	syncs []func()
 }
 
 func (d *stalledDisk) Sync(done func()) { d.syncs = append(d.syncs, done) }
+
+func (d *stalledDisk) Unsynced() int { return 16 << 20 }
 
 // A device writes its initial for each request of its that is admitted.
 type device struct {

@@ -11,7 +11,7 @@ import (
 
 // A window's size, in units.
 const (
-	leastWindow = 64 // a stalling disk shrinks any window to this, and a burst of texts with their copies must still fit
+	leastWindow = 64 // a stall shrinks any window to this, and a burst of texts with their copies must still fit
 	firstWindow = 64
 	mostWindow  = 8192
 	echoEvery   = 16 // units, or more in a large window
@@ -22,7 +22,7 @@ const (
 // It is as large as the owner's speed and distance need, and the queue there stays short.
 type window struct {
 	node   *node.Node
-	peer   *mesh.Peer    // nil for this relay, whose disk gives the echo
+	peer   *mesh.Peer    // nil for this relay
 	link   *mesh.Contact // on which the echoes were sent
 	opened func()
 
@@ -79,10 +79,13 @@ func (w *window) sent(units int) {
 	if w.unmarked < max(echoEvery, w.size/8) || len(w.echoes) >= mostWindow/echoEvery {
 		return
 	}
-	if w.peer == nil {
-		w.node.Store.Sync(w.echoed)
-	} else {
+	switch {
+	case w.peer != nil:
 		w.peer.Echo(w.echoed)
+	case w.node.DiskIsBehind():
+		w.node.Store.Sync(w.echoed)
+	default:
+		w.node.Host.After(0, w.echoed)
 	}
 	w.echoes, w.unmarked = append(w.echoes, echo{w.unmarked, w.node.Host.Now()}), 0
 }

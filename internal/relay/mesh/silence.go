@@ -20,7 +20,7 @@ const (
 	quietToHangUp = int(timers.SilentPeer / timers.Housekeeping)
 )
 
-// Echo asks the peer to answer once all that it was sent before is on disk, and then calls done.
+// Echo asks the peer to answer once it has got through all that it was sent before, and then calls done.
 // The link must be open. If it breaks, done is never called.
 func (p *Peer) Echo(done func()) {
 	p.contact.link.Send(&wire.Echo{})
@@ -30,7 +30,7 @@ func (p *Peer) Echo(done func()) {
 // TakeEcho takes a peer's answer to an Echo, or answers another's.
 func (m *Mesh) TakeEcho(c *Contact) {
 	switch p := c.peer; {
-	case p == nil && c.role == SeatedRelay && m.node.Store.Failing() == nil:
+	case p == nil && c.role == SeatedRelay && m.node.DiskIsBehind() && m.node.Store.Failing() == nil:
 		m.AnswerOnDisk(c, &wire.Echo{})
 	case p == nil && !c.dialled:
 		c.link.Send(&wire.Echo{})

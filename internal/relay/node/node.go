@@ -118,6 +118,10 @@ func (n *Node) Outlived(since time.Time) bool {
 	return n.roster.Issued.After(end) && n.Host.Clock().Wall.After(end)
 }
 
+// DiskIsBehind reports whether new work should wait for the disk. A slow sync alone is no reason, since it takes about as
+// long for one letter as for thousands.
+func (n *Node) DiskIsBehind() bool { return n.Store.Unsynced() > 8<<20 }
+
 // NoteOverload says that this relay's cell has more work than it can do, until some time at least.
 func (n *Node) NoteOverload(until time.Duration) { n.overloadedUntil = until }
 

@@ -15,6 +15,7 @@ var ErrDisk = errors.New("the disk took no write")
 // A Disk is what survives a crash: the synced part of a store, and a vault.
 type Disk struct {
 	Latency  time.Duration // of a usual commit
+	Backlog  int           // bytes by which it seems to be behind, beyond the true ones
 	Capacity int64
 	Failing  bool // commits and saves fail
 
@@ -173,7 +174,7 @@ func (s *Store) write(w write) {
 func (s *Store) Sync(done func()) { s.waiting = append(s.waiting, done) }
 func (s *Store) Failing() error   { return s.failure }
 func (s *Store) Room() int64      { return max(s.disk.Capacity-s.disk.used, 0) }
-func (s *Store) Unsynced() int    { return s.unsynced }
+func (s *Store) Unsynced() int    { return s.unsynced + s.disk.Backlog }
 
 // seal ends a callback, whose writes reach the disk together or not at all.
 func (s *Store) seal() {
