@@ -69,6 +69,7 @@ type Holdings struct {
 // A LetterHolding says that a letter waits, or shows the answer that has ended it. The zero value says that the owner lacks it.
 type LetterHolding struct {
 	Held   bool
+	Purged bool // its recipient is gone, and the owner has deleted that phone's mail
 	Answer *KeptAnswer
 }
 
@@ -77,7 +78,7 @@ func (f *Holdings) Code(c *Coder) {
 	c.Flags(&f.LostStore)
 	List(c, &f.Items, MaxBatch, func(item *LetterHolding, c *Coder) {
 		answered := item.Answer != nil
-		c.Flags(&item.Held, &answered)
+		c.Flags(&item.Held, &answered, &item.Purged)
 		optional(c, &item.Answer, answered)
 	})
 }

@@ -39,7 +39,7 @@ func (s *Store) Holding(p Place) wire.LetterHolding {
 	if kept := s.LikelyAnswerTo(p); s.endsLetters(kept) {
 		return wire.LetterHolding{Answer: kept.Handed()}
 	}
-	return wire.LetterHolding{Held: s.cards.View(p.To.Name).Gone(p.To.Key) && s.node.Store.Get(p.To.row(node.PurgedTable)) != nil}
+	return wire.LetterHolding{Purged: s.cards.View(p.To.Name).Gone(p.To.Key) && s.node.Store.Get(p.To.row(node.PurgedTable)) != nil}
 }
 
 // endsLetters reports whether there is an answer, and it cannot be that of a thief who hides a lost phone's mail.

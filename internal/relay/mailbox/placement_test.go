@@ -108,7 +108,7 @@ func TestALostPhonesMailIsNotWantedAgainOnceItIsPurged(t *testing.T) {
 	l.Machine.Do(func() { l.Cards.Learn(relaytest.Card(0, 2)) })
 	l.Mail.SetDiskReserve(2 * l.Machine.Disk.Capacity)
 	l.World.Run(time.Minute)
-	if held, confirmed := l.Mail.Holds(left.Place()), l.Mail.Holding(left.Place()).Held; held || !confirmed {
-		t.Errorf("it is held: %v, and confirmed: %v", held, confirmed)
+	if holding := l.Mail.Holding(left.Place()); holding != (wire.LetterHolding{Purged: true}) {
+		t.Errorf("it replies %+v", holding)
 	}
 }

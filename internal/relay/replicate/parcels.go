@@ -70,7 +70,7 @@ func (c *courier) stillOwed(rd *round, letters []offered, answer wire.Frame) (re
 	var shown []shownAnswer
 	for i, o := range letters {
 		switch _, waits := o.queue.Find(o.ref); {
-		case !waits:
+		case !waits, theirs.Items[i].Purged && o.queue.Mailbox().Lost():
 		case theirs.Items[i].Answer != nil:
 			shown = append(shown, shownAnswer{o.place(), theirs.Items[i].Answer})
 		case theirs.Items[i].Held:
