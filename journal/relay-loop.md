@@ -1,0 +1,31 @@
+# What a message costs on a relay's loop
+
+## The problem
+
+48,000 messages a second leave a relay's loop 20 µs for each. `BenchmarkCell`, which has no sockets or TLS, took 53 µs of CPU, and about 32 of those in `Relay.Received`.
+The hashes and MACs that the promises need are about 3 µs of that. The rest is mostly cache misses and garbage: a message left 24 kB in 188 objects across its three owners.
+
+## What was tried
+
+Each step was added to those above it. There were three runs of 70,000 messages each, in turn, on a very busy machine. Only the whole gain is beyond the noise.
+
+| Step | Relay µs | Bytes | Objects |
+| --- | --- | ---: | ---: |
+| Before | 49.9, 53.0, 53.4 | 23,800 | 188 |
+| Tags are made on the stack, and the cache of keyed HMACs is gone | 45.9, 49.7, 51.4 | 22,500 | 178 |
+| A letter is encoded for its hash in a shared buffer | 47.2, 51.1, 52.6 | 20,100 | 174 |
+| A feed finds its stream on the queue, and not in a map | 43.6, 46.7, 49.1 | 20,200 | 174 |
+| A name's newest serials are a list, and not a map | 44.8, 46.8, 47.1 | 19,700 | 171 |
+
+## What is left
+
+The target is missed, and the profile is flat. Storing a letter and taking its answer are each about 30% of `Received`. None of these was built:
+
+- Each message makes a queue, a share, a stream and two rows, and drops them milliseconds later. Keeping young letters in the log alone would save most of that, but needs a second way to find a letter.
+- A letter whose `after` has just been answered reads that answer from the store, which is 3% of a relay with real devices. The set of recent answers cannot stand in as it is: a thief could
+  choose an id that collides there, and leave a letter that no cellmate would take.
+
+## An overloaded cell's chunks
+
+`TestAnOverloadedCellRationsChunksAndSaysWhenToReturn` fails on about one seed in 13. In the one that we traced, nearly all senders had chosen the other two relays, so the third had no line and did not ration.
+Keeping a debt past the overload (3 of 40 seeds failed), confining senders to one relay each (2 of 40) and adding senders that ignore `SlowDown` (3 of 40) did not cure it. A relay would have to learn of its cellmates' lines.
