@@ -163,7 +163,11 @@ func (s *Set) answer(h *held, to string) {
 }
 
 func (s *Set) sayFarewell(list *team.List, name string) {
-	if changes := list.Farewell(name); changes != nil {
+	changes := list.Farewell(name)
+	if name == list.Founder { // her new phone would take herself for the only manager
+		changes = append(list.AppointmentsBefore(name), changes...)
+	}
+	if changes != nil {
 		s.tell(team.Ref{ID: list.ID}, team.Batch{Changes: changes}.Bytes(), name)
 	}
 }

@@ -107,6 +107,9 @@ func (s *Set) advance(h *held, n news, merged *team.List) {
 	before, from, theirs := h.list, n.from, n.ref
 	ended := slices.ContainsFunc(merged.Changes, func(c *team.Change) bool { return !before.Holds(c.Hash()) && s.hasEndedKey(c) })
 	verdict := before.Judge(merged, s.self(), team.Source{Name: from, Ended: n.senderEnded}, ended)
+	if verdict == team.Refuse && !n.senderEnded && before.Has(from) && s.startedAnew(before, merged) {
+		verdict = team.Take // she was dismissed before she had this phone
+	}
 	if verdict == team.Refuse {
 		s.env.Log.Warn("ignored changes to a team that no manager has passed on", "from", from)
 		for _, manager := range before.Managers {
@@ -151,11 +154,12 @@ func (s *Set) advance(h *held, n news, merged *team.List) {
 }
 
 // startedAnew reports whether this is the founder's new phone, which set the team before it had the list of the last
-// one. All that it then gets is as a first list.
+// one. All that it then gets is as a first list. A farewell, which gives nothing, is not that list.
 func (s *Set) startedAnew(before, merged *team.List) bool {
 	byAnotherKey := func(c *team.Change) bool { return !s.env.Identity.Owns(c.Card) }
 	byLastPhone := func(c *team.Change) bool { return c.Signer() == s.self() && byAnotherKey(c) }
-	return !slices.ContainsFunc(before.Changes, byAnotherKey) && slices.ContainsFunc(merged.Changes, byLastPhone)
+	givenByAnother := func(c *team.Change) bool { return c.Gives() && byAnotherKey(c) }
+	return !slices.ContainsFunc(before.Changes, givenByAnother) && slices.ContainsFunc(merged.Changes, byLastPhone)
 }
 
 // join takes a first list. One whose last change has an ended key may be a thief's, so the user must accept

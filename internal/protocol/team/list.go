@@ -30,6 +30,7 @@ type List struct {
 	ancestors []big.Int         // for each change, a bit for itself and for each that it follows
 	did       map[action][]int  // the changes that have an edit
 	cutoffs   []int             // the changes that have a cutoff
+	firsts    []int             // the changes that name a new team's members
 	namedBy   map[string]string // who gave each member her display name
 	gives     []bool            // whether what each change gives counts
 	size      int
@@ -60,10 +61,15 @@ func Merge(id ID, changes ...*Change) *List {
 	if !managers[id.Founder] && l.did[action{Remove, id.Founder}] == nil {
 		listed[id.Founder] = ""
 	}
+	spares := make(map[int]int)
+	for _, cutoff := range l.cutoffs {
+		spares[cutoff] = l.firstListOf(cutoff)
+	}
 	for at, c := range l.Changes {
 		l.gives = append(l.gives, l.inOffice(at))
-		cancelled := slices.ContainsFunc(l.cutoffs, func(by int) bool { return l.cancels(by, at) })
+		against := slices.DeleteFunc(slices.Clone(l.cutoffs), func(by int) bool { return !l.cancels(by, at) })
 		for _, e := range c.Edits {
+			cancelled := slices.ContainsFunc(against, func(by int) bool { return !slices.Contains(l.did[action{Add, e.Name}], spares[by]) })
 			switch {
 			case !l.gives[at]:
 			case e.Verb == Add && !cancelled && l.followsAll(at, l.did[action{Remove, e.Name}]):
@@ -128,6 +134,9 @@ func (l *List) place(c *Change, byHash map[Hash]*Change) int {
 	if c.Cutoff > 0 {
 		l.cutoffs = append(l.cutoffs, at)
 	}
+	if l.isFirstList(c) {
+		l.firsts = append(l.firsts, at)
+	}
 	return at
 }
 
@@ -144,6 +153,34 @@ func (l *List) followsAll(later int, earlier []int) bool {
 
 func (l *List) cancels(by, at int) bool {
 	return l.concurrent(by, at) && l.Changes[by].overrules(l.Changes[at])
+}
+
+// firstListOf finds the change that names the members, if a cutoff's signer had no other list. Otherwise it returns -1. The cutoff
+// spares them even if that change gives nothing, or a dismissed founder's new phone would empty the team by setting it again.
+func (l *List) firstListOf(cutoff int) int {
+	c, found := l.Changes[cutoff], -1
+	for _, at := range l.firsts {
+		first := l.Changes[at]
+		// The cutoff comes after the list if she found out only then that she had been restored.
+		adjoins := first.Parents[0] == c.Hash() || slices.Equal(c.Parents, []Hash{first.Hash()})
+		switch {
+		case !adjoins || first.Card.Key != c.Card.Key:
+		case found >= 0: // a second is forged, to bring someone back
+			return -1
+		default:
+			found = at
+		}
+	}
+	return found
+}
+
+// isFirstList reports whether a change follows only the cutoff with which its signer began a team.
+func (l *List) isFirstList(c *Change) bool {
+	if len(c.Parents) != 1 || !l.Holds(c.Parents[0]) {
+		return false
+	}
+	first := l.Changes[l.places[c.Parents[0]]]
+	return len(first.Parents) == 0 && len(first.Edits) == 0 && first.Card.Key == c.Card.Key
 }
 
 func (l *List) dismissals(name string) []int {
@@ -227,7 +264,7 @@ func (l *List) Others(but string) []string {
 func (l *List) Farewell(name string) (changes []*Change) {
 	reasons := slices.Clone(l.did[action{Remove, name}])
 	for _, added := range slices.Concat(l.did[action{Add, name}], l.did[action{Appoint, name}]) {
-		if l.removedSince(added, name) {
+		if !l.followsAll(added, l.did[action{Remove, name}]) {
 			continue
 		}
 		for at := range l.Changes {
@@ -240,6 +277,18 @@ func (l *List) Farewell(name string) (changes []*Change) {
 	for _, at := range slices.Compact(reasons) {
 		if !l.Changes[at].Gives() {
 			changes = append(changes, l.Changes[at])
+		}
+	}
+	return changes
+}
+
+// AppointmentsBefore returns the changes that made managers while a removed member was still in the team.
+func (l *List) AppointmentsBefore(name string) (changes []*Change) {
+	removals := l.did[action{Remove, name}]
+	for at, c := range l.Changes {
+		before := removals != nil && !slices.ContainsFunc(removals, func(removal int) bool { return !l.follows(removal, at) })
+		if before && slices.ContainsFunc(c.Edits, func(e Edit) bool { return e.Verb == Appoint }) {
+			changes = append(changes, c)
 		}
 	}
 	return changes
