@@ -25,7 +25,7 @@ connections, devices and other systems keep a reader for each link, and both kin
 So a poller alone saved almost nothing. The cost was in waking threads, not in having goroutines. One processor is
 cheapest, but every signature check and compaction would then hold up messages.
 
-We chose by load. A quiet poller parks. From one packet a millisecond it waits in a raw call, and from eight it lets a
+We chose by load, and have since [dropped the middle way](rounds-and-wake-ups.md). A quiet poller parks. From one packet a millisecond it waits in a raw call, and from eight it lets a
 millisecond pass between rounds. It gives its processor up while other goroutines wait for one.
 
 Sleeping between all rounds is simpler, and was built (075772f). At 700 µs it saved 5 to 10% of the CPU, but took the

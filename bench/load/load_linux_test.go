@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
@@ -101,27 +100,6 @@ func BenchmarkFleet(b *testing.B) {
 	c.finish()
 	b.ReportMetric(c.wait(measured, 0.5), "p50-ms")
 	b.ReportMetric(c.wait(measured, 0.99), "p99-ms")
-	b.ReportMetric(0, "ns/op")
-}
-
-// BenchmarkReplacement burns a relay in a network of 40 cells and 500,000 cards. Only its own cell runs.
-func BenchmarkReplacement(b *testing.B) {
-	n := newNetwork(b, 40, 1)
-	cards := make([]*card.Card, 500_000)
-	inParallel(len(cards), func(i int) { _, cards[i] = n.enrol(fmt.Sprint("device", i)) })
-	n.publish(cards)
-	burned, replacement := now(), n.burn()
-	cell := n.bundle.Roster.Cells[0]
-	for _, relay := range cell.Relays {
-		n.await(relay, func(s *wire.Status) bool { return s.Settled && s.Version == n.bundle.Roster.Version })
-	}
-	b.ReportMetric((now() - burned).Seconds(), "s-to-safe")
-	time.Sleep(burned + 10*time.Second - now())
-	b.ReportMetric(replacement.Usage().CPU.Seconds(), "cpu-s-in-10s")
-	n.await(cell.Relays[0], func(s *wire.Status) bool { return s.Cards == int64(len(cards)) })
-	b.ReportMetric((now() - burned).Seconds(), "s-to-all-cards")
-	b.ReportMetric(replacement.Usage().CPU.Seconds(), "cpu-s")
-	b.ReportMetric(float64(replacement.Usage().PeakRSS>>20), "MiB")
 	b.ReportMetric(0, "ns/op")
 }
 
