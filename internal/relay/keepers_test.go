@@ -86,6 +86,28 @@ func TestMailGoesWhenANameThatOtherCellsKeepIsEnrolled(t *testing.T) {
 	}
 }
 
+// adopted is a first card again, as a desk signs it.
+func adopted(d *sim.Device) *card.Card {
+	return card.Reissue(sim.NetworkName, d.Net.Enroller, d.Card, 1)
+}
+
+func TestADeviceThatReachesOnlyAFarRelaySendsOnceItIsAdopted(t *testing.T) {
+	for _, retire := range []bool{true, false} {
+		n, _, to := sim.Script(t, sim.Config{Cells: 6})
+		from := n.NewDevice(nameKeptAwayFrom(to), 1)
+		n.PublishCards(from.Card)
+		n.Confine(from, to.Home()[0])
+		from.Start()
+		n.AwaitReceived(5*minute, from.Send(to, 100))
+		n.ChangeEnroller(retire)
+		n.Publish()
+		n.Run(2 * minute)
+		m := from.Send(to, 100)
+		n.PublishCards(adopted(from), adopted(to))
+		n.AwaitReceived(10*minute, m)
+	}
+}
+
 func TestSavedMailIsDeliveredOnceItsFarSenderIsAdopted(t *testing.T) {
 	n, _, to := sim.Script(t, sim.Config{Cells: 6})
 	from := n.NewDevice(nameKeptAwayFrom(to), 1)
@@ -98,7 +120,7 @@ func TestSavedMailIsDeliveredOnceItsFarSenderIsAdopted(t *testing.T) {
 	n.ChangeEnroller(false)
 	n.Publish()
 	n.Run(minute)
-	n.PublishCards(from.Reissue(), to.Reissue())
+	n.PublishCards(adopted(from), adopted(to))
 	n.Run(second)
 	to.Start()
 	n.AwaitReceived(30*second, m)
