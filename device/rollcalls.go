@@ -24,7 +24,8 @@ type (
 	Question = rollcall.Question
 	// RollCall has an ID, a Caller, the question's Text, perhaps a Team, when it Started and is ValidUntil, its Phase,
 	// any ClosingText, and how many were Asked. One that is Mine has Counts by PersonState, and how many more are Unknown
-	// because it was Recovered from its answers. Any other says whether an answer is Owed, whether the user
+	// because it was Recovered from its answers, and says if LateHelp was asked for after its close. Any other has its caller's
+	// DisplayName and DeskName, and says whether that phone is Revoked, whether an answer is Owed, whether the user
 	// has Seen it, her Answers, and the Delivery of the last.
 	RollCall = rollcall.Call
 	// RollCallPhase says whether a roll call is over.
@@ -108,11 +109,34 @@ func (r RollCalls) Start(ctx context.Context, q Question) (RollCall, error) {
 }
 
 // List returns them all, the newest first.
-func (r RollCalls) List() ([]RollCall, error) { return read(r.d, r.d.rollCalls.List) }
+func (r RollCalls) List() ([]RollCall, error) {
+	return read(r.d, func() (calls []RollCall) {
+		for _, call := range r.d.rollCalls.List() {
+			calls = append(calls, r.named(call))
+		}
+		return calls
+	})
+}
 
 // Find returns one.
 func (r RollCalls) Find(id string) (RollCall, error) {
-	return tryRead(r.d, func() (RollCall, error) { return r.d.rollCalls.Find(id) })
+	return tryRead(r.d, func() (RollCall, error) { return r.find(id) })
+}
+
+func (r RollCalls) find(id string) (RollCall, error) {
+	call, err := r.d.rollCalls.Find(id)
+	if err != nil {
+		return RollCall{}, err
+	}
+	return r.named(call), nil
+}
+
+func (r RollCalls) named(call RollCall) RollCall {
+	if !call.Mine {
+		caller, _ := r.d.core.Contact(call.Caller)
+		call.DisplayName, call.DeskName = caller.DisplayName, caller.DeskName
+	}
+	return call
 }
 
 func tryRead[T any](d *Device, get func() (T, error)) (T, error) {
@@ -170,7 +194,7 @@ func (r RollCalls) change(ctx context.Context, id string, write func() error) (R
 		if err := write(); err != nil {
 			return RollCall{}, err
 		}
-		return r.d.rollCalls.Find(id)
+		return r.find(id)
 	})
 }
 

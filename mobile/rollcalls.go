@@ -23,11 +23,14 @@ type RollCall struct {
 
 	// If it is Mine, how many people are in each state, and how many have no row.
 	Help, NotReached, Reached, Seen, Safe, Revoked, Unknown int64
+	LateHelp                                                bool // someone has called for help since it was closed
 
 	// Otherwise:
-	Owed     bool // the user should answer
-	Answers  *AnswerList
-	Delivery string // of the last of those: queued, saved, delivered, cancelled or abandoned
+	DisplayName, DeskName string // the caller's
+	CallerRevoked         bool   // answers wait for the caller's next phone
+	Owed                  bool   // the user should answer
+	Answers               *AnswerList
+	Delivery              string // of the last of those: queued, saved, delivered, cancelled or abandoned
 }
 
 func rollCall(r device.RollCall, err error) (*RollCall, error) {
@@ -39,7 +42,8 @@ func rollCall(r device.RollCall, err error) (*RollCall, error) {
 		RollCallID: r.ID, Caller: r.Caller, Text: r.Text, TeamID: r.Team, Started: millis(r.Started), ValidUntil: millis(r.ValidUntil),
 		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: int64(r.Asked), Mine: r.Mine,
 		Help: in(device.Help), NotReached: in(device.NotReached), Reached: in(device.Reached), Seen: in(device.Seen),
-		Safe: in(device.Safe), Revoked: in(device.Revoked), Unknown: int64(r.Unknown),
+		Safe: in(device.Safe), Revoked: in(device.Revoked), Unknown: int64(r.Unknown), LateHelp: r.LateHelp,
+		DisplayName: r.DisplayName, DeskName: r.DeskName, CallerRevoked: r.Revoked,
 		Owed: r.Owed, Answers: answerList(r.Answers...), Delivery: r.Delivery.String(),
 	}, nil
 }

@@ -73,6 +73,8 @@ func (c *rollCallChange) change(ctx context.Context, what, path string, body []b
 		return cli.WithStatus(cli.Expired, err)
 	case code == localapi.CodeStopped, code == localapi.CodeUnwritten, err != nil && ctx.Err() != nil:
 		return cli.WithStatus(cli.Unknown, fmt.Errorf("%s may be stored, which 'driftwood rollcall list' shows: %v", what, err))
+	case waited.Code == localapi.CodeTimeout && waited.Revoked:
+		return cli.WithStatus(cli.TimedOut, fmt.Errorf("%s is stored, but %s", what, callerRevoked))
 	case waited.Code == localapi.CodeTimeout:
 		return cli.WithStatus(cli.TimedOut, fmt.Errorf("%s is stored, but not %s yet. It goes on whenever the device is connected, as with 'driftwood run'", what, c.Wait))
 	}

@@ -28,17 +28,22 @@ func (f format) printRollCall(w io.Writer, r localapi.RollCall, shown func(local
 	return err
 }
 
+const callerRevoked = "the caller's phone has been revoked, so nobody reads an answer until they have a new one"
+
 func shownRollCall(r localapi.RollCall) string {
 	state := r.State
 	if r.State == "open" && !r.ValidUntil.IsZero() {
 		state += " until " + localTime(r.ValidUntil)
 	}
-	shown := fmt.Sprintf("%s  %s  %s  %s: %s", r.ID, localTime(r.Started), state, text.Safe(r.Caller), safeLines(r.Text, "\n    | "))
+	shown := fmt.Sprintf("%s  %s  %s  %s: %s", r.ID, localTime(r.Started), state, text.Safe(withDisplayName(r.Caller, r.DisplayName, r.DeskName)), safeLines(r.Text, "\n    | "))
 	if r.ClosingText != "" {
 		shown += "\n    closed with: " + safeLines(r.ClosingText, "\n    | ")
 	}
 	if n := r.Counts; n != nil {
 		shown += fmt.Sprintf("\n    %d help, %d not reached, %d reached, %d seen, %d safe, %d revoked", n.Help, n.NotReached, n.Reached, n.Seen, n.Safe, n.Revoked)
+		if r.LateHelp {
+			shown += "\n    someone has called for HELP since it was closed"
+		}
 		if r.Recovered {
 			shown += "\n    recovered from others' phones: if you never asked this, close it and remind nobody"
 		}
@@ -51,6 +56,9 @@ func shownRollCall(r localapi.RollCall) string {
 	}
 	if r.Delivery != "" {
 		shown += " (" + r.Delivery + ")"
+	}
+	if r.Revoked {
+		shown += "\n    " + callerRevoked
 	}
 	if r.Owed {
 		shown += "\n    you owe an answer: driftwood rollcall answer " + r.ID + " safe (or help)"
@@ -117,14 +125,32 @@ func (rollCallList) Help() string { return cli.Example("driftwood rollcall list"
 
 func (c *rollCallList) Run(ctx context.Context) error {
 	var calls []localapi.RollCall
+	var status localapi.Status
 	err := c.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
+		status, _ = localapi.One[localapi.Status](ctx, client, http.MethodGet, "/v1/status", nil)
 		calls, err = getAll[localapi.RollCall](ctx, client, "/v1/rollcalls")
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	if why := whyBehind(status); why != "" {
+		cli.Remarkf("There may be newer roll calls and answers: %s.", why)
+	}
 	return c.display(ctx, &c.folder, calls)
+}
+
+// whyBehind is empty if the device is taking in its mail.
+func whyBehind(status localapi.Status) string {
+	switch {
+	case status.RoomWanted > 0:
+		return "this device's disk is full. Free some space"
+	case status.Copied:
+		return "a copy of this device takes some of its mail"
+	case len(status.Connected) == 0:
+		return "this device is not connected. 'driftwood run' takes them in"
+	}
+	return ""
 }
 
 type rollCallShow struct {
@@ -173,8 +199,8 @@ func (c *rollCallShow) Run(ctx context.Context) error {
 	for line := range strings.SplitSeq(shownRollCall(call), "\n") {
 		cli.Remarkf("%s", line)
 	}
-	if len(status.Connected) == 0 {
-		cli.Remarkf("This device is not connected, so there may be newer answers. 'driftwood run' takes them in.")
+	if why := whyBehind(status); why != "" {
+		cli.Remarkf("There may be newer answers: %s.", why)
 	}
 	return err
 }

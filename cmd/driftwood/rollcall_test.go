@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/app/localapi"
+	"tideline.example/driftwood/internal/operator/desk"
+	"tideline.example/driftwood/internal/operator/ops"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
@@ -105,4 +108,25 @@ func TestTextStaysTextInASpreadsheet(t *testing.T) {
 	} {
 		expect(t, textCell(cell), want)
 	}
+}
+
+func TestSomeoneWhoseCallerIsRevokedIsToldThatNobodyListens(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	bilal, amina := user{t, n.Folder("bilal")}, user{t, n.Folder("amina")}
+	contains(t, amina.run(0, "rollcall", "list").remarks, "not connected")
+	amina.start("run").await("running")
+	id := strings.TrimSpace(bilal.run(0, "rollcall", "start", "--to-file", file(t, []byte("amina")), "Are you safe?", "--wait", "delivered").out)
+	enroller := dt.Must(desk.Open(t.TempDir(), n.Enroller, ops.Client{Key: n.Enroller, Patience: dt.Patience}))
+	dt.Check(desk.Failures(dt.Must(enroller.Revoke(t.Context(), n.Bundle, []string{"bilal"}, false))))
+	amina.run(0, "rollcall", "answer", id, "help", "--wait", "queued")
+	amina.awaitColumn("revoked", "true", "rollcall", "list")
+	contains(t, amina.run(4, "rollcall", "answer", id, "help", "--timeout", "1s").remarks, "nobody reads an answer")
+}
+
+func TestATableSaysSoIfItsDeviceTakesNoAnswers(t *testing.T) {
+	relays := []string{"c01-a"}
+	expect(t, whyBehind(localapi.Status{Connected: relays}), "")
+	contains(t, whyBehind(localapi.Status{Connected: relays, RoomWanted: 1}), "disk is full")
+	contains(t, whyBehind(localapi.Status{Connected: relays, Copied: true}), "a copy")
 }

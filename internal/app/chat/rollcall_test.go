@@ -124,3 +124,35 @@ func TestALargeTableIsDrawnAPageAtATime(t *testing.T) {
 	p.press("#roll-match", "worker39")
 	rows(10)
 }
+
+func TestACallForHelpAfterTheCloseComesBackIntoSight(t *testing.T) {
+	_, amina, bilal, p := pair(t)
+	ctx := dt.Context(t)
+	id := dt.Must(amina.RollCalls().Start(ctx, device.Question{Text: "Flood", To: []string{"bilal"}})).ID
+	p.shows("#rollcalls .row", "Flood")
+	dt.Must(amina.RollCalls().Close(ctx, id, ""))
+	dt.Check(amina.RollCalls().Wait(ctx, id, device.Delivered))
+	p.lacks("#rollcalls .row", "")
+	dt.Must(bilal.RollCalls().Answer(ctx, id, device.Answer{State: device.Help}))
+	p.shows("#rollcalls .row .help", "")
+	dt.Must(bilal.RollCalls().Answer(ctx, id, device.Answer{State: device.Safe}))
+	p.lacks("#rollcalls .row", "")
+}
+
+func TestManyQuestionsOfOneCallerDoNotBuryAnothers(t *testing.T) {
+	n, amina, bilal, p := pair(t)
+	dt.Must(amina.Teams().Set(dt.Context(t), "north", []device.Member{{Name: "bilal", DisplayName: "Duty desk"}}))
+	ask := func(caller *device.Device, text string) {
+		call := dt.Must(caller.RollCalls().Start(dt.Context(t), device.Question{Text: text, To: []string{"amina"}}))
+		dt.Check(caller.RollCalls().Wait(dt.Context(t), call.ID, device.Delivered))
+	}
+	chen := n.Device("chen")
+	ask(bilal, "Flood")
+	for range 5 {
+		ask(chen, "Lunch")
+	}
+	p.reload()
+	p.shows("#rollcalls .row", "Lunch")
+	p.shows("#rollcalls .question", "Flood")
+	p.shows("#rollcalls .question", "Duty desk")
+}

@@ -29,11 +29,13 @@ type RollCall struct {
 
 	Counts    *Counts `json:"counts,omitempty"`
 	Recovered bool    `json:"recovered,omitempty"`
+	LateHelp  bool    `json:"late_help,omitempty"`
 
 	Owed     bool     `json:"owed"`
 	Seen     bool     `json:"seen"`
 	Answers  []Answer `json:"answers,omitempty"`
 	Delivery string   `json:"delivery,omitempty"` // of the last of those
+	Revoked  bool     `json:"revoked,omitempty"`  // the caller's phone is
 
 	Code string `json:"code,omitempty"` // CodeTimeout, if a wait ran out
 }
@@ -97,16 +99,15 @@ type Question struct {
 
 const maxQuestionJSON = 6*device.MaxRollCallText + 80*MaxRecipients
 
-func (s *server) rollCall(r device.RollCall) RollCall {
+func rollCallOf(r device.RollCall) RollCall {
 	shown := RollCall{
 		ID: r.ID, Caller: r.Caller, Mine: r.Mine, Text: r.Text, Team: r.Team, Started: r.Started.UTC(), ValidUntil: r.ValidUntil.UTC(),
-		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: r.Asked, Recovered: r.Recovered,
+		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: r.Asked, Recovered: r.Recovered, LateHelp: r.LateHelp,
+		DisplayName: r.DisplayName, DeskName: r.DeskName, Revoked: r.Revoked,
 		Owed: r.Owed, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
 	}
 	if n := r.Counts; r.Mine {
 		shown.Counts = &Counts{n[device.Help], n[device.NotReached], n[device.Reached], n[device.Seen], n[device.Safe], n[device.Revoked], r.Unknown}
-	} else if caller, err := s.device.Conversations().Find(r.Caller); err == nil {
-		shown.DisplayName, shown.DeskName = caller.DisplayName, caller.DeskName
 	}
 	if len(r.Answers) > 0 {
 		shown.Delivery = r.Delivery.String()
@@ -154,7 +155,7 @@ func (s *server) oneRollCall(act func(c *call, id string, t terms) (device.RollC
 			return err
 		}
 		if !c.query.Has("wait") {
-			return c.line(s.rollCall(r))
+			return c.line(rollCallOf(r))
 		}
 		ctx, cancel := context.WithDeadline(c.Context(), t.deadline)
 		defer cancel()
@@ -166,7 +167,7 @@ func (s *server) oneRollCall(act func(c *call, id string, t terms) (device.RollC
 		if err != nil {
 			return err
 		}
-		shown := s.rollCall(r)
+		shown := rollCallOf(r)
 		shown.Code = CodeFor(waited)
 		return c.line(shown)
 	}, append(parameters, "wait", "timeout")...)
@@ -175,7 +176,7 @@ func (s *server) oneRollCall(act func(c *call, id string, t terms) (device.RollC
 func (s *server) rollCalls(c *call) error {
 	calls, err := s.device.RollCalls().List()
 	for _, r := range calls {
-		c.line(s.rollCall(r))
+		c.line(rollCallOf(r))
 	}
 	return err
 }
@@ -257,7 +258,7 @@ func (s *server) rollCallEvent(id string) (Event, error) {
 	if errors.Is(err, device.ErrNoRollCall) {
 		return Event{Event: "rollcall", RollCall: &RollCall{ID: id, State: "deleted"}}, nil
 	}
-	return Event{Event: "rollcall", RollCall: new(s.rollCall(r))}, err
+	return Event{Event: "rollcall", RollCall: new(rollCallOf(r))}, err
 }
 
 func mapped[From, To any](all []From, convert func(From) To) (converted []To) {

@@ -129,6 +129,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bo
 		}
 		p.answers.add(a, inTurn)
 		news = slices.Contains(p.answers.ids(answer.standingHelp), a.id)
+		c.lateHelp = c.lateHelp || (news && c.closedMs != 0)
 		if p.answers.contested() {
 			s.owe(duty{c.id, p.name}, quietly)
 		}

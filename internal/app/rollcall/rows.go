@@ -23,6 +23,7 @@ type call struct {
 	undated     bool     // its times are by this device's clock, and have yet to be set by the relays'
 	recovered   bool     // its caller knows it only from the answers
 	restored    bool     // its caller's store has gone back since its start
+	lateHelp    bool     // a call for help has come since it was closed
 	deleted     bool     // its caller keeps only that it has ended
 	keySum      [16]byte // of the key that makes its start safe to repeat
 	counts      [states]int
@@ -42,7 +43,7 @@ func (c *call) Code(w *wire.Coder) {
 	w.String(&c.question, MaxText)
 	w.String(&c.closingText, MaxText)
 	w.Count(&c.closedMs)
-	w.Flags(&c.undated, &c.recovered, &c.deleted, &c.restored)
+	w.Flags(&c.undated, &c.recovered, &c.deleted, &c.restored, &c.lateHelp)
 	w.Fixed(c.keySum[:])
 	for state := range c.counts {
 		wire.Int(w, &c.counts[state], math.MaxInt32)

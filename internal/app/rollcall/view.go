@@ -63,6 +63,8 @@ func (d Doubt) String() string { return [...]string{"", "mail_lost", "new_phone"
 type Call struct {
 	ID          string
 	Caller      string
+	DisplayName string // the caller's, unless it is Mine
+	DeskName    string // the same, if the desk signed it
 	Mine        bool
 	Text        string
 	Team        string
@@ -76,12 +78,14 @@ type Call struct {
 	Counts    [states]int // by State
 	Unknown   int         // people who were asked, and have no row
 	Recovered bool        // this device knows the call only from its answers, and Text may be cut short
+	LateHelp  bool        // someone needs help, and a call for it has come since the close
 
 	// Otherwise:
 	Owed     bool // the user should answer
 	Seen     bool
 	Answers  []Answer
 	Delivery report.State // of the last of those
+	Revoked  bool         // the caller's phone is, so answers wait for her next one
 }
 
 // An Answer is Help or Safe.
@@ -134,15 +138,17 @@ func (s *Set) describe(c *call) Call {
 	}
 	if c.mine {
 		d.Counts, d.Unknown, d.Recovered = c.counts, max(c.asked-c.rows(), 0), c.recovered
+		d.LateHelp = c.lateHelp && c.counts[Help] > 0
 		return d
 	}
 	p := s.peer(c, c.caller)
 	d.Owed = d.Phase == Open && (len(p.answers) == 0 || p.unsure)
+	d.Revoked = p.revoked
 	d.Seen, d.Answers, d.Delivery = p.seen, p.answers.describe(), s.progress(p).State
 	return d
 }
 
-// Find describes one call.
+// Find describes one call, but for its caller's display name.
 func (s *Set) Find(typed string) (Call, error) {
 	c, err := s.find(typed)
 	if err != nil {

@@ -33,8 +33,8 @@ export function question(roll) {
   // One touch must be enough to call for help, so the details follow as a second answer.
   const askForHelp = () => answer(roll, "help").then(() => addDetails(roll));
   return box("question",
-    box("line", text("speaker", words.rollCall), who(roll.caller, roll.display_name), element("time", { className: "when" }, moment(Date.parse(roll.started) || 0))),
-    ending(roll), textBody(roll.text),
+    box("line", text("speaker", words.rollCall), who(roll.caller, roll.display_name, roll.desk_name), element("time", { className: "when" }, moment(Date.parse(roll.started) || 0))),
+    roll.revoked && box("reason", words.phoneRevoked), ending(roll), textBody(roll.text),
     box("verdicts", button(words.iAmSafe, () => attempt(saySafe), "solid"), button(words.iNeedHelp, () => attempt(askForHelp), "solid danger")));
 }
 
@@ -54,12 +54,13 @@ export const openQuestion = (roll) => sheet(words.rollCall, question(roll));
  * Her last answer, and whether the caller has it. Until then it must not look as if somebody knows.
  * @param {RollCall} roll
  */
-export function standing({ answers = [], delivery, caller }) {
+export function standing({ answers = [], delivery, caller, revoked }) {
   const last = answers.at(-1);
   if (!last) return [text("last", words.notAnsweredYet)];
   const arrived = delivery === "delivered";
   return [
     text(`state ${last.state}`, words.youAnswered[last.state]),
     text(arrived ? "last" : "reason", fill(arrived ? words.answerArrived : words.answerWaits, { name: caller })),
+    revoked && text("reason", words.phoneRevoked),
   ];
 }

@@ -26,14 +26,14 @@
  * @typedef {{from: string, after: number, at: string, unsure?: boolean}} Gap
  * @typedef {{name: string, key: string, network: string, version: number, expires: string, connected: string[],
  *   can_send: boolean, expired: boolean, cut_off: boolean, protection: "none" | "passphrase" | "key",
- *   warning?: string}} Status
+ *   room_wanted?: number, copied?: boolean, warning?: string}} Status
  * @typedef {"help" | "not_reached" | "reached" | "seen" | "safe" | "revoked"} PersonState
  * @typedef {{state: "safe" | "help", time?: string, text?: string, location?: Place}} Answer
- * @typedef {{name: string, display_name?: string, state: PersonState, time?: string, text?: string, answers?: Answer[],
+ * @typedef {{name: string, display_name?: string, desk_name?: string, state: PersonState, time?: string, text?: string, answers?: Answer[],
  *   doubt?: "mail_lost" | "new_phone" | "order_unknown", revoked?: boolean, unasked?: boolean, reason?: string}} Person
- * @typedef {{id: string, caller: string, display_name?: string, mine: boolean, text: string, started: string, asked: number,
+ * @typedef {{id: string, caller: string, display_name?: string, desk_name?: string, mine: boolean, text: string, started: string, asked: number,
  *   state: "open" | "closed" | "expired", closing_text?: string, counts?: Record<PersonState | "unknown", number>,
- *   recovered?: boolean, owed: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
+ *   recovered?: boolean, late_help?: boolean, revoked?: boolean, owed: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
  * @typedef {Record<string, string | number | undefined>} Query
  */
 

@@ -28,11 +28,12 @@ export class RollCalls {
     await this.draw();
   });
 
-  /** One question is asked at a time, the newest first. Only that one counts as seen, and only while someone can be looking. */
+  /** One question is asked at a time. Only that one counts as seen, and only while someone can be looking. */
   async draw() {
-    const asked = this.#all.find(({ owed }) => owed);
-    const others = this.#all.filter((roll) => roll !== asked && matters(roll)).toSorted((a, b) => urgency(b) - urgency(a));
-    arrange(this.#asking, [asked && { key: [asked.id, asked.state, asked.display_name], make: () => question(asked) }]);
+    const all = inTurn(this.#all);
+    const asked = all.find(({ owed }) => owed);
+    const others = all.filter((roll) => roll !== asked && matters(roll)).toSorted((a, b) => urgency(b) - urgency(a));
+    arrange(this.#asking, [asked && { key: [asked.id, asked.state, asked.display_name, asked.desk_name, asked.revoked], make: () => question(asked) }]);
     arrange(this.#rows, [
       ...others.slice(0, mostRows).map((roll) => ({ key: [roll.id], make: () => element("button", { className: "row" }), update: (/** @type {HTMLElement} */ made) => fillRow(made, roll) })),
       others.length > mostRows && { key: [], make: () => button(words.showMore, () => this.openAll()) },
@@ -51,16 +52,26 @@ export class RollCalls {
   }
 }
 
+/**
+ * Puts first the callers who are owed the fewest answers, so that nobody buries another's question under many of her own.
+ * @param {RollCall[]} newestFirst
+ */
+function inTurn(newestFirst) {
+  const owedTo = new Map();
+  for (const { caller, owed } of newestFirst) owedTo.set(caller, (owedTo.get(caller) ?? 0) + Number(owed));
+  return newestFirst.toSorted((a, b) => owedTo.get(a.caller) - owedTo.get(b.caller));
+}
+
 /** @param {RollCall} roll */
 const urgency = ({ owed, counts }) => (counts?.help ? 2 : Number(owed));
 
 /**
- * One that has ended stays in sight while a call for help is unsettled: the caller has not closed it, or does not have it yet.
+ * One that has ended stays in sight while a call for help is unsettled: the caller has not closed it since, or does not have it yet.
  * @param {RollCall} roll
  */
-function matters({ state, counts, answers = [], delivery }) {
+function matters({ state, counts, late_help, answers = [], delivery }) {
   if (state === "open") return true;
-  return counts ? counts.help > 0 && state === "expired" : answers.at(-1)?.state === "help" && delivery !== "delivered";
+  return counts ? late_help || (counts.help > 0 && state === "expired") : answers.at(-1)?.state === "help" && delivery !== "delivered";
 }
 
 /**
@@ -69,7 +80,7 @@ function matters({ state, counts, answers = [], delivery }) {
  */
 function fillRow(row, roll) {
   row.onclick = () => (roll.mine ? openTable(roll.id) : openQuestion(roll));
-  const lines = () => box("lines", !roll.mine && who(roll.caller, roll.display_name), text(roll.mine ? "who" : "last", firstLine(roll.text)),
+  const lines = () => box("lines", !roll.mine && who(roll.caller, roll.display_name, roll.desk_name), text(roll.mine ? "who" : "last", firstLine(roll.text)),
     ending(roll), box("facts", ...(roll.mine ? summary(roll) : standing(roll))));
   arrange(row, [{ key: [], make: () => box("timer", icon("rollcall")) }, { key: [roll], make: lines }]);
   return row;

@@ -80,6 +80,7 @@ export function openTable(id) {
       { key: [roll.state, roll.text], make: () => box("", textBody(roll.text), ending(roll)) },
       !isComplete && { key: ["recovered"], make: () => box("reason", words.tableRecovered) },
       !status.connected.length && { key: ["offline"], make: () => box("reason offline", words.tableOffline) },
+      !!(status.room_wanted || status.copied) && { key: [status.warning], make: () => box("reason", fromDevice(status.warning ?? "")) },
     ]);
     arrange(filters, states.map((state) => (countOf(state) > 0 || (state !== "unknown" && state !== "revoked")) && {
       key: [state],
@@ -123,7 +124,7 @@ function row(person) {
   const { name, state, answers = [], doubt, reason } = person;
   const isCurrent = (/** @type {Answer} */ answer) => answer.state === state && answer.time === person.time && answer.text === person.text;
   return box("respondent",
-    box("line", element("a", { href: linkTo(name) }, who(name, person.display_name)), text(`state ${state}`, words.personStates[state])),
+    box("line", element("a", { href: linkTo(name) }, who(name, person.display_name, person.desk_name)), text(`state ${state}`, words.personStates[state])),
     doubt && box("reason", words.doubts[doubt] ?? doubt),
     person.revoked && state !== "revoked" && box("reason", words.phoneRevoked),
     person.unasked && box("hint", words.unasked),
