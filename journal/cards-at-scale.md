@@ -14,7 +14,7 @@ each relay receive 1.15 GB.
 | Mailboxes move to relays that have the cards. | A retired cell's names move to their next keeper. For the rest, see the next section. |
 | Waiting mail is handed on with its sender's card. | Unchanged: it always carried its own. |
 | Mail under a void card is delivered after `adopt`. A device that was told "no such name" hears of the enrolment. | The relay asks the name's owners, which send the card when there is one (`cards/wants.go`). |
-| A card that a thief uses anywhere reaches the desk's lists. | A relay shows the owners each card that it caches. I missed this at first, and found it by reading, not by a seed. |
+| A card that a thief uses anywhere reaches the desk's lists. | A relay shows the owners each card that it caches. We missed this at first, and found it by reading, not by a seed. |
 | A stolen enroller cannot fill a relay. | The cache has 65,536 names of at most 1 KiB. Anything else is charged to the enroller's share, as before. |
 | `devices`, `leavers` and `adopt` | They always read the owners. What is left to adopt is now summed over the cells. |
 | Quotas are divided by the number of names. | A relay scales up the number that it keeps. |
@@ -43,7 +43,7 @@ None of these was built. Ends are still compared by the hash tree, and a bucket 
 `TestKeepers` adds, retires, replaces and destroys several cells at once, beside relays that hide cards.
 
 - Retired relays were called safe to destroy while one cell still waited for them, and it then waited for ever. It now also takes the seated cells' word.
-- My mend for that went through the rule for a network's start, so any original relay passed on one cellmate's word: 3 of 100 seeds.
+- The first mend for that went through the rule for a network's start, so any original relay passed on one cellmate's word: 3 of 100 seeds.
 - One failure was the check's. It compared a relay's memory with its unsynced disk, and now asks as a desk does.
 
 ## Figures
@@ -60,7 +60,7 @@ cells are down. Its four relays shared four or eight cores of a machine that was
 The heap is a difference within one process, and good to about 20 MB. The benchmark's cards share a key, which the disk may compress.
 **The wait still grows with the ends,** which are never forgotten, and reaches the target of 5 s somewhere from 50,000 on. Sending first cards
 between the rounds, and not beside them, took the first row from 0.9 s to 0.3 s. Together with checking ends on two cores it took the second
-from 5.7 or 6.9 s to 5.1 s; I did not time those two apart.
+from 5.7 or 6.9 s to 5.1 s; those two were not timed apart.
 
 ## Counts for the operator
 
