@@ -41,7 +41,7 @@ and has no trace of this text, then a copy of the sender had used that place, an
 
 The first run that restored old backups showed a replacement phone a file that its predecessor had, in two ways.
 
-- Relays of 2.0.0 kept a file's ack with neither its claim nor its recipient's name, and I had meant to drop those. They
+- Relays of 2.0.0 kept a file's ack with neither its claim nor its recipient's name, and we had meant to drop those. They
   are now kept under no name, and the `Former` field gives each claim's old id.
 - A phone acknowledged an old claim only when a relay reminded it, so one that woke briefly never did. It now does so as
   it takes the letter.
@@ -58,7 +58,7 @@ Each figure is one run on a busy machine, over loopback.
 | --- | --- |
 | A relay's store with a million kept acks | 8 s to convert |
 | A device of 2.1.0 with 10,000 undelivered texts | 0.9 s. It was refused with 16 MiB free, and 2.1.0 then still opened it. With 24 MiB it grew from 9 to 15 MB. |
-| Receiving those 10,000 as old letters | 23 s. Each is asked about, and gets three acks: its own, its place's and its fingerprint's. I did not profile it. |
+| Receiving those 10,000 as old letters | 23 s. Each is asked about, and gets three acks: its own, its place's and its fingerprint's. We did not profile it. |
 | Sending them again, as repeats | 9 s |
 
 ## Options that lost
@@ -84,7 +84,7 @@ commands now talk to an old daemon until the hour.
 
 A converted letter must be the same on every relay, so its date can only be its sender's. The old relays knew more. Release 2.1.0
 noted when a segment arrived out of its dates' order, and all three took a former key's mail first. They also knew that each start
-dates its segment a second after the last, so that a burst of commands runs ahead of the clock. At first I took this for a matter of
+dates its segment a second after the last, so that a burst of commands runs ahead of the clock. At first we took this for a matter of
 slow clocks. But 90 sends, a restore and two more came out of order on all three releases with every clock right.
 
 | Option | Why not |
@@ -129,7 +129,7 @@ Two of 1,500 more seeds found that a relay with a full disk declined them, and s
 
 1. Turns and old acks need two owners' word. In 3 of 1,200 seeds a phone took two stores' mail by its dates: twice just after its
    cell had moved, and once beside a liar. It [now waits for that word](bugs/old-mail-outran-its-turns.md), for 55 s at most, and then marks what may be late.
-2. I expected more letters than a phone holds (2,048) to starve the earlier store's. With 2,300 the order held; I tried no more.
+2. We expected more letters than a phone holds (2,048) to starve the earlier store's. With 2,300 the order held; we tried no more.
 3. If a lost store sealed its mail anew for a replacement, no backup knows those places. Unless that phone took an endnote of 2.1.0, the mail is
    shown again, marked `late`, once it too is restored or replaced. [No design could avoid that](bugs/old-mail-sealed-anew-repeats.md).
 4. A converted text costs the phone about 2 kB of acks and questions, where 2.1.0 spent 50 bytes.
