@@ -30,9 +30,9 @@ gone, and with it the second epoll set. Below one packet a millisecond the polle
 | **2 ms, and only devices' links are read ahead** | 125, 128, 127 | 5.7 | 177, 487, 164 |
 
 The three middle rows also read and decode relays' links on the second core. We expected that to take a twentieth off the loop, and it seems to have
-done harm. Perhaps the poller then waits for the helper to finish a link. The switches are in 8d083928, and went in 5b1bdc06.
+done harm. Perhaps the poller then waits for its helper goroutine to finish a link. The switches are in 8d083928, and went in 5b1bdc06.
 
-Helpers now start only when rounds take half of the gap, since waking one costs more than a few writes. That was not timed alone.
+The poller's helper goroutines now start only when rounds take half of the gap, since waking one costs more than a few writes. That was not timed alone.
 
 ## The runtime's monitor
 
