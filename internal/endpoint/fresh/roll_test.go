@@ -8,7 +8,7 @@ import (
 )
 
 // Each answer is a guess at the tags, which are short when they are itemised.
-func TestOnlySoManyAnswersToOneRollCallAreRead(t *testing.T) {
+func TestOnlySoManyAnswersToOneRollRequestAreRead(t *testing.T) {
 	r := settled(t, 4, quick)
 	r.rolls = none
 	r.run(27 * second)
