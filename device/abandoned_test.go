@@ -165,6 +165,38 @@ func TestALongTextWhoseFilesAreAwayLetsLaterMailPassAndFollowsIt(t *testing.T) {
 	}
 }
 
+// Its recipient has never seen its letter, and so has no note of having passed it over.
+func TestALongTextThatWasSetAsideBeforeItLeftIsMarkedLate(t *testing.T) {
+	t.Parallel()
+	n, ctx := dt.Start(t, 1), dt.Context(t)
+	dir, bilal := n.Folder("amina"), n.Device("bilal")
+	amina := dt.Open(t, dir, device.Options{Offline: true})
+	deliver := func(text string) {
+		dt.Must(amina.WaitFor(ctx, dt.Must(amina.Send(ctx, "bilal", []byte(text), "")), device.Delivered))
+	}
+	long := dt.Must(amina.Send(ctx, "bilal", abandonedBody, ""))
+	dt.Check(amina.Close())
+	putBack := takeFilesAway(t, dir)
+	amina = dt.Open(t, dir, device.Options{Offline: true})
+	if _, err := amina.SentBody(long.Pos); err == nil {
+		t.Fatal("the text was read without its files")
+	}
+	dt.Check(amina.Close())
+
+	amina = dt.Open(t, dir, device.Options{})
+	deliver("Help")
+	dt.Check(amina.Close())
+	putBack()
+	amina = dt.Open(t, dir, device.Options{})
+	dt.Must(amina.WaitFor(ctx, long, device.Delivered))
+	deliver("Thanks")
+	for pos, late := range []bool{false, true, false} {
+		if m := dt.Next(t, bilal, uint64(pos)); m.Late != late || bytes.Equal(m.Body, abandonedBody) != late {
+			t.Errorf("message %d has %d bytes, and is late: %v", pos+1, len(m.Body), m.Late)
+		}
+	}
+}
+
 func TestAnUnsentMessageThatHasLostItsTextIsNotSentEmpty(t *testing.T) {
 	t.Parallel()
 	n, ctx := dt.Start(t, 1), dt.Context(t)

@@ -90,7 +90,7 @@ func (s *stream) coveredBy(m *message, ack *wire.Answer) []*message {
 
 // acknowledgeCovered ends a message that coveredBy has listed. Nothing needs its own ack, since the next letter ends too.
 func (o *Outbox) acknowledgeCovered(m *message) {
-	m.stage = acknowledged
+	m.stage, m.left = acknowledged, true
 	o.advance(m)
 }
 
@@ -108,8 +108,8 @@ func (o *Outbox) acknowledge(m *message, ack *wire.Answer) {
 	}
 	if ack.ToKey == m.toKey {
 		s.mended = max(s.mended, m.mends)
-		if ack.ToKey != s.ackedBy || m.ref.Date > s.ackedDate {
-			s.ackedID, s.ackedDate, s.ackedBy = m.ref.ID.Short(), m.ref.Date, ack.ToKey
+		if ack.ToKey != s.ackedBy || m.pos > s.ackedPos {
+			s.ackedID, s.ackedPos, s.ackedBy = m.ref.ID.Short(), m.pos, ack.ToKey
 		}
 		s.save(o.env.Store)
 	}

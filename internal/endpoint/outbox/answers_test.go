@@ -244,3 +244,13 @@ func TestAnAckDoesNotPutOffTheRetryOfLettersWhosePathIsGone(t *testing.T) {
 	again := r.uploads()
 	r.Expect(len(again) == 1 && refOf(again[0]) == refOf(letters[1]), "%d letters have gone again at once", len(again))
 }
+
+// A lost store has sent the letters, and this one has only sealed them.
+func TestAMessageThatAnAckCoversCannotBeCancelled(t *testing.T) {
+	r := start(t)
+	l := r.write("one", "two")
+	r.waiting[1].left, r.waiting[2].left = false, false
+	r.hear(r.bilal.ackOfRun(l...))
+	r.Expect(r.cancel(1) == report.ErrLeft, "a delivered message was cancelled")
+	r.wantStates(delivered, delivered)
+}

@@ -102,7 +102,7 @@ func (o *Outbox) checkDates(s *stream, now wire.Date) {
 	}
 	s.guessed = false
 	if limit := now.Add(breakLead + clockSlack); s.lastDate > limit {
-		s.lastDate, s.ackedDate = now.Add(breakLead), 0 // no true date so far is above this
+		s.lastDate = now.Add(breakLead) // no true date so far is above this
 		for _, m := range s.queue {
 			if m.ref.Date > limit {
 				o.unseal(s, m.pos)

@@ -217,6 +217,7 @@ func (o *Outbox) noteSealed(s *stream) {
 func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 	s, breaks := m.stream, o.parts.Breaks()
 	if !m.saved && o.bodyIsAway(m) {
+		o.settleWriting(m, &wire.Letter{Date: now - 1}, now) // before the mail that passes it
 		o.setAside(m)
 		return true
 	}
@@ -233,7 +234,7 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 	}
 	if before := s.before(m.pos); before != nil {
 		l.After, l.Date = before.ref, max(l.Date, before.ref.Date+1)
-	} else if s.ackedBy == box.Route().ToKey {
+	} else if s.ackedBy == box.Route().ToKey && s.ackedPos < m.pos { // or it has been overtaken, and must not pass for the next
 		l.Follows = s.ackedID
 	}
 	l.Waited = l.Date - o.settleWriting(m, l, now)

@@ -53,11 +53,11 @@ type addresseeRow struct {
 	lastReason string // of this run or, until that has learnt anything, of an earlier one
 	askedIn    uint64 // see turns.go
 
-	// The newest letter that is acknowledged, and the key that did so. A letter with no other before it names this
+	// The newest message that is acknowledged, and the key that did so. A later one with no other before it names this
 	// one, so that a restored recipient finds its gap even if no owner has a sign of it.
-	ackedID   wire.ShortID
-	ackedDate wire.Date
-	ackedBy   wire.KeyID
+	ackedID  wire.ShortID
+	ackedPos uint64
+	ackedBy  wire.KeyID
 }
 
 func (r *addresseeRow) Code(c *wire.Coder) {
@@ -67,7 +67,7 @@ func (r *addresseeRow) Code(c *wire.Coder) {
 	c.String(&r.lastReason, 1024)
 	c.Uint(&r.askedIn)
 	c.Fixed(r.ackedID[:])
-	r.ackedDate.Code(c)
+	c.Uint(&r.ackedPos)
 	c.Fixed(r.ackedBy[:])
 }
 
