@@ -14,7 +14,7 @@ Each message has its own ack, so a sender that came back had to offer each lette
 | **An ack carries a hash of the ids that were taken in a row** | Chosen. |
 
 The sender hashes its own ids, starting from the last ack that it has. If it comes to the same sum, the recipient has signed for each of them. So skipped, refused, cancelled and late letters
-need no rule: the sums then differ, and the acks are fetched one by one as before. Every id in a sum has an ack of its own, so the model of letters, in which anybody may carry an ack, was not changed.
+need no rule: the sums then differ, and the acks are fetched one by one as before. The model of letters has the rule, and finds a false `delivered` under the first option.
 A message with files is never covered, since its owners may need its ack.
 
 | 2,000 deliveries, 300 ms and 64 kbit/s, one run each | Time | kB up, down |

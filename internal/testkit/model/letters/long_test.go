@@ -27,6 +27,9 @@ func TestThePromisesHoldUnderEachFault(t *testing.T) {
 		"a slow clock, and then lost":  {messages: 3, letters: 4, wrongDate: slow, senderRestore: true},
 		"a fast clock":                 {messages: 3, letters: 5, wrongDate: fast, outOfReach: true},
 		"a fast clock, restored":       {messages: 2, letters: 4, wrongDate: fast, phoneRestore: true},
+		"sums, acks grow old":          {messages: 3, letters: 3, sums: true, expiry: true},
+		"sums, no key":                 {messages: 3, letters: 4, sums: true, keyless: true},
+		"sums, restored":               {messages: 3, letters: 3, sums: true, phoneRestore: true, silently: true},
 		"burns":                        {messages: 3, letters: 3, moves: true, burns: true},
 		"burns, restored":              {messages: 2, letters: 2, moves: true, burns: true, phoneRestore: true},
 	} {

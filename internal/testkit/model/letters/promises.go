@@ -188,7 +188,7 @@ func (m *model) resend(s *state, o *outbox, note func(fault)) {
 			if l == none {
 				break // it waits for a body
 			}
-			if after := s.letters[l].after; after < s.count && o.delivered.has(s.letters[after].message) && m.has(senderKeepsAck) {
+			if after := s.letters[l].after; after < s.count && (o.delivered &^ o.covered).has(s.letters[after].message) && m.has(senderKeepsAck) {
 				m.storeAck(s, owner, m.idOf(s, after), s.letters[after].key)
 			}
 			m.store(s, owner, l)
