@@ -14,7 +14,7 @@ import (
 )
 
 // Another cell's first card does not come by itself. So a relay that waits for a name to be enrolled or adopted
-// asks the name's owners, and they send its card as soon as they have one.
+// asks the name's keepers, and they send its card as soon as they have one. Its home alone may be down.
 type wants struct {
 	needed map[string]bool               // for mail that is stored here
 	asked  *recent.Map[string, struct{}] // for devices, which also ask again themselves
@@ -26,7 +26,7 @@ type wants struct {
 	askers []asker // the other end
 }
 
-// An asker is a relay that wants cards of this cell. Two names with one hash cost only a needless card.
+// An asker is a relay that wants cards that this cell keeps. Two names with one hash cost only a needless card.
 type asker struct {
 	*mesh.Contact
 	names *recent.Map[uint32, struct{}]
@@ -45,7 +45,7 @@ func newWants() wants {
 func (d *Directory) Want(name string) {
 	if _, asked := d.wants.asked.Get(name); !asked {
 		d.wants.asked.Put(name, struct{}{})
-		d.askOwners(name)
+		d.askKeepers(name)
 	}
 }
 
@@ -57,16 +57,21 @@ func (d *Directory) Need(name string) {
 	}
 }
 
-func (d *Directory) askOwners(name string) {
-	if d.Keeps(name) {
-		return
-	}
-	home := d.node.Roster().Home(name)
+func (d *Directory) askKeepers(name string) {
+	cells := d.cellsToAsk(name)
 	for _, p := range d.mesh.Peers() {
-		if p.Cell() == home {
+		if slices.Contains(cells, p.Cell()) {
 			p.Send(&wire.WantCards{Names: []string{name}})
 		}
 	}
+}
+
+// cellsToAsk is nil for a name that this relay's cell keeps, whose card comes unasked.
+func (d *Directory) cellsToAsk(name string) []int {
+	if keepers := d.node.Roster().Keepers(name); !slices.Contains(keepers, d.placed.own) {
+		return keepers
+	}
+	return nil
 }
 
 // RepeatWants tells a peer again what this relay waits for. It follows a new link or roster.
@@ -87,14 +92,14 @@ func (d *Directory) sendWantsSoon() {
 }
 
 func (d *Directory) sendWants() {
-	byHome := make(map[int][]string)
+	byCell := make(map[int][]string)
 	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(d.wants.needed)), d.wants.asked.Keys) {
-		if keepers := d.node.Roster().Keepers(name); !slices.Contains(keepers, d.placed.own) {
-			byHome[keepers[0]] = append(byHome[keepers[0]], name)
+		for _, cell := range d.cellsToAsk(name) {
+			byCell[cell] = append(byCell[cell], name)
 		}
 	}
 	for _, p := range d.mesh.Peers() {
-		if names := byHome[p.Cell()]; !d.wants.informed[p] {
+		if names := byCell[p.Cell()]; !d.wants.informed[p] {
 			d.wants.informed[p] = true
 			slices.Sort(names) // so that a simulation replays exactly
 			for batch := range slices.Chunk(names, wire.MaxBatch) {
@@ -104,7 +109,7 @@ func (d *Directory) sendWants() {
 	}
 }
 
-// Housekeep reports cached cards. Now and then it repeats all wants, since owners remember only so many.
+// Housekeep reports cached cards. Now and then it repeats all wants, since keepers remember only so many.
 func (d *Directory) Housekeep() {
 	d.reportCached()
 	d.wants.askers = slices.DeleteFunc(d.wants.askers, asker.Closed)

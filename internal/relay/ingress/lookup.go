@@ -22,8 +22,10 @@ func (in *Ingress) Lookup(c *mesh.Contact, f *wire.Lookup) {
 func (s *session) enterLookup(f *wire.Lookup) {
 	in := s.in
 	cell, asks := in.node.Roster().Home(f.Name), !in.cards.View(f.Name).Known()
-	// Most names that other cells keep do have a device, so those are awaited only once their owners have answered.
-	if !asks || in.cards.Keeps(f.Name) {
+	// Most names that other cells keep do have a device, so those are awaited only once their owners have
+	// answered, or have left the device to ask again. The name's other keepers are then asked too.
+	_, repeated := in.gathering.Get(lookupKey(s.ticket, f.Name))
+	if !asks || repeated || in.cards.Keeps(f.Name) {
 		s.await(f.Name)
 	}
 	if asks && in.cards.CanAnswer(f.Name, in.ready()) {
