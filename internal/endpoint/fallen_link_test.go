@@ -1,0 +1,26 @@
+package endpoint_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/testkit/known"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// P3, for the first row of the threat model's table. No relay has been heard since the fall, so nothing has shown it.
+func TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked(t *testing.T) {
+	known.Bug(t, "A link that slows just as it is blocked can miss the minute", "in vain for the roster on the fallen link")
+	for _, place := range []int{4, 17, 24, 44} {
+		play(t, sim.Config{Cells: 1, Seed: uint64(place)}, func(s *stage) {
+			d := s.from
+			honest := s.growAround(d, 20, 0, nil)
+			s.put(lte, d)
+			s.Run(time.Duration(place) * second)
+			d.Delay, d.Radio.Rate = 800*milli, thinnest.kbit*125
+			s.Confine(d, honest)
+			s.hideAtOneRelay(d, honest)
+			s.Await("the roster on the fallen link", minute, d.Current)
+		})
+	}
+}
