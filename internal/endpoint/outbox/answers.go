@@ -12,7 +12,8 @@ import (
 
 // takeAnswer needs no freshness proof and no owner, since only the recipient can sign one. It ignores a key that is
 // known to have ended: that may be a thief's, and the mail is then owed to the next phone.
-func (o *Outbox) takeAnswer(p *links.Path, a *wire.Answer) {
+func (o *Outbox) takeAnswer(h *heardAnswer) {
+	p, a := h.path, h.answer
 	m, c := o.subjectOf(a)
 	if m == nil || m.stage == written || a.From != o.env.Identity.Name || a.To != m.row.Peer || a.ToKey != m.toKey {
 		o.parts.Links.Repeated(p)
@@ -22,7 +23,7 @@ func (o *Outbox) takeAnswer(p *links.Path, a *wire.Answer) {
 	if holder == nil || holder.KeyID() != a.ToKey {
 		return
 	}
-	if !letter.AnswerSigned(holder.Key, a) {
+	if !h.signedBy(holder.Key) {
 		o.dispute(p, a)
 		return
 	}
