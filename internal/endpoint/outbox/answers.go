@@ -12,8 +12,7 @@ import (
 
 // takeAnswer needs no freshness proof and no owner, since only the recipient can sign one. It ignores a key that is
 // known to have ended: that may be a thief's, and the mail is then owed to the next phone.
-func (o *Outbox) takeAnswer(h *heardAnswer) {
-	p, a := h.path, h.answer
+func (o *Outbox) takeAnswer(p *links.Path, a *wire.Answer) {
 	m, c := o.subjectOf(a)
 	if m == nil || m.stage == written || a.From != o.env.Identity.Name || a.To != m.row.Peer || a.ToKey != m.toKey {
 		o.parts.Links.Repeated(p)
@@ -23,7 +22,7 @@ func (o *Outbox) takeAnswer(h *heardAnswer) {
 	if holder == nil || holder.KeyID() != a.ToKey {
 		return
 	}
-	if !h.signedBy(holder.Key) {
+	if !letter.AnswerSigned(holder.Key, a) {
 		o.dispute(p, a)
 		return
 	}

@@ -65,7 +65,6 @@ type Outbox struct {
 	transmitter *transmitter
 	claimer     *claimer
 	inquirer    *inquirer
-	checker     answerChecker
 	dater       dater
 	sealing     sealing
 	bodies      bodies
@@ -93,7 +92,6 @@ func New(env *env.Env, parts Parts) *Outbox {
 	}
 	o.transmitter = &transmitter{env: env, links: parts.Links, fresh: parts.Fresh, outbox: o, halted: true, silentCells: make(map[string]bool)}
 	o.dater = dater{env: env, links: parts.Links, resume: o.Resume}
-	o.checker.outbox = o
 	o.claimer = newClaimer(o)
 	o.inquirer = &inquirer{env: env, links: parts.Links, outbox: o, asked: make(map[uint64]*inquiry)}
 	return o
@@ -178,17 +176,12 @@ func (o *Outbox) Received(p *links.Path, frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Receipts:
 		o.transmitter.takeReceipts(p, f)
-		return
-	case *wire.Delivered:
-		o.checker.add(p, &f.Answer)
-		return
-	}
-	o.checker.takeAll() // any other frame may rest on an earlier answer, or end the key that signed it
-	switch f := frame.(type) {
 	case *wire.Rejected:
 		o.transmitter.takeRejection(f)
 	case *wire.Want:
 		o.transmitter.takeWant(p, f)
+	case *wire.Delivered:
+		o.takeAnswer(p, &f.Answer)
 	case *wire.Reply:
 		o.inquirer.takeReply(p, f)
 	case *wire.ClaimStatus:
