@@ -17,6 +17,9 @@ Each step was added to those above it. There were three runs of 70,000 messages 
 | A feed finds its stream on the queue, and not in a map | 43.6, 46.7, 49.1 | 20,200 | 174 |
 | A name's newest serials are a list, and not a map | 44.8, 46.8, 47.1 | 19,700 | 171 |
 
+The first step is undone, since we would rather have the HMAC of the standard library, with keyed hashes [kept for the busiest pairs](hot-path-proofs.md).
+By this table that costs a relay 2 to 4 µs a message, which is within the noise, and a cell ten objects.
+
 ## What is left
 
 The target is missed, and the profile is flat. Storing a letter and taking its answer are each about 30% of `Received`. None of these was built:

@@ -26,8 +26,7 @@ func (p *Pair) CheckLetterTag(ref wire.Ref, tag wire.Tag) bool { return same(p.L
 
 // AnswerTag is the recipient's tag on a signed answer, for one owner.
 func (p *Pair) AnswerTag(a *wire.Answer) wire.Tag {
-	p.pairs.answer = wire.Marshal(p.pairs.answer[:0], a)
-	return p.tag(answerTagPrefix, p.pairs.answer)
+	return p.tag(answerTagPrefix, wire.Marshal(make([]byte, 0, 160), a))
 }
 
 // CheckAnswerTag is the owner's check of an AnswerTag.

@@ -3,13 +3,12 @@
 package proof
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
+	"hash"
 
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/curve"
@@ -31,7 +30,8 @@ type Pairs struct {
 	key     ed25519.PrivateKey
 	private [32]byte
 	known   *recent.Map[roster.Key, *Pair]
-	answer  []byte // room to encode one that is being tagged
+	macs    *recent.Map[*Pair, hash.Hash] // a keyed one is quick but large, so only the busiest keep theirs
+	text    [160]byte                     // what is being tagged
 }
 
 // NewPairs remembers about the given number of pairs.
@@ -40,7 +40,14 @@ func NewPairs(key ed25519.PrivateKey, remember int) *Pairs {
 		key:     key,
 		private: curve.PrivateOf(key),
 		known:   recent.New[roster.Key, *Pair](remember),
+		macs:    recent.New[*Pair, hash.Hash](1 + min(remember/32, 512)),
 	}
+}
+
+// Sparing makes Pairs keep no keyed HMAC for later. That suits many peers that each come seldom.
+func (p *Pairs) Sparing() *Pairs {
+	p.macs = recent.New[*Pair, hash.Hash](1)
+	return p
 }
 
 // With returns nil for a key that is not sound.
@@ -83,21 +90,21 @@ type Pair struct {
 	pairs *Pairs
 }
 
-var innerPad, outerPad = bytes.Repeat([]byte{0x36}, sha256.BlockSize), bytes.Repeat([]byte{0x5c}, sha256.BlockSize)
-
-// tag is the HMAC-SHA-256 (RFC 2104) of a label and some parts. It works on the stack, since crypto/hmac takes half a
-// kilobyte of heap for each key, and a relay has too many keys to keep those warm.
+// tag is the HMAC of a label and some parts.
 func (p *Pair) tag(label string, parts ...[]byte) wire.Tag {
-	text := append(append(make([]byte, 0, 256), innerPad...), label...)
+	mac, ok := p.pairs.macs.Get(p)
+	if ok {
+		mac.Reset()
+	} else {
+		mac = hmac.New(sha256.New, p.key[:])
+		p.pairs.macs.Put(p, mac)
+	}
+	text := append(p.pairs.text[:0], label...)
 	for _, part := range parts {
 		text = append(text, part...)
 	}
-	subtle.XORBytes(text, text, p.key[:])
-	inner := sha256.Sum256(text)
-	text = append(append(text[:0], outerPad...), inner[:]...)
-	subtle.XORBytes(text, text, p.key[:])
-	outer := sha256.Sum256(text)
-	return wire.Tag(outer[:])
+	mac.Write(text)
+	return wire.Tag(mac.Sum(text[:0]))
 }
 
 func number(n uint64) []byte { return binary.BigEndian.AppendUint64(make([]byte, 0, 8), n) }
