@@ -82,7 +82,7 @@ Each figure is from one run on a very busy machine. Three in a row are for 3, 20
 | A burn, which each liar makes a device fetch again | 224, or 0.90 s | 264, or 1.06 s |
 | The keys of a lost site's 100 relays, once in each run† | none | 38 kB, or 154 s; about half with shared paths |
 
-A tag took 1.5 µs and a key 52 (`BenchmarkAMillionDevices`). Since tags are made on the stack they take 0.5 and 46, which makes 2% of a core and 46 s. A share takes 0.39 ms to sign and 0.13 to read, and a device's check 2.4 ms.
+A tag took 1.5 µs and a key 52 (`BenchmarkAMillionDevices`). With HMAC written out they took 0.5 and 46, or 2% of a core and 46 s, but [that is undone](relay-loop.md). A share takes 0.39 ms to sign and 0.13 to read, and a device's check 2.4 ms.
 We had expected the signed roll to save CPU. But its work grows with the relays, as the MACs' does with the devices, and there are 3,333 devices to a relay at any size.
 
 **The test that decided it** was the MAC roll's worst hour: every relay is cold, and a million devices start within 20 s. The model has 3,000 real devices in 10 cells, with 150 messages a

@@ -32,6 +32,9 @@ gone, and with it the second epoll set. Below one packet a millisecond the polle
 The three middle rows also read and decode relays' links on the second core. We expected that to take a twentieth off the loop, and it seems to have
 done harm. Perhaps the poller then waits for its helper goroutine to finish a link. The switches are in 8d083928, and went in 5b1bdc06.
 
+`BenchmarkFleet` with one cell, which we did not tune on, went from 885 and 851 µs a message to 826 and 732, with [the loop's own gains](relay-loop.md). Its p50 rose by 3.4 ms,
+since a first letter waits for three rounds.
+
 The poller's helper goroutines now start only when rounds take half of the gap, since waking one costs more than a few writes. That was not timed alone.
 
 ## The runtime's monitor
@@ -56,7 +59,7 @@ In 26 s it sends one keep-alive, and gets one proof and two pings. Each ping wok
 | And the uptime is read by a raw call | 22 | 19 |
 
 The target of 10 is missed. These runs include each device's first three keep-alives, which are all timed, and so wake its relay's cellmates at once.
-STEADY
+But the third minute alone still took 18. A quarter of that is Go's scheduler waking for each keep-alive, a quarter the writes, and 15% the handling of frames.
 
 ## Smaller things
 
@@ -77,12 +80,11 @@ Keeping the stores in memory changed nothing. The loop is the limit: it has 64% 
 Reading and decoding on the loop are 6.5, and writing 3. So moving all that is left off the loop would gain three tenths at most, and 48,000 needs a loop that is twice as fast, or two loops.
 The profile is flat, with no function over 4%.
 
-**Real devices** (the same commit, one run, while the host took CPU). The p99 was 17 ms at 7,200 a second and 347 at 9,600, though the p50 was still 7.6 ms. The busiest sender has an
-eighth of all messages. We replayed only its share and the busiest recipient's, of 16,000 a second, twice on the busy machine. Letters to that recipient had a p99 of 0.1 to 0.6 s. That sender's had 5 to 7 s while it
-met its 2,000 contacts; in one run it then caught up, to 0.1 s. Its flights landed after 120 to 420 ms, so its window shrank.
+**Real devices** carried 16,000 a second with a p99 of 31 ms, in a ramp that went no higher. An earlier run had broken at 9,600 with a p50 of only 7.6 ms, and we blamed the busiest sender,
+who has an eighth of all messages. A send takes about 250 µs of a device's one loop, and a quarter of that checks the ack's signature. On the busy machine that sender did fall seconds behind.
 
-A send takes about 250 µs of a device's one loop, so we take that loop to be the limit, and it would be full at 32,000 a second. A quarter of it checks acks' signatures.
-Doing that off the loop, or only for the last ack of a run, is the next thing to try.
+So we checked a busy sender's acks in background jobs (fd5645fa, removed in e5e3f4e5). The guess was wrong. With the host quiet the p99 at 16,000 was 27 ms against 31, and that sender's 23 against 30, in one run each.
+While the host took CPU from the machine, both builds broke early, for all senders alike. By arithmetic that one loop is full near 32,000 a second, so the change may matter once relays can carry that.
 
 Real devices took 690 to 940 µs a message on the busy machine. Two fifths of that is public-key work, since most of these messages are first contacts. The collector has 9%,
 socket writes 6%, and the lab's store 5%. We changed nothing there.
