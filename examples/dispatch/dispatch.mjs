@@ -50,6 +50,22 @@ function describe({ name, state, text, location, doubt, reason }) {
   ].filter(Boolean).join(" ");
 }
 
+/**
+ * Says all that a message holds, since a call for help may be only a place or a voice note.
+ * @param {any} message
+ */
+function describeMessage({ from, team_id, pos, body, location, attachments = [], late, key_changed }) {
+  return [
+    team_id ? `${from} to ${JSON.stringify(team_id)}:` : `${from}:`,
+    body === undefined ? "(no text that can be shown)" : JSON.stringify(body),
+    location && `at ${location.lat}, ${location.lon}`,
+    attachments.length > 0 && `with ${attachments.length} file(s)`,
+    late && "(LATE: written before their last message)",
+    key_changed && "(FROM A NEW DEVICE)",
+    `(message ${pos} of the inbox)`,
+  ].filter(Boolean).join(" ");
+}
+
 /** @type {Map<string, any>} each person's row, by name */
 const table = new Map();
 let id = "";
@@ -73,7 +89,7 @@ async function takeRollCall() {
       await refresh();
     } else if (incoming && incoming.rollcall?.id !== id) {
       // Other mail changes nobody's state, but it may be a call for help.
-      console.log(`not an answer: ${incoming.from}: ${JSON.stringify(incoming.body ?? "")} (message ${incoming.pos} of the inbox)`);
+      console.log(`not an answer: ${describeMessage(incoming)}`);
     }
   }
   throw new Error("the device has stopped, so no more answers are read");
