@@ -49,6 +49,48 @@ func TestAFirstCardIsStoredByThreeCells(t *testing.T) {
 	}
 }
 
+// A new relay may be the one from which a new cell gets its own names.
+func TestANewRelayVouchesOnlyWithEveryCardThatItsCellKeeps(t *testing.T) {
+	n, from, _ := sim.Script(t, sim.Config{Cells: 4})
+	n.PublishCards(absentStaff(from, 1200)...)
+	n.Run(minute)
+
+	old, vouched, rowOf := n.Seated(), 0, make(map[string][]byte)
+	for _, r := range old {
+		for key, value := range r.Disk.Table() {
+			if key[0] == node.CardTable {
+				rowOf[string(value)] = []byte(key)
+			}
+		}
+	}
+	sim.Tally(n, func(source, _ *world.Node, f wire.Frame) int {
+		r := n.ByKey[source.Key]
+		if offered, ok := f.(*wire.FirstCardsOffered); !ok || !offered.Complete || slices.Contains(old, r) {
+			return 0
+		}
+		vouched++
+		cell, _, _ := n.Bundle.Roster.Find(r.Key)
+		its := slices.DeleteFunc(slices.Clone(n.Published), func(c *card.Card) bool {
+			return !slices.Contains(n.Bundle.Roster.Keepers(c.Name), cell)
+		})
+		n.After(0, func() {
+			if lacking := slices.DeleteFunc(its, func(c *card.Card) bool { return r.Row(rowOf[string(c.Bytes())]) != nil }); len(lacking) > 0 {
+				n.Failf("%s vouches without %d cards", r, len(lacking))
+			}
+		})
+		return 0
+	})
+	n.Burn(from.Home()[0])
+	n.AddCell("")
+	n.AddCell("")
+	n.Publish()
+	sim.AwaitSettled(n)
+	n.Run(minute) // each new relay then offers its cards to another
+	if vouched == 0 {
+		t.Error("no new relay vouched")
+	}
+}
+
 func TestAReplacementDeliversBeforeItHasFirstCardsAndSaysSo(t *testing.T) {
 	n, from, _ := sim.Script(t, sim.Config{Cells: 5})
 	n.PublishCards(absentStaff(from, 50)...)

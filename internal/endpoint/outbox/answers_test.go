@@ -86,8 +86,8 @@ func TestAPollNamesTwoLettersAndGoesOnWhileAcksCome(t *testing.T) {
 		for _, ref := range offers[0].Refs {
 			r.hear(&wire.Delivered{Answer: r.bilal.sign(wire.Acked, ref)})
 		}
-		for r.streams["bilal"].offer != nil && r.streams["bilal"].offer.followUp.IsSet() {
-			r.Run(second / 1000)
+		for began, s := r.Now(), r.streams["bilal"]; s.offer != nil && s.offer.followUp.IsSet(); r.Run(second / 1000) {
+			r.Expect(r.Now() < began+second, "the next offer waits for over a second")
 		}
 	}
 	r.Expect(slices.Equal(sizes, []int{2, 4, 16, 24, 14}), "the offers had %v letters", sizes)
