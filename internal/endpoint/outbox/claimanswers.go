@@ -78,7 +78,10 @@ func (x *claimer) countReceipts(c *claim) {
 		m.relays = c.receipts.vouchers(x.env.CellOf(m.row.Peer), m.pos)
 	}
 	if c.need != secure {
-		x.answeredAt, x.answeredOfferAt = now, c.offeredAt
+		x.answeredAt = now
+		if c.tries == 0 { // after a repeat this may answer the first offer, and so has overtaken nothing
+			x.answeredOfferAt = c.offeredAt
+		}
 		c.tries, c.since, c.offeredAt, c.reason, c.line = 0, now, now, "", noLine
 		x.setNeed(c, secure)
 		x.review(c)

@@ -31,7 +31,7 @@ type claimer struct {
 	polls     []*claim
 	nextFlush host.Alarm
 
-	// When an open claim was last answered, and when that one had been offered.
+	// When an open claim was last answered, and when the last that needed no repeat had been offered.
 	answeredAt, answeredOfferAt time.Duration
 }
 
