@@ -58,6 +58,7 @@ type Letter struct {
 type parcel struct {
 	saved   bool
 	refused bool              // one sealing was, so relays may have nothing left of it
+	mended  bool              // a sound sealing has been called saved after a garbled one
 	On      []*Relay          // on whose synced disks it is, once for each sealing
 	ever    []*Relay          // or has been
 	since   map[*Relay]uint64 // the lowest roster version under which each has had it
@@ -207,7 +208,7 @@ func (n *Network) messageIn(from *Device, l *Letter) *Message {
 func (n *Network) enterAnswer(d *Device, a wire.Answer) {
 	if a.Kind == wire.Refused {
 		if l := n.Letters[a.Ref]; l != nil && l.garbled() {
-			l.refused = true
+			l.refused = !l.mended
 		} else if l != nil && !n.Garbling {
 			n.Failf("P2: %s refuses %s, which is sound", d, l)
 		}

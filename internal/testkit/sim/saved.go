@@ -67,7 +67,10 @@ func (n *Network) checkSaved(m *Message, names []string) {
 	if l == nil {
 		n.Failf("P2: %s is called saved, and never left its sender", m)
 	}
-	l.saved, l.refused = true, l.refused && l.garbled()
+	l.saved = true
+	if m.garbled != (wire.Ref{}) && !l.garbled() {
+		l.mended, l.refused = true, false
+	}
 	if len(l.claims) > 0 {
 		n.checkSavedWithBlobs(l, names)
 		return
