@@ -274,3 +274,16 @@ func TestSomeoneAddedAndRemovedWhileAwayEndsUpOut(t *testing.T) {
 	w.outsider.Start()
 	w.Await("the farewell", spread, func() bool { return w.team(w.outsider).State == report.Removed })
 }
+
+func TestASecondManagersFarewellThatOvertakesTheFirstListCounts(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	list := []*team.Change{w.signAs(w.manager, team.Appoint, w.a), w.signAs(w.manager, team.Add, w.b, w.outsider)}
+	w.manager.Destroy()
+	w.offer(w.b, w.a, list...)
+	w.Must(w.update(w.a, team.Update{Remove: just(w.outsider)}))
+	w.Run(spread)
+	w.offer(w.b, w.outsider, list...)
+	if state := w.team(w.outsider).State; state != report.Removed {
+		t.Errorf("her team is %v", state)
+	}
+}

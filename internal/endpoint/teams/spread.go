@@ -44,12 +44,16 @@ type spreading struct {
 	said     *recent.Map[saying, pace.Ration]
 	supplied pace.Ration
 	nextAsk  host.Alarm
-	awaited  map[team.ID]time.Duration // until when an answer is waited for
-	checking map[string][]news         // by sender; the first waits for the relays' word on its signers, and the rest for their turn
+	awaited  map[team.ID]time.Duration  // until when an answer is waited for
+	checking map[string][]news          // by sender; the first waits for the relays' word on its signers, and the rest for their turn
+	early    *recent.Map[team.ID, news] // farewells that came before any list
 }
 
 func newSpreading() spreading {
-	return spreading{said: recent.New[saying, pace.Ration](4096), awaited: make(map[team.ID]time.Duration), checking: make(map[string][]news)}
+	return spreading{
+		said: recent.New[saying, pace.Ration](4096), early: recent.New[team.ID, news](mostTeamsOfOne),
+		awaited: make(map[team.ID]time.Duration), checking: make(map[string][]news),
+	}
 }
 
 type saying struct {

@@ -85,6 +85,7 @@ func (s *Set) merge(h *held, n news, fresh []*team.Change) {
 		if h.hasFarewell() && n.ref.Version != 0 {
 			s.answer(h, from)
 		}
+		s.orderFarewell(n, fresh)
 	case slices.ContainsFunc(fresh, (*team.Change).IsLegacyFarewell):
 		if before.Manages(from) && !slices.ContainsFunc(before.Changes, func(c *team.Change) bool { return c.Made > fresh[0].Made }) {
 			s.save(report.Removed, team.Merge(before.ID))
@@ -99,6 +100,17 @@ func (s *Set) merge(h *held, n news, fresh []*team.Change) {
 		}
 	default:
 		s.advance(h, n, merged)
+	}
+}
+
+// orderFarewell keeps a farewell that has overtaken the first list, and takes it again after that. Alone, it
+// does not show that its signer is a manager. If it is forgotten, the device is told when it posts.
+func (s *Set) orderFarewell(n news, fresh []*team.Change) {
+	if farewell, kept := s.early.Get(n.ref.ID); kept && s.get(n.ref.ID).open() {
+		s.early.Delete(n.ref.ID)
+		s.TakeNews(farewell.from, farewell.senderEnded, farewell.ref, farewell.packed)
+	} else if len(fresh) > 0 && !slices.ContainsFunc(fresh, (*team.Change).Gives) && len(n.packed) <= newsOverhead {
+		s.early.Put(n.ref.ID, n)
 	}
 }
 
