@@ -209,3 +209,15 @@ func TestARelayGoesThroughItsStatesUntilItSpeaks(t *testing.T) {
 	seen = changes(r, minute, state)
 	r.Expect(slices.Equal(seen, []targetState{silent, unvisited}), "one that came back went through %v", seen)
 }
+
+// P3.
+func TestEachOf300RelaysIsAskedFourTimesWithinTheMinute(t *testing.T) {
+	r, began := hidden(t, 100, quick)
+	r.answers, r.accepts = none, only(r.home()...)
+	heardAt := r.sweep.byKey[r.Foreign()[0].Relays[0].Key].clearAt
+	r.run(heardAt + 57*second - r.Now())
+	for _, cell := range r.Foreign() {
+		asks := r.asksOf(cell.Relays[0], began)
+		r.Expect(len(asks) >= quickAsks, "a relay was asked only at %v", asks)
+	}
+}

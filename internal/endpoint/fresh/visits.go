@@ -115,7 +115,7 @@ func (s *sweep) nextAsk() visit {
 	first, quick, later := make([]visit, 0, usualRelays), make([]visit, 0, usualRelays), make([]visit, 0, usualRelays)
 	// The first datagrams leave early enough that each relay could still be dialled in time. A thin link has
 	// no time for so many dials, and so allows only for the datagrams.
-	due, again, gap := timers.SweepDue, timers.LaterPass, s.dialGap()
+	due, again, gap := timers.SweepDue-s.headStart(), timers.LaterPass, s.dialGap()
 	if s.links.Budget().Thin() {
 		due, gap = timers.ThinSweepDue, s.askGap()
 	} else if s.links.Alive() {
@@ -313,10 +313,16 @@ func (s *sweep) rollTime() time.Duration { return wire.RollWait + s.answerWait()
 // link was quick at the last roll, a late one more likely means overloaded relays than a slow link. Visits
 // would add to their load, so the device waits as long as P3 allows.
 func (s *sweep) rollDue(t *target) time.Duration {
-	if s.quickAt > t.clearAt {
-		return t.clearAt + timers.LateRoll
+	usual := s.links.KeepAlive() + s.rollTime()
+	if s.quickAt <= t.clearAt {
+		return t.clearAt + usual
 	}
-	return t.clearAt + s.links.KeepAlive() + s.rollTime()
+	return t.clearAt + min(timers.LateRoll, max(usual, timers.LateRoll-s.headStart()))
+}
+
+// headStart is how much sooner the first pass over a large roster must be, to leave time for the repeats.
+func (s *sweep) headStart() time.Duration {
+	return time.Duration(max(len(s.targets)-usualRelays, 0)) * timers.ProbeGap
 }
 
 // askGap is the time between two datagrams. Any thin link is paced as the thinnest, since its rate is known

@@ -20,8 +20,9 @@ const (
 	fetchRounds   = 3
 	leastRound    = 3 * time.Second
 
-	// Each probe that waits for its answer holds a socket.
+	// Each probe that waits for its answer holds a socket, for leastWait even if all are in use.
 	mostWaiting = 128
+	leastWait   = 2500 * time.Millisecond
 
 	// So many fetches that fail show that relays are lying.
 	suspiciousAfter = 3
@@ -61,8 +62,8 @@ type Config struct {
 type Search struct {
 	Config
 	questions []question
-	claims    []*claim // the smallest first
-	waiting   []host.Timer
+	claims    []*claim      // the smallest first
+	waiting   []*sent       // unanswered, the oldest first
 	freeAt    time.Duration // when the link will have sent the last datagram
 	fetchTurn bool          // questions and pieces take turns while both wait
 	sending   host.Alarm
@@ -73,6 +74,11 @@ type Search struct {
 type question struct {
 	relay roster.Relay
 	try   int
+}
+
+type sent struct {
+	host.Timer
+	at time.Duration
 }
 
 type claim struct {
@@ -288,15 +294,19 @@ func (s *Search) send(q question, p wire.Probe, piece int, answered func(wire.Pr
 		s.waiting[0].Stop()
 		s.waiting = s.waiting[1:]
 	}
-	var sent host.Timer
-	sent = s.Host.Probe(address(q), request, func(datagram []byte) {
+	probe := &sent{at: s.Host.Now()}
+	probe.Timer = s.Host.Probe(address(q), request, func(datagram []byte) {
 		var answer wire.ProbeAnswer
 		if sealer.open(datagram, request, &answer) {
-			sent.Stop()
+			probe.Stop()
+			s.waiting = slices.DeleteFunc(s.waiting, func(other *sent) bool { return other == probe })
 			answered(answer)
 		}
 	})
-	s.waiting = append(s.waiting, sent)
+	s.waiting = append(s.waiting, probe)
+	if len(s.waiting) == mostWaiting {
+		s.freeAt = max(s.freeAt, s.waiting[0].at+leastWait)
+	}
 }
 
 // address starts with those that need no name server, whose answer would cost more than the probe.

@@ -228,3 +228,19 @@ func TestALateAnswerCountsAndWithdrawsTheRepeatThatWaits(t *testing.T) {
 		t.Errorf("it asked %d times, and learnt %v", len(b.sent), b.outcomes)
 	}
 }
+
+func TestAQuickLinkClosesNoSocketBeforeItsAnswerCanCome(t *testing.T) {
+	b := newBench()
+	b.Rate = func() int { return 1 << 20 }
+	for relay := range 2 * mostWaiting {
+		b.ask(relay)
+	}
+	b.world.Run(2 * time.Second)
+	if b.sent[0].stopped {
+		t.Error("the first question was given up within 2 s")
+	}
+	b.world.Run(time.Second)
+	if len(b.sent) != 2*mostWaiting {
+		t.Errorf("after 3 s only %d questions have left", len(b.sent))
+	}
+}
