@@ -101,6 +101,9 @@ func (i *inquiry) askAbout(ids []wire.ID) {
 func (q *queue) listAfresh() {
 	clear(q.questions)
 	for _, h := range q.letters {
+		if h.turn != nil {
+			continue // it does not go by the lists
+		}
 		for owner, r := range h.replies {
 			h.replies[owner] = reply{ids: r.ids}
 		}

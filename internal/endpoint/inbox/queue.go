@@ -353,7 +353,12 @@ func (in *Inbox) shedLast(q *queue) {
 	way, count := q.busiestWay()
 	var refs, unpostponed []wire.Ref
 	fromAmongOthers := false
-	for at := len(q.letters) - 1; len(refs) < (count+7)/8; at-- {
+	// The latest converted letters stay too, since the owners may give them the first turns, and all the rest then wait for them.
+	last := len(q.letters) - 1
+	for spared := 0; spared < count/4 && q.letters[last].letter.Form == wire.Converted; spared++ {
+		last--
+	}
+	for at := last; len(refs) < (count+7)/8; at-- {
 		h := q.letters[at]
 		i := slices.IndexFunc(h.ways, func(c carrier) bool { return c.Way == way })
 		if i < 0 {

@@ -137,14 +137,19 @@ func TestAReplacementIsWarnedOnlyOfOldMailThatIsNotSentAgain(t *testing.T) {
 func TestMoreOldLettersThanAPhoneHoldsWaitForTheirTurn(t *testing.T) {
 	n, _, _ := Script(t, Config{Cells: 1})
 	p := newOldPair(n, replacedSender)
-	for range 36 {
-		prev := p.living[len(p.living)-1]
-		seg := newOldSegment(p.writer, p.reader, prev.header.Index+2, prev)
-		for range old.MaxNumber {
-			seg.add()
+	lengthen := func(chain []*oldSegment, by int) []*oldSegment {
+		for range by {
+			prev := chain[len(chain)-1]
+			seg := newOldSegment(prev.from, p.reader, prev.header.Index+2, prev)
+			for range old.MaxNumber {
+				seg.add()
+			}
+			chain = append(chain, seg)
 		}
-		p.living = append(p.living, seg)
+		return chain
 	}
+	// The lost store's letters are pushed last, and are so many that the phone must shed some while they come.
+	p.living, p.lost = lengthen(p.living, 36), lengthen(p.lost, 5)
 	p.convert(false)
 	p.check(true)
 }
