@@ -200,13 +200,15 @@ func TestAShortCommandSearchesTheRosterThatItNowHolds(t *testing.T) {
 				s.hideAtOneRelay(d, added)
 				s.Run(second)
 				d.Brief = true
-				d.Start()
 				if imported {
+					cut := s.Confine(d, sim.Parties(d.Home())...) // or this run might find the newest already
+					d.Start()
 					d.Import(between)
 					s.Await("the import", second, func() bool { return d.Version() == between.Roster.Version })
 					s.stopBriefRun(d)
-					d.Start()
+					cut.Heal()
 				}
+				d.Start()
 				m := d.Send(s.to, 100)
 				s.Await("the newest roster", minute, func() bool { return m.Saved || d.Current() })
 				if !d.Current() {
