@@ -141,7 +141,7 @@ func (s *sweep) nextAsk() visit {
 	if next.target != nil {
 		next.by = max(next.by, s.rollDue(next.target))
 	}
-	next = s.soonest(next, s.spread(firstOf(later, s.askGap()), s.askedAt, timers.LaterPass), firstOf(quick, 0))
+	next = s.soonest(next, firstOf(quick, 0), s.spread(firstOf(later, s.askGap()), s.askedAt, timers.LaterPass))
 	next.by = max(next.by, s.askedAt+s.askGap(), s.pausedUntil, s.links.DiallingUntil())
 	return next
 }
