@@ -103,3 +103,14 @@ func TestACutoffSparesOnlyTheOneFirstListThatItCameWith(t *testing.T) {
 		t.Error("a second list has brought her back")
 	}
 }
+
+func TestARemovedFoundersNewPhoneWithdrawsTheListThatItSent(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.Must(w.update(w.a, team.Update{Remove: just(w.manager)}))
+	w.Run(minute)
+	w.setFromNewPhone(w.a, w.b, w.outsider)
+	w.Run(spread)
+	w.expectOut(w.manager, w.outsider)
+	w.Must(w.update(w.a, team.Update{Add: membersOf(w.outsider)}))
+	w.awaitList(w.a, w.b, w.c, w.outsider)
+}

@@ -27,6 +27,11 @@ func (s *Set) takeChanges(n news, done func()) {
 		done()
 		return
 	}
+	if n.withdraws(h.list, batch.Changes) {
+		s.save(report.UnknownTeam, team.Merge(n.ref.ID))
+		done()
+		return
+	}
 	fresh := slices.DeleteFunc(batch.Changes, func(c *team.Change) bool {
 		return h.list.Holds(c.Hash()) || !c.Signed(s.env.Roster().Network)
 	})
@@ -141,6 +146,9 @@ func (s *Set) advance(h *held, n news, merged *team.List) {
 	case !merged.Has(s.self()):
 		s.save(report.Removed, merged)
 		s.forgetOldEnds(before.ID)
+		if s.startedAnew(before, merged) {
+			s.withdraw(h, before)
+		}
 	case h.state == report.Removed && len(merged.Others(s.self())) > 0: // this manager had ended it
 		s.save(report.Accepted, merged)
 	default:

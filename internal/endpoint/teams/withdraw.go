@@ -1,0 +1,26 @@
+package teams
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/team"
+)
+
+// A founder's new phone may set a team from which she has been removed. A device that had no list takes hers, and would then
+// believe no true manager. So once she finds out, she shows her farewell to all whom she had listed, and they forget her list.
+// She cannot sign its end instead, since those removals would count in the true team too.
+
+func (s *Set) withdraw(h *held, sent *team.List) {
+	s.tell(team.Ref{ID: sent.ID}, h.packed, sent.Others(s.self())...)
+}
+
+// withdraws reports whether news is such a farewell, from the only signer of the list that is held. It needs no
+// checking, since she could as well have ended that list.
+func (n news) withdraws(list *team.List, changes []*team.Change) bool {
+	byAnother := func(c *team.Change) bool { return c.Signer() != n.from }
+	removesHer := func(c *team.Change) bool {
+		return byAnother(c) && slices.Contains(c.Edits, team.Edit{Verb: team.Remove, Member: team.Member{Name: n.from}})
+	}
+	hersAlone := list.Changes != nil && slices.Equal(list.Managers, []string{n.from}) && !slices.ContainsFunc(list.Changes, byAnother)
+	return hersAlone && n.ref.Version == 0 && slices.ContainsFunc(changes, removesHer)
+}
