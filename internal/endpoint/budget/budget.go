@@ -44,7 +44,7 @@ type Budget struct {
 	roundTrip  time.Duration
 	retimings  pace.Ration
 	up, down   pace.Rate
-	unsized    bool             // the link has changed, and its rates are not measured yet
+	trainsDue  int              // how many more may measure a link that has changed; see ObserveTrain
 	trips      [2]time.Duration // that the last two timed keep-alives took
 	commitTime time.Duration    // of this device's disk
 

@@ -33,7 +33,7 @@ func TestALinkThatSlowsIsMeasuredAgain(t *testing.T) {
 		t.Errorf("slow texts had it timed %d times, and took the rate from %d to %d", retimed, fast, b.Rate())
 	}
 	b.SetRoundTrip(2500 * time.Millisecond)
-	if !b.ObserveTrain(166, 660*time.Millisecond) || !b.Thin() || b.Rate() > 300 {
+	if !b.ObserveTrain(166, 660*time.Millisecond, true) || !b.Thin() || b.Rate() > 300 {
 		t.Errorf("at 2 kbit/s the rate is %d", b.Rate())
 	}
 }

@@ -55,7 +55,7 @@ func (b *Budget) SetRoundTrip(trip time.Duration) {
 	b.drainedAt = b.now() + min(max(trip-timers.LongestTrip, 0), timers.LongestTrip)
 	b.roundTrip = min(trip, timers.LongestTrip)
 	if before > 0 && isOtherLink(b.roundTrip, before) {
-		b.up, b.down, b.unsized = pace.Rate{}, pace.Rate{}, true
+		b.up, b.down, b.trainsDue = pace.Rate{}, pace.Rate{}, 2
 		b.shortUntil, b.trips = 0, [2]time.Duration{}
 	}
 }
@@ -71,16 +71,21 @@ func (b *Budget) Doubt(took time.Duration) {
 	}
 }
 
-// ObserveTrain takes the time between the first and the last of some answers that were asked for
-// together. That is at least the time of their bytes, and so a first measure of a link that has changed.
-// It reports whether there was need of one.
-func (b *Budget) ObserveTrain(bytes int, spread time.Duration) (used bool) {
-	if !b.unsized {
+// ObserveTrain takes the time between the first and the last of some answers. That is at least the time of their
+// bytes, and so a first measure of a link that has changed. It reports whether there was need of one. Answers that
+// were not asked for together make the link seem thinner than it is, so they are asked for once more.
+func (b *Budget) ObserveTrain(bytes int, spread time.Duration, together bool) (used bool) {
+	if b.trainsDue == 0 {
 		return false
 	}
 	b.up.Observe(bytes, spread, timers.RelaysWork)
 	b.down.Observe(bytes, spread, timers.RelaysWork)
-	b.unsized = false
+	b.trainsDue--
+	if together {
+		b.trainsDue = 0
+	} else if b.trainsDue > 0 {
+		b.retime()
+	}
 	return true
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"tideline.example/driftwood/internal/endpoint/timers"
 )
 
 // Queued reports whether a thin link has a queue, which whatever can wait must let drain.
@@ -28,7 +30,8 @@ func (p *Path) observeCheck() {
 		return
 	}
 	first := slices.MinFunc(l.ranked, func(a, b *Path) int { return cmp.Compare(a.timedAt, b.timedAt) })
-	if l.budget.ObserveTrain(checkBytes*(len(l.ranked)-1), now-first.timedAt) {
+	together := asked-(first.timedAt-first.trip) < timers.RelaysWork
+	if l.budget.ObserveTrain(checkBytes*(len(l.ranked)-1), now-first.timedAt, together) {
 		l.preferences.tellBelow(1)
 	}
 }

@@ -134,13 +134,34 @@ func TestAPathThatOwesAnAnswerIsNoLongerTheQuickest(t *testing.T) {
 	r.Expect(r.budget.Rate() > 3000 && r.budget.Rate() < 5000 && a.prefer.Rate == r.budget.Rate(), "the rate is %d", r.budget.Rate())
 }
 
+func TestAnswersThatWereAskedForApartAreAskedForAgainTogether(t *testing.T) {
+	r, a, b, c := atHome(t)
+	a.ask()
+	r.Run(500 * milli)
+	b.ask()
+	c.ask()
+	r.Run(1500 * milli)
+	r.welcome(a, true)
+	r.Run(500 * milli)
+	r.welcome(b, true)
+	r.welcome(c, true)
+	r.Expect(r.budget.Thin(), "until it knows better, the rate is %d", r.budget.Rate())
+	r.Run(2 * second)
+	for _, p := range []*Path{a, b, c} {
+		r.Run(20 * milli)
+		r.welcome(p, true)
+	}
+	r.Expect(r.budget.Rate() > 3000 && r.budget.Rate() < 5000, "the rate is %d", r.budget.Rate())
+	r.Expect(a.checkedAt == 0, "it goes on asking")
+}
+
 func TestOneAnswerAloneGivesNoRate(t *testing.T) {
 	r, a, b, c := atHome(t)
 	r.Close(b, c)
 	r.gauge.retime()
 	r.Run(2 * second)
 	r.welcome(a, true)
-	r.Expect(r.budget.ObserveTrain(166, 40*milli), "it counted as a first measure")
+	r.Expect(r.budget.ObserveTrain(166, 40*milli, true), "it counted as a first measure")
 }
 
 func TestDatagramsTimeOnlyALinkThatIsLostOrThin(t *testing.T) {
