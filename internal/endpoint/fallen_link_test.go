@@ -24,3 +24,12 @@ func TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked(t *t
 		})
 	}
 }
+
+// P3, for the last row of that table. The order of the dials is drawn by lot, so about half of the runs are in time.
+func TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAfterTheLastRoll(t *testing.T) {
+	known.Bug(t, "A link that has just slowed can miss the minute", "in vain for the burn")
+	p := plight{noDatagrams: true, fallsTo: link{2 * second, 30}}
+	for run := range uint64(24) {
+		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { p.playOn(s, 20, lte) })
+	}
+}

@@ -20,6 +20,7 @@ type plight struct {
 	lost        int  // datagrams to the honest relay
 	blocked     bool // from all other relays
 	noDatagrams bool
+	fallsTo     link // just after the last roll
 }
 
 var plights = []plight{
@@ -51,40 +52,45 @@ func TestTheOneHonestRelayOf300IsFoundOnTheLinkThatIsPromised(t *testing.T) {
 
 func (p plight) play(t *testing.T, cells int, l link) {
 	t.Parallel()
-	play(t, sim.Config{Cells: 1}, func(s *stage) {
-		var falseUpdate []byte
-		d, toLose := s.from, 0
-		honest := s.growAround(d, cells, p.liarsInCell, &falseUpdate)
-		d.NoDatagrams = p.noDatagrams
-		d.Layer = filteredHost{
-			blocksDial: func(relay string) bool { return relay == honest.Name && !p.noDatagrams },
-			answer: func(relay string) (delay time.Duration, lost bool) {
-				if relay != honest.Name {
-					return 0, false
-				}
-				toLose--
-				return 0, toLose >= 0
-			},
-		}.layer
-		s.put(l, d)
-		rolls := count[*wire.Roll](s, d, nil)
-		s.Await("a roll", minute, func() bool { return *rolls > 0 })
-		change(s, d.Home(), func(*wire.Roll) bool { return false })
-		if p.blocked {
-			s.After(2*l.trip, func() { s.Confine(d, honest) }) // once that roll has arrived
-		}
+	play(t, sim.Config{Cells: 1}, func(s *stage) { p.playOn(s, cells, l) })
+}
 
-		old := s.Bundle.Base()
-		s.Burn(d.Home()[0])
-		for _, r := range s.Relays {
-			r.Hold.Set(r != honest)
-		}
-		s.Publish(honest)
-		falseUpdate, toLose = make([]byte, len(s.Bundle.Difference(old))-1), p.lost
-		published := s.Elapsed()
-		s.Await("the roster", minute, d.Current)
-		t.Log("it took", (s.Elapsed() - published).Round(second))
-	})
+func (p plight) playOn(s *stage, cells int, l link) {
+	var falseUpdate []byte
+	d, toLose := s.from, 0
+	honest := s.growAround(d, cells, p.liarsInCell, &falseUpdate)
+	d.NoDatagrams = p.noDatagrams
+	d.Layer = filteredHost{
+		blocksDial: func(relay string) bool { return relay == honest.Name && !p.noDatagrams },
+		answer: func(relay string) (delay time.Duration, lost bool) {
+			if relay != honest.Name {
+				return 0, false
+			}
+			toLose--
+			return 0, toLose >= 0
+		},
+	}.layer
+	s.put(l, d)
+	rolls := count[*wire.Roll](s, d, nil)
+	s.Await("a roll", minute, func() bool { return *rolls > 0 })
+	change(s, d.Home(), func(*wire.Roll) bool { return false })
+	if p.fallsTo != (link{}) {
+		s.After(2*l.trip, func() { d.Delay, d.Radio.Rate = p.fallsTo.trip/2*4/5, p.fallsTo.kbit*125 })
+	}
+	if p.blocked {
+		s.After(2*l.trip, func() { s.Confine(d, honest) }) // once that roll has arrived
+	}
+
+	old := s.Bundle.Base()
+	s.Burn(d.Home()[0])
+	for _, r := range s.Relays {
+		r.Hold.Set(r != honest)
+	}
+	s.Publish(honest)
+	falseUpdate, toLose = make([]byte, len(s.Bundle.Difference(old))-1), p.lost
+	published := s.Elapsed()
+	s.Await("the burn", minute, d.Current)
+	s.t.Log("it took", (s.Elapsed() - published).Round(second))
 }
 
 // growAround leaves a device alone in a network of so many cells, and returns a relay of another cell that does not lie.

@@ -12,6 +12,9 @@ difference. In the simulation it takes 63 to 83 s. If the link falls a minute be
 within seven seconds, which is far more than the link carries. The honest relay's datagram is dropped, or waits in that queue. Its
 one late answer is not believed, since a liar could hold one back, and so the rush goes on.
 
+**It has become longer.** Let the link fall just after a roll, and lose one datagram. Commit 971443d2 then took 54 to 68 s, and missed on seven seeds of eight. All eight now take 97 to 118 s.
+Two rules for quick links cost that: without the third and fourth datagrams it takes 66 to 95 s, and if one late answer is also believed, 64 to 68 s. Each rule mends another miss, so both stay.
+
 **Why it is not fixed.** A quick link that passes no UDP needs that rush, and until a relay answers it looks the same.
 
 **Leads, not tried.** Only the last 128 datagrams keep their sockets, so repeats push out the first questions, whose answers would come soonest.

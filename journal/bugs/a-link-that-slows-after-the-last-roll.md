@@ -1,0 +1,25 @@
+# A link that slows just after the last roll
+
+This is open. A part that knocking added is fixed.
+
+**How it shows.** In the simulation, with 60 relays, LTE falls to the link that a row of the threat model's table names. It does so just after a roll. The home relays withhold
+the next, and one relay of another cell alone has the burn. Each figure is the runs of eight that took 61 s or more, and the slowest.
+
+| Row | Falls to | At 971443d2 | Now |
+| --- | --- | --- | --- |
+| Nobody lies | 2 kbit/s | 0; 57 s | 0; 53 s |
+| One datagram is lost, and the others are [blocked](a-link-that-slows-as-it-is-blocked.md) | 2 kbit/s | 7; 68 s | 8; 118 s |
+| Three are lost, likewise | 30 kbit/s | 8; 132 s | 0; 43 s |
+| One relay in each cell lies | 4 kbit/s | 3; 72 s | 4; 65 s |
+| All others lie | 16 kbit/s | 0; 58 s | 0; 57 s |
+| No UDP | 30 kbit/s | 4; 69 s | 3; 80 s |
+
+**Cause.** The table's rates leave little room. A link that has changed gets its first rate from the spacing of three short answers, and on a round trip of 2 s that is mostly jitter.
+A link of 16 kbit/s was usually taken for 2 to 10, and claims were fetched at that pace. We traced only that row.
+
+**The part that is fixed.** Knocking asks the other paths half a second after the first is late, and that half second passed for the time of the answers' bytes. Answers that were asked for apart are now
+asked for once more, together. With all others lying, 6 runs of 52 missed at 971443d2, 16 with knocking, and 1 now. It was not tried on real packets.
+
+**What failed.** Suspecting liars after one false claim, and not three, changed nothing. Timing only the two answers that were asked for together cut the misses in 16 runs from 8 to 6.
+
+**Tests.** `TestAnswersThatWereAskedForApartAreAskedForAgainTogether`, and `TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAfterTheLastRoll` for what is open.
