@@ -129,8 +129,15 @@ func (b *Budget) Guess(trip time.Duration) {
 	}
 }
 
-// ObserveWelcome takes the time of a handshake's second round trip.
-func (b *Budget) ObserveWelcome(took time.Duration) {
-	b.observeBytes(&b.up, secondTripBytes, took, timers.RelaysWork)
+// ObserveWelcome takes the time of a handshake's second round trip, and that of its first.
+//
+// The second sends at most twice as many bytes. If it is far slower than that explains, it has waited a round trip
+// for a lost packet, or for a proxy that sends one small packet at a time. An idle device would never correct that rate.
+func (b *Budget) ObserveWelcome(took, first time.Duration) {
+	flowed := took
+	if took-b.roundTrip > 2*max(first-b.roundTrip, 0)+b.roundTrip/2 {
+		flowed = max(took-b.roundTrip, first)
+	}
+	b.observeBytes(&b.up, secondTripBytes, flowed, timers.RelaysWork)
 	b.estimate.Observe(min(took, 2*b.RetryTimeout()))
 }

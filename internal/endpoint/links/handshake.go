@@ -64,6 +64,7 @@ func (p *Path) observeHandshake() {
 	if p.state == shakingHands && p.direct() && !p.inRush() {
 		l.budget.ObserveHandshake(took)
 	}
+	p.openedIn = took
 	l.turns.noteOpened()
 	l.budget.Guess(cmp.Or(p.trip, took/2))
 }
@@ -74,7 +75,7 @@ func (p *Path) observeWelcome() {
 	// The connection's own time may have included lost packets.
 	p.set.gauge.observeTrip(p, min(took, cmp.Or(p.trip, took)))
 	if !p.inRush() {
-		p.set.budget.ObserveWelcome(took)
+		p.set.budget.ObserveWelcome(took, p.openedIn)
 	}
 	p.set.turns.end(p)
 }

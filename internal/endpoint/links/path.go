@@ -17,14 +17,15 @@ type Path struct {
 	seat   *seat      // if the relay is in the home cell
 	detour *detour    // if it is one
 
-	state   state
-	refused bool          // the relay turned down the device's card
-	patient bool          // the relay may put its dial off
-	queued  time.Duration // how long the relay says that its handshake stood in line
-	brief   bool          // see dialLimit
-	closed  bool          // its state then stays as it was
-	since   time.Duration // when it was dialled, then when its handshake began, then when it opened
-	proceed func()        // begins the handshake
+	state    state
+	refused  bool          // the relay turned down the device's card
+	patient  bool          // the relay may put its dial off
+	queued   time.Duration // how long the relay says that its handshake stood in line
+	openedIn time.Duration // the time of its handshake's first round trip
+	brief    bool          // see dialLimit
+	closed   bool          // its state then stays as it was
+	since    time.Duration // when it was dialled, then when its handshake began, then when it opened
+	proceed  func()        // begins the handshake
 
 	trip      time.Duration // of the relay's last answer of its own
 	timedAt   time.Duration // when that came
