@@ -65,7 +65,9 @@ func (s *stream) worthResending() bool {
 func (x *transmitter) probe(s *stream, p *links.Path) {
 	letters := sample(s.unconfirmed(), x.sampleSize())
 	// A mailbox may be full, or have a gap, because saved letters are missing. Those of an earlier run may be delivered by now.
-	if s.cramped > 0 || s.wait.metGap || (s.offer == nil && s.queue[0].pos <= x.outbox.loaded) {
+	// Only the latest offer's answers are followed up, so a repeat names them too.
+	namesSaved := s.offer == nil || s.offer.nonce != 0
+	if s.cramped > 0 || s.wait.metGap || (namesSaved && s.queue[0].pos <= x.outbox.loaded) {
 		letters = slices.Concat(sample(s.between(0, s.confirmed), 2), letters)
 	}
 	x.links.Budget().Charge(budget.Retries, x.sendOffer(s, p, letters, 1))
