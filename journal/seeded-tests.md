@@ -33,16 +33,29 @@ No limit, workload or seed was changed.
 | `TestNewsOfADeliveryDoesNotComeDownTwoWaysAtOnce`, 2 of 40 | It timed what owners send to entry relays. Two owners may both hear the ack first, and the entry passes on only one. | It times what the entry relays send to the device. |
 | `TestARefillGoesAtThePaceOfTheDisk`, 6 of 9 | It counted a chunk that a second source sent again as waiting for the disk, and so saw up to 74 MiB. The store's own count peaked at 48 to 51. | It counts each chunk once, and sees 46 to 50 MiB. Without the pause it sees 95. |
 
+## A second run
+
+We ran the 154 tests that were new or changed since 971443d2, or that had failed before, at several commits from d4eb45fc to 584fc081. The slower a test, the fewer seeds it got:
+about 110 had 40 or more, 20 had over 10, and 23 had fewer. Of the 695 others, 559 had 5 seeds, and 135 had one to four. Nothing that changed later was tried.
+
+| Test, and seeds that failed | Cause | Fix |
+| --- | --- | --- |
+| `TestTheOneHonestRelayOf300IsFoundOnTheLinkThatIsPromised`, seed 201 | [Three faults of the search](bugs/a-quick-link-missed-the-minute-among-300-relays.md). | Four seeds then took 55 s at most. |
+| `TestMoreOldLettersThanAPhoneHoldsWaitForTheirTurn`, 1 of 3 | [The first letters were shed](bugs/old-mail-with-the-first-turn-was-shed.md). | They are kept, and the test is harder. |
+| `TestAManagerTakesBackWhatARevokedKeyGave`, 1 of 40 | [A farewell overtook the list](bugs/a-farewell-overtook-the-first-list.md). | It is remembered. |
+| `TestWhatATeamOfAThousandCostsALink`, 1 of 3 | [One repeat caused many](bugs/one-late-claim-had-all-repeated.md). | None of 9 seeds fails. |
+| `TestAReturningSenderSoonLearnsOfManyDeliveries`, seed 401 | The first offer after a start was repeated without its saved letters. Their acks were not followed up until a poll 4 s later. | The repeat names them too. That seed takes 0.8 s, and not 4.8. It has no test of its own. |
+| `TestChangesAtTheSameTimeBringNobodyBackAndReachTheNewcomer`, 60 of 60 at 1bcc7362 | Not luck: one sender's news lost its order. | With 5acca7e9 none of those fails, nor any of 600 at d4eb45fc. |
+| `TestAShortCommandSearchesTheRosterThatItNowHolds`, 1 of 5 | The test's: the run that imports a roster also found the newest. | That run reaches only its home. |
+| `TestACellThatNamesHaveLeftIsNotSettledBeforeTheirOldAcksHaveMoved`, 1 of 5 | The test's: it wanted three owners, where the rule is two. | The third has a second more. |
+
+The first run's two open faults of the search are [fixed](bugs/jitter-made-a-link-seem-thin.md). `TestAFloodedCellKeepsItsRateAndServesQuietSenders` then failed 1 seed of 40.
+It now passed 13, which is too few to clear it.
+
 ## Open
 
-**A link of 30 kbit/s can be taken for thin from its first handshakes.** A rate starts at the least that they prove, and with a round trip of 2 s and much jitter that can be 1,000 bytes a second.
-The device then dials at a thin link's pace until those dials correct it. With no datagrams, 60 relays, a home cell that drops the roll and one honest relay, the roster took 63.6 s on one seed of 65
-(`-run 'TestTheOneHonestRelayIsFoundThoughAll/30_kbit' -seed 29`, at 54fe88a1). The others took 32 to 53 s.
-Both this and the next are [fixed since](bugs/jitter-made-a-link-seem-thin.md).
+**`TestMailCrossesSoonAfterALinkReturns`, 3 of 12** (seeds 501, 502 and 508 at aff16609, after a break of 10 s). In the one that we traced, the lead's connection resumed
+only downwards, which kept it the lead. Another path opened at once, but the text sat out 5 s of its backoff.
 
-**`TestFreshnessProofsThatStayLateStartNoRush`, 3 of 40** (seeds 125, 126 and 132 at b16613c6). The test delays the relays, so a device may take its own link for a slow one. It then does not wait for a late roll,
-and asks the missing relays by datagram. The test counts those as dials, and sees 76 for its limit of 30. In the seed that we traced, one device did this and no connection was opened.
-
-**`TestAnOverloadedCellRationsChunksAndSaysWhenToReturn`, 1 of 40** (seed 127 at b16613c6). A relay passed 10.4 MB for a limit of 9.4. Its queue seems to have emptied for a moment, and only an overloaded relay rations. We did not confirm that.
-
-**`TestAFloodedCellKeepsItsRateAndServesQuietSenders`, 1 of 40** (seed 106 at b16613c6). The flood was not all through in time. At d5440d07 it is, but takes 13,393 uploads and offers for a limit of 12,000. The other 19 seeds that we ran there pass.
+**`TestAnOverloadedCellRationsChunksAndSaysWhenToReturn`, 1 of 26** (seed 608, just before 584fc081). A relay passed 11.0 MB for a limit of 9.4. It rationed for 3 s, and then sent 399 frames
+with no wait. So it seems to have ceased for a moment to count as overloaded. We did not find out why.
