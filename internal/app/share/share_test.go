@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,8 +23,9 @@ func TestADaemonOutwaitsASilentHolderAndACommandDoesNot(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			defer holder.Close()
-			defer time.AfterFunc(3*patience, func() { holder.Close() }).Stop()
+			release := sync.OnceFunc(func() { holder.Close() })
+			defer release()
+			defer time.AfterFunc(3*patience, release).Stop()
 			var log bytes.Buffer
 			_, err = Attach(t.Context(), need, device.Options{Log: slog.New(slog.NewTextHandler(&log, nil))})
 			if !errors.Is(err, want) {
