@@ -27,6 +27,11 @@ Wakes of 1 to 5 s after a break of about a minute carried both texts in 66 of 12
 - Closing every path when a knock connects, as a first prototype did, cost three handshakes on a link that was only slow to wake.
   Now the knock takes one seat, and the others have until its handshake ends.
 - Knocks at first ended on any frame. The search can open a guest first, and the home paths then stayed silent for 7 s more.
+- A frame from a relay shows only that its kernel has tried again. The device's own could stay in back-off for 8 s more, while
+  knocking had stopped and that path kept the lead. Knocks now resume if every check is still unanswered, and a new path takes
+  the lead from one whose check it has overtaken. The figures above are from before those two rules.
+- The simulation's test first took 8 returns and allowed one slow one. About one return in 40 is still slow, so that failed 4 of 80
+  seeds. It now takes 32 and allows the same share.
 - One late answer made a link of 700 kbit/s count as thin, so it did not knock. A round trip under half a second now overrules that.
 - A cap on the kernel's back-off (`TCP_RTO_MAX_MS`) was not built. It needs Linux 6.15, and on a link that falls to 2 kbit/s
   a full packet repeated each second is five times what the link carries, which could keep a roster from the device.

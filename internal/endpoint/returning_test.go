@@ -11,7 +11,7 @@ import (
 
 // Nobody tells the device of the break or of its end, and one of its home relays is silent throughout.
 func TestMailCrossesSoonAfterALinkReturns(t *testing.T) {
-	const returns = 8
+	const returns, oneIn = 32, 8
 	for _, l := range []link{lte, {300 * milli, 700}, {700 * milli, 100}, {2 * second, 30}} {
 		floor := 3*l.trip + 1750*second/time.Duration(l.kbit*125)
 		for away, slack := range map[time.Duration]time.Duration{10 * second: 1250 * milli, 2 * minute: 2250 * milli} {
@@ -36,8 +36,8 @@ func TestMailCrossesSoonAfterALinkReturns(t *testing.T) {
 					}
 					slices.Sort(waits)
 					t.Log(waits)
-					if limit := floor*14/10 + slack; waits[returns-2] > limit {
-						t.Errorf("more than one return in %d took over %v", returns, limit)
+					if limit := floor*14/10 + slack; waits[returns-returns/oneIn-1] > limit {
+						t.Errorf("more than one return in %d took over %v", oneIn, limit)
 					}
 				})
 			})

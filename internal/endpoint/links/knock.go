@@ -36,12 +36,24 @@ const (
 // noteLinkWorks follows any frame from a relay. One from a guest leaves the home paths as far from their next try as they were.
 func (l *Set) noteLinkWorks(heard *Path) {
 	k := &l.knocker
+	if heard.AtHome() && k.stage == knocking {
+		l.env.Host.After(k.timeout, l.knockUnlessAnswered)
+	}
 	if heard.AtHome() || k.stage == doubting {
 		l.stopKnocking()
 	}
 	k.trip, k.timeout = l.budget.RoundTrip(), l.budget.RetryTimeout()
 	// One late answer can make a link seem thin, but a thin one would take longer than that over two packets.
 	k.hasRoom = !l.budget.Thin() || k.trip < timers.KnockGap
+}
+
+// knockUnlessAnswered follows the first frame after a break. That shows only that the relay's kernel has tried again,
+// and the device's own may not for many seconds.
+func (l *Set) knockUnlessAnswered() {
+	answered := func(p *Path) bool { return p.checkedAt == 0 || p.checkedAt > l.env.Now()-l.knocker.timeout }
+	if l.knocker.stage == atRest && l.knocker.hasRoom && l.Connected() && !slices.ContainsFunc(l.ranked, answered) {
+		l.knock()
+	}
 }
 
 func (l *Set) stopKnocking() {

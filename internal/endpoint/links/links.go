@@ -201,6 +201,11 @@ func (l *Set) TakeWelcome(p *Path, f *wire.Welcome) {
 	case s.leadWhenReady || !l.mailLead().Ready() && l.mailLead().Welcomed():
 		s.leadWhenReady = false
 		l.ranked.promote(p)
+	case first && l.mailLead().owesAnswerFromBefore(p):
+		// After a break one direction of a path can resume many seconds before the other.
+		lead := l.mailLead()
+		l.ranked.promote(p)
+		defer l.hooks.Demoted(lead)
 	}
 	if becameReady {
 		l.hooks.Ready(p)

@@ -107,6 +107,11 @@ func (p *Path) ask() {
 	}
 }
 
+// owesAnswerFromBefore reports whether a whole new connection has overtaken a check.
+func (p *Path) owesAnswerFromBefore(fresh *Path) bool {
+	return p.checkedAt != 0 && p.checkedAt+timers.QuietLink < fresh.since && p.receivingUntil() <= p.set.env.Now()
+}
+
 func (p *Path) check(allowed time.Duration) {
 	p.ask()
 	p.awaitAnswer(allowed)
