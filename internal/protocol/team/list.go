@@ -73,7 +73,9 @@ func Merge(id ID, changes ...*Change) *List {
 			switch {
 			case !l.gives[at]:
 			case e.Verb == Add && !cancelled && l.followsAll(at, l.did[action{Remove, e.Name}]):
-				listed[e.Name], l.namedBy[e.Name] = e.DisplayName, c.Signer()
+				if len(against) == 0 || l.namedBy[e.Name] == "" { // a cutoff spares her place, and not her old display name
+					listed[e.Name], l.namedBy[e.Name] = e.DisplayName, c.Signer()
+				}
 			case e.Verb == Appoint && l.followsAll(at, l.did[action{Remove, e.Name}]):
 				displayName := listed[e.Name] // she is a member, whatever became of the edit that added her
 				listed[e.Name] = displayName
