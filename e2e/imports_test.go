@@ -10,7 +10,7 @@ import (
 // lines, so none can reach a real socket, a store, a command or the lab.
 var core = [][]string{
 	{"internal/platform/text", "internal/platform/durable", "internal/platform/recent", "internal/protocol/lists", "internal/protocol/curve"},
-	{"roster"},
+	{"roster", "internal/protocol/camp"},
 	{"internal/protocol/wire"},
 	{"internal/protocol/host", "internal/protocol/card", "internal/protocol/blob", "internal/protocol/firstboot", "internal/protocol/pace"},
 	{"internal/protocol/trust", "internal/protocol/proof", "internal/protocol/record", "internal/protocol/holder", "internal/protocol/team", "internal/protocol/probe", "internal/protocol/legacy"},
