@@ -6,16 +6,12 @@
 package invite
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/base32"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
-	"unicode"
 
 	"tideline.example/driftwood/internal/platform/text"
+	"tideline.example/driftwood/internal/protocol/pasted"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -26,13 +22,9 @@ const (
 	// MaxText caps the text that is searched for an invitation.
 	MaxText = 16 << 10
 
-	format       = 1
-	prefix       = "DRIFTWOOD:"
-	checksumSize = 4
+	format = 1
+	prefix = "DRIFTWOOD:"
 )
-
-// Capitals and digits take the least room in a QR code, and can be read out over a radio.
-var encoding = base32.StdEncoding.WithPadding(base32.NoPadding)
 
 // An Invitation lets one device take one name. Whoever holds it can use it first.
 type Invitation struct {
@@ -60,19 +52,14 @@ func codeFormat(c *wire.Coder) {
 }
 
 // Text is the invitation as one word, secret included.
-func (inv *Invitation) Text() string {
-	data := wire.Marshal(nil, inv)
-	sum := sha256.Sum256(data)
-	return prefix + encoding.EncodeToString(append(data, sum[:checksumSize]...))
-}
+func (inv *Invitation) Text() string { return pasted.Word(prefix, inv) }
 
-// Parse finds an invitation in a message. It forgives what messengers and typists do to one: other
-// words around it, line breaks and quoting inside it, lower case, and 0, 1 and 8 for O, I and B.
+// Parse finds an invitation in a message.
 func Parse(message string) (*Invitation, error) {
 	if len(message) > MaxText {
 		return nil, fmt.Errorf("this is not an invitation: it is longer than %d KiB", MaxText>>10)
 	}
-	pieces := strings.Split(strings.ToUpper(message), prefix)[1:]
+	pieces := pasted.Find(prefix, message)
 	if len(pieces) == 0 {
 		return nil, fmt.Errorf("this is not an invitation: one starts with %q", prefix)
 	}
@@ -92,26 +79,12 @@ func Parse(message string) (*Invitation, error) {
 }
 
 // Appears reports whether a text has the start of an invitation, however damaged the rest.
-func Appears(message string) bool { return strings.Contains(strings.ToUpper(message), prefix) }
+func Appears(message string) bool { return len(pasted.Find(prefix, message)) > 0 }
 
-// decode reads the invitation at the start of piece. Its own fields say where it ends.
+// decode reads the invitation at the start of piece.
 func decode(piece string) *Invitation {
-	letters := strings.Map(func(r rune) rune {
-		if i := strings.IndexRune("018", r); i >= 0 {
-			return rune("OIB"[i])
-		}
-		if r > unicode.MaxASCII || !unicode.IsUpper(r) && (r < '2' || r > '7') {
-			return -1
-		}
-		return r
-	}, piece)
-	data, _ := encoding.DecodeString(letters + "AAAAAAAA"[len(letters)%8:]) // whole groups of valid letters
 	inv := new(Invitation)
-	if wire.Unmarshal(data, inv) != nil {
-		return nil
-	}
-	body := wire.Marshal(nil, inv)
-	if sum := sha256.Sum256(body); !bytes.HasPrefix(data, append(body, sum[:checksumSize]...)) || !inv.sound() {
+	if !pasted.Read(piece, inv) || !inv.sound() {
 		return nil
 	}
 	return inv

@@ -1,0 +1,49 @@
+package deal
+
+import (
+	"errors"
+	"fmt"
+
+	"tideline.example/driftwood/internal/protocol/pasted"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+const (
+	linkPrefix = "DRIFTWOOD-BRIDGES:"
+	// MaxText caps the text that is searched for a link.
+	MaxText = 16 << 10
+)
+
+// Code lists the bytes.
+func (s *Sealed) Code(c *wire.Coder) { c.Fixed(s[:]) }
+
+// Link is the deal as one word, for a message or a QR code.
+func (s *Sealed) Link() string { return pasted.Word(linkPrefix, s) }
+
+// Appears reports whether a text has the start of a link, however damaged the rest.
+func Appears(message string) bool { return len(pasted.Find(linkPrefix, message)) > 0 }
+
+// ParseLink finds a link in a message.
+func ParseLink(message string) (*Sealed, error) {
+	if len(message) > MaxText {
+		return nil, fmt.Errorf("this is not a bridge link: it is longer than %d KiB", MaxText>>10)
+	}
+	if !Appears(message) {
+		return nil, fmt.Errorf("this is not a bridge link: one starts with %q", linkPrefix)
+	}
+	var found *Sealed
+	for _, piece := range pasted.Find(linkPrefix, message) {
+		sealed := new(Sealed)
+		if !pasted.Read(piece, sealed) {
+			continue
+		}
+		if found != nil && *found != *sealed {
+			return nil, errors.New("this holds more than one bridge link: give only your newest")
+		}
+		found = sealed
+	}
+	if found == nil {
+		return nil, ErrDamaged
+	}
+	return found, nil
+}

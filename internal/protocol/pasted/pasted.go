@@ -1,0 +1,50 @@
+// Package pasted writes a value as one word that people can paste, scan or read out over a radio.
+//
+// Reading forgives what messengers and typists do to such a word: other words around it, line breaks
+// and quoting inside it, lower case, and 0, 1 and 8 for O, I and B.
+package pasted
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base32"
+	"strings"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+const checksumSize = 4
+
+// Capitals and digits take the least room in a QR code.
+var encoding = base32.StdEncoding.WithPadding(base32.NoPadding)
+
+func withChecksum(v wire.Layout) []byte {
+	data := wire.Marshal(nil, v)
+	sum := sha256.Sum256(data)
+	return append(data, sum[:checksumSize]...)
+}
+
+// Word writes a value after a prefix, which must be in capitals.
+func Word(prefix string, v wire.Layout) string {
+	return prefix + encoding.EncodeToString(withChecksum(v))
+}
+
+// Find returns the piece of a message that follows each use of the prefix.
+func Find(prefix, message string) []string {
+	return strings.Split(strings.ToUpper(message), prefix)[1:]
+}
+
+// Read fills v from the start of a piece, and reports whether it was whole. The value's own fields say where it ends.
+func Read(piece string, v wire.Layout) bool {
+	letters := strings.Map(func(r rune) rune {
+		if i := strings.IndexRune("018", r); i >= 0 {
+			return rune("OIB"[i])
+		}
+		if ('A' <= r && r <= 'Z') || ('2' <= r && r <= '7') {
+			return r
+		}
+		return -1
+	}, piece)
+	data, _ := encoding.DecodeString(letters + "AAAAAAAA"[len(letters)%8:]) // whole groups of valid letters
+	return wire.Unmarshal(data, v) == nil && bytes.HasPrefix(data, withChecksum(v))
+}
