@@ -32,8 +32,7 @@ type Member struct {
 	Roles   Roles
 }
 
-// Advertise makes the advert of a device that listens at address. An outsider cannot repeat it from another
-// address, unless that is left empty, by a device that cannot know its own.
+// Advertise makes the advert of a device that listens at address. An outsider cannot repeat it from another.
 func (c Code) Advertise(nonce Nonce, name string, roles Roles, address string) Advert {
 	named := slices.Concat(nonce[:], c.nameTag(nonce, name))
 	return Advert(append(named, c.rolesTag(named, roles, address)...))
