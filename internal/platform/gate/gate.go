@@ -1,0 +1,171 @@
+// Package gate connects callers to the addresses in a roster, and to no others. It runs behind bridges,
+// and in a device that lends its uplink. It holds no authority: what it carries is TLS between a device
+// and a relay, which it can only delay or drop.
+//
+// Each bridge or borrower has an entrance with a secret path. A request for any other path is not found.
+// A WebSocket handshake that names a target opens a link (see Open). The bytes then flow as they are, since
+// web servers pass them on unread. Any other request at that path goes to a mirror of the roster.
+package gate
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tideline.example/driftwood/internal/platform/publicweb"
+	"tideline.example/driftwood/roster"
+)
+
+const (
+	dialTime = 15 * time.Second
+	// Devices speak twice a minute to relays, and once a minute to mirrors.
+	idleTime = 5 * time.Minute
+	// A link to an address that has left the roster is closed within this time.
+	sweepTime = 5 * time.Second
+)
+
+// Config says what a gate connects to, and how much it carries.
+type Config struct {
+	Secret Secret
+	// Roster returns the newest roster, or nil while that is not known.
+	Roster func() *roster.Bundle
+	// Dial opens a connection to an address of the roster.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Mirror answers the requests at an entrance that ask for no link.
+	Mirror http.Handler
+	// MaxLinks bounds the links of all entrances together. Half as many connections again may be in their handshakes.
+	MaxLinks int
+
+	// Owner, if set, answers at the path that is the secret itself.
+	Owner http.Handler
+	// Toll, if set, decides how much each entrance may use.
+	Toll Toll
+}
+
+// A Toll rations a gate's uplink.
+type Toll interface {
+	// Admit reports whether an entrance may dial.
+	Admit(Entrance) bool
+	// Meter returns conn, with what passes over it charged to the entrance.
+	Meter(e Entrance, conn net.Conn) net.Conn
+}
+
+// A Gate is safe for concurrent use.
+type Gate struct {
+	config    Config
+	targets   atomic.Pointer[targets]
+	links     links
+	strangers *strangers
+}
+
+// New returns a gate that is not yet serving.
+func New(config Config) *Gate {
+	return &Gate{config: config, links: links{most: config.MaxLinks, entrances: make(map[Entrance]*entrance)}, strangers: newStrangers()}
+}
+
+// Serve answers callers over TLS until ctx ends, and then closes their links.
+func (g *Gate) Serve(ctx context.Context, listener net.Listener) error {
+	secure, err := g.config.Secret.serverTLS()
+	if err != nil {
+		listener.Close()
+		return err
+	}
+	var sweeping sync.WaitGroup
+	defer sweeping.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	sweeping.Go(func() { g.sweep(ctx) })
+	return publicweb.Serve(ctx, g.strangers.ration(listener), secure, max(g.config.MaxLinks/2, 16), http.HandlerFunc(g.answer))
+}
+
+// sweep closes the links that are idle, or whose target has left the roster.
+func (g *Gate) sweep(ctx context.Context) {
+	defer g.links.shut()
+	for {
+		select {
+		case <-time.After(sweepTime):
+		case <-ctx.Done():
+			return
+		}
+		for _, l := range g.links.all() {
+			if l.idle() > idleTime || !g.lists(l.target) {
+				l.end()
+			}
+		}
+	}
+}
+
+func (g *Gate) answer(w http.ResponseWriter, r *http.Request) {
+	e, atEntrance := g.config.Secret.entranceAt(r.URL.Path)
+	byOwner := g.config.Owner != nil && hmac.Equal([]byte(r.URL.Path), []byte("/"+g.config.Secret.String()))
+	if !atEntrance && !byOwner {
+		w.Header().Set("Connection", "close")
+		http.NotFound(w, r)
+		return
+	}
+	g.strangers.recognise(r.RemoteAddr)
+	switch {
+	case byOwner:
+		g.config.Owner.ServeHTTP(w, r)
+	case strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
+		g.connect(w, r, e)
+	default:
+		g.config.Mirror.ServeHTTP(w, r)
+	}
+}
+
+// connect dials before it answers, so that the caller can tell a dead relay from a dead bridge.
+func (g *Gate) connect(w http.ResponseWriter, r *http.Request, e Entrance) {
+	target, toll := r.Header.Get(targetHeader), g.config.Toll
+	if !g.lists(target) {
+		w.WriteHeader(statusUnlisted)
+		return
+	}
+	var l *link
+	if toll == nil || toll.Admit(e) {
+		l = g.links.add(e, target)
+	}
+	if l == nil {
+		w.WriteHeader(statusBusy)
+		return
+	}
+	dialling, cancel := context.WithTimeout(l.ctx, dialTime)
+	defer cancel()
+	defer context.AfterFunc(r.Context(), cancel)()
+	far, err := g.config.Dial(dialling, "tcp", target)
+	if err != nil {
+		l.end()
+		w.WriteHeader(statusUnreachable)
+		return
+	}
+	if toll != nil {
+		far = toll.Meter(e, far)
+	}
+	near, err := upgrade(w, r)
+	if err != nil {
+		far.Close()
+		l.end()
+		return
+	}
+	l.carry(near, far)
+}
+
+// upgrade ends a WebSocket handshake as RFC 6455 has it, and takes the connection from the web server.
+func upgrade(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
+	accept := sha1.Sum([]byte(r.Header.Get("Sec-WebSocket-Key") + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"))
+	header := w.Header()
+	header.Set("Connection", "Upgrade")
+	header.Set("Upgrade", "websocket")
+	header.Set("Sec-WebSocket-Accept", base64.StdEncoding.EncodeToString(accept[:]))
+	header["Date"] = nil
+	w.WriteHeader(http.StatusSwitchingProtocols)
+	conn, _, err := http.NewResponseController(w).Hijack() // a caller sends nothing more until it has this answer
+	return conn, err
+}

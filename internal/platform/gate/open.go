@@ -1,0 +1,78 @@
+package gate
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+)
+
+// A gate's refusals. Each shows that the way to the gate works. Their statuses are none that a web
+// server gives for a gate that it cannot reach.
+var (
+	ErrUnlisted    = errors.New("the gate's roster does not list that address")
+	ErrUnreachable = errors.New("the gate cannot reach that address")
+	ErrBusy        = errors.New("the gate is full, or has carried all that it may today")
+)
+
+const (
+	statusUnlisted    = http.StatusForbidden
+	statusUnreachable = http.StatusFailedDependency
+	statusBusy        = http.StatusTooManyRequests
+
+	targetHeader   = "X-Target"
+	maxHeaderBytes = 16 << 10
+)
+
+// Open asks the gate behind a bridge or a lender for a link to target, which is HOST:PORT as the roster spells it.
+// conn leads to the URL's server, and has been through TLS. The caller speaks first on the link. If Open fails, it closes conn.
+func Open(ctx context.Context, conn net.Conn, entrance *url.URL, target string) (net.Conn, error) {
+	stop := context.AfterFunc(ctx, func() { hangUp(conn) })
+	err := askForLink(conn, entrance, target)
+	if !stop() {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		hangUp(conn)
+		return nil, err
+	}
+	return conn, nil
+}
+
+func askForLink(conn net.Conn, entrance *url.URL, target string) error {
+	var nonce [16]byte
+	rand.Read(nonce[:])
+	request := &http.Request{Method: http.MethodGet, URL: entrance, Header: http.Header{
+		"Connection":            {"Upgrade"},
+		"Upgrade":               {"websocket"},
+		"Sec-Websocket-Version": {"13"},
+		"Sec-Websocket-Key":     {base64.StdEncoding.EncodeToString(nonce[:])},
+		"User-Agent":            {""},
+		targetHeader:            {target},
+	}}
+	if err := request.Write(conn); err != nil {
+		return err
+	}
+	// The caller speaks first on the link, so the buffer swallows none of it.
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxHeaderBytes)), request)
+	if err != nil {
+		return err
+	}
+	switch response.StatusCode {
+	case http.StatusSwitchingProtocols:
+		return nil
+	case statusUnlisted:
+		return ErrUnlisted
+	case statusUnreachable:
+		return ErrUnreachable
+	case statusBusy:
+		return ErrBusy
+	}
+	return fmt.Errorf("no gate answers there (HTTP status %d)", response.StatusCode)
+}
