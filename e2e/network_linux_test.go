@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"maps"
-	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -16,7 +15,7 @@ const (
 	unattended = unlocked + " --yes"
 )
 
-// A network is one cell, c01, set up by the commands of day one.
+// A network is set up by the commands of day one.
 type network struct {
 	*site
 	fingerprint string
@@ -24,23 +23,40 @@ type network struct {
 	relays      map[string]*daemon
 }
 
-// newNetwork starts three relays, and enrols devices without starting them.
+// newNetwork starts one cell, c01, and enrols devices without starting them.
 func newNetwork(t *testing.T, programs string, devices ...string) *network {
-	n := &network{site: newSite(t, programs), version: 1, relays: map[string]*daemon{}}
+	n := foundNetwork(newSite(t, programs), programs, 1, "")
+	n.enrol(devices...)
+	return n
+}
+
+// foundNetwork starts the relays of some cells. The settings are further lines for the top of its plan.
+func foundNetwork(s *site, programs string, cells int, settings string) *network {
+	n := &network{site: s, version: 1, relays: map[string]*daemon{}}
 	n.copyKeys(programs)
 	n.fingerprint = strings.TrimSpace(n.read("fingerprint"))
 
-	seated := []string{"c01-a", "c01-b", "c01-c"}
-	plan := fmt.Sprintf("enrollers = [%q]\n\n[[cell]]\nname = \"c01\"\nrelays = [\n", strings.TrimSpace(n.read("enroller")))
-	for _, name := range seated {
-		plan += fmt.Sprintf("  { name = %q, key = %q, addresses = [%q] },\n", name, n.initRelay(name), n.address(name))
+	var seated []string
+	plan := fmt.Sprintf("enrollers = [%q]\n%s\n", strings.TrimSpace(n.read("enroller")), settings)
+	for cell := 1; cell <= cells; cell++ {
+		plan += fmt.Sprintf("[[cell]]\nname = \"c%02d\"\nrelays = [\n", cell)
+		for _, seat := range "abc" {
+			name := fmt.Sprintf("c%02d-%c", cell, seat)
+			seated = append(seated, name)
+			plan += fmt.Sprintf("  { name = %q, key = %q, addresses = [%q] },\n", name, n.initRelay(name), n.address(name))
+		}
+		plan += "]\n"
 	}
-	n.write("network.toml", plan+"]\n")
+	n.write("network.toml", plan)
 	n.run("driftwood-root sign --dir root --plan network.toml --out v1.roster" + unattended)
 	for _, name := range seated {
 		n.startRelay(name)
 	}
+	return n
+}
 
+// enrol gives each of the network's first devices a folder of its name.
+func (n *network) enrol(devices ...string) {
 	for _, name := range devices {
 		n.run("driftwood init --dir %[1]s --name %[1]s --out %[1]s.request", name)
 	}
@@ -48,7 +64,6 @@ func newNetwork(t *testing.T, programs string, devices ...string) *network {
 	for _, name := range devices {
 		n.run("driftwood join --dir %[1]s passes/%[1]s.pass --root %s", name, n.fingerprint)
 	}
-	return n
 }
 
 // roster names the newest roster's file.
@@ -59,14 +74,14 @@ func (n *network) initRelay(name string) (key string) {
 }
 
 func (n *network) startRelay(name string) {
-	n.relays[name] = n.start("driftwood-relay run --dir %s --listen %s --roster %s", name, n.address(name), n.roster())
+	n.relays[name] = n.at(name).start("driftwood-relay run --dir %s --listen %s --roster %s", name, n.address(name), n.roster())
 	n.awaitListener(n.address(name))
 }
 
 func (s *site) awaitListener(address string) {
 	s.Helper()
 	s.eventually(address+" listens", func() bool {
-		conn, err := net.Dial("tcp", address)
+		conn, err := s.namespace.Dial(s.Context(), "tcp", address)
 		return err == nil && conn.Close() == nil
 	})
 }

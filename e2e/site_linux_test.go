@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/lab/run/netns"
 	"tideline.example/driftwood/internal/testkit/loopback"
 )
 
@@ -59,21 +60,33 @@ type site struct {
 	dir    string
 	env    []string
 	subnet string
-	hosts  []string
+	hosts  map[string]int // each machine's number in the subnet
+
+	// These are set if each machine has a network namespace of its own.
+	namespace *netns.Namespace
+	locate    func(machine string) *site
 }
 
 func newSite(t *testing.T, programs string) *site {
-	s := &site{T: t, dir: t.TempDir(), subnet: loopback.Subnet(t)}
+	s := &site{T: t, dir: t.TempDir(), subnet: loopback.Subnet(t), hosts: map[string]int{}}
 	s.env = []string{"PATH=" + programs + ":/usr/bin:/bin", "HOME=" + s.dir, "GORACE=halt_on_error=1 atexit_sleep_ms=0"}
 	return s
 }
 
-// ip returns a machine's own loopback address.
-func (s *site) ip(machine string) string {
-	if !slices.Contains(s.hosts, machine) {
-		s.hosts = append(s.hosts, machine)
+// at returns the site whose commands run on a machine.
+func (s *site) at(machine string) *site {
+	if s.locate == nil {
+		return s
 	}
-	return fmt.Sprint(s.subnet, 1+slices.Index(s.hosts, machine))
+	return s.locate(machine)
+}
+
+// ip returns a machine's own address.
+func (s *site) ip(machine string) string {
+	if s.hosts[machine] == 0 {
+		s.hosts[machine] = len(s.hosts) + 1
+	}
+	return fmt.Sprint(s.subnet, s.hosts[machine])
 }
 
 func (s *site) address(machine string) string { return s.ip(machine) + ":7443" }
@@ -104,7 +117,11 @@ func (s *site) exists(name string) bool {
 
 // shell prepares a script, which is killed with all its children when ctx ends.
 func (s *site) shell(ctx context.Context, script string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, "bash", "--norc", "-euo", "pipefail", "-c", script)
+	args := []string{"bash", "--norc", "-euo", "pipefail", "-c", script}
+	if s.namespace != nil {
+		args = append([]string{"nsenter", "--net=" + s.namespace.Path()}, args...)
+	}
+	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
 	cmd.Dir, cmd.Env = s.dir, s.env
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }

@@ -83,3 +83,11 @@ func enlargeBuffers(socket *net.UDPConn, size int) error {
 	})
 	return errors.Join(err, os.NewSyscallError("setsockopt", failure))
 }
+
+func newTAP(namespace *netns.Namespace, name string) (*os.File, error) {
+	device := &netlink.Tuntap{LinkAttrs: netlink.LinkAttrs{Name: name}, Mode: netlink.TUNTAP_MODE_TAP, Flags: netlink.TUNTAP_NO_PI, Queues: 1}
+	if err := namespace.Do(func() error { return netlink.LinkAdd(device) }); err != nil {
+		return nil, fmt.Errorf("making a TAP interface: %w", err)
+	}
+	return device.Fds[0], nil
+}
