@@ -11,11 +11,14 @@ import (
 	"time"
 )
 
-// certify does what a certificate authority would for a machine, and has the site's programs trust it.
-func (s *site) certify(machine string) {
+// certify does what a certificate authority would for some machines, and has the site's programs trust them.
+func (s *site) certify(machines ...string) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	s.must(err)
-	template := &x509.Certificate{NotBefore: time.Now(), NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.ParseIP(s.ip(machine))}}
+	template := &x509.Certificate{NotBefore: time.Now(), NotAfter: time.Now().Add(time.Hour)}
+	for _, machine := range machines {
+		template.IPAddresses = append(template.IPAddresses, net.ParseIP(s.ip(machine)))
+	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	s.must(err)
 	private, err := x509.MarshalPKCS8PrivateKey(key)

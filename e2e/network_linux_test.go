@@ -116,11 +116,12 @@ func (n *network) running() []string { return slices.Sorted(maps.Keys(n.relays))
 // The JSON fields that scripts may rely on.
 type (
 	deviceStatus struct {
-		Name, Cell string
-		Version    int
-		Expires    time.Time
-		CanSend    bool `json:"can_send"`
-		Connected  []string
+		Name, Cell  string
+		Version     int
+		Expires     time.Time
+		CanSend     bool `json:"can_send"`
+		Connected   []string
+		Undelivered int
 	}
 	incoming struct {
 		Pos      int
