@@ -81,6 +81,7 @@ func Catalogue() []Entry {
 		{"backlog", "650 MB of mail waits for absent devices; then a relay is burned and another restarts", 2000, 1, 100, 360 * s, nil, 1, backlog},
 		{"headroom", "the whole sector, through a burn", 500000, 40, 25000, 40 * s, nil, 1, headroom},
 		{"site-cut", "the whole sector through a burn; then a third of all relays are cut off for 20 s", 500000, 40, 25000, 80 * s, nil, 1, siteCut},
+		{"million", "a million devices through a burst of five times the rate, a burn, and the loss of a site for 20 s", 1000000, 100, 10000, 100 * s, nil, 1, million},
 		{"big-cell", "one cell with ten times its share of devices and load, through a burn", 20000, 1, 1000, 40 * s, nil, 1, headroom},
 	}
 }

@@ -105,9 +105,21 @@ func headroom(b *builder) {
 func siteCut(b *builder) {
 	b.talk()
 	b.to(0.15, Burn, b.relay(0, 0))
-	var site []Relay
+	b.episode(0.5, Cut, 0.75, Heal, b.site(0)...)
+}
+
+// site is one seat of every cell.
+func (b *builder) site(seat int) (relays []Relay) {
 	for cell := range b.Cells {
-		site = append(site, b.relay(cell, 0))
+		relays = append(relays, b.relay(cell, seat))
 	}
-	b.episode(0.5, Cut, 0.75, Heal, site...)
+	return relays
+}
+
+// million takes the sector through a burst of five times its rate, a burn, and the loss of a site.
+func million(b *builder) {
+	b.talk()
+	b.talkAt(0.15, 0.2, 4*b.rate)
+	b.to(0.35, Burn, b.relay(0, 0))
+	b.episode(0.6, Cut, 0.8, Heal, b.site(0)...)
 }

@@ -81,10 +81,13 @@ func (b *builder) other(not, first, last int) int {
 
 // talk fills the run with everyday traffic: a few very busy dispatchers, teams
 // whose members differ widely in how much they write, and broadcasts.
-func (b *builder) talk() {
+func (b *builder) talk() { b.talkAt(0, 1, b.rate) }
+
+// talkAt is talk at a rate, between two shares of the duration.
+func (b *builder) talkAt(begin, end, rate float64) {
 	dispatchers := b.dispatchers()
 	workers := newWeights(b.people-dispatchers, func(int) float64 { return math.Exp(0.8 * b.traffic.NormFloat64()) })
-	b.poisson(0, 1, b.rate*(1-broadcastShare), func(at float64) {
+	b.poisson(begin, end, rate*(1-broadcastShare), func(at float64) {
 		n := dispatchers + workers.draw(b.traffic)
 		switch kind := b.traffic.Float64() * (1 - broadcastShare); {
 		case kind < dispatchShare:
@@ -98,7 +101,7 @@ func (b *builder) talk() {
 	})
 	area := b.people/dispatchers - 1
 	audience := min(area, maxAudience)
-	b.poisson(0, 1, b.rate*broadcastShare/float64(audience), func(at float64) {
+	b.poisson(begin, end, rate*broadcastShare/float64(audience), func(at float64) {
 		from, first, size := b.traffic.IntN(dispatchers), b.traffic.IntN(area), b.textSize()
 		for i := range audience {
 			b.send(at, from, from+dispatchers*(1+(first+i)%area), size)
