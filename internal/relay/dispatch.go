@@ -76,6 +76,8 @@ func (r *Relay) fromAnyone(c *mesh.Contact, frame wire.Frame) bool {
 		r.ingress.ListDevices(c, f)
 	case *wire.CensusRequest:
 		r.answerCensus(c, f)
+	case *wire.PouchPiece:
+		r.pouches.Take(c, f)
 	case *wire.Desk:
 		r.desks.pass(c, f, r.node.Host.Now())
 	default:

@@ -23,6 +23,7 @@
 //	roll       every relay's word to a device that it holds no newer roster
 //	admit      when a device's uploads go on to a cell, and whose first
 //	ingress    devices' sessions, and passing their requests to a cell
+//	pouches    the short sessions of devices whose frames a courier brings
 package relay
 
 import (
@@ -50,6 +51,7 @@ import (
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/owner"
+	"tideline.example/driftwood/internal/relay/pouches"
 	"tideline.example/driftwood/internal/relay/replicate"
 	"tideline.example/driftwood/internal/relay/roll"
 	"tideline.example/driftwood/internal/relay/stamps"
@@ -94,6 +96,7 @@ type Relay struct {
 	roll       *roll.Caller
 	gate       *admit.Gate
 	ingress    *ingress.Ingress
+	pouches    *pouches.Counter
 	stamps     *stamps.Watch
 	adoptions  *adoption.Register
 	oldAcks    *legacy.Acks
@@ -160,6 +163,7 @@ func New(config Config) (*Relay, error) {
 		OfferLetter: r.replicator.OfferAgain, Leeway: r.replicator.Leeway,
 	})
 	r.replicator.Include(r.claims)
+	r.pouches = pouches.New(pouches.Config{Node: r.node, Mesh: r.mesh, Ingress: r.ingress, Owner: r.owner, Mail: r.mail, Claims: r.claims, Key: config.Key})
 	r.adopt()
 	r.housekeepLater()
 	config.Host.AnswerProbes(probe.Answerer(roster.KeyOf(config.Key), keeper.UpdateFrom, config.Host.Random))
@@ -281,4 +285,5 @@ func (r *Relay) housekeep() {
 	r.ingress.DropSilent()
 	r.mail.Housekeep()
 	r.claims.Housekeep()
+	r.pouches.Housekeep()
 }

@@ -108,6 +108,8 @@ var frameTypes = [...]func() Frame{
 
 	120: blank[LegacyAcks],
 	121: blank[WantLegacyAcks],
+
+	124: blank[PouchPiece],
 }
 
 func blank[T any, P interface {

@@ -27,8 +27,9 @@ type session struct {
 	named     time.Time  // when the newest nameplate that it has was signed
 	sender    *admit.Sender
 	greeting  greeting
-	twinning  // see copies.go
-	rolling   // see roll.go
+	carried   bool // see carried.go
+	twinning       // see copies.go
+	rolling        // see roll.go
 	heardAt   time.Duration
 	heartbeat host.Alarm
 	beatAt    time.Duration                 // from which it counts
@@ -51,28 +52,39 @@ func (in *Ingress) Devices() int { return in.devices }
 
 // Hello starts a session, or answers a device that asks whether the relay is still there.
 func (in *Ingress) Hello(c *mesh.Contact, f *wire.Hello) {
-	now := in.node.Host.Now()
 	if s := sessionOn(c); s != nil {
-		s.heardAt = now
+		s.heardAt = in.node.Host.Now()
 		s.beat()
 		s.greet(f.Greeting)
 		in.welcome(c, wire.None)
 		return
 	}
+	if s := in.newSession(c, f); s != nil {
+		in.seat(s)
+		s.beat()
+		s.begin(f)
+	}
+}
+
+// newSession returns nil if it has refused the card.
+func (in *Ingress) newSession(c *mesh.Contact, f *wire.Hello) *session {
 	device, refused := in.admit(c, f.Card)
 	if device == nil {
 		in.welcome(c, refused)
-		return
+		return nil
 	}
+	now := in.node.Host.Now()
 	s := &session{in: in, contact: c, ticket: in.mesh.Ticket(c), card: device, key: device.KeyID(), heardAt: now, credits: make(map[*mesh.Peer]credit)}
 	s.greeting.Greeting, s.named = f.Greeting, f.Named
-	in.seat(s)
-	s.sender = in.gate.Join(s)
-	in.mesh.SetSession(c, s)
+	return s
+}
+
+func (s *session) begin(f *wire.Hello) {
+	s.sender = s.in.gate.Join(s)
+	s.in.mesh.SetSession(s.contact, s)
 	s.giveNameplate()
-	s.beat()
 	s.greet(f.Greeting)
-	in.welcome(c, wire.None)
+	s.in.welcome(s.contact, wire.None)
 }
 
 // admit checks the card that a link shows, and returns the one by which its key holds the name.
@@ -174,11 +186,13 @@ func (s *session) Tell(frame wire.Frame) {
 // End implements mesh.Session.
 func (s *session) End() {
 	s.heartbeat.Stop()
-	s.saveSighting()
 	s.sender.Leave()
 	s.stopAwaiting()
 	s.stopFeed()
-	s.in.unseat(s)
+	if !s.carried {
+		s.saveSighting()
+		s.in.unseat(s)
+	}
 	s.in.mesh.SetSession(s.contact, nil)
 }
 

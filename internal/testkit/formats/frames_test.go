@@ -48,6 +48,7 @@ func frames() map[string]wire.Frame {
 		"Postpone":    &wire.Postpone{From: "amina", Refs: refs},
 		"Shown":       &wire.Shown{Answers: []wire.Answer{answer}, Cleared: []wire.Leap{leap}},
 		"Knock":       &wire.Knock{Nonce: 5},
+		"PouchPiece":  &wire.PouchPiece{Offset: 1024, Last: true, Data: []byte("sealed"), Confirmed: 5},
 		"Twin":        &wire.Twin{Start: wire.StartID(run(1, 8))},
 		"Senders":     &wire.Senders{Lost: leap, After: "ada", Items: []wire.Sender{{From: "amina", Answer: &answer}}},
 		"Ask":         &wire.Ask{Question: 5, From: "amina", To: "bilal", IDs: []wire.ID{ref.ID}, Before: ref.Date, Done: []wire.ID{sealed.ID}},

@@ -1,0 +1,87 @@
+// Package pouch makes and opens what a courier carries between a device and its home relays. A pouch holds the frames
+// that the device would send on a link, and a reply holds those that the relay would send back.
+//
+// Both are sealed (seal.go). They cross links in packets (packet.go, pipe.go), and ride on a stick in a file (stick.go).
+// docs/camps.md gives the construction byte for byte.
+package pouch
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+const (
+	// MaxSize is the most that a pouch or a reply holds, with its padding.
+	MaxSize = 1 << 20
+	// Room is how much of that its frames and its roster may take.
+	Room = MaxSize - 8<<10
+	// MaxBlob is the size of the largest blob that rides along.
+	MaxBlob = 512 << 10
+	// MaxNames is how many names a pouch asks about.
+	MaxNames = 256
+
+	mostFrames = 1 << 14
+)
+
+// An ID is drawn at random for each pouch. It is the same for all three relays, and the courier sees it.
+type ID [16]byte
+
+// A Pouch is what a device says to each of its home relays.
+type Pouch struct {
+	Card    []byte
+	Rank    uint64    // of the roster that the device holds
+	Expires time.Time // that roster's expiry
+	Frames  []wire.Frame
+}
+
+func (p *Pouch) Code(c *wire.Coder) {
+	c.Bytes(&p.Card)
+	c.Uint(&p.Rank)
+	c.Time(&p.Expires)
+	wire.Frames(c, &p.Frames, mostFrames)
+}
+
+// A Reply is one relay's answer to a pouch.
+type Reply struct {
+	At      time.Time // by the relay's clock; it is only ever shown
+	Expired bool      // the pouch's roster had expired, so its letters were refused
+	Serves  bool      // the relay spoke for the mailbox, so it has taken the acks, and the mail is among the frames
+	More    bool      // some letters found no room
+	Roster  []byte    // if the relay holds a newer one
+	Frames  []wire.Frame
+}
+
+func (r *Reply) Code(c *wire.Coder) {
+	c.Time(&r.At)
+	c.Flags(&r.Expired, &r.Serves, &r.More)
+	c.Bytes(&r.Roster)
+	wire.Frames(c, &r.Frames, mostFrames)
+}
+
+// A Load gathers frames for a pouch or a reply, for as long as they fit.
+type Load struct {
+	Frames []wire.Frame
+	Room   int // the bytes that are left
+}
+
+// Add takes all the frames or none, and reports which.
+func (l *Load) Add(frames ...wire.Frame) bool {
+	size := 0
+	for _, f := range frames {
+		size += len(wire.Append(nil, f))
+	}
+	if size > l.Room || len(l.Frames)+len(frames) > mostFrames {
+		return false
+	}
+	l.Frames, l.Room = append(l.Frames, frames...), l.Room-size
+	return true
+}
+
+// Within lets fill use at most so many bytes, so that room is left for what follows.
+func (l *Load) Within(bytes int, fill func()) {
+	kept := max(l.Room-bytes, 0)
+	l.Room -= kept
+	fill()
+	l.Room += kept
+}

@@ -1,0 +1,136 @@
+package pouches
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/blob"
+	"tideline.example/driftwood/internal/protocol/pouch"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/timers"
+)
+
+// A question would cost the device a day. So the reply answers beforehand what it might ask about each letter.
+
+// fill adds what waits for the device: letters first, and then blobs.
+func (v *visit) fill() {
+	v.state = fetching
+	for _, to := range slices.Sorted(maps.Keys(v.receipts)) {
+		v.keep(v.receipts[to])
+	}
+	to, serves := v.Ingress.CarriedMailbox(v.contact)
+	v.reply.Serves = serves && v.Owner.MayReply(to.Name)
+	if v.reply.Serves {
+		v.addLetters(to)
+		v.fetchBlobs(v.Claims.HeldFor(to, v.contact))
+	}
+	v.awaitBlobs()
+}
+
+// A turn is how far the reply has come through one sender's letters.
+type turn struct {
+	queue *mailbox.Queue
+	last  wire.Ref
+	key   wire.KeyID // whose card went with the last letter
+}
+
+// addLetters takes the senders in turn, and each one's letters by date.
+func (v *visit) addLetters(to mailbox.Address) {
+	const mostLooks = 1 << 14
+	box := v.Mail.Mailbox(to)
+	if box == nil {
+		return
+	}
+	var turns []*turn
+	for _, q := range box.Queues() {
+		if q.Deliverable() {
+			turns = append(turns, &turn{queue: q})
+		}
+	}
+	replaces := v.Mail.HasAnswersOfOthers(to)
+	for looks := 0; len(turns) > 0; looks++ {
+		t := turns[0]
+		turns = turns[1:]
+		e, found := t.queue.Next(t.last)
+		if !found {
+			continue
+		}
+		if looks >= mostLooks || (!e.Void() && !v.addLetter(t, e, replaces)) {
+			v.reply.More = true
+			return
+		}
+		t.last, turns = e.Ref, append(turns, t)
+	}
+}
+
+func (v *visit) addLetter(t *turn, e mailbox.Entry, replaces bool) bool {
+	q := t.queue
+	l := q.Read(e.Ref)
+	if l == nil {
+		return false
+	}
+	deliver := &wire.Deliver{Letter: *l, Behind: q.Behind(e)}
+	if t.key != l.FromKey {
+		t.key, deliver.Card = l.FromKey, e.Sender().Bytes()
+	}
+	frames := []wire.Frame{deliver}
+	// A store that went back may not know the letter before. And the ack of a first sealing leaves a second one here.
+	var answered []wire.Ref
+	if _, waits := q.Find(e.After); !waits && !e.After.IsZero() {
+		answered = append(answered, e.After)
+	}
+	if l.Again {
+		answered = append(answered, e.Ref)
+	}
+	for _, ref := range answered {
+		if kept := v.Mail.AnswerTo(q.Place(ref)); kept != nil {
+			frames = append(frames, &wire.Shown{Answers: []wire.Answer{kept.Answer}})
+		}
+	}
+	if l.Again && replaces {
+		to := q.Mailbox().Address()
+		ask := &wire.Ask{From: l.From, To: l.To, IDs: append([]wire.ID{l.ID}, v.Claims.IDsOf(to, l.ID)...)}
+		if reply := v.Owner.ReplyToRecipient(to, ask); len(reply.Answers) > 0 {
+			frames = append(frames, reply)
+		}
+	}
+	return v.load.Add(frames...)
+}
+
+// fetchBlobs asks for as many as fit. Short ones may be texts, and go first. The others are drawn by lot, so that
+// the three replies bring different ones, and none that the device leaves waiting is always in the way.
+func (v *visit) fetchBlobs(blobs []wire.Blob) {
+	const short = 32 << 10
+	v.Node.Chance.Shuffle(len(blobs), func(i, j int) { blobs[i], blobs[j] = blobs[j], blobs[i] })
+	slices.SortStableFunc(blobs, func(a, b wire.Blob) int { return cmp.Compare(min(a.Size, short), min(b.Size, short)) })
+	v.blobs = make(map[uint64]wire.Blob)
+	room := int64(v.load.Room)
+	for i, b := range blobs {
+		cost := b.Size + b.Size/128 + 128
+		if b.Size > pouch.MaxBlob || cost > room {
+			continue
+		}
+		room -= cost
+		fetch := &wire.Fetch{Handle: uint64(i), Blob: &b, Until: b.Chunks(), Run: wire.MaxRun}
+		v.blobs[fetch.Handle] = b
+		v.load.Add(fetch) // it tells the device which blob the handle stands for
+		v.Claims.Blobs().Fetch(v.contact, fetch)
+	}
+}
+
+func (v *visit) takeChunks(f *wire.Chunks) {
+	if len(f.Data) == 0 || !v.load.Add(f) || f.First+blob.Count(f.Data) == v.blobs[f.Handle].Chunks() {
+		delete(v.blobs, f.Handle)
+	}
+	v.awaitBlobs()
+}
+
+func (v *visit) awaitBlobs() {
+	wait := timers.VisitBlobs
+	if len(v.blobs) == 0 {
+		wait = 0
+	}
+	v.Node.After(&v.deadline, wait, v.seal)
+}

@@ -1,0 +1,230 @@
+package pouches
+
+import (
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/lists"
+	"tideline.example/driftwood/internal/protocol/pouch"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/roster"
+)
+
+// A state is how far a visit has come. They follow each other in this order.
+type state uint8
+
+const (
+	opening      state = iota
+	listening          // its frames go to the session, and the answers are gathered
+	awaitingTurn       // for room on the courier's link
+	fetching           // the mail is in the reply, and blobs are being read
+	sealing
+	ended
+)
+
+// framesATurn keeps a full pouch from holding up the loop.
+const framesATurn = 64
+
+// A visit is one pouch at this relay, from its opening to its reply.
+type visit struct {
+	*Counter
+	courier *courier
+	id      pouch.ID
+	size    int
+	state   state
+	contact *mesh.Contact
+
+	key   pouch.ReplyKey
+	reply pouch.Reply
+	load  pouch.Load
+
+	unanswered map[wire.ID]string        // the recipients of the letters and claims that have no ack yet
+	receipts   map[string]*wire.Receipts // by recipient; the latest covers the letters before it
+	blobs      map[uint64]wire.Blob      // that are being read, by handle
+
+	deadline, quiet host.Alarm
+}
+
+func (v *visit) memory() int { return v.size + pouch.Room - v.load.Room }
+
+func (v *visit) open(sealed []byte) {
+	var opened *pouch.Opened
+	var err error
+	v.Node.Host.Background(func() { opened, err = pouch.Open(sealed, v.Key, v.id) }, func() {
+		switch {
+		case v.state == ended:
+		case err != nil:
+			v.answer(nil)
+		default:
+			v.listen(opened)
+		}
+	})
+}
+
+func (v *visit) listen(p *pouch.Opened) {
+	v.contact = v.Mesh.Attach(&link{v, p.Signer})
+	if v.contact.Role() != mesh.Stranger {
+		v.answer(nil)
+		return
+	}
+	keeper := v.Node.Keeper
+	v.state, v.key = listening, p.ReplyKey
+	v.unanswered, v.receipts = make(map[wire.ID]string), make(map[string]*wire.Receipts)
+	v.reply.Expired = !keeper.Time().Before(p.Expires)
+	if p.Rank < keeper.Bundle().Rank() {
+		// The device may have taken another roster since, to which a difference would not apply.
+		if whole := keeper.UpdateFrom(0); len(whole) < pouch.Room/2 {
+			v.reply.Roster, v.load.Room = whole, pouch.Room-len(whole)
+		}
+	}
+	hello := &wire.Hello{Card: p.Card}
+	if len(p.Frames) > 0 {
+		if said, ok := p.Frames[0].(*wire.Hello); ok {
+			hello.Greeting, hello.Named = said.Greeting, said.Named
+		}
+	}
+	v.Ingress.HelloCarried(v.contact, hello)
+	v.Node.After(&v.deadline, timers.Visit, v.awaitTurn)
+	v.play(p.Frames)
+}
+
+// play gives the session the pouch's frames, a few at a time.
+func (v *visit) play(frames []wire.Frame) {
+	if v.state != listening {
+		return
+	}
+	some := min(len(frames), framesATurn)
+	for _, f := range frames[:some] {
+		if s := v.contact.Session(); s != nil {
+			v.playFrame(s, f)
+		}
+	}
+	v.awaitQuiet()
+	if some < len(frames) {
+		v.Node.Host.After(timers.Breather, func() { v.play(frames[some:]) })
+	}
+}
+
+// playFrame passes on only what is harmless when it comes again, days later.
+func (v *visit) playFrame(s mesh.Session, frame wire.Frame) {
+	switch frame.(type) {
+	case *wire.Acknowledge, *wire.Lookup, *wire.Ask, *wire.Dispute, *wire.Offer:
+		s.Receive(frame)
+	}
+	if v.reply.Expired {
+		return
+	}
+	switch f := frame.(type) {
+	case *wire.Upload:
+		v.unanswered[f.Letter.ID] = f.Letter.To
+		s.Receive(f)
+	case *wire.OfferClaim:
+		v.unanswered[letter.ClaimID(v.contact.Link().Peer(), f.Claim.Message, f.Claim.Blob)] = f.Claim.Route.To
+		s.Receive(f)
+	case *wire.Stage:
+		if f.Blob.Size <= pouch.MaxBlob {
+			f.Entry = [8]byte(v.Node.Key[:]) // each relay has the chunks in its own copy of the pouch
+			v.Claims.Blobs().Stage(v.contact, f)
+		}
+	case *wire.Chunks:
+		v.Claims.Blobs().TakeChunks(v.contact, f)
+	}
+}
+
+// hear takes what the relay says to the pouch's device.
+func (v *visit) hear(frame wire.Frame) {
+	if v.state >= sealing {
+		return
+	}
+	switch f := frame.(type) {
+	case *wire.Receipts:
+		to, awaited := v.unanswered[f.Ref.ID]
+		if last := v.receipts[to]; awaited && (last == nil || last.Ref.Date < f.Ref.Date) {
+			v.receipts[to] = f
+		}
+	case *wire.Delivered:
+		delete(v.unanswered, f.Answer.Ref.ID)
+		v.keep(f)
+	case *wire.Rejected:
+		if f.Reason != wire.Gap { // those only follow from another
+			v.keep(f)
+		}
+	case *wire.Chunks:
+		v.takeChunks(f)
+	case *wire.Cards, *wire.Unknown, *wire.Shown, *wire.Reply, *wire.ClaimNotice:
+		v.keep(f)
+	}
+	if v.state == listening {
+		v.awaitQuiet()
+	}
+}
+
+// keep leaves a quarter of the reply for waiting mail.
+func (v *visit) keep(f wire.Frame) {
+	v.load.Within(max(v.load.Room-pouch.Room/4, 0), func() { v.load.Add(f) })
+}
+
+// awaitQuiet ends the listening early, unless a recipient may yet acknowledge.
+func (v *visit) awaitQuiet() {
+	v.quiet.Stop()
+	if len(v.unanswered) == 0 {
+		v.Node.After(&v.quiet, timers.QuietVisit, v.awaitTurn)
+	}
+}
+
+func (v *visit) awaitTurn() {
+	v.deadline.Stop()
+	v.quiet.Stop()
+	v.state = awaitingTurn
+	v.giveTurns(v.courier)
+}
+
+// seal waits for the disk, since a device forgets the acks that two relays have replied to.
+func (v *visit) seal() {
+	v.state, v.reply.At, v.reply.Frames = sealing, v.Node.Keeper.Time(), v.load.Frames
+	v.Mesh.Forget(v.contact)
+	var sealed []byte
+	v.Node.Store.Sync(func() {
+		v.Node.Host.Background(func() { sealed, _ = v.key.Seal(&v.reply) }, func() { v.answer(sealed) })
+	})
+}
+
+// answer gives the courier the reply, or with nil the word that there is none.
+func (v *visit) answer(sealed []byte) {
+	if v.state == ended {
+		return
+	}
+	packet := &pouch.Packet{Kind: pouch.Replies, Set: pouch.Set{ID: v.id}}
+	if sealed != nil {
+		packet.Copies = []pouch.Copy{{Relay: v.Node.Key, Sealed: sealed}}
+	}
+	v.courier.account.Spend(share, v.Node.Host.Now(), len(sealed), share.Ceiling)
+	v.courier.pipe.Send(packet)
+	v.end()
+	v.giveTurns(v.courier)
+}
+
+func (v *visit) end() {
+	v.state = ended
+	v.deadline.Stop()
+	v.quiet.Stop()
+	v.Mesh.HangUp(v.contact)
+	v.courier.visits = lists.Without(v.courier.visits, v)
+	v.visits--
+}
+
+// A link is a visit as the rest of the relay sees it.
+type link struct {
+	visit  *visit
+	device roster.Key
+}
+
+func (l *link) Peer() roster.Key      { return l.device }
+func (l *link) Send(frame wire.Frame) { l.visit.hear(frame) }
+func (*link) Backlog() int            { return 0 }
+func (*link) BytesRead() int64        { return 0 }
+func (*link) BytesArrived() int64     { return 0 }
+func (*link) Allow(host.Class)        {}
+func (*link) Splice([]string)         {}
+func (*link) Close()                  {}
