@@ -109,7 +109,7 @@ func TestALetterOfAnUnknownFormWaits(t *testing.T) {
 	r := start(t)
 	bilal := r.writer("bilal")
 	f := bilal.writes("one")
-	f.Letter.Form = wire.Boxed + 1
+	f.Letter.Form = 7
 	r.a.says(bilal.spoils(f))
 	r.wait(2 * timers.LongestHold)
 	r.Expect(r.a.answers(f.Letter.ID) == nil && len(envtest.Sent[*wire.Postpone](r.a.link)) == 1, "it was answered, or not postponed")

@@ -1,6 +1,7 @@
 package letter
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
@@ -73,18 +74,35 @@ func (b *Box) Fits(l *wire.Letter) bool { return l.Box == b.encapsulated && l.Ro
 // Seal takes a letter that has its flags, its Date and its After, and fills in all but the signature. It works
 // out the id itself, since the zero nonce is safe only if the id is true.
 func (b *Box) Seal(l *wire.Letter, salt Salt, label []byte) {
-	l.Form, l.Route, l.Box, l.ID = wire.Boxed, b.route, b.encapsulated, IDOf(b.sender, b.route.To, salt, label)
-	aead := b.cipherFor(l)
-	text := append(append(make([]byte, 0, len(salt)+len(label)+aead.Overhead()), salt[:]...), label...)
-	l.Seal = aead.Seal(text[:0], zeroNonce[:], text, nil)
+	b.seal(l, lock{form: wire.Boxed}, salt, label)
 }
 
 // Open returns what a letter seals, once it has checked the id. It does not check the signature.
 func (b *Box) Open(l *wire.Letter) (salt Salt, label []byte, err error) {
-	if l.Form != wire.Boxed || !b.Fits(l) {
+	return b.open(l, lock{form: wire.Boxed})
+}
+
+// A lock is what a form adds to the box's secret.
+type lock struct {
+	form   wire.Form
+	hint   []byte // by which the recipient finds the secret; it starts the letter's Seal, in clear
+	secret []byte
+}
+
+func (b *Box) seal(l *wire.Letter, with lock, salt Salt, label []byte) {
+	l.Form, l.Route, l.Box, l.ID = with.form, b.route, b.encapsulated, IDOf(b.sender, b.route.To, salt, label)
+	aead, start := b.cipherFor(l, with), len(with.hint)
+	text := append(make([]byte, 0, start+len(salt)+len(label)+aead.Overhead()), with.hint...)
+	text = append(append(text, salt[:]...), label...)
+	l.Seal = aead.Seal(text[:start], zeroNonce[:], text[start:], nil)
+}
+
+func (b *Box) open(l *wire.Letter, with lock) (salt Salt, label []byte, err error) {
+	sealed, hinted := bytes.CutPrefix(l.Seal, with.hint)
+	if l.Form != with.form || !hinted || !b.Fits(l) {
 		return Salt{}, nil, ErrFalse
 	}
-	text, err := b.cipherFor(l).Open(nil, zeroNonce[:], l.Seal, nil)
+	text, err := b.cipherFor(l, with).Open(nil, zeroNonce[:], sealed, nil)
 	if err != nil || len(text) < len(salt) {
 		return Salt{}, nil, ErrFalse
 	}
@@ -97,11 +115,18 @@ func (b *Box) Open(l *wire.Letter) (salt Salt, label []byte, err error) {
 
 var zeroNonce [12]byte
 
-func (b *Box) cipherFor(l *wire.Letter) cipher.AEAD {
+func (b *Box) cipherFor(l *wire.Letter, with lock) cipher.AEAD {
 	text := wire.Marshal(make([]byte, 0, 256), (*header)(l))
 	b.keys.Reset()
 	b.keys.Write(text)
-	block, err := aes.NewCipher(b.keys.Sum(text[:0]))
+	b.keys.Write(with.hint)
+	key := b.keys.Sum(text[:0])
+	if with.secret != nil {
+		extract := hmac.New(sha256.New, key) // HKDF-Extract, as TLS 1.3 joins two secrets
+		extract.Write(with.secret)
+		key = extract.Sum(key[:0])
+	}
+	block, err := aes.NewCipher(key)
 	if err != nil {
 		panic(err) // the key's length is fixed
 	}

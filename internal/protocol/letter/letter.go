@@ -5,6 +5,9 @@
 // the secret of an HPKE encapsulation, the box. The header holds the id, which is a hash of the salt and the label.
 // So no key seals two texts, even in a copy of a running process, and the nonce can be zero.
 //
+// Once a pair has swapped an ask and a grant (grant.go), that key also takes in one that both ends erase (ticked.go).
+// docs/forward-secrecy.md has the whole construction.
+//
 // The seal does not prove who wrote a letter, since whoever has the recipient's key can make one. The signature does.
 package letter
 

@@ -131,7 +131,7 @@ func TestTwoTextsNeverShareAKeyStream(t *testing.T) {
 func TestAThiefCannotPutAnotherTextUnderAnID(t *testing.T) {
 	amina, bilal := enrol(t, "amina", 1), enrol(t, "bilal", 2)
 	forged := sealed(t, amina, bilal)
-	forged.Seal = boxFor(t, amina, bilal).cipherFor(forged).Seal(nil, zeroNonce[:], append(make([]byte, len(Salt{})), "The road is shut"...), nil)
+	forged.Seal = boxFor(t, amina, bilal).cipherFor(forged, lock{}).Seal(nil, zeroNonce[:], append(make([]byte, len(Salt{})), "The road is shut"...), nil)
 	Sign(amina.Key, forged)
 	if _, _, err := open(forged, amina, bilal); !errors.Is(err, ErrFalse) {
 		t.Error(err)
