@@ -50,6 +50,10 @@ type Dialer struct {
 	appDials    appDials
 	connectTime atomic.Int64 // how long the last connection took to open
 
+	waysLock sync.Mutex
+	ways     map[string]*Dialer // see Through
+	way      *way               // if it is one of those
+
 	lookup func(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
 

@@ -44,6 +44,7 @@ func (d *Dialer) Watch(ctx context.Context, moved func()) error {
 // Moved forgets what held only for the last network.
 func (d *Dialer) Moved() {
 	d.translators.forget()
+	d.forgetSessions()
 	d.book.mu.Lock()
 	defer d.book.mu.Unlock()
 	for address, e := range d.book.entries {

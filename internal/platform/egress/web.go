@@ -35,6 +35,7 @@ var errSilent = errors.New("the server stopped answering")
 //
 // It looks the name up for every request, since any server may hold a certificate or a roster that was once
 // good. It keeps its connection only while the name leads there, which it cannot tell behind a proxy.
+// Behind a gate, the gate sees to that.
 type Web struct {
 	dialer    *Dialer
 	transport *http.Transport
@@ -124,7 +125,7 @@ func (w *Web) findWays(ctx context.Context, to *url.URL) {
 	}
 	w.mu.Unlock()
 	moved := conn != nil && len(found) > 0 && !slices.ContainsFunc(found, func(t target) bool { return t.ip == remoteOf(conn) })
-	if moved || crowded || notNumeric != nil && !asked {
+	if moved || crowded || (notNumeric != nil && !asked && d.way == nil) {
 		w.HangUp()
 	}
 }

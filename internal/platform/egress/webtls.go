@@ -12,6 +12,14 @@ var Curves = []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP5
 // mirrorTLS checks a mirror against the system's authorities. A certificate that our clock refuses is
 // checked at a date of its own, since a wrong clock must not keep a roster away (rule 4).
 func (d *Dialer) mirrorTLS(name string) *tls.Config {
+	if d.way != nil && name == d.way.entrance.Hostname() {
+		return d.way.tls()
+	}
+	return d.webTLS(name, true)
+}
+
+// webTLS always allows for a clock that is behind, as that of a phone whose battery went flat may be.
+func (d *Dialer) webTLS(name string, mayHaveExpired bool) *tls.Config {
 	return &tls.Config{
 		ServerName:         name,
 		CurvePreferences:   Curves,
@@ -19,7 +27,7 @@ func (d *Dialer) mirrorTLS(name string) *tls.Config {
 		VerifyConnection: func(state tls.ConnectionState) error {
 			leaf := state.PeerCertificates[0]
 			options := x509.VerifyOptions{DNSName: name, Roots: d.config.Roots, Intermediates: x509.NewCertPool(), CurrentTime: time.Now()}
-			if options.CurrentTime.Before(leaf.NotBefore) || options.CurrentTime.After(leaf.NotAfter) {
+			if options.CurrentTime.Before(leaf.NotBefore) || (mayHaveExpired && options.CurrentTime.After(leaf.NotAfter)) {
 				options.CurrentTime = leaf.NotBefore.Add(leaf.NotAfter.Sub(leaf.NotBefore) / 2)
 			}
 			for _, certificate := range state.PeerCertificates[1:] {

@@ -47,6 +47,9 @@ func (h *Host) Dial(route host.Route) host.Link {
 	if route.Connected != nil {
 		hooks.connected = l.awaitTurn(route.Connected)
 	}
+	if route.Way != "" && route.Reached != nil {
+		ctx = egress.WhenReached(ctx, func() { l.whileDialling(route.Reached) })
+	}
 	go func() {
 		defer cancel()
 		s, err := h.dialer.connect(ctx, route, &h.stats, hooks)
@@ -82,15 +85,20 @@ type dialHooks struct {
 	connected func(context.Context) bool // reports whether a handshake may begin
 }
 
+// whileDialling runs f on the loop, unless the machine has given the dial up.
+func (l *link) whileDialling(f func()) {
+	l.host.Do(func() {
+		if !l.ended {
+			f()
+		}
+	})
+}
+
 // awaitTurn implements host.Route.Connected.
 func (l *link) awaitTurn(connected func(proceed func())) func(context.Context) bool {
 	turn := make(chan struct{})
 	ask := sync.OnceFunc(func() {
-		l.host.Do(func() {
-			if !l.ended {
-				connected(sync.OnceFunc(func() { close(turn) }))
-			}
-		})
+		l.whileDialling(func() { connected(sync.OnceFunc(func() { close(turn) })) })
 	})
 	return func(ctx context.Context) bool {
 		ask()
@@ -156,13 +164,16 @@ func (d *dialer) connect(ctx context.Context, route host.Route, stats *counters,
 		c.note.kind = canWait
 	}
 	if route.Via != nil {
+		via := *route.Via
+		via.Way, route.Via = route.Way, &via
 		conn, err := d.tunnel(ctx, route, hooks)
 		if err != nil {
 			return session{}, fmt.Errorf("tunnel: %w", err)
 		}
 		return c.greet(ctx, newSocket(conn, stats, new(account)), namedAddress(route.Addresses))
 	}
-	return egress.ConnectWithin(ctx, d.out, route.Addresses, route.Limit, func(ctx context.Context, conn net.Conn, address string) (session, error) {
+	out := d.out.Through(route.Way)
+	return egress.ConnectWithin(ctx, out, route.Addresses, route.Limit, func(ctx context.Context, conn net.Conn, address string) (session, error) {
 		if hooks.connected != nil && !hooks.connected(ctx) || !d.yield(ctx, route.Yield) {
 			return session{}, errors.Join(ctx.Err(), conn.Close())
 		}
@@ -170,7 +181,7 @@ func (d *dialer) connect(ctx context.Context, route host.Route, stats *counters,
 		s.onClose = func() {
 			asked := time.Duration(s.askedAt.Load())
 			if asked != 0 && elapsed()-asked > unanswered && asked-began < youngLink {
-				d.out.Stalled(address)
+				out.Stalled(address)
 			}
 		}
 		return c.greet(ctx, s, address)

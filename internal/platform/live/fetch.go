@@ -1,6 +1,7 @@
 package live
 
 import (
+	"context"
 	"errors"
 	"strings"
 
@@ -11,8 +12,15 @@ const maxMirrors = 256 // whose connections are kept
 
 var errLeftHTTPS = errors.New("the mirror redirects from HTTPS to HTTP")
 
-// mirrors is the loop's, by URL.
-type mirrors map[string]*mirror.Client
+// mirrors is the loop's.
+type mirrors map[mirrorBy]*polledMirror
+
+type mirrorBy struct{ way, url string }
+
+type polledMirror struct {
+	*mirror.Client
+	cancel context.CancelFunc // of the latest request
+}
 
 func (all mirrors) hangUp() {
 	for _, m := range all {
@@ -22,17 +30,25 @@ func (all mirrors) hangUp() {
 
 // Fetch implements host.Host.
 func (h *Host) Fetch(url, held string, done func(body []byte, err error)) {
+	h.FetchThrough("", url, held, done)
+}
+
+// FetchThrough implements host.Host.
+func (h *Host) FetchThrough(way, url, held string, done func(body []byte, err error)) {
 	if h.mirrors == nil || len(h.mirrors) >= maxMirrors {
 		h.mirrors.hangUp()
 		h.mirrors = make(mirrors)
 	}
-	m := h.mirrors[url]
+	m := h.mirrors[mirrorBy{way, url}]
 	if m == nil {
-		m = mirror.New(h.dialer.out, url)
-		h.mirrors[url] = m
+		m = &polledMirror{Client: mirror.New(h.dialer.out.Through(way), url)}
+		h.mirrors[mirrorBy{way, url}] = m
 	}
+	ctx, cancel := context.WithCancel(h.ctx)
+	m.cancel = cancel
 	go func() {
-		answer, err := m.Get(h.ctx, held)
+		defer cancel()
+		answer, err := m.Get(ctx, held)
 		if err == nil && answer.Plain && strings.HasPrefix(url, "https:") {
 			err = errLeftHTTPS
 		}
@@ -40,4 +56,12 @@ func (h *Host) Fetch(url, held string, done func(body []byte, err error)) {
 			m.HangUp()
 		}
 	}()
+}
+
+// EndFetches implements host.Host.
+func (h *Host) EndFetches() {
+	for _, m := range h.mirrors {
+		m.cancel()
+	}
+	h.mirrors.hangUp()
 }

@@ -8,6 +8,7 @@
 package host
 
 import (
+	"errors"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -48,6 +49,10 @@ type Host interface {
 	// serves what the caller holds, whose ETag is held. If an HTTPS mirror redirects to plain HTTP, anyone
 	// may have answered, so there is an error even beside a body.
 	Fetch(url, held string, done func(body []byte, err error))
+	// FetchThrough is Fetch by a Route.Way. With the way itself as its URL, it reads the roster of that gate.
+	FetchThrough(way, url, held string, done func(body []byte, err error))
+	// EndFetches stops the fetches that are under way from sending any more, and closes every connection to a mirror.
+	EndFetches()
 	// Probe sends a datagram, and calls answered with each that comes back within about a minute, until
 	// it is stopped. It sends nothing if it would have to go round a proxy.
 	Probe(address string, datagram []byte, answered func([]byte)) Timer
@@ -107,7 +112,16 @@ type Route struct {
 	// frames up to a wire.Spliced, and then shakes hands with the peer inside that connection.
 	Via    *Route
 	Tunnel *wire.Tunnel
+
+	// Way, if set, is the secret URL of a gate, which is asked for the connection. That of a bridge has a certificate
+	// from a known authority. That of a neighbour that lends its link ends in # and the pin of its key.
+	Way string
+	// Reached, if set, runs on the loop when the Way has accepted a connection, two round trips before Connected.
+	Reached func()
 }
+
+// ErrUnlisted is why a dial or a fetch fails if its gate's roster does not have the address.
+var ErrUnlisted = errors.New("the gate's roster does not list that address")
 
 // A Link is an encrypted, ordered stream of frames. Links are comparable.
 type Link interface {

@@ -18,6 +18,7 @@ func (p *Process) AnswerProbes(answer func([]byte) []byte) { p.answerProbe = ans
 // Probe implements host.Host.
 func (p *Process) Probe(address string, datagram []byte, answered func([]byte)) host.Timer {
 	asked, far := new(probe), p.world.find(address)
+	p.world.Called(p.node, far)
 	p.world.carry(p.node, far, len(datagram), func() {
 		far.Do(func() {
 			if far.process.answerProbe == nil {

@@ -18,10 +18,7 @@ const (
 // shakeHands opens a connection to far, lets the dialler decide when to go on, and then waits in
 // far's queue for the handshake. Connected may be nil.
 func (p *Process) shakeHands(dialler *link, far *Process, n *Node, hooks host.Route, done func(error)) {
-	w, trip := p.world, 2*(p.node.Delay+n.Delay)
-	exchange := func(up, down int, then func()) {
-		p.After(p.node.occupy(up, true)+w.Between(trip, trip*3/2), func() { p.After(p.node.occupy(down, false), then) })
-	}
+	exchange := func(up, down int, then func()) { p.exchange(2*(p.node.Delay+n.Delay), up, down, then) }
 	proceed := func() {
 		hello := clientHelloBytes
 		if p.node.tickets[n] || hooks.PutOff != nil {
@@ -63,6 +60,11 @@ func (p *Process) shakeHands(dialler *link, far *Process, n *Node, hooks host.Ro
 			hooks.Connected(proceed)
 		}
 	})
+}
+
+// exchange sends some bytes, and calls then when those of the answer have come.
+func (p *Process) exchange(trip time.Duration, up, down int, then func()) {
+	p.After(p.node.occupy(up, true)+p.world.Between(trip, trip*3/2), func() { p.After(p.node.occupy(down, false), then) })
 }
 
 func (n *Node) keepTicket(peer *Node) {

@@ -37,7 +37,9 @@ type link struct {
 	far      *link
 	carrier  *Process    // the relay that splices this link, if it is a tunnel
 	through  *host.Route // set while the dialler waits for its tunnel
-	stray    bool        // see Process.MeetStrays
+	bridge   *Node       // that carries it, if any
+	accepted bool
+	stray    bool // see Process.MeetStrays
 	toDevice bool
 	opened   bool
 	closed   bool
@@ -91,6 +93,11 @@ func (p *Process) connect(dialler *link, addresses []string, key roster.Key, hoo
 		p.After(wait, func() { p.connect(dialler, addresses, key, hooks, waited+wait, done) })
 		return
 	}
+	p.greet(dialler, n, key, hooks, done)
+}
+
+// greet shakes hands with a node that is in reach.
+func (p *Process) greet(dialler *link, n *Node, key roster.Key, hooks host.Route, done func(*Process, error)) {
 	far := n.process
 	p.shakeHands(dialler, far, n, hooks, func(err error) {
 		switch {
@@ -122,13 +129,20 @@ func (p *Process) Dial(route host.Route) host.Link {
 			}
 		})
 	}
-	p.connect(l, first.Addresses, first.Key, route, 0, func(far *Process, err error) {
+	done := func(far *Process, err error) {
 		if err != nil {
 			l.fail(err)
 		} else if !l.closed {
 			l.join(far)
 		}
-	})
+	}
+	if route.Way != "" {
+		p.world.Called(p.node, p.world.find(route.Way))
+		p.connectThrough(l, first, route, done)
+	} else {
+		p.world.Called(p.node, p.world.find(first.Addresses[0]))
+		p.connect(l, first.Addresses, first.Key, route, 0, done)
+	}
 	return l
 }
 
@@ -136,6 +150,7 @@ func (p *Process) Dial(route host.Route) host.Link {
 func (l *link) join(far *Process) {
 	accepted := far.newLink()
 	l.far, accepted.far, accepted.carrier = accepted, l, l.carrier
+	accepted.bridge, accepted.accepted = l.bridge, true
 	far.After(0, accepted.open)
 	if l.through != nil {
 		l.enqueue(wire.Append(nil, l.through.Tunnel))
@@ -250,6 +265,9 @@ func (l *link) blocked() bool {
 	w, from, to := l.process.world, l.process.node, l.far.process.node
 	if l.lost {
 		return true
+	}
+	if l.bridge != nil {
+		return l.bridgeBlocks()
 	}
 	if c := l.carrier; c != nil {
 		return !c.alive() || c.paused || w.cut(from, c.node) || w.cut(c.node, to)

@@ -27,6 +27,9 @@ type Node struct {
 	Work  time.Duration // how long a background job usually takes
 	Page  []byte        // what it serves as a mirror
 
+	// Passes is set for a bridge. It is given nil for an address at which there is no node.
+	Passes func(to *Node) Passage
+
 	NoDatagrams bool          // its network passes only TCP
 	PutsOff     time.Duration // if set, it tells every caller that can wait to come back after so long
 
@@ -177,6 +180,8 @@ type Process struct {
 	carried []*link           // ends of the tunnels that pass through it
 	fetched map[string][]byte // what each mirror last said
 
+	wayTook time.Duration // the last dial through a bridge, to connect
+
 	answerProbe func([]byte) []byte
 }
 
@@ -219,8 +224,13 @@ var errNoMirror = errors.New("the mirror did not answer")
 
 // Fetch reads the Page of the node at the URL.
 func (p *Process) Fetch(url, _ string, done func([]byte, error)) {
-	w, mirror := p.world, p.world.find(url)
-	if mirror == nil || mirror.Page == nil || w.cut(p.node, mirror) {
+	mirror := p.world.find(url)
+	p.world.Called(p.node, mirror)
+	p.fetch(url, mirror, mirror != nil && !p.world.cut(p.node, mirror), done)
+}
+
+func (p *Process) fetch(url string, mirror *Node, reached bool, done func([]byte, error)) {
+	if !reached || mirror.Page == nil {
 		// The real host has tried again by then, and would find a mirror that came back.
 		p.After(dialAfresh, func() { done(nil, errNoMirror) })
 		return

@@ -28,6 +28,8 @@ type World struct {
 	Blocked func(from, to *Node) bool
 	// Watch sees each frame as a machine hands it to its host.
 	Watch func(from, to *Node, f wire.Frame)
+	// Called sees each dial, fetch and datagram as it begins, with the node that it goes to first, which may be nil.
+	Called func(from, to *Node)
 	// Handshake, if set, is how long a call from a node keeps the caller behind it waiting.
 	Handshake func(from *Node) time.Duration
 	// Refusal is what turning a caller away costs, as a share of that.
@@ -56,6 +58,7 @@ func New(seed uint64) *World {
 		Rand:    rand.New(source),
 		Blocked: func(_, _ *Node) bool { return false },
 		Watch:   func(_, _ *Node, _ wire.Frame) {},
+		Called:  func(_, _ *Node) {},
 		source:  source,
 		nodes:   make(map[string]*Node),
 		digest:  crc64.New(digestTable),
