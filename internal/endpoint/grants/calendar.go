@@ -1,0 +1,155 @@
+package grants
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/keytree"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A calendar keeps the two long waits: before a seed may be used, and before skipped keys may go. Both go by the
+// relays' time, and only on days when the device is getting its mail.
+type calendar struct {
+	calendarRow
+	env       *env.Env
+	connected func() bool
+	lookAgain func()
+
+	nextLook, nextBatch host.Alarm
+}
+
+type calendarRow struct {
+	// young says that a recent copy of the folder may lack the seed, and so could not open what was sealed under a grant.
+	young      bool
+	youngSince wire.Date  // zero until the time is known
+	days       []wire.Day // the latest on which the device had two home relays, in order
+
+	pruning   bool
+	pruneFrom treeName
+}
+
+func (r *calendarRow) Code(c *wire.Coder) {
+	c.Flags(&r.young, &r.pruning)
+	r.youngSince.Code(c)
+	wire.List(c, &r.days, timers.SkippedKeyDays, (*wire.Day).Code)
+	c.Uint((*uint64)(&r.pruneFrom))
+}
+
+// FirstRows gives the seed to the first store of a new device, as that is made. Every copy of the store then has it, so
+// the device grants at once. The seed must be fresh random bytes.
+func FirstRows(seed keytree.Key, put func(key, value []byte)) {
+	whole := spanRow{keys: keytree.New(seed, seedHeight)}
+	put(whole.keys.Last().Append([]byte{rows.SeedTable}), wire.Marshal(nil, &whole))
+	put([]byte{rows.CalendarTable}, wire.Marshal(nil, new(calendarRow)))
+}
+
+func loadCalendar(env *env.Env, connected func() bool, lookAgain func()) *calendar {
+	c := &calendar{calendarRow: calendarRow{young: true}, env: env, connected: connected, lookAgain: lookAgain}
+	record.Get(env.Store, []byte{rows.CalendarTable}, &c.calendarRow)
+	return c
+}
+
+func (c *calendar) save() { record.Put(c.env.Store, []byte{rows.CalendarTable}, &c.calendarRow) }
+
+// wentBack starts a young seed's wait afresh, since the other store may have drawn another seed.
+func (c *calendar) wentBack() {
+	if c.young && c.youngSince != 0 {
+		c.youngSince = 0
+		c.save()
+	}
+}
+
+// look counts today, if the device has two home relays. A full list grows no more, so a full disk is pruned too.
+func (c *calendar) look() {
+	now, known := c.env.Keeper.Agreed()
+	if !known || !c.connected() {
+		return
+	}
+	c.env.After(&c.nextLook, timers.DayLook, c.lookAgain)
+	if today := wire.DayOf(now); !slices.Contains(c.days, today) && (len(c.days) == timers.SkippedKeyDays || hasRoom(c.env)) {
+		// Later days were counted under a time that has since been disowned.
+		c.days = append(slices.DeleteFunc(c.days, func(day wire.Day) bool { return day > today }), today)
+		c.days = c.days[max(len(c.days)-timers.SkippedKeyDays, 0):]
+		c.pruning = len(c.days) == timers.SkippedKeyDays
+		c.save()
+	}
+	if c.young && c.youngSince == 0 && hasRoom(c.env) {
+		c.ensureSeed()
+		c.youngSince = wire.DateOf(now)
+		c.save()
+	}
+	if c.pruning {
+		c.nextBatch.NoLater(c.env.Host, c.env.Now()+timers.PrunePause, c.pruneSome)
+	}
+}
+
+// ensureSeed is for a store that an earlier release made, or that takes the place of a lost one.
+func (c *calendar) ensureSeed() {
+	for range record.Rows(c.env.Store, []byte{rows.SeedTable}, nil) {
+		return
+	}
+	var seed keytree.Key
+	c.env.Host.Random(seed[:])
+	FirstRows(seed, c.env.Store.Put)
+}
+
+// mayGrant reports whether every copy of the folder that is within timers.RestoreReach has the seed.
+func (c *calendar) mayGrant() bool {
+	now, known := c.env.Keeper.Agreed()
+	if c.young && c.youngSince != 0 && known && wire.DateOf(now) > c.youngSince.Add(timers.RestoreReach) && c.connected() {
+		c.young = false
+		c.save()
+	}
+	return !c.young
+}
+
+// pruneSome goes on through the trees. It erases the keys whose ticks lie before all the counted days, and that
+// were skipped before those too.
+func (c *calendar) pruneSome() {
+	const rowsAtOnce = 64
+	for budget := rowsAtOnce; budget > 0 && c.pruning; {
+		old, tree, found := c.oldSpans(budget)
+		for _, key := range old {
+			c.env.Store.Delete(key)
+		}
+		switch {
+		case len(old) == budget:
+			c.pruneFrom = tree
+		case found && tree < math.MaxUint64:
+			c.pruneFrom = tree + 1
+		default:
+			c.pruning, c.pruneFrom = false, 0
+		}
+		budget -= len(old) + 1
+	}
+	c.save()
+	if c.pruning {
+		c.env.After(&c.nextBatch, timers.PrunePause, c.pruneSome)
+	}
+}
+
+// oldSpans lists up to so many rows that can go, of the next tree that has any skipped keys.
+func (c *calendar) oldSpans(most int) (old [][]byte, tree treeName, found bool) {
+	firstDay := c.days[0]
+	firstTick := letter.TickOf(wire.Date(0).Add(time.Duration(firstDay) * 24 * time.Hour))
+	for key, row := range record.Values[spanRow](c.env.Store, []byte{rows.SkippedKeyTable}, c.pruneFrom.key(rows.SkippedKeyTable)) {
+		of := treeName(binary.BigEndian.Uint64(key[1:]))
+		if !found {
+			tree, found = of, true
+		}
+		if of != tree || len(old) == most || row.skippedOn >= firstDay || letter.Tick(row.keys.Last().High) >= firstTick {
+			break
+		}
+		old = append(old, key)
+	}
+	return old, tree, found
+}

@@ -1,0 +1,84 @@
+package grants
+
+import (
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/keytree"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A stage is how far a sender has come with one recipient's phone.
+type stage uint8
+
+const (
+	unasked stage = iota
+	asking        // it holds the private key of its ask
+	granted       // it has erased that, and holds the keys of the ticks that it has yet to use
+)
+
+// A grantRow is what a sender holds for one name.
+type grantRow struct {
+	phone wire.KeyID
+	stage stage
+
+	askKey  letter.AskKey
+	asks    int       // under that key
+	askedAt wire.Date // when the last was planned
+
+	keys keytree.Span
+}
+
+func (r *grantRow) Code(c *wire.Coder) {
+	c.Fixed(r.phone[:])
+	wire.Int(c, &r.stage, granted)
+	if r.stage == granted {
+		r.keys.Code(c)
+		return
+	}
+	c.Fixed(r.askKey[:])
+	wire.Int(c, &r.asks, mostCountedAsks)
+	r.askedAt.Code(c)
+}
+
+const mostCountedAsks = 16
+
+func grantKey(name string) []byte { return record.Key(rows.GrantTable, name) }
+
+// rowFor is unasked for a name that has passed to another phone, since that has another seed.
+func (s *Set) rowFor(name string, phone wire.KeyID) (row grantRow) {
+	if !record.Get(s.env.Store, grantKey(name), &row) || row.phone != phone {
+		return grantRow{phone: phone}
+	}
+	return row
+}
+
+// Protects reports whether the next message to a name would have a key of its own.
+func (s *Set) Protects(name string) bool {
+	to := s.cards.Usable(name)
+	return to != nil && s.rowFor(name, to.KeyID()).stage == granted
+}
+
+// NextKey returns a key for a message, or zero without a grant. It erases the grant up to the end of the key's tick,
+// so the caller must store the key in this transaction.
+func (s *Set) NextKey(to wire.Route, id wire.ID, now wire.Date) letter.MessageKey {
+	row := s.rowFor(to.To, to.ToKey)
+	if row.stage != granted {
+		return letter.MessageKey{}
+	}
+	tick := max(letter.TickOf(now), letter.FirstWholeTick(row.keys))
+	if !row.keys.Has(tick.Leaf(id)) { // the ticks have run out
+		s.Drop(to.To)
+		return letter.MessageKey{}
+	}
+	_, leaf, rest := row.keys.Split(tick.Leaf(id))
+	row.keys = rest.After(tick.LastLeaf())
+	record.Put(s.env.Store, grantKey(to.To), &row)
+	return letter.NewMessageKey(tick, id, leaf)
+}
+
+// Drop gives up a name's grant, when its phone has refused a letter under it. That phone may have lost its seed.
+func (s *Set) Drop(name string) {
+	s.env.Store.Delete(grantKey(name))
+	s.hooks.Changed(name)
+}

@@ -1,0 +1,90 @@
+package grants
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/record"
+)
+
+const (
+	// keyLetterBytes is about what an ask or a grant costs on the link.
+	keyLetterBytes = 1500
+	// quietFactor is how many times as long as that takes the link must have carried no mail.
+	quietFactor = 16
+	// unnoticed is a time on the link that is less than any sync, and so needs no quiet.
+	unnoticed = 2 * time.Millisecond
+	askBurst  = 4
+)
+
+// pacing is what the device has seen of its link, while an ask or a grant waits for it.
+type pacing struct {
+	alarm      host.Alarm
+	letters    uint64 // by Hooks.Traffic, at the last look
+	quietSince time.Duration
+	watching   bool // it has looked all the time since then
+	asks       pace.Ration
+}
+
+func (s *Set) lookIn(wait time.Duration) {
+	s.pacing.alarm.NoLater(s.env.Host, s.env.Now()+wait, s.look)
+}
+
+// look sends one ask or grant, if the link is idle. Nothing waits for that, so a short run leaves it to the next.
+func (s *Set) look() {
+	p, now, watched := &s.pacing, s.env.Now(), s.pacing.watching
+	p.watching = false
+	if !s.links.Connected() || !s.hooks.MayUpload() || s.cards.Revoked() {
+		return
+	}
+	key, owed := s.nextOwed()
+	if owed == nil {
+		return
+	}
+	letters, moving := s.hooks.Traffic()
+	if !watched || moving || letters != p.letters {
+		p.letters, p.quietSince = letters, now
+	}
+	p.watching = true
+	link := s.links.Budget()
+	takes := pace.Transfer(keyLetterBytes, link.Rate())
+	s.lookIn(max(takes, timers.KeyLetterLook))
+	quiet := takes <= unnoticed || now >= p.quietSince+quietFactor*takes
+	if !quiet || now < link.HeldUntil() || link.Backlog() > 0 || s.links.Queued() || !s.isDue(owed) {
+		return
+	}
+	p.quietSince = now
+	s.env.Store.Delete(key)
+	switch l, err := s.seal(owed); {
+	case err != nil:
+		s.env.Log.Warn("keys cannot be swapped", "with", owed.to, "error", err)
+	case l != nil:
+		s.upload(l)
+	}
+}
+
+// nextOwed puts grants first, since their asks have been paid for.
+func (s *Set) nextOwed() (key []byte, owed *owedRow) {
+	tables := []byte{rows.OwedGrantTable, rows.OwedAskTable}
+	if !s.calendar.mayGrant() {
+		tables = tables[1:]
+	}
+	for _, table := range tables {
+		for key, owed := range record.Values[owedRow](s.env.Store, []byte{table}, nil) {
+			return key, owed
+		}
+	}
+	return nil, nil
+}
+
+// isDue counts an ask against their ration. One that seems far off was planned before the clock was turned back.
+func (s *Set) isDue(owed *owedRow) bool {
+	if len(owed.asker) > 0 {
+		return true
+	}
+	wait := owed.due.Time().Sub(s.env.Keeper.Now())
+	return (wait <= 0 || wait > timers.AskDelay) && s.pacing.asks.Take(s.env.Now(), timers.AskSpacing, askBurst)
+}
