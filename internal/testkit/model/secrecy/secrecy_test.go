@@ -19,10 +19,17 @@ var (
 	seedLost      = world{messages: 2, granted: true, seedLost: true, garbles: true}
 )
 
-// excuses reports the stated limits of a world. A message has a second key only if another copy of its sender sealed it,
-// it was unsaved for weeks, or a letter before it was refused. A store that is lost takes its keys with it.
+// excuses reports the stated limits of a world.
 func (w world) excuses(f search.Fault) bool {
-	return f == pruned || (f == secondKey && (w.senderBack || w.garbles || (w.couriers && w.months > 0))) || (f == lost && w.seedLost)
+	switch f {
+	case lost: // a store that is lost takes its keys with it
+		return w.seedLost
+	case bothEnds: // what waits behind a refused letter is no longer protected
+		return w.garbles
+	case secondKey: // another copy of the sender has sealed the message too, or it was unsaved for weeks
+		return w.garbles || w.senderBack || (w.couriers && w.months > 0)
+	}
+	return f == pruned
 }
 
 func keepsThePromises(t *testing.T, worlds map[string]world) {
