@@ -19,9 +19,10 @@ import (
 	"tideline.example/driftwood/internal/testkit/relaytest"
 )
 
-// BenchmarkStart starts a relay whose 2,000 devices have each heard from 50 to 500 others.
+// BenchmarkStart starts a relay whose devices have each heard from 50 to 500 others.
 func BenchmarkStart(b *testing.B) {
 	b.Run("all delivered", func(b *testing.B) { benchmarkStart(b, 2000, 0) })
+	b.Run("a cell of 10,000", func(b *testing.B) { benchmarkStart(b, 10_000, 0) })
 	b.Run("one letter waits for each pair", func(b *testing.B) { benchmarkStart(b, 2000, 1) })
 	b.Run("backlogs", func(b *testing.B) { benchmarkStart(b, 40, 100) })
 }
