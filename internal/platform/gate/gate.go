@@ -12,8 +12,10 @@ import (
 	"crypto/hmac"
 	"crypto/sha1"
 	"encoding/base64"
+	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,9 +28,8 @@ import (
 const (
 	dialTime = 15 * time.Second
 	// Devices speak twice a minute to relays, and once a minute to mirrors.
-	idleTime = 5 * time.Minute
-	// A link to an address that has left the roster is closed within this time.
-	sweepTime = 5 * time.Second
+	inUseTime = 90 * time.Second
+	idleTime  = 5 * time.Minute
 )
 
 // Config says what a gate connects to, and how much it carries.
@@ -38,6 +39,8 @@ type Config struct {
 	Roster func() *roster.Bundle
 	// Dial opens a connection to an address of the roster.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Lookup returns the addresses at which Dial would find a host. It is nil if Dial goes through a proxy.
+	Lookup func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	// Mirror answers the requests at an entrance that ask for no link.
 	Mirror http.Handler
 	// MaxLinks bounds the links of all entrances together. Half as many connections again may be in their handshakes.
@@ -85,23 +88,6 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener) error {
 	return publicweb.Serve(ctx, g.strangers.ration(listener), secure, max(g.config.MaxLinks/2, 16), http.HandlerFunc(g.answer))
 }
 
-// sweep closes the links that are idle, or whose target has left the roster.
-func (g *Gate) sweep(ctx context.Context) {
-	defer g.links.shut()
-	for {
-		select {
-		case <-time.After(sweepTime):
-		case <-ctx.Done():
-			return
-		}
-		for _, l := range g.links.all() {
-			if l.idle() > idleTime || !g.lists(l.target) {
-				l.end()
-			}
-		}
-	}
-}
-
 func (g *Gate) answer(w http.ResponseWriter, r *http.Request) {
 	e, atEntrance := g.config.Secret.entranceAt(r.URL.Path)
 	byOwner := g.config.Owner != nil && hmac.Equal([]byte(r.URL.Path), []byte("/"+g.config.Secret.String()))
@@ -123,8 +109,8 @@ func (g *Gate) answer(w http.ResponseWriter, r *http.Request) {
 
 // connect dials before it answers, so that the caller can tell a dead relay from a dead bridge.
 func (g *Gate) connect(w http.ResponseWriter, r *http.Request, e Entrance) {
-	target, toll := r.Header.Get(targetHeader), g.config.Toll
-	if !g.lists(target) {
+	target, toll := strings.ToLower(r.Header.Get(targetHeader)), g.config.Toll
+	if g.listed()[target] == unlisted {
 		w.WriteHeader(statusUnlisted)
 		return
 	}
@@ -157,15 +143,21 @@ func (g *Gate) connect(w http.ResponseWriter, r *http.Request, e Entrance) {
 	l.carry(near, far)
 }
 
-// upgrade ends a WebSocket handshake as RFC 6455 has it, and takes the connection from the web server.
+// upgrade takes the connection from the web server, and ends the WebSocket handshake as RFC 6455 has it.
+// If the answer came first, the web server could still read the first byte that a quick caller sends.
 func upgrade(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
+	conn, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return nil, err
+	}
 	accept := sha1.Sum([]byte(r.Header.Get("Sec-WebSocket-Key") + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"))
-	header := w.Header()
-	header.Set("Connection", "Upgrade")
-	header.Set("Upgrade", "websocket")
-	header.Set("Sec-WebSocket-Accept", base64.StdEncoding.EncodeToString(accept[:]))
-	header["Date"] = nil
-	w.WriteHeader(http.StatusSwitchingProtocols)
-	conn, _, err := http.NewResponseController(w).Hijack() // a caller sends nothing more until it has this answer
-	return conn, err
+	conn.SetWriteDeadline(time.Now().Add(dialTime))
+	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: %s\r\n\r\n",
+		base64.StdEncoding.EncodeToString(accept[:]))
+	if err != nil {
+		hangUp(conn)
+		return nil, err
+	}
+	conn.SetWriteDeadline(time.Time{})
+	return conn, nil
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"slices"
 	"sync"
@@ -74,8 +75,14 @@ func (r *rig) dial(_ context.Context, _, address string) (net.Conn, error) {
 	}
 	near, far := net.Pipe()
 	go io.Copy(far, far)
-	return near, nil
+	return toServer{near}, nil
 }
+
+var serverAddress = netip.MustParseAddrPort("192.0.2.1:443")
+
+type toServer struct{ net.Conn }
+
+func (toServer) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(serverAddress) }
 
 func (r *rig) call(context.Context, string, string) (net.Conn, error) {
 	near, far := net.Pipe()
@@ -218,6 +225,28 @@ func TestAGateClosesIdleLinks(t *testing.T) {
 		}
 		if echoes(idle) {
 			t.Error("an idle link is still open")
+		}
+	})
+}
+
+func TestAGateLeavesAMirrorWhoseNameHasMoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var leadsTo atomic.Value
+		leadsTo.Store(serverAddress.Addr())
+		r := newRig(t, func(c *Config) {
+			c.Lookup = func(context.Context, string, string) ([]netip.Addr, error) {
+				return []netip.Addr{leadsTo.Load().(netip.Addr)}, nil
+			}
+		})
+		mirror, relay := r.link("a", "mirror.example:443"), r.link("a", r.relay)
+		time.Sleep(25 * time.Second)
+		if !echoes(mirror) {
+			t.Fatal("a mirror's link was closed between two polls")
+		}
+		leadsTo.Store(serverAddress.Addr().Next())
+		time.Sleep(25 * time.Second)
+		if echoes(mirror) || !echoes(relay) {
+			t.Error("it must close the old mirror's link, and no other")
 		}
 	})
 }

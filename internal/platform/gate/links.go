@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,7 @@ type link struct {
 	cancel   context.CancelFunc
 	began    time.Time
 
+	reached  netip.Addr    // set before answered is
 	place    *list.Element // under the lock of links; nil once it has ended
 	heard    atomic.Int64  // when the caller last spoke, as a duration since began
 	answered atomic.Bool   // the target has spoken
@@ -107,14 +109,14 @@ func (ls *links) shut() {
 	}
 }
 
-// Links counts, for each entrance that has any, the open links on which the target has answered.
+// Links counts, for each entrance that has any, the links in use. A block leaves links open, but silent.
 func (g *Gate) Links() map[Entrance]int {
 	g.links.mu.Lock()
 	defer g.links.mu.Unlock()
 	counts := make(map[Entrance]int)
 	for name, e := range g.links.entrances {
 		for place := e.open.Front(); place != nil; place = place.Next() {
-			if place.Value.(*link).answered.Load() {
+			if l := place.Value.(*link); l.answered.Load() && l.idle() < inUseTime {
 				counts[name]++
 			}
 		}
@@ -141,6 +143,8 @@ func (l *link) idle() time.Duration { return time.Since(l.began) - time.Duration
 
 // carry passes bytes both ways until the link ends. It returns at once, which frees the request and its buffers.
 func (l *link) carry(near, far net.Conn) {
+	remote, _ := netip.ParseAddrPort(far.RemoteAddr().String()) // an app's dialer may give none
+	l.reached = remote.Addr().Unmap()
 	context.AfterFunc(l.ctx, func() {
 		hangUp(near)
 		far.Close()
