@@ -86,12 +86,18 @@ func (b *Box) SealGrant(asker []byte, keys keytree.Span, salt Salt, encapsulate 
 
 // OpenGrant returns the keys in a KeyGrant.
 func (b *Box) OpenGrant(key AskKey, l *wire.Letter) (keys keytree.Span, err error) {
-	encapsulated := l.Seal[:min(len(l.Seal), encapsulationSize)]
-	recipient, err := hpke.NewRecipient(encapsulated, key.private(), hpke.HKDFSHA256(), hpke.ExportOnly(), b.grantInfo())
+	recipient, err := hpke.NewRecipient(encapsulationIn(l), key.private(), hpke.HKDFSHA256(), hpke.ExportOnly(), b.grantInfo())
 	if err != nil {
 		return keys, ErrFalse
 	}
-	with, err := grantLock(encapsulated, recipient)
+	return b.OpenGrantAt(recipient, l)
+}
+
+func encapsulationIn(l *wire.Letter) []byte { return l.Seal[:min(len(l.Seal), encapsulationSize)] }
+
+// OpenGrantAt is OpenGrant for whoever has either end of its encapsulation.
+func (b *Box) OpenGrantAt(end Exporter, l *wire.Letter) (keys keytree.Span, err error) {
+	with, err := grantLock(encapsulationIn(l), end)
 	if err != nil {
 		return keys, err
 	}
