@@ -1,7 +1,9 @@
 package endpoint_test
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -29,5 +31,38 @@ func TestNoRunOfWrongClocksAndRebootsErasesALongLivedMessage(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// If a start dies before its disk has taken anything, the next finds just what it would after that long switched off.
+func TestAJumpOfTheClockCostsALifeNothingOnceItsBootHasCommitted(t *testing.T) {
+	for _, committed := range []bool{false, true} {
+		n, from, to := timed(t, label.LongestLife)
+		deliverTimed(n, from, to)
+		to.CutPower()
+		before := maps.Clone(to.Disk.Table())
+		to.Disk.Latency = 2 * second
+		to.Start()
+		n.Run(time.Millisecond)
+		if committed {
+			n.Run(minute)
+		}
+		to.Skew = 60 * day
+		to.Kill()
+		unchanged := maps.EqualFunc(before, to.Disk.Table(), bytes.Equal)
+		to.Start()
+		gone := label.LongestLife - to.Endpoint.Inbox(0, 1)[0].Expires.Sub(to.Wall())
+		if unchanged == committed || (gone > time.Hour) == committed {
+			t.Errorf("committed: %v, but the disk is unchanged: %v, and %v of the life is gone", committed, unchanged, gone)
+		}
+	}
+}
+
+func TestTheClocksOffsetFollowsAClockThatIsSet(t *testing.T) {
+	n, d, to := sim.Script(t, sim.Config{Cells: 1})
+	sim.AwaitDelivered(n, d.Send(to, 100))
+	d.Skew = time.Hour
+	if offset := d.Status().ClockOffset; (offset + time.Hour).Abs() > 2*second {
+		t.Errorf("the relays seem %v ahead of a clock that is an hour fast", offset)
 	}
 }

@@ -1,12 +1,23 @@
-# A restored phone takes an acknowledged message again, after its owners have changed
+# A restored phone took an acknowledged message again
 
-**Found** twice in the first 36,000 runs at 38f5436f. **Not fixed.**
+**Found** six times in about 100,000 runs at 38f5436f. Each time the phone's lost store had acknowledged a message, and the
+restored phone showed it, marked `late`, though some honest relay had the ack. The first guess, from two of the runs, was
+that all were the threat model's limit. There were four faults.
 
-In both runs the phone's lost store had taken and acknowledged a message. The restored phone reported the gap, and later
-showed that message once, marked `late`. Nothing was lost, and no inbox had it twice. The check fails because some honest
-relay still had the ack, though none of the phone's present owners did.
+| Seeds | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `Random` 8016340, 8017915 | New owners had not been given their predecessors' answers, and their replies were taken as final. | For up to a minute after a start or a roster, such an owner says `Unsure`. A late letter waits for two that are sure. | `TestALateLetterWaitsForOwnersThatAreStillBeingGivenAnswers`, `TestANewOwnerIsUnsureUntilItHasTheAnswers` |
+| `Harsh` 8040048 | The letter had waited 10 s for a silent liar. Both honest owners had got the ack since they replied. | A late letter is taken only on fresh replies. | `TestALateLetterIsNotTakenOnOldReplies` |
+| `Harsh` 8021423 | The only owner with the ack had just come back, and still counted as away. | A late letter gives every linked owner 3 s. | `TestALateLetterGivesAMomentToAnOwnerThatWasAway` |
+| `Harsh` 8030863 | Some of the lost mail came again, in order, which split the gap. Only its first part was reported. | A gap is reported before each letter that names one which only the lost store had. | `TestEachGapIsReportedInItsPlaceWhenSomeLostMailComesAgain` |
 
-- `Random` 8016340: the cell had been replaced 15 s before, and all three new owners replied that their answers were not
-  complete. The phone took such replies as final. It could instead wait for complete ones, for its usual 55 s.
-- `Harsh` 8009135: all three seats were burned within 2.1 s, and the cell was then retired. Its last owners replied as if
-  their answers were complete. Why they lacked this ack has not been traced.
+Only mail that is late already waits for any of this.
+
+**Dropped.** Waiting on the existing `Partial` would have had no end after a cell is seized, since its relays stay awaited. A limit
+that counts from the roster's date could pass before an offline signer's roster is published.
+
+**What no design can do.** In `Harsh` 8009135 all three owners were killed within a second of the ack, and only one had synced it.
+All three were then burned in 2.1 s, with no wait for the cell to settle. In 8030863 the phone gave its ack to a removed relay that was kept
+from the roster. The only copy was thus on one burned relay. Nobody can wait for that, since promise 2 lets it be gone for good,
+and to drop the letter could lose it. The check now excuses just this: one honest disk has the ack, its relay has no seat, and it
+has not said that it is settled. The message must still be marked `late`, inside a reported gap. `TestOnlyAFaultExcusesALostAck` shows where the excuse ends.

@@ -35,6 +35,8 @@ type reply struct {
 	ids     int      // how many of them it has been asked about
 	listing *listing // of earlier mail, or nil
 	partial bool     // it was still being handed the mailbox
+	unsure  bool     // it was still being given answers
+	at      time.Duration
 }
 
 // A formerAck is a true ack by an earlier phone of this name.
@@ -105,7 +107,8 @@ func (q *queue) listAfresh() {
 			continue // it does not go by the lists
 		}
 		for owner, r := range h.replies {
-			h.replies[owner] = reply{ids: r.ids}
+			r.listing = nil
+			h.replies[owner] = r
 		}
 	}
 }
@@ -287,7 +290,7 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 		if in.needsLostAck(q, h) && asked.frame.Lost == (wire.Leap{}) {
 			continue // the device has learned since that it went back, and must ask more
 		}
-		r := reply{ids: ids, partial: f.Partial}
+		r := reply{ids: ids, partial: f.Partial, unsure: f.Unsure, at: in.env.Now()}
 		if list != nil && h.ref.Date <= list.before {
 			r.listing = list
 		}

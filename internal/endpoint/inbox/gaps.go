@@ -30,9 +30,16 @@ func (in *Inbox) reportLost(name string) {
 	if from.gapAfter == in.history.rollbacks && from.gapAfter > 0 {
 		return
 	}
-	from.gapAfter = in.history.rollbacks
+	from.gapAfter, from.shownSinceGap = in.history.rollbacks, false
 	in.ledger.putCorrespondent(name, from)
 	in.addGap(name, false)
+}
+
+// reportLostAgain reports a gap before a letter, if some of the name's mail has been shown since the last was reported.
+func (in *Inbox) reportLostAgain(q *queue, h *held) {
+	if in.history.rollbacks > 0 && in.ledger.correspondent(q.name).shownSinceGap && !in.wouldBeLate(q, h) {
+		in.addGap(q.name, false)
+	}
 }
 
 // mayFollowGap reports whether mail that this store lacks may have come before a letter. If both ends have
@@ -58,7 +65,10 @@ func (in *Inbox) suspectGap(q *queue, h *held) {
 	if h.followsUnknown {
 		explained = in.ledger.knowsStart(q.name, h.letter.Follows)
 	}
-	if !explained && in.mayFollowGap(h) {
+	switch {
+	case h.afterGap:
+		in.reportLostAgain(q, h)
+	case !explained && in.mayFollowGap(h):
 		in.addGap(q.name, true)
 	}
 }

@@ -110,12 +110,13 @@ func (l ledger) noteClaimAnswer(from string, claim wire.ID, kind wire.AnswerKind
 
 // A correspondent is how far one name's mail has come.
 type correspondent struct {
-	highest  wire.Date  // of the letters that came in time
-	phone    roster.Key // that sealed the last of those
-	last     wire.ID
-	runSum   wire.ID // of the letters up to that one that each named the one before; zero if it did not
-	lastLate bool
-	gapAfter uint64 // History.rollbacks, as it was when a gap was last reported
+	highest       wire.Date  // of the letters that came in time
+	phone         roster.Key // that sealed the last of those
+	last          wire.ID
+	runSum        wire.ID // of the letters up to that one that each named the one before; zero if it did not
+	lastLate      bool
+	gapAfter      uint64 // History.rollbacks, as it was when a gap was last reported
+	shownSinceGap bool   // a letter has come in time since then
 }
 
 func (v *correspondent) Code(c *wire.Coder) {
@@ -123,7 +124,7 @@ func (v *correspondent) Code(c *wire.Coder) {
 	c.Fixed(v.phone[:])
 	c.Fixed(v.last[:])
 	c.Fixed(v.runSum[:])
-	c.Flags(&v.lastLate)
+	c.Flags(&v.lastLate, &v.shownSinceGap)
 	c.Uint(&v.gapAfter)
 }
 
@@ -145,14 +146,14 @@ func (v *correspondent) take(l *wire.Letter, phone roster.Key, overtaken bool, n
 	if l.Break {
 		now = now.Add(timers.DateMargin)
 	}
-	if isNext && !l.After.IsZero() {
+	if isNext && l.After.ID == v.last {
 		v.runSum = letter.ExtendRun(cmp.Or(v.runSum, v.last), l.ID)
 	} else {
 		v.runSum = wire.ID{}
 	}
 	v.last, v.lastLate = l.ID, late
 	if !late {
-		v.highest, v.phone = max(v.highest, min(l.Written(), now)), phone
+		v.highest, v.phone, v.shownSinceGap = max(v.highest, min(l.Written(), now)), phone, true
 	}
 	return late
 }

@@ -67,6 +67,8 @@ type held struct {
 	behind bool // earlier mail from its name may be on another chain
 	// followsUnknown says that the device did not know the message that its sender last saw delivered.
 	followsUnknown bool
+	// afterGap says that only a lost store had the letter that it names.
+	afterGap bool
 	// continues says that another letter of its box has been, or will be, asked about in its place.
 	continues bool
 	known     bool // its id has become known meanwhile
@@ -241,6 +243,10 @@ func (in *Inbox) nextLook(q *queue) time.Duration {
 		switch h.state {
 		case awaitsReplies, awaitsEarlier, awaitsSealing, awaitsVerdict:
 			return timers.HoldLook
+		case awaitsQuorum:
+			if h.hasUnsureReply() {
+				return timers.HoldLook
+			}
 		case awaitsRoom:
 			wait = min(wait, timers.RoomLook)
 		case awaitsAfter:

@@ -41,3 +41,71 @@ func TestALateLetterThatNewMailNamesNeedsOnlyOneOwner(t *testing.T) {
 	r.wait(5*timers.LongestHold, r.a)
 	r.has("one", "old*", "two")
 }
+
+// replayed gives a store that went back new mail, and then two older letters. It returns the lost store's ack of the first.
+func (r *rig) replayed(replying func() []*relay) wire.Reply {
+	bilal := r.writer("bilal")
+	had, missed := bilal.writes("had"), bilal.writes("missed")
+	r.goBack()
+	r.a.says(bilal.writes("one"))
+	r.wait(2*timers.Vigil, replying()...)
+	r.has("one")
+	r.a.says(had, missed)
+	lost := answerBy(r.Identity, wire.Acked, "bilal", had.Letter.ID, r.a.greeting().Leaps[0].First+1)
+	return wire.Reply{Answers: []wire.KeptAnswer{{Answer: lost}}}
+}
+
+func TestALateLetterWaitsForOwnersThatAreStillBeingGivenAnswers(t *testing.T) {
+	r := start(t)
+	ack := r.replayed(r.owners)
+	for range 30 {
+		r.wait(second, r.a)
+		r.b.replies(wire.Reply{Unsure: true})
+		r.c.replies(wire.Reply{Unsure: true})
+	}
+	r.has("one")
+	for range 30 {
+		r.wait(second, r.a)
+		r.b.replies(ack)
+		r.c.replies(wire.Reply{Unsure: true})
+	}
+	r.has("one", "missed*")
+}
+
+func TestALateLetterIsNotTakenOnOldReplies(t *testing.T) {
+	r := start(t)
+	ack := r.replayed(r.owners)
+	r.wait(second/2, r.a, r.b) // the third is silent, and is waited for
+	for range 50 {
+		r.wait(second/4, r.a)
+		r.b.replies(ack)
+	}
+	r.has("one", "missed*")
+}
+
+func TestALateLetterGivesAMomentToAnOwnerThatWasAway(t *testing.T) {
+	r := start(t)
+	ack := r.replayed(func() []*relay { return []*relay{r.a, r.b} })
+	r.wait(second/2, r.a, r.b)
+	r.c.replies(ack)
+	r.wait(5*second, r.owners()...)
+	r.has("one", "missed*")
+}
+
+func TestEachGapIsReportedInItsPlaceWhenSomeLostMailComesAgain(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	one := bilal.writes("one")
+	two := bilal.writes("two", after(one))
+	three := bilal.writes("three", after(two))
+	four := bilal.writes("four", follows(three))
+	r.goBack()
+	for i, pair := range [][2]*wire.Deliver{{one, two}, {three, four}} {
+		lost := answerBy(r.Identity, wire.Acked, "bilal", pair[0].Letter.ID, r.a.greeting().Leaps[0].First+1+wire.Serial(i))
+		r.a.says(pair[1], &wire.Shown{Answers: []wire.Answer{lost}})
+		r.wait(second, r.owners()...)
+	}
+	r.has("two", "four")
+	gaps := r.in.Gaps()
+	r.Expect(len(gaps) == 2 && gaps[1].After == r.in.List(0, 1)[0].Pos, "the gaps are %v", gaps)
+}

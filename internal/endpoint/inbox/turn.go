@@ -20,7 +20,7 @@ const (
 	awaitsAfter                // the letter that it names, or an answer to that
 	awaitsSealing              // a new sealing of that letter, which was refused; or that letter's lost body
 	awaitsReplies              // the owners' word on whether another store has taken it, and on earlier mail
-	awaitsQuorum               // a second owner's reply, since it is late and may be a replay
+	awaitsQuorum               // two owners that are sure of their replies, since it is late and may be a replay
 	awaitsEarlier              // mail from its name that was sealed before it, by another store
 	awaitsRoom                 // free space on the disk
 	awaitsBody                 // its large body
@@ -84,9 +84,9 @@ func (in *Inbox) turnOf(q *queue, h *held) state {
 		return awaitsReplies
 	case !in.mustAsk(h):
 		return ready
-	case in.lacksReplies(q, h), in.awaitsOrder(q, h):
+	case in.lacksReplies(q, h), in.awaitsOrder(q, h), in.awaitsThirdOwner(q, h):
 		return awaitsReplies
-	case in.mayBeReplayed(q, h):
+	case in.lacksQuorum(q, h):
 		return awaitsQuorum
 	case in.hasGivenTurn(h):
 		if in.awaitsGivenTurn(q, h) {
@@ -94,6 +94,8 @@ func (in *Inbox) turnOf(q *queue, h *held) state {
 		}
 	case h.listsEarlier() && in.hasEarlier(q, h):
 		return awaitsEarlier
+	case in.mayBeReplayed(q, h) && in.forgetStaleReplies(h):
+		return awaitsReplies
 	}
 	return ready
 }

@@ -9,14 +9,13 @@ import (
 type clock struct {
 	time    time.Time
 	at      time.Duration
-	version uint64        // of the relay's roster, whose date may have moved it
-	offset  time.Duration // from this device's
+	version uint64 // of the relay's roster, whose date may have moved it
 }
 
 // takeClock tells the keeper the time by each home relay (rule 4).
 func (l *Set) takeClock(from *Path, said time.Time) {
 	now := l.env.Now()
-	from.clock = clock{said, now, l.env.Keeper.PeerVersion(from.link), said.Sub(l.env.Host.Clock().Wall).Round(time.Second)}
+	from.clock = clock{said, now, l.env.Keeper.PeerVersion(from.link)}
 	var times []time.Time
 	for _, p := range l.ranked {
 		if c := p.clock; p.AtHome() && !c.time.IsZero() && c.version >= l.env.Roster().Version {
@@ -26,12 +25,13 @@ func (l *Set) takeClock(from *Path, said time.Time) {
 	l.env.Keeper.HeardClocks(times)
 }
 
-// ClockOffset is the middle one of the relays' opinions, for diagnosis.
+// ClockOffset is how far the middle one of the relays' clocks is ahead of the device's, which may have been set since they spoke.
 func (l *Set) ClockOffset() time.Duration {
 	var offsets []time.Duration
 	for _, p := range l.ranked {
 		if p.Welcomed() {
-			offsets = append(offsets, p.clock.offset)
+			relays := p.clock.time.Add(l.env.Now() - p.clock.at)
+			offsets = append(offsets, relays.Sub(l.env.Host.Clock().Wall).Round(time.Second))
 		}
 	}
 	slices.Sort(offsets)

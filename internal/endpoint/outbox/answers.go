@@ -109,7 +109,7 @@ func (o *Outbox) acknowledge(m *message, ack *wire.Answer) {
 	if ack.ToKey == m.toKey {
 		s.mended = max(s.mended, m.mends)
 		if ack.ToKey != s.ackedBy || m.pos > s.ackedPos {
-			s.ackedID, s.ackedPos, s.ackedBy = m.ref.ID.Short(), m.pos, ack.ToKey
+			s.ackedID, s.ackedPos, s.ackedBy, s.ackedWritten = m.ref.ID.Short(), m.pos, ack.ToKey, m.writtenAt
 		}
 		s.save(o.env.Store)
 	}

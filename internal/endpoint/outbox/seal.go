@@ -234,7 +234,8 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 	}
 	if before := s.before(m.pos); before != nil {
 		l.After, l.Date = before.ref, max(l.Date, before.ref.Date+1)
-	} else if s.ackedBy == box.Route().ToKey && s.ackedPos < m.pos { // or it has been overtaken, and must not pass for the next
+	}
+	if s.ackedBy == box.Route().ToKey && s.followsAcked(m) {
 		l.Follows = s.ackedID
 	}
 	l.Waited = l.Date - o.settleWriting(m, l, now)

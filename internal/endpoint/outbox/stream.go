@@ -53,11 +53,12 @@ type addresseeRow struct {
 	lastReason string // of this run or, until that has learnt anything, of an earlier one
 	askedIn    uint64 // see turns.go
 
-	// The newest message that is acknowledged, and the key that did so. A later one with no other before it names this
-	// one, so that a restored recipient finds its gap even if no owner has a sign of it.
-	ackedID  wire.ShortID
-	ackedPos uint64
-	ackedBy  wire.KeyID
+	// The newest message that is acknowledged, and the key that did so. The next one names it,
+	// so that a restored recipient finds its gap even if no owner has a sign of it.
+	ackedID      wire.ShortID
+	ackedPos     uint64
+	ackedBy      wire.KeyID
+	ackedWritten wire.Date // its time of writing
 }
 
 func (r *addresseeRow) Code(c *wire.Coder) {
@@ -69,6 +70,14 @@ func (r *addresseeRow) Code(c *wire.Coder) {
 	c.Fixed(r.ackedID[:])
 	c.Uint(&r.ackedPos)
 	c.Fixed(r.ackedBy[:])
+	r.ackedWritten.Code(c)
+}
+
+// followsAcked reports whether a message comes straight after the newest that is acknowledged. An older one may still
+// wait, since acks can come out of order.
+func (s *stream) followsAcked(m *message) bool {
+	before := s.before(m.pos)
+	return s.ackedPos < m.pos && (before == nil || before.pos < s.ackedPos)
 }
 
 func (s *stream) save(store host.Store) {

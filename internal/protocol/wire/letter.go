@@ -141,8 +141,8 @@ type Letter struct {
 	Date  Date
 	ID    ID
 	After Ref // the last letter to that name that was undelivered when this one was sealed, or zero
-	// Follows, in a letter with no After, is the start of the last id that the same key has acknowledged to this sender, or
-	// zero. Relays ignore it. A recipient that does not know that id has lost mail.
+	// Follows is the start of the last id that the same key has acknowledged to this sender, or zero if After is a later
+	// message. Relays ignore it. A recipient that does not know that id has lost mail.
 	Follows ShortID
 	// Waited is how long before Date the message was written. Relays ignore it. By it a recipient tells what comes out of turn.
 	Waited Date

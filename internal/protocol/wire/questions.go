@@ -48,6 +48,7 @@ type Reply struct {
 	Cards    [][]byte // of the former keys that signed any of the answers, so that the asker can check those
 	Earlier  []Ref
 	Partial  bool    // to a recipient: a former home of its mailbox may have more to hand over
+	Unsure   bool    // to a recipient: the owner is still being given answers, so it may soon know of more
 	Vouches  []Vouch // for a sender, the owner's own proof of the question and of all the fields above
 }
 
@@ -67,7 +68,7 @@ func (f *Reply) CodeUnproved(c *Coder) {
 	List(c, &f.Answers, MaxBatch, (*KeptAnswer).Code)
 	List(c, &f.Cards, MaxRefs, func(card *[]byte, c *Coder) { c.Bytes(card) })
 	List(c, &f.Earlier, MaxEarlier, (*Ref).Code)
-	c.Flags(&f.Partial)
+	c.Flags(&f.Partial, &f.Unsure)
 }
 
 // Dispute tells an owner that a signature is false: a recipient says so of a letter, and a sender of an answer. It

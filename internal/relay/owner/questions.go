@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/roster"
 )
 
@@ -27,7 +28,9 @@ func (o *Owner) Serving(name string) bool {
 func (o *Owner) HasAllAnswers() bool { return o.replicator.HasAllAnswers() }
 
 // MayReply reports whether this relay may answer a question about a name's answers. Whoever gets no reply asks again.
-func (o *Owner) MayReply(name string) bool { return o.Serving(name) && !o.replicator.AwaitsAnswers() }
+func (o *Owner) MayReply(name string) bool {
+	return o.Serving(name) && !o.replicator.AwaitsAnswers(timers.SilentWithoutAnswers)
+}
 
 // PresentAnswers returns the answers to all of some letters, or nil. It does so only while the key holds its name: a
 // sender must be shown that a key has ended, and not what a thief may have signed with it.
@@ -75,6 +78,7 @@ func (o *Owner) addFormerCards(reply *wire.Reply, name string) {
 // ReplyToRecipient answers the device that holds a name, which the relay must be Serving.
 func (o *Owner) ReplyToRecipient(to mailbox.Address, f *wire.Ask) *wire.Reply {
 	reply, looked := o.answersTo(f), 0
+	reply.Unsure = o.replicator.AwaitsAnswers(timers.UnsureWithoutAnswers)
 	if f.Before == 0 {
 		return reply
 	}

@@ -3,6 +3,7 @@ package replicate
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -116,8 +117,9 @@ func (r *Replicator) lackingAnswers() (names []string) {
 }
 
 // AwaitsAnswers reports whether answers are likely to be on their way, so that it is too soon to say that one was never given.
-func (r *Replicator) AwaitsAnswers() bool {
-	return r.node.Host.Now() < r.rosterAt+timers.SilentWithoutAnswers && !r.HasAllAnswers()
+// It waits only so long after a start or a roster.
+func (r *Replicator) AwaitsAnswers(limit time.Duration) bool {
+	return r.node.Host.Now() < r.rosterAt+limit && !r.HasAllAnswers()
 }
 
 // HasAllAnswers reports whether this relay has been given the answers that others took for its names, before it owned

@@ -119,7 +119,7 @@ func (d *Device) Start() {
 	n := d.Net
 	n.Logf("%s starts", d)
 	d.Node.Start(func(p *world.Process) host.Machine {
-		d.lives.started(p, d.Skew)
+		d.watchLives(p)
 		d.beginUnmarkedLives()
 		d.noteSealed()
 		watch := &Meddler{Hear: d.noteArrival, Speak: host.Link.Send}

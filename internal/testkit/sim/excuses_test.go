@@ -21,9 +21,19 @@ func TestOnlyAFaultExcusesALostAck(t *testing.T) {
 	if to.ackIsLost(m) {
 		t.Error("an ack that its owners have deleted excuses a repeat")
 	}
-	for _, r := range to.Home() {
+	last := to.Home()[0]
+	for _, r := range to.Home()[1:] {
 		r.LoseDisk()
 	}
+	last.Kill()
+	if to.ackIsLost(m) {
+		t.Error("an ack that one owner has, which is down, excuses a repeat")
+	}
+	n.Burn(last)
+	if !to.ackIsLost(m) {
+		t.Error("an ack that only a burned relay has does not")
+	}
+	last.LoseDisk()
 	if !to.ackIsLost(m) {
 		t.Error("an ack that went with all its disks does not")
 	}

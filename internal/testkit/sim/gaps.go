@@ -100,13 +100,22 @@ func (d *Device) fillsUnprovenGap(m *Message, in report.Incoming) bool {
 }
 
 // ackIsLost reports whether the device's ack of a message reached no honest disk, or only disks that faults have since taken.
-// A relay that deletes an ack, or fails to hand it on, excuses nothing. Nor does one relay that is down, but two are
-// beyond the promises if no other has the ack.
+// A relay that deletes an ack, or fails to hand it on, excuses nothing. Nor does one owner that is down, but two are
+// beyond the promises if no other has the ack. So is the burn of the only relay that has it, until that has handed over:
+// nobody can wait for one burned relay.
 func (d *Device) ackIsLost(m *Message) bool {
 	ack := d.Net.ackOf(m.Letters[0].Ref.ID, d.Card.KeyID())
 	if ack == nil {
 		return true
 	}
 	holders := slices.DeleteFunc(slices.Clone(d.Net.Relays), func(r *Relay) bool { return !r.Honest() || !slices.Contains(ack.reached, r.Disk) })
-	return len(holders) != 1 && !slices.ContainsFunc(holders, (*Relay).Up)
+	if len(holders) == 1 {
+		return !holders[0].Seated() && !holders[0].hasHandedOver()
+	}
+	return !slices.ContainsFunc(holders, (*Relay).Up)
+}
+
+// hasHandedOver reports whether a relay says that it is settled under the newest roster.
+func (r *Relay) hasHandedOver() bool {
+	return r.Up() && r.Status().Settled && r.Status().Version == r.Net.Bundle.Roster.Version
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -23,24 +24,31 @@ func everyThirdIsTimed(m *Message) time.Duration {
 	return label.LongestLife
 }
 
+// stallFactor is how much longer than its disk's latency a commit may take.
+const stallFactor = 20
+
 // A lifeWatch knows whether a device can tell how long it was off. Only its wall clock says so.
 type lifeWatch struct {
 	everSkewed, misled bool
 	// blind is set by a start with a wrong clock, after which it must keep mail for longer rather than guess.
-	blind   bool
-	boot    string
-	cramped bool                       // its disk was full when it first started in this boot
-	wholeAt map[*Message]time.Duration // when each was first shown with nothing more to come
+	blind    bool
+	boot     string
+	storedBy time.Duration              // when its disk must have taken what the first start of this boot wrote
+	wholeAt  map[*Message]time.Duration // when each was first shown with nothing more to come
 }
 
-// started counts a start as the first of its boot if a full disk has kept the earlier ones from storing their clock.
-func (w *lifeWatch) started(p *world.Process, skew time.Duration) {
-	boot := p.Clock().Boot
-	unstored := w.cramped && !bytes.Contains(p.Store.Get([]byte{rows.LifeClockTable}), []byte(boot))
-	w.blind = w.blind || skew != 0
-	w.misled = w.misled || w.everSkewed && (w.boot != boot || unstored)
-	if w.boot != boot {
-		w.boot, w.cramped = boot, p.Store.Room() == 0
+// watchLives follows a start. That is as good as the first of its boot if the earlier ones had a full disk, or died before
+// it could take one commit, since nothing then shows that they ran.
+func (d *Device) watchLives(p *world.Process) {
+	w, boot, stored := &d.lives, p.Clock().Boot, p.Store.Get([]byte{rows.LifeClockTable})
+	first := w.boot != boot || (d.RanUntil < w.storedBy && !bytes.Contains(stored, []byte(boot)))
+	w.blind = w.blind || d.Skew != 0
+	w.misled = w.misled || (w.everSkewed && first && stored != nil)
+	if first {
+		w.boot, w.storedBy = boot, d.Net.Elapsed()+stallFactor*d.Disk.Latency
+	}
+	if first && p.Store.Room() == 0 {
+		w.storedBy = math.MaxInt64
 	}
 	if w.wholeAt == nil {
 		w.wholeAt = make(map[*Message]time.Duration)
@@ -50,7 +58,7 @@ func (w *lifeWatch) started(p *world.Process, skew time.Duration) {
 // beginUnmarkedLives is for a device that died after it showed a message, and before the commit that says so.
 // It cannot tell that from dying just before, so that life runs from this start.
 func (d *Device) beginUnmarkedLives() {
-	longestCommit := max(15*time.Second, 2*20*d.Disk.Latency) // its own and the one before it, if both stall
+	longestCommit := max(15*time.Second, 2*stallFactor*d.Disk.Latency) // its own and the one before it, if both stall
 	for key, value := range d.Disk.Table() {
 		if unmarked := key[0] == rows.ExpiryTable && key[9] == rows.InboxTable && value[0] == 0; !unmarked {
 			continue
