@@ -28,6 +28,7 @@ type inquiry struct {
 	formers        map[wire.ID]formerAck
 	// overruled says that its wait for earlier mail has run out.
 	overruled bool
+	doubted   bool // see doubtLists
 }
 
 // A reply is how much one owner has said about a letter.
@@ -214,7 +215,9 @@ func (in *Inbox) nextQuestion(q *queue, owner roster.Key) *question {
 		if len(f.IDs) == wire.MaxRefs {
 			break
 		}
-		if h.hasReplyFrom(owner) || h.contents == unknownForm || !in.mustAsk(h) {
+		list := h.replies[owner].listing
+		outdated := list != nil && list.outdated
+		if (h.hasReplyFrom(owner) && !outdated) || h.contents == unknownForm || !in.mustAsk(h) {
 			others = append(others, h.ref)
 			continue
 		}

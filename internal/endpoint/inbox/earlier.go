@@ -25,6 +25,8 @@ type listing struct {
 	wanted time.Duration // when its letters were asked for, or zero
 	lacked int           // how many of them were missing at the last look
 	retry  retry
+	// outdated says that the owner is to be asked again. The list holds until it has replied.
+	outdated bool
 }
 
 // hasEarlier reports whether a letter still waits for earlier mail, which it asks for.
@@ -212,11 +214,12 @@ func (in *Inbox) hasRunOut(q *queue, forBody bool) bool {
 // of such waits in a row. After only one, the mail behind it still keeps its order, which covers any single fault.
 func (h *held) hasWaitedEnough() bool { return h.vainWaits >= 2 }
 
-// noteProgress follows a letter that is answered, or more of its body. Once two owners lack it, another key's letter does
-// not count. Otherwise a liar and the thief of the old phone could go on making more.
+// noteProgress follows a letter that is answered, or more of its body. One that two owners lack does not count.
+// A liar may have any number of those to hand out slowly: a thief's, ones that it kept to itself, or ones that a lost store took.
 func (in *Inbox) noteProgress(q *queue, moved *held) {
 	at := slices.IndexFunc(q.letters, func(h *held) bool { return h.state == awaitsEarlier && h != moved })
-	if at >= 0 && moved.turn == nil && q.letters[at].from.Key != moved.from.Key && in.lackedByTwo(q.letters[at], moved) {
+	if at >= 0 && moved.turn == nil && in.lackedByTwo(q.letters[at], moved) {
+		in.doubtLists(q.letters[at])
 		return
 	}
 	q.movedAt = in.env.Now()
@@ -242,14 +245,33 @@ func (in *Inbox) notePageTurned(q *queue, owner roster.Key, last wire.Ref) {
 	}
 }
 
-func (in *Inbox) lackedByTwo(blocked, earlier *held) bool {
+// lackedByTwo goes by what the owners had when they were asked, since a liar can hand its letters to them too. A list
+// leaves out the letters that the device held by then, so for those it is enough that the owner has brought them.
+func (in *Inbox) lackedByTwo(blocked, moved *held) bool {
 	lacking := 0
 	for _, owner := range in.env.Home().Relays {
 		list := blocked.replies[owner.Key].listing
-		has := slices.ContainsFunc(earlier.ways, func(c carrier) bool { key, _ := c.Owner(); return key == owner.Key })
-		if list != nil && len(list.refs) == 0 && !has {
+		if list == nil || len(list.refs) == wire.MaxEarlier || slices.Contains(list.refs, moved.ref) {
+			continue
+		}
+		brought := slices.ContainsFunc(moved.ways, func(c carrier) bool { key, _ := c.Owner(); return key == owner.Key })
+		if !brought || moved.since > list.at {
 			lacking++
 		}
 	}
 	return lacking >= 2
+}
+
+// doubtLists has the owners asked once more, half way through a wait in which unlisted mail moves. The liar may be
+// one of the two that lacked it, and the other has been given all saved mail by then.
+func (in *Inbox) doubtLists(blocked *held) {
+	if blocked.doubted || in.env.Now() < blocked.since+timers.LongestHold/2 {
+		return
+	}
+	blocked.doubted = true
+	for _, r := range blocked.replies {
+		if r.listing != nil {
+			r.listing.outdated = true
+		}
+	}
 }

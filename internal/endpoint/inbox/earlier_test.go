@@ -191,3 +191,48 @@ func TestEarlierMailThatIsLetGoWithItsRelayIsAskedAboutAgain(t *testing.T) {
 	r.wait(5*second, r.b, r.c)
 	r.has("first", "old", "new")
 }
+
+func TestLettersThatOneOwnerHandsOutSlowlyDoNotProlongTheWait(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	saved := bilal.writes("saved")
+	hoard := []*wire.Deliver{saved}
+	for _, text := range "abcde" {
+		hoard = append(hoard, bilal.writes(string(text), after(hoard[len(hoard)-1])))
+	}
+	r.a.says(hoard[5], bilal.writes("new", broken))
+	r.a.replies(wire.Reply{Earlier: []wire.Ref{refOf(saved), refOf(hoard[1]), refOf(hoard[2])}})
+	r.b.replies(wire.Reply{Earlier: []wire.Ref{refOf(saved)}})
+	r.c.replies(wire.Reply{Earlier: []wire.Ref{refOf(saved)}})
+	for i, f := range hoard[:3] {
+		r.owners()[i].says(f) // the liar passes some through the honest owners
+		r.wait(timers.LongestHold/3+second, r.owners()...)
+	}
+	r.has("saved", "a", "b", "new")
+}
+
+func TestSavedMailThatASecondOwnerGetsLateIsWaitedForWhileItMoves(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	texts := []string{"a", "b", "c", "d", "e", "f"}
+	var saved []*wire.Deliver
+	var refs []wire.Ref
+	for _, text := range texts {
+		f := bilal.writes(text)
+		saved, refs = append(saved, f), append(refs, refOf(f))
+	}
+	liar, repaired := r.b, r.c
+	r.a.says(bilal.writes("new", broken))
+	r.a.replies(wire.Reply{Earlier: refs})
+	liar.replies(wire.Reply{})
+	repaired.replies(wire.Reply{})
+	r.a.says(bilal.writes("last", after(saved[5]), func(l *wire.Letter) { l.Date = refs[5].Date + 1 }))
+	for i, f := range saved {
+		r.wait(timers.LongestHold/4, liar)
+		r.a.says(f)
+		r.a.replies(wire.Reply{Earlier: refs[i+1:]})
+		repaired.replies(wire.Reply{Earlier: refs[i+1:]})
+	}
+	r.wait(second, r.owners()...)
+	r.has(append(texts, "last", "new")...)
+}

@@ -1,0 +1,20 @@
+# A lying owner could prolong the wait for earlier mail without end
+
+**Found** by the harsh simulation (seeds 8024645 and 8049403, at 38f5436f): saved mail that all three owners held had not
+arrived two minutes after the network healed. The relays were not at fault. The phone held the letter.
+
+**Cause.** A restored sender's first letter waits until the earlier mail from its name has made no progress for 55 s. Any
+letter under the sender's own key counted as progress. A lying owner has a supply of those: uploads that it never passed on
+(the first seed), or letters that the recipient's lost store had taken (the second). It left one letter stuck at the phone, and handed
+out another every half minute. Each began the 55 s again.
+
+**Fix.** A letter that two owners lacked when they were asked is no progress, whatever its key. One of those two may be
+the liar, while the other has yet to be given some saved mail. So if such letters are still moving half way through the wait, the
+owners are asked once more.
+
+**A first fix failed** on the second seed. It let an owner vouch for any letter by bringing it, and the liar passed its
+old letters through the honest owners. Bringing now counts only for a letter that the phone held when it asked, which a list leaves out.
+
+**Tests.** `TestLettersThatOneOwnerHandsOutSlowlyDoNotProlongTheWait` fails without the fix, and
+`TestSavedMailThatASecondOwnerGetsLateIsWaitedForWhileItMoves` without the second question. With the fix applied to 38f5436f, the two
+seeds deliver 65 and 69 s after the network heals.
