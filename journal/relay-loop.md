@@ -30,5 +30,5 @@ The target is missed, and the profile is flat. Storing a letter and taking its a
 
 ## An overloaded cell's chunks
 
-`TestAnOverloadedCellRationsChunksAndSaysWhenToReturn` fails on about one seed in 13. In the one that we traced, nearly all senders had chosen the other two relays, so the third had no line and did not ration.
-Keeping a debt past the overload (3 of 40 seeds failed), confining senders to one relay each (2 of 40) and adding senders that ignore `SlowDown` (3 of 40) did not cure it. A relay would have to learn of its cellmates' lines.
+`TestAnOverloadedCellRationsChunksAndSaysWhenToReturn` failed on about one seed in 13. In the one that we traced, nearly all senders had chosen the other two relays, so the third had no line and did not ration.
+Keeping a debt past the overload (3 of 40 seeds failed), confining senders to one relay each (2 of 40) and adding senders that ignore `SlowDown` (3 of 40) did not cure it. [Two other changes did](bugs/an-overloaded-cell-wasted-chunks.md).

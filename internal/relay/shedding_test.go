@@ -110,3 +110,30 @@ func TestOneRelayThatSaysItIsOverloadedHoldsUpNoPhoto(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUploadLeavesTheOneRelayThatRationsBeforeItIsRefused(t *testing.T) {
+	const size = 14 << 20
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Kill()
+	sim.Tally(n, func(_, b *world.Node, f wire.Frame) int {
+		for _, r := range n.Relays {
+			if stage, ok := f.(*wire.Stage); ok && stage.Handle == 1 && r.Node == b { // the first entry
+				r.Disk.Backlog = 9 << 20
+			}
+		}
+		return 0
+	})
+	var longest time.Duration
+	refusals := sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
+		staged, ok := f.(*wire.Staged)
+		if !ok || staged.Handle != 1 {
+			return 0
+		}
+		longest = max(longest, staged.Wait)
+		return min(int(staged.Refused), 1)
+	})
+	n.AwaitSaved(minute, from.SendFile(to, size))
+	if longest == 0 || *refusals > 0 {
+		t.Errorf("the entry asked for a wait of %v, and refused chunks %d times", longest, *refusals)
+	}
+}

@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/protocol/lists"
@@ -128,13 +129,20 @@ const (
 	tooSlow
 )
 
-// judge renews the verdict on the entry, at the end of each audit's period.
+// mostUnheeded and a full window together stay below the debt at which a relay refuses chunks.
+const mostUnheeded = time.Second / 2
+
+// judge renews the verdict on the entry, at the end of each audit's period or when it is the busiest relay.
 func (x *Uploader) judge(u *upload) {
 	share := x.links.Budget().Rate() / sharers(x.waiting, u)
 	period, moved := x.env.Now()-u.audit.at, (u.acked-u.audit.chunks+1)*wire.ChunkSize
 	due, slow := u.audit.review(x.env.Now(), x.window.Timeout(x.links.Budget().RetryTimeout()), u.acked, share)
 	switch {
-	case !due || len(x.links.Ranked()) < 2:
+	case len(x.links.Ranked()) < 2:
+	// One relay's wait is not heeded. But its debt would grow until it refused a whole window that had crossed the link.
+	case u.entry.busyUntil > max(u.postponed(), x.env.Now())+mostUnheeded:
+		u.verdict = doubtful
+	case !due:
 	case slow:
 		u.verdict = tooSlow
 	// Handshakes show the link's rate only roughly, and a fast one's may be a hundred times that. So an entry

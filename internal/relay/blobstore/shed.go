@@ -22,9 +22,13 @@ const (
 	leastWait = time.Second // for an upload that is turned down
 )
 
+// rationing asks the disk too. A relay learns of an overload from the requests that wait there, and the
+// busy senders may all have chosen its cellmates.
+func (s *Store) rationing() bool { return s.node.Overloaded() || s.node.DiskIsBehind() }
+
 // wait is how long devices should send and ask for nothing more.
 func (s *Store) wait() time.Duration {
-	if !s.node.Overloaded() {
+	if !s.rationing() {
 		return 0
 	}
 	return min(s.ration.Wait(overloadShare, s.node.Host.Now()), wire.MaxSlowDown)
@@ -32,7 +36,7 @@ func (s *Store) wait() time.Duration {
 
 // charge counts a device's chunks, and returns its wait.
 func (s *Store) charge(chunks int) time.Duration {
-	if s.node.Overloaded() && s.wait() < wire.MaxSlowDown {
+	if s.rationing() && s.wait() < wire.MaxSlowDown {
 		s.ration.Spend(overloadShare, s.node.Host.Now(), chunks*wire.ChunkSize, overloadShare.Ceiling)
 	}
 	return s.wait()
