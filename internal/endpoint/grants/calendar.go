@@ -112,6 +112,19 @@ func (c *calendar) mayGrant() bool {
 	return !c.young
 }
 
+// NotBefore is when the device will give its first grant at the earliest, or zero if it gives them.
+func (s *Set) NotBefore() time.Time {
+	c := s.calendar
+	since := c.youngSince.Time()
+	if c.youngSince == 0 {
+		since = s.env.Keeper.Now()
+	}
+	if end := since.Add(timers.RestoreReach); c.young && end.After(s.env.Keeper.Now()) {
+		return end.UTC().Truncate(time.Second)
+	}
+	return time.Time{}
+}
+
 // pruneSome goes on through the trees. It erases the keys whose ticks lie before all the counted days, and that
 // were skipped before those too.
 func (c *calendar) pruneSome() {

@@ -53,10 +53,14 @@ func (s *Set) rowFor(name string, phone wire.KeyID) (row grantRow) {
 	return row
 }
 
-// Protects reports whether the next message to a name would have a key of its own.
-func (s *Set) Protects(name string) bool {
+// Protects reports whether the next message to a name would have a key of its own and, if not, whether the device has asked for one.
+func (s *Set) Protects(name string) (protects, asked bool) {
 	to := s.cards.Usable(name)
-	return to != nil && s.rowFor(name, to.KeyID()).stage == granted
+	if to == nil {
+		return false, false
+	}
+	stage := s.rowFor(name, to.KeyID()).stage
+	return stage == granted, stage == asking
 }
 
 // NextKey returns a key for a message, or zero without a grant. It erases the grant up to the end of the key's tick,
