@@ -105,4 +105,5 @@ func (e *Endpoint) NetworkChanged() {
 	e.fresh.RestartPass()
 	e.links.Tend()
 	e.neighbours.Redial()
+	e.members.CloseAll()
 }

@@ -33,6 +33,7 @@ func (e *Endpoint) ConfirmKey(name, key string, done func(error)) {
 func (e *Endpoint) cardChanged(name string) {
 	e.rollCalls.CardChanged(name)
 	e.outbox.FollowCard(name)
+	e.members.FollowCard(name)
 	if contact, _ := e.cards.Contact(name); contact.KeyChanged {
 		e.index.Changed(name)
 	}

@@ -15,6 +15,8 @@
 //	index       finds mail by conversation, recipient, post or text
 //	teams       keeps and spreads the lists of teams
 //	neighbours  passes rosters between devices
+//	members     keeps links to the other devices of its camp
+//	nearbymail  passes mail over those
 //	versions    notes that the relays are too old or too new
 //
 // Each part owns its state. It may call the parts that it imports, and reaches the others only
@@ -34,6 +36,8 @@ import (
 	"tideline.example/driftwood/internal/endpoint/index"
 	"tideline.example/driftwood/internal/endpoint/legacy"
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/members"
+	"tideline.example/driftwood/internal/endpoint/nearbymail"
 	"tideline.example/driftwood/internal/endpoint/neighbours"
 	"tideline.example/driftwood/internal/endpoint/outbox"
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -82,6 +86,8 @@ type Endpoint struct {
 	versions   *versions.Watch
 	expiry     *expiry.Schedule
 	neighbours *neighbours.Set
+	members    *members.Set
+	nearby     *nearbymail.Exchange
 	index      *index.Index
 	teams      *teams.Set
 	shelf      *shelf.Shelf
@@ -142,6 +148,7 @@ func New(config Config) (*Endpoint, error) {
 		e.links.FollowRoster()
 		e.links.Tend()
 		e.teams.Start()
+		e.nearby.FollowCamp()
 	}
 	e.shown = e.Status()
 	return e, nil
@@ -200,6 +207,9 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 	e.outbox = outbox.New(e.env, outbox.Parts{
 		Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Fresh: e.fresh,
 		Ended:        e.rollCalls.Ended,
+		Moved:        func(name string) { e.nearby.FollowMail(name) },
+		MembersClock: func() (wire.Date, bool) { return e.members.OtherClock() },
+		InCamp:       func() bool { return !e.Camp().IsZero() },
 		Breaks:       func() uint64 { return e.inbox.History().Breaks() },
 		BreakUndated: func() bool { return e.inbox.History().BreakUndated() },
 		PlaceDrafts: func(to string, drafts []*rows.Message, cards []*card.Card) {
@@ -230,6 +240,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 	})
 	e.inbox.UseLegacy(e.legacy)
 	e.versions = versions.Load(e.env)
+	e.assembleCamp()
 }
 
 // trustChanged follows a new roster, or a change in what the clock allows.
@@ -248,11 +259,13 @@ func (e *Endpoint) trustChanged(former *roster.Bundle) {
 		e.env.Notify(report.Event{Kind: report.RosterChanged})
 		e.cards.ReviewOwnCard()
 		e.outbox.FollowRoster(old)
+		e.members.FollowRoster()
 	}
 	if !e.offline {
 		e.fresh.ConsiderSweep()
 	}
 	e.outbox.Resume()
+	e.members.FollowGate()
 	e.reportStatus()
 }
 
@@ -261,7 +274,7 @@ func (e *Endpoint) Opened(link host.Link) {
 	if p := e.links.Find(link); p != nil {
 		e.versions.Dialled(p.Relay().Key, nil)
 		e.links.Opened(p)
-	} else {
+	} else if !e.members.Opened(link) {
 		e.neighbours.Opened(link)
 	}
 }
@@ -273,7 +286,7 @@ func (e *Endpoint) Closed(link host.Link, err error) {
 		e.versions.Dialled(p.Relay().Key, err)
 		e.links.Fail(p)
 		e.reportStatus()
-	} else {
+	} else if !e.members.Closed(link) {
 		e.neighbours.Closed(link)
 	}
 }
@@ -281,9 +294,13 @@ func (e *Endpoint) Closed(link host.Link, err error) {
 // Received implements host.Machine.
 func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	p := e.links.Find(link)
-	if ofRoster := e.env.Keeper.Handle(link, frame); p == nil {
+	switch ofRoster := e.env.Keeper.Handle(link, frame); {
+	case p == nil && ofRoster:
 		return
-	} else if ofRoster {
+	case p == nil:
+		e.members.Received(link, frame)
+		return
+	case ofRoster:
 		e.links.HeardOfRoster(p, frame)
 		return
 	}

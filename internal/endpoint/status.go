@@ -40,6 +40,8 @@ type Status struct {
 	SecondOfferBytes     uint64        // spent both ways on what was offered again
 	RoomWanted           int64         // the free bytes that it would take to receive a message which waits for them
 
+	Camp report.Camp
+
 	// These describe the device's folder, which an endpoint does not know.
 	Protection string // none, passphrase or key
 	Damage     Damage
@@ -85,11 +87,16 @@ func (e *Endpoint) Status() Status {
 		ClockOffset:      e.links.ClockOffset(),
 		SecondOfferBytes: e.outbox.RepeatBytes() + e.inbox.RepeatBytes(),
 	}
+	if !e.Camp().IsZero() {
+		status.Camp = e.campStatus()
+	}
 	switch standing := e.cards.Own().Standing(e.env.Roster()); {
 	case e.cards.Revoked():
 		status.Cause = report.ErrRevoked.Error() + ": ask an operator to enrol it again"
 	case status.Mismatch:
 		status.CanSend, status.Cause = false, e.versions.Advice()
+	case e.members.MaySend() && standing == card.Active && e.env.Store.Failing() == nil && (status.CutOff || !gate.Upload):
+		status.CanSend, status.Cause = true, "this device reaches no relays: its mail goes only to the members of its camp, or by a courier"
 	case gate.Advice() != "" && gate.Cause != trust.Storing:
 		status.Cause = gate.Advice()
 	case e.env.Store.Failing() != nil:
@@ -116,7 +123,7 @@ func (e *Endpoint) reportStatus() {
 	flags := func(s Status) [11]bool {
 		return [...]bool{s.CanSend, s.Expired, s.ClockWrong, s.CutOff, s.Revoked, s.Wiped, s.Alarm, s.Restored, s.Copied, s.Checked, s.Searching}
 	}
-	if flags(now) != flags(was) || now.Cause != was.Cause || !slices.Equal(now.Connected, was.Connected) {
+	if flags(now) != flags(was) || now.Cause != was.Cause || now.Camp != was.Camp || !slices.Equal(now.Connected, was.Connected) {
 		e.shown = now
 		e.env.Notify(report.Event{Kind: report.StatusChanged})
 	}

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tideline.example/driftwood/internal/platform/blobdir"
 	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
@@ -52,6 +51,7 @@ func (p *pipe) Peer() roster.Key    { return p.peer }
 func (p *pipe) Backlog() int        { return 0 }
 func (p *pipe) BytesRead() int64    { return 0 }
 func (p *pipe) BytesArrived() int64 { return 0 }
+func (p *pipe) Binding() [32]byte   { return [32]byte{} }
 func (p *pipe) Allow(host.Class)    {}
 func (p *pipe) Close()              {}
 

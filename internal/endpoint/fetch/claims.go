@@ -54,6 +54,15 @@ func (f *Fetcher) Remind(claim Claim, b wire.Blob) {
 	f.review(f.wants[b])
 }
 
+// AwaitUpload follows a claim that came from nearby. Its sender may reach no relay for days, so the wait
+// after which the blob shows as lost starts only when the owners first say that they lack it.
+func (f *Fetcher) AwaitUpload(b wire.Blob) {
+	if w := f.wants[b]; w != nil && w.home != (roster.Key{}) {
+		w.home = roster.Key{}
+		f.save(w)
+	}
+}
+
 // Owes reports whether a claim waits for its blob.
 func (f *Fetcher) Owes(claim wire.ID) bool { return f.owed[claim] != nil }
 

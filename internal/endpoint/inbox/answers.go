@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 // answers holds back all that the inbox says, to relays and to its program, until what it rests on is on disk.
@@ -61,7 +62,8 @@ func (as *answers) isFresh(from string, id wire.ID) bool {
 	return made
 }
 
-func (as *answers) give(s subject, date wire.Date, ways []Way) {
+// sign makes an answer, which may leave after the next commit.
+func (as *answers) sign(s subject) *wire.Answer {
 	in := as.in
 	today := wire.DayOf(in.now().Time())
 	a, made := as.made.Get(s)
@@ -72,6 +74,14 @@ func (as *answers) give(s subject, date wire.Date, ways []Way) {
 		}
 		letter.SignAnswer(in.env.Identity.Key, a)
 		as.made.Put(s, a)
+	}
+	return a
+}
+
+func (as *answers) give(s subject, date wire.Date, ways []Way) {
+	a := as.sign(s)
+	if len(ways) > 0 && !slices.ContainsFunc(ways, isLink) {
+		as.in.unreported.add(s, date)
 	}
 	if len(as.next.owed) >= mostOwedAnswers {
 		as.next.owed = slices.Delete(as.next.owed, 0, mostOwedAnswers/2)
@@ -104,7 +114,8 @@ func (as *answers) commit() {
 		in.synced = written
 		in.links.Budget().ObserveCommit(in.env.Now() - began)
 		for _, owed := range b.owed {
-			as.send(owed)
+			first, _ := owed.way.Owner()
+			owed.way.Send(as.tag(owed.answer, owed.date, first))
 		}
 		for _, event := range b.events {
 			in.env.Notify(event)
@@ -118,17 +129,16 @@ func (as *answers) commit() {
 	})
 }
 
-// send tags an answer for the other owners, to whom the first passes it on.
-func (as *answers) send(owed owedAnswer) {
-	env, frame := as.in.env, &wire.Acknowledge{Answer: *owed.answer, Date: owed.date}
-	first, _ := owed.way.Owner()
+// tag tags an answer for the other owners, to whom the first passes it on.
+func (as *answers) tag(a *wire.Answer, date wire.Date, first roster.Key) *wire.Acknowledge {
+	env, frame := as.in.env, &wire.Acknowledge{Answer: *a, Date: date}
 	for seat, owner := range env.Home().Relays {
 		if owner.Key == first {
 			continue
 		}
 		if pair := env.Pairs.With(owner.Key); pair != nil {
-			frame.Tags[seat] = pair.AnswerTag(owed.answer)
+			frame.Tags[seat] = pair.AnswerTag(a)
 		}
 	}
-	owed.way.Send(frame)
+	return frame
 }

@@ -173,7 +173,7 @@ func (in *Inbox) hasEnoughReplies(h *held) bool {
 	switch {
 	case replies > 0 && in.owners.allMuteBut(h.hasReplyFrom):
 		return true
-	case h.isAfterBreak() && linked > 0:
+	case h.isAfterBreak() && (linked > 0 || h.wasOnlyCarried()):
 		return replies >= 2
 	case in.mayBeKnownElsewhere(h):
 		return replies >= min(linked, 2)
@@ -260,7 +260,7 @@ func (in *Inbox) takeReply(way Way, f *wire.Reply) {
 	needed := in.believeAll(answers)
 	owner, isOwner := way.Owner()
 	if isOwner {
-		needed = in.owners.noteReply(owner, f.Question) || needed
+		needed = in.owners.noteReply(owner, f.Question) || in.unreported.takeReply(owner, f) || needed
 	}
 	if needed {
 		way.Account(f, links.Needed)

@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
+	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
@@ -24,10 +25,12 @@ type Files struct {
 	in *Inbox
 	// checked is the way on which each owner was last asked whether a lost store had answered the awaited files.
 	checked map[roster.Key]Way
+	// carriers are the ways other than relays by which each name's mail has lately come.
+	carriers *recent.Map[string, []Way]
 }
 
 func newFiles(in *Inbox, s *shelf.Shelf) *Files {
-	f := &Files{in: in, checked: make(map[roster.Key]Way)}
+	f := &Files{in: in, checked: make(map[roster.Key]Way), carriers: recent.New[string, []Way](1024)}
 	f.Fetcher = fetch.New(in.env, in.links, s, in.expiry, fetch.Hooks{
 		Changed: f.changed, Awaited: in.reviewLife, BodyMoved: f.bodyMoved,
 		Answer: func(c fetch.Claim, kind wire.AnswerKind) { f.answer(c.From, c.ID, kind, nil) },
@@ -35,13 +38,15 @@ func newFiles(in *Inbox, s *shelf.Shelf) *Files {
 	return f
 }
 
-// answer ends a claim. Unless one relay has asked, the answer takes two ways.
+// answer ends a claim. Unless one relay has asked, the answer takes two ways to the owners, and those of its carriers.
 func (f *Files) answer(from string, claim wire.ID, kind wire.AnswerKind, asker Way) {
 	ways := []Way{asker}
 	if asker == nil {
-		ways = f.in.owners.ways()
+		owners := f.in.owners.ways()
+		carriers, _ := f.carriers.Get(from)
+		ways = slices.Concat(owners[:min(len(owners), 2)], carriers)
 	}
-	f.in.answers.give(subject{kind, from, wire.Ref{ID: claim}}, 0, ways[:min(len(ways), 2)])
+	f.in.answers.give(subject{kind, from, wire.Ref{ID: claim}}, 0, ways)
 }
 
 // fillBody puts a large body into its message, and reports false while that is still to come.
@@ -100,6 +105,9 @@ func (f *Files) took(h *held, shown bool) {
 		switch {
 		case shown || f.Wants(b) || f.WasNamed(h.from.Key, b):
 			f.Owe(claim, b)
+			if h.cameOnlyNearby() {
+				f.AwaitUpload(b)
+			}
 		case h.predecessorHad:
 			f.in.ledger.noteClaimAnswer(claim.From, claim.ID, wire.FileCame)
 			f.answer(claim.From, claim.ID, wire.FileCame, nil)
@@ -131,6 +139,9 @@ func (in *Inbox) takeClaimNotice(way Way, n *wire.ClaimNotice) {
 	case answered:
 		f.answer(n.From, claim.ID, kind, way)
 	case f.Wants(n.Blob):
+		if !isLink(way) {
+			f.AwaitUpload(n.Blob)
+		}
 		f.Remind(claim, n.Blob)
 	case named:
 		f.answer(n.From, claim.ID, f.Outcome(n.Blob), way)

@@ -8,6 +8,8 @@
 //
 // Answers have rising serials (serials.go), by which a device finds out that its store went back (history.go). It then
 // reports the mail that it has lost (gaps.go, survey.go), and gives no position a second meaning (positions.go).
+//
+// Neighbours and pouches bring letters too (carried.go). The owners are given the answers to those later (unreported.go).
 package inbox
 
 import (
@@ -19,6 +21,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
+	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/team"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -61,12 +64,14 @@ type Inbox struct {
 	hooks  Hooks
 	legacy Legacy // or nil
 
-	ledger  ledger
-	serials *serials
-	history *History
-	answers *answers
-	owners  *owners
-	files   *Files
+	ledger         ledger
+	serials        *serials
+	history        *History
+	answers        *answers
+	owners         *owners
+	files          *Files
+	unreported     unreported
+	carriedReplies *recent.Map[carriedReplyKey, carriedReply]
 	arrivals
 	waiting
 	lost, stranded *survey
@@ -89,6 +94,7 @@ func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
 		synced:   parts.Counts.Inbox(),
 	}
 	in.history, in.answers, in.files = loadHistory(in), newAnswers(in), newFiles(in, parts.Shelf)
+	in.unreported, in.carriedReplies = unreported{in: in}, recent.New[carriedReplyKey, carriedReply](768)
 	in.lost, in.stranded = loadLostSurvey(in), &survey{in: in, stranded: true}
 	return in
 }
@@ -109,12 +115,14 @@ func (in *Inbox) Files() *Files { return in.files }
 func (in *Inbox) Received(way Way, frame wire.Frame) {
 	switch f := frame.(type) {
 	case *wire.Deliver:
+		in.files.noteCarrier(f.Letter.From, way)
 		in.takeLetter(way, f)
 	case *wire.Offer:
 		in.takeNotice(way, f)
 	case *wire.Reply:
 		in.takeReply(way, f)
 	case *wire.ClaimNotice:
+		in.files.noteCarrier(f.From, way)
 		in.takeClaimNotice(way, f)
 	case *wire.Shown:
 		in.takeShown(way, f)
@@ -146,6 +154,7 @@ func (in *Inbox) followOwners() {
 	in.reviewAll()
 	in.lost.resume()
 	in.stranded.resume()
+	in.unreported.resume()
 }
 
 // Last is the last position that is on disk.

@@ -197,6 +197,7 @@ func (in *Inbox) sortedQueues() (queues []*queue) {
 // review is the only place where a queue's letters move on. Whatever else happens only calls for another review.
 func (in *Inbox) review(q *queue) {
 	q.alarm.Stop()
+	in.useCarriedReplies(q)
 	for moved := true; moved; {
 		moved = false
 		for at := 0; at < len(q.letters); {

@@ -19,6 +19,7 @@ const (
 	awaitsUpgrade              // a version that knows its form
 	awaitsAfter                // the letter that it names, or an answer to that
 	awaitsSealing              // a new sealing of that letter, which was refused; or that letter's lost body
+	awaitsOwners               // two owners' replies, since it was carried and may be a repeat
 	awaitsReplies              // the owners' word on whether another store has taken it, and on earlier mail
 	awaitsQuorum               // two owners that are sure of their replies, since it is late and may be a replay
 	awaitsEarlier              // mail from its name that was sealed before it, by another store
@@ -80,6 +81,8 @@ func (in *Inbox) turnOf(q *queue, h *held) state {
 		return after
 	}
 	switch {
+	case in.needsOwners(h):
+		return awaitsOwners
 	case in.awaitsOldAcks(h):
 		return awaitsReplies
 	case !in.mustAsk(h):
@@ -198,6 +201,9 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 			from.gapAfter = 0 // the copy may take the next one
 		}
 		in.ledger.putCorrespondent(q.name, from)
+		if h.cameOnlyNearby() {
+			m.Nearby, m.ConfirmedMs = true, max(in.cards.Confirmed(h.from).UnixMilli(), 0)
+		}
 		if readable(m) {
 			in.hooks.Taking(m, h.from.KeyID())
 		}

@@ -134,6 +134,9 @@ func (s *Set) Opened(link host.Link) {
 	}
 }
 
+// Release gives up a visitor's link to another part, and leaves it open.
+func (s *Set) Release(link host.Link) { s.visitors = lists.Without(s.visitors, link) }
+
 // ping has an alarm of its own for a device that has no relay, and so no keep-alive.
 func (s *Set) ping(n *neighbour) {
 	n.link.Send(&wire.Ping{})

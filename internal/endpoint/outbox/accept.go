@@ -151,6 +151,7 @@ func (o *Outbox) enter(to string, p parcel) *message {
 		m.newFor = card.KeyID()
 	}
 	o.sealNext(m.stream)
+	o.parts.Moved(to)
 	return m
 }
 

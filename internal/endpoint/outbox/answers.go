@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -13,13 +14,13 @@ import (
 // takeAnswer needs no freshness proof and no owner, since only the recipient can sign one. It ignores a key that is
 // known to have ended: that may be a thief's, and the mail is then owed to the next phone.
 func (o *Outbox) takeAnswer(p *links.Path, a *wire.Answer) {
-	m, c := o.subjectOf(a)
-	if m == nil || m.stage == written || a.From != o.env.Identity.Name || a.To != m.row.Peer || a.ToKey != m.toKey {
+	m, c := o.awaiting(a)
+	if m == nil {
 		o.parts.Links.Repeated(p)
 		return
 	}
-	holder := o.parts.Cards.Usable(a.To)
-	if holder == nil || holder.KeyID() != a.ToKey {
+	holder := o.holderWith(a.To, a.ToKey)
+	if holder == nil {
 		return
 	}
 	if !letter.AnswerSigned(holder.Key, a) {
@@ -39,7 +40,23 @@ func (o *Outbox) takeAnswer(p *links.Path, a *wire.Answer) {
 	o.transmitter.proceed(m.stream)
 }
 
-// subjectOf finds the message that awaits an answer, and the claim if the answer is to one.
+// holderWith returns a name's card if that has the key, and otherwise nil.
+func (o *Outbox) holderWith(name string, key wire.KeyID) *card.Card {
+	if view := o.parts.Cards.View(name); view.Holds(key) {
+		return view.Holder
+	}
+	return nil
+}
+
+// awaiting finds the message that awaits an answer, and the claim if the answer is to one.
+func (o *Outbox) awaiting(a *wire.Answer) (*message, *claim) {
+	m, c := o.subjectOf(a)
+	if m == nil || m.stage == written || a.From != o.env.Identity.Name || a.To != m.row.Peer || a.ToKey != m.toKey {
+		return nil, nil
+	}
+	return m, c
+}
+
 func (o *Outbox) subjectOf(a *wire.Answer) (*message, *claim) {
 	m, c := o.byID[a.Ref.ID], o.claimer.byID[a.Ref.ID]
 	switch {

@@ -27,9 +27,10 @@ const (
 
 // A dater tells the date for new letters.
 type dater struct {
-	env    *env.Env
-	links  *links.Set
-	resume func() // follows the end of a wait
+	env     *env.Env
+	links   *links.Set
+	members func() (wire.Date, bool)
+	resume  func() // follows the end of a wait
 
 	guessAt  time.Duration // when it stops waiting for the time; zero until it has had to wait
 	alarm    host.Alarm
@@ -55,6 +56,15 @@ func (d *dater) now(breakUndated bool) (date wire.Date, guessed, ok bool) {
 	return d.guess(breakUndated), true, true
 }
 
+// atOnce is now for a letter that may never have relays to wait for.
+func (d *dater) atOnce(breakUndated bool) (date wire.Date, guessed bool) {
+	if agreed, known := d.env.Keeper.Agreed(); known {
+		return wire.DateOf(agreed), false
+	}
+	d.guessing = true
+	return d.guess(breakUndated), true
+}
+
 // guess takes the earlier of the device's clock and the one relay's, so that neither alone can make it too high. Such a date
 // would put the letter behind the next store's mail, if this one were lost before it could put that right.
 //
@@ -63,7 +73,11 @@ func (d *dater) now(breakUndated bool) (date wire.Date, guessed, ok bool) {
 func (d *dater) guess(breakUndated bool) wire.Date {
 	own := wire.DateOf(d.env.Keeper.Latest())
 	relays := min(wire.DateOf(d.env.Host.Clock().Wall.Add(d.links.ClockOffset())), wire.DateOf(d.env.Roster().Expires))
-	if breakUndated || !d.heardAnyClock() {
+	heard := d.heardAnyClock()
+	if other, met := d.members(); met && !heard { // a member of the camp stands in for the one relay
+		relays, heard = other, true
+	}
+	if breakUndated || !heard {
 		return max(own, relays)
 	}
 	return max(wire.DateOf(d.env.Keeper.Told()), min(own, relays))

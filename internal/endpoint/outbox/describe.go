@@ -23,6 +23,9 @@ func (o *Outbox) describe(m *message) report.Outgoing {
 	if m.stage < acknowledged {
 		sent.Reason, sent.OldReason = s.lastReason, s.lastReason != s.reason && s.lastReason != ""
 	}
+	if m.shown == report.Queued {
+		sent.Where = m.where
+	}
 	sent.NoDevice = s.standing == denied
 	if len(m.claims) > 0 {
 		o.describeClaims(m, &sent)

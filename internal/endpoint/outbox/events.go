@@ -108,6 +108,7 @@ func (x *transmitter) reroute(s *stream) {
 func (o *Outbox) FollowRoster(old *roster.Roster) {
 	x, now := o.transmitter, o.env.Now()
 	o.claimer.forgetOwners(old)
+	o.recallAll()
 	o.eachActive(func(s *stream) {
 		for _, seat := range changedSeats(old, o.env.Roster(), s.to) {
 			o.retractUntold(s)
@@ -117,6 +118,7 @@ func (o *Outbox) FollowRoster(old *roster.Roster) {
 		o.doubtDates(s)
 		o.address(s)
 		o.sealNext(s)
+		o.parts.Moved(s.to)
 		x.hurry(s)
 	})
 	x.flush()

@@ -49,6 +49,8 @@ type inquiry struct {
 	next   wire.KeyID // that now holds the name, or zero for none
 	step   inquiryStep
 	cards  []*card.Card // of former keys; see AnyKey
+	// conclude, if it is set, takes the acks that two owners count, and the inquiry then ends. See kept.go.
+	conclude func(counted []wire.Answer)
 
 	question *wire.Ask
 	messages []*message                   // that it is about
@@ -95,11 +97,14 @@ func (x *inquirer) settled(s *stream, next wire.KeyID) bool {
 // prepare makes the question about the messages after a position. If there is none to ask, the inquiry has finished.
 func (x *inquirer) prepare(q *inquiry, after uint64) (more bool) {
 	s := q.stream
-	ask := &wire.Ask{Question: 1 + x.env.Chance.Uint64N(1<<63-1), From: x.env.Identity.Name, To: s.to}
+	ask, most := x.newQuestion(s), idsInAQuestion
+	if !x.links.Connected() && x.outbox.parts.InCamp() {
+		most = wire.MaxRefs // it may go by a pouch, which takes a day for each
+	}
 	ask.FormerCards = after == 0 && slices.ContainsFunc(s.queue, (*message).isDraft)
 	q.messages = nil
 	for m := s.nextOfAll(after); m != nil && (m.toKey != wire.KeyID{} || !s.queues(m)); m = s.nextOfAll(m.pos) {
-		if len(ask.IDs) > 0 && len(ask.IDs)+1+len(m.claims) > idsInAQuestion {
+		if len(ask.IDs) > 0 && len(ask.IDs)+1+len(m.claims) > most {
 			break
 		}
 		q.messages, ask.IDs = append(q.messages, m), append(ask.IDs, m.ref.ID)
@@ -111,9 +116,17 @@ func (x *inquirer) prepare(q *inquiry, after uint64) (more bool) {
 		q.step = finished
 		return false
 	}
+	x.pose(q, ask)
+	return true
+}
+
+func (x *inquirer) newQuestion(s *stream) *wire.Ask {
+	return &wire.Ask{Question: 1 + x.env.Chance.Uint64N(1<<63-1), From: x.env.Identity.Name, To: s.to}
+}
+
+func (x *inquirer) pose(q *inquiry, ask *wire.Ask) {
 	q.step, q.question, q.replies, q.tries = inLine, ask, make(map[roster.Key][]wire.Answer), 0
 	x.asked[ask.Question] = q
-	return true
 }
 
 // end forgets a stream's inquiry.
@@ -181,17 +194,29 @@ func (x *inquirer) takeReply(p *links.Path, f *wire.Reply) {
 	if q == nil {
 		return
 	}
+	for range x.noteReply(q, q.question, f) {
+		p.Allow(replyBytes)
+	}
+	x.decide(q)
+}
+
+// noteReply returns how many more owners have now replied.
+func (x *inquirer) noteReply(q *inquiry, ask *wire.Ask, f *wire.Reply) (owners int) {
+	checkable := *f
+	if holder := x.outbox.parts.Cards.Usable(ask.To); q.conclude != nil && holder != nil { // owners send only former keys' cards
+		checkable.Cards = append(slices.Clip(f.Cards), holder.Bytes())
+	}
 	for _, v := range f.Vouches {
 		owner := x.env.CellOf(q.stream.to).Relays[v.Seat].Key
 		pair := x.env.Pairs.With(owner)
 		_, replied := q.replies[owner]
-		if !replied && pair != nil && pair.CheckReply(q.question, f, v.Proof) {
-			q.replies[owner] = letter.CountedAcks(q.question, f)
+		if !replied && pair != nil && pair.CheckReply(ask, f, v.Proof) {
+			q.replies[owner] = letter.CountedAcks(ask, &checkable)
 			q.noteCards(f, x.env.Roster())
-			p.Allow(replyBytes)
+			owners++
 		}
 	}
-	x.decide(q)
+	return owners
 }
 
 // decide closes a question once two owners agree, all three have replied, or the third has had its time.
@@ -222,6 +247,10 @@ func (x *inquirer) decide(q *inquiry) (closed bool) {
 		}
 	}
 	x.closeQuestion(q)
+	if q.conclude != nil {
+		q.conclude(byTwo)
+		return true
+	}
 	s, last := q.stream, q.messages[len(q.messages)-1]
 	// A phone takes mail in order, so after a stretch that it never had there is little to find. The next phone
 	// asks about each repeat itself.
@@ -249,6 +278,7 @@ func (x *inquirer) deliverIfTaken(m *message, counted []wire.Answer) {
 			acks = append(acks, wire.Answer{Kind: c.ackKind(), ToKey: m.toKey, Ref: wire.Ref{ID: c.id}})
 		}
 	}
+	acks = slices.DeleteFunc(acks, func(a wire.Answer) bool { return ackAmong(m.nearbyAcks, a.ToKey, a.Ref.ID) != nil })
 	acks = append(acks, counted...)
 	whole := slices.IndexFunc(acks, func(a wire.Answer) bool {
 		lacks := func(c *claim) bool { ack := ackAmong(acks, a.ToKey, c.id); return ack == nil || !isClaimAck(ack) }
@@ -260,6 +290,6 @@ func (x *inquirer) deliverIfTaken(m *message, counted []wire.Answer) {
 	for _, c := range m.claims {
 		c.state, c.missed = report.Delivered, ackAmong(acks, acks[whole].ToKey, c.id).Kind == wire.FileMissed
 	}
-	m.left = true
+	m.left, m.nearbyAcks = true, nil
 	x.outbox.acknowledge(m, &acks[whole])
 }

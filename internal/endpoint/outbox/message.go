@@ -41,6 +41,8 @@ type message struct {
 	// newFor is the key whose card the device had, with the time, when the message was written in this run.
 	// A first letter to that key cannot be a repeat.
 	newFor wire.KeyID
+	// bypassed says that an answer has come by no link to a relay, so the message need never have been saved.
+	bypassed bool
 }
 
 // A waitingRow is what is stored of a message's progress.
@@ -63,6 +65,9 @@ type waitingRow struct {
 	ack       *wire.Answer // of its own, for an owner that must take a claim without the letter
 	mends     uint64       // the device's breaks that are over for this name once the letter is acknowledged
 	askedIn   uint64       // see turns.go
+
+	nearbyAcks []wire.Answer // of its letter and claims, that no owner has had a part in; see kept.go
+	where      report.Whereabouts
 }
 
 func (m *message) Code(c *wire.Coder) {
@@ -84,6 +89,11 @@ func (m *message) Code(c *wire.Coder) {
 		wire.Int(c, &(*stored).state, report.Delivered)
 		c.Flags(&(*stored).missed)
 	})
+	wire.List(c, &m.nearbyAcks, wire.MaxRefs, (*wire.Answer).Code)
+	wire.Int(c, &m.where.Place, report.AtRelays)
+	if m.where.Place != report.NotCarried {
+		c.Time(&m.where.Since)
+	}
 }
 
 func codeAnswer(c *wire.Coder, answer **wire.Answer) {

@@ -3,7 +3,8 @@
 // The Outbox keeps the books, all of which are stored. It accepts messages (accept.go, post.go, keys.go, body.go) into
 // a stream for each name (stream.go, message.go). It dates and seals them as they are about to leave (dates.go,
 // seal.go), takes their recipients' answers (answers.go), and reports how far each has come (progress.go). When a name
-// passes to another phone, it first asks what the old one took (inquiry.go).
+// passes to another phone, it first asks what the old one took (inquiry.go). Neighbours and pouches carry letters too
+// (carry.go), and what a neighbour acknowledges is kept until the owners know of that (kept.go).
 //
 // The transmitter stores nothing. It schedules (transmitter.go) the uploads of letters (upload.go) and of their copies
 // (copy.go), and checks receipts (receipts.go). It tries again when those are late (retry.go, offer.go), or when links
@@ -49,6 +50,11 @@ type Parts struct {
 	Fresh  Freshness
 	// Ended follows a message that is delivered, cancelled or abandoned, in the same transaction.
 	Ended func(pos uint64, row *rows.Message)
+	// Moved follows any change to what waits for a name. It must not change the outbox.
+	Moved  func(name string)
+	InCamp func() bool
+	// MembersClock is the time by some other device of the camp.
+	MembersClock func() (now wire.Date, heard bool)
 	// Breaks counts the times that the device has found that it went back, or replaces another.
 	Breaks func() uint64
 	// BreakUndated reports whether it has yet to hear the time since the last of those.
@@ -91,7 +97,7 @@ func New(env *env.Env, parts Parts) *Outbox {
 		streams: make(map[string]*stream), waiting: make(map[uint64]*message), byID: make(map[wire.ID]*message),
 	}
 	o.transmitter = &transmitter{env: env, links: parts.Links, fresh: parts.Fresh, outbox: o, halted: true, silentCells: make(map[string]bool)}
-	o.dater = dater{env: env, links: parts.Links, resume: o.Resume}
+	o.dater = dater{env: env, links: parts.Links, members: parts.MembersClock, resume: o.Resume}
 	o.claimer = newClaimer(o)
 	o.inquirer = &inquirer{env: env, links: parts.Links, outbox: o, asked: make(map[uint64]*inquiry)}
 	return o
@@ -113,6 +119,9 @@ func (o *Outbox) Load() {
 	o.takeTurns()
 	for _, s := range o.active {
 		o.inherit(s)
+	}
+	o.loadKept()
+	for _, s := range o.active {
 		o.address(s)
 		for _, m := range s.enclosed {
 			o.claimer.start(m)

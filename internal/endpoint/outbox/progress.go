@@ -139,19 +139,24 @@ func (o *Outbox) end(m *message, row rows.Message) {
 	if row.Cancelled || row.Skipped != 0 || row.ExpiresMs != 0 {
 		record.Put(store, rows.PositionKey(rows.OutboxTable, m.pos), &row)
 	}
-	if isTransient(&row) {
+	if len(m.nearbyAcks) > 0 && !row.Cancelled {
+		o.keep(m)
+	} else if isTransient(&row) {
 		o.remove(m.pos, &row)
 	}
 	store.Sync(func() {
-		if !row.Cancelled {
+		if !row.Cancelled && !m.bypassed {
 			o.showSaved(m) // programs may count on each state's coming in turn
 		} else if m.shown == report.Queued {
 			o.unsaved--
 		}
 		m.shown = report.Delivered
-		delete(o.waiting, m.pos)
+		if o.waiting[m.pos] == m { // or it has been recalled since
+			delete(o.waiting, m.pos)
+		}
 		o.env.Notify(report.Event{Kind: report.Progressed, Outgoing: o.describeRow(m.pos, &row)})
 	})
+	o.parts.Moved(row.Peer)
 	o.parts.Index.Ended(m.pos)
 	o.parts.Ended(m.pos, &row)
 }

@@ -78,6 +78,9 @@ func connect(t *testing.T) *rig {
 	r.Outbox = New(r.Env, Parts{
 		Links: set, Counts: counts, Shelf: shelved, Fresh: &r.gate, Breaks: func() uint64 { return r.breaks },
 		Ended:        func(uint64, *rows.Message) {},
+		Moved:        func(string) {},
+		InCamp:       func() bool { return false },
+		MembersClock: func() (wire.Date, bool) { return 0, false },
 		BreakUndated: func() bool { return r.undated },
 		Expiry:       expiry.New(r.Env, func(byte, uint64) {}), Index: index.New(r.Env, counts, index.Hooks{}),
 		Cards: directory.New(r.Env, set, r.Card, directory.Hooks{

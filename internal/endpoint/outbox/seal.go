@@ -20,7 +20,12 @@ const sealedAhead = 256
 
 // FollowCard seals and sends what waits for a name whose card has changed.
 func (o *Outbox) FollowCard(name string) {
-	if s := o.streams[name]; s != nil && !s.empty() {
+	s := o.streams[name]
+	if s == nil {
+		return
+	}
+	o.recall(s)
+	if !s.empty() {
 		o.address(s)
 		o.transmitter.proceed(s)
 	}
@@ -144,11 +149,16 @@ func (o *Outbox) sealNext(s *stream) {
 		o.transmitter.halted = true
 		return
 	}
+	o.sealSome(s, sealedAhead-len(s.between(s.sent, s.sealed)), now, guessed)
+}
+
+// sealSome seals up to so many of the stream's next messages.
+func (o *Outbox) sealSome(s *stream, room int, now wire.Date, guessed bool) {
 	if !guessed {
 		o.checkDates(s, now)
 	}
 	before := s.sealed
-	for room := sealedAhead - len(s.between(s.sent, s.sealed)); room > 0; room-- {
+	for ; room > 0; room-- {
 		m := s.after(s.sealed)
 		if m != nil && s.isHeldBack(m) {
 			o.claimer.makeWay(s.before(m.pos))

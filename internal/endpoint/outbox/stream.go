@@ -39,6 +39,7 @@ type stream struct {
 
 	standing standing
 	inquiry  *inquiry // the latest
+	keeping  *keeping // nil unless messages that were delivered nearby are kept
 	reason   string   // why its mail waits, as this run has found
 	place    int      // in Outbox.active
 
@@ -145,9 +146,11 @@ func (s *stream) before(pos uint64) *message {
 // all lists the stream's messages by position.
 func (s *stream) all() []*message {
 	all := slices.Concat(s.queue, s.enclosed)
-	slices.SortFunc(all, func(a, b *message) int { return cmp.Compare(a.pos, b.pos) })
+	slices.SortFunc(all, byPosition)
 	return slices.Compact(all)
 }
+
+func byPosition(a, b *message) int { return cmp.Compare(a.pos, b.pos) }
 
 // isHeldBack reports whether a message's letter must wait for the one before: for its body, or for the receipts of its
 // second sealing. A recipient may have passed over the first, and owners then take later letters without it.

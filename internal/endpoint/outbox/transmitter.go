@@ -58,6 +58,7 @@ func (x *transmitter) mayUpload() bool {
 // proceed does whatever a change to the stream calls for.
 func (x *transmitter) proceed(s *stream) {
 	x.outbox.sealNext(s)
+	x.outbox.parts.Moved(s.to)
 	x.review(s)
 	x.flush()
 }

@@ -21,17 +21,27 @@ func (x *transmitter) entry(s *stream) *links.Path {
 	return x.ways(s)[0]
 }
 
-func (x *transmitter) upload(s *stream) {
-	m, p, retrying := s.nextUpload(), x.entry(s), s.wait.tries > 0
-	frame := &wire.Upload{All: retrying || x.links.Suspicious(), Before: m.beforeAck}
-	if !x.outbox.readLetter(m, &frame.Letter) {
-		return
+// uploadOf returns nil if the message's letter must be sealed again.
+func (o *Outbox) uploadOf(m *message) *wire.Upload {
+	frame := &wire.Upload{Before: m.beforeAck}
+	if !o.readLetter(m, &frame.Letter) {
+		return nil
 	}
-	for seat, owner := range x.env.CellOf(s.to).Relays {
-		if pair := x.env.Pairs.With(owner.Key); pair != nil {
+	for seat, owner := range o.env.CellOf(m.row.Peer).Relays {
+		if pair := o.env.Pairs.With(owner.Key); pair != nil {
 			frame.Tags[seat] = pair.LetterTag(m.ref)
 		}
 	}
+	return frame
+}
+
+func (x *transmitter) upload(s *stream) {
+	m, p, retrying := s.nextUpload(), x.entry(s), s.wait.tries > 0
+	frame := x.outbox.uploadOf(m)
+	if frame == nil {
+		return
+	}
+	frame.All = retrying || x.links.Suspicious()
 	if len(s.flights) == 0 && !retrying {
 		s.beginWait(x.env.Now())
 	}

@@ -98,6 +98,8 @@ type Outgoing struct {
 	OldReason bool // Reason is from an earlier run, and may no longer hold
 	NoDevice  bool // two relays have said that no device holds its recipient's name, so it waits for one
 
+	Where Whereabouts // of a queued message that a neighbour or a courier has
+
 	ExpiresIn time.Duration // as it was sent with
 	Expires   time.Time     // when it is erased; zero for never, and until it is delivered
 
@@ -131,6 +133,10 @@ type Incoming struct {
 	Late bool
 	// KeyChanged marks the first message from a key, if this device has known the name by another.
 	KeyChanged bool
+	// Nearby marks a message that came straight from a member of the camp, whose phone may have been revoked unseen.
+	// CardConfirmed is when two relays had then last given the name to that phone, or zero if this device never heard that.
+	Nearby        bool
+	CardConfirmed time.Time
 
 	Received    time.Time // by this device's clock; zero for what the first release stored
 	Order       uint64    // its place in its conversation; 0 in a listing of what the first release stored

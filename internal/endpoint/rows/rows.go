@@ -102,14 +102,16 @@ type Message struct {
 	Skipped uint64 // a bit for each attachment; see Skips
 
 	// In the inbox:
-	ReceivedMs int64
-	Unlisted   bool // it is a post, and its sender was not on the team's list
-	Private    bool // it is a post to a team that takes none from its sender, so it is shown as her own message
-	Fate       label.Fate
-	Unparsed   bool // Body is a whole label that did not parse
-	Late       bool
-	KeyChanged bool
-	Trail      [8]byte // the running hash of the ids up to this one, for its cursor
+	ReceivedMs  int64
+	Unlisted    bool // it is a post, and its sender was not on the team's list
+	Private     bool // it is a post to a team that takes none from its sender, so it is shown as her own message
+	Fate        label.Fate
+	Unparsed    bool // Body is a whole label that did not parse
+	Late        bool
+	KeyChanged  bool
+	Nearby      bool // it came straight from its sender, whose card was last confirmed at ConfirmedMs
+	ConfirmedMs int64
+	Trail       [8]byte // the running hash of the ids up to this one, for its cursor
 
 	// In the outbox:
 	Post      proof.MessageID // zero unless it went to a team or a list
@@ -160,13 +162,16 @@ func (m *Message) Code(c *wire.Coder) {
 	}
 	long, trailed := m.LongID != [16]byte{}, m.Trail != [8]byte{}
 	if c.More() {
-		c.Flags(&long, &trailed)
+		c.Flags(&long, &trailed, &m.Nearby)
 	}
 	if long {
 		c.Fixed(m.LongID[:])
 	}
 	if trailed {
 		c.Fixed(m.Trail[:])
+	}
+	if m.Nearby {
+		c.Count(&m.ConfirmedMs)
 	}
 }
 
@@ -181,6 +186,7 @@ func (m *Message) Incoming(pos uint64) report.Incoming {
 	if m.Fate == label.Readable {
 		in.Body, in.ReplyTo, in.Location = m.Body, m.replyTo(), m.Fields.Location()
 	}
+	in.Nearby, in.CardConfirmed = m.Nearby, timeOf(m.ConfirmedMs)
 	in.Unreadable, in.KeyChanged = report.Unreadable(m.Fate), m.KeyChanged
 	return in
 }

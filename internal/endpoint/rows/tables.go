@@ -1,6 +1,8 @@
 package rows
 
-import "tideline.example/driftwood/internal/protocol/record"
+import (
+	"tideline.example/driftwood/internal/protocol/record"
+)
 
 // Format is the version of the store's layout.
 const Format = 2
@@ -66,6 +68,14 @@ const (
 	PastTable          = 0x98 // one row
 	LostSurveyTable    = 0x99 // one row
 	TrailTable         = 0x9a // position of a deleted message, and one row for the inbox's end
+)
+
+// The tables of a device in a camp.
+const (
+	CampTable       = 0xe0 // one row, which holds the code
+	NearbyTable     = 0xe1 // recipient and position of a message that is delivered, and whose acks the owners may lack
+	UnreportedTable = 0xe2 // sender and ref of what was answered without the owners
+	ConfirmedTable  = 0xe3 // name whose card two relays have confirmed
 )
 
 // The tables of package unsent. A row of each is named by the id of a conversation and a message's key.

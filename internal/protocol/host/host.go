@@ -127,6 +127,8 @@ var ErrUnlisted = errors.New("the gate's roster does not list that address")
 type Link interface {
 	// Peer is the key that the other end proved.
 	Peer() roster.Key
+	// Binding is a secret that both ends of this link share, and that no other link has.
+	Binding() [32]byte
 	// Send encodes and queues a frame. It does nothing on a closed link.
 	Send(wire.Frame)
 	// Backlog is how many queued bytes the network has not taken yet.

@@ -108,6 +108,8 @@ var frameTypes = [...]func() Frame{
 
 	120: blank[LegacyAcks],
 	121: blank[WantLegacyAcks],
+	122: blank[Introduction],
+	123: blank[Clock],
 
 	124: blank[PouchPiece],
 }

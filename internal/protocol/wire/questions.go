@@ -19,6 +19,9 @@ type Ask struct {
 
 	// A sender with drafts of an earlier release may also ask for the cards of all the name's former keys.
 	FormerCards bool
+
+	// A sender may also show acks of those ids that it was given nearby. The owner takes them before it replies.
+	Acks []Answer
 }
 
 func (f *Ask) Code(c *Coder) {
@@ -28,10 +31,13 @@ func (f *Ask) Code(c *Coder) {
 	codeIDs(c, &f.IDs)
 	f.Before.Code(c)
 	codeIDs(c, &f.Done)
-	wentBack := f.Lost != Leap{}
-	c.Flags(&wentBack, &f.FormerCards)
+	wentBack, shows := f.Lost != Leap{}, len(f.Acks) > 0
+	c.Flags(&wentBack, &f.FormerCards, &shows)
 	if wentBack {
 		f.Lost.Code(c)
+	}
+	if shows {
+		List(c, &f.Acks, MaxRefs, (*Answer).Code)
 	}
 }
 

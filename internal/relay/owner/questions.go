@@ -54,12 +54,23 @@ func (o *Owner) serveAsk(from node.Origin, device roster.Key, f *wire.Ask) {
 	if pair == nil || !o.MayReply(f.To) {
 		return
 	}
+	o.takeShownAcks(f)
 	reply := o.answersTo(f)
 	if f.FormerCards {
 		o.addFormerCards(reply, f.To)
 	}
 	reply.Vouches = []wire.Vouch{{Seat: o.node.Seat(), Proof: pair.Reply(f, reply)}}
 	o.Reply(from, reply)
+}
+
+// takeShownAcks takes those that a sender was given nearby. Like any others, they count only if their key still has its name.
+func (o *Owner) takeShownAcks(f *wire.Ask) {
+	for _, a := range f.Acks {
+		asked := a.From == f.From && a.To == f.To && a.Kind != wire.Refused && o.cards.View(a.To).Holds(a.ToKey)
+		if asked && o.mail.Ack(mailbox.Address{Name: a.To, Key: a.ToKey}, a.From, a.Ref.ID) == nil && o.checkAnswer(&a) == wire.None {
+			o.mail.TakeAnswer(&a, mailbox.Arrival{})
+		}
+	}
 }
 
 func (o *Owner) addFormerCards(reply *wire.Reply, name string) {

@@ -56,6 +56,7 @@ func (l *Link) Peer() roster.Key    { return l.Key }
 func (l *Link) Send(f wire.Frame)   { l.Sent = append(l.Sent, f) }
 func (l *Link) BytesRead() int64    { return l.Read }
 func (l *Link) BytesArrived() int64 { return l.Read }
+func (l *Link) Binding() [32]byte   { return [32]byte{} }
 func (l *Link) Allow(host.Class)    {}
 func (l *Link) Close()              { l.Closed = true }
 

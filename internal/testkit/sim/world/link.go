@@ -45,6 +45,7 @@ type link struct {
 	closed   bool
 	lost     bool // the path has forgotten it
 
+	binding   [32]byte
 	shorthand wire.Shorthand
 	read      int64
 
@@ -151,6 +152,9 @@ func (l *link) join(far *Process) {
 	accepted := far.newLink()
 	l.far, accepted.far, accepted.carrier = accepted, l, l.carrier
 	accepted.bridge, accepted.accepted = l.bridge, true
+	far.world.handshakes++
+	binary.BigEndian.PutUint64(l.binding[:], far.world.handshakes)
+	accepted.binding = l.binding
 	far.After(0, accepted.open)
 	if l.through != nil {
 		l.enqueue(wire.Append(nil, l.through.Tunnel))
@@ -197,6 +201,8 @@ func (l *link) Peer() roster.Key {
 	}
 	return l.far.process.node.Key
 }
+
+func (l *link) Binding() [32]byte { return l.binding }
 
 func (l *link) Allow(class host.Class) { l.toDevice = class == host.Device }
 

@@ -20,6 +20,8 @@ var Epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // A World is the machines of one run and the time that they share.
 type World struct {
+	handshakes uint64 // so far, which gives each link a binding of its own
+
 	Steady bool // no disk or job stalls
 
 	*rand.Rand

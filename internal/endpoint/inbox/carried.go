@@ -1,0 +1,139 @@
+package inbox
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// With no relay in reach every owner is away, and a letter waits only for the one that it names. But a store that is new or
+// has gone back does not know all that its name has taken. An owner pushes no letter that it has seen answered, and a
+// neighbour or a day-old pouch gives no such assurance. So a carried letter that may be a repeat waits for two owners' replies.
+
+// A Carrier is a Way that is no link to a relay: a neighbour, or an owner's reply to a pouch.
+type Carrier struct {
+	From  roster.Key       // the owner, or zero for a neighbour
+	Reply func(wire.Frame) // takes what the inbox says; it must not call the inbox
+
+	closed bool
+}
+
+// Close lets go of the letters that only this way has brought.
+func (c *Carrier) Close() { c.closed = true }
+
+// Closed implements Way.
+func (c *Carrier) Closed() bool { return c.closed }
+
+// Send implements Way.
+func (c *Carrier) Send(f wire.Frame) {
+	if !c.closed {
+		c.Reply(f)
+	}
+}
+
+// Owner implements Way.
+func (c *Carrier) Owner() (roster.Key, bool) { return c.From, c.From != roster.Key{} }
+
+// Account implements Way. Whoever makes a Carrier bounds what it brings.
+func (c *Carrier) Account(wire.Frame, links.Use) {}
+
+func isLink(way Way) bool {
+	_, carried := way.(*Carrier)
+	return !carried
+}
+
+func (h *held) wasOnlyCarried() bool {
+	return !slices.ContainsFunc(h.ways, func(c carrier) bool { return isLink(c.Way) })
+}
+
+// cameOnlyNearby reports whether no owner has had a part in bringing a letter, so that its sender's key may have ended unseen.
+func (h *held) cameOnlyNearby() bool {
+	return !slices.ContainsFunc(h.ways, func(c carrier) bool {
+		_, isOwner := c.Owner()
+		return isOwner || isLink(c.Way)
+	})
+}
+
+// needsOwners reports whether a letter must wait for two owners' replies, however long that takes.
+func (in *Inbox) needsOwners(h *held) bool {
+	return h.wasOnlyCarried() && (in.mayBeKnownElsewhere(h) || h.followsUnknown) && in.countReplies(h) < 2
+}
+
+func (q *queue) awaitsOwners() bool {
+	return slices.ContainsFunc(q.letters, func(h *held) bool { return h.state == awaitsOwners })
+}
+
+// AwaitsOwners reports whether any carried letter waits so.
+func (in *Inbox) AwaitsOwners() bool {
+	for _, q := range in.queues {
+		if q.awaitsOwners() {
+			return true
+		}
+	}
+	return false
+}
+
+// breakBits of a carried question's number count the device's breaks. A reply from before the last one says nothing of
+// what the lost store has taken since.
+const breakBits = 1<<16 - 1
+
+// Questions lists what a pouch should ask of the device's owners.
+func (in *Inbox) Questions() (asks []*wire.Ask) {
+	for _, q := range in.sortedQueues() {
+		if !q.awaitsOwners() {
+			continue
+		}
+		if next := in.nextQuestion(q, roster.Key{}); next != nil {
+			next.frame.Question = next.frame.Question&^breakBits | in.history.breaks&breakBits
+			asks = append(asks, next.frame)
+		}
+	}
+	return asks
+}
+
+// A carriedReply is kept for a while, since the letters that it is about may have to be brought again.
+type carriedReply struct {
+	ask   *wire.Ask
+	reply *wire.Reply
+}
+
+type carriedReplyKey struct {
+	from  string
+	owner roster.Key
+}
+
+// TakeCarriedReply takes an owner's reply to one of the Questions, which may be of an earlier run.
+func (in *Inbox) TakeCarriedReply(way *Carrier, ask *wire.Ask, f *wire.Reply) {
+	in.takeReply(way, f)
+	in.carriedReplies.Put(carriedReplyKey{ask.From, way.From}, carriedReply{ask, f})
+	in.Review(ask.From)
+}
+
+// useCarriedReplies gives a queue's letters the replies that have been carried for them.
+func (in *Inbox) useCarriedReplies(q *queue) {
+	for _, owner := range in.env.Home().Relays {
+		kept, found := in.carriedReplies.Get(carriedReplyKey{q.name, owner.Key})
+		if !found || kept.ask.Question&breakBits != in.history.breaks&breakBits {
+			continue
+		}
+		asked := &question{frame: kept.ask, covers: make(map[*held]int)}
+		unasked := func(id wire.ID) bool { return !slices.Contains(kept.ask.IDs, id) }
+		for _, h := range q.letters {
+			if !h.hasReplyFrom(owner.Key) && !slices.ContainsFunc(h.ids, unasked) {
+				asked.covers[h] = len(h.ids)
+			}
+		}
+		in.noteReply(q, owner.Key, asked, kept.reply)
+	}
+}
+
+// noteCarrier remembers the carriers that a name's claims are to be answered to.
+func (f *Files) noteCarrier(from string, way Way) {
+	if isLink(way) {
+		return
+	}
+	ways, _ := f.carriers.Get(from)
+	f.carriers.Put(from, append(slices.DeleteFunc(ways, func(old Way) bool { return old == way || old.Closed() }), way))
+}

@@ -1,0 +1,135 @@
+package inbox
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/budget"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// An answer that is given only to a carrier may never reach the owners. They would then let the device's next store take the
+// message again. So its subject is stored, and it is signed afresh for them once they are in reach.
+
+// reportedAtOnce is how many answers go to the owners before they are asked whether they have them.
+const reportedAtOnce = 16
+
+// unreported gives the owners those answers, a few at a time.
+type unreported struct {
+	in   *Inbox
+	none bool // the table is known to be empty
+
+	sent     []*wire.Acknowledge
+	question uint64 // that followed them on each link, so that its reply shows them to have come
+	replied  []roster.Key
+	tries    int
+	alarm    host.Alarm
+}
+
+// An unreportedRow is all that is needed to answer again.
+type unreportedRow struct {
+	subject
+	date wire.Date
+}
+
+func (r *unreportedRow) Code(c *wire.Coder) {
+	c.Name(&r.from)
+	wire.Int(c, &r.kind, wire.FileMissed)
+	r.ref.Code(c)
+	r.date.Code(c)
+}
+
+func (s subject) unreportedKey() []byte {
+	return s.ref.Append(rows.NamePrefix(rows.UnreportedTable, s.from))
+}
+
+func (u *unreported) add(s subject, date wire.Date) {
+	record.Put(u.in.env.Store, s.unreportedKey(), &unreportedRow{s, date})
+	u.none = false
+	u.resume()
+}
+
+// resume follows a new row or path.
+func (u *unreported) resume() {
+	if !u.none && !u.alarm.IsSet() {
+		u.in.env.After(&u.alarm, 0, u.send)
+	}
+}
+
+func (u *unreported) send() {
+	in, link := u.in, u.in.links.Budget()
+	if len(in.owners.ways()) == 0 {
+		return
+	}
+	if wait := link.Wait(budget.Retries); wait > 0 {
+		in.env.After(&u.alarm, wait, u.send)
+		return
+	}
+	in.Unreported(reportedAtOnce, func(acks []*wire.Acknowledge) {
+		if len(acks) == 0 {
+			return
+		}
+		last := acks[len(acks)-1].Answer
+		ask := &wire.Ask{Question: in.env.Chance.Uint64(), From: last.From, To: last.To, IDs: []wire.ID{last.Ref.ID}}
+		u.sent, u.question, u.replied = acks, ask.Question, nil
+		for _, way := range in.owners.ways() {
+			for _, ack := range acks {
+				way.Send(ack)
+				link.Charge(budget.Retries, links.Cost(ack))
+			}
+			way.Send(ask)
+		}
+	})
+	if !u.none {
+		in.env.After(&u.alarm, pace.Backoff(timers.FirstPoll+4*link.RetryTimeout(), u.tries, time.Hour), u.send)
+		u.tries++
+	}
+}
+
+// takeReply reports whether a reply was awaited.
+func (u *unreported) takeReply(owner roster.Key, f *wire.Reply) bool {
+	if u.question == 0 || f.Question != u.question || slices.Contains(u.replied, owner) {
+		return false
+	}
+	if isSecond(&u.replied, owner) {
+		u.in.Reported(u.sent)
+		u.tries = 0
+		u.in.env.After(&u.alarm, 0, u.send)
+	}
+	return true
+}
+
+// Unreported signs up to so many answers that the owners may lack, and calls done once they may leave.
+func (in *Inbox) Unreported(most int, done func([]*wire.Acknowledge)) {
+	var owed []unreportedRow
+	for _, row := range record.Values[unreportedRow](in.env.Store, []byte{rows.UnreportedTable}, nil) {
+		owed = append(owed, *row)
+		if len(owed) >= most {
+			break
+		}
+	}
+	in.unreported.none = len(owed) == 0
+	if len(owed) == 0 {
+		in.env.Host.After(0, func() { done(nil) })
+		return
+	}
+	var acks []*wire.Acknowledge
+	for _, row := range owed {
+		acks = append(acks, in.answers.tag(in.answers.sign(row.subject), row.date, roster.Key{}))
+	}
+	in.answers.afterCommit(func() { done(acks) })
+}
+
+// Reported forgets answers that two owners have been given.
+func (in *Inbox) Reported(acks []*wire.Acknowledge) {
+	for _, ack := range acks {
+		in.env.Store.Delete(subject{from: ack.Answer.From, ref: ack.Answer.Ref}.unreportedKey())
+	}
+}

@@ -1,0 +1,124 @@
+// Package nearbymail passes mail straight between the members of a camp.
+//
+// A sender gives a member its undelivered letters for that name, and takes the answers (send.go). The recipient puts them
+// through its inbox like any others (receive.go), and fetches their files from the sender (files.go). Nobody passes on
+// another's mail, and nothing here is stored: after any fault the next link starts again from the outbox.
+package nearbymail
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/directory"
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/inbox"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/members"
+	"tideline.example/driftwood/internal/endpoint/outbox"
+	"tideline.example/driftwood/internal/endpoint/shelf"
+	"tideline.example/driftwood/internal/platform/recent"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// Parts are the other parts of the endpoint that an Exchange uses.
+type Parts struct {
+	Members *members.Set
+	Outbox  *outbox.Outbox
+	Inbox   *inbox.Inbox
+	Cards   *directory.Directory
+	Shelf   *shelf.Shelf
+	Links   *links.Set
+	Changed func() // the device's status may have changed
+}
+
+// An Exchange is a members.Part.
+type Exchange struct {
+	env *env.Env
+	Parts
+
+	sessions map[*members.Member]*session
+	// rations are by name, so that a new link does not renew one.
+	rations *recent.Map[string, *pace.Ration]
+}
+
+// A session is the mail on one link, in both directions.
+type session struct {
+	*Exchange
+	member *members.Member
+	name   string
+	sending
+	receiving
+	fetching
+}
+
+// New returns an Exchange that the Set uses.
+func New(env *env.Env, parts Parts) *Exchange {
+	x := &Exchange{env: env, Parts: parts, sessions: make(map[*members.Member]*session), rations: recent.New[string, *pace.Ration](1024)}
+	parts.Members.Use(x)
+	return x
+}
+
+// FollowCamp follows a start, or a new code.
+func (x *Exchange) FollowCamp() {
+	for _, name := range x.Outbox.Recipients() {
+		x.Members.Seek(members.Target{Name: name}, !x.Members.Code().IsZero())
+	}
+}
+
+// FollowMail follows any change to what waits for a name.
+func (x *Exchange) FollowMail(name string) {
+	if x.Members.Code().IsZero() {
+		return
+	}
+	x.Members.Seek(members.Target{Name: name}, x.Outbox.HasMailFor(name))
+	if s := x.sessions[x.Members.Find(name)]; s != nil {
+		s.sendSoon()
+	}
+}
+
+// Ready implements members.Part.
+func (x *Exchange) Ready(m *members.Member) {
+	s := x.sessions[m]
+	if s == nil {
+		s = &session{Exchange: x, member: m, name: m.Card.Name}
+		s.way = &inbox.Carrier{Reply: s.reply}
+		x.sessions[m] = s
+	}
+	s.sendSoon()
+}
+
+// Left implements members.Part.
+func (x *Exchange) Left(m *members.Member) {
+	s := x.sessions[m]
+	if s == nil {
+		return
+	}
+	delete(x.sessions, m)
+	s.way.Close()
+	x.Inbox.Review(s.name)
+	x.FollowMail(s.name)
+}
+
+// Received implements members.Part.
+func (x *Exchange) Received(m *members.Member, frame wire.Frame) {
+	s := x.sessions[m]
+	switch f := frame.(type) {
+	case *wire.Deliver, *wire.ClaimNotice, *wire.Shown:
+		s.receive(frame)
+	case *wire.Chunks:
+		s.takeChunks(f)
+	case *wire.Delivered:
+		s.takeAnswer(&f.Answer)
+	case *wire.Want:
+		s.takeWant(f)
+	case *wire.Postpone:
+		s.takePostpone(f)
+	case *wire.Fetch:
+		s.serve(f)
+	}
+}
+
+// AwaitsClocks reports whether mail for a member that is in reach waits only for the clocks.
+func (x *Exchange) AwaitsClocks() bool {
+	return slices.ContainsFunc(x.Members.All(), func(m *members.Member) bool { return x.Outbox.HasMailFor(m.Card.Name) && !m.MayCarry() })
+}

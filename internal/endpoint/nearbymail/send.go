@@ -1,0 +1,106 @@
+package nearbymail
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A sender has at most so many letters and claims unanswered on a link.
+const lettersAtOnce, claimsAtOnce = 64, 1024
+
+// sending is what this device has given the member, and has no answer to yet.
+type sending struct {
+	given    []wire.Ref
+	claims   map[wire.ID]wire.Blob
+	nextSend host.Alarm
+}
+
+func (s *session) sendSoon() { s.nextSend.NoLater(s.env.Host, s.env.Now(), s.send) }
+
+// maySend adds to the clocks what relays would ask of a sender: that its enroller is still active.
+func (s *session) maySend() bool {
+	return s.member.MayCarry() && s.Cards.Own().Standing(s.env.Roster()) == card.Active
+}
+
+// send is the only place from which letters go to a member.
+func (s *session) send() {
+	if s.Members.Find(s.name) != s.member || !s.Outbox.HasMailFor(s.name) {
+		return
+	}
+	s.Cards.Check(s.member.Card)
+	if !s.maySend() {
+		s.Changed()
+		return
+	}
+	s.Outbox.SealToCarry(s.name, 2*lettersAtOnce)
+	if len(s.given) < lettersAtOnce {
+		s.Outbox.Carry(s.name, func(ref wire.Ref) bool { return slices.Contains(s.given, ref) }, s.give)
+	}
+	s.offerFiles()
+}
+
+// give shows the ack of the letter before, if that is no longer among the given. A store that has gone back finds that out by it.
+func (s *session) give(f *wire.Upload) bool {
+	if len(s.given) == lettersAtOnce {
+		return false
+	}
+	if f.Before != nil {
+		s.member.Send(&wire.Shown{Answers: []wire.Answer{*f.Before}})
+	}
+	s.given = append(s.given, letter.RefOf(&f.Letter))
+	s.member.Send(&wire.Deliver{Letter: f.Letter})
+	return true
+}
+
+func (s *session) offerFiles() {
+	own := roster.KeyOf(s.env.Identity.Key)
+	for _, open := range s.Outbox.Claims(s.name) {
+		c := &open.Claim
+		id := letter.ClaimID(own, c.Message, c.Blob)
+		if _, offered := s.claims[id]; offered || len(s.claims) == claimsAtOnce {
+			continue
+		}
+		if s.claims == nil {
+			s.claims = make(map[wire.ID]wire.Blob)
+		}
+		s.claims[id] = c.Blob
+		s.member.Send(&wire.ClaimNotice{From: c.Route.From, Sender: own, Message: c.Message, Blob: c.Blob})
+	}
+}
+
+// answeredBy returns a test of whether an answer ends the letter with a ref.
+func answeredBy(a *wire.Answer) func(wire.Ref) bool {
+	return func(ref wire.Ref) bool { return ref == a.Ref || (a.Kind == wire.Acked && ref.ID == a.Ref.ID) }
+}
+
+func (s *session) takeAnswer(a *wire.Answer) {
+	s.given = slices.DeleteFunc(s.given, answeredBy(a))
+	delete(s.claims, a.Ref.ID)
+	if a.To != s.name || !s.Outbox.TakeCarried(a, false) {
+		s.member.Close()
+		return
+	}
+	// An answer that the outbox ignores frees a place too. The pause keeps a liar from having one letter sent without end.
+	s.nextSend.NoLater(s.env.Host, s.env.Now()+time.Second, s.send)
+}
+
+// takeWant follows letters for which the member had no room.
+func (s *session) takeWant(f *wire.Want) {
+	s.given = slices.DeleteFunc(s.given, func(ref wire.Ref) bool { return slices.Contains(f.Refs, ref) })
+	s.nextSend.NoLater(s.env.Host, s.env.Now()+time.Second, s.send)
+}
+
+func (s *session) takePostpone(f *wire.Postpone) {
+	for _, ref := range f.Refs {
+		if slices.Contains(s.given, ref) {
+			s.Outbox.Note(ref.ID, report.Whereabouts{Place: report.WithNeighbour, Since: s.env.Host.Clock().Wall})
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package outbox
+
+import (
+	"maps"
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// Letters and answers prove themselves, so a neighbour or a pouch may carry them. Such a path takes the same stored letters
+// as a relay would, and changes nothing in how they go to the relays. It can make a message delivered, but never saved.
+//
+// The caller answers for the roster's expiry. See package members.
+
+// Recipients lists the names for which mail waits.
+func (o *Outbox) Recipients() (names []string) {
+	for _, s := range o.active {
+		names = append(names, s.to)
+	}
+	return names
+}
+
+// HasMailFor reports whether a name has yet to answer any letter or claim.
+func (o *Outbox) HasMailFor(name string) bool {
+	return o.streams[name] != nil && !o.streams[name].empty()
+}
+
+// carriable returns a name's stream if its mail may leave, or nil.
+func (o *Outbox) carriable(name string) *stream {
+	s := o.streams[name]
+	if s == nil || s.standing != addressed || o.stopped || o.parts.Cards.Revoked() {
+		return nil
+	}
+	return s
+}
+
+// SealToCarry seals a name's first so many messages. They can be carried after the next sync.
+func (o *Outbox) SealToCarry(name string, most int) {
+	s := o.carriable(name)
+	if s == nil || s.after(s.sealed) == nil {
+		return
+	}
+	now, guessed := o.dater.atOnce(o.parts.BreakUndated())
+	o.sealSome(s, most-len(s.between(0, s.sealed)), now, guessed)
+}
+
+// Carry offers a name's undelivered letters in order, apart from those to be skipped, until take refuses one. A letter
+// that it takes can no longer be cancelled. Skip may be nil, and neither may call the outbox, but for Note.
+func (o *Outbox) Carry(name string, skip func(wire.Ref) bool, take func(*wire.Upload) bool) {
+	s := o.carriable(name)
+	if s == nil {
+		return
+	}
+	for _, m := range s.between(0, s.durable) {
+		if skip != nil && skip(m.ref) {
+			continue
+		}
+		frame := o.uploadOf(m)
+		if frame == nil || !take(frame) {
+			return
+		}
+		m.left = true
+	}
+}
+
+// Claims lists the open claims of a name's letters that have left, in order.
+func (o *Outbox) Claims(name string) (open []*wire.OfferClaim) {
+	s := o.carriable(name)
+	if s == nil {
+		return nil
+	}
+	for _, m := range s.enclosed {
+		for _, c := range m.claims {
+			if c.open() && m.left && m.stage > written {
+				open = append(open, &wire.OfferClaim{Claim: *o.claimer.termsOf(c), Ack: m.ack})
+			}
+		}
+	}
+	return open
+}
+
+// TakeCarried takes an answer that came by no link to a relay, and reports false if it is forged. Unless it is from one of
+// the recipient's owners, its message is kept after its delivery: see kept.go.
+func (o *Outbox) TakeCarried(a *wire.Answer, fromOwner bool) (sound bool) {
+	m, c := o.awaiting(a)
+	if m == nil {
+		return true
+	}
+	holder := o.holderWith(a.To, a.ToKey)
+	if holder == nil {
+		return true
+	}
+	if !letter.AnswerSigned(holder.Key, a) {
+		return false
+	}
+	m.left, m.bypassed = true, true
+	if !fromOwner && a.Kind != wire.Refused {
+		m.nearbyAcks = append(m.nearbyAcks, *a)
+	}
+	switch {
+	case c != nil:
+		o.claimer.takeAck(c, a)
+	case a.Kind == wire.Refused:
+		o.spoil(m)
+	default:
+		o.transmitter.forgetFlight(m)
+		o.acknowledge(m, a)
+	}
+	o.transmitter.proceed(m.stream)
+	return true
+}
+
+// forgetFlight ends the wait for a letter's receipts. The link has had no part in that, so nothing is learnt of it.
+func (x *transmitter) forgetFlight(m *message) {
+	s := m.stream
+	if at, flying := s.flightOf(m.pos); flying {
+		x.window.Abandon(s.flights[at].Flight)
+		s.flights = slices.Delete(s.flights, at, at+1)
+	}
+}
+
+// Note stores where the letter with an id has gone. The time is kept from the first note of that place.
+func (o *Outbox) Note(id wire.ID, where report.Whereabouts) {
+	m := o.byID[id]
+	if m == nil || m.where.Place == where.Place {
+		return
+	}
+	m.where = where
+	m.save(o.env.Store)
+	o.announce(m, report.Progressed)
+}
+
+// Questions lists what the outbox has to ask of owners, for a pouch. The owners are those of each question's To.
+func (o *Outbox) Questions() (asks []*wire.Ask) {
+	for _, s := range o.keepers() {
+		o.askAboutKept(s, wire.MaxRefs)
+	}
+	for _, number := range slices.Sorted(maps.Keys(o.inquirer.asked)) {
+		asks = append(asks, o.inquirer.asked[number].question)
+	}
+	return asks
+}
+
+// TakeCarriedReply takes an owner's reply to one of those, which may be of an earlier run.
+func (o *Outbox) TakeCarriedReply(ask *wire.Ask, f *wire.Reply) {
+	s := o.streams[ask.To]
+	if s == nil {
+		return
+	}
+	q := s.inquiry
+	if len(ask.Acks) > 0 {
+		q = o.reopenKept(s, ask)
+	}
+	if q != nil && q.step != finished && slices.Equal(q.question.IDs, ask.IDs) {
+		o.inquirer.noteReply(q, ask, f)
+		o.inquirer.decide(q)
+	}
+}
