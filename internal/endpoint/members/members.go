@@ -69,10 +69,18 @@ func New(env *env.Env, cards *directory.Directory, hooks Hooks) *Set {
 func (s *Set) Use(p Part) { s.parts = append(s.parts, p) }
 
 // Offer adds to the roles that the device advertises.
-func (s *Set) Offer(role camp.Roles) { s.roles |= role }
+func (s *Set) Offer(role camp.Roles) { s.setRoles(s.roles | role) }
 
 // Withdraw takes one away.
-func (s *Set) Withdraw(role camp.Roles) { s.roles &^= role }
+func (s *Set) Withdraw(role camp.Roles) { s.setRoles(s.roles &^ role) }
+
+// setRoles tells the program, which advertises them. A part may call it before the endpoint is whole.
+func (s *Set) setRoles(roles camp.Roles) {
+	if roles != s.roles {
+		s.roles = roles
+		s.env.Host.After(0, func() { s.env.Notify(report.Event{Kind: report.StatusChanged}) })
+	}
+}
 
 // Roles are those that the device should advertise.
 func (s *Set) Roles() camp.Roles { return s.roles }

@@ -27,6 +27,7 @@ type Device struct {
 	Card       *card.Card
 	Hold       adversary.Hold
 	Neighbours []*Device          // given to it at each start
+	Camp       *Camp              // or nil
 	Layer      host.Layer         // a script's own
 	Hear       func(report.Event) // if set, gets every event
 	Unwatched  bool               // a script makes up its mail, so what it shows is not checked
@@ -54,6 +55,8 @@ type Device struct {
 	writesTo map[string]wire.KeyID // the key to which it last sent each name's mail
 	reissues uint64
 	lagging  bool // its clock was behind when it last had to trust it, so it cannot know of an expiry before relays say so
+
+	heardWrongClock, heardSlowClock bool // from a member of its camp
 
 	lives      lifeWatch
 	copyDiedAt time.Duration // its last copy, whose links then look alive
@@ -144,6 +147,9 @@ func (d *Device) Start() {
 			d.reread()
 		}
 		d.Meet(d.Neighbours...)
+		if d.Camp != nil {
+			d.Camp.Advertise(d)
+		}
 	})
 	for _, m := range slices.Clone(d.pending) {
 		d.handOver(m)
@@ -295,6 +301,9 @@ func (d *Device) Replace() *Device {
 	d.Net.noteFinal(d)
 	d.Revoked = true
 	next := d.Net.NewDevice(d.Identity.Name, d.Card.Serial+2*revocationStep)
+	if d.Camp != nil {
+		d.Camp.Add(next)
+	}
 	next.Start()
 	return next
 }

@@ -82,6 +82,7 @@ type Ack struct {
 	On      []*Relay      // on whose synced disks it is
 	reached []*world.Disk // or has been
 	witness *witness
+	nearby  bool // it was given straight to the sender
 	// whileVoid says that it reached some disk after the operator had disowned the enroller of its phone.
 	whileVoid bool
 }
@@ -99,7 +100,11 @@ func (n *Network) ackOf(id wire.ID, key wire.KeyID) *Ack {
 func (n *Network) watch(from, to *world.Node, f wire.Frame) {
 	switch sender := from.Role.(type) {
 	case *Device:
-		n.watchDevice(sender, to, f)
+		if member, nearby := to.Role.(*Device); nearby {
+			n.watchMembers(sender, member, f)
+		} else {
+			n.watchDevice(sender, to, f)
+		}
 	case *Relay:
 		n.slowRelays, sender.skewed = n.slowRelays || sender.Skew < 0, sender.skewed || sender.Skew != 0
 		if mate, ok := to.Role.(*Relay); ok && mate.Cell == sender.Cell {

@@ -273,7 +273,7 @@ func (d *Device) vouched(m *Message, relays []string) {
 // progressed checks what the sender is told.
 func (d *Device) progressed(m *Message, out report.Outgoing) {
 	n := d.Net
-	if out.State < d.States[m] && !n.replaced(n.Bearers[m.To]) && !(m.damaged && d.States[m] == report.Saved) {
+	if out.State < d.States[m] && !n.replaced(n.Bearers[m.To]) && !m.mayBeRecalled() && !(m.damaged && d.States[m] == report.Saved) {
 		n.Failf("%s went back from %v to %v", m, d.States[m], out.State)
 	}
 	d.States[m] = out.State

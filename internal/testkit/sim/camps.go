@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/camp"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/lists"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim/world"
+)
+
+// A Camp is some devices that share a code, and hear each other's adverts.
+type Camp struct {
+	Code    camp.Code
+	Devices []*Device
+
+	net     *Network
+	adverts map[*Device]camp.Member
+}
+
+// NewCamp has the devices join a new camp.
+func (n *Network) NewCamp(devices ...*Device) *Camp {
+	c := &Camp{Code: camp.NewCode(func(p []byte) { _, _ = n.Read(p) }), net: n, adverts: make(map[*Device]camp.Member)}
+	for _, d := range devices {
+		c.Add(d)
+	}
+	return c
+}
+
+// Add has a device join, now and after each start.
+func (c *Camp) Add(d *Device) {
+	c.net.Logf("%s joins a camp", d)
+	if d.Camp != nil {
+		d.Camp.Devices = lists.Without(d.Camp.Devices, d)
+	}
+	d.Camp, c.Devices = c, append(c.Devices, d)
+	d.Do(func() { c.Advertise(d) })
+}
+
+// Advertise does what discovery does when a device starts or changes its roles. It runs on the device's loop.
+func (c *Camp) Advertise(d *Device) {
+	var nonce camp.Nonce
+	_, _ = c.net.Read(nonce[:])
+	if d.Endpoint.Camp() != c.Code {
+		d.Endpoint.SetCamp(c.Code, func(error) {})
+	}
+	address, roles := d.Name+".test:7444", d.Endpoint.Roles()
+	c.adverts[d] = camp.Member{Address: address, Advert: c.Code.Advertise(nonce, d.Identity.Name, roles, address), Roles: roles}
+	c.net.After(c.net.Between(0, 200*time.Millisecond), func() {
+		for _, hearer := range c.Devices {
+			hearer.Do(func() { hearer.Endpoint.SetMembers(c.heardBy(hearer)) })
+		}
+	})
+}
+
+func (c *Camp) heardBy(d *Device) (heard []camp.Member) {
+	for _, other := range c.Devices {
+		if advert, made := c.adverts[other]; made && other != d {
+			heard = append(heard, advert)
+		}
+	}
+	return heard
+}
+
+// Isolate cuts the uplink of some members or, with none named, of all. They still reach the whole camp.
+func (c *Camp) Isolate(some ...*Device) *Cut {
+	c.net.Logf("a camp loses its uplink %v", some)
+	inCamp := func(node *world.Node) bool { d, ok := node.Role.(*Device); return ok && d.Camp == c }
+	cutOff := func(node *world.Node) bool {
+		return inCamp(node) && (some == nil || slices.Contains(some, node.Role.(*Device)))
+	}
+	return c.net.Block(func(from, to *world.Node) bool { return (cutOff(from) && !inCamp(to)) || (cutOff(to) && !inCamp(from)) })
+}
+
+// watchMembers checks what one device sends another, and enters it in the ledger.
+func (n *Network) watchMembers(from, to *Device, f wire.Frame) {
+	switch f := f.(type) {
+	case *wire.Introduction:
+		if len(f.Card) > 0 && from.Endpoint.Camp() != to.Endpoint.Camp() && from.Camp != to.Camp {
+			n.Failf("%s shows its card to %s, which is not in its camp", from, to)
+		}
+	case *wire.Clock:
+		if !f.Asks && !f.Behind && f.Time.Time().Sub(n.Time()).Abs() > time.Second {
+			to.heardWrongClock, to.heardSlowClock = true, to.heardSlowClock || f.Time.Time().Before(n.Time())
+		}
+	case *wire.Deliver:
+		from.CheckMayCarry()
+		from.noteRoute(f.Letter.Route)
+		n.enter(from, &f.Letter)
+	case *wire.Chunks:
+		if len(f.Data) > 0 {
+			from.CheckMayCarry()
+		}
+	case *wire.Delivered:
+		n.enterAnswer(from, f.Answer)
+		if ack := n.ackOf(f.Answer.Ref.ID, f.Answer.ToKey); ack != nil {
+			ack.nearby = true
+		}
+	}
+}
+
+// mayBeRecalled reports whether a phone that is now revoked has acknowledged some of a message nearby.
+func (m *Message) mayBeRecalled() bool {
+	return slices.ContainsFunc(m.Letters, func(l *Letter) bool {
+		ids := []wire.ID{l.Ref.ID}
+		for _, b := range l.Label.Fields.Blobs() {
+			ids = append(ids, letter.ClaimID(m.From.Key, l.Ref.ID, b))
+		}
+		return l.To.Revoked && slices.ContainsFunc(ids, func(id wire.ID) bool {
+			ack := l.To.Net.ackOf(id, l.Sent.ToKey)
+			return ack != nil && ack.nearby
+		})
+	})
+}
+
+// CheckMayCarry is P4 for mail that a device gives another. It may leave after the expiry only if two clocks are slow.
+func (d *Device) CheckMayCarry() {
+	expired := !d.Net.Time().Before(d.Endpoint.Bundle().Roster.Expires)
+	if d.pastExpiry() || (expired && !d.heardSlowClock && !d.Net.slowRelays) {
+		d.Net.Failf("P4: %s gave a neighbour mail under an expired roster", d)
+	}
+}
+
+// campFaults are drawn in the storms that have a camp.
+var campFaults = []func(*storm){(*storm).cutUplink, (*storm).cutUplink, (*storm).flickerUplink, (*storm).flatBatteries, (*storm).splitCamp}
+
+// pitchCamp leaves at most one device outside. A replacement joins its predecessor's camp.
+func (s *storm) pitchCamp() { s.NewCamp(s.Devices[min(s.IntN(2), len(s.Devices)-2):]...) }
+
+func (s *storm) camp() *Camp { return s.Devices[1].Camp }
+
+func (s *storm) talkInCamp() {
+	s.burst(pick(s, s.camp().Devices), s.Bearers[pick(s, s.camp().Devices).Identity.Name])
+}
+
+func (s *storm) cutUplink() {
+	var some []*Device
+	if s.OneIn(3) {
+		some = append(some, pick(s, s.camp().Devices))
+	}
+	length := s.Between(s.span/4, 2*s.span)
+	s.after(length, s.camp().Isolate(some...).Heal)
+	for range 1 + s.IntN(4) {
+		s.after(s.Between(0, length), s.talkInCamp)
+	}
+}
+
+// flickerUplink has the relays return in mid-exchange.
+func (s *storm) flickerUplink() {
+	cut := s.camp().Isolate()
+	s.talkInCamp()
+	s.talkInCamp()
+	s.after(s.Between(0, 500*time.Millisecond), cut.Heal)
+}
+
+func (s *storm) flatBatteries() {
+	s.cutUplink()
+	for _, d := range s.camp().Devices {
+		d.CutPower()
+		s.later(d.Start)
+	}
+}
+
+func (s *storm) splitCamp() {
+	s.talkInCamp()
+	s.after(s.Between(0, 300*time.Millisecond), func() { s.later(s.Sever(pick(s, s.camp().Devices), Parties(s.camp().Devices)...).Heal) })
+}
