@@ -125,7 +125,7 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 		return nil, err
 	}
 	d := &Device{started: make(chan struct{}), files: parts.Files, log: log, opened: time.Now(), offline: o.Offline, waiters: make(map[uint64][]*listener)}
-	d.neighbours = &neighbours{d: d, stopDiscovery: func() {}}
+	d.neighbours = newNeighbours(d, parts.Identity.Name)
 	d.proxy = egress.Config{Proxy: o.Proxy, Dial: o.Dial}.ChosenProxy()
 	config := live.Config{Key: parts.Identity.Key, Dial: o.Dial, Sockets: s.Sockets, Proxy: o.Proxy, Clock: s.Clock, Layer: s.Layer, Log: o.Log}
 	if d.files != nil {
@@ -184,7 +184,7 @@ func openParts(dir string, o Options, s seam.Seams) (*devicedir.Parts, error) {
 func (d *Device) Close() error {
 	d.closeOnce.Do(func() {
 		openDevices.Delete(d)
-		d.neighbours.stopDiscovery()
+		d.neighbours.close()
 		// A full disk must not keep the app from quitting, and a crash loses nothing anyway.
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 		defer cancel()
@@ -250,6 +250,7 @@ func (d *Device) NetworkChanged() {
 		if d.core != nil { // the network may change while the device is being opened
 			d.host.NetworkChanged()
 			d.core.NetworkChanged()
+			wake(d.neighbours.moved)
 		}
 	})
 }

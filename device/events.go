@@ -18,6 +18,7 @@ func (d *Device) dispatch(e Event) {
 	}
 	if d.core != nil && (e.Kind == StatusChanged || e.Kind == RosterChanged) {
 		d.obeyWipe()
+		d.neighbours.followCore()
 	}
 	if e.Kind == report.Vouched {
 		return

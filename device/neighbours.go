@@ -3,35 +3,113 @@ package device
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
+	"strings"
+	"sync"
 
 	"tideline.example/driftwood/internal/app/nearby"
 )
 
-// A Discovery finds devices nearby. Neighbours swap rosters and nothing else, and a roster
-// proves itself, so a wrong address does no harm.
+// A Discovery finds devices nearby. Rosters and the members of a camp prove themselves, so a
+// wrong address does no harm.
 type Discovery interface {
 	// Run tells others that this device listens on port, and calls found with all the addresses
-	// (host:port) that it knows whenever they change. It returns when ctx ends.
+	// that it knows whenever they change, as for SetNeighbours. It returns when ctx ends.
 	Run(ctx context.Context, port int, found func(addresses []string)) error
 }
 
-// neighbours keeps the addresses that the app gave apart from those that discovery found.
+// campListen has the same port for every device, so that none can be followed by its port.
+const campListen = ":7445"
+
+// neighbours listens for the devices nearby, and tells the core where they are.
 type neighbours struct {
-	d             *Device
+	d       *Device
+	changes chan nearby.Self // holds the latest
+	moved   chan struct{}
+
+	// The loop's.
+	self         nearby.Self
+	given, found []string // by the app, and by its Discovery
+	heard        nearby.Found
+	adverts      map[string]issuedAdvert // by address
+
+	mu            sync.Mutex
+	log           *slog.Logger
+	active        bool // from meet until close
+	multicast     when
+	listens       when
+	listener      net.Listener
 	stopDiscovery func()
-	given, found  []string // the loop's
+	stopMulticast func() // nil unless that runs
 }
 
-// SetNeighbours replaces the addresses given as Options.Neighbours.
+// when says in which cases a device does something.
+type when int
+
+const (
+	never when = iota
+	inACamp
+	always
+)
+
+func newNeighbours(d *Device, name string) *neighbours {
+	return &neighbours{
+		d: d, changes: make(chan nearby.Self, 1), moved: make(chan struct{}, 1),
+		self: nearby.Self{Name: name}, adverts: make(map[string]issuedAdvert), stopDiscovery: func() {},
+	}
+}
+
+// SetNeighbours replaces the addresses given as Options.Neighbours. Each is host:port or, so that the
+// members of a camp are known, instance@ip:port with the name under which service discovery found it.
 func (d *Device) SetNeighbours(addresses []string) { d.neighbours.set(&d.neighbours.given, addresses) }
 
 func (n *neighbours) set(list *[]string, addresses []string) {
 	n.d.host.Do(func() {
 		*list = slices.Clone(addresses)
-		n.d.core.SetNeighbours(slices.Concat(n.given, n.found))
+		n.tellCore()
 	})
+}
+
+func (n *neighbours) tellCore() {
+	addresses, members := slices.Clone(n.heard.Neighbours), slices.Clone(n.heard.Members)
+	for _, entry := range slices.Concat(n.given, n.found) {
+		at := strings.LastIndex(entry, "@")
+		seen := n.self.Read(entry[:max(at, 0)], entry[at+1:])
+		if _, own := n.adverts[seen.Address]; own {
+			continue
+		}
+		if !seen.SameRoster {
+			addresses = append(addresses, seen.Address)
+		}
+		if seen.InCamp {
+			members = append(members, seen.Member)
+		}
+	}
+	n.d.core.SetNeighbours(addresses)
+	n.d.core.SetMembers(members)
+}
+
+// followCore takes up a new camp, role or roster. It runs on the loop, within an event.
+func (n *neighbours) followCore() {
+	core := n.d.core
+	self := nearby.Self{Name: n.self.Name, Camp: core.Camp(), Roles: core.Roles(), Roster: core.Bundle().ETag()}
+	if self == n.self {
+		return
+	}
+	if self.Camp != n.self.Camp {
+		n.heard.Members = nil
+	}
+	n.self = self
+	select {
+	case <-n.changes:
+	default:
+	}
+	n.changes <- self
+	if len(n.given)+len(n.found) > 0 {
+		n.d.host.Later(n.tellCore)
+	}
 }
 
 func checkNeighbours(addresses []string) error {
@@ -47,13 +125,7 @@ func (n *neighbours) meet(o Options, gossip net.Listener, datagrams *net.UDPConn
 	if len(o.Neighbours) > 0 {
 		n.set(&n.given, o.Neighbours)
 	}
-	if o.Discover && o.Discovery == nil {
-		o.Discovery = nearby.MDNS{Log: o.Log}
-	}
-	if gossip == nil {
-		if o.GossipListen == "" && o.Discovery == nil {
-			return nil
-		}
+	if gossip == nil && (o.GossipListen != "" || o.Discover || o.Discovery != nil) {
 		if gossip, err = net.Listen("tcp", o.GossipListen); err != nil {
 			return fmt.Errorf("cannot listen for neighbours: %w", err)
 		}
@@ -64,22 +136,95 @@ func (n *neighbours) meet(o Options, gossip net.Listener, datagrams *net.UDPConn
 	if datagrams != nil {
 		n.d.host.ServeProbesOn(datagrams)
 	}
-	n.d.host.ServeAnonymously(gossip)
-	if o.Discovery == nil {
-		return nil
+	n.log, n.active, n.listens, n.listener = o.Log, true, inACamp, gossip
+	if gossip != nil {
+		n.listens = always
+		n.d.host.ServeAnonymously(gossip)
 	}
-	if gossip.Addr().(*net.TCPAddr).IP.IsLoopback() {
+	hidden := gossip != nil && gossip.Addr().(*net.TCPAddr).IP.IsLoopback()
+	switch {
+	case o.Discovery != nil:
+		port := n.port()
+		n.stopDiscovery = n.start(func(ctx context.Context) error {
+			return o.Discovery.Run(ctx, port, func(found []string) { n.set(&n.found, found) })
+		})
+	case o.Discover:
+		n.multicast = always
+	case !hidden:
+		n.multicast = inACamp
+	}
+	if hidden && (o.Discover || o.Discovery != nil) {
 		o.Log.Warn("neighbours cannot reach this device, because it listens for them on loopback only", "address", gossip.Addr())
 	}
+	return n.followCamp()
+}
+
+// followCamp starts or stops what the device does only in a camp.
+func (n *neighbours) followCamp() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var self nearby.Self
+	if !n.active || !n.d.host.Do(func() { n.followCore(); self = n.self }) {
+		return nil
+	}
+	now := func(w when) bool { return w == always || (w == inACamp && !self.Camp.IsZero()) }
+	if !now(n.multicast) {
+		n.endMulticast()
+	}
+	if !now(n.listens) && n.listener != nil {
+		n.listener.Close()
+		n.listener = nil
+	}
+	if now(n.listens) && n.listener == nil {
+		listener, err := net.Listen("tcp", campListen)
+		if err != nil { // a machine may run several devices
+			listener, err = net.Listen("tcp", "")
+		}
+		if err != nil {
+			return fmt.Errorf("cannot listen for the camp's members: %w", err)
+		}
+		n.listener = listener
+		n.d.host.ServeAnonymously(listener)
+	}
+	if now(n.multicast) && n.stopMulticast == nil {
+		n.stopMulticast = n.start(nearby.MDNS{Port: n.port(), Self: self, Changes: n.changes, Moved: n.moved, Report: n.hear, Log: n.log}.Run)
+	}
+	return nil
+}
+
+func (n *neighbours) port() int { return n.listener.Addr().(*net.TCPAddr).Port }
+
+func (n *neighbours) hear(found nearby.Found) {
+	n.d.host.Do(func() {
+		n.heard = found
+		n.tellCore()
+	})
+}
+
+func (n *neighbours) start(discover func(context.Context) error) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan struct{})
-	n.stopDiscovery = func() { cancel(); <-ended }
 	go func() {
 		defer close(ended)
-		err := o.Discovery.Run(ctx, gossip.Addr().(*net.TCPAddr).Port, func(found []string) { n.set(&n.found, found) })
-		if err != nil && ctx.Err() == nil {
-			o.Log.Warn("cannot look for neighbours", "error", err)
+		if err := discover(ctx); err != nil && ctx.Err() == nil {
+			n.log.Warn("cannot look for neighbours", "error", err)
 		}
 	}()
-	return nil
+	return func() { cancel(); <-ended }
+}
+
+func (n *neighbours) endMulticast() {
+	if n.stopMulticast != nil {
+		n.stopMulticast()
+		n.stopMulticast = nil
+		n.hear(nearby.Found{})
+	}
+}
+
+func (n *neighbours) close() {
+	n.stopDiscovery() // which may be waiting for the lock, in Camp.Advert
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.active = false
+	n.endMulticast()
 }

@@ -38,7 +38,7 @@ func TestANeighbourWithADotInItsNameIsFound(t *testing.T) {
 
 func FuzzUnpack(f *testing.F) {
 	f.Add(browse())
-	f.Add(advert{"name", 7444}.announcement(loopback()[0].prefix.Addr(), recordLife))
+	f.Add(advert{"name", mdnsGroup}.announcement(recordLife))
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		var plain dnsmessage.Message
 		refusal := plain.Unpack(packet)

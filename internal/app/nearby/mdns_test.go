@@ -3,7 +3,6 @@ package nearby
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -26,59 +25,20 @@ func freePort(t *testing.T) netip.AddrPort {
 
 func loopback() []network { return []network{{prefix: netip.MustParsePrefix("127.0.0.1/8")}} }
 
-// start runs a finder that asks by unicast, so that nothing leaves loopback.
-func start(t *testing.T, listen, ask netip.AddrPort, port int) (reports <-chan []string, stop func()) {
+// start runs a device that sends by unicast, so that nothing leaves loopback.
+func start(t *testing.T, listen, group netip.AddrPort, port int) (reports <-chan []string, stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	found, ended := make(chan []string, 1000), make(chan struct{})
+	m := MDNS{Port: port, Report: func(f Found) { found <- f.Neighbours }, Log: slog.Default(), listen: listen, group: group, networks: loopback}
 	go func() {
 		defer close(ended)
-		if err := (MDNS{listen: listen, ask: ask, every: 20 * time.Millisecond, networks: loopback}).Run(ctx, port, func(a []string) { found <- a }); err != nil {
+		if err := m.Run(ctx); err != nil {
 			t.Error(err)
 		}
 	}()
 	stop = func() { cancel(); <-ended }
 	t.Cleanup(stop)
 	return found, stop
-}
-
-func TestFindsAndForgetsANeighbour(t *testing.T) {
-	a, b := freePort(t), freePort(t)
-	found, _ := start(t, a, b, 7001)
-	own, stop := start(t, b, b, 7002)
-	if got := <-found; !slices.Equal(got, []string{"127.0.0.1:7002"}) {
-		t.Fatalf("found %q", got)
-	}
-	stop()
-	for len(<-found) > 0 {
-	}
-	for len(own) > 0 {
-		if got := <-own; slices.Contains(got, "127.0.0.1:7002") {
-			t.Errorf("a device found itself: %q", got)
-		}
-	}
-}
-
-func TestEveryoneInACrowdHasATurnWithinTheMinute(t *testing.T) {
-	for _, crowd := range []int{9, 25, maxKnown, 3 * maxKnown} {
-		reported := make(map[string]bool)
-		known := neighbours{silent: make(map[string]int), report: func(turn []string) {
-			if len(turn) > maxNeighbours {
-				t.Errorf("reported %q", turn)
-			}
-			for _, address := range turn {
-				reported[address] = true
-			}
-		}}
-		for i := range crowd {
-			known.heard(fmt.Sprint("10.0.0.1:", i))
-		}
-		for passed := time.Duration(0); passed <= time.Minute-askEvery; {
-			passed += known.endTurn()
-		}
-		if len(reported) != min(crowd, maxKnown) || !reported[fmt.Sprint("10.0.0.1:", crowd-1)] {
-			t.Errorf("%d of %d had a turn", len(reported), crowd)
-		}
-	}
 }
 
 // A peer is another implementation, on the port that stands for the group's.
@@ -169,45 +129,39 @@ func TestAStandardPeerResolvesTheDevice(t *testing.T) {
 			kinds = append(kinds, r.Header.Type)
 		}
 		complete := slices.Contains(kinds, dnsmessage.TypeSRV) && slices.Contains(kinds, dnsmessage.TypeTXT) && slices.Contains(kinds, dnsmessage.TypeA)
-		if kinds[0] != record.Header.Type || !complete {
+		if !slices.Contains(kinds[:len(reply.Answers)], record.Header.Type) || !complete {
 			t.Errorf("asked for %v, it gave %v", record.Header.Type, kinds)
 		}
 	}
 	stop()
-	if last, _ := p.await(isResponse); last.Answers[0].Header.TTL != 0 {
-		t.Error("it left without saying so")
-	}
+	p.await(func(m dnsmessage.Message) bool { return m.Response && m.Answers[0].Header.TTL == 0 }) // it says that it leaves
 }
 
 func TestSaysOnceThatItCannotWork(t *testing.T) {
 	var log bytes.Buffer
-	ctx, cancel := context.WithCancel(t.Context())
-	rounds := 0
-	none := func() []network {
-		rounds++
-		if rounds == 3 {
-			cancel()
-		}
-		return nil
+	s := socket{MDNS: MDNS{Log: slog.New(slog.NewTextHandler(&log, nil)), networks: func() []network { return nil }}}
+	for range 3 {
+		s.join()
 	}
-	MDNS{Log: slog.New(slog.NewTextHandler(&log, nil)), listen: freePort(t), every: time.Millisecond, networks: none}.Run(ctx, 7001, nil)
 	if strings.Count(log.String(), "no IPv4 network") != 1 {
 		t.Errorf("it logged %q", log.String())
 	}
 }
 
 func FuzzPackets(f *testing.F) {
-	ours, address := advert{"X", 7444}, netip.MustParseAddr("192.0.2.1")
-	f.Add(browse())
-	f.Add(advert{"Y", 7444}.announcement(address, recordLife))
+	f.Add(browse(announcers))
+	f.Add(advert{"Y", netip.MustParseAddrPort("10.0.0.2:7444")}.announcement(recordLife))
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		var m dnsmessage.Message
-		if m.Unpack(packet) != nil {
-			return
-		}
-		reply, _ := ours.reply(&m, address, true)
-		if ports, unresolved := ours.sightings(&m); reply != nil && len(ports)+len(unresolved) > 0 {
-			t.Error("one packet both asks and answers, so two devices could echo it for ever")
+		w := newWifi()
+		p := w.add(1, ourCamp)
+		w.run(round / 4)
+		p.sent = nil
+		w.carry(packet, ipOf(2))
+		heard, _ := unpack(packet)
+		for _, sent := range p.sent {
+			if reply, _ := unpack(sent); len(sent) > 0 && reply.Response == heard.Response {
+				t.Error("a packet causes one of its own kind, so two devices could echo it for ever")
+			}
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/base32"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode"
@@ -51,11 +52,14 @@ func (c Code) Line() string {
 
 func (c Code) checksum() []byte { return c.mac("checksum")[:checksumSize] }
 
+// ErrBadCode is in every error of Parse.
+var ErrBadCode = errors.New("that is not a camp code")
+
 // Parse finds the code in what a person pasted or typed. Case, blanks, dashes, line breaks and the words
 // around it do not matter, and neither does O for 0, or I or L for 1.
 func Parse(pasted string) (Code, error) {
 	if len(pasted) > longestPaste {
-		return Code{}, errors.New("that is too long for a camp code: give only the line that begins with CAMP")
+		return Code{}, fmt.Errorf("%w: it is far too long, so give only the line that begins with CAMP", ErrBadCode)
 	}
 	typed := strings.Map(asDigit, norm.NFKC.String(string(text.Decode([]byte(pasted)))))
 	var found Code
@@ -66,12 +70,12 @@ func Parse(pasted string) (Code, error) {
 			continue
 		}
 		if !found.IsZero() && found != code {
-			return Code{}, errors.New("that holds the codes of two camps: give only one")
+			return Code{}, fmt.Errorf("%w, but those of two camps: give only one", ErrBadCode)
 		}
 		found = code
 	}
 	if found.IsZero() {
-		return Code{}, errors.New("that is not a camp code, or part of it is mistyped or missing: a code is CAMP and eight groups of four letters or digits")
+		return Code{}, fmt.Errorf("%w, or part of it is mistyped or missing: a code is CAMP and eight groups of four letters or digits", ErrBadCode)
 	}
 	return found, nil
 }
