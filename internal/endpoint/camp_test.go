@@ -322,3 +322,31 @@ func TestAFileFromNearbyIsNotLostWhileItsSenderHasHadNoUplink(t *testing.T) {
 		s.Never("it is shown as lost", 5*minute, func() bool { return b.Attachments(m)[0].State == report.Lost })
 	})
 }
+
+func TestAWaryPhoneThatItsOwnersHaveGreetedTakesNewMailNearby(t *testing.T) {
+	for name, renew := range map[string]func(*stage, *sim.Device) *sim.Device{
+		"replacement": func(s *stage, d *sim.Device) *sim.Device {
+			d.Destroy()
+			next := d.Replace()
+			s.PublishCards(next.Card)
+			return next
+		},
+		"restored": func(s *stage, d *sim.Device) *sim.Device {
+			s.ByCommand = true
+			d.Restore(d.Backup())
+			return d
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCamp(t, sim.Config{Cells: 2}, 2, func(s *stage, c *sim.Camp, uplink *sim.Cut) {
+				uplink.Heal()
+				a, b := s.Devices[0], renew(s, s.Devices[1])
+				s.Run(minute)
+				c.Isolate()
+				s.reboot(a, b)
+				s.AwaitReceived(20*second, a.Send(b, 100))
+				s.AwaitReceived(second, a.Send(b, 100))
+			})
+		})
+	}
+}

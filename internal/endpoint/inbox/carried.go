@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -58,7 +59,20 @@ func (h *held) cameOnlyNearby() bool {
 
 // needsOwners reports whether a letter must wait for two owners' replies, however long that takes.
 func (in *Inbox) needsOwners(h *held) bool {
-	return h.wasOnlyCarried() && (in.mayBeKnownElsewhere(h) || h.followsUnknown) && in.countReplies(h) < 2
+	if !h.wasOnlyCarried() || in.countReplies(h) >= 2 {
+		return false
+	}
+	return h.followsUnknown || h.isLegacy || (in.history.mayRepeat(h.letter) && !in.history.canTellIsNew(h.letter))
+}
+
+// canTellIsNew spares a wary device a month without nearby mail, for in a camp every sender that has rebooted marks its letters
+// again. A sender asks the owners itself before it seals old mail for a new phone. And no lost store has had a message that
+// was written after the owners greeted this one. Neither holds if the sender has gone back too.
+func (h *History) canTellIsNew(l *wire.Letter) bool {
+	if h.wariness != dated || h.Copied() || l.Break {
+		return false
+	}
+	return h.rollbacks == 0 || (l.Written() >= h.waryBefore && l.Date <= h.in.now().Add(timers.DateMargin))
 }
 
 func (q *queue) awaitsOwners() bool {

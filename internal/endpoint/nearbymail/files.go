@@ -21,6 +21,8 @@ const (
 	runsAtOnce = 16
 	// mostUnsynced keeps a fast network from outrunning the disk.
 	mostUnsynced = 8 << 20
+	// A member may have so many pages read for it: the largest file at once, and then 5 MB a second.
+	pageEvery, pageBurst = 50 * time.Millisecond, 512
 	// mostBacklog is twice what an honest member asks for at once.
 	mostBacklog = 2*runsAtOnce*runChunks*wire.ChunkSize + 2*lettersAtOnce*wire.MaxPart
 )
@@ -114,7 +116,8 @@ func (s *session) serve(f *wire.Fetch) {
 	}
 	if *f.Blob != s.served || f.From < s.page.First || f.From >= s.page.End() {
 		s.served, s.page = *f.Blob, blob.Run{}
-		if slices.Contains(slices.Collect(maps.Values(s.claims)), s.served) && f.From < s.served.Chunks() {
+		offered := slices.Contains(slices.Collect(maps.Values(s.claims)), s.served) && f.From < s.served.Chunks()
+		if offered && s.ration.pages.Take(s.env.Now(), pageEvery, pageBurst) {
 			s.page, _ = s.Shelf.Run(s.served, f.From/blob.PageChunks)
 		}
 	}

@@ -6,6 +6,7 @@
 package nearbymail
 
 import (
+	"cmp"
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/directory"
@@ -38,14 +39,18 @@ type Exchange struct {
 
 	sessions map[*members.Member]*session
 	// rations are by name, so that a new link does not renew one.
-	rations *recent.Map[string, *pace.Ration]
+	rations *recent.Map[string, *rations]
 }
+
+// rations bound what one member costs. Whatever else it sends is cheap, and the host limits its share of the loop.
+type rations struct{ frames, pages pace.Ration }
 
 // A session is the mail on one link, in both directions.
 type session struct {
 	*Exchange
 	member *members.Member
 	name   string
+	ration *rations
 	sending
 	receiving
 	fetching
@@ -53,7 +58,7 @@ type session struct {
 
 // New returns an Exchange that the Set uses.
 func New(env *env.Env, parts Parts) *Exchange {
-	x := &Exchange{env: env, Parts: parts, sessions: make(map[*members.Member]*session), rations: recent.New[string, *pace.Ration](1024)}
+	x := &Exchange{env: env, Parts: parts, sessions: make(map[*members.Member]*session), rations: recent.New[string, *rations](1024)}
 	parts.Members.Use(x)
 	return x
 }
@@ -82,6 +87,9 @@ func (x *Exchange) Ready(m *members.Member) {
 	if s == nil {
 		s = &session{Exchange: x, member: m, name: m.Card.Name}
 		s.way = &inbox.Carrier{Reply: s.reply}
+		known, _ := x.rations.Get(s.name)
+		s.ration = cmp.Or(known, new(rations))
+		x.rations.Put(s.name, s.ration)
 		x.sessions[m] = s
 	}
 	s.sendSoon()

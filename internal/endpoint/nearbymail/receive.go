@@ -56,13 +56,8 @@ func (s *session) take() {
 	if holder := s.Cards.Usable(s.name); holder == nil || holder.Standing(s.env.Roster()) != card.Active {
 		s.member.Close() // relays would refuse its mail too
 	}
-	ration, found := s.rations.Get(s.name)
-	if !found {
-		ration = new(pace.Ration)
-		s.rations.Put(s.name, ration)
-	}
 	for len(s.line) > 0 && !s.member.Closed() {
-		if !ration.Take(s.env.Now(), frameEvery, frameBurst) {
+		if !s.ration.frames.Take(s.env.Now(), frameEvery, frameBurst) {
 			s.nextTake.NoLater(s.env.Host, s.env.Now()+8*frameEvery, s.take)
 			break
 		}

@@ -253,8 +253,8 @@ func (x *inquirer) decide(q *inquiry) (closed bool) {
 	}
 	s, last := q.stream, q.messages[len(q.messages)-1]
 	// A phone takes mail in order, so after a stretch that it never had there is little to find. The next phone
-	// asks about each repeat itself.
-	more := len(byTwo) > 0 || last.stage == acknowledged
+	// asks about each repeat itself, unless that comes from nearby.
+	more := len(byTwo) > 0 || last.stage == acknowledged || x.outbox.parts.InCamp()
 	for _, m := range q.messages {
 		x.deliverIfTaken(m, byTwo)
 	}
