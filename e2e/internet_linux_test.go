@@ -144,12 +144,15 @@ type capture struct {
 }
 
 // capture records what passes the host's interfaces. The router's sees every packet of every lan, some more than once.
-func (h *host) capture() *capture {
+func (h *host) capture() *capture { return h.captureOn("any") }
+
+// captureOn records one interface. On the router, a lan's name gives each of its packets once.
+func (h *host) captureOn(port string) *capture {
 	file, err := os.CreateTemp(h.dir, "*.pcap")
 	h.must(err)
 	h.must(file.Close())
 	c := &capture{file: filepath.Base(file.Name())}
-	c.daemon = h.start("tcpdump -n -i any -Z root -B 65536 -U -w %s", c.file)
+	c.daemon = h.start("tcpdump -n -i %s -Z root -B 65536 -U -w %s", port, c.file)
 	h.eventually("the capture begins", func() bool { return strings.Contains(c.output(), "listening on") })
 	return c
 }
