@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/platform/text"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/deal"
 )
 
 // Init makes a device's keys in dir, which they never leave, and returns the request to take
@@ -32,7 +33,7 @@ func Join(dir string, pass []byte, fingerprint string) error {
 	return JoinWith(dir, pass, fingerprint, Options{})
 }
 
-// JoinWith is Join under the Secret of some options.
+// JoinWith is Join with the Secret and the BridgeLink of some options.
 func JoinWith(dir string, pass []byte, fingerprint string, o Options) error {
 	if fingerprint == "" {
 		return errors.New("joining with a pass needs the network's fingerprint: get it from your operator, by another way than the pass")
@@ -44,7 +45,17 @@ func JoinWith(dir string, pass []byte, fingerprint string, o Options) error {
 	if err := checkFingerprint(parsed.Bundle.Fingerprint(), fingerprint); err != nil {
 		return err
 	}
-	return o.folder(dir).Join(parsed)
+	var first firstDeal
+	if o.BridgeLink != "" {
+		identity, err := o.folder(dir).EnsureIdentity(parsed.Card.Name)
+		if err == nil {
+			first, err = unsealFirstDeal(o.BridgeLink, identity)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return first.join(dir, parsed, o)
 }
 
 func checkFingerprint(got, want string) error {
@@ -61,7 +72,7 @@ func JoinByInvitation(ctx context.Context, dir, invitation, fingerprint string) 
 	return JoinByInvitationWith(ctx, dir, invitation, fingerprint, Options{})
 }
 
-// JoinByInvitationWith is JoinByInvitation with the Secret, the Proxy and the Dial of some options.
+// JoinByInvitationWith is JoinByInvitation with the Secret, the BridgeLink, the Proxy and the Dial of some options.
 func JoinByInvitationWith(ctx context.Context, dir, invitation, fingerprint string, o Options) error {
 	parsed, err := invite.Parse(invitation)
 	if err != nil {
@@ -79,9 +90,17 @@ func JoinByInvitationWith(ctx context.Context, dir, invitation, fingerprint stri
 	if err := o.folder(dir).CheckNetwork(parsed.Fingerprint); err != nil {
 		return err
 	}
-	pass, err := invite.RedeemBy(ctx, egress.New(egress.Config{Proxy: o.Proxy, Dial: o.Dial}), parsed, identity)
+	invitee, err := deal.Invitee(parsed.Name, parsed.Secret[:])
 	if err != nil {
 		return err
 	}
-	return o.folder(dir).Join(pass)
+	first, err := unsealFirstDeal(o.BridgeLink, invitee, identity)
+	if err != nil {
+		return err
+	}
+	pass, err := invite.RedeemBy(ctx, egress.New(egress.Config{Proxy: o.Proxy, Dial: o.Dial}), first.ways(), parsed, identity)
+	if err != nil {
+		return err
+	}
+	return first.join(dir, pass, o)
 }

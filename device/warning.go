@@ -22,6 +22,8 @@ func Warning(s Status, now time.Time) string {
 		return "A copy of this device runs on another machine, and takes some of its mail. If that is not yours, ask your operator to replace this device now. If it is, stop it and delete it."
 	case s.Expired && !s.ClockWrong:
 		return "This device's roster has expired, so it cannot send. Try another network, or import a newer roster from a colleague."
+	case s.Ways.Blocked && !s.Mismatch && (s.CutOff || s.CanSend):
+		return "This device reaches no relay, even through its bridges. Messages wait here. If other sites work, try another network, or ask your operator for a new bridge link."
 	case s.CutOff && s.CanSend:
 		return "This device may be cut off from the network. Messages wait here until they show as saved. Try another network."
 	case s.Cause != "":

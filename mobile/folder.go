@@ -13,24 +13,25 @@ import (
 
 // A Folder is where a device lives, with the secret that protects it.
 type Folder struct {
-	dir    string
-	secret device.Secret
+	dir        string
+	secret     device.Secret
+	bridgeLink string
 }
 
 // NewFolder takes a key of at least 16 random bytes, which the app keeps in the system's key store.
 // A folder that has no protection yet gets this key when it is first used.
 func NewFolder(dir string, key []byte) *Folder {
-	return &Folder{dir, device.Secret{Key: bytes.Clone(key)}} // the bindings lend it only for the call
+	return &Folder{dir: dir, secret: device.Secret{Key: bytes.Clone(key)}} // the bindings lend it only for the call
 }
 
 // NewFolderWithPassphrase takes a passphrase. A folder that has no protection yet gets it from
 // CreateKeys, Join and JoinByInvitation.
 func NewFolderWithPassphrase(dir, passphrase string) *Folder {
-	return &Folder{dir, device.Secret{Passphrase: passphrase}}
+	return &Folder{dir: dir, secret: device.Secret{Passphrase: passphrase}}
 }
 
 func (f *Folder) options() device.Options {
-	return device.Options{Secret: f.secret, Proxy: currentProxy()}
+	return device.Options{Secret: f.secret, Proxy: currentProxy(), BridgeLink: f.bridgeLink}
 }
 
 // CreateKeys makes a device's keys, and returns the request to take to an enroller.

@@ -104,6 +104,8 @@ type Status struct {
 	CanSend, Expired, CutOff bool
 	Restored, Copied         bool   // its folder went back, or runs on another machine too
 	Connected                string // names of relays, separated by spaces
+	Way                      string // to them: direct, bridge or lender; empty while there is none
+	BridgesBlocked           bool   // it has tried all its bridges in vain
 	Unsaved, Undelivered     int64
 	InboxPos, OutboxPos      int64
 	Protection               string // of its folder: none, passphrase or key
@@ -117,6 +119,7 @@ func status(s device.Status, err error) (*Status, error) {
 	return &Status{
 		Name: s.Name, Key: s.Key, Network: s.Network, Cell: s.Cell, Version: int64(s.Version), Expires: s.Expires.UnixMilli(),
 		CanSend: s.CanSend, Expired: s.Expired, CutOff: s.CutOff, Connected: strings.Join(s.Connected, " "),
+		Way: string(s.Ways.Way.Kind), BridgesBlocked: s.Ways.Blocked,
 		Unsaved: int64(s.Unsaved), Undelivered: int64(s.Undelivered), InboxPos: int64(s.InboxPos), OutboxPos: int64(s.OutboxPos),
 		Restored: s.Restored, Copied: s.Copied, Protection: s.Protection, Warning: device.Warning(s, time.Now()),
 	}, nil

@@ -23,6 +23,7 @@ type joinCommand struct {
 	Pass    string        `arg:"" optional:"" help:"The pass that the enroller made from this device's request. An invitation will do too."`
 	Invite  string        `placeholder:"TEXT" help:"An invitation, or a file that holds one. It needs no 'init'."`
 	Root    string        `placeholder:"FINGERPRINT" help:"Refuse any network but the one with this fingerprint. A pass needs it, unless a terminal can ask you to compare."`
+	Bridge  string        `placeholder:"LINK" help:"The bridge link that came with the invitation or the pass, or a file that holds it. The device joins through those bridges, and keeps them."`
 	Timeout time.Duration `default:"2m" help:"How long to wait for an invitation's enroller."`
 }
 
@@ -32,9 +33,16 @@ func (joinCommand) Help() string {
 
 func (c *joinCommand) Run(ctx context.Context) error {
 	if (c.Pass == "") == (c.Invite == "") {
+		if c.Bridge != "" {
+			return cli.Usagef("a bridge link only leads to the network: give either a pass or --invite with it")
+		}
 		return cli.Usagef("give either a pass or --invite")
 	}
 	dir, err := c.path()
+	if err != nil {
+		return err
+	}
+	c.Bridge, err = readBridgeLink(c.Bridge)
 	if err != nil {
 		return err
 	}
@@ -76,7 +84,13 @@ func (c *joinCommand) join(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	return device.JoinWith(dir, file, c.Root, optionsWith(secret))
+	return device.JoinWith(dir, file, c.Root, c.options(secret))
+}
+
+func (c *joinCommand) options(secret device.Secret) device.Options {
+	options := optionsWith(secret)
+	options.BridgeLink = c.Bridge
+	return options
 }
 
 // confirmNetwork asks before a network is pinned for good: anyone who has seen a device's request
@@ -97,7 +111,7 @@ func (c *joinCommand) redeem(ctx context.Context, dir, invitation string) error 
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	defer remarkIfSlow("Waiting for the enroller to answer, for up to %v.", c.Timeout)()
-	return device.JoinByInvitationWith(ctx, dir, invitation, c.Root, optionsWith(secret))
+	return device.JoinByInvitationWith(ctx, dir, invitation, c.Root, c.options(secret))
 }
 
 // announce says what was joined, so that a user without --root can still compare it.

@@ -29,6 +29,7 @@ type commands struct {
 	Contacts contactsCommand `cmd:"" help:"Print the names that this device knows, and whose key has changed."`
 	Status   statusCommand   `cmd:"" help:"Print the device's roster and connections."`
 	Doctor   doctorCommand   `cmd:"" help:"Find out why messages do not move, and what to do."`
+	Bridge   bridgeCommand   `cmd:"" help:"Print or replace the bridges that get this device past a block."`
 	Roster   rosterCommand   `cmd:"" help:"Carry a roster by hand."`
 
 	Rollcall      rollCallCommand      `cmd:"" help:"Ask many people whether they are safe, or answer."`

@@ -57,6 +57,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		s.Name, s.Network, s.Cell, s.Key, s.Version, s.Expires.Local().Format(time.RFC3339), sending,
 		cmp.Or(strings.Join(s.Connected, " "), unconnected),
 		s.Undelivered, s.Unsaved, s.InboxPos, protections[s.Protection])
+	if s.Bridges > 0 {
+		fmt.Printf("bridges    %s\n", describeBridges(s.Ways))
+	}
 	if s.Warning != "" {
 		fmt.Printf("\n%s\n", s.Warning)
 	}

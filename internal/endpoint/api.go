@@ -101,9 +101,15 @@ func (e *Endpoint) NetworkChanged() {
 	if e.offline {
 		return
 	}
+	e.ways.NetworkChanged()
+	e.reconnect()
+	e.neighbours.Redial()
+	e.members.CloseAll()
+}
+
+// reconnect replaces every link to a relay.
+func (e *Endpoint) reconnect() {
 	e.links.Reset()
 	e.fresh.RestartPass()
 	e.links.Tend()
-	e.neighbours.Redial()
-	e.members.CloseAll()
 }

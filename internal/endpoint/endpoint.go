@@ -1,6 +1,7 @@
 // Package endpoint is a device's protocol: a state machine on a host.Host. This package only wires
 // the parts together and hands each frame to the part that it is for.
 //
+//	ways        reaches relays and mirrors directly, or through a bridge
 //	links       dials, ranks and measures the links to relays
 //	fresh       makes sure that the roster is the newest
 //	directory   finds and keeps cards
@@ -45,6 +46,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/shelf"
 	"tideline.example/driftwood/internal/endpoint/teams"
 	"tideline.example/driftwood/internal/endpoint/versions"
+	"tideline.example/driftwood/internal/endpoint/ways"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/proof"
@@ -77,6 +79,7 @@ type Endpoint struct {
 	offline bool
 	shown   Status // as last reported
 
+	ways       *ways.Set
 	links      *links.Set
 	fresh      *fresh.Monitor
 	cards      *directory.Directory
@@ -111,7 +114,8 @@ func New(config Config) (*Endpoint, error) {
 	if e.env.Log == nil {
 		e.env.Log = slog.New(slog.DiscardHandler)
 	}
-	keeper, err := trust.NewKeeper(config.Host, config.Vault, e.trustChanged)
+	e.ways = e.newWays()
+	keeper, err := trust.NewKeeper(e.ways, config.Vault, e.trustChanged)
 	if err != nil {
 		return nil, err
 	}
@@ -128,6 +132,7 @@ func New(config Config) (*Endpoint, error) {
 	if salvaged {
 		counts.Recount()
 	}
+	e.ways.Load()
 	e.assemble(config.Card, counts)
 	e.rollCalls.Open(Mail{e.env, e.outbox, e.cards, e.links, e.offline})
 	if salvaged {
@@ -145,6 +150,7 @@ func New(config Config) (*Endpoint, error) {
 		e.inbox.Start()
 		e.legacy.Start()
 		e.fresh.Start(config.Brief)
+		e.ways.Start(config.Brief)
 		e.links.FollowRoster()
 		e.links.Tend()
 		e.teams.Start()
@@ -159,6 +165,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 	e.neighbours = neighbours.New(e.env)
 	e.shelf = shelf.Open(e.env)
 	e.links = links.New(e.env, links.Hooks{
+		Ways:     e.ways,
 		Card:     func() *card.Card { return e.cards.Own() },
 		Revoked:  func() bool { return e.cards.Revoked() },
 		Named:    func() time.Time { return e.cards.Nameplate(e.env.Identity.Name).Signed },
@@ -230,6 +237,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 		Reported: e.outbox.TakeReport,
 		Post:     e.teams.TakePost,
 		TeamNews: e.teams.TakeNews,
+		Deal:     e.ways.TakeMessage,
 		Annotate: e.teams.Annotate,
 		Taking:   e.rollCalls.Take,
 		Gap:      e.rollCalls.Gap,
@@ -257,6 +265,7 @@ func (e *Endpoint) trustChanged(former *roster.Bundle) {
 			e.fresh.FollowRoster()
 		}
 		e.env.Notify(report.Event{Kind: report.RosterChanged})
+		e.ways.FollowRoster()
 		e.cards.ReviewOwnCard()
 		e.outbox.FollowRoster(old)
 		e.members.FollowRoster()
@@ -271,6 +280,7 @@ func (e *Endpoint) trustChanged(former *roster.Bundle) {
 
 // Opened implements host.Machine.
 func (e *Endpoint) Opened(link host.Link) {
+	link = e.ways.Opened(link)
 	if p := e.links.Find(link); p != nil {
 		e.versions.Dialled(p.Relay().Key, nil)
 		e.links.Opened(p)
@@ -281,6 +291,10 @@ func (e *Endpoint) Opened(link host.Link) {
 
 // Closed implements host.Machine.
 func (e *Endpoint) Closed(link host.Link, err error) {
+	link, err = e.ways.Closed(link, err)
+	if link == nil {
+		return
+	}
 	if p := e.links.Find(link); p != nil {
 		e.env.Log.Debug("lost a relay", "relay", p.Relay().Name, "error", err)
 		e.versions.Dialled(p.Relay().Key, err)
@@ -293,6 +307,7 @@ func (e *Endpoint) Closed(link host.Link, err error) {
 
 // Received implements host.Machine.
 func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
+	link = e.ways.Find(link)
 	p := e.links.Find(link)
 	switch ofRoster := e.env.Keeper.Handle(link, frame); {
 	case p == nil && ofRoster:

@@ -33,7 +33,8 @@ type Status struct {
 	Mismatch   bool   // its relays run an older or a newer release, which it cannot talk to
 	Cause      string // what is wrong and the way back; empty if all is well
 
-	Connected            []string // relays, the preferred one first
+	Connected            []string    // relays, the preferred one first
+	Ways                 report.Ways // how it reaches them
 	Unsaved, Undelivered int
 	InboxPos, OutboxPos  uint64
 	ClockOffset          time.Duration // the relays' clocks minus this one, to a second or two
@@ -79,6 +80,7 @@ func (e *Endpoint) Status() Status {
 		Searching:        !e.offline && e.fresh.Searching(),
 		Mismatch:         e.versions.Advice() != "",
 		Holding:          e.inbox.Holding(),
+		Ways:             e.ways.Status(e.links.LeadLink()),
 		Unsaved:          unsaved,
 		Undelivered:      undelivered,
 		RoomWanted:       e.inbox.RoomWanted(),
@@ -123,7 +125,7 @@ func (e *Endpoint) reportStatus() {
 	flags := func(s Status) [11]bool {
 		return [...]bool{s.CanSend, s.Expired, s.ClockWrong, s.CutOff, s.Revoked, s.Wiped, s.Alarm, s.Restored, s.Copied, s.Checked, s.Searching}
 	}
-	if flags(now) != flags(was) || now.Cause != was.Cause || now.Camp != was.Camp || !slices.Equal(now.Connected, was.Connected) {
+	if flags(now) != flags(was) || now.Cause != was.Cause || now.Ways != was.Ways || now.Camp != was.Camp || !slices.Equal(now.Connected, was.Connected) {
 		e.shown = now
 		e.env.Notify(report.Event{Kind: report.StatusChanged})
 	}

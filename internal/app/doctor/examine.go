@@ -29,14 +29,19 @@ func Examine(ctx context.Context, p Patient, timeout time.Duration) (e Evidence,
 	if err != nil || readStatus() != nil {
 		return e, err
 	}
-	p.NetworkChanged() // ends any back-off
+	if !e.indirect() || len(e.Status.Connected) == 0 {
+		p.NetworkChanged() // ends any back-off
+	}
 
 	// The probes must not go round the proxy of a daemon that was started from another shell.
 	out := egress.Default()
 	if p.Proxy != (egress.Config{}).ChosenProxy() {
 		out = egress.New(egress.Config{Proxy: p.Proxy})
 	}
-	e.Probes, e.Newest = ProbeAll(ctx, out, bundle, e.Status.Name, timeout)
+	e.Newest = bundle
+	if !e.indirect() {
+		e.Probes, e.Newest = ProbeAll(ctx, out, bundle, e.Status.Name, timeout)
+	}
 	if e.Newest != bundle {
 		p.Import(e.Newest.Bytes())
 	}
@@ -46,7 +51,12 @@ func Examine(ctx context.Context, p Patient, timeout time.Duration) (e Evidence,
 	if e.OnlyHome() {
 		wait, known = 20*time.Second, func() bool { return e.Status.CutOff }
 	}
-	for end := time.Now().Add(wait); readStatus() == nil && e.AnyRelay() && !known() && time.Now().Before(end); {
+	// Only the device knows its bridges' paths, so it is left to try them.
+	bridging := !e.AnyRelay() && e.Status.Bridges > 0
+	if bridging {
+		wait, known = 3*timeout, func() bool { return e.Status.BridgesBlocked || (len(e.Status.Connected) > 1 && !e.Status.CutOff) }
+	}
+	for end := time.Now().Add(wait); readStatus() == nil && (e.AnyRelay() || bridging) && !known() && time.Now().Before(end); {
 		time.Sleep(50 * time.Millisecond)
 	}
 	e.Now = time.Now()

@@ -64,12 +64,15 @@ func (e Evidence) AnyRelay() bool { return e.count(Genuine, HomeRelay, OtherRela
 
 // OnlyHome reports whether nothing beyond the home cell answered, as in a freeze.
 func (e Evidence) OnlyHome() bool {
-	return e.tried(OtherRelay) > 0 && e.count(Genuine, OtherRelay, Mirror) == 0
+	return !e.indirect() && e.tried(OtherRelay) > 0 && e.count(Genuine, OtherRelay, Mirror) == 0
 }
 
 // HomeDown reports whether two home relays answer neither a probe nor the device, which also
 // tries them through other relays.
 func (e Evidence) HomeDown() bool {
+	if e.indirect() {
+		return len(e.Status.Connected) < 2
+	}
 	down := 0
 	for _, p := range e.Probes {
 		if p.Kind == HomeRelay && p.Outcome != Genuine && !slices.Contains(e.Status.Connected, p.Name) {
@@ -81,6 +84,9 @@ func (e Evidence) HomeDown() bool {
 
 // Summary says in one line what answered.
 func (e Evidence) Summary() string {
+	if e.indirect() {
+		return fmt.Sprintf("%s It holds roster %d.", e.way(), e.Status.Version)
+	}
 	share := func(kind Kind) string { return fmt.Sprint(e.count(Genuine, kind), " of ", e.tried(kind)) }
 	return fmt.Sprintf("Reached %s home relays, %s other relays and %s mirrors. The device holds roster %d.",
 		share(HomeRelay), share(OtherRelay), share(Mirror), e.Status.Version)
@@ -190,12 +196,14 @@ func (e Evidence) path() *Finding {
 	case unreached && mirrors == 0 && e.count(Impostor, HomeRelay, OtherRelay, Mirror) > 0:
 		return &Finding{"captive_portal", "Something on this network answers in place of the relays. It is probably a sign-in page (a captive portal).",
 			"Open any web page in a browser and sign in, or use another network. Nothing was revealed to it, and messages wait in the outbox."}
+	case unreached && e.Status.Bridges > 0:
+		return e.bridgesBlocked()
 	case unreached && mirrors+e.count(Faulty, Mirror) == 0:
 		return &Finding{"no_network", "There is no network: no relay or mirror answers.",
-			"Check the Wi-Fi, mobile data or satellite link, and set HTTPS_PROXY if this network needs a proxy. If other sites work, they are blocked or have all been replaced. " + fetchRoster}
+			"Check the Wi-Fi, mobile data or satellite link, and set HTTPS_PROXY if this network needs a proxy. If other sites work, they are blocked or have all been replaced. " + fetchRoster + " If they are blocked, " + askForBridges}
 	case unreached:
 		return &Finding{"relays_blocked", "A mirror answers but no relay does, so the relays are blocked on this network, or down.",
-			"Try another network, or set HTTPS_PROXY. If colleagues elsewhere see the same, tell your operator."}
+			"Try another network, or set HTTPS_PROXY. If colleagues elsewhere see the same, tell your operator. If they do not, " + askForBridges}
 	case e.Status.CutOff:
 		return &Finding{"freeze", "Relays answer, but the rest of the network does not confirm that the roster is the newest. They may be hiding a newer one (a freeze).", move}
 	case behind > 0 && behind == e.count(Genuine, HomeRelay):
@@ -212,7 +220,7 @@ func (e Evidence) expiry() *Finding {
 		return nil
 	}
 	problem := "The roster, valid until " + e.Status.Expires.Format(time.RFC3339) + ", has expired, so the device receives but cannot send."
-	if e.count(Genuine, OtherRelay, Mirror) > 0 || e.AnyRelay() && e.tried(OtherRelay) == 0 {
+	if e.count(Genuine, OtherRelay, Mirror) > 0 || (e.AnyRelay() && e.tried(OtherRelay) == 0) || (e.indirect() && !e.Status.CutOff) {
 		return &Finding{"expired", problem, "The network has no newer one. Ask your operator to renew it; the device then recovers by itself."}
 	}
 	return &Finding{"expired", problem, "The device recovers by itself once it reaches the network. " + fetchRoster}

@@ -16,7 +16,7 @@ import (
 
 const (
 	// A pass is some kilobytes, so on a thin link the relays are asked one after another.
-	stagger = 2 * time.Second
+	stagger, bridgeStagger = 2 * time.Second, 5 * time.Second
 	// One relay gets this long, which is enough for a pass at a few kilobits a second.
 	attemptTime = time.Minute
 	// An attempt at each relay is made this many times, a second apart: a desk may be reconnecting.
@@ -36,18 +36,18 @@ var (
 // and a second call with them gets the same card. The enroller's no is a Refusal. It goes round the
 // relays until the context's deadline or, if there is none, once.
 func Redeem(ctx context.Context, inv *Invitation, id *card.Identity) (*card.Pass, error) {
-	return RedeemBy(ctx, egress.Default(), inv, id)
+	return RedeemBy(ctx, egress.Default(), []string{""}, inv, id)
 }
 
-// RedeemBy is Redeem with a dialer of the caller's.
-func RedeemBy(ctx context.Context, out *egress.Dialer, inv *Invitation, id *card.Identity) (*card.Pass, error) {
+// RedeemBy is Redeem with a dialer of the caller's, and some ways to take in turn. See host.Route.Way.
+func RedeemBy(ctx context.Context, out *egress.Dialer, ways []string, inv *Invitation, id *card.Identity) (*card.Pass, error) {
 	if id.Name != inv.Name {
 		return nil, BadRequest
 	}
 	call := NewCall(inv.Secret, id.Request())
 	_, keepsTrying := ctx.Deadline()
 	for failure := error(nil); ; {
-		answer, failures := goRound(ctx, out, inv, call)
+		answer, failures := goRound(ctx, out, routesTo(inv.Addresses, ways), inv.Secret, call)
 		if failures == nil {
 			return accept(inv, id, answer)
 		}
@@ -71,8 +71,18 @@ func pause(ctx context.Context, d time.Duration) bool {
 	}
 }
 
+// routesTo pairs every address with every way. The ways alternate, so that one which is blocked costs little.
+func routesTo(addresses, ways []string) (routes []host.Route) {
+	for _, address := range addresses {
+		for _, way := range ways {
+			routes = append(routes, host.Route{Addresses: []string{address}, Way: way})
+		}
+	}
+	return routes
+}
+
 // goRound returns the first answer, or why each relay gave none.
-func goRound(ctx context.Context, out *egress.Dialer, inv *Invitation, call *Call) (_ Answer, failures []error) {
+func goRound(ctx context.Context, out *egress.Dialer, routes []host.Route, secret Secret, call *Call) (_ Answer, failures []error) {
 	var attempts sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	defer attempts.Wait()
@@ -82,20 +92,23 @@ func goRound(ctx context.Context, out *egress.Dialer, inv *Invitation, call *Cal
 		answer Answer
 		err    error
 	}
-	results := make(chan result, len(inv.Addresses))
+	results := make(chan result, len(routes))
 	next := time.NewTimer(0)
 	defer next.Stop()
-	for started := 0; len(failures) < len(inv.Addresses); {
+	for started := 0; len(failures) < len(routes); {
 		select {
 		case <-next.C:
-			if started < len(inv.Addresses) {
-				address := inv.Addresses[started]
+			if started < len(routes) {
+				route := routes[started]
 				attempts.Go(func() {
-					answer, err := ask(ctx, out, inv.Secret, call, address)
+					answer, err := ask(ctx, out, secret, call, route)
 					results <- result{answer, err}
 				})
 				started++
 				next.Reset(stagger)
+				if route.Way != "" {
+					next.Reset(bridgeStagger)
+				}
 			}
 		case r := <-results:
 			if r.err == nil {
@@ -109,10 +122,10 @@ func goRound(ctx context.Context, out *egress.Dialer, inv *Invitation, call *Cal
 }
 
 // ask tries one relay. It does not matter whose key that proves: the answer proves itself.
-func ask(ctx context.Context, out *egress.Dialer, secret Secret, call *Call, address string) (Answer, error) {
+func ask(ctx context.Context, out *egress.Dialer, secret Secret, call *Call, route host.Route) (Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTime)
 	defer cancel()
-	conn, err := live.ConnectBy(ctx, out, nil, host.Route{Addresses: []string{address}})
+	conn, err := live.ConnectBy(ctx, out, nil, route)
 	if err != nil {
 		return Answer{}, err
 	}

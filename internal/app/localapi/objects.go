@@ -148,6 +148,7 @@ type Status struct {
 	RoomWanted    int64     `json:"room_wanted,omitempty"`
 	Damage        Damage    `json:"damage,omitzero"`
 	Warning       string    `json:"warning,omitempty"`
+	Ways
 }
 
 // Damage is what a device has lately found wrong with its store.
@@ -178,7 +179,7 @@ func expired(e device.Event) Expired {
 func StatusOf(s device.Status) Status {
 	return Status{
 		Name: s.Name, Key: s.Key, Network: s.Network, Version: s.Version, Expires: s.Expires.UTC(), CanSend: s.CanSend,
-		Cell: s.Cell, Connected: append([]string{}, s.Connected...), Expired: s.Expired, CutOff: s.CutOff,
+		Cell: s.Cell, Connected: append([]string{}, s.Connected...), Expired: s.Expired, CutOff: s.CutOff, Ways: waysOf(s.Ways),
 		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,
 		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos,
 		Protection: s.Protection, RoomWanted: s.RoomWanted, Damage: Damage{s.Damage.At.UTC(), s.Damage.Inbox, s.Damage.Other},

@@ -34,6 +34,7 @@ func Handler(d *device.Device) http.Handler {
 	s.routeOutbox(mux)
 	s.routeConversations(mux)
 	s.routeUnsent(mux)
+	s.routeBridges(mux)
 	s.routeTeams(mux)
 	s.routeRollCalls(mux)
 	s.routeAttachments(mux)

@@ -69,6 +69,9 @@ func (g *guests) chanceEnds(p *links.Path, chance time.Duration) time.Duration {
 	if p.Dialling() {
 		return g.env.Now() + chance
 	}
+	if !p.Opened() { // its handshake may have stalled, and another way may yet get through
+		chance += g.links.Dialer().Spread()
+	}
 	return p.MovedAt() + chance
 }
 

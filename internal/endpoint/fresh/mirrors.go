@@ -90,7 +90,8 @@ func (w *mirrors) checked() bool {
 func (w *mirrors) period() time.Duration {
 	fetch := 2*w.links.Budget().RetryTimeout() + linkTime(w.links, 3*relayBytes*len(w.env.Roster().Cells))
 	period := max(timers.RosterDue-fetch, timers.MirrorEvery)
-	if w.monitor.adrift() || w.progress.hurried() { // answers must not grow old while a silent one is awaited
+	// Answers must not grow old while a silent one is awaited. A bridge may begin to hide the mirrors, and the others then need their time.
+	if w.monitor.adrift() || w.progress.hurried() || w.links.Dialer().Indirect() {
 		period = timers.MirrorEvery
 	}
 	return max(period, linkTime(w.links, 4*pollBytes*len(w.all)))

@@ -179,6 +179,7 @@ func (s *search) step() {
 	}
 	s.reviewLinger()
 	s.advance()
+	s.links.Dialer().Review()
 }
 
 func (s *search) followRoster() {
@@ -247,6 +248,7 @@ func (s *search) advance() {
 		if !s.brief { // a command makes do with two usual dials
 			s.sweep.oweWholeTime()
 		}
+		s.links.Dialer().Hurry()
 		s.try(secondTry)
 		s.links.RetryHome()
 	default:

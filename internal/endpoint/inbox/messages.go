@@ -18,6 +18,7 @@ func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 		in.cards.TakeNameplate(m.Peer, plate)
 	}
 	news, isNews := m.Fields.Team(label.TeamNews)
+	sealed, isDeal := m.Fields.Get(label.Deal)
 	switch value, isReport := m.Fields.Get(label.Unread); {
 	case !readable(m):
 		in.addUnreadable(m)
@@ -27,6 +28,8 @@ func (in *Inbox) admit(m *rows.Message, sender *card.Card) {
 		in.hooks.Reported(m.Peer, r)
 	case isNews:
 		in.hooks.TeamNews(m.Peer, sender != nil && in.cards.View(m.Peer).Excludes(sender.KeyID()), news, m.Body)
+	case isDeal:
+		in.hooks.Deal(sealed)
 	case !m.Fields.Automatic():
 		in.add(m)
 	}

@@ -87,7 +87,7 @@ func (l *Set) dial(relay roster.Relay, s *seat, via *Path, route host.Route) *Pa
 		p.patient = l.env.Now() < l.patientUntil(p.attempt())
 		p.attempt().insisting = false
 	}
-	p.link = l.env.Host.Dial(l.routeFor(p, route))
+	p.link = l.hooks.Ways.Dial(l.routeFor(p, route))
 	l.byLink[p.link] = p
 	return p
 }

@@ -20,6 +20,7 @@ func (l *Set) connected(p *Path, proceed func()) {
 	if p.AtHome() && p.direct() {
 		p.seat.connectTime = trip
 	}
+	trip = l.hooks.Ways.Trip(p.link, trip)
 	// A dial that a later one has overtaken has lost a packet or sat out a break, and says nothing of the link.
 	if p.since >= l.newest.dialledAt {
 		l.newest.dialledAt, l.newest.trip = p.since, trip

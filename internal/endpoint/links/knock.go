@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/endpoint/ways"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/lists"
 )
@@ -87,7 +88,11 @@ func (l *Set) knock() {
 		return
 	}
 	k.stage = knocking
-	l.env.After(&k.alarm, max(timers.KnockGap, k.trip/2, (now-k.since)/timers.KnockSlowing), l.knock)
+	var bridging time.Duration // knocks through a bridge each cost a handshake, so they must not overlap
+	if l.hooks.Ways.Indirect() {
+		bridging = (ways.AddedTrips + 2) * k.trip
+	}
+	l.env.After(&k.alarm, bridging+max(timers.KnockGap, k.trip/2, (now-k.since)/timers.KnockSlowing), l.knock)
 	if l.budget.Jammed() || slices.ContainsFunc(l.seats, l.inReach) {
 		return
 	}
@@ -101,11 +106,11 @@ func (l *Set) knock() {
 	p := &Path{set: l, relay: s.relay, seat: s, since: now, patient: l.Connected()}
 	route := l.routeFor(p, host.Route{})
 	route.Connected = func(proceed func()) { l.knockConnected(p, proceed) }
-	p.link = l.env.Host.Dial(route)
+	p.link = l.hooks.Ways.Knock(route)
 	k.knocks = append(k.knocks, p)
 	// The kernel repeats a dial's packet after whole seconds.
 	limit := (max(k.trip, min(s.connectTime, timers.LongestTrip)) * 5 / 4).Truncate(time.Second) + 950*time.Millisecond
-	l.env.After(&p.silence, limit, func() {
+	l.env.After(&p.silence, limit+bridging, func() {
 		p.closed, k.knocks = true, lists.Without(k.knocks, p)
 		p.link.Close()
 	})

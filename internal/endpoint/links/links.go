@@ -17,6 +17,8 @@ import (
 
 // Hooks connect a Set to the rest of the endpoint.
 type Hooks struct {
+	Ways Dialer // nil for only the direct one
+
 	Card     func() *card.Card // this device's
 	Named    func() time.Time  // when its nameplate was signed; may be nil
 	Revoked  func() bool
@@ -68,6 +70,9 @@ type Set struct {
 
 // New returns a Set that dials nobody until FollowRoster and Tend are called.
 func New(env *env.Env, hooks Hooks) *Set {
+	if hooks.Ways == nil {
+		hooks.Ways = directly{env.Host}
+	}
 	l := &Set{env: env, hooks: hooks, byLink: make(map[host.Link]*Path)}
 	l.budget = budget.New(env.Now, func() { l.gauge.retime() })
 	l.gauge = &gauge{env: env, budget: l.budget, ranked: &l.ranked}

@@ -46,6 +46,7 @@ const (
 
 	LegacyTables = 0xa0 // and those up to 0xa7; package legacy also lists the tables that earlier releases used
 	VersionTable = 0xa8
+	DealTable    = 0xa9 // one row; see package ways
 )
 
 // The outbox's tables of mail that is under way. Package outbox declares their rows.

@@ -20,9 +20,6 @@ const (
 	MaxBridges = 3
 	// MaxBridgeBytes keeps a deal's QR code easy to scan.
 	MaxBridgeBytes = 110
-
-	// TargetHeader is the header of a WebSocket request that tells a gate where to connect, as HOST:PORT.
-	TargetHeader = "Driftwood-To"
 )
 
 // A Deal replaces any with a lower serial.

@@ -1,7 +1,6 @@
 package deal
 
 import (
-	"errors"
 	"fmt"
 
 	"tideline.example/driftwood/internal/protocol/pasted"
@@ -26,10 +25,10 @@ func Appears(message string) bool { return len(pasted.Find(linkPrefix, message))
 // ParseLink finds a link in a message.
 func ParseLink(message string) (*Sealed, error) {
 	if len(message) > MaxText {
-		return nil, fmt.Errorf("this is not a bridge link: it is longer than %d KiB", MaxText>>10)
+		return nil, fmt.Errorf("%w (it is longer than %d KiB)", ErrNoLink, MaxText>>10)
 	}
 	if !Appears(message) {
-		return nil, fmt.Errorf("this is not a bridge link: one starts with %q", linkPrefix)
+		return nil, ErrNoLink
 	}
 	var found *Sealed
 	for _, piece := range pasted.Find(linkPrefix, message) {
@@ -38,7 +37,7 @@ func ParseLink(message string) (*Sealed, error) {
 			continue
 		}
 		if found != nil && *found != *sealed {
-			return nil, errors.New("this holds more than one bridge link: give only your newest")
+			return nil, fmt.Errorf("%w (it holds several, so give only your newest)", ErrNoLink)
 		}
 		found = sealed
 	}

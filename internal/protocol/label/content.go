@@ -76,7 +76,9 @@ func (f Fields) Team(kind Kind) (ref team.Ref, found bool) {
 }
 
 // Automatic reports whether a message is from one program to another. It enters no inbox.
-func (f Fields) Automatic() bool { return f.Has(Unread) || f.Has(TeamNews) || f.Has(RollCallNote) }
+func (f Fields) Automatic() bool {
+	return f.Has(Unread) || f.Has(TeamNews) || f.Has(RollCallNote) || f.Has(Deal)
+}
 
 // Urgent reports whether a message goes ahead of its sender's mail to other people. Those of a roll call do.
 func (f Fields) Urgent() bool { return f.Has(RollCall) || f.Has(RollCallNote) }

@@ -37,9 +37,11 @@ const (
 	RollCallNote Kind = 19
 	// Nameplate holds the sender's nameplate.Plate.
 	Nameplate Kind = 20
+	// Deal holds a deal.Sealed. The message enters no inbox.
+	Deal Kind = 25
 )
 
-var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate}
+var known = []Kind{AfterBreak, Unread, Expires, Reply, Attachments, Post, TeamNews, Place, LargeBody, RollCall, RollCallNote, Nameplate, Deal}
 
 // MustUnderstand reports whether a reader that does not know the kind would misread the message.
 func (k Kind) MustUnderstand() bool { return k%2 == 1 }

@@ -65,5 +65,5 @@ func (c *Cut) Heal() {
 }
 
 func (n *Network) blocked(from, to *world.Node) bool {
-	return slices.ContainsFunc(n.Cuts, func(c *Cut) bool { return c.blocks(from, to) })
+	return n.censors(from, to) || n.censors(to, from) || slices.ContainsFunc(n.Cuts, func(c *Cut) bool { return c.blocks(from, to) })
 }

@@ -71,6 +71,7 @@ type Network struct {
 	disownedSome bool // an enroller has been dropped, so a card may be void
 	cells        int  // how many have been named
 	jobs         int  // and how many of those
+	bridging
 	ledger
 	claimLedger
 }

@@ -51,6 +51,9 @@ func (s *storm) some(kinds []func(*storm)) (chosen []func(*storm)) {
 }
 
 func (s *storm) rage(chosen []func(*storm)) {
+	if s.Config.Seed%5 == 4 {
+		chosen = append(chosen, s.blockade()...)
+	}
 	length := s.Between(5*time.Second, 80*time.Second) << s.stretch
 	s.span = length / time.Duration(1+s.IntN(4))
 	if s.OneIn(3) || s.sly {
@@ -78,6 +81,7 @@ func (s *storm) rage(chosen []func(*storm)) {
 }
 
 func (s *storm) calm() {
+	s.easeBlockade()
 	s.Settle()
 	if !slices.ContainsFunc(s.Relays, func(r *Relay) bool { return !r.Honest() && (r.Seated() || !r.Destroyed) }) && !s.crammed() {
 		s.Operator.givesUpRemoved = true // every disk that will come back has, and nobody refills a removed relay

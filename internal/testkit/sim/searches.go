@@ -32,7 +32,7 @@ func (n *Network) notePaths() {
 			if !wasOpen {
 				since = n.Elapsed()
 			}
-			if !n.blocked(d.Node, source) && !n.blocked(source, d.Node) {
+			if (!n.blocked(d.Node, source) && !n.blocked(source, d.Node)) || n.bridged(d, source) {
 				open[path] = since
 			}
 		}

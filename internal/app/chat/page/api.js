@@ -25,6 +25,7 @@
  *   read: number, key_changed: boolean, draft?: Draft, unsent?: number, timer?: string, last?: Message}} Conversation
  * @typedef {{from: string, after: number, at: string, unsure?: boolean}} Gap
  * @typedef {{name: string, key: string, network: string, version: number, expires: string, connected: string[],
+ *   way?: "direct" | "bridge" | "lender", bridges?: number, bridges_only?: boolean, bridges_blocked?: boolean,
  *   can_send: boolean, expired: boolean, cut_off: boolean, protection: "none" | "passphrase" | "key",
  *   room_wanted?: number, copied?: boolean, warning?: string}} Status
  * @typedef {"help" | "not_reached" | "reached" | "seen" | "safe" | "revoked"} PersonState

@@ -14,7 +14,7 @@ import { RollCalls } from "./rollcalls.js";
 import { route } from "./route.js";
 import { Search } from "./search.js";
 import { Sender } from "./sender.js";
-import { importRoster, openSettings } from "./settings.js";
+import { addBridges, importRoster, openSettings } from "./settings.js";
 import { attempt, closeSheet } from "./sheet.js";
 import { readStatus, status } from "./status.js";
 import { editTeam } from "./teams.js";
@@ -100,15 +100,17 @@ function hideMail() {
 
 function showStatus() {
   showLink(status.connected.length > 0);
-  showBanner(fromDevice(status.warning ?? ""), !status.can_send || status.cut_off || /roster/.test(status.warning ?? ""));
+  showBanner(fromDevice(status.warning ?? ""), !status.can_send || status.cut_off || /roster|bridge/.test(status.warning ?? ""));
   lockButton.hidden = status.protection !== "passphrase";
 }
 
 /** @param {boolean} connected */
 function showLink(connected) {
-  if (link.dataset.up === String(connected)) return;
+  const said = connected ? words.connectedBy[status.way ?? "direct"] : words.notConnected;
+  if (link.dataset.said === said) return;
+  link.dataset.said = said;
   link.dataset.up = String(connected);
-  setChildren(link, connected ? words.connected : words.notConnected);
+  setChildren(link, said);
 }
 
 /**
@@ -120,6 +122,7 @@ function showBanner(warning, offerImport) {
   arrange(banner, [
     { key: [warning], make: () => text("", warning) },
     offerImport && { key: [], make: () => button(words.importRoster, importRoster) },
+    offerImport && (status.cut_off || !!status.bridges_blocked) && { key: ["bridges"], make: () => button(words.addBridges, addBridges) },
   ]);
 }
 

@@ -21,10 +21,21 @@ export function openSettings(changed) {
     box("buttons",
       button(words.importRoster, importRoster),
       element("a", { className: "plain", href: "v1/roster", download: "newest.roster" }, words.exportRoster)),
+    fact(words.bridges, status.bridges ? fill(status.bridges_only ? words.bridgesOnly : words.bridgesHeld, { count: status.bridges }) : words.noBridges),
+    box("buttons", button(words.addBridges, addBridges)),
     fact(words.lock, words.protection[protection]),
     protection !== "key" && box("buttons", button(protection === "none" ? words.setPassphrase : words.changePassphrase, () => setPassphrase(changed))),
     offerNotifications() || element("p", { className: "hint" }, permission() === "granted" ? words.notifying : words.notifyBlocked),
     field(words.chooseLanguage, language));
+}
+
+export function addBridges() {
+  const pasted = element("textarea", { id: "bridge-link", rows: 4, required: true, dir: "ltr", spellcheck: false });
+  const take = async () => {
+    await post("v1/bridges", pasted.value);
+    toast(words.bridgesAdded);
+  };
+  formSheet(words.addBridges, words.addBridges, take, field(words.pasteBridgeLink, pasted));
 }
 
 export function importRoster() {

@@ -57,7 +57,7 @@ export default {
   noMicrophone: "تعذّر استخدام الميكروفون. اسمح به لهذه الصفحة ثم أعد المحاولة.",
   nothingRecorded: "لم يُسجَّل شيء. أغلق هذه النافذة وأعد المحاولة.",
 
-  connected: "متصل",
+  connectedBy: { direct: "متصل", bridge: "متصل عبر جسر", lender: "متصل عبر جار" },
   notConnected: "غير متصل",
   stopped: "توقف البرنامج، فلا يُرسَل شيء ولا يُستقبَل. شغّله من جديد، وافتح الرابط الجديد الذي يعرضه.",
   notAnswering: "البرنامج لا يستجيب، فلا يُرسَل شيء ولا يُستقبَل.",
@@ -211,6 +211,13 @@ export default {
   network: "الشبكة",
   roster: "قائمة الخوادم",
   rosterState: "الإصدار {version}، صالحة حتى {when}",
+  bridges: "الجسور",
+  noBridges: "لا يوجد. إذا كانت الشبكة محجوبة فاطلب رابط جسور من مشغّل الشبكة.",
+  bridgesHeld: "{count}، تُستخدم عند حجب الشبكة",
+  bridgesOnly: "{count}. لا يتصل هذا الجهاز إلا عبر جسر.",
+  addBridges: "إضافة رابط جسور",
+  pasteBridgeLink: "الصق الرابط الذي أعدّه مشغّل الشبكة لهذا الجهاز",
+  bridgesAdded: "لدى الجهاز الآن جسوره الجديدة، وسيستخدمها عند الحاجة.",
   importRoster: "استيراد قائمة خوادم",
   exportRoster: "حفظ القائمة لزميل",
   chooseFile: "اختيار ملف",
@@ -254,6 +261,8 @@ export default {
     "this device's disk has lost the message's text": "فقد القرص نص هذه الرسالة.",
     "the roster has expired, so this device sends nothing until it has a newer one":
       "كانت صلاحية قائمة الخوادم منتهية. لن تغادر هذه الرسالة إلا إذا أعدت المحاولة بقائمة أحدث.",
+    "This device reaches no relay, even through its bridges. Messages wait here. If other sites work, try another network, or ask your operator for a new bridge link.":
+      "لا يصل هذا الجهاز إلى أي خادم، ولا حتى عبر جسوره. تبقى الرسائل هنا. إذا كانت المواقع الأخرى تعمل فجرّب شبكة أخرى، أو اطلب رابط جسور جديدًا من مشغّل الشبكة.",
     "This device may be cut off from the network. Messages wait here until they show as saved. Try another network.":
       "قد يكون هذا الجهاز مقطوعًا عن الشبكة. تبقى الرسائل هنا حتى تظهر «محفوظة». جرّب شبكة أخرى.",
     "This device's roster has expired, so it cannot send. Try another network, or import a newer roster from a colleague.":

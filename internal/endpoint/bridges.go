@@ -1,0 +1,52 @@
+package endpoint
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/ways"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/deal"
+	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/pace"
+)
+
+// newWays comes before the other parts, which dial through it.
+func (e *Endpoint) newWays() *ways.Set {
+	return ways.New(e.env, ways.Hooks{
+		Outlook:   func() ways.Outlook { return e.fresh.Outlook() },
+		RoundTrip: func() time.Duration { return e.links.Budget().RoundTrip() },
+		LinkTime:  func(bytes int) time.Duration { return pace.Transfer(bytes, e.links.Budget().SweepRate()) },
+		TryAgain: func() {
+			e.links.TryAgain()
+			e.fresh.TryAgain()
+		},
+		CallRoll:  func() { e.fresh.CallRoll() },
+		Reconnect: e.reconnect,
+		Changed:   e.reportStatus,
+	})
+}
+
+// Bridges lists those of the device's deal.
+func (e *Endpoint) Bridges() []report.BridgeState { return e.ways.Bridges() }
+
+// AddDeal takes a deal, and calls done once it is on disk or refused. The invitee is nil unless the deal was sealed to one.
+func (e *Endpoint) AddDeal(sealed *deal.Sealed, invitee *card.Identity, done func(error)) {
+	to := e.env.Identity
+	if invitee != nil {
+		to = invitee
+	}
+	if err := e.ways.AddIfRoom(sealed, to); err != nil {
+		done(err)
+		return
+	}
+	e.env.Store.Sync(func() { done(nil) })
+}
+
+// SendDeal sends a name its deal, as a message that enters no inbox. A repeated call says how far the first has come.
+func (e *Endpoint) SendDeal(to string, sealed *deal.Sealed, done func(report.Outgoing, error)) {
+	e.outbox.SendOnce(to, label.Field{Kind: label.Deal, Value: sealed[:]}, done)
+}
+
+// SetLenders replaces the neighbours that lend this device their links. Each is a URL, as in host.Route.Way.
+func (e *Endpoint) SetLenders(urls []string) { e.ways.SetLenders(urls) }

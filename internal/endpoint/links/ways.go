@@ -1,0 +1,79 @@
+package links
+
+import (
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/host"
+)
+
+// A Dialer is the host as it reaches relays. Package ways has the real one, and says what each method does.
+type Dialer interface {
+	host.Host
+	Knock(host.Route) host.Link
+	Trip(link host.Link, took time.Duration) time.Duration
+	Demoted(host.Link) bool
+	Indirect() bool
+	Spread() time.Duration
+	Review()
+	Hurry()
+}
+
+// directly is a Dialer with no other way than the direct one.
+type directly struct{ host.Host }
+
+func (d directly) Knock(route host.Route) host.Link                 { return d.Dial(route) }
+func (directly) Trip(_ host.Link, took time.Duration) time.Duration { return took }
+func (directly) Demoted(host.Link) bool                             { return false }
+func (directly) Indirect() bool                                     { return false }
+func (directly) Spread() time.Duration                              { return 0 }
+func (directly) Review()                                            {}
+func (directly) Hurry()                                             {}
+
+// Dialer is what the paths are dialled through.
+func (l *Set) Dialer() Dialer { return l.hooks.Ways }
+
+// HomeReached counts the home relays that have welcomed the device or promised it a turn. None counts while all are silent.
+func (l *Set) HomeReached() (relays int) {
+	if l.knocker.stage == knocking {
+		return 0
+	}
+	for _, s := range l.seats {
+		if s.direct.isWelcomed() || s.tunnel.isWelcomed() {
+			relays++
+		}
+	}
+	return relays + l.promised()
+}
+
+func (a *attempt) isWelcomed() bool { return a.path != nil && a.path.Welcomed() }
+
+// TryAgain dials the missing home relays without the usual wait, since another way may reach them.
+func (l *Set) TryAgain() {
+	if l.HomeReached() >= 2 {
+		return
+	}
+	l.turnedAway.restUntil = 0 // a filter that cuts handshakes looks like a relay that turns callers away
+	if l.knocker.stage == knocking {
+		// A knock tries one way only, so a silent path must make room for a dial that tries them all.
+		for _, s := range l.seats {
+			if s.direct.isOpen() && !l.inReach(s) {
+				l.giveUp(s.direct.path)
+				break
+			}
+		}
+	}
+	l.RetryHome()
+}
+
+// LeadLink is the link of the best path that a relay has welcomed, or nil.
+func (l *Set) LeadLink() host.Link {
+	for _, p := range l.ranked {
+		if p.Welcomed() {
+			return p.link
+		}
+	}
+	return nil
+}
+
+// TakesWorseWay reports whether the path has got through by a way that has since gone behind the others.
+func (p *Path) TakesWorseWay() bool { return p.set.hooks.Ways.Demoted(p.link) }

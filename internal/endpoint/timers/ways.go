@@ -1,0 +1,16 @@
+package timers
+
+import "time"
+
+// The ways to the relays: direct, through a bridge, or through a neighbour that lends its link.
+const (
+	// ShortGrace is how long a device is short before it tries all its ways. Until then it calls no idle bridge.
+	ShortGrace = 10 * time.Second
+	// WayGap, and the link's own time, is how long one way has a dial or a poll to itself.
+	WayGap = 3 * time.Second
+	// WayTrial is how long a way that connects may leave the device short before it goes last. That leaves the next
+	// one time to bring a roster within P3's minute. Once each has had a trial, later ones last for LaterWayTrial.
+	WayTrial, LaterWayTrial = 20 * time.Second, time.Minute
+	// WayReturn is how long another way keeps the first place from the direct one.
+	WayReturn = time.Hour
+)

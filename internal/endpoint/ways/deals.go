@@ -1,0 +1,154 @@
+package ways
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/deal"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// stored is the package's one row.
+type stored struct {
+	deal.Deal
+	enroller roster.Key // that signed the deal
+
+	lastBridge string    // empty if the way that last worked is none
+	lastSince  time.Time // when it last took the place of a way before it
+
+	early []byte // a sealed deal that came in a message, perhaps ahead of the roster that lists its enroller
+}
+
+func (r *stored) Code(c *wire.Coder) {
+	r.Deal.Code(c)
+	c.Fixed(r.enroller[:])
+	c.String(&r.lastBridge, deal.MaxBridgeBytes)
+	c.Time(&r.lastSince)
+	c.Bytes(&r.early)
+}
+
+var storedKey = []byte{rows.DealTable}
+
+// rowBytes is the room that the row may take.
+const rowBytes = 2048
+
+func (s *Set) store() { record.Put(s.env.Store, storedKey, &s.stored) }
+
+// Load reads the deal. Nothing may be dialled before that.
+func (s *Set) Load() {
+	record.Get(s.env.Store, storedKey, &s.stored)
+	s.list(s.stored.Bridges, nil, s.stored.Only)
+	if at := slices.IndexFunc(s.usual, func(w *way) bool { return w.url == s.stored.lastBridge }); at >= 0 {
+		s.last = s.usual[at]
+	}
+}
+
+func (s *Set) rememberLast() {
+	s.stored.lastBridge, s.stored.lastSince = "", time.Unix(max(s.Clock().Wall.Unix(), 1), 0)
+	if s.last.kind == report.Bridge {
+		s.stored.lastBridge = s.last.url
+	}
+	if s.env.Store.Take(rowBytes) {
+		s.store()
+	}
+}
+
+// Bridges lists those of the deal.
+func (s *Set) Bridges() (bridges []report.BridgeState) {
+	for _, w := range s.usual {
+		if w.kind != report.Bridge {
+			continue
+		}
+		b := report.BridgeState{Site: deal.Site(w.url)}
+		for link, d := range s.dials {
+			t := d.tryOn(link)
+			if d.way == w {
+				b.Links++
+			} else if t.way == w && t.stage < connected && s.Now() > t.stageAt+s.patience(t.stage) {
+				b.Problem = "it does not answer"
+			}
+		}
+		if b.Links > 0 {
+			b.Problem = ""
+		} else if w.fault != nil {
+			b.Problem = w.fault.Error()
+		}
+		bridges = append(bridges, b)
+	}
+	return bridges
+}
+
+// Add takes a deal that is sealed to this device, or to the invitee that it was. It takes effect once it is on disk.
+func (s *Set) Add(sealed *deal.Sealed, to *card.Identity) error {
+	held, listing := &s.stored, s.env.Roster()
+	dealt, enroller, err := sealed.Open(to, listing)
+	if err != nil {
+		return err
+	}
+	// The deal of an enroller that was disowned is still used, since the device may have no other way, but any replaces it.
+	if slices.Contains(slices.Concat(listing.Enrollers, listing.RetiredEnrollers), held.enroller) && dealt.Serial <= held.Serial {
+		if dealt.Serial == held.Serial && dealt.Only == held.Only && slices.Equal(dealt.Bridges, held.Bridges) {
+			return nil
+		}
+		return report.ErrOldDeal
+	}
+	held.Deal, held.enroller = dealt, enroller
+	s.store()
+	s.env.Store.Sync(s.followDeal)
+	return nil
+}
+
+// AddIfRoom is Add for a caller that can be refused.
+func (s *Set) AddIfRoom(sealed *deal.Sealed, to *card.Identity) error {
+	if s.env.Store.Failing() != nil || !s.env.Store.Take(rowBytes) {
+		return report.ErrNoRoom
+	}
+	return s.Add(sealed, to)
+}
+
+// TakeMessage takes a deal that some device has sent.
+func (s *Set) TakeMessage(value []byte) {
+	sealed := new(deal.Sealed)
+	err := wire.Unmarshal(value, sealed)
+	if err == nil {
+		err = s.Add(sealed, s.env.Identity)
+	}
+	if errors.Is(err, deal.ErrSigner) {
+		s.stored.early = sealed[:]
+		s.store()
+	} else if err != nil {
+		s.env.Log.Warn("refused the bridges in a message", "reason", err)
+	}
+}
+
+// FollowRoster looks again at a deal whose enroller was not known.
+func (s *Set) FollowRoster() {
+	if early := s.stored.early; len(early) > 0 {
+		s.stored.early = nil
+		s.TakeMessage(early)
+	}
+}
+
+func (s *Set) followDeal() {
+	before := s.usual
+	s.list(s.stored.Bridges, s.urlsOf(report.Lender), s.stored.Only)
+	s.env.Log.Info("holding bridges", "count", len(s.stored.Bridges), "only", s.stored.Only, "serial", s.stored.Serial)
+	s.useNewWays()
+	// A bridge that was taken away may have been seized, and must see no more of this device.
+	if slices.ContainsFunc(before, func(w *way) bool { return !s.allowed(w) }) {
+		s.EndFetches()
+	}
+	for link, d := range s.dials {
+		if !s.allowed(d.tryOn(link).way) {
+			s.hooks.Reconnect()
+			break
+		}
+	}
+	s.hooks.Changed()
+}

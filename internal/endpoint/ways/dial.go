@@ -1,0 +1,177 @@
+package ways
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/host"
+)
+
+// A dial is the link that the rest of the device sees. It becomes that of the first try on which the relay proves its key.
+type dial struct {
+	host.Link
+	race
+	route host.Route
+	way   *way // once it is open
+
+	turn    turn
+	shaking host.Alarm // for the next handshake
+	putOff  bool
+}
+
+// A turn says whether a dial may shake hands. It asks once, for all its tries.
+type turn uint8
+
+const (
+	unasked turn = iota
+	awaited
+	given
+)
+
+// Dial implements host.Host.
+func (s *Set) Dial(route host.Route) host.Link { return s.dial(route, false) }
+
+// Knock is Dial for one that will be given up in a moment, unless it connects. Until then it tries only one way.
+func (s *Set) Knock(route host.Route) host.Link { return s.dial(route, true) }
+
+func (s *Set) dial(route host.Route, held bool) *dial {
+	d := &dial{route: route, race: race{held: held}}
+	if route.Connected == nil {
+		d.turn = given
+	}
+	d.start(s, s.inUse, d.call)
+	return d
+}
+
+func (d *dial) call(t *try) {
+	s, route := d.set, d.route
+	route.Way = t.way.url
+	route.Reached = func() {
+		if t.stage == calling {
+			d.move(t, reached)
+			s.trip = t.trip
+		}
+	}
+	route.Connected = func(proceed func()) {
+		t.way.connected, t.way.fault, t.proceed = true, nil, proceed
+		d.move(t, connected)
+		d.shakeHands()
+	}
+	if route.PutOff != nil {
+		route.PutOff = func(wait time.Duration) {
+			d.putOff = true
+			d.route.PutOff(wait)
+		}
+	}
+	t.link = s.Host.Dial(route)
+	d.Link, s.dials[t.link] = t.link, d
+}
+
+// shakeHands lets the next try that has connected go on. A relay keeps one link to a device, so a
+// handshake begins only when the one before has failed or has had its time.
+func (d *dial) shakeHands() {
+	at := slices.IndexFunc(d.tries, func(t *try) bool { return t.stage == connected })
+	if d.over || at < 0 || d.turn == awaited {
+		return
+	}
+	next, s := d.tries[at], d.set
+	if d.turn == unasked {
+		d.turn, d.held = awaited, true
+		d.route.Connected(func() {
+			d.turn, d.held = given, false
+			d.shakeHands()
+			d.advance()
+		})
+		return
+	}
+	for _, t := range d.tries {
+		if end := t.stageAt + s.patience(t.stage); t.stage == shakingHands && end > s.Now() {
+			d.shaking.Set(s.Host, end, d.shakeHands)
+			return
+		}
+	}
+	d.move(next, shakingHands)
+	next.proceed()
+}
+
+// Trip returns the round trip that a dial shows, which has just connected after some time. That time includes the
+// ways that were tried before, and a bridge's own handshake.
+func (s *Set) Trip(link host.Link, took time.Duration) time.Duration {
+	if d, ours := link.(*dial); ours {
+		for _, t := range d.tries {
+			if t.stage == connected {
+				return t.trip
+			}
+		}
+	}
+	return took
+}
+
+// Demoted reports whether a link has got through by the way that has just failed its trial.
+func (s *Set) Demoted(link host.Link) bool {
+	d, ours := link.(*dial)
+	last := s.order[len(s.order)-1]
+	if !ours || !last.demoted || len(s.order) == 1 {
+		return false
+	}
+	t := d.tryBy(last)
+	return t != nil && t.stage > calling && t.stage < failed
+}
+
+// Close implements host.Link.
+func (d *dial) Close() { d.closeAllBut(nil) }
+
+func (d *dial) closeAllBut(kept *try) {
+	d.end()
+	d.shaking.Stop()
+	for _, t := range d.tries {
+		if t != kept {
+			t.link.Close()
+			delete(d.set.dials, t.link)
+		}
+	}
+	d.tries = slices.DeleteFunc(d.tries, func(t *try) bool { return t != kept })
+}
+
+func (d *dial) tryOn(link host.Link) *try {
+	return d.tries[slices.IndexFunc(d.tries, func(t *try) bool { return t.link == link })]
+}
+
+// Find returns the link that Dial gave for one of the host's, or that very link if it is not ours.
+func (s *Set) Find(link host.Link) host.Link {
+	if d := s.dials[link]; d != nil {
+		return d
+	}
+	return link
+}
+
+// Opened is Find for a link that has just opened.
+func (s *Set) Opened(link host.Link) host.Link {
+	d := s.dials[link]
+	if d == nil {
+		return link
+	}
+	won := d.tryOn(link)
+	d.closeAllBut(won)
+	d.Link, d.way = link, won.way
+	s.worked(won.way)
+	return d
+}
+
+// Closed is Find for a link that has failed, and also gives the reason. The link is nil if its dial goes on by other ways.
+func (s *Set) Closed(link host.Link, err error) (host.Link, error) {
+	d := s.dials[link]
+	if d == nil {
+		return link, err
+	}
+	delete(s.dials, link)
+	if d.over || d.putOff { // a relay that is busy is so by every way
+		d.Close()
+		return d, err
+	}
+	if err := d.fail(d.tryOn(link), err); err != nil {
+		return d, err
+	}
+	d.shakeHands()
+	return nil, nil
+}

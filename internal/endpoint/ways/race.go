@@ -1,0 +1,178 @@
+package ways
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
+)
+
+const (
+	// A bridge adds two round trips to a connection, for its TLS and for the request to its gate, and its certificates.
+	AddedTrips, AddedBytes = 2, 5000
+	// These are the round trips that a step of a dial, and a whole poll, are allowed.
+	linkTrips, pollTrips = 4, 8
+)
+
+// A stage is how far a try has come.
+type stage uint8
+
+const (
+	calling      stage = iota // nothing has answered
+	reached                   // a bridge or a lender has accepted the connection
+	connected                 // so has the relay, and the handshake waits for its turn
+	shakingHands              // with the relay
+	fetching                  // the only stage of a poll
+	failed
+)
+
+// A try is one dial or one poll, by one way.
+type try struct {
+	way     *way
+	stage   stage
+	stageAt time.Duration
+	repeat  bool // an earlier try by this way has failed
+	err     error
+
+	link    host.Link
+	trip    time.Duration // until something answered
+	proceed func()
+}
+
+// A race tries the ways that are in use, each when those before it have failed or have had their time.
+type race struct {
+	set     *Set
+	ways    func() []*way
+	begin   func(*try)
+	beganAt time.Duration
+	tries   []*try // the latest by each way
+	held    bool   // no other way is tried for now
+	over    bool
+	alarm   host.Alarm
+}
+
+func (r *race) start(s *Set, ways func() []*way, begin func(*try)) {
+	r.set, r.ways, r.begin, r.beganAt = s, ways, begin, s.Now()
+	s.races = append(s.races, r)
+	r.advance()
+}
+
+func (r *race) move(t *try, next stage) {
+	if t.stage == calling {
+		t.trip = r.set.Now() - t.stageAt
+	}
+	t.stage, t.stageAt = next, r.set.Now()
+}
+
+// advance begins the next try if it is due, and otherwise waits for that.
+func (r *race) advance() {
+	r.alarm.Stop()
+	if r.over || (r.held && len(r.tries) > 0) {
+		return
+	}
+	w, at := r.next()
+	if w == nil {
+		return
+	}
+	for _, t := range r.tries {
+		at = max(at, t.stageAt+r.set.patience(t.stage))
+	}
+	if at > r.set.Now() {
+		r.alarm.Set(r.set.Host, at, r.advance)
+		return
+	}
+	t := &try{way: w, stageAt: r.set.Now(), repeat: r.tryBy(w) != nil}
+	r.tries = append(slices.DeleteFunc(r.tries, func(old *try) bool { return old.way == w }), t)
+	r.begin(t)
+	r.advance()
+}
+
+func (r *race) tryBy(w *way) *try {
+	if at := slices.IndexFunc(r.tries, func(t *try) bool { return t.way == w }); at >= 0 {
+		return r.tries[at]
+	}
+	return nil
+}
+
+// next returns the way to try next, or nil, and the earliest time for it. A try by a blocked way takes a minute to
+// fail, in which the caller would not dial again. So until then the race repeats those that have failed.
+func (r *race) next() (next *way, at time.Duration) {
+	hanging := slices.ContainsFunc(r.tries, func(t *try) bool { return t.stage != failed && !t.repeat })
+	for _, w := range r.ways() {
+		t := r.tryBy(w)
+		if t == nil {
+			return w, 0
+		}
+		again := t.stageAt + max(timers.WayGap, (t.stageAt-r.beganAt)/3)
+		if hanging && t.stage == failed && (next == nil || again < at) {
+			next, at = w, again
+		}
+	}
+	return next, at
+}
+
+// fail ends a try. If that ends the race, it returns why each way failed.
+func (r *race) fail(t *try, err error) error {
+	t.err = err
+	if t.stage < connected {
+		t.way.fault = err
+	}
+	if t.way != r.set.direct {
+		t.err = fmt.Errorf("%v: %w", r.set.describe(t.way), err)
+	}
+	r.move(t, failed)
+	if errors.Is(err, host.ErrUnlisted) {
+		r.set.askForRoster(t.way)
+	}
+	r.advance()
+	var errs []error
+	for _, t := range r.tries {
+		if t.stage != failed {
+			return nil
+		}
+		errs = append(errs, t.err)
+	}
+	r.end()
+	return errors.Join(errs...)
+}
+
+func (r *race) end() {
+	r.over = true
+	r.alarm.Stop()
+	r.set.forget(r)
+}
+
+// patience is how long a try may stay at a stage before another begins beside it.
+func (s *Set) patience(at stage) time.Duration {
+	switch at {
+	case failed:
+		return 0
+	case calling:
+		return max(timers.WayGap, s.roundTrip()*3/2)
+	case fetching:
+		return s.gap(pollTrips)
+	}
+	return s.gap(linkTrips)
+}
+
+func (s *Set) gap(trips time.Duration) time.Duration {
+	gap := timers.WayGap + trips*s.roundTrip()
+	if s.hooks.RoundTrip() > 0 {
+		gap += s.hooks.LinkTime(AddedBytes)
+	}
+	return gap
+}
+
+// roundTrip goes by the bridges until a relay has been timed. A slow link would otherwise be filled with tries.
+func (s *Set) roundTrip() time.Duration {
+	if measured := s.hooks.RoundTrip(); measured > 0 {
+		return measured
+	}
+	return min(s.trip, timers.LongestTrip)
+}
+
+// Spread is how much longer than usual a dial may take, if only the last of the ways in use works.
+func (s *Set) Spread() time.Duration { return time.Duration(len(s.inUse())-1) * s.gap(linkTrips) }

@@ -1,0 +1,201 @@
+// Package ways chooses how a device reaches relays and mirrors: directly, through a bridge, or through a
+// neighbour that lends its link. A way only carries links. It has no vote, and no place in the ranking of relays.
+//
+//	ways.go    the ways, and their order
+//	search.go  the states by which a device turns to its other ways, and back
+//	race.go    tries the ways one after another, for dial.go and poll.go
+//	deals.go   takes and stores the deal that names the bridges
+package ways
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
+)
+
+// Hooks connect a Set to the rest of the endpoint.
+type Hooks struct {
+	Outlook   func() Outlook
+	RoundTrip func() time.Duration          // of the device's link; zero until it is measured
+	LinkTime  func(bytes int) time.Duration // that so many bytes take on it
+
+	TryAgain  func() // the relays and mirrors that have been silent may answer by another way now
+	CallRoll  func() // the device has links again, and needs the relays' word
+	Reconnect func() // some links take a way that is no longer allowed
+	Changed   func() // the device's status may have changed
+}
+
+type way struct {
+	kind report.WayKind
+	url  string // see host.Route.Way
+
+	connected bool // in the present trial
+	demoted   bool // it has failed a trial, and the device has been short ever since
+
+	fault        error         // why its last dial did not connect
+	nextRosterAt time.Duration // its gate is not asked for a roster before then
+}
+
+// A Set is the host.Host through which a device calls relays and mirrors.
+type Set struct {
+	host.Host
+	env   *env.Env
+	hooks Hooks
+
+	stored stored
+	direct *way
+	usual  []*way // direct unless the deal forbids that, then the bridges, then the lenders
+	order  []*way // the same, as they are tried now
+	last   *way   // that worked
+	search
+
+	returning host.Alarm
+	trip      time.Duration // in which a bridge or a lender last accepted a connection
+
+	races     []*race // that are under way
+	dials     map[host.Link]*dial
+	polling   map[pollBy]bool
+	mirrorWay map[string]*way // by which each last answered
+}
+
+// New returns a Set that has only the direct way until it is loaded.
+func New(env *env.Env, hooks Hooks) *Set {
+	direct := &way{kind: report.Direct}
+	return &Set{
+		Host: env.Host, env: env, hooks: hooks, direct: direct, last: direct, usual: []*way{direct}, order: []*way{direct},
+		dials: make(map[host.Link]*dial), polling: make(map[pollBy]bool), mirrorWay: make(map[string]*way),
+	}
+}
+
+// SetLenders replaces the neighbours that lend their links. Each is a URL, as in host.Route.Way.
+func (s *Set) SetLenders(urls []string) {
+	if !slices.Equal(urls, s.urlsOf(report.Lender)) {
+		s.list(s.urlsOf(report.Bridge), urls, s.onlyIndirect())
+		s.useNewWays()
+	}
+}
+
+func (s *Set) urlsOf(kind report.WayKind) (urls []string) {
+	for _, w := range s.usual {
+		if w.kind == kind {
+			urls = append(urls, w.url)
+		}
+	}
+	return urls
+}
+
+func (s *Set) onlyIndirect() bool { return s.usual[0] != s.direct }
+
+// list replaces the ways. Those that stay keep their order, and new ones go before any that has failed a trial.
+func (s *Set) list(bridges, lenders []string, onlyIndirect bool) {
+	known := s.usual
+	s.usual = nil
+	if !onlyIndirect {
+		s.usual = append(s.usual, s.direct)
+	}
+	for i, url := range slices.Concat(bridges, lenders) {
+		w := &way{kind: report.Bridge, url: url}
+		if i >= len(bridges) {
+			w.kind = report.Lender
+		}
+		if at := slices.IndexFunc(known, func(w *way) bool { return w.url == url }); at >= 0 {
+			w = known[at]
+		}
+		s.usual = append(s.usual, w)
+	}
+	added := slices.DeleteFunc(slices.Clone(s.usual), func(w *way) bool { return slices.Contains(known, w) })
+	s.order = append(slices.DeleteFunc(s.order, func(w *way) bool { return !s.allowed(w) }), added...)
+	s.putLast(func(w *way) bool { return w.demoted })
+	if !s.allowed(s.last) {
+		// The device has needed a way of that kind, so another takes its place without a search.
+		s.last = s.usual[max(slices.IndexFunc(s.usual, func(w *way) bool { return w.kind == s.last.kind }), 0)]
+	}
+}
+
+func (s *Set) allowed(w *way) bool { return slices.Contains(s.usual, w) }
+
+func (s *Set) putLast(chosen func(*way) bool) {
+	behind := slices.DeleteFunc(slices.Clone(s.order), func(w *way) bool { return !chosen(w) })
+	s.order = append(slices.DeleteFunc(s.order, chosen), behind...)
+}
+
+func (s *Set) putFirst(first *way) {
+	s.putLast(func(w *way) bool { return w != first })
+	s.planReturn(timers.WayReturn)
+}
+
+// inUse lists the ways that a dial may try now, in order.
+func (s *Set) inUse() []*way {
+	if s.state >= searching || len(s.order) == 1 {
+		return s.order
+	}
+	return slices.DeleteFunc(slices.Clone(s.order), func(w *way) bool { return w != s.last && w != s.direct })
+}
+
+// worked follows a link on which a relay has proved its key.
+func (s *Set) worked(w *way) {
+	if !s.allowed(w) {
+		return
+	}
+	overtook := s.order[0] != w && !w.demoted
+	if overtook {
+		s.putFirst(w)
+	}
+	if overtook || s.last != w {
+		s.last = w
+		s.rememberLast()
+		s.env.Log.Info("reaching the relays", "way", s.describe(w).String())
+	}
+}
+
+func (s *Set) planReturn(after time.Duration) {
+	s.returning.NoLater(s.Host, s.Now()+after, s.restoreOrder)
+}
+
+// restoreOrder leaves the open links as they are. The way that last worked stays in use, so a block that goes on costs little.
+func (s *Set) restoreOrder() {
+	s.returning.Stop()
+	s.order = slices.Clone(s.usual)
+	s.endTrials()
+	s.Review()
+}
+
+// NetworkChanged forgets what held only for the last network.
+func (s *Set) NetworkChanged() {
+	s.trip, s.state = 0, min(s.state, settled)
+	clear(s.mirrorWay)
+	s.restoreOrder()
+}
+
+// Indirect reports whether a dial begins with another way than the direct one.
+func (s *Set) Indirect() bool { return s.inUse()[0] != s.direct }
+
+// Probe implements host.Host. No datagram crosses a bridge.
+func (s *Set) Probe(address string, datagram []byte, answered func([]byte)) host.Timer {
+	if s.onlyIndirect() {
+		return new(host.Alarm)
+	}
+	return s.Host.Probe(address, datagram, answered)
+}
+
+func (s *Set) describe(w *way) report.Way {
+	return report.Way{Kind: w.kind, Bridge: slices.Index(s.stored.Bridges, w.url) + 1}
+}
+
+// Status says how the device stands, given its best link, which may be nil.
+func (s *Set) Status(lead host.Link) report.Ways {
+	status := report.Ways{Bridges: len(s.stored.Bridges), Only: s.stored.Only, Serial: s.stored.Serial}
+	if d, open := lead.(*dial); open {
+		status.Way = s.describe(d.way)
+	} else {
+		status.Blocked = s.state == exhausted && status.Bridges > 0
+	}
+	return status
+}
+
+func (s *Set) forget(r *race) { s.races = lists.Without(s.races, r) }
