@@ -25,3 +25,27 @@ func TestARevokedManagersKeyAddsNobodyThroughAnotherPhone(t *testing.T) {
 		t.Error("the thief's phone gets the team's posts")
 	}
 }
+
+// The thief's change was saved before the revocation, of which the member has not heard.
+func TestAMemberWhoWasAwayTakesNoAdditionFromAnEndedPhone(t *testing.T) {
+	for name, end := range map[string]func(*crew){
+		"revoked":  func(w *crew) { w.PublishCards(w.manager.Revoke()) },
+		"replaced": func(w *crew) { w.replace(w.manager).Kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startCrew(t)
+			w.Run(spread)
+			w.a.Kill()
+			w.Must(w.setNamed("north", w.a, w.b, w.outsider))
+			w.Await("all to be saved", minute, func() bool { return w.manager.Status().Unsaved == 0 })
+			w.manager.Destroy()
+			end(w)
+			w.Run(spread)
+			w.a.Start()
+			w.Await("the removal", spread, func() bool { return !w.lists(w.a, w.c) })
+			if w.lists(w.a, w.outsider) {
+				t.Error("the member has taken the addition")
+			}
+		})
+	}
+}

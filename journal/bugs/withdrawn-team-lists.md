@@ -8,4 +8,4 @@
 | A list that named a second manager was not withdrawn, so that newcomer kept it. | It is, if no other key has signed any of it. | `TestAListWithASecondManagerIsWithdrawnToo` |
 | The order of hashes chose between the old phone's display names and the new one's. | An entry that a cutoff spares gives way to any other. | `TestANewPhonesListGivesTheDisplayNames` |
 
-Not traced: a member who was offline while a manager's phone was replaced accepted an addition that the old phone had queued.
+The same reading found [a fourth](an-ended-phone-added-a-member.md).

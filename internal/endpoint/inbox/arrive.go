@@ -79,6 +79,7 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 		in.answers.ack(l.From, wire.Ref{Date: l.Date, ID: l.ID}, way)
 		return
 	}
+	in.learnEnds(f)
 	ref := letter.RefOf(l)
 	if h := in.queues[l.From].find(ref); h != nil {
 		in.accountRepeat(way, f, first, true)
@@ -114,6 +115,17 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 			way.Account(f, links.NewLetter)
 		} else {
 			way.Account(f, links.Needed)
+		}
+	}
+}
+
+// learnEnds takes the records by which a letter's sender has been revoked or replaced. What it has saved still
+// arrives, but no longer adds anybody to a team.
+func (in *Inbox) learnEnds(f *wire.Deliver) {
+	for _, data := range f.Ends {
+		c, err := card.Parse(data)
+		if err != nil || c.Name != f.Letter.From || in.cards.Check(c) == nil {
+			return
 		}
 	}
 }

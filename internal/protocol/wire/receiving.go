@@ -2,19 +2,27 @@ package wire
 
 // These frames pass between a recipient and its own owners, on a link that proves who speaks.
 
+// MaxEnds is the most records that come with a letter.
+const MaxEnds = 8
+
 // Deliver takes a letter to its recipient.
 type Deliver struct {
 	Letter Letter
-	Behind bool   // the letter before it in the owner's order is not its After
-	Card   []byte // the sender's, with the first letter of a box on this link, and with any that was wanted
+	Behind bool     // the letter before it in the owner's order is not its After
+	Card   []byte   // the sender's, with the first letter of a box on this link, and with any that was wanted
+	Ends   [][]byte // with the card, if its key has lost the name: the records that say so
 }
 
 func (f *Deliver) Code(c *Coder) {
 	f.Letter.Code(c)
-	hasCard := len(f.Card) > 0
-	c.Flags(&f.Behind, &hasCard)
+	hasCard, hasEnds := len(f.Card) > 0, len(f.Ends) > 0
+	c.Flags(&f.Behind, &hasCard, &hasEnds)
 	if hasCard {
 		c.Bytes(&f.Card)
+	}
+	if hasEnds {
+		List(c, &f.Ends, MaxEnds, func(record *[]byte, c *Coder) { c.Bytes(record) })
+		c.Require(len(f.Ends) > 0)
 	}
 }
 

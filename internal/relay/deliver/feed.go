@@ -206,16 +206,17 @@ func (f *Feed) Removed(q *mailbox.Queue, e mailbox.Entry) {
 type box struct {
 	sender wire.KeyID
 	start  [8]byte
+	ended  bool // so the card goes again, with that news
 }
 
 const rememberedBoxes = 32
 
 // opensBox reports whether a letter is the first of its box on this link.
-func (f *Feed) opensBox(l *wire.Letter) bool {
+func (f *Feed) opensBox(l *wire.Letter, senderEnded bool) bool {
 	if f.boxes == nil {
 		f.boxes = recent.New[box, struct{}](rememberedBoxes)
 	}
-	key := box{l.FromKey, [8]byte(l.Box[:])}
+	key := box{l.FromKey, [8]byte(l.Box[:]), senderEnded}
 	_, known := f.boxes.Get(key)
 	if !known {
 		f.boxes.Put(key, struct{}{})

@@ -36,6 +36,20 @@ func (s *Store) sender(name string, key wire.KeyID) *sender {
 	return nil
 }
 
+// EndsOf returns the records by which a letter's sender has lost its name, or nil. Its recipient may have been away when they were signed.
+func (s *Store) EndsOf(e Entry) (ends [][]byte) {
+	if !e.from.ended || e.from.void {
+		return nil
+	}
+	for _, c := range s.cards.View(e.from.card.Name).Summary(wire.KeyID{}) {
+		ends = append(ends, c.Bytes())
+	}
+	return ends[:min(len(ends), wire.MaxEnds)]
+}
+
+// SenderEnded reports whether the letter's key can send no more.
+func (e Entry) SenderEnded() bool { return e.from.ended }
+
 // SenderCard is the card that proves a key's mail, or nil if the store has none.
 func (s *Store) SenderCard(name string, key wire.KeyID) *card.Card {
 	if from := s.sender(name, key); from != nil {
