@@ -15,9 +15,10 @@ compared both with release 2.1.0 (b97365ab). `Test` is left off the names.
 | A sound letter is never refused | New. | Stricter. |
 | No repeat after a restore | It also covers restored senders, and mail that was sealed twice. | Stricter. |
 | No false `late` | The excuse of a skewed sender is gone. | Stricter. |
-| Overtaken mail is marked `late` | Excused only by dates that hide the order, and two wrong clocks: a sender's and a relay's, or those of two relays of one cell. A sender's alone used to do. | Stricter for senders. **Weaker** for two relays, since dates now come from them. |
+| Overtaken mail is marked `late` | Excused only by dates that hide the order, and two wrong clocks: a sender's and a relay's, or those of two relays of one cell. A sender's alone used to do. | Stricter for senders. **Weaker** for two relays, since dates now come from them. Neither excuses mail from two phones, whose cards give the order. |
 | No gap without a restore | A phone may report an unsure one for a name once a truly signed letter from it has reached that phone, and does not open. A replacement may for a robbed name only if the thief wrote to a former phone. | The same in effect: that letter used to be an excused `garbled` message. Stricter for a replacement. |
-| A repeat inside a reported gap | Also allowed to a phone that knows of its restore, if the ack reached no honest relay's disk that is still in use. It must be marked `late`. An ack that a relay deleted, or did not hand on, excuses nothing. | **Weaker** in that one case. That phone used to drop the message. An ack now covers one id, so nothing shows that it is a repeat. |
+| A skipped message has a gap | The gap must be in that message's place. Any gap from its sender used to do. | Stricter. |
+| A repeat inside a reported gap | Also allowed to a phone that knows of its restore, if the ack reached no honest relay's disk that is still in use, or [only one burned relay's](bugs/late-repeats-after-quick-replacements.md). It must be marked `late`. An ack that a relay deleted, or did not hand on, excuses nothing. | **Weaker** in that one case. That phone used to drop the message. An ack now covers one id, so nothing shows that it is a repeat. |
 | A thief's text in an inbox | Excused, as his garbled mail was. | Needed, since `Harsh` now has thieves. |
 | A claim is acknowledged only when fetched or declined | Excused if a former phone did so, and the message is not shown. | Right: that is a repeat. |
 | No file is given up early | Excused if a restored phone's lost store answered for it. | Right: it was asked for. |

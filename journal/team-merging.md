@@ -19,6 +19,14 @@ changes only a manager. A manager who gets those from a member takes back what t
 **Forgotten additions.** `team set` after a restore must drop whom the lost store had added. That was a stored mark, which twice came back out of a backup. It is now a signed
 cutoff that only cancels the same manager's unseen additions, so it cannot bring anyone back. It is no removal, though: someone whom another manager also added stays.
 
+**The history is not compacted,** so after 4,000 changes a team only takes removals, and says so. No simple rule is safe.
+
+| Rule | Why not |
+| --- | --- |
+| Drop an addition and the removal that followed it | A restored manager's copy of the addition, or one made at the same time, then brings that member back. |
+| A manager signs a whole list in place of the history | What she gave counts only if whoever dismissed her had seen it. A dismissal that comes later voids the list, and the history to fall back on is gone. If the list stands instead, a dismissed manager can sign any. |
+| All managers sign it | One lost phone blocks it, and a newcomer still needs the history to know who they were. |
+
 **The model** (`testkit/model/teams`) runs the shipped rule, and judges it by its own record of who had seen what. It has three devices and four names.
 
 | World | States |

@@ -46,6 +46,7 @@ Mending the page in its tree was weighed later. A lost leaf of rows can be rebui
 Making the device's own writes leave room for a copy was weighed as well. It does nothing once another program has filled the disk, and it too refuses mail on sound phones.
 A repair that frees as it goes could work, by building the new trees in the old file's spent pages. It would have to write SQLite's free list and pointer maps by hand, on the only copy, and
 a store that it left midway could not even be read. That risks mail to cure a fault that costs none.
+Long rows need not stop a move from the file's end, if rows go in the order of the last page that each needs. But nothing bounds how far the copy runs ahead of the room that is freed, and another program can take that room. Either leaves the mail in two halves, of which neither opens.
 None of this shows that no design could do it, so it stays a known issue and is not called a limit. It loses nothing.
 
 **A folder that 2.0.0 has jammed** had a log whose pages had no room, and a backlog of texts was enough for that. The store now moves the live frames into spent ones, cuts the log,

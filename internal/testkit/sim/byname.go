@@ -78,8 +78,11 @@ func (d *Device) checkOrderByName(m *Message, in report.Incoming) {
 }
 
 // clocksHideOrder reports whether wrong clocks have dated a message above a later one. That takes two of them: a relay's
-// and a sender's, or those of two relays of one cell.
+// and a sender's, or those of two relays of one cell. Between two phones their cards tell the order, whatever the dates.
 func (n *Network) clocksHideOrder(m, later *Message) bool {
+	if m.From.Key != later.From.Key {
+		return false
+	}
 	return m.datedAbove(later) && slices.ContainsFunc(n.Relays, func(r *Relay) bool {
 		skewedMate := func(mate *Relay) bool { return mate != r && mate.Cell == r.Cell && mate.skewed }
 		return r.skewed && (m.From.skewed || later.From.skewed || slices.ContainsFunc(n.Relays, skewedMate))

@@ -65,8 +65,8 @@ func (d *Device) checkSkipped(missing, next *Message) {
 	case (d.waitedForLostBody(missing) || d.waitedForSealing(missing)) && d.reportsGapAt(missing):
 	case !d.Restored || !missing.Begun():
 		n.Failf("P2: %s received %s without %s", d, next, missing)
-	case !slices.ContainsFunc(d.Gaps(), func(g report.Gap) bool { return g.From == next.From.Identity.Name }):
-		n.Failf("P2: %s skipped %s and reports no gap", d, missing)
+	case !d.reportsGapAt(missing):
+		n.Failf("P2: %s skipped %s and reports no gap in its place", d, missing)
 	}
 }
 
