@@ -8,6 +8,7 @@
 //	outbox      stores, seals and uploads messages until they are delivered
 //	unsent      keeps finished messages that the outbox has not taken
 //	inbox       takes in and answers what is delivered, and finds out that the device went back
+//	grants      keeps the keys of single messages, which give forward secrecy
 //	legacy      opens the mail of earlier releases for it
 //	shelf       keeps blobs: attachments and large bodies
 //	bulk        moves them over the link
@@ -33,6 +34,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/expiry"
 	"tideline.example/driftwood/internal/endpoint/fresh"
+	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/endpoint/inbox"
 	"tideline.example/driftwood/internal/endpoint/index"
 	"tideline.example/driftwood/internal/endpoint/legacy"
@@ -49,6 +51,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/ways"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/trust"
@@ -69,6 +72,8 @@ type Config struct {
 	Notify   func(report.Event) // on the loop; it may read the endpoint, and must not change it
 	Log      *slog.Logger
 
+	Encapsulate letter.Encapsulator // nil but in the simulation
+
 	FetchLimit int64     // see Attachments.SetLimit
 	RollCalls  RollCalls // nil for a device that takes no part in them
 }
@@ -84,6 +89,7 @@ type Endpoint struct {
 	fresh      *fresh.Monitor
 	cards      *directory.Directory
 	outbox     *outbox.Outbox
+	grants     *grants.Set
 	inbox      *inbox.Inbox
 	legacy     *legacy.Reader
 	versions   *versions.Watch
@@ -133,7 +139,7 @@ func New(config Config) (*Endpoint, error) {
 		counts.Recount()
 	}
 	e.ways.Load()
-	e.assemble(config.Card, counts)
+	e.assemble(config.Card, counts, config.Encapsulate)
 	e.rollCalls.Open(Mail{e.env, e.outbox, e.cards, e.links, e.offline})
 	if salvaged {
 		e.outbox.Salvage()
@@ -161,7 +167,7 @@ func New(config Config) (*Endpoint, error) {
 }
 
 // assemble builds the parts, and says what each tells the others.
-func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
+func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate letter.Encapsulator) {
 	e.neighbours = neighbours.New(e.env)
 	e.shelf = shelf.Open(e.env)
 	e.links = links.New(e.env, links.Hooks{
@@ -195,7 +201,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 	e.fresh = fresh.New(e.env, e.links, fresh.Hooks{
 		KeepingAlive: func(*links.Path) { e.neighbours.Ping() },
 		Regained:     func() { e.outbox.CountReceipts() },
-		MayResume:    func() { e.outbox.Resume() },
+		MayResume:    func() { e.outbox.Resume(); e.grants.Resume() },
 		Changed:      e.reportStatus,
 	})
 	e.cards = directory.New(e.env, e.links, own, directory.Hooks{
@@ -211,8 +217,9 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 		Outgoing:  e.Outgoing,
 		LargeBody: e.shelf.Read,
 	})
+	e.grants = e.newGrants(encapsulate)
 	e.outbox = outbox.New(e.env, outbox.Parts{
-		Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Fresh: e.fresh,
+		Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Grants: e.grants, Fresh: e.fresh,
 		Ended:        e.rollCalls.Ended,
 		Moved:        func(name string) { e.nearby.FollowMail(name) },
 		MembersClock: func() (wire.Date, bool) { return e.members.OtherClock() },
@@ -224,10 +231,11 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts) {
 		},
 	})
 	e.teams = teams.New(e.env, e.cards, e.outbox, teams.Hooks{Wrote: e.index.Wrote, Joined: e.index.Raise})
-	parts := inbox.Parts{Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf}
+	parts := inbox.Parts{Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Grants: e.grants}
 	e.inbox = inbox.New(e.env, parts, inbox.Hooks{
 		WentBack: func() {
 			e.outbox.WentBack()
+			e.grants.WentBack()
 			e.teams.WentBack()
 			e.rollCalls.WentBack()
 			e.Unsent().WentBack()
@@ -274,6 +282,7 @@ func (e *Endpoint) trustChanged(former *roster.Bundle) {
 		e.fresh.ConsiderSweep()
 	}
 	e.outbox.Resume()
+	e.grants.Resume()
 	e.members.FollowGate()
 	e.reportStatus()
 }
@@ -335,6 +344,7 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	case *wire.Welcome:
 		e.links.TakeWelcome(p, f)
 		e.inbox.TakeWelcome(p)
+		e.grants.Resume()
 		if p.Ready() {
 			e.legacy.Survey(p)
 		}

@@ -109,10 +109,10 @@ func (s *stage) wait(m *sim.Message) time.Duration {
 	return s.Elapsed() - began
 }
 
-// count counts the frames of one type that a device sends or is sent, and that match.
+// count counts the frames of one type that a device sends or is sent, and that match. It leaves out asks and grants.
 func count[F wire.Frame](s *stage, d *sim.Device, match func(F) bool) *int {
 	return sim.Tally(s.Network, func(from, to *world.Node, f wire.Frame) int {
-		if f, ok := f.(F); ok && (from == d.Node || to == d.Node) && (match == nil || match(f)) {
+		if f, ok := f.(F); ok && !sim.OfKeyLetter(f) && (from == d.Node || to == d.Node) && (match == nil || match(f)) {
 			return 1
 		}
 		return 0

@@ -26,6 +26,7 @@ func (e *Endpoint) Conversation(id string) report.Conversation {
 		contact, _ := e.Contact(id)
 		c.DisplayName, c.DeskName, c.KeyChanged = contact.DisplayName, contact.DeskName, contact.KeyChanged
 	}
+	c.Protected = e.protectionOf(&c)
 	return c
 }
 

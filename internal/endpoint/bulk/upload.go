@@ -136,6 +136,9 @@ func (x *Uploader) Release(b wire.Blob) {
 // Busy reports whether a blob is being sent, or waits for its turn.
 func (x *Uploader) Busy(b wire.Blob) bool { return slices.Contains(x.waiting, x.uploads[b]) }
 
+// Moving reports whether any blob is on its way up.
+func (x *Uploader) Moving() bool { return len(x.waiting) > 0 }
+
 // Damaged reports whether a blob's upload has ended at a page that cannot be read.
 func (x *Uploader) Damaged(b wire.Blob) bool { return x.uploads[b] != nil && x.uploads[b].damaged }
 

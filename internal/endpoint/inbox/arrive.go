@@ -76,6 +76,7 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 	first := in.allows(item{way: way, id: l.ID}) || in.isAnotherSealing(way, f)
 	if in.ledger.knows(l.From, l.ID) {
 		in.accountRepeat(way, f, first, wanted || in.answers.isFresh(l.From, l.ID))
+		in.eraseKeyOfRepeat(f)
 		in.answers.ack(l.From, wire.Ref{Date: l.Date, ID: l.ID}, way)
 		return
 	}
@@ -102,6 +103,8 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 	case in.ledger.refused(l.From, ref):
 		in.accountRepeat(way, f, first, false)
 		in.answers.refuse(l.From, ref, way)
+	case l.Form == wire.KeyAsk || l.Form == wire.KeyGrant:
+		in.takeKeyLetter(way, f, ref, from)
 	default:
 		h := &held{letter: l, ref: ref, from: from, behind: f.Behind, ways: []carrier{{Way: way}}, since: in.env.Now()}
 		h.followsUnknown = l.Follows != wire.ShortID{} && !in.ledger.knowsStart(l.From, l.Follows)
@@ -190,7 +193,7 @@ func (in *Inbox) open(h *held) {
 	l := h.letter
 	var err error
 	switch {
-	case l.Form == wire.Boxed:
+	case l.Form == wire.Boxed || l.Form == wire.Ticked:
 		h.message, err = in.openBoxed(l, h.from)
 	case l.Form == wire.Converted && in.legacy != nil:
 		h.message, err = in.legacy.Open(l, h.from)
@@ -222,7 +225,7 @@ func (in *Inbox) openBoxed(l *wire.Letter, from *card.Card) (m rows.Message, err
 		}
 		in.boxes.Put(key, box)
 	}
-	salt, text, err := box.Open(l)
+	salt, text, err := box.OpenUnder(in.grants.KeyOf(from.Key, l), l)
 	if err != nil {
 		return m, err
 	}

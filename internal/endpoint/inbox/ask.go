@@ -71,7 +71,7 @@ func stretchOf(l *wire.Letter) stretch { return stretch{boxKey{l.Route, l.Box}, 
 
 // isInStretch requires a letter to open, since anyone can copy a box who lacks its secret.
 func (h *held) isInStretch() bool {
-	return h.letter.Break && h.letter.Form == wire.Boxed && h.contents == opened
+	return h.letter.Break && h.letter.Form != wire.Converted && h.contents == opened
 }
 
 // continuesBox reports whether a letter's break has been waited for already, or will be by the letter before it. A box's

@@ -16,6 +16,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/expiry"
+	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/endpoint/index"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -35,6 +36,7 @@ type Parts struct {
 	Expiry *expiry.Schedule
 	Index  *index.Index
 	Shelf  *shelf.Shelf
+	Grants *grants.Set
 }
 
 // Hooks connect an Inbox to the rest of the endpoint.
@@ -62,6 +64,7 @@ type Inbox struct {
 	counts *rows.Counts
 	expiry *expiry.Schedule
 	index  *index.Index
+	grants *grants.Set
 	hooks  Hooks
 	legacy Legacy // or nil
 
@@ -85,7 +88,7 @@ type Inbox struct {
 // New opens the inbox. It sends nothing until Start.
 func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
 	in := &Inbox{
-		env: env, links: parts.Links, cards: parts.Cards, counts: parts.Counts, expiry: parts.Expiry, index: parts.Index, hooks: hooks,
+		env: env, links: parts.Links, cards: parts.Cards, counts: parts.Counts, expiry: parts.Expiry, index: parts.Index, grants: parts.Grants, hooks: hooks,
 		ledger:   newLedger(env.Store, env.Identity),
 		serials:  loadSerials(env.Store),
 		owners:   newOwners(env, parts.Links),

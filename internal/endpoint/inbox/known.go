@@ -115,6 +115,7 @@ type correspondent struct {
 	last          wire.ID
 	runSum        wire.ID // of the letters up to that one that each named the one before; zero if it did not
 	lastLate      bool
+	lastTicked    bool
 	gapAfter      uint64 // History.rollbacks, as it was when a gap was last reported
 	shownSinceGap bool   // a letter has come in time since then
 }
@@ -124,7 +125,7 @@ func (v *correspondent) Code(c *wire.Coder) {
 	c.Fixed(v.phone[:])
 	c.Fixed(v.last[:])
 	c.Fixed(v.runSum[:])
-	c.Flags(&v.lastLate, &v.shownSinceGap)
+	c.Flags(&v.lastLate, &v.lastTicked, &v.shownSinceGap)
 	c.Uint(&v.gapAfter)
 }
 
@@ -151,7 +152,7 @@ func (v *correspondent) take(l *wire.Letter, phone roster.Key, overtaken bool, n
 	} else {
 		v.runSum = wire.ID{}
 	}
-	v.last, v.lastLate = l.ID, late
+	v.last, v.lastLate, v.lastTicked = l.ID, late, l.Form == wire.Ticked
 	if !late {
 		v.highest, v.phone, v.shownSinceGap = max(v.highest, min(l.Written(), now)), phone, true
 	}

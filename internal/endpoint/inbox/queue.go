@@ -209,6 +209,9 @@ func (in *Inbox) review(q *queue) {
 				at++
 				continue
 			}
+			if h.known {
+				in.eraseKeyOf(h)
+			}
 			in.remove(q, at)
 			moved = moved || at > 0 // a letter before it may be a rival with the same id
 		}

@@ -8,6 +8,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/expiry"
+	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/endpoint/index"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -99,8 +100,9 @@ func (r *rig) assemble() {
 	counts, blobs := rows.LoadCounts(r.Store), shelf.Open(r.Env)
 	in = New(r.Env, Parts{
 		Links: r.links, Counts: counts, Shelf: blobs, Expiry: expiry.New(r.Env, func(byte, uint64) {}),
-		Cards: directory.New(r.Env, r.links, r.Card, directory.Hooks{OwnCardChanged: func() {}, CardChanged: func(string) {}}),
-		Index: index.New(r.Env, counts, index.Hooks{Incoming: func(pos uint64) (report.Incoming, bool) { return in.Find(pos) }}),
+		Grants: grants.New(r.Env, r.links, nil, grants.Hooks{}),
+		Cards:  directory.New(r.Env, r.links, r.Card, directory.Hooks{OwnCardChanged: func() {}, CardChanged: func(string) {}}),
+		Index:  index.New(r.Env, counts, index.Hooks{Incoming: func(pos uint64) (report.Incoming, bool) { return in.Find(pos) }}),
 	}, Hooks{
 		WentBack: func() { r.wentBacks++ }, Changed: func() {}, Annotate: func(*report.Incoming) {}, Gap: func(string) {},
 		Taking: func(*rows.Message, wire.KeyID) {}, RollCall: func(*rows.Message) (none report.RollCallMark) { return none },

@@ -33,7 +33,7 @@ func (o *Outbox) takeAnswer(p *links.Path, a *wire.Answer) {
 	case c != nil:
 		o.claimer.takeAck(c, a)
 	case a.Kind == wire.Refused:
-		o.spoil(m)
+		o.takeRefusal(m)
 	default:
 		o.transmitter.takeAck(p, m, a)
 	}
@@ -131,7 +131,7 @@ func (o *Outbox) acknowledge(m *message, ack *wire.Answer) {
 		s.save(o.env.Store)
 	}
 	o.dequeue(m)
-	m.stage, m.beforeAck = acknowledged, nil
+	m.stage, m.beforeAck, m.key = acknowledged, nil, letter.MessageKey{}
 	if len(m.claims) > 0 {
 		m.ack = new(*ack)
 	}

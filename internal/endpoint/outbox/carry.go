@@ -103,7 +103,7 @@ func (o *Outbox) TakeCarried(a *wire.Answer, fromOwner bool) (sound bool) {
 	case c != nil:
 		o.claimer.takeAck(c, a)
 	case a.Kind == wire.Refused:
-		o.spoil(m)
+		o.takeRefusal(m)
 	default:
 		o.transmitter.forgetFlight(m)
 		o.acknowledge(m, a)

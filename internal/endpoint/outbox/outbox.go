@@ -17,6 +17,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/expiry"
+	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/endpoint/index"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -47,6 +48,7 @@ type Parts struct {
 	Expiry *expiry.Schedule
 	Index  *index.Index
 	Shelf  *shelf.Shelf
+	Grants *grants.Set
 	Fresh  Freshness
 	// Ended follows a message that is delivered, cancelled or abandoned, in the same transaction.
 	Ended func(pos uint64, row *rows.Message)
@@ -182,6 +184,9 @@ func (o *Outbox) rowAt(pos uint64) (row rows.Message, found bool) {
 
 // Received takes a relay's frame if it is for the sender's side of the device, and ignores it otherwise.
 func (o *Outbox) Received(p *links.Path, frame wire.Frame) {
+	if isOfKeyLetter(frame) {
+		return
+	}
 	switch f := frame.(type) {
 	case *wire.Receipts:
 		o.transmitter.takeReceipts(p, f)

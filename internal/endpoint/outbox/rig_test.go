@@ -9,6 +9,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/expiry"
+	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/endpoint/index"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -77,6 +78,7 @@ func connect(t *testing.T) *rig {
 	})
 	r.Outbox = New(r.Env, Parts{
 		Links: set, Counts: counts, Shelf: shelved, Fresh: &r.gate, Breaks: func() uint64 { return r.breaks },
+		Grants:       grants.New(r.Env, set, nil, grants.Hooks{MayUpload: func() bool { return false }}),
 		Ended:        func(uint64, *rows.Message) {},
 		Moved:        func(string) {},
 		InCamp:       func() bool { return false },

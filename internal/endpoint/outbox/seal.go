@@ -91,7 +91,7 @@ func (o *Outbox) startAfresh(s *stream) {
 	s.queue = s.all()
 	for _, m := range s.queue {
 		o.byID[m.ref.ID] = m
-		m.toKey, m.ack, m.spoilt = wire.KeyID{}, nil, false
+		m.toKey, m.key, m.ack, m.spoilt, m.lastChance = wire.KeyID{}, letter.MessageKey{}, nil, false, false
 		for _, c := range m.claims {
 			o.claimer.reset(c)
 		}
@@ -120,7 +120,7 @@ func (o *Outbox) unseal(s *stream, from uint64) {
 func (o *Outbox) requeue(m *message) {
 	m.stage, m.after, m.beforeAck = written, wire.ID{}, nil
 	if !m.left {
-		m.ref.Date, m.toKey = 0, wire.KeyID{}
+		m.ref.Date, m.toKey, m.key = 0, wire.KeyID{}, letter.MessageKey{}
 	}
 	for _, c := range m.claims {
 		if c.open() {
@@ -249,7 +249,7 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 		l.Follows = s.ackedID
 	}
 	l.Waited = l.Date - o.settleWriting(m, l, now)
-	box.Seal(l, m.salt, m.label(m.text(o.env.Store)))
+	box.SealUnder(o.keyFor(m, box.Route(), now), l, m.salt, m.label(m.text(o.env.Store)))
 	if l.ID != m.ref.ID { // the disk has damaged its text
 		o.abandon(m)
 		return !s.empty()
@@ -268,6 +268,10 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 // readLetter reads a message's letter into l. If that is lost or false it has the message sealed again, and reports
 // false. The signature is checked only for a second upload, which may be wanted because owners have found it false.
 func (o *Outbox) readLetter(m *message, l *wire.Letter) bool {
+	if o.hasStaleKey(m) {
+		o.dropKeys(m)
+		return false
+	}
 	var row sealedRow
 	if !record.Get(o.env.Store, rows.PositionKey(rows.SealedTable, m.pos), &row) {
 		o.unseal(m.stream, m.pos)
@@ -283,11 +287,16 @@ func (o *Outbox) readLetter(m *message, l *wire.Letter) bool {
 // spoil follows a letter that its recipient has refused, or that the disk has damaged. A second sealing may mend that.
 // If it does not, the message is given up, so that those behind it can go.
 func (o *Outbox) spoil(m *message) {
-	if m.spoilt {
+	if m.lastChance {
 		o.abandon(m)
 		return
 	}
 	o.env.Log.Warn("a letter was damaged, and is sealed again", "to", m.row.Peer, "position", m.pos)
+	m.lastChance = true
+	o.sealAgain(m)
+}
+
+func (o *Outbox) sealAgain(m *message) {
 	m.spoilt = true
 	o.boxes.Put(m.row.Peer, nil) // the fault may be in its secret
 	o.retract(m)

@@ -27,11 +27,7 @@ func (o *Outbox) uploadOf(m *message) *wire.Upload {
 	if !o.readLetter(m, &frame.Letter) {
 		return nil
 	}
-	for seat, owner := range o.env.CellOf(m.row.Peer).Relays {
-		if pair := o.env.Pairs.With(owner.Key); pair != nil {
-			frame.Tags[seat] = pair.LetterTag(m.ref)
-		}
-	}
+	frame.Tags = o.env.LetterTags(m.row.Peer, m.ref)
 	return frame
 }
 

@@ -26,6 +26,7 @@ type Conversation struct {
 	DisplayName string // of a person, as in Contact
 	DeskName    string // the same if the desk signed it, and otherwise empty
 	KeyChanged  bool
+	Protected   Secrecy
 	Team        Team // without an ID if it is with a person
 	Unread      int
 	Read        uint64  // the Order of the last message that has been read

@@ -59,7 +59,7 @@ func (q *Queue) stranded(left share, budget *int) (item wire.Sender, stranded bo
 		return item, false
 	}
 	for _, last := range q.chainEnds(from, budget) {
-		if (!silent && left.passedBy < last.Date) || q.sentAgain(last) {
+		if last.IsKeyLetter() || (!silent && left.passedBy < last.Date) || q.sentAgain(last) {
 			continue
 		}
 		if l := q.Read(last); l == nil || l.Form != wire.Converted {

@@ -92,6 +92,7 @@ func (n *Network) NewDevice(name string, serial uint64) *Device {
 	d.Role, d.Disk, d.Delay = d, n.Pinned(n.Bundle), n.Between(time.Millisecond, 40*time.Millisecond)
 	d.lastTo, d.States = make(map[string]*Message), make(map[*Message]report.State)
 	d.gotGarbled = make(map[string]bool)
+	d.plantSeed()
 	n.Devices, n.Bearers[name] = append(n.Devices, d), d
 	return d
 }
@@ -130,6 +131,7 @@ func (d *Device) Start() {
 			config := endpoint.Config{
 				Host: h, Store: p.Store, Vault: d.Disk, Identity: d.Identity, Card: d.Card, Brief: d.Brief, Notify: d.notify, Log: n.logger(d.Node),
 			}
+			config.Encapsulate = n.encapsulate
 			if n.Config.RollCalls {
 				d.RollCalls = new(rollcall.Set)
 				config.RollCalls = d.RollCalls

@@ -14,10 +14,11 @@ import (
 // noteArrival notes each truly signed letter that reaches the device and does not open.
 func (d *Device) noteArrival(_ host.Link, f wire.Frame) {
 	deliver, ok := f.(*wire.Deliver)
-	if !ok {
+	if !ok || deliver.Letter.Form == wire.KeyAsk || deliver.Letter.Form == wire.KeyGrant {
 		return
 	}
 	l := &deliver.Letter
+	d.noteKeyless(l)
 	for _, known := range d.Net.byID[l.ID] {
 		if _, came := known.Message.garbledAt[d]; !came && known.garbled() && known.Sent.Sig == l.Sig {
 			d.gotGarbled[l.From], known.Message.garbledAt[d] = true, d.Net.Elapsed()
@@ -33,7 +34,7 @@ func (d *Device) noteArrival(_ host.Link, f wire.Frame) {
 func (d *Device) opens(l *wire.Letter, from *Device) bool {
 	box, err := letter.OpenBox(l, from.Card, d.Identity)
 	if err == nil {
-		_, _, err = box.Open(l)
+		_, _, err = d.Net.openWithAnyGrant(box, l)
 	}
 	return err == nil
 }

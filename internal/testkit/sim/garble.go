@@ -63,7 +63,7 @@ func (d *Device) garbleLast() {
 	}
 }
 
-func (l *Letter) garbled() bool { return l.Ref == l.Message.garbled }
+func (l *Letter) garbled() bool { return l.Ref == l.Message.garbled || l.keyless }
 
 // enterGarbled notes a spoilt copy of a letter. Relays cannot tell it from a sound one.
 func (n *Network) enterGarbled(sound *Letter, spoilt wire.Letter) {

@@ -32,6 +32,7 @@ type ledger struct {
 	// Lossy is for scripts that go beyond the fault model: relays may then lose saved mail.
 	Lossy bool
 	losses
+	keyLedger
 }
 
 func newLedger() ledger {
@@ -50,8 +51,9 @@ type Letter struct {
 	Message *Message
 	*parcel
 
-	leftAt time.Duration
-	synced []*Relay // that have ever had this very sealing on their disks
+	keyless bool // it has come to a store without the seed, for which it is as good as garbled
+	leftAt  time.Duration
+	synced  []*Relay // that have ever had this very sealing on their disks
 }
 
 // A parcel is a message on its way to one phone. Any of its sealings for that phone will bring it there.
@@ -154,6 +156,10 @@ func (d *Device) noteRoute(route wire.Route) {
 // enter notes a letter as it leaves its sender.
 func (n *Network) enter(from *Device, sent *wire.Letter) {
 	ref := letter.RefOf(sent)
+	if ref.IsKeyLetter() {
+		n.enterKeyLetter(from, sent)
+		return
+	}
 	if n.Letters[ref] != nil {
 		return
 	}
@@ -186,7 +192,7 @@ func (n *Network) unseal(from *Device, l *Letter) (text []byte) {
 		n.Must(err)
 		n.boxes[l.Sent.Box] = box
 	}
-	_, text, err := box.Open(&l.Sent)
+	_, text, err := n.openWithAnyGrant(box, &l.Sent)
 	if err != nil {
 		n.Failf("%s sent a letter whose seal or id is false", from)
 	}

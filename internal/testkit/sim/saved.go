@@ -68,7 +68,7 @@ func (n *Network) checkSaved(m *Message, names []string) {
 		n.Failf("P2: %s is called saved, and never left its sender", m)
 	}
 	l.saved = true
-	if m.garbled != (wire.Ref{}) && !l.garbled() {
+	if slices.ContainsFunc(m.Letters, (*Letter).garbled) && !l.garbled() {
 		l.mended, l.refused = true, false
 	}
 	if len(l.claims) > 0 {

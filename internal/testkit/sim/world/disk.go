@@ -46,6 +46,12 @@ func (d *Disk) Used() int64 { return d.used }
 // Table is the synced keys and values. The caller must not change it.
 func (d *Disk) Table() map[string][]byte { return d.table }
 
+// Fill adds a row to a disk that no process has run on.
+func (d *Disk) Fill(key, value []byte) {
+	d.table[string(key)] = value
+	d.used += int64(len(key) + len(value))
+}
+
 // Load and Save make a Disk a host.Vault.
 func (d *Disk) Load() ([]byte, error) { return bytes.Clone(d.vault), nil }
 

@@ -1,0 +1,47 @@
+package inbox
+
+import (
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// takeKeyLetter hands a truly signed ask or grant to package grants. It is no message, so it joins no queue, and a refusal ends it.
+func (in *Inbox) takeKeyLetter(way Way, f *wire.Deliver, ref wire.Ref, from *card.Card) {
+	if !in.grants.TakeLetter(&f.Letter, from) {
+		way.Account(f, links.Unchecked)
+		way.Send(&wire.Postpone{From: from.Name, Refs: []wire.Ref{ref}})
+		return
+	}
+	way.Account(f, links.Needed)
+	in.ledger.refuse(from.Name, ref)
+	in.answers.refuse(from.Name, ref, way)
+}
+
+// eraseKeyOf follows a letter whose id is known, at the latest in this transaction.
+func (in *Inbox) eraseKeyOf(h *held) {
+	if h.contents == opened {
+		in.grants.Erase(h.from.Key, h.letter, in.now())
+	}
+}
+
+// eraseKeyOfRepeat is for a letter whose id was known when it came. Another copy of its sender may have given it another key.
+func (in *Inbox) eraseKeyOfRepeat(f *wire.Deliver) {
+	l := &f.Letter
+	if l.Form != wire.Ticked {
+		return
+	}
+	from := in.senderOf(l.Route, f.Card)
+	if from == nil || in.grants.KeyOf(from.Key, l).IsZero() || !in.env.Store.Take(forSending) {
+		return
+	}
+	if _, err := in.openBoxed(l, from); err == nil {
+		in.grants.Erase(from.Key, l, in.now())
+	}
+}
+
+// Protected reports whether any message has come from a name, and whether the last had a key of its own.
+func (in *Inbox) Protected(name string) (heard, protected bool) {
+	from := in.ledger.correspondent(name)
+	return from.last != wire.ID{}, from.lastTicked
+}

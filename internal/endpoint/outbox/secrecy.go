@@ -1,0 +1,66 @@
+package outbox
+
+import (
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// Under a grant, a message takes a key of its own as it is first sealed, and keeps that until it is acknowledged.
+// See package grants.
+
+// keyFor is zero if the letter goes without one. A message that has been refused takes no new key, which might be refused too.
+func (o *Outbox) keyFor(m *message, route wire.Route, now wire.Date) letter.MessageKey {
+	if m.key.IsZero() && !m.spoilt {
+		m.key = o.parts.Grants.NextKey(route, m.ref.ID, now)
+	}
+	return m.key
+}
+
+// dropKeys has a message and those behind it sealed afresh. They go together, so that ticks rise along a stream.
+func (o *Outbox) dropKeys(first *message) {
+	s := first.stream
+	for _, m := range s.queue[search(s.queue, first.pos-1):] {
+		if !m.key.IsZero() {
+			m.key = letter.MessageKey{}
+			m.save(o.env.Store)
+		}
+	}
+	o.unseal(s, first.pos)
+}
+
+// hasStaleKey reports whether a letter has been unsaved for so long that its recipient might prune its key before it came.
+func (o *Outbox) hasStaleKey(m *message) bool {
+	now, known := o.env.Keeper.Agreed()
+	return known && !m.key.IsZero() && m.stage < vouchedFor && m.key.Tick < letter.TickOf(wire.DateOf(now.Add(-timers.StaleKey)))
+}
+
+// takeRefusal gives up the grant if the letter had a key, since its recipient may have lost her seed. That is no fault of the
+// message's, so it does not count towards abandoning that.
+func (o *Outbox) takeRefusal(m *message) {
+	if m.key.IsZero() {
+		o.spoil(m)
+		return
+	}
+	o.env.Log.Warn("a recipient lacks the key of a letter, which is sealed again without one", "to", m.row.Peer, "position", m.pos)
+	o.parts.Grants.Drop(m.row.Peer)
+	o.dropKeys(m)
+	o.sealAgain(m)
+}
+
+// Moving reports whether any letter or file is on its way to the owners, or waits for its turn.
+func (o *Outbox) Moving() bool {
+	x := o.transmitter
+	return x.window.Flying()+x.turns[ahead].Len()+x.turns[ordinary].Len() > 0 || o.claimer.uploads.Moving()
+}
+
+// isOfKeyLetter reports whether a frame answers an ask or a grant, for which nobody waits.
+func isOfKeyLetter(frame wire.Frame) bool {
+	switch f := frame.(type) {
+	case *wire.Receipts:
+		return f.Ref.IsKeyLetter()
+	case *wire.Delivered:
+		return f.Answer.Ref.IsKeyLetter()
+	}
+	return false
+}

@@ -1,0 +1,55 @@
+package endpoint
+
+import (
+	"tideline.example/driftwood/internal/endpoint/grants"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/letter"
+)
+
+func (e *Endpoint) newGrants(encapsulate letter.Encapsulator) *grants.Set {
+	if encapsulate == nil {
+		encapsulate = letter.Encapsulate
+	}
+	return grants.New(e.env, e.links, e.cards, grants.Hooks{
+		MayUpload: e.fresh.MayUpload,
+		Traffic: func() (letters uint64, moving bool) {
+			return e.outbox.Last() + e.inbox.Taken(), e.outbox.Moving() || e.inbox.Holding() || e.inbox.Files().Downloads().Busy()
+		},
+		Changed:     e.protectionChanged,
+		Encapsulate: encapsulate,
+	})
+}
+
+func (e *Endpoint) protectionChanged(name string) {
+	if e.index.Conversation(name).Order != 0 {
+		e.index.Changed(name)
+	}
+	for _, team := range e.teams.Person(name).Teams {
+		e.index.Changed(team)
+	}
+}
+
+// protectionOf goes by the weakest member of a team, since each has a copy of every post.
+func (e *Endpoint) protectionOf(c *report.Conversation) report.Secrecy {
+	names := []string{c.ID}
+	if c.Team.ID != "" {
+		names = nil
+		for _, member := range c.Team.Members {
+			if member.Name != e.env.Identity.Name {
+				names = append(names, member.Name)
+			}
+		}
+	}
+	all, anyHeard := report.Secrecy{Sending: len(names) > 0, Receiving: true, NotBefore: e.grants.NotBefore()}, false
+	for i := 0; i < len(names) && (all.Sending || all.Receiving); i++ {
+		if all.Sending {
+			all.Sending, all.Asked = e.grants.Protects(names[i])
+		}
+		if all.Receiving {
+			heard, protected := e.inbox.Protected(names[i])
+			all.Receiving, anyHeard = protected || !heard, anyHeard || heard
+		}
+	}
+	all.Receiving = all.Receiving && anyHeard
+	return all
+}
