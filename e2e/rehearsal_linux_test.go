@@ -26,13 +26,20 @@ type rehearsal struct {
 
 func newRehearsal(t *testing.T, in installation) *rehearsal {
 	r := &rehearsal{newSite(t, in.programs), in, map[string]string{}, map[string]*daemon{}, map[string]func(){}}
-	for _, section := range strings.Split(r.contents("../docs/runbooks.md"), "\n## ")[1:] {
-		heading, text, _ := strings.Cut(section, "\n")
-		r.runbooks[heading] = text
-	}
+	r.load("runbooks.md")
 	r.certify("mirror")
 	r.write("driftwood_1.0_all.deb", "stands for the package")
 	return r
+}
+
+// load makes the sections of a page that have commands the runbooks that are left to play.
+func (r *rehearsal) load(page string) {
+	clear(r.runbooks)
+	for _, section := range strings.Split(r.contents("../docs/"+page), "\n## ")[1:] {
+		if heading, text, _ := strings.Cut(section, "\n"); strings.Contains(text, "```") {
+			r.runbooks[heading] = text
+		}
+	}
 }
 
 func (r *rehearsal) contents(path string) string {
@@ -46,7 +53,8 @@ var (
 	blockHeader = regexp.MustCompile(`^sh\n# On (?:the |each of )?([a-z0-9 -]+)(, .*)?\n`)
 	exampleHost = regexp.MustCompile(`[a-z0-9-]+\.example\.org(:\d+)?`)
 	anyAddress  = regexp.MustCompile(`(--listen |LISTEN=):\d+`)
-	systemPath  = regexp.MustCompile(`/etc/driftwood|/var/lib/driftwood-[a-z]+`)
+	systemPath  = regexp.MustCompile(`/etc/(driftwood|nginx|letsencrypt)|/var/lib/driftwood-[a-z]+`)
+	folderFlag  = regexp.MustCompile(` --dir \S+`)
 	execStart   = regexp.MustCompile(`(?m)^ExecStart=/usr/bin/(.*)$`)
 )
 
@@ -66,6 +74,7 @@ sh() ( export TMPDIR=$HOME; source <(sed -E "s#/(etc|var/lib)/driftwood#$HOME&#"
 systemctl() {
 	case $* in
 	"enable --now driftwood-"* | "start driftwood-"*) echo "${@: -1}" > ~/enabled; touch ~/restart ;;
+	"restart nginx") echo nginx > ~/enabled; touch ~/restart ;;
 	"stop driftwood-relay") touch ~/stop ;;
 	*) false ;;
 	esac
@@ -115,7 +124,7 @@ func (r *rehearsal) on(machine, script string) string {
 	r.Helper()
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
-	screen, err := r.typeIn(ctx, r.localise(machine, standIns+script), "y")()
+	screen, err := r.typeIn(ctx, r.localise(machine, standIns+webStandIns+script), "y")()
 	r.Logf("%s$ %s\n%s", machine, strings.TrimSpace(script), screen)
 	if err != nil {
 		r.Fatal(err)
@@ -144,7 +153,8 @@ func (r *rehearsal) leaveRunning(machine, script string) {
 		r.awaitListener(r.address(machine))
 	}
 	if strings.Contains(script, "driftwood run") {
-		r.eventually(machine+" is unlocked", func() bool { return r.try(r.localise(machine, "driftwood status")).status == 0 })
+		status := "driftwood status" + folderFlag.FindString(script)
+		r.eventually(machine+" is unlocked", func() bool { return r.try(r.localise(machine, status)).status == 0 })
 	}
 }
 
@@ -154,9 +164,13 @@ func (r *rehearsal) restartService(machine string) {
 		old.stop()
 	}
 	service := strings.TrimSpace(strings.TrimPrefix(r.read("machines/"+machine+"/enabled"), "driftwood-"))
-	settings := r.contents(filepath.Join(filepath.Dir(r.settings), service+".env"))
-	r.write(machine+".sh", r.localise(machine, settings+"exec "+r.commandOf(service)))
-	r.services[machine] = r.start("bash -eu %s.sh", machine)
+	if service == "nginx" {
+		r.services[machine] = r.startNginx(machine)
+	} else {
+		settings := r.contents(filepath.Join(filepath.Dir(r.settings), service+".env"))
+		r.write(machine+".sh", r.localise(machine, settings+"exec "+r.commandOf(service)))
+		r.services[machine] = r.start("bash -eu %s.sh", machine)
+	}
 	r.awaitListener(r.address(machine))
 }
 

@@ -166,26 +166,29 @@ func rehearse(t *testing.T, in installation) {
 	}
 }
 
+func (r *rehearsal) scrape(address string) string {
+	response, err := http.Get("http://" + address + "/metrics")
+	r.must(err)
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	r.must(err)
+	return string(page)
+}
+
 func (r *rehearsal) exportsWhatAlertsRead(relay string) {
-	scrape := func(address string) string {
-		response, err := http.Get("http://" + address + "/metrics")
-		r.must(err)
-		defer response.Body.Close()
-		page, err := io.ReadAll(response.Body)
-		r.must(err)
-		return string(page)
-	}
 	monitor := r.ip("monitor") + ":9444"
 	r.on("monitor", "sudo apt install ./driftwood_*.deb; sudo install -m 644 v1.roster /etc/driftwood/start.roster")
 	r.write("monitor.sh", r.localise("monitor", "exec "+strings.Replace(r.commandOf("monitor"), "127.0.0.1:9444", monitor, 1)))
 	r.start("bash -eu monitor.sh")
 	r.awaitListener(monitor)
 	r.eventually("the monitor finds the mirror current", func() bool {
-		return regexp.MustCompile(`mirror_current\{.*\} 1`).MatchString(scrape(monitor))
+		return regexp.MustCompile(`mirror_current\{.*\} 1`).MatchString(r.scrape(monitor))
 	})
-	page := []byte(scrape(monitor) + scrape(r.ip(relay)+":9443"))
+	page := []byte(r.scrape(monitor) + r.scrape(r.ip(relay)+":9443"))
 	rules := r.contents("../packaging/prometheus/alerts.yml")
 	wanted := regexp.MustCompile(`driftwood_\w+`).FindAllString(rules, -1)
+	// The runbooks for a block check the gate's.
+	wanted = slices.DeleteFunc(wanted, func(name string) bool { return strings.HasPrefix(name, "driftwood_gate_") })
 	wanted = append(wanted, strings.Split(regexp.MustCompile(`reason=~"(.*?)"`).FindStringSubmatch(rules)[1], "|")...)
 	for _, name := range wanted {
 		if !regexp.MustCompile(`\b` + name + `\b`).Match(page) {

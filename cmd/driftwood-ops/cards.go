@@ -24,6 +24,7 @@ type cardLine struct {
 	Revoked bool     `json:"revoked"`
 	Pass    string   `json:"pass,omitzero"`
 	Missing []string `json:"unconfirmed_by,omitempty"`
+	Bridges []string `json:"bridges,omitempty"` // that the name's phones were dealt
 }
 
 type enrolCommand struct {
@@ -90,6 +91,7 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 		err = c.print(cardLine{Name: o.Name, Serial: o.Card.Serial, Pass: path(i), Missing: o.Missing}, "%s", path(i))
 	}
 	remarkCutOff(enrolled)
+	e.remarkUndealt(enrolled)
 	remarkLeft(enrolled)
 	return errors.Join(err, desk.Failures(outcomes))
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/operator/bridges"
 	"tideline.example/driftwood/internal/operator/console"
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/operator/ops"
@@ -32,12 +33,13 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 	}
 	given, client := b, c.client()
 	client.Memory = c.memory()
+	var dealt *bridges.File
 	if !c.empty() {
 		e, err := c.open(ctx)
 		if err != nil {
 			return err
 		}
-		client, b = e.client, e.bundle
+		client, b, dealt = e.client, e.bundle, &e.bridges
 		ctx, _ = c.untilLocked(ctx)
 	} else {
 		last, err := c.seen().Last(given)
@@ -75,6 +77,15 @@ func (c *consoleCommand) Run(ctx context.Context) error {
 				}
 			}
 			return states
+		}
+	}
+	if dealt != nil {
+		page.Bridges = func(ctx context.Context, b *roster.Bundle) ([]bridges.Health, error) {
+			ledger, err := dealt.Read()
+			if err != nil {
+				return nil, err
+			}
+			return c.prober(b).Check(ctx, ledger.Pool(bridges.Team, bridges.Personal), false), nil
 		}
 	}
 	go page.Watch(ctx, b)

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tideline.example/driftwood/internal/operator/bridges"
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/platform/cli"
@@ -103,9 +104,10 @@ func (f lockFlag) untilLockedBy(ctx context.Context, wall func() time.Time) (_ c
 // An enroller is an open desk, with the live roster.
 type enroller struct {
 	*desk.Desk
-	bundle *roster.Bundle
-	own    *roster.Roster // the last that the operator knows for hers, which a command that ends something goes by
-	client ops.Client
+	bundle  *roster.Bundle
+	own     *roster.Roster // the last that the operator knows for hers, which a command that ends something goes by
+	client  ops.Client
+	bridges bridges.File
 }
 
 func (f *deskFlags) open(ctx context.Context) (*enroller, error) {
@@ -144,7 +146,7 @@ func (f *deskFlags) openAny(ctx context.Context) (*enroller, error) {
 	if live.BearsOut(own) {
 		f.noteSeen(own)
 	}
-	e := &enroller{bundle: live.Bundle, client: client}
+	e := &enroller{bundle: live.Bundle, client: client, bridges: bridges.FileIn(f.Dir, key)}
 	if e.bundle.Sum() != given.Sum() {
 		cli.Remarkf("Using roster %d, which relays hold.", e.bundle.Roster.Version)
 		if given.Rank() >= e.bundle.Rank() {

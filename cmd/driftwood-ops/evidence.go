@@ -35,6 +35,7 @@ type evidenceLine struct {
 	Exposed  *bool     `json:"mailbox_exposed"` // null if it is not known
 	Seen     time.Time `json:"seen,omitzero"`
 	Standing string    `json:"standing,omitempty"`
+	Bridges  []string  `json:"bridges,omitempty"`
 }
 
 var exposureWords = map[ops.Exposure]string{ops.NotExposed: "no", ops.Exposed: "yes", ops.ExposedIfEnrolled: "yes, if enrolled then", ops.MaybeExposed: "unknown"}
@@ -55,9 +56,14 @@ func (c *evidenceCommand) Run(ctx context.Context) error {
 	}
 	evidence, missed := e.reporting("Listing devices").Evidence(ctx, e.bundle, removed)
 	burn := removed[0]
-	out := newTable(c.JSON, "DEVICE", "CELL", fmt.Sprintf("HELD ROSTER %d BY", burn.Version), "MAILBOX EXPOSED", "LAST SEEN")
+	dealt := e.bridgesIfReadable()
+	headings := []any{"DEVICE", "CELL", fmt.Sprintf("HELD ROSTER %d BY", burn.Version), "MAILBOX EXPOSED", "LAST SEEN"}
+	if len(dealt.People) > 0 {
+		headings = append(headings, "BRIDGES KNOWN")
+	}
+	out := newTable(c.JSON, headings...)
 	for _, d := range evidence.Devices {
-		line := evidenceLine{d.Name, d.Cell, burn.Version, !d.HeldBy.IsZero(), d.HeldBy, nil, d.Seen, d.StandingInWords()}
+		line := evidenceLine{d.Name, d.Cell, burn.Version, !d.HeldBy.IsZero(), d.HeldBy, nil, d.Seen, d.StandingInWords(), dealt.Knew(d.Name)}
 		if d.Exposure != ops.MaybeExposed {
 			line.Exposed = new(d.Exposure != ops.NotExposed)
 		}
@@ -65,7 +71,8 @@ func (c *evidenceCommand) Run(ctx context.Context) error {
 		if line.Held {
 			held = moment(d.HeldBy)
 		}
-		out.row(line, d.Name, d.Cell, held, exposureWords[d.Exposure], moment(d.Seen))
+		cells := []any{d.Name, d.Cell, held, exposureWords[d.Exposure], moment(d.Seen), cmp.Or(strings.Join(line.Bridges, " "), "-")}
+		out.row(line, cells[:len(headings)]...)
 	}
 	err = out.flush()
 	for _, sentence := range totalsOf(evidence).inWords(removed) {

@@ -13,6 +13,7 @@ import (
 	"tideline.example/driftwood/internal/operator/staff"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/durable"
+	"tideline.example/driftwood/internal/platform/qrcode"
 	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/roster"
 )
@@ -99,7 +100,7 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err := noteDisplayNames(e.Desk, e.bundle, list, invitations); err != nil {
 		return err
 	}
-	if err := forEach("Drawing QR codes", len(invitations), func(i int) error { return c.write(invitations[i]) }); err != nil {
+	if err := forEach("Drawing QR codes", len(invitations), func(i int) error { return writeHandout(c.Out, invitations[i].Name, invitations[i].Text()) }); err != nil {
 		return err
 	}
 	cli.Remarkf("Made %s from the column %s. Keep driftwood-ops redeem running while people join.", count(len(invitations), "invitation"), list.Source())
@@ -156,15 +157,20 @@ func sameFile(a, b string) bool {
 	return os.SameFile(first, second)
 }
 
-func (c *inviteCommand) write(inv *invite.Invitation) error {
-	picture, err := staff.QR(inv)
+// writeHandout writes a line for one person as NAME.txt, and as a QR code in NAME.png.
+func writeHandout(dir, name, line string) error {
+	if err := writeQR(filepath.Join(dir, name+".png"), line); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, name+".txt"), []byte(line+"\n"), 0o600)
+}
+
+func writeQR(path, line string) error {
+	picture, err := qrcode.PNG(line)
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(c.Out, inv.Name+".png"), picture, 0o600); err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(c.Out, inv.Name+".txt"), []byte(inv.Text()+"\n"), 0o600)
+	return os.WriteFile(path, picture, 0o600)
 }
 
 type invitationsCommand struct {

@@ -21,6 +21,9 @@ type commands struct {
 	Monitor  monitorCommand  `cmd:"" group:"Network" help:"Export for Prometheus what devices can reach."`
 	Mirror   mirrorCommand   `cmd:"" group:"Network" help:"Serve the newest roster over HTTP."`
 
+	Gate    gateCommand    `cmd:"" group:"Bridges" help:"Connect those who come through bridges to the relays."`
+	Bridges bridgesCommand `cmd:"" group:"Bridges" help:"Keep devices in touch when the relays' addresses are blocked."`
+
 	Servers serversCommand `cmd:"" group:"Servers" help:"Write each server's first-boot script, from an inventory."`
 	Plan    planCommand    `cmd:"" group:"Servers" help:"Fetch the new servers' keys, and write the plan for the signer."`
 
@@ -44,7 +47,7 @@ func (commands) Help() string {
 
 func main() {
 	cli.Main("driftwood-ops", "Operate a Driftwood network.", new(commands), kong.Vars{
-		"patience": ops.DefaultPatience.String(), "desk": cli.DefaultDir("driftwood-ops"), "mirror": cli.DefaultDir("driftwood-mirror"),
+		"patience": ops.DefaultPatience.String(), "desk": cli.DefaultDir("driftwood-ops"), "mirror": cli.DefaultDir("driftwood-mirror"), "gate": cli.DefaultDir("driftwood-gate"),
 	})
 }
 

@@ -28,6 +28,7 @@ import (
 	"tideline.example/driftwood/internal/platform/keyfile"
 	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/deal"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
 )
@@ -264,6 +265,29 @@ func scriptCommands(t *testing.T, n *opstest.Network, second ed25519.PrivateKey)
 			active := v.Holds(id.KeyID()) && v.Holder.Standing(n.Bundle.Roster) == card.Active
 			if active != (args[1] == "active") || v.Ended(id.KeyID()) != (args[1] == "revoked") {
 				ts.Fatalf("the relays have %+v", v.Records())
+			}
+		},
+		// line VARIABLE FILE waits for a file of one line.
+		"line": func(ts *testscript.TestScript, _ bool, args []string) {
+			for start := time.Now(); time.Since(start) < opstest.Patience; time.Sleep(20 * time.Millisecond) {
+				if _, err := os.Stat(ts.MkAbs(args[1])); err == nil {
+					break
+				}
+			}
+			ts.Setenv(args[0], strings.TrimSpace(ts.ReadFile(args[1])))
+		},
+		// dealt LABEL FILE HOST... checks what a device finds in a link.
+		"dealt": func(ts *testscript.TestScript, refused bool, args []string) {
+			sealed, err := deal.ParseLink(ts.ReadFile(args[1]))
+			ts.Check(err)
+			opened, _, err := sealed.Open(devices[args[0]], n.Bundle.Roster)
+			var hosts []string
+			for _, bridge := range opened.Bridges {
+				hosts = append(hosts, deal.Site(bridge))
+			}
+			slices.Sort(hosts)
+			if refused != (err != nil) || !slices.Equal(hosts, args[2:]) {
+				ts.Fatalf("it finds %v: %v", hosts, err)
 			}
 		},
 		// await PATTERN FILE waits until a file that matches has the same content.

@@ -35,17 +35,9 @@ func (*mirrorCommand) Help() string {
 
 func (c *mirrorCommand) Run(ctx context.Context) error {
 	log := cli.BecomeDaemon(cli.LogFormat{})
-	b, err := c.read()
+	mirror, path, err := c.keptMirror(c.Dir)
 	if err != nil {
 		return err
-	}
-	if err := durable.MkdirAll(c.Dir); err != nil {
-		return err
-	}
-	mirror, path := ops.NewMirror(b), filepath.Join(c.Dir, b.Fingerprint()+".roster")
-	if err := offerBoth(mirror, path); err != nil {
-		mirror.Withhold()
-		cli.Remarkf("Warning: %s: %v. Nothing is served until a relay shows a roster after %s, or driftwood-ops publish brings the live one.", path, err, c.Roster)
 	}
 	var certificate *ops.Certificate
 	scheme := "http"
@@ -68,6 +60,23 @@ func (c *mirrorCommand) Run(ctx context.Context) error {
 	parts.Go(func() error { keepNewest(ctx, mirror, path, log); return nil })
 	parts.Go(func() error { return mirror.Serve(ctx, listener, certificate) })
 	return parts.Wait()
+}
+
+// keptMirror starts from the newer of the given roster and the one that is kept in dir, whose path it returns.
+func (f rosterFlag) keptMirror(dir string) (*ops.Mirror, string, error) {
+	b, err := f.read()
+	if err != nil {
+		return nil, "", err
+	}
+	if err := durable.MkdirAll(dir); err != nil {
+		return nil, "", err
+	}
+	mirror, path := ops.NewMirror(b), filepath.Join(dir, b.Fingerprint()+".roster")
+	if err := offerBoth(mirror, path); err != nil {
+		mirror.Withhold()
+		cli.Remarkf("Warning: %s: %v. Nothing is served until a relay shows a roster after %s, or driftwood-ops publish brings the live one.", path, err, f.Roster)
+	}
+	return mirror, path, nil
 }
 
 // copyOf names the second file with the kept roster. A mirror that loses its roster cannot tell the live one from an old one

@@ -60,6 +60,8 @@ func (e *enroller) revoke(ctx context.Context, out jsonFlag, names []string, wip
 	if err != nil {
 		return fmt.Errorf("nobody was revoked:\n%w", err)
 	}
+	dealt := e.bridgesIfReadable()
+	defer remarkKnownBridges(dealt, names)
 	for _, o := range outcomes {
 		if o.Err != nil || err != nil {
 			continue
@@ -68,7 +70,7 @@ func (e *enroller) revoke(ctx context.Context, out jsonFlag, names []string, wip
 		if len(o.Card.Terms().Ends) == 0 {
 			said = "had no device; the invitation is withdrawn"
 		}
-		err = out.print(cardLine{Name: o.Name, Serial: o.Card.Serial, Revoked: true, Missing: o.Missing}, "%s %s", o.Name, said)
+		err = out.print(cardLine{Name: o.Name, Serial: o.Card.Serial, Revoked: true, Missing: o.Missing, Bridges: dealt.Knew(o.Name)}, "%s %s", o.Name, said)
 	}
 	remarkLeft(outcomes)
 	return errors.Join(err, unfinished(outcomes))

@@ -31,6 +31,9 @@ contents:
   - src: packaging/debian/driftwood-mirror.service
     dst: /lib/systemd/system/driftwood-mirror.service
     file_info: { mode: 0644 }
+  - src: packaging/debian/driftwood-gate.service
+    dst: /lib/systemd/system/driftwood-gate.service
+    file_info: { mode: 0644 }
   - src: packaging/debian/driftwood-monitor.service
     dst: /lib/systemd/system/driftwood-monitor.service
     file_info: { mode: 0644 }
@@ -42,6 +45,10 @@ contents:
     file_info: { mode: 0644 }
   - src: packaging/debian/mirror.env
     dst: /etc/driftwood/mirror.env
+    type: config|noreplace
+    file_info: { mode: 0644 }
+  - src: packaging/debian/gate.env
+    dst: /etc/driftwood/gate.env
     type: config|noreplace
     file_info: { mode: 0644 }
   - src: packaging/debian/relay.env

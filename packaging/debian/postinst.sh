@@ -6,8 +6,8 @@ set -e
 adduser --quiet --system --group --no-create-home --home /var/lib/driftwood-relay driftwood
 install -d -o driftwood -g driftwood -m 0700 /var/lib/driftwood-relay
 
-# The mirror and the monitor face the network too, and must not be able to reach the relay's key.
-for user in driftwood-mirror driftwood-monitor; do
+# The mirror, the monitor and the gate face the network too, and must not be able to reach the relay's key.
+for user in driftwood-mirror driftwood-monitor driftwood-gate; do
 	getent passwd $user >/dev/null && continue
 	adduser --quiet --system --group --no-create-home --home /var/lib/$user $user
 	# Releases up to 2.1.0 ran the mirror as driftwood. systemd hands over its folder, and this its certificate.
@@ -20,5 +20,5 @@ done
 
 if [ -d /run/systemd/system ]; then
 	systemctl daemon-reload
-	systemctl try-restart driftwood-relay driftwood-mirror driftwood-monitor
+	systemctl try-restart driftwood-relay driftwood-mirror driftwood-monitor driftwood-gate
 fi

@@ -162,3 +162,29 @@ groups:
         annotations:
           summary: 'Nothing checks the public ports and the mirrors.'
           action: Run driftwood-ops monitor, and scrape it.
+
+  - name: driftwood-gates
+    rules:
+      - alert: DriftwoodBridgeProbablyBlocked
+        expr: driftwood_gate_bridge_probably_blocked == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: 'The bridge with the id {{ $labels.bridge }} has under a tenth of its usual links.'
+          action: 'driftwood-ops bridges {{ $labels.bridge }} names it, and tells a block from a failure. Then follow "A bridge is blocked" in bridges.md.'
+
+      - alert: DriftwoodGateFull
+        expr: sum without (bridge) (driftwood_gate_links) > 0.8 * driftwood_gate_max_links
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: 'The gate {{ $labels.instance }} carries over four fifths of the links that it may.'
+          action: Raise LINKS in its gate.env if it has the memory, or move some of its bridges to another gate.
+
+      - alert: DriftwoodGateDown
+        expr: up == 0 and max_over_time(driftwood_gate_max_links[7d])
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: 'The gate {{ $labels.instance }} does not answer, so its bridges may lead nowhere.'
+          action: Start it. If it is out of your hands, follow "A bridge or a gate is seized" in bridges.md.

@@ -106,3 +106,22 @@ tests:
           - { labels: '{alertname="DriftwoodMirrorUnusable", url="https://mirror.test/"}', value: 1 }
           - { labels: '{alertname="DriftwoodRosterUnseen"}', value: 1 }
           - { labels: '{alertname="DriftwoodRosterDatedAhead"}', value: 1 }
+
+  - name: a blocked bridge, a full gate and a dead one are named
+    interval: 1m
+    input_series:
+      - { series: 'driftwood_gate_bridge_probably_blocked{instance="full", bridge="blocked"}', values: 1+0x20 }
+      - { series: 'driftwood_gate_bridge_probably_blocked{instance="full", bridge="busy"}', values: 0+0x20 }
+      - { series: 'driftwood_gate_links{instance="full", bridge="blocked"}', values: 2+0x20 }
+      - { series: 'driftwood_gate_links{instance="full", bridge="busy"}', values: 79+0x20 }
+      - { series: 'driftwood_gate_max_links{instance="full"}', values: 100+0x20 }
+      - { series: 'driftwood_gate_max_links{instance="dead"}', values: 100 stale }
+      - { series: 'up{instance="dead"}', values: 1 0+0x19 }
+      - { series: 'up{instance="no gate"}', values: 0+0x20 }
+    promql_expr_test:
+      - expr: sum by (alertname, instance, bridge) (ALERTS{alertstate="firing", alertname=~"Driftwood(Gate|Bridge).*"})
+        eval_time: 18m
+        exp_samples:
+          - { labels: '{alertname="DriftwoodBridgeProbablyBlocked", instance="full", bridge="blocked"}', value: 1 }
+          - { labels: '{alertname="DriftwoodGateFull", instance="full"}', value: 1 }
+          - { labels: '{alertname="DriftwoodGateDown", instance="dead"}', value: 1 }

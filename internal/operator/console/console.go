@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tideline.example/driftwood/internal/operator/bridges"
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/roster"
 )
@@ -45,6 +46,8 @@ type Console struct {
 	Published func() *roster.Bundle
 	// Invitations, if set, returns the state of each invitation that is not used, by name. It is asked with each census.
 	Invitations func(*roster.Bundle) map[string]string
+	// Bridges, if set, is asked now and then how the bridges that were dealt are doing.
+	Bridges func(context.Context, *roster.Bundle) ([]bridges.Health, error)
 	// Flags are those that the commands which the page suggests need, such as --roster FILE.
 	Flags string
 
@@ -63,6 +66,9 @@ type findings struct {
 	census   *ops.Census
 	invited  map[string]string
 	warnings []string
+
+	bridges    []bridges.Health
+	bridgesErr error
 }
 
 // New returns a console. It shows devices if the client has an enroller's key. It has no guard of
@@ -87,6 +93,9 @@ func (c *Console) Watch(ctx context.Context, b *roster.Bundle) {
 	}
 	if c.Lookout != nil {
 		chores.Go(func() { c.repeat(ctx, lookoutPause, nil, c.lookOut) })
+	}
+	if c.Bridges != nil {
+		chores.Go(func() { c.repeat(ctx, lookoutPause, nil, c.checkBridges) })
 	}
 	var onward atomic.Pointer[roster.Bundle]
 	chores.Go(func() {
@@ -187,6 +196,11 @@ func (c *Console) countDevices(ctx context.Context, known findings) {
 func (c *Console) lookOut(ctx context.Context, known findings) {
 	warnings := c.Lookout(ctx, known.survey)
 	c.update(func(f *findings) { f.warnings = warnings })
+}
+
+func (c *Console) checkBridges(ctx context.Context, known findings) {
+	found, err := c.Bridges(ctx, known.survey.Bundle)
+	c.update(func(f *findings) { f.bridges, f.bridgesErr = found, err })
 }
 
 func (c *Console) servePage(w http.ResponseWriter, r *http.Request) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tideline.example/driftwood/internal/operator/bridges"
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/operator/staff"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -33,10 +34,11 @@ type view struct {
 	Roster   *roster.Roster
 	Left     time.Duration
 	Expiring bool
-	Expiry   string     // the one of the alarms that is about that
-	Alarms   []string   // mail has stopped, or may be lost or read
-	Warnings []string   // the rest
-	Cells    []cellView // the worst first
+	Expiry   string           // the one of the alarms that is about that
+	Alarms   []string         // mail has stopped, or may be lost or read
+	Warnings []string         // the rest
+	Cells    []cellView       // the worst first
+	Bridges  []bridges.Health // likewise
 
 	Seats, Up, Current, SafeCells int
 
@@ -88,10 +90,22 @@ func newView(known findings, now time.Time) *view {
 	if s.SparesInWords() == "0" {
 		v.Warnings = append(v.Warnings, "No spare is running, so the next burn must wait for a new server.")
 	}
+	v.addBridges(known)
 	if known.census != nil {
 		v.addCensus(known.census)
 	}
 	return v
+}
+
+func (v *view) addBridges(known findings) {
+	worstFirst := []bridges.Verdict{bridges.Blocked, bridges.Down, bridges.InUse, bridges.Unknown}
+	v.Bridges = slices.SortedStableFunc(slices.Values(known.bridges), func(a, b bridges.Health) int {
+		return cmp.Compare(slices.Index(worstFirst, a.Verdict), slices.Index(worstFirst, b.Verdict))
+	})
+	v.Warnings = append(v.Warnings, bridges.Warnings(v.Bridges)...)
+	if known.bridgesErr != nil {
+		v.Warnings = append(v.Warnings, "Nothing is known of the bridges: "+known.bridgesErr.Error())
+	}
 }
 
 func isDown(relay ops.RelayState) bool { return relay.Err != nil }

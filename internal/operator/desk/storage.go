@@ -45,8 +45,8 @@ const lockTimeout = time.Minute
 
 func ledgerPath(dir string) string { return filepath.Join(dir, "ledger.db") }
 
-// lockFolder waits for other programs' transactions.
-func lockFolder(dir string) (io.Closer, error) {
+// LockFolder waits for other programs' transactions.
+func LockFolder(dir string) (io.Closer, error) {
 	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
 		lock, err := durable.Lock(dir)
 		if !errors.Is(err, durable.ErrLocked) || time.Since(began) > lockTimeout {
@@ -58,7 +58,7 @@ func lockFolder(dir string) (io.Closer, error) {
 // withStore has the file open only while use runs, so that a desk that redeems invitations all
 // day does not lock out a revocation. It creates a file that is missing.
 func withStore(dir string, use func(kv.Backend) error) error {
-	lock, err := lockFolder(dir)
+	lock, err := LockFolder(dir)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/roster"
 )
 
@@ -19,6 +20,8 @@ const (
 	// mirrorKeepAlive is how often a mirror checks that a quiet relay is still there.
 	mirrorKeepAlive = 10 * time.Second
 	uploadTime      = 30 * time.Second
+	// pollPause leaves devices most of the minute in which they must have a new roster.
+	pollPause = 10 * time.Second
 )
 
 // A Mirror serves the newest roster over HTTP, at any path. Rosters prove themselves, so it takes
@@ -61,6 +64,19 @@ func (m *Mirror) Follow(ctx context.Context, c Client) {
 	c.follow(ctx, m.rosters, following{targets: seated, hand: true, work: func(_ target, s *session) error {
 		return s.listen(mirrorKeepAlive, nil, nil)
 	}})
+}
+
+// Poll takes newer rosters from the listed mirrors until ctx ends. A mirror that is not listed itself needs
+// that, since publish does not come to it, and all the relays that it knows may be seized.
+func (m *Mirror) Poll(ctx context.Context, c Client) {
+	for ctx.Err() == nil {
+		for _, listed := range c.Mirrors(ctx, m.rosters.newest()) {
+			if listed.Serves != nil {
+				m.Offer(listed.Serves.Bytes()) // an older one is no fault of ours
+			}
+		}
+		live.Sleep(ctx, pollPause)
+	}
 }
 
 func (m *Mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {

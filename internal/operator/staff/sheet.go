@@ -3,16 +3,10 @@ package staff
 import (
 	"bytes"
 	"encoding/csv"
-	"image"
-	"image/color"
-	"image/png"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 	"unicode/utf8"
-
-	qr "github.com/piglig/go-qr"
 
 	"tideline.example/driftwood/internal/app/invite"
 )
@@ -48,45 +42,3 @@ func inert(fields []string, more ...string) []string {
 	}
 	return row
 }
-
-const (
-	modulePixels = 4 // about 300 pixels a side; the time to encode grows with the area
-	quietModules = 4 // the margin that scanners need
-)
-
-// QR draws an invitation as a PNG image.
-func QR(inv *invite.Invitation) ([]byte, error) {
-	code, err := qr.EncodeText(inv.Text(), qr.Medium)
-	if err != nil {
-		return nil, err
-	}
-	// The library's own images have 32 bits a pixel, and take many times as long to compress.
-	side := (code.Size() + 2*quietModules) * modulePixels
-	picture := image.NewPaletted(image.Rect(0, 0, side, side), color.Palette{color.White, color.Black})
-	for y := 0; y < side; y += modulePixels {
-		line := picture.Pix[y*side:][:side]
-		for x := range line {
-			if code.Module(x/modulePixels-quietModules, y/modulePixels-quietModules) {
-				line[x] = 1
-			}
-		}
-		for repeat := 1; repeat < modulePixels; repeat++ {
-			copy(picture.Pix[(y+repeat)*side:], line)
-		}
-	}
-	var out bytes.Buffer
-	err = (&png.Encoder{CompressionLevel: png.BestSpeed, BufferPool: &encoders}).Encode(&out, picture)
-	return out.Bytes(), err
-}
-
-// encoders saves a megabyte of compressor for each image.
-var encoders encoderPool
-
-type encoderPool struct{ pool sync.Pool }
-
-func (p *encoderPool) Get() *png.EncoderBuffer {
-	buffer, _ := p.pool.Get().(*png.EncoderBuffer)
-	return buffer
-}
-
-func (p *encoderPool) Put(buffer *png.EncoderBuffer) { p.pool.Put(buffer) }

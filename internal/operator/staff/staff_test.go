@@ -10,6 +10,7 @@ import (
 	qr "github.com/piglig/go-qr"
 
 	"tideline.example/driftwood/internal/app/invite"
+	"tideline.example/driftwood/internal/platform/qrcode"
 	"tideline.example/driftwood/roster"
 )
 
@@ -89,7 +90,7 @@ func TestTheSheetKeepsTheListAndRunsNoFormula(t *testing.T) {
 }
 
 func TestTheQRCodeScans(t *testing.T) {
-	file, err := QR(invitation)
+	file, err := qrcode.PNG(invitation.Text())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -130,6 +131,6 @@ func BenchmarkQR(b *testing.B) {
 	typical := *invitation
 	typical.Addresses = slices.Repeat(typical.Addresses, invite.MaxAddresses)
 	for b.Loop() {
-		QR(&typical)
+		qrcode.PNG(typical.Text())
 	}
 }

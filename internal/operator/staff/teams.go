@@ -157,3 +157,19 @@ const fullStops = ". 。"
 func plainTeam(typed string) string {
 	return strings.TrimRight(team.Name(norm.NFKC.String(typed)), fullStops)
 }
+
+// FirstTeams returns the first team that each person's row names, or "" if it names none. It is nil for a list without such a column.
+func (l *List) FirstTeams(heading string) (map[string]string, error) {
+	columns, err := l.teamColumns(heading)
+	if columns == nil {
+		return nil, err
+	}
+	teams := make(map[string]string)
+	for _, p := range l.People {
+		teams[p.Name] = ""
+		if names := teamsOf(p, columns...); len(names) > 0 {
+			teams[p.Name] = plainTeam(names[0])
+		}
+	}
+	return teams, nil
+}

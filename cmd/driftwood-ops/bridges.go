@@ -1,0 +1,180 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	"tideline.example/driftwood/internal/operator/bridges"
+	"tideline.example/driftwood/internal/operator/desk"
+	"tideline.example/driftwood/internal/operator/ops"
+	"tideline.example/driftwood/internal/platform/cli"
+	"tideline.example/driftwood/internal/platform/egress"
+	"tideline.example/driftwood/internal/platform/keyfile"
+	"tideline.example/driftwood/roster"
+)
+
+type bridgesCommand struct {
+	Show   bridgesShowCommand   `cmd:"" default:"withargs" help:"Show how each bridge is doing, or who knew one. The word show may be left out."`
+	Add    bridgesAddCommand    `cmd:"" help:"List a web site as a bridge, and print its configuration."`
+	Deal   bridgesDealCommand   `cmd:"" help:"Give three bridges to each device in a staff list."`
+	Link   bridgesLinkCommand   `cmd:"" help:"Print one person's deal as a link, or draw its QR code."`
+	Retire bridgesRetireCommand `cmd:"" help:"Take bridges out of use, and deal again to those who have them."`
+	Import bridgesImportCommand `cmd:"" help:"Take in the bridges and deals of another desk."`
+}
+
+func (*bridgesCommand) Help() string {
+	return cli.Example("driftwood-ops bridges --dir desk --roster v48.roster")
+}
+
+func (f relayFlags) prober(b *roster.Bundle) bridges.Prober {
+	// A request through a bridge takes two TLS handshakes.
+	return bridges.Prober{Dial: egress.Default().DialContext, Patience: 2 * cmp.Or(f.client().Patience, ops.DefaultPatience), Roster: b}
+}
+
+// bridgesFile unlocks the ledger of bridges without asking any relay.
+func (f *keyFlags) bridgesFile() (bridges.File, error) {
+	key, err := f.unlock()
+	if err != nil {
+		return bridges.File{}, err
+	}
+	return bridges.FileIn(f.Dir, key), nil
+}
+
+type bridgesAddCommand struct {
+	deskFlags
+	Host    string `arg:"" help:"The site's name, with its port unless that is 443."`
+	Gate    string `required:"" placeholder:"URL" help:"What driftwood-ops gate printed. Put in the gate's public address, if that is another."`
+	Reserve bool   `help:"Deal it only in place of a bridge that is retired."`
+	Again   bool   `help:"Bring back a bridge that was retired. Whoever knew it still does."`
+	Caddy   bool   `help:"Print a Caddyfile, and not nginx's configuration."`
+	Site    string `default:"/var/www/html" placeholder:"DIR" help:"Where the server has the site's own pages (default: ${default})."`
+	Cert    string `and:"tls" placeholder:"FILE" help:"Where it has the certificate chain. By default nginx takes certbot's, and Caddy gets its own."`
+	Key     string `and:"tls" placeholder:"FILE" help:"Where it has the certificate's key."`
+}
+
+func (*bridgesAddCommand) Help() string {
+	return "Run it again to print the configuration again, or to move the bridge to another gate, which changes no deal.\n\n" +
+		cli.Example("driftwood-ops bridges add recipes.example.org --gate https://203.0.113.7:443/SECRET --dir desk --roster v48.roster > recipes.conf")
+}
+
+func (c *bridgesAddCommand) Run(ctx context.Context) error {
+	host, err := bridges.ParseHost(c.Host)
+	if err != nil {
+		return cli.WithStatus(cli.WrongCall, err)
+	}
+	g, err := bridges.ParseGate(c.Gate)
+	if err != nil {
+		return cli.WithStatus(cli.WrongCall, err)
+	}
+	site := bridges.Site{Pages: c.Site, Cert: c.Cert, Key: c.Key}
+	if err := site.Check(); err != nil {
+		return cli.WithStatus(cli.WrongCall, err)
+	}
+	b, err := c.read()
+	if err != nil {
+		return err
+	}
+	if _, err := c.prober(b).Ask(ctx, g); err != nil {
+		return fmt.Errorf("nothing was added: %w. Check that it runs, and that its URL is whole and has its public address", err)
+	}
+	file, err := c.bridgesFile()
+	if err != nil {
+		return err
+	}
+	var added *bridges.Bridge
+	_, err = file.Update(func(l *bridges.Ledger) (err error) {
+		if old := l.Bridges[host]; old != nil && old.Use == bridges.Retired && !c.Again {
+			return fmt.Errorf("%s is retired: if that was a mistake, pass --again", host)
+		}
+		added, err = l.Add(host, g, c.Reserve)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if (&url.URL{Host: host}).Hostname() == (&url.URL{Host: g.Address}).Hostname() {
+		cli.Remarkf("Warning: the bridge has its gate's address, which every relay sees.")
+	}
+	if c.Caddy {
+		return site.Write(cli.Stdout, bridges.Caddy, added)
+	}
+	return site.Write(cli.Stdout, bridges.Nginx, added)
+}
+
+type bridgesImportCommand struct {
+	keyFlags
+	From               string `required:"" placeholder:"DIR" help:"The other desk's folder, or a backup."`
+	FromPassphraseFile string `placeholder:"FILE" help:"Read that desk's passphrase from this file instead of asking."`
+}
+
+func (*bridgesImportCommand) Help() string {
+	return "Only a desk's own key opens its ledger of bridges, so a new enroller needs this. It asks for the other desk's passphrase first.\n\n" +
+		cli.Example("driftwood-ops bridges import --from desk --dir newdesk")
+}
+
+func (c *bridgesImportCommand) Run() error {
+	source, err := (&keyFlags{dirFlag{c.From}, keyfile.Flags{PassphraseFile: c.FromPassphraseFile}}).bridgesFile()
+	if err != nil {
+		return err
+	}
+	theirs, err := source.Read()
+	if err != nil {
+		return err
+	}
+	if len(theirs.Bridges) == 0 {
+		return fmt.Errorf("the desk in %s has no bridges", c.From)
+	}
+	file, err := c.bridgesFile()
+	if err != nil {
+		return err
+	}
+	merged, err := file.Update(func(l *bridges.Ledger) error { l.Merge(theirs); return nil })
+	if err == nil {
+		cli.Remarkf("This desk now knows %s and the deals of %s. Run driftwood-ops bridges deal to sign those with its own key.", count(len(merged.Bridges), "bridge"), count(len(merged.People), "name"))
+	}
+	return err
+}
+
+// bridgesIfReadable is for commands whose own work must not fail with the ledger of bridges.
+func (e *enroller) bridgesIfReadable() *bridges.Ledger {
+	ledger, err := e.bridges.Read()
+	if err != nil {
+		cli.Remarkf("Warning: it is not known who has which bridges: %v.", err)
+		return new(bridges.Ledger)
+	}
+	return ledger
+}
+
+// remarkKnownBridges follows a revocation. A gate checks no cards, so the phones keep their bridges.
+func remarkKnownBridges(l *bridges.Ledger, names []string) {
+	var inUse []string
+	for _, name := range names {
+		known := l.Knew(name)
+		if known != nil {
+			cli.Remarkf("%s knew the bridges %s.", name, strings.Join(known, ", "))
+		}
+		inUse = append(inUse, slices.DeleteFunc(known, func(host string) bool { return l.Bridges[host].Use == bridges.Retired })...)
+	}
+	if len(inUse) > 0 {
+		slices.Sort(inUse)
+		cli.Remarkf("If a censor may have the phone, run: driftwood-ops bridges retire %s", strings.Join(slices.Compact(inUse), " "))
+	}
+}
+
+// remarkUndealt names the new phones of people whose last one had bridges.
+func (e *enroller) remarkUndealt(enrolled []desk.Outcome) {
+	var names []string
+	l := e.bridgesIfReadable()
+	for _, o := range enrolled {
+		if last := l.People[o.Name].Latest(); last != nil && last.Key != (desk.Recipient{Card: o.Card}).Key() {
+			names = append(names, o.Name)
+		}
+	}
+	if names != nil {
+		cli.Remarkf("The new phone of %s has no bridges until you run driftwood-ops bridges deal.", desk.Some(names))
+	}
+}

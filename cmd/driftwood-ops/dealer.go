@@ -1,0 +1,177 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/localapi"
+	"tideline.example/driftwood/internal/app/share"
+	"tideline.example/driftwood/internal/operator/bridges"
+	"tideline.example/driftwood/internal/operator/desk"
+	"tideline.example/driftwood/internal/platform/cli"
+	"tideline.example/driftwood/roster"
+)
+
+// dealerFlags is for the commands that send deals, or ask after them.
+type dealerFlags struct {
+	deskFlags
+	Through string `placeholder:"DEVICE" help:"The folder of a device on this machine, which driftwood run keeps online. It sends the deals, and cannot read them."`
+}
+
+// A dealer is an open desk with its ledger of bridges.
+type dealer struct {
+	*enroller
+	ledger *bridges.Ledger  // as it was last read or written
+	device *localapi.Client // nil if none was given
+}
+
+// openDealer moves into the device's folder, as package share needs. Other paths must be read or made absolute before.
+func (f *dealerFlags) openDealer(ctx context.Context) (d *dealer, err error) {
+	f.Dir, err = filepath.Abs(f.Dir)
+	if err != nil {
+		return nil, err
+	}
+	d = new(dealer)
+	d.enroller, err = f.openToSign(ctx)
+	if err != nil {
+		return nil, err
+	}
+	d.Own = d.own
+	d.ledger, err = d.bridges.Read()
+	if err != nil || f.Through == "" {
+		return d, err
+	}
+	if err := os.Chdir(f.Through); err != nil {
+		return nil, cli.Usagef("--through takes a device's folder: %v", err)
+	}
+	d.device = share.Client()
+	if online, _ := share.IsOnline(ctx, d.device); !online {
+		return nil, fmt.Errorf("no device is running in %s: start it with driftwood run --dir %[1]s, and leave it running until the deals are delivered", f.Through)
+	}
+	return d, nil
+}
+
+// A round is the deals of one command.
+type round struct {
+	recipients []desk.Recipient
+	links      []string
+	changed    int            // how many deals are new
+	left       []desk.Outcome // the names that got none, with the reason
+}
+
+// deal finds each name's phone, logs what it is to have, and only then seals that.
+func (d *dealer) deal(ctx context.Context, names []string, wish func(*bridges.Wish)) (r *round, err error) {
+	// A thief's roster may give names to his own phones, or void their revocations.
+	if !d.bundle.Roster.SameEnrollers(d.own) {
+		return nil, fmt.Errorf("roster %d has other enrollers than your own. If your officers signed it, run driftwood-ops status --accept %[1]d", d.bundle.Roster.Version)
+	}
+	// Serials follow the clock, and one from the future would outbid other desks' deals.
+	if err := d.client.CheckClock(ctx, d.bundle); err != nil {
+		return nil, err
+	}
+	r = new(round)
+	r.recipients, r.left, err = d.Recipients(ctx, d.bundle, names)
+	if err != nil {
+		return nil, err
+	}
+	wishes := make([]bridges.Wish, len(r.recipients))
+	for i, recipient := range r.recipients {
+		wishes[i].Recipient = recipient
+		wish(&wishes[i])
+	}
+	err = d.update(func(l *bridges.Ledger) (err error) {
+		r.changed, err = l.Deal(wishes, roster.KeyOf(d.client.Key), time.Now())
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	d.seal(r)
+	return r, nil
+}
+
+func (d *dealer) update(change func(*bridges.Ledger) error) error {
+	ledger, err := d.bridges.Update(change)
+	if err == nil {
+		d.ledger = ledger
+	}
+	return err
+}
+
+// seal leaves out a phone to whose key nothing can be sealed, so that it holds up nobody else.
+func (d *dealer) seal(r *round) {
+	all := r.recipients
+	links, errs := make([]string, len(all)), make([]error, len(all))
+	forEach("Sealing deals", len(all), func(i int) error {
+		links[i], errs[i] = d.ledger.Link(d.bundle.Roster.Network, d.client.Key, all[i])
+		return nil
+	})
+	r.recipients = nil
+	for i, recipient := range all {
+		if errs[i] != nil {
+			r.left = append(r.left, desk.Outcome{Name: recipient.Name, Err: errs[i]})
+		} else {
+			r.recipients, r.links = append(r.recipients, recipient), append(r.links, links[i])
+		}
+	}
+}
+
+// send gives the device each deal that is not known to be delivered, and notes how far it has come. The
+// device takes a deal once, so a command that was cut off can be run again. It returns the names that still wait.
+func (d *dealer) send(ctx context.Context, r *round) (waiting []string, err error) {
+	var deals []device.Deal
+	for i, to := range r.recipients {
+		if to.Card != nil && d.ledger.People[to.Name].Latest().State != bridges.Delivered {
+			deals = append(deals, device.Deal{To: to.Name, Link: r.links[i]})
+		}
+	}
+	moved := make(map[string]*bridges.Dealt)
+	var refused []desk.Outcome
+	report, done := progress("Handing deals to the device"), 0
+	for batch := range slices.Chunk(deals, localapi.MaxDeals) {
+		results, err := d.device.SendDeals(ctx, batch)
+		if err != nil {
+			return nil, fmt.Errorf("the deals are logged, but the device did not take them all, so run driftwood-ops bridges deal again: %w", err)
+		}
+		for i, result := range results {
+			name, state := batch[i].To, bridges.Delivered
+			if result.Refused != "" {
+				refused = append(refused, desk.Outcome{Name: name, Err: errors.New(result.Refused)})
+				continue
+			}
+			if result.State != device.Delivered.String() {
+				waiting, state = append(waiting, name), bridges.Sent
+			}
+			if dealt := d.ledger.People[name].Latest(); dealt.State != state {
+				dealt.State, moved[name] = state, dealt
+			}
+		}
+		done += len(batch)
+		report(done, len(deals))
+	}
+	if len(moved) > 0 {
+		// d.ledger stays the one that the links were sealed from, whatever other commands have dealt since.
+		_, err = d.bridges.Update(func(l *bridges.Ledger) error { l.NoteStates(moved); return nil })
+	}
+	return waiting, errors.Join(err, desk.Failures(refused))
+}
+
+// refresh asks the device after the deals that it was given, and deals nothing.
+func (d *dealer) refresh(ctx context.Context) error {
+	signer := roster.KeyOf(d.client.Key).Start().String()
+	sent := d.ledger.Names(func(last *bridges.Dealt) bool { return last.State == bridges.Sent && last.Signer == signer })
+	found, _, err := d.Recipients(ctx, d.bundle, sent)
+	if err != nil {
+		return err
+	}
+	r := &round{recipients: slices.DeleteFunc(found, func(to desk.Recipient) bool { return to.Key() != d.ledger.People[to.Name].Latest().Key })}
+	d.seal(r)
+	_, err = d.send(ctx, r)
+	return err
+}

@@ -1,0 +1,191 @@
+package bridges
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tideline.example/driftwood/internal/platform/egress"
+	"tideline.example/driftwood/internal/platform/gate"
+	"tideline.example/driftwood/roster"
+)
+
+// A Gate is where one is, and its secret.
+type Gate struct {
+	Address string      `json:"address"`
+	Secret  gate.Secret `json:"secret"`
+}
+
+// ParseGate reads what URL wrote. Its errors do not repeat the secret.
+func ParseGate(typed string) (Gate, error) {
+	wrong := errors.New("a gate's URL is https://HOST:PORT/SECRET, as driftwood-ops gate prints it when it starts")
+	u, err := url.Parse(strings.TrimSpace(typed))
+	if err != nil || u.Scheme != "https" {
+		return Gate{}, wrong
+	}
+	g := Gate{Address: net.JoinHostPort(strings.ToLower(u.Hostname()), cmp.Or(u.Port(), "443"))}
+	g.Secret, err = gate.ParseSecret(strings.Trim(u.Path, "/"))
+	if err != nil || roster.CheckAddress(g.Address) != nil {
+		return Gate{}, wrong
+	}
+	return g, nil
+}
+
+// URL is where the gate gives its Report. Whoever has it can make any bridge's path.
+func (g Gate) URL() string { return "https://" + g.Address + "/" + g.Secret.String() }
+
+func (g Gate) pathFor(host string) string { return g.Secret.Path(g.Secret.EntranceOf(host)) }
+
+// ID is the bridge's name in its gate's metrics.
+func (b *Bridge) ID() string { return string(b.Gate.Secret.EntranceOf(b.Host)) }
+
+// A Report is what a gate tells its owner.
+type Report struct {
+	Network string                  `json:"network"` // its fingerprint
+	Version uint64                  `json:"version"` // of its roster; zero if it has lost that
+	Bridges map[gate.Entrance]Count `json:"bridges"`
+}
+
+// A Prober asks gates and bridges how they are.
+type Prober struct {
+	Dial     egress.DialFunc
+	Patience time.Duration
+	Roster   *roster.Bundle
+	SiteTLS  *tls.Config // nil checks bridges against the system's authorities, as devices do
+}
+
+func (p Prober) get(ctx context.Context, address string, secure *tls.Config) ([]byte, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, p.Patience, errors.New("it does not answer"))
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	// A transport, unlike a client, follows no redirect and leaves the secret URL out of its errors.
+	response, err := (&http.Transport{DialContext: p.Dial, TLSClientConfig: secure, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("it answers its secret path with HTTP status %d", response.StatusCode)
+	}
+	return io.ReadAll(io.LimitReader(response.Body, roster.MaxSize))
+}
+
+// Ask returns a gate's report.
+func (p Prober) Ask(ctx context.Context, g Gate) (r Report, err error) {
+	body, err := p.get(ctx, g.URL(), gate.PinnedTLS(g.Secret.Pin()))
+	if err == nil {
+		err = json.Unmarshal(body, &r)
+	}
+	if err == nil && r.Network != p.Roster.Fingerprint() {
+		err = errors.New("it serves another network")
+	}
+	if err != nil {
+		return Report{}, fmt.Errorf("the gate at %s: %w", g.Address, err)
+	}
+	return r, nil
+}
+
+// try fetches the roster through a bridge, as a device can. The gate counts that as no link.
+func (p Prober) try(ctx context.Context, b *Bridge) error {
+	body, err := p.get(ctx, b.URL(), p.SiteTLS)
+	if err != nil {
+		return err
+	}
+	if served, err := roster.Parse(body); err != nil || served.Fingerprint() != p.Roster.Fingerprint() {
+		return errors.New("its secret path leads to no gate of this network")
+	}
+	return nil
+}
+
+// A Verdict is how a bridge is doing.
+type Verdict string
+
+// The desk is outside the block, so only devices' links can show that a bridge works for them.
+const (
+	InUse   Verdict = "in use"
+	Blocked Verdict = "probably blocked" // it answers the desk, and its links have collapsed
+	Unknown Verdict = "unknown"          // nobody uses it, or its gate does not say
+	Down    Verdict = "down"             // it does not lead the desk to a gate
+)
+
+// Health is what was found out about a bridge.
+type Health struct {
+	*Bridge
+	Count
+	Verdict Verdict
+	Problem string // with it or its gate, if any
+}
+
+const probesAtOnce = 32
+
+// Check asks each gate once. A watcher of the desk's network learns every bridge that the desk calls, so unless
+// tryAll is set it calls only those whose links have collapsed, to tell a block from a failure.
+func (p Prober) Check(ctx context.Context, pool []*Bridge, tryAll bool) []Health {
+	reports := make(map[Gate]func() (Report, error))
+	for _, b := range pool {
+		reports[b.Gate] = sync.OnceValues(func() (Report, error) { return p.Ask(ctx, b.Gate) })
+	}
+	found := make([]Health, len(pool))
+	var probes errgroup.Group
+	probes.SetLimit(probesAtOnce)
+	for i, b := range pool {
+		probes.Go(func() error {
+			found[i] = p.check(ctx, b, reports[b.Gate], tryAll)
+			return nil
+		})
+	}
+	probes.Wait()
+	return found
+}
+
+func (p Prober) check(ctx context.Context, b *Bridge, ask func() (Report, error), try bool) Health {
+	report, err := ask()
+	h := Health{Bridge: b, Count: report.Bridges[gate.Entrance(b.ID())], Verdict: Unknown}
+	switch {
+	case err != nil:
+		h.Problem = err.Error()
+	case report.Version < p.Roster.Roster.Version:
+		h.Problem = fmt.Sprintf("the gate at %s lacks roster %d: if that is published, start the gate with it", b.Gate.Address, p.Roster.Roster.Version)
+	}
+	switch {
+	case h.Collapsed():
+		h.Verdict = Blocked
+	case h.Links > 0:
+		h.Verdict = InUse
+	}
+	if try || h.Verdict == Blocked {
+		if err := p.try(ctx, b); err != nil {
+			h.Verdict, h.Problem = Down, cmp.Or(h.Problem, fmt.Sprintf("the bridge %s: %v", b.Host, err))
+		}
+	}
+	return h
+}
+
+// Warnings says what needs an operator, each thing once.
+func Warnings(found []Health) (warnings []string) {
+	told := make(map[string]bool)
+	for _, h := range found {
+		if h.Verdict == Blocked {
+			warnings = append(warnings, fmt.Sprintf("the bridge %s is probably blocked: it answers here, but has %d of its usual %d links", h.Host, h.Links, h.Usual))
+		}
+		if h.Problem != "" && !told[h.Problem] {
+			told[h.Problem], warnings = true, append(warnings, h.Problem)
+		}
+	}
+	return warnings
+}

@@ -1,0 +1,76 @@
+package bridges
+
+import (
+	"maps"
+	"time"
+
+	"tideline.example/driftwood/internal/platform/gate"
+)
+
+const (
+	day = 24 // hours
+	// A block is remembered for this long. With only yesterday to go by, it would look usual on its second day.
+	rememberedDays = 7
+	// With fewer links than this as a rule, two phones that are switched off would look like a block.
+	leastToJudge = 10
+)
+
+// A Count is a gate's word on one bridge.
+type Count struct {
+	Links int `json:"links"`
+	Usual int `json:"usual_links"`
+}
+
+// Collapsed reports whether the bridge has under a tenth of its usual links.
+func (c Count) Collapsed() bool { return c.Usual >= leastToJudge && 10*c.Links < c.Usual }
+
+// Usage is a gate's memory of how many links each bridge had, by the hour since 1970. It names no bridge and no caller.
+type Usage map[gate.Entrance]map[int64]Range
+
+// A Range is the fewest links of an hour, and the most.
+type Range struct{ Low, High int }
+
+// Note takes the present counts, and returns them with the usual ones. It forgets a bridge that has had no link for a week.
+func (u Usage) Note(links map[gate.Entrance]int, now time.Time) map[gate.Entrance]Count {
+	hour, counts := now.Unix()/3600, make(map[gate.Entrance]Count)
+	for e := range links {
+		if u[e] == nil {
+			u[e] = map[int64]Range{hour: {}}
+		}
+	}
+	for e, hours := range u {
+		maps.DeleteFunc(hours, func(h int64, _ Range) bool { return h < hour-rememberedDays*day || h > hour })
+		if links[e] == 0 && highest(hours, 0, hour) == 0 {
+			delete(u, e)
+			continue
+		}
+		r, begun := hours[hour]
+		if !begun {
+			r.Low = links[e]
+		}
+		hours[hour] = Range{min(r.Low, links[e]), max(r.High, links[e])}
+		counts[e] = Count{links[e], usual(hours, hour)}
+	}
+	return counts
+}
+
+// usual is what the bridge had throughout this hour on its best day, so that a quiet night is no block.
+// Bridges are mostly blocked soon after they come into use. So one that was idle before today is held to today's most.
+func usual(hours map[int64]Range, hour int64) (links int) {
+	for ago := int64(1); ago <= rememberedDays; ago++ {
+		links = max(links, hours[hour-ago*day].Low)
+	}
+	if highest(hours, hour-2*day, hour-day-1) < leastToJudge {
+		links = max(links, highest(hours, hour-day, hour))
+	}
+	return links
+}
+
+func highest(hours map[int64]Range, from, to int64) (links int) {
+	for hour, r := range hours {
+		if from <= hour && hour <= to {
+			links = max(links, r.High)
+		}
+	}
+	return links
+}
