@@ -31,6 +31,7 @@ type commands struct {
 	Doctor   doctorCommand   `cmd:"" help:"Find out why messages do not move, and what to do."`
 	Bridge   bridgeCommand   `cmd:"" help:"Print or replace the bridges that get this device past a block."`
 	Roster   rosterCommand   `cmd:"" help:"Carry a roster by hand."`
+	Pouches  pouchesCommand  `cmd:"" help:"Carry mail on a stick, between a camp and a device that is online."`
 
 	Rollcall      rollCallCommand      `cmd:"" help:"Ask many people whether they are safe, or answer."`
 	Team          teamCommand          `cmd:"" help:"Set, list, accept or leave teams."`

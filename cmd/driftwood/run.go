@@ -23,6 +23,7 @@ type runCommand struct {
 	Neighbour    []string `placeholder:"ADDRESS" help:"Another device to swap rosters with. Repeatable."`
 	GossipListen string   `placeholder:"ADDRESS" help:"Let other devices swap rosters with this one here."`
 	Discover     bool     `help:"Find neighbours by multicast DNS. This shows the local network that a Driftwood device is present."`
+	Courier      bool     `help:"Carry the sealed mail of this device's camp to the relays, and their replies back."`
 	Chat         bool     `help:"Serve the chat page, and print its link."`
 	ChatListen   string   `placeholder:"ADDRESS" help:"Serve the chat page on this loopback address, not on any free port."`
 }
@@ -48,6 +49,9 @@ func (c *runCommand) serve(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	if err := c.startCarrying(hold.Device); err != nil {
+		return errors.Join(err, hold.Close())
 	}
 	c.secret = device.Secret{}
 	debug.FreeOSMemory() // unlocking takes many times what running does

@@ -26,6 +26,7 @@ func (e *Endpoint) SetCamp(code camp.Code, done func(error)) {
 	}
 	e.members.SetCode(code)
 	e.nearby.FollowCamp()
+	e.pouches.Review()
 	e.env.Store.Sync(func() {
 		e.env.Notify(report.Event{Kind: report.StatusChanged})
 		done(nil)

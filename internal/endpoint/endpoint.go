@@ -19,6 +19,7 @@
 //	neighbours  passes rosters between devices
 //	members     keeps links to the other devices of its camp
 //	nearbymail  passes mail over those
+//	pouches     passes it to and from the relays by courier or stick
 //	versions    notes that the relays are too old or too new
 //
 // Each part owns its state. It may call the parts that it imports, and reaches the others only
@@ -43,6 +44,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/nearbymail"
 	"tideline.example/driftwood/internal/endpoint/neighbours"
 	"tideline.example/driftwood/internal/endpoint/outbox"
+	"tideline.example/driftwood/internal/endpoint/pouches"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
@@ -96,6 +98,7 @@ type Endpoint struct {
 	expiry     *expiry.Schedule
 	neighbours *neighbours.Set
 	members    *members.Set
+	pouches    *pouches.Service
 	nearby     *nearbymail.Exchange
 	index      *index.Index
 	teams      *teams.Set
@@ -161,6 +164,7 @@ func New(config Config) (*Endpoint, error) {
 		e.links.Tend()
 		e.teams.Start()
 		e.nearby.FollowCamp()
+		e.pouches.Review()
 	}
 	e.shown = e.Status()
 	return e, nil
@@ -196,7 +200,10 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 		},
 		Detoured: func(cell string) { e.outbox.Wake(cell) },
 		Tended:   func() { e.fresh.ConsiderSweep() },
-		Changed:  e.reportStatus,
+		Changed: func() {
+			e.pouches.Review()
+			e.reportStatus()
+		},
 	})
 	e.fresh = fresh.New(e.env, e.links, fresh.Hooks{
 		KeepingAlive: func(*links.Path) { e.neighbours.Ping() },
@@ -236,6 +243,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 		WentBack: func() {
 			e.outbox.WentBack()
 			e.grants.WentBack()
+			e.pouches.WentBack()
 			e.teams.WentBack()
 			e.rollCalls.WentBack()
 			e.Unsent().WentBack()
@@ -257,6 +265,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 	e.inbox.UseLegacy(e.legacy)
 	e.versions = versions.Load(e.env)
 	e.assembleCamp()
+	e.assemblePouches()
 }
 
 // trustChanged follows a new roster, or a change in what the clock allows.
@@ -267,6 +276,7 @@ func (e *Endpoint) trustChanged(former *roster.Bundle) {
 		if !e.offline {
 			e.fresh.HoldRosterBack()
 			e.links.FollowRoster()
+			e.pouches.Post().FollowRoster()
 			e.neighbours.FollowRoster(former)
 			e.links.Tend()
 			e.cards.FollowEnrollers(old)
@@ -293,6 +303,8 @@ func (e *Endpoint) Opened(link host.Link) {
 	if p := e.links.Find(link); p != nil {
 		e.versions.Dialled(p.Relay().Key, nil)
 		e.links.Opened(p)
+	} else if e.pouches.Post().Has(link) {
+		e.pouches.Post().Opened(link)
 	} else if !e.members.Opened(link) {
 		e.neighbours.Opened(link)
 	}
@@ -309,6 +321,8 @@ func (e *Endpoint) Closed(link host.Link, err error) {
 		e.versions.Dialled(p.Relay().Key, err)
 		e.links.Fail(p)
 		e.reportStatus()
+	} else if e.pouches.Post().Has(link) {
+		e.pouches.Post().Closed(link, err)
 	} else if !e.members.Closed(link) {
 		e.neighbours.Closed(link)
 	}
@@ -320,6 +334,9 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 	p := e.links.Find(link)
 	switch ofRoster := e.env.Keeper.Handle(link, frame); {
 	case p == nil && ofRoster:
+		return
+	case p == nil && e.pouches.Post().Has(link):
+		e.pouches.Post().Received(link, frame)
 		return
 	case p == nil:
 		e.members.Received(link, frame)

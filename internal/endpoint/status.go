@@ -41,7 +41,8 @@ type Status struct {
 	SecondOfferBytes     uint64        // spent both ways on what was offered again
 	RoomWanted           int64         // the free bytes that it would take to receive a message which waits for them
 
-	Camp report.Camp
+	Camp    report.Camp
+	Pouches report.Pouches
 
 	// These describe the device's folder, which an endpoint does not know.
 	Protection string // none, passphrase or key
@@ -81,6 +82,7 @@ func (e *Endpoint) Status() Status {
 		Mismatch:         e.versions.Advice() != "",
 		Holding:          e.inbox.Holding(),
 		Ways:             e.ways.Status(e.links.LeadLink()),
+		Pouches:          e.pouches.Status(),
 		Unsaved:          unsaved,
 		Undelivered:      undelivered,
 		RoomWanted:       e.inbox.RoomWanted(),
@@ -112,6 +114,9 @@ func (e *Endpoint) Status() Status {
 	case status.RoomWanted > 0:
 		status.Cause = fmt.Sprintf("a message waits at the relays until this device's disk has %d MiB free: free some space, or delete some mail", status.RoomWanted>>20+1)
 	}
+	if warning := status.Pouches.Warning; warning != "" && !status.Revoked && !status.Expired && e.env.Store.Failing() == nil {
+		status.Cause = warning
+	}
 	for _, p := range e.links.Ranked() {
 		if p.Welcomed() {
 			status.Connected = append(status.Connected, p.Relay().Name)
@@ -125,7 +130,7 @@ func (e *Endpoint) reportStatus() {
 	flags := func(s Status) [11]bool {
 		return [...]bool{s.CanSend, s.Expired, s.ClockWrong, s.CutOff, s.Revoked, s.Wiped, s.Alarm, s.Restored, s.Copied, s.Checked, s.Searching}
 	}
-	if flags(now) != flags(was) || now.Cause != was.Cause || now.Ways != was.Ways || now.Camp != was.Camp || !slices.Equal(now.Connected, was.Connected) {
+	if flags(now) != flags(was) || now.Cause != was.Cause || now.Ways != was.Ways || now.Camp != was.Camp || now.Pouches != was.Pouches || !slices.Equal(now.Connected, was.Connected) {
 		e.shown = now
 		e.env.Notify(report.Event{Kind: report.StatusChanged})
 	}

@@ -30,7 +30,7 @@ func (r *Relay) Received(link host.Link, frame wire.Frame) {
 		}
 		r.noteAdoption(c)
 		r.ingress.FollowDevice(c)
-	case r.fromAnyone(c, frame), r.aboutBlobs(c, frame):
+	case r.pouches.Takes(c, frame), r.fromAnyone(c, frame), r.aboutBlobs(c, frame):
 	case c.Session() != nil:
 		c.Session().Receive(frame)
 	case c.Peer() != nil:
@@ -76,8 +76,8 @@ func (r *Relay) fromAnyone(c *mesh.Contact, frame wire.Frame) bool {
 		r.ingress.ListDevices(c, f)
 	case *wire.CensusRequest:
 		r.answerCensus(c, f)
-	case *wire.PouchPiece:
-		r.pouches.Take(c, f)
+	case *wire.Courier:
+		r.pouches.Greet(c, f)
 	case *wire.Desk:
 		r.desks.pass(c, f, r.node.Host.Now())
 	default:

@@ -27,6 +27,7 @@ const (
 	CodeExpired      = "expired"
 	CodeCancelled    = "cancelled"
 	CodeAbandoned    = "abandoned"
+	CodePouchFile    = "bad_pouch_file"
 	CodeTimeout      = "timeout"
 	CodeUnwritten    = "unwritten"
 	CodeStopped      = "stopped" // the program is going away: call again, once one is back
@@ -91,6 +92,8 @@ var knownErrors = []struct {
 	{device.ErrBadLife, "bad_request", http.StatusBadRequest},
 	{device.ErrOtherKey, "other_key", http.StatusConflict},
 	{device.ErrNotJoined, "not_joined", http.StatusConflict},
+	{device.ErrPouchFile, CodePouchFile, http.StatusUnprocessableEntity},
+	{device.ErrSwapping, "in_use", http.StatusConflict},
 	{device.ErrInUse, "in_use", http.StatusConflict},
 	{context.DeadlineExceeded, CodeTimeout, http.StatusGatewayTimeout},
 	{device.ErrLagged, "lagged", http.StatusServiceUnavailable},

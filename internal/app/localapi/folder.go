@@ -70,18 +70,21 @@ func (s *server) backup(c *call) error {
 	if err != nil {
 		return err
 	}
-	if err = s.device.Folder().Backup(download{c}, present, next); err != nil && c.answered {
+	if err = s.device.Folder().Backup(download{c, "application/zip"}, present, next); err != nil && c.answered {
 		panic(http.ErrAbortHandler) // a line of JSON would pass for part of the file
 	}
 	return err
 }
 
 // A download gives up on a reader that has stalled, since deletions wait for a backup to end.
-type download struct{ *call }
+type download struct {
+	*call
+	contentType string
+}
 
 func (d download) Write(p []byte) (int, error) {
 	if !d.answered {
-		d.w.Header().Set("Content-Type", "application/zip")
+		d.w.Header().Set("Content-Type", d.contentType)
 		d.answered = true
 	}
 	http.NewResponseController(d.w).SetWriteDeadline(time.Now().Add(time.Minute))

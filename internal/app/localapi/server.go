@@ -56,6 +56,7 @@ func Handler(d *device.Device) http.Handler {
 	mux.Handle("GET /v1/contacts", route(s.contacts, "match"))
 	mux.Handle("POST /v1/contacts/{name}/confirm", route(s.confirmKey, "key"))
 	mux.Handle("GET /v1/events", route(s.events, "max_body"))
+	mux.Handle("POST /v1/pouches/swap", route(s.swapPouches))
 	mux.Handle("GET /v1/roster", route(s.exportRoster))
 	mux.Handle("POST /v1/roster", route(s.importRoster))
 	mux.Handle("GET /v1/proxy", route(func(c *call) error { return c.line(Proxy{d.Proxy()}) }))

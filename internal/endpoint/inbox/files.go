@@ -23,6 +23,8 @@ import (
 type Files struct {
 	*fetch.Fetcher
 	in *Inbox
+	// WhyAwaited, if it is set, may know why a file does not come from the relays.
+	WhyAwaited func(wire.Blob) string
 	// checked is the way on which each owner was last asked whether a lost store had answered the awaited files.
 	checked map[roster.Key]Way
 	// carriers are the ways other than relays by which each name's mail has lately come.
@@ -227,6 +229,9 @@ func (f *Files) describe(m *rows.Message) []report.Attachment {
 			list[i].State = report.Declined
 		} else {
 			f.Describe(a.Blob, &list[i])
+		}
+		if list[i].Reason == "" && f.Awaits(a.Blob) && !m.Nearby && f.WhyAwaited != nil {
+			list[i].Reason = f.WhyAwaited(a.Blob)
 		}
 	}
 	return list

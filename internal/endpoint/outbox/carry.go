@@ -121,10 +121,10 @@ func (x *transmitter) forgetFlight(m *message) {
 	}
 }
 
-// Note stores where the letter with an id has gone. The time is kept from the first note of that place.
+// Note stores where the letter with an id has gone. It keeps the furthest place, and the first time there.
 func (o *Outbox) Note(id wire.ID, where report.Whereabouts) {
 	m := o.byID[id]
-	if m == nil || m.where.Place == where.Place {
+	if m == nil || m.where.Place >= where.Place {
 		return
 	}
 	m.where = where
@@ -150,10 +150,11 @@ func (o *Outbox) TakeCarriedReply(ask *wire.Ask, f *wire.Reply) {
 		return
 	}
 	q := s.inquiry
-	if len(ask.Acks) > 0 {
+	if len(ask.Acks) > 0 && s.keeping != nil {
 		q = o.reopenKept(s, ask)
 	}
-	if q != nil && q.step != finished && slices.Equal(q.question.IDs, ask.IDs) {
+	unasked := func(id wire.ID) bool { return !slices.Contains(ask.IDs, id) }
+	if q != nil && q.step != finished && !slices.ContainsFunc(q.question.IDs, unasked) {
 		o.inquirer.noteReply(q, ask, f)
 		o.inquirer.decide(q)
 	}

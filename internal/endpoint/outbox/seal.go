@@ -118,7 +118,7 @@ func (o *Outbox) unseal(s *stream, from uint64) {
 
 // requeue gives up a message's letter. One that is shown as saved stays so, since its owners still hold that letter.
 func (o *Outbox) requeue(m *message) {
-	m.stage, m.after, m.beforeAck = written, wire.ID{}, nil
+	m.stage, m.after, m.beforeAck, m.where = written, wire.ID{}, nil, report.Whereabouts{}
 	if !m.left {
 		m.ref.Date, m.toKey, m.key = 0, wire.KeyID{}, letter.MessageKey{}
 	}

@@ -98,6 +98,14 @@ const (
 	ShowingTable   = 0xd1 // name of one who has been sent this device's nameplate
 )
 
+// The tables of package pouches.
+const (
+	PouchLogTable  = 0xe8 // one row
+	PouchStubTable = 0xe9 // number of one of the device's own pouches
+	BagTable       = 0xea // slot of a member whose pouch it carries
+	CarriedTable   = 0xeb // kind, slot and relay of a sealed pouch or reply
+)
+
 // PositionKey names a row of a table that is ordered by position.
 func PositionKey(table byte, pos uint64) []byte {
 	return record.Numbered(record.Key(table, ""), pos)

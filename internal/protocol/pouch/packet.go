@@ -53,10 +53,11 @@ const (
 	// NoRoom says that a courier or a relay cannot take the pouch now.
 	NoRoom
 	// Replies brings the replies to a pouch. From a relay, none means that the pouch does not open.
-	// A courier sends one on each member's link, even if it has nothing.
 	Replies
 	// Taken tells a courier that it need not keep those replies.
 	Taken
+	// Collect is a member's first packet. The courier answers with Replies, even if it has none, and again when more come.
+	Collect
 )
 
 // A Packet is what a Pipe carries.

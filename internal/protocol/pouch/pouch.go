@@ -6,8 +6,11 @@
 package pouch
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -16,6 +19,8 @@ const (
 	MaxSize = 1 << 20
 	// Room is how much of that its frames and its roster may take.
 	Room = MaxSize - 8<<10
+	// MaxEchoed is how much of the room acks and questions may take.
+	MaxEchoed = Room * 3 / 8
 	// MaxBlob is the size of the largest blob that rides along.
 	MaxBlob = 512 << 10
 	// MaxNames is how many names a pouch asks about.
@@ -29,33 +34,36 @@ type ID [16]byte
 
 // A Pouch is what a device says to each of its home relays.
 type Pouch struct {
-	Card    []byte
-	Rank    uint64    // of the roster that the device holds
-	Expires time.Time // that roster's expiry
-	Frames  []wire.Frame
+	Hello   wire.Hello
+	Rank    uint64       // of the roster that the device holds
+	Expires time.Time    // that roster's expiry
+	Echoed  []wire.Frame // acks and questions; the reply repeats them, so that the device need not store them
+	Mail    []wire.Frame // letters, claims and blobs
 }
 
 func (p *Pouch) Code(c *wire.Coder) {
-	c.Bytes(&p.Card)
 	c.Uint(&p.Rank)
 	c.Time(&p.Expires)
-	wire.Frames(c, &p.Frames, mostFrames)
+	wire.Frames(c, &p.Echoed, mostFrames)
+	wire.Frames(c, &p.Mail, mostFrames)
+	p.Hello.Code(c)
 }
 
 // A Reply is one relay's answer to a pouch.
 type Reply struct {
 	At      time.Time // by the relay's clock; it is only ever shown
-	Expired bool      // the pouch's roster had expired, so its letters were refused
+	Expired bool      // the pouch's roster had expired, so it had letters that were refused
 	Serves  bool      // the relay spoke for the mailbox, so it has taken the acks, and the mail is among the frames
-	More    bool      // some letters found no room
 	Roster  []byte    // if the relay holds a newer one
+	Echoed  []wire.Frame
 	Frames  []wire.Frame
 }
 
 func (r *Reply) Code(c *wire.Coder) {
 	c.Time(&r.At)
-	c.Flags(&r.Expired, &r.Serves, &r.More)
+	c.Flags(&r.Expired, &r.Serves)
 	c.Bytes(&r.Roster)
+	wire.Frames(c, &r.Echoed, mostFrames)
 	wire.Frames(c, &r.Frames, mostFrames)
 }
 
@@ -84,4 +92,12 @@ func (l *Load) Within(bytes int, fill func()) {
 	l.Room -= kept
 	fill()
 	l.Room += kept
+}
+
+// DrawBlobs puts things in the order in which their blobs are given room. Short ones may be texts, and go first.
+// The others are drawn by lot, so that none whose recipient leaves it waiting is always in the way.
+func DrawBlobs[T any](chance host.Chance, things []T, blobOf func(T) wire.Blob) {
+	const short = 32 << 10
+	chance.Shuffle(len(things), func(i, j int) { things[i], things[j] = things[j], things[i] })
+	slices.SortStableFunc(things, func(a, b T) int { return cmp.Compare(min(blobOf(a).Size, short), min(blobOf(b).Size, short)) })
 }

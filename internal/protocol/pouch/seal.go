@@ -106,7 +106,7 @@ func Open(sealed []byte, key ed25519.PrivateKey, id ID) (*Opened, error) {
 	if wire.Unmarshal(body, &o.Pouch) != nil {
 		return nil, ErrFalse
 	}
-	signer, err := card.Parse(o.Card)
+	signer, err := card.Parse(o.Hello.Card)
 	if err != nil || !curve.Verify(signer.Key, signedText(id, relay, enc, body), sig) {
 		return nil, ErrFalse
 	}

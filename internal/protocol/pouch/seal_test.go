@@ -36,8 +36,8 @@ func newSample(t *testing.T) (s sample) {
 	who := must(card.NewIdentity("amina", rand.Reader))
 	s.member, s.relay = who.Key, rostertest.NewKey(rand.Reader)
 	s.pouch = &Pouch{
-		Card: card.Issue("test", rostertest.NewKey(rand.Reader), who.Public(), 1).Bytes(),
-		Rank: 7, Expires: time.Unix(1_900_000_000, 0).UTC(), Frames: []wire.Frame{&wire.Lookup{Name: "bilal"}},
+		Hello: wire.Hello{Card: card.Issue("test", rostertest.NewKey(rand.Reader), who.Public(), 1).Bytes()},
+		Rank:  7, Expires: time.Unix(1_900_000_000, 0).UTC(), Echoed: []wire.Frame{&wire.Lookup{Name: "bilal"}},
 	}
 	var err error
 	s.sealed, s.key, err = Seal(s.pouch, s.member, ID{1}, roster.KeyOf(s.relay))

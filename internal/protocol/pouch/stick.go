@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash"
 	"io"
 	"time"
@@ -30,14 +31,19 @@ const (
 	maxRecord = 2*maxSet + 128
 )
 
-// These say why a file is refused.
+// ErrBadStick is in the error for any file that is refused.
+var ErrBadStick = errors.New("the file is refused")
+
+func refusal(why string) error { return fmt.Errorf("%w, because %s", ErrBadStick, why) }
+
+// These say why.
 var (
-	ErrNotAStick    = errors.New("it is not a file of pouches")
-	ErrNewerStick   = errors.New("it is in a format that this Driftwood does not know")
-	ErrForeignStick = errors.New("it holds the pouches of another network")
-	ErrShortStick   = errors.New("it is cut short")
-	ErrDamagedStick = errors.New("it is damaged")
-	ErrLargeStick   = errors.New("it holds more than the 1 GiB, or 8,192 pouches, that a device carries")
+	ErrNotAStick    = refusal("it is not a file of pouches")
+	ErrNewerStick   = refusal("it is in a format that this Driftwood does not know")
+	ErrForeignStick = refusal("it holds the pouches of another network")
+	ErrShortStick   = refusal("it is cut short")
+	ErrDamagedStick = refusal("it is damaged")
+	ErrLargeStick   = refusal("it holds more than the 1 GiB, or 8,192 pouches, that a device carries")
 )
 
 // A Slot stands for one member with one courier. It says nothing of who that is.
@@ -106,7 +112,7 @@ func (w *StickWriter) Close() error {
 }
 
 // ReadStick visits a file's entries, and returns its roster, which nobody has checked yet. A fault may show only
-// at the end, so read a file once without acting on it.
+// at the end, so CheckStick should come first.
 func ReadStick(from io.Reader, b *roster.Bundle, visit func(*Entry) error) (update []byte, err error) {
 	sum := sha256.New()
 	r := stickReader{io.TeeReader(from, sum), sum}
@@ -137,6 +143,12 @@ func ReadStick(from io.Reader, b *roster.Bundle, visit func(*Entry) error) (upda
 	}
 }
 
+// CheckStick finds any fault in a file, except that it is of another network.
+func CheckStick(from io.Reader) error {
+	_, err := ReadStick(from, nil, func(*Entry) error { return nil })
+	return err
+}
+
 type stickReader struct {
 	from io.Reader
 	sum  hash.Hash
@@ -156,11 +168,11 @@ func (r stickReader) start(b *roster.Bundle) (update []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(network, new(networkSum(b, "network"))[:]) {
+	if b != nil && !bytes.Equal(network, new(networkSum(b, "network"))[:]) {
 		return nil, ErrForeignStick
 	}
 	sealed, err := r.record()
-	if err != nil {
+	if err != nil || b == nil {
 		return nil, err
 	}
 	update, err = rosterKey(b).aead().Open(nil, nil, sealed, nil)

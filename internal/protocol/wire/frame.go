@@ -112,6 +112,7 @@ var frameTypes = [...]func() Frame{
 	123: blank[Clock],
 
 	124: blank[PouchPiece],
+	125: blank[Courier],
 }
 
 func blank[T any, P interface {

@@ -24,3 +24,8 @@ func (f *PouchPiece) Code(c *Coder) {
 func Frames(c *Coder, frames *[]Frame, most int) {
 	List(c, frames, most, func(f *Frame, c *Coder) { c.enclosed(f) })
 }
+
+// Courier opens a link on which a device brings a relay others' pouches, and does nothing else.
+type Courier struct{ Card []byte }
+
+func (f *Courier) Code(c *Coder) { c.Bytes(&f.Card) }

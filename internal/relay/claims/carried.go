@@ -26,13 +26,3 @@ func (t *Table) HeldFor(to mailbox.Address, link *mesh.Contact) (blobs []wire.Bl
 	}
 	return blobs
 }
-
-// IDsOf lists the ids of the claims that one message has for a device.
-func (t *Table) IDsOf(to mailbox.Address, message wire.ID) (ids []wire.ID) {
-	for _, c := range t.byID.Of(message) {
-		if c.Message == message && c.to() == to && len(ids) < wire.MaxRefs-1 {
-			ids = append(ids, c.ref.ID)
-		}
-	}
-	return ids
-}

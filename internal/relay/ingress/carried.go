@@ -26,3 +26,9 @@ func (in *Ingress) CarriedMailbox(c *mesh.Contact) (to mailbox.Address, serves b
 	s.review()
 	return s.address(), sessionOn(c) == s && in.owner.Serving(s.card.Name)
 }
+
+// IsEnrolled reports whether a card gives a link's key its name.
+func (in *Ingress) IsEnrolled(c *mesh.Contact, card []byte) bool {
+	device, _ := in.admit(c, card)
+	return device != nil
+}

@@ -1,7 +1,6 @@
 package pouches
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -58,7 +57,6 @@ func (v *visit) addLetters(to mailbox.Address) {
 			continue
 		}
 		if looks >= mostLooks || (!e.Void() && !v.addLetter(t, e, replaces)) {
-			v.reply.More = true
 			return
 		}
 		t.last, turns = e.Ref, append(turns, t)
@@ -91,7 +89,7 @@ func (v *visit) addLetter(t *turn, e mailbox.Entry, replaces bool) bool {
 	}
 	if l.Again && replaces {
 		to := q.Mailbox().Address()
-		ask := &wire.Ask{From: l.From, To: l.To, IDs: append([]wire.ID{l.ID}, v.Claims.IDsOf(to, l.ID)...)}
+		ask := &wire.Ask{From: l.From, To: l.To, IDs: []wire.ID{l.ID}}
 		if reply := v.Owner.ReplyToRecipient(to, ask); len(reply.Answers) > 0 {
 			frames = append(frames, reply)
 		}
@@ -99,12 +97,9 @@ func (v *visit) addLetter(t *turn, e mailbox.Entry, replaces bool) bool {
 	return v.load.Add(frames...)
 }
 
-// fetchBlobs asks for as many as fit. Short ones may be texts, and go first. The others are drawn by lot, so that
-// the three replies bring different ones, and none that the device leaves waiting is always in the way.
+// fetchBlobs asks for as many as fit. Each of the three replies may bring different ones.
 func (v *visit) fetchBlobs(blobs []wire.Blob) {
-	const short = 32 << 10
-	v.Node.Chance.Shuffle(len(blobs), func(i, j int) { blobs[i], blobs[j] = blobs[j], blobs[i] })
-	slices.SortStableFunc(blobs, func(a, b wire.Blob) int { return cmp.Compare(min(a.Size, short), min(b.Size, short)) })
+	pouch.DrawBlobs(v.Node.Chance, blobs, func(b wire.Blob) wire.Blob { return b })
 	v.blobs = make(map[uint64]wire.Blob)
 	room := int64(v.load.Room)
 	for i, b := range blobs {

@@ -20,6 +20,7 @@ import (
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/internal/relay/owner"
+	"tideline.example/driftwood/internal/relay/timers"
 )
 
 const (
@@ -57,9 +58,13 @@ type Counter struct {
 }
 
 // A courier is a key that has lately brought pouches. It outlasts its link, or a new link would be a new ration.
+// It is that link's mesh.Session.
 type courier struct {
+	counter *Counter
+	card    []byte
 	contact *mesh.Contact
 	pipe    *pouch.Pipe
+	heardAt time.Duration
 	visits  []*visit
 	account pace.Account
 }
@@ -67,12 +72,40 @@ type courier struct {
 // New returns a Counter with no couriers.
 func New(c Config) *Counter { return &Counter{Config: c} }
 
-// Take takes a piece from an enrolled device, and ignores anybody else's.
-func (x *Counter) Take(from *mesh.Contact, f *wire.PouchPiece) {
-	if from.Session() == nil {
+// Greet makes a link a courier's, in the place of that key's last.
+func (x *Counter) Greet(from *mesh.Contact, f *wire.Courier) {
+	if from.Session() != nil || from.Role() != mesh.Stranger || !x.Ingress.IsEnrolled(from, f.Card) {
+		x.Mesh.HangUp(from)
 		return
 	}
-	c := x.courierOn(from)
+	c := lists.Find(x.couriers, func(c *courier) bool { return c.contact.Link().Peer() == from.Link().Peer() })
+	if c == nil {
+		c = &courier{counter: x}
+		x.couriers = append(x.couriers, c)
+	}
+	x.Mesh.HangUp(c.contact)
+	c.card, c.contact, c.heardAt = f.Card, from, x.Node.Host.Now()
+	c.pipe = pouch.NewPipe(from.Send, x.Node.Host.Now)
+	x.Mesh.SetSession(from, c)
+}
+
+// Takes reports whether a link is a courier's, and then takes its frame.
+func (x *Counter) Takes(from *mesh.Contact, frame wire.Frame) bool {
+	c, isCourier := from.Session().(*courier)
+	if isCourier {
+		c.Receive(frame)
+	}
+	return isCourier
+}
+
+// Receive implements mesh.Session.
+func (c *courier) Receive(frame wire.Frame) {
+	x := c.counter
+	f, isPiece := frame.(*wire.PouchPiece)
+	if !isPiece {
+		return
+	}
+	c.heardAt = x.Node.Host.Now()
 	packet, _ := c.pipe.Take(f)
 	if packet != nil && packet.Kind == pouch.Carry && len(packet.Copies) == 1 {
 		x.admit(c, packet.ID, packet.Copies[0].Sealed)
@@ -81,24 +114,12 @@ func (x *Counter) Take(from *mesh.Contact, f *wire.PouchPiece) {
 	x.keepBound()
 }
 
-func (x *Counter) courierOn(contact *mesh.Contact) *courier {
-	c := lists.Find(x.couriers, func(c *courier) bool { return c.contact.Link().Peer() == contact.Link().Peer() })
-	if c == nil {
-		c = new(courier)
-		x.couriers = append(x.couriers, c)
-	}
-	if c.contact != contact {
-		x.startAfresh(c, contact)
-	}
-	return c
-}
-
-// startAfresh drops what was under way on a courier's last link. It brings those pouches again.
-func (x *Counter) startAfresh(c *courier, contact *mesh.Contact) {
+// End implements mesh.Session. The courier brings again what was under way.
+func (c *courier) End() {
 	for _, v := range slices.Clone(c.visits) {
 		v.end()
 	}
-	c.contact, c.pipe = contact, pouch.NewPipe(contact.Send, x.Node.Host.Now)
+	c.pipe = new(pouch.Pipe)
 }
 
 func (c *courier) memory() int {
@@ -148,17 +169,16 @@ func (x *Counter) keepBound() {
 	if total > allBytes {
 		c := slices.MaxFunc(x.couriers, func(a, b *courier) int { return cmp.Compare(a.memory(), b.memory()) })
 		x.Mesh.HangUp(c.contact)
-		x.startAfresh(c, c.contact)
 	}
 }
 
-// Housekeep forgets the couriers that have gone.
+// Housekeep hangs up on the couriers that are silent or revoked, and forgets those that have gone.
 func (x *Counter) Housekeep() {
+	now := x.Node.Host.Now()
 	x.couriers = slices.DeleteFunc(x.couriers, func(c *courier) bool {
-		if c.contact.Session() != nil {
-			return false
+		if now > c.heardAt+timers.SilentDevice || !x.Ingress.IsEnrolled(c.contact, c.card) {
+			x.Mesh.HangUp(c.contact)
 		}
-		x.startAfresh(c, c.contact)
-		return c.account.Wait(share, x.Node.Host.Now()) == 0
+		return c.contact.Closed() && c.account.Wait(share, now) == 0
 	})
 }

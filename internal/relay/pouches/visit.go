@@ -1,10 +1,14 @@
 package pouches
 
 import (
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/pouch"
+	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 	"tideline.example/driftwood/internal/relay/timers"
@@ -35,11 +39,14 @@ type visit struct {
 	state   state
 	contact *mesh.Contact
 
-	key   pouch.ReplyKey
-	reply pouch.Reply
-	load  pouch.Load
+	expired bool // the roster under which the pouch was made
+	key     pouch.ReplyKey
+	reply   pouch.Reply
+	load    pouch.Load
 
 	unanswered map[wire.ID]string        // the recipients of the letters and claims that have no ack yet
+	sought     map[string]bool           // the names that have been looked up, with no answer yet
+	asks       bool                      // it has questions, for which all three owners get their time
 	receipts   map[string]*wire.Receipts // by recipient; the latest covers the letters before it
 	blobs      map[uint64]wire.Blob      // that are being read, by handle
 
@@ -70,23 +77,27 @@ func (v *visit) listen(p *pouch.Opened) {
 	}
 	keeper := v.Node.Keeper
 	v.state, v.key = listening, p.ReplyKey
-	v.unanswered, v.receipts = make(map[wire.ID]string), make(map[string]*wire.Receipts)
-	v.reply.Expired = !keeper.Time().Before(p.Expires)
+	v.unanswered, v.sought, v.receipts = make(map[wire.ID]string), make(map[string]bool), make(map[string]*wire.Receipts)
+	v.expired = !keeper.Time().Before(p.Expires)
+	v.reply.Expired = v.expired && len(p.Mail) > 0
 	if p.Rank < keeper.Bundle().Rank() {
 		// The device may have taken another roster since, to which a difference would not apply.
-		if whole := keeper.UpdateFrom(0); len(whole) < pouch.Room/2 {
+		if whole := keeper.UpdateFrom(0); len(whole) < pouch.Room/4 {
 			v.reply.Roster, v.load.Room = whole, pouch.Room-len(whole)
 		}
 	}
-	hello := &wire.Hello{Card: p.Card}
-	if len(p.Frames) > 0 {
-		if said, ok := p.Frames[0].(*wire.Hello); ok {
-			hello.Greeting, hello.Named = said.Greeting, said.Named
-		}
+	echo := pouch.Load{Room: pouch.MaxEchoed}
+	if slices.Contains(p.Echoed, nil) || !echo.Add(p.Echoed...) {
+		v.answer(nil)
+		return
 	}
-	v.Ingress.HelloCarried(v.contact, hello)
+	// The session changes some frames as it passes them on, so the reply gets copies.
+	var copied pouch.Reply
+	record.Read(wire.Marshal(nil, &pouch.Reply{Echoed: p.Echoed}), &copied)
+	v.reply.Echoed, v.load.Room = copied.Echoed, v.load.Room-(pouch.MaxEchoed-echo.Room)
+	v.Ingress.HelloCarried(v.contact, &p.Hello)
 	v.Node.After(&v.deadline, timers.Visit, v.awaitTurn)
-	v.play(p.Frames)
+	v.play(slices.Concat(p.Echoed, p.Mail))
 }
 
 // play gives the session the pouch's frames, a few at a time.
@@ -108,11 +119,17 @@ func (v *visit) play(frames []wire.Frame) {
 
 // playFrame passes on only what is harmless when it comes again, days later.
 func (v *visit) playFrame(s mesh.Session, frame wire.Frame) {
-	switch frame.(type) {
-	case *wire.Acknowledge, *wire.Lookup, *wire.Ask, *wire.Dispute, *wire.Offer:
-		s.Receive(frame)
+	switch f := frame.(type) {
+	case *wire.Acknowledge:
+		s.Receive(f)
+	case *wire.Lookup:
+		v.sought[f.Name] = true
+		v.Ingress.Lookup(v.contact, f)
+	case *wire.Ask:
+		v.asks = true
+		s.Receive(f)
 	}
-	if v.reply.Expired {
+	if v.expired {
 		return
 	}
 	switch f := frame.(type) {
@@ -152,7 +169,15 @@ func (v *visit) hear(frame wire.Frame) {
 		}
 	case *wire.Chunks:
 		v.takeChunks(f)
-	case *wire.Cards, *wire.Unknown, *wire.Shown, *wire.Reply, *wire.ClaimNotice:
+	case *wire.Cards:
+		if len(f.Cards) > 0 {
+			delete(v.sought, string(card.NameIn(f.Cards[0])))
+		}
+		v.keep(f)
+	case *wire.Unknown:
+		delete(v.sought, f.Name)
+		v.keep(f)
+	case *wire.Shown, *wire.Reply, *wire.ClaimNotice, *wire.LegacyAcks:
 		v.keep(f)
 	}
 	if v.state == listening {
@@ -165,10 +190,10 @@ func (v *visit) keep(f wire.Frame) {
 	v.load.Within(max(v.load.Room-pouch.Room/4, 0), func() { v.load.Add(f) })
 }
 
-// awaitQuiet ends the listening early, unless a recipient may yet acknowledge.
+// awaitQuiet ends the listening early, unless an ack or an answer may yet come.
 func (v *visit) awaitQuiet() {
 	v.quiet.Stop()
-	if len(v.unanswered) == 0 {
+	if len(v.unanswered)+len(v.sought) == 0 && !v.asks {
 		v.Node.After(&v.quiet, timers.QuietVisit, v.awaitTurn)
 	}
 }

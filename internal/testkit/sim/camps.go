@@ -18,6 +18,8 @@ type Camp struct {
 
 	net     *Network
 	adverts map[*Device]camp.Member
+
+	onJourney bool // a storm's courier or stick is
 }
 
 // NewCamp has the devices join a new camp.
@@ -93,6 +95,8 @@ func (n *Network) watchMembers(from, to *Device, f wire.Frame) {
 		if len(f.Data) > 0 {
 			from.CheckMayCarry()
 		}
+	case *wire.PouchPiece:
+		n.watchPouches(from, to, f)
 	case *wire.Delivered:
 		n.enterAnswer(from, f.Answer)
 		if ack := n.ackOf(f.Answer.Ref.ID, f.Answer.ToKey); ack != nil {
@@ -124,7 +128,10 @@ func (d *Device) CheckMayCarry() {
 }
 
 // campFaults are drawn in the storms that have a camp.
-var campFaults = []func(*storm){(*storm).cutUplink, (*storm).cutUplink, (*storm).flickerUplink, (*storm).flatBatteries, (*storm).splitCamp}
+var campFaults = []func(*storm){
+	(*storm).cutUplink, (*storm).cutUplink, (*storm).flickerUplink, (*storm).flatBatteries, (*storm).splitCamp,
+	(*storm).sendCourier, (*storm).sendCourier, (*storm).sendStick,
+}
 
 // pitchCamp leaves at most one device outside. A replacement joins its predecessor's camp.
 func (s *storm) pitchCamp() { s.NewCamp(s.Devices[min(s.IntN(2), len(s.Devices)-2):]...) }

@@ -26,14 +26,15 @@ type Device struct {
 	Identity   *card.Identity
 	Card       *card.Card
 	Hold       adversary.Hold
-	Neighbours []*Device          // given to it at each start
-	Camp       *Camp              // or nil
-	Layer      host.Layer         // a script's own
-	Hear       func(report.Event) // if set, gets every event
-	Unwatched  bool               // a script makes up its mail, so what it shows is not checked
-	Brief      bool               // it runs for one short command
-	Destroyed  bool
-	Revoked    bool
+	Neighbours []*Device // given to it at each start
+	Camp       *Camp     // or nil
+	carrying
+	Layer     host.Layer         // a script's own
+	Hear      func(report.Event) // if set, gets every event
+	Unwatched bool               // a script makes up its mail, so what it shows is not checked
+	Brief     bool               // it runs for one short command
+	Destroyed bool
+	Revoked   bool
 
 	Net       *Network
 	Endpoint  *endpoint.Endpoint
@@ -150,6 +151,7 @@ func (d *Device) Start() {
 		}
 		d.Meet(d.Neighbours...)
 		if d.Camp != nil {
+			d.Endpoint.SetCourier(d.Courier)
 			d.Camp.Advertise(d)
 		}
 	})

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/localapi"
+	"tideline.example/driftwood/internal/app/share"
+	"tideline.example/driftwood/internal/app/stick"
+	"tideline.example/driftwood/internal/platform/cli"
+)
+
+const swapExample = "driftwood pouches swap /media/stick/camp.pouches"
+
+type pouchesCommand struct {
+	Swap swapCommand `cmd:"" help:"Exchange pouches with a file on a stick. The command is the same in the camp and in town."`
+}
+
+func (pouchesCommand) Help() string { return cli.Example(swapExample) }
+
+type swapCommand struct {
+	folder
+	format
+	File string `arg:"" type:"path" help:"The file on the stick. It is made if it is not there."`
+}
+
+func (swapCommand) Help() string { return cli.Example(swapExample) }
+
+func (c *swapCommand) Run(ctx context.Context) error {
+	var outcome localapi.Swap
+	ctx = cli.UntilStopped(ctx) // so that the draft is removed
+	err := c.use(ctx, share.Network, func(client *localapi.Client) error {
+		defer remarkIfSlow("Swapping pouches. Leave the stick in until this ends.")()
+		return stick.Swap(c.File, func(old io.Reader, next io.Writer) (err error) {
+			outcome, err = client.SwapPouches(ctx, old, next)
+			return err
+		})
+	})
+	switch {
+	case errors.Is(err, device.ErrPouchFile) || localapi.CodeOf(err) == localapi.CodePouchFile:
+		return fmt.Errorf("%s: %w. It is left as it was, and no mail is lost: in the camp, swap with a new file", c.File, err)
+	case err != nil:
+		return err
+	case c.JSON:
+		return cli.JSON(os.Stdout, outcome)
+	case outcome.Online:
+		fmt.Printf("Pouches posted: %d. With replies from two relays: %d.\nTake the stick to the camp, and swap there.\n", outcome.Pouches, outcome.Answered)
+		if outcome.Answered < outcome.Pouches {
+			cli.Remarkf("Some relays have not replied. Another swap tries them again.")
+		}
+	default:
+		fmt.Printf("No relay is in reach. Replies taken for this device: %d. Pouches in the file: %d.\nTake the stick to a device that is online, and swap there.\n", outcome.Replies, outcome.Pouches)
+	}
+	if outcome.Warning != "" {
+		cli.Remarkf("%s", outcome.Warning)
+	}
+	return nil
+}
+
+func (c *runCommand) startCarrying(d *device.Device) error {
+	if !c.Courier {
+		return nil
+	}
+	if _, err := d.Camp().Code(); errors.Is(err, device.ErrNoCamp) {
+		cli.Remarkf("This device is in no camp yet, so nobody hands it a pouch until 'driftwood camp join'.")
+	}
+	return d.Camp().SetCourier(true)
+}

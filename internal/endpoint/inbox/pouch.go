@@ -1,0 +1,75 @@
+package inbox
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// An owner's reply to a pouch has each sender's waiting letters from the first on, and the answers that it keeps to them.
+// So for each letter in it, it says what the reply to a question would: which come earlier, and who has taken it.
+
+// A Visit is what one owner has said in its reply to a pouch.
+type Visit struct {
+	Way    *Carrier
+	Frames []wire.Frame
+}
+
+// TakeVisits takes the letters in the replies to one pouch, together and by date.
+func (in *Inbox) TakeVisits(visits []Visit) {
+	type arrival struct {
+		*wire.Deliver
+		ref wire.Ref
+		way *Carrier
+	}
+	var arrivals []arrival
+	holders := make(map[wire.Ref][]*Carrier)
+	for _, v := range visits {
+		for _, frame := range v.Frames {
+			f, isLetter := frame.(*wire.Deliver)
+			if !isLetter {
+				continue
+			}
+			if ref := letter.RefOf(&f.Letter); !slices.Contains(holders[ref], v.Way) {
+				arrivals, holders[ref] = append(arrivals, arrival{f, ref, v.Way}), append(holders[ref], v.Way)
+			}
+		}
+	}
+	slices.SortStableFunc(arrivals, func(a, b arrival) int { return a.ref.Compare(b.ref) })
+	for _, a := range arrivals {
+		if a.Letter.Break && len(holders[a.ref]) < 2 {
+			in.senderOf(a.Letter.Route, a.Card) // the next letter comes without it
+			continue                            // one owner alone may be hiding what the sender's lost store wrote
+		}
+		in.Received(a.way, a.Deliver)
+	}
+	for _, v := range visits {
+		in.takeWordOf(v)
+	}
+}
+
+// takeWordOf counts a visit as its owner's reply about the held letters that it has brought.
+func (in *Inbox) takeWordOf(v Visit) {
+	said := make(map[wire.ID]*wire.Reply)
+	for _, frame := range v.Frames {
+		if f, isReply := frame.(*wire.Reply); isReply && f.Question == 0 && len(f.Answers) > 0 {
+			said[f.Answers[0].Answer.Ref.ID] = f
+		}
+	}
+	for _, q := range in.sortedQueues() {
+		for _, h := range q.letters {
+			reply, answered := said[h.ref.ID]
+			// The owner can't know the ids of a letter's files, or those of an earlier release. They take a question.
+			if h.isLegacy || (answered && len(h.ids) > 1) || !slices.Contains(h.carriers(), Way(v.Way)) {
+				continue
+			}
+			if !answered {
+				reply = new(wire.Reply)
+			}
+			ask := &wire.Ask{From: q.name, To: in.env.Identity.Name, IDs: h.ids, Before: h.ref.Date}
+			in.noteReply(q, v.Way.From, &question{frame: ask, covers: map[*held]int{h: len(h.ids)}}, reply)
+		}
+		in.reviewSoon(q)
+	}
+}

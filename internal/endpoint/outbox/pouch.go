@@ -1,0 +1,51 @@
+package outbox
+
+import (
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// WasAtRelays reports whether replies to a pouch, or receipts on a link, have shown a letter to be with its owners.
+func (o *Outbox) WasAtRelays(id wire.ID) bool {
+	m := o.byID[id]
+	return m != nil && (m.stage == vouchedFor || m.where.Place == report.AtRelays)
+}
+
+// CoveredByCarried lists the letters that two of some receipts cover. They have no
+// freshness proof, so they make nothing saved, and spare no upload.
+func (o *Outbox) CoveredByCarried(carried []*wire.Receipts) (ids []wire.ID) {
+	var streams []*stream
+	found := make(map[*stream]*receipts)
+	for _, f := range carried {
+		m := o.transmitter.sentWith(f.Ref)
+		if m == nil {
+			continue
+		}
+		s := m.stream
+		if found[s] == nil {
+			found[s], streams = new(receipts), append(streams, s)
+		}
+		for _, v := range f.Vouches {
+			if stamps, ok := o.transmitter.checkReceipt(s.to, m.ref, v); ok {
+				found[s].take(v.Seat, receipt{m.pos, stamps})
+			}
+		}
+	}
+	for _, s := range streams {
+		covered := s.between(0, found[s].paired())
+		for _, m := range covered {
+			ids = append(ids, m.ref.ID)
+		}
+		if len(covered) > 0 {
+			o.setReason(s, "")
+		}
+	}
+	return ids
+}
+
+// ExplainCarried shows why relays have refused a letter of a pouch.
+func (o *Outbox) ExplainCarried(f wire.Rejected) {
+	if m := o.transmitter.sentWith(f.Ref); m != nil && !o.WasAtRelays(f.Ref.ID) {
+		o.explain(m.stream, f.Reason.String())
+	}
+}

@@ -1,0 +1,30 @@
+package endpoint
+
+import (
+	"errors"
+
+	"tideline.example/driftwood/internal/endpoint/pouches"
+)
+
+func (e *Endpoint) assemblePouches() {
+	e.pouches = pouches.New(e.env, pouches.Parts{
+		Members: e.members, Outbox: e.outbox, Inbox: e.inbox, Cards: e.cards, Shelf: e.shelf, Index: e.index, Links: e.links, Fresh: e.fresh,
+		OldAcks: e.legacy.TakeAcks, Changed: e.reportStatus,
+	})
+}
+
+// BeginSwap starts an exchange of pouches with a stick. The swap's End must follow.
+func (e *Endpoint) BeginSwap() (*pouches.Swap, error) {
+	if e.offline {
+		return nil, errors.New("a device that is opened offline takes no mail, so it cannot swap pouches")
+	}
+	return e.pouches.BeginSwap()
+}
+
+// SetCourier says whether the device carries pouches for the members of its camp.
+func (e *Endpoint) SetCourier(on bool) {
+	if !e.offline {
+		e.pouches.SetCourier(on)
+		e.reportStatus()
+	}
+}

@@ -1,0 +1,190 @@
+package pouches
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/shelf"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/lists"
+	"tideline.example/driftwood/internal/protocol/pouch"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// A source is where a carrier got a pouch.
+type source uint8
+
+const (
+	fromMember source = iota
+	fromStick
+	passing // from a stick, and kept only until the swap ends
+)
+
+// A bag is what a carrier has for one member. Each sealed copy is a row of its own, and only their list is in memory.
+type bag struct {
+	slot                pouch.Slot
+	source              source
+	since               time.Time // when the pouch came
+	postedAt, repliedAt time.Time // as in pouch.Entry
+	pouch, replies      listing
+
+	errands   [3]errand     // one for each copy of the pouch
+	notBefore time.Duration // for the member's next pouch
+	untold    bool          // its member has not been sent the latest replies
+}
+
+// A listing is a pouch.Set without its bytes.
+type listing struct {
+	id     pouch.ID
+	copies []listed
+}
+
+type listed struct {
+	relay roster.Key
+	size  int64
+}
+
+func (l *listing) code(c *wire.Coder) {
+	c.Fixed(l.id[:])
+	wire.List(c, &l.copies, len(roster.Cell{}.Relays), func(one *listed, c *wire.Coder) { c.Fixed(one.relay[:]); c.Count(&one.size) })
+}
+
+func (l *listing) size() (bytes int64) {
+	for _, one := range l.copies {
+		bytes += one.size
+	}
+	return bytes
+}
+
+func (b *bag) Code(c *wire.Coder) {
+	c.Fixed(b.slot[:])
+	wire.Int(c, &b.source, passing)
+	c.Time(&b.since)
+	c.Time(&b.postedAt)
+	c.Time(&b.repliedAt)
+	b.pouch.code(c)
+	b.replies.code(c)
+}
+
+func (b *bag) key() []byte { return record.Key(rows.BagTable, b.slot[:]) }
+
+// copyKey takes one of the bag's own two listings.
+func (b *bag) copyKey(l *listing, relay roster.Key) []byte {
+	kind := byte('p')
+	if l == &b.replies {
+		kind = 'r'
+	}
+	return slices.Concat([]byte{rows.CarriedTable, kind}, b.slot[:], relay[:])
+}
+
+// bags is all that a device carries.
+type bags struct {
+	env    *env.Env
+	all    []*bag
+	bySlot map[pouch.Slot]*bag
+	bytes  int64
+}
+
+func loadBags(env *env.Env) *bags {
+	bs := &bags{env: env, bySlot: make(map[pouch.Slot]*bag)}
+	for _, b := range record.Values[bag](env.Store, []byte{rows.BagTable}, nil) {
+		bs.all, bs.bySlot[b.slot], bs.bytes = append(bs.all, b), b, bs.bytes+b.pouch.size()+b.replies.size()
+	}
+	bs.dropPassing()
+	return bs
+}
+
+func (bs *bags) save(b *bag) { record.Put(bs.env.Store, b.key(), b) }
+
+// hasRoom leaves the disk enough for the device's own mail. Freed is what the new bytes replace.
+func (bs *bags) hasRoom(bytes, freed int64) bool {
+	store := bs.env.Store
+	return bs.bytes+bytes-freed <= pouch.MaxCarried && store.Failing() == nil && store.Take(bytes*9/8+shelf.ForTexts)
+}
+
+// keep puts a pouch in the place of its member's last. It returns nil if there is no room, and then changes nothing.
+func (bs *bags) keep(slot pouch.Slot, set pouch.Set, from source) *bag {
+	b, known := bs.bySlot[slot]
+	if !known {
+		b = &bag{slot: slot}
+	}
+	if (!known && len(bs.all) >= pouch.MaxEntries) || !bs.hasRoom(set.Size(), b.pouch.size()) {
+		return nil
+	}
+	if !known {
+		bs.all, bs.bySlot[slot] = append(bs.all, b), b
+	}
+	b.source, b.since, b.postedAt = from, bs.env.Keeper.Now(), time.Time{}
+	b.startErrands(b.notBefore)
+	bs.empty(b, &b.pouch)
+	bs.add(b, &b.pouch, set)
+	return b
+}
+
+// addReplies reports whether there was room. Those to another pouch go.
+func (bs *bags) addReplies(b *bag, set pouch.Set, at time.Time) bool {
+	if !bs.hasRoom(set.Size(), 0) {
+		return false
+	}
+	if b.replies.id != set.ID {
+		bs.empty(b, &b.replies)
+	}
+	b.repliedAt, b.untold = at, true
+	bs.add(b, &b.replies, set)
+	return true
+}
+
+func (bs *bags) add(b *bag, l *listing, set pouch.Set) {
+	l.id = set.ID
+	for _, one := range set.Copies {
+		bs.bytes -= l.size()
+		l.copies = slices.DeleteFunc(l.copies, func(old listed) bool { return old.relay == one.Relay })
+		l.copies = append(l.copies, listed{one.Relay, int64(len(one.Sealed))})
+		bs.bytes += l.size()
+		bs.env.Store.Put(b.copyKey(l, one.Relay), one.Sealed)
+	}
+	bs.save(b)
+}
+
+func (bs *bags) empty(b *bag, l *listing) {
+	for _, one := range l.copies {
+		bs.env.Store.Delete(b.copyKey(l, one.relay))
+	}
+	bs.bytes -= l.size()
+	*l = listing{}
+}
+
+// read leaves out any copy that damage has cost. Its member's next pouch repeats it all.
+func (bs *bags) read(b *bag, l *listing, copies ...listed) pouch.Set {
+	set := pouch.Set{ID: l.id}
+	for _, one := range copies {
+		if sealed := bs.env.Store.Get(b.copyKey(l, one.relay)); sealed != nil {
+			set.Copies = append(set.Copies, pouch.Copy{Relay: one.relay, Sealed: sealed})
+		}
+	}
+	return set
+}
+
+func (bs *bags) drop(doomed func(*bag) bool) {
+	for b := lists.Find(bs.all, doomed); b != nil; b = lists.Find(bs.all, doomed) {
+		bs.empty(b, &b.pouch)
+		bs.empty(b, &b.replies)
+		bs.env.Store.Delete(b.key())
+		delete(bs.bySlot, b.slot)
+		bs.all = lists.Without(bs.all, b)
+	}
+}
+
+func (bs *bags) dropPassing() { bs.drop(func(b *bag) bool { return b.source == passing }) }
+
+// dropOld also goes by when a pouch was first posted, or one would ride on a stick for ever.
+func (bs *bags) dropOld() {
+	oldest := bs.env.Keeper.Now().Add(-timers.PouchLife)
+	bs.drop(func(b *bag) bool {
+		return b.since.Before(oldest) || (!b.postedAt.IsZero() && b.postedAt.Before(oldest))
+	})
+}

@@ -1,0 +1,187 @@
+package pouches
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/lists"
+	"tideline.example/driftwood/internal/protocol/pouch"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// mostStubs is three days of pouches at their slowest pace, with no reply to any.
+const mostStubs = 4096
+
+// A stub is what a device keeps of a pouch that it has made, until a later one has its replies.
+type stub struct {
+	number   uint64
+	id       pouch.ID
+	madeAt   time.Time
+	keys     []replyKey
+	echoed   [sha256.Size]byte // of the frames that each reply must repeat
+	courier  roster.Key        // that has said that it keeps the pouch, or zero
+	answered bool              // by two relays
+}
+
+type replyKey struct {
+	relay roster.Key
+	key   pouch.ReplyKey
+}
+
+func (s *stub) Code(c *wire.Coder) {
+	c.Uint(&s.number)
+	c.Fixed(s.id[:])
+	c.Time(&s.madeAt)
+	wire.List(c, &s.keys, len(roster.Cell{}.Relays), func(k *replyKey, c *wire.Coder) { c.Fixed(k.relay[:]); c.Fixed(k.key[:]) })
+	c.Fixed(s.echoed[:])
+	c.Fixed(s.courier[:])
+	c.Flags(&s.answered)
+}
+
+// A trouble is why the last trip failed.
+type trouble uint8
+
+const (
+	noTrouble trouble = iota
+	tooFewReplies
+	courierFull
+	rosterExpired
+)
+
+var warnings = [...]string{
+	tooFewReplies: "this device's pouch came back without replies from two of its relays, so mail may be waiting: the next trip takes it all again, and another courier may do better",
+	courierFull:   "the courier has no room for this device's pouch, so its mail waits: use another courier, or a stick",
+	rosterExpired: "relays refused the messages in this device's pouch, because its roster had expired: they go again under a newer one",
+}
+
+// A log is how the device's own pouches have fared. All its times are the device's own.
+type log struct {
+	env   *env.Env
+	stubs []*stub // the oldest first
+
+	givenAt, repliedAt time.Time
+	awaitedSince       time.Time // when the first pouch left that has had no replies, or zero
+	trouble            trouble
+}
+
+func (l *log) Code(c *wire.Coder) {
+	c.Time(&l.givenAt)
+	c.Time(&l.repliedAt)
+	c.Time(&l.awaitedSince)
+	wire.Int(c, &l.trouble, rosterExpired)
+}
+
+func loadLog(env *env.Env) *log {
+	l := &log{env: env}
+	record.Get(env.Store, []byte{rows.PouchLogTable}, l)
+	for _, s := range record.Values[stub](env.Store, []byte{rows.PouchStubTable}, nil) {
+		l.stubs = append(l.stubs, s)
+	}
+	return l
+}
+
+func (l *log) save() { record.Put(l.env.Store, []byte{rows.PouchLogTable}, l) }
+
+// put does nothing for a stub that has been forgotten meanwhile.
+func (l *log) put(s *stub) {
+	if slices.Contains(l.stubs, s) {
+		record.Put(l.env.Store, rows.PositionKey(rows.PouchStubTable, s.number), s)
+	}
+}
+
+func (l *log) add(s *stub) {
+	if len(l.stubs) > 0 {
+		s.number = l.stubs[len(l.stubs)-1].number + 1
+	}
+	l.stubs = append(l.stubs, s)
+	l.put(s)
+	l.forget(max(len(l.stubs)-mostStubs, 0))
+}
+
+// forget erases the oldest stubs, after which nobody but the relays can open their replies.
+func (l *log) forget(count int) {
+	for _, s := range l.stubs[:count] {
+		l.env.Store.Delete(rows.PositionKey(rows.PouchStubTable, s.number))
+	}
+	l.stubs = slices.Delete(l.stubs, 0, count)
+}
+
+func (l *log) find(id pouch.ID) *stub {
+	return lists.Find(l.stubs, func(s *stub) bool { return s.id == id })
+}
+
+// lastWith is the latest pouch that a courier has taken, or nil.
+func (l *log) lastWith(courier roster.Key) *stub {
+	for _, s := range slices.Backward(l.stubs) {
+		if s.courier == courier {
+			return s
+		}
+	}
+	return nil
+}
+
+// awaits reports whether neither a pouch nor any later one has had its replies.
+func (l *log) awaits(s *stub) bool { return slices.Contains(l.stubs, s) && !s.answered }
+
+func (l *log) noteGiven(s *stub, courier roster.Key) {
+	s.courier, l.givenAt = courier, l.env.Keeper.Now()
+	if l.awaitedSince.IsZero() {
+		l.awaitedSince = l.givenAt
+	}
+	if l.trouble == courierFull {
+		l.trouble = noTrouble
+	}
+	l.put(s)
+	l.save()
+}
+
+func (l *log) noteAnswered(s *stub, outcome trouble) {
+	if !l.awaits(s) {
+		return
+	}
+	l.forget(slices.Index(l.stubs, s))
+	s.answered, l.repliedAt, l.trouble, l.awaitedSince = true, l.env.Keeper.Now(), outcome, time.Time{}
+	if len(l.stubs) > 1 {
+		l.awaitedSince = l.repliedAt
+	}
+	l.put(s)
+	l.save()
+}
+
+func (l *log) noteTrouble(t trouble) {
+	if l.trouble != t {
+		l.trouble = t
+		l.env.Log.Warn(warnings[t])
+		l.save()
+	}
+}
+
+// rest follows links to two home relays, which do all that the pouches would have.
+func (l *log) rest() {
+	if len(l.stubs) > 0 || l.trouble != noTrouble || !l.awaitedSince.IsZero() {
+		l.forget(len(l.stubs))
+		l.awaitedSince, l.trouble = time.Time{}, noTrouble
+		l.save()
+	}
+}
+
+// untilOverdue reports false if no reply is awaited.
+func (l *log) untilOverdue() (left time.Duration, awaited bool) {
+	if l.awaitedSince.IsZero() {
+		return 0, false
+	}
+	return l.awaitedSince.Add(timers.NoReply).Sub(l.env.Keeper.Now()), true
+}
+
+func (l *log) warning() string {
+	if left, awaited := l.untilOverdue(); l.trouble == noTrouble && awaited && left <= 0 {
+		return "no reply to this device's pouch has come back for 36 hours, so its mail may not have left the camp: try another courier, or a stick"
+	}
+	return warnings[l.trouble]
+}

@@ -1,0 +1,240 @@
+package pouches
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/blob"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/pouch"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
+)
+
+// mostLetters is more letters, or acks, than a pouch holds.
+const mostLetters = 4096
+
+// errOvertaken ends a packing whose letters may no longer leave, or whose relays may have been burned.
+var errOvertaken = errors.New("the roster changed or expired while the pouch was being made: try again")
+
+// A packing is one pouch of this device's, from its first frame until a carrier has it.
+type packing struct {
+	*Service
+	load    pouch.Load
+	echoed  int       // how many of the frames each reply repeats
+	letters []wire.ID // that are in it
+
+	set  pouch.Set
+	stub *stub
+}
+
+func (p *packing) hasMail() bool { return len(p.load.Frames) > p.echoed }
+
+// gather lists all that is outstanding. MayCarry says whether the roster's expiry lets letters leave. Everything
+// else goes regardless, since only a reply can bring the next roster.
+func (x *Service) gather(mayCarry func() bool, done func(*packing)) {
+	withLetters := func() bool { return mayCarry() && x.Cards.Own().Standing(x.env.Roster()) == card.Active }
+	if withLetters() {
+		for _, name := range x.Outbox.Recipients() {
+			x.Outbox.SealToCarry(name, mostLetters)
+		}
+	}
+	x.Inbox.Unreported(mostLetters, func(acks []*wire.Acknowledge) {
+		x.env.Store.Sync(func() {
+			p := &packing{Service: x, load: pouch.Load{Room: pouch.Room}}
+			p.load.Within(pouch.MaxEchoed, func() { p.addAcksAndQuestions(acks) })
+			p.echoed = len(p.load.Frames)
+			if withLetters() {
+				p.addMail()
+			}
+			done(p)
+		})
+	})
+}
+
+func (p *packing) addAcksAndQuestions(acks []*wire.Acknowledge) {
+	for _, name := range p.namesToCheck() {
+		p.load.Add(&wire.Lookup{Name: name})
+	}
+	asks := slices.Concat(p.Inbox.Questions(), p.Outbox.Questions())
+	p.load.Within(p.load.Room*2/3, func() {
+		for _, ack := range acks {
+			p.load.Add(ack)
+		}
+	})
+	for _, i := range p.env.Chance.Perm(len(asks)) {
+		p.load.Add(asks[i])
+	}
+}
+
+// namesToCheck lists those whose cards the device lacks, and then its latest correspondents, who may have been revoked.
+func (p *packing) namesToCheck() (names []string) {
+	add := func(name string) {
+		if len(names) < pouch.MaxNames && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	for _, name := range p.recipients() {
+		if p.Cards.Usable(name) == nil && len(names) < pouch.MaxNames*3/4 {
+			add(name)
+		}
+	}
+	for _, name := range slices.Concat(p.Index.List(0, pouch.MaxNames), p.Cards.Names("", pouch.MaxNames)) {
+		if p.Cards.Known(name) {
+			add(name)
+		}
+	}
+	return names
+}
+
+// recipients come in a new order each time, so that mail for some who are away does not always fill the pouch.
+func (p *packing) recipients() []string {
+	names := p.Outbox.Recipients()
+	p.env.Chance.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	return names
+}
+
+// addMail gives the room first to new letters, then to blobs, and then to the letters that relays have had before.
+func (p *packing) addMail() {
+	names, added := p.recipients(), make(map[wire.ID]bool)
+	p.addLetters(names, added, false)
+	p.addBlobs(names)
+	p.addLetters(names, added, true)
+	// An owner takes a letter only behind the one that it names, and a claim only beside its letter.
+	date := func(f wire.Frame) wire.Date {
+		if upload, isLetter := f.(*wire.Upload); isLetter {
+			return upload.Letter.Date
+		}
+		return wire.MaxDate
+	}
+	slices.SortStableFunc(p.load.Frames[p.echoed:], func(a, b wire.Frame) int { return cmp.Compare(date(a), date(b)) })
+}
+
+// addLetters gives each name an equal share, and then what is left.
+func (p *packing) addLetters(names []string, added map[wire.ID]bool, repeats bool) {
+	skip := func(ref wire.Ref) bool { return added[ref.ID] || p.Outbox.WasAtRelays(ref.ID) != repeats }
+	take := func(f *wire.Upload) bool {
+		if !p.load.Add(f) {
+			return false
+		}
+		added[f.Letter.ID], p.letters = true, append(p.letters, f.Letter.ID)
+		return true
+	}
+	for _, share := range []int{p.load.Room / max(len(names), 1), pouch.Room} {
+		for _, name := range names {
+			p.load.Within(share, func() { p.Outbox.Carry(name, skip, take) })
+		}
+	}
+}
+
+// addBlobs adds each open claim whose blob fits. Short ones may be texts, and go first.
+func (p *packing) addBlobs(names []string) {
+	var claims []*wire.OfferClaim
+	for _, name := range names {
+		claims = append(claims, p.Outbox.Claims(name)...)
+	}
+	pouch.DrawBlobs(p.env.Chance, claims, func(c *wire.OfferClaim) wire.Blob { return c.Claim.Blob })
+	staged := make(map[wire.Blob]bool)
+	for _, claim := range claims {
+		switch b := claim.Claim.Blob; {
+		case b.Size > pouch.MaxBlob:
+			p.load.Add(claim) // its blob may have gone up a link before, and the owners then show its ack
+		case staged[b]:
+			p.load.Add(claim)
+		case b.Size < int64(p.load.Room):
+			staged[b] = p.load.Add(append(p.framesOf(b, uint64(len(p.load.Frames))), claim)...)
+		}
+	}
+}
+
+// framesOf returns none for a blob that damage has cost.
+func (p *packing) framesOf(b wire.Blob, handle uint64) []wire.Frame {
+	frames := []wire.Frame{&wire.Stage{Handle: handle, Blob: b}}
+	for page := 0; page*blob.PageChunks < b.Chunks(); page++ {
+		run, ok := p.Shelf.Run(b, page)
+		if !ok {
+			return nil
+		}
+		for from := run.First; from < run.End(); from += wire.MaxRun {
+			frames = append(frames, run.Frame(handle, from, min(from+wire.MaxRun, run.End())))
+		}
+	}
+	return frames
+}
+
+// gist is the same for two pouches that would do the same.
+func (p *packing) gist() [sha256.Size]byte {
+	subjects := [][]byte{new(p.env.Keeper.Bundle().Sum())[:]}
+	for _, frame := range p.load.Frames {
+		switch f := frame.(type) {
+		case *wire.Upload:
+			subjects = append(subjects, f.Letter.Sig[:])
+		case *wire.Ask:
+			subjects = append(subjects, wire.Marshal(nil, &wire.Ask{To: f.To, IDs: f.IDs}))
+		case *wire.Lookup, *wire.Acknowledge, *wire.OfferClaim:
+			subjects = append(subjects, wire.Marshal(nil, f))
+		}
+	}
+	slices.SortFunc(subjects, bytes.Compare)
+	return sha256.Sum256(slices.Concat(subjects...))
+}
+
+// sumOf stands for the frames that a reply repeats, which the device therefore need not store.
+func sumOf(frames []wire.Frame) [sha256.Size]byte {
+	var data []byte
+	for _, f := range frames {
+		if f != nil {
+			data = wire.Append(data, f)
+		}
+	}
+	return sha256.Sum256(data)
+}
+
+// seal calls done once the pouch may leave: its stub is on disk, and the roster and the clocks still allow it.
+func (p *packing) seal(mayCarry func() bool, done func(error)) {
+	const stubSize = 512
+	held, own := p.env.Keeper.Bundle(), p.Cards.Own()
+	p.stub = &stub{madeAt: p.env.Keeper.Now(), echoed: sumOf(p.load.Frames[:p.echoed])}
+	p.env.Host.Random(p.stub.id[:])
+	p.set.ID = p.stub.id
+	var contents []*pouch.Pouch
+	for _, relay := range p.env.Home().Relays {
+		hello := wire.Hello{Card: own.Bytes(), Greeting: p.Inbox.History().Greeting(relay.Key), Named: p.Cards.Nameplate(own.Name).Signed}
+		contents = append(contents, &pouch.Pouch{Hello: hello, Rank: held.Rank(), Expires: held.Roster.Expires, Echoed: p.load.Frames[:p.echoed], Mail: p.load.Frames[p.echoed:]})
+		p.set.Copies, p.stub.keys = append(p.set.Copies, pouch.Copy{Relay: relay.Key}), append(p.stub.keys, replyKey{relay: relay.Key})
+	}
+	var err error
+	p.env.Host.Background(func() {
+		for i := 0; i < len(contents) && err == nil; i++ {
+			p.set.Copies[i].Sealed, p.stub.keys[i].key, err = pouch.Seal(contents[i], p.env.Identity.Key, p.set.ID, p.set.Copies[i].Relay)
+		}
+	}, func() {
+		if err == nil && !p.env.Store.Take(stubSize) {
+			err = report.ErrNoRoom
+		}
+		if err != nil {
+			done(err)
+			return
+		}
+		p.log.add(p.stub)
+		p.env.Store.Sync(func() {
+			if p.env.Keeper.Newest() != held || (p.hasMail() && !mayCarry()) {
+				err = errOvertaken
+			}
+			done(err)
+		})
+	})
+}
+
+// noteGiven follows a carrier's word that it has the pouch. That only ever makes a note.
+func (p *packing) noteGiven(courier roster.Key) {
+	now := p.env.Host.Clock().Wall
+	p.log.noteGiven(p.stub, courier)
+	for _, id := range p.letters {
+		p.Outbox.Note(id, report.Whereabouts{Place: report.WithCourier, Since: now})
+	}
+}

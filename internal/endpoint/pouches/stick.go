@@ -1,0 +1,189 @@
+package pouches
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/pouch"
+	"tideline.example/driftwood/roster"
+)
+
+// A stage is how far a swap has come. They follow each other in this order.
+type stage uint8
+
+const (
+	reading    stage = iota // the caller hands over the file's entries
+	connecting              // it finds out which end of the road it is at
+	posting                 // in town
+	delivering              // in the camp, members take their replies and hand in new pouches
+	packingOwn
+	writing // the caller takes the entries for the new file
+)
+
+// A Swap is one exchange with a stick, and is the same at either end. The device takes all that the file has, does
+// what it can for each pouch, and gives it all back. The caller reads and writes the file.
+type Swap struct {
+	*Service
+	stage   stage
+	since   time.Duration // of that stage
+	done    func(error)
+	own     *pouch.Entry // that the file had for this device, or nil
+	packed  *packing     // the device's new pouch, or nil
+	left    []*bag       // to be written
+	outcome report.Swap
+}
+
+// BeginSwap starts one. End must follow.
+func (x *Service) BeginSwap() (*Swap, error) {
+	if x.swap != nil {
+		return nil, report.ErrSwapping
+	}
+	x.swap = &Swap{Service: x}
+	return x.swap, nil
+}
+
+// posts may be called on nil.
+func (s *Swap) posts() bool { return s != nil && s.stage == posting }
+
+func (s *Swap) ownSlot() pouch.Slot { return s.slotOf(roster.KeyOf(s.env.Identity.Key)) }
+
+// Take takes an entry of the file. A stick never replaces a pouch that its member has handed in.
+func (s *Swap) Take(e *pouch.Entry) error {
+	if e.Slot == s.ownSlot() {
+		s.own = e
+		return nil
+	}
+	b, from := s.bags.bySlot[e.Slot], passing
+	if s.isCourier() {
+		from = fromStick
+	}
+	if b == nil || (b.source != fromMember && b.pouch.id != e.Pouch.ID) {
+		b = s.bags.keep(e.Slot, e.Pouch, from)
+	}
+	if b == nil {
+		return report.ErrNoRoom
+	}
+	if b.pouch.id == e.Pouch.ID && b.postedAt.IsZero() {
+		b.postedAt = e.PostedAt
+		s.bags.save(b)
+	}
+	// The time is another device's. So if the last replies are gone, any others will do.
+	age := e.RepliedAt.Compare(b.repliedAt.Truncate(time.Second))
+	news := len(e.Replies.Copies) > 0 && (age > 0 || (age < 0 && len(b.replies.copies) == 0))
+	if news && !s.bags.addReplies(b, e.Replies, e.RepliedAt) {
+		return report.ErrNoRoom
+	}
+	return nil
+}
+
+// Exchange takes the file's roster, and calls done once the entries for the new file are ready.
+func (s *Swap) Exchange(update []byte, done func(error)) {
+	s.done = done
+	s.env.Keeper.Offer(update, func(error) { // most often it is no newer
+		if s.own == nil {
+			s.enter(connecting)
+			return
+		}
+		owed := s.log.find(s.own.Pouch.ID)
+		s.unpack(s.own.Replies, func(good int) {
+			if s.log.awaits(owed) && !s.own.PostedAt.IsZero() {
+				s.log.noteTrouble(tooFewReplies)
+			}
+			s.outcome.Replies = good
+			s.enter(connecting)
+		})
+	})
+}
+
+func (s *Swap) enter(next stage) {
+	s.stage, s.since = next, s.env.Now()
+	s.Review()
+}
+
+func (s *Swap) review() {
+	waited := s.env.Now() - s.since
+	s.reviewIn(timers.PouchLook)
+	switch {
+	case s.stage == connecting && s.Links.Connected() && s.short && waited < timers.SwapPause:
+	case s.stage == connecting && s.Links.Connected():
+		s.outcome.Online = true
+		for _, b := range s.bags.all {
+			if !b.isBeingPosted() {
+				b.startErrands(0)
+			}
+		}
+		s.enter(posting)
+	case s.stage == connecting && (!s.Links.HomeUntried() || waited >= 3*timers.SwapPause),
+		s.stage == posting && (s.post.unposted == 0 || s.post.isStalled(s.since)):
+		s.enter(delivering)
+	case s.stage == delivering && (waited >= timers.SwapPause || !slices.ContainsFunc(s.peers, func(p *peer) bool { return p.collects })):
+		s.stage = packingOwn
+		s.packOwn()
+	}
+}
+
+// mayCarry needs only the device's own clock, unless that was found behind. A stick has none, so the second is that
+// of the relay, which refuses the letters of an expired roster.
+func (s *Swap) mayCarry() bool { return s.Members.OwnClockAllows() || s.Members.MaySend() }
+
+func (s *Swap) packOwn() {
+	if (!s.short && s.outcome.Online) || s.Cards.Revoked() {
+		s.ready(nil)
+		return
+	}
+	s.gather(s.mayCarry, func(p *packing) {
+		p.seal(s.mayCarry, func(err error) {
+			if err == nil && s.swap == s && s.bags.keep(s.ownSlot(), p.set, passing) == nil {
+				err = report.ErrNoRoom
+			}
+			s.packed = p
+			s.ready(err)
+		})
+	})
+}
+
+func (s *Swap) ready(err error) {
+	s.stage, s.left = writing, slices.Clone(s.bags.all)
+	s.env.Store.Sync(func() { s.done(err) })
+}
+
+// Next returns an entry for the new file, or nil after the last.
+func (s *Swap) Next() *pouch.Entry {
+	for len(s.left) > 0 {
+		b := s.left[0]
+		s.left = s.left[1:]
+		if s.bags.bySlot[b.slot] != b {
+			continue
+		}
+		s.outcome.Pouches++
+		if b.replies.id == b.pouch.id && len(b.replies.copies) >= 2 {
+			s.outcome.Answered++
+		}
+		return &pouch.Entry{
+			Slot: b.slot, Pouch: s.bags.read(b, &b.pouch, b.pouch.copies...), PostedAt: b.postedAt,
+			Replies: s.bags.read(b, &b.replies, b.replies.copies...), RepliedAt: b.repliedAt,
+		}
+	}
+	return nil
+}
+
+// Outcome describes a swap whose entries have all been taken.
+func (s *Swap) Outcome() report.Swap {
+	s.outcome.Warning = s.Status().Warning
+	if s.packed != nil && !s.mayCarry() {
+		s.outcome.Warning = "this device's pouch has none of its messages. " + s.env.Keeper.Gate().Advice()
+	}
+	return s.outcome
+}
+
+// End follows the writing of the file, or any failure. Only a courier keeps what it has taken from the stick.
+func (s *Swap) End(written bool) {
+	if written && s.packed != nil {
+		s.packed.noteGiven(roster.Key{})
+	}
+	s.bags.dropPassing()
+	s.swap = nil
+	s.reviewIn(0)
+}

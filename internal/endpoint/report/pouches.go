@@ -1,0 +1,33 @@
+package report
+
+import (
+	"errors"
+	"time"
+)
+
+// ErrSwapping reports a second swap with a stick while one is under way.
+var ErrSwapping = errors.New("this device is swapping pouches with another file: try again when that is done")
+
+// TooLargeToCarry is why a large file waits, at either end.
+const TooLargeToCarry = "a courier carries files of up to 512 KiB, so this one waits for a link"
+
+// Pouches says what a device carries for others, and what has become of its own pouch.
+type Pouches struct {
+	Courier  bool
+	Carrying int   // pouches, one for each member
+	Bytes    int64 // of those and their replies
+	Unposted int   // those of them that it has yet to offer to each of their relays
+
+	GivenAt   time.Time // when a courier or a stick last took this device's pouch
+	RepliedAt time.Time // when two relays' replies last came back
+	Warning   string    // what is wrong with that; empty if all is well
+}
+
+// A Swap is the outcome of one exchange with a stick.
+type Swap struct {
+	Online   bool   // the device reached relays, so it posted the pouches
+	Pouches  int    // in the file now
+	Answered int    // those of them that two relays have replied to
+	Replies  int    // good ones, that the file held for this device
+	Warning  string // about this device's own pouch; empty if all is well
+}

@@ -1,0 +1,53 @@
+# Pouches: mail by courier and by stick
+
+## The problem
+
+A camp without an uplink could get rosters from a driver, and no mail. A round trip takes a day, so anything that needs
+a question and an answer costs a day more. The carrier may be searched, and may lie.
+
+## What a pouch is
+
+| Option | Verdict |
+| --- | --- |
+| Its own fields for letters, acks and names, with its own handlers at the relay | Not built. Admission, quotas, fan-out, revocation and blobs would all be written twice. |
+| The frames of a link, played into the ordinary session | Built. The session needed one field, `carried`, which keeps it out of its name's seats. |
+
+The feed is the one part that is not reused. It keeps its progress in the mailbox's queues and is their only reader, so a second
+one would have displaced a live device's. The reply walks the queues itself.
+
+## Sealing
+
+One HPKE seal for each relay triples a pouch's size, against one body with three wrapped keys. We took it because it is the library's
+call and nothing else, and because `Export` then gives each relay a reply key that the other two lack. With a shared key, one liar could have
+written all three replies. The courier uploads three copies either way.
+
+The first draft signed only the relay and the id. The signature now covers the encapsulation too, so whoever has once seen a pouch's plain text
+cannot seal it again under a reply key of its own.
+
+Reply keys could be derived from one lasting secret, which would store nothing. But a seized phone would then open every old reply,
+and a restored one would accept replies from before the lost store's acks. So each pouch has a stub of about 300 bytes, and going back erases them.
+
+A device must know which acks and questions a reply answers. Storing them with each pouch costs up to 380 kB, and a member beside a courier may make
+hundreds of pouches a day. So the reply repeats them, and the stub has their hash.
+
+## The courier's link
+
+Our first guess was to send pouches on the courier's own sessions. That was wrong twice: it has sessions only with its own cell, and a second `Hello`
+to a home relay ends the first. It now opens a link with `Courier`, which takes no seat. Packets go in confirmed pieces, with a window that shrinks
+once they wait 300 ms, since a frame of 1 MiB would silence a thin link for a quarter of an hour.
+
+## Restored and replaced phones
+
+Such a phone must ask two owners about each letter. A question holds 64 ids, so it would get no mail on the first trip, and then 64 letters from each sender a day.
+Instead the reply gives, beside each letter, the answers that the owner keeps to it, and counts as that owner's reply about the letters that it brings.
+A letter that only a liar replays has one reply, and waits. Questions still travel for what an owner cannot foresee: the lost store's last ack, a repeat's files, and old mail.
+
+## Room
+
+Each pouch repeats all that is outstanding, so mail for somebody who is away could fill it for ever. New letters go first, then blobs, then letters that relays have had.
+Recipients, and blobs over 32 KiB, are drawn by lot.
+
+## The stick
+
+The local API takes the file's bytes and not its path: a service may not see the user's stick, and a path would let any caller overwrite the service's files.
+The cost is that the note "with a courier" can be set although the command's last write failed. The command reports that failure, and the next swap takes everything again.
