@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/localapi"
@@ -69,4 +70,19 @@ func (c *runCommand) startCarrying(d *device.Device) error {
 		cli.Remarkf("This device is in no camp yet, so nobody hands it a pouch until 'driftwood camp join'.")
 	}
 	return d.Camp().SetCourier(true)
+}
+
+// printPouches adds lines to the status of a device that carries pouches, or has sent one.
+func printPouches(p localapi.Pouches) {
+	if p.Courier || p.Carrying > 0 {
+		fmt.Printf("courier    pouches carried: %d, of which %d not posted yet\n", p.Carrying, p.Unposted)
+	}
+	if p.GivenAt.IsZero() {
+		return
+	}
+	replies := "no replies yet"
+	if !p.RepliedAt.IsZero() {
+		replies = "replies came " + p.RepliedAt.Local().Format(time.RFC3339)
+	}
+	fmt.Printf("pouch      last taken %s, %s\n", p.GivenAt.Local().Format(time.RFC3339), replies)
 }
