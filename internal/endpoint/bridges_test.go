@@ -126,6 +126,25 @@ func TestBridgesThatLeadOnlyToLiarsHideNoBurn(t *testing.T) {
 	}
 }
 
+// No datagram crosses a bridge, so each silent relay must be dialled.
+func TestBridgesFindTheOneHonestRelayOfSixty(t *testing.T) {
+	playBridged(t, 20, link{200 * milli, 100}, func(s *stage) {
+		s.goOnBridge()
+		honest := s.to.Home()[0]
+		for _, r := range s.Relays {
+			r.Hold.Set(r != honest)
+			if r != honest && r.Cell != s.from.Home()[0].Cell {
+				r.CutPower()
+			}
+		}
+		began := s.Elapsed()
+		s.Renew()
+		s.Publish(honest)
+		sim.AwaitRoster(s.Network, 5*minute, s.from)
+		t.Logf("the roster came in %v", s.Elapsed()-began)
+	})
+}
+
 func TestBridgesThatHideTheMirrorHideNoRoster(t *testing.T) {
 	playBridged(t, 3, lte, func(s *stage) {
 		s.Seize(s.goOnBridge(), world.Drops, sim.Parties(s.Relays)...)

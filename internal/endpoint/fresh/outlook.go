@@ -13,7 +13,8 @@ import (
 // roster gives no word. So a way that hides such relays makes the device short, and it tries the others (P3).
 func (m *Monitor) Outlook() ways.Outlook {
 	s := m.search
-	outlook := ways.Outlook{Mirrors: s.mirrors.answerDue(s.linkDelay(searchBytes)), Settles: s.wokeAt}
+	pollTime := m.links.ConnectTime() + 3*m.links.Budget().RoundTrip() + linkTime(m.links, searchBytes)
+	outlook := ways.Outlook{Mirrors: s.mirrors.answerDue(pollTime), Settles: s.wokeAt}
 	if m.links.Budget().Measured() {
 		// The first roll may need two more paths. One lying relay must not make a device show its bridges.
 		outlook.Settles += min(max(s.linkDelay(searchBytes), 2*timers.RollRetry), timers.LongestSearch)

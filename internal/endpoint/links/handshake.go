@@ -16,11 +16,11 @@ func (l *Set) connected(p *Path, proceed func()) {
 	if p.closed {
 		return
 	}
-	trip, wasThin := l.env.Now()-p.since, l.budget.Thin()
+	connecting, trip := l.hooks.Ways.Timing(p.link, l.env.Now()-p.since)
+	wasThin := l.budget.Thin()
 	if p.AtHome() && p.direct() {
-		p.seat.connectTime = trip
+		p.seat.connectTime = connecting
 	}
-	trip = l.hooks.Ways.Trip(p.link, trip)
 	// A dial that a later one has overtaken has lost a packet or sat out a break, and says nothing of the link.
 	if p.since >= l.newest.dialledAt {
 		l.newest.dialledAt, l.newest.trip = p.since, trip

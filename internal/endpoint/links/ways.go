@@ -10,7 +10,7 @@ import (
 type Dialer interface {
 	host.Host
 	Knock(host.Route) host.Link
-	Trip(link host.Link, took time.Duration) time.Duration
+	Timing(link host.Link, took time.Duration) (connecting, trip time.Duration)
 	Demoted(host.Link) bool
 	Indirect() bool
 	Spread() time.Duration
@@ -21,13 +21,13 @@ type Dialer interface {
 // directly is a Dialer with no other way than the direct one.
 type directly struct{ host.Host }
 
-func (d directly) Knock(route host.Route) host.Link                 { return d.Dial(route) }
-func (directly) Trip(_ host.Link, took time.Duration) time.Duration { return took }
-func (directly) Demoted(host.Link) bool                             { return false }
-func (directly) Indirect() bool                                     { return false }
-func (directly) Spread() time.Duration                              { return 0 }
-func (directly) Review()                                            {}
-func (directly) Hurry()                                             {}
+func (d directly) Knock(route host.Route) host.Link                          { return d.Dial(route) }
+func (directly) Timing(_ host.Link, took time.Duration) (_, _ time.Duration) { return took, took }
+func (directly) Demoted(host.Link) bool                                      { return false }
+func (directly) Indirect() bool                                              { return false }
+func (directly) Spread() time.Duration                                       { return 0 }
+func (directly) Review()                                                     {}
+func (directly) Hurry()                                                      {}
 
 // Dialer is what the paths are dialled through.
 func (l *Set) Dialer() Dialer { return l.hooks.Ways }

@@ -9,8 +9,8 @@ const (
 	// WayGap, and the link's own time, is how long one way has a dial or a poll to itself.
 	WayGap = 3 * time.Second
 	// WayTrial is how long a way that connects may leave the device short before it goes last. That leaves the next
-	// one time to bring a roster within P3's minute. Once each has had a trial, later ones last for LaterWayTrial.
-	WayTrial, LaterWayTrial = 20 * time.Second, time.Minute
+	// one time to bring a roster within P3's minute. Its later trials last LaterWayTrial longer.
+	WayTrial, LaterWayTrial = 20 * time.Second, 40 * time.Second
 	// WayReturn is how long another way keeps the first place from the direct one.
 	WayReturn = time.Hour
 )

@@ -53,7 +53,8 @@ func (d *dial) call(t *try) {
 		}
 	}
 	route.Connected = func(proceed func()) {
-		t.way.connected, t.way.fault, t.proceed = true, nil, proceed
+		t.way.fault, t.proceed = nil, proceed
+		s.tryOut(t.way)
 		d.move(t, connected)
 		d.shakeHands()
 	}
@@ -94,17 +95,17 @@ func (d *dial) shakeHands() {
 	next.proceed()
 }
 
-// Trip returns the round trip that a dial shows, which has just connected after some time. That time includes the
-// ways that were tried before, and a bridge's own handshake.
-func (s *Set) Trip(link host.Link, took time.Duration) time.Duration {
+// Timing is for a dial that has just connected after some time. It returns that time without the ways that were tried
+// before, and the round trip, which also leaves out a bridge's own handshake.
+func (s *Set) Timing(link host.Link, took time.Duration) (connecting, trip time.Duration) {
 	if d, ours := link.(*dial); ours {
 		for _, t := range d.tries {
 			if t.stage == connected {
-				return t.trip
+				return t.stageAt - t.beganAt, t.trip
 			}
 		}
 	}
-	return took
+	return took, took
 }
 
 // Demoted reports whether a link has got through by the way that has just failed its trial.

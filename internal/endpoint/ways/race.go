@@ -34,6 +34,7 @@ type try struct {
 	way     *way
 	stage   stage
 	stageAt time.Duration
+	beganAt time.Duration
 	repeat  bool // an earlier try by this way has failed
 	err     error
 
@@ -84,7 +85,7 @@ func (r *race) advance() {
 		r.alarm.Set(r.set.Host, at, r.advance)
 		return
 	}
-	t := &try{way: w, stageAt: r.set.Now(), repeat: r.tryBy(w) != nil}
+	t := &try{way: w, beganAt: r.set.Now(), stageAt: r.set.Now(), repeat: r.tryBy(w) != nil}
 	r.tries = append(slices.DeleteFunc(r.tries, func(old *try) bool { return old.way == w }), t)
 	r.begin(t)
 	r.advance()

@@ -29,15 +29,10 @@ const (
 )
 
 // A search is the device's progress through those states.
-//
-// A way that connects may still lead only to liars, or stall each link once it is open. So while the device is short
-// of relays, time passes in trials. The ways that connected during one go last at its end.
 type search struct {
 	state     state
 	stateAt   time.Duration
-	trialAt   time.Duration // when the present trial began
-	trials    int           // that have begun in this shortage
-	linked    bool          // Outlook.Linked has held at some time in this shortage
+	shortage  shortage
 	reviewing host.Alarm
 }
 
@@ -62,14 +57,7 @@ func (s *Set) Review() {
 		return
 	}
 	outlook := s.hooks.Outlook()
-	if s.due(outlook.Relays) {
-		s.reviewTrial(outlook)
-	} else if s.trials > 0 {
-		if s.last.demoted {
-			s.putFirst(s.last)
-		}
-		s.endTrials()
-	}
+	s.reviewTrials(outlook)
 	if !s.due(min(outlook.Relays, outlook.Mirrors)) {
 		s.enter(settled)
 		return
@@ -112,6 +100,7 @@ func (s *Set) useNewWays() {
 }
 
 func (s *Set) beginSearch() {
+	s.env.Log.Debug("trying every way to the relays")
 	s.enter(searching)
 	s.tryAgain()
 }
@@ -123,63 +112,4 @@ func (s *Set) tryAgain() {
 		}
 		s.hooks.TryAgain()
 	})
-}
-
-func (s *Set) reviewTrial(outlook Outlook) {
-	if s.trials == 0 {
-		s.beginTrial()
-	}
-	if s.trials == 1 {
-		s.trialAt = max(s.trialAt, outlook.Settles)
-	}
-	if outlook.Linked && !s.linked { // the way that has brought the links back has yet to bring the roll
-		s.linked, s.trialAt = true, max(s.trialAt, s.Now())
-		if s.state >= searching {
-			s.After(0, s.hooks.CallRoll)
-		}
-	}
-	// A gate that carries some relays well may be hiding the others, though nothing has been dialled through it lately.
-	hiding := outlook.Linked && s.last != s.direct && !s.last.demoted
-	if !s.due(s.trialEnd(hiding)) {
-		return
-	}
-	failed := func(w *way) bool { return w.connected || (hiding && w == s.last) }
-	if slices.ContainsFunc(s.order, failed) {
-		for _, w := range s.order {
-			w.demoted = w.demoted || failed(w)
-		}
-		// If all have connected, the one that had the first pick of the dials must still lose its place.
-		first := s.order[slices.IndexFunc(s.order, failed)]
-		s.putLast(failed)
-		s.putLast(func(w *way) bool { return w == first })
-		s.planReturn(timers.WayReturn)
-		s.tryAgain()
-	}
-	s.beginTrial()
-	s.due(s.trialEnd(false))
-}
-
-func (s *Set) trialEnd(hiding bool) time.Duration {
-	if hiding { // a slow link needs the rest of P3's minute for the next way
-		return s.trialAt + timers.ShortGrace
-	}
-	length := timers.WayTrial
-	if s.trials > len(s.order) {
-		length = timers.LaterWayTrial
-	}
-	return s.trialAt + max(length, 2*s.gap(linkTrips))
-}
-
-func (s *Set) beginTrial() {
-	s.trials, s.trialAt = s.trials+1, s.Now()
-	for _, w := range s.order {
-		w.connected = false
-	}
-}
-
-func (s *Set) endTrials() {
-	s.trials, s.linked = 0, false
-	for _, w := range s.order {
-		w.demoted = false
-	}
 }

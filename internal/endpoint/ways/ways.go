@@ -3,6 +3,7 @@
 //
 //	ways.go    the ways, and their order
 //	search.go  the states by which a device turns to its other ways, and back
+//	trials.go  puts a way last that connects and does not help
 //	race.go    tries the ways one after another, for dial.go and poll.go
 //	deals.go   takes and stores the deal that names the bridges
 package ways
@@ -34,8 +35,7 @@ type way struct {
 	kind report.WayKind
 	url  string // see host.Route.Way
 
-	connected bool // in the present trial
-	demoted   bool // it has failed a trial, and the device has been short ever since
+	trial
 
 	fault        error         // why its last dial did not connect
 	nextRosterAt time.Duration // its gate is not asked for a roster before then

@@ -337,7 +337,7 @@ func (s *storm) exile() {
 		_, _, known := d.Endpoint.Bundle().Roster.Find(r.Key)
 		return !known || !r.Honest()
 	}))
-	if gate == nil {
+	if gate == nil || s.deals[d.Identity.Name].Only { // such a device would have no way at all
 		return
 	}
 	s.Logf("%s reaches only %s, for good", d, gate)
