@@ -339,3 +339,64 @@ func TestPouchIsRefusedByAFullCourier(t *testing.T) {
 		t.Errorf("the member says %q, and its message is %v", cause, m.Outgoing().Where)
 	}
 }
+
+func TestPouchesPassABacklogInTurnsAndThenShrink(t *testing.T) {
+	o, stick := newOutpost(t, sim.Config{}), new(sim.Stick)
+	other := sim.Bystander(o.Network, o.member, o.second, o.courier, o.town)
+	backlog := slices.Concat(sim.SendSome(o.town, o.member, 400, 4000), sim.SendSome(o.member, o.town, 400, 4000))
+	o.AwaitSaved(time.Minute, backlog[:400]...)
+	last := other.Send(o.member, 100)
+	o.member.Swap(stick)
+	for trip := range 4 {
+		other.Swap(stick)
+		o.member.Swap(stick)
+		if trip == 0 && (!last.Received || backlog[399].Received) {
+			t.Errorf("after one trip the last sender's text came: %v, and the whole backlog: %v", last.Received, backlog[399].Received)
+		}
+	}
+	wantAll(t, "delivered", backlog, isDelivered)
+	if len(stick.File) > 16<<10 {
+		t.Errorf("with nothing outstanding, the stick has %d bytes", len(stick.File))
+	}
+}
+
+func TestPouchesFloodedByOneCourierDelayNoOther(t *testing.T) {
+	o, stick := newOutpost(t, sim.Config{}), new(sim.Stick)
+	o.member.Swap(stick)
+	var flood bytes.Buffer
+	w := pouch.NewStickWriter(&flood, o.Bundle)
+	_, err := pouch.ReadStick(bytes.NewReader(stick.File), o.Bundle, func(e *pouch.Entry) error {
+		for slot := range 200 {
+			e.Slot[0] = byte(slot)
+			w.Add(e)
+		}
+		return w.Close()
+	})
+	o.Must(err)
+	o.town.BeginSwap(&sim.Stick{File: flood.Bytes()}, func(report.Swap, error) { t.Error("the flood ended too soon to show anything") })
+	m := o.member.Send(o.town, 100)
+	o.Run(5 * time.Second)
+	o.member.Swap(stick)
+	began := o.Elapsed()
+	sim.Bystander(o.Network, o.member, o.second, o.courier, o.town).Swap(stick)
+	if took := o.Elapsed() - began; !m.Received || took > sim.Soon {
+		t.Errorf("the honest swap took %v, and its message came: %v", took, m.Received)
+	}
+}
+
+func TestPouchesGetPastADeadRelayAndAReplacedCell(t *testing.T) {
+	eachCarrier(t, sim.Config{}, func(t *testing.T, o *outpost, trip func()) {
+		mail := []*sim.Message{o.member.Send(o.town, 100), o.town.Send(o.member, 100)}
+		sim.ReplaceHome(o.Network, o.member)
+		trip()
+		if warning := o.member.Status().Pouches.Warning; !o.member.Current() || warning == "" {
+			t.Errorf("the member has roster %d, and warns %q", o.member.Version(), warning)
+		}
+		o.member.Home()[1].Pause()
+		trip()
+		wantAll(t, "received", mail, isReceived)
+		if warning := o.member.Status().Pouches.Warning; warning != "" {
+			t.Errorf("after two replies it warns %q", warning)
+		}
+	})
+}

@@ -14,6 +14,7 @@ import (
 type Visit struct {
 	Way    *Carrier
 	Frames []wire.Frame
+	Unsure bool // as in wire.Reply
 }
 
 // TakeVisits takes the letters in the replies to one pouch, together and by date.
@@ -38,9 +39,11 @@ func (in *Inbox) TakeVisits(visits []Visit) {
 	}
 	slices.SortStableFunc(arrivals, func(a, b arrival) int { return a.ref.Compare(b.ref) })
 	for _, a := range arrivals {
+		// One owner alone may be hiding what the sender's lost store wrote. The next letter needs this one's records.
 		if a.Letter.Break && len(holders[a.ref]) < 2 {
-			in.senderOf(a.Letter.Route, a.Card) // the next letter comes without it
-			continue                            // one owner alone may be hiding what the sender's lost store wrote
+			in.senderOf(a.Letter.Route, a.Card)
+			in.learnEnds(a.Deliver)
+			continue
 		}
 		in.Received(a.way, a.Deliver)
 	}
@@ -65,7 +68,7 @@ func (in *Inbox) takeWordOf(v Visit) {
 				continue
 			}
 			if !answered {
-				reply = new(wire.Reply)
+				reply = &wire.Reply{Unsure: v.Unsure}
 			}
 			ask := &wire.Ask{From: q.name, To: in.env.Identity.Name, IDs: h.ids, Before: h.ref.Date}
 			in.noteReply(q, v.Way.From, &question{frame: ask, covers: map[*held]int{h: len(h.ids)}}, reply)

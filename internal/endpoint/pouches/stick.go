@@ -65,8 +65,8 @@ func (s *Swap) Take(e *pouch.Entry) error {
 	if b == nil {
 		return report.ErrNoRoom
 	}
-	if b.pouch.id == e.Pouch.ID && b.postedAt.IsZero() {
-		b.postedAt = e.PostedAt
+	if b.pouch.id == e.Pouch.ID && b.postedAt.IsZero() && !e.PostedAt.IsZero() {
+		b.postedAt, b.untold = e.PostedAt, true
 		s.bags.save(b)
 	}
 	// The time is another device's. So if the last replies are gone, any others will do.
@@ -81,6 +81,7 @@ func (s *Swap) Take(e *pouch.Entry) error {
 // Exchange takes the file's roster, and calls done once the entries for the new file are ready.
 func (s *Swap) Exchange(update []byte, done func(error)) {
 	s.done = done
+	s.Review()
 	s.env.Keeper.Offer(update, func(error) { // most often it is no newer
 		if s.own == nil {
 			s.enter(connecting)

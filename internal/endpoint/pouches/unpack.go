@@ -28,6 +28,16 @@ func each[F wire.Frame](r reply, visit func(F)) {
 	}
 }
 
+// echoed lists the pouch's own frames of one type.
+func echoed[F wire.Frame](r reply) (frames []F) {
+	for _, frame := range r.Echoed {
+		if f, ok := frame.(F); ok {
+			frames = append(frames, f)
+		}
+	}
+	return frames
+}
+
 // unpack acts on the replies to one of the device's pouches. Done gets how many were good, once all that they brought is on disk.
 func (x *Service) unpack(set pouch.Set, done func(good int)) {
 	s := x.log.find(set.ID)
@@ -93,10 +103,8 @@ func (x *Service) takeCards(s *stub, replies []reply) {
 	shown, denied := make(tally[string]), make(tally[string])
 	for _, r := range replies {
 		asked := make(map[string]bool)
-		for _, frame := range r.Echoed {
-			if f, ok := frame.(*wire.Lookup); ok {
-				asked[f.Name] = true
-			}
+		for _, f := range echoed[*wire.Lookup](r) {
+			asked[f.Name] = true
 		}
 		each(r, func(f *wire.Cards) {
 			if len(f.Cards) == 0 {
@@ -121,10 +129,8 @@ func (x *Service) takeCards(s *stub, replies []reply) {
 // eachAnswer visits a reply's answers to the questions that the pouch asked.
 func (r reply) eachAnswer(visit func(*wire.Ask, *wire.Reply)) {
 	asks := make(map[uint64]*wire.Ask)
-	for _, frame := range r.Echoed {
-		if f, ok := frame.(*wire.Ask); ok {
-			asks[f.Question] = f
-		}
+	for _, f := range echoed[*wire.Ask](r) {
+		asks[f.Question] = f
 	}
 	each(r, func(f *wire.Reply) {
 		if ask := asks[f.Question]; ask != nil {
@@ -172,11 +178,14 @@ func (x *Service) takeForInbox(s *stub, replies []reply) (good int) {
 	if len(replies) == 0 {
 		return 0
 	}
+	if len(replies) >= 2 {
+		x.Inbox.Reported(echoed[*wire.Acknowledge](replies[0]))
+	}
 	x.closeWays()
 	visits, outcome := make([]inbox.Visit, len(replies)), noTrouble
 	for i, r := range replies {
 		// The inbox stores its answers for the next pouch, and the rest of what it says can't be heard.
-		visits[i] = inbox.Visit{Way: &inbox.Carrier{From: r.relay, Reply: func(wire.Frame) {}}, Frames: r.Frames}
+		visits[i] = inbox.Visit{Way: &inbox.Carrier{From: r.relay, Reply: func(wire.Frame) {}}, Frames: r.Frames, Unsure: r.Unsure}
 		x.ways = append(x.ways, visits[i].Way)
 	}
 	for i, r := range replies {

@@ -22,6 +22,7 @@ func (v *visit) fill() {
 	to, serves := v.Ingress.CarriedMailbox(v.contact)
 	v.reply.Serves = serves && v.Owner.MayReply(to.Name)
 	if v.reply.Serves {
+		v.reply.Unsure = v.Owner.ReplyToRecipient(to, &wire.Ask{To: to.Name}).Unsure
 		v.addLetters(to)
 		v.fetchBlobs(v.Claims.HeldFor(to, v.contact))
 	}
@@ -71,7 +72,7 @@ func (v *visit) addLetter(t *turn, e mailbox.Entry, replaces bool) bool {
 	}
 	deliver := &wire.Deliver{Letter: *l, Behind: q.Behind(e)}
 	if t.key != l.FromKey {
-		t.key, deliver.Card = l.FromKey, e.Sender().Bytes()
+		t.key, deliver.Card, deliver.Ends = l.FromKey, e.Sender().Bytes(), v.Mail.EndsOf(e)
 	}
 	frames := []wire.Frame{deliver}
 	// A store that went back may not know the letter before. And the ack of a first sealing leaves a second one here.
