@@ -136,7 +136,7 @@ func TestBlockedPhoneThatIsRevokedLearnsNoNewBridge(t *testing.T) {
 		c.deal("")
 		seized, teammate, others := c.names[0], c.names[4], c.names[1:]
 		held := c.run("driftwood bridge --dir %s", seized)
-		known := c.bridgesIn(c.desk("revoke %s --yes 2>&1", seized))
+		known := c.bridgesIn(c.desk("revoke %s 2>&1", seized))
 		if len(known) != 3 || !slices.Equal(known, c.bridgesIn(held)) {
 			c.Fatalf("revoke names %v, and the phone has\n%s", known, held)
 		}

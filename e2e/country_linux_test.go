@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -31,6 +32,7 @@ const bridgesInPool = 18
 
 // newCountry returns once every phone is running, with a link to each of its home relays. Nothing has been dealt.
 func newCountry(t *testing.T, phones int, link radio.Quality) *country {
+	need(t, "nginx", "curl")
 	c := &country{world: newInternet(t, programs(t)), link: link, phones: map[string]*host{}, daemons: map[string]*daemon{}}
 	c.gates, c.bridges, c.names = numbered("gate-%d", 3), numbered("bridge-%d", bridgesInPool), numbered("phone-%03d", phones)
 	c.world.certify(append([]string{"mirror"}, c.bridges...)...)
@@ -78,8 +80,13 @@ func (c *country) startBridges() {
 
 // serve runs nginx on a machine, with one server block as it is given.
 func (c *country) serve(machine, server string) {
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		server += "\n" + kind + "_temp_path temp;"
+	}
 	c.write(machine+".conf", fmt.Sprintf("daemon off; master_process off; pid %s.pid; events { worker_connections 4096; }\nhttp {\n%s\n}\n", machine, server))
-	c.at(machine).start("nginx -p $PWD -e stderr -c %s.conf", machine)
+	nginx, err := exec.LookPath("nginx")
+	c.must(err)
+	c.at(machine).start("%q -p $PWD -e stderr -c %s.conf", nginx, machine)
 	c.awaitListener(c.ip(machine) + ":443")
 }
 
