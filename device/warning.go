@@ -22,9 +22,13 @@ func Warning(s Status, now time.Time) string {
 		return "A copy of this device runs on another machine, and takes some of its mail. If that is not yours, ask your operator to replace this device now. If it is, stop it and delete it."
 	case s.Expired && !s.ClockWrong:
 		return "This device's roster has expired, so it cannot send. Try another network, or import a newer roster from a colleague."
-	case s.Ways.Blocked && !s.Mismatch && (s.CutOff || s.CanSend):
+	case s.Ways.Blocked && s.Camp.Members == 0 && !s.Mismatch && (s.CutOff || s.CanSend):
 		return "This device reaches no relay, even through its bridges. Messages wait here. If other sites work, try another network, or ask your operator for a new bridge link."
-	case s.CutOff && s.CanSend:
+	case s.Camp.AwaitsOwners:
+		return "Mail from the camp waits, because this device is new or was restored. Connect it once, or wait for a courier's next trip."
+	case s.Camp.AwaitsClocks:
+		return "Mail for the camp waits until two clocks call the roster current. Check the date on this device and on those near it."
+	case s.CutOff && s.CanSend && s.Camp.Members == 0:
 		return "This device may be cut off from the network. Messages wait here until they show as saved. Try another network."
 	case s.Cause != "":
 		return strings.ToUpper(s.Cause[:1]) + strings.TrimSuffix(s.Cause[1:], ".") + "."

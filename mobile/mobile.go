@@ -52,7 +52,7 @@ func (d *Device) Close() error {
 func (d *Device) NetworkChanged() { d.device.NetworkChanged() }
 
 // SetNeighbours takes the addresses (host:port), separated by spaces, that the system's own
-// service discovery has found.
+// service discovery has found. In a camp, give each as instance@ip:port.
 func (d *Device) SetNeighbours(addresses string) { d.device.SetNeighbours(strings.Fields(addresses)) }
 
 // SyncUntil is for the moments that the system gives an app in the background. It returns true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/app/localapi"
 )
 
 // Incoming is a message in the inbox.
@@ -30,6 +31,9 @@ type Incoming struct {
 	Location    *Location // or nil
 	RollCallID  string    // of the roll call that it is part of
 
+	Nearby        bool  // it came straight from a member of the camp
+	CardConfirmed int64 // when relays had then last confirmed its sender, or 0 for never
+
 	Attachments int64 // how many; see AttachmentAt
 	attachments []device.Attachment
 }
@@ -39,7 +43,7 @@ func incoming(m device.Incoming) *Incoming {
 		Pos: int64(m.Pos), MessageID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UnixMilli(), Body: m.Body,
 		Expires: millis(m.Expires), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String(),
 		Received: millis(m.Received), DisplayName: m.DisplayName, DeskName: m.DeskName, TeamID: m.Team, TeamState: m.TeamState.String(), Unlisted: m.Unlisted,
-		ReplyTo: m.ReplyTo, Location: (*Location)(m.Location), RollCallID: m.RollCall.ID,
+		ReplyTo: m.ReplyTo, Location: (*Location)(m.Location), RollCallID: m.RollCall.ID, Nearby: m.Nearby, CardConfirmed: millis(m.CardConfirmed),
 		Attachments: int64(len(m.Attachments)), attachments: m.Attachments,
 	}
 }
@@ -65,6 +69,9 @@ type Outgoing struct {
 	Expires    int64  // when it is erased; 0 for never, and until it is delivered
 	Automatic  bool   // the device wrote it: a team's list, or a report to the recipient's program
 
+	Place      string // "recipient", "courier" or "relays" if it is queued, and has gone there without a link to a relay
+	PlaceSince int64
+
 	TeamID   string    // of the team that it was posted to
 	PostID   string    // that it shares with the other messages of one send to a team or a list
 	ReplyTo  string    // the id of the message that it answers
@@ -83,6 +90,7 @@ func outgoing(o device.Outgoing, err error) (*Outgoing, error) {
 		Pos: int64(o.Pos), MessageID: o.ID, To: o.To, State: o.State.String(),
 		Sent: o.Sent.UnixMilli(), Size: int64(o.Size), Reason: o.Reason, NoDevice: o.NoDevice,
 		Unreadable: o.Unreadable.String(), Automatic: o.Automatic, Expires: millis(o.Expires),
+		Place: localapi.WhereaboutsOf(o.Where).Place, PlaceSince: millis(o.Where.Since),
 		TeamID: o.Team, PostID: o.Post, ReplyTo: o.ReplyTo, Location: (*Location)(o.Location),
 		Attachments: int64(len(o.Attachments)), attachments: o.Attachments,
 	}, nil
@@ -108,6 +116,8 @@ type Status struct {
 	BridgesBlocked           bool   // it has tried all its bridges in vain
 	Unsaved, Undelivered     int64
 	InboxPos, OutboxPos      int64
+	InCamp                   bool
+	CampMembers              int64  // the others that it hears
 	Protection               string // of its folder: none, passphrase or key
 	Warning                  string // for a banner; empty if all is well
 }
@@ -121,6 +131,7 @@ func status(s device.Status, err error) (*Status, error) {
 		CanSend: s.CanSend, Expired: s.Expired, CutOff: s.CutOff, Connected: strings.Join(s.Connected, " "),
 		Way: string(s.Ways.Way.Kind), BridgesBlocked: s.Ways.Blocked,
 		Unsaved: int64(s.Unsaved), Undelivered: int64(s.Undelivered), InboxPos: int64(s.InboxPos), OutboxPos: int64(s.OutboxPos),
+		InCamp: s.Camp.Joined, CampMembers: int64(s.Camp.Members),
 		Restored: s.Restored, Copied: s.Copied, Protection: s.Protection, Warning: device.Warning(s, time.Now()),
 	}, nil
 }

@@ -270,5 +270,5 @@ func shownSender(m localapi.Incoming) string {
 	if m.Late {
 		from += " (late: sent before their messages above)"
 	}
-	return from
+	return from + describeNearby(m)
 }

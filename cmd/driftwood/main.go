@@ -30,6 +30,7 @@ type commands struct {
 	Status   statusCommand   `cmd:"" help:"Print the device's roster and connections."`
 	Doctor   doctorCommand   `cmd:"" help:"Find out why messages do not move, and what to do."`
 	Bridge   bridgeCommand   `cmd:"" help:"Print or replace the bridges that get this device past a block."`
+	Camp     campCommand     `cmd:"" help:"Start, join or leave a camp, whose members exchange mail with no internet."`
 	Roster   rosterCommand   `cmd:"" help:"Carry a roster by hand."`
 	Pouches  pouchesCommand  `cmd:"" help:"Carry mail on a stick, between a camp and a device that is online."`
 

@@ -82,6 +82,9 @@ func (f format) printOutgoing(w io.Writer, o localapi.Outgoing) error {
 	case o.Team != "":
 		line += " in " + o.Team
 	}
+	if o.Where.Words != "" {
+		line += ": " + o.Where.Words
+	}
 	if o.Reason != "" {
 		line += ": " + o.Reason
 	}

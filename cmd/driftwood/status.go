@@ -60,6 +60,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if s.Bridges > 0 {
 		fmt.Printf("bridges    %s\n", describeBridges(s.Ways))
 	}
+	fmt.Print(describeCamp(s.Camp, online))
 	if s.Warning != "" {
 		fmt.Printf("\n%s\n", s.Warning)
 	}

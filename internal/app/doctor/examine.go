@@ -59,6 +59,10 @@ func Examine(ctx context.Context, p Patient, timeout time.Duration) (e Evidence,
 	for end := time.Now().Add(wait); readStatus() == nil && (e.AnyRelay() || bridging) && !known() && time.Now().Before(end); {
 		time.Sleep(50 * time.Millisecond)
 	}
+	// A device that has only just started has yet to hear its camp.
+	for end := time.Now().Add(3 * time.Second); readStatus() == nil && e.isAloneInCamp() && time.Now().Before(end); {
+		time.Sleep(50 * time.Millisecond)
+	}
 	e.Now = time.Now()
 	return e, err
 }

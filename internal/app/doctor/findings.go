@@ -97,7 +97,7 @@ func (e Evidence) Findings() (findings []Finding) {
 	if e.Status.Protocol == 0 {
 		return []Finding{e.oldProgram()}
 	}
-	for _, check := range []func() *Finding{e.standing, e.copy, e.clock, e.path, e.expiry} {
+	for _, check := range []func() *Finding{e.standing, e.copy, e.clock, e.path, e.expiry, e.camp} {
 		if f := check(); f != nil {
 			findings = append(findings, *f)
 		}

@@ -23,6 +23,7 @@ const (
 	CodeNoMessage    = "no_message"
 	CodeVoidPosition = "void_position"
 	CodeUndelivered  = "undelivered"
+	CodeNoCamp       = "no_camp"
 	CodeNoDraft      = "no_draft"
 	CodeExpired      = "expired"
 	CodeCancelled    = "cancelled"
@@ -61,6 +62,8 @@ var knownErrors = []struct {
 	{device.ErrWrongSecret, "wrong_passphrase", http.StatusForbidden},
 	{device.ErrLocked, "wrong_passphrase", http.StatusForbidden},
 	{device.ErrWiped, "wiped", http.StatusGone},
+	{device.ErrNoCamp, CodeNoCamp, http.StatusNotFound},
+	{device.ErrBadCampCode, "bad_camp_code", http.StatusBadRequest},
 	{device.ErrNoTeam, "no_team", http.StatusNotFound},
 	{device.ErrAmbiguousTeam, "ambiguous_team", http.StatusConflict},
 	{device.ErrNotMember, "not_member", http.StatusConflict},

@@ -49,6 +49,9 @@ type Incoming struct {
 	TeamState   string    `json:"team_state,omitempty"`
 	Unlisted    bool      `json:"unlisted,omitempty"`
 
+	Nearby        bool      `json:"nearby,omitempty"`
+	CardConfirmed time.Time `json:"card_confirmed,omitzero"`
+
 	RollCall RollCallMark `json:"rollcall,omitzero"`
 	Content
 	Body
@@ -57,7 +60,7 @@ type Incoming struct {
 // incoming leaves out a body that is larger than maxBody.
 func incoming(m device.Incoming, maxBody uint64) Incoming {
 	in := Incoming{Pos: m.Pos, ID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UTC(), Size: len(m.Body), Expires: m.Expires.UTC(), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String()}
-	in.DeskName = m.DeskName
+	in.DeskName, in.Nearby, in.CardConfirmed = m.DeskName, m.Nearby, m.CardConfirmed.UTC()
 	in.Received, in.DisplayName, in.Content = m.Received.UTC(), m.DisplayName, content(m.From, m.Team, m.Order, m.ReplyTo, m.Location)
 	in.Attachments, in.RollCall = attachments(m.Attachments), RollCallMark(m.RollCall)
 	if m.Team != "" {
@@ -81,6 +84,8 @@ type Outgoing struct {
 	Reason string    `json:"reason,omitempty"` // why it waits, or was refused
 	Code   string    `json:"code,omitempty"`   // of a refusal, or CodeTimeout
 
+	Where Whereabouts `json:"where,omitzero"`
+
 	ExpiresIn  string    `json:"expires_in,omitempty"`
 	Expires    time.Time `json:"expires,omitzero"`
 	Unreadable string    `json:"unreadable,omitempty"` // kept, dropped or garbled, by its recipient
@@ -103,7 +108,7 @@ func outgoing(o device.Outgoing) Outgoing {
 		Unreadable: o.Unreadable.String(), Automatic: o.Automatic, ExpiresIn: seconds(o.ExpiresIn), Expires: o.Expires.UTC(),
 		Erased: o.Erased, OldReason: o.OldReason, NoDevice: o.NoDevice, Post: o.Post, Content: content(o.To, o.Team, o.Order, o.ReplyTo, o.Location),
 	}
-	sent.Attachments = attachments(o.Attachments)
+	sent.Attachments, sent.Where = attachments(o.Attachments), WhereaboutsOf(o.Where)
 	return sent
 }
 
@@ -147,6 +152,7 @@ type Status struct {
 	Protection    string    `json:"protection"` // none, passphrase or key
 	RoomWanted    int64     `json:"room_wanted,omitempty"`
 	Damage        Damage    `json:"damage,omitzero"`
+	Camp          Camp      `json:"camp,omitzero"`
 	Warning       string    `json:"warning,omitempty"`
 	Ways
 }
@@ -181,7 +187,7 @@ func StatusOf(s device.Status) Status {
 		Name: s.Name, Key: s.Key, Network: s.Network, Version: s.Version, Expires: s.Expires.UTC(), CanSend: s.CanSend,
 		Cell: s.Cell, Connected: append([]string{}, s.Connected...), Expired: s.Expired, CutOff: s.CutOff, Ways: waysOf(s.Ways),
 		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,
-		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos,
+		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos, Camp: Camp(s.Camp),
 		Protection: s.Protection, RoomWanted: s.RoomWanted, Damage: Damage{s.Damage.At.UTC(), s.Damage.Inbox, s.Damage.Other},
 		Restored: s.Restored, Copied: s.Copied, Cause: s.Cause, Warning: device.Warning(s, time.Now()), Protocol: wire.NewestProtocol, Mismatch: s.Mismatch,
 	}

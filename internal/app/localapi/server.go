@@ -38,6 +38,7 @@ func Handler(d *device.Device) http.Handler {
 	s.routeTeams(mux)
 	s.routeRollCalls(mux)
 	s.routeAttachments(mux)
+	s.routeCamp(mux)
 	mux.Handle("GET /v1/status", route(s.status))
 	mux.Handle("POST /v1/send", route(s.attaching(s.send), "attach", "to", "team", "id", "wait", "timeout", "lookup", "expires_in", "reply_to", "location", "ends_draft"))
 	mux.Handle("POST /v1/alert", route(s.attaching(s.alert), "attach", "id", "wait", "timeout", "expires_in", "location"))

@@ -7,10 +7,11 @@
  * @typedef {{pos: number, id: string, sent: string, size: number, body?: string, expires?: string,
  *   conversation?: string, reply_to?: string, location?: Place, attachments?: Attachment[],
  *   unreadable?: "kept" | "dropped" | "garbled" | "incomplete"}} Mail
- * @typedef {Mail & {from: string, received?: string, late?: boolean, key_changed?: boolean, unlisted?: boolean,
+ * @typedef {Mail & {from: string, received?: string, late?: boolean, key_changed?: boolean, unlisted?: boolean, nearby?: boolean, card_confirmed?: string,
  *   rollcall?: {id: string, kind: "question" | "close" | "safe" | "help", state: RollCall["state"]}}} Incoming
  * @typedef {"queued" | "saved" | "delivered" | "cancelled" | "abandoned"} State
- * @typedef {Mail & {to: string, state: State, reason?: string, expires_in?: string}} Outgoing
+ * @typedef {Mail & {to: string, state: State, reason?: string, expires_in?: string,
+ *   where?: {place: "recipient" | "courier" | "relays", since: string}}} Outgoing
  * @typedef {{id: string, recipients: number} & Record<State, number>} Post
  * @typedef {{order: number, conversation: string, display_name?: string, desk_name?: string, excerpt?: string, incoming?: Incoming,
  *   outgoing?: Outgoing, post?: Post, quote?: {order: number, from: string, body: string}}} Message
@@ -27,7 +28,7 @@
  * @typedef {{name: string, key: string, network: string, version: number, expires: string, connected: string[],
  *   way?: "direct" | "bridge" | "lender", bridges?: number, bridges_only?: boolean, bridges_blocked?: boolean,
  *   can_send: boolean, expired: boolean, cut_off: boolean, protection: "none" | "passphrase" | "key",
- *   room_wanted?: number, copied?: boolean, warning?: string}} Status
+ *   room_wanted?: number, copied?: boolean, camp?: {members: number}, warning?: string}} Status
  * @typedef {"help" | "not_reached" | "reached" | "seen" | "safe" | "revoked"} PersonState
  * @typedef {{state: "safe" | "help", time?: string, text?: string, location?: Place}} Answer
  * @typedef {{name: string, display_name?: string, desk_name?: string, state: PersonState, time?: string, text?: string, answers?: Answer[],

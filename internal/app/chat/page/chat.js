@@ -1,6 +1,7 @@
 // The chat page: puts its parts together, and has each read the device again when there is news.
 
 import { post } from "./api.js";
+import { membersNear } from "./camp.js";
 import { arrange, box, button, element, iconButton, setChildren, text } from "./dom.js";
 import { follow } from "./feed.js";
 import { number } from "./format.js";
@@ -99,14 +100,17 @@ function hideMail() {
 }
 
 function showStatus() {
-  showLink(status.connected.length > 0);
+  showLink(status.connected.length > 0, membersNear());
   showBanner(fromDevice(status.warning ?? ""), !status.can_send || status.cut_off || /roster|bridge/.test(status.warning ?? ""));
   lockButton.hidden = status.protection !== "passphrase";
 }
 
-/** @param {boolean} connected */
-function showLink(connected) {
-  const said = connected ? words.connectedBy[status.way ?? "direct"] : words.notConnected;
+/**
+ * @param {boolean} connected
+ * @param {string} [otherwise] what to say if it is not
+ */
+function showLink(connected, otherwise = words.notConnected) {
+  const said = connected ? words.connectedBy[status.way ?? "direct"] : otherwise;
   if (link.dataset.said === said) return;
   link.dataset.said = said;
   link.dataset.up = String(connected);

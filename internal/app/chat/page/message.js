@@ -3,6 +3,7 @@
 import { cancel, canCancel, openActions, readdress } from "./actions.js";
 import { ending } from "./answering.js";
 import { mailOf, mailPath } from "./api.js";
+import { nearbyNote, whereabouts } from "./camp.js";
 import { attachmentPart, fetchedBody, locationCard, textBody } from "./content.js";
 import { arrange, box, button, element, icon, iconButton, text } from "./dom.js";
 import { clock, fill, moment, timeOf } from "./format.js";
@@ -67,6 +68,7 @@ export function messagePart(message, continues, context) {
         location && { key: ["location"], make: () => locationCard(location) },
         (mail.size > 0 || incoming?.unreadable) && { key: ["body"], make: () => body(message) },
         incoming?.late && { key: ["late"], make: () => box("remark", words.late) },
+        incoming?.nearby && { key: ["nearby"], make: () => box(incoming.card_confirmed ? "hint" : "remark", nearbyNote(incoming)) },
         incoming?.unlisted && { key: ["unlisted"], make: () => box("remark", words.unlisted) },
         reason && { key: ["reason", reason, canCancel(message)], make: () => stuck(message, reason, context) },
         { key: ["meta", moment(timeOf(message)), stateOf(message), message.post, mail.expires, message.outgoing?.expires_in, mail.attachments?.length], make: () => meta(message, context) },
@@ -97,8 +99,10 @@ function quotation({ conversation, quote }) {
 function reasonOf(message) {
   const given = !message.post && message.outgoing?.reason;
   const state = stateOf(message);
+  const where = !message.post && message.outgoing && whereabouts(message.outgoing);
+  if (where) return given ? `${where}: ${fromDevice(given)}` : where;
   if (given) return state === "delivered" ? fromDevice(given) : fill(words.waiting, { reason: fromDevice(given) });
-  return state === "queued" && !status.connected.length ? fill(words.waiting, { reason: words.waitsForLink }) : "";
+  return state === "queued" && !status.connected.length ? fill(words.waiting, { reason: status.camp ? words.waitsInCamp : words.waitsForLink }) : "";
 }
 
 /**

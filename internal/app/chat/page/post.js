@@ -1,6 +1,7 @@
 // Shows who has a post, and who has not.
 
 import { Refusal, address, call, teamPath } from "./api.js";
+import { whereabouts } from "./camp.js";
 import { arrange, box, element, icon, text } from "./dom.js";
 import { count, fill } from "./format.js";
 import { avatar, who } from "./names.js";
@@ -71,9 +72,9 @@ function group(heading, rows, erased) {
 function row(copy, displayName) {
   const { to, state, reason } = copy;
   const isOnItsWay = state === "queued" || state === "saved";
-  const why = reason ? text("reason", fromDevice(reason)) : !hasReached(copy) && text("hint", state === "saved" ? words.waitsForThem : words.stateNotes[state]);
+  const why = reason ? text("reason", fromDevice(reason)) : !hasReached(copy) && text("hint", state === "saved" ? words.waitsForThem : whereabouts(copy) || words.stateNotes[state]);
   const mark = () => (hasReached(copy)
     ? element("span", { className: "tick delivered" }, icon("delivered"), words.states.delivered)
     : element("span", { className: "tick unreached" }, icon(isOnItsWay ? "queued" : "abandoned"), isOnItsWay ? words.notReachedYet : words.notReached));
-  return { key: [to, state, reason, hasReached(copy)], make: () => box("row", avatar(to), box("lines", who(to, displayName), why), mark()) };
+  return { key: [to, state, reason, copy.where, hasReached(copy)], make: () => box("row", avatar(to), box("lines", who(to, displayName), why), mark()) };
 }

@@ -1,11 +1,12 @@
 // The device's own particulars, its roster and its passphrase.
 
 import { post } from "./api.js";
+import { membersNear, openCamp } from "./camp.js";
 import { fact } from "./details.js";
 import { box, button, element, fileInput } from "./dom.js";
 import { fill, moment } from "./format.js";
 import { offerNotifications, permission } from "./notify.js";
-import { field, formSheet, sheet, toast } from "./sheet.js";
+import { attempt, field, formSheet, sheet, toast } from "./sheet.js";
 import { status } from "./status.js";
 import { languages, setLanguage, words } from "./words.js";
 
@@ -23,6 +24,8 @@ export function openSettings(changed) {
       element("a", { className: "plain", href: "v1/roster", download: "newest.roster" }, words.exportRoster)),
     fact(words.bridges, status.bridges ? fill(status.bridges_only ? words.bridgesOnly : words.bridgesHeld, { count: status.bridges }) : words.noBridges),
     box("buttons", button(words.addBridges, addBridges)),
+    fact(words.camp, membersNear() ?? words.noCamp),
+    box("buttons", button(status.camp ? words.showCampCode : words.joinOrStartCamp, () => attempt(openCamp))),
     fact(words.lock, words.protection[protection]),
     protection !== "key" && box("buttons", button(protection === "none" ? words.setPassphrase : words.changePassphrase, () => setPassphrase(changed))),
     offerNotifications() || element("p", { className: "hint" }, permission() === "granted" ? words.notifying : words.notifyBlocked),
@@ -43,9 +46,9 @@ export function importRoster() {
     const [{ version }] = await post("v1/roster", roster);
     toast(fill(words.imported, { version }));
   };
-  const file = fileInput({ id: "roster-file" }, ([chosen]) => attempt(() => take(chosen)));
+  const file = fileInput({ id: "roster-file" }, ([chosen]) => form.attempt(() => take(chosen)));
   const pasted = element("textarea", { id: "roster-text", rows: 4, required: true, dir: "ltr", spellcheck: false });
-  const { attempt } = formSheet(words.importRoster, words.importRoster, () => take(pasted.value),
+  const form = formSheet(words.importRoster, words.importRoster, () => take(pasted.value),
     button(words.chooseFile, () => file.click()), file, field(words.pasteRoster, pasted));
 }
 

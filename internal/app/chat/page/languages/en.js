@@ -214,6 +214,28 @@ export default {
   manager: "Manager",
   deskName: "Name given by your organisation",
 
+  camp: "Camp",
+  noCamp: "Not in a camp",
+  campNote: "Devices that share a camp's code deliver each other's messages over the same Wi-Fi, with no internet.",
+  membersNear: "Camp: {n} nearby",
+  joinOrStartCamp: "Join or start a camp",
+  showCampCode: "Show the camp's code",
+  newCamp: "Start a camp",
+  joinCamp: "Join a camp",
+  joinAnother: "Join another camp",
+  pasteCode: "Paste or type the camp's code",
+  joinedCamp: "This device is in the camp.",
+  campQR: "The camp's code as a QR code",
+  campCodeNote: "Give the code only to colleagues. Whoever has it can find out who is here.",
+  newCode: "Make a new code",
+  newCodeNote: "A new code shuts out a stolen phone. Everyone else must then join with it.",
+  leaveCamp: "Leave the camp",
+  leaveCampNote: "This device forgets the code. Messages that are not delivered go on waiting.",
+  places: { recipient: "Waiting at the recipient's device since {when}", courier: "With a courier since {when}", relays: "Relays had it at {when}" },
+  waitsInCamp: "its recipient is not nearby, and no relay can be reached",
+  nearbyConfirmed: "From nearby. Sender last confirmed {when}",
+  nearbyUnconfirmed: "From nearby. Sender not yet confirmed by relays",
+
   settings: "Settings",
   network: "Network",
   roster: "Roster",
@@ -256,6 +278,7 @@ export default {
 
   /** @type {Record<string, string>} by the local API's error code */
   errors: {
+    bad_camp_code: "That is not a camp's code, or part of it is mistyped or missing.",
     expired: "The roster has expired.",
     left: "It is too late: the message may have left this device.",
     other_key: "That is not the key that holds this name. Tell your operator.",

@@ -1,0 +1,62 @@
+package chat_test
+
+import (
+	"strings"
+	"testing"
+
+	"tideline.example/driftwood/device"
+	dt "tideline.example/driftwood/internal/testkit/devicetest"
+)
+
+func TestACampIsStartedJoinedUsedAndLeftOnThePage(t *testing.T) {
+	atBothWidths(t, func(t *testing.T, width int64) {
+		n := dt.Start(t, 1)
+		amina, bilal := n.Member("amina"), n.Member("bilal")
+		say(t, amina, "bilal", "Storm coming")
+		say(t, bilal, "amina", "Understood")
+		dt.Next(t, amina, 0)
+		dt.Next(t, bilal, 0)
+		n.StopRelays()
+
+		hers, his := open(t, amina, width), open(t, bilal, width)
+		for _, p := range []*page{hers, his} {
+			p.click("nav button", "Settings")
+			p.choose("Join or start a camp")
+		}
+		hers.choose("Start a camp")
+		hers.until(`find("#camp-qr").naturalWidth > 100`)
+		code := dt.Must(amina.Camp().Code())
+		hers.shows("#camp-code", code)
+		hers.look("camp-code")
+		hers.click("dialog button", "Close")
+
+		his.choose("Join a camp")
+		his.press("#camp-line", strings.ToLower(code[:len(code)-4])+"\r")
+		his.shows(".problem", "mistyped or missing")
+		his.press("#camp-line", code[len(code)-4:]+"\r")
+		his.shows("#toast", "in the camp")
+		his.shows("#link", "Camp: 0 nearby")
+		his.write("amina", "Water at tent 4")
+		his.shows(".reason", "its recipient is not nearby")
+
+		dt.Introduce(amina, bilal)
+		hers.shows("#link", "Camp: 1 nearby")
+		his.until(`find("li", "Water at tent 4").querySelector(".tick.delivered")`)
+		hers.talkTo("bilal")
+		hers.until(`find("#scroll li", "Water at tent 4").textContent.includes("From nearby. Sender")`)
+		hers.until(`!find("#scroll li", "Understood").textContent.includes("nearby")`)
+		hers.look("camp-mail")
+		hers.run(`import("./camp.js").then((camp) => window.said = camp.nearbyNote({card_confirmed: "2020-03-04T12:00:00Z"}))`)
+		hers.until(`/last confirmed .*2020/.test(window.said)`)
+
+		his.home()
+		his.click("nav button", "Settings")
+		his.choose("Show the camp's code")
+		his.choose("Leave the camp")
+		his.click("dialog .danger", "Leave the camp")
+		his.shows("#link", "Not connected")
+		if _, err := bilal.Camp().Code(); err != device.ErrNoCamp {
+			t.Errorf("after leaving: %v", err)
+		}
+	})
+}
