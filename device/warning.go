@@ -22,6 +22,8 @@ func Warning(s Status, now time.Time) string {
 		return "A copy of this device runs on another machine, and takes some of its mail. If that is not yours, ask your operator to replace this device now. If it is, stop it and delete it."
 	case s.Expired && !s.ClockWrong:
 		return "This device's roster has expired, so it cannot send. Try another network, or import a newer roster from a colleague."
+	case s.Pouches.Warning != "":
+		return sentence(s.Pouches.Warning)
 	case s.Ways.Blocked && s.Camp.Members == 0 && !s.Mismatch && (s.CutOff || s.CanSend):
 		return "This device reaches no relay, even through its bridges. Messages wait here. If other sites work, try another network, or ask your operator for a new bridge link."
 	case s.Camp.AwaitsOwners:
@@ -31,7 +33,7 @@ func Warning(s Status, now time.Time) string {
 	case s.CutOff && s.CanSend && s.Camp.Members == 0:
 		return "This device may be cut off from the network. Messages wait here until they show as saved. Try another network."
 	case s.Cause != "":
-		return strings.ToUpper(s.Cause[:1]) + strings.TrimSuffix(s.Cause[1:], ".") + "."
+		return sentence(s.Cause)
 	case s.Damage.Other:
 		return "This device's disk has damaged its store, and some mail may be lost. Check the outbox, and ask again for what you miss. The disk may be failing."
 	case len(s.Damage.Inbox) > 0:
@@ -44,6 +46,10 @@ func Warning(s Status, now time.Time) string {
 		return "This device found damage in its store, and mended it. No mail was lost, but the disk may be failing."
 	}
 	return ""
+}
+
+func sentence(cause string) string {
+	return strings.ToUpper(cause[:1]) + strings.TrimSuffix(cause[1:], ".") + "."
 }
 
 func roughly(d time.Duration) string {

@@ -61,6 +61,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		fmt.Printf("bridges    %s\n", describeBridges(s.Ways))
 	}
 	fmt.Print(describeCamp(s.Camp, online))
+	printPouches(s.Pouches)
 	if s.Warning != "" {
 		fmt.Printf("\n%s\n", s.Warning)
 	}

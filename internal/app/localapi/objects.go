@@ -153,6 +153,7 @@ type Status struct {
 	RoomWanted    int64     `json:"room_wanted,omitempty"`
 	Damage        Damage    `json:"damage,omitzero"`
 	Camp          Camp      `json:"camp,omitzero"`
+	Pouches       Pouches   `json:"pouches,omitzero"`
 	Warning       string    `json:"warning,omitempty"`
 	Ways
 }
@@ -187,7 +188,7 @@ func StatusOf(s device.Status) Status {
 		Name: s.Name, Key: s.Key, Network: s.Network, Version: s.Version, Expires: s.Expires.UTC(), CanSend: s.CanSend,
 		Cell: s.Cell, Connected: append([]string{}, s.Connected...), Expired: s.Expired, CutOff: s.CutOff, Ways: waysOf(s.Ways),
 		ClockWrong: s.ClockWrong, ClockOffsetMS: s.ClockOffset.Milliseconds(), Revoked: s.Revoked, Alarm: s.Alarm,
-		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos, Camp: Camp(s.Camp),
+		Unsaved: s.Unsaved, Undelivered: s.Undelivered, InboxPos: s.InboxPos, OutboxPos: s.OutboxPos, Camp: Camp(s.Camp), Pouches: Pouches(s.Pouches),
 		Protection: s.Protection, RoomWanted: s.RoomWanted, Damage: Damage{s.Damage.At.UTC(), s.Damage.Inbox, s.Damage.Other},
 		Restored: s.Restored, Copied: s.Copied, Cause: s.Cause, Warning: device.Warning(s, time.Now()), Protocol: wire.NewestProtocol, Mismatch: s.Mismatch,
 	}
