@@ -89,6 +89,7 @@ type Device struct {
 	proxy   string
 
 	neighbours *neighbours
+	lender     lender
 	closeOnce  sync.Once
 	started    chan struct{} // closed when Open is done with it
 	closeErr   error
@@ -188,6 +189,7 @@ func openParts(dir string, o Options, s seam.Seams) (*devicedir.Parts, error) {
 func (d *Device) Close() error {
 	d.closeOnce.Do(func() {
 		openDevices.Delete(d)
+		d.closeLender()
 		d.neighbours.close()
 		// A full disk must not keep the app from quitting, and a crash loses nothing anyway.
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)

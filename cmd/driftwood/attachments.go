@@ -195,6 +195,6 @@ func (s *byteSize) UnmarshalText(typed []byte) error {
 	if err != nil {
 		return fmt.Errorf("%q is not a size such as 200kB or 2MB", typed)
 	}
-	*s = byteSize(min(bytes, device.MaxAttachment))
+	*s = byteSize(min(bytes, 1<<50)) // more than any link carries, and safe to add to
 	return nil
 }

@@ -26,6 +26,7 @@ type runCommand struct {
 	Courier      bool     `help:"Carry the sealed mail of this device's camp to the relays, and their replies back."`
 	Chat         bool     `help:"Serve the chat page, and print its link."`
 	ChatListen   string   `placeholder:"ADDRESS" help:"Serve the chat page on this loopback address, not on any free port."`
+	Lend         byteSize `placeholder:"SIZE" help:"Let the members of its camp reach the relays through this device, for up to so much a day, such as 200MB."`
 }
 
 func (runCommand) Help() string {
@@ -33,6 +34,9 @@ func (runCommand) Help() string {
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
+	if c.Lend != 0 && c.Lend < device.MinLending {
+		return cli.WithStatus(cli.WrongCall, device.ErrBadLending)
+	}
 	return cli.Then(func() error { return c.serve(ctx) })
 }
 
@@ -55,6 +59,9 @@ func (c *runCommand) serve(ctx context.Context) error {
 	}
 	c.secret = device.Secret{}
 	debug.FreeOSMemory() // unlocking takes many times what running does
+	if err := startLending(hold.Device, int64(c.Lend), log); err != nil {
+		return errors.Join(err, hold.Close())
+	}
 	go func() { <-hold.Done(); stop() }()
 	socket, _ := filepath.Abs(hold.Socket)
 	log.Info("running", "api", socket)

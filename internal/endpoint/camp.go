@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"tideline.example/driftwood/internal/endpoint/lending"
 	"tideline.example/driftwood/internal/endpoint/members"
 	"tideline.example/driftwood/internal/endpoint/nearbymail"
 	"tideline.example/driftwood/internal/endpoint/report"
@@ -10,6 +11,7 @@ import (
 // assembleCamp builds the parts that speak to the members of a camp.
 func (e *Endpoint) assembleCamp() {
 	e.members = members.New(e.env, e.cards, members.Hooks{Adopt: e.neighbours.Release, Changed: e.reportStatus})
+	e.loans = lending.New(e.members, e.ways.SetLenders)
 	e.nearby = nearbymail.New(e.env, nearbymail.Parts{
 		Members: e.members, Outbox: e.outbox, Inbox: e.inbox, Cards: e.cards, Shelf: e.shelf, Links: e.links, Changed: e.reportStatus,
 	})

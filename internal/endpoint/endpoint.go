@@ -17,6 +17,7 @@
 //	index       finds mail by conversation, recipient, post or text
 //	teams       keeps and spreads the lists of teams
 //	neighbours  passes rosters between devices
+//	lending     lends the device's uplink to its camp, or borrows one
 //	members     keeps links to the other devices of its camp
 //	nearbymail  passes mail over those
 //	pouches     passes it to and from the relays by courier or stick
@@ -39,6 +40,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/inbox"
 	"tideline.example/driftwood/internal/endpoint/index"
 	"tideline.example/driftwood/internal/endpoint/legacy"
+	"tideline.example/driftwood/internal/endpoint/lending"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/members"
 	"tideline.example/driftwood/internal/endpoint/nearbymail"
@@ -97,6 +99,7 @@ type Endpoint struct {
 	versions   *versions.Watch
 	expiry     *expiry.Schedule
 	neighbours *neighbours.Set
+	loans      *lending.Loans
 	members    *members.Set
 	pouches    *pouches.Service
 	nearby     *nearbymail.Exchange

@@ -83,6 +83,7 @@ var knownErrors = []struct {
 	{device.ErrBridgeLinkSigner, "foreign_link", http.StatusUnprocessableEntity},
 	{device.ErrOldBridgeLink, "old_link", http.StatusUnprocessableEntity},
 	{device.ErrNoCopy, "no_copy", http.StatusNotFound},
+	{device.ErrBadLending, "bad_request", http.StatusBadRequest},
 	{device.ErrLongDraft, "too_large", http.StatusRequestEntityTooLarge},
 	{device.ErrDraftChanged, "draft_changed", http.StatusConflict},
 	{device.ErrNoUnsent, "no_unsent", http.StatusNotFound},

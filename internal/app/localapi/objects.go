@@ -149,7 +149,8 @@ type Status struct {
 	Undelivered   int       `json:"undelivered"`
 	InboxPos      uint64    `json:"inbox_pos"`
 	OutboxPos     uint64    `json:"outbox_pos"`
-	Protection    string    `json:"protection"` // none, passphrase or key
+	Protection    string    `json:"protection"`       // none, passphrase or key
+	Lending       Lending   `json:"lending,omitzero"` // not in events, since it changes with every byte
 	RoomWanted    int64     `json:"room_wanted,omitempty"`
 	Damage        Damage    `json:"damage,omitzero"`
 	Camp          Camp      `json:"camp,omitzero"`

@@ -36,6 +36,7 @@ func Handler(d *device.Device) http.Handler {
 	s.routeUnsent(mux)
 	s.routeBridges(mux)
 	s.routeTeams(mux)
+	mux.Handle("PUT /v1/lending", route(s.lend))
 	s.routeRollCalls(mux)
 	s.routeAttachments(mux)
 	s.routeCamp(mux)
@@ -79,7 +80,9 @@ func (s *server) status(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.line(StatusOf(status))
+	line := StatusOf(status)
+	line.Lending = s.device.Lending()
+	return c.line(line)
 }
 
 func (c *call) span() (after, limit uint64, err error) {

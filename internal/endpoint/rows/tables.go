@@ -71,6 +71,9 @@ const (
 	TrailTable         = 0x9a // position of a deleted message, and one row for the inbox's end
 )
 
+// LentTable has one row, with what the members of a camp have used of the device's uplink today.
+const LentTable = 0xf0
+
 // The tables of a device in a camp.
 const (
 	CampTable       = 0xe0 // one row, which holds the code

@@ -54,8 +54,8 @@ type Config struct {
 
 // A Toll rations a gate's uplink.
 type Toll interface {
-	// Admit reports whether an entrance may dial.
-	Admit(Entrance) bool
+	// Admit reports whether an entrance may dial. If so, release is called when that link ends.
+	Admit(Entrance) (release func(), admitted bool)
 	// Meter returns conn, with what passes over it charged to the entrance.
 	Meter(e Entrance, conn net.Conn) net.Conn
 }
@@ -114,10 +114,7 @@ func (g *Gate) connect(w http.ResponseWriter, r *http.Request, e Entrance) {
 		w.WriteHeader(statusUnlisted)
 		return
 	}
-	var l *link
-	if toll == nil || toll.Admit(e) {
-		l = g.links.add(e, target)
-	}
+	l := g.admit(e, target)
 	if l == nil {
 		w.WriteHeader(statusBusy)
 		return
@@ -141,6 +138,24 @@ func (g *Gate) connect(w http.ResponseWriter, r *http.Request, e Entrance) {
 		return
 	}
 	l.carry(near, far)
+}
+
+// admit returns nil if the gate has no room for the link, or its toll refuses it.
+func (g *Gate) admit(e Entrance, target string) *link {
+	if g.config.Toll == nil {
+		return g.links.add(e, target)
+	}
+	release, admitted := g.config.Toll.Admit(e)
+	if !admitted {
+		return nil
+	}
+	l := g.links.add(e, target)
+	if l == nil {
+		release()
+	} else {
+		context.AfterFunc(l.ctx, release)
+	}
+	return l
 }
 
 // upgrade takes the connection from the web server, and ends the WebSocket handshake as RFC 6455 has it.

@@ -110,6 +110,7 @@ var frameTypes = [...]func() Frame{
 	121: blank[WantLegacyAcks],
 	122: blank[Introduction],
 	123: blank[Clock],
+	126: blank[Loan],
 
 	124: blank[PouchPiece],
 	125: blank[Courier],

@@ -48,6 +48,7 @@ func frames() map[string]wire.Frame {
 		"Postpone":     &wire.Postpone{From: "amina", Refs: refs},
 		"Shown":        &wire.Shown{Answers: []wire.Answer{answer}, Cleared: []wire.Leap{leap}},
 		"Introduction": &wire.Introduction{Proof: blob.ID, Card: cards[0], Sig: sig},
+		"Loan":         &wire.Loan{Port: 7446, Path: "/path", Pin: "pin"},
 		"Clock":        &wire.Clock{Time: ref.Date, Behind: true},
 		"Knock":        &wire.Knock{Nonce: 5},
 		"PouchPiece":   &wire.PouchPiece{Offset: 1024, Last: true, Data: []byte("sealed"), Confirmed: 5},
