@@ -11,6 +11,7 @@ import (
 
 	"tideline.example/driftwood/internal/lab/adversary"
 	relaydaemon "tideline.example/driftwood/internal/relay/daemon"
+	"tideline.example/driftwood/roster"
 )
 
 const liarCommand = "be-a-lying-relay"
@@ -36,8 +37,16 @@ func runLiar(dir, address string) error {
 	if err != nil {
 		return err
 	}
+	file, err := os.ReadFile("v1.roster")
+	if err != nil {
+		return err
+	}
+	known, err := roster.Parse(file)
+	if err != nil {
+		return err
+	}
 	config := relaydaemon.Config{Dir: dir, Log: slog.Default(), OwnsProcess: true}
-	if config.Layer, err = adversary.Hostile(key, []string{"freeze"}, adversary.Options{}); err != nil {
+	if config.Layer, err = adversary.Hostile(key, []string{"freeze"}, adversary.Options{Known: []*roster.Bundle{known}}); err != nil {
 		return err
 	}
 	if config.Listener, err = net.Listen("tcp", address); err != nil {
