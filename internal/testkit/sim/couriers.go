@@ -245,6 +245,14 @@ func (c *Camp) Road(courier *Device) *Cut {
 	return c.net.Block(func(from, to *world.Node) bool { return stays(from) != stays(to) })
 }
 
+// planJourney makes some storms long enough for a few round trips.
+func (s *storm) planJourney() {
+	if s.OneIn(3) {
+		s.stretch = max(s.stretch, 2)
+		s.after(s.Between(0, 20*time.Second), pick(s, []func(){s.sendCourier, s.sendCourier, s.sendStick}))
+	}
+}
+
 // courier gives the camp one if it has none. It may cheat.
 func (s *storm) courier() *Device {
 	d := lists.Find(s.camp().Devices, func(d *Device) bool { return d.Courier && !d.Destroyed })
@@ -298,7 +306,7 @@ func (s *storm) sendStick() {
 func (s *storm) legs(stays bool, leg func(inTown, stays bool) *Cut) {
 	var next func(inTown bool)
 	next = func(inTown bool) {
-		cut, length := leg(inTown, stays), s.Between(5*time.Second, 45*time.Second)
+		cut, length := leg(inTown, stays), s.Between(5*time.Second, 40*time.Second)
 		s.after(s.Between(0, length), s.talk)
 		s.after(length, func() {
 			cut.Heal()
@@ -311,5 +319,8 @@ func (s *storm) legs(stays bool, leg func(inTown, stays bool) *Cut) {
 	if !s.camp().onJourney {
 		s.camp().onJourney = true
 		next(false)
+		for _, d := range s.camp().Devices {
+			d.NetworkChanged() // or most of a leg would pass before it misses its relays
+		}
 	}
 }
