@@ -400,3 +400,46 @@ func TestPouchesGetPastADeadRelayAndAReplacedCell(t *testing.T) {
 		}
 	})
 }
+
+func TestPouchesBringALongTextThatABacklogWaitsFor(t *testing.T) {
+	o := newOutpost(t, sim.Config{})
+	mail := append(sim.SendSome(o.town, o.member, 1, 300_000), sim.SendSome(o.town, o.member, 300, 4000)...)
+	o.AwaitSaved(time.Minute, mail...)
+	o.trip()
+	o.trip()
+	wantAll(t, "received", mail, isReceived)
+}
+
+func TestPouchesOfALargeCampGoThroughACourierWhoStaysOnline(t *testing.T) {
+	n := sim.New(t, sim.Traced(sim.Config{Seed: *sim.FirstSeed, Cells: 1, Devices: 102}))
+	town, courier, members := n.Devices[0], n.Devices[1], n.Devices[2:]
+	n.NewCamp(n.Devices[1:]...).Isolate(members...)
+	courier.Carry()
+	for i, r := range town.Home() {
+		r.Delay = time.Duration(i) * 400 * time.Millisecond // so that they are at different pouches
+	}
+	var mail []*sim.Message
+	for _, d := range members {
+		mail = append(mail, d.Send(town, 100), town.Send(d, 100))
+		d.Hear = func(report.Event) {
+			if warning := d.Status().Pouches.Warning; warning != "" {
+				t.Fatalf("%s warns of an honest courier: %s", d, warning)
+			}
+		}
+	}
+	n.Await("all to be delivered", 5*time.Minute, func() bool {
+		return !slices.ContainsFunc(mail, func(m *sim.Message) bool { return !m.Delivered })
+	})
+}
+
+func TestPouchReplayedTakesNoAckFromALiveLink(t *testing.T) {
+	o, stick := newOutpost(t, sim.Config{}), new(sim.Stick)
+	o.town.Kill()
+	m := o.member.Send(o.town, 100)
+	o.member.Swap(stick)
+	o.cut.Heal()
+	o.Run(time.Hour) // its polls are rare by then
+	o.courier.Swap(stick)
+	o.town.Start()
+	sim.AwaitDelivered(o.Network, m)
+}

@@ -35,6 +35,7 @@ type bag struct {
 	errands   [3]errand     // one for each copy of the pouch
 	notBefore time.Duration // for the member's next pouch
 	untold    bool          // its member has not been sent the latest replies
+	roundEnds time.Duration // when its member is told of the replies so far; zero while no errand is due or under way
 }
 
 // A listing is a pouch.Set without its bytes.

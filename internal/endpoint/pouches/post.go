@@ -37,6 +37,11 @@ func (b *bag) startErrands(at time.Duration) {
 	}
 }
 
+// awaitsReplies reports whether more are about to come. A member needs them together, but one relay must not hold up the others'.
+func (b *bag) awaitsReplies(now time.Duration) bool {
+	return b.roundEnds != 0 && (len(b.replies.copies) < 2 || now < b.roundEnds)
+}
+
 func (b *bag) isBeingPosted() bool {
 	return slices.ContainsFunc(b.errands[:], func(e errand) bool { return e.underWay })
 }
@@ -111,18 +116,25 @@ func (x *Post) review() {
 }
 
 func (x *Post) reviewBag(b *bag, onDuty, mayPost bool) {
-	untried := false
+	untried, inRound := false, false
 	for place, one := range b.pouch.copies {
 		e := &b.errands[place]
 		if _, _, seated := x.env.Roster().Find(one.relay); !seated {
 			e.tried = e.tried || mayPost
 		} else if mayPost && !e.underWay && x.env.Now() >= e.dueAt {
 			x.start(job{b, b.pouch.id, place}, one)
+			inRound = true
 		}
+		inRound = inRound || e.underWay || (onDuty && e.refusals > 0)
 		if onDuty && !e.underWay && (!e.tried || e.dueAt > 0) {
 			x.reviewIn(max(e.dueAt-x.env.Now(), timers.PouchLook))
 		}
 		untried = untried || !e.tried
+	}
+	if !inRound {
+		b.roundEnds = 0
+	} else if b.roundEnds == 0 {
+		b.roundEnds = x.env.Now() + timers.PostSilence
 	}
 	switch {
 	case untried && (onDuty || b.postedAt.IsZero()):

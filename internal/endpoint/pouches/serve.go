@@ -32,7 +32,7 @@ func (x *Service) fromMember(p *peer, packet *pouch.Packet) {
 	case !p.collects:
 	case packet.Kind == pouch.Carry:
 		x.carry(p, packet.Set)
-	case packet.Kind == pouch.Taken && b != nil && b.replies.id == packet.ID && !b.untold:
+	case packet.Kind == pouch.Taken && b != nil && b.replies.id == packet.ID && len(b.replies.copies) >= 2 && !b.untold:
 		x.bags.empty(b, &b.replies)
 		x.bags.save(b)
 		x.Review()
@@ -55,7 +55,7 @@ func (x *Service) sendReplies(p *peer) {
 	packet := &pouch.Packet{Kind: pouch.Replies}
 	if b := x.bags.bySlot[p.slot]; b != nil {
 		packet.Set, b.untold = x.bags.read(b, &b.replies, b.replies.copies...), false
-		if b.postedAt.IsZero() || b.isBeingPosted() {
+		if b.postedAt.IsZero() || b.awaitsReplies(x.env.Now()) {
 			packet.Unposted = b.pouch.id
 		}
 	}
@@ -65,7 +65,7 @@ func (x *Service) sendReplies(p *peer) {
 // tellMembers sends those who are in reach the replies that have come, and reports whether there were any.
 func (x *Service) tellMembers() (told bool) {
 	for _, p := range x.peers {
-		if b := x.bags.bySlot[p.slot]; p.collects && b != nil && b.untold && !b.isBeingPosted() && p.pipe.Backlog() == 0 {
+		if b := x.bags.bySlot[p.slot]; p.collects && b != nil && b.untold && !b.awaitsReplies(x.env.Now()) && p.pipe.Backlog() == 0 {
 			x.sendReplies(p)
 			told = true
 		}

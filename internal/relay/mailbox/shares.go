@@ -125,9 +125,13 @@ func (m *Mailbox) chargeAccounts(sign int64) {
 	}
 }
 
-// HeardFrom notes a way back to the key that sent a waiting letter.
+// HeardFrom notes a way back to the key that sent a waiting letter. A pouch's never takes the place of the last link's.
 func (q *Queue) HeardFrom(e Entry, origin node.Origin) {
 	origins := &q.shareOf(e.from).origins
+	if origin.IsCarried() && origins[0] != (node.Origin{}) && !origins[0].IsCarried() {
+		origins[1] = origin
+		return
+	}
 	if origin.Entry != origins[0].Entry {
 		origins[1] = origins[0]
 	}

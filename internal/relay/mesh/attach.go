@@ -1,11 +1,15 @@
 package mesh
 
-import "tideline.example/driftwood/internal/protocol/host"
+import (
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/relay/node"
+)
 
-// Attach makes a contact for a link that stands in for a device's, and that the host does not know.
+// Attach makes a contact for a pouch's link, which the host does not know.
 func (m *Mesh) Attach(link host.Link) *Contact {
-	c := &Contact{link: link}
-	m.contacts[link] = c
+	m.lastTicket++
+	c := &Contact{link: link, ticket: m.lastTicket | node.CarriedTicket}
+	m.contacts[link], m.tickets[c.ticket] = c, c
 	m.classify(c)
 	return c
 }

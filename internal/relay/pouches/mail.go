@@ -13,7 +13,7 @@ import (
 
 // A question would cost the device a day. So the reply answers beforehand what it might ask about each letter.
 
-// fill adds what waits for the device: letters first, and then blobs.
+// fill adds what waits for the device: letters first, and then blobs. But letters never crowd out a blob that they may wait for.
 func (v *visit) fill() {
 	v.state = fetching
 	for _, to := range slices.Sorted(maps.Keys(v.receipts)) {
@@ -23,8 +23,10 @@ func (v *visit) fill() {
 	v.reply.Serves = serves && v.Owner.MayReply(to.Name)
 	if v.reply.Serves {
 		v.reply.Unsure = v.Owner.ReplyToRecipient(to, &wire.Ask{To: to.Name}).Unsure
-		v.addLetters(to)
-		v.fetchBlobs(v.Claims.HeldFor(to, v.contact))
+		first, others := v.Claims.HeldFor(to, v.contact)
+		booked := v.fetchBlobs(first, min(costOf(pouch.MaxBlob), v.load.Room-pouch.Room/16))
+		v.load.Within(v.load.Room-booked, func() { v.addLetters(to) })
+		v.fetchBlobs(slices.Concat(first, others), v.load.Room-booked)
 	}
 	v.awaitBlobs()
 }
@@ -98,34 +100,35 @@ func (v *visit) addLetter(t *turn, e mailbox.Entry, replaces bool) bool {
 	return v.load.Add(frames...)
 }
 
-// fetchBlobs asks for as many as fit. Each of the three replies may bring different ones.
-func (v *visit) fetchBlobs(blobs []wire.Blob) {
+// costOf is the most that a blob's frames take.
+func costOf(size int64) int { return int(size + size/128 + 128) }
+
+// fetchBlobs asks for as many as fit in some room, and returns how much they will take. Each of the three replies may bring different ones.
+func (v *visit) fetchBlobs(blobs []wire.Blob, room int) (booked int) {
 	pouch.DrawBlobs(v.Node.Chance, blobs, func(b wire.Blob) wire.Blob { return b })
-	v.blobs = make(map[uint64]wire.Blob)
-	room := int64(v.load.Room)
-	for i, b := range blobs {
-		cost := b.Size + b.Size/128 + 128
-		if b.Size > pouch.MaxBlob || cost > room {
+	for _, b := range blobs {
+		if b.Size > pouch.MaxBlob || booked+costOf(b.Size) > room || slices.Contains(v.blobs, b) {
 			continue
 		}
-		room -= cost
-		fetch := &wire.Fetch{Handle: uint64(i), Blob: &b, Until: b.Chunks(), Run: wire.MaxRun}
-		v.blobs[fetch.Handle] = b
+		fetch := &wire.Fetch{Handle: uint64(len(v.blobs)), Blob: &b, Until: b.Chunks(), Run: wire.MaxRun}
+		v.blobs, v.reading, booked = append(v.blobs, b), v.reading+1, booked+costOf(b.Size)
 		v.load.Add(fetch) // it tells the device which blob the handle stands for
 		v.Claims.Blobs().Fetch(v.contact, fetch)
 	}
+	return booked
 }
 
 func (v *visit) takeChunks(f *wire.Chunks) {
-	if len(f.Data) == 0 || !v.load.Add(f) || f.First+blob.Count(f.Data) == v.blobs[f.Handle].Chunks() {
-		delete(v.blobs, f.Handle)
+	v.load.Add(f)
+	if f.First+blob.Count(f.Data) == v.blobs[f.Handle].Chunks() {
+		v.reading--
 	}
 	v.awaitBlobs()
 }
 
 func (v *visit) awaitBlobs() {
 	wait := timers.VisitBlobs
-	if len(v.blobs) == 0 {
+	if v.reading == 0 {
 		wait = 0
 	}
 	v.Node.After(&v.deadline, wait, v.seal)

@@ -48,7 +48,8 @@ type visit struct {
 	sought     map[string]bool           // the names that have been looked up, with no answer yet
 	asks       bool                      // it has questions, for which all three owners get their time
 	receipts   map[string]*wire.Receipts // by recipient; the latest covers the letters before it
-	blobs      map[uint64]wire.Blob      // that are being read, by handle
+	blobs      []wire.Blob               // for the reply, by handle
+	reading    int                       // how many of those are not whole yet
 
 	deadline, quiet host.Alarm
 }
