@@ -51,3 +51,13 @@ Recipients, and blobs over 32 KiB, are drawn by lot.
 
 The local API takes the file's bytes and not its path: a service may not see the user's stick, and a path would let any caller overwrite the service's files.
 The cost is that the note "with a courier" can be set although the command's last write failed. The command reports that failure, and the next swap takes everything again.
+
+## What the first version got wrong
+
+Each was found by reading, and has a test in `internal/endpoint/pouches_test.go` that failed before its fix. 400 storms with a journey had found none of them.
+
+| Fault | Fix |
+| --- | --- |
+| "Texts first" filled each reply with letters that all waited for one long text, whose blob then never had room. | The blobs of each sender's first waiting letter book their room before the letters. |
+| With 100 members, three relays are at different pouches. A courier that stayed online handed over each reply as it came, and the mail was not all delivered in five minutes. | It waits for the round's end, or for 30 s and two replies. |
+| Owners send an ack back the way that its letter last came. A replay became that way, and a live sender heard nothing until its next poll. | A pouch's ticket is marked, and takes only the second of the two ways. |

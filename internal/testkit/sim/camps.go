@@ -134,7 +134,10 @@ var campFaults = []func(*storm){
 }
 
 // pitchCamp leaves at most one device outside. A replacement joins its predecessor's camp.
-func (s *storm) pitchCamp() { s.NewCamp(s.Devices[min(s.IntN(2), len(s.Devices)-2):]...) }
+func (s *storm) pitchCamp() {
+	s.NewCamp(s.Devices[min(s.IntN(2), len(s.Devices)-2):]...)
+	s.planJourney()
+}
 
 func (s *storm) camp() *Camp { return s.Devices[1].Camp }
 
