@@ -5,6 +5,7 @@ import { membersNear, openCamp } from "./camp.js";
 import { fact } from "./details.js";
 import { box, button, element, fileInput } from "./dom.js";
 import { fill, moment } from "./format.js";
+import { openLending } from "./lending.js";
 import { offerNotifications, permission } from "./notify.js";
 import { attempt, field, formSheet, sheet, toast } from "./sheet.js";
 import { status } from "./status.js";
@@ -25,7 +26,7 @@ export function openSettings(changed) {
     fact(words.bridges, status.bridges ? fill(status.bridges_only ? words.bridgesOnly : words.bridgesHeld, { count: status.bridges }) : words.noBridges),
     box("buttons", button(words.addBridges, addBridges)),
     fact(words.camp, membersNear() ?? words.noCamp),
-    box("buttons", button(status.camp ? words.showCampCode : words.joinOrStartCamp, () => attempt(openCamp))),
+    box("buttons", button(status.camp ? words.showCampCode : words.joinOrStartCamp, () => attempt(openCamp)), status.camp && button(words.lend, () => attempt(openLending))),
     fact(words.lock, words.protection[protection]),
     protection !== "key" && box("buttons", button(protection === "none" ? words.setPassphrase : words.changePassphrase, () => setPassphrase(changed))),
     offerNotifications() || element("p", { className: "hint" }, permission() === "granted" ? words.notifying : words.notifyBlocked),
