@@ -80,7 +80,7 @@ func (as *answers) sign(s subject) *wire.Answer {
 
 func (as *answers) give(s subject, date wire.Date, ways []Way) {
 	a := as.sign(s)
-	if len(ways) > 0 && !slices.ContainsFunc(ways, isLink) {
+	if mayMissOwners(s.kind, ways) {
 		as.in.unreported.add(s, date)
 	}
 	if len(as.next.owed) >= mostOwedAnswers {

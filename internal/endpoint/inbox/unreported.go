@@ -50,6 +50,13 @@ func (s subject) unreportedKey() []byte {
 	return s.ref.Append(rows.NamePrefix(rows.UnreportedTable, s.from))
 }
 
+// mayMissOwners reports whether an answer that takes these ways must be stored. A relay that brought a letter brings it
+// again until it has the answer. But a claim's answer also takes links that know nothing of it, and that may be dead.
+func mayMissOwners(kind wire.AnswerKind, ways []Way) bool {
+	carried := slices.ContainsFunc(ways, func(way Way) bool { return !isLink(way) })
+	return carried && (kind >= wire.FileCame || !slices.ContainsFunc(ways, isLink))
+}
+
 func (u *unreported) add(s subject, date wire.Date) {
 	record.Put(u.in.env.Store, s.unreportedKey(), &unreportedRow{s, date})
 	u.none = false

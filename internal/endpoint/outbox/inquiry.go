@@ -202,6 +202,9 @@ func (x *inquirer) takeReply(p *links.Path, f *wire.Reply) {
 
 // noteReply returns how many more owners have now replied.
 func (x *inquirer) noteReply(q *inquiry, ask *wire.Ask, f *wire.Reply) (owners int) {
+	if q.conclude == nil && x.outbox.parts.InCamp() && q.isUnaware(f) {
+		return 0
+	}
 	checkable := *f
 	if holder := x.outbox.parts.Cards.Usable(ask.To); q.conclude != nil && holder != nil { // owners send only former keys' cards
 		checkable.Cards = append(slices.Clip(f.Cards), holder.Bytes())
@@ -217,6 +220,18 @@ func (x *inquirer) noteReply(q *inquiry, ask *wire.Ask, f *wire.Reply) (owners i
 		}
 	}
 	return owners
+}
+
+// isUnaware reports whether a reply has a former key's ack without its card. That owner has yet to hear of the key's end,
+// which a member of the camp can show first. It is asked again.
+func (q *inquiry) isUnaware(f *wire.Reply) bool {
+	checkable := []wire.KeyID{q.next}
+	for _, data := range f.Cards {
+		if c, err := card.Parse(data); err == nil {
+			checkable = append(checkable, c.KeyID())
+		}
+	}
+	return slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool { return !slices.Contains(checkable, k.Answer.ToKey) })
 }
 
 // decide closes a question once two owners agree, all three have replied, or the third has had its time.

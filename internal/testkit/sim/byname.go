@@ -114,7 +114,7 @@ func (n *Network) noteFinal(old *Device) {
 		allKnow := ack != nil && !slices.ContainsFunc(k.owners, func(r *Relay) bool { return !slices.Contains(ack.On, r) })
 		// A void key may be a thief's, so its ack counts only if the key is adopted.
 		uncounted := allKnow && ack.whileVoid && n.isVoid(old.Card.KeyID())
-		if m.finalIn == nil && !old.Revoked && allKnow && !uncounted && (m.Delivered || len(n.claimsOf(m)) == 0) {
+		if m.finalIn == nil && !old.Revoked && allKnow && !uncounted && (m.Delivered || len(n.claimsOf(m)) == 0) && !old.hasUnreportedAck(m, k.owners) {
 			m.finalIn, m.finalAt = k, old
 		}
 	}

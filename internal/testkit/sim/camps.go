@@ -105,18 +105,34 @@ func (n *Network) watchMembers(from, to *Device, f wire.Frame) {
 	}
 }
 
+// nearbyAcks lists the acks of a letter and of its claims that its recipient has given straight to the sender.
+func (l *Letter) nearbyAcks() (acks []*Ack) {
+	acks = append(acks, l.Ack())
+	for _, b := range l.Label.Fields.Blobs() {
+		acks = append(acks, l.To.Net.ackOf(letter.ClaimID(l.Message.From.Key, l.Ref.ID, b), l.Sent.ToKey))
+	}
+	return slices.DeleteFunc(acks, func(ack *Ack) bool { return ack == nil || !ack.nearby })
+}
+
 // mayBeRecalled reports whether a phone that is now revoked has acknowledged some of a message nearby.
 func (m *Message) mayBeRecalled() bool {
-	return slices.ContainsFunc(m.Letters, func(l *Letter) bool {
-		ids := []wire.ID{l.Ref.ID}
-		for _, b := range l.Label.Fields.Blobs() {
-			ids = append(ids, letter.ClaimID(m.From.Key, l.Ref.ID, b))
-		}
-		return l.To.Revoked && slices.ContainsFunc(ids, func(id wire.ID) bool {
-			ack := l.To.Net.ackOf(id, l.Sent.ToKey)
-			return ack != nil && ack.nearby
-		})
+	return slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.To.Revoked && len(l.nearbyAcks()) > 0 })
+}
+
+// isOwedToReplacement reports whether no relay has had any of those acks, and no other phone has acknowledged the message.
+func (m *Message) isOwedToReplacement() bool {
+	return m.mayBeRecalled() && !slices.ContainsFunc(m.Letters, func(l *Letter) bool {
+		ack := l.Ack()
+		return ack != nil && (!l.To.Revoked || ack.toRelay || len(ack.reached) > 0)
 	})
+}
+
+// hasUnreportedAck reports whether an owner lacks an ack that the device gave nearby. The message's delivery then says nothing of what the owners know.
+func (d *Device) hasUnreportedAck(m *Message, owners []*Relay) bool {
+	lacked := func(ack *Ack) bool {
+		return slices.ContainsFunc(owners, func(r *Relay) bool { return !slices.Contains(ack.On, r) })
+	}
+	return slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.To == d && slices.ContainsFunc(l.nearbyAcks(), lacked) })
 }
 
 // CheckMayCarry is P4 for mail that a device gives another. It may leave after the expiry only if two clocks are slow.

@@ -84,6 +84,7 @@ type Ack struct {
 	On      []*Relay      // on whose synced disks it is
 	reached []*world.Disk // or has been
 	witness *witness
+	toRelay bool // its signer has sent it to one
 	nearby  bool // it was given straight to the sender
 	// whileVoid says that it reached some disk after the operator had disowned the enroller of its phone.
 	whileVoid bool
@@ -142,6 +143,9 @@ func (n *Network) watchDevice(d *Device, to *world.Node, f wire.Frame) {
 		}
 	case *wire.Acknowledge:
 		n.enterAnswer(d, f.Answer)
+		if ack := n.ackOf(f.Answer.Ref.ID, f.Answer.ToKey); ack != nil {
+			ack.toRelay = true
+		}
 	}
 }
 

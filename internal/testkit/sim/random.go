@@ -54,6 +54,10 @@ func (s *storm) rage(chosen []func(*storm)) {
 	if s.Config.Seed%5 == 4 {
 		chosen = append(chosen, s.blockade()...)
 	}
+	if s.Config.Seed%3 == 0 {
+		s.pitchCamp()
+		chosen = append(chosen, campFaults...)
+	}
 	length := s.Between(5*time.Second, 80*time.Second) << s.stretch
 	s.span = length / time.Duration(1+s.IntN(4))
 	if s.OneIn(3) || s.sly {

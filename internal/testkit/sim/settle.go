@@ -103,6 +103,8 @@ func (n *Network) outstanding(messages []*Message) (debts []string) {
 			debts = append(debts, fmt.Sprint(m, " is not answered"))
 		case (kept || saved) && !m.Received && !m.lostToRestore():
 			debts = append(debts, fmt.Sprintf("%s is not received (saved: %v, reason: %q, %s)", m, m.Saved, m.Outgoing().Reason, m.whereabouts()))
+		case kept && m.isOwedToReplacement():
+			debts = append(debts, fmt.Sprint(m, " was acknowledged only nearby, by a key that has ended, and is not sent again"))
 		case n.owesFiles(m, to, kept):
 			debts = append(debts, fmt.Sprintf("%s lacks its files (saved: %v): %+v, and at its sender %+v", m, m.Saved, to.Attachments(m), m.Outgoing()))
 		case kept && m.Outgoing().State != report.Delivered:

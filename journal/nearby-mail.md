@@ -1,0 +1,53 @@
+# Mail between two devices, with no relay
+
+## The problem
+
+Two phones on one Wi-Fi could not exchange a word. Letters and acks prove themselves, so carrying them is easy. But relays also gave a device the time, news of ended
+keys, a memory of what a lost store had taken, and a list of earlier mail. Each needed a substitute, or a reason to wait.
+
+## Decisions
+
+**The same letters, by the same inbox.** The outbox hands out its stored letters, and a neighbour is one more way into the inbox. A link stores nothing.
+A neighbour as a kind of `links.Path` was rejected on paper: its round trips would have fed the measurements of the uplink, and its absence the search for relays.
+
+**A message delivered nearby ends like any other, and only its waiting row is kept.** Keeping it in its stream would have made its return free. But counts, lives,
+deleting and roll calls would each have needed a new case. So `recall` undoes the end instead, and the usual inquiry about a former phone follows.
+
+**Both ends give the owners the acks.** The first plan had only the recipient do so. If its store is lost first, the sender would then ask for ever, and the restored
+phone would never hear of its gap. An `Ask` may now bear acks. They count as any others do, only while their key has its name.
+
+**Clocks are asked for, and timed from the question.** A plain "current" or "expired" would go stale, and could be held back on the way. A time is carried forward by
+the asker's uptime, and compared with the asker's own roster. A member's clock also stands in for the one relay when a date is guessed, so a wrong order still takes two wrong clocks.
+
+**What a wary phone takes.** Every sender that has rebooted in a camp guesses its dates, and so marks every letter `again`.
+
+| Rule | Result |
+| --- | --- |
+| Owners are away, so take it, as for a link | A restored phone shows repeats. |
+| Wait for two owners whenever the phone would ask | Built first. A replacement gets no nearby mail for 30 days. |
+| Wait, unless the owners have greeted the phone, and it either never went back or the message was written since | Chosen. |
+
+The last rule rests on the sender's own inquiry. So in a camp that inquiry does not stop at the first stretch without acks.
+
+**A letter after a break waits 55 s.** Taking it at once could pass saved mail while the uplink is only briefly down. Waiting for good would silence every
+replacement, since a break stays on for each name that it has not yet written to. The cost is up to 55 s on such a sender's nearby mail.
+
+**Files are pulled in runs of 16 kB, 16 at once.** The downloader's choice among relays has no use here. Chunks go into its download, so either path goes on from where the other stopped.
+
+## What the simulation found
+
+- A member can show its new card before the owners have it. They then listed the old phone's acks with no card to check them by, and the sender took that for
+  "none", so the replacement got a repeat. Such a reply no longer counts, and the owner is asked again.
+- One check took `delivered` to mean that the owners have the acks of a message's files. For an ack given nearby it now looks at their disks.
+
+## Figures
+
+200 real devices ran in one process on four cores of a busy machine, over loopback, with their folders in memory and their relays stopped. Each row is one run
+of 2,000 texts of 200 bytes, a quarter of them to one name, timed from `Send` to `delivered`.
+
+| Sent | Median | p99 | Slowest |
+| --- | ---: | ---: | ---: |
+| over 10 s | 4 ms | 32 ms | 106 ms |
+| all at once | 1.9 s | 2.3 s | 2.3 s |
+
+A body of 8 MiB took 0.4 s.
