@@ -66,7 +66,7 @@ func (in *Inbox) suspectGap(q *queue, h *held) {
 		explained = in.ledger.knowsStart(q.name, h.letter.Follows)
 	}
 	switch {
-	case h.afterGap:
+	case h.afterGap, in.history.rollbacks > 0 && in.ledger.lost(q.name, h.letter.After.ID):
 		in.reportLostAgain(q, h)
 	case !explained && in.mayFollowGap(h):
 		in.addGap(q.name, true)

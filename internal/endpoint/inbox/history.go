@@ -324,6 +324,7 @@ func (in *Inbox) believe(a *wire.Answer) (news bool) {
 	case !lacked:
 	case a.Kind == wire.Acked:
 		in.noteKnown(a.From, a.Ref.ID)
+		in.ledger.noteLost(a.From, a.Ref.ID)
 		in.unlink(a.From, a.Ref.ID)
 		in.reportLost(a.From)
 	default:

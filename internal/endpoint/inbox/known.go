@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -65,6 +66,17 @@ func (l ledger) knows(from string, id wire.ID) bool {
 }
 
 func (l ledger) note(from string, id wire.ID) { l.store.Put(l.knownKey(from, id), present) }
+
+var takenByLostStore = []byte{2}
+
+// noteLost marks a known id as one that only a lost store has taken.
+func (l ledger) noteLost(from string, id wire.ID) {
+	l.store.Put(l.knownKey(from, id), takenByLostStore)
+}
+
+func (l ledger) lost(from string, id wire.ID) bool {
+	return bytes.Equal(l.store.Get(l.knownKey(from, id)), takenByLostStore)
+}
 
 // passed reports whether later mail has ceased to wait for a message.
 func (l ledger) passed(from string, id wire.ID) bool {
