@@ -38,6 +38,7 @@ replacement, since a break stays on for each name that it has not yet written to
 
 - A member can show its new card before the owners have it. They then listed the old phone's acks with no card to check them by, and the sender took that for
   "none", so the replacement got a repeat. Such a reply no longer counts, and the owner is asked again.
+- A sender shows a restored phone its lost ack long before the relays bring the mail around it. The gap was reported then, and not again in its place. Such an id is now marked.
 - One check took `delivered` to mean that the owners have the acks of a message's files. For an ack given nearby it now looks at their disks.
 
 ## Figures

@@ -93,6 +93,21 @@ func TestNearbyMailShowsWhenItsSendersCardWasConfirmed(t *testing.T) {
 	})
 }
 
+func TestMailThroughRelaysConfirmsACardBeforeThereIsACamp(t *testing.T) {
+	play(t, sim.Config{Cells: 2}, func(s *stage) {
+		a, b, confirmed := s.Devices[0], s.Devices[1], s.Time()
+		s.awaitShown(report.Delivered, 5*second, a.Send(b, 100))
+		s.Run(minute)
+		s.NewCamp(a, b).Isolate()
+		s.AwaitReceived(5*second, a.Send(b, 100), b.Send(a, 100))
+		for _, in := range []report.Incoming{a.Endpoint.Inbox(0, 1)[0], b.Endpoint.Inbox(1, 1)[0]} {
+			if !in.Nearby || in.CardConfirmed.Sub(confirmed).Abs() > 5*second {
+				s.Failf("nearby: %v, and the card of %s was confirmed at %v", in.Nearby, in.From, in.CardConfirmed)
+			}
+		}
+	})
+}
+
 func TestNothingLeavesNearbyAfterExpiryOnOneSlowClock(t *testing.T) {
 	for name, skew := range map[string]time.Duration{"stood still": -2 * time.Hour, "found behind": -100 * time.Hour} {
 		t.Run(name, func(t *testing.T) {

@@ -37,27 +37,20 @@ func (d *Directory) Meet(c *card.Card) bool {
 	return c.Verify(d.env.Roster()) == nil
 }
 
-// A confirmation is the row of when two relays last gave a name to a key.
-type confirmation struct {
-	key wire.KeyID
-	at  time.Time
-}
-
-func (v *confirmation) Code(c *wire.Coder) { c.Fixed(v.key[:]); c.Time(&v.at) }
-
 // Confirm notes that the name's view has all that two relays knew at some time. For a pouch, that is when it was made.
 func (d *Directory) Confirm(name string, at time.Time) {
 	if c := d.Usable(name); c != nil && at.After(d.Confirmed(c)) {
-		record.Put(d.env.Store, record.Key(rows.ConfirmedTable, name), &confirmation{c.KeyID(), at})
+		record.Put(d.env.Store, record.Key(rows.ConfirmedTable, name), &rows.Confirmation{Key: c.KeyID(), At: wire.DateOf(at)})
 	}
 }
 
-// Confirmed is the latest such time for a card, or zero.
+// Confirmation is the latest of those.
+func (d *Directory) Confirmation(name string) (last rows.Confirmation) {
+	record.Get(d.env.Store, record.Key(rows.ConfirmedTable, name), &last)
+	return last
+}
+
+// Confirmed is its time, or the start of 1970 if the card has had none.
 func (d *Directory) Confirmed(c *card.Card) time.Time {
-	var last confirmation
-	record.Get(d.env.Store, record.Key(rows.ConfirmedTable, c.Name), &last)
-	if last.key != c.KeyID() {
-		return time.Time{}
-	}
-	return last.at
+	return d.Confirmation(c.Name).Of(c.KeyID()).Time()
 }

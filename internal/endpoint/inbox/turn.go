@@ -200,10 +200,8 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 		if in.history.Copied() {
 			from.gapAfter = 0 // the copy may take the next one
 		}
+		in.noteWay(h, &from)
 		in.ledger.putCorrespondent(q.name, from)
-		if h.cameOnlyNearby() {
-			m.Nearby, m.ConfirmedMs = true, max(in.cards.Confirmed(h.from).UnixMilli(), 0)
-		}
 		if readable(m) {
 			in.hooks.Taking(m, h.from.KeyID())
 		}

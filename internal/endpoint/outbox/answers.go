@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -28,7 +29,7 @@ func (o *Outbox) takeAnswer(p *links.Path, a *wire.Answer) {
 		return
 	}
 	p.Earned()
-	m.left = true
+	m.left, m.stream.relayed = true, rows.Confirmation{Key: a.ToKey, At: m.ref.Date}
 	switch {
 	case c != nil:
 		o.claimer.takeAck(c, a)

@@ -121,12 +121,9 @@ func (o *Outbox) inquireKept(s *stream, ask *wire.Ask) {
 	x.serveSoon()
 }
 
-// reopenKept makes a question that a pouch has carried the open one, and returns its inquiry, or nil.
+// reopenKept makes a question that a pouch has carried the open one, and returns its inquiry.
 func (o *Outbox) reopenKept(s *stream, ask *wire.Ask) *inquiry {
 	k := s.keeping
-	if k == nil {
-		return nil
-	}
 	if k.inquiry == nil || k.inquiry.question.Question != ask.Question {
 		k.after = 0
 		o.inquireKept(s, ask)

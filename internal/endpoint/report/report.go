@@ -134,7 +134,7 @@ type Incoming struct {
 	// KeyChanged marks the first message from a key, if this device has known the name by another.
 	KeyChanged bool
 	// Nearby marks a message that came straight from a member of the camp, whose phone may have been revoked unseen.
-	// CardConfirmed is when two relays had then last given the name to that phone, or zero if this device never heard that.
+	// CardConfirmed is when relays had then last confirmed its card or carried its mail, or zero if this device knew of neither.
 	Nearby        bool
 	CardConfirmed time.Time
 

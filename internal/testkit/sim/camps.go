@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"testing/cryptotest"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/camp"
@@ -151,6 +152,7 @@ var campFaults = []func(*storm){
 
 // pitchCamp leaves at most one device outside. A replacement joins its predecessor's camp.
 func (s *storm) pitchCamp() {
+	cryptotest.SetGlobalRandom(s.T, s.Config.Seed) // the library's HPKE, which seals pouches, takes no other source
 	s.NewCamp(s.Devices[min(s.IntN(2), len(s.Devices)-2):]...)
 	s.planJourney()
 }
