@@ -11,13 +11,14 @@ import (
 )
 
 const (
-	round       = 15 * time.Second // so that a roster crosses a new link well inside a minute
-	crowdRate   = 50               // announcements a second, of all devices together
-	leastGap    = time.Second      // between one device's announcements (RFC 6762, section 6)
-	greetings   = 3                // quick announcements of a newcomer, in case some are lost
-	questions   = 2
-	askAgain    = 5 * time.Second
-	reportDelay = 100 * time.Millisecond
+	round         = 15 * time.Second    // so that a roster crosses a new link well inside a minute
+	crowdRate     = 75                  // the most announcements a second, of all devices together
+	leastGap      = 3 * time.Second / 2 // between one device's announcements
+	greetings     = 3                   // quick announcements of a newcomer, in case some are lost
+	questions     = 2
+	firstQuestion = time.Second / 2
+	askAgain      = 5 * time.Second
+	reportDelay   = 100 * time.Millisecond
 )
 
 // A finder decides what one device says, and when. It has no socket and no clock.
@@ -68,7 +69,7 @@ func (f *finder) become(self Self, now time.Time) {
 // arrive makes the device a newcomer. Its new name tells those who have mail for it to dial again.
 func (f *finder) arrive(now time.Time) {
 	f.greetings, f.questions, f.named = greetings, questions, time.Time{}
-	f.chance, f.askAt = rand.Float64(), now.Add(rand.N(leastGap/2))
+	f.chance, f.askAt = rand.Float64(), now.Add(rand.N(firstQuestion))
 	f.survey(now)
 	f.owe(now)
 }
@@ -131,7 +132,7 @@ func (f *finder) announceAt() time.Time {
 			size++
 		}
 	}
-	gap := max(leastGap, time.Duration(size)*time.Second/crowdRate)
+	gap := leastGap + time.Duration(size)*time.Second/crowdRate
 	return slices.MaxFunc([]time.Time{f.owed.Add(time.Duration(f.chance * float64(gap))), f.announced.Add(gap)}, time.Time.Compare)
 }
 
@@ -204,7 +205,7 @@ func (f *finder) answer(query *dnsmessage.Message, on presence, now time.Time) {
 		return
 	}
 	// A device hears its own questions too. On several networks, another's covers only one.
-	overheard, toEveryone := now.Sub(f.asked) > leastGap/2 && len(f.on) == 1, len(query.Answers) == 0
+	overheard, toEveryone := now.Sub(f.asked) > firstQuestion && len(f.on) == 1, len(query.Answers) == 0
 	if overheard && (toEveryone || f.questions == 0) {
 		f.noteQuestion(now.Add(leastGap + rand.N(askAgain)))
 	}

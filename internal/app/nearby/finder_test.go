@@ -84,11 +84,8 @@ func (p *phone) advertOf(other *phone) (advert camp.Advert, found bool) {
 
 func TestACampOf200IsQuietAndFindsANewcomerInSeconds(t *testing.T) {
 	w := newWifi()
-	for range 10 {
-		w.add(20, ourCamp)
-		w.run(time.Second)
-	}
-	w.run(10 * time.Second)
+	w.add(200, ourCamp) // all in one moment, as when the Wi-Fi returns
+	w.run(round)
 	for range 4 {
 		newcomer := w.add(1, ourCamp)
 		w.run(5 * time.Second)
