@@ -38,6 +38,8 @@ const (
 	FrozenSaved  Breach = "rule 7: a frozen device showed saved on a removed relay's word"
 	SilentGap    Breach = "rule 13: a restored device passed over mail without reporting the gap"
 
+	NotCarried Breach = "camp: a neighbour or a courier had time to carry a message, and it did not arrive"
+
 	BadRecord Breach = "record: the history is incomplete or contradicts itself"
 )
 
@@ -132,6 +134,7 @@ func (r *Run) Verdict() *Verdict {
 		j.answersOf(d)
 		j.savesOf(d)
 	}
+	j.campMail()
 	j.measure(j.spreads())
 	slices.SortFunc(j.Violations, func(a, b Violation) int { return cmp.Compare(a.Breach, b.Breach) })
 	return r.verdict

@@ -38,6 +38,7 @@ func Catalogue() []Entry {
 		{"bad-disks", "a relay of every cell returns with an old disk, then an empty one; then its cellmates are burned", 150, 3, 150, 40 * s, nil, 1, badDisks},
 		{"cell-outage", "all three relays of a cell are killed at once, twice", 150, 3, 150, 30 * s, nil, 1, cellOutage},
 		{"restore", "senders and recipients are restored from old backups, some twice and some together", 100, 3, 100, 40 * s, nil, 1, restore},
+		{"camp", "half the devices lose their uplink and write on; a courier makes two trips, past a burn", 41, 3, 20, 160 * s, nil, 1, camp},
 		{"random", "a seeded mix of every fault that the promises cover", 150, 4, 150, 60 * s, nil, 1, random},
 
 		{"one-cell", "the comparison: 256-byte bodies, Zipf senders and recipients, and a fault at 10 s", 2000, 1, 2000, 22 * s, benchFaults, 1, oneCell},

@@ -88,8 +88,8 @@ func (v *validator) step(s Step) error {
 	if err := cmp.Or(required(s), v.args(s.Args)); err != nil {
 		return err
 	}
-	if s.Op == Contacts && s.T != 0 {
-		return errors.New(`contacts says how the run begins, so its "t" must be 0`)
+	if (s.Op == Contacts || s.Op == Camp) && s.T != 0 {
+		return fmt.Errorf(`%s says how the run begins, so its "t" must be 0`, s.Op)
 	}
 	if s.As != "" && s.Relay != nil {
 		v.names[s.As] = true
@@ -115,7 +115,7 @@ func required(s Step) error {
 		return nil
 	}
 	switch s.Op {
-	case Offline, Online, Link, ChangeNetwork, Contacts, Reach, CrashDevice, DestroyDevice, SnapshotDevice, RestoreDevice, Clock:
+	case Offline, Online, Link, ChangeNetwork, Contacts, Camp, Reach, CrashDevice, DestroyDevice, SnapshotDevice, RestoreDevice, Clock:
 		return need("devices", !s.Devices.IsZero())
 	case Upload, Download:
 		return cmp.Or(need("devices", !s.Devices.IsZero()), need("bytes", s.Bytes != 0))

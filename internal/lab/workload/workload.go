@@ -42,6 +42,7 @@ const (
 	Upload         Op = "upload"
 	Download       Op = "download"
 	Contacts       Op = "contacts"
+	Camp           Op = "camp"
 	Reach          Op = "reach"
 	CrashDevice    Op = "crash_device"
 	DestroyDevice  Op = "destroy_device"
@@ -120,6 +121,7 @@ type Args struct {
 	Except     []Relay  `json:"except,omitzero"`
 	Mirror     *bool    `json:"mirror,omitzero"`
 	Neighbours Devices  `json:"neighbours,omitzero"`
+	Courier    bool     `json:"courier,omitzero"`
 	DownMS     int64    `json:"down_ms,omitzero"`
 	When       string   `json:"when,omitzero"` // "", "now" or "saved"
 	OffsetMS   int64    `json:"offset_ms,omitzero"`

@@ -41,7 +41,7 @@ func (d *device) apply(cue plan.Cue) {
 	}
 	d.setLink()
 	if client, ok := d.client.(*driftwood); ok && cue.Kind == plan.Neighbours {
-		client.SetNeighbours(d.state.Neighbours)
+		client.SetNeighbours(d.neighbours())
 	}
 }
 

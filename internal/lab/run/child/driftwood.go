@@ -1,6 +1,7 @@
 package child
 
 import (
+	"context"
 	"encoding/hex"
 	"errors"
 	"maps"
@@ -72,7 +73,15 @@ func openDriftwood(d *device, with system.Device) (system.Client, error) {
 			return nil, err
 		}
 	}
-	c.Device, err = product.OpenWith(job.Folder(d.number), product.Options{Neighbours: d.state.Neighbours, Log: with.Log}, seams)
+	member, inCamp := job.Camp[job.Gossip[d.number]]
+	options := product.Options{Neighbours: d.neighbours(), Log: with.Log}
+	if inCamp {
+		options.Discovery = scripted{}
+	}
+	c.Device, err = product.OpenWith(job.Folder(d.number), options, seams)
+	if err == nil && inCamp {
+		err = errors.Join(c.Camp().Join(context.Background(), campCode.Line()), c.Camp().SetCourier(member.Courier))
+	}
 	if err != nil {
 		return nil, err
 	}

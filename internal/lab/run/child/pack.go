@@ -26,8 +26,9 @@ var Peer system.System = nats.System{}
 type PackJob struct {
 	Devices []int
 	Cues    []plan.Cue
-	Gossip  map[int]string `json:",omitempty"`
-	Files   string         // the start of the names of its schedule, trace and counters
+	Gossip  map[int]string         `json:",omitempty"`
+	Camp    map[string]plan.Member `json:",omitempty"`
+	Files   string                 // the start of the names of its schedule, trace and counters
 
 	// Namespaces has each device's network namespace, if links carry packets.
 	Namespaces map[int]string `json:",omitempty"`

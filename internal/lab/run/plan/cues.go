@@ -60,6 +60,7 @@ type cuer struct {
 type cut struct{ relays, devices bool }
 
 func (p *Plan) planCues() {
+	p.Camp = map[string]Member{}
 	c := &cuer{plan: p, packOf: p.PackOf(), cuts: map[*Relay]cut{}, listed: map[int][]int{}}
 	c.devices(slices.Sorted(slices.Values(p.StartOffline)), Cue{At: beforeStart, Kind: Offline, On: true})
 	for _, s := range p.Steps {
@@ -99,6 +100,11 @@ func (c *cuer) step(s *Step) {
 		}
 	case workload.Contacts:
 		cue.At, cue.Kind, cue.Contacts = beforeStart, Meet, s.DeviceList
+	case workload.Camp:
+		for _, device := range s.DeviceList {
+			c.plan.Camp[c.gossipAddress(device)] = Member{device, args.Courier}
+		}
+		return
 	case workload.Clock:
 		cue.Kind, cue.Span = Skew, milliseconds(args.OffsetMS)
 	case workload.Reach:

@@ -37,9 +37,16 @@ type Plan struct {
 	Steps            []*Step   // all but sends
 	Sends            []Send    // by id
 	Packs            []*Pack
-	Operator         []Cue // which relays the operator cannot reach, and when
+	Camp             map[string]Member // by the address at which each listens
+	Operator         []Cue             // which relays the operator cannot reach, and when
 
 	ports []int // the next, by host
+}
+
+// A Member is a device in the camp.
+type Member struct {
+	Device  int
+	Courier bool
 }
 
 // A Step is a step other than a send.
