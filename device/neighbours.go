@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -20,8 +21,17 @@ type Discovery interface {
 	Run(ctx context.Context, port int, found func(addresses []string)) error
 }
 
-// campListen has the same port for every device, so that none can be followed by its port.
-const campListen = ":7445"
+// commonAddress has the same port for every device, so that none can be followed by its port.
+const commonAddress = ":7445"
+
+// listen with no address takes the common one, or any port if another device on this machine has that.
+func listen(address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", cmp.Or(address, commonAddress))
+	if err != nil && address == "" {
+		return net.Listen("tcp", "")
+	}
+	return listener, err
+}
 
 // neighbours listens for the devices nearby, and tells the core where they are.
 type neighbours struct {
@@ -126,7 +136,7 @@ func (n *neighbours) meet(o Options, gossip net.Listener, datagrams *net.UDPConn
 		n.set(&n.given, o.Neighbours)
 	}
 	if gossip == nil && (o.GossipListen != "" || o.Discover || o.Discovery != nil) {
-		if gossip, err = net.Listen("tcp", o.GossipListen); err != nil {
+		if gossip, err = listen(o.GossipListen); err != nil {
 			return fmt.Errorf("cannot listen for neighbours: %w", err)
 		}
 		if err := n.d.host.ServeProbes(gossip.Addr().String()); err != nil {
@@ -176,10 +186,7 @@ func (n *neighbours) followCamp() error {
 		n.listener = nil
 	}
 	if now(n.listens) && n.listener == nil {
-		listener, err := net.Listen("tcp", campListen)
-		if err != nil { // a machine may run several devices
-			listener, err = net.Listen("tcp", "")
-		}
+		listener, err := listen("")
 		if err != nil {
 			return fmt.Errorf("cannot listen for the camp's members: %w", err)
 		}

@@ -178,6 +178,8 @@ func TestCampRefusesARevokedMemberAfterOneTrip(t *testing.T) {
 	members := v.settle(v.wifi, "member", 6, "")
 	stolen, others, driver := members[0], members[1:], v.settle(v.wifi, "driver", 1, "--courier")[0]
 	v.cutUplink()
+	// A thief keeps away from the courier, who has each of the later addresses in turn.
+	v.internet.block([]string{stolen.addr}, []string{driver.addr + "-" + v.wifi.subnet + "253"})
 	v.run("driftwood-ops revoke --dir desk --roster %s %s"+unlocked, v.roster(), stolen.name)
 	write(others, slices.Repeat(members[:1], len(others)), 3)
 	v.awaitDelivery(others...) // the camp cannot know yet

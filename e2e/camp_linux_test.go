@@ -40,6 +40,20 @@ func TestCampOf200(t *testing.T) {
 		t.Errorf("of %d texts, 99%% took up to %v", len(waits), p99)
 	}
 
+	sleeper := members[100]
+	sleeper.runFlat()
+	members[1].text(sleeper)
+	woke := time.Now()
+	sleeper.moveTo(v.wifi, radio.Quality{})
+	sleeper.switchOn("driftwood", "")
+	sleeper.text(members[2])
+	v.eventually("mail passes both ways", func() bool { return sleeper.received()+members[2].received() == 0 })
+	took := time.Since(woke)
+	t.Logf("a member that came back at a new address had exchanged mail after %v", took)
+	if took > 10*time.Second {
+		t.Error("that is too long")
+	}
+
 	if s := outsider.state(); s.Camp.Members != 0 || s.Camp.Linked != 0 || s.Undelivered != 1 || members[0].received() != 1 {
 		t.Errorf("a device with another code has got in: %+v", s)
 	}

@@ -10,10 +10,10 @@ import (
 // lines, so none can reach a real socket, a store, a command or the lab.
 var core = [][]string{
 	{"internal/platform/text", "internal/platform/durable", "internal/platform/recent", "internal/protocol/lists", "internal/protocol/curve"},
-	{"roster", "internal/protocol/camp"},
+	{"roster"},
 	{"internal/protocol/wire"},
-	{"internal/protocol/host", "internal/protocol/card", "internal/protocol/blob", "internal/protocol/firstboot", "internal/protocol/pace"},
-	{"internal/protocol/trust", "internal/protocol/proof", "internal/protocol/record", "internal/protocol/holder", "internal/protocol/team", "internal/protocol/probe", "internal/protocol/legacy"},
+	{"internal/protocol/host", "internal/protocol/card", "internal/protocol/blob", "internal/protocol/firstboot", "internal/protocol/pace", "internal/protocol/pasted"},
+	{"internal/protocol/trust", "internal/protocol/proof", "internal/protocol/record", "internal/protocol/holder", "internal/protocol/team", "internal/protocol/probe", "internal/protocol/legacy", "internal/protocol/camp", "internal/protocol/deal"},
 	{"internal/protocol/label", "internal/protocol/stamp", "internal/protocol/letter", "internal/protocol/nameplate", "internal/protocol/pouch"},
 	{"internal/relay", "internal/endpoint"},
 }

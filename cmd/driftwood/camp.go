@@ -24,7 +24,7 @@ type campCommand struct {
 
 func (campCommand) Help() string {
 	return "Devices that share a camp's code deliver each other's mail over the local network, with no internet. Outsiders there learn no name.\n\n" +
-		cli.Example("driftwood camp new", "driftwood camp join CAMP-000G-G884-0M30-E209-185G-R38E-1X00-0000")
+		cli.Example("driftwood camp new", "driftwood camp join CAMP-7K3M-QD2A-XW4F-5TNE-HB6R-ZCUV-LP2Y-G4JS")
 }
 
 // codeOutput is how a camp's code is shown.

@@ -15,8 +15,8 @@ func TestACodeIsReadAsPeoplePasteAndTypeIt(t *testing.T) {
 		strings.TrimPrefix(line, "CAMP-"),
 		strings.ReplaceAll(line, "-", ""),
 		strings.ReplaceAll(line, "-", " – "),
-		strings.NewReplacer("0", "o", "1", "l").Replace(line),
-		strings.NewReplacer("0", "٠", "1", "۱", "G", "Ｇ").Replace(line),
+		strings.NewReplacer("O", "0", "I", "1", "B", "8").Replace(line),
+		strings.NewReplacer("O", "٠", "I", "۱", "A", "Ａ").Replace(line),
 		"\ufeff\u200f“" + line + "”\r\n",
 		"[09:10] Amina: the code is\n> " + line[:20] + "\n> " + line[20:] + ". Again: " + line,
 		"\xff\xfe" + strings.Join(strings.Split(line, ""), "\x00") + "\x00",
@@ -32,7 +32,7 @@ func TestAWrongLineIsRefused(t *testing.T) {
 	wrong := map[string]string{"": "not a camp code", line[:len(line)-1]: "missing", Code{}.Line(): "not a camp code",
 		line + "\n" + theirs.Line(): "two camps", line + strings.Repeat(" ", longestPaste): "too long"}
 	for at := len("CAMP-"); at < len(line); at++ {
-		for _, typo := range alphabet {
+		for _, typo := range "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567" {
 			if byte(typo) != line[at] {
 				wrong[line[:at]+string(typo)+line[at+1:]] = "mistyped"
 			}

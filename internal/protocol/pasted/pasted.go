@@ -10,6 +10,8 @@ import (
 	"encoding/base32"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -37,6 +39,11 @@ func Find(prefix, message string) []string {
 // Read fills v from the start of a piece, and reports whether it was whole. The value's own fields say where it ends.
 func Read(piece string, v wire.Layout) bool {
 	letters := strings.Map(func(r rune) rune {
+		for _, zero := range "٠۰" { // Arabic and Persian keyboards have digits of their own
+			if zero <= r && r <= zero+9 {
+				r += '0' - zero
+			}
+		}
 		if i := strings.IndexRune("018", r); i >= 0 {
 			return rune("OIB"[i])
 		}
@@ -44,7 +51,7 @@ func Read(piece string, v wire.Layout) bool {
 			return r
 		}
 		return -1
-	}, piece)
+	}, norm.NFKC.String(piece))
 	data, _ := encoding.DecodeString(letters + "AAAAAAAA"[len(letters)%8:]) // whole groups of valid letters
 	return wire.Unmarshal(data, v) == nil && bytes.HasPrefix(data, withChecksum(v))
 }

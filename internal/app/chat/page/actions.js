@@ -20,7 +20,7 @@ import { words } from "./words.js";
 const pathOf = (message) => (message.post ? `v1/posts/${message.post.id}` : mailPath(message));
 
 /** @param {Message} message */
-export const canCancel = ({ post, outgoing }) => (post ? post.queued > 0 : outgoing?.state === "queued");
+export const canCancel = ({ post, outgoing }) => (post ? post.queued > 0 : outgoing?.state === "queued" && !outgoing.where);
 
 /** @param {Message} message */
 export const cancel = (message) => attempt(() => post(`${pathOf(message)}/cancel`));

@@ -129,7 +129,7 @@ function meta(message, context) {
   return box("meta",
     timer && element("span", { className: "timer", title: timer, role: "img", ariaLabel: timer }, icon("timer")),
     element("time", { title: moment(timeOf(message)) }, clock(timeOf(message))),
-    state && look && element(post ? "button" : "span", { className: `tick ${look}`, title: tally || words.stateNotes[state], onclick: () => post && openPost(message) },
+    state && look && element(post ? "button" : "span", { className: `tick ${look}`, title: tally || (outgoing && whereabouts(outgoing)) || words.stateNotes[state], onclick: () => post && openPost(message) },
       icon(look), tally || words.states[state]),
     iconButton("more", words.actions, () => openActions(message, context)));
 }
