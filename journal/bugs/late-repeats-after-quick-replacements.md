@@ -11,7 +11,8 @@ that all were the threat model's limit. There were four faults.
 | `Harsh` 8021423 | The only owner with the ack had just come back, and still counted as away. | A late letter gives every linked owner 3 s. | `TestALateLetterGivesAMomentToAnOwnerThatWasAway` |
 | `Harsh` 8030863 | Some of the lost mail came again, in order, which split the gap. Only its first part was reported. | A gap is reported before each letter that names one which only the lost store had. | `TestEachGapIsReportedInItsPlaceWhenSomeLostMailComesAgain` |
 
-Only mail that is late already waits for any of this.
+Only mail that is late already waits for any of this. The first fix of the last marked the letters that were waiting when the ack came.
+`Harsh` 9301181 at 5d211bc1 brought the ack first, so the mark is now stored with the id.
 
 **Dropped.** Waiting on the existing `Partial` would have had no end after a cell is seized, since its relays stay awaited. A limit
 that counts from the roster's date could pass before an offline signer's roster is published.

@@ -35,11 +35,15 @@ func (in *Inbox) reportLost(name string) {
 	in.addGap(name, false)
 }
 
-// reportLostAgain reports a gap before a letter, if some of the name's mail has been shown since the last was reported.
-func (in *Inbox) reportLostAgain(q *queue, h *held) {
-	if in.history.rollbacks > 0 && in.ledger.correspondent(q.name).shownSinceGap && !in.wouldBeLate(q, h) {
-		in.addGap(q.name, false)
+// followsSplitGap reports whether a letter comes after a further part of a gap that has been reported. Some of the lost
+// store's mail may have come again, in order, since its acks were lost.
+func (in *Inbox) followsSplitGap(q *queue, h *held) bool {
+	if in.history.rollbacks == 0 {
+		return false
 	}
+	from := in.ledger.correspondent(q.name)
+	lastMayBeRepeat := from.shownSinceGap && in.history.mayRepeat(&wire.Letter{Date: from.highest})
+	return lastMayBeRepeat && in.ledger.followsLost(h.letter) && !in.wouldBeLate(q, h)
 }
 
 // mayFollowGap reports whether mail that this store lacks may have come before a letter. If both ends have
@@ -66,8 +70,8 @@ func (in *Inbox) suspectGap(q *queue, h *held) {
 		explained = in.ledger.knowsStart(q.name, h.letter.Follows)
 	}
 	switch {
-	case h.afterGap, in.history.rollbacks > 0 && in.ledger.lost(q.name, h.letter.After.ID):
-		in.reportLostAgain(q, h)
+	case in.followsSplitGap(q, h):
+		in.addGap(q.name, false)
 	case !explained && in.mayFollowGap(h):
 		in.addGap(q.name, true)
 	}

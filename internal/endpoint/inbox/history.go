@@ -335,12 +335,11 @@ func (in *Inbox) believe(a *wire.Answer) (news bool) {
 }
 
 // unlink follows a lost store's ack of a letter. That says nothing of what this store has taken, so the held
-// letter that names it may still be behind others. The gap lies just before that letter, wherever else one was reported.
+// letter that names it may still be behind others.
 func (in *Inbox) unlink(from string, id wire.ID) {
 	if q := in.queues[from]; q != nil {
 		for _, h := range q.letters {
 			h.behind = h.behind || h.letter.After.ID == id
-			h.afterGap = h.afterGap || h.letter.After.ID == id || h.letter.Follows == id.Short()
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package inbox
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -67,15 +66,18 @@ func (l ledger) knows(from string, id wire.ID) bool {
 
 func (l ledger) note(from string, id wire.ID) { l.store.Put(l.knownKey(from, id), present) }
 
-var takenByLostStore = []byte{2}
+// lostMark stands in place of present for a message that only a lost store had.
+const lostMark = 2
 
-// noteLost marks a known id as one that only a lost store has taken.
 func (l ledger) noteLost(from string, id wire.ID) {
-	l.store.Put(l.knownKey(from, id), takenByLostStore)
+	l.store.Put(l.knownKey(from, id), []byte{lostMark})
 }
 
-func (l ledger) lost(from string, id wire.ID) bool {
-	return bytes.Equal(l.store.Get(l.knownKey(from, id)), takenByLostStore)
+// followsLost reports whether the message just before a letter is one of those.
+func (l ledger) followsLost(next *wire.Letter) (lost bool) {
+	before := cmp.Or(next.Follows, next.After.ID.Short())
+	l.store.Scan(l.knownPrefix(next.From, before), nil, func(_, value []byte) bool { lost = value[0] == lostMark; return false })
+	return lost
 }
 
 // passed reports whether later mail has ceased to wait for a message.

@@ -67,8 +67,6 @@ type held struct {
 	behind bool // earlier mail from its name may be on another chain
 	// followsUnknown says that the device did not know the message that its sender last saw delivered.
 	followsUnknown bool
-	// afterGap says that only a lost store had the letter that it names.
-	afterGap bool
 	// continues says that another letter of its box has been, or will be, asked about in its place.
 	continues bool
 	known     bool // its id has become known meanwhile

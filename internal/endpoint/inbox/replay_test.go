@@ -100,11 +100,12 @@ func TestEachGapIsReportedInItsPlaceWhenSomeLostMailComesAgain(t *testing.T) {
 	three := bilal.writes("three", after(two))
 	four := bilal.writes("four", follows(three))
 	r.goBack()
-	for i, pair := range [][2]*wire.Deliver{{one, two}, {three, four}} {
-		lost := answerBy(r.Identity, wire.Acked, "bilal", pair[0].Letter.ID, r.a.greeting().Leaps[0].First+1+wire.Serial(i))
-		r.a.says(pair[1], &wire.Shown{Answers: []wire.Answer{lost}})
-		r.wait(second, r.owners()...)
+	for i, f := range []*wire.Deliver{one, three} {
+		lost := answerBy(r.Identity, wire.Acked, "bilal", f.Letter.ID, r.a.greeting().Leaps[0].First+1+wire.Serial(i))
+		r.a.says(&wire.Shown{Answers: []wire.Answer{lost}})
 	}
+	r.a.says(two, four)
+	r.wait(second, r.owners()...)
 	r.has("two", "four")
 	gaps := r.in.Gaps()
 	r.Expect(len(gaps) == 2 && gaps[1].After == r.in.List(0, 1)[0].Pos, "the gaps are %v", gaps)
