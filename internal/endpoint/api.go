@@ -14,6 +14,7 @@ func (e *Endpoint) Import(data []byte, done func(error)) { e.env.Keeper.Offer(da
 
 // Stop stores the time floor. The host is closed after it, and the store after that.
 func (e *Endpoint) Stop(done func()) {
+	e.grants.Stop()
 	e.outbox.Stop()
 	e.inbox.Files().Downloads().Save()
 	e.env.Keeper.Stop(done)

@@ -33,14 +33,11 @@ func (s *Set) lookIn(wait time.Duration) {
 	s.pacing.alarm.NoLater(s.env.Host, s.env.Now()+wait, s.look)
 }
 
-// look sends one ask or grant, if the link is idle. Nothing waits for that, so a short run leaves it to the next.
+// look sends one ask or grant, if the link is idle.
 func (s *Set) look() {
 	p, now, watched := &s.pacing, s.env.Now(), s.pacing.watching
-	p.watching = false
-	if !s.links.Connected() || !s.hooks.MayUpload() || s.cards.Revoked() {
-		return
-	}
 	key, owed := s.nextOwed()
+	p.watching = owed != nil
 	if owed == nil {
 		return
 	}
@@ -48,15 +45,33 @@ func (s *Set) look() {
 	if !watched || moving || letters != p.letters {
 		p.letters, p.quietSince = letters, now
 	}
-	p.watching = true
-	link := s.links.Budget()
-	takes := pace.Transfer(keyLetterBytes, link.Rate())
+	takes := s.timeOnLink()
 	s.lookIn(max(takes, timers.KeyLetterLook))
 	quiet := takes <= unnoticed || now >= p.quietSince+quietFactor*takes
-	if !quiet || now < link.HeldUntil() || link.Backlog() > 0 || s.links.Queued() || !s.isDue(owed) {
-		return
+	if quiet && s.links.Budget().Backlog() == 0 && s.mayLeave(owed) {
+		p.quietSince = now
+		s.send(key, owed)
 	}
-	p.quietSince = now
+}
+
+// Stop gives what is owed to a link that the device is done with, since a short command has no other idle time. It
+// waits for nothing, and a slow link gets nothing, since the next command may need that.
+func (s *Set) Stop() {
+	_, moving := s.hooks.Traffic()
+	for sent := 1; !moving && sent <= askBurst && time.Duration(sent)*s.timeOnLink() <= timers.PartingKeys; sent++ {
+		key, owed := s.nextOwed()
+		if owed == nil || !s.mayLeave(owed) {
+			return
+		}
+		s.send(key, owed)
+	}
+}
+
+func (s *Set) timeOnLink() time.Duration {
+	return pace.Transfer(keyLetterBytes, s.links.Budget().Rate())
+}
+
+func (s *Set) send(key []byte, owed *owedRow) {
 	s.env.Store.Delete(key)
 	switch l, err := s.seal(owed); {
 	case err != nil:
@@ -66,8 +81,11 @@ func (s *Set) look() {
 	}
 }
 
-// nextOwed puts grants first, since their asks have been paid for.
+// nextOwed is nil while no letter may leave. It puts grants first, since their asks have been paid for.
 func (s *Set) nextOwed() (key []byte, owed *owedRow) {
+	if !s.links.Connected() || !s.hooks.MayUpload() || s.cards.Revoked() {
+		return nil, nil
+	}
 	tables := []byte{rows.OwedGrantTable, rows.OwedAskTable}
 	if !s.calendar.mayGrant() {
 		tables = tables[1:]
@@ -80,8 +98,11 @@ func (s *Set) nextOwed() (key []byte, owed *owedRow) {
 	return nil, nil
 }
 
-// isDue counts an ask against their ration. One that seems far off was planned before the clock was turned back.
-func (s *Set) isDue(owed *owedRow) bool {
+// mayLeave counts an ask against their ration. One that seems far off was planned before the clock was turned back.
+func (s *Set) mayLeave(owed *owedRow) bool {
+	if s.env.Now() < s.links.Budget().HeldUntil() || s.links.Queued() {
+		return false
+	}
 	if len(owed.asker) > 0 {
 		return true
 	}
