@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
@@ -182,8 +183,12 @@ const mostRefusals = 4
 func (s *Store) AnswerTo(p Place) *Kept { return s.answerSince(p, 0) }
 
 // LikelyAnswerTo is AnswerTo for a letter that can't have been answered before its date, and is much cheaper. If
-// it misses an answer, the letter is merely stored, pushed and answered once more.
+// it misses an answer, the letter is merely stored, pushed and answered once more. But one that is dated far ahead, as asks
+// and grants are, would be missed each time, and could then be handed on for ever.
 func (s *Store) LikelyAnswerTo(p Place) *Kept {
+	if p.Ref.Date > s.recent.young.since.Add(time.Hour) {
+		return s.AnswerTo(p)
+	}
 	if s.recent.lacks(hashName(p.To.Name), p.Ref) {
 		return nil
 	}

@@ -56,6 +56,16 @@ func TestAnAnswerGoesAfterThirtyDaysUnlessItIsTheNewestOrALetterNamesIt(t *testi
 	}
 }
 
+func TestTheAnswerToALetterThatIsDatedAheadIsFound(t *testing.T) {
+	l := enrolled(t, 2, mailbox.Limits{})
+	ahead := draft(l, nil).With(func(l *wire.Letter) { l.Date = wire.MaxDate })
+	l.Acknowledge(ahead)
+	l.World.Run(5 * time.Minute)
+	if l.Mail.LikelyAnswerTo(ahead.Place()) == nil {
+		t.Error("the letter would be stored again")
+	}
+}
+
 func TestAnAnswerGoesOnlyWhenBothTheClockAndTheRosterCallItOld(t *testing.T) {
 	for _, wrong := range []string{"clock", "roster"} {
 		l := enrolled(t, 2, mailbox.Limits{})

@@ -68,6 +68,7 @@ type Network struct {
 	ByKey        map[roster.Key]*Relay
 	Cuts         []*Cut
 	writtenOff   []string
+	asleep       bool // in Skip, where there is nothing to audit
 	disownedSome bool // an enroller has been dropped, so a card may be void
 	cells        int  // how many have been named
 	jobs         int  // and how many of those
@@ -156,7 +157,10 @@ func (n *Network) Skip(d time.Duration) {
 	for _, node := range awake {
 		node.Pause()
 	}
-	n.Run(d)
+	n.Run(min(d, time.Minute)) // by then nothing moves any more
+	n.asleep = true
+	n.Run(max(d-time.Minute, 0))
+	n.asleep = false
 	for _, node := range awake {
 		node.Resume()
 	}

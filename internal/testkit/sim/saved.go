@@ -96,6 +96,9 @@ const auditEvery = 500 * time.Millisecond
 func (n *Network) audit() {
 	n.After(auditEvery, n.audit)
 	n.runScripts()
+	if n.asleep {
+		return
+	}
 	n.notePaths()
 	var safe func(cell int) bool
 	var destroyable []*Relay
