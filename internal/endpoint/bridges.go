@@ -22,6 +22,7 @@ func (e *Endpoint) newWays() *ways.Set {
 			e.fresh.TryAgain()
 		},
 		CallRoll:  func() { e.fresh.CallRoll() },
+		Failed:    e.linkFailed,
 		Reconnect: e.reconnect,
 		Changed:   e.reportStatus,
 	})

@@ -84,6 +84,22 @@ func TestBridgesBringABurnThatComesWithABlock(t *testing.T) {
 	})
 }
 
+// The recipient is idle, so only a missed heartbeat tells it of the block.
+func TestBridgesCarryATextBetweenTwoThatAreBlockedTogether(t *testing.T) {
+	playBridged(t, 3, longAndSlow, func(s *stage) {
+		s.Deal(s.to, false, s.Bridges...)
+		s.Run(second)
+		s.put(longAndSlow, s.to)
+		s.wait(s.from.Send(s.to, 100))
+		s.Run(s.Between(0, 30*second))
+		s.Censor(s.from, true)
+		s.Censor(s.to, true)
+		m, began := s.from.Send(s.to, 100), s.Elapsed()
+		s.Await("the text to show as delivered", 50*second, func() bool { return m.Delivered })
+		t.Logf("delivered in %v", s.Elapsed()-began)
+	})
+}
+
 func TestBridgesServeIfOnlyTheLastIsInReach(t *testing.T) {
 	onQuickAndSlow(t, func(t *testing.T, l link) {
 		playBridged(t, 3, l, func(s *stage) {
@@ -128,7 +144,7 @@ func TestBridgesThatLeadOnlyToLiarsHideNoBurn(t *testing.T) {
 
 // No datagram crosses a bridge, so each silent relay must be dialled.
 func TestBridgesFindTheOneHonestRelayOfSixty(t *testing.T) {
-	playBridged(t, 20, link{200 * milli, 100}, func(s *stage) {
+	playBridged(t, 20, link{100 * milli, 300}, func(s *stage) {
 		s.goOnBridge()
 		honest := s.to.Home()[0]
 		for _, r := range s.Relays {
@@ -140,7 +156,7 @@ func TestBridgesFindTheOneHonestRelayOfSixty(t *testing.T) {
 		began := s.Elapsed()
 		s.Renew()
 		s.Publish(honest)
-		sim.AwaitRoster(s.Network, 5*minute, s.from)
+		sim.AwaitRoster(s.Network, sim.RosterBound, s.from)
 		t.Logf("the roster came in %v", s.Elapsed()-began)
 	})
 }
@@ -215,6 +231,18 @@ func TestBridgesAreNotCalledForOneBadRelay(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBridgesAreNotTakenUpAfterABreak(t *testing.T) {
+	playBridged(t, 3, lte, func(s *stage) {
+		for range 8 {
+			cut := s.Confine(s.from)
+			s.Run(s.Between(10*second, 100*second))
+			cut.Heal()
+			s.Run(minute + s.Between(0, minute))
+			s.awaitWay(report.Direct, 0)
+		}
+	})
 }
 
 func TestBridgesThatAreIdleStayUncalled(t *testing.T) {

@@ -315,11 +315,9 @@ func (e *Endpoint) Opened(link host.Link) {
 }
 
 // Closed implements host.Machine.
-func (e *Endpoint) Closed(link host.Link, err error) {
-	link, err = e.ways.Closed(link, err)
-	if link == nil {
-		return
-	}
+func (e *Endpoint) Closed(link host.Link, err error) { e.ways.Closed(link, err) }
+
+func (e *Endpoint) linkFailed(link host.Link, err error) {
 	if p := e.links.Find(link); p != nil {
 		e.env.Log.Debug("lost a relay", "relay", p.Relay().Name, "error", err)
 		e.versions.Dialled(p.Relay().Key, err)

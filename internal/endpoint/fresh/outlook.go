@@ -14,16 +14,19 @@ import (
 func (m *Monitor) Outlook() ways.Outlook {
 	s := m.search
 	pollTime := m.links.ConnectTime() + 3*m.links.Budget().RoundTrip() + linkTime(m.links, searchBytes)
-	outlook := ways.Outlook{Mirrors: s.mirrors.answerDue(pollTime), Settles: s.wokeAt}
-	if m.links.Budget().Measured() {
-		// The first roll may need two more paths. One lying relay must not make a device show its bridges.
-		outlook.Settles += min(max(s.linkDelay(searchBytes), 2*timers.RollRetry), timers.LongestSearch)
-	}
+	outlook := ways.Outlook{Mirrors: s.mirrors.answerDue(pollTime), Unheard: m.links.Unheard(), Settles: s.wokeAt}
 	switch {
 	case m.links.Revoked(): // relays refuse it by every way
 		outlook.Relays = m.env.Now() + timers.IdlePass
 	case m.links.HomeReached() >= 2 && m.proved():
 		outlook.Relays, outlook.Linked = s.sweep.wordDue(), true
+	}
+	if outlook.Relays > m.env.Now() {
+		s.wholeAt = m.env.Now()
+	}
+	if m.links.Budget().Measured() && s.wholeAt <= s.wokeAt {
+		// The first roll may need two more paths. One lying relay must not make a device show its bridges.
+		outlook.Settles += min(max(s.linkDelay(searchBytes), 2*timers.RollRetry), timers.LongestSearch)
 	}
 	return outlook
 }

@@ -55,6 +55,7 @@ type search struct {
 	phaseAt    time.Duration // when the phase began
 	brokenAt   time.Duration // the latest start, sleep, change of network or gap in the proofs
 	wokeAt     time.Duration // silent mirrors' time counts from then
+	wholeAt    time.Duration // when the device last had enough relays; see Outlook
 	triedAt    time.Duration // when the first tries began
 	clearUntil time.Duration // by the last complete search
 
@@ -274,7 +275,7 @@ func (s *search) triesEnd() (end time.Duration, begun bool) {
 			if last && s.links.Trying(t.relay.Key) {
 				end = max(end, timeFor(s.phaseAt))
 			}
-		case t.state < dialling:
+		case t.state < dialling, t.guest != nil && t.guest.InLine():
 			return 0, false
 		case t.state == dialling:
 			end = max(end, timeFor(t.dialledAt))

@@ -7,7 +7,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/endpoint/ways"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -336,11 +335,7 @@ func (s *sweep) askGap() time.Duration {
 }
 
 func (s *sweep) dialGap() time.Duration {
-	bytes := handshakeBytes
-	if s.links.Dialer().Indirect() {
-		bytes += ways.AddedBytes
-	}
-	return max(min(timers.FirstPass/time.Duration(len(s.targets)), timers.RushGap), linkTime(s.links, bytes))
+	return max(min(timers.FirstPass/time.Duration(len(s.targets)), timers.RushGap), linkTime(s.links, handshakeBytes))
 }
 
 // slow reports whether the link's rate sets the pace of a rush of dials.

@@ -88,6 +88,7 @@ func (l *Set) knock() {
 		return
 	}
 	k.stage = knocking
+	l.hooks.Ways.Review()
 	var bridging time.Duration // knocks through a bridge each cost a handshake, so they must not overlap
 	if l.hooks.Ways.Indirect() {
 		bridging = (ways.AddedTrips + 2) * k.trip

@@ -1,6 +1,7 @@
 package links
 
 import (
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
@@ -12,6 +13,7 @@ type Dialer interface {
 	Knock(host.Route) host.Link
 	Timing(link host.Link, took time.Duration) (connecting, trip time.Duration)
 	Demoted(host.Link) bool
+	InLine(host.Link) bool
 	Indirect() bool
 	Spread() time.Duration
 	Review()
@@ -24,6 +26,7 @@ type directly struct{ host.Host }
 func (d directly) Knock(route host.Route) host.Link                          { return d.Dial(route) }
 func (directly) Timing(_ host.Link, took time.Duration) (_, _ time.Duration) { return took, took }
 func (directly) Demoted(host.Link) bool                                      { return false }
+func (directly) InLine(host.Link) bool                                       { return false }
 func (directly) Indirect() bool                                              { return false }
 func (directly) Spread() time.Duration                                       { return 0 }
 func (directly) Review()                                                     {}
@@ -45,6 +48,14 @@ func (l *Set) HomeReached() (relays int) {
 	return relays + l.promised()
 }
 
+// Unheard is for how long a device that knocks has doubted its link. It is zero for any other.
+func (l *Set) Unheard() time.Duration {
+	if l.knocker.stage != knocking {
+		return 0
+	}
+	return l.env.Now() - l.knocker.since
+}
+
 func (a *attempt) isWelcomed() bool { return a.path != nil && a.path.Welcomed() }
 
 // TryAgain dials the missing home relays without the usual wait, since another way may reach them.
@@ -54,13 +65,12 @@ func (l *Set) TryAgain() {
 	}
 	l.turnedAway.restUntil = 0 // a filter that cuts handshakes looks like a relay that turns callers away
 	if l.knocker.stage == knocking {
-		// A knock tries one way only, so a silent path must make room for a dial that tries them all.
-		for _, s := range l.seats {
-			if s.direct.isOpen() && !l.inReach(s) {
-				l.giveUp(s.direct.path)
-				break
-			}
+		// A knock tries one way only, so the silent paths must make room for dials that try them all.
+		silent := slices.DeleteFunc(slices.Clone(l.ranked), func(p *Path) bool { return !p.AtHome() || l.inReach(p.seat) })
+		for _, p := range silent {
+			l.listenTo(p)
 		}
+		l.Close(silent...)
 	}
 	l.RetryHome()
 }
@@ -74,6 +84,9 @@ func (l *Set) LeadLink() host.Link {
 	}
 	return nil
 }
+
+// InLine reports whether the path's dial waits for the link, to try some way.
+func (p *Path) InLine() bool { return p.set.hooks.Ways.InLine(p.link) }
 
 // TakesWorseWay reports whether the path has got through by a way that has since gone behind the others.
 func (p *Path) TakesWorseWay() bool { return p.set.hooks.Ways.Demoted(p.link) }

@@ -1,6 +1,7 @@
 package ways
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,7 +36,8 @@ func (s *Set) Dial(route host.Route) host.Link { return s.dial(route, false) }
 func (s *Set) Knock(route host.Route) host.Link { return s.dial(route, true) }
 
 func (s *Set) dial(route host.Route, held bool) *dial {
-	d := &dial{route: route, race: race{held: held}}
+	d := &dial{route: route, race: race{held: held, canWait: route.Limit != 0}}
+	d.failed = func(err error) { s.hooks.Failed(d, err) }
 	if route.Connected == nil {
 		d.turn = given
 	}
@@ -49,11 +51,12 @@ func (d *dial) call(t *try) {
 	route.Reached = func() {
 		if t.stage == calling {
 			d.move(t, reached)
-			s.trip = t.trip
+			s.trip, t.way.reachedAt, t.way.silent = t.trip, s.Now(), false
+			d.callDirectAfresh()
 		}
 	}
 	route.Connected = func(proceed func()) {
-		t.way.fault, t.proceed = nil, proceed
+		t.way.fault, t.way.reachedAt, t.proceed = nil, s.Now(), proceed
 		s.tryOut(t.way)
 		d.move(t, connected)
 		d.shakeHands()
@@ -68,14 +71,27 @@ func (d *dial) call(t *try) {
 	d.Link, s.dials[t.link] = t.link, d
 }
 
+// callDirectAfresh follows an answer from another way. The device's own network may only have come back, and a direct
+// call then needs one round trip to connect, where the other way still needs two.
+func (d *dial) callDirectAfresh() {
+	s := d.set
+	old := d.tryBy(s.direct)
+	if old == nil || old.proceed != nil || s.order[0] != s.direct {
+		return
+	}
+	old.link.Close()
+	delete(s.dials, old.link)
+	d.try(s.direct).repeat = false
+}
+
 // shakeHands lets the next try that has connected go on. A relay keeps one link to a device, so a
 // handshake begins only when the one before has failed or has had its time.
 func (d *dial) shakeHands() {
-	at := slices.IndexFunc(d.tries, func(t *try) bool { return t.stage == connected })
-	if d.over || at < 0 || d.turn == awaited {
+	waiting := slices.DeleteFunc(slices.Clone(d.tries), func(t *try) bool { return t.stage != connected })
+	if d.over || len(waiting) == 0 || d.turn == awaited {
 		return
 	}
-	next, s := d.tries[at], d.set
+	next, s := slices.MinFunc(waiting, func(a, b *try) int { return cmp.Compare(a.stageAt, b.stageAt) }), d.set
 	if d.turn == unasked {
 		d.turn, d.held = awaited, true
 		d.route.Connected(func() {
@@ -159,20 +175,18 @@ func (s *Set) Opened(link host.Link) host.Link {
 	return d
 }
 
-// Closed is Find for a link that has failed, and also gives the reason. The link is nil if its dial goes on by other ways.
-func (s *Set) Closed(link host.Link, err error) (host.Link, error) {
+// Closed takes the failure of one of the host's links. It calls Hooks.Failed, unless that link's dial goes on by other ways.
+func (s *Set) Closed(link host.Link, err error) {
 	d := s.dials[link]
-	if d == nil {
-		return link, err
-	}
 	delete(s.dials, link)
-	if d.over || d.putOff { // a relay that is busy is so by every way
+	switch {
+	case d == nil:
+		s.hooks.Failed(link, err)
+	case d.over || d.putOff: // a relay that is busy is so by every way
 		d.Close()
-		return d, err
+		s.hooks.Failed(d, err)
+	default:
+		d.fail(d.tryOn(link), err)
+		d.shakeHands()
 	}
-	if err := d.fail(d.tryOn(link), err); err != nil {
-		return d, err
-	}
-	d.shakeHands()
-	return nil, nil
 }

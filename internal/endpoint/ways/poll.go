@@ -17,7 +17,13 @@ var errStillPolling = errors.New("the mirror has yet to answer an earlier poll")
 
 // Fetch implements host.Host. A mirror may be blocked alone, so the way that last reached it stays in use for it.
 func (s *Set) Fetch(url, held string, done func(body []byte, err error)) {
-	r := new(race)
+	r := &race{canWait: s.state >= short && !s.linked, failed: func(err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			s.After(timers.WayGap, func() { done(nil, errStillPolling) })
+		}
+	}}
 	ways := func() []*way {
 		ways := slices.Clone(s.inUse())
 		if last := s.mirrorWay[url]; s.allowed(last) && !slices.Contains(ways, last) {
@@ -37,15 +43,11 @@ func (s *Set) Fetch(url, held string, done func(body []byte, err error)) {
 				r.end()
 				s.mirrorWay[url] = t.way
 				done(body, nil)
-			case r.fail(t, err) != nil:
-				done(nil, err)
+			default:
+				r.fail(t, err)
 			}
 		})
 	})
-	if len(r.tries) == 0 {
-		r.end()
-		s.After(timers.WayGap, func() { done(nil, errStillPolling) })
-	}
 }
 
 func (s *Set) fetchBy(w *way, url, held string, done func([]byte, error)) {

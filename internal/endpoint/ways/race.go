@@ -8,6 +8,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 )
 
 const (
@@ -48,6 +49,8 @@ type race struct {
 	set     *Set
 	ways    func() []*way
 	begin   func(*try)
+	failed  func(error) // with nil if there was no way to try
+	canWait bool        // see line
 	beganAt time.Duration
 	tries   []*try // the latest by each way
 	held    bool   // no other way is tried for now
@@ -68,27 +71,43 @@ func (r *race) move(t *try, next stage) {
 	t.stage, t.stageAt = next, r.set.Now()
 }
 
-// advance begins the next try if it is due, and otherwise waits for that.
+// advance begins the next try if it is due, and otherwise waits for that. With none left, it ends a race whose tries have all failed.
 func (r *race) advance() {
+	s := r.set
 	r.alarm.Stop()
-	if r.over || (r.held && len(r.tries) > 0) {
+	if r.over {
 		return
 	}
 	w, at := r.next()
 	if w == nil {
+		s.leaveLine(r)
+		r.endIfFailed()
 		return
 	}
 	for _, t := range r.tries {
-		at = max(at, t.stageAt+r.set.patience(t.stage))
+		// A search begins because the ways in use have had their time, so those that are still silent get no more.
+		spent := s.state == searching && !s.linked && t.stage == calling && (t.way == s.direct || t.way == s.last) && t.way.reachedAt < s.stateAt
+		if !spent {
+			at = max(at, t.stageAt+s.patience(t.stage))
+		}
 	}
-	if at > r.set.Now() {
-		r.alarm.Set(r.set.Host, at, r.advance)
+	if at > s.Now() {
+		s.leaveLine(r)
+		r.alarm.Set(s.Host, at, r.advance)
 		return
 	}
+	if !s.admit(r, w) {
+		return
+	}
+	r.try(w)
+	r.advance()
+}
+
+func (r *race) try(w *way) *try {
 	t := &try{way: w, beganAt: r.set.Now(), stageAt: r.set.Now(), repeat: r.tryBy(w) != nil}
 	r.tries = append(slices.DeleteFunc(r.tries, func(old *try) bool { return old.way == w }), t)
 	r.begin(t)
-	r.advance()
+	return t
 }
 
 func (r *race) tryBy(w *way) *try {
@@ -101,6 +120,9 @@ func (r *race) tryBy(w *way) *try {
 // next returns the way to try next, or nil, and the earliest time for it. A try by a blocked way takes a minute to
 // fail, in which the caller would not dial again. So until then the race repeats those that have failed.
 func (r *race) next() (next *way, at time.Duration) {
+	if r.held && len(r.tries) > 0 {
+		return nil, 0
+	}
 	hanging := slices.ContainsFunc(r.tries, func(t *try) bool { return t.stage != failed && !t.repeat })
 	for _, w := range r.ways() {
 		t := r.tryBy(w)
@@ -115,11 +137,10 @@ func (r *race) next() (next *way, at time.Duration) {
 	return next, at
 }
 
-// fail ends a try. If that ends the race, it returns why each way failed.
-func (r *race) fail(t *try, err error) error {
+func (r *race) fail(t *try, err error) {
 	t.err = err
 	if t.stage < connected {
-		t.way.fault = err
+		t.way.fault, t.way.silent = err, t.stage == calling && t.way.reachedAt < t.beganAt
 	}
 	if t.way != r.set.direct {
 		t.err = fmt.Errorf("%v: %w", r.set.describe(t.way), err)
@@ -129,21 +150,25 @@ func (r *race) fail(t *try, err error) error {
 		r.set.askForRoster(t.way)
 	}
 	r.advance()
+}
+
+func (r *race) endIfFailed() {
 	var errs []error
 	for _, t := range r.tries {
 		if t.stage != failed {
-			return nil
+			return
 		}
 		errs = append(errs, t.err)
 	}
 	r.end()
-	return errors.Join(errs...)
+	r.failed(errors.Join(errs...))
 }
 
 func (r *race) end() {
 	r.over = true
 	r.alarm.Stop()
-	r.set.forget(r)
+	r.set.leaveLine(r)
+	r.set.races = lists.Without(r.set.races, r)
 }
 
 // patience is how long a try may stay at a stage before another begins beside it.

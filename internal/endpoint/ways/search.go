@@ -13,6 +13,7 @@ type Outlook struct {
 	Relays  time.Duration // it lacks two home relays, a freshness proof, or the word of two thirds of the relays
 	Mirrors time.Duration // no mirror answers
 	Linked  bool          // it has the home relays and the proof
+	Unheard time.Duration // for how long it has been asking its relays for an answer, if none has come
 	// Settles is when a device that has started or woken will have had the time that its link needs for all of those.
 	Settles time.Duration
 }
@@ -33,6 +34,7 @@ type search struct {
 	state     state
 	stateAt   time.Duration
 	shortage  shortage
+	linked    bool // as in the last Outlook
 	reviewing host.Alarm
 }
 
@@ -64,6 +66,7 @@ func (s *Set) Review() {
 	}
 	if s.state == settled {
 		s.enter(short)
+		s.stateAt -= min(outlook.Unheard, timers.ShortGrace/2)
 	}
 	if s.state == short && s.due(max(s.stateAt, outlook.Settles)+timers.ShortGrace) {
 		s.beginSearch()
@@ -106,10 +109,15 @@ func (s *Set) beginSearch() {
 }
 
 func (s *Set) tryAgain() {
-	s.After(0, func() { // the links and the sweep call Review in the middle of their own work
-		for _, r := range slices.Clone(s.races) {
-			r.advance()
-		}
+	s.freeAt = max(s.freeAt, s.Now()+timers.FirstRedial) // the home relays go first
+	s.After(0, func() {                                  // the links and the sweep call Review in the middle of their own work
 		s.hooks.TryAgain()
+		for _, canWait := range []bool{false, true} {
+			for _, r := range slices.Clone(s.races) {
+				if r.canWait == canWait {
+					r.advance()
+				}
+			}
+		}
 	})
 }

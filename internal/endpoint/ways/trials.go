@@ -36,6 +36,11 @@ func (s *Set) tryOut(w *way) {
 }
 
 func (s *Set) reviewTrials(outlook Outlook) {
+	// If the links are lost too, the word may only have been late for a break in the device's own network.
+	if s.linked && !outlook.Linked && s.last.reachedAt <= s.last.beganAt {
+		s.last.length = 0
+	}
+	s.linked = outlook.Linked
 	if !s.due(outlook.Relays) {
 		if s.last.demoted {
 			s.putFirst(s.last)

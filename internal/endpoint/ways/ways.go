@@ -5,6 +5,7 @@
 //	search.go  the states by which a device turns to its other ways, and back
 //	trials.go  puts a way last that connects and does not help
 //	race.go    tries the ways one after another, for dial.go and poll.go
+//	line.go    paces the tries that can wait
 //	deals.go   takes and stores the deal that names the bridges
 package ways
 
@@ -16,7 +17,6 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/lists"
 )
 
 // Hooks connect a Set to the rest of the endpoint.
@@ -25,10 +25,11 @@ type Hooks struct {
 	RoundTrip func() time.Duration          // of the device's link; zero until it is measured
 	LinkTime  func(bytes int) time.Duration // that so many bytes take on it
 
-	TryAgain  func() // the relays and mirrors that have been silent may answer by another way now
-	CallRoll  func() // the device has links again, and needs the relays' word
-	Reconnect func() // some links take a way that is no longer allowed
-	Changed   func() // the device's status may have changed
+	TryAgain  func()                 // the relays and mirrors that have been silent may answer by another way now
+	CallRoll  func()                 // the device has links again, and needs the relays' word
+	Failed    func(host.Link, error) // a dial has failed by every way, or its link has broken
+	Reconnect func()                 // some links take a way that is no longer allowed
+	Changed   func()                 // the device's status may have changed
 }
 
 type way struct {
@@ -38,6 +39,8 @@ type way struct {
 	trial
 
 	fault        error         // why its last dial did not connect
+	silent       bool          // it did not even accept that dial's connection, so a try costs next to nothing
+	reachedAt    time.Duration // when it last accepted one
 	nextRosterAt time.Duration // its gate is not asked for a roster before then
 }
 
@@ -53,6 +56,7 @@ type Set struct {
 	order  []*way // the same, as they are tried now
 	last   *way   // that worked
 	search
+	line
 
 	returning host.Alarm
 	trip      time.Duration // in which a bridge or a lender last accepted a connection
@@ -197,5 +201,3 @@ func (s *Set) Status(lead host.Link) report.Ways {
 	}
 	return status
 }
-
-func (s *Set) forget(r *race) { s.races = lists.Without(s.races, r) }

@@ -42,6 +42,7 @@ type gate struct {
 	inner   host.Machine
 	links   map[host.Link]*gated
 	rosters []heldRoster
+	endings int // calls of EndFetches
 	fetches []*heldFetch
 	polling bool
 }
@@ -98,6 +99,12 @@ func (g *gate) Received(real host.Link, f wire.Frame) {
 	}
 }
 
+// EndFetches also ends those that have yet to leave.
+func (g *gate) EndFetches() {
+	g.endings++
+	g.Host.EndFetches()
+}
+
 // Fetch makes a mirror look slow. An answer that is already on its way is kept, not dropped,
 // because the mirror would call it unchanged the next time.
 func (g *gate) Fetch(url, held string, done func([]byte, error)) {
@@ -111,7 +118,14 @@ func (g *gate) Fetch(url, held string, done func([]byte, error)) {
 		})
 		return
 	}
-	waiting := g.postpone(func() { g.Fetch(url, held, done) })
+	endings := g.endings
+	waiting := g.postpone(func() {
+		if g.endings == endings {
+			g.Fetch(url, held, done)
+		} else {
+			done(nil, errMirrorHeld)
+		}
+	})
 	g.After(fetchDeadline, func() {
 		if i := slices.Index(g.fetches, waiting); i >= 0 {
 			g.fetches = slices.Delete(g.fetches, i, i+1)
