@@ -95,7 +95,7 @@ func TestBridgesCarryATextBetweenTwoThatAreBlockedTogether(t *testing.T) {
 		s.Censor(s.from, true)
 		s.Censor(s.to, true)
 		m, began := s.from.Send(s.to, 100), s.Elapsed()
-		s.Await("the text to show as delivered", 50*second, func() bool { return m.Delivered })
+		s.Await("the text to show as delivered", minute, func() bool { return m.Delivered })
 		t.Logf("delivered in %v", s.Elapsed()-began)
 	})
 }
@@ -162,14 +162,19 @@ func TestBridgesFindTheOneHonestRelayOfSixty(t *testing.T) {
 }
 
 func TestBridgesThatHideTheMirrorHideNoRoster(t *testing.T) {
-	playBridged(t, 3, lte, func(s *stage) {
-		s.Seize(s.goOnBridge(), world.Drops, sim.Parties(s.Relays)...)
-		for _, r := range s.Relays {
-			r.Hold.Set(true)
-		}
-		s.Renew()
-		s.Publish()
-		sim.AwaitRoster(s.Network, sim.RosterBound, s.from)
+	onQuickAndSlow(t, func(t *testing.T, l link) {
+		playBridged(t, 3, l, func(s *stage) {
+			s.Seize(s.goOnBridge(), world.Drops, sim.Parties(s.Relays)...)
+			s.Seize(s.Bridges[1], world.Drops, sim.Parties(s.Relays)...)
+			began := s.Elapsed()
+			for _, r := range s.Relays {
+				r.Hold.Set(true)
+			}
+			s.Renew()
+			s.Publish()
+			sim.AwaitRoster(s.Network, sim.RosterBound, s.from)
+			t.Logf("the roster came in %v", s.Elapsed()-began)
+		})
 	})
 }
 

@@ -56,7 +56,11 @@ func (w *mirrors) answerDue(allowed time.Duration) (due time.Duration) {
 		if _, answered := w.answerSince(m, m.owedSince); answered || m.owedSince == 0 {
 			return notYet
 		}
-		due = max(due, m.owedSince+allowed)
+		if _, lately := w.answerSince(m, m.owedSince-timers.MirrorEvery); lately && w.links.Dialer().Indirect() {
+			due = max(due, m.owedSince+w.links.Budget().RoundTrip()) // its connection is open
+		} else {
+			due = max(due, m.owedSince+allowed)
+		}
 	}
 	return due
 }

@@ -141,8 +141,10 @@ func (s *Set) followDeal() {
 	s.env.Log.Info("holding bridges", "count", len(s.stored.Bridges), "only", s.stored.Only, "serial", s.stored.Serial)
 	s.useNewWays()
 	// A bridge that was taken away may have been seized, and must see no more of this device.
-	if slices.ContainsFunc(before, func(w *way) bool { return !s.allowed(w) }) {
-		s.EndFetches()
+	for _, w := range before {
+		if !s.allowed(w) {
+			s.EndFetches(w.url)
+		}
 	}
 	for link, d := range s.dials {
 		if !s.allowed(d.tryOn(link).way) {

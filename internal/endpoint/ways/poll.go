@@ -50,6 +50,16 @@ func (s *Set) Fetch(url, held string, done func(body []byte, err error)) {
 	})
 }
 
+// endIndirectFetches keeps a poll that is left over from showing a bridge to a network on which none is needed.
+func (s *Set) endIndirectFetches() {
+	clear(s.mirrorWay)
+	for _, w := range s.usual {
+		if w != s.direct {
+			s.EndFetches(w.url)
+		}
+	}
+}
+
 func (s *Set) fetchBy(w *way, url, held string, done func([]byte, error)) {
 	s.polling[pollBy{w, url}] = true
 	ended := func(body []byte, err error) {

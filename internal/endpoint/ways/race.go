@@ -85,11 +85,7 @@ func (r *race) advance() {
 		return
 	}
 	for _, t := range r.tries {
-		// A search begins because the ways in use have had their time, so those that are still silent get no more.
-		spent := s.state == searching && !s.linked && t.stage == calling && (t.way == s.direct || t.way == s.last) && t.way.reachedAt < s.stateAt
-		if !spent {
-			at = max(at, t.stageAt+s.patience(t.stage))
-		}
+		at = max(at, s.aloneUntil(t))
 	}
 	if at > s.Now() {
 		s.leaveLine(r)
@@ -171,6 +167,20 @@ func (r *race) end() {
 	r.set.races = lists.Without(r.set.races, r)
 }
 
+// aloneUntil is how long a try keeps the next one waiting.
+func (s *Set) aloneUntil(t *try) time.Duration {
+	w := t.way
+	switch {
+	case s.state != searching || t.stage == failed:
+	case s.linked && t.stage != shakingHands:
+		// Somebody is being hidden, much of P3's minute is gone, and the next gate may hide her too.
+		return t.beganAt + s.gap(0)
+	case t.stage == calling && (w == s.direct || w == s.last) && max(w.listedAt+timers.WayGap, w.reachedAt) < s.stateAt:
+		return 0 // the search has begun because this way has had its time
+	}
+	return t.stageAt + s.patience(t.stage)
+}
+
 // patience is how long a try may stay at a stage before another begins beside it.
 func (s *Set) patience(at stage) time.Duration {
 	switch at {
@@ -179,6 +189,9 @@ func (s *Set) patience(at stage) time.Duration {
 	case calling:
 		return max(timers.WayGap, s.roundTrip()*3/2)
 	case fetching:
+		if s.roundTrip() == 0 && s.state < searching { // the link may be a slow one
+			return pollTrips * timers.LongestTrip
+		}
 		return s.gap(pollTrips)
 	}
 	return s.gap(linkTrips)

@@ -112,12 +112,16 @@ func (s *Set) tryAgain() {
 	s.freeAt = max(s.freeAt, s.Now()+timers.FirstRedial) // the home relays go first
 	s.After(0, func() {                                  // the links and the sweep call Review in the middle of their own work
 		s.hooks.TryAgain()
-		for _, canWait := range []bool{false, true} {
-			for _, r := range slices.Clone(s.races) {
-				if r.canWait == canWait {
-					r.advance()
-				}
+		s.advanceRaces()
+	})
+}
+
+func (s *Set) advanceRaces() {
+	for _, canWait := range []bool{false, true} {
+		for _, r := range slices.Clone(s.races) {
+			if r.canWait == canWait {
+				r.advance()
 			}
 		}
-	})
+	}
 }

@@ -38,8 +38,9 @@ type way struct {
 
 	trial
 
-	fault        error         // why its last dial did not connect
-	silent       bool          // it did not even accept that dial's connection, so a try costs next to nothing
+	fault        error // why its last dial did not connect
+	silent       bool  // it did not even accept that dial's connection, so a try costs next to nothing
+	listedAt     time.Duration
 	reachedAt    time.Duration // when it last accepted one
 	nextRosterAt time.Duration // its gate is not asked for a roster before then
 }
@@ -103,7 +104,7 @@ func (s *Set) list(bridges, lenders []string, onlyIndirect bool) {
 		s.usual = append(s.usual, s.direct)
 	}
 	for i, url := range slices.Concat(bridges, lenders) {
-		w := &way{kind: report.Bridge, url: url}
+		w := &way{kind: report.Bridge, url: url, listedAt: s.Now()}
 		if i >= len(bridges) {
 			w.kind = report.Lender
 		}
@@ -153,6 +154,10 @@ func (s *Set) worked(w *way) {
 	if overtook || s.last != w {
 		s.last = w
 		s.rememberLast()
+		s.After(0, s.advanceRaces)
+		if w == s.direct {
+			s.endIndirectFetches()
+		}
 		s.env.Log.Info("reaching the relays", "way", s.describe(w).String())
 	}
 }
@@ -172,7 +177,7 @@ func (s *Set) restoreOrder() {
 // NetworkChanged forgets what held only for the last network.
 func (s *Set) NetworkChanged() {
 	s.trip, s.state = 0, min(s.state, settled)
-	clear(s.mirrorWay)
+	s.endIndirectFetches()
 	s.restoreOrder()
 }
 

@@ -100,9 +100,11 @@ func (g *gate) Received(real host.Link, f wire.Frame) {
 }
 
 // EndFetches also ends those that have yet to leave.
-func (g *gate) EndFetches() {
-	g.endings++
-	g.Host.EndFetches()
+func (g *gate) EndFetches(way string) {
+	if way == "" {
+		g.endings++
+	}
+	g.Host.EndFetches(way)
 }
 
 // Fetch makes a mirror look slow. An answer that is already on its way is kept, not dropped,

@@ -59,9 +59,11 @@ func (h *Host) FetchThrough(way, url, held string, done func(body []byte, err er
 }
 
 // EndFetches implements host.Host.
-func (h *Host) EndFetches() {
-	for _, m := range h.mirrors {
-		m.cancel()
+func (h *Host) EndFetches(way string) {
+	for by, m := range h.mirrors {
+		if by.way == way {
+			m.cancel()
+			m.HangUp()
+		}
 	}
-	h.mirrors.hangUp()
 }

@@ -51,8 +51,8 @@ type Host interface {
 	Fetch(url, held string, done func(body []byte, err error))
 	// FetchThrough is Fetch by a Route.Way. With the way itself as its URL, it reads the roster of that gate.
 	FetchThrough(way, url, held string, done func(body []byte, err error))
-	// EndFetches stops the fetches that are under way from sending any more, and closes every connection to a mirror.
-	EndFetches()
+	// EndFetches stops the fetches by one way from sending any more, and closes its connections to mirrors.
+	EndFetches(way string)
 	// Probe sends a datagram, and calls answered with each that comes back within about a minute, until
 	// it is stopped. It sends nothing if it would have to go round a proxy.
 	Probe(address string, datagram []byte, answered func([]byte)) Timer

@@ -105,4 +105,4 @@ func (p *Process) FetchThrough(way, url, _ string, done func([]byte, error)) {
 }
 
 // EndFetches implements host.Host. A simulated fetch sends nothing after its start, so it is left to end by itself.
-func (p *Process) EndFetches() {}
+func (p *Process) EndFetches(string) {}
