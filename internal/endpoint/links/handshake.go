@@ -63,7 +63,7 @@ func (p *Path) observeHandshake() {
 	l := p.set
 	took := max(l.env.Now()-p.since-p.queued, 0)
 	if p.state == shakingHands && p.direct() && !p.inRush() {
-		l.budget.ObserveHandshake(took)
+		l.budget.ObserveHandshake(l.uncrowded(took))
 	}
 	p.openedIn = took
 	l.turns.noteOpened()
@@ -76,7 +76,7 @@ func (p *Path) observeWelcome() {
 	// The connection's own time may have included lost packets.
 	p.set.gauge.observeTrip(p, min(took, cmp.Or(p.trip, took)))
 	if !p.inRush() {
-		p.set.budget.ObserveWelcome(took, p.openedIn)
+		p.set.budget.ObserveWelcome(p.set.uncrowded(took), p.openedIn)
 	}
 	p.set.turns.end(p)
 }

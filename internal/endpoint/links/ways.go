@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
 )
 
 // A Dialer is the host as it reaches relays. Package ways has the real one, and says what each method does.
@@ -14,6 +16,7 @@ type Dialer interface {
 	Timing(link host.Link, took time.Duration) (connecting, trip time.Duration)
 	Demoted(host.Link) bool
 	InLine(host.Link) bool
+	Crowded() bool
 	Indirect() bool
 	Spread() time.Duration
 	Review()
@@ -27,6 +30,7 @@ func (d directly) Knock(route host.Route) host.Link                          { r
 func (directly) Timing(_ host.Link, took time.Duration) (_, _ time.Duration) { return took, took }
 func (directly) Demoted(host.Link) bool                                      { return false }
 func (directly) InLine(host.Link) bool                                       { return false }
+func (directly) Crowded() bool                                               { return false }
 func (directly) Indirect() bool                                              { return false }
 func (directly) Spread() time.Duration                                       { return 0 }
 func (directly) Review()                                                     {}
@@ -73,6 +77,16 @@ func (l *Set) TryAgain() {
 		l.Close(silent...)
 	}
 	l.RetryHome()
+}
+
+// uncrowded bounds the time of a handshake's round trip while it may have stood behind the certificates of bridges.
+// They would make a link of 30 kbit/s seem one of 5, and an idle device has nothing else to time it by.
+func (l *Set) uncrowded(took time.Duration) time.Duration {
+	const tripBytes = 700
+	if !l.hooks.Ways.Crowded() {
+		return took
+	}
+	return min(took, l.budget.RoundTrip()+pace.Transfer(tripBytes, budget.GuessedRate))
 }
 
 // LeadLink is the link of the best path that a relay has welcomed, or nil.

@@ -11,9 +11,10 @@ import (
 // A try through a bridge costs a handshake even if its relay is dead. A sweep of sixty relays by three bridges would
 // jam a link until every try timed out. So tries that can wait stand in a line, which moves at the link's pace.
 type line struct {
-	waiting []*race
-	freeAt  time.Duration // when the link will have carried the tries so far
-	moving  host.Alarm
+	waiting      []*race
+	freeAt       time.Duration // when the link will have carried the tries so far
+	crowdedUntil time.Duration
+	moving       host.Alarm
 }
 
 // admit reports whether a race may try a way now. If not, it is advanced when its turn comes.
@@ -29,6 +30,7 @@ func (s *Set) admit(r *race, w *way) bool {
 		s.planMove()
 		return false
 	}
+	s.crowdedUntil = s.Now() + s.gap(pollTrips)
 	s.freeAt = s.Now() + s.hooks.LinkTime(AddedBytes)
 	if !r.canWait && !s.linked && s.state == searching { // the first link must not share a slow one
 		s.freeAt += (AddedTrips + 1) * s.roundTrip()
@@ -57,6 +59,9 @@ func (s *Set) leaveLine(r *race) {
 	s.waiting = lists.Without(s.waiting, r)
 	s.planMove()
 }
+
+// Crowded reports whether the handshakes of bridges may be on the link.
+func (s *Set) Crowded() bool { return s.Now() < s.crowdedUntil }
 
 // InLine reports whether a dial has a try that waits for the link.
 func (s *Set) InLine(link host.Link) bool {

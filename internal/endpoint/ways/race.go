@@ -172,11 +172,11 @@ func (s *Set) aloneUntil(t *try) time.Duration {
 	w := t.way
 	switch {
 	case s.state != searching || t.stage == failed:
+	case (t.stage == calling || t.stage == fetching) && (w == s.direct || w == s.last) && max(w.listedAt+timers.WayGap, w.reachedAt) < s.stateAt:
+		return 0 // the search has begun because this way has had its time
 	case s.linked && t.stage != shakingHands:
 		// Somebody is being hidden, much of P3's minute is gone, and the next gate may hide her too.
 		return t.beganAt + s.gap(0)
-	case t.stage == calling && (w == s.direct || w == s.last) && max(w.listedAt+timers.WayGap, w.reachedAt) < s.stateAt:
-		return 0 // the search has begun because this way has had its time
 	}
 	return t.stageAt + s.patience(t.stage)
 }
