@@ -22,7 +22,7 @@ type doctorCommand struct {
 }
 
 func (doctorCommand) Help() string {
-	return "It contacts only the relays, mirrors and recovery addresses in the device's roster, and takes a newer roster if one of them has it.\n\n" +
+	return "It contacts only the relays, mirrors and recovery addresses in the device's roster, directly or through the device's bridges, and takes a newer roster if one of them has it.\n\n" +
 		cli.Example("driftwood doctor")
 }
 

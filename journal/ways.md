@@ -1,0 +1,48 @@
+# How a device turns to its bridges
+
+## The problem
+
+The roster is public, so all its addresses can be blocked. A device has three bridges for that. It must turn to them within promise 3's
+minute, also if the first leads only to liars. Yet every call shows a bridge to whoever watches, so it must not call one for an ordinary fault.
+
+## Where the choice is made
+
+| Option | Verdict |
+| --- | --- |
+| In the dialer (`platform/egress`), as more addresses in its race | Not built. The dialer cannot know that the device is short, and the simulation would not run it. |
+| One present way, which the device switches | Not built. Each blocked bridge would cost a whole timeout. |
+| Each dial races the ways, in the core | Chosen. `endpoint/ways` stands between the links and the host. A dial is won by the first try on which the relay proves its key, so `links` sees one link and ranks only relays. |
+
+`fresh` says from when the device is short. It gives a time and not a flag, so an idle device needs no polling for it.
+
+## What the first version got wrong
+
+Figures are from the simulation (`go test ./internal/endpoint -run Bridges -v -seeds N`), unless they say "real". "Slow" is 2 s and 30 kbit/s.
+Most changes were made in batches, and a row with several has only their joint gain.
+
+| What was seen | Cause | Change | Then |
+| --- | --- | --- | --- |
+| A bridge that stalls after the handshake hid a burn for 72 s. | Its links counted as won, and were given the time of all the other ways. | Only a dial that is not open gets that time. A gate that brings links but no roll goes last after 10 s, and the dials through it start again. | 37 s |
+| Slow: over a minute in about 6 seeds of 15, up to 2 min. | One clock timed all trials. A bridge that had just connected went last, and lost the link that was bringing the roster. | Each way has its own trial. | Under a minute in all 15 |
+| With 56 of 60 relays dead, at 100 kbit/s, no roster came in 5 min. | Each dead relay cost a handshake at each of three bridges. The queue made every try time out, and be made again. | Tries that can wait stand in a line, at the link's pace. Pacing the sweep's dials, which came first, could not count the further tries, and was removed. | 28 to 67 s in 6 seeds |
+| A bridge hid the mirror for over a minute on a quick link. | The seconds spent on the direct way counted as the link's time to connect, and patience grows with that. | A try is timed from its own start. The round trip is that of the bridge's TCP. | At most 38 s |
+| Slow, real: the last of 200 phones was back after 62 s. | Polls and the sweep shared the link with the first handshake, and the direct way had 3 s more. The allowance for a start also outlasted the start. | Home relays go first, a way that has been silent gets no more time, and the allowance ends once the device is whole. | 46 s |
+| Slow: a sender was short 11 s late, and then tunnelled through its dead links. | Nothing looked at the ways when knocking began. | It does, and all silent links make room. | The mean of the first four seeds fell from 42 to 36 s. |
+| Slow: every step waited three times too long. | Bridges' certificates stood ahead of the relays' handshakes, so 30 kbit/s was timed as 5. | Such handshakes cannot show less than 30 kbit/s. Ignoring them would leave the rate unknown, which counts as thin. | A mirror behind two seized gates: at most 42 s, from over 60 |
+| After a mere break a device sometimes stayed on a bridge. | A bridge's packet happened to be the first through. | When a bridge answers, the direct way is called afresh. It needs one round trip to the bridge's two. | 0 of 96 breaks |
+
+The tightest case left is a seized bridge in use on the slow link: 32 to 57 s in 10 seeds. Of that, 30 s pass before a roll is missed.
+
+## Smaller choices
+
+- **A deal travels as a hidden message,** and not in a record as a display name does. So `delivered` shows who has it, and it needs nothing of relays. One that
+  comes ahead of its enroller's roster is kept until the next roster, since it has been acknowledged.
+- **A phone with no key** gets a deal that is sealed to keys derived from its invitation's secret. A bare URL would have let anyone give a phone a bridge, and the desk would not know who had it.
+- **The deal of a disowned enroller stays in use** until any other replaces it. Dropping it would send a phone that has `only` straight to the relays.
+- **A certificate that is not valid yet is accepted,** since a flat phone's clock runs behind. An expired one is not, unlike a mirror's: it would be shown the secret path.
+- **The connection to a mirror is kept** through a gate, or each poll would cost 5 kB. The gate ends it if the mirror's name moves.
+- **`doctor` calls no bridge itself.** It would need the secret paths, so no call of the local API has to give them.
+
+## Not solved
+
+A fleet whose relays are overloaded is short too, and then dials each by up to four ways. That was not measured.
