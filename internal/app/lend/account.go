@@ -76,17 +76,23 @@ func (a *account) revoke(e gate.Entrance) {
 	delete(a.names, e)
 }
 
-// charge adds bytes that have passed, or are about to, and reports whether the entrance may go on.
-func (a *account) charge(e gate.Entrance, bytes int) bool {
+// add counts bytes that have passed. A deposit that is given back is negative, and may be yesterday's.
+func (a *account) add(e gate.Entrance, bytes int64) {
+	a.lock()
+	defer a.mu.Unlock()
+	a.spent.Total = max(a.spent.Total+bytes, 0)
+	if name, granted := a.names[e]; granted {
+		a.spent.By[name] = max(a.spent.By[name]+bytes, 0)
+	}
+}
+
+// allows reports whether an entrance may use more.
+func (a *account) allows(e gate.Entrance) bool {
 	a.lock()
 	name, granted := a.names[e]
 	used, known := a.spent.By[name]
 	allowed := granted && a.spent.Total < a.cap && (!known || used < a.cap/int64(len(a.spent.By)))
-	if allowed {
-		a.spent.By[name] += int64(bytes)
-		a.spent.Total += int64(bytes)
-	}
-	covered := a.spent.Total <= a.covered
+	covered := a.spent.Total < a.covered
 	a.mu.Unlock()
 	return allowed && (covered || a.cover())
 }
@@ -96,7 +102,7 @@ func (a *account) cover() bool {
 	a.saving.Lock()
 	defer a.saving.Unlock()
 	a.lock()
-	stored, needed := a.spent, a.spent.Total > a.covered
+	stored, needed := a.spent, a.spent.Total >= a.covered
 	stored.Total += a.cap / advanceShare
 	data, _ := json.Marshal(stored) // its types always encode
 	a.mu.Unlock()

@@ -39,7 +39,8 @@ func (p *phone) use(bytes int, names ...string) (got int) {
 	for range bytes / 1000 {
 		for _, name := range names {
 			p.grant(gate.Entrance(name), name)
-			if p.charge(gate.Entrance(name), 1000) {
+			if p.allows(gate.Entrance(name)) {
+				p.add(gate.Entrance(name), 1000)
 				got += 1000
 			}
 		}
@@ -136,7 +137,7 @@ func TestWhoIsAdmitted(t *testing.T) {
 		t.Error("a place that was given up stays taken")
 	}
 	p.revoke("0")
-	if p.charge("0", 1) {
+	if p.allows("0") {
 		t.Error("an open link outlives its loan")
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"time"
 
+	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/platform/gate"
 )
 
@@ -14,8 +16,17 @@ const (
 	packetBytes  = 92   // its headers, and the ack that most packets get
 	dialBytes    = 330  // to open a connection, and to close it
 
+	ipv4HeaderBytes, ipv6HeaderBytes = 52, 72 // with TCP's
+
 	bridgeDialBytes = 5000 // a web site's TLS handshake
 	recordBytes     = 22   // and the second layer of TLS on each packet
+)
+
+const (
+	// depositBytes is held for each open link, since about so much is still on its way when one is cut off.
+	depositBytes = 1500
+	// The system repeats packets while a link neither reads nor writes, so a busy one is counted again after this long.
+	recountPause = time.Second
 )
 
 var errSpent = errors.New("the loan has ended, or its share of today's cap is used up")
@@ -41,45 +52,123 @@ func (a *account) Admit(e gate.Entrance) (release func(), admitted bool) {
 			delete(a.links, name)
 		}
 	})
-	if !a.charge(e, dialBytes) {
+	if !a.allows(e) {
 		release()
 		return nil, false
 	}
+	a.add(e, dialBytes)
 	return release, true
 }
 
 // Meter implements gate.Toll.
 func (a *account) Meter(e gate.Entrance, conn net.Conn) net.Conn {
-	m := &metered{Conn: conn, account: a, entrance: e, perPacket: packetBytes}
-	if _, bridged := conn.(overBridge); bridged {
+	m := &metered{Conn: conn, account: a, entrance: e, perPacket: packetBytes, estimate: dialBytes, charged: dialBytes}
+	if bridged, is := conn.(overBridge); is {
+		conn = bridged.Conn
 		m.perPacket += recordBytes
-		a.charge(e, bridgeDialBytes) // if that is refused, so is the first write
+		m.estimate += bridgeDialBytes
 	}
+	for carried, is := conn.(egress.Carried); is; carried, is = conn.(egress.Carried) {
+		conn = carried.Carrier
+	}
+	m.socket, _ = conn.(*net.TCPConn)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.recount = time.AfterFunc(recountPause, func() {
+		if !m.charge(0) {
+			m.Conn.Close()
+		}
+	})
 	return m
 }
 
+// A metered connection costs its estimate or the system's own count, whichever is higher. Only the
+// system knows what it has sent twice, which on a full link can be a tenth of all.
 type metered struct {
 	net.Conn
+	socket    *net.TCPConn // nil if an app's dialer hides it
 	account   *account
 	entrance  gate.Entrance
 	perPacket int
+
+	mu                      sync.Mutex
+	estimate, cost, charged int64
+	recount                 *time.Timer
+	ended                   bool
 }
 
+func (m *metered) counted() (total int64) {
+	if m.socket == nil {
+		return 0
+	}
+	raw, err := m.socket.SyscallConn()
+	if err != nil {
+		return 0
+	}
+	headers := int64(ipv4HeaderBytes)
+	if m.socket.RemoteAddr().(*net.TCPAddr).IP.To4() == nil {
+		headers = ipv6HeaderBytes
+	}
+	raw.Control(func(fd uintptr) { // a socket that is closed counts nothing more
+		bytes, packets := socketTraffic(fd)
+		total = bytes + headers*packets
+	})
+	return total
+}
+
+// charge follows so many bytes, and reports whether the connection may go on.
 func (m *metered) charge(bytes int) bool {
-	return m.account.charge(m.entrance, bytes+m.perPacket*max((bytes+segmentBytes/2)/segmentBytes, 1))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ended {
+		return false
+	}
+	if bytes > 0 {
+		m.estimate += int64(bytes + m.perPacket*max((bytes+segmentBytes/2)/segmentBytes, 1))
+	}
+	if m.settleLocked(depositBytes) > 0 {
+		m.recount.Reset(recountPause)
+	}
+	m.ended = !m.account.allows(m.entrance)
+	if m.ended && m.socket != nil {
+		m.socket.SetLinger(0) // or the system would go on sending what it has taken
+	}
+	return !m.ended
+}
+
+// settleLocked brings the account up to the connection's cost and a deposit, and returns what that has added.
+func (m *metered) settleLocked(deposit int64) int64 {
+	m.cost = max(m.cost, m.estimate, m.counted())
+	owed := m.cost + deposit - m.charged
+	m.charged += owed
+	m.account.add(m.entrance, owed)
+	return owed
 }
 
 func (m *metered) Read(p []byte) (int, error) {
 	n, err := m.Conn.Read(p)
 	if n > 0 && !m.charge(n) {
-		return 0, errSpent
+		return n, errSpent
 	}
 	return n, err
 }
 
 func (m *metered) Write(p []byte) (int, error) {
-	if !m.charge(len(p)) {
-		return 0, errSpent
+	n, err := m.Conn.Write(p)
+	if n > 0 && !m.charge(n) {
+		return n, errSpent
 	}
-	return m.Conn.Write(p)
+	return n, err
+}
+
+// Close gives the deposit back, unless the connection was cut off.
+func (m *metered) Close() error {
+	m.mu.Lock()
+	if !m.ended {
+		m.ended = true
+		m.settleLocked(0)
+	}
+	m.recount.Stop()
+	m.mu.Unlock()
+	return m.Conn.Close()
 }
