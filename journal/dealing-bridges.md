@@ -13,5 +13,7 @@ That needs no queue at the desk.
 | `--only` stays until `--direct` | Each run sets the mode | The weekly run for newcomers would send a watched person back to the relays. |
 | A bridge gets its use at the next deal | At `add` | Only then is the pool known, so the personal third can be spread over the gates. |
 
+**Times.** With 40,000 enrolled phones that were off, 18 bridges and two cells, all on four cores of a busy machine, in one run: `deal` took 15 s, and 5.8 s when run again. Retiring a bridge that 6,700 had took 3.8 s, and `link` 0.6 s.
+
 **A wrong guess.** We checked for a personal bridge at a third gate only when drawing a team's second bridge. With four bridges at three gates, the first draw could already rule it out.
 The test of every pool from 3 to 20 bridges found that.
