@@ -354,6 +354,8 @@ func TestPouchesPassABacklogInTurnsAndThenShrink(t *testing.T) {
 			t.Errorf("after one trip the last sender's text came: %v, and the whole backlog: %v", last.Received, backlog[399].Received)
 		}
 	}
+	wantAll(t, "received", backlog, isReceived)
+	o.Run(time.Minute) // an entry relay passes on only so many acks at once, and the sender in town polls for the rest
 	wantAll(t, "delivered", backlog, isDelivered)
 	if len(stick.File) > 16<<10 {
 		t.Errorf("with nothing outstanding, the stick has %d bytes", len(stick.File))
