@@ -48,7 +48,7 @@ func (s *Set) look() {
 	takes := s.timeOnLink()
 	s.lookIn(max(takes, timers.KeyLetterLook))
 	quiet := takes <= unnoticed || now >= p.quietSince+quietFactor*takes
-	if quiet && s.links.Budget().Backlog() == 0 && s.mayLeave(owed) {
+	if quiet && s.links.Budget().Backlog() <= 0 && s.mayLeave(owed) {
 		p.quietSince = now
 		s.send(key, owed)
 	}
