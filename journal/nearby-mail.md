@@ -40,6 +40,7 @@ replacement, since a break stays on for each name that it has not yet written to
   "none", so the replacement got a repeat. Such a reply no longer counts, and the owner is asked again.
 - A sender shows a restored phone its lost ack long before the relays bring the mail around it. The gap was reported then, and not again in its place. Such an id is now marked.
 - One check took `delivered` to mean that the owners have the acks of a message's files. For an ack given nearby it now looks at their disks.
+- Another had each letter after a break wait its own 55 s. In a camp it now spares one that follows a letter which has waited, and has already passed the saved message.
 
 ## Figures
 

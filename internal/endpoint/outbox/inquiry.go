@@ -53,6 +53,7 @@ type inquiry struct {
 	conclude func(counted []wire.Answer)
 
 	question *wire.Ask
+	forPouch bool                         // it is longer than a link should be asked
 	messages []*message                   // that it is about
 	replies  map[roster.Key][]wire.Answer // the true acks that each owner counts
 	tries    int
@@ -98,8 +99,9 @@ func (x *inquirer) settled(s *stream, next wire.KeyID) bool {
 func (x *inquirer) prepare(q *inquiry, after uint64) (more bool) {
 	s := q.stream
 	ask, most := x.newQuestion(s), idsInAQuestion
-	if !x.links.Connected() && x.outbox.parts.InCamp() {
-		most = wire.MaxRefs // it may go by a pouch, which takes a day for each
+	q.forPouch = !x.links.Connected() && x.outbox.parts.InCamp()
+	if q.forPouch {
+		most = wire.MaxRefs // a pouch takes a day for each question
 	}
 	ask.FormerCards = after == 0 && slices.ContainsFunc(s.queue, (*message).isDraft)
 	q.messages = nil
@@ -163,10 +165,24 @@ func (x *inquirer) serve() {
 		}
 		q := x.line[0]
 		x.line = pace.Shift(x.line)
-		if q.step == inLine {
+		switch {
+		case q.step != inLine:
+		case q.forPouch:
+			x.shorten(q)
+		default:
 			x.ask(q)
 		}
 	}
+}
+
+// shorten starts an inquiry again, with questions whose replies fit a link's allowance.
+func (x *inquirer) shorten(q *inquiry) {
+	if q.conclude != nil {
+		x.outbox.askAboutKept(q.stream, idsInAQuestion)
+		return
+	}
+	x.end(q.stream)
+	x.outbox.FollowCard(q.stream.to)
 }
 
 func (x *inquirer) ask(q *inquiry) {

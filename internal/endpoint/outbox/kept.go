@@ -103,7 +103,7 @@ func (o *Outbox) askAboutKept(s *stream, most int) {
 	})
 	switch {
 	case last != 0:
-		o.inquireKept(s, ask)
+		o.inquireKept(s, ask, most > idsInAQuestion)
 	case k.after != 0:
 		k.after = 0
 		o.askAboutKept(s, most)
@@ -112,10 +112,10 @@ func (o *Outbox) askAboutKept(s *stream, most int) {
 	}
 }
 
-func (o *Outbox) inquireKept(s *stream, ask *wire.Ask) {
+func (o *Outbox) inquireKept(s *stream, ask *wire.Ask, forPouch bool) {
 	k, x := s.keeping, o.inquirer
 	k.rest(x)
-	k.inquiry = &inquiry{stream: s, conclude: func(counted []wire.Answer) { o.release(s, ask, counted) }}
+	k.inquiry = &inquiry{stream: s, forPouch: forPouch, conclude: func(counted []wire.Answer) { o.release(s, ask, counted) }}
 	x.pose(k.inquiry, ask)
 	x.line = append(x.line, k.inquiry)
 	x.serveSoon()
@@ -126,7 +126,7 @@ func (o *Outbox) reopenKept(s *stream, ask *wire.Ask) *inquiry {
 	k := s.keeping
 	if k.inquiry == nil || k.inquiry.question.Question != ask.Question {
 		k.after = 0
-		o.inquireKept(s, ask)
+		o.inquireKept(s, ask, true)
 	}
 	return k.inquiry
 }

@@ -67,7 +67,7 @@ func (d *Device) checkOrderByName(m *Message, in report.Incoming) {
 		if m.From.copies > 0 || later.From.Revoked || m.Begun() && (d.Restored || n.replaced(d)) {
 			continue
 		}
-		waitedOut := later.receivedAt-later.sentAt >= longestHold
+		waitedOut := later.receivedAt-later.sentAt >= longestHold || d.hadGivenUpOn(m, later)
 		if resealed := m.Letters[0].To != d; later.AfterBreak && !waitedOut && !resealed && m.savedIn.intact(n, m.To) && m.savedIn.onlyHome(n, m.To) {
 			n.Failf("P2: %s received %s after %s, which was sent under the same name once that was saved", d, m, later)
 		}

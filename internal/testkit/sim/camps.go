@@ -85,8 +85,8 @@ func (n *Network) watchMembers(from, to *Device, f wire.Frame) {
 			n.Failf("%s shows its card to %s, which is not in its camp", from, to)
 		}
 	case *wire.Clock:
-		if !f.Asks && !f.Behind && f.Time.Time().Sub(n.Time()).Abs() > time.Second {
-			to.heardWrongClock, to.heardSlowClock = true, to.heardSlowClock || f.Time.Time().Before(n.Time())
+		if !f.Asks && !f.Behind && n.Time().Sub(f.Time.Time()) > time.Second {
+			to.heardSlowClock = true
 		}
 	case *wire.Deliver:
 		from.CheckMayCarry()
@@ -134,6 +134,13 @@ func (d *Device) hasUnreportedAck(m *Message, owners []*Relay) bool {
 		return slices.ContainsFunc(owners, func(r *Relay) bool { return !slices.Contains(ack.On, r) })
 	}
 	return slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.To == d && slices.ContainsFunc(l.nearbyAcks(), lacked) })
+}
+
+// hadGivenUpOn reports whether a member had already waited in vain for a saved message, and let one pass it that a later one follows.
+func (d *Device) hadGivenUpOn(saved, later *Message) bool {
+	return d.Camp != nil && slices.ContainsFunc(d.Inbox, func(first *Message) bool {
+		return later.follows(first) && first.sentAt > saved.savedIn.at && first.receivedAt-first.sentAt >= longestHold
+	})
 }
 
 // CheckMayCarry is P4 for mail that a device gives another. It may leave after the expiry only if two clocks are slow.

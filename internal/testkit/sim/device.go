@@ -57,7 +57,7 @@ type Device struct {
 	reissues uint64
 	lagging  bool // its clock was behind when it last had to trust it, so it cannot know of an expiry before relays say so
 
-	heardWrongClock, heardSlowClock bool // from a member of its camp
+	heardSlowClock bool // from a member of its camp
 
 	lives      lifeWatch
 	copyDiedAt time.Duration // its last copy, whose links then look alive
