@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/blob"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -109,4 +111,18 @@ func TestEachGapIsReportedInItsPlaceWhenSomeLostMailComesAgain(t *testing.T) {
 	r.has("two", "four")
 	gaps := r.in.Gaps()
 	r.Expect(len(gaps) == 2 && gaps[1].After == r.in.List(0, 1)[0].Pos, "the gaps are %v", gaps)
+}
+
+func TestALateLetterThatWaitsForItsBodyAsksNoMore(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	long := bilal.seals(label.Label{Fields: label.Fields{label.BodyIn(blob.Secret{Blob: wire.Blob{Size: 100_000}})}})
+	r.goBack()
+	for _, f := range []*wire.Deliver{bilal.writes("one"), long} {
+		r.a.says(f)
+		r.wait(second, r.owners()...)
+	}
+	asked := r.a.replied
+	r.wait(3*timers.SlowestWant, r.owners()...)
+	r.Expect(r.a.replied == asked, "it has asked %d more questions", r.a.replied-asked)
 }

@@ -97,7 +97,7 @@ func (in *Inbox) turnOf(q *queue, h *held) state {
 		}
 	case h.listsEarlier() && in.hasEarlier(q, h):
 		return awaitsEarlier
-	case in.mayBeReplayed(q, h) && in.forgetStaleReplies(h):
+	case h.state < awaitsRoom && in.mayBeReplayed(q, h) && in.forgetStaleReplies(h):
 		return awaitsReplies
 	}
 	return ready

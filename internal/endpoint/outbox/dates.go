@@ -37,9 +37,20 @@ type dater struct {
 	guessing bool // it has guessed, and has not had the time since
 }
 
+// agreed is the relays' time. Two agree if they are within a minute, and the earlier counts, which is too rough for
+// the order of mail. So the later counts here if the device's own clock bears it out.
+func (d *dater) agreed() (time.Time, bool) {
+	agreed, known := d.env.Keeper.Agreed()
+	own := d.env.Host.Clock().Wall
+	if lead := own.Sub(agreed); lead > clockSlack && lead < time.Minute && d.heardAnyClock() && d.links.ClockOffset().Abs() < clockSlack {
+		return own, known
+	}
+	return agreed, known
+}
+
 // now reports false while letters should wait for the time.
 func (d *dater) now(breakUndated bool) (date wire.Date, guessed, ok bool) {
-	if agreed, known := d.env.Keeper.Agreed(); known {
+	if agreed, known := d.agreed(); known {
 		d.guessAt = 0
 		return wire.DateOf(agreed), false, true
 	}
@@ -58,7 +69,7 @@ func (d *dater) now(breakUndated bool) (date wire.Date, guessed, ok bool) {
 
 // atOnce is now for a letter that may never have relays to wait for.
 func (d *dater) atOnce(breakUndated bool) (date wire.Date, guessed bool) {
-	if agreed, known := d.env.Keeper.Agreed(); known {
+	if agreed, known := d.agreed(); known {
 		return wire.DateOf(agreed), false
 	}
 	d.guessing = true
@@ -133,7 +144,7 @@ func (o *Outbox) checkDates(s *stream, now wire.Date) {
 
 // noteWriting gives a new message its time of writing.
 func (o *Outbox) noteWriting(m *message) {
-	now, agreed := o.env.Keeper.Agreed()
+	now, agreed := o.dater.agreed()
 	if !agreed && o.parts.BreakUndated() {
 		return // it is newer than all of the lost store's mail, which a clock that is about to be set might deny
 	}

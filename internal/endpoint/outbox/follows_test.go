@@ -28,3 +28,15 @@ func TestNoMessageIsWrittenBeforeOneThatIsDelivered(t *testing.T) {
 	next := r.write("two")[0].Letter
 	r.Expect(next.Written() >= first.Letter.Written(), "the second was written %v before the first", first.Letter.Written().Time().Sub(next.Written().Time()))
 }
+
+// Clocks within a minute of each other agree, and the earlier counts. That would date a restored sender's mail before its lost store's.
+func TestOneSlowRelayOfTwoDoesNotDateALetterBack(t *testing.T) {
+	r := connect(t)
+	r.tellTime(1, -40*time.Second)
+	second := r.parts.Links.Find(r.Dials[1])
+	r.parts.Links.Heard(second)
+	r.parts.Links.TakeWelcome(second, &wire.Welcome{Ready: true, Clock: r.Host.Clock().Wall})
+	r.bilal = r.enrol(1)
+	written := r.write("one")[0].Letter.Written().Time()
+	r.Expect(r.Host.Clock().Wall.Sub(written) < 5*time.Second, "it is dated %v back", r.Host.Clock().Wall.Sub(written))
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/label"
@@ -27,6 +28,8 @@ type claim struct {
 	saved  bool
 	on     []*Relay // whose synced stores say that they hold it
 	ever   []*Relay
+
+	unreadable time.Duration // for how long it has been saved, and no honest relay could read it
 }
 
 func (c *claim) String() string { return fmt.Sprintf("blob %d of %s", c.file, c.letter.Message) }
@@ -196,6 +199,9 @@ func (n *Network) auditClaims() {
 		holds := func(r *Relay) bool { return r.Honest() && slices.Contains(c.on, r) && r.hasSynced(c.blob) }
 		if !slices.ContainsFunc(c.on, func(r *Relay) bool { return holds(r) && !slices.Contains(destroyable, r) }) {
 			n.Failf("P2: %s is saved, and on no honest disk that is to stay (it is on %v, and was on %v)", c, c.on, c.ever)
+		}
+		if !slices.ContainsFunc(c.on, func(r *Relay) bool { return holds(r) && !r.Disk.FilesUnreadable }) {
+			c.unreadable += auditEvery
 		}
 		unaware := func(r *Relay) bool { return slices.Contains(c.on, r) && r.mayOverlookRot(c.blob) }
 		owners := slices.DeleteFunc(c.letter.To.Home(), func(r *Relay) bool { return r.Honest() && !holds(r) && !unaware(r) })

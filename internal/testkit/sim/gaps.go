@@ -63,7 +63,7 @@ func (d *Device) checkSkipped(missing, next *Message) {
 	n := d.Net
 	switch {
 	case n.replaced(d) && (missing.Received || missing.lostToRestore() || missing.diedUnseen()):
-	case (d.waitedForLostBody(missing) || d.waitedForSealing(missing)) && d.reportsGapAt(missing):
+	case (d.waitedForLostBody(missing) || d.mayTakeLate(missing)) && d.reportsGapAt(missing):
 	case !d.Restored || !missing.Begun():
 		n.Failf("P2: %s received %s without %s", d, next, missing)
 	case !d.reportsGapAt(missing):
@@ -80,6 +80,14 @@ func (d *Device) waitedForLostBody(m *Message) bool {
 		return c.file < 0 && c.letter.To == d && !slices.ContainsFunc(c.on, (*Relay).Honest)
 	})
 	return gone && n.mayBeLost(m) && !kept && n.Elapsed()-m.sentAt >= longestHold
+}
+
+// mayTakeLate reports whether the phone may pass over a message that can still come. A restored one can't tell a body that all
+// its relays fail to read from one that its lost store has fetched. Its requests slow down, so half of its wait is enough for that.
+func (d *Device) mayTakeLate(m *Message) bool {
+	unreadable := func(c *claim) bool { return c.file < 0 && c.letter.To == d && c.unreadable >= longestHold/2 }
+	waited := d.Net.Elapsed()-m.sentAt >= longestHold
+	return d.waitedForSealing(m) || (d.Restored && waited && slices.ContainsFunc(d.Net.claimsOf(m), unreadable))
 }
 
 // reportsGapAt reports whether the phone shows a gap in a message's place. One that was found before an earlier

@@ -153,6 +153,7 @@ func (n *Network) Pinned(b *roster.Bundle) *world.Disk {
 // Turn hands the relay's key and disk to an adversary.
 func (r *Relay) Turn(modes ...string) {
 	r.Net.Logf("%s turns hostile: %v", r, modes)
+	r.excuseRotBeside()
 	r.Kill()
 	r.Modes = modes
 	r.Start()
@@ -178,6 +179,7 @@ func (r *Relay) Restore(backup *world.Disk) {
 func (r *Relay) LoseDisk() { r.Restore(r.Net.Pinned(r.Net.Bundles[0])) }
 
 func (r *Relay) swapDisk(disk *world.Disk) {
+	r.excuseRotBeside()
 	r.forgetDisk()
 	r.Disk = disk
 	for key, value := range disk.Table() {

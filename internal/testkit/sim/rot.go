@@ -48,6 +48,24 @@ func (r *Relay) mayOverlookRot(b wire.Blob) bool {
 	return file != nil && (!file.removed || r.Net.Time().Sub(r.Net.rotAt) < 2*timers.Housekeeping)
 }
 
+// excuseRotBeside comes before a relay turns, or loses its disk. The storm has waited until the cell is called safe, but that
+// verdict may overlook rot. A blob that only this relay and the rotten one have held has then met two faults.
+func (r *Relay) excuseRotBeside() {
+	n := r.Net
+	if n.rotten == nil || n.rotten == r {
+		return
+	}
+	third := func(other *Relay) bool { return other != r && other != n.rotten && other.Honest() }
+	for _, m := range n.Messages {
+		for _, c := range n.claimsOf(m) {
+			onBoth := slices.Contains(c.on, r) && slices.Contains(c.on, n.rotten)
+			if c.owed() && onBoth && n.rotten.mayOverlookRot(c.blob) && !slices.ContainsFunc(c.on, third) {
+				n.noteLostTwice(m)
+			}
+		}
+	}
+}
+
 // onlyCopyRotted reports whether a file rotted that no other relay ever had, and whose sender is gone. It was never
 // saved, but its relay rightly says that it lacks it, until the operator writes that off.
 func (n *Network) onlyCopyRotted() bool {

@@ -28,6 +28,7 @@ type audience struct {
 
 func (s *storm) turnSly(r *Relay) {
 	s.Logf("%s turns sly", r)
+	r.excuseRotBeside()
 	a := &sly{storm: s, muted: make(map[audience]bool), said: make(map[roster.Key][][]byte)}
 	a.accomplice = accomplice{relay: r, asked: make(map[uint64]question)}
 	a.Speak, a.Hear = a.censor, a.accomplice.hear
