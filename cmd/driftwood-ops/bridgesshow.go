@@ -23,7 +23,7 @@ type bridgesShowCommand struct {
 func (*bridgesShowCommand) Help() string {
 	return "It calls the bridges, so run it on a network that no censor watches, or through a proxy. " +
 		"With --through it first asks that device which deals have been delivered.\n\n" +
-		cli.Example("driftwood-ops bridges --dir desk --roster v48.roster", "driftwood-ops bridges recipes.example.org --dir desk --roster v48.roster --through office")
+		cli.Example("driftwood-ops bridges show --dir desk --roster v48.roster", "driftwood-ops bridges recipes.example.org --dir desk --roster v48.roster --through office")
 }
 
 type bridgeLine struct {

@@ -129,11 +129,14 @@ func (d *dealer) grant(p *Person, w Wish) error {
 func (d *dealer) hand(name string, p *Person) []string {
 	var shared []*Bridge
 	if p.Team != "" && !p.Apart {
-		shared = d.fill(d.usable(d.Teams[p.Team]), teamBridges, Team, d.pool, nil)
-		d.Teams[p.Team] = hostsOf(shared)
+		shared = d.ofTeam(p.Team)
 	}
 	own := slices.DeleteFunc(d.usable(p.Own), func(b *Bridge) bool { return slices.Contains(shared, b) })
 	hand := slices.Concat(shared, own[max(len(shared)+len(own)-deal.MaxBridges, 0):])
+	// Hers may now be at a gate that she has anyway, as after a change of team.
+	if last := len(hand) - 1; last >= len(shared) && atGateOf(hand[last], hand[:last]) > 0 && d.hasOtherGate(hand) && !p.Apart {
+		hand = hand[:last]
+	}
 	known := d.Knew(name)
 	if shared == nil && !p.Apart {
 		lacking := teamBridges - len(slices.DeleteFunc(slices.Clone(hand), func(b *Bridge) bool { return b.Use != Team }))
@@ -142,6 +145,24 @@ func (d *dealer) hand(name string, p *Person) []string {
 	hand = d.fill(hand, deal.MaxBridges, Personal, d.pool, known)
 	p.Own = hostsOf(hand[len(shared):])
 	return hostsOf(hand)
+}
+
+// ofTeam returns a team's bridges. One that is retired is replaced at its own gate if it can be, since the members' personal ones are at the others.
+func (d *dealer) ofTeam(team string) []*Bridge {
+	shared := d.usable(d.Teams[team])
+	for _, host := range d.Teams[team] {
+		if old := d.Bridges[host]; old.Use == Retired && atGateOf(old, shared) == 0 {
+			beside := slices.DeleteFunc(slices.Clone(d.pool), func(b *Bridge) bool { return b.Use != Team || b.Gate.Secret != old.Gate.Secret })
+			shared = d.fill(shared, len(shared)+1, Team, beside, nil)
+		}
+	}
+	shared = d.fill(shared, teamBridges, Team, d.pool, nil)
+	d.Teams[team] = hostsOf(shared)
+	return shared
+}
+
+func (d *dealer) hasOtherGate(hand []*Bridge) bool {
+	return slices.ContainsFunc(d.pool, func(b *Bridge) bool { return atGateOf(b, hand) == 0 })
 }
 
 func (d *dealer) usable(hosts []string) (bridges []*Bridge) {

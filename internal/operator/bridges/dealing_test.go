@@ -142,6 +142,20 @@ func TestRetiringABridgeChangesOnlyThatBridge(t *testing.T) {
 	}
 }
 
+func TestChangingTeamsKeepsThreeGates(t *testing.T) {
+	l, wishes := pool(t, 3, 18, 0), staffOf(10, 10)
+	dealTo(t, l, wishes...)
+	for i := range wishes {
+		wishes[i].Team = new(fmt.Sprint("team", i%10))
+	}
+	dealTo(t, l, wishes...)
+	for name, p := range l.People {
+		if l.Gates(p.Latest()) != 3 {
+			t.Fatalf("%s has %v", name, p.Latest().Hosts)
+		}
+	}
+}
+
 func TestWishesLastUntilTheyAreChanged(t *testing.T) {
 	l, amina := pool(t, 3, 18, 3), phone("amina")
 	dealTo(t, l, Wish{Recipient: amina, Team: new("north"), Only: new(true)})
