@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"tideline.example/driftwood/internal/app/nearby"
+	"tideline.example/driftwood/internal/protocol/camp"
 )
 
 // A Discovery finds devices nearby. Rosters and the members of a camp prove themselves, so a
@@ -43,6 +44,7 @@ type neighbours struct {
 	self         nearby.Self
 	given, found []string // by the app, and by its Discovery
 	heard        nearby.Found
+	members      []camp.Member           // from all of those
 	adverts      map[string]issuedAdvert // by address
 
 	mu            sync.Mutex
@@ -97,8 +99,17 @@ func (n *neighbours) tellCore() {
 			members = append(members, seen.Member)
 		}
 	}
+	n.members = members
 	n.d.core.SetNeighbours(addresses)
 	n.d.core.SetMembers(members)
+}
+
+// hears reports whether a member of the camp advertises this name.
+func (n *neighbours) hears(name string) (heard bool) {
+	n.d.host.Do(func() {
+		heard = slices.ContainsFunc(n.members, func(m camp.Member) bool { return n.self.Camp.Names(m.Advert, name) })
+	})
+	return heard
 }
 
 // followCore takes up a new camp, role or roster. It runs on the loop, within an event.

@@ -211,6 +211,9 @@ func (d *Device) ask(ctx context.Context, name string) error {
 	starting, cancel := context.WithDeadline(ctx, d.opened.Add(firstContact))
 	defer cancel()
 	d.awaitWord(ctx)
+	if d.neighbours.hears(name) { // it is no typing error, and the uplink may just have died unnoticed
+		return nil
+	}
 	if err := d.Lookup(starting, name); !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}

@@ -91,6 +91,9 @@ func TestCampMailGoesByCourierAndByStickPastABurn(t *testing.T) {
 		write(partners, members, 1000/len(members))
 		v.awaitSaved(partners...)
 		driver.collect(members)
+		if outbox := members[0].command("outbox --undelivered"); !strings.Contains(outbox, "partner-000: with a courier since ") {
+			t.Errorf("the outbox says:\n%s", outbox)
+		}
 		burned := fmt.Sprintf("c0%d-a", round+1)
 		v.burn(burned, burned+"2")
 		v.destroy(burned)

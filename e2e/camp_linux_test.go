@@ -46,13 +46,28 @@ func TestCampOf200(t *testing.T) {
 	woke := time.Now()
 	sleeper.moveTo(v.wifi, radio.Quality{})
 	sleeper.switchOn("driftwood", "")
+	v.eventually("it gets its text", func() bool { return sleeper.received() == 0 })
+	t.Logf("a member that came back at a new address had its mail after %v", time.Since(woke))
 	sleeper.text(members[2])
-	v.eventually("mail passes both ways", func() bool { return sleeper.received()+members[2].received() == 0 })
+	v.eventually("its own text arrives", func() bool { return members[2].received() == 0 })
 	took := time.Since(woke)
-	t.Logf("a member that came back at a new address had exchanged mail after %v", took)
+	t.Logf("its own text had arrived after %v", took)
 	if took > 10*time.Second {
 		t.Error("that is too long")
 	}
+
+	v.renew("")
+	imported := time.Now()
+	members[50].command("roster import %s", v.roster())
+	for _, p := range members {
+		p.await("has the new roster", func(s localapi.Status) bool { return s.Version == 2 })
+	}
+	took = time.Since(imported)
+	t.Logf("a roster that one member imported had reached all after %v", took)
+	if took > time.Minute {
+		t.Error("that is too long")
+	}
+	time.Sleep(10 * time.Second) // for the capture of everyone's new adverts
 
 	if s := outsider.state(); s.Camp.Members != 0 || s.Camp.Linked != 0 || s.Undelivered != 1 || members[0].received() != 1 {
 		t.Errorf("a device with another code has got in: %+v", s)

@@ -149,7 +149,7 @@ func (p *campPhone) text(to *campPhone) localapi.Outgoing {
 	body := fmt.Sprintf("Text %d from %s to %s. %s", len(earlier)+1, p.name, to.name, strings.Repeat("The road is open. ", 4))
 	v.sent[to.name][p.name] = append(earlier, body)
 	v.mu.Unlock()
-	sent, err := call[localapi.Outgoing](p.site, p.folder, "POST", "/v1/send?wait=queued&lookup=false&to="+to.name, body)
+	sent, err := call[localapi.Outgoing](p.site, p.folder, "POST", "/v1/send?wait=queued&to="+to.name, body)
 	p.must(err)
 	return sent[0]
 }

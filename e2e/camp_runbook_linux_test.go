@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/app/localapi"
 )
@@ -27,6 +28,14 @@ func TestCampRunbooks(t *testing.T) {
 	if inbox := bilal.command("inbox"); !strings.Contains(inbox, "(nearby; card never confirmed by relays): Water at tent 4") {
 		t.Errorf("his inbox is: %s", inbox)
 	}
+
+	// A command needs no running program, and one that waits for "saved" is content with "delivered".
+	bilal.program.stop()
+	began := time.Now()
+	if sent := bilal.command("send amina Thanks"); !strings.HasPrefix(sent, "delivered") {
+		t.Errorf("send says: %s", sent)
+	}
+	t.Logf("a send without a running program took %v", time.Since(began))
 
 	v.playRunbook("A phone is stolen in a camp", func(string) {})
 	amina.command("send driver 'New code' --wait delivered")
@@ -53,7 +62,7 @@ func (v *valley) playRunbook(heading string, after func(script string)) {
 			case machine == "desk":
 				v.run("%s", script)
 			case strings.Contains(header[2], "leave it running"):
-				p.start("env DRIFTWOOD_DIR=%s %s", p.folder, script)
+				p.program = p.start("env DRIFTWOOD_DIR=%s %s", p.folder, script)
 				p.await("runs", func(localapi.Status) bool { return true })
 			default:
 				p.run("export DRIFTWOOD_DIR=%s\n%s", p.folder, script)

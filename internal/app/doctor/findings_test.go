@@ -29,6 +29,11 @@ func TestFindings(t *testing.T) {
 		{"expired everywhere", "expired", func(e *Evidence) { e.Status.Expired = true }},
 		{"a fast clock", "wrong_clock expired", func(e *Evidence) { e.Status.Expired, e.Status.ClockOffsetMS = true, -1e9 }},
 		{"a roster from tomorrow", "wrong_clock", func(e *Evidence) { e.Now = now.Add(-24 * time.Hour) }},
+		{"a camp beside relays", "healthy", func(e *Evidence) { e.Status.Camp.Joined = true }},
+		{"a camp", "no_network camp_only", inCamp(localapi.Camp{Members: 3})},
+		{"alone in a camp", "no_network camp_alone", inCamp(localapi.Camp{})},
+		{"new in a camp", "no_network camp_new_device", inCamp(localapi.Camp{Members: 3, AwaitsOwners: true})},
+		{"a camp's clocks", "no_network camp_clocks", inCamp(localapi.Camp{Members: 3, AwaitsClocks: true})},
 		{"revoked", "revoked", func(e *Evidence) { e.Status.Revoked = true }},
 	} {
 		e := Evidence{
@@ -48,6 +53,11 @@ func TestFindings(t *testing.T) {
 			t.Errorf("%s: %s", c.name, got)
 		}
 	}
+}
+
+func inCamp(camp localapi.Camp) func(*Evidence) {
+	camp.Joined = true
+	return func(e *Evidence) { e.Probes, e.Status.Connected, e.Status.Camp = nil, nil, camp }
 }
 
 func TestAnOldProgramIsNotJudgedByProbesOfAnotherProtocol(t *testing.T) {

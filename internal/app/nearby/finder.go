@@ -15,7 +15,7 @@ const (
 	crowdRate     = 75                  // the most announcements a second, of all devices together
 	leastGap      = 3 * time.Second / 2 // between one device's announcements
 	greetings     = 3                   // quick announcements of a newcomer, in case some are lost
-	questions     = 2
+	questions     = 3
 	firstQuestion = time.Second / 2
 	askAgain      = 5 * time.Second
 	reportDelay   = 100 * time.Millisecond
@@ -155,11 +155,11 @@ func (f *finder) ask(now time.Time) {
 	if f.questions == 0 {
 		question = browse(announcers) // a phone's own service speaks only when it is asked
 	}
+	f.asked = now
+	f.noteQuestion(now)
 	for _, p := range f.on {
 		f.send(p.network, question)
 	}
-	f.asked = now
-	f.noteQuestion(now)
 }
 
 // noteQuestion puts the next one off, whoever has asked.

@@ -25,10 +25,10 @@ type wifi struct {
 
 type phone struct {
 	*finder
-	ip     netip.Addr
-	due    time.Time
-	asleep bool
-	sent   [][]byte
+	ip           netip.Addr
+	due          time.Time
+	asleep, deaf bool
+	sent         [][]byte
 }
 
 func newWifi() *wifi { return &wifi{now: time.Unix(1e9, 0), packets: make(map[int64]int)} }
@@ -56,7 +56,7 @@ func (w *wifi) add(count int, code camp.Code) (last *phone) {
 func (w *wifi) carry(packet []byte, from netip.Addr) {
 	message, _ := unpack(bytes.Clone(packet))
 	for _, p := range w.phones {
-		if !p.asleep {
+		if !p.asleep && !p.deaf {
 			p.handle(&message, from, w.now)
 			p.due = w.now
 		}
@@ -126,6 +126,20 @@ func TestAMemberThatWakesIsNewsAndOneThatStaysAwayIsForgotten(t *testing.T) {
 	w.run(forgetAfter + round)
 	if len(amina.reported.Members) > 0 {
 		t.Error("he is still listed")
+	}
+}
+
+func TestANewcomerAsksAgainInCaseTheAnswersWereLost(t *testing.T) {
+	w := newWifi()
+	w.add(20, ourCamp)
+	w.run(2 * round)
+	newcomer := w.add(1, ourCamp)
+	newcomer.deaf = true
+	w.run(askAgain)
+	newcomer.deaf = false
+	w.run(3 * time.Second)
+	if got := len(newcomer.reported.Members); got != 20 {
+		t.Errorf("it knows %d members", got)
 	}
 }
 
