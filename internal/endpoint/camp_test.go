@@ -283,7 +283,19 @@ func TestAMemberCannotPassForAnother(t *testing.T) {
 	})
 }
 
-func TestAMemberThatFloodsIsRationed(t *testing.T) {
+func TestAMembersLettersAreRationed(t *testing.T) {
+	inCamp(t, sim.Config{Cells: 2}, 2, func(s *stage, c *sim.Camp, _ *sim.Cut) {
+		a, b := s.Devices[0], s.Devices[1]
+		a.Delay, b.Delay = milli, milli
+		for range 1000 {
+			a.Send(b, 100)
+		}
+		s.Never("too many were taken", 2*second, func() bool { return len(b.Inbox) > 700 })
+		s.AwaitReceived(10*second, s.Messages...)
+	})
+}
+
+func TestAMemberThatFloodsIsHungUpOn(t *testing.T) {
 	inCamp(t, sim.Config{Cells: 2}, 3, func(s *stage, c *sim.Camp, _ *sim.Cut) {
 		a, b, liar := s.Devices[0], s.Devices[1], s.Devices[2]
 		s.lieNearby(liar, func(l host.Link, f wire.Frame) {
@@ -296,7 +308,7 @@ func TestAMemberThatFloodsIsRationed(t *testing.T) {
 		liar.Send(b, 100)
 		s.Run(5 * second)
 		s.AwaitReceived(2*second, a.Send(b, 100))
-		if *answers > 2000 {
+		if *answers > 500 {
 			s.Failf("the flood got %d answers", *answers)
 		}
 	})
