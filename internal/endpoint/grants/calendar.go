@@ -102,6 +102,21 @@ func (c *calendar) ensureSeed() {
 	FirstRows(seed, c.env.Store.Put)
 }
 
+// renewSeed follows a sender that has no tree, because damage has taken that or its part of the seed. The other trees stay.
+func (c *calendar) renewSeed() {
+	var old [][]byte
+	for key := range record.Rows(c.env.Store, []byte{rows.SeedTable}, nil) {
+		old = append(old, key)
+	}
+	for _, key := range old {
+		c.env.Store.Delete(key)
+	}
+	c.ensureSeed()
+	c.young, c.youngSince = true, 0
+	c.save()
+	c.look()
+}
+
 // mayGrant reports whether every copy of the folder that is within timers.RestoreReach has the seed.
 func (c *calendar) mayGrant() bool {
 	now, known := c.env.Keeper.Agreed()

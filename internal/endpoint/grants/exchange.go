@@ -61,18 +61,23 @@ func (s *Set) TakeLetter(l *wire.Letter, from *card.Card) (done bool) {
 		return true
 	}
 	if l.Form == wire.KeyAsk {
-		s.takeAsk(l, box)
+		s.takeAsk(l, from, box)
 	} else {
 		s.takeGrant(l, box)
 	}
 	return true
 }
 
-func (s *Set) takeAsk(l *wire.Letter, box *letter.Box) {
-	if asker, err := box.OpenAsk(l); err == nil {
-		record.Put(s.env.Store, record.Key(rows.OwedGrantTable, l.From), &owedRow{to: l.From, phone: l.FromKey, asker: asker})
-		s.lookIn(0)
+func (s *Set) takeAsk(l *wire.Letter, from *card.Card, box *letter.Box) {
+	asker, err := box.OpenAsk(l)
+	if err != nil {
+		return
 	}
+	if s.unused(s.nameOf(from.Key)) == nil {
+		s.calendar.renewSeed()
+	}
+	record.Put(s.env.Store, record.Key(rows.OwedGrantTable, l.From), &owedRow{to: l.From, phone: l.FromKey, asker: asker})
+	s.lookIn(0)
 }
 
 func (s *Set) takeGrant(l *wire.Letter, box *letter.Box) {

@@ -7,10 +7,12 @@ import (
 	"crypto/mlkem"
 	"crypto/mlkem/mlkemtest"
 	"crypto/sha256"
+	"maps"
 	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/grants"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/keytree"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -30,6 +32,13 @@ func (d *Device) plantSeed() {
 	seed := sha256.Sum256(d.Identity.Key) // nobody is seized here, so it need not be drawn
 	grants.FirstRows(keytree.Key(seed[:]), d.Disk.Fill)
 	d.Disk.Fill([]byte(seedMark), []byte{1})
+}
+
+// LoseTrees restarts the device without the rows that hold its senders' unused keys.
+func (d *Device) LoseTrees() {
+	d.Kill()
+	maps.DeleteFunc(d.Disk.Table(), func(key string, _ []byte) bool { return key[0] == rows.TreeTable || key == seedMark })
+	d.Start()
 }
 
 // noteKeyless allows a store that has lost its seed to refuse a protected letter. No other may.
