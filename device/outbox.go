@@ -196,10 +196,11 @@ func (d *Device) SendCheckedWith(ctx context.Context, to string, body []byte, te
 }
 
 // awaitWord lets a device that has just started hear of a renewal, or of an expiry that its clock has missed.
+// In a camp with no relays, members' clocks decide whether the message leaves.
 func (d *Device) awaitWord(ctx context.Context) {
-	d.WaitStatus(ctx, func(Status) bool {
+	d.WaitStatus(ctx, func(s Status) bool {
 		awaits, _ := read(d, d.core.AwaitsWord)
-		return !awaits
+		return !awaits || (s.Camp.Members > 0 && len(s.Connected) == 0 && !s.Expired)
 	})
 }
 
