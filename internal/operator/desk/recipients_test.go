@@ -26,12 +26,13 @@ func TestSecretsGoOnlyToAKeyThatTwoOwnersShow(t *testing.T) {
 			if relay == s.home()[0] {
 				return nil
 			}
-			return &wire.Records{Complete: true}
+			return &wire.Records{Version: s.Bundle.Roster.Version, Complete: true}
 		}
 	}
 	if isRecipient(oneShowsIt) {
 		t.Error("one owner's word was enough")
 	}
+	s.replaced(s.there) // by a phone that this desk has never seen, and so cannot end
 	s.want(s.revoke(s.here, offline, false), desk.ErrNoted)
 	if isRecipient(sim.Online) {
 		t.Error("a revocation that is only noted was passed over")
