@@ -29,8 +29,10 @@ Most changes were made in batches, and a row with several has only their joint g
 | Slow, real: the last of 200 phones was back after 62 s. | Polls and the sweep shared the link with the first handshake, and the direct way had 3 s more. The allowance for a start also outlasted the start. | Home relays go first, a way that has been silent gets no more time, and the allowance ends once the device is whole. | 46 s |
 | Slow: a sender was short 11 s late, and then tunnelled through its dead links. | Nothing looked at the ways when knocking began. | It does, and all silent links make room. | The mean of the first four seeds fell from 42 to 36 s. |
 | Slow: every step waited three times too long. | Bridges' certificates stood ahead of the relays' handshakes, so 30 kbit/s was timed as 5. | Such handshakes cannot show less than 30 kbit/s. Ignoring them would leave the rate unknown, which counts as thin. | A mirror behind two seized gates: at most 42 s, from over 60 |
+| A command showed `saved` on liars' receipts, behind a bridge that stalled the honest relays. | Both tries of its search took that bridge, and ended before the bridge's trial did. The first test missed it, since its liars could give no proof. | A search is not complete while a way is in its first trial. | 0 of 16 runs, from 12 |
 | After a mere break a device sometimes stayed on a bridge. | A bridge's packet happened to be the first through. | When a bridge answers, the direct way is called afresh. It needs one round trip to the bridge's two. | 0 of 96 breaks |
 
+With all of these, 200 real phones on the slow link were back after 31 s, and a link restored a phone in 11.5 s (one run each).
 The tightest case left is a seized bridge in use on the slow link: 32 to 57 s in 10 seeds. Of that, 30 s pass before a roll is missed.
 
 ## Smaller choices

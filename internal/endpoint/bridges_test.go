@@ -181,25 +181,30 @@ func TestBridgesThatHideTheMirrorHideNoRoster(t *testing.T) {
 func TestBridgesAreAllTriedBeforeACommandShowsSaved(t *testing.T) {
 	for name, vice := range vices {
 		t.Run(name, func(t *testing.T) {
-			playBridged(t, 4, lte, func(s *stage) {
-				seized, liars := s.goOnBridge(), slices.Concat(s.from.Home(), s.to.Home())
-				s.from.Kill()
-				s.to.Kill()
-				for _, r := range liars {
-					r.Hold.Set(true)
-				}
-				s.Seize(seized, vice, append(sim.Parties(liars), s.Mirror, s.Recovery)...)
-				s.Renew()
-				s.Publish(s.Relays...)
-				s.Run(2 * minute)
-				s.from.Brief = true
-				s.from.Start()
-				m := s.from.Send(s.to, 100)
-				s.Await("the roster, or a verdict", minute, func() bool { return m.Saved || s.from.Current() })
-				if !s.from.Current() {
-					t.Errorf("the message shows as saved under the old roster")
-				}
-			})
+			// With no direct way to wait for, every try fails at once.
+			for run, only := range []bool{false, true, false, true} {
+				playBridged(t, 3, lte, func(s *stage) {
+					s.Run(time.Duration(run) * minute) // other timings, since much depends on which cell is first asked for a proof
+					s.Deal(s.from, only, s.Bridges...)
+					seized, liars := s.goOnBridge(), slices.Concat(s.from.Home(), s.to.Home()[:2]) // enough for a proof and two receipts
+					s.from.Kill()
+					s.to.Kill()
+					for _, r := range liars {
+						r.Hold.Set(true)
+					}
+					s.Seize(seized, vice, append(sim.Parties(liars), s.Mirror, s.Recovery)...)
+					s.Renew()
+					s.Publish(s.Relays...)
+					s.Run(2 * minute)
+					s.from.Brief = true
+					s.from.Start()
+					m := s.from.Send(s.to, 100)
+					s.Await("the roster, or a verdict", minute, func() bool { return m.Saved || s.from.Current() })
+					if !s.from.Current() {
+						t.Errorf("the message shows as saved under the old roster")
+					}
+				})
+			}
 		})
 	}
 }

@@ -234,7 +234,7 @@ func (s *search) advance() {
 		return
 	}
 	switch end, begun := s.triesEnd(); {
-	case !begun:
+	case !begun, s.phase == secondTry && s.links.Dialer().Undecided():
 	case s.env.Now() < end:
 		s.stepBy(end)
 	case s.phase == secondTry || (s.sweep.heardAll() && s.mirrors.heardAll()):

@@ -146,11 +146,25 @@ func (s *Set) followDeal() {
 			s.EndFetches(w.url)
 		}
 	}
-	for link, d := range s.dials {
-		if !s.allowed(d.tryOn(link).way) {
-			s.hooks.Reconnect()
-			break
-		}
+	if len(s.forbidden()) > 0 {
+		s.hooks.Reconnect()
+	}
+	for _, d := range s.forbidden() { // those that are left are a courier's
+		d.Close()
+		s.hooks.Failed(d, errForbidden)
 	}
 	s.hooks.Changed()
+}
+
+var errForbidden = errors.New("the device's new deal does not allow this way")
+
+// forbidden lists the dials and links that take a way which is no longer allowed, the oldest first.
+func (s *Set) forbidden() (dials []*dial) {
+	for link, d := range s.dials {
+		if !s.allowed(d.tryOn(link).way) {
+			dials = append(dials, d)
+		}
+	}
+	slices.SortFunc(dials, func(a, b *dial) int { return a.number - b.number })
+	return slices.Compact(dials)
 }

@@ -12,8 +12,9 @@ import (
 type dial struct {
 	host.Link
 	race
-	route host.Route
-	way   *way // once it is open
+	number int
+	route  host.Route
+	way    *way // once it is open
 
 	turn    turn
 	shaking host.Alarm // for the next handshake
@@ -36,7 +37,8 @@ func (s *Set) Dial(route host.Route) host.Link { return s.dial(route, false) }
 func (s *Set) Knock(route host.Route) host.Link { return s.dial(route, true) }
 
 func (s *Set) dial(route host.Route, held bool) *dial {
-	d := &dial{route: route, race: race{held: held, canWait: route.Limit != 0}}
+	s.dialled++
+	d := &dial{number: s.dialled, route: route, race: race{held: held, canWait: route.Limit != 0}}
 	d.failed = func(err error) { s.hooks.Failed(d, err) }
 	if route.Connected == nil {
 		d.turn = given

@@ -35,6 +35,7 @@ type search struct {
 	stateAt   time.Duration
 	shortage  shortage
 	linked    bool // as in the last Outlook
+	retrying  host.Alarm
 	reviewing host.Alarm
 }
 
@@ -110,7 +111,7 @@ func (s *Set) beginSearch() {
 
 func (s *Set) tryAgain() {
 	s.freeAt = max(s.freeAt, s.Now()+timers.FirstRedial) // the home relays go first
-	s.After(0, func() {                                  // the links and the sweep call Review in the middle of their own work
+	s.retrying.Set(s.Host, s.Now(), func() {             // the links and the sweep call Review in the middle of their own work
 		s.hooks.TryAgain()
 		s.advanceRaces()
 	})

@@ -84,6 +84,13 @@ func (s *Set) demote(failed *way) {
 	s.tryAgain()
 }
 
+// Undecided reports whether a way is in its first trial, after which the silent relays will be tried by another.
+// Until then their silence shows nothing.
+func (s *Set) Undecided() bool {
+	untested := slices.DeleteFunc(slices.Clone(s.order), func(w *way) bool { return w.demoted })
+	return s.retrying.IsSet() || (len(untested) > 1 && slices.ContainsFunc(untested, func(w *way) bool { return w.length > 0 }))
+}
+
 func (s *Set) endTrials() {
 	s.shortage = noShortage
 	for _, w := range s.order {

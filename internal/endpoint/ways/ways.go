@@ -63,6 +63,7 @@ type Set struct {
 	trip      time.Duration // in which a bridge or a lender last accepted a connection
 
 	races     []*race // that are under way
+	dialled   int
 	dials     map[host.Link]*dial
 	polling   map[pollBy]bool
 	mirrorWay map[string]*way // by which each last answered
