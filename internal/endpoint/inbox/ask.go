@@ -152,7 +152,7 @@ func (in *Inbox) lacksReplies(q *queue, h *held) (lacks bool) {
 		} else if in.owners.wayTo(owner.Key) != nil {
 			askedAt = in.env.Now() // the question leaves at the end of this review
 		}
-		lacks = in.owners.awaitReply(owner.Key, askedAt) || in.env.Now() < in.history.vigilUntil || lacks
+		lacks = in.owners.awaitReply(owner.Key, askedAt) || in.history.keepsVigil() || lacks
 	}
 	short := !h.overruled && !in.hasEnoughReplies(h)
 	if (short || (lacks && h.listsEarlier())) && in.hasRunOut(q, false) {

@@ -38,6 +38,7 @@ type past struct {
 	formerKnown bool   // it has found out whether another phone had its name before
 	wariness    wariness
 	waryBefore  wire.Date // when it became dated
+	brokeAt     wire.Date // when it last found a break
 	leapDue     bool      // positions have yet to leap to the relays' time
 	reusedLate  bool      // some that the lost store had used may have been used here too
 
@@ -67,6 +68,7 @@ func (p *past) Code(c *wire.Coder) {
 	c.Uint(&p.untraced)
 	if c.More() {
 		c.Uint(&p.inherited)
+		p.brokeAt.Code(c)
 	}
 }
 
@@ -143,7 +145,7 @@ func (h *History) start() {
 
 // breakOff is common to going back and to replacing another.
 func (h *History) breakOff(reused bool) {
-	h.breaks++
+	h.breaks, h.brokeAt = h.breaks+1, h.in.now()
 	h.wariness, h.leapDue, h.reusedLate = undated, true, h.reusedLate || reused
 	h.save()
 }
@@ -202,6 +204,14 @@ func (h *History) beforePosition() {
 		h.reusedLate = true
 		h.save()
 	}
+}
+
+// keepsVigil reports whether no owner counts as away. A run that began after the break goes by its date.
+func (h *History) keepsVigil() bool {
+	if h.vigilUntil > 0 {
+		return h.in.env.Now() < h.vigilUntil
+	}
+	return h.in.now().Time().Sub(h.brokeAt.Time()).Abs() < timers.Vigil
 }
 
 // wary reports whether another store may lately have taken this name's mail.

@@ -126,3 +126,18 @@ func TestALateLetterThatWaitsForItsBodyAsksNoMore(t *testing.T) {
 	r.wait(3*timers.SlowestWant, r.owners()...)
 	r.Expect(r.a.replied == asked, "it has asked %d more questions", r.a.replied-asked)
 }
+
+func TestARestartDoesNotEndTheWaitForEveryOwner(t *testing.T) {
+	r := start(t)
+	had := r.writer("bilal").writes("had")
+	r.goBack()
+	lost := answerBy(r.Identity, wire.Acked, "bilal", had.Letter.ID, r.a.greeting().Leaps[0].First+1)
+	r.a.says(had)
+	r.wait(timers.AwayAfter+2*second, r.a, r.b) // after which the third counts as away
+	r.restart()
+	r.a.says(had)
+	r.wait(second/2, r.a, r.b)
+	r.c.replies(wire.Reply{Answers: []wire.KeptAnswer{{Answer: lost}}})
+	r.wait(timers.Vigil, r.owners()...)
+	r.has()
+}

@@ -168,13 +168,13 @@ func (o *Outbox) settleWriting(m *message, l *wire.Letter, now wire.Date) wire.D
 		// The offset is rounded so that two copies of a store come to the same time.
 		m.writtenAt, m.byOwnClock = m.writtenAt.Add(o.parts.Links.ClockOffset().Round(2*clockSlack)), false
 	}
-	// Whatever the clocks have done, no message of a store was written before the one that it follows.
+	// Whatever the clocks have done, each message of a store was written after the one that it follows.
 	if m.stream.ackedPos < m.pos {
-		m.writtenAt = max(m.writtenAt, m.stream.ackedWritten)
+		m.writtenAt = max(m.writtenAt, m.stream.ackedWritten+1)
+	}
+	if before := m.stream.before(m.pos); before != nil {
+		m.writtenAt = max(m.writtenAt, before.writtenAt+1)
 	}
 	m.writtenAt = min(m.writtenAt, l.Date)
-	if before := m.stream.before(m.pos); before != nil {
-		m.writtenAt = max(m.writtenAt, before.writtenAt)
-	}
 	return m.writtenAt
 }

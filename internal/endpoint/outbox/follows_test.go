@@ -40,3 +40,15 @@ func TestOneSlowRelayOfTwoDoesNotDateALetterBack(t *testing.T) {
 	written := r.write("one")[0].Letter.Written().Time()
 	r.Expect(r.Host.Clock().Wall.Sub(written) < 5*time.Second, "it is dated %v back", r.Host.Clock().Wall.Sub(written))
 }
+
+// With equal times, one that came after the others would not be marked late.
+func TestMessagesThatAreDatedTogetherHaveRisingTimesOfWriting(t *testing.T) {
+	r := connect(t)
+	r.breaks, r.undated = 1, true
+	r.bilal = r.enrol(1)
+	r.write("one", "two")
+	r.tellTime(3, 0)
+	r.settle()
+	letters := r.uploads()
+	r.Expect(letters[0].Letter.Written() < letters[1].Letter.Written(), "both were written at %v", letters[0].Letter.Written().Time())
+}
