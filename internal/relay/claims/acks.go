@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/node"
 )
 
 // A messageState is what the relay has of the message that a claim names.
@@ -120,8 +121,10 @@ func (t *Table) followEnd(c *claim, acks []wire.KeptAnswer) {
 	if r := t.recipients[c.Route.To]; r != nil {
 		r.questions = pace.Ration{}
 	}
-	if c.origin != nil {
-		t.Reply(*c.origin, &wire.Delivered{Answer: acks[len(acks)-1].Answer})
+	for _, origin := range []*node.Origin{c.origin, c.pouch} {
+		if origin != nil {
+			t.Reply(*origin, &wire.Delivered{Answer: acks[len(acks)-1].Answer})
+		}
 	}
 }
 

@@ -7,7 +7,16 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/internal/relay/node"
 )
+
+func (c *claim) heardFrom(origin node.Origin) {
+	if origin.IsCarried() {
+		c.pouch = &origin
+	} else {
+		c.origin = &origin
+	}
+}
 
 // HeldFor lists the blobs that wait for a device, for the reply to its pouch. Those of each sender's first waiting letter
 // that has any come apart, since one may be its body, and hold up the rest. It sends a notice of each claim

@@ -112,6 +112,7 @@ type claim struct {
 	audited bool // the signature on its message's ack has been checked since that last changed
 
 	origin *node.Origin // the way back to its sender, if that has been heard
+	pouch  *node.Origin // the same for its latest pouch, which may be a replay, and so is kept apart
 	asked  bool         // it was refused, and its recipient has just been reminded of it
 	notice host.Alarm
 }

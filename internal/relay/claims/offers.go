@@ -43,7 +43,7 @@ func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 	c, sender := t.lookUp(&f.Claim, device), t.Cards.Check(f.Card)
 	refused := t.mayUpload(from, c, sender)
 	if refused == wire.None {
-		c.origin = &from
+		c.heardFrom(from)
 		if c.message != acknowledged && c.isMessageAck(f.Ack) && t.signed(f.Ack) {
 			t.takeAck(c, f.Ack, mailbox.Arrival{})
 		}
@@ -59,6 +59,8 @@ func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 	switch {
 	case refused != wire.None:
 		t.Node.Counters.Refused[refused]++
+	case c.state() == wire.ClaimHeld && from.IsCarried(): // the receipt would go to a link that has not asked
+		return c
 	case c.state() == wire.ClaimHeld:
 		t.giveReceipt(c)
 		return c
