@@ -69,10 +69,11 @@ func (s *Swap) Take(e *pouch.Entry) error {
 		b.postedAt, b.untold = e.PostedAt, true
 		s.bags.save(b)
 	}
-	// The time is another device's. So if the last replies are gone, any others will do.
-	age := e.RepliedAt.Compare(b.repliedAt.Truncate(time.Second))
+	// The time is another device's. So none counts that is still to come, and if the last replies are gone, any others will do.
+	repliedAt := slices.MinFunc([]time.Time{e.RepliedAt, s.env.Keeper.Now()}, time.Time.Compare)
+	age := repliedAt.Compare(b.repliedAt.Truncate(time.Second))
 	news := len(e.Replies.Copies) > 0 && (age > 0 || (age < 0 && len(b.replies.copies) == 0))
-	if news && !s.bags.addReplies(b, e.Replies, e.RepliedAt) {
+	if news && !s.bags.addReplies(b, e.Replies, repliedAt) {
 		return report.ErrNoRoom
 	}
 	return nil
