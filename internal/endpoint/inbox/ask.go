@@ -253,6 +253,9 @@ func (in *Inbox) nextQuestion(q *queue, owner roster.Key) *question {
 
 // takeReply takes an owner's reply. The device's own answers count from anyone, and the rest only as the reply to an open question.
 func (in *Inbox) takeReply(way Way, f *wire.Reply) {
+	if f.IsForSender() {
+		return
+	}
 	answers := make([]wire.Answer, len(f.Answers))
 	for i, kept := range f.Answers {
 		answers[i] = kept.Answer

@@ -132,6 +132,9 @@ type carriedReplyKey struct {
 
 // TakeCarriedReply takes an owner's reply to one of the Questions, which may be of an earlier run.
 func (in *Inbox) TakeCarriedReply(way *Carrier, ask *wire.Ask, f *wire.Reply) {
+	if f.IsForSender() {
+		return
+	}
 	in.takeReply(way, f)
 	in.carriedReplies.Put(carriedReplyKey{ask.From, way.From}, carriedReply{ask, f})
 	in.Review(ask.From)

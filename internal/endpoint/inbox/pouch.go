@@ -56,7 +56,7 @@ func (in *Inbox) TakeVisits(visits []Visit) {
 func (in *Inbox) takeWordOf(v Visit) {
 	said := make(map[wire.ID]*wire.Reply)
 	for _, frame := range v.Frames {
-		if f, isReply := frame.(*wire.Reply); isReply && f.Question == 0 && len(f.Answers) > 0 {
+		if f, isReply := frame.(*wire.Reply); isReply && !f.IsForSender() && f.Question == 0 && len(f.Answers) > 0 {
 			said[f.Answers[0].Answer.Ref.ID] = f
 		}
 	}

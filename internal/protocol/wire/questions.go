@@ -58,6 +58,10 @@ type Reply struct {
 	Vouches  []Vouch // for a sender, the owner's own proof of the question and of all the fields above
 }
 
+// IsForSender reports whether the reply may have come from any relay, since an entry relay passes on those with a proof.
+// Only one without is the word of the relay that brings it.
+func (f *Reply) IsForSender() bool { return len(f.Vouches) > 0 }
+
 // A KeptAnswer is an answer with its owner's opinion.
 type KeptAnswer struct {
 	Answer Answer
