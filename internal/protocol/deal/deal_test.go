@@ -99,3 +99,11 @@ func TestAnUnusableDealIsRefusedWithoutItsPath(t *testing.T) {
 		}
 	}
 }
+
+func TestARetiredEnrollerDealsNoMore(t *testing.T) {
+	ana := must(card.NewIdentity("ana", rand.Reader))
+	later := &roster.Roster{Network: "net", Enrollers: []roster.Key{roster.KeyOf(stranger)}, RetiredEnrollers: network.Enrollers}
+	if _, _, err := sealTo(ana, usual, "net", enroller).Open(ana, later); err != deal.ErrSigner {
+		t.Errorf("its deal gave %v", err)
+	}
+}

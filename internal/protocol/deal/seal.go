@@ -7,7 +7,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
-	"slices"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/curve"
@@ -20,7 +19,7 @@ var (
 	ErrNoLink  = errors.New("this is not one bridge link, which is a word that starts with " + linkPrefix)
 	ErrDamaged = errors.New("the bridge link is cut short or mistyped: copy all of it again, or scan its QR code")
 	ErrForeign = errors.New("the bridge link was made for another device: ask the operator for your own")
-	ErrSigner  = errors.New("the bridge link is not signed by an enroller in this device's roster: ask the operator for a new link, or for the newest roster")
+	ErrSigner  = errors.New("the bridge link is not signed by an active enroller in this device's roster: ask the operator for a new link, or for the newest roster")
 )
 
 // A Signed is a deal with its enroller's signature.
@@ -42,9 +41,9 @@ func (d *Deal) statement(network, name string, key wire.KeyID) []byte {
 	return wire.Marshal(append([]byte("driftwood deal 1\x00"+network+"\x00"+name+"\x00"), key[:]...), d)
 }
 
-// Signer returns the enroller that signed the deal for a device, or ErrSigner if the roster lists none that did.
+// Signer returns the enroller that signed the deal for a device, or ErrSigner if no active one did.
 func (s *Signed) Signer(r *roster.Roster, device *card.Identity) (roster.Key, error) {
-	for _, key := range slices.Concat(r.Enrollers, r.RetiredEnrollers) {
+	for _, key := range r.Enrollers {
 		if [4]byte(key[:]) == s.Enroller && curve.Verify(key, s.statement(r.Network, device.Name, device.KeyID()), s.Sig[:]) {
 			return key, nil
 		}
