@@ -32,7 +32,7 @@ type sample struct {
 	key           ReplyKey
 }
 
-func newSample(t *testing.T) (s sample) {
+func newSample(t testing.TB) (s sample) {
 	who := must(card.NewIdentity("amina", rand.Reader))
 	s.member, s.relay = who.Key, rostertest.NewKey(rand.Reader)
 	s.pouch = &Pouch{

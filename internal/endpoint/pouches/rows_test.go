@@ -1,0 +1,12 @@
+package pouches
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/protocol/wire/wiretest"
+)
+
+func FuzzRows(f *testing.F) {
+	wiretest.Fuzz(f, func() []wire.Layout { return []wire.Layout{new(bag), new(stub), new(log)} })
+}
