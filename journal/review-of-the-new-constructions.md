@@ -3,13 +3,12 @@
 These four constructions were read, in their code, by somebody in the project who wrote none of them. **This is no outside audit.** It was one short reading with some
 directed tests. Nothing was proved formally, and side channels were not looked at.
 
-No fault was found in how any of them uses its primitives. Five were mended in the rules around them, each with a test that failed first.
+No fault was found in how any of them uses its primitives. Four were mended in the rules around them, each with a test that failed first. [A fifth stays](#keys-that-are-skipped-far-ahead).
 
 | Fault | Who could cause it | Harm |
 | --- | --- | --- |
 | [A passed-on reply spoke for an owner](bugs/a-passed-on-reply-spoke-for-an-owner.md) | One lying relay, with an ack by a stolen phone | Its replacement lost saved mail that came by pouch. |
 | [A stick dated ahead](bugs/a-stick-dated-ahead.md) | Whoever held the stick once | Later honest trips brought no mail. |
-| [Skipped keys far ahead](bugs/skipped-keys-far-ahead.md) | Any sender | Disk that was never freed |
 | [A retired enroller could deal](bugs/a-retired-enroller-could-deal.md) | The holder of that key | A device cut off |
 | [A replay took a file's ack](bugs/a-replayed-pouch-took-a-files-ack.md), which the author had suspected | Any courier | A late `delivered` |
 
@@ -42,8 +41,20 @@ and each use here adds a signature.
 | Routes to a deleted letter's key | The seed loses a tree's root as it is first used. A leaf goes in the transaction that stores the id, on the one path that relays, neighbours and pouches share. The sender's key goes with the ack, before a nearby message is kept. A blob's key is only in the label. None was found beyond those that the manual lists. The store's own erasure was not examined. |
 | Downgrade | A refusal must be signed, and name the very letter. An ask is answered once. A grant opens only with its ask's key, on its own route. Relays can only delay a grant. |
 | Destroying keys | A leaf is erased only for a letter that opened, and its key is bound to the whole id. So a thief can't use up the leaf of saved mail, or reach another sender's tree. |
-| Growth | A sender who keeps writing still costs its recipient a kilobyte or so for each letter, for a month or two. |
 | The marks | They say what the manual says. "Receiving" describes only the last message, which may be a hidden one. |
+
+### Keys that are skipped far ahead
+
+Each protected letter leaves a row of a kilobyte or so, until its ticks are old. The sender picks the tick. So with one that is centuries ahead the row stays, even after
+that sender's revocation. A repeat of one id will do, and shows the user nothing that she could delete. A test showed 200 such rows outlasting the pruning.
+
+| Option | Why not |
+| --- | --- |
+| Also prune what was skipped long ago, and lies over 32 days ahead. Built in "Prune skipped keys that lie far ahead", and removed in "Keep skipped keys that lie far ahead after all". | The model has the trace. A sender whose clock was once far ahead keeps such ticks for good. Restored from yesterday's backup, it goes on in just those rows, perhaps months later. |
+| Do that only for ended keys | Such a sender's last mail may still wait. It needs the day on which each key ended, and a way from a tree to its key. Neither is stored. |
+| Refuse a tick that is far ahead | Saved mail would rest on the recipient's clock. |
+
+Saved mail comes first, so it stays as a limit. The second option, 32 days after the end, is the one to build.
 
 ## Camps and lending
 

@@ -140,8 +140,8 @@ func (s *Set) NotBefore() time.Time {
 	return time.Time{}
 }
 
-// pruneSome goes on through the trees. Of the keys that were skipped before all the counted days, it erases those whose
-// ticks lie before them too, or as far after them. Without the second, a sender could leave rows that never go.
+// pruneSome goes on through the trees. It erases the keys whose ticks lie before all the counted days, and that
+// were skipped before those too.
 func (c *calendar) pruneSome() {
 	const rowsAtOnce = 64
 	for budget := rowsAtOnce; budget > 0 && c.pruning; {
@@ -167,30 +167,17 @@ func (c *calendar) pruneSome() {
 
 // oldSpans lists up to so many rows that can go, of the next tree that has any skipped keys.
 func (c *calendar) oldSpans(most int) (old [][]byte, tree treeName, found bool) {
-	for key := range record.Rows(c.env.Store, []byte{rows.SkippedKeyTable}, c.pruneFrom.key(rows.SkippedKeyTable)) {
-		tree, found = treeName(binary.BigEndian.Uint64(key[1:])), true
-		break
-	}
-	prefix, firstDay := tree.key(rows.SkippedKeyTable), c.days[0]
-	keptFrom, keptUntil := firstLeafOn(firstDay), firstLeafOn(c.days[len(c.days)-1]+timers.SkippedKeyDays)
-	list := func(from keytree.Leaf, needless func(keytree.Span) bool) {
-		for key, row := range record.Values[spanRow](c.env.Store, prefix, from.Append(slices.Clone(prefix))) {
-			if row.keys.First().Compare(from) < 0 {
-				continue // it begins among the ticks that are kept
-			}
-			if len(old) == most || row.skippedOn >= firstDay || !needless(row.keys) {
-				return
-			}
-			old = append(old, key)
+	firstDay := c.days[0]
+	firstTick := letter.TickOf(wire.Date(0).Add(time.Duration(firstDay) * 24 * time.Hour))
+	for key, row := range record.Values[spanRow](c.env.Store, []byte{rows.SkippedKeyTable}, c.pruneFrom.key(rows.SkippedKeyTable)) {
+		of := treeName(binary.BigEndian.Uint64(key[1:]))
+		if !found {
+			tree, found = of, true
 		}
-	}
-	if found {
-		list(keytree.Leaf{}, func(keys keytree.Span) bool { return keys.Last().Compare(keptFrom) < 0 })
-		list(keptUntil, func(keytree.Span) bool { return true })
+		if of != tree || len(old) == most || row.skippedOn >= firstDay || letter.Tick(row.keys.Last().High) >= firstTick {
+			break
+		}
+		old = append(old, key)
 	}
 	return old, tree, found
-}
-
-func firstLeafOn(day wire.Day) keytree.Leaf {
-	return letter.TickOf(wire.Date(0).Add(time.Duration(day) * 24 * time.Hour)).Leaf(wire.ID{})
 }

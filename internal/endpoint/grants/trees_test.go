@@ -113,29 +113,3 @@ func TestOnlyKeysThatAreOldAndWereSkippedLongAgoArePruned(t *testing.T) {
 		r.Expect(r.opens(s), "key %d of %d is pruned", i, len(kept))
 	}
 }
-
-// Each such letter leaves a row, and may show its recipient nothing that she could delete.
-func TestKeysThatWereSkippedFarAheadArePrunedToo(t *testing.T) {
-	r, from := newRig(t), roster.Key{1}
-	var kept, spare []sent
-	for _, at := range []time.Duration{0, 62 * day, 900 * day} { // as the sender would write after a restore
-		r.grant(from)
-		kept = append(kept, r.write(from, start.Add(at)))
-	}
-	for range 200 {
-		spare = append(spare, r.write(from, start.Add(1000*day)))
-		r.Erase(from, r.write(from, start).Letter, start.Add(-day))
-	}
-	kept = append(kept, r.write(from, start))
-	r.Erase(from, r.write(from, start).Letter, start)
-	for i := range timers.SkippedKeyDays {
-		r.calendar.days = append(r.calendar.days, wire.DayOf(start.Time())+wire.Day(i))
-	}
-	r.calendar.pruning = true
-	r.calendar.pruneSome()
-	r.Run(time.Second)
-	r.Expect(!slices.ContainsFunc(spare[1:], r.opens), "keys far ahead are left")
-	for i, s := range append(kept, r.write(from, start)) {
-		r.Expect(r.opens(s), "key %d is pruned", i)
-	}
-}
