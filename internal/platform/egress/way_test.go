@@ -2,6 +2,7 @@ package egress
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"io"
@@ -13,6 +14,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
 )
@@ -90,4 +93,34 @@ func TestAWayThatIsNotTrustedIsNotToldItsPath(t *testing.T) {
 			t.Errorf("%s has had %d requests", way, requests.Load())
 		}
 	}
+}
+
+func TestAWayDoesNotGoRoundTheProxy(t *testing.T) {
+	bridge, requests := startBridge(t)
+	asked := make(chan string, 1)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked <- r.Host
+		w.WriteHeader(http.StatusForbidden)
+	}))
+	defer proxy.Close()
+	_, err := New(Config{Proxy: proxy.URL}).Through(bridge.URL+"/secret").DialContext(t.Context(), "tcp", "mirror.example:80")
+	address := bridge.Listener.Addr().String()
+	if !errors.As(err, new(*ProxyError)) || <-asked != address || requests.Load() > 0 || strings.Contains(err.Error(), address) {
+		t.Errorf("a proxy that refuses gave %v, and the bridge had %d requests", err, requests.Load())
+	}
+}
+
+func TestAWayWhoseCertificateHasExpiredIsNotTrusted(t *testing.T) {
+	bridge, _ := startBridge(t)
+	roots := x509.NewCertPool()
+	roots.AddCert(bridge.Certificate())
+	verify := New(Config{Roots: roots}).Through(bridge.URL + "/secret").way.tls().VerifyConnection
+	state := tls.ConnectionState{PeerCertificates: []*x509.Certificate{bridge.Certificate()}}
+	synctest.Test(t, func(t *testing.T) {
+		inDate := verify(state)
+		time.Sleep(time.Until(bridge.Certificate().NotAfter) + time.Hour)
+		if expired := verify(state); inDate != nil || expired == nil {
+			t.Errorf("in date it gave %v, and expired %v", inDate, expired)
+		}
+	})
 }

@@ -16,7 +16,7 @@ import (
 
 // Why a deal is refused.
 var (
-	ErrNoLink  = errors.New("this is not one bridge link, which is a word that starts with " + linkPrefix)
+	ErrNoLink  = errors.New("this is not one bridge link (a word that starts with " + linkPrefix + ")")
 	ErrDamaged = errors.New("the bridge link is cut short or mistyped: copy all of it again, or scan its QR code")
 	ErrForeign = errors.New("the bridge link was made for another device: ask the operator for your own")
 	ErrSigner  = errors.New("the bridge link is not signed by an active enroller in this device's roster: ask the operator for a new link, or for the newest roster")
