@@ -32,6 +32,9 @@ The last rule rests on the sender's own inquiry. So in a camp that inquiry does 
 **A letter after a break waits 55 s.** Taking it at once could pass saved mail while the uplink is only briefly down. Waiting for good would silence every
 replacement, since a break stays on for each name that it has not yet written to. The cost is up to 55 s on such a sender's nearby mail.
 
+**Carried mail is sealed past a large body.** At first it waited, as on a link, until the body was saved. The lab showed the cost: nothing is saved in a camp, so each
+long text held up all later mail to that name for a courier's trip. Now only the word `saved` waits for the body.
+
 **Files are pulled in runs of 16 kB, 16 at once.** The downloader's choice among relays has no use here. Chunks go into its download, so either path goes on from where the other stopped.
 
 ## What the simulation found

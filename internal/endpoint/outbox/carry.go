@@ -52,7 +52,8 @@ func (o *Outbox) SealToCarry(name string, most int) {
 		return
 	}
 	now, guessed := o.dater.atOnce(o.parts.BreakUndated())
-	o.sealSome(s, most-len(s.between(0, s.sealed)), now, guessed)
+	// Nothing is saved in a camp, so each large body would cost the mail behind it a courier's trip. That mail is still not called saved before the body.
+	o.sealSome(s, most-len(s.between(0, s.sealed)), s.followsSpoilt, now, guessed)
 }
 
 // Carry offers a name's undelivered letters in order, apart from those to be skipped, until take refuses one. A letter

@@ -206,6 +206,9 @@ func (x *claimer) stageEarly(m *message) {
 func (x *claimer) savable(s *stream) uint64 {
 	last := s.confirmed
 	for _, m := range s.enclosed {
+		if m.holdsBack() && s.queues(m) { // the letters behind it were sealed to be carried
+			last = min(last, m.pos)
+		}
 		c := m.body()
 		if c == nil || !c.holdsUpSaving() {
 			continue
@@ -227,7 +230,11 @@ func (x *claimer) setState(c *claim, state report.State) {
 	m.save(x.env.Store)
 	x.env.Store.Sync(func() {
 		if c.era == era {
+			heldBack := m.holdsBack() && len(m.stream.between(m.pos, m.stream.confirmed)) > 0
 			c.shown = max(c.shown, state)
+			if heldBack {
+				x.outbox.transmitter.countReceipts(m.stream)
+			}
 			x.outbox.transmitter.proceed(m.stream)
 		}
 	})

@@ -149,18 +149,18 @@ func (o *Outbox) sealNext(s *stream) {
 		o.transmitter.halted = true
 		return
 	}
-	o.sealSome(s, sealedAhead-len(s.between(s.sent, s.sealed)), now, guessed)
+	o.sealSome(s, sealedAhead-len(s.between(s.sent, s.sealed)), s.isHeldBack, now, guessed)
 }
 
-// sealSome seals up to so many of the stream's next messages.
-func (o *Outbox) sealSome(s *stream, room int, now wire.Date, guessed bool) {
+// sealSome seals up to so many of the stream's next messages, until one is held back.
+func (o *Outbox) sealSome(s *stream, room int, heldBack func(*message) bool, now wire.Date, guessed bool) {
 	if !guessed {
 		o.checkDates(s, now)
 	}
 	before := s.sealed
 	for ; room > 0; room-- {
 		m := s.after(s.sealed)
-		if m != nil && s.isHeldBack(m) {
+		if m != nil && heldBack(m) {
 			o.claimer.makeWay(s.before(m.pos))
 			break
 		}

@@ -159,7 +159,12 @@ func byPosition(a, b *message) int { return cmp.Compare(a.pos, b.pos) }
 // second sealing. A recipient may have passed over the first, and owners then take later letters without it.
 func (s *stream) isHeldBack(m *message) bool {
 	before := s.before(m.pos)
-	return before != nil && (before.holdsBack() || (before.spoilt && before.pos > s.confirmed))
+	return (before != nil && before.holdsBack()) || s.followsSpoilt(m)
+}
+
+func (s *stream) followsSpoilt(m *message) bool {
+	before := s.before(m.pos)
+	return before != nil && before.spoilt && before.pos > s.confirmed
 }
 
 // savingLetters reports whether any letter is not yet known to be saved.
