@@ -79,7 +79,8 @@ func (d *Device) waitedForLostBody(m *Message) bool {
 	gone := slices.ContainsFunc(n.claimsOf(m), func(c *claim) bool {
 		return c.file < 0 && c.letter.To == d && !slices.ContainsFunc(c.on, (*Relay).Honest)
 	})
-	return gone && n.mayBeLost(m) && !kept && n.Elapsed()-m.sentAt >= longestHold
+	carriedPast := m.From.Camp != nil && !m.Saved // in a camp later letters leave before a body is saved
+	return gone && (n.mayBeLost(m) || carriedPast) && !kept && n.Elapsed()-m.sentAt >= longestHold
 }
 
 // mayTakeLate reports whether the phone may pass over a message that can still come. A restored one can't tell a body that all
