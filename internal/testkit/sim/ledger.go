@@ -25,7 +25,8 @@ type ledger struct {
 	cursors map[string]*cursor // by name
 	audits  int
 
-	thievesRoutes []wire.Route // of the letters that they have signed
+	thievesLetters []wire.Letter
+	thievesRoutes  []wire.Route // of the letters that they have signed
 
 	slowRelays bool // one has spoken while its clock was behind
 
