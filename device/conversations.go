@@ -19,8 +19,12 @@ type (
 	// Conversation is the mail with one name or in one team: its ID, which is that name or the team's id;
 	// its Order in the list; a person's DisplayName and KeyChanged, or the Team; how many messages are
 	// Unread, and the Order of the last that is Read; the Last message; the Draft; how many messages
-	// are Unsent; and the Timer.
+	// are Unsent; the Timer; and which ways it is Protected.
 	Conversation = report.Conversation
+	// Secrecy says whether Sending and Receiving have forward secrecy yet. If not, sending waits for a second
+	// message to be delivered or, once the device has Asked, for the other phone. On an upgraded device, receiving
+	// is protected NotBefore a time.
+	Secrecy = report.Secrecy
 	// Message is an entry of a Conversation, with an Order that rises as messages come and go. It has
 	// an Incoming or an Outgoing, whichever has a Pos, and its Body. One that this device sent to a team
 	// has the tally of its Post, and a reply has a Quote if the conversation still has what it answers.

@@ -23,13 +23,19 @@ type Conversation struct {
 	DraftReplyTo   string
 	Unsent         int64 // how many messages wait for their user's word
 	TimerMs        int64 // after which what the user writes here is to expire, or 0
+
+	SendingProtected    bool  // the next message from this device will have forward secrecy
+	ReceivingProtected  bool  // the last one that came had it
+	ProtectionAsked     bool  // sending waits for the other phone, and not for a second message
+	ProtectionNotBefore int64 // in Unix milliseconds: when an upgraded device can first receive so; or 0
 }
 
 func conversation(c device.Conversation) *Conversation {
 	shown := &Conversation{
 		ConversationID: c.ID, Order: int64(c.Order), DisplayName: c.DisplayName, DeskName: c.DeskName, KeyChanged: c.KeyChanged,
 		Unread: int64(c.Unread), Read: int64(c.Read), Draft: c.Draft.Text, DraftReplyTo: c.Draft.ReplyTo, TimerMs: c.Timer.Milliseconds(),
-		Unsent: int64(c.Unsent),
+		Unsent: int64(c.Unsent), SendingProtected: c.Protected.Sending, ReceivingProtected: c.Protected.Receiving,
+		ProtectionAsked: c.Protected.Asked, ProtectionNotBefore: millis(c.Protected.NotBefore),
 	}
 	shown.Team, _ = team(c.Team, nil)
 	if c.Last.Order != 0 {

@@ -80,6 +80,7 @@ func (c *conversationsCommand) Run(ctx context.Context) error {
 		if found.Draft != nil {
 			line += "  [draft]"
 		}
+		line += protectionMark(found.Protected)
 		if found.Last != nil {
 			const previewLetters = 60
 			first, _, _ := strings.Cut(shownMessage(*found.Last), "\n")

@@ -38,6 +38,7 @@ type commands struct {
 	Team          teamCommand          `cmd:"" help:"Set, list, accept or leave teams."`
 	Conversations conversationsCommand `cmd:"" help:"Print the conversations, the newest first, with what is unread."`
 	Read          readCommand          `cmd:"" help:"Print the end of one conversation, both ways, and mark it read."`
+	Secrecy       secrecyCommand       `cmd:"" help:"Say whether a conversation has forward secrecy yet, or why not."`
 	Search        searchCommand        `cmd:"" help:"Print the messages that have some words in them."`
 	Draft         draftCommand         `cmd:"" help:"Keep or print a conversation's draft."`
 

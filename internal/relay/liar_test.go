@@ -32,7 +32,8 @@ func TestALiarCannotFloodADeviceThroughHonestRelays(t *testing.T) {
 				l.Send(f)
 			})
 			sent := sim.Tally(n, func(_, to *world.Node, f wire.Frame) int {
-				if to != d.Node {
+				pushed, isLetter := f.(*wire.Deliver)
+				if to != d.Node || (isLetter && pushed.Letter.Form == wire.KeyGrant) { // that is the recipient's true letter
 					return 0
 				}
 				return len(wire.Append(nil, f))

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 
+	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/keytree"
 	"tideline.example/driftwood/internal/protocol/trust"
 	"tideline.example/driftwood/roster"
 )
@@ -120,10 +122,27 @@ func (h *held) join(old *card.Card, pass *card.Pass) (err error) {
 			err = mail.Close()
 		}
 	} else {
-		err = sqlitekv.Create(h.path(mailFile), h.mailOptions(), nil)
+		err = h.createMail(old == nil)
 	}
 	if err != nil || !pass.Card.Supersedes(old) {
 		return err
 	}
 	return h.write(cardFile, pass.Card.Bytes())
+}
+
+// createMail gives a device's first store its seed, so that no backup can lack that. A later store draws its own, and waits.
+func (h *held) createMail(first bool) error {
+	if !first {
+		return sqlitekv.Create(h.path(mailFile), h.mailOptions(), nil)
+	}
+	return sqlitekv.Create(h.path(mailFile), h.mailOptions(), func(mail *sqlitekv.DB) error {
+		return withStore(mail, PlantSeed)
+	})
+}
+
+// PlantSeed is for the first store of a new device; see grants.FirstRows.
+func PlantSeed(store host.Store) {
+	var seed keytree.Key
+	rand.Read(seed[:])
+	grants.FirstRows(seed, store.Put)
 }

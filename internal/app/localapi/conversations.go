@@ -33,6 +33,8 @@ type Conversation struct {
 	Unsent      int      `json:"unsent,omitempty"`
 	Timer       string   `json:"timer,omitempty"`
 	Last        *Message `json:"last,omitempty"`
+
+	Protected device.Secrecy `json:"protected"`
 }
 
 // Draft is what the user has begun to write.
@@ -65,7 +67,7 @@ type Quote struct {
 }
 
 func conversation(c device.Conversation) Conversation {
-	shown := Conversation{ID: c.ID, Order: c.Order, Name: teamName(c.ID), Unread: c.Unread, Read: c.Read, KeyChanged: c.KeyChanged, Unsent: c.Unsent}
+	shown := Conversation{ID: c.ID, Order: c.Order, Name: teamName(c.ID), Unread: c.Unread, Read: c.Read, KeyChanged: c.KeyChanged, Unsent: c.Unsent, Protected: c.Protected}
 	shown.DisplayName, shown.DeskName, shown.Timer = shownAs(shown.Name, c.DisplayName), c.DeskName, seconds(c.Timer)
 	if c.Team.ID != "" {
 		shown.Team = new(briefTeam(c.Team))

@@ -125,6 +125,7 @@ func (o *Outbox) acknowledge(m *message, ack *wire.Answer) {
 		o.unseal(s, next.pos)
 	}
 	if ack.ToKey == m.toKey {
+		o.considerAsking(m, ack)
 		s.mended = max(s.mended, m.mends)
 		if ack.ToKey != s.ackedBy || m.pos > s.ackedPos {
 			s.ackedID, s.ackedPos, s.ackedBy, s.ackedWritten = m.ref.ID.Short(), m.pos, ack.ToKey, m.writtenAt

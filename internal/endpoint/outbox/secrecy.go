@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -46,6 +47,15 @@ func (o *Outbox) takeRefusal(m *message) {
 	o.parts.Grants.Drop(m.row.Peer)
 	o.dropKeys(m)
 	o.sealAgain(m)
+}
+
+// considerAsking comes before a stream notes an ack. A phone is asked for a grant once it takes a second message, since
+// an ask and a grant cost more than a single message does. A roll call causes none, or all who answer would ask its caller.
+func (o *Outbox) considerAsking(m *message, ack *wire.Answer) {
+	isSecond := m.stream.ackedBy == ack.ToKey || m.after != wire.ID{}
+	if m.key.IsZero() && isSecond && !m.row.Fields.Automatic() && !m.row.Fields.Has(label.RollCall) {
+		o.parts.Grants.Want(m.row.Peer, ack.ToKey)
+	}
 }
 
 // Moving reports whether any letter or file is on its way to the owners, or waits for its turn.

@@ -24,10 +24,12 @@ type store struct {
 	table *Backend
 }
 
-// NewStore returns an empty store.
+// NewStore returns the store of a new device.
 func NewStore(loop kv.Loop) devicedir.Store {
 	table := new(Backend)
-	return store{kv.New(loop, table), table}
+	s := store{kv.New(loop, table), table}
+	devicedir.PlantSeed(s)
+	return s
 }
 
 func (s store) Put(key, value []byte)    { s.table.set(key, value) }

@@ -15,6 +15,7 @@ import (
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/relay/daemon"
 	"tideline.example/driftwood/internal/testkit/porttest"
 	"tideline.example/driftwood/internal/testkit/sparse"
@@ -27,8 +28,9 @@ const Patience = 5 * time.Minute
 
 // A Network is relays on loopback, with their root and an enroller.
 type Network struct {
-	Bundle   *roster.Bundle // the last one signed
-	Enroller ed25519.PrivateKey
+	Bundle     *roster.Bundle // the last one signed
+	Enroller   ed25519.PrivateKey
+	RelayLayer host.Layer // if it is set before StartRelays
 
 	t         testing.TB
 	authority *rostertest.Authority
@@ -80,7 +82,7 @@ func (n *Network) Withdraw(cell int) (ports []net.Listener) {
 func (n *Network) StartRelays() {
 	for name, listener := range n.listeners {
 		ctx, cancel := context.WithCancel(context.Background())
-		config := daemon.Config{FS: sparse.FS, Dir: filepath.Join(n.dir, name), Listener: listener, Roster: n.Bundle.Bytes()}
+		config := daemon.Config{FS: sparse.FS, Dir: filepath.Join(n.dir, name), Listener: listener, Roster: n.Bundle.Bytes(), Layer: n.RelayLayer}
 		var running sync.WaitGroup
 		running.Go(func() {
 			if err := daemon.Run(ctx, config); err != nil && ctx.Err() == nil {

@@ -37,6 +37,9 @@ func newStorm(t *testing.T, config Config) *storm {
 	s := &storm{Network: New(t, config), backups: make(map[*Device]Backup), disks: make(map[*Relay]*world.Disk)}
 	s.Life = everyThirdIsTimed
 	s.Spares, s.ByCommand = s.OneIn(2), config.Seed%2 == 0
+	if config.Life == 0 && config.Seed%3 != 0 { // a storm is too short for most pairs to get a grant
+		s.Acquaint(s.Devices, s.Devices)
+	}
 	return s
 }
 

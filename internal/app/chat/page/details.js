@@ -6,6 +6,7 @@ import { box, button, element, text } from "./dom.js";
 import { fill, headcount } from "./format.js";
 import { nameOf } from "./names.js";
 import { personRow } from "./people.js";
+import { whyReceiving, whySending } from "./protection.js";
 import { go } from "./route.js";
 import { attempt, choices, confirmSheet, field, formSheet, sheet } from "./sheet.js";
 import { status } from "./status.js";
@@ -66,6 +67,7 @@ export async function openDetails(conversation, deleted, ...more) {
   const managing = !!team?.managers.includes(status.name);
   const about = box("", conversation.desk_name && fact(words.deskName, conversation.desk_name));
   sheet(nameOf(id, conversation.display_name), about,
+    box("protection", fact(words.yourMessages, whySending(conversation)), fact(words.theirMessages, whyReceiving(conversation)), element("p", {}, words.protectionNote)),
     choices(
       ...more,
       managing && ["team", words.editTeam, () => editTeam(team)],

@@ -6,6 +6,7 @@ import { arrange, box, element, icon, iconButton, text } from "./dom.js";
 import { draftsWritten } from "./draft.js";
 import { headcount, number } from "./format.js";
 import { avatar, who } from "./names.js";
+import { protectionMark } from "./protection.js";
 import { attempt } from "./sheet.js";
 import { Thread } from "./thread.js";
 import { words } from "./words.js";
@@ -91,11 +92,11 @@ export class Pane {
   /** @param {Conversation} conversation */
   #draw(conversation) {
     const { id, display_name: name, desk_name, team, key_changed, draft } = conversation;
-    const note = team && headcount(team);
+    const note = [team && headcount(team), protectionMark(conversation)].filter(Boolean).join(" · ");
     this.#earlyHeading.replaceWith(this.#heading);
     arrange(this.#heading, [
       { key: [], make: () => avatar(id) },
-      { key: [name, desk_name, note], make: () => box("lines", element("h2", {}, who(id, name, desk_name)), note && text("last", note)) },
+      { key: [name, desk_name, note], make: () => box("lines", element("h2", {}, who(id, name, desk_name)), text("last", note)) },
     ]);
     arrange(this.#notice, [{ key: [name, team?.state, key_changed, canWrite(conversation), !canWrite(conversation) && draft], make: () => notice(conversation, () => this.composer.clear()) }]);
     this.composer.view.hidden = !canWrite(conversation);

@@ -1,0 +1,52 @@
+# Forward secrecy that keeps saved mail
+
+A burned relay may have recorded all that it carried, and one unlocked phone then opened every letter to it, deleted or not.
+A ratchet closes that, but loses what waits for a phone that is restored. We erase only the key of the message just taken, from a tree that
+every copy of the store can derive. [The manual](../docs/forward-secrecy.md) has the result. This page has the choices.
+
+The model (`internal/testkit/model/secrecy`) searches 17 worlds, of 3.1 million states, in 3 s. Each of 18 changes to the rules has a trace.
+The alternatives below were tried there or worked out on paper. None was built in the product.
+
+## What names a leaf
+
+| Leaf | Two copies of a sender collide | The thief of an older copy recalls saved mail | Kept for a letter |
+| --- | --- | --- | --- |
+| A tick in µs, plus a random step of 2²⁰ | 1 in 10⁶ | for nothing | 0.5 kB |
+| A tick, and 32 bits of the id | 1 in 4·10⁹ | with 2³² hashes, which is seconds | 0.8 kB |
+| **A tick, and 64 bits of the id** | 1 in 2·10¹⁹ | with 2⁶⁴ hashes, before the letter is fetched | 1.3 kB |
+
+The id costs no bytes on the wire, and differs even in two copies of a running machine that draw the same random numbers.
+The thief decided the length: he has the grant, so only a second preimage stops him from using up a saved letter's leaf first.
+
+That size would not fit into 5 MB if the rows were kept twice, or for 30 to 60 days as first planned. So skipped keys are kept once, as inbox rows are, and
+pruned daily. They serve only a letter that a later one has overtaken. The seed and the unused keys are kept twice.
+
+A chain of hashes inside a burst would cost almost no disk. It was dropped because a machine's snapshot would repeat a link of it for certain.
+
+## What sealing again changed
+
+- **One key for all sealings of a message.** With a tick for each letter, the ack of one sealing deletes the other at the owners. Its leaf is then never erased, and the recording opens.
+- **A refusal for want of a key is not damage.** Counted as such, one real fault and one lost seed abandoned a message that today arrives.
+- **A letter that rests unsaved takes a new key.** Otherwise a copy that sleeps for a month, while its twin writes, has a pruned letter saved.
+- **A new backup does not end an upgraded device's wait.** The older backup can still be restored, within the 30 days that we promise.
+  So new devices get their seed as the store is made, and upgraded ones wait. A twin that drew another seed starts the wait again.
+
+## How asks and grants travel
+
+| Way | Why not |
+| --- | --- |
+| In the first letter and its ack | 1.2 kB more for each member of a post, and owners would keep 1.1 kB for 30 days |
+| In pieces on later mail | A pair that writes one way never gets a grant |
+| Automatic messages | They take outbox positions, and later mail names them, so it waits for them and reports them as gaps |
+| **Loose letters with the highest date, ended by a refusal** | |
+
+Nothing tracks a loose letter, so there is nothing to hide from users. An ask follows the *second* delivered message: after the first, traffic
+of first contacts would have been tripled.
+
+## Wrong guesses
+
+- **That relays need no change.** They needed two conditions. A waiting ask was listed as a replaced phone's stranded mail. And an owner looked for a letter's answer only
+  from the letter's date on. We had seen that, and judged it harmless. In one of 4,000 storms a removed relay handed an ask on for ever, and never settled.
+- **That a short command has idle time.** With only `driftwood send`, no grant came in a minute of tries. It now sends what it owes as it stops.
+- **That storms would use grants by themselves.** They last 5 to 80 s, so most now begin with an exchange between all pairs.
+- **That a backlog is never negative.** It is by some nanoseconds on a real clock, so `== 0` kept every ask back, while all simulated tests passed.
