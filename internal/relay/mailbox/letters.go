@@ -111,12 +111,7 @@ func (s *Store) Add(l *wire.Letter, ref wire.Ref, from *card.Card, allowed Allow
 	if _, held := q.Find(ref); held {
 		return Outcome{}
 	}
-	// A letter that is not marked again was sealed for the first time at its date.
-	answerTo := s.LikelyAnswerTo
-	if l.Again {
-		answerTo = s.AnswerTo
-	}
-	if kept := answerTo(place); s.endsLetters(kept) {
+	if kept := s.earlierAnswer(l, place); s.endsLetters(kept) {
 		return Outcome{Answer: kept}
 	}
 	before, follows := q.Find(l.After)
@@ -143,6 +138,19 @@ func (s *Store) Add(l *wire.Letter, ref wire.Ref, from *card.Card, allowed Allow
 		q.noteBreak(sender, l.Date)
 	}
 	return Outcome{New: true}
+}
+
+// earlierAnswer looks for an answer to a letter that has just come. One that is not marked again was first sealed
+// at its date. Most others have only waited a moment for a look-up, and must not cost a read for each day that has
+// answers. After a break the sender may not know when it wrote.
+func (s *Store) earlierAnswer(l *wire.Letter, place Place) *Kept {
+	switch {
+	case !l.Again:
+		return s.LikelyAnswerTo(place)
+	case !l.Break && s.recent.lacks(hashName(l.To), wire.Ref{Date: l.Written(), ID: l.ID}):
+		return nil
+	}
+	return s.AnswerTo(place)
 }
 
 // checkAfter keeps gaps out of a queue. A receipt for a letter thus covers all those before it.
