@@ -15,7 +15,7 @@ const (
 	// Changes in a tick, on average, from which a poller is busy.
 	busyChanges = 1
 	// A busy poller's rounds begin this far apart, so a frame waits half as long on average.
-	roundGap = 2 * tick
+	roundGap = tick
 
 	// What one round may spend on reading. Devices bring new work and relays finish it, so devices
 	// get only a short turn while relays are behind.
