@@ -17,10 +17,10 @@ const (
 	// A busy poller's rounds begin this far apart, so a frame waits half as long on average.
 	roundGap = tick
 
-	// What one round may spend on reading. Devices bring new work and relays finish it, so devices
-	// get only a short turn while relays are behind.
+	// What one round may spend on reading. Devices must not fall behind in an overload. Their acks would wait
+	// with their uploads, and quiet senders with busy ones, where the machine could neither see that nor tell them.
 	relaysTime  = 4 * time.Millisecond
-	devicesTime = 2 * time.Millisecond
+	devicesTime = 4 * time.Millisecond
 )
 
 // A poller reads all of a host's plain TCP links, in rounds: each link that has something gets a
@@ -119,11 +119,8 @@ func (p *poller) run() {
 		if pressed {
 			p.ahead.start(p.devices)
 		}
-		if p.serve(&p.relays, relaysTime) {
-			p.serve(&p.devices, devicesTime)
-		} else {
-			p.serve(&p.devices, turnLength)
-		}
+		p.serve(&p.relays, relaysTime)
+		p.serve(&p.devices, devicesTime)
 		p.noteLag()
 		quiet := p.load.aTick() < busyChanges && !p.hasWork()
 		if !p.endRound(quiet) {
@@ -205,14 +202,13 @@ func (p *poller) queue(l *polled) {
 	}
 }
 
-// serve gives turns to the links of one line, and reports whether it is empty when the time is up.
-func (p *poller) serve(line *[]*polled, allowed time.Duration) bool {
+// serve gives turns to the links of one line, until the time is up.
+func (p *poller) serve(line *[]*polled, allowed time.Duration) {
 	served := 0
 	for until := elapsed() + allowed; served < len(*line) && elapsed() < until; served++ {
 		p.turn((*line)[served])
 	}
 	*line = slices.Delete(*line, 0, served)
-	return len(*line) == 0
 }
 
 // fetch reads and decodes what the link's next turn will handle, unless that has been done.
