@@ -116,7 +116,7 @@ func (g *Gate) FollowRoster() {
 			if w == nil {
 				w = newWindow(g.node, p)
 			}
-			w.line = l
+			w.opened = l.serve
 			g.windows[p], l.windows[seat] = w, w
 		}
 		g.lines[cell] = l

@@ -24,7 +24,7 @@ type window struct {
 	node   *node.Node
 	peer   *mesh.Peer    // nil for this relay
 	link   *mesh.Contact // on which the echoes were sent
-	line   *line
+	opened func()
 
 	size     int
 	flying   int
@@ -50,7 +50,7 @@ func (w *window) connected() bool {
 		return true
 	}
 	if link := w.peer.Contact(); link != w.link {
-		*w = window{node: w.node, peer: w.peer, link: link, line: w.line, size: firstWindow}
+		*w = window{node: w.node, peer: w.peer, link: link, opened: w.opened, size: firstWindow}
 	}
 	return w.peer.Open()
 }
@@ -90,15 +90,6 @@ func (w *window) sent(units int) {
 	w.echoes, w.unmarked = append(w.echoes, echo{w.unmarked, w.node.Host.Now()}), 0
 }
 
-// tolerated is the queue at the owner above which the window shrinks. Several entry relays share that queue, and
-// the one that tolerates most gains room from the others. So it is longer the more senders wait for each place in the
-// window. Otherwise a relay with hundreds of quiet senders would get no more through than one with a single busy one.
-func (w *window) tolerated() time.Duration {
-	const placesASender, most = 4, 8 * timers.OwnerQueue
-	wanted := time.Duration(placesASender * len(w.line.queues))
-	return min(max(timers.OwnerQueue*wanted/time.Duration(w.size), timers.OwnerQueue), most)
-}
-
 func (w *window) echoed() {
 	e, now := w.echoes[0], w.node.Host.Now()
 	took := max(now-e.at, 1)
@@ -106,13 +97,12 @@ func (w *window) echoed() {
 		w.quickest = took
 	}
 	w.echoes, w.heardAt, w.delay = pace.Shift(w.echoes), now, took-w.quickest
-	tolerated := w.tolerated()
-	switch excess := w.delay - tolerated; {
+	switch excess := w.delay - timers.OwnerQueue; {
 	case excess > 0:
 		// Over one round trip that takes away the excess, but half of the window at most.
 		w.size -= min(int(time.Duration(e.units)*excess/took), e.units/2)
 	case w.flying < w.size/2:
-	case w.delay < tolerated/2:
+	case w.delay < timers.OwnerQueue/2:
 		w.size += e.units
 	default:
 		w.size += e.units / 8
@@ -123,5 +113,5 @@ func (w *window) echoed() {
 	}
 	w.size = min(max(w.size, least), mostWindow)
 	w.flying -= e.units
-	w.line.serve()
+	w.opened()
 }
