@@ -27,26 +27,27 @@ const (
 // with devices. Each comes from X25519 on the two Ed25519 keys, so it takes no exchange.
 // It and its pairs are for one goroutine.
 type Pairs struct {
-	key     ed25519.PrivateKey
-	private [32]byte
-	known   *recent.Map[roster.Key, *Pair]
-	macs    *recent.Map[*Pair, hash.Hash] // a keyed one is quick but large, so only the busiest keep theirs
-	text    [160]byte                     // what is being tagged
+	key       ed25519.PrivateKey
+	private   [32]byte
+	known     *recent.Map[roster.Key, *Pair]
+	keyed     []*Pair // those that keep their HMAC, the oldest first
+	mostKeyed int
+	text      [160]byte // what is being tagged
 }
 
 // NewPairs remembers about the given number of pairs.
 func NewPairs(key ed25519.PrivateKey, remember int) *Pairs {
 	return &Pairs{
-		key:     key,
-		private: curve.PrivateOf(key),
-		known:   recent.New[roster.Key, *Pair](remember),
-		macs:    recent.New[*Pair, hash.Hash](1 + min(remember/32, 512)),
+		key:       key,
+		private:   curve.PrivateOf(key),
+		known:     recent.New[roster.Key, *Pair](remember),
+		mostKeyed: 1 + min(remember/16, 2048),
 	}
 }
 
 // Sparing makes Pairs keep no keyed HMAC for later. That suits many peers that each come seldom.
 func (p *Pairs) Sparing() *Pairs {
-	p.macs = recent.New[*Pair, hash.Hash](1)
+	p.mostKeyed = 1
 	return p
 }
 
@@ -81,24 +82,32 @@ func (p *Pairs) derive(peer roster.Key) *Pair {
 	if err != nil {
 		return nil
 	}
-	return &Pair{[sha256.Size]byte(key), p}
+	return &Pair{key: [sha256.Size]byte(key), pairs: p}
 }
 
 // A Pair makes and checks the proofs that pass between one device and one relay.
 type Pair struct {
 	key   [sha256.Size]byte
 	pairs *Pairs
+	mac   hash.Hash // a keyed one is quick but large, so only the latest pairs keep theirs
+}
+
+// macOf returns a pair's HMAC, ready for a text.
+func (p *Pairs) macOf(pair *Pair) hash.Hash {
+	if pair.mac != nil {
+		pair.mac.Reset()
+		return pair.mac
+	}
+	if len(p.keyed) == p.mostKeyed {
+		p.keyed[0].mac, p.keyed = nil, p.keyed[1:]
+	}
+	pair.mac, p.keyed = hmac.New(sha256.New, pair.key[:]), append(p.keyed, pair)
+	return pair.mac
 }
 
 // tag is the HMAC of a label and some parts.
 func (p *Pair) tag(label string, parts ...[]byte) wire.Tag {
-	mac, ok := p.pairs.macs.Get(p)
-	if ok {
-		mac.Reset()
-	} else {
-		mac = hmac.New(sha256.New, p.key[:])
-		p.pairs.macs.Put(p, mac)
-	}
+	mac := p.pairs.macOf(p)
 	text := append(p.pairs.text[:0], label...)
 	for _, part := range parts {
 		text = append(text, part...)
