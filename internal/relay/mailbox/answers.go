@@ -43,16 +43,19 @@ type Taken struct {
 // gives up a true letter. The caller has checked the answer's tag or signature, and that this relay owns its name.
 func (s *Store) TakeAnswer(a *wire.Answer, came Arrival) Taken {
 	book, to := s.ledgerFor(a.To), Address{a.To, a.ToKey}
-	q := s.Queue(to, a.From)
+	m := s.Mailbox(to)
+	q := m.Queue(a.From)
 	ended := q.endedBy(a, came.Date)
 
 	k := Kept{Answer: *a, Under: a.Day}
 	if !s.withinLife(a.Day) || book.floods(a) {
 		k.Under = Pinned
 	}
-	// A letter that waits was not answered when it came, so the usual answer needs no search for an earlier copy.
+	// The usual answer needs no search for an earlier copy. Its letter waits, and so was not answered when it came.
+	// Or it has overtaken a letter that was sealed just now, as half do at an owner that has fallen behind.
+	first := len(ended) > 0 || (s.knowsEveryRecord() && s.recent.lacks(book.hash, wire.Ref{Date: came.Date, ID: a.Ref.ID}))
 	var old *Kept
-	if len(ended) == 0 || k.Under == Pinned || q.to.revoked {
+	if !first || k.Under == Pinned || m == nil || m.revoked {
 		old = s.get(book, k.key(book.hash))
 	}
 	changed := k.join(old)
