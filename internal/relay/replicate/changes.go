@@ -84,11 +84,25 @@ func (ch *changes) note(s span) {
 	}
 }
 
-// LetterAdded implements mailbox.Observer.
+const mostUnlisted = 2048
+
+// LetterAdded implements mailbox.Observer. Letters are listed in batches, by when most have been delivered.
 func (r *Replicator) LetterAdded(q *mailbox.Queue, e mailbox.Entry) {
-	for _, c := range r.mates {
-		c.changes.note(span{q, e.Ref, e.Ref.Date})
+	r.unlisted = append(r.unlisted, span{q, e.Ref, e.Ref.Date})
+	if len(r.unlisted) == mostUnlisted {
+		r.listChanges()
 	}
+}
+
+// listChanges must come before any cellmate's changes are read.
+func (r *Replicator) listChanges() {
+	for _, s := range r.unlisted {
+		for _, c := range r.mates {
+			c.changes.note(s)
+		}
+	}
+	clear(r.unlisted)
+	r.unlisted = r.unlisted[:0]
 }
 
 // LetterRemoved implements mailbox.Observer.
@@ -111,6 +125,7 @@ func (r *Replicator) SharingChanged() {
 // sender that has had to try again. If one owner has failed, the other may be refusing the letter for want of
 // earlier ones, and only this relay can give it those.
 func (r *Replicator) Hurry(q *mailbox.Queue) {
+	r.listChanges()
 	for _, c := range r.mates {
 		if _, changed := c.changes.byQueue[q]; changed && c.round == nil && c.next.IsSet() && c.flaws == 0 {
 			c.startRound()

@@ -140,6 +140,7 @@ func (c *courier) startRound() {
 
 // findMail finds the letters that a cellmate may lack.
 func (c *courier) findMail(rd *round) {
+	c.owner.listChanges()
 	if c.changes.kept && rd.startedAt < c.comparedAt+timers.FullComparison {
 		rd.spans = c.changes.take()
 		return

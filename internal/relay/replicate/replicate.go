@@ -36,6 +36,7 @@ type Replicator struct {
 
 	couriers map[*mesh.Peer]*courier
 	mates    []*courier // those to this relay's cellmates
+	unlisted []span     // letters that are not yet among the cellmates' changes
 
 	phase       phase
 	handOffs    []bool          // by cell: this relay holds mail that now belongs there
