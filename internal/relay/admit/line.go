@@ -217,6 +217,7 @@ func (l *line) review() {
 	l.slowUntil = now + min(now-l.slowSince+2*timers.AdmissionReview, timers.OverloadEnds)
 	if l.home {
 		n.NoteOverload(l.slowUntil)
+		n.NoteMateLags(slices.ContainsFunc(l.windows[:], (*window).lags))
 	}
 	for _, q := range l.queues {
 		l.warn(q.sender)

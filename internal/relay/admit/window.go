@@ -60,6 +60,11 @@ func (w *window) responsive() bool {
 	return w.connected() && (len(w.echoes) == 0 || w.node.Host.Now()-max(w.heardAt, w.echoes[0].at) < timers.StalledOwner)
 }
 
+// lags reports whether the owner is further behind than a standby should wait.
+func (w *window) lags() bool {
+	return w.connected() && len(w.echoes) > 0 && w.node.Host.Now()-w.echoes[0].at > w.quickest+timers.OverloadedStandby/2
+}
+
 // full needs an echo on its way, since nothing else would open the window again.
 func (w *window) full() bool { return w.flying >= w.size && len(w.echoes) > 0 }
 

@@ -93,6 +93,10 @@ func (st *stream) front(most int) (letters []mailbox.Entry) {
 }
 
 func (f *Feed) due(w watch) time.Duration {
+	if f.all.node.MateLags() && !f.leads() {
+		// A lead that lags makes steady progress, and a busy mailbox's letters would never count as late.
+		return w.At + f.retryTimeout()
+	}
 	return w.DueAt(f.retryTimeout(), f.rate(), f.window.ProgressAt)
 }
 

@@ -41,6 +41,7 @@ type Node struct {
 	roster          *roster.Roster
 	cell, seat      int
 	overloadedUntil time.Duration
+	mateLags        bool
 }
 
 // New returns a node that has no seat until Adopt is called.
@@ -124,6 +125,12 @@ func (n *Node) DiskIsBehind() bool { return n.Store.Unsynced() > 8<<20 }
 
 // NoteOverload says that this relay's cell has more work than it can do, until some time at least.
 func (n *Node) NoteOverload(until time.Duration) { n.overloadedUntil = until }
+
+// NoteMateLags says whether a cellmate has fallen far behind in that overload.
+func (n *Node) NoteMateLags(lags bool) { n.mateLags = lags }
+
+// MateLags reports that. A cell goes at the pace of its two quicker relays, so nothing holds the third's backlog down.
+func (n *Node) MateLags() bool { return n.mateLags && n.Overloaded() }
 
 // Overloaded reports whether work that only saves time should be shed.
 func (n *Node) Overloaded() bool { return n.Host.Now() < n.overloadedUntil }
