@@ -25,25 +25,25 @@ type allowance struct {
 	share       share         // of one link in the loop's time
 	perFrame    time.Duration // charged on top of the time taken, for work that a frame leaves behind
 	framesATurn int
-	bytesAStep  int // decoded at once: frames that wait are in no account, and may be 24 times their bytes
+	turnLength  time.Duration // after which a turn ends if anyone else is waiting for the loop
+	bytesAStep  int           // decoded at once: frames that wait are in no account, and may be 24 times their bytes
 }
 
 // Strangers may hold 16 MiB in all: half here, and a quarter each in rosters and in a relay's chores
 // that wait their turn.
+//
+// A relay's turn is long enough for a whole read, so relays share the loop by their bytes. Shared by time, a link that
+// brings many acks would have little left for its uploads.
 var allowances = [classes]allowance{
-	host.Stranger: {2 * wire.MaxFrame, 8 << 20, share{1, 20 * time.Millisecond}, 50 * time.Microsecond, 8, 1 << 10},
-	host.Device:   {8 << 20, 96 << 20, share{50, 200 * time.Millisecond}, 0, 256, readSize},
-	host.Relay:    {32 << 20, 128 << 20, share{80, time.Second}, 0, 1024, readSize},
+	host.Stranger: {2 * wire.MaxFrame, 8 << 20, share{1, 20 * time.Millisecond}, 50 * time.Microsecond, 8, tick / 2, 1 << 10},
+	host.Device:   {8 << 20, 96 << 20, share{50, 200 * time.Millisecond}, 0, 256, tick / 2, readSize},
+	host.Relay:    {32 << 20, 128 << 20, share{80, time.Second}, 0, 1024, 4 * tick, readSize},
 }
 
 // Strangers who have used up their own burst also draw on this, together.
 var allStrangers = share{10, 50 * time.Millisecond}
 
-const (
-	maxStrangers = 2048
-	// A link's turn ends after this long if anyone else is waiting for the loop.
-	turnLength = 500 * time.Microsecond
-)
+const maxStrangers = 2048
 
 // A share is a fraction of time, with a burst that may be spent at once.
 type share struct {

@@ -129,7 +129,7 @@ func (l *link) turn(frames []wire.Frame, cost time.Duration) (handled int, pause
 		l.decoder.handOver()
 		l.machine.Received(l, frames[handled])
 		handled++
-		if handled == allowances[l.class].framesATurn || h.contended() && elapsed()-began > turnLength {
+		if allowed := &allowances[l.class]; handled == allowed.framesATurn || (h.contended() && elapsed()-began > allowed.turnLength) {
 			break
 		}
 	}

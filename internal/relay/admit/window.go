@@ -60,9 +60,9 @@ func (w *window) responsive() bool {
 	return w.connected() && (len(w.echoes) == 0 || w.node.Host.Now()-max(w.heardAt, w.echoes[0].at) < timers.StalledOwner)
 }
 
-// lags reports whether the owner is further behind than a standby should wait.
+// lags reports whether the owner works, but is far behind.
 func (w *window) lags() bool {
-	return w.connected() && len(w.echoes) > 0 && w.node.Host.Now()-w.echoes[0].at > w.quickest+timers.OverloadedStandby/2
+	return w.responsive() && w.delay > timers.LaggingOwner
 }
 
 // full needs an echo on its way, since nothing else would open the window again.

@@ -93,9 +93,10 @@ func (st *stream) front(most int) (letters []mailbox.Entry) {
 }
 
 func (f *Feed) due(w watch) time.Duration {
-	if f.all.node.MateLags() && !f.leads() {
-		// A lead that lags makes steady progress, and a busy mailbox's letters would never count as late.
-		return w.At + f.retryTimeout()
+	// A lead that lags still makes steady progress, so a busy mailbox's letters would never count as late.
+	// On a slow link that is as it should be.
+	if f.all.node.MateLags() && !f.leads() && f.prefer.RetryTimeout < timers.OverloadedStandby {
+		return w.At + time.Duration(f.prefer.Rank)*timers.LaggingOwner
 	}
 	return w.DueAt(f.retryTimeout(), f.rate(), f.window.ProgressAt)
 }

@@ -74,6 +74,8 @@ const (
 const (
 	// OwnerQueue is how long admitted requests may wait at an owner before fewer are admitted.
 	OwnerQueue = 30 * time.Millisecond
+	// LaggingOwner is how far an owner may fall behind in an overload before standbys take its devices over.
+	LaggingOwner = time.Second / 4
 	// StalledOwner is how long an owner may leave an Echo unanswered and still be waited for.
 	StalledOwner = 2 * time.Second
 	// AdmissionReview is how long a request waits in line before its sender is told.
