@@ -88,8 +88,7 @@ func (l *Set) Pushed(p *Path, copied bool) {
 	case copied && (p.prefer.Rank == 1 || p.prefer.CopyDelay > 0):
 		l.Overtaken(lead)
 	default:
-		// No overload excuses this. A standby waits long in one, so the lead has fallen far behind its cellmates.
-		l.demote(lead, 1)
+		l.Missed(lead)
 	}
 }
 
@@ -106,15 +105,8 @@ func (l *Set) Landed(p *Path, f pace.Flight) {
 }
 
 func (l *Set) penalise(p *Path, misses float64) {
-	if !l.overload.Excused(p, l.env.Now()) {
-		l.demote(p, misses)
-	}
-}
-
-// demote adds to a relay's penalty, and moves it behind any that is then clearly better.
-func (l *Set) demote(p *Path, misses float64) {
 	now := l.env.Now()
-	if p.closed {
+	if p.closed || l.overload.Excused(p, now) {
 		return
 	}
 	p.penalty, p.judgedAt = p.penaltyAt(now)+misses, now
