@@ -92,14 +92,10 @@ func (st *stream) front(most int) (letters []mailbox.Entry) {
 	return letters
 }
 
-// mayTakeOver reports whether the lead may be a relay that lags. That still makes steady progress, so a busy mailbox's
-// letters would never count as late. On a slow link that is as it should be.
-func (f *Feed) mayTakeOver() bool {
-	return f.all.node.MateLags() && !f.leads() && f.prefer.RetryTimeout < timers.OverloadedStandby
-}
-
 func (f *Feed) due(w watch) time.Duration {
-	if f.mayTakeOver() {
+	// A lead that lags still makes steady progress, so a busy mailbox's letters would never count as late.
+	// On a slow link that is as it should be.
+	if f.all.node.MateLags() && !f.leads() && f.prefer.RetryTimeout < timers.OverloadedStandby {
 		return w.At + time.Duration(f.prefer.Rank)*timers.LaggingOwner
 	}
 	return w.DueAt(f.retryTimeout(), f.rate(), f.window.ProgressAt)
@@ -145,28 +141,11 @@ func (f *Feed) checkWatches() {
 		}
 		f.takeWatch()
 		if !resting {
-			f.stepIn(f.bestChance(w))
+			f.stepIn(w)
 			f.backOff(w.stream)
 			steps++
 		}
 	}
-}
-
-// bestChance picks the letter to step in for. A lead that lags is just about to push the oldest, and would keep its
-// place by winning that race. So it is then the newest that is late.
-func (f *Feed) bestChance(oldest watch) watch {
-	if !f.mayTakeOver() {
-		return oldest
-	}
-	for _, w := range slices.Backward(f.watcher.watches) {
-		if f.due(w) > f.host.Now() {
-			continue
-		}
-		if e, waits := w.stream.queue.Find(w.ref); waits && !w.stream.follows(e) {
-			return w
-		}
-	}
-	return oldest
 }
 
 // mayStepIn rations steps. A failed relay needs one for each device, but overload makes every
