@@ -80,6 +80,14 @@ storm() {
 	show storm
 }
 
+# surge RATE: twice a best rate for 20 s, on a cell whose relays have two cores each. It needs 32 cores.
+surge() {
+	devices=2000 BEST=$1
+	OUT=$OUT "$(dirname "$0")/run.sh" play surge one-cell --rate $((2 * BEST)) --duration 20s -- \
+		--relay-cores 2 --devices-per-process 100 --device-store memory
+	show surge
+}
+
 everything() {
 	ramp
 	flood

@@ -109,6 +109,41 @@ func TestARoundServesRelaysFirst(t *testing.T) {
 	}
 }
 
+func TestDevicesAreReadWhileARelayIsBehind(t *testing.T) {
+	const frames = 200
+	var fromRelay, meanwhile int
+	done := make(chan struct{})
+	server := start(t, Config{Crowded: true}, func(l host.Link, f wire.Frame) {
+		switch {
+		case fromRelay == frames:
+			return
+		case l.(*link).isRelay():
+			fromRelay++
+		case fromRelay > 0:
+			meanwhile++
+		}
+		time.Sleep(tick)
+		if fromRelay == frames {
+			close(done)
+		}
+	})
+	var conns []*Conn
+	for _, class := range []host.Class{host.Relay, host.Device, host.Device, host.Device, host.Device} {
+		conns = append(conns, connect(t, server.route))
+		l := next(t, server.opened)
+		server.Do(func() { l.Allow(class) })
+	}
+	server.Do(func() {
+		for _, conn := range conns {
+			must(t, conn.Send(slices.Repeat([]wire.Frame{&wire.Ping{}}, frames)...))
+		}
+	})
+	next(t, done)
+	if meanwhile < frames/2 {
+		t.Errorf("%d frames of devices were read beside %d of a relay's", meanwhile, frames)
+	}
+}
+
 func waitingBytes(l *link) (n int) {
 	l.socket.raw.Control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
 	return n

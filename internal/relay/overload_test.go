@@ -1,0 +1,128 @@
+package relay_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/pace"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// A polledCore is a slow relay that reads as the real poller does: relays' links and devices' get equal time.
+type polledCore struct {
+	host.Machine
+	host   host.Host
+	net    *sim.Network
+	unit   time.Duration // what a microsecond of a real relay takes here
+	queues map[host.Link][]wire.Frame
+	lines  [2][]host.Link // of relays, and of devices
+	spent  [2]time.Duration
+	read   [2]int // bytes, in the turn of each line's first link
+	busy   bool
+}
+
+const bytesATurn = 2 << 10
+
+// costOf is in microseconds, from a profile of a real relay.
+func costOf(f wire.Frame) time.Duration {
+	switch f.(type) {
+	case *wire.Forward:
+		return 22
+	case *wire.Acknowledge:
+		return 16
+	case *wire.Return: // with half of the work of admitting its upload
+		return 10
+	case *wire.Upload, *wire.Lookup:
+		return 8
+	}
+	return 4
+}
+
+func (c *polledCore) Received(l host.Link, f wire.Frame) {
+	line := 1
+	if _, _, isRelay := c.net.Bundle.Roster.Find(l.Peer()); isRelay {
+		line = 0
+	}
+	if len(c.lines[line]) == 0 {
+		c.spent[line] = max(c.spent[0], c.spent[1])
+	}
+	if len(c.queues[l]) == 0 {
+		c.lines[line] = append(c.lines[line], l)
+	}
+	c.queues[l] = append(c.queues[l], f)
+	if !c.busy {
+		c.next()
+	}
+}
+
+func (c *polledCore) next() {
+	line := 0
+	if len(c.lines[0]) == 0 || (len(c.lines[1]) > 0 && c.spent[1] < c.spent[0]) {
+		line = 1
+	}
+	c.busy = len(c.lines[line]) > 0
+	if !c.busy {
+		return
+	}
+	l := c.lines[line][0]
+	f := c.queues[l][0]
+	c.queues[l], c.read[line] = pace.Shift(c.queues[l]), c.read[line]+len(wire.Append(nil, f))
+	if more := len(c.queues[l]) > 0; !more || c.read[line] >= bytesATurn {
+		c.lines[line], c.read[line] = pace.Shift(c.lines[line]), 0
+		if more {
+			c.lines[line] = append(c.lines[line], l)
+		}
+	}
+	c.spent[line] += costOf(f)
+	c.Machine.Received(l, f)
+	c.host.After(costOf(f)*c.unit, c.next)
+}
+
+// The cell carries about 1,300 messages a second, and is offered 2,400. Its third relay manages half of what the others admit.
+func TestQuietSendersDoNotWaitForARelayThatLagsInAnOverload(t *testing.T) {
+	const loud, recipients, rate, seconds, step = 20, 20, 2400, 10, 10 * time.Millisecond
+	n, _, _ := sim.Script(t, sim.Config{Cells: 1, Devices: 80})
+	var cores []*polledCore
+	for _, r := range n.Relays {
+		r.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
+			cores = append(cores, &polledCore{Machine: start(h), host: h, net: n, unit: 16 * time.Microsecond, queues: make(map[host.Link][]wire.Frame)})
+			return cores[len(cores)-1]
+		}
+		r.Kill()
+		r.Start()
+	}
+	n.Run(minute)
+	lead := n.Devices[loud].Endpoint.Status().Connected[0]
+	cores[slices.IndexFunc(n.Relays, func(r *sim.Relay) bool { return r.String() == lead })].unit *= 2
+
+	random := rand.New(rand.NewPCG(n.Config.Seed, 0))
+	send := func(senders []*sim.Device) *sim.Message {
+		return senders[random.IntN(len(senders))].Send(n.Devices[loud+random.IntN(recipients)], 200)
+	}
+	var waits []time.Duration
+	sentAt := make(map[*sim.Message]time.Duration)
+	for left := int(seconds * second / step); left > 0; left-- {
+		for range rate * step / second {
+			send(n.Devices[:loud])
+		}
+		if left%4 == 0 {
+			sentAt[send(n.Devices[loud+recipients:])] = n.Elapsed()
+		}
+		n.Run(step)
+		for m, at := range sentAt {
+			if m.Received || left == 1 {
+				waits = append(waits, n.Elapsed()-at)
+				delete(sentAt, m)
+			}
+		}
+	}
+	slices.Sort(waits)
+	moved := len(slices.DeleteFunc(slices.Clone(n.Messages), func(m *sim.Message) bool { return !m.Received })) / seconds
+	if p99 := waits[len(waits)*99/100]; p99 > 2*second || moved < 1100 {
+		t.Errorf("%d messages moved in a second, and the quiet senders' p99 is %v", moved, p99)
+	}
+}
