@@ -194,6 +194,7 @@ func (d *device) upload(st *stream, m message) {
 		Form: wire.Boxed, Route: wire.Route{From: d.card.Name, FromKey: d.card.KeyID(), To: st.to.card.Name, ToKey: st.to.card.KeyID()},
 		Box: st.box, Date: max(wire.DateOf(time.Now()), st.last.Date+1), ID: st.idOf(st.sent), Seal: m.body(st.sent),
 	}}
+	f.Letter.Again = !st.known // it has waited for the look-up
 	if st.acked < st.sent {
 		f.Letter.After = st.last
 	}

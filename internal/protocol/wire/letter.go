@@ -144,7 +144,7 @@ type Letter struct {
 	// Follows is the start of the last id that the same key has acknowledged to this sender, or zero if After is a later
 	// message. Relays ignore it. A recipient that does not know that id has lost mail.
 	Follows ShortID
-	// Waited is how long before Date the message was written. Relays ignore it. By it a recipient tells what comes out of turn.
+	// Waited is how long before Date the message was written. By it a recipient tells what comes out of turn.
 	Waited Date
 	Seal   []byte
 	Sig    Signature

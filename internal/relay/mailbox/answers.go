@@ -43,8 +43,7 @@ type Taken struct {
 // gives up a true letter. The caller has checked the answer's tag or signature, and that this relay owns its name.
 func (s *Store) TakeAnswer(a *wire.Answer, came Arrival) Taken {
 	book, to := s.ledgerFor(a.To), Address{a.To, a.ToKey}
-	m := s.Mailbox(to)
-	q := m.Queue(a.From)
+	q := s.Queue(to, a.From)
 	ended := q.endedBy(a, came.Date)
 
 	k := Kept{Answer: *a, Under: a.Day}
@@ -52,10 +51,9 @@ func (s *Store) TakeAnswer(a *wire.Answer, came Arrival) Taken {
 		k.Under = Pinned
 	}
 	// The usual answer needs no search for an earlier copy. Its letter waits, and so was not answered when it came.
-	// Or it has overtaken a letter that was sealed just now, as half do at an owner that has fallen behind.
-	first := len(ended) > 0 || (s.knowsEveryRecord() && s.recent.lacks(book.hash, wire.Ref{Date: came.Date, ID: a.Ref.ID}))
+	// At an owner that lags, half of the answers overtake their letters, but those would replace any copy.
 	var old *Kept
-	if !first || k.Under == Pinned || m == nil || m.revoked {
+	if k.Under == Pinned || ((len(ended) == 0 || q.to.revoked) && !s.outranksAll(book, a)) {
 		old = s.get(book, k.key(book.hash))
 	}
 	changed := k.join(old)
@@ -87,6 +85,11 @@ func (s *Store) TakeAnswer(a *wire.Answer, came Arrival) Taken {
 		q.remove(e)
 	}
 	return taken
+}
+
+// outranksAll reports whether an answer is its key's newest, and counts.
+func (s *Store) outranksAll(book *ledger, a *wire.Answer) bool {
+	return a.Serial > s.newestSerial(book, a.ToKey) && s.countsNow(a)
 }
 
 // endedBy lists the letters that an answer ends. Any that it misses go when they are next pushed or compared.

@@ -27,7 +27,7 @@ func (s *Store) count(k *Kept, countedBy []roster.Key) (changed bool) {
 	if k.Counts {
 		return false
 	}
-	k.Counts = s.knowsEveryRecord() && s.cards.View(k.Answer.To).Holds(k.Answer.ToKey)
+	k.Counts = s.countsNow(&k.Answer)
 	for _, relay := range countedBy {
 		cell := s.node.WitnessCell(relay)
 		if k.Counts || cell == "" || slices.Contains(k.witnesses, relay) {
@@ -41,6 +41,11 @@ func (s *Store) count(k *Kept, countedBy []roster.Key) (changed bool) {
 		k.witnesses = nil
 	}
 	return changed || k.Counts
+}
+
+// countsNow reports whether an answer needs no witnesses.
+func (s *Store) countsNow(a *wire.Answer) bool {
+	return s.knowsEveryRecord() && s.cards.View(a.To).Holds(a.ToKey)
 }
 
 func (s *Store) knowsEveryRecord() bool { return s.ready() && s.cards.Complete() }

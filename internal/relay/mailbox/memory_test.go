@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
 	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/internal/testkit/relaytest"
@@ -66,6 +67,28 @@ func TestAnOrdinaryMessageReadsNothingFromTheStore(t *testing.T) {
 	expectWaiting(t, l)
 	if store.reads > 0 {
 		t.Errorf("it read %d times", store.reads)
+	}
+}
+
+func TestAFirstContactAndAnAckThatComesFirstReadNothingEither(t *testing.T) {
+	l := enrolled(t, 2, mailbox.Limits{})
+	old := l.Write(0, 1, nil)
+	l.Acknowledge(old)
+	l.World.Run(time.Minute)
+	store := &countedStore{Store: l.Node.Store}
+	l.Node.Store = store
+	if got := l.Add(resealed(draft(l, nil))); !got.New || store.reads > 0 {
+		t.Errorf("a letter that waited for its look-up took %d reads: %+v", store.reads, got)
+	}
+	store.reads = 0
+	l.Acknowledge(draft(l, nil))
+	if store.reads > 0 {
+		t.Errorf("an ack ahead of its letter took %d reads", store.reads)
+	}
+	now := wire.DateOf(l.Node.Keeper.Now())
+	late := resealed(old).With(func(l *wire.Letter) { l.Date, l.Waited = now, now-l.Date })
+	if got := l.Add(late); got.Answer == nil {
+		t.Errorf("a new sealing of an old message did not find its ack: %+v", got)
 	}
 }
 
