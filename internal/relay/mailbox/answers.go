@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/node"
@@ -192,7 +191,7 @@ func (s *Store) AnswerTo(p Place) *Kept { return s.answerSince(p, 0) }
 // it misses an answer, the letter is merely stored, pushed and answered once more. But one that is dated far ahead, as asks
 // and grants are, would be missed each time, and could then be handed on for ever.
 func (s *Store) LikelyAnswerTo(p Place) *Kept {
-	if p.Ref.Date > s.recent.young.since.Add(time.Hour) {
+	if s.recent.isFarAhead(p.Ref.Date) {
 		return s.AnswerTo(p)
 	}
 	if s.recent.lacks(hashName(p.To.Name), p.Ref) {

@@ -43,5 +43,8 @@ func (r *recentAnswers) lacks(name nameHash, ref wire.Ref) bool {
 	key := recentKey(name, ref.ID)
 	_, young := r.young.ids[key]
 	_, old := r.old.ids[key]
-	return !young && !old && ref.Date >= r.old.since.Add(clockSlack)
+	return !young && !old && ref.Date >= r.old.since.Add(clockSlack) && !r.isFarAhead(ref.Date)
 }
+
+// isFarAhead reports whether a date says nothing of when its letter was sealed.
+func (r *recentAnswers) isFarAhead(date wire.Date) bool { return date > r.young.since.Add(time.Hour) }
