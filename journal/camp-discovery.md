@@ -52,3 +52,6 @@ No real Wi-Fi, and no phone's own service discovery, has been tried.
 
 The promises alone cannot judge a camp: mail that sits until the uplink returns keeps them all. So the checker also demands arrival once a message has
 had 20 s for each leg of a way. With the adverts taken out of the `camp` workload, that rule fails 1,389 messages, and no other rule fails any.
+
+It found one real fault, on two of four seeds. The outbox sealed nothing behind a long text until that was saved, so each long text cost all later mail
+to that name a whole trip. Carried mail is now sealed past it, and six seeds pass, those two among them.
