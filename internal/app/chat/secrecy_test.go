@@ -18,7 +18,7 @@ func TestThePageShowsWhenAConversationBecomesProtected(t *testing.T) {
 		p.shows("#peer", "Protected when you send")
 		say(t, amina, "bilal", "Yes")
 		p.click("#peer", "Protected")
-		p.shows(".protection", "after their first few messages")
+		p.shows(".fact", "after their first few messages")
 		p.look("secrecy")
 	})
 }

@@ -67,7 +67,7 @@ export async function openDetails(conversation, deleted, ...more) {
   const managing = !!team?.managers.includes(status.name);
   const about = box("", conversation.desk_name && fact(words.deskName, conversation.desk_name));
   sheet(nameOf(id, conversation.display_name), about,
-    box("protection", fact(words.yourMessages, whySending(conversation)), fact(words.theirMessages, whyReceiving(conversation)), element("p", {}, words.protectionNote)),
+    fact(words.yourMessages, whySending(conversation)), fact(words.theirMessages, whyReceiving(conversation)), element("p", {}, words.protectionNote),
     choices(
       ...more,
       managing && ["team", words.editTeam, () => editTeam(team)],
