@@ -223,13 +223,13 @@ func TestCampGoesOnAfterRebootsAndStopsAtExpiry(t *testing.T) {
 	write(members, next, 5)
 	v.awaitDelivery(members...)
 
-	// Each takes a text while the roster is current and nobody else is awake. They all wake after its expiry.
+	// Each takes a text while the roster is current and the Wi-Fi is down. They all wake after its expiry.
 	together(append(members, driver), (*campPhone).runFlat)
-	for i, p := range members {
-		p.switchOn("driftwood", "")
-		p.text(next[i])
-		p.runFlat()
-	}
+	mendWifi := v.internet.block([]string{v.wifi.all()}, []string{v.wifi.all()})
+	together(members, func(p *campPhone) { p.switchOn("driftwood", "") })
+	write(members, next, 1)
+	together(members, (*campPhone).runFlat)
+	mendWifi()
 	time.Sleep(time.Until(expiry))
 	members[0].switchOn(slowClock, "")
 	together(members[1:], func(p *campPhone) { p.switchOn("driftwood", "") })
