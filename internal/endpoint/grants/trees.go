@@ -52,7 +52,13 @@ func (r *spanRow) Code(c *wire.Coder) { r.keys.Code(c); r.skippedOn.Code(c) }
 
 // putSpan files a span under its last leaf, so that the first row from any leaf on is the only one that can have it.
 func putSpan(store host.Store, prefix []byte, row spanRow) {
-	if !row.keys.Empty() {
+	const thirdOfAPage = 78 // nodes; only two longer rows fit into a page of the store, so such a span is halved
+	nodes := row.keys.Nodes()
+	if nodes > thirdOfAPage {
+		nodes = (nodes + 1) / 2
+	}
+	for rest := row.keys; !rest.Empty(); {
+		row.keys, rest = rest.Cut(nodes)
 		record.Put(store, row.keys.Last().Append(bytes.Clone(prefix)), &row)
 	}
 }

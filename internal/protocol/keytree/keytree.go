@@ -80,6 +80,9 @@ func New(root Key, height int) Span {
 // Empty reports whether the span has no leaf.
 func (s Span) Empty() bool { return len(s.keys) == 0 }
 
+// Nodes counts the keys that the span holds.
+func (s Span) Nodes() int { return len(s.keys) }
+
 // First is the leftmost leaf of a span that is not empty.
 func (s Span) First() Leaf { return s.first }
 
@@ -153,6 +156,18 @@ func (s Span) After(leaf Leaf) Span {
 	}
 	_, _, after := s.Split(leaf)
 	return after
+}
+
+// Cut returns the leaves of the first so many nodes, and the rest.
+func (s Span) Cut(nodes int) (front, rest Span) {
+	if len(s.keys) <= nodes {
+		return s, Span{}
+	}
+	n := s.nodeAt(s.first)
+	for range nodes - 1 {
+		n = s.nodeAt(n.last().next())
+	}
+	return Span{s.first, n.last(), s.keys[:nodes:nodes]}, Span{n.last().next(), s.last, s.keys[nodes:]}
 }
 
 // Code lists the span. One whose keys do not fit its bounds does not parse.

@@ -44,7 +44,8 @@ func TestErasingALeafLeavesNoNodeAboveItAndEveryOtherLeaf(t *testing.T) {
 		for _, leaf := range leaves {
 			at := slices.IndexFunc(spans, func(s Span) bool { return s.Has(leaf) })
 			before, key, after := spans[at].Split(leaf)
-			spans = slices.Replace(spans, at, at+1, stored(t, before), stored(t, after))
+			front, rest := before.Cut(1 + chance.IntN(4))
+			spans = slices.Replace(spans, at, at+1, stored(t, front), stored(t, rest), stored(t, after))
 			path := pathTo(root, height, leaf)
 			if key != path[height] {
 				t.Fatalf("leaf %v has the wrong key", leaf)

@@ -1,0 +1,13 @@
+//go:build long
+
+package grants
+
+import "testing"
+
+func TestTheKeysOfADispatcherStayUnder150MB(t *testing.T) {
+	size := largestStore(newRig(t), t, 200, 2250, 45)
+	t.Log(size, "bytes")
+	if size > 150e6 {
+		t.Fail()
+	}
+}
