@@ -43,7 +43,7 @@ long text held up all later mail to that name for a courier's trip. Now only the
   "none", so the replacement got a repeat. Such a reply no longer counts, and the owner is asked again.
 - A sender shows a restored phone its lost ack long before the relays bring the mail around it. The gap was reported then, and not again in its place. Such an id is now marked.
 - A question that had been made long for a pouch went over a link that returned. Its replies overran the allowance, and the device banned an honest relay. It is now asked afresh.
-- A letter from nearby waited long for its body, and meanwhile its sender brought the owners the lost store's ack. The phone now asks again when a relay first brings such a letter.
+- A letter from nearby waited long for its body, and meanwhile its sender brought the owners the lost store's ack. The phone now asks again once such a body is whole.
 - One check took `delivered` to mean that the owners have the acks of a message's files. For an ack given nearby it now looks at their disks.
 - Another had each letter after a break wait its own 55 s. In a camp it now spares one that follows a letter which has waited, and has already passed the saved message.
 

@@ -87,6 +87,15 @@ func (h *History) canTellIsNew(l *wire.Letter) bool {
 	return h.rollbacks == 0 || (l.Written() >= h.waryBefore && l.Date <= h.in.now().Add(timers.DateMargin))
 }
 
+// askAgainIfCarried follows a large body that has come. The owners' replies may be old by then, and the letter's sender may
+// since have brought them an ack that a lost store gave it nearby.
+func (in *Inbox) askAgainIfCarried(h *held) {
+	carried := slices.ContainsFunc(h.ways, func(c carrier) bool { return !isLink(c.Way) })
+	if carried && in.mayBeKnownElsewhere(h) && len(in.owners.ways()) >= 2 {
+		clear(h.replies)
+	}
+}
+
 func (q *queue) awaitsOwners() bool {
 	return slices.ContainsFunc(q.letters, func(h *held) bool { return h.state == awaitsOwners })
 }

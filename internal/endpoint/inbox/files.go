@@ -86,6 +86,9 @@ func (f *Files) bodyMoved(b wire.Blob, progress fetch.Progress) {
 			if progress != fetch.Stalled {
 				f.in.noteProgress(q, h)
 			}
+			if progress == fetch.Whole {
+				f.in.askAgainIfCarried(h)
+			}
 			if progress != fetch.Partial {
 				f.in.reviewSoon(q)
 			}
