@@ -50,3 +50,12 @@ of first contacts would have been tripled.
 - **That a short command has idle time.** With only `driftwood send`, no grant came in a minute of tries. It now sends what it owes as it stops.
 - **That storms would use grants by themselves.** They last 5 to 80 s, so most now begin with an exchange between all pairs.
 - **That a backlog is never negative.** It is by some nanoseconds on a real clock, so `== 0` kept every ask back, while all simulated tests passed.
+- **That 1.3 kB a letter is 1.3 kB of disk.** Only two such rows fit into a page, and 75 letters a day from 100 senders took 5.58 MB. Cutting rows at 76 nodes gave 5.61, and halving them 4.95.
+
+## Measured
+
+- The seized phones open 0 of 320 recorded letters, and all 320 if relays drop the asks. With the recipient's erasing taken out they open 319, and with the sender's 320.
+- On the first day of `everyday` 72% of messages are protected (200 devices), and over the month 97.1% (60 devices). Letters to a device that is away from the start can't be.
+- In 500 random storms 10,683 of 33,823 messages left protected. Of those, 4,099 had a sender and 4,363 a recipient that went back or was copied, 1,505 a sender that was destroyed, and 579 a recipient that was replaced.
+- A backlog of 20,000 texts cost both devices and three relays together 588, 643 and 647 µs of processor time a text without a grant, and 609, 712 and 782 with one.
+  The runs took turns on a busy machine. For single texts the difference was lost in the noise. The manual's split is from one pair of profiles.
