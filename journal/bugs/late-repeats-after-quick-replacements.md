@@ -14,12 +14,13 @@ that all were the threat model's limit. There were four faults.
 Only mail that is late already waits for any of this. The first fix of the last marked the letters that were waiting when the ack came.
 `Harsh` 9301181 at 5d211bc1 brought the ack first, so the mark is now stored with the id.
 
-Later runs found two more of the kind.
+Later runs found three more of the kind.
 
 | Seed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | `Harsh` 31740, near 8755065d | A restart ended the 10 s in which a restored phone waits for every owner. | Their start is stored. | `TestARestartDoesNotEndTheWaitForEveryOwner` |
 | `Harsh` 7200853, near 0520b993 | A restored sender gave one time of writing to all that it dated together, so a repeat among those was not marked `late`. | Those times rise. | `TestMessagesThatAreDatedTogetherHaveRisingTimesOfWriting` |
+| `Harsh` 8030863 again, at 84c68d45 | Replayed with the fixes, it ran on to a repeat that came `late` and split the gap once more. No gap was reported before late letters. | It is. | `TestAGapIsReportedBeforeALateRepeatThatSplitsItAgain` |
 
 **Dropped.** Waiting on the existing `Partial` would have had no end after a cell is seized, since its relays stay awaited. A limit
 that counts from the roster's date could pass before an offline signer's roster is published.

@@ -126,10 +126,10 @@ func (x *Downloader) Fetched(b wire.Blob) int64 {
 // Started reports whether a blob is being fetched, or is parked.
 func (x *Downloader) Started(b wire.Blob) bool { return x.downloads[b] != nil }
 
-// Stranded reports whether a blob is parked, and two owners say that they have no more of it.
-func (x *Downloader) Stranded(b wire.Blob) bool {
+// Gone reports whether a blob is parked, and two owners say that they have no more of it and are not mending it.
+func (x *Downloader) Gone(b wire.Blob) bool {
 	d := x.downloads[b]
-	return d != nil && d.stranded()
+	return d != nil && d.stale && len(slices.DeleteFunc(d.dryPorts(), func(p *port) bool { return p.mending })) >= 2
 }
 
 // owners lists the paths to the home relays, the best first.
@@ -273,7 +273,7 @@ func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
 		p.have = min(f.Have, d.Blob.Chunks())
 	}
 	p.answered, p.got = true, max(p.got, min(end, p.until))
-	p.busyUntil = now + f.Wait
+	p.busyUntil, p.mending = now+f.Wait, f.Mending
 	if p == d.former && len(f.Data) > 0 {
 		d.former, d.stall.mistakes = nil, d.stall.mistakes+1
 	}
@@ -317,14 +317,11 @@ func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
 	x.pump()
 }
 
-func (d *download) stranded() bool {
-	denials := 0
-	for _, p := range d.ports {
-		if p.answered && p.have <= d.Have {
-			denials++
-		}
-	}
-	return d.stale && denials >= 2
+func (d *download) stranded() bool { return d.stale && len(d.dryPorts()) >= 2 }
+
+// dryPorts are those whose relays say that they have no more than the device.
+func (d *download) dryPorts() []*port {
+	return slices.DeleteFunc(slices.Clone(d.ports), func(p *port) bool { return !p.answered || p.have > d.Have })
 }
 
 // advance follows new chunks.

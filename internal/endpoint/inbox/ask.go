@@ -101,11 +101,13 @@ func (i *inquiry) askAbout(ids []wire.ID) {
 }
 
 // listAfresh follows a letter that leaves the queue with its id unknown. Questions have named it, so the owners' lists leave it out.
-func (q *queue) listAfresh() {
+func (q *queue) listAfresh() { q.listAfreshFor(func(*held) bool { return true }) }
+
+func (q *queue) listAfreshFor(needs func(*held) bool) {
 	clear(q.questions)
 	for _, h := range q.letters {
-		if h.turn != nil {
-			continue // it does not go by the lists
+		if goesByLists := h.turn == nil; !goesByLists || !needs(h) {
+			continue
 		}
 		for owner, r := range h.replies {
 			r.listing = nil

@@ -32,9 +32,14 @@ type listing struct {
 // hasEarlier reports whether a letter still waits for earlier mail, which it asks for.
 func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 	var before []*held
+	chainEnd := h.ref.ID // of the earlier letters that wait for this very message, since its first sealing was refused
 	for _, e := range q.letters {
 		if e.ref.Date >= h.ref.Date {
 			break
+		}
+		if e.letter.After.ID == chainEnd {
+			chainEnd = e.ref.ID
+			continue
 		}
 		if e.state == awaitsBody && !e.passed && in.files.lacksBody(e) {
 			in.pass(q, e) // it was never saved, and its sender may be gone
@@ -114,7 +119,7 @@ func (in *Inbox) listsMore(q *queue, h *held, owner roster.Key) bool {
 	if len(missing) == 0 {
 		cutShort := len(list.refs) == wire.MaxEarlier && list.refs[len(list.refs)-1].Date < h.ref.Date
 		if cutShort {
-			h.replies[owner] = reply{ids: h.replies[owner].ids} // so it is asked again
+			q.dropListing(owner, list, h.ref)
 			in.notePageTurned(q, owner, list.refs[len(list.refs)-1])
 		}
 		return cutShort
@@ -133,6 +138,16 @@ func (in *Inbox) listsMore(q *queue, h *held, owner roster.Key) bool {
 		}
 	}
 	return true
+}
+
+// dropListing has an owner asked again about a letter, and about all later ones that share its list. Otherwise each would take a round trip.
+func (q *queue) dropListing(owner roster.Key, spent *listing, first wire.Ref) {
+	at, _ := q.search(first)
+	for _, h := range q.letters[at:] {
+		if r := h.replies[owner]; r.listing == spent {
+			h.replies[owner] = reply{ids: r.ids}
+		}
+	}
 }
 
 // awaitListed reports whether an owner that alone lists more must still be waited for.

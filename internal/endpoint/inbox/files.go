@@ -67,7 +67,7 @@ func (f *Files) fillBody(h *held) bool {
 // lacksBody reports whether a letter's body has stood still for a while, and two owners say that they lack the rest.
 func (f *Files) lacksBody(h *held) bool {
 	body, _ := h.message.Fields.LargeBody()
-	return f.Downloads().Stranded(body.Blob)
+	return f.Downloads().Gone(body.Blob)
 }
 
 func (f *Files) dropBody(h *held) {

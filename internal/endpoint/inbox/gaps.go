@@ -42,8 +42,8 @@ func (in *Inbox) followsSplitGap(q *queue, h *held) bool {
 		return false
 	}
 	from := in.ledger.correspondent(q.name)
-	lastMayBeRepeat := from.shownSinceGap && in.history.mayRepeat(&wire.Letter{Date: from.highest})
-	return lastMayBeRepeat && in.ledger.followsLost(h.letter) && !in.wouldBeLate(q, h)
+	lastMayBeRepeat := in.history.mayRepeat(&wire.Letter{Date: from.highest})
+	return from.shownSinceGap && (lastMayBeRepeat || in.wouldBeLate(q, h)) && in.ledger.followsLost(h.letter)
 }
 
 // mayFollowGap reports whether mail that this store lacks may have come before a letter. If both ends have

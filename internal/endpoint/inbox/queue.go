@@ -117,6 +117,20 @@ func (q *queue) find(ref wire.Ref) *held {
 	return nil
 }
 
+// hasOpened reports whether a sound letter with a ref's date and id is held. A sender that seals again keeps both.
+func (q *queue) hasOpened(ref wire.Ref) bool {
+	at, _ := q.search(wire.Ref{Date: ref.Date, ID: ref.ID})
+	for _, h := range q.letters[at:] {
+		if h.ref.Date != ref.Date || h.ref.ID != ref.ID {
+			break
+		}
+		if h.contents == opened {
+			return true
+		}
+	}
+	return false
+}
+
 func (h *held) carriers() (ways []Way) {
 	for _, c := range h.ways {
 		ways = append(ways, c.Way)

@@ -141,3 +141,26 @@ func TestARestartDoesNotEndTheWaitForEveryOwner(t *testing.T) {
 	r.wait(timers.Vigil, r.owners()...)
 	r.has()
 }
+
+func TestAGapIsReportedBeforeALateRepeatThatSplitsItAgain(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	one := bilal.writes("one")
+	two := bilal.writes("two", after(one))
+	three := bilal.writes("three", after(two))
+	four := bilal.writes("four", after(three))
+	r.goBack()
+	showAck := func(f *wire.Deliver, serial wire.Serial) {
+		lost := answerBy(r.Identity, wire.Acked, "bilal", f.Letter.ID, r.a.greeting().Leaps[0].First+serial)
+		r.a.says(&wire.Shown{Answers: []wire.Answer{lost}})
+	}
+	showAck(one, 1)
+	r.a.says(two, bilal.writes("new", broken))
+	r.wait(second, r.owners()...)
+	before := len(r.in.Gaps())
+	showAck(three, 2)
+	r.a.says(four)
+	r.wait(second, r.owners()...)
+	r.has("two", "new", "four*")
+	r.Expect(len(r.in.Gaps()) == before+1, "the gaps are %v", r.in.Gaps())
+}

@@ -18,6 +18,14 @@ func (in *Inbox) takeKeyLetter(way Way, f *wire.Deliver, ref wire.Ref, from *car
 	in.answers.refuse(from.Name, ref, way)
 }
 
+// expectsSoundSealing holds for a moment if a protected letter follows a message that came without protection. Its sender has probably
+// sealed a whole backlog again, and each new letter comes beside the old. A refusal would report a gap where there is none.
+func (in *Inbox) expectsSoundSealing(q *queue, h *held) bool {
+	from := in.ledger.correspondent(q.name)
+	followsUnprotected := h.letter.Form == wire.Ticked && !h.letter.After.IsZero() && h.letter.After.ID == from.last && !from.lastTicked
+	return followsUnprotected && !q.hasOpened(h.ref) && in.env.Now() < max(h.since, q.movedAt)+2*in.links.Budget().RetryTimeout()
+}
+
 // eraseKeyOf follows a letter whose id is known, at the latest in this transaction.
 func (in *Inbox) eraseKeyOf(h *held) {
 	if h.contents == opened {

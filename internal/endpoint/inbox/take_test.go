@@ -210,3 +210,25 @@ func TestALetterIsPaidForOnceForEachWant(t *testing.T) {
 	}
 	r.Expect(len(n.paid) >= 4 && len(n.paid) < 8, "three Wants and a push were paid as %v", n.paid)
 }
+
+func TestTwoChainsThatDoNotOpenDoNotWaitForEachOther(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	one := bilal.spoils(bilal.writes("one", broken))
+	two := bilal.spoils(bilal.writes("two", after(one)))
+	oneAgain := bilal.spoils(bilal.writes("one", again, broken))
+	r.a.says(one, two, oneAgain)
+	r.wait(second, r.owners()...)
+	r.Expect(len(r.a.answers(one.Letter.ID)) == 2 && len(r.a.answers(two.Letter.ID)) == 1, "some letter is not refused")
+}
+
+func TestAMessageThatIsSealedAgainLaterDoesNotWaitForThoseThatNameIt(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	one := bilal.spoils(bilal.writes("one"))
+	two := bilal.writes("two", after(one))
+	three := bilal.writes("three", after(two))
+	r.a.says(one, two, three, bilal.writes("one", again, broken))
+	r.wait(second, r.owners()...)
+	r.has("one", "two", "three")
+}

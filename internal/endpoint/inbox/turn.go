@@ -18,7 +18,7 @@ const (
 	arrived       state = iota // its first review
 	awaitsUpgrade              // a version that knows its form
 	awaitsAfter                // the letter that it names, or an answer to that
-	awaitsSealing              // a new sealing of that letter, which was refused; or that letter's lost body
+	awaitsSealing              // a new sealing of that letter, which was refused, or of itself; or that letter's lost body
 	awaitsOwners               // two owners' replies, since it was carried and may be a repeat
 	awaitsReplies              // the owners' word on whether another store has taken it, and on earlier mail
 	awaitsQuorum               // two owners that are sure of their replies, since it is late and may be a replay
@@ -109,6 +109,9 @@ func (in *Inbox) checkAfter(q *queue, h *held) state {
 	if after.IsZero() {
 		return ready
 	}
+	if h.contents == falseSeal && in.ledger.refused(q.name, after) && !q.hasOpened(after) {
+		return ready // another store's sealing of that message may be here, and wait for this letter
+	}
 	if before := q.byID[after.ID]; before != nil && before != h && !before.known {
 		return in.checkHeldAfter(q, h, before)
 	}
@@ -122,7 +125,7 @@ func (in *Inbox) checkAfter(q *queue, h *held) state {
 			}
 		}
 		return awaitsAfter
-	case h.contents == falseSeal || in.ledger.passed(q.name, after.ID):
+	case in.ledger.passed(q.name, after.ID):
 		return ready
 	}
 	if !h.hasWaitedEnough() && !in.hasRunOut(q, false) {
@@ -158,6 +161,8 @@ func (in *Inbox) decide(q *queue, h *held) state {
 	case in.formerPhoneTook(h):
 		in.answerAsFormerPhone(q, h)
 		return ready
+	case h.contents == falseSeal && in.expectsSoundSealing(q, h):
+		return awaitsSealing
 	case h.contents == falseSeal:
 		in.refuse(q, h)
 		return ready
@@ -178,8 +183,11 @@ func (in *Inbox) refuse(q *queue, h *held) {
 	in.env.Log.Warn("a letter does not open", "from", q.name)
 	in.ledger.refuse(q.name, h.ref)
 	in.noteProgress(q, h)
-	q.listAfresh() // a sound letter may bear the same id
-	in.addGap(q.name, true)
+	if !q.hasOpened(h.ref) {
+		// A sound letter may bear the same id. Only those that will be shown must learn of it before their turn.
+		q.listAfreshFor(func(other *held) bool { return other.contents != falseSeal })
+		in.addGap(q.name, true)
+	}
 	in.answers.refuse(q.name, h.ref, h.carriers()...)
 }
 

@@ -105,20 +105,21 @@ func (f *Fetch) Code(c *Coder) {
 // Chunks carries a run of whole chunks, with the link that follows them. Without data it only says
 // how many its sender has.
 type Chunks struct {
-	Handle uint64
-	First  int
-	Data   []byte
-	Next   ChunkLink
-	Have   int
-	Waited bool          // it was granted before its sender had it, so its delay says nothing of the link
-	Wait   time.Duration // the relay is overloaded, and asks for no more grants for this long
+	Handle  uint64
+	First   int
+	Data    []byte
+	Next    ChunkLink
+	Have    int
+	Waited  bool          // it was granted before its sender had it, so its delay says nothing of the link
+	Mending bool          // its sender has had the whole blob on disk, and is trying to read the rest or get it back
+	Wait    time.Duration // the relay is overloaded, and asks for no more grants for this long
 }
 
 func (f *Chunks) Code(c *Coder) {
 	c.Uint(&f.Handle)
 	Int(c, &f.First, maxChunks)
 	Int(c, &f.Have, maxChunks)
-	c.Flags(&f.Waited)
+	c.Flags(&f.Waited, &f.Mending)
 	c.Bytes(&f.Data)
 	c.Require(len(f.Data) <= MaxRun*ChunkSize)
 	if len(f.Data) > 0 {

@@ -126,7 +126,7 @@ type ClaimHoldings struct {
 // A ClaimHolding is one item of ClaimHoldings.
 type ClaimHolding struct {
 	State ClaimState
-	Acks  []KeptAnswer // if the state is ClaimAcked, those of the message and of the claim
+	Acks  []KeptAnswer // if the state is ClaimAcked, those of the message and of the claim; if LacksLetter, any refusals
 }
 
 func (f *ClaimHoldings) Code(c *Coder) {
@@ -135,6 +135,6 @@ func (f *ClaimHoldings) Code(c *Coder) {
 	c.Flags(&f.LostStore)
 	List(c, &f.Items, MaxBatch, func(item *ClaimHolding, c *Coder) {
 		Int(c, &item.State, ClaimAcked)
-		List(c, &item.Acks, 2, (*KeptAnswer).Code)
+		List(c, &item.Acks, AnswersToAnID, (*KeptAnswer).Code)
 	})
 }
