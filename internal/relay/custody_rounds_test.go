@@ -79,19 +79,27 @@ func TestDeliveredMailCostsARoundNothing(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	sim.AwaitDelivered(n, from.Send(to, 100))
 	n.Run(minute)
-	offered := sim.Tally(n, func(_, _ *world.Node, f wire.Frame) int {
-		if manifest, ok := f.(*wire.Manifest); ok {
-			return len(manifest.Lists)
+	inFlight := false // a round may meet a letter then, and an ask or a grant at any time
+	offered := sim.Tally(n, func(_, _ *world.Node, f wire.Frame) (queues int) {
+		if manifest, ok := f.(*wire.Manifest); ok && !inFlight {
+			for _, list := range manifest.Lists {
+				if len(list.Refs) != 1 || !list.Refs[0].IsKeyLetter() {
+					queues++
+				}
+			}
 		}
-		return 0
+		return queues
 	})
 	const count = 30
 	for range count {
-		sim.AwaitDelivered(n, from.Send(to, 100))
+		inFlight = true
+		m := from.Send(to, 100)
+		sim.AwaitDelivered(n, m)
+		n.Await("its owners to have the ack", sim.Soon, func() bool { return len(m.Letters[0].Ack().On) >= 3 })
+		inFlight = false
 		n.Run(11 * second)
 	}
-	// A round may meet a letter in flight.
-	if *offered > count/5 {
+	if *offered > 0 {
 		t.Errorf("%d queues were offered for %d delivered messages", *offered, count)
 	}
 }

@@ -208,3 +208,45 @@ func TestADiskThatHasTurnedReadOnlyStillServesItsFiles(t *testing.T) {
 	away.Heal()
 	sim.AwaitFiles(n, 2*minute, photo)
 }
+
+func TestARestoredPhoneWaitsForABodyThatItsOwnersCannotRead(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.ByCommand = true
+	backup := sim.BackUpAndRestart(to)
+	to.Kill()
+	long, short := from.Send(to, sim.PhotoSize), from.Send(to, 100)
+	n.AwaitSaved(sim.Soon, long, short)
+	from.Destroy()
+	setUnreadable(n.Relays, true)
+	to.Restore(backup)
+	n.Run(5 * minute)
+	setUnreadable(n.Relays, false)
+	n.AwaitReceived(3*minute, long, short)
+	sim.WantInbox(t, to, long, short)
+}
+
+func TestAFormerOwnerSettlesThoughTheLetterOfItsFileHasBeenRefused(t *testing.T) {
+	for _, senderLives := range []bool{false, true} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2})
+		n.Acquaint([]*sim.Device{from}, []*sim.Device{to})
+		away, photo := n.Confine(to), from.SendFile(to, 20_000)
+		n.Run(sim.Soon)
+		from.Kill()
+		former := to.Home()
+		former[0].Kill()
+		n.ReplaceCell(former[0].Cell)
+		n.Publish()
+		n.Run(sim.Soon)
+		away.Heal()
+		to.LoseTrees()
+		n.Await("the refusal", 2*minute, func() bool { return len(to.Gaps()) > 0 })
+		n.Run(sim.Soon)
+		former[0].Start()
+		sim.AwaitSettled(n)
+		sim.DestroyAll(former)
+		if senderLives {
+			from.Start()
+			sim.AwaitFiles(n, 2*minute, photo)
+		}
+	}
+}

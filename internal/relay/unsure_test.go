@@ -46,3 +46,19 @@ func TestANewOwnerIsUnsureUntilItHasTheAnswers(t *testing.T) {
 		}
 	}
 }
+
+// In a lone cell with one relay dead, a lost store finds no two witnesses, so it never delivers. It does give receipts.
+func TestMailReachesAReplacementPastADeadOwnerAndOneWithoutWitnesses(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	to.Destroy()
+	m := from.Send(to, 100)
+	n.AwaitSaved(sim.Soon, m)
+	n.Run(sim.Soon)
+	dead, emptied := to.Home()[0], to.Home()[1]
+	dead.Destroy()
+	emptied.LoseDisk()
+	emptied.Start()
+	n.PublishCards(to.Replace().Card)
+	n.Await("a letter to the replacement", time.Minute+sim.Soon, func() bool { return len(m.Letters) > 1 })
+	n.AwaitReceived(time.Minute, m) // it waits for a second owner too
+}

@@ -100,6 +100,11 @@ func (s *Store) readable(b wire.Blob) int {
 	return 0
 }
 
+func (s *Store) isMending(b wire.Blob) bool {
+	c := s.copies[b]
+	return c != nil && c.promised && !c.synced
+}
+
 // serve puts a reader in line for what it has granted, or tells it why not.
 func (s *Store) serve(r *reader) {
 	if r.busy || r.stopped || r.link.contact.Closed() {
@@ -123,7 +128,7 @@ func (s *Store) serve(r *reader) {
 		s.joinLine(r)
 	} else if !r.answered || have > r.next && r.toldOf <= r.next {
 		r.answered, r.toldOf = true, have
-		r.link.contact.Send(&wire.Chunks{Handle: r.handle, Have: have, Wait: wait})
+		r.link.contact.Send(&wire.Chunks{Handle: r.handle, Have: have, Mending: s.isMending(r.blob), Wait: wait})
 	}
 }
 
@@ -141,7 +146,7 @@ func (s *Store) read(r *reader, done func()) {
 		}
 		for err == nil && !r.stopped && r.next < min(until, r.until) {
 			f := run.Frame(r.handle, r.next, min(r.next+r.run, until, r.until))
-			f.Have, f.Waited = max(c.written, until), r.next < r.waitedUntil
+			f.Have, f.Waited, f.Mending = max(c.written, until), r.next < r.waitedUntil, s.isMending(r.blob)
 			r.next, r.answered, r.toldOf = f.First+blob.Count(f.Data), true, f.Have
 			if r.link.contact.Session() != nil {
 				f.Wait = s.charge(blob.Count(f.Data))

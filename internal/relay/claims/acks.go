@@ -21,11 +21,16 @@ const (
 	notNeeded
 )
 
+// place is that of the claim's message.
+func (c *claim) place() mailbox.Place {
+	return mailbox.PlaceOf(&c.Route, wire.Ref{Date: c.Date, ID: c.Message})
+}
+
 func (t *Table) findMessage(c *claim) messageState {
 	switch {
 	case c.Form == wire.Converted:
 		return notNeeded
-	case t.Mail.HoldsMessage(mailbox.PlaceOf(&c.Route, wire.Ref{Date: c.Date, ID: c.Message})):
+	case t.Mail.HoldsMessage(c.place()):
 		return waiting
 	case t.messageAck(c) != nil:
 		return acknowledged

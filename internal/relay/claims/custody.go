@@ -197,10 +197,20 @@ func (t *Table) TakeHoldings(p *mesh.Peer, f *wire.ClaimHoldings) {
 		if item.State == wire.ClaimAcked {
 			shown = append(shown, shownAcks{c, item.Acks})
 		}
-		x.takeHolding(c, item.State, f)
+		x.takeHolding(c, t.stateAtPeer(c, item), f)
 	}
 	t.takeShown(p, shown)
 	x.sendManifest()
+}
+
+// stateAtPeer counts a claim as answered if its mailbox has moved, and the peer has refusals of all its letters. No owner takes
+// a claim without a letter, and this relay takes no answers that would end those. A sender that seals again offers the claim again.
+func (t *Table) stateAtPeer(c *claim, item *wire.ClaimHolding) wire.ClaimState {
+	isLeftBehind := item.State == wire.LacksLetter && c.message == waiting && !t.Node.Owns(c.Route.To)
+	if isLeftBehind && t.Mail.HoldsOnlyRefused(c.place(), item.Acks) {
+		return wire.ClaimAcked
+	}
+	return item.State
 }
 
 // takeHolding takes the peer's word that a claim is acknowledged, since a liar could as well say that it holds it.

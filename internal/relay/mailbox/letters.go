@@ -54,6 +54,15 @@ func (s *Store) HoldsMessage(p Place) bool {
 	return len(q.sealings(p.Ref.Date, p.Ref.ID)) > 0 || len(q.sealingsInFront(p.Ref.ID)) > 0
 }
 
+// HoldsOnlyRefused reports whether some refusals end every letter that HoldsMessage finds.
+func (s *Store) HoldsOnlyRefused(p Place, refusals []wire.KeptAnswer) bool {
+	q := s.Queue(p.To, p.From)
+	unrefused := func(e Entry) bool {
+		return !slices.ContainsFunc(refusals, func(k wire.KeptAnswer) bool { return k.Answer.Ref == e.Ref })
+	}
+	return !slices.ContainsFunc(q.sealings(p.Ref.Date, p.Ref.ID), unrefused) && !slices.ContainsFunc(q.sealingsInFront(p.Ref.ID), unrefused)
+}
+
 // undatedSearch is how far into a queue an id without a date is looked for.
 const undatedSearch = 64
 

@@ -32,6 +32,12 @@ func (o *Owner) MayReply(name string) bool {
 	return o.Serving(name) && !o.replicator.AwaitsAnswers(timers.SilentWithoutAnswers)
 }
 
+// mayReplyToSender also holds, in the end, for an owner that gives receipts and may lack records. A sender needs two replies before
+// it seals for a new phone, so its mail would otherwise wait at a cell that could save it. Such an owner can only count too few acks.
+func (o *Owner) mayReplyToSender(name string) bool {
+	return o.MayReply(name) || (o.replicator.Ready() && o.node.Owns(name) && !o.replicator.AwaitsAnswers(timers.UnsureWithoutAnswers))
+}
+
 // PresentAnswers returns the answers to all of some letters, or nil. It does so only while the key holds its name: a
 // sender must be shown that a key has ended, and not what a thief may have signed with it.
 func (o *Owner) PresentAnswers(route *wire.Route, refs []wire.Ref) (answers []wire.Answer) {
@@ -51,7 +57,7 @@ func (o *Owner) PresentAnswers(route *wire.Route, refs []wire.Ref) (answers []wi
 // serveAsk answers a sender, which asks before it seals its mail for a new key.
 func (o *Owner) serveAsk(from node.Origin, device roster.Key, f *wire.Ask) {
 	pair := o.pairs.With(device)
-	if pair == nil || !o.MayReply(f.To) {
+	if pair == nil || !o.mayReplyToSender(f.To) {
 		return
 	}
 	o.takeShownAcks(f)
@@ -67,7 +73,7 @@ func (o *Owner) serveAsk(from node.Origin, device roster.Key, f *wire.Ask) {
 func (o *Owner) takeShownAcks(f *wire.Ask) {
 	for _, a := range f.Acks {
 		asked := a.From == f.From && a.To == f.To && a.Kind != wire.Refused && o.cards.View(a.To).Holds(a.ToKey)
-		if asked && o.mail.Ack(mailbox.Address{Name: a.To, Key: a.ToKey}, a.From, a.Ref.ID) == nil && o.checkAnswer(&a) == wire.None {
+		if asked && o.cards.Complete() && o.mail.Ack(mailbox.Address{Name: a.To, Key: a.ToKey}, a.From, a.Ref.ID) == nil && o.checkAnswer(&a) == wire.None {
 			o.mail.TakeAnswer(&a, mailbox.Arrival{})
 		}
 	}
