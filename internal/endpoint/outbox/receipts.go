@@ -83,8 +83,8 @@ func (x *transmitter) takeReceipts(p *links.Path, f *wire.Receipts) {
 		return
 	}
 	// The rejection may be of the try before, if the letter has gone up again.
-	if s.wait.latest.outcome >= rejected && s.wait.tries == 0 && s.retried != first.pos {
-		s.cramped = s.wait.latest.crampedBefore // two owners took what was rejected, so that was one relay's doing
+	if s.wait.crampedBefore != nil && s.retried != first.pos {
+		s.cramped = *s.wait.crampedBefore // two owners took what was rejected, so that was one relay's doing
 	}
 	s.sent = max(s.sent, s.confirmed)
 	x.countReceipts(s)

@@ -122,8 +122,8 @@ func (x *transmitter) takeRejection(f *wire.Rejected) {
 	if (w.tries == 0 && s.cramped == 0) || len(s.unconfirmed()) == 0 {
 		return
 	}
-	if w.latest.outcome < rejected {
-		w.latest.crampedBefore = s.cramped
+	if w.crampedBefore == nil {
+		w.crampedBefore = new(s.cramped)
 	}
 	w.latest.outcome, s.cramped = rejected, max(s.cramped, 1)
 	switch f.Reason {

@@ -40,6 +40,8 @@ type wait struct {
 	metGap   bool    // an owner has rejected a retry for want of an earlier letter
 	firstTry *flight // the first that was late
 	latest   try
+	// crampedBefore is what the stream's count of that name was until a rejection raised it, or nil if none has.
+	crampedBefore *int
 }
 
 // A try is a stream's latest retry or poll, or else the start of its wait.
@@ -49,8 +51,6 @@ type try struct {
 	outcome outcome
 	// heardAt is when an owner first rejected it, or zero. It has then crossed the link, and waits at no overloaded relay.
 	heardAt time.Duration
-	// crampedBefore is what the stream's count of that name was, until a rejection of this try raised it.
-	crampedBefore int
 }
 
 // An outcome is what is known of a try that has brought no receipts.
