@@ -160,8 +160,8 @@ Each was one seed in about 30,000. With its change, the first three pass on the 
 | `Harsh` 4003021 at 0557dd41 | The only cell lost all three volumes, and then cells were added. No relay could know who is revoked, so all held their mail, and `status` said to republish. The storm's operator did that only in a network of one cell. | She does it if `status` says so of every cell. |
 | `Harsh` 4010045 at 0557dd41 | The one copy of an unsaved file rotted, and its sender was destroyed. Its relay rightly went on saying that it lacks it. | She writes off a loss in just that case. |
 | `Harsh` 4000640 at 0557dd41 | A whole cell lost power, two of its seats were filled anew, and a liar of another cell replayed a letter. The restored phone took it again, marked `late`, inside its reported gap. | An ack also counts as lost if two or more honest relays have it and all of them are down. That is beyond promise 2. |
-| `Harsh` 9004697 and 9006727 at 66819eb4 | A file was saved on two relays. One copy rotted, and before that could show, the other relay was seized. | That one message may be lost, if no third honest relay held the file. |
-| `Harsh` 9009434 at 66819eb4 | No relay of the cell could read a long text's body for 50 s. A restored phone waited 55 s, reported the gap, and went on. | That is allowed if the body was unreadable at every honest holder for half of the wait. It must come `late` in the end. |
+| `Harsh` 9004697 and 9006727 at 66819eb4 | A file was saved on two relays. One copy rotted, and before that could show, the other relay was seized. | That one file may be lost, if no third honest relay held it. |
+| `Harsh` 9009434 at 66819eb4 | No relay of the cell could read a long text's body for 50 s. A restored phone waited 55 s, reported the gap, and went on. | It was first excused, and [then fixed](bugs/an-unreadable-body-was-taken-for-gone.md). |
 | `Random` 3035621 at 0576e6bb | A commit took 15.8 s. The check allowed 15 s, and the simulated disk may take 20 s. | The allowance follows the disk. |
 | `Harsh` 3014976 and 3025477 at 971443d2 | A live copy of the phone had taken the letter. It came again, marked `late`, inside a reported gap. The excuse for that asked whether the phone had received it, which a copy never records. | It asks whether the phone's key has acknowledged it. |
 | `Harsh` 3021838 at 971443d2 | An ack reached two owners just after its phone's enroller was disowned, and the phone was replaced before anyone adopted it. By rule 25 that ack may be a thief's, so the replacement rightly got the message. | Such an ack does not make its message final. |

@@ -47,8 +47,9 @@ func TestAJumpOfTheClockCostsALifeNothingOnceItsBootHasCommitted(t *testing.T) {
 		if committed {
 			n.Run(minute)
 		}
-		to.Skew = 60 * day
+		to.Skew, to.Disk.Failing = 60*day, true // or the kill might keep the open commit
 		to.Kill()
+		to.Disk.Failing = false
 		unchanged := maps.EqualFunc(before, to.Disk.Table(), bytes.Equal)
 		to.Start()
 		gone := label.LongestLife - to.Endpoint.Inbox(0, 1)[0].Expires.Sub(to.Wall())

@@ -47,6 +47,8 @@ Making the device's own writes leave room for a copy was weighed as well. It doe
 A repair that frees as it goes could work, by building the new trees in the old file's spent pages. It would have to write SQLite's free list and pointer maps by hand, on the only copy, and
 a store that it left midway could not even be read. That risks mail to cure a fault that costs none.
 Long rows need not stop a move from the file's end, if rows go in the order of the last page that each needs. But nothing bounds how far the copy runs ahead of the room that is freed, and another program can take that room. Either leaves the mail in two halves, of which neither opens.
+A reserve that grows with `mail.db` while there is room, and shrinks so that no mail is refused, was weighed last. It doubles every phone's use of its disk. And on a full disk each new
+message takes from it what it adds to `mail.db`, so it is too small in just the state that it is kept for. The 1 MiB that every folder has is already given up for a repair.
 None of this shows that no design could do it, so it stays a known issue and is not called a limit. It loses nothing.
 
 **A folder that 2.0.0 has jammed** had a log whose pages had no room, and a backlog of texts was enough for that. The store now moves the live frames into spent ones, cuts the log,

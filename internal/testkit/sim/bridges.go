@@ -29,6 +29,7 @@ type bridging struct {
 
 	deals    map[string]deal.Deal // by name
 	confined map[*world.Disk]bool // to bridges
+	dealtTo  map[*world.Disk]bool // that have confirmed or held a deal
 	censored map[string]bool      // the names whose devices reach no relay or mirror directly; Heal leaves them so
 }
 
@@ -39,7 +40,7 @@ const gatePoll = 10 * time.Second
 func (n *Network) AddBridges(count int) []*Bridge {
 	if n.deals == nil {
 		n.deals, n.censored, n.Called = make(map[string]deal.Deal), make(map[string]bool), n.checkCall
-		n.confined = make(map[*world.Disk]bool)
+		n.confined, n.dealtTo = make(map[*world.Disk]bool), make(map[*world.Disk]bool)
 		n.After(gatePoll, n.tendBridges)
 	}
 	for range count {
@@ -113,13 +114,22 @@ func (n *Network) Deal(to *Device, only bool, bridges ...*Bridge) {
 }
 
 func (d *Device) takeDeal() {
-	dealt := d.Net.deals[d.Identity.Name]
+	n, dealt := d.Net, d.Net.deals[d.Identity.Name]
 	d.Do(func() {
 		disk := d.Disk
-		if dealt.Serial > d.Status().Ways.Serial {
-			d.Endpoint.AddDeal(d.Net.SealDeal(d, dealt), nil, func(err error) { d.Net.confined[disk] = err == nil && dealt.Only })
+		n.dealtTo[disk] = d.wasDealt()
+		if dealt.Serial <= d.Status().Ways.Serial {
+			return
 		}
+		d.Endpoint.AddDeal(n.SealDeal(d, dealt), nil, func(err error) {
+			n.confined[disk], n.dealtTo[disk] = err == nil && dealt.Only, err == nil || n.dealtTo[disk]
+		})
 	})
+}
+
+// wasDealt reports whether the device's present store has ever had a deal. One that it has lost since excuses nothing.
+func (d *Device) wasDealt() bool {
+	return d.Net.dealtTo[d.Disk] || d.Disk.Table()[string([]byte{rows.DealTable})] != nil
 }
 
 // Censor blocks every relay and mirror for a device, or lifts that block. It needs AddBridges.
@@ -195,7 +205,7 @@ func (s *storm) easeBlockade() {
 		s.free(b)
 	}
 	for _, d := range s.living() {
-		if d.Disk.Table()[string([]byte{rows.DealTable})] == nil {
+		if !d.wasDealt() {
 			s.Censor(d, false)
 		}
 	}

@@ -77,16 +77,14 @@ func (d *Device) checkOrderByName(m *Message, in report.Incoming) {
 	}
 }
 
-// clocksHideOrder reports whether wrong clocks have dated a message above a later one. That takes two of them: a relay's
-// and a sender's, or those of two relays of one cell. Between two phones their cards tell the order, whatever the dates.
+// clocksHideOrder reports whether wrong clocks have dated a message above a later one. That takes two of them: those of two
+// relays that have spoken to the sender, or of one and its own. Between two phones their cards tell the order, whatever the dates.
 func (n *Network) clocksHideOrder(m, later *Message) bool {
-	if m.From.Key != later.From.Key {
-		return false
+	wrong := len(m.From.heardWrongClocks)
+	if m.From.skewed {
+		wrong++
 	}
-	return m.datedAbove(later) && slices.ContainsFunc(n.Relays, func(r *Relay) bool {
-		skewedMate := func(mate *Relay) bool { return mate != r && mate.Cell == r.Cell && mate.skewed }
-		return r.skewed && (m.From.skewed || later.From.skewed || slices.ContainsFunc(n.Relays, skewedMate))
-	})
+	return m.From == later.From && wrong >= 2 && m.datedAbove(later)
 }
 
 // datedAbove reports whether some letter of the message is dated no earlier than some letter of another.
@@ -111,7 +109,7 @@ func (d *Device) checkLate(m *Message, in report.Incoming) {
 func (n *Network) noteFinal(old *Device) {
 	for _, m := range old.Inbox {
 		k, ack := n.keepingFor(m.To), n.ackOf(m.Letters[0].Ref.ID, old.Card.KeyID())
-		allKnow := ack != nil && !slices.ContainsFunc(k.owners, func(r *Relay) bool { return !slices.Contains(ack.On, r) })
+		allKnow := ack != nil && !slices.ContainsFunc(k.owners, func(r *Relay) bool { return !slices.Contains(ack.reached, r.Disk) })
 		// A void key may be a thief's, so its ack counts only if the key is adopted.
 		uncounted := allKnow && ack.whileVoid && n.isVoid(old.Card.KeyID())
 		if m.finalIn == nil && !old.Revoked && allKnow && !uncounted && (m.Delivered || len(n.claimsOf(m)) == 0) && !old.hasUnreportedAck(m, k.owners) {

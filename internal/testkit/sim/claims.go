@@ -29,7 +29,8 @@ type claim struct {
 	on     []*Relay // whose synced stores say that they hold it
 	ever   []*Relay
 
-	unreadable time.Duration // for how long it has been saved, and no honest relay could read it
+	unreadable time.Duration // for how long one honest owner at most has held it, and no honest relay could read it
+	lostTwice  bool          // one of its two copies has rotted, and the other relay has turned or lost its disk
 }
 
 func (c *claim) String() string { return fmt.Sprintf("blob %d of %s", c.file, c.letter.Message) }
@@ -39,6 +40,8 @@ func (c *claim) acked() bool { return c.letter.To.Net.ackOf(c.id, c.letter.Sent.
 
 // owed reports whether P2 still depends on a relay keeping the blob.
 func (c *claim) owed() bool { return !c.acked() && !c.letter.To.Revoked }
+
+func (c *claim) mayBeLost() bool { return c.lostTwice || c.letter.To.Net.mayBeLost(c.letter.Message) }
 
 func (n *Network) claimsOf(m *Message) (claims []*claim) {
 	for _, l := range m.Letters {
@@ -183,7 +186,7 @@ func (n *Network) auditClaims() {
 	n.After(auditEvery, n.auditClaims)
 	var owed []*claim
 	for _, m := range n.Messages {
-		owed = append(owed, slices.DeleteFunc(n.claimsOf(m), func(c *claim) bool { return !c.saved || !c.owed() || c.letter.refused || n.mayBeLost(m) })...)
+		owed = append(owed, slices.DeleteFunc(n.claimsOf(m), func(c *claim) bool { return !c.saved || !c.owed() || c.letter.refused || c.mayBeLost() })...)
 	}
 	if len(owed) == 0 {
 		return
@@ -200,7 +203,8 @@ func (n *Network) auditClaims() {
 		if !slices.ContainsFunc(c.on, func(r *Relay) bool { return holds(r) && !slices.Contains(destroyable, r) }) {
 			n.Failf("P2: %s is saved, and on no honest disk that is to stay (it is on %v, and was on %v)", c, c.on, c.ever)
 		}
-		if !slices.ContainsFunc(c.on, func(r *Relay) bool { return holds(r) && !r.Disk.FilesUnreadable }) {
+		holdingOwners := slices.DeleteFunc(c.letter.To.Home(), func(r *Relay) bool { return !holds(r) })
+		if !slices.ContainsFunc(c.on, func(r *Relay) bool { return holds(r) && !r.Disk.FilesUnreadable }) && len(holdingOwners) < 2 {
 			c.unreadable += auditEvery
 		}
 		unaware := func(r *Relay) bool { return slices.Contains(c.on, r) && r.mayOverlookRot(c.blob) }
@@ -216,7 +220,7 @@ func (n *Network) auditClaims() {
 func (n *Network) owesFiles(m *Message, to *Device, kept bool) bool {
 	for i, a := range to.Attachments(m) {
 		claims := slices.DeleteFunc(n.claimsOf(m), func(c *claim) bool { return c.file != i || c.letter.To != to })
-		saved := !n.mayBeLost(m) && slices.ContainsFunc(claims, func(c *claim) bool { return c.saved })
+		saved := slices.ContainsFunc(claims, func(c *claim) bool { return c.saved && !c.mayBeLost() })
 		forgotten := to.Restored && slices.ContainsFunc(claims, func(c *claim) bool { return c.acked() })
 		if a.State != report.Complete && a.State != report.Declined && (kept || saved) && !forgotten {
 			return true

@@ -57,7 +57,8 @@ type Device struct {
 	reissues uint64
 	lagging  bool // its clock was behind when it last had to trust it, so it cannot know of an expiry before relays say so
 
-	heardSlowClock bool // from a member of its camp
+	heardSlowClock   bool     // from a member of its camp
+	heardWrongClocks []*Relay // that have spoken to it while theirs were
 
 	lives      lifeWatch
 	copyDiedAt time.Duration // its last copy, whose links then look alive

@@ -74,3 +74,68 @@ func TestOneWrongClockExcusesNoDisorder(t *testing.T) {
 		}
 	}
 }
+
+func TestWrongClocksThatASenderNeverHeardExcuseNoDisorder(t *testing.T) {
+	n, from, to := Script(t, Config{Cells: 2})
+	low, high := from.Send(to, 100), from.Send(to, 100)
+	n.Settle()
+	from.Kill()
+	for _, r := range n.Relays {
+		r.Skew = time.Minute
+	}
+	n.Run(time.Minute)
+	if n.clocksHideOrder(high, low) {
+		t.Error("it is excused")
+	}
+}
+
+func TestRotAndASecondFaultExcuseOnlyABlobThatHadNoThirdCopy(t *testing.T) {
+	n, from, to := Script(t, Config{Cells: 2})
+	to.Kill()
+	rotten, wiped, third := to.Home()[0], to.Home()[1], to.Home()[2]
+	onThree := from.SendFile(to, 1000)
+	n.Run(Soon)
+	third.Kill()
+	onTwo := from.SendFile(to, 1000)
+	n.AwaitSaved(Soon, onTwo)
+	n.rots = rots{rotten: rotten, rotted: make(map[string]*rot), rotAt: n.Time()}
+	for _, name := range rotten.Disk.Files().Synced() {
+		n.rotted[name] = new(rot)
+	}
+	sound := from.SendFile(to, 1000)
+	n.AwaitSaved(Soon, sound)
+	if n.claimsOf(onTwo)[0].mayBeLost() {
+		t.Error("rot alone excuses a loss")
+	}
+	wiped.LoseDisk()
+	for _, m := range []*Message{onThree, onTwo, sound} {
+		if excused := n.claimsOf(m)[0].mayBeLost(); excused != (m == onTwo) || n.mayBeLost(m) || n.waitsForRottenBody(m) {
+			t.Errorf("the file of %s is excused: %v, or its text is", m, excused)
+		}
+	}
+	if n.hadDisaster() {
+		t.Error("the rest of the run is excused too")
+	}
+}
+
+func TestAnUnreadableBodyMayComeLateOnlyAfterASecondFault(t *testing.T) {
+	n, from, to := Script(t, Config{Cells: 2})
+	to.Restore(BackUpAndRestart(to))
+	to.Kill()
+	to.Home()[2].Kill()
+	m := from.Send(to, PhotoSize)
+	n.AwaitSaved(Soon, m)
+	for _, r := range to.Home() {
+		r.Disk.FilesUnreadable = true
+	}
+	n.Run(longestHold)
+	if to.mayTakeLate(m) {
+		t.Error("a body that two honest owners hold may be passed over")
+	}
+	to.Home()[0].Modes = []string{}
+	to.Home()[0].Destroy()
+	n.Run(longestHold)
+	if !to.mayTakeLate(m) {
+		t.Error("a body that its last holder cannot read may not")
+	}
+}

@@ -43,7 +43,9 @@ func (s *storm) copyDevice() {
 	}
 	twin := d.Copy(s.backUp(d))
 	s.burst(s.anyDevice(), d)
-	s.After(s.Between(0, s.span), func() { // perhaps after all else has healed
+	life := s.Between(0, s.span)
+	s.copiesRunUntil = max(s.copiesRunUntil, s.Elapsed()+life)
+	s.After(life, func() { // perhaps after all else has healed
 		twin.Destroy()
 		d.copyDiedAt = s.Elapsed()
 	})

@@ -88,8 +88,9 @@ func (d *Device) waitedForLostBody(m *Message) bool {
 	return gone && (n.mayBeLost(m) || carriedPast) && !kept && n.Elapsed()-m.sentAt >= longestHold
 }
 
-// mayTakeLate reports whether the phone may pass over a message that can still come. A restored one can't tell a body that all
-// its relays fail to read from one that its lost store has fetched. Its requests slow down, so half of its wait is enough for that.
+// mayTakeLate reports whether the phone may pass over a message that can still come. If one owner that saved a body lies or has
+// lost it, and the other cannot read it, a restored phone can't tell that from a liar's replay of one that its lost store
+// has fetched. Relays slow their tries at a failing file, so half of the phone's wait is enough for that.
 func (d *Device) mayTakeLate(m *Message) bool {
 	unreadable := func(c *claim) bool { return c.file < 0 && c.letter.To == d && c.unreadable >= longestHold/2 }
 	waited := d.Net.Elapsed()-m.sentAt >= longestHold

@@ -38,7 +38,7 @@ func Harsh(t *testing.T, config Config) *Network {
 	for i := 0; i < len(s.mends); i++ { // one may add another
 		s.mends[i]()
 	}
-	if s.storesLost || s.hadDisaster() || s.onlyCopyRotted() {
+	if s.storesLost || s.hadDisaster() || s.lastCopyRotted() {
 		s.WriteOffLosses()
 	}
 	if s.cardsLost { // the enroller has them all
@@ -59,6 +59,7 @@ func Harsh(t *testing.T, config Config) *Network {
 		s.exile()
 	}
 	s.calm()
+	s.Run(max(s.copiesRunUntil-s.Elapsed(), 0)) // a copy is a fault that has not healed, and its end moves its mail
 	s.AwaitRest()
 	return s.Network
 }

@@ -85,7 +85,7 @@ type Ack struct {
 	On      []*Relay      // on whose synced disks it is
 	reached []*world.Disk // or has been
 	witness *witness
-	toRelay bool // its signer has sent it to one
+	toRelay bool // its signer has sent it to one before it was revoked, or to a liar
 	nearby  bool // it was given straight to the sender
 	// whileVoid says that it reached some disk after the operator had disowned the enroller of its phone.
 	whileVoid bool
@@ -110,7 +110,10 @@ func (n *Network) watch(from, to *world.Node, f wire.Frame) {
 			n.watchDevice(sender, to, f)
 		}
 	case *Relay:
-		n.slowRelays, sender.skewed = n.slowRelays || sender.Skew < 0, sender.skewed || sender.Skew != 0
+		n.slowRelays = n.slowRelays || sender.Skew < 0
+		if d, ok := to.Role.(*Device); ok && sender.Skew != 0 && !slices.Contains(d.heardWrongClocks, sender) {
+			d.heardWrongClocks = append(d.heardWrongClocks, sender)
+		}
 		if mate, ok := to.Role.(*Relay); ok && mate.Cell == sender.Cell {
 			_, finished := f.(*wire.Finished)
 			mate.caughtUp = mate.caughtUp || finished
@@ -145,7 +148,8 @@ func (n *Network) watchDevice(d *Device, to *world.Node, f wire.Frame) {
 	case *wire.Acknowledge:
 		n.enterAnswer(d, f.Answer)
 		if ack := n.ackOf(f.Answer.Ref.ID, f.Answer.ToKey); ack != nil {
-			ack.toRelay = true
+			r, isRelay := to.Role.(*Relay)
+			ack.toRelay = ack.toRelay || !d.Revoked || (isRelay && !r.Honest())
 		}
 	}
 }

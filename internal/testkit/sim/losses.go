@@ -10,16 +10,16 @@ import (
 type losses struct {
 	lostCells []string
 	robbedTo  uint64            // the highest version that a thief has signed
-	lostTwice map[*Message]bool // two faults have taken its two copies, and it was on no other honest disk
+	swapped   map[*Message]bool // it was on two new volumes that were taken away, and on no other honest disk
 }
 
 func (n *Network) hadDisaster() bool {
-	return n.lostCells != nil || n.robbedTo != 0 || n.lostTwice != nil
+	return n.lostCells != nil || n.robbedTo != 0 || n.swapped != nil
 }
 
 // mayBeLost reports whether relays may lose the message although it is saved.
 func (n *Network) mayBeLost(m *Message) bool {
-	return n.Lossy || n.lostTwice[m] || m.sentUnder <= n.robbedTo || n.lostCells != nil && slices.ContainsFunc(n.Bundles, func(b *roster.Bundle) bool {
+	return n.Lossy || n.swapped[m] || m.sentUnder <= n.robbedTo || n.lostCells != nil && slices.ContainsFunc(n.Bundles, func(b *roster.Bundle) bool {
 		return slices.Contains(n.lostCells, b.Roster.Cells[b.Roster.Home(m.To)].Name)
 	})
 }
@@ -41,14 +41,14 @@ func (n *Network) excuseSwap(cell []*Relay) {
 	for _, m := range n.Messages {
 		if slices.ContainsFunc(m.Letters, func(l *Letter) bool { return goes(l.On) }) ||
 			slices.ContainsFunc(n.claimsOf(m), func(c *claim) bool { return goes(c.on) }) {
-			n.noteLostTwice(m)
+			n.noteSwapped(m)
 		}
 	}
 }
 
-func (n *Network) noteLostTwice(m *Message) {
-	if n.lostTwice == nil {
-		n.lostTwice = make(map[*Message]bool)
+func (n *Network) noteSwapped(m *Message) {
+	if n.swapped == nil {
+		n.swapped = make(map[*Message]bool)
 	}
-	n.lostTwice[m] = true
+	n.swapped[m] = true
 }

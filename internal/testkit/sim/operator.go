@@ -266,7 +266,7 @@ func (n *Network) Survey() *ops.Survey {
 		// Writing off a removed relay gives up what it holds, so the operator lets it hand that on first.
 		lost := !r.Status.LostStore.IsZero() && (!r.StillHandsOn() || !n.ByKey[r.Key].Honest())
 		gone := r.Gone() && n.ByKey[r.Key].Destroyed
-		if (n.Operator.givesUp && (lost || gone)) || (n.Operator.givesUpRemoved && lost && r.Removed) {
+		if (n.Operator.givesUp && (lost || gone)) || (n.Operator.givesUpRemoved && lost && r.Removed && n.ByKey[r.Key].meddledWith) {
 			n.Must(s.WriteOff([]string{r.Name}))
 		}
 	}

@@ -103,6 +103,8 @@ type storm struct {
 	backups map[*Device]Backup
 	disks   map[*Relay]*world.Disk
 	retired []string
+
+	copiesRunUntil time.Duration // of devices
 	twists
 }
 

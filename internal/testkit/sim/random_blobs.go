@@ -46,7 +46,7 @@ func (s *storm) failFiles() {
 		for _, r := range owners[s.IntN(2)*s.IntN(3):] {
 			disk, kind := r.Disk, s.IntN(4)
 			s.Logf("the files of %s fail (%d)", r, kind)
-			disk.FilesUnreadable, disk.FilesUnwritable = kind > 0, kind < 2
+			disk.FilesUnreadable, disk.FilesUnwritable, r.meddledWith = kind > 0, kind < 2, true
 			s.mend(func() { s.Logf("the files of %s work", r); disk.FilesUnreadable, disk.FilesUnwritable = false, false })
 		}
 	})
@@ -61,6 +61,7 @@ func (s *storm) rotFiles() {
 				return
 			}
 			s.Logf("the files of %s rot", r)
+			r.meddledWith = true
 			s.rots = rots{rotten: r, rotted: make(map[string]*rot), rotAt: s.Time()}
 			for _, name := range r.Disk.Files().Synced() {
 				spoil := s.OneIn(2)

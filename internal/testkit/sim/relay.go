@@ -28,16 +28,16 @@ type Relay struct {
 	Layer     host.Layer // a script's own lies
 	Destroyed bool
 
-	Net      *Network
-	key      ed25519.PrivateKey
-	Entry    roster.Relay
-	Machine  *relay.Relay
-	born     bool
-	Note     relay.Note // which a new disk leaves alone
-	volume   *Relay     // see Unmount
-	copies   int
-	skewed   bool // it has spoken while its clock was wrong
-	caughtUp bool // a cellmate has told it since it started that it has offered everything
+	Net         *Network
+	key         ed25519.PrivateKey
+	Entry       roster.Relay
+	Machine     *relay.Relay
+	born        bool
+	Note        relay.Note // which a new disk leaves alone
+	volume      *Relay     // see Unmount
+	copies      int
+	meddledWith bool // its disk was changed or copied, or its files were made to fail
+	caughtUp    bool // a cellmate has told it since it started that it has offered everything
 	heldRows
 	putUnder map[string]uint64 // the roster that it held when it last wrote each row
 }
@@ -181,7 +181,7 @@ func (r *Relay) LoseDisk() { r.Restore(r.Net.Pinned(r.Net.Bundles[0])) }
 func (r *Relay) swapDisk(disk *world.Disk) {
 	r.excuseRotBeside()
 	r.forgetDisk()
-	r.Disk = disk
+	r.Disk, r.meddledWith = disk, true
 	for key, value := range disk.Table() {
 		r.stored(key, value)
 	}

@@ -60,18 +60,30 @@ func (r *Relay) excuseRotBeside() {
 		for _, c := range n.claimsOf(m) {
 			onBoth := slices.Contains(c.on, r) && slices.Contains(c.on, n.rotten)
 			if c.owed() && onBoth && n.rotten.mayOverlookRot(c.blob) && !slices.ContainsFunc(c.on, third) {
-				n.noteLostTwice(m)
+				c.lostTwice = true
 			}
 		}
 	}
 }
 
-// onlyCopyRotted reports whether a file rotted that no other relay ever had, and whose sender is gone. It was never
-// saved, but its relay rightly says that it lacks it, until the operator writes that off.
-func (n *Network) onlyCopyRotted() bool {
+// lastCopyRotted reports whether a file rotted that no other relay has left, or ever had and whose sender is gone. Its relay
+// rightly says that it lacks it, until the operator writes that off.
+func (n *Network) lastCopyRotted() bool {
 	return slices.ContainsFunc(n.Messages, func(m *Message) bool {
-		return (m.From.Destroyed || m.From.Revoked || m.From.Restored) && slices.ContainsFunc(n.claimsOf(m), func(c *claim) bool {
-			return n.rotted[blobstore.FileName(c.blob)] != nil && !c.acked() && slices.Equal(c.ever, []*Relay{n.rotten})
+		senderGone := m.From.Destroyed || m.From.Revoked || m.From.Restored
+		return slices.ContainsFunc(n.claimsOf(m), func(c *claim) bool {
+			onlyCopy := n.rotted[blobstore.FileName(c.blob)] != nil && slices.Equal(c.ever, []*Relay{n.rotten})
+			return !c.acked() && (c.lostTwice || (onlyCopy && senderGone))
 		})
 	})
+}
+
+// waitsForRottenBody reports whether a message, or one before it that has yet to come, has lost its body to rot and a second fault.
+func (n *Network) waitsForRottenBody(m *Message) bool {
+	for ; m != nil && !m.Received; m = m.after {
+		if slices.ContainsFunc(n.claimsOf(m), func(c *claim) bool { return c.file < 0 && c.lostTwice }) {
+			return true
+		}
+	}
+	return false
 }

@@ -97,7 +97,8 @@ func (n *Network) outstanding(messages []*Message) (debts []string) {
 		}
 		sending := !from.Destroyed && !from.Revoked
 		kept := sending && slices.Contains(from.outbox, m)
-		saved := !n.mayBeLost(m) && slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.saved && l.To == to && !l.refused })
+		lost := n.mayBeLost(m) || (n.rotten != nil && n.waitsForRottenBody(m))
+		saved := !lost && slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.saved && l.To == to && !l.refused })
 		switch {
 		case sending && slices.Contains(from.pending, m):
 			debts = append(debts, fmt.Sprint(m, " is not answered"))

@@ -96,7 +96,7 @@ func (r *Relay) PutBack(f Folder) {
 // Copy starts a copy of the relay's folder on a machine that nobody dials.
 func (r *Relay) Copy() *Relay {
 	n := r.Net
-	r.copies++
+	r.copies, r.meddledWith = r.copies+1, true
 	twin := &Relay{Node: n.Add(fmt.Sprint(r.Name, "-copy", r.copies), r.Key), Cell: r.Cell, Net: n, key: r.key, Note: r.Note}
 	twin.Role, twin.Disk, twin.Delay = twin, r.Disk.Clone(), r.Delay
 	// The ledger knows what the copy has had, and counts on none of it.
