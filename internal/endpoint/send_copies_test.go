@@ -330,7 +330,7 @@ func TestNewsOfADeliveryDoesNotComeDownTwoWaysAtOnce(t *testing.T) {
 		var sent []time.Duration
 		for _, tap := range s.taps {
 			tap.Speak = func(l host.Link, f wire.Frame) {
-				if _, ok := f.(*wire.Delivered); ok {
+				if _, ok := f.(*wire.Delivered); ok && !sim.OfKeyLetter(f) {
 					sent = append(sent, s.Elapsed())
 				}
 				l.Send(f)
