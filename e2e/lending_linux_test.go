@@ -106,10 +106,8 @@ func TestCampBorrowsAnUplink(t *testing.T) {
 	}
 	status, err := call[localapi.Status](n.site, "lena", "GET", "/v1/status", "")
 	n.must(err)
-	// The system counts nothing behind a lost packet until that comes, and may repeat a whole window at once.
-	const window = 40_000
 	for _, b := range status[0].Lending.Borrowers {
-		if share := int64(dailyCap / len(members)); b.Used > share+window || !strings.HasPrefix(b.Name, "member-") {
+		if share := int64(dailyCap / len(members)); b.Used > share*105/100 || !strings.HasPrefix(b.Name, "member-") {
 			t.Errorf("%+v, of a share of %d", b, share)
 		}
 	}

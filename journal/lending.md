@@ -16,7 +16,11 @@ The last two changes were not measured apart.
 **A wrong guess.** We took the headers to be all that a gate cannot see. A capture showed that 11% of the data that went up was repeated, because sixty connections shared one queue.
 The deposit stands for what relays have already sent when a link is cut off.
 
-One borrower still ended up to 24 kB over her share of 250 kB. We did not trace that. The system counts nothing behind a lost packet until that comes, and can repeat a whole window at once.
+**One borrower still ended up to 24 kB over her share** of 250 kB, in 3 of 8 runs. A log of every charge, with the socket's counters, showed single steps of up to 32 kB, of two kinds.
+Packets that came behind a lost one counted only when that had come. And a link that had been still for one second was no longer counted again, while the system went on repeating its window.
+Now the early packets count as they come, and a link is counted ten times a second until 30 s after its last full packet. The two changes were not measured apart.
+
+**Without the system's count,** as on Windows, a sixth is added to the estimate. Tried on Linux with the count turned off, the cap then errs on the lender's side.
 
 **Crashes.** The store is told of 1% of the cap before that is used, and a clean stop gives the rest back. Saving on a timer would let a fast link pass the whole cap between two saves.
 

@@ -1,6 +1,7 @@
 package lend
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"sync"
@@ -25,8 +26,11 @@ const (
 const (
 	// depositBytes is held for each open link, since about so much is still on its way when one is cut off.
 	depositBytes = 1500
-	// The system repeats packets while a link neither reads nor writes, so a busy one is counted again after this long.
-	recountPause = time.Second
+	// After a lost packet, the system sends and takes others while a link neither reads nor writes. So a link is counted
+	// again at this pace, while its cost grows and for some time after each full packet.
+	recountPause, recountTime = 100 * time.Millisecond, 30 * time.Second
+	// Where the system gives no count, this share is added for the packets that it repeats. A full link needed 15%.
+	repeatedShare = 6
 )
 
 var errSpent = errors.New("the loan has ended, or its share of today's cap is used up")
@@ -94,9 +98,18 @@ type metered struct {
 	mu                      sync.Mutex
 	estimate, cost, charged int64
 	recount                 *time.Timer
+	busyAt                  time.Time
+	inOrder                 traffic // as it was when the bytes received last grew
 	ended                   bool
 }
 
+// traffic is the system's count for a socket. It is zero if there is none.
+type traffic struct {
+	sent, received, packets int64
+	early                   int64 // packets that came behind a lost one; their bytes count as received only when that has come
+}
+
+// counted is zero if the system does not say.
 func (m *metered) counted() (total int64) {
 	if m.socket == nil {
 		return 0
@@ -110,8 +123,11 @@ func (m *metered) counted() (total int64) {
 		headers = ipv6HeaderBytes
 	}
 	raw.Control(func(fd uintptr) { // a socket that is closed counts nothing more
-		bytes, packets := socketTraffic(fd)
-		total = bytes + headers*packets
+		t := socketTraffic(fd)
+		if t.received > m.inOrder.received {
+			m.inOrder = t
+		}
+		total = t.sent + t.received + headers*t.packets + segmentBytes*(t.early-m.inOrder.early)
 	})
 	return total
 }
@@ -126,7 +142,11 @@ func (m *metered) charge(bytes int) bool {
 	if bytes > 0 {
 		m.estimate += int64(bytes + m.perPacket*max((bytes+segmentBytes/2)/segmentBytes, 1))
 	}
-	if m.settleLocked(depositBytes) > 0 {
+	owed := m.settleLocked(depositBytes)
+	if owed >= segmentBytes {
+		m.busyAt = time.Now()
+	}
+	if owed > 0 || time.Since(m.busyAt) < recountTime {
 		m.recount.Reset(recountPause)
 	}
 	m.ended = !m.account.allows(m.entrance)
@@ -138,7 +158,7 @@ func (m *metered) charge(bytes int) bool {
 
 // settleLocked brings the account up to the connection's cost and a deposit, and returns what that has added.
 func (m *metered) settleLocked(deposit int64) int64 {
-	m.cost = max(m.cost, m.estimate, m.counted())
+	m.cost = max(m.cost, m.estimate, cmp.Or(m.counted(), m.estimate+m.estimate/repeatedShare))
 	owed := m.cost + deposit - m.charged
 	m.charged += owed
 	m.account.add(m.entrance, owed)

@@ -2,4 +2,4 @@
 
 package lend
 
-func socketTraffic(uintptr) (bytes, packets int64) { return 0, 0 }
+func socketTraffic(uintptr) traffic { return traffic{} }
