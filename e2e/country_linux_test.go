@@ -68,7 +68,7 @@ func (c *country) switchOn(name string) {
 func (c *country) startBridges() {
 	var urls []string
 	for _, name := range c.gates {
-		c.at(name).start("driftwood-ops gate --dir %[1]s --roster v1.roster --listen %s:443 >%[1]s.url", name, c.ip(name))
+		c.daemons[name] = c.at(name).start("driftwood-ops gate --dir %[1]s --roster v1.roster --listen %s:443 >%[1]s.url", name, c.ip(name))
 		c.eventually(name+" prints its address", func() bool { return c.exists(name+".url") && strings.Contains(c.read(name+".url"), "\n") })
 		urls = append(urls, c.run("head -1 %s.url", name))
 	}
@@ -86,7 +86,7 @@ func (c *country) serve(machine, server string) {
 	c.write(machine+".conf", fmt.Sprintf("daemon off; master_process off; pid %s.pid; events { worker_connections 4096; }\nhttp {\n%s\n}\n", machine, server))
 	nginx, err := exec.LookPath("nginx")
 	c.must(err)
-	c.at(machine).start("%q -p $PWD -e stderr -c %s.conf", nginx, machine)
+	c.daemons[machine] = c.at(machine).start("%q -p $PWD -e stderr -c %s.conf", nginx, machine)
 	c.awaitListener(c.ip(machine) + ":443")
 }
 
