@@ -87,11 +87,19 @@ func (d *Device) SendDeals(ctx context.Context, deals []Deal) ([]SentDeal, error
 	return sent, nil
 }
 
-// A firstDeal is that of Options.BridgeLink. The zero value is none.
+// A firstDeal is that of Options.BridgeLink, or of a pass. The zero value is none.
 type firstDeal struct {
 	deal.Signed
 	sealed *deal.Sealed
 	holder *card.Identity
+}
+
+// bridgeLinkOf is empty unless the desk has sent a deal with the pass. A long mail may go on after it.
+func bridgeLinkOf(pass *card.Pass) string {
+	if near := pass.Postscript[:min(len(pass.Postscript), deal.MaxText)]; deal.Appears(near) {
+		return near
+	}
+	return ""
 }
 
 // unsealFirstDeal reads a link with the first of some keys that it was made for.

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,10 +47,10 @@ func JoinWith(dir string, pass []byte, fingerprint string, o Options) error {
 		return err
 	}
 	var first firstDeal
-	if o.BridgeLink != "" {
+	if link := cmp.Or(o.BridgeLink, bridgeLinkOf(parsed)); link != "" {
 		identity, err := o.folder(dir).EnsureIdentity(parsed.Card.Name)
 		if err == nil {
-			first, err = unsealFirstDeal(o.BridgeLink, identity)
+			first, err = unsealFirstDeal(link, identity)
 		}
 		if err != nil {
 			return err
@@ -101,6 +102,12 @@ func JoinByInvitationWith(ctx context.Context, dir, invitation, fingerprint stri
 	pass, err := invite.RedeemBy(ctx, egress.New(egress.Config{Proxy: o.Proxy, Dial: o.Dial}), first.ways(), parsed, identity)
 	if err != nil {
 		return err
+	}
+	if link := bridgeLinkOf(pass); link != "" { // which is newer than any that was dealt to the invitation
+		first, err = unsealFirstDeal(link, identity)
+		if err != nil {
+			return err
+		}
 	}
 	return first.join(dir, pass, o)
 }

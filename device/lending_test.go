@@ -2,6 +2,7 @@ package device_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net"
 	"strings"
@@ -10,7 +11,10 @@ import (
 	"time"
 
 	"tideline.example/driftwood/device"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/deal"
 	"tideline.example/driftwood/internal/testkit/devicetest"
+	"tideline.example/driftwood/internal/testkit/porttest"
 )
 
 // stranded opens a device that reaches its neighbours, but no address in the roster.
@@ -91,4 +95,41 @@ func TestABorrowerNeverLends(t *testing.T) {
 	if wasConnected.Load() || ctx.Err() != nil {
 		t.Errorf("bilal was not refused: amina has lent %+v", amina.Lending())
 	}
+}
+
+// borrow returns once amina has her three links through lena.
+func borrow(t *testing.T, n *devicetest.Network, lena *device.Device) (amina *device.Device) {
+	amina = stranded(t, n, "amina", devicetest.Must(lena.ExportRoster()))
+	devicetest.Check(lena.Lend(device.MinLending))
+	devicetest.Camp(t, lena, amina)
+	devicetest.Must(amina.WaitStatus(devicetest.Context(t), func(s device.Status) bool { return len(s.Connected) == 3 }))
+	return amina
+}
+
+func TestABorrowerIsToldThatHerShareIsSpent(t *testing.T) {
+	t.Parallel()
+	n, ctx := devicetest.Start(t, 1), devicetest.Context(t)
+	lena := n.Member("lena")
+	amina := borrow(t, n, lena)
+	n.Folder("far")
+	photo := make([]byte, 2*device.MinLending)
+	rand.Read(photo)
+	devicetest.Must(amina.Send(ctx, "far", photo, ""))
+	told := func(s device.Status) bool { return strings.Contains(device.Warning(s, time.Now()), "no more to lend") }
+	devicetest.Must(amina.WaitStatus(ctx, told))
+	devicetest.Check(lena.Lend(100 * device.MinLending))
+	devicetest.Must(amina.WaitStatus(ctx, func(s device.Status) bool { return len(s.Connected) > 0 && !told(s) }))
+}
+
+func TestALenderThatMayUseOnlyBridgesEndsItsBorrowersDirectLinks(t *testing.T) {
+	t.Parallel()
+	n, ctx, dir := devicetest.Start(t, 1), devicetest.Context(t), t.TempDir()
+	pass := n.Enrol(devicetest.Must(card.ParseRequest(devicetest.Must(device.Init(dir, "lena")))))[0]
+	devicetest.Check(device.Join(dir, pass.Bytes(), n.Bundle.Fingerprint()))
+	lena := devicetest.Open(t, dir, device.Options{GossipListen: "127.0.0.1:0"})
+	amina := borrow(t, n, lena)
+	devicetest.Check(lena.Lend(100 * device.MinLending))
+	only := deal.Deal{Serial: 1, Only: true, Bridges: []string{"https://" + porttest.Listen(t).Addr().String() + "/silent"}}
+	devicetest.Check(lena.AddBridges(ctx, devicetest.Must(only.Seal(n.Bundle.Roster.Network, n.Enroller, pass.Card, [32]byte{1})).Link()))
+	devicetest.Must(amina.WaitStatus(ctx, func(s device.Status) bool { return len(s.Connected) == 0 }))
 }

@@ -30,6 +30,8 @@ func Warning(s Status, now time.Time) string {
 		return "Mail from the camp waits, because this device is new or was restored. Connect it once, or wait for a courier's next trip."
 	case s.Camp.AwaitsClocks:
 		return "Mail for the camp waits until two clocks call the roster current. Check the date on this device and on those near it."
+	case s.Ways.LoanRefused:
+		return "The neighbour who lends a link has no more to lend to this device for now. Messages wait here. Shares are renewed at midnight UTC, or when the lender raises the limit."
 	case s.CutOff && s.CanSend && s.Camp.Members == 0:
 		return "This device may be cut off from the network. Messages wait here until they show as saved. Try another network."
 	case s.Cause != "":

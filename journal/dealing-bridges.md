@@ -17,3 +17,9 @@ That needs no queue at the desk.
 
 **A wrong guess.** We checked for a personal bridge at a third gate only when drawing a team's second bridge. With four bridges at three gates, the first draw could already rule it out.
 The test of every pool from 3 to 20 bridges found that.
+
+## A new phone's deal comes with its pass
+
+At first a new phone had no bridges until somebody ran `deal`, and one whose owner had `--only` called the relays meanwhile. A warning leaves that to the operator.
+Having `redeem` send a hidden message needs a running device, and comes after the first direct call. So the link is a line after the pass, which `join` takes before the device ever runs.
+Its serial is the last one plus one, which spares each join a check of the desk's clock.

@@ -27,7 +27,14 @@ A test on pipes hung now and then. The gate now takes the connection first.
 | --- | --- |
 | Yesterday's mean | Every night is a block. |
 | This hour yesterday | A block looks usual on its second day. A bridge that is blocked hours after it came into use, which is the likeliest case, has no yesterday. |
-| **The fewest of this hour, on the best of seven days; on the first day, that day's most** | Built. A first night looks like a block, and so does the end of a block on the relays. |
+| The fewest of this hour, on the best of seven days; on the first day, that day's most | A first night looks like a block, and so does the end of a block on the relays. |
+| **The same, but only while the gate's other bridges have half of their usual links** | Built. The users of a blocked bridge move to others, and sleepers do not. The price is that a gate whose bridges are all blocked shows `unknown`. One team that sleeps while the rest work still misleads it for a night. |
 
 The first two were reasoned about, and the third is tested on seven made-up patterns (`TestWhenABridgeLooksBlocked`). None has met real traffic.
 The counts are the gate's metrics, and not the monitor's, which has no key for the ledger.
+
+## Shutting a path, and the gate's key
+
+A seized bridge cannot be switched off, so the gate keeps a list of the ids that the desk has shut. `retire` does not shut, since the last phones may need that bridge for their new deal.
+
+The web server does not check the gate's key. Debian's nginx (1.22) and Caddy (2.6) take a trusted certificate only from a file of its own, so what `add` prints would no longer work as it is.

@@ -45,6 +45,15 @@ The tightest case left is a seized bridge in use on the slow link: 32 to 57 s in
 - **The connection to a mirror is kept** through a gate, or each poll would cost 5 kB. The gate ends it if the mirror's name moves.
 - **`doctor` calls no bridge itself.** It would need the secret paths, so no call of the local API has to give them.
 
+## A second look, on the real programs
+
+- **A lost store sent a phone with `only` to the relays.** The program's own advice for a damaged `mail.db` did that. A mark in the folder would have failed closed, but left the phone
+  with no way at all. So the deal has a copy in a file of its own. If that is damaged too, the device does not start.
+- **A phone called a bridge 10 s after its Wi-Fi came back.** Its relays had answered at once, but the mirror was not due for a poll, so the phone stayed short. A change of network now
+  polls the silent mirrors afresh. Before: a call in each of 2 simulated runs, and in the one real. After: none in 160 simulated breaks.
+- **A break that the system does not report** still shows a bridge, by a packet that the kernel repeats (1 of 2 real phones, after 90 s). Telling that from a block would take a call to some third party, which a censor could block too.
+- **A lender kept its borrowers' links** on a way that its new deal had forbidden, and so went on sending packets to relays under `only`. It now hangs up on them.
+
 ## Not solved
 
 A fleet whose relays are overloaded is short too, and then dials each by up to four ways. That was not measured.

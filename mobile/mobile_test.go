@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/deal"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
+	"tideline.example/driftwood/internal/testkit/porttest"
 )
 
 type recorder chan *Incoming
@@ -110,5 +112,28 @@ func TestASyncNeedsRelaysThatVouchForTheRoster(t *testing.T) {
 	defer phone.Close()
 	if dt.Must(phone.SyncUntil(in(5 * time.Second))) {
 		t.Error("a sync succeeded with every other cell down")
+	}
+}
+
+func TestAPhoneTakesBridgeLinks(t *testing.T) {
+	n, folder := dt.New(t, 1), NewFolder(t.TempDir(), bytes.Repeat([]byte{7}, 32))
+	pass := n.Enrol(dt.Must(card.ParseRequest(dt.Must(folder.CreateKeys("amina")))))[0]
+	link := func(serial uint64, site string) string {
+		dealt := deal.Deal{Serial: serial, Only: true, Bridges: []string{"https://" + site + "/secret"}}
+		return dt.Must(dealt.Seal(n.Bundle.Roster.Network, n.Enroller, pass.Card, [32]byte{1})).Link()
+	}
+	first, second := porttest.Listen(t).Addr().String(), porttest.Listen(t)
+	folder.SetBridgeLink(link(1, first))
+	dt.Check(folder.Join(pass.Bytes(), n.Bundle.Fingerprint()))
+	phone := dt.Must(folder.Open(""))
+	defer phone.Close()
+	if held := dt.Must(phone.Bridges()); held.Len() != 1 || held.At(0).Site != first || held.At(1) != nil {
+		t.Errorf("it has joined with %+v", held)
+	}
+	scanned := link(2, second.Addr().String())
+	dt.Check(phone.AddBridges(scanned))
+	dt.Must(second.Accept()).Close()
+	if !IsBridgeLink(scanned) || IsBridgeLink("DRIFTWOOD:AAAA") || phone.AddBridges(link(1, first)) == nil {
+		t.Error("a link was misjudged")
 	}
 }

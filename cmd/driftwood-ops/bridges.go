@@ -3,10 +3,13 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"tideline.example/driftwood/internal/operator/bridges"
 	"tideline.example/driftwood/internal/operator/desk"
@@ -14,6 +17,8 @@ import (
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/platform/keyfile"
+	"tideline.example/driftwood/internal/platform/text"
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/roster"
 )
 
@@ -23,6 +28,7 @@ type bridgesCommand struct {
 	Deal   bridgesDealCommand   `cmd:"" help:"Give three bridges to each device in a staff list."`
 	Link   bridgesLinkCommand   `cmd:"" help:"Print one person's deal as a link, or draw its QR code."`
 	Retire bridgesRetireCommand `cmd:"" help:"Take bridges out of use, and deal again to those who have them."`
+	Shut   bridgesShutCommand   `cmd:"" help:"Have their gates refuse bridges that are retired."`
 	Import bridgesImportCommand `cmd:"" help:"Take in the bridges and deals of another desk."`
 }
 
@@ -47,7 +53,7 @@ func (f *keyFlags) bridgesFile() (bridges.File, error) {
 type bridgesAddCommand struct {
 	deskFlags
 	Host    string `arg:"" help:"The site's name, with its port unless that is 443."`
-	Gate    string `required:"" placeholder:"URL" help:"What driftwood-ops gate printed. Put in the gate's public address, if that is another."`
+	Gate    string `required:"" placeholder:"URL" help:"What driftwood-ops gate printed, or a file that holds it, which keeps the secret out of the list of processes. Put in the gate's public address, if that is another."`
 	Reserve bool   `help:"Deal it only in place of a bridge that is retired."`
 	Again   bool   `help:"Bring back a bridge that was retired. Whoever knew it still does."`
 	Caddy   bool   `help:"Print a Caddyfile, and not nginx's configuration."`
@@ -66,7 +72,7 @@ func (c *bridgesAddCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return cli.WithStatus(cli.WrongCall, err)
 	}
-	g, err := bridges.ParseGate(c.Gate)
+	g, err := readGate(c.Gate)
 	if err != nil {
 		return cli.WithStatus(cli.WrongCall, err)
 	}
@@ -96,6 +102,9 @@ func (c *bridgesAddCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.prober(b).SetShut(ctx, added, false); err != nil {
+		return fmt.Errorf("run this again: %w", err)
+	}
 	if (&url.URL{Host: host}).Hostname() == (&url.URL{Host: g.Address}).Hostname() {
 		cli.Remarkf("Warning: the bridge has its gate's address, which every relay sees.")
 	}
@@ -103,6 +112,67 @@ func (c *bridgesAddCommand) Run(ctx context.Context) error {
 		return site.Write(cli.Stdout, bridges.Caddy, added)
 	}
 	return site.Write(cli.Stdout, bridges.Nginx, added)
+}
+
+func readGate(given string) (bridges.Gate, error) {
+	if _, err := os.Stat(given); err != nil {
+		return bridges.ParseGate(given)
+	}
+	return cli.ReadAs(given, 4<<10, func(file []byte) (bridges.Gate, error) { return bridges.ParseGate(string(text.Decode(file))) })
+}
+
+type bridgesShutCommand struct {
+	deskFlags
+	Bridges []string `arg:"" name:"bridge" help:"Their hosts, or their ids in alerts."`
+}
+
+func (*bridgesShutCommand) Help() string {
+	return "Whoever has the server, or a phone that knew it, can then no longer use or flood its gate. Neither can those who still lack their new deal.\n\n" +
+		cli.Example("driftwood-ops bridges shut recipes.example.org --dir desk --roster v48.roster")
+}
+
+func (c *bridgesShutCommand) Run(ctx context.Context) error {
+	bundle, err := c.read()
+	if err != nil {
+		return err
+	}
+	file, err := c.bridgesFile()
+	if err != nil {
+		return err
+	}
+	ledger, err := file.Read()
+	if err != nil {
+		return err
+	}
+	found, err := findBridges(ledger, c.Bridges)
+	if err != nil {
+		return err
+	}
+	for _, b := range found {
+		if b.Use != bridges.Retired {
+			return fmt.Errorf("nothing was shut: run driftwood-ops bridges retire %s first", b.Host)
+		}
+	}
+	var failures []error
+	for _, b := range found {
+		if err := c.prober(bundle).SetShut(ctx, b, true); err != nil {
+			failures = append(failures, fmt.Errorf("%s is NOT shut: %w", b.Host, err))
+		} else {
+			cli.Remarkf("%s is shut.", b.Host)
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func findBridges(l *bridges.Ledger, typed []string) (found []*bridges.Bridge, err error) {
+	for _, name := range typed {
+		b, err := l.Find(name)
+		if err != nil {
+			return nil, cli.WithStatus(cli.WrongCall, err)
+		}
+		found = append(found, b)
+	}
+	return found, nil
 }
 
 type bridgesImportCommand struct {
@@ -165,16 +235,32 @@ func remarkKnownBridges(l *bridges.Ledger, names []string) {
 	}
 }
 
-// remarkUndealt names the new phones of people whose last one had bridges.
-func (e *enroller) remarkUndealt(enrolled []desk.Outcome) {
-	var names []string
-	l := e.bridgesIfReadable()
-	for _, o := range enrolled {
-		if last := l.People[o.Name].Latest(); last != nil && last.Key != (desk.Recipient{Card: o.Card}).Key() {
-			names = append(names, o.Name)
+// dealToNewPhones returns, by name, a bridge link for each new phone whose owner has had a deal. It goes with her pass, so
+// that the phone has its bridges and its mode from the start. A failure leaves that to bridges deal, and holds up no pass.
+func (e *enroller) dealToNewPhones(b *roster.Bundle, cards []*card.Card) map[string]string {
+	var wishes []bridges.Wish
+	known := e.bridgesIfReadable()
+	for _, c := range cards {
+		if known.People[c.Name].Latest() != nil {
+			wishes = append(wishes, bridges.Wish{Recipient: desk.Recipient{Name: c.Name, Card: c}, Joining: true})
 		}
 	}
-	if names != nil {
-		cli.Remarkf("The new phone of %s has no bridges until you run driftwood-ops bridges deal.", desk.Some(names))
+	if wishes == nil {
+		return nil
 	}
+	ledger, err := e.bridges.Update(func(l *bridges.Ledger) error {
+		if err := e.checkMayDeal(b); err != nil {
+			return err
+		}
+		_, err := l.Deal(wishes, roster.KeyOf(e.client.Key), time.Now())
+		return err
+	})
+	links := make(map[string]string)
+	for i := 0; err == nil && i < len(wishes); i++ {
+		links[wishes[i].Name], err = ledger.Link(b.Roster.Network, e.client.Key, wishes[i].Recipient)
+	}
+	if err != nil {
+		cli.Remarkf("Warning: a new phone has no bridges until you run driftwood-ops bridges deal: %v.", err)
+	}
+	return links
 }

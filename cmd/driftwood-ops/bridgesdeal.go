@@ -128,7 +128,7 @@ func (f *handOutFlags) remarkOn(d *dealer, r *round) error {
 	}
 	remark("Revoked, and so left out: %s.", revoked)
 	remark("Left out, with no device and no open invitation: %s.", absent)
-	remark("Only invited so far: %s. Deal again once they have joined, or write links for driftwood join --bridge with --out.", invited)
+	remark("Only invited so far: %s. They get their deals as they join. If they must join through a bridge, write links for driftwood join --bridge with --out.", invited)
 	remark("Warning: the deals of %s do not lead to three different gates. Add bridges at more gates.", narrow)
 	return desk.Failures(failed)
 }
@@ -244,7 +244,7 @@ type bridgesRetireCommand struct {
 }
 
 func (*bridgesRetireCommand) Help() string {
-	return "A bridge from the reserve takes the place of each. A retired bridge works until you shut it down, so those who have no other can still fetch their new deal.\n\n" +
+	return "A bridge from the reserve takes the place of each. A retired bridge works until bridges shut, so those who have no other can still fetch their new deal.\n\n" +
 		cli.Example("driftwood-ops bridges retire recipes.example.org --through office --dir desk --roster v48.roster")
 }
 
@@ -254,16 +254,9 @@ func (c *bridgesRetireCommand) Run(ctx context.Context) error {
 		return err
 	}
 	err = d.update(func(l *bridges.Ledger) error {
-		var retired []*bridges.Bridge
-		for _, typed := range c.Bridges {
-			b, err := l.Find(typed)
-			if err != nil {
-				return cli.WithStatus(cli.WrongCall, err)
-			}
-			retired = append(retired, b)
-		}
+		retired, err := findBridges(l, c.Bridges)
 		l.Retire(retired)
-		return nil
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("nothing was retired: %w", err)

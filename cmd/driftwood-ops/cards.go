@@ -82,16 +82,20 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("nobody was enrolled:\n%w", err)
 	}
 	enrolled := slices.DeleteFunc(slices.Clone(outcomes), func(o desk.Outcome) bool { return o.Card == nil })
+	var cards []*card.Card
+	for _, o := range enrolled {
+		cards = append(cards, o.Card)
+	}
+	links := e.dealToNewPhones(e.bundle, cards)
 	path := func(i int) string { return filepath.Join(c.Out, enrolled[i].Name+".pass") }
 	err = forEach("Writing passes", len(enrolled), func(i int) error {
-		return os.WriteFile(path(i), card.Pass{Card: enrolled[i].Card, Bundle: e.bundle}.Bytes(), 0o644)
+		return os.WriteFile(path(i), card.Pass{Card: enrolled[i].Card, Bundle: e.bundle, Postscript: links[enrolled[i].Name]}.Bytes(), 0o644)
 	})
 	for i := 0; err == nil && i < len(enrolled); i++ {
 		o := enrolled[i]
 		err = c.print(cardLine{Name: o.Name, Serial: o.Card.Serial, Pass: path(i), Missing: o.Missing}, "%s", path(i))
 	}
 	remarkCutOff(enrolled)
-	e.remarkUndealt(enrolled)
 	remarkLeft(enrolled)
 	return errors.Join(err, desk.Failures(outcomes))
 }

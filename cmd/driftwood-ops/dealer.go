@@ -65,11 +65,18 @@ type round struct {
 	left       []desk.Outcome // the names that got none, with the reason
 }
 
+// checkMayDeal refuses what may be a thief's roster, which could give names to his own phones or void their revocations.
+func (e *enroller) checkMayDeal(b *roster.Bundle) error {
+	if !b.Roster.SameEnrollers(e.own) {
+		return fmt.Errorf("roster %d has other enrollers than your own. If your officers signed it, run driftwood-ops status --accept %[1]d", b.Roster.Version)
+	}
+	return nil
+}
+
 // deal finds each name's phone, logs what it is to have, and only then seals that.
 func (d *dealer) deal(ctx context.Context, names []string, wish func(*bridges.Wish)) (r *round, err error) {
-	// A thief's roster may give names to his own phones, or void their revocations.
-	if !d.bundle.Roster.SameEnrollers(d.own) {
-		return nil, fmt.Errorf("roster %d has other enrollers than your own. If your officers signed it, run driftwood-ops status --accept %[1]d", d.bundle.Roster.Version)
+	if err := d.checkMayDeal(d.bundle); err != nil {
+		return nil, err
 	}
 	// Serials follow the clock, and one from the future would outbid other desks' deals.
 	if err := d.client.CheckClock(ctx, d.bundle); err != nil {

@@ -56,6 +56,10 @@ func (c *gateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	shut, err := bridges.OpenShutList(filepath.Join(c.Dir, "shut"))
+	if err != nil {
+		return err
+	}
 	// A link takes two files, and may have half a connection waiting behind it.
 	if most := int(min(live.OpenFileLimit()/3, int64(c.Links))); most < c.Links {
 		log.Warn("the limit on open files allows fewer links", "links", most)
@@ -68,9 +72,9 @@ func (c *gateCommand) Run(ctx context.Context) error {
 		return nil
 	}
 	first, _ := mirror.Current()
-	tally := &bridges.Tally{File: filepath.Join(c.Dir, "usage.json"), Network: first.Fingerprint(), Roster: newest, MaxLinks: c.Links}
+	tally := &bridges.Tally{File: filepath.Join(c.Dir, "usage.json"), Network: first.Fingerprint(), Roster: newest, MaxLinks: c.Links, Shut: shut.Has}
 	out := egress.New(egress.Config{Wired: true})
-	g := gate.New(gate.Config{Secret: secret, Roster: newest, Dial: out.DialContext, Lookup: out.Lookup(), Mirror: mirror, MaxLinks: c.Links, Owner: tally})
+	g := gate.New(gate.Config{Secret: secret, Roster: newest, Dial: out.DialContext, Lookup: out.Lookup(), Mirror: mirror, MaxLinks: c.Links, Owner: shut.Serve(tally), Shut: shut.Has})
 
 	parts, ctx := errgroup.WithContext(cli.UntilStopped(ctx))
 	if c.Metrics != "" {

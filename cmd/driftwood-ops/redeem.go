@@ -27,7 +27,7 @@ func (c *redeemCommand) Run(ctx context.Context) error {
 	}
 	log := cli.BecomeDaemon(cli.LogFormat{})
 	ctx, extend := c.untilLocked(cli.UntilStopped(ctx))
-	e.Progress = nil
+	e.Progress, e.Postscripts = nil, e.dealToNewPhones
 	clerk := e.Clerk(func(r *desk.Redemption) {
 		switch {
 		case r.Err != nil:

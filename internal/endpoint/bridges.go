@@ -24,6 +24,7 @@ func (e *Endpoint) newWays() *ways.Set {
 		CallRoll:  func() { e.fresh.CallRoll() },
 		Failed:    e.linkFailed,
 		Reconnect: e.reconnect,
+		Forbidden: func() { e.loans.HangUp() },
 		Changed:   e.reportStatus,
 	})
 }
@@ -37,11 +38,9 @@ func (e *Endpoint) AddDeal(sealed *deal.Sealed, invitee *card.Identity, done fun
 	if invitee != nil {
 		to = invitee
 	}
-	if err := e.ways.AddIfRoom(sealed, to); err != nil {
+	if err := e.ways.Add(sealed, to, func() { done(nil) }); err != nil {
 		done(err)
-		return
 	}
-	e.env.Store.Sync(func() { done(nil) })
 }
 
 // SendDeal sends a name its deal, as a message that enters no inbox. A repeated call says how far the first has come.

@@ -255,6 +255,21 @@ func TestBridgesAreNotTakenUpAfterABreak(t *testing.T) {
 	})
 }
 
+func TestBridgesAreNotCalledWhenTheDevicesOwnNetworkReturns(t *testing.T) {
+	onQuickAndSlow(t, func(t *testing.T, l link) {
+		playBridged(t, 3, l, func(s *stage) {
+			for range 8 {
+				cut := s.Confine(s.from)
+				s.Run(s.Between(10*second, 200*second))
+				cut.Heal()
+				calls := s.calls(s.from, sim.Parties(s.Bridges)...)
+				s.from.NetworkChanged()
+				s.Never("a bridge was called", 2*minute, func() bool { return *calls > 0 })
+			}
+		})
+	})
+}
+
 func TestBridgesThatAreIdleStayUncalled(t *testing.T) {
 	onQuickAndSlow(t, func(t *testing.T, l link) {
 		playBridged(t, 3, l, func(s *stage) {

@@ -76,6 +76,7 @@ type Config struct {
 	Notify   func(report.Event) // on the loop; it may read the endpoint, and must not change it
 	Log      *slog.Logger
 
+	SpareDeal   host.Vault          // a copy of the bridges that outlasts the store; may be nil
 	Encapsulate letter.Encapsulator // nil but in the simulation
 
 	FetchLimit int64     // see Attachments.SetLimit
@@ -144,7 +145,9 @@ func New(config Config) (*Endpoint, error) {
 	if salvaged {
 		counts.Recount()
 	}
-	e.ways.Load()
+	if err := e.ways.Load(config.SpareDeal); err != nil {
+		return nil, err
+	}
 	e.assemble(config.Card, counts, config.Encapsulate)
 	e.rollCalls.Open(Mail{e.env, e.outbox, e.cards, e.links, e.offline})
 	if salvaged {

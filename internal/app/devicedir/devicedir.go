@@ -32,8 +32,9 @@ const (
 	reserveFile = "mail.reserve"
 	agesFile    = "mail.db-ages"
 	addressFile = "addresses"
+	dealFile    = "deal"
 
-	spareSuffix = ".copy" // of the key and trust files
+	spareSuffix = ".copy" // of the key, trust and deal files
 	draftSuffix = ".new"
 )
 

@@ -19,6 +19,7 @@ type Parts struct {
 	Identity  *card.Identity
 	Card      *card.Card
 	Vault     host.Vault
+	SpareDeal host.Vault          // nil for a device that has no folder
 	OpenStore func(kv.Loop) Store // to be called once
 	Files     *Files              // nil for a device that has no folder
 }
@@ -62,7 +63,7 @@ func (f Folder) Open() (_ *Parts, err error) {
 	if files.mail, err = h.openUpgraded(p.Identity); err != nil {
 		return nil, err
 	}
-	p.Vault, p.Files = files.vault, files
+	p.Vault, p.SpareDeal, p.Files = files.vault, spareDeal{h.vaultIn(dealFile)}, files
 	p.OpenStore = func(loop kv.Loop) Store { return kv.New(loop, lockedBackend{files.mail, h.lock}) }
 	return &p, nil
 }
@@ -74,16 +75,42 @@ type lockedBackend struct {
 
 func (b lockedBackend) Close() error { return errors.Join(b.DB.Close(), b.lock.Close()) }
 
-// A sealedVault is the trust state, sealed.
+// A sealedVault is a small value that is sealed and kept twice.
 type sealedVault struct {
 	folder *held
+	name   string
 
 	mu   sync.Mutex // a backup reads it while the device runs
 	file host.Vault
 }
 
-func (h *held) vault() *sealedVault {
-	return &sealedVault{folder: h, file: trust.OpenFileOn(h.disk(), h.path(trustFile))}
+func (h *held) vault() *sealedVault { return h.vaultIn(trustFile) }
+
+func (h *held) vaultIn(name string) *sealedVault {
+	return &sealedVault{folder: h, name: name, file: trust.OpenFileOn(h.disk(), h.path(name))}
+}
+
+// A spareDeal is the vault with a copy of the device's bridges.
+type spareDeal struct{ *sealedVault }
+
+func (v spareDeal) Load() ([]byte, error) {
+	value, err := v.sealedVault.Load()
+	if errors.Is(err, trust.ErrDamaged) {
+		err = fmt.Errorf("%s and its copy are damaged\nAsk your operator for a bridge link, delete both, and run 'driftwood bridge add' before any other command", v.folder.path(v.name))
+	}
+	return value, err
+}
+
+// Save writes over damage too, which for the trust state would be a rollback.
+func (v spareDeal) Save(value []byte) error {
+	err := v.sealedVault.Save(value)
+	if !errors.Is(err, trust.ErrDamaged) {
+		return err
+	}
+	for _, name := range []string{v.name, v.name + spareSuffix} {
+		v.folder.disk().Remove(v.folder.path(name)) // if one stays, the next line fails
+	}
+	return v.sealedVault.Save(value)
 }
 
 // pinnedVault is the trust state of a device that has joined.
@@ -102,7 +129,7 @@ func (v *sealedVault) Load() ([]byte, error) {
 	if sealed == nil {
 		return nil, err
 	}
-	value, err := v.folder.unseal(trustFile, sealed)
+	value, err := v.folder.unseal(v.name, sealed)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", trust.ErrDamaged, err)
 	}
@@ -112,7 +139,7 @@ func (v *sealedVault) Load() ([]byte, error) {
 func (v *sealedVault) Save(value []byte) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.file.Save(v.folder.seal(trustFile, value))
+	return v.file.Save(v.folder.seal(v.name, value))
 }
 
 // Files are the folder of a device that is open. They are safe for concurrent use.

@@ -57,7 +57,7 @@ func (f Folder) destroyKeys() (err error) {
 	if plain, unknown := boltfile.Is(f.path(mailFile)); plain || unknown != nil {
 		err = unlessAbsent(disk.Rename(f.path(mailFile), f.path(mailFile+plainSuffix)))
 	}
-	for _, name := range []string{keyFile, keyFile + spareSuffix, identityFile, cardFile, trustFile, trustFile + spareSuffix} {
+	for _, name := range []string{keyFile, keyFile + spareSuffix, identityFile, cardFile, trustFile, trustFile + spareSuffix, dealFile, dealFile + spareSuffix} {
 		for _, suffix := range []string{"", draftSuffix, plainSuffix, sealedSuffix} {
 			err = errors.Join(err, unlessAbsent(durable.Shred(disk, f.path(name+suffix)))) // another program may be wiping too
 		}

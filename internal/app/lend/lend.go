@@ -37,6 +37,7 @@ type Config struct {
 // A Lender is safe for concurrent use.
 type Lender struct {
 	secret  gate.Secret
+	gate    *gate.Gate
 	port    int
 	account *account
 	stop    context.CancelFunc
@@ -50,7 +51,7 @@ func Start(listener net.Listener, config Config) *Lender {
 		secret: gate.NewSecret(), port: listener.Addr().(*net.TCPAddr).Port,
 		account: openAccount(config.Cap, config.Saved, config.Save, time.Now), stop: stop, stopped: make(chan struct{}),
 	}
-	g := gate.New(gate.Config{
+	l.gate = gate.New(gate.Config{
 		Secret: l.secret, Roster: config.Roster, Lookup: config.Lookup, MaxLinks: maxLinks, Toll: l.account,
 		Mirror: http.NotFoundHandler(), // members swap rosters on the link that carries the loan
 		Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
@@ -63,7 +64,7 @@ func Start(listener net.Listener, config Config) *Lender {
 	})
 	go func() {
 		defer close(l.stopped)
-		g.Serve(ctx, listener) // it fails only with its listener, and borrowers then find nobody there
+		l.gate.Serve(ctx, listener) // it fails only with its listener, and borrowers then find nobody there
 	}()
 	return l
 }
@@ -92,6 +93,9 @@ func (l *Lender) Grant(c *card.Card) *wire.Loan {
 
 // Revoke implements lending.Gate.
 func (l *Lender) Revoke(c *card.Card) { l.account.revoke(l.entranceOf(c)) }
+
+// HangUp implements lending.Gate.
+func (l *Lender) HangUp() { l.gate.HangUp() }
 
 // Status is today's account, in bytes as a carrier counts them. Days begin at midnight UTC.
 type Status struct {

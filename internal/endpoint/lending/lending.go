@@ -23,6 +23,8 @@ type Gate interface {
 	// Grant lets a phone use the gate until Revoke, and says how.
 	Grant(*card.Card) *wire.Loan
 	Revoke(*card.Card)
+	// HangUp closes the links that it carries. Their loans go on.
+	HangUp()
 }
 
 // Loans are those that a device has given, and those that it has been given.
@@ -58,6 +60,13 @@ func (l *Loans) SetGate(g Gate) {
 		l.members.Withdraw(camp.Lender)
 	} else {
 		l.members.Offer(camp.Lender)
+	}
+}
+
+// HangUp has the borrowers dial again, and so by the way that the device takes now.
+func (l *Loans) HangUp() {
+	if l.gate != nil {
+		l.gate.HangUp()
 	}
 }
 

@@ -35,6 +35,8 @@ type Ways struct {
 	Serial  uint64 // of that deal
 	Only    bool   // it never calls a relay or a mirror directly
 	Blocked bool   // it has tried all its bridges, and has no link
+
+	LoanRefused bool // it has no link, and a lender says that its share is used up or that it is full
 }
 
 // A BridgeState describes one bridge of a device's deal, without its secret path.

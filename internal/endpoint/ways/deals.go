@@ -9,15 +9,28 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/deal"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
+// A signedDeal is one with the key that signed it.
+type signedDeal struct {
+	deal.Deal
+	enroller roster.Key
+}
+
+func (d *signedDeal) Code(c *wire.Coder) {
+	d.Deal.Code(c)
+	c.Fixed(d.enroller[:])
+}
+
+func (d *signedDeal) isNone() bool { return d.enroller == roster.Key{} }
+
 // stored is the package's one row.
 type stored struct {
-	deal.Deal
-	enroller roster.Key // that signed the deal
+	signedDeal
 
 	lastBridge string    // empty if the way that last worked is none
 	lastSince  time.Time // when it last took the place of a way before it
@@ -26,8 +39,7 @@ type stored struct {
 }
 
 func (r *stored) Code(c *wire.Coder) {
-	r.Deal.Code(c)
-	c.Fixed(r.enroller[:])
+	r.signedDeal.Code(c)
 	c.String(&r.lastBridge, deal.MaxBridgeBytes)
 	c.Time(&r.lastSince)
 	c.Bytes(&r.early)
@@ -40,13 +52,24 @@ const rowBytes = 2048
 
 func (s *Set) store() { record.Put(s.env.Store, storedKey, &s.stored) }
 
-// Load reads the deal. Nothing may be dialled before that.
-func (s *Set) Load() {
+func (s *Set) storeIfRoom() {
+	if s.env.Store.Take(rowBytes) {
+		s.store()
+	}
+}
+
+// Load reads the deal, and its spare copy unless that is nil. Nothing may be dialled before that.
+func (s *Set) Load(spare host.Vault) error {
+	s.spare = spare
 	record.Get(s.env.Store, storedKey, &s.stored)
+	if err := s.loadSpare(); err != nil {
+		return err
+	}
 	s.list(s.stored.Bridges, nil, s.stored.Only)
 	if at := slices.IndexFunc(s.usual, func(w *way) bool { return w.url == s.stored.lastBridge }); at >= 0 {
 		s.last = s.usual[at]
 	}
+	return nil
 }
 
 func (s *Set) rememberLast() {
@@ -54,9 +77,7 @@ func (s *Set) rememberLast() {
 	if s.last.kind == report.Bridge {
 		s.stored.lastBridge = s.last.url
 	}
-	if s.env.Store.Take(rowBytes) {
-		s.store()
-	}
+	s.storeIfRoom()
 }
 
 // Bridges lists those of the deal.
@@ -84,32 +105,42 @@ func (s *Set) Bridges() (bridges []report.BridgeState) {
 	return bridges
 }
 
-// Add takes a deal that is sealed to this device, or to the invitee that it was. It takes effect once it is on disk.
-func (s *Set) Add(sealed *deal.Sealed, to *card.Identity) error {
-	held, listing := &s.stored, s.env.Roster()
-	dealt, enroller, err := sealed.Open(to, listing)
+// add takes a deal that is sealed to this device, or to the invitee that it was. It takes effect once it is on disk, and kept is then called.
+func (s *Set) add(sealed *deal.Sealed, to *card.Identity, kept func()) error {
+	held := &s.stored
+	dealt, enroller, err := sealed.Open(to, s.env.Roster())
 	if err != nil {
 		return err
 	}
-	// The deal of an enroller that was disowned is still used, since the device may have no other way, but any replaces it.
-	if slices.Contains(slices.Concat(listing.Enrollers, listing.RetiredEnrollers), held.enroller) && dealt.Serial <= held.Serial {
+	if !s.yieldsTo(dealt.Serial) {
 		if dealt.Serial == held.Serial && dealt.Only == held.Only && slices.Equal(dealt.Bridges, held.Bridges) {
+			s.env.Store.Sync(kept)
 			return nil
 		}
 		return report.ErrOldDeal
 	}
 	held.Deal, held.enroller = dealt, enroller
 	s.store()
-	s.env.Store.Sync(s.followDeal)
+	s.env.Store.Sync(func() {
+		s.followDeal()
+		s.saveSpare(kept)
+	})
 	return nil
 }
 
-// AddIfRoom is Add for a caller that can be refused.
-func (s *Set) AddIfRoom(sealed *deal.Sealed, to *card.Identity) error {
+// yieldsTo reports whether a deal with that serial replaces the device's. That of an enroller that was disowned is
+// still used, since the device may have no other way, but any replaces it.
+func (s *Set) yieldsTo(serial uint64) bool {
+	listing := s.env.Roster()
+	return serial > s.stored.Serial || !slices.Contains(slices.Concat(listing.Enrollers, listing.RetiredEnrollers), s.stored.enroller)
+}
+
+// Add is add for a caller that can be refused.
+func (s *Set) Add(sealed *deal.Sealed, to *card.Identity, kept func()) error {
 	if s.env.Store.Failing() != nil || !s.env.Store.Take(rowBytes) {
 		return report.ErrNoRoom
 	}
-	return s.Add(sealed, to)
+	return s.add(sealed, to, kept)
 }
 
 // TakeMessage takes a deal that some device has sent.
@@ -117,7 +148,7 @@ func (s *Set) TakeMessage(value []byte) {
 	sealed := new(deal.Sealed)
 	err := wire.Unmarshal(value, sealed)
 	if err == nil {
-		err = s.Add(sealed, s.env.Identity)
+		err = s.add(sealed, s.env.Identity, func() {})
 	}
 	if errors.Is(err, deal.ErrSigner) {
 		s.stored.early = sealed[:]
@@ -144,6 +175,7 @@ func (s *Set) followDeal() {
 	for _, w := range before {
 		if !s.allowed(w) {
 			s.EndFetches(w.url)
+			s.hooks.Forbidden()
 		}
 	}
 	if len(s.forbidden()) > 0 {

@@ -144,6 +144,8 @@ func (r *race) fail(t *try, err error) {
 	r.move(t, failed)
 	if errors.Is(err, host.ErrUnlisted) {
 		r.set.askForRoster(t.way)
+	} else if errors.Is(err, host.ErrGateBusy) {
+		r.set.After(0, r.set.hooks.Changed)
 	}
 	r.advance()
 }

@@ -7,9 +7,11 @@
 //	race.go    tries the ways one after another, for dial.go and poll.go
 //	line.go    paces the tries that can wait
 //	deals.go   takes and stores the deal that names the bridges
+//	spare.go   keeps a copy of it outside the store
 package ways
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -29,6 +31,7 @@ type Hooks struct {
 	CallRoll  func()                 // the device has links again, and needs the relays' word
 	Failed    func(host.Link, error) // a dial has failed by every way, or its link has broken
 	Reconnect func()                 // some links take a way that is no longer allowed
+	Forbidden func()                 // a way is no longer allowed, to the device's borrowers either
 	Changed   func()                 // the device's status may have changed
 }
 
@@ -52,6 +55,7 @@ type Set struct {
 	hooks Hooks
 
 	stored stored
+	spare  host.Vault
 	direct *way
 	usual  []*way // direct unless the deal forbids that, then the bridges, then the lenders
 	order  []*way // the same, as they are tried now
@@ -177,6 +181,10 @@ func (s *Set) restoreOrder() {
 
 // NetworkChanged forgets what held only for the last network.
 func (s *Set) NetworkChanged() {
+	if s.state >= short { // or a mirror's silence on the last network would send the device to its bridges on this one
+		s.EndFetches(s.direct.url)
+		s.tryAgain()
+	}
 	s.trip, s.state = 0, min(s.state, settled)
 	s.endIndirectFetches()
 	s.restoreOrder()
@@ -204,6 +212,10 @@ func (s *Set) Status(lead host.Link) report.Ways {
 		status.Way = s.describe(d.way)
 	} else {
 		status.Blocked = s.state == exhausted && status.Bridges > 0
+		status.LoanRefused = slices.ContainsFunc(s.usual, func(w *way) bool { return w.kind == report.Lender && errors.Is(w.fault, host.ErrGateBusy) })
 	}
 	return status
 }
+
+// OwnWay is the way that last worked, as in host.Route.Way, unless that is itself borrowed.
+func (s *Set) OwnWay() (url string, own bool) { return s.last.url, s.last.kind != report.Lender }

@@ -23,9 +23,10 @@ const teamBridges = 2
 // A Wish asks for someone's deal. What is nil stays as it was.
 type Wish struct {
 	desk.Recipient
-	Team  *string
-	Only  *bool
-	Fresh bool // none of her bridges works for her
+	Team    *string
+	Only    *bool
+	Fresh   bool // none of her bridges works for her
+	Joining bool // her phone has had no deal that the ledger may lack, so the serial need not trust the clock
 }
 
 // Deal logs a deal for each of those whose latest is not what they should have: it is for another phone or
@@ -53,7 +54,9 @@ func (l *Ledger) Deal(wishes []Wish, enroller roster.Key, now time.Time) (change
 			continue
 		}
 		if last != nil {
-			next.Serial = max(next.Serial, last.Serial+1)
+			if w.Joining || next.Serial <= last.Serial {
+				next.Serial = last.Serial + 1
+			}
 			d.count(last, -1)
 		}
 		d.count(next, +1)

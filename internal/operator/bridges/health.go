@@ -66,10 +66,10 @@ type Prober struct {
 	SiteTLS  *tls.Config // nil checks bridges against the system's authorities, as devices do
 }
 
-func (p Prober) get(ctx context.Context, address string, secure *tls.Config) ([]byte, error) {
+func (p Prober) request(ctx context.Context, method, address string, secure *tls.Config) ([]byte, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, p.Patience, errors.New("it does not answer"))
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	request, err := http.NewRequestWithContext(ctx, method, address, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (p Prober) get(ctx context.Context, address string, secure *tls.Config) ([]
 
 // Ask returns a gate's report.
 func (p Prober) Ask(ctx context.Context, g Gate) (r Report, err error) {
-	body, err := p.get(ctx, g.URL(), gate.PinnedTLS(g.Secret.Pin()))
+	body, err := p.request(ctx, http.MethodGet, g.URL(), gate.PinnedTLS(g.Secret.Pin()))
 	if err == nil {
 		err = json.Unmarshal(body, &r)
 	}
@@ -102,7 +102,7 @@ func (p Prober) Ask(ctx context.Context, g Gate) (r Report, err error) {
 
 // try fetches the roster through a bridge, as a device can. The gate counts that as no link.
 func (p Prober) try(ctx context.Context, b *Bridge) error {
-	body, err := p.get(ctx, b.URL(), p.SiteTLS)
+	body, err := p.request(ctx, http.MethodGet, b.URL(), p.SiteTLS)
 	if err != nil {
 		return err
 	}
@@ -163,7 +163,7 @@ func (p Prober) check(ctx context.Context, b *Bridge, ask func() (Report, error)
 		h.Problem = fmt.Sprintf("the gate at %s lacks roster %d: if that is published, start the gate with it", b.Gate.Address, p.Roster.Roster.Version)
 	}
 	switch {
-	case h.Collapsed():
+	case h.Collapsed:
 		h.Verdict = Blocked
 	case h.Links > 0:
 		h.Verdict = InUse

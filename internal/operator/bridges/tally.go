@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"sync/atomic"
@@ -31,6 +32,7 @@ type Tally struct {
 	Network  string
 	Roster   func() *roster.Bundle // may return nil
 	MaxLinks int
+	Shut     func(gate.Entrance) bool // such a bridge is not missed
 
 	counts atomic.Pointer[map[gate.Entrance]Count]
 }
@@ -51,6 +53,7 @@ func (t *Tally) Keep(ctx context.Context, links func() map[gate.Entrance]int, lo
 	defer save()
 	restarted := len(usage) > 0
 	for began, saved := time.Now(), time.Now(); live.Sleep(ctx, countPause); {
+		maps.DeleteFunc(usage, func(e gate.Entrance, _ map[int64]Range) bool { return t.Shut(e) })
 		past := usage
 		if restarted && time.Since(began) < returnTime {
 			past = make(Usage)
@@ -104,6 +107,6 @@ func (t *Tally) Collect(out chan<- prometheus.Metric) {
 		bridge := prometheus.Labels{"bridge": string(e)}
 		gauge("links", "Links in use through the bridge.", float64(count.Links), bridge)
 		gauge("usual_links", "Links that the bridge usually has at this hour.", float64(count.Usual), bridge)
-		gauge("bridge_probably_blocked", "Whether the bridge has under a tenth of its usual links.", float64(oneIf(count.Collapsed())), bridge)
+		gauge("bridge_probably_blocked", "Whether the bridge has under a tenth of its usual links, while the others are busy.", float64(oneIf(count.Collapsed)), bridge)
 	}
 }

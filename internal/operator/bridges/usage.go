@@ -19,10 +19,22 @@ const (
 type Count struct {
 	Links int `json:"links"`
 	Usual int `json:"usual_links"`
+	// Collapsed says that it has under a tenth of its usual links, while the gate's other bridges have half of theirs.
+	// If all are quiet, it may as well be night, or the block on the relays may have ended.
+	Collapsed bool `json:"collapsed"`
 }
 
-// Collapsed reports whether the bridge has under a tenth of its usual links.
-func (c Count) Collapsed() bool { return c.Usual >= leastToJudge && 10*c.Links < c.Usual }
+func markCollapsed(counts map[gate.Entrance]Count) {
+	var all Count
+	for _, c := range counts {
+		all.Links, all.Usual = all.Links+c.Links, all.Usual+c.Usual
+	}
+	for e, c := range counts {
+		othersBusy := all.Links-c.Links >= max(leastToJudge, (all.Usual-c.Usual)/2)
+		c.Collapsed = c.Usual >= leastToJudge && 10*c.Links < c.Usual && othersBusy
+		counts[e] = c
+	}
+}
 
 // Usage is a gate's memory of how many links each bridge had, by the hour since 1970. It names no bridge and no caller.
 type Usage map[gate.Entrance]map[int64]Range
@@ -49,8 +61,9 @@ func (u Usage) Note(links map[gate.Entrance]int, now time.Time) map[gate.Entranc
 			r.Low = links[e]
 		}
 		hours[hour] = Range{min(r.Low, links[e]), max(r.High, links[e])}
-		counts[e] = Count{links[e], usual(hours, hour)}
+		counts[e] = Count{Links: links[e], Usual: usual(hours, hour)}
 	}
+	markCollapsed(counts)
 	return counts
 }
 

@@ -51,6 +51,8 @@ type Desk struct {
 	Awaited func(context.Context) []string
 	// LastDesk is the operator's word that every other desk, and every copy of one, has republished, or is gone. See refillNetwork.
 	LastDesk bool
+	// Postscripts, if set, returns by name what Redeem is to add to the passes for some cards.
+	Postscripts func(*roster.Bundle, []*card.Card) map[string]string
 
 	folder Folder
 	key    ed25519.PrivateKey

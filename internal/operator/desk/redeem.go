@@ -96,11 +96,7 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 	if err != nil {
 		return nil, nil, err
 	}
-	inParallel(len(redemptions), func(i int) {
-		if redemptions[i] != nil && redemptions[i].Err == nil {
-			c.answer(redemptions[i], callers[i])
-		}
-	})
+	c.answer(redemptions, callers)
 	return redemptions, c.storedEnds(), nil
 }
 
@@ -140,21 +136,43 @@ func (c *command) checkOwners(name string) error {
 	return fmt.Errorf("%w in %s (one of its relays: %v)", ErrNoOwners, c.roster.Cells[cell].Name, errStranger)
 }
 
-func (c *command) answer(r *Redemption, from *caller) {
-	var pass []byte
-	if r.Refusal == invite.Granted {
-		r.Card, r.Err = c.verdict(from.request)
-		switch r.Err {
-		case nil:
-			pass = card.Pass{Card: r.Card, Bundle: c.bundle}.Bytes()
-			r.Served, r.Missing = c.results[r.Name].doubt(), c.results[r.Name].Missing
-		case ErrLost:
-			r.Refusal, r.Err = invite.Withdrawn, nil
-		default:
-			return
+func (c *command) answer(redemptions []*Redemption, callers []*caller) {
+	inParallel(len(redemptions), func(i int) {
+		if r := redemptions[i]; r != nil && r.Err == nil && r.Refusal == invite.Granted {
+			c.conclude(r, callers[i].request)
+		}
+	})
+	var granted []*card.Card
+	for _, r := range redemptions {
+		if r != nil && r.Err == nil && r.Refusal == invite.Granted {
+			granted = append(granted, r.Card)
 		}
 	}
-	r.Answer = from.call.Answer(from.secret, invite.Answer{Refusal: r.Refusal, Pass: pass})
+	var postscripts map[string]string
+	if c.Postscripts != nil && granted != nil {
+		postscripts = c.Postscripts(c.bundle, granted)
+	}
+	inParallel(len(redemptions), func(i int) {
+		r, from := redemptions[i], callers[i]
+		if r == nil || r.Err != nil {
+			return
+		}
+		answer := invite.Answer{Refusal: r.Refusal}
+		if r.Refusal == invite.Granted {
+			answer.Pass = card.Pass{Card: r.Card, Bundle: c.bundle, Postscript: postscripts[r.Name]}.Bytes()
+		}
+		r.Answer = from.call.Answer(from.secret, answer)
+	})
+}
+
+func (c *command) conclude(r *Redemption, request *card.Request) {
+	r.Card, r.Err = c.verdict(request)
+	switch r.Err {
+	case nil:
+		r.Served, r.Missing = c.results[r.Name].doubt(), c.results[r.Name].Missing
+	case ErrLost:
+		r.Refusal, r.Err = invite.Withdrawn, nil
+	}
 }
 
 // issued finds an invitation by its id. One that a later one has overtaken counts as withdrawn.

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 
 	"tideline.example/driftwood/internal/platform/gate"
-	"tideline.example/driftwood/internal/protocol/host"
 )
 
 // Why a way fails before its gate. The system's own errors would put the bridge's address into logs and reports.
@@ -113,9 +112,6 @@ func (w *way) dial(ctx context.Context, network, address string) (net.Conn, erro
 	link, err := gate.Open(ctx, conn, w.entrance, address)
 	if _, broke := errors.AsType[net.Error](err); broke {
 		return nil, ErrWayBroken
-	}
-	if errors.Is(err, gate.ErrUnlisted) {
-		return nil, host.ErrUnlisted
 	}
 	return link, err
 }

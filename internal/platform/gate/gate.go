@@ -48,6 +48,8 @@ type Config struct {
 
 	// Owner, if set, answers at the path that is the secret itself.
 	Owner http.Handler
+	// Shut, if set, names the entrances that are treated like any wrong path.
+	Shut func(Entrance) bool
 	// Toll, if set, decides how much each entrance may use.
 	Toll Toll
 }
@@ -91,7 +93,7 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener) error {
 func (g *Gate) answer(w http.ResponseWriter, r *http.Request) {
 	e, atEntrance := g.config.Secret.entranceAt(r.URL.Path)
 	byOwner := g.config.Owner != nil && hmac.Equal([]byte(r.URL.Path), []byte("/"+g.config.Secret.String()))
-	if !atEntrance && !byOwner {
+	if (!atEntrance || g.isShut(e)) && !byOwner {
 		w.Header().Set("Connection", "close")
 		http.NotFound(w, r)
 		return
@@ -106,6 +108,8 @@ func (g *Gate) answer(w http.ResponseWriter, r *http.Request) {
 		g.config.Mirror.ServeHTTP(w, r)
 	}
 }
+
+func (g *Gate) isShut(e Entrance) bool { return g.config.Shut != nil && g.config.Shut(e) }
 
 // connect dials before it answers, so that the caller can tell a dead relay from a dead bridge.
 func (g *Gate) connect(w http.ResponseWriter, r *http.Request, e Entrance) {

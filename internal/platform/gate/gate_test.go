@@ -268,3 +268,16 @@ func TestStrangersCannotKeepABridgeOut(t *testing.T) {
 		}
 	})
 }
+
+func TestAShutEntranceLosesItsLinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var shut atomic.Value
+		r := newRig(t, func(c *Config) { c.Shut = func(e Entrance) bool { return shut.Load() == e } })
+		seized, other := r.link("a", r.relay), r.link("b", r.relay)
+		shut.Store(r.secret.EntranceOf("a"))
+		time.Sleep(sweepTime + time.Second)
+		if _, err := r.open("a", r.relay); err == nil || echoes(seized) || !echoes(other) {
+			t.Errorf("the wrong links are open, and a new one gets %v", err)
+		}
+	})
+}

@@ -38,6 +38,7 @@ type link struct {
 }
 
 type entrance struct {
+	name  Entrance
 	open  list.List // of *link, the oldest first
 	dials *rate.Limiter
 }
@@ -57,7 +58,7 @@ func (ls *links) add(name Entrance, target string) *link {
 	defer ls.mu.Unlock()
 	e := ls.entrances[name]
 	if e == nil {
-		e = &entrance{dials: rate.NewLimiter(dialsASecond, dialBurst)}
+		e = &entrance{name: name, dials: rate.NewLimiter(dialsASecond, dialBurst)}
 		ls.entrances[name] = e
 	}
 	if !e.dials.Allow() || (ls.count >= ls.most && !ls.makeRoomLocked(e)) {
@@ -106,6 +107,13 @@ func (ls *links) shut() {
 		for e.open.Len() > 0 {
 			e.open.Front().Value.(*link).endLocked()
 		}
+	}
+}
+
+// HangUp ends every link, also those that are still being dialled.
+func (g *Gate) HangUp() {
+	for _, l := range g.links.all() {
+		l.end()
 	}
 }
 

@@ -11,14 +11,16 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+
+	"tideline.example/driftwood/internal/protocol/host"
 )
 
 // A gate's refusals. Each shows that the way to the gate works. Their statuses are none that a web
 // server gives for a gate that it cannot reach.
 var (
-	ErrUnlisted    = errors.New("the gate's roster does not list that address")
+	ErrUnlisted    = host.ErrUnlisted
 	ErrUnreachable = errors.New("the gate cannot reach that address")
-	ErrBusy        = errors.New("the gate is full, or has carried all that it may today")
+	ErrBusy        = host.ErrGateBusy
 )
 
 const (

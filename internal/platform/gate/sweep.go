@@ -14,7 +14,7 @@ const (
 	pollTime = 10 * time.Second
 )
 
-// sweep closes links until ctx ends: those that are idle, and those whose target has left the roster or has moved.
+// sweep closes links until ctx ends: those that are idle or at a shut entrance, and those whose target has left the roster or has moved.
 func (g *Gate) sweep(ctx context.Context) {
 	defer g.links.shut()
 	for {
@@ -26,7 +26,7 @@ func (g *Gate) sweep(ctx context.Context) {
 		listed, resting := g.listed(), make(map[string][]*link)
 		for _, l := range g.links.all() {
 			switch kind := listed[l.target]; {
-			case kind == unlisted || l.idle() > idleTime:
+			case kind == unlisted || l.idle() > idleTime || g.isShut(l.entrance.name):
 				l.end()
 			case kind == namedMirror && l.idle() > pollTime && l.answered.Load():
 				resting[l.target] = append(resting[l.target], l)

@@ -43,7 +43,7 @@ func TestAMessageSealedToACardOpensWithTheStoredIdentity(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	pass, err := ParsePass(Pass{Issue("tideline", f.active, request, 1), f.bundle}.Bytes())
+	pass, err := ParsePass(Pass{Card: Issue("tideline", f.active, request, 1), Bundle: f.bundle}.Bytes())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -166,7 +166,7 @@ func TestARequestSurvivesMail(t *testing.T) {
 		"cut short":  {text[:100], "cut short"},
 		"two":        {text + text, "more than one"},
 		"a lost row": {text[:40] + text[104:], "damaged"},
-		"a pass":     {string(Pass{f.card, f.bundle}.Bytes()), "not a request"},
+		"a pass":     {string(Pass{Card: f.card, Bundle: f.bundle}.Bytes()), "not a request"},
 		"too large":  {text + strings.Repeat(" ", MaxRequestSize), "larger than"},
 	} {
 		r, err := ParseRequest([]byte(c.text))
@@ -203,7 +203,7 @@ func FuzzParseRequest(f *testing.F) {
 
 func FuzzParsePass(f *testing.F) {
 	x := newFixture(f)
-	f.Add(Pass{x.card, x.bundle}.Bytes())
+	f.Add(Pass{Card: x.card, Bundle: x.bundle}.Bytes())
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if p, err := ParsePass(text); err == nil && (!x.id.Owns(p.Card) || p.Bundle.Sum() != x.bundle.Sum()) {
 			t.Error("a forged pass verifies")

@@ -3,7 +3,9 @@ package card
 import (
 	"errors"
 	"fmt"
+	"strings"
 
+	"tideline.example/driftwood/internal/platform/text"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -15,6 +17,8 @@ const MaxPassSize = 4 * roster.MaxSize
 type Pass struct {
 	Card   *Card
 	Bundle *roster.Bundle
+	// Postscript is the text after the pass, for which nothing in it vouches. The desk puts the device's bridge link there.
+	Postscript string
 }
 
 type passLayout struct{ card, bundle []byte }
@@ -23,13 +27,17 @@ func (p *passLayout) Code(c *wire.Coder) { codeFormat(c); c.Bytes(&p.card); c.By
 
 // Bytes is the pass as text.
 func (p Pass) Bytes() []byte {
-	return armor(passLabel, wire.Marshal(nil, &passLayout{p.Card.Bytes(), p.Bundle.Bytes()}))
+	file := armor(passLabel, wire.Marshal(nil, &passLayout{p.Card.Bytes(), p.Bundle.Bytes()}))
+	if p.Postscript != "" {
+		file = fmt.Appendln(file, p.Postscript)
+	}
+	return file
 }
 
 // ParsePass reads a pass's text, and checks the card against the roster that came with it.
 // Whether that is the right network is for the caller to check, by its fingerprint.
-func ParsePass(text []byte) (*Pass, error) {
-	data, err := unarmor(passLabel, text, MaxPassSize)
+func ParsePass(file []byte) (*Pass, error) {
+	data, err := unarmor(passLabel, file, MaxPassSize)
 	if err != nil {
 		return nil, err
 	}
@@ -37,6 +45,8 @@ func ParsePass(text []byte) (*Pass, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the pass cannot be used (%w): ask the operator to send it again", err)
 	}
+	_, after, _ := strings.Cut(string(text.Decode(file)), "END "+passLabel)
+	p.Postscript = strings.Trim(after, "- \r\n")
 	return p, nil
 }
 

@@ -123,6 +123,9 @@ type Route struct {
 // ErrUnlisted is why a dial or a fetch fails if its gate's roster does not have the address.
 var ErrUnlisted = errors.New("the gate's roster does not list that address")
 
+// ErrGateBusy is why it fails if the gate will carry no more for this caller.
+var ErrGateBusy = errors.New("the gate is full, or has carried all that it may today")
+
 // A Link is an encrypted, ordered stream of frames. Links are comparable.
 type Link interface {
 	// Peer is the key that the other end proved.

@@ -2,6 +2,7 @@ package world
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
@@ -101,8 +102,32 @@ func (p *Process) FetchThrough(way, url, _ string, done func([]byte, error)) {
 	if reached && mirror != bridge {
 		reached = bridge.Passes(mirror) == Carries && !w.cut(bridge, mirror)
 	}
-	p.fetch(way+url, mirror, reached, done)
+	p.fetch(way, url, mirror, reached, done)
 }
 
-// EndFetches implements host.Host. A simulated fetch sends nothing after its start, so it is left to end by itself.
-func (p *Process) EndFetches(string) {}
+// A hangingFetch will get no answer.
+type hangingFetch struct {
+	way  string
+	fail func()
+}
+
+func (p *Process) hang(way string, done func([]byte, error)) {
+	f := &hangingFetch{way: way}
+	f.fail = func() {
+		if at := slices.Index(p.hanging, f); at >= 0 {
+			p.hanging = slices.Delete(p.hanging, at, at+1)
+			done(nil, errNoMirror)
+		}
+	}
+	p.hanging = append(p.hanging, f)
+	p.After(dialAfresh, f.fail)
+}
+
+// EndFetches implements host.Host. An answer that is on its way still comes.
+func (p *Process) EndFetches(way string) {
+	for _, f := range p.hanging {
+		if f.way == way {
+			p.After(0, f.fail)
+		}
+	}
+}

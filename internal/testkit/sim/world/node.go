@@ -179,6 +179,7 @@ type Process struct {
 	links   []*link
 	carried []*link           // ends of the tunnels that pass through it
 	fetched map[string][]byte // what each mirror last said
+	hanging []*hangingFetch
 
 	wayTook time.Duration // the last dial through a bridge, to connect
 
@@ -226,19 +227,19 @@ var errNoMirror = errors.New("the mirror did not answer")
 func (p *Process) Fetch(url, _ string, done func([]byte, error)) {
 	mirror := p.world.find(url)
 	p.world.Called(p.node, mirror)
-	p.fetch(url, mirror, mirror != nil && !p.world.cut(p.node, mirror), done)
+	p.fetch("", url, mirror, mirror != nil && !p.world.cut(p.node, mirror), done)
 }
 
-func (p *Process) fetch(url string, mirror *Node, reached bool, done func([]byte, error)) {
+func (p *Process) fetch(way, url string, mirror *Node, reached bool, done func([]byte, error)) {
 	if !reached || mirror.Page == nil {
 		// The real host has tried again by then, and would find a mirror that came back.
-		p.After(dialAfresh, func() { done(nil, errNoMirror) })
+		p.hang(way, done)
 		return
 	}
 	page := mirror.Page
-	if bytes.Equal(page, p.fetched[url]) {
+	if bytes.Equal(page, p.fetched[way+url]) {
 		page = nil
 	}
-	p.fetched[url] = mirror.Page
+	p.fetched[way+url] = mirror.Page
 	p.After(6*(p.node.Delay+mirror.Delay)+transfer(len(page), p.node.Rate), func() { done(bytes.Clone(page), nil) })
 }

@@ -301,6 +301,8 @@ export default {
     "this device's disk has lost the message's text": "فقد القرص نص هذه الرسالة.",
     "the roster has expired, so this device sends nothing until it has a newer one":
       "كانت صلاحية قائمة الخوادم منتهية. لن تغادر هذه الرسالة إلا إذا أعدت المحاولة بقائمة أحدث.",
+    "The neighbour who lends a link has no more to lend to this device for now. Messages wait here. Shares are renewed at midnight UTC, or when the lender raises the limit.":
+      "لم يعد لدى الجار الذي يُعير اتصاله ما يُعيره لهذا الجهاز الآن. تنتظر الرسائل هنا. تتجدد الحصص عند منتصف الليل بالتوقيت العالمي، أو حين يرفع المُعير الحد.",
     "This device reaches no relay, even through its bridges. Messages wait here. If other sites work, try another network, or ask your operator for a new bridge link.":
       "لا يصل هذا الجهاز إلى أي خادم، ولا حتى عبر جسوره. تبقى الرسائل هنا. إذا كانت المواقع الأخرى تعمل فجرّب شبكة أخرى، أو اطلب رابط جسور جديدًا من مشغّل الشبكة.",
     "This device may be cut off from the network. Messages wait here until they show as saved. Try another network.":
