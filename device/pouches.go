@@ -39,18 +39,23 @@ func (d *Device) SwapPouchFile(ctx context.Context, path string) (outcome Swap, 
 		outcome, err = d.SwapPouches(ctx, old, next)
 		return err
 	})
+	if err == nil {
+		d.ConfirmSwap()
+	}
 	return outcome, err
 }
+
+// ConfirmSwap follows SwapPouches, once its file is safe on the stick. Only then does the outbox say that mail is with a courier.
+func (d *Device) ConfirmSwap() { d.turn(d.core.ConfirmSwap) }
 
 // SwapPouches reads a file of pouches, which may be empty, and writes the one that is to replace it. In a camp the device
 // takes its replies and adds its pouch, and a courier does so for its members too. Online it posts every pouch,
 // and waits for the replies. Nothing is written until all has been read.
 func (d *Device) SwapPouches(ctx context.Context, old io.Reader, next io.Writer) (outcome Swap, err error) {
 	var swap *pouches.Swap
-	err = d.await(ctx, func(done func(error)) {
-		swap, err = d.core.BeginSwap()
-		done(err)
-	})
+	if !d.turn(func() { swap, err = d.core.BeginSwap() }) {
+		return Swap{}, d.stopped()
+	}
 	if err != nil {
 		return Swap{}, err
 	}

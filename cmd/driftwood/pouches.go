@@ -36,10 +36,14 @@ func (c *swapCommand) Run(ctx context.Context) error {
 	ctx = cli.UntilStopped(ctx) // so that the draft is removed
 	err := c.use(ctx, share.Network, func(client *localapi.Client) error {
 		defer remarkIfSlow("Swapping pouches. Leave the stick in until this ends.")()
-		return stick.Swap(c.File, func(old io.Reader, next io.Writer) (err error) {
+		err := stick.Swap(c.File, func(old io.Reader, next io.Writer) (err error) {
 			outcome, err = client.SwapPouches(ctx, old, next)
 			return err
 		})
+		if err != nil {
+			return err
+		}
+		return client.ConfirmSwap(ctx)
 	})
 	switch {
 	case errors.Is(err, device.ErrPouchFile) || localapi.CodeOf(err) == localapi.CodePouchFile:

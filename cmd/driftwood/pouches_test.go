@@ -64,3 +64,21 @@ func TestABadPouchFileIsRefusedAndLeftAlone(t *testing.T) {
 	contains(t, amina.run(1, "pouches", "swap", huge).remarks, "1 GiB")
 	contains(t, amina.run(1, "pouches", "swap", t.TempDir()).remarks, "not a file")
 }
+
+func TestASwapWhoseLastWriteFailsPutsNoMailWithACourier(t *testing.T) {
+	t.Parallel()
+	n := dt.Start(t, 1)
+	amina, _ := user{t, n.Folder("amina")}, n.Folder("bilal")
+	amina.run(0, "send", "bilal", "leaving now")
+	inCamp := dt.Open(t, amina.dir, device.Options{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no uplink") }})
+	sent := dt.Must(inCamp.Send(dt.Context(t), "bilal", []byte("water"), ""))
+	isCarried := func() bool { return dt.Must(inCamp.Outbox(sent.Pos-1, 1))[0].Where.Place == device.WithCourier }
+	dt.Must(inCamp.SwapPouches(dt.Context(t), new(bytes.Buffer), new(bytes.Buffer))) // and no stick takes that
+	if isCarried() {
+		t.Error("no stick has the message, and it is said to be with a courier")
+	}
+	dt.Must(inCamp.SwapPouchFile(dt.Context(t), file(t, nil)))
+	if !isCarried() {
+		t.Error("a stick has the message, and nothing says so")
+	}
+}

@@ -377,3 +377,18 @@ func TestAWaryPhoneThatItsOwnersHaveGreetedTakesNewMailNearby(t *testing.T) {
 		})
 	}
 }
+
+func TestNearbyMailOfARestoredPhoneWaitsForRelaysOnlyOnce(t *testing.T) {
+	inCamp(t, sim.Config{Cells: 2}, 2, func(s *stage, _ *sim.Camp, _ *sim.Cut) {
+		a, b := s.Devices[0], s.Devices[1]
+		s.ByCommand = true
+		backup := sim.BackUpAndRestart(a)
+		a.CutPower()
+		a.Restore(backup)
+		s.awaitShown(report.Delivered, 2*time.Minute, a.Send(b, 100))
+		for range 3 {
+			s.Run(20 * second)
+			s.awaitShown(report.Delivered, 2*second, a.Send(b, 100))
+		}
+	})
+}

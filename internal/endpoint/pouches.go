@@ -21,6 +21,9 @@ func (e *Endpoint) BeginSwap() (*pouches.Swap, error) {
 	return e.pouches.BeginSwap()
 }
 
+// ConfirmSwap says that the file of the last swap is safe on the stick.
+func (e *Endpoint) ConfirmSwap() { e.pouches.ConfirmSwap() }
+
 // SetCourier says whether the device carries pouches for the members of its camp.
 func (e *Endpoint) SetCourier(on bool) {
 	if !e.offline {

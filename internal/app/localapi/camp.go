@@ -34,7 +34,11 @@ func WhereaboutsOf(w device.Whereabouts) Whereabouts {
 		return Whereabouts{}
 	}
 	places := [...]string{device.WithNeighbour: "recipient", device.WithCourier: "courier", device.AtRelays: "relays"}
-	return Whereabouts{places[w.Place], w.Since.UTC(), w.String()}
+	words := w.String()
+	if day := w.Since.Local().Format(time.DateOnly); day != time.Now().Format(time.DateOnly) {
+		words += " on " + day
+	}
+	return Whereabouts{places[w.Place], w.Since.UTC(), words}
 }
 
 func (s *server) routeCamp(mux *http.ServeMux) {

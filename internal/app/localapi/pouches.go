@@ -70,3 +70,12 @@ func (c *Client) SwapPouches(ctx context.Context, old io.Reader, next io.Writer)
 		return outcome, err
 	}
 }
+
+// ConfirmSwap says that the file of the last swap is safe on the stick.
+func (c *Client) ConfirmSwap(ctx context.Context) error {
+	response, err := c.callWith(ctx, http.MethodPost, "/v1/pouches/confirm", nil, http.NoBody)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}

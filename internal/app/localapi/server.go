@@ -59,6 +59,7 @@ func Handler(d *device.Device) http.Handler {
 	mux.Handle("POST /v1/contacts/{name}/confirm", route(s.confirmKey, "key"))
 	mux.Handle("GET /v1/events", route(s.events, "max_body"))
 	mux.Handle("POST /v1/pouches/swap", route(s.swapPouches))
+	mux.Handle("POST /v1/pouches/confirm", route(func(*call) error { s.device.ConfirmSwap(); return nil }))
 	mux.Handle("GET /v1/roster", route(s.exportRoster))
 	mux.Handle("POST /v1/roster", route(s.importRoster))
 	mux.Handle("GET /v1/proxy", route(func(c *call) error { return c.line(Proxy{d.Proxy()}) }))

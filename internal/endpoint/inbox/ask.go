@@ -194,7 +194,7 @@ func (in *Inbox) ask(q *queue) {
 			}
 			continue
 		}
-		next := in.nextQuestion(q, owner)
+		next := in.nextQuestion(q, owner, nil)
 		if next == nil {
 			delete(q.questions, owner)
 			continue
@@ -210,7 +210,8 @@ func (in *Inbox) ask(q *queue) {
 	}
 }
 
-func (in *Inbox) nextQuestion(q *queue, owner roster.Key) *question {
+// nextQuestion leaves out the letters that other questions of the same pouch cover.
+func (in *Inbox) nextQuestion(q *queue, owner roster.Key, covered map[*held]int) *question {
 	f, covers := &wire.Ask{From: q.name, To: in.env.Identity.Name}, make(map[*held]int)
 	var others []wire.Ref
 	for _, h := range q.letters {
@@ -219,7 +220,7 @@ func (in *Inbox) nextQuestion(q *queue, owner roster.Key) *question {
 		}
 		list := h.replies[owner].listing
 		outdated := list != nil && list.outdated
-		if (h.hasReplyFrom(owner) && !outdated) || h.contents == unknownForm || !in.mustAsk(h) {
+		if (h.hasReplyFrom(owner) && !outdated) || h.contents == unknownForm || !in.mustAsk(h) || covered[h] == len(h.ids) {
 			others = append(others, h.ref)
 			continue
 		}

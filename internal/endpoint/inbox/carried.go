@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"maps"
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/links"
@@ -96,6 +97,16 @@ func (in *Inbox) askAgainIfCarried(h *held) {
 	}
 }
 
+// standsInUntil is the date up to which a letter's wait after a break serves its stretch. One from nearby that no
+// owner has answered serves all of it, or in a camp each message of a restored phone would wait for a minute.
+func (in *Inbox) standsInUntil(h *held) wire.Date {
+	latest, _ := in.unbroken.Get(stretchOf(h.letter))
+	if h.cameOnlyNearby() && (latest == wire.MaxDate || (h.overruled && in.countReplies(h) == 0)) {
+		return wire.MaxDate
+	}
+	return h.ref.Date
+}
+
 func (q *queue) awaitsOwners() bool {
 	return slices.ContainsFunc(q.letters, func(h *held) bool { return h.state == awaitsOwners })
 }
@@ -120,7 +131,14 @@ func (in *Inbox) Questions() (asks []*wire.Ask) {
 		if !q.awaitsOwners() {
 			continue
 		}
-		if next := in.nextQuestion(q, roster.Key{}); next != nil {
+		// Each further question would cost a trip, so they all go at once.
+		covered := make(map[*held]int)
+		for range q.letters {
+			next := in.nextQuestion(q, roster.Key{}, covered)
+			if next == nil {
+				break
+			}
+			maps.Copy(covered, next.covers)
 			next.frame.Question = next.frame.Question&^breakBits | in.history.breaks&breakBits
 			asks = append(asks, next.frame)
 		}
@@ -134,8 +152,12 @@ type carriedReply struct {
 	reply *wire.Reply
 }
 
+// carriedReplies are the latest that name an id. A question may end in the middle of a letter's ids, so one is not enough.
+type carriedReplies = [3]carriedReply
+
 type carriedReplyKey struct {
 	from  string
+	id    wire.ID
 	owner roster.Key
 }
 
@@ -145,26 +167,44 @@ func (in *Inbox) TakeCarriedReply(way *Carrier, ask *wire.Ask, f *wire.Reply) {
 		return
 	}
 	in.takeReply(way, f)
-	in.carriedReplies.Put(carriedReplyKey{ask.From, way.From}, carriedReply{ask, f})
+	for _, id := range ask.IDs {
+		key := carriedReplyKey{ask.From, id, way.From}
+		kept, _ := in.carriedReplies.Get(key)
+		in.carriedReplies.Put(key, [...]carriedReply{{ask, f}, kept[0], kept[1]})
+	}
 	in.Review(ask.From)
 }
 
 // useCarriedReplies gives a queue's letters the replies that have been carried for them.
 func (in *Inbox) useCarriedReplies(q *queue) {
-	for _, owner := range in.env.Home().Relays {
-		kept, found := in.carriedReplies.Get(carriedReplyKey{q.name, owner.Key})
-		if !found || kept.ask.Question&breakBits != in.history.breaks&breakBits {
-			continue
-		}
-		asked := &question{frame: kept.ask, covers: make(map[*held]int)}
-		unasked := func(id wire.ID) bool { return !slices.Contains(kept.ask.IDs, id) }
-		for _, h := range q.letters {
-			if !h.hasReplyFrom(owner.Key) && !slices.ContainsFunc(h.ids, unasked) {
-				asked.covers[h] = len(h.ids)
+	if in.carriedReplies.Len() == 0 {
+		return
+	}
+	for _, h := range q.letters {
+		for _, owner := range in.env.Home().Relays {
+			latest, _ := in.carriedReplies.Get(carriedReplyKey{q.name, h.ref.ID, owner.Key})
+			for _, kept := range latest {
+				if kept.covers(h, in.history.breaks) && !h.hasReplyFrom(owner.Key) {
+					in.noteReply(q, owner.Key, &question{frame: kept.ask, covers: map[*held]int{h: len(h.ids)}}, kept.about(h, owner.Key))
+				}
 			}
 		}
-		in.noteReply(q, owner.Key, asked, kept.reply)
 	}
+}
+
+// about leaves out the list of earlier mail if the owner has itself carried the letter, for it has then brought all of that too.
+// The list is short, so in a backlog it would be full of letters that are here, and call for another question.
+func (r carriedReply) about(h *held, owner roster.Key) *wire.Reply {
+	reply := *r.reply
+	if slices.ContainsFunc(h.ways, func(c carrier) bool { from, _ := c.Owner(); return from == owner && !isLink(c.Way) }) {
+		reply.Earlier = nil
+	}
+	return &reply
+}
+
+func (r carriedReply) covers(h *held, breaks uint64) bool {
+	unasked := func(id wire.ID) bool { return !slices.Contains(r.ask.IDs, id) }
+	return r.ask != nil && r.ask.Question&breakBits == breaks&breakBits && !slices.ContainsFunc(h.ids, unasked)
 }
 
 // noteCarrier remembers the carriers that a name's claims are to be answered to.

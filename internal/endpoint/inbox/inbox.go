@@ -77,7 +77,7 @@ type Inbox struct {
 	owners         *owners
 	files          *Files
 	unreported     unreported
-	carriedReplies *recent.Map[carriedReplyKey, carriedReply]
+	carriedReplies *recent.Map[carriedReplyKey, carriedReplies]
 	arrivals
 	waiting
 	lost, stranded *survey
@@ -100,7 +100,7 @@ func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
 		synced:   parts.Counts.Inbox(),
 	}
 	in.history, in.answers, in.files = loadHistory(in), newAnswers(in), newFiles(in, parts.Shelf)
-	in.unreported, in.carriedReplies = unreported{in: in}, recent.New[carriedReplyKey, carriedReply](768)
+	in.unreported, in.carriedReplies = unreported{in: in}, recent.New[carriedReplyKey, carriedReplies](1<<15)
 	in.lost, in.stranded = loadLostSurvey(in), &survey{in: in, stranded: true}
 	return in
 }

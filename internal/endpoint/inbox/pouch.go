@@ -76,3 +76,15 @@ func (in *Inbox) takeWordOf(v Visit) {
 		in.reviewSoon(q)
 	}
 }
+
+// AwaitsBodyOver names a sender whose next letter waits for a body of more than some size, if there is one.
+func (in *Inbox) AwaitsBodyOver(size int64) (from string) {
+	for _, q := range in.sortedQueues() {
+		for _, h := range q.letters {
+			if body, _ := h.message.Fields.LargeBody(); h.state == awaitsBody && body.Blob.Size > size {
+				return q.name
+			}
+		}
+	}
+	return ""
+}

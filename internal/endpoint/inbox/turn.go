@@ -60,7 +60,7 @@ func (in *Inbox) advance(q *queue, h *held) (answered bool) {
 	}
 	next := in.turnOf(q, h)
 	if next == ready && h.isInStretch() {
-		in.unbroken.Put(stretchOf(h.letter), h.ref.Date)
+		in.unbroken.Put(stretchOf(h.letter), in.standsInUntil(h))
 	}
 	if next == ready {
 		next = in.decide(q, h)

@@ -47,8 +47,13 @@ func (o *Outbox) carriable(name string) *stream {
 
 // SealToCarry seals a name's first so many messages. They can be carried after the next sync.
 func (o *Outbox) SealToCarry(name string, most int) {
-	s := o.carriable(name)
-	if s == nil || s.after(s.sealed) == nil {
+	if s := o.carriable(name); s != nil {
+		o.sealAtOnce(s, most)
+	}
+}
+
+func (o *Outbox) sealAtOnce(s *stream, most int) {
+	if s.after(s.sealed) == nil {
 		return
 	}
 	now, guessed := o.dater.atOnce(o.parts.BreakUndated())

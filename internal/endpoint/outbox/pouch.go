@@ -1,9 +1,31 @@
 package outbox
 
 import (
+	"slices"
+
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/pouch"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
+
+const textTooLong = "a courier carries texts of up to 512 KiB, so a longer one waits for a link, and so does the mail behind it, unless it is cancelled"
+
+// SealForPouch is SealToCarry, but it stops at a text that no pouch has room for. Its letter would hold up all
+// later mail at the recipient, and could no longer be cancelled.
+func (o *Outbox) SealForPouch(name string, most int) {
+	s := o.carriable(name)
+	if s == nil {
+		return
+	}
+	at := slices.IndexFunc(s.queue, func(m *message) bool { return m.body() != nil && m.body().blob.Size > pouch.MaxBlob && !m.saved })
+	if at >= 0 {
+		most = min(most, at)
+		o.explain(s, textTooLong)
+	} else if s.lastReason == textTooLong {
+		o.explain(s, "")
+	}
+	o.sealAtOnce(s, most)
+}
 
 // WasAtRelays reports whether replies to a pouch, or receipts on a link, have shown a letter to be with its owners.
 func (o *Outbox) WasAtRelays(id wire.ID) bool {

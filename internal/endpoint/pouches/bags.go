@@ -113,7 +113,12 @@ func (bs *bags) keep(slot pouch.Slot, set pouch.Set, from source) *bag {
 	if !known {
 		b = &bag{slot: slot}
 	}
-	if (!known && len(bs.all) >= pouch.MaxEntries) || !bs.hasRoom(set.Size(), b.pouch.size()) {
+	// Only replies make pouches smaller. A courier that had no room left for any would stay full for good.
+	var forReplies int64
+	if from == fromMember && set.Size() > b.pouch.size() {
+		forReplies = min(bs.bytes+set.Size(), pouch.MaxCarried/4)
+	}
+	if (!known && len(bs.all) >= pouch.MaxEntries) || !bs.hasRoom(set.Size()+forReplies, b.pouch.size()) {
 		return nil
 	}
 	if !known {

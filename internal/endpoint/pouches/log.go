@@ -2,6 +2,7 @@ package pouches
 
 import (
 	"crypto/sha256"
+	"math"
 	"slices"
 	"time"
 
@@ -18,15 +19,16 @@ import (
 // mostStubs is three days of pouches at their slowest pace, with no reply to any.
 const mostStubs = 4096
 
-// A stub is what a device keeps of a pouch that it has made, until a later one has its replies.
+// A stub is what a device keeps of a pouch that it has made, for as long as a reply to it may come.
 type stub struct {
-	number   uint64
-	id       pouch.ID
-	madeAt   time.Time
-	keys     []replyKey
-	echoed   [sha256.Size]byte // of the frames that each reply must repeat
-	courier  roster.Key        // that has said that it keeps the pouch, or zero
-	answered bool              // by two relays
+	number  uint64
+	id      pouch.ID
+	madeAt  time.Time
+	keys    []replyKey
+	echoed  [sha256.Size]byte // of the frames that each reply must repeat
+	blobs   []blobMark        // that ride in it
+	courier roster.Key        // that has said that it keeps the pouch, or zero
+	settled bool              // two relays have replied to it or to a later one, or have had links since
 }
 
 type replyKey struct {
@@ -41,7 +43,19 @@ func (s *stub) Code(c *wire.Coder) {
 	wire.List(c, &s.keys, len(roster.Cell{}.Relays), func(k *replyKey, c *wire.Coder) { c.Fixed(k.relay[:]); c.Fixed(k.key[:]) })
 	c.Fixed(s.echoed[:])
 	c.Fixed(s.courier[:])
-	c.Flags(&s.answered)
+	c.Flags(&s.settled)
+	codeMarks(c, &s.blobs)
+}
+
+// A blobMark is enough of a blob's id to decide whose turn it is.
+type blobMark [4]byte
+
+const mostMarks = 1024
+
+func markOf(b wire.Blob) blobMark { return blobMark(b.ID[:]) }
+
+func codeMarks(c *wire.Coder, marks *[]blobMark) {
+	wire.List(c, marks, mostMarks, func(m *blobMark, c *wire.Coder) { c.Fixed(m[:]) })
 }
 
 // A trouble is why the last trip failed.
@@ -68,6 +82,7 @@ type log struct {
 	givenAt, repliedAt time.Time
 	awaitedSince       time.Time // when the first pouch left that has had no replies, or zero
 	trouble            trouble
+	carried            []blobMark // the blobs of the pouches that had replies, the latest last
 }
 
 func (l *log) Code(c *wire.Coder) {
@@ -75,6 +90,7 @@ func (l *log) Code(c *wire.Coder) {
 	c.Time(&l.repliedAt)
 	c.Time(&l.awaitedSince)
 	wire.Int(c, &l.trouble, rosterExpired)
+	codeMarks(c, &l.carried)
 }
 
 func loadLog(env *env.Env) *log {
@@ -101,15 +117,19 @@ func (l *log) add(s *stub) {
 	}
 	l.stubs = append(l.stubs, s)
 	l.put(s)
-	l.forget(max(len(l.stubs)-mostStubs, 0))
+	if oldest := l.stubs[0]; len(l.stubs) > mostStubs {
+		l.forget(func(s *stub) bool { return s == oldest })
+	}
 }
 
-// forget erases the oldest stubs, after which nobody but the relays can open their replies.
-func (l *log) forget(count int) {
-	for _, s := range l.stubs[:count] {
-		l.env.Store.Delete(rows.PositionKey(rows.PouchStubTable, s.number))
+// forget erases stubs, after which nobody but the relays can open their replies.
+func (l *log) forget(doomed func(*stub) bool) {
+	for _, s := range l.stubs {
+		if doomed(s) {
+			l.env.Store.Delete(rows.PositionKey(rows.PouchStubTable, s.number))
+		}
 	}
-	l.stubs = slices.Delete(l.stubs, 0, count)
+	l.stubs = slices.DeleteFunc(l.stubs, doomed)
 }
 
 func (l *log) find(id pouch.ID) *stub {
@@ -127,7 +147,7 @@ func (l *log) lastWith(courier roster.Key) *stub {
 }
 
 // awaits reports whether neither a pouch nor any later one has had its replies.
-func (l *log) awaits(s *stub) bool { return slices.Contains(l.stubs, s) && !s.answered }
+func (l *log) awaits(s *stub) bool { return slices.Contains(l.stubs, s) && !s.settled }
 
 func (l *log) noteGiven(s *stub, courier roster.Key) {
 	s.courier, l.givenAt = courier, l.env.Keeper.Now()
@@ -145,13 +165,41 @@ func (l *log) noteAnswered(s *stub, outcome trouble) {
 	if !l.awaits(s) {
 		return
 	}
-	l.forget(slices.Index(l.stubs, s))
-	s.answered, l.repliedAt, l.trouble, l.awaitedSince = true, l.env.Keeper.Now(), outcome, time.Time{}
-	if len(l.stubs) > 1 {
-		l.awaitedSince = l.repliedAt
+	if outcome != rosterExpired {
+		l.carried = append(slices.DeleteFunc(l.carried, func(m blobMark) bool { return slices.Contains(s.blobs, m) }), s.blobs...)
+		l.carried = l.carried[max(len(l.carried)-mostMarks, 0):]
 	}
-	l.put(s)
+	l.repliedAt = l.env.Keeper.Now()
+	l.settle(s.number, outcome)
+}
+
+// settle awaits no more replies to the pouches up to a number. But each carrier's last keeps its stub, since that
+// carrier may still be in town, and fetch mail that is newer than any which the device has.
+func (l *log) settle(through uint64, outcome trouble) {
+	last := make(map[roster.Key]*stub)
+	for _, s := range l.stubs {
+		if s.number <= through {
+			last[s.courier] = s
+		}
+	}
+	l.forget(func(s *stub) bool { return s.number <= through && last[s.courier] != s })
+	l.trouble, l.awaitedSince = outcome, time.Time{}
+	for _, s := range l.stubs {
+		if s.number > through {
+			l.awaitedSince = l.repliedAt
+		} else if !s.settled {
+			s.settled = true
+			l.put(s)
+		}
+	}
+	l.env.Store.Delete(questionsKey)
 	l.save()
+}
+
+// forgetOld erases the settled stubs whose pouches no carrier has any more.
+func (l *log) forgetOld() {
+	oldest := l.env.Keeper.Now().Add(-timers.PouchLife)
+	l.forget(func(s *stub) bool { return s.settled && s.madeAt.Before(oldest) })
 }
 
 func (l *log) noteTrouble(t trouble) {
@@ -164,10 +212,8 @@ func (l *log) noteTrouble(t trouble) {
 
 // rest follows links to two home relays, which do all that the pouches would have.
 func (l *log) rest() {
-	if len(l.stubs) > 0 || l.trouble != noTrouble || !l.awaitedSince.IsZero() {
-		l.forget(len(l.stubs))
-		l.awaitedSince, l.trouble = time.Time{}, noTrouble
-		l.save()
+	if slices.ContainsFunc(l.stubs, func(s *stub) bool { return !s.settled }) || l.trouble != noTrouble || !l.awaitedSince.IsZero() {
+		l.settle(math.MaxUint64, noTrouble)
 	}
 }
 
@@ -184,4 +230,37 @@ func (l *log) warning() string {
 		return "no reply to this device's pouch has come back for 36 hours, so its mail may not have left the camp: try another courier, or a stick"
 	}
 	return warnings[l.trouble]
+}
+
+var questionsKey = []byte{rows.PouchLogTable, 'q'}
+
+type questionsRow []*wire.Ask
+
+// mostQuestions is more than a pouch holds.
+const mostQuestions = 1 << 14
+
+func (r *questionsRow) Code(c *wire.Coder) {
+	wire.List(c, (*[]*wire.Ask)(r), mostQuestions, func(ask **wire.Ask, c *wire.Coder) {
+		if *ask == nil {
+			*ask = new(wire.Ask)
+		}
+		(*ask).Code(c)
+	})
+}
+
+// keepQuestions stores those that some replies' letters have raised. The letters last only for this run, so a phone
+// that goes flat before each trip would otherwise never ask.
+func (l *log) keepQuestions(asks []*wire.Ask) {
+	if len(asks) > 0 {
+		record.Put(l.env.Store, questionsKey, new(questionsRow(asks[:min(len(asks), mostQuestions)])))
+	}
+}
+
+// withKeptQuestions adds those to the inbox's present ones.
+func (l *log) withKeptQuestions(asks []*wire.Ask) []*wire.Ask {
+	var kept questionsRow
+	record.Get(l.env.Store, questionsKey, &kept)
+	return append(asks, slices.DeleteFunc(kept, func(old *wire.Ask) bool {
+		return slices.ContainsFunc(asks, func(ask *wire.Ask) bool { return slices.Equal(ask.IDs, old.IDs) })
+	})...)
 }

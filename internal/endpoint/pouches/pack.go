@@ -27,6 +27,7 @@ type packing struct {
 	load    pouch.Load
 	echoed  int       // how many of the frames each reply repeats
 	letters []wire.ID // that are in it
+	blobs   []blobMark
 
 	set  pouch.Set
 	stub *stub
@@ -40,7 +41,7 @@ func (x *Service) gather(mayCarry func() bool, done func(*packing)) {
 	withLetters := func() bool { return mayCarry() && x.Cards.Own().Standing(x.env.Roster()) == card.Active }
 	if withLetters() {
 		for _, name := range x.Outbox.Recipients() {
-			x.Outbox.SealToCarry(name, mostLetters)
+			x.Outbox.SealForPouch(name, mostLetters)
 		}
 	}
 	x.Inbox.Unreported(mostLetters, func(acks []*wire.Acknowledge) {
@@ -60,14 +61,23 @@ func (p *packing) addAcksAndQuestions(acks []*wire.Acknowledge) {
 	for _, name := range p.namesToCheck() {
 		p.load.Add(&wire.Lookup{Name: name})
 	}
-	asks := slices.Concat(p.Inbox.Questions(), p.Outbox.Questions())
+	asks := slices.Concat(p.log.withKeptQuestions(p.Inbox.Questions()), p.Outbox.Questions())
 	p.load.Within(p.load.Room*2/3, func() {
 		for _, ack := range acks {
 			p.load.Add(ack)
 		}
 	})
-	for _, i := range p.env.Chance.Perm(len(asks)) {
-		p.load.Add(asks[i])
+	// The pairs take turns, and each one's questions keep their order, since a letter waits for those before it.
+	counts, turns := make(map[[2]string]int), make(map[*wire.Ask]int)
+	for _, ask := range asks {
+		pair := [2]string{ask.From, ask.To}
+		counts[pair]++
+		turns[ask] = counts[pair]
+	}
+	p.env.Chance.Shuffle(len(asks), func(i, j int) { asks[i], asks[j] = asks[j], asks[i] })
+	slices.SortStableFunc(asks, func(a, b *wire.Ask) int { return cmp.Compare(turns[a], turns[b]) })
+	for _, ask := range asks {
+		p.load.Add(ask)
 	}
 }
 
@@ -98,16 +108,24 @@ func (p *packing) recipients() []string {
 	return names
 }
 
-// addMail gives the room first to new letters, then to blobs, and then to the letters that relays have had before.
+// addMail gives the room first to new letters and blobs, and then to those that relays have had before.
 func (p *packing) addMail() {
 	names, added := p.recipients(), make(map[wire.ID]bool)
 	p.addLetters(names, added, false)
-	p.addBlobs(names)
+	fresh, repeated := p.claimsInTurn(names)
+	p.addBlobs(fresh, true)
 	p.addLetters(names, added, true)
-	// An owner takes a letter only behind the one that it names, and a claim only beside its letter.
+	for _, claim := range repeated {
+		p.load.Add(claim) // for its ack, even if its blob finds no room
+	}
+	p.addBlobs(repeated, false)
+	// An owner takes a letter only behind the one that it names, and a claim only beside its letter and its blob.
 	date := func(f wire.Frame) wire.Date {
-		if upload, isLetter := f.(*wire.Upload); isLetter {
-			return upload.Letter.Date
+		switch f := f.(type) {
+		case *wire.Upload:
+			return f.Letter.Date
+		case *wire.OfferClaim:
+			return wire.MaxDate + 1
 		}
 		return wire.MaxDate
 	}
@@ -131,22 +149,34 @@ func (p *packing) addLetters(names []string, added map[wire.ID]bool, repeats boo
 	}
 }
 
-// addBlobs adds each open claim whose blob fits. Short ones may be texts, and go first.
-func (p *packing) addBlobs(names []string) {
-	var claims []*wire.OfferClaim
+// claimsInTurn lists the open claims whose blobs have made no trip, and apart from them the others, the longest ago first.
+func (p *packing) claimsInTurn(names []string) (fresh, repeated []*wire.OfferClaim) {
+	turn := func(c *wire.OfferClaim) int { return slices.Index(p.log.carried, markOf(c.Claim.Blob)) }
 	for _, name := range names {
-		claims = append(claims, p.Outbox.Claims(name)...)
+		for _, claim := range p.Outbox.Claims(name) {
+			// A large blob may have gone up a link.
+			if turn(claim) >= 0 || claim.Claim.Blob.Size > pouch.MaxBlob {
+				repeated = append(repeated, claim)
+			} else {
+				fresh = append(fresh, claim)
+			}
+		}
 	}
-	pouch.DrawBlobs(p.env.Chance, claims, func(c *wire.OfferClaim) wire.Blob { return c.Claim.Blob })
+	pouch.DrawBlobs(p.env.Chance, fresh, func(c *wire.OfferClaim) wire.Blob { return c.Claim.Blob })
+	slices.SortStableFunc(repeated, func(a, b *wire.OfferClaim) int { return cmp.Compare(turn(a), turn(b)) })
+	return fresh, repeated
+}
+
+// addBlobs adds the blobs of some claims, as far as they fit.
+func (p *packing) addBlobs(claims []*wire.OfferClaim, withClaims bool) {
 	staged := make(map[wire.Blob]bool)
 	for _, claim := range claims {
-		switch b := claim.Claim.Blob; {
-		case b.Size > pouch.MaxBlob:
-			p.load.Add(claim) // its blob may have gone up a link before, and the owners then show its ack
-		case staged[b]:
+		b := claim.Claim.Blob
+		if !staged[b] && b.Size <= min(pouch.MaxBlob, int64(p.load.Room)) && len(p.blobs) < mostMarks && p.load.Add(p.framesOf(b, uint64(len(p.load.Frames)))...) {
+			staged[b], p.blobs = true, append(p.blobs, markOf(b))
+		}
+		if staged[b] && withClaims {
 			p.load.Add(claim)
-		case b.Size < int64(p.load.Room):
-			staged[b] = p.load.Add(append(p.framesOf(b, uint64(len(p.load.Frames))), claim)...)
 		}
 	}
 }
@@ -198,7 +228,7 @@ func sumOf(frames []wire.Frame) [sha256.Size]byte {
 func (p *packing) seal(mayCarry func() bool, done func(error)) {
 	const stubSize = 512
 	held, own := p.env.Keeper.Bundle(), p.Cards.Own()
-	p.stub = &stub{madeAt: p.env.Keeper.Now(), echoed: sumOf(p.load.Frames[:p.echoed])}
+	p.stub = &stub{madeAt: p.env.Keeper.Now(), blobs: p.blobs, echoed: sumOf(p.load.Frames[:p.echoed])}
 	p.env.Host.Random(p.stub.id[:])
 	p.set.ID = p.stub.id
 	var contents []*pouch.Pouch

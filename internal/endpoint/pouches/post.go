@@ -86,10 +86,6 @@ func (x *Post) isOnDuty() bool {
 
 // review starts the errands that are due. None starts until the device has looked for a newer roster, which may burn its relay.
 func (x *Post) review() {
-	x.bags.dropOld()
-	if len(x.bags.all) > 0 {
-		x.reviewIn(time.Hour)
-	}
 	now, onDuty := x.env.Now(), x.isOnDuty()
 	mayPost := onDuty && x.Fresh.Vouched() && x.Fresh.Searched() && x.env.Keeper.Newest() == x.env.Keeper.Bundle()
 	for _, c := range slices.Clone(x.calls) {

@@ -46,10 +46,11 @@ type Service struct {
 	env *env.Env
 	Parts
 
-	log  *log
-	bags *bags
-	post *Post
-	swap *Swap // or nil
+	log      *log
+	bags     *bags
+	post     *Post
+	swap     *Swap    // or nil
+	unstored *packing // of the last swap, until its caller says that the stick has it
 
 	peers    []*peer
 	ways     []*inbox.Carrier // of the last replies, which keep their letters in the inbox's queues
@@ -77,8 +78,10 @@ func New(env *env.Env, parts Parts) *Service {
 	return x
 }
 
+func (x *Service) reliesOnPouches() bool { return len(x.log.stubs) > 0 && !x.Links.Connected() }
+
 func (x *Service) whyAwaited(b wire.Blob) string {
-	if len(x.log.stubs) > 0 && b.Size > pouch.MaxBlob {
+	if x.reliesOnPouches() && b.Size > pouch.MaxBlob {
 		return report.TooLargeToCarry
 	}
 	return ""
@@ -117,6 +120,12 @@ func (x *Service) review() {
 	}
 	if !x.short {
 		x.log.rest()
+		x.packAfresh()
+	}
+	x.log.forgetOld()
+	x.bags.dropOld()
+	if len(x.bags.all)+len(x.log.stubs) > 0 {
+		x.reviewIn(time.Hour)
 	}
 	x.reviewGiving()
 	x.post.review()
@@ -129,8 +138,12 @@ func (x *Service) review() {
 // WentBack gives up all replies that are under way. They may be from before the lost store's last acks, and would
 // then pass off its mail as new.
 func (x *Service) WentBack() {
-	x.log.forget(len(x.log.stubs))
+	x.log.forget(func(*stub) bool { return true })
 	x.closeWays()
+	x.packAfresh()
+}
+
+func (x *Service) packAfresh() {
 	for _, p := range x.peers {
 		p.packed = packed{}
 	}
@@ -190,6 +203,12 @@ func (x *Service) Status() report.Pouches {
 	}
 	if status.Warning != "" && len(x.Inbox.Owners()) >= 2 {
 		status.Warning = ""
+	}
+	if status.Warning != "" || !x.reliesOnPouches() {
+		return status
+	}
+	if from := x.Inbox.AwaitsBodyOver(pouch.MaxBlob); from != "" {
+		status.Warning = "a courier carries texts of up to 512 KiB, so a longer one from " + from + " waits for a link, and so does that sender's later mail"
 	}
 	return status
 }

@@ -8,5 +8,5 @@ import (
 )
 
 func FuzzRows(f *testing.F) {
-	wiretest.Fuzz(f, func() []wire.Layout { return []wire.Layout{new(bag), new(stub), new(log)} })
+	wiretest.Fuzz(f, func() []wire.Layout { return []wire.Layout{new(bag), new(stub), new(log), new(questionsRow)} })
 }

@@ -117,7 +117,7 @@ func (s *Swap) review() {
 			}
 		}
 		s.enter(posting)
-	case s.stage == connecting && (!s.Links.HomeUntried() || waited >= 3*timers.SwapPause),
+	case s.stage == connecting && (!s.Links.HomeUntried() || s.Fresh.CutOff() || waited >= 3*timers.SwapPause),
 		s.stage == posting && (s.post.unposted == 0 || s.post.isStalled(s.since)):
 		s.enter(delivering)
 	case s.stage == delivering && (waited >= timers.SwapPause || !slices.ContainsFunc(s.peers, func(p *peer) bool { return p.collects })):
@@ -182,10 +182,23 @@ func (s *Swap) Outcome() report.Swap {
 
 // End follows the writing of the file, or any failure. Only a courier keeps what it has taken from the stick.
 func (s *Swap) End(written bool) {
-	if written && s.packed != nil {
-		s.packed.noteGiven(roster.Key{})
+	s.unstored = nil
+	if written {
+		s.unstored = s.packed
 	}
 	s.bags.dropPassing()
 	s.swap = nil
 	s.reviewIn(0)
 }
+
+// ConfirmSwap follows the news that the last swap's file is safe on the stick. Only then does the outbox say that mail is on its way.
+func (x *Service) ConfirmSwap() {
+	if x.unstored != nil {
+		x.unstored.noteGiven(stickKey)
+		x.unstored = nil
+		x.Review()
+	}
+}
+
+// stickKey stands for any stick, where a courier's key would be.
+var stickKey = roster.Key{1}

@@ -226,6 +226,7 @@ func (x *Service) takeBlobs(replies []reply, until time.Duration, done func()) {
 		if moved || (x.Inbox.Holding() && x.env.Now() < until) {
 			x.takeBlobs(replies, until, done)
 		} else {
+			x.log.keepQuestions(x.Inbox.Questions())
 			x.env.Store.Sync(done)
 		}
 	})

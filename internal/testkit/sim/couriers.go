@@ -150,14 +150,19 @@ func (n *Network) watchPouches(from, to *Device, f *wire.PouchPiece) {
 	}
 }
 
-// enterPouch reads a pouch with its relays' keys, and enters what it holds in the ledger.
-func (n *Network) enterPouch(from *Device, set pouch.Set, checkExpiry func()) {
-	var opened *pouch.Opened
+// OpenPouch reads a pouch with its relays' keys. It returns nil if no copy opens.
+func (n *Network) OpenPouch(set pouch.Set) (opened *pouch.Opened) {
 	for _, one := range set.Copies {
 		if r := n.ByKey[one.Relay]; opened == nil && r != nil {
 			opened, _ = pouch.Open(one.Sealed, r.key, set.ID)
 		}
 	}
+	return opened
+}
+
+// enterPouch enters what a pouch holds in the ledger.
+func (n *Network) enterPouch(from *Device, set pouch.Set, checkExpiry func()) {
+	opened := n.OpenPouch(set)
 	if opened == nil || from.pouches[set.ID] || opened.Signer != from.Key { // it is spoilt, replayed or only carried
 		return
 	}
@@ -198,6 +203,7 @@ func (d *Device) BeginSwap(stick *Stick, done func(report.Swap, error)) {
 			}
 			outcome := swap.Outcome()
 			swap.End(err == nil)
+			d.Endpoint.ConfirmSwap()
 			done(outcome, err)
 		}
 		var update []byte

@@ -1,0 +1,170 @@
+package endpoint_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/shelf"
+	"tideline.example/driftwood/internal/protocol/deal"
+	"tideline.example/driftwood/internal/protocol/pouch"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// flicker gives the member its relays for a moment.
+func (o *outpost) flicker(then func() *sim.Cut) {
+	o.cut.Heal()
+	o.Await("its relays", 2*time.Minute, func() bool { return len(o.member.Status().Connected) == 3 })
+	o.Run(time.Second)
+	o.cut = then()
+	o.Run(time.Minute)
+}
+
+func TestPouchRepliesOutlastAMomentOfUplink(t *testing.T) {
+	o := newOutpost(t, sim.Config{})
+	o.toTown()
+	o.flicker(func() *sim.Cut { return o.camp.Road(o.courier) })
+	m := o.town.Send(o.member, 100)
+	o.Run(11 * time.Minute)
+	o.toCamp()
+	wantAll(t, "received", []*sim.Message{m}, isReceived)
+}
+
+func TestPouchRepliesOutlastAQuickerCarriersTrip(t *testing.T) {
+	o, stick := newOutpost(t, sim.Config{}), new(sim.Stick)
+	o.toTown()
+	for _, d := range []*sim.Device{o.member, o.town, o.member} {
+		d.Swap(stick)
+	}
+	m := o.town.Send(o.member, 100)
+	o.Run(11 * time.Minute)
+	o.toCamp()
+	wantAll(t, "received", []*sim.Message{m}, isReceived)
+}
+
+func TestPouchesCarrySeveralLongTextsInOneTrip(t *testing.T) {
+	eachCarrier(t, sim.Config{}, func(t *testing.T, o *outpost, trip func()) {
+		out, in := sim.SendSome(o.member, o.town, 8, 10_000), sim.SendSome(o.town, o.member, 8, 10_000)
+		o.AwaitSaved(time.Minute, in...)
+		trip()
+		wantAll(t, "delivered", out, isDelivered)
+		wantAll(t, "received", in, isReceived)
+	})
+}
+
+func TestPouchesTakePhotosInTurnWhileTheirRecipientIsAway(t *testing.T) {
+	o := newOutpost(t, sim.Config{})
+	o.town.Kill()
+	var photos []*sim.Message
+	for range 8 {
+		photos = append(photos, o.member.SendFile(o.town, 400_000)) // two fit in a pouch
+	}
+	for range len(photos) / 2 {
+		o.trip()
+		o.member.CutPower()
+		o.member.Start()
+		o.Run(30 * time.Second)
+	}
+	o.town.Start()
+	sim.AwaitFiles(o.Network, time.Minute, photos...)
+	o.trip()
+	wantAll(t, "delivered", photos, isDelivered)
+}
+
+func TestPouchesLeaveATextThatIsTooLongFreeToCancelAndSayWhatWaits(t *testing.T) {
+	o := newOutpost(t, sim.Config{})
+	long, behind := o.member.Send(o.town, pouch.MaxBlob+1), o.member.Send(o.town, 100)
+	o.town.Send(o.member, pouch.MaxBlob+1)
+	o.Run(10 * time.Second)
+	o.member.CutPower()
+	o.member.Start()
+	o.trip()
+	for _, said := range []string{long.Outgoing().Reason, behind.Outgoing().Reason, o.member.Status().Pouches.Warning} {
+		if !strings.Contains(said, "512 KiB") {
+			t.Errorf("it says %q", said)
+		}
+	}
+	o.On(o.member, func() {
+		o.member.Endpoint.Cancel(long.Outgoing().Pos, func(_ report.Outgoing, err error) { o.Must(err) })
+	})
+	o.Run(10 * time.Second)
+	if reason := behind.Outgoing().Reason; reason != "" {
+		t.Errorf("after the cancel it says %q", reason)
+	}
+	o.trip()
+	wantAll(t, "delivered", []*sim.Message{behind}, isDelivered)
+}
+
+// The lost store was the only witness of this mail, so the phone is better off with it again.
+func TestPouchesGiveARestoredPhoneTheMailWhoseAcksWereLostWithIt(t *testing.T) {
+	for _, told := range []bool{false, true} {
+		o, stick := newOutpost(t, sim.Config{}), new(sim.Stick)
+		o.ByCommand = told
+		mail := sim.SendSome(o.town, o.member, 3, 100)
+		o.member.Swap(stick)
+		backup := sim.BackUpAndRestart(o.member)
+		o.town.Swap(stick)
+		o.member.Swap(&sim.Stick{File: stick.File})
+		o.member.CutPower()
+		o.member.Restore(backup)
+		for _, d := range []*sim.Device{o.member, o.town, o.member, o.town} {
+			d.Swap(stick)
+		}
+		sim.WantInbox(t, o.member, mail...)
+		wantAll(t, "delivered", mail, isDelivered)
+	}
+}
+
+func TestPouchesLeaveACourierRoomForTheirReplies(t *testing.T) {
+	o := newOutpost(t, sim.Config{})
+	o.courier.Disk.Capacity = o.courier.Disk.Used() + shelf.ForTexts + 3500<<10 // two of these pouches, or one with its replies
+	var mail []*sim.Message
+	for _, d := range []*sim.Device{o.member, o.second} {
+		mail = append(mail, d.Send(o.town, 400_000), o.town.Send(d, 400_000))
+	}
+	for range 6 {
+		o.trip()
+	}
+	wantAll(t, "delivered", mail, isDelivered)
+}
+
+func TestPouchSwapDoesNotWaitAgainForRelaysThatStaySilent(t *testing.T) {
+	o := newOutpost(t, sim.Config{})
+	o.member.CutPower()
+	o.member.Start()
+	o.Run(16 * time.Second)
+	began := o.Elapsed()
+	o.member.Swap(new(sim.Stick))
+	if took := o.Elapsed() - began; took > 2*time.Second {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestPouchesShowACopiedFolderThatItHasMissedMail(t *testing.T) {
+	o, stick := newOutpost(t, sim.Config{}), new(sim.Stick)
+	twin := o.member.Copy(sim.BackUpAndRestart(o.member)) // in town
+	missed := o.town.Send(o.member, 100)
+	sim.AwaitDelivered(o.Network, missed)
+	twin.Kill()
+	next, own := o.town.Send(o.member, 100), o.member.Send(o.town, 100)
+	for range 2 {
+		for _, d := range []*sim.Device{o.member, o.town, o.member} {
+			d.Swap(stick)
+		}
+	}
+	if !slices.Contains(o.member.Inbox, next) || !own.Delivered || len(o.member.Gaps()) != 1 {
+		t.Errorf("the member has %v and the gaps %v; its own mail is delivered: %v", o.member.Inbox, o.member.Gaps(), own.Delivered)
+	}
+}
+
+func TestPouchesBringADealOfBridges(t *testing.T) {
+	o := newOutpost(t, sim.Config{})
+	sealed := o.SealDeal(o.member, deal.Deal{Serial: 1, Bridges: []string{o.AddBridges(1)[0].URL()}})
+	o.On(o.town, func() { o.town.Endpoint.SendDeal(o.member.Card.Name, sealed, func(report.Outgoing, error) {}) })
+	o.trip()
+	if ways := o.member.Status().Ways; ways.Bridges != 1 {
+		t.Errorf("the member has %+v", ways)
+	}
+}
