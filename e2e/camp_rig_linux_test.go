@@ -39,11 +39,13 @@ type campPhone struct {
 	program      *daemon
 }
 
-func newValley(t *testing.T) *valley {
+func newValley(t *testing.T) *valley { return newValleyWith(t, programs(t)) }
+
+func newValleyWith(t *testing.T, programs string) *valley {
 	need(t, "unshare")
-	w := newInternet(t, programs(t))
+	w := newInternet(t, programs)
 	return &valley{
-		network: foundNetwork(w.site, programs(t), 2, ""), internet: w, wifi: w.newLAN(), town: w.newLAN(),
+		network: foundNetwork(w.site, programs, 2, ""), internet: w, wifi: w.newLAN(), town: w.newLAN(),
 		phones: map[string]*campPhone{}, sent: map[string]map[string][]string{},
 	}
 }
