@@ -55,13 +55,18 @@ func (t *transcript) String() string {
 	return t.text.String()
 }
 
-func start(t *testing.T, args ...string) *call {
-	t.Helper()
+func prepare(t *testing.T, args ...string) *call {
 	c := &call{Cmd: exec.CommandContext(t.Context(), os.Args[0], args...)}
 	// The race detector otherwise sleeps a second at each exit, and lets a racing child go on.
 	c.Env = append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0 halt_on_error=1")
 	c.Stdout, c.Stderr = &c.stdout, &c.stderr
 	c.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} // in case the tests time out
+	return c
+}
+
+func start(t *testing.T, args ...string) *call {
+	t.Helper()
+	c := prepare(t, args...)
 	if err := c.Start(); err != nil {
 		t.Fatal(err)
 	}

@@ -13,6 +13,7 @@ import (
 )
 
 type commands struct {
+	Try      tryCmd      `cmd:"" help:"Start a local network that stays up, to chat on it and burn its relays."`
 	Demo     demoCmd     `cmd:"" help:"Start a local network, burn a relay under load, and check the result."`
 	Workload workloadCmd `cmd:"" help:"Write one of the project's workloads, or list them."`
 	Run      runCmd      `cmd:"" help:"Run a workload on this machine."`
@@ -24,7 +25,7 @@ type commands struct {
 	Merge    mergeCmd    `cmd:"" help:"Join the results of a run's shares."`
 }
 
-func (commands) Help() string { return cli.Example("driftwood-lab demo") }
+func (commands) Help() string { return cli.Example("driftwood-lab try", "driftwood-lab demo") }
 
 func main() {
 	child.Main()

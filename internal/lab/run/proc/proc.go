@@ -16,6 +16,7 @@ import (
 // A Spec says what to start.
 type Spec struct {
 	Args      []string
+	Dir       string           // empty: that of the lab
 	Env       []string         // added to the lab's own
 	Output    *os.File         // takes standard output and standard error
 	Cores     []int            // nil: those of the lab
@@ -44,6 +45,7 @@ func Start(spec Spec) (*Process, error) {
 	}
 	defer theirs.Close()
 	cmd := exec.Command(spec.Args[0], spec.Args[1:]...)
+	cmd.Dir = spec.Dir
 	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = append(os.Environ(), spec.Env...), spec.Output, spec.Output, []*os.File{theirs}
 	if err := spawn(cmd, spec); err != nil {
 		ours.Close()
