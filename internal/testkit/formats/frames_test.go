@@ -52,7 +52,7 @@ func frames() map[string]wire.Frame {
 		"Clock":        &wire.Clock{Time: ref.Date, Behind: true},
 		"Knock":        &wire.Knock{Nonce: 5},
 		"PouchPiece":   &wire.PouchPiece{Offset: 1024, Last: true, Data: []byte("sealed"), Confirmed: 5},
-		"Courier":     &wire.Courier{Card: []byte("a card")},
+		"Courier":      &wire.Courier{Card: []byte("a card")},
 		"Twin":         &wire.Twin{Start: wire.StartID(run(1, 8))},
 		"Senders":      &wire.Senders{Lost: leap, After: "ada", Items: []wire.Sender{{From: "amina", Answer: &answer}}},
 		"Ask":          &wire.Ask{Question: 5, From: "amina", To: "bilal", IDs: []wire.ID{ref.ID}, Before: ref.Date, Done: []wire.ID{sealed.ID}},
