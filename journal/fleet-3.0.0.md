@@ -8,3 +8,35 @@ slowed relays stand for a million. It cannot give 60 relays two cores each and h
 1. Do 40,000 devices keep the four promises through the brief's three failures, with letters, the roll and forward secrecy? Release 2.0.0 missed P3 there on links of 2 kbit/s.
 2. Do full cells of 10,000 bear a start within 20 s, a burst, a burn and the loss of a site? The same 60 relays can rehearse that with 200,000 devices.
 3. Does that hold at 100 cells, where each relay also has 299 peers, and a million keys to compute for the roll? Small rehearsals have misled twice before.
+
+## 40,000 devices
+
+Each is one run at 8219d75e. The 60 relays had two AMD EPYC cores each, in three sites 20, 30 and 40 ms apart. Devices had 128 cores, 625 to a process, with stores in memory
+but for the freeze. Links were shaped above TCP, with datagrams, and there was no mirror. In the storm, other tenants took up to 64% of some machines' time.
+
+| Run | Checker | Result |
+| --- | --- | --- |
+| `fleet-burn-storm` | Passed, 154,933 messages | A burn reached all of LTE in 0.8 s, and was safe in 2.2 s. The replaced cell's roster took 3.1 s, and was safe in 6.0 s. At 2 kbit/s they took up to 53 and 33 s, where 2.0.0 took 18 and 25. |
+| `fleet-freeze` | Passed. 10,997 of 372,375 sends were refused, and the rest arrived. | The 1,200 victims warned after 29 s at the median, and all after 43 s. |
+| `fleet-mixed-window` | **Failed**: P3 six times, by up to 140 s. All 446,486 messages arrived. | Every miss was on a link of 2 kbit/s, which 400 devices had. On the others the last device took 13 s. |
+
+So the first answer is yes, but for P3 at 2 kbit/s.
+
+## The rehearsal with 200,000
+
+The same machines ran `million --scale 0.2 --cells 20`, with `--rush 20s` and 1,600 devices to a process. All 239,496 messages passed the checker.
+
+| | Measured |
+| --- | --- |
+| The start | The devices' machines were saturated, and took 37 s to start them. All had a link at 42 s. At 64 s, 2% still lacked three, and 2,306 never had three at once. |
+| The burn | The last device had the roster after 6.3 s. The p99 wait was 0.21 s. The cell was not safe before the cut, 25 s later. |
+| A site is cut off | The p99 wait was 0.35 s. |
+| It returns | **The median wait was 31 s, and the p99 75 s.** The devices' machines were 98% busy for a minute. |
+| A relay's memory | 407 to 570 MB at the peak |
+
+We therefore did not go on to the million that day. [What was found](a-site-returns.md) has a page of its own.
+
+## Mistakes in running it
+
+Two runs were chained to follow the rehearsal on each machine. The devices' machines ended first, and met the last run's roster. That cost nine minutes of 260 cores, and repeated
+[an earlier mistake](fleet.md#mistakes-in-running-it). Start a run only when the signer's share has ended.
