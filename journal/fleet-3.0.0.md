@@ -20,7 +20,8 @@ but for the freeze. Links were shaped above TCP, with datagrams, and there was n
 | `fleet-freeze` | Passed. 10,997 of 372,375 sends were refused, and the rest arrived. | The 1,200 victims warned after 29 s at the median, and all after 43 s. |
 | `fleet-mixed-window` | **Failed**: P3 six times, by up to 140 s. All 446,486 messages arrived. | Every miss was on a link of 2 kbit/s, which 400 devices had. On the others the last device took 13 s. |
 
-So the first answer is yes, but for P3 at 2 kbit/s.
+**A fault of the lab weakens these runs and the next.** Its steps named relays by host, while the devices' dialler handed it IP addresses. So the freeze's victims could not reach
+even their hostile relay, a cut stopped only datagrams, and the check that nobody writes to a burned relay saw nothing.
 
 ## The rehearsal with 200,000
 
