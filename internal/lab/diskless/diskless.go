@@ -14,7 +14,7 @@ import (
 
 // Parts are those of a device that has just joined with a pass.
 func Parts(identity *card.Identity, pass *card.Pass, now host.Reading) (*devicedir.Parts, error) {
-	parts := &devicedir.Parts{Identity: identity, Card: pass.Card, Vault: new(Vault), OpenStore: NewStore}
+	parts := &devicedir.Parts{Identity: identity, Card: pass.Card, Vault: new(Vault), OpenStore: newSeededStore}
 	return parts, trust.Pin(parts.Vault, pass.Bundle, now)
 }
 
@@ -24,10 +24,14 @@ type store struct {
 	table *Backend
 }
 
-// NewStore returns the store of a new device.
+// NewStore returns an empty store.
 func NewStore(loop kv.Loop) devicedir.Store {
 	table := new(Backend)
-	s := store{kv.New(loop, table), table}
+	return store{kv.New(loop, table), table}
+}
+
+func newSeededStore(loop kv.Loop) devicedir.Store {
+	s := NewStore(loop)
 	devicedir.PlantSeed(s)
 	return s
 }
