@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tideline.example/driftwood/internal/app/localapi"
 )
 
 // stickTrip has members put their own pouches on a stick, and take their replies when it is back from town.
@@ -58,6 +60,42 @@ func TestCampGetsTeamsRollCallsAndAWipeByStick(t *testing.T) {
 	stolen.refuse(1, "wiped", "driftwood pouches swap stick --dir "+stolen.folder)
 	v.eventually("the stolen phone has erased itself", func() bool { return !v.exists(stolen.folder + "/mail.db") })
 	members[1].command("pouches swap stick")
+}
+
+func TestCampServesARestoredPhoneByStick(t *testing.T) {
+	t.Parallel()
+	v := newValley(t)
+	members, partners := v.penPals(2)
+	p, neighbour, partner := members[0], members[1], partners[0]
+	v.cutUplink()
+	together(members, (*campPhone).reboot)
+	p.text(partner)
+	p.command("backup --out phone.backup")
+	p.text(partner)
+	p.text(neighbour)
+	neighbour.text(p)
+	partner.text(p)
+	stickTrip(partner, p)
+	stickTrip(partner, p)
+	v.awaitDelivery(p, neighbour, partner)
+
+	p.runFlat()
+	p.folder = "restored"
+	p.command("restore phone.backup")
+	p.switchOn("driftwood", "")
+	before := len(list[localapi.Incoming](p, "/v1/inbox"))
+	write([]*campPhone{p, neighbour, partner}, []*campPhone{partner, p, p}, 1)
+	p.text(neighbour)
+	for range 3 {
+		stickTrip(partner, p)
+	}
+	for _, sender := range []*campPhone{p, neighbour, partner} {
+		sender.await("shows all its mail as delivered", func(s localapi.Status) bool { return s.Undelivered == 0 })
+	}
+	inbox, gaps := list[localapi.Incoming](p, "/v1/inbox"), list[localapi.Gap](p, "/v1/gaps")
+	if len(inbox) != before+2 || len(gaps) != 2 || neighbour.received()+partner.received() != 0 {
+		t.Errorf("the restored phone has %d new messages, and the gaps %v", len(inbox)-before, gaps)
+	}
 }
 
 // The camp's phones get the new program from a stick, and never have a link under it.
