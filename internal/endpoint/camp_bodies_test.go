@@ -3,6 +3,7 @@ package endpoint_test
 import (
 	"testing"
 
+	"tideline.example/driftwood/internal/protocol/pouch"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -17,8 +18,9 @@ func TestSeveralLargeBodiesToOneNameTakeOneTrip(t *testing.T) {
 func TestMailThatWasSealedPastALargeBodyIsNotSavedBeforeIt(t *testing.T) {
 	o := newOutpost(t, sim.Config{})
 	o.town.Kill()
-	body, text := o.member.Send(o.town, 2<<20), o.member.Send(o.town, 100)
+	body, text := o.member.Send(o.town, pouch.MaxBlob), o.member.Send(o.town, 100)
 	o.Await("the text to leave", minute, func() bool { return len(text.Letters) > 0 })
+	o.courier.Kill() // or it would post the body
 	o.member.Rate = 10_000
 	o.cut.Heal()
 	o.AwaitSaved(10*minute, text)
