@@ -30,6 +30,7 @@ type Network struct {
 	started       []*proc.Process
 	seated        []*relay
 	spare         *relay
+	sparesMade    int
 	version       int // of the newest roster that was signed
 }
 

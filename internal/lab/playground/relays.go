@@ -42,13 +42,13 @@ func (n *Network) Burn(ctx context.Context, name string, story io.Writer) error 
 		return err
 	}
 	burned, successor := n.seated[seat], n.spare
+	// The next spare starts from the old roster, or it would be the one to publish the new.
+	if err := n.startSpare(ctx); err != nil {
+		return err
+	}
 	sign := fmt.Sprintf("driftwood-root burn %s --with %s.relay --out v%d.roster", name, successor.name, n.version+1)
 	fmt.Fprintln(story, "On the signer: ", sign)
 	if _, err := n.run(ctx, sign+" --dir signer --yes"+unlocked); err != nil {
-		return err
-	}
-	// The next spare starts from the old roster, or it would be the one to publish the new.
-	if err := n.startSpare(ctx, n.version+1); err != nil {
 		return err
 	}
 	n.version++
@@ -93,7 +93,7 @@ func (n *Network) startRelays(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := n.startSpare(ctx, 1); err != nil {
+	if err := n.startSpare(ctx); err != nil {
 		return err
 	}
 	for ctx.Err() == nil {
@@ -110,8 +110,9 @@ func (n *Network) startRelays(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (n *Network) startSpare(ctx context.Context, number int) error {
-	spare, err := n.newRelay(ctx, fmt.Sprint("spare-", number))
+func (n *Network) startSpare(ctx context.Context) error {
+	n.sparesMade++
+	spare, err := n.newRelay(ctx, fmt.Sprint("spare-", n.sparesMade))
 	if err != nil {
 		return err
 	}
