@@ -19,7 +19,7 @@ func Warning(s Status, now time.Time) string {
 	case s.Alarm:
 		return "This device has seen two different rosters under one version: the network's key may be stolen. Tell your operator now, by another channel."
 	case s.Copied:
-		return "A copy of this device runs on another machine, and takes some of its mail. If that is not yours, ask your operator to replace this device now. If it is, stop it and delete it."
+		return "A copy of this device runs on another machine, and takes some of its mail. If that is not yours, ask your operator to replace this device now. If it is, stop it and delete it. This warning ends a day after the copy was last seen."
 	case s.Expired && !s.ClockWrong:
 		return "This device's roster has expired, so it cannot send. Try another network, or import a newer roster from a colleague."
 	case s.Pouches.Warning != "":

@@ -210,6 +210,7 @@ func verdict(s *ops.Survey) []string {
 	case safe > 0:
 		lines = append(lines, fmt.Sprintf("Safe to burn: the other %s.", count(safe, "cell")))
 	}
+	lines = append(lines, cures(s)...)
 	for i, cell := range s.Cells {
 		if copying := s.CopyingAcks(i); len(copying) > 0 {
 			lines = append(lines, fmt.Sprintf("Cell %s is still copying acks to %s. Burning it before that ends loses no mail, "+
@@ -226,6 +227,26 @@ func holdups(s *ops.Survey) (lines []string) {
 	for _, cell := range s.Cells {
 		if !cell.Safe {
 			lines = append(lines, fmt.Sprintf("Cell %s is NOT safe to burn: %s.", cell.Name, cell.Holdups()))
+		}
+	}
+	return lines
+}
+
+// cures keeps "NOT safe to burn" from stopping the one burn that is needed.
+func cures(s *ops.Survey) (lines []string) {
+	for i := range s.Cells {
+		var down []string
+		for _, relay := range s.Seats(i) {
+			if !relay.Up {
+				down = append(down, relay.Name)
+			}
+		}
+		switch {
+		case len(down) == 1:
+			lines = append(lines, fmt.Sprintf("If %[1]s is seized or gone for good, burn it now. On the signer: driftwood-root burn %[1]s --out v%[2]d.roster",
+				down[0], s.Bundle.Roster.Version+1))
+		case len(down) > 1:
+			lines = append(lines, fmt.Sprintf(`If %s are seized or gone for good, follow "Seized cell" in runbooks.md.`, strings.Join(down, " and ")))
 		}
 	}
 	return lines

@@ -155,6 +155,14 @@ groups:
           summary: 'The live roster is dated in the future, so devices will stop sending before it says.'
           action: Set the signer's clock, and renew with --new-clock-epoch.
 
+      - alert: DriftwoodNoSpare
+        expr: driftwood_outside_spares == 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: 'No spare is running, so the next burn must wait for a new server.'
+          action: Start one, as under "More servers" in runbooks.md.
+
       - alert: DriftwoodNotWatchedFromOutside
         expr: absent(time() - driftwood_outside_look_timestamp_seconds < 600)
         for: 10m

@@ -125,3 +125,16 @@ tests:
           - { labels: '{alertname="DriftwoodBridgeProbablyBlocked", instance="full", bridge="blocked"}', value: 1 }
           - { labels: '{alertname="DriftwoodGateFull", instance="full"}', value: 1 }
           - { labels: '{alertname="DriftwoodGateDown", instance="dead"}', value: 1 }
+
+  - name: the last spare is seated, and none follows
+    interval: 1m
+    input_series:
+      - { series: 'driftwood_outside_spares', values: 1+0x70 0+0x70 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="DriftwoodNoSpare"})
+        eval_time: 100m
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="DriftwoodNoSpare"})
+        eval_time: 135m
+        exp_samples:
+          - { labels: '{}', value: 1 }

@@ -101,7 +101,7 @@ func (s *Survey) Alarms() []string {
 	}
 	warnings = slices.Concat(warnings, s.LostStores(), s.Undelivering(), s.LackingCards())
 	if copied := s.CopiedDevices(); copied > 0 {
-		warnings = append(warnings, fmt.Sprintf("devices that run on two machines, so that each copy misses mail: %d. driftwood-ops devices names them: give each name to one new device", copied))
+		warnings = append(warnings, fmt.Sprintf("devices that run on two machines, so that each copy misses mail: %d. driftwood-ops devices names them. Stop each second copy or, if it is not its owner's, replace the device. This ends within an hour of that", copied))
 	}
 	return warnings
 }
