@@ -141,25 +141,42 @@ func rehearse(t *testing.T, in installation) {
 	send("amina", "bilal", "from the new phone")
 	r.awaitInbox(folder("bilal"), mail["bilal"]...)
 
+	r.play("Signer away")
+	works("the signer's leave", 1000000004)
+
 	before := r.services["c01-a"]
 	r.play("Rolling upgrade")
 	if r.services["c01-a"] == before {
 		t.Error("the upgrade restarted no relay")
 	}
-	works("an upgrade", 1000000001)
+	works("an upgrade", 1000000004)
 	r.play("Upgrade from 2.1.0 or earlier") // upgrade_linux_test.go does it with the old programs
-	works("a change-over", 1000000001)
+	works("a change-over", 1000000004)
 
 	r.play("Backup")
 	r.switchOff["bilal"]()
 	send("amina", "bilal", "for the standby")
 	r.play("Standby")
-	r.eventually("the standby has all the mail", func() bool {
-		return slices.EqualFunc(r.inbox(folder("standby")), mail["bilal"], func(m incoming, body string) bool { return m.Body == body })
-	})
+	hasAllMail := func(machine, name string) {
+		r.eventually(machine+" has all the mail", func() bool {
+			return slices.EqualFunc(r.inbox(folder(machine)), mail[name], func(m incoming, body string) bool { return m.Body == body })
+		})
+	}
+	hasAllMail("standby", "bilal")
+
+	r.switchOff["chen"]()
+	send("amina", "chen", "between two phones")
+	r.play("Changing phones")
+	devices["chen"] = "new-phone"
+	hasAllMail("new-phone", "chen")
+	send("chen", "bilal", "from the changed phone")
+	hasAllMail("standby", "bilal")
+	if r.try("driftwood inbox --dir "+folder("chen")).status == 0 {
+		t.Error("the old phone still shows its mail")
+	}
 
 	r.play("Leaver")
-	r.eventually("the leaver cannot send", func() bool { return !r.status(folder("chen")).CanSend })
+	r.eventually("the leaver cannot send", func() bool { return !r.status(folder("new-phone")).CanSend })
 
 	for heading := range r.runbooks {
 		t.Errorf("no test plays the runbook %q", heading)
