@@ -21,10 +21,13 @@ export function setLanguage(tag) {
 }
 
 /**
- * Translates a sentence of the device's, or leaves it in English.
+ * Translates a sentence of the device's, or leaves it in English. In a translation, {n} stands for its first number.
  * @param {string} sentence
  */
-export const fromDevice = (sentence) => words.device[sentence] ?? sentence;
+export function fromDevice(sentence) {
+  const [n] = sentence.match(/\d+/) ?? [""];
+  return words.device[sentence] ?? words.device[sentence.replace(/\d+/, "{n}")]?.replace("{n}", n) ?? sentence;
+}
 
 /** @param {unknown} error */
 export function explain(error) {

@@ -288,6 +288,9 @@ export default {
 
   errors: {
     bad_camp_code: "هذا ليس رمز مخيم، أو أن جزءًا منه خاطئ أو ناقص.",
+    bad_link: "هذا ليس رابط جسور، أو أن جزءًا منه خاطئ أو ناقص. انسخه كاملًا.",
+    foreign_link: "رابط الجسور هذا ليس لهذا الجهاز. اطلب رابطك من مشغّل الشبكة.",
+    old_link: "لدى هذا الجهاز جسور أحدث مما في الرابط، وسيحتفظ بها.",
     expired: "انتهت صلاحية قائمة الخوادم.",
     left: "فات الأوان: ربما غادرت الرسالة هذا الجهاز.",
     other_key: "ليس هذا مفتاح صاحب هذا الاسم. أخبر مشغّل الشبكة.",
@@ -311,5 +314,53 @@ export default {
       "انتهت صلاحية قائمة الخوادم في هذا الجهاز، فلا يستطيع الإرسال. جرّب شبكة أخرى، أو استورد قائمة أحدث من زميل.",
     "This device has been revoked or replaced, and cannot send. Ask your operator to enrol it again.":
       "أُلغي هذا الجهاز أو استُبدل، فلا يستطيع الإرسال. اطلب من مشغّل الشبكة تسجيله من جديد.",
+    "This device has seen two different rosters under one version: the network's key may be stolen. Tell your operator now, by another channel.":
+      "رأى هذا الجهاز قائمتَي خوادم مختلفتين برقم إصدار واحد: ربما سُرق مفتاح الشبكة. أخبر مشغّل الشبكة الآن بوسيلة أخرى.",
+    "A copy of this device runs on another machine, and takes some of its mail. If that is not yours, ask your operator to replace this device now. If it is, stop it and delete it. This warning ends a day after the copy was last seen.":
+      "تعمل نسخة من هذا الجهاز على جهاز آخر وتأخذ بعض رسائله. إن لم تكن لك فاطلب من مشغّل الشبكة استبدال هذا الجهاز الآن. وإن كانت لك فأوقفها واحذفها. يزول هذا التحذير بعد يوم من آخر ظهور للنسخة.",
+    "Mail from the camp waits, because this device is new or was restored. Connect it once, or wait for a courier's next trip.":
+      "رسائل المخيم تنتظر لأن هذا الجهاز جديد أو مستعاد. صِله بالإنترنت مرة واحدة، أو انتظر رحلة الساعي التالية.",
+    "Mail for the camp waits until two clocks call the roster current. Check the date on this device and on those near it.":
+      "تنتظر الرسائل إلى المخيم حتى تؤكد ساعتا جهازين أن قائمة الخوادم سارية. تحقق من التاريخ في هذا الجهاز وفي الأجهزة القريبة منه.",
+    "This device's disk has damaged its store, and some mail may be lost. Check the outbox, and ask again for what you miss. The disk may be failing.":
+      "أتلف قرص هذا الجهاز بعض بياناته، وربما ضاعت رسائل. راجع ما أرسلته، واطلب ما ينقصك من جديد. قد يكون القرص على وشك التعطل.",
+    "This device's disk has damaged {n} of the messages in its inbox. The rest is sound, but the disk may be failing.":
+      "أتلف قرص هذا الجهاز {n} من الرسائل الواردة. الباقي سليم، لكن القرص قد يكون على وشك التعطل.",
+    "This device was restored from a backup, and lacks the mail that it has received since. If you did not restore it, someone has a copy: tell your operator.":
+      "استُعيد هذا الجهاز من نسخة احتياطية، وتنقصه الرسائل التي وصلته بعدها. إن لم تكن أنت من استعاده فلدى أحدهم نسخة منه: أخبر مشغّل الشبكة.",
+    "This device's roster expires in {n} hours, and then it cannot send. Stay connected to get a new one, or tell your operator.":
+      "الساعات الباقية من صلاحية قائمة الخوادم: {n}، وبعدها يتوقف الإرسال. ابقَ متصلًا لتصلك قائمة جديدة، أو أخبر مشغّل الشبكة.",
+    "This device's roster expires in under {n} minutes, and then it cannot send. Stay connected to get a new one, or tell your operator.":
+      "الدقائق الباقية من صلاحية قائمة الخوادم: أقل من {n}، وبعدها يتوقف الإرسال. ابقَ متصلًا لتصلك قائمة جديدة، أو أخبر مشغّل الشبكة.",
+    "This device found damage in its store, and mended it. No mail was lost, but the disk may be failing.":
+      "وجد هذا الجهاز تلفًا في بياناته وأصلحه. لم تضع أي رسالة، لكن القرص قد يكون على وشك التعطل.",
+    "This device reaches no relays: its mail goes only to the members of its camp, or by a courier.":
+      "لا يصل هذا الجهاز إلى أي خادم: تذهب رسائله إلى أعضاء مخيمه فقط، أو مع ساعٍ.",
+    "This device's enroller is no longer active, so its messages wait: ask an operator to adopt or enrol it again.":
+      "لم يعد تسجيل هذا الجهاز ساريًا، لذا تنتظر رسائله: اطلب من مشغّل الشبكة تجديد تسجيله.",
+    "This device may be cut off, and its clock may have stood still while it was off: its messages wait until two relays confirm the roster.":
+      "قد يكون هذا الجهاز مقطوعًا عن الشبكة، وربما توقفت ساعته وهو مطفأ: تنتظر رسائله حتى يؤكد خادمان قائمة الخوادم.",
+    "This device may be cut off: no relays have lately vouched for its roster.":
+      "قد يكون هذا الجهاز مقطوعًا عن الشبكة: لم يؤكد أي خادم قائمته مؤخرًا.",
+    "A message waits at the relays until this device's disk has {n} MiB free: free some space, or delete some mail.":
+      "تنتظر رسالة في الخوادم حتى يتوفر في هذا الجهاز {n} ميغابايت: أفرغ بعض المساحة، أو احذف بعض الرسائل.",
+    "This device's pouch came back without replies from two of its relays, so mail may be waiting: the next trip takes it all again, and another courier may do better.":
+      "عاد الساعي بلا ردّ من خادمين من خوادم هذا الجهاز، فقد تكون هناك رسائل تنتظر: ستُحمل كلها من جديد في الرحلة التالية، وقد ينجح ساعٍ آخر.",
+    "The courier has no room for this device's pouch, so its mail waits: use another courier, or a stick.":
+      "لا مكان لدى الساعي لرسائل هذا الجهاز، لذا تنتظر: استعن بساعٍ آخر أو بذاكرة USB.",
+    "Relays refused the messages in this device's pouch, because its roster had expired: they go again under a newer one.":
+      "رفضت الخوادم الرسائل التي حملها الساعي لأن قائمة الخوادم كانت منتهية: ستُرسل من جديد بقائمة أحدث.",
+    "No reply to this device's pouch has come back for 36 hours, so its mail may not have left the camp: try another courier, or a stick.":
+      "لم يعد الساعي بردّ منذ 36 ساعة، فربما لم تغادر رسائل هذا الجهاز المخيم: جرّب ساعيًا آخر أو ذاكرة USB.",
+    "a courier carries files of up to 512 KiB, so this one waits for a link":
+      "يحمل الساعي ملفات حتى 512 كيلوبايت، لذا ينتظر هذا الملف اتصالًا بالإنترنت",
+    "it is larger than this device fetches unasked":
+      "إنه أكبر مما ينزّله هذا الجهاز تلقائيًا",
+    "this device's disk has no room for it: free some space, or delete some mail":
+      "لا مكان له في هذا الجهاز: أفرغ بعض المساحة، أو احذف بعض الرسائل",
+    "the relays no longer have it: ask its sender for it again":
+      "لم يعد في الخوادم: اطلبه من مرسله من جديد",
+    "the recipient has the text, and has yet to fetch all that is attached":
+      "وصل النص إلى المستلم، ولم ينزّل كل المرفقات بعد",
   },
 };
