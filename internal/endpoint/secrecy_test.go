@@ -182,6 +182,16 @@ func TestSkippedKeysGoOnlyAfterEnoughConnectedDays(t *testing.T) {
 }
 
 func TestALetterThatRestedInABackupTakesANewKey(t *testing.T) {
+	restInABackup(t, func(*sim.Network, *sim.Device) {})
+}
+
+func TestALetterThatRestedInABackupTakesANewKeyBeforeTheTimeIsKnown(t *testing.T) {
+	restInABackup(t, func(n *sim.Network, from *sim.Device) {
+		n.After(2*second, n.Confine(from, from.Home()[0]).Heal)
+	})
+}
+
+func restInABackup(t *testing.T, afterRestore func(*sim.Network, *sim.Device)) {
 	n, from, to := granted(t)
 	earlier := from.Snapshot()
 	cut := n.Confine(from)
@@ -195,6 +205,7 @@ func TestALetterThatRestedInABackupTakesANewKey(t *testing.T) {
 	passDays(n, timers.SkippedKeyDays+1)
 	to.Kill()
 	from.Restore(holding)
+	afterRestore(n, from)
 	from.DestroyWhenSaved()
 	n.AwaitSaved(2*minute, rested)
 	to.Start()

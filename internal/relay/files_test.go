@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/blobstore"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -249,4 +250,37 @@ func TestAFormerOwnerSettlesThoughTheLetterOfItsFileHasBeenRefused(t *testing.T)
 			sim.AwaitFiles(n, 2*minute, photo)
 		}
 	}
+}
+
+func TestASenderGivesABodyAgainUntilItsLetterIsAcknowledged(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.Lossy = true
+	backup, deaf := sim.BackUpAndRestart(to), true
+	for _, r := range from.Home() {
+		sim.Meddle(r, func(l host.Link, f wire.Frame) {
+			if news, ok := f.(*wire.Delivered); !ok || news.Answer.Kind != wire.Acked || !deaf {
+				l.Send(f)
+			}
+		})
+	}
+	sim.AwaitSettled(n)
+	long := from.Send(to, sim.PhotoSize)
+	n.AwaitReceived(minute, long)
+	n.Run(sim.Soon)
+	to.Kill()
+	for _, r := range to.Home() {
+		r.LoseDisk()
+	}
+	startAll(to.Home())
+	n.Republish()
+	to.Restore(backup)
+	if long.Delivered {
+		t.Fatal("its sender has heard the letter's ack")
+	}
+	for _, r := range from.Home() { // which may remember it
+		r.Kill()
+	}
+	startAll(from.Home())
+	deaf = false
+	n.Await("it to be delivered", 2*minute, func() bool { return long.Delivered })
 }

@@ -31,12 +31,18 @@ func (o *Outbox) takeAnswer(p *links.Path, a *wire.Answer) {
 	p.Earned()
 	m.left, m.stream.relayed = true, rows.Confirmation{Key: a.ToKey, At: m.ref.Date}
 	switch {
+	case c != nil && c == m.body() && m.stage < acknowledged:
+		c.earlyAck = new(*a)
+		o.transmitter.chaseAcks(m.stream, m.pos+1)
 	case c != nil:
 		o.claimer.takeAck(c, a)
 	case a.Kind == wire.Refused:
 		o.takeRefusal(m)
 	default:
 		o.transmitter.takeAck(p, m, a)
+		if body := m.body(); body != nil && body.earlyAck != nil && body.open() {
+			o.claimer.takeAck(body, body.earlyAck)
+		}
 	}
 	o.transmitter.proceed(m.stream)
 }

@@ -73,6 +73,9 @@ type offering struct {
 	line    line        // laterRetries or polls, once its deadline has passed
 	alarm   host.Alarm
 	reason  string
+	// earlyAck is a body's ack that has overtaken its letter's, and counts only with that. Until then the letter may go again,
+	// to a store that has lost the body.
+	earlyAck *wire.Answer
 
 	since, offeredAt time.Duration
 	tries            int

@@ -31,9 +31,17 @@ func (o *Outbox) dropKeys(first *message) {
 }
 
 // hasStaleKey reports whether a letter has been unsaved for so long that its recipient might prune its key before it came.
+// A letter can leave before the time is known, so it then goes by the guess that would date a new key.
 func (o *Outbox) hasStaleKey(m *message) bool {
-	now, known := o.env.Keeper.Agreed()
-	return known && !m.key.IsZero() && m.stage < vouchedFor && m.key.Tick < letter.TickOf(wire.DateOf(now.Add(-timers.StaleKey)))
+	if m.key.IsZero() || m.stage >= vouchedFor {
+		return false
+	}
+	agreed, known := o.env.Keeper.Agreed()
+	now := wire.DateOf(agreed)
+	if !known {
+		now = o.dater.guess(o.parts.BreakUndated())
+	}
+	return m.key.Tick < letter.TickOf(now.Add(-timers.StaleKey))
 }
 
 // takeRefusal gives up the grant if the letter had a key, since its recipient may have lost her seed. That is no fault of the
