@@ -38,7 +38,7 @@ Each excuse goes by what the simulation did, or saw on the wire and the disks. T
 | Order, after a restore (`ackIsLost`) | A repeat, marked `late` and inside a reported gap, if the ack is on no honest disk, on one burned relay's alone, or on two or more that are all down | To drop it could lose it, and a burned relay may never answer. The threat model has it as "Old mail comes again". | No. It is exact, and has its test. |
 | The same (`checkOnceAcrossRestore`) | A phone that had no sign of its latest restore when it wrote the row | "Going back unseen" | No. It also covers restored senders now. |
 | Order (`mayTakeLate`) | A restored phone passes over a body that no honest relay can read | With one honest holder left, that looks like a liar's replay. | **Yes.** With two it was [a bug](bugs/an-unreadable-body-was-taken-for-gone.md). |
-| Order (`waitedForLostBody`) | A body that a disaster has taken, whose sender is gone, after 55 s and with a gap | It would block the name for good. | No |
+| Order (`waitedForLostBody`) | A body that a disaster has taken, or that a camp's member never saved, whose sender is gone, after 55 s and with a gap | It would block the name for good. | No |
 | A saved blob is on an honest disk (`excuseRotBeside`) | One copy has rotted unseen, and the only other relay that had it turns or loses its disk. | Both of its two disks have failed, which promise 2 does not cover. Rot can come the moment after any check. | **Yes.** It excused the whole message, and turned off two checks by name for the whole run. It now covers that blob, and mail that waits behind it if it is a body. |
 | Overtaken mail is marked `late` (`clocksHideOrder`) | Two wrong clocks of relays. One of the sender's own used to do, and no longer does. | Dates come from two relays. | **Yes.** Any two of any cell would do. They must now have spoken to that sender while wrong. |
 | Gaps, order, and `saved` going back | A letter that does not open: a thief's, one that `Fickle` spoils, or a protected one that reaches a store without its keys | "Saved, and then refused". It used to be an excused `garbled` message. For an emptied store it is the price of forward secrecy. | No |
@@ -52,8 +52,9 @@ Each excuse goes by what the simulation did, or saw on the wire and the disks. T
 **The last is new.** In `Harsh` 9001839 at 66819eb4 a copy ran for 57 s of those two minutes. When it stopped, its letter went to the device, which asked about it 18.5 s into
 a quiet of which the check wants 20. A running copy is a fault that has not healed, as `Settle` already allows. The first guess, that the surveys never end, was wrong: each wait was twice the last.
 
-Two excuses of the new features were narrowed with these. A storm ends a device's block only if its store has never had a deal, and not if it has lost one.
-And an ack that a revoked phone sends to an honest relay no longer excuses its message from going to the replacement.
+Three excuses of the new features were narrowed with these. A storm ends a device's block only if its store has never had a deal, and not if it has lost one.
+And an ack that a revoked phone sends to an honest relay no longer excuses its message from going to the replacement. A phone that had made any pouch
+counted as having had all of a thief's letters; the checks now open the relays' replies, and see which it was sent.
 
 `excuses_test.go` shows where the excuses for acks, bodies, rot and clocks end.
 

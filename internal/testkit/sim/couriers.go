@@ -170,6 +170,7 @@ func (n *Network) enterPouch(from *Device, set pouch.Set, checkExpiry func()) {
 		from.pouches = make(map[pouch.ID]bool)
 	}
 	from.pouches[set.ID] = true
+	n.noteReplyKeys(from, set)
 	if len(opened.Mail) > 0 {
 		checkExpiry()
 	}

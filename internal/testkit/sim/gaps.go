@@ -43,11 +43,6 @@ func (d *Device) opens(l *wire.Letter, from *Device) bool {
 // a letter from that name did not open.
 func (d *Device) checkGap(g report.Gap) {
 	d.Net.Logf("%s reports a gap from %s", d, g.From)
-	if len(d.pouches) > 0 { // their replies are sealed, and may have brought any letter that a thief wrote to the device
-		for _, l := range d.Net.thievesLetters {
-			d.noteArrival(nil, &wire.Deliver{Letter: l})
-		}
-	}
 	if !d.Restored && !(g.Unsure && (d.mayLackMailFrom(g.From) || d.gotGarbled[g.From])) {
 		d.Net.Failf("%s reports a gap from %s, and was never restored", d, g.From)
 	}

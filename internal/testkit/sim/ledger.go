@@ -25,8 +25,7 @@ type ledger struct {
 	cursors map[string]*cursor // by name
 	audits  int
 
-	thievesLetters []wire.Letter
-	thievesRoutes  []wire.Route // of the letters that they have signed
+	thievesRoutes []wire.Route // of the letters that they have signed
 
 	slowRelays bool // one has spoken while its clock was behind
 
@@ -34,6 +33,7 @@ type ledger struct {
 	Lossy bool
 	losses
 	keyLedger
+	replyLedger
 }
 
 func newLedger() ledger {
@@ -117,6 +117,9 @@ func (n *Network) watch(from, to *world.Node, f wire.Frame) {
 		if mate, ok := to.Role.(*Relay); ok && mate.Cell == sender.Cell {
 			_, finished := f.(*wire.Finished)
 			mate.caughtUp = mate.caughtUp || finished
+		}
+		if piece, ok := f.(*wire.PouchPiece); ok {
+			n.watchReplies(from, to, piece)
 		}
 		if sender.Honest() {
 			n.watchRelay(sender, f)

@@ -54,7 +54,6 @@ func (t Thief) Sign(l wire.Letter) *wire.Upload {
 	f := &wire.Upload{Letter: l}
 	letter.Sign(t.device.Identity.Key, &f.Letter)
 	t.Tag(f)
-	t.Net.thievesLetters = append(t.Net.thievesLetters, f.Letter)
 	t.Net.thievesRoutes = append(t.Net.thievesRoutes, l.Route)
 	return f
 }
