@@ -107,7 +107,7 @@ func TestQuietSendersDoNotWaitForARelayThatLagsInAnOverload(t *testing.T) {
 	sentAt := make(map[*sim.Message]time.Duration)
 	for left := int(seconds * second / step); left > 0; left-- {
 		for range rate * step / second {
-			send(n.Devices[:loud])
+			send(n.Devices[:loud+recipients]) // so the recipients hear of the overload too
 		}
 		if left%4 == 0 {
 			sentAt[send(n.Devices[loud+recipients:])] = n.Elapsed()

@@ -85,6 +85,11 @@ func (l *Set) Pushed(p *Path, copied bool) {
 	case p == lead && copied:
 		l.budget.NoteFirstWay()
 	case p == lead || !p.AtHome() || p.closed:
+	case l.env.Now() < l.budget.HeldUntil():
+		// A standby waits long in an overload, so the lead has fallen far behind its cellmates. It steps in too seldom to
+		// work off the misses with which the overload began.
+		p.penalty = 0
+		l.demote(lead, 1)
 	case copied && (p.prefer.Rank == 1 || p.prefer.CopyDelay > 0):
 		l.Overtaken(lead)
 	default:
@@ -105,8 +110,15 @@ func (l *Set) Landed(p *Path, f pace.Flight) {
 }
 
 func (l *Set) penalise(p *Path, misses float64) {
+	if !l.overload.Excused(p, l.env.Now()) {
+		l.demote(p, misses)
+	}
+}
+
+// demote adds to a relay's penalty, and moves it behind any that is then clearly better.
+func (l *Set) demote(p *Path, misses float64) {
 	now := l.env.Now()
-	if p.closed || l.overload.Excused(p, now) {
+	if p.closed {
 		return
 	}
 	p.penalty, p.judgedAt = p.penaltyAt(now)+misses, now
