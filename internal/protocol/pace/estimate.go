@@ -11,6 +11,9 @@ import (
 // slack covers scheduling and disks, which a round trip on a fast link says nothing about.
 const slack = 14 * time.Millisecond
 
+// shortSlack is for a link so short that the slack is most of what a failing relay costs.
+const shortSlack = 11 * time.Millisecond
+
 // mostRetryTimeout is well above any link's round trip. Longer delays come from overload, and must
 // not keep a device waiting once that has passed.
 const mostRetryTimeout = 8 * time.Second
@@ -83,5 +86,9 @@ func (e *Estimate) RetryTimeout() time.Duration {
 	if e.typical == 0 {
 		return time.Second
 	}
-	return min(e.typical+e.typical/8+max(4*e.spread+slack/4, slack), mostRetryTimeout)
+	least := slack
+	if e.typical < shortSlack {
+		least = shortSlack
+	}
+	return min(e.typical+e.typical/8+max(4*e.spread+least/4, least), mostRetryTimeout)
 }
