@@ -151,10 +151,10 @@ func (s *Store) Add(l *wire.Letter, ref wire.Ref, from *card.Card, allowed Allow
 
 // earlierAnswer looks for an answer to a letter that has just come. One that is not marked again was first sealed
 // at its date. Most others have only waited a moment for a look-up, and must not cost a read for each day that has
-// answers. After a break the sender may not know when it wrote.
+// answers. In an overload they may have waited long for it. After a break the sender may not know when it wrote.
 func (s *Store) earlierAnswer(l *wire.Letter, place Place) *Kept {
 	switch {
-	case !l.Again:
+	case !l.Again, !l.Break && s.node.Overloaded():
 		return s.LikelyAnswerTo(place)
 	case !l.Break && s.recent.lacks(hashName(l.To), wire.Ref{Date: l.Written(), ID: l.ID}):
 		return nil
