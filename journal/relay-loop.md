@@ -32,3 +32,28 @@ The target is missed, and the profile is flat. Storing a letter and taking its a
 
 `TestAnOverloadedCellRationsChunksAndSaysWhenToReturn` failed on about one seed in 13. In the one that we traced, nearly all senders had chosen the other two relays, so the third had no line and did not ration.
 Keeping a debt past the overload (3 of 40 seeds failed), confining senders to one relay each (2 of 40) and adding senders that ignore `SlowDown` (3 of 40) did not cure it. [Two other changes did](bugs/an-overloaded-cell-wasted-chunks.md).
+
+## A second pass
+
+Real devices showed reads of Pebble that `bench/load` did not. Its first letters are now marked `again` too.
+
+| Read | What it had cost | Now |
+| --- | --- | --- |
+| A first letter waits for a look-up, so it is marked `again`, and each owner searched for its answer under every day. | 3.5% of a relay at 2,000 a second, with one day of answers. By arithmetic, thirty times the reads with a month's. | Its time of writing shows that the recent answers would have it. |
+| In a long overload, that time is no longer recent. | 9% of a relay | An overloaded owner goes by the letter's date. A miss costs one more push. |
+| An ack that overtook its letter searched for an earlier copy. | Not timed | None is needed for a key's newest serial. We first went by the date beside the ack, which a liar can change. |
+
+For the rest, builds of `BenchmarkCell` shared one core at the same time, on four cores. They then meet the same noise, and their ratio is good to about 2%.
+
+| By itself | CPU | |
+| --- | ---: | --- |
+| A keyed HMAC lies with its pair, for 2,048 pairs and not 512 | −2% | Kept |
+| New letters are listed for cellmates in batches, by when most are delivered | −2.5% | Kept |
+| Profile-guided optimization | +4% | It also made 30% more objects. |
+| A map of queues in a large mailbox | +1% | |
+| A feed's alarm is left set | 0 | |
+| A young table starts at the last one's size | 0 | |
+| No index rows; no watches at standbys; no set of recent answers | −6%; −6%; −2% | These only bound what better designs could gain. |
+
+All of those together would not make the loop twice as fast. At 19,200 a second it is 80 to 85% busy under real devices. The ramp's next step is 25,600, at which those
+devices would need 24 of their 26 cores.

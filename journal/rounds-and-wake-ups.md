@@ -1,4 +1,4 @@
-# A busy relay works in rounds 2 ms apart, and an idle one wakes less often
+# A busy relay works in rounds, and an idle one wakes less often
 
 **Problem.** A cell took 654 µs of CPU for a message at 2,000 a second, where a toy cell needs 191, and 43 µs a second for an
 idle device, where arithmetic gives 1. In `perf`, handling frames was 31% of the first figure and 8% of the second. Most of
@@ -88,3 +88,16 @@ While the host took CPU from the machine, both builds broke early, for all sende
 
 Real devices took 690 to 940 µs a message on the busy machine. Two fifths of that is public-key work, since most of these messages are first contacts. The collector has 9%,
 socket writes 6%, and the lab's store 5%. We changed nothing there.
+
+## The gap is now 1 ms
+
+Rounds of 2 ms raised the calm p99 on loopback from 6.6 to 9.5 ms, and the p99 after a relay's pause from 21.8 to 30.4. A failing relay must not cost more than it did.
+
+| Idle machine, real devices at 2,000 a second, two runs | p50, ms | p99, ms | µs a message | Best rate, one run |
+| --- | ---: | ---: | ---: | ---: |
+| 2 ms | 4.5 | 8.8, 8.9 | 362, 351 | 12,800 |
+| **1 ms** | 2.9 | 6.3, 7.0 | 396, 429 | 19,200 |
+| 0.5 ms | 2.3 | 6.0, 6.0 | 474, 487 | |
+
+A pause then still added 17 to 18 ms, against 15.2 in 2.1.0, since a retry waits for the usual answer and 14 ms more. With 11 ms it added 15.0 in two runs, and the calm p99 did not rise.
+Only links that usually answer within 11 ms use that. On a longer one nobody would notice the gain.
