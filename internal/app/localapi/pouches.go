@@ -31,6 +31,13 @@ type Swap struct {
 	Warning  string `json:"warning,omitempty"`
 }
 
+func (s *server) setCourier(c *call) error {
+	if err := s.device.Camp().SetCourier(c.Method == http.MethodPut); err != nil {
+		return err
+	}
+	return s.status(c)
+}
+
 // swapTrailer follows the new file, and holds the Swap.
 const swapTrailer = "Driftwood-Swap"
 

@@ -37,6 +37,8 @@ func Handler(d *device.Device) http.Handler {
 	s.routeBridges(mux)
 	s.routeTeams(mux)
 	mux.Handle("PUT /v1/lending", route(s.lend))
+	mux.Handle("PUT /v1/courier", route(s.setCourier))
+	mux.Handle("DELETE /v1/courier", route(s.setCourier))
 	s.routeRollCalls(mux)
 	s.routeAttachments(mux)
 	s.routeCamp(mux)

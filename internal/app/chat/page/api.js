@@ -30,6 +30,7 @@
  *   way?: "direct" | "bridge" | "lender", bridges?: number, bridges_only?: boolean, bridges_blocked?: boolean,
  *   can_send: boolean, expired: boolean, cut_off: boolean, protection: "none" | "passphrase" | "key",
  *   lending?: {cap: number, used: number, borrowers?: {name: string, used: number}[]},
+ *   pouches?: {courier: boolean, carrying: number, unposted: number},
  *   room_wanted?: number, copied?: boolean, camp?: {members: number}, warning?: string}} Status
  * @typedef {"help" | "not_reached" | "reached" | "seen" | "safe" | "revoked"} PersonState
  * @typedef {{state: "safe" | "help", time?: string, text?: string, location?: Place}} Answer

@@ -101,7 +101,9 @@ function hideMail() {
 
 function showStatus() {
   showLink(status.connected.length > 0, membersNear());
-  showBanner(fromDevice(status.warning ?? ""), !status.can_send || status.cut_off || /roster|bridge/.test(status.warning ?? ""));
+  // A camp is cut off for weeks, and no roster or bridge mends that.
+  const isAlone = status.cut_off && !status.camp?.members;
+  showBanner(fromDevice(status.warning ?? ""), !status.can_send || isAlone || /roster|bridge/.test(status.warning ?? ""));
   lockButton.hidden = status.protection !== "passphrase";
 }
 

@@ -2,6 +2,7 @@
 
 import { post } from "./api.js";
 import { membersNear, openCamp } from "./camp.js";
+import { openCourier } from "./courier.js";
 import { fact } from "./details.js";
 import { box, button, element, fileInput } from "./dom.js";
 import { fill, moment } from "./format.js";
@@ -17,6 +18,7 @@ export function openSettings(changed) {
     ...Object.entries(languages).map(([value, each]) => element("option", { value, selected: each === words }, each.language)));
   const { protection } = status;
   sheet(status.name,
+    field(words.chooseLanguage, language), // first, for someone who cannot read the rest
     fact(words.key, status.key),
     fact(words.network, status.network),
     fact(words.roster, fill(words.rosterState, { version: status.version, when: moment(Date.parse(status.expires)) })),
@@ -26,11 +28,13 @@ export function openSettings(changed) {
     fact(words.bridges, status.bridges ? fill(status.bridges_only ? words.bridgesOnly : words.bridgesHeld, { count: status.bridges }) : words.noBridges),
     box("buttons", button(words.addBridges, addBridges)),
     fact(words.camp, membersNear() ?? words.noCamp),
-    box("buttons", button(status.camp ? words.showCampCode : words.joinOrStartCamp, () => attempt(openCamp)), status.camp && button(words.lend, () => attempt(openLending))),
+    box("buttons",
+      button(status.camp ? words.showCampCode : words.joinOrStartCamp, () => attempt(openCamp)),
+      status.camp && button(words.lend, () => attempt(openLending)),
+      status.camp && button(words.carry, () => attempt(openCourier))),
     fact(words.lock, words.protection[protection]),
     protection !== "key" && box("buttons", button(protection === "none" ? words.setPassphrase : words.changePassphrase, () => setPassphrase(changed))),
-    offerNotifications() || element("p", { className: "hint" }, permission() === "granted" ? words.notifying : words.notifyBlocked),
-    field(words.chooseLanguage, language));
+    offerNotifications() || element("p", { className: "hint" }, permission() === "granted" ? words.notifying : words.notifyBlocked));
 }
 
 export function addBridges() {
