@@ -1,7 +1,7 @@
 # Camps under an independent test
 
-Camps were checked against their promises by someone who had not written them. Nothing was lost, repeated or reordered.
-What failed was progress: a trip costs a day, and several rules that are cheap on a link wasted trips.
+Camps were checked against their promises by someone who had not written them. Nothing was lost or repeated. [Long texts](bugs/long-texts-from-a-camp-came-out-of-order.md) could reach a restored phone out of order.
+What else failed was progress: a trip costs a day, and several rules that are cheap on a link wasted trips.
 
 | Promise | How it was checked | Result |
 | --- | --- | --- |

@@ -202,7 +202,8 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 	in.noteKnown(q.name, h.ref.ID)
 	if show {
 		from := in.ledger.correspondent(q.name)
-		overtaken := in.precedes(h.from, from.phone) || in.ledger.overtaken(q.name, h.ref.ID, from.last)
+		inTurn := !h.letter.After.IsZero() && h.letter.After.ID == from.last && !from.lastLate // so only earlier mail has been shown meanwhile
+		overtaken := in.precedes(h.from, from.phone) || (!inTurn && in.ledger.overtaken(q.name, h.ref.ID, from.last))
 		late := from.take(h.letter, h.from.Key, overtaken, in.now())
 		m.Late = m.Late || overtaken || (late && h.goesByDate(from.highest))
 		if in.history.Copied() {

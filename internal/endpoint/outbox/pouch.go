@@ -27,6 +27,14 @@ func (o *Outbox) SealForPouch(name string, most int) {
 	o.sealAtOnce(s, most)
 }
 
+// UnsavedBody is the blob that holds a letter's text, if its owners may lack that.
+func (o *Outbox) UnsavedBody(id wire.ID) (body wire.Blob, has bool) {
+	if m := o.byID[id]; m != nil && m.body() != nil && !m.saved {
+		return m.body().blob, true
+	}
+	return wire.Blob{}, false
+}
+
 // WasAtRelays reports whether replies to a pouch, or receipts on a link, have shown a letter to be with its owners.
 func (o *Outbox) WasAtRelays(id wire.ID) bool {
 	m := o.byID[id]

@@ -24,10 +24,12 @@ var errOvertaken = errors.New("the roster changed or expired while the pouch was
 // A packing is one pouch of this device's, from its first frame until a carrier has it.
 type packing struct {
 	*Service
-	load    pouch.Load
-	echoed  int       // how many of the frames each reply repeats
-	letters []wire.ID // that are in it
-	blobs   []blobMark
+	load      pouch.Load
+	echoed    int       // how many of the frames each reply repeats
+	letters   []wire.ID // that are in it
+	blobs     []blobMark
+	staged    map[wire.Blob]bool
+	forClaims int // room that is set aside
 
 	set  pouch.Set
 	stub *stub
@@ -46,7 +48,7 @@ func (x *Service) gather(mayCarry func() bool, done func(*packing)) {
 	}
 	x.Inbox.Unreported(mostLetters, func(acks []*wire.Acknowledge) {
 		x.env.Store.Sync(func() {
-			p := &packing{Service: x, load: pouch.Load{Room: pouch.Room}}
+			p := &packing{Service: x, load: pouch.Load{Room: pouch.Room}, staged: make(map[wire.Blob]bool)}
 			p.load.Within(pouch.MaxEchoed, func() { p.addAcksAndQuestions(acks) })
 			p.echoed = len(p.load.Frames)
 			if withLetters() {
@@ -112,13 +114,21 @@ func (p *packing) recipients() []string {
 func (p *packing) addMail() {
 	names, added := p.recipients(), make(map[wire.ID]bool)
 	p.addLetters(names, added, false)
+	p.load.Room += p.forClaims
 	fresh, repeated := p.claimsInTurn(names)
-	p.addBlobs(fresh, true)
+	fresh = slices.DeleteFunc(fresh, func(claim *wire.OfferClaim) bool { return p.staged[claim.Claim.Blob] && p.load.Add(claim) })
+	for _, claim := range fresh {
+		if p.stage(claim.Claim.Blob) {
+			p.load.Add(claim)
+		}
+	}
 	p.addLetters(names, added, true)
 	for _, claim := range repeated {
 		p.load.Add(claim) // for its ack, even if its blob finds no room
 	}
-	p.addBlobs(repeated, false)
+	for _, claim := range repeated {
+		p.stage(claim.Claim.Blob)
+	}
 	// An owner takes a letter only behind the one that it names, and a claim only beside its letter and its blob.
 	date := func(f wire.Frame) wire.Date {
 		switch f := f.(type) {
@@ -132,10 +142,41 @@ func (p *packing) addMail() {
 	slices.SortStableFunc(p.load.Frames[p.echoed:], func(a, b wire.Frame) int { return cmp.Compare(date(a), date(b)) })
 }
 
+// owedBody is a letter's long text, if that must ride with it. A recipient that was restored passes over a letter whose body
+// the relays lack, so no later one may get there first.
+func (p *packing) owedBody(letter wire.ID) (body wire.Blob, owed bool) {
+	body, has := p.Outbox.UnsavedBody(letter)
+	return body, has && body.Size <= pouch.MaxBlob && !slices.Contains(p.log.carried, markOf(body))
+}
+
+// addBody also sets room aside for its claim, which opens only once its letter has left.
+func (p *packing) addBody(body wire.Blob) (added bool) {
+	const claimSize, letterSize = 1 << 10, 8 << 10
+	p.load.Within(max(p.load.Room-claimSize-letterSize, 0), func() { added = p.load.Room > 0 && p.stage(body) })
+	if added {
+		p.load.Room, p.forClaims = p.load.Room-claimSize, p.forClaims+claimSize
+	}
+	return added
+}
+
+// stage reports whether a blob is in the pouch, after adding it if it fits.
+func (p *packing) stage(b wire.Blob) bool {
+	if !p.staged[b] && b.Size <= min(pouch.MaxBlob, int64(p.load.Room)) && len(p.blobs) < mostMarks && p.load.Add(p.framesOf(b, uint64(len(p.load.Frames)))...) {
+		p.staged[b], p.blobs = true, append(p.blobs, markOf(b))
+	}
+	return p.staged[b]
+}
+
 // addLetters gives each name an equal share, and then what is left.
 func (p *packing) addLetters(names []string, added map[wire.ID]bool, repeats bool) {
-	skip := func(ref wire.Ref) bool { return added[ref.ID] || p.Outbox.WasAtRelays(ref.ID) != repeats }
+	skip := func(ref wire.Ref) bool {
+		_, owed := p.owedBody(ref.ID)
+		return added[ref.ID] || (p.Outbox.WasAtRelays(ref.ID) && !owed) != repeats
+	}
 	take := func(f *wire.Upload) bool {
+		if body, owed := p.owedBody(f.Letter.ID); owed && !p.addBody(body) {
+			return false
+		}
 		if !p.load.Add(f) {
 			return false
 		}
@@ -165,20 +206,6 @@ func (p *packing) claimsInTurn(names []string) (fresh, repeated []*wire.OfferCla
 	pouch.DrawBlobs(p.env.Chance, fresh, func(c *wire.OfferClaim) wire.Blob { return c.Claim.Blob })
 	slices.SortStableFunc(repeated, func(a, b *wire.OfferClaim) int { return cmp.Compare(turn(a), turn(b)) })
 	return fresh, repeated
-}
-
-// addBlobs adds the blobs of some claims, as far as they fit.
-func (p *packing) addBlobs(claims []*wire.OfferClaim, withClaims bool) {
-	staged := make(map[wire.Blob]bool)
-	for _, claim := range claims {
-		b := claim.Claim.Blob
-		if !staged[b] && b.Size <= min(pouch.MaxBlob, int64(p.load.Room)) && len(p.blobs) < mostMarks && p.load.Add(p.framesOf(b, uint64(len(p.load.Frames)))...) {
-			staged[b], p.blobs = true, append(p.blobs, markOf(b))
-		}
-		if staged[b] && withClaims {
-			p.load.Add(claim)
-		}
-	}
 }
 
 // framesOf returns none for a blob that damage has cost.
