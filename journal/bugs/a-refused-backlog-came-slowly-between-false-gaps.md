@@ -7,7 +7,7 @@ Two minutes after all faults had healed, 414 had come, between some 200 `unsure`
 | --- | --- | --- |
 | The second letter of one chain waited for the other chain's sealing of the first. That waited for all earlier letters, so both stood for 55 s. | A letter that does not open is refused once the very letter that it names has been. | `TestTwoChainsThatDoNotOpenDoNotWaitForEachOther` |
 | The same could happen to sound letters behind a refused one. | A letter does not wait for earlier ones that wait for its own message. | `TestAMessageThatIsSealedAgainLaterDoesNotWaitForThoseThatNameIt` |
-| Once the sender had sealed again, old and new letters came in pairs. Each old one was refused with a gap. | No gap is reported if the sound letter is at hand. A protected letter that follows an unprotected message waits two retry timeouts for it. | `TestABacklogThatItsPhoneCannotOpenComesSoonAndLeavesOneGap` |
+| Once the sender had sealed again, old and new letters came in pairs. Each old one was refused with a gap. | No gap is reported if the sound letter is at hand, or the letter before is refused and still missing. A protected letter that follows an unprotected message waits two retry timeouts for it. | `TestABacklogThatItsPhoneCannotOpenComesSoonAndLeavesOneGap` |
 | Each refusal voided the owners' lists for every letter, and a list that was used up was renewed for one letter at a time. Each cost a round trip. | Only sound letters need new lists, and all that share one are asked about together. | The same |
 
 | 300 texts, at a round trip of 0.25 s | Sealed once | Sealed by two stores |

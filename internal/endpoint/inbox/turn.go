@@ -186,7 +186,10 @@ func (in *Inbox) refuse(q *queue, h *held) {
 	if !q.hasOpened(h.ref) {
 		// A sound letter may bear the same id. Only those that will be shown must learn of it before their turn.
 		q.listAfreshFor(func(other *held) bool { return other.contents != falseSeal })
-		in.addGap(q.name, true)
+		after := h.letter.After
+		if extendsGap := in.ledger.refused(q.name, after) && !in.ledger.knows(q.name, after.ID); !extendsGap {
+			in.addGap(q.name, true)
+		}
 	}
 	in.answers.refuse(q.name, h.ref, h.carriers()...)
 }

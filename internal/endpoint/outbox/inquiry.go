@@ -218,7 +218,7 @@ func (x *inquirer) takeReply(p *links.Path, f *wire.Reply) {
 
 // noteReply returns how many more owners have now replied.
 func (x *inquirer) noteReply(q *inquiry, ask *wire.Ask, f *wire.Reply) (owners int) {
-	if q.conclude == nil && x.outbox.parts.InCamp() && q.isUnaware(f) {
+	if q.conclude == nil && x.outbox.parts.InCamp() && x.isUnaware(q, f) {
 		return 0
 	}
 	checkable := *f
@@ -240,14 +240,18 @@ func (x *inquirer) noteReply(q *inquiry, ask *wire.Ask, f *wire.Reply) (owners i
 
 // isUnaware reports whether a reply has a former key's ack without its card. That owner has yet to hear of the key's end,
 // which a member of the camp can show first. It is asked again.
-func (q *inquiry) isUnaware(f *wire.Reply) bool {
-	checkable := []wire.KeyID{q.next}
+// An ack of a key that this device has never heard of shows nothing of the kind.
+func (x *inquirer) isUnaware(q *inquiry, f *wire.Reply) bool {
+	var checkable []wire.KeyID
 	for _, data := range f.Cards {
 		if c, err := card.Parse(data); err == nil {
 			checkable = append(checkable, c.KeyID())
 		}
 	}
-	return slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool { return !slices.Contains(checkable, k.Answer.ToKey) })
+	view := x.outbox.parts.Cards.View(q.stream.to)
+	return slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool {
+		return view.Gone(k.Answer.ToKey) && !slices.Contains(checkable, k.Answer.ToKey)
+	})
 }
 
 // decide closes a question once two owners agree, all three have replied, or the third has had its time.
