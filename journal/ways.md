@@ -50,10 +50,27 @@ The tightest case left is a seized bridge in use on the slow link: 32 to 57 s in
 - **A lost store sent a phone with `only` to the relays.** The program's own advice for a damaged `mail.db` did that. A mark in the folder would have failed closed, but left the phone
   with no way at all. So the deal has a copy in a file of its own. If that is damaged too, the device does not start.
 - **A phone called a bridge 10 s after its Wi-Fi came back.** Its relays had answered at once, but the mirror was not due for a poll, so the phone stayed short. A change of network now
-  polls the silent mirrors afresh. Before: a call in each of 2 simulated runs, and in the one real. After: none in 160 simulated breaks.
+  polls the silent mirrors afresh. Before: a call in each of 2 simulated runs, and in the one real. The first fix did so only for a device that was short, and failed in 2 seeds of 12. Now none of 20 fails.
 - **A break that the system does not report** still shows a bridge, by a packet that the kernel repeats (1 of 2 real phones, after 90 s). Telling that from a block would take a call to some third party, which a censor could block too.
 - **A lender kept its borrowers' links** on a way that its new deal had forbidden, and so went on sending packets to relays under `only`. It now hangs up on them.
 
+## The slow link's long tail
+
+The last of 200 real phones was back after 31 s in one run, and 59 s in another. A log of every try showed that the late ones had sat out a stall of 14 s as they started, on the busy machine.
+That left them believing their link jammed or thin, for minutes. So these runs begin with such a stall, and have 60 phones (the burn) or 100 (the return).
+
+| Change, each on top of the last | Last to be back | Last to have a burn past liars |
+| --- | --- | --- |
+| None | 60 s (median 47) | 82 s (median 38) |
+| A remembered jam neither stops the doubting of a link, nor stretches the gaps between ways | 60 s (27) | 66 s (28) |
+| A thin link, which cannot knock, is short after 15 s of silence | 42 s (27) | 64 s (29) |
+| Tried and removed: no time to settle for a gate once the search is on | | 64, 72 s (35, 36) |
+| A device on a bridge gets 20 s at most to settle, and not 60 | | 55, 67 s (31, 25) |
+
+**The one honest relay of 60** was missed in 1 seed of 32. An idle device took its 300 kbit/s for 65, and the line moved at that pace. A try that meets no queue now hastens the line, and the worst of those seeds takes 48 s.
+
 ## Not solved
 
-A fleet whose relays are overloaded is short too, and then dials each by up to four ways. That was not measured.
+After such a stall, 1 phone of 120 still missed the minute past liars.
+
+A fleet whose relays are overloaded is short too, and then dials each by up to four ways. With all nine relays paused for 45 s, each of six real phones called all its bridges, 30 to 65 times.

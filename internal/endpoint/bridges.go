@@ -3,6 +3,7 @@ package endpoint
 import (
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/ways"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -16,7 +17,7 @@ func (e *Endpoint) newWays() *ways.Set {
 	return ways.New(e.env, ways.Hooks{
 		Outlook:   func() ways.Outlook { return e.fresh.Outlook() },
 		RoundTrip: func() time.Duration { return e.links.Budget().RoundTrip() },
-		LinkTime:  func(bytes int) time.Duration { return pace.Transfer(bytes, e.links.Budget().SweepRate()) },
+		LinkTime:  e.linkTime,
 		TryAgain: func() {
 			e.links.TryAgain()
 			e.fresh.TryAgain()
@@ -27,6 +28,15 @@ func (e *Endpoint) newWays() *ways.Set {
 		Forbidden: func() { e.loans.HangUp() },
 		Changed:   e.reportStatus,
 	})
+}
+
+// linkTime goes by the link's latest times. The memory of a jam, which one stall can leave, would keep each way waiting for 20 s.
+func (e *Endpoint) linkTime(bytes int) time.Duration {
+	b := e.links.Budget()
+	if b.MeasuredThin() {
+		return pace.Transfer(bytes, b.Rate())
+	}
+	return pace.Transfer(bytes, max(b.Rate(), budget.GuessedRate))
 }
 
 // Bridges lists those of the device's deal.

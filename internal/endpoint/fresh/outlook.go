@@ -26,7 +26,11 @@ func (m *Monitor) Outlook() ways.Outlook {
 	}
 	if m.links.Budget().Measured() && s.wholeAt <= s.wokeAt {
 		// The first roll may need two more paths. One lying relay must not make a device show its bridges.
-		outlook.Settles += min(max(s.linkDelay(searchBytes), 2*timers.RollRetry), timers.LongestSearch)
+		longest := timers.LongestSearch
+		if m.links.Dialer().Indirect() && !m.links.Budget().MeasuredThin() {
+			longest = timers.WayTrial // its gate may hide a burn, and the next needs the rest of P3's minute
+		}
+		outlook.Settles += min(max(s.linkDelay(searchBytes), 2*timers.RollRetry), longest)
 	}
 	return outlook
 }

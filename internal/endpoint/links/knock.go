@@ -45,7 +45,7 @@ func (l *Set) noteLinkWorks(heard *Path) {
 	}
 	k.trip, k.timeout = l.budget.RoundTrip(), l.budget.RetryTimeout()
 	// One late answer can make a link seem thin, but a thin one would take longer than that over two packets.
-	k.hasRoom = !l.budget.Thin() || k.trip < timers.KnockGap
+	k.hasRoom = !l.budget.MeasuredThin() || k.trip < timers.KnockGap
 }
 
 // knockUnlessAnswered follows the first frame after a break. That shows only that the relay's kernel has tried again,
@@ -70,10 +70,14 @@ func (l *Set) stopKnocking() {
 // doubtLink asks every path for an answer, unless one speaks soon, and knocks if none does.
 func (l *Set) doubtLink() {
 	k := &l.knocker
-	if k.stage != atRest || !k.hasRoom || l.hooks.Revoked() {
+	if k.stage != atRest || l.hooks.Revoked() || (!k.hasRoom && !l.Connected()) {
 		return
 	}
 	k.stage, k.since = doubting, l.env.Now()
+	if !k.hasRoom { // it sends nothing, but the ways must still learn of the silence
+		l.env.After(&k.alarm, timers.ThinSilence, l.knock)
+		return
+	}
 	l.env.After(&k.alarm, timers.QuietLink, func() {
 		for _, p := range l.ranked {
 			p.ask()
@@ -94,7 +98,7 @@ func (l *Set) knock() {
 		bridging = (ways.AddedTrips + 2) * k.trip
 	}
 	l.env.After(&k.alarm, bridging+max(timers.KnockGap, k.trip/2, (now-k.since)/timers.KnockSlowing), l.knock)
-	if l.budget.Jammed() || slices.ContainsFunc(l.seats, l.inReach) {
+	if !k.hasRoom || l.budget.Jammed() || slices.ContainsFunc(l.seats, l.inReach) {
 		return
 	}
 	// A relay that was already out of reach would waste its knocks.

@@ -6,6 +6,8 @@ import "time"
 const (
 	// ShortGrace is how long a device is short before it tries all its ways. Until then it calls no idle bridge.
 	ShortGrace = 10 * time.Second
+	// ThinSilence is how long a thin link may bring nothing after an answer is late, before the device is short.
+	ThinSilence = 15 * time.Second
 	// WayGap, and the link's own time, is how long one way has a dial or a poll to itself.
 	WayGap = 3 * time.Second
 	// WayTrial is how long a way that connects may leave the device short before it goes last. That leaves the next

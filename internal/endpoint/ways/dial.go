@@ -55,6 +55,7 @@ func (d *dial) call(t *try) {
 			d.move(t, reached)
 			s.trip, t.way.reachedAt, t.way.silent = t.trip, s.Now(), false
 			d.callDirectAfresh()
+			s.hastenLine(t)
 		}
 	}
 	route.Connected = func(proceed func()) {

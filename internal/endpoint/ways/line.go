@@ -38,6 +38,15 @@ func (s *Set) admit(r *race, w *way) bool {
 	return true
 }
 
+// hastenLine follows a try that a gate has accepted. If it met no queue, the link has more room than its measured
+// rate, which an idle device knows only from a few handshakes.
+func (s *Set) hastenLine(t *try) {
+	if s.linked && t.trip < s.roundTrip()*5/4 {
+		s.freeAt -= max(s.freeAt-s.Now(), 0) * 2 / 3
+		s.planMove()
+	}
+}
+
 // placeFor has every relay tried through one gate before any is tried through a second.
 func (s *Set) placeFor(r *race) int {
 	again := func(r *race) bool {

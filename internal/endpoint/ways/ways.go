@@ -181,7 +181,7 @@ func (s *Set) restoreOrder() {
 
 // NetworkChanged forgets what held only for the last network.
 func (s *Set) NetworkChanged() {
-	if s.state >= short { // or a mirror's silence on the last network would send the device to its bridges on this one
+	if s.hasChoice() { // or a mirror's silence on the last network would send the device to its bridges on this one
 		s.EndFetches(s.direct.url)
 		s.tryAgain()
 	}
