@@ -35,6 +35,7 @@ type Mailbox struct {
 	retained int      // see Retain
 
 	tally
+	mail  tally // the same without asks and grants, which only the quotas count
 	ended int64 // of its bytes, those from keys that can send no more
 	placement
 }
@@ -53,7 +54,7 @@ func (s *Store) Mailbox(a Address) *Mailbox {
 func (m *Mailbox) Address() Address { return m.address }
 
 // Bytes is the size of the waiting mail.
-func (m *Mailbox) Bytes() int64 { return m.bytes }
+func (m *Mailbox) Bytes() int64 { return m.mail.bytes }
 
 // Queues lists the queues by their senders' names. The list is good until a letter comes or goes.
 func (m *Mailbox) Queues() []*Queue { return m.queues }

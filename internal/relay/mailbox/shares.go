@@ -92,11 +92,18 @@ func (q *Queue) charge(e Entry, sign int64) {
 	if from.ended {
 		m.ended += sign * letter.bytes
 	}
-	if m.aside == nil {
-		m.store.waiting.add(letter, sign)
+	if !e.Ref.IsKeyLetter() {
+		m.countMail(letter, sign)
 	}
 	if own.letters == 0 {
 		q.endShare(from, own.place)
+	}
+}
+
+func (m *Mailbox) countMail(letter tally, sign int64) {
+	m.mail.add(letter, sign)
+	if m.aside == nil {
+		m.store.waiting.add(letter, sign)
 	}
 }
 
@@ -121,7 +128,7 @@ func (m *Mailbox) chargeAccounts(sign int64) {
 		}
 	}
 	if m.aside == nil {
-		m.store.waiting.add(m.tally, sign)
+		m.store.waiting.add(m.mail, sign)
 	}
 }
 

@@ -173,7 +173,7 @@ func (s *Store) Waiting(name string) (letters, bytes int64) {
 	holder := s.cards.View(name).Holder
 	for _, m := range s.mailboxes[name] {
 		if holder == nil || m.address.Key == holder.KeyID() {
-			sum.add(m.tally, 1)
+			sum.add(m.mail, 1)
 		}
 	}
 	return sum.letters, sum.bytes
