@@ -11,10 +11,6 @@ import (
 )
 
 const (
-	// keyLetterBytes is about what an ask or a grant costs on the link.
-	keyLetterBytes = 1500
-	// quietFactor is how many times as long as that takes the link must have carried no mail.
-	quietFactor = 16
 	// unnoticed is a time on the link that is less than any sync, and so needs no quiet.
 	unnoticed = 2 * time.Millisecond
 	askBurst  = 4
@@ -47,7 +43,7 @@ func (s *Set) look() {
 	}
 	takes := s.timeOnLink()
 	s.lookIn(max(takes, timers.KeyLetterLook))
-	quiet := takes <= unnoticed || now >= p.quietSince+quietFactor*takes
+	quiet := takes <= unnoticed || now >= p.quietSince+pace.KeyLetterQuiet*takes
 	if quiet && s.links.Budget().Backlog() <= 0 && s.mayLeave(owed) {
 		p.quietSince = now
 		s.send(key, owed)
@@ -58,7 +54,7 @@ func (s *Set) look() {
 // waits for nothing, and a slow link gets nothing, since the next command may need that.
 func (s *Set) Stop() {
 	_, moving := s.hooks.Traffic()
-	for sent := 1; !moving && sent <= askBurst && time.Duration(sent)*s.timeOnLink() <= timers.PartingKeys; sent++ {
+	for sent := 1; !moving && sent <= askBurst && time.Duration(sent)*s.timeOnLink() <= pace.KeyLetterBrief; sent++ {
 		key, owed := s.nextOwed()
 		if owed == nil || !s.mayLeave(owed) {
 			return
@@ -68,7 +64,7 @@ func (s *Set) Stop() {
 }
 
 func (s *Set) timeOnLink() time.Duration {
-	return pace.Transfer(keyLetterBytes, s.links.Budget().Rate())
+	return pace.KeyLetterTime(s.links.Budget().Rate())
 }
 
 func (s *Set) send(key []byte, owed *owedRow) {

@@ -21,8 +21,6 @@ const (
 	SlowestAskRepeat = 7 * 24 * time.Hour
 	// KeyLetterLook is the least time between two looks for an idle link, and so between two asks or grants.
 	KeyLetterLook = 250 * time.Millisecond
-	// PartingKeys is how much of the link's time asks and grants may take after the device has stopped.
-	PartingKeys = 500 * time.Millisecond
 
 	// DayLook is how often a device that stays connected looks whether a new day has begun.
 	DayLook = time.Hour

@@ -45,6 +45,8 @@ type Feed struct {
 	version uint64 // of the device's roster
 	stopped bool
 
+	keyNoticeAt time.Duration // of the last ask or grant, or when the feed started; see keyletters.go
+
 	pusher
 	copier  copier
 	watcher watcher
@@ -66,6 +68,9 @@ type stream struct {
 	resume    host.Alarm              // goes back for them once a postponed letter is answered
 	search    host.Alarm              // goes on with a long search for a letter that is not held back
 
+	quiet      host.Alarm // waits for an idle link, for an ask or a grant
+	keyNotices int        // sent since
+
 	notices
 }
 
@@ -76,7 +81,7 @@ func (all *Feeds) Start(link host.Link, to mailbox.Address, prefer wire.Prefer) 
 	f := &Feed{all: all, host: all.node.Host, link: link, prefer: prefer, version: all.node.Keeper.PeerVersion(link)}
 	f.window.Fit(f.rate(), prefer.RetryTimeout)
 	f.mailbox = all.mail.Open(to, f)
-	f.backlog = f.mailbox.Bytes()
+	f.backlog, f.keyNoticeAt = f.mailbox.Bytes(), f.host.Now()
 	for _, q := range f.mailbox.Queues() {
 		st := f.stream(q)
 		f.shelve(st)
@@ -105,13 +110,17 @@ func (st *stream) stopAlarms() {
 	st.resume.Stop()
 	st.search.Stop()
 	st.wake.Stop()
+	st.quiet.Stop()
 }
 
 // Prefer takes the device's new ranking of this relay.
 func (f *Feed) Prefer(prefer wire.Prefer) {
-	promoted := prefer.Rank == 0 && !f.leads()
+	promoted, wasThin := prefer.Rank == 0 && !f.leads(), f.isThin()
 	f.prefer = prefer
 	f.window.Fit(f.rate(), prefer.RetryTimeout)
+	if wasThin && !f.isThin() {
+		f.endQuietWaits()
+	}
 	if promoted {
 		for _, q := range f.mailbox.Queues() {
 			f.enqueue(f.stream(q))

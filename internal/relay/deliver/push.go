@@ -118,7 +118,7 @@ func (f *Feed) nextInOrder(st *stream) (next mailbox.Entry, found bool) {
 }
 
 func (f *Feed) mayPush(st *stream, e mailbox.Entry) bool {
-	return !e.Void() && !f.isFlying(e.Ref) && !st.holdsBack(e) && !st.isShelved(e)
+	return !e.Void() && !f.isFlying(e.Ref) && !st.holdsBack(e) && !st.isShelved(e) && !f.awaitsQuiet(e)
 }
 
 // holdsBack reports whether a letter is postponed, or follows one that is. The letters before it must have been passed.

@@ -58,6 +58,10 @@ func (f *Feed) retryTimeout() time.Duration {
 
 func (f *Feed) watch(st *stream, e mailbox.Entry, from time.Duration) {
 	w := &f.watcher
+	if f.awaitsQuiet(e) {
+		f.awaitQuiet(st, max(f.quietAt(), f.host.Now()+time.Duration(f.prefer.Rank)*f.quietSpell()))
+		return
+	}
 	if st.watches > 0 && f.all.watches >= f.all.mostWatches {
 		return // the letter gets its watch when it comes to the front
 	}
@@ -174,7 +178,7 @@ func (f *Feed) stepIn(w watch) {
 		return
 	}
 	f.watcher.rescued, f.granted = f.watcher.rescued+bytes, largeForAWant
-	for _, e := range st.front(mostAsked) {
+	for _, e := range slices.DeleteFunc(st.front(mostAsked), f.awaitsQuiet) {
 		st.ask(e.Ref)
 	}
 	f.enqueue(st)
@@ -194,9 +198,13 @@ func (f *Feed) sendNotice(st *stream, late wire.Ref) {
 		letters = append(letters, e)
 	}
 	slices.SortFunc(letters, func(a, b mailbox.Entry) int { return a.Ref.Compare(b.Ref) })
+	f.offer(st, slices.DeleteFunc(slices.Compact(letters), f.awaitsQuiet))
+}
+
+func (f *Feed) offer(st *stream, letters []mailbox.Entry) {
 	to := f.mailbox.Address()
 	var offer *wire.Offer
-	for _, e := range slices.Compact(letters) {
+	for _, e := range letters {
 		route := wire.Route{From: st.queue.From(), FromKey: e.Sender().KeyID(), To: to.Name, ToKey: to.Key}
 		if offer != nil && offer.Route != route {
 			f.link.Send(offer)
