@@ -54,7 +54,7 @@ that sender's revocation. A repeat of one id will do, and shows the user nothing
 | Do that only for ended keys | Such a sender's last mail may still wait. It needs the day on which each key ended, and a way from a tree to its key. Neither is stored. |
 | Refuse a tick that is far ahead | Saved mail would rest on the recipient's clock. |
 
-Saved mail comes first, so it stays as a limit. The second option, 32 days after the end, is the one to build.
+Saved mail comes first, so none was kept. [A horizon at both ends](bugs/skipped-keys-far-ahead.md) mended it later.
 
 ## Camps and lending
 

@@ -1,6 +1,7 @@
 package endpoint_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -298,5 +299,44 @@ func TestATeamIsProtectedOnlyOnceEveryMemberHasGranted(t *testing.T) {
 		if shown := w.manager.Endpoint.Conversation(w.id).Protected; shown != (report.Secrecy{Sending: member == w.c}) {
 			w.Failf("after the grant of %s, the team shows %+v", member, shown)
 		}
+	}
+}
+
+func TestTheKeyOfAnOvertakenLetterOutlastsABadPage(t *testing.T) {
+	n, from, to := granted(t)
+	backup := from.Backup()
+	to.Kill()
+	overtaken := from.Send(to, 100)
+	n.AwaitSaved(minute, overtaken)
+	slow := true
+	for _, r := range to.Home() {
+		r.Tap().Speak = func(l host.Link, f wire.Frame) {
+			if deliver, ok := f.(*wire.Deliver); !ok || !slow || deliver.Letter.ID != overtaken.Letters[0].Sent.ID {
+				l.Send(f)
+			}
+		}
+	}
+	from.Restore(backup)
+	n.Run(minute)
+	later := sim.SaveAndVanish(n, from, to, 1)
+	to.Start()
+	awaitProtected(n, true, later...)
+	n.Run(second)
+	to.Kill()
+	maps.DeleteFunc(to.Disk.Table(), func(key string, _ []byte) bool { return key[0] == rows.SkippedKeyTable && rows.Expendable([]byte(key)) })
+	slow = false
+	to.Start()
+	awaitProtected(n, true, overtaken)
+}
+
+func TestAFloodsKeysLeaveRoomForOtherMail(t *testing.T) {
+	n, flooder, to := sim.Script(t, sim.Config{Cells: 1, Devices: 3})
+	other := n.Devices[slices.IndexFunc(n.Devices, func(d *sim.Device) bool { return d != flooder && d != to })]
+	n.Acquaint([]*sim.Device{flooder, other}, []*sim.Device{to})
+	to.Disk.Capacity = 4 << 20
+	n.AwaitReceived(5*minute, sim.SendSome(flooder, to, 5000, 16)[4999])
+	awaitProtected(n, true, other.Send(to, 100))
+	if secrecyAt(to, flooder).Receiving || !secrecyAt(to, other).Receiving {
+		n.Failf("it shows %+v for the flood, and %+v for the other", secrecyAt(to, flooder), secrecyAt(to, other))
 	}
 }

@@ -43,7 +43,7 @@ type Set struct {
 // New loads a Set. It sends nothing until Resume.
 func New(env *env.Env, links *links.Set, cards *directory.Directory, hooks Hooks) *Set {
 	s := &Set{Trees: newTrees(env.Store, env.Identity), env: env, links: links, cards: cards, hooks: hooks}
-	s.calendar = loadCalendar(env, func() bool { return len(s.homePaths()) >= 2 }, s.Resume)
+	s.calendar = loadCalendar(env, s.Trees, func() bool { return len(s.homePaths()) >= 2 }, s.Resume)
 	return s
 }
 

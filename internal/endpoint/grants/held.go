@@ -2,6 +2,7 @@ package grants
 
 import (
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/keytree"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
@@ -59,20 +60,26 @@ func (s *Set) Protects(name string) (protects, asked bool) {
 	if to == nil {
 		return false, false
 	}
-	stage := s.rowFor(name, to.KeyID()).stage
-	return stage == granted, stage == asking
+	row := s.rowFor(name, to.KeyID())
+	return s.nextTick(&row, wire.DateOf(s.env.Keeper.Latest())) != 0, row.stage == asking
+}
+
+// nextTick is zero without a grant, or if it would lie long after the roster's expiry. A recipient prunes such ticks
+// as a hostile sender's, and a wrong clock must not use up the grant.
+func (s *Set) nextTick(row *grantRow, now wire.Date) letter.Tick {
+	tick := max(letter.TickOf(now), letter.FirstWholeTick(row.keys))
+	if row.stage != granted || tick >= letter.TickOf(wire.DateOf(s.env.Roster().Expires).Add(timers.RestoreReach)) {
+		return 0
+	}
+	return tick
 }
 
 // NextKey returns a key for a message, or zero without a grant. It erases the grant up to the end of the key's tick,
 // so the caller must store the key in this transaction.
 func (s *Set) NextKey(to wire.Route, id wire.ID, now wire.Date) letter.MessageKey {
 	row := s.rowFor(to.To, to.ToKey)
-	if row.stage != granted {
-		return letter.MessageKey{}
-	}
-	tick := max(letter.TickOf(now), letter.FirstWholeTick(row.keys))
-	if !row.keys.Has(tick.Leaf(id)) { // the ticks have run out
-		s.Drop(to.To)
+	tick := s.nextTick(&row, now)
+	if tick == 0 {
 		return letter.MessageKey{}
 	}
 	_, leaf, rest := row.keys.Split(tick.Leaf(id))

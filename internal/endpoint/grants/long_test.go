@@ -11,3 +11,11 @@ func TestTheKeysOfADispatcherStayUnder150MB(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestTheKeysOf500SendersStayUnder8MB(t *testing.T) {
+	size := largestStore(newRig(t), t, 500, 75, 100)
+	t.Log(size, "bytes")
+	if size > 8e6 {
+		t.Fail()
+	}
+}

@@ -46,7 +46,7 @@ func largestStore(r rig, t *testing.T, senders, lettersADay, days int) (size int
 	store := copyingStore{r.Store, make(map[string][]byte)}
 	r.Store, r.Trees.store = store, store
 	for i := range senders {
-		r.grant(roster.Key{byte(i)})
+		r.grant(senderKey(i))
 	}
 	now, c := start, r.calendar
 	for range days {
@@ -56,8 +56,8 @@ func largestStore(r rig, t *testing.T, senders, lettersADay, days int) (size int
 			c.pruneSome()
 		}
 		for wire.DayOf(now.Time()) == today {
-			taken := r.write(roster.Key{byte(r.Chance.IntN(senders))}, now)
-			r.Erase(taken.from, taken.Letter, now)
+			taken := r.write(senderKey(r.Chance.IntN(senders)), now)
+			r.Erase(taken.from, taken.Letter, now, InTurn)
 			now = now.Add(time.Duration(math.Ceil(r.Chance.ExpFloat64() * float64(day) / float64(lettersADay))))
 		}
 		var writes []kv.Write
@@ -74,3 +74,5 @@ func largestStore(r rig, t *testing.T, senders, lettersADay, days int) (size int
 	}
 	return size
 }
+
+func senderKey(number int) roster.Key { return roster.Key{byte(number), byte(number >> 8)} }

@@ -21,7 +21,8 @@ import (
 type Trees struct {
 	store  host.Store
 	namer  hash.Hash
-	latest cut // a letter is nearly always taken as it is opened, so its leaf is derived only once
+	latest cut               // a letter is nearly always taken as it is opened, so its leaf is derived only once
+	large  map[treeName]bool // see crowdsDisk
 }
 
 // A treeName is the leaf of the seed's tree that roots one sender's. Nobody else can work it out, so 64 bits need only rule out chance.
@@ -31,7 +32,7 @@ const seedHeight = 64
 
 func newTrees(store host.Store, own *card.Identity) *Trees {
 	secret := sha256.Sum256(append([]byte("driftwood/3 tree names\x00"), own.Key.Seed()...))
-	return &Trees{store: store, namer: hmac.New(sha256.New, secret[:])}
+	return &Trees{store: store, namer: hmac.New(sha256.New, secret[:]), large: make(map[treeName]bool)}
 }
 
 func (t *Trees) nameOf(sender roster.Key) treeName {
@@ -51,7 +52,7 @@ type spanRow struct {
 func (r *spanRow) Code(c *wire.Coder) { r.keys.Code(c); r.skippedOn.Code(c) }
 
 // putSpan files a span under its last leaf, so that the first row from any leaf on is the only one that can have it.
-func putSpan(store host.Store, prefix []byte, row spanRow) {
+func putSpan(store host.Store, prefix []byte, row spanRow, suffix ...byte) {
 	const thirdOfAPage = 78 // nodes; only two longer rows fit into a page of the store, so such a span is halved
 	nodes := row.keys.Nodes()
 	if nodes > thirdOfAPage {
@@ -59,7 +60,7 @@ func putSpan(store host.Store, prefix []byte, row spanRow) {
 	}
 	for rest := row.keys; !rest.Empty(); {
 		row.keys, rest = rest.Cut(nodes)
-		record.Put(store, row.keys.Last().Append(bytes.Clone(prefix)), &row)
+		record.Put(store, append(row.keys.Last().Append(bytes.Clone(prefix)), suffix...), &row)
 	}
 }
 
@@ -140,25 +141,56 @@ func (t *Trees) KeyOf(sender roster.Key, l *wire.Letter) letter.MessageKey {
 	return letter.NewMessageKey(letter.TickIn(l), l.ID, c.secret)
 }
 
+// An Order says whether a letter has come before earlier mail from its name.
+type Order bool
+
+// The keys that an overtaking letter skips may yet be needed, so the store keeps those twice.
+const InTurn, Overtaking Order = false, true
+
 // Erase erases the key of a letter whose id is known, at the latest in this transaction. The letter must have opened.
 // Otherwise the thief of a sender could name the leaf of its saved mail, and so recall that.
-func (t *Trees) Erase(sender roster.Key, l *wire.Letter, now wire.Date) {
+// It reports whether the key has had to stay for want of room.
+func (t *Trees) Erase(sender roster.Key, l *wire.Letter, now wire.Date, order Order) (kept bool) {
 	if l.Form != wire.Ticked {
-		return
+		return false
 	}
 	name := t.nameOf(sender)
 	c, found := t.cutFor(name, l)
-	if !found {
-		return
+	if !found || t.crowdsDisk(name) {
+		return found
 	}
 	t.latest = cut{}
 	skipped, today := name.key(rows.SkippedKeyTable), wire.DayOf(now.Time())
-	putSpan(t.store, skipped, spanRow{c.before, today})
+	if order == Overtaking || rows.IsOvertakenSpan(c.key) {
+		putSpan(t.store, skipped, spanRow{c.before, today}, rows.OvertakenMark)
+	} else {
+		putSpan(t.store, skipped, spanRow{c.before, today})
+	}
 	if c.after.Empty() {
 		t.store.Delete(c.key)
 	} else {
 		record.Put(t.store, c.key, &spanRow{c.after, today})
 	}
+	return false
+}
+
+// crowdsDisk reports whether a tree is large and the disk nearly full. Nobody can delete skipped keys, so one sender's flood would
+// stop all mail until they were pruned. Its leaves stay instead, and go with those that its later mail skips.
+func (t *Trees) crowdsDisk(name treeName) bool {
+	const leftForOthers, largeTree = 16 << 20, 2048 // bytes and rows
+	if t.store.Room() >= leftForOthers {
+		return false
+	}
+	if t.large[name] {
+		return true
+	}
+	spans := 0
+	t.store.Scan(name.key(rows.SkippedKeyTable), nil, func(_, _ []byte) bool {
+		spans++
+		return spans < largeTree
+	})
+	t.large[name] = spans == largeTree
+	return t.large[name]
 }
 
 // grantFor returns a sender's whole ticks above the highest that is used. They are the same whenever, and by whichever

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/keytree"
 	"tideline.example/driftwood/internal/protocol/letter"
@@ -62,7 +63,7 @@ func TestLettersInAnyOrderEachLoseOnlyTheirOwnKey(t *testing.T) {
 	}
 	r.Chance.Shuffle(len(letters), func(i, j int) { letters[i], letters[j] = letters[j], letters[i] })
 	for i, taken := range letters {
-		r.Erase(taken.from, taken.Letter, start)
+		r.Erase(taken.from, taken.Letter, start, InTurn)
 		for j, s := range letters {
 			r.Expect(r.opens(s) == (j > i), "after letter %d, letter %d opens: %v", i, j, r.opens(s))
 		}
@@ -73,24 +74,57 @@ func TestALaterGrantGivesNoKeyOfAnEarlierTick(t *testing.T) {
 	r, from := newRig(t), roster.Key{1}
 	r.grant(from)
 	taken := r.write(from, start)
-	r.Erase(from, taken.Letter, start)
+	r.Erase(from, taken.Letter, start, InTurn)
 	r.grant(from)
 	next := r.write(from, start.Add(-day))
 	r.Expect(next.key.Tick == taken.key.Tick+1 && r.opens(next), "tick %d follows %d", next.key.Tick, taken.key.Tick)
 }
 
-func TestASenderWhoseTicksRunOutGoesOnWithoutKeys(t *testing.T) {
+func TestAClockThatIsFarAheadUsesUpNoTicks(t *testing.T) {
 	r, from := newRig(t), roster.Key{1}
 	r.grant(from)
-	r.Expect(r.opens(r.write(from, wire.MaxDate)), "the last tick has no key")
-	r.Expect(r.write(from, start).key.IsZero(), "there is a key after the last tick")
+	now := wire.DateOf(r.Keeper.Now())
+	for _, wrong := range []wire.Date{now.Add(61 * day), wire.MaxDate} {
+		r.Expect(r.write(from, wrong).key.IsZero(), "there is a key for %v", wrong.Time())
+	}
+	next := r.write(from, now)
+	r.Expect(r.opens(next) && next.key.Tick == letter.TickOf(now), "the next tick is %d", next.key.Tick)
+}
+
+// Each such letter leaves a row, and may show its recipient nothing that she could delete.
+func TestKeysAtTicksThatNoHonestSenderUsesArePruned(t *testing.T) {
+	r, from := newRig(t), roster.Key{1}
+	now, whole := wire.DateOf(r.Keeper.Now()), r.grantFor(from)
+	var kept []sent
+	for _, at := range []wire.Date{now.Add(day), wire.DateOf(r.Roster().Expires).Add(timers.RestoreReach - time.Second)} {
+		r.grant(from)
+		kept = append(kept, r.write(from, at))
+	}
+	for i := range letter.Tick(200) {
+		l := &wire.Letter{Form: wire.Ticked, Seal: record.Numbered(nil, uint64(letter.TickOf(now.Add(100*day))+i))[3:]}
+		r.Host.Random(l.ID[:])
+		r.Expect(whole.Has(letter.TickIn(l).Leaf(l.ID)), "the grant lacks that tick")
+		r.Erase(from, l, now, InTurn)
+	}
+	for i := range wire.Day(timers.SkippedKeyDays) {
+		r.calendar.days = append(r.calendar.days, wire.DayOf(now.Time())+1+i)
+	}
+	r.calendar.pruning = true
+	r.calendar.pruneSome()
+	r.Run(time.Second)
+	left := 0
+	record.Each(r.Store, rows.SkippedKeyTable, func(_, _ []byte) { left++ })
+	r.Expect(left <= 2, "%d rows are left", left)
+	for i, s := range kept {
+		r.Expect(r.opens(s), "key %d is pruned", i)
+	}
 }
 
 func TestOnlyKeysThatAreOldAndWereSkippedLongAgoArePruned(t *testing.T) {
 	r := newRig(t)
 	skipAndTake := func(from roster.Key, sealed, taken time.Duration) (skipped sent) {
 		skipped = r.write(from, start.Add(sealed))
-		r.Erase(from, r.write(from, start.Add(sealed)).Letter, start.Add(taken))
+		r.Erase(from, r.write(from, start.Add(sealed)).Letter, start.Add(taken), InTurn)
 		return skipped
 	}
 	var old, kept []sent

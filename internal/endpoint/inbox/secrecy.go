@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -28,8 +29,15 @@ func (in *Inbox) expectsSoundSealing(q *queue, h *held) bool {
 
 // eraseKeyOf follows a letter whose id is known, at the latest in this transaction.
 func (in *Inbox) eraseKeyOf(h *held) {
-	if h.contents == opened {
-		in.grants.Erase(h.from.Key, h.letter, in.now())
+	l := h.letter
+	if h.contents != opened || l.Form != wire.Ticked {
+		return
+	}
+	overtakes := h.behind || h.followsUnknown || (!l.After.IsZero() && in.ledger.passed(l.From, l.After.ID))
+	if kept := in.grants.Erase(h.from.Key, l, in.now(), grants.Order(overtakes)); kept {
+		from := in.ledger.correspondent(l.From)
+		from.lastTicked = false
+		in.ledger.putCorrespondent(l.From, from)
 	}
 }
 
@@ -44,7 +52,7 @@ func (in *Inbox) eraseKeyOfRepeat(f *wire.Deliver) {
 		return
 	}
 	if _, err := in.openBoxed(l, from); err == nil {
-		in.grants.Erase(from.Key, l, in.now())
+		in.grants.Erase(from.Key, l, in.now(), grants.InTurn)
 	}
 }
 

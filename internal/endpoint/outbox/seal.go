@@ -269,7 +269,7 @@ func (o *Outbox) seal(m *message, now wire.Date, guessed bool) bool {
 // false. The signature is checked only for a second upload, which may be wanted because owners have found it false.
 func (o *Outbox) readLetter(m *message, l *wire.Letter) bool {
 	if o.hasStaleKey(m) {
-		o.dropKeys(m)
+		o.replaceKeys(m, o.freshKey)
 		return false
 	}
 	var row sealedRow

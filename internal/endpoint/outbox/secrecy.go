@@ -10,38 +10,45 @@ import (
 // Under a grant, a message takes a key of its own as it is first sealed, and keeps that until it is acknowledged.
 // See package grants.
 
-// keyFor is zero if the letter goes without one. A message that has been refused takes no new key, which might be refused too.
+// keyFor is zero if the letter goes without one. A message that has left for this phone takes no new key. That might be
+// refused too, and the recipient would call a message protected of which a relay has recorded a letter without a key.
 func (o *Outbox) keyFor(m *message, route wire.Route, now wire.Date) letter.MessageKey {
-	if m.key.IsZero() && !m.spoilt {
+	hasLeft := m.left && m.toKey == route.ToKey
+	if m.key.IsZero() && !hasLeft {
 		m.key = o.parts.Grants.NextKey(route, m.ref.ID, now)
 	}
 	return m.key
 }
 
-// dropKeys has a message and those behind it sealed afresh. They go together, so that ticks rise along a stream.
-func (o *Outbox) dropKeys(first *message) {
+// replaceKeys has a message and those behind it sealed afresh. They go together, so that ticks rise along a stream.
+func (o *Outbox) replaceKeys(first *message, next func(*message) letter.MessageKey) {
 	s := first.stream
 	for _, m := range s.queue[search(s.queue, first.pos-1):] {
 		if !m.key.IsZero() {
-			m.key = letter.MessageKey{}
+			m.key = next(m)
 			m.save(o.env.Store)
 		}
 	}
 	o.unseal(s, first.pos)
 }
 
+func noKey(*message) letter.MessageKey { return letter.MessageKey{} }
+
+func (o *Outbox) freshKey(m *message) letter.MessageKey {
+	return o.parts.Grants.NextKey(wire.Route{To: m.row.Peer, ToKey: m.toKey}, m.ref.ID, o.keyTime())
+}
+
+// keyTime is a guess while the time is not known, since a letter can leave before then.
+func (o *Outbox) keyTime() wire.Date {
+	if agreed, known := o.env.Keeper.Agreed(); known {
+		return wire.DateOf(agreed)
+	}
+	return o.dater.guess(o.parts.BreakUndated())
+}
+
 // hasStaleKey reports whether a letter has been unsaved for so long that its recipient might prune its key before it came.
-// A letter can leave before the time is known, so it then goes by the guess that would date a new key.
 func (o *Outbox) hasStaleKey(m *message) bool {
-	if m.key.IsZero() || m.stage >= vouchedFor {
-		return false
-	}
-	agreed, known := o.env.Keeper.Agreed()
-	now := wire.DateOf(agreed)
-	if !known {
-		now = o.dater.guess(o.parts.BreakUndated())
-	}
-	return m.key.Tick < letter.TickOf(now.Add(-timers.StaleKey))
+	return !m.key.IsZero() && m.stage < vouchedFor && m.key.Tick < letter.TickOf(o.keyTime().Add(-timers.StaleKey))
 }
 
 // takeRefusal gives up the grant if the letter had a key, since its recipient may have lost her seed. That is no fault of the
@@ -53,7 +60,7 @@ func (o *Outbox) takeRefusal(m *message) {
 	}
 	o.env.Log.Warn("a recipient lacks the key of a letter, which is sealed again without one", "to", m.row.Peer, "position", m.pos)
 	o.parts.Grants.Drop(m.row.Peer)
-	o.dropKeys(m)
+	o.replaceKeys(m, noKey)
 	o.sealAgain(m)
 }
 

@@ -10,8 +10,10 @@ import (
 // keeps the others twice.
 func Expendable(key []byte) bool {
 	switch key[0] {
-	case InboxTable, PageTable, PartTable, SeenTable, DeletedTable, FateTable, SealedTable, SkippedKeyTable, CarriedTable:
+	case InboxTable, PageTable, PartTable, SeenTable, DeletedTable, FateTable, SealedTable, CarriedTable:
 		return true
+	case SkippedKeyTable:
+		return !IsOvertakenSpan(key)
 	}
 	return false
 }

@@ -10,3 +10,12 @@ const (
 	SkippedKeyTable = 0xdd // tree, and last leaf of a span below that
 	CalendarTable   = 0xde // one row
 )
+
+// OvertakenMark ends the key of a skipped span that a known letter may still need.
+const OvertakenMark = 1
+
+// IsOvertakenSpan reports whether a key bears that mark.
+func IsOvertakenSpan(key []byte) bool {
+	const unmarked = 1 + 8 + 16 // the table, the tree and the leaf
+	return key[0] == SkippedKeyTable && len(key) > unmarked
+}
