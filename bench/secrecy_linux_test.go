@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/device"
-	"tideline.example/driftwood/internal/protocol/host"
-	"tideline.example/driftwood/internal/protocol/wire"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
 
@@ -18,7 +16,7 @@ func BenchmarkSecrecy(b *testing.B) {
 		b.Run(mode, func(b *testing.B) {
 			n := dt.New(b, 1)
 			if mode == "unprotected" {
-				n.RelayLayer = func(h host.Host, start func(host.Host) host.Machine) host.Machine { return askDropper{start(h)} }
+				n.RelayLayer = dt.DropAsks
 			}
 			n.StartRelays()
 			amina := n.Device("amina")
@@ -31,8 +29,8 @@ func BenchmarkSecrecy(b *testing.B) {
 				dt.Must(amina.Wait(b.Context(), last.Pos, device.Delivered))
 			}
 			deliver(2)
-			for mode == "protected" && !dt.Must(amina.Conversations().Find("bilal")).Protected.Sending {
-				time.Sleep(100 * time.Millisecond)
+			if mode == "protected" {
+				dt.AwaitGrant(b.Context(), amina, "bilal")
 			}
 			measure := func(unit string, texts, atOnce int) {
 				began, used := time.Now(), processorTimeSoFar()
@@ -45,14 +43,6 @@ func BenchmarkSecrecy(b *testing.B) {
 			measure("single", 200, 1)
 			measure("backlog", 20_000, 20_000)
 		})
-	}
-}
-
-type askDropper struct{ host.Machine }
-
-func (d askDropper) Received(link host.Link, f wire.Frame) {
-	if upload, ok := f.(*wire.Upload); !ok || upload.Letter.Form != wire.KeyAsk {
-		d.Machine.Received(link, f)
 	}
 }
 

@@ -224,7 +224,18 @@ func TestMailThatExpiredWhileTheDeviceWasOffIsNeverShown(t *testing.T) {
 
 func TestAFolderGivesBackTheRoomOfDeletedMail(t *testing.T) {
 	t.Parallel()
-	n, ctx := dt.Start(t, 1), dt.Context(t)
+	// What is left is each message's trace, which goes after half a year, and the keys that it skipped, which go after 32 days.
+	t.Run("unprotected", func(t *testing.T) { deleteAndMeasure(t, false, 100) })
+	t.Run("protected", func(t *testing.T) { deleteAndMeasure(t, true, 1800) })
+}
+
+func deleteAndMeasure(t *testing.T, protected bool, mostEach int64) {
+	t.Parallel()
+	n, ctx := dt.New(t, 1), dt.Context(t)
+	if !protected {
+		n.RelayLayer = dt.DropAsks
+	}
+	n.StartRelays()
 	dirs := []string{n.Folder("amina"), n.Folder("bilal")}
 	amina, bilal := openOn(t, durabletest.Hasty{}, dirs[0], nil), openOn(t, durabletest.Hasty{}, dirs[1], nil)
 	size := func() (total int64) {
@@ -235,6 +246,10 @@ func TestAFolderGivesBackTheRoomOfDeletedMail(t *testing.T) {
 		}
 		return total
 	}
+	if protected {
+		deliver(t, amina, "bilal", reports(2)...)
+		dt.AwaitGrant(ctx, amina, "bilal")
+	}
 	const rounds, texts = 5, 1100
 	var sizes []int64
 	for range rounds {
@@ -242,8 +257,7 @@ func TestAFolderGivesBackTheRoomOfDeletedMail(t *testing.T) {
 		dt.Check(errors.Join(bilal.Conversations().Delete(ctx, "amina"), amina.Conversations().Delete(ctx, "bilal")))
 		sizes = append(sizes, size())
 	}
-	// What is left is each message's trace, which goes after half a year.
-	if each := (sizes[rounds-1] - sizes[0]) / (rounds - 1) / texts; each > 100 {
+	if each := (sizes[rounds-1] - sizes[0]) / (rounds - 1) / texts; each > mostEach {
 		t.Errorf("the folders grow by %d bytes a message: %d", each, sizes)
 	}
 	t.Log(sizes)

@@ -31,9 +31,13 @@ func TestALiarCannotFloodADeviceThroughHonestRelays(t *testing.T) {
 				}
 				l.Send(f)
 			})
+			granted := false
 			sent := sim.Tally(n, func(_, to *world.Node, f wire.Frame) int {
-				pushed, isLetter := f.(*wire.Deliver)
-				if to != d.Node || (isLetter && pushed.Letter.Form == wire.KeyGrant) { // that is the recipient's true letter
+				if to != d.Node {
+					return 0
+				}
+				if pushed, ok := f.(*wire.Deliver); ok && pushed.Letter.Form == wire.KeyGrant && !granted {
+					granted = true // that is the recipient's true letter, but it should come only once
 					return 0
 				}
 				return len(wire.Append(nil, f))

@@ -6,11 +6,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math/big"
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/app/devicedir"
@@ -31,21 +31,21 @@ func TestASeizedPhoneOpensNoRecordedLetter(t *testing.T) {
 		unused, whileAsking := w.seize(), w.greet()
 		w.awaitGrants()
 		letters, seized := w.talkAndDelete(), w.seize()
-		if opened := w.countOpened(letters, seized); opened > 0 {
-			t.Errorf("the two folders open %d of %d letters", opened, len(letters))
-		}
-		// A scrap of a row would not parse, so any 16 bytes in a row are also compared with each key that leads to a letter.
-		leading := w.keysLeadingTo(letters, unused)
-		for at := range len(seized) - len(keytree.Key{}) {
-			if leading[keytree.Key(seized[at:])] {
-				t.Fatalf("the folders have a key that leads to a deleted letter, at %d", at)
-			}
-		}
+		w.expectClosed(letters, seized, unused)
 		for when, copies := range map[string][]byte{"before any mail": unused, "while asking": whileAsking} {
 			if opened := w.countOpened(letters, copies); opened < len(letters) {
 				t.Errorf("the thief is too weak: with copies from %s he opens %d of %d letters", when, opened, len(letters))
 			}
 		}
+	})
+	t.Run("after mail has waited through restarts", func(t *testing.T) {
+		t.Parallel()
+		w := startWiretap(t, false)
+		unused := w.seize()
+		w.greet()
+		w.awaitGrants()
+		letters := w.waitAndDelete()
+		w.expectClosed(letters, w.seize(), unused)
 	})
 	t.Run("without", func(t *testing.T) {
 		t.Parallel()
@@ -56,6 +56,19 @@ func TestASeizedPhoneOpensNoRecordedLetter(t *testing.T) {
 			t.Errorf("the two folders open only %d of %d letters", opened, len(letters))
 		}
 	})
+}
+
+func (w *wiretap) expectClosed(letters []*wire.Letter, seized, unused []byte) {
+	if opened := w.countOpened(letters, seized); opened > 0 {
+		w.t.Errorf("the two folders open %d of %d letters", opened, len(letters))
+	}
+	// A scrap of a row would not parse, so any 16 bytes in a row are also compared with each key that leads to a letter.
+	leading := w.keysLeadingTo(letters, unused)
+	for at := range len(seized) - len(keytree.Key{}) {
+		if leading[keytree.Key(seized[at:])] {
+			w.t.Fatalf("the folders have a key that leads to a deleted letter, at %d", at)
+		}
+	}
 }
 
 type phone struct {
@@ -137,10 +150,7 @@ func (w *wiretap) greet() []byte {
 func (w *wiretap) awaitGrants() {
 	ctx := dt.Context(w.t)
 	for _, p := range w.phones {
-		for !dt.Must(p.Conversations().Find(p.peer)).Protected.Sending {
-			dt.Check(ctx.Err())
-			time.Sleep(50 * time.Millisecond)
-		}
+		dt.AwaitGrant(ctx, p.Device, p.peer)
 	}
 }
 
@@ -176,6 +186,34 @@ func (w *wiretap) talkAndDelete() []*wire.Letter {
 	})
 	if len(letters) < 2*(single+backlog) {
 		w.t.Fatalf("only %d letters were recorded", len(letters))
+	}
+	return letters
+}
+
+// waitAndDelete has a backlog's keys lie on the sender's disk through a restart and a backup, before both phones delete it.
+func (w *wiretap) waitAndDelete() []*wire.Letter {
+	const backlog = 100
+	ctx, amina, bilal := dt.Context(w.t), w.phones["amina"], w.phones["bilal"]
+	dt.Check(bilal.Close())
+	var last device.Outgoing
+	for i := range backlog {
+		last = dt.Must(amina.Send(ctx, "bilal", bytes.Repeat([]byte{byte(i)}, []int{40, 3000, 40_000}[i%3]), ""))
+	}
+	dt.Must(amina.Wait(ctx, last.Pos, device.Saved))
+	dt.Check(amina.Folder().Backup(io.Discard, device.Secret{}, device.Secret{}))
+	dt.Check(amina.Close())
+	for _, p := range w.phones {
+		p.Device = dt.Open(w.t, p.folder.Dir, device.Options{})
+	}
+	for pos := range last.Pos {
+		dt.Must(amina.Wait(ctx, pos+1, device.Delivered))
+	}
+	for _, p := range w.phones {
+		dt.Check(p.Conversations().Delete(ctx, p.peer))
+	}
+	letters := w.letters(func(l *wire.Letter) bool { return l.Form == wire.Ticked })
+	if len(letters) < backlog {
+		w.t.Fatalf("only %d protected letters were recorded", len(letters))
 	}
 	return letters
 }
