@@ -176,8 +176,15 @@ func (n *Network) AwaitRest() {
 			}
 		}
 	}
-	if !n.Within(settleBound, func() bool { return n.Elapsed() > lastAt+restSpan }) {
-		n.Failf("the devices do not come to rest: %s at %v\n%s", last, lastAt, n.describe())
+	// Asks and grants trickle out on a slow link. They earn more time, but only one of each for every pair.
+	keyLetters := n.Asks + n.Grants
+	most := keyLetters + 2*len(n.living())*len(n.living())
+	for !n.Within(settleBound, func() bool { return n.Elapsed() > lastAt+restSpan }) {
+		before := keyLetters
+		keyLetters = n.Asks + n.Grants
+		if keyLetters == before || keyLetters > most {
+			n.Failf("the devices do not come to rest: %s at %v\n%s", last, lastAt, n.describe())
+		}
 	}
 }
 
