@@ -65,7 +65,11 @@ func (c *conn) set(conditions Conditions) {
 		c.up.hasten(conditions)
 		c.down.hasten(conditions)
 	}
-	c.conditions, c.blocked = conditions, conditions.blocks(c.address)
+	blocked := conditions.blocks(c.address)
+	if blocked == c.blocked && conditions.RTT == c.conditions.RTT && conditions.Rate == c.conditions.Rate {
+		return
+	}
+	c.conditions, c.blocked = conditions, blocked
 	c.impaired.Store(c.blocked || conditions.RTT > 0 || conditions.Rate > 0)
 	c.changed.Broadcast()
 }

@@ -2,6 +2,7 @@ package shape
 
 import (
 	"bytes"
+	"errors"
 	"net"
 	"time"
 )
@@ -11,75 +12,65 @@ const (
 	udpHeaderBytes = 28
 	// longestBuffer is how long a datagram may wait at the bottleneck before it is dropped.
 	longestBuffer = 1500 * time.Millisecond
-	// answerTime is how long the lab's real network may take to answer a datagram.
-	answerTime  = 4 * time.Second
-	maxDatagram = 1500
 )
 
-// A datagramConn shares its link's bottlenecks with the streams, and loses what is blocked. It holds a
-// socket only from a datagram's arrival until its one answer. A device that is cut off keeps dozens of
-// these open, and thousands of devices share the machine's ports.
+var errLost = errors.New("no answer will come")
+
+// A datagramConn carries one datagram and its answer. It shares its link's bottlenecks with the streams, and loses
+// what is blocked. A Read fails as soon as the lab knows that no answer will come. The device learns nothing from that,
+// and a process of thousands does not keep a goroutine for each datagram to a relay that is cut off.
 type datagramConn struct {
-	net.Conn // a pipe, into which the answers are written
-	answers  net.Conn
+	net.Conn // nil: a probe needs no other methods than those below
 	link     *Link
 	address  string
 	exchange func(address string, request []byte) (answer []byte)
+
+	request []byte // nil unless it is on its way
+	arrival time.Time
 }
 
 func (l *Link) dialDatagrams(address string) *datagramConn {
-	near, far := net.Pipe()
-	return &datagramConn{near, far, l, address, exchange}
-}
-
-// sockets bounds a process's share of the machine's ports. A datagram that finds none free is lost.
-var sockets = make(chan struct{}, 1024)
-
-// exchange returns nil if no answer comes.
-func exchange(address string, request []byte) []byte {
-	select {
-	case sockets <- struct{}{}:
-		defer func() { <-sockets }()
-	default:
-		return nil
-	}
-	conn, err := net.Dial("udp", address)
-	if err != nil {
-		return nil
-	}
-	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(answerTime))
-	conn.Write(request)
-	answer := make([]byte, maxDatagram)
-	n, err := conn.Read(answer)
-	if err != nil {
-		return nil
-	}
-	return answer[:n]
+	return &datagramConn{link: l, address: address, exchange: sharedPorts.exchange}
 }
 
 func (c *datagramConn) LocalAddr() net.Addr { return new(net.UDPAddr) }
 
+func (c *datagramConn) Close() error { return nil }
+
 func (c *datagramConn) Write(p []byte) (int, error) {
 	c.link.Meter.wrote(len(p))
-	request := bytes.Clone(p)
-	c.carry(&c.link.up, len(request), func() {
-		if answer := c.exchange(c.address, request); answer != nil {
-			c.carry(&c.link.down, len(answer), func() {
-				c.link.Meter.read(len(answer))
-				c.answers.Write(answer)
-			})
-		}
-	})
+	if arrival, passes := c.carry(&c.link.up, len(p)); passes {
+		c.request, c.arrival = bytes.Clone(p), arrival
+	}
 	return len(p), nil
 }
 
-// carry calls arrived when a datagram has reached the other end, unless it is lost.
-func (c *datagramConn) carry(b *bottleneck, size int, arrived func()) {
-	conditions := c.link.current()
-	if !conditions.blocks(c.address) && b.queue() <= longestBuffer {
-		time.AfterFunc(time.Until(b.arrival(size+udpHeaderBytes, conditions)), arrived)
+func (c *datagramConn) Read(p []byte) (int, error) {
+	if c.request == nil {
+		return 0, errLost
 	}
+	time.Sleep(time.Until(c.arrival))
+	answer := c.exchange(c.address, c.request)
+	c.request = nil
+	if answer == nil {
+		return 0, errLost
+	}
+	arrival, passes := c.carry(&c.link.down, len(answer))
+	if !passes {
+		return 0, errLost
+	}
+	time.Sleep(time.Until(arrival))
+	c.link.Meter.read(len(answer))
+	return copy(p, answer), nil
+}
+
+// carry returns when a datagram reaches the other end, unless it is lost.
+func (c *datagramConn) carry(b *bottleneck, size int) (arrival time.Time, passes bool) {
+	conditions := c.link.current()
+	if conditions.blocks(c.address) || b.queue() > longestBuffer {
+		return time.Time{}, false
+	}
+	return b.arrival(size+udpHeaderBytes, conditions), true
 }
 
 // queue is how long what was given to the bottleneck will still take.

@@ -103,7 +103,7 @@ func (l *Link) connect(ctx context.Context, network, address string, c Condition
 			return nil, err
 		}
 	}
-	raw, err := l.Namespace.Dial(ctx, network, address)
+	raw, err := l.openSocket(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

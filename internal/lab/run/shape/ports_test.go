@@ -1,0 +1,37 @@
+package shape
+
+import (
+	"net"
+	"sync"
+	"testing"
+)
+
+func TestDevicesThatShareAPortGetTheirOwnAnswers(t *testing.T) {
+	const relays, devices = 10, 5
+	var shared ports
+	var asking sync.WaitGroup
+	for relay := range byte(relays) {
+		conn, err := net.ListenPacket("udp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		for device := range byte(devices) {
+			asking.Go(func() {
+				buffer := make([]byte, 2)
+				_, from, _ := conn.ReadFrom(buffer)
+				conn.WriteTo(buffer, from)
+			})
+			asking.Go(func() {
+				request := []byte{relay, device}
+				if answer := shared.exchange(conn.LocalAddr().String(), request); string(answer) != string(request) {
+					t.Errorf("%v was answered with %v", request, answer)
+				}
+			})
+		}
+	}
+	asking.Wait()
+	if len(shared.open) > devices {
+		t.Errorf("they took %d ports", len(shared.open))
+	}
+}
