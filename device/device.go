@@ -145,7 +145,7 @@ func OpenWith(dir string, o Options, s seam.Seams) (*Device, error) {
 	err = d.host.Start(func(h host.Host) (host.Machine, error) {
 		core, err := endpoint.New(endpoint.Config{
 			Host: h, Store: d.store, Vault: parts.Vault, SpareDeal: parts.SpareDeal, Identity: parts.Identity, Card: parts.Card, RollCalls: &d.rollCalls,
-			Verifier: s.Verifier, Offline: o.Offline, Brief: o.Brief, Notify: d.dispatch, Log: o.Log, FetchLimit: o.FetchLimit,
+			Verifier: s.Verifier, Pairs: s.Pairs, Offline: o.Offline, Brief: o.Brief, Notify: d.dispatch, Log: o.Log, FetchLimit: o.FetchLimit,
 		})
 		if err != nil {
 			return nil, err

@@ -69,6 +69,7 @@ type Config struct {
 	Store    host.Store
 	Vault    host.Vault     // already pinned
 	Verifier trust.Verifier // nil but in the lab
+	Pairs    *proof.Pairs   // likewise
 	Identity *card.Identity
 	Card     *card.Card
 	Offline  bool               // it dials nobody
@@ -116,7 +117,7 @@ func New(config Config) (*Endpoint, error) {
 		Host:     config.Host,
 		Store:    config.Store,
 		Identity: config.Identity,
-		Pairs:    proof.NewPairs(config.Identity.Key, 256),
+		Pairs:    cmp.Or(config.Pairs, proof.DevicePairs(config.Identity.Key)),
 		Chance:   host.NewChance(config.Host),
 		Notify:   config.Notify,
 		Log:      config.Log,

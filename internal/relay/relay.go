@@ -251,6 +251,9 @@ func (r cardObserver) CardChanged(c *card.Card) {
 	if c.Revoked || len(holder.Ends(c)) > 0 {
 		r.stamps.RenewSoon()
 	}
+	if c.HasKey() && !c.Revoked {
+		r.roll.Introduce(c.Name, c.Key)
+	}
 	r.mail.FollowCard(c)
 	r.owner.TellSenders(c)
 	r.claims.TellSenders(c.Name)

@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/trust"
 )
 
@@ -24,6 +25,8 @@ type Seams struct {
 
 	// Verifier lets the devices of one process share the work of reading a roster.
 	Verifier trust.Verifier
+	// Pairs lets them derive their keys before they all start.
+	Pairs *proof.Pairs
 
 	// Gossip accepts the links of neighbours. The device closes it.
 	Gossip net.Listener

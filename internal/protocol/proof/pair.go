@@ -45,9 +45,10 @@ func NewPairs(key ed25519.PrivateKey, remember int) *Pairs {
 	}
 }
 
-// Sparing makes Pairs keep no keyed HMAC for later. That suits many peers that each come seldom.
-func (p *Pairs) Sparing() *Pairs {
-	p.mostKeyed = 1
+// DevicePairs has room for every relay, since each roll needs them all.
+func DevicePairs(key ed25519.PrivateKey) *Pairs {
+	p := NewPairs(key, 2*3*roster.MaxCells)
+	p.mostKeyed = 16
 	return p
 }
 
@@ -59,12 +60,6 @@ func (p *Pairs) With(peer roster.Key) *Pair {
 		p.known.Put(peer, pair)
 	}
 	return pair
-}
-
-// Knows reports whether With would be quick for a key.
-func (p *Pairs) Knows(peer roster.Key) bool {
-	_, known := p.known.Get(peer)
-	return known
 }
 
 func (p *Pairs) derive(peer roster.Key) *Pair {

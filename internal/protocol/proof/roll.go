@@ -1,9 +1,14 @@
 package proof
 
 import (
+	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/subtle"
+	"hash/maphash"
 
+	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/roster"
 )
 
 const rollLabel = "driftwood/2 roll\x00"
@@ -14,6 +19,35 @@ const rollLabel = "driftwood/2 roll\x00"
 // That is the aggregate MAC of Katz and Lindell.
 func (p *Pair) Roll(nonce [12]byte, version uint64) wire.Tag {
 	return p.tag(rollLabel, nonce[:], number(version))
+}
+
+// A RollSigner makes a relay's tags. A relay needs a key for every device of the network, so it keeps the bare keys, in
+// half the memory of Pairs. It is for one goroutine.
+type RollSigner struct {
+	pairs *Pairs
+	// Devices are known by a hash with a secret seed. Two that shared one would get false tags, and visit this relay.
+	seed maphash.Seed
+	keys *recent.Map[uint64, [sha256.Size]byte]
+}
+
+// NewRollSigner remembers about the given number of devices.
+func NewRollSigner(key ed25519.PrivateKey, remember int) *RollSigner {
+	return &RollSigner{NewPairs(key, 0), maphash.MakeSeed(), recent.New[uint64, [sha256.Size]byte](remember)}
+}
+
+// Roll is Pair.Roll, or zero for a key that is not sound. It also reports whether it had to derive the pair, which is slow.
+func (s *RollSigner) Roll(device roster.Key, nonce [12]byte, version uint64) (tag wire.Tag, derived bool) {
+	id := maphash.Bytes(s.seed, device[:])
+	key, known := s.keys.Get(id)
+	if !known {
+		pair := s.pairs.derive(device)
+		if pair == nil {
+			return wire.Tag{}, true
+		}
+		key = pair.key
+		s.keys.Put(id, key)
+	}
+	return (&Pair{key: key, pairs: s.pairs}).Roll(nonce, version), !known
 }
 
 // SumRoll is what a wire.Roll carries for the tags of the relays that are present.

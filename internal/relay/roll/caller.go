@@ -31,11 +31,13 @@ type Caller struct {
 	sentAt  time.Duration // of the last call
 	open    []*call       // that await answers
 	calls   uint64
+
+	newcomers newcomers
 }
 
 type call struct {
 	wire.RollCall
-	requests []request // one for each Asker
+	requests []request // one for each Asker, unless those are newcomers
 
 	awaited   map[*mesh.Peer]int // their places in the roster; nil is this relay
 	tags      [][]wire.Tag       // by place, and then by Asker
@@ -62,8 +64,7 @@ func (c *Caller) Ask(device roster.Key, f *wire.RollRequest, reply func(*wire.Ro
 		c.send()
 	}
 	if c.forming == nil {
-		c.calls++
-		c.forming = &call{RollCall: wire.RollCall{Number: c.calls, Version: f.Version}}
+		c.forming = c.newCall(f.Version)
 		c.leaving.Set(c.node.Host, c.node.Host.Now()+wire.FreshnessWait, c.send)
 	}
 	c.forming.Askers = append(c.forming.Askers, wire.Asker{Device: device, Nonce: f.Nonce})
@@ -74,10 +75,20 @@ func (c *Caller) Ask(device roster.Key, f *wire.RollRequest, reply func(*wire.Ro
 	return true
 }
 
+func (c *Caller) newCall(version uint64) *call {
+	c.calls++
+	return &call{RollCall: wire.RollCall{Number: c.calls, Version: version}}
+}
+
 func (c *Caller) send() {
 	call := c.forming
 	c.forming, c.sentAt = nil, c.node.Host.Now()
 	c.leaving.Stop()
+	c.put(call)
+}
+
+// put sends a call to every relay.
+func (c *Caller) put(call *call) {
 	call.awaited, call.news = make(map[*mesh.Peer]int), true
 	if call.Version != c.node.Version() {
 		call.report() // the seats have changed, so it names nobody
@@ -111,6 +122,10 @@ func (c *Caller) reportAt(call *call, sentAt time.Duration, times []time.Duratio
 func (c *Caller) end(ended *call) {
 	ended.reporting.Stop()
 	c.open = lists.Without(c.open, ended)
+	if ended == c.newcomers.calling {
+		c.newcomers.calling = nil
+		c.callNewcomers()
+	}
 }
 
 // TakeAnswer takes a relay's answer to a call.
