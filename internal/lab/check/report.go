@@ -75,6 +75,7 @@ func (v *Verdict) String() string {
 	}
 	b.WriteString("\n")
 	t := newTable(&b, "", "count", "p50", "p99", "longest")
+	f.Start.write(t)
 	f.writeWaits(t)
 	f.writeFaults(t)
 	f.writeRosters(t)

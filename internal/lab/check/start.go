@@ -28,6 +28,14 @@ func (r *Run) startFigures() Start {
 	return Start{millis(slices.Max(ups) - slices.Min(ups)), summarise(first), summarise(all)}
 }
 
+func (s Start) write(t table) {
+	if s.FirstLink.Count > 0 {
+		t.heading("Starts, all within %v", s.Span)
+		t.times("until one link", s.FirstLink)
+		t.times("until three", s.AllLinks)
+	}
+}
+
 func (d *device) untilLinked(links int) int64 {
 	at := slices.IndexFunc(d.statuses, func(s timed[status]) bool { return s.value.connected >= links })
 	if at < 0 {

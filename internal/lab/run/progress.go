@@ -26,6 +26,9 @@ func (s *share) showProgress(ctx context.Context, l *ledger) error {
 		if err := s.sleepUntil(ctx, t); err != nil {
 			return err
 		}
+		if state := s.service.state(); !state.settled && state.holdups != "" {
+			s.say("roster %d is not settled (%s)", state.version, state.holdups)
+		}
 		if !counted {
 			s.say("%d%% of the workload is done", 100*t/s.plan.SettleAt)
 			continue

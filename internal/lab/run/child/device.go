@@ -12,6 +12,7 @@ import (
 	"tideline.example/driftwood/internal/lab/run/plan"
 	"tideline.example/driftwood/internal/lab/run/shape"
 	"tideline.example/driftwood/internal/lab/system"
+	"tideline.example/driftwood/internal/protocol/proof"
 )
 
 // A device is the lab's side of one client: its link, its clock, and the record of what it says.
@@ -30,7 +31,8 @@ type device struct {
 	state plan.LinkState
 	holds int
 
-	contacts []int // complete before the device opens
+	contacts []int        // complete before the device opens
+	pairs    *proof.Pairs // nil unless they were derived before then
 
 	posts map[int]int // the id of its own send in a post, by that of the first
 
@@ -76,7 +78,7 @@ func newDevice(p *pack, index int, counters *Counters) (*device, error) {
 
 func (d *device) open() (err error) {
 	d.record(history.Event{Kind: history.Up})
-	seams := system.Device{Number: d.number, Dial: d.link.Dial, Observer: d, Log: newLog().With("device", d.number)}
+	seams := system.Device{Number: d.number, Dial: d.pack.names.restoreFor(d.link.Dial), Observer: d, Log: newLog().With("device", d.number)}
 	if site := d.pack.job.Site; site != nil {
 		d.client, err = Peer.Open(*site, seams)
 	} else {

@@ -24,6 +24,7 @@ import (
 	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/proof"
 )
 
 // inboxPage is how many messages are read at once after a restart.
@@ -52,7 +53,7 @@ func openDriftwood(d *device, with system.Device) (system.Client, error) {
 	}
 	var err error
 	if job.Memory != nil {
-		seams.Verifier = d.pack.rosters.advance
+		seams.Verifier, seams.Pairs = d.pack.rosters.advance, d.pairs
 		if seams.Parts, err = d.disklessParts(seams.Clock()); err != nil {
 			return nil, err
 		}
@@ -92,6 +93,22 @@ func openDriftwood(d *device, with system.Device) (system.Client, error) {
 		}
 	}()
 	return c, nil
+}
+
+// derivePairs does ahead of a rush what takes a real device a few hundredths of a second on a core of its own. With 300
+// relays, it would keep the devices that share a core from starting for half a minute.
+func (d *device) derivePairs() error {
+	identity, err := d.pack.job.Memory.Seed.Identity(d.number)
+	if err != nil {
+		return err
+	}
+	d.pairs = proof.DevicePairs(identity.Key)
+	for _, cell := range d.pack.bundle.Roster.Cells {
+		for _, relay := range cell.Relays {
+			d.pairs.With(relay.Key)
+		}
+	}
+	return nil
 }
 
 func (d *device) disklessParts(now host.Reading) (*devicedir.Parts, error) {

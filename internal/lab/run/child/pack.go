@@ -74,6 +74,7 @@ type pack struct {
 	trace   *trace.File
 	alarm   *proc.Alarm
 	devices map[int]*device
+	names   names
 	bundle  *roster.Bundle // shared by devices without a disk
 	rosters verdicts       // and so are these
 
@@ -119,6 +120,9 @@ func newPack(j *PackJob, l *lab) (*pack, error) {
 			return nil, err
 		}
 	}
+	if p.names, err = namesIn(j.Cues); err != nil {
+		return nil, err
+	}
 	if p.alarm, err = proc.NewAlarm(); err != nil {
 		return nil, err
 	}
@@ -138,7 +142,11 @@ func newPack(j *PackJob, l *lab) (*pack, error) {
 	}
 	// A doom keeps its turn, behind the sends that fell due while the pack was down.
 	now := l.elapsed()
-	for _, cue := range j.Cues {
+	for i, cue := range j.Cues {
+		// Each cut lists all the relays that are cut off. Applying a site's one by one would hold up the sends behind them.
+		if next := j.Cues[i+1:]; cue.Kind == plan.Cut && len(next) > 0 && next[0].Kind == plan.Cut && next[0].At == cue.At && next[0].SendsBefore == cue.SendsBefore {
+			continue
+		}
 		if j.End != nil && (cue.At > j.End.At || cue.SendsBefore > j.End.SendsBefore) {
 			continue
 		}
@@ -166,6 +174,13 @@ func (p *pack) open() error {
 	var opens errgroup.Group
 	if p.job.From.IsZero() { // a rush must keep its time, however busy the devices that have started
 		opens.SetLimit(parallelOpens)
+	}
+	for _, d := range p.devices {
+		if p.job.Memory != nil && time.Now().Before(p.job.From) {
+			if err := d.derivePairs(); err != nil {
+				return err
+			}
+		}
 	}
 	time.Sleep(time.Until(p.job.From))
 	next := time.Now()
