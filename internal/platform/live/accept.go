@@ -35,6 +35,7 @@ type door struct {
 	accepts        *rate.Limiter
 	queue          *queue
 	tickets        tickets
+	side           sideDoor
 	maxConnections int64
 	saidFull       rate.Sometimes
 
@@ -234,7 +235,7 @@ func (a *admission) shakeHands(s *socket) (session, error) {
 			return session{}, errCrowded
 		}
 	}
-	if !h.door.queue.wait(h.ctx, s.source, a.socket.abandoned) {
+	if !h.door.side.admits(sourceOf(a.socket)) && !h.door.queue.wait(h.ctx, s.source, a.socket.abandoned) {
 		return session{}, errCrowded
 	}
 	if queued := elapsed() - arrived; queued >= time.Millisecond && a.key != (roster.Key{}) {

@@ -86,10 +86,31 @@ func TestAFleetsQuestionsAreAllAnsweredAndAFloodOfLongOnesIsNot(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, drained := context.WithCancel(t.Context())
 			b, began := &burst{size: size, left: count, drained: drained}, time.Now()
-			answerDatagrams(ctx, b, bytes.Clone)
+			answerDatagrams(ctx, b, echoAll)
 			if b.answered != want || time.Since(began) > 0 {
 				t.Errorf("%d datagrams of %d bytes were answered, in %v", b.answered, size, time.Since(began))
 			}
 		})
 	}
+}
+
+func echoAll(batch []datagram) {
+	for i := range batch {
+		batch[i].answer = batch[i].request
+	}
+}
+
+func TestABusyLoopStillAnswersAFleetsQuestions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 40_000
+		ctx, drained := context.WithCancel(t.Context())
+		b, began := &burst{size: 24, left: count, drained: drained}, time.Now()
+		answerDatagrams(ctx, b, func(batch []datagram) {
+			time.Sleep(5 * time.Millisecond) // for its turn
+			echoAll(batch)
+		})
+		if b.answered != count || time.Since(began) > time.Second {
+			t.Errorf("%d were answered, in %v", b.answered, time.Since(began))
+		}
+	})
 }

@@ -72,6 +72,9 @@ func (h *Host) Dial(route host.Route) host.Link {
 				l.fail(err)
 			}
 		})
+		if opened && h.config.Crowded { // a relay that has just started has had no callers yet
+			h.door.side.openTo(sourceOf(s.socket))
+		}
 		if err == nil && !opened {
 			s.Close()
 		}

@@ -28,6 +28,9 @@ func (h *Host) seat(l *link) {
 	if l.class != host.Stranger && !l.served {
 		h.door.tickets.add(l.peer, l.ticket())
 	}
+	if l.class == host.Relay && !l.served {
+		h.door.side.openTo(sourceOf(l.socket))
+	}
 	l.setServed(l.class != host.Stranger && !l.ended)
 }
 
