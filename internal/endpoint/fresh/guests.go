@@ -133,14 +133,14 @@ func (g *guests) seek() {
 
 // dialNext takes the relay that was dialled longest ago. One that answers datagrams comes sooner.
 func (g *guests) dialNext() {
-	var visits []visit
+	var visits agenda
 	for _, t := range g.sweep.targets {
 		switch {
 		case t.home || t.guest != nil || t.state == silent: // the sweep is dialling it anyway
 		case t.answered:
-			visits = append(visits, visit{t, t.dialledAt - timers.LaterPass})
+			visits = visits.with(visit{t, t.dialledAt - timers.LaterPass})
 		default:
-			visits = append(visits, visit{t, t.dialledAt})
+			visits = visits.with(visit{t, t.dialledAt})
 		}
 	}
 	if next := firstOf(visits, 0); next.target != nil {

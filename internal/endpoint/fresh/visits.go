@@ -1,7 +1,6 @@
 package fresh
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 
 const (
 	usualRelays         = 64 // lists of that length stay on the stack
+	relaysAVisit        = 12 // beyond those, for each further visit in a volley
 	probeBytes          = 52
 	handshakeBytes      = 1150   // what a dial sends, if the relay answers
 	thinAsks, thinDials = 160, 8 // are what the minute has room for, at a thin link's pace
@@ -24,33 +24,6 @@ const (
 	// link on which no other relay has answered them.
 	quickAsks, blindAsks = 4, 2
 )
-
-// A visit is a datagram or a dial that must leave by some time.
-type visit struct {
-	*target
-	by time.Duration
-}
-
-// firstOf returns the most urgent of some visits, and when it must leave for all to be in time with a
-// gap between each two. It returns a nil target if there is none.
-func firstOf(visits []visit, gap time.Duration) visit {
-	if len(visits) == 0 {
-		return visit{}
-	}
-	first := visits[0]
-	for _, v := range visits {
-		if v.by < first.by || (v.by == first.by && v.lot < first.lot) {
-			first = v
-		}
-	}
-	if gap > 0 {
-		slices.SortFunc(visits, func(a, b visit) int { return cmp.Compare(a.by, b.by) })
-		for i, v := range visits {
-			first.by = min(first.by, v.by-time.Duration(i)*gap)
-		}
-	}
-	return first
-}
 
 // soonest returns the visit that is due first. Of those that are due already, it prefers the one that is listed first.
 func (s *sweep) soonest(visits ...visit) (next visit) {
@@ -71,12 +44,20 @@ func (s *sweep) visit() {
 	s.links.Budget().NeedRush(s.needsRush())
 	ask, dial := s.nextAsk(), s.nextDial()
 	if ask.target != nil && ask.by <= now {
-		s.ask(ask.target)
+		volley := s.volley(ask.target, !s.links.Budget().Thin())
+		for _, t := range volley {
+			s.ask(t)
+		}
+		s.askedAt += time.Duration(len(volley)-1) * s.askGap()
 		ask = s.nextAsk()
-		s.stepBy(now + s.askGap()) // that relay's dial is yet to be timed
+		s.stepBy(s.askedAt + s.askGap()) // that relay's dial is yet to be timed
 	}
 	if dial.target != nil && dial.by <= now && !s.holdsDial(ask) {
-		s.dial(dial.target)
+		volley := s.volley(dial.target, !s.slow())
+		for _, t := range volley {
+			s.dial(t)
+		}
+		s.dialledAt += time.Duration(len(volley)-1) * s.dialGap()
 	}
 	if ask.target != nil {
 		s.stepBy(ask.by)
@@ -112,7 +93,7 @@ func (s *sweep) timeLink() {
 }
 
 func (s *sweep) nextAsk() visit {
-	first, quick, later := make([]visit, 0, usualRelays), make([]visit, 0, usualRelays), make([]visit, 0, usualRelays)
+	first, quick, later := make(agenda, 0, usualRelays), make(agenda, 0, usualRelays), make(agenda, 0, usualRelays)
 	// The first datagrams leave early enough that each relay could still be dialled in time. A thin link has
 	// no time for so many dials, and so allows only for the datagrams.
 	due, again, gap := timers.SweepDue-s.headStart(), timers.LaterPass, s.dialGap()
@@ -121,27 +102,28 @@ func (s *sweep) nextAsk() visit {
 	} else if s.links.Alive() {
 		again = timers.KeepAlive // or a short break at one visit would cost most of a minute
 	}
+	queued, repeatWait, tries := s.links.Queued(), s.repeatWait(), s.tries()
 	for _, t := range s.targets {
 		switch {
 		case s.probes.Pending(t.relay.Key):
 		case t.state == unvisited:
-			first = append(first, visit{t, t.clearAt + due})
+			first = first.with(visit{t, t.clearAt + due})
 			if at, early := s.earlyAsk(t); early {
-				quick = append(quick, visit{t, at})
+				quick = quick.with(visit{t, at})
 			}
-		case s.repeats(t) && s.links.Queued():
-			quick = append(quick, visit{t, s.env.Now() + time.Second})
-		case s.repeats(t):
-			quick = append(quick, visit{t, t.askedAt + s.repeatWait()})
+		case t.repeats(tries) && queued:
+			quick = quick.with(visit{t, s.env.Now() + time.Second})
+		case t.repeats(tries):
+			quick = quick.with(visit{t, t.askedAt + repeatWait})
 		default:
-			later = append(later, s.routine(t, t.askedAt+again, t.askAfter))
+			later = later.with(s.routine(t, t.askedAt+again, t.askAfter))
 		}
 	}
 	next := firstOf(first, gap)
 	if next.target != nil {
 		next.by = max(next.by, s.rollDue(next.target))
 	}
-	next = s.soonest(next, firstOf(quick, 0), s.spread(firstOf(later, s.askGap()), s.askedAt, timers.LaterPass))
+	next = s.soonest(next, firstOf(quick, 0), s.spread(s.ahead(firstOf(later, s.askGap()), 0), s.askedAt, timers.LaterPass))
 	next.by = max(next.by, s.askedAt+s.askGap(), s.pausedUntil, s.links.DiallingUntil())
 	return next
 }
@@ -169,10 +151,17 @@ func (s *sweep) earlyAsk(t *target) (at time.Duration, early bool) {
 	return t.clearAt + timers.HomeFirst, true
 }
 
-// repeats reports whether a silent relay is soon asked again, in case its datagram was lost.
-func (s *sweep) repeats(t *target) bool {
-	return t.falseClaims == 0 && (t.asks < blindAsks || (t.asks < quickAsks && (s.trusted() || !s.slow())))
+// tries is how many datagrams a silent relay is sent in a row, in case some are lost.
+func (s *sweep) tries() int {
+	if s.trusted() || !s.slow() {
+		return quickAsks
+	}
+	return blindAsks
 }
+
+func (t *target) repeats(tries int) bool { return t.falseClaims == 0 && t.asks < tries }
+
+func (s *sweep) repeats(t *target) bool { return t.repeats(s.tries()) }
 
 func (s *sweep) ask(t *target) {
 	t.state, t.asks, t.answered, s.askedAt = max(t.state, asked), t.asks+1, false, s.env.Now()
@@ -191,55 +180,67 @@ func (s *sweep) asked(relay roster.Relay) {
 }
 
 func (s *sweep) nextDial() visit {
-	var claimants []visit
-	first, later := make([]visit, 0, usualRelays), make([]visit, 0, usualRelays)
+	var claimants agenda
+	first, later := make(agenda, 0, usualRelays), make(agenda, 0, usualRelays)
 	period := timers.DialDue - min(s.links.DialGrace(), timers.DialDue-timers.SweepDue)
 	if s.links.Revoked() {
 		period = timers.IdlePass
 	}
+	grace := s.datagramsGrace()
 	for _, t := range s.targets {
 		switch {
 		case t.state == unvisited || t.guest != nil || s.probes.Pending(t.relay.Key):
 		case t.home && !s.links.Awaits(t.relay.Key):
 		case t.state == asked:
-			first = append(first, visit{t, s.firstDial(t)})
+			first = first.with(visit{t, s.firstDial(t, grace)})
 		case t.state == claiming:
-			claimants = append(claimants, visit{t, s.firstDial(t)})
+			claimants = claimants.with(visit{t, s.firstDial(t, grace)})
 		default:
-			later = append(later, s.routine(t, t.dialledAt+period, t.dialAfter))
+			later = later.with(s.routine(t, t.dialledAt+period, t.dialAfter))
 		}
 	}
-	next := s.soonest(firstOf(first, 0), s.spread(firstOf(later, s.dialGap()), s.dialledAt, period), firstOf(claimants, 0))
+	next := s.soonest(firstOf(first, 0), s.spread(s.ahead(firstOf(later, s.dialGap()), s.answerWait()), s.dialledAt, period), firstOf(claimants, 0))
 	next.by = max(next.by, s.dialledAt+s.dialGap(), s.pausedUntil)
 	return next
 }
 
-// firstDial is when a relay has had its time to answer by datagram. A dial costs a relay a hundred times as much, so
+// datagramsGrace is a relay's time to answer by datagram. A dial costs a relay a hundred times as much, so
 // while datagrams pass it waits for the repeats, as far as P3 allows. A slow link on which only TCP may pass has
 // no time to wait at all.
-func (s *sweep) firstDial(t *target) time.Duration {
-	at := t.firstAskedAt
-	if s.trusted() {
-		at += max(s.answerWait(), min(quickAsks*s.answerWait(), timers.LongestRepeats))
-	} else if !s.slow() {
-		at += s.answerWait()
+func (s *sweep) datagramsGrace() time.Duration {
+	switch {
+	case s.trusted():
+		return max(s.answerWait(), min(quickAsks*s.answerWait(), timers.LongestRepeats))
+	case s.slow():
+		return 0
 	}
+	return s.answerWait()
+}
+
+func (s *sweep) firstDial(t *target, grace time.Duration) time.Duration {
+	at := t.firstAskedAt + grace
 	if !s.progress.hurried() && t.clearAt <= s.progress.since {
 		at = max(at, s.rollDue(t)) // it was asked early, and its dial keeps the usual time
 	}
 	return at
 }
 
-// routine times a later visit, which is brought forward to the latest keep-alive if it would fall before the next.
-// A device with no link shuns nobody: the roster may have been lost on its way, and that relay may be the only one in reach.
+// routine times a later visit. A device with no link shuns nobody: the roster may have been lost on its way, and that
+// relay may be the only one in reach.
 func (s *sweep) routine(t *target, at, shunnedUntil time.Duration) visit {
 	if s.links.Alive() {
 		at = max(at, shunnedUntil)
 	}
-	if at < s.aheadUntil {
-		at = min(at, s.aheadUntil-timers.KeepAlive)
-	}
 	return visit{t, at}
+}
+
+// ahead brings a later visit forward to the latest keep-alive, if it would fall before the next. It still lets that
+// keep-alive's roll answer first, and then waits some more. So a relay that has come back is not met by a whole network.
+func (s *sweep) ahead(v visit, wait time.Duration) visit {
+	if v.by < s.aheadUntil {
+		v.by = min(v.by, s.aheadUntil-timers.KeepAlive+s.rollTime()+wait)
+	}
+	return v
 }
 
 // spread has a device with no link make its routine visits evenly, to notice soon that the network is back.

@@ -110,6 +110,9 @@ const (
 const (
 	// RollRetry is how long a roll that lacks relays waits for them, before another path is tried.
 	RollRetry = 5 * time.Second
+	// UnansweredRoll is the same for a quick link's roll that has had no answer at all. The next path's answer then comes
+	// before a device of a large network must begin to visit every relay.
+	UnansweredRoll = 3 * time.Second
 	// RollGrudge is how long a false tag, or a path that left out relays, is remembered.
 	RollGrudge = 10 * time.Minute
 
