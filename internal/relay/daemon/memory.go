@@ -17,6 +17,7 @@ const (
 	mostPercent    = 300
 	headroomTime   = 4         // seconds of allocation
 	mostHeadroom   = 192 << 20 // unless that is less than leastPercent
+	fullHeap       = 320 << 20 // beyond which it may grow by only one second's allocation
 	quietRate      = 4 << 20   // bytes allocated a second
 	leastSlack     = 6 << 20   // that is worth giving back
 	handshakeWaste = 80 << 10  // somewhat more than a new link allocates
@@ -53,7 +54,8 @@ func (d *daemon) sizeHeap(ctx context.Context) {
 }
 
 func gcPercent(live, rate uint64) int {
-	return int(min(max(100*min(headroomTime*rate, mostHeadroom)/max(live, 1), leastPercent), mostPercent))
+	headroom := min(headroomTime*rate, mostHeadroom, max(fullHeap-min(live, fullHeap), rate))
+	return int(min(max(100*headroom/max(live, 1), leastPercent), mostPercent))
 }
 
 type heap struct{ allocated, live, held uint64 }
