@@ -5,8 +5,8 @@ import (
 	"context"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -45,95 +45,87 @@ func (l *Link) openSocket(ctx context.Context, network, address string) (net.Con
 }
 
 // ports are the UDP sockets of a process. Answers are sealed, so only its source says which datagram one belongs to.
-// Each socket therefore awaits one answer from each relay at most.
+// Each socket therefore awaits one answer from each relay at most. They share no lock, since in a busy process
+// whoever holds one may wait seconds to run again.
 type ports struct {
-	resolved sync.Map // a netip.AddrPort for each address
-
-	mu   sync.Mutex
-	open []*port
+	byAddress, bySource sync.Map // each relay's *peer
+	sockets             [mostPorts]struct {
+		opening sync.Once
+		conn    *net.UDPConn // nil if it could not be opened
+	}
 }
 
-type port struct {
-	conn     *net.UDPConn
-	awaiting map[netip.AddrPort]chan []byte
+type peer struct {
+	at       netip.AddrPort
+	awaiting [mostPorts]atomic.Pointer[chan []byte] // by socket
 }
 
 // exchange returns nil if no answer comes.
 func (ps *ports) exchange(address string, request []byte) []byte {
-	to, err := ps.resolve(address)
+	to, err := ps.peerAt(address)
 	if err != nil {
 		return nil
 	}
 	answers := make(chan []byte, 1)
-	p := ps.reserve(to, answers)
-	if p == nil {
-		return nil
+	for i := range to.awaiting {
+		conn := ps.socket(i)
+		if conn == nil || !to.awaiting[i].CompareAndSwap(nil, &answers) {
+			continue
+		}
+		defer to.awaiting[i].Store(nil)
+		conn.WriteToUDPAddrPort(request, to.at)
+		select {
+		case answer := <-answers:
+			return answer
+		case <-time.After(answerTime):
+			return nil
+		}
 	}
-	defer ps.release(p, to)
-	p.conn.WriteToUDPAddrPort(request, to)
-	select {
-	case answer := <-answers:
-		return answer
-	case <-time.After(answerTime):
-		return nil
-	}
+	return nil
 }
 
-func (ps *ports) resolve(address string) (netip.AddrPort, error) {
-	if known, ok := ps.resolved.Load(address); ok {
-		return known.(netip.AddrPort), nil
+func (ps *ports) peerAt(address string) (*peer, error) {
+	known, ok := ps.byAddress.Load(address)
+	if !ok {
+		found, err := net.ResolveUDPAddr("udp", address)
+		if err != nil {
+			return nil, err
+		}
+		at := unmapped(found.AddrPort())
+		known, _ = ps.bySource.LoadOrStore(at, &peer{at: at})
+		ps.byAddress.Store(address, known)
 	}
-	found, err := net.ResolveUDPAddr("udp", address)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	to := unmapped(found.AddrPort())
-	ps.resolved.Store(address, to)
-	return to, nil
+	return known.(*peer), nil
 }
 
 func unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }
 
-// reserve returns nil if no socket is free for that relay, and no other can be opened.
-func (ps *ports) reserve(to netip.AddrPort, answers chan []byte) *port {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	at := slices.IndexFunc(ps.open, func(p *port) bool { return p.awaiting[to] == nil })
-	if at < 0 {
-		if len(ps.open) == mostPorts {
-			return nil
-		}
+func (ps *ports) socket(i int) *net.UDPConn {
+	s := &ps.sockets[i]
+	s.opening.Do(func() {
 		conn, err := net.ListenUDP("udp", nil)
-		if err != nil {
-			return nil
+		if err == nil {
+			s.conn = conn
+			go ps.read(i, conn)
 		}
-		at, ps.open = len(ps.open), append(ps.open, &port{conn, make(map[netip.AddrPort]chan []byte)})
-		go ps.read(ps.open[at])
-	}
-	ps.open[at].awaiting[to] = answers
-	return ps.open[at]
-}
-
-func (ps *ports) release(p *port, to netip.AddrPort) {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	delete(p.awaiting, to)
+	})
+	return s.conn
 }
 
 // read lasts as long as the process.
-func (ps *ports) read(p *port) {
+func (ps *ports) read(i int, conn *net.UDPConn) {
 	buffer := make([]byte, maxDatagram)
 	for {
-		n, from, err := p.conn.ReadFromUDPAddrPort(buffer)
-		if err != nil {
+		n, source, err := conn.ReadFromUDPAddrPort(buffer)
+		from, known := ps.bySource.Load(unmapped(source))
+		if err != nil || !known {
 			continue // some systems report here that an earlier datagram was refused
 		}
-		ps.mu.Lock()
-		answers := p.awaiting[unmapped(from)]
-		ps.mu.Unlock()
-		select {
-		case answers <- bytes.Clone(buffer[:n]):
-		default:
+		if answers := from.(*peer).awaiting[i].Load(); answers != nil {
+			select {
+			case *answers <- bytes.Clone(buffer[:n]):
+			default:
+			}
 		}
 	}
 }

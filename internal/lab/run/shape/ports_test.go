@@ -31,7 +31,7 @@ func TestDevicesThatShareAPortGetTheirOwnAnswers(t *testing.T) {
 		}
 	}
 	asking.Wait()
-	if len(shared.open) > devices {
-		t.Errorf("they took %d ports", len(shared.open))
+	if shared.sockets[devices].conn != nil {
+		t.Error("they took more ports than one relay needs")
 	}
 }
