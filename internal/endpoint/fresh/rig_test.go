@@ -34,6 +34,7 @@ type rig struct {
 	accepts, answers func(roster.Key) bool // dials, and datagrams
 	proves, rolls    func(through roster.Key) bool
 	absent           func(roster.Key) bool // from the roll
+	gathering        time.Duration         // by which a roll is slower than a proof
 	claims           []byte                // what datagrams are told that the device lacks
 	ahead            uint64                // of the device's roster, the proofs' version
 	revoked          bool
@@ -203,7 +204,7 @@ func (r *rig) takeFrame(l *envtest.Link, f wire.Frame) {
 	case *wire.RollRequest:
 		if r.rolls(l.Key) {
 			roll := r.rollFor(f)
-			r.reply(l, r.trip, func(p *links.Path) { r.TakeRoll(p, roll) })
+			r.reply(l, r.trip+r.gathering, func(p *links.Path) { r.TakeRoll(p, roll) })
 		}
 	}
 }

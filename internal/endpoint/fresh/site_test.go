@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/envtest"
 	"tideline.example/driftwood/roster"
@@ -37,16 +38,19 @@ func TestEachRelayOfALostSiteIsTriedInTimeAndInFewVolleys(t *testing.T) {
 }
 
 func TestASiteThatIsBackOnTheRollIsNotVisited(t *testing.T) {
-	r := settled(t, 20, quick)
-	r.loseSite()
-	r.run(3 * minute)
-	for before := r.keepAlives; r.keepAlives == before; {
-		r.run(10 * milli)
+	for extra := range timedEvery { // a proof that times the link does not wait for the roll
+		r := settled(t, 20, quick)
+		r.gathering = wire.RollWait
+		r.loseSite()
+		r.run(3*minute + time.Duration(extra)*timers.KeepAlive)
+		for before := r.keepAlives; r.keepAlives == before; {
+			r.run(10 * milli)
+		}
+		r.run(15 * second)
+		r.absent, r.answers, r.accepts = none, all, all
+		dials, datagrams := r.during(2 * minute)
+		r.Expect(dials == 0 && datagrams == 0, "it got %d dials and %d datagrams", dials, datagrams)
 	}
-	r.run(15 * second)
-	r.absent, r.answers, r.accepts = none, all, all
-	dials, datagrams := r.during(2 * minute)
-	r.Expect(dials == 0 && datagrams == 0, "it got %d dials and %d datagrams", dials, datagrams)
 }
 
 func TestARollThatADeadPathSwallowsCausesNoSweep(t *testing.T) {
