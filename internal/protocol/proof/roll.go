@@ -22,7 +22,7 @@ func (p *Pair) Roll(nonce [12]byte, version uint64) wire.Tag {
 }
 
 // A RollSigner makes a relay's tags. A relay needs a key for every device of the network, so it keeps the bare keys, in
-// half the memory of Pairs. It is for one goroutine.
+// three fifths of the memory of Pairs. It is for one goroutine.
 type RollSigner struct {
 	pairs *Pairs
 	// Devices are known by a hash with a secret seed. Two that shared one would get false tags, and visit this relay.
