@@ -42,7 +42,7 @@ Each excuse goes by what the simulation did, or saw on the wire and the disks. T
 | A saved blob is on an honest disk (`excuseRotBeside`) | One copy has rotted unseen, and the only other relay that had it turns or loses its disk. | Both of its two disks have failed, which promise 2 does not cover. Rot can come the moment after any check. | **Yes.** It excused the whole message, and turned off two checks by name for the whole run. It now covers that blob, and mail that waits behind it if it is a body. |
 | Overtaken mail is marked `late` (`clocksHideOrder`) | Two wrong clocks of relays. One of the sender's own used to do, and no longer does. | Dates come from two relays. | **Yes.** Any two of any cell would do. They must now have spoken to that sender while wrong. |
 | Gaps, order, and `saved` going back | A letter that does not open: a thief's, one that `Fickle` spoils, or a protected one that reaches a store without its keys | "Saved, and then refused". It used to be an excused `garbled` message. For an emptied store it is the price of forward secrecy. | No |
-| A state never goes back; order by name | In camps only: an ack that a revoked phone gave nearby; mail that follows a letter whose 55 s had run out | A thief's ack must not count. | No |
+| A state never goes back; order by name | In camps only: an ack that a revoked phone gave nearby; mail that follows a letter whose 55 s had run out, or that was written before the replaced phone saved more (`Random` 22000275). What is passed must come `late`. | A thief's ack must not count, and two phones that write at once have no order. | No |
 | A claim's ack is true; no file is given up early | A former phone or a lost store has answered for that file. | The relays have deleted it. | No |
 | A life's length (`watchLives`) | A wrong clock, after a boot whose earlier starts died before one commit | The disk is what it was before the boot. | No. A device that never stored a clock is no longer excused. |
 | A life's start (`beginUnmarkedLives`) | Two stalled commits of that disk, where it was 15 s | The simulated disk can take that long. | No |

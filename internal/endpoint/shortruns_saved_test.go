@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
@@ -172,9 +173,12 @@ func TestASearchFromBeforeTheLinkWasUpDoesNotCount(t *testing.T) {
 					s.from.Layer = func(h host.Host, start func(host.Host) host.Machine) host.Machine {
 						return start(lateHost{h, 0, h.Now() + down})
 					}
-					if m, _ := s.sendBriefly(s.from); m.Saved {
-						t.Error("it showed mail as saved under the old roster")
+					s.from.Hear = func(e report.Event) { // its first dial that works may be to the one relay
+						if e.Kind == report.Vouched && !s.from.Current() {
+							t.Error("it showed mail as saved under the old roster")
+						}
 					}
+					s.sendBriefly(s.from)
 				})
 			})
 		}

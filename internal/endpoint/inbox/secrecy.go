@@ -3,6 +3,7 @@ package inbox
 import (
 	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -24,7 +25,7 @@ func (in *Inbox) takeKeyLetter(way Way, f *wire.Deliver, ref wire.Ref, from *car
 func (in *Inbox) expectsSoundSealing(q *queue, h *held) bool {
 	from := in.ledger.correspondent(q.name)
 	followsUnprotected := h.letter.Form == wire.Ticked && !h.letter.After.IsZero() && h.letter.After.ID == from.last && !from.lastTicked
-	return followsUnprotected && !q.hasOpened(h.ref) && in.env.Now() < max(h.since, q.movedAt)+2*in.links.Budget().RetryTimeout()
+	return followsUnprotected && !q.hasOpened(h.ref) && in.env.Now() < max(h.since, q.movedAt)+timers.AwayAfter+2*in.links.Budget().RetryTimeout()
 }
 
 // eraseKeyOf follows a letter whose id is known, at the latest in this transaction.

@@ -137,9 +137,11 @@ func (d *Device) hasUnreportedAck(m *Message, owners []*Relay) bool {
 }
 
 // hadGivenUpOn reports whether a member had already waited in vain for a saved message, and let one pass it that a later one follows.
+// It cannot wait at all for one that a replaced phone saved only after its successor had begun to write.
 func (d *Device) hadGivenUpOn(saved, later *Message) bool {
 	return d.Camp != nil && slices.ContainsFunc(d.Inbox, func(first *Message) bool {
-		return later.follows(first) && first.sentAt > saved.savedIn.at && first.receivedAt-first.sentAt >= longestHold
+		waitedInVain := first.sentAt > saved.savedIn.at && first.receivedAt-first.sentAt >= longestHold
+		return later.follows(first) && ((saved.From.Revoked && first.sentAt < saved.savedIn.at) || waitedInVain)
 	})
 }
 
