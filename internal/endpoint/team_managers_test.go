@@ -287,3 +287,18 @@ func TestASecondManagersFarewellThatOvertakesTheFirstListCounts(t *testing.T) {
 		t.Errorf("her team is %v", state)
 	}
 }
+
+func TestARestoredMemberCatchesUpThoughAllTheManagersThatItKnewHaveLeft(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.ByCommand = true
+	backup := sim.BackUpAndRestart(w.c)
+	w.Must(w.update(w.manager, team.Update{Remove: just(w.manager)}))
+	w.expectOut(w.manager, w.a, w.b)
+	w.Must(w.update(w.a, team.Update{Remove: just(w.a), Appoint: just(w.b)}))
+	w.expectOut(w.a, w.b, w.c)
+	w.manager.Destroy()
+	w.PublishCards(w.manager.Revoke())
+	w.Run(sim.Soon)
+	w.c.Restore(backup)
+	w.awaitList(w.b, w.c)
+}
