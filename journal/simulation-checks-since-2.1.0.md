@@ -47,7 +47,7 @@ Each excuse goes by what the simulation did, or saw on the wire and the disks. T
 | A life's length (`watchLives`) | A wrong clock, after a boot whose earlier starts died before one commit | The disk is what it was before the boot. | No. A device that never stored a clock is no longer excused. |
 | A life's start (`beginUnmarkedLives`) | Two stalled commits of that disk, where it was 15 s | The simulated disk can take that long. | No |
 | Every cell ends safe to burn | The operator writes off a removed relay's lost store, or a file's last copy that rotted. She republishes if `status` says so of every cell. | The manual asks for those steps. | **Yes.** Any removed relay's word would do. The storm must now have meddled with its disk. |
-| The devices come to rest | The two minutes begin when the last copy of a device has stopped. | See below. | Stricter too: questions and surveys count as unrest. |
+| The devices come to rest | The two minutes begin when the last copy of a device has stopped. They begin again while asks or grants still leave, up to two for each pair. | See below. Those trickle out on purpose. | Stricter too: questions and surveys count as unrest. |
 
 **The last is new.** In `Harsh` 9001839 at 66819eb4 a copy ran for 57 s of those two minutes. When it stopped, its letter went to the device, which asked about it 18.5 s into
 a quiet of which the check wants 20. A running copy is a fault that has not healed, as `Settle` already allows. The first guess, that the surveys never end, was wrong: each wait was twice the last.
