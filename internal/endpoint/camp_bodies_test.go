@@ -46,18 +46,31 @@ func TestLargeBodiesFromACampReachARestoredPhoneInOrder(t *testing.T) {
 	}
 }
 
-func TestLargeBodiesThatWerePassedOverAreNotLateIfTheyComeInOrder(t *testing.T) {
-	o := newOutpost(t, sim.Config{})
-	o.ByCommand = true
-	o.town.Restore(sim.BackUpAndRestart(o.town))
-	mail := sim.SendSome(o.member, o.town, 3, 300_000)
-	o.Await("the letters to leave", minute, func() bool { return len(mail[2].Letters) > 0 })
-	o.courier.Kill()
-	o.member.Rate = 5_000
-	o.cut.Heal()
-	o.Await("the letters to go up the link", 2*minute, func() bool { return o.town.Home()[0].Holds(mail[2]) })
-	o.member.Kill()
-	o.Run(10 * minute)
-	o.member.Start()
-	o.AwaitReceived(10*minute, mail...) // the simulation checks their marks
+func TestMailThatWasSealedInACampReachesNoRelayAheadOfALargeBody(t *testing.T) {
+	for _, way := range []string{"link", "stick"} {
+		t.Run(way, func(t *testing.T) {
+			o, stick := newOutpost(t, sim.Config{}), new(sim.Stick)
+			o.courier.Kill()
+			o.ByCommand, o.member.Rate = true, 10_000
+			backup := sim.BackUpAndRestart(o.second)
+			mail := []*sim.Message{o.member.Send(o.second, 2<<20), o.member.Send(o.second, 100)}
+			o.Await("the letters to leave", minute, func() bool { return len(mail[1].Letters) > 0 })
+			o.second.Kill()
+			o.cut.Heal()
+			if way == "link" {
+				o.Await("a letter to go up the link", 2*minute, func() bool { return o.second.Home()[0].Holds(mail[0]) })
+				o.Run(5 * second)
+			}
+			o.cut = o.Confine(o.member)
+			o.second.Restore(backup)
+			o.Run(minute)
+			if way == "stick" {
+				o.member.Swap(stick)
+				o.town.Swap(stick)
+			}
+			o.Never("the text passes the body", 10*minute, func() bool { return mail[1].Received })
+			o.cut.Heal()
+			o.AwaitReceived(10*minute, mail...)
+		})
+	}
 }

@@ -7,6 +7,7 @@ In another run it got them in order, and marked one as late.
 A phone that went back passes over a letter whose body its relays lack, since its lost store may have fetched that. And a letter that had been passed over
 counted as late once any other was shown, even the one before it.
 
-**Fix.** A letter goes in a pouch only with its body, or after that has made a trip. A letter that comes straight after one which came in time is not late.
+**Fix.** A letter goes in a pouch only with its body, or after that has made a trip. One that was sealed in a camp behind an unsaved body goes up no link before that is saved.
+A letter that comes straight after one which came in time is not late.
 
-**Test.** `TestLargeBodiesFromACampReachARestoredPhoneInOrder`, `TestLargeBodiesThatWerePassedOverAreNotLateIfTheyComeInOrder`.
+**Test.** `TestLargeBodiesFromACampReachARestoredPhoneInOrder`, `TestMailThatWasSealedInACampReachesNoRelayAheadOfALargeBody`, `TestLettersThatWerePassedOverAreNotLateIfTheyComeInOrder`.

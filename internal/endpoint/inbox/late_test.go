@@ -25,3 +25,17 @@ func TestAFormerPhonesMailIsLateAfterItsReplacementsWhateverItsDates(t *testing.
 		r.has("one", "four", "two*", "three*", "five")
 	}
 }
+
+func TestLettersThatWerePassedOverAreNotLateIfTheyComeInOrder(t *testing.T) {
+	r := start(t)
+	w := r.writer("bilal")
+	one := w.writes("one")
+	two := w.writes("two", after(one))
+	r.do(func() {
+		r.in.ledger.pass("bilal", one.Letter.ID)
+		r.in.ledger.pass("bilal", two.Letter.ID)
+	})
+	r.a.says(one, two)
+	r.wait(second, r.owners()...)
+	r.has("one", "two")
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -108,6 +109,9 @@ func (s *stream) nextUpload() *message {
 	m := s.after(s.sent)
 	if m == nil || m.pos > s.durable || s.standing != addressed {
 		return nil
+	}
+	if before := s.before(m.pos); before != nil && before.holdsBack() && m.shown < report.Saved {
+		return nil // it was sealed to be carried
 	}
 	awaitsOwners := s.wait.latest.outcome != unanswered && len(s.unconfirmed()) > 0
 	if awaitsOwners || (s.cramped > 0 && len(s.flights) > 0) {

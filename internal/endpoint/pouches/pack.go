@@ -174,6 +174,9 @@ func (p *packing) addLetters(names []string, added map[wire.ID]bool, repeats boo
 		return added[ref.ID] || (p.Outbox.WasAtRelays(ref.ID) && !owed) != repeats
 	}
 	take := func(f *wire.Upload) bool {
+		if before, _ := p.Outbox.UnsavedBody(f.Letter.After.ID); before.Size > pouch.MaxBlob {
+			return false // it was sealed for a neighbour
+		}
 		if body, owed := p.owedBody(f.Letter.ID); owed && !p.addBody(body) {
 			return false
 		}
