@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"tideline.example/driftwood/device"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
@@ -33,6 +35,8 @@ func TestEveryWarningHasItsArabic(t *testing.T) {
 	p.run(`import("./words.js").then((words) => window.fromDevice = words.fromDevice)`)
 	p.until(`!!window.fromDevice`)
 	for _, warning := range warnings {
-		p.until(`!/[a-z]/.test(fromDevice(%s))`, warning)
+		if dt.Must(chromedp.Run(p.tab, chromedp.Evaluate[bool](script(`Boolean(fromDevice(%s).match(/[a-z]/))`, warning)))) {
+			t.Errorf("page/languages/ar.js lacks %q", warning)
+		}
 	}
 }
