@@ -116,7 +116,7 @@ func (bs *bags) keep(slot pouch.Slot, set pouch.Set, from source) *bag {
 	// Only replies make pouches smaller. A courier that had no room left for any would stay full for good.
 	var forReplies int64
 	if from == fromMember && set.Size() > b.pouch.size() {
-		forReplies = min(bs.bytes+set.Size(), pouch.MaxCarried/4)
+		forReplies = min(bs.pouchBytes()+set.Size(), pouch.MaxCarried/4)
 	}
 	if (!known && len(bs.all) >= pouch.MaxEntries) || !bs.hasRoom(set.Size()+forReplies, b.pouch.size()) {
 		return nil
@@ -129,6 +129,14 @@ func (bs *bags) keep(slot pouch.Slot, set pouch.Set, from source) *bag {
 	bs.empty(b, &b.pouch)
 	bs.add(b, &b.pouch, set)
 	return b
+}
+
+// pouchBytes leaves out the replies, which need none of their own.
+func (bs *bags) pouchBytes() (bytes int64) {
+	for _, b := range bs.all {
+		bytes += b.pouch.size()
+	}
+	return bytes
 }
 
 // addReplies reports whether there was room. Those to another pouch go.
