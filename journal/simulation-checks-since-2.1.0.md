@@ -53,7 +53,7 @@ Each excuse goes by what the simulation did, or saw on the wire and the disks. T
 a quiet of which the check wants 20. A running copy is a fault that has not healed, as `Settle` already allows. The first guess, that the surveys never end, was wrong: each wait was twice the last.
 
 Three excuses of the new features were narrowed with these. A storm ends a device's block only if its store has never had a deal, and not if it has lost one.
-And an ack that a revoked phone sends to an honest relay no longer excuses its message from going to the replacement. A phone that had made any pouch
+And an ack that a revoked phone sends to an honest relay no longer excuses its message from going to the replacement, though an earlier ack whose sum covers it now does (`Harsh` 23000254). A phone that had made any pouch
 counted as having had all of a thief's letters; the checks now open the relays' replies, and see which it was sent.
 
 `excuses_test.go` shows where the excuses for acks, bodies, rot and clocks end.

@@ -123,9 +123,21 @@ func (m *Message) mayBeRecalled() bool {
 // isOwedToReplacement reports whether no relay has had any of those acks, and no other phone has acknowledged the message.
 func (m *Message) isOwedToReplacement() bool {
 	return m.mayBeRecalled() && !slices.ContainsFunc(m.Letters, func(l *Letter) bool {
-		ack := l.Ack()
-		return ack != nil && (!l.To.Revoked || ack.toRelay || len(ack.reached) > 0)
+		return l.acknowledged() && (!l.To.Revoked || l.relaysHadAck())
 	})
+}
+
+// relaysHadAck reports whether any has had an acknowledged letter's ack, or a later one whose sum covers it.
+func (l *Letter) relaysHadAck() bool {
+	if ack := l.Ack(); ack.toRelay || len(ack.reached) > 0 {
+		return true
+	}
+	for _, next := range l.To.Net.Letters {
+		if next.To == l.To && next.Sent.After == l.Ref && next.acknowledged() && next.Ack().Sent[0].RunSum != (wire.ID{}) && next.relaysHadAck() {
+			return true
+		}
+	}
+	return false
 }
 
 // hasUnreportedAck reports whether an owner lacks an ack that the device gave nearby. The message's delivery then says nothing of what the owners know.
