@@ -111,6 +111,11 @@ func (x *transmitter) phaseEnd(s *stream, phase phase) time.Duration {
 		return min(x.window.Due(s.flights[0].Flight, patience), w.latest.heardAt+patience)
 	case phase == sending && len(s.flights[0].copies) > 0:
 		return x.window.Due(s.flights[0].Flight, timeout) + s.flights[0].copiedAt - s.flights[0].At
+	case phase == sending && s.hasBacklog():
+		// Its letters share TLS records, as their receipts do with mail, and none of a record is read before all has come.
+		first := s.flights[0].Flight
+		first.Size = max(first.Size, wire.MaxPart)
+		return x.window.Due(first, patience)
 	case phase == sending:
 		return x.window.Due(s.flights[0].Flight, patience)
 	case phase == probing:
@@ -169,12 +174,16 @@ func (x *transmitter) flush() {
 		x.serve(l)
 	}
 	x.servePolls()
+	now := x.env.Now()
 	for p := range priorities {
-		x.turns[p].Serve(&x.window, func(s *stream) (has, small bool) {
+		x.turns[p].Serve(&x.window, now, func(s *stream) (has, small bool) {
 			m := s.nextUpload()
 			s.inTurn[p] = m != nil
 			return m != nil, m != nil && len(s.flights) < pace.SmallAtOnce && m.row.TextSize() <= pace.Small
 		}, x.upload)
+		if at := x.window.HeldUntil(); at > now && x.turns[p].Len() > 0 {
+			x.nextFlush.NoLater(x.env.Host, at, x.flush)
+		}
 	}
 }
 

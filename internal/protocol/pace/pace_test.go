@@ -77,7 +77,7 @@ func TestASmallLetterPassesAFullWindow(t *testing.T) {
 	var sent []string
 	left := map[string]int{"photo": 100, "text": 1}
 	serve := func() {
-		turns.Serve(&w, func(name string) (bool, bool) { return left[name] > 0, name == "text" }, func(name string) {
+		turns.Serve(&w, 0, func(name string) (bool, bool) { return left[name] > 0, name == "text" }, func(name string) {
 			left[name]--
 			sent = append(sent, name)
 			w.Launch(map[string]int{"photo": wire.MaxPart, "text": 300}[name], 0)
@@ -169,7 +169,7 @@ func TestSmallLettersThatKeepTheWindowFullLeaveALargeOneItsShare(t *testing.T) {
 	turns.Add(wire.MaxPart)
 	turns.Add(400)
 	for range 2000 {
-		turns.Serve(&w, func(size int) (bool, bool) { return true, size <= Small }, func(size int) {
+		turns.Serve(&w, 0, func(size int) (bool, bool) { return true, size <= Small }, func(size int) {
 			flights, sent[size] = append(flights, w.Launch(size, 0)), sent[size]+size
 		})
 		if w.Flying() > 2*leastWindow+wire.MaxPart {

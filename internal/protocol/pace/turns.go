@@ -2,6 +2,7 @@ package pace
 
 import (
 	"math"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -21,14 +22,15 @@ func (t *Turns[T]) Add(item T) { t.queue = append(t.queue, item) }
 func (t *Turns[T]) Len() int { return len(t.queue) }
 
 // Serve calls send for each item in turn while the window has room. Peek says whether an item
-// has a letter, and whether that may pass a full window. An item with none leaves.
-func (t *Turns[T]) Serve(w *Window, peek func(T) (has, small bool), send func(T)) {
-	t.ServeSome(math.MaxInt, w, peek, send)
+// has a letter, and whether that may pass a full window. An item with none leaves. If some are left, the
+// caller must serve them again at the window's HeldUntil.
+func (t *Turns[T]) Serve(w *Window, now time.Duration, peek func(T) (has, small bool), send func(T)) {
+	t.ServeSome(math.MaxInt, w, now, peek, send)
 }
 
 // ServeSome is Serve for at most so many letters, and returns how many it sent.
-func (t *Turns[T]) ServeSome(most int, w *Window, peek func(T) (has, small bool), send func(T)) (sent int) {
-	for passed := 0; sent < most && passed < len(t.queue) && w.openToSmall(); {
+func (t *Turns[T]) ServeSome(most int, w *Window, now time.Duration, peek func(T) (has, small bool), send func(T)) (sent int) {
+	for passed := 0; sent < most && passed < len(t.queue) && w.openToSmall() && w.HeldUntil() <= now; {
 		item := t.queue[0]
 		t.queue = Shift(t.queue)
 		has, small := peek(item)

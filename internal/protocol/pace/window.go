@@ -35,7 +35,7 @@ func (f Flight) DueAt(retryTimeout time.Duration, rate int, progressAt time.Dura
 const (
 	leastWindow  = 2 * wire.MaxPart
 	mostWindow   = 2 << 20
-	longestQueue = 300 * time.Millisecond // that the window grows into
+	longestQueue = 300 * time.Millisecond // that the window grows into, and that one burst makes
 	slowPart     = 4 * time.Second        // a link on which one part takes this long is thin, whatever its round trip
 	// Small is the size up to which a letter may pass a full window.
 	Small = 1024
@@ -57,6 +57,8 @@ type Window struct {
 
 	rate         int // see Fit
 	retryTimeout time.Duration
+
+	burstAt, burstEnd time.Duration // when the latest burst began, and when the link will have sent it
 
 	newestAt, newestTook time.Duration // of the last to leave, among the flights that have landed
 	earned               int           // landings that no retry has spent
@@ -99,15 +101,37 @@ func (w *Window) least() (bytes int, thin bool) {
 	if onePart == 0 {
 		onePart = Transfer(wire.MaxPart, w.rate)
 	}
+	if trip := w.trip(); trip == 0 || onePart < min(max(4*trip, longestQueue), slowPart) {
+		return leastWindow, false
+	}
+	return max(int(wire.MaxPart*w.retryTimeout/onePart), Small), true
+}
+
+// trip is the time of a small exchange that meets no queue, or zero if that is unknown.
+func (w *Window) trip() time.Duration {
 	trip := w.retryTimeout * 3 / 4
 	if w.quickest[0] > 0 {
 		// A letter that another relay had already delivered lands at once, and long ones would never correct that.
 		trip = min(trip, max(w.quickest[0], w.retryTimeout/4))
 	}
-	if trip == 0 || onePart < min(max(4*trip, longestQueue), slowPart) {
-		return leastWindow, false
+	return trip
+}
+
+// HeldUntil is when the next burst may leave. A long link's buffer holds less than a round trip of bytes, so
+// the window is spread over a round trip, unless the link is known to be faster.
+func (w *Window) HeldUntil() time.Duration {
+	if min(w.burstEnd-w.burstAt, w.trip()) < longestQueue {
+		return 0
 	}
-	return max(int(wire.MaxPart*w.retryTimeout/onePart), Small), true
+	return w.burstEnd
+}
+
+func (w *Window) addToBurst(size int, now time.Duration) {
+	if now >= w.burstEnd {
+		w.burstAt, w.burstEnd = now, now
+	}
+	least, _ := w.least()
+	w.burstEnd += min(w.trip()*time.Duration(size)/time.Duration(least+w.extra), Transfer(size, w.rate))
 }
 
 // Open reports whether there is room for more.
@@ -143,6 +167,7 @@ func (w *Window) count(f Flight, sign int) {
 func (w *Window) Launch(size int, now time.Duration) Flight {
 	f := Flight{At: now, Size: size, Ahead: w.flying}
 	w.count(f, 1)
+	w.addToBurst(size, now)
 	return f
 }
 

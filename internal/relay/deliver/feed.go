@@ -96,6 +96,7 @@ func (all *Feeds) Start(link host.Link, to mailbox.Address, prefer wire.Prefer) 
 func (f *Feed) Stop() {
 	f.watcher.alarm.Stop()
 	f.copier.alarm.Stop()
+	f.nextBurst.Stop()
 	for _, q := range f.mailbox.Queues() {
 		f.stream(q).stopAlarms()
 		q.Progress = nil

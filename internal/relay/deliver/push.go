@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/platform/recent"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
@@ -14,6 +15,7 @@ import (
 // A pusher is a feed's window, and the streams that take turns at it.
 type pusher struct {
 	window     pace.Window
+	nextBurst  host.Alarm
 	turns      pace.Turns[*stream] // those that may have something to push
 	flights    map[wire.Ref]pace.Flight
 	mostAtOnce int // flights, since their map was made
@@ -63,7 +65,8 @@ func (f *Feed) pump() {
 func (f *Feed) pushSome(most int) int {
 	var next mailbox.Entry
 	var asked bool
-	return f.turns.ServeSome(most, &f.window, func(st *stream) (has, small bool) {
+	now := f.host.Now()
+	pushed := f.turns.ServeSome(most, &f.window, now, func(st *stream) (has, small bool) {
 		next, asked = f.nextAsked(st)
 		has = asked
 		if !has && f.leads() {
@@ -72,6 +75,10 @@ func (f *Feed) pushSome(most int) int {
 		st.inTurn = has
 		return has, sizeOf(next) <= pace.Small && st.flying < pace.SmallAtOnce
 	}, func(st *stream) { f.push(st, next, asked) })
+	if at := f.window.HeldUntil(); at > now && f.turns.Len() > 0 {
+		f.nextBurst.NoLater(f.host, at, f.pump)
+	}
+	return pushed
 }
 
 func (f *Feed) isFlying(ref wire.Ref) bool {
