@@ -180,11 +180,12 @@ func (l *Letter) CodeHeader(c *Coder) {
 		l.Form, l.Again, l.Break, l.After = Form(bits)&lastForm, bits&againBit != 0, bits&breakBit != 0, Ref{}
 		l.Follows, l.Waited = ShortID{}, 0
 	}
+	isNext := c.omits == omitsAfter
 	c.routeAndBox(l)
 	l.Date.Code(c)
 	c.Fixed(l.ID[:])
 	if bits&afterBit != 0 {
-		l.After.Code(c)
+		c.ref(&l.After, isNext)
 		c.Require(!l.After.IsZero())
 	}
 	if bits&followsBit != 0 {

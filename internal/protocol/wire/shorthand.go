@@ -11,6 +11,8 @@ import "sync"
 // An end may refer to any in its own ring, and to the newer half of its peer's. Such a reference
 // can cross new entries on the way, so an end adds none that is more than half a ring ahead of
 // what its peer is known to have read. A reference is therefore never stale.
+//
+// A backlog outruns the ring. So a letter may also refer to the one just before it, if it names that as its After.
 type Shorthand struct {
 	mu          sync.Mutex
 	own, theirs ring
@@ -32,6 +34,8 @@ const (
 	writersLetter prefix = 0xc0 // the frame leaves out the date and id too, of a letter in the writer's ring
 	readersLetter prefix = 0xd0 // or in the reader's
 	hasRead       prefix = 0xe0 // the frame is in full; the writer has read the reader's ring this far
+	addsNext      prefix = 0xf0 // its letter joins the ring, and comes next after the writer's last, on the same route and in the same box
+	next          prefix = 0xf1 // the same, for a letter that does not join the ring
 	placeBits     prefix = ringSize - 1
 	firstPrefix          = adds
 )
@@ -43,9 +47,13 @@ const (
 	omitsNothing omission = iota
 	omitsRoute
 	omitsLetter
+	omitsAfter // the route and box, and the date and id of the letter before
 )
 
 func (p prefix) omits() omission {
+	if p == addsNext || p == next {
+		return omitsAfter
+	}
 	switch p &^ placeBits {
 	case addsOnRoute, writersRoute, readersRoute:
 		return omitsRoute
@@ -75,6 +83,11 @@ func letterIn(f Frame) *Letter {
 }
 
 func subjectOf(l *Letter) subject { return subject{l.Route, l.Box, l.Date, l.ID} }
+
+// precedes reports whether a letter comes next after the subject, on its route and in its box.
+func (s *subject) precedes(l *Letter) bool {
+	return s != nil && !l.After.IsZero() && *s == subject{l.Route, l.Box, l.After.Date, l.After.ID}
+}
 
 // shortens reports whether a prefix can ever stand for a part of the frame.
 func shortens(f Frame) bool {
@@ -125,6 +138,14 @@ func (s *subject) sparesOfAnswer(a *Answer, date Date) omission {
 type ring struct {
 	places []subject
 	count  uint64
+	last   *subject // whether or not it was added
+}
+
+func (r *ring) setLast(l *Letter) {
+	if r.last == nil {
+		r.last = new(subject)
+	}
+	*r.last = subjectOf(l)
 }
 
 func placeOf(number uint64) prefix { return prefix((number - 1) % ringSize) }
@@ -168,12 +189,22 @@ func (s *Shorthand) choose(f Frame) prefix {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	own, ownSpares := s.own.find(f, ringSize)
-	if l := letterIn(f); l != nil && s.own.count < s.heard+halfRing {
-		s.own.add(subjectOf(l))
-		if ownSpares == omitsRoute {
-			return addsOnRoute | placeOf(own)
+	if l := letterIn(f); l != nil {
+		isNext, joins := s.own.last.precedes(l), s.own.count < s.heard+halfRing
+		s.own.setLast(l)
+		if joins {
+			s.own.add(subjectOf(l))
 		}
-		return adds
+		switch {
+		case isNext && joins:
+			return addsNext
+		case isNext:
+			return next
+		case joins && ownSpares == omitsRoute:
+			return addsOnRoute | placeOf(own)
+		case joins:
+			return adds
+		}
 	}
 	theirs, theirsSpares := s.theirs.find(f, halfRing)
 	switch {
@@ -191,26 +222,28 @@ func (s *Shorthand) choose(f Frame) prefix {
 
 // Decode is like the function of that name, for what the other end's Shorthand wrote.
 func (s *Shorthand) Decode(data []byte) (Frame, error) {
-	if len(data) == 0 || prefix(data[0]) < firstPrefix {
-		return Decode(data)
+	p, about, ok := noPrefix, subject{}, true
+	if len(data) > 0 && prefix(data[0]) >= firstPrefix {
+		p, data = prefix(data[0]), data[1:]
+		about, ok = s.look(p)
 	}
-	p := prefix(data[0])
-	about, ok := s.look(p)
 	if !ok {
 		return nil, ErrMalformed
 	}
-	f, err := decode(data[1:], p.omits(), about)
+	f, err := decode(data, p.omits(), about)
+	l, joins := letterIn(f), p == adds || p == addsNext || p&^placeBits == addsOnRoute
 	switch {
-	case err != nil || (f != nil && !shortens(f)):
+	case err != nil, p != noPrefix && f != nil && !shortens(f), l == nil && (joins || p == next):
 		return nil, ErrMalformed
-	case p != adds && p&^placeBits != addsOnRoute:
+	case l == nil:
 		return f, nil
-	case letterIn(f) == nil:
-		return nil, ErrMalformed
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.theirs.add(subjectOf(letterIn(f)))
+	s.theirs.setLast(l)
+	if joins {
+		s.theirs.add(subjectOf(l))
+	}
 	return f, nil
 }
 
@@ -220,6 +253,10 @@ func (s *Shorthand) look(p prefix) (about subject, ok bool) {
 	switch place := p & placeBits; p &^ placeBits {
 	case adds:
 		return about, place == 0
+	case addsNext:
+		if p.omits() == omitsAfter && s.theirs.last != nil {
+			return *s.theirs.last, true
+		}
 	case addsOnRoute, writersRoute, writersLetter:
 		if s.theirs.numberAt(place) > 0 {
 			return s.theirs.places[place], true
@@ -252,8 +289,11 @@ func (c *Coder) routeAndBox(l *Letter) {
 }
 
 // subjectRef codes the ref of the letter that a frame is about.
-func (c *Coder) subjectRef(r *Ref) {
-	if c.omitted() != omitsLetter {
+func (c *Coder) subjectRef(r *Ref) { c.ref(r, c.omitted() == omitsLetter) }
+
+// ref codes only the digest of a ref that has the subject's date and id.
+func (c *Coder) ref(r *Ref, ofSubject bool) {
+	if !ofSubject {
 		r.Code(c)
 		return
 	}

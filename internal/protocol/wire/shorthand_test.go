@@ -53,6 +53,13 @@ func ackNumber(n int) Answer {
 
 func upload(n int) *Upload { return &Upload{Letter: letterNumber(n)} }
 
+// uploadAfter names the letter before it on its route.
+func uploadAfter(n int) *Upload {
+	f := upload(n + 15)
+	f.Letter.After = refNumber(n)
+	return f
+}
+
 func receipts(n int) *Receipts { return &Receipts{Ref: refNumber(n)} }
 
 // about is one of the frames that a prefix can shorten, or a frame that it cannot.
@@ -63,7 +70,7 @@ func about(kind, n int) Frame {
 		upload(n), &Upload{Letter: otherKey, Before: new(ackNumber(n + 15))}, &Deliver{Letter: letterNumber(n)},
 		receipts(n), &Rejected{Ref: Ref{Date: 999, ID: ack.Ref.ID}}, &Delivered{Answer: ack}, &Delivered{Answer: refusal},
 		&Acknowledge{Answer: ack, Date: refNumber(n).Date}, &Acknowledge{Answer: ack}, &Acknowledge{Answer: refusal, Date: refNumber(n).Date},
-		&Return{Frame: receipts(n)},
+		&Return{Frame: receipts(n)}, uploadAfter(n), uploadAfter(n / 15 * 15),
 	}
 	return frames[kind%len(frames)]
 }
@@ -88,6 +95,22 @@ func TestARouteAndALetterAreNamedOnceOnALink(t *testing.T) {
 	if n := len(relay.theirs.places) + len(relay.own.places); n != ringSize {
 		t.Errorf("the relay keeps %d letters", n)
 	}
+}
+
+func TestABacklogNamesNeitherItsRouteNorTheLetterBefore(t *testing.T) {
+	const names, key, box, date, id, prefixByte = 1 + len("amina") + 1 + len("d0"), 8, 32, 7, 16, 1
+	var device, relay end
+	last := letterNumber(0)
+	device.send(&Upload{Letter: last})
+	for n := range 3 * ringSize {
+		l := last
+		l.Date, l.ID, l.After = last.Date+1, ID{1, byte(n)}, Ref{Date: last.Date, ID: last.ID, Digest: [16]byte{byte(n)}}
+		if saved := device.send(&Upload{Letter: l}); saved != names+2*key+box+date+id-prefixByte {
+			t.Fatalf("letter %d saved %d bytes", n, saved)
+		}
+		last = l
+	}
+	relay.read(t, &device, len(device.sent))
 }
 
 func TestALinkWithoutLettersHoldsNothing(t *testing.T) {
@@ -157,7 +180,8 @@ func TestBadPrefixesAreMalformed(t *testing.T) {
 		"an empty place":        {byte(writersLetter | 1), ack, 0},
 		"an empty ring":         {byte(readersLetter), ack, 0},
 		"nothing to have read":  append([]byte{byte(hasRead)}, body(t, receipts(1))...),
-		"an unknown kind":       {0xf0, ack, 0},
+		"an unknown kind":       {0xf2, ack, 0},
+		"next with no letter":   append([]byte{byte(next)}, body(t, receipts(1))...),
 		"no frame":              {byte(writersLetter)},
 		"two prefixes":          {byte(writersLetter), byte(writersLetter), ack, 0},
 		"added with no letter":  append([]byte{byte(adds)}, body(t, receipts(1))...),
