@@ -12,8 +12,8 @@ import (
 // What is not answered in time goes again, through the next relay.
 
 const (
-	// A first retry carries the letters themselves if they are no larger than this. Their refs
-	// would save few bytes, and cost a round trip.
+	// A first retry, or the first on a new path, carries the letters themselves if they are no larger than this.
+	// Their refs would save few bytes, and cost a round trip.
 	resendBytes = 2 << 10
 	// crampedLetters must be taken in a row before a stream that met a quota speeds up again.
 	crampedLetters = 8
@@ -29,12 +29,16 @@ func (x *transmitter) retry(s *stream) {
 		w.tries = 0
 		x.rewind(s, s.confirmed+1)
 		return
+	case phase == probing && hurried && s.via != nil && s.via != ways[0] && x.worthResending(s) && !x.doubtsSaved(s):
+		s.via, w.tries = ways[0], 1
+		x.rewind(s, s.confirmed+1)
+		return
 	case phase != sending && hurried:
 		x.probe(s, ways[0])
 		return
 	}
 	firstTry := phase == sending && w.tries == 0
-	resend := firstTry && !x.links.Budget().Thin() && s.cramped == 0 && s.worthResending()
+	resend := (firstTry || hurried) && len(s.flights) == len(s.unconfirmed()) && x.worthResending(s)
 	if firstTry {
 		w.firstTry = new(s.flights[0])
 	}
@@ -52,22 +56,29 @@ func (x *transmitter) retry(s *stream) {
 	}
 }
 
-// worthResending reports whether all that is unconfirmed is in flight, and small.
-func (s *stream) worthResending() bool {
-	flying := 0
-	for _, f := range s.flights {
-		flying += f.Size
+// worthResending reports whether all that is unconfirmed is small, and has room on the link and at its owners.
+func (x *transmitter) worthResending(s *stream) bool {
+	bytes := 0
+	for _, m := range s.unconfirmed() {
+		bytes += m.row.TextSize() + uploadOverhead
+		if bytes > resendBytes {
+			return false
+		}
 	}
-	return flying <= resendBytes && len(s.flights) == len(s.unconfirmed())
+	return s.cramped == 0 && !x.links.Budget().Thin()
+}
+
+// doubtsSaved reports whether an offer must name saved letters too. A mailbox may be full, or have a gap, because they are missing.
+// Those of an earlier run may be delivered by now. Only the latest offer's answers are followed up, so a repeat names them again.
+func (x *transmitter) doubtsSaved(s *stream) bool {
+	namedSaved := s.offer == nil || s.offer.nonce != 0
+	return s.cramped > 0 || s.wait.metGap || (namedSaved && s.queue[0].pos <= x.outbox.loaded)
 }
 
 // probe asks the owners which of the unconfirmed letters they hold.
 func (x *transmitter) probe(s *stream, p *links.Path) {
 	letters := sample(s.unconfirmed(), x.sampleSize())
-	// A mailbox may be full, or have a gap, because saved letters are missing. Those of an earlier run may be delivered by now.
-	// Only the latest offer's answers are followed up, so a repeat names them too.
-	namesSaved := s.offer == nil || s.offer.nonce != 0
-	if s.cramped > 0 || s.wait.metGap || (namesSaved && s.queue[0].pos <= x.outbox.loaded) {
+	if x.doubtsSaved(s) {
 		letters = slices.Concat(sample(s.between(0, s.confirmed), 2), letters)
 	}
 	x.links.Budget().Charge(budget.Retries, x.sendOffer(s, p, letters, 1))
