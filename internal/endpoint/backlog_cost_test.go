@@ -75,6 +75,10 @@ func TestABacklogEachWayCrossesTheLinkOnce(t *testing.T) {
 		if up := frames["up *wire.Upload"]; up > 210 {
 			t.Errorf("%d letters went up", up)
 		}
+		// On the slower links many a letter is saved before the next has come.
+		if receipts := frames["down *wire.Receipts"]; l.kbit >= 700 && receipts > 100 {
+			t.Errorf("%d letters had receipts of their own", receipts)
+		}
 	})
 }
 
@@ -97,6 +101,31 @@ func TestAReturningSenderSoonLearnsOfManyDeliveries(t *testing.T) {
 			timeReturn(t, from, l, l.time(trips*2000)+time.Duration(trips)*l.trip+second/2, func() bool {
 				return !slices.ContainsFunc(texts[:taken], func(m *sim.Message) bool { return !m.Delivered })
 			})
+		}
+	})
+}
+
+func TestATextThatWasOnADeadLinkIsSentAndNotOfferedOnTheNext(t *testing.T) {
+	onFieldLinks(t, func(t *testing.T, l fieldLink) {
+		n, phone, desk := sim.Script(t, sim.Config{Cells: 3})
+		acquainted(n, phone, desk)
+		phone.Kill()
+		sim.Radio(phone, l.kbit, l.trip)
+		phone.Start()
+		n.Run(2 * minute)
+		cut := n.Confine(phone)
+		text := phone.Send(desk, 120)
+		n.Run(minute)
+		offers := sim.Tally(n, func(from, _ *world.Node, f wire.Frame) int {
+			if _, isOffer := f.(*wire.Offer); isOffer && from == phone.Node && !text.Received {
+				return 1
+			}
+			return 0
+		})
+		cut.Heal()
+		n.AwaitReceived(minute, text)
+		if *offers > 0 {
+			t.Errorf("it was offered %d times first", *offers)
 		}
 	})
 }
