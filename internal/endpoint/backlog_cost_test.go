@@ -75,10 +75,6 @@ func TestABacklogEachWayCrossesTheLinkOnce(t *testing.T) {
 		if up := frames["up *wire.Upload"]; up > 210 {
 			t.Errorf("%d letters went up", up)
 		}
-		// On the slower links many a letter is saved before the next has come.
-		if receipts := frames["down *wire.Receipts"]; l.kbit >= 700 && receipts > 100 {
-			t.Errorf("%d letters had receipts of their own", receipts)
-		}
 	})
 }
 

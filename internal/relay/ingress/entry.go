@@ -20,9 +20,8 @@ func letterKey(ticket uint64, id wire.ID) gatherKey { return gatherKey{ticket, i
 // A gather holds a request's first answer until the second comes, so that a thin link carries one
 // frame and not three.
 type gather struct {
-	from   *mesh.Peer
-	first  []wire.Vouch
-	covers int // earlier letters, whose own receipts are not passed on
+	from  *mesh.Peer
+	first []wire.Vouch
 
 	unadopted bool // an answer to a lookup has said so, which the next must not hide
 }
@@ -58,31 +57,13 @@ func (s *session) enterUpload(f *wire.Upload) {
 		return
 	}
 	if !f.All {
-		s.in.gathering.Put(letterKey(s.ticket, f.Letter.ID), &gather{covers: s.cover(f.Letter.After.ID)})
+		s.in.gathering.Put(letterKey(s.ticket, f.Letter.ID), new(gather))
 	}
 	f.Card = nil
 	if s.owesCard(cell) || f.All {
 		f.Card = s.card.Bytes()
 	}
 	s.fanOut(cell, f, f.All)
-}
-
-// mostCovered leaves enough receipts to keep a sender's window moving.
-const mostCovered = 3
-
-// cover lets a letter's receipts stand for those of the one before, if these are still awaited and mail is using the
-// device's downlink. It returns how many letters they then cover.
-func (s *session) cover(before wire.ID) int {
-	if s.feed == nil || s.feed.Flying() < wire.MaxPart/2 {
-		return 0
-	}
-	key := letterKey(s.ticket, before)
-	g, awaited := s.in.gathering.Get(key)
-	if !awaited || g.covers == mostCovered {
-		return 0
-	}
-	s.in.gathering.Delete(key)
-	return g.covers + 1
 }
 
 func (s *session) enterOffer(f *wire.Offer) {
