@@ -38,9 +38,8 @@ func (s *sweep) soonest(visits ...visit) (next visit) {
 // visit sends the datagram and makes the dial that are due.
 func (s *sweep) visit() {
 	now := s.env.Now()
-	if !s.slow() {
-		s.quickAt = now
-	}
+	s.followRate()
+	s.doubtRate()
 	s.links.Budget().NeedRush(s.needsRush())
 	ask, dial := s.nextAsk(), s.nextDial()
 	if ask.target != nil && ask.by <= now {
@@ -67,18 +66,58 @@ func (s *sweep) visit() {
 	}
 }
 
-func (s *sweep) needsRush() bool {
-	onlyDialsPass := s.scouted >= blindAsks && s.answeredAt == 0
-	return len(s.targets) > thinAsks || (onlyDialsPass && len(s.targets)-3 > thinDials)
+// followRate has a link that turns slow scouted at once. Overloaded relays make it seem so too, but they still answer
+// datagrams promptly. Unless one does, the link needs a slow one's time for its visits.
+func (s *sweep) followRate() {
+	wasQuick := s.quick
+	s.quick = !s.slow()
+	if s.quick {
+		s.quickAt = s.env.Now()
+	} else if wasQuick && s.links.Alive() {
+		s.quickAt, s.pausedUntil = 0, max(s.pausedUntil, s.env.Now()+timers.QuietLink)
+		for _, p := range s.links.Ranked() {
+			s.scout(p)
+		}
+	}
 }
 
-// keepAlive brings routine visits forward. A slow link also finds out beforehand whether datagrams pass, from a relay
-// that is known to be there.
+// doubtRate has a quick link that has fallen silent taken for the thinnest, for as long as a rush can wait. Nothing would
+// show that it had slowed, and after the rush no roster could cross it. That time is enough only for datagrams, and only to
+// the usual number of relays. A few relays make no rush.
+func (s *sweep) doubtRate() {
+	now, relays := s.env.Now(), len(s.targets)
+	if s.quick && !s.links.Alive() && !s.progress.hurried() && s.answeredAt != 0 && relays-3 > thinDials && relays <= usualRelays {
+		oldest := slices.MinFunc(s.targets, func(a, b *target) int { return cmp.Compare(a.clearAt, b.clearAt) })
+		if due := oldest.clearAt + timers.RushDue - s.links.DialGrace(); due > now && oldest.clearAt > s.doubtedAt {
+			s.doubtedAt, s.quickAt, s.quick = now, 0, false
+			s.links.Budget().PresumeJam(due)
+			s.env.Host.After(due-now, func() { s.stepBy(due) })
+		}
+	}
+}
+
+// scout finds out whether datagrams pass, from a relay that is known to be there.
+func (s *sweep) scout(p *links.Path) {
+	s.probes.Ask(p.Relay(), s.scouted)
+	s.scouted++
+	if s.scouted == blindAsks {
+		s.scoutsDue = s.env.Now() + s.answerWait()
+	}
+}
+
+func (s *sweep) onlyDialsPass() bool {
+	return s.scouted >= blindAsks && s.answeredAt == 0 && s.env.Now() >= s.scoutsDue
+}
+
+func (s *sweep) needsRush() bool {
+	return len(s.targets) > thinAsks || (s.onlyDialsPass() && len(s.targets)-3 > thinDials)
+}
+
+// keepAlive brings routine visits forward. A slow link is also scouted.
 func (s *sweep) keepAlive(p *links.Path) {
 	s.aheadUntil = s.env.Now() + timers.KeepAlive
-	if s.slow() && s.answeredAt == 0 && s.scouted < quickAsks {
-		s.probes.Ask(p.Relay(), s.scouted)
-		s.scouted++
+	if (s.slow() || len(s.targets)-3 > thinDials) && s.answeredAt == 0 && s.scouted < quickAsks {
+		s.scout(p)
 	}
 }
 
@@ -261,7 +300,7 @@ func (s *sweep) holdsDial(ask visit) bool {
 	if !s.links.Budget().Thin() {
 		return s.slow() && s.probes.Busy()
 	}
-	asking := ask.target != nil && ask.by < s.env.Now()+timers.FirstPass &&
+	asking := ask.target != nil && ask.by < s.env.Now()+timers.FirstPass && !s.onlyDialsPass() &&
 		(ask.state == unvisited || (s.repeats(ask.target) && s.trusted() && !s.hurriesToFew()))
 	return asking || s.probes.Fetching() || s.links.Queued() || s.links.HandshakeWait() > 0
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/roster"
 )
 
@@ -12,8 +11,9 @@ import (
 // again at once would leave it none for handshakes, and the storm would never end. So a device that keeps being turned
 // away rests ever longer. Only the sweep's dials, which P3 needs, go on.
 type turnedAway struct {
-	by        roster.Key // the latest
-	times     int        // lately
+	by        roster.Key    // the latest
+	times     int           // lately
+	since     time.Duration // the first of those
 	restUntil time.Duration
 }
 
@@ -32,14 +32,17 @@ func (l *Set) restEnd(way int) time.Duration {
 
 func (l *Set) noteTurnedAway(by roster.Key) {
 	t, now := &l.turnedAway, l.env.Now()
-	if now > t.restUntil+timers.LongestRest {
+	if now > t.restUntil+timers.Rest.Longest {
 		t.times = 0
 	}
 	if by == t.by { // one relay alone may be broken, or lying
 		return
 	}
 	t.by = by
-	rest := pace.Backoff(timers.FirstRest, t.times, timers.LongestRest)
+	if t.times == 0 {
+		t.since = now
+	}
+	rest := timers.Rest.Wait(timers.FirstRest, t.times, now-t.since)
 	t.times++
 	t.restUntil = now + rest/2 + time.Duration(l.env.Chance.Int64N(int64(rest/2)))
 }
