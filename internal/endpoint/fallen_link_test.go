@@ -9,8 +9,7 @@ import (
 )
 
 // P3, for the first row of the threat model's table. No relay has been heard since the fall, so nothing has shown it.
-func TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked(t *testing.T) {
-	known.Bug(t, "A link that slows just as it is blocked can miss the minute", "in vain for the roster on the fallen link")
+func TestTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked(t *testing.T) {
 	for _, place := range []int{4, 17, 24, 44} {
 		play(t, sim.Config{Cells: 1, Seed: uint64(place)}, func(s *stage) {
 			d := s.from
@@ -22,6 +21,15 @@ func TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked(t *t
 			s.hideAtOneRelay(d, honest)
 			s.Await("the roster on the fallen link", minute, d.Current)
 		})
+	}
+}
+
+// P3, for its second row. A real link loses datagrams in the first too, since blocked dials cost it bytes.
+func TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAndLostADatagram(t *testing.T) {
+	known.Bug(t, "A link that slows just as it is blocked can miss the minute", "in vain for the burn")
+	p := plight{lost: 1, blocked: true, fallsTo: thinnest}
+	for run := range uint64(24) {
+		play(t, sim.Config{Cells: 1, Seed: run}, func(s *stage) { p.playOn(s, 20, lte) })
 	}
 }
 

@@ -51,17 +51,16 @@ type Budget struct {
 	answeredAt   time.Duration // when an upload last was
 	answeredLate bool
 
-	accounts      [classes]pace.Account
-	latest        turn
-	shortUntil    time.Duration // see TwoWays
-	sinceLoss     int           // texts, on this network
-	heldUntil     time.Duration // by overloaded relays
-	drainedAt     time.Duration // when the queue that made the round trip longer than any link's will be gone
-	needsRush     bool
-	jammedUntil   time.Duration // see NoteJam
-	presumedUntil time.Duration // see PresumeJam
-	bulkUntil     time.Duration // when the part that is on the link will have passed
-	datagramsAt   time.Duration // when the uplink will have sent the sweep's datagrams
+	accounts    [classes]pace.Account
+	latest      turn
+	shortUntil  time.Duration // see TwoWays
+	sinceLoss   int           // texts, on this network
+	heldUntil   time.Duration // by overloaded relays
+	drainedAt   time.Duration // when the queue that made the round trip longer than any link's will be gone
+	needsRush   bool
+	jammedUntil time.Duration // see NoteJam
+	bulkUntil   time.Duration // when the part that is on the link will have passed
+	datagramsAt time.Duration // when the uplink will have sent the sweep's datagrams
 }
 
 // New returns the budget of a link that is yet to be measured. It calls retime to have the round trip
@@ -71,7 +70,7 @@ func New(now func() time.Duration, retime func()) *Budget { return &Budget{now: 
 // Forget is for a change of network.
 func (b *Budget) Forget() {
 	b.latest, b.roundTrip, b.shortUntil, b.sinceLoss, b.trips = turn{}, 0, 0, 0, [2]time.Duration{}
-	b.up, b.down, b.jammedUntil, b.presumedUntil = pace.Rate{}, pace.Rate{}, 0, 0
+	b.up, b.down, b.jammedUntil = pace.Rate{}, pace.Rate{}, 0
 }
 
 // Hold stops copies and background traffic until a time, since the relays are overloaded.

@@ -50,7 +50,6 @@ func (b *Budget) RoundTrip() time.Duration { return b.roundTrip }
 // SetRoundTrip takes the time in which the quickest relay has answered by itself, with hardly any bytes.
 func (b *Budget) SetRoundTrip(trip time.Duration) {
 	before := b.roundTrip
-	b.presumedUntil = 0
 	b.noteAnswer(trip)
 	// A longer one has met a queue, or has sat out a break. So it holds things back only for a while.
 	b.drainedAt = b.now() + min(max(trip-timers.LongestTrip, 0), timers.LongestTrip)

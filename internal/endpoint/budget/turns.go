@@ -38,11 +38,8 @@ func (b *Budget) CancelTurn() { b.latest = turn{} }
 // would fill it again. So for a while its handshakes and its sweep go as on the thinnest link. Mail keeps its measured pace.
 func (b *Budget) NoteJam() { b.jammedUntil = b.now() + timers.JamMemory }
 
-// PresumeJam has the same effect until a time, or until the link is timed again.
-func (b *Budget) PresumeJam(until time.Duration) { b.presumedUntil = until }
-
-// Jammed reports whether either holds now.
-func (b *Budget) Jammed() bool { return b.now() < max(b.jammedUntil, b.presumedUntil) }
+// Jammed reports whether that is so now.
+func (b *Budget) Jammed() bool { return b.now() < b.jammedUntil }
 
 // TurnLength is how long a handshake's bytes take.
 func (b *Budget) TurnLength() time.Duration {

@@ -38,8 +38,9 @@ func (s *sweep) soonest(visits ...visit) (next visit) {
 // visit sends the datagram and makes the dial that are due.
 func (s *sweep) visit() {
 	now := s.env.Now()
-	s.followRate()
-	s.doubtRate()
+	if !s.slow() {
+		s.quickAt = now
+	}
 	s.links.Budget().NeedRush(s.needsRush())
 	ask, dial := s.nextAsk(), s.nextDial()
 	if ask.target != nil && ask.by <= now {
@@ -66,58 +67,18 @@ func (s *sweep) visit() {
 	}
 }
 
-// followRate has a link that turns slow scouted at once. Overloaded relays make it seem so too, but they still answer
-// datagrams promptly. Unless one does, the link needs a slow one's time for its visits.
-func (s *sweep) followRate() {
-	wasQuick := s.quick
-	s.quick = !s.slow()
-	if s.quick {
-		s.quickAt = s.env.Now()
-	} else if wasQuick && s.links.Alive() {
-		s.quickAt, s.pausedUntil = 0, max(s.pausedUntil, s.env.Now()+timers.QuietLink)
-		for _, p := range s.links.Ranked() {
-			s.scout(p)
-		}
-	}
-}
-
-// doubtRate has a quick link that has fallen silent taken for the thinnest, for as long as a rush can wait. Nothing would
-// show that it had slowed, and after the rush no roster could cross it. That time is enough only for datagrams, and only to
-// the usual number of relays. A few relays make no rush.
-func (s *sweep) doubtRate() {
-	now, relays := s.env.Now(), len(s.targets)
-	if s.quick && !s.links.Alive() && !s.progress.hurried() && s.answeredAt != 0 && relays-3 > thinDials && relays <= usualRelays {
-		oldest := slices.MinFunc(s.targets, func(a, b *target) int { return cmp.Compare(a.clearAt, b.clearAt) })
-		if due := oldest.clearAt + timers.RushDue - s.links.DialGrace(); due > now && oldest.clearAt > s.doubtedAt {
-			s.doubtedAt, s.quickAt, s.quick = now, 0, false
-			s.links.Budget().PresumeJam(due)
-			s.env.Host.After(due-now, func() { s.stepBy(due) })
-		}
-	}
-}
-
-// scout finds out whether datagrams pass, from a relay that is known to be there.
-func (s *sweep) scout(p *links.Path) {
-	s.probes.Ask(p.Relay(), s.scouted)
-	s.scouted++
-	if s.scouted == blindAsks {
-		s.scoutsDue = s.env.Now() + s.answerWait()
-	}
-}
-
-func (s *sweep) onlyDialsPass() bool {
-	return s.scouted >= blindAsks && s.answeredAt == 0 && s.env.Now() >= s.scoutsDue
-}
-
 func (s *sweep) needsRush() bool {
-	return len(s.targets) > thinAsks || (s.onlyDialsPass() && len(s.targets)-3 > thinDials)
+	onlyDialsPass := s.scouted >= blindAsks && s.answeredAt == 0
+	return len(s.targets) > thinAsks || (onlyDialsPass && len(s.targets)-3 > thinDials)
 }
 
-// keepAlive brings routine visits forward. A slow link is also scouted.
+// keepAlive brings routine visits forward. A slow link also finds out beforehand whether datagrams pass, from a relay
+// that is known to be there.
 func (s *sweep) keepAlive(p *links.Path) {
 	s.aheadUntil = s.env.Now() + timers.KeepAlive
-	if (s.slow() || len(s.targets)-3 > thinDials) && s.answeredAt == 0 && s.scouted < quickAsks {
-		s.scout(p)
+	if s.slow() && s.answeredAt == 0 && s.scouted < quickAsks {
+		s.probes.Ask(p.Relay(), s.scouted)
+		s.scouted++
 	}
 }
 
@@ -153,7 +114,7 @@ func (s *sweep) nextAsk() visit {
 		case t.repeats(tries) && queued:
 			quick = quick.with(visit{t, s.env.Now() + time.Second})
 		case t.repeats(tries):
-			quick = quick.with(visit{t, t.askedAt + repeatWait})
+			quick = quick.with(visit{t, max(t.askedAt+repeatWait, s.rushDue(t))})
 		default:
 			later = later.with(s.routine(t, t.askedAt+again, t.askAfter))
 		}
@@ -162,7 +123,7 @@ func (s *sweep) nextAsk() visit {
 	if next.target != nil {
 		next.by = max(next.by, s.rollDue(next.target))
 	}
-	next = s.soonest(next, firstOf(quick, 0), s.spread(s.ahead(firstOf(later, s.askGap()), 0), s.askedAt, timers.LaterPass))
+	next = s.soonest(next, firstOf(quick, 0), s.cautiousAsk(), s.spread(s.ahead(firstOf(later, s.askGap()), 0), s.askedAt, timers.LaterPass))
 	next.by = max(next.by, s.askedAt+s.askGap(), s.pausedUntil, s.links.DiallingUntil())
 	return next
 }
@@ -258,7 +219,7 @@ func (s *sweep) datagramsGrace() time.Duration {
 
 func (s *sweep) firstDial(t *target, grace time.Duration) time.Duration {
 	at := t.firstAskedAt + grace
-	if !s.progress.hurried() && t.clearAt <= s.progress.since {
+	if s.mayHaveSlowed() || (!s.progress.hurried() && t.clearAt <= s.progress.since) {
 		at = max(at, s.rollDue(t)) // it was asked early, and its dial keeps the usual time
 	}
 	return at
@@ -300,7 +261,7 @@ func (s *sweep) holdsDial(ask visit) bool {
 	if !s.links.Budget().Thin() {
 		return s.slow() && s.probes.Busy()
 	}
-	asking := ask.target != nil && ask.by < s.env.Now()+timers.FirstPass && !s.onlyDialsPass() &&
+	asking := ask.target != nil && ask.by < s.env.Now()+timers.FirstPass &&
 		(ask.state == unvisited || (s.repeats(ask.target) && s.trusted() && !s.hurriesToFew()))
 	return asking || s.probes.Fetching() || s.links.Queued() || s.links.HandshakeWait() > 0
 }

@@ -98,6 +98,11 @@ func (l *Set) Alive() bool {
 	})
 }
 
+// Silent reports whether no relay is being heard, though some should have been.
+func (l *Set) Silent() bool {
+	return !l.Alive() || (l.knocker.stage == knocking && !slices.ContainsFunc(l.guests, (*Path).Welcomed))
+}
+
 // ask sends a check, which a relay answers with a Welcome.
 func (p *Path) ask() {
 	if p.checkedAt == 0 && p.Welcomed() {

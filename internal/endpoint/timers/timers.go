@@ -120,8 +120,6 @@ const (
 	LateRoll = 36 * time.Second
 	// SweepDue is how long after a relay was last heard from it must be asked by datagram.
 	SweepDue = 42 * time.Second
-	// RushDue, less the time of a handshake, is when a quick link must begin its dials to the usual number of relays.
-	RushDue = 49 * time.Second
 	// LaterPass is the time between datagrams to a silent relay. The thinnest link then has time to fetch a burn.
 	LaterPass = 48 * time.Second
 	// DialDue, less the time of a handshake, is the same for dials.
