@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/roster"
 )
 
@@ -32,7 +33,7 @@ func (l *Set) restEnd(way int) time.Duration {
 
 func (l *Set) noteTurnedAway(by roster.Key) {
 	t, now := &l.turnedAway, l.env.Now()
-	if now > t.restUntil+timers.Rest.Longest {
+	if now > t.restUntil+timers.LongestRest {
 		t.times = 0
 	}
 	if by == t.by { // one relay alone may be broken, or lying
@@ -42,7 +43,9 @@ func (l *Set) noteTurnedAway(by roster.Key) {
 	if t.times == 0 {
 		t.since = now
 	}
-	rest := timers.Rest.Wait(timers.FirstRest, t.times, now-t.since)
+	// A device can be turned away many times within seconds, and its rest must not far outlast so young a storm.
+	longest := min(max(now-t.since, timers.LongestRest/2), timers.LongestRest)
+	rest := pace.Backoff(timers.FirstRest, t.times, longest)
 	t.times++
 	t.restUntil = now + rest/2 + time.Duration(l.env.Chance.Int64N(int64(rest/2)))
 }

@@ -1,10 +1,6 @@
 package timers
 
-import (
-	"time"
-
-	"tideline.example/driftwood/internal/protocol/pace"
-)
+import "time"
 
 // The first search for a newer roster, after a start.
 const (
@@ -42,7 +38,4 @@ const JamMemory = 3 * time.Minute
 const LongestListen = 2 * LongestQueue
 
 // A device that relays turn away in mid-handshake rests for FirstRest, and twice as long each time.
-const FirstRest = 500 * time.Millisecond
-
-// Rest keeps its longest waits for a storm that has lasted minutes, since they would outlast a shorter one.
-var Rest = pace.Policy{Brisk: 30 * time.Second, Longest: time.Minute}
+const FirstRest, LongestRest = 500 * time.Millisecond, time.Minute
