@@ -53,7 +53,7 @@ These did no better on the slowest link. Each differs from the last row only in 
 | 2.75 s | 58, 65, 70 | The same. |
 
 **What is left.** 110 kB cross each way, against 85 under 2.1.0, since each text has a signed ack. That alone is 29 s of the slowest link, after 6.5 s of connecting, so the target needs a link that is never idle.
-But letters leave in bunches, and a bunch's receipts take two round trips even with no loss. Pacing single letters was not tried. Nor was leaving the letter before out of a letter's frame, which would save 23 bytes of 470.
+But letters leave in bunches, and a bunch's receipts take two round trips even with no loss. [Spreading the bunches](bursts-on-long-links.md) came next.
 
 **A wrong guess.** 500 waiting texts seemed to take 35 s at 64 kbit/s, against 24 under 2.1.0. The link's emulator had two threads that read one device, which probably held packets back. With one, they take 24 to 26 s
 before and after these changes, and 27 under 2.1.0. Converted mail was not measured again.

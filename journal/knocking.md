@@ -36,3 +36,19 @@ Wakes of 1 to 5 s after a break of about a minute carried both texts in 66 of 12
 - A cap on the kernel's back-off (`TCP_RTO_MAX_MS`) was not built. It needs Linux 6.15, and on a link that falls to 2 kbit/s
   a full packet repeated each second is five times what the link carries, which could keep a roster from the device.
 - A phone that only receives does not notice a break shorter than a heartbeat, so there the relay's kernel still sets the wait.
+
+## Short wakes
+
+The target is that 60% of wakes of 1, 2, 3 and 5 s carry a text each way, where 2.1.0 had 49%. The length of the breaks in that measurement is not recorded. So we played `wakes` as it is, and with
+breaks of 10 s, which a connection can survive. Only those give any success on the 2 s link, as that measurement had. Each figure is one run of 128 wakes, on real packets and a busy machine.
+
+| After a break of | 10 s | about a minute |
+| --- | ---: | ---: |
+| 2.1.0 | 63 (49%) | 61 (48%) |
+| With knocks | 76, 77 | 69 |
+| **And a text is sent again, not offered** | **84 (66%)** | **73 (57%)** |
+
+A letter that had been on a dead path was offered on the new one, and sent only when the owners wanted it. Up to 2 KiB of a stream now go at once, as in a first retry.
+That took the median on the 700 ms link from 2.9 s to 2.5.
+
+After the long break 60% is missed, and cannot be had by knocking. Three round trips rule out 48 of the wakes, and 8 more need a knock within 80 ms of the return. All the other 72 succeeded.

@@ -7,9 +7,9 @@ the next, and one relay of another cell alone has the burn. Each figure is the r
 
 | Row | Falls to | At 971443d2 | Now |
 | --- | --- | --- | --- |
-| Nobody lies | 2 kbit/s | 0; 57 s | 0; 53 s |
-| One datagram is lost, and the others are [blocked](a-link-that-slows-as-it-is-blocked.md) | 2 kbit/s | 7; 68 s | 8; 118 s |
-| Three are lost, likewise | 30 kbit/s | 8; 132 s | 0; 43 s |
+| Nobody lies | 2 kbit/s | 0; 57 s | 0; 46 s |
+| One datagram is lost, and the others are [blocked](a-link-that-slows-as-it-is-blocked.md) | 2 kbit/s | 7; 68 s | 6; 88 s |
+| Three are lost, likewise | 30 kbit/s | 8; 132 s | 0; 54 s |
 | One relay in each cell lies | 4 kbit/s | 3; 72 s | 4; 65 s |
 | All others lie | 16 kbit/s | 0; 58 s | 0; 57 s |
 | No UDP | 30 kbit/s | 4; 69 s | 3; 80 s |
@@ -21,5 +21,11 @@ A link of 16 kbit/s was usually taken for 2 to 10, and claims were fetched at th
 asked for once more, together. With all others lying, 6 runs of 52 missed at 971443d2, 16 with knocking, and 1 now. It was not tried on real packets.
 
 **What failed.** Suspecting liars after one false claim, and not three, changed nothing. Timing only the two answers that were asked for together cut the misses in 16 runs from 8 to 6.
+
+**Three more causes.** A link that was quick at the last roll waits 36 s for the next, as overloaded relays look the same, where a slow one begins its visits after 25. Without UDP, a link that seems thin
+spends 12 s on datagrams before its first dial measures it. And if it falls between two keep-alives, one path's old round trip can hide the fall altogether.
+
+We had a link that turns slow send its home relays a datagram at once, and stop waiting unless one came back quickly. With a liar in each cell, with all lying, and without UDP, that cut the misses from 39 of 108 runs to 4 of 72.
+But an overloaded fleet then never recovered (`TestAnOverloadedFleetRecovers`), so it went out again (JAM1, JAM2). Going by a prompt freshness proof spared that fleet, and left 20 misses in 72.
 
 **Tests.** `TestAnswersThatWereAskedForApartAreAskedForAgainTogether`, and `TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAfterTheLastRoll` for what is open.

@@ -1,6 +1,6 @@
 # A link that slows just as it is blocked
 
-This is open.
+This is open, and a part is mended.
 
 **Who found it.** An independent test of the threat model's table, with 60 real relays and phones behind links that carry packets.
 
@@ -12,12 +12,26 @@ difference. In the simulation it takes 63 to 83 s. If the link falls a minute be
 within seven seconds, which is far more than the link carries. The honest relay's datagram is dropped, or waits in that queue. Its
 one late answer is not believed, since a liar could hold one back, and so the rush goes on.
 
-**It has become longer.** Let the link fall just after a roll, and lose one datagram. Commit 971443d2 then took 54 to 68 s, and missed on seven seeds of eight. All eight now take 97 to 118 s.
-Two rules for quick links cost that: without the third and fourth datagrams it takes 66 to 95 s, and if one late answer is also believed, 64 to 68 s. Each rule mends another miss, so both stay.
+**It had become longer.** Let the link fall just after a roll, and lose one datagram. Commit 971443d2 then took 54 to 68 s, and missed on seven seeds of eight. Two later rules for quick links made that 97 to 118 s:
+a third and fourth datagram, and not believing one late answer. Each mends another miss, so both stay.
 
-**Why it is not fixed.** A quick link that passes no UDP needs that rush, and until a relay answers it looks the same.
+**What is mended.** A quick link that falls silent now begins its datagrams when the roll is due, at the thinnest link's pace. The repeats that do not fit leave at the last moment that suits a quick link
+(`endpoint/fresh/caution.go`). Dials keep their time. The price is that a quick link which loses three datagrams takes 54 s, and not 44.
 
-**Leads, not tried.** Only the last 128 datagrams keep their sockets, so repeats push out the first questions, whose answers would come soonest.
-And routine visits could wait while a claim is being fetched.
+| In time, and the slowest | Before | Now | Presuming a jam |
+| --- | --- | --- | --- |
+| Simulated | 1 of 24; 98 s | 12 of 12; 46 s | 9 of 12; 80 s |
+| The same, just after a roll and with one datagram lost | 0 of 24; 117 s | 3 of 12; 88 s | 0 of 12; 95 s |
+| Real packets, with a buffer of 1.5 s | 7 of 30 | 10 of 30 | 8 of 20 |
+| With one of 30 s, on an overloaded machine | 2 of 20 | 5 of 20 | |
 
-**Test.** `TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked`.
+In every real run some took over 100 s. Behind the deep buffer 18 did before, and 10 now. The simulation flatters the rule, since there a blocked dial costs nothing. On a real link the knocks take half of 2 kbit/s,
+and the kernel's repeats of dials far more.
+
+**What failed.** The last column took the link for a jammed one until 48 s after the roll, which also held back knocks and dials (JAM1, taken out in JAM2). It did no better, and slows the return from ordinary breaks.
+Holding dials and datagrams while a claim is fetched had 9 of 20 in time, against 8.
+
+**Why 68 s cannot come back.** A quick link must send four datagrams to each of 60 relays within the minute. Those are 50 s of the thin link, and the silence shows only after 26 s. So a device whose answer
+has not come before they leave asks for the roster after 76 s at best. That does not prove that no design keeps the minute, since two passes and a fetch would just fit if nothing else were sent.
+
+**Tests.** `TestTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked`, and `TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAndLostADatagram` for what is open.

@@ -24,3 +24,18 @@ We let a link of 8 Mbit/s and 60 ms fall to 2 kbit/s on real packets, once for e
 One text can fill the minute, and eight do no worse than three. A seized relay can fill the downlink in any case. Letters far smaller than today's, or a transport that paces its own repeats, would need another protocol.
 
 **Not tried.** Polling one mirror at a time on a thin link, which would only make it rarer.
+
+## Traced again
+
+`fleet-mixed-window` with 40,000 devices missed the minute on 4 of its 400 at 2 kbit/s. We played it with 400 devices, 100 of them so slowed, and no mirror, on an overloaded machine.
+Two missed it on links shaped above TCP. On packets one took 62 s in one run, and none was late in another, but a third of the packets were delayed by the machine.
+
+A log of the shaped links showed three causes. **The first two are the device's, and are open.**
+
+1. An idle device has not noticed the fall. Its first post leaves at the old rate, and is repeated through other relays, which queues 30 to 70 s.
+2. Its answers are then late, so it sweeps. It still dials three or more relays a second, and those packets alone keep the queue from draining. It stayed at 38, 57 and 100 s.
+3. Only a late datagram would tell it of the jam. But these links drop a datagram behind 1.5 s of queue, and never drop a dial.
+
+We gave the shaped link one buffer of 30 s for all three kinds. Two devices still missed the minute, so that was not kept.
+
+**A lead.** Relays were heard throughout while they owed answers. That shows a queue on the uplink, but `observeLateCheck` looks only once, and forgets the rate only if the round trip has grown fourfold.
