@@ -52,6 +52,7 @@ From a cold start, under BBR, two runs took 2.9 and 3.0, 14.7 twice, and 65 and 
 - **A window that doubles in each round trip, or tolerates 0.6 s of queue.** Neither gained anything that one run could show.
 - **A first window of one second of the handshake's rate,** up to 32 KiB, with that longer queue. From a cold start it took 2.5, 11.0 and 51 s, against 2.8, 12.1 and 48. In the lab its worst on the middle link was 18 s, against 12.
   And 32 KiB are two minutes of a link that falls to 2 kbit/s, ahead of any roster.
+- Bursts at first went by the time of answers alone, and so slowed a flooded cell on quick links. They now also need the link's own round trip to be long. The figures are from before that.
 - Our first shortened workload ended before the slowest phones had finished. The lab then lifts its limits, so every version seemed to take 42 s.
 
 ## What is left

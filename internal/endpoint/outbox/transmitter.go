@@ -169,6 +169,7 @@ func (x *transmitter) flush() {
 	if !waiting || !x.mayUpload() {
 		return
 	}
+	x.window.LinkTrip = x.links.ConnectTime() // a relay's kernel accepts promptly under any load
 	x.window.Fit(x.links.Budget().Rate(), x.links.Budget().RetryTimeout())
 	for l := urgent; l < polls; l++ {
 		x.serve(l)

@@ -15,7 +15,7 @@ func TestAWindowLeavesInBurstsOnlyWhereItCouldOverflowTheBuffer(t *testing.T) {
 		{2400 * time.Millisecond, 100_000, 1},
 		{300 * time.Millisecond, 20_000, 1},
 	} {
-		var w Window
+		w := Window{LinkTrip: c.timeout * 3 / 4}
 		var turns Turns[int]
 		w.Fit(c.rate, c.timeout)
 		turns.Add(text)

@@ -58,6 +58,8 @@ type Window struct {
 	rate         int // see Fit
 	retryTimeout time.Duration
 
+	// LinkTrip is the link's own round trip. Overloaded relays make answers slow on any link, and bursts would only slow them more.
+	LinkTrip          time.Duration
 	burstAt, burstEnd time.Duration // when the latest burst began, and when the link will have sent it
 
 	newestAt, newestTook time.Duration // of the last to leave, among the flights that have landed
@@ -120,7 +122,7 @@ func (w *Window) trip() time.Duration {
 // HeldUntil is when the next burst may leave. A long link's buffer holds less than a round trip of bytes, so
 // the window is spread over a round trip, unless the link is known to be faster.
 func (w *Window) HeldUntil() time.Duration {
-	if min(w.burstEnd-w.burstAt, w.trip()) < longestQueue {
+	if min(w.burstEnd-w.burstAt, w.trip(), w.LinkTrip) < longestQueue {
 		return 0
 	}
 	return w.burstEnd

@@ -79,6 +79,7 @@ func (st *stream) ended() bool { return st.queue.Len() == 0 }
 // Start begins to deliver a mailbox.
 func (all *Feeds) Start(link host.Link, to mailbox.Address, prefer wire.Prefer) *Feed {
 	f := &Feed{all: all, host: all.node.Host, link: link, prefer: prefer, version: all.node.Keeper.PeerVersion(link)}
+	f.window.LinkTrip = prefer.RetryTimeout
 	f.window.Fit(f.rate(), prefer.RetryTimeout)
 	f.mailbox = all.mail.Open(to, f)
 	f.backlog, f.keyNoticeAt = f.mailbox.Bytes(), f.host.Now()
