@@ -48,7 +48,7 @@ From a cold start, under BBR, two runs took 2.9 and 3.0, 14.7 twice, and 65 and 
 
 ## What failed
 
-- **Shared receipts.** While mail was coming down, the entry relay passed on only every fourth letter's receipts, which cover the others. That saved 8 kB down and no time, since the uplink is the limit. It is in COVER1, and was taken out in COVER2.
+- **Shared receipts.** While mail was coming down, the entry relay passed on only every fourth letter's receipts, which cover the others. That saved 8 kB down and no time, since the uplink is the limit. It is in 2371e6c7, and was taken out in 3a8e4d85.
 - **A window that doubles in each round trip, or tolerates 0.6 s of queue.** Neither gained anything that one run could show.
 - **A first window of one second of the handshake's rate,** up to 32 KiB, with that longer queue. From a cold start it took 2.5, 11.0 and 51 s, against 2.8, 12.1 and 48. In the lab its worst on the middle link was 18 s, against 12.
   And 32 KiB are two minutes of a link that falls to 2 kbit/s, ahead of any roster.

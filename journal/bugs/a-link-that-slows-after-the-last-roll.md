@@ -26,6 +26,6 @@ asked for once more, together. With all others lying, 6 runs of 52 missed at 971
 spends 12 s on datagrams before its first dial measures it. And if it falls between two keep-alives, one path's old round trip can hide the fall altogether.
 
 We had a link that turns slow send its home relays a datagram at once, and stop waiting unless one came back quickly. With a liar in each cell, with all lying, and without UDP, that cut the misses from 39 of 108 runs to 4 of 72.
-But an overloaded fleet then never recovered (`TestAnOverloadedFleetRecovers`), so it went out again (JAM1, JAM2). Going by a prompt freshness proof spared that fleet, and left 20 misses in 72.
+But an overloaded fleet then never recovered (`TestAnOverloadedFleetRecovers`), so it went out again (bbdd4e2e, c2474fdb). Going by a prompt freshness proof spared that fleet, and left 20 misses in 72.
 
 **Tests.** `TestAnswersThatWereAskedForApartAreAskedForAgainTogether`, and `TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAfterTheLastRoll` for what is open.

@@ -28,7 +28,7 @@ a third and fourth datagram, and not believing one late answer. Each mends anoth
 In every real run some took over 100 s. Behind the deep buffer 18 did before, and 10 now. The simulation flatters the rule, since there a blocked dial costs nothing. On a real link the knocks take half of 2 kbit/s,
 and the kernel's repeats of dials far more.
 
-**What failed.** The last column took the link for a jammed one until 48 s after the roll, which also held back knocks and dials (JAM1, taken out in JAM2). It did no better, and slows the return from ordinary breaks.
+**What failed.** The last column took the link for a jammed one until 48 s after the roll, which also held back knocks and dials (bbdd4e2e, taken out in c2474fdb). It did no better, and slows the return from ordinary breaks.
 Holding dials and datagrams while a claim is fetched had 9 of 20 in time, against 8.
 
 **Why 68 s cannot come back.** A quick link must send four datagrams to each of 60 relays within the minute. Those are 50 s of the thin link, and the silence shows only after 26 s. So a device whose answer
