@@ -59,3 +59,28 @@ of first contacts would have been tripled.
 - In 500 random storms 10,683 of 33,823 messages left protected. Of those, 4,099 had a sender and 4,363 a recipient that went back or was copied, 1,505 a sender that was destroyed, and 579 a recipient that was replaced.
 - A backlog of 20,000 texts cost both devices and three relays together 588, 643 and 647 µs of processor time a text without a grant, and 609, 712 and 782 with one.
   The runs took turns on a busy machine. For single texts the difference was lost in the noise. The manual's split is from one pair of profiles.
+
+## Checked afterwards on the real programs
+
+Seventeen pairs met restores, silent rollbacks, twins, kills, wrong clocks, full, emptied and damaged stores, and a burn. Most senders were destroyed at `saved`. No saved mail was lost, but
+[one sender's keys filled a disk](bugs/a-floods-keys-stopped-all-mail.md). A pair that runs only short commands was protected from its sixth or seventh message.
+
+These runs compare the product with a build that never asks. The machine was so busy that differences of 20% mean nothing, except where both ran at the same time.
+
+| What | With asks | Without |
+| --- | --- | --- |
+| Five notices to 1,000, p99 in s | 0.72, 1.07, 1.50 | 1.02, 1.47, 0.86 |
+| A roll call reaches 1,000, in s | 1.81, 1.74, 1.03 | 1.70, 1.42, 1.04 |
+| Relays' µs a message, `one-cell` | 510, 414, 504 | 402, 484, 485 |
+| The same at a quarter of the size, both at once | 689, 756, 790 | 731, 751, 792 |
+
+So a rise from 420 to 500 µs, which one pair of runs had put down to asks, could not be found again. Nothing was changed for it. The rise in bytes is real: 1,640 against 1,514 in the calmest pair.
+
+**The 5 MB are missed beyond 100 senders:** 500 take 7.3 MB. These ways to save were worked out on paper, and none was built.
+
+| Way | Saves | Why not |
+| --- | --- | --- |
+| 32 bits of the id in a leaf | 38% of a letter's keys | The thief of a sender's copy could recall saved mail in seconds. |
+| Those 32 only after two connected days | 35% | The same for mail that a full disk holds up, and it needs a second kind of pruning. |
+| Ticks of a minute | 12% | A busy pair's ticks would outrun the time, and never be pruned. |
+| Erase only when a message is deleted | All, or nothing if mail expires | Deleting would need room. |
