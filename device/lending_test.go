@@ -59,7 +59,8 @@ func TestACampBorrowsAnUplink(t *testing.T) {
 	awaitCutOff()
 	lena = devicetest.Open(t, folder, nearby)
 	devicetest.Check(lena.Lend(1_000_000))
-	if again := lena.Lending(); again.Used < lent.Used {
+	const deposit = 1500 // is counted for each open link, and given back when it closes
+	if again := lena.Lending(); again.Used == 0 || again.Used < lent.Used-deposit*int64(lent.Borrowers[0].Links) {
 		t.Errorf("a restart made %+v of %+v", again, lent)
 	}
 	devicetest.Introduce(lena, amina)

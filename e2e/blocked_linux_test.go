@@ -228,7 +228,7 @@ func TestBlockedBridgesAreReplacedByALinkAndLeftWhenTheBlockEnds(t *testing.T) {
 		c.inTouch(time.Minute, name)
 		time.Sleep(time.Minute)
 		if calls := capture.packets(c.towards(abroad, c.bridges...)); len(calls) > 0 || len(capture.packets(c.towards(abroad, c.listed()...))) == 0 {
-			c.Errorf("on an open network, %d packets still went to a bridge", len(calls))
+			c.Errorf("on an open network, these packets still went to a bridge: %q", calls)
 		}
 	})
 }

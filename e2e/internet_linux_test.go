@@ -72,7 +72,7 @@ func (w *internet) newHost() *host {
 
 func (w *internet) newLAN() *lan {
 	w.lans++
-	l := &lan{internet: w, name: fmt.Sprint("lan", w.lans), subnet: fmt.Sprintf("10.77.%d.", w.lans)}
+	l := &lan{internet: w, name: fmt.Sprint("lan", w.lans), subnet: fmt.Sprintf("10.201.%d.", w.lans)}
 	w.router.run("ip link add %[1]s up type bridge mcast_snooping 0; ip address add %s/24 dev %[1]s", l.name, l.subnet+gateway)
 	// A switch would otherwise take the hardware address of one of its ports, and change it as they come.
 	w.router.run("ip link set %s address 02:00:00:00:00:%02x", l.name, w.lans)
