@@ -17,7 +17,7 @@ the two trees file by file, by somebody who had written none of the excuses. [Th
 | `saved` needs somebody's word, a freshness proof, a search, and two owners that had the letter under that version | Stricter: a restored sender's later letters prove nothing, and `checkSearched` is new. Any sealing for that phone counts. |
 | The same for blobs; the relays that are named are owners | The same |
 | A saved letter is on an honest disk; custody does not end early; "safe to burn" and "safe to destroy" are true | The same, but for refused letters and rot, below |
-| A relay holds a claim only with its whole blob and its letter | Stricter: the letter itself, and not its segment |
+| A relay holds a claim only with its whole blob and its letter | Stricter: the letter itself, and not its segment. A disk that is moved may have a claim whose letter was refused (`Harsh` 9208483). |
 | What is received was sent, is whole, comes once, and keeps its place over a restart | The same. A thief's text is ignored, as his garbled mail was. |
 | Positions rise, a replacement reuses none, and a script skips nothing | The same |
 | A message that a restored phone skips has a gap | Stricter: in its own place, and only if that very id was acknowledged |

@@ -121,7 +121,9 @@ func (r *Relay) storedClaim(key string, value []byte) {
 	if r.Honest() && !c.acked() && !r.hasSynced(c.blob) && !r.Net.mayBeLost(c.letter.Message) && row.held && r.lostToRot(c.blob) == nil {
 		r.Net.Failf("files: %s holds %s, and has not synced all of it", r, c)
 	}
-	if r.Honest() && !c.letter.acknowledged() && !slices.Contains(c.letter.ever, r) && !c.letter.Message.From.stolen && r.Machine != nil && !r.hasRowOf(c.letter) {
+	// A claim outlasts a letter that is refused, so a disk that is being moved may have it alone.
+	outlasted := !r.Up() && slices.ContainsFunc(c.letter.Message.Letters, (*Letter).garbled)
+	if r.Honest() && !outlasted && !c.letter.acknowledged() && !slices.Contains(c.letter.ever, r) && !c.letter.Message.From.stolen && r.Machine != nil && !r.hasRowOf(c.letter) {
 		r.Net.Failf("files: %s holds %s without its letter", r, c)
 	}
 	r.claimRows[key], c.on = c, append(c.on, r)
