@@ -128,6 +128,7 @@ func (x *Post) reviewBag(b *bag, onDuty, mayPost bool) {
 		untried = untried || !e.tried
 	}
 	if !inRound {
+		b.untold = b.untold || (b.roundEnds != 0 && len(b.replies.copies) < 2) // its member may have been told to wait for them
 		b.roundEnds = 0
 	} else if b.roundEnds == 0 {
 		b.roundEnds = x.env.Now() + timers.PostSilence

@@ -106,7 +106,9 @@ func checkSigns(t *testing.T, size int) {
 		"drop":     func(r *record) bool { return len(r.dates) >= 20 && !r.liar.Holds(r.waiting[0]) },
 		"withhold": func(r *record) bool { return !said(r, func(*wire.Compare) bool { return true }) },
 		"tamper": func(r *record) bool {
-			return said(r, func(f *wire.Receipts) bool { return f.Vouches[0].Seat != 0 || f.Vouches[0].Version != 2 })
+			return said(r, func(f *wire.Receipts) bool {
+				return r.Letters[f.Ref] == nil || f.Vouches[0].Seat != 0 || f.Vouches[0].Version != 2
+			})
 		},
 		"replay":  func(r *record) bool { return len(r.dates) > max(20, r.uploads) },
 		"reorder": func(r *record) bool { return !slices.IsSorted(r.firstReceipts()) },
