@@ -18,3 +18,18 @@ old letters through the honest owners. Bringing now counts only for a letter tha
 **Tests.** `TestLettersThatOneOwnerHandsOutSlowlyDoNotProlongTheWait` fails without the fix, and
 `TestSavedMailThatASecondOwnerGetsLateIsWaitedForWhileItMoves` without the second question. With the fix applied to 38f5436f, the two
 seeds deliver 65 and 69 s after the network heals.
+
+## Three more ways, found by reading
+
+That fix judged a letter only by the present lists of a letter in `awaitsEarlier`. With no such lists, everything still counted as progress.
+
+| The liar hands out an old letter | Fix | Test |
+| --- | --- | --- |
+| while a letter waits for a refused one's new sealing | Only a sound sealing of what was refused counts, or earlier mail that two owners list. | `TestOldLettersDoNotProlongTheWaitForANewSealing` |
+| just after making the device ask its owners again | The last lists judge until new ones come. | `TestOldLettersDoNotProlongAWaitWhileTheOwnersAreAskedAgain` |
+| at each wake, before the waiting letter is pushed again | The stopwatch stores that letter's date. Without evidence, an earlier letter takes back only this wake's time. | `TestAnOldLetterAtEachWakeDoesNotProlongTheWait` |
+
+Each test fails without the fix. Two more show that slow honest mail is still waited for.
+
+**Left.** If a second owner is down, a liar that lists its hoard looks just like the only honest owner that has some saved mail, and order comes first.
+A liar that also has the sender's present key can make refusals and new sealings without end.

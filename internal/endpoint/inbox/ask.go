@@ -26,6 +26,8 @@ type inquiry struct {
 	predecessorHad bool
 	replies        map[roster.Key]reply
 	formers        map[wire.ID]formerAck
+	// lastLists has each owner's latest listing, even while it is being asked again.
+	lastLists map[roster.Key]*listing
 	// overruled says that its wait for earlier mail has run out.
 	overruled bool
 	doubted   bool // see doubtLists
@@ -157,7 +159,7 @@ func (in *Inbox) lacksReplies(q *queue, h *held) (lacks bool) {
 		lacks = in.owners.awaitReply(owner.Key, askedAt) || in.history.keepsVigil() || lacks
 	}
 	short := !h.overruled && !in.hasEnoughReplies(h)
-	if (short || (lacks && h.listsEarlier())) && in.hasRunOut(q, false) {
+	if (short || (lacks && h.listsEarlier())) && in.hasRunOut(q, h, false) {
 		h.overruled = true // as when every run ends before the replies come
 		if short && in.countReplies(h) > 0 {
 			in.owners.giveUpOnAllBut(h.hasReplyFrom)
@@ -295,13 +297,14 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 	for h, ids := range asked.covers {
 		if h.replies == nil {
 			h.replies, h.formers = make(map[roster.Key]reply), make(map[wire.ID]formerAck)
+			h.lastLists = make(map[roster.Key]*listing)
 		}
 		if in.needsLostAck(q, h) && asked.frame.Lost == (wire.Leap{}) {
 			continue // the device has learned since that it went back, and must ask more
 		}
 		r := reply{ids: ids, partial: f.Partial, unsure: f.Unsure, at: in.env.Now()}
 		if list != nil && h.ref.Date <= list.before {
-			r.listing = list
+			r.listing, h.lastLists[owner] = list, list
 		}
 		h.replies[owner] = r
 		for _, id := range h.ids {

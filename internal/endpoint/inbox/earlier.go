@@ -4,9 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
-	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -63,7 +61,7 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 	case h.hasWaitedEnough():
 	case byTwo && in.takesTurns(q, in.arrivedAt):
 		return true
-	case !in.hasRunOut(q, inState(awaitsBody)):
+	case !in.hasRunOut(q, h, inState(awaitsBody)):
 		return true
 	}
 	for _, e := range before {
@@ -196,97 +194,4 @@ func (in *Inbox) pass(q *queue, h *held) {
 	h.passed = true
 	in.ledger.pass(q.name, h.ref.ID)
 	q.noteDone(h.ref.ID)
-}
-
-func (in *Inbox) stopwatchOf(q *queue) *stopwatch {
-	if q.stuck == nil {
-		q.stuck = loadStopwatch(in.env, record.Key(rows.StuckTable, q.name))
-	}
-	return q.stuck
-}
-
-// hasRunOut counts a moment of a wait that makes no progress, and reports whether it must end. Just after one has run out,
-// the next is short, unless it is for a body. Otherwise a liar could make each of a name's letters wait in turn.
-func (in *Inbox) hasRunOut(q *queue, forBody bool) bool {
-	limit := timers.LongestHold
-	if at, lately := in.overruledAt.Get(q.name); lately && !forBody && in.env.Now() < at+timers.LongestHold {
-		limit = timers.AwayAfter
-	}
-	if in.stopwatchOf(q).tick() < limit {
-		return false
-	}
-	if limit == timers.LongestHold {
-		in.overruledAt.Put(q.name, in.env.Now())
-	}
-	q.stuck.reset()
-	for _, h := range q.letters {
-		h.vainWaits++
-	}
-	return true
-}
-
-// hasWaitedEnough reports whether a letter no longer waits for mail that may never come. A stolen key can put any number
-// of such waits in a row. After only one, the mail behind it still keeps its order, which covers any single fault.
-func (h *held) hasWaitedEnough() bool { return h.vainWaits >= 2 }
-
-// noteProgress follows a letter that is answered, or more of its body. One that two owners lack does not count.
-// A liar may have any number of those to hand out slowly: a thief's, ones that it kept to itself, or ones that a lost store took.
-func (in *Inbox) noteProgress(q *queue, moved *held) {
-	at := slices.IndexFunc(q.letters, func(h *held) bool { return h.state == awaitsEarlier && h != moved })
-	if at >= 0 && moved.turn == nil && in.lackedByTwo(q.letters[at], moved) {
-		in.doubtLists(q.letters[at])
-		return
-	}
-	q.movedAt = in.env.Now()
-	if q.stuck != nil || moved.isAfterBreak() || moved.behind {
-		in.stopwatchOf(q).reset()
-	}
-}
-
-// notePageTurned follows a full list with nothing new in it, as when a restored sender repeats its mail. Earlier mail may lie
-// behind many of those, so they are progress. It takes two owners, since a liar could list known letters for ever.
-// And the list must go further than before: a question can name only so many stuck letters, so those come round again.
-func (in *Inbox) notePageTurned(q *queue, owner roster.Key, last wire.Ref) {
-	if last.Compare(q.listedTo[owner]) <= 0 {
-		return
-	}
-	if q.listedTo == nil {
-		q.listedTo = make(map[roster.Key]wire.Ref)
-	}
-	q.listedTo[owner] = last
-	if isSecond(&q.turnedPage, owner) {
-		q.turnedPage = nil
-		in.stopwatchOf(q).reset()
-	}
-}
-
-// lackedByTwo goes by what the owners had when they were asked, since a liar can hand its letters to them too. A list
-// leaves out the letters that the device held by then, so for those it is enough that the owner has brought them.
-func (in *Inbox) lackedByTwo(blocked, moved *held) bool {
-	lacking := 0
-	for _, owner := range in.env.Home().Relays {
-		list := blocked.replies[owner.Key].listing
-		if list == nil || len(list.refs) == wire.MaxEarlier || slices.Contains(list.refs, moved.ref) {
-			continue
-		}
-		brought := slices.ContainsFunc(moved.ways, func(c carrier) bool { key, _ := c.Owner(); return key == owner.Key })
-		if !brought || moved.since > list.at {
-			lacking++
-		}
-	}
-	return lacking >= 2
-}
-
-// doubtLists has the owners asked once more, half way through a wait in which unlisted mail moves. The liar may be
-// one of the two that lacked it, and the other has been given all saved mail by then.
-func (in *Inbox) doubtLists(blocked *held) {
-	if blocked.doubted || in.env.Now() < blocked.since+timers.LongestHold/2 {
-		return
-	}
-	blocked.doubted = true
-	for _, r := range blocked.replies {
-		if r.listing != nil {
-			r.listing.outdated = true
-		}
-	}
 }

@@ -107,6 +107,13 @@ func (l ledger) refused(from string, ref wire.Ref) bool {
 	return l.store.Get(refusedKey(from, ref)) != nil
 }
 
+// refusedAnySealing is refused for all letters with a ref's date and id.
+func (l ledger) refusedAnySealing(from string, ref wire.Ref) (refused bool) {
+	key := refusedKey(from, ref)
+	l.store.Scan(key[:len(key)-len(ref.Digest)], nil, func(_, _ []byte) bool { refused = true; return false })
+	return refused
+}
+
 func (l ledger) refuse(from string, ref wire.Ref) { l.store.Put(refusedKey(from, ref), []byte{0}) }
 
 // claimAnswer is how another store answered a claim, or a former phone.

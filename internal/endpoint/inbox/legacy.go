@@ -83,7 +83,7 @@ func (in *Inbox) awaitsOrder(q *queue, h *held) bool {
 	if !h.isLegacy || h.contents != opened || !in.legacy.AwaitsOrder(h.letter, h.from, in.evidenceFor(q, h)) {
 		return false
 	}
-	if len(in.owners.ways()) > 0 && in.hasRunOut(q, false) {
+	if len(in.owners.ways()) > 0 && in.hasRunOut(q, h, false) {
 		in.legacy.GuessOrder(q.name)
 		return false
 	}
@@ -125,7 +125,7 @@ func (in *Inbox) awaitsGivenTurn(q *queue, h *held) bool {
 		return false
 	case in.roomWanted > 0 && slices.ContainsFunc(q.letters, func(e *held) bool { return e.state == awaitsRoom }):
 		return true
-	case in.takesTurns(q, in.arrivedAt) || !in.hasRunOut(q, true):
+	case in.takesTurns(q, in.arrivedAt) || !in.hasRunOut(q, h, true):
 		return true
 	}
 	for _, e := range q.letters {

@@ -18,16 +18,24 @@ type stopwatch struct {
 	spent    time.Duration
 	stored   time.Duration
 	tickedAt time.Duration // or zero
+	loaded   time.Duration // what earlier wakes had spent
+	waiter   wire.Date     // of the latest letter that has waited, if the wait is a letter's
 }
 
-type storedWait struct{ spent time.Duration }
+type storedWait struct {
+	spent  time.Duration
+	waiter wire.Date
+}
 
-func (w *storedWait) Code(c *wire.Coder) { wire.Int(c, &w.spent, math.MaxInt64) }
+func (w *storedWait) Code(c *wire.Coder) {
+	wire.Int(c, &w.spent, math.MaxInt64)
+	w.waiter.Code(c)
+}
 
 func loadStopwatch(env *env.Env, key []byte) *stopwatch {
 	var stored storedWait
 	record.Get(env.Store, key, &stored)
-	return &stopwatch{env: env, key: key, spent: stored.spent, stored: stored.spent}
+	return &stopwatch{env: env, key: key, spent: stored.spent, stored: stored.spent, loaded: stored.spent, waiter: stored.waiter}
 }
 
 // tick returns the time so far. It stores each second before it is spent, or shorter runs would never add up.
@@ -38,16 +46,30 @@ func (w *stopwatch) tick() time.Duration {
 	}
 	w.tickedAt = now
 	if w.spent >= w.stored {
-		w.stored = w.spent + time.Second
-		record.Put(w.env.Store, w.key, &storedWait{w.stored})
+		w.store(w.spent + time.Second)
 		w.env.Store.Sync(func() {})
 	}
 	return w.spent
+}
+
+func (w *stopwatch) store(spent time.Duration) {
+	w.stored = spent
+	record.Put(w.env.Store, w.key, &storedWait{spent, w.waiter})
+}
+
+// rewind forgets the time since the stopwatch was loaded.
+func (w *stopwatch) rewind() {
+	if w.loaded == 0 {
+		w.reset()
+	} else if w.stored > w.loaded {
+		w.spent, w.tickedAt = w.loaded, 0
+		w.store(w.loaded)
+	}
 }
 
 func (w *stopwatch) reset() {
 	if w.stored > 0 {
 		w.env.Store.Delete(w.key)
 	}
-	w.spent, w.stored, w.tickedAt = 0, 0, 0
+	*w = stopwatch{env: w.env, key: w.key}
 }

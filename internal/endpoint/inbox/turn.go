@@ -128,7 +128,7 @@ func (in *Inbox) checkAfter(q *queue, h *held) state {
 	case in.ledger.passed(q.name, after.ID):
 		return ready
 	}
-	if !h.hasWaitedEnough() && !in.hasRunOut(q, false) {
+	if !h.hasWaitedEnough() && !in.hasRunOut(q, h, false) {
 		return awaitsSealing
 	}
 	in.ledger.pass(q.name, after.ID)
@@ -144,7 +144,7 @@ func (in *Inbox) checkHeldAfter(q *queue, h, before *held) state {
 		return awaitsAfter
 	case !in.files.lacksBody(before):
 		return awaitsAfter
-	case !before.givenUp && !h.hasWaitedEnough() && !in.hasRunOut(q, true):
+	case !before.givenUp && !h.hasWaitedEnough() && !in.hasRunOut(q, h, true):
 		return awaitsSealing
 	}
 	if !before.givenUp {
