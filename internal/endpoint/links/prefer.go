@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -20,6 +21,16 @@ type preferences struct {
 
 	toldAt  time.Duration // when a relay was last told its rank
 	telling host.Alarm    // see tellOfLoss
+	// substitute is the standby that last pushed a letter first in an overload, or nil.
+	substitute *Path
+}
+
+// mailLead is the best home relay, unless a standby has taken its mail over for as long as an overload lasts.
+func (pr *preferences) mailLead() *Path {
+	if p := pr.substitute; p != nil && !p.closed && p.AtHome() && pr.env.Now() < pr.budget.HeldUntil() {
+		return p
+	}
+	return lists.Find(*pr.ranked, (*Path).AtHome)
 }
 
 // TellPreference tells each home relay its rank, the retry timeout and the downlink's rate, if one
@@ -40,9 +51,15 @@ func (pr *preferences) tellBelow(share float64) {
 	// Only handshakes and look-ups time the downlink, and two lost packets would make it seem thin for
 	// good. It is hardly ever slower than the uplink.
 	now := wire.Prefer{RetryTimeout: min(pr.budget.AckTimeout(), wire.MaxRetryTimeout), Rate: pr.budget.BestRate()}
+	lead, standbyRank := pr.mailLead(), now.Rank
 	for _, p := range *pr.ranked {
 		if p.seat == nil {
 			continue
+		}
+		now.Rank = 0
+		if p != lead {
+			standbyRank = min(standbyRank+1, 2)
+			now.Rank = standbyRank
 		}
 		if pr.budget.TwoWays() {
 			now.CopyDelay = pr.budget.CopyDelayAt(now.Rank)
@@ -54,7 +71,6 @@ func (pr *preferences) tellBelow(share float64) {
 			p.prefer, pr.toldAt = new(now), pr.env.Now()
 			p.link.Send(p.prefer)
 		}
-		now.Rank = min(now.Rank+1, 2)
 	}
 }
 

@@ -86,10 +86,10 @@ func (l *Set) Pushed(p *Path, copied bool) {
 		l.budget.NoteFirstWay()
 	case p == lead || !p.AtHome() || p.closed:
 	case l.env.Now() < l.budget.HeldUntil():
-		// A standby waits long in an overload, so the lead has fallen far behind its cellmates. It steps in too seldom to
-		// work off the misses with which the overload began.
-		p.penalty = 0
-		l.demote(lead, 1)
+		// A standby waits long in an overload, so the lead has fallen far behind its cellmates, or this one is a liar.
+		// It gets only the mail. If it had the uploads too, the overload would excuse it for sitting on them.
+		l.preferences.substitute = p
+		l.TellPreference()
 	case copied && (p.prefer.Rank == 1 || p.prefer.CopyDelay > 0):
 		l.Overtaken(lead)
 	default:
@@ -110,15 +110,8 @@ func (l *Set) Landed(p *Path, f pace.Flight) {
 }
 
 func (l *Set) penalise(p *Path, misses float64) {
-	if !l.overload.Excused(p, l.env.Now()) {
-		l.demote(p, misses)
-	}
-}
-
-// demote adds to a relay's penalty, and moves it behind any that is then clearly better.
-func (l *Set) demote(p *Path, misses float64) {
 	now := l.env.Now()
-	if p.closed {
+	if p.closed || l.overload.Excused(p, now) {
 		return
 	}
 	p.penalty, p.judgedAt = p.penaltyAt(now)+misses, now
@@ -137,7 +130,7 @@ func (l *Set) demote(p *Path, misses float64) {
 }
 
 // mailLead is the home relay that pushes mail, or nil.
-func (l *Set) mailLead() *Path { return lists.Find(l.ranked, (*Path).AtHome) }
+func (l *Set) mailLead() *Path { return l.preferences.mailLead() }
 
 // Another is the best of some paths besides one, or nil.
 func Another(paths []*Path, besides *Path) *Path {

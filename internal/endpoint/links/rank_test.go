@@ -121,3 +121,17 @@ func TestTheStandbyIsToldAtOnceThatCopiesAreNoLongerWanted(t *testing.T) {
 	r.preferences.tellBelow(0)
 	r.Expect(standby.prefer.CopyDelay == 0, "it goes on sending them")
 }
+
+// Any standby can push first, and a liar that then had the uploads would be excused for sitting on each.
+func TestAStandbyThatWinsInAnOverloadTakesTheMailButNotTheUploads(t *testing.T) {
+	r, lead, standby, _ := atHome(t)
+	for _, p := range r.ranked {
+		r.overload.TakeSlowDown(p, &wire.SlowDown{Wait: 2 * second})
+	}
+	r.Pushed(standby, true)
+	r.Expect(standby.prefer.Rank == 0 && lead.prefer.Rank > 0, "the lead that lags still pushes the mail")
+	r.Expect(r.Lead() == lead, "the standby has taken the uploads")
+	r.keep(3*second, r.ranked...)
+	r.TellPreference()
+	r.Expect(lead.prefer.Rank == 0, "the standby has kept the mail after the overload")
+}
