@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/curve"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -31,12 +32,13 @@ func FuzzOpen(f *testing.F) {
 	r := &roster.Roster{Network: "net", Enrollers: []roster.Key{roster.KeyOf(enroller)}}
 	dealt := Deal{Serial: 7, Bridges: []string{"https://a.example/one"}}
 	f.Add(wire.Marshal(nil, &Signed{dealt, [4]byte(r.Enrollers[0][:]), curve.Sign(enroller, dealt.statement(r.Network, device.Name, device.KeyID()))}))
-	encapsulated := [curve.EncSize]byte{9}
-	secret, _ := device.Decapsulate(encapsulated[:], sealInfo(device.Name))
+	to := card.Issue(r.Network, enroller, device.Public(), 1)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		aead, nonce := cipherFor(secret)
-		sealed := (*Sealed)(aead.Seal(encapsulated[:], nonce, slices.Concat(data, make([]byte, paddedSize))[:paddedSize], nil))
-		if got, _, err := sealed.Open(device, r); err == ErrForeign || (err == nil && !reflect.DeepEqual(got, dealt)) {
+		sealed, err := to.SealOnce(slices.Concat(data, make([]byte, paddedSize))[:paddedSize], sealInfo(device.Name), [32]byte{9})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, _, err := (*Sealed)(sealed).Open(device, r); err == ErrForeign || (err == nil && !reflect.DeepEqual(got, dealt)) {
 			t.Errorf("it opens to %v, %v", got, err)
 		}
 	})

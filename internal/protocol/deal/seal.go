@@ -2,8 +2,6 @@ package deal
 
 import (
 	"bytes"
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -51,41 +49,26 @@ func (s *Signed) Signer(r *roster.Roster, device *card.Identity) (roster.Key, er
 	return roster.Key{}, ErrSigner
 }
 
-const (
-	paddedSize = 12 + MaxBridges*(1+MaxBridgeBytes) + 4 + ed25519.SignatureSize // of the longest Signed
-	tagSize    = 16
-)
+const paddedSize = 12 + MaxBridges*(1+MaxBridgeBytes) + 4 + ed25519.SignatureSize // of the longest Signed
 
 // A Sealed is a deal that only one device can read.
-type Sealed [curve.EncSize + paddedSize + tagSize]byte
+type Sealed [paddedSize + card.SealOverhead]byte
 
 func sealInfo(name string) []byte { return []byte("driftwood sealed deal 1\x00" + name) }
-
-// cipherFor is for a secret that seals one text, so the nonce can be zero.
-func cipherFor(secret curve.Shared) (aead cipher.AEAD, nonce []byte) {
-	block, _ := aes.NewCipher(secret[:]) // the key's length is fixed
-	aead, _ = cipher.NewGCM(block)
-	return aead, make([]byte, aead.NonceSize())
-}
 
 // Seal signs the deal for the device that has a card, and seals it. The ephemeral key must be fresh random bytes.
 func (d Deal) Seal(network string, enroller ed25519.PrivateKey, to *card.Card, ephemeral [32]byte) (*Sealed, error) {
 	if err := d.Check(); err != nil {
 		return nil, err
 	}
-	sealKey, err := to.SealPublicKey()
-	if err != nil {
-		return nil, err
-	}
-	encapsulated, secret, err := curve.Encapsulate(ephemeral, sealKey, sealInfo(to.Name))
-	if err != nil {
-		return nil, err
-	}
 	signer := roster.KeyOf(enroller)
 	padded := make([]byte, paddedSize)
 	copy(padded, wire.Marshal(nil, &Signed{d, [4]byte(signer[:]), curve.Sign(enroller, d.statement(network, to.Name, to.KeyID()))}))
-	aead, nonce := cipherFor(secret)
-	return (*Sealed)(aead.Seal(encapsulated[:], nonce, padded, nil)), nil
+	sealed, err := to.SealOnce(padded, sealInfo(to.Name), ephemeral)
+	if err != nil {
+		return nil, err
+	}
+	return (*Sealed)(sealed), nil
 }
 
 // Invitee stands in for a device that has no card yet. Its keys follow from its invitation's secret, which the desk knows too.
@@ -106,12 +89,7 @@ func (d Deal) SealToInvitation(network string, enroller ed25519.PrivateKey, name
 
 // Unseal reads the deal without checking who signed it, for a device that has no roster yet.
 func (s *Sealed) Unseal(device *card.Identity) (*Signed, error) {
-	secret, err := device.Decapsulate(s[:curve.EncSize], sealInfo(device.Name))
-	if err != nil {
-		return nil, ErrForeign
-	}
-	aead, nonce := cipherFor(secret)
-	padded, err := aead.Open(nil, nonce, s[curve.EncSize:], nil)
+	padded, err := device.OpenOnce(s[:], sealInfo(device.Name))
 	if err != nil {
 		return nil, ErrForeign
 	}

@@ -6,8 +6,6 @@ package nameplate
 
 import (
 	"bytes"
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/ed25519"
 	"slices"
 	"time"
@@ -62,42 +60,24 @@ const paddedSize = team.MaxDisplayName + 80
 
 func sealInfo(name string) []byte { return []byte("driftwood sealed nameplate 1\x00" + name) }
 
-// cipherFor is for a secret that seals one text, so the nonce can be zero.
-func cipherFor(secret curve.Shared) (aead cipher.AEAD, nonce []byte) {
-	block, _ := aes.NewCipher(secret[:]) // the key's length is fixed
-	aead, _ = cipher.NewGCM(block)
-	return aead, make([]byte, aead.NonceSize())
-}
-
 // Record returns the draft of the record that carries the plate to a device. The ephemeral key must be fresh random bytes.
 func (p *Plate) Record(to *card.Card, ephemeral [32]byte) (*card.Card, error) {
-	sealKey, err := to.SealPublicKey()
-	if err != nil {
-		return nil, err
-	}
-	encapsulated, secret, err := curve.Encapsulate(ephemeral, sealKey, sealInfo(to.Name))
-	if err != nil {
-		return nil, err
-	}
 	padded := make([]byte, paddedSize)
 	copy(padded, append(wire.Marshal(nil, p), 1)) // the 1 marks where the padding starts
-	aead, nonce := cipherFor(secret)
+	sealed, err := to.SealOnce(padded, sealInfo(to.Name), ephemeral)
+	if err != nil {
+		return nil, err
+	}
 	draft := &card.Card{Name: to.Name, Revoked: true}
-	draft.SetTerms(card.Terms{Signed: p.Signed, SealedTo: to.KeyID(), Nameplate: aead.Seal(encapsulated[:], nonce, padded, nil)})
+	draft.SetTerms(card.Terms{Signed: p.Signed, SealedTo: to.KeyID(), Nameplate: sealed})
 	return draft, nil
 }
 
 // Open returns the encoded plate in a record, or nil if it is not sealed to this device.
 func Open(record *card.Card, device *card.Identity) []byte {
-	sealed := record.Terms().Nameplate
-	if len(sealed) < curve.EncSize {
-		return nil
-	}
-	secret, err := device.Decapsulate(sealed[:curve.EncSize], sealInfo(device.Name))
+	padded, err := device.OpenOnce(record.Terms().Nameplate, sealInfo(device.Name))
 	if err != nil {
 		return nil
 	}
-	aead, nonce := cipherFor(secret)
-	padded, _ := aead.Open(nil, nonce, sealed[curve.EncSize:], nil)
 	return bytes.TrimSuffix(bytes.TrimRight(padded, "\x00"), []byte{1})
 }
