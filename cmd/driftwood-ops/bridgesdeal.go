@@ -14,6 +14,7 @@ import (
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/live"
+	"tideline.example/driftwood/internal/platform/qrcode"
 	"tideline.example/driftwood/internal/protocol/deal"
 )
 
@@ -235,7 +236,7 @@ func (c *bridgesLinkCommand) Run(ctx context.Context) error {
 	if err := c.print(d.line(who.Names[0], r.links[0]), "%s", r.links[0]); err != nil || c.QR == "" {
 		return err
 	}
-	return writeQR(c.QR, r.links[0])
+	return qrcode.WriteFile(c.QR, r.links[0])
 }
 
 type bridgesRetireCommand struct {

@@ -159,18 +159,10 @@ func sameFile(a, b string) bool {
 
 // writeHandout writes a line for one person as NAME.txt, and as a QR code in NAME.png.
 func writeHandout(dir, name, line string) error {
-	if err := writeQR(filepath.Join(dir, name+".png"), line); err != nil {
+	if err := qrcode.WriteFile(filepath.Join(dir, name+".png"), line); err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(dir, name+".txt"), []byte(line+"\n"), 0o600)
-}
-
-func writeQR(path, line string) error {
-	picture, err := qrcode.PNG(line)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, picture, 0o600)
 }
 
 type invitationsCommand struct {

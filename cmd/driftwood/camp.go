@@ -43,11 +43,7 @@ func (o codeOutput) show(code localapi.CampCode) error {
 	if err != nil || o.QR == "" {
 		return err
 	}
-	picture, err := qrcode.PNG(code.Code)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(o.QR, picture, 0o600)
+	return qrcode.WriteFile(o.QR, code.Code)
 }
 
 // check comes before the camp is changed.

@@ -6,6 +6,7 @@ import (
 	"image"
 	"image/color"
 	"image/png"
+	"os"
 	"strings"
 	"sync"
 
@@ -40,6 +41,15 @@ func PNG(line string) ([]byte, error) {
 	var out bytes.Buffer
 	err = (&png.Encoder{CompressionLevel: png.BestSpeed, BufferPool: &encoders}).Encode(&out, picture)
 	return out.Bytes(), err
+}
+
+// WriteFile writes that image to a file that only its owner can read, since such lines are secrets.
+func WriteFile(path, line string) error {
+	picture, err := PNG(line)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, picture, 0o600)
 }
 
 // encoders saves a megabyte of compressor for each image.
