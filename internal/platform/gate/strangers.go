@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tideline.example/driftwood/internal/platform/recent"
+	"tideline.example/driftwood/internal/platform/subscriber"
 )
 
 const (
@@ -37,14 +38,9 @@ func newStrangers() *strangers {
 	}
 }
 
-// sourceOf returns an IPv4 address, or the /64 that one subscriber has.
 func sourceOf(remote string) netip.Addr {
 	parsed, _ := netip.ParseAddrPort(remote) // callers without an address count as one
-	source := parsed.Addr().Unmap().WithZone("")
-	if source.Is6() {
-		return netip.PrefixFrom(source, 64).Masked().Addr()
-	}
-	return source
+	return subscriber.Of(parsed.Addr())
 }
 
 func (s *strangers) recognise(remote string) {

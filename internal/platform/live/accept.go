@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tideline.example/driftwood/internal/platform/subscriber"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/roster"
 )
@@ -174,7 +175,7 @@ func (a *admission) leave() {
 func (a *admission) believe(caller netip.Addr) {
 	if !a.placed && caller.IsValid() && a.host.isFront(a.socket) {
 		a.placed = true
-		a.standAs(sourceAt(caller))
+		a.standAs(subscriber.Of(caller))
 	}
 }
 

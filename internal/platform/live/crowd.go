@@ -4,6 +4,8 @@ import (
 	"container/list"
 	"net"
 	"net/netip"
+
+	"tideline.example/driftwood/internal/platform/subscriber"
 )
 
 // A source is where connections come from: an IPv4 address, or an IPv6 network, since one
@@ -13,15 +15,7 @@ type source = netip.Addr
 
 func sourceOf(conn net.Conn) source {
 	tcp, _ := conn.RemoteAddr().(*net.TCPAddr)
-	return sourceAt(tcp.AddrPort().Addr())
-}
-
-func sourceAt(address netip.Addr) source {
-	address = address.Unmap().WithZone("")
-	if address.Is6() {
-		return netip.PrefixFrom(address, 64).Masked().Addr()
-	}
-	return address
+	return subscriber.Of(tcp.AddrPort().Addr())
 }
 
 // A crowd is a set of bounded size in which a newcomer displaces the oldest member from a
