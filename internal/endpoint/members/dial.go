@@ -174,7 +174,7 @@ func (s *Set) match(q *search) (tests int) {
 // dialWitnesses goes through the members whose clocks the device has not heard, a few at a time.
 func (s *Set) dialWitnesses() {
 	places, first := witnessLinks, s.env.Chance.IntN(len(s.spots)+1)
-	for _, p := range slices.Concat(s.spots[first:], s.spots[:first]) {
+	for _, p := range s.spots {
 		if p.name == "" && p.link != nil {
 			places--
 		}

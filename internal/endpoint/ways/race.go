@@ -107,10 +107,7 @@ func (r *race) try(w *way) *try {
 }
 
 func (r *race) tryBy(w *way) *try {
-	if at := slices.IndexFunc(r.tries, func(t *try) bool { return t.way == w }); at >= 0 {
-		return r.tries[at]
-	}
-	return nil
+	return lists.Find(r.tries, func(t *try) bool { return t.way == w })
 }
 
 // next returns the way to try next, or nil, and the earliest time for it. A try by a blocked way takes a minute to

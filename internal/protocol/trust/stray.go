@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
@@ -32,10 +33,7 @@ type stray struct {
 }
 
 func (s *strays) find(l host.Link) *stray {
-	if at := slices.IndexFunc(s.open, func(st *stray) bool { return st.link == l }); at >= 0 {
-		return s.open[at]
-	}
-	return nil
+	return lists.Find(s.open, func(st *stray) bool { return st.link == l })
 }
 
 func (s *strays) Opened(l host.Link) {
