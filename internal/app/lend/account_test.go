@@ -119,21 +119,21 @@ func TestALenderThatCannotCountLendsNothing(t *testing.T) {
 func TestWhoIsAdmitted(t *testing.T) {
 	p := newPhone()
 	var leave func()
-	for i := range MaxBorrowers + 1 {
+	for i := range maxBorrowers + 1 {
 		e := gate.Entrance(fmt.Sprint(i))
 		if _, admitted := p.Admit(e); admitted {
 			t.Fatal("one without a loan")
 		}
 		p.grant(e, string(e))
 		release, admitted := p.Admit(e)
-		if admitted != (i < MaxBorrowers) {
+		if admitted != (i < maxBorrowers) {
 			t.Fatalf("borrower %d: %v", i, admitted)
 		} else if admitted {
 			leave = release
 		}
 	}
 	leave()
-	if _, admitted := p.Admit(gate.Entrance(fmt.Sprint(MaxBorrowers))); !admitted {
+	if _, admitted := p.Admit(gate.Entrance(fmt.Sprint(maxBorrowers))); !admitted {
 		t.Error("a place that was given up stays taken")
 	}
 	p.revoke("0")

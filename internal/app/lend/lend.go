@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// MaxBorrowers is how many members can have links at once.
-	MaxBorrowers = 32
+	// maxBorrowers is how many members can have links at once.
+	maxBorrowers = 32
 	// maxLinks keeps a lender within the 1,024 open files that a phone allows.
-	maxLinks = 10 * MaxBorrowers
+	maxLinks = 10 * maxBorrowers
 )
 
 // Config connects a Lender to its device. None of its functions is called from Grant or Revoke.

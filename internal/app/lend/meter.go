@@ -42,7 +42,7 @@ type overBridge struct{ net.Conn }
 func (a *account) Admit(e gate.Entrance) (release func(), admitted bool) {
 	a.lock()
 	name, granted := a.names[e]
-	if !granted || (a.links[name] == 0 && len(a.links) >= MaxBorrowers) {
+	if !granted || (a.links[name] == 0 && len(a.links) >= maxBorrowers) {
 		a.mu.Unlock()
 		return nil, false
 	}

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/platform/gate"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/testkit/porttest"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
@@ -138,7 +139,7 @@ func tryBridge(t *testing.T, server string) {
 	if _, err := io.ReadFull(link, back); !bytes.Equal(sent, back) {
 		t.Errorf("the link changed what it carried: %v", err)
 	}
-	if _, err := open("unlisted.test:443"); !errors.Is(err, gate.ErrUnlisted) {
+	if _, err := open("unlisted.test:443"); !errors.Is(err, host.ErrUnlisted) {
 		t.Errorf("an unlisted address: %v", err)
 	}
 

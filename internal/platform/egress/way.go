@@ -15,10 +15,10 @@ import (
 
 // Why a way fails before its gate. The system's own errors would put the bridge's address into logs and reports.
 var (
-	ErrWaySilent      = errors.New("it cannot be reached")
-	ErrWayName        = errors.New("its name cannot be looked up")
-	ErrWayCertificate = errors.New("its certificate is not trusted, so another server may be answering in its place")
-	ErrWayBroken      = errors.New("it took the connection, which then broke or stalled")
+	errWaySilent      = errors.New("it cannot be reached")
+	errWayName        = errors.New("its name cannot be looked up")
+	errWayCertificate = errors.New("its certificate is not trusted, so another server may be answering in its place")
+	errWayBroken      = errors.New("it took the connection, which then broke or stalled")
 )
 
 // maxWays bounds the dialers that are kept, since lenders come and go.
@@ -88,7 +88,7 @@ func (w *way) dial(ctx context.Context, network, address string) (net.Conn, erro
 	case network != "tcp":
 		return nil, errNoDatagrams
 	case w.entrance.Hostname() == "":
-		return nil, ErrWayName
+		return nil, errWayName
 	case address == w.address(): // for the gate's own roster
 		conn, err := w.carrier.DialContext(ctx, network, address)
 		return conn, withoutAddress(err)
@@ -102,7 +102,7 @@ func (w *way) dial(ctx context.Context, network, address string) (net.Conn, erro
 		secure := tls.Client(tcp, config)
 		if err := secure.HandshakeContext(ctx); err != nil {
 			tcp.Close()
-			return Carried{}, errors.Join(ErrWayBroken, err)
+			return Carried{}, errors.Join(errWayBroken, err)
 		}
 		return Carried{secure, tcp}, nil
 	})
@@ -111,7 +111,7 @@ func (w *way) dial(ctx context.Context, network, address string) (net.Conn, erro
 	}
 	link, err := gate.Open(ctx, conn, w.entrance, address)
 	if _, broke := errors.AsType[net.Error](err); broke {
-		return nil, ErrWayBroken
+		return nil, errWayBroken
 	}
 	return link, err
 }
@@ -124,13 +124,13 @@ func withoutAddress(err error) error {
 	case err == nil:
 		return nil
 	case byProxy:
-		return &ProxyError{proxy.Proxy, fmt.Errorf("it gave no connection to a bridge: %w", ErrWaySilent)}
+		return &ProxyError{proxy.Proxy, fmt.Errorf("it gave no connection to a bridge: %w", errWaySilent)}
 	case untrusted || errors.Is(err, gate.ErrOtherKey):
-		return ErrWayCertificate
-	case errors.Is(err, ErrWayBroken):
-		return ErrWayBroken
+		return errWayCertificate
+	case errors.Is(err, errWayBroken):
+		return errWayBroken
 	case unnamed:
-		return ErrWayName
+		return errWayName
 	}
-	return ErrWaySilent
+	return errWaySilent
 }

@@ -86,7 +86,7 @@ func TestAWayThatIsNotTrustedIsNotToldItsPath(t *testing.T) {
 	for _, way := range []string{bridge.URL + "/secret", bridge.URL + "/secret#anotherpin"} {
 		through := New(Config{Roots: x509.NewCertPool()}).Through(way)
 		_, err := through.DialContext(t.Context(), "tcp", "mirror.example:80")
-		if !errors.Is(err, ErrWayCertificate) || strings.Contains(err.Error(), "127.0.0.1") {
+		if !errors.Is(err, errWayCertificate) || strings.Contains(err.Error(), "127.0.0.1") {
 			t.Errorf("%s gave %v", way, err)
 		}
 		if _, err := (&http.Client{Transport: through.Web()}).Get(way); err == nil || requests.Load() > 0 {

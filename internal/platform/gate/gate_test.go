@@ -17,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
 )
@@ -120,7 +121,7 @@ func TestAGateConnectsOnlyToTheRostersAddresses(t *testing.T) {
 			r.link("a", target)
 		}
 		for _, target := range []string{"", "mirror.example:22", "mirror.example", "plain.example:80", "other.example:443", r.relay + "0"} {
-			if _, err := r.open("a", target); !errors.Is(err, ErrUnlisted) {
+			if _, err := r.open("a", target); !errors.Is(err, host.ErrUnlisted) {
 				t.Errorf("%q: %v", target, err)
 			}
 		}
@@ -128,7 +129,7 @@ func TestAGateConnectsOnlyToTheRostersAddresses(t *testing.T) {
 			t.Errorf("it dialled %q", r.dialled)
 		}
 		r.dead = r.relay
-		if _, err := r.open("a", r.relay); !errors.Is(err, ErrUnreachable) {
+		if _, err := r.open("a", r.relay); !errors.Is(err, errUnreachable) {
 			t.Errorf("a dead relay: %v", err)
 		}
 		if n := r.Links()[r.secret.EntranceOf("a")]; n != len(listed) {
@@ -147,7 +148,7 @@ func TestAGateDropsABurnedRelay(t *testing.T) {
 		spares, _ := rostertest.Cells(rand.Reader, 1)
 		*seat = roster.Relay{Name: "spare", Key: spares[0].Relays[0].Key, Addresses: []string{"spare.example:443"}}
 		r.roster.Store(r.authority.Sign(roster.Roster{Cells: next.Cells, Removed: []roster.Removed{removed}}))
-		if _, err := r.open("a", r.relay); !errors.Is(err, ErrUnlisted) {
+		if _, err := r.open("a", r.relay); !errors.Is(err, host.ErrUnlisted) {
 			t.Errorf("a new link to it: %v", err)
 		}
 		r.link("a", "spare.example:443")
@@ -197,7 +198,7 @@ func TestAFloodAtOneEntranceLeavesTheOthersTheirShare(t *testing.T) {
 				conn, err := r.open(name, r.relay)
 				if err == nil {
 					echoes(conn)
-				} else if !errors.Is(err, ErrBusy) {
+				} else if !errors.Is(err, host.ErrGateBusy) {
 					t.Fatal(err)
 				}
 			}

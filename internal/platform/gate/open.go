@@ -15,14 +15,10 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 )
 
+var errUnreachable = errors.New("the gate cannot reach that address")
+
 // A gate's refusals. Each shows that the way to the gate works. Their statuses are none that a web
 // server gives for a gate that it cannot reach.
-var (
-	ErrUnlisted    = host.ErrUnlisted
-	ErrUnreachable = errors.New("the gate cannot reach that address")
-	ErrBusy        = host.ErrGateBusy
-)
-
 const (
 	statusUnlisted    = http.StatusForbidden
 	statusUnreachable = http.StatusFailedDependency
@@ -70,11 +66,11 @@ func askForLink(conn net.Conn, entrance *url.URL, target string) error {
 	case http.StatusSwitchingProtocols:
 		return nil
 	case statusUnlisted:
-		return ErrUnlisted
+		return host.ErrUnlisted
 	case statusUnreachable:
-		return ErrUnreachable
+		return errUnreachable
 	case statusBusy:
-		return ErrBusy
+		return host.ErrGateBusy
 	}
 	return fmt.Errorf("no gate answers there (HTTP status %d)", response.StatusCode)
 }

@@ -20,8 +20,8 @@ type Key [16]byte
 // A Leaf is the number of one, counted from the left.
 type Leaf struct{ High, Low uint64 }
 
-// MaxHeight is the height of the tallest tree.
-const MaxHeight = 127
+// maxHeight is the height of the tallest tree.
+const maxHeight = 127
 
 // Compare orders leaves from left to right.
 func (l Leaf) Compare(other Leaf) int {
@@ -172,7 +172,7 @@ func (s Span) Cut(nodes int) (front, rest Span) {
 
 // Code lists the span. One whose keys do not fit its bounds does not parse.
 func (s *Span) Code(c *wire.Coder) {
-	wire.List(c, &s.keys, 2*MaxHeight, func(key *Key, c *wire.Coder) { c.Fixed(key[:]) })
+	wire.List(c, &s.keys, 2*maxHeight, func(key *Key, c *wire.Coder) { c.Fixed(key[:]) })
 	if s.Empty() {
 		return
 	}
@@ -180,7 +180,7 @@ func (s *Span) Code(c *wire.Coder) {
 	c.Uint(&s.first.Low)
 	c.Uint(&s.last.High)
 	c.Uint(&s.last.Low)
-	c.Require(s.first.Compare(s.last) <= 0 && s.last.High>>(MaxHeight-64) == 0 && s.countNodes() == len(s.keys))
+	c.Require(s.first.Compare(s.last) <= 0 && s.last.High>>(maxHeight-64) == 0 && s.countNodes() == len(s.keys))
 }
 
 func (s Span) countNodes() (count int) {

@@ -84,7 +84,7 @@ func TestAfterKeepsJustTheLaterLeaves(t *testing.T) {
 
 // A span comes from another device, so no bytes may make one that panics.
 func FuzzSpan(f *testing.F) {
-	before, _, after := New(Key{1}, MaxHeight).Split(Leaf{5, 77})
+	before, _, after := New(Key{1}, maxHeight).Split(Leaf{5, 77})
 	f.Add(wire.Marshal(nil, &before), uint64(3), uint64(9))
 	f.Add(wire.Marshal(nil, &after), uint64(1<<63-1), uint64(1<<64-1))
 	f.Fuzz(func(t *testing.T, data []byte, high, low uint64) {

@@ -38,11 +38,11 @@ func refusal(why string) error { return fmt.Errorf("%w, because %s", ErrBadStick
 
 // These say why.
 var (
-	ErrNotAStick    = refusal("it is not a file of pouches")
-	ErrNewerStick   = refusal("it is in a format that this Driftwood does not know")
-	ErrForeignStick = refusal("it holds the pouches of another network")
-	ErrShortStick   = refusal("it is cut short")
-	ErrDamagedStick = refusal("it is damaged")
+	errNotAStick    = refusal("it is not a file of pouches")
+	errNewerStick   = refusal("it is in a format that this Driftwood does not know")
+	errForeignStick = refusal("it holds the pouches of another network")
+	errShortStick   = refusal("it is cut short")
+	errDamagedStick = refusal("it is damaged")
 	ErrLargeStick   = refusal("it holds more than the 1 GiB, or 8,192 pouches, that a device carries")
 )
 
@@ -131,7 +131,7 @@ func ReadStick(from io.Reader, b *roster.Bundle, visit func(*Entry) error) (upda
 		}
 		e := new(Entry)
 		if wire.Unmarshal(data, e) != nil {
-			return nil, ErrDamagedStick
+			return nil, errDamagedStick
 		}
 		size += e.Pouch.Size() + e.Replies.Size()
 		if size > MaxCarried || count > MaxEntries {
@@ -158,18 +158,18 @@ func (r stickReader) start(b *roster.Bundle) (update []byte, err error) {
 	header, err := r.read(len(stickHeader))
 	switch {
 	case !bytes.HasPrefix([]byte(stickFamily), header[:min(len(header), len(stickFamily))]):
-		return nil, ErrNotAStick
+		return nil, errNotAStick
 	case err != nil:
 		return nil, err
 	case string(header) != stickHeader:
-		return nil, ErrNewerStick
+		return nil, errNewerStick
 	}
 	network, err := r.record()
 	if err != nil {
 		return nil, err
 	}
 	if b != nil && !bytes.Equal(network, new(networkSum(b, "network"))[:]) {
-		return nil, ErrForeignStick
+		return nil, errForeignStick
 	}
 	sealed, err := r.record()
 	if err != nil || b == nil {
@@ -177,7 +177,7 @@ func (r stickReader) start(b *roster.Bundle) (update []byte, err error) {
 	}
 	update, err = rosterKey(b).aead().Open(nil, nil, sealed, nil)
 	if err != nil {
-		return nil, ErrDamagedStick
+		return nil, errDamagedStick
 	}
 	return update, nil
 }
@@ -185,10 +185,10 @@ func (r stickReader) start(b *roster.Bundle) (update []byte, err error) {
 // end refuses two files that were joined, since writing the first back would drop the second.
 func (r stickReader) end() error {
 	switch _, err := r.read(1); err {
-	case ErrShortStick:
+	case errShortStick:
 		return nil
 	case nil:
-		return ErrDamagedStick
+		return errDamagedStick
 	default:
 		return err
 	}
@@ -198,7 +198,7 @@ func (r stickReader) read(size int) ([]byte, error) {
 	data := make([]byte, size)
 	n, err := io.ReadFull(r.from, data)
 	if err == io.EOF || err == io.ErrUnexpectedEOF {
-		err = ErrShortStick
+		err = errShortStick
 	}
 	return data[:n], err
 }
@@ -210,7 +210,7 @@ func (r stickReader) record() ([]byte, error) {
 	}
 	size := binary.BigEndian.Uint32(length)
 	if size > uint32(maxRecord) {
-		return nil, ErrDamagedStick
+		return nil, errDamagedStick
 	}
 	data, err := r.read(int(size))
 	if err != nil {
@@ -219,7 +219,7 @@ func (r stickReader) record() ([]byte, error) {
 	want := r.sum.Sum(nil)
 	sum, err := r.read(len(want))
 	if err == nil && !bytes.Equal(sum, want) {
-		err = ErrDamagedStick
+		err = errDamagedStick
 	}
 	return data, err
 }

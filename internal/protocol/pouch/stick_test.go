@@ -46,15 +46,15 @@ func TestAStickIsReadWholeOrRefusedWithItsCause(t *testing.T) {
 		if _, _, err := readAll(altered, b); err == nil {
 			t.Fatalf("damage at byte %d went unseen", at)
 		}
-		if _, _, err := readAll(file[:at], b); err != ErrShortStick {
+		if _, _, err := readAll(file[:at], b); err != errShortStick {
 			t.Fatalf("a cut at byte %d gave %v", at, err)
 		}
 	}
 	for want, other := range map[error][]byte{
-		ErrNotAStick:    []byte("hi"),
-		ErrNewerStick:   []byte("driftwood pouches 2\nand more"),
-		ErrForeignStick: stickOf(newBundle()),
-		ErrDamagedStick: slices.Concat(file, file),
+		errNotAStick:    []byte("hi"),
+		errNewerStick:   []byte("driftwood pouches 2\nand more"),
+		errForeignStick: stickOf(newBundle()),
+		errDamagedStick: slices.Concat(file, file),
 		ErrLargeStick:   stickOf(b, slices.Repeat([]*Entry{entry}, MaxEntries+1)...),
 	} {
 		if _, _, err := readAll(other, b); err != want {
