@@ -45,7 +45,7 @@ func (o *Outbox) carriable(name string) *stream {
 	return s
 }
 
-// SealToCarry seals a name's first so many messages. They can be carried after the next sync.
+// SealToCarry seals a name's oldest messages, up to a number. They can be carried after the next sync.
 func (o *Outbox) SealToCarry(name string, most int) {
 	if s := o.carriable(name); s != nil {
 		o.sealAtOnce(s, most)
