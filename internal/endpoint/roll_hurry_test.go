@@ -32,7 +32,7 @@ func TestManyDevicesInAHurryShareTheirRelaysCalls(t *testing.T) {
 	play(t, sim.Config{Cells: 2, Devices: 60}, func(s *stage) {
 		lastAt, calls := make(map[[2]*world.Node]time.Duration), 0
 		sim.Tally(s.Network, func(from, to *world.Node, f wire.Frame) int {
-			if _, ok := f.(*wire.RollCall); ok {
+			if _, ok := f.(*wire.RollQuery); ok {
 				route := [2]*world.Node{from, to}
 				if gap := s.Elapsed() - lastAt[route]; gap < wire.FreshnessWait*9/10 {
 					t.Errorf("two calls left %v apart", gap)

@@ -24,7 +24,7 @@ func TestAHomeRelayCannotAnswerTheRollInItsCellmatesPlace(t *testing.T) {
 		}
 		visits := s.watch(lte, s.from)
 		sim.Tally(s.Network, func(_, to *world.Node, f wire.Frame) int {
-			if call, ok := f.(*wire.RollCall); ok && to == liar.Node {
+			if call, ok := f.(*wire.RollQuery); ok && to == liar.Node {
 				for _, asker := range call.Askers {
 					for range wire.MaxRolls {
 						if asker.Device == s.from.Key {

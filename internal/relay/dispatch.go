@@ -97,7 +97,7 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		if c.Role() == mesh.SeatedRelay {
 			r.owner.TakeSpread(f)
 		}
-	case *wire.RollCall:
+	case *wire.RollQuery:
 		if c.Role() == mesh.SeatedRelay {
 			r.roll.Answer(c.Link(), f)
 		}

@@ -58,7 +58,7 @@ var frameTypes = [...]func() Frame{
 	46: blank[RecordsOffered],
 	49: blank[RollRequest],
 	50: blank[Roll],
-	51: blank[RollCall],
+	51: blank[RollQuery],
 	52: blank[RollAnswer],
 	57: blank[SlowDown],
 	58: blank[Echo],

@@ -56,20 +56,20 @@ func (f *Roll) MarkAbsent(place int) {
 	f.Absent[place/8] |= 1 << (place % 8)
 }
 
-// RollCall takes the requests of an entry relay's devices to another relay.
-type RollCall struct {
+// RollQuery takes the requests of an entry relay's devices to another relay.
+type RollQuery struct {
 	Number  uint64
 	Version uint64
 	Askers  []Asker
 }
 
-func (f *RollCall) Code(c *Coder) {
+func (f *RollQuery) Code(c *Coder) {
 	c.Uint(&f.Number)
 	c.Uint(&f.Version)
 	List(c, &f.Askers, MaxBatch, (*Asker).Code)
 }
 
-// An Asker is one device's part of a RollCall.
+// An Asker is one device's part of a RollQuery.
 type Asker struct {
 	Device roster.Key
 	Nonce  [12]byte
@@ -77,7 +77,7 @@ type Asker struct {
 
 func (a *Asker) Code(c *Coder) { c.Fixed(a.Device[:]); c.Fixed(a.Nonce[:]) }
 
-// RollAnswer has a tag for each Asker of a RollCall, or none if the relay holds a newer roster.
+// RollAnswer has a tag for each Asker of a RollQuery, or none if the relay holds a newer roster.
 type RollAnswer struct {
 	Number uint64
 	Tags   []Tag

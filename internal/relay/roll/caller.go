@@ -36,7 +36,7 @@ type Caller struct {
 }
 
 type call struct {
-	wire.RollCall
+	wire.RollQuery
 	requests []request // one for each Asker, unless those are newcomers
 
 	awaited   map[*mesh.Peer]int // their places in the roster; nil is this relay
@@ -77,7 +77,7 @@ func (c *Caller) Ask(device roster.Key, f *wire.RollRequest, reply func(*wire.Ro
 
 func (c *Caller) newCall(version uint64) *call {
 	c.calls++
-	return &call{RollCall: wire.RollCall{Number: c.calls, Version: version}}
+	return &call{RollQuery: wire.RollQuery{Number: c.calls, Version: version}}
 }
 
 func (c *Caller) send() {
@@ -99,8 +99,8 @@ func (c *Caller) put(call *call) {
 		peer := c.mesh.Cell(place / 3)[place%3]
 		if peer == nil {
 			call.awaited[nil] = place
-			c.witness.answer(c.node.Key, &call.RollCall, func(f *wire.RollAnswer) { c.TakeAnswer(nil, f) })
-		} else if peer.Send(&call.RollCall) {
+			c.witness.answer(c.node.Key, &call.RollQuery, func(f *wire.RollAnswer) { c.TakeAnswer(nil, f) })
+		} else if peer.Send(&call.RollQuery) {
 			call.awaited[peer] = place
 		}
 	}
@@ -177,7 +177,7 @@ func (c *call) report() {
 }
 
 // Answer answers another entry relay's call.
-func (c *Caller) Answer(from host.Link, f *wire.RollCall) {
+func (c *Caller) Answer(from host.Link, f *wire.RollQuery) {
 	c.witness.answer(from.Peer(), f, func(answer *wire.RollAnswer) {
 		if from.Backlog() < mesh.MostBacklog {
 			from.Send(answer)

@@ -17,7 +17,7 @@ func TestEveryRelayPreparesForDevicesThatHaveNotStarted(t *testing.T) {
 	n.Run(5 * time.Second)
 	called := make(map[*world.Node]int)
 	sim.Tally(n, func(_, to *world.Node, f wire.Frame) int {
-		if call, ok := f.(*wire.RollCall); ok {
+		if call, ok := f.(*wire.RollQuery); ok {
 			called[to] += len(call.Askers)
 		}
 		return 0

@@ -17,7 +17,7 @@ func TestALiarsMadeUpDevicesTakeOnlyItsOwnShare(t *testing.T) {
 	liar, honest := r.Roster().Cells[0].Relays[0].Key, r.Roster().Cells[1].Relays[0].Key
 	made := uint64(0)
 	tags := func(from roster.Key, askers int) (given int) {
-		call := &wire.RollCall{Version: r.Roster().Version, Askers: make([]wire.Asker, askers)}
+		call := &wire.RollQuery{Version: r.Roster().Version, Askers: make([]wire.Asker, askers)}
 		for i := range call.Askers {
 			made++
 			binary.BigEndian.PutUint64(call.Askers[i].Device[:], made)

@@ -265,7 +265,7 @@ func addSeeds(f *testing.F) {
 			&wire.Shown{Answers: []wire.Answer{ack}, Cleared: []wire.Leap{{Last: wire.MaxSerial}}}, &wire.Twin{},
 			&wire.Senders{Items: []wire.Sender{{From: "d0", Answer: &ack}}}, &wire.Delivered{Answer: ack}, &wire.RecordsOffered{Complete: true},
 			&wire.RollRequest{Version: 1}, &wire.Roll{Absent: []byte{1}, Tags: make([]byte, 12)},
-			&wire.RollCall{Number: 1, Version: 1, Askers: make([]wire.Asker, 2)}, &wire.RollAnswer{Number: 1, Tags: make([]wire.Tag, 1)},
+			&wire.RollQuery{Number: 1, Version: 1, Askers: make([]wire.Asker, 2)}, &wire.RollAnswer{Number: 1, Tags: make([]wire.Tag, 1)},
 		} {
 			rare = append(rare, move(inject, link, frame)...)
 		}
