@@ -37,6 +37,10 @@ Real runs on a shared machine were too noisy for this, so we gave simulated rela
 The third row explains the last row of the first table. A device that had heard of the overload excused its lead, whatever standbys did. The last change
 has not been timed on real programs. `TestQuietSendersDoNotWaitForARelayThatLagsInAnOverload` holds it.
 
+Reading showed a fault in that last change. A lying standby need not wait, so one early push gave it the lead, with its penalty wiped. The overload then excused it
+for sitting on each upload, for up to 32 s. Now the winner takes over only the pushing of mail, and only while the overload lasts
+(`TestAStandbyThatWinsInAnOverloadTakesTheMailButNotTheUploads`). The simulated p99 is as before: 0.43 to 0.95 s in seeds 1 to 12.
+
 Relays' links also share the loop by bytes now, and not by time. The relay that led the busiest mailboxes had filled its links with acks, and got 80 uploads a second
 through beside its cellmates' 650. With three equal relays, the worst p99 of three seeds fell from 3.9 to 1.3 s.
 
