@@ -35,7 +35,18 @@ The same machines ran `million --scale 0.2 --cells 20`, with `--rush 20s` and 1,
 | It returns | **The median wait was 31 s, and the p99 75 s.** The devices' machines were 98% busy for a minute. |
 | A relay's memory | 407 to 570 MB at the peak |
 
-We therefore did not go on to the million that day. [What was found](a-site-returns.md) has a page of its own.
+We therefore did not go on to the million. [What was found](a-site-returns.md) has a page of its own.
+
+## Again, with the lab mended
+
+These ran at 3a9d7fd8, with twice the cores for devices: 256. So the gains are not the changes' alone.
+
+The rehearsal passed, with 239,146 messages and [these figures](../docs/fleet.md#larger-fleets). Relays had derived the roll's keys before the start. They were 90% busy during it.
+The devices' machines were again saturated for 20 s after the site's return, and handed sends over up to 3 s late. At least one relay's machine stayed fully busy from then until the end, which we did not trace.
+
+`fleet-freeze` **failed P3 once**, at 90 s and on 2 kbit/s. Of 372,736 sends 11,461 were refused, and the rest arrived.
+
+**The third question is open.** At this density the million needs about 1,300 cores for devices, and 600 for relays.
 
 ## Mistakes in running it
 
