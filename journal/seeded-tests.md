@@ -52,6 +52,28 @@ about 110 had 40 or more, 20 had over 10, and 23 had fewer. Of the 695 others, 5
 The first run's two open faults of the search are [fixed](bugs/jitter-made-a-link-seem-thin.md). `TestAFloodedCellKeepsItsRateAndServesQuietSenders` then failed 1 seed of 40.
 It now passed 13, which is too few to clear it.
 
+## A third run
+
+With bridges, camps and forward secrecy on, we ran 974 tests on seeds from 501, the cheapest first: 37,221 runs in all. 876 tests had 40 seeds, 70 had 10 or more, and the 28 slowest had fewer.
+`TestAFloodedCellKeepsItsRateAndServesQuietSenders` had only 4. Some of the tests ignore the seed. The runs were at three commits from about 12bcd2b3 to 8343c290, and a test that had passed was not run again
+at the later ones. The small disk's test in `device` passed 40 seeds too. The models were not run on others.
+
+| Test, and seeds that failed | Cause | Fix |
+| --- | --- | --- |
+| `TestALetterThatRestedInABackupTakesANewKey`, 503 and 504 | [A saved message was lost](bugs/a-stale-key-left-before-the-time-was-known.md). | In the product. |
+| `TestRandomChangesToATeamBringNobodyBackAndEndInAgreement`, 502 | [A restored member never caught up](bugs/a-restored-member-never-caught-up.md). | In the product. |
+| `TestFalseRefusalsDoNotKeepASenderSlow`, 4 of 40 | A sender forgot a false rejection only if two receipts came before any retry. Its timeout was a little short, so one liar kept it at a letter a round trip. | An offer in between no longer matters. None of 100 seeds fails. |
+| `TestBridgesFindTheOneHonestRelayOfSixty`, 502, and `TestBridgesAreNotCalledWhenTheDevicesOwnNetworkReturns`, 502 and 515 | Faults in the use of bridges. | In the product. |
+| `TestPouchesLeaveACourierRoomForTheirReplies`, 516 | A courier kept room for replies to the replies that it held, and so refused a pouch. Our first guess, that a member's old replies stayed, was wrong. | It counts only pouches. None of 60 fails. |
+| `TestPouchSendersWarnOfACheatingCourier`, 522 | A courier that was still posting when it came back never said that the round had failed. | It tells its members. |
+| `TestDeliveredMailCostsARoundNothing`, 516 | The test's: it allowed six offers for letters in flight, and there were seven. | It allows none once the owners have the ack, and any before. |
+| `TestNewsOfADeliveryDoesNotComeDownTwoWaysAtOnce`, 8 of 40 | The test's: it counted the answer to a grant. | It leaves that out. |
+| `TestAJumpOfTheClockCostsALifeNothingOnceItsBootHasCommitted`, 13 of 40 | The test's: the kill could keep the commit that it was to lose. | The disk takes nothing then. |
+| `TestASearchFromBeforeTheLinkWasUpDoesNotCount`, 520 | The test's: the device found the new roster, and saved under it 30 ms later. | It goes by the roster of that moment. |
+| `TestSkippedKeysGoOnlyAfterEnoughConnectedDays`, 517 | The test's: one letter's skipped keys can take two rows. | All rows must still be there. |
+| `TestEachModeShowsAndAnHonestRelayShowsNone`, its one seed | The test's: it saw tampering in only two of a receipt's fields. | It also checks the ref. |
+| `TestTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked`, 6 of 28 | The README's [known issue](bugs/a-link-that-slows-as-it-is-blocked.md). | None. |
+
 ## Open
 
 **`TestMailCrossesSoonAfterALinkReturns`, 3 of 12** (seeds 501, 502 and 508 at aff16609, after a break of 10 s). In the one that we traced, the lead's connection resumed

@@ -167,13 +167,14 @@ func TestARestoreStartsAYoungSeedsWaitAgain(t *testing.T) {
 func TestSkippedKeysGoOnlyAfterEnoughConnectedDays(t *testing.T) {
 	n, from, to := granted(t)
 	sim.AwaitDelivered(n, sim.SendSome(from, to, 5, 100)[4])
+	skipped := rowsIn(to, rows.SkippedKeyTable) // a long span takes two rows
 	to.Kill()
 	n.Skip(5 * day)
 	to.Start()
 	n.Run(minute)
 	passDays(n, timers.SkippedKeyDays-2)
-	if kept := rowsIn(to, rows.SkippedKeyTable); kept != 5 {
-		n.Failf("it has the skipped keys of %d letters", kept)
+	if kept := rowsIn(to, rows.SkippedKeyTable); kept != skipped || kept < 5 {
+		n.Failf("it has %d of its %d rows of skipped keys", kept, skipped)
 	}
 	passDays(n, 1)
 	if kept := rowsIn(to, rows.SkippedKeyTable); kept != 0 {
