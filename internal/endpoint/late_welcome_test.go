@@ -10,7 +10,7 @@ import (
 
 // P3, for the table's row with no UDP. An idle device measures its uplink by nothing but its handshakes.
 func TestWelcomesThatComeARoundTripLateDoNotSlowTheSearch(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(32) {
 		play(t, sim.Config{Cells: 1, Seed: seed}, func(s *stage) {
 			d, l := s.from, link{2 * second, 30}
 			honest := s.growAround(d, 20, 0, nil)

@@ -133,10 +133,11 @@ func (b *Budget) Guess(trip time.Duration) {
 //
 // The second sends at most twice as many bytes. If it is far slower than that explains, it has waited a round trip
 // for a lost packet, or for a proxy that sends one small packet at a time. An idle device would never correct that rate.
+// Jitter in the first can hide such a wait, so any second that is long enough to hold one is doubted too.
 func (b *Budget) ObserveWelcome(took, first time.Duration) {
 	flowed := took
-	if took-b.roundTrip > 2*max(first-b.roundTrip, 0)+b.roundTrip/2 {
-		flowed = max(took-b.roundTrip, first)
+	if took-b.roundTrip > min(2*max(first-b.roundTrip, 0)+b.roundTrip/2, b.roundTrip) {
+		flowed = min(max(took-b.roundTrip, first), took)
 	}
 	b.observeBytes(&b.up, secondTripBytes, flowed, timers.RelaysWork)
 	b.estimate.Observe(min(took, 2*b.RetryTimeout()))
