@@ -71,6 +71,6 @@ That left them believing their link jammed or thin, for minutes. So these runs b
 
 ## Not solved
 
-After such a stall, 1 phone of 120 still missed the minute past liars.
+After such a stall, 1 phone of 120 still missed the minute past liars. That is [an open bug](bugs/two-bridges-that-lead-only-to-liars.md).
 
 A fleet whose relays are overloaded is short too, and then dials each by up to four ways. With all nine relays paused for 45 s, each of six real phones called all its bridges, 30 to 65 times.

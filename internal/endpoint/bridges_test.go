@@ -9,6 +9,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/deal"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -138,6 +139,38 @@ func TestBridgesThatLeadOnlyToLiarsHideNoBurn(t *testing.T) {
 					}
 				})
 			})
+		})
+	}
+}
+
+// P3, for a phone that froze as it started. docs/bridges.md allows 20 s more for a second bridge that stalls.
+func TestKnownTwoBridgesThatLeadOnlyToLiarsHideNoBurn(t *testing.T) {
+	known.Bug(t, "Two seized bridges can delay a burn on a slow link", "in vain for the burn")
+	for vice, limit := range map[string]time.Duration{"drops": minute, "stalls": minute + 20*second} {
+		t.Run(vice, func(t *testing.T) {
+			for run := range uint64(64) {
+				play(t, sim.Config{Cells: 4, Seed: run}, func(s *stage) {
+					d, liars := s.from, slices.Concat(s.from.Home(), s.to.Home())
+					s.Deal(d, true, s.AddBridges(3)...)
+					s.Run(second)
+					for _, b := range s.Bridges[:2] {
+						s.Seize(b, vices[vice], sim.Parties(liars)...)
+					}
+					s.start(longAndSlow, d)
+					s.Run(s.Between(0, 15*second))
+					d.Pause()
+					s.Run(14 * second)
+					d.Resume()
+					s.awaitHome(d)
+					s.Run(s.Between(0, 30*second))
+					for _, r := range liars {
+						r.Hold.Set(true)
+					}
+					s.Burn(d.Home()[0])
+					s.Publish(s.Relays...)
+					s.Await("the burn", limit, d.Current)
+				})
+			}
 		})
 	}
 }

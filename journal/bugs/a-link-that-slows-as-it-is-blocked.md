@@ -34,4 +34,6 @@ Holding dials and datagrams while a claim is fetched had 9 of 20 in time, agains
 **Why 68 s cannot come back.** A quick link must send four datagrams to each of 60 relays within the minute. Those are 50 s of the thin link, and the silence shows only after 26 s. So a device whose answer
 has not come before they leave asks for the roster after 76 s at best. That does not prove that no design keeps the minute, since two passes and a fetch would just fit if nothing else were sent.
 
-**Tests.** `TestTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked`, and `TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAndLostADatagram` for what is open.
+**The simulation's 12 of 12 was luck.** On fresh seeds some runs are late with no datagram lost, so that case is open too.
+
+**Tests.** `TestMostSearchesAreInTimeOnALinkThatFellAsItWasBlocked`, and `TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAsTheOthersWereBlocked` for what is open.

@@ -1,6 +1,6 @@
 # A link that slows and drops nothing holds a minute of bytes
 
-This is N9. It is a limit, which the threat model states.
+This is N9. The full buffer is a limit, which the threat model states. That the device then [keeps it full](#traced-again) is an open bug.
 
 **Who found it.** `fleet-mixed-window` at 0.05, on links shaped above TCP. One of 20 devices at 2 kbit/s missed the minute in two runs of three, at 60.5 and 66 s.
 
@@ -39,3 +39,17 @@ A log of the shaped links showed three causes. **The first two are the device's,
 We gave the shaped link one buffer of 30 s for all three kinds. Two devices still missed the minute, so that was not kept.
 
 **A lead.** Relays were heard throughout while they owed answers. That shows a queue on the uplink, but `observeLateCheck` looks only once, and forgets the rate only if the round trip has grown fourfold.
+
+**In the simulation.** With 21 relays, LTE falls to 2 kbit/s and 2 s, and the device sends at once. A burn is published 5 s later, and only the three home relays withhold it.
+These links drop nothing, and no kernel repeats a packet. Each row has four seeds.
+
+| Sent at the fall | The burn took | Dials, polls and datagrams until then |
+| --- | ---: | ---: |
+| nothing | 16 to 38 s | 19 to 22 |
+| 300 bytes to three people | 50 to 61 s | 44 to 71 |
+| 300 bytes to twelve | 204 to 269 s | 158 to 194 |
+| 3,000 bytes to twelve | 241 to 309 s | 139 to 510 |
+
+If the home relays pass the burn on, it takes 3 s even then, since it needs only the downlink.
+
+**Test.** `TestKnownABurnComesThoughMailWasSentAsTheLinkFell`.

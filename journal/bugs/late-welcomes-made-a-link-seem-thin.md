@@ -10,4 +10,7 @@ which is the likely reason. Two lost packets would do the same.
 **Fix.** A handshake's second round trip sends at most twice the bytes of its first. If it is slower than that explains, by over half a
 round trip, one round trip is taken off before it counts towards the rate. A link that really is thin is slow in both. Afterwards none of 64 phones missed the minute.
 
-**Test.** `TestWelcomesThatComeARoundTripLateDoNotSlowTheSearch`.
+**That was not enough.** The test passed its eight seeds, and failed 2 of 48. Jitter in the first round trip had hidden the wait in the second. Now any second round trip
+that is long enough to hold such a wait is doubted too.
+
+**Test.** `TestWelcomesThatComeARoundTripLateDoNotSlowTheSearch`, whose 32 seeds include those two.
