@@ -54,7 +54,7 @@ that sender's revocation. A repeat of one id will do, and shows the user nothing
 | Do that only for ended keys | Such a sender's last mail may still wait. It needs the day on which each key ended, and a way from a tree to its key. Neither is stored. |
 | Refuse a tick that is far ahead | Saved mail would rest on the recipient's clock. |
 
-Saved mail comes first, so none was kept. [A horizon at both ends](bugs/skipped-keys-far-ahead.md) mended it later.
+Saved mail comes first, so none was kept. [A horizon at both ends](bugs/skipped-keys-far-ahead.md) was tried later, and lost mail too.
 
 ## Camps and lending
 

@@ -14,6 +14,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
+	"tideline.example/driftwood/roster"
 )
 
 func granted(t *testing.T) (n *sim.Network, from, to *sim.Device) {
@@ -180,6 +181,48 @@ func TestSkippedKeysGoOnlyAfterEnoughConnectedDays(t *testing.T) {
 	if kept := rowsIn(to, rows.SkippedKeyTable); kept != 0 {
 		n.Failf("it still has the skipped keys of %d letters", kept)
 	}
+	awaitProtected(n, true, from.Send(to, 100))
+}
+
+// writeInTheFuture sends mail on two days under a roster that is dated so far ahead. It arrives once the time is put right.
+func writeInTheFuture(n *sim.Network, from, to *sim.Device, ahead time.Duration) {
+	renewAhead(n, ahead)
+	to.Kill()
+	var sent []*sim.Message
+	for range 2 {
+		n.Skip(day)
+		n.Run(minute)
+		m := from.Send(to, 100)
+		n.AwaitSaved(minute, m)
+		if letter.TickIn(&m.Letters[0].Sent) < letter.TickOf(wire.DateOf(n.Bundle.Roster.Issued)) {
+			n.Failf("the tick of %s is not in the future", m)
+		}
+		sent = append(sent, m)
+	}
+	n.Sign(func(r *roster.Roster) { r.ClockEpoch++ })
+	n.Publish()
+	n.Run(minute)
+	to.Start()
+	awaitProtected(n, true, sent...)
+}
+
+func TestKeysThatWereSkippedInTheFutureOpenSavedMailWhenTheirTimeComes(t *testing.T) {
+	n, from, to := granted(t)
+	backup, betweenTheTwo := from.Backup(), n.Time().Add(101*day+day/2)
+	writeInTheFuture(n, from, to, 100*day)
+	from.Restore(backup)
+	passDays(n, timers.SkippedKeyDays+1)
+	n.Skip(betweenTheTwo.Sub(n.Time()) - day)
+	passDays(n, 1)
+	to.Kill()
+	saved := sim.SaveAndVanish(n, from, to, 1)
+	to.Start()
+	awaitProtected(n, true, saved...)
+}
+
+func TestMailStaysProtectedAfterARosterFromTheFuture(t *testing.T) {
+	n, from, to := granted(t)
+	writeInTheFuture(n, from, to, 100*day)
 	awaitProtected(n, true, from.Send(to, 100))
 }
 

@@ -1,10 +1,20 @@
-# Keys at ticks far ahead were never pruned
+# Keys at ticks far ahead are not pruned
 
 **Found** in [a review](../review-of-the-new-constructions.md), before any release.
 
-**Cause.** The sender picks the tick, and a row went only when its ticks were old. An honest phone in a camp, with a clock years ahead, also used up its grant that far for good.
+**Cause.** The sender picks the tick, and a row goes only when its ticks are old. An honest phone in a camp, with a clock years ahead, also used up its grant that far for good.
 
-**Fix.** Both ends have a horizon from the roster, which no clock can move. A sender uses no tick that lies 30 days past its roster's expiry. A recipient prunes what it skipped 32 connected days ago, if it
-lies beyond the longest life of a roster and those 30 days. The review's attempt had only the second half, and so could lose an honest sender's mail. With default rosters a hostile row now lasts 124 days at most.
+**Fix, for the honest phone.** A sender takes no key while its time is 30 days past its roster's expiry.
 
-**Tests.** `TestKeysAtTicksThatNoHonestSenderUsesArePruned`, and `TestAClockThatIsFarAheadUsesUpNoTicks`. The second replaces a test of ticks that run out, which they no longer can. The model has no rosters, and so lacks this rule.
+**What failed.** "Bound skipped keys, and keep those of overtaken letters twice" also had the recipient prune what lay beyond a roster's longest life and those 30 days.
+The guess was that no true sender gets so far. But any hole in the future becomes the present, and the sender's next saved letter is then refused. Two traces make such a hole:
+
+- A roster is dated in the future, and a sender writes under it. It is then restored from two days back.
+- The thief of a sender's copy writes far ahead, and nobody replaces that phone.
+
+That commit also bounded the tick, not the time. So after a roster from the future, a pair went unprotected until that date. Both rules were removed in "Prune no key whose time is yet to come".
+
+**What is left.** A hostile sender's rows can stay for good. [They stop growing](a-floods-keys-stopped-all-mail.md) when 16 MiB are free, and revoking it frees none.
+
+**Tests.** `TestKeysThatWereSkippedInTheFutureOpenSavedMailWhenTheirTimeComes` has the first trace, and the model's `TestEachClauseIsNeeded` the second.
+See also `TestMailStaysProtectedAfterARosterFromTheFuture` and `TestAClockThatIsFarAheadUsesUpNoTicks`.

@@ -141,8 +141,8 @@ func (s *Set) NotBefore() time.Time {
 	return time.Time{}
 }
 
-// pruneSome goes on through the trees. Of the keys that were skipped before all the counted days, it erases those whose ticks
-// lie before them too, or further ahead than any roster has let a sender go.
+// pruneSome goes on through the trees. It erases the keys whose ticks lie before all the counted days, and that
+// were skipped before those too. A tick that lies ahead stays, however far, since a sender may use it when its time comes.
 func (c *calendar) pruneSome() {
 	const rowsAtOnce = 64
 	for budget := rowsAtOnce; budget > 0 && c.pruning; {
@@ -169,30 +169,17 @@ func (c *calendar) pruneSome() {
 
 // oldSpans lists up to so many rows that can go, of the next tree that has any skipped keys.
 func (c *calendar) oldSpans(most int) (old [][]byte, tree treeName, found bool) {
-	for key := range record.Rows(c.env.Store, []byte{rows.SkippedKeyTable}, c.pruneFrom.key(rows.SkippedKeyTable)) {
-		tree, found = treeName(binary.BigEndian.Uint64(key[1:])), true
-		break
-	}
-	if !found {
-		return nil, 0, false
-	}
-	prefix, firstDay := tree.key(rows.SkippedKeyTable), c.days[0]
-	listBetween := func(from, until keytree.Leaf) {
-		for key, row := range record.Values[spanRow](c.env.Store, prefix, from.Append(slices.Clone(prefix))) {
-			if len(old) == most || row.skippedOn >= firstDay || row.keys.Last().Compare(until) >= 0 {
-				return
-			}
-			if row.keys.First().Compare(from) >= 0 {
-				old = append(old, key)
-			}
+	firstDay := c.days[0]
+	firstTick := letter.TickOf(wire.Date(0).Add(time.Duration(firstDay) * 24 * time.Hour))
+	for key, row := range record.Values[spanRow](c.env.Store, []byte{rows.SkippedKeyTable}, c.pruneFrom.key(rows.SkippedKeyTable)) {
+		of := treeName(binary.BigEndian.Uint64(key[1:]))
+		if !found {
+			tree, found = of, true
 		}
+		if of != tree || len(old) == most || row.skippedOn >= firstDay || letter.Tick(row.keys.Last().High) >= firstTick {
+			break
+		}
+		old = append(old, key)
 	}
-	listBetween(keytree.Leaf{}, leafAt(firstDay, 0))
-	listBetween(leafAt(c.days[len(c.days)-1], c.env.Keeper.Bundle().Head().MaxLife+timers.RestoreReach), keytree.Leaf{High: math.MaxUint64})
-	return old, tree, true
-}
-
-// leafAt is the first leaf of the tick that lies so long after the start of a day.
-func leafAt(day wire.Day, after time.Duration) keytree.Leaf {
-	return letter.TickOf(wire.Date(0).Add(time.Duration(day) * 24 * time.Hour).Add(after)).Leaf(wire.ID{})
+	return old, tree, found
 }

@@ -64,11 +64,12 @@ func (s *Set) Protects(name string) (protects, asked bool) {
 	return s.nextTick(&row, wire.DateOf(s.env.Keeper.Latest())) != 0, row.stage == asking
 }
 
-// nextTick is zero without a grant, or if it would lie long after the roster's expiry. A recipient prunes such ticks
-// as a hostile sender's, and a wrong clock must not use up the grant.
+// nextTick is zero without a grant that has ticks left. So it is for a time long after the roster's expiry, since
+// a wrong clock must not use up the grant.
 func (s *Set) nextTick(row *grantRow, now wire.Date) letter.Tick {
 	tick := max(letter.TickOf(now), letter.FirstWholeTick(row.keys))
-	if row.stage != granted || tick >= letter.TickOf(wire.DateOf(s.env.Roster().Expires).Add(timers.RestoreReach)) {
+	tooLate := now >= wire.DateOf(s.env.Roster().Expires).Add(timers.RestoreReach)
+	if row.stage != granted || tooLate || !row.keys.Has(tick.LastLeaf()) {
 		return 0
 	}
 	return tick

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/keytree"
 	"tideline.example/driftwood/internal/protocol/letter"
@@ -80,6 +79,15 @@ func TestALaterGrantGivesNoKeyOfAnEarlierTick(t *testing.T) {
 	r.Expect(next.key.Tick == taken.key.Tick+1 && r.opens(next), "tick %d follows %d", next.key.Tick, taken.key.Tick)
 }
 
+// Only a hostile recipient grants so little.
+func TestASenderWhoseTicksRunOutGoesOnWithoutKeys(t *testing.T) {
+	r, from := newRig(t), roster.Key{1}
+	lastTick := r.grantFor(from).After((letter.TickOf(wire.MaxDate) - 1).LastLeaf())
+	record.Put(r.Store, grantKey(from.String()), &grantRow{stage: granted, keys: lastTick})
+	r.Expect(r.opens(r.write(from, start)), "the last tick has no key")
+	r.Expect(r.write(from, start).key.IsZero(), "there is a key after the last tick")
+}
+
 func TestAClockThatIsFarAheadUsesUpNoTicks(t *testing.T) {
 	r, from := newRig(t), roster.Key{1}
 	r.grant(from)
@@ -89,35 +97,6 @@ func TestAClockThatIsFarAheadUsesUpNoTicks(t *testing.T) {
 	}
 	next := r.write(from, now)
 	r.Expect(r.opens(next) && next.key.Tick == letter.TickOf(now), "the next tick is %d", next.key.Tick)
-}
-
-// Each such letter leaves a row, and may show its recipient nothing that she could delete.
-func TestKeysAtTicksThatNoHonestSenderUsesArePruned(t *testing.T) {
-	r, from := newRig(t), roster.Key{1}
-	now, whole := wire.DateOf(r.Keeper.Now()), r.grantFor(from)
-	var kept []sent
-	for _, at := range []wire.Date{now.Add(day), wire.DateOf(r.Roster().Expires).Add(timers.RestoreReach - time.Second)} {
-		r.grant(from)
-		kept = append(kept, r.write(from, at))
-	}
-	for i := range letter.Tick(200) {
-		l := &wire.Letter{Form: wire.Ticked, Seal: record.Numbered(nil, uint64(letter.TickOf(now.Add(100*day))+i))[3:]}
-		r.Host.Random(l.ID[:])
-		r.Expect(whole.Has(letter.TickIn(l).Leaf(l.ID)), "the grant lacks that tick")
-		r.Erase(from, l, now, InTurn)
-	}
-	for i := range wire.Day(timers.SkippedKeyDays) {
-		r.calendar.days = append(r.calendar.days, wire.DayOf(now.Time())+1+i)
-	}
-	r.calendar.pruning = true
-	r.calendar.pruneSome()
-	r.Run(time.Second)
-	left := 0
-	record.Each(r.Store, rows.SkippedKeyTable, func(_, _ []byte) { left++ })
-	r.Expect(left <= 2, "%d rows are left", left)
-	for i, s := range kept {
-		r.Expect(r.opens(s), "key %d is pruned", i)
-	}
 }
 
 func TestOnlyKeysThatAreOldAndWereSkippedLongAgoArePruned(t *testing.T) {

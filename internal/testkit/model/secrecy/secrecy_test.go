@@ -13,6 +13,7 @@ var (
 	twoSenders    = world{messages: 2, months: 1, granted: true, senderBack: true, twoSenders: true}
 	fastClock     = world{messages: 2, months: 1, granted: true, senderBack: true, fastClock: true}
 	stolen        = world{messages: 3, granted: true, senderBack: true, senderStolen: true}
+	longStolen    = world{messages: 2, months: 2, granted: true, senderBack: true, senderStolen: true}
 	recipientBack = world{messages: 2, months: 1, recipientBack: true}
 	replaced      = world{messages: 2, months: 1, replaced: true}
 	upgraded      = world{messages: 2, months: 2, upgraded: true, twoRecipients: true}
@@ -49,6 +50,7 @@ func TestTheRulesKeepThePromises(t *testing.T) {
 	keepsThePromises(t, map[string]world{
 		"calm": calm, "months, with couriers": longLived, "sender back": senderBack, "two senders": twoSenders, "fast clock": fastClock,
 		"a copy of the sender is stolen": stolen, "recipient back": recipientBack, "replaced": replaced, "upgraded": upgraded, "seed lost": seedLost,
+		"months after that theft":    longStolen,
 		"two recipients":             {messages: 2, months: 1, granted: true, recipientBack: true, twoRecipients: true},
 		"both back":                  {messages: 2, months: 1, granted: true, senderBack: true, recipientBack: true},
 		"both back before the grant": {messages: 1, months: 1, senderBack: true, recipientBack: true},
@@ -93,6 +95,7 @@ func TestEachClauseIsNeeded(t *testing.T) {
 		{"earlier ticks are erased at once", senderBack, changes{eraseBelow: true}, lost},
 		{"days count without relays", twoSenders, changes{calendarDays: true}, lost},
 		{"ticks ahead of the time are pruned", fastClock, changes{pruneAhead: true}, lost},
+		{"ticks beyond any true sender's are pruned", longStolen, changes{pruneFarAhead: true}, lost},
 		{"a young seed grants", upgraded, changes{youngSeedGrants: true}, lost},
 		{"its wait goes on beside a twin", upgraded, changes{waitIgnoresTwin: true}, lost},
 	})

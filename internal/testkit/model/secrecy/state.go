@@ -42,7 +42,7 @@ type changes struct {
 	leafIgnoresID, keepGrant, keepMessageKey, keyPerSealing bool
 	keepStaleKeys, keepRefusedKey, refusalCounts            bool
 	eraseNothing, eraseFirst, eraseBelow                    bool
-	calendarDays, pruneAhead                                bool
+	calendarDays, pruneAhead, pruneFarAhead                 bool
 	youngSeedGrants, waitIgnoresTwin                        bool
 }
 

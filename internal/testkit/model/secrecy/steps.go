@@ -237,8 +237,12 @@ func (x *stepper) wait() {
 
 func (x *stepper) prune(s *state) {
 	old := below(s.r.top + 1)
-	if !x.pruneAhead {
-		old &= below(s.now * ticksAMonth)
+	past, farAhead := below(s.now*ticksAMonth), ^below((s.now+1)*ticksAMonth)
+	switch {
+	case x.pruneFarAhead:
+		old &= past | farAhead
+	case !x.pruneAhead:
+		old &= past
 	}
 	if s.r.tree&old != 0 {
 		x.fault = pruned
