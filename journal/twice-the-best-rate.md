@@ -62,3 +62,10 @@ That holds up quiet senders once those of one entry together need more than abou
 
 With each sync of one relay's log delayed by 500 ms, the p99 at 2,000 a second was 9.4 ms. It was 8.8 with no fault, and 14.5 beside a killed relay (one run each, with
 rounds of 2 ms). A slow read would still stop the loop, and [first contacts used to read](relay-loop.md#a-second-pass).
+
+## Timed in turn with 2.1.0
+
+With forward secrecy on, at 03fa678f, the ramp gave 12,700 a second in all three runs, since the step of 16,000 had a p99 of 103, 146 and 412 ms. The next step, 19,200, passed in two
+of them. The trials above had passed both, and 72e20ebd gave 16,000. We did not find what lengthens that one step.
+
+In `bench/overload.sh storm`, at 5adb2343, the worst 5 s moved 1,800 (1,650) a second, against 1,974 (1,887) for 2.1.0. Quiet senders' p99 was 1.5 s (1.9), against 1.4 (1.6).
