@@ -14,7 +14,8 @@ The guess was that no true sender gets so far. But any hole in the future become
 
 That commit also bounded the tick, not the time. So after a roster from the future, a pair went unprotected until that date. Both rules were removed in "Prune no key whose time is yet to come".
 
-**What is left.** A hostile sender's rows can stay for good. [They stop growing](a-floods-keys-stopped-all-mail.md) when 16 MiB are free, and revoking it frees none.
+**Still open.** A hostile sender's rows can stay for good. [They stop growing](a-floods-keys-stopped-all-mail.md) when 16 MiB are free, and revoking it frees none.
+`TestKnownKeysAtTicksThatNoHonestSenderUsesArePruned` shows that, and is expected to fail. A fix must also pass the tests below.
 
 **Tests.** `TestKeysThatWereSkippedInTheFutureOpenSavedMailWhenTheirTimeComes` has the first trace, and the model's `TestEachClauseIsNeeded` the second.
 See also `TestMailStaysProtectedAfterARosterFromTheFuture` and `TestAClockThatIsFarAheadUsesUpNoTicks`.
