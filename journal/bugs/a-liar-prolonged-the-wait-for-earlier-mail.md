@@ -33,4 +33,4 @@ Each test fails without the fix. Two more show that slow honest mail is still wa
 
 **Left.** If a second owner is down, a liar that lists its hoard looks just like the only honest owner that has some saved mail, and order comes first.
 A liar that also has the sender's present key can make refusals and new sealings without end.
-And if a sender is lost in the seconds when only the liar has its large body, the liar can trickle that out, which looks like a slow upload. These three are by reading, and have no test.
+And if a sender is lost in the seconds when only the liar has its large body, the liar can [trickle that out](a-liar-trickles-an-unsaved-body.md), which looks like a slow upload. The first two are by reading, and have no test.
