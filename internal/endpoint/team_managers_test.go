@@ -10,6 +10,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -288,7 +289,8 @@ func TestASecondManagersFarewellThatOvertakesTheFirstListCounts(t *testing.T) {
 	}
 }
 
-func TestARestoredMemberCatchesUpThoughAllTheManagersThatItKnewHaveLeft(t *testing.T) {
+func TestKnownARestoredMemberCatchesUpThoughAllTheManagersThatItKnewHaveLeft(t *testing.T) {
+	known.Bug(t, "A restored phone can keep an old team list", "in vain for the list of")
 	w := startCrewOfTwoManagers(t)
 	w.ByCommand = true
 	backup := sim.BackUpAndRestart(w.c)

@@ -122,7 +122,8 @@ func (s *Set) orderFarewell(n news, fresh []*team.Change) {
 // advance goes from the list that is held to a merged one, if its sender's word is enough for that.
 func (s *Set) advance(h *held, n news, merged *team.List) {
 	before, from, theirs := h.list, n.from, n.ref
-	verdict := before.Judge(merged, s.self(), team.Source{Name: from, Ended: n.senderEnded}, s.hasEndedKey)
+	ended := slices.ContainsFunc(merged.Changes, func(c *team.Change) bool { return !before.Holds(c.Hash()) && s.hasEndedKey(c) })
+	verdict := before.Judge(merged, s.self(), team.Source{Name: from, Ended: n.senderEnded}, ended)
 	if verdict == team.Refuse && !n.senderEnded && before.Has(from) && s.startedAnew(before, merged) {
 		verdict = team.Take // she was dismissed before she had this phone
 	}
