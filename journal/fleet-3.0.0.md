@@ -52,3 +52,13 @@ The devices' machines were again saturated for 20 s after the site's return, and
 
 Two runs were chained to follow the rehearsal on each machine. The devices' machines ended first, and met the last run's roster. That cost nine minutes of 260 cores, and repeated
 [an earlier mistake](fleet.md#mistakes-in-running-it). Start a run only when the signer's share has ended.
+
+## Before the million
+
+Read again, the rehearsal's records show more than one busy machine. **All 20 relays of the returned site stayed saturated** for the 55 s until the devices stopped, or nearly as long.
+The relays themselves used only 10 CPU seconds more than the others. The rest went to the kernel, and to the user-space tunnel through which these machines' packets pass.
+
+The million can be paid for once, so two smaller questions come first:
+
+1. How many packets a second does that tunnel carry, on two cores and on eight? That decides whether relays should share machines.
+2. Do 300 real relays become ready, and what does a device machine need when its devices know 300 relays? One machine could not start them.
