@@ -31,6 +31,4 @@ That fix judged a letter only by the present lists of a letter in `awaitsEarlier
 
 Each test fails without the fix. Two more show that slow honest mail is still waited for.
 
-**Left.** If a second owner is down, a liar that lists its hoard looks just like the only honest owner that has some saved mail, and order comes first.
-A liar that also has the sender's present key can make refusals and new sealings without end.
-And if a sender is lost in the seconds when only the liar has its large body, the liar can [trickle that out](a-liar-trickles-an-unsaved-body.md), which looks like a slow upload. The first two are by reading, and have no test.
+**Later.** A second owner that is down, the sender's key and a large body each [allowed it again](a-liar-trickles-an-unsaved-body.md).

@@ -49,6 +49,7 @@ type port struct {
 	askedAt  time.Duration // for the answer that it owes, or last gave
 	have     int           // as the relay last said
 	mending  bool          // likewise: it has saved the rest, and cannot read it now
+	partial  bool          // of a download: it has said that it has not saved the whole blob
 	until    int           // of a download: what it has been granted
 	got      int           // and has sent
 	doubted  bool          // it said that it had more, and has sent none of that

@@ -54,6 +54,8 @@ const (
 	dryWait = time.Second
 	// parkAfter is how many waits in a row bring nothing before a blob is parked.
 	parkAfter = 3
+	// askAgainAfter is how long a relay's word holds that it has not saved a blob.
+	askAgainAfter = 10 * time.Second
 )
 
 // NewDownloader returns one with nothing to do.
@@ -130,6 +132,25 @@ func (x *Downloader) Started(b wire.Blob) bool { return x.downloads[b] != nil }
 func (x *Downloader) Gone(b wire.Blob) bool {
 	d := x.downloads[b]
 	return d != nil && d.stale && len(slices.DeleteFunc(d.dryPorts(), func(p *port) bool { return p.mending })) >= 2
+}
+
+// Unsaved reports whether two owners say that they have only a part of a blob, or none. A relay does not say unasked
+// that it has the rest, so each call also asks those whose word is missing or old.
+func (x *Downloader) Unsaved(b wire.Blob) bool {
+	d, partial := x.downloads[b], 0
+	if d == nil {
+		return false
+	}
+	for _, path := range x.owners() {
+		p := d.portOn(path)
+		if p != nil && p.partial {
+			partial++
+		}
+		if p == nil || (p != d.source && p.partial && p.answered && x.env.Now() > p.askedAt+askAgainAfter) {
+			x.open(d, path, 0)
+		}
+	}
+	return partial >= 2
 }
 
 // owners lists the paths to the home relays, the best first.
@@ -273,7 +294,7 @@ func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
 		p.have = min(f.Have, d.Blob.Chunks())
 	}
 	p.answered, p.got = true, max(p.got, min(end, p.until))
-	p.busyUntil, p.mending = now+f.Wait, f.Mending
+	p.busyUntil, p.mending, p.partial = now+f.Wait, f.Mending, p.have < d.Blob.Chunks() && !f.Mending
 	if p == d.former && len(f.Data) > 0 {
 		d.former, d.stall.mistakes = nil, d.stall.mistakes+1
 	}

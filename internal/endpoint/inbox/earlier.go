@@ -13,7 +13,7 @@ import (
 // the owners list none with an earlier date. Every saved letter is on two owners, so one liar cannot hide it.
 //
 // Nobody may block the sender with this. The wait ends once the earlier mail has made no progress for timers.LongestHold,
-// and what is stuck is then passed over. It is still taken if it ever can be, and is marked late.
+// or only trickles (progress.go), and what is stuck is then passed over. It is still taken if it ever can be, and is marked late.
 
 // A listing is an owner's first few letters from a name, apart from those that the question named.
 type listing struct {
@@ -50,14 +50,17 @@ func (in *Inbox) hasEarlier(q *queue, h *held) bool {
 		}
 	}
 	listed, byTwo := in.isListed(q, h)
-	inState := func(states ...state) bool {
-		return slices.ContainsFunc(before, func(e *held) bool { return slices.Contains(states, e.state) })
+	inState := func(s state) bool {
+		return slices.ContainsFunc(before, func(e *held) bool { return e.state == s })
+	}
+	hasOwnEnd := func(e *held) bool { // but a thief can always add one more that has yet to wait
+		return (e.state == awaitsReplies || e.state == awaitsEarlier) && (e.hasWaitedEnough() || !h.hasWaitedEnough())
 	}
 	switch {
 	case len(before) == 0 && !listed:
 		return false
-	case inState(awaitsRoom, awaitsReplies, awaitsEarlier):
-		return true // that wait has its own end
+	case inState(awaitsRoom), slices.ContainsFunc(before, hasOwnEnd):
+		return true
 	case h.hasWaitedEnough():
 	case byTwo && in.takesTurns(q, in.arrivedAt):
 		return true

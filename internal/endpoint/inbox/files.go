@@ -61,6 +61,7 @@ func (f *Files) fillBody(h *held) bool {
 		return false
 	}
 	h.message.Body = f.Body(h.from.Key, h.ref.ID, body)
+	h.fetched = f.Downloads().Fetched(body.Blob)
 	return h.message.Body != nil
 }
 
@@ -84,7 +85,7 @@ func (f *Files) bodyMoved(b wire.Blob, progress fetch.Progress) {
 				continue
 			}
 			if progress != fetch.Stalled {
-				f.in.noteProgress(q, h)
+				f.noteChunks(q, h, b)
 			}
 			if progress == fetch.Whole {
 				f.in.askAgainIfCarried(h)
@@ -93,6 +94,16 @@ func (f *Files) bodyMoved(b wire.Blob, progress fetch.Progress) {
 				f.in.reviewSoon(q)
 			}
 		}
+	}
+}
+
+// noteChunks follows more of a letter's body. One that was never saved is no progress, since a liar may have the only copy.
+func (f *Files) noteChunks(q *queue, h *held, body wire.Blob) {
+	fetched := f.Downloads().Fetched(body)
+	f.in.noteBrought(int(max(fetched-h.fetched, 0)), 0)
+	h.fetched = fetched
+	if alone := len(q.letters) == 1; alone || !f.Downloads().Unsaved(body) {
+		f.in.noteProgress(q, h)
 	}
 }
 

@@ -2,9 +2,11 @@ package inbox
 
 import (
 	"slices"
+	"time"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -13,12 +15,23 @@ import (
 // A name's waits for replies, for earlier mail and for a new sealing share one stopwatch, which starts again when the
 // awaited mail makes progress. Not every letter is progress. A lying owner may have any number to hand out slowly:
 // a thief's, ones that it kept to itself, or ones that a lost store took.
+//
+// Some such mail cannot be told from saved mail, as when a second owner is down, or the liar has the sender's key. So a
+// second stopwatch, the lag, runs through the whole wait. No progress starts it again: mail only takes off the time that
+// the thinnest link would need for it. Honest owners keep that pace, and a trickle does not.
 
 func (in *Inbox) stopwatchOf(q *queue) *stopwatch {
 	if q.stuck == nil {
 		q.stuck = loadStopwatch(in.env, record.Key(rows.StuckTable, q.name))
+		q.lag = loadStopwatch(in.env, record.Key(rows.StuckTable, q.name+"\x00lag"))
 	}
 	return q.stuck
+}
+
+// noteBrought follows some bytes of mail that took so many round trips. Every name's count, since they share the link.
+// Half of the link is left for whatever else it carries.
+func (in *Inbox) noteBrought(bytes, trips int) {
+	in.linkTime += pace.Transfer(bytes, pace.LeastRate/2) + time.Duration(trips)*in.links.Budget().RetryTimeout()
 }
 
 // hasRunOut counts a moment of a wait that makes no progress, and reports whether it must end. Just after one has run out,
@@ -29,14 +42,17 @@ func (in *Inbox) hasRunOut(q *queue, waiter *held, forBody bool) bool {
 		limit = timers.AwayAfter
 	}
 	stuck := in.stopwatchOf(q)
-	stuck.waiter = max(stuck.waiter, waiter.ref.Date)
-	if stuck.tick() < limit {
+	stuck.waiter, q.lag.waiter = max(stuck.waiter, waiter.ref.Date), max(q.lag.waiter, waiter.ref.Date)
+	q.lag.credit(in.linkTime - q.credited)
+	q.credited = in.linkTime
+	if stuck.tick() < limit && q.lag.tick() < timers.LongestLag {
 		return false
 	}
 	if limit == timers.LongestHold {
 		in.overruledAt.Put(q.name, in.env.Now())
 	}
 	stuck.reset()
+	q.lag.credit(timers.LongestHold) // so that the next letter's wait does not end before it has begun
 	for _, h := range q.letters {
 		h.vainWaits++
 	}
@@ -46,6 +62,25 @@ func (in *Inbox) hasRunOut(q *queue, waiter *held, forBody bool) bool {
 // hasWaitedEnough reports whether a letter no longer waits for mail that may never come. A stolen key can put any number
 // of such waits in a row. After only one, the mail behind it still keeps its order, which covers any single fault.
 func (h *held) hasWaitedEnough() bool { return h.vainWaits >= 2 }
+
+// noteAnswered follows a letter that leaves its queue. The lag ends with the last letter that has waited.
+func (in *Inbox) noteAnswered(q *queue, h *held) {
+	const besideSeal = 200 // bytes of header and signature
+	in.noteBrought(besideSeal+len(h.letter.Seal), 1)
+	in.noteProgress(q, h)
+	if q.lag == nil || h.ref.Date < q.lag.waiter {
+		return
+	}
+	q.lag.waiter = 0
+	if !slices.ContainsFunc(q.letters, func(e *held) bool { return e != h && e.isTimed() }) {
+		q.lag.reset()
+	}
+}
+
+// isTimed reports whether a letter is in a wait that can run out.
+func (h *held) isTimed() bool {
+	return h.state == awaitsReplies || h.state == awaitsEarlier || h.state == awaitsSealing
+}
 
 // noteProgress follows a letter that is answered, or more of its body.
 func (in *Inbox) noteProgress(q *queue, moved *held) {
@@ -128,6 +163,7 @@ func (in *Inbox) notePageTurned(q *queue, owner roster.Key, last wire.Ref) {
 	q.listedTo[owner] = last
 	if isSecond(&q.turnedPage, owner) {
 		q.turnedPage = nil
+		in.noteBrought(0, wire.MaxEarlier)
 		in.stopwatchOf(q).reset()
 	}
 }

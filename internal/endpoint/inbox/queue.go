@@ -27,6 +27,7 @@ type waiting struct {
 	// unbroken has the stretches of letters after a break that have had their turn, and the date of the latest to have it.
 	unbroken   *recent.Map[stretch, wire.Date]
 	roomWanted int64
+	linkTime   time.Duration // what the thinnest link would have needed for the mail of this run; see noteBrought
 }
 
 func newWaiting() waiting {
@@ -44,6 +45,8 @@ type queue struct {
 	done       []wire.ID                // the latest that were passed over, or listed though known; questions name them
 	stuck      *stopwatch               // how long no earlier mail has made progress; see stopwatchOf
 	movedAt    time.Duration            // when some last did
+	lag        *stopwatch               // how far it has fallen behind the thinnest link; loaded with stuck
+	credited   time.Duration            // how much of linkTime has been taken off that
 	turnedPage []roster.Key             // see notePageTurned
 	listedTo   map[roster.Key]wire.Ref  // likewise
 	// remembered says that some of the name's mail has been taken since the queue began, or an owner has shown an ack of it.
@@ -74,6 +77,7 @@ type held struct {
 	turn *wire.ShortID
 	inquiry
 	retry     retry // of whatever its state asks for
+	fetched   int64 // how much of its large body has been counted by noteBrought
 	vainWaits int   // how many of its name's waits have run out while it was held
 }
 
@@ -298,9 +302,7 @@ func (in *Inbox) postpone(q *queue) {
 // Holding reports whether any letter waits, for a minute at most, for the owners' replies or for earlier mail.
 func (in *Inbox) Holding() bool {
 	for _, q := range in.queues {
-		if slices.ContainsFunc(q.letters, func(h *held) bool {
-			return h.state == arrived || h.state == awaitsReplies || h.state == awaitsEarlier || h.state == awaitsSealing
-		}) {
+		if slices.ContainsFunc(q.letters, func(h *held) bool { return h.state == arrived || h.isTimed() }) {
 			return true
 		}
 	}

@@ -57,6 +57,14 @@ func (w *stopwatch) store(spent time.Duration) {
 	record.Put(w.env.Store, w.key, &storedWait{spent, w.waiter})
 }
 
+// credit takes some time off.
+func (w *stopwatch) credit(d time.Duration) {
+	w.spent = max(w.spent-d, 0)
+	if w.stored > w.spent+time.Second {
+		w.store(w.spent + time.Second)
+	}
+}
+
 // rewind forgets the time since the stopwatch was loaded.
 func (w *stopwatch) rewind() {
 	if w.loaded == 0 {

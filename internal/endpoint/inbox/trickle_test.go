@@ -1,14 +1,17 @@
 package inbox
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/blob"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/envtest"
-	"tideline.example/driftwood/internal/testkit/known"
 )
 
 // A bodyHolder is an owner's end of the transfer of one large body.
@@ -19,6 +22,8 @@ type bodyHolder struct {
 	handle      uint64
 	next, until int // the chunks that are granted and not yet sent
 	announced   int
+	chunkTime   time.Duration // if it is set, the link carries one chunk in that time
+	freeAt      time.Duration
 }
 
 // serve answers the device as an owner that has so many chunks.
@@ -32,7 +37,12 @@ func (h *bodyHolder) serve(have int) {
 		}
 	}
 	answer := &wire.Chunks{Handle: h.handle}
-	if end := min(have, h.until); h.next < end {
+	end := min(have, h.until)
+	if h.chunkTime > 0 {
+		end = min(end, h.next+1)
+	}
+	if h.next < end && h.rig.Now() >= h.freeAt {
+		h.freeAt = h.rig.Now() + h.chunkTime
 		answer = h.body.Frame(h.handle, h.next, end)
 		h.next, mustAnswer = end, true
 	}
@@ -69,7 +79,129 @@ func TestAnUnsavedBodyThatStandsStillIsPassedOver(t *testing.T) {
 	waitBehindAnUnsavedBody(t, 0)
 }
 
-func TestKnownABodyThatOneOwnerTricklesDoesNotProlongTheWait(t *testing.T) {
-	known.Bug(t, "One lying relay can hold up a restored or replaced sender's mail", `the inbox has \[\], and should have \[new\]`)
+func TestABodyThatOneOwnerTricklesDoesNotProlongTheWait(t *testing.T) {
 	waitBehindAnUnsavedBody(t, 1)
+}
+
+// bodyBeforeABreak has every owner list a letter with a large body, and returns their ends of its transfer.
+func bodyBeforeABreak(r *rig) (list wire.Reply, holders []*bodyHolder) {
+	bilal, sealer, data := r.writer("bilal"), blob.NewSealer(blob.Key{1}), make([]byte, blob.PageSize)
+	sealer.Seal(data)
+	large := bilal.seals(label.Label{Fields: label.Fields{label.BodyIn(sealer.Finish().Secret)}})
+	r.a.says(large, bilal.writes("new", broken))
+	for _, o := range r.owners() {
+		holders = append(holders, &bodyHolder{relay: o, body: blob.Run{Data: data, After: blob.Links(data, wire.ChunkLink{})[1:]}})
+	}
+	return wire.Reply{Earlier: []wire.Ref{refOf(large)}}, holders
+}
+
+// placeOfNew is -1 while the letter after the break waits.
+func (r *rig) placeOfNew() int {
+	return slices.IndexFunc(r.in.List(0, 1<<20), func(m report.Incoming) bool { return string(m.Body) == "new" })
+}
+
+func TestABodyThatIsTrickledThroughEveryOwnerDoesNotProlongTheWait(t *testing.T) {
+	r := start(t)
+	list, holders := bodyBeforeABreak(r)
+	for began := r.Now(); r.Now() < began+2*timers.LongestHold; r.wait(100 * milli) {
+		for _, h := range holders {
+			h.replies(list)
+			h.serve(1 + int((r.Now()-began)/(2*second)))
+		}
+	}
+	r.has("new")
+}
+
+func TestASavedBodyIsWaitedForOnTheThinnestLink(t *testing.T) {
+	for name, mendedAfter := range map[string]time.Duration{"the third owner gets it late": 30 * second, "the third owner is down": 0} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t)
+			list, holders := bodyBeforeABreak(r)
+			source, liar, third := holders[0], holders[1], holders[2]
+			source.chunkTime, third.chunkTime = 5*second, 5*second
+			for began := r.Now(); r.placeOfNew() < 0 && r.Now() < began+time.Hour; r.wait(100 * milli) {
+				source.replies(list)
+				source.serve(blob.PageChunks)
+				liar.replies(list)
+				liar.serve(0)
+				if mendedAfter > 0 {
+					third.replies(list)
+					third.serve(blob.PageChunks * min(int((r.Now()-began)/mendedAfter), 1))
+				}
+			}
+			r.Expect(r.placeOfNew() == 1, "the later letter is at %d", r.placeOfNew())
+		})
+	}
+}
+
+// handOut has one owner list earlier letters and bring one after each pause. The second lists none, and the third is down.
+func handOut(r *rig, count int, pause time.Duration) {
+	bilal := r.writer("bilal")
+	var letters []*wire.Deliver
+	var refs []wire.Ref
+	for i := range count {
+		f := bilal.writes(fmt.Sprint(i))
+		letters, refs = append(letters, f), append(refs, refOf(f))
+	}
+	r.a.says(bilal.writes("last", after(letters[count-1])), bilal.writes("new", broken))
+	for i := 0; i <= count && r.placeOfNew() < 0; i++ {
+		for end := r.Now() + pause; r.Now() < end; r.wait(100*milli, r.b) {
+			r.a.replies(wire.Reply{Earlier: refs[i:min(i+wire.MaxEarlier, count)]})
+		}
+		if i < count {
+			r.a.says(letters[i])
+		}
+	}
+}
+
+func (r *rig) expectTheWaitEnded() {
+	r.t.Helper()
+	r.Expect(r.placeOfNew() >= 0 && r.Now() < timers.LongestLag+2*timers.LongestHold, "after %v, the later letter is at %d", r.Now(), r.placeOfNew())
+}
+
+func TestATrickleDoesNotProlongTheWaitWhileASecondOwnerIsDown(t *testing.T) {
+	r := start(t)
+	handOut(r, 40, timers.LongestHold/2)
+	r.expectTheWaitEnded()
+}
+
+func TestOneOwnersBacklogIsWaitedForOnTheThinnestLink(t *testing.T) {
+	const count = 400
+	r := start(t)
+	handOut(r, count, 3*second/2)
+	r.Expect(r.placeOfNew() == count+1 && r.Now() > 2*timers.LongestLag, "after %v, the later letter is at %d", r.Now(), r.placeOfNew())
+}
+
+func TestAStolenKeysNewSealingsDoNotProlongTheWait(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	var forged []*wire.Deliver
+	for i := range 40 {
+		forged = append(forged, bilal.writes(fmt.Sprint(i)))
+	}
+	spoilt := bilal.spoils(bilal.writes("refused"))
+	r.b.says(spoilt, bilal.writes("new", after(spoilt)))
+	for i := 0; i < len(forged) && r.placeOfNew() < 0; i++ {
+		r.a.says(bilal.spoils(forged[i]))
+		r.a.says(forged[i])
+		r.wait(timers.LongestHold/2, r.owners()...)
+	}
+	r.expectTheWaitEnded()
+}
+
+// Each forged letter is behind a break of its own, and comes while the one before it still waits.
+func TestAStolenKeysOwnWaitsDoNotProlongTheWait(t *testing.T) {
+	r := start(t)
+	bilal := r.writer("bilal")
+	var forged [][]wire.Frame
+	for i := range 300 {
+		stuck := bilal.writes(fmt.Sprint("stuck", i), after(bilal.writes(fmt.Sprint("kept", i))))
+		forged = append(forged, []wire.Frame{stuck, bilal.writes(fmt.Sprint(i), broken)})
+	}
+	r.b.says(append(forged[0], bilal.writes("new", broken))...)
+	for i := 1; i < len(forged) && r.placeOfNew() < 0; i++ {
+		r.a.says(forged[i]...)
+		r.wait(2*second, r.owners()...)
+	}
+	r.expectTheWaitEnded()
 }

@@ -50,7 +50,7 @@ func (r *retry) due(now, timeout time.Duration) bool {
 // advance answers a letter if it can, and reports whether it has. Otherwise it sets the letter's state.
 func (in *Inbox) advance(q *queue, h *held) (answered bool) {
 	if h.known {
-		in.noteProgress(q, h)
+		in.noteAnswered(q, h)
 		in.files.dropBody(h)
 		in.answers.ack(q.name, h.ref, h.carriers()...)
 		return true
@@ -182,7 +182,7 @@ func (in *Inbox) decide(q *queue, h *held) state {
 func (in *Inbox) refuse(q *queue, h *held) {
 	in.env.Log.Warn("a letter does not open", "from", q.name)
 	in.ledger.refuse(q.name, h.ref)
-	in.noteProgress(q, h)
+	in.noteAnswered(q, h)
 	if !q.hasOpened(h.ref) {
 		// A sound letter may bear the same id. Only those that will be shown must learn of it before their turn.
 		q.listAfreshFor(func(other *held) bool { return other.contents != falseSeal })
@@ -221,7 +221,7 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 		in.admit(m, h.from)
 	}
 	in.taken++
-	in.noteProgress(q, h)
+	in.noteAnswered(q, h)
 	in.answers.ack(q.name, h.ref, h.carriers()...)
 	in.files.took(h, show)
 }
@@ -250,7 +250,7 @@ func (in *Inbox) formerPhoneTook(h *held) bool {
 
 func (in *Inbox) answerAsFormerPhone(q *queue, h *held) {
 	in.noteKnown(q.name, h.ref.ID)
-	in.noteProgress(q, h)
+	in.noteAnswered(q, h)
 	in.files.dropBody(h)
 	in.answers.ack(q.name, h.ref, h.carriers()...)
 	for _, b := range h.message.Fields.Blobs() {

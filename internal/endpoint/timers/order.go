@@ -6,6 +6,8 @@ import "time"
 const (
 	// LongestHold is how long a letter waits for earlier mail that makes no progress, or for a new sealing of the one before it.
 	LongestHold = 55 * time.Second
+	// LongestLag is how far earlier mail that does move may fall behind the pace of the thinnest link, before the wait for it ends.
+	LongestLag = 4 * time.Minute
 	// HoldLook is how often those waits are counted.
 	HoldLook = 250 * time.Millisecond
 	// LongestTurn is how long other names' mail may keep a name's earlier mail from arriving, before that time counts.
