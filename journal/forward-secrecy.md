@@ -84,3 +84,13 @@ So a rise from 420 to 500 µs, which one pair of runs had put down to asks, coul
 | Those 32 only after two connected days | 35% | The same for mail that a full disk holds up, and it needs a second kind of pruning. |
 | Ticks of a minute | 12% | A busy pair's ticks would outrun the time, and never be pruned. |
 | Erase only when a message is deleted | All, or nothing if mail expires | Deleting would need room. |
+
+## An emptied recipient and a destroyed sender
+
+No rule saves that letter. Nobody can seal it again, so the recipient would need a key that outlives its store. Each place for one was weighed.
+
+| A spare key | Why not |
+| --- | --- |
+| from the device's lasting key, or at the relays under it | A seized phone and a recording then open everything. |
+| in a second file, erased in step | It is only a third copy in the same folder, with a second sync for each letter. Whatever empties the folder takes it too. |
+| every skipped key twice in the store | It doubles the 4.3 MB, past the 5 MB allowed. It helps only if a page is lost and the sender was both restored and destroyed, and a lost page can cost received messages anyway. |

@@ -223,7 +223,15 @@ func TestKeysThatWereSkippedInTheFutureOpenSavedMailWhenTheirTimeComes(t *testin
 func TestMailStaysProtectedAfterARosterFromTheFuture(t *testing.T) {
 	n, from, to := granted(t)
 	writeInTheFuture(n, from, to, 100*day)
+	if secrecyAt(from, to).Sending || secrecyAt(to, from).Receiving {
+		n.Failf("mail whose keys must stay is shown as protected")
+	}
 	awaitProtected(n, true, from.Send(to, 100))
+	n.Run(minute) // for a new grant
+	awaitProtected(n, true, from.Send(to, 100))
+	if !secrecyAt(from, to).Sending || !secrecyAt(to, from).Receiving {
+		n.Failf("the recipient still keeps the keys")
+	}
 }
 
 func TestALetterThatRestedInABackupTakesANewKey(t *testing.T) {

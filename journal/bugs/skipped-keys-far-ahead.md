@@ -14,8 +14,20 @@ The guess was that no true sender gets so far. But any hole in the future become
 
 That commit also bounded the tick, not the time. So after a roster from the future, a pair went unprotected until that date. Both rules were removed in "Prune no key whose time is yet to come".
 
-**Still open.** A hostile sender's rows can stay for good. [They stop growing](a-floods-keys-stopped-all-mail.md) when 16 MiB are free, and revoking it frees none.
-`TestKnownKeysAtTicksThatNoHonestSenderUsesArePruned` shows that, and is expected to fail. A fix must also pass the tests below.
+**Fix, for the hostile sender.** Since no row in the future may be pruned, none is made. The recipient opens a letter whose tick is over 60 days ahead, keeps its leaf, and shows
+it as unprotected. That makes no hole, so it can lose no mail. Every row is then gone 60 days and 32 connected days after its sender stops.
+
+Two more clauses are for an honest pair after a roster from the future.
+
+- If the recipient shared that time, its tree is far ahead already. So a step of up to 64 ticks is always erased. A hostile sender gains four seconds with each letter by that.
+- If it did not, the sender's grant has only far ticks left. The sender stores when it used the grant, and once that proves over 60 days ahead it stops showing the mark, and asks again.
+
+**Cost.** The letters until that new grant stay open on a seized recipient, where they were erased before.
+
+**Weighed.** A quota of far rows for each sender keeps those letters protected, but leaves the quota used for good. Pruning a revoked sender's tree needs the recipient to hear of the revocation, and someone to revoke.
+
+**Left.** Rows that are made while the recipient itself follows a roster from the future stay until that date. Only the root can cause that.
 
 **Tests.** `TestKeysThatWereSkippedInTheFutureOpenSavedMailWhenTheirTimeComes` has the first trace, and the model's `TestEachClauseIsNeeded` the second.
-See also `TestMailStaysProtectedAfterARosterFromTheFuture` and `TestAClockThatIsFarAheadUsesUpNoTicks`.
+See also `TestLettersAtTicksThatNoHonestSenderUsesLeaveNoRows`, `TestAPairThatAWrongTimeLeftFarAheadStillErasesItsKeys`,
+`TestMailStaysProtectedAfterARosterFromTheFuture` and `TestAClockThatIsFarAheadUsesUpNoTicks`.

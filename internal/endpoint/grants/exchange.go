@@ -29,11 +29,13 @@ func (r *owedRow) Code(c *wire.Coder) {
 
 // Want plans an ask to a phone that has just taken some mail, unless the device has its grant or has lately asked.
 func (s *Set) Want(name string, phone wire.KeyID) {
-	row := s.rowFor(name, phone)
+	row, now := s.rowFor(name, phone), s.env.Keeper.Now()
+	if row.ranAhead(wire.DateOf(now)) {
+		row = grantRow{phone: phone}
+	}
 	if row.stage == granted {
 		return
 	}
-	now := s.env.Keeper.Now()
 	if row.stage == asking && now.Sub(row.askedAt.Time()).Abs() < pace.Backoff(timers.FirstAskRepeat, 2*(row.asks-1), timers.SlowestAskRepeat) {
 		return
 	}

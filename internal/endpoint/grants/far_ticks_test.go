@@ -9,13 +9,11 @@ import (
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/roster"
 )
 
-// Each such letter leaves a row, and may show its recipient nothing that she could delete.
-func TestKnownKeysAtTicksThatNoHonestSenderUsesArePruned(t *testing.T) {
-	known.Bug(t, "A hostile sender can use up disk space for good", `\d{3} rows are left`)
+// Such a letter may show its recipient nothing that she could delete.
+func TestLettersAtTicksThatNoHonestSenderUsesLeaveNoRows(t *testing.T) {
 	r, from := newRig(t), roster.Key{1}
 	now, whole := wire.DateOf(r.Keeper.Now()), r.grantFor(from)
 	var kept []sent
@@ -41,4 +39,15 @@ func TestKnownKeysAtTicksThatNoHonestSenderUsesArePruned(t *testing.T) {
 	for i, s := range kept {
 		r.Expect(r.opens(s), "key %d is pruned", i)
 	}
+}
+
+func TestAPairThatAWrongTimeLeftFarAheadStillErasesItsKeys(t *testing.T) {
+	r, from := newRig(t), roster.Key{1}
+	now := wire.DateOf(r.Keeper.Now())
+	r.grant(from)
+	r.Erase(from, r.write(from, now).Letter, now, InTurn)
+	trueTime := now.Add(-100 * day)
+	r.grant(from)
+	next := r.write(from, trueTime)
+	r.Expect(r.opens(next) && !r.Erase(from, next.Letter, trueTime, InTurn) && !r.opens(next), "the key stays")
 }

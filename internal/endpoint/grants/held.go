@@ -27,14 +27,20 @@ type grantRow struct {
 	asks    int       // under that key
 	askedAt wire.Date // when the last was planned
 
-	keys keytree.Span
+	keys   keytree.Span
+	usedAt wire.Date // the latest time at which one was taken
 }
+
+// ranAhead reports whether a grant was used under a time that has proved far too late. The recipient may not
+// erase the keys that are left, so the sender asks for another.
+func (r *grantRow) ranAhead(now wire.Date) bool { return r.usedAt > now.Add(timers.FarthestTick) }
 
 func (r *grantRow) Code(c *wire.Coder) {
 	c.Fixed(r.phone[:])
 	wire.Int(c, &r.stage, granted)
 	if r.stage == granted {
 		r.keys.Code(c)
+		r.usedAt.Code(c)
 		return
 	}
 	c.Fixed(r.askKey[:])
@@ -60,8 +66,8 @@ func (s *Set) Protects(name string) (protects, asked bool) {
 	if to == nil {
 		return false, false
 	}
-	row := s.rowFor(name, to.KeyID())
-	return s.nextTick(&row, wire.DateOf(s.env.Keeper.Latest())) != 0, row.stage == asking
+	row, now := s.rowFor(name, to.KeyID()), wire.DateOf(s.env.Keeper.Latest())
+	return s.nextTick(&row, now) != 0 && !row.ranAhead(now), row.stage == asking
 }
 
 // nextTick is zero without a grant that has ticks left. So it is for a time long after the roster's expiry, since
@@ -84,7 +90,7 @@ func (s *Set) NextKey(to wire.Route, id wire.ID, now wire.Date) letter.MessageKe
 		return letter.MessageKey{}
 	}
 	_, leaf, rest := row.keys.Split(tick.Leaf(id))
-	row.keys = rest.After(tick.LastLeaf())
+	row.keys, row.usedAt = rest.After(tick.LastLeaf()), max(row.usedAt, now)
 	record.Put(s.env.Store, grantKey(to.To), &row)
 	return letter.NewMessageKey(tick, id, leaf)
 }

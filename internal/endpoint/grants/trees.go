@@ -8,6 +8,7 @@ import (
 	"hash"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/keytree"
@@ -149,14 +150,14 @@ const InTurn, Overtaking Order = false, true
 
 // Erase erases the key of a letter whose id is known, at the latest in this transaction. The letter must have opened.
 // Otherwise the thief of a sender could name the leaf of its saved mail, and so recall that.
-// It reports whether the key has had to stay for want of room.
+// It reports whether the key has had to stay, to spare the disk.
 func (t *Trees) Erase(sender roster.Key, l *wire.Letter, now wire.Date, order Order) (kept bool) {
 	if l.Form != wire.Ticked {
 		return false
 	}
 	name := t.nameOf(sender)
 	c, found := t.cutFor(name, l)
-	if !found || t.crowdsDisk(name) {
+	if !found || c.leapsFarAhead(now) || t.crowdsDisk(name) {
 		return found
 	}
 	t.latest = cut{}
@@ -172,6 +173,14 @@ func (t *Trees) Erase(sender roster.Key, l *wire.Letter, now wire.Date, order Or
 		record.Put(t.store, c.key, &spanRow{c.after, today})
 	}
 	return false
+}
+
+// leapsFarAhead reports whether a cut would skip ticks whose time is far off. Their rows could not be pruned until then,
+// since a sender may yet use them. So the leaf stays instead. Small steps are for a pair that a wrong time has left far ahead.
+func (c cut) leapsFarAhead(now wire.Date) bool {
+	const smallStep = 64 // ticks, or four seconds
+	far := letter.Tick(c.leaf.High) > letter.TickOf(now.Add(timers.FarthestTick))
+	return far && !c.before.Empty() && c.leaf.High > c.before.First().High+smallStep
 }
 
 // crowdsDisk reports whether a tree is large and the disk nearly full. Nobody can delete skipped keys, so one sender's flood would

@@ -68,7 +68,8 @@ func (o *Outbox) takeRefusal(m *message) {
 // an ask and a grant cost more than a single message does. A roll call causes none, or all who answer would ask its caller.
 func (o *Outbox) considerAsking(m *message, ack *wire.Answer) {
 	isSecond := m.stream.ackedBy == ack.ToKey || m.after != wire.ID{}
-	if m.key.IsZero() && isSecond && !m.row.Fields.Automatic() && !m.row.Fields.Has(label.RollCall) {
+	mayNeedGrant := m.key.IsZero() || m.key.Tick > letter.TickOf(o.keyTime().Add(timers.FarthestTick))
+	if mayNeedGrant && isSecond && !m.row.Fields.Automatic() && !m.row.Fields.Has(label.RollCall) {
 		o.parts.Grants.Want(m.row.Peer, ack.ToKey)
 	}
 }

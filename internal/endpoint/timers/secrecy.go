@@ -6,6 +6,8 @@ import "time"
 const (
 	// RestoreReach is the age of a backup, and the error of a clock, up to which forward secrecy costs no saved mail.
 	RestoreReach = 30 * 24 * time.Hour
+	// FarthestTick is how far ahead of the time a tick can be, and still have its key erased. It leaves a roster's life beyond RestoreReach.
+	FarthestTick = 2 * RestoreReach
 	// SkippedKeyDays is how many days with two home relays a key is kept after a later one has been used. They
 	// span RestoreReach, and leave a day for the letter to come.
 	SkippedKeyDays = 32
