@@ -61,7 +61,7 @@ type Letter struct {
 type parcel struct {
 	saved   bool
 	refused bool              // one sealing was, so relays may have nothing left of it
-	mended  bool              // a sound sealing has been called saved after a garbled one
+	mended  *Letter           // the sealing that was called saved after a garbled one; it may yet prove keyless
 	On      []*Relay          // on whose synced disks it is, once for each sealing
 	ever    []*Relay          // or has been
 	since   map[*Relay]uint64 // the lowest roster version under which each has had it
@@ -231,7 +231,7 @@ func (n *Network) messageIn(from *Device, l *Letter) *Message {
 func (n *Network) enterAnswer(d *Device, a wire.Answer) {
 	if a.Kind == wire.Refused {
 		if l := n.Letters[a.Ref]; l != nil && l.garbled() {
-			l.refused = !l.mended
+			l.refused = l.mended == nil || l.mended.garbled()
 		} else if l != nil && !n.Garbling {
 			n.Failf("P2: %s refuses %s, which is sound", d, l)
 		}

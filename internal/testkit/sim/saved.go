@@ -69,7 +69,7 @@ func (n *Network) checkSaved(m *Message, names []string) {
 	}
 	l.saved = true
 	if slices.ContainsFunc(m.Letters, (*Letter).garbled) && !l.garbled() {
-		l.mended, l.refused = true, false
+		l.mended, l.refused = l, false
 	}
 	if len(l.claims) > 0 {
 		n.checkSavedWithBlobs(l, names)
