@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -37,6 +39,58 @@ func TestABacklogThatItsPhoneCannotOpenComesSoonAndLeavesOneGap(t *testing.T) {
 			if took := n.Elapsed() - began; took > 30*second || len(to.Gaps()) > 1 {
 				t.Errorf("it took %v, and left %d gaps", took, len(to.Gaps()))
 			}
+		})
+	}
+}
+
+// One owner has a letter, which is refused. The others get only the letters behind it, and their receipts for those must not cover it.
+func TestARefusedLetterIsNotSavedByReceiptsForThoseBehindIt(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		t.Run(fmt.Sprint(restart), func(t *testing.T) {
+			n, from, to := sim.Script(t, sim.Config{Cells: 2})
+			n.Acquaint([]*sim.Device{from}, []*sim.Device{to})
+			to.LoseTrees()
+			n.Confine(from, sim.Parties(from.Home())...)
+			lying, hidesReceipts := true, restart
+			for _, r := range from.Home() {
+				sim.Meddle(r, func(l host.Link, f wire.Frame) {
+					_, isAnswer := f.(*wire.Delivered)
+					_, isReceipt := f.(*wire.Receipts)
+					var upload *wire.Upload
+					if forward, ok := f.(*wire.Forward); ok {
+						upload, _ = forward.Frame.(*wire.Upload)
+					}
+					switch {
+					case lying && isAnswer, hidesReceipts && isReceipt:
+					case !lying || upload == nil:
+						l.Send(f)
+					case !upload.Letter.After.IsZero():
+						n.After(2*second, func() { l.Send(f) })
+					case l.Peer() == to.Home()[0].Key:
+						l.Send(f)
+					}
+				})
+			}
+			n.Run(minute)
+			mail := sim.SendSome(from, to, 3, 100)
+			n.Await("the refusal", second, func() bool { return len(to.Gaps()) > 0 })
+			n.Run(second / 2)
+			to.Kill()
+			n.Run(sim.Soon)
+			if restart {
+				for _, r := range to.Home() {
+					r.Kill()
+					r.Start()
+				}
+				hidesReceipts = false
+			}
+			n.Never("a message that no relay has is called saved", 2*minute, func() bool { return mail[0].Saved })
+
+			lying = false
+			n.AwaitSaved(2*minute, mail...)
+			from.Kill()
+			to.Start()
+			n.AwaitReceived(minute, mail...)
 		})
 	}
 }

@@ -124,7 +124,8 @@ func (s *Store) Add(l *wire.Letter, ref wire.Ref, from *card.Card, allowed Allow
 		return Outcome{Answer: kept}
 	}
 	before, follows := q.Find(l.After)
-	if reason := s.checkAfter(l, before, follows); reason != wire.None {
+	refused, reason := s.checkAfter(l, before, follows)
+	if reason != wire.None {
 		return Outcome{Refused: reason}
 	}
 	sender := s.senderFor(from)
@@ -142,7 +143,7 @@ func (s *Store) Add(l *wire.Letter, ref wire.Ref, from *card.Card, allowed Allow
 	if inReserve {
 		q.reserved++
 	}
-	q.store(l, Entry{Ref: ref, After: l.After, Size: SizeOf(l), from: sender})
+	q.store(l, Entry{Ref: ref, After: l.After, Size: SizeOf(l), from: sender, refused: refused})
 	if l.Break {
 		q.noteBreak(sender, l.Date)
 	}
@@ -162,22 +163,43 @@ func (s *Store) earlierAnswer(l *wire.Letter, place Place) *Kept {
 	return s.AnswerTo(place)
 }
 
-// checkAfter keeps gaps out of a queue. A receipt for a letter thus covers all those before it.
-func (s *Store) checkAfter(l *wire.Letter, before Entry, held bool) wire.Reason {
+// checkAfter keeps gaps out of a queue. A receipt for a letter thus covers all those before it. Only a refusal may stand for
+// an undelivered letter, since the mail behind that must still be handed on. The ref of such a letter is returned.
+func (s *Store) checkAfter(l *wire.Letter, before Entry, held bool) (refused *wire.Ref, reason wire.Reason) {
 	switch {
 	case l.After.IsZero():
-		return wire.None
+		return nil, wire.None
 	case l.After.Date >= l.Date || (held && before.from.id != l.FromKey):
-		return wire.BadProof
-	case !held && s.AnswerTo(PlaceOf(&l.Route, l.After)) == nil:
-		return wire.Gap
+		return nil, wire.BadProof
+	case held:
+		return before.refused, wire.None
 	}
-	return wire.None
+	kept := s.AnswerTo(PlaceOf(&l.Route, l.After))
+	switch {
+	case kept == nil:
+		return nil, wire.Gap
+	case kept.Answer.Kind == wire.Refused:
+		return new(l.After), wire.None
+	}
+	return nil, wire.None
+}
+
+// RefusalBefore returns the refusal that stood for an earlier letter when a waiting one came. It returns nil if there was none, or that
+// message has since been acknowledged. Until then the waiting letter must get no receipt, which would cover mail that nobody has.
+func (q *Queue) RefusalBefore(e Entry) *wire.Answer {
+	if e.refused == nil {
+		return nil
+	}
+	kept := q.to.store.AnswerTo(q.Place(*e.refused))
+	if kept == nil || kept.Answer.Kind != wire.Refused {
+		return nil
+	}
+	return &kept.Answer
 }
 
 func (q *Queue) store(l *wire.Letter, e Entry) {
 	s := q.to.store
-	index, body := letterRows(l)
+	index, body := letterRows(l, e.refused)
 	s.node.Store.Insert(q.prefix.key(node.IndexTable, e.Ref), index)
 	s.node.Store.Insert(q.prefix.key(node.LetterBodyTable, e.Ref), body)
 	q.insert(e)

@@ -16,7 +16,8 @@ type Entry struct {
 	After wire.Ref
 	Size  int // as the quotas count it
 
-	from *sender
+	from    *sender
+	refused *wire.Ref // see RefusalBefore; usually nil
 }
 
 // Sender is the card that proves the letter, even after its device is revoked.

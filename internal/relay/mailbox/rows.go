@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -66,30 +67,35 @@ func (p *queuePrefix) key(table byte, ref wire.Ref) []byte { return ref.Append(p
 // An indexRow describes a letter.
 type indexRow struct {
 	wire.Route
-	size  int
-	after wire.Ref
+	size    int
+	after   wire.Ref
+	refused *wire.Ref
 }
 
 func (r *indexRow) Code(c *wire.Coder) {
 	r.Route.Code(c)
 	wire.Int(c, &r.size, 1<<20)
-	follows := !r.after.IsZero()
-	c.Flags(&follows)
+	follows, followsRefusal := !r.after.IsZero(), r.refused != nil
+	c.Flags(&follows, &followsRefusal)
 	if follows {
 		r.after.Code(c)
+	}
+	if followsRefusal {
+		r.refused = cmp.Or(r.refused, new(wire.Ref))
+		r.refused.Code(c)
 	}
 }
 
 func (r *indexRow) entry(key []byte, from *sender) Entry {
-	e := Entry{After: r.after, Size: r.size, from: from}
+	e := Entry{After: r.after, Size: r.size, from: from, refused: r.refused}
 	record.Read(key[len(key)-wire.RefSize:], &e.Ref)
 	return e
 }
 
 // letterRows encodes a letter's index row and its own.
-func letterRows(l *wire.Letter) (index, body []byte) {
+func letterRows(l *wire.Letter, refused *wire.Ref) (index, body []byte) {
 	names := len(l.From) + len(l.To)
-	index = wire.Marshal(make([]byte, 0, names+24+wire.RefSize), &indexRow{l.Route, SizeOf(l), l.After})
+	index = wire.Marshal(make([]byte, 0, names+24+wire.RefSize), &indexRow{l.Route, SizeOf(l), l.After, refused})
 	return index, wire.Marshal(make([]byte, 0, names+len(l.Seal)+184), l)
 }
 
@@ -98,7 +104,7 @@ func letterRows(l *wire.Letter) (index, body []byte) {
 func Import(store host.Store, l *wire.Letter) {
 	to, ref := Address{l.To, l.ToKey}, letter.RefOf(l)
 	prefix := prefixOf(to.order(), to, l.From)
-	index, body := letterRows(l)
+	index, body := letterRows(l, nil)
 	store.Put(prefix.key(node.IndexTable, ref), index)
 	store.Put(prefix.key(node.LetterBodyTable, ref), body)
 }

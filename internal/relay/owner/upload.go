@@ -157,6 +157,10 @@ func (o *Owner) giveReceipt(to node.Origin, device roster.Key, place mailbox.Pla
 		return
 	}
 	q.HeardFrom(e, to)
+	if refusal := q.RefusalBefore(e); refusal != nil {
+		o.Reply(to, &wire.Delivered{Answer: *refusal}) // the sender then seals both letters again
+		return
+	}
 	pair := o.pairs.With(device)
 	if pair == nil || !o.replicator.Ready() || !q.Mailbox().Owned() {
 		return
