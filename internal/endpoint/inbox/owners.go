@@ -28,6 +28,7 @@ type owner struct {
 	way             Way                      // on which these were asked:
 	owes            map[uint64]time.Duration // the questions that it has not replied to, and when each was asked
 	mute            bool                     // a whole wait for its reply has run out, and it has given none on that way since
+	overdueBefore   time.Duration            // for how long it had been overdue when that way began
 	pushedAt        time.Duration            // when it last brought a new letter
 }
 
@@ -86,6 +87,13 @@ func (os *owners) awaitReply(key roster.Key, askedAt time.Duration) bool {
 	return !os.isAway(key)
 }
 
+// awaitReturn is awaitReply for an owner that is away, and is linked. It may be overdue for only so long on each
+// way, or a liar could hold up every letter in turn.
+func (os *owners) awaitReturn(key roster.Key, askedAt time.Duration) bool {
+	o := os.onPresentWay(key)
+	return os.env.Now() <= os.dueAt(key, askedAt) || o.overdue.tick() < o.overdueBefore+2*timers.AwayAfter
+}
+
 // dueAt allows for a link without room. On a thin one a reply waits behind letters, and a handshake for its turn.
 func (os *owners) dueAt(key roster.Key, askedAt time.Duration) time.Duration {
 	link := os.links.Budget()
@@ -120,7 +128,7 @@ func (os *owners) noteAsked(key roster.Key, question uint64, at time.Duration) {
 func (os *owners) onPresentWay(key roster.Key) *owner {
 	o, way := os.of(key), os.wayTo(key)
 	if o.way != way {
-		o.way, o.mute = way, false
+		o.way, o.mute, o.overdueBefore = way, false, o.overdue.spent
 		clear(o.owes)
 	}
 	return o
@@ -177,6 +185,7 @@ func (os *owners) look() {
 			os.alarm.NoLater(os.env.Host, os.env.Now()+timers.HoldLook, os.look)
 			continue
 		}
+		o.overdueBefore = 0
 		o.overdue.reset()
 		o.prompt.reset()
 	}

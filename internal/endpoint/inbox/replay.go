@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -40,7 +41,13 @@ func (h *held) hasUnsureReply() bool {
 
 // awaitsThirdOwner gives a moment to an owner that counts as away, and is linked. It may have just come back with the only ack.
 func (in *Inbox) awaitsThirdOwner(q *queue, h *held) bool {
-	return in.countReplies(h) < len(in.owners.ways()) && in.env.Now() < h.since+timers.AwayAfter && in.mayBeReplayed(q, h)
+	if in.env.Now() >= h.since+timers.AwayAfter {
+		return false
+	}
+	return slices.ContainsFunc(in.owners.ways(), func(way Way) bool {
+		owner, _ := way.Owner()
+		return !h.hasReplyFrom(owner) && in.mayBeReplayed(q, h) && in.owners.awaitReturn(owner, h.since)
+	})
 }
 
 // forgetStaleReplies has owners asked again that may have been given the ack since they replied, and reports whether there

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"strconv"
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -163,4 +164,32 @@ func TestAGapIsReportedBeforeALateRepeatThatSplitsItAgain(t *testing.T) {
 	r.wait(second, r.owners()...)
 	r.has("two", "new", "four*")
 	r.Expect(len(r.in.Gaps()) == before+1, "the gaps are %v", r.in.Gaps())
+}
+
+// A full mailbox takes one letter at a time, so no two can share a wait.
+func TestASlowOrSilentOwnerDoesNotHoldUpEachLateLetterInTurn(t *testing.T) {
+	for _, repliesAtLast := range []bool{false, true} {
+		r := start(t)
+		bilal := r.writer("bilal")
+		var old []*wire.Deliver
+		for i := range 10 {
+			old = append(old, bilal.writes(strconv.Itoa(i)))
+		}
+		r.goBack()
+		r.a.says(bilal.writes("one"))
+		r.wait(2*timers.Vigil, r.owners()...)
+		heldUp := 0
+		for i, f := range old {
+			r.a.says(f)
+			r.wait(timers.AwayAfter-second/2, r.a, r.b)
+			if len(r.in.List(0, 100)) < i+2 {
+				heldUp++
+			}
+			if repliesAtLast {
+				r.wait(second, r.owners()...)
+			}
+			r.wait(2*second, r.a, r.b)
+		}
+		r.Expect(heldUp <= 4 && len(r.in.List(0, 100)) == len(old)+1, "%d letters were held up", heldUp)
+	}
 }
