@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/blobstore"
+	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/roster"
 )
@@ -250,6 +251,34 @@ func TestAFormerOwnerSettlesThoughTheLetterOfItsFileHasBeenRefused(t *testing.T)
 			sim.AwaitFiles(n, 2*minute, photo)
 		}
 	}
+}
+
+func TestAFileThatIsLostHoldsUpItsCellOnlyWhileItsMessageCanCome(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	n.Acquaint([]*sim.Device{from}, []*sim.Device{to})
+	to.Kill()
+	photo := from.SendFile(to, 20_000)
+	n.AwaitSaved(minute, photo)
+	n.Run(sim.Soon)
+	from.Kill()
+	n.Lossy = true
+	for _, r := range to.Home() {
+		r.Disk.Files().Spoil(blobstore.FileName(photo.Blobs()[0]), 10)
+		r.Disk.FilesUnwritable = true
+	}
+	allSayLost := func() bool { return sim.SaysLost(to.Home()[0]) && sim.SaysLost(to.Home()[1]) && sim.SaysLost(to.Home()[2]) }
+	n.Await("the owners to find the damage", 2*timers.ScrubRest, allSayLost)
+	to.LoseTrees()
+	n.Await("the refusal", 2*minute, func() bool { return len(to.Gaps()) > 0 })
+	sim.AwaitSettled(n)
+
+	from.Start()
+	n.Await("a new letter to make the loss count again", sim.Soon, allSayLost)
+	for _, r := range to.Home() {
+		r.Disk.FilesUnwritable = false
+	}
+	sim.AwaitFiles(n, 5*minute, photo)
+	sim.AwaitSettled(n)
 }
 
 func TestASenderGivesABodyAgainUntilItsLetterIsAcknowledged(t *testing.T) {

@@ -85,7 +85,11 @@ func (t *Table) LetterRemoved(_ *mailbox.Queue, e mailbox.Entry) { t.followMessa
 
 func (t *Table) followMessage(id wire.ID) {
 	for _, c := range t.byID.Of(id) {
+		wasNeeded := c.isNeeded()
 		c.message, c.audited = t.findMessage(c), false
+		if c.short && c.isNeeded() != wasNeeded {
+			t.followShortfall()
+		}
 		if c.promised() {
 			t.owe(c, t.cellOwed(c))
 		}

@@ -37,7 +37,7 @@ func (t *Table) fallShort(c *claim) {
 	c.held, c.short, c.offeredAt = false, true, t.Node.Keeper.Now()
 	t.short[c] = true
 	t.save(c)
-	if !c.box.SetAside() {
+	if c.isNeeded() {
 		t.worsen()
 	}
 }
@@ -58,10 +58,11 @@ func (t *Table) worsen() {
 	t.reviewSoon()
 }
 
-// lacksBlobs leaves out what is set aside, which is owed to nobody.
+// isNeeded is false for a claim that is set aside, or whose letter has been refused. A sender that seals that again needs new receipts for its claims.
+func (c *claim) isNeeded() bool { return !c.box.SetAside() && c.message != absent }
+
 func (t *Table) lacksBlobs() bool {
-	isOwed := func(c *claim) bool { return !c.box.SetAside() }
-	return anyOf(maps.Keys(t.short), isOwed) || (t.blobs.Unlisted() && t.HasPromised())
+	return anyOf(maps.Keys(t.short), (*claim).isNeeded) || (t.blobs.Unlisted() && t.HasPromised())
 }
 
 // followShortfall catches up with mailboxes that were set aside or came back.
