@@ -266,7 +266,9 @@ func TestAFileThatIsLostHoldsUpItsCellOnlyWhileItsMessageCanCome(t *testing.T) {
 		r.Disk.Files().Spoil(blobstore.FileName(photo.Blobs()[0]), 10)
 		r.Disk.FilesUnwritable = true
 	}
-	allSayLost := func() bool { return sim.SaysLost(to.Home()[0]) && sim.SaysLost(to.Home()[1]) && sim.SaysLost(to.Home()[2]) }
+	allSayLost := func() bool {
+		return sim.SaysLost(to.Home()[0]) && sim.SaysLost(to.Home()[1]) && sim.SaysLost(to.Home()[2])
+	}
 	n.Await("the owners to find the damage", 2*timers.ScrubRest, allSayLost)
 	to.LoseTrees()
 	n.Await("the refusal", 2*minute, func() bool { return len(to.Gaps()) > 0 })

@@ -5,8 +5,8 @@ so replay them at that commit, with `-run 'TestHarsh$' -seed N -seeds 1 -story -
 
 | Seed | What fails | What its story shows |
 | --- | --- | --- |
-| 9320000 | A backlog has not arrived two minutes after the faults have healed. | It does move, but one message each 3.5 s. The recipient was restored, its mailbox counts as full, and one owner lies. |
+| 9320000 | A backlog has not arrived two minutes after the faults have healed. | [Fixed](a-liar-held-up-each-late-letter.md). |
 | 9300655, 9329755 | A message is `delivered` with one file `lost`, though the check finds no phone that answered for all of it. | The recipient is replaced while it fetches or declines the files. |
 | 9329494 | A timed message loses an hour of its life. | The phone was restored with a failing disk. Its clock then jumped, and it was killed. |
-| 9318223 | A cell is not safe to burn after two minutes, though every seated relay is settled. | Not read. |
+| 9318223 | A cell is not safe to burn after two minutes, though every seated relay is settled. | [Fixed](a-lost-file-of-a-refused-letter-held-up-its-cell.md). |
 | 9324621 | A device goes on sending `Ask`. | Not read. |
