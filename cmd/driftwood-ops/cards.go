@@ -167,12 +167,12 @@ func readRequests(args []string) (requests []*card.Request, err error) {
 type republishCommand struct {
 	deskFlags
 	jsonFlag
-	Keep     []string `placeholder:"NAME" help:"The devices of this name that a noted revocation did not know are not the lost one. May be repeated."`
-	LastDesk bool     `help:"If the relays have lost every record: each other desk, and each copy of a desk, has republished or is gone, so they may deliver again."`
+	Keep     []string `placeholder:"NAME" help:"Finish this name's revocation, but spare any device that the desk did not know of when you ran revoke. May be repeated."`
+	LastDesk bool     `help:"Tell relays that have lost every record to stop waiting for desks. Give it only when every other desk, and every copy of one, has republished or is gone."`
 }
 
 func (*republishCommand) Help() string {
-	return "Run it after a command could not reach the relays, or after every relay lost its disk. It also makes the revocations that could only be noted.\n\n" +
+	return "Run it after a command could not reach the relays, or after every relay lost its disk. It also finishes the revocations that reached too few relays.\n\n" +
 		cli.Example("driftwood-ops republish --dir desk --roster v48.roster")
 }
 
@@ -211,6 +211,6 @@ func (c *republishCommand) handIn(ctx context.Context, e *enroller) error {
 	if err = errors.Join(err, desk.Failures(outcomes)); err != nil {
 		return err
 	}
-	cli.Remarkf("This enroller is retired, so it has published only the ends of old keys. Run driftwood-ops adopt at an active desk.")
+	cli.Remarkf("This enroller is retired, so it has published only the revocations of old keys. Run driftwood-ops adopt at an active desk.")
 	return c.print(map[string]int{"published": len(outcomes)}, "Published %s.", count(len(outcomes), "card"))
 }

@@ -53,7 +53,7 @@ func main() {
 
 // relayFlags is for every command that talks to relays.
 type relayFlags struct {
-	Patience time.Duration `default:"${patience}" env:"DRIFTWOOD_PATIENCE" help:"How long a relay may take over one exchange. Raise it on a slow link."`
+	Patience time.Duration `default:"${patience}" env:"DRIFTWOOD_PATIENCE" help:"The timeout for one exchange with a relay. Raise it on a slow link."`
 }
 
 func (f relayFlags) client() ops.Client { return ops.Client{Patience: max(f.Patience, 0)} }

@@ -23,7 +23,7 @@ type publishCommand struct {
 	Timeout    time.Duration `default:"30m" help:"With --wait, give up after this long, with exit status 4."`
 	ShortLived bool          `help:"Publish it although it expires within three days."`
 	Override   bool          `help:"Publish it although it undoes the live roster, because a thief signed that."`
-	Unchecked  bool          `help:"Publish it although too few answer to show the live roster, the relays' clocks are behind its date, it disowns the enrollers after an unpublished change, or a thief's roster hides what dropping one would do."`
+	Unchecked  bool          `help:"Publish it although it cannot be fully checked, as when too few servers answer to show the live roster. The refusal says what you must check yourself."`
 	Yes        bool          `short:"y" help:"At a terminal, go ahead after warnings without asking."`
 	File       string        `arg:"" name:"roster" help:"The signed roster."`
 }

@@ -26,7 +26,7 @@ type statusCommand struct {
 	writeOffFlag
 	jsonFlag
 	Check  bool   `help:"Fail if anything needs an operator: any warning, or a cell that is not safe to burn."`
-	Accept uint64 `placeholder:"VERSION" help:"Take the live roster, which was published from elsewhere, for one of your own."`
+	Accept uint64 `placeholder:"VERSION" help:"Confirm that your own officers signed the live roster, which was published from elsewhere."`
 }
 
 func (*statusCommand) Help() string {

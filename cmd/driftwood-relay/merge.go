@@ -14,7 +14,7 @@ import (
 type mergeCommand struct {
 	folder
 	Paths []string `arg:"" optional:"" placeholder:"PATH" help:"A store, a data folder or a whole folder of this relay. With none, the other stores in its own folder."`
-	Whole bool     `help:"Take your word that no copy has broken off. A store of 2.0.0 or earlier cannot always show that."`
+	Whole bool     `help:"Confirm that each store was copied completely. A store of 2.0.0 or earlier cannot always show that."`
 }
 
 func (mergeCommand) Help() string {

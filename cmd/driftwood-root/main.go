@@ -13,7 +13,7 @@ type commands struct {
 	Sign    signCommand    `cmd:"" help:"Sign the roster that a plan describes."`
 	Renew   renewCommand   `cmd:"" help:"Sign the last roster again, with a new expiry."`
 	Burn    burnCommand    `cmd:"" help:"Replace relays, or a whole cell."`
-	Spare   spareCommand   `cmd:"" help:"Note servers that wait for a seat, or list them."`
+	Spare   spareCommand   `cmd:"" help:"Add spares, which wait to replace burned relays, or list them."`
 	Show    showCommand    `cmd:"" help:"Verify a roster file and print what it says."`
 	CatchUp catchUpCommand `cmd:"" help:"Bring a signer that was restored from a backup up to the newest published roster."`
 	Succeed succeedCommand `cmd:"" help:"Replace a lost, stolen or old root key."`

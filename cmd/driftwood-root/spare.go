@@ -18,7 +18,7 @@ type spareCommand struct {
 }
 
 func (*spareCommand) Help() string {
-	return "It then lists the spares that are left. 'burn' without --with seats one: first one whose name starts with the cell's.\n\n" +
+	return "It then lists the spares that are left. 'burn' without --with uses one of them, and prefers a spare whose name starts with the cell's.\n\n" +
 		cli.Example("driftwood-root spare --dir root c01-d.relay spare-1.relay")
 }
 

@@ -22,7 +22,7 @@ import (
 
 // page is the flags of a list that runs from the newest.
 type page struct {
-	Before uint64 `placeholder:"ORDER" help:"Start below this order, which each line begins with."`
+	Before uint64 `placeholder:"ORDER" help:"Print only what is older than the line that begins with this number."`
 	Limit  uint64 `default:"50" help:"Print at most this many."`
 }
 
@@ -96,7 +96,7 @@ type readCommand struct {
 	format
 	page
 	conversant
-	Name   []string `arg:"" optional:"" help:"A device's name, or a team's NAME@MANAGER."`
+	Name   []string `arg:"" optional:"" help:"A device's name, or a team's NAME@FOUNDER."`
 	Unread bool     `name:"keep-unread" help:"Leave the read mark where it is."`
 }
 
@@ -138,7 +138,7 @@ type searchCommand struct {
 	format
 	page
 	Words []string `arg:"" help:"Each must be in the text, whatever its case and accents."`
-	With  string   `placeholder:"NAME" help:"Look only in the conversation with this name, or of this NAME@MANAGER."`
+	With  string   `placeholder:"NAME" help:"Look only in the conversation with this name, or of this NAME@FOUNDER."`
 }
 
 func (searchCommand) Help() string { return cli.Example("driftwood search bridge closed") }

@@ -16,7 +16,7 @@ type secrecyCommand struct {
 	folder
 	format
 	conversant
-	Name []string `arg:"" optional:"" help:"A device's name, or a team's NAME@MANAGER."`
+	Name []string `arg:"" optional:"" help:"A device's name, or a team's NAME@FOUNDER."`
 }
 
 func (secrecyCommand) Help() string {

@@ -46,7 +46,7 @@ func (c *wipeCommand) Run(ctx context.Context) error {
 	err = devicedir.Folder{Dir: dir}.FinishWipe(ctx)
 	forgetKey(lock)
 	if err == nil {
-		cli.Remarkf("The device is wiped. Ask your operator to revoke it, unless a standby has taken over from its backup: that would be revoked too.")
+		cli.Remarkf("The device is wiped. Ask your operator to revoke it, unless a standby has taken over or you have moved it to a new phone. A revocation would cut off that copy too.")
 	}
 	return err
 }

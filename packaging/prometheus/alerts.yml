@@ -105,7 +105,7 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: '{{ or $labels.relay $labels.instance }} of cell {{ $labels.cell }} found its store emptied or gone back, and its cellmates have not made that good.'
+          summary: '{{ or $labels.relay $labels.instance }} of cell {{ $labels.cell }} found its store emptied or rolled back, and its cellmates have not made that good.'
           action: Check that its disk is mounted. driftwood-ops status says what else to do.
 
       - alert: DriftwoodRelayCopied

@@ -225,10 +225,10 @@ func (r RelayState) storeWarnings() (warnings []string) {
 	}
 	switch {
 	case r.lostStore() && r.StillHandsOn():
-		warnings = append(warnings, fmt.Sprintf("%s found its store emptied or gone back at %s, so it may lack saved mail. "+
+		warnings = append(warnings, fmt.Sprintf("%s found its store emptied or rolled back at %s, so it may lack saved mail. "+
 			"It has yet to hand on what it does hold, which a write-off would give up too: let it finish first", r.Name, r.Status.LostStore.Format(time.RFC3339)))
 	case r.lostStore():
-		warnings = append(warnings, fmt.Sprintf("%s found its store emptied or gone back, or another of its stores unmerged, at %s, so it may lack saved mail. Two sound cellmates refill it by themselves. "+
+		warnings = append(warnings, fmt.Sprintf("%s found its store emptied or rolled back, or another of its stores unmerged, at %s, so it may lack saved mail. Two sound cellmates refill it by themselves. "+
 			"If that does not end this, bring its disk back with driftwood-relay merge, or give up what only that holds with driftwood-ops status --write-off %[1]s", r.Name, r.Status.LostStore.Format(time.RFC3339)))
 	}
 	return warnings

@@ -151,7 +151,7 @@ func (d *daemon) Collect(out chan<- prometheus.Metric) {
 	flag("settled", "Whether the relay is settled at its roster version.", s.Settled)
 	flag("removed", "Whether the relay has lost its seat.", s.Removed)
 	flag("fork_alarm", "Whether it has seen two rosters under one version, or two key records under one number.", s.Alarm)
-	flag("store_lost", "Whether the store was emptied, went back, lacks attachments or waits for a merge, so that saved mail may be missing.", !s.LostStore.IsZero())
+	flag("store_lost", "Whether the store was emptied or rolled back, lacks attachments or waits for a merge, so that saved mail may be missing.", !s.LostStore.IsZero())
 	flag("copied", "Whether the relay's key runs on another machine too.", s.Copied)
 	emit(prometheus.GaugeValue, "relay_info", "The relay's name and cell, as its roster has them.", 1, prometheus.Labels{"relay": s.name, "cell": s.cell})
 	gauge("unreachable_relays", "Seated relays to which it has had no link for a while.", int64(len(s.Unreachable)))
