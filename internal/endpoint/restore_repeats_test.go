@@ -241,6 +241,26 @@ func TestAReplacementGetsOnlyTheFilesThatTheOldPhoneHadNotFetched(t *testing.T) 
 	}
 }
 
+// Each of two lost phones has answered for one file, so neither has had the message whole.
+func TestAReplacementGetsAMessageThatTwoPhonesHadOnlyBetweenThem(t *testing.T) {
+	n, from, phone := sim.Script(t, sim.Config{Cells: 2})
+	phone.SetFetchLimit(1)
+	m := from.SendFiles([]int{5000, 6000}, phone)[0]
+	for file := range m.Files {
+		n.AwaitReceived(minute, m)
+		phone.Decline(m, file)
+		n.Run(sim.Soon)
+		from.Kill()
+		phone = replace(n, phone)
+		phone.SetFetchLimit(1)
+		from.Start()
+	}
+	n.Settle()
+	if !phone.HasFiles(m) {
+		t.Errorf("the third phone lacks it, and its sender shows %+v", m.Outgoing())
+	}
+}
+
 // The sender is away until long after the replacement, and none of the owners of that time is left.
 func TestALostPhonesAcksFollowItsName(t *testing.T) {
 	for name, change := range map[string]func(n *sim.Network, d *sim.Device){

@@ -25,7 +25,7 @@ type inquiry struct {
 	// predecessorHad says that Legacy has found that an earlier phone had all of the message.
 	predecessorHad bool
 	replies        map[roster.Key]reply
-	formers        map[wire.ID]formerAck
+	formers        map[ownerAndID][]wire.Answer // the true acks by earlier phones of this name that each owner counts
 	// lastLists has each owner's latest listing, even while it is being asked again.
 	lastLists map[roster.Key]*listing
 	// overruled says that its wait for earlier mail has run out.
@@ -42,10 +42,9 @@ type reply struct {
 	at      time.Duration
 }
 
-// A formerAck is a true ack by an earlier phone of this name.
-type formerAck struct {
-	kind      wire.AnswerKind
-	countedBy []roster.Key
+type ownerAndID struct {
+	owner roster.Key
+	id    wire.ID
 }
 
 // A question is an Ask that has no reply yet.
@@ -288,15 +287,15 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 	if asked.frame.Before != 0 {
 		list = &listing{refs: f.Earlier, before: asked.frame.Before, at: in.env.Now()}
 	}
-	counted := make(map[wire.ID]wire.AnswerKind)
+	counted := make(map[wire.ID][]wire.Answer)
 	for _, a := range letter.CountedAcks(asked.frame, f) {
 		if a.ToKey != in.keyID {
-			counted[a.Ref.ID] = a.Kind
+			counted[a.Ref.ID] = append(counted[a.Ref.ID], a)
 		}
 	}
 	for h, ids := range asked.covers {
 		if h.replies == nil {
-			h.replies, h.formers = make(map[roster.Key]reply), make(map[wire.ID]formerAck)
+			h.replies, h.formers = make(map[roster.Key]reply), make(map[ownerAndID][]wire.Answer)
 			h.lastLists = make(map[roster.Key]*listing)
 		}
 		if in.needsLostAck(q, h) && asked.frame.Lost == (wire.Leap{}) {
@@ -308,8 +307,8 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 		}
 		h.replies[owner] = r
 		for _, id := range h.ids {
-			if kind, counts := counted[id]; counts && !slices.Contains(h.formers[id].countedBy, owner) {
-				h.formers[id] = formerAck{max(kind, h.formers[id].kind), append(h.formers[id].countedBy, owner)}
+			if acks := counted[id]; acks != nil {
+				h.formers[ownerAndID{owner, id}] = acks
 			}
 		}
 	}
@@ -318,13 +317,27 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 	}
 }
 
-// isCounted reports whether two of the present owners count a former phone's ack of an id.
-func (in *Inbox) isCounted(h *held, id wire.ID) bool {
-	count := 0
-	for _, owner := range in.env.Home().Relays {
-		if slices.Contains(h.formers[id].countedBy, owner.Key) {
-			count++
+// formerAcks returns one former phone's acks of all the ids, if two of the present owners count each. Phones that
+// have a message only between them have not had it, as its sender sees it too.
+func (in *Inbox) formerAcks(h *held, ids ...wire.ID) []wire.Answer {
+	byPhone := make(map[wire.KeyID][]wire.Answer)
+	for done, id := range ids {
+		var byOthers []wire.Answer
+		for _, owner := range in.env.Home().Relays {
+			acks := h.formers[ownerAndID{owner.Key, id}]
+			for _, a := range acks {
+				other := slices.IndexFunc(byOthers, func(b wire.Answer) bool { return b.ToKey == a.ToKey })
+				if other < 0 || len(byPhone[a.ToKey]) != done {
+					continue
+				}
+				a.Kind = max(a.Kind, byOthers[other].Kind) // a file came only if both say so
+				byPhone[a.ToKey] = append(byPhone[a.ToKey], a)
+				if done+1 == len(ids) {
+					return byPhone[a.ToKey]
+				}
+			}
+			byOthers = append(byOthers, acks...)
 		}
 	}
-	return count >= 2
+	return nil
 }

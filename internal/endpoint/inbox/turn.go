@@ -157,9 +157,9 @@ func (in *Inbox) checkHeldAfter(q *queue, h, before *held) state {
 
 // decide deals with a letter whose turn has come. It returns ready if it has answered it.
 func (in *Inbox) decide(q *queue, h *held) state {
-	switch {
-	case in.formerPhoneTook(h):
-		in.answerAsFormerPhone(q, h)
+	switch acks := in.formerPhoneTook(h); {
+	case acks != nil:
+		in.answerAsFormerPhone(q, h, acks[1:])
 		return ready
 	case h.contents == falseSeal && in.expectsSoundSealing(q, h):
 		return awaitsSealing
@@ -235,28 +235,26 @@ func (in *Inbox) precedes(phone *card.Card, other roster.Key) bool {
 	return next != nil && !next.Revoked && next.Serial > phone.Serial
 }
 
-// formerPhoneTook reports whether an earlier phone of this name acknowledged a message and each of its files.
-func (in *Inbox) formerPhoneTook(h *held) bool {
-	if !h.letter.Again || h.contents != opened || !in.isCounted(h, h.ref.ID) {
-		return false
+// formerPhoneTook returns an earlier phone's acks of a message and then of each of its files, or nil if none has given them all.
+func (in *Inbox) formerPhoneTook(h *held) []wire.Answer {
+	if !h.letter.Again || h.contents != opened {
+		return nil
 	}
+	ids := []wire.ID{h.ref.ID}
 	for _, b := range h.message.Fields.Blobs() {
-		if !in.isCounted(h, letter.ClaimID(h.from.Key, h.ref.ID, b)) {
-			return false
-		}
+		ids = append(ids, letter.ClaimID(h.from.Key, h.ref.ID, b))
 	}
-	return true
+	return in.formerAcks(h, ids...)
 }
 
-func (in *Inbox) answerAsFormerPhone(q *queue, h *held) {
+func (in *Inbox) answerAsFormerPhone(q *queue, h *held, ofClaims []wire.Answer) {
 	in.noteKnown(q.name, h.ref.ID)
 	in.noteAnswered(q, h)
 	in.files.dropBody(h)
 	in.answers.ack(q.name, h.ref, h.carriers()...)
-	for _, b := range h.message.Fields.Blobs() {
-		claim := letter.ClaimID(h.from.Key, h.ref.ID, b)
-		in.ledger.noteClaimAnswer(q.name, claim, h.formers[claim].kind)
-		in.files.answer(q.name, claim, h.formers[claim].kind, nil)
+	for _, a := range ofClaims {
+		in.ledger.noteClaimAnswer(q.name, a.Ref.ID, a.Kind)
+		in.files.answer(q.name, a.Ref.ID, a.Kind, nil)
 	}
 }
 
@@ -272,7 +270,7 @@ func (in *Inbox) consultLegacy(h *held) {
 func (in *Inbox) evidenceFor(q *queue, h *held) Evidence {
 	return Evidence{
 		Mine:       func(id wire.ID) bool { return in.ledger.knows(q.name, id) },
-		Formers:    func(id wire.ID) bool { return in.isCounted(h, id) },
+		Formers:    func(id wire.ID) bool { return in.formerAcks(h, id) != nil },
 		AllReplied: in.countReplies(h) == len(in.env.Home().Relays),
 		Complete:   in.completeOwners(h),
 		Overruled:  h.overruled,

@@ -192,6 +192,10 @@ func (x *inquirer) ask(q *inquiry) {
 	x.links.Budget().Charge(budget.Retries, x.outbox.transmitter.repeat(ways[q.tries%len(ways)], q.question))
 	// A full reply takes a thin link many retry timeouts.
 	wait := timers.Silence.Wait(timeout, q.tries/3, 0) + pace.Transfer(2*len(q.question.IDs)*answerBytes, x.links.Budget().Rate())
+	// Once each way has been tried for the third owner, a repeat mostly brings the same two replies again.
+	if len(q.replies) == 2 && q.tries+1 >= len(ways) {
+		wait = max(wait, min(thirdOwnerWait/2, q.deadline-x.env.Now()))
+	}
 	x.env.After(&q.alarm, wait, func() {
 		if x.decide(q) {
 			return

@@ -54,6 +54,20 @@ func TestTwoOwnersThatDifferWaitForTheThirdOnlySoLong(t *testing.T) {
 	r.wantStates(queued)
 }
 
+func TestOwnersThatHaveRepliedAreSeldomAskedAgainForTheThirdsSake(t *testing.T) {
+	r := start(t)
+	letters := r.saveMany(1)
+	r.enrol(2)
+	ask := await[*wire.Ask](r, second)
+	r.reply(ask, 0, r.bilal.sign(wire.Acked, refOf(letters[0])))
+	r.reply(ask, 1)
+	q := r.inquirer.asked[ask.Question]
+	r.Run(second * 5)
+	r.Expect(q.tries >= 2, "after %d more tries, some way to the third owner is untried", q.tries)
+	r.Run(thirdOwnerWait - 4*second)
+	r.Expect(q.step == finished && q.tries <= 4, "the question was repeated %d times, and its step is %d", q.tries, q.step)
+}
+
 func TestAFalseAckCountsOnNobodysWord(t *testing.T) {
 	r := start(t)
 	ack := r.bilal.sign(wire.Acked, refOf(r.saveMany(1)[0]))

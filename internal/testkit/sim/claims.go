@@ -81,10 +81,12 @@ func (n *Network) checkClaimAck(d *Device, c *claim, missed bool) {
 	}
 }
 
-// formerPhoneAcked reports whether a replacement may pass over the claim, as a repeat of what the name has had.
+// formerPhoneAcked reports whether a replacement may pass over the claim, since one other phone has answered for the whole message.
 func (n *Network) formerPhoneAcked(c *claim) bool {
-	acked := func(other *claim) bool { return other != c && other.acked() }
-	return !slices.Contains(c.letter.To.Inbox, c.letter.Message) && slices.ContainsFunc(n.claims[c.id], acked)
+	ackedAll := func(other *claim) bool {
+		return other != c && !slices.ContainsFunc(other.letter.claims, func(part *claim) bool { return !part.acked() })
+	}
+	return !slices.Contains(c.letter.To.Inbox, c.letter.Message) && slices.ContainsFunc(n.claims[c.id], ackedAll)
 }
 
 func (r *Relay) hasSynced(b wire.Blob) bool { return namesBlob(r.Disk.Files().Synced(), b) }

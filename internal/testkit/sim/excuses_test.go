@@ -139,3 +139,24 @@ func TestAnUnreadableBodyMayComeLateOnlyAfterASecondFault(t *testing.T) {
 		t.Error("a body that its last holder cannot read may not")
 	}
 }
+
+func TestAClocksJumpMayShortenALifeOnlyIfTheDiskTookNoWriteSinceTheBoot(t *testing.T) {
+	for _, recovers := range []bool{false, true} {
+		n, from, to := Script(t, Config{Cells: 1})
+		n.Life = everyThirdIsTimed
+		from.Send(to, 100)
+		n.Settle()
+		to.CutPower()
+		to.Disk.Failing = true
+		to.Start()
+		n.Run(Soon)
+		to.Disk.Failing = !recovers
+		n.Run(Soon)
+		to.Skew, to.lives.everSkewed = time.Hour, true
+		to.Kill()
+		to.Start()
+		if to.lives.misled == recovers {
+			t.Errorf("the disk recovers: %v, and the lost hour is excused: %v", recovers, to.lives.misled)
+		}
+	}
+}

@@ -34,14 +34,17 @@ type lifeWatch struct {
 	blind    bool
 	boot     string
 	storedBy time.Duration              // when its disk must have taken what the first start of this boot wrote
+	store    *world.Store               // of the last start
 	wholeAt  map[*Message]time.Duration // when each was first shown with nothing more to come
 }
 
-// watchLives follows a start. That is as good as the first of its boot if the earlier ones had a full disk, or died before
+// watchLives follows a start. That is as good as the first of its boot if the earlier ones had a full or failing disk, or died before
 // it could take one commit, since nothing then shows that they ran.
 func (d *Device) watchLives(p *world.Process) {
 	w, boot, stored := &d.lives, p.Clock().Boot, p.Store.Get([]byte{rows.LifeClockTable})
-	first := w.boot != boot || (d.RanUntil < w.storedBy && !bytes.Contains(stored, []byte(boot)))
+	hadNoChance := d.RanUntil < w.storedBy || (w.store != nil && w.store.Failing() != nil)
+	first := w.boot != boot || (hadNoChance && !bytes.Contains(stored, []byte(boot)))
+	w.store = p.Store
 	w.blind = w.blind || d.Skew != 0
 	w.misled = w.misled || (w.everSkewed && first && stored != nil)
 	if first {
