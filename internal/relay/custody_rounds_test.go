@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -79,11 +80,16 @@ func TestDeliveredMailCostsARoundNothing(t *testing.T) {
 	n, from, to := sim.Script(t, sim.Config{Cells: 2})
 	sim.AwaitDelivered(n, from.Send(to, 100))
 	n.Run(minute)
-	inFlight := false // a round may meet a letter then, and an ask or a grant at any time
+	inFlight := false // a round may meet a letter then, and an ask or a grant at any time, but only once
+	metAt := make(map[wire.Ref]time.Duration)
+	isPassing := func(ref wire.Ref) bool {
+		metAt[ref] = cmp.Or(metAt[ref], n.Elapsed())
+		return ref.IsKeyLetter() && n.Elapsed()-metAt[ref] < second
+	}
 	offered := sim.Tally(n, func(_, _ *world.Node, f wire.Frame) (queues int) {
 		if manifest, ok := f.(*wire.Manifest); ok && !inFlight {
 			for _, list := range manifest.Lists {
-				if len(list.Refs) != 1 || !list.Refs[0].IsKeyLetter() {
+				if len(list.Refs) != 1 || !isPassing(list.Refs[0]) {
 					queues++
 				}
 			}

@@ -128,9 +128,13 @@ func (m *Message) isOwedToReplacement() bool {
 }
 
 // relaysHadAck reports whether any has had an acknowledged letter's ack, or a later one whose sum covers it.
+// No sum covers a letter with claims.
 func (l *Letter) relaysHadAck() bool {
 	if ack := l.Ack(); ack.toRelay || len(ack.reached) > 0 {
 		return true
+	}
+	if len(l.claims) > 0 {
+		return false
 	}
 	for _, next := range l.To.Net.Letters {
 		if next.To == l.To && next.Sent.After == l.Ref && next.acknowledged() && next.Ack().Sent[0].RunSum != (wire.ID{}) && next.relaysHadAck() {
@@ -149,11 +153,11 @@ func (d *Device) hasUnreportedAck(m *Message, owners []*Relay) bool {
 }
 
 // hadGivenUpOn reports whether a member had already waited in vain for a saved message, and let one pass it that a later one follows.
-// It cannot wait at all for one that a replaced phone saved only after its successor had begun to write.
+// That wait may have begun before the saving only if a replaced phone went on writing.
 func (d *Device) hadGivenUpOn(saved, later *Message) bool {
 	return d.Camp != nil && slices.ContainsFunc(d.Inbox, func(first *Message) bool {
-		waitedInVain := first.sentAt > saved.savedIn.at && first.receivedAt-first.sentAt >= longestHold
-		return later.follows(first) && ((saved.From.Revoked && first.sentAt < saved.savedIn.at) || waitedInVain)
+		waitedInVain := first.receivedAt-first.sentAt >= longestHold
+		return later.follows(first) && waitedInVain && (first.sentAt > saved.savedIn.at || saved.From.Revoked)
 	})
 }
 

@@ -124,7 +124,7 @@ func (r *Relay) storedClaim(key string, value []byte) {
 		r.Net.Failf("files: %s holds %s, and has not synced all of it", r, c)
 	}
 	// A claim outlasts a letter that is refused, so a disk that is being moved may have it alone.
-	outlasted := !r.Up() && slices.ContainsFunc(c.letter.Message.Letters, (*Letter).garbled)
+	outlasted := r.mounting && slices.ContainsFunc(c.letter.Message.Letters, (*Letter).garbled)
 	if r.Honest() && !outlasted && !c.letter.acknowledged() && !slices.Contains(c.letter.ever, r) && !c.letter.Message.From.stolen && r.Machine != nil && !r.hasRowOf(c.letter) {
 		r.Net.Failf("files: %s holds %s without its letter", r, c)
 	}

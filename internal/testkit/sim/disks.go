@@ -51,10 +51,11 @@ type heldRows struct {
 	Rows      map[string]*Letter
 	ackRows   map[string]*Ack
 	claimRows map[string]*claim
+	mounting  bool // the rows are being read from a disk that was written earlier, or elsewhere
 }
 
 func newHeldRows() heldRows {
-	return heldRows{make(map[string]*Letter), make(map[string]*Ack), make(map[string]*claim)}
+	return heldRows{Rows: make(map[string]*Letter), ackRows: make(map[string]*Ack), claimRows: make(map[string]*claim)}
 }
 
 func (r *Relay) put(key string) {

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"testing"
 	"time"
+
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // Storms very seldom need these excuses, so only a direct test shows where each ends.
@@ -159,4 +161,22 @@ func TestAClocksJumpMayShortenALifeOnlyIfTheDiskTookNoWriteSinceTheBoot(t *testi
 			t.Errorf("the disk recovers: %v, and the lost hour is excused: %v", recovers, to.lives.misled)
 		}
 	}
+}
+
+func TestOnlyACellThatCannotCountAnAckTwiceExcusesQuestions(t *testing.T) {
+	n, _, to := Script(t, Config{Cells: 1})
+	ask := &wire.Ask{To: to.Identity.Name, Acks: make([]wire.Answer, 1)}
+	want := func(excused bool, when string) {
+		n.Run(Soon)
+		if n.asksForASecondCount(ask) != excused || n.asksForASecondCount(&wire.Ask{To: ask.To}) {
+			t.Errorf("it is judged wrongly %s", when)
+		}
+	}
+	to.Home()[0].Destroy()
+	want(false, "with one relay gone")
+	to.Home()[1].LoseDisk()
+	to.Home()[1].Start()
+	want(true, "with a lost store too")
+	n.Republish()
+	want(false, "after a republish")
 }

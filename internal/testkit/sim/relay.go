@@ -181,8 +181,9 @@ func (r *Relay) LoseDisk() { r.Restore(r.Net.Pinned(r.Net.Bundles[0])) }
 func (r *Relay) swapDisk(disk *world.Disk) {
 	r.excuseRotBeside()
 	r.forgetDisk()
-	r.Disk, r.meddledWith = disk, true
+	r.Disk, r.meddledWith, r.mounting = disk, true, true
 	for key, value := range disk.Table() {
 		r.stored(key, value)
 	}
+	r.mounting = false
 }

@@ -171,7 +171,7 @@ func (n *Network) AwaitRest() {
 		watch(from, to, f)
 		switch f.(type) {
 		case *wire.Lookup, *wire.Upload, *wire.Offer, *wire.Want, *wire.Ask, *wire.Postpone, *wire.Acknowledge, *wire.Senders, *wire.OfferClaim, *wire.Stage, *wire.Chunks:
-			if d, ok := from.Role.(*Device); ok && !d.Revoked && d.Status().Undelivered == 0 {
+			if d, ok := from.Role.(*Device); ok && !d.Revoked && d.Status().Undelivered == 0 && !n.asksForASecondCount(f) {
 				last, lastAt = fmt.Sprintf("%s sent a %T", d, f), n.Elapsed()
 			}
 		}
@@ -186,6 +186,18 @@ func (n *Network) AwaitRest() {
 			n.Failf("the devices do not come to rest: %s at %v\n%s", last, lastAt, n.describe())
 		}
 	}
+}
+
+// asksForASecondCount reports whether a sender shows acks from nearby to a cell in which only one relay can count them:
+// one is gone for good, and so another, whose store is lost, has no witnesses. Until that is mended, it must keep that mail and ask.
+func (n *Network) asksForASecondCount(f wire.Frame) bool {
+	ask, isAsk := f.(*wire.Ask)
+	if !isAsk || len(ask.Acks) == 0 {
+		return false
+	}
+	owners := n.Bearers[ask.To].Home()
+	return slices.ContainsFunc(owners, func(r *Relay) bool { return r.Destroyed }) && len(n.Bundle.Roster.Cells) == 1 &&
+		slices.ContainsFunc(owners, func(r *Relay) bool { return r.Up() && r.Status().LacksRecords })
 }
 
 func (d *Device) miscounts() bool {
