@@ -42,12 +42,12 @@ Each excuse goes by what the simulation did, or saw on the wire and the disks. T
 | A saved blob is on an honest disk (`excuseRotBeside`) | One copy has rotted unseen, and the only other relay that had it turns or loses its disk. | Both of its two disks have failed, which promise 2 does not cover. Rot can come the moment after any check. | **Yes.** It excused the whole message, and turned off two checks by name for the whole run. It now covers that blob, and mail that waits behind it if it is a body. |
 | Overtaken mail is marked `late` (`clocksHideOrder`) | Two wrong clocks of relays. One of the sender's own used to do, and no longer does. | Dates come from two relays. | **Yes.** Any two of any cell would do. They must now have spoken to that sender while wrong. |
 | Gaps, order, and `saved` going back | A letter that does not open: a thief's, one that `Fickle` spoils, or a protected one that reaches a store without its keys | "Saved, and then refused". It used to be an excused `garbled` message. For an emptied store it is the price of forward secrecy. | No |
-| A state never goes back; order by name | In camps only: an ack that a revoked phone gave nearby; mail that follows a letter whose 55 s had run out, or that was written before the replaced phone saved more (`Random` 22000275). What is passed must come `late`. | A thief's ack must not count, and two phones that write at once have no order. | No |
-| A claim's ack is true; no file is given up early | A former phone or a lost store has answered for that file. | The relays have deleted it. | No |
-| A life's length (`watchLives`) | A wrong clock, after a boot whose earlier starts died before one commit | The disk is what it was before the boot. | No. A device that never stored a clock is no longer excused. |
+| A state never goes back; order by name | In camps only: an ack that a revoked phone gave nearby; mail that follows a letter whose 55 s had run out, even if a replaced phone saved more during that wait (`Random` 22000275). What is passed must come `late`. | A thief's ack must not count, and two phones that write at once have no order. | **Yes**, at the second reading. |
+| A claim's ack is true; no file is given up early | A lost store has answered for that file, or one former phone for all of the message. | The relays have deleted it. | **Yes.** Any former phone's answer would do, which hid [a bug](bugs/two-phones-had-a-message-only-between-them.md). |
+| A life's length (`watchLives`) | A wrong clock, after a boot whose earlier starts died before one commit, or had a full or failing disk | The disk is what it was before the boot. | No. A device that never stored a clock is no longer excused. |
 | A life's start (`beginUnmarkedLives`) | Two stalled commits of that disk, where it was 15 s | The simulated disk can take that long. | No |
 | Every cell ends safe to burn | The operator writes off a removed relay's lost store, or a file's last copy that rotted. She republishes if `status` says so of every cell. | The manual asks for those steps. | **Yes.** Any removed relay's word would do. The storm must now have meddled with its disk. |
-| The devices come to rest | The two minutes begin when the last copy of a device has stopped. They begin again while asks or grants still leave, up to two for each pair. | See below. Those trickle out on purpose. | Stricter too: questions and surveys count as unrest. |
+| The devices come to rest | The two minutes begin when the last copy of a device has stopped. They begin again while asks or grants still leave, up to twice as many as there are pairs. A sender may [ask a cell that cannot count an ack twice](bugs/a-sender-kept-asking-for-a-dead-owner.md). | See below. Those trickle out on purpose. | Stricter too: questions and surveys count as unrest. |
 
 **The last is new.** In `Harsh` 9001839 at 66819eb4 a copy ran for 57 s of those two minutes. When it stopped, its letter went to the device, which asked about it 18.5 s into
 a quiet of which the check wants 20. A running copy is a fault that has not healed, as `Settle` already allows. The first guess, that the surveys never end, was wrong: each wait was twice the last.
@@ -57,6 +57,29 @@ And an ack that a revoked phone sends to an honest relay no longer excuses its m
 counted as having had all of a thief's letters; the checks now open the relays' replies, and see which it was sent.
 
 `excuses_test.go` shows where the excuses for acks, bodies, rot and clocks end.
+
+## The second reading
+
+The first reader widened some checks, and changed some tests. These are the verdicts of somebody else. None of them hid a fault of the product.
+
+| Widened | Verdict | Now |
+| --- | --- | --- |
+| Rest waits for copies to stop (`Harsh` 9001839) | The check was wrong. A running copy is a fault, and the same bound holds from its end. | Kept |
+| A moved disk's claim (`Harsh` 9208483) | The check was wrong. A claim must outlast its refused letter, or the file would have to go up again for the next sealing. | **Narrowed.** It covered every relay that was down, and so the writes that a crash keeps. It now covers only the reading of a disk that is swapped in. The seed still passes. |
+| `hadGivenUpOn` (`Random` 22000275) | The check was wrong. A member waits 55 s for a run of letters, and not again for each, or a cut-off camp would stand still. | **Narrowed.** It asked for no wait at all if the earlier sender was revoked. The 55 s must now have run out. |
+| `relaysHadAck` (`Harsh` 23000254) | The check was wrong. Rule 25 takes a signed sum for the acks that it covers. | **Narrowed.** A sender takes no sum for a letter with claims, or for those before it, and now the check takes none. It still does not compute the sum. |
+| A second sealing that proves keyless (`Random` 9419447) | The check was wrong. It took a letter for sound before it could know. The sender still owes the message. | Kept |
+
+The third and fourth failed on an altered storm whose source was not kept. Neither fails on the commit of its time with a camp forced in, so those two verdicts rest on reading.
+
+| Changed test | Verdict |
+| --- | --- |
+| `DeliveredMailCostsARoundNothing` | Stricter for texts, but a lone ask or grant could be offered for ever. **Narrowed:** only within a second of its first offer. |
+| `NewsOfADeliveryDoesNotComeDownTwoWaysAtOnce` | As strict. It leaves out only the news of another letter. |
+| `AJumpOfTheClockCostsALifeNothingOnceItsBootHasCommitted` | As strict. Only its set-up changed. |
+| `ASearchFromBeforeTheLinkWasUpDoesNotCount` | As strict. It judges each `saved` by the roster of its moment. |
+| `SkippedKeysGoOnlyAfterEnoughConnectedDays` | As strict about when keys go. It no longer bounds their rows from above, which was not its subject. |
+| The adversary's sign of tampering | As strict. A receipt for a letter that nobody sent is tampering, and an honest relay must show none. |
 
 ## The seeds behind the last fixes, replayed
 
