@@ -39,8 +39,8 @@ func checksum(key, value []byte) uint32 {
 }
 
 // stored is a row's value as an argument of a statement.
-func (db *DB) stored(r row) any {
-	if db.format == formatPlain || len(r.key)+len(r.value) < longRow {
+func stored(r row, format int64) any {
+	if format == formatPlain || len(r.key)+len(r.value) < longRow {
 		return r.value
 	}
 	return checksummed(binary.BigEndian.AppendUint32(slices.Clip(r.value), checksum(r.key, r.value)))

@@ -13,7 +13,7 @@ import (
 	"tideline.example/driftwood/internal/platform/kv"
 )
 
-// A salvage needs room for a second copy, on a disk that takes writes. Without that it is made in memory,
+// A salvage needs a disk that takes writes, and room for a few pages. Without that it is made in memory,
 // and the store can be read but not changed, until the disk allows a real one.
 
 const mostInMemory = 128 << 20
@@ -31,7 +31,7 @@ func (db *DB) salvageInMemory(unwritable error) error {
 	ages.pages, ages.now, ages.unsaved = slices.Clone(db.main.ages.pages), db.main.ages.now, make(map[int]bool)
 	copied.log.synced = db.log.synced
 	copied.mu.Lock()
-	changed, err := copied.salvageOnDisk(kv.ErrDamaged)
+	changed, err := copied.salvageOnDisk(kv.ErrDamaged, false)
 	copied.mu.Unlock()
 	if err != nil || changed || db.wentBack {
 		copied.closeFiles()
@@ -46,7 +46,7 @@ func (db *DB) salvageInMemory(unwritable error) error {
 }
 
 func (db *DB) copyInMemory(logLength int64) (*DB, error) {
-	disk := &memoryDisk{Disk: db.Disk, prefix: db.path, files: make(map[string]*memoryFile)}
+	disk := newMemoryDisk(db.Disk, db.path)
 	options := db.Options
 	options.Disk, options.ReservePath, options.AgesPath, options.Repair = disk, "", "", nil
 	copied := newDB(db.path, options)
@@ -70,6 +70,10 @@ type memoryDisk struct {
 	durable.Disk
 	prefix string
 	files  map[string]*memoryFile
+}
+
+func newMemoryDisk(base durable.Disk, prefix string) *memoryDisk {
+	return &memoryDisk{Disk: base, prefix: prefix, files: make(map[string]*memoryFile)}
 }
 
 func (d *memoryDisk) Open(path string, flag int) (durable.File, error) {

@@ -181,7 +181,7 @@ func (f *mainFile) sync() error {
 
 // What this package needs of SQLite's file format, which is fixed for good.
 const (
-	indexBranch, indexLeaf, tableLeaf = 2, 10, 13 // a page's first byte
+	indexBranch, tableBranch, indexLeaf, tableLeaf = 2, 5, 10, 13 // a page's first byte
 
 	// Every other page starts with a page's number, whose first byte is zero up to here.
 	mostPages = 1<<24 - 1
@@ -201,10 +201,11 @@ func writtenPages(count int64) iter.Seq[int64] {
 	}
 }
 
+func isPointerMap(number int64) bool { return number%(pageRoom/5+1) == 2 }
+
 // kindOf is the first byte of a page of a tree, and otherwise zero.
 func kindOf(number int64, page []byte) byte {
-	const pointerMapEvery = pageRoom/5 + 1
-	if number == 1 || number%pointerMapEvery == 2 {
+	if number == 1 || isPointerMap(number) {
 		return 0
 	}
 	return page[0]

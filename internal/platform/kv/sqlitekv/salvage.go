@@ -83,7 +83,7 @@ func (db *DB) salvage(cause error) (changed bool, err error) {
 		}
 	}
 	if db.readOnly == nil {
-		err = db.withReserve(func() (err error) { changed, err = db.salvageOnDisk(cause); return err })
+		changed, err = db.salvageSomehow(cause)
 		if !durable.Full(err) || db.main == nil {
 			return changed, err
 		}
@@ -92,7 +92,26 @@ func (db *DB) salvage(cause error) (changed bool, err error) {
 		cause, db.main.count*pageSize>>20+2, cmp.Or(db.readOnly, err)))
 }
 
-func (db *DB) salvageOnDisk(cause error) (changed bool, err error) {
+// salvageSomehow gives up the reserve only if that may help, since another program could take it.
+func (db *DB) salvageSomehow(cause error) (changed bool, err error) {
+	mayOverwrite := db.Repair != nil // which a crash in the middle would call for
+	inPlace := mayOverwrite && db.mayGrow(db.main.count*pageSize, 0) != nil
+	try := func() (err error) { changed, err = db.salvageOnDisk(cause, inPlace); return err }
+	if !inPlace {
+		err = db.withReserve(try)
+		if !mayOverwrite || !durable.Full(err) || db.main == nil {
+			return changed, err
+		}
+	}
+	inPlace = true
+	err = try()
+	if durable.Full(err) && db.main != nil { // the file system may never write in place
+		err = db.withReserve(try)
+	}
+	return changed, err
+}
+
+func (db *DB) salvageOnDisk(cause error, inPlace bool) (changed bool, err error) {
 	db.disconnect()
 	if err = db.emptyLog(); err != nil {
 		return false, err
@@ -106,9 +125,16 @@ func (db *DB) salvageOnDisk(cause error) (changed bool, err error) {
 	if wreck.sound == 0 {
 		return false, cause // another store's file, or none at all
 	}
-	err = db.draft(func(draft *DB) error {
+	disk := db.Disk
+	if inPlace {
+		disk = newMemoryDisk(disk, db.draftPath())
+	}
+	err = db.draft(disk, func(draft *DB) error {
 		repaired, err := wreck.rescue(draft)
 		changed = changed || repaired
+		if err == nil && inPlace {
+			return db.overwriteWith(draft)
+		}
 		return err
 	})
 	if errors.Is(err, errRecovered) {
@@ -122,8 +148,10 @@ func (db *DB) salvageOnDisk(cause error) (changed bool, err error) {
 		return false, fmt.Errorf("%v, and copying what is sound failed: %w", cause, err)
 	}
 	db.closeFiles()
-	if err := db.Disk.Rename(db.draftPath(), db.path); err != nil {
-		return false, err
+	if !inPlace {
+		if err := db.Disk.Rename(db.draftPath(), db.path); err != nil {
+			return false, err
+		}
 	}
 	db.swept, db.wentBack = false, false
 	if err := db.forgetAges(); err != nil {

@@ -87,7 +87,7 @@ func (db *DB) Verify() error {
 	return err
 }
 
-// CanRepair reports whether the disk would take the second copy that a damaged page calls for.
+// CanRepair reports whether the disk would take the second copy by which a salvage leaves the damaged file untouched.
 func (db *DB) CanRepair() (can bool) {
 	db.use(func() error {
 		can = db.readOnly == nil && db.mayGrow(db.main.length*pageSize, reserveSize) == nil

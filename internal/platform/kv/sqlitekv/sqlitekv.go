@@ -5,7 +5,7 @@
 // write-ahead log, which Erase empties, as does the store itself within seconds. Large values lie in
 // other files, under keys that only their rows hold (bulk.go). Rows that the caller cannot do
 // without are kept twice, so that a damaged page costs none of them (salvage.go). A page from another
-// moment is damage too (ages.go, checksum.go). Deleting works on a full disk (room.go).
+// moment is damage too (ages.go, checksum.go). Deleting works on a full disk (room.go), and so does a salvage (inplace.go).
 package sqlitekv
 
 import (
@@ -135,7 +135,7 @@ func newDB(path string, options Options) *DB {
 // gives the store its first rows.
 func Create(path string, options Options, fill func(*DB) error) error {
 	db := newDB(path, options)
-	if err := db.draft(fill); err != nil {
+	if err := db.draft(db.Disk, fill); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	// A log that is left from another store would be taken for this one's.
@@ -169,19 +169,20 @@ func (db *DB) dropDraft() error {
 }
 
 // draft builds a store beside this one, and leaves nothing if it fails.
-func (db *DB) draft(fill func(*DB) error) (err error) {
+func (db *DB) draft(disk durable.Disk, fill func(*DB) error) (err error) {
 	options := db.Options
-	options.ReservePath, options.AgesPath = "", ""
+	options.Disk, options.ReservePath, options.AgesPath = disk, "", ""
 	draft := newDB(db.draftPath(), options)
-	draft.salvaged, draft.inMemory = mostSalvages, db.inMemory
+	draft.salvaged = mostSalvages
+	_, draft.inMemory = disk.(*memoryDisk)
 	if db.format != formatPlain {
 		draft.format = formatChecksum
 	}
 	draft.swept = true // the bulk files are also those of the store that it will replace
 	defer func() {
-		db.Disk.Remove(draft.path + LogSuffix)
+		disk.Remove(draft.path + LogSuffix)
 		if err != nil {
-			db.Disk.Remove(draft.path)
+			disk.Remove(draft.path)
 		}
 	}()
 	if err := draft.openFiles(os.O_CREATE | os.O_TRUNC); err != nil {
