@@ -37,19 +37,7 @@ The first fix gave the whole reserve to the file system for a commit, and an ind
 The seeded test had spared the device those moments, and no longer does. With them in, it also found room that was counted in the log and then freed,
 and a checkpoint that could not lengthen `mail.db-ages`.
 
-**Open (N2).** A damaged page of `mail.db` still needs room for a second copy before anything can be deleted (`TestKnownADamagedStoreOnAFullDiskCanBeDeletedFrom`).
-Moving the sound pages from the file's end was designed and not built: long rows span pages anywhere in it. A reserve as large as `mail.db` was weighed too:
-it would refuse all mail on sound phones that have less than that free.
-A repair that leaves out what is being deleted was built, and failed. A large deletion comes in commits of about 120 kB, each waiting for the last, so the copy of a 2.4 MB store never
-fitted the reserve. In one commit it would still have helped only a user who gave up nearly all mail. Overwriting the damaged file was dropped: it gives up the only copy, on a disk that has just lost data.
-Mending the page in its tree was weighed later. A lost leaf of rows can be rebuilt from the index, but a lost branch, index page or pointer map each needs its own surgery on SQLite's format.
-Making the device's own writes leave room for a copy was weighed as well. It does nothing once another program has filled the disk, and it too refuses mail on sound phones.
-A repair that frees as it goes could work, by building the new trees in the old file's spent pages. It would have to write SQLite's free list and pointer maps by hand, on the only copy, and
-a store that it left midway could not even be read. That risks mail to cure a fault that costs none.
-Long rows need not stop a move from the file's end, if rows go in the order of the last page that each needs. But nothing bounds how far the copy runs ahead of the room that is freed, and another program can take that room. Either leaves the mail in two halves, of which neither opens.
-A reserve that grows with `mail.db` while there is room, and shrinks so that no mail is refused, was weighed last. It doubles every phone's use of its disk. And on a full disk each new
-message takes from it what it adds to `mail.db`, so it is too small in just the state that it is kept for. The 1 MiB that every folder has is already given up for a repair.
-None of this shows that no design could do it, so it stays a known issue and is not called a limit. It loses nothing.
+**N2.** A damaged page of `mail.db` still needed room for a second copy before anything could be deleted. It is now [repaired in place](../repair-in-place.md).
 
 **A folder that 2.0.0 has jammed** had a log whose pages had no room, and a backlog of texts was enough for that. The store now moves the live frames into spent ones, cuts the log,
 and repeats that until the main file has every page (`sqlitekv/unjam.go`). If another program takes the room midway, the store is read from memory and goes on at its next start. Six
