@@ -9,5 +9,5 @@ A camp's members keep what they delivered nearby until two owners count its acks
 Now it tries each way once, and then every 15 s. `TestOwnersThatHaveRepliedAreSeldomAskedAgainForTheThirdsSake` allows four repeats.
 
 **The check's fault.** The seed still failed after that, since the check wants 20 s in which no device asks anything. But to stop asking would be wrong: an ack from nearby may be a thief's,
-and the mail can go only once it is counted. The rounds slow down to one in six hours. With `republish` added to the run, as `status` advises, the devices come to rest and the seed passes unexcused.
+and the mail can go only once it is counted. The rounds slow down to one in six hours. With a burn of the dead relay added to the run, or a `republish`, the devices come to rest and the seed passes unexcused.
 The check now overlooks just those questions, in just that state of the cell. `TestOnlyACellThatCannotCountAnAckTwiceExcusesQuestions` shows where that ends.
