@@ -1,6 +1,7 @@
 package endpoint_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -475,6 +476,81 @@ func TestAnOverloadThatTwoRelaysReportCostsNoRetryAndNoLead(t *testing.T) {
 			t.Errorf("there were %d retries, and the lead went from %v to %v", len(*retries), lead, s.lead(s.from))
 		}
 	})
+}
+
+// reportOverload has all the sender's home relays say, from now on, that they are overloaded.
+func (s *stage) reportOverload() {
+	links := s.linksTo()
+	var warn func()
+	warn = func() {
+		for _, l := range links {
+			l.Send(&wire.SlowDown{Wait: wire.MaxSlowDown})
+		}
+		s.After(second, warn)
+	}
+	warn()
+	s.Run(100 * milli)
+}
+
+func TestALiarCannotHideInAnOverloadAndKeepTheLead(t *testing.T) {
+	for _, delay := range []time.Duration{6 * second, 30 * second, time.Hour} {
+		for _, gap := range []time.Duration{3 * second, 40 * second} {
+			t.Run(fmt.Sprint(delay, gap), func(t *testing.T) {
+				sending(t, sim.Config{Cells: 2}, short, func(s *stage) {
+					s.reportOverload()
+					liar := s.lead(s.from)
+					s.taps[liar].Speak = func(l host.Link, f wire.Frame) {
+						if forward, ok := f.(*wire.Forward); ok && isFor(forward.Frame, map[string]bool{s.to.Identity.Name: true}) {
+							s.After(delay, func() { l.Send(f) })
+						} else {
+							l.Send(f)
+						}
+					}
+					var mail []*sim.Message
+					for i := range 8 {
+						limit, m := second, s.from.Send(s.to, 100)
+						if time.Duration(i)*gap < 5*second {
+							limit = 5 * second
+						}
+						s.After(limit, func() {
+							if !m.Saved {
+								t.Errorf("text %d is not saved after %v", i, limit)
+							}
+						})
+						mail = append(mail, m)
+						s.Run(gap)
+					}
+					s.AwaitReceived(minute, mail...)
+					if s.lead(s.from) == liar {
+						t.Error("the liar still leads")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAnOverloadThatSlowsEveryRelayAlikeCostsFewRetriesAndNoLead(t *testing.T) {
+	for _, delay := range []time.Duration{5 * second, 10 * second, 25 * second} {
+		for _, gap := range []time.Duration{200 * milli, 10 * second} {
+			t.Run(fmt.Sprint(delay, gap), func(t *testing.T) {
+				sending(t, sim.Config{Cells: 2}, short, func(s *stage) {
+					s.reportOverload()
+					s.answer(func(_ *sim.Relay, l host.Link, f *wire.Receipts) { s.After(delay, func() { l.Send(f) }) })
+					lead, retries := s.lead(s.from), s.retries()
+					var mail []*sim.Message
+					for range 4 * minute / gap {
+						mail = append(mail, s.from.Send(s.to, 100))
+						s.Run(gap)
+					}
+					if len(*retries) > 3 || s.lead(s.from) != lead { // two, and a new text that leaves between them
+						t.Errorf("there were %d retries, and the lead went from %v to %v", len(*retries), lead, s.lead(s.from))
+					}
+					s.AwaitSaved(minute, mail[:20]...)
+				})
+			})
+		}
+	}
 }
 
 func TestALetterThatAnOwnerHasRefusedWaitsInNoOverloadedRelaysLine(t *testing.T) {

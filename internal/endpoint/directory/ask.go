@@ -150,7 +150,7 @@ func (d *Directory) await(s *search) {
 		due += d.links.Budget().CopyDelay()
 	}
 	if len(s.asked) > 0 {
-		due = max(due, d.links.Overload().Postponed(s.asked[len(s.asked)-1], s.flight.At))
+		due = max(due, d.links.Overload().Postponed(s.asked[len(s.asked)-1], s.flight.At, s.tries-len(s.asked)))
 	}
 	if due <= d.env.Now() {
 		d.askForCard(s)
@@ -168,7 +168,7 @@ func (d *Directory) answered(s *search, p *links.Path) {
 	s.step = answered
 	d.window.Land(s.flight, d.env.Now())
 	switch {
-	case s.first == nil, d.links.Overload().Excused(s.first, s.flight.At), p == s.first && p.Queued(s.flight.At):
+	case s.first == nil, d.links.AnsweredInOverload(p, s.first, s.flight.At), p == s.first && p.Queued(s.flight.At):
 	case p == s.first && (s.tries == 1 || s.copied):
 		d.links.Budget().ObserveLookup(s.flight, d.env.Now())
 	case p != s.first && s.copied:

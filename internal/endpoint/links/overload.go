@@ -6,6 +6,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -19,6 +20,8 @@ type Overload struct {
 	env      *env.Env
 	budget   *budget.Budget
 	warnings []warning
+	// othersTook is how long a request had still to wait, the last time that the device lost patience and tried other relays.
+	othersTook, othersTimedAt time.Duration
 }
 
 // Overload returns that part of the Set.
@@ -51,19 +54,52 @@ type warning struct {
 // line. Its delay then says nothing of the link.
 func (p *Path) Queued(sentAt time.Duration) bool { return sentAt < p.slowUntil }
 
-// Excused reports whether overload explains the delay of what went through p at some time. That
-// delay is then not the relay's fault.
-func (o *Overload) Excused(p *Path, sentAt time.Duration) bool {
+// excuses reports whether overload may explain the delay of what went through p at some time.
+func (o *Overload) excuses(p *Path, sentAt time.Duration) bool {
 	return sentAt < min(o.budget.HeldUntil(), p.slowUntil)
 }
 
-// Postponed is the earliest time at which what went through p may count as late. It is bounded,
-// since a liar could say that it is overloaded and then withhold.
-func (o *Overload) Postponed(p *Path, sentAt time.Duration) time.Duration {
-	if p == nil || p.closed || !o.Excused(p, sentAt) {
+// In a true overload a liar can say the same as the others, and then withhold. But an honest relay serves quiet senders
+// first, and busy ones in turn. So the device's patience ends if the relay has hardly answered it for some time.
+const (
+	leastPatience   = wire.MaxSlowDown / 2
+	longestPatience = 4 * wire.MaxSlowDown
+	// patienceAnAnswer is what each answer earns the relay for the requests that still wait there.
+	patienceAnAnswer = time.Second
+	// slownessRemembered is how long the device stays more patient, once it has found the other relays slow too.
+	slownessRemembered = 5 * time.Minute
+)
+
+// Postponed is the earliest time at which what went through p, after so many earlier tries, may count as late.
+func (o *Overload) Postponed(p *Path, sentAt time.Duration, tries int) time.Duration {
+	if p == nil || p.closed || !o.excuses(p, sentAt) {
 		return 0
 	}
-	return min(o.budget.HeldUntil(), p.slowUntil, sentAt+longestPostponement) + o.budget.RetryTimeout()
+	return min(o.budget.HeldUntil(), p.slowUntil, o.patienceEnd(p, sentAt, tries)) + o.budget.RetryTimeout()
 }
 
-const longestPostponement = 4 * wire.MaxSlowDown
+func (o *Overload) patienceEnd(p *Path, sentAt time.Duration, tries int) time.Duration {
+	patience := leastPatience
+	if o.env.Now() < o.othersTimedAt+slownessRemembered {
+		patience += 2 * o.othersTook
+	}
+	return min(max(sentAt, p.servedUntil)+pace.Backoff(patience, tries, longestPatience), sentAt+longestPatience)
+}
+
+// AnsweredInOverload takes the answer, through p, to a request that first went through another path or the same. It reports
+// false if overload does not explain the delay, which the caller then judges as usual.
+func (l *Set) AnsweredInOverload(p, first *Path, sentAt time.Duration) bool {
+	o, now := l.overload, l.env.Now()
+	if !o.excuses(first, sentAt) {
+		return false
+	}
+	retriedAt := o.patienceEnd(first, sentAt, 0)
+	p.servedUntil = min(max(p.servedUntil, sentAt)+patienceAnAnswer, now)
+	if now > retriedAt {
+		o.othersTook, o.othersTimedAt = now-retriedAt, now
+		if p != first {
+			l.addPenalty(first, 1)
+		}
+	}
+	return true
+}

@@ -36,7 +36,8 @@ type Path struct {
 	silence   host.Alarm
 	overdue   bool // it has not answered in time, and nor has any other
 
-	slowUntil time.Duration // it has said that it is overloaded
+	slowUntil   time.Duration // it has said that it is overloaded
+	servedUntil time.Duration // its answers in an overload make up for any wait before then
 
 	standing
 	transfer

@@ -110,8 +110,14 @@ func (l *Set) Landed(p *Path, f pace.Flight) {
 }
 
 func (l *Set) penalise(p *Path, misses float64) {
+	if !l.overload.excuses(p, l.env.Now()) {
+		l.addPenalty(p, misses)
+	}
+}
+
+func (l *Set) addPenalty(p *Path, misses float64) {
 	now := l.env.Now()
-	if p.closed || l.overload.Excused(p, now) {
+	if p.closed {
 		return
 	}
 	p.penalty, p.judgedAt = p.penaltyAt(now)+misses, now

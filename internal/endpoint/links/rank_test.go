@@ -43,13 +43,13 @@ func TestOnlyTwoHomeRelaysCanExcuseADelay(t *testing.T) {
 	slow, sentAt := &wire.SlowDown{Wait: 2 * second}, r.Now()
 	r.overload.TakeSlowDown(a, slow)
 	r.overload.TakeSlowDown(r.guest(r.Foreign()[0].Relays[0]), slow)
-	r.Expect(r.overload.Postponed(a, sentAt) == 0, "a guest's word counted")
+	r.Expect(r.overload.Postponed(a, sentAt, 0) == 0, "a guest's word counted")
 	r.overload.TakeSlowDown(b, slow)
 	r.Missed(a)
-	r.Expect(r.overload.Postponed(a, sentAt) > r.Now() && r.Lead() == a, "the overload was held against the lead")
-	r.Expect(r.overload.Postponed(c, sentAt) == 0, "a relay that said nothing was excused")
+	r.Expect(r.overload.Postponed(a, sentAt, 0) > r.Now() && r.Lead() == a, "the overload was held against the lead")
+	r.Expect(r.overload.Postponed(c, sentAt, 0) == 0, "a relay that said nothing was excused")
 	r.Close(a)
-	r.Expect(r.overload.Postponed(a, sentAt) == 0, "it waits for a path that has closed")
+	r.Expect(r.overload.Postponed(a, sentAt, 0) == 0, "it waits for a path that has closed")
 }
 
 func TestARelayIsToldWhenTheLinkHasBecomeMuchQuicker(t *testing.T) {

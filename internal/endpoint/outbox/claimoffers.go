@@ -37,7 +37,7 @@ func (x *claimer) review(c *claim) {
 	default:
 		wait = timers.Refusal.Wait(timeout+timers.OwnersFetch, c.tries, waited)
 	}
-	c.alarm.Set(x.env.Host, max(from+wait, x.links.Overload().Postponed(c.via, c.offeredAt)), func() {
+	c.alarm.Set(x.env.Host, max(from+wait, x.links.Overload().Postponed(c.via, c.offeredAt, c.tries)), func() {
 		switch {
 		case c.need == staging && c.offeredAt >= x.answeredOfferAt && x.answeredAt > from:
 			x.review(c) // its answers may be queued behind those of the claims before it, which are still coming

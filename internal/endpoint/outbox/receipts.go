@@ -170,7 +170,7 @@ func (x *transmitter) moved(s *stream, p *links.Path, upTo uint64) {
 // learnFromFlight takes a first try that was answered through p. Only the original is timed, since
 // bulk takes its way even if a copy's is faster.
 func (x *transmitter) learnFromFlight(f flight, p *links.Path) {
-	if x.links.Overload().Excused(f.path, f.At) {
+	if x.links.AnsweredInOverload(p, f.path, f.At) {
 		return
 	}
 	switch {
@@ -188,7 +188,7 @@ func (x *transmitter) learnFromFlight(f flight, p *links.Path) {
 
 // learnFromRetry takes a first try that was late, and has now been answered through p.
 func (x *transmitter) learnFromRetry(first *flight, p *links.Path) {
-	if x.links.Overload().Excused(first.path, first.At) || (p == first.path && p.Queued(first.At)) {
+	if x.links.AnsweredInOverload(p, first.path, first.At) || (p == first.path && p.Queued(first.At)) {
 		return
 	}
 	if first.took(p) {

@@ -93,7 +93,7 @@ func (x *transmitter) deadline(s *stream) (at time.Duration, waits bool) {
 	if link.Thin() && !s.wait.hurried {
 		at = max(at, link.HandshakeEnd()+link.RetryTimeout())
 	}
-	return max(at, x.links.Overload().Postponed(s.via, sentAt)), true
+	return max(at, x.links.Overload().Postponed(s.via, sentAt, s.wait.tries)), true
 }
 
 func (x *transmitter) phaseEnd(s *stream, phase phase) time.Duration {
