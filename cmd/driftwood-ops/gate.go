@@ -2,11 +2,8 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net"
-	"os"
 	"path/filepath"
 	"strconv"
 
@@ -52,11 +49,12 @@ func (c *gateCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s: %w: give each gate a folder of its own with --dir", c.Dir, err)
 	}
 	defer lock.Close()
-	secret, err := c.secret()
+	folder := bridges.GateFolder(c.Dir)
+	secret, err := folder.Secret()
 	if err != nil {
 		return err
 	}
-	shut, err := bridges.OpenShutList(filepath.Join(c.Dir, "shut"))
+	shut, err := folder.ShutList()
 	if err != nil {
 		return err
 	}
@@ -72,7 +70,7 @@ func (c *gateCommand) Run(ctx context.Context) error {
 		return nil
 	}
 	first, _ := mirror.Current()
-	tally := &bridges.Tally{File: filepath.Join(c.Dir, "usage.json"), Network: first.Fingerprint(), Roster: newest, MaxLinks: c.Links, Shut: shut.Has}
+	tally := &bridges.Tally{File: folder.UsageFile(), Network: first.Fingerprint(), Roster: newest, MaxLinks: c.Links, Shut: shut.Has}
 	out := egress.New(egress.Config{Wired: true})
 	g := gate.New(gate.Config{Secret: secret, Roster: newest, Dial: out.DialContext, Lookup: out.Lookup(), Mirror: mirror, MaxLinks: c.Links, Owner: shut.Serve(tally), Shut: shut.Has})
 
@@ -99,23 +97,6 @@ func (c *gateCommand) Run(ctx context.Context) error {
 	parts.Go(func() error { tally.Keep(ctx, g.Links, log); return nil })
 	parts.Go(func() error { return g.Serve(ctx, listener) })
 	return parts.Wait()
-}
-
-// secret is made at the first start. A damaged one is not replaced, since every bridge's path follows from it.
-func (c *gateCommand) secret() (gate.Secret, error) {
-	path := filepath.Join(c.Dir, "secret")
-	kept, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		secret := gate.NewSecret()
-		return secret, durable.CreateFile(path, []byte(secret.String()+"\n"), 0o600)
-	} else if err != nil {
-		return gate.Secret{}, err
-	}
-	secret, err := gate.ParseSecret(string(kept))
-	if err != nil {
-		err = fmt.Errorf("%s is damaged: put the end of the gate's URL back into it, or delete it and add the gate's bridges again", path)
-	}
-	return secret, err
 }
 
 // reachableAt names one of the machine's addresses for a listener that is on all of them, and a public one if it can.
