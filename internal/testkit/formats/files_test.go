@@ -112,12 +112,19 @@ func (s *site) copyRows(name string, to kv.Backend) {
 	dt.Check(store.Close())
 }
 
+func (s *site) countRows(relay string, table byte) (rows int) {
+	store := dt.Must(pebblekv.Open(s.path(relay+"/data/store"), pebblekv.Options{}))
+	dt.Check(store.Scan([]byte{table}, []byte{table + 1}, func(_, _ []byte) bool { rows++; return true }))
+	dt.Check(store.Close())
+	return rows
+}
+
 // What a set lacks, no later version is held to.
 func TestASetHasEveryTableAndCommitsToReplay(t *testing.T) {
 	eachSite(t, func(s *site, set string) {
 		has := func(what, got, want string) {
 			if slices.ContainsFunc([]byte(want), func(table byte) bool { return strings.IndexByte(got, table) < 0 }) {
-				s.Errorf("%s have the tables %q, and not all of %q", what, got, want)
+				s.Errorf("%s have the tables %+q, and not all of %q", what, got, want)
 			}
 		}
 		onDevices, atRelays := "cgijklmopqrstuy", "acfhklsv"
@@ -127,20 +134,23 @@ func TestASetHasEveryTableAndCommitsToReplay(t *testing.T) {
 		if filepath.Base(set) >= "2.1.0" { // which keeps acks of claims in other tables
 			atRelays = "ABEFIKMNPRabcdefhklnosv"
 		}
-		letters := "l"
+		letters, devices := "l", []string{"amina", "bilal", "farid", "gita"}
 		if !hasOldMail(set) {
-			onDevices, atRelays, letters = "CDGLPRTXYabdfgikmo\x80\x81\x90", "ABFIKMNPRafksv\x80\x81\x82\x83\x90", "\x81"
+			devices = append(devices, "hana", "idris", "jamal", "kofi", "lena")
+			onDevices = "CDEGIKLPRTXYZabdfgikmnox\x80\x81\x82\x90\x92\x94\x97\x98\x9a\xa9\xb0\xb1\xc0\xc1\xd0\xd1\xd8\xdb\xdc\xdd\xde\xe0\xe1\xe2\xe8\xe9\xea\xeb\xf0"
+			atRelays, letters = "ABFIKMNPRafksv\x80\x81\x82\x83\x84\x90", "\x81"
 		}
-		has("the devices", s.deviceTables("amina", "bilal", "farid", "gita"), onDevices)
+		has("the devices", s.deviceTables(devices...), onDevices)
 
 		store := func(name string) string {
 			return tables(dt.Must(pebblekv.Open(s.path(name+"/data/store"), pebblekv.Options{})))
 		}
 		has("the relays", store("c01-a")+store("c01-b"), atRelays)
+		withLog := s.countRows("c01-a", letters[0])
 		s.write("c01-c/data/store/commits-a", nil)
 		s.write("c01-c/data/store/commits-b", nil)
-		if old := store("c01-c"); strings.Contains(old, letters) || !strings.Contains(old, "k") {
-			s.Errorf("without its log a relay has the tables %q: cards should be in Pebble, and letters only in the log", old)
+		if s.countRows("c01-c", letters[0]) >= withLog || s.countRows("c01-c", 'k') == 0 {
+			s.Error("a relay should have cards in Pebble, and some letters only in its log")
 		}
 	})
 }

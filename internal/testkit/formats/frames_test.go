@@ -86,7 +86,7 @@ func frames() map[string]wire.Frame {
 		"FreshnessProofs":          &wire.FreshnessProofs{Request: [2]byte{1, 2}, Vouches: vouches},
 		"RollRequest":              &wire.RollRequest{Version: 300, Nonce: [12]byte(run(1, 12)), Itemised: true},
 		"Roll":                     &wire.Roll{Request: [2]byte{1, 2}, Absent: []byte{0, 4}, Tags: run(1, 12)},
-		"RollCall":                 &wire.RollQuery{Number: 7, Version: 300, Askers: []wire.Asker{{Device: key, Nonce: [12]byte(run(1, 12))}}}, // its name in the released samples
+		"RollQuery":                &wire.RollQuery{Number: 7, Version: 300, Askers: []wire.Asker{{Device: key, Nonce: [12]byte(run(1, 12))}}},
 		"RollAnswer":               &wire.RollAnswer{Number: 7, Tags: []wire.Tag{wire.Tag(run(1, 12))}},
 		"Tunnel":                   &wire.Tunnel{Card: []byte("a card"), To: key},
 		"Spliced":                  &wire.Spliced{},

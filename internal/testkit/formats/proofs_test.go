@@ -13,6 +13,7 @@ import (
 
 	"tideline.example/driftwood/internal/app/invite"
 	"tideline.example/driftwood/internal/protocol/blob"
+	"tideline.example/driftwood/internal/protocol/camp"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/legacy"
@@ -53,6 +54,7 @@ func proofVectors() vectors {
 	claim := wire.Claim{Route: sealed.Route, Date: ref.Date, Message: ref.ID, Blob: sealer.Finish().Blob}
 	letter.SignClaim(sender.Key, &claim)
 	pair := proof.NewPairs(sender.Key, 2).With(roster.KeyOf(relayKey))
+	code := camp.Code(run(0x50, 16))
 	v := vectors{
 		"identity":      sender.Marshal(),
 		"request":       sender.Request(),
@@ -64,6 +66,10 @@ func proofVectors() vectors {
 		"roll":          new(pair.Roll([12]byte(run(0xe0, 12)), 7))[:],
 		"invitation-id": new(invite.Secret(run(0xf0, 16)).ID())[:],
 		"blob.sealed":   new(sha256.Sum256(page))[:],
+
+		"camp.code":   []byte(code.Line()),
+		"camp.advert": new(code.Advertise(camp.Nonce(run(0x60, 14)), "amina", 1, "192.0.2.1:7445"))[:],
+		"camp.proof":  new(code.Prove(1, [32]byte(run(0x70, 32))))[:],
 
 		"mail.letter":      wire.Marshal(nil, &sealed),
 		"mail.ref":         ref.Append(nil),

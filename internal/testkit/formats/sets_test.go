@@ -77,11 +77,18 @@ func hasOldMail(set string) bool {
 
 // eachSite gives check a fresh copy of each set's files.
 func eachSite(t *testing.T, check func(s *site, set string)) {
-	eachSet(t, func(t *testing.T, set string) {
-		archive := dt.Must(zip.OpenReader(filepath.Join(set, filesName)))
-		defer archive.Close()
-		s := newSite(t, muchLater)
-		dt.Check(os.CopyFS(s.dir, archive))
-		check(s, set)
-	})
+	eachSet(t, func(t *testing.T, set string) { check(unpack(t, set), set) })
+}
+
+// eachNewSite leaves out the sets from before 3.0.0.
+func eachNewSite(t *testing.T, check func(*site)) {
+	eachWireSet(t, func(t *testing.T, set string) { check(unpack(t, set)) })
+}
+
+func unpack(t *testing.T, set string) *site {
+	archive := dt.Must(zip.OpenReader(filepath.Join(set, filesName)))
+	defer archive.Close()
+	s := newSite(t, muchLater)
+	dt.Check(os.CopyFS(s.dir, archive))
+	return s
 }

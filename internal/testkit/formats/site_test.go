@@ -18,6 +18,7 @@ import (
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/operator/signer"
+	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/platform/keyfile"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/relay/daemon"
@@ -26,9 +27,10 @@ import (
 )
 
 // No test here reads today's date. Sets are written at one time, and opened at the other, when
-// all of their rosters have expired.
+// all of their rosters have expired. What lasts only days, such as a pouch, is opened on the next day.
 var (
 	storyTime = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
+	nextDay   = storyTime.AddDate(0, 0, 1)
 	muchLater = storyTime.AddDate(2, 0, 0)
 )
 
@@ -109,9 +111,36 @@ func (s *site) awaitHandOver() {
 func (s *site) device(name string) *device.Device { return s.deviceBehind(name, nil) }
 
 func (s *site) deviceBehind(name string, layer host.Layer) *device.Device {
-	d := dt.Must(device.OpenWith(s.path(name), device.Options{Dial: s.dial, Secret: secrets[name]}, seam.Seams{Clock: s.clock, Layer: layer}))
+	return s.open(name, seam.Seams{Layer: layer}, s.dial)
+}
+
+// open listens on loopback only, so that a device which is in a camp sends no multicast.
+func (s *site) open(name string, seams seam.Seams, dial egress.DialFunc) *device.Device {
+	seams.Clock = s.clock
+	d := dt.Must(device.OpenWith(s.path(name), device.Options{Dial: dial, Secret: secrets[name], GossipListen: "127.0.0.1:0"}, seams))
 	s.Cleanup(func() { d.Close() })
 	return d
+}
+
+func closeAll(devices ...*device.Device) {
+	for _, d := range devices {
+		dt.Check(d.Close())
+	}
+}
+
+func (s *site) await(what string, happened func() bool) {
+	s.Helper()
+	for ctx := dt.Context(s); !happened(); time.Sleep(20 * time.Millisecond) {
+		if ctx.Err() != nil {
+			s.Fatalf("waited in vain for %q", what)
+		}
+	}
+}
+
+func (s *site) restoreStandby(backup string) {
+	dt.Check(device.WithBackup(s.path(backup), func(b *device.Backup) error {
+		return device.Restore(s.path("standby"), b, secrets["standby"])
+	}))
 }
 
 func (s *site) send(from *device.Device, to, body, key string, state device.State) device.Outgoing {
@@ -129,7 +158,7 @@ func (s *site) signer(dir string) *signer.Signer {
 func (s *site) terms() signer.Terms { return signer.Terms{Now: s.now()} }
 
 func (s *site) desk() *desk.Desk {
-	key := dt.Must(keyfile.Load(desk.KeyPath(s.path("desk")), keyfile.Enroller, passphrase))
+	key := s.enrollerKey()
 	d := dt.Must(desk.Open(s.path("desk"), key, ops.Client{Key: key, Dial: s.dial, Patience: dt.Patience}))
 	d.Now = s.now
 	return d

@@ -51,10 +51,14 @@ func tellStory(t *testing.T) *site {
 	s.awaitHandOver()
 	s.enrol(newest)
 	amina := s.exchangeAndRestore()
+	s.gainSecrecy(newest)
+	s.pitchCamp(newest)
 	stop()
 	dt.Check(os.RemoveAll(s.path("burned")))
 	stop = s.runRelays(nil) // a restart moves a store's log into its tables, and what follows stays in the log
 	amina.NetworkChanged()
+	s.callTheRoll()
+	s.fillPouches()
 	s.leaveMailAtRelays(amina)
 	farid := s.shareFilesInATeam(newest)
 	dt.Check(desk.Failures(dt.Must(s.desk().Revoke(dt.Context(t), newest, []string{"dara"}, false))))
@@ -63,6 +67,8 @@ func tellStory(t *testing.T) *site {
 	s.send(amina, "chen", early, "", device.Queued)
 	dt.Check(amina.Close())
 	s.writeOffline(farid)
+	s.dispatchOffline()
+	s.dealBridges()
 
 	survey := ops.Unasked(newest)
 	survey.Relay("burned").WrittenOff = true

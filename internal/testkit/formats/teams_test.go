@@ -99,9 +99,7 @@ func TestALockedFolderAndItsBackupGoOn(t *testing.T) {
 	for _, name := range []string{"farid", "standby"} {
 		t.Run(name, func(t *testing.T) {
 			eachSiteWithATeam(t, func(s *site) {
-				dt.Check(device.WithBackup(s.path("farid.backup"), func(b *device.Backup) error {
-					return device.Restore(s.path("standby"), b, secrets["standby"])
-				}))
+				s.restoreStandby("farid.backup")
 				if device.CheckSecret(s.path(name), device.Secret{}) == nil {
 					s.Error("the folder opens without its passphrase")
 				}
