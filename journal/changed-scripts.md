@@ -49,6 +49,20 @@ Its checker excuses a `status --check` that warns of a revocation which the desk
 >         if e["code"] and ("--wait" in e["args"] or "--check" in e["args"] and "could NOT be revoked" not in e["said"] and "is NOT finished" not in e["said"]):
 ```
 
+It also called every gap false unless the device had been restored (BAK-4). A replacement now reports an `unsure` gap for mail that only the old phone could open, and
+`FAULTS=all` seed 4903 failed on one. **The copy changes that verdict,** in one case: the gap is `unsure`, at a replacement, and a destroyed folder of that sender had left
+an earlier message to this name that no phone of it took. Seven false gaps were planted in that seed's record. A first copy let two pass, and this one reports all seven.
+
+```diff
+923c923,926
+<             broken["BAK-4 a gap at a device that was never restored"].append(e)
+---
+>             me, gone = lives[e["life"]], lambda life: buried.get(life, 1e9) < e["t"]
+>             taken = {m["id"] for life, box in held.items() if name_of(life) == me["name"] for _, m in box.values()}
+>             left = me["kind"] == "replacement" and e["it"].get("unsure") and [m["pos"] for box in of["outbox"] if name_of(box["life"]) == e["it"]["from"] and gone(box["life"]) for m in box["rows"] if m.get("to") == me["name"] and m["state"] in ("queued", "saved") and m["id"] not in taken and not m.get("automatic") and m["sent"][:19] <= e["it"]["at"][:19]]
+>             (excused["an unsure gap for mail that a lost sender left"] if left else broken["BAK-4 a gap at a device that was never restored"]).append((e, left))
+```
+
 ## `lying-relay.patch`
 
 The mock relay of four scripts no longer compiled with letters. A claim cannot be a map's key any more, and an ack has no card to pad, so the mock pads a `Reply`, which has.
