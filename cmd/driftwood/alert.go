@@ -5,25 +5,22 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"os"
 	"runtime/debug"
 	"slices"
-	"strings"
 
 	"tideline.example/driftwood/internal/app/localapi"
+	"tideline.example/driftwood/internal/operator/staff"
 	"tideline.example/driftwood/internal/platform/cli"
-	"tideline.example/driftwood/internal/platform/text"
-	"tideline.example/driftwood/roster"
 )
 
 // alert sends one body to a list, and prints each recipient's state as soon as it is final.
 func (c *sendCommand) alert(ctx context.Context) error {
 	debug.SetGCPercent(40) // each recipient stays in memory, and by default as much garbage would too
-	unreported, err := cli.ReadAs(c.ToFile, 8<<20, parseNames)
+	unreported, err := cli.ReadAs(c.ToFile, 8<<20, staff.ReadNames)
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
@@ -143,24 +140,4 @@ func (c *sendCommand) sumUp(codes map[string]int) error {
 	}
 	cli.Remarkf("%v", summary)
 	return nil
-}
-
-// parseNames reads a name a line, as an editor or one column of a spreadsheet saves them.
-func parseNames(file []byte) (map[string]bool, error) {
-	names := make(map[string]bool)
-	for i, line := range strings.Split(text.Plain(file), "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		name := text.Name(strings.Trim(line, " \t\"',;"))
-		if name == "" {
-			continue
-		}
-		if err := roster.CheckName(name); err != nil {
-			return nil, fmt.Errorf("line %d must hold one device's name and nothing else: %w", i+1, err)
-		}
-		names[name] = true
-	}
-	if len(names) == 0 {
-		return nil, errors.New("it holds no names")
-	}
-	return names, nil
 }

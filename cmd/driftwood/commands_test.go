@@ -16,6 +16,7 @@ import (
 
 	"tideline.example/driftwood/device"
 	"tideline.example/driftwood/internal/operator/ops"
+	"tideline.example/driftwood/internal/operator/staff"
 	"tideline.example/driftwood/internal/protocol/card"
 	dt "tideline.example/driftwood/internal/testkit/devicetest"
 )
@@ -242,7 +243,7 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 	for _, list := range []string{
 		"\ufeffAl\r\n\r\n bo \r\n", "al\rbo", "\u200fal\u200e\n“bo”", "\"al\",,\n\"bo\",,\n,,\n", "# team\nal # driver\nbo\u00a0\nal", "\xff\xfea\x00l\x00\n\x00b\x00o\x00",
 	} {
-		if names, err := parseNames([]byte(list)); !slices.Equal(slices.Sorted(maps.Keys(names)), []string{"al", "bo"}) {
+		if names, err := staff.ReadNames([]byte(list)); !slices.Equal(slices.Sorted(maps.Keys(names)), []string{"al", "bo"}) {
 			t.Errorf("%q: %v, %v", list, names, err)
 		}
 	}

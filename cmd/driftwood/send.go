@@ -30,7 +30,7 @@ type sendCommand struct {
 	format
 	Words   []string      `arg:"" optional:"" name:"name-and-text" help:"The recipient's name, then the text in quotes (after --, if it starts with a dash). With --team or --to-file, only the text. Without a text, a file or a location, the body is standard input."`
 	Team    string        `xor:"to" placeholder:"TEAM" help:"Post to every other member of this team, and print each one's state."`
-	ToFile  string        `xor:"to" type:"path" placeholder:"FILE" help:"Send to every name in this file, one a line, and print each one's state. Case, blank lines, # comments, quotes and repeated names are ignored. A line with anything else stops the command before it sends."`
+	ToFile  string        `xor:"to" type:"path" placeholder:"FILE" help:"Send to every name in this file, one a line or in a staff list, and print each one's state. A heading, case, blank lines, # comments, quotes and repeated names are ignored. A line with anything else stops the command before it sends."`
 	Wait    string        `enum:"queued,saved,delivered" default:"saved" help:"Return once the message is queued, saved or delivered."`
 	Timeout time.Duration `default:"1m" help:"Stop waiting after this long, with exit status 4. The message stays in the outbox."`
 	ID      string        `placeholder:"KEY" help:"Makes a repeated call send nothing new."`

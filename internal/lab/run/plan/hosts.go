@@ -46,7 +46,7 @@ func OneMachine() Hosts {
 // ParseHosts reads lines of an address and its roles. A # starts a comment.
 func ParseHosts(data []byte) (Hosts, error) {
 	var hosts Hosts
-	for i, line := range strings.Split(string(text.Decode(data)), "\n") {
+	for i, line := range strings.Split(text.Plain(data), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		words := strings.Fields(line)
 		if len(words) == 0 {

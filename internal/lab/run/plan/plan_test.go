@@ -144,7 +144,7 @@ func TestHostsFiles(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	got, err := ParseHosts([]byte("\ufeff# the fleet\r\n s\tsigner  devices \r\n\r\na relays # east\r\nb relays\r\nc relays spares"))
+	got, err := ParseHosts([]byte("\ufeff# the fleet\r\n s\tsigner  devices \r\n\r\na relays # east\r\nb relays\rc relays\u00a0spares"))
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("an untidy file gave %v, %v", got, err)
 	}

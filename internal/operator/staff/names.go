@@ -1,0 +1,63 @@
+package staff
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tideline.example/driftwood/internal/platform/text"
+	"tideline.example/driftwood/roster"
+)
+
+// ReadNames returns the devices in a file that has a name on each line, or is a staff list.
+func ReadNames(data []byte) (map[string]bool, error) {
+	names, plainErr := readLines(data)
+	if plainErr == nil {
+		return names, nil
+	}
+	list, err := Read(data, "")
+	// In a single column, what looks like a title may be a name, and two words may be two people.
+	if list == nil || len(list.Header) == 1 {
+		return nil, plainErr
+	}
+	if err != nil {
+		return nil, err
+	}
+	names = make(map[string]bool)
+	for _, p := range list.People {
+		names[p.Name] = true
+	}
+	return names, nil
+}
+
+// readLines takes a name a line, as an editor or one column of a spreadsheet saves them, perhaps under a heading.
+func readLines(data []byte) (map[string]bool, error) {
+	names, heading := make(map[string]bool), ""
+	for i, line := range strings.Split(text.Plain(data), "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		name := text.Name(strings.Trim(line, " \t\"',;"))
+		if name == "" || name == heading {
+			continue
+		}
+		if heading == "" && isNameHeading(name) {
+			if len(names) > 0 {
+				return nil, fmt.Errorf("line %d looks like a heading: delete it, or the lines above it", i+1)
+			}
+			heading = name
+			continue
+		}
+		if err := roster.CheckName(name); err != nil {
+			return nil, fmt.Errorf("line %d must hold one device's name and nothing else: %w", i+1, err)
+		}
+		names[name] = true
+	}
+	if len(names) == 0 {
+		return nil, errors.New("it holds no names")
+	}
+	return names, nil
+}
+
+var wordJoiners = strings.NewReplacer("-", " ", "_", " ")
+
+func isNameHeading(name string) bool { return slices.Contains(nameColumns, wordJoiners.Replace(name)) }
