@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -137,35 +138,44 @@ func (d *Device) checkOnceByName(m *Message) {
 	}
 }
 
-// A cursor is a script that follows one name's inbox by the manual's recipe. It runs only now and
+// A cursor is a script that follows one name's inbox by both of the manual's recipes. It runs only now and
 // then, so that much can happen between two of its runs.
 type cursor struct {
-	pos uint64
-	id  string
-	at  *Message
-	new []*Message // received under the name since its last run
+	pos  uint64
+	id   string
+	text string // the cursor of that message
+	at   *Message
+	new  []*Message // received under the name since its last run
 }
 
 // runScript checks that a script gets every new message that is in the inbox, or an error, and no
 // error unless the folder has gone back or been replaced.
 func (d *Device) runScript() {
 	n, c := d.Net, d.Net.cursorOf(d.Identity.Name)
-	if err := d.Endpoint.CheckPosition(c.pos, c.id); err != nil {
+	byID := d.Endpoint.CheckPosition(c.pos, c.id)
+	var byCursor error
+	if c.text != "" {
+		_, byCursor = d.Endpoint.CheckCursor(c.text)
+	}
+	// A store that has yet to find out that it went back may give a message the very position that it had before. Only a cursor shows that.
+	goesOn := byCursor == nil || (byID == nil && !d.takenUnaware[c.pos])
+	for _, m := range c.new {
+		if at := slices.Index(d.Inbox, m); goesOn && at >= 0 && d.Places[at] <= c.pos && !m.handled {
+			n.Failf("positions: the script of %s is at %d, and skips %s at %d (by id: %v; by cursor: %v)", d, c.pos, m, d.Places[at], byID, byCursor)
+		}
+	}
+	if err := errors.Join(byID, byCursor); err != nil {
 		if !d.Restored && n.namesakes(d) == 1 && !d.hasThiefsMail() {
 			n.Failf("positions: the script of %s is refused position %d: %v", d, c.pos, err)
 		}
-		c.pos = 0
-	}
-	for _, m := range c.new {
-		if at := slices.Index(d.Inbox, m); at >= 0 && d.Places[at] <= c.pos && !m.handled {
-			n.Failf("positions: the script of %s is at %d, and skips %s at %d", d, c.pos, m, d.Places[at])
-		}
+		c.pos, c.id, c.text = 0, "", ""
 	}
 	c.new = nil
 	for at, m := range d.Inbox {
 		if d.Places[at] > c.pos {
 			m.handled, c.at = true, m
-			c.pos, c.id = d.Places[at], d.Endpoint.Inbox(d.Places[at]-1, 1)[0].ID
+			in := d.Endpoint.Inbox(d.Places[at]-1, 1)[0]
+			c.pos, c.id, c.text = d.Places[at], in.ID, in.Cursor
 		}
 	}
 }
