@@ -19,7 +19,7 @@ the two trees file by file, by somebody who had written none of the excuses. [Th
 | A saved letter is on an honest disk; custody does not end early; "safe to burn" and "safe to destroy" are true | The same, but for refused letters and rot, below |
 | A relay holds a claim only with its whole blob and its letter | Stricter: the letter itself, and not its segment. A disk that is moved may have a claim whose letter was refused (`Harsh` 9208483). |
 | What is received was sent, is whole, comes once, and keeps its place over a restart | The same. A thief's text is ignored, as his garbled mail was. |
-| Positions rise, a replacement reuses none, and a script skips nothing | The same |
+| Positions rise, a replacement reuses none, and a script skips nothing | The same, but for `after_id`, below |
 | A message that a restored phone skips has a gap | Stricter: in its own place, and only if that very id was acknowledged |
 | No needless `late` | Stricter: a sender's wrong clock excuses nothing |
 | A replacement gets nothing that all owners knew to be delivered | The same. It had come to overlook an ack that an owner deleted, and **was narrowed** again. |
@@ -37,6 +37,7 @@ Each excuse goes by what the simulation did, or saw on the wire and the disks. T
 | --- | --- | --- | --- |
 | Order, after a restore (`ackIsLost`) | A repeat, marked `late` and inside a reported gap, if the ack is on no honest disk, on one burned relay's alone, or on two or more that are all down | To drop it could lose it, and a burned relay may never answer. The threat model has it as "Old mail comes again". | No. It is exact, and has its test. |
 | The same (`checkOnceAcrossRestore`) | A phone that had no sign of its latest restore when it wrote the row | "Going back unseen" | No. It also covers restored senders now. |
+| A script skips nothing (`runScript`) | One that reads by position and id, if a store took that message again at that very position before it found out that it went back | [It has the inputs of a store that never went back](bugs/a-position-and-its-id-recurred.md). | Stricter too: a script that reads by cursor is now checked, and has no excuse. |
 | Order (`mayTakeLate`) | A restored phone passes over a body that no honest relay can read | With one honest holder left, that looks like a liar's replay. | **Yes.** With two it was [a bug](bugs/an-unreadable-body-was-taken-for-gone.md). |
 | Order (`waitedForLostBody`) | A body that a disaster has taken, or that a camp's member never saved, whose sender is gone, after 55 s and with a gap | It would block the name for good. | No |
 | A saved blob is on an honest disk (`excuseRotBeside`) | One copy has rotted unseen, and the only other relay that had it turns or loses its disk. | Both of its two disks have failed, which promise 2 does not cover. Rot can come the moment after any check. | **Yes.** It excused the whole message, and turned off two checks by name for the whole run. It now covers that blob, and mail that waits behind it if it is a body. |
