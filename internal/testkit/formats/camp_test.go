@@ -91,7 +91,7 @@ func TestACampKeepsItsCodeItsMailAndItsAccount(t *testing.T) {
 	})
 }
 
-// The sender stays off in these two, so the message can come only from its stored pouch.
+// In these two the sender stays off at first, so the message can come only from its stored pouch.
 func TestACourierPostsWhatItCarried(t *testing.T) {
 	eachNewSite(t, func(s *site) {
 		s.start = nextDay
@@ -109,6 +109,9 @@ func TestAPouchOnAStickIsPosted(t *testing.T) {
 		dt.Must(hana.WaitStatus(dt.Context(s), func(status device.Status) bool { return len(status.Connected) == len(relayNames) }))
 		dt.Must(hana.SwapPouchFile(dt.Context(s), s.path("unposted.pouches")))
 		s.awaitText(hana, fromTheCamp)
+		if back := dt.Must(s.stranded("jamal").SwapPouchFile(dt.Context(s), s.path("unposted.pouches"))); back.Replies < 2 {
+			s.Errorf("today's replies do not open under the stored keys: %+v", back)
+		}
 	})
 }
 
