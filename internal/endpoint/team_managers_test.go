@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/team"
-	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -154,20 +154,32 @@ func TestOnlyManagersPostAnnouncementsAndALatePostIsNotLost(t *testing.T) {
 
 // Managers change a team at random while devices are cut off, restored and replaced.
 func TestRandomChangesToATeamBringNobodyBackAndEndInAgreement(t *testing.T) {
+	eachTeamRun(t, func(r *teamRun) {
+		r.run(func() {}, r.cameBack)
+		r.expectAgreement(func(_, _ *sim.Device) bool { return true })
+	})
+}
+
+func eachTeamRun(t *testing.T, test func(*teamRun)) {
 	for i := range uint64(20) {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
-			r := &teamRun{crew: startCrewOfTwoManagers(t), t: t, chance: rand.New(rand.NewPCG(*sim.FirstSeed, i)), seenOut: make(map[[2]int]bool)}
-			r.ByCommand, r.people = true, []*sim.Device{r.manager, r.a, r.b, r.c, r.outsider}
-			for _, d := range r.people {
-				r.backups = append(r.backups, sim.BackUpAndRestart(d))
-			}
-			for range 30 {
-				r.step()
-				r.Never("someone who comes back", time.Duration(r.chance.IntN(3))*4*second, r.cameBack)
-			}
-			r.settle()
+			test(&teamRun{crew: startCrewOfTwoManagers(t), t: t, chance: rand.New(rand.NewPCG(*sim.FirstSeed, i)), seenOut: make(map[[2]int]bool)})
 		})
 	}
+}
+
+// run has an attacker act after each step.
+func (r *teamRun) run(attack func(), isWrong func() bool) {
+	r.ByCommand, r.people = true, []*sim.Device{r.manager, r.a, r.b, r.c, r.outsider}
+	for _, d := range r.people {
+		r.backups = append(r.backups, sim.BackUpAndRestart(d))
+	}
+	for range 30 {
+		r.step()
+		attack()
+		r.Never("someone who comes back", time.Duration(r.chance.IntN(3))*4*second, isWrong)
+	}
+	r.settle(isWrong)
 }
 
 type teamRun struct {
@@ -246,7 +258,7 @@ func (r *teamRun) cameBack() bool {
 }
 
 // settle has everyone post a few times, since that is how lists that differ are found.
-func (r *teamRun) settle() {
+func (r *teamRun) settle(isWrong func() bool) {
 	r.heal()
 	for range 4 {
 		for _, d := range r.people {
@@ -255,11 +267,14 @@ func (r *teamRun) settle() {
 				r.tryPost(d)
 			}
 		}
-		r.Never("someone who comes back", spread, r.cameBack)
+		r.Never("someone who comes back", spread, isWrong)
 	}
+}
+
+func (r *teamRun) expectAgreement(must func(a, b *sim.Device) bool) {
 	for _, a := range r.people {
 		for _, b := range r.people {
-			if r.includes(a, b) && r.includes(b, a) && r.team(a).Version != r.team(b).Version {
+			if r.includes(a, b) && r.includes(b, a) && r.team(a).Version != r.team(b).Version && must(a, b) {
 				r.t.Fatalf("%s has %+v, and %s has %+v", a, r.team(a), b, r.team(b))
 			}
 		}
@@ -289,8 +304,7 @@ func TestASecondManagersFarewellThatOvertakesTheFirstListCounts(t *testing.T) {
 	}
 }
 
-func TestKnownARestoredMemberCatchesUpThoughAllTheManagersThatItKnewHaveLeft(t *testing.T) {
-	known.Bug(t, "A restored phone can keep an old team list", "in vain for the list of")
+func TestARestoredMemberCatchesUpThoughAllTheManagersThatItKnewHaveLeft(t *testing.T) {
 	w := startCrewOfTwoManagers(t)
 	w.ByCommand = true
 	backup := sim.BackUpAndRestart(w.c)
@@ -303,4 +317,24 @@ func TestKnownARestoredMemberCatchesUpThoughAllTheManagersThatItKnewHaveLeft(t *
 	w.Run(sim.Soon)
 	w.c.Restore(backup)
 	w.awaitList(w.b, w.c)
+}
+
+// She erases the list as she goes, so nobody can ask her for it.
+func TestAManagerWhoLeavesHandsOverToMembersThatLackAnEarlierChange(t *testing.T) {
+	w := startCrewOfTwoManagers(t)
+	w.offer(w.manager, w.a, w.signAfter(w.list(w.a).Heads(), w.manager, team.Add, w.c))
+	w.Must(w.update(w.a, team.Update{Remove: append(just(w.manager), just(w.a)...), Appoint: just(w.b)}))
+	w.Await("the new manager", spread, func() bool { return slices.Equal(w.team(w.c).Managers, just(w.b)) })
+}
+
+func TestAResignationThatComesAheadOfWhatItFollowsWaitsForThat(t *testing.T) {
+	w := startCrew(t)
+	successor := w.signAfter(w.list(w.c).Heads(), w.manager, team.Appoint, w.b)
+	resignation := w.signAfter([]*team.Change{successor}, w.manager, team.Remove, w.manager)
+	w.inject(w.manager, w.c, team.Batch{Changes: []*team.Change{resignation}}.Bytes(), label.TeamField(label.TeamNews, team.Ref{ID: resignation.Team}))
+	w.Never("the member to be out", sim.Soon, func() bool { return !w.includes(w.c, w.c) })
+	w.offer(w.b, w.c, successor, resignation)
+	if managers := w.team(w.c).Managers; !slices.Equal(managers, just(w.b)) {
+		t.Errorf("the managers are %v", managers)
+	}
 }

@@ -106,7 +106,7 @@ func (s *Set) findToSet(typed string) (*held, error) {
 }
 
 // publish signs an update. Those who stay get just its changes, unless it sets the whole list or adds them again: that is
-// how a manager reaches members' new phones.
+// how a manager reaches members' new phones. One who leaves also sends the whole list, since nobody can ask her for it later.
 func (s *Set) publish(before *team.List, u team.Update, cutoff uint64) error {
 	changes, err := s.plan(before, u, cutoff)
 	if err != nil || (changes == nil && u.Add == nil) {
@@ -123,7 +123,7 @@ func (s *Set) publish(before *team.List, u team.Update, cutoff uint64) error {
 	}
 	var staying, joining []string
 	for _, name := range members {
-		if u.Replace || !before.Has(name) || slices.ContainsFunc(u.Add, func(m team.Member) bool { return m.Name == name }) {
+		if u.Replace || !list.Has(s.self()) || !before.Has(name) || slices.ContainsFunc(u.Add, func(m team.Member) bool { return m.Name == name }) {
 			joining = append(joining, name)
 		} else if changes != nil {
 			staying = append(staying, name)

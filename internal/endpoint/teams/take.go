@@ -83,6 +83,7 @@ func (s *Set) hasEndedKey(c *team.Change) bool {
 func (s *Set) merge(h *held, n news, fresh []*team.Change) {
 	before, from := h.list, n.from
 	merged := team.Merge(before.ID, slices.Concat(fresh, h.changes())...)
+	resignsEarly := func(c *team.Change) bool { return c.Signer() == from && c.Removes(from) && !merged.Precedes(c) }
 	switch {
 	case !merged.Fits():
 	case before.Changes == nil:
@@ -95,6 +96,8 @@ func (s *Set) merge(h *held, n news, fresh []*team.Change) {
 		if before.Manages(from) && !slices.ContainsFunc(before.Changes, func(c *team.Change) bool { return c.Made > fresh[0].Made }) {
 			s.save(report.Removed, team.Merge(before.ID))
 		}
+	case n.ref.Version == 0 && before.Manages(from) && slices.ContainsFunc(fresh, resignsEarly):
+		// She stays a manager here until the rest has come, since it may take her word to believe that.
 	case n.senderEnded && !before.Manages(s.self()) && merged.Exceeds(before):
 		// It may be a true removal that was saved before the phone was lost, so what it takes away still counts.
 		taken := before.With(slices.DeleteFunc(fresh, (*team.Change).Gives)...)
@@ -122,8 +125,7 @@ func (s *Set) orderFarewell(n news, fresh []*team.Change) {
 // advance goes from the list that is held to a merged one, if its sender's word is enough for that.
 func (s *Set) advance(h *held, n news, merged *team.List) {
 	before, from, theirs := h.list, n.from, n.ref
-	ended := slices.ContainsFunc(merged.Changes, func(c *team.Change) bool { return !before.Holds(c.Hash()) && s.hasEndedKey(c) })
-	verdict := before.Judge(merged, s.self(), team.Source{Name: from, Ended: n.senderEnded}, ended)
+	verdict := before.Judge(merged, s.self(), team.Source{Name: from, Ended: n.senderEnded}, s.hasEndedKey)
 	if verdict == team.Refuse && !n.senderEnded && before.Has(from) && s.startedAnew(before, merged) {
 		verdict = team.Take // she was dismissed before she had this phone
 	}

@@ -18,9 +18,7 @@ func (s *Set) withdraw(h *held, sent *team.List) {
 // checking, since she could as well have ended that list. But an ended phone could then put another in its place.
 func (n news) withdraws(list *team.List, changes []*team.Change) bool {
 	byAnother := func(c *team.Change) bool { return c.Signer() != n.from }
-	removesHer := func(c *team.Change) bool {
-		return byAnother(c) && slices.Contains(c.Edits, team.Edit{Verb: team.Remove, Member: team.Member{Name: n.from}})
-	}
+	removesHer := func(c *team.Change) bool { return byAnother(c) && c.Removes(n.from) }
 	hersAlone := list.Changes != nil && list.Manages(n.from) && !slices.ContainsFunc(list.Changes, byAnother)
 	// A list that goes back to her last phone is the true one, and its other managers are believed.
 	byAnotherKey := func(c *team.Change) bool { return c.Card.Key != list.Changes[0].Card.Key }

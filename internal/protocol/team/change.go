@@ -57,6 +57,8 @@ type Change struct {
 	Serial  uint64 // of the signer's card
 	Made    uint64 // in Unix milliseconds, by the signer's clock
 	Parents []Hash // the latest changes that the signer had seen
+	// Gapped says that the signer lacked some change that those follow. She then answers only for the parents themselves.
+	Gapped bool
 	// Cutoff is for a manager who may have forgotten what she did before a restore, or on another phone.
 	// It cancels the members that she added before this time, in changes that this one does not follow.
 	Cutoff uint64
@@ -86,6 +88,11 @@ func (c *Change) Hash() Hash {
 // Gives reports whether the change gives any right.
 func (c *Change) Gives() bool {
 	return slices.ContainsFunc(c.Edits, func(e Edit) bool { return e.Verb >= Add })
+}
+
+// Removes reports whether the change takes a name off the list.
+func (c *Change) Removes(name string) bool {
+	return slices.ContainsFunc(c.Edits, func(e Edit) bool { return e.Verb == Remove && e.Name == name })
 }
 
 // IsLegacyFarewell reports whether release 2 told a member by this that she was removed. No later change follows
@@ -120,6 +127,7 @@ func (s *statement) Code(c *wire.Coder) {
 		return
 	}
 	c.Uint(&s.Cutoff)
+	c.Flags(&s.Gapped)
 	wire.List(c, &s.Parents, maxChanges, func(h *Hash, c *wire.Coder) { c.Fixed(h[:]) })
 	wire.List(c, &s.Edits, MaxManagers*MaxMembers, func(e *Edit, c *wire.Coder) {
 		wire.Int(c, &e.Verb, Open)

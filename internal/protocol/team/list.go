@@ -28,6 +28,7 @@ type List struct {
 
 	places    map[Hash]int
 	ancestors []big.Int         // for each change, a bit for itself and for each that it follows
+	whole     []bool            // for each change, whether the list has all that it follows
 	did       map[action][]int  // the changes that have an edit
 	cutoffs   []int             // the changes that have a cutoff
 	firsts    []int             // the changes that name a new team's members
@@ -57,7 +58,7 @@ func Merge(id ID, changes ...*Change) *List {
 		l.Version = uint64(len(l.Changes))<<hashBits | binary.BigEndian.Uint64(digest.Sum(nil))>>(64-hashBits)
 	}
 	listed := make(map[string]string) // with their display names
-	managers := map[string]bool{id.Founder: l.followsAll(founding, l.dismissals(id.Founder))}
+	managers := map[string]bool{id.Founder: l.sawAll(founding, l.dismissals(id.Founder))}
 	if !managers[id.Founder] && l.did[action{Remove, id.Founder}] == nil {
 		listed[id.Founder] = ""
 	}
@@ -72,14 +73,14 @@ func Merge(id ID, changes ...*Change) *List {
 			cancelled := slices.ContainsFunc(against, func(by int) bool { return !slices.Contains(l.did[action{Add, e.Name}], spares[by]) })
 			switch {
 			case !l.gives[at]:
-			case e.Verb == Add && !cancelled && l.followsAll(at, l.did[action{Remove, e.Name}]):
+			case e.Verb == Add && !cancelled && l.sawAll(at, l.did[action{Remove, e.Name}]):
 				if len(against) == 0 || l.namedBy[e.Name] == "" { // a cutoff spares her place, and not her old display name
 					listed[e.Name], l.namedBy[e.Name] = e.DisplayName, c.Signer()
 				}
-			case e.Verb == Appoint && l.followsAll(at, l.did[action{Remove, e.Name}]):
+			case e.Verb == Appoint && l.sawAll(at, l.did[action{Remove, e.Name}]):
 				displayName := listed[e.Name] // she is a member, whatever became of the edit that added her
 				listed[e.Name] = displayName
-				managers[e.Name] = managers[e.Name] || l.followsAll(at, l.did[action{Demote, e.Name}])
+				managers[e.Name] = managers[e.Name] || l.sawAll(at, l.did[action{Demote, e.Name}])
 			}
 		}
 	}
@@ -89,7 +90,7 @@ func Merge(id ID, changes ...*Change) *List {
 	maps.DeleteFunc(managers, func(_ string, is bool) bool { return !is })
 	l.Managers = slices.Sorted(maps.Keys(managers))
 	restrictions := l.did[action{verb: Restrict}]
-	opens := func(at int) bool { return l.gives[at] && l.followsAll(at, restrictions) }
+	opens := func(at int) bool { return l.gives[at] && l.sawAll(at, restrictions) }
 	l.Announcements = restrictions != nil && !slices.ContainsFunc(l.did[action{verb: Open}], opens)
 	return l
 }
@@ -120,15 +121,20 @@ func (l *List) place(c *Change, byHash map[Hash]*Change) int {
 		return at
 	}
 	var ancestors big.Int
+	wholeParents := 0
 	for _, hash := range c.Parents {
 		if parent := byHash[hash]; parent != nil {
 			at := l.place(parent, byHash)
 			ancestors.Or(&ancestors, &l.ancestors[at])
+			if l.whole[at] {
+				wholeParents++
+			}
 		}
 	}
 	at := len(l.Changes)
 	l.places[c.Hash()], l.Changes = at, append(l.Changes, c)
 	l.ancestors = append(l.ancestors, *ancestors.SetBit(&ancestors, at, 1))
+	l.whole = append(l.whole, wholeParents == len(c.Parents))
 	l.size += c.size
 	for _, e := range c.Edits {
 		l.did[action{e.Verb, e.Name}] = append(l.did[action{e.Verb, e.Name}], at)
@@ -142,19 +148,28 @@ func (l *List) place(c *Change, byHash map[Hash]*Change) int {
 	return at
 }
 
-// follows reports whether a change is another, or was made after seeing it.
+// follows reports whether a change is another, or was made after it.
 func (l *List) follows(later, earlier int) bool {
-	return later != founding && l.ancestors[later].Bit(earlier) == 1
+	return l.ancestors[later].Bit(earlier) == 1
+}
+
+// saw reports whether a change's signer surely had another. To follow it is not enough, since a
+// manager can withhold a change, and send one that names it as a parent.
+func (l *List) saw(later, earlier int) bool {
+	if c := l.Changes[later]; c.Gapped && later != earlier {
+		return slices.Contains(c.Parents, l.Changes[earlier].Hash())
+	}
+	return l.follows(later, earlier)
 }
 
 func (l *List) concurrent(a, b int) bool { return !l.follows(a, b) && !l.follows(b, a) }
 
-func (l *List) followsAll(later int, earlier []int) bool {
-	return !slices.ContainsFunc(earlier, func(at int) bool { return !l.follows(later, at) })
+func (l *List) sawAll(later int, earlier []int) bool {
+	return !slices.ContainsFunc(earlier, func(at int) bool { return later == founding || !l.saw(later, at) })
 }
 
 func (l *List) cancels(by, at int) bool {
-	return l.concurrent(by, at) && l.Changes[by].overrules(l.Changes[at])
+	return !l.saw(by, at) && !l.follows(at, by) && l.Changes[by].overrules(l.Changes[at])
 }
 
 // firstListOf finds the change that names the members, if a cutoff's signer had no other list. Otherwise it returns -1. The cutoff
@@ -165,9 +180,10 @@ func (l *List) firstListOf(cutoff int) int {
 		first := l.Changes[at]
 		// The cutoff comes after the list if she found out only then that she had been restored.
 		adjoins := first.Parents[0] == c.Hash() || slices.Equal(c.Parents, []Hash{first.Hash()})
+		showsBackdating := func(dismissal int) bool { return l.follows(dismissal, cutoff) && !l.saw(dismissal, at) }
 		switch {
 		case !adjoins || first.Card.Key != c.Card.Key:
-		case found >= 0: // a second is forged, to bring someone back
+		case found >= 0 || slices.ContainsFunc(l.dismissals(c.Signer()), showsBackdating): // it is forged, to bring someone back
 			return -1
 		default:
 			found = at
@@ -193,9 +209,9 @@ func (l *List) dismissals(name string) []int {
 // came either before that appointment or after the change.
 func (l *List) inOffice(at int) bool {
 	signer := l.Changes[at].Signer()
-	against := slices.DeleteFunc(l.dismissals(signer), func(dismissal int) bool { return l.follows(dismissal, at) })
+	against := slices.DeleteFunc(l.dismissals(signer), func(dismissal int) bool { return l.saw(dismissal, at) })
 	stands := func(appointment int) bool {
-		return appointment < at && l.gives[appointment] && l.follows(at, appointment) && l.followsAll(appointment, against)
+		return appointment < at && l.gives[appointment] && l.follows(at, appointment) && l.sawAll(appointment, against)
 	}
 	return (signer == l.Founder && len(against) == 0) || slices.ContainsFunc(l.did[action{Appoint, signer}], stands)
 }
@@ -266,7 +282,7 @@ func (l *List) Others(but string) []string {
 func (l *List) Farewell(name string) (changes []*Change) {
 	reasons := slices.Clone(l.did[action{Remove, name}])
 	for _, added := range slices.Concat(l.did[action{Add, name}], l.did[action{Appoint, name}]) {
-		if !l.followsAll(added, l.did[action{Remove, name}]) {
+		if !l.sawAll(added, l.did[action{Remove, name}]) {
 			continue
 		}
 		for at := range l.Changes {

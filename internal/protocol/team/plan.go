@@ -27,6 +27,8 @@ type Update struct {
 	Appoint []string // as managers, which adds them if need be
 	Demote  []string // they stay as members
 	Posters Posters
+
+	undo []Edit // made even if they change nothing yet
 }
 
 // Tidy puts members as people give them into a list's form, or says what is wrong with them.
@@ -70,12 +72,15 @@ func (l *List) Plan(u Update, manager *card.Card, now, cutoff uint64) ([]*Change
 		}
 	}
 	var changes []*Change
-	parents := l.Heads()
+	parents, gapped := l.Heads(), slices.Contains(l.whole, false)
 	for _, part := range [][]Edit{taken, given, resigned} {
 		if part == nil && cutoff == 0 {
 			continue
 		}
-		c := &Change{Team: l.ID, Serial: manager.Serial, Made: now, Cutoff: cutoff, Edits: part, Card: manager}
+		c := &Change{Team: l.ID, Serial: manager.Serial, Made: now, Gapped: gapped, Cutoff: cutoff, Edits: part, Card: manager}
+		if gapped {
+			parents = append(parents, l.bearingOn(c)...)
+		}
 		for _, parent := range parents {
 			c.Parents = append(c.Parents, parent.Hash())
 		}
@@ -95,6 +100,27 @@ func (l *List) Plan(u Update, manager *card.Card, now, cutoff uint64) ([]*Change
 	return changes, nil
 }
 
+// bearingOn returns the changes of which it matters whether a new one has seen them: what was taken from those
+// to whom it gives, and what was given by those whom it dismisses or cuts off.
+func (l *List) bearingOn(c *Change) (changes []*Change) {
+	dismissed, undone := map[string]bool{c.Signer(): c.Cutoff > 0}, make(map[int]bool)
+	for _, e := range c.Edits {
+		if e.Verb < Add {
+			dismissed[e.Name] = true
+			continue
+		}
+		for _, at := range slices.Concat(l.dismissals(e.Name), l.did[action{Restrict, e.Name}]) {
+			undone[at] = true
+		}
+	}
+	for at, earlier := range l.Changes {
+		if undone[at] || (earlier.Gives() && dismissed[earlier.Signer()]) {
+			changes = append(changes, earlier)
+		}
+	}
+	return changes
+}
+
 // edits lists how an update differs from the list.
 func (l *List) edits(u Update) (edits []Edit, err error) {
 	wanted := slices.Clone(u.Add)
@@ -106,6 +132,7 @@ func (l *List) edits(u Update) (edits []Edit, err error) {
 	if err != nil {
 		return nil, err
 	}
+	edits = slices.Clone(u.undo)
 	stays := make(map[string]bool)
 	for _, m := range wanted {
 		stays[m.Name] = true

@@ -145,9 +145,10 @@ func (w *World) do(s *state, a act) (acts, bool) {
 
 // hear has a device judge what another sends it.
 func (w *World) hear(s state, to, from int, sent acts) state {
-	ended, both := false, s.has[to]|sent
-	for i, a := range s.log {
-		ended = ended || ((sent &^ s.has[to]).has(i) && a.phone < s.phone[a.by])
+	both := s.has[to] | sent
+	ended := func(c *team.Change) bool {
+		a := s.log[c.Made-1]
+		return a.phone < s.phone[a.by]
 	}
 	switch w.list(s.log, s.has[to]).Judge(w.list(s.log, both), names[to], team.Source{Name: names[from]}, ended) {
 	case team.Take:

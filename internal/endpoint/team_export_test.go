@@ -1,0 +1,33 @@
+package endpoint
+
+import (
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A TeamRow is a team as a changed program could read it from its store.
+type TeamRow struct {
+	ref    team.Ref
+	state  uint64
+	packed []byte
+	Unsure bool
+}
+
+func (r *TeamRow) Code(c *wire.Coder) {
+	r.ref.Code(c)
+	c.Uint(&r.state)
+	c.Bytes(&r.packed)
+	c.Flags(&r.Unsure)
+}
+
+func (r TeamRow) List() *team.List {
+	batch, _ := team.Parse(r.ref.ID, r.packed)
+	return team.Merge(r.ref.ID, batch.Changes...)
+}
+
+func (e *Endpoint) TeamRow(id string) (row TeamRow) {
+	record.Get(e.env.Store, record.Key(rows.TeamTable, id), &row)
+	return row
+}
