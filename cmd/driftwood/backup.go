@@ -102,25 +102,30 @@ func (c *restoreCommand) Run() error {
 		if backup.Check() != nil {
 			cli.Remarkf("The backup is damaged. What is sound has been restored, and 'driftwood inbox' names what is lost.")
 		}
-		waiting, err := undelivered(dir, secret)
+		status, err := offlineStatus(dir, secret)
 		if err != nil {
 			return fmt.Errorf("the device is restored, but does not start: %w", err)
 		}
-		if waiting > 0 {
-			cli.Remarkf("Messages that were not delivered when the backup was made: %d. They go when this device connects, even any that were cancelled since. 'driftwood outbox --undelivered' lists them.", waiting)
+		if status.Undelivered > 0 {
+			cli.Remarkf("Messages that were not delivered when the backup was made: %d. They go when this device connects, even any that were cancelled since. 'driftwood outbox --undelivered' lists them.", status.Undelivered)
 		}
 		cli.Remarkf("The device is restored. 'driftwood inbox', 'outbox', 'read' and 'search' show its mail without connecting.")
 		cli.Remarkf("If it was revoked with --wipe, use only those, and without --follow: a command that connects would erase this folder.")
+		if status.Ways.Only {
+			cli.Remarkf("It will connect only through its bridges, in case it was told to after the backup. Ask your operator for its present link, and run 'driftwood bridge add'.")
+		} else {
+			cli.Remarkf("If it was told after the backup to use only bridges, run 'driftwood bridge add' with a link from your operator before it connects.")
+		}
 		cli.Remarkf("If it is to take over, make sure that the one that was backed up never runs again, and then run 'driftwood run'.")
 		return nil
 	})
 }
 
-func undelivered(dir string, secret device.Secret) (int, error) {
+func offlineStatus(dir string, secret device.Secret) (device.Status, error) {
 	d, err := openOffline(dir, secret)
 	if err != nil {
-		return 0, err
+		return device.Status{}, err
 	}
 	status, err := d.Status()
-	return status.Undelivered, errors.Join(err, d.Close())
+	return status, errors.Join(err, d.Close())
 }

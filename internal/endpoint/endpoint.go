@@ -146,7 +146,7 @@ func New(config Config) (*Endpoint, error) {
 	if salvaged {
 		counts.Recount()
 	}
-	if err := e.ways.Load(config.SpareDeal); err != nil {
+	if err := e.ways.Load(config.SpareDeal, restored); err != nil {
 		return nil, err
 	}
 	e.assemble(config.Card, counts, config.Encapsulate)

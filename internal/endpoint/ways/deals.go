@@ -59,9 +59,14 @@ func (s *Set) storeIfRoom() {
 }
 
 // Load reads the deal, and its spare copy unless that is nil. Nothing may be dialled before that.
-func (s *Set) Load(spare host.Vault) error {
+func (s *Set) Load(spare host.Vault, restored bool) error {
 	s.spare = spare
 	record.Get(s.env.Store, storedKey, &s.stored)
+	// The lost store may have been told to use only bridges, and one direct call could give its user away.
+	if restored && len(s.stored.Bridges) > 0 {
+		s.stored.Only = true
+		s.store()
+	}
 	if err := s.loadSpare(); err != nil {
 		return err
 	}
@@ -106,17 +111,15 @@ func (s *Set) Bridges() (bridges []report.BridgeState) {
 }
 
 // add takes a deal that is sealed to this device, or to the invitee that it was. It takes effect once it is on disk, and kept is then called.
-func (s *Set) add(sealed *deal.Sealed, to *card.Identity, kept func()) error {
+// The user may give the present deal again, which undoes a restore's caution. A message may not, since anyone can repeat one.
+func (s *Set) add(sealed *deal.Sealed, to *card.Identity, byUser bool, kept func()) error {
 	held := &s.stored
 	dealt, enroller, err := sealed.Open(to, s.env.Roster())
 	if err != nil {
 		return err
 	}
-	if !s.yieldsTo(dealt.Serial) {
-		if dealt.Serial == held.Serial && dealt.Only == held.Only && slices.Equal(dealt.Bridges, held.Bridges) {
-			s.env.Store.Sync(kept)
-			return nil
-		}
+	isPresent := dealt.Serial == held.Serial && slices.Equal(dealt.Bridges, held.Bridges)
+	if !s.yieldsTo(dealt.Serial) && !(byUser && isPresent) {
 		return report.ErrOldDeal
 	}
 	held.Deal, held.enroller = dealt, enroller
@@ -140,7 +143,7 @@ func (s *Set) Add(sealed *deal.Sealed, to *card.Identity, kept func()) error {
 	if s.env.Store.Failing() != nil || !s.env.Store.Take(rowBytes) {
 		return report.ErrNoRoom
 	}
-	return s.add(sealed, to, kept)
+	return s.add(sealed, to, true, kept)
 }
 
 // TakeMessage takes a deal that some device has sent.
@@ -148,12 +151,12 @@ func (s *Set) TakeMessage(value []byte) {
 	sealed := new(deal.Sealed)
 	err := wire.Unmarshal(value, sealed)
 	if err == nil {
-		err = s.add(sealed, s.env.Identity, func() {})
+		err = s.add(sealed, s.env.Identity, false, func() {})
 	}
 	if errors.Is(err, deal.ErrSigner) {
 		s.stored.early = sealed[:]
 		s.store()
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, report.ErrOldDeal) {
 		s.env.Log.Warn("refused the bridges in a message", "reason", err)
 	}
 }

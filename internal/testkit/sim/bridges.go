@@ -118,7 +118,7 @@ func (d *Device) takeDeal() {
 	d.Do(func() {
 		disk := d.Disk
 		n.dealtTo[disk] = d.wasDealt()
-		if dealt.Serial <= d.Status().Ways.Serial {
+		if held := d.Status().Ways; dealt.Serial < held.Serial || (dealt.Serial == held.Serial && dealt.Only == held.Only) {
 			return
 		}
 		d.Endpoint.AddDeal(n.SealDeal(d, dealt), nil, func(err error) {
