@@ -93,15 +93,16 @@ func TestNearbyMailShowsWhenItsSendersCardWasConfirmed(t *testing.T) {
 	})
 }
 
-func TestMailThroughRelaysConfirmsACardBeforeThereIsACamp(t *testing.T) {
+// One false relay can bring a revoked phone's letter or ack.
+func TestMailThroughARelayConfirmsNoCard(t *testing.T) {
 	play(t, sim.Config{Cells: 2}, func(s *stage) {
-		a, b, confirmed := s.Devices[0], s.Devices[1], s.Time()
+		a, b := s.Devices[0], s.Devices[1]
 		s.awaitShown(report.Delivered, 5*second, a.Send(b, 100))
 		s.Run(minute)
 		s.NewCamp(a, b).Isolate()
 		s.AwaitReceived(5*second, a.Send(b, 100), b.Send(a, 100))
 		for _, in := range []report.Incoming{a.Endpoint.Inbox(0, 1)[0], b.Endpoint.Inbox(1, 1)[0]} {
-			if !in.Nearby || in.CardConfirmed.Sub(confirmed).Abs() > 5*second {
+			if !in.Nearby || !in.CardConfirmed.IsZero() {
 				s.Failf("nearby: %v, and the card of %s was confirmed at %v", in.Nearby, in.From, in.CardConfirmed)
 			}
 		}

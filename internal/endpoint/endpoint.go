@@ -255,17 +255,16 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 			e.rollCalls.WentBack()
 			e.Unsent().WentBack()
 		},
-		Changed:    e.reportStatus,
-		Report:     e.outbox.Report,
-		Reported:   e.outbox.TakeReport,
-		RelayedAck: e.outbox.RelayedAck,
-		Post:       e.teams.TakePost,
-		TeamNews:   e.teams.TakeNews,
-		Deal:       e.ways.TakeMessage,
-		Annotate:   e.teams.Annotate,
-		Taking:     e.rollCalls.Take,
-		Gap:        e.rollCalls.Gap,
-		RollCall:   e.rollCalls.Mark,
+		Changed:  e.reportStatus,
+		Report:   e.outbox.Report,
+		Reported: e.outbox.TakeReport,
+		Post:     e.teams.TakePost,
+		TeamNews: e.teams.TakeNews,
+		Deal:     e.ways.TakeMessage,
+		Annotate: e.teams.Annotate,
+		Taking:   e.rollCalls.Take,
+		Gap:      e.rollCalls.Gap,
+		RollCall: e.rollCalls.Mark,
 	})
 	e.legacy = legacy.NewReader(e.env, legacy.Hooks{
 		Owners: e.inbox.Owners, Gap: e.inbox.ReportGap, WentBack: e.inbox.WentBack, Add: e.inbox.Add, Remove: e.inbox.Remove,

@@ -44,13 +44,9 @@ func (d *Directory) Confirm(name string, at time.Time) {
 	}
 }
 
-// Confirmation is the latest of those.
-func (d *Directory) Confirmation(name string) (last rows.Confirmation) {
-	record.Get(d.env.Store, record.Key(rows.ConfirmedTable, name), &last)
-	return last
-}
-
-// Confirmed is its time, or the start of 1970 if the card has had none.
+// Confirmed is the latest such time, or the start of 1970 if the card has had none.
 func (d *Directory) Confirmed(c *card.Card) time.Time {
-	return d.Confirmation(c.Name).Of(c.KeyID()).Time()
+	var last rows.Confirmation
+	record.Get(d.env.Store, record.Key(rows.ConfirmedTable, c.Name), &last)
+	return last.Of(c.KeyID()).Time()
 }

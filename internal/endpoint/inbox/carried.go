@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/links"
-	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
@@ -59,15 +58,11 @@ func (h *held) cameOnlyNearby() bool {
 	})
 }
 
-// noteWay marks nearby mail with the last time that relays are known to have served its sender's key. Any other mail is such a sign.
-func (in *Inbox) noteWay(h *held, from *correspondent) {
-	key := h.from.KeyID()
-	if !h.cameOnlyNearby() {
-		from.relayed = rows.Confirmation{Key: key, At: min(h.ref.Date, in.now())}
-		return
+// noteWay marks nearby mail with the last time that two relays confirmed its sender's card.
+func (in *Inbox) noteWay(h *held, _ *correspondent) {
+	if h.cameOnlyNearby() {
+		h.message.Nearby, h.message.ConfirmedMs = true, in.cards.Confirmed(h.from).UnixMilli()
 	}
-	last := max(from.relayed.Of(key), in.hooks.RelayedAck(h.from.Name).Of(key), in.cards.Confirmation(h.from.Name).Of(key))
-	h.message.Nearby, h.message.ConfirmedMs = true, last.Time().UnixMilli()
 }
 
 // needsOwners reports whether a letter must wait for two owners' replies, however long that takes.

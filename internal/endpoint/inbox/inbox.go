@@ -46,8 +46,6 @@ type Hooks struct {
 	Report   func(to string, r label.Report)   // tell a sender what became of its message
 	Reported func(from string, r label.Report) // a recipient has told this device
 
-	RelayedAck func(name string) rows.Confirmation // the last that a relay has brought from a name
-
 	Post     func(from string, ref team.Ref) (unlisted, private bool)
 	TeamNews func(from string, senderEnded bool, ref team.Ref, changes []byte)
 	Deal     func(sealed []byte)

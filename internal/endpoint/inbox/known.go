@@ -134,8 +134,7 @@ type correspondent struct {
 	highest       wire.Date  // of the letters that came in time
 	phone         roster.Key // that sealed the last of those
 	last          wire.ID
-	runSum        wire.ID           // of the letters up to that one that each named the one before; zero if it did not
-	relayed       rows.Confirmation // by the last letter that an owner brought
+	runSum        wire.ID // of the letters up to that one that each named the one before; zero if it did not
 	lastLate      bool
 	lastTicked    bool
 	gapAfter      uint64 // History.rollbacks, as it was when a gap was last reported
@@ -144,7 +143,6 @@ type correspondent struct {
 
 func (v *correspondent) Code(c *wire.Coder) {
 	v.highest.Code(c)
-	v.relayed.Code(c)
 	c.Fixed(v.phone[:])
 	c.Fixed(v.last[:])
 	c.Fixed(v.runSum[:])

@@ -104,8 +104,7 @@ func (r *rig) assemble() {
 		Cards:  directory.New(r.Env, r.links, r.Card, directory.Hooks{OwnCardChanged: func() {}, CardChanged: func(string) {}}),
 		Index:  index.New(r.Env, counts, index.Hooks{Incoming: func(pos uint64) (report.Incoming, bool) { return in.Find(pos) }}),
 	}, Hooks{
-		RelayedAck: func(string) rows.Confirmation { return rows.Confirmation{} },
-		WentBack:   func() { r.wentBacks++ }, Changed: func() {}, Annotate: func(*report.Incoming) {}, Gap: func(string) {},
+		WentBack: func() { r.wentBacks++ }, Changed: func() {}, Annotate: func(*report.Incoming) {}, Gap: func(string) {},
 		Taking: func(*rows.Message, wire.KeyID) {}, RollCall: func(*rows.Message) (none report.RollCallMark) { return none },
 	})
 	r.in = in

@@ -6,7 +6,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/links"
-	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -29,7 +28,7 @@ func (o *Outbox) takeAnswer(p *links.Path, a *wire.Answer) {
 		return
 	}
 	p.Earned()
-	m.left, m.stream.relayed = true, rows.Confirmation{Key: a.ToKey, At: m.ref.Date}
+	m.left = true
 	switch {
 	case c != nil && c == m.body() && m.stage < acknowledged:
 		c.earlyAck = new(*a)

@@ -5,9 +5,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/report"
-	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/letter"
-	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -27,13 +25,6 @@ func (o *Outbox) Recipients() (names []string) {
 // HasMailFor reports whether a name has yet to answer any letter or claim.
 func (o *Outbox) HasMailFor(name string) bool {
 	return o.streams[name] != nil && !o.streams[name].empty()
-}
-
-// RelayedAck tells of the last answer that a relay has brought from a name.
-func (o *Outbox) RelayedAck(name string) rows.Confirmation {
-	var stored addresseeRow
-	record.Get(o.env.Store, record.Key(rows.AddresseeTable, name), &stored)
-	return stored.relayed
 }
 
 // carriable returns a name's stream if its mail may leave, or nil.

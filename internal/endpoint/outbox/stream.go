@@ -48,8 +48,6 @@ type stream struct {
 
 // An addresseeRow is what the device remembers of a name that it writes to.
 type addresseeRow struct {
-	relayed rows.Confirmation // by the last answer that a relay brought
-
 	lastDate   wire.Date
 	guessed    bool   // some date up to that one was guessed; see dates.go
 	mended     uint64 // how many of the device's breaks the name has got over
@@ -73,7 +71,6 @@ func (r *addresseeRow) Code(c *wire.Coder) {
 	c.Fixed(r.ackedID[:])
 	c.Uint(&r.ackedPos)
 	c.Fixed(r.ackedBy[:])
-	r.relayed.Code(c)
 	r.ackedWritten.Code(c)
 }
 

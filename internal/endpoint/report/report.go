@@ -134,7 +134,7 @@ type Incoming struct {
 	// KeyChanged marks the first message from a key, if this device has known the name by another.
 	KeyChanged bool
 	// Nearby marks a message that came straight from a member of the camp, whose phone may have been revoked unseen.
-	// CardConfirmed is when relays had then last confirmed its card or carried its mail, or zero if this device knew of neither.
+	// CardConfirmed is when two relays had then last confirmed its card to this device, or zero if they never had.
 	Nearby        bool
 	CardConfirmed time.Time
 
