@@ -41,7 +41,7 @@ func Warning(s Status, now time.Time) string {
 	case len(s.Damage.Inbox) > 0:
 		return fmt.Sprintf("This device's disk has damaged %d of the messages in its inbox. The rest is sound, but the disk may be failing.", len(s.Damage.Inbox))
 	case s.Restored:
-		return "This device was restored from a backup, and lacks the mail that it has received since. If you did not restore it, someone has a copy: tell your operator."
+		return "This device was restored from a backup, and lacks the mail that it has received since. Some of that may come again. If you did not restore it, someone has a copy: tell your operator."
 	case left < expiryNotice:
 		return fmt.Sprintf("This device's roster expires in %s, and then it cannot send. Stay connected to get a new one, or tell your operator.", roughly(left))
 	case !s.Damage.At.IsZero():

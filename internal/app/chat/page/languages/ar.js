@@ -332,8 +332,8 @@ export default {
       "أتلف قرص هذا الجهاز بعض بياناته، وربما ضاعت رسائل. راجع ما أرسلته، واطلب ما ينقصك من جديد. قد يكون القرص على وشك التعطل.",
     "This device's disk has damaged {n} of the messages in its inbox. The rest is sound, but the disk may be failing.":
       "أتلف قرص هذا الجهاز {n} من الرسائل الواردة. الباقي سليم، لكن القرص قد يكون على وشك التعطل.",
-    "This device was restored from a backup, and lacks the mail that it has received since. If you did not restore it, someone has a copy: tell your operator.":
-      "استُعيد هذا الجهاز من نسخة احتياطية، وتنقصه الرسائل التي وصلته بعدها. إن لم تكن أنت من استعاده فلدى أحدهم نسخة منه: أخبر مشغّل الشبكة.",
+    "This device was restored from a backup, and lacks the mail that it has received since. Some of that may come again. If you did not restore it, someone has a copy: tell your operator.":
+      "استُعيد هذا الجهاز من نسخة احتياطية، وتنقصه الرسائل التي وصلته بعدها. قد يصل بعضها مرة أخرى. إن لم تكن أنت من استعاده فلدى أحدهم نسخة منه: أخبر مشغّل الشبكة.",
     "This device's roster expires in {n} hours, and then it cannot send. Stay connected to get a new one, or tell your operator.":
       "الساعات الباقية من صلاحية قائمة الخوادم: {n}، وبعدها يتوقف الإرسال. ابقَ متصلًا لتصلك قائمة جديدة، أو أخبر مشغّل الشبكة.",
     "This device's roster expires in under {n} minutes, and then it cannot send. Stay connected to get a new one, or tell your operator.":
