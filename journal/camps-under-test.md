@@ -23,5 +23,5 @@ What else failed was progress: a trip costs a day, and several rules that are ch
   and the inbox has each once. A link has the same window, for a moment in place of a day.
 - **A phone that is put back without `restore` takes an old reply again.** It can't tell that from a reboot, and refusing replies after each reboot would end all mail in a camp.
   It finds out on the next trip.
-- **One relay's letter counts as confirming a card.** The time shown is the letter's date. A false relay that works with a thief gains nothing by it,
-  since it could bring the thief's mail with no mark at all.
+- **One relay's letter counted as confirming a card.** That has [since been taken out](bugs/one-relay-confirmed-a-card.md). The argument for it was that a false relay
+  could bring a thief's mail with no mark at all.
