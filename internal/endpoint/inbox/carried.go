@@ -59,7 +59,7 @@ func (h *held) cameOnlyNearby() bool {
 }
 
 // noteWay marks nearby mail with the last time that two relays confirmed its sender's card.
-func (in *Inbox) noteWay(h *held, _ *correspondent) {
+func (in *Inbox) noteWay(h *held) {
 	if h.cameOnlyNearby() {
 		h.message.Nearby, h.message.ConfirmedMs = true, in.cards.Confirmed(h.from).UnixMilli()
 	}

@@ -212,7 +212,7 @@ func (in *Inbox) take(q *queue, h *held, show bool) {
 		if in.history.Copied() {
 			from.gapAfter = 0 // the copy may take the next one
 		}
-		in.noteWay(h, &from)
+		in.noteWay(h)
 		in.ledger.putCorrespondent(q.name, from)
 		if readable(m) {
 			in.hooks.Taking(m, h.from.KeyID())
