@@ -112,7 +112,7 @@ func timeDevice(b *testing.B, n *dt.Network, s size) {
 	command(b, s.team+1, "driftwood outbox --json")
 	command(b, 1, "driftwood doctor --json")
 
-	daemon := exec.Command("driftwood", "run")
+	daemon := exec.Command("driftwood", "run", "--gossip-listen", "127.0.0.1:0") // so a camp sends no multicast
 	dt.Check(daemon.Start())
 	defer daemon.Wait()
 	defer daemon.Process.Kill()
@@ -127,6 +127,7 @@ func timeDevice(b *testing.B, n *dt.Network, s size) {
 	call(b, client, 1, "POST /v1/send?to=bilal")
 	call(b, client, s.inbox, "GET /v1/inbox")
 	call(b, client, 1, fmt.Sprint("GET /v1/inbox?after=", s.inbox-1))
+	timeFeatures(b, client, s)
 	call(b, client, 0, "DELETE /v1/inbox/1")
 	call(b, client, 0, fmt.Sprint("DELETE /v1/inbox?through=", s.inbox))
 }
@@ -184,10 +185,13 @@ func call(b *testing.B, client *localapi.Client, lines int, request string) {
 	})
 }
 
+// anyLines is for work that only has to succeed.
+const anyLines = -1
+
 // report times work, which returns how many lines of results it got.
 func report(b *testing.B, lines int, name string, work func() int) {
 	began := time.Now()
-	if got := work(); got != lines {
+	if got := work(); got != lines && lines != anyLines {
 		b.Fatalf("%s gave %d lines, not %d", name, got, lines)
 	}
 	fmt.Printf("%8.3f s  %s\n", time.Since(began).Seconds(), name)
