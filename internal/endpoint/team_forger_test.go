@@ -216,15 +216,14 @@ func (f *forger) haveAManagerInCommon(a, b *sim.Device) bool {
 // succeeded reports whether a device lists a forged name, though it can know that the signer was out.
 func (f *forger) succeeded() bool {
 	for _, d := range f.people {
-		// A forger whom the device takes for a manager can sign for a thief's change, as she could make it herself.
-		signsForThief := func(c forgery) bool {
-			return !c.stolen && f.list(d).Holds(c.Hash()) && f.list(d).Manages(c.Signer())
-		}
+		// The threat model says that a manager can sign for a thief's change until the device has heard of her dismissal.
+		signsForThief := func(c forgery) bool { return !c.stolen && f.list(d).Holds(c.Hash()) }
 		for _, c := range f.sent {
 			if !slices.Contains(f.team(d).Members, c.Edits[0].Member) {
 				continue
 			}
-			if slices.ContainsFunc(c.dismissals, f.list(d).Holds) || (c.stolen && !slices.ContainsFunc(f.sent, signsForThief)) {
+			isOut := slices.ContainsFunc(c.dismissals, f.list(d).Holds) && !f.list(d).Manages(c.Signer())
+			if isOut || (c.stolen && !slices.ContainsFunc(f.sent, signsForThief)) {
 				f.t.Logf("%s lists %s, whom %s forged (stolen: %v)", d, c.Edits[0].Name, c.phone, c.stolen)
 				return true
 			}

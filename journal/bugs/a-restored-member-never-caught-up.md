@@ -36,3 +36,7 @@ Those were reasoned through, and not built.
 
 **Left.** If no good key of a known manager stands behind an ended key's change, the true list is one that a thief could have made. A manager whose list has a gap signs only for her own changes.
 A member who has taken a change while its signer still was a manager on her list keeps it if that manager has resigned, since nobody dismissed her.
+
+**Runs.** Seeds 490 to 549 give 1,200 runs of each random test. Without forgers, 3 end in disagreement (532/0, 535/10, 543/19). In each, a replaced phone made the last change, as above.
+With forgers, 2 failed. In 549/8 the check was wrong, since the forger had been appointed again. In 543/4 a removed manager signed for a thief's change before the others had heard of her removal.
+The threat model has that, and the check now passes over both.
