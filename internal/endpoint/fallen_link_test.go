@@ -63,7 +63,17 @@ func TestKnownTheOneHonestRelayIsFoundOnALinkThatFellAfterTheLastRoll(t *testing
 // P3. Texts to twelve people leave at the rate that the link had. Only the three home relays lack the burn.
 func TestKnownABurnComesThoughMailWasSentAsTheLinkFell(t *testing.T) {
 	known.Bug(t, "Mail sent just after a link slows can delay a burn", "in vain for the burn")
-	for run := range uint64(4) {
+	burnBehindTexts(t, 12, minute)
+}
+
+// P3. Their copies and retries would take the link for most of the minute.
+func TestABurnComesThoughAFewTextsWereSentAsTheLinkFell(t *testing.T) { burnBehindTexts(t, 3, minute) }
+
+// The post's own bytes take that link 27 s. With its repeats the burn took over three minutes.
+func TestAPostIsNotRepeatedIntoALinkThatFell(t *testing.T) { burnBehindTexts(t, 12, minute+27*second) }
+
+func burnBehindTexts(t *testing.T, texts int, limit time.Duration) {
+	for run := range uint64(8) {
 		play(t, sim.Config{Cells: 7, Devices: 13, Seed: run}, func(s *stage) {
 			d, team := s.from, s.Devices[1:]
 			s.put(lte, d)
@@ -73,7 +83,7 @@ func TestKnownABurnComesThoughMailWasSentAsTheLinkFell(t *testing.T) {
 			s.wait(d.Send(s.to, 150_000)) // which shows it the link's rate
 			s.Run(minute + s.Between(0, 30*second))
 			d.Delay, d.Radio.Rate = 800*milli, thinnest.kbit*125
-			for _, member := range team {
+			for _, member := range team[:texts] {
 				d.Send(member, 300)
 			}
 			for _, r := range d.Home() {
@@ -82,7 +92,7 @@ func TestKnownABurnComesThoughMailWasSentAsTheLinkFell(t *testing.T) {
 			s.Run(5 * second)
 			s.Burn(d.Home()[0])
 			s.Publish(s.Relays...)
-			s.Await("the burn", minute, d.Current)
+			s.Await("the burn", limit, d.Current)
 		})
 	}
 }

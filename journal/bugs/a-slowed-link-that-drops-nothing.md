@@ -53,3 +53,28 @@ These links drop nothing, and no kernel repeats a packet. Each row has four seed
 If the home relays pass the burn on, it takes 3 s even then, since it needs only the downlink.
 
 **Test.** `TestKnownABurnComesThoughMailWasSentAsTheLinkFell`.
+
+## Repeats now wait
+
+A trace showed that the whole post was queued again, through another relay, before its first answer could come. Now copies and timed retries stop once 3 KiB are unanswered. The device sends
+each relay a check, and goes on when any one answers, since the mail has then left the link (`endpoint/outbox/retry.go`). So a liar that stays silent holds nothing up.
+The price is one more round trip for such a burst beside a failing relay. We reasoned that, and did not measure it.
+
+These are the same simulation's figures, with eight seeds. **The rule has not been tried on real packets.**
+
+| Sent at the fall | Before | Now |
+| --- | ---: | ---: |
+| 300 bytes to three people | 50 to 65 s | 27 to 37 s |
+| 300 bytes to twelve | 139 to 269 s | 42 to 70 s |
+| The same, one every 2 s | 70 to 153 s | 57 to 86 s |
+| 3,000 bytes to twelve | 241 to 309 s | 74 to 233 s |
+| 150 kB to one | 72 to 122 s | the same |
+
+If the burn comes at the fall, and the mail up to 25 s later, the slowest runs of those rows now take 49, 93, 106, 187 and 192 s. They took 88, 254, 127, 343 and 192.
+
+**What is open.** The first window alone can take the link for 40 s. Datagrams, dials and requests for proofs are still repeated on top of it, and the rule does not cover bulk.
+
+**What failed.** A bound of 2 KiB cost three short texts their third way on a calm link. Renewing the presumed queue while no relay answers changed nothing.
+Holding all mail while the link has a queue helped only the texts that were 2 s apart, and not enough.
+
+**Tests.** `TestABurnComesThoughAFewTextsWereSentAsTheLinkFell` and `TestAPostIsNotRepeatedIntoALinkThatFell`.

@@ -63,6 +63,9 @@ type Set struct {
 	replacedAt      time.Duration // when a silent path was last replaced
 	suspiciousUntil time.Duration
 
+	passedAt     time.Duration // see Passed
+	afterPassing func()
+
 	tending    host.Alarm
 	short      bool // fewer than two home relays are reached directly
 	shortSince time.Duration
@@ -169,8 +172,10 @@ func (l *Set) Opened(p *Path) {
 func (l *Set) TakeWelcome(p *Path, f *wire.Welcome) {
 	first := !p.Welcomed()
 	if first {
+		l.notePassed(p.since)
 		p.observeWelcome()
 	} else if p.checkedAt != 0 {
+		l.notePassed(p.checkedAt)
 		p.observeCheck()
 	}
 	if f.Refused != wire.None {

@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -51,30 +52,30 @@ func (x *transmitter) sendCopies(q *copyQueue, rank int) {
 			q.alarm.Set(x.env.Host, due, func() { x.sendCopies(q, rank) })
 			return
 		}
-		q.waiting = pace.Shift(q.waiting)
-		if delay > 0 {
-			x.sendCopy(next)
+		if p, flights := x.wayForCopy(next); delay > 0 && p != nil {
+			if !x.mayRepeat(flights[len(flights)-1].Flight) {
+				return
+			}
+			x.copyThrough(p, flights)
 		}
+		q.waiting = pace.Shift(q.waiting)
 	}
 }
 
-func (x *transmitter) sendCopy(c pendingCopy) {
+// wayForCopy returns the copy's path, or nil if it is not worth sending, and its stream's flights up to its own.
+func (x *transmitter) wayForCopy(c pendingCopy) (*links.Path, []flight) {
 	if x.turns[ahead].Len() > 1 || x.turns[c.stream.priority()].Len() > 1 { // others wait for the link, as in a post to many, so it has no time to spare
-		return
+		return nil, nil
 	}
 	s := c.stream
 	at, flying := s.flightOf(c.pos)
 	if !flying || s.flights[at].At != c.sentAt || !x.links.Budget().MayCopy(x.window.Flying()-s.flights[at].Size) || !x.mayUpload() {
-		return
+		return nil, nil
 	}
 	if f := &s.flights[at]; len(f.copies) > 0 && !x.links.Budget().Affords(budget.Copies, links.Cost(f.copy)+budget.PacketOverhead) {
-		return // the next text's first copy is worth more than this one's last
+		return nil, nil // the next text's first copy is worth more than this one's last
 	}
-	ways := x.ways(s)
-	unused := slices.IndexFunc(ways, func(p *links.Path) bool { return p.Welcomed() && !s.flights[at].took(p) })
-	if unused >= 0 {
-		x.copyThrough(ways[unused], s.flights[:at+1])
-	}
+	return lists.Find(x.ways(s), func(p *links.Path) bool { return p.Welcomed() && !s.flights[at].took(p) }), s.flights[:at+1]
 }
 
 // copyThrough sends copies of the flights that have not gone through p, since none may overtake an earlier

@@ -6,6 +6,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/budget"
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/pace"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -17,7 +18,35 @@ const (
 	resendBytes = 2 << 10
 	// crampedLetters must be taken in a row before a stream that met a quota speeds up again.
 	crampedLetters = 8
+	// blindBytes let three short texts take all three ways, and cost the thinnest link 12 s. See mayRepeat.
+	blindBytes = 3 << 10
 )
+
+// mayRepeat reports whether a flight may be copied or tried again. Its silence may mean that the link has slowed, and
+// repeats would then keep a new roster waiting for minutes (P3). So beyond a few bytes they wait until it has left the link.
+func (x *transmitter) mayRepeat(f pace.Flight) bool {
+	return x.window.Flying()-f.Size+x.unanswered < blindBytes || x.links.Passed(f.At, x.resumeRepeats)
+}
+
+func (x *transmitter) resumeRepeats() {
+	for i := range x.copies {
+		x.sendCopies(&x.copies[i], i+1)
+	}
+	x.flush()
+}
+
+// mayRetry is mayRepeat for a stream that is late. If it must wait, its path is still suspected.
+func (x *transmitter) mayRetry(s *stream) bool {
+	late := pace.Flight{At: s.wait.latest.at}
+	if len(s.flights) > 0 {
+		late = s.flights[0].Flight
+	}
+	may := s.wait.latest.heardAt != 0 || x.mayRepeat(late)
+	if !may && s.via != nil {
+		x.links.Probe(s.via)
+	}
+	return may
+}
 
 // retry sends or offers again the letters that have left and are not confirmed.
 func (x *transmitter) retry(s *stream) {

@@ -34,6 +34,7 @@ type transmitter struct {
 
 	silentCells map[string]bool // that have lately answered through no path
 	repeatBytes uint64
+	unanswered  int // of those, since a letter was last confirmed
 }
 
 // A line holds the streams whose deadline has passed. The earlier lines go first.
@@ -190,7 +191,10 @@ func (x *transmitter) flush() {
 
 // serve retries the streams of a line, for as long as the line's budget lasts.
 func (x *transmitter) serve(l line) {
-	for x.firstDue(l) != nil {
+	for s := x.firstDue(l); s != nil; s = x.firstDue(l) {
+		if l != urgent && !x.mayRetry(s) {
+			return
+		}
 		if wait := x.budget(l); wait > 0 {
 			x.nextFlush.NoLater(x.env.Host, x.env.Now()+wait, x.flush)
 			return
@@ -242,6 +246,7 @@ func (x *transmitter) repeat(p *links.Path, frame wire.Frame) int {
 	p.Send(frame)
 	cost := links.Cost(frame)
 	x.repeatBytes += uint64(cost)
+	x.unanswered = min(x.unanswered+cost, blindBytes)
 	return cost
 }
 
