@@ -62,6 +62,10 @@ A stored message that did not arrive was cancelled, was still queued when its se
 | To a new roster, while the device and its lender were undisturbed | 5 s | 27 s | 18 s | |
 | For mail between devices that were never disturbed | 13 s | 25 s | 44 s | 5 s |
 
+Six later runs at 4fa49d20 (seeds 131, 133–135, 137 and 138) broke no rule, and are in none of this page's counts. At that commit a device was also killed 139 times as it read and deleted
+in 20 damaged stores on a full disk. Each ended with the same mail as a copy that had room and no kills. How many kills fell within a repair is unknown. A first try
+of that test timed out on an overloaded machine, and was not traced.
+
 ## Findings
 
 These were open at 45808a97.
