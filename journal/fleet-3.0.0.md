@@ -62,3 +62,34 @@ The million can be paid for once, so two smaller questions come first:
 
 1. How many packets a second does that tunnel carry, on two cores and on eight? That decides whether relays should share machines.
 2. Do 300 real relays become ready, and what does a device machine need when its devices know 300 relays? One machine could not start them.
+
+The tunnel has one thread. It echoed 74,000 datagrams a second on a machine of two cores, and about 140,000 on four or eight. 300 relays on twelve machines became ready at once, and
+28,800 devices passed the checker there. At 1,200 to a core, the devices' machines were saturated by the start and by the site's return.
+
+## The million: it failed
+
+One run at 0bbe9111, on 1,820 cores. Three relays shared each machine of six cores, and 833 devices shared each core of theirs. All were to start within 20 s.
+Other tenants took up to 72% of some machines' time.
+
+**The network was overloaded by the start, before any message was sent, and did not recover in the five minutes that the run lasted.** Relays' machines took in about 90,000 TCP
+segments a second throughout, and were over 90% busy. The devices' machines were 99% busy, and needed 74 s to start them all.
+
+| | Target | Measured |
+| --- | --- | --- |
+| All have a link; three links | 30 s; 60 s | Half had one at 11 s. 109 never had one, and 9% never had three at once. |
+| A burn reaches the last device | 5 s | Median 5.5 s, p99 27 s, last 152 s. The cell never became safe. |
+| Messages | all arrive | Of 1,191,190, the median took 24 s. 34,451 had not arrived when the run was ended, and 710 of those were saved. Mail was still arriving then. |
+| Promise 3 | kept | **Missed** by 138 devices. 11 writes went to the burned relay after the minute. |
+| A relay's memory | 500 MB | Up to 928 MiB |
+
+Our own time limit ended one of the 150 device machines before it had written its history. The checker therefore also reported its 6,666 devices as lacking the roster, 7,028 messages that
+"nobody sent", and 6,325 that were "delivered" and never arrived. Those counts fit one machine's share, but we did not match them one by one. The table leaves them out.
+
+**The cause, as far as we know it.** In the simulation a calm start costs about 46 frames for each device, beside TLS. Fifteen of them pass between relays, and with 299 peers hardly any share a packet.
+50,000 starts a second fill a tunnel that three relays share. Late answers then bring repeats: 2.7 times the proofs, five times the requests for the roll, and ten times its answers.
+Relays were also still deriving the roll's keys when the start began, 120 s after the enrolment.
+
+**Wrong guesses.** We sized the machines by echoed datagrams, and expected a start to need a quarter of the packets that it did. The rehearsal of 300 relays had too few devices to show that.
+We feared the site's return, and never got to see it in a healthy network.
+
+The largest size that has passed is 200,000.
