@@ -73,7 +73,7 @@ func (all *answers) add(a answer, inTurn bool) {
 			held.corrected, place = true, len(*all)
 		case slices.Contains(held.follows, a.id):
 			a.corrected, place = true, min(place, i)
-		case held.atMs > a.atMs:
+		case held.atMs > a.atMs && (held.timed || !inTurn): // an untimed one may have been given long before it arrived
 			place = min(place, i)
 		}
 	}
