@@ -60,7 +60,7 @@ A trace showed that the whole post was queued again, through another relay, befo
 each relay a check, and goes on when any one answers, since the mail has then left the link (`endpoint/outbox/retry.go`). So a liar that stays silent holds nothing up.
 The price is one more round trip for such a burst beside a failing relay. We reasoned that, and did not measure it.
 
-These are the same simulation's figures, with eight seeds. **The rule has not been tried on real packets.**
+These are the same simulation's figures, with eight seeds.
 
 | Sent at the fall | Before | Now |
 | --- | ---: | ---: |
@@ -71,6 +71,9 @@ These are the same simulation's figures, with eight seeds. **The rule has not be
 | 150 kB to one | 72 to 122 s | the same |
 
 If the burn comes at the fall, and the mail up to 25 s later, the slowest runs of those rows now take 49, 93, 106, 187 and 192 s. They took 88, 254, 127, 343 and 192.
+
+On real packets we played `fleet-mixed-window` once before and once after, side by side, with 21 relays, no mirror, and 400 devices of which 100 fell to 2 kbit/s.
+Before, two missed the minute, at 61 and 65 s. After, none did, and the slowest took 43 s. One run each is little evidence.
 
 **What is open.** The first window alone can take the link for 40 s. Datagrams, dials and requests for proofs are still repeated on top of it, and the rule does not cover bulk.
 
