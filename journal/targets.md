@@ -1,8 +1,76 @@
 # Measured figures beside their targets
 
-The manual keeps the current figures. Here they stand beside their targets and commits, with some of 1.0.0's:
-its comparison with NATS, a relay after a year, an idle relay, and a device's idle traffic, notice and drain. [The last
-section](#loopback-against-100) has the present comparison.
+[The manual](../docs/performance.md) keeps the current figures. Here they stand beside their targets and commits.
+From [Method](#method) on, this page is about 1.0.0 and [2.0.0](figures-2.0.0.md).
+
+## 3.0.0
+
+| | Measured, median (worst) | Target | |
+| --- | --- | --- | --- |
+| Highest rate with real devices | 12,700 (12,700) | 32,000 | **missed** |
+| The same, by `bench/load` | 24,000 (24,000) | 48,000 | **missed** |
+| CPU a message, µs | 421 (544) | 400 | **missed** |
+| CPU for an idle device, µs a second | not measured for the release | 10 | |
+| Offered twice 19,200 a second: the share of that rate moved | 100% (85%) | 90% | met, but not in the worst run |
+| The same: quiet senders' p99 | 1.4 s | 1 s | **missed** |
+| A link returns untold after 10 s, on the four links | 0.4 (1.4), 1.1 (2.4), 2.5 (4.0), 5.4 (8.3) s | 1.5, 2.5, 4.5, 10.4 | met |
+| The same after 2 minutes | 0.4 (1.1), 1.2 (2.0), 2.5 (3.2), 7.3 (8.2) s | 2.5, 3.5, 5.5, 11.4 | met |
+| 200 texts wait, on the three slower links | 3.6 (7.1), 12 (15), 64 (69) s | [1.5 times their bytes' time, plus the floor](bursts-on-long-links.md) | not worked out again; slower than before |
+| Wakes that carry a text each way, after a minute | 70, 72 and 71 of 128: 55% | 60% | **missed**; [66% after 10 s](knocking.md#short-wakes) |
+| `saved` beside a dead relay or mirror | [12 to 40 s](saved-beside-the-silent.md), simulated | 2 floors and 2 s | **missed** |
+| What a failing relay adds to the p99 | up to 113 ms at 700 ms; a p99 of 475 ms at 64 kbit/s | as in 2.1.0: 70; 269 | **missed** on those two links |
+
+### Commits
+
+2.1.0 is b97365ab, and the baseline is 7a9ece8. Seeds were 1 to 3, and 31 to 33 beside the baseline.
+
+| Figures | Commit | Machine |
+| --- | --- | --- |
+| One cell | 03fa678f | idle, in turn with 2.1.0 |
+| Field links, attachments | 602292af | idle, in turn with 2.1.0; up to 13 runs side by side |
+| Overload on one core | 7c0b253e | idle, in turn with 2.1.0; three runs side by side |
+| `Rate`, `LargeBody` | 7c0b253e | idle |
+| A day's traffic, returning links | about 0bbe9111 | busy |
+| Chains, mirrors, `DaemonMemory` | c34ca1a7 to 7c0b253e | busy; 2.1.0's chains and days ran later, not in turn |
+| One honest relay, `FullFolder`, `WholeFleetAnswers` | 4fa49d20 | busy, and at times overloaded |
+
+All came before f7aa2e2f, which holds back repeats of mail. It may cost a burst one more round trip beside a failing relay.
+
+We ran `cell driftwood none` again at 7c0b253e, in turn with the baseline, whose lab played the same workload. It gave
+433 (444) µs, a p99 of 7.6 (8.4) ms, 1,601 (1,620) bytes and 111 (115) KiB, so the table of 03fa678f stands. The manual's
+figures marked † are from the later sections of this page, and from [the baseline's](baseline.md).
+
+### What got worse
+
+None of these was traced.
+
+| | Before | 3.0.0 |
+| --- | --- | --- |
+| p99 with no fault at 64 kbit/s, ms | 202, 218, 220 in 2.1.0 | 351, 336, 368 |
+| The same in fades | 281, 272, 279 | 453, 435, 466 |
+| p99 at 700 ms with 5% lost | 894, 891, 882 | 1,224, 975, 1,048 |
+| The same in fades | 918, 936, 881 | 994, 1,496, 1,577 |
+| A photo after a break, at 1 Mbit/s and at 100 kbit/s | 2.8 and 17.0 s | 4.1 and 19.3 s |
+| Copies that go up for a photo to 12, against a target of 1.2 | 1.18, 1.18, 1.21 | 1.21, 1.23, 1.23 |
+| A roster along a chain at 2 kbit/s, s | at worst 59 in 2.0.0; 68, 71, 52, 64, 67, 103 in 2.1.0 | 59, 66, 91, 54, 66, 51 |
+| One honest relay among liars, at 30 kbit/s, s | 75 in 2.0.0, and 123 on an overloaded host | 113, 123, 48, with under 1% of packets late |
+| One among relays that vouch, at 2 kbit/s, s | 56 in 2.0.0 | 168, 82, 46, with 37%, 35% and 2% of packets late |
+| A blocked device, MB a day | 15.5 in 2.0.0; 116 in 2.1.0 | 44 |
+| 200 texts each way at 2 s and 30 kbit/s, s | 43 (58) in one earlier run of this release's code | 64 (69) |
+| The worst 5 s of `storm` | 1,853 (1,197) in 2.0.0; 1,328 (1,285) in 2.1.0 | 1,460 (1,456) |
+| `WholeFleetAnswers`, one run each on a busy machine | 20 s, earlier in this release | 28 s |
+| A poll over plain HTTP; the disk for `LargeBody` | 159 bytes and 8.2 MiB in 2.0.0 | 216 bytes and 9.2 MiB |
+
+We suspected forward secrecy's asks. One run each with and without them, on a busy machine, gave a p99 of 0.22 and 0.20 s at
+64 kbit/s, so the 0.35 s did not recur there. A photo after a break took the same time without them.
+
+### Not measured again
+
+Floods by strangers, `Backlog`, `connect-storm` on two-core relays, a photo beside another transfer, a photo to 1,000, posts
+in a fleet, and a device's backlog at 64 kbit/s left the manual. [Their last figures](figures-2.0.0.md) are kept.
+
+`Burn` ran once, on an overloaded machine. Its `warm` case was safe in 3.0 s, and copied in 69 s. Its `cold` case **failed**: the new
+relay had not settled after 10 s. We did not find out whether the load was the cause. Our time limit ended the run during `alone`.
 
 ## Method
 
@@ -139,7 +207,7 @@ go test ./bench -run none -bench Mirror -benchtime 1x -watchers 13334
 
 ## Field links
 
-[The manual](../docs/performance.md#field-links) has the figures: `bench/links.sh faults loss busy` at 86debed, on 8-core VMs, with TCP's cubic. Every history passed.
+[2.0.0's page](figures-2.0.0.md#field-links) has the figures: `bench/links.sh faults loss busy` at 86debed, on 8-core VMs, with TCP's cubic. Every history passed.
 
 | | Measured, worst of three seeds | Target | |
 | --- | --- | --- | --- |
@@ -154,7 +222,7 @@ go test ./bench -run none -bench Mirror -benchtime 1x -watchers 13334
 
 ## Attachments
 
-[The manual](../docs/performance.md#attachments) has the table, from `bench/links.sh photos team_photo posts`: seven classes of link, each way, three seeds, and six
+[2.0.0's page](figures-2.0.0.md#attachments) has the table, from `bench/links.sh photos team_photo posts`: seven classes of link, each way, three seeds, and six
 for a failing relay. Most rows are of 3da1f93, on quiet 8-core machines. A fault strikes one relay in three, so where it missed every upload of a class the copies are of
 367410f. The rows marked ‡ are of 0c525c9 or just after, on a busy machine, where the lab was late with a quarter of the packets of shared links.
 
