@@ -82,7 +82,7 @@ func (c *census) note(frame wire.Frame) {
 		e.id = f.Answer.Ref.ID
 	case *wire.Prefer, *wire.Hello:
 		size = 0 // they carry what the device has measured, and the history of its store
-	case *wire.Offer, *wire.Want, *wire.Ask: // a relay was slow
+	case *wire.Offer, *wire.Want, *wire.Ask, *wire.Postpone: // a relay was slow
 		return
 	}
 	c.mu.Lock()
