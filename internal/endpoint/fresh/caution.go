@@ -29,9 +29,6 @@ func (s *sweep) cautiousAsk() visit {
 // rushDue is when a repeat can wait for that pace no longer, since a quick link needs the rest of the minute for the
 // passes that are left and for the roster. On a thin one, whatever follows the rush is too late.
 func (s *sweep) rushDue(t *target) time.Duration {
-	if !s.mayHaveSlowed() {
-		return 0
-	}
 	pass := max(time.Duration(len(s.targets))*s.askGap(), s.repeatWait())
 	return t.clearAt + timers.DialDue - 2*s.answerWait() - time.Duration(quickAsks-t.asks)*pass
 }

@@ -102,7 +102,7 @@ func (s *sweep) nextAsk() visit {
 	} else if s.links.Alive() {
 		again = timers.KeepAlive // or a short break at one visit would cost most of a minute
 	}
-	queued, repeatWait, tries := s.links.Queued(), s.repeatWait(), s.tries()
+	queued, repeatWait, tries, cautious := s.links.Queued(), s.repeatWait(), s.tries(), s.mayHaveSlowed()
 	for _, t := range s.targets {
 		switch {
 		case s.probes.Pending(t.relay.Key):
@@ -113,8 +113,10 @@ func (s *sweep) nextAsk() visit {
 			}
 		case t.repeats(tries) && queued:
 			quick = quick.with(visit{t, s.env.Now() + time.Second})
-		case t.repeats(tries):
+		case t.repeats(tries) && cautious:
 			quick = quick.with(visit{t, max(t.askedAt+repeatWait, s.rushDue(t))})
+		case t.repeats(tries):
+			quick = quick.with(visit{t, t.askedAt + repeatWait})
 		default:
 			later = later.with(s.routine(t, t.askedAt+again, t.askAfter))
 		}
@@ -186,15 +188,15 @@ func (s *sweep) nextDial() visit {
 	if s.links.Revoked() {
 		period = timers.IdlePass
 	}
-	grace := s.datagramsGrace()
+	grace, cautious := s.datagramsGrace(), s.mayHaveSlowed()
 	for _, t := range s.targets {
 		switch {
 		case t.state == unvisited || t.guest != nil || s.probes.Pending(t.relay.Key):
 		case t.home && !s.links.Awaits(t.relay.Key):
 		case t.state == asked:
-			first = first.with(visit{t, s.firstDial(t, grace)})
+			first = first.with(visit{t, s.firstDial(t, grace, cautious)})
 		case t.state == claiming:
-			claimants = claimants.with(visit{t, s.firstDial(t, grace)})
+			claimants = claimants.with(visit{t, s.firstDial(t, grace, cautious)})
 		default:
 			later = later.with(s.routine(t, t.dialledAt+period, t.dialAfter))
 		}
@@ -217,9 +219,9 @@ func (s *sweep) datagramsGrace() time.Duration {
 	return s.answerWait()
 }
 
-func (s *sweep) firstDial(t *target, grace time.Duration) time.Duration {
+func (s *sweep) firstDial(t *target, grace time.Duration, cautious bool) time.Duration {
 	at := t.firstAskedAt + grace
-	if s.mayHaveSlowed() || (!s.progress.hurried() && t.clearAt <= s.progress.since) {
+	if cautious || (!s.progress.hurried() && t.clearAt <= s.progress.since) {
 		at = max(at, s.rollDue(t)) // it was asked early, and its dial keeps the usual time
 	}
 	return at

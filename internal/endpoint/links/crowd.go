@@ -19,6 +19,9 @@ func (c *crowd) span(perDevice time.Duration) time.Duration {
 	return min(time.Duration(c.size), timers.LongestSpan/perDevice) * perDevice
 }
 
+// CrowdTime is how long a home relay takes over a request from each of its devices.
+func (l *Set) CrowdTime() time.Duration { return l.crowd.span(timers.RequestPerDevice) }
+
 // draw picks this device's moment in a span.
 func (c *crowd) draw(span time.Duration) time.Duration {
 	return time.Duration(c.env.Chance.Float64() * float64(span))

@@ -14,6 +14,8 @@ const (
 	SpanPerDevice   = 3 * time.Millisecond
 	ReplacementSpan = 3 * time.Second // the least span for a relay that is new
 	LongestSpan     = 30 * time.Second
+	// RequestPerDevice is what a busy relay takes to pass on a request and its answers.
+	RequestPerDevice = time.Millisecond
 
 	FirstRedial  = 100 * time.Millisecond
 	RedialSpread = 250 * time.Millisecond
