@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/pace"
@@ -312,7 +313,8 @@ func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.
 			}
 		}
 	}
-	if asked.frame.Lost != (wire.Leap{}) && !q.remembered {
+	// In a camp the owners' last ack need not be the lost store's last, since that may have taken mail nearby.
+	if asked.frame.Lost != (wire.Leap{}) && !q.remembered && in.env.Store.Get([]byte{rows.CampTable}) == nil {
 		q.remembered = slices.ContainsFunc(f.Answers, func(k wire.KeptAnswer) bool { return k.Answer.From == q.name && in.isOwn(&k.Answer) })
 	}
 }

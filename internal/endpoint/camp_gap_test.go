@@ -1,0 +1,32 @@
+package endpoint_test
+
+import (
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// The owners have the ack of the first text. That of the second went with the two stores.
+func TestAGapIsSuspectedWhenBothEndsOfNearbyMailHaveLostTheirStores(t *testing.T) {
+	play(t, sim.Config{Cells: 2}, func(s *stage) {
+		a, b := s.Devices[0], s.Devices[1]
+		s.awaitShown(report.Delivered, 5*second, a.Send(b, 100))
+		s.Run(minute)
+		camp := s.NewCamp(a, b)
+		s.Run(5 * second)
+		backup := b.Snapshot()
+		uplink := camp.Isolate()
+		s.awaitShown(report.Delivered, minute, a.Send(b, 100))
+		a.Destroy()
+		s.ByCommand = true
+		b.Restore(backup)
+		uplink.Heal()
+		next := a.Replace()
+		s.PublishCards(next.Card)
+		s.AwaitReceived(2*minute, next.Send(b, 100))
+		if gaps := b.Endpoint.Gaps(); len(gaps) != 1 || !gaps[0].Unsure {
+			s.Failf("the gaps are %v", gaps)
+		}
+	})
+}
