@@ -93,3 +93,14 @@ Relays were also still deriving the roll's keys when the start began, 120 s afte
 We feared the site's return, and never got to see it in a healthy network.
 
 The largest size that has passed is 200,000.
+[Fewer repeats](a-million-start.md) came after this run, and have not been tried on many machines.
+
+## 40,000 devices, once more
+
+The two runs that the lab's fault had weakened were repeated at d1a9c38a, which holds back repeats on a link that has slowed. The machines were as before, and each ran once.
+[The manual](../docs/fleet.md) has the times.
+
+| Run | Checker |
+| --- | --- |
+| `fleet-burn-storm` | Passed, 152,872 messages |
+| `fleet-mixed-window` | **Failed**: two devices missed P3, the slower at 80 s, and one wrote to the removed cell meanwhile. All 447,466 messages arrived. Before, there were six misses and 140 s. |
