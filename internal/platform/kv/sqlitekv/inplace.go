@@ -97,6 +97,14 @@ func (s *stock) plan(limit int64) (*plan, error) {
 	}
 	endStep()
 
+	// A leaf that is given up must be gone before the pages in which its rows went on are put to another use.
+	for _, number := range s.found {
+		if !l.taken[number] {
+			l.pages[number] = make([]byte, pageRoom)
+		}
+	}
+	endStep()
+
 	l.spared, l.last = nil, 0
 	for _, t := range tables {
 		if err := s.putBranches(l, t); err != nil {

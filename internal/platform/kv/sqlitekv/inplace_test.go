@@ -197,3 +197,69 @@ func TestAPowerCutDuringARepairOnAFullDiskCostsNoRow(t *testing.T) {
 		}
 	}
 }
+
+// Release 2.0.0 gave long rows no checksums, so nothing would show that the rest of one is now some other page.
+func TestACutRepairOnAFullDiskGivesALostRowNoOtherBytes(t *testing.T) {
+	t.Parallel()
+	chance, dir := rand.New(rand.NewPCG(7, 8)), create(t)
+	db := open(t, dir, durabletest.Hasty{})
+	for n := range 12 {
+		must(t, db.Commit([]kv.Write{{Key: fmt.Appendf(nil, "i%d", n), Value: bytes.Repeat([]byte{'a' + byte(n)}, 4500)}}))
+	}
+	must(t, db.Erase())
+	pages := db.main.count
+	must(t, db.Close())
+	for page := range pages {
+		damaged := spoiled(t, dir, "store", func(data []byte) []byte { clear(data[page*pageSize:][:512]); return data })
+		rows := contents(t, verified(t, spoiled(t, damaged, "store", sameFile), durabletest.Hasty{}))
+		var cuts []string
+		must(t, verified(t, damaged, crampedDisk(t, damaged, func(disk *durabletest.Disk, op string) {
+			if op == "sync" {
+				cuts = append(cuts, disk.Cut(chance))
+			}
+		})).Close())
+		for _, cut := range cuts {
+			expectSalvaged(t, verified(t, cut, crampedDisk(t, cut, nil)), rows)
+		}
+	}
+}
+
+func TestAFailedWriteDuringARepairOnAFullDiskCostsNoRow(t *testing.T) {
+	t.Parallel()
+	chance := rand.New(rand.NewPCG(9, 10))
+	dir, earlier := worn(t, chance, 4)
+	damaged := spoiled(t, dir, "store", someDamage(chance, earlier, 2))
+	rows := contents(t, verified(t, spoiled(t, damaged, "store", sameFile), durabletest.Hasty{}))
+	for _, failure := range []error{syscall.EIO, syscall.ENOSPC} {
+		for good, left := 0, -1; left < 0; good++ {
+			dir := spoiled(t, damaged, "store", sameFile)
+			disk := crampedDisk(t, dir, nil)
+			left = good
+			disk.Before(func(op, path string) error {
+				if op == "write" && strings.Contains(path, "store.new") {
+					return syscall.ENOSPC
+				}
+				if (op != "write" && op != "sync") || strings.HasSuffix(path, "reserve") {
+					return nil
+				}
+				left--
+				if left < 0 {
+					return failure
+				}
+				return nil
+			})
+			options := optionsIn(dir, disk)
+			options.Repair = func(*DB) error { return nil }
+			if db, err := Open(storeIn(dir), options); err == nil {
+				db.upkeep.Stop()
+				db.Verify()
+				db.Close()
+			}
+			db := verified(t, dir, crampedDisk(t, dir, nil))
+			if damage := db.Damage(); damage.At.IsZero() {
+				t.Fatalf("after %d writes and %v, the damage is no longer reported", good, failure)
+			}
+			expectSalvaged(t, db, rows)
+		}
+	}
+}

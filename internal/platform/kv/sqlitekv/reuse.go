@@ -20,7 +20,8 @@ type stock struct {
 	format int64          // of new cells, which have checksums if any old one does
 	rows   []*stockRow    // by id
 	leaves []stockLeaf    // that hold nothing else, by their first ids
-	live   map[int64]bool // the pages that hold any part of any of them
+	live   map[int64]bool // the pages that hold any part of any of them, or the rest of another row that has no checksum
+	found  []int64        // every leaf that opens
 }
 
 type stockRow struct {
@@ -121,6 +122,7 @@ func (s *stock) readLeaf(number int64, match func(id int64, record []byte) *stoc
 	if err != nil || kindOf(number, page) != tableLeaf {
 		return err
 	}
+	s.found = append(s.found, number)
 	cells := int(binary.BigEndian.Uint16(page[3:]))
 	for i := range cells {
 		at := place{leaf: number, from: int(binary.BigEndian.Uint16(page[8+2*i:]))}
@@ -129,13 +131,14 @@ func (s *stock) readLeaf(number int64, match func(id int64, record []byte) *stoc
 			return err
 		}
 		r := match(id, record)
-		if r == nil {
-			continue
+		if r != nil {
+			r.copies, leaf.rows, leaf.places = append(r.copies, at), append(leaf.rows, r), append(leaf.places, at)
+			s.live[number] = true
 		}
-		r.copies, leaf.rows, leaf.places = append(r.copies, at), append(leaf.rows, r), append(leaf.places, at)
-		s.live[number] = true
-		for _, more := range at.overflow {
-			s.live[more] = true
+		if r != nil || !hasChecksum(record) { // or a crash would bring the row back with whatever was written there
+			for _, more := range at.overflow {
+				s.live[more] = true
+			}
 		}
 	}
 	if cells > 0 && len(leaf.rows) == cells && number > sparesRoot {
@@ -144,7 +147,16 @@ func (s *stock) readLeaf(number int64, match func(id int64, record []byte) *stoc
 	return nil
 }
 
-// readCell fills in the rest of a place.
+// hasChecksum goes by the type of the value in a record's header, where that of a text is odd.
+func hasChecksum(record []byte) bool {
+	var valueType int64
+	for range 4 { // it follows the header's size, and the types of the id and the key
+		valueType, record = cutVarint(record)
+	}
+	return valueType%2 == 1
+}
+
+// readCell fills in the rest of a place. Of a damaged record it returns the start, and notes the bad page too.
 func (s *stock) readCell(page []byte, at *place) (id int64, record []byte, err error) {
 	size, rest := cutVarint(page[at.from:])
 	id, rest = cutVarint(rest)
@@ -156,14 +168,15 @@ func (s *stock) readCell(page []byte, at *place) (id int64, record []byte, err e
 	}
 	for len(record) < int(size) {
 		next := int64(binary.BigEndian.Uint32(rest))
+		at.overflow = append(at.overflow, next)
 		if next <= sparesRoot || next > s.main.count {
-			return id, nil, kv.ErrDamaged
+			return id, record, kv.ErrDamaged
 		}
 		rest = make([]byte, pageRoom)
 		if _, err := s.main.readAnyAge(next, rest); err != nil {
-			return id, nil, err
+			return id, record, err
 		}
-		record, at.overflow = append(record, rest[4:]...), append(at.overflow, next)
+		record = append(record, rest[4:]...)
 	}
 	return id, record[:size], nil
 }
