@@ -93,3 +93,13 @@ A seed runs differently after most changes, so each was run on the source where 
 | `Harsh` 8030863 | The same, and 84c68d45 | It **still failed**, later in its run. That is [fixed](bugs/late-repeats-after-quick-replacements.md). |
 | `Random` 9003118, 9008517; `Harsh` 9005007, 9005727, 9008927, 9009275, 9009434 | 66819eb4 | They pass with the fixes. |
 | `Harsh` 9004697, 9006727, 9001839 | The same | They pass with the narrower excuse for rot, and the change to the wait for rest. |
+
+## Three later changes, read by somebody else
+
+These verdicts rest on reading the differences.
+
+| Changed test or check | Verdict |
+| --- | --- |
+| `ADamagedStoreOnAFullDiskCanBeDeletedFrom` | Sound. It allows one `ErrRestart`, which a salvage with room gives too. The disk is filled again before the restart, and messages are now counted. |
+| `MailStaysProtectedAfterARosterFromTheFuture` | It keeps its old assertion and adds three. But the product promises less: the marks are off until a new grant, so the name says too much. |
+| `runScript` | Stricter for cursors. The excuse for `after_id` covers only a position that was taken before the store knew of its rollback, when nothing could tell. It does excuse a real skip, which `docs/local-api.md` states. |
