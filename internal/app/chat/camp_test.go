@@ -46,7 +46,7 @@ func TestACampIsStartedJoinedUsedAndLeftOnThePage(t *testing.T) {
 		hers.shows("#link", "Camp: 1 nearby")
 		his.until(`find("li", "Water at tent 4").querySelector(".tick.delivered")`)
 		hers.talkTo("bilal")
-		hers.until(`find("#scroll li", "Water at tent 4").textContent.includes("From nearby. Sender last confirmed")`)
+		hers.until(`find("#scroll li", "Water at tent 4").textContent.includes("From nearby. Sender not yet confirmed by relays")`)
 		hers.until(`!find("#scroll li", "Understood").textContent.includes("nearby")`)
 		hers.look("camp-mail")
 
