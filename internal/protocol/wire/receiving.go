@@ -59,6 +59,9 @@ type Greeting struct {
 	Previous StartID // of the start before in the same store, whose link this one ends; zero for a store's first
 	Serial   Serial  // the highest that the store has used or leapt past
 	Leaps    []Leap  // those that this owner has not cleared
+	// Recall takes back the key's refusals up to this serial. Another store may have given those, and this one may have
+	// the keys that it lacked. It is coded at the end of the Hello, where older relays skip it.
+	Recall Serial
 }
 
 func (g *Greeting) Code(c *Coder) {

@@ -37,8 +37,12 @@ type Hello struct {
 func (f *Hello) Code(c *Coder) {
 	c.Bytes(&f.Card)
 	codeOptional(c, &f.Greeting)
-	if c.More() && (c.reading || !f.Named.IsZero()) {
+	recalls := f.Greeting != nil && (c.reading || f.Greeting.Recall != 0)
+	if c.More() && (c.reading || !f.Named.IsZero() || recalls) {
 		c.Time(&f.Named)
+	}
+	if c.More() && recalls {
+		f.Greeting.Recall.Code(c)
 	}
 }
 
