@@ -111,7 +111,7 @@ type Chunks struct {
 	Next    ChunkLink
 	Have    int
 	Waited  bool          // it was granted before its sender had it, so its delay says nothing of the link
-	Mending bool          // its sender has had the whole blob on disk, and is trying to read the rest or get it back
+	Mending bool          // its sender may yet have the rest: it is mending a file that it had, or is still being handed files
 	Wait    time.Duration // the relay is overloaded, and asks for no more grants for this long
 }
 

@@ -105,6 +105,7 @@ var frameTypes = [...]func() Frame{
 	116: blank[ClaimNotice],
 	117: blank[Postpone],
 	118: blank[Knock],
+	119: blank[Owing],
 
 	120: blank[LegacyAcks],
 	121: blank[WantLegacyAcks],

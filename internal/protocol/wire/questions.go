@@ -55,6 +55,7 @@ type Reply struct {
 	Earlier  []Ref
 	Partial  bool    // to a recipient: a former home of its mailbox may have more to hand over
 	Unsure   bool    // to a recipient: the owner is still being given answers, so it may soon know of more
+	Takeover         // to a recipient: whether Earlier may leave letters out
 	Vouches  []Vouch // for a sender, the owner's own proof of the question and of all the fields above
 }
 
@@ -78,7 +79,7 @@ func (f *Reply) CodeUnproved(c *Coder) {
 	List(c, &f.Answers, MaxBatch, (*KeptAnswer).Code)
 	List(c, &f.Cards, MaxRefs, func(card *[]byte, c *Coder) { c.Bytes(card) })
 	List(c, &f.Earlier, MaxEarlier, (*Ref).Code)
-	c.Flags(&f.Partial, &f.Unsure)
+	c.Flags(&f.Partial, &f.Unsure, &f.Incomplete, &f.UnderWay)
 }
 
 // Dispute tells an owner that a signature is false: a recipient says so of a letter, and a sender of an answer. It

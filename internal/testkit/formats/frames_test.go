@@ -70,6 +70,7 @@ func frames() map[string]wire.Frame {
 		"AnswersRequest": &wire.AnswersRequest{Number: 5, Version: 7, Day: answer.Day, From: []byte{1}, Until: []byte{2}, Digest: digest, OnlyCompare: true},
 		"AnswersPage":    &wire.AnswersPage{Number: 5, Until: []byte{2}, Answers: []wire.KeptAnswer{kept}, Cards: cards},
 		"AnswersCopied":  &wire.AnswersCopied{Version: 7},
+		"Owing":          &wire.Owing{Version: 7, Files: true},
 		"ClaimManifest":  &wire.ClaimManifest{Round: 5, Items: []wire.HandedClaim{{Claim: claim, Ack: &kept}}, Cards: cards},
 		"ClaimHoldings":  &wire.ClaimHoldings{Round: 5, Version: 7, Items: []wire.ClaimHolding{{State: wire.ClaimAcked, Acks: []wire.KeptAnswer{kept}}}},
 		"LegacyAcks":     &wire.LegacyAcks{Edition: 5, Items: []wire.LegacyAck{{To: "bilal", Subject: ref.ID, ToKey: route.ToKey, From: "amina", Count: 3}}, Next: []byte{1}},
