@@ -16,6 +16,7 @@ const (
 	RecipientRevoked
 	EnrollerRetired
 	BadCard
+	CatchingUp
 	Reasons // how many there are
 )
 
@@ -31,6 +32,7 @@ var reasonTexts = [Reasons]string{
 	RecipientRevoked: "the recipient's device has been revoked or replaced",
 	EnrollerRetired:  "the enroller of this device has been retired",
 	BadCard:          "no enroller in the roster signed this device's card",
+	CatchingUp:       "the recipient's relay is catching up, and does not yet know who is revoked",
 }
 
 func (r Reason) String() string {
