@@ -44,6 +44,10 @@ func TestAHalfCopiedLogOfAnyReleaseIsNotTakenForWhole(t *testing.T) {
 // runUntilAll runs the relays until something holds of each.
 func (s *site) runUntilAll(what string, holds func(ops.RelayState) bool) {
 	defer s.runRelays(nil)()
+	s.awaitAll(what, holds)
+}
+
+func (s *site) awaitAll(what string, holds func(ops.RelayState) bool) {
 	ctx, b := dt.Context(s), s.roster("newest.roster")
 	for fails := func(r ops.RelayState) bool { return !r.Up || !holds(r) }; ; time.Sleep(20 * time.Millisecond) {
 		if !slices.ContainsFunc(ops.Client{Dial: s.dial, Patience: dt.Patience}.Survey(ctx, b).Seats(0), fails) {

@@ -34,8 +34,11 @@ func TestAnUpgradeFindsMailWhereverAnOlderReleaseKeptIt(t *testing.T) {
 				s.move("data", place)
 				s.runRelays(nil)
 				s.expect(s.device("bilal"), 1, received, halfReceived, saved)
-				if _, err := os.Stat(s.path("c01-a/" + place)); err == nil {
-					s.Error("the old place is still there")
+				s.awaitAll("answers", func(ops.RelayState) bool { return true }) // two can deliver while the third still converts
+				for _, relay := range relayNames {
+					if _, err := os.Stat(s.path(relay + "/" + place)); err == nil {
+						s.Errorf("the old place of %s is still there", relay)
+					}
 				}
 			})
 		})
