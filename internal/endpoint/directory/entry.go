@@ -38,7 +38,7 @@ func readEntry(row []byte) *entry {
 	e := new(entry)
 	if c, err := card.Parse(row); err == nil {
 		e.Records, e.acquaintance = []*card.Card{c}, acquaintance{last: c.Key, met: []roster.Key{c.Key}}
-	} else if row != nil && wire.Unmarshal(row, e) != nil {
+	} else if row != nil && wire.UnmarshalRow(row, e) != nil {
 		return new(entry) // relays have the records
 	}
 	return e

@@ -44,6 +44,8 @@ type listing struct {
 	copies []listed
 }
 
+const mostCopies = len(roster.Cell{}.Relays)
+
 type listed struct {
 	relay roster.Key
 	size  int64
@@ -51,7 +53,7 @@ type listed struct {
 
 func (l *listing) code(c *wire.Coder) {
 	c.Fixed(l.id[:])
-	wire.List(c, &l.copies, len(roster.Cell{}.Relays), func(one *listed, c *wire.Coder) { c.Fixed(one.relay[:]); c.Count(&one.size) })
+	wire.List(c, &l.copies, mostCopies, func(one *listed, c *wire.Coder) { c.Fixed(one.relay[:]); c.Count(&one.size) })
 }
 
 func (l *listing) size() (bytes int64) {
@@ -94,6 +96,11 @@ func loadBags(env *env.Env) *bags {
 	bs := &bags{env: env, bySlot: make(map[pouch.Slot]*bag)}
 	for _, b := range record.Values[bag](env.Store, []byte{rows.BagTable}, nil) {
 		bs.all, bs.bySlot[b.slot], bs.bytes = append(bs.all, b), b, bs.bytes+b.pouch.size()+b.replies.size()
+	}
+	for _, b := range bs.all {
+		if bs.trim(b) { // release 3.0.0 could store too many copies
+			bs.save(b)
+		}
 	}
 	bs.dropPassing()
 	return bs
@@ -161,14 +168,31 @@ func (bs *bags) add(b *bag, l *listing, set pouch.Set) {
 		bs.bytes += l.size()
 		bs.env.Store.Put(b.copyKey(l, one.Relay), one.Sealed)
 	}
+	bs.trim(b)
 	bs.save(b)
 }
 
-func (bs *bags) empty(b *bag, l *listing) {
-	for _, one := range l.copies {
-		bs.env.Store.Delete(b.copyKey(l, one.relay))
+// trim keeps the newest copies of each listing, since nobody takes a longer set. It reports whether any went.
+func (bs *bags) trim(b *bag) (trimmed bool) {
+	for _, l := range []*listing{&b.pouch, &b.replies} {
+		if extra := len(l.copies) - mostCopies; extra > 0 {
+			bs.dropFirst(b, l, extra)
+			trimmed = true
+		}
 	}
-	bs.bytes -= l.size()
+	return trimmed
+}
+
+func (bs *bags) dropFirst(b *bag, l *listing, count int) {
+	for _, one := range l.copies[:count] {
+		bs.env.Store.Delete(b.copyKey(l, one.relay))
+		bs.bytes -= one.size
+	}
+	l.copies = l.copies[count:]
+}
+
+func (bs *bags) empty(b *bag, l *listing) {
+	bs.dropFirst(b, l, len(l.copies))
 	*l = listing{}
 }
 

@@ -166,7 +166,7 @@ func (l *ledger) decode(key string, v wire.Layout) bool {
 	if data == nil {
 		return false
 	}
-	if err := wire.Unmarshal(data, v); err != nil {
+	if err := wire.UnmarshalRow(data, v); err != nil {
 		l.failure = kv.Damaged(fmt.Errorf("the row %q: %w", key, err))
 		return false
 	}

@@ -1,5 +1,10 @@
 package live
 
+import (
+	"fmt"
+	"runtime/debug"
+)
+
 const laterRounds = 64 // of calls that queue further calls, before the loop is let go
 
 // enter begins a turn, unless the host has stopped.
@@ -56,9 +61,19 @@ func (h *Host) Do(f func()) bool {
 	if !h.enter() {
 		return false
 	}
+	defer endOnPanic()
 	f()
 	h.leave()
 	return true
+}
+
+// endOnPanic moves a panic to a goroutine where nobody can recover it, as net/http would for a handler. The loop
+// would then stay locked for good, and unlocking it would go on from half a turn.
+func endOnPanic() {
+	if cause := recover(); cause != nil {
+		go panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack()))
+		select {}
+	}
 }
 
 // Later runs f when the present callback has returned, in call order. Call it on the loop.

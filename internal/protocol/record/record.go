@@ -37,9 +37,13 @@ func Numbered(key []byte, n uint64) []byte { return binary.BigEndian.AppendUint6
 // Number reads back the number at the end of a Numbered key.
 func Number(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
-// Put stores v.
+// Put stores v. A value that would not read back is this program's mistake, and ends it before the store is spoiled.
 func Put(store host.Store, key []byte, v wire.Layout) {
-	store.Put(key, wire.Marshal(make([]byte, 0, 160), v))
+	data, err := wire.MarshalRow(make([]byte, 0, 160), v)
+	if err != nil {
+		panic(fmt.Sprintf("a %T cannot be stored, since it would not parse", v))
+	}
+	store.Put(key, data)
 }
 
 // Get fills v, and reports whether the key is there.
@@ -51,10 +55,10 @@ func Get(store host.Store, key []byte, v wire.Layout) bool {
 	return data != nil
 }
 
-// Read fills v from a stored value. Stores check their own sums, so a value that does not
-// parse is this program's mistake.
+// Read fills v from a stored value. Stores check their own sums, and Put what it writes, so a value that does
+// not parse is this program's mistake.
 func Read(data []byte, v wire.Layout) {
-	if err := wire.Unmarshal(data, v); err != nil {
+	if err := wire.UnmarshalRow(data, v); err != nil {
 		panic(fmt.Sprintf("a stored %T does not parse", v))
 	}
 }

@@ -17,6 +17,7 @@ type Coder struct {
 	buf     []byte
 	reading bool
 	failed  bool
+	stored  bool     // the bytes are a store's row; see MarshalRow
 	omits   omission // how much of the frame a prefix stands for
 	about   subject  // from which a reader fills that in
 }
@@ -48,19 +49,36 @@ func Marshal(dst []byte, v Layout) []byte {
 }
 
 // Unmarshal fills v, whose byte strings then share memory with data.
-func Unmarshal(data []byte, v Layout) error {
-	if _, failed := (Coder{buf: data, reading: true}).run(v); failed {
+func Unmarshal(data []byte, v Layout) error { return Coder{buf: data}.read(v) }
+
+func (c Coder) read(v Layout) error {
+	c.reading = true
+	if _, failed := c.run(v); failed {
 		return ErrMalformed
 	}
 	return nil
 }
 
+// MarshalRow is Marshal for a row of a store. It fails if UnmarshalRow would, since a row that cannot be read
+// would stop its program at every start.
+func MarshalRow(dst []byte, v Layout) ([]byte, error) {
+	dst, failed := Coder{buf: dst, stored: true}.run(v)
+	if failed {
+		return nil, ErrMalformed
+	}
+	return dst, nil
+}
+
+// UnmarshalRow is Unmarshal for a row of a store. The limits on numbers and lengths guard against peers, so they
+// do not apply: a row reads back as it was written.
+func UnmarshalRow(data []byte, v Layout) error { return Coder{buf: data, stored: true}.read(v) }
+
 // More reports whether a further field is there to be coded.
 func (c *Coder) More() bool { return !c.reading || len(c.buf) > 0 }
 
-// Require fails a read whose fields are out of range.
+// Require fails a read, or the writing of a row, whose fields do not fit together.
 func (c *Coder) Require(ok bool) {
-	if c.reading && !ok {
+	if (c.reading || c.stored) && !ok {
 		c.failed, c.buf = true, nil
 	}
 }
@@ -92,7 +110,7 @@ func (c *Coder) Uint(v *uint64) {
 func Int[T ~int | ~int64 | ~uint8](c *Coder, v *T, most T) {
 	wide := uint64(*v)
 	c.Uint(&wide)
-	c.Require(wide <= uint64(most))
+	c.Require(wide <= uint64(most) || c.stored && uint64(T(wide)) == wide)
 	if c.reading && !c.failed {
 		*v = T(wide)
 	}
@@ -156,7 +174,7 @@ func List[T any](c *Coder, items *[]T, most int, code func(*T, *Coder)) {
 	n := len(*items)
 	Int(c, &n, most)
 	if c.reading {
-		c.Require(n <= len(c.buf))
+		c.Require(0 <= n && n <= len(c.buf))
 		if c.failed || n == 0 {
 			return
 		}

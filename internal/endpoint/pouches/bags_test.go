@@ -1,0 +1,51 @@
+package pouches
+
+import (
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/pouch"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/envtest"
+	"tideline.example/driftwood/roster"
+)
+
+func setFor(relays ...byte) pouch.Set {
+	set := pouch.Set{ID: pouch.ID{1}}
+	for _, relay := range relays {
+		set.Copies = append(set.Copies, pouch.Copy{Relay: roster.Key{relay}, Sealed: []byte{relay}})
+	}
+	return set
+}
+
+func expectOneCellsReplies(t *testing.T, bs *bags) {
+	t.Helper()
+	b, stored := bs.all[0], 0
+	replies := bs.read(b, &b.replies, b.replies.copies...)
+	record.Each(bs.env.Store, rows.CarriedTable, func(_, _ []byte) { stored++ })
+	if err := wire.Unmarshal(wire.Marshal(nil, &replies), new(pouch.Set)); err != nil || stored != 3 || bs.bytes != 3 {
+		t.Errorf("it keeps %d replies of %d bytes, and their member's reading of them gives %v", stored, bs.bytes, err)
+	}
+}
+
+func TestRepliesFromSixRelaysLeaveABagThatCanBeHandedOn(t *testing.T) {
+	rig := envtest.New(t, 1)
+	bs := loadBags(rig.Env)
+	b := bs.keep(pouch.Slot{1}, setFor(), fromStick)
+	bs.addReplies(b, setFor(1, 2, 3), time.Time{})
+	bs.addReplies(b, setFor(4, 5, 6), time.Time{})
+	expectOneCellsReplies(t, bs)
+	expectOneCellsReplies(t, loadBags(rig.Env))
+}
+
+func TestABagThatWasStoredWithSixRepliesOpens(t *testing.T) {
+	rig, b := envtest.New(t, 1), &bag{slot: pouch.Slot{1}}
+	for _, one := range setFor(1, 2, 3, 4, 5, 6).Copies {
+		b.replies.copies = append(b.replies.copies, listed{one.Relay, 1})
+		rig.Store.Put(b.copyKey(&b.replies, one.Relay), one.Sealed)
+	}
+	rig.Store.Put(b.key(), wire.Marshal(nil, b))
+	expectOneCellsReplies(t, loadBags(rig.Env))
+}
