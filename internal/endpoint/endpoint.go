@@ -138,6 +138,7 @@ func New(config Config) (*Endpoint, error) {
 	}
 	e.env.Keeper = keeper
 	e.env.Adopt()
+	legacy.Upgrade(config.Store, legacy.Losses{})
 	if err := record.Claim(config.Store, rows.Format); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"sync"
 
+	"tideline.example/driftwood/internal/endpoint/legacy"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
@@ -47,7 +48,7 @@ func (h *held) openMail() (*sqlitekv.DB, error) {
 // take them now stops nothing, and the next start tries again.
 func addChecksums(mail *sqlitekv.DB) error {
 	format, err := mail.Get([]byte{0}) // see record.Claim
-	if err == nil && (format == nil || format[0] == rows.Format) {
+	if err == nil && (format == nil || format[0] == legacy.FormatWithoutFates || format[0] == rows.Format) {
 		err = mail.AddChecksums()
 	}
 	if errors.Is(err, kv.ErrDamaged) && !durable.Full(err) && !durable.ReadOnly(err) {

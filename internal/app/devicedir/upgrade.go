@@ -3,14 +3,12 @@ package devicedir
 import (
 	"crypto/rand"
 	"fmt"
-	"syscall"
-
 	"os"
+	"syscall"
 
 	"tideline.example/driftwood/internal/endpoint/legacy"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/durable"
-	"tideline.example/driftwood/internal/platform/kv"
 	"tideline.example/driftwood/internal/platform/kv/boltfile"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
 	"tideline.example/driftwood/internal/protocol/card"
@@ -20,24 +18,35 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// upgradeStore brings a store of an earlier release to today's format, in one commit. If that fails, the earlier
-// release can still open it.
-func upgradeStore(mail kv.Backend, own *card.Identity) (upgraded bool, err error) {
+// upgradeStore converts a store of an earlier release, in one commit. If that fails, the earlier release can still open
+// it. It reports whether the store was of a release before 3.0.0.
+//
+// A sound store of 3.0.0 is left to the device's start, which also works on a disk that takes no writes.
+func upgradeStore(mail *sqlitekv.DB, own *card.Identity) (upgraded bool, err error) {
 	format, err := mail.Get(record.FormatKey)
-	if err != nil || format == nil || format[0] != legacy.Format {
+	sound := mail.Damage().At.IsZero()
+	if err != nil || format != nil && (format[0] >= rows.Format || format[0] == legacy.FormatWithoutFates && sound) {
 		return false, err
 	}
 	var needs int64
 	device := legacy.Device{Key: own.Key, Random: func(p []byte) { rand.Read(p) }}
-	err = withStore(mail, func(store host.Store) { needs = legacy.Convert(store, device) })
+	err = withStore(mail, func(store host.Store) {
+		switch legacy.FormatOf(store) {
+		case legacy.Format:
+			upgraded, needs = true, legacy.Convert(store, device)
+			fallthrough
+		case legacy.FormatWithoutFates:
+			legacy.Upgrade(store, legacy.Losses{Keys: mail.Damage().Lost, Unnamed: mail.Damage().Unnamed})
+		}
+	})
 	if needs > 0 {
 		return false, fmt.Errorf("its undelivered mail needs %d MiB free: %w", needs>>20+1, syscall.ENOSPC)
 	}
-	return err == nil, err
+	return upgraded && err == nil, err
 }
 
 // upgradeFirstStore is for a folder of 1.0.0, whose identity is converted only after its mail.
-func (h *held) upgradeFirstStore(mail kv.Backend) error {
+func (h *held) upgradeFirstStore(mail *sqlitekv.DB) error {
 	data, err := os.ReadFile(h.path(identityFile))
 	if err != nil {
 		return err
@@ -119,7 +128,7 @@ func (f Folder) Outline() (Outline, error) {
 	}
 	defer mail.Close()
 	format, err := mail.Get(record.FormatKey)
-	return Outline{identity.Name, bundle, format != nil && format[0] >= rows.Format}, err
+	return Outline{identity.Name, bundle, format != nil && format[0] > legacy.Format}, err
 }
 
 func (h *held) outlineFirstRelease() (Outline, error) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 )
 
@@ -34,6 +35,10 @@ func (x *Index) Build(salvaged bool) {
 	for key, s := range record.Values[summary](x.store, []byte{rows.ConversationTable}, nil) {
 		read[string(key[1:])] = s.read
 	}
+	var posts []postRow
+	for key, p := range record.Values[post](x.store, []byte{rows.PostTable}, nil) {
+		posts = append(posts, postRow{proof.MessageID(key[1:]), *p})
+	}
 	x.clear()
 	var old uint64
 	for _, e := range x.allEntries() {
@@ -43,6 +48,9 @@ func (x *Index) Build(salvaged bool) {
 			x.store.Put(oldOrderKey(e.table, e.pos), binary.AppendUvarint(nil, old))
 		}
 		x.add(&e.entry)
+	}
+	for _, former := range posts {
+		x.countMissing(former)
 	}
 	var drafted []string
 	record.Each(x.store, rows.DraftTable, func(id, _ []byte) { drafted = append(drafted, string(id)) })
@@ -54,6 +62,24 @@ func (x *Index) Build(salvaged bool) {
 		x.markRead(id, read[id])
 	}
 	x.store.Put(builtKey, []byte{1})
+}
+
+type postRow struct {
+	id proof.MessageID
+	post
+}
+
+// countMissing keeps a post's messages in its tally though their rows are gone, or it would seem to have reached
+// everyone. Those that damage has taken count as abandoned.
+func (x *Index) countMissing(former postRow) {
+	p, found := x.post(former.id)
+	if !found {
+		return
+	}
+	lost := max(former.left-p.left, 0)
+	p.erased, p.abandoned = former.erased+lost, former.abandoned+lost
+	p.cancelled = max(p.cancelled+p.abandoned, former.cancelled+lost)
+	record.Put(x.store, postKey(former.id), &p)
 }
 
 func (x *Index) clear() {

@@ -28,7 +28,7 @@ type Device struct {
 	Random func([]byte)
 }
 
-// Convert brings an old store that no device has open to today's format. All its writes must reach the disk as one
+// Convert brings an old store that no device has open to FormatWithoutFates. All its writes must reach the disk as one
 // commit. If the disk lacks room it writes nothing, and returns the free bytes that it needs.
 func Convert(store host.Store, d Device) (needs int64) {
 	c := &conversion{Device: d, sender: roster.KeyOf(d.Key), store: store, salvaged: store.Get(rows.Salvaged.Key()) != nil, streams: make(map[string]*stream)}
@@ -52,7 +52,7 @@ func Convert(store host.Store, d Device) (needs int64) {
 		return c.streams[string(name)] != nil && c.streams[string(name)].drafted
 	})
 	store.Put(surveyKey, []byte{1})
-	store.Put(record.FormatKey, []byte{rows.Format})
+	store.Put(record.FormatKey, []byte{FormatWithoutFates})
 	return 0
 }
 
@@ -145,6 +145,7 @@ type waiting struct {
 	pos       uint64
 	enclosure *enclosureRow // nil if it has no blobs
 	delivered bool          // its letter is
+	unknown   bool          // damage has left no sign of whether it is
 }
 
 func (m *waiting) letters() uint64 { return uint64(partsOf(m.TextSize())) }
@@ -170,7 +171,8 @@ func (c *conversion) undelivered() (all []*waiting) {
 	return all
 }
 
-// isWaiting also reads the message's claims. After damage, any one of three signs will do.
+// isWaiting also reads the message's claims. After damage, any one of three signs will do. A message then
+// counts as delivered only on its stream's word, which says nothing of files.
 func (c *conversion) isWaiting(m *waiting) bool {
 	pending := c.store.Get(rows.PositionKey(pendingTable, m.pos)) != nil
 	if c.salvaged && !pending {
@@ -181,7 +183,11 @@ func (c *conversion) isWaiting(m *waiting) bool {
 	if len(enclosure.claims) > 0 && record.Get(c.store, rows.PositionKey(enclosureTable, m.pos), enclosure) {
 		m.enclosure, m.delivered = enclosure, enclosure.delivered && !pending
 	}
-	return pending || m.enclosure != nil
+	if pending || m.enclosure != nil {
+		return true
+	}
+	m.unknown = c.salvaged && (!c.streamTo(m.Peer).known || len(enclosure.claims) > 0)
+	return m.unknown
 }
 
 // text is what the message's letters carried, and reports whether all of that is left.
@@ -245,7 +251,7 @@ func (c *conversion) deliveredAt(m *waiting) []sealing {
 
 func (c *conversion) convert(m *waiting) {
 	text, whole := c.text(m)
-	if !whole { // its old letter may still arrive
+	if !whole || m.unknown { // its old letter may still arrive
 		m.Cancelled, m.Lost = true, true
 		record.Put(c.store, rows.PositionKey(rows.OutboxTable, m.pos), &m.Message)
 		return

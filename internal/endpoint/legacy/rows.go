@@ -11,9 +11,6 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// Format is that of the stores of releases 1.0.0 to 2.1.0.
-const Format = 1
-
 // The old tables that a converted store keeps, each with what names a row.
 const (
 	inSegmentTable  = 'r'            // segment

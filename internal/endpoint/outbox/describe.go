@@ -7,12 +7,14 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 )
 
-// describeRow describes any message of the outbox.
+// describeRow describes any message of the outbox. One that does not wait, and has no stored fate, is shown as abandoned.
 func (o *Outbox) describeRow(pos uint64, row *rows.Message) report.Outgoing {
 	if m := o.waiting[pos]; m != nil {
 		return o.describe(m)
 	}
-	sent := o.withFate(row.Outgoing(pos, report.Delivered), row)
+	ended := *row
+	ended.Lost = row.Lost || (!row.Cancelled && !o.isDelivered(pos, row))
+	sent := o.withFate(ended.Outgoing(pos, report.Delivered), row)
 	sent.Expires = o.parts.Expiry.OnWall(sent.Expires)
 	return sent
 }

@@ -26,6 +26,9 @@ func isTransient(row *rows.Message) bool {
 
 func (o *Outbox) remove(pos uint64, row *rows.Message) {
 	o.env.Store.Delete(rows.PositionKey(rows.OutboxTable, pos))
+	if row.Delivered {
+		o.ledger().add(pos)
+	}
 	if s := o.streams[row.Peer]; s != nil && s.keeping != nil {
 		o.env.Store.Delete(keptKey(row.Peer, pos))
 	}

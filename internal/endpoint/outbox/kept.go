@@ -233,7 +233,8 @@ func (o *Outbox) reopen(m *message) {
 		o.parts.Expiry.Remove(m.row.ExpiresMs, rows.OutboxTable, m.pos)
 	}
 	m.row.ExpiresMs, m.row.Skipped = 0, 0
-	record.Put(store, rows.PositionKey(rows.OutboxTable, m.pos), &m.row)
+	m.list(store)
+	o.ledger().remove(m.pos)
 	m.claims, m.waitingRow = nil, waitingRow{salt: m.salt, ref: m.ref, toKey: m.toKey, writtenAt: m.writtenAt, left: true, unspared: true}
 	o.track(m)
 	m.putLetter(store, make([]byte, m.row.TextSize()+letterOverhead))

@@ -259,7 +259,7 @@ func (o *Outbox) repeat(use keyUse, to string, body []byte, terms report.Terms, 
 			switch sum := o.env.Store.Get(sumKey(use.first + i)); {
 			case bytes.Equal(sum, cancelledSum):
 				sent.State = max(sent.State, report.Cancelled)
-			case bytes.Equal(sum, abandonedSum):
+			case bytes.Equal(sum, abandonedSum), !o.ledger().has(use.first + i):
 				sent.State = report.Abandoned
 			}
 		}

@@ -158,9 +158,15 @@ func (m *message) insert(store host.Store, text []byte, labelSize int) {
 	if len(text) > 0 && store.Get(m.copyKey()) == nil {
 		store.Put(m.copyKey(), text)
 	}
-	record.Put(store, rows.PositionKey(rows.OutboxTable, m.pos), &m.row)
+	m.list(store)
 	m.putLetter(store, make([]byte, labelSize+letterOverhead))
 	m.save(store)
+}
+
+// list writes the row that listings show, as that of a message which has yet to end.
+func (m *message) list(store host.Store) {
+	m.row.Delivered, m.row.SaltToSend = false, m.salt
+	record.Put(store, rows.PositionKey(rows.OutboxTable, m.pos), &m.row)
 }
 
 // state is the message's once its latest rows are on disk.

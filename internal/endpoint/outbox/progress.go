@@ -5,6 +5,7 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
 )
 
@@ -114,6 +115,7 @@ func (o *Outbox) advance(m *message) {
 		return
 	}
 	row := m.row
+	row.Delivered = true
 	for i, a := range row.Fields.Attachments() {
 		if c := m.claimOn(a.Blob); c != nil && c.missed {
 			row.Skipped |= 1 << i
@@ -136,9 +138,8 @@ func (o *Outbox) end(m *message, row rows.Message) {
 		o.parts.Index.Cancelled(m.pos, row.Post)
 	}
 	o.planExpiry(m.pos, &row)
-	if row.Cancelled || row.Skipped != 0 || row.ExpiresMs != 0 {
-		record.Put(store, rows.PositionKey(rows.OutboxTable, m.pos), &row)
-	}
+	row.SaltToSend = letter.Salt{}
+	record.Put(store, rows.PositionKey(rows.OutboxTable, m.pos), &row)
 	if len(m.nearbyAcks) > 0 && !row.Cancelled {
 		o.keep(m)
 	} else if isTransient(&row) {

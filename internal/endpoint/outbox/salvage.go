@@ -5,16 +5,22 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // Salvage makes the outbox consistent when any of its rows may be missing or old. It comes before Load.
 //
-// A message counts as undelivered if either its waiting row or its letter's row is left. Each is sealed again under its
-// own id, by which a recipient knows one that it has had. One whose text is gone is abandoned when its turn comes.
+// A message counts as undelivered unless a row says that it has ended, and none that it waits. Each is sealed again under
+// its own id, by which a recipient knows one that it has had. One whose text is gone is abandoned when its turn comes.
 func (o *Outbox) Salvage() {
 	store, found := o.env.Store, make(map[uint64]*message)
+	for key, row := range record.Values[rows.Message](store, []byte{rows.OutboxTable}, nil) {
+		if pos := record.Number(key); !row.Cancelled && !o.isDelivered(pos, row) {
+			found[pos] = &message{pos: pos, waitingRow: waitingRow{salt: row.SaltToSend, unspared: true}}
+		}
+	}
 	record.Each(store, rows.SealedTable, func(row, value []byte) {
 		var stored sealedRow
 		var l wire.Letter
@@ -39,6 +45,13 @@ func (o *Outbox) Salvage() {
 func (o *Outbox) salvage(m *message) {
 	store, listed := o.env.Store, false
 	m.row, listed = o.rowAt(m.pos)
+	if listed && m.salt == (letter.Salt{}) { // under another id it might arrive twice
+		m.row.Cancelled, m.row.Lost = true, true
+		if m.row.ExpiresMs == 0 {
+			o.planExpiry(m.pos, &m.row)
+		}
+		m.list(store)
+	}
 	if !listed || m.row.Cancelled {
 		store.Delete(rows.PositionKey(rows.WaitingTable, m.pos))
 		store.Delete(rows.PositionKey(rows.SealedTable, m.pos))
@@ -52,6 +65,9 @@ func (o *Outbox) salvage(m *message) {
 		m.name(o.key(), m.text(store))
 	default:
 		o.env.Host.Random(m.ref.ID[:]) // no text has this id, so the message is abandoned
+	}
+	if m.row.SaltToSend != m.salt {
+		m.list(store)
 	}
 	m.left = true
 	if m.stage < acknowledged {

@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -117,8 +118,11 @@ type Message struct {
 	Post      proof.MessageID // zero unless it went to a team or a list
 	Salt      [8]byte
 	Letter    proof.MessageID // by which its recipient reports it if it cannot be opened; zero if that is ID
+	Delivered bool
 	Cancelled bool
-	Lost      bool // it is cancelled because damage has cost some of its letters
+	Lost      bool // it is cancelled because damage has cost some of its letters, or all word of its fate
+	// SaltToSend is the salt of its id, until it ends. With it, this row and the text are enough to send it again.
+	SaltToSend letter.Salt
 }
 
 func (m *Message) Code(c *wire.Coder) {
@@ -131,7 +135,7 @@ func (m *Message) Code(c *wire.Coder) {
 	if c.More() {
 		m.Fields.Code(c)
 		wire.Int(c, &m.Fate, label.Incomplete)
-		c.Flags(&m.Unparsed, &m.Late, &m.Cancelled, &m.KeyChanged, &m.Lost)
+		c.Flags(&m.Unparsed, &m.Late, &m.Cancelled, &m.KeyChanged, &m.Lost, &m.Delivered)
 		c.Count(&m.ExpiresMs)
 	}
 	if c.More() {
@@ -160,9 +164,9 @@ func (m *Message) Code(c *wire.Coder) {
 	if renamed {
 		c.Fixed(m.Letter[:])
 	}
-	long, trailed := m.LongID != [16]byte{}, m.Trail != [8]byte{}
+	long, trailed, underWay := m.LongID != [16]byte{}, m.Trail != [8]byte{}, m.SaltToSend != letter.Salt{}
 	if c.More() {
-		c.Flags(&long, &trailed, &m.Nearby)
+		c.Flags(&long, &trailed, &m.Nearby, &underWay)
 	}
 	if long {
 		c.Fixed(m.LongID[:])
@@ -172,6 +176,9 @@ func (m *Message) Code(c *wire.Coder) {
 	}
 	if m.Nearby {
 		c.Count(&m.ConfirmedMs)
+	}
+	if underWay {
+		c.Fixed(m.SaltToSend[:])
 	}
 }
 

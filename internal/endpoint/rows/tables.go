@@ -5,7 +5,7 @@ import (
 )
 
 // Format is the version of the store's layout.
-const Format = 2
+const Format = 3
 
 // The store's tables, each with what names a row.
 const (
@@ -49,11 +49,12 @@ const (
 	DealTable    = 0xa9 // one row; see package ways
 )
 
-// The outbox's tables of mail that is under way. Package outbox declares their rows.
+// The outbox's tables of how far its mail has come. Package outbox declares their rows.
 const (
 	WaitingTable   = 0x80 // position of a message that is not delivered
 	SealedTable    = 0x81 // the same; it holds the message's letter
 	AddresseeTable = 0x82 // name of a recipient
+	DeliveredTable = 0x83 // last position of a span of delivered messages whose own rows do not say so
 )
 
 // The inbox's tables of what it has decided. Package inbox declares their rows.

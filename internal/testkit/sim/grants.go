@@ -15,6 +15,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/keytree"
 	"tideline.example/driftwood/internal/protocol/letter"
+	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -31,6 +32,7 @@ const seedMark = "\xdfseed"
 func (d *Device) plantSeed() {
 	seed := sha256.Sum256(d.Identity.Key) // nobody is seized here, so it need not be drawn
 	grants.FirstRows(keytree.Key(seed[:]), d.Disk.Fill)
+	d.Disk.Fill(record.FormatKey, []byte{rows.Format})
 	d.Disk.Fill([]byte(seedMark), []byte{1})
 }
 
