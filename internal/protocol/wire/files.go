@@ -1,6 +1,10 @@
 package wire
 
-import "tideline.example/driftwood/roster"
+import (
+	"slices"
+
+	"tideline.example/driftwood/roster"
+)
 
 // A Claim asks a recipient's owners to keep a blob that one message names. Its id is a hash of the sender's key,
 // the message's id and the blob, and its ack is an Answer to that id. Package letter signs and checks it.
@@ -36,6 +40,7 @@ type OfferClaim struct {
 	Nonce uint64  // if not 0, an owner also says, and proves, what it still lacks
 	Ack   *Answer // of the message, once the sender has it: an owner holds a claim only beside that or the letter
 	Card  []byte  // the sender's, added by the entry relay
+	Body  bool    // the blob is the message's text, which has quotas of its own
 }
 
 func (f *OfferClaim) Code(c *Coder) {
@@ -43,6 +48,9 @@ func (f *OfferClaim) Code(c *Coder) {
 	c.Uint(&f.Nonce)
 	codeOptional(c, &f.Ack)
 	c.Bytes(&f.Card)
+	if c.More() && (c.reading || f.Body) {
+		c.Flags(&f.Body)
+	}
 }
 
 // LentBlobs is how many of one sender's blobs an owner takes at a time past a full quota.
@@ -104,6 +112,7 @@ type ClaimManifest struct {
 type HandedClaim struct {
 	Claim Claim
 	Ack   *KeptAnswer // of its message, if the letter no longer waits
+	Body  bool        // as in OfferClaim. It is coded at the end of the manifest, where older relays skip it.
 }
 
 func (f *ClaimManifest) Code(c *Coder) {
@@ -113,6 +122,11 @@ func (f *ClaimManifest) Code(c *Coder) {
 		codeOptional(c, &item.Ack)
 	})
 	codeCards(c, &f.Cards)
+	if c.More() && (c.reading || slices.ContainsFunc(f.Items, func(item HandedClaim) bool { return item.Body })) {
+		for i := range f.Items {
+			c.Flags(&f.Items[i].Body)
+		}
+	}
 }
 
 // ClaimHoldings answers a ClaimManifest item for item, once what it describes is on disk.
