@@ -8,6 +8,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/links"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -29,6 +30,7 @@ type History struct {
 	learnedNow bool // it has found in this run that it went back
 	// Until vigilUntil no owner counts as away. The lost store's last acks may still be at one owner alone.
 	vigilUntil time.Duration
+	twinGone   host.Alarm
 }
 
 // past is the part of a History that is stored.
@@ -46,6 +48,8 @@ type past struct {
 	unconfirmed              bool   // it is marked as having gone back, and two owners have yet to answer its greeting
 	untraced                 uint64 // the last position from the first release, which kept no id of a deleted message
 	inherited                uint64 // the position of the last message that an earlier release took
+
+	twinSplit wire.Serial // where its latest leap had ended when a twin was first seen; zero with no twin
 }
 
 // wariness says which letters the device asks the owners about.
@@ -69,6 +73,9 @@ func (p *past) Code(c *wire.Coder) {
 	if c.More() {
 		c.Uint(&p.inherited)
 		p.brokeAt.Code(c)
+	}
+	if c.More() {
+		p.twinSplit.Code(c)
 	}
 }
 
@@ -140,6 +147,9 @@ func (h *History) start() {
 	if h.wariness == undated && in.serials.previous == (wire.StartID{}) {
 		h.vigilUntil = in.env.Now() + timers.Vigil
 	}
+	if h.Twinned() {
+		h.seeTwin()
+	}
 	h.followTime()
 }
 
@@ -163,6 +173,8 @@ func (h *History) wentBack(serial wire.Serial) {
 	in := h.in
 	fork := in.serials.note(serial, in.now(), in.env.Chance)
 	if h.Copied() && h.learnedNow {
+		h.seeTwin()
+		in.hooks.Changed()
 		return // or two live copies would leap over each other for ever
 	}
 	in.env.Log.Warn("this device was restored from a backup, or copied")
@@ -292,6 +304,7 @@ func (in *Inbox) takeTwin(way Way) {
 	}
 	h.toldOfTwin, h.copiedWhen = nil, in.env.Host.Clock().Wall
 	h.save()
+	h.seeTwin()
 	in.hooks.Changed()
 }
 

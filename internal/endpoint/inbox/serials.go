@@ -33,7 +33,8 @@ type serials struct {
 	// A start's id lets the owners tell a restart from a second copy.
 	current, previous wire.StartID
 
-	startedAt uint64 // the inbox's position; not stored
+	startedAt uint64      // the inbox's position; not stored
+	leaptTo   wire.Serial // the end of this run's latest leap; not stored
 	unsaved   bool
 }
 
@@ -79,6 +80,7 @@ func (s *serials) flush() {
 
 func (s *serials) leapPast(serial wire.Serial, now wire.Date, chance host.Chance) {
 	s.last = max(s.last, min(max(serial, wire.Serial(now)), highestLeap)) + 1 + wire.Serial(chance.Uint64N(leapSpread))
+	s.leaptTo = s.last
 }
 
 // start makes this start's id and leap.

@@ -26,6 +26,7 @@ type survey struct {
 	stranded bool
 
 	lost  wire.Leap // the serials to look among; zero when there is nothing to do
+	then  wire.Leap // those to look among afterwards, if any
 	pages []page
 
 	asked   Way // that was asked last, until it replies
@@ -61,6 +62,9 @@ func (s *survey) Code(c *wire.Coder) {
 		c.Name(&p.after)
 		c.Flags(&p.last, &p.partial)
 	})
+	if c.More() {
+		s.then.Code(c)
+	}
 }
 
 func loadLostSurvey(in *Inbox) *survey {
@@ -126,8 +130,9 @@ func (s *survey) next() {
 	open := slices.DeleteFunc(in.owners.ways(), func(way Way) bool { owner, _ := way.Owner(); return s.pageOf(owner).last })
 	finished := len(slices.DeleteFunc(slices.Clone(s.pages), func(p page) bool { return !p.last || p.partial || len(p.alone) > 0 }))
 	if finished >= 2 && !s.stranded && (len(open) == 0 || s.unheard > 0) {
-		s.lost, s.pages, s.unheard = wire.Leap{}, nil, 0
+		s.lost, s.then, s.pages, s.unheard = s.then, wire.Leap{}, nil, 0
 		s.save()
+		s.resume()
 		return
 	}
 	if len(open) == 0 || (finished >= 2 && s.stranded) {

@@ -14,8 +14,9 @@ const SurveyLife = 10 * time.Second
 // CopiedDevice is how long a relay tells operators of a device after its two copies last answered together.
 const CopiedDevice = time.Hour
 
-// TwinNotice is how often each of those copies is told of the other.
-const TwinNotice = time.Hour
+// TwinNotice is how often each of those copies is told of the other, at most. That is once in each round of
+// housekeeping, so that a copy can tell when the other has stopped.
+const TwinNotice = Housekeeping / 2
 
 // AfterQuestion is how long a recipient has to ask for a refused blob, once it has been reminded of it.
 const AfterQuestion = 3 * time.Second

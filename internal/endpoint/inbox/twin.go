@@ -1,0 +1,32 @@
+package inbox
+
+import (
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A twin is another running copy of this store. It may take any letter, so nothing that this copy finds out stays true
+// while both run. Once there is no more sign of it, this store counts as having gone back, and looks for what it lacks.
+
+// Twinned reports whether a twin may be taking mail now.
+func (h *History) Twinned() bool { return h.twinSplit != 0 }
+
+// seeTwin follows each sign of a twin.
+func (h *History) seeTwin() {
+	if !h.Twinned() {
+		h.twinSplit = max(h.in.serials.leaptTo, 1)
+		h.save()
+	}
+	h.in.env.After(&h.twinGone, timers.TwinGone, h.outliveTwin)
+}
+
+// outliveTwin surveys each side of the split by itself. An owner lists only the highest ack of each name, so this
+// store's own would hide those of a twin that had started before it.
+func (h *History) outliveTwin() {
+	in, split := h.in, h.twinSplit
+	h.twinSplit = 0
+	in.serials.note(in.serials.last+1, in.now(), in.env.Chance)
+	in.lost.then = wire.Leap{First: 1, Last: split}
+	h.rollBack(wire.Leap{First: split + 1, Last: in.serials.last}, false)
+	h.announce()
+}
