@@ -67,7 +67,7 @@ func (as *answers) sign(s subject) *wire.Answer {
 	in := as.in
 	today := wire.DayOf(in.now().Time())
 	a, made := as.made.Get(s)
-	if !made || a.Day != today {
+	if !made || a.Day != today || (s.kind == wire.Refused && a.Serial <= in.serials.noted) {
 		a = &wire.Answer{Kind: s.kind, From: s.from, To: in.env.Identity.Name, ToKey: in.keyID, Ref: s.ref, Serial: in.serials.next(), Day: today}
 		if from := in.ledger.correspondent(s.from); s.kind == wire.Acked && from.last == s.ref.ID {
 			a.RunSum = from.runSum

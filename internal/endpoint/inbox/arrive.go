@@ -100,7 +100,7 @@ func (in *Inbox) takeLetter(way Way, f *wire.Deliver) {
 		if first {
 			way.Account(f, links.Unchecked)
 		}
-	case in.ledger.refused(l.From, ref):
+	case in.stillRefuses(l.From, ref):
 		in.accountRepeat(way, f, first, false)
 		in.answers.refuse(l.From, ref, way)
 	case l.Form == wire.KeyAsk || l.Form == wire.KeyGrant:
@@ -256,7 +256,7 @@ func (in *Inbox) takeNotice(way Way, f *wire.Offer) {
 			in.answers.ack(from, ref, way)
 		case h != nil:
 			in.heardAgain(h, way, false)
-		case in.ledger.refused(from, ref):
+		case in.stillRefuses(from, ref):
 			in.answers.refuse(from, ref, way)
 		default:
 			lacked = append(lacked, ref)

@@ -174,7 +174,7 @@ func (in *Inbox) missingFrom(q *queue, h *held, list *listing, way Way) (missing
 			if way != nil && !in.answers.isFresh(q.name, ref.ID) {
 				in.answers.ack(q.name, ref, way)
 			}
-		case in.ledger.refused(q.name, ref):
+		case in.stillRefuses(q.name, ref):
 			if way != nil && len(list.refs) == wire.MaxEarlier {
 				in.answers.refuse(q.name, ref, way)
 			}

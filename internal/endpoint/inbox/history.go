@@ -180,6 +180,10 @@ func (h *History) wentBack(serial wire.Serial) {
 	in.env.Log.Warn("this device was restored from a backup, or copied")
 	h.restoredWhen = in.env.Host.Clock().Wall
 	h.rollBack(fork.lost, in.counts.LastMessage() > fork.position)
+	for _, way := range in.owners.ways() { // the greeting recalls what the lost store has refused
+		owner, _ := way.Owner()
+		way.Send(&wire.Hello{Greeting: h.Greeting(owner)})
+	}
 	h.announce()
 }
 
@@ -351,7 +355,7 @@ func (in *Inbox) believe(a *wire.Answer) (news bool) {
 		in.unlink(a.From, a.Ref.ID)
 		in.reportLost(a.From)
 	default:
-		in.ledger.refuse(a.From, a.Ref)
+		in.ledger.refuse(a.From, a.Ref, 0)
 	}
 	in.Review(a.From)
 	return true

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"hash"
 
 	"tideline.example/driftwood/internal/endpoint/rows"
@@ -103,6 +104,7 @@ func refusedKey(from string, ref wire.Ref) []byte {
 	return ref.Append(rows.NamePrefix(rows.RefusedTable, from))
 }
 
+// refused reports whether this store or another has refused a letter.
 func (l ledger) refused(from string, ref wire.Ref) bool {
 	return l.store.Get(refusedKey(from, ref)) != nil
 }
@@ -114,7 +116,17 @@ func (l ledger) refusedAnySealing(from string, ref wire.Ref) (refused bool) {
 	return refused
 }
 
-func (l ledger) refuse(from string, ref wire.Ref) { l.store.Put(refusedKey(from, ref), []byte{0}) }
+// refuse notes a refusal. Since is serials.noted if this store has tried the letter itself, and otherwise zero.
+func (l ledger) refuse(from string, ref wire.Ref, since wire.Serial) {
+	l.store.Put(refusedKey(from, ref), binary.AppendUvarint(nil, uint64(since)))
+}
+
+// stillRefuses reports whether a letter may be refused again untried. A refusal speaks only for the keys of the store that
+// gave it, so it lapses when the device finds that it went back. An ask or a grant is never read twice.
+func (in *Inbox) stillRefuses(from string, ref wire.Ref) bool {
+	since, size := binary.Uvarint(in.env.Store.Get(refusedKey(from, ref)))
+	return size > 0 && (ref.IsKeyLetter() || wire.Serial(since) == in.serials.noted)
+}
 
 // claimAnswer is how another store answered a claim, or a former phone.
 func (l ledger) claimAnswer(from string, claim wire.ID) (kind wire.AnswerKind, answered bool) {

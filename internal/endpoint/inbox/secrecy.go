@@ -16,7 +16,7 @@ func (in *Inbox) takeKeyLetter(way Way, f *wire.Deliver, ref wire.Ref, from *car
 		return
 	}
 	way.Account(f, links.Needed)
-	in.ledger.refuse(from.Name, ref)
+	in.ledger.refuse(from.Name, ref, 0)
 	in.answers.refuse(from.Name, ref, way)
 }
 

@@ -111,7 +111,7 @@ func (s *serials) dropOne() {
 }
 
 func (s *serials) greeting(owner roster.Key) *wire.Greeting {
-	g := &wire.Greeting{Start: s.current, Previous: s.previous, Serial: s.last}
+	g := &wire.Greeting{Start: s.current, Previous: s.previous, Serial: s.last, Recall: s.noted}
 	for _, l := range s.leaps {
 		if !slices.Contains(l.clearedBy, owner) {
 			g.Leaps = append(g.Leaps, l.Leap)

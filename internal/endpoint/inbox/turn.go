@@ -181,13 +181,13 @@ func (in *Inbox) decide(q *queue, h *held) state {
 
 func (in *Inbox) refuse(q *queue, h *held) {
 	in.env.Log.Warn("a letter does not open", "from", q.name)
-	in.ledger.refuse(q.name, h.ref)
+	in.ledger.refuse(q.name, h.ref, in.serials.noted)
 	in.noteAnswered(q, h)
 	if !q.hasOpened(h.ref) {
 		// A sound letter may bear the same id. Only those that will be shown must learn of it before their turn.
 		q.listAfreshFor(func(other *held) bool { return other.contents != falseSeal })
 		after := h.letter.After
-		if extendsGap := in.ledger.refused(q.name, after) && !in.ledger.knows(q.name, after.ID); !extendsGap {
+		if extendsGap := in.stillRefuses(q.name, after) && !in.ledger.knows(q.name, after.ID); !extendsGap {
 			in.addGap(q.name, true)
 		}
 	}
