@@ -3,6 +3,7 @@ package relay_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -86,21 +87,27 @@ func TestAFileIsKeptUntilItsClaimAndItsMessageAreAcknowledged(t *testing.T) {
 	}
 }
 
-func TestAFileWhoseLetterWasRefusedIsGivenUpAfterThreeDays(t *testing.T) {
+func TestARefusedLetterAndItsFileAreKeptUntilTheRefusalExpires(t *testing.T) {
 	p := takePhoto(t)
 	p.answer(wire.Refused, p.letter())
-	p.Burn(p.to.Home()[0])
-	p.Publish()
-	sim.AwaitSettled(p.Network) // nobody would take the claim, so it is owed to nobody
-	p.Skip(2 * day)
-	p.Run(minute)
-	if p.keepers() != 2 {
-		t.Errorf("%d owners keep the file for a new sealing", p.keepers())
+	pass := func(days time.Duration) {
+		p.Skip(days * day)
+		p.Renew()
+		p.Publish()
+		p.Run(minute)
 	}
-	p.Skip(2 * day)
-	p.Run(minute)
-	if p.keepers() != 0 {
-		t.Errorf("%d owners keep the file", p.keepers())
+	pass(15)
+	p.Burn(p.to.Home()[0]) // its replacement must not begin the 30 days afresh
+	p.Publish()
+	sim.AwaitSettled(p.Network)
+	pass(14)
+	if holders := holdersOf(p.to.Home(), p.photo); p.keepers() != 3 || holders != 3 {
+		t.Errorf("after 29 days %d owners keep the letter, and %d the file", holders, p.keepers())
+	}
+	pass(3)
+	pass(4)
+	if holders := holdersOf(p.to.Home(), p.photo); p.keepers() != 0 || holders != 0 {
+		t.Errorf("after 36 days %d owners keep the letter, and %d the file", holders, p.keepers())
 	}
 }
 

@@ -16,10 +16,14 @@ type messageState uint8
 const (
 	absent messageState = iota
 	waiting
+	// A letter that is refused keeps its blobs, since a restored phone may open it.
+	unopened
 	acknowledged
 	// A converted claim stands alone, since its letter may have been delivered before the conversion.
 	notNeeded
 )
+
+func (c *claim) hasLetter() bool { return c.message == waiting || c.message == unopened }
 
 // place is that of the claim's message.
 func (c *claim) place() mailbox.Place {
@@ -27,13 +31,16 @@ func (c *claim) place() mailbox.Place {
 }
 
 func (t *Table) findMessage(c *claim) messageState {
+	letters, ref := t.Mail.Mailbox(c.to()).Pair(c.Route.From), c.place().Ref
 	switch {
 	case c.Form == wire.Converted:
 		return notNeeded
-	case t.Mail.HoldsMessage(c.place()):
+	case letters[0].HoldsMessage(ref):
 		return waiting
 	case t.messageAck(c) != nil:
 		return acknowledged
+	case letters[1].HoldsMessage(ref):
+		return unopened
 	}
 	return absent
 }
@@ -73,28 +80,33 @@ func (t *Table) acksEnding(c *claim) (acks []wire.KeptAnswer) {
 }
 
 // PinsAck implements mailbox.Pins.
-func (t *Table) PinsAck(to mailbox.Address, id wire.ID) bool {
-	return slices.ContainsFunc(t.byID.Of(id), func(c *claim) bool { return c.to() == to })
+func (t *Table) PinsAck(to mailbox.Address, from string, id wire.ID) bool {
+	return t.bySubject.Of(subject{to, from, id}) != nil
 }
 
 // LetterAdded implements mailbox.Observer.
-func (t *Table) LetterAdded(_ *mailbox.Queue, e mailbox.Entry) { t.followMessage(e.Ref.ID) }
+func (t *Table) LetterAdded(q *mailbox.Queue, e mailbox.Entry) { t.followLetter(q, e) }
 
 // LetterRemoved implements mailbox.Observer.
-func (t *Table) LetterRemoved(_ *mailbox.Queue, e mailbox.Entry) { t.followMessage(e.Ref.ID) }
+func (t *Table) LetterRemoved(q *mailbox.Queue, e mailbox.Entry) { t.followLetter(q, e) }
 
-func (t *Table) followMessage(id wire.ID) {
-	for _, c := range t.byID.Of(id) {
-		wasNeeded := c.isNeeded()
-		c.message, c.audited = t.findMessage(c), false
-		if c.short && c.isNeeded() != wasNeeded {
-			t.followShortfall()
-		}
-		if c.promised() {
-			t.owe(c, t.cellOwed(c))
-		}
-		t.tryToHold(c)
+func (t *Table) followLetter(q *mailbox.Queue, e mailbox.Entry) {
+	s := subject{q.Mailbox().Address(), q.From(), e.Ref.ID}
+	if t.bySubject.Of(s) != nil && !q.HoldsOtherSealing(e.Ref) {
+		t.sweep(job{"follow a letter", s}, t.bySubject.at(s), fewClaims, t.followMessage)
 	}
+}
+
+func (t *Table) followMessage(c *claim) {
+	wasNeeded := c.isNeeded()
+	c.message, c.audited = t.findMessage(c), false
+	if c.short && c.isNeeded() != wasNeeded {
+		t.followShortfall()
+	}
+	if c.promised() {
+		t.owe(c, t.cellOwed(c))
+	}
+	t.tryToHold(c)
 }
 
 // AnswerChanged implements mailbox.Observer. It is how an owner gives up a claim whose message is here.
@@ -103,12 +115,17 @@ func (t *Table) AnswerChanged(k mailbox.Kept) {
 	if a.Kind == wire.FileCame || a.Kind == wire.FileMissed {
 		t.followRefused(a.Ref.ID)
 	}
-	t.followMessage(a.Ref.ID)
-	for _, c := range slices.Clone(t.byID.Of(a.Ref.ID)) {
-		if acks := t.acksEnding(c); acks != nil && t.has(c) {
-			t.drop(c)
-			t.followEnd(c, acks)
-		}
+	s := subject{mailbox.Address{Name: a.To, Key: a.ToKey}, a.From, a.Ref.ID}
+	if a.Kind != wire.Refused && t.bySubject.Of(s) != nil {
+		t.sweep(job{"follow an ack", s}, t.bySubject.at(s), fewClaims, t.followAcks)
+	}
+}
+
+func (t *Table) followAcks(c *claim) {
+	t.followMessage(c)
+	if acks := t.acksEnding(c); acks != nil {
+		t.drop(c)
+		t.followEnd(c, acks)
 	}
 }
 

@@ -25,7 +25,7 @@ func (t *Table) HeldFor(to mailbox.Address, link *mesh.Contact) (first, others [
 	const mostClaims = 1024
 	all := t.byName.Of(to.Name)
 	held := slices.DeleteFunc(slices.Clone(all[:min(len(all), mostClaims)]), func(c *claim) bool {
-		return c.to() != to || c.state() != wire.ClaimHeld
+		return c.to() != to || c.state() != wire.ClaimHeld || c.message == unopened
 	})
 	slices.SortStableFunc(held, func(a, b *claim) int { return cmp.Compare(a.Date, b.Date) })
 	heads := make(map[string]wire.ID)

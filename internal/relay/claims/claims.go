@@ -19,7 +19,6 @@ import (
 	"tideline.example/driftwood/internal/platform/recent"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/letter"
-	"tideline.example/driftwood/internal/protocol/lists"
 	"tideline.example/driftwood/internal/protocol/proof"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -60,11 +59,14 @@ type Table struct {
 	pairs *proof.Pairs
 
 	// A message that is sealed for another key, or under another date, has another claim with the same id.
-	claims map[wire.Ref]*claim
-	byID   lists.Map[wire.ID, *claim] // each claim is under its own id, and its message's
-	byBlob lists.Map[wire.Blob, *claim]
-	byName lists.Map[string, *claim] // the recipient's
-	count  uint64                    // of admissions, which gives claims an order
+	claims    map[wire.Ref]*claim
+	all       line
+	bySubject index[subject] // each claim is under its own id, and its message's
+	byBlob    index[wire.Blob]
+	byName    index[string] // the recipient's
+	bySender  index[roster.Key]
+	count     uint64 // of admissions, which gives claims an order
+	sweeps    sweeps
 	quotas
 	couriers   map[*mesh.Peer]*courier
 	recipients map[string]*recipient
@@ -130,7 +132,8 @@ func Load(config Config) *Table {
 		claims:   make(map[wire.Ref]*claim),
 		couriers: make(map[*mesh.Peer]*courier), recipients: make(map[string]*recipient), refused: recent.New[wire.ID, *claim](1 << 10),
 	}
-	t.short = make(claimSet)
+	t.short, t.sweeps.byJob = make(claimSet), make(map[job]*sweep)
+	t.bySubject, t.byBlob, t.byName, t.bySender = make(index[subject]), make(index[wire.Blob]), make(index[string]), make(index[roster.Key])
 	t.blobs = blobstore.Open(t.Node, t.Mesh, t.Files, t.limits.DiskReserve, t)
 	for _, stored := range record.Values[row](t.Node.Store, []byte{node.ClaimTable}, nil) {
 		c := &claim{row: *stored, ref: letter.ClaimRef(stored.sender, &stored.Claim)}
@@ -138,7 +141,7 @@ func Load(config Config) *Table {
 		t.enter(c)
 		t.charge(c, true)
 	}
-	promised := slices.DeleteFunc(t.inOrder(), func(c *claim) bool { return !c.promised() })
+	promised := slices.DeleteFunc(slices.Clone(t.all), func(c *claim) bool { return !c.promised() })
 	for _, c := range promised {
 		c.copy.Promised(c.held)
 	}
@@ -150,7 +153,7 @@ func Load(config Config) *Table {
 		}
 	}
 	t.blobs.Start()
-	for _, c := range t.inOrder() {
+	for _, c := range slices.Clone(t.all) {
 		// A store that was merged may have had the acks in one part, and the claim in the other.
 		if t.acksEnding(c) != nil {
 			t.drop(c)
@@ -183,10 +186,6 @@ func anyOf(claims iter.Seq[*claim], matches func(*claim) bool) bool {
 	return false
 }
 
-func (t *Table) inOrder() []*claim {
-	return slices.SortedFunc(maps.Values(t.claims), byOrder)
-}
-
 func byOrder(a, b *claim) int { return cmp.Compare(a.order, b.order) }
 
 func (t *Table) enter(c *claim) {
@@ -194,10 +193,12 @@ func (t *Table) enter(c *claim) {
 	t.count++
 	c.order, c.owedTo, c.copy, c.box = t.count, -1, t.blobs.Use(c.Blob), t.Mail.Retain(c.to())
 	t.claims[c.ref] = c
-	t.byID.Add(c.ref.ID, c)
-	t.byID.Add(c.Message, c)
-	t.byBlob.Add(c.Blob, c)
-	t.byName.Add(c.Route.To, c)
+	t.all = append(t.all, c)
+	t.bySubject.add(c.subject(c.ref.ID), c)
+	t.bySubject.add(c.subject(c.Message), c)
+	t.byBlob.add(c.Blob, c)
+	t.byName.add(c.Route.To, c)
+	t.bySender.add(c.sender, c)
 }
 
 func (t *Table) has(c *claim) bool { return t.claims[c.ref] == c }
@@ -206,10 +207,12 @@ func (t *Table) save(c *claim) { record.Put(t.Node.Store, rowKey(c.ref), &c.row)
 
 func (t *Table) drop(c *claim) {
 	delete(t.claims, c.ref)
-	t.byID.Remove(c.ref.ID, c)
-	t.byID.Remove(c.Message, c)
-	t.byBlob.Remove(c.Blob, c)
-	t.byName.Remove(c.Route.To, c)
+	t.all = t.all.without(c)
+	t.bySubject.remove(c.subject(c.ref.ID), c)
+	t.bySubject.remove(c.subject(c.Message), c)
+	t.byBlob.remove(c.Blob, c)
+	t.byName.remove(c.Route.To, c)
+	t.bySender.remove(c.sender, c)
 	t.charge(c, false)
 	t.endLoan(c)
 	t.endShort(c)
@@ -262,26 +265,32 @@ func (c *claim) state() wire.ClaimState {
 
 // BlobSynced implements blobstore.Observer.
 func (t *Table) BlobSynced(b wire.Blob) {
-	for _, c := range t.byBlob.Of(b) {
-		t.tryToHold(c)
-	}
+	t.sweep(job{"hold", b}, t.byBlob.at(b), claimsATurn, t.tryToHold)
 }
 
-// GiveUpRoom implements blobstore.Observer. What is set aside goes sooner for room, as letters do.
+// GiveUpRoom implements blobstore.Observer. What is set aside goes sooner for room, as letters do. It returns what it
+// has freed at once, and may free more afterwards.
 func (t *Table) GiveUpRoom(bytes int64) (freed int64) {
-	for _, c := range t.inOrder() {
-		if freed >= bytes {
-			break
-		}
+	t.sweep(job{what: "make room"}, t.everyClaim, claimsATurn, func(c *claim) {
 		sharers := t.byBlob.Of(c.Blob)
-		if len(sharers) > 0 && sharers[0] == c && !slices.ContainsFunc(sharers, func(c *claim) bool { return !c.box.SetAside() }) {
-			freed += c.Blob.Size
-			for _, sharer := range slices.Clone(sharers) {
-				t.drop(sharer)
-			}
+		if bytes <= 0 || sharers[0] != c || slices.ContainsFunc(sharers, func(c *claim) bool { return !c.box.SetAside() }) {
+			return
 		}
-	}
+		bytes -= c.Blob.Size
+		t.sweep(job{"drop", c.Blob}, t.byBlob.at(c.Blob), fewClaims, t.dropIfAside)
+		if t.byBlob.Of(c.Blob) == nil {
+			freed += c.Blob.Size
+		}
+	})
 	return freed
+}
+
+func (t *Table) everyClaim() line { return t.all }
+
+func (t *Table) dropIfAside(c *claim) {
+	if c.box.SetAside() {
+		t.drop(c)
+	}
 }
 
 func (t *Table) fetchFromCell(c *claim, cell int) {
@@ -292,34 +301,16 @@ func (t *Table) fetchFromCell(c *claim, cell int) {
 
 // Purged implements mailbox.Pins.
 func (t *Table) Purged(to mailbox.Address) {
-	for _, c := range slices.Clone(t.byName.Of(to.Name)) {
+	t.sweep(job{"drop", to}, t.byName.at(to.Name), fewClaims, func(c *claim) {
 		if c.to() == to {
-			t.drop(c)
+			t.dropIfAside(c)
 		}
-	}
+	})
 }
 
 // Housekeep follows the claims' mailboxes, and drops the claims that have expired.
 func (t *Table) Housekeep() {
-	now := t.Node.Host.Clock().Wall
-	for _, c := range t.inOrder() {
-		// A restored sender may have forgotten the blob, and its recipient would ask for ever.
-		if c.lent && t.isAskedFor(c) && !c.copy.Starved(timers.LentLife) {
-			c.offeredAt = now
-		}
-		if c.promised() && (c.message == absent) == c.orphanedAt.IsZero() {
-			t.noteOrphan(c, now)
-		}
-		if t.expired(c, now) {
-			t.drop(c)
-			continue
-		}
-		t.tryToHold(c)
-		if c.promised() {
-			t.charge(c, !c.box.SetAside())
-			t.owe(c, t.cellOwed(c))
-		}
-	}
+	t.sweep(job{what: "tend"}, t.everyClaim, claimsATurn, t.tend)
 	maps.DeleteFunc(t.recipients, func(name string, r *recipient) bool { return r.Closed() && t.Serving(name) == nil })
 	t.offerAgain()
 	t.followShortfall()
@@ -329,7 +320,27 @@ func (t *Table) Housekeep() {
 	}
 }
 
-// noteOrphan follows a promised claim whose message has gone, or has come back. A letter that was refused may be sealed again.
+func (t *Table) tend(c *claim) {
+	now := t.Node.Host.Clock().Wall
+	// A restored sender may have forgotten the blob, and its recipient would ask for ever.
+	if c.lent && t.isAskedFor(c) && !c.copy.Starved(timers.LentLife) {
+		c.offeredAt = now
+	}
+	if c.promised() && (c.message == absent) == c.orphanedAt.IsZero() {
+		t.noteOrphan(c, now)
+	}
+	if t.expired(c, now) {
+		t.drop(c)
+		return
+	}
+	t.tryToHold(c)
+	if c.promised() {
+		t.charge(c, !c.box.SetAside())
+		t.owe(c, t.cellOwed(c))
+	}
+}
+
+// noteOrphan follows a promised claim whose message has gone, or has come back. A letter that was dropped may be sealed again.
 func (t *Table) noteOrphan(c *claim, now time.Time) {
 	c.orphanedAt = time.Time{}
 	if c.message == absent {

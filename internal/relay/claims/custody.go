@@ -203,11 +203,10 @@ func (t *Table) TakeHoldings(p *mesh.Peer, f *wire.ClaimHoldings) {
 	x.sendManifest()
 }
 
-// stateAtPeer counts a claim as answered if its mailbox has moved, and the peer has refusals of all its letters. No owner takes
-// a claim without a letter, and this relay takes no answers that would end those. A sender that seals again offers the claim again.
+// stateAtPeer counts a claim as answered if the peer shows refusals of all its letters. Only a relay of release 3.0.0 does
+// that. It takes no refused letter, and no claim without a letter, so this relay would never be settled.
 func (t *Table) stateAtPeer(c *claim, item *wire.ClaimHolding) wire.ClaimState {
-	isLeftBehind := item.State == wire.LacksLetter && c.message == waiting && !t.Node.Owns(c.Route.To)
-	if isLeftBehind && t.Mail.HoldsOnlyRefused(c.place(), item.Acks) {
+	if item.State == wire.LacksLetter && c.hasLetter() && len(item.Acks) > 0 && t.Mail.HoldsOnlyRefused(c.place(), item.Acks) {
 		return wire.ClaimAcked
 	}
 	return item.State
@@ -218,8 +217,10 @@ func (x *courier) takeHolding(c *claim, state wire.ClaimState, f *wire.ClaimHold
 	t := x.table
 	x.debts[c].lacksLetter = state == wire.LacksLetter
 	switch {
-	case state == wire.LacksLetter && c.message == waiting:
-		t.OfferLetter(x.peer, c.box.Queue(c.Route.From))
+	case state == wire.LacksLetter && c.hasLetter():
+		for _, q := range c.box.Pair(c.Route.From) {
+			t.OfferLetter(x.peer, q)
+		}
 	case state == wire.LacksLetter:
 		t.audit(c)
 	case state == wire.ClaimHeld && c.short:

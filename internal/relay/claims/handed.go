@@ -80,7 +80,7 @@ func (t *Table) takeHanded(h handed) wire.ClaimHolding {
 	case !t.has(c) && (!h.signed || !c.wellFormed()):
 		return wire.ClaimHolding{State: wire.ClaimRefused}
 	case c.message == absent:
-		return t.holding(c)
+		return wire.ClaimHolding{State: c.state()}
 	case t.blobs.RoomFor(c.Blob) != wire.None || !t.roomForHanded(h.from, c):
 		t.askRecipient(c)
 		return wire.ClaimHolding{State: wire.ClaimRefused}
@@ -92,18 +92,7 @@ func (t *Table) takeHanded(h handed) wire.ClaimHolding {
 	}
 	c.copy.Offered(h.from)
 	t.tryToHold(c)
-	return t.holding(c)
-}
-
-// holding gives a claim's state, and the refusals that explain a missing letter.
-func (t *Table) holding(c *claim) wire.ClaimHolding {
-	holding := wire.ClaimHolding{State: c.state()}
-	if c.message == absent {
-		for _, k := range t.Mail.Refusals(c.to(), c.Route.From, c.Message) {
-			holding.Acks = append(holding.Acks, *k.Handed())
-		}
-	}
-	return holding
+	return wire.ClaimHolding{State: c.state()}
 }
 
 // roomForHanded lets a blob that its recipient asks for past the quotas. It may be a body, and then the

@@ -57,7 +57,7 @@ func (t *Table) askRecipient(c *claim) {
 	if t.recipients[c.Route.To] == nil {
 		t.RecipientAsked(c.Route.To, link) // it was forgotten while the mail passed from one copy of it to another
 	}
-	if c.message == waiting || !t.recipients[c.Route.To].questions.Take(t.Node.Host.Now(), questionGap, questionBurst) {
+	if c.hasLetter() || !t.recipients[c.Route.To].questions.Take(t.Node.Host.Now(), questionGap, questionBurst) {
 		return
 	}
 	c.asked = true
@@ -70,9 +70,7 @@ func (t *Table) RecipientAsked(name string, device *mesh.Contact) {
 		return
 	}
 	t.recipients[name] = &recipient{Contact: device}
-	for _, c := range t.byName.Of(name) {
-		t.noticeLater(c)
-	}
+	t.sweep(job{"give notice", name}, t.byName.at(name), fewClaims, t.noticeLater)
 }
 
 func (t *Table) noticeLater(c *claim) { t.awaitAck(c, 0) }

@@ -1,7 +1,6 @@
 package claims
 
 import (
-	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -15,8 +14,10 @@ import (
 // as for letters, each pair still has an equal share. So mail for people who never return locks nobody out.
 
 const (
-	senderClaims = 1 << 14
-	leastCharge  = 4 << 10 // a file takes a block
+	senderClaims  = 1 << 14
+	messageClaims = 256 // for one recipient. That is all of a message's blobs, under more than a dozen dates.
+	relayClaims   = 1 << 20
+	leastCharge   = 4 << 10 // a file takes a block
 	// Uploads can fill three owners with different blobs, and each must have room for all of them.
 	handOffFactor = 8
 )
@@ -72,9 +73,14 @@ func (t *Table) roomFor(c *claim, factor int64) wire.Reason {
 	enrolled, names := t.Cards.View(c.Route.To).Holds(c.Route.ToKey), int64(max(t.Cards.Count(), 1))
 	inCell := max(names/int64(len(t.Node.Roster().Cells)), 1)
 	withinShare := func(share int64) bool { return enrolled && (t.shares[p]+max(c.Blob.Size, leastCharge))/factor <= share }
+	withinCount := enrolled && t.pairClaims[p]/factor < max(senderClaims/inCell, 1)
 	switch {
+	case factor == 1 && len(t.bySubject.Of(c.subject(c.Message))) >= messageClaims: // what is handed on may be older than this limit
+		return wire.SenderQuota
+	case int64(len(t.all))/factor >= relayClaims && !withinCount:
+		return wire.DiskFull
 	case a.blobs[c.Blob] == 0 && a.bytes/factor >= t.limits.SenderBytes && !withinShare(t.limits.SenderBytes/inCell),
-		int64(a.claims)/factor >= senderClaims && !(enrolled && t.pairClaims[p]/factor < max(senderClaims/inCell, 1)):
+		int64(a.claims)/factor >= senderClaims && !withinCount:
 		return wire.SenderQuota
 	case t.mailboxes[p.to]/factor >= t.limits.MailboxBytes && !withinShare(t.limits.MailboxBytes/names),
 		t.shares[p]/factor >= t.limits.MailboxBytes/4:
@@ -91,16 +97,11 @@ func (t *Table) weed(c *claim) {
 		return
 	}
 	a.weedAt = now + timers.Clearing
-	var weeds []*claim
-	for _, old := range t.claims {
-		if old.sender == c.sender && old.charged && !old.promised() && !old.copy.Growing() && old.message == absent {
-			weeds = append(weeds, old)
+	t.sweep(job{"weed", c.sender}, t.bySender.at(c.sender), claimsATurn, func(old *claim) {
+		if old.charged && !old.promised() && !old.copy.Growing() && old.message == absent {
+			t.drop(old)
 		}
-	}
-	slices.SortFunc(weeds, byOrder)
-	for _, old := range weeds {
-		t.drop(old)
-	}
+	})
 }
 
 // charge counts a claim, or stops counting it.

@@ -59,7 +59,9 @@ func (t *Table) worsen() {
 }
 
 // isNeeded is false for a claim that is set aside, or whose letter has been refused. A sender that seals that again needs new receipts for its claims.
-func (c *claim) isNeeded() bool { return !c.box.SetAside() && c.message != absent }
+func (c *claim) isNeeded() bool {
+	return !c.box.SetAside() && c.message != absent && c.message != unopened
+}
 
 func (t *Table) lacksBlobs() bool {
 	return anyOf(maps.Keys(t.short), (*claim).isNeeded) || (t.blobs.Unlisted() && t.HasPromised())

@@ -111,6 +111,7 @@ func (f *Feed) Stop() {
 func (st *stream) stopAlarms() {
 	st.resume.Stop()
 	st.search.Stop()
+	st.voidSearch.Stop()
 	st.wake.Stop()
 	st.quiet.Stop()
 }
@@ -156,7 +157,7 @@ func (f *Feed) stream(q *mailbox.Queue) *stream {
 func (f *Feed) Resume(q *mailbox.Queue) {
 	st := f.stream(q)
 	f.countPostponed(-len(st.postponed))
-	f.boxes, st.postponed = nil, nil
+	f.boxes, st.postponed, st.pastVoid = nil, nil, wire.Ref{}
 	st.unshelveAll()
 	st.tryAfresh()
 	f.watchFront(st, f.host.Now())
@@ -171,6 +172,9 @@ func (f *Feed) Arrived(q *mailbox.Queue, e mailbox.Entry, l *wire.Letter) {
 		return
 	}
 	st, from := f.stream(q), f.host.Now()
+	if e.Ref.Compare(st.pastVoid) < 0 {
+		st.pastVoid = e.Ref
+	}
 	if !st.follows(e) {
 		st.tryAfresh()
 	}

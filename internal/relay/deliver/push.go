@@ -197,11 +197,12 @@ func (f *Feed) push(st *stream, e mailbox.Entry, asked bool) {
 func (f *Feed) dropIfAnswered(st *stream, e mailbox.Entry) bool {
 	mail := f.all.mail
 	kept := mail.LikelyAnswerTo(st.queue.Place(e.Ref))
-	if kept != nil {
+	acked := kept != nil && kept.Answer.Kind == wire.Acked
+	if acked {
 		st.passed = e.Ref
 		f.host.After(0, func() { mail.TakeAnswer(&kept.Answer, mailbox.Arrival{Date: e.Ref.Date}) }) // it is not pushing then
 	}
-	return kept != nil
+	return acked
 }
 
 func (f *Feed) endFlight(st *stream, ref wire.Ref) {

@@ -35,8 +35,10 @@ type notices struct {
 	rounds         int           // in which it was found late
 	backedOffUntil time.Duration
 	wake           host.Alarm
-	searched       wire.Ref // where the search for the starts of chains goes on
-	searchedAll    bool     // it has been through the whole queue
+	pastVoid       wire.Ref   // all letters before it are void
+	voidSearch     host.Alarm // goes on past a long run of those
+	searched       wire.Ref   // where the search for the starts of chains goes on
+	searchedAll    bool       // it has been through the whole queue
 }
 
 const (
@@ -77,21 +79,27 @@ func (f *Feed) watch(st *stream, e mailbox.Entry, from time.Duration) {
 // watchFront watches the first letter that the device could take, if there is one.
 func (f *Feed) watchFront(st *stream, from time.Duration) {
 	st.queue.Next(wire.Ref{}) // keeps the front in memory
+	before := st.pastVoid
 	if front := st.front(1); len(front) > 0 {
 		f.watch(st, front[0], from)
+	} else if st.pastVoid != before {
+		st.voidSearch.NoLater(f.host, f.host.Now()+10*timers.Breather, func() { f.watchFront(st, from) })
 	}
 }
 
-// front lists the first few letters that are not void.
+// front lists the first few letters that are not void. It passes over only so many that are, and the next call goes on from there.
 func (st *stream) front(most int) (letters []mailbox.Entry) {
 	if !st.queue.Deliverable() {
 		return nil
 	}
-	st.queue.Each(wire.Ref{}, func(e mailbox.Entry) bool {
+	skips := 0
+	st.queue.Each(st.pastVoid, func(e mailbox.Entry) bool {
 		if !e.Void() {
 			letters = append(letters, e)
+		} else if skips++; len(letters) == 0 {
+			st.pastVoid = e.Ref
 		}
-		return len(letters) < most
+		return len(letters) < most && skips < skipsATurn
 	})
 	return letters
 }

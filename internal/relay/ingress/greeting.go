@@ -36,7 +36,7 @@ func (s *session) answerGreeting() {
 		return
 	}
 	shown := &wire.Shown{Replaces: s.in.cards.Device(s.card).Key != wire.KeyID{} || mail.HasAnswersOfOthers(to)}
-	newest := mail.Newest(to)
+	newest, recall := mail.Newest(to), g.Recall
 	if newest != nil && newest.Serial > g.Serial {
 		shown.Answers = append(shown.Answers, *newest)
 	}
@@ -48,7 +48,8 @@ func (s *session) answerGreeting() {
 		if inside == nil {
 			g.empty = append(g.empty, leap)
 		} else {
-			shown.Answers = append(shown.Answers, *inside)
+			// The device is about to find that it went back, and its later mail must not come before what it will then recall.
+			shown.Answers, recall = append(shown.Answers, *inside), max(recall, leap.Last)
 		}
 	}
 	if s.in.owner.HasAllAnswers() {
@@ -56,6 +57,7 @@ func (s *session) answerGreeting() {
 	}
 	g.answered = true
 	s.contact.Send(shown)
+	mail.Recall(to, recall, func() { s.in.reviewSessions(to.Name) })
 }
 
 // lateAnswers watches for answers that come only after a greeting, as they do to a relay that is being filled.

@@ -66,27 +66,29 @@ func (s *session) serveWant(f *wire.Want) {
 
 // serveAsk adds the last lost ack of the name's mail, for a device that went back. That only tells it of a gap
 // sooner, so the reply does not wait long for it. A device that has no replies takes its mail, repeats and all.
+// The reply is made at once all the same, in the turn for which the device's link is charged.
 func (s *session) serveAsk(f *wire.Ask) {
-	reply := func(last *wire.Answer) {
-		r := s.in.owner.ReplyToRecipient(s.address(), f)
-		r.Partial = s.in.oldAcks.Show(s.contact, f)
-		if last != nil {
-			r.Answers = append(r.Answers, wire.KeptAnswer{Answer: *last})
-		}
-		s.contact.Send(r)
-	}
+	reply, from := s.in.owner.ReplyToRecipient(s.address(), f), f.From
+	reply.Partial = s.in.oldAcks.Show(s.contact, f)
 	if f.Lost == (wire.Leap{}) {
-		reply(nil)
+		s.contact.Send(reply)
 		return
 	}
 	var patience host.Alarm
-	patience.Set(s.in.node.Host, s.in.node.Host.Now()+timers.SurveyWait, func() { reply(nil) })
-	s.withSurvey(f.Lost, func(v *survey) {
-		if patience.IsSet() {
-			patience.Stop()
-			reply(v.last[f.From])
+	send := func() { patience.Stop(); s.contact.Send(reply) }
+	s.in.node.After(&patience, timers.SurveyWait, send)
+	surveys := s.withSurvey(f.Lost, func(v *survey) {
+		if !patience.IsSet() {
+			return
 		}
+		if last := v.last[from]; last != nil {
+			reply.Answers = append(reply.Answers, wire.KeptAnswer{Answer: *last})
+		}
+		send()
 	})
+	if !surveys {
+		send()
+	}
 }
 
 // serveSenders tells a device whose mail it may have missed. That is rationed, since it sorts all of a

@@ -227,7 +227,7 @@ func (s *session) serveMail() {
 	if serving {
 		s.answerGreeting()
 	}
-	if !serving || s.prefer == nil || !s.winsMail() {
+	if !serving || s.prefer == nil || in.mail.Recalling(s.address()) || !s.winsMail() {
 		s.stopFeed()
 	} else if s.feed == nil {
 		s.feed = in.feeds.Start(s.contact.Link(), s.address(), *s.prefer)
@@ -237,10 +237,14 @@ func (s *session) serveMail() {
 
 // FollowCard reviews the session of a name whose card has changed, and tells those who await it.
 func (in *Ingress) FollowCard(name string) {
+	in.reviewSessions(name)
+	in.answerAwaited(name)
+}
+
+func (in *Ingress) reviewSessions(name string) {
 	for _, s := range in.sessions[name] {
 		s.review()
 	}
-	in.answerAwaited(name)
 }
 
 // FollowDevice follows a frame that may have shown that a link's device has a newer roster.

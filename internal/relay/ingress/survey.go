@@ -35,25 +35,24 @@ type survey struct {
 	doneAt time.Duration
 }
 
-// withSurvey calls use now or later. It does nothing if the relay is too busy, so a device must ask again, or be
+// withSurvey calls use now or later. It reports false and does nothing if the relay is too busy, so a device must ask again, or be
 // answered without the survey.
-func (s *session) withSurvey(lost wire.Leap, use func(*survey)) {
+func (s *session) withSurvey(lost wire.Leap, use func(*survey)) bool {
 	in, key, now := s.in, surveyKey{s.address(), lost, !s.in.owner.HasAllAnswers()}, s.in.node.Host.Now()
 	in.dropOldSurveys()
 	if at := slices.IndexFunc(in.surveys, func(v *survey) bool { return v.surveyKey == key }); at >= 0 {
-		in.surveys[at].ask(use)
-		return
+		return in.surveys[at].ask(use)
 	}
 	if len(in.surveys) == mostSurveys {
 		done := slices.IndexFunc(in.surveys, func(v *survey) bool { return v.askers == nil })
 		if done < 0 {
-			return
+			return false
 		}
 		in.surveys = slices.Delete(in.surveys, done, done+1)
 	}
 	busy := slices.ContainsFunc(in.surveys, func(v *survey) bool { return v.device == key.device && v.askers != nil })
 	if busy || !s.searches.Take(now, timers.SendersPage, wire.MaxLeaps) {
-		return
+		return false
 	}
 	v := &survey{surveyKey: key, last: make(map[string]*wire.Answer), askers: []func(*survey){use}}
 	in.surveys = append(in.surveys, v)
@@ -64,6 +63,7 @@ func (s *session) withSurvey(lost wire.Leap, use func(*survey)) {
 			use(v)
 		}
 	})
+	return true
 }
 
 func (in *Ingress) dropOldSurveys() {
@@ -71,12 +71,16 @@ func (in *Ingress) dropOldSurveys() {
 	in.surveys = slices.DeleteFunc(in.surveys, func(v *survey) bool { return v.askers == nil && now-v.doneAt > timers.SurveyLife })
 }
 
-func (v *survey) ask(use func(*survey)) {
-	if v.askers == nil {
+func (v *survey) ask(use func(*survey)) bool {
+	switch {
+	case v.askers == nil:
 		use(v)
-	} else if len(v.askers) < mostSurveyAskers {
+	case len(v.askers) < mostSurveyAskers:
 		v.askers = append(v.askers, use)
+	default:
+		return false
 	}
+	return true
 }
 
 func (v *survey) note(a *wire.Answer) {

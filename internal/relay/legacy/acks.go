@@ -108,33 +108,55 @@ func LoadAcks(n *node.Node, m *mesh.Mesh, rounds Rounds) *Acks {
 // Show gives a recipient the acks of the ids that it asks about, and reports whether the relay may yet be handed more
 // of those, or of its letters. It must come before the owner's reply.
 func (a *Acks) Show(c *mesh.Contact, f *wire.Ask) (partial bool) {
-	found, unconfirmed := a.find(f)
+	found, unconfirmed, cutShort := a.find(f)
 	for page := range slices.Chunk(found, wire.MaxBatch) {
 		c.Send(&wire.LegacyAcks{Items: page})
 	}
 	// Two relays of a cell will do unless they differ. One of them may then be a liar, and the third decides.
 	unheard := a.unheardOfFormerHome(f.To)
-	return unheard > 1 || (unheard == 1 && unconfirmed)
+	return cutShort || unheard > 1 || (unheard == 1 && unconfirmed)
 }
 
-// find also reports whether some ack has only one relay's word so far.
-func (a *Acks) find(f *wire.Ask) (found []wire.LegacyAck, unconfirmed bool) {
+// find also reports whether some ack has only one relay's word so far, and whether a subject had too many rows to read.
+func (a *Acks) find(f *wire.Ask) (found []wire.LegacyAck, unconfirmed, cutShort bool) {
 	if !a.anyWord {
-		return nil, false
+		return nil, false, false
 	}
-	for _, id := range f.IDs {
+	for i, id := range f.IDs {
+		if slices.Contains(f.IDs[:i], id) {
+			continue
+		}
 		for _, name := range []string{f.To, ""} {
-			a.node.Store.Scan(append(namePrefix(name), id[:]...), nil, func(key, value []byte) bool {
+			whole := a.eachRowOf(name, id, func(key, value []byte) {
 				if ack := readAck(key, value); ack.Count > 0 {
 					found = append(found, ack)
 				} else {
 					unconfirmed = true
 				}
-				return true
 			})
+			cutShort = cutShort || !whole
 		}
 	}
-	return found, unconfirmed
+	return found, unconfirmed, cutShort
+}
+
+// A subject has a row or two for each phone that has had the name. One relay may give its word on wordsASubject of
+// them, so the rows that are read include the true ones even after several liars.
+const (
+	wordsASubject = 32
+	rowsASubject  = 8 * wordsASubject
+)
+
+// eachRowOf visits the first rowsASubject rows of a subject, and reports whether those are all.
+func (a *Acks) eachRowOf(name string, subject wire.ID, visit func(key, value []byte)) (whole bool) {
+	read := 0
+	a.node.Store.Scan(append(namePrefix(name), subject[:]...), nil, func(key, value []byte) bool {
+		if read++; read <= rowsASubject {
+			visit(key, value)
+		}
+		return read <= rowsASubject
+	})
+	return read <= rowsASubject
 }
 
 // ListLast gives a phone its own last ack of each sender's mail, in pages that suit a thin link.

@@ -203,9 +203,18 @@ func (a *Acks) TakePage(c *mesh.Contact, f *wire.LegacyAcks) {
 			return // the other stays unsettled, and offers them again
 		}
 		mayHaveHad := a.formerNamesOf(relay)
+		room := make(map[wire.LegacyAck]int) // for new rows, by name and subject
 		for _, ack := range f.Items {
-			if (ack.To == "" || mayHaveHad(ack.To)) && a.takeWord(relay, ack) {
+			if ack.To != "" && !mayHaveHad(ack.To) {
+				continue
+			}
+			subject := wire.LegacyAck{To: ack.To, Subject: ack.Subject}
+			if _, counted := room[subject]; !counted {
+				room[subject] = a.roomForWords(relay, subject)
+			}
+			if (room[subject] > 0 || store.Get(ackKey(ack)) != nil) && a.takeWord(relay, ack) {
 				had.rows++
+				room[subject]--
 			}
 		}
 		if f.Next == nil {
@@ -258,6 +267,19 @@ func (a *Acks) unheardOfFormerHome(name string) (most int) {
 		}
 	}
 	return most
+}
+
+// roomForWords is how many more rows of an ack's subject a relay may have stored.
+func (a *Acks) roomForWords(relay roster.Key, ack wire.LegacyAck) int {
+	room := wordsASubject
+	a.eachRowOf(ack.To, ack.Subject, func(_, value []byte) {
+		var row ackRow
+		record.Read(value, &row)
+		if row.count > 0 || slices.ContainsFunc(row.words, func(w word) bool { return w.relay == relay }) {
+			room--
+		}
+	})
+	return room
 }
 
 // takeWord counts as much of an ack as two relays of one cell have given, since one of those is honest.

@@ -33,16 +33,17 @@ type Arrival struct {
 
 // Taken is what became of an answer that was handed to the store.
 type Taken struct {
-	New     bool          // it was not kept before, or it deleted a letter
-	Origins []node.Origin // the ways back to the sender, the latest first, if it deleted a letter
+	New     bool          // it was not kept before, or a letter has ceased to wait
+	Origins []node.Origin // the ways back to the sender, the latest first, if a letter has ceased to wait
 	Refused wire.Reason   // why it was not kept, if the relay had no room. One that is merely too old has None.
 }
 
-// TakeAnswer deletes the letters that an answer ends, and keeps the answer. It is the only way in which an owner
-// gives up a true letter. The caller has checked the answer's tag or signature, and that this relay owns its name.
+// TakeAnswer keeps an answer, and deletes or sets aside the letters that it answers. It is the only way in which a true letter
+// ceases to wait at an owner. The caller has checked the answer's tag or signature, and that this relay owns its name.
 func (s *Store) TakeAnswer(a *wire.Answer, came Arrival) Taken {
 	book, to := s.ledgerFor(a.To), Address{a.To, a.ToKey}
-	q := s.Queue(to, a.From)
+	m := s.Mailbox(to)
+	q, refused := m.queue(a.From, false), m.queue(a.From, true)
 	ended := q.endedBy(a, came.Date)
 
 	k := Kept{Answer: *a, Under: a.Day}
@@ -52,25 +53,27 @@ func (s *Store) TakeAnswer(a *wire.Answer, came Arrival) Taken {
 	// The usual answer needs no search for an earlier copy. Its letter waits, and so was not answered when it came.
 	// At an owner that lags, half of the answers overtake their letters, but those would replace any copy.
 	var old *Kept
-	if k.Under == Pinned || ((len(ended) == 0 || q.to.revoked) && !s.outranksAll(book, a)) {
+	if k.Under == Pinned || ((len(ended) == 0 || m.revoked || !deletes(a)) && !s.outranksAll(book, a)) {
 		old = s.get(book, k.key(book.hash))
 	}
 	changed := k.join(old)
 	changed = s.count(&k, came.CountedBy) || changed
 
 	// A thief's ack must not hide from a replacement that its predecessor left mail.
-	if len(ended) > 0 && q.to.Lost() && !k.Counts {
+	applies := m != nil && (k.Counts || !m.Lost())
+	if !applies {
 		ended = nil
 	}
+	frees := len(ended) > 0 || (applies && len(refused.endedBy(a, came.Date)) > 0)
 	var taken Taken
 	needed := came.Named
 	if k.Under == Pinned && !needed {
-		needed = s.pins.PinsAck(to, a.Ref.ID) || (len(ended) > 0 && q.mayName(ended[0].Ref))
+		needed = s.pins.PinsAck(to, a.From, a.Ref.ID) || (frees && (refused != nil || q.mayName(ended[0].Ref)))
 	}
 	switch {
 	case !changed:
 	case k.Under == Pinned && !needed && (book.floods(a) || a.Serial <= s.newestSerial(book, a.ToKey)):
-	case old == nil && len(ended) == 0 && !needed && !s.roomForAnswer():
+	case old == nil && !frees && !needed && !s.roomForAnswer():
 		taken.Refused = wire.DiskFull
 	default:
 		s.keep(book, &k, old == nil)
@@ -79,11 +82,31 @@ func (s *Store) TakeAnswer(a *wire.Answer, came Arrival) Taken {
 	if len(ended) > 0 {
 		taken.New, taken.Origins = true, q.Origins(ended[0])
 	}
-	for _, e := range ended {
-		s.node.Counters.Acked++
-		q.remove(e)
+	if frees {
+		s.apply(a, came.Date)
 	}
 	return taken
+}
+
+// apply deletes or sets aside the letters that an answer ends. It takes several turns of the loop if they are many.
+func (s *Store) apply(a *wire.Answer, date wire.Date) {
+	if s.setsAside(a) {
+		s.setAsideRefused(a)
+		return
+	}
+	more := false
+	for _, q := range s.Mailbox(Address{a.To, a.ToKey}).Pair(a.From) {
+		ended := q.endedBy(a, date)
+		for _, e := range ended {
+			s.node.Counters.Acked++
+			q.remove(e)
+		}
+		more = more || len(ended) == mostSealings
+	}
+	if more {
+		again := *a
+		s.node.Host.After(walkPause, func() { s.apply(&again, date) })
+	}
 }
 
 // outranksAll reports whether an answer is its key's newest, and counts.
@@ -91,17 +114,17 @@ func (s *Store) outranksAll(book *ledger, a *wire.Answer) bool {
 	return a.Serial > s.newestSerial(book, a.ToKey) && s.countsNow(a)
 }
 
-// endedBy lists the letters that an answer ends. Any that it misses go when they are next pushed or compared.
+// endedBy lists up to mostSealings letters that an answer ends. Any that it misses go when they are next pushed or compared.
 // The queue may be nil.
 func (q *Queue) endedBy(a *wire.Answer, date wire.Date) (ended []Entry) {
 	switch {
+	case q == nil || (!deletes(a) && !q.to.store.setsAside(a)):
 	case a.Kind == wire.Refused:
 		if e, held := q.Find(a.Ref); held {
 			ended = append(ended, e)
 		}
-	case a.Kind != wire.Acked:
 	case date != 0:
-		ended = q.sealings(date, a.Ref.ID)
+		ended = q.sealings(date, a.Ref.ID, mostSealings)
 	default:
 		ended = q.sealingsInFront(a.Ref.ID)
 	}
@@ -140,9 +163,9 @@ func (s *Store) keep(book *ledger, k *Kept, isNew bool) {
 	s.node.Store.Put(k.key(book.hash), k.value())
 	s.noteUndecided(book, k)
 	s.noteDay(k.Under)
-	s.noteSerial(book, &k.Answer)
+	endsStretch := s.noteSerial(book, &k.Answer)
 	s.recent.note(book.hash, k.Answer.Ref.ID)
-	s.countAnswer(book, &k.Answer, isNew)
+	s.countAnswer(book, &k.Answer, isNew || endsStretch)
 	s.answerChanged(k)
 }
 
@@ -164,25 +187,8 @@ func (s *Store) Ack(to Address, from string, id wire.ID) *Kept {
 	return s.find(to.Name, from, 0, func(day wire.Day, book *ledger) []byte { return ackKey(day, book.hash, to.Key, id) })
 }
 
-// Refusals lists a device's refusals of a message's letters.
-func (s *Store) Refusals(to Address, from string, id wire.ID) (refusals []Kept) {
-	book := s.ledger(to.Name)
-	if book == nil || !book.refuses {
-		return nil
-	}
-	for _, day := range s.days {
-		s.node.Store.Scan(ackKey(day, book.hash, to.Key, id), nil, func(key, value []byte) bool {
-			if k := readAnswer(book.name, key, value); k.Answer.Kind == wire.Refused && k.Answer.From == from {
-				refusals = append(refusals, k)
-			}
-			return len(refusals) < mostRefusals
-		})
-	}
-	return refusals[:min(len(refusals), mostRefusals)]
-}
-
-// mostRefusals is more than an honest sender earns for one message.
-const mostRefusals = 4
+// Refusal returns a device's refusal of a letter, or nil.
+func (s *Store) Refusal(p Place) *Kept { return s.refusalSince(p, 0) }
 
 // AnswerTo returns the ack or the refusal that ends a letter, or nil.
 func (s *Store) AnswerTo(p Place) *Kept { return s.answerSince(p, 0) }
@@ -205,6 +211,10 @@ func (s *Store) answerSince(p Place, since wire.Day) *Kept {
 	if ack != nil && ack.Answer.Kind == wire.Acked {
 		return ack
 	}
+	return s.refusalSince(p, since)
+}
+
+func (s *Store) refusalSince(p Place, since wire.Day) *Kept {
 	if book := s.ledger(p.To.Name); book == nil || !book.refuses {
 		return nil
 	}
@@ -231,31 +241,6 @@ func (s *Store) find(name, from string, since wire.Day, key func(wire.Day, *ledg
 		found = cmp.Or(found, k)
 	}
 	return found
-}
-
-// DropFalseAnswer deletes an answer whose signature is false, and the letters that could be handed on only with
-// it. The device that tagged it thus harms only its own mail.
-func (s *Store) DropFalseAnswer(a *wire.Answer) {
-	book := s.ledger(a.To)
-	if book == nil {
-		return
-	}
-	dropped := false
-	for _, day := range []wire.Day{a.Day, Pinned} {
-		if k := s.get(book, (&Kept{Answer: *a, Under: day}).key(book.hash)); k != nil && k.Answer == *a {
-			s.forget(book, k)
-			dropped = true
-		}
-	}
-	q := s.Queue(Address{a.To, a.ToKey}, a.From)
-	if !dropped || q == nil {
-		return
-	}
-	s.node.Log.Warn("a device gave an answer with a false signature", "device", a.To)
-	q.dropChains(wire.Ref{}, func(e Entry) bool {
-		after := q.Place(e.After)
-		return !e.After.IsZero() && e.After.ID == a.Ref.ID && !s.Holds(after) && s.AnswerTo(after) == nil
-	})
 }
 
 func (s *Store) forget(book *ledger, k *Kept) {

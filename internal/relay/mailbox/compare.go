@@ -3,12 +3,13 @@ package mailbox
 import (
 	"crypto/sha256"
 	"hash"
+	"slices"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/hashtree"
 )
 
-// Owners compare their waiting letters through a hash tree of mailboxes. It leaves out mailboxes that this relay
+// Owners compare their letters, waiting or refused, through a hash tree of mailboxes. It leaves out mailboxes that this relay
 // does not own or whose key is made up, and letters that no other relay could check.
 
 // Order implements hashtree.Row.
@@ -19,7 +20,7 @@ func (m *Mailbox) Shared() bool { return m.shared }
 
 // changed follows a letter's coming or going.
 func (q *Queue) changed() {
-	q.digest, q.hashing, q.changes = wire.Digest{}, nil, q.changes+1
+	q.digest, q.hashing = wire.Digest{}, nil
 	q.to.store.tree.Touch(q.to)
 }
 
@@ -32,7 +33,7 @@ func (s *Store) Hash(group int) hashtree.Hashes {
 	read := 0
 	var unfinished []*Mailbox
 	hashes := s.tree.Hash(group, func(m *Mailbox, text []byte) []byte {
-		for _, q := range m.queues {
+		for q := range m.allQueues {
 			if !m.shared || !q.hasProvenLetters() {
 				continue
 			}
@@ -111,7 +112,7 @@ func (h *hasher) finish() wire.Digest { return wire.Digest(h.sum.Sum(h.text[:0])
 func (s *Store) Bucket(group, bucket int) (queues []*Queue) {
 	for _, m := range s.tree.Bucket(group, bucket) {
 		if m.shared {
-			queues = append(queues, m.queues...)
+			queues = slices.AppendSeq(queues, m.allQueues)
 		}
 	}
 	return queues

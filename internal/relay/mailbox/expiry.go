@@ -54,14 +54,9 @@ func (s *Store) expireAnswers() {
 
 func (s *Store) endDay(day wire.Day) {
 	s.expiry.busy = true
-	needs := neededAnswers{store: s}
-	s.walk([][]byte{dayRows(day)}, func(key, value []byte) {
+	s.judgeAnswers([][]byte{dayRows(day)}, func(key []byte, book *ledger, k *Kept, needed bool) {
 		s.node.Store.Delete(key)
-		k, book := s.readRow(key, value)
-		if k == nil {
-			return
-		}
-		if needs.has(book, &k.Answer) {
+		if needed {
 			k.Under = Pinned
 			k.join(s.get(book, k.key(book.hash)))
 			s.node.Store.Put(k.key(book.hash), k.value())
@@ -89,55 +84,9 @@ func (s *Store) reviewPins() {
 		return
 	}
 	s.expiry.busy = true
-	needs := neededAnswers{store: s}
-	s.walk([][]byte{dayRows(Pinned)}, func(key, value []byte) {
-		if k, book := s.readRow(key, value); k != nil && !needs.has(book, &k.Answer) {
+	s.judgeAnswers([][]byte{dayRows(Pinned)}, func(_ []byte, book *ledger, k *Kept, needed bool) {
+		if k != nil && !needed {
 			s.forget(book, k)
 		}
 	}, func() { s.expiry.busy = false })
-}
-
-// neededAnswers finds the answers that must outlive their day. It is asked about one name's after another.
-type neededAnswers struct {
-	store *Store
-	book  *ledger
-	named map[*Queue]namedIDs // of that name's queues
-}
-
-// namedIDs are the ids that a queue's letters name as after, and that it does not hold.
-type namedIDs struct {
-	ids     map[wire.ID]bool
-	changes uint32 // the queue's, when they were listed
-}
-
-func (n *neededAnswers) has(book *ledger, a *wire.Answer) bool {
-	if a.Serial == n.store.newestSerial(book, a.ToKey) || n.store.pins.PinsAck(Address{a.To, a.ToKey}, a.Ref.ID) {
-		return true
-	}
-	q := n.store.Queue(Address{a.To, a.ToKey}, a.From)
-	if q == nil {
-		return false
-	}
-	if n.book != book {
-		n.book, n.named = book, make(map[*Queue]namedIDs)
-	}
-	named, listed := n.named[q]
-	if !listed || named.changes != q.changes {
-		named = namedIDs{q.namedAbsent(), q.changes}
-		n.named[q] = named
-	}
-	return named.ids[a.Ref.ID]
-}
-
-func (q *Queue) namedAbsent() map[wire.ID]bool {
-	ids := make(map[wire.ID]bool)
-	var before wire.Ref
-	q.Each(wire.Ref{}, func(e Entry) bool {
-		if !e.After.IsZero() && e.After != before {
-			ids[e.After.ID] = true
-		}
-		before = e.Ref
-		return true
-	})
-	return ids
 }

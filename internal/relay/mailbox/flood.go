@@ -72,8 +72,10 @@ type census struct {
 func (s *Store) trimFlood(book *ledger) {
 	groups, before := make(map[group]census), book.count
 	finish := func(kept int64) {
-		book.count, book.trimming = kept+book.count-before, false
-		s.saveLedger(book)
+		s.trimStretches(book, func() {
+			book.count, book.trimming = kept+book.count-before, false
+			s.saveLedger(book)
+		})
 	}
 	s.eachAnswerOf(book.name, s.days, func(k *Kept) {
 		g := groups[groupOf(&k.Answer)]
@@ -89,9 +91,8 @@ func (s *Store) trimFlood(book *ledger) {
 			return
 		}
 		s.node.Log.Warn("a mailbox has too many answers, so the oldest for its busiest senders are dropped", "device", book.name)
-		needs := neededAnswers{store: s}
-		s.eachAnswerOf(book.name, s.days, func(k *Kept) {
-			if book.floods(&k.Answer) && !needs.has(book, &k.Answer) {
+		s.judgeAnswers(answerRowsOf(book.name, s.days), func(_ []byte, _ *ledger, k *Kept, needed bool) {
+			if book.floods(&k.Answer) && !needed {
 				s.forget(book, k)
 			}
 		}, func() { finish(kept) })

@@ -24,49 +24,67 @@ func PlaceOf(route *wire.Route, ref wire.Ref) Place {
 // Queue returns nil if no letter from the name waits for the device.
 func (s *Store) Queue(to Address, from string) *Queue { return s.Mailbox(to).Queue(from) }
 
-// Holds reports whether a letter waits here.
+// locate finds a letter, whether it waits or has been refused. The queue is nil if it is not here.
+func (s *Store) locate(p Place) (*Queue, Entry) {
+	for _, q := range s.Mailbox(p.To).Pair(p.From) {
+		if e, found := q.Find(p.Ref); found {
+			return q, e
+		}
+	}
+	return nil, Entry{}
+}
+
+// Holds reports whether a letter is here, waiting or refused.
 func (s *Store) Holds(p Place) bool {
-	_, found := s.Queue(p.To, p.From).Find(p.Ref)
-	return found
+	q, _ := s.locate(p)
+	return q != nil
 }
 
 // Holding is the reply to a relay that offers a letter. It confirms only one that this relay owns, since what has been
 // handed off may be deleted. A lost phone's mail is not wanted back once it is purged, or it would go round for ever.
+// A letter that has been refused is wanted as any other is.
 func (s *Store) Holding(p Place) wire.LetterHolding {
 	if s.Holds(p) {
 		return wire.LetterHolding{Held: s.Mailbox(p.To).Owned()}
 	}
-	if kept := s.LikelyAnswerTo(p); s.endsLetters(kept) {
+	if kept := s.LikelyAnswerTo(p); s.isBelieved(kept) && deletes(&kept.Answer) {
 		return wire.LetterHolding{Answer: kept.Handed()}
 	}
 	return wire.LetterHolding{Purged: s.cards.View(p.To.Name).Gone(p.To.Key) && s.node.Store.Get(p.To.row(node.PurgedTable)) != nil}
 }
 
-// endsLetters reports whether there is an answer, and it cannot be that of a thief who hides a lost phone's mail.
-func (s *Store) endsLetters(k *Kept) bool {
+// isBelieved reports whether there is an answer, and it cannot be that of a thief who hides a lost phone's mail.
+func (s *Store) isBelieved(k *Kept) bool {
 	return k != nil && (k.Counts || !s.cards.View(k.Answer.To).Gone(k.Answer.ToKey))
 }
 
-// HoldsMessage reports whether any sealing of a message waits here. The place's digest is ignored. A sealing
-// with another date is found only near the front of its queue.
-func (s *Store) HoldsMessage(p Place) bool {
-	q := s.Queue(p.To, p.From)
-	return len(q.sealings(p.Ref.Date, p.Ref.ID)) > 0 || len(q.sealingsInFront(p.Ref.ID)) > 0
+// HoldsMessage reports whether the queue, which may be nil, has any sealing of a message. The ref's digest is ignored.
+// A sealing with another date is found only near the front.
+func (q *Queue) HoldsMessage(ref wire.Ref) bool {
+	return len(q.sealings(ref.Date, ref.ID, 1)) > 0 || len(q.sealingsInFront(ref.ID)) > 0
 }
 
-// HoldsOnlyRefused reports whether some refusals end every letter that HoldsMessage finds.
+// HoldsOtherSealing reports whether the queue has another letter with a ref's date and id.
+func (q *Queue) HoldsOtherSealing(ref wire.Ref) bool {
+	return slices.ContainsFunc(q.sealings(ref.Date, ref.ID, 2), func(e Entry) bool { return e.Ref != ref })
+}
+
+// HoldsOnlyRefused reports whether some refusals name every letter of a message that HoldsMessage finds waiting.
 func (s *Store) HoldsOnlyRefused(p Place, refusals []wire.KeptAnswer) bool {
 	q := s.Queue(p.To, p.From)
 	unrefused := func(e Entry) bool {
 		return !slices.ContainsFunc(refusals, func(k wire.KeptAnswer) bool { return k.Answer.Ref == e.Ref })
 	}
-	return !slices.ContainsFunc(q.sealings(p.Ref.Date, p.Ref.ID), unrefused) && !slices.ContainsFunc(q.sealingsInFront(p.Ref.ID), unrefused)
+	return !slices.ContainsFunc(q.sealings(p.Ref.Date, p.Ref.ID, len(refusals)+1), unrefused) && !slices.ContainsFunc(q.sealingsInFront(p.Ref.ID), unrefused)
 }
 
 // undatedSearch is how far into a queue an id without a date is looked for.
 const undatedSearch = 64
 
 func (q *Queue) sealingsInFront(id wire.ID) (found []Entry) {
+	if q != nil {
+		q.Next(wire.Ref{}) // keeps the front in memory
+	}
 	looked := 0
 	q.Each(wire.Ref{}, func(e Entry) bool {
 		if e.Ref.ID == id {
@@ -78,14 +96,14 @@ func (q *Queue) sealingsInFront(id wire.ID) (found []Entry) {
 	return found
 }
 
-// sealings lists the letters with a date and an id.
-func (q *Queue) sealings(date wire.Date, id wire.ID) (found []Entry) {
+// sealings lists the first few letters with a date and an id.
+func (q *Queue) sealings(date wire.Date, id wire.ID, most int) (found []Entry) {
 	q.Each(wire.Ref{Date: date, ID: id}, func(e Entry) bool {
 		same := e.Ref.Date == date && e.Ref.ID == id
 		if same {
 			found = append(found, e)
 		}
-		return same
+		return same && len(found) < most
 	})
 	return found
 }
@@ -106,48 +124,86 @@ func (s *Store) read(prefix *queuePrefix, ref wire.Ref) *wire.Letter {
 
 // An Outcome is what became of a letter that was handed to the store.
 type Outcome struct {
-	Refused wire.Reason // None if the letter now waits here, or has been answered
-	Answer  *Kept       // if it has been answered
+	Refused wire.Reason // None if the letter is now here, or is not needed
+	Answer  *Kept       // by which it is not needed
+	Refusal *Kept       // its recipient's, by which it is kept and not delivered
 	New     bool        // it was stored just now
 }
 
-// Add stores a letter unless it is here already, has been answered, would leave a gap or does not fit. The caller
+// Add stores a letter unless it is here already, has been acknowledged, would leave a gap or does not fit. The caller
 // has checked its tag or its signature against a verified card, and that this relay owns the recipient's name. The
 // letter is not on disk until the store's next sync.
 func (s *Store) Add(l *wire.Letter, ref wire.Ref, from *card.Card, allowed Allowance) Outcome {
 	place := PlaceOf(&l.Route, ref)
-	q := s.Queue(place.To, place.From)
-	if _, held := q.Find(ref); held {
+	if q, e := s.locate(place); q != nil {
+		return q.addAgain(e)
+	}
+	kept := s.earlierAnswer(l, place)
+	switch {
+	case !s.isBelieved(kept):
+	case deletes(&kept.Answer):
+		return Outcome{Answer: kept}
+	case s.setsAside(&kept.Answer):
+		reason := s.addNew(l, place, from, allowed, &kept.Answer)
+		return Outcome{Refused: reason, Refusal: kept, New: reason == wire.None}
+	}
+	reason := s.addNew(l, place, from, allowed, nil)
+	return Outcome{Refused: reason, New: reason == wire.None}
+}
+
+// addAgain is Add for a letter that is here. One whose refusal is not kept waits again, or its sender would never hear of it.
+func (q *Queue) addAgain(e Entry) Outcome {
+	if !q.refused {
 		return Outcome{}
 	}
-	if kept := s.earlierAnswer(l, place); s.endsLetters(kept) {
+	switch kept := q.to.store.AnswerTo(q.Place(e.Ref)); {
+	case kept == nil:
+		q.move(e, refusal{})
+		return Outcome{}
+	case deletes(&kept.Answer):
 		return Outcome{Answer: kept}
+	default:
+		return Outcome{Refusal: kept}
 	}
-	before, follows := q.Find(l.After)
-	refused, reason := s.checkAfter(l, before, follows)
+}
+
+// addNew stores a letter that is not here. It goes among the refused ones if a refusal is given.
+func (s *Store) addNew(l *wire.Letter, place Place, from *card.Card, allowed Allowance, refusedBy *wire.Answer) wire.Reason {
+	follows, refused, reason := s.checkAfter(l)
 	if reason != wire.None {
-		return Outcome{Refused: reason}
+		return reason
 	}
 	sender := s.senderFor(from)
 	if from.Name != l.From || from.KeyID() != l.FromKey || sender.card.Key != from.Key {
-		return Outcome{Refused: wire.BadCard}
+		return wire.BadCard
+	}
+	// What another relay hands on may have been saved before there was this limit.
+	if allowed == ForUploads && len(s.Queue(place.To, l.From).sealings(l.Date, l.ID, mostSealings)) == mostSealings {
+		return wire.SenderQuota
 	}
 
 	m := s.mailboxAt(place.To)
-	inReserve, reason := m.roomFor(sender, q, !follows, allowed)
+	inReserve, reason := m.roomFor(sender, !follows, allowed)
 	if reason != wire.None {
 		m.forgetIfUnused()
-		return Outcome{Refused: reason}
+		return reason
 	}
-	q = m.queueFrom(l.From)
+	q, e := m.queueFrom(l.From, refusedBy != nil), Entry{Ref: place.Ref, After: l.After, Size: SizeOf(l), from: sender, refused: refused}
 	if inReserve {
 		q.reserved++
 	}
-	q.store(l, Entry{Ref: ref, After: l.After, Size: SizeOf(l), from: sender, refused: refused})
+	var why refusal
+	if refusedBy != nil {
+		why = s.refusalOf(refusedBy)
+	}
+	s.node.Store.Insert(q.indexKey(e.Ref), q.indexValue(e, why))
+	s.node.Store.Insert(q.prefix.key(node.LetterBodyTable, e.Ref), letterRow(l))
+	s.node.Counters.Stored++
+	q.enter(e, why, l)
 	if l.Break {
 		q.noteBreak(sender, l.Date)
 	}
-	return Outcome{New: true}
+	return wire.None
 }
 
 // earlierAnswer looks for an answer to a letter that has just come. One that is not marked again was first sealed
@@ -164,24 +220,27 @@ func (s *Store) earlierAnswer(l *wire.Letter, place Place) *Kept {
 }
 
 // checkAfter keeps gaps out of a queue. A receipt for a letter thus covers all those before it. Only a refusal may stand for
-// an undelivered letter, since the mail behind that must still be handed on. The ref of such a letter is returned.
-func (s *Store) checkAfter(l *wire.Letter, before Entry, held bool) (refused *wire.Ref, reason wire.Reason) {
-	switch {
-	case l.After.IsZero():
-		return nil, wire.None
-	case l.After.Date >= l.Date || (held && before.from.id != l.FromKey):
-		return nil, wire.BadProof
-	case held:
-		return before.refused, wire.None
+// a letter that waits, since the mail behind that must still be handed on. The ref of such a letter is returned.
+func (s *Store) checkAfter(l *wire.Letter) (waits bool, refused *wire.Ref, reason wire.Reason) {
+	if l.After.IsZero() {
+		return false, nil, wire.None
 	}
-	kept := s.AnswerTo(PlaceOf(&l.Route, l.After))
-	switch {
+	place := PlaceOf(&l.Route, l.After)
+	switch q, before := s.locate(place); {
+	case l.After.Date >= l.Date || (q != nil && before.from.id != l.FromKey):
+		return false, nil, wire.BadProof
+	case q != nil && q.refused:
+		return false, new(l.After), wire.None
+	case q != nil:
+		return true, before.refused, wire.None
+	}
+	switch kept := s.AnswerTo(place); {
 	case kept == nil:
-		return nil, wire.Gap
+		return false, nil, wire.Gap
 	case kept.Answer.Kind == wire.Refused:
-		return new(l.After), wire.None
+		return false, new(l.After), wire.None
 	}
-	return nil, wire.None
+	return false, nil, wire.None
 }
 
 // RefusalBefore returns the refusal that stood for an earlier letter when a waiting one came. It returns nil if there was none, or that
@@ -197,55 +256,9 @@ func (q *Queue) RefusalBefore(e Entry) *wire.Answer {
 	return &kept.Answer
 }
 
-func (q *Queue) store(l *wire.Letter, e Entry) {
-	s := q.to.store
-	index, body := letterRows(l, e.refused)
-	s.node.Store.Insert(q.prefix.key(node.IndexTable, e.Ref), index)
-	s.node.Store.Insert(q.prefix.key(node.LetterBodyTable, e.Ref), body)
-	q.insert(e)
-	s.node.Counters.Stored++
-	for _, o := range s.observers {
-		o.LetterAdded(q, e)
-	}
-	if q.to.reader != nil {
-		q.to.reader.Arrived(q, e, l)
-	}
-}
-
 // CameAsCopy notes that the letter just added is a copy whose original has not come.
 func (s *Store) CameAsCopy(p Place) {
 	if m := s.Mailbox(p.To); m != nil && m.reader != nil {
 		m.reader.Overdue(p.Ref)
-	}
-}
-
-// DropFalse deletes a letter whose signature is false, and the letters that depend on it. Those are all from the
-// key that tagged it, so no other key's mail is harmed, and earlier mail stays.
-func (s *Store) DropFalse(p Place) {
-	q := s.Queue(p.To, p.From)
-	e, held := q.Find(p.Ref)
-	if !held {
-		return
-	}
-	if !e.from.forged {
-		e.from.forged = true
-		s.node.Log.Warn("a device uploaded mail with a false signature", "device", p.From)
-	}
-	q.dropChains(e.Ref, func(other Entry) bool { return other.Ref == e.Ref })
-}
-
-// dropChains deletes the letters from a ref on that are doomed, and all that follow from those.
-func (q *Queue) dropChains(from wire.Ref, doomed func(Entry) bool) {
-	var entries []Entry
-	gone := make(map[wire.Ref]bool)
-	q.Each(from, func(e Entry) bool {
-		if gone[e.After] || doomed(e) {
-			entries, gone[e.Ref] = append(entries, e), true
-		}
-		return true
-	})
-	// The last goes first, so that a reader never finds a gap.
-	for _, e := range slices.Backward(entries) {
-		q.remove(e)
 	}
 }

@@ -15,11 +15,11 @@ type Address struct {
 
 // A Reader takes a mailbox's letters to its connected device.
 type Reader interface {
-	// Arrived follows the storing of a letter, which may not be on disk yet.
+	// Arrived follows the storing of a letter, which may not be on disk yet. The letter is nil if it must be read.
 	Arrived(*Queue, Entry, *wire.Letter)
 	// Overdue follows Arrived, for a letter that came by its second way and so is already late.
 	Overdue(wire.Ref)
-	// Removed follows a letter's deletion. If the queue is now empty, later mail will have another Queue.
+	// Removed follows a letter's deletion or refusal. If the queue is now empty, later mail will have another Queue.
 	Removed(*Queue, Entry)
 	// Resume says that letters which were held back may be delivered.
 	Resume(*Queue)
@@ -31,10 +31,11 @@ type Mailbox struct {
 	address  Address
 	order    uint64
 	queues   []*Queue // by the sender's name; none is empty
+	refused  []*Queue // the same for the letters that the device has refused; see refused.go
 	reader   Reader   // set while the device is connected and this relay serves it
 	retained int      // see Retain
 
-	tally
+	tally       // of the letters that wait
 	mail  tally // the same without asks and grants, which only the quotas count
 	ended int64 // of its bytes, those from keys that can send no more
 	placement
@@ -60,34 +61,62 @@ func (m *Mailbox) Bytes() int64 { return m.mail.bytes }
 func (m *Mailbox) Queues() []*Queue { return m.queues }
 
 // Queue returns nil if no letter from the name waits. The mailbox may be nil.
-func (m *Mailbox) Queue(from string) *Queue {
+func (m *Mailbox) Queue(from string) *Queue { return m.queue(from, false) }
+
+// Pair is a name's waiting letters and its refused ones. Either may be nil, and so may the mailbox.
+func (m *Mailbox) Pair(from string) [2]*Queue {
+	return [2]*Queue{m.queue(from, false), m.queue(from, true)}
+}
+
+// allQueues yields the queues of waiting letters, and then those of refused ones.
+func (m *Mailbox) allQueues(visit func(*Queue) bool) {
+	for _, list := range [...][]*Queue{m.queues, m.refused} {
+		for _, q := range list {
+			if !visit(q) {
+				return
+			}
+		}
+	}
+}
+
+func (m *Mailbox) list(refused bool) *[]*Queue {
+	if refused {
+		return &m.refused
+	}
+	return &m.queues
+}
+
+func (m *Mailbox) queue(from string, refused bool) *Queue {
 	if m == nil {
 		return nil
 	}
-	if at, found := m.findQueue(from); found {
-		return m.queues[at]
+	list := *m.list(refused)
+	if at, found := findQueue(list, from); found {
+		return list[at]
 	}
 	return nil
 }
 
-func (m *Mailbox) findQueue(from string) (at int, found bool) {
-	return slices.BinarySearchFunc(m.queues, from, func(q *Queue, from string) int { return strings.Compare(q.from, from) })
+func findQueue(list []*Queue, from string) (at int, found bool) {
+	return slices.BinarySearchFunc(list, from, func(q *Queue, from string) int { return strings.Compare(q.from, from) })
 }
 
 // queueFrom makes a queue if need be. The caller must then put a letter into it.
-func (m *Mailbox) queueFrom(from string) *Queue {
-	at, found := m.findQueue(from)
+func (m *Mailbox) queueFrom(from string, refused bool) *Queue {
+	list := m.list(refused)
+	at, found := findQueue(*list, from)
 	if !found {
-		m.queues = slices.Insert(m.queues, at, &Queue{to: m, from: from, prefix: prefixOf(m.order, m.address, from)})
+		*list = slices.Insert(*list, at, &Queue{to: m, from: from, refused: refused, prefix: prefixOf(m.order, m.address, from)})
 	}
-	return m.queues[at]
+	return (*list)[at]
 }
 
 func (m *Mailbox) forgetQueue(q *Queue) {
-	at, _ := m.findQueue(q.from)
-	m.queues = slices.Delete(m.queues, at, at+1)
-	if len(m.queues) == 0 && cap(m.queues) > 8 {
-		m.queues = nil
+	list := m.list(q.refused)
+	at, _ := findQueue(*list, q.from)
+	*list = slices.Delete(*list, at, at+1)
+	if len(*list) == 0 && cap(*list) > 8 {
+		*list = nil
 	}
 }
 

@@ -1,8 +1,6 @@
 package mailbox
 
 import (
-	"slices"
-
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -10,7 +8,7 @@ import (
 )
 
 // Tables lists the tables whose rows only MergeRow may copy.
-var Tables = []byte{node.LedgerTable, node.AnswerTable, node.SerialTable, node.IndexTable, node.LetterBodyTable, node.AsideTable}
+var Tables = []byte{node.LedgerTable, node.AnswerTable, node.SerialTable, node.IndexTable, node.RefusedTable, node.LetterBodyTable, node.AsideTable}
 
 // MergeRow adds a row of one store to another store of the same relay. Neither is loaded. The senders' cards must
 // be copied first, and then the Tables in their order. The result has every letter and answer that either had. The
@@ -21,7 +19,7 @@ func MergeRow(into, from host.Store, key, value []byte) {
 	}
 	ours := into.Get(key)
 	switch table := key[0]; {
-	case table == node.IndexTable:
+	case table == node.IndexTable || table == node.RefusedTable:
 		mergeLetter(into, from, key, value)
 	case table == node.LetterBodyTable || table == node.AsideTable:
 		// These go with the index.
@@ -51,26 +49,19 @@ func MergeRow(into, from host.Store, key, value []byte) {
 
 var mergedRow = []byte{node.MergedTable}
 
-// finishMerge deletes the letters that waited in one of two merged stores, and were answered in the other.
+// finishMerge applies the answers of each of two merged stores to the letters of the other.
 func (s *Store) finishMerge() {
 	if s.node.Store.Get(mergedRow) == nil {
 		return
 	}
-	for _, m := range slices.Collect(s.tree.All) {
-		for _, q := range slices.Clone(m.queues) {
-			var answered []Entry
-			q.Each(wire.Ref{}, func(e Entry) bool {
-				if k := s.AnswerTo(q.Place(e.Ref)); k != nil && (k.Counts || !m.Lost()) {
-					answered = append(answered, e)
-				}
-				return true
-			})
-			for _, e := range answered {
-				q.remove(e)
-			}
+	s.walk([][]byte{{node.IndexTable}, {node.RefusedTable}}, func(key, value []byte) {
+		var row indexRow
+		record.Read(value, &row)
+		p := PlaceOf(&row.Route, row.entry(key, nil).Ref)
+		if k := s.AnswerTo(p); k != nil && s.Holds(p) && (k.Counts || !s.Mailbox(p.To).Lost()) {
+			s.apply(&k.Answer, p.Ref.Date)
 		}
-	}
-	s.node.Store.Delete(mergedRow)
+	}, func() { s.node.Store.Delete(mergedRow) })
 }
 
 func mergeLetter(into, from host.Store, key, index []byte) {
@@ -81,6 +72,9 @@ func mergeLetter(into, from host.Store, key, index []byte) {
 	}
 	into.Put(key, index)
 	into.Put(bodyKey, body)
+	if into.Get(inTable(node.IndexTable, key)) != nil {
+		into.Delete(inTable(node.RefusedTable, key)) // a letter is in one queue only
+	}
 	var row indexRow
 	record.Read(index, &row)
 	MergeCustody(into, from, Address{row.To, row.ToKey})

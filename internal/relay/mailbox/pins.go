@@ -5,8 +5,8 @@ import "tideline.example/driftwood/internal/protocol/wire"
 // Pins are the claims on blobs, which the store does not hold but must make room for. A claim needs its message's
 // ack for as long as it lasts, and goes where its recipient's mailbox goes.
 type Pins interface {
-	// PinsAck reports whether a claim needs a device's ack of an id.
-	PinsAck(to Address, id wire.ID) bool
+	// PinsAck reports whether a claim needs a device's ack of an id from a name.
+	PinsAck(to Address, from string, id wire.ID) bool
 	// Purged says that a mailbox has been set aside for long enough. Its claims must end, and release it.
 	Purged(Address)
 }
@@ -16,8 +16,8 @@ func (s *Store) Pin(pins Pins) { s.pins = pins }
 
 type noPins struct{}
 
-func (noPins) PinsAck(Address, wire.ID) bool { return false }
-func (noPins) Purged(Address)                {}
+func (noPins) PinsAck(Address, string, wire.ID) bool { return false }
+func (noPins) Purged(Address)                        {}
 
 // Retain keeps a mailbox, and has it handed off or set aside, even while it has no letters. Each call needs its Release.
 func (s *Store) Retain(a Address) *Mailbox {
@@ -33,4 +33,4 @@ func (m *Mailbox) Release() {
 }
 
 // hasMail reports whether the mailbox has letters or claims.
-func (m *Mailbox) hasMail() bool { return len(m.queues) > 0 || m.retained > 0 }
+func (m *Mailbox) hasMail() bool { return len(m.queues)+len(m.refused) > 0 || m.retained > 0 }

@@ -85,6 +85,7 @@ func (s *Store) FollowRoster() {
 		m.place()
 		m.forgetIfUnused()
 	}
+	s.expireRefused() // before they are offered to a relay that has deleted them
 }
 
 // FollowCard applies a name's new card to the mail from it and to it.
@@ -169,7 +170,7 @@ func (s *Store) HandOffs() []bool {
 func (s *Store) BoundFor(cell int) (queues []*Queue) {
 	for m := range s.tree.All {
 		if m.home == cell && m.mustHandOff() {
-			queues = append(queues, m.queues...)
+			queues = slices.AppendSeq(queues, m.allQueues)
 		}
 	}
 	return queues
@@ -212,12 +213,12 @@ func (s *Store) purge() {
 		if m.gone {
 			s.node.Store.Put(m.address.row(node.PurgedTable), []byte{1})
 		}
-		for len(m.queues) > 0 {
+		for len(m.queues)+len(m.refused) > 0 {
 			if read >= purgedATurn {
 				s.node.Host.After(10*timers.Breather, s.purge)
 				return
 			}
-			read += s.purgeStretch(m.queues[0])
+			read += s.purgeStretch((*m.list(len(m.queues) == 0))[0])
 		}
 		if m.retained > 0 {
 			s.pins.Purged(m.address)

@@ -35,14 +35,15 @@ func (e Entry) Unproven() bool { return e.from.unproven }
 // A Queue is the letters from one name that wait in a mailbox, in the order of their refs. They may be
 // from several of the name's keys, and from several copies of one.
 type Queue struct {
-	to     *Mailbox
-	from   string
-	prefix queuePrefix
-	last   wire.Ref // no letter sorts above it
+	to      *Mailbox
+	refused bool // its letters do not wait, but have been refused
+	from    string
+	prefix  queuePrefix
+	last    wire.Ref // no letter sorts above it
 
 	digest  wire.Digest // of the refs that owners compare; zero until it is next worked out
 	hashing *hasher     // while that is under way
-	changes uint32      // counts the letters that have come and gone
+	named   *namedIDs   // while old answers are being judged; see needed.go
 
 	tally
 	shares   []share // one for each key that has written
@@ -88,6 +89,25 @@ func (q *Queue) Place(ref wire.Ref) Place { return Place{q.to.address, q.from, r
 
 func (q *Queue) disk() host.Store { return q.to.store.node.Store }
 
+func (q *Queue) indexRows() []byte {
+	if q.refused {
+		return q.prefix.rows(node.RefusedTable)
+	}
+	return q.prefix.rows(node.IndexTable)
+}
+
+func (q *Queue) indexKey(ref wire.Ref) []byte { return ref.Append(q.indexRows()) }
+
+// indexValue encodes a letter's row in the queue's index. Only a queue of refused letters needs the refusal.
+func (q *Queue) indexValue(e Entry, why refusal) []byte {
+	to := q.to.address
+	row := indexRow{wire.Route{From: q.from, FromKey: e.from.id, To: to.Name, ToKey: to.Key}, e.Size, e.After, e.refused}
+	if q.refused {
+		return wire.Marshal(nil, &refusedRow{row, why})
+	}
+	return row.value()
+}
+
 func (q *Queue) allCached() bool { return len(q.front) == q.Len() }
 
 func (q *Queue) search(ref wire.Ref) (at int, found bool) {
@@ -105,7 +125,7 @@ func (q *Queue) Find(ref wire.Ref) (Entry, bool) {
 	if q.allCached() || ref.Compare(q.unread) < 0 {
 		return Entry{}, false
 	}
-	key := q.prefix.key(node.IndexTable, ref)
+	key := q.indexKey(ref)
 	value := q.disk().Get(key)
 	if value == nil {
 		return Entry{}, false
@@ -147,7 +167,7 @@ func (q *Queue) Each(from wire.Ref, visit func(Entry) bool) {
 
 // readIndex reads some entries from a ref on. If there are more, it also returns the ref of the next.
 func (q *Queue) readIndex(from wire.Ref, most int) (entries []Entry, next wire.Ref, more bool) {
-	q.disk().Scan(q.prefix.rows(node.IndexTable), q.prefix.key(node.IndexTable, from), func(key, value []byte) bool {
+	q.disk().Scan(q.indexRows(), q.indexKey(from), func(key, value []byte) bool {
 		e := q.readEntry(key, value)
 		next, more = e.Ref, len(entries) == most
 		if !more {
@@ -247,11 +267,32 @@ func (q *Queue) insert(e Entry) {
 	q.changed()
 }
 
-// remove deletes a waiting letter, and with the last one the queue.
-func (q *Queue) remove(e Entry) {
+// enter follows the writing of a letter's rows. The letter itself may be nil.
+func (q *Queue) enter(e Entry, why refusal, l *wire.Letter) {
 	s, m := q.to.store, q.to
-	s.node.Store.Delete(q.prefix.key(node.IndexTable, e.Ref))
-	s.node.Store.Delete(q.prefix.key(node.LetterBodyTable, e.Ref))
+	q.insert(e)
+	q.named.note(e)
+	s.dropping[q].judge(e)
+	for _, o := range s.observers {
+		o.LetterAdded(q, e)
+	}
+	if q.refused {
+		s.refusals.noteDay(why.day)
+	} else if m.reader != nil {
+		m.reader.Arrived(q, e, l)
+	}
+}
+
+// remove deletes a letter, and with the last one the queue.
+func (q *Queue) remove(e Entry) {
+	q.disk().Delete(q.prefix.key(node.LetterBodyTable, e.Ref))
+	q.strike(e)
+}
+
+// strike takes a letter out of the queue and its index.
+func (q *Queue) strike(e Entry) {
+	s, m := q.to.store, q.to
+	s.node.Store.Delete(q.indexKey(e.Ref))
 	if at, cached := q.search(e.Ref); cached && at == 0 {
 		q.front = q.front[1:]
 	} else if cached {
@@ -267,7 +308,7 @@ func (q *Queue) remove(e Entry) {
 	for _, o := range s.observers {
 		o.LetterRemoved(q, e)
 	}
-	if m.reader != nil {
+	if m.reader != nil && !q.refused {
 		m.reader.Removed(q, e)
 	}
 	m.forgetIfUnused()

@@ -41,7 +41,9 @@ const LetterOverhead = 256
 func SizeOf(l *wire.Letter) int { return len(l.Seal) + LetterOverhead }
 
 const (
+	mostSealings   = 64       // of one message under one date, that a device may upload and leave waiting
 	reserveLetters = 4        // that a queue may store past the quotas
+	refusedReserve = 16       // of those, that a pair may have had refused
 	mostUnsynced   = 32 << 20 // a relay whose disk is this far behind refuses
 )
 
@@ -56,13 +58,17 @@ var ForUploads = Allowance{1, 1}
 // Leeway multiplies the quotas further.
 func ForHandOffs(leeway int64) Allowance { return Allowance{8 * leeway, 4} }
 
-// roomFor says whether a sender's next letter fits. A relay refuses what does not, and never drops to make room. The
-// queue may be nil. A letter is first if it follows none that waits.
-func (m *Mailbox) roomFor(from *sender, q *Queue, first bool, allowed Allowance) (inReserve bool, reason wire.Reason) {
+// roomFor says whether a sender's next letter fits. A relay refuses what does not, and never drops to make room. A letter
+// is first if it follows none that waits. A pair's refused letters count, or two phones could fill the disk with those.
+func (m *Mailbox) roomFor(from *sender, first bool, allowed Allowance) (inReserve bool, reason wire.Reason) {
 	s, disk := m.store, m.store.node.Store
-	var own int64
-	if share := q.shareOf(from); share != nil {
-		own = share.bytes
+	var own tally
+	hasReserve := true
+	for _, q := range m.Pair(from.card.Name) {
+		if share := q.shareOf(from); share != nil {
+			own.add(share.tally, 1)
+		}
+		hasReserve = hasReserve && q.hasReserve()
 	}
 	switch {
 	case disk.Failing() != nil:
@@ -71,19 +77,24 @@ func (m *Mailbox) roomFor(from *sender, q *Queue, first bool, allowed Allowance)
 		return false, wire.Busy
 	case disk.Room() < s.limits.DiskReserve/allowed.disk:
 		reason = wire.DiskFull
-	case m.overSenderQuota(from, own, allowed), m.crowded(from, q, allowed):
+	case m.overSenderQuota(from, own.bytes, allowed), m.crowded(from, own.letters, allowed):
 		reason = wire.SenderQuota
-	case m.overMailboxQuota(own, allowed):
+	case m.overMailboxQuota(own.bytes, allowed):
 		reason = wire.MailboxFull
 	default:
 		return false, wire.None
 	}
 	// A letter that the recipient could take at once has room in reserve. Otherwise a full mailbox whose first
 	// letter is missing could never drain.
-	if first && m.enrolled() && (q == nil || q.reserved < reserveLetters) && disk.Room() >= s.limits.DiskReserve/16 {
+	if first && m.enrolled() && hasReserve && disk.Room() >= s.limits.DiskReserve/16 {
 		return true, wire.None
 	}
 	return false, reason
+}
+
+// hasReserve may be called on nil.
+func (q *Queue) hasReserve() bool {
+	return q == nil || q.reserved < reserveLetters || (q.refused && q.reserved < refusedReserve)
 }
 
 // roomForAnswer is asked only for an answer that deletes nothing.
@@ -109,10 +120,10 @@ func (m *Mailbox) overMailboxQuota(own int64, allowed Allowance) bool {
 
 // crowded reports whether a letter would be one too many in its queue, or would start a queue too many. A
 // mailbox that a card bears may always have one, since there are only so many of those.
-func (m *Mailbox) crowded(from *sender, q *Queue, allowed Allowance) bool {
+func (m *Mailbox) crowded(from *sender, letters int64, allowed Allowance) bool {
 	limits := m.store.limits
-	if share := q.shareOf(from); share != nil {
-		return share.letters/allowed.quotas >= limits.queueLetters
+	if letters > 0 {
+		return letters/allowed.quotas >= limits.queueLetters
 	}
 	return m.charged(from).queues/allowed.quotas >= limits.senderQueues && !m.enrolled()
 }

@@ -16,6 +16,7 @@ import (
 // The rows, each behind its table's byte:
 //
 //	index   mailbox 8, queue 12, ref 39          the letter's route, size and after
+//	refused the same                             the same for a refused letter, and its refusal's serial and day
 //	letter  the same                             the letter
 //	answer  day 2, name 8, id 16, key id 8       the rest of the answer, and whether it counts
 //	serial  name 8, key id 8, stretch 8          the last answer in that stretch of serials (serials.go)
@@ -92,11 +93,12 @@ func (r *indexRow) entry(key []byte, from *sender) Entry {
 	return e
 }
 
-// letterRows encodes a letter's index row and its own.
-func letterRows(l *wire.Letter, refused *wire.Ref) (index, body []byte) {
-	names := len(l.From) + len(l.To)
-	index = wire.Marshal(make([]byte, 0, names+24+wire.RefSize), &indexRow{l.Route, SizeOf(l), l.After, refused})
-	return index, wire.Marshal(make([]byte, 0, names+len(l.Seal)+184), l)
+func (r *indexRow) value() []byte {
+	return wire.Marshal(make([]byte, 0, len(r.From)+len(r.To)+24+wire.RefSize), r)
+}
+
+func letterRow(l *wire.Letter) []byte {
+	return wire.Marshal(make([]byte, 0, len(l.From)+len(l.To)+len(l.Seal)+184), l)
 }
 
 // Import writes a letter into a store that is not loaded, whatever it follows and whatever the quotas. The store
@@ -104,9 +106,9 @@ func letterRows(l *wire.Letter, refused *wire.Ref) (index, body []byte) {
 func Import(store host.Store, l *wire.Letter) {
 	to, ref := Address{l.To, l.ToKey}, letter.RefOf(l)
 	prefix := prefixOf(to.order(), to, l.From)
-	index, body := letterRows(l, nil)
-	store.Put(prefix.key(node.IndexTable, ref), index)
-	store.Put(prefix.key(node.LetterBodyTable, ref), body)
+	index := indexRow{Route: l.Route, size: SizeOf(l), after: l.After}
+	store.Put(prefix.key(node.IndexTable, ref), index.value())
+	store.Put(prefix.key(node.LetterBodyTable, ref), letterRow(l))
 }
 
 func dayRows(day wire.Day) []byte {

@@ -150,9 +150,11 @@ func (s *Store) judgeEnd(from *sender) {
 	}
 	from.ended = ended
 	for _, q := range from.queues {
-		if bytes := q.shareOf(from).bytes; ended {
+		switch bytes := q.shareOf(from).bytes; {
+		case q.refused:
+		case ended:
 			q.to.ended += bytes
-		} else {
+		default:
 			q.to.ended -= bytes
 		}
 	}
@@ -224,7 +226,7 @@ func (s *Store) renewSender(c *card.Card) {
 
 func (from *sender) resumeDelivery() {
 	for _, q := range from.queues {
-		if q.to.reader != nil {
+		if q.to.reader != nil && !q.refused {
 			q.to.reader.Resume(q)
 		}
 	}

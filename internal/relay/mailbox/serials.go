@@ -14,7 +14,11 @@ import (
 // never used. Answers are kept by id, so a second table has the last answer in each stretch of serials. One run
 // of a device fills few stretches, and a leap spans very many. The newest stretch comes first.
 
-const stretchBits = 12
+const (
+	stretchBits = 12
+	// mostStretches is how many of one key's stretches outlast the counting of its name's answers. That is a start each minute for 30 days, and more.
+	mostStretches = 1 << 16
+)
 
 func serialRows(name nameHash, key wire.KeyID) []byte {
 	return append(append(append(make([]byte, 0, 25), node.SerialTable), name[:]...), key[:]...)
@@ -87,14 +91,28 @@ func (s *Store) lastOfStretch(key []byte) *wire.Answer {
 	return last
 }
 
-func (s *Store) noteSerial(book *ledger, a *wire.Answer) {
+// noteSerial reports whether the answer is now the last of its stretch.
+func (s *Store) noteSerial(book *ledger, a *wire.Answer) bool {
 	key := serialKey(book.hash, a.ToKey, a.Serial)
 	if newest := s.newestOf(book, a.ToKey); a.Serial > newest.serial {
 		newest.serial = a.Serial
 	} else if last := s.lastOfStretch(key); last != nil && last.Serial >= a.Serial {
-		return
+		return false
 	}
 	record.Put(s.node.Store, key, a)
+	return true
+}
+
+// trimStretches deletes the oldest stretches of the keys that have too many. One answer that is signed again and again can leave any number.
+func (s *Store) trimStretches(book *ledger, done func()) {
+	rows, stretches := record.Key(node.SerialTable, book.hash[:]), make(map[wire.KeyID]int64)
+	s.walk([][]byte{rows}, func(key, _ []byte) {
+		signer := wire.KeyID(key[len(rows):])
+		stretches[signer]++
+		if stretches[signer] > min(mostStretches, s.limits.answers) {
+			s.node.Store.Delete(key)
+		}
+	}, done)
 }
 
 func (s *Store) forgetSerial(book *ledger, a *wire.Answer) {
@@ -109,7 +127,8 @@ func (s *Store) forgetSerial(book *ledger, a *wire.Answer) {
 // the loop if there are many.
 func (s *Store) EachAnswerWithin(to Address, leap wire.Leap, visit func(*wire.Answer), done func()) {
 	// Only the days of the stretches in the leap need be read, and that of the stretch before, in which the first may begin.
-	name := hashName(to.Name)
+	// If the stretches are too many for one turn, all days are read.
+	name, read := hashName(to.Name), 0
 	first, last, bounded := wire.Day(math.MaxUint16), wire.Day(0), false
 	s.node.Store.Scan(serialRows(name, to.Key), serialKey(name, to.Key, leap.Last), func(_, value []byte) bool {
 		var a wire.Answer
@@ -117,6 +136,10 @@ func (s *Store) EachAnswerWithin(to Address, leap wire.Leap, visit func(*wire.An
 		first, bounded = min(first, a.Day), a.Serial < leap.First
 		if !bounded {
 			last = max(last, a.Day)
+		}
+		if read++; read == rowsATurn && !bounded {
+			last = math.MaxUint16
+			return false
 		}
 		return !bounded
 	})
@@ -132,9 +155,12 @@ func (s *Store) EachAnswerWithin(to Address, leap wire.Leap, visit func(*wire.An
 
 // eachAnswerOf visits a name's answers under some days, by any of its keys.
 func (s *Store) eachAnswerOf(name string, days []wire.Day, visit func(*Kept), done func()) {
-	var prefixes [][]byte
+	s.walk(answerRowsOf(name, days), func(key, value []byte) { visit(new(readAnswer(name, key, value))) }, done)
+}
+
+func answerRowsOf(name string, days []wire.Day) (prefixes [][]byte) {
 	for _, day := range days {
 		prefixes = append(prefixes, answerRows(day, hashName(name)))
 	}
-	s.walk(prefixes, func(key, value []byte) { visit(new(readAnswer(name, key, value))) }, done)
+	return prefixes
 }

@@ -88,19 +88,23 @@ func (q *Queue) charge(e Entry, sign int64) {
 	own.add(letter, sign)
 	m.account(from).bytes += sign * letter.bytes
 	q.tally.add(letter, sign)
-	m.tally.add(letter, sign)
-	if from.ended {
-		m.ended += sign * letter.bytes
-	}
-	if !e.Ref.IsKeyLetter() {
-		m.countMail(letter, sign)
+	if !q.refused {
+		m.countWaiting(e, sign)
 	}
 	if own.letters == 0 {
 		q.endShare(from, own.place)
 	}
 }
 
-func (m *Mailbox) countMail(letter tally, sign int64) {
+func (m *Mailbox) countWaiting(e Entry, sign int64) {
+	letter := tally{1, int64(e.Size)}
+	m.tally.add(letter, sign)
+	if e.from.ended {
+		m.ended += sign * letter.bytes
+	}
+	if e.Ref.IsKeyLetter() {
+		return
+	}
 	m.mail.add(letter, sign)
 	if m.aside == nil {
 		m.store.waiting.add(letter, sign)
@@ -122,7 +126,7 @@ func (q *Queue) endShare(from *sender, place int) {
 
 // chargeAccounts counts all of a mailbox's mail in the totals that depend on whether it is set aside.
 func (m *Mailbox) chargeAccounts(sign int64) {
-	for _, q := range m.queues {
+	for q := range m.allQueues {
 		for _, s := range q.shares {
 			m.account(s.from).add(usage{s.bytes, 1}, sign)
 		}

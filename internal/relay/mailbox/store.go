@@ -3,7 +3,8 @@
 // A Store has a Mailbox for each device that has mail or is connected. A Mailbox has a Queue for each name whose
 // letters wait there, in the order of their refs. Letters and answers live on disk (rows.go). Memory holds the
 // size of each queue, and caches that let an ordinary message pass without a read of the disk. A queue that
-// empties is forgotten, so memory does not grow with the pairs that have ever written.
+// empties is forgotten, so memory does not grow with the pairs that have ever written. Letters that were refused have
+// queues of their own (refused.go).
 //
 // The store checks no tag and no signature. Its callers do that first.
 package mailbox
@@ -72,6 +73,9 @@ type Store struct {
 	busySenders int        // names that forgetIdleSenders last left
 	purgeMarks  []wire.Ref // see purgeStretch
 
+	refusals refusals
+	dropping map[*Queue]*dropping
+
 	ledgers  map[nameHash]*ledger
 	days     []wire.Day // those that have answers, in order
 	recent   recentAnswers
@@ -94,6 +98,8 @@ func New(c Config) *Store {
 		mailboxes: make(map[string][]*Mailbox),
 		senders:   make(map[string][]*sender),
 		ledgers:   make(map[nameHash]*ledger),
+		dropping:  make(map[*Queue]*dropping),
+		refusals:  refusals{recalls: make(map[Address]*recall)},
 	}
 }
 
@@ -113,11 +119,14 @@ func (s *Store) Load() error {
 	s.loadDays()
 	s.recent.begin(s.today())
 	s.node.Host.After(0, s.finishMerge) // once the claims have retained their mailboxes
-	return s.loadIndex()
+	if err := s.loadIndex(node.IndexTable); err != nil {
+		return err
+	}
+	return s.loadIndex(node.RefusedTable)
 }
 
 // loadIndex also hashes each queue as it passes. The first comparison would otherwise search the disk once for each.
-func (s *Store) loadIndex() (failure error) {
+func (s *Store) loadIndex(table byte) (failure error) {
 	var q *Queue
 	var h hasher
 	finishQueue := func() {
@@ -125,9 +134,14 @@ func (s *Store) loadIndex() (failure error) {
 			q.digest = h.finish()
 		}
 	}
-	s.node.Store.Scan([]byte{node.IndexTable}, nil, func(key, value []byte) bool {
-		var row indexRow
-		record.Read(value, &row)
+	s.node.Store.Scan([]byte{table}, nil, func(key, value []byte) bool {
+		var row refusedRow
+		if table == node.RefusedTable {
+			record.Read(value, &row)
+			s.refusals.noteDay(row.day)
+		} else {
+			record.Read(value, &row.indexRow)
+		}
 		from := s.sender(row.From, row.FromKey)
 		if from == nil {
 			failure = ErrNoSender
@@ -135,7 +149,7 @@ func (s *Store) loadIndex() (failure error) {
 		}
 		if q == nil || queuePrefix(key[1:]) != q.prefix {
 			finishQueue()
-			q = s.mailboxAt(Address{row.To, row.ToKey}).queueFrom(row.From)
+			q = s.mailboxAt(Address{row.To, row.ToKey}).queueFrom(row.From, table == node.RefusedTable)
 			h.begin(q)
 		}
 		e := row.entry(key, from)
@@ -154,6 +168,7 @@ func (s *Store) Housekeep() {
 	s.resolveDoubts()
 	s.purge()
 	s.forgetIdleSenders()
+	s.expireRefused()
 	s.expireAnswers()
 	s.DecideAnswers()
 }
@@ -183,6 +198,11 @@ const rowsATurn = 1024
 
 // walk visits the rows under each prefix in turn, with pauses in which live mail is served. Visit may write to the store.
 func (s *Store) walk(prefixes [][]byte, visit func(key, value []byte), done func()) {
+	s.walkSlowly(prefixes, func(key, value []byte) bool { visit(key, value); return true }, done)
+}
+
+// walkSlowly is walk for a visit that may need more than one turn. A row that it has not finished comes again after a pause.
+func (s *Store) walkSlowly(prefixes [][]byte, visit func(key, value []byte) (finished bool), done func()) {
 	var step func(from []byte)
 	step = func(from []byte) {
 		for budget := rowsATurn; len(prefixes) > 0; {
@@ -198,7 +218,10 @@ func (s *Store) walk(prefixes [][]byte, visit func(key, value []byte), done func
 				return true
 			})
 			for i, key := range keys {
-				visit(key, values[i])
+				if !visit(key, values[i]) {
+					from = key
+					break
+				}
 			}
 			if from != nil {
 				s.node.Host.After(walkPause, func() { step(from) })

@@ -14,12 +14,10 @@ import (
 func (s *Store) Stranded(to Address, after string, most int) (senders []wire.Sender) {
 	var queues []*Queue
 	for _, m := range s.mailboxes[to.Name] {
-		if m.Lost() {
-			at, found := m.findQueue(after)
-			if found {
-				at++
+		for q := range m.allQueues {
+			if m.Lost() && q.from > after {
+				queues = append(queues, q)
 			}
-			queues = append(queues, m.queues[at:]...)
 		}
 	}
 	slices.SortStableFunc(queues, func(a, b *Queue) int { return cmp.Compare(a.from, b.from) })
@@ -45,8 +43,10 @@ const strandedSearch = 1 << 14
 // It sends in order, so it has now sent again all that it has from before this date.
 func (q *Queue) noteBreak(from *sender, date wire.Date) {
 	for _, m := range q.to.store.mailboxes[q.to.address.Name] {
-		if left := m.Queue(q.from).shareOf(from); left != nil && m.revoked && !q.to.revoked {
-			left.passedBy = max(left.passedBy, date)
+		for _, former := range m.Pair(q.from) {
+			if left := former.shareOf(from); left != nil && m.revoked && !q.to.revoked {
+				left.passedBy = max(left.passedBy, date)
+			}
 		}
 	}
 }
@@ -101,7 +101,7 @@ func (q *Queue) presentQueue() *Queue {
 // sentAgain reports whether a letter's message waits for the present phone, or one of the name's phones has taken it.
 func (q *Queue) sentAgain(ref wire.Ref) bool {
 	s, name := q.to.store, q.to.address.Name
-	if present := q.presentQueue(); present != nil && s.HoldsMessage(present.Place(ref)) {
+	if q.presentQueue().HoldsMessage(ref) {
 		return true
 	}
 	return slices.ContainsFunc(s.cards.View(name).Keys(), func(key wire.KeyID) bool {

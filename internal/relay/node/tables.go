@@ -33,6 +33,7 @@ const (
 	MergedTable     = 0x85 // its one row says that another store has been merged into this one
 	PurgedTable     = 0x86 // key id and name of a lost phone whose mail has been deleted
 	UndecidedTable  = 0x87 // the key of an answer that may yet come to count
+	RefusedTable    = 0x88
 )
 
 // The tables of package legacy.

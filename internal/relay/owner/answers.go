@@ -107,12 +107,8 @@ func (o *Owner) Settle(f *wire.Dispute) {
 }
 
 func (o *Owner) settleAnswer(place mailbox.Place) {
-	suspects := o.mail.Refusals(place.To, place.From, place.Ref.ID)
-	if ack := o.mail.Ack(place.To, place.From, place.Ref.ID); ack != nil {
-		suspects = append(suspects, *ack)
-	}
-	for _, k := range suspects {
-		if k.Answer.Ref == place.Ref && o.checkAnswer(&k.Answer) == wire.BadProof {
+	for _, k := range []*mailbox.Kept{o.mail.Refusal(place), o.mail.Ack(place.To, place.From, place.Ref.ID)} {
+		if k != nil && k.Answer.Ref == place.Ref && o.checkAnswer(&k.Answer) == wire.BadProof {
 			o.mail.DropFalseAnswer(&k.Answer)
 		}
 	}

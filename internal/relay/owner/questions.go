@@ -122,7 +122,7 @@ func (o *Owner) mayBeTaken(e mailbox.Entry) bool {
 	return holder == nil || !o.cards.CameAfter(e.Sender(), [8]byte(holder.Key[:]))
 }
 
-// answersTo lists the present key's answers to some ids, and the former keys' acks that count.
+// answersTo lists the present key's acks of some ids, and the former keys' acks that count.
 func (o *Owner) answersTo(f *wire.Ask) *wire.Reply {
 	reply := &wire.Reply{Question: f.Question}
 	add := func(k *mailbox.Kept) {
@@ -137,10 +137,6 @@ func (o *Owner) answersTo(f *wire.Ask) *wire.Reply {
 		for _, id := range f.IDs {
 			if k := o.mail.Ack(signer, f.From, id); k != nil && (k.Counts || !isFormer) {
 				add(k)
-			} else if !isFormer {
-				for _, refusal := range o.mail.Refusals(signer, f.From, id) {
-					add(&refusal)
-				}
 			}
 		}
 		if isFormer && len(reply.Answers) > before {

@@ -47,6 +47,9 @@ func (o *Owner) takeUpload(from node.Origin, device roster.Key, f *wire.Upload, 
 		outcome = o.mail.Add(l, ref, sender, mailbox.ForUploads)
 	}
 	switch {
+	case outcome.Refusal != nil:
+		o.Reply(from, &wire.Delivered{Answer: outcome.Refusal.Answer})
+		return wire.None
 	case outcome.Refused != wire.None:
 		return outcome.Refused
 	case outcome.Answer != nil:

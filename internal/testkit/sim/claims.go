@@ -190,7 +190,7 @@ func (n *Network) auditClaims() {
 	n.After(auditEvery, n.auditClaims)
 	var owed []*claim
 	for _, m := range n.Messages {
-		owed = append(owed, slices.DeleteFunc(n.claimsOf(m), func(c *claim) bool { return !c.saved || !c.owed() || c.letter.refused || c.mayBeLost() })...)
+		owed = append(owed, slices.DeleteFunc(n.claimsOf(m), func(c *claim) bool { return !c.saved || !c.owed() || c.mayBeLost() })...)
 	}
 	if len(owed) == 0 {
 		return

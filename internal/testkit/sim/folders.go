@@ -29,11 +29,30 @@ func (d *Device) Copy(b Backup) *Device {
 	return twin
 }
 
+// emptyDevice has a phone lose its keys, at times under mail that only relays have. Its owner may then find a backup.
 func (s *storm) emptyDevice() {
-	d := s.anyDevice()
+	d, from := s.anyDevice(), s.anyDevice()
 	d.Start()
-	d.Empty()
-	s.burst(s.anyDevice(), d)
+	if from == d || len(d.pending)+len(from.pending) > 0 || s.OneIn(2) {
+		d.Empty()
+		s.burst(from, d)
+		return
+	}
+	backup, forgetful, away := s.backUp(d), s.backUp(from), s.Confine(d)
+	s.burst(from, d)
+	s.after(s.Between(0, 5*time.Second), func() {
+		away.Heal()
+		if d.Destroyed || from.Destroyed {
+			return
+		}
+		from.Restore(forgetful)
+		d.Empty()
+		s.later(func() {
+			if !d.Destroyed {
+				d.Restore(backup)
+			}
+		})
+	})
 }
 
 func (s *storm) copyDevice() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
@@ -64,6 +65,15 @@ func (d *Device) garbleLast() {
 }
 
 func (l *Letter) garbled() bool { return l.Ref == l.Message.garbled || l.keyless }
+
+// cannotOpen reports whether the device has refused a letter's message, and the letter is spoilt or the store that it has now lacks the key.
+func (d *Device) cannotOpen(l *Letter) bool {
+	return l.To == d && l.refused && (l.Ref == l.Message.garbled || (l.keyless && d.Disk.Table()[seedMark] == nil))
+}
+
+func (d *Device) reportsGapFrom(sender *Device) bool {
+	return slices.ContainsFunc(d.Gaps(), func(g report.Gap) bool { return g.From == sender.Identity.Name })
+}
 
 // enterGarbled notes a spoilt copy of a letter. Relays cannot tell it from a sound one.
 func (n *Network) enterGarbled(sound *Letter, spoilt wire.Letter) {

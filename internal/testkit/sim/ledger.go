@@ -60,7 +60,7 @@ type Letter struct {
 // A parcel is a message on its way to one phone. Any of its sealings for that phone will bring it there.
 type parcel struct {
 	saved   bool
-	refused bool              // one sealing was, so relays may have nothing left of it
+	refused bool              // one sealing was, and no sound one has been called saved since
 	mended  *Letter           // the sealing that was called saved after a garbled one; it may yet prove keyless
 	On      []*Relay          // on whose synced disks it is, once for each sealing
 	ever    []*Relay          // or has been

@@ -116,7 +116,7 @@ func (n *Network) audit() {
 			}
 		}
 		for _, l := range m.Letters {
-			if l.saved && l.owed() && !l.refused {
+			if l.saved && l.owed() {
 				n.auditLetter(l, safe)
 				n.checkDestroyable(l, destroyable)
 			}

@@ -98,12 +98,16 @@ func (n *Network) outstanding(messages []*Message) (debts []string) {
 		sending := !from.Destroyed && !from.Revoked
 		kept := sending && slices.Contains(from.outbox, m)
 		lost := n.mayBeLost(m) || (n.rotten != nil && n.waitsForRottenBody(m))
-		saved := !lost && slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.saved && l.To == to && !l.refused })
+		saved := !lost && slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.saved && l.To == to })
+		sealedForGood := saved && slices.ContainsFunc(m.Letters, to.cannotOpen)
+		saved = saved && !sealedForGood
 		switch {
 		case sending && slices.Contains(from.pending, m):
 			debts = append(debts, fmt.Sprint(m, " is not answered"))
 		case (kept || saved) && !m.Received && !m.lostToRestore():
 			debts = append(debts, fmt.Sprintf("%s is not received (saved: %v, reason: %q, %s)", m, m.Saved, m.Outgoing().Reason, m.whereabouts()))
+		case sealedForGood && !m.Begun() && !to.reportsGapFrom(from):
+			debts = append(debts, fmt.Sprint(m, " was saved and does not open, and its recipient reports no gap"))
 		case kept && m.isOwedToReplacement():
 			debts = append(debts, fmt.Sprint(m, " was acknowledged only nearby, by a key that has ended, and is not sent again"))
 		case n.owesFiles(m, to, kept):

@@ -69,9 +69,13 @@ func (t Thief) Tag(f *wire.Upload) {
 // Ack acknowledges a letter with the stolen key, under that key's name.
 func (t Thief) Ack(from string, ref wire.Ref) *wire.Acknowledge {
 	now, own := t.Net.Time(), t.device.Card
-	f := &wire.Acknowledge{Date: ref.Date, Answer: wire.Answer{
+	return t.SignAnswer(&wire.Acknowledge{Date: ref.Date, Answer: wire.Answer{
 		From: from, To: own.Name, ToKey: own.KeyID(), Ref: wire.Ref{ID: ref.ID}, Serial: wire.Serial(wire.DateOf(now)), Day: wire.DayOf(now),
-	}}
+	}})
+}
+
+// SignAnswer signs an answer as it is, and tags it for every owner.
+func (t Thief) SignAnswer(f *wire.Acknowledge) *wire.Acknowledge {
 	letter.SignAnswer(t.device.Identity.Key, &f.Answer)
 	for seat, owner := range t.device.Home() {
 		f.Tags[seat] = t.pairs.With(owner.Key).AnswerTag(&f.Answer)

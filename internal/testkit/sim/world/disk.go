@@ -110,6 +110,7 @@ type Store struct {
 	waiting    []func()
 	unsynced   int
 	scanning   int
+	touched    int // rows, in this turn
 	committing bool
 	lazy       *event
 	failure    error
@@ -120,7 +121,15 @@ func openStore(p *Process) *Store {
 	return &Store{process: p, disk: disk, table: maps.Clone(disk.table), keys: slices.Sorted(maps.Keys(disk.table))}
 }
 
-func (s *Store) Get(key []byte) []byte { return s.table[string(key)] }
+func (s *Store) touch() {
+	s.touched++
+	s.process.node.DearestTurn = max(s.process.node.DearestTurn, s.touched)
+}
+
+func (s *Store) Get(key []byte) []byte {
+	s.touch()
+	return s.table[string(key)]
+}
 
 func (s *Store) GetRun(keys [][]byte) (values [][]byte) {
 	for _, key := range keys {
@@ -134,6 +143,7 @@ func (s *Store) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
 	defer func() { s.scanning-- }()
 	first, _ := slices.BinarySearch(s.keys, max(string(prefix), string(from)))
 	for _, key := range s.keys[first:] {
+		s.touch()
 		if !strings.HasPrefix(key, string(prefix)) || !visit([]byte(key), s.table[key]) {
 			return
 		}
@@ -160,6 +170,7 @@ func (s *Store) Insert(key, value []byte) {
 func (s *Store) Delete(key []byte) { s.write(write{key: string(key)}) }
 
 func (s *Store) write(w write) {
+	s.touch()
 	if s.scanning > 0 {
 		panic("world: a write to the store during a Scan")
 	}

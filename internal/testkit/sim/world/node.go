@@ -35,6 +35,9 @@ type Node struct {
 
 	RanUntil time.Duration // when its program last died, or was paused if it never woke
 
+	// DearestTurn is the most rows that its program has read and written in one turn of its loop.
+	DearestTurn int
+
 	// Put, if set, sees each key as the program writes it.
 	Put func(key string)
 	// Stored, if set, sees each write as it reaches the disk. A nil value is a deletion.
@@ -189,6 +192,7 @@ type Process struct {
 func (p *Process) alive() bool { return p.node.process == p }
 
 func (p *Process) handle(e *event) {
+	p.Store.touched = 0
 	switch {
 	case e.call == nil || !p.alive():
 	case p.paused:
