@@ -23,8 +23,13 @@ var ErrDamaged = errors.New("the stored roster is damaged")
 func OpenFile(path string) host.Vault { return OpenFileOn(durable.System{}, path) }
 
 // OpenFileOn is OpenFile on a given disk.
-func OpenFileOn(disk durable.Disk, path string) host.Vault {
-	return &fileVault{disk: osDisk{disk}, paths: [2]string{path, path + ".copy"}}
+func OpenFileOn(disk durable.Disk, path string) host.Vault { return vaultOn(osDisk{disk}, path) }
+
+// ReadFile is OpenFile for files that must stay as they are, even if one needs mending.
+func ReadFile(path string) host.Vault { return vaultOn(untouchedDisk{}, path) }
+
+func vaultOn(disk disk, path string) host.Vault {
+	return &fileVault{disk: disk, paths: [2]string{path, path + ".copy"}}
 }
 
 // A fileVault keeps two checksummed copies and overwrites them in place, one after the other.
@@ -148,7 +153,17 @@ func (v *fileVault) write(i int, data []byte) error {
 			return err
 		}
 	}
-	return v.disk.overwrite(v.paths[i], data)
+	err := v.disk.overwrite(v.paths[i], data)
+	if errors.Is(err, fs.ErrNotExist) && v.has(1-i) { // with both gone, the folder has been wiped or moved
+		v.sizes[i] = 0
+		return v.write(i, data)
+	}
+	return err
+}
+
+func (v *fileVault) has(i int) bool {
+	_, err := v.disk.read(v.paths[i])
+	return err == nil
 }
 
 type osDisk struct{ durable.Disk }
@@ -175,3 +190,10 @@ func (d osDisk) overwrite(path string, data []byte) error {
 	_, err = f.WriteAt(data, 0)
 	return errors.Join(err, f.Sync(), f.Close())
 }
+
+// An untouchedDisk behaves as one that is mounted read-only.
+type untouchedDisk struct{}
+
+func (untouchedDisk) read(path string) ([]byte, error) { return os.ReadFile(path) }
+func (untouchedDisk) create(string, []byte) error      { return fs.ErrPermission }
+func (untouchedDisk) overwrite(string, []byte) error   { return fs.ErrPermission }

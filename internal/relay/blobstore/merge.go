@@ -14,7 +14,7 @@ import (
 )
 
 // MergeFiles gives one folder of a relay that is not running all that another has right. It takes every
-// blob, since the store that names one may be on neither disk. Once it returns nil, the source can go.
+// blob, since the store that names one may be on neither disk.
 func MergeFiles(into, from host.Files) error {
 	return eachBlob(from, func(b wire.Blob) error { _, err := mergeFile(into, from, b); return err })
 }
@@ -31,6 +31,11 @@ func MoveFiles(ctx context.Context, into, from host.Files) error {
 		}
 		return err
 	})
+}
+
+// IsWhole reads a blob's file to its end.
+func IsWhole(files host.Files, b wire.Blob) bool {
+	return readOn(files, &blob.Cursor{Blob: b}, nil) == nil
 }
 
 // HasNoFiles reports whether a folder can be listed, and has no blob.

@@ -7,6 +7,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mailbox"
+	"tideline.example/driftwood/internal/relay/node"
 	"tideline.example/driftwood/roster"
 )
 
@@ -31,4 +32,15 @@ func Import(store host.Store, terms wire.Claim, sender roster.Key, short bool, o
 	c := newClaim(&terms, sender)
 	c.held, c.short, c.offeredAt = !short, short, offeredAt
 	record.Put(store, rowKey(c.ref), &c.row)
+}
+
+// PromisedFiles lists the files for which a store's relay may have given a receipt.
+func PromisedFiles(store host.Store) map[wire.Blob]bool {
+	files := make(map[wire.Blob]bool)
+	for _, r := range record.Values[row](store, []byte{node.ClaimTable}, nil) {
+		if r.promised() {
+			files[r.Blob] = true
+		}
+	}
+	return files
 }

@@ -37,5 +37,8 @@ func Merge(ctx context.Context, config Config, paths []string, trusted bool) (ou
 		more, failure := folder.Merge(ctx, path, trusted)
 		outcomes, err = append(outcomes, more...), errors.Join(err, failure)
 	}
+	if !trusted && len(outcomes) > 0 {
+		err = errors.Join(err, folder.CheckFiles())
+	}
 	return outcomes, err
 }

@@ -26,6 +26,16 @@ import (
 // Wrote reports whether an earlier release wrote a store.
 func Wrote(store host.Store) bool { return bytes.Equal(store.Get(record.FormatKey), []byte{Format}) }
 
+// HoldsFiles reports whether such a store says that its relay has an attachment on disk.
+func HoldsFiles(store host.Store) bool {
+	for _, claim := range record.Values[claimRow](store, []byte{claimTable}, nil) {
+		if claim.held {
+			return true
+		}
+	}
+	return false
+}
+
 type conversion struct {
 	*merge.Merge
 	into, from host.Store

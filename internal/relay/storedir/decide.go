@@ -10,7 +10,7 @@ import (
 // A state is all that a start goes by. Paths are within the relay's folder.
 type state struct {
 	away      []string           // mount points whose volumes are not there
-	empty     string             // an empty folder in the first store's place, which may be one more
+	empty     string             // an empty folder in the place of the first store or its attachments, which may be one more
 	hasRun    bool               // the folder has a roster or a stamp
 	noted     string             // the store that the note names; a folder of an older release has no note
 	condition pebblekv.Condition // of that store
@@ -77,6 +77,9 @@ func (f *Folder) observe() (s state, err error) {
 	}
 	if len(s.away) == 0 {
 		s.found, err = f.stores()
+	}
+	if s.empty == "" && s.isOfAnOldRelease() && slices.Contains(s.found, firstStore) && f.filesSeemAway() {
+		s.empty = blobFolder
 	}
 	return s, err
 }

@@ -66,13 +66,13 @@ func (f *Folder) TakeRoster(newer *roster.Bundle) {
 
 // rosterIn is nil if a place has none that can be read.
 func rosterIn(place string) *roster.Bundle {
-	held, _ := trust.Stored(vaultIn(place))
+	held, _ := trust.Stored(trust.ReadFile(vaultPath(place)))
 	return held
 }
 
-func vaultIn(place string) host.Vault {
-	return trust.OpenFile(filepath.Join(place, vaultDir, "roster"))
-}
+func vaultPath(place string) string { return filepath.Join(place, vaultDir, "roster") }
+
+func vaultIn(place string) host.Vault { return trust.OpenFile(vaultPath(place)) }
 
 func readRoster(path string) (*roster.Bundle, error) {
 	data, err := os.ReadFile(path)

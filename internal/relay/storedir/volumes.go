@@ -43,12 +43,16 @@ func (f *Folder) volumesAway() (away []string, err error) {
 // emptyMountPoint returns a folder on the way to the first store that looks as if its volume were away, if any does.
 func (f *Folder) emptyMountPoint() string {
 	for _, folder := range []string{dataDir, firstStore} {
-		names, err := f.FS.List(f.path(folder))
-		if err == nil && len(names) == 0 && !f.isMountPoint(folder) {
+		if f.isEmptyWithoutVolume(folder) {
 			return folder
 		}
 	}
 	return ""
+}
+
+func (f *Folder) isEmptyWithoutVolume(folder string) bool {
+	names, err := f.FS.List(f.path(folder))
+	return err == nil && len(names) == 0 && !f.isMountPoint(folder)
 }
 
 func (f *Folder) whyWaiting(s state) error {
@@ -56,7 +60,7 @@ func (f *Folder) whyWaiting(s state) error {
 	if len(s.away) > 0 {
 		return fmt.Errorf("%w at %s: %s %s", ErrVolumeAway, strings.Join(s.away, " and "), advice, f.path(volumesFile))
 	}
-	return fmt.Errorf("the store to upgrade is missing, so it seems that %w at %s: %s the empty folder %s", ErrVolumeAway, s.empty, advice, f.path(s.empty))
+	return fmt.Errorf("mail to upgrade is missing, so it seems that %w at %s: %s the empty folder %s", ErrVolumeAway, s.empty, advice, f.path(s.empty))
 }
 
 // hasVolume takes a disk of attachments that hangs to be as it was, since texts go on without it.

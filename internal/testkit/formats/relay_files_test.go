@@ -1,0 +1,66 @@
+package formats
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tideline.example/driftwood/internal/relay/daemon"
+	"tideline.example/driftwood/internal/relay/storedir"
+	dt "tideline.example/driftwood/internal/testkit/devicetest"
+)
+
+func TestAMergeFailsUntilItHasTheFilesThatTheStorePromised(t *testing.T) {
+	for name, spoil := range map[string]func(string) error{
+		"missing":   os.Remove,
+		"cut short": func(path string) error { return os.Truncate(path, 2000) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSiteWithATeam(t, func(s *site) {
+				dt.Check(os.CopyFS(s.path("copy"), os.DirFS(s.path("c01-a/data"))))
+				dt.Check(os.Rename(s.path("c01-a/data"), s.path("old-disk")))
+				dt.Check(spoil(dt.Must(filepath.Glob(s.path("copy/blobs/*")))[0]))
+				merge := func(from string) error {
+					_, err := daemon.Merge(s.Context(), daemon.Config{Dir: s.path("c01-a"), Clock: s.clock}, []string{s.path(from)}, false)
+					return err
+				}
+				if merge("copy") == nil {
+					s.Error("a copy that lacks a saved file is called whole")
+				}
+				if err := merge("old-disk"); err != nil {
+					s.Errorf("the whole disk gives %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestAMergeMendsNoRosterOnTheDiskThatItReads(t *testing.T) {
+	eachSiteWithATeam(t, func(s *site) {
+		lost := s.path("old-disk/trust/roster.copy")
+		dt.Check(errors.Join(os.Rename(s.path("c01-a/data"), s.path("old-disk")), os.Remove(lost)))
+		dt.Must(daemon.Merge(s.Context(), daemon.Config{Dir: s.path("c01-a"), Clock: s.clock}, []string{s.path("old-disk")}, false))
+		if _, err := os.Stat(lost); err == nil {
+			s.Error("it has written to that disk")
+		}
+	})
+}
+
+func TestAnUpgradeWaitsAtAnEmptyFolderWhereItsAttachmentsShouldBe(t *testing.T) {
+	eachSiteWithATeam(t, func(s *site) {
+		if _, err := os.Stat(s.path("c01-a/stores.toml")); err == nil {
+			s.Skip("this release lists its volumes, and its store needs no conversion")
+		}
+		mountPoint := s.path("c01-a/data/blobs")
+		upgrade := func() error {
+			_, err := daemon.Merge(s.Context(), daemon.Config{Dir: s.path("c01-a"), Clock: s.clock}, nil, false)
+			return err
+		}
+		dt.Check(errors.Join(os.Rename(mountPoint, s.path("volume")), os.Mkdir(mountPoint, 0o700)))
+		if err := upgrade(); !errors.Is(err, storedir.ErrVolumeAway) {
+			s.Errorf("without the volume it gives %v", err)
+		}
+		dt.Check(errors.Join(os.Remove(mountPoint), os.Rename(s.path("volume"), mountPoint), upgrade()))
+	})
+}
