@@ -222,7 +222,7 @@ func TestAJoinCutShortCanBeRepeated(t *testing.T) {
 		dir := t.TempDir()
 		pass := n.Enrol(dt.Must(card.ParseRequest(dt.Must(device.Init(dir, "amina")))))[0].Bytes()
 		dt.Check(device.Join(dir, pass, n.Bundle.Fingerprint()))
-		for _, name := range unwritten {
+		for _, name := range append(unwritten, "card.copy") { // which is written last
 			dt.Check(os.Remove(filepath.Join(dir, name)))
 		}
 		if _, err := device.Open(dir, device.Options{}); !errors.Is(err, device.ErrNotJoined) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 	"time"
 
@@ -136,25 +135,11 @@ func (f Folder) Backup(w io.Writer, present, next Secret) error {
 }
 
 // WithBackup opens the backup at a path while use runs. Its Lock tells what secret it needs.
-func WithBackup(path string, use func(*Backup) error) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	backup, err := devicedir.ReadBackup(file, info.Size())
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return use(backup)
-}
+func WithBackup(path string, use func(*Backup) error) error { return devicedir.WithBackup(path, use) }
 
-// Restore makes the device of a backup in dir, which must hold none. The secret is the backup's, and
-// becomes the folder's. The device that was backed up must never run again.
+// Restore makes the device of a backup in dir. That must hold no device, or this one without its mail, and then
+// keeps its roster if that is the newer. The secret is the backup's, and becomes the folder's. The device that was
+// backed up must never run again.
 func Restore(dir string, backup *Backup, secret Secret) error {
 	return devicedir.Folder{Dir: dir, Secret: secret}.Restore(backup)
 }

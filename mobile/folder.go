@@ -97,7 +97,8 @@ func (d *Device) Backup(path string, present *Folder, passphrase string) error {
 		return &os.PathError{Op: "write", Path: path, Err: os.ErrExist}
 	}
 	next := device.Secret{Passphrase: passphrase}
-	return devicedir.SaveBackup(path, next, func(draft *os.File) error { return d.device.Folder().Backup(draft, present.secret, next) })
+	_, err := devicedir.SaveBackup(path, next, func(draft *os.File) error { return d.device.Folder().Backup(draft, present.secret, next) })
+	return err
 }
 
 // SendExpiring is Send for a message that both devices erase so many milliseconds after its delivery.

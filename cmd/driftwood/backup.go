@@ -46,7 +46,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		}
 	}
 	ctx = cli.UntilStopped(ctx) // so that the draft is removed
-	err = devicedir.SaveBackup(c.Out, next, func(draft *os.File) error {
+	kept, err := devicedir.SaveBackup(c.Out, next, func(draft *os.File) error {
 		err := c.use(ctx, share.Disk, func(client *localapi.Client) error {
 			if err := draft.Truncate(0); err != nil {
 				return err
@@ -58,6 +58,9 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		}
 		return c.checkEarlier(draft.Name(), present, next)
 	})
+	if kept != "" {
+		cli.Remarkf("The earlier backup may hold mail that this device has lost since, so it is kept as %s. Delete that once you need nothing from it.", kept)
+	}
 	if err == nil && lock.Protection == device.Unprotected && next.Passphrase == "" {
 		cli.Remarkf("This backup has no passphrase, so whoever has it can be this device. --new-passphrase-file gives it one.")
 	}

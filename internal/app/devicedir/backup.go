@@ -4,20 +4,17 @@ import (
 	"archive/zip"
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
-	"strings"
+	"slices"
 
-	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
-	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
-	"tideline.example/driftwood/internal/protocol/trust"
 )
 
 // A backup is a zip file of the folder's files, sealed as they are. The key and the trust state are
@@ -49,7 +46,7 @@ func (f *Files) Backup(w io.Writer, present, next Secret) (err error) {
 	if err := f.verify(); err != nil {
 		return err
 	}
-	archive := zip.NewWriter(w)
+	id, archive := f.mail.NameCopy(), zip.NewWriter(w)
 	add := func(name string, contents io.Reader) error {
 		entry, err := archive.CreateHeader(&zip.FileHeader{Name: filepath.ToSlash(name), Method: zip.Store})
 		if err == nil {
@@ -70,6 +67,9 @@ func (f *Files) Backup(w io.Writer, present, next Secret) (err error) {
 		return f.held.lost(trustFile, cmp.Or(err, fs.ErrNotExist))
 	}
 	small := map[string][]byte{keyFile: record.bytes(), markEntry: markOf(f.held.key)}
+	if small[lineageEntry], err = json.Marshal(lineage{ID: id, Covers: f.mail.Covers()}); err != nil {
+		return err
+	}
 	for name, contents := range map[string][]byte{trustFile: state, cardFile: f.card, identityFile: f.identity} {
 		small[name] = f.held.seal(name, contents)
 	}
@@ -85,10 +85,12 @@ func (f *Files) Backup(w io.Writer, present, next Secret) (err error) {
 // a repair is copied as it is, since that copy may be its last, and Restore deals with the damage.
 func (f *Files) verify() error {
 	if !f.mail.CanRepair() {
+		f.mail.Inspect()
 		return nil
 	}
 	before := f.mail.Damage()
 	if err := f.mail.Verify(); durable.Full(err) {
+		f.mail.Inspect()
 		return nil
 	} else if err != nil {
 		return err
@@ -96,61 +98,8 @@ func (f *Files) verify() error {
 	if after := f.mail.Damage(); len(after.Lost) > len(before.Lost) || after.Unnamed && !before.Unnamed {
 		return errors.New("the disk has damaged some mail, which an earlier backup may still have: put that aside, and then back up again")
 	}
-	for name, contents := range map[string][]byte{cardFile: f.card, identityFile: f.identity} {
-		sealed, _ := os.ReadFile(f.held.path(name))
-		if _, err := f.held.unseal(name, sealed); err != nil && f.held.has(keyFile) {
-			f.held.write(name, contents) // or the next start would fail
-		}
-	}
+	f.keepCredentials()
 	return nil
-}
-
-// SaveBackup has write fill a draft, and puts that at path only once it is on disk and reads back. The
-// secret is the backup's, if the caller knows it. A link at path is followed.
-func SaveBackup(path string, secret Secret, write func(draft *os.File) error) error {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	// A draft has the keys and the mail. One that a crash leaves is in plain sight, and goes at the next backup.
-	dir, prefix := filepath.Dir(path), filepath.Base(path)+".unfinished-"
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), prefix) {
-			os.Remove(filepath.Join(dir, entry.Name()))
-		}
-	}
-	draft, err := os.CreateTemp(dir, prefix+"*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(draft.Name())
-	if err = write(draft); err == nil {
-		err = draft.Sync()
-	}
-	if err == nil {
-		err = readBack(draft, secret)
-	}
-	if err = errors.Join(err, draft.Close()); err != nil {
-		return err
-	}
-	return durable.Rename(draft.Name(), path)
-}
-
-func readBack(file *os.File, secret Secret) error {
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	b, err := ReadBackup(file, info.Size())
-	if err != nil {
-		return err
-	}
-	if secret.protection() != Unprotected || b.record.Protection == Unprotected {
-		if _, _, err := b.unlock(secret); err != nil {
-			return err
-		}
-	}
-	return b.checkAllBut("")
 }
 
 // A Backup is a file that Files.Backup wrote.
@@ -179,6 +128,24 @@ func ReadBackup(file io.ReaderAt, size int64) (*Backup, error) {
 	}
 	b.record, err = parseKeyRecord(data)
 	return b, err
+}
+
+// WithBackup opens the backup at a path while use runs.
+func WithBackup(path string, use func(*Backup) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	backup, err := ReadBackup(file, info.Size())
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return use(backup)
 }
 
 // Lock describes the backup's protection.
@@ -238,11 +205,11 @@ func (b *Backup) unlock(secret Secret) (key box.Key, sealed map[string][]byte, e
 }
 
 // Check reads all that a restore takes from a backup, and compares its checksums.
-func (b *Backup) Check() error { return b.checkAllBut(markEntry) }
+func (b *Backup) Check() error { return b.checkAllBut(markEntry, lineageEntry) }
 
-func (b *Backup) checkAllBut(name string) error {
+func (b *Backup) checkAllBut(names ...string) error {
 	for _, entry := range b.archive.File {
-		if entry.Name == name {
+		if slices.Contains(names, entry.Name) {
 			continue
 		}
 		if err := copyEntry(io.Discard, entry); err != nil {
@@ -263,88 +230,4 @@ func copyEntry(w io.Writer, entry *zip.File) error {
 	defer contents.Close()
 	_, err = io.Copy(w, contents)
 	return err
-}
-
-// Restore makes the device of a backup in a folder that has none. The folder's secret is the
-// backup's. What a restore leaves when it is cut short is wiped by the next program, so it can be repeated.
-func (f Folder) Restore(b *Backup) error {
-	key, sealed, err := b.unlock(f.Secret)
-	if err != nil {
-		return err
-	}
-	h, err := f.hold()
-	if err != nil {
-		return err
-	}
-	defer h.lock.Close()
-	if f.has(identityFile) || f.has(keyFile) || f.has(mailFile) {
-		return fmt.Errorf("%s already holds a device: restore into an empty folder, or wipe this one first", f.Dir)
-	}
-	if err := durable.Replace(f.disk(), f.path(wipingFile), nil); err != nil {
-		return err
-	}
-	h.key = key
-	if err := h.restoreMail(b); err != nil {
-		return err
-	}
-	if err := h.saveKey(b.record); err != nil {
-		return err
-	}
-	if err := trust.OpenFileOn(f.disk(), f.path(trustFile)).Save(sealed[trustFile]); err != nil {
-		return err
-	}
-	for _, name := range []string{cardFile, identityFile} {
-		if err := durable.Replace(f.disk(), f.path(name), sealed[name]); err != nil {
-			return err
-		}
-	}
-	return errors.Join(f.disk().Remove(f.path(wipingFile)), f.disk().SyncDir(f.Dir))
-}
-
-func (h *held) restoreMail(b *Backup) error {
-	if err := h.removeStores(); err != nil {
-		return err
-	}
-	if err := durable.EnsureDir(h.disk(), h.path(bulkDir)); err != nil {
-		return err
-	}
-	for _, entry := range b.archive.File {
-		inBulk := path.Dir(entry.Name) == bulkDir && filepath.IsLocal(entry.Name)
-		if !inBulk && entry.Name != mailFile && entry.Name != mailFile+sqlitekv.LogSuffix {
-			continue
-		}
-		file, err := h.disk().Open(h.path(entry.Name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-		if err != nil {
-			return err
-		}
-		err = copyEntry(io.NewOffsetWriter(file, 0), entry)
-		if errors.Is(err, zip.ErrChecksum) {
-			err = nil // the store mends what it can, and reports the rest
-		}
-		if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(h.disk().SyncDir(h.path(bulkDir)), h.disk().SyncDir(h.Dir)); err != nil {
-		return err
-	}
-	err := h.checkRestored()
-	if errors.Is(err, sqlitekv.ErrRestart) {
-		err = h.checkRestored()
-	}
-	return err
-}
-
-// checkRestored finds any damage now, so that the device reports it from its first start.
-func (h *held) checkRestored() error {
-	mail, err := sqlitekv.Open(h.path(mailFile), h.mailOptions())
-	if errors.Is(err, fs.ErrNotExist) {
-		return badBackup(err)
-	} else if err != nil {
-		return err
-	}
-	if err = mail.Verify(); err == nil {
-		err = markRewound(mail, rows.Restored)
-	}
-	return errors.Join(err, mail.Close())
 }

@@ -21,7 +21,8 @@ import (
 )
 
 func saveBackup(d *device.Device, path string) error {
-	return devicedir.SaveBackup(path, first, func(draft *os.File) error { return d.Folder().Backup(draft, first, device.Secret{}) })
+	_, err := devicedir.SaveBackup(path, first, func(draft *os.File) error { return d.Folder().Backup(draft, first, device.Secret{}) })
+	return err
 }
 
 func restore(path, dir string) error {
@@ -57,7 +58,7 @@ func TestABackupWithDamagedKeysIsNeitherKeptNorRestored(t *testing.T) {
 	dt.Must(dt.Must(to.Create("identity")).Write(make([]byte, 200)))
 	dt.Check(errors.Join(to.SetComment(from.Comment), to.Close()))
 
-	err := devicedir.SaveBackup(path, first, func(draft *os.File) error { _, err := draft.Write(bad.Bytes()); return err })
+	_, err := devicedir.SaveBackup(path, first, func(draft *os.File) error { _, err := draft.Write(bad.Bytes()); return err })
 	if err == nil || !bytes.Equal(good, dt.Must(os.ReadFile(path))) {
 		t.Errorf("saving it gave %v", err)
 	}

@@ -16,7 +16,7 @@ import (
 	"tideline.example/driftwood/internal/platform/box"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/kv/boltfile"
-	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/protocol/host"
 )
 
@@ -34,7 +34,7 @@ const (
 	addressFile = "addresses"
 	dealFile    = "deal"
 
-	spareSuffix = ".copy" // of the key, trust and deal files
+	spareSuffix = ".copy" // of the key, identity, trust, card and deal files
 	draftSuffix = ".new"
 )
 
@@ -76,6 +76,18 @@ func (f Folder) disk() durable.Disk {
 	return f.Disk
 }
 
+func (f Folder) now() host.Reading {
+	if f.Clock == nil {
+		return live.SystemClock()
+	}
+	return f.Clock()
+}
+
+// removeBoth removes a file and its copy.
+func (f Folder) removeBoth(name string) error {
+	return errors.Join(unlessAbsent(f.disk().Remove(f.path(name))), unlessAbsent(f.disk().Remove(f.path(name+spareSuffix))))
+}
+
 // lost explains a file that a device cannot do without. Starting afresh is no way out, because
 // a device that forgot its roster could be led back to one that has been replaced.
 func (f Folder) lost(name string, cause error) error {
@@ -90,7 +102,7 @@ type held struct {
 	key    box.Key
 }
 
-// hold takes the folder, and finishes a wipe that was cut short.
+// hold takes the folder, and clears up after a wipe or a restore that was cut short.
 func (f Folder) hold() (*held, error) {
 	if err := durable.MkdirAll(f.Dir); err != nil {
 		return nil, err
@@ -109,6 +121,7 @@ func (f Folder) hold() (*held, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
+	f.dropRestoring() // a disk that takes no writes can still be read
 	return &held{Folder: f, lock: lock}, nil
 }
 
@@ -168,37 +181,4 @@ func (h *held) unseal(name string, sealed []byte) ([]byte, error) {
 
 func (h *held) write(name string, contents []byte) error {
 	return durable.Replace(h.disk(), h.path(name), h.seal(name, contents))
-}
-
-// load reads one of the small files. It returns nil for one that does not exist.
-func load[T any](h *held, name string, parse func([]byte) (*T, error)) (*T, error) {
-	data, err := os.ReadFile(h.path(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	var value *T
-	if data, err = h.unseal(name, data); err == nil {
-		value, err = parse(data)
-	}
-	if err != nil {
-		return nil, h.lost(name, err)
-	}
-	return value, nil
-}
-
-// credentials returns what the folder has so far of an identity and its card.
-func (h *held) credentials() (*card.Identity, *card.Card, error) {
-	identity, identityErr := load(h, identityFile, card.ParseIdentity)
-	own, cardErr := load(h, cardFile, card.Parse)
-	switch err := errors.Join(identityErr, cardErr); {
-	case err != nil:
-		return nil, nil, err
-	case own != nil && identity == nil:
-		return nil, nil, h.lost(identityFile, fs.ErrNotExist)
-	case own != nil && !identity.Owns(own):
-		return nil, nil, h.lost(cardFile, errors.New("it is for other keys"))
-	}
-	return identity, own, nil
 }

@@ -7,7 +7,6 @@ import (
 
 	"tideline.example/driftwood/internal/endpoint/grants"
 	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
-	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/keytree"
@@ -71,7 +70,7 @@ func Create(dir string, identity *card.Identity, pass *card.Pass) error {
 	if err := h.write(identityFile, identity.Marshal()); err != nil {
 		return err
 	}
-	return h.join(nil, pass)
+	return h.join(identity, nil, pass)
 }
 
 // Join stores a pass. On a device that has joined, it can only advance the roster and the card.
@@ -99,21 +98,17 @@ func (f Folder) Join(pass *card.Pass) error {
 	if err := h.adoptSecret(); err != nil {
 		return err
 	}
-	return h.join(old, pass)
+	return h.join(identity, old, pass)
 }
 
-func (h *held) join(old *card.Card, pass *card.Pass) (err error) {
+func (h *held) join(identity *card.Identity, old *card.Card, pass *card.Pass) (err error) {
 	var vault host.Vault = h.vault()
 	if old != nil || h.has(mailFile) {
 		if vault, err = h.pinnedVault(); err != nil {
 			return err
 		}
 	}
-	clock := h.Clock
-	if clock == nil {
-		clock = live.SystemClock
-	}
-	if err := trust.Pin(vault, pass.Bundle, clock()); err != nil {
+	if err := trust.Pin(vault, pass.Bundle, h.now()); err != nil {
 		return err
 	}
 	if h.has(mailFile) {
@@ -127,7 +122,7 @@ func (h *held) join(old *card.Card, pass *card.Pass) (err error) {
 	if err != nil || !pass.Card.Supersedes(old) {
 		return err
 	}
-	return h.write(cardFile, pass.Card.Bytes())
+	return h.writeCredentials(identity.Marshal(), pass.Card.Bytes())
 }
 
 // createMail gives a device's first store its seed, so that no backup can lack that. A later store draws its own, and waits.

@@ -63,6 +63,7 @@ func (f Folder) Open() (_ *Parts, err error) {
 	if files.mail, err = h.openUpgraded(p.Identity); err != nil {
 		return nil, err
 	}
+	files.keepCredentials()
 	p.Vault, p.SpareDeal, p.Files = files.vault, spareDeal{h.vaultIn(dealFile)}, files
 	p.OpenStore = func(loop kv.Loop) Store { return kv.New(loop, lockedBackend{files.mail, h.lock}) }
 	return &p, nil
@@ -107,9 +108,7 @@ func (v spareDeal) Save(value []byte) error {
 	if !errors.Is(err, trust.ErrDamaged) {
 		return err
 	}
-	for _, name := range []string{v.name, v.name + spareSuffix} {
-		v.folder.disk().Remove(v.folder.path(name)) // if one stays, the next line fails
-	}
+	v.folder.removeBoth(v.name) // if one stays, the next line fails
 	return v.sealedVault.Save(value)
 }
 

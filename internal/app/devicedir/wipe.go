@@ -57,7 +57,8 @@ func (f Folder) destroyKeys() (err error) {
 	if plain, unknown := boltfile.Is(f.path(mailFile)); plain || unknown != nil {
 		err = unlessAbsent(disk.Rename(f.path(mailFile), f.path(mailFile+plainSuffix)))
 	}
-	for _, name := range []string{keyFile, keyFile + spareSuffix, identityFile, cardFile, trustFile, trustFile + spareSuffix, dealFile, dealFile + spareSuffix} {
+	for _, name := range []string{keyFile, keyFile + spareSuffix, identityFile, identityFile + spareSuffix, cardFile, cardFile + spareSuffix,
+		trustFile, trustFile + spareSuffix, dealFile, dealFile + spareSuffix} {
 		for _, suffix := range []string{"", draftSuffix, plainSuffix, sealedSuffix} {
 			err = errors.Join(err, unlessAbsent(durable.Shred(disk, f.path(name+suffix)))) // another program may be wiping too
 		}
@@ -71,7 +72,7 @@ func (f Folder) wipe() error {
 	for _, name := range []string{mailFile, addressFile, addressFile + draftSuffix} {
 		err = errors.Join(err, unlessAbsent(disk.Remove(f.path(name))))
 	}
-	if err = errors.Join(err, f.removeStores()); err != nil {
+	if err = errors.Join(err, f.dropRestoring(), f.removeStores()); err != nil {
 		return err
 	}
 	return errors.Join(unlessAbsent(disk.Remove(f.path(wipingFile))), disk.SyncDir(f.Dir))

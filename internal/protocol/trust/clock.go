@@ -78,6 +78,15 @@ func (c *clock) adopt(old, next *roster.Roster, now host.Reading) {
 	c.advance(now)
 }
 
+// catchUp takes the later time of two clocks that are at the same roster and reading, and the doubts of both.
+func (c *clock) catchUp(other clock) {
+	if other.effective.After(c.effective) {
+		c.effective, c.beforeJump = other.effective, other.beforeJump
+	}
+	c.floor, c.told = later(c.floor, other.floor), later(c.told, other.told)
+	c.rebooted, c.behind, c.toldExpired = c.rebooted || other.rebooted, c.behind || other.behind, c.toldExpired || other.toldExpired
+}
+
 // newEpoch reports whether a roster disowns the dates of those before it.
 func newEpoch(old, next *roster.Roster) bool {
 	return next.Version/roster.Window != old.Version/roster.Window || next.ClockEpoch != old.ClockEpoch

@@ -81,8 +81,12 @@ func load(v host.Vault) (state, error) {
 	if data == nil {
 		return state{}, ErrUnpinned
 	}
+	return parseState(data)
+}
+
+func parseState(data []byte) (_ state, err error) {
 	var layout stored
-	if err := wire.Unmarshal(data, &layout); err != nil {
+	if err := wire.UnmarshalRow(data, &layout); err != nil {
 		return state{}, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if layout.format != stateFormat {
@@ -120,4 +124,28 @@ func Pin(v host.Vault, b *roster.Bundle, now host.Reading) error {
 		return err
 	}
 	return s.advanced(next, now).save(v)
+}
+
+// Merge gives a vault the value that another vault of the same device had, as a backup does. The vault keeps its
+// roster unless the other is newer, and its time does not go back.
+func Merge(v host.Vault, value []byte, now host.Reading) error {
+	s, err := load(v)
+	if errors.Is(err, ErrUnpinned) {
+		return v.Save(value)
+	} else if err != nil {
+		return err
+	}
+	other, err := parseState(value)
+	if err != nil {
+		return err
+	}
+	if next, err := s.bundle.Advance(other.bundle.Bytes()); err == nil {
+		s = s.advanced(next, now)
+	}
+	if s.bundle.Rank() == other.bundle.Rank() {
+		s.clock.resume(s.bundle.Roster, now)
+		other.clock.resume(other.bundle.Roster, now)
+		s.clock.catchUp(other.clock)
+	}
+	return s.save(v)
 }

@@ -80,3 +80,26 @@ func TestMiddlingRowsThatCannotBeDoneWithoutNeedNoFile(t *testing.T) {
 		t.Errorf("%d of %d rows are left", len(got), len(texts))
 	}
 }
+
+func TestARowThatCannotBeDoneWithoutWaitsForItsFiles(t *testing.T) {
+	t.Parallel()
+	for _, givenUp := range []bool{false, true} {
+		dir, list := create(t), noise("team", 100<<10)
+		db := open(t, dir, durabletest.Hasty{})
+		must(t, errors.Join(db.Commit([]kv.Write{list}), db.Close()))
+		bulk, away := filepath.Join(dir, "bulk"), filepath.Join(dir, "away")
+		must(t, errors.Join(os.Rename(bulk, away), os.Mkdir(bulk, 0o700)))
+		db = open(t, dir, durabletest.Hasty{})
+		db.Repair = func(*DB) error { return nil }
+		if givenUp {
+			must(t, os.WriteFile(filepath.Join(bulk, "lost"), nil, 0o600))
+		}
+		if _, err := db.Get(list.Key); err == nil || errors.Is(err, ErrRestart) != givenUp {
+			t.Errorf("given up %v: reading it gives %v", givenUp, err)
+		}
+		must(t, errors.Join(db.Close(), os.Remove(bulk), os.Rename(away, bulk)))
+		if got, _ := repaired(t, dir); (len(got) == 0) != givenUp {
+			t.Errorf("given up %v: with the files back it has %d rows", givenUp, len(got))
+		}
+	}
+}

@@ -142,7 +142,11 @@ func (db *DB) readBulk(r row) ([]byte, error) {
 	err := db.readBox(path, &where.Key, where.At, value)
 	if errors.Is(err, kv.ErrDamaged) && where.CopyDistance != 0 {
 		if where.CopyDistance == inTwin {
+			first := err
 			err = db.readBox(path+twinSuffix, &where.Key, where.At, value)
+			if errors.Is(err, kv.ErrDamaged) && isMissing(first) {
+				err = first // which may come back whole
+			}
 		} else {
 			err = db.readBox(path, &where.Key, where.At+where.CopyDistance, value)
 		}

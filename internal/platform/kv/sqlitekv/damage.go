@@ -32,7 +32,14 @@ func (db *DB) NoteLost(keys [][]byte, unnamed bool) { db.damage.noteLost(keys, u
 type damageRecord struct {
 	mu sync.Mutex
 	Damage
+	copies          copies
 	version, onDisk int
+}
+
+// damageRow is how a damageRecord is stored. It is one row, so that a loss and the end of the copies are committed together.
+type damageRow struct {
+	Damage
+	Copies []CopyID `json:",omitempty"`
 }
 
 func (r *damageRecord) change(f func(*Damage)) {
@@ -45,6 +52,9 @@ func (r *damageRecord) change(f func(*Damage)) {
 func (r *damageRecord) noteMended() { r.noteLost(nil, false) }
 
 func (r *damageRecord) noteLost(keys [][]byte, unnamed bool) {
+	if len(keys) > 0 || unnamed {
+		r.forgetCopies()
+	}
 	r.change(func(d *Damage) { d.add(Damage{time.Now(), keys, unnamed}) })
 }
 
@@ -81,7 +91,7 @@ func (r *damageRecord) unsaved() (report []byte, version int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.version != r.onDisk {
-		report, _ = json.Marshal(r.Damage)
+		report, _ = json.Marshal(damageRow{r.Damage, r.copies.ids})
 	}
 	return report, r.version
 }
@@ -94,13 +104,16 @@ func (r *damageRecord) saved(version int) {
 
 // loadDamage adds the stored report to what has been found since the store was opened.
 func (db *DB) loadDamage() error {
-	var stored Damage
+	var stored damageRow
 	err := db.find(damageKey, func(r row) error {
 		json.Unmarshal(r.value, &stored)
 		return nil
 	})
 	db.damage.mu.Lock()
 	defer db.damage.mu.Unlock()
-	db.damage.add(stored)
+	db.damage.add(stored.Damage)
+	if !db.damage.copies.known {
+		db.damage.copies = copies{ids: stored.Copies, known: true}
+	}
 	return err
 }

@@ -3,19 +3,42 @@ package sqlitekv
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"os"
+	"path/filepath"
 
 	"tideline.example/driftwood/internal/platform/kv"
 )
 
 // A bulk file that is missing or cut short may only be away, or on its way back, and its row has the only key
 // to it. So a row that the caller can do without reads as absent and is reported as lost, but stays until ForgetDamage.
+// Reading any other fails, until the file is back or the user gives it up.
 
-// isAway reports whether an error of readBulk concerns such a row.
+// LostMark is the file in BulkDir by which a user says that the missing files will not come back. It holds for one salvage.
+const LostMark = "lost"
+
+func (db *DB) lostMarkPath() string { return filepath.Join(db.BulkDir, LostMark) }
+
+func (db *DB) isGivingUp() bool {
+	_, err := os.Lstat(db.lostMarkPath())
+	return db.BulkDir != "" && err == nil
+}
+
+func (db *DB) endGivingUp() error {
+	if !db.isGivingUp() {
+		return nil
+	}
+	return errors.Join(db.Disk.Remove(db.lostMarkPath()), db.Disk.SyncDir(db.BulkDir))
+}
+
+func isMissing(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) }
+
+// isAway reports whether an error of readBulk concerns a row that reads as absent.
 func (db *DB) isAway(err error) bool {
 	lost, isLost := errors.AsType[*lostValue](err)
-	if !isLost || (!errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF)) {
+	if !isLost || !isMissing(err) {
 		return false
 	}
 	return db.expendable(lost.key) || (db.MayBeAway != nil && db.MayBeAway(lost.key))
@@ -30,6 +53,9 @@ func (db *DB) valueOf(r row) ([]byte, error) {
 	if db.isAway(err) {
 		db.damage.noteAway(bytes.Clone(r.key))
 		return nil, nil
+	}
+	if errors.Is(err, kv.ErrDamaged) && isMissing(err) && !db.isGivingUp() {
+		return nil, fmt.Errorf("%v: put back the files of %s or, to give up what they held, make the empty file %s", err, db.BulkDir, db.lostMarkPath())
 	}
 	return value, err
 }

@@ -15,23 +15,26 @@ var ownKeys = []byte("\xff\xff\xff")
 
 // Get implements kv.Backend.
 func (db *DB) Get(key []byte) (value []byte, err error) {
-	err = db.read(func() error {
-		var behind bool
-		if value, behind = db.backlog.Get(key); behind {
-			return nil
-		}
-		return db.find(key, func(r row) (err error) {
-			if r.file == nil {
-				r.value = bytes.Clone(r.value)
-			}
-			value, err = db.valueOf(r)
-			return err
-		})
-	})
+	err = db.read(func() (err error) { value, err = db.get(key); return err })
 	if err != nil {
 		return nil, err
 	}
 	return value, nil
+}
+
+func (db *DB) get(key []byte) ([]byte, error) {
+	value, behind := db.backlog.Get(key)
+	if behind {
+		return value, nil
+	}
+	err := db.find(key, func(r row) (err error) {
+		if r.file == nil {
+			r.value = bytes.Clone(r.value)
+		}
+		value, err = db.valueOf(r)
+		return err
+	})
+	return value, err
 }
 
 // Scan implements kv.Backend.

@@ -76,6 +76,7 @@ func (db *DB) salvage(cause error) (changed bool, err error) {
 		return false, cause
 	}
 	db.salvaged++
+	db.damage.forgetCopies()
 	if db.correctAges() && !db.wentBack {
 		err := db.load()
 		if !errors.Is(err, kv.ErrDamaged) {
@@ -154,7 +155,7 @@ func (db *DB) salvageOnDisk(cause error, inPlace bool) (changed bool, err error)
 		}
 	}
 	db.swept, db.wentBack = false, false
-	if err := db.forgetAges(); err != nil {
+	if err := errors.Join(db.forgetAges(), db.endGivingUp()); err != nil {
 		return false, err
 	}
 	return changed, db.open()
@@ -262,6 +263,7 @@ func (w *wreck) rescue(draft *DB) (repaired bool, err error) {
 	if err := draft.use(draft.loadDamage); err != nil {
 		return false, err
 	}
+	draft.damage.forgetCopies()
 	draft.damage.change(func(d *Damage) { d.add(w.store.Damage()) })
 	draft.damage.noteLost(lost, unnamed || repaired)
 	if repaired {

@@ -56,10 +56,21 @@ func (db *DB) Verify() error {
 	if err := db.Erase(); err != nil {
 		return err
 	}
+	return db.readAll(db.read)
+}
+
+// Inspect is Verify for a disk that cannot take a repair. Damage stays as it is, and the store then covers no copy.
+func (db *DB) Inspect() {
+	if db.readAll(db.use) != nil {
+		db.damage.forgetCopies()
+	}
+}
+
+func (db *DB) readAll(read func(func() error) error) error {
 	page := make([]byte, pageRoom)
 	for number := range writtenPages(mostPages) {
 		var atEnd bool // the file may shrink or grow meanwhile
-		err := db.read(func() error {
+		err := read(func() error {
 			atEnd = number > db.main.count
 			if atEnd {
 				return nil
@@ -74,7 +85,7 @@ func (db *DB) Verify() error {
 		}
 	}
 	var keys [][]byte
-	err := db.read(func() error {
+	err := read(func() error {
 		keys = nil
 		return db.conn.query("SELECT key FROM rows WHERE file IS NOT NULL", func(s *sqlite3.Stmt) bool {
 			keys = append(keys, s.ColumnBlob(0, nil))
@@ -82,7 +93,7 @@ func (db *DB) Verify() error {
 		})
 	})
 	for i := 0; err == nil && i < len(keys); i++ {
-		_, err = db.Get(keys[i])
+		err = read(func() error { _, err := db.get(keys[i]); return err })
 	}
 	return err
 }

@@ -1,0 +1,178 @@
+package devicedir
+
+import (
+	"archive/zip"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/platform/durable"
+	"tideline.example/driftwood/internal/platform/kv/sqlitekv"
+	"tideline.example/driftwood/internal/protocol/card"
+	"tideline.example/driftwood/internal/protocol/trust"
+)
+
+// restoringDir is where a restore puts the backup's store together, so that one which fails changes no other file.
+// The folder has one, and so has bulkDir, which may be another volume.
+const restoringDir = "mail.restoring"
+
+var restoringBulk = filepath.Join(bulkDir, restoringDir)
+
+// Restore makes the device of a backup in a folder that has none, or that has this device without its store. The
+// folder's secret becomes the backup's. The store comes last, so a restore that is cut short can be repeated.
+func (f Folder) Restore(b *Backup) (err error) {
+	key, sealed, err := b.unlock(f.Secret)
+	if err != nil {
+		return err
+	}
+	h, err := f.hold()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, h.dropRestoring(), h.lock.Close()) }()
+	h.key = key
+	own := h.isOwnFolder()
+	switch {
+	case !own && slices.ContainsFunc([]string{keyFile, keyFile + spareSuffix, identityFile, mailFile}, f.has):
+		return fmt.Errorf("%s already holds a device, and not this backup's: restore into an empty folder, or wipe this one first", f.Dir)
+	case f.has(mailFile):
+		return fmt.Errorf("%s already holds a device with its mail: to replace that mail with the backup's, move %s* out of the folder, and restore again",
+			f.Dir, f.path("mail."))
+	}
+	if err := h.draftMail(b); err != nil {
+		return err
+	}
+	if err := h.restoreTrust(sealed[trustFile]); err != nil {
+		return err
+	}
+	if err := h.restoreKeys(b.record, sealed); err != nil {
+		return err
+	}
+	return h.adoptDraft()
+}
+
+// isOwnFolder reports whether the backup's key opens any of the folder's small files.
+func (h *held) isOwnFolder() bool {
+	state, _ := h.vault().Load()
+	identity, _ := load(h, identityFile, card.ParseIdentity)
+	own, _ := load(h, cardFile, card.Parse)
+	return state != nil || identity != nil || own != nil
+}
+
+// restoreTrust keeps the higher of the folder's roster and the backup's.
+func (h *held) restoreTrust(sealed []byte) error {
+	state, err := h.unseal(trustFile, sealed)
+	if err != nil {
+		return err
+	}
+	if _, err := h.vault().Load(); errors.Is(err, trust.ErrDamaged) {
+		if err := h.removeBoth(trustFile); err != nil {
+			return err
+		}
+	}
+	return trust.Merge(h.vault(), state, h.now())
+}
+
+// restoreKeys leaves a card that is newer than the backup's.
+func (h *held) restoreKeys(record *keyRecord, sealed map[string][]byte) error {
+	err := h.saveKey(record)
+	if errors.Is(err, trust.ErrDamaged) {
+		err = errors.Join(h.removeBoth(keyFile), h.saveKey(record))
+	}
+	if err != nil {
+		return err
+	}
+	identity, identityErr := parseSealed(h, identityFile, sealed[identityFile], card.ParseIdentity)
+	newest, cardErr := parseSealed(h, cardFile, sealed[cardFile], card.Parse)
+	if err := errors.Join(identityErr, cardErr); err != nil {
+		return badBackup(err)
+	}
+	if present, _ := load(h, cardFile, card.Parse); present != nil && present.Supersedes(newest) {
+		newest = present
+	}
+	return h.writeCredentials(identity.Marshal(), newest.Bytes())
+}
+
+func (h *held) draftMail(b *Backup) error {
+	for _, dir := range []string{restoringDir, bulkDir, restoringBulk} {
+		if err := durable.EnsureDir(h.disk(), h.path(dir)); err != nil {
+			return err
+		}
+	}
+	for _, entry := range b.archive.File {
+		dir := restoringDir
+		if path.Dir(entry.Name) == bulkDir && filepath.IsLocal(entry.Name) {
+			dir = restoringBulk
+		} else if entry.Name != mailFile && entry.Name != mailFile+sqlitekv.LogSuffix {
+			continue
+		}
+		file, err := h.disk().Open(h.path(filepath.Join(dir, filepath.Base(entry.Name))), os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+		if err != nil {
+			return err
+		}
+		err = copyEntry(io.NewOffsetWriter(file, 0), entry)
+		if errors.Is(err, zip.ErrChecksum) || dir == restoringBulk && (errors.Is(err, zip.ErrFormat) || errors.Is(err, io.ErrUnexpectedEOF)) {
+			err = nil // the store mends what it can, and reports the rest
+		}
+		if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	// A file that the backup lacks will never come.
+	mark := h.path(filepath.Join(restoringBulk, sqlitekv.LostMark))
+	if err := durable.Put(h.disk(), mark, nil); err != nil {
+		return err
+	}
+	err := h.checkDraft()
+	if errors.Is(err, sqlitekv.ErrRestart) {
+		err = h.checkDraft()
+	}
+	return errors.Join(err, unlessAbsent(h.disk().Remove(mark)))
+}
+
+// checkDraft finds any damage now, so that the device reports it from its first start.
+func (h *held) checkDraft() error {
+	options := h.mailOptions()
+	options.BulkDir, options.AgesPath = h.path(restoringBulk), h.path(filepath.Join(restoringDir, agesFile))
+	mail, err := sqlitekv.Open(h.path(filepath.Join(restoringDir, mailFile)), options)
+	if errors.Is(err, fs.ErrNotExist) {
+		return badBackup(err)
+	} else if err != nil {
+		return err
+	}
+	if err = mail.Verify(); err == nil {
+		err = markRewound(mail, rows.Restored)
+	}
+	return errors.Join(err, mail.Close())
+}
+
+// adoptDraft moves the main file last. The store then sweeps away the bulk files of the one that it replaces.
+func (h *held) adoptDraft() error {
+	files, err := os.ReadDir(h.path(restoringBulk))
+	for _, file := range files {
+		err = errors.Join(err, h.moveUp(restoringBulk, file.Name()))
+	}
+	for _, name := range []string{mailFile + sqlitekv.LogSuffix, agesFile} {
+		// One that is left from another store would be taken for this one's.
+		err = errors.Join(err, unlessAbsent(h.disk().Remove(h.path(name))), unlessAbsent(h.moveUp(restoringDir, name)))
+	}
+	if err = errors.Join(err, h.disk().SyncDir(h.path(bulkDir)), h.disk().SyncDir(h.Dir)); err != nil {
+		return err
+	}
+	return errors.Join(h.moveUp(restoringDir, mailFile), h.disk().SyncDir(h.Dir))
+}
+
+func (h *held) moveUp(dir, name string) error {
+	return h.disk().Rename(h.path(filepath.Join(dir, name)), h.path(filepath.Join(filepath.Dir(dir), name)))
+}
+
+// dropRestoring removes a restore's draft, all of which its backup still has.
+func (f Folder) dropRestoring() error {
+	return errors.Join(f.emptyDir(restoringBulk, f.disk().Remove), f.emptyDir(restoringDir, f.disk().Remove))
+}
