@@ -90,6 +90,7 @@ type Device struct {
 
 	neighbours *neighbours
 	lender     lender
+	line       line
 	closeOnce  sync.Once
 	started    chan struct{} // closed when Open is done with it
 	closeErr   error

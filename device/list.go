@@ -44,7 +44,8 @@ func (d *Device) SendToListThen(ctx context.Context, names []string, body []byte
 	}
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	return d.track(ctx, state, stored, func(t *tracker) {
-		l := &listSend{tracker: t, body: body, terms: terms, slots: make(chan struct{}, partsAtOnce)}
+		l := &listSend{tracker: t, place: d.line.join(names...), body: body, terms: terms, slots: make(chan struct{}, partsAtOnce)}
+		defer l.place.leave()
 		if reused, _ := read(d, func() (err error) { l.post, err = d.core.PostFor(names, body, terms); return err }); reused != nil {
 			for _, name := range names {
 				l.refuse(name, reused)
@@ -72,6 +73,7 @@ const (
 
 type listSend struct {
 	*tracker
+	place *place
 	post  proof.MessageID
 	body  []byte
 	terms Terms
@@ -85,6 +87,7 @@ func (l *listSend) refuse(name string, err error) {
 }
 
 func (l *listSend) store(names []string) {
+	l.d.awaitTurn(context.Background(), l.place) // write reports a device that has stopped
 	l.slots <- struct{}{}
 	l.storing.Go(func() {
 		l.write(names)

@@ -25,18 +25,17 @@ func (d *Device) Send(ctx context.Context, to string, body []byte, key string) (
 
 // SendWith is Send with more terms than a key.
 func (d *Device) SendWith(ctx context.Context, to string, body []byte, terms Terms) (Outgoing, error) {
+	p := d.line.join(to)
+	defer p.leave()
+	return d.sendInTurn(ctx, p, to, body, terms)
+}
+
+func (d *Device) sendInTurn(ctx context.Context, p *place, to string, body []byte, terms Terms) (Outgoing, error) {
 	body, err := prepare(to, body)
 	if err != nil {
 		return Outgoing{}, err
 	}
-	var sent Outgoing
-	err = d.awaitDisk(ctx, func(done func(error)) {
-		d.core.SendWith(to, body, terms, func(o Outgoing, err error) { sent = o; done(err) })
-	})
-	if err != nil {
-		return Outgoing{}, err
-	}
-	return sent, nil
+	return d.storeInTurn(ctx, p, func(done func(Outgoing, error)) { d.core.SendWith(to, body, terms, done) })
 }
 
 // Queue is Send for those who send many: it does not wait for the disk, so one write serves
@@ -44,7 +43,12 @@ func (d *Device) SendWith(ctx context.Context, to string, body []byte, terms Ter
 // which holds up the whole device while it runs, and must not call it. If the device stops
 // while the write is pending, done is not called.
 func (d *Device) Queue(to string, body []byte, key string, done func(Outgoing, error)) {
+	p := d.line.join(to)
+	defer p.leave()
 	body, err := prepare(to, body)
+	if err == nil {
+		err = d.awaitTurn(context.Background(), p)
+	}
 	if err != nil {
 		done(Outgoing{}, err)
 	} else if !d.host.Do(func() { d.core.Send(to, body, key, done) }) {
@@ -57,6 +61,11 @@ func (d *Device) Queue(to string, body []byte, key string, done func(Outgoing, e
 func (d *Device) QueueToList(names []string, body []byte, terms Terms, done func(name string, sent Outgoing, err error)) error {
 	body, err := ownCopy(body)
 	if err != nil {
+		return err
+	}
+	p := d.line.join(names...)
+	defer p.leave()
+	if err := d.awaitTurn(context.Background(), p); err != nil {
 		return err
 	}
 	return d.awaitDisk(context.Background(), func(stored func(error)) {
@@ -137,7 +146,7 @@ func (d *Device) Cancel(ctx context.Context, pos uint64) (Outgoing, error) {
 }
 
 // Saving reports whether any message is not saved yet, leaving out those that have a Reason to
-// wait, such as an unknown name or a full mailbox.
+// wait, such as an unknown name or a full mailbox. A roll call's look-ups that are due count too, since one may call for a message.
 func (d *Device) Saving() (bool, error) {
 	return read(d, func() bool { return d.core.Saving() || d.rollCalls.Busy() })
 }
@@ -184,6 +193,8 @@ func (d *Device) SendCheckedWith(ctx context.Context, to string, body []byte, te
 		return Outgoing{}, ErrTooLarge
 	}
 	to = text.Name(to)
+	p := d.line.join(to)
+	defer p.leave()
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if err := d.ask(asking, to); errors.Is(err, ErrUnknownName) {
@@ -192,7 +203,7 @@ func (d *Device) SendCheckedWith(ctx context.Context, to string, body []byte, te
 			return Outgoing{}, cmp.Or(stopped, err)
 		}
 	}
-	return d.SendWith(ctx, to, body, terms)
+	return d.sendInTurn(ctx, p, to, body, terms)
 }
 
 // awaitWord lets a device that has just started hear of a renewal, or of an expiry that its clock has missed.

@@ -3,11 +3,13 @@ package device
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/app/rollcall"
+	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/platform/text"
 )
@@ -22,9 +24,11 @@ type (
 	// Question starts a roll call. Its Text goes To some names, or to the other members of a Team. It may be
 	// ValidFor only so long, and have a Key that makes Start safe to repeat.
 	Question = rollcall.Question
-	// RollCall has an ID, a Caller, the question's Text, perhaps a Team, when it Started and is ValidUntil, its Phase,
-	// any ClosingText, and how many were Asked. One that is Mine has Counts by PersonState, and how many more are Unknown
-	// because it was Recovered from its answers, and says if LateHelp was asked for after its close. Any other has its caller's
+	// RollCall has an ID, a Caller, the question's Text, perhaps a Team, when it Started and is ValidUntil, and the Clock
+	// that those are a TimeBy; its Phase, any ClosingText, how many were Asked, and any Hindrance to its answers.
+	//
+	// One that is Mine has Counts by PersonState, and how many more are Unknown because it was Recovered from its answers,
+	// perhaps with its TextCut. It says if LateHelp was asked for after its close. Any other has its caller's
 	// DisplayName and DeskName, and says whether that phone is Revoked, whether an answer is Owed, whether the user
 	// has Seen it, her Answers, and the Delivery of the last.
 	RollCall = rollcall.Call
@@ -35,8 +39,29 @@ type (
 	Person = rollcall.Person
 	// PersonState is how one person stands in a roll call.
 	PersonState = rollcall.State
-	// Answer has a State, which is Safe or Help, a Time, and perhaps a Text and a Location.
+	// Answer has a State, which is Safe or Help, a Time and the Clock that it is a TimeBy, and perhaps a Text and a Location.
+	// A Key makes giving it safe to repeat.
 	Answer = rollcall.Answer
+	// Clock says where a time comes from.
+	Clock = rollcall.Clock
+	// Hindrance is something known that keeps answers from a caller, or holds a device's own back.
+	Hindrance = endpoint.Hindrance
+)
+
+// The clocks.
+const (
+	ByRelays  = rollcall.ByRelays
+	ByPhone   = rollcall.ByPhone   // that of the phone where it happened, which may be wrong
+	ByArrival = rollcall.ByArrival // it is the time at which the answer came, perhaps long after
+)
+
+// The hindrances. While a caller has one, nobody is Safe.
+const (
+	NoHindrance   = endpoint.NoHindrance
+	DeviceRevoked = endpoint.DeviceRevoked
+	RosterExpired = endpoint.RosterExpired
+	CopyRunning   = endpoint.CopyRunning
+	NoRoom        = endpoint.NoRoom
 )
 
 // The states of a person, in the order of a table.
@@ -66,6 +91,7 @@ var (
 	ErrNotAsked      = rollcall.ErrNotAsked
 	ErrRollCallEnded = rollcall.ErrEnded
 	ErrRollCallOpen  = rollcall.ErrOpen
+	ErrNeedsHelp     = rollcall.ErrNeedsHelp
 	ErrBadRollCall   = rollcall.ErrInvalid
 )
 
@@ -94,8 +120,7 @@ func (r RollCalls) Start(ctx context.Context, q Question) (RollCall, error) {
 	}
 	var err error
 	if q.Team == "" {
-		r.d.awaitWord(ctx)
-		_, err = change(ctx, r.d, func() (any, error) { return nil, start() })
+		_, err = changeInTurn(ctx, r.d, q.To, func() (any, error) { return nil, start() })
 	} else {
 		_, err = r.d.Teams().post(ctx, func(done func(Outgoing, error)) {
 			refusal := start()
@@ -188,61 +213,96 @@ func (r RollCalls) People(id string, chosen Selection) (people []Person, err err
 	return people, nil
 }
 
-func (r RollCalls) change(ctx context.Context, id string, write func() error) (RollCall, error) {
-	r.d.awaitWord(ctx)
-	return change(ctx, r.d, func() (RollCall, error) {
+// then adds to a write the reading of the roll call that it has changed.
+func (r RollCalls) then(id string, write func() error) func() (RollCall, error) {
+	return func() (RollCall, error) {
 		if err := write(); err != nil {
 			return RollCall{}, err
 		}
 		return r.find(id)
-	})
+	}
 }
 
 // See tells the caller that the user has been shown the question. It is for when she has, and not for when it arrives.
 func (r RollCalls) See(ctx context.Context, id string) (RollCall, error) {
-	return r.change(ctx, id, func() error { return r.d.rollCalls.See(id) })
+	return change(ctx, r.d, r.then(id, func() error { return r.d.rollCalls.See(id) }))
 }
 
-// Answer sends the caller alone an answer, whose Time is ignored. A roll call that has ended still takes one.
+// Answer sends the caller alone an answer, whose Time is ignored. It is stored at once, even if ctx has ended, and even if
+// the roll call has. Under an expired roster it waits for the renewal, and the result has that Hindrance.
 func (r RollCalls) Answer(ctx context.Context, id string, a Answer) (RollCall, error) {
 	if a.State != Safe && a.State != Help {
 		return RollCall{}, fmt.Errorf("%w: an answer is safe or help", ErrBadRollCall)
 	}
-	return r.change(ctx, id, func() error { return r.d.rollCalls.Answer(id, a.State == Help, a.Text, a.Location) })
+	calls := &r.d.rollCalls
+	return change(context.WithoutCancel(ctx), r.d, r.then(id, func() error {
+		return calls.Once(id, a.Key, fmt.Sprintln(a.State, a.Location, a.Text), func() error { return calls.Answer(id, a.State == Help, a.Text, a.Location) })
+	}))
+}
+
+// A Reminder may add people to a roll call: those To whom it goes, or a Team's members.
+type Reminder struct {
+	To   []string
+	Team string
+	Text string // all of the question, which adding people needs if the roll call's is TextCut
+	Key  string // if it is not empty, a repeated call sends nothing new
 }
 
 // Remind asks again those who have not answered. It also asks any of some names that have no row, which
-// is how a table that was Recovered gets its Unknown people back.
+// is how a table that was Recovered gets its Unknown people back. If it has been closed meanwhile, they are told that.
 func (r RollCalls) Remind(ctx context.Context, id string, names ...string) (RollCall, error) {
-	return r.change(ctx, id, func() error { return r.d.rollCalls.Remind(id, names) })
+	return r.RemindWith(ctx, id, Reminder{To: names})
 }
 
 // RemindTeam is Remind with the names of a team's members.
 func (r RollCalls) RemindTeam(ctx context.Context, id, team string) (RollCall, error) {
-	return r.change(ctx, id, func() error {
-		_, names, err := r.d.core.Teams().Audience(team)
+	if team == "" {
+		return RollCall{}, ErrNoTeam
+	}
+	return r.RemindWith(ctx, id, Reminder{Team: team})
+}
+
+// RemindWith is Remind with all that a Reminder may have.
+func (r RollCalls) RemindWith(ctx context.Context, id string, m Reminder) (RollCall, error) {
+	remind := func() (err error) {
+		var members []string
+		if m.Team != "" {
+			_, members, err = r.d.core.Teams().Audience(m.Team)
+		}
 		if err != nil {
 			return err
 		}
-		return r.d.rollCalls.Remind(id, names)
-	})
+		return r.d.rollCalls.RemindOf(id, m.Text, slices.Concat(m.To, members))
+	}
+	content := fmt.Sprintln(slices.Sorted(slices.Values(m.To)), m.Team, m.Text)
+	return changeInTurn(ctx, r.d, nil, r.then(id, func() error { return r.d.rollCalls.Once(id, m.Key, content, remind) }))
 }
 
-// Close tells everyone that the roll call is over, perhaps with a text.
+// Close tells everyone who has a row that the roll call is over, perhaps with a text. Any who are Unknown need Remind.
 func (r RollCalls) Close(ctx context.Context, id, text string) (RollCall, error) {
-	return r.change(ctx, id, func() error { return r.d.rollCalls.Close(id, text) })
+	return changeInTurn(ctx, r.d, nil, r.then(id, func() error { return r.d.rollCalls.Close(id, text) }))
 }
 
 // Delete erases a roll call and its table from this device, but not its messages. Its caller must have ended it.
+// While someone in the table needs help, the error is ErrNeedsHelp.
 func (r RollCalls) Delete(ctx context.Context, id string) error {
-	if _, err := change(ctx, r.d, func() (any, error) { return nil, r.d.rollCalls.Delete(id) }); err != nil {
+	return r.erase(ctx, id, r.d.rollCalls.Delete)
+}
+
+// DeleteDespiteHelp is Delete for a user who has been told of the calls for help.
+func (r RollCalls) DeleteDespiteHelp(ctx context.Context, id string) error {
+	return r.erase(ctx, id, r.d.rollCalls.DeleteDespiteHelp)
+}
+
+func (r RollCalls) erase(ctx context.Context, id string, erase func(id string) error) error {
+	if _, err := change(ctx, r.d, func() (any, error) { return nil, erase(id) }); err != nil {
 		return err
 	}
 	return r.d.scrub()
 }
 
 // Wait returns once all that this device has to say in a roll call has come as far as a state. A caller does
-// not wait for a name that no device holds.
+// not wait for a name that no device holds. If a message was cancelled instead, the error is ErrCancelled.
 func (r RollCalls) Wait(ctx context.Context, id string, state State) error {
 	const lookEvery = 20 * time.Millisecond
 	for from := ""; state != Queued; {
@@ -250,6 +310,9 @@ func (r RollCalls) Wait(ctx context.Context, id string, state State) error {
 			from, lags, err = r.d.rollCalls.Lagging(id, from, state)
 			return lags, err
 		})
+		if unsent, is := errors.AsType[*rollcall.UnsentError](err); is {
+			return fmt.Errorf("%s has not been told: %w", unsent.To, endedBy(unsent.State))
+		}
 		if err != nil || from == "" {
 			return err
 		}

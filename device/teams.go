@@ -83,8 +83,7 @@ func (t Teams) Set(ctx context.Context, name string, members []Member) (Team, er
 // Update changes a team that this device manages, and returns once the change is queued for every member. Those
 // who were removed are told so. If another manager removes someone at the same time, the removal stands.
 func (t Teams) Update(ctx context.Context, name string, u TeamUpdate) (Team, error) {
-	t.d.awaitWord(ctx)
-	return change(ctx, t.d, func() (Team, error) { return t.d.core.Teams().Update(name, u) })
+	return changeInTurn(ctx, t.d, nil, func() (Team, error) { return t.d.core.Teams().Update(name, u) })
 }
 
 // UpdateAll is Update for several teams, by name. It checks them all before it changes any.
@@ -114,8 +113,7 @@ func (t Teams) Edit(ctx context.Context, name string, version uint64, members []
 
 // UpdateVersion is to Update as Edit is to Set.
 func (t Teams) UpdateVersion(ctx context.Context, name string, version uint64, u TeamUpdate) (Team, error) {
-	t.d.awaitWord(ctx)
-	return change(ctx, t.d, func() (Team, error) {
+	return changeInTurn(ctx, t.d, nil, func() (Team, error) {
 		found, err := t.d.core.Teams().Find(name)
 		if err != nil || found.Version != version {
 			return Team{}, cmp.Or(err, ErrTeamChanged)
@@ -151,6 +149,8 @@ func (t Teams) Post(ctx context.Context, name string, body []byte, terms Terms) 
 
 // post runs try on the loop, and again for each new list while it is refused for an old one.
 func (t Teams) post(ctx context.Context, try func(done func(Outgoing, error))) (Outgoing, error) {
+	p := t.d.line.join()
+	defer p.leave()
 	t.d.awaitWord(ctx)
 	t.d.awaitHome(ctx)
 	patient, cancel := context.WithTimeout(ctx, listWait)
@@ -162,10 +162,7 @@ func (t Teams) post(ctx context.Context, try func(done func(Outgoing, error))) (
 		}
 	})()
 	for {
-		var first Outgoing
-		err := t.d.awaitDisk(ctx, func(done func(error)) {
-			try(func(o Outgoing, err error) { first = o; done(err) })
-		})
+		first, err := t.d.storeInTurn(ctx, p, try)
 		if err == nil {
 			return first, nil
 		}

@@ -114,14 +114,9 @@ func (u Unsent) Send(ctx context.Context, conversation, key string) (Outgoing, e
 	if _, isTeam := team.ParseID(id); isTeam {
 		return u.d.Teams().post(ctx, func(done func(Outgoing, error)) { u.move(id, key, u.d.core.Teams().Post, done) })
 	}
-	var sent Outgoing
-	err = u.d.awaitDisk(ctx, func(done func(error)) {
-		u.move(id, key, u.d.core.SendWith, func(o Outgoing, err error) { sent = o; done(err) })
-	})
-	if err != nil {
-		return Outgoing{}, err
-	}
-	return sent, nil
+	p := u.d.line.join(id)
+	defer p.leave()
+	return u.d.storeInTurn(ctx, p, func(done func(Outgoing, error)) { u.move(id, key, u.d.core.SendWith, done) })
 }
 
 // move runs on the loop. It relies on send to store or refuse a message before it returns.

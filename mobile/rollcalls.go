@@ -16,6 +16,8 @@ type RollCall struct {
 	Caller, Text        string
 	TeamID              string
 	Started, ValidUntil int64  // the second is 0 for no end
+	TimeBy              string // "phone" if those are by the caller's own clock
+	Hindrance           string // expired, revoked, copied, no_room or empty: what keeps answers from this device, or holds its own back
 	State               string // open, closed or expired
 	ClosingText         string
 	Asked               int64
@@ -24,13 +26,14 @@ type RollCall struct {
 	// If it is Mine, how many people are in each state, and how many have no row.
 	Help, NotReached, Reached, Seen, Safe, Revoked, Unknown int64
 	LateHelp                                                bool // someone has called for help since it was closed
+	TextCut                                                 bool // Text is only the start of the question
 
 	// Otherwise:
 	DisplayName, DeskName string // the caller's
 	CallerRevoked         bool   // answers wait for the caller's next phone
 	Owed                  bool   // the user should answer
 	Answers               *AnswerList
-	Delivery              string // of the last of those: queued, saved, delivered, cancelled or abandoned
+	Delivery              string // of the last of those: queued, saved, delivered, cancelled or abandoned; empty with none
 }
 
 func rollCall(r device.RollCall, err error) (*RollCall, error) {
@@ -38,13 +41,18 @@ func rollCall(r device.RollCall, err error) (*RollCall, error) {
 		return nil, err
 	}
 	in := func(state device.PersonState) int64 { return int64(r.Counts[state]) }
+	delivery := ""
+	if len(r.Answers) > 0 {
+		delivery = r.Delivery.String()
+	}
 	return &RollCall{
 		RollCallID: r.ID, Caller: r.Caller, Text: r.Text, TeamID: r.Team, Started: millis(r.Started), ValidUntil: millis(r.ValidUntil),
 		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: int64(r.Asked), Mine: r.Mine,
 		Help: in(device.Help), NotReached: in(device.NotReached), Reached: in(device.Reached), Seen: in(device.Seen),
 		Safe: in(device.Safe), Revoked: in(device.Revoked), Unknown: int64(r.Unknown), LateHelp: r.LateHelp,
 		DisplayName: r.DisplayName, DeskName: r.DeskName, CallerRevoked: r.Revoked,
-		Owed: r.Owed, Answers: answerList(r.Answers...), Delivery: r.Delivery.String(),
+		Owed: r.Owed, Answers: answerList(r.Answers...), Delivery: delivery,
+		TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut,
 	}, nil
 }
 
@@ -52,6 +60,7 @@ func rollCall(r device.RollCall, err error) (*RollCall, error) {
 type Answer struct {
 	State    string // safe or help
 	Time     int64
+	TimeBy   string // empty for the relays' time; "phone" for her phone's; "arrival" if it is when the answer came
 	Text     string
 	Location *Location // or nil
 }
@@ -62,7 +71,7 @@ type AnswerList struct{ items []*Answer }
 func answerList(answers ...device.Answer) *AnswerList {
 	list := new(AnswerList)
 	for _, a := range answers {
-		list.items = append(list.items, &Answer{a.State.String(), millis(a.Time), a.Text, (*Location)(a.Location)})
+		list.items = append(list.items, &Answer{a.State.String(), millis(a.Time), a.TimeBy.String(), a.Text, (*Location)(a.Location)})
 	}
 	return list
 }
@@ -80,7 +89,7 @@ type Person struct {
 	State             string  // help, not_reached, reached, seen, safe or revoked
 	Answer            *Answer // that counts, or would but for a doubt or a revocation; or nil
 	Answers           *AnswerList
-	Doubt             string // mail_lost, new_phone, order_unknown or empty
+	Doubt             string // mail_lost, new_phone, order_unknown, not_receiving or empty
 	Revoked, Unasked  bool
 	Reason            string // why she is not reached, if anything is known
 }
@@ -162,7 +171,8 @@ func (r *RollCalls) See(rollCallID string) (*RollCall, error) {
 	return rollCall(r.calls.See(context.Background(), rollCallID))
 }
 
-// Answer tells the caller "safe" or "help". The text may be empty, and the location nil.
+// Answer tells the caller "safe" or "help". The text may be empty, and the location nil. The answer is stored
+// at once, even under an expired roster.
 func (r *RollCalls) Answer(rollCallID, state, text string, location *Location) (*RollCall, error) {
 	parsed, known := device.ParsePersonState(state)
 	if !known {
@@ -176,14 +186,24 @@ func (r *RollCalls) Remind(rollCallID, names string) (*RollCall, error) {
 	return rollCall(r.calls.Remind(context.Background(), rollCallID, strings.Fields(text.Name(names))...))
 }
 
+// RemindOf is Remind with all of the question, which adding people needs if the roll call's is TextCut.
+func (r *RollCalls) RemindOf(rollCallID, question, names string) (*RollCall, error) {
+	return rollCall(r.calls.RemindWith(context.Background(), rollCallID, device.Reminder{Text: question, To: strings.Fields(text.Name(names))}))
+}
+
 // Close tells everyone that the roll call is over. The text may be empty.
 func (r *RollCalls) Close(rollCallID, text string) (*RollCall, error) {
 	return rollCall(r.calls.Close(context.Background(), rollCallID, text))
 }
 
-// Delete erases a roll call from this device. Its caller must have ended it.
+// Delete erases a roll call from this device. Its caller must have ended it, and nobody may still need help.
 func (r *RollCalls) Delete(rollCallID string) error {
 	return r.calls.Delete(context.Background(), rollCallID)
+}
+
+// DeleteDespiteHelp is Delete for a user who has been told of the calls for help.
+func (r *RollCalls) DeleteDespiteHelp(rollCallID string) error {
+	return r.calls.DeleteDespiteHelp(context.Background(), rollCallID)
 }
 
 // A RollCallListener is told which roll call to read again. An empty id means all of them.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -36,6 +37,14 @@ type namedRollCall struct {
 	ID string `arg:"" help:"The roll call's id, or its first four or more digits."`
 }
 
+// Validate is called once the command line is read.
+func (n namedRollCall) Validate() error {
+	if strings.Trim(n.ID, ". \t\r\n") == "" {
+		return errors.New("give the roll call's id, which 'driftwood rollcall list' prints")
+	}
+	return nil
+}
+
 func (n namedRollCall) path() string { return "/v1/rollcalls/" + url.PathEscape(n.ID) }
 
 // rollCallChange is the flags of the commands that send.
@@ -49,13 +58,15 @@ type rollCallChange struct {
 }
 
 // change makes a call, prints the roll call, and waits for its messages. A call that has answered is not repeated.
+// One that has not is, if the folder's holder changes, so each has a key.
 func (c *rollCallChange) change(ctx context.Context, what, path string, body []byte, shown func(localapi.RollCall) string) error {
 	ctx, deadline := cli.UntilStopped(ctx), time.Now().Add(c.Timeout)
 	defer remarkIfSlow("Waiting until %s is %s, for up to %v.", what, c.Wait, c.Timeout)()
 	var waited localapi.RollCall
+	key := rand.Text()
 	err := c.use(ctx, share.Network, func(client *localapi.Client) (err error) {
 		if c.stored.ID == "" {
-			c.stored, err = localapi.One[localapi.RollCall](ctx, client, http.MethodPost, path, body)
+			c.stored, err = client.ChangeRollCall(ctx, path, key, body)
 			if err != nil {
 				return err
 			}
@@ -68,19 +79,27 @@ func (c *rollCallChange) change(ctx context.Context, what, path string, body []b
 		return err
 	})
 	switch code := localapi.CodeOf(err); {
+	case code == localapi.CodeCancelled, code == localapi.CodeAbandoned:
+		return err
+	case err != nil && c.stored.ID != "" && ctx.Err() != nil:
+		return cli.WithStatus(cli.TimedOut, fmt.Errorf("%s is stored, and you have stopped the wait. %s", what, goesOn))
 	case err != nil && c.stored.ID != "":
 		return unwaited(what+" is stored", err)
 	case code == localapi.CodeExpired:
-		return cli.WithStatus(cli.Expired, err)
+		return cli.WithStatus(cli.Expired, fmt.Errorf("%s is not stored: %w", what, err))
 	case code == localapi.CodeStopped, code == localapi.CodeUnwritten, err != nil && ctx.Err() != nil:
 		return cli.WithStatus(cli.Unknown, fmt.Errorf("%s may be stored, which 'driftwood rollcall list' shows: %v", what, err))
 	case waited.Code == localapi.CodeTimeout && waited.Revoked:
 		return cli.WithStatus(cli.TimedOut, fmt.Errorf("%s is stored, but %s", what, callerRevoked))
+	case waited.Code == localapi.CodeTimeout && !waited.Mine && waited.Hindrance != "":
+		return cli.WithStatus(cli.TimedOut, fmt.Errorf("%s is stored, but %s", what, heldBack[waited.Hindrance]))
 	case waited.Code == localapi.CodeTimeout:
-		return cli.WithStatus(cli.TimedOut, fmt.Errorf("%s is stored, but not %s yet. It goes on whenever the device is connected, as with 'driftwood run'", what, c.Wait))
+		return cli.WithStatus(cli.TimedOut, fmt.Errorf("%s is stored, but not %s yet. %s", what, c.Wait, goesOn))
 	}
 	return err
 }
+
+const goesOn = "It goes on whenever the device is connected, as with 'driftwood run'"
 
 // audience is the flags that say whom to ask.
 type audience struct {
@@ -123,7 +142,6 @@ func (c *rollCallStart) Run(ctx context.Context) error {
 	if c.audience == (audience{}) {
 		return cli.Usagef("say whom to ask, with --team or --to-file")
 	}
-	// Every start has a key, because a change of the folder's holder repeats the call.
 	query := url.Values{"id": {cmp.Or(c.ID, rand.Text())}}
 	if c.ValidFor != nil && *c.ValidFor < time.Second {
 		return cli.Usagef("--valid-for must be a second or more")
@@ -143,30 +161,42 @@ func (c *rollCallStart) Run(ctx context.Context) error {
 		return err
 	}
 	err = c.change(ctx, "the roll call", "/v1/rollcalls?"+query.Encode(), body, func(r localapi.RollCall) string { return r.ID })
-	if err != nil {
-		return err
-	}
-	return c.reportStuck(ctx)
+	return c.reportStuck(ctx, "question", asked.To, err)
 }
 
-// reportStuck names those who were not waited for. As with a post, a team's leavers do not fail the command.
-func (c *rollCallStart) reportStuck(ctx context.Context) error {
+// reportStuck follows a caller's change, and names those who were not waited for, even if the wait has failed. As with a
+// post, they fail the command only if its own list has them, or if they are everyone.
+func (c *rollCallChange) reportStuck(ctx context.Context, what string, listed []string, waited error) error {
+	if c.stored.ID == "" || isWiped(waited) {
+		return waited
+	}
 	var people []localapi.Person
 	err := c.use(ctx, share.Disk, func(client *localapi.Client) (err error) {
 		people, err = getAll[localapi.Person](ctx, client, namedRollCall{c.stored.ID}.path()+"/people?state=not_reached,revoked")
 		return err
 	})
 	if err != nil {
-		return unwaited("the roll call is stored", err)
+		return cmp.Or(waited, unwaited("the "+what+" is stored", err))
 	}
-	stuck := slices.DeleteFunc(people, func(p localapi.Person) bool { return p.Reason == "" && !p.Revoked })
+	slices.Sort(listed)
+	stuck, fails := slices.DeleteFunc(people, func(p localapi.Person) bool { return p.Reason == "" && !p.Revoked }), false
 	for _, p := range stuck {
-		cli.Remarkf("The question for %s waits: %s", p.Name, text.Safe(cmp.Or(p.Reason, "that device has been revoked")))
+		cli.Remarkf("The %s for %s waits: %s", what, p.Name, text.Safe(cmp.Or(p.Reason, "that device has been revoked")))
+		_, isListed := slices.BinarySearch(listed, p.Name)
+		fails = fails || isListed || len(stuck) == c.stored.Asked
 	}
-	if len(stuck) > 0 && (c.ToFile != "" || len(stuck) == c.stored.Asked) && c.Wait != "queued" {
-		return cli.WithStatus(cli.TimedOut, fmt.Errorf("the roll call has started, but %d of the %d cannot be asked yet", len(stuck), c.stored.Asked))
+	if waited == nil && fails && c.Wait != "queued" {
+		return cli.WithStatus(cli.TimedOut, fmt.Errorf("the %s is stored, but %d of the %d cannot get it yet", what, len(stuck), c.stored.Asked))
 	}
-	return nil
+	return waited
+}
+
+// reportUntold fails a command that leaves a roll call closed for only some of its people.
+func (c *rollCallChange) reportUntold(waited error) error {
+	if waited != nil || c.stored.State != "closed" || c.stored.Counts.Unknown == 0 {
+		return waited
+	}
+	return cli.WithStatus(cli.TimedOut, fmt.Errorf("the roll call is closed, but %d who are unknown may not be told. To tell them, %s", c.stored.Counts.Unknown, giveTheList))
 }
 
 type rollCallAnswer struct {
@@ -207,6 +237,7 @@ type rollCallRemind struct {
 	rollCallChange
 	namedRollCall
 	audience
+	Question string `placeholder:"TEXT" help:"All of the question, if this device has recovered only its start."`
 }
 
 func (rollCallRemind) Help() string {
@@ -218,11 +249,12 @@ func (c *rollCallRemind) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	body, err := json.Marshal(more)
+	body, err := json.Marshal(localapi.Question{Text: c.Question, Audience: more})
 	if err != nil {
 		return err
 	}
-	return c.change(ctx, "the reminder", c.namedRollCall.path()+"/remind", body, shownRollCall)
+	err = c.change(ctx, "the reminder", c.namedRollCall.path()+"/remind", body, shownRollCall)
+	return c.reportUntold(c.reportStuck(ctx, "question", more.To, err))
 }
 
 type rollCallClose struct {
@@ -240,18 +272,35 @@ func (c *rollCallClose) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.change(ctx, "the end of the roll call", c.namedRollCall.path()+"/close", body, shownRollCall)
+	err = c.change(ctx, "the end of the roll call", c.namedRollCall.path()+"/close", body, shownRollCall)
+	return c.reportUntold(c.reportStuck(ctx, "stand-down", nil, err))
 }
 
 type rollCallDelete struct {
 	folder
 	namedRollCall
+	DespiteHelp bool `help:"Erase it even if someone in its table still needs help."`
 }
 
 func (rollCallDelete) Help() string { return cli.Example("driftwood rollcall delete 5c0f9e21d7b3a648") }
 
 func (c *rollCallDelete) Run(ctx context.Context) error {
-	return c.use(ctx, share.Disk, func(client *localapi.Client) error {
-		return client.Stream(ctx, http.MethodDelete, c.namedRollCall.path(), nil, nil)
+	path, found := c.namedRollCall.path(), false
+	if c.DespiteHelp {
+		path += "?despite_help=true"
+	}
+	err := c.use(ctx, share.Disk, func(client *localapi.Client) error {
+		if err := client.Stream(ctx, http.MethodGet, c.namedRollCall.path(), nil, nil); err != nil {
+			return err
+		}
+		found = true
+		return client.Stream(ctx, http.MethodDelete, path, nil, nil)
 	})
+	switch code := localapi.CodeOf(err); {
+	case code == localapi.CodeNoRollCall && found: // the folder's holder changed just as it was deleted
+		return nil
+	case code == localapi.CodeNeedsHelp:
+		return fmt.Errorf("%w. 'driftwood rollcall show' lists them, and --despite-help erases the table all the same", err)
+	}
+	return err
 }

@@ -30,32 +30,60 @@ func (f format) printRollCall(w io.Writer, r localapi.RollCall, shown func(local
 
 const callerRevoked = "the caller's phone has been revoked, so nobody reads an answer until they have a new one"
 
+const giveTheList = "give 'driftwood rollcall remind' the same --team or --to-file"
+
+// heldBack says, by hindrance, what becomes of the user's own answer.
+var heldBack = map[string]string{
+	"expired": "it has NOT left, because this device's roster has expired. It leaves by itself after the renewal. If it is urgent, use another channel too",
+	"revoked": "it has NOT left, because this device has been revoked or replaced. Use another channel",
+}
+
+// keptAway says, by hindrance, why a caller gets no answers.
+var keptAway = map[string]string{
+	"expired": "its roster has expired",
+	"revoked": "it has been revoked or replaced",
+	"copied":  "a copy of it runs on another machine. Stop that, and keep 'driftwood run' going here",
+	"no_room": "its disk is full",
+}
+
+// clockRemarks mark a time that is not the relays'.
+var clockRemarks = map[string]string{"phone": " (by the phone's own clock)", "arrival": " (when it arrived)"}
+
 func shownRollCall(r localapi.RollCall) string {
 	state := r.State
 	if r.State == "open" && !r.ValidUntil.IsZero() {
 		state += " until " + localTime(r.ValidUntil)
 	}
-	shown := fmt.Sprintf("%s  %s  %s  %s: %s", r.ID, localTime(r.Started), state, text.Safe(withDisplayName(r.Caller, r.DisplayName, r.DeskName)), safeLines(r.Text, "\n    | "))
+	shown := fmt.Sprintf("%s  %s  %s  %s: %s", r.ID, localTime(r.Started)+clockRemarks[r.TimeBy], state, text.Safe(withDisplayName(r.Caller, r.DisplayName, r.DeskName)), safeLines(r.Text, "\n    | "))
 	if r.ClosingText != "" {
 		shown += "\n    closed with: " + safeLines(r.ClosingText, "\n    | ")
 	}
 	if n := r.Counts; n != nil {
 		shown += fmt.Sprintf("\n    %d help, %d not reached, %d reached, %d seen, %d safe, %d revoked", n.Help, n.NotReached, n.Reached, n.Seen, n.Safe, n.Revoked)
+		if r.Hindrance != "" {
+			shown += "\n    nobody counts as safe, since newer answers cannot reach this device: " + keptAway[r.Hindrance]
+		}
 		if r.LateHelp {
 			shown += "\n    someone has called for HELP since it was closed"
 		}
 		if r.Recovered {
 			shown += "\n    recovered from others' phones: if you never asked this, close it and remind nobody"
 		}
+		if r.TextCut {
+			shown += "\n    this is only the start of the question: give 'driftwood rollcall remind' all of it with --question"
+		}
 		if n.Unknown > 0 {
-			shown += fmt.Sprintf("\n    %d of the %d who were asked are UNKNOWN, because this device was restored or replaced. To ask them again, give 'driftwood rollcall remind' the same --team or --to-file.", n.Unknown, r.Asked)
+			shown += fmt.Sprintf("\n    %d of the %d who were asked are UNKNOWN, because this device was restored or replaced. To reach them, %s.", n.Unknown, r.Asked, giveTheList)
 		}
 	}
 	if len(r.Answers) > 0 {
-		shown += "\n    you answered " + shownAnswer(r.Answers[len(r.Answers)-1])
+		shown += "\n    you answered " + shownAnswer(r.Answers[len(r.Answers)-1], localTime)
 	}
 	if r.Delivery != "" {
 		shown += " (" + r.Delivery + ")"
+	}
+	if !r.Mine && r.Hindrance != "" {
+		shown += "\n    " + heldBack[r.Hindrance]
 	}
 	if r.Revoked {
 		shown += "\n    " + callerRevoked
@@ -66,11 +94,13 @@ func shownRollCall(r localapi.RollCall) string {
 	return shown
 }
 
-func shownAnswer(a localapi.Answer) string { return a.State + shownDetails(a.Details) }
+func shownAnswer(a localapi.Answer, shownTime func(time.Time) string) string {
+	return a.State + shownDetails(a.Details, shownTime)
+}
 
-func shownDetails(d localapi.Details) (shown string) {
+func shownDetails(d localapi.Details, shownTime func(time.Time) string) (shown string) {
 	if !d.Time.IsZero() {
-		shown = "  " + localTime(d.Time)
+		shown = "  " + shownTime(d.Time) + clockRemarks[d.TimeBy]
 	}
 	if d.Location != nil {
 		shown += "  " + geoLink(d.Location)
@@ -143,6 +173,8 @@ func (c *rollCallList) Run(ctx context.Context) error {
 // whyBehind is empty if the device is taking in its mail.
 func whyBehind(status localapi.Status) string {
 	switch {
+	case status.Expired:
+		return "this device's roster has expired"
 	case status.RoomWanted > 0:
 		return "this device's disk is full. Free some space"
 	case status.Copied:
@@ -217,8 +249,8 @@ func (c *rollCallShow) printTable(out *bufio.Writer, people []localapi.Person) {
 			continue
 		}
 		name := withDisplayName(p.Name, p.DisplayName, p.DeskName)
-		fmt.Fprintf(out, "%-11s  %s%s\n", p.State, text.Safe(name), shownDetails(p.Details))
-		for _, remark := range remarksOn(p) {
+		fmt.Fprintf(out, "%-11s  %s%s\n", p.State, text.Safe(name), shownDetails(p.Details, localTime))
+		for _, remark := range remarksOn(p, localTime) {
 			fmt.Fprintf(out, "%13s%s\n", "", remark)
 		}
 	}
@@ -228,10 +260,11 @@ var doubtRemarks = map[string]string{
 	"mail_lost":     "an answer may have been lost in a restore, and their phone has yet to confirm the latest",
 	"new_phone":     "the answer is from a phone that has since been replaced",
 	"order_unknown": "their phone was restored or replaced, so nothing shows which answer is the latest",
+	"not_receiving": "a newer answer could not reach this device now",
 }
 
 // remarksOn is all that a person's state leaves out.
-func remarksOn(p localapi.Person) []string {
+func remarksOn(p localapi.Person, shownTime func(time.Time) string) []string {
 	remarks := []string{doubtRemarks[p.Doubt], text.Safe(p.Reason)}
 	if p.Revoked && p.State != "revoked" {
 		remarks = append(remarks, "their phone has been revoked")
@@ -241,11 +274,14 @@ func remarksOn(p localapi.Person) []string {
 	}
 	if len(p.Answers) > 1 || (len(p.Answers) == 1 && p.Answers[0].State != p.State) {
 		for _, a := range p.Answers {
-			remarks = append(remarks, "answered "+shownAnswer(a))
+			remarks = append(remarks, "answered "+shownAnswer(a, shownTime))
 		}
 	}
 	return slices.DeleteFunc(remarks, func(remark string) bool { return remark == "" })
 }
+
+// sheetTime names its zone, since a sheet is read on other machines.
+func sheetTime(t time.Time) string { return t.UTC().Format(time.RFC3339) }
 
 // printSheet marks the file as UTF-8 only if a spreadsheet needs that, since the mark trips up simple scripts.
 func printSheet(out *bufio.Writer, people []localapi.Person) {
@@ -253,11 +289,14 @@ func printSheet(out *bufio.Writer, people []localapi.Person) {
 	w := csv.NewWriter(&sheet)
 	w.Write([]string{"name", "state", "time", "text", "place", "display_name", "remarks"})
 	for _, p := range people {
-		when := ""
+		when, remarks := "", remarksOn(p, sheetTime)
 		if !p.Time.IsZero() {
-			when = p.Time.Format(time.RFC3339)
+			when = sheetTime(p.Time)
 		}
-		w.Write([]string{textCell(p.Name), p.State, when, textCell(p.Text), geoLink(p.Location), textCell(p.DisplayName), textCell(strings.Join(remarksOn(p), " | "))})
+		if p.TimeBy != "" {
+			remarks = append(remarks, "the time is not sure"+clockRemarks[p.TimeBy])
+		}
+		w.Write([]string{textCell(p.Name), p.State, when, textCell(p.Text), geoLink(p.Location), textCell(p.DisplayName), textCell(strings.Join(remarks, " | "))})
 	}
 	w.Flush()
 	if strings.ContainsFunc(sheet.String(), func(r rune) bool { return r > 127 }) {

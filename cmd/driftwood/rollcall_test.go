@@ -65,7 +65,7 @@ func TestARollCallFromItsStartToItsEnd(t *testing.T) {
 
 	contains(t, bilal.run(1, "rollcall", "close", id).remarks, "only the caller")
 	bilal.run(2, "rollcall", "answer", id, "fine")
-	desk.run(0, "rollcall", "remind", id, "--to-file", file(t, []byte("\ufeffNobody\r\n")))
+	contains(t, desk.run(4, "rollcall", "remind", id, "--to-file", file(t, []byte("\ufeffNobody\r\n"))).remarks, "The question for nobody waits")
 	desk.run(1, "rollcall", "delete", id)
 	desk.run(0, "rollcall", "close", id, "Stand down")
 	desk.run(1, "rollcall", "remind", id)
@@ -75,7 +75,8 @@ func TestARollCallFromItsStartToItsEnd(t *testing.T) {
 	amina.awaitColumn("body", "Flooding. Are you safe? Stand down", "inbox")
 	chen.run(0, "rollcall", "answer", id, "help", "--wait", "delivered")
 	expect(t, desk.run(0, "rollcall", "show", id, "--json").column("state"), "help help not_reached safe")
-	desk.run(0, "rollcall", "delete", id)
+	contains(t, desk.run(1, "rollcall", "delete", id).remarks, "still needs help: 2 of the 4")
+	desk.run(0, "rollcall", "delete", id, "--despite-help")
 	expect(t, desk.run(0, "rollcall", "list").out, "")
 }
 
@@ -96,7 +97,7 @@ func TestARestoredCallersTableSaysWhomItLacks(t *testing.T) {
 	standby.start("run").await("running")
 	standby.awaitColumn("id", id, "rollcall", "list")
 	standby.awaitColumn("state", "not_reached safe", "rollcall", "show", id)
-	standby.run(0, "rollcall", "remind", id, "--to-file", list)
+	standby.run(4, "rollcall", "remind", id, "--to-file", list)
 	standby.awaitColumn("name", "nobody amina", "rollcall", "show", id)
 }
 

@@ -151,7 +151,7 @@ func New(config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	e.assemble(config.Card, counts, config.Encapsulate)
-	e.rollCalls.Open(Mail{e.env, e.outbox, e.cards, e.links, e.offline})
+	e.rollCalls.Open(e.mail())
 	if salvaged {
 		e.outbox.Salvage()
 	}
@@ -236,6 +236,7 @@ func (e *Endpoint) assemble(own *card.Card, counts *rows.Counts, encapsulate let
 	e.outbox = outbox.New(e.env, outbox.Parts{
 		Links: e.links, Cards: e.cards, Counts: counts, Expiry: e.expiry, Index: e.index, Shelf: e.shelf, Grants: e.grants, Fresh: e.fresh,
 		Ended:        e.rollCalls.Ended,
+		MakeWay:      e.rollCalls.MakeWay,
 		Moved:        func(name string) { e.nearby.FollowMail(name) },
 		MembersClock: func() (wire.Date, bool) { return e.members.OtherClock() },
 		InCamp:       func() bool { return !e.Camp().IsZero() },
@@ -287,6 +288,7 @@ func (e *Endpoint) trustChanged(former *roster.Bundle) {
 			e.pouches.Post().FollowRoster()
 			e.neighbours.FollowRoster(former)
 			e.links.Tend()
+			e.links.AskTheTime()
 			e.cards.FollowEnrollers(old)
 			e.fresh.FollowRoster()
 		}

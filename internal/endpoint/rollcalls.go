@@ -19,6 +19,8 @@ type RollCalls interface {
 	Gap(from string)
 	WentBack()
 	CardChanged(name string)
+	MakeWay(name string) error // comes before a user's message to the name enters the outbox, and may refuse it
+	Review()                   // the device's status may have changed
 }
 
 // Mail is the parts of an endpoint that roll calls use.
@@ -28,6 +30,47 @@ type Mail struct {
 	Cards   *directory.Directory
 	Links   *links.Set
 	Offline bool
+
+	Hindrance    func() Hindrance
+	InCamp       func() bool
+	MembersClock func() (now wire.Date, heard bool) // the time by some other device of the camp
+}
+
+func (e *Endpoint) mail() Mail {
+	return Mail{
+		Env: e.env, Outbox: e.outbox, Cards: e.cards, Links: e.links, Offline: e.offline,
+		Hindrance: e.hindrance, InCamp: func() bool { return !e.Camp().IsZero() }, MembersClock: e.members.OtherClock,
+	}
+}
+
+// A Hindrance is something known that keeps mail from a device, however good its link.
+type Hindrance uint8
+
+const (
+	NoHindrance   Hindrance = iota
+	DeviceRevoked           // or replaced
+	RosterExpired           // so nobody who has the same one can send
+	CopyRunning             // another copy of the device may be taking its mail
+	NoRoom                  // on its disk
+)
+
+// String is empty for NoHindrance.
+func (h Hindrance) String() string {
+	return [...]string{"", "revoked", "expired", "copied", "no_room"}[h]
+}
+
+func (e *Endpoint) hindrance() Hindrance {
+	switch {
+	case e.cards.Revoked():
+		return DeviceRevoked
+	case !e.env.Keeper.Gate().Accept:
+		return RosterExpired
+	case e.inbox.History().Twinned():
+		return CopyRunning
+	case e.inbox.RoomWanted() > 0 || e.env.Store.Failing() != nil:
+		return NoRoom
+	}
+	return NoHindrance
 }
 
 type noRollCalls struct{}
@@ -39,3 +82,5 @@ func (noRollCalls) Mark(*rows.Message) report.RollCallMark { return report.RollC
 func (noRollCalls) Gap(string)                             {}
 func (noRollCalls) WentBack()                              {}
 func (noRollCalls) CardChanged(string)                     {}
+func (noRollCalls) MakeWay(string) error                   { return nil }
+func (noRollCalls) Review()                                {}

@@ -126,6 +126,7 @@ func (e *Endpoint) Status() Status {
 }
 
 func (e *Endpoint) reportStatus() {
+	e.rollCalls.Review()
 	now, was := e.Status(), e.shown
 	flags := func(s Status) [11]bool {
 		return [...]bool{s.CanSend, s.Expired, s.ClockWrong, s.CutOff, s.Revoked, s.Wiped, s.Alarm, s.Restored, s.Copied, s.Checked, s.Searching}

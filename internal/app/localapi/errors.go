@@ -25,6 +25,8 @@ const (
 	CodeUndelivered  = "undelivered"
 	CodeNoCamp       = "no_camp"
 	CodeNoDraft      = "no_draft"
+	CodeNoRollCall   = "no_rollcall"
+	CodeNeedsHelp    = "needs_help"
 	CodeExpired      = "expired"
 	CodeCancelled    = "cancelled"
 	CodeAbandoned    = "abandoned"
@@ -71,11 +73,12 @@ var knownErrors = []struct {
 	{device.ErrOnlyManagers, "only_managers_post", http.StatusForbidden},
 	{device.ErrTeamChanged, "team_changed", http.StatusConflict},
 	{device.ErrOldList, "old_list", http.StatusConflict},
-	{device.ErrNoRollCall, "no_rollcall", http.StatusNotFound},
+	{device.ErrNoRollCall, CodeNoRollCall, http.StatusNotFound},
 	{device.ErrNotCaller, "not_caller", http.StatusForbidden},
 	{device.ErrNotAsked, "not_asked", http.StatusForbidden},
 	{device.ErrRollCallEnded, "rollcall_ended", http.StatusConflict},
 	{device.ErrRollCallOpen, "rollcall_open", http.StatusConflict},
+	{device.ErrNeedsHelp, CodeNeedsHelp, http.StatusConflict},
 	{device.ErrBadRollCall, "bad_request", http.StatusBadRequest},
 	{device.ErrNoBridgeLink, "bad_link", http.StatusUnprocessableEntity},
 	{device.ErrDamagedBridgeLink, "bad_link", http.StatusUnprocessableEntity},

@@ -1,7 +1,10 @@
 package localapi
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"math"
 	"net/http"
@@ -23,12 +26,15 @@ type RollCall struct {
 	Team        string    `json:"team,omitempty"`
 	Started     time.Time `json:"started"`
 	ValidUntil  time.Time `json:"valid_until,omitzero"`
-	State       string    `json:"state"` // open, closed or expired
+	TimeBy      string    `json:"time_by,omitempty"` // of those two, unless they are the relays'
+	State       string    `json:"state"`             // open, closed or expired
 	ClosingText string    `json:"closing_text,omitempty"`
 	Asked       int       `json:"asked"`
+	Hindrance   string    `json:"hindrance,omitempty"`
 
 	Counts    *Counts `json:"counts,omitempty"`
 	Recovered bool    `json:"recovered,omitempty"`
+	TextCut   bool    `json:"text_cut,omitempty"`
 	LateHelp  bool    `json:"late_help,omitempty"`
 
 	Owed     bool     `json:"owed"`
@@ -48,7 +54,7 @@ type Counts struct {
 	Seen       int `json:"seen"`
 	Safe       int `json:"safe"`
 	Revoked    int `json:"revoked"`
-	Unknown    int `json:"unknown"` // they were asked, and have no row
+	Unknown    int `json:"unknown"` // they were asked, and may have no row
 }
 
 // Answer is safe or help.
@@ -60,6 +66,7 @@ type Answer struct {
 // Details are the rest of an answer.
 type Details struct {
 	Time     time.Time `json:"time,omitzero"`
+	TimeBy   string    `json:"time_by,omitempty"` // phone or arrival, unless it is the relays'
 	Text     string    `json:"text,omitempty"`
 	Location *Location `json:"location,omitempty"`
 }
@@ -91,7 +98,7 @@ type Audience struct {
 	To   []string `json:"to,omitempty"`
 }
 
-// Question starts a roll call.
+// Question starts a roll call, or adds people to one.
 type Question struct {
 	Text string `json:"text"`
 	Audience
@@ -103,7 +110,7 @@ func rollCallOf(r device.RollCall) RollCall {
 	shown := RollCall{
 		ID: r.ID, Caller: r.Caller, Mine: r.Mine, Text: r.Text, Team: r.Team, Started: r.Started.UTC(), ValidUntil: r.ValidUntil.UTC(),
 		State: r.Phase.String(), ClosingText: r.ClosingText, Asked: r.Asked, Recovered: r.Recovered, LateHelp: r.LateHelp,
-		DisplayName: r.DisplayName, DeskName: r.DeskName, Revoked: r.Revoked,
+		DisplayName: r.DisplayName, DeskName: r.DeskName, Revoked: r.Revoked, TimeBy: r.TimeBy.String(), Hindrance: r.Hindrance.String(), TextCut: r.TextCut,
 		Owed: r.Owed, Seen: r.Seen, Answers: mapped(r.Answers, rollCallAnswer),
 	}
 	if n := r.Counts; r.Mine {
@@ -116,7 +123,7 @@ func rollCallOf(r device.RollCall) RollCall {
 }
 
 func rollCallAnswer(a device.Answer) Answer {
-	return Answer{a.State.String(), Details{a.Time.UTC(), a.Text, (*Location)(a.Location)}}
+	return Answer{a.State.String(), Details{a.Time.UTC(), a.TimeBy.String(), a.Text, (*Location)(a.Location)}}
 }
 
 func rollCallPerson(p device.Person) Person {
@@ -137,10 +144,10 @@ func (s *server) routeRollCalls(mux *http.ServeMux) {
 	mux.Handle("GET /v1/rollcalls/{call}", s.oneRollCall(func(_ *call, id string, _ terms) (device.RollCall, error) { return calls.Find(id) }))
 	mux.Handle("POST /v1/rollcalls", s.oneRollCall(s.startRollCall, "id", "valid_for"))
 	mux.Handle("POST /v1/rollcalls/{call}/seen", s.oneRollCall(func(c *call, id string, _ terms) (device.RollCall, error) { return calls.See(c.Context(), id) }))
-	mux.Handle("POST /v1/rollcalls/{call}/answer", s.oneRollCall(s.answerRollCall, "state", "location"))
-	mux.Handle("POST /v1/rollcalls/{call}/remind", s.oneRollCall(s.remind))
+	mux.Handle("POST /v1/rollcalls/{call}/answer", s.oneRollCall(s.answerRollCall, "state", "location", "id"))
+	mux.Handle("POST /v1/rollcalls/{call}/remind", s.oneRollCall(s.remind, "id"))
 	mux.Handle("POST /v1/rollcalls/{call}/close", s.oneRollCall(s.closeRollCall))
-	mux.Handle("DELETE /v1/rollcalls/{call}", route(func(c *call) error { return calls.Delete(c.Context(), c.PathValue("call")) }))
+	mux.Handle("DELETE /v1/rollcalls/{call}", route(s.deleteRollCall, "despite_help"))
 }
 
 // oneRollCall serves a call that answers with a roll call, once its messages have come as far as was asked.
@@ -150,6 +157,7 @@ func (s *server) oneRollCall(act func(c *call, id string, t terms) (device.RollC
 		if err != nil {
 			return err
 		}
+		t.Key = cmp.Or(t.Key, c.Header.Get(sendIDHeader))
 		r, err := act(c, c.PathValue("call"), t)
 		if err != nil {
 			return err
@@ -214,7 +222,7 @@ func (s *server) startRollCall(c *call, _ string, t terms) (none device.RollCall
 	if err := c.readJSON(maxQuestionJSON, &q, `{"text":"Are you safe?","to":["amina","bilal"]}`); err != nil {
 		return none, err
 	}
-	return s.device.RollCalls().Start(c.Context(), device.Question{Text: q.Text, Team: q.Team, To: mapped(q.To, text.Name), ValidFor: validFor, Key: t.Key})
+	return s.device.RollCalls().Start(c.lasting(), device.Question{Text: q.Text, Team: q.Team, To: mapped(q.To, text.Name), ValidFor: validFor, Key: t.Key})
 }
 
 func (s *server) answerRollCall(c *call, id string, t terms) (device.RollCall, error) {
@@ -226,23 +234,35 @@ func (s *server) answerRollCall(c *call, id string, t terms) (device.RollCall, e
 	if err != nil {
 		return device.RollCall{}, err
 	}
-	return s.device.RollCalls().Answer(c.Context(), id, device.Answer{State: state, Text: string(body), Location: t.Location})
+	return s.device.RollCalls().Answer(c.Context(), id, device.Answer{State: state, Text: string(body), Location: t.Location, Key: t.Key})
 }
 
-func (s *server) remind(c *call, id string, _ terms) (none device.RollCall, err error) {
-	var more Audience
+func (s *server) remind(c *call, id string, t terms) (none device.RollCall, err error) {
+	var more Question
 	if c.ContentLength != 0 {
 		err = c.readJSON(maxQuestionJSON, &more, `{"to":["amina","bilal"]}`)
 	}
 	switch {
 	case err != nil:
 		return none, err
-	case more.Team == "":
-		return s.device.RollCalls().Remind(c.Context(), id, mapped(more.To, text.Name)...)
-	case len(more.To) > 0:
+	case more.Team != "" && len(more.To) > 0:
 		return none, badRequest("give either to or team")
 	}
-	return s.device.RollCalls().RemindTeam(c.Context(), id, more.Team)
+	return s.device.RollCalls().RemindWith(c.lasting(), id, device.Reminder{To: mapped(more.To, text.Name), Team: more.Team, Text: more.Text, Key: t.Key})
+}
+
+// lasting is the context of a change that is still wanted if its caller has gone.
+func (c *call) lasting() context.Context { return context.WithoutCancel(c.Context()) }
+
+func (s *server) deleteRollCall(c *call) error {
+	despiteHelp, err := c.flag("despite_help")
+	switch {
+	case err != nil:
+		return err
+	case despiteHelp:
+		return s.device.RollCalls().DeleteDespiteHelp(c.Context(), c.PathValue("call"))
+	}
+	return s.device.RollCalls().Delete(c.Context(), c.PathValue("call"))
 }
 
 func (s *server) closeRollCall(c *call, id string, _ terms) (device.RollCall, error) {
@@ -250,7 +270,7 @@ func (s *server) closeRollCall(c *call, id string, _ terms) (device.RollCall, er
 	if err != nil {
 		return device.RollCall{}, err
 	}
-	return s.device.RollCalls().Close(c.Context(), id, string(body))
+	return s.device.RollCalls().Close(c.lasting(), id, string(body))
 }
 
 func (s *server) rollCallEvent(id string) (Event, error) {
@@ -259,6 +279,18 @@ func (s *server) rollCallEvent(id string) (Event, error) {
 		return Event{Event: "rollcall", RollCall: &RollCall{ID: id, State: "deleted"}}, nil
 	}
 	return Event{Event: "rollcall", RollCall: new(rollCallOf(r))}, err
+}
+
+// ChangeRollCall makes a call that is safe to repeat under a key of letters and digits. That goes in a header, since a
+// running 3.0.0 would refuse an answer with an id.
+func (c *Client) ChangeRollCall(ctx context.Context, path, key string, body []byte) (changed RollCall, err error) {
+	response, err := c.callWith(ctx, http.MethodPost, path, http.Header{sendIDHeader: {key}}, bytes.NewReader(body))
+	if err != nil {
+		return changed, err
+	}
+	defer response.Body.Close()
+	err = readLines(ctx, response, func(line []byte) error { return json.Unmarshal(line, &changed) })
+	return changed, err
 }
 
 func mapped[From, To any](all []From, convert func(From) To) (converted []To) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/label"
 )
 
@@ -18,7 +19,8 @@ func (s *Set) findAsked(typed string) (*call, *peer, error) {
 	return c, s.peer(c, c.caller), nil
 }
 
-// Answer queues an answer to the caller alone. A call that has ended still takes one.
+// Answer queues an answer to the caller alone. A call that has ended still takes one, and so does a device whose roster
+// has expired: the answer then waits in the outbox.
 func (s *Set) Answer(typed string, help bool, text string, place *label.Location) error {
 	c, p, err := s.findAsked(typed)
 	if err != nil {
@@ -27,22 +29,23 @@ func (s *Set) Answer(typed string, help bool, text string, place *label.Location
 	if err := checkText(text); err != nil {
 		return err
 	}
-	a := answer{help: help, text: text, follows: slices.Concat(p.helps, p.answers.ids(func(answer) bool { return true }))}
+	a := answer{help: help, text: text, follows: slices.Concat(p.helps[:min(len(p.helps), mostNamed)], p.answers.ids(func(answer) bool { return true }))}
 	if place != nil {
 		if err := place.Check(); err != nil {
 			return err
 		}
 		a.place = label.Fields{place.Field()}
 	}
-	if err := s.Outbox.MayAccept(len(text), 1); err != nil {
+	if err := s.Outbox.MayKeep(len(text), 1); err != nil {
 		return err
 	}
+	s.followCard(c, p)
 	s.Env.Host.Random(a.id[:])
 	a.atMs, a.timed = s.nowMs()
+	s.tell(c, p, &note{kind: answerNote, answer: a, current: true}, a.body(), aloudIf(help || text != ""))
+	a.pos = p.pos
 	p.answers = append(p.answers[max(len(p.answers)+1-mostKept, 0):], a)
-	p.seen, p.unsure = true, false
-	s.followCard(c, p)
-	s.sendAnswer(c, p, a, true, aloudIf(help || text != ""))
+	p.seen, p.unsure, p.withdrawn = true, false, false
 	s.savePeer(c, p)
 	if d := (duty{c.id, p.name}); len(p.answers) == 1 {
 		s.settle(d) // the answer says that she has seen it
@@ -50,10 +53,10 @@ func (s *Set) Answer(typed string, help bool, text string, place *label.Location
 	return nil
 }
 
-// withdraw forgets an answer whose message was cancelled, so that it is never repeated. If that was her latest she owes
+// withdraw forgets an answer whose first message was cancelled, so that it is never repeated. If that was her latest she owes
 // another, and meanwhile the caller is told what stands.
-func (s *Set) withdraw(c *call, p *peer, cancelled answerID) {
-	at := slices.IndexFunc(p.answers, func(a answer) bool { return a.id == cancelled })
+func (s *Set) withdraw(c *call, p *peer, cancelled answerID, pos uint64) {
+	at := slices.IndexFunc(p.answers, func(a answer) bool { return a.id == cancelled && (a.pos == pos || a.pos == 0) })
 	if at < 0 {
 		return
 	}
@@ -61,10 +64,17 @@ func (s *Set) withdraw(c *call, p *peer, cancelled answerID) {
 	if at < len(p.answers) {
 		return
 	}
-	p.unsure = true
+	p.unsure, p.withdrawn = true, true
 	if len(p.answers) > 0 {
 		s.owe(duty{c.id, p.name}, quietly)
 	}
+}
+
+// mayBeCancelled reports whether an answer's first message is still queued. No copy of it may be made until then, or that
+// would leave though she had cancelled it.
+func (s *Set) mayBeCancelled(a answer) bool {
+	sent, found := s.Outbox.Find(a.pos)
+	return a.pos > s.Outbox.Last() || (found && sent.State == report.Queued)
 }
 
 // needsHelp reports whether this device's user last answered a call with a call for help.

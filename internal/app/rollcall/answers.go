@@ -31,6 +31,8 @@ type answer struct {
 
 	by        wire.KeyID // the phone that gave it
 	corrected bool       // a later one is known
+	phoneMs   int64      // at the caller, the time of an untimed one by that phone's clock; zero if it cannot be right
+	pos       uint64     // at the answerer, of its first message; zero if release 3.0.0 sent that
 }
 
 func codeIDs(c *wire.Coder, ids *[]answerID) {
@@ -50,10 +52,17 @@ func (a *answer) Code(c *wire.Coder) {
 	c.String(&a.text, MaxText)
 	a.place.Code(c)
 	c.Fixed(a.by[:])
-	c.Flags(&a.corrected)
+	extended := a.phoneMs != 0 || a.pos != 0 // it is in a list, so More cannot tell
+	c.Flags(&a.corrected, &extended)
+	if extended {
+		wire.Int(c, &a.phoneMs, lastMs)
+		c.Uint(&a.pos)
+	}
 }
 
 func (a answer) standingHelp() bool { return a.help && !a.corrected }
+
+func (a answer) standingSafe() bool { return !a.help && !a.corrected }
 
 // answers are one person's, the oldest first as far as that is known.
 type answers []answer
@@ -99,7 +108,7 @@ func (all answers) counting() (latest *answer) {
 
 // contested reports whether a call for help and a "safe" both stand, so that only she can say which holds.
 func (all answers) contested() bool {
-	return slices.ContainsFunc(all, answer.standingHelp) && slices.ContainsFunc(all, func(a answer) bool { return !a.help && !a.corrected })
+	return slices.ContainsFunc(all, answer.standingHelp) && slices.ContainsFunc(all, answer.standingSafe)
 }
 
 // ids lists the newest of the answers that pass a test.
@@ -111,3 +120,15 @@ func (all answers) ids(passes func(answer) bool) (ids []answerID) {
 	}
 	return ids
 }
+
+// unsettled lists those that her next answer must name to end all doubt.
+func (all answers) unsettled() []answerID {
+	ids := all.ids(answer.standingHelp)
+	if len(ids) > 0 {
+		ids = append(ids, all.ids(answer.standingSafe)...)
+	}
+	return ids[:min(len(ids), mostNamed)]
+}
+
+// repeated is those that a device says again.
+func (all answers) repeated() answers { return all[max(len(all)-mostRepeated, 0):] }

@@ -2,7 +2,6 @@ package rollcall
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,19 +21,17 @@ type Question struct {
 	Key      string        // if it is not empty, a repeated start returns the first call
 }
 
-func keySum(key string) [16]byte {
-	sum := sha256.Sum256([]byte(key))
-	return [16]byte(sum[:])
-}
-
 // Start stores a call with all its rows, and returns its id. The questions then enter the outbox, in this run or the next.
 func (s *Set) Start(q Question) (string, error) {
 	for _, c := range s.calls {
 		if q.Key == "" || c.keySum != keySum(q.Key) {
 			continue
 		}
+		if c.deleted {
+			return "", fmt.Errorf("%w, under a new id: the one with this id has been deleted", ErrEnded)
+		}
 		added, _ := s.newcomers(c, q.To)
-		if c.question != q.Text || c.team != q.Team || (q.Team == "" && len(added) > 0) {
+		if c.question != q.Text || max(c.untilMs-c.startMs, 0) != q.ValidFor.Milliseconds() || c.team != q.Team || (q.Team == "" && len(added) > 0) {
 			return "", report.ErrKeyReused
 		}
 		return c.id.String(), nil
@@ -55,15 +52,9 @@ func (s *Set) Start(q Question) (string, error) {
 	}
 	s.Env.Host.Random(c.salt[:])
 	c.salt = c.boundSalt()
-	now, timed := s.nowMs()
-	if !timed {
-		now = s.wallMs()
-	}
-	c.startMs, c.undated = now, !timed
-	if q.ValidFor != 0 {
-		c.untilMs = now + q.ValidFor.Milliseconds()
-	}
-	s.enlist(s.hold(c), names)
+	s.begin(c, q.ValidFor)
+	c.asked = len(names)
+	s.enlist(s.add(c), names, names)
 	return c.id.String(), nil
 }
 
@@ -75,24 +66,6 @@ func (q Question) check() error {
 		return fmt.Errorf("%w: it can be valid for one second to ten years", ErrInvalid)
 	}
 	return checkText(q.Text)
-}
-
-func (s *Set) wallMs() int64 { return min(max(s.Env.Host.Clock().Wall.UnixMilli(), 1), lastMs/2) }
-
-// date moves the times of a call that was started without the relays' time onto that time. Otherwise a
-// slow clock would have it expire before anyone is asked.
-func (s *Set) date(c *call) {
-	now, _ := s.nowMs()
-	age := max(s.wallMs()-c.startMs, 0)
-	if c.startMs < s.Env.Roster().Issued.UnixMilli() {
-		age = 0 // the clock may have been put right since
-	}
-	shift := max(now-age, 1) - c.startMs
-	c.startMs, c.undated = c.startMs+shift, false
-	if c.untilMs != 0 {
-		c.untilMs += shift
-	}
-	s.save(c)
 }
 
 // newcomers returns those of some names that a call has yet to ask, in order.
@@ -111,14 +84,6 @@ func (s *Set) newcomers(c *call, names []string) (added []string, err error) {
 	return added, nil
 }
 
-func (s *Set) enlist(c *call, names []string) {
-	c.asked = max(c.asked, c.rows()+len(names))
-	for _, name := range names {
-		s.savePeer(c, &peer{name: name, unsure: c.recovered})
-		s.owe(duty{c.id, name}, aloud)
-	}
-}
-
 func (c *call) rows() (count int) {
 	for _, inState := range c.counts {
 		count += inState
@@ -135,50 +100,53 @@ func (s *Set) findMine(typed string) (*call, error) {
 }
 
 // Remind asks again those who have no answer that counts, unless the last question is still on its way. It also asks
-// any of some names that have no row.
-func (s *Set) Remind(typed string, names []string) error {
+// any of some names that have no row. A call that has ended takes names only while it lacks people, and tells them of its end.
+func (s *Set) Remind(typed string, names []string) error { return s.RemindOf(typed, "", names) }
+
+// RemindOf is Remind with the whole question, for a caller that has only its start.
+func (s *Set) RemindOf(typed, question string, names []string) error {
 	c, err := s.findMine(typed)
 	if err != nil {
 		return err
 	}
-	if s.phase(c) != Open {
+	open := s.phase(c) == Open
+	if !open && (len(names) == 0 || c.unknown() == 0) {
 		return ErrEnded
 	}
 	added, err := s.newcomers(c, names)
-	if err != nil {
+	switch {
+	case err != nil:
+		return err
+	case question == "" && c.isCut() && len(added) > 0 && open:
+		return fmt.Errorf("%w: this device has only the start of the question, so give all of its text again to ask more people", ErrInvalid)
+	case question != "" && question != c.question && (!c.isCut() || shorten(question, mostTopic) != c.topic):
+		return fmt.Errorf("%w: the text is not that of its question, %q", ErrInvalid, c.topic)
+	}
+	question = cmp.Or(question, c.question)
+	if err := checkText(question); err != nil {
 		return err
 	}
 	var silent []*peer
 	for p := range s.peers(c, "") {
-		if p.state != Help && p.state != Safe && p.state != Revoked {
+		if open && p.silent() {
 			silent = append(silent, p)
 		}
 	}
-	if err := s.Outbox.MayAccept(len(c.question), max(len(silent)+len(added), 1)); err != nil {
+	if err := s.Outbox.MayAccept(len(question), max(len(silent)+len(added), 1)); err != nil {
 		return err
 	}
+	c.question = question
 	for _, p := range silent {
-		if s.progress(p).State >= report.Delivered {
+		if p.pos == 0 || s.progress(p).State >= report.Delivered {
 			s.owe(duty{c.id, p.name}, aloud)
 		}
 	}
-	if len(added) > 0 && c.rows()+len(added) > c.asked {
-		s.tellWitnesses(c)
-	}
-	s.enlist(c, added)
+	s.enlist(c, names, added)
 	return nil
 }
 
-// tellWitnesses has a few of those who were asked first keep the new number of people. A caller that loses its
-// store would otherwise take their answers for everyone's.
-func (s *Set) tellWitnesses(c *call) {
-	const enough = 16
-	asked := slices.DeleteFunc(slices.Collect(s.peers(c, "")), func(p *peer) bool { return p.revoked })
-	slices.SortStableFunc(asked, func(a, b *peer) int { return cmp.Compare(a.askedAt, b.askedAt) })
-	for _, p := range asked[:min(len(asked), enough)] {
-		s.owe(duty{c.id, p.name}, quietly)
-	}
-}
+// silent reports whether a reminder is for her.
+func (p *peer) silent() bool { return p.state != Help && p.state != Safe && p.state != Revoked }
 
 // Close tells everyone that a call is over. Answers are still taken. Closing it again changes nothing.
 func (s *Set) Close(typed, text string) error {
@@ -201,13 +169,23 @@ func (s *Set) Close(typed, text string) error {
 	c.closingText = text
 	s.save(c)
 	for _, p := range s.listing(c) {
+		s.settle(duty{c.id, p.name}) // the end takes its own place in her order
 		s.owe(duty{c.id, p.name}, aloud)
 	}
 	return nil
 }
 
-// Delete erases a call's rows, but not its messages. A caller must have ended it, and told everyone so.
+// Delete erases a call's rows, but not its messages. A caller must have ended it, and told everyone so. It
+// keeps a table in which someone needs help.
 func (s *Set) Delete(typed string) error {
+	if c, err := s.findMine(typed); err == nil && s.phase(c) != Open && c.counts[Help] > 0 {
+		return fmt.Errorf("%w: %d of the %d", ErrNeedsHelp, c.counts[Help], c.rows())
+	}
+	return s.DeleteDespiteHelp(typed)
+}
+
+// DeleteDespiteHelp is Delete for a caller who knows of the calls for help.
+func (s *Set) DeleteDespiteHelp(typed string) error {
 	c, err := s.find(typed)
 	if err != nil {
 		return err
@@ -215,12 +193,15 @@ func (s *Set) Delete(typed string) error {
 	if c.mine && s.phase(c) == Open {
 		return ErrOpen
 	}
-	if slices.ContainsFunc(s.listing(c), func(p listed) bool { return s.duties[duty{c.id, p.name}] == aloud }) {
+	if slices.ContainsFunc(s.listing(c), func(p listed) bool { return s.duties[duty{c.id, p.name}].voice == aloud }) {
 		return report.ErrUndelivered
 	}
 	s.erase(c)
 	return nil
 }
+
+// erasedMs stands for the time at which a deleted call ended.
+const erasedMs = 1
 
 func (s *Set) erase(c *call) {
 	for _, p := range s.listing(c) {
@@ -228,8 +209,8 @@ func (s *Set) erase(c *call) {
 	}
 	c.watch.alarm.Stop()
 	c.expiring.Stop()
-	// Without this trace, a late answer would bring the call back as open.
-	*c = call{id: c.id, mine: c.mine, caller: c.caller, header: header{salt: c.salt}, closedMs: 1, deleted: true}
+	// Without this trace, a late answer would bring the call back as open, and a repeated start would ask everyone again.
+	*c = call{id: c.id, mine: c.mine, caller: c.caller, header: header{salt: c.salt}, closedMs: erasedMs, deleted: true, keySum: c.keySum}
 	s.save(c)
 	if !c.mine {
 		s.Env.Store.Delete(callKey(c.id))

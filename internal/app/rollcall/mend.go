@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
@@ -55,7 +54,7 @@ func (s *Set) restateTo(name string) {
 // takes, and would otherwise ask for it as fast as the network allows.
 func (s *Set) oweSparingly(d duty) {
 	const gap, atOnce = 30 * time.Second, 3
-	if s.duties[d] != 0 {
+	if s.owes(d) {
 		return
 	}
 	free, _ := s.mended.Get(d)
@@ -72,9 +71,12 @@ func (s *Set) WentBack() {
 			continue
 		}
 		c.restored = c.mine
-		c.counts = [states]int{} // a repair may have cost rows
+		c.counts, c.unplaced = [states]int{}, 0 // a repair may have cost rows
 		for _, p := range slices.Collect(s.peers(c, "")) {
 			p.unsure, p.stored = true, false
+			if p.unplaced {
+				c.unplaced++
+			}
 			s.savePeer(c, p)
 			if c.mine {
 				s.owe(duty{c.id, p.name}, quietly)
@@ -110,76 +112,4 @@ func (s *Set) followCard(c *call, p *peer) {
 		}
 	}
 	p.key = view.Holder.KeyID()
-}
-
-// A watch looks up the peers of a call, in rounds. Otherwise a device hears of a revocation or a new phone only when it
-// next writes to that name.
-type watch struct {
-	alarm host.Alarm
-	next  int // in the call's listing
-	width int // how many are looked up at once
-}
-
-const (
-	widestWatch = 64
-	watchShare  = 20 // a batch is followed by a rest of this many times its length, which leaves the link to mail
-)
-
-func (s *Set) startWatch(c *call) {
-	// Each answerer looks up one name, so the pause grows with their number. It also grows with the call's age.
-	const shortest, forEach, longest = 10 * time.Second, 3 * time.Millisecond, 15 * time.Minute
-	if s.Offline {
-		return
-	}
-	pause := shortest + time.Duration(min(c.asked, MaxPeople))*forEach
-	if c.watch.next > 0 {
-		pause += time.Duration(min(max(s.earliestMs()-c.startMs, 0)/10, longest.Milliseconds())) * time.Millisecond
-	}
-	c.watch.next = 0
-	s.Env.After(&c.watch.alarm, s.Env.Chance.Jitter(pause), func() { s.lookUp(c) })
-}
-
-// watched reports whether a new phone at a call's other end would have to be told of it.
-func (s *Set) watched(c *call) bool {
-	return s.phase(c) == Open || (s.mends(c) && needsHelp(c, s.peer(c, c.caller)))
-}
-
-// covered reports whether a call that came later looks up the same caller, so that many cost no more than one.
-func (s *Set) covered(c *call) bool {
-	later := s.calls[slices.Index(s.calls, c)+1:]
-	return !c.mine && slices.ContainsFunc(later, func(other *call) bool { return other.caller == c.caller && s.watched(other) })
-}
-
-func (s *Set) lookUp(c *call) {
-	if !s.mends(c) {
-		return
-	}
-	w, began := &c.watch, s.Env.Now()
-	if !s.watched(c) || s.covered(c) {
-		w.next = 1 // as after a round
-		s.startWatch(c)
-		return
-	}
-	people := s.listing(c)
-	if w.next >= len(people) || !s.Links.Connected() {
-		s.startWatch(c)
-		return
-	}
-	batch := people[w.next:min(w.next+max(w.width, 1), len(people))]
-	w.next += len(batch)
-	left := len(batch)
-	for _, p := range batch {
-		s.Cards.Refresh(p.name, func(bool) {
-			left--
-			if left > 0 {
-				return
-			}
-			took := s.Env.Now() - began
-			w.width = min(2*len(batch), widestWatch)
-			if took > time.Second {
-				w.width = len(batch) / 2
-			}
-			s.Env.After(&w.alarm, min(watchShare*took, time.Minute), func() { s.lookUp(c) })
-		})
-	}
 }

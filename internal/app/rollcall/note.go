@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"tideline.example/driftwood/internal/protocol/wire"
 )
@@ -70,15 +71,18 @@ const (
 type note struct {
 	kind noteKind
 	header
+	guessed bool // the header's times are by the caller's own clock
+	census  census
 
 	// From the caller:
 	again bool       // the recipient's device should repeat what it has said
-	helps []answerID // the recipient's calls for help that stand
+	helps []answerID // the recipient's calls for help that stand, and any answers that contest them
 
 	// To the caller:
-	answer  answer // without its text and place
-	seen    bool   // its user has been shown the question
-	current bool   // its device is sure that its user has given no later one
+	answer    answer // without its text and place
+	seen      bool   // its user has been shown the question
+	current   bool   // its device is sure that its user has given no later one
+	overtaken bool   // its device has a later one
 }
 
 func (n *note) fromCaller() bool { return n.kind == questionNote || n.kind == closeNote }
@@ -89,10 +93,13 @@ func (n *note) Code(c *wire.Coder) {
 		return
 	}
 	n.header.Code(c)
-	c.Flags(&n.again, &n.seen, &n.current)
+	c.Flags(&n.again, &n.seen, &n.current, &n.guessed, &n.overtaken)
 	codeIDs(c, &n.helps)
 	if n.kind == answerNote {
 		n.answer.codeGiven(c)
+	}
+	if c.More() {
+		n.census.Code(c)
 	}
 }
 
@@ -113,6 +120,14 @@ func (a *answer) body() string {
 
 func answerText(help bool, body string) string {
 	return strings.TrimPrefix(strings.TrimPrefix(body, wordFor(help)), ": ")
+}
+
+// cutMark follows a question of which its caller has only the start, since the rest may change its meaning.
+const cutMark = " [The rest of this message is lost. Ask before you act on it.]"
+
+// isCut reports whether a caller has only the start of its question.
+func (c *call) isCut() bool {
+	return c.recovered && c.question == c.topic && len(c.topic) > mostTopic-utf8.UTFMax && strings.HasSuffix(c.topic, "…")
 }
 
 // shorten makes a text valid UTF-8 of at most so many bytes, and marks a cut.

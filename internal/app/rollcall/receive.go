@@ -65,10 +65,13 @@ func (s *Set) makeRoom(source string) bool {
 func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 	text, c := shorten(string(m.Body), MaxText), s.byID[idOf(m.Peer, n.salt)]
 	if c == nil {
-		c, news = s.hold(&call{caller: m.Peer, source: m.Peer, header: n.header, question: n.topic}), true
+		c, news = s.add(&call{caller: m.Peer, source: m.Peer, header: n.header, guessed: n.guessed, question: n.topic}), true
 	}
-	c.asked = max(c.asked, n.asked)
-	if n.kind == questionNote && c.question == "" {
+	c.takeCensus(n)
+	if news || !m.Late {
+		s.takeDates(c, n)
+	}
+	if n.kind == questionNote && n.topic == "" && c.question == c.topic && (c.topic == "" || c.topic == shorten(text, mostTopic)) {
 		c.question, c.topic = text, shorten(text, mostTopic)
 	}
 	if n.kind == closeNote && c.closedMs == 0 {
@@ -79,7 +82,7 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 	s.followCard(c, p)
 	// A call for help that this store knows nothing of stands at the caller until she answers again.
 	if !m.Late {
-		p.helps = slices.DeleteFunc(n.helps, p.answers.has)
+		p.helps = slices.DeleteFunc(n.helps[:min(len(n.helps), mostNamed)], p.answers.has)
 	}
 	if len(p.answers) > 0 && !p.unsure {
 		latest := p.answers[len(p.answers)-1]
@@ -97,21 +100,27 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bo
 	c := s.byID[idOf(s.Env.Identity.Name, n.salt)]
 	switch {
 	case c == nil:
-		c = s.hold(&call{caller: s.Env.Identity.Name, source: m.Peer, header: n.header, question: n.topic, recovered: true})
-	case c.deleted && !n.answer.help:
+		c = &call{caller: s.Env.Identity.Name, source: m.Peer}
+		c.recoverFrom(n)
+		s.add(c)
+	case c.deleted && (!n.answer.help || n.overtaken):
 		return false
 	case c.deleted:
-		c.header, c.question, c.recovered, c.deleted = n.header, n.topic, true, false
+		c.recoverFrom(n)
 	case c.recovered: // no one answer can make the call look smaller or shorter than it was
-		c.asked = max(c.asked, n.asked)
+		c.takeCensus(n)
 		if c.untilMs != 0 && (n.untilMs == 0 || n.untilMs > c.untilMs) {
 			c.untilMs = n.untilMs
 		}
 	case c.restored: // the lost store may have added people
-		c.asked = max(c.asked, n.asked)
+		c.takeCensus(n)
 	}
 	p := s.peer(c, m.Peer)
-	p.unasked = p.unasked || (!p.stored && !c.recovered && c.rows() >= c.asked)
+	p.unasked = p.unasked || (!p.stored && !c.recovered && c.unknown() == 0)
+	s.placeByNote(c, p, n)
+	if !p.stored && !p.unasked && c.closedMs > erasedMs {
+		s.owe(duty{c.id, p.name}, aloud) // she had no row when the others were told
+	}
 	s.followCard(c, p)
 	inTurn := by == p.key && !m.Late
 	if by == p.key {
@@ -125,6 +134,9 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bo
 			a.place = label.Fields{place.Field()}
 		}
 		if now, _ := s.nowMs(); !a.timed {
+			if a.atMs <= now {
+				a.phoneMs = a.atMs
+			}
 			a.atMs = now
 		}
 		p.answers.add(a, inTurn)
@@ -144,6 +156,12 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bo
 	return news
 }
 
+// recoverFrom gives a caller that lacks its call what an answerer knows of it.
+func (c *call) recoverFrom(n *note) {
+	c.header, c.question, c.guessed = n.header, n.topic, n.guessed
+	c.census, c.recovered, c.deleted = cmp.Or(n.census, census{count: n.asked}), true, false
+}
+
 // Ended implements endpoint.RollCalls.
 func (s *Set) Ended(pos uint64, m *rows.Message) {
 	n, _ := noteOf(m)
@@ -156,10 +174,16 @@ func (s *Set) Ended(pos uint64, m *rows.Message) {
 		return
 	}
 	s.followCard(c, p)
-	if c.mine {
+	if pos == p.pos {
+		p.sending, p.cancelled = false, m.Cancelled
+	}
+	switch {
+	case m.Lost: // the disk has damaged it, and nobody has taken it back
+		s.oweSparingly(duty{c.id, p.name})
+	case c.mine:
 		p.reached = p.reached || (!m.Cancelled && p.askedAt != 0 && pos >= p.askedAt)
-	} else if m.Cancelled && n.kind == answerNote {
-		s.withdraw(c, p, n.answer.id)
+	case m.Cancelled && n.kind == answerNote:
+		s.withdraw(c, p, n.answer.id, pos)
 	}
 	s.savePeer(c, p)
 }

@@ -5,7 +5,7 @@
 //
 // Users start, remind and close (caller.go), answer (answerer.go) and look (view.go). Messages leave through send.go and
 // come in through receive.go. Which answer counts is decided in answers.go. After a restore or a replacement, each
-// end asks the other to say again what stands between them (mend.go).
+// end asks the other to say again what stands between them (mend.go, watch.go), and the caller works out whom it lacks (census.go).
 package rollcall
 
 import (
@@ -37,6 +37,7 @@ var (
 	ErrNotAsked  = errors.New("this device started that roll call, so it has nobody to answer")
 	ErrEnded     = errors.New("the roll call is closed or has expired: start another")
 	ErrOpen      = errors.New("the roll call is still open: close it first")
+	ErrNeedsHelp = errors.New("someone in the roll call still needs help")
 	ErrInvalid   = errors.New("the roll call cannot take that")
 )
 
@@ -47,6 +48,10 @@ type Set struct {
 	byID  map[id]*call
 	sending
 
+	issuedAtOpenMs int64 // the date of the roster that the device held at its start
+	outlook        outlook
+	reviewing      host.Alarm
+
 	changed      []*call // since the last events
 	announcement host.Alarm
 	nextAnnounce time.Duration
@@ -55,19 +60,27 @@ type Set struct {
 // Open implements endpoint.RollCalls.
 func (s *Set) Open(mail endpoint.Mail) {
 	s.Mail, s.byID = mail, make(map[id]*call)
+	s.issuedAtOpenMs = s.Env.Roster().Issued.UnixMilli()
 	for _, c := range record.Values[call](s.Env.Store, []byte{rows.RollCallTable}, nil) {
 		s.hold(c)
+		s.lookUpAfter(c, s.restLeft(c))
 	}
 	slices.SortStableFunc(s.calls, func(a, b *call) int { return cmp.Compare(a.startMs, b.startMs) })
 	s.loadDuties()
 }
 
-func (s *Set) hold(c *call) *call {
+// add takes a call that is new to this store.
+func (s *Set) add(c *call) *call {
+	s.hold(c)
+	s.rest(c, s.pause(c))
+	s.Review()
+	return c
+}
+
+func (s *Set) hold(c *call) {
 	c.id, c.mine = idOf(c.caller, c.salt), c.caller == s.Env.Identity.Name
 	s.calls, s.byID[c.id] = append(s.calls, c), c
-	s.startWatch(c)
 	s.awaitExpiry(c)
-	return c
 }
 
 // find takes an id as a person types it: in any case, and perhaps only its start.
@@ -96,45 +109,54 @@ func checkText(text string) error {
 	return nil
 }
 
-// nowMs is the relays' time, or else the device's best guess.
-func (s *Set) nowMs() (ms int64, timed bool) {
-	now, timed := s.Env.Keeper.Agreed()
-	if !timed {
-		now = s.Env.Keeper.Latest()
-	}
-	return min(max(now.UnixMilli(), 1), lastMs), timed
-}
-
-// earliestMs is a time that has surely come. The device's own clock has no say, or a fast one would hide an open call.
-func (s *Set) earliestMs() int64 {
-	return max(s.Env.Keeper.Told().UnixMilli(), s.Env.Roster().Issued.UnixMilli())
-}
-
 func (s *Set) phase(c *call) Phase {
 	switch {
 	case c.closedMs != 0:
 		return Closed
-	case c.untilMs != 0 && !c.undated && s.earliestMs() >= c.untilMs:
+	case s.expired(c):
 		return Expired
 	}
 	return Open
 }
 
-// awaitExpiry has an event follow the end of a call's time.
-func (s *Set) awaitExpiry(c *call) {
-	if c.untilMs == 0 || s.phase(c) != Open {
+// An outlook is what the rest of the device means for its calls.
+type outlook struct {
+	hindrance     endpoint.Hindrance
+	linked        bool // to two relays, as a look-up needs
+	timed, inCamp bool // it has the relays' time, or a member's
+}
+
+// Review implements endpoint.RollCalls.
+func (s *Set) Review() {
+	if len(s.calls) == 0 {
 		return
 	}
-	wait := 10 * time.Second
-	if now, timed := s.nowMs(); timed {
-		wait = time.Duration(min(max(c.untilMs-now, 100), time.Minute.Milliseconds())) * time.Millisecond // a sleep stops timers
+	ready := 0
+	for _, p := range s.Links.Ranked() {
+		if p.Ready() {
+			ready++
+		}
 	}
-	s.Env.After(&c.expiring, wait, func() {
-		if s.phase(c) == Expired {
+	now := outlook{hindrance: s.Hindrance(), linked: ready >= 2}
+	_, now.timed = s.nowMs()
+	_, now.inCamp = s.MembersClock()
+	if now != s.outlook {
+		s.outlook = now
+		s.reviewing.NoLater(s.Env.Host, s.Env.Now(), s.followOutlook)
+	}
+}
+
+func (s *Set) followOutlook() {
+	for _, c := range s.calls {
+		s.date(c)
+		if s.outlook.linked {
+			s.lookUpAfter(c, s.restLeft(c)) // a sleep stops timers
+		}
+		if s.outlook.hindrance != c.hindrance && s.mends(c) {
+			c.hindrance = s.outlook.hindrance
 			s.announce(c)
 		}
-		s.awaitExpiry(c)
-	})
+	}
 }
 
 // announce reports a change once it is on disk. Thousands of answers a second share a few events.

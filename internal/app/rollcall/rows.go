@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/record"
@@ -20,20 +21,26 @@ type call struct {
 	question    string
 	closingText string
 	closedMs    int64    // zero while it is not closed
-	undated     bool     // its times are by this device's clock, and have yet to be set by the relays'
+	undated     bool     // it was started here, and its times have yet to be set by the relays'
+	guessed     bool     // its times are by a phone's clock
 	recovered   bool     // its caller knows it only from the answers
 	restored    bool     // its caller's store has gone back since its start
 	lateHelp    bool     // a call for help has come since it was closed
 	deleted     bool     // its caller keeps only that it has ended
 	keySum      [16]byte // of the key that makes its start safe to repeat
 	counts      [states]int
+	census      census
+	unplaced    int // of its rows
+	began       beginning
+	uses        []use
+	watch       watch
 
 	// These are not stored.
-	id       id
-	mine     bool
-	listing  []listed // in order of name; nil until it is needed
-	watch    watch
-	expiring host.Alarm
+	id        id
+	mine      bool
+	listing   []listed           // in order of name; nil until it is needed
+	hindrance endpoint.Hindrance // as last announced
+	expiring  host.Alarm
 }
 
 func (c *call) Code(w *wire.Coder) {
@@ -43,31 +50,44 @@ func (c *call) Code(w *wire.Coder) {
 	w.String(&c.question, MaxText)
 	w.String(&c.closingText, MaxText)
 	w.Count(&c.closedMs)
-	w.Flags(&c.undated, &c.recovered, &c.deleted, &c.restored, &c.lateHelp)
+	w.Flags(&c.undated, &c.recovered, &c.deleted, &c.restored, &c.lateHelp, &c.guessed)
 	w.Fixed(c.keySum[:])
 	for state := range c.counts {
 		wire.Int(w, &c.counts[state], math.MaxInt32)
 	}
+	if !w.More() { // release 3.0.0
+		c.census.count, c.began.wallMs, c.guessed = c.asked, c.startMs, c.undated
+		return
+	}
+	c.census.Code(w)
+	wire.Int(w, &c.unplaced, math.MaxInt32)
+	c.began.Code(w)
+	wire.List(w, &c.uses, mostKeys, (*use).Code)
+	c.watch.Code(w)
 }
 
 // A peer is the other end of a call. A caller has one for each row of its table, and an answerer has one, for the caller.
 // It holds its own copy of each answer, so deleting messages changes no state.
 type peer struct {
-	key     wire.KeyID // of the phone that last held the name
-	pos     uint64     // in the outbox, of the last message to it
-	answers answers    // of whichever end is asked
-	seen    bool       // by whichever end is asked
-	unsure  bool       // there may be a later answer than these
+	key       wire.KeyID // of the phone that last held the name
+	pos       uint64     // in the outbox, of the last message to it
+	sending   bool       // that message has not ended
+	cancelled bool       // it was taken back
+	answers   answers    // of whichever end is asked
+	seen      bool       // by whichever end is asked
+	unsure    bool       // there may be a later answer than these
 
 	// At the caller:
-	state   State  // under which it is counted
-	askedAt uint64 // the position of the first question to its present phone
-	reached bool
-	revoked bool
-	unasked bool
+	state    State  // under which it is counted
+	askedAt  uint64 // the position of the first question to its present phone
+	reached  bool
+	revoked  bool
+	unasked  bool
+	unplaced bool // see census.go
 
 	// At an answerer:
-	helps []answerID // hers that stood at the caller, when it last said
+	helps     []answerID // hers that stood at the caller, when it last said
+	withdrawn bool       // she has cancelled her latest answer
 
 	// These are not stored.
 	name   string
@@ -78,7 +98,7 @@ func (p *peer) Code(c *wire.Coder) {
 	c.Fixed(p.key[:])
 	c.Uint(&p.pos)
 	wire.List(c, (*[]answer)(&p.answers), mostKept, (*answer).Code)
-	c.Flags(&p.seen, &p.unsure, &p.reached, &p.revoked, &p.unasked)
+	c.Flags(&p.seen, &p.unsure, &p.reached, &p.revoked, &p.unasked, &p.unplaced, &p.sending, &p.cancelled, &p.withdrawn)
 	wire.Int(c, &p.state, states-1)
 	c.Uint(&p.askedAt)
 	codeIDs(c, &p.helps)

@@ -1,6 +1,7 @@
 package rollcall
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -17,6 +18,7 @@ import (
 
 // A duty is to tell a name how a call stands. With no call, it is to say that some of the name's mail is lost. Duties are
 // stored, and become messages a few hundred at a time. So neither a crash nor a full disk leaves anyone out.
+// One that is for a user to read has its place in her order from the start: see MakeWay.
 type duty struct {
 	call id
 	name string
@@ -39,8 +41,22 @@ func aloudIf(condition bool) voice {
 	return quietly
 }
 
+// A debt is how a duty is owed. The zero value is for one that is not.
+type debt struct {
+	voice voice
+	turn  uint64 // higher for one that was owed later
+}
+
+func (d *debt) Code(c *wire.Coder) {
+	wire.Int(c, &d.voice, aloud)
+	if c.More() {
+		c.Uint(&d.turn)
+	}
+}
+
 type sending struct {
-	duties  map[duty]voice
+	duties  map[duty]debt
+	turn    uint64 // the highest of theirs
 	line    []duty // in which they are done; some may be done already
 	busy    bool   // a batch is being written
 	alarm   host.Alarm
@@ -52,27 +68,36 @@ const (
 	batchSize   = 512
 	mostUnsaved = 4 << 20 // bytes of a commit that waits in memory
 	retryAfter  = 500 * time.Millisecond
-	mostUntimed = 20 // after that, a guess at the time is better than no call
+	whileQueued = 2 * time.Second // between looks at an answer whose copy is owed
+	mostUntimed = 20              // after that, a guess at the time is better than no call
 )
 
 func (s *Set) loadDuties() {
-	s.duties, s.mended = make(map[duty]voice), recent.New[duty, time.Duration](1024)
+	s.duties, s.mended = make(map[duty]debt), recent.New[duty, time.Duration](1024)
 	record.Each(s.Env.Store, rows.RollCallDutyTable, func(row, value []byte) {
 		d := duty{id(row), string(row[len(id{}):])}
-		s.duties[d] = voice(value[0])
+		owed := debt{voice: aloud}
+		record.Read(value, &owed)
+		s.duties[d], s.turn = owed, max(s.turn, owed.turn)
 		s.enqueue(d)
 	})
+	slices.SortStableFunc(s.line, s.byTurn)
 }
+
+func (s *Set) byTurn(a, b duty) int { return cmp.Compare(s.duties[a].turn, s.duties[b].turn) }
+
+func (s *Set) owes(d duty) bool { return s.duties[d].voice != 0 }
 
 func (s *Set) owe(d duty, v voice) { s.oweAfter(d, v, 0) }
 
 // oweAfter waits only in this run: the next start does all duties at once.
 func (s *Set) oweAfter(d duty, v voice, wait time.Duration) {
-	if s.duties[d] >= v {
+	if s.duties[d].voice >= v {
 		return
 	}
-	s.duties[d] = v
-	s.Env.Store.Put(d.key(), []byte{byte(v)})
+	s.turn++
+	s.duties[d] = debt{v, s.turn}
+	record.Put(s.Env.Store, d.key(), new(s.duties[d]))
 	if wait > 0 {
 		s.Env.Host.After(wait, func() { s.enqueue(d) })
 	} else {
@@ -86,14 +111,51 @@ func (s *Set) enqueue(d duty) {
 }
 
 func (s *Set) settle(d duty) {
-	if s.duties[d] != 0 {
+	if s.owes(d) {
 		delete(s.duties, d)
 		s.Env.Store.Delete(d.key())
 	}
 }
 
-// Busy reports whether messages are about to enter the outbox.
-func (s *Set) Busy() bool { return s.busy || len(s.line) > 0 }
+// Busy reports whether messages are about to enter the outbox, or may once a look-up that is due has been answered.
+func (s *Set) Busy() bool {
+	return s.busy || len(s.line) > 0 || slices.ContainsFunc(s.calls, s.owesLookUps)
+}
+
+// MakeWay implements endpoint.RollCalls. Without room for what it owes a name, no later message to that name is taken either.
+func (s *Set) MakeWay(name string) error {
+	for _, d := range s.ordersFor(name) {
+		c := s.byID[d.call]
+		if err := s.Outbox.MayKeep(max(len(c.question), len(c.closingText)), 1); err != nil {
+			return err
+		}
+		s.do(d)
+	}
+	return nil
+}
+
+// ordersFor lists the duties that a name's user is to read, in their order.
+func (s *Set) ordersFor(name string) (orders []duty) {
+	if len(s.duties) == 0 {
+		return nil
+	}
+	for _, c := range s.calls {
+		if d := (duty{c.id, name}); c.mine && s.duties[d].voice == aloud {
+			orders = append(orders, d)
+		}
+	}
+	slices.SortStableFunc(orders, s.byTurn)
+	return orders
+}
+
+// doInTurn first does the earlier duties to the same name. A duty that was owed anew may stand in line ahead of those.
+func (s *Set) doInTurn(d duty) {
+	orders := s.ordersFor(d.name)
+	for _, earlier := range orders[:max(slices.Index(orders, d), 0)] {
+		s.do(earlier)
+	}
+	s.do(d)
+}
 
 // work does the next batch of duties, all of one call.
 func (s *Set) work() {
@@ -114,7 +176,7 @@ func (s *Set) work() {
 	}
 	s.line, s.busy = s.line[len(names):], true
 	next := func() { s.busy = false; s.work() }
-	s.Outbox.PrepareEach(names, func(name string) { s.do(duty{callID, name}) }, func() {
+	s.Outbox.PrepareEach(names, func(name string) { s.doInTurn(duty{callID, name}) }, func() {
 		if s.Env.Store.Unsynced() > mostUnsaved {
 			s.Env.Store.Sync(next)
 		} else {
@@ -123,33 +185,38 @@ func (s *Set) work() {
 	})
 }
 
+// ready waits a little for the relays' time, since the phones of release 3.0.0 keep a guess for good. It does not in a
+// camp with no relays, whose mail leaves without them.
 func (s *Set) ready(c *call, messages int) bool {
 	if c == nil {
-		return s.Outbox.MayAccept(0, messages) == nil
+		return s.Outbox.MayKeep(0, messages) == nil
 	}
-	if _, timed := s.nowMs(); c.undated && !timed && s.untimed < mostUntimed {
+	if _, timed := s.nowMs(); c.undated && !timed && s.untimed < mostUntimed && (s.Links.Connected() || !s.InCamp()) {
 		if s.Links.Connected() {
 			s.untimed++
 		}
 		return false
 	}
-	if c.undated {
-		s.date(c)
-	}
-	return s.Outbox.MayAccept(len(c.question), messages) == nil
+	return s.Outbox.MayKeep(max(len(c.question), len(c.closingText)), messages) == nil
 }
 
 func (s *Set) do(d duty) {
-	v, c := s.duties[d], s.byID[d.call]
-	s.settle(d)
+	v, c := s.duties[d].voice, s.byID[d.call]
 	switch {
 	case v == 0:
 	case d.call == id{}:
 		s.send(d.name, &note{kind: lostNote}, "", quietly)
-	case c != nil && !c.deleted:
+	case c == nil || c.deleted:
+	case d.name == witnesses:
+		s.tellWitnesses(c)
+	default:
+		s.date(c)
 		p := s.peer(c, d.name)
-		s.followCard(c, p)
-		s.settle(d) // a new phone is told by this message
+		if !c.mine && slices.ContainsFunc(p.answers.repeated(), s.mayBeCancelled) {
+			s.Env.Host.After(whileQueued, func() { s.enqueue(d) })
+			return
+		}
+		s.followCard(c, p) // a new phone is told by this message
 		if c.mine {
 			s.tellAnswerer(c, p, v)
 		} else {
@@ -157,16 +224,19 @@ func (s *Set) do(d duty) {
 		}
 		s.savePeer(c, p)
 	}
+	s.settle(d)
 }
 
 func (s *Set) tellAnswerer(c *call, p *peer, v voice) {
-	n := &note{kind: questionNote, header: c.header, again: p.unsure, helps: p.answers.ids(answer.standingHelp)}
-	if c.closedMs == 0 {
-		n.topic = "" // the body has all of it
-		p.pos = s.send(p.name, n, c.question, v)
-	} else {
+	n := &note{kind: questionNote, again: p.unsure, helps: p.answers.unsettled()}
+	switch {
+	case c.closedMs != 0:
 		n.kind = closeNote
-		p.pos = s.send(p.name, n, c.closingText, min(v, aloudIf(c.closingText != "")))
+		s.tell(c, p, n, c.closingText, min(v, aloudIf(c.closingText != "")))
+	case c.isCut():
+		s.tell(c, p, n, c.question+cutMark, v)
+	default:
+		s.tell(c, p, n, c.question, v)
 	}
 	if p.askedAt == 0 {
 		p.askedAt = p.pos
@@ -174,17 +244,23 @@ func (s *Set) tellAnswerer(c *call, p *peer, v voice) {
 }
 
 func (s *Set) tellCaller(c *call, p *peer) {
-	repeated := p.answers[max(len(p.answers)-mostRepeated, 0):]
+	repeated := p.answers.repeated()
 	for i, a := range slices.Backward(repeated) { // so that no corrected one counts, even for a moment
-		s.sendAnswer(c, p, a, i == len(repeated)-1 && !p.unsure, quietly)
+		latest := i == len(repeated)-1
+		s.tell(c, p, &note{kind: answerNote, answer: a, current: latest && !p.unsure, overtaken: !latest}, a.body(), quietly)
 	}
 	if len(repeated) == 0 {
-		p.pos = s.send(p.name, &note{kind: silenceNote, header: c.header, seen: p.seen, current: !p.unsure}, "", quietly)
+		s.tell(c, p, &note{kind: silenceNote, seen: p.seen, current: !p.unsure}, "", quietly)
 	}
 }
 
-func (s *Set) sendAnswer(c *call, p *peer, a answer, current bool, v voice) {
-	p.pos = s.send(p.name, &note{kind: answerNote, header: c.header, answer: a, current: current}, a.body(), v)
+// tell sends a peer a note, with all that every note says of its call.
+func (s *Set) tell(c *call, p *peer, n *note, body string, v voice) {
+	n.header, n.guessed, n.census = c.headerFor(p), c.guessed, c.census
+	if n.kind == questionNote && shorten(body, mostTopic) == c.topic {
+		n.topic = "" // the body has all of it
+	}
+	p.pos, p.sending, p.cancelled = s.send(p.name, n, body, v), true, false
 }
 
 func (s *Set) send(to string, n *note, body string, v voice) (pos uint64) {
@@ -200,10 +276,16 @@ func (s *Set) send(to string, n *note, body string, v voice) (pos uint64) {
 	return s.Outbox.SendFields(post, to, []byte(body), append(label.Fields{field}, n.answer.place...))
 }
 
-// progress describes the last message to a peer. One that is no longer in the outbox has been delivered.
+// progress describes the last message to a peer. Its row may have left the outbox, so the peer keeps how it ended.
 func (s *Set) progress(p *peer) report.Outgoing {
 	sent, found := s.Outbox.Find(p.pos)
-	if !found && p.pos <= s.Outbox.Last() {
+	switch {
+	case found, p.pos == 0, p.pos > s.Outbox.Last():
+	case p.sending:
+		sent.State = report.Abandoned
+	case p.cancelled:
+		sent.State = report.Cancelled
+	default:
 		sent.State = report.Delivered
 	}
 	return sent

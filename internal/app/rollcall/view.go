@@ -1,9 +1,11 @@
 package rollcall
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"tideline.example/driftwood/internal/endpoint"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/label"
 )
@@ -54,10 +56,25 @@ const (
 	MailLost           // one end was restored, and her device has yet to confirm her latest answer
 	NewPhone           // her answer is from a phone that has since been replaced
 	OrderUnknown       // she has said both "help" and "safe", and nothing shows that "safe" was later
+	NotReceiving       // the caller's device has a Hindrance
 )
 
 // String is empty for NoDoubt.
-func (d Doubt) String() string { return [...]string{"", "mail_lost", "new_phone", "order_unknown"}[d] }
+func (d Doubt) String() string {
+	return [...]string{"", "mail_lost", "new_phone", "order_unknown", "not_receiving"}[d]
+}
+
+// A Clock says where a time comes from.
+type Clock uint8
+
+const (
+	ByRelays  Clock = iota
+	ByPhone         // that of the phone where it happened, which may be wrong
+	ByArrival       // it is the time at which the news came, perhaps long after
+)
+
+// String is empty for ByRelays.
+func (c Clock) String() string { return [...]string{"", "phone", "arrival"}[c] }
 
 // A Call describes a roll call.
 type Call struct {
@@ -70,14 +87,17 @@ type Call struct {
 	Team        string
 	Started     time.Time
 	ValidUntil  time.Time // zero for no end
+	TimeBy      Clock     // of those two
 	Phase       Phase
 	ClosingText string
 	Asked       int
+	Hindrance   endpoint.Hindrance // that keeps answers from this device, or holds its own back
 
 	// If it is Mine:
 	Counts    [states]int // by State
-	Unknown   int         // people who were asked, and have no row
-	Recovered bool        // this device knows the call only from its answers, and Text may be cut short
+	Unknown   int         // people who were asked, and may have no row
+	Recovered bool        // this device knows the call only from its answers
+	TextCut   bool        // so Text is only the start of the question
 	LateHelp  bool        // someone needs help, and a call for it has come since the close
 
 	// Otherwise:
@@ -92,8 +112,10 @@ type Call struct {
 type Answer struct {
 	State    State
 	Time     time.Time
+	TimeBy   Clock
 	Text     string
 	Location *label.Location
+	Key      string // if it is not empty, giving the answer again stores nothing new
 }
 
 // A Person is a row of a caller's table.
@@ -117,13 +139,23 @@ func (a *answer) state() State {
 	return Safe
 }
 
-func (a *answer) describe() Answer {
-	return Answer{a.state(), time.UnixMilli(a.atMs), a.text, a.place.Location()}
+func (a *answer) describe(c *call) Answer {
+	d := Answer{State: a.state(), Time: time.UnixMilli(a.atMs), Text: a.text, Location: a.place.Location()}
+	switch {
+	case a.timed:
+	case !c.mine:
+		d.TimeBy = ByPhone
+	case a.phoneMs != 0:
+		d.Time, d.TimeBy = time.UnixMilli(a.phoneMs), ByPhone
+	default:
+		d.TimeBy = ByArrival
+	}
+	return d
 }
 
-func (all answers) describe() (described []Answer) {
+func (all answers) describe(c *call) (described []Answer) {
 	for i := range all {
-		described = append(described, all[i].describe())
+		described = append(described, all[i].describe(c))
 	}
 	return described
 }
@@ -136,16 +168,44 @@ func (s *Set) describe(c *call) Call {
 	if c.untilMs != 0 {
 		d.ValidUntil = time.UnixMilli(c.untilMs)
 	}
+	if c.guessed {
+		d.TimeBy = ByPhone
+	}
 	if c.mine {
-		d.Counts, d.Unknown, d.Recovered = c.counts, max(c.asked-c.rows(), 0), c.recovered
+		d.Unknown, d.Recovered, d.TextCut, d.Hindrance = c.unknown(), c.recovered, c.isCut(), s.hindranceOf(c)
+		for state, count := range c.counts {
+			d.Counts[State(state).despite(d.Hindrance)] += count
+		}
 		d.LateHelp = c.lateHelp && c.counts[Help] > 0
 		return d
 	}
 	p := s.peer(c, c.caller)
 	d.Owed = d.Phase == Open && (len(p.answers) == 0 || p.unsure)
 	d.Revoked = p.revoked
-	d.Seen, d.Answers, d.Delivery = p.seen, p.answers.describe(), s.progress(p).State
+	d.Seen, d.Answers = p.seen, p.answers.describe(c)
+	if len(p.answers) > 0 && !s.owes(duty{c.id, p.name}) { // or the caller may have lost it
+		d.Delivery = s.progress(p).State
+	}
+	if h := s.Hindrance(); len(p.answers) > 0 && d.Delivery == report.Queued && (h == endpoint.RosterExpired || h == endpoint.DeviceRevoked) {
+		d.Hindrance = h
+	}
 	return d
+}
+
+// hindranceOf spares the table of a call that is long over, which is only a record.
+func (s *Set) hindranceOf(c *call) endpoint.Hindrance {
+	if !s.mends(c) {
+		return endpoint.NoHindrance
+	}
+	return s.Hindrance()
+}
+
+// despite is how a state is shown. Nobody is safe while her next answer could not come.
+func (s State) despite(h endpoint.Hindrance) State {
+	if s == Safe && h != endpoint.NoHindrance {
+		return Seen
+	}
+	return s
 }
 
 // Find describes one call, but for its caller's display name.
@@ -174,12 +234,13 @@ func (s *Set) Names(typed string, wanted []State) (names []string, err error) {
 	if err != nil {
 		return nil, err
 	}
+	hindrance := s.hindranceOf(c)
 	for state := range states {
 		if len(wanted) > 0 && !slices.Contains(wanted, state) {
 			continue
 		}
 		for _, p := range s.listing(c) {
-			if p.state == state {
+			if p.state.despite(hindrance) == state {
 				names = append(names, p.name)
 			}
 		}
@@ -193,11 +254,15 @@ func (s *Set) People(typed string, names []string) (people []Person, err error) 
 	if err != nil {
 		return nil, err
 	}
+	hindrance := s.hindranceOf(c)
 	for _, name := range names {
 		p := s.peer(c, name)
-		row := Person{Name: name, State: p.judge(), Answers: p.answers.describe(), Doubt: p.doubt(), Revoked: p.revoked, Unasked: p.unasked}
+		row := Person{Name: name, State: p.judge(), Answers: p.answers.describe(c), Doubt: p.doubt(), Revoked: p.revoked, Unasked: p.unasked}
+		if shown := row.State.despite(hindrance); shown != row.State {
+			row.State, row.Doubt = shown, NotReceiving
+		}
 		if counting := p.answers.counting(); counting != nil {
-			row.Answer = new(counting.describe())
+			row.Answer = new(counting.describe(c))
 		}
 		if row.State == NotReached {
 			row.Reason = s.progress(p).Reason
@@ -206,6 +271,14 @@ func (s *Set) People(typed string, names []string) (people []Person, err error) 
 	}
 	return people, nil
 }
+
+// An UnsentError says that a message of a call has ended without being delivered.
+type UnsentError struct {
+	To    string
+	State report.State
+}
+
+func (e *UnsentError) Error() string { return fmt.Sprintf("the message to %s was %v", e.To, e.State) }
 
 // Lagging looks at some of a call's peers, from a name on, for one whose last message has yet to come as far as a state. It
 // returns the name to go on from, which is empty at the end. A name that no device holds is not waited for.
@@ -224,8 +297,13 @@ func (s *Set) Lagging(typed, from string, state report.State) (next string, lags
 	}
 	for _, p := range some {
 		sent := s.progress(p)
-		if s.duties[duty{c.id, p.name}] != 0 || (sent.State < state && !(c.mine && sent.NoDevice)) {
+		switch {
+		case p.withdrawn:
+			return "", false, &UnsentError{p.name, report.Cancelled}
+		case s.owes(duty{c.id, p.name}), p.pos != 0 && sent.State < state && !(c.mine && sent.NoDevice):
 			return p.name, true, nil
+		case sent.State > report.Delivered && (!c.mine || c.closedMs != 0 || p.silent()):
+			return "", false, &UnsentError{p.name, sent.State}
 		}
 	}
 	return next, false, nil

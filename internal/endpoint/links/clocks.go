@@ -25,6 +25,20 @@ func (l *Set) takeClock(from *Path, said time.Time) {
 	l.env.Keeper.HeardClocks(times)
 }
 
+// AskTheTime asks the home relays that have taken the device's roster since they last said the time, if that is not known.
+// A new root or epoch makes the device forget it, and an open link would never say it again.
+func (l *Set) AskTheTime() {
+	if _, known := l.env.Keeper.Agreed(); known {
+		return
+	}
+	held := l.env.Roster().Version
+	for _, p := range l.ranked {
+		if p.AtHome() && p.clock.version < held && l.env.Keeper.PeerVersion(p.link) >= held {
+			p.ask()
+		}
+	}
+}
+
 // ClockOffset is how far the middle one of the relays' clocks is ahead of the device's, which may have been set since they spoke.
 func (l *Set) ClockOffset() time.Duration {
 	var offsets []time.Duration

@@ -27,6 +27,7 @@ const mostRosterBytes = 64 << 10
 
 // HeardOfRoster follows a Version or a Roster, once the keeper has had it.
 func (l *Set) HeardOfRoster(p *Path, frame wire.Frame) {
+	l.AskTheTime()
 	if f, brought := frame.(*wire.Roster); brought && p.paidFor != l.env.Roster().Version {
 		p.paidFor = l.env.Roster().Version
 		p.meter()

@@ -31,6 +31,9 @@ func (o *Outbox) Send(post proof.MessageID, to string, body []byte, terms report
 	if err == nil {
 		err = roster.CheckName(to)
 	}
+	if err == nil {
+		err = o.makeWay(to)
+	}
 	if err != nil {
 		done(report.Outgoing{}, err)
 		return
@@ -71,8 +74,25 @@ func (o *Outbox) mayAccept(body []byte, terms report.Terms, recipients int) erro
 	return o.MayAccept(len(body), recipients)
 }
 
+func (o *Outbox) makeWay(names ...string) (err error) {
+	for _, name := range names {
+		if err == nil && o.parts.MakeWay != nil {
+			err = o.parts.MakeWay(name)
+		}
+	}
+	return err
+}
+
 // MayAccept says why the device can take no message of a size now.
 func (o *Outbox) MayAccept(size, recipients int) error {
+	if !o.env.Keeper.Gate().Accept {
+		return report.ErrExpired
+	}
+	return o.MayKeep(size, recipients)
+}
+
+// MayKeep is MayAccept for a message that may wait for an expired roster to be renewed.
+func (o *Outbox) MayKeep(size, recipients int) error {
 	// A write that the disk refuses holds up every later one. Letters are stored twice, and have a copy.
 	const rowsOfOne = 1024
 	text := 3 * int64(size) * int64(recipients)
@@ -82,8 +102,6 @@ func (o *Outbox) MayAccept(size, recipients int) error {
 	room := text + 3*rowsOfOne*int64(recipients-1) + 1
 
 	switch {
-	case !o.env.Keeper.Gate().Accept:
-		return report.ErrExpired
 	case o.parts.Cards.Revoked():
 		return report.ErrRevoked
 	case o.env.Store.Failing() != nil:

@@ -52,6 +52,8 @@ type Parts struct {
 	Fresh  Freshness
 	// Ended follows a message that is delivered, cancelled or abandoned, in the same transaction.
 	Ended func(pos uint64, row *rows.Message)
+	// MakeWay comes before a user's message to a name, and enters what was accepted for that name earlier. It may be nil.
+	MakeWay func(name string) error
 	// Moved follows any change to what waits for a name. It must not change the outbox.
 	Moved  func(name string)
 	InCamp func() bool

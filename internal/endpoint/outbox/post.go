@@ -28,6 +28,9 @@ func (o *Outbox) Post(ref team.Ref, to []string, body []byte, terms report.Terms
 	if err == nil {
 		err = o.mayAccept(body, terms, len(to))
 	}
+	if err == nil {
+		err = o.makeWay(to...)
+	}
 	if err != nil {
 		done(report.Outgoing{}, err)
 		return
@@ -61,7 +64,7 @@ func (o *Outbox) SendAutomatic(to []string, body []byte, field label.Field) {
 	}
 }
 
-// SendFields queues a message that MayAccept has allowed, and returns its position. The post is as in Send.
+// SendFields queues a message that MayKeep has allowed, and returns its position. The post is as in Send.
 func (o *Outbox) SendFields(post proof.MessageID, to string, body []byte, fields label.Fields) (pos uint64) {
 	return o.enter(to, parcel{body: body, fields: fields, post: post}).pos
 }

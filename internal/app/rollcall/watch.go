@@ -1,0 +1,159 @@
+package rollcall
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A watch looks up the peers of a call, in rounds. Otherwise a device hears of a revocation or a new phone only when it
+// next writes to that name. Its place and its rest are stored, since a phone may never run for longer than a rest.
+type watch struct {
+	from            string // the name with which the round goes on
+	width           int    // how many are looked up at once
+	sinceMs, restMs int64  // the start of its rest by this device's clock, which also runs while the program does not; and the length
+
+	// These are not stored.
+	alarm  host.Alarm
+	asking *lookUps
+}
+
+const (
+	widestWatch = 64
+	watchShare  = 20 // a batch is followed by a rest of this many times its length, which leaves the link to mail
+
+	shortestPause = 10 * time.Second // between rounds
+	watchPatience = 3 * time.Second  // this, and two retry timeouts, is how long a name holds up those after it
+)
+
+func (w *watch) Code(c *wire.Coder) {
+	c.Name(&w.from)
+	wire.Int(c, &w.width, widestWatch)
+	wire.Int(c, &w.sinceMs, lastMs)
+	wire.Int(c, &w.restMs, lastMs)
+}
+
+// pause is the rest after a round. Each answerer looks up one name, so it grows with their number. It also grows with the call's age.
+func (s *Set) pause(c *call) time.Duration {
+	const forEach, longest = 3 * time.Millisecond, 15 * time.Minute
+	forAge := time.Duration(min(max(s.earliestMs()-c.startMs, 0)/10, longest.Milliseconds())) * time.Millisecond
+	if c.watch.sinceMs == 0 {
+		forAge = 0 // a question that comes late may be from a phone that is gone
+	}
+	return s.Env.Chance.Jitter(shortestPause + time.Duration(min(c.asked, MaxPeople))*forEach + forAge)
+}
+
+func (s *Set) rest(c *call, length time.Duration) {
+	c.watch.sinceMs, c.watch.restMs = s.wallMs(), length.Milliseconds()
+	s.lookUpAfter(c, length)
+}
+
+// restLeft is zero if the clock has been turned back, since it then tells nothing.
+func (s *Set) restLeft(c *call) time.Duration {
+	passed := s.wallMs() - c.watch.sinceMs
+	if passed < 0 {
+		return 0
+	}
+	return time.Duration(max(c.watch.restMs-passed, 0)) * time.Millisecond
+}
+
+func (s *Set) lookUpAfter(c *call, wait time.Duration) {
+	if !s.Offline && s.mends(c) && c.watch.asking == nil {
+		s.Env.After(&c.watch.alarm, wait, func() { s.lookUp(c) })
+	}
+}
+
+// watched reports whether a new phone at a call's other end would have to be told of it.
+func (s *Set) watched(c *call) bool {
+	return s.phase(c) == Open || (s.mends(c) && needsHelp(c, s.peer(c, c.caller)))
+}
+
+// covered reports whether a call that came later looks up the same caller, so that many cost no more than one.
+func (s *Set) covered(c *call) bool {
+	later := s.calls[slices.Index(s.calls, c)+1:]
+	return !c.mine && slices.ContainsFunc(later, func(other *call) bool { return other.caller == c.caller && s.watched(other) })
+}
+
+// owesLookUps reports whether some are under way or due.
+func (s *Set) owesLookUps(c *call) bool {
+	return c.watch.asking != nil || (!s.Offline && s.restLeft(c) == 0 && s.watched(c) && !s.covered(c))
+}
+
+// lookUps are one batch of a watch.
+type lookUps struct {
+	names    []string
+	next     string // the name after those; empty at the end of the round
+	answered int
+	took     time.Duration // until the last answer
+}
+
+// nextBatch passes over names that have never had a device. Those have no phone to lose, and the outbox looks for their first.
+func (s *Set) nextBatch(c *call) *lookUps {
+	people, batch := s.listing(c), new(lookUps)
+	first, _ := slices.BinarySearchFunc(people, c.watch.from, func(l listed, name string) int { return strings.Compare(l.name, name) })
+	for passed, p := range people[first:] {
+		if len(batch.names) == max(c.watch.width, 1) || passed == batchSize {
+			batch.next = p.name
+			break
+		}
+		if s.Cards.Known(p.name) {
+			batch.names = append(batch.names, p.name)
+		}
+	}
+	return batch
+}
+
+func (s *Set) lookUp(c *call) {
+	switch {
+	case !s.watched(c) || s.covered(c):
+		s.lookUpAfter(c, s.pause(c))
+		return
+	case !s.Links.Connected():
+		s.lookUpAfter(c, shortestPause)
+		return
+	}
+	w, batch, began := &c.watch, s.nextBatch(c), s.Env.Now()
+	w.asking = batch
+	if len(batch.names) > 0 {
+		batch.took = watchPatience + 2*s.Links.Budget().RetryTimeout()
+	}
+	s.Env.After(&w.alarm, batch.took, func() { s.endBatch(c) })
+	for _, name := range batch.names {
+		s.Cards.Refresh(name, func(fresh bool) {
+			if !fresh || w.asking != batch {
+				return
+			}
+			batch.answered, batch.took = batch.answered+1, s.Env.Now()-began
+			if batch.answered == len(batch.names) {
+				s.endBatch(c)
+			}
+		})
+	}
+}
+
+func (s *Set) endBatch(c *call) {
+	const roomForRow = 3 * MaxText
+	w, batch := &c.watch, c.watch.asking
+	w.asking = nil
+	w.alarm.Stop()
+	if batch.answered < len(batch.names) && !s.Links.Connected() {
+		s.lookUpAfter(c, shortestPause) // the same names are still owed
+		return
+	}
+	w.from, w.width = batch.next, min(max(2*len(batch.names), w.width), widestWatch)
+	if batch.took > time.Second {
+		w.width = len(batch.names) / 2
+	}
+	if batch.next == "" {
+		s.rest(c, min(watchShare*batch.took, time.Minute)+s.pause(c))
+	} else {
+		s.rest(c, min(watchShare*batch.took, time.Minute))
+	}
+	if s.Env.Store.Failing() == nil && s.Env.Store.Take(roomForRow) {
+		record.Put(s.Env.Store, callKey(c.id), c)
+	}
+}
