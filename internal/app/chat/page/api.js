@@ -33,11 +33,13 @@
  *   pouches?: {courier: boolean, carrying: number, unposted: number},
  *   room_wanted?: number, copied?: boolean, camp?: {members: number}, warning?: string}} Status
  * @typedef {"help" | "not_reached" | "reached" | "seen" | "safe" | "revoked"} PersonState
- * @typedef {{state: "safe" | "help", time?: string, text?: string, location?: Place}} Answer
+ * @typedef {"phone" | "arrival"} Clock
+ * @typedef {{state: "safe" | "help", time?: string, time_by?: Clock, text?: string, location?: Place}} Answer
  * @typedef {{name: string, display_name?: string, desk_name?: string, state: PersonState, time?: string, text?: string, answers?: Answer[],
- *   doubt?: "mail_lost" | "new_phone" | "order_unknown", revoked?: boolean, unasked?: boolean, reason?: string}} Person
+ *   doubt?: "mail_lost" | "new_phone" | "order_unknown" | "not_receiving", revoked?: boolean, unasked?: boolean, reason?: string}} Person
  * @typedef {{id: string, caller: string, display_name?: string, desk_name?: string, mine: boolean, text: string, started: string, asked: number,
  *   state: "open" | "closed" | "expired", closing_text?: string, counts?: Record<PersonState | "unknown", number>,
+ *   team?: string, time_by?: Clock, hindrance?: "expired" | "revoked" | "copied" | "no_room", text_cut?: boolean,
  *   recovered?: boolean, late_help?: boolean, revoked?: boolean, owed: boolean, seen: boolean, answers?: Answer[], delivery?: State}} RollCall
  * @typedef {Record<string, string | number | undefined>} Query
  */

@@ -16,9 +16,10 @@ import { route } from "./route.js";
 import { Search } from "./search.js";
 import { Sender } from "./sender.js";
 import { addBridges, importRoster, openSettings } from "./settings.js";
-import { attempt, closeSheet } from "./sheet.js";
+import { attempt, closeSheet, sheets } from "./sheet.js";
 import { readStatus, status } from "./status.js";
 import { editTeam } from "./teams.js";
+import { guardTouches } from "./touch.js";
 import { fromDevice, locale, words } from "./words.js";
 
 /** No event marks the approach of an expiry, a new day or time zone, or a program that hangs. */
@@ -40,7 +41,7 @@ const sender = new Sender(() => {
 /** @type {List} */
 const list = new List(sender, showUnread);
 const search = new Search();
-const rollCalls = new RollCalls();
+const rollCalls = new RollCalls(() => [list.refresh(), pane?.thread.refresh()]);
 
 const link = element("span", { id: "link", className: "last", role: "status" });
 const banner = element("div", { id: "banner", role: "alert" });
@@ -170,6 +171,7 @@ function searchWithin(conversation) {
   search.within(conversation);
 }
 
+guardTouches();
 document.body.replaceChildren(banner, rollCalls.view, main);
 showStatus();
 sender.recover();
@@ -193,6 +195,7 @@ addEventListener("focus", () => {
   pane?.thread.markRead();
   rollCalls.refresh();
 });
+sheets.addEventListener("change", () => pane?.thread.markRead());
 document.addEventListener("visibilitychange", () => pane?.composer.draft.flush());
 setInterval(() => {
   refreshStatus();

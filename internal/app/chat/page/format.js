@@ -112,6 +112,19 @@ export function day(at) {
   return wasDaysAgo(at, 1) ? words.yesterday : times.longDate.format(at);
 }
 
+/**
+ * Gives the date too, unless that is today's.
+ * @param {number} at
+ */
+export const dated = (at) => (wasDaysAgo(at, 0) ? clock(at) : moment(at));
+
+/**
+ * Marks a time that is not the relays'.
+ * @param {string} when
+ * @param {import("./api.js").Clock | undefined} by
+ */
+export const byClock = (when, by) => (by ? fill(words.timeBy[by], { when }) : when);
+
 /** @param {number} at */
 export function briefly(at) {
   if (wasDaysAgo(at, 0)) return clock(at);

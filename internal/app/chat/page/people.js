@@ -38,12 +38,13 @@ export async function findPeople(typed, signal, withTeams) {
 
 /**
  * Finds whom Enter chooses: the one whose device has just that name. Anyone could have given a display name.
+ * It is nobody if the name is new and others match, since it may be only the start of theirs.
  * @param {string} typed
  * @param {boolean} [withTeams]
  */
 export async function findExactly(typed, withTeams = false) {
   const found = typed.trim() ? await findPeople(typed, undefined, withTeams) : [];
-  return found.find(({ id }) => id === asName(typed));
+  return found.find(({ id, isNew }) => id === asName(typed) && (!isNew || found.length === 1));
 }
 
 /**

@@ -1,44 +1,82 @@
 // Keeps roll calls in sight, above whatever else the page shows.
 
 import { call, post, rollCallPath } from "./api.js";
-import { ending, openQuestion, question, standing } from "./answering.js";
+import { ending, openQuestion, origin, question, standing } from "./answering.js";
 import { arrange, box, button, element, icon, text } from "./dom.js";
 import { firstLine } from "./format.js";
 import { who } from "./names.js";
 import { paced } from "./pace.js";
-import { attempt, choices, sheet } from "./sheet.js";
+import { attempt, choices, sheet, sheets } from "./sheet.js";
 import { openTable, refreshTable, startRollCall, summary } from "./table.js";
+import { isUncovered, topDialog } from "./touch.js";
 import { words } from "./words.js";
 
 /** @import {RollCall} from "./api.js" */
 
-/** More rows than this would leave a phone no room for its conversations. */
-const mostRows = 2;
+/** More rows than this would leave a phone no room for its conversations. Calls for help are shown all the same, up to the second number. */
+const [mostRows, mostUrgentRows] = [2, 6];
+/** A question stays this long before another may take its place. A stream of new ones would otherwise leave no time to answer. */
+const holdMs = 3000;
 
 export class RollCalls {
-  #asking = element("div", { role: "alert" });
+  #asking = element("div", { id: "asking", role: "alert" });
   #rows = box("");
   view = element("aside", { id: "rollcalls", ariaLabel: words.rollCalls }, this.#asking, this.#rows);
   /** @type {RollCall[]} */
   #all = [];
+  /** The question that was put up last. */
+  #shown = { id: "", isHeld: false };
 
-  refresh = paced(async () => {
-    refreshTable();
-    this.#all = await call("v1/rollcalls");
-    await this.draw();
-  });
+  /** @param {() => unknown} onEnd follows a change in which of them are open */
+  constructor(onEnd) {
+    const states = () => this.#all.map(({ id, state }) => id + state).join();
+    this.refresh = paced(async () => {
+      refreshTable();
+      const before = states();
+      this.#all = await call("v1/rollcalls");
+      if (states() !== before) onEnd();
+      await this.draw();
+    });
+    sheets.addEventListener("change", () => {
+      this.#raise();
+      this.refresh();
+    });
+  }
 
   /** One question is asked at a time. Only that one counts as seen, and only while someone can be looking. */
   async draw() {
     const all = inTurn(this.#all);
-    const asked = all.find(({ owed }) => owed);
+    const asked = this.#choose(all.filter(({ owed }) => owed));
     const others = all.filter((roll) => roll !== asked && matters(roll)).toSorted((a, b) => urgency(b) - urgency(a));
-    arrange(this.#asking, [asked && { key: [asked.id, asked.state, asked.display_name, asked.desk_name, asked.revoked], make: () => question(asked) }]);
+    const [urgent, plain] = [others.filter(hasHelp).slice(0, mostUrgentRows), others.filter((roll) => !hasHelp(roll))];
+    const room = Math.max(mostRows - urgent.filter(({ state }) => state === "open").length, 0);
+    const shown = others.filter((roll) => urgent.includes(roll) || plain.slice(0, room).includes(roll));
+    arrange(this.#asking, [asked && question(asked, others.some((roll) => !roll.mine && hasHelp(roll)))]);
     arrange(this.#rows, [
-      ...others.slice(0, mostRows).map((roll) => ({ key: [roll.id], make: () => element("button", { className: "row" }), update: (/** @type {HTMLElement} */ made) => fillRow(made, roll) })),
-      others.length > mostRows && { key: [], make: () => button(words.showMore, () => this.openAll()) },
+      ...shown.map((roll) => ({ key: [roll.id], make: () => element("button", { className: "row" }), update: (/** @type {HTMLElement} */ made) => fillRow(made, roll) })),
+      others.length > shown.length && { key: [], make: () => button(words.showMore, () => this.openAll()) },
     ]);
-    if (asked && !asked.seen && !document.hidden && document.hasFocus()) await post(`${rollCallPath(asked.id)}/seen`);
+    if (asked && !asked.seen && isUncovered(this.#asking) && document.hasFocus()) await post(`${rollCallPath(asked.id)}/seen`);
+  }
+
+  /** @param {RollCall[]} owed in turn */
+  #choose(owed) {
+    const asked = owed.find(({ id }) => id === this.#shown.id && this.#shown.isHeld) ?? owed.at(0);
+    if (!asked || asked.id === this.#shown.id) return asked;
+    const shown = { id: asked.id, isHeld: true };
+    this.#shown = shown;
+    setTimeout(() => {
+      shown.isHeld = false;
+      this.refresh();
+    }, holdMs);
+    return asked;
+  }
+
+  /** Nothing outside a dialog can be touched, so the question moves into it, unless that has one of its own. */
+  #raise() {
+    const top = topDialog();
+    const home = top && !top.querySelector(".content .question") ? top : this.view;
+    if (this.#asking.parentElement !== home) home.prepend(this.#asking);
   }
 
   hide() {
@@ -63,7 +101,17 @@ function inTurn(newestFirst) {
 }
 
 /** @param {RollCall} roll */
-const urgency = ({ owed, counts }) => (counts?.help ? 2 : Number(owed));
+const hasHelp = ({ counts, answers = [] }) => !!counts?.help || answers.at(-1)?.state === "help";
+
+/**
+ * Her own call for help comes first, and a roll call that has ended comes last.
+ * @param {RollCall} roll
+ */
+function urgency(roll) {
+  if (hasHelp(roll) && !roll.mine) return 3;
+  if (roll.state !== "open") return -1;
+  return hasHelp(roll) ? 2 : Number(roll.owed);
+}
 
 /**
  * One that has ended stays in sight while a call for help is unsettled: the caller has not closed it since, or does not have it yet.
@@ -81,7 +129,7 @@ function matters({ state, counts, late_help, answers = [], delivery }) {
 function fillRow(row, roll) {
   row.onclick = () => (roll.mine ? openTable(roll.id) : openQuestion(roll));
   const lines = () => box("lines", !roll.mine && who(roll.caller, roll.display_name, roll.desk_name), text(roll.mine ? "who" : "last", firstLine(roll.text)),
-    ending(roll), box("facts", ...(roll.mine ? summary(roll) : standing(roll))));
+    origin(roll), ending(roll), box("facts", ...(roll.mine ? summary(roll) : standing(roll))));
   arrange(row, [{ key: [], make: () => box("timer", icon("rollcall")) }, { key: [roll], make: lines }]);
   return row;
 }

@@ -1,12 +1,16 @@
 // Dialogs, which rise from the bottom on a phone, and short notices.
 
 import { box, button, element, icon, iconButton, text } from "./dom.js";
+import { wasSeen } from "./touch.js";
 import { explain, words } from "./words.js";
 
 /** @import {Child, Icon} from "./dom.js" */
 /** @typedef {[Icon, string, () => unknown] | false | undefined} Choice */
 
 const toastMs = 6000;
+
+/** Has a change event whenever a dialog has opened or closed. */
+export const sheets = new EventTarget();
 
 /**
  * Opens a dialog in place of any other. Its attempt closes it, or shows why the work failed.
@@ -15,17 +19,29 @@ const toastMs = 6000;
  */
 export function sheet(title, ...children) {
   closeSheet();
+  return sheetAbove(title, ...children);
+}
+
+/**
+ * Opens a dialog over any other, which stays as it is.
+ * @param {string} title
+ * @param {Child[]} children
+ */
+function sheetAbove(title, ...children) {
   const problem = element("p", { className: "problem", role: "alert", dir: "auto" });
+  /** @type {HTMLDialogElement} */
   const dialog = element("dialog", { ariaLabel: title, tabIndex: -1 },
-    element("header", {}, element("h2", {}, text("", title)), iconButton("close", words.close, closeSheet)),
+    element("header", {}, element("h2", {}, text("", title)), iconButton("close", words.close, () => close(dialog))),
     problem, box("content", ...children));
   dialog.onclose = () => close(dialog);
   dialog.onmousedown = ({ target }) => {
-    if (target === dialog) close(dialog);
+    // A form holds what the user has typed or recorded, so a stray touch must not close it.
+    if (target === dialog && !dialog.querySelector("form") && wasSeen(dialog)) close(dialog);
   };
   document.body.append(dialog);
   dialog.showModal();
   dialog.focus();
+  sheets.dispatchEvent(new Event("change"));
   let busy = false;
   const attempt = async (/** @type {() => Promise<unknown>} */ work) => {
     if (busy) return;
@@ -59,6 +75,7 @@ function close(dialog) {
   if (!dialog.isConnected) return;
   dialog.close();
   dialog.remove();
+  sheets.dispatchEvent(new Event("change"));
   // Chromium gives a field its focus back without a caret, so typing would go nowhere.
   const focused = document.activeElement;
   if (!(focused instanceof HTMLTextAreaElement)) return;
@@ -73,8 +90,20 @@ function close(dialog) {
  * @param {Child[]} children
  */
 export function formSheet(title, label, work, ...children) {
+  closeSheet();
+  return formAbove(title, label, work, ...children);
+}
+
+/**
+ * The same, over any other dialog.
+ * @param {string} title
+ * @param {string} label
+ * @param {() => Promise<unknown>} work
+ * @param {Child[]} children
+ */
+export function formAbove(title, label, work, ...children) {
   const form = element("form", {}, ...children, element("button", { className: "solid" }, label));
-  const opened = sheet(title, form);
+  const opened = sheetAbove(title, form);
   form.onsubmit = (event) => {
     event.preventDefault();
     opened.attempt(work);
@@ -88,9 +117,10 @@ export function formSheet(title, label, work, ...children) {
  * @param {string} label
  * @param {string} question
  * @param {() => Promise<unknown>} work
+ * @param {Child} [subject]
  */
-export function confirmSheet(label, question, work) {
-  const { attempt } = sheet(label, element("p", {}, question), button(label, () => attempt(work), "solid danger"));
+export function confirmSheet(label, question, work, subject) {
+  const { attempt } = sheet(label, subject, element("p", {}, question), button(label, () => attempt(work), "solid danger"));
 }
 
 /** @param {Choice[]} all */
@@ -114,7 +144,7 @@ export const field = (label, input) => element("label", {}, label, input);
 export function toast(...children) {
   document.getElementById("toast")?.remove();
   const shown = element("div", { id: "toast", role: "status", dir: "auto", onclick: () => shown.remove() }, ...children);
-  document.body.append(shown);
+  (document.querySelector("main") ?? document.body).append(shown); // there it covers no question
   setTimeout(() => shown.remove(), toastMs);
 }
 

@@ -1,10 +1,10 @@
 // What the caller of a roll call sees: the form that starts one, and its live table.
 
 import { address, call, erase, post, rollCallPath } from "./api.js";
-import { ending } from "./answering.js";
+import { ending, origin } from "./answering.js";
 import { locationCard, textBody } from "./content.js";
 import { arrange, box, button, element, text } from "./dom.js";
-import { clock, duration, fill, moment, number } from "./format.js";
+import { byClock, dated, duration, fill, firstLine, moment, number } from "./format.js";
 import { nameOf, who } from "./names.js";
 import { paced } from "./pace.js";
 import { linkTo } from "./route.js";
@@ -77,10 +77,12 @@ export function openTable(id) {
     const countOf = (/** @type {typeof states[number]} */ state) => roll.counts?.[state] ?? 0;
     const isComplete = !roll.recovered && !countOf("unknown");
     arrange(top, [
-      { key: [roll.state, roll.text], make: () => box("", textBody(roll.text), ending(roll)) },
+      { key: [roll.state, roll.text, roll.started, roll.time_by], make: () => box("", origin(roll), textBody(roll.text), ending(roll)) },
       !isComplete && { key: ["recovered"], make: () => box("reason", words.tableRecovered) },
+      roll.state === "closed" && countOf("unknown") > 0 && { key: [countOf("unknown")], make: () => box("reason", fill(words.unknownUntold, { n: countOf("unknown") })) },
+      !!roll.hindrance && { key: ["hindered"], make: () => box("reason", words.tableHindered) },
       !status.connected.length && { key: ["offline"], make: () => box("reason offline", words.tableOffline) },
-      !!(status.room_wanted || status.copied) && { key: [status.warning], make: () => box("reason", fromDevice(status.warning ?? "")) },
+      !!(roll.hindrance || status.room_wanted || status.copied) && { key: [status.warning], make: () => box("reason", fromDevice(status.warning ?? "")) },
     ]);
     arrange(filters, states.map((state) => (countOf(state) > 0 || (state !== "unknown" && state !== "revoked")) && {
       key: [state],
@@ -91,13 +93,16 @@ export function openTable(id) {
         made.children[0].textContent = number(countOf(state));
       },
     }));
+    const action = (/** @type {string} */ label, /** @type {(roll: RollCall) => void} */ act) => ({
+      key: [label], make: () => button(label, () => {}), update: (/** @type {HTMLElement} */ made) => (made.onclick = () => act(roll)),
+    });
     arrange(actions, [
-      roll.state === "open" && { key: ["remind"], make: () => button(words.remind, () => remind(roll)) },
-      roll.state !== "closed" && { key: ["close"], make: () => button(words.closeRollCall, () => close(id)) },
-      roll.state !== "open" && { key: ["delete"], make: () => button(words.delete, () => confirmSheet(words.delete, words.deleteRollCallNote, () => erase(rollCallPath(id)))) },
+      (roll.state === "open" || !!teamToAdd(roll)) && action(words.remind, remind),
+      roll.state !== "closed" && action(words.closeRollCall, close),
+      roll.state !== "open" && action(words.delete, remove),
     ]);
     arrange(rows, [
-      ...people.slice(0, limit).map((person) => ({ key: [person], make: () => row(person) })),
+      ...people.slice(0, limit).map((person) => ({ key: [person, new Date().toDateString()], make: () => row(person) })),
       people.length > limit && { key: ["more"], make: () => button(words.showMore, showMore) },
     ]);
   };
@@ -108,15 +113,42 @@ export function openTable(id) {
   refresh();
 }
 
+/**
+ * A table that lacks people gets them back from its team.
+ * @param {RollCall} roll
+ */
+const teamToAdd = ({ counts, team }) => (counts?.unknown ? team : undefined);
+
 /** @param {RollCall} roll */
-function remind({ id }) {
-  formSheet(words.remind, words.remind, () => post(`${rollCallPath(id)}/remind`).then(() => openTable(id)), element("p", {}, words.remindNote));
+function remind(roll) {
+  const isOpen = roll.state === "open";
+  const whole = isOpen && roll.text_cut ? element("textarea", { rows: 4, dir: "auto", required: true, value: roll.text.slice(0, -1) }) : undefined;
+  const url = address(`${rollCallPath(roll.id)}/remind`, { id: crypto.randomUUID() });
+  const send = () => post(url, JSON.stringify({ team: teamToAdd(roll), text: whole?.value })).then(() => openTable(roll.id));
+  formSheet(words.remind, words.remind, send, element("p", {}, isOpen ? words.remindNote : words.tellUnknownNote), whole && field(words.completeQuestion, whole));
 }
 
-/** @param {string} id */
-function close(id) {
+/**
+ * Says which roll call is about to be ended or erased, and whom that would leave behind.
+ * @param {RollCall} roll
+ */
+function atStake(roll) {
+  const { help = 0, unknown = 0 } = roll.counts ?? {};
+  return box("lines", text("who", firstLine(roll.text)), origin(roll),
+    help > 0 && box("reason", fill(words.stillNeedHelp, { n: help })), unknown > 0 && box("reason", fill(words.unknownUntold, { n: unknown })));
+}
+
+/** @param {RollCall} roll */
+function close(roll) {
   const last = element("input", { id: "roll-closing", dir: "auto", autocomplete: "off" });
-  formSheet(words.closeRollCall, words.closeRollCall, () => post(`${rollCallPath(id)}/close`, last.value.trim()).then(() => openTable(id)), field(words.closingText, last));
+  const send = () => post(`${rollCallPath(roll.id)}/close`, last.value.trim()).then(() => openTable(roll.id));
+  formSheet(words.closeRollCall, words.closeRollCall, send, atStake(roll), field(words.closingText, last));
+}
+
+/** @param {RollCall} roll */
+function remove(roll) {
+  const url = address(rollCallPath(roll.id), { despite_help: roll.counts?.help ? "true" : undefined });
+  confirmSheet(words.delete, words.deleteRollCallNote, () => erase(url), atStake(roll));
 }
 
 /** @param {Person} person */
@@ -136,8 +168,9 @@ function row(person) {
  * @param {Answer} answer
  * @param {boolean} counts
  */
-function said({ state, time = "", text: note, location }, counts) {
+function said({ state, time = "", time_by, text: note, location }, counts) {
   const at = Date.parse(time) || 0;
-  const heading = counts ? clock(at) : fill(words.otherAnswer, { when: clock(at), answer: words.personStates[state] });
+  const when = byClock(dated(at), time_by);
+  const heading = counts ? when : fill(words.otherAnswer, { when, answer: words.personStates[state] });
   return box(counts ? "said" : "said earlier", element("time", { className: "when", title: moment(at) }, heading), note && textBody(note), location && locationCard(location));
 }

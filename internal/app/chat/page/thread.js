@@ -7,6 +7,7 @@ import { messagePart } from "./message.js";
 import { nameOf } from "./names.js";
 import { paced } from "./pace.js";
 import { Timeline } from "./timeline.js";
+import { isUncovered } from "./touch.js";
 import { unsentPart } from "./unsent.js";
 import { explain, words } from "./words.js";
 
@@ -162,7 +163,7 @@ export class Thread {
 
   async #markRead() {
     const { id, conversation } = this.timeline;
-    if (!document.hasFocus() || !conversation?.unread) return;
+    if (!document.hasFocus() || !isUncovered(this.view) || !conversation?.unread) return;
     const through = Number(this.#visible().at(-1)?.dataset.order);
     if (through > conversation.read) await post(address(`${conversationPath(id)}/read`, { through }));
   }
