@@ -175,7 +175,7 @@ func (s *Set) Ended(pos uint64, m *rows.Message) {
 	}
 	s.followCard(c, p)
 	if pos == p.pos {
-		p.sending, p.cancelled = false, m.Cancelled
+		p.delivered, p.cancelled = !m.Cancelled, m.Cancelled
 	}
 	switch {
 	case m.Lost: // the disk has damaged it, and nobody has taken it back

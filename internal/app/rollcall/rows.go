@@ -71,8 +71,8 @@ func (c *call) Code(w *wire.Coder) {
 type peer struct {
 	key       wire.KeyID // of the phone that last held the name
 	pos       uint64     // in the outbox, of the last message to it
-	sending   bool       // that message has not ended
-	cancelled bool       // it was taken back
+	delivered bool       // that message was
+	cancelled bool       // it was taken back, or given up
 	answers   answers    // of whichever end is asked
 	seen      bool       // by whichever end is asked
 	unsure    bool       // there may be a later answer than these
@@ -98,7 +98,7 @@ func (p *peer) Code(c *wire.Coder) {
 	c.Fixed(p.key[:])
 	c.Uint(&p.pos)
 	wire.List(c, (*[]answer)(&p.answers), mostKept, (*answer).Code)
-	c.Flags(&p.seen, &p.unsure, &p.reached, &p.revoked, &p.unasked, &p.unplaced, &p.sending, &p.cancelled, &p.withdrawn)
+	c.Flags(&p.seen, &p.unsure, &p.reached, &p.revoked, &p.unasked, &p.unplaced, &p.delivered, &p.cancelled, &p.withdrawn)
 	wire.Int(c, &p.state, states-1)
 	c.Uint(&p.askedAt)
 	codeIDs(c, &p.helps)

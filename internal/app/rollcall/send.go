@@ -260,7 +260,7 @@ func (s *Set) tell(c *call, p *peer, n *note, body string, v voice) {
 	if n.kind == questionNote && shorten(body, mostTopic) == c.topic {
 		n.topic = "" // the body has all of it
 	}
-	p.pos, p.sending, p.cancelled = s.send(p.name, n, body, v), true, false
+	p.pos, p.delivered, p.cancelled = s.send(p.name, n, body, v), false, false
 }
 
 func (s *Set) send(to string, n *note, body string, v voice) (pos uint64) {
@@ -281,12 +281,12 @@ func (s *Set) progress(p *peer) report.Outgoing {
 	sent, found := s.Outbox.Find(p.pos)
 	switch {
 	case found, p.pos == 0, p.pos > s.Outbox.Last():
-	case p.sending:
-		sent.State = report.Abandoned
+	case p.delivered, s.Outbox.WasDelivered(p.pos):
+		sent.State = report.Delivered
 	case p.cancelled:
 		sent.State = report.Cancelled
 	default:
-		sent.State = report.Delivered
+		sent.State = report.Abandoned
 	}
 	return sent
 }
