@@ -41,11 +41,13 @@ type reader struct {
 func (s *Store) Fetch(from *mesh.Contact, f *wire.Fetch) {
 	l := s.linkOf(from)
 	r := l.readers[f.Handle]
-	if r != nil && (f.Stop || f.Blob != nil) {
+	// A device opens a transfer again to go back to an earlier chunk. A relay only repeats a request that may be waiting in line.
+	opens := f.Blob != nil && (r == nil || r.blob != *f.Blob || from.Session() != nil)
+	if r != nil && (f.Stop || opens) {
 		s.stopReader(r)
 		r = nil
 	}
-	if f.Blob != nil && !f.Stop {
+	if opens && !f.Stop {
 		most := wire.MaxFetches
 		if from.MayHandIn() {
 			most = relayReaders

@@ -15,6 +15,9 @@ import (
 // A copy is fetched from one relay at first. While that brings too little, the others that may have
 // the blob are asked as well, one after another. So a liar can cost time, and some chunks that come
 // twice, but can hold nothing back.
+//
+// In a refill a transfer may wait for hours for its turn at the source, which says nothing meanwhile. So silence ends no
+// transfer. Its request is only repeated, which costs it neither its place in line nor the chunks that are on their way.
 
 const (
 	sourceWindow = 1024 // chunks
@@ -39,12 +42,12 @@ type source struct {
 	caller *mesh.Contact // a link that it dialled, which is the only way to a removed relay
 	whole  bool          // it says that it has the whole blob
 
-	asked  *mesh.Contact // nil unless a transfer is open
-	handle uint64
-	until  int
+	asked       *mesh.Contact // nil unless a transfer is open
+	handle      uint64
+	from, until int // of the last grant
 
-	openedAt time.Duration
-	heardAt  time.Duration // when the transfer was opened, or last brought a frame
+	heardAt      time.Duration // when the transfer was last requested, or last brought a frame
+	excusedUntil time.Duration // see awaitsTurn
 }
 
 // FetchNow fetches what the copy lacks from a relay, besides any other. Somebody waits for the blob, so it
@@ -52,7 +55,7 @@ type source struct {
 func (c *Copy) FetchNow(relay roster.Key) {
 	if src := c.sourceFor(relay); src != nil {
 		c.urgent = true
-		src.stopIfSilent()
+		src.repeatIfSilent()
 		c.ask(src)
 		if c.paused && c.store.unwritten+c.store.expected < pauseAbove {
 			c.resume()
@@ -70,7 +73,7 @@ func (c *Copy) Offered(by *mesh.Contact) {
 		return
 	}
 	src.caller, src.whole = by, true
-	src.stopIfSilent()
+	src.repeatIfSilent()
 	if !slices.ContainsFunc(c.sources, (*source).open) {
 		c.ask(src)
 	}
@@ -120,13 +123,16 @@ func (c *Copy) ask(src *source) bool {
 	}
 	s.lastHandle++
 	src.asked, src.handle, src.until = contact, s.lastHandle, c.grantEnd()
-	s.sources[src.handle], src.openedAt, src.heardAt = src, s.node.Host.Now(), s.node.Host.Now()
+	s.sources[src.handle], src.heardAt = src, s.node.Host.Now()
+	// The lot gives a second source its blobs in another order. Otherwise both would send the same chunks at the same time.
+	src.excusedUntil = src.heardAt + timers.BusySource + time.Duration(s.node.Chance.Int64N(int64(2*timers.BusySource)))
 	contact.Send(c.grant(src, new(c.cursor.Blob)))
 	return true
 }
 
 func (c *Copy) grant(src *source, opens *wire.Blob) *wire.Fetch {
-	return &wire.Fetch{Handle: src.handle, Blob: opens, From: c.cursor.Have, Until: min(src.until, c.cursor.Blob.Chunks()), Run: sourceRun}
+	src.from = c.cursor.Have
+	return &wire.Fetch{Handle: src.handle, Blob: opens, From: src.from, Until: min(src.until, c.cursor.Blob.Chunks()), Run: sourceRun}
 }
 
 // grantSources follows the disk, so that a slow one holds its sources back.
@@ -139,11 +145,17 @@ func (c *Copy) grantSources() {
 	}
 }
 
-// stopIfSilent lets the source be asked afresh. A relay that is behind on the roster drops a stranger's
-// request without a word.
-func (src *source) stopIfSilent() {
-	if src.copy.store.node.Host.Now()-src.heardAt >= timers.SilentSource {
+// repeatIfSilent makes a request again, since a relay that is behind on the roster drops a stranger's without a word.
+// If there is a newer link to the source, it lets the source be asked on that.
+func (src *source) repeatIfSilent() {
+	c := src.copy
+	switch now := c.store.node.Host.Now(); {
+	case !src.open() || now-src.heardAt < timers.SilentSource:
+	case src.asked != src.contact():
 		src.stop()
+	default:
+		src.heardAt = now
+		src.asked.Send(c.grant(src, new(c.cursor.Blob)))
 	}
 }
 
@@ -161,11 +173,21 @@ func (c *Copy) takeFrom(src *source, f *wire.Chunks) {
 	follows := len(f.Data) == 0 || c.add(f)
 	if c.gained > before {
 		c.store.lastGains[src.key] = gain{c.cursor.Blob, src.heardAt}
+		c.spareAllBut(src)
 	}
 	if !follows {
 		src.stop()
 		// It is asked again after the others.
 		c.sources = append(lists.Without(c.sources, src), src)
+	}
+}
+
+// spareAllBut tells the other sources how much one has brought, so that they do not send it again in their turns.
+func (c *Copy) spareAllBut(bringer *source) {
+	for _, src := range c.sources {
+		if src != bringer && src.open() && c.cursor.Have >= src.from+sourceRun {
+			src.asked.Send(c.grant(src, nil))
+		}
 	}
 }
 
@@ -198,8 +220,14 @@ func (c *Copy) awaitsTurn() bool {
 	now := c.store.node.Host.Now()
 	return !c.urgent && slices.ContainsFunc(c.sources, func(src *source) bool {
 		last := c.store.lastGains[src.key]
-		return src.open() && last.blob != c.cursor.Blob && now < last.at+timers.SourceReview && now < src.openedAt+timers.BusySource
+		return src.open() && last.blob != c.cursor.Blob && now < last.at+timers.BusySource && now < src.excusedUntil
 	})
+}
+
+// mayBeInLine reports whether a source has offered the blob, and is bringing others.
+func (src *source) mayBeInLine() bool {
+	s := src.copy.store
+	return src.open() && src.whole && s.node.Host.Now() < s.lastGains[src.key].at+timers.SourcesIdle
 }
 
 func (c *Copy) reviewSources() {
@@ -208,7 +236,7 @@ func (c *Copy) reviewSources() {
 	if gained > 0 || c.paused {
 		c.activeAt = h.Now()
 	}
-	if h.Now()-c.activeAt > timers.SourcesIdle {
+	if h.Now()-c.activeAt > timers.SourcesIdle && !slices.ContainsFunc(c.sources, (*source).mayBeInLine) {
 		c.stopSources()
 		return
 	}

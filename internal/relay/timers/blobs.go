@@ -6,9 +6,9 @@ import "time"
 const (
 	// SourceReview is how long a blob may get nothing, or too little, before one more relay is asked for it.
 	SourceReview = 200 * time.Millisecond
-	// BusySource is how long that is put off for a relay which is bringing other blobs.
+	// BusySource is the least for which that is put off for a relay which is bringing other blobs. The most is three times as long.
 	BusySource = 5 * time.Second
-	// SilentSource is how long a relay may send nothing of a blob before a new offer has it asked afresh.
+	// SilentSource is how long a relay may send nothing of a blob before a new offer has the request repeated.
 	SilentSource = 10 * time.Second
 	// SourcesIdle is how long all may bring nothing. After that the blob waits to be offered again.
 	SourcesIdle = 2 * time.Minute

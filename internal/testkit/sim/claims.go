@@ -1,16 +1,15 @@
 package sim
 
 import (
-	"encoding/hex"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/blobstore"
 )
 
 // The ledger of files. It works out each claim from its letter, and follows it to the relays' disks.
@@ -89,11 +88,7 @@ func (n *Network) formerPhoneAcked(c *claim) bool {
 	return !slices.Contains(c.letter.To.Inbox, c.letter.Message) && slices.ContainsFunc(n.claims[c.id], ackedAll)
 }
 
-func (r *Relay) hasSynced(b wire.Blob) bool { return namesBlob(r.Disk.Files().Synced(), b) }
-
-func namesBlob(files []string, b wire.Blob) bool {
-	return slices.ContainsFunc(files, func(name string) bool { return strings.HasPrefix(name, hex.EncodeToString(b.ID[:])) })
-}
+func (r *Relay) hasSynced(b wire.Blob) bool { return r.Disk.Files().IsSynced(blobstore.FileName(b)) }
 
 // claimRow is the start of a relay's row for a claim.
 type claimRow struct {

@@ -40,7 +40,12 @@ func (d *Disk) putFile(name string, f file) {
 
 // Synced lists the files that a crash would leave whole, and that are not spoilt.
 func (f Files) Synced() (names []string) {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.disk.files)), func(name string) bool { return !f.disk.files[name].synced || f.disk.files[name].spoilt > 0 })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.disk.files)), func(name string) bool { return !f.IsSynced(name) })
+}
+
+// IsSynced reports whether a file is among those.
+func (f Files) IsSynced(name string) bool {
+	return f.disk.files[name].synced && f.disk.files[name].spoilt == 0
 }
 
 // Sizes implements host.Files.
