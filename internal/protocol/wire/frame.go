@@ -85,6 +85,7 @@ var frameTypes = [...]func() Frame{
 	96: blank[WantCards],
 	97: blank[CensusRequest],
 	98: blank[Census],
+	71: blank[Leftovers],
 
 	100: blank[Upload],
 	101: blank[Receipts],

@@ -54,6 +54,7 @@ func frames() map[string]wire.Frame {
 		"PouchPiece":   &wire.PouchPiece{Offset: 1024, Last: true, Data: []byte("sealed"), Confirmed: 5},
 		"Courier":      &wire.Courier{Card: []byte("a card")},
 		"Twin":         &wire.Twin{Start: wire.StartID(run(1, 8))},
+		"Leftovers":    &wire.Leftovers{Key: route.ToKey, Letters: []wire.Deliver{{Letter: sealed, Card: cards[0]}}, Through: wire.Bookmark{From: "amina", Ref: ref}, Last: true},
 		"Senders":      &wire.Senders{Lost: leap, After: "ada", Items: []wire.Sender{{From: "amina", Answer: &answer}}},
 		"Ask":          &wire.Ask{Question: 5, From: "amina", To: "bilal", IDs: []wire.ID{ref.ID}, Before: ref.Date, Done: []wire.ID{sealed.ID}},
 		"Reply":        &wire.Reply{Question: 5, Answers: []wire.KeptAnswer{{Answer: answer, Counts: true}}, Cards: [][]byte{[]byte("a card")}, Earlier: refs, Vouches: proved},
