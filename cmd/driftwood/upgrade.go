@@ -113,7 +113,7 @@ func (c *upgradeCommand) describe(ctx context.Context) (changeover.Device, error
 		}
 		switch {
 		case c.outline.Roster != nil:
-			return changeover.Device{Name: c.outline.Name, Roster: c.outline.Roster.Roster, Proxy: c.proxy}, nil
+			return changeover.Device{Name: c.outline.Name, Roster: c.outline.Roster, Proxy: c.proxy}, nil
 		case !errors.Is(err, device.ErrInUse) || ctx.Err() != nil:
 			return d, err
 		}
@@ -159,7 +159,7 @@ func askHolder(ctx context.Context) (changeover.Device, error) {
 	}
 	// Nothing may go round the proxy of a program that was started from another shell. Release 1.0.0 had none.
 	proxy, _ := localapi.One[localapi.Proxy](ctx, client, http.MethodGet, "/v1/proxy", nil)
-	return changeover.Device{Name: status.Name, Roster: bundle.Roster, Proxy: proxy.URL, Connected: len(status.Connected)}, nil
+	return changeover.Device{Name: status.Name, Roster: bundle, Proxy: proxy.URL, Connected: len(status.Connected)}, nil
 }
 
 // upgrade opens the folder, as any command would. It waits for a short command of the old program to end.

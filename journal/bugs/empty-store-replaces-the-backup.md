@@ -1,6 +1,6 @@
 # The backup of an emptied store replaces the good one
 
-Open. `cases/bug-ops-empty-store-replaces-the-backup` shows it.
+`cases/bug-ops-empty-store-replaces-the-backup` shows it.
 
 **Who found it.** An independent test of backups.
 
@@ -9,3 +9,5 @@ Open. `cases/bug-ops-empty-store-replaces-the-backup` shows it.
 
 **Cause.** `checkEarlier` in `cmd/driftwood/backup.go` compares only the marks, which follow from the folder's key. The
 new store reports no damage, and nothing says that it does not continue the store in the earlier backup.
+
+**Fix.** [A backup replaces only one that its store continues](a-backup-replaced-the-only-copy.md), which has the test and the cost.

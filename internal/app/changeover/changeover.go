@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tideline.example/driftwood/internal/app/doctor"
 	"tideline.example/driftwood/internal/platform/egress"
 	"tideline.example/driftwood/internal/platform/live"
 	"tideline.example/driftwood/internal/protocol/host"
@@ -18,7 +19,7 @@ import (
 // A Device is what its folder, or the old program that has it open, says just now.
 type Device struct {
 	Name      string
-	Roster    *roster.Roster
+	Roster    *roster.Bundle
 	Proxy     string
 	Connected int // relays, with the old program
 }
@@ -30,11 +31,14 @@ const (
 	// While the old program is connected, the relays are old. One that lies about that can delay things so long.
 	connectedWait = 10 * time.Minute
 	handshakeTime = time.Minute
+
+	searchTime, calmSearchWait = 20 * time.Second, time.Hour
 )
 
 // Await returns once two of a device's home relays speak this program's protocol.
 func Await(ctx context.Context, describe func() (Device, error)) error {
 	var triedAt time.Time
+	var rosters search
 	for wait := time.Duration(0); ; {
 		d, err := describe()
 		if err != nil {
@@ -45,7 +49,7 @@ func Await(ctx context.Context, describe func() (Device, error)) error {
 			due, wait = connectedWait, firstWait
 		}
 		if time.Since(triedAt) >= due {
-			if Ready(ctx, d) {
+			if rosters.isReady(ctx, d) {
 				return nil
 			}
 			triedAt, wait = time.Now(), min(max(2*wait, firstWait), longestWait)
@@ -58,16 +62,33 @@ func Await(ctx context.Context, describe func() (Device, error)) error {
 	}
 }
 
-// Ready reports whether two home relays speak this program's protocol. If none can be reached, as where a device
+// A search keeps, in memory, a roster that is newer than the device's. The old program cannot get one from
+// upgraded relays, and the home relays that it knows may have been burned.
+type search struct {
+	newest     *roster.Bundle
+	searchedAt time.Time
+}
+
+// isReady reports whether two home relays speak this program's protocol. If none can be reached, as where a device
 // depends on tunnels, two of another cell stand for them.
-func Ready(ctx context.Context, d Device) bool {
-	out, cells := egress.New(egress.Config{Proxy: d.Proxy}), d.Roster.Cells
-	home := d.Roster.Home(d.Name)
+func (s *search) isReady(ctx context.Context, d Device) bool {
+	if s.newest == nil || s.newest.Rank() < d.Roster.Rank() {
+		s.newest = d.Roster
+	}
+	out, cells, home := egress.New(egress.Config{Proxy: d.Proxy}), s.newest.Roster.Cells, s.newest.Roster.Home(d.Name)
 	current, reached := greet(ctx, out, &cells[home])
+	// A cell that is all old is what every device finds in the days before the switch, so it seldom earns a search.
+	calm := current == 0 && reached >= 2
 	if reached == 0 && len(cells) > 1 {
 		current, _ = greet(ctx, out, &cells[(home+1+rand.IntN(len(cells)-1))%len(cells)])
 	}
-	return current >= 2
+	if current >= 2 || calm && time.Since(s.searchedAt) < calmSearchWait {
+		return current >= 2
+	}
+	held := s.newest
+	_, s.newest = doctor.ProbeAll(ctx, out, held, d.Name, searchTime)
+	s.searchedAt = time.Now()
+	return s.newest != held && s.isReady(ctx, d)
 }
 
 // greet counts the relays of a cell that prove their keys in this protocol, and those that answer in any. It

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +29,8 @@ type Config struct {
 	Dial DialFunc
 	// Sockets replaces only the system's sockets and routes, for the lab. The dialer chooses addresses and limits as it does without it.
 	Sockets DialFunc
+	// Lookup replaces the system's name server, for tests.
+	Lookup LookupFunc
 	// File keeps what the dialer has learnt about addresses for its next start.
 	File string
 	// Cipher, if set, encrypts File.
@@ -54,12 +55,15 @@ type Dialer struct {
 	ways     map[string]*Dialer // see Through
 	way      *way               // if it is one of those
 
-	lookup func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	lookup LookupFunc
 }
 
 // New returns a dialer. If the proxy's setting is wrong, every dial fails with the reason.
 func New(config Config) *Dialer {
 	d := &Dialer{config: config, proxies: chooseProxies(config), lookup: net.DefaultResolver.LookupNetIP}
+	if config.Lookup != nil {
+		d.lookup = config.Lookup
+	}
 	d.book.load(config.File, config.Cipher)
 	return d
 }

@@ -279,6 +279,10 @@ func (d *Dialer) open(ctx context.Context, t target) (net.Conn, error) {
 }
 
 func (d *Dialer) resolve(ctx context.Context, address string) ([]target, error) {
+	return d.resolveIn(ctx, "ip", address)
+}
+
+func (d *Dialer) resolveIn(ctx context.Context, network, address string) ([]target, error) {
 	host, service, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
@@ -287,7 +291,7 @@ func (d *Dialer) resolve(ctx context.Context, address string) ([]target, error) 
 	if err != nil {
 		return nil, fmt.Errorf("%s: the port must be a number up to 65535", address)
 	}
-	ips, err := d.lookup(ctx, "ip", host)
+	ips, err := d.lookup(ctx, network, host)
 	var found []target
 	for _, ip := range alternateFamilies(ips) {
 		found = append(found, target{address: address, ip: netip.AddrPortFrom(ip.Unmap(), uint16(port))})

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -68,6 +67,7 @@ func (h *Host) Dial(route host.Route) host.Link {
 			}
 			if opened {
 				h.open(l, s)
+				h.watchNames(l, route)
 			} else {
 				l.fail(err)
 			}
@@ -158,6 +158,8 @@ type call struct {
 	stray func(session) // if set, takes a session with another key than want
 	note  helloNote     // for the relay
 	shown atomic.Bool   // our key, so that the peer never sees two links from one dial
+
+	incognito bool // every relay counts as a stray, and so none is shown our key
 }
 
 // connect follows a route up to the end of the handshake with its peer. The session is corked.
@@ -194,7 +196,7 @@ func (d *dialer) connect(ctx context.Context, route host.Route, stats *counters,
 // namedAddress guesses the name under which a tunnel reaches a relay. A reverse proxy needs one.
 func namedAddress(addresses []string) (first string) {
 	for _, address := range addresses {
-		if _, err := netip.ParseAddrPort(address); err != nil {
+		if !isNumeric(address) {
 			return address
 		}
 		first = cmp.Or(first, address)
@@ -206,7 +208,10 @@ func namedAddress(addresses []string) (first string) {
 // which inspects TLS or the relay's own reverse proxy, so it is asked to carry a WebSocket.
 func (c *call) greet(ctx context.Context, s *socket, address string) (session, error) {
 	stop := s.guard(ctx)
-	ticket := c.out.TakeTicket(address)
+	var ticket []byte
+	if !c.incognito {
+		ticket = c.out.TakeTicket(address)
+	}
 	shaken, err := c.shakeHands(s, address, ticket)
 	if err == nil && shaken.peer == (roster.Key{}) {
 		shaken, err = c.greetInside(ctx, shaken, address, ticket)
@@ -238,7 +243,9 @@ func (c *call) greetInside(ctx context.Context, web session, address string, tic
 	return shaken, err
 }
 
-func (c *call) isStray(peer roster.Key) bool { return c.want != roster.Key{} && peer != c.want }
+func (c *call) isStray(peer roster.Key) bool {
+	return c.incognito || c.want != roster.Key{} && peer != c.want
+}
 
 // shakeHands shows our key only to a peer that has proved the key that was wanted.
 func (c *call) shakeHands(s *socket, address string, ticket []byte) (session, error) {

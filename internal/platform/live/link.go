@@ -50,6 +50,7 @@ type link struct {
 	meter      meter
 	place      *place[*link] // among the strangers
 	cancelDial context.CancelFunc
+	names      []string // its route's addresses that have host names; see watchNames
 
 	mu      sync.Mutex
 	out     *buffer // frames that wait for the end of the turn
