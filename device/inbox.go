@@ -114,7 +114,7 @@ func (d *Device) follow(ctx context.Context, after uint64) iter.Seq2[Incoming, e
 	return func(yield func(Incoming, error) bool) {
 		arrived := make(chan struct{}, 1)
 		defer d.listen(func(e Event) {
-			if e.Kind == Received {
+			if e.Kind == Received || e.Kind == Expired || e.Kind == Transferring { // the last two end a wait behind a hidden message
 				wake(arrived)
 			}
 		})()

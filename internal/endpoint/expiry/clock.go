@@ -8,7 +8,7 @@ import (
 )
 
 // A clock measures messages' lives. It runs with the machine's uptime, so no date in a roster and no
-// change of the wall clock moves it. Only for the time that the machine was off must it ask the wall clock.
+// change of the wall clock moves it. Only for the time that the machine was off must it ask the wall clock (offtime.go).
 type clock struct {
 	now time.Time
 
@@ -22,6 +22,10 @@ type clock struct {
 	owed bool
 	// belated is all the time that was counted only after the clock had been read without it.
 	belated time.Duration
+
+	// told is the relays' time, less any that the machine has been off since they said it.
+	told  time.Time
+	claim claim
 }
 
 // tolerance is how far a wall clock may be from another time before that means anything.
@@ -34,23 +38,21 @@ func (c *clock) advance(r host.Reading, rosterTime time.Time) {
 	wasOwed := c.owed
 	if r.Boot == c.boot && r.Uptime >= c.uptime {
 		c.now, c.wall = c.now.Add(r.Uptime-c.uptime), c.wall.Add(r.Uptime-c.uptime)
+		c.told = c.told.Add(r.Uptime - c.uptime)
 	} else {
 		c.owed = true
 	}
 	c.uptime, c.boot = r.Uptime, r.Boot
-	lag, before := c.lagOf(r.Wall, rosterTime), c.now
+	lag := c.lagOf(r.Wall, rosterTime)
 	switch {
 	case !c.owed:
 	case lag != 0 && c.lag == 0:
 		return // the reboot reset the wall clock, which may yet be put right
 	case lag == 0:
 		// If the wall clock was off, it may have been put right meanwhile, by as much.
-		c.now = c.now.Add(max(r.Wall.Sub(c.wall.Add(c.lag)), 0))
+		c.claim.add(max(r.Wall.Sub(c.wall.Add(c.lag)), 0), wasOwed)
 	case r.Wall.Sub(c.wall) < longestOff:
-		c.now = c.now.Add(max(r.Wall.Sub(c.wall), 0))
-	}
-	if wasOwed {
-		c.belated += c.now.Sub(before)
+		c.claim.add(max(r.Wall.Sub(c.wall), 0), wasOwed)
 	}
 	c.note(r, rosterTime)
 }
@@ -73,11 +75,8 @@ func (c *clock) note(r host.Reading, rosterTime time.Time) {
 }
 
 func (c *clock) Code(coder *wire.Coder) {
-	for _, t := range []*time.Time{&c.now, &c.wall} {
-		micros := max(t.UnixMicro(), 0)
-		coder.Count(&micros)
-		*t = time.UnixMicro(micros)
-	}
+	codeInstant(coder, &c.now)
+	codeInstant(coder, &c.wall)
 	coder.Count((*int64)(&c.uptime))
 	coder.String(&c.boot, 1024)
 	ahead, lag := c.lag < 0, int64(c.lag.Abs())
@@ -89,4 +88,16 @@ func (c *clock) Code(coder *wire.Coder) {
 	if coder.More() {
 		coder.Count((*int64)(&c.belated))
 	}
+	if !coder.More() {
+		c.told = c.wall.Add(c.lag) // releases up to 3.0.0 kept no other
+		return
+	}
+	codeInstant(coder, &c.told)
+	c.claim.Code(coder)
+}
+
+func codeInstant(coder *wire.Coder, t *time.Time) {
+	micros := max(t.UnixMicro(), 0)
+	coder.Count(&micros)
+	*t = time.UnixMicro(micros)
 }

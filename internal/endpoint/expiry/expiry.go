@@ -3,7 +3,6 @@ package expiry
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math"
 	"time"
 
@@ -26,6 +25,9 @@ type Schedule struct {
 	erase func(table byte, pos uint64)
 	alarm host.Alarm
 	clock clock
+
+	revealed func(table byte, pos uint64) // see AwaitRelays
+	counting host.Alarm                   // see countUnheard
 }
 
 var clockRow = []byte{rows.LifeClockTable}
@@ -35,7 +37,7 @@ func New(env *env.Env, erase func(table byte, pos uint64)) *Schedule {
 	s := &Schedule{env: env, erase: erase}
 	if !record.Get(env.Store, clockRow, &s.clock) {
 		r, rosterTime := s.read()
-		s.clock = clock{now: env.Keeper.Now().Round(0), uptime: r.Uptime, boot: r.Boot}
+		s.clock = clock{now: env.Keeper.Now().Round(0), told: rosterTime.Round(0), uptime: r.Uptime, boot: r.Boot}
 		s.clock.note(r, rosterTime)
 	}
 	return s
@@ -61,9 +63,15 @@ func (s *Schedule) Begin(life time.Duration) (ms int64) {
 // some is, and need not give that up.
 func (s *Schedule) Steady() time.Time { return s.Now().Add(-s.clock.belated) }
 
-// BeginWait is Steady, for a time that is to be stored.
+// Latest is what Steady will read if the relays bear out all the time that is claimed.
+func (s *Schedule) Latest() time.Time {
+	steady := s.Steady()
+	return steady.Add(s.clock.claim.off - s.clock.claim.belated)
+}
+
+// BeginWait is Latest, for a time that is to be stored.
 func (s *Schedule) BeginWait() time.Time {
-	now := s.Steady()
+	now := s.Latest()
 	record.Put(s.env.Store, clockRow, &s.clock)
 	return now
 }
@@ -73,85 +81,57 @@ func (s *Schedule) OnWall(end time.Time) time.Time {
 	if end.IsZero() {
 		return end
 	}
-	s.env.Store.Scan(keysAt(end.UnixMilli()), nil, func(_, value []byte) bool {
-		end = end.Add(time.Duration(s.delayOf(value)) * time.Millisecond)
+	now := s.Now()
+	s.env.Store.Scan(keysAt(end.UnixMilli()), nil, func(key, value []byte) bool {
+		e := parseEntry(key, value)
+		end = end.Add(e.added(now) - s.clock.claim.against(e))
 		return false
 	})
-	return end.Add(s.env.Host.Clock().Wall.Sub(s.Now()).Round(time.Second))
-}
-
-func keysAt(ms int64) []byte { return record.Numbered([]byte{rows.ExpiryTable}, uint64(ms)) }
-
-func key(ms int64, table byte, pos uint64) []byte {
-	return record.Numbered(append(keysAt(ms), table), pos)
-}
-
-// An entry's value is one of these. Release 2.0.0 wrote the second, with nothing after it.
-const (
-	unshown = iota // and then when its life was begun
-	running        // and then any delay
-)
-
-func entryOf(kind byte, ms int64) []byte {
-	return binary.AppendUvarint([]byte{kind}, uint64(max(ms, 0)))
-}
-
-// delayOf is how many milliseconds are added to a life. Until its delivery is shown, that is all the time so far.
-func (s *Schedule) delayOf(value []byte) int64 {
-	ms, _ := binary.Uvarint(value[1:])
-	if value[0] == unshown {
-		return max(s.Now().UnixMilli()-int64(ms), 0)
-	}
-	return int64(ms)
+	return end.Add(s.env.Host.Clock().Wall.Sub(now).Round(time.Second))
 }
 
 // Add stores when a message expires. Nobody is shown a delivery until it is on disk, so the life only
 // runs from then. If the program dies first, it runs from the next start.
 func (s *Schedule) Add(ms int64, table byte, pos uint64) {
-	entry, value := key(ms, table, pos), entryOf(unshown, s.Now().UnixMilli())
-	s.env.Store.Put(entry, value)
+	e := entry{ms: ms, table: table, pos: pos, begun: s.Now()}
+	s.put(e)
 	s.env.Store.Sync(func() {
-		if bytes.Equal(s.env.Store.Get(entry), value) {
-			s.run(entry, value)
+		if bytes.Equal(s.env.Store.Get(e.key()), e.value()) {
+			s.run(e)
 			s.env.Store.Sync(func() {})
 		}
 	})
 }
 
-func (s *Schedule) run(entry, value []byte) {
-	s.env.Store.Put(entry, entryOf(running, s.delayOf(value)))
+func (s *Schedule) run(e entry) {
+	e.delay = e.added(s.Now())
+	e.running, e.spared = true, s.clock.claim.off
+	s.put(e)
 	record.Put(s.env.Store, clockRow, &s.clock) // or a reboot with a wrong wall clock would go back to before the life began
-	s.lookAt(endOf(entry))
+	s.lookIn(time.UnixMilli(e.ms).Sub(s.Now()))
 }
-
-func endOf(entry []byte) int64 { return int64(binary.BigEndian.Uint64(entry[1:])) }
 
 // Remove takes back an Add.
 func (s *Schedule) Remove(ms int64, table byte, pos uint64) { s.env.Store.Delete(key(ms, table, pos)) }
 
-// Start erases all that expired while the device was off, before anything can be read.
+// Start erases all that has expired since the last run, before anything can be read.
 func (s *Schedule) Start() {
-	var entries, values [][]byte
-	for key, value := range record.Rows(s.env.Store, []byte{rows.ExpiryTable}, nil) {
-		if value[0] == unshown {
-			entries, values = append(entries, key), append(values, value)
-		}
+	for _, e := range s.entries(func(e entry) bool { return !e.running }) {
+		s.run(e)
 	}
-	for i, entry := range entries {
-		s.run(entry, values[i])
-	}
+	s.settleClaim()
 	// In one pass, since each scan would have to step over all that is erased and not yet on disk.
 	s.eraseDue(math.MaxInt)
 	// Until the clock of this boot is on disk, each start must ask the wall clock again, which may by then be wrong.
 	s.env.Store.Sync(func() {})
 }
 
-func (s *Schedule) lookAt(ms int64) {
-	wait := min(time.UnixMilli(ms).Sub(s.Now()), timers.ExpiryLook)
-	s.alarm.NoLater(s.env.Host, s.env.Now()+max(wait, time.Millisecond), s.look)
+func (s *Schedule) lookIn(wait time.Duration) {
+	s.alarm.NoLater(s.env.Host, s.env.Now()+max(min(wait, timers.ExpiryLook), time.Millisecond), s.look)
 }
 
 func (s *Schedule) look() {
+	s.settleClaim()
 	if s.eraseDue(mostAtOnce) {
 		s.env.Store.Sync(s.look)
 	}
@@ -159,26 +139,34 @@ func (s *Schedule) look() {
 
 // eraseDue reports whether more may be due.
 func (s *Schedule) eraseDue(most int) (more bool) {
-	var due [][]byte
-	now, waiting := s.Now().UnixMilli(), false
+	var due []entry
+	now, claimed := s.Now(), &s.clock.claim
+	waiting, hiding := false, false
 	s.env.Store.Scan([]byte{rows.ExpiryTable}, nil, func(key, value []byte) bool {
-		ms := endOf(key)
-		switch end := ms + s.delayOf(value); {
-		case ms > now:
+		e := parseEntry(key, value)
+		left := e.end(now).Sub(now)
+		switch least := time.UnixMilli(e.ms).Sub(now) - claimed.off; {
+		case least > 0:
 			waiting = true
-			s.lookAt(ms)
+			s.lookIn(least)
 			return false
-		case end > now:
+		case left > claimed.against(e):
 			waiting = true
-			s.lookAt(end)
-		case value[0] == running:
-			due = append(due, key)
+			s.lookIn(left - claimed.against(e))
+		case left > 0 && !claimed.isOverdue():
+			waiting, hiding = true, true
+			s.lookIn(left)
+		case e.running:
+			due = append(due, e)
 		}
 		return len(due) < most
 	})
-	for _, key := range due {
-		s.env.Store.Delete(key)
-		s.erase(key[9], record.Number(key))
+	for _, e := range due {
+		s.env.Store.Delete(e.key())
+		s.erase(e.table, e.pos)
+	}
+	if hiding {
+		s.countUnheard()
 	}
 	// A reboot ends the uptime, so what it has measured must be on disk by then.
 	if waiting && s.env.Store.Room() > clockRoom {

@@ -13,12 +13,12 @@ import (
 func TestNoMoreThanALifeIsLeftByTheStoredClock(t *testing.T) {
 	rig := envtest.New(t, 1)
 	s := New(rig.Env, func(byte, uint64) {})
-	entry := key(s.Begin(time.Hour), rows.InboxTable, 1)
-	rig.Store.Put(entry, entryOf(unshown, s.Now().UnixMilli()))
+	e := entry{ms: s.Begin(time.Hour), table: rows.InboxTable, pos: 1, begun: s.Now()}
+	s.put(e)
 	rig.Run(3 * time.Second) // a slow commit
-	s.run(entry, rig.Store.Get(entry))
+	s.run(e)
 	var stored clock
 	record.Get(rig.Store, clockRow, &stored)
-	left := time.UnixMilli(endOf(entry) + s.delayOf(rig.Store.Get(entry))).Sub(stored.now)
+	left := parseEntry(e.key(), rig.Store.Get(e.key())).end(stored.now).Sub(stored.now)
 	rig.Expect(left <= time.Hour+time.Millisecond, "%v is left of an hour", left)
 }

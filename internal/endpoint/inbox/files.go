@@ -256,13 +256,13 @@ func (f *Files) changed(pos uint64) {
 	in := f.in
 	if pos > in.synced {
 		in.answers.afterCommit(func() { f.changed(pos) }) // the message itself is told first
-	} else if in.find(pos, &m) {
+	} else if in.findShown(pos, &m) {
 		in.env.Notify(report.Event{Kind: report.Transferring, Incoming: in.describe(pos, &m), Conversation: m.Conversation()})
 	}
 }
 
 func (f *Files) find(pos uint64, index int, m *rows.Message) (label.Attachment, error) {
-	if pos > f.in.synced || !f.in.find(pos, m) {
+	if !f.in.findShown(pos, m) {
 		return label.Attachment{}, report.ErrNoMessage
 	}
 	return m.Attachment(index)

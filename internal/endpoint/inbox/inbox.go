@@ -107,6 +107,7 @@ func New(env *env.Env, parts Parts, hooks Hooks) *Inbox {
 func (in *Inbox) Start() {
 	in.serials.start(in.now(), in.env.Chance, in.counts.Inbox())
 	in.history.start()
+	in.expiry.AwaitRelays(in.revealed)
 }
 
 // History is what the device knows of other stores under its name.
@@ -142,6 +143,7 @@ func (in *Inbox) Received(way Way, frame wire.Frame) {
 // TakeWelcome follows a relay's Welcome, which may make it ready and tells the time.
 func (in *Inbox) TakeWelcome(way Way) {
 	in.history.followTime()
+	in.expiry.FollowTime()
 	if _, isOwner := way.Owner(); isOwner {
 		in.followOwners()
 	}

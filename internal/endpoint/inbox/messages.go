@@ -69,10 +69,22 @@ func (in *Inbox) find(pos uint64, m *rows.Message) bool {
 	return record.Get(in.env.Store, rows.PositionKey(rows.InboxTable, pos), m)
 }
 
+// findShown is find for a message that the user may see.
+func (in *Inbox) findShown(pos uint64, m *rows.Message) bool {
+	return pos <= in.synced && in.find(pos, m) && !in.expiry.Hides(rows.InboxTable, pos, m)
+}
+
+// revealed follows a timed message that a wrong clock had hidden.
+func (in *Inbox) revealed(table byte, pos uint64) {
+	if table == rows.InboxTable {
+		in.files.changed(pos)
+	}
+}
+
 // List returns at most limit messages after a position. It shows only what is on disk, so a
 // position never changes its meaning.
 func (in *Inbox) List(after uint64, limit int) (received []report.Incoming) {
-	rows.Page(in.env.Store, rows.InboxTable, after, in.synced, limit, func(pos uint64, m *rows.Message) {
+	in.expiry.Page(rows.InboxTable, after, in.synced, limit, func(pos uint64, m *rows.Message) {
 		received = append(received, in.describe(pos, m))
 	})
 	return received
@@ -81,7 +93,7 @@ func (in *Inbox) List(after uint64, limit int) (received []report.Incoming) {
 // Find returns one message.
 func (in *Inbox) Find(pos uint64) (report.Incoming, bool) {
 	var m rows.Message
-	if pos > in.synced || !in.find(pos, &m) {
+	if !in.findShown(pos, &m) {
 		return report.Incoming{}, false
 	}
 	return in.describe(pos, &m), true

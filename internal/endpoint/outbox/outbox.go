@@ -164,7 +164,7 @@ func (o *Outbox) RepeatBytes() uint64 { return o.transmitter.repeatBytes }
 
 // List returns at most limit sent messages after a position.
 func (o *Outbox) List(after uint64, limit int) (sent []report.Outgoing) {
-	rows.Page(o.env.Store, rows.OutboxTable, after, o.synced, limit, func(pos uint64, row *rows.Message) {
+	o.parts.Expiry.Page(rows.OutboxTable, after, o.synced, limit, func(pos uint64, row *rows.Message) {
 		sent = append(sent, o.describeRow(pos, row))
 	})
 	return sent
@@ -173,7 +173,7 @@ func (o *Outbox) List(after uint64, limit int) (sent []report.Outgoing) {
 // Find returns one sent message.
 func (o *Outbox) Find(pos uint64) (report.Outgoing, bool) {
 	row, found := o.rowAt(pos)
-	if !found || pos > o.synced {
+	if !found || pos > o.synced || o.parts.Expiry.Hides(rows.OutboxTable, pos, &row) {
 		return report.Outgoing{}, false
 	}
 	return o.describeRow(pos, &row), true

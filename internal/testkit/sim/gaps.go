@@ -11,8 +11,11 @@ import (
 
 // These checks say when a phone may report a gap, leave one, or fill one.
 
-// noteArrival notes each truly signed letter that reaches the device and does not open.
-func (d *Device) noteArrival(_ host.Link, f wire.Frame) {
+// noteArrival notes each word of the time, and each truly signed letter that reaches the device and does not open.
+func (d *Device) noteArrival(link host.Link, f wire.Frame) {
+	if _, tellsTime := f.(*wire.Welcome); tellsTime {
+		d.noteWelcome(d.Net.ByKey[link.Peer()])
+	}
 	deliver, ok := f.(*wire.Deliver)
 	if !ok || deliver.Letter.Form == wire.KeyAsk || deliver.Letter.Form == wire.KeyGrant {
 		return

@@ -12,6 +12,7 @@ import (
 	"tideline.example/driftwood/internal/protocol/label"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/testkit/sim/world"
+	"tideline.example/driftwood/roster"
 )
 
 // Disappearing messages. Their lives outlast any storm, so one that goes breaks rule 12, and what is
@@ -27,7 +28,7 @@ func everyThirdIsTimed(m *Message) time.Duration {
 // stallFactor is how much longer than its disk's latency a commit may take.
 const stallFactor = 20
 
-// A lifeWatch knows whether a device can tell how long it was off. Only its wall clock says so.
+// A lifeWatch knows whether a device can tell how long it was off. Only its wall clock says so, until it reaches its relays.
 type lifeWatch struct {
 	everSkewed, misled bool
 	// blind is set by a start with a wrong clock, after which it must keep mail for longer rather than guess.
@@ -36,6 +37,9 @@ type lifeWatch struct {
 	storedBy time.Duration              // when its disk must have taken what the first start of this boot wrote
 	store    *world.Store               // of the last start
 	wholeAt  map[*Message]time.Duration // when each was first shown with nothing more to come
+
+	toldBy    *Relay // the last that has told it the time in this run
+	toldUnder *roster.Bundle
 }
 
 // watchLives follows a start. That is as good as the first of its boot if the earlier ones had a full or failing disk, or died before
@@ -44,7 +48,7 @@ func (d *Device) watchLives(p *world.Process) {
 	w, boot, stored := &d.lives, p.Clock().Boot, p.Store.Get([]byte{rows.LifeClockTable})
 	hadNoChance := d.RanUntil < w.storedBy || (w.store != nil && w.store.Failing() != nil)
 	first := w.boot != boot || (hadNoChance && !bytes.Contains(stored, []byte(boot)))
-	w.store = p.Store
+	w.store, w.toldBy = p.Store, nil
 	w.blind = w.blind || d.Skew != 0
 	w.misled = w.misled || (w.everSkewed && first && stored != nil)
 	if first {
@@ -72,6 +76,23 @@ func (d *Device) beginUnmarkedLives() {
 			}
 		}
 	}
+}
+
+// noteWelcome ends the excuse of a wrong clock when a second honest home relay tells the device the time, unless two
+// others may have told it a wrong one.
+func (d *Device) noteWelcome(from *Relay) {
+	n, w, wrong := d.Net, &d.lives, len(d.heardWrongClocks)
+	if slices.ContainsFunc(n.Relays, func(r *Relay) bool { return !r.Honest() }) {
+		wrong++
+	}
+	w.blind = w.blind || wrong >= 2
+	if !w.misled || wrong >= 2 || n.hadDisaster() || !d.Current() || !slices.Contains(d.Home(), from) || !from.Honest() {
+		return
+	}
+	if first := w.toldBy; first != nil && first != from && w.toldUnder == n.Bundle && slices.Contains(d.Status().Connected, first.Name) {
+		w.misled = false
+	}
+	w.toldBy, w.toldUnder = from, n.Bundle
 }
 
 func (d *Device) checkLife(m *Message, in report.Incoming) {
