@@ -229,16 +229,20 @@ func (in *Inbox) openBoxed(l *wire.Letter, from *card.Card) (m rows.Message, err
 	if err != nil {
 		return m, err
 	}
+	return in.messageOf(l, salt, text), nil
+}
+
+func (in *Inbox) messageOf(l *wire.Letter, salt letter.Salt, text []byte) (m rows.Message) {
 	m.LongID = l.ID
 	copy(m.ID[:], l.ID[:])
 	copy(m.Salt[:], salt[:])
 	said, err := label.Parse(text)
 	if err != nil {
 		m.SentMs, m.Body, m.Unparsed = min(l.Date, in.now()).Time().UnixMilli(), text, true
-		return m, nil
+		return m
 	}
 	m.SentMs, m.Body, m.Fields = said.Sent, said.Data, said.Fields
-	return m, nil
+	return m
 }
 
 // takeNotice answers an owner that lists letters which it has not pushed, or which the device has postponed.
