@@ -27,8 +27,7 @@ func TestALiarCannotHideThatItsCellDeliversNothing(t *testing.T) {
 	home[2].LoseDisk()
 	startAll(home)
 	m := from.Send(to, 100)
-	n.AwaitSaved(2*minute, m)
-	n.Never("the mail was delivered", minute, func() bool { return m.Received })
+	n.Never("the mail was saved or delivered", minute, func() bool { return m.Saved || m.Received })
 	if warnings := n.Survey().Undelivering(); len(warnings) != 1 || !strings.Contains(warnings[0], "republish") {
 		t.Fatalf("status warns %q", warnings)
 	}

@@ -152,9 +152,9 @@ func TestOwnersThatNeverSawALostPhonesCardStillRedirectItsMail(t *testing.T) {
 	n.ReplaceCell("c1")
 	n.Publish()
 	m := from.Send(lost, 100)
-	n.AwaitSaved(2*minute, m)
 	n.Published = nil // the desk has lost its ledger too
 	n.Republish()
+	n.AwaitSaved(2*minute, m)
 	lost.Replace()
 	n.AwaitReceived(2*minute, m)
 }

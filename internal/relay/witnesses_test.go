@@ -157,8 +157,7 @@ func TestTheOnlyCellIsLostAndKeepsARevokedPhoneOutUntilADeskRefillsIt(t *testing
 			n.Publish()
 			neverServed(n, stolen, n.Seated()...)
 			m := from.Send(to, 100)
-			n.AwaitSaved(minute, m)
-			n.Never("a relay that cannot know who is revoked delivered mail", minute, func() bool { return m.Received })
+			n.Never("a relay that cannot know who is revoked saved or delivered mail", minute, func() bool { return m.Saved || m.Received })
 			if warnings := n.Survey().Undelivering(); len(warnings) != 1 || !strings.Contains(warnings[0], "republish") {
 				t.Errorf("status says %q", warnings)
 			}

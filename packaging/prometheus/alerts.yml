@@ -49,7 +49,7 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: '{{ or $labels.relay $labels.instance }} of cell {{ $labels.cell }} saves mail and delivers none, since it does not know who is revoked.'
+          summary: '{{ or $labels.relay $labels.instance }} of cell {{ $labels.cell }} saves no mail and delivers none, since it does not know who is revoked.'
           action: Bring back or burn the relays that are down. If no cell has two that know, run driftwood-ops republish at every desk, and at the last with --last-desk.
 
       - alert: DriftwoodStoreFailing

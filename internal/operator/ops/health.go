@@ -197,7 +197,7 @@ func (s *Survey) Undelivering() (warnings []string) {
 		if knowing > 0 {
 			delivers = "delivers through one relay at most"
 		}
-		warnings = append(warnings, fmt.Sprintf("cell %s saves mail and %s, until its relays learn who is revoked: "+
+		warnings = append(warnings, fmt.Sprintf("cell %s saves no mail and %s, until its relays learn who is revoked: "+
 			"bring back or burn any of them that is down and, if the network has no other cell that knows, run driftwood-ops republish at every desk, and at the last with --last-desk", cell.Name, delivers))
 	}
 	return warnings

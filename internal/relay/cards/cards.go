@@ -106,10 +106,13 @@ func (d *Directory) Stored() int { return d.table.names }
 // View is what a name's records mean just now. It must not be changed, or kept.
 func (d *Directory) View(name string) *holder.View { return &d.table.open(name).View }
 
+// Knows reports whether the relay has a name's records, and lacks no end that could overrule them.
+func (d *Directory) Knows(name string) bool { return d.Complete() && d.View(name).Known() }
+
 // CanAnswer reports whether the relay's Answer is worth having. Only an owner that has caught up may say that a name has never
 // had a device: any other relay may be the last to get its card. Ready is as for AnswerRequest.
 func (d *Directory) CanAnswer(name string, ready bool) bool {
-	return d.View(name).Known() || (ready && d.HasOwnNames() && d.node.Owns(name))
+	return d.Knows(name) || (ready && d.HasOwnNames() && d.node.Owns(name))
 }
 
 // Answer is the frame that shows a name's deciding records, or says that it has never had a device.

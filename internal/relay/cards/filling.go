@@ -12,9 +12,8 @@ import (
 )
 
 // A store that is new, or that was found emptied or rewound, may lack a revocation that its cell has
-// confirmed. So it delivers nothing, and no desk goes by its word, until enough other relays have offered
-// it their records. witnesses.go says who is enough; no timeout ends the wait. Meanwhile it does give
-// receipts, so that the cell can save mail with one relay down.
+// confirmed. So it takes no sender's mail and delivers none, and no desk goes by its word, until enough
+// other relays have offered it their records. witnesses.go says who is enough; no timeout ends the wait.
 //
 // A relay that restarts with its store has all that it ever confirmed, and waits for nobody.
 type filling struct {

@@ -100,6 +100,8 @@ func (t *Table) mayUpload(from node.Origin, c *claim, sender *card.Card) wire.Re
 		return wire.RecipientRevoked
 	case !t.Node.Owns(route.To):
 		return wire.NotOwner
+	case !t.Mail.KnowsEveryRecord():
+		return wire.CatchingUp
 	}
 	return t.Cards.MayUpload(sender)
 }
@@ -160,7 +162,7 @@ func (t *Table) renew(c *claim) {
 // giveReceipt proves to the sender that the claim and its whole blob are on disk.
 func (t *Table) giveReceipt(c *claim) {
 	pair := t.pairs.With(c.sender)
-	if c.origin == nil || c.state() != wire.ClaimHeld || pair == nil || !t.Ready() || !t.Node.Owns(c.Route.To) {
+	if c.origin == nil || c.state() != wire.ClaimHeld || pair == nil || !t.Mail.KnowsEveryRecord() || !t.Node.Owns(c.Route.To) {
 		return
 	}
 	version, to := t.Node.Version(), *c.origin

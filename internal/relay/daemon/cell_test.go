@@ -31,6 +31,7 @@ type cell struct {
 	t         testing.TB
 	authority *rostertest.Authority
 	bundle    *roster.Bundle
+	enroller  ed25519.PrivateKey
 	seats     [3]*seat
 	sender    *card.Identity
 	card      *card.Card
@@ -51,8 +52,8 @@ type seat struct {
 
 func newCell(t testing.TB) *cell {
 	c := &cell{t: t, authority: rostertest.New(rand.Reader, "test")}
-	enroller := rostertest.NewKey(rand.Reader)
-	plan := roster.Roster{Issued: time.Now(), Cells: []roster.Cell{{Name: "c01"}}, Enrollers: []roster.Key{roster.KeyOf(enroller)}}
+	c.enroller = rostertest.NewKey(rand.Reader)
+	plan := roster.Roster{Issued: time.Now(), Cells: []roster.Cell{{Name: "c01"}}, Enrollers: []roster.Key{roster.KeyOf(c.enroller)}}
 	for i, name := range []string{"a", "b", "c"} {
 		s := &seat{t: t, address: newPorch(listen(t)), config: Config{Dir: t.TempDir()}, stop: func() {}}
 		var err error
@@ -68,7 +69,7 @@ func newCell(t testing.TB) *cell {
 	enrol := func(name string) (*card.Identity, *card.Card) {
 		id, err := card.NewIdentity(name, rand.Reader)
 		must(t, err)
-		return id, card.Issue("test", enroller, id.Public(), 1)
+		return id, card.Issue("test", c.enroller, id.Public(), 1)
 	}
 	c.sender, c.card = enrol("amina")
 	c.recipient, c.recipientCard = enrol("bilal")
@@ -146,11 +147,21 @@ func eventually(t testing.TB, what string, holds func() bool) {
 	}
 }
 
+// republish tells relays that have all lost their stores, as the last desk would, that nobody is revoked.
+func (c *cell) republish() {
+	for _, s := range c.seats {
+		s.awaitStatus("is ready", func(status *wire.Status) bool { return status.Ready })
+		conn, err := s.connect(c.enroller)
+		must(c.t, err)
+		must(c.t, conn.Send(&wire.RecordsOffered{Complete: true}))
+	}
+}
+
 // join connects the sender to the first relay, once all three hold some letters and each other's links.
 func (c *cell) join(letters int) *live.Conn {
 	for _, s := range c.seats {
 		s.awaitStatus("is settled", func(status *wire.Status) bool {
-			return status.Ready && status.Settled && status.Queued == int64(letters)
+			return status.Ready && status.Settled && !status.LacksRecords && status.Queued == int64(letters)
 		})
 	}
 	conn, err := c.seats[0].connect(c.sender.Key)

@@ -16,6 +16,7 @@ func TestMailSavedOnNewDisksIsMissedUntilTheyAreMerged(t *testing.T) {
 	t.Parallel()
 	c, _ := savedAlone(t)
 	c.restartAll(func(s *seat) { s.takeDisk("old") })
+	c.republish()
 	c.save(c.join(0), 1, 5)
 	c.restartAll(func(s *seat) { s.takeDisk("new"); s.putDisk("old") })
 	for _, s := range c.seats {
@@ -33,6 +34,7 @@ func TestAMergeOnlyReadsAndCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	c, _ := savedAlone(t)
 	c.restartAll(func(s *seat) { s.takeDisk("old") })
+	c.republish()
 	c.save(c.join(0), 1, 5)
 	for range 2 {
 		c.restartAll(func(s *seat) {

@@ -147,7 +147,7 @@ func (d *daemon) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	flag("ready", "Whether the relay has caught up, and serves mailboxes.", s.Ready)
-	flag("lacks_records", "Whether the relay delivers nothing, since nobody has yet told it who is revoked.", s.LacksRecords)
+	flag("lacks_records", "Whether the relay saves and delivers nothing, since nobody has yet told it who is revoked.", s.LacksRecords)
 	flag("settled", "Whether the relay is settled at its roster version.", s.Settled)
 	flag("removed", "Whether the relay has lost its seat.", s.Removed)
 	flag("fork_alarm", "Whether it has seen two rosters under one version, or two key records under one number.", s.Alarm)

@@ -45,10 +45,11 @@ func (s *Store) count(k *Kept, countedBy []roster.Key) (changed bool) {
 
 // countsNow reports whether an answer needs no witnesses.
 func (s *Store) countsNow(a *wire.Answer) bool {
-	return s.knowsEveryRecord() && s.cards.View(a.To).Holds(a.ToKey)
+	return s.KnowsEveryRecord() && s.cards.View(a.To).Holds(a.ToKey)
 }
 
-func (s *Store) knowsEveryRecord() bool { return s.ready() && s.cards.Complete() }
+// KnowsEveryRecord reports whether the relay has the ends from before its store was made, and those from while it was down.
+func (s *Store) KnowsEveryRecord() bool { return s.ready() && s.cards.Complete() }
 
 // noteUndecided lists an answer that fails to count only because this relay may lack a record.
 func (s *Store) noteUndecided(book *ledger, k *Kept) {
@@ -59,7 +60,7 @@ func (s *Store) noteUndecided(book *ledger, k *Kept) {
 
 // DecideAnswers counts the undecided answers whose key turns out to have its name still, if the relay can tell by now.
 func (s *Store) DecideAnswers() {
-	if s.deciding || !s.knowsEveryRecord() {
+	if s.deciding || !s.KnowsEveryRecord() {
 		return
 	}
 	s.deciding = true

@@ -74,7 +74,7 @@ func (o *Owner) Serve(from node.Origin, device roster.Key, frame wire.Frame) {
 		o.proveFreshness(from, device, f)
 	case *wire.Lookup:
 		// A relay that does not own the name is asked only by one that does, for a second opinion.
-		if o.cards.View(f.Name).Known() || (o.cards.HasOwnNames() && o.replicator.Ready() && o.cards.Keeps(f.Name)) {
+		if o.cards.Knows(f.Name) || (o.cards.HasOwnNames() && o.replicator.Ready() && o.cards.Keeps(f.Name)) {
 			o.Reply(from, o.cards.Answer(f.Name))
 		}
 	}

@@ -82,7 +82,8 @@ func (o *Owner) uploader(device roster.Key, f *wire.Upload) (*card.Card, wire.Re
 }
 
 // serves says whether this relay owns a route's mail, and its recipient is still enrolled. A sender
-// whose recipient is revoked is shown the card that says so.
+// whose recipient is revoked is shown the card that says so. A relay that may lack a revocation
+// can vouch for neither end, so it takes nothing.
 func (o *Owner) serves(from node.Origin, route *wire.Route) wire.Reason {
 	switch {
 	case o.cards.View(route.To).Excludes(route.ToKey):
@@ -90,6 +91,8 @@ func (o *Owner) serves(from node.Origin, route *wire.Route) wire.Reason {
 		return wire.RecipientRevoked
 	case !o.node.Owns(route.To):
 		return wire.NotOwner
+	case !o.mail.KnowsEveryRecord():
+		return wire.CatchingUp
 	}
 	return wire.None
 }
@@ -165,7 +168,7 @@ func (o *Owner) giveReceipt(to node.Origin, device roster.Key, place mailbox.Pla
 		return
 	}
 	pair := o.pairs.With(device)
-	if pair == nil || !o.replicator.Ready() || !q.Mailbox().Owned() {
+	if pair == nil || !o.mail.KnowsEveryRecord() || !q.Mailbox().Owned() {
 		return
 	}
 	// The proof is made now, while the pair's key is in the processor's cache.

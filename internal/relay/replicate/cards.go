@@ -5,9 +5,17 @@ import (
 	"tideline.example/driftwood/internal/relay/hashtree"
 )
 
-func (c *courier) compareCards(rd *round) {
-	rd.vouches = c.owner.cards.Complete()
-	c.compare(rd, wire.CardTable)
+// Ends go to a peer in rounds of their own, ahead of any mail. A new store serves nobody until it has them,
+// and a move may take hours.
+
+// offerEnds starts such a round, unless one is under way.
+func (c *courier) offerEnds() {
+	if c.peer.Version() == 0 || c.ends != nil {
+		return
+	}
+	c.ends = &round{version: c.node.Version(), vouches: c.owner.cards.Complete()}
+	c.sendPastRosters()
+	c.compare(c.ends, wire.CardTable)
 }
 
 // A cardComparison is two relays' digests of their cards.
@@ -24,27 +32,33 @@ func (c *courier) offeredInVain(rd *round, own []wire.Digest, answer wire.Frame)
 	return rd.cardsCompared == c.cardsOffered
 }
 
-func (c *courier) tellOffered(rd *round) {
+// endOffer ends a round of ends. The mail that waited for it is confirmed only under the version that the ends were.
+func (c *courier) endOffer(rd *round) {
+	c.ends = nil
+	if mail := c.round; mail != nil {
+		mail.behind, mail.ahead = mail.behind || rd.behind, mail.ahead || rd.ahead
+	}
 	if !rd.behind {
 		c.cardsOffered = rd.cardsCompared
 		c.peer.Contact().Send(&wire.RecordsOffered{Complete: rd.vouches, Lost: !rd.vouches && c.owner.cards.HasLostAStore()})
 	}
+	if !rd.vouches {
+		c.vouch()
+	}
+	c.offerFirstCards()
 }
 
 // Vouch offers the peers this relay's records again once they are complete, since a peer with a new store
 // may be waiting for a witness (see package cards).
 func (r *Replicator) Vouch() {
 	for _, p := range r.mesh.Peers() {
-		if c := r.couriers[p]; c.round == nil {
-			c.vouchAfter(new(round))
-		}
+		r.couriers[p].vouch()
 	}
 }
 
-// vouchAfter starts a round of cards for that, unless the last round has vouched already.
-func (c *courier) vouchAfter(last *round) {
-	if !last.vouches && c.suppliesCards() && c.owner.cards.Complete() {
-		c.startCardRound()
+func (c *courier) vouch() {
+	if c.suppliesCards() && c.owner.cards.Complete() {
+		c.offerEnds()
 	}
 }
 

@@ -13,7 +13,7 @@ func (c *courier) compare(rd *round, which wire.Table) {
 	rd.busy = true
 	hashtree.Survey(c.node.Host, c.owner.table(which), func(own []wire.Digest) {
 		rd.busy = false
-		if c.round != rd {
+		if !c.runs(rd) {
 			return
 		}
 		c.ask(rd, &wire.Compare{Table: which, Group: wire.WholeTable, Digest: hashtree.Combine(own)}, func(answer wire.Frame) {

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/host"
@@ -22,7 +23,8 @@ type courier struct {
 	mail  *mailbox.Store
 	peer  *mesh.Peer
 
-	round    *round
+	round    *round             // of mail, which waits while there is one of ends
+	ends     *round             // see cards.go
 	awaiting []func(wire.Frame) // answers come in order
 	deadline host.Alarm
 	next     host.Alarm
@@ -49,6 +51,7 @@ type round struct {
 	version   uint64
 	startedAt time.Duration
 	steps     []func() // each starts when all before it is answered
+	asked     int      // requests that await their answers
 	busy      bool     // a survey, a read or a pause is under way
 
 	groups []wire.Compare
@@ -63,7 +66,6 @@ type round struct {
 	behind   bool    // the peer answered under an older roster
 	ahead    bool    // or under a newer one
 	vouches  bool    // this relay lacked no record when the round began to compare them
-	custody  bool    // the round can confirm that the peer has this relay's mail
 
 	onLostStore bool // the peer answered for waiting mail from a store that replaces a lost one
 }
@@ -88,7 +90,7 @@ func (c *courier) suppliesCards() bool {
 }
 
 func (c *courier) abandon() {
-	c.round, c.awaiting, c.told = nil, nil, nil
+	c.round, c.ends, c.awaiting, c.told = nil, nil, nil, nil
 	c.firstCards = firstCardOffer{}
 	c.deadline.Stop()
 	c.next.Stop()
@@ -98,10 +100,13 @@ func (c *courier) abandon() {
 // restart begins again with a peer for which any round under way is out of date.
 func (c *courier) restart() {
 	c.changes.end()
-	c.pastSent, c.cardsOffered = 0, cardComparison{}
+	c.ends, c.pastSent, c.cardsOffered = nil, 0, cardComparison{}
 	c.askToWitness()
 	c.owner.blobs.Restart(c.peer)
 	c.answers.due = newLinkOrRoster
+	if c.suppliesCards() || c.handingOff() {
+		c.offerEnds()
+	}
 	c.startRound()
 	c.offerFirstCards()
 }
@@ -112,22 +117,14 @@ func (c *courier) startRound() {
 	if c.peer.Version() == 0 {
 		return
 	}
-	rd := &round{version: c.node.Version(), startedAt: c.node.Host.Now(), custody: true}
+	rd := &round{version: c.node.Version(), startedAt: c.node.Host.Now()}
 	retry := func() { rd.spans, rd.retrying = rd.lacking.take(), true }
 	switch {
 	case c.toMate():
-		rd.steps = []func(){func() { c.findMail(rd) }, retry, retry}
+		// The ends are compared just before Finished, or a cellmate that missed a revocation would be ready before it had heard.
+		rd.steps = []func(){func() { c.findMail(rd) }, retry, retry, c.offerEnds, func() { c.tellFinished(rd) }}
 	case c.peer.Version() == rd.version && c.handingOff():
 		rd.steps = []func(){func() { rd.spans = wholeOfEach(c.mail.BoundFor(c.peer.Cell())) }, retry, retry}
-	default:
-		rd.custody = false
-	}
-	if c.suppliesCards() {
-		rd.steps = append(rd.steps, func() { c.compareCards(rd) }, func() { c.tellOffered(rd) })
-	}
-	// This comes last, or a cellmate that missed a revocation would be ready before it had heard.
-	if c.toMate() {
-		rd.steps = append(rd.steps, func() { c.tellFinished(rd) })
 	}
 	if rd.steps == nil {
 		c.offerAnswers()
@@ -149,15 +146,6 @@ func (c *courier) findMail(rd *round) {
 	c.comparedAt = rd.startedAt
 	c.answers.due = max(c.answers.due, routine)
 	c.compare(rd, wire.MailTable)
-}
-
-func (c *courier) startCardRound() {
-	if c.peer.Version() != 0 && !c.next.IsSet() {
-		rd := &round{version: c.node.Version()}
-		c.round, rd.steps = rd, []func(){func() { c.tellOffered(rd) }}
-		c.sendPastRosters()
-		c.compareCards(rd)
-	}
 }
 
 // sendPastRosters lets the peer check the void records, and the mail under them, that follow.
@@ -183,12 +171,18 @@ func (c *courier) tellFinished(rd *round) {
 // mateLacksOldAcks keeps a cellmate that lost its store from being settled. This relay may have been settled before that loss.
 func (c *courier) mateLacksOldAcks() bool { return c.toMate() && c.owner.oldAcks.Owes(c.peer) }
 
+// foremost is the round whose turn it is, or nil.
+func (c *courier) foremost() *round { return cmp.Or(c.ends, c.round) }
+
+// runs reports whether a round has been neither ended nor replaced.
+func (c *courier) runs(rd *round) bool { return rd == c.round || rd == c.ends }
+
 func (c *courier) advance() {
-	for rd := c.round; rd != nil && c.round == rd && !rd.busy && len(c.awaiting) < parcelsInFlight; {
+	for rd := c.foremost(); rd != nil && !rd.busy && rd.asked < parcelsInFlight; rd = c.foremost() {
 		switch {
 		case len(rd.owed) > 0:
 			c.sendParcel(rd)
-		case len(c.awaiting) >= requestsInFlight:
+		case rd.asked >= requestsInFlight:
 			return
 		case len(rd.spans) > 0:
 			c.sendManifest(rd)
@@ -196,12 +190,14 @@ func (c *courier) advance() {
 			c.sendCards(rd)
 		case len(rd.groups) > 0:
 			c.compareGroup(rd)
-		case len(c.awaiting) > 0:
+		case rd.asked > 0:
 			return
 		case len(rd.steps) > 0:
 			step := rd.steps[0]
 			rd.steps = rd.steps[1:]
 			step()
+		case rd == c.ends:
+			c.endOffer(rd)
 		default:
 			c.endRound(rd)
 		}
@@ -212,10 +208,6 @@ func (c *courier) endRound(rd *round) {
 	c.round = nil
 	c.offerAnswers()
 	c.offerFirstCards()
-	if !rd.custody {
-		c.vouchAfter(rd)
-		return
-	}
 	if rd.behind || rd.ahead {
 		c.changes.end()
 	}
@@ -236,13 +228,14 @@ func (c *courier) endRound(rd *round) {
 	if c.toMate() || (c.handingOff() && (c.confirmed != rd.version || c.onLostStore)) {
 		c.next.Set(c.node.Host, now+c.node.Chance.Jitter(wait), c.startRound)
 	}
-	c.vouchAfter(rd)
 }
 
 // ask sends a request. Answers to a round that has been replaced are passed over.
 func (c *courier) ask(rd *round, request wire.Frame, take func(wire.Frame)) {
+	rd.asked++
 	c.request(request, func(answer wire.Frame) {
-		if c.round == rd {
+		rd.asked--
+		if c.runs(rd) {
 			take(answer)
 		}
 	})

@@ -7,8 +7,9 @@ import (
 	"tideline.example/driftwood/internal/relay/cards"
 )
 
-// First cards go between the rounds, since no mail waits for them. Each is listed to a peer once on a link, and sent
-// only if the peer lacks it.
+// First cards follow the ends. Another cell gets them beside its mail, since no desk can revoke a name there until it
+// has them. A cellmate gets them between the rounds: it counts for a desk only once it has the mail too.
+// Each is listed to a peer once on a link, and sent only if the peer lacks it.
 type firstCardOffer struct {
 	edition uint64 // of the list
 	listed  int    // how much of it the peer has
@@ -27,7 +28,7 @@ func (r *Replicator) OfferFirstCards() {
 
 func (c *courier) offerFirstCards() {
 	o, version := &c.firstCards, c.node.Version()
-	if o.busy || c.round != nil || c.peer.Version() != version {
+	if o.busy || c.ends != nil || (c.toMate() && c.round != nil) || c.peer.Version() != version {
 		return
 	}
 	list, edition := c.owner.cards.FirstCardsFor(c.peer)

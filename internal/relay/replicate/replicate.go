@@ -107,10 +107,10 @@ func (r *Replicator) Answers() *answersync.Syncer { return r.answers }
 // GossipCards compares ends with one relay of another cell that is up, so that they spread like a rumour.
 func (r *Replicator) GossipCards() {
 	peers := slices.DeleteFunc(slices.Clone(r.mesh.Peers()), func(p *mesh.Peer) bool {
-		return p.Version() == 0 || r.couriers[p].round != nil || r.couriers[p].toMate()
+		return p.Version() == 0 || r.couriers[p].ends != nil || r.couriers[p].toMate()
 	})
 	if len(peers) > 0 {
-		r.couriers[peers[r.node.Chance.IntN(len(peers))]].startCardRound()
+		r.couriers[peers[r.node.Chance.IntN(len(peers))]].offerEnds()
 	}
 }
 

@@ -1,0 +1,85 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+
+	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
+)
+
+// addUninformedHome moves a mailbox to a new cell, whose relays can reach devices and each other, but no other relay.
+func addUninformedHome(n *sim.Network, d *sim.Device) *sim.Cut {
+	name := sim.AddHomeFor(n, d)
+	apart := n.Block(func(from, to *world.Node) bool {
+		one, other := n.ByKey[from.Key], n.ByKey[to.Key]
+		return one != nil && other != nil && (one.Cell == name) != (other.Cell == name)
+	})
+	n.Publish()
+	return apart
+}
+
+// eachKindOfMail runs a test for a text, and for a file.
+func eachKindOfMail(t *testing.T, test func(t *testing.T, send func(from, to *sim.Device) *sim.Message)) {
+	t.Run("a text", func(t *testing.T) { test(t, func(from, to *sim.Device) *sim.Message { return from.Send(to, 100) }) })
+	t.Run("a file", func(t *testing.T) {
+		test(t, func(from, to *sim.Device) *sim.Message { return from.SendFile(to, 9000) })
+	})
+}
+
+func TestANewCellSavesNothingForAPhoneThatWasReplacedBeforeIt(t *testing.T) {
+	eachKindOfMail(t, func(t *testing.T, send func(from, to *sim.Device) *sim.Message) {
+		n, from, old := sim.Script(t, sim.Config{Cells: 2})
+		sim.AwaitDelivered(n, from.Send(old, 100))
+		n.Run(sim.Soon)
+		from.Kill()
+		old.Destroy()
+		n.PublishCards(old.Replace().Card)
+		n.Run(sim.Soon)
+		apart := addUninformedHome(n, old)
+		from.Start()
+		sim.AwaitRoster(n, minute, from)
+		m := send(from, old)
+		n.Never("mail for the replaced phone was saved", 2*minute, func() bool { return m.Saved })
+		apart.Heal()
+		n.AwaitReceived(2*minute, m)
+	})
+}
+
+func TestANewCellTakesNothingFromAPhoneThatWasRevokedBeforeIt(t *testing.T) {
+	eachKindOfMail(t, func(t *testing.T, send func(from, to *sim.Device) *sim.Message) {
+		n, stolen, to := sim.Script(t, sim.Config{Cells: 1})
+		sim.AwaitDelivered(n, stolen.Send(to, 100))
+		stolen.Kill()
+		n.PublishCards(stolen.Revoke())
+		n.Run(sim.Soon)
+		apart := addUninformedHome(n, to)
+		n.RetireCell("c1")
+		n.Publish()
+		n.Sever(stolen, sim.Parties(n.Relays[:3])...)
+		stolen.Start()
+		stolen.Import(n.Bundle)
+		m := send(stolen, to)
+		n.Never("a relay took the revoked phone's mail", 2*minute, func() bool {
+			return slices.ContainsFunc(to.Home(), func(r *sim.Relay) bool { return r.Holds(m) })
+		})
+		apart.Heal()
+		n.Never("the revoked phone's mail arrived", 2*minute, func() bool { return m.Received })
+	})
+}
+
+func TestAPhoneIsRevokedWhileMailStillMovesToItsCell(t *testing.T) {
+	n, from, stolen := sim.Script(t, sim.Config{Cells: 1})
+	stolen.Kill()
+	backlog := sim.SendSome(from, stolen, 400, 3000)
+	n.AwaitSaved(minute, backlog...)
+	for _, r := range n.Cell(sim.AddHomeFor(n, stolen)) {
+		r.Rate = 10_000
+	}
+	n.Publish()
+	n.Run(5 * second)
+	n.Must(sim.RevokeAt(t, n.NewDesk("second desk", n.Enroller), stolen, sim.Online).Err)
+	if stolen.Home()[0].Holds(backlog[len(backlog)-1]) {
+		t.Error("the revocation waited for the mail")
+	}
+}
