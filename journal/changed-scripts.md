@@ -108,3 +108,14 @@ tried to list 10¹⁵ messages and used up the machine's memory. The copy sends 
 46a47
 >     need(places[-1] > stored, "set-up: the new mail has not passed the stored position")
 ```
+
+## Blank stores no longer save mail
+
+A store that [does not know who is revoked](bugs/new-owners-vouched-for-revoked-phones.md) now takes no mail. These had mail saved on such stores, in a network of one cell.
+
+| Script or test | Change |
+| --- | --- |
+| `mail-disk-copied-to-stand-in-overwrites-saved-mail` | The third relay runs for 10 s before the later mail is sent, and tells the other two who is revoked. That mail is still on their new stores alone. |
+| `TestMailSavedOnNewDisksIsMissedUntilTheyAreMerged`, `TestAMergeOnlyReadsAndCanBeRepeated` | The last desk republishes before the later mail is saved. |
+| `TestOwnersThatNeverSawALostPhonesCardStillRedirectItsMail` | It waits for `saved` after `republish`, and not before. The owners still never see the card. |
+| `TestALiarCannotHideThatItsCellDeliversNothing`, `TestTheOnlyCellIsLostAndKeepsARevokedPhoneOutUntilADeskRefillsIt` | They required `saved` before `republish`, and now forbid it. |
