@@ -119,3 +119,6 @@ A store that [does not know who is revoked](bugs/new-owners-vouched-for-revoked-
 | `TestMailSavedOnNewDisksIsMissedUntilTheyAreMerged`, `TestAMergeOnlyReadsAndCanBeRepeated` | The last desk republishes before the later mail is saved. |
 | `TestOwnersThatNeverSawALostPhonesCardStillRedirectItsMail` | It waits for `saved` after `republish`, and not before. The owners still never see the card. |
 | `TestALiarCannotHideThatItsCellDeliversNothing`, `TestTheOnlyCellIsLostAndKeepsARevokedPhoneOutUntilADeskRefillsIt` | They required `saved` before `republish`, and now forbid it. |
+
+`TestMailStaysProtectedAfterARosterFromTheFuture` failed on 6 of 16 seeds at 17cefac5, and this change moved its own seed among them. It passed only if its next message was
+sealed before an ack had reached the sender, which then asks for a new grant. It now holds that ack back, and passes 24 seeds of 24.

@@ -222,11 +222,14 @@ func TestKeysThatWereSkippedInTheFutureOpenSavedMailWhenTheirTimeComes(t *testin
 
 func TestMailStaysProtectedAfterARosterFromTheFuture(t *testing.T) {
 	n, from, to := granted(t)
+	// The first ack has the sender give up its grant and ask for another, so the next message is sealed before that.
+	acks := n.Block(func(_, end *world.Node) bool { return end == from.Node && to.Up() && n.Bundle.Roster.ClockEpoch > 0 })
 	writeInTheFuture(n, from, to, 100*day)
 	if secrecyAt(from, to).Sending || secrecyAt(to, from).Receiving {
 		n.Failf("mail whose keys must stay is shown as protected")
 	}
 	awaitProtected(n, true, from.Send(to, 100))
+	acks.Heal()
 	n.Run(minute) // for a new grant
 	awaitProtected(n, true, from.Send(to, 100))
 	if !secrecyAt(from, to).Sending || !secrecyAt(to, from).Receiving {
