@@ -6,14 +6,16 @@ import (
 
 	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/platform/cli"
-	"tideline.example/driftwood/roster"
 )
 
 // remarkWaiting says what the devices that are about to be cut off have not fetched. That mail is
 // sealed to their keys, so only its senders can give it to another phone.
 func (e *enroller) remarkWaiting(ctx context.Context, names []string) (some bool) {
 	const named = 20
-	mailboxes, missed := e.client.Mailboxes(ctx, e.bundle, names)
+	survey := e.client.Survey(ctx, e.bundle)
+	live := survey.Bundle.Roster
+	mayMissMail := func(name string) bool { return !survey.HoldsAllMailOf(live.Cells[live.Home(name)].Name) }
+	mailboxes, missed := e.client.Mailboxes(ctx, survey.Bundle, names)
 	waiting := 0
 	for _, name := range names {
 		if m := mailboxes[name]; m.Letters > 0 {
@@ -31,19 +33,8 @@ func (e *enroller) remarkWaiting(ctx context.Context, names []string) (some bool
 	}
 	if missed != nil {
 		cli.Remarkf("How much mail waits is not known for all: %v.", missed)
-	} else if e.mayMissMail(ctx, names) {
-		cli.Remarkf("How much mail waits is not known for all: some may be on removed relays that have not handed over.")
+	} else if slices.ContainsFunc(names, mayMissMail) {
+		cli.Remarkf("How much mail waits is not known for all: more may be on relays that have not handed over.")
 	}
 	return waiting > 0
-}
-
-// mayMissMail reports whether the cell of some name has yet to get its mail from relays that it replaced. It asks
-// the relays only if the roster awaits one, since a revocation is urgent.
-func (e *enroller) mayMissMail(ctx context.Context, names []string) bool {
-	r := e.bundle.Roster
-	if !slices.ContainsFunc(r.Removed, func(gone roster.Removed) bool { return gone.Awaited }) {
-		return false
-	}
-	s := e.client.Survey(ctx, e.bundle)
-	return slices.ContainsFunc(names, func(name string) bool { return !s.HoldsAllMailOf(r.Cells[r.Home(name)].Name) })
 }

@@ -95,21 +95,37 @@ func (s *session) mailboxes(names []string) (all []wire.Mailbox, err error) {
 	return all, nil
 }
 
-// HoldsAllMailOf reports whether a cell's relays can be taken at their word on how much mail waits: two of
-// them have caught up from sound stores, and no other relay may still have some to hand them.
+// HoldsAllMailOf reports whether a cell's relays can be taken at their word on how much mail waits. Two of them
+// must have compared their mail, and no other relay may still have some to hand them. Saved mail was on two
+// relays, so they can do without one: the third, or one that was burned, but not both.
+//
+// It speaks only for counts that are taken after the survey.
 func (s *Survey) HoldsAllMailOf(name string) bool {
 	cell := slices.IndexFunc(s.Cells, func(c CellState) bool { return c.Name == name })
 	if cell < 0 {
 		return false
 	}
-	sound := 0
-	for _, seat := range s.Seats(cell) {
-		if seat.Current && seat.Status.Ready && !seat.lostStore() && !seat.Status.Copied {
-			sound++
+	seats := s.Seats(cell)
+	isElsewhere := func(h Holdup) bool {
+		return !slices.ContainsFunc(seats, func(seat RelayState) bool { return seat.Key == h.key })
+	}
+	if slices.ContainsFunc(s.Cells[cell].HeldUpBy, isElsewhere) {
+		return false
+	}
+	burnedUnheard := slices.ContainsFunc(s.RemovedRelays(), func(gone RelayState) bool {
+		return gone.Cell == name && !gone.HandedOver && !gone.Replaced && !gone.WrittenOff
+	})
+	for i, third := range seats {
+		one, other := seats[(i+1)%len(seats)], seats[(i+2)%len(seats)]
+		if one.hasMailOf(other) && other.hasMailOf(one) && (!burnedUnheard || (one.hasMailOf(third) && other.hasMailOf(third))) {
+			return true
 		}
 	}
-	isElsewhere := func(h Holdup) bool {
-		return !slices.ContainsFunc(s.Seats(cell), func(seat RelayState) bool { return seat.Key == h.key })
-	}
-	return sound >= quorum && !slices.ContainsFunc(s.Cells[cell].HeldUpBy, isElsewhere)
+	return false
+}
+
+// hasMailOf reports whether a relay has been offered all that a cellmate holds in a sound store.
+func (r RelayState) hasMailOf(mate RelayState) bool {
+	heard := r.Current && r.Status.Ready && !slices.Contains(r.Status.WaitingFor, mate.Name)
+	return heard && mate.Up && !mate.lostStore() && !mate.Status.Copied
 }

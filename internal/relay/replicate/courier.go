@@ -31,14 +31,15 @@ type courier struct {
 	flaws    int // rounds in a row that left something lacking
 	pastSent int // how many past rosters the peer has been sent, under this roster and on this link
 
-	confirmed   uint64 // the version under which the peer had all that a round offered
-	onLostStore bool   // and it kept some of that in a store that replaces a lost one
-	finished    uint64 // the version under which the peer last offered all that it holds
+	confirmed   uint64   // the version under which the peer had all that a round offered
+	onLostStore bool     // and it kept some of that in a store that replaces a lost one
+	recount     *recount // the last question whether it has that still; see confirmations.go
+	finished    uint64   // the version under which the peer last offered all that it holds
 
 	sawStamp bool // see witness.go
 
 	heard wire.Finished  // the peer's last
-	told  *wire.Finished // the last that it was sent on this link
+	told  *wire.Finished // what the last round on this link came to
 
 	cardsOffered cardComparison // by the last round on this link, and under this roster
 	firstCards   firstCardOffer
@@ -101,6 +102,8 @@ func (c *courier) abandon() {
 func (c *courier) restart() {
 	c.changes.end()
 	c.ends, c.pastSent, c.cardsOffered = nil, 0, cardComparison{}
+	c.forgetConfirmation()
+	c.answers.copied = 0
 	c.askToWitness()
 	c.owner.blobs.Restart(c.peer)
 	c.answers.due = newLinkOrRoster
@@ -163,9 +166,20 @@ func (c *courier) sendPastRosters() {
 // still serve the rest, but is not settled.
 func (c *courier) tellFinished(rd *round) {
 	if !rd.behind {
-		c.told = c.owner.finished(rd.version, !rd.lacking.empty() || c.owner.blobs.Owes(c.peer) || c.mateLacksOldAcks())
-		c.peer.Contact().Send(c.told)
+		c.tell(rd.version, !rd.lacking.empty() || c.owner.blobs.Owes(c.peer) || c.mateLacksOldAcks())
 	}
+}
+
+// tell sends a cellmate Finished. Mail that this relay still owes to another cell counts as lacking too: no round
+// offers it to a cellmate, so a fault of this cell may have left it with one copy until it has moved.
+func (c *courier) tell(version uint64, lacking bool) {
+	r := c.owner
+	c.told = r.finished(version, lacking)
+	word := *c.told
+	if r.owesOtherCells() {
+		word.Lacking, r.toldOfDebt = true, true
+	}
+	c.peer.Contact().Send(&word)
 }
 
 // mateLacksOldAcks keeps a cellmate that lost its store from being settled. This relay may have been settled before that loss.
@@ -224,6 +238,9 @@ func (c *courier) endRound(rd *round) {
 		penalty := (now - rd.startedAt) * time.Duration(min(c.flaws, 4))
 		wait = pace.Backoff(timers.FirstRoundRetry, c.flaws, timers.Round) + min(penalty, timers.LongestRoundPenalty)
 		c.flaws++
+		if !c.toMate() {
+			c.forgetConfirmation()
+		}
 	}
 	if c.toMate() || (c.handingOff() && (c.confirmed != rd.version || c.onLostStore)) {
 		c.next.Set(c.node.Host, now+c.node.Chance.Jitter(wait), c.startRound)

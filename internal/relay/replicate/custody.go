@@ -51,32 +51,9 @@ func (r *Replicator) restartCustody() {
 		r.handOffs[cell] = true
 	}
 	for _, p := range r.mesh.Peers() {
-		c := r.couriers[p]
-		c.confirmed = 0
-		c.restart()
+		r.couriers[p].restart()
 	}
 	r.checkSettled()
-}
-
-// unconfirmed names the relays of a cell that have not yet confirmed this relay's mail.
-func (r *Replicator) unconfirmed(cell int) (names []string) {
-	version := r.node.Version()
-	for _, p := range r.mesh.Cell(cell) {
-		if c := r.couriers[p]; c != nil && (c.confirmed != version || r.blobs.Owes(p) || c.toMate() && c.finished != version) {
-			names = append(names, p.Name())
-		}
-	}
-	return names
-}
-
-// onlyOnLostStores reports whether no relay of a cell has confirmed this relay's mail from a sound store.
-// A lost store may stand in for a volume that is not mounted, whose return hides all that it took.
-func (r *Replicator) onlyOnLostStores(cell int) bool {
-	owners := r.mesh.Cell(cell)
-	return !slices.ContainsFunc(owners[:], func(p *mesh.Peer) bool {
-		c := r.couriers[p]
-		return c != nil && c.confirmed == r.node.Version() && !c.onLostStore && !r.blobs.Owes(p) && !r.blobs.OnLostStore(p)
-	})
 }
 
 // WaitingFor names the relays that keep this one from being settled.
@@ -111,14 +88,22 @@ func (r *Replicator) OnLostStores() bool {
 	return !r.node.Seated() && slices.Contains(r.handOffs, true) && len(r.lackingAnswers())+len(r.awaitedWitnesses()) == 0
 }
 
-// checkSettled ends custody of the mail that two of its new owners have confirmed, at least one
+// checkSettled ends custody of the mail that two of its new owners hold, at least one
 // from a sound store. A blob that cannot be read now may be readable later, and must be handed off then.
 func (r *Replicator) checkSettled() {
 	for cell, handingOff := range r.handOffs {
-		if handingOff && len(r.unconfirmed(cell)) <= 1 && !r.onlyOnLostStores(cell) && !r.blobs.ShortFor(cell) {
+		if !handingOff {
+			continue
+		}
+		r.recount(cell)
+		if len(r.unconfirmed(cell)) <= 1 && !r.onlyOnLostStores(cell) && !r.blobs.ShortFor(cell) {
 			r.handOffs[cell] = false
 			r.mail.HandedOff(cell)
 		}
+	}
+	if r.toldOfDebt && !r.owesOtherCells() {
+		r.toldOfDebt = false
+		r.tellMatesAgain()
 	}
 	if r.phase == settled {
 		r.checkMended()

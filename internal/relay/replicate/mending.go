@@ -34,8 +34,7 @@ func (r *Replicator) StampsChanged() {
 func (r *Replicator) tellMatesAgain() {
 	for _, c := range r.mates {
 		if c.told != nil && c.told.Version == r.node.Version() {
-			c.told = r.finished(c.told.Version, c.told.Lacking)
-			c.peer.Send(c.told)
+			c.tell(c.told.Version, c.told.Lacking)
 		}
 	}
 }

@@ -41,6 +41,7 @@ type Replicator struct {
 	phase       phase
 	handOffs    []bool          // by cell: this relay holds mail that now belongs there
 	answerHeirs []bool          // by cell: it must have this relay's answers before the relay is destroyed
+	toldOfDebt  bool            // a cellmate waits to hear that other cells have all that
 	reminded    []*mesh.Contact // the removed relays that are being shown the roster
 	remindAt    int             // where in the list of those awaited the next turn starts
 
