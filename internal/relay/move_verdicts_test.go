@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -102,4 +103,19 @@ func TestNoCountRestsOnRelaysThatHaveNotHeardTheHolders(t *testing.T) {
 	n.Never("two relays without the mail were taken at their word", minute, exact)
 	home[1].Start()
 	n.Await("the count to be exact", minute, exact)
+}
+
+func TestAHandOverIsKnownThoughItsRelayIsDestroyedTheMomentItIsCalledSafe(t *testing.T) {
+	n, _, _ := sim.Script(t, sim.Config{Cells: 1})
+	old := n.Relays[0]
+	old.Rate = 200
+	n.ReplaceCell("c1")
+	n.Publish()
+	for !n.Survey().Relay(old.Name).SafeToDestroy && n.Elapsed() < 5*minute {
+		n.Run(second / 200)
+	}
+	old.Destroy()
+	n.Await("another operator to see the verdict", minute, func() bool {
+		return ops.Judge(n.Bundle, n.Statuses(), n.Time()).Relay(old.Name).SafeToDestroy
+	})
 }

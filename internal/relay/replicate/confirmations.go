@@ -3,7 +3,6 @@ package replicate
 import (
 	"slices"
 
-	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 )
 
@@ -44,9 +43,8 @@ func (r *Replicator) recount(cell int) {
 		question := new(recount)
 		c.recount = question
 		if c.peer.Version() != 0 {
-			c.request(new(wire.Manifest), func(answer wire.Frame) {
-				holdings, ok := answer.(*wire.Holdings)
-				question.answered = ok && holdings.Version == c.confirmed
+			c.askBehind(func(version uint64) {
+				question.answered = version == c.confirmed
 				r.checkSettled()
 			})
 		}

@@ -36,6 +36,8 @@ type courier struct {
 	recount     *recount // the last question whether it has that still; see confirmations.go
 	finished    uint64   // the version under which the peer last offered all that it holds
 
+	notedHandOver uint64 // the version under which the peer stored that this relay, which is removed, has settled
+
 	sawStamp bool // see witness.go
 
 	heard wire.Finished  // the peer's last
@@ -264,6 +266,16 @@ func (c *courier) request(request wire.Frame, take func(wire.Frame)) {
 	if !c.deadline.IsSet() {
 		c.expectAnswer()
 	}
+}
+
+// askBehind calls back once the peer has stored all that the link has brought it. The version is the peer's, or 0 if
+// it does not know this relay.
+func (c *courier) askBehind(answered func(version uint64)) {
+	c.request(new(wire.Manifest), func(answer wire.Frame) {
+		if holdings, ok := answer.(*wire.Holdings); ok {
+			answered(holdings.Version)
+		}
+	})
 }
 
 func (c *courier) expectAnswer() {

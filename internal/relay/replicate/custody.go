@@ -27,7 +27,24 @@ func (r *Replicator) Ready() bool { return r.node.Seated() && r.phase != catchin
 
 // Settled reports whether others have confirmed all that the relay held when it took its roster.
 // That the cell is mended must be on disk first: a cellmate may lose its store next, and then needs both witnesses.
-func (r *Replicator) Settled() bool { return r.phase == settled && r.unsyncedMends == 0 }
+func (r *Replicator) Settled() bool {
+	return r.phase == settled && r.unsyncedMends == 0 && r.handOverIsNoted()
+}
+
+// handOverIsNoted reports whether two of a removed relay's heirs have stored that it is settled. It may be destroyed the
+// moment that it says so to an operator, and they would then wait for it for ever.
+func (r *Replicator) handOverIsNoted() bool {
+	if r.node.Seated() || r.ownHeir() < 0 {
+		return true
+	}
+	noted := 0
+	for _, p := range r.mesh.Cell(r.ownHeir()) {
+		if r.couriers[p].notedHandOver == r.node.Version() {
+			noted++
+		}
+	}
+	return noted >= 2
+}
 
 // ChangeCell follows a roster that gives the relay a seat in another cell, or none.
 func (r *Replicator) ChangeCell() {
@@ -123,8 +140,9 @@ func (r *Replicator) checkSettled() {
 // passes on what it has heard to the next cell, which may have been added since.
 func (r *Replicator) tellIfSettled(p *mesh.Peer) {
 	c, version := r.couriers[p], r.node.Version()
-	if r.phase == settled && (!r.node.Seated() || c.suppliesCards() && !c.toMate() && p.Version() == version) {
-		p.Send(r.finished(version, false))
+	told := r.phase == settled && (!r.node.Seated() || c.suppliesCards() && !c.toMate() && p.Version() == version) && p.Send(r.finished(version, false))
+	if told && p.Cell() == r.ownHeir() {
+		c.askBehind(func(theirs uint64) { c.notedHandOver = min(theirs, version) })
 	}
 }
 

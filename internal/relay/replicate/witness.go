@@ -3,7 +3,6 @@ package replicate
 import (
 	"slices"
 
-	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay/mesh"
 )
 
@@ -17,9 +16,8 @@ func (c *courier) askToWitness() {
 		return
 	}
 	r.stamps.ShowTo(c.peer)
-	c.request(new(wire.Manifest), func(answer wire.Frame) {
-		// A peer that does not know this relay yet answers under no version.
-		if holdings, ok := answer.(*wire.Holdings); ok && holdings.Version != 0 {
+	c.askBehind(func(version uint64) {
+		if version != 0 {
 			c.sawStamp = true
 			r.checkSettled()
 		}

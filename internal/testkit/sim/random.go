@@ -140,6 +140,10 @@ func (s *storm) later(f func()) {
 // tidy destroys removed relays, at times the moment that the system calls it safe.
 func (s *storm) tidy() {
 	s.After(s.Between(0, 2*time.Second), s.tidy)
+	s.destroyWhatIsSafe()
+}
+
+func (s *storm) destroyWhatIsSafe() {
 	if len(s.Bundle.Roster.Removed) == 0 {
 		return
 	}

@@ -25,6 +25,8 @@ func TestKeepers(t *testing.T) { runSeeds(t, Keepers) }
 
 func TestFickle(t *testing.T) { runSeeds(t, Fickle) }
 
+func TestMoving(t *testing.T) { runSeeds(t, Moving) }
+
 func runSeeds(t *testing.T, scenario func(*testing.T, Config) *Network) {
 	name := strings.TrimPrefix(t.Name(), "Test")
 	if *workers > 1 {
