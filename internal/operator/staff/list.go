@@ -21,6 +21,10 @@ import (
 const (
 	// MaxSize caps a list, which leaves 250 bytes each for half a million people.
 	MaxSize = 128 << 20
+	// These bound the memory that a list takes, which its size alone does not. Empty fields count, but not empty rows.
+	maxFields   = 16_000_000
+	maxLine     = 1 << 20
+	maxProblems = 1000
 	// The header may come below this many rows of titles.
 	maxTitleRows = 20
 )
@@ -72,7 +76,7 @@ type Person struct {
 
 // Read parses a list. The names come from the column with the given heading or, if that is empty,
 // with the best of the usual ones that each row has filled in. A list with any bad row is refused
-// whole, and every such row is named.
+// whole, and the first thousand such rows are named.
 func Read(data []byte, column string) (*List, error) { return read(data, column, true) }
 
 // ReadTable is Read for a table of other things than people, whose column cannot be chosen.
@@ -84,6 +88,9 @@ func read(data []byte, column string, people bool) (*List, error) {
 		return nil, errors.New(`this is not a CSV file: save the sheet as "CSV UTF-8"`)
 	}
 	data = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(bytes.TrimSuffix(data, []byte("\x1a")))))
+	if err := checkLines(data); err != nil {
+		return nil, err
+	}
 	// The right separator is the one that cuts the header into the most columns. A tab comes
 	// first, so that a list of one column may have commas in it.
 	var list *List
@@ -101,6 +108,16 @@ func read(data []byte, column string, people bool) (*List, error) {
 	}
 	list.people = people
 	return list, list.readRows(rows)
+}
+
+func checkLines(data []byte) error {
+	number := 0
+	for line := range bytes.Lines(data) {
+		if number++; len(line) > maxLine {
+			return fmt.Errorf("line %d is longer than %d MiB, so this is no list of names", number, maxLine>>20)
+		}
+	}
+	return nil
 }
 
 func headings(column string) []string {
@@ -206,7 +223,13 @@ func (l *List) readRows(rows *csv.Reader) error {
 		}
 		if err != nil {
 			problems = append(problems, fmt.Errorf("line %d: %w", line, err))
+			if len(problems) == maxProblems {
+				return errors.Join(append(problems, fmt.Errorf("%d of its rows cannot be used, and the rest was not read", maxProblems))...)
+			}
 			continue
+		}
+		if (len(l.People)+1)*len(l.Header) > maxFields {
+			return fmt.Errorf("with its %d columns the list has over %d million fields: delete the columns that are not needed", len(l.Header), maxFields/1_000_000)
 		}
 		lines[name] = line
 		l.People = append(l.People, Person{name, append(row, make([]string, len(l.Header)-len(row))...), line})
