@@ -136,8 +136,8 @@ func (d *Device) follow(ctx context.Context, after uint64) iter.Seq2[Incoming, e
 // Gaps lists the places where mail is missing because the device was restored from a backup.
 func (d *Device) Gaps() ([]Gap, error) { return read(d, d.core.Gaps) }
 
-// Receiving reports whether mail, or an attachment, is on its way to the device. It asks a relay, so it takes
-// a round trip and the time of whatever is ahead on the link.
+// Receiving reports whether mail, or an attachment, may be on its way to the device. It asks a home relay, so it takes
+// a round trip and the time of whatever is ahead on the link. With none to ask, it reports true.
 func (d *Device) Receiving(ctx context.Context) (bool, error) {
 	watch, err := read(d, d.core.WatchArrivals)
 	look := time.NewTicker(20 * time.Millisecond)

@@ -42,12 +42,13 @@ func (e *Endpoint) Saving() bool { return e.outbox.Saving() }
 func (e *Endpoint) Searched() bool { return !e.offline && e.fresh.Searched() }
 
 // WatchArrivals asks whether mail is on its way. The result says whether that is known yet, and whether some
-// has come since or is still being fetched.
+// has come since or is still being fetched. Without a home relay's word, some may be.
 func (e *Endpoint) WatchArrivals() func() (known, arriving bool) {
-	answered, last := e.links.AskLead(), e.inbox.Taken()
+	ask, last := e.links.AskLead(), e.inbox.Taken()
 	return func() (bool, bool) {
-		arriving := e.inbox.Taken() != last || e.inbox.Files().Downloads().Busy()
-		return arriving || answered(), arriving
+		over, answered := ask()
+		arriving := (over && !answered) || e.inbox.Taken() != last || e.inbox.Files().Downloads().Busy()
+		return arriving || over, arriving
 	}
 }
 

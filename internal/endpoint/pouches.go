@@ -9,7 +9,7 @@ import (
 func (e *Endpoint) assemblePouches() {
 	e.pouches = pouches.New(e.env, pouches.Parts{
 		Members: e.members, Outbox: e.outbox, Inbox: e.inbox, Cards: e.cards, Shelf: e.shelf, Index: e.index, Links: e.links, Fresh: e.fresh,
-		OldAcks: e.legacy.TakeAcks, Changed: e.reportStatus,
+		OldAcks: e.legacy.TakeAcks, Changed: e.reportStatus, Dated: e.rollCalls.CarriedTime,
 	})
 }
 

@@ -1,6 +1,8 @@
 package endpoint
 
 import (
+	"time"
+
 	"tideline.example/driftwood/internal/endpoint/directory"
 	"tideline.example/driftwood/internal/endpoint/env"
 	"tideline.example/driftwood/internal/endpoint/links"
@@ -20,6 +22,7 @@ type RollCalls interface {
 	WentBack()
 	CardChanged(name string)
 	MakeWay(name string) error // comes before a user's message to the name enters the outbox, and may refuse it
+	CarriedTime(time.Time)     // comes before the mail of a pouch, with a time that relays had reached
 	Review()                   // the device's status may have changed
 }
 
@@ -84,3 +87,4 @@ func (noRollCalls) WentBack()                              {}
 func (noRollCalls) CardChanged(string)                     {}
 func (noRollCalls) MakeWay(string) error                   { return nil }
 func (noRollCalls) Review()                                {}
+func (noRollCalls) CarriedTime(time.Time)                  {}

@@ -8,10 +8,11 @@ A notice or a dialog covered "I need help", and the caller was told `seen` (P4, 
 **Cause.** A button worked from its first moment, wherever the page had just put it. Nothing knew what lay on top.
 
 **Fix.** `page/touch.js` keeps where each button has been. One acts only if it was under the touch, and uncovered, for the half second before that began. Every button is guarded
-unless it only opens something. The question moves into any open dialog, the form for help opens above that, and notices stay below. A question stays three seconds before another may replace it,
+unless it only opens something. The question moves into any open dialog, the form for help opens above that, and notices stay below. A question that has pushed another aside stays ten seconds,
 or a stream of them could keep the buttons from ever working. A touch beside a form does not close it. Roll calls show their team and start. Enter takes a new name only if nobody matches.
 
 Disabling each new button for a moment was rejected. It misses a button that moves or is uncovered, and a touch that a busy page handles late.
+A first version held every question for three seconds. It then changed just as she was about to answer, which the case for R1 showed.
 
 **Cost.** A touch within that half second is lost, and the button blinks. Keys and screen readers are not delayed.
 

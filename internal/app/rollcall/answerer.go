@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/protocol/label"
 )
 
@@ -68,13 +67,6 @@ func (s *Set) withdraw(c *call, p *peer, cancelled answerID, pos uint64) {
 	if len(p.answers) > 0 {
 		s.owe(duty{c.id, p.name}, quietly)
 	}
-}
-
-// mayBeCancelled reports whether an answer's first message is still queued. No copy of it may be made until then, or that
-// would leave though she had cancelled it.
-func (s *Set) mayBeCancelled(a answer) bool {
-	sent, found := s.Outbox.Find(a.pos)
-	return a.pos > s.Outbox.Last() || (found && sent.State == report.Queued)
 }
 
 // needsHelp reports whether this device's user last answered a call with a call for help.

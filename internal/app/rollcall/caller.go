@@ -176,10 +176,15 @@ func (s *Set) Close(typed, text string) error {
 }
 
 // Delete erases a call's rows, but not its messages. A caller must have ended it, and told everyone so. It
-// keeps a table in which someone needs help.
+// keeps a call in which someone needs help.
 func (s *Set) Delete(typed string) error {
-	if c, err := s.findMine(typed); err == nil && s.phase(c) != Open && c.counts[Help] > 0 {
+	switch c, err := s.find(typed); {
+	case err != nil:
+		return err
+	case c.mine && s.phase(c) != Open && c.counts[Help] > 0:
 		return fmt.Errorf("%w: %d of the %d", ErrNeedsHelp, c.counts[Help], c.rows())
+	case s.mends(c) && needsHelp(c, s.peer(c, c.caller)):
+		return fmt.Errorf("%w: you do, and this device could not say so again to a caller who has lost that", ErrNeedsHelp)
 	}
 	return s.DeleteDespiteHelp(typed)
 }
@@ -209,12 +214,20 @@ func (s *Set) erase(c *call) {
 	}
 	c.watch.alarm.Stop()
 	c.expiring.Stop()
-	// Without this trace, a late answer would bring the call back as open, and a repeated start would ask everyone again.
-	*c = call{id: c.id, mine: c.mine, caller: c.caller, header: header{salt: c.salt}, closedMs: erasedMs, deleted: true, keySum: c.keySum}
-	s.save(c)
+	// Without this trace, a late note would bring the call back as open, and a repeated start would ask everyone again.
+	// It has no salt, against which a guess at the question could be tested.
+	trace := call{id: c.id, mine: c.mine, caller: c.caller, closedMs: erasedMs, deleted: true, keySum: c.keySum}
 	if !c.mine {
-		s.Env.Store.Delete(callKey(c.id))
-		s.calls = slices.DeleteFunc(s.calls, func(other *call) bool { return other == c })
-		delete(s.byID, c.id)
+		trace.source, trace.closedMs = c.source, max(c.closedMs, erasedMs)
 	}
+	*c = trace
+	s.save(c)
+}
+
+// forget leaves no trace.
+func (s *Set) forget(c *call) {
+	s.erase(c)
+	s.Env.Store.Delete(callKey(c.id))
+	s.calls = slices.DeleteFunc(s.calls, func(other *call) bool { return other == c })
+	delete(s.byID, c.id)
 }

@@ -12,14 +12,14 @@ import (
 // datesSlack is how far a guess may be out before that is worth a message to everyone.
 const datesSlack = 5 * time.Second
 
-// A beginning is what the caller's own clocks showed at a call's start. Wrong as they may be, they measure its age.
-type beginning struct {
-	wallMs   int64 // zero if the clock was behind the roster's date, and so may have been put right since
+// A reading is a time, with the machine's uptime at that moment.
+type reading struct {
+	wallMs   int64
 	uptimeMs int64
 	boot     [16]byte
 }
 
-func (b *beginning) Code(c *wire.Coder) {
+func (b *reading) Code(c *wire.Coder) {
 	wire.Int(c, &b.wallMs, lastMs)
 	c.Count(&b.uptimeMs)
 	c.Fixed(b.boot[:])
@@ -48,27 +48,32 @@ func (s *Set) begin(c *call, validFor time.Duration) {
 	if validFor != 0 {
 		c.untilMs = now + validFor.Milliseconds()
 	}
-	clock := s.Env.Host.Clock()
-	c.began = beginning{uptimeMs: clock.Uptime.Milliseconds(), boot: keySum(clock.Boot)}
-	if !clock.Wall.Before(s.Env.Roster().Issued) {
-		c.began.wallMs = s.wallMs()
+	c.began = s.read(s.wallMs())
+	if c.began.wallMs < s.Env.Roster().Issued.UnixMilli() {
+		c.began.wallMs = 0 // the clock is behind, and may be put right
 	}
 }
 
-// measuredAgeMs reports false if the machine has been switched off since the call's start.
-func (s *Set) measuredAgeMs(c *call) (age int64, measured bool) {
+func (s *Set) read(ms int64) reading {
 	clock := s.Env.Host.Clock()
-	age = clock.Uptime.Milliseconds() - c.began.uptimeMs
-	return age, age >= 0 && c.began.boot == keySum(clock.Boot)
+	return reading{ms, clock.Uptime.Milliseconds(), keySum(clock.Boot)}
+}
+
+// sinceMs reports zero and false if the machine has been switched off since a reading.
+func (s *Set) sinceMs(then reading) (ms int64, measured bool) {
+	if now := s.read(0); now.boot == then.boot && now.uptimeMs >= then.uptimeMs {
+		return now.uptimeMs - then.uptimeMs, true
+	}
+	return 0, false
 }
 
 // ageMs may have to rest on the wall clock, which was either right at the start or as wrong as it is now. It takes
 // the lesser age, since a call that ends too soon asks nobody.
 func (s *Set) ageMs(c *call, nowMs int64) int64 {
-	if age, measured := s.measuredAgeMs(c); measured {
+	if age, measured := s.sinceMs(c.began); measured {
 		return age
 	}
-	if c.began.wallMs == 0 || (c.began.boot == [16]byte{} && c.began.wallMs < s.issuedAtOpenMs) { // release 3.0.0 stored no beginning
+	if c.began.wallMs == 0 || (c.began.boot == [16]byte{} && c.began.wallMs < s.issuedAtOpenMs) { // release 3.0.0 stored no reading
 		return 0
 	}
 	ifRight, ifAsWrong := nowMs-c.began.wallMs, s.wallMs()-c.began.wallMs
@@ -143,10 +148,22 @@ func (s *Set) expired(c *call) bool {
 		return false
 	}
 	if c.undated {
-		age, measured := s.measuredAgeMs(c)
+		age, measured := s.sinceMs(c.began)
 		return measured && age >= c.untilMs-c.startMs
 	}
-	return s.earliestMs() >= c.untilMs
+	since, _ := s.sinceMs(c.carried)
+	return max(s.earliestMs(), c.carried.wallMs+since) >= c.untilMs
+}
+
+// CarriedTime implements endpoint.RollCalls. A camp's device has no other word of how long it was switched off.
+func (s *Set) CarriedTime(at time.Time) {
+	s.carried = s.read(min(max(at.UnixMilli(), 0), lastMs))
+	for _, c := range s.calls {
+		if since, _ := s.sinceMs(c.carried); c.untilMs != 0 && s.phase(c) == Open && s.carried.wallMs > c.carried.wallMs+since {
+			c.carried = s.carried
+			s.save(c)
+		}
+	}
 }
 
 // awaitExpiry has an event follow the end of a call's time.
@@ -159,8 +176,13 @@ func (s *Set) awaitExpiry(c *call) {
 		wait = time.Duration(min(max(c.untilMs-now, 100), time.Minute.Milliseconds())) * time.Millisecond // a sleep stops timers
 	}
 	s.Env.After(&c.expiring, wait, func() {
-		if s.phase(c) == Expired {
+		switch {
+		case s.phase(c) != Expired:
+		case c.undated || s.earliestMs() >= c.untilMs:
 			s.announce(c)
+		default: // a reboot must not open it again
+			c.carried = s.read(c.untilMs)
+			s.save(c)
 		}
 		s.awaitExpiry(c)
 	})

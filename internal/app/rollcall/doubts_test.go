@@ -184,10 +184,8 @@ func TestNoCopyOfACancelledAnswerLeaves(t *testing.T) {
 	away := s.cutOff(s.her)
 	s.answer(rollcall.Help)
 	s.answer(rollcall.Help)
-	for _, pos := range []uint64{2, 1} {
-		s.Run(5 * time.Second)
-		s.On(s.her, func() { s.her.Endpoint.Cancel(pos, func(_ report.Outgoing, err error) { s.Must(err) }) })
-	}
+	s.cancel(s.her, 2)
+	s.cancel(s.her, 1)
 	away.Heal()
 	s.Never("the caller has an answer", 2*time.Minute, func() bool { return len(s.row().Answers) > 0 })
 }

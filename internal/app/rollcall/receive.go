@@ -57,7 +57,7 @@ func (s *Set) makeRoom(source string) bool {
 	}
 	brought = slices.DeleteFunc(brought, func(c *call) bool { return c.mine })
 	if len(brought) > 0 {
-		s.erase(slices.MinFunc(brought, func(a, b *call) int { return cmp.Compare(a.startMs, b.startMs) }))
+		s.forget(slices.MinFunc(brought, func(a, b *call) int { return cmp.Compare(a.startMs, b.startMs) }))
 	}
 	return len(brought) > 0
 }
@@ -66,6 +66,19 @@ func (s *Set) takeFromCaller(m *rows.Message, n *note) (news bool) {
 	text, c := shorten(string(m.Body), MaxText), s.byID[idOf(m.Peer, n.salt)]
 	if c == nil {
 		c, news = s.add(&call{caller: m.Peer, source: m.Peer, header: n.header, guessed: n.guessed, question: n.topic}), true
+	}
+	if c.deleted {
+		// Only its caller's own reminder brings it back, and only its end is still news.
+		news = n.kind == closeNote && c.closedMs == erasedMs
+		if news {
+			c.closedMs, _ = s.nowMs()
+			s.save(c)
+		}
+		if c.closedMs != erasedMs || !m.Fields.Has(label.RollCall) {
+			return news && text != ""
+		}
+		c.header, c.question, c.guessed, c.closedMs, c.deleted = n.header, n.topic, n.guessed, 0, false
+		s.takeUp(c)
 	}
 	c.takeCensus(n)
 	if news || !m.Late {
@@ -117,6 +130,7 @@ func (s *Set) takeFromAnswerer(m *rows.Message, n *note, by wire.KeyID) (news bo
 	}
 	p := s.peer(c, m.Peer)
 	p.unasked = p.unasked || (!p.stored && !c.recovered && c.unknown() == 0)
+	p.withdrawn = false // she has the call after all
 	s.placeByNote(c, p, n)
 	if !p.stored && !p.unasked && c.closedMs > erasedMs {
 		s.owe(duty{c.id, p.name}, aloud) // she had no row when the others were told
@@ -177,15 +191,22 @@ func (s *Set) Ended(pos uint64, m *rows.Message) {
 	if pos == p.pos {
 		p.delivered, p.cancelled = !m.Cancelled, m.Cancelled
 	}
+	var copies []uint64
 	switch {
 	case m.Lost: // the disk has damaged it, and nobody has taken it back
 		s.oweSparingly(duty{c.id, p.name})
 	case c.mine:
 		p.reached = p.reached || (!m.Cancelled && p.askedAt != 0 && pos >= p.askedAt)
+		if n.kind == questionNote && pos == cmp.Or(p.first, p.askedAt) {
+			copies = p.endFirst(m.Cancelled)
+		}
 	case m.Cancelled && n.kind == answerNote:
 		s.withdraw(c, p, n.answer.id, pos)
 	}
 	s.savePeer(c, p)
+	for _, pos := range copies {
+		s.Outbox.Cancel(pos, func(report.Outgoing, error) {})
+	}
 }
 
 // callOf finds the call of a note between two names, or returns nil.

@@ -48,7 +48,8 @@ type Set struct {
 	byID  map[id]*call
 	sending
 
-	issuedAtOpenMs int64 // the date of the roster that the device held at its start
+	carried        reading // by the relays that last answered a pouch in this run
+	issuedAtOpenMs int64   // the date of the roster that the device held at its start
 	outlook        outlook
 	reviewing      host.Alarm
 
@@ -61,8 +62,9 @@ type Set struct {
 func (s *Set) Open(mail endpoint.Mail) {
 	s.Mail, s.byID = mail, make(map[id]*call)
 	s.issuedAtOpenMs = s.Env.Roster().Issued.UnixMilli()
-	for _, c := range record.Values[call](s.Env.Store, []byte{rows.RollCallTable}, nil) {
-		s.hold(c)
+	for key, c := range record.Values[call](s.Env.Store, []byte{rows.RollCallTable}, nil) {
+		s.hold(id(key[1:]), c)
+		s.awaitExpiry(c)
 		s.lookUpAfter(c, s.restLeft(c))
 	}
 	slices.SortStableFunc(s.calls, func(a, b *call) int { return cmp.Compare(a.startMs, b.startMs) })
@@ -71,16 +73,22 @@ func (s *Set) Open(mail endpoint.Mail) {
 
 // add takes a call that is new to this store.
 func (s *Set) add(c *call) *call {
-	s.hold(c)
-	s.rest(c, s.pause(c))
-	s.Review()
+	s.hold(idOf(c.caller, c.salt), c)
+	s.takeUp(c)
 	return c
 }
 
-func (s *Set) hold(c *call) {
-	c.id, c.mine = idOf(c.caller, c.salt), c.caller == s.Env.Identity.Name
-	s.calls, s.byID[c.id] = append(s.calls, c), c
+// takeUp sets a call's timers going.
+func (s *Set) takeUp(c *call) {
+	c.carried = s.carried
 	s.awaitExpiry(c)
+	s.rest(c, s.pause(c))
+	s.Review()
+}
+
+func (s *Set) hold(i id, c *call) {
+	c.id, c.mine = i, c.caller == s.Env.Identity.Name
+	s.calls, s.byID[c.id] = append(s.calls, c), c
 }
 
 // find takes an id as a person types it: in any case, and perhaps only its start.

@@ -26,12 +26,13 @@ type call struct {
 	recovered   bool     // its caller knows it only from the answers
 	restored    bool     // its caller's store has gone back since its start
 	lateHelp    bool     // a call for help has come since it was closed
-	deleted     bool     // its caller keeps only that it has ended
+	deleted     bool     // only a trace of it is kept
 	keySum      [16]byte // of the key that makes its start safe to repeat
 	counts      [states]int
 	census      census
-	unplaced    int // of its rows
-	began       beginning
+	unplaced    int     // of its rows
+	began       reading // by its caller's own clock, to measure its age
+	carried     reading // by the relays that last answered a pouch
 	uses        []use
 	watch       watch
 
@@ -64,6 +65,9 @@ func (c *call) Code(w *wire.Coder) {
 	c.began.Code(w)
 	wire.List(w, &c.uses, mostKeys, (*use).Code)
 	c.watch.Code(w)
+	if w.More() {
+		c.carried.Code(w)
+	}
 }
 
 // A peer is the other end of a call. A caller has one for each row of its table, and an answerer has one, for the caller.
@@ -76,6 +80,7 @@ type peer struct {
 	answers   answers    // of whichever end is asked
 	seen      bool       // by whichever end is asked
 	unsure    bool       // there may be a later answer than these
+	withdrawn bool       // the user has cancelled the question to her, or her own latest answer
 
 	// At the caller:
 	state    State  // under which it is counted
@@ -83,11 +88,12 @@ type peer struct {
 	reached  bool
 	revoked  bool
 	unasked  bool
-	unplaced bool // see census.go
+	unplaced bool     // see census.go
+	first    uint64   // the position of the first question that is for her to read
+	copies   []uint64 // those of the quiet notes that were queued behind it
 
 	// At an answerer:
-	helps     []answerID // hers that stood at the caller, when it last said
-	withdrawn bool       // she has cancelled her latest answer
+	helps []answerID // hers that stood at the caller, when it last said
 
 	// These are not stored.
 	name   string
@@ -102,6 +108,22 @@ func (p *peer) Code(c *wire.Coder) {
 	wire.Int(c, &p.state, states-1)
 	c.Uint(&p.askedAt)
 	codeIDs(c, &p.helps)
+	if c.More() {
+		c.Uint(&p.first)
+		wire.List(c, &p.copies, mostCopies, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
+	}
+}
+
+// counting is the answer that gives her her state, or nil. Whoever took a revoked phone may have given its "safe", so that
+// ends no call for help.
+func (p *peer) counting() *answer {
+	counting := p.answers.counting()
+	for i, a := range slices.Backward(p.answers) {
+		if p.revoked && a.help && (counting == nil || !counting.help) {
+			return &p.answers[i]
+		}
+	}
+	return counting
 }
 
 // doubt says why the answer that counts may not be her latest.
@@ -119,7 +141,7 @@ func (p *peer) doubt() Doubt {
 
 // judge gives a person her state. A doubt takes away safety, and never a call for help.
 func (p *peer) judge() State {
-	switch counting := p.answers.counting(); {
+	switch counting := p.counting(); {
 	case counting != nil && counting.help:
 		return Help
 	case p.revoked:

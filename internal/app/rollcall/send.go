@@ -212,7 +212,7 @@ func (s *Set) do(d duty) {
 	default:
 		s.date(c)
 		p := s.peer(c, d.name)
-		if !c.mine && slices.ContainsFunc(p.answers.repeated(), s.mayBeCancelled) {
+		if !c.mine && slices.ContainsFunc(p.answers.repeated(), func(a answer) bool { return s.mayBeCancelled(a.pos) }) { // a copy would leave all the same
 			s.Env.Host.After(whileQueued, func() { s.enqueue(d) })
 			return
 		}
@@ -227,20 +227,40 @@ func (s *Set) do(d duty) {
 	s.settle(d)
 }
 
+// mostCopies bounds the quiet notes that wait behind a question which has not left.
+const mostCopies = 16
+
+// tellAnswerer says nothing to someone whose question was cancelled, since every note has its words. Only a reminder asks her anew.
 func (s *Set) tellAnswerer(c *call, p *peer, v voice) {
-	n := &note{kind: questionNote, again: p.unsure, helps: p.answers.unsettled()}
+	n, body := &note{kind: questionNote, again: p.unsure, helps: p.answers.unsettled()}, c.question
 	switch {
 	case c.closedMs != 0:
-		n.kind = closeNote
-		s.tell(c, p, n, c.closingText, min(v, aloudIf(c.closingText != "")))
+		n.kind, body, v = closeNote, c.closingText, min(v, aloudIf(c.closingText != ""))
 	case c.isCut():
-		s.tell(c, p, n, c.question+cutMark, v)
-	default:
-		s.tell(c, p, n, c.question, v)
+		body += cutMark
 	}
-	if p.askedAt == 0 {
-		p.askedAt = p.pos
+	asks, isCopy := v == aloud && n.kind == questionNote, v == quietly && s.mayBeCancelled(p.first)
+	if (p.withdrawn && !asks) || (isCopy && len(p.copies) == mostCopies && n.kind == questionNote) {
+		return
 	}
+	s.tell(c, p, n, body, v)
+	p.askedAt, p.withdrawn = cmp.Or(p.askedAt, p.pos), false
+	if asks {
+		p.first = cmp.Or(p.first, p.askedAt)
+	}
+	if isCopy && len(p.copies) < mostCopies {
+		p.copies = append(p.copies, p.pos)
+	}
+}
+
+// endFirst follows the end of the first question to a person. It returns the messages that must be cancelled with it.
+func (p *peer) endFirst(cancelled bool) (copies []uint64) {
+	copies, p.copies = p.copies, nil
+	if !cancelled || p.reached || len(p.answers) > 0 {
+		return nil
+	}
+	p.withdrawn, p.first, p.askedAt = true, 0, 0
+	return copies
 }
 
 func (s *Set) tellCaller(c *call, p *peer) {
@@ -274,6 +294,12 @@ func (s *Set) send(to string, n *note, body string, v voice) (pos uint64) {
 		post = proof.MessageID(sum[:])
 	}
 	return s.Outbox.SendFields(post, to, []byte(body), append(label.Fields{field}, n.answer.place...))
+}
+
+// mayBeCancelled reports whether the message at a position is still queued.
+func (s *Set) mayBeCancelled(pos uint64) bool {
+	sent, found := s.Outbox.Find(pos)
+	return pos > s.Outbox.Last() || (found && sent.State == report.Queued)
 }
 
 // progress describes the last message to a peer. Its row may have left the outbox, so the peer keeps how it ended.

@@ -261,11 +261,14 @@ func (s *Set) People(typed string, names []string) (people []Person, err error) 
 		if shown := row.State.despite(hindrance); shown != row.State {
 			row.State, row.Doubt = shown, NotReceiving
 		}
-		if counting := p.answers.counting(); counting != nil {
+		if counting := p.counting(); counting != nil {
 			row.Answer = new(counting.describe(c))
 		}
 		if row.State == NotReached {
 			row.Reason = s.progress(p).Reason
+		}
+		if row.State == NotReached && p.withdrawn {
+			row.Reason = "the question was cancelled"
 		}
 		people = append(people, row)
 	}
@@ -298,7 +301,8 @@ func (s *Set) Lagging(typed, from string, state report.State) (next string, lags
 	for _, p := range some {
 		sent := s.progress(p)
 		switch {
-		case p.withdrawn:
+		case p.withdrawn && c.mine && c.closedMs != 0: // she was never asked
+		case p.withdrawn && !(c.mine && s.owes(duty{c.id, p.name})):
 			return "", false, &UnsentError{p.name, report.Cancelled}
 		case s.owes(duty{c.id, p.name}), p.pos != 0 && sent.State < state && !(c.mine && sent.NoDevice):
 			return p.name, true, nil

@@ -2,16 +2,17 @@ package links
 
 import "time"
 
-// AskLead sends the home lead a check, whose answer comes behind all the mail that it has pushed. The result
-// reports whether that answer, or the path's end, has come.
-func (l *Set) AskLead() (answered func() bool) {
+// AskLead sends the home lead a check, whose answer comes behind all the mail that it has pushed. The result reports whether
+// there is no more to wait for, and whether that answer came. Only a lead that has had time to begin its mail can give one.
+func (l *Set) AskLead() func() (over, answered bool) {
+	const toBegin = time.Second
 	p := l.mailLead()
-	if p == nil {
-		return func() bool { return true }
+	if p == nil || !p.Ready() || l.env.Now()-p.since < toBegin {
+		return func() (bool, bool) { return true, false }
 	}
 	p.ask()
 	asked := p.checkedAt
-	return func() bool { return p.closed || p.checkedAt == 0 || p.checkedAt != asked }
+	return func() (bool, bool) { return p.closed || p.checkedAt != asked, p.checkedAt != asked }
 }
 
 // Passed reports whether all that the device sent up to some time has left its link's queue: a relay has answered

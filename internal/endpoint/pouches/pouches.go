@@ -38,7 +38,8 @@ type Parts struct {
 	Links   *links.Set
 	Fresh   *fresh.Monitor
 	OldAcks func(inbox.Way, *wire.LegacyAcks)
-	Changed func() // the device's status may have changed
+	Changed func()          // the device's status may have changed
+	Dated   func(time.Time) // two relays' replies show that this time has come
 }
 
 // A Service is all that a device does with pouches. It is a members.Part.

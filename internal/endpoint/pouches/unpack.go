@@ -53,6 +53,7 @@ func (x *Service) unpack(set pouch.Set, done func(good int)) {
 				return !seated || x.log.find(set.ID) == nil
 			})
 			x.unpacked++
+			x.takeTime(replies)
 			x.takeCards(s, replies)
 			x.takeForOutbox(s, replies)
 			good := x.takeForInbox(s, replies)
@@ -96,6 +97,16 @@ func (t tally[T]) isSecond(thing T, relay roster.Key) bool {
 	}
 	t[thing] = append(t[thing], relay)
 	return len(t[thing]) == 2
+}
+
+// takeTime passes on the latest time that two relays had reached. It moves no clock, since it says nothing of how long ago that was.
+func (x *Service) takeTime(replies []reply) {
+	reached := make(tally[bool])
+	for _, r := range slices.SortedFunc(slices.Values(replies), func(a, b reply) int { return b.At.Compare(a.At) }) {
+		if reached.isSecond(true, r.relay) {
+			x.Dated(r.At)
+		}
+	}
 }
 
 // takeCards comes before any ack, which may be a thief's. It ignores cards that nothing here needs, so that a relay cannot fill the disk.

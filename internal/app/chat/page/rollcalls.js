@@ -15,8 +15,8 @@ import { words } from "./words.js";
 
 /** More rows than this would leave a phone no room for its conversations. Calls for help are shown all the same, up to the second number. */
 const [mostRows, mostUrgentRows] = [2, 6];
-/** A question stays this long before another may take its place. A stream of new ones would otherwise leave no time to answer. */
-const holdMs = 3000;
+/** A question that has pushed another aside stays this long. A stream of new ones would otherwise leave no time to answer. */
+const holdMs = 10_000;
 
 export class RollCalls {
   #asking = element("div", { id: "asking", role: "alert" });
@@ -63,7 +63,7 @@ export class RollCalls {
   #choose(owed) {
     const asked = owed.find(({ id }) => id === this.#shown.id && this.#shown.isHeld) ?? owed.at(0);
     if (!asked || asked.id === this.#shown.id) return asked;
-    const shown = { id: asked.id, isHeld: true };
+    const shown = { id: asked.id, isHeld: owed.some(({ id }) => id === this.#shown.id) };
     this.#shown = shown;
     setTimeout(() => {
       shown.isHeld = false;

@@ -1,0 +1,117 @@
+package rollcall_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"tideline.example/driftwood/internal/app/rollcall"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+func (s *scene) cancel(d *sim.Device, pos uint64) {
+	s.Run(5 * time.Second)
+	s.On(d, func() { d.Endpoint.Cancel(pos, func(_ report.Outgoing, err error) { s.Must(err) }) })
+}
+
+// Her second phone, a witness's note and a restore would each tell her of it.
+func TestNoNoteCarriesACancelledQuestion(t *testing.T) {
+	s := newScene(t)
+	s.her.Destroy()
+	s.her = s.her.Replace()
+	s.PublishCards(s.her.Card)
+	s.Run(5 * time.Second)
+	away := s.Confine(s.caller)
+	s.Run(2 * time.Minute)
+	s.start(0)
+	s.Run(time.Second)
+	s.On(s.caller, func() { s.Must(s.caller.RollCalls.Remind(s.id, []string{"absent"})) })
+	s.cancel(s.caller, 1)
+	away.Heal()
+	s.Run(time.Minute)
+	s.ByCommand = true
+	s.caller.Restore(sim.BackUpAndRestart(s.caller))
+	s.Never("she has it", time.Minute, func() bool { return len(s.her.RollCalls.List()) > 0 })
+	s.add()
+	s.wantInbox(s.her, "Are you safe?")
+}
+
+func TestAQueuedCallForHelpShowsAsQueuedAfterALaterAnswerIsCancelled(t *testing.T) {
+	s := newScene(t)
+	s.start(0)
+	s.awaitRow(rollcall.Reached, rollcall.NoDoubt)
+	s.cutOff(s.her)
+	s.answer(rollcall.Help)
+	s.answer(rollcall.Safe)
+	s.cancel(s.her, 2)
+	s.Never("another state", time.Minute, func() bool { return s.at(s.her).Delivery != report.Queued })
+}
+
+func TestACallThatSheHasDeletedComesBackOnlyByAReminder(t *testing.T) {
+	s := newScene(t)
+	s.startAndAnswer(0, rollcall.Help)
+	s.On(s.her, func() {
+		if err := s.her.RollCalls.Delete(s.id); !errors.Is(err, rollcall.ErrNeedsHelp) {
+			s.Failf("deleting her own call for help gives %v", err)
+		}
+	})
+	s.answer(rollcall.Safe)
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+	s.On(s.her, func() { s.Must(s.her.RollCalls.Delete(s.id)) })
+	sim.BackUpAndRestart(s.her)
+	s.ByCommand = true
+	s.caller.Restore(sim.BackUpAndRestart(s.caller))
+	s.Never("it comes back", time.Minute, func() bool { return len(s.her.RollCalls.List()) > 0 })
+	s.wantInbox(s.her, "Are you safe?")
+	s.add()
+	s.awaitOwed()
+	s.answer(rollcall.Safe)
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+}
+
+func TestARestoredCallerDoesNotReopenWhatSheHasDeleted(t *testing.T) {
+	s := newScene(t)
+	s.startAndAnswer(0, rollcall.Safe)
+	backup := sim.BackUpAndRestart(s.caller)
+	s.On(s.caller, func() { s.Must(s.caller.RollCalls.Close(s.id, "Stand down")) })
+	s.Run(10 * time.Second)
+	s.On(s.her, func() { s.Must(s.her.RollCalls.Delete(s.id)) })
+	s.ByCommand = true
+	s.caller.Restore(backup)
+	s.Never("it comes back", time.Minute, func() bool { return len(s.her.RollCalls.List()) > 0 })
+	s.wantInbox(s.her, "Are you safe?", "Stand down")
+}
+
+func TestARevokedPhonesSafeEndsNoCallForHelp(t *testing.T) {
+	s := newScene(t)
+	s.startAndAnswer(0, rollcall.Help)
+	s.answer(rollcall.Safe)
+	s.awaitRow(rollcall.Safe, rollcall.NoDoubt)
+	s.PublishCards(s.her.Revoke())
+	s.awaitRow(rollcall.Help, rollcall.NoDoubt)
+}
+
+func TestAStickBringsTheTimeThatEndsACall(t *testing.T) {
+	for validFor, onArrival := range map[time.Duration]rollcall.Phase{10 * time.Minute: rollcall.Expired, 30 * time.Minute: rollcall.Open} {
+		t.Run(validFor.String(), func(t *testing.T) {
+			s := newScene(t)
+			town, stick := sim.Bystander(s.Network, s.caller, s.her), new(sim.Stick)
+			s.NewCamp(s.her, town)
+			s.Confine(s.her)
+			s.Run(2 * time.Minute)
+			s.her.Swap(stick)
+			s.her.CutPower()
+			s.start(validFor)
+			s.Run(20 * time.Minute)
+			town.Swap(stick)
+			s.her.Start()
+			s.her.Swap(stick)
+			s.wantPhase(onArrival)
+			s.Run(11 * time.Minute)
+			s.her.CutPower()
+			s.her.Start()
+			s.wantPhase(rollcall.Expired)
+		})
+	}
+}
