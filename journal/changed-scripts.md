@@ -122,3 +122,8 @@ A store that [does not know who is revoked](bugs/new-owners-vouched-for-revoked-
 
 `TestMailStaysProtectedAfterARosterFromTheFuture` failed on 6 of 16 seeds at 17cefac5, and this change moved its own seed among them. It passed only if its next message was
 sealed before an ack had reached the sender, which then asks for a new grant. It now holds that ack back, and passes 24 seeds of 24.
+
+## A phone's clock alone no longer passes time
+
+`TestAFileThatShowsAsLostPassesAFullQuota` made a phone give a file up by booting it with a fast clock, which is [the fault L6](bugs/a-fast-clock-at-boot-erased-timed-mail.md).
+Its home relays' clocks now move by the same three days. What it asserts is unchanged.

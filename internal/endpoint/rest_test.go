@@ -38,7 +38,9 @@ func TestAFileThatShowsAsLostPassesAFullQuota(t *testing.T) {
 	to.Start()
 	n.AwaitReceived(minute, photo)
 	to.CutPower()
-	to.Skew = 3 * day // as if it had been off so long
+	for _, node := range append(sim.NodesOf(to.Home()), to.Node) {
+		node.Skew = 3 * day // as if it had been off so long
+	}
 	to.Start()
 	n.Await("the file to be given up", 5*minute, func() bool { return to.Attachments(photo)[0].State == report.Lost })
 	hushed = false

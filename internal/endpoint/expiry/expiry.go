@@ -26,8 +26,9 @@ type Schedule struct {
 	alarm host.Alarm
 	clock clock
 
-	revealed func(table byte, pos uint64) // see AwaitRelays
-	counting host.Alarm                   // see countUnheard
+	revealed  func(table byte, pos uint64) // see AwaitRelays
+	counting  host.Alarm                   // see countUnheard
+	heardTime bool                         // in this run
 }
 
 var clockRow = []byte{rows.LifeClockTable}

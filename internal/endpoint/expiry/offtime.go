@@ -71,7 +71,7 @@ func (s *Schedule) FollowTime() {
 	}
 }
 
-// settleClaim reports whether there was a claim, and the relays' time has ended it.
+// settleClaim ends the claim if the relays' time is known, and reports whether that has changed the clock.
 func (s *Schedule) settleClaim() bool {
 	const answerDelay = 5 * time.Second // by which the relays' time may be out
 	agreed, known := s.env.Keeper.Agreed()
@@ -81,9 +81,11 @@ func (s *Schedule) settleClaim() bool {
 	}
 	claimed, excess := c.claim, c.told.Add(c.claim.off).Sub(agreed)
 	c.told, c.claim = agreed, claim{}
-	if claimed.off == 0 {
+	// The stored clock must learn the time once in each boot, even if the wall clock has claimed nothing.
+	if claimed.off == 0 && (s.heardTime || s.env.Store.Get(clockRow) == nil) {
 		return false
 	}
+	s.heardTime = true
 	if excess < answerDelay {
 		excess = 0
 	}
