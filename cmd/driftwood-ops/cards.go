@@ -73,11 +73,16 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 	}
 	var spreading sync.WaitGroup
 	defer spreading.Wait()
-	e.Meanwhile = spreading.Go
-	if c.Replace {
-		e.Own = e.own
-	}
-	outcomes, err := e.Enrol(ctx, e.bundle, requests, desk.Leave{Replace: c.Replace, Again: c.Again, Trusted: trusted})
+	var outcomes []desk.Outcome
+	_, err = e.underLiveRoster(func() (_ []desk.Outcome, err error) {
+		e.Meanwhile = spreading.Go
+		if c.Replace {
+			e.Own = e.own
+		}
+		// A replacement that has come as far as outcomes may have passes, and only the operator may repeat that.
+		outcomes, err = e.Enrol(ctx, e.bundle, requests, desk.Leave{Replace: c.Replace, Again: c.Again, Trusted: trusted})
+		return nil, err
+	})
 	if err != nil {
 		return fmt.Errorf("nobody was enrolled:\n%w", err)
 	}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -108,6 +109,23 @@ type enroller struct {
 	own     *roster.Roster // the last that the operator knows for hers, which a command that ends something goes by
 	client  ops.Client
 	bridges bridges.File
+	reopen  func() (*enroller, error) // finds the live roster again
+}
+
+// underLiveRoster runs a command that can be repeated, and runs it again whenever a newer roster has made it fail.
+func (e *enroller) underLiveRoster(command func() ([]desk.Outcome, error)) ([]desk.Outcome, error) {
+	for {
+		outcomes, err := command()
+		overtaken := func(o desk.Outcome) bool { return errors.Is(o.Err, desk.ErrNewerRoster) }
+		if !errors.Is(err, desk.ErrNewerRoster) && !slices.ContainsFunc(outcomes, overtaken) {
+			return outcomes, err
+		}
+		next, failure := e.reopen()
+		if failure != nil || next.bundle.Rank() <= e.bundle.Rank() { // a relay may claim a roster that it cannot show
+			return outcomes, err
+		}
+		*e = *next
+	}
 }
 
 func (f *deskFlags) open(ctx context.Context) (*enroller, error) {
@@ -120,6 +138,10 @@ func (f *deskFlags) open(ctx context.Context) (*enroller, error) {
 
 // openAny does not ask whether the enroller is active.
 func (f *deskFlags) openAny(ctx context.Context) (*enroller, error) {
+	return f.openWith(ctx, sync.OnceValues(f.unlock))
+}
+
+func (f *deskFlags) openWith(ctx context.Context, unlock func() (ed25519.PrivateKey, error)) (*enroller, error) {
 	given, err := f.read()
 	if err != nil {
 		return nil, err
@@ -138,7 +160,7 @@ func (f *deskFlags) openAny(ctx context.Context) (*enroller, error) {
 	found := make(chan ops.Found, 1)
 	// The search starts from the file even if that is not known to be hers, since her own relays may all be seized.
 	go func() { found <- client.Find(ctx, ops.Own(last, given), last) }()
-	key, err := f.unlock()
+	key, err := unlock()
 	if err != nil {
 		return nil, err
 	}
@@ -147,6 +169,7 @@ func (f *deskFlags) openAny(ctx context.Context) (*enroller, error) {
 		f.noteSeen(own)
 	}
 	e := &enroller{bundle: live.Bundle, client: client, bridges: bridges.FileIn(f.Dir, key)}
+	e.reopen = func() (*enroller, error) { return f.openWith(ctx, unlock) }
 	if e.bundle.Sum() != given.Sum() {
 		cli.Remarkf("Using roster %d, which relays hold.", e.bundle.Roster.Version)
 		if given.Rank() >= e.bundle.Rank() {

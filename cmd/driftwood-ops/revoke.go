@@ -55,8 +55,10 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 func (e *enroller) revoke(ctx context.Context, out jsonFlag, names []string, wipe bool) error {
 	// Nothing may delay a revocation, and the relays keep the mail all the same.
 	defer e.remarkWaiting(ctx, names)
-	e.Own = e.own
-	outcomes, err := e.Revoke(ctx, e.bundle, names, wipe)
+	outcomes, err := e.underLiveRoster(func() ([]desk.Outcome, error) {
+		e.Own = e.own
+		return e.Revoke(ctx, e.bundle, names, wipe)
+	})
 	if err != nil {
 		return fmt.Errorf("nobody was revoked:\n%w", err)
 	}
@@ -98,8 +100,10 @@ func (c *withdrawCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	e.Own = e.own
-	outcomes, err := e.Withdraw(ctx, e.bundle, c.Names)
+	outcomes, err := e.underLiveRoster(func() ([]desk.Outcome, error) {
+		e.Own = e.own
+		return e.Withdraw(ctx, e.bundle, c.Names)
+	})
 	if err != nil {
 		return fmt.Errorf("nothing was withdrawn: %w", err)
 	}

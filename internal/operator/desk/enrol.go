@@ -45,7 +45,7 @@ func advise(err error, id wire.KeyID) error {
 
 // Enrol signs a card for each request, or for none. A repeated request gets the same card. An
 // outcome has a Card, and its device may be given a pass, only if two owners have stored it and
-// none has shown a rival. A replacement that an owner may lack has both a Card and ErrServed.
+// none has shown a rival. A first card must be with its other keepers too. A replacement that an owner may lack has both a Card and ErrServed.
 func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Request, leave Leave) ([]Outcome, error) {
 	var names []string
 	var wrong problems
@@ -92,6 +92,7 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 	if err := c.finish(nil); err != nil {
 		return nil, err
 	}
+	c.leaveWithKeepers()
 	for _, name := range names {
 		result := c.results[name]
 		result.Card, result.Err = c.verdict(byName[name])

@@ -27,18 +27,18 @@ func CheckEnrollers(ctx context.Context, relays Relays, before *roster.Bundle, l
 	if len(retired) == 0 {
 		return nil
 	}
-	// A relay that next burns has no say, or a liar could keep its seat by this.
+	// A relay that next burns has no say, or a liar could keep its seat by this. But only a name's owners speak for its first card.
 	var seated []roster.Relay
+	var emptied []string
 	for _, cell := range before.Roster.Cells {
-		for _, relay := range cell.Relays {
-			if _, _, stays := next.Find(relay.Key); stays {
-				seated = append(seated, relay)
-			}
+		staying := slices.DeleteFunc(cell.Relays[:], func(relay roster.Relay) bool {
+			_, _, stays := next.Find(relay.Key)
+			return !stays
+		})
+		seated = append(seated, staying...)
+		if len(staying) < quorum {
+			emptied = append(emptied, cell.Name)
 		}
-	}
-	if len(seated) == 0 {
-		return fmt.Errorf("roster %d drops the retired enroller %s and replaces every relay, and one that leaves %w.\n"+
-			"Drop it in a roster of its own", next.Version, retired[0], ErrUnanswered)
 	}
 	// Relays judge by the roster that they hold. Adoptions count there only while it keeps the desks that signed them.
 	keepsDesks := !slices.ContainsFunc(before.Roster.Enrollers, func(key roster.Key) bool { return !slices.Contains(live.Enrollers, key) })
@@ -49,7 +49,7 @@ func CheckEnrollers(ctx context.Context, relays Relays, before *roster.Bundle, l
 		if err != nil {
 			return err
 		}
-		if !answer.Complete || answer.Version != live.Version {
+		if !answer.Complete || answer.LacksCards || answer.Version != live.Version {
 			return errCatchingUp
 		}
 		mu.Lock()
@@ -62,6 +62,10 @@ func CheckEnrollers(ctx context.Context, relays Relays, before *roster.Bundle, l
 			return fmt.Errorf("roster %d drops the retired enroller %s, and not all that it signed has been signed again, so devices that it revoked would work again.\n"+
 				"If its key is safe, run driftwood-ops adopt at an active desk first. %s", next.Version, key, disown)
 		}
+	}
+	if emptied != nil {
+		return fmt.Errorf("roster %d drops the retired enroller %s together with most of the relays of %s, and one that leaves %w.\n"+
+			"Drop it in a roster of its own", next.Version, retired[0], Some(emptied), ErrUnanswered)
 	}
 	if !live.SameEnrollers(before.Roster) {
 		return fmt.Errorf("roster %d drops the retired enroller %s, and relays that go by the other enrollers of version %d %w.\n"+

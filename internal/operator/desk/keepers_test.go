@@ -2,13 +2,17 @@ package desk_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/roster"
+	"tideline.example/driftwood/roster/rostertest"
 )
 
 // loseKeepers destroys and replaces the first few cells that keep the name's card.
@@ -41,15 +45,11 @@ func TestTheLastDeskStandsInForThreeLostKeepers(t *testing.T) {
 	if err := s.republish(s.here); !errors.Is(err, desk.ErrOtherDesks) {
 		t.Fatalf("republish says %v", err)
 	}
-	_, err := s.do(s.here, sim.Online, func(d *desk.Desk) ([]desk.Outcome, error) {
-		d.LastDesk = true
-		return d.Republish(t.Context(), s.Bundle)
-	})
-	s.Must(err)
+	s.Must(s.republishLast(s.here))
 	s.revokeAtADeskThatKnowsNothing()
 }
 
-func TestAFirstCardGoesToItsOwnersOnly(t *testing.T) {
+func TestAFirstCardGoesToItsKeepersOnly(t *testing.T) {
 	s := newScene(t, 6)
 	newcomer, given := s.NewDevice("newcomer", 1), make(map[*sim.Relay]bool)
 	watching := func(j *sim.Job) {
@@ -61,7 +61,95 @@ func TestAFirstCardGoesToItsOwnersOnly(t *testing.T) {
 	_, err := s.do(s.here, watching, func(d *desk.Desk) ([]desk.Outcome, error) {
 		return d.Enrol(t.Context(), s.Bundle, []*card.Request{newcomer.Identity.Public()}, desk.Leave{})
 	})
-	if err != nil || len(given) != len(newcomer.Home()) {
+	if err != nil || len(given) != roster.KeepingCells*len(newcomer.Home()) {
 		t.Errorf("the desk talked to %d relays: %v", len(given), err)
 	}
+}
+
+func (s *scene) enrol(d *sim.Desk, line func(*sim.Job), phone *sim.Device) error {
+	_, err := s.do(d, line, func(d *desk.Desk) ([]desk.Outcome, error) {
+		return d.Enrol(s.t.Context(), s.Bundle, []*card.Request{phone.Identity.Public()}, desk.Leave{})
+	})
+	return err
+}
+
+func TestANameOutlivesAHomeCellThatWasCutOffWhenItWasEnrolled(t *testing.T) {
+	for way, enrol := range map[string]func(*scene, func(*sim.Job)) error{
+		"by a request": func(s *scene, line func(*sim.Job)) error { return s.enrol(s.there, line, s.first) },
+		"by an invitation": func(s *scene, line func(*sim.Job)) error {
+			return s.redeem(s.there, line, s.invite(s.there, time.Hour), s.first).Err
+		},
+	} {
+		t.Run(way, func(t *testing.T) {
+			s := newScene(t, 4)
+			s.name, s.first = "stranded", s.NewDevice("stranded", 1)
+			s.want(enrol(s, func(j *sim.Job) { j.Reaches = func(r *sim.Relay) bool { return slices.Contains(s.home(), r) } }), desk.ErrNotStored)
+
+			s.name, s.first = "newcomer", s.NewDevice("newcomer", 1)
+			for _, r := range s.home() {
+				s.Sever(r, sim.OtherCells(s.Network, r)...)
+			}
+			s.Must(enrol(s, sim.Online))
+			s.loseKeepers(1)
+			s.revokeAtADeskThatKnowsNothing()
+		})
+	}
+}
+
+func TestTheLastDeskStandsInForLostKeepersThatAreRetired(t *testing.T) {
+	for replaced := range roster.KeepingCells {
+		s := newScene(t, 5)
+		r := s.Bundle.Roster
+		for i, cell := range r.Keepers(s.name) {
+			sim.DestroyAll(s.Cell(r.Cells[cell].Name))
+			if i < replaced {
+				s.ReplaceCell(r.Cells[cell].Name)
+			} else {
+				s.RetireCell(r.Cells[cell].Name)
+			}
+		}
+		s.Publish()
+		s.Run(time.Minute)
+		if s.Survey().LackingCards() == nil {
+			t.Errorf("with %d replaced, status does not warn", replaced)
+		}
+		s.Must(s.republishLast(s.here))
+		s.revokeAtADeskThatKnowsNothing()
+		s.Await("the warning to end", time.Minute, func() bool { return s.Survey().LackingCards() == nil })
+	}
+}
+
+// The new cell hears enough to know who is revoked, but none of the name's other keepers.
+func TestTheLastDeskDoesNotStandInForKeepersThatAreOnlyCutOff(t *testing.T) {
+	s := newScene(t, 6)
+	s.loseKeepers(1)
+	for _, cell := range s.Bundle.Roster.Keepers(s.name)[1:] {
+		for _, r := range s.Cell(s.Bundle.Roster.Cells[cell].Name) {
+			s.Sever(r, sim.OtherCells(s.Network, r)...)
+		}
+	}
+	s.Run(5 * time.Minute)
+	if s.republishLast(s.NewDesk("empty", s.Enroller)) == nil || !s.home()[0].Status().LacksCards {
+		t.Error("an empty ledger stood in for the keepers")
+	}
+}
+
+func TestAnEnrollerIsNotDroppedTogetherWithTheCellOfItsDevices(t *testing.T) {
+	s := newScene(t, 1)
+	s.changeEnroller(true)
+	for i := 0; len(s.Bundle.Roster.Cells) == 1; i++ {
+		trial := roster.Roster{Cells: []roster.Cell{{Name: "c1"}, {Name: fmt.Sprint("empty", i)}}}
+		if !slices.ContainsFunc(s.Devices, func(d *sim.Device) bool { return trial.Home(d.Identity.Name) == 1 }) {
+			s.AddCell(trial.Cells[1].Name)
+		}
+	}
+	s.Publish()
+	s.Run(sim.Soon)
+	next := rostertest.Next(s.Bundle, s.Time())
+	next.Cells, next.RetiredEnrollers = next.Cells[1:], nil
+	s.here.Do(func(j *sim.Job) {
+		if desk.CheckEnrollers(t.Context(), j, s.Bundle, s.Bundle.Roster, &next) == nil {
+			t.Error("an enroller that nobody has adopted from may be dropped")
+		}
+	})
 }

@@ -9,7 +9,6 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/holder"
-	"tideline.example/driftwood/roster"
 )
 
 // This file keeps a revocation alive even if its name's whole cell is lost.
@@ -52,14 +51,14 @@ func (c *command) confirmEverywhere(ending map[string][]*card.Card) error {
 	})
 }
 
-var errNoWitness = errors.New("no cell that answers has caught up with the revocations")
+var errNoWitness = errors.New("the relays that answer cannot give each other every record")
 
 // ErrOtherDesks reports relays that had lost their records, and now have this desk's.
 var ErrOtherDesks = errors.New("the relays had lost their records. They now have this desk's, and deliver NOTHING yet (or, beside a sound cell, only cannot say who is enrolled), since another desk or a copy of this one may have revoked more. " +
 	"Run driftwood-ops republish at each of those that is left. Then, or if there is none, run it with --last-desk")
 
-// refillNetwork makes the desk the witness that new stores need, if no cell has two relays whose records
-// are complete. The ledger may be stale, so it is the last resort: it waits for any cell or removed relay that may know
+// refillNetwork makes the desk the witness that new stores need, if the relays cannot fill
+// each other. The ledger may be stale, so it is the last resort: it waits for any cell or removed relay that may know
 // more, adds whatever the relays still have, and refills only cells whose three relays all answered. Only the
 // operator knows whether the folder has copies, so the relays are told to deliver only on her word that this is the last.
 func (c *command) refillNetwork() error {
@@ -71,11 +70,11 @@ func (c *command) refillNetwork() error {
 		return errands
 	}
 	states := c.visit(everywhere(errand{names: []string{}}))
-	if states.hasWitness() && !c.fillsItself(states) {
+	if states.hasWitness() && states.isCatchingUp() {
 		c.look(everywhere(errand{names: []string{}})) // several new cells may still be copying
 		states = c.last
 	}
-	if c.fillsItself(states) {
+	if states.fillsItself() {
 		return nil
 	}
 	if !slices.ContainsFunc(slices.Collect(maps.Values(states.answered)), seats.quorate) {
@@ -95,7 +94,8 @@ func (c *command) refillNetwork() error {
 	read := c.visit(everywhere(errand{}))
 	refills := make(map[int]*errand)
 	for cell := range c.roster.Cells {
-		refills[cell] = &errand{names: []string{}, all: c.LastDesk}
+		// While any cell knows who is revoked, a relay that does not must hear it from there.
+		refills[cell] = &errand{names: []string{}, all: c.LastDesk && (!read.hasWitness() || read.informed[cell] == allSeats)}
 	}
 	for _, name := range c.everyName() {
 		records := slices.Clone(c.learned[name])
@@ -115,7 +115,7 @@ func (c *command) refillNetwork() error {
 	maps.DeleteFunc(refills, func(cell int, _ *errand) bool { return read.answered[cell] != allSeats })
 	given := c.visit(refills)
 	c.look(everywhere(errand{names: []string{}}))
-	if c.fillsItself(c.last) {
+	if c.last.fillsItself() {
 		return nil
 	}
 	for cell, seated := range c.roster.Cells {
@@ -130,17 +130,26 @@ func (c *command) refillNetwork() error {
 }
 
 func (s *sight) hasWitness() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(s.complete)), seats.quorate)
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.informed)), seats.quorate)
 }
 
-// fillsItself reports whether the cells that lack records can get them all from other cells.
-func (c *command) fillsItself(s *sight) bool {
-	short, waiting := 0, false
-	for cell := range c.roster.Cells {
-		if !s.complete[cell].quorate() {
-			short++
-			waiting = waiting || s.answered[cell].quorate()
+// isCatchingUp reports whether some cell is short only for relays that are catching up.
+func (s *sight) isCatchingUp() bool {
+	for cell, answered := range s.answered {
+		if answered.quorate() && !s.complete[cell].quorate() {
+			return true
 		}
 	}
-	return s.hasWitness() && (short < roster.KeepingCells || !waiting)
+	return false
+}
+
+// fillsItself reports whether the relays need no desk: some cell can tell the others who is revoked, and none that knows
+// that still lacks first cards. Only a relay knows which cells it needs those from, so the desk goes by what each says.
+func (s *sight) fillsItself() bool {
+	for cell, informed := range s.informed {
+		if informed.quorate() && !s.complete[cell].quorate() {
+			return false
+		}
+	}
+	return s.hasWitness()
 }

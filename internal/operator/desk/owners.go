@@ -25,6 +25,9 @@ const (
 // ErrNoOwners reports a cell of which fewer than two relays answered.
 var ErrNoOwners = errors.New("fewer than two relays answered")
 
+// ErrNewerRoster reports a relay that says so. The command may succeed under that roster.
+var ErrNewerRoster = errors.New("a roster was published meanwhile")
+
 var errCatchingUp = errors.New("it is still copying the records of other relays. If the network has no relay that has them, run driftwood-ops republish")
 
 var errStranger = errors.New("your own last roster does not seat it, so its word does not count. If your officers signed the live roster, accept it with driftwood-ops status --accept")
@@ -40,7 +43,8 @@ func (s seats) quorate() bool { return bits.OnesCount8(uint8(s)) >= quorum }
 type sight struct {
 	shown    map[int]map[wire.Signature]seats // by cell
 	answered map[int]seats
-	complete map[int]seats // of those, the ones that had caught up
+	informed map[int]seats // of those, the ones that knew who is revoked
+	complete map[int]seats // and of those, the ones that had their names' first cards too
 	failure  map[int]error // of one relay
 }
 
@@ -63,7 +67,7 @@ type errand struct {
 
 // visit runs errands, by cell. It adds each good record that it is shown to c.learned.
 func (c *command) visit(errands map[int]*errand) *sight {
-	s := &sight{shown: make(map[int]map[wire.Signature]seats), answered: make(map[int]seats), complete: make(map[int]seats), failure: make(map[int]error)}
+	s := &sight{shown: make(map[int]map[wire.Signature]seats), answered: make(map[int]seats), informed: make(map[int]seats), complete: make(map[int]seats), failure: make(map[int]error)}
 	c.done, c.total = 0, 0
 	for cell, e := range errands {
 		s.shown[cell] = make(map[wire.Signature]seats, len(e.names))
@@ -101,7 +105,7 @@ func (c *command) visitSeats(s *sight, errands map[int]*errand, which func(cell 
 	}
 	errs := c.relays.Visit(c.ctx, c.bundle, relays, func(i int, ask Ask) error {
 		cell, seat := place(i)
-		v := &visit{command: c, ask: ask, complete: true}
+		v := &visit{command: c, ask: ask, informed: true, complete: true}
 		if err := v.run(relays[i].Key, errands[cell]); err != nil {
 			return err
 		}
@@ -111,6 +115,9 @@ func (c *command) visitSeats(s *sight, errands map[int]*errand, which func(cell 
 			s.shown[cell][sig] |= seat
 		}
 		s.answered[cell] |= seat
+		if v.informed {
+			s.informed[cell] |= seat
+		}
 		if !v.complete {
 			return errCatchingUp
 		}
@@ -121,8 +128,8 @@ func (c *command) visitSeats(s *sight, errands map[int]*errand, which func(cell 
 		return nil
 	})
 	for i, err := range errs {
-		if cell, _ := place(i); err != nil {
-			s.failure[cell] = fmt.Errorf("%w in %s (%s: %v)", ErrNoOwners, c.roster.Cells[cell].Name, relays[i].Name, err)
+		if cell, _ := place(i); err != nil && !errors.Is(s.failure[cell], ErrNewerRoster) {
+			s.failure[cell] = fmt.Errorf("%w in %s (%s: %w)", ErrNoOwners, c.roster.Cells[cell].Name, relays[i].Name, err)
 		}
 	}
 }
@@ -131,6 +138,7 @@ func (c *command) visitSeats(s *sight, errands map[int]*errand, which func(cell 
 type visit struct {
 	*command
 	ask      Ask
+	informed bool
 	complete bool
 	shown    []wire.Signature
 }
@@ -142,10 +150,14 @@ func (v *visit) request(give []wire.Frame, request *wire.RecordsRequest) (*wire.
 	if err != nil {
 		return nil, err
 	}
+	if answer.Version > v.roster.Version {
+		return nil, fmt.Errorf("%w: it holds roster %d, and this command began under %d", ErrNewerRoster, answer.Version, v.roster.Version)
+	}
 	if answer.Version != v.roster.Version {
 		return nil, fmt.Errorf("it holds roster %d, and this command began under %d", answer.Version, v.roster.Version)
 	}
-	v.complete = v.complete && answer.Complete && !answer.LacksCards
+	v.informed = v.informed && answer.Complete
+	v.complete = v.complete && v.informed && !answer.LacksCards
 	return answer, nil
 }
 

@@ -3,6 +3,7 @@ package desk
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tideline.example/driftwood/internal/protocol/card"
@@ -104,7 +105,7 @@ func notStored(cause error) error {
 	if cause == nil {
 		cause = errors.New("its relays answer, and do not take it. They keep only so many records of one enroller: if you have not signed a great many, its key is stolen, so replace every enroller")
 	}
-	return fmt.Errorf("%w: %v", ErrNotStored, cause)
+	return fmt.Errorf("%w: %w", ErrNotStored, cause)
 }
 
 func absent(cell roster.Cell, there seats) (names []string) {
@@ -114,6 +115,37 @@ func absent(cell roster.Cell, there seats) (names []string) {
 		}
 	}
 	return names
+}
+
+// leaveWithKeepers gives the first cards that their owners have stored to their other keepers, and fails each name of which
+// a keeper does not show it at two relays. A new store takes any keeper's silence to mean that a name has no card, so a device
+// that got its pass sooner could be forgotten with its home cell, and never be revoked.
+func (c *command) leaveWithKeepers() {
+	errands, owed := make(map[int]*errand), make(map[string][]*card.Card)
+	for _, name := range c.names {
+		records := c.entries[name].read(c.roster).Records()
+		if c.results[name].Err != nil || slices.ContainsFunc(records, endsSomething) {
+			continue
+		}
+		owed[name] = records
+		for _, cell := range c.roster.Keepers(name)[1:] {
+			if errands[cell] == nil {
+				errands[cell] = new(errand)
+			}
+			errands[cell].give, errands[cell].names = append(errands[cell].give, records...), append(errands[cell].names, name)
+		}
+	}
+	if len(errands) == 0 {
+		return
+	}
+	s := c.visit(errands)
+	for _, cell := range slices.Sorted(maps.Keys(errands)) {
+		for _, name := range errands[cell].names {
+			if !s.showing(cell, owed[name]).quorate() {
+				c.results[name].Err = fmt.Errorf("%w. Cell %s must keep a copy of its card", notStored(s.failure[cell]), c.roster.Cells[cell].Name)
+			}
+		}
+	}
 }
 
 // forOwnersOnly reports whether a record is a first card or a notice. Owners pass those to whoever needs them.

@@ -107,11 +107,7 @@ func (c *command) shownAtHome(record *card.Card) seats {
 func (c *command) look(errands map[int]*errand) {
 	for try := 1; ; try++ {
 		c.last = c.visit(errands)
-		waiting := false
-		for cell := range errands {
-			waiting = waiting || c.last.answered[cell].quorate() && !c.last.complete[cell].quorate()
-		}
-		if !waiting || try == catchUpTries || c.ctx.Err() != nil {
+		if !c.last.isCatchingUp() || try == catchUpTries || c.ctx.Err() != nil {
 			return
 		}
 		c.Sleep(min(firstPause<<try, longestPause))

@@ -96,6 +96,7 @@ func (d *Desk) Redeem(ctx context.Context, b *roster.Bundle, payloads [][]byte) 
 	if err != nil {
 		return nil, nil, err
 	}
+	c.leaveWithKeepers()
 	c.answer(redemptions, callers)
 	return redemptions, c.storedEnds(), nil
 }

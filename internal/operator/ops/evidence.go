@@ -83,7 +83,7 @@ func (c Client) CountEvidence(ctx context.Context, b *roster.Bundle, removed []r
 func (c Client) exposures(census *Census, removed []roster.Removed) *Evidence {
 	burn := removed[0]
 	sure, possible := c.Memory.cellsBefore(census.Bundle, burn)
-	exposed, enrolled := exposure(sure, possible, burn), census.enrolledBefore(burn.Version)
+	exposed, enrolled := exposure(sure, possible, burn), census.enrolledBefore(burn.Version, slices.Concat(sure, possible))
 	e := &Evidence{Removed: removed}
 	for _, d := range census.Everyone() {
 		found := DeviceEvidence{Device: d, Exposure: exposed(d.Name)}
@@ -99,7 +99,10 @@ func (c Client) exposures(census *Census, removed []roster.Removed) *Evidence {
 
 // enrolledBefore tells whether a name is older than a roster. Only a relay that had some name before
 // that roster can say that another came later, and it takes two, since a liar would hide whom it exposed.
-func (c *Census) enrolledBefore(version uint64) func(Device) (before, known bool) {
+// Their cell must have been one of the name's keepers among all that there may have been then. Any other gets an old card
+// only when it becomes one.
+func (c *Census) enrolledBefore(version uint64, cells []string) func(Device) (before, known bool) {
+	then := withCells(slices.Compact(slices.Sorted(slices.Values(cells))))
 	wasThere := make(map[int]bool)
 	for _, arrivals := range c.arrivals {
 		for _, a := range arrivals {
@@ -114,6 +117,7 @@ func (c *Census) enrolledBefore(version uint64) func(Device) (before, known bool
 				witnesses++
 			}
 		}
-		return before, before || witnesses >= quorum
+		kept := slices.ContainsFunc(then.Keepers(d.Name), func(cell int) bool { return then.Cells[cell].Name == d.Cell })
+		return before, before || (kept && witnesses >= quorum)
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"tideline.example/driftwood/roster"
 )
 
 const (
@@ -149,10 +147,9 @@ func (s *Survey) cuts() (warnings []string) {
 	return warnings
 }
 
-// LackingCards warns if so many cells lack their first cards, or are down, that the others cannot supply them.
+// LackingCards warns of the cells that say that they lack first cards. They may be waiting for cells that the roster no longer lists.
 func (s *Survey) LackingCards() []string {
 	var waiting []string
-	short := 0
 	for i, cell := range s.Cells {
 		lacking, stocked := 0, 0
 		for _, r := range s.Seats(i) {
@@ -163,14 +160,11 @@ func (s *Survey) LackingCards() []string {
 				lacking++
 			}
 		}
-		if stocked < quorum {
-			short++
-		}
 		if lacking > stocked {
 			waiting = append(waiting, cell.Name)
 		}
 	}
-	if waiting == nil || short < roster.KeepingCells {
+	if waiting == nil {
 		return nil
 	}
 	return []string{fmt.Sprintf("the relays of %s deliver mail, and cannot yet say who is enrolled: if that lasts, bring back the relays that are down or, "+

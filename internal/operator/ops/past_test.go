@@ -2,6 +2,7 @@ package ops_test
 
 import (
 	"crypto/rand"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -53,7 +54,7 @@ func TestEvidenceGuessesAtNoCellThatCameAndWent(t *testing.T) {
 	publishCards(t, c, n, n.Issue(opstest.Identity(name))...)
 	publish(t, c, n.Burn("c01-a"))
 	watchUntil(t, c, n.Bundle, (*ops.Survey).Settled)
-	publish(t, c, n.Sign(retireSecondCell(n)))
+	publish(t, c, n.Sign(keepFirstCell(n)))
 	watchUntil(t, c, n.Bundle, (*ops.Survey).Settled)
 
 	for memory, want := range map[*ops.Memory]ops.Exposure{c.Memory: ops.NotExposed, nil: ops.MaybeExposed} {
@@ -64,10 +65,34 @@ func TestEvidenceGuessesAtNoCellThatCameAndWent(t *testing.T) {
 	}
 }
 
-func retireSecondCell(n *opstest.Network) func(*roster.Roster) {
+func TestEvidenceClearsNoMailboxWhoseKeepersHaveAllBeenRetired(t *testing.T) {
+	n, c := start(t, 4)
+	named := func(fits func(keepers []int) bool) string {
+		for i := 0; ; i++ {
+			if name := fmt.Sprint("n", i); fits(n.Bundle.Roster.Keepers(name)) {
+				return name
+			}
+		}
+	}
+	exposed := named(func(keepers []int) bool { return keepers[0] == 1 && !slices.Contains(keepers, 0) })
+	publishCards(t, c, n, n.Issue(opstest.Identity(exposed), opstest.Identity(named(func(keepers []int) bool { return keepers[0] == 0 })))...)
+	publish(t, c, n.Burn("c02-a"))
+	watchUntil(t, c, n.Bundle, (*ops.Survey).Settled)
+	publish(t, c, n.Sign(keepFirstCell(n)))
+	watchUntil(t, c, n.Bundle, func(s *ops.Survey) bool { return s.Relay("c02-b").SafeToDestroy })
+
+	got := devicetest.Must(c.Evidence(t.Context(), n.Bundle, n.Bundle.Roster.Removed[:1])).Devices
+	if !slices.ContainsFunc(got, func(d ops.DeviceEvidence) bool { return d.Name == exposed && d.Exposure != ops.NotExposed }) {
+		t.Errorf("the evidence is %+v", got)
+	}
+}
+
+func keepFirstCell(n *opstest.Network) func(*roster.Roster) {
 	return func(r *roster.Roster) {
-		for _, relay := range r.Cells[1].Relays {
-			r.Removed = append(r.Removed, roster.Removed{Relay: relay, Cell: "c02", Version: n.Bundle.Roster.Version + 1, At: r.Issued, Awaited: true})
+		for _, cell := range r.Cells[1:] {
+			for _, relay := range cell.Relays {
+				r.Removed = append(r.Removed, roster.Removed{Relay: relay, Cell: cell.Name, Version: n.Bundle.Roster.Version + 1, At: r.Issued, Awaited: true})
+			}
 		}
 		r.Cells = r.Cells[:1]
 	}

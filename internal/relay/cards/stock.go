@@ -105,8 +105,10 @@ func (d *Directory) setStock(next stock) {
 
 func (d *Directory) lacksNoFirstCard() bool {
 	switch {
-	case d.suppliers.desk, d.stock.stocked && len(d.suppliers.retired) == 0:
+	case d.stock.stocked && len(d.suppliers.retired) == 0:
 		return true
+	case d.suppliers.desk && len(without(d.silentCells(), []string{d.node.CellName()})) == 0:
+		return true // a desk's ledger may be stale, so it stands in only for cells that are gone
 	case d.stock.stocked:
 		others := without(d.unheard(d.stock.cells, vouches), []string{d.node.CellName()})
 		return len(others) < roster.KeepingCells || d.heardAKeeperOfEach(d.placed.cells)
@@ -128,8 +130,7 @@ func vouches(f *wire.FirstCardsOffered, cells []string) bool {
 func (d *Directory) suppliedBy(cells []string) bool {
 	eachHasAll := max(len(cells), len(d.placed.cells)) <= roster.KeepingCells
 	// A name that was enrolled since may have only keepers that are not among those cells.
-	silent := d.unheard(d.placed.cells, func(*wire.FirstCardsOffered, []string) bool { return true })
-	othersCount := eachHasAll || (d.heardAKeeperOfEach(cells) && len(silent) < roster.KeepingCells)
+	othersCount := eachHasAll || (d.heardAKeeperOfEach(cells) && len(d.silentCells()) < roster.KeepingCells)
 	w := witnesses{offers: make(map[roster.Key]wire.RecordsOffered)}
 	for key, f := range d.suppliers.offers {
 		behind := len(f.Retired) > 0
@@ -137,6 +138,11 @@ func (d *Directory) suppliedBy(cells []string) bool {
 		w.offers[key] = wire.RecordsOffered{Complete: counts && vouches(f, cells), Lost: f.Lost || behind}
 	}
 	return w.suffice(d.node.Roster(), d.node.Cell(), d.HasLostAStore())
+}
+
+// silentCells lists the seated cells of which no two relays have made any offer.
+func (d *Directory) silentCells() []string {
+	return d.unheard(d.placed.cells, func(*wire.FirstCardsOffered, []string) bool { return true })
 }
 
 // unheard lists those of some cells of which no two relays have made an offer that counts. Removed relays speak only for a cell that is retired.
