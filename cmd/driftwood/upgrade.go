@@ -135,10 +135,8 @@ func (c *upgradeCommand) readOutline() error {
 const holderPatience = 10 * time.Second
 
 func holderIsUpgraded(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, holderPatience)
-	defer cancel()
-	status, err := localapi.One[localapi.Status](ctx, share.Client(), http.MethodGet, "/v1/status", nil)
-	return err == nil && status.Protocol > 0
+	upgraded, _ := share.HolderIsUpgraded(ctx)
+	return upgraded
 }
 
 func askHolder(ctx context.Context) (changeover.Device, error) {

@@ -1,6 +1,6 @@
 # `merge` succeeds on a copy that lacks its store
 
-Open. `cases/bug-ops-merge-takes-a-copy-without-its-store` shows it.
+`cases/bug-ops-merge-takes-a-copy-without-its-store` shows it.
 
 **Who found it.** An independent test of `merge`.
 
@@ -10,3 +10,9 @@ text that only it held.
 
 **Cause.** `Folder.Merge` in `relay/storedir/merge.go` fails only if it finds neither a store nor attachments. It
 ignores the empty `store` folder, and the copy's `stores.toml`, which names that store.
+
+**Fix.** `merge` exits with 1 for a data folder or a relay's folder that has no store, or not the one that its note names.
+
+**Cost.** To merge attachments alone, name their folder or pass `--whole`.
+
+**Test.** `TestAMergeFailsForACopyThatBrokeOffBeforeItsStore`.

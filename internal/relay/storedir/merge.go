@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"tideline.example/driftwood/internal/platform/kv/pebblekv"
 	"tideline.example/driftwood/internal/relay/blobstore"
 )
@@ -40,6 +42,9 @@ func (f *Folder) Merge(ctx context.Context, root string, trusted bool) (outcomes
 		return nil, fmt.Errorf("%s holds no store and no attachments", root)
 	}
 	var failures []error
+	if !trusted && !isSame(root, f.Dir) && !slices.Contains(folders, root) && lacksItsStore(root, stores) {
+		failures = append(failures, fmt.Errorf("%s lacks the relay's store, and the rest is merged: finish copying it and merge it again or, if you know that it is whole, pass --whole", root))
+	}
 	for _, store := range stores {
 		from := filepath.Join(root, store)
 		if isSame(from, f.path(f.note.Store)) {
@@ -68,6 +73,14 @@ func (f *Folder) Merge(ctx context.Context, root string, trusted bool) (outcomes
 		f.TakeRoster(rosterIn(filepath.Join(root, place)))
 	}
 	return outcomes, errors.Join(failures...)
+}
+
+// lacksItsStore reports a data folder or a relay's folder that has no store, or not the one that its note names.
+func lacksItsStore(root string, stores []string) bool {
+	var theirs note
+	data, _ := os.ReadFile(filepath.Join(root, noteFile))
+	toml.Unmarshal(data, &theirs) // a note that is missing or damaged names nothing
+	return len(stores) == 0 || theirs.Store != "" && !slices.Contains(stores, theirs.Store)
 }
 
 func (f *Folder) blobFoldersUnder(root string) []string {

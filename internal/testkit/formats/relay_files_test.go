@@ -64,3 +64,15 @@ func TestAnUpgradeWaitsAtAnEmptyFolderWhereItsAttachmentsShouldBe(t *testing.T) 
 		dt.Check(errors.Join(os.Remove(mountPoint), os.Rename(s.path("volume"), mountPoint), upgrade()))
 	})
 }
+
+func TestAMergeFailsForACopyThatBrokeOffBeforeItsStore(t *testing.T) {
+	eachSiteWithATeam(t, func(s *site) {
+		dt.Check(errors.Join(os.CopyFS(s.path("copy"), os.DirFS(s.path("c01-a"))), os.RemoveAll(s.path("copy/data/store"))))
+		for path, whole := range map[string]bool{"copy": false, "copy/data": false, "copy/data/blobs": true} {
+			_, err := daemon.Merge(s.Context(), daemon.Config{Dir: s.path("c01-a"), Clock: s.clock}, []string{s.path(path)}, false)
+			if (err == nil) != whole {
+				s.Errorf("%s gives %v", path, err)
+			}
+		}
+	})
+}
