@@ -39,3 +39,28 @@ func TestReplayedClaimsGiveWayToTheirSendersNewMail(t *testing.T) {
 	n.Run(sim.Soon)
 	n.AwaitSaved(minute, from.SendFile(to, sim.PhotoSize))
 }
+
+func TestFilesThatArePutOffStopNoText(t *testing.T) {
+	const quota = 600_000
+	for _, limits := range []relay.Limits{{SenderBytes: quota}, {MailboxBytes: 4 * quota}} {
+		n, from, to := sim.Script(t, sim.Config{Cells: 2, Limits: limits})
+		to.SetFetchLimit(1)
+		n.AwaitSaved(minute, from.SendFile(to, quota))
+		to.Kill()
+		n.AwaitSaved(minute, from.Send(to, 5000), from.Send(to, quota/2), from.Send(to, 100))
+	}
+}
+
+func TestLongTextsHaveAQuotaThatANewOwnerKeepsApartToo(t *testing.T) {
+	const quota = 600_000
+	n, from, to := sim.Script(t, sim.Config{Cells: 2, Limits: relay.Limits{SenderBytes: quota}})
+	to.Kill()
+	n.AwaitSaved(minute, from.Send(to, quota))
+	from.Kill()
+	n.ReplaceCell(to.Home()[0].Cell)
+	n.Publish()
+	sim.AwaitSettled(n)
+	from.Start()
+	n.AwaitSaved(2*minute, from.SendFile(to, quota/2))
+	sim.AwaitReason(n, wire.SenderQuota, from.Send(to, quota/2))
+}

@@ -114,3 +114,21 @@ func TestAFloodOfFetchesQueuesNoWork(t *testing.T) {
 	away.Heal()
 	sim.AwaitFiles(n, minute, photo)
 }
+
+func TestFullRelaysDeleteTheFilesThatHaveBeenFetched(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2, Limits: relay.Limits{DiskReserve: smallReserve}})
+	to.Kill()
+	film := from.SendFile(to, 1_500_000)
+	n.AwaitSaved(minute, film)
+	n.Run(sim.Soon)
+	for _, r := range to.Home() {
+		r.Disk.Capacity = r.Disk.Used() + smallReserve/32
+	}
+	to.Start()
+	sim.AwaitFiles(n, minute, film)
+	sim.AwaitDelivered(n, film)
+	sim.AwaitDelivered(n, from.Send(to, 100))
+	n.Await("the owners to delete it", minute, func() bool {
+		return !slices.ContainsFunc(to.Home(), func(r *sim.Relay) bool { return r.BlobBytes() > 0 })
+	})
+}

@@ -80,7 +80,7 @@ func (o *Outbox) Claims(name string) (open []*wire.OfferClaim) {
 	for _, m := range s.enclosed {
 		for _, c := range m.claims {
 			if c.open() && m.left && m.stage > written {
-				open = append(open, &wire.OfferClaim{Claim: *o.claimer.termsOf(c), Ack: m.ack})
+				open = append(open, &wire.OfferClaim{Claim: *o.claimer.termsOf(c), Ack: m.ack, Body: c == m.body()})
 			}
 		}
 	}

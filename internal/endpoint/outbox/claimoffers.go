@@ -138,7 +138,7 @@ func (x *claimer) offer(c *claim, p *links.Path) (cost int) {
 
 func (x *claimer) frameFor(c *claim) *wire.OfferClaim {
 	c.showedAck = c.message.ack != nil
-	return &wire.OfferClaim{Claim: *x.termsOf(c), Nonce: c.nonce, Ack: c.message.ack}
+	return &wire.OfferClaim{Claim: *x.termsOf(c), Nonce: c.nonce, Ack: c.message.ack, Body: c == c.message.body()}
 }
 
 // hurry offers again, at once, the claims for which a wait has become pointless.

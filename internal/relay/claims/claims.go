@@ -81,6 +81,7 @@ type row struct {
 	wire.Claim
 	held       bool
 	short      bool // it was held, and its file has failed
+	body       bool // its blob is said to be a text, and no attachment
 	sender     roster.Key
 	offeredAt  time.Time // or when it fell short
 	orphanedAt time.Time // when it was found to have neither its message's letter nor that ack, or zero
@@ -88,7 +89,7 @@ type row struct {
 
 func (r *row) Code(c *wire.Coder) {
 	r.Claim.Code(c)
-	c.Flags(&r.held, &r.short)
+	c.Flags(&r.held, &r.short, &r.body)
 	c.Fixed(r.sender[:])
 	c.Time(&r.offeredAt)
 	c.Time(&r.orphanedAt)

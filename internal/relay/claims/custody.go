@@ -161,7 +161,7 @@ func (x *courier) sendManifest() {
 		if x.debts[c] == nil {
 			continue
 		}
-		item := wire.HandedClaim{Claim: c.Claim}
+		item := wire.HandedClaim{Claim: c.Claim, Body: c.body}
 		signers.Add(t.Mail.SenderCard(c.Route.From, c.Route.FromKey))
 		// A letter that still waits comes with the rounds of mail. An ack may not have come yet.
 		if x.debts[c].lacksLetter {

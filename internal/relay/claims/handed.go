@@ -67,7 +67,7 @@ func (t *Table) takeHanded(h handed) wire.ClaimHolding {
 	if h.sender == nil || !t.Node.Owns(h.Claim.Route.To) {
 		return wire.ClaimHolding{State: wire.ClaimRefused}
 	}
-	c := t.lookUp(&h.Claim, h.sender.Key)
+	c := t.lookUp(&h.Claim, h.sender.Key, h.Body)
 	if h.ackSigned && c.isMessageAck(&h.Ack.Answer) {
 		t.takeAck(c, &h.Ack.Answer, mailbox.HandedBy(h.Ack, h.from.Link().Peer()))
 	}

@@ -30,17 +30,17 @@ func (t *Table) TakeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 }
 
 // lookUp returns the table's claim with some terms, or else a new one that is not admitted.
-func (t *Table) lookUp(terms *wire.Claim, sender roster.Key) *claim {
+func (t *Table) lookUp(terms *wire.Claim, sender roster.Key, body bool) *claim {
 	c := newClaim(terms, sender)
 	if known := t.claims[c.ref]; known != nil {
 		return known
 	}
-	c.message = t.findMessage(c)
+	c.message, c.body = t.findMessage(c), body
 	return c
 }
 
 func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClaim) *claim {
-	c, sender := t.lookUp(&f.Claim, device), t.Cards.Check(f.Card)
+	c, sender := t.lookUp(&f.Claim, device, f.Body), t.Cards.Check(f.Card)
 	refused := t.mayUpload(from, c, sender)
 	if refused == wire.None {
 		c.heardFrom(from)

@@ -9,7 +9,8 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// Blobs have quotas of the same size as letters', and apart from them, so no photo keeps a text out.
+// Blobs have quotas of the same size as letters', and apart from them, so no photo keeps a text out. For the same
+// reason the bodies of long texts have a third set. Only its sender knows which a blob is, and by lying gets twice the room.
 // A claim is charged in full when it is admitted, and fits while a quota is not yet reached. Past that,
 // as for letters, each pair still has an equal share. So mail for people who never return locks nobody out.
 
@@ -24,8 +25,8 @@ const (
 
 type quotas struct {
 	limits     mailbox.Limits
-	senders    map[roster.Key]*account
-	mailboxes  map[mailbox.Address]int64
+	senders    map[payer]*account
+	mailboxes  map[payee]int64
 	shares     map[pair]int64
 	pairClaims map[pair]int64
 }
@@ -40,18 +41,31 @@ type account struct {
 	weedAt    time.Duration // the earliest for the next weeding
 }
 
-type pair struct {
-	from roster.Key
-	to   mailbox.Address
-}
+// A payer is a sender of attachments, or of bodies. A payee is a recipient of either.
+type (
+	payer struct {
+		key    roster.Key
+		bodies bool
+	}
+	payee struct {
+		address mailbox.Address
+		bodies  bool
+	}
+	pair struct {
+		from payer
+		to   payee
+	}
+)
+
+func (c *claim) payer() payer { return payer{c.sender, c.body} }
 
 func newQuotas(limits mailbox.Limits) quotas {
-	return quotas{limits, make(map[roster.Key]*account), make(map[mailbox.Address]int64), make(map[pair]int64), make(map[pair]int64)}
+	return quotas{limits, make(map[payer]*account), make(map[payee]int64), make(map[pair]int64), make(map[pair]int64)}
 }
 
-func pairOf(c *claim) pair { return pair{c.sender, c.to()} }
+func pairOf(c *claim) pair { return pair{c.payer(), payee{c.to(), c.body}} }
 
-func (q *quotas) accountOf(sender roster.Key) *account {
+func (q *quotas) accountOf(sender payer) *account {
 	a := q.senders[sender]
 	if a == nil {
 		a = &account{blobs: make(map[wire.Blob]int), lentBlobs: make(map[wire.Blob]int)}
@@ -60,15 +74,15 @@ func (q *quotas) accountOf(sender roster.Key) *account {
 	return a
 }
 
-func (q *quotas) tidy(sender roster.Key) {
+func (q *quotas) tidy(sender payer) {
 	if a := q.senders[sender]; a.claims == 0 && a.lent == 0 {
 		delete(q.senders, sender)
 	}
 }
 
 func (t *Table) roomFor(c *claim, factor int64) wire.Reason {
-	a, p := t.accountOf(c.sender), pairOf(c)
-	defer t.tidy(c.sender)
+	a, p := t.accountOf(c.payer()), pairOf(c)
+	defer t.tidy(c.payer())
 	// A key that no card bears has no share, since anyone can make up any number of those.
 	enrolled, names := t.Cards.View(c.Route.To).Holds(c.Route.ToKey), int64(max(t.Cards.Count(), 1))
 	inCell := max(names/int64(len(t.Node.Roster().Cells)), 1)
@@ -92,7 +106,7 @@ func (t *Table) roomFor(c *claim, factor int64) wire.Reason {
 // weed makes room for a claim whose letter is here. It drops its sender's claims that have neither a letter nor
 // a blob that is coming. A liar can replay those for mail that was delivered, and no ack would ever end them.
 func (t *Table) weed(c *claim) {
-	a, now := t.senders[c.sender], t.Node.Host.Now()
+	a, now := t.senders[c.payer()], t.Node.Host.Now()
 	if a == nil || now < a.weedAt || c.message == absent {
 		return
 	}
@@ -114,7 +128,7 @@ func (q *quotas) charge(c *claim, counted bool) {
 	if !counted {
 		sign = -1
 	}
-	a, p, bytes := q.accountOf(c.sender), pairOf(c), int64(sign)*max(c.Blob.Size, leastCharge)
+	a, p, bytes := q.accountOf(c.payer()), pairOf(c), int64(sign)*max(c.Blob.Size, leastCharge)
 	a.claims += sign
 	named := a.blobs[c.Blob] > 0
 	addTo(a.blobs, c.Blob, sign)
@@ -124,7 +138,7 @@ func (q *quotas) charge(c *claim, counted bool) {
 	addTo(q.mailboxes, p.to, bytes)
 	addTo(q.shares, p, bytes)
 	addTo(q.pairClaims, p, int64(sign))
-	q.tidy(c.sender)
+	q.tidy(c.payer())
 }
 
 func addTo[K comparable, V int | int64](totals map[K]V, key K, amount V) {
@@ -140,7 +154,7 @@ func addTo[K comparable, V int | int64](totals map[K]V, key K, amount V) {
 // or a liar could fill the room for good with a claim for someone who then leaves.
 
 func (t *Table) mayLend(c *claim) bool {
-	a := t.senders[c.sender]
+	a := t.senders[c.payer()]
 	return t.isAskedFor(c) && (a == nil || (a.lent < senderClaims && a.loanCovers(c.Blob)))
 }
 
@@ -153,17 +167,17 @@ func (a *account) loanCovers(b wire.Blob) bool {
 }
 
 func (q *quotas) lend(c *claim) {
-	a := q.accountOf(c.sender)
+	a := q.accountOf(c.payer())
 	c.lent, a.lent = true, a.lent+1
 	addTo(a.lentBlobs, c.Blob, 1)
 }
 
 func (q *quotas) endLoan(c *claim) {
 	if c.lent {
-		a := q.accountOf(c.sender)
+		a := q.accountOf(c.payer())
 		c.lent, a.lent = false, a.lent-1
 		addTo(a.lentBlobs, c.Blob, -1)
-		q.tidy(c.sender)
+		q.tidy(c.payer())
 	}
 }
 

@@ -73,7 +73,7 @@ func (s *Store) TakeAnswer(a *wire.Answer, came Arrival) Taken {
 	switch {
 	case !changed:
 	case k.Under == Pinned && !needed && (book.floods(a) || a.Serial <= s.newestSerial(book, a.ToKey)):
-	case old == nil && !frees && !needed && !s.roomForAnswer():
+	case old == nil && !frees && !needed && !s.roomForAnswer() && !s.endsClaim(a):
 		taken.Refused = wire.DiskFull
 	default:
 		s.keep(book, &k, old == nil)
@@ -107,6 +107,11 @@ func (s *Store) apply(a *wire.Answer, date wire.Date) {
 		again := *a
 		s.node.Host.After(walkPause, func() { s.apply(&again, date) })
 	}
+}
+
+// endsClaim reports whether an answer is one of the two that a claim waits for. Those free a blob, so they always have room.
+func (s *Store) endsClaim(a *wire.Answer) bool {
+	return a.Kind != wire.Refused && s.pins.PinsAck(Address{a.To, a.ToKey}, a.From, a.Ref.ID)
 }
 
 // outranksAll reports whether an answer is its key's newest, and counts.
