@@ -127,3 +127,8 @@ sealed before an ack had reached the sender, which then asks for a new grant. It
 
 `TestAFileThatShowsAsLostPassesAFullQuota` made a phone give a file up by booting it with a fast clock, which is [the fault L6](bugs/a-fast-clock-at-boot-erased-timed-mail.md).
 Its home relays' clocks now move by the same three days. What it asserts is unchanged.
+
+## `bug-known-new-phone-loses-mail-that-its-backup-could-open`
+
+Its opening asks that `use_old_backup` take whatever step [the fix](bugs/a-new-phone-could-not-open-saved-mail.md) adds. The copy in `cases/` runs `recover` at the new phone, and no longer
+looks in a second folder. Its faults and its verdict are unchanged.

@@ -10,6 +10,7 @@
 //	inbox       takes in and answers what is delivered, and finds out that the device went back
 //	grants      keeps the keys of single messages, which give forward secrecy
 //	legacy      opens the mail of earlier releases for it
+//	recovery    fetches a former phone's mail for it
 //	shelf       keeps blobs: attachments and large bodies
 //	bulk        moves them over the link
 //	fetch       gets those that received letters name
@@ -47,6 +48,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/neighbours"
 	"tideline.example/driftwood/internal/endpoint/outbox"
 	"tideline.example/driftwood/internal/endpoint/pouches"
+	"tideline.example/driftwood/internal/endpoint/recovery"
 	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/endpoint/shelf"
@@ -98,6 +100,7 @@ type Endpoint struct {
 	grants     *grants.Set
 	inbox      *inbox.Inbox
 	legacy     *legacy.Reader
+	recovery   *recovery.Run // nil until one is started
 	versions   *versions.Watch
 	expiry     *expiry.Schedule
 	neighbours *neighbours.Set
@@ -375,6 +378,8 @@ func (e *Endpoint) Received(link host.Link, frame wire.Frame) {
 		}
 	case *wire.LegacyAcks:
 		e.legacy.TakeAcks(p, f)
+	case *wire.Leftovers:
+		e.recovery.TakePage(p, f)
 	case *wire.Cards:
 		e.cards.TakeCards(p, f)
 	case *wire.Unknown:

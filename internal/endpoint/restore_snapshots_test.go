@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/endpoint/report"
-	"tideline.example/driftwood/internal/relay/timers"
 	"tideline.example/driftwood/internal/testkit/sim"
 )
 
@@ -110,10 +109,5 @@ func TestAReplacementIsToldOfSavedMailThatNobodyWillSendAgain(t *testing.T) {
 			t.Errorf("the gaps are %+v, want them from %v", gaps, devices)
 		}
 	}
-	want(revoked)
-	n.Skip(timers.SenderAway)
-	next.Kill()
-	next.Start()
-	n.Run(minute)
 	want(revoked, vanished)
 }

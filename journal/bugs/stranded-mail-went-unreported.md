@@ -10,4 +10,4 @@ Random runs of the real programs, which replaced phones very often, lost saved m
 
 **Tests.** `TestStrandedMailIsReportedThoughItsRestoredSenderWritesOn` and `TestStrandedMailIsReportedByOwnersThatAreNewSinceTheLoss`.
 
-An owner remembers the break only until it restarts. It then reports the mail after a day, as for a sender that is away.
+An owner remembered the break only until it restarted. [That rule is gone](a-new-phone-could-not-open-saved-mail.md).

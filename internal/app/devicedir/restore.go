@@ -109,18 +109,10 @@ func (h *held) draftMail(b *Backup) error {
 		dir := restoringDir
 		if path.Dir(entry.Name) == bulkDir && filepath.IsLocal(entry.Name) {
 			dir = restoringBulk
-		} else if entry.Name != mailFile && entry.Name != mailFile+sqlitekv.LogSuffix {
+		} else if !isStoreEntry(entry) {
 			continue
 		}
-		file, err := h.disk().Open(h.path(filepath.Join(dir, filepath.Base(entry.Name))), os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-		if err != nil {
-			return err
-		}
-		err = copyEntry(io.NewOffsetWriter(file, 0), entry)
-		if errors.Is(err, zip.ErrChecksum) || dir == restoringBulk && (errors.Is(err, zip.ErrFormat) || errors.Is(err, io.ErrUnexpectedEOF)) {
-			err = nil // the store mends what it can, and reports the rest
-		}
-		if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		if err := h.unpack(entry, dir); err != nil {
 			return err
 		}
 	}
@@ -134,6 +126,22 @@ func (h *held) draftMail(b *Backup) error {
 		err = h.checkDraft()
 	}
 	return errors.Join(err, unlessAbsent(h.disk().Remove(mark)))
+}
+
+func isStoreEntry(entry *zip.File) bool {
+	return entry.Name == mailFile || entry.Name == mailFile+sqlitekv.LogSuffix
+}
+
+func (h *held) unpack(entry *zip.File, dir string) error {
+	file, err := h.disk().Open(h.path(filepath.Join(dir, filepath.Base(entry.Name))), os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	err = copyEntry(io.NewOffsetWriter(file, 0), entry)
+	if errors.Is(err, zip.ErrChecksum) || dir == restoringBulk && (errors.Is(err, zip.ErrFormat) || errors.Is(err, io.ErrUnexpectedEOF)) {
+		err = nil // the store mends what it can, and reports the rest
+	}
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // checkDraft finds any damage now, so that the device reports it from its first start.

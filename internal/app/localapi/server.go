@@ -54,6 +54,7 @@ func Handler(d *device.Device) http.Handler {
 	mux.Handle("DELETE /v1/outbox", route(s.deleteSentThrough, "through"))
 	mux.Handle("POST /v1/passphrase", route(s.protect))
 	mux.Handle("POST /v1/backup", route(s.backup))
+	mux.Handle("POST /v1/recover", route(s.recover))
 	mux.Handle("POST /v1/wipe", route(s.wipe, "yes"))
 	mux.Handle("GET /v1/location", route(readLocation, "location"))
 	mux.Handle("GET /v1/gaps", route(s.gaps))

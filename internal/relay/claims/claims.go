@@ -42,13 +42,14 @@ type Config struct {
 	Files  host.Files
 	Key    ed25519.PrivateKey
 
-	Ready       func() bool                      // the relay has caught up
-	Serving     func(name string) *mesh.Contact  // the link on which a name is given its mail, or nil
-	Reply       func(node.Origin, wire.Frame)    // sends an answer towards a device
-	Confirmed   func(*mesh.Peer)                 // a peer has all that it was owed when its courier restarted
-	Settled     func() bool                      // others have confirmed what the relay holds, and so have checked its stamp
-	OfferLetter func(*mesh.Peer, *mailbox.Queue) // a peer lacks a claim's letter, which it may have had before
-	Leeway      func(*mesh.Contact) int64        // multiplies the room for what a link hands in
+	Ready           func() bool                      // the relay has caught up
+	Serving         func(name string) *mesh.Contact  // the link on which a name is given its mail, or nil
+	Reply           func(node.Origin, wire.Frame)    // sends an answer towards a device
+	Confirmed       func(*mesh.Peer)                 // a peer has all that it was owed when its courier restarted
+	Settled         func() bool                      // others have confirmed what the relay holds, and so have checked its stamp
+	OfferLetter     func(*mesh.Peer, *mailbox.Queue) // a peer lacks a claim's letter, which it may have had before
+	HasTakenLetters func(*mesh.Peer) bool            // a round under this roster has left the peer nothing to take
+	Leeway          func(*mesh.Contact) int64        // multiplies the room for what a link hands in
 }
 
 // A Table is all of a relay's claims.
@@ -111,6 +112,7 @@ type claim struct {
 	copy    *blobstore.Copy
 	charged bool
 	lent    bool // it is past the quotas, so it is neither stored nor held
+	handed  bool // another relay has offered it in this run, so its blob may come though its recipient is gone
 	owedTo  int  // the cell whose relays must have it, or -1
 	audited bool // the signature on its message's ack has been checked since that last changed
 
@@ -357,6 +359,6 @@ func (t *Table) expired(c *claim, now time.Time) bool {
 	case c.lent && idle > timers.LentLife:
 		return true
 	default:
-		return idle > timers.AdmittedLife || !t.Node.Owns(c.Route.To) || t.Cards.View(c.Route.To).Gone(c.Route.ToKey)
+		return idle > timers.AdmittedLife || !t.Node.Owns(c.Route.To) || (t.Cards.View(c.Route.To).Gone(c.Route.ToKey) && !c.handed)
 	}
 }

@@ -28,15 +28,16 @@ type courier struct {
 	table *Table
 	peer  *mesh.Peer
 
-	debts       map[*claim]*debt
-	blocking    claimSet // the debts from before the last restart
-	onLostStore claimSet // those that the peer holds, but in a store that replaces a lost one
-	queue       []*claim // what is left of the pass under way
-	offered     []*claim // in the manifest that awaits its answer
-	round       uint64   // of that manifest
-	passes      int      // in a row that have settled nothing
-	next        host.Alarm
-	listedAt    time.Duration // when every claim last became a debt
+	debts        map[*claim]*debt
+	blocking     claimSet // the debts from before the last restart
+	onLostStore  claimSet // those that the peer holds, but in a store that replaces a lost one
+	queue        []*claim // what is left of the pass under way
+	offered      []*claim // in the manifest that awaits its answer
+	round        uint64   // of that manifest
+	afterLetters bool     // the peer had by then taken all the letters that it would
+	passes       int      // in a row that have settled nothing
+	next         host.Alarm
+	listedAt     time.Duration // when every claim last became a debt
 }
 
 type claimSet map[*claim]bool
@@ -154,7 +155,7 @@ func (x *courier) startPass() {
 
 func (x *courier) sendManifest() {
 	t := x.table
-	x.round++
+	x.round, x.afterLetters = x.round+1, t.HasTakenLetters(x.peer)
 	manifest, signers := &wire.ClaimManifest{Round: x.round}, keyring.New(t.Cards, nil)
 	for x.offered = nil; len(x.queue) > 0 && len(x.offered) < manifestItems; x.queue = x.queue[1:] {
 		c := x.queue[0]
@@ -217,6 +218,8 @@ func (x *courier) takeHolding(c *claim, state wire.ClaimState, f *wire.ClaimHold
 	t := x.table
 	x.debts[c].lacksLetter = state == wire.LacksLetter
 	switch {
+	case c.box.Lost() && f.Version == t.Node.Version() && (state == wire.ClaimRefused || (state == wire.LacksLetter && x.afterLetters)):
+		x.settle(c) // a lost phone's mail is the first to go from a full disk, and so must not hold up a verdict
 	case state == wire.LacksLetter && c.hasLetter():
 		for _, q := range c.box.Pair(c.Route.From) {
 			t.OfferLetter(x.peer, q)

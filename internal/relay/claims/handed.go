@@ -90,6 +90,7 @@ func (t *Table) takeHanded(h handed) wire.ClaimHolding {
 		t.add(c, h.sender)
 		t.keep(c)
 	}
+	c.handed = true
 	c.copy.Offered(h.from)
 	t.tryToHold(c)
 	return wire.ClaimHolding{State: c.state()}

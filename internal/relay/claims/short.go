@@ -89,5 +89,5 @@ func (t *Table) reviewSoon() {
 
 // ShortFor implements replicate.Custodian.
 func (t *Table) ShortFor(cell int) bool {
-	return anyOf(maps.Keys(t.short), func(c *claim) bool { return t.cellOwed(c) == cell })
+	return anyOf(maps.Keys(t.short), func(c *claim) bool { return t.cellOwed(c) == cell && !c.box.Lost() })
 }

@@ -43,6 +43,8 @@ func (s *session) fromRecipient(frame wire.Frame) {
 		s.in.owner.Settle(f)
 	case *wire.Senders:
 		s.serveSenders(f)
+	case *wire.Leftovers:
+		s.serveLeftovers(f)
 	}
 }
 
@@ -106,6 +108,16 @@ func (s *session) serveSenders(f *wire.Senders) {
 		return
 	}
 	stranded := s.in.mail.Stranded(s.address(), f.After, wire.MaxSenders/2)
+	page.Partial = page.Partial || s.in.mail.MayStrandMore(s.card.Name)
 	page.Items = stranded[:min(len(stranded), wire.MaxSenders)]
 	s.contact.Send(page)
+}
+
+// serveLeftovers gives a page of a former phone's letters. Answers follow letters, so a relay that has all of those lacks no letter.
+func (s *session) serveLeftovers(f *wire.Leftovers) {
+	page := &wire.Leftovers{Key: f.Key, After: f.After, NotYet: !s.in.owner.HasAllAnswers()}
+	if !page.NotYet {
+		s.in.mail.Leftovers(s.card.Name, page)
+	}
+	s.Tell(page)
 }

@@ -200,9 +200,6 @@ func (s *Store) addNew(l *wire.Letter, place Place, from *card.Card, allowed All
 	s.node.Store.Insert(q.prefix.key(node.LetterBodyTable, e.Ref), letterRow(l))
 	s.node.Counters.Stored++
 	q.enter(e, why, l)
-	if l.Break {
-		q.noteBreak(sender, l.Date)
-	}
 	return wire.None
 }
 

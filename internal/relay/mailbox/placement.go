@@ -14,7 +14,7 @@ import (
 
 // A mailbox is owned by this relay, or is being handed off to another cell, or is set aside.
 // Rosters and cards move it between these. That of a lost phone is set aside, and yet goes to each new owner
-// until it is purged, since the phone's replacement must be told what it has missed (stranded.go).
+// until it is purged, since the phone's replacement must be told what it has missed (stranded.go), and may fetch that (leftovers.go).
 type placement struct {
 	home      int    // its cell in the roster
 	revoked   bool   // the name's card is revoked, or is another device's
@@ -55,7 +55,7 @@ const cardDoubts = uint8(timers.CardDoubt / timers.Housekeeping)
 // Owned reports whether the mailbox's home is this relay's cell.
 func (m *Mailbox) Owned() bool { return m.home == m.store.node.Cell() }
 
-// Lost reports whether the mailbox's device is surely gone, so that nobody can open its mail.
+// Lost reports whether the mailbox's device is surely gone, so that only its backup can open its mail.
 func (m *Mailbox) Lost() bool { return m.revoked && m.doubts == 0 }
 
 // ForNobody reports whether no record has turned up that gave the mailbox's key its name.
@@ -66,7 +66,7 @@ func (m *Mailbox) SetAside() bool { return m != nil && m.aside != nil }
 
 // OwedTo is the cell whose relays must be given the mailbox's claims, or -1. The mailbox may be nil.
 func (m *Mailbox) OwedTo() (cell int) {
-	if m != nil && !m.Lost() && (m.shared || m.mustHandOff()) {
+	if m != nil && !m.ForNobody() && (m.shared || m.mustHandOff()) {
 		return m.home
 	}
 	return -1

@@ -12,10 +12,9 @@ import (
 type share struct {
 	from *sender
 	tally
-	place    int            // of the queue in the sender's list
-	origins  [2]node.Origin // the last two entry relays that the sender was heard through, the latest first
-	passedBy wire.Date      // in a lost mailbox; see noteBreak
-	shelf    *Shelf         // nil until it is asked for
+	place   int            // of the queue in the sender's list
+	origins [2]node.Origin // the last two entry relays that the sender was heard through, the latest first
+	shelf   *Shelf         // nil until it is asked for
 }
 
 // A Shelf is a Reader's note of one key's letters that its device has postponed. It outlasts the Reader, and the store never reads it.

@@ -8,8 +8,8 @@ import (
 	"tideline.example/driftwood/internal/relay/timers"
 )
 
-// Stranded lists the senders whose mail a device's predecessors left untaken, and who have not sent it again and
-// are unlikely to. Nobody else can: only the lost phone could open what the owners hold. The list is in the order
+// Stranded lists the senders whose mail a device's predecessors left untaken, and who have not sent it again.
+// Only the lost phone's keys open what the owners hold. The list is in the order
 // of the names, starts after one, and ends with the name that takes it to the given length.
 func (s *Store) Stranded(to Address, after string, most int) (senders []wire.Sender) {
 	var queues []*Queue
@@ -27,7 +27,7 @@ func (s *Store) Stranded(to Address, after string, most int) (senders []wire.Sen
 			break
 		}
 		for _, share := range q.shares {
-			item, stranded := q.stranded(share, &budget)
+			item, stranded := q.stranded(share.from, &budget)
 			if stranded && !slices.Contains(senders, item) {
 				senders = append(senders, item)
 			}
@@ -39,27 +39,22 @@ func (s *Store) Stranded(to Address, after string, most int) (senders []wire.Sen
 // strandedSearch is how many letters are looked through for one list. After that a sender's last letter stands for all.
 const strandedSearch = 1 << 14
 
-// noteBreak follows a letter from a sender that was restored, and so may lack some that it left for the name's former phones.
-// It sends in order, so it has now sent again all that it has from before this date.
-func (q *Queue) noteBreak(from *sender, date wire.Date) {
-	for _, m := range q.to.store.mailboxes[q.to.address.Name] {
-		for _, former := range m.Pair(q.from) {
-			if left := former.shareOf(from); left != nil && m.revoked && !q.to.revoked {
-				left.passedBy = max(left.passedBy, date)
-			}
-		}
-	}
+// awaitsSenders reports whether a phone's loss is so new that its senders may be sending their mail again just now.
+func (m *Mailbox) awaitsSenders() bool {
+	return m.aside == nil || m.store.node.Host.Clock().Wall.Sub(m.aside.since).Abs() <= timers.SenderAway
 }
 
-func (q *Queue) stranded(left share, budget *int) (item wire.Sender, stranded bool) {
-	s, from := q.to.store, left.from
-	away := q.to.aside != nil && s.node.Host.Clock().Wall.Sub(q.to.aside.since) > timers.SenderAway
-	silent := away || s.cards.View(q.from).Gone(from.id)
-	if from.void || (!silent && left.passedBy == 0) {
+// MayStrandMore reports whether Stranded may soon list more for a name.
+func (s *Store) MayStrandMore(name string) bool {
+	return slices.ContainsFunc(s.mailboxes[name], func(m *Mailbox) bool { return m.revoked && m.hasMail() && m.awaitsSenders() })
+}
+
+func (q *Queue) stranded(from *sender, budget *int) (item wire.Sender, stranded bool) {
+	if from.void || (q.to.awaitsSenders() && !q.to.store.cards.View(q.from).Gone(from.id)) {
 		return item, false
 	}
 	for _, last := range q.chainEnds(from, budget) {
-		if last.IsKeyLetter() || (!silent && left.passedBy < last.Date) || q.sentAgain(last) {
+		if last.IsKeyLetter() || q.sentAgain(last) {
 			continue
 		}
 		if l := q.Read(last); l == nil || l.Form != wire.Converted {
@@ -100,12 +95,5 @@ func (q *Queue) presentQueue() *Queue {
 
 // sentAgain reports whether a letter's message waits for the present phone, or one of the name's phones has taken it.
 func (q *Queue) sentAgain(ref wire.Ref) bool {
-	s, name := q.to.store, q.to.address.Name
-	if q.presentQueue().HoldsMessage(ref) {
-		return true
-	}
-	return slices.ContainsFunc(s.cards.View(name).Keys(), func(key wire.KeyID) bool {
-		k := s.Ack(Address{name, key}, q.from, ref.ID)
-		return k != nil && k.Counts && k.Answer.Kind == wire.Acked
-	})
+	return q.presentQueue().HoldsMessage(ref) || q.wasTaken(ref)
 }

@@ -41,3 +41,8 @@ func (r *Replicator) OfferAgain(p *mesh.Peer, q *mailbox.Queue) {
 		c.next.NoLater(r.node.Host, r.node.Host.Now()+timers.Round, c.startRound)
 	}
 }
+
+// HasTakenLetters reports whether a peer has confirmed a round under this roster.
+func (r *Replicator) HasTakenLetters(p *mesh.Peer) bool {
+	return r.couriers[p] != nil && r.couriers[p].confirmed == r.node.Version()
+}

@@ -3,7 +3,8 @@ package timers
 import "time"
 
 // SenderAway is how long a sender has to send a lost phone's mail again, before the replacement is told of it.
-const SenderAway = 24 * time.Hour
+// One that is connected needs less, and any other may never return.
+const SenderAway = 30 * time.Second
 
 // SendersPage is the least time between two lists of its senders for one device.
 const SendersPage = time.Second

@@ -150,7 +150,7 @@ func (d *Device) checkFilesDelivered(m *Message, out report.Outgoing) {
 		}
 		for i, a := range out.Attachments {
 			// Its user may not have been told yet, but its ack shows what is on its disk.
-			acked := slices.ContainsFunc(d.Net.claimsOf(m), func(c *claim) bool { return c.letter.To == phone && c.file == i && c.acked() })
+			acked := slices.ContainsFunc(d.Net.claimsOf(m), func(c *claim) bool { return c.file == i && d.Net.ackOf(c.id, phone.Card.KeyID()) != nil })
 			if a.Size > 0 && !acked || a.State == report.Lost && !phone.Restored && !m.declined(phone, i) {
 				return false
 			}

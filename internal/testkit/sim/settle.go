@@ -101,12 +101,13 @@ func (n *Network) outstanding(messages []*Message) (debts []string) {
 		saved := !lost && slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.saved && l.To == to })
 		sealedForGood := saved && slices.ContainsFunc(m.Letters, to.cannotOpen)
 		saved = saved && !sealedForGood
+		stranded := !lost && slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.saved && l.To != to })
 		switch {
 		case sending && slices.Contains(from.pending, m):
 			debts = append(debts, fmt.Sprint(m, " is not answered"))
 		case (kept || saved) && !m.Received && !m.lostToRestore():
 			debts = append(debts, fmt.Sprintf("%s is not received (saved: %v, reason: %q, %s)", m, m.Saved, m.Outgoing().Reason, m.whereabouts()))
-		case sealedForGood && !m.Begun() && !to.reportsGapFrom(from):
+		case (sealedForGood || stranded) && !m.Begun() && !to.reportsGapFrom(from):
 			debts = append(debts, fmt.Sprint(m, " was saved and does not open, and its recipient reports no gap"))
 		case kept && m.isOwedToReplacement():
 			debts = append(debts, fmt.Sprint(m, " was acknowledged only nearby, by a key that has ended, and is not sent again"))

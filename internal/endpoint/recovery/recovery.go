@@ -1,0 +1,217 @@
+// Package recovery fetches the mail that relays keep for a former phone of the device's name, and opens it with the keys
+// of that phone's backup.
+//
+// Each owner gives its letters in the same order, a page at a time. A letter is taken once two have given it: saved mail is
+// on two, and one alone may be a liar that replays what the former phone had. Whatever two owners hold, one of any two
+// has it, so no earlier letter can then be missing.
+//
+// Nothing is stored but the messages. A recovery that is cut short is simply run again.
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"tideline.example/driftwood/internal/endpoint/env"
+	"tideline.example/driftwood/internal/endpoint/grants"
+	"tideline.example/driftwood/internal/endpoint/inbox"
+	"tideline.example/driftwood/internal/endpoint/links"
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/endpoint/timers"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A Run is one recovery.
+type Run struct {
+	env   *env.Env
+	links *links.Set
+	inbox *inbox.Inbox
+	keys  *grants.FormerKeys // nil once it has ended
+	done  func(report.Recovered, error)
+
+	listers [3]lister // by seat
+	decided wire.Bookmark
+	taking  *inbox.Leftover // the letter there, while its body comes
+	subject message         // of that letter
+	fetched int64
+
+	taken   int
+	missed  map[message]miss
+	movedAt time.Duration
+	look    host.Alarm
+}
+
+// A message may have several letters, of which one is enough.
+type message struct {
+	from string
+	id   wire.ID
+}
+
+// A miss is why a message has not been taken.
+type miss uint8
+
+const (
+	unconfirmed miss = iota
+	unopened
+)
+
+// mostMissed bounds what a liar's endless list can have counted.
+const mostMissed = 1 << 16
+
+// Start begins a recovery. It calls done once what it has taken is on disk. Attachments come afterwards, as any do.
+func Start(env *env.Env, paths *links.Set, in *inbox.Inbox, keys *grants.FormerKeys, done func(report.Recovered, error)) *Run {
+	r := &Run{env: env, links: paths, inbox: in, keys: keys, done: done, missed: make(map[message]miss), movedAt: env.Now()}
+	r.advance()
+	return r
+}
+
+// Running may be called on nil.
+func (r *Run) Running() bool { return r != nil && r.keys != nil }
+
+// Stop ends the recovery, and forgets the keys.
+func (r *Run) Stop(cause error) {
+	if !r.Running() {
+		return
+	}
+	result, done := report.Recovered{Taken: r.taken}, r.done
+	for m, why := range r.missed {
+		switch {
+		case r.inbox.Knows(m.from, m.id):
+		case why == unopened:
+			result.Unopened++
+		default:
+			result.Unconfirmed++
+		}
+	}
+	r.look.Stop()
+	r.inbox.AfterCommit(func() { done(result, cause) })
+	*r = Run{}
+}
+
+// TakePage takes an owner's answer. It may be called on nil.
+func (r *Run) TakePage(p *links.Path, f *wire.Leftovers) {
+	if !r.Running() || f.Key != r.keys.Identity.KeyID() {
+		return
+	}
+	before := r.secondFurthest()
+	for i := range r.listers {
+		if l := &r.listers[i]; l.asked == p && l.takePage(f) {
+			p.Account(f, links.Needed)
+			if l.last || r.secondFurthest() != before {
+				r.movedAt = r.env.Now()
+			}
+			r.advance()
+			return
+		}
+	}
+}
+
+// secondFurthest is as far as two owners have come. Only that is progress, since a liar's pages may have no end.
+func (r *Run) secondFurthest() wire.Bookmark {
+	var marks []wire.Bookmark
+	for _, l := range r.listers {
+		marks = append(marks, l.through)
+	}
+	slices.SortFunc(marks, wire.Bookmark.Compare)
+	return marks[1]
+}
+
+func (r *Run) advance() {
+	r.followOwners()
+	for r.finishTaking() && r.decideNext() {
+	}
+	if !r.Running() {
+		return
+	}
+	still := r.env.Now() - r.movedAt
+	ended := r.count(func(l *lister) bool { return l.last && len(l.letters) == 0 })
+	switch {
+	case r.taking == nil && (ended == len(r.listers) || (ended >= 2 && still >= timers.ThirdLister)):
+		r.Stop(nil)
+	case still >= timers.RecoveryStall:
+		r.Stop(report.ErrUnfinished)
+	default:
+		for i := range r.listers {
+			r.ask(&r.listers[i])
+		}
+		r.env.After(&r.look, timers.RecoveryLook, r.advance)
+	}
+}
+
+func (r *Run) count(holds func(*lister) bool) (n int) {
+	for i := range r.listers {
+		if holds(&r.listers[i]) {
+			n++
+		}
+	}
+	return n
+}
+
+// followOwners has a relay that is new in its seat go on where the recovery is.
+func (r *Run) followOwners() {
+	for seat, owner := range r.env.Home().Relays {
+		if r.listers[seat].owner != owner.Key {
+			r.listers[seat] = lister{owner: owner.Key, through: r.decided}
+		}
+	}
+}
+
+// decideNext deals with the first letter that any owner has given, and reports false if there is none or it must wait.
+func (r *Run) decideNext() bool {
+	var first *given
+	for i := range r.listers {
+		l := &r.listers[i]
+		l.letters = slices.DeleteFunc(l.letters, func(g *given) bool { return g.at.Compare(r.decided) <= 0 })
+		if len(l.letters) > 0 && (first == nil || l.letters[0].at.Compare(first.at) < 0) {
+			first = l.letters[0]
+		}
+	}
+	if first == nil {
+		return false
+	}
+	having := r.count(func(l *lister) bool { return len(l.letters) > 0 && l.letters[0].at == first.at })
+	if having < 2 && r.count(func(l *lister) bool { return !l.last && l.through.Compare(first.at) < 0 }) > 0 {
+		return false
+	}
+	r.decided, r.subject, r.fetched = first.at, message{first.at.From, first.at.Ref.ID}, 0
+	switch {
+	case r.inbox.Knows(r.subject.from, r.subject.id):
+	case having < 2:
+		r.miss(unconfirmed)
+	default:
+		if r.taking = r.inbox.OpenLeftover(first.by, first.Deliver, r.keys); r.taking == nil {
+			r.miss(unopened)
+		}
+	}
+	return true
+}
+
+func (r *Run) miss(why miss) {
+	if len(r.missed) < mostMissed {
+		r.missed[r.subject] = max(r.missed[r.subject], why)
+	}
+}
+
+// finishTaking reports whether the next letter may have its turn.
+func (r *Run) finishTaking() bool {
+	if r.taking == nil {
+		return true
+	}
+	switch r.taking.Take() {
+	case inbox.AwaitsBody:
+		if fetched := r.taking.Fetched(); fetched > r.fetched {
+			r.fetched, r.movedAt = fetched, r.env.Now()
+		}
+		return false
+	case inbox.DoesNotFit:
+		r.Stop(report.ErrNoRoom)
+		return false
+	case inbox.BodyIsGone:
+		r.miss(unopened)
+	case inbox.Taken:
+		r.taken++
+	}
+	r.taking, r.movedAt = nil, r.env.Now()
+	return true
+}

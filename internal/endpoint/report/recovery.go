@@ -1,0 +1,17 @@
+package report
+
+import "errors"
+
+// Recovered counts the messages that relays had kept for a former phone of the device's name, and that the device lacked.
+type Recovered struct {
+	Taken       int `json:"taken"`       // into the inbox
+	Unopened    int `json:"unopened"`    // the backup lacks the key, or the relays lack the long text
+	Unconfirmed int `json:"unconfirmed"` // only one relay has it, so it may be a replay, and is not taken
+}
+
+// Errors of a recovery.
+var (
+	ErrNotFormer  = errors.New("this is not the backup of a phone that had this device's name before")
+	ErrRecovering = errors.New("this device is already recovering a former phone's mail")
+	ErrUnfinished = errors.New("the relays have not given all of the former phone's mail: try again when the device is connected, and its relays are upgraded")
+)

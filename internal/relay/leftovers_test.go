@@ -1,0 +1,178 @@
+package relay_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"tideline.example/driftwood/internal/endpoint/report"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/sim"
+)
+
+// leftMail was saved for a phone that has since been replaced, by a sender that is gone. The first message was delivered.
+type leftMail struct {
+	*sim.Network
+	from, lost, next *sim.Device
+	backup           sim.Backup
+	delivered, photo *sim.Message
+	messages         []*sim.Message
+}
+
+// leaveMail calls meanwhile, which may be nil, before the phone is replaced.
+func leaveMail(t *testing.T, meanwhile func(leftMail)) leftMail {
+	n, from, to := sim.Script(t, sim.Config{Cells: 2})
+	l := leftMail{Network: n, from: from, lost: to, backup: to.Backup()} // so it has only the seed of the sender's keys
+	n.Acquaint([]*sim.Device{from}, []*sim.Device{to})
+	l.delivered = from.Send(to, 100)
+	sim.AwaitDelivered(n, l.delivered)
+	to.Kill()
+	l.photo = from.SendFile(to, 20_000)
+	l.messages = append([]*sim.Message{l.photo, from.Send(to, 20_000)}, sim.SendSome(from, to, 40, 100)...)
+	n.AwaitSaved(minute, l.messages...)
+	n.Run(sim.Soon)
+	from.Kill()
+	if meanwhile != nil {
+		meanwhile(l)
+	}
+	l.next = replaced(n, to)
+	return l
+}
+
+func (l leftMail) expect(t *testing.T, want report.Recovered, wantErr error) {
+	t.Helper()
+	l.next.Start()
+	if got, err := l.next.Recover(l.lost, l.backup); got != want || !errors.Is(err, wantErr) {
+		t.Fatalf("the recovery gave %+v and %v, want %+v and %v", got, err, want, wantErr)
+	}
+}
+
+func (l leftMail) meddle(change func(*wire.Leftovers)) {
+	sim.Meddle(l.next.Home()[0], func(link host.Link, f wire.Frame) {
+		if page, is := f.(*wire.Leftovers); is {
+			change(page)
+		}
+		link.Send(f)
+	})
+}
+
+func TestANewPhoneOpensItsPredecessorsMailWithTheBackup(t *testing.T) {
+	for name, fault := range map[string]func(leftMail){
+		"no fault":    func(leftMail) {},
+		"a thin link": func(l leftMail) { l.next.Rate = 250 },
+		"a relay's death": func(l leftMail) {
+			l.next.Home()[1].Destroy()
+		},
+		"three burns": func(l leftMail) {
+			for _, old := range l.next.Home() {
+				l.Burn(old)
+				l.Publish()
+				sim.AwaitSettled(l.Network)
+				old.Destroy()
+			}
+		},
+		"a move": func(l leftMail) {
+			former := l.next.Home()
+			l.ReplaceCell(former[0].Cell)
+			l.Publish()
+			sim.AwaitSettled(l.Network)
+			sim.DestroyAll(former)
+		},
+		"a liar that has none": func(l leftMail) {
+			l.meddle(func(f *wire.Leftovers) { f.Letters, f.Last = nil, true })
+		},
+		"a liar whose list has no end": func(l leftMail) {
+			l.meddle(func(f *wire.Leftovers) {
+				f.Letters, f.Last, f.Through = nil, false, wire.Bookmark{Ref: wire.Ref{Date: f.After.Ref.Date + 1}}
+			})
+		},
+	} {
+		t.Run("despite "+name, func(t *testing.T) {
+			l := leaveMail(t, nil)
+			l.PublishCards(l.from.Revoke())
+			fault(l)
+			l.expect(t, report.Recovered{Taken: len(l.messages)}, nil)
+			sim.WantInbox(t, l.next, l.messages...)
+			if slices.ContainsFunc(l.next.Endpoint.Inbox(0, 100), func(in report.Incoming) bool { return in.Late }) {
+				t.Error("some is marked late")
+			}
+			sim.AwaitFiles(l.Network, 5*minute, l.photo)
+			l.expect(t, report.Recovered{}, nil)
+		})
+	}
+}
+
+func TestMailThatTheLostPhoneHadRefusedIsRecoveredToo(t *testing.T) {
+	var emptied sim.Backup
+	l := leaveMail(t, func(l leftMail) {
+		l.lost.Empty()
+		l.Run(minute)
+		emptied = l.lost.Backup()
+	})
+	sound := l.backup
+	l.backup = emptied
+	l.expect(t, report.Recovered{Unopened: len(l.messages)}, nil)
+	l.backup = sound
+	l.expect(t, report.Recovered{Taken: len(l.messages)}, nil)
+}
+
+func TestRecoveredMailDoesNotComeAgainWhenItsSenderReturns(t *testing.T) {
+	l := leaveMail(t, nil)
+	l.expect(t, report.Recovered{Taken: len(l.messages)}, nil)
+	l.from.Start()
+	last := l.from.Send(l.next, 100)
+	l.Settle()
+	sim.WantInbox(t, l.next, append(l.messages, last)...)
+}
+
+func TestALiarCannotHaveDeliveredMailRecovered(t *testing.T) {
+	l := leaveMail(t, nil)
+	l.meddle(func(f *wire.Leftovers) {
+		if f.After == (wire.Bookmark{}) {
+			f.Letters = slices.Insert(f.Letters, 0, wire.Deliver{Letter: l.delivered.Letters[0].Sent, Card: l.from.Card.Bytes()})
+		}
+	})
+	l.expect(t, report.Recovered{Taken: len(l.messages), Unconfirmed: 1}, nil)
+}
+
+func TestARecoveryThatReachesOneOwnerSaysThatItIsUnfinished(t *testing.T) {
+	l := leaveMail(t, nil)
+	l.next.Home()[0].Kill()
+	l.next.Home()[1].Kill()
+	l.expect(t, report.Recovered{}, report.ErrUnfinished)
+}
+
+func TestOnlyANamesPresentPhoneIsGivenItsLeftovers(t *testing.T) {
+	l := leaveMail(t, nil)
+	for _, d := range l.Devices {
+		if d == l.next {
+			continue
+		}
+		rogue := sim.DialAs(l.Network, d.Key, l.next.Home()[0])
+		rogue.Say(&wire.Hello{Card: d.Card.Bytes()}, &wire.Leftovers{Key: l.lost.Card.KeyID()})
+		if slices.ContainsFunc(rogue.Heard, func(f wire.Frame) bool { page, is := f.(*wire.Leftovers); return is && len(page.Letters) > 0 }) {
+			t.Errorf("%s was given some", d)
+		}
+	}
+}
+
+func TestALostPhonesFilesHoldUpNoVerdictWhereThereIsNoRoomForThem(t *testing.T) {
+	for _, room := range []int64{200 << 20, 300 << 20} { // it purges the letters, or only refuses the blobs
+		l := leaveMail(t, nil)
+		l.Burn(l.next.Home()[0])
+		l.next.Home()[0].Disk.Capacity = room
+		l.Publish()
+		sim.AwaitSettled(l.Network)
+	}
+}
+
+func TestStrandedMailIsReportedThoughItsOwnersHaveRestarted(t *testing.T) {
+	l := leaveMail(t, nil)
+	for _, owner := range l.next.Home() {
+		owner.Kill()
+		owner.Start()
+	}
+	l.next.Start()
+	awaitGap(l.Network, l.next)
+}

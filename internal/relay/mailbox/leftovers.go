@@ -1,0 +1,58 @@
+package mailbox
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// Leftovers fills in a page of the letters that are kept for a name's former phone, and that none of its phones has
+// acknowledged. It is for the phone that has the name now. A page is short, since it may have to cross a thin link.
+func (s *Store) Leftovers(name string, page *wire.Leftovers) {
+	m := s.Mailbox(Address{name, page.Key})
+	page.Through, page.Last = page.After, m == nil || !m.gone
+	for looked, size := 0, 0; !page.Last && looked < wire.MaxLeftovers && size < wire.MaxPart; looked++ {
+		q, e := m.letterAfter(page.Through)
+		if page.Last = q == nil; page.Last {
+			return
+		}
+		page.Through = wire.Bookmark{From: q.from, Ref: e.Ref}
+		if e.Ref.IsKeyLetter() || q.wasTaken(e.Ref) {
+			continue
+		}
+		l := q.Read(e.Ref)
+		if l == nil { // the store has found damage, and stops the relay after this turn
+			page.NotYet = true
+			return
+		}
+		item := wire.Deliver{Letter: *l, Card: e.Sender().Bytes(), Ends: s.EndsOf(e)}
+		page.Letters, size = append(page.Letters, item), size+len(wire.Marshal(nil, &item))
+	}
+}
+
+// letterAfter finds the next letter, waiting or refused. The queue is nil if there is none.
+func (m *Mailbox) letterAfter(mark wire.Bookmark) (first *Queue, next Entry) {
+	for _, list := range [][]*Queue{m.queues, m.refused} {
+		at, _ := findQueue(list, mark.From)
+		for _, q := range list[at:min(at+2, len(list))] { // the first may be the bookmark's own, and have no more
+			var after wire.Ref
+			if q.from == mark.From {
+				after = mark.Ref
+			}
+			e, found := q.Next(after)
+			if found && (first == nil || (wire.Bookmark{From: q.from, Ref: e.Ref}).Compare(wire.Bookmark{From: first.from, Ref: next.Ref}) < 0) {
+				first, next = q, e
+			}
+		}
+	}
+	return first, next
+}
+
+// wasTaken reports whether any of the recipient's phones has acknowledged a letter's message while it had the name.
+func (q *Queue) wasTaken(ref wire.Ref) bool {
+	s, name := q.to.store, q.to.address.Name
+	return slices.ContainsFunc(s.cards.View(name).Keys(), func(key wire.KeyID) bool {
+		k := s.Ack(Address{name, key}, q.from, ref.ID)
+		return k != nil && k.Counts && k.Answer.Kind == wire.Acked
+	})
+}
