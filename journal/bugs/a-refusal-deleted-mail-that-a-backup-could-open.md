@@ -30,5 +30,6 @@ So refused mail is safe through burns only once its cell is upgraded.
 
 **Tests.** `TestRefusedMailReachesAPhoneThatIsRestored` (with a long text and a file, through restarts, three burns and a move), `TestARefusedBacklogComesBackInOrder`,
 `TestAStoreIsNotSentAgainWhatItHasRefusedItself`, and those in `relay/mailbox/refused_test.go`. With the new checks, the old code failed 1 of 200 seeds of `Random` and `Harsh`.
+On the real programs, a cell with one relay of 3.0.0 settled after a refusal and a burn. After its upgrade and a second burn, the restored phone got all three texts and the file.
 
 **A replaced test.** `TestAFileWhoseLetterWasRefusedIsGivenUpAfterThreeDays` asserted the loss. `TestARefusedLetterAndItsFileAreKeptUntilTheRefusalExpires` takes its place.

@@ -33,3 +33,4 @@ An answer that a waiting letter names is now kept even while the answered letter
 **Read and left alone,** since each has a limit: `cards`, `adoption`, `census`, `pouches`, `answersync`, `keyring`, and the blob store's stages and readers.
 
 **Tests.** `turns_test.go` in `internal/relay`, and in its `mailbox`, `legacy` and `deliver`. They count the rows that a turn touches, not its time. Each failed before the fix.
+The first case was also run with relays of 3.0.0 until they froze. Restarted with the fix on those stores, all three answered, and delivered at once.

@@ -84,8 +84,17 @@ func (s *Store) TakeAnswer(a *wire.Answer, came Arrival) Taken {
 	}
 	if frees {
 		s.apply(a, came.Date)
+	} else if applies && changed && a.Kind == wire.Acked && came.Date == 0 {
+		s.markIfLong(a)
 	}
 	return taken
+}
+
+// applyAnswerTo is for a letter whose answer may have been kept without finding it.
+func (s *Store) applyAnswerTo(p Place) {
+	if k := s.AnswerTo(p); k != nil && s.Holds(p) && (k.Counts || !s.Mailbox(p.To).Lost()) {
+		s.apply(&k.Answer, p.Ref.Date)
+	}
 }
 
 // apply deletes or sets aside the letters that an answer ends. It takes several turns of the loop if they are many.

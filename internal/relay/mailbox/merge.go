@@ -57,10 +57,7 @@ func (s *Store) finishMerge() {
 	s.walk([][]byte{{node.IndexTable}, {node.RefusedTable}}, func(key, value []byte) {
 		var row indexRow
 		record.Read(value, &row)
-		p := PlaceOf(&row.Route, row.entry(key, nil).Ref)
-		if k := s.AnswerTo(p); k != nil && s.Holds(p) && (k.Counts || !s.Mailbox(p.To).Lost()) {
-			s.apply(&k.Answer, p.Ref.Date)
-		}
+		s.applyAnswerTo(PlaceOf(&row.Route, row.entry(key, nil).Ref))
 	}, func() { s.node.Store.Delete(mergedRow) })
 }
 

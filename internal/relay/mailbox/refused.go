@@ -107,7 +107,7 @@ func (s *Store) Recall(to Address, through wire.Serial, done func()) {
 		s.refusals.recalls[to] = r
 	}
 	rises := through > r.through
-	r.through = through
+	r.through = max(r.through, through) // anybody can bring an old pouch, with its old greeting
 	if rises && !r.walking {
 		s.bringBack(to, r, done)
 	}

@@ -74,6 +74,7 @@ type Store struct {
 	purgeMarks  []wire.Ref // see purgeStretch
 
 	refusals refusals
+	matching matching
 	dropping map[*Queue]*dropping
 
 	ledgers  map[nameHash]*ledger
@@ -168,6 +169,7 @@ func (s *Store) Housekeep() {
 	s.resolveDoubts()
 	s.purge()
 	s.forgetIdleSenders()
+	s.matchAcks()
 	s.expireRefused()
 	s.expireAnswers()
 	s.DecideAnswers()

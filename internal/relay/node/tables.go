@@ -34,6 +34,7 @@ const (
 	PurgedTable     = 0x86 // key id and name of a lost phone whose mail has been deleted
 	UndecidedTable  = 0x87 // the key of an answer that may yet come to count
 	RefusedTable    = 0x88
+	UnmatchedTable  = 0x89 // a pair that may have letters whose acks are here
 )
 
 // The tables of package legacy.
