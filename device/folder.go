@@ -138,8 +138,8 @@ func (f Folder) Backup(w io.Writer, present, next Secret) error {
 func WithBackup(path string, use func(*Backup) error) error { return devicedir.WithBackup(path, use) }
 
 // Restore makes the device of a backup in dir. That must hold no device, or this one without its mail, and then
-// keeps its roster if that is the newer. The secret is the backup's, and becomes the folder's. The device that was
-// backed up must never run again.
+// keeps its roster if that is the newer. The secret is the backup's, and becomes the folder's unless that has one.
+// The device that was backed up must never run again.
 func Restore(dir string, backup *Backup, secret Secret) error {
 	return devicedir.Folder{Dir: dir, Secret: secret}.Restore(backup)
 }

@@ -106,7 +106,9 @@ func (c *restoreCommand) Run() error {
 			cli.Remarkf("The backup is damaged. What is sound has been restored, and 'driftwood inbox' names what is lost.")
 		}
 		status, err := offlineStatus(dir, secret)
-		if err != nil {
+		if err != nil && device.CheckSecret(dir, secret) != nil {
+			cli.Remarkf("The folder keeps its own passphrase or key. Before it connects, see what it will send with 'driftwood outbox --undelivered'.")
+		} else if err != nil {
 			return fmt.Errorf("the device is restored, but does not start: %w", err)
 		}
 		if status.Undelivered > 0 {

@@ -1,6 +1,6 @@
 # Backups of a read-only folder pile up
 
-Open. `cases/bug-ops-backups-of-a-read-only-folder-pile-up` shows it.
+`cases/bug-ops-backups-of-a-read-only-folder-pile-up` shows it.
 
 **Who found it.** An independent test of backups.
 
@@ -9,3 +9,7 @@ keeps one more whole copy as `.kept-N`.
 
 **Cause.** `NameCopy` in `platform/kv/sqlitekv/copies.go` cannot store its id there, so no backup covers the one before
 it.
+
+**Fix.** A backup also replaces one whose files of mail have the same checksums. That costs nothing.
+
+**Test.** `TestBackupsOfAReadOnlyFolderReplaceEachOther`.

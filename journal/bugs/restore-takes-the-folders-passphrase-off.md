@@ -1,6 +1,6 @@
 # A restore in place takes the folder's passphrase off
 
-Open. `cases/bug-ops-restore-takes-the-folders-passphrase-off` shows it.
+`cases/bug-ops-restore-takes-the-folders-passphrase-off` shows it.
 
 **Who found it.** An independent test of backups.
 
@@ -9,3 +9,7 @@ exits with 0, and leaves the folder unprotected without a word. Later mail can b
 `run` is still given one.
 
 **Cause.** `restoreKeys` in `app/devicedir/restore.go` writes the backup's key record over the folder's sound one.
+
+**Fix.** A folder that has a secret keeps it. Whoever has forgotten that removes `key` and `key.copy` first, and gets the backup's.
+
+**Test.** `TestARestoreInPlaceKeepsTheFoldersSecret`.

@@ -24,8 +24,8 @@ const restoringDir = "mail.restoring"
 
 var restoringBulk = filepath.Join(bulkDir, restoringDir)
 
-// Restore makes the device of a backup in a folder that has none, or that has this device without its store. The
-// folder's secret becomes the backup's. The store comes last, so a restore that is cut short can be repeated.
+// Restore makes the device of a backup in a folder that has none, or that has this device without its store. A folder
+// with no secret gets the backup's. The store comes last, so a restore that is cut short can be repeated.
 func (f Folder) Restore(b *Backup) (err error) {
 	key, sealed, err := b.unlock(f.Secret)
 	if err != nil {
@@ -79,13 +79,21 @@ func (h *held) restoreTrust(sealed []byte) error {
 	return trust.Merge(h.vault(), state, h.now())
 }
 
-// restoreKeys leaves a card that is newer than the backup's.
-func (h *held) restoreKeys(record *keyRecord, sealed map[string][]byte) error {
-	err := h.saveKey(record)
-	if errors.Is(err, trust.ErrDamaged) {
+// restoreLock leaves a folder's own secret, since the backup's may be none, or one that was changed for a reason.
+func (h *held) restoreLock(record *keyRecord) error {
+	present, err := h.loadKey(h.disk())
+	if err == nil && present != nil && present.Protection != Unprotected {
+		return nil
+	}
+	if err = h.saveKey(record); errors.Is(err, trust.ErrDamaged) {
 		err = errors.Join(h.removeBoth(keyFile), h.saveKey(record))
 	}
-	if err != nil {
+	return err
+}
+
+// restoreKeys leaves a card that is newer than the backup's.
+func (h *held) restoreKeys(record *keyRecord, sealed map[string][]byte) error {
+	if err := h.restoreLock(record); err != nil {
 		return err
 	}
 	identity, identityErr := parseSealed(h, identityFile, sealed[identityFile], card.ParseIdentity)

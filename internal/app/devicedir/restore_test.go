@@ -184,3 +184,35 @@ func TestADamagedHeaderInABackupCostsOnlyItsFile(t *testing.T) {
 		t.Errorf("the device has %.200q, %v", got, err)
 	}
 }
+
+func TestARestoreInPlaceKeepsTheFoldersSecret(t *testing.T) {
+	t.Parallel()
+	dir, want := withMail(t)
+	path := backUp(t, dir)
+	dt.Check(errors.Join(hasty(dir, first).Protect(second), os.Remove(filepath.Join(dir, "mail.db")), restore(path, dir)))
+	if got, err := listing(hasty(dir, second)); got != want || hasty(dir, first).CheckSecret() == nil {
+		t.Errorf("the backup's secret opens it, and the folder's gives %v", err)
+	}
+}
+
+func TestBackupsOfAReadOnlyFolderReplaceEachOther(t *testing.T) {
+	t.Parallel()
+	dir, _ := withMail(t)
+	disk, path := durabletest.New(t, dir), filepath.Join(t.TempDir(), "backup")
+	for range 3 {
+		d := dt.Must(open(devicedir.Folder{Dir: dir, Secret: first, Disk: readOnlyDisk{disk}}))
+		dt.Check(errors.Join(saveBackup(d, path), d.Close()))
+	}
+	if files := dt.Must(filepath.Glob(path + "*")); len(files) != 1 {
+		t.Errorf("they leave %q", files)
+	}
+}
+
+type readOnlyDisk struct{ durable.Disk }
+
+func (d readOnlyDisk) Open(path string, flag int) (durable.File, error) {
+	if flag != os.O_RDONLY {
+		return nil, os.ErrPermission
+	}
+	return d.Disk.Open(path, flag)
+}

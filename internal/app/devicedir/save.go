@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,7 +33,18 @@ func (b *Backup) lineage() (l lineage, known bool) {
 func (b *Backup) covers(earlier *Backup) bool {
 	own, _ := b.lineage()
 	other, known := earlier.lineage()
-	return known && slices.Contains(own.Covers, other.ID)
+	// A store that takes no writes cannot list its backups, but it does not change either.
+	return known && slices.Contains(own.Covers, other.ID) || maps.Equal(b.mailSums(), earlier.mailSums())
+}
+
+func (b *Backup) mailSums() map[string]uint32 {
+	sums := make(map[string]uint32)
+	for _, entry := range b.archive.File {
+		if strings.HasPrefix(entry.Name, mailFile) || strings.HasPrefix(entry.Name, bulkDir) {
+			sums[entry.Name] = entry.CRC32
+		}
+	}
+	return sums
 }
 
 // SaveBackup has write fill a draft, and puts that at path only once it is on disk and reads back. The
