@@ -129,12 +129,15 @@ func rehearse(t *testing.T, in installation) {
 	lose("signer")
 	r.run("rm s2.key")
 	r.play("Lost root")
-	works("a succession", 1000000001)
+	works("a succession", 1000000002)
+	if spares := r.on("new-signer", "driftwood-root spare"); !strings.Contains(spares, "spare-4") {
+		t.Errorf("after a succession: %s", spares)
+	}
 
 	r.play("Lost phone") // the old one is still on
 	old := mail["amina"]
 	devices["amina"], mail["amina"] = "amina-new", nil
-	works("a lost phone", 1000000001)
+	works("a lost phone", 1000000002)
 	r.awaitInbox(folder("amina"), old...)
 	r.eventually("the old phone cannot send", func() bool { return !r.status(folder("amina")).CanSend })
 	r.refuse(1, "revoked", "driftwood send --dir "+folder("amina")+" bilal 'from the thief'")
@@ -142,16 +145,16 @@ func rehearse(t *testing.T, in installation) {
 	r.awaitInbox(folder("bilal"), mail["bilal"]...)
 
 	r.play("Signer away")
-	works("the signer's leave", 1000000004)
+	works("the signer's leave", 1000000005)
 
 	before := r.services["c01-a"]
 	r.play("Rolling upgrade")
 	if r.services["c01-a"] == before {
 		t.Error("the upgrade restarted no relay")
 	}
-	works("an upgrade", 1000000004)
+	works("an upgrade", 1000000005)
 	r.play("Upgrade from 2.1.0 or earlier") // upgrade_linux_test.go does it with the old programs
-	works("a change-over", 1000000004)
+	works("a change-over", 1000000005)
 
 	r.play("Backup")
 	r.switchOff["bilal"]()

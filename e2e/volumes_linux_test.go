@@ -20,8 +20,12 @@ func TestMailSavedWithoutTheVolumesArrivesAfterAMerge(t *testing.T) {
 	n.eventually("all three have the first message", func() bool {
 		return n.try(`driftwood-ops status --roster v1.roster --json | grep -Ec '"queued": ?1\b'`).out == "3"
 	})
-	n.relays["c01-c"].kill()
 	reboot("mv data volume; mkdir data")
+	n.eventually("the third has told them who is revoked", func() bool {
+		ready := n.try(`driftwood-ops status --roster v1.roster --json | grep -Ec '"ready": ?true'`).out == "3"
+		return ready && n.try(`driftwood-ops status --roster v1.roster 2>&1 | grep -c 'who is revoked'`).out == "0"
+	})
+	n.relays["c01-c"].kill()
 	n.run(`driftwood send --dir amina bilal "without them"`)
 	amina.kill()
 	n.run("rm -r amina")

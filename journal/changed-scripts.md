@@ -116,6 +116,7 @@ A store that [does not know who is revoked](bugs/new-owners-vouched-for-revoked-
 | Script or test | Change |
 | --- | --- |
 | `mail-disk-copied-to-stand-in-overwrites-saved-mail` | The third relay runs for 10 s before the later mail is sent, and tells the other two who is revoked. That mail is still on their new stores alone. |
+| `TestMailSavedWithoutTheVolumesArrivesAfterAMerge` | Likewise, the third relay is killed after it has told them, and not before they start. |
 | `TestMailSavedOnNewDisksIsMissedUntilTheyAreMerged`, `TestAMergeOnlyReadsAndCanBeRepeated` | The last desk republishes before the later mail is saved. |
 | `TestOwnersThatNeverSawALostPhonesCardStillRedirectItsMail` | It waits for `saved` after `republish`, and not before. The owners still never see the card. |
 | `TestALiarCannotHideThatItsCellDeliversNothing`, `TestTheOnlyCellIsLostAndKeepsARevokedPhoneOutUntilADeskRefillsIt` | They required `saved` before `republish`, and now forbid it. |

@@ -13,3 +13,6 @@ a disk whenever the system has called the last loss made good, so a false verdic
 | Also: a fault every few seconds of the move, and a sender that is always gone | 23 of 300 |
 
 Waiting for mail to be lost was the wrong guess: that takes two false verdicts in a row, on just the two holders. Counting copies catches the first.
+
+Fresh seeds found [one fault](bugs/a-hand-over-died-with-its-relay.md). In 4 of the next 2,000, no mail was lost, but a lost store was never called made good. The relays that had heard of an earlier
+hand-over had been burned or had lost their disks, which [needs a write-off](bugs/forgotten-verdicts.md). The storm's operator now gives one, in just that case.

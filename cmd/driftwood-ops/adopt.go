@@ -75,7 +75,7 @@ func (c *adoptCommand) Run(ctx context.Context) error {
 	}
 	var backup map[string]holder.Backup
 	if c.From != "" {
-		if backup, err = desk.ReadBackup(desk.Dir(c.From), e.bundle); err != nil {
+		if backup, err = desk.ReadBackup(desk.BackupDir{Dir: desk.Dir(c.From)}, e.bundle); err != nil {
 			return err
 		}
 	}

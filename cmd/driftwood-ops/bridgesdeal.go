@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"tideline.example/driftwood/internal/operator/bridges"
@@ -14,7 +15,6 @@ import (
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/durable"
 	"tideline.example/driftwood/internal/platform/live"
-	"tideline.example/driftwood/internal/platform/qrcode"
 	"tideline.example/driftwood/internal/protocol/deal"
 )
 
@@ -65,7 +65,7 @@ func (f *handOutFlags) handOut(ctx context.Context, d *dealer, names []string, w
 	}
 	failures := []error{f.remarkOn(d, r)}
 	if f.Out != "" {
-		failures = append(failures, forEach("Drawing QR codes", len(r.links), func(i int) error { return writeHandout(f.Out, r.recipients[i].Name, r.links[i]) }))
+		failures = append(failures, forEach("Drawing QR codes", len(r.links), func(i int) error { return linkHandout(f.Out, r.recipients[i].Name).write(r.links[i]) }))
 	}
 	if d.device != nil {
 		failures = append(failures, f.deliver(ctx, d, r))
@@ -222,6 +222,12 @@ func (c *bridgesLinkCommand) Run(ctx context.Context) error {
 	if c.QR != "" && filepath.Ext(c.QR) != ".png" {
 		return cli.Usagef("--qr takes the name of a file that ends in .png")
 	}
+	qr := linkHandout("", strings.TrimSuffix(c.QR, ".png"))
+	if c.QR != "" {
+		if err := qr.check(); err != nil {
+			return fmt.Errorf("nothing was dealt: %w", err)
+		}
+	}
 	d, err := (&dealerFlags{deskFlags: c.deskFlags}).openDealer(ctx)
 	if err != nil {
 		return err
@@ -236,7 +242,7 @@ func (c *bridgesLinkCommand) Run(ctx context.Context) error {
 	if err := c.print(d.line(who.Names[0], r.links[0]), "%s", r.links[0]); err != nil || c.QR == "" {
 		return err
 	}
-	return qrcode.WriteFile(c.QR, r.links[0])
+	return qr.draw(r.links[0])
 }
 
 type bridgesRetireCommand struct {

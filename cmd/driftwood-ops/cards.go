@@ -60,6 +60,9 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 	if err := durable.MkdirAll(c.Out); err != nil {
 		return err
 	}
+	if err := forEach("Checking the folder", len(requests), func(i int) error { return passOutput(c.Out, requests[i].Name).Check() }); err != nil {
+		return fmt.Errorf("nobody was enrolled: %w", err)
+	}
 	if c.Replace {
 		var names []string
 		for _, request := range requests {
@@ -92,13 +95,13 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 		cards = append(cards, o.Card)
 	}
 	links := e.dealToNewPhones(e.bundle, cards)
-	path := func(i int) string { return filepath.Join(c.Out, enrolled[i].Name+".pass") }
+	pass := func(i int) cli.Output { return passOutput(c.Out, enrolled[i].Name) }
 	err = forEach("Writing passes", len(enrolled), func(i int) error {
-		return os.WriteFile(path(i), card.Pass{Card: enrolled[i].Card, Bundle: e.bundle, Postscript: links[enrolled[i].Name]}.Bytes(), 0o644)
+		return pass(i).Write(card.Pass{Card: enrolled[i].Card, Bundle: e.bundle, Postscript: links[enrolled[i].Name]}.Bytes())
 	})
 	for i := 0; err == nil && i < len(enrolled); i++ {
 		o := enrolled[i]
-		err = c.print(cardLine{Name: o.Name, Serial: o.Card.Serial, Pass: path(i), Missing: o.Missing}, "%s", path(i))
+		err = c.print(cardLine{Name: o.Name, Serial: o.Card.Serial, Pass: pass(i).Path, Missing: o.Missing}, "%s", pass(i).Path)
 	}
 	remarkCutOff(enrolled)
 	remarkLeft(enrolled)

@@ -231,12 +231,15 @@ func (e *enroller) reporting(doing string) ops.Client {
 	return client
 }
 
-// remarkLeft names each order to wipe that stays open, and each relay that has not confirmed an end.
+// remarkLeft names each order to wipe that stays open, each display name that is left out, and each relay that has not confirmed an end.
 func remarkLeft(outcomes []desk.Outcome) {
 	names := make(map[string][]string)
 	for _, o := range outcomes {
 		if o.Unwiped != nil && o.Err == nil {
 			cli.Remarkf("Warning: %s: %v.", o.Name, o.Unwiped)
+		}
+		if o.Unnamed {
+			cli.Remarkf("Warning: %s gets no display name, since another desk or a copy of this one has changed it. Run driftwood-ops names with today's list.", o.Name)
 		}
 		for _, relay := range o.Missing {
 			names[relay] = append(names[relay], o.Name)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"tideline.example/driftwood/internal/operator/staff"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/durable"
-	"tideline.example/driftwood/internal/platform/qrcode"
 	"tideline.example/driftwood/internal/protocol/holder"
 	"tideline.example/driftwood/roster"
 )
@@ -65,7 +63,10 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 		}
 		return err
 	}
-	sheet := filepath.Join(c.Out, "invitations.csv")
+	sheet, err := sheetPath(c.Out, list)
+	if err != nil {
+		return err
+	}
 	if sameFile(sheet, c.List) {
 		return cli.Usagef("%s would be overwritten with the invitations: give another folder with --out", c.List)
 	}
@@ -84,6 +85,9 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err := durable.MkdirAll(c.Out); err != nil {
 		return err
 	}
+	if err := forEach("Checking the folder", len(names), func(i int) error { return invitationHandout(c.Out, names[i]).check() }); err != nil {
+		return fmt.Errorf("nobody was invited: %w", err)
+	}
 	invitations, err := e.Invite(ctx, e.bundle, names, c.ValidFor, func(taken desk.Taken) (bool, error) {
 		if c.Replace {
 			e.remarkWaiting(ctx, slices.Concat(taken.Working, taken.Revoked))
@@ -100,7 +104,7 @@ func (c *inviteCommand) Run(ctx context.Context) error {
 	if err := noteDisplayNames(e.Desk, e.bundle, list, invitations); err != nil {
 		return err
 	}
-	if err := forEach("Drawing QR codes", len(invitations), func(i int) error { return writeHandout(c.Out, invitations[i].Name, invitations[i].Text()) }); err != nil {
+	if err := forEach("Drawing QR codes", len(invitations), func(i int) error { return invitationHandout(c.Out, invitations[i].Name).write(invitations[i].Text()) }); err != nil {
 		return err
 	}
 	cli.Remarkf("Made %s from the column %s. Keep driftwood-ops redeem running while people join.", count(len(invitations), "invitation"), list.Source())
@@ -157,14 +161,6 @@ func sameFile(a, b string) bool {
 	return os.SameFile(first, second)
 }
 
-// writeHandout writes a line for one person as NAME.txt, and as a QR code in NAME.png.
-func writeHandout(dir, name, line string) error {
-	if err := qrcode.WriteFile(filepath.Join(dir, name+".png"), line); err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(dir, name+".txt"), []byte(line+"\n"), 0o600)
-}
-
 type invitationsCommand struct {
 	dirFlag
 	rosterFlag
@@ -189,6 +185,9 @@ func (c *invitationsCommand) Run() error {
 		state := r.State(now)
 		states[state]++
 		out.row(invitationLine{Name: r.Name, State: state, Expires: r.Expires, Used: r.Used}, r.Name, state, moment(r.Expires), moment(r.Used))
+	}
+	if unsure := states["maybe used"]; unsure > 0 {
+		defer cli.Remarkf("%d maybe used: a copy of this desk has given the name a device since.", unsure)
 	}
 	defer cli.Remarkf("%d used, %d open, %d expired, %d withdrawn.", states["used"], states["open"], states["expired"], states["withdrawn"])
 	return out.flush()

@@ -109,10 +109,12 @@ func (c *withdrawCommand) Run(ctx context.Context) error {
 	}
 	for _, o := range outcomes {
 		switch i := slices.IndexFunc(invited, func(r *desk.Invited) bool { return r.Name == o.Name }); {
-		case i < 0:
+		case i < 0 && !o.Held:
 			cli.Remarkf("Warning: this desk never invited %s. If no other desk did, check the spelling.", o.Name)
-		case !invited[i].Used.IsZero():
+		case i >= 0 && !invited[i].Used.IsZero():
 			cli.Remarkf("Warning: the last invitation of %s was used at %s. If that device is not the right one, revoke it.", o.Name, moment(invited[i].Used))
+		case o.Held:
+			cli.Remarkf("Warning: %s has a device, which may have joined with an invitation. If that device is not the right one, revoke it.", o.Name)
 		}
 		if o.Err == nil && err == nil {
 			err = c.print(invitationLine{Name: o.Name, State: "withdrawn"}, "%s has no open invitation now", o.Name)

@@ -43,13 +43,19 @@ func (o codeOutput) show(code localapi.CampCode) error {
 	if err != nil || o.QR == "" {
 		return err
 	}
-	return qrcode.WriteFile(o.QR, code.Code)
+	picture, err := qrcode.PNG(code.Code)
+	if err != nil {
+		return err
+	}
+	return o.file().Write(picture)
+}
+
+func (o codeOutput) file() cli.Output {
+	return cli.Output{Path: o.QR, Kind: "new file", Is: func([]byte) bool { return false }, Secret: true}
 }
 
 // check comes before the camp is changed.
-func (o codeOutput) check() error {
-	return cli.Output{Path: o.QR, Kind: "new file", Is: func([]byte) bool { return false }}.Check()
-}
+func (o codeOutput) check() error { return o.file().Check() }
 
 func printCode(line string) error {
 	if cli.IsTerminal(os.Stdout) {

@@ -83,3 +83,17 @@ func TestAPhoneIsRevokedWhileMailStillMovesToItsCell(t *testing.T) {
 		t.Error("the revocation waited for the mail")
 	}
 }
+
+func TestARelayThatMissedARevocationTakesNothingWhileItCatchesUp(t *testing.T) {
+	n, stolen, to := sim.Script(t, sim.Config{Cells: 1})
+	sim.AwaitDelivered(n, stolen.Send(to, 100))
+	late, mates := n.Relays[0], sim.Parties(n.Relays[1:])
+	n.Sever(stolen, mates...)
+	late.Kill()
+	n.PublishCardsVia(n.Relays[1:], stolen.Revoke())
+	n.Run(second)
+	n.Sever(late, mates...)
+	late.Start()
+	m := stolen.Send(to, 100)
+	n.Never("it took the revoked phone's mail", minute, func() bool { return late.Holds(m) })
+}

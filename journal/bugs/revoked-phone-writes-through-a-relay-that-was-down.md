@@ -1,8 +1,8 @@
 # A revoked phone writes through a relay that was down
 
-**Open.** Found by an independent test of the core, on the programs of 3.0.0. It breaks rules 10 and 23.
+Found by an independent test of the core, on the programs of 3.0.0. It breaks rules 10 and 23.
 
-**How it shows.** A phone is revoked while one of its relays is down, and other mail is saved meanwhile. The relay returns with its store, and
+**How it showed.** A phone is revoked while one of its relays is down, and other mail is saved meanwhile. The relay returns with its store, and
 reaches both cellmates. While it catches up, the revoked phone uploads a new text through it. The text arrives under its owner's name.
 `revoke` did exit with 1, but it said that the relay gets the revocation "as soon as it reaches a cellmate".
 
@@ -16,3 +16,7 @@ receipt. The letter is then copied and delivered like mail that was saved before
 A relay that restarts with its store counts as `Complete` (`internal/relay/cards/filling.go`), so a guard for new stores alone does not end this.
 
 **Script.** `cases/bug-core-revoked-phone-writes-through-a-relay-that-was-down`
+
+**Fix.** That of [new owners](new-owners-vouched-for-revoked-phones.md), which asks for both `Complete` and `Ready`, and sends ends ahead of mail.
+
+**Test.** `TestARelayThatMissedARevocationTakesNothingWhileItCatchesUp`.

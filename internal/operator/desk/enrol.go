@@ -64,13 +64,16 @@ func (d *Desk) Enrol(ctx context.Context, b *roster.Bundle, requests []*card.Req
 	if err := c.unread(); err != nil {
 		return nil, fmt.Errorf("%w\nOnly the relays know who has a name, so try again when they answer", err)
 	}
-	err = c.transact(func(*ledger) error {
+	err = c.transact(func(l *ledger) error {
 		var all []*card.Card
 		for _, name := range names {
 			e, id := c.entries[name], byName[name].KeyID()
 			drafts, err := c.enrol(e, byName[name], holder.Leave{Replace: leave.Replace, Trust: leave.Trusted[id]})
 			if err == nil && len(drafts) > 0 && e.read(c.roster).Holds(id) {
 				err = c.checkAccepted(c.roster)
+			}
+			if err == nil && !e.read(c.roster).Holds(id) {
+				l.noteEnrolled(name)
 			}
 			if err == nil && leave.Replace {
 				err = c.noteReplacement(e, id, leave.Again)
@@ -136,7 +139,9 @@ func (c *command) enrol(e *entry, request *card.Request, leave holder.Leave) ([]
 		return nil, err
 	}
 	e.trial, c.results[e.name].CutOff = &trial{record: drafts[0]}, n.Holder != nil
-	if e.displayName != "" {
+	if e.wasRenamedElsewhere(c.roster) {
+		c.results[e.name].Unnamed = true
+	} else {
 		drafts = append(drafts, c.nameplate(e, drafts[0])...)
 	}
 	return drafts, nil

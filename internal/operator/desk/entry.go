@@ -32,7 +32,7 @@ type entry struct {
 	replaced *replacement // the last that Enrol was asked for, until it has given a pass
 
 	displayName string    // for each device that this desk gives the name to
-	namedAt     time.Time // when it last signed that
+	namedAt     time.Time // when the operator chose that, or the desk last signed it
 }
 
 // hasHadOtherKeys reports whether the name's holder can have come by a replacement.

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"bytes"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -26,6 +27,8 @@ type Invited struct {
 	Withdrawn bool
 
 	overtaken bool // something has been signed for its name since, at some desk
+	enrolled  bool // this ledger has given the name to a request since
+	maybeUsed bool // its enroller's key has, with another ledger, which may have been for this invitation; not stored
 	dated     bool // false for one that the first release made, which has only replaces
 	made      holder.Moment
 	salt      [16]byte
@@ -38,7 +41,7 @@ func (i *Invited) Code(c *wire.Coder) {
 	c.Name(&i.Name)
 	c.Time(&i.Expires)
 	c.Time(&i.Used)
-	c.Flags(&i.Withdrawn, &i.overtaken, &i.dated)
+	c.Flags(&i.Withdrawn, &i.overtaken, &i.dated, &i.enrolled)
 	c.Fixed(i.salt[:])
 	c.Fixed(i.replaces[:])
 	c.Fixed(i.usedBy[:])
@@ -47,11 +50,13 @@ func (i *Invited) Code(c *wire.Coder) {
 	}
 }
 
-// State is used, withdrawn, expired or open, as far as this desk has heard.
+// State is used, maybe used, withdrawn, expired or open, as far as this desk has heard.
 func (i *Invited) State(now time.Time) string {
 	switch {
 	case !i.Used.IsZero():
 		return "used"
+	case i.maybeUsed:
+		return "maybe used"
 	case i.Withdrawn || i.overtaken:
 		return "withdrawn"
 	case !now.Before(i.Expires):
@@ -67,6 +72,12 @@ func (i *Invited) follow(n *holder.Name) {
 	} else {
 		i.overtaken = i.overtaken || !n.AdmitsUndated(i.replaces)
 	}
+}
+
+// mayHaveEarned reports whether a copy of the desk may have signed a card for this invitation. No other enroller can redeem it.
+func (i *Invited) mayHaveEarned(c *card.Card, enroller []byte) bool {
+	isLater := c.Serial > i.made.Serial && c.KeyID() != i.replaces
+	return i.overtaken && !i.enrolled && isLater && c.HasKey() && !c.Revoked && bytes.HasPrefix(enroller, c.Enroller[:])
 }
 
 // isToReplace reports whether a key had the name when the invitation was made. Granting it would end no copy of that key.
@@ -99,12 +110,26 @@ func (l *ledger) withdrawInvitation(name string) bool {
 	return record != nil
 }
 
+// noteEnrolled follows a card that was signed for a request, and not for the name's invitation.
+func (l *ledger) noteEnrolled(name string) {
+	if record := l.invitation(name); record != nil {
+		record.enrolled = true
+		l.putInvitation(record)
+	}
+}
+
 func idKey(id invite.ID) string { return idPrefix + string(id[:]) }
 
 func (d *Desk) secret(record *Invited) invite.Secret {
+	sum := d.derive("driftwood invitation secret 1", record.salt[:])
+	return invite.Secret(sum[:])
+}
+
+// derive makes a secret that only this enroller's key can make again.
+func (d *Desk) derive(purpose string, from []byte) [sha256.Size]byte {
 	mac := hmac.New(sha256.New, d.key.Seed())
-	mac.Write(append([]byte("driftwood invitation secret 1\x00"), record.salt[:]...))
-	return invite.Secret(mac.Sum(nil))
+	mac.Write(append([]byte(purpose+"\x00"), from...))
+	return [sha256.Size]byte(mac.Sum(nil))
 }
 
 // Taken lists the names of a staff list that have, or have had, a device.
@@ -225,10 +250,12 @@ func someAddresses(r *roster.Roster, name string) (addresses []string) {
 // Invitations returns the latest invitation of each name in the desk's ledger.
 func Invitations(folder Folder, b *roster.Bundle) (records []*Invited, err error) {
 	err = inspect(folder, b, func(l *ledger) error {
-		left := l.enrollerHasLeft()
+		left, own := l.enrollerHasLeft(), l.get(enrollerKey)
 		for _, name := range l.names(invitationPrefix) {
 			if record := l.invitation(name); record != nil {
-				record.follow(l.entry(name).read(b.Roster))
+				e := l.entry(name)
+				record.follow(e.read(b.Roster))
+				record.maybeUsed = slices.ContainsFunc(e.records, func(c *card.Card) bool { return record.mayHaveEarned(c, own) })
 				record.overtaken = record.overtaken || left
 				records = append(records, record)
 			}

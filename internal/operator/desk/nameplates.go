@@ -1,14 +1,15 @@
 package desk
 
 import (
+	"bytes"
 	"context"
-	"crypto/rand"
 	"maps"
 	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/nameplate"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/roster"
 )
 
@@ -18,18 +19,36 @@ func (d *Desk) NoteDisplayNames(b *roster.Bundle, displayNames map[string]string
 		l.expect(len(displayNames))
 		for _, name := range slices.Sorted(maps.Keys(displayNames)) {
 			e := l.entry(name)
-			e.rename(displayNames[name])
+			e.rename(displayNames[name], b.Roster, d.Now())
 			l.putEntry(e)
 		}
 		return nil
 	})
 }
 
-func (e *entry) rename(displayName string) {
-	if e.displayName != displayName {
-		e.displayName, e.namedAt = displayName, time.Time{}
+// rename notes the operator's wish, and dates it after every nameplate that the desk knows of.
+func (e *entry) rename(displayName string, r *roster.Roster, now time.Time) {
+	if e.displayName != displayName || e.wasRenamedElsewhere(r) {
+		e.displayName, e.namedAt = displayName, e.nextNaming(r, now)
 	}
 }
+
+// lastNaming is the date of the name's newest nameplate, or zero.
+func (e *entry) lastNaming(r *roster.Roster) (last time.Time) {
+	for _, record := range e.read(r).Records() {
+		if terms := record.Terms(); terms.Nameplate != nil && terms.Signed.After(last) {
+			last = terms.Signed
+		}
+	}
+	return last
+}
+
+func (e *entry) nextNaming(r *roster.Roster, now time.Time) time.Time {
+	return time.Unix(max(now.Unix(), e.lastNaming(r).Unix()+1), 0)
+}
+
+// wasRenamedElsewhere reports whether the ledger's display name may be out of date. Only its device can read a nameplate.
+func (e *entry) wasRenamedElsewhere(r *roster.Roster) bool { return e.lastNaming(r).After(e.namedAt) }
 
 // SetDisplayNames signs people's display names, and leaves each with the relays for its own device. An empty one
 // withdraws the last. The outcome of a name that has changed has a Card. A name without a device gets its display name
@@ -46,12 +65,9 @@ func (d *Desk) SetDisplayNames(ctx context.Context, b *roster.Bundle, displayNam
 		var drafts []*card.Card
 		for _, name := range c.names {
 			e := c.entries[name]
-			e.rename(displayNames[name])
+			e.rename(displayNames[name], c.roster, c.Now())
 			n := e.read(c.roster)
-			if n.Holder == nil {
-				continue
-			}
-			if last := n.Nameplate(n.Holder.KeyID()); last == nil || !last.Terms().Signed.Equal(e.namedAt) {
+			if n.Holder != nil && !c.isUpToDate(n.Nameplate(n.Holder.KeyID()), e, n.Holder) {
 				drafts = append(drafts, c.nameplate(e, n.Holder)...)
 			}
 		}
@@ -69,22 +85,29 @@ func (d *Desk) SetDisplayNames(ctx context.Context, b *roster.Bundle, displayNam
 
 // nameplate drafts the record that gives a device its display name, unless the name has never had one.
 func (c *command) nameplate(e *entry, device *card.Card) []*card.Card {
-	at, hadOne := c.Now().Truncate(time.Second), false
-	for _, record := range e.read(c.roster).Records() {
-		if terms := record.Terms(); terms.Nameplate != nil {
-			at, hadOne = time.Unix(max(at.Unix(), terms.Signed.Unix()+1), 0), true
-		}
-	}
-	if e.displayName == "" && !hadOne {
+	if e.displayName == "" && e.lastNaming(c.roster).IsZero() {
 		return nil
 	}
-	var ephemeral [32]byte
-	rand.Read(ephemeral[:])
-	plate := nameplate.Sign(c.roster.Network, c.key, e.name, e.displayName, at)
-	draft, err := plate.Record(device, ephemeral)
+	at := e.nextNaming(c.roster, c.Now())
+	draft, err := c.sealNameplate(e, device, at)
 	if err != nil {
 		return nil // no mail can be sealed to that key either
 	}
 	e.namedAt = at
 	return []*card.Card{draft}
+}
+
+// sealNameplate gives the same bytes at every copy of the desk, so that each can tell what another has signed.
+func (c *command) sealNameplate(e *entry, device *card.Card, at time.Time) (*card.Card, error) {
+	plate, to := nameplate.Sign(c.roster.Network, c.key, e.name, e.displayName, at), device.KeyID()
+	return plate.Record(device, c.derive("driftwood nameplate seal 1", wire.Marshal(to[:], &plate)))
+}
+
+// isUpToDate reports whether a device's newest nameplate, which may be nil, is known to bear the entry's display name.
+func (c *command) isUpToDate(newest *card.Card, e *entry, device *card.Card) bool {
+	if newest == nil {
+		return false
+	}
+	same, err := c.sealNameplate(e, device, newest.Terms().Signed)
+	return err == nil && bytes.Equal(same.Terms().Nameplate, newest.Terms().Nameplate)
 }

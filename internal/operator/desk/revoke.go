@@ -183,7 +183,9 @@ func (d *Desk) Withdraw(ctx context.Context, b *roster.Bundle, names []string) (
 		return true
 	})
 	for _, name := range c.names {
-		if c.results[name].Err == nil && c.entries[name].read(c.roster).Serial > serials[name] {
+		n := c.entries[name].read(c.roster)
+		c.results[name].Held = n.Holder != nil
+		if c.results[name].Err == nil && n.Serial > serials[name] {
 			c.results[name].Err = ErrUsed
 		}
 	}

@@ -41,6 +41,33 @@ func (dir Dir) Use(work func(kv.Backend) error) error {
 	return withStore(string(dir), work)
 }
 
+// A BackupDir is a Dir that must not change. A ledger of the first release is converted in a temporary copy.
+type BackupDir struct{ Dir }
+
+// Use implements Folder.
+func (backup BackupDir) Use(work func(kv.Backend) error) error {
+	path := ledgerPath(string(backup.Dir))
+	if firstRelease, _ := boltfile.Is(path); !firstRelease {
+		return backup.Dir.Use(work)
+	}
+	scratch, err := os.MkdirTemp("", "driftwood-ledger-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = os.WriteFile(ledgerPath(scratch), data, 0o600)
+	}
+	if err == nil {
+		err = withStore(scratch, work)
+	}
+	if err != nil {
+		return fmt.Errorf("reading a copy of %s: %w", path, err)
+	}
+	return nil
+}
+
 const lockTimeout = time.Minute
 
 func ledgerPath(dir string) string { return filepath.Join(dir, "ledger.db") }

@@ -13,17 +13,19 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// An Output is a public file that a person has asked for, such as a roster. A slip of the hand
+// An Output is a file that a person has asked for, such as a roster. A slip of the hand
 // must not put it in the place of a key or a plan, so it replaces only a file of its own kind.
 type Output struct {
 	Path string // empty for standard output
 	Kind string
 	Is   func(old []byte) bool
+
+	Secret bool // only its owner may read it
 }
 
 // RosterOutput is the Output for a roster, a proposal or an approval.
 func RosterOutput(path string) Output {
-	return Output{path, "roster", onlyNotes}
+	return Output{Path: path, Kind: "roster", Is: onlyNotes}
 }
 
 // onlyNotes counts words, because a reader of notes skips all other text.
@@ -39,8 +41,8 @@ func onlyNotes(old []byte) bool {
 // mayHoldKeys reports an archive, or a text with a sealed key in it. Either may also hold a file of
 // the kind that is written, and so pass for one.
 func mayHoldKeys(old []byte) bool {
-	plain := text.Decode(old)
-	return bytes.ContainsRune(plain, 0) || bytes.Contains(plain, []byte("AGE ENCRYPTED FILE"))
+	plain, isPicture := text.Decode(old), bytes.HasPrefix(old, []byte("\x89PNG"))
+	return (bytes.ContainsRune(plain, 0) && !isPicture) || bytes.Contains(plain, []byte("AGE ENCRYPTED FILE"))
 }
 
 // Check finds what Write would refuse, before any work is spent on it.
@@ -78,8 +80,15 @@ func (o Output) Write(data []byte) error {
 	if err := o.Check(); err != nil {
 		return err
 	}
-	if info, err := os.Lstat(o.Path); err == nil && !info.Mode().IsRegular() {
-		return os.WriteFile(o.Path, data, 0o644)
+	path, mode := o.Path, fs.FileMode(0o644)
+	if o.Secret {
+		mode = 0o600
+		if target, err := filepath.EvalSymlinks(path); err == nil {
+			path = target // written through, it would keep its mode
+		}
 	}
-	return durable.WriteFile(o.Path, data, 0o644)
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return os.WriteFile(path, data, mode)
+	}
+	return durable.WriteFile(path, data, mode)
 }

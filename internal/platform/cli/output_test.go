@@ -12,7 +12,7 @@ import (
 func TestAnOutputReplacesOnlyItsOwnKind(t *testing.T) {
 	t.Chdir(t.TempDir())
 	write := func(path, data string) error {
-		return Output{path, "note", func(old []byte) bool { return bytes.HasPrefix(old, []byte("note")) }}.Write([]byte(data))
+		return Output{Path: path, Kind: "note", Is: func(old []byte) bool { return bytes.HasPrefix(old, []byte("note")) }}.Write([]byte(data))
 	}
 	if err := errors.Join(os.WriteFile("key", []byte("secret"), 0o600), write("a", "note 1"), write("a", "note 2")); err != nil {
 		t.Fatal(err)

@@ -15,7 +15,7 @@ func TestOutputReplacesNothingThatHoldsMore(t *testing.T) {
 	r.Cells, _ = rostertest.Cells(rand.Reader, 1)
 	file := string(rostertest.New(rand.Reader, "tideline").Sign(r).Bytes())
 	path := filepath.Join(t.TempDir(), "out")
-	anything := Output{path, "note", func([]byte) bool { return true }}
+	anything := Output{Path: path, Kind: "note", Is: func([]byte) bool { return true }}
 	for _, c := range []struct {
 		out      Output
 		old      string

@@ -6,7 +6,6 @@ import (
 	"image"
 	"image/color"
 	"image/png"
-	"os"
 	"strings"
 	"sync"
 
@@ -43,13 +42,11 @@ func PNG(line string) ([]byte, error) {
 	return out.Bytes(), err
 }
 
-// WriteFile writes that image to a file that only its owner can read, since such lines are secrets.
-func WriteFile(path, line string) error {
-	picture, err := PNG(line)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, picture, 0o600)
+// Drew reports whether a file looks like one of PNG's: a square in two colours.
+func Drew(file []byte) bool {
+	config, err := png.DecodeConfig(bytes.NewReader(file))
+	palette, _ := config.ColorModel.(color.Palette)
+	return err == nil && config.Width == config.Height && len(palette) == 2
 }
 
 // encoders saves a megabyte of compressor for each image.

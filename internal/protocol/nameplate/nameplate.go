@@ -60,7 +60,7 @@ const paddedSize = team.MaxDisplayName + 80
 
 func sealInfo(name string) []byte { return []byte("driftwood sealed nameplate 1\x00" + name) }
 
-// Record returns the draft of the record that carries the plate to a device. The ephemeral key must be fresh random bytes.
+// Record returns the draft of the record that carries the plate to a device. The ephemeral key must be secret, and serve for no other plate or device.
 func (p *Plate) Record(to *card.Card, ephemeral [32]byte) (*card.Card, error) {
 	padded := make([]byte, paddedSize)
 	copy(padded, append(wire.Marshal(nil, p), 1)) // the 1 marks where the padding starts

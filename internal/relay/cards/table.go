@@ -51,19 +51,18 @@ func newTable() table {
 	}
 }
 
-// hasRoom reports whether a new record fits its enroller's share.
+// hasRoom reports whether a new record fits its enroller's share. Notices and nameplates must never leave a name without room
+// for a card or a revocation. So those are counted apart, and may pass the share by an eighth.
 func (t *table) hasRoom(c *card.Card) bool {
-	siblings := 0
-	for _, p := range t.rows(c.Name) {
-		if p.enroller == c.Enroller {
-			siblings++
-		}
-	}
+	siblings := slices.DeleteFunc(slices.Clone(t.rows(c.Name)), func(p packedRecord) bool { return p.enroller != c.Enroller })
 	share := mostBytesAnEnroller
 	if t.bytes >= mostBytes {
 		share = bytesAssured
 	}
-	return siblings < mostRecordsAName && t.signed[c.Enroller] < share
+	if !isNotice(c) {
+		siblings, share = slices.DeleteFunc(siblings, func(p packedRecord) bool { return p.notice }), share+share/8
+	}
+	return len(siblings) < mostRecordsAName && t.signed[c.Enroller] < share
 }
 
 type packedRecord struct {
@@ -72,6 +71,7 @@ type packedRecord struct {
 	order    uint64
 	data     string
 	enroller [4]byte
+	notice   bool
 }
 
 type openedName struct {
@@ -104,7 +104,7 @@ func hashOf(text string) uint64 {
 
 func pack(c *card.Card) packedRecord {
 	data := string(c.Bytes())
-	return packedRecord{hashOf(c.Name)>>32<<32 | hashOf(data)>>32, data, c.Enroller}
+	return packedRecord{hashOf(c.Name)>>32<<32 | hashOf(data)>>32, data, c.Enroller, isNotice(c)}
 }
 
 // parse cannot fail, since only a parsed record is packed.

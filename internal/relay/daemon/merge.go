@@ -34,6 +34,10 @@ func Merge(ctx context.Context, config Config, paths []string, trusted bool) (ou
 		paths = []string{config.Dir}
 	}
 	for _, path := range paths {
+		if beside, missing := LoadKey(path); missing == nil && !beside.Equal(key) { // a store of 3.0.0 does not say whose it is
+			err = errors.Join(err, fmt.Errorf("%s is another relay's folder", path))
+			continue
+		}
 		more, failure := folder.Merge(ctx, path, trusted)
 		outcomes, err = append(outcomes, more...), errors.Join(err, failure)
 	}

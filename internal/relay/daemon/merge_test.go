@@ -111,3 +111,18 @@ func TestAMergeNamesAFolderOfAttachmentsThatItHasTaken(t *testing.T) {
 		}
 	})
 }
+
+func TestTheStoreOfARelayThatWasNeverMetIsNotMerged(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	for _, s := range c.seats[:2] {
+		s.start(nil)
+		s.awaitStatus("runs", func(*wire.Status) bool { return true })
+		s.stop()
+	}
+	for _, path := range []string{c.seats[1].config.Dir, c.seats[1].path(dataDir)} {
+		if _, err := Merge(t.Context(), c.seats[0].config, []string{path}, false); err == nil || !strings.Contains(err.Error(), "another relay's") {
+			t.Errorf("merging %s: %v", path, err)
+		}
+	}
+}

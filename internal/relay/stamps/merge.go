@@ -5,7 +5,6 @@ import (
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/stamp"
 	"tideline.example/driftwood/internal/relay/node"
-	"tideline.example/driftwood/roster"
 )
 
 func bookIn(store host.Store) stamp.Closed { return stamp.Closed{Store: store, Table: node.StartTable} }
@@ -44,11 +43,6 @@ func Merge(into, from host.Store, note Note) {
 		record.Put(into, lossRow, &ours)
 	}
 	bookIn(into).Absorb(bookIn(from))
-}
-
-// IsAnotherRelays reports whether a store has kept a relay's stamp, as only that relay's peers do.
-func IsAnotherRelays(store host.Store, relay roster.Key) bool {
-	return store.Get(record.Key(node.PeerStampTable, relay[:])) != nil
 }
 
 // AwaitMerge says whether another store of this relay lies in its folder. That may hold saved mail, so the relay

@@ -7,7 +7,6 @@ package stamps
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"slices"
 	"time"
 
@@ -297,19 +296,4 @@ func (w *Watch) Judge(from *mesh.Contact, kept wire.Stamp) {
 	}
 	w.lose()
 	w.config.Changed()
-}
-
-// NetworkRow holds the fingerprint of the store's network.
-var NetworkRow = []byte{node.NetworkTable}
-
-// ClaimFor marks a new store with the network's fingerprint, and refuses another network's.
-func ClaimFor(n *node.Node) error {
-	ours := n.Keeper.Bundle().Fingerprint()
-	switch found := n.Store.Get(NetworkRow); {
-	case found == nil:
-		n.Store.Put(NetworkRow, []byte(ours))
-	case string(found) != ours:
-		return fmt.Errorf("%w than the store, which is of %s: put this relay's own disk in its place", roster.ErrOtherNetwork, found)
-	}
-	return nil
 }

@@ -65,14 +65,13 @@ func (f *Folder) copyRows(ctx context.Context, into string, source kv.Backend) (
 	var job *merge.Merge
 	loop.Do(func() {
 		whole = theirs.Get(stamps.LostCommitsRow) == nil
-		if stamps.IsAnotherRelays(theirs, f.Key) {
-			err = errors.New("it is another relay's store: move it away")
-			return
-		}
 		if legacy.Wrote(theirs) {
 			job, err = legacy.Convert(ours, theirs, f.Stamp.Last())
 		} else {
 			job, err = merge.New(merge.Disk{Store: ours}, merge.Disk{Store: theirs}, f.Stamp.Last())
+		}
+		if err == nil && stamps.IsAnotherRelays(theirs, f.Key) {
+			err = errors.New("it is another relay's store: move it away")
 		}
 	})
 	for done := false; !done && err == nil; {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline.example/driftwood/internal/operator/ops"
 	"tideline.example/driftwood/internal/relay"
 )
 
@@ -30,6 +31,7 @@ func Moving(t *testing.T, config Config) *Network {
 	for _, mend := range m.mends {
 		mend()
 	}
+	m.writeOffIfForgotten()
 	m.calm()
 	return m.Network
 }
@@ -45,6 +47,19 @@ type mover struct {
 func (m *mover) destroyEagerly() {
 	m.After(LookEvery, m.destroyEagerly)
 	m.destroyWhatIsSafe()
+}
+
+// writeOffIfForgotten gives a lost store up once the relays that heard of some hand-over have been burned, or have lost their
+// disks. The relays that are left can never tell that its loss is made good.
+func (m *mover) writeOffIfForgotten() {
+	m.After(time.Minute, func() {
+		known := m.Survey().RemovedRelays()
+		for i, told := range ops.Judge(m.Bundle, m.Statuses(), m.Time()).RemovedRelays() {
+			if known[i].HandedOver && !told.HandedOver {
+				m.WriteOffLosses()
+			}
+		}
+	})
 }
 
 // meddle strikes every few seconds, so that several faults meet one move.
