@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"tideline.example/driftwood/internal/endpoint/report"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/team"
@@ -30,4 +31,11 @@ func (r TeamRow) List() *team.List {
 func (e *Endpoint) TeamRow(id string) (row TeamRow) {
 	record.Get(e.env.Store, record.Key(rows.TeamTable, id), &row)
 	return row
+}
+
+// PutTeamRow stores a team as release 3.0.0 did, whatever its size.
+func (e *Endpoint) PutTeamRow(state report.TeamState, changes []*team.Change) {
+	row := TeamRow{ref: team.Ref{ID: changes[0].Team, Version: 1}, state: uint64(state), packed: team.Batch{Changes: changes}.Bytes()}
+	record.Put(e.env.Store, record.Key(rows.TeamTable, row.ref.String()), &row)
+	e.Sync(func() {})
 }

@@ -33,9 +33,6 @@ const (
 
 	// Bounds on what others can make a device store.
 	mostWants, mostWantsOfOne = 256, 64
-	mostInvitations           = 256
-	mostTeamsOfOne            = 64 // that have not ended
-	mostEndedOfOne            = 256
 	mostNewsOfOne             = 8 << 20 // bytes that wait to be checked, counting newsOverhead for each message
 	newsOverhead              = 16 << 10
 )

@@ -4,9 +4,8 @@ import (
 	"slices"
 
 	"tideline.example/driftwood/internal/endpoint/report"
-	"tideline.example/driftwood/internal/endpoint/rows"
-	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/team"
+	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // news is one message about a team.
@@ -20,6 +19,10 @@ type news struct {
 // takeChanges checks changes that have come, from their signer or from anyone else. It may ask relays before it calls done.
 func (s *Set) takeChanges(n news, done func()) {
 	h := s.get(n.ref.ID)
+	if h.state == report.Left {
+		done()
+		return
+	}
 	batch, err := team.Parse(n.ref.ID, n.packed)
 	if err != nil || (batch.Partial && !h.list.Precedes(batch.Changes[0])) {
 		n.ref.Version = max(n.ref.Version, h.ref.Version+1)
@@ -32,19 +35,25 @@ func (s *Set) takeChanges(n news, done func()) {
 		done()
 		return
 	}
-	fresh := slices.DeleteFunc(batch.Changes, func(c *team.Change) bool {
-		return h.list.Holds(c.Hash()) || !c.Signed(s.env.Roster().Network)
-	})
+	fresh := batch.Changes
+	if h.list.Changes != nil || slices.ContainsFunc(fresh, (*team.Change).Gives) { // a farewell alone does not show who the managers are
+		fresh = h.list.Unknown(fresh)
+	}
+	if slices.ContainsFunc(fresh, func(c *team.Change) bool { return !c.Signed(s.env.Roster().Network) }) {
+		done()
+		return
+	}
 	// Relays stop a revoked key's own mail, but its thief could send changes from another phone.
 	var signers []string
-	for _, c := range h.list.With(fresh...).Changes {
-		if !h.list.Holds(c.Hash()) && (!s.proven(h, c) || c.Signer() != n.from) && !slices.Contains(signers, c.Signer()) {
+	isUnproven := s.unproven(h)
+	for _, c := range h.list.Unknown(fresh) {
+		if (isUnproven(c) || c.Signer() != n.from) && !slices.Contains(signers, c.Signer()) {
 			signers = append(signers, c.Signer())
 		}
 	}
 	s.refresh(signers, func(answered bool) {
 		if h := s.get(n.ref.ID); answered && h.state != report.Left {
-			s.merge(h, n, slices.DeleteFunc(fresh, func(c *team.Change) bool { return !s.proven(h, c) }))
+			s.merge(h, n, slices.DeleteFunc(fresh, s.unproven(h)))
 		}
 		done()
 	})
@@ -65,14 +74,22 @@ func (s *Set) refresh(names []string, done func(answered bool)) {
 	})
 }
 
-// proven reports whether a change's key has held its signer's name. Its card is void once the enroller is
-// dropped, but the desk that takes over either adopts that key or ends it.
-func (s *Set) proven(h *held, c *team.Change) bool {
-	sameKey := func(earlier *team.Change) bool {
-		return earlier.Signer() == c.Signer() && earlier.Card.KeyID() == c.Card.KeyID()
+// unproven returns a test of whether nothing shows that a change's key has held its signer's name. Its card is void
+// once the enroller is dropped, but the desk that takes over either adopts that key or ends it.
+func (s *Set) unproven(h *held) func(*team.Change) bool {
+	type phone struct {
+		name string
+		key  wire.KeyID
 	}
-	return s.cards.Check(c.Card) != nil || slices.Contains(s.cards.View(c.Signer()).Keys(), c.Card.KeyID()) ||
-		slices.ContainsFunc(h.list.Changes, sameKey)
+	proven := make(map[phone]bool)
+	for _, c := range h.list.Changes {
+		proven[phone{c.Signer(), c.Card.KeyID()}] = true
+	}
+	return func(c *team.Change) bool {
+		p := phone{c.Signer(), c.Card.KeyID()}
+		proven[p] = proven[p] || s.cards.Check(c.Card) != nil || slices.Contains(s.cards.View(p.name).Keys(), p.key)
+		return !proven[p]
+	}
 }
 
 func (s *Set) hasEndedKey(c *team.Change) bool {
@@ -85,7 +102,8 @@ func (s *Set) merge(h *held, n news, fresh []*team.Change) {
 	merged := team.Merge(before.ID, slices.Concat(fresh, h.changes())...)
 	resignsEarly := func(c *team.Change) bool { return c.Signer() == from && c.Removes(from) && !merged.Precedes(c) }
 	switch {
-	case !merged.Fits():
+	case !merged.Fits() || !s.mayCarry(merged, h.state):
+		s.env.Log.Warn("ignored changes to a team, as they are too large", "from", from)
 	case before.Changes == nil:
 		s.join(h, from, merged)
 		if h.hasFarewell() && n.ref.Version != 0 {
@@ -191,7 +209,7 @@ func (s *Set) join(h *held, from string, list *team.List) {
 	case list.Changes == nil || !list.Has(s.self()) || !list.Has(from):
 	case h.hasFarewell() && !list.Holds(h.changes()[0].Hash()): // the list is from before its signer was appointed
 	case h.state == report.Removed && !h.hasFarewell() && !list.Manages(from): // release 2 left nothing to tell an old list by
-	case h.state != report.Accepted && !s.hasRoom(list.ID):
+	case h.state != report.Accepted && !s.hasRoom(list):
 		s.env.Log.Warn("ignored a new team, as this device has too many", "from", from)
 	case slices.ContainsFunc(list.Heads(), s.hasEndedKey):
 		s.save(report.Invited, list)
@@ -213,29 +231,4 @@ func (s *Set) trusts(id team.ID, manager string) bool {
 		known = known || (h.state == report.Accepted && h.list.Manages(manager))
 	}
 	return known
-}
-
-// hasRoom counts only teams that are open. A manager keeps within the founder's share, in Update.
-func (s *Set) hasRoom(id team.ID) bool {
-	theirs, invitations := 0, 0
-	for other, h := range s.load() {
-		if h.open() && other.Founder == id.Founder {
-			theirs++
-		}
-		if h.state == report.Invited {
-			invitations++
-		}
-	}
-	return theirs < mostTeamsOfOne && (invitations < mostInvitations || s.trusts(id, id.Founder))
-}
-
-// forgetOldEnds bounds the rows that only keep an ended team's old lists out, when one more has ended.
-func (s *Set) forgetOldEnds(latest team.ID) {
-	others := slices.DeleteFunc(s.all(), func(h *held) bool {
-		return h.ref.ID == latest || h.ref.Founder != latest.Founder || h.state != report.Removed
-	})
-	if len(others) >= mostEndedOfOne {
-		s.env.Store.Delete(record.Key(rows.TeamTable, others[0].ref.String()))
-		delete(s.teams, others[0].ref.ID)
-	}
 }

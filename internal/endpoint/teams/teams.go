@@ -44,6 +44,8 @@ type held struct {
 	packed []byte     // the team's changes or, once the device is removed, those that removed it
 	list   *team.List // what they make; empty unless the device is on it
 
+	weights map[string]int // of the list's changes, by signer
+
 	// unsure marks a list that may have members who were removed, as after a restore. No post goes until
 	// another member has sent its list, or the user has said that this one will do.
 	unsure bool
@@ -94,19 +96,47 @@ func (s *Set) Start() {
 
 func (s *Set) self() string { return s.env.Identity.Name }
 
+// load reads the teams, those that the user has accepted first.
 func (s *Set) load() map[team.ID]*held {
-	if s.teams == nil {
-		s.teams = make(map[team.ID]*held)
-		for _, h := range record.Values[held](s.env.Store, []byte{rows.TeamTable}, nil) {
-			h.list = team.Merge(h.ref.ID)
-			if h.ref.Version != 0 {
-				h.list = h.list.With(h.changes()...)
-			}
-			h.ref = h.list.Ref
-			s.teams[h.ref.ID] = h
+	if s.teams != nil {
+		return s.teams
+	}
+	s.teams = make(map[team.ID]*held)
+	var accepted, others []*held
+	for _, h := range record.Values[held](s.env.Store, []byte{rows.TeamTable}, nil) {
+		if h.state == report.Accepted {
+			accepted = append(accepted, h)
+		} else {
+			others = append(others, h)
+		}
+	}
+	overfull := make(map[string]bool) // founders, whose further invitations are not worth reading
+	for _, h := range slices.Concat(accepted, others) {
+		isInvitation := h.state == report.Invited
+		if (isInvitation && overfull[h.ref.Founder]) || (!s.unpack(h) && isInvitation) {
+			s.env.Log.Warn("dropped an invitation to a team, as its list is too large", "founder", h.ref.Founder)
+			overfull[h.ref.Founder] = true
+			s.forget(h.ref.ID)
 		}
 	}
 	return s.teams
+}
+
+// unpack works out a stored team's list, and reports whether that is within the bounds. Release 3.0.0 stored any. A team
+// whose list is not has none in this run, and its row stays as it is. The user's own teams are not held to a share.
+func (s *Set) unpack(h *held) (fits bool) {
+	none := team.Merge(h.ref.ID)
+	h.list = none
+	if h.ref.Version != 0 {
+		h.list = none.With(h.changes()...)
+	}
+	fits = h.ref.Version == 0 || (h.list.Changes != nil && h.list.Fits() && (h.ref.Founder == s.self() || s.mayCarry(h.list, h.state)))
+	if !fits {
+		h.list, h.packed = none, nil
+	}
+	h.ref, h.weights = h.list.Ref, weightsOf(h.list)
+	s.teams[h.ref.ID] = h
+	return fits
 }
 
 // get returns a team that is unknown as one without a list.
@@ -129,6 +159,7 @@ func (s *Set) save(state report.TeamState, list *team.List) *held {
 	}
 	wasOpen := h.open()
 	h.ref, h.state, h.list, h.packed = list.Ref, state, list, team.Batch{Changes: kept}.Bytes()
+	h.weights = weightsOf(list)
 	if !h.open() {
 		h.unsure, h.justSet = false, false
 	}

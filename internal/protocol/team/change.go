@@ -14,12 +14,6 @@ import (
 	"tideline.example/driftwood/roster"
 )
 
-// Bounds on all of a team's changes together. Managers stop adding at half of either, which leaves room to remove everyone.
-const (
-	maxChanges = 8000
-	maxSize    = 4 << 20
-)
-
 // ErrMalformed reports changes that cannot be read.
 var ErrMalformed = errors.New("the team's list is malformed")
 
@@ -185,12 +179,15 @@ func (b *Batch) Code(c *wire.Coder) {
 	var mark uint64 // a list of release 2 starts with the length of a name, which is never zero
 	c.Uint(&mark)
 	c.Flags(&b.Partial)
+	edits := 0
 	wire.List(c, &b.Changes, maxChanges, func(change **Change, c *wire.Coder) {
 		if *change == nil {
 			*change = new(Change)
 		}
 		c.Flags(&(*change).legacy)
 		(*encoding)(*change).Code(c)
+		edits += len((*change).Edits)
+		c.Require(edits <= maxEdits)
 	})
 }
 
@@ -216,8 +213,12 @@ func (b Batch) Bytes() []byte {
 		return nil
 	}
 	var packed bytes.Buffer
-	w, _ := flate.NewWriter(&packed, flate.BestCompression)
-	w.Write(wire.Marshal(nil, &b))
+	data, level := wire.Marshal(nil, &b), flate.BestCompression
+	if len(data) > 64<<10 { // the best takes seconds for a megabyte that was chosen to slow it
+		level = 4
+	}
+	w, _ := flate.NewWriter(&packed, level)
+	w.Write(data)
 	w.Close()
 	return packed.Bytes()
 }

@@ -24,6 +24,9 @@ type Source struct {
 // mostHandovers bounds the work of judging: how many managers in a row, each appointed by the last, are believed at once.
 const mostHandovers = 16
 
+// mostJudging ends that sooner for a list whose merges take much Work.
+const mostJudging = 4 * maxSteps
+
 // Judge decides whether the device self goes from this list to a merged one. IsEnded says whether a
 // change has the key of a revoked or replaced phone.
 //
@@ -47,6 +50,7 @@ func (l *List) believes(merged *List, from Source, isEnded func(*Change) bool) b
 	}
 	sure := l
 	isDoubtful := func(c *Change) bool { return !sure.Holds(c.Hash()) && isEnded(c) }
+	work := 0
 	for range mostHandovers {
 		byManager := sure.Manages(from.Name)
 		if byManager && !from.Ended {
@@ -56,10 +60,11 @@ func (l *List) believes(merged *List, from Source, isEnded func(*Change) bool) b
 			return true
 		}
 		more := sure.signedFor(merged, isEnded)
-		if more == nil {
+		if more == nil || work > mostJudging {
 			break
 		}
 		sure = sure.With(more...)
+		work += sure.Work()
 	}
 	return false
 }

@@ -28,13 +28,18 @@ type List struct {
 
 	places    map[Hash]int
 	ancestors []big.Int         // for each change, a bit for itself and for each that it follows
+	parents   [][]int           // for each change, those of its parents that the list has, in order
 	whole     []bool            // for each change, whether the list has all that it follows
 	did       map[action][]int  // the changes that have an edit
 	cutoffs   []int             // the changes that have a cutoff
 	firsts    []int             // the changes that name a new team's members
 	namedBy   map[string]string // who gave each member her display name
 	gives     []bool            // whether what each change gives counts
-	size      int
+
+	steps      int // how often two changes have been compared
+	mergeSteps int // those of the merge itself
+	unfinished bool
+	scratch    []int // for inOffice
 }
 
 type action struct {
@@ -45,10 +50,14 @@ type action struct {
 // founding stands for a change before all others, which made the founder a manager and let every member post.
 const founding = -1
 
-// Merge applies the rule. It leaves out changes by anyone who was never made a manager.
+// Merge applies the rule. It leaves out changes by anyone who was never made a manager. It stops at the bounds, so
+// whoever merges what others have sent must ask whether the result Fits.
 func Merge(id ID, changes ...*Change) *List {
 	l := &List{Ref: Ref{ID: id}, places: make(map[Hash]int), did: make(map[action][]int), namedBy: make(map[string]string)}
-	byHash, digest := byManagers(id.Founder, changes), sha256.New()
+	byHash, digest := byManagers(changes, l.hasAppointed), sha256.New()
+	if !withinBounds(byHash) {
+		return &List{Ref: Ref{ID: id}, unfinished: true}
+	}
 	for _, hash := range slices.SortedFunc(maps.Keys(byHash), func(a, b Hash) int { return bytes.Compare(a[:], b[:]) }) {
 		l.place(byHash[hash], byHash)
 		digest.Write(hash[:])
@@ -57,23 +66,39 @@ func Merge(id ID, changes ...*Change) *List {
 		const hashBits = 40 // so that a version fits a number of JavaScript
 		l.Version = uint64(len(l.Changes))<<hashBits | binary.BigEndian.Uint64(digest.Sum(nil))>>(64-hashBits)
 	}
+	if !l.giveRights() {
+		return &List{Ref: Ref{ID: id}, unfinished: true, mergeSteps: l.steps}
+	}
+	l.mergeSteps = l.steps
+	return l
+}
+
+// giveRights works out the members, the managers and who posts. It reports false if that takes too many steps.
+func (l *List) giveRights() bool {
 	listed := make(map[string]string) // with their display names
-	managers := map[string]bool{id.Founder: l.sawAll(founding, l.dismissals(id.Founder))}
-	if !managers[id.Founder] && l.did[action{Remove, id.Founder}] == nil {
-		listed[id.Founder] = ""
+	managers := map[string]bool{l.Founder: l.sawAll(founding, l.dismissals(l.Founder))}
+	if !managers[l.Founder] && l.did[action{Remove, l.Founder}] == nil {
+		listed[l.Founder] = ""
 	}
 	spares := make(map[int]int)
 	for _, cutoff := range l.cutoffs {
 		spares[cutoff] = l.firstListOf(cutoff)
 	}
 	for at, c := range l.Changes {
+		if l.isSpent() {
+			return false
+		}
 		l.gives = append(l.gives, l.inOffice(at))
+		if !l.gives[at] || !c.Gives() {
+			continue
+		}
 		against := slices.DeleteFunc(slices.Clone(l.cutoffs), func(by int) bool { return !l.cancels(by, at) })
 		for _, e := range c.Edits {
-			cancelled := slices.ContainsFunc(against, func(by int) bool { return !slices.Contains(l.did[action{Add, e.Name}], spares[by]) })
+			leavesOut := func(by int) bool { return !l.does(spares[by], action{Add, e.Name}) }
 			switch {
-			case !l.gives[at]:
-			case e.Verb == Add && !cancelled && l.sawAll(at, l.did[action{Remove, e.Name}]):
+			case l.isSpent():
+				return false
+			case e.Verb == Add && !slices.ContainsFunc(against, leavesOut) && l.sawAll(at, l.did[action{Remove, e.Name}]):
 				if len(against) == 0 || l.namedBy[e.Name] == "" { // a cutoff spares her place, and not her old display name
 					listed[e.Name], l.namedBy[e.Name] = e.DisplayName, c.Signer()
 				}
@@ -92,16 +117,40 @@ func Merge(id ID, changes ...*Change) *List {
 	restrictions := l.did[action{verb: Restrict}]
 	opens := func(at int) bool { return l.gives[at] && l.sawAll(at, restrictions) }
 	l.Announcements = restrictions != nil && !slices.ContainsFunc(l.did[action{verb: Open}], opens)
-	return l
+	return !l.isSpent()
 }
 
-// byManagers picks the changes whose signers go back to the founder by appointments.
-func byManagers(founder string, changes []*Change) map[Hash]*Change {
-	picked, bySigner := make(map[Hash]*Change), make(map[string][]*Change)
+func (l *List) isSpent() bool { return l.steps > maxSteps }
+
+// Unknown returns, once each, those of some changes that the list lacks and that a merge would not leave out. It is
+// far cheaper than a merge, or than a check of their signatures.
+func (l *List) Unknown(changes []*Change) (fresh []*Change) {
+	changes = slices.DeleteFunc(slices.Clone(changes), func(c *Change) bool { return l.Holds(c.Hash()) })
+	picked := byManagers(changes, l.hasAppointed)
 	for _, c := range changes {
+		if picked[c.Hash()] != nil {
+			delete(picked, c.Hash())
+			fresh = append(fresh, c)
+		}
+	}
+	return fresh
+}
+
+func (l *List) hasAppointed(name string) bool {
+	return name == l.Founder || l.did[action{Appoint, name}] != nil
+}
+
+// byManagers picks the changes whose signers go back to a known manager by appointments.
+func byManagers(changes []*Change, isKnown func(name string) bool) map[Hash]*Change {
+	picked, bySigner := make(map[Hash]*Change), make(map[string][]*Change)
+	var queue []string
+	for _, c := range changes {
+		if isKnown(c.Signer()) {
+			queue = append(queue, c.Signer())
+		}
 		bySigner[c.Signer()] = append(bySigner[c.Signer()], c)
 	}
-	for queue := []string{founder}; len(queue) > 0; queue = queue[1:] {
+	for ; len(queue) > 0; queue = queue[1:] {
 		for _, c := range bySigner[queue[0]] {
 			picked[c.Hash()] = c
 			for _, e := range c.Edits {
@@ -121,10 +170,12 @@ func (l *List) place(c *Change, byHash map[Hash]*Change) int {
 		return at
 	}
 	var ancestors big.Int
+	var parents []int
 	wholeParents := 0
 	for _, hash := range c.Parents {
 		if parent := byHash[hash]; parent != nil {
 			at := l.place(parent, byHash)
+			parents = append(parents, at)
 			ancestors.Or(&ancestors, &l.ancestors[at])
 			if l.whole[at] {
 				wholeParents++
@@ -135,9 +186,12 @@ func (l *List) place(c *Change, byHash map[Hash]*Change) int {
 	l.places[c.Hash()], l.Changes = at, append(l.Changes, c)
 	l.ancestors = append(l.ancestors, *ancestors.SetBit(&ancestors, at, 1))
 	l.whole = append(l.whole, wholeParents == len(c.Parents))
-	l.size += c.size
+	slices.Sort(parents)
+	l.parents = append(l.parents, parents)
 	for _, e := range c.Edits {
-		l.did[action{e.Verb, e.Name}] = append(l.did[action{e.Verb, e.Name}], at)
+		if did := l.did[action{e.Verb, e.Name}]; did == nil || did[len(did)-1] != at {
+			l.did[action{e.Verb, e.Name}] = append(did, at)
+		}
 	}
 	if c.Cutoff > 0 {
 		l.cutoffs = append(l.cutoffs, at)
@@ -148,24 +202,37 @@ func (l *List) place(c *Change, byHash map[Hash]*Change) int {
 	return at
 }
 
+// does reports whether a change has an edit.
+func (l *List) does(at int, a action) bool {
+	l.steps++
+	_, found := slices.BinarySearch(l.did[a], at)
+	return found
+}
+
 // follows reports whether a change is another, or was made after it.
 func (l *List) follows(later, earlier int) bool {
+	l.steps++
 	return l.ancestors[later].Bit(earlier) == 1
 }
 
 // saw reports whether a change's signer surely had another. To follow it is not enough, since a
 // manager can withhold a change, and send one that names it as a parent.
 func (l *List) saw(later, earlier int) bool {
-	if c := l.Changes[later]; c.Gapped && later != earlier {
-		return slices.Contains(c.Parents, l.Changes[earlier].Hash())
+	seen := l.follows(later, earlier)
+	if seen && later != earlier && l.Changes[later].Gapped {
+		_, seen = slices.BinarySearch(l.parents[later], earlier)
 	}
-	return l.follows(later, earlier)
+	return seen
 }
 
-func (l *List) concurrent(a, b int) bool { return !l.follows(a, b) && !l.follows(b, a) }
-
+// sawAll begins with the last, which in a true history is the one that was not seen if any was not.
 func (l *List) sawAll(later int, earlier []int) bool {
-	return !slices.ContainsFunc(earlier, func(at int) bool { return later == founding || !l.saw(later, at) })
+	for _, at := range slices.Backward(earlier) {
+		if later == founding || !l.saw(later, at) {
+			return false
+		}
+	}
+	return true
 }
 
 func (l *List) cancels(by, at int) bool {
@@ -177,6 +244,9 @@ func (l *List) cancels(by, at int) bool {
 func (l *List) firstListOf(cutoff int) int {
 	c, found := l.Changes[cutoff], -1
 	for _, at := range l.firsts {
+		if l.steps++; l.isSpent() {
+			break
+		}
 		first := l.Changes[at]
 		// The cutoff comes after the list if she found out only then that she had been restored.
 		adjoins := first.Parents[0] == c.Hash() || slices.Equal(c.Parents, []Hash{first.Hash()})
@@ -209,15 +279,19 @@ func (l *List) dismissals(name string) []int {
 // came either before that appointment or after the change.
 func (l *List) inOffice(at int) bool {
 	signer := l.Changes[at].Signer()
-	against := slices.DeleteFunc(l.dismissals(signer), func(dismissal int) bool { return l.saw(dismissal, at) })
+	l.scratch = append(append(l.scratch[:0], l.did[action{Remove, signer}]...), l.did[action{Demote, signer}]...)
+	against := slices.DeleteFunc(l.scratch, func(dismissal int) bool { return l.saw(dismissal, at) })
 	stands := func(appointment int) bool {
-		return appointment < at && l.gives[appointment] && l.follows(at, appointment) && l.sawAll(appointment, against)
+		return appointment < at && !l.isSpent() && l.gives[appointment] && l.follows(at, appointment) && l.sawAll(appointment, against)
 	}
 	return (signer == l.Founder && len(against) == 0) || slices.ContainsFunc(l.did[action{Appoint, signer}], stands)
 }
 
 // With returns the list that more changes make of this one.
 func (l *List) With(changes ...*Change) *List {
+	if len(changes) == 0 {
+		return l
+	}
 	return Merge(l.ID, slices.Concat(changes, l.Changes)...)
 }
 
@@ -231,9 +305,6 @@ func (l *List) Holds(hash Hash) bool {
 func (l *List) Precedes(c *Change) bool {
 	return !slices.ContainsFunc(c.Parents, func(parent Hash) bool { return !l.Holds(parent) })
 }
-
-// Fits reports whether the list's changes can travel as one batch.
-func (l *List) Fits() bool { return len(l.Changes) <= maxChanges && l.size <= maxSize }
 
 // Heads returns the changes that no other follows.
 func (l *List) Heads() []*Change {
@@ -276,70 +347,4 @@ func (l *List) Others(but string) []string {
 		}
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return name == but })
-}
-
-// Farewell returns the changes that show someone that she is out. They give nothing, so she learns of nobody new.
-func (l *List) Farewell(name string) (changes []*Change) {
-	reasons := slices.Clone(l.did[action{Remove, name}])
-	for _, added := range slices.Concat(l.did[action{Add, name}], l.did[action{Appoint, name}]) {
-		if !l.sawAll(added, l.did[action{Remove, name}]) {
-			continue
-		}
-		for at := range l.Changes {
-			if l.concurrent(at, added) {
-				reasons = append(reasons, at)
-			}
-		}
-	}
-	slices.Sort(reasons)
-	for _, at := range slices.Compact(reasons) {
-		if !l.Changes[at].Gives() {
-			changes = append(changes, l.Changes[at])
-		}
-	}
-	return changes
-}
-
-// AppointmentsBefore returns the changes that made managers while a removed member was still in the team.
-func (l *List) AppointmentsBefore(name string) (changes []*Change) {
-	removals := l.did[action{Remove, name}]
-	for at, c := range l.Changes {
-		before := removals != nil && !slices.ContainsFunc(removals, func(removal int) bool { return !l.follows(removal, at) })
-		if before && slices.ContainsFunc(c.Edits, func(e Edit) bool { return e.Verb == Appoint }) {
-			changes = append(changes, c)
-		}
-	}
-	return changes
-}
-
-func (l *List) removedSince(added int, name string) bool {
-	return slices.ContainsFunc(l.did[action{Remove, name}], func(at int) bool { return l.follows(at, added) })
-}
-
-// Overlooked names those whom a manager added while another change was being made, if an earlier list did
-// not have both. That change's signer did not know of them, so it was not sent to them.
-func (l *List) Overlooked(manager string, earlier *List) (names []string) {
-	var all, fresh []int
-	for at, c := range l.Changes {
-		all = append(all, at)
-		if !earlier.Holds(c.Hash()) {
-			fresh = append(fresh, at)
-		}
-	}
-	for at, c := range l.Changes {
-		rivals := all
-		if earlier.Holds(c.Hash()) {
-			rivals = fresh
-		}
-		if c.Signer() != manager || !slices.ContainsFunc(rivals, func(rival int) bool { return l.concurrent(at, rival) }) {
-			continue
-		}
-		for _, e := range c.Edits {
-			if e.Verb == Add && e.Name != manager && (l.Has(e.Name) || !l.removedSince(at, e.Name)) {
-				names = append(names, e.Name)
-			}
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
 }

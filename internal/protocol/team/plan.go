@@ -87,6 +87,8 @@ func (l *List) Plan(u Update, manager *card.Card, now, cutoff uint64) ([]*Change
 		changes, parents, cutoff = append(changes, c), []*Change{c}, 0
 	}
 	switch next := l.With(changes...); {
+	case next.unfinished:
+		return nil, errors.New("it has been changed too often: make a team with another name")
 	case len(next.Managers) == 0:
 		return nil, errors.New("it would have no manager: appoint another first, or end it")
 	case given == nil && next.Fits():
@@ -94,7 +96,7 @@ func (l *List) Plan(u Update, manager *card.Card, now, cutoff uint64) ([]*Change
 		return nil, fmt.Errorf("a team may have %d members, and this would have %d: split it", MaxMembers, len(next.Members))
 	case len(next.Managers) > MaxManagers:
 		return nil, fmt.Errorf("a team may have %d managers, and this would have %d", MaxManagers, len(next.Managers))
-	case len(next.Changes) > maxChanges/2 || next.size > maxSize/2:
+	case next.isHalfFull():
 		return nil, errors.New("it has been changed so often that members can only be removed: make a team with another name")
 	}
 	return changes, nil

@@ -1,0 +1,60 @@
+package team
+
+// Any enrolled phone can found a team and send its changes to anyone, and they travel compressed. So their bytes on the
+// link say nothing of what they cost a device. These bounds are on all of a team's changes together.
+const (
+	// Managers stop adding at half of either, which leaves room to remove everyone.
+	maxChanges = 8000
+	maxSize    = 4 << 20
+	// An edit can take one byte, so edits are counted too. Those of real names reach half of maxSize first.
+	maxEdits = 400_000
+	// Managers who add at the same time can pass the limits that each of them keeps.
+	maxListed, maxAppointed = 4 * MaxMembers, 4 * MaxManagers
+	// maxSigners bounds the names that a device must look up.
+	maxSigners = 256
+	// maxSteps bounds how often a merge compares two changes.
+	maxSteps = 1 << 24
+	// maxFarewell bounds the bytes that someone who is out keeps of a team.
+	maxFarewell = 256 << 10
+)
+
+// Weight is about how many bytes of memory the change takes in a list.
+func (c *Change) Weight() int {
+	const ofAChange, ofAnEdit = 1024, 128
+	c.Hash()
+	return ofAChange + c.size + ofAnEdit*len(c.Edits)
+}
+
+// Weight is that of all the list's changes.
+func (l *List) Weight() (weight int) {
+	for _, c := range l.Changes {
+		weight += c.Weight()
+	}
+	return weight
+}
+
+// Work is about what the merge took, in steps of a few nanoseconds.
+func (l *List) Work() int { return l.mergeSteps + l.Weight()/4 }
+
+// Fits reports whether the list is within the bounds. One that is not may be unfinished, and must not be used.
+func (l *List) Fits() bool {
+	return !l.unfinished && len(l.Members) <= maxListed && len(l.Managers) <= maxAppointed
+}
+
+// withinBounds is the part of Fits that needs no merge.
+func withinBounds(changes map[Hash]*Change) bool {
+	size, edits, signers := 0, 0, make(map[string]bool)
+	for _, c := range changes {
+		size, edits, signers[c.Signer()] = size+c.size, edits+len(c.Edits), true
+	}
+	return len(changes) <= maxChanges && size <= maxSize && edits <= maxEdits && len(signers) <= maxSigners
+}
+
+// isHalfFull reports whether the team has had so many changes that the rest of its room is kept for removals.
+func (l *List) isHalfFull() bool {
+	size, edits := 0, 0
+	for _, c := range l.Changes {
+		size, edits = size+c.size, edits+len(c.Edits)
+	}
+	return len(l.Changes) > maxChanges/2 || size > maxSize/2 || edits > maxEdits-maxListed || l.mergeSteps > maxSteps/2
+}

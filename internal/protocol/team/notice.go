@@ -1,0 +1,97 @@
+package team
+
+import (
+	"math/big"
+	"slices"
+)
+
+// What a manager shows to those who do not get the whole list, or who may have missed a change.
+
+// Farewell returns the changes that show someone that she is out. They give nothing, so she learns of nobody new.
+func (l *List) Farewell(name string) (changes []*Change) {
+	removals := l.did[action{Remove, name}]
+	added := slices.Concat(l.did[action{Add, name}], l.did[action{Appoint, name}])
+	reasons := l.concurrentWithAny(slices.DeleteFunc(added, func(at int) bool { return !l.sawAll(at, removals) }))
+	for _, at := range removals {
+		reasons[at] = true
+	}
+	room := maxFarewell
+	for at, c := range slices.Backward(l.Changes) {
+		if reasons[at] && !c.Gives() && c.size <= room {
+			changes, room = append(changes, c), room-c.size
+		}
+	}
+	slices.Reverse(changes)
+	return changes
+}
+
+// concurrentWithAny says for each change whether one of some others neither follows it nor is followed by it.
+func (l *List) concurrentWithAny(others []int) []bool {
+	var all, missed big.Int
+	for _, at := range others {
+		all.SetBit(&all, at, 1)
+	}
+	found, unfollowed := make([]bool, len(l.Changes)), new(big.Int)
+	for at := range l.Changes {
+		// Parents come first, so a change can follow only those before it.
+		missed.AndNot(&all, &l.ancestors[at])
+		found[at] = missed.Sign() != 0 && int(missed.TrailingZeroBits()) < at
+	}
+	for _, at := range others {
+		missed.Sub(missed.Lsh(big.NewInt(1), uint(at)), big.NewInt(1))
+		unfollowed.Or(unfollowed, missed.AndNot(&missed, &l.ancestors[at]))
+	}
+	for at := range found {
+		found[at] = found[at] || unfollowed.Bit(at) == 1
+	}
+	return found
+}
+
+// AppointmentsBefore returns the changes that made managers while a removed member was still in the team.
+func (l *List) AppointmentsBefore(name string) (changes []*Change) {
+	removals := l.did[action{Remove, name}]
+	if removals == nil {
+		return nil
+	}
+	before := big.NewInt(-1)
+	for _, removal := range removals {
+		before.And(before, &l.ancestors[removal])
+	}
+	for at, c := range l.Changes {
+		if before.Bit(at) == 1 && slices.ContainsFunc(c.Edits, func(e Edit) bool { return e.Verb == Appoint }) {
+			changes = append(changes, c)
+		}
+	}
+	return changes
+}
+
+// Overlooked names those whom a manager added while another change was being made, if an earlier list did
+// not have both. That change's signer did not know of them, so it was not sent to them.
+func (l *List) Overlooked(manager string, earlier *List) (names []string) {
+	var all, fresh []int
+	for at, c := range l.Changes {
+		all = append(all, at)
+		if !earlier.Holds(c.Hash()) {
+			fresh = append(fresh, at)
+		}
+	}
+	hasRival, hasFreshRival := l.concurrentWithAny(all), l.concurrentWithAny(fresh)
+	for at, c := range l.Changes {
+		if c.Signer() != manager || !hasRival[at] || (earlier.Holds(c.Hash()) && !hasFreshRival[at]) {
+			continue
+		}
+		for _, e := range c.Edits {
+			if e.Verb == Add && e.Name != manager && (l.Has(e.Name) || !l.removedSince(at, e.Name)) {
+				names = append(names, e.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// removedSince reports whether a name's last removal followed a change.
+func (l *List) removedSince(added int, name string) bool {
+	removals := l.did[action{Remove, name}]
+	return removals != nil && l.follows(removals[len(removals)-1], added)
+}
