@@ -92,3 +92,14 @@ func TestADamagedStoreOfRelease3CallsDeliveredOnlyWhatItCanProve(t *testing.T) {
 		})
 	}
 }
+
+func TestTheUpgradeOfADamagedStoreLeavesDeliveredFilesSo(t *testing.T) {
+	n, from, to := sim.Script(t, sim.Config{Cells: 1})
+	sim.AwaitDelivered(n, from.SendFile(to, 3000))
+	sim.AwaitDelivered(n, from.Send(to, 10_000))
+	n.Run(second)
+	from.Kill()
+	stripFates(from)
+	startSalvaged(from)
+	wantOutbox(t, from, report.Delivered, report.Delivered)
+}

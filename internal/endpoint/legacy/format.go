@@ -6,6 +6,7 @@ import (
 	"tideline.example/driftwood/internal/endpoint/outbox"
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
 )
 
@@ -20,7 +21,7 @@ const (
 var firstTables = []byte{rows.RewindTable, rows.SeedTable, rows.CalendarTable}
 
 // FormatOf returns a store's format, or zero if it has never been used. Only damage takes that row from one that has.
-// Such a store is marked as salvaged, and is given the earliest format that has its tables.
+// Such a store is marked as salvaged, and is given the earliest format that has such rows.
 func FormatOf(store host.Store) (format byte) {
 	if stored := store.Get(record.FormatKey); stored != nil {
 		return stored[0]
@@ -34,11 +35,23 @@ func FormatOf(store host.Store) (format byte) {
 			format = FormatWithoutFates
 		}
 	}
+	if hasFates(store) {
+		format = rows.Format
+	}
 	if format != 0 {
 		store.Put(rows.Salvaged.Key(), []byte{1})
 		store.Put(record.FormatKey, []byte{format})
 	}
 	return format
+}
+
+func hasFates(store host.Store) bool {
+	for _, m := range record.Values[rows.Message](store, []byte{rows.OutboxTable}, nil) {
+		if m.Delivered || m.SaltToSend != (letter.Salt{}) {
+			return true
+		}
+	}
+	return !isEmpty(store, []byte{rows.DeliveredTable})
 }
 
 // Losses are what a store has reported of the damage that it has been through.
@@ -62,7 +75,9 @@ func Upgrade(store host.Store, lost Losses) {
 func convertFates(store host.Store, lost Losses) {
 	var doubted []uint64
 	for _, key := range lost.Keys {
-		if key[0] == rows.WaitingTable {
+		// Release 3.0.0 sent a message again if either of these rows was left.
+		isItsLetter := func(other []byte) bool { return other[0] == rows.SealedTable && slices.Equal(other[1:], key[1:]) }
+		if key[0] == rows.WaitingTable && slices.ContainsFunc(lost.Keys, isItsLetter) {
 			doubted = append(doubted, record.Number(key))
 		}
 	}
@@ -70,8 +85,5 @@ func convertFates(store host.Store, lost Losses) {
 	for _, table := range []byte{pendingTable, enclosureTable} {
 		record.Each(store, table, func(row, _ []byte) { doubted = append(doubted, record.Number(row)) })
 	}
-	if lost.Unnamed || len(doubted) > 0 {
-		store.Put(rows.Salvaged.Key(), []byte{1})
-	}
-	outbox.ConvertFates(store, doubted)
+	outbox.ConvertFates(store, doubted, lost.Unnamed || store.Get(rows.Salvaged.Key()) != nil)
 }

@@ -12,7 +12,7 @@ import (
 func TestAStoreWithRowsAndNoFormatIsDamagedAndNotNew(t *testing.T) {
 	for table, want := range map[byte]byte{rows.SeedTable: 0, pendingTable: Format, rows.OutboxTable: Format, rows.AddresseeTable: FormatWithoutFates} {
 		store := envtest.New(t, 1).Store
-		store.Put([]byte{table, 1}, []byte{1})
+		record.Put(store, rows.PositionKey(table, 1), &rows.Message{Peer: "bilal"})
 		got, salvaged := FormatOf(store), store.Get(rows.Salvaged.Key()) != nil
 		if got != want || salvaged != (want != 0) {
 			t.Errorf("with table %#x it has format %d, want %d. It is salvaged: %v", table, got, want, salvaged)
@@ -39,7 +39,7 @@ func TestMailThatRelease3WronglyCalledDeliveredIsNotConvertedSo(t *testing.T) {
 		"it skipped the upgrade": func(host.Store) Losses { return Losses{} },
 		"it lost the progress": func(store host.Store) Losses {
 			deleteAll(store, []byte{pendingTable})
-			return Losses{Keys: [][]byte{rows.PositionKey(rows.WaitingTable, 1)}}
+			return Losses{Keys: [][]byte{rows.PositionKey(rows.WaitingTable, 1), rows.PositionKey(rows.SealedTable, 1)}}
 		},
 	} {
 		store := envtest.New(t, 1).Store

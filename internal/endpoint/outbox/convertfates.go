@@ -7,53 +7,50 @@ import (
 	"tideline.example/driftwood/internal/endpoint/rows"
 	"tideline.example/driftwood/internal/protocol/host"
 	"tideline.example/driftwood/internal/protocol/label"
-	"tideline.example/driftwood/internal/protocol/letter"
 	"tideline.example/driftwood/internal/protocol/record"
 	"tideline.example/driftwood/internal/protocol/wire"
 )
 
 // ConvertFates fills the ledger of a store in the format of 3.0.0, which recorded a delivery only by deleting the
-// message's waiting row. That is proof in a sound store. In a salvaged one a delivery needs other evidence, and
-// Salvage then deals with the messages that have none. Doubted lists positions that are known to have lost their progress.
-func ConvertFates(store host.Store, doubted []uint64) {
+// message's waiting row. That is proof unless the position is among those that are known to have lost rows. If
+// rows may be lost that nobody has named, it also takes an ack. Salvage deals with the messages that have no proof.
+func ConvertFates(store host.Store, lost []uint64, unnamed bool) {
 	unproved := make(map[uint64]bool)
-	for _, pos := range doubted {
-		unproved[pos] = true
-	}
 	for _, table := range []byte{rows.WaitingTable, rows.SealedTable, rows.CancelledTable} {
 		record.Each(store, table, func(row, _ []byte) { unproved[record.Number(row)] = true })
 	}
-	if store.Get(rows.Salvaged.Key()) != nil {
-		for _, pos := range provedDeliveries(store, unproved) {
-			ledger{store}.add(pos)
+	if unnamed {
+		lost = append(lost, unacknowledged(store)...)
+	}
+	for _, pos := range lost {
+		if !unproved[pos] {
+			store.Put(rows.Salvaged.Key(), []byte{1})
 		}
-	} else {
-		next := uint64(1)
-		for _, pos := range append(slices.Sorted(maps.Keys(unproved)), rows.LoadCounts(store).Outbox()+1) {
-			ledger{store}.put(span{next, pos - 1})
-			next = pos + 1
-		}
+		unproved[pos] = true
+	}
+	next, end := uint64(1), rows.LoadCounts(store).Outbox()+1
+	for key := range record.Rows(store, []byte{rows.OutboxTable}, rows.PositionKey(rows.OutboxTable, end)) {
+		end = record.Number(key) + 1 // damage has taken the count
+	}
+	unproved[end] = true
+	for _, pos := range slices.Sorted(maps.Keys(unproved)) {
+		ledger{store}.put(span{next, min(pos, end) - 1})
+		next = pos + 1
 	}
 	copySalts(store)
 }
 
-// provedDeliveries lists the messages of a salvaged store whose delivery some row still shows.
-func provedDeliveries(store host.Store, unproved map[uint64]bool) (positions []uint64) {
+// unacknowledged lists the messages that are newer than the last which their recipient has acknowledged.
+func unacknowledged(store host.Store) (positions []uint64) {
 	ackedUpTo := make(map[string]uint64)
 	for key, addressee := range record.Values[addresseeRow](store, []byte{rows.AddresseeTable}, nil) {
 		ackedUpTo[string(key[1:])] = addressee.ackedPos
 	}
 	for key, row := range record.Values[rows.Message](store, []byte{rows.OutboxTable}, nil) {
-		pos := record.Number(key)
-		if unproved[pos] || row.Cancelled || row.SaltToSend != (letter.Salt{}) {
-			continue
-		}
 		// The upgrade to 3.0.0 gave the field Former to all older mail that was not delivered.
 		older := row.LongID == wire.ID{} && !row.Fields.Has(label.Former)
-		// A recipient takes a name's texts in order, so her newest ack answers for those before it. It says nothing of files.
-		acked := pos <= ackedUpTo[row.Peer] && len(row.Fields.Blobs()) == 0
 		ended := row.ExpiresMs != 0 || row.Skipped != 0
-		if older || acked || ended {
+		if pos := record.Number(key); row.Cancelled || (pos > ackedUpTo[row.Peer] && !older && !ended) {
 			positions = append(positions, pos)
 		}
 	}
