@@ -176,7 +176,8 @@ func (c *rollCallChange) reportStuck(ctx context.Context, what string, listed []
 		return err
 	})
 	if err != nil {
-		return cmp.Or(waited, unwaited("the "+what+" is stored", err))
+		err = unwaited("the "+what+" is stored", err)
+		return cmp.Or(waited, err)
 	}
 	slices.Sort(listed)
 	stuck, fails := slices.DeleteFunc(people, func(p localapi.Person) bool { return p.Reason == "" && !p.Revoked }), false
