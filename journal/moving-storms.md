@@ -14,5 +14,5 @@ a disk whenever the system has called the last loss made good, so a false verdic
 
 Waiting for mail to be lost was the wrong guess: that takes two false verdicts in a row, on just the two holders. Counting copies catches the first.
 
-Fresh seeds found [one fault](bugs/a-hand-over-died-with-its-relay.md). In 4 of the next 2,000, no mail was lost, but a lost store was never called made good. The relays that had heard of an earlier
+Fresh seeds found [one fault](bugs/a-hand-over-died-with-its-relay.md). In 4 of the next 2,000, no mail was lost, but a lost store was never called made good. In two, other cells knew what its relay lacked, and now pass that on. In the other two, the relays that had heard of an earlier
 hand-over had been burned or had lost their disks, which [needs a write-off](bugs/forgotten-verdicts.md). The storm's operator now gives one, in just that case.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"tideline.example/driftwood/internal/operator/ops"
+	"tideline.example/driftwood/internal/protocol/host"
+	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
@@ -118,4 +120,21 @@ func TestAHandOverIsKnownThoughItsRelayIsDestroyedTheMomentItIsCalledSafe(t *tes
 	n.Await("another operator to see the verdict", minute, func() bool {
 		return ops.Judge(n.Bundle, n.Statuses(), n.Time()).Relay(old.Name).SafeToDestroy
 	})
+}
+
+func TestWordOfAHandOverGoesOnFromCellsThatHadSettledBeforeIt(t *testing.T) {
+	n, _, _ := sim.Script(t, sim.Config{Cells: 3})
+	old, far := n.Cell("c1")[0], n.Cell("c3")
+	old.Kill()
+	n.Burn(old)
+	n.Publish()
+	sim.AwaitSettled(n)
+	n.Run(sim.Soon)
+	old.Layer = (&sim.Meddler{Speak: func(l host.Link, f wire.Frame) {
+		if _, isWord := f.(*wire.Finished); !isWord || !slices.Contains(far, n.ByKey[l.Peer()]) {
+			l.Send(f)
+		}
+	}}).Layer
+	old.Start()
+	n.Await("the cell that missed it to know", minute, func() bool { return len(far[0].Status().HandOvers) == 1 })
 }

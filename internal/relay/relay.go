@@ -285,6 +285,7 @@ func (r *Relay) housekeep() {
 	// A device with a good freshness proof asks no mirror, so a roster that is put only there starts here.
 	r.node.Keeper.Poll(slices.Concat(r.node.Roster().Mirrors, r.Bundle().Head().Recovery))
 	r.replicator.Remind()
+	r.replicator.PassOnNews()
 	r.ingress.DropSilent()
 	r.mail.Housekeep()
 	r.claims.Housekeep()

@@ -11,3 +11,6 @@
 **Cost.** One round trip and one sync before "safe to destroy".
 
 **Test.** `TestAHandOverIsKnownThoughItsRelayIsDestroyedTheMomentItIsCalledSafe`.
+
+Two later seeds left a lost store waiting for word that other cells had. A relay told the next cell what it knew only as it settled. It now does so again within 10 s of
+any news (`TestWordOfAHandOverGoesOnFromCellsThatHadSettledBeforeIt`).

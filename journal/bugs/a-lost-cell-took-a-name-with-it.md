@@ -8,11 +8,14 @@ Covers OP7.
 
 **Cause.** The desk gave a first card to its owners alone, and left the other two keepers to them. A new store takes a keeper's silence for proof that a name has no card.
 
-**Fix.** `enrol` and `redeem` give a first card to all three keepers, and write a pass only once two relays of each show it.
+**Fix.** `enrol` and `redeem` give a first card to all three keepers, and write a pass only once all but one show it at two relays. `enrol` names the one that does not.
 
-**Weighed, and dropped.** Two keepers of three. A country with two cells can be cut off and then seized, and the third cell would then deny the name with authority.
+**Tried, and taken back.** Waiting for every keeper. With up to three cells, any cell that was down then stopped all first enrolments.
 
-**Cost.** A desk uploads each first card to nine relays, and not three. While a whole cell is down, no name that it keeps gets its first pass: with up to three cells, that is every name.
+**Open.** The keeper that was missed denies the name if the others are lost before it has heard from them. `republish` at the enrolling desk mends that.
+`TestKnownANameOutlivesAllItsKeepersButOneThatWasDown` shows it.
+
+**Cost.** A desk uploads each first card to nine relays, and not three. While both of a name's other keepers are down, it gets no first pass.
 Revocations and replacements do not wait.
 
 **Tests.** `TestANameOutlivesAHomeCellThatWasCutOffWhenItWasEnrolled`. `TestAFirstCardGoesToItsOwnersOnly` asserted the old rule, and now allows the three keepers.

@@ -9,3 +9,8 @@ and `revoke` says that 20 letters wait.
 
 **Cause.** The sender sends each again in the new format (`endpoint/legacy/convert.go`), and relays count the converted
 letter and the new one alike.
+
+**Why it is open.** Both letters do wait, and only their recipient can tell that they are one message: the link between them is inside the seal. A relay could
+guess that each letter which is sealed again repeats a converted one. That counts too few after a sender's restore, and too low a count is the one that misleads an operator.
+
+**Test.** `TestKnownOldMailThatIsSentAgainIsCountedOnce`.

@@ -10,6 +10,7 @@ import (
 	"tideline.example/driftwood/internal/operator/desk"
 	"tideline.example/driftwood/internal/protocol/card"
 	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim"
 	"tideline.example/driftwood/roster"
 	"tideline.example/driftwood/roster/rostertest"
@@ -94,6 +95,36 @@ func TestANameOutlivesAHomeCellThatWasCutOffWhenItWasEnrolled(t *testing.T) {
 			s.revokeAtADeskThatKnowsNothing()
 		})
 	}
+}
+
+// enrolWithoutLastKeeper leaves that cell switched off, and returns its relays.
+func (s *scene) enrolWithoutLastKeeper() (down []*sim.Relay) {
+	s.name, s.first = "newcomer", s.NewDevice("newcomer", 1)
+	keepers := s.Bundle.Roster.Keepers(s.name)
+	down = s.Cell(s.Bundle.Roster.Cells[keepers[len(keepers)-1]].Name)
+	for _, r := range down {
+		r.Kill()
+	}
+	s.Must(s.enrol(s.there, sim.Online, s.first))
+	return down
+}
+
+func TestOneCellThatIsDownStopsNoEnrolmentElsewhere(t *testing.T) {
+	for _, cells := range []int{2, 3} {
+		newScene(t, cells).enrolWithoutLastKeeper()
+	}
+}
+
+func TestKnownANameOutlivesAllItsKeepersButOneThatWasDown(t *testing.T) {
+	known.Bug(t, "A name can be lost with its cells", desk.ErrUnknown.Error())
+	s := newScene(t, 3)
+	down := s.enrolWithoutLastKeeper()
+	s.loseKeepers(2)
+	for _, r := range down {
+		r.Start()
+	}
+	s.Run(sim.Soon)
+	s.revokeAtADeskThatKnowsNothing()
 }
 
 func TestTheLastDeskStandsInForLostKeepersThatAreRetired(t *testing.T) {

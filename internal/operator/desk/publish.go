@@ -117,9 +117,9 @@ func absent(cell roster.Cell, there seats) (names []string) {
 	return names
 }
 
-// leaveWithKeepers gives the first cards that their owners have stored to their other keepers, and fails each name of which
-// a keeper does not show it at two relays. A new store takes any keeper's silence to mean that a name has no card, so a device
-// that got its pass sooner could be forgotten with its home cell, and never be revoked.
+// leaveWithKeepers gives the first cards that their owners have stored to their other keepers. A new store takes any
+// keeper's silence to mean that a name has no card, so a device could otherwise be forgotten with its home cell, and never be revoked.
+// One keeper may fail to show the card, so that no single cell can stop every enrolment.
 func (c *command) leaveWithKeepers() {
 	errands, owed := make(map[int]*errand), make(map[string][]*card.Card)
 	for _, name := range c.names {
@@ -141,8 +141,12 @@ func (c *command) leaveWithKeepers() {
 	s := c.visit(errands)
 	for _, cell := range slices.Sorted(maps.Keys(errands)) {
 		for _, name := range errands[cell].names {
-			if !s.showing(cell, owed[name]).quorate() {
-				c.results[name].Err = fmt.Errorf("%w. Cell %s must keep a copy of its card", notStored(s.failure[cell]), c.roster.Cells[cell].Name)
+			switch result, keeper := c.results[name], c.roster.Cells[cell].Name; {
+			case s.showing(cell, owed[name]).quorate():
+			case result.UnkeptBy == "":
+				result.UnkeptBy = keeper
+			default:
+				result.Err = fmt.Errorf("%w. Cell %s or %s must keep a copy of its card", notStored(s.failure[cell]), result.UnkeptBy, keeper)
 			}
 		}
 	}

@@ -16,7 +16,20 @@ func handOverOf(old roster.Removed) wire.HandOver {
 }
 
 func (r *Replicator) noteHandOver(old roster.Removed) {
+	r.hasNews = r.hasNews || !r.hasHandedOver(old)
 	r.node.Store.Put(record.Key(node.FinishedTable, old.Key[:]), record.Numbered(nil, old.Version))
+}
+
+// PassOnNews tells the next cell of the hand-overs and mended faults that this relay has heard of since it settled. So they
+// go round all cells, and back to one whose relays have missed or lost them.
+func (r *Replicator) PassOnNews() {
+	if !r.hasNews || !r.node.Seated() {
+		return
+	}
+	r.hasNews = false
+	for _, p := range r.mesh.Peers() {
+		r.tellIfSettled(p)
+	}
 }
 
 // HandOvers lists the removed relays that are known here to have settled.

@@ -80,6 +80,7 @@ func mendedRow(removal wire.Removal) []byte {
 
 func (r *Replicator) noteMended(removal wire.Removal) {
 	r.node.Store.Put(mendedRow(removal), []byte{1})
+	r.hasNews = true
 	r.unsyncedMends++
 	r.node.Store.Sync(func() { r.unsyncedMends-- })
 }

@@ -50,6 +50,7 @@ type Replicator struct {
 	checked       bool          // both cellmates have seen this relay's stamp, and answered since
 	witnessed     bool          // and so has another cell
 	unsyncedMends int
+	hasNews       bool                          // see PassOnNews
 	wholeAt       uint64                        // the roster under which the lineup was last noted
 	saidMended    map[roster.Key][]wire.Removal // what each relay last said
 	saidHandOvers map[roster.Key][]wire.HandOver

@@ -14,6 +14,7 @@ import (
 	old "tideline.example/driftwood/internal/protocol/legacy"
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/relay"
+	"tideline.example/driftwood/internal/testkit/known"
 	"tideline.example/driftwood/internal/testkit/sim/world"
 )
 
@@ -50,6 +51,18 @@ func TestOldMailOfTwoStoresComesInTheOrderOfWriting(t *testing.T) {
 		p.convert(true)
 		ReplaceHome(n, p.reader)
 		p.check(true)
+	}
+}
+
+func TestKnownOldMailThatIsSentAgainIsCountedOnce(t *testing.T) {
+	known.Bug(t, "Mail that waited at the upgrade from 2.1.0 is counted twice", "letters for")
+	n, _, _ := Script(t, Config{Cells: 1})
+	p := newOldPair(n, noFork)
+	p.convert(true)
+	waiting := n.Relays[0].Status().Queued
+	p.writer.Start()
+	if n.Run(minute); n.Relays[0].Status().Queued != waiting {
+		t.Errorf("the relay counts %d letters for %d messages", n.Relays[0].Status().Queued, waiting)
 	}
 }
 
