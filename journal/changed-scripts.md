@@ -133,3 +133,9 @@ Its home relays' clocks now move by the same three days. What it asserts is unch
 
 Its opening asks that `use_old_backup` take whatever step [the fix](bugs/a-new-phone-could-not-open-saved-mail.md) adds. The copy in `cases/` runs `recover` at the new phone, and no longer
 looks in a second folder. Its faults and its verdict are unchanged.
+
+## A silent copy may only be asleep
+
+`TestTheLivingCopyIsAskedAboutAFileAsSoonAsItHasTheMail` and `TestSeveralDeadCopiesDoNotEachKeepTheLivingOneWaiting` required a file to be given up within 80 to 210 s of the silence of the copy that awaited it.
+That [deletes the file of a laptop whose lid is closed](bugs/a-standby-gave-up-the-first-laptops-file.md). They now require the living copy to be asked within the same limits, and to give the file up once
+its clock shows the next day. For the same reason the simulation does not require `delivered` for such a message while the device warns of a copy (`leavesFileToCopy`).

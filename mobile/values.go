@@ -21,6 +21,9 @@ type Incoming struct {
 	KeyChanged bool   // it is the first from this key, and the name had another before
 	Unreadable string // "kept", "dropped", "garbled" or "incomplete" if this version cannot read it; it then has no body
 
+	OrderUnknown bool // mail that was sent before it may be missing, or may yet come
+	MayRepeat    bool // the device may have shown it before it was restored
+
 	Received    int64     // by this device's clock; 0 for what the first release stored
 	DisplayName string    // of its sender; a colleague may have chosen it, so show it only beside From
 	DeskName    string    // the same if the desk signed it, and otherwise empty
@@ -42,6 +45,7 @@ func incoming(m device.Incoming) *Incoming {
 	return &Incoming{
 		Pos: int64(m.Pos), MessageID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UnixMilli(), Body: m.Body,
 		Expires: millis(m.Expires), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String(),
+		OrderUnknown: m.OrderUnknown, MayRepeat: m.MayRepeat,
 		Received: millis(m.Received), DisplayName: m.DisplayName, DeskName: m.DeskName, TeamID: m.Team, TeamState: m.TeamState.String(), Unlisted: m.Unlisted,
 		ReplyTo: m.ReplyTo, Location: (*Location)(m.Location), RollCallID: m.RollCall.ID, Nearby: m.Nearby, CardConfirmed: millis(m.CardConfirmed),
 		Attachments: int64(len(m.Attachments)), attachments: m.Attachments,

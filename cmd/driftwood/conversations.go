@@ -271,5 +271,11 @@ func shownSender(m localapi.Incoming) string {
 	if m.Late {
 		from += " (late: sent before their messages above)"
 	}
+	if m.OrderUnknown {
+		from += " (order unknown: it may be out of order with their other messages)"
+	}
+	if m.MayRepeat {
+		from += " (possible repeat: you may have had it before)"
+	}
 	return from + describeNearby(m)
 }

@@ -55,7 +55,7 @@ func (c *swapCommand) Run(ctx context.Context) error {
 	case outcome.Online:
 		fmt.Printf("Pouches posted: %d. With replies from two relays: %d.\nTake the stick to the camp, and swap there.\n", outcome.Pouches, outcome.Answered)
 		if outcome.Answered < outcome.Pouches {
-			cli.Remarkf("Some relays have not replied. Another swap tries them again.")
+			cli.Remarkf("Some relays have not replied, or no longer keep a member's mailbox. Another swap tries them again. If a mailbox has moved, its mail needs one more trip.")
 		}
 	default:
 		fmt.Printf("No relay is in reach. Replies taken for this device: %d. Pouches in the file: %d.\nTake the stick to a device that is online, and swap there.\n", outcome.Replies, outcome.Pouches)

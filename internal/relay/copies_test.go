@@ -7,7 +7,22 @@ import (
 
 	"tideline.example/driftwood/internal/protocol/wire"
 	"tideline.example/driftwood/internal/testkit/sim"
+	"tideline.example/driftwood/internal/testkit/sim/world"
 )
+
+// awaitMissedFile requires the living copy to be asked about a file within a limit. It gives the file up only
+// once the other copy has been gone for a day, since that may just be asleep.
+func awaitMissedFile(n *sim.Network, from, living *sim.Device, limit time.Duration) {
+	notices := sim.Tally(n, func(_, to *world.Node, f wire.Frame) int {
+		if _, isNotice := f.(*wire.ClaimNotice); isNotice && to == living.Node {
+			return 1
+		}
+		return 0
+	})
+	n.Await("the living copy to be asked", limit, func() bool { return *notices > 0 })
+	living.Skew = 25 * time.Hour
+	n.Await("the sender to hear that the file was missed", limit, func() bool { return from.Status().Undelivered == 0 })
+}
 
 // The copy that has the text dies before it fetches the file, and the owners' reminders have slowed by then.
 func TestTheLivingCopyIsAskedAboutAFileAsSoonAsItHasTheMail(t *testing.T) {
@@ -25,7 +40,7 @@ func TestTheLivingCopyIsAskedAboutAFileAsSoonAsItHasTheMail(t *testing.T) {
 		n.Await("one copy to have the text", sim.Soon, func() bool { return slices.ContainsFunc(copies, hasText) })
 		n.Run(lived)
 		copies[slices.IndexFunc(copies, hasText)].Destroy()
-		n.Await("the sender to hear that the file was missed", limit, func() bool { return from.Status().Undelivered == 0 })
+		awaitMissedFile(n, from, copies[slices.IndexFunc(copies, (*sim.Device).Up)], limit)
 	}
 }
 
@@ -52,7 +67,7 @@ func TestSeveralDeadCopiesDoNotEachKeepTheLivingOneWaiting(t *testing.T) {
 				c.Destroy()
 			}
 		}
-		n.Await("the sender to hear that the file was missed", 100*second, func() bool { return from.Status().Undelivered == 0 })
+		awaitMissedFile(n, from, others[living], 100*second)
 	}
 }
 

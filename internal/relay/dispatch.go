@@ -107,6 +107,8 @@ func (r *Relay) fromRelay(c *mesh.Contact, frame wire.Frame) {
 		r.replicator.AnswerManifest(c, f)
 	case *wire.Parcel:
 		r.replicator.TakeParcel(c, f)
+	case *wire.Owing:
+		r.replicator.TakeOwing(c, f)
 	case *wire.AnswerDigests:
 		r.replicator.Answers().TakeDigests(c, f)
 	case *wire.AnswersPage:

@@ -32,16 +32,18 @@ func (b Body) Bytes() []byte {
 
 // Incoming is a message in the inbox.
 type Incoming struct {
-	Pos        uint64    `json:"pos"`
-	ID         string    `json:"id"`
-	Cursor     string    `json:"cursor"`
-	From       string    `json:"from"`
-	Sent       time.Time `json:"sent"`
-	Size       int       `json:"size"`
-	Expires    time.Time `json:"expires,omitzero"`
-	Late       bool      `json:"late,omitempty"`
-	Unreadable string    `json:"unreadable,omitempty"` // kept, dropped, garbled or incomplete
-	KeyChanged bool      `json:"key_changed,omitempty"`
+	Pos          uint64    `json:"pos"`
+	ID           string    `json:"id"`
+	Cursor       string    `json:"cursor"`
+	From         string    `json:"from"`
+	Sent         time.Time `json:"sent"`
+	Size         int       `json:"size"`
+	Expires      time.Time `json:"expires,omitzero"`
+	Late         bool      `json:"late,omitempty"`
+	OrderUnknown bool      `json:"order_unknown,omitempty"`
+	MayRepeat    bool      `json:"may_repeat,omitempty"`
+	Unreadable   string    `json:"unreadable,omitempty"` // kept, dropped, garbled or incomplete
+	KeyChanged   bool      `json:"key_changed,omitempty"`
 
 	Received    time.Time `json:"received,omitzero"`
 	DisplayName string    `json:"display_name,omitempty"`
@@ -60,6 +62,7 @@ type Incoming struct {
 // incoming leaves out a body that is larger than maxBody.
 func incoming(m device.Incoming, maxBody uint64) Incoming {
 	in := Incoming{Pos: m.Pos, ID: m.ID, Cursor: m.Cursor, From: m.From, Sent: m.Sent.UTC(), Size: len(m.Body), Expires: m.Expires.UTC(), Late: m.Late, KeyChanged: m.KeyChanged, Unreadable: m.Unreadable.String()}
+	in.OrderUnknown, in.MayRepeat = m.OrderUnknown, m.MayRepeat
 	in.DeskName, in.Nearby, in.CardConfirmed = m.DeskName, m.Nearby, m.CardConfirmed.UTC()
 	in.Received, in.DisplayName, in.Content = m.Received.UTC(), m.DisplayName, content(m.From, m.Team, m.Order, m.ReplyTo, m.Location)
 	in.Attachments, in.RollCall = attachments(m.Attachments), RollCallMark(m.RollCall)

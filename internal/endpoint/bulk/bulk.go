@@ -48,7 +48,8 @@ type port struct {
 	answered bool
 	askedAt  time.Duration // for the answer that it owes, or last gave
 	have     int           // as the relay last said
-	mending  bool          // likewise: it has saved the rest, and cannot read it now
+	mending  bool          // likewise: it may yet get the rest from its disk, or from another relay
+	claimed  bool          // likewise: it awaits the upload
 	partial  bool          // of a download: it has said that it has not saved the whole blob
 	until    int           // of a download: what it has been granted
 	got      int           // and has sent

@@ -1,7 +1,8 @@
 package bulk
 
 import (
-	"cmp"
+	"container/list"
+	"maps"
 	"slices"
 	"time"
 
@@ -30,8 +31,9 @@ type Downloader struct {
 	hooks DownloadHooks
 
 	downloads map[wire.Blob]*download
-	running   []*download
-	parked    []*download
+	running   []*download // see line.go
+	line      line
+	joined    uint64      // counts those that have joined it
 	opened    []*download // that have ports, the oldest first
 	rota      rota
 	flushing  bool // it waits for the disk
@@ -40,6 +42,9 @@ type Downloader struct {
 type download struct {
 	*shelf.Filling
 	transfer
+	number uint64        // by when it joined the line
+	place  int           // in the line
+	turn   *list.Element // in the rota
 	source *port
 	urgent bool // it is the body of a text, and goes before any attachment
 	parked bool
@@ -85,13 +90,15 @@ func (x *Downloader) Start(b wire.Blob, urgent bool) {
 	switch d := x.downloads[b]; {
 	case d == nil:
 		d = &download{Filling: x.shelf.Fill(b), urgent: urgent}
-		x.downloads[b], x.running = d, append(x.running, d)
+		x.downloads[b] = d
+		x.joinLine(d)
 		x.pump()
 	case d.parked:
 		d.urgent = urgent
 		x.listen(d)
 	default:
 		d.urgent = urgent
+		x.line.fix(d)
 	}
 }
 
@@ -101,18 +108,17 @@ func (x *Downloader) Stop(b wire.Blob) {
 	if d == nil {
 		return
 	}
-	d.Save()
 	d.alarm.Stop()
 	x.hangUp(d)
 	delete(x.downloads, b)
-	x.running, x.parked = lists.Without(x.running, d), lists.Without(x.parked, d)
+	x.withdraw(d)
 	x.fillPlaces()
 	x.pump()
 }
 
 // Save stores all that has come, for a device that is stopping.
 func (x *Downloader) Save() {
-	for _, d := range slices.Concat(x.running, x.parked) {
+	for _, d := range slices.SortedFunc(maps.Values(x.downloads), byTurn) {
 		d.Save()
 	}
 }
@@ -128,10 +134,18 @@ func (x *Downloader) Fetched(b wire.Blob) int64 {
 // Started reports whether a blob is being fetched, or is parked.
 func (x *Downloader) Started(b wire.Blob) bool { return x.downloads[b] != nil }
 
-// Gone reports whether a blob is parked, and two owners say that they have no more of it and are not mending it.
+// Gone reports whether a blob is parked, and two owners say that they have no more of it and expect none from their disks or from other relays.
 func (x *Downloader) Gone(b wire.Blob) bool {
 	d := x.downloads[b]
 	return d != nil && d.stale && len(slices.DeleteFunc(d.dryPorts(), func(p *port) bool { return p.mending })) >= 2
+}
+
+// Lacked reports whether a blob is parked, and two owners say that they have no more of it for now.
+func (x *Downloader) Lacked(b wire.Blob) bool { return x.Started(b) && x.downloads[b].stranded() }
+
+// Unexpected is Gone, for owners that await no upload of the blob either.
+func (x *Downloader) Unexpected(b wire.Blob) bool {
+	return x.Lacked(b) && len(slices.DeleteFunc(x.downloads[b].dryPorts(), func(p *port) bool { return p.mending || p.claimed })) >= 2
 }
 
 // Unsaved reports whether two owners say that they have only a part of a blob, or none. A relay does not say unasked
@@ -160,12 +174,13 @@ func (x *Downloader) owners() []*links.Path {
 
 // PathsChanged follows a path that has opened or closed.
 func (x *Downloader) PathsChanged() {
-	for _, d := range slices.Concat(x.running, x.parked) {
+	for _, d := range x.opened {
 		d.ports = slices.DeleteFunc(d.ports, func(p *port) bool { return p.path.Closed() })
 		if d.source != nil && d.source.path.Closed() {
 			d.source, d.flights = nil, nil
 			d.alarm.Stop()
 		}
+		x.rota.follow(d)
 	}
 	x.opened = slices.DeleteFunc(x.opened, func(d *download) bool { return !d.isOpen() })
 	for _, d := range x.opened {
@@ -201,11 +216,11 @@ func (x *Downloader) open(d *download, path *links.Path, chunks int) {
 // one run that a doubted source gets.
 func (x *Downloader) pump() {
 	owners := x.owners()
+	x.callUp()
 	if len(x.running) == 0 || len(owners) == 0 || x.waitsForDisk() {
 		return
 	}
 	x.window.Begin(x.env.Now(), x.links.Budget().RoundTrip(), x.links.Budget().DownRate())
-	slices.SortStableFunc(x.running, func(a, b *download) int { return cmp.Or(byUrgency(a, b), a.left()-b.left()) })
 	x.makeWay()
 	flying := 0
 	for _, d := range x.running {
@@ -294,7 +309,7 @@ func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
 		p.have = min(f.Have, d.Blob.Chunks())
 	}
 	p.answered, p.got = true, max(p.got, min(end, p.until))
-	p.busyUntil, p.mending, p.partial = now+f.Wait, f.Mending, p.have < d.Blob.Chunks() && !f.Mending
+	p.busyUntil, p.mending, p.claimed, p.partial = now+f.Wait, f.Mending, f.Claimed, p.have < d.Blob.Chunks() && !f.Mending
 	if p == d.former && len(f.Data) > 0 {
 		d.former, d.stall.mistakes = nil, d.stall.mistakes+1
 	}
@@ -306,6 +321,7 @@ func (x *Downloader) TakeChunks(from *links.Path, f *wire.Chunks) {
 	}
 	if fresh > 0 {
 		x.rota.quiet = 0
+		x.line.fix(d)
 	}
 	timed := func(flight) bool { return p == d.source && !f.Waited }
 	switch parked := d.parked; {
@@ -359,5 +375,5 @@ func (x *Downloader) advance(d *download, from *port) {
 
 // Busy reports whether a relay has, or may have, more of a blob that is being fetched.
 func (x *Downloader) Busy() bool {
-	return slices.ContainsFunc(x.running, func(d *download) bool { return !d.dry() })
+	return len(x.line) > 0 || slices.ContainsFunc(x.running, func(d *download) bool { return !d.dry() })
 }

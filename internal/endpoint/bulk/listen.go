@@ -1,6 +1,8 @@
 package bulk
 
 import (
+	"cmp"
+	"container/list"
 	"slices"
 	"time"
 
@@ -25,11 +27,39 @@ const (
 	firstTurn, slowestTurn = time.Second, 5 * time.Minute
 )
 
-// A rota times the turns.
+// A rota has the parked downloads that have hung up, and times their turns.
 type rota struct {
-	alarm host.Alarm
-	place budget.Place
-	quiet int // downloads that have had a turn since any chunk came
+	bodies, files list.List
+	alarm         host.Alarm
+	place         budget.Place
+	quiet         int // downloads that have had a turn since any chunk came
+}
+
+func (r *rota) len() int { return r.bodies.Len() + r.files.Len() }
+
+// next needs a rota that is not empty.
+func (r *rota) next() *download {
+	return cmp.Or(r.bodies.Front(), r.files.Front()).Value.(*download)
+}
+
+// follow puts a download at the end if it is parked and has hung up, and otherwise takes it out.
+func (r *rota) follow(d *download) {
+	r.remove(d)
+	switch {
+	case !d.parked || d.isOpen():
+	case d.urgent:
+		d.turn = r.bodies.PushBack(d)
+	default:
+		d.turn = r.files.PushBack(d)
+	}
+}
+
+func (r *rota) remove(d *download) {
+	if d.turn != nil {
+		r.bodies.Remove(d.turn) // a list ignores another's element
+		r.files.Remove(d.turn)
+		d.turn = nil
+	}
 }
 
 func (d *download) isOpen() bool { return len(d.ports) > 0 }
@@ -38,10 +68,12 @@ func (x *Downloader) listen(d *download) {
 	for _, path := range x.owners() {
 		x.open(d, path, 0)
 	}
+	x.rota.follow(d)
 }
 
 // hangUp closes a download's transfers.
 func (x *Downloader) hangUp(d *download) {
+	d.Save()
 	for _, p := range d.ports {
 		p.path.Send(&wire.Fetch{Handle: p.handle, Stop: true})
 	}
@@ -60,40 +92,33 @@ func (x *Downloader) admit(d *download) {
 		leaving := x.opened[at]
 		x.hangUp(leaving)
 		if leaving.parked {
-			x.parked = append(lists.Without(x.parked, leaving), leaving)
+			x.rota.follow(leaving)
 			x.planTurn()
 		}
 	}
+	x.rota.remove(d)
 	x.opened = append(x.opened, d)
-}
-
-// unheard lists the parked downloads that have hung up, the next in turn first.
-func (x *Downloader) unheard() []*download {
-	waiting := slices.DeleteFunc(slices.Clone(x.parked), (*download).isOpen)
-	slices.SortStableFunc(waiting, byUrgency)
-	return waiting
 }
 
 // fillPlaces lets downloads listen in the places that are free.
 func (x *Downloader) fillPlaces() {
-	waiting := x.unheard()
-	for _, d := range waiting[:min(len(waiting), max(mostOpen-mostAtOnce-len(x.opened), 0))] {
-		x.listen(d)
+	for x.rota.len() > 0 && len(x.opened) < mostOpen-mostAtOnce && len(x.owners()) > 0 {
+		x.listen(x.rota.next())
 	}
 	x.planTurn()
 }
 
 func (x *Downloader) planTurn() {
-	if len(x.parked) == 0 || len(x.downloads) <= len(x.opened) {
+	if x.rota.len() == 0 {
 		return
 	}
-	laps := x.rota.quiet / len(x.parked)
+	laps := x.rota.quiet / (len(x.downloads) - len(x.running) - len(x.line))
 	x.rota.alarm.NoLater(x.env.Host, x.env.Now()+pace.Backoff(firstTurn, laps, slowestTurn), x.giveTurn)
 }
 
 func (x *Downloader) giveTurn() {
-	link, waiting := x.links.Budget(), x.unheard()
-	if len(waiting) == 0 || len(x.owners()) == 0 {
+	link := x.links.Budget()
+	if x.rota.len() == 0 || len(x.owners()) == 0 {
 		return
 	}
 	wait := link.WaitInLine(&x.rota.place)
@@ -102,8 +127,8 @@ func (x *Downloader) giveTurn() {
 		return
 	}
 	x.rota.place.Leave()
-	for _, d := range waiting[:min(len(waiting), turnSize)] {
-		x.listen(d)
+	for range min(x.rota.len(), turnSize) {
+		x.listen(x.rota.next())
 		x.rota.quiet++
 		link.Charge(budget.Background, listenBytes)
 		if !link.Affords(budget.Background, listenBytes) {

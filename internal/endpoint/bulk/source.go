@@ -81,14 +81,16 @@ func (x *Downloader) probe(d *download) *port {
 func (x *Downloader) park(d *download) {
 	d.Save()
 	d.source, d.flights, d.parked = nil, nil, true
-	x.running, x.parked = lists.Without(x.running, d), append(x.parked, d)
+	x.withdraw(d)
+	x.callUp()
 	x.listen(d)
 }
 
 func (x *Downloader) unpark(d *download, source *port) {
 	d.stale, d.parked = false, false
 	d.alarm.Stop()
-	x.parked, x.running = lists.Without(x.parked, d), append(x.running, d)
+	x.withdraw(d)
+	x.joinLine(d)
 	x.turn(d, source)
 }
 

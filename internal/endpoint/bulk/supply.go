@@ -17,6 +17,7 @@ func (x *Downloader) Supply(b wire.Blob, f *wire.Chunks) bool {
 	if fresh == 0 {
 		return ok
 	}
+	x.line.fix(d)
 	d.flights = slices.DeleteFunc(d.flights, func(granted flight) bool { return granted.end <= d.Have })
 	if d.Whole() {
 		x.Stop(b)

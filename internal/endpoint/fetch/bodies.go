@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/timers"
@@ -37,9 +36,13 @@ func (f *Fetcher) Body(from roster.Key, message wire.ID, body blob.Secret) []byt
 	if w := f.wants[b]; w == nil || !w.isBody() {
 		f.makeRoomForBody(from)
 		f.shelf.Hold(b)
-		f.wantFor(b).since = f.begin()
+		f.wantFor(b, "").since = f.begin()
 	}
 	w := f.wants[b]
+	if w.bodyFrom != from {
+		f.bodies.Remove(w.bodyFrom, w)
+		f.bodies.Add(from, w)
+	}
 	w.bodyFrom, w.bodyOf = from, message
 	f.save(w)
 	f.watchBody(w)
@@ -50,6 +53,7 @@ func (f *Fetcher) Body(from roster.Key, message wire.ID, body blob.Secret) []byt
 // BodyUsed lets go of a body that is in its message now.
 func (f *Fetcher) BodyUsed(b wire.Blob) {
 	if w := f.wants[b]; w != nil && w.isBody() {
+		f.bodies.Remove(w.bodyFrom, w)
 		w.bodyFrom = roster.Key{}
 		w.staleLook.Stop()
 		f.settle(w)
@@ -78,8 +82,7 @@ func (f *Fetcher) watchBody(w *want) {
 
 // makeRoomForBody has a sender's newest make way, since relays deliver a thief's letters after saved mail.
 func (f *Fetcher) makeRoomForBody(from roster.Key) {
-	bodies := slices.DeleteFunc(slices.Clone(f.order), func(w *want) bool { return w.bodyFrom != from })
-	if len(bodies) >= mostBodies {
+	if bodies := f.bodies.Of(from); len(bodies) >= mostBodies {
 		f.BodyUsed(bodies[len(bodies)-1].blob)
 	}
 }

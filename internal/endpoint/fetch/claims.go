@@ -51,14 +51,15 @@ func (f *Fetcher) Owe(claim Claim, b wire.Blob) {
 // Remind follows an owner's notice of a claim on a blob that is wanted. That owner has the blob, so it is asked for again.
 func (f *Fetcher) Remind(claim Claim, b wire.Blob) {
 	f.Owe(claim, b)
+	f.wants[b].noticed = true
 	f.review(f.wants[b])
 }
 
-// AwaitUpload follows a claim that came from nearby. Its sender may reach no relay for days, so the wait
-// after which the blob shows as lost starts only when the owners first say that they lack it.
+// AwaitUpload follows a claim that came from nearby. Its sender may reach no relay for weeks, so the wait
+// after which the blob shows as lost is longer, and starts only when the owners first say that they lack it.
 func (f *Fetcher) AwaitUpload(b wire.Blob) {
-	if w := f.wants[b]; w != nil && w.home != (roster.Key{}) {
-		w.home = roster.Key{}
+	if w := f.wants[b]; w != nil && (w.home != roster.Key{} || !w.nearby) {
+		w.home, w.nearby = roster.Key{}, true
 		f.save(w)
 	}
 }
@@ -66,12 +67,16 @@ func (f *Fetcher) AwaitUpload(b wire.Blob) {
 // Owes reports whether a claim waits for its blob.
 func (f *Fetcher) Owes(claim wire.ID) bool { return f.owed[claim] != nil }
 
-// Claims lists all that do.
-func (f *Fetcher) Claims() (claims []Claim) {
-	for _, w := range f.order {
-		claims = append(claims, w.claims...)
+// Claims lists some of those that do, and gives the place of the next, or nil. With onlyLacked it leaves out the
+// claims whose blobs the owners may have.
+func (f *Fetcher) Claims(from Cursor, onlyLacked bool) (claims []Claim, next Cursor) {
+	some, next := f.someWants(from)
+	for _, w := range some {
+		if !onlyLacked || f.downloads.Lacked(w.blob) {
+			claims = append(claims, w.claims...)
+		}
 	}
-	return claims
+	return claims, next
 }
 
 // Answered takes the news that a lost store had answered a claim that is owed. The relays have then deleted the blob,
@@ -82,7 +87,7 @@ func (f *Fetcher) Answered(id wire.ID) Claim {
 	claim := w.claims[at]
 	w.claims = slices.Delete(w.claims, at, at+1)
 	delete(f.owed, id)
-	if len(w.claims) == 0 && len(w.positions) > 0 {
+	if len(w.claims) == 0 && w.waiters > 0 {
 		w.answered = true
 		f.setLapsed(w, true)
 		f.show(w)

@@ -6,8 +6,8 @@
 package fetch
 
 import (
+	"container/list"
 	"crypto/subtle"
-	"slices"
 	"time"
 
 	"tideline.example/driftwood/internal/endpoint/bulk"
@@ -29,7 +29,7 @@ import (
 // Hooks connect a Fetcher to the inbox.
 type Hooks struct {
 	Changed   func(pos uint64) // a message's attachments have another state, or more bytes
-	Awaited   func(pos uint64) // Awaits has another answer for one of them; it may write
+	Awaited   func(pos uint64) // Awaits may have another answer for one of them; it may write
 	BodyMoved func(wire.Blob, Progress)
 	Answer    func(Claim, wire.AnswerKind) // once all that is written is on disk
 }
@@ -42,18 +42,20 @@ type Fetcher struct {
 	downloads *bulk.Downloader
 	hooks     Hooks
 
-	wants    map[wire.Blob]*want
-	order    []*want
-	owed     map[wire.ID]*want  // by claim
-	unsynced map[wire.Blob]bool // whole, but not yet on disk
-	limit    int64
-	roomLook host.Alarm
+	wants               map[wire.Blob]*want
+	senders             map[string]*sender
+	bodies              lists.Map[roster.Key, *want] // by sender
+	owed                map[wire.ID]*want            // by claim
+	unsynced            map[wire.Blob]bool           // whole, but not yet on disk
+	limit               int64
+	roomLook, reviewing host.Alarm
 }
 
 type want struct {
 	blob      wire.Blob
 	claims    []Claim
-	positions []uint64   // of the messages that have it as an attachment
+	waiters   uint64     // see waiters.go
+	positions []uint64   // the waiters, as releases up to 3.0.0 stored them
 	bodyFrom  roster.Key // the sender of a letter that waits for it as its body, or zero
 	bodyOf    wire.ID    // that letter's
 	since     time.Time  // for a body, about when some of it last came
@@ -61,10 +63,17 @@ type want struct {
 	urged     bool       // the user has asked for it, whatever the limit
 	lapsed    bool       // it was shown as lost, and none of it has come since
 	answered  bool       // a lost store had answered its claims
+	nearby    bool       // a claim on it came from nearby
 
-	wait                wait
-	shownAt             time.Duration
-	lostLook, staleLook host.Alarm
+	from    string        // see senders.go
+	asked   bool          // it has one of that sender's places
+	place   *list.Element // or waits here for one
+	noticed bool          // an owner or its sender has said in this run that it has the blob
+	came    bool          // it is whole, and its waiters are being told
+
+	wait                         wait
+	shownAt                      time.Duration
+	lostLook, staleLook, showing host.Alarm
 }
 
 // A wait is why a blob is not being fetched.
@@ -75,13 +84,16 @@ const (
 	putOff
 	noRoom
 	lost
+	crowdedOut
 	noLetter // a body's letter has not been delivered again since the start
+	unwanted
 )
 
 var waitReasons = map[wait]string{
-	putOff: "it is larger than this device fetches unasked",
-	noRoom: "this device's disk has no room for it: free some space, or delete some mail",
-	lost:   "the relays no longer have it: ask its sender for it again",
+	putOff:     "it is larger than this device fetches unasked",
+	noRoom:     "this device's disk has no room for it: free some space, or delete some mail",
+	lost:       "the relays no longer have it: ask its sender for it again",
+	crowdedOut: "many other files from its sender come first",
 }
 
 func (w *want) Code(c *wire.Coder) {
@@ -91,7 +103,7 @@ func (w *want) Code(c *wire.Coder) {
 	wire.List(c, &w.positions, 1<<24, func(pos *uint64, c *wire.Coder) { c.Uint(pos) })
 	c.Fixed(w.bodyFrom[:])
 	c.Time(&w.since)
-	c.Flags(&w.urged, &w.lapsed, &w.answered)
+	c.Flags(&w.urged, &w.lapsed, &w.answered, &w.nearby)
 	if c.More() {
 		c.Fixed(w.bodyOf[:])
 		c.Uint(new(uint64))
@@ -101,6 +113,9 @@ func (w *want) Code(c *wire.Coder) {
 	}
 	if c.More() {
 		wire.List(c, &w.claims, mostClaims, (*Claim).Code)
+	}
+	if c.More() {
+		c.Uint(&w.waiters)
 	}
 }
 
@@ -113,19 +128,52 @@ func New(env *env.Env, links *links.Set, shelf *shelf.Shelf, lives *expiry.Sched
 	f := &Fetcher{env: env, shelf: shelf, lives: lives, hooks: hooks}
 	f.wants, f.owed, f.unsynced = make(map[wire.Blob]*want), make(map[wire.ID]*want), make(map[wire.Blob]bool)
 	f.downloads = bulk.NewDownloader(env, links, shelf, bulk.DownloadHooks{Moved: f.moved, Lacking: f.lacking})
+	f.senders = make(map[string]*sender)
+	var stored []*want
 	for _, w := range record.Values[want](env.Store, []byte{rows.FetchTable}, nil) {
-		if len(w.positions) == 0 {
-			w.wait = noLetter
-		}
-		f.wants[w.blob], f.order = w, append(f.order, w)
-		for _, claim := range w.claims {
-			f.owed[claim.ID] = w
-		}
-		if w.isBody() {
-			f.watchBody(w)
-		}
+		stored = append(stored, w)
+	}
+	for _, w := range stored {
+		f.load(w)
 	}
 	return f
+}
+
+func (f *Fetcher) load(w *want) {
+	f.wants[w.blob] = w
+	if len(w.positions) > 0 {
+		for _, pos := range w.positions {
+			f.addWaiter(w, pos)
+		}
+		w.positions = nil
+		f.save(w)
+	}
+	if w.waiters == 0 {
+		w.wait = noLetter
+	}
+	for _, claim := range w.claims {
+		f.owed[claim.ID], w.from = w, w.claims[0].From
+	}
+	if w.isBody() {
+		f.bodies.Add(w.bodyFrom, w)
+		f.watchBody(w)
+	}
+}
+
+// A Cursor is a place among the wants. The first is nil.
+type Cursor []byte
+
+// someWants returns as many as suit one turn of the loop, and the place of the next, or nil.
+func (f *Fetcher) someWants(from Cursor) (some []*want, next Cursor) {
+	const aTurn = 512 // wants and their claims
+	count := 0
+	for key, stored := range record.Values[want](f.env.Store, []byte{rows.FetchTable}, from) {
+		if count >= aTurn {
+			return some, key
+		}
+		some, count = append(some, f.wants[stored.blob]), count+1+len(stored.claims)
+	}
+	return some, nil
 }
 
 // Downloads is what takes the frames, and follows the paths.
@@ -135,18 +183,40 @@ func (f *Fetcher) Downloads() *bulk.Downloader { return f.downloads }
 // starts the fetching.
 func (f *Fetcher) SetLimit(bytes int64) {
 	f.limit = bytes
-	for _, w := range slices.Clone(f.order) {
+	f.reviewFrom(nil)
+}
+
+func (f *Fetcher) reviewFrom(from Cursor) {
+	some, next := f.someWants(from)
+	f.reviewing.Stop()
+	if next != nil {
+		f.env.After(&f.reviewing, timers.BetweenSteps, func() { f.reviewFrom(next) })
+	}
+	for _, w := range some {
+		if w.lapsed && w.wait != lost && w.waiters > waitersATurn {
+			f.show(w) // the last run may have ended before it had told them all
+		}
 		if w.wait != noLetter && w.wait != lost {
 			f.review(w)
 		}
 	}
 }
 
-func (f *Fetcher) wantFor(b wire.Blob) *want {
+func (f *Fetcher) lookForRoomLater() {
+	f.roomLook.NoLater(f.env.Host, f.env.Now()+timers.RoomLook, func() {
+		if f.reviewing.IsSet() {
+			f.lookForRoomLater()
+		} else {
+			f.reviewFrom(nil)
+		}
+	})
+}
+
+func (f *Fetcher) wantFor(b wire.Blob, from string) *want {
 	w := f.wants[b]
 	if w == nil {
-		w = &want{blob: b, since: f.begin(), home: f.homeSum()}
-		f.wants[b], f.order = w, append(f.order, w)
+		w = &want{blob: b, from: from, since: f.begin(), home: f.homeSum()}
+		f.wants[b] = w
 	}
 	return w
 }
@@ -154,22 +224,28 @@ func (f *Fetcher) wantFor(b wire.Blob) *want {
 // A want's age is on the clock of lives, which no date moves: giving a file up starts its message's life.
 func (f *Fetcher) begin() time.Time { return f.lives.BeginWait() }
 
-func (f *Fetcher) age(w *want) time.Duration { return max(f.lives.Steady().Sub(w.since), 0) }
+func (f *Fetcher) age(w *want) time.Duration {
+	if w.since.After(f.lives.Latest()) { // it began under a clock that has proved fast
+		w.since = f.begin()
+		f.save(w)
+	}
+	return max(f.lives.Steady().Sub(w.since), 0)
+}
 
 func (f *Fetcher) save(w *want) { record.Put(f.env.Store, w.key(), w) }
 
 // Hold keeps, and if need be fetches, an attachment of the message at a position.
-func (f *Fetcher) Hold(b wire.Blob, pos uint64) {
+func (f *Fetcher) Hold(b wire.Blob, from string, pos uint64) {
 	if b.Size == 0 {
 		return
 	}
 	f.shelf.Hold(b)
 	if !f.shelf.Whole(b) {
-		w := f.wantFor(b)
+		w := f.wantFor(b, from)
 		// The message has a claim of its own, so the wait begins again, whatever became of the earlier ones.
-		w.since, w.answered = f.begin(), false
+		w.since, w.answered, w.came = f.begin(), false, false
 		f.setLapsed(w, false)
-		w.positions = append(w.positions, pos)
+		f.addWaiter(w, pos)
 		f.save(w)
 		f.review(w)
 	}
@@ -178,9 +254,7 @@ func (f *Fetcher) Hold(b wire.Blob, pos uint64) {
 // Release undoes Hold, for an attachment that is declined or a message that is deleted.
 func (f *Fetcher) Release(b wire.Blob, pos uint64) {
 	if w := f.wants[b]; w != nil {
-		if at := slices.Index(w.positions, pos); at >= 0 {
-			w.positions = slices.Delete(w.positions, at, at+1)
-		}
+		f.removeWaiter(w, pos)
 		f.env.PutTrace(rows.GivenUpKey(b), rows.Trace{}, nil)
 		f.settle(w)
 	}
@@ -193,7 +267,7 @@ func (f *Fetcher) gaveUp(b wire.Blob) bool { return f.env.Store.Get(rows.GivenUp
 // Awaits reports whether an attachment is still to come: it is neither whole, nor given up, nor lost.
 func (f *Fetcher) Awaits(b wire.Blob) bool {
 	w := f.wants[b]
-	return w != nil && len(w.positions) > 0 && !w.lapsed
+	return w != nil && w.waiters > 0 && !w.lapsed && !w.came
 }
 
 // Urge fetches an attachment that was put off, or seemed lost.
@@ -208,14 +282,16 @@ func (f *Fetcher) Urge(b wire.Blob) {
 
 // settle ends a want that nothing waits for.
 func (f *Fetcher) settle(w *want) {
-	if len(w.positions) > 0 || w.isBody() {
+	if w.waiters > 0 || w.isBody() {
 		f.save(w)
 		return
 	}
 	f.downloads.Stop(w.blob)
 	f.env.Store.Delete(w.key())
 	delete(f.wants, w.blob)
-	f.order = lists.Without(f.order, w)
+	f.seat(w, unwanted)
+	w.showing.Stop()
+	w.lostLook.Stop()
 	for _, claim := range w.claims {
 		delete(f.owed, claim.ID)
 		f.hooks.Answer(claim, f.Outcome(w.blob))
@@ -232,14 +308,16 @@ func (f *Fetcher) roomFor(w *want) bool {
 func (f *Fetcher) review(w *want) {
 	switch {
 	case f.shelf.Whole(w.blob):
-		if len(w.positions) > 0 { // this device has made the same tiny blob itself
+		if w.waiters > 0 && !w.came { // this device has made the same tiny blob itself, or stopped while it told the waiters
 			f.env.Host.After(0, func() { f.moved(w.blob) })
 		}
 	case f.limit > 0 && w.blob.Size > f.limit && !w.urged && !w.isBody():
 		f.setWait(w, putOff)
 	case !f.roomFor(w):
 		f.setWait(w, noRoom)
-		f.roomLook.NoLater(f.env.Host, f.env.Now()+timers.RoomLook, func() { f.SetLimit(f.limit) })
+		f.lookForRoomLater()
+	case f.isCrowdedOut(w):
+		f.setWait(w, crowdedOut)
 	default:
 		f.setWait(w, fetching)
 		f.downloads.Start(w.blob, w.isBody())
@@ -250,6 +328,7 @@ func (f *Fetcher) setWait(w *want, why wait) {
 	if why != fetching {
 		f.downloads.Stop(w.blob)
 	}
+	f.seat(w, why)
 	if w.wait != why {
 		w.wait = why
 		f.show(w)
@@ -260,24 +339,8 @@ func (f *Fetcher) setLapsed(w *want, lapsed bool) {
 	if w.lapsed != lapsed {
 		w.lapsed = lapsed
 		f.save(w)
-		f.tellAwaited(w.positions)
+		f.show(w)
 	}
-}
-
-func (f *Fetcher) tellAwaited(positions []uint64) {
-	for _, pos := range positions {
-		f.hooks.Awaited(pos)
-	}
-}
-
-func (f *Fetcher) show(w *want) {
-	w.shownAt = f.env.Now()
-	positions := slices.Clone(w.positions)
-	f.env.Store.Sync(func() {
-		for _, pos := range positions {
-			f.hooks.Changed(pos)
-		}
-	})
 }
 
 func (f *Fetcher) moved(b wire.Blob) {
@@ -294,14 +357,11 @@ func (f *Fetcher) moved(b wire.Blob) {
 	case f.downloads.Fetched(b) == b.Size && f.shelf.Sound(b): // its ack will erase every other copy
 		f.unsynced[b] = true
 		f.env.Store.Sync(func() { delete(f.unsynced, b) })
-		f.show(w)
-		positions := w.positions
-		w.positions = nil
+		w.came = true
 		if f.gaveUp(b) {
 			f.env.Store.Delete(rows.GivenUpKey(b))
 		}
-		f.settle(w)
-		f.tellAwaited(positions)
+		f.dismissWaiters(w)
 		if w.isBody() {
 			f.hooks.BodyMoved(b, Whole)
 		}
@@ -314,14 +374,14 @@ func (f *Fetcher) moved(b wire.Blob) {
 		f.hooks.BodyMoved(b, Partial)
 	case f.env.Now()-w.shownAt >= timers.ShowProgress:
 		w.shownAt = f.env.Now()
-		for _, pos := range w.positions {
+		for _, pos := range f.someWaiters(w, 0) {
 			f.hooks.Changed(pos)
 		}
 	}
 }
 
-// lacking shows an attachment as lost once an upload of it to the present owners would have expired. Until
-// then its sender may only be away. That makes no answer: two relays may be wrong, and a notice starts the download again.
+// lacking shows an attachment as lost once an upload of it to the present owners would have expired, and two of them expect
+// none. Until then its sender may only be away. That makes no answer: two relays may be wrong, and a notice starts the download again.
 func (f *Fetcher) lacking(b wire.Blob) {
 	w := f.wants[b]
 	if w == nil || w.answered {
@@ -335,7 +395,11 @@ func (f *Fetcher) lacking(b wire.Blob) {
 		w.since, w.home = f.begin(), home
 		f.save(w)
 	}
-	if wait := timers.LostAfter - f.age(w); wait > 0 {
+	patience := timers.LostAfter
+	if w.nearby {
+		patience = timers.LostInCampAfter
+	}
+	if wait := patience - f.age(w); wait > 0 {
 		f.env.After(&w.lostLook, wait+time.Second, func() {
 			if f.wants[b] == w && w.wait == fetching {
 				f.review(w)
@@ -343,8 +407,10 @@ func (f *Fetcher) lacking(b wire.Blob) {
 		})
 		return
 	}
-	f.setLapsed(w, true)
-	f.setWait(w, lost)
+	if f.downloads.Unexpected(b) {
+		f.setLapsed(w, true)
+		f.setWait(w, lost)
+	}
 }
 
 func (f *Fetcher) homeSum() (sum roster.Key) {

@@ -69,6 +69,12 @@ type stretch struct {
 	again bool
 }
 
+// A standIn is the latest letter of a stretch to have had its turn.
+type standIn struct {
+	until    wire.Date // see standsInUntil
+	unplaced bool      // see isPlaced
+}
+
 func stretchOf(l *wire.Letter) stretch { return stretch{boxKey{l.Route, l.Box}, l.Again} }
 
 // isInStretch requires a letter to open, since anyone can copy a box who lacks its secret.
@@ -85,7 +91,7 @@ func (in *Inbox) continuesBox(q *queue, h *held) bool {
 	}
 	l := h.letter
 	covers := func(date wire.Date) bool { return !l.Again || l.Date <= date.Add(time.Second) }
-	if latest, waited := in.unbroken.Get(stretchOf(l)); waited && covers(latest) {
+	if latest, waited := in.unbroken.Get(stretchOf(l)); waited && covers(latest.until) {
 		return true
 	}
 	before := q.byID[l.After.ID]
@@ -286,7 +292,7 @@ func (in *Inbox) takeReply(way Way, f *wire.Reply) {
 func (in *Inbox) noteReply(q *queue, owner roster.Key, asked *question, f *wire.Reply) {
 	var list *listing
 	if asked.frame.Before != 0 {
-		list = &listing{refs: f.Earlier, before: asked.frame.Before, at: in.env.Now()}
+		list = &listing{Takeover: f.Takeover, refs: f.Earlier, before: asked.frame.Before, at: in.env.Now()}
 	}
 	counted := make(map[wire.ID][]wire.Answer)
 	for _, a := range letter.CountedAcks(asked.frame, f) {

@@ -96,7 +96,7 @@ func (in *Inbox) askAgainIfCarried(h *held) {
 // owner has answered serves all of it, or in a camp each message of a restored phone would wait for a minute.
 func (in *Inbox) standsInUntil(h *held) wire.Date {
 	latest, _ := in.unbroken.Get(stretchOf(h.letter))
-	if h.cameOnlyNearby() && (latest == wire.MaxDate || (h.overruled && in.countReplies(h) == 0)) {
+	if h.cameOnlyNearby() && (latest.until == wire.MaxDate || (h.overruled && in.countReplies(h) == 0)) {
 		return wire.MaxDate
 	}
 	return h.ref.Date

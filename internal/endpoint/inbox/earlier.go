@@ -17,12 +17,13 @@ import (
 
 // A listing is an owner's first few letters from a name, apart from those that the question named.
 type listing struct {
-	refs   []wire.Ref
-	before wire.Date
-	at     time.Duration // when it came
-	wanted time.Duration // when its letters were asked for, or zero
-	lacked int           // how many of them were missing at the last look
-	retry  retry
+	wire.Takeover // see place.go
+	refs          []wire.Ref
+	before        wire.Date
+	at            time.Duration // when it came
+	wanted        time.Duration // when its letters were asked for, or zero
+	lacked        int           // how many of them were missing at the last look
+	retry         retry
 	// outdated says that the owner is to be asked again. The list holds until it has replied.
 	outdated bool
 }
@@ -96,15 +97,15 @@ func (in *Inbox) isListed(q *queue, h *held) (listed, byTwo bool) {
 		case h.replies[owner.Key].listing == nil:
 		case in.listsMore(q, h, owner.Key):
 			listers = append(listers, owner.Key)
-		default:
+		case !h.replies[owner.Key].listing.Incomplete || !h.isAfterBreak():
 			clear++
 		}
 	}
-	switch {
-	case len(listers) == 0:
-		return false, false
+	switch unproved := in.awaitsWholeLists(q, h); {
 	case len(listers) >= 2:
 		return true, true
+	case unproved || len(listers) == 0:
+		return unproved, false
 	case !h.isAfterBreak() && clear >= 2:
 		return false, false // or a liar could hold back any letter
 	case h.isAfterBreak() && clear < 2:

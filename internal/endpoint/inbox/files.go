@@ -25,14 +25,13 @@ type Files struct {
 	in *Inbox
 	// WhyAwaited, if it is set, may know why a file does not come from the relays.
 	WhyAwaited func(wire.Blob) string
-	// checked is the way on which each owner was last asked whether a lost store had answered the awaited files.
-	checked map[roster.Key]Way
+	checks     map[roster.Key]*claimCheck // by owner
 	// carriers are the ways other than relays by which each name's mail has lately come.
 	carriers *recent.Map[string, []Way]
 }
 
 func newFiles(in *Inbox, s *shelf.Shelf) *Files {
-	f := &Files{in: in, checked: make(map[roster.Key]Way), carriers: recent.New[string, []Way](1024)}
+	f := &Files{in: in, checks: make(map[roster.Key]*claimCheck), carriers: recent.New[string, []Way](1024)}
 	f.Fetcher = fetch.New(in.env, in.links, s, in.expiry, fetch.Hooks{
 		Changed: f.changed, Awaited: in.reviewLife, BodyMoved: f.bodyMoved,
 		Answer: func(c fetch.Claim, kind wire.AnswerKind) { f.answer(c.From, c.ID, kind, nil) },
@@ -161,39 +160,8 @@ func (in *Inbox) takeClaimNotice(way Way, n *wire.ClaimNotice) {
 		f.Remind(claim, n.Blob)
 	case named:
 		f.answer(n.From, claim.ID, f.Outcome(n.Blob), way)
-	default:
-		f.answer(n.From, claim.ID, wire.FileMissed, way) // its message fell in a gap
-	}
-}
-
-// checkAgain follows a rollback.
-func (f *Files) checkAgain() {
-	clear(f.checked)
-	for _, way := range f.in.owners.ways() {
-		f.check(way)
-	}
-}
-
-// check asks an owner about every file that a device which went back still waits for. The lost store may have fetched
-// it, and the relays have then deleted it.
-func (f *Files) check(way Way) {
-	in := f.in
-	owner, _ := way.Owner()
-	if in.history.rollbacks == 0 || !in.history.wary() || f.checked[owner] == way {
-		return
-	}
-	f.checked[owner] = way
-	var asks []*wire.Ask
-	for _, c := range f.Claims() {
-		at := slices.IndexFunc(asks, func(ask *wire.Ask) bool { return ask.From == c.From && len(ask.IDs) < wire.MaxRefs })
-		if at < 0 {
-			at, asks = len(asks), append(asks, &wire.Ask{Question: in.env.Chance.Uint64(), From: c.From, To: in.env.Identity.Name})
-		}
-		asks[at].IDs = append(asks[at].IDs, c.ID)
-	}
-	for _, ask := range asks {
-		in.owners.noteAsked(owner, ask.Question, in.env.Now())
-		way.Send(ask)
+	case in.history.isOnlyStore(): // its message fell in a gap, and no store that has it will ask for the file
+		f.answer(n.From, claim.ID, wire.FileMissed, way)
 	}
 }
 
@@ -210,7 +178,7 @@ func (f *Files) answeredElsewhere(a *wire.Answer) {
 
 func (f *Files) hold(pos uint64, m *rows.Message) {
 	for _, a := range m.Fields.Attachments() {
-		f.Hold(a.Blob, pos)
+		f.Hold(a.Blob, m.Peer, pos)
 	}
 }
 
@@ -246,6 +214,9 @@ func (f *Files) describe(m *rows.Message) []report.Attachment {
 		}
 		if list[i].Reason == "" && f.Awaits(a.Blob) && !m.Nearby && f.WhyAwaited != nil {
 			list[i].Reason = f.WhyAwaited(a.Blob)
+		}
+		if list[i].Reason == "" && list[i].State == report.Pending && f.Downloads().Lacked(a.Blob) {
+			list[i].Reason = "it has not reached this device's relays yet: its sender may have no internet connection"
 		}
 	}
 	return list

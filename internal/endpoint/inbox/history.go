@@ -26,6 +26,7 @@ type History struct {
 
 	// These list owners, by what they have said in this run.
 	greeted, toldOfFormer, toldOfNoFormer, toldOfTwin []roster.Key
+	greetedAt                                         time.Duration // when the last of them first greeted it
 
 	learnedNow bool // it has found in this run that it went back
 	// Until vigilUntil no owner counts as away. The lost store's last acks may still be at one owner alone.
@@ -278,7 +279,7 @@ func (in *Inbox) takeShown(way Way, f *wire.Shown) {
 		h.vigilUntil = in.env.Now() + timers.Vigil
 	}
 	if !slices.Contains(h.greeted, owner) {
-		h.greeted = append(h.greeted, owner)
+		h.greeted, h.greetedAt = append(h.greeted, owner), in.env.Now()
 		// Each owner is given this start's mark by itself, since one that was left to pass it on might not.
 		in.answers.ack(in.env.Identity.Name, wire.Ref{ID: wire.MarkOf(in.serials.current)}, way)
 		h.followTime()

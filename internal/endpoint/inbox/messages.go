@@ -155,7 +155,7 @@ func (in *Inbox) planExpiry(pos uint64, m *rows.Message) {
 // reviewLife follows an attachment that has ceased to be awaited, or is awaited again.
 func (in *Inbox) reviewLife(pos uint64) {
 	var m rows.Message
-	if !in.find(pos, &m) || m.Fields.Life() == 0 || (m.ExpiresMs != 0 && !in.files.awaited(&m)) {
+	if !in.find(pos, &m) || m.Fields.Life() == 0 || (m.ExpiresMs == 0) == in.files.awaited(&m) {
 		return
 	}
 	if m.ExpiresMs != 0 {

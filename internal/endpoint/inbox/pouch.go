@@ -12,9 +12,10 @@ import (
 
 // A Visit is what one owner has said in its reply to a pouch.
 type Visit struct {
-	Way    *Carrier
-	Frames []wire.Frame
-	Unsure bool // as in wire.Reply
+	Way      *Carrier
+	Frames   []wire.Frame
+	Unsure   bool          // as in wire.Reply
+	Takeover wire.Takeover // likewise
 }
 
 // TakeVisits takes the letters in the replies to one pouch, together and by date.
@@ -68,7 +69,7 @@ func (in *Inbox) takeWordOf(v Visit) {
 				continue
 			}
 			if !answered {
-				reply = &wire.Reply{Unsure: v.Unsure}
+				reply = &wire.Reply{Unsure: v.Unsure, Takeover: v.Takeover}
 			}
 			ask := &wire.Ask{From: q.name, To: in.env.Identity.Name, IDs: h.ids, Before: h.ref.Date}
 			in.noteReply(q, v.Way.From, &question{frame: ask, covers: map[*held]int{h: len(h.ids)}}, reply)

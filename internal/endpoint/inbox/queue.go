@@ -24,14 +24,14 @@ type waiting struct {
 	shed   []*shedLetters
 	// overruledAt is when a name's wait for earlier mail last ran out.
 	overruledAt *recent.Map[string, time.Duration]
-	// unbroken has the stretches of letters after a break that have had their turn, and the date of the latest to have it.
-	unbroken   *recent.Map[stretch, wire.Date]
+	// unbroken has the stretches of letters after a break that have had their turn.
+	unbroken   *recent.Map[stretch, standIn]
 	roomWanted int64
 	linkTime   time.Duration // what the thinnest link would have needed for the mail of this run; see noteBrought
 }
 
 func newWaiting() waiting {
-	return waiting{queues: make(map[string]*queue), overruledAt: recent.New[string, time.Duration](64), unbroken: recent.New[stretch, wire.Date](1024)}
+	return waiting{queues: make(map[string]*queue), overruledAt: recent.New[string, time.Duration](64), unbroken: recent.New[stretch, standIn](1024)}
 }
 
 // A queue is the held letters of one name.

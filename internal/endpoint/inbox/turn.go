@@ -59,10 +59,11 @@ func (in *Inbox) advance(q *queue, h *held) (answered bool) {
 		h.continues = in.continuesBox(q, h)
 	}
 	next := in.turnOf(q, h)
-	if next == ready && h.isInStretch() {
-		in.unbroken.Put(stretchOf(h.letter), in.standsInUntil(h))
-	}
 	if next == ready {
+		h.message.OrderUnknown = !in.isPlaced(h)
+		if h.isInStretch() {
+			in.unbroken.Put(stretchOf(h.letter), standIn{in.standsInUntil(h), h.message.OrderUnknown})
+		}
 		next = in.decide(q, h)
 	}
 	if next != h.state && next != awaitsAfter && next != awaitsReplies && next != awaitsVerdict {

@@ -11,6 +11,12 @@ import (
 // Twinned reports whether a twin may be taking mail now.
 func (h *History) Twinned() bool { return h.twinSplit != 0 }
 
+// isOnlyStore reports whether the stores that took this name's other mail count as lost. Two owners must have had the time to
+// find a twin. One that was seen within the day may only be asleep.
+func (h *History) isOnlyStore() bool {
+	return len(h.greeted) >= 2 && (h.in.env.Now() >= h.greetedAt+timers.Vigil || !h.Restored()) && !h.Twinned() && !h.Copied()
+}
+
 // seeTwin follows each sign of a twin.
 func (h *History) seeTwin() {
 	if !h.Twinned() {

@@ -47,8 +47,9 @@ type listing struct {
 const mostCopies = len(roster.Cell{}.Relays)
 
 type listed struct {
-	relay roster.Key
-	size  int64
+	relay    roster.Key
+	size     int64
+	mailless bool
 }
 
 func (l *listing) code(c *wire.Coder) {
@@ -71,6 +72,18 @@ func (b *bag) Code(c *wire.Coder) {
 	c.Time(&b.repliedAt)
 	b.pouch.code(c)
 	b.replies.code(c)
+	for i := 0; i < len(b.replies.copies) && c.More(); i++ {
+		c.Flags(&b.replies.copies[i].mailless)
+	}
+}
+
+// isAnswered reports whether two relays that still have their seats have replied to the pouch with its member's mail.
+func (b *bag) isAnswered(current *roster.Roster) bool {
+	withMail := slices.DeleteFunc(slices.Clone(b.replies.copies), func(one listed) bool {
+		_, _, seated := current.Find(one.relay)
+		return one.mailless || !seated
+	})
+	return b.replies.id == b.pouch.id && len(withMail) >= 2
 }
 
 func (b *bag) key() []byte { return record.Key(rows.BagTable, b.slot[:]) }
@@ -164,7 +177,7 @@ func (bs *bags) add(b *bag, l *listing, set pouch.Set) {
 	for _, one := range set.Copies {
 		bs.bytes -= l.size()
 		l.copies = slices.DeleteFunc(l.copies, func(old listed) bool { return old.relay == one.Relay })
-		l.copies = append(l.copies, listed{one.Relay, int64(len(one.Sealed))})
+		l.copies = append(l.copies, listed{one.Relay, int64(len(one.Sealed)), one.Mailless})
 		bs.bytes += l.size()
 		bs.env.Store.Put(b.copyKey(l, one.Relay), one.Sealed)
 	}
@@ -201,7 +214,7 @@ func (bs *bags) read(b *bag, l *listing, copies ...listed) pouch.Set {
 	set := pouch.Set{ID: l.id}
 	for _, one := range copies {
 		if sealed := bs.env.Store.Get(b.copyKey(l, one.relay)); sealed != nil {
-			set.Copies = append(set.Copies, pouch.Copy{Relay: one.relay, Sealed: sealed})
+			set.Copies = append(set.Copies, pouch.Copy{Relay: one.relay, Sealed: sealed, Mailless: one.mailless})
 		}
 	}
 	return set

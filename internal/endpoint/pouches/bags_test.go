@@ -43,7 +43,7 @@ func TestRepliesFromSixRelaysLeaveABagThatCanBeHandedOn(t *testing.T) {
 func TestABagThatWasStoredWithSixRepliesOpens(t *testing.T) {
 	rig, b := envtest.New(t, 1), &bag{slot: pouch.Slot{1}}
 	for _, one := range setFor(1, 2, 3, 4, 5, 6).Copies {
-		b.replies.copies = append(b.replies.copies, listed{one.Relay, 1})
+		b.replies.copies = append(b.replies.copies, listed{relay: one.Relay, size: 1})
 		rig.Store.Put(b.copyKey(&b.replies, one.Relay), one.Sealed)
 	}
 	rig.Store.Put(b.key(), wire.Marshal(nil, b))

@@ -160,7 +160,7 @@ func (s *Swap) Next() *pouch.Entry {
 			continue
 		}
 		s.outcome.Pouches++
-		if b.replies.id == b.pouch.id && len(b.replies.copies) >= 2 {
+		if b.isAnswered(s.env.Roster()) {
 			s.outcome.Answered++
 		}
 		return &pouch.Entry{

@@ -196,7 +196,7 @@ func (x *Service) takeForInbox(s *stub, replies []reply) (good int) {
 	visits, outcome := make([]inbox.Visit, len(replies)), noTrouble
 	for i, r := range replies {
 		// The inbox stores its answers for the next pouch, and the rest of what it says can't be heard.
-		visits[i] = inbox.Visit{Way: &inbox.Carrier{From: r.relay, Reply: func(wire.Frame) {}}, Frames: r.Frames, Unsure: r.Unsure}
+		visits[i] = inbox.Visit{Way: &inbox.Carrier{From: r.relay, Reply: func(wire.Frame) {}}, Frames: r.Frames, Unsure: r.Unsure, Takeover: r.Takeover}
 		x.ways = append(x.ways, visits[i].Way)
 	}
 	for i, r := range replies {

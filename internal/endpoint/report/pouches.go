@@ -27,7 +27,7 @@ type Pouches struct {
 type Swap struct {
 	Online   bool   // the device reached relays, so it posted the pouches
 	Pouches  int    // in the file now
-	Answered int    // those of them that two relays have replied to
+	Answered int    // those of them that two relays have replied to, with all their members' mail
 	Replies  int    // good ones, that the file held for this device
 	Warning  string // about this device's own pouch; empty if all is well
 }

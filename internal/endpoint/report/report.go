@@ -131,6 +131,11 @@ type Incoming struct {
 	// Late marks a message that was sent before one that is ahead of it in the inbox. Its sender was
 	// restored or replaced in between, and the later message could not wait any longer.
 	Late bool
+	// OrderUnknown marks a message whose place among its sender's could not be proved. Its sender was restored or replaced,
+	// and mail that was sent before it may be missing, or may yet come.
+	OrderUnknown bool
+	// MayRepeat marks a message that this device may have shown before it was restored. Too few relays could say.
+	MayRepeat bool
 	// KeyChanged marks the first message from a key, if this device has known the name by another.
 	KeyChanged bool
 	// Nearby marks a message that came straight from a member of the camp, whose phone may have been revoked unseen.

@@ -103,16 +103,18 @@ type Message struct {
 	Skipped uint64 // a bit for each attachment; see Skips
 
 	// In the inbox:
-	ReceivedMs  int64
-	Unlisted    bool // it is a post, and its sender was not on the team's list
-	Private     bool // it is a post to a team that takes none from its sender, so it is shown as her own message
-	Fate        label.Fate
-	Unparsed    bool // Body is a whole label that did not parse
-	Late        bool
-	KeyChanged  bool
-	Nearby      bool // it came straight from its sender, whose card was last confirmed at ConfirmedMs
-	ConfirmedMs int64
-	Trail       [8]byte // the running hash of the ids up to this one, for its cursor
+	ReceivedMs   int64
+	Unlisted     bool // it is a post, and its sender was not on the team's list
+	Private      bool // it is a post to a team that takes none from its sender, so it is shown as her own message
+	Fate         label.Fate
+	Unparsed     bool // Body is a whole label that did not parse
+	Late         bool
+	OrderUnknown bool
+	MayRepeat    bool
+	KeyChanged   bool
+	Nearby       bool // it came straight from its sender, whose card was last confirmed at ConfirmedMs
+	ConfirmedMs  int64
+	Trail        [8]byte // the running hash of the ids up to this one, for its cursor
 
 	// In the outbox:
 	Post      proof.MessageID // zero unless it went to a team or a list
@@ -135,7 +137,7 @@ func (m *Message) Code(c *wire.Coder) {
 	if c.More() {
 		m.Fields.Code(c)
 		wire.Int(c, &m.Fate, label.Incomplete)
-		c.Flags(&m.Unparsed, &m.Late, &m.Cancelled, &m.KeyChanged, &m.Lost, &m.Delivered)
+		c.Flags(&m.Unparsed, &m.Late, &m.Cancelled, &m.KeyChanged, &m.Lost, &m.Delivered, &m.OrderUnknown, &m.MayRepeat)
 		c.Count(&m.ExpiresMs)
 	}
 	if c.More() {
@@ -188,6 +190,7 @@ func (m *Message) Kept() bool { return m.Fate == label.Kept }
 // Incoming describes a row of the inbox.
 func (m *Message) Incoming(pos uint64) report.Incoming {
 	in := report.Incoming{Pos: pos, ID: hex.EncodeToString(m.ShownID()), From: m.Peer, Sent: time.UnixMilli(m.SentMs), Late: m.Late}
+	in.OrderUnknown, in.MayRepeat = m.OrderUnknown, m.MayRepeat
 	in.Expires, in.Received = timeOf(m.ExpiresMs), timeOf(m.ReceivedMs)
 	in.Order, in.Team, in.Unlisted = m.Order, m.team(), m.Unlisted
 	if m.Fate == label.Readable {

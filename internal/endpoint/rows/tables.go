@@ -70,6 +70,7 @@ const (
 	PastTable          = 0x98 // one row
 	LostSurveyTable    = 0x99 // one row
 	TrailTable         = 0x9a // position of a deleted message, and one row for the inbox's end
+	FileWaiterTable    = 0x9b // blob that is wanted, and position of a message that has it; see package fetch
 )
 
 // LentTable has one row, with what the members of a camp have used of the device's uplink today.

@@ -56,7 +56,7 @@ func FuzzOpen(f *testing.F) {
 
 // The sums are no secret, so the bytes are also tried as a record that has the right one.
 func FuzzStick(f *testing.F) {
-	b, entry := newBundle(), &Entry{Pouch: Set{ID{1}, []Copy{{roster.Key{2}, []byte("sealed")}}}}
+	b, entry := newBundle(), &Entry{Pouch: Set{ID{1}, []Copy{{Relay: roster.Key{2}, Sealed: []byte("sealed")}}}}
 	f.Add(stickOf(b, entry))
 	f.Add(wire.Marshal(nil, entry))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -9,6 +9,8 @@ import (
 type Copy struct {
 	Relay  roster.Key
 	Sealed []byte
+	// Mailless marks the reply of a relay that could not speak for the mailbox, so that waiting mail is not in it.
+	Mailless bool
 }
 
 // A Set is the copies of one pouch, or the replies to one. The zero ID stands for none.
@@ -34,6 +36,13 @@ func (s *Set) Code(c *wire.Coder) {
 	}
 }
 
+// codeMailless follows all that release 3.0.0 knew of a set's container.
+func (s *Set) codeMailless(c *wire.Coder) {
+	for i := 0; i < len(s.Copies) && c.More(); i++ {
+		c.Flags(&s.Copies[i].Mailless)
+	}
+}
+
 // Size counts the sealed bytes.
 func (s *Set) Size() (bytes int64) {
 	for _, one := range s.Copies {
@@ -50,7 +59,7 @@ const (
 	Carry Kind = iota
 	// Kept tells a member that the courier has the pouch on its disk.
 	Kept
-	// NoRoom says that a courier or a relay cannot take the pouch now.
+	// NoRoom says that a courier or a relay cannot take the pouch now. It comes with a reply if the relay will soon have a better one.
 	NoRoom
 	// Replies brings the replies to a pouch. From a relay, none means that the pouch does not open.
 	Replies
@@ -71,4 +80,5 @@ func (p *Packet) Code(c *wire.Coder) {
 	wire.Int(c, &p.Kind, 255)
 	p.Set.Code(c)
 	c.Fixed(p.Unposted[:])
+	p.codeMailless(c)
 }

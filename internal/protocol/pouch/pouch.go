@@ -51,18 +51,19 @@ func (p *Pouch) Code(c *wire.Coder) {
 
 // A Reply is one relay's answer to a pouch.
 type Reply struct {
-	At      time.Time // by the relay's clock; it is only ever shown
-	Expired bool      // the pouch's roster had expired, so it had letters that were refused
-	Serves  bool      // the relay spoke for the mailbox, so it has taken the acks, and the mail is among the frames
-	Unsure  bool      // as in wire.Reply
-	Roster  []byte    // if the relay holds a newer one
-	Echoed  []wire.Frame
-	Frames  []wire.Frame
+	At       time.Time     // by the relay's clock; it is only ever shown
+	Expired  bool          // the pouch's roster had expired, so it had letters that were refused
+	Serves   bool          // the relay spoke for the mailbox, so it has taken the acks, and the mail is among the frames
+	Unsure   bool          // as in wire.Reply
+	Takeover wire.Takeover // likewise
+	Roster   []byte        // if the relay holds a newer one
+	Echoed   []wire.Frame
+	Frames   []wire.Frame
 }
 
 func (r *Reply) Code(c *wire.Coder) {
 	c.Time(&r.At)
-	c.Flags(&r.Expired, &r.Serves, &r.Unsure)
+	c.Flags(&r.Expired, &r.Serves, &r.Unsure, &r.Takeover.Incomplete, &r.Takeover.UnderWay)
 	c.Bytes(&r.Roster)
 	wire.Frames(c, &r.Echoed, mostFrames)
 	wire.Frames(c, &r.Frames, mostFrames)

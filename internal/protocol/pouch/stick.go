@@ -64,6 +64,7 @@ func (e *Entry) Code(c *wire.Coder) {
 	c.Time(&e.PostedAt)
 	e.Replies.Code(c)
 	c.Time(&e.RepliedAt)
+	e.Replies.codeMailless(c)
 }
 
 func networkSum(b *roster.Bundle, use string) [sha256.Size]byte {

@@ -33,7 +33,7 @@ func readAll(file []byte, b *roster.Bundle) (entries []*Entry, update []byte, er
 }
 
 func TestAStickIsReadWholeOrRefusedWithItsCause(t *testing.T) {
-	b, set := newBundle(), Set{ID{1}, []Copy{{roster.Key{2}, []byte("sealed")}}}
+	b, set := newBundle(), Set{ID{1}, []Copy{{Relay: roster.Key{2}, Sealed: []byte("sealed")}}}
 	entry := &Entry{Slot: Slot{3}, Pouch: set, Replies: set, RepliedAt: time.Unix(1_900_000_000, 0).UTC()}
 	file := stickOf(b, entry, entry)
 	entries, update, err := readAll(file, b)

@@ -38,11 +38,12 @@ type Observer interface {
 
 // A Store is all of a relay's copies.
 type Store struct {
-	node     *node.Node
-	mesh     *mesh.Mesh
-	files    host.Files
-	observer Observer
-	reserve  int64 // of the disk, for letters
+	node        *node.Node
+	mesh        *mesh.Mesh
+	files       host.Files
+	observer    Observer
+	reserve     int64       // of the disk, for letters
+	awaitsFiles func() bool // see prospects.go
 
 	copies     map[wire.Blob]*Copy
 	bytes      int64               // in their files
@@ -186,6 +187,7 @@ func (s *Store) Housekeep() {
 			s.forget(l)
 		}
 	}
+	s.retell()
 	s.expireStages()
 	s.endIdleBookings()
 	s.Look(func() {})

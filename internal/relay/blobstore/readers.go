@@ -30,6 +30,7 @@ type reader struct {
 	run         int
 	answered    bool          // since it was opened
 	toldOf      int           // the most chunks that it has been told are here
+	told        prospects     // as it was last told
 	waitedUntil int           // it was granted the chunks before this one while they were not here
 	busy        bool          // its chunks are being read
 	place       *list.Element // in its link's line, while it waits for that
@@ -102,11 +103,6 @@ func (s *Store) readable(b wire.Blob) int {
 	return 0
 }
 
-func (s *Store) isMending(b wire.Blob) bool {
-	c := s.copies[b]
-	return c != nil && c.promised && !c.synced
-}
-
 // serve puts a reader in line for what it has granted, or tells it why not.
 func (s *Store) serve(r *reader) {
 	if r.busy || r.stopped || r.link.contact.Closed() {
@@ -129,8 +125,8 @@ func (s *Store) serve(r *reader) {
 	if min(r.until, have) > r.next {
 		s.joinLine(r)
 	} else if !r.answered || have > r.next && r.toldOf <= r.next {
-		r.answered, r.toldOf = true, have
-		r.link.contact.Send(&wire.Chunks{Handle: r.handle, Have: have, Mending: s.isMending(r.blob), Wait: wait})
+		r.answered, r.toldOf, r.told = true, have, s.prospectsOf(r.blob, s.awaitsFiles())
+		r.link.contact.Send(&wire.Chunks{Handle: r.handle, Have: have, Mending: r.told.mending, Claimed: r.told.claimed, Wait: wait})
 	}
 }
 
@@ -146,9 +142,11 @@ func (s *Store) read(r *reader, done func()) {
 		if err != nil && c.era == era {
 			c.doubt(err)
 		}
+		ahead := s.prospectsOf(r.blob, s.awaitsFiles())
 		for err == nil && !r.stopped && r.next < min(until, r.until) {
 			f := run.Frame(r.handle, r.next, min(r.next+r.run, until, r.until))
-			f.Have, f.Waited, f.Mending = max(c.written, until), r.next < r.waitedUntil, s.isMending(r.blob)
+			f.Have, f.Waited = max(c.written, until), r.next < r.waitedUntil
+			f.Mending, f.Claimed, r.told = ahead.mending, ahead.claimed, ahead
 			r.next, r.answered, r.toldOf = f.First+blob.Count(f.Data), true, f.Have
 			if r.link.contact.Session() != nil {
 				f.Wait = s.charge(blob.Count(f.Data))

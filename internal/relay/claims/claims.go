@@ -83,6 +83,7 @@ type row struct {
 	held       bool
 	short      bool // it was held, and its file has failed
 	body       bool // its blob is said to be a text, and no attachment
+	carried    bool // it was last offered in a pouch, so its sender may have no link for weeks
 	sender     roster.Key
 	offeredAt  time.Time // or when it fell short
 	orphanedAt time.Time // when it was found to have neither its message's letter nor that ack, or zero
@@ -90,7 +91,7 @@ type row struct {
 
 func (r *row) Code(c *wire.Coder) {
 	r.Claim.Code(c)
-	c.Flags(&r.held, &r.short, &r.body)
+	c.Flags(&r.held, &r.short, &r.body, &r.carried)
 	c.Fixed(r.sender[:])
 	c.Time(&r.offeredAt)
 	c.Time(&r.orphanedAt)
@@ -352,6 +353,14 @@ func (t *Table) noteOrphan(c *claim, now time.Time) {
 	t.save(c)
 }
 
+// life is how long a claim that is not held outlasts its last offer.
+func (r *row) life() time.Duration {
+	if r.carried {
+		return timers.CarriedLife
+	}
+	return timers.AdmittedLife
+}
+
 func (t *Table) expired(c *claim, now time.Time) bool {
 	switch idle := now.Sub(c.offeredAt).Abs(); {
 	case c.promised():
@@ -359,6 +368,6 @@ func (t *Table) expired(c *claim, now time.Time) bool {
 	case c.lent && idle > timers.LentLife:
 		return true
 	default:
-		return idle > timers.AdmittedLife || !t.Node.Owns(c.Route.To) || (t.Cards.View(c.Route.To).Gone(c.Route.ToKey) && !c.handed)
+		return idle > c.life() || !t.Node.Owns(c.Route.To) || (t.Cards.View(c.Route.To).Gone(c.Route.ToKey) && !c.handed)
 	}
 }

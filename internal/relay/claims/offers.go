@@ -54,6 +54,10 @@ func (t *Table) takeOffer(from node.Origin, device roster.Key, f *wire.OfferClai
 			return c
 		}
 		refused = t.admit(c, sender)
+		if t.has(c) && !c.promised() && !c.lent && c.carried != from.IsCarried() {
+			c.carried = from.IsCarried()
+			t.save(c)
+		}
 	}
 	status := &wire.ClaimStatus{Claim: c.ref.ID, Reason: refused, Vouch: wire.Vouch{Seat: max(t.Node.Seat(), 0)}}
 	switch {

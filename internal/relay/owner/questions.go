@@ -95,7 +95,7 @@ func (o *Owner) addFormerCards(reply *wire.Reply, name string) {
 // ReplyToRecipient answers the device that holds a name, which the relay must be Serving.
 func (o *Owner) ReplyToRecipient(to mailbox.Address, f *wire.Ask) *wire.Reply {
 	reply, looked := o.answersTo(f), 0
-	reply.Unsure = o.replicator.AwaitsAnswers(timers.UnsureWithoutAnswers)
+	reply.Unsure, reply.Takeover = o.replicator.AwaitsAnswers(timers.UnsureWithoutAnswers), o.replicator.LetterTakeover()
 	if f.Before == 0 {
 		return reply
 	}

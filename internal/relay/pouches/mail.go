@@ -21,8 +21,10 @@ func (v *visit) fill() {
 	}
 	to, serves := v.Ingress.CarriedMailbox(v.contact)
 	v.reply.Serves = serves && v.Owner.MayReply(to.Name)
+	v.notYet = serves && !v.reply.Serves
 	if v.reply.Serves {
-		v.reply.Unsure = v.Owner.ReplyToRecipient(to, &wire.Ask{To: to.Name}).Unsure
+		word := v.Owner.ReplyToRecipient(to, &wire.Ask{To: to.Name})
+		v.reply.Unsure, v.reply.Takeover, v.notYet = word.Unsure, word.Takeover, word.UnderWay
 		first, others := v.Claims.HeldFor(to, v.contact)
 		booked := v.fetchBlobs(first, min(costOf(pouch.MaxBlob), v.load.Room-pouch.Room/16))
 		v.load.Within(v.load.Room-booked, func() { v.addLetters(to) })

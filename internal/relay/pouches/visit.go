@@ -40,6 +40,7 @@ type visit struct {
 	contact *mesh.Contact
 
 	expired bool // the roster under which the pouch was made
+	notYet  bool // the relay is still being handed what it needs to speak for the mailbox
 	key     pouch.ReplyKey
 	reply   pouch.Reply
 	load    pouch.Load
@@ -223,7 +224,10 @@ func (v *visit) answer(sealed []byte) {
 	}
 	packet := &pouch.Packet{Kind: pouch.Replies, Set: pouch.Set{ID: v.id}}
 	if sealed != nil {
-		packet.Copies = []pouch.Copy{{Relay: v.Node.Key, Sealed: sealed}}
+		packet.Copies = []pouch.Copy{{Relay: v.Node.Key, Sealed: sealed, Mailless: v.notYet || !v.reply.Serves}}
+	}
+	if v.notYet {
+		packet.Kind = pouch.NoRoom
 	}
 	v.courier.account.Spend(share, v.Node.Host.Now(), len(sealed), share.Ceiling)
 	v.courier.pipe.Send(packet)

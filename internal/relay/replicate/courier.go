@@ -42,6 +42,7 @@ type courier struct {
 
 	heard wire.Finished  // the peer's last
 	told  *wire.Finished // what the last round on this link came to
+	owing wire.Owing     // the last that it was sent since the courier restarted
 
 	cardsOffered cardComparison // by the last round on this link, and under this roster
 	firstCards   firstCardOffer
@@ -105,7 +106,7 @@ func (c *courier) restart() {
 	c.changes.end()
 	c.ends, c.pastSent, c.cardsOffered = nil, 0, cardComparison{}
 	c.forgetConfirmation()
-	c.answers.copied = 0
+	c.answers.copied, c.owing = 0, wire.Owing{}
 	c.askToWitness()
 	c.owner.blobs.Restart(c.peer)
 	c.answers.due = newLinkOrRoster

@@ -118,6 +118,7 @@ func (r *Replicator) checkSettled() {
 			r.mail.HandedOff(cell)
 		}
 	}
+	r.tellOwing()
 	if r.toldOfDebt && !r.owesOtherCells() {
 		r.toldOfDebt = false
 		r.tellMatesAgain()

@@ -45,6 +45,7 @@ type Replicator struct {
 	reminded    []*mesh.Contact // the removed relays that are being shown the roster
 	remindAt    int             // where in the list of those awaited the next turn starts
 
+	takeover      takeover
 	rosterAt      time.Duration // when it began to run under this roster
 	hasAllAnswers bool          // HasAllAnswers has been true under this roster
 	checked       bool          // both cellmates have seen this relay's stamp, and answered since
@@ -64,6 +65,7 @@ func New(n *node.Node, links *mesh.Mesh, directory *cards.Directory, mail *mailb
 	r := &Replicator{node: n, mesh: links, cards: directory, mail: mail, stamps: watch, onReady: onReady,
 		answers:    answersync.New(n, links, directory, mail),
 		saidMended: make(map[roster.Key][]wire.Removal), saidHandOvers: make(map[roster.Key][]wire.HandOver)}
+	r.loadTakeover()
 	links.Observe(r)
 	mail.Observe(r)
 	return r
@@ -84,6 +86,7 @@ func (r *Replicator) FollowRoster() {
 		}
 	}
 	r.followRosterWithAnswers()
+	r.followRosterWithTakeover()
 	r.restartCustody()
 }
 
@@ -95,6 +98,7 @@ func (r *Replicator) PeerSaidVersion(p *mesh.Peer) {
 	r.tellIfSettled(p)
 	r.cards.RepeatWants(p)
 	r.couriers[p].restart()
+	r.tellOwing()
 }
 
 // PeerLost implements mesh.Observer.

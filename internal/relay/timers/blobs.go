@@ -19,6 +19,8 @@ const (
 	StagedPart  = 24 * time.Hour
 	// AdmittedLife is how long a claim that is not held outlasts its last offer.
 	AdmittedLife = 72 * time.Hour
+	// CarriedLife is the same for one that came in a pouch.
+	CarriedLife = 30 * 24 * time.Hour
 	// LentLife is how long room stays lent after the recipient has stopped asking.
 	LentLife = 20 * time.Second
 	// FirstClaimNotice is how long a recipient has to acknowledge a claim before it is reminded.

@@ -56,10 +56,11 @@ func (k *keeping) onlyHome(n *Network, name string) bool {
 }
 
 // checkOrderByName fails if a saved message comes after one that its name sent later. That may
-// happen only if the later one's sender did not know of the break, the wait ran out, or the owners could
-// not know. The message must then be shown as late, unless the relays' clocks hide that.
+// happen only if the later one's sender did not know of the break, the wait ran out, or a disaster struck the relays.
+// The message must then be shown as late, unless the relays' clocks hide that.
 func (d *Device) checkOrderByName(m *Message, in report.Incoming) {
 	n := d.Net
+	m.orderUnknown = in.OrderUnknown
 	for _, later := range d.Inbox {
 		sameName := later.From.Identity.Name == in.From
 		if !sameName || m.savedIn == nil || m.savedIn.at >= later.sentAt || later.follows(m) {
@@ -68,8 +69,14 @@ func (d *Device) checkOrderByName(m *Message, in report.Incoming) {
 		if m.From.copies > 0 || later.From.Revoked || m.Begun() && (d.Restored || n.replaced(d)) {
 			continue
 		}
-		waitedOut := later.receivedAt-later.sentAt >= longestHold || d.hadGivenUpOn(m, later)
-		if resealed := m.Letters[0].To != d; later.AfterBreak && !waitedOut && !resealed && m.savedIn.intact(n, m.To) && m.savedIn.onlyHome(n, m.To) {
+		// New owners wait for the old ones in the phone's place. It must then say that it does not know the order.
+		waitedSince := later.sentAt
+		if later.orderUnknown && !(m.savedIn.intact(n, m.To) && m.savedIn.onlyHome(n, m.To)) {
+			waitedSince = m.savedIn.at
+		}
+		waitedOut := later.receivedAt-waitedSince >= longestHold || d.hadGivenUpOn(m, later)
+		couldOpen := slices.ContainsFunc(m.Letters, func(l *Letter) bool { return l.To == d }) // without a former phone's backup
+		if later.AfterBreak && !waitedOut && couldOpen && !n.mayBeLost(m) {
 			n.Failf("P2: %s received %s after %s, which was sent under the same name once that was saved", d, m, later)
 		}
 		if !in.Late && !n.clocksHideOrder(m, later) {

@@ -37,6 +37,7 @@ type Message struct {
 	acceptedIn *endpoint.Endpoint // a run of its sender
 
 	sentAt, receivedAt time.Duration
+	orderUnknown       bool     // as its recipient has marked it
 	sentUnder          uint64   // the version that its sender held
 	AfterBreak         bool     // its sender marked it
 	savedIn, finalIn   *keeping // when it was seen saved, and when its recipient was replaced after having it

@@ -114,7 +114,7 @@ var faults = []func(*storm){
 	(*storm).restoreDevice, (*storm).restorePair, (*storm).destroySender, (*storm).loseDevice, (*storm).retireEnroller,
 	(*storm).turnOne, (*storm).loseDisk, (*storm).loseDisk, (*storm).burn, (*storm).burn,
 	(*storm).replaceCell, (*storm).addCell, (*storm).retireCell, (*storm).renew, (*storm).hold,
-	(*storm).emptyDevice, (*storm).copyDevice, (*storm).changePhone, (*storm).recoverMail,
+	(*storm).emptyDevice, (*storm).copyDevice, (*storm).changePhone, (*storm).recoverMail, (*storm).moveAcrossBreak,
 }
 
 func pick[T any](s *storm, some []T) (one T) {

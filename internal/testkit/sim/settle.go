@@ -113,11 +113,18 @@ func (n *Network) outstanding(messages []*Message) (debts []string) {
 			debts = append(debts, fmt.Sprint(m, " was acknowledged only nearby, by a key that has ended, and is not sent again"))
 		case n.owesFiles(m, to, kept):
 			debts = append(debts, fmt.Sprintf("%s lacks its files (saved: %v): %+v, and at its sender %+v", m, m.Saved, to.Attachments(m), m.Outgoing()))
-		case kept && m.Outgoing().State != report.Delivered:
+		case kept && m.Outgoing().State != report.Delivered && !to.leavesFileToCopy(m):
 			debts = append(debts, fmt.Sprintf("%s is received, and its sender does not know (reason: %q)", m, m.Outgoing().Reason))
 		}
 	}
 	return debts
+}
+
+// leavesFileToCopy reports whether a message went to a copy of the device, which stopped before it had answered for a file.
+// Nobody can tell that copy from one that sleeps, so the message is rightly not delivered.
+func (d *Device) leavesFileToCopy(m *Message) bool {
+	unanswered := func(c *claim) bool { return c.letter.To == d && !c.acked() }
+	return d.copies > 0 && d.Status().Copied && !slices.Contains(d.Inbox, m) && slices.ContainsFunc(d.Net.claimsOf(m), unanswered)
 }
 
 // lostToRestore reports whether a device acknowledged a part of the message, and then forgot it.

@@ -68,6 +68,8 @@ export function messagePart(message, continues, context) {
         location && { key: ["location"], make: () => locationCard(location) },
         (mail.size > 0 || incoming?.unreadable) && { key: ["body"], make: () => body(message) },
         incoming?.late && { key: ["late"], make: () => box("remark", words.late) },
+        incoming?.order_unknown && { key: ["order"], make: () => box("remark", words.placeUnknown) },
+        incoming?.may_repeat && { key: ["repeat"], make: () => box("remark", words.mayRepeat) },
         incoming?.nearby && { key: ["nearby"], make: () => box(incoming.card_confirmed ? "hint" : "remark", nearbyNote(incoming)) },
         incoming?.unlisted && { key: ["unlisted"], make: () => box("remark", words.unlisted) },
         reason && { key: ["reason", reason, canCancel(message)], make: () => stuck(message, reason, context) },

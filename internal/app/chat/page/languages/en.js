@@ -172,6 +172,8 @@ export default {
   noCopy: "No copy is kept here.",
   quoteGone: "An earlier message",
   late: "Late: sent before their messages above",
+  placeUnknown: "Order unknown: it may be out of order with their other messages",
+  mayRepeat: "Possible repeat: you may have had this message before",
   unlisted: "The sender is not on this team's list",
   gap: "Messages are missing here: they reached this device before it was restored from a backup. Ask for them again.",
   unsureGap: "Messages may be missing here: this device was restored or replaced, and the sender's has been too, or is away. Ask them.",

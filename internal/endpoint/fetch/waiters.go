@@ -1,0 +1,94 @@
+package fetch
+
+import (
+	"tideline.example/driftwood/internal/endpoint/rows"
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+)
+
+// A waiter is a message that has a wanted blob as an attachment. A sender can name one blob in any number of
+// messages, so each waiter is a row of its own, and they are told of a change a few at a time.
+
+const waitersATurn = 32
+
+func waiterPrefix(b wire.Blob) []byte { return wire.Marshal([]byte{rows.FileWaiterTable}, &b) }
+
+func waiterKey(b wire.Blob, pos uint64) []byte { return record.Numbered(waiterPrefix(b), pos) }
+
+// timesNamed is the value of a waiter's row, since a message may have one blob more than once.
+func (f *Fetcher) timesNamed(key []byte) byte {
+	if value := f.env.Store.Get(key); value != nil {
+		return value[0]
+	}
+	return 0
+}
+
+// addWaiter and removeWaiter leave it to the caller to save the want.
+func (f *Fetcher) addWaiter(w *want, pos uint64) {
+	key := waiterKey(w.blob, pos)
+	times := f.timesNamed(key)
+	if times == 0 {
+		w.waiters++
+	}
+	f.env.Store.Put(key, []byte{times + 1})
+}
+
+func (f *Fetcher) removeWaiter(w *want, pos uint64) {
+	key := waiterKey(w.blob, pos)
+	if times := f.timesNamed(key); times > 1 {
+		f.env.Store.Put(key, []byte{times - 1})
+	} else if times == 1 {
+		f.env.Store.Delete(key)
+		w.waiters--
+	}
+}
+
+// someWaiters lists the first few from a position on.
+func (f *Fetcher) someWaiters(w *want, from uint64) (positions []uint64) {
+	f.env.Store.Scan(waiterPrefix(w.blob), waiterKey(w.blob, from), func(key, _ []byte) bool {
+		positions = append(positions, record.Number(key))
+		return len(positions) < waitersATurn
+	})
+	return positions
+}
+
+// show tells all waiters that the blob has another state.
+func (f *Fetcher) show(w *want) {
+	w.shownAt = f.env.Now()
+	f.showFrom(w, 0)
+}
+
+func (f *Fetcher) showFrom(w *want, from uint64) {
+	positions := f.someWaiters(w, from)
+	f.tell(positions)
+	if len(positions) == waitersATurn {
+		f.env.After(&w.showing, 0, func() { f.showFrom(w, positions[waitersATurn-1]+1) })
+	}
+}
+
+func (f *Fetcher) tell(positions []uint64) {
+	for _, pos := range positions {
+		f.hooks.Awaited(pos)
+	}
+	f.env.Store.Sync(func() {
+		for _, pos := range positions {
+			f.hooks.Changed(pos)
+		}
+	})
+}
+
+// dismissWaiters follows a blob that has come whole. The want lasts until each has been told, so a crash leaves none untold.
+func (f *Fetcher) dismissWaiters(w *want) {
+	positions := f.someWaiters(w, 0)
+	for _, pos := range positions {
+		f.env.Store.Delete(waiterKey(w.blob, pos))
+	}
+	if w.waiters -= min(w.waiters, waitersATurn); len(positions) < waitersATurn {
+		w.waiters = 0
+	}
+	f.settle(w)
+	f.tell(positions)
+	if w.waiters > 0 {
+		f.env.After(&w.showing, 0, func() { f.dismissWaiters(w) })
+	}
+}

@@ -1,0 +1,167 @@
+package replicate
+
+import (
+	"slices"
+
+	"tideline.example/driftwood/internal/protocol/record"
+	"tideline.example/driftwood/internal/protocol/wire"
+	"tideline.example/driftwood/internal/relay/mesh"
+	"tideline.example/driftwood/internal/relay/node"
+	"tideline.example/driftwood/internal/relay/timers"
+	"tideline.example/driftwood/roster"
+)
+
+// An owner serves a mailbox from the moment that a roster gives it one, while the mail may still be with others. So its
+// "I have none" means none only once those have said that they owe it nothing. Saved mail is on two relays of a cell, so it
+// takes the word of all but one in each. That is stored, since a relay that is down later changes nothing about it.
+
+// A cargo is a kind of mail that is handed over by itself.
+type cargo byte
+
+const (
+	letters cargo = iota
+	files
+	cargoes
+)
+
+// takeover is how far this relay has been handed the mail of its mailboxes.
+type takeover struct {
+	doneUnder [cargoes]uint64     // the last roster under which it was known to have all, or zero
+	said      map[roster.Key]debt // under the present roster
+}
+
+// A debt is another relay's last word on what it owes this one.
+type debt struct {
+	owes [cargoes]bool
+	link *mesh.Contact
+}
+
+// holders are relays that may have mail for this one. It needs the word of all of them but a spare few.
+type holders struct {
+	relays []roster.Key
+	spare  int
+}
+
+func takeoverKey(kind cargo) []byte { return []byte{node.TakeoverTable, byte(kind)} }
+
+func (r *Replicator) loadTakeover() {
+	for kind := range cargoes {
+		if value := r.node.Store.Get(takeoverKey(kind)); value != nil {
+			r.takeover.doneUnder[kind] = record.Number(value)
+		}
+	}
+}
+
+// followRosterWithTakeover forgets all that was said. A relay without a seat hands its mail on, so it must be handed it again.
+func (r *Replicator) followRosterWithTakeover() {
+	r.takeover.said = make(map[roster.Key]debt)
+	for kind := range cargoes {
+		if !r.node.Seated() && r.takeover.doneUnder[kind] != 0 {
+			r.takeover.doneUnder[kind] = 0
+			r.node.Store.Delete(takeoverKey(kind))
+		}
+	}
+	r.noteTakeover()
+}
+
+// tellOwing tells each peer what this relay owes it, if that is news.
+func (r *Replicator) tellOwing() {
+	version := r.node.Version()
+	for _, p := range r.mesh.Peers() {
+		c := r.couriers[p]
+		supplies := c.toMate() || c.handingOff()
+		owing := wire.Owing{Version: version, Letters: supplies && c.confirmed != version, Files: supplies && r.blobs.Owes(p)}
+		if p.Version() == version && owing != c.owing {
+			c.owing = owing
+			p.Contact().Send(&owing)
+		}
+	}
+}
+
+// TakeOwing hears what another relay owes this one.
+func (r *Replicator) TakeOwing(from *mesh.Contact, f *wire.Owing) {
+	if from.MayHandIn() && f.Version == r.node.Version() {
+		r.takeover.said[from.Link().Peer()] = debt{[cargoes]bool{letters: f.Letters, files: f.Files}, from}
+		r.noteTakeover()
+	}
+}
+
+func (r *Replicator) noteTakeover() {
+	for kind := range cargoes {
+		r.takeoverOf(kind)
+	}
+}
+
+// LetterTakeover says whether this relay may lack letters that others hold for it.
+func (r *Replicator) LetterTakeover() wire.Takeover { return r.takeoverOf(letters) }
+
+// AwaitsFiles reports whether it expects to be handed more files.
+func (r *Replicator) AwaitsFiles() bool { return r.takeoverOf(files).UnderWay }
+
+// takeoverOf also stores a takeover that it finds complete.
+// The word of one relay keeps none under way, since that one may lie.
+func (r *Replicator) takeoverOf(kind cargo) (state wire.Takeover) {
+	version, waited := r.node.Version(), r.node.Host.Now()-r.rosterAt
+	if !r.node.Seated() || (r.takeover.doneUnder[kind] == version && !r.stamps.StoreLost()) {
+		return state
+	}
+	for _, group := range r.holdersSince(r.takeover.doneUnder[kind]) {
+		if owing, silent := r.countOwing(group, kind); owing > group.spare {
+			inTouch := owing > 1 && silent <= group.spare && waited < timers.LongestTakeover
+			state = wire.Takeover{Incomplete: true, UnderWay: state.UnderWay || inTouch || waited < timers.TakeoverSilence}
+		}
+	}
+	if !state.Incomplete && r.takeover.doneUnder[kind] != version {
+		r.takeover.doneUnder[kind] = version
+		r.node.Store.Put(takeoverKey(kind), record.Numbered(nil, version))
+	}
+	return state
+}
+
+// countOwing counts the relays that may owe this one some mail, and those of them that are not in touch. One of
+// release 3.0.0 never says what it owes, but offers its answers only after its letters.
+func (r *Replicator) countOwing(group holders, kind cargo) (owing, silent int) {
+	for _, relay := range group.relays {
+		said, spoke := r.takeover.said[relay]
+		old := r.node.Removed(relay)
+		if (spoke && !said.owes[kind]) || (!spoke && r.answers.HasCopied(relay)) || (old != nil && r.hasHandedOver(*old)) {
+			continue
+		}
+		owing++
+		if !spoke || said.link.Closed() {
+			silent++
+		}
+	}
+	return owing, silent
+}
+
+// holdersSince lists who may have mail for a relay that had all under some roster. A cell that has lasted gains mailboxes
+// only from cells that were removed. A new store may be that of a new cell, whose mailboxes come from any other.
+func (r *Replicator) holdersSince(done uint64) (groups []holders) {
+	current := r.node.Roster()
+	isNew := done == 0 && current.Version > 1
+	replaces := isNew && slices.ContainsFunc(current.Removed, func(old roster.Removed) bool { return old.Cell == r.node.CellName() && !old.Awaited })
+	for cell := range current.Cells {
+		var others []roster.Key
+		for _, relay := range current.Cells[cell].Relays {
+			if relay.Key != r.node.Key {
+				others = append(others, relay.Key)
+			}
+		}
+		if cell != r.node.Cell() && isNew {
+			groups = append(groups, holders{others, 1})
+		} else if cell == r.node.Cell() && (replaces || r.stamps.StoreLost()) {
+			groups = append(groups, holders{others, 0}) // the store that is gone was the spare one
+		}
+	}
+	removed := make(map[string][]roster.Key)
+	for _, old := range current.Removed {
+		if old.Awaited && old.Version > done {
+			removed[r.node.WitnessCell(old.Key)] = append(removed[r.node.WitnessCell(old.Key)], old.Key)
+		}
+	}
+	for _, relays := range removed {
+		groups = append(groups, holders{relays, 1})
+	}
+	return groups
+}

@@ -1,0 +1,13 @@
+# A file that could never come stayed pending (K13)
+
+**Who found it.** The independent check of 3.0.0. `bug-known-lost-file-stays-pending` shows it.
+
+**How it showed.** A phone fetched a photo in a camp, and an older copy of its folder was put back. The photo stayed `pending`, while its sender showed `delivered`.
+
+**Cause.** A phone asked its owners about awaited files only once on each link, and only if it knew of a rollback. The sender brought them the lost store's answer 20 s later, and nothing else showed the rollback.
+
+**Fix.** Every device asks about the files that two owners lack, after 30 s and then ever more slowly, up to every ten minutes (`inbox/claimcheck.go`).
+
+**Cost.** Those questions, while a file has not been uploaded.
+
+**Test.** `TestARestoredDeviceAsksAgainAboutAFileThatItsOwnersLack`.
