@@ -14,6 +14,7 @@ type Leftovers struct {
 	Through Bookmark  // as far as the owner has looked
 	Last    bool      // it has none after that
 	NotYet  bool      // it may still be handed some, and so gives none
+	Unsure  bool      // it has ceased to expect more, but relays that it has not heard from may have some
 }
 
 // MaxLeftovers is the most letters in one Leftovers.
@@ -24,7 +25,7 @@ func (f *Leftovers) Code(c *Coder) {
 	f.After.Code(c)
 	List(c, &f.Letters, MaxLeftovers, (*Deliver).Code)
 	f.Through.Code(c)
-	c.Flags(&f.Last, &f.NotYet)
+	c.Flags(&f.Last, &f.NotYet, &f.Unsure)
 }
 
 // A Bookmark is a place in a mailbox, whose letters go by their senders' names and then by their refs. Zero is its start.
