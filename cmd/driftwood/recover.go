@@ -57,5 +57,8 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 	if found.Unconfirmed > 0 {
 		err = errors.Join(err, fmt.Errorf("%d more were at one relay only, and so were not taken: try again in a few minutes", found.Unconfirmed))
 	}
+	if found.Unsure {
+		err = errors.Join(err, errors.New("relays that are out of reach may have more: try again when they are back"))
+	}
 	return err
 }

@@ -176,3 +176,29 @@ func TestStrandedMailIsReportedThoughItsOwnersHaveRestarted(t *testing.T) {
 	l.next.Start()
 	awaitGap(l.Network, l.next)
 }
+
+func TestARecoveryNeedsNoWordFromADeadRelay(t *testing.T) {
+	l := leaveMail(t, nil)
+	l.next.Home()[1].Destroy()
+	l.Renew()
+	l.Publish()
+	l.Run(sim.Soon)
+	l.expect(t, report.Recovered{Taken: len(l.messages)}, nil)
+}
+
+func TestARecoveryIsUnsureWhileTheFormerOwnersAreDown(t *testing.T) {
+	l := leaveMail(t, nil)
+	former := l.next.Home()
+	for _, r := range former {
+		r.Kill()
+	}
+	l.ReplaceCell(former[0].Cell)
+	l.Publish()
+	l.Run(5 * minute)
+	l.expect(t, report.Recovered{Unsure: true}, nil)
+	for _, r := range former {
+		r.Start()
+	}
+	sim.AwaitSettled(l.Network)
+	l.expect(t, report.Recovered{Taken: len(l.messages)}, nil)
+}

@@ -18,6 +18,7 @@ type lister struct {
 	letters []*given // that are not decided yet
 	through wire.Bookmark
 	last    bool
+	unsure  bool // of any of its pages
 
 	asked   *links.Path // on which a page is awaited
 	tries   int
@@ -62,5 +63,6 @@ func (l *lister) takePage(f *wire.Leftovers) bool {
 		return false
 	}
 	l.letters, l.through, l.last, l.asked, l.tries = letters, f.Through, f.Last, nil, 0
+	l.unsure = l.unsure || f.Unsure
 	return true
 }

@@ -75,6 +75,7 @@ func (r *Run) Stop(cause error) {
 		return
 	}
 	result, done := report.Recovered{Taken: r.taken}, r.done
+	result.Unsure = cause == nil && r.count(func(l *lister) bool { return l.last && !l.unsure }) < 2
 	for m, why := range r.missed {
 		switch {
 		case r.inbox.Knows(m.from, m.id):

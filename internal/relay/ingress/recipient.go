@@ -113,9 +113,10 @@ func (s *session) serveSenders(f *wire.Senders) {
 	s.contact.Send(page)
 }
 
-// serveLeftovers gives a page of a former phone's letters. Answers follow letters, so a relay that has all of those lacks no letter.
+// serveLeftovers gives a page of a former phone's letters.
 func (s *session) serveLeftovers(f *wire.Leftovers) {
-	page := &wire.Leftovers{Key: f.Key, After: f.After, NotYet: !s.in.owner.HasAllAnswers()}
+	takeover := s.in.owner.LetterTakeover()
+	page := &wire.Leftovers{Key: f.Key, After: f.After, NotYet: takeover.UnderWay, Unsure: takeover.Incomplete}
 	if !page.NotYet {
 		s.in.mail.Leftovers(s.card.Name, page)
 	}

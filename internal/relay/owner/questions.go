@@ -27,6 +27,9 @@ func (o *Owner) Serving(name string) bool {
 // HasAllAnswers reports whether this relay can also say that an answer was never given. It serves mail before that.
 func (o *Owner) HasAllAnswers() bool { return o.replicator.HasAllAnswers() }
 
+// LetterTakeover says whether this relay may lack letters that others hold for it.
+func (o *Owner) LetterTakeover() wire.Takeover { return o.replicator.LetterTakeover() }
+
 // MayReply reports whether this relay may answer a question about a name's answers. Whoever gets no reply asks again.
 func (o *Owner) MayReply(name string) bool {
 	return o.Serving(name) && !o.replicator.AwaitsAnswers(timers.SilentWithoutAnswers)
