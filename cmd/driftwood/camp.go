@@ -13,6 +13,7 @@ import (
 	"tideline.example/driftwood/internal/app/share"
 	"tideline.example/driftwood/internal/platform/cli"
 	"tideline.example/driftwood/internal/platform/qrcode"
+	"tideline.example/driftwood/internal/protocol/camp"
 )
 
 type campCommand struct {
@@ -145,9 +146,23 @@ func (c *campJoinCommand) pasted() ([]byte, error) {
 	input := bufio.NewReader(io.LimitReader(os.Stdin, 1<<16))
 	if cli.IsTerminal(os.Stdin) {
 		cli.Remarkf("Paste or type the camp's code:")
-		return input.ReadBytes('\n')
+		return readUntilCode(input)
 	}
 	return io.ReadAll(input)
+}
+
+// readUntilCode takes every line up to the code's last, since the shell would run the rest and keep it in its history.
+func readUntilCode(terminal *bufio.Reader) (typed []byte, _ error) {
+	for {
+		line, err := terminal.ReadBytes('\n')
+		typed = append(typed, line...)
+		if _, partial := camp.Parse(string(typed)); partial == nil || err == io.EOF {
+			return typed, nil
+		} else if err != nil {
+			return nil, err
+		}
+		cli.Remarkf("That is no whole code yet. Go on, type it again, or give up with Ctrl-C:")
+	}
 }
 
 type campLeaveCommand struct{ folder }

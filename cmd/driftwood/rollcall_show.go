@@ -305,16 +305,12 @@ func printSheet(out *bufio.Writer, people []localapi.Person) {
 	out.WriteString(sheet.String())
 }
 
-var (
-	// convertible matches what a spreadsheet would take for a formula, a number, a date or a truth value.
-	convertible = regexp.MustCompile(`(?i)^(\PL|(true|false)\s*$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[ ./-]*\d[\d ,./-]*$)`)
-	// innerFormula matches where a formula would start if a spreadsheet split the row at semicolons, as some countries' do.
-	innerFormula = regexp.MustCompile(`([;\n])([ "]*[=+@-])`)
-)
+// convertible matches what a spreadsheet would take for a formula, a number, a date or a truth value.
+var convertible = regexp.MustCompile(`(?i)^(\PL|(true|false)\s*$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[ ./-]*\d[\d ,./-]*$)`)
 
 // textCell puts an apostrophe before whatever would not stay text.
 func textCell(cell string) string {
-	cell = innerFormula.ReplaceAllString(safeLines(cell, "\n"), "$1'$2")
+	cell = text.GuardInnerFormulas(safeLines(cell, "\n"))
 	if convertible.MatchString(cell) {
 		return "'" + cell
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"tideline.example/driftwood/internal/protocol/team"
 )
@@ -35,8 +34,8 @@ func (l *List) DisplayNames() (map[string]string, error) {
 // member is a person with her display name.
 func (l *List) member(p Person) (team.Member, error) {
 	m := team.Member{Name: p.Name, DisplayName: l.displayName(p)}
-	if !utf8.ValidString(m.DisplayName) {
-		return m, notUTF8(m.DisplayName)
+	if err := checkValue(m.DisplayName); err != nil {
+		return m, err
 	}
 	tidy, err := team.Tidy([]team.Member{m})
 	if err != nil {
@@ -52,7 +51,7 @@ func notUTF8(field string) error {
 // displayName is empty if the list has only the device's name.
 func (l *List) displayName(p Person) string {
 	for _, heading := range displayNameColumns {
-		if column := findColumn(l.Header, heading); column >= 0 && p.Fields[column] != "" && p.Fields[column] != p.Name {
+		if column := findColumn(l.Header, heading); column >= 0 && !isBlank(p.Fields[column]) && p.Fields[column] != p.Name {
 			return p.Fields[column]
 		}
 	}

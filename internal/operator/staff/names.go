@@ -17,8 +17,7 @@ func ReadNames(data []byte) (map[string]bool, error) {
 		return names, nil
 	}
 	list, err := Read(data, "")
-	// In a single column, what looks like a title may be a name, and two words may be two people.
-	if list == nil || len(list.Header) == 1 {
+	if list == nil || len(list.Header) == 1 && (err != nil || list.mayHideNames()) {
 		return nil, plainErr
 	}
 	if err != nil {
@@ -29,6 +28,13 @@ func ReadNames(data []byte) (map[string]bool, error) {
 		names[p.Name] = true
 	}
 	return names, nil
+}
+
+// mayHideNames is for a single column, in which what looks like a title may be a name, and a row may list several people.
+func (l *List) mayHideNames() bool {
+	isName := func(title Person) bool { return roster.CheckName(text.Name(title.Fields[0])) == nil }
+	isSeveral := func(p Person) bool { return strings.ContainsAny(p.Fields[0], ",;") }
+	return slices.ContainsFunc(l.titles, isName) || slices.ContainsFunc(l.People, isSeveral)
 }
 
 // readLines takes a name a line, as an editor or one column of a spreadsheet saves them, perhaps under a heading.

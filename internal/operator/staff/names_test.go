@@ -29,7 +29,7 @@ func TestAListOfNamesThatIsInDoubtIsRefused(t *testing.T) {
 		"name\n":               "no names",
 		"al,north\nbo,south\n": "line 1 must hold one",
 		"name\nal, bo\n":       "line 2",
-		"name\nal\nbo cy\n":    "line 3",
+		"al\nbo cy\n":          "line 2",
 	} {
 		if names, err := ReadNames([]byte(file)); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q gives %v, %v", file, names, err)

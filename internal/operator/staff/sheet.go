@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"tideline.example/driftwood/internal/app/invite"
+	"tideline.example/driftwood/internal/platform/text"
 )
 
 // added are the columns that end each row of a sheet.
@@ -56,8 +57,9 @@ func (l *List) Covers(sheet []byte) bool {
 func inert(fields []string, more ...string) []string {
 	row := slices.Concat(fields, more)
 	for i, field := range row {
+		row[i] = text.GuardInnerFormulas(field)
 		if strings.IndexAny(field, "=+-@") == 0 && strings.Trim(field[1:], "0123456789 ()-.") != "" {
-			row[i] = "'" + field
+			row[i] = "'" + row[i]
 		}
 	}
 	return row

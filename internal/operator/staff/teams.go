@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -115,8 +114,8 @@ func (l *List) teamColumns(heading string) (columns []int, err error) {
 	}
 	for _, p := range l.People {
 		for _, column := range columns {
-			if !utf8.ValidString(p.Fields[column]) {
-				return nil, fmt.Errorf("line %d: %w", p.line, notUTF8(p.Fields[column]))
+			if err := checkValue(p.Fields[column]); err != nil {
+				return nil, fmt.Errorf("line %d: %w", p.line, err)
 			}
 		}
 	}
@@ -139,12 +138,12 @@ func (l *List) checkIsOneTeam(name string) error {
 	return nil
 }
 
-// teamsOf lists the names in some of a person's fields, as they are typed. A dash stands for none.
+// teamsOf lists the names in some of a person's fields, as they are typed. A dash or N/A stands for none.
 func teamsOf(p Person, columns ...int) (names []string) {
 	for _, column := range columns {
 		names = append(names, strings.FieldsFunc(p.Fields[column], func(r rune) bool { return strings.ContainsRune(";,|،؛、，；\n", r) })...)
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return strings.Trim(plainTeam(name), "-–—") == "" })
+	return slices.DeleteFunc(names, func(name string) bool { return isBlank(name) || isBlank(plainTeam(name)) })
 }
 
 func inTeam(p Person, column int, name string) bool {

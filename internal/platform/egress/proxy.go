@@ -172,7 +172,7 @@ func askToConnect(conn net.Conn, user *url.Userinfo, address string) error {
 	if err != nil {
 		return err
 	}
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode/100 != 2 { // RFC 9110, section 9.3.6
 		return fmt.Errorf("asked to connect to %s, it answered %d %s", address, response.StatusCode, http.StatusText(response.StatusCode))
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base32"
+	"regexp"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
@@ -31,9 +32,12 @@ func Word(prefix string, v wire.Layout) string {
 	return prefix + encoding.EncodeToString(withChecksum(v))
 }
 
-// Find returns the piece of a message that follows each use of the prefix.
+// Find returns the piece of a message that follows each use of the prefix, which is words and a colon.
 func Find(prefix, message string) []string {
-	return strings.Split(strings.ToUpper(message), prefix)[1:]
+	const noise = `[^\pL\pN]*?`
+	letters := strings.Split(strings.NewReplacer("-", "", ":", "").Replace(prefix), "")
+	pattern := regexp.MustCompile(strings.Join(letters, noise) + noise + `(:|%3A)`)
+	return pattern.Split(strings.ToUpper(norm.NFKC.String(message)), -1)[1:]
 }
 
 // Read fills v from the start of a piece, and reports whether it was whole. The value's own fields say where it ends.
