@@ -119,6 +119,10 @@ func (db *DB) resizeReserve(size int64) {
 	} else {
 		fillWithZeros(file, have, size)
 	}
+	// Room that is held for a commit goes with that commit, but the room for deleting must outlast a power cut.
+	if have < min(size, reserveSize) && file.Sync() == nil {
+		db.Disk.SyncDir(db.dir())
+	}
 	file.Close()
 }
 
