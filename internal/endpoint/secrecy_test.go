@@ -237,6 +237,18 @@ func TestMailStaysProtectedAfterARosterFromTheFuture(t *testing.T) {
 	}
 }
 
+func TestASenderThatGivesUpAGrantFromTheFutureSaysSoAndGetsAnother(t *testing.T) {
+	n, from, to := granted(t)
+	writeInTheFuture(n, from, to, 100*day)
+	sim.AwaitDelivered(n, n.Messages[len(n.Messages)-1])
+	if secrecyAt(from, to).Sending {
+		n.Failf("mail without a grant is shown as protected")
+	}
+	n.AwaitReceived(minute, from.Send(to, 100))
+	n.Run(minute)
+	awaitProtected(n, true, from.Send(to, 100))
+}
+
 func TestALetterThatRestedInABackupTakesANewKey(t *testing.T) {
 	restInABackup(t, func(*sim.Network, *sim.Device) {})
 }
